@@ -12,8 +12,8 @@ import (
 	"granary/internal/clock"
 )
 
-// causes counts the bytes that each trouble of the rough fleet costs. The counters cannot say
-// why a byte moved, so the troubles come one at a time, on a small cluster of their own.
+// causes measures the bytes that each kind of trouble in the rough fleet costs. The counters cannot say why a byte
+// moved, so it causes one trouble at a time, on a small cluster of its own.
 func (r shipRun) causes(ctx context.Context) error {
 	repos := 2 * r.AtOnce
 	return r.Target.sized(int64(repos)*int64(r.Data.Size), r.Rough.CacheShare).with(func(hub *target) error {
@@ -21,7 +21,7 @@ func (r shipRun) causes(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		pushAll := func(change checkpoint.Change, ready func() error) (work, error) {
+		pushAll := func(change checkpoint.Change, ready func() error) (pushCost, error) {
 			pushes := make([]checkpoint.Push, repos)
 			for i := range pushes {
 				pushes[i] = checkpoint.Push{Repo: i, Change: change}
@@ -41,7 +41,7 @@ func (r shipRun) causes(ctx context.Context) error {
 		r.add("lost_missing_mb", mb(missing))
 		r.add("lost_extra_x", float64(lost.extraWritten())/float64(missing))
 
-		// Those pushes made their bundles whole, so what follows owes nothing to the loss.
+		// Those pushes have restored the missing shards of their bundles, so the loss does not affect the next figures.
 		cold, err := pushAll(checkpoint.Tensors, hub.dropCaches)
 		if err != nil {
 			return fmt.Errorf("with nothing cached: %w", err)
@@ -66,8 +66,8 @@ func (r shipRun) causes(ctx context.Context) error {
 	})
 }
 
-// restartSlowly restarts two hosts, and returns when the leader has had time to notice but not
-// to verify them. A real host has a million shards to list and these have a few, so latency stands in for that.
+// restartSlowly restarts two hosts, and returns when the leader has had time to notice but not yet to verify them. A
+// real host has a million shards to list while these have a few, so added latency stands in for that time.
 func (t *target) restartSlowly(ctx context.Context, rng *rand.Rand) error {
 	const latency = 3 * time.Second
 	hosts := t.liveHosts(rng)[:2]

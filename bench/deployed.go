@@ -19,8 +19,8 @@ import (
 	"granary/test/cluster"
 )
 
-// runControls replaces the control nodes with processes that have a deployment's delays, and
-// these flags. `granary up` shortens the delays to seconds, and not every release lets it be told otherwise.
+// runControls replaces the control nodes with processes that have the default delays of a real deployment, and these
+// flags. `granary up` shortens those delays to seconds, and has no flag to prevent that.
 func (t *target) runControls(flags ...string) error {
 	if err := errors.Join(t.stopReplaced(), t.cluster.Kill(t.cluster.Names("control")...)); err != nil {
 		return err
@@ -56,7 +56,8 @@ func (t *target) startNode(role, name string) error {
 	return nil
 }
 
-// signal, kill and revive work on any nodes, once runControls has replaced the control nodes.
+// signal sends a signal to nodes. Like kill and revive, it also works on those that runControls or runGateways has
+// replaced.
 func (t *target) signal(names []string, sig syscall.Signal) (err error) {
 	for _, n := range t.cluster.Nodes("") {
 		if slices.Contains(names, n.Name) {
@@ -92,7 +93,7 @@ func (t *target) revive(names []string) (err error) {
 	return errors.Join(err, t.cluster.Revive(others...))
 }
 
-// deployedConfig writes a node's flags without those that `granary up` shortens, and returns the path.
+// deployedConfig writes a node's flags without those that `granary up` shortens, and returns the file's path.
 func (t *target) deployedConfig(name string) (string, error) {
 	text, err := os.ReadFile(filepath.Join(t.cluster.Dir, "config", name+".json"))
 	if err != nil {
@@ -122,17 +123,17 @@ func (t *target) stopReplaced() (err error) {
 // A deployment with 1.8 PB has a repair budget of 3.6 GB/s, so it reads all that it holds in this many seconds.
 const secondsToRepairAll = 500_000
 
-// deploy gives a cluster that holds data a deployment's delays, and a repair budget in proportion
-// to that data. It also loses some hosts for good, and returns the bytes of shards that are then missing.
+// deploy gives a cluster that has data the delays of a real deployment, and a repair budget in proportion to that data.
+// It also destroys lose hosts, and returns the bytes of shards that are then missing.
 func (t *target) deploy(ctx context.Context, lose int) (missing int64, _ error) {
 	status, err := t.cluster.Status()
 	if err != nil {
 		return 0, err
 	}
 	budget := "--repair-bandwidth=" + strconv.FormatInt(status.UniqueBytes/secondsToRepairAll+1000, 10)
-	spent, err := t.spend(func() (err error) {
+	spent, err := t.measureUsage(func() (err error) {
 		if lose > 0 {
-			// The catalog remembers a lost host, so the hour's wait can be skipped under a short delay.
+			// A deployment waits an hour before it declares a host lost. The catalog remembers that verdict, so it is reached under a short delay first.
 			if err := t.runControls(budget, "--host-lost-after=2s"); err != nil {
 				return err
 			}
@@ -148,11 +149,11 @@ func (t *target) deploy(ctx context.Context, lose int) (missing int64, _ error) 
 		}
 		return t.awaitNodes(ctx)
 	})
-	return missing - spent.hostIn, err // a new leader may start one repair before the budget binds
+	return missing - spent.hostIn, err // A new leader may start one repair before the budget takes effect.
 }
 
-// loseHosts kills the n hosts that hold the most typical amount, and returns how much they held.
-func (t *target) loseHosts(n int) (held int64, _ error) {
+// loseHosts kills the n hosts whose stored bytes are nearest to the median, and returns how many bytes they stored.
+func (t *target) loseHosts(n int) (stored int64, _ error) {
 	_, hosts, err := t.cluster.Stats()
 	if err != nil {
 		return 0, err
@@ -166,12 +167,13 @@ func (t *target) loseHosts(n int) (held int64, _ error) {
 		if err := t.killHost(h.Name); err != nil {
 			return 0, err
 		}
-		t.lost, held = append(t.lost, h.Name), held+h.StoredBytes
+		t.lost = append(t.lost, h.Name)
+		stored += h.StoredBytes
 	}
-	return held, nil
+	return stored, nil
 }
 
-// awaitNodes waits until the leader has the lost hosts as lost, and every other host and stager as up.
+// awaitNodes waits until the status shows the hosts in t.lost as lost, and every other node as up.
 func (t *target) awaitNodes(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, cluster.Patience)
 	defer cancel()

@@ -12,7 +12,7 @@ import (
 	"granary/internal/client/stockmimic"
 )
 
-// figures is a run's last line.
+// figures collects the name=value pairs that a run prints as its last line.
 type figures struct{ fields []string }
 
 func (f *figures) set(name string, value any) {

@@ -55,7 +55,8 @@ type served struct {
 	Received, Crossed int64 // all bytes of parts, and those from the hub or from other racks
 }
 
-// fleet runs servers of one kind. Run calls started just before the first of them starts.
+// fleet is a way to run the servers: as processes of `granary pull`, or many in one process. run calls started just
+// before the first server starts.
 type fleet interface {
 	run(ctx context.Context, specs []serverSpec, started func()) (results []served, cpuSeconds float64, _ error)
 }
@@ -77,7 +78,7 @@ func (f *fleetCmd) Run(ctx context.Context, out *figures) error {
 		if err != nil {
 			return err
 		}
-		front := newFront(listener, hub.endpoints, int64(f.Link))
+		front := newBalancer(listener, hub.endpoints, int64(f.Link))
 		defer front.server.Close()
 		servers, newBytes, err := f.publish(ctx, hub, front, rng)
 		if err != nil {
@@ -90,7 +91,8 @@ func (f *fleetCmd) Run(ctx context.Context, out *figures) error {
 			var most, crossed int64
 			for _, r := range results {
 				times.add("", r.Seconds)
-				most, crossed = max(most, r.Received), crossed+r.Crossed
+				most = max(most, r.Received)
+				crossed += r.Crossed
 			}
 			out.set(name+"_last_s", times.quantile("", 1))
 			out.set(name+"_median_s", times.median(""))
@@ -124,8 +126,9 @@ func (f *fleetCmd) Run(ctx context.Context, out *figures) error {
 	})
 }
 
-// publish pushes what the servers pull, and returns them and how many bytes the first of them lacks.
-func (f *fleetCmd) publish(ctx context.Context, hub *target, front *front, rng *rand.Rand) (fleet, int64, error) {
+// publish pushes the versions that the servers will pull. It returns the fleet, and how many bytes its first server
+// lacks.
+func (f *fleetCmd) publish(ctx context.Context, hub *target, front *balancer, rng *rand.Rand) (fleet, int64, error) {
 	repo := hub.repo()
 	if f.PerProcess > 0 {
 		spec := crowdSpec{Endpoint: front.url, Token: hub.token, Repo: repo, Seed: f.Data.Seed, Size: int64(f.Data.Size), Part: int(f.Part),
@@ -138,7 +141,7 @@ func (f *fleetCmd) publish(ctx context.Context, hub *target, front *front, rng *
 	newBytes, changed := cp.Size(), int64(0)
 	_, err := push(ctx, hub.client(0, nil), repo, cp.Files)
 	for i := 0; err == nil && f.Change != "none" && i < f.Versions; i++ {
-		if err = p.holdCurrent(ctx); err == nil {
+		if err = p.cacheCurrent(ctx); err == nil {
 			cp = cp.Next(checkpoint.Change(f.Change))
 			changed += cp.Changed
 			newBytes = changed
@@ -155,7 +158,8 @@ func (f *fleetCmd) publish(ctx context.Context, hub *target, front *front, rng *
 	return p, newBytes, err
 }
 
-// specs describes a run. If span is set, a fifth of the servers have flaws, and deaths fall in its first half.
+// specs describes the servers of one run. If span is not zero, a fifth of them get a flaw, and those that are killed
+// die within half of span from their start.
 func (f *fleetCmd) specs(rng *rand.Rand, span time.Duration) (specs []serverSpec) {
 	for i := range f.Servers {
 		s := serverSpec{Index: i, Start: time.Duration(rng.Int64N(int64(f.Spread) + 1))}
@@ -186,7 +190,7 @@ func killTracker(hub *target) error {
 	return hub.cluster.Kill(name)
 }
 
-// self is this program, for starting its hidden commands.
+// self returns the path of this program, for starting its hidden commands.
 func self() string {
 	path, _ := os.Executable() // running "" reports the failure
 	return path

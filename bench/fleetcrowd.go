@@ -1,10 +1,7 @@
 package main
 
 import (
-	"bufio"
-	"bytes"
 	"context"
-	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -17,7 +14,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,9 +25,9 @@ import (
 	"granary/test/liar"
 )
 
-// crowdSpec is the work of one process of many servers. They run the real peers against the real
-// gateways. Their parts are in memory: each is checked by SHA-256 as it arrives, and then dropped
-// for a copy that all share.
+// crowdSpec describes the servers that one process runs. They use the real swarm code and the real gateways, but keep
+// their parts in memory. Each part is checked by SHA-256 as it arrives and then discarded, and peers are served from
+// one copy that all the servers share.
 type crowdSpec struct {
 	Endpoint, Token, Repo string
 	Seed, Run             uint64
@@ -84,46 +80,6 @@ func (c crowdFleet) run(ctx context.Context, specs []serverSpec, started func())
 		cpu += w.stop()
 	}
 	return results, cpu, nil
-}
-
-// worker is a process that is steered by lines.
-type worker struct {
-	cmd        *exec.Cmd
-	in         io.WriteCloser
-	out        *bufio.Reader
-	complaints bytes.Buffer
-}
-
-func startWorker(cmd *exec.Cmd) (*worker, error) {
-	w := &worker{cmd: cmd}
-	cmd.Stderr = &w.complaints
-	in, err := cmd.StdinPipe()
-	if err != nil {
-		return nil, err
-	}
-	out, err := cmd.StdoutPipe()
-	if err != nil {
-		return nil, err
-	}
-	w.in, w.out = in, bufio.NewReader(out)
-	return w, cmd.Start()
-}
-
-func (w *worker) line() ([]byte, error) {
-	line, err := w.out.ReadBytes('\n')
-	if err != nil {
-		w.stop()
-		return nil, fmt.Errorf("a server ended early: %w\n%s", err, &w.complaints)
-	}
-	return line, nil
-}
-
-// stop returns the CPU seconds that the process used.
-func (w *worker) stop() float64 {
-	w.in.Close()
-	_ = w.cmd.Process.Signal(syscall.SIGTERM) // it may have ended already
-	_ = w.cmd.Wait()                          // it may report a signal
-	return (w.cmd.ProcessState.UserTime() + w.cmd.ProcessState.SystemTime()).Seconds()
 }
 
 type fleetCrowdCmd struct{}
@@ -184,7 +140,9 @@ func (c crowdSpec) pull(ctx context.Context, server serverSpec, shared *memoryPa
 	}
 	var crossed atomic.Int64
 	link.counter = func(from net.Addr) *atomic.Int64 {
-		if ip := from.(*net.TCPAddr).IP.To4(); c.RackSize > 0 && ip[1] != 0 && int(binary.BigEndian.Uint16(ip[2:]))/c.RackSize != server.Index/c.RackSize {
+		ip := from.(*net.TCPAddr).IP.To4()
+		isPeer, index := ip[1] != 0, int(binary.BigEndian.Uint16(ip[2:])) // see loopbackOf
+		if c.RackSize > 0 && isPeer && index/c.RackSize != server.Index/c.RackSize {
 			return &crossed
 		}
 		return nil
@@ -202,70 +160,4 @@ func (c crowdSpec) pull(ctx context.Context, server serverSpec, shared *memoryPa
 		err = fmt.Errorf("server %d lacks parts", server.Index)
 	}
 	return served{server.Index, time.Since(start).Seconds(), received.Hub + received.Peers, received.Hub + crossed.Load()}, err
-}
-
-const memoryPath = "/memory/"
-
-type memoryParts struct {
-	id   [32]byte
-	data [][]byte
-	sums [][32]byte
-}
-
-func newMemoryParts(spec crowdSpec) *memoryParts {
-	all := make([]byte, spec.Size)
-	_, _ = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, spec.Seed))).Read(all) // it cannot fail
-	m := &memoryParts{id: sha256.Sum256(fmt.Append(nil, spec.Run))}
-	for data := range slices.Chunk(all, spec.Part) {
-		m.data, m.sums = append(m.data, data), append(m.sums, sha256.Sum256(data))
-	}
-	return m
-}
-
-// memorySet is one server's parts.Set.
-type memorySet struct {
-	*memoryParts
-	hub *hubcall.Client
-	has []atomic.Bool
-}
-
-func (s *memorySet) ID() [32]byte    { return s.id }
-func (s *memorySet) Files() []string { return nil }
-func (s *memorySet) Len() int        { return len(s.data) }
-func (s *memorySet) Size(i int) int  { return len(s.data[i]) }
-func (s *memorySet) Has(i int) bool  { return s.has[i].Load() }
-
-func (s *memorySet) Wanted() (wanted []int) {
-	for i := range s.has {
-		if !s.Has(i) {
-			wanted = append(wanted, i)
-		}
-	}
-	return wanted
-}
-
-func (s *memorySet) Read(i int, w io.Writer) error {
-	_, err := w.Write(s.data[i])
-	return err
-}
-
-func (s *memorySet) Put(i int, wire []byte) error {
-	if sha256.Sum256(wire) != s.sums[i] {
-		return parts.ErrWrong
-	}
-	s.has[i].Store(true)
-	return nil
-}
-
-func (s *memorySet) FromHub(ctx context.Context, i int) (received int64, _ error) {
-	err := s.hub.Call(ctx, hubcall.Long, fmt.Sprint(memoryPath, i), nil, func(resp *http.Response) error {
-		wire := make([]byte, s.Size(i))
-		n, err := io.ReadFull(resp.Body, wire)
-		received += int64(n)
-		if err != nil {
-			return err
-		}
-		return s.Put(i, wire)
-	})
-	return received, err
 }

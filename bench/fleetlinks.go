@@ -2,21 +2,12 @@ package main
 
 import (
 	"context"
-	"errors"
 	"io"
-	"log"
 	"net"
-	"net/http"
-	"net/http/httputil"
-	"net/url"
-	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
-
-	"granary/internal/must"
 )
 
 // pace caps one direction of a link.
@@ -27,12 +18,14 @@ func newPace(bytesPerSecond int64) pace {
 	return pace{rate.NewLimiter(rate.Limit(bytesPerSecond), max(int(bytesPerSecond/50), 8<<10))}
 }
 
-// slice is the most that passes at once, so that flows take turns.
+// slice returns as much of b as may be sent at once, which is little so that connections take turns.
 func (p pace) slice(b []byte) []byte { return b[:min(len(b), p.Burst(), 64<<10)] }
 
-// wait charges for n bytes. A small message does not queue behind bulk data, as with fair queueing.
+// wait charges n bytes to the link, and sleeps until they may be sent. A small message does not wait, as it would not
+// behind bulk data under fair queueing.
 func (p pace) wait(n int) {
-	if delay := p.ReserveN(time.Now(), n).Delay(); n > 512 {
+	delay := p.ReserveN(time.Now(), n).Delay()
+	if n > 512 {
 		time.Sleep(delay)
 	}
 }
@@ -50,13 +43,15 @@ func (p pace) write(w io.Writer, b []byte) (total int, _ error) {
 	return total, nil
 }
 
-// cappedLink is the network of a server that shares its process. All its connections close when ctx ends.
+// cappedLink is the simulated network link of one of the many servers in a process. All its connections close when ctx
+// ends.
 type cappedLink struct {
 	net.Listener
 	ctx      context.Context
 	up, down pace
 	sent     atomic.Int64
-	// counter, if set, returns what to add the bytes from a dialled address to, or nil.
+	// counter, if set, is called for each address that is dialled. It returns the counter for the bytes received from
+	// there, or nil.
 	counter func(net.Addr) *atomic.Int64
 }
 
@@ -121,78 +116,5 @@ func (c *cappedConn) Read(b []byte) (int, error) {
 func (c *cappedConn) Write(b []byte) (int, error) {
 	n, err := c.link.up.write(c.Conn, b)
 	c.link.sent.Add(int64(n))
-	return n, err
-}
-
-// front is a load balancer that caps and counts what each gateway sends. It passes over a gateway
-// once that has failed.
-type front struct {
-	url      string
-	server   *http.Server
-	gateways []*frontGateway
-	turn     atomic.Int64
-	memory   *memoryParts // if set, it sends these parts itself, over the gateways' links
-
-	parts, other atomic.Int64 // bytes of bodies
-}
-
-type frontGateway struct {
-	proxy *httputil.ReverseProxy
-	pace  pace
-	dead  atomic.Bool
-}
-
-func newFront(listener net.Listener, endpoints []string, link int64) *front {
-	f, quiet := &front{url: "http://" + listener.Addr().String()}, log.New(io.Discard, "", 0)
-	for _, endpoint := range endpoints {
-		g := &frontGateway{proxy: httputil.NewSingleHostReverseProxy(must.Get(url.Parse(endpoint))), pace: newPace(link)}
-		g.proxy.Transport, g.proxy.ErrorLog = &http.Transport{MaxIdleConnsPerHost: 1024}, quiet
-		g.proxy.ErrorHandler = func(w http.ResponseWriter, r *http.Request, err error) {
-			if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" && r.Context().Err() == nil {
-				g.dead.Store(true)
-			}
-			w.WriteHeader(http.StatusBadGateway)
-		}
-		f.gateways = append(f.gateways, g)
-	}
-	f.server = &http.Server{Handler: f, ErrorLog: quiet, ReadHeaderTimeout: time.Minute}
-	go f.server.Serve(listener) //nolint:errcheck // it reports Close
-	return f
-}
-
-func (f *front) reset() {
-	f.parts.Store(0)
-	f.other.Store(0)
-}
-
-func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	var g *frontGateway
-	for range f.gateways {
-		if g = f.gateways[int(f.turn.Add(1))%len(f.gateways)]; !g.dead.Load() {
-			break
-		}
-	}
-	switch number, inMemory := strings.CutPrefix(r.URL.Path, memoryPath); {
-	case inMemory:
-		_, _ = pacedResponse{w, g.pace, &f.parts}.Write(f.memory.data[must.Get(strconv.Atoi(number))]) // the caller checks what arrives
-	case strings.Contains(r.URL.Path, "/frames/") || strings.Contains(r.URL.Path, "/patch/"):
-		g.proxy.ServeHTTP(pacedResponse{w, g.pace, &f.parts}, r)
-	case f.memory != nil:
-		// Links and parts are scaled down and announces are not, so they are counted but not capped.
-		g.proxy.ServeHTTP(pacedResponse{w, newPace(1 << 40), &f.other}, r)
-	default:
-		g.proxy.ServeHTTP(pacedResponse{w, g.pace, &f.other}, r)
-	}
-}
-
-type pacedResponse struct {
-	http.ResponseWriter
-	pace  pace
-	count *atomic.Int64
-}
-
-func (w pacedResponse) Write(b []byte) (int, error) {
-	n, err := w.pace.write(w.ResponseWriter, b)
-	w.count.Add(int64(n))
 	return n, err
 }

@@ -36,8 +36,8 @@ func (c *patchesCmd) Run(ctx context.Context, out *figures) error {
 		if !t.local {
 			return errors.New("this needs a cluster of its own")
 		}
-		repo, held := t.repo(), c.Data.checkpoint(rng).Files[0]
-		if _, err := push(ctx, t.client(0, nil), repo, []*checkpoint.File{held}); err != nil {
+		repo, file := t.repo(), c.Data.checkpoint(rng).Files[0]
+		if _, err := push(ctx, t.client(0, nil), repo, []*checkpoint.File{file}); err != nil {
 			return err
 		}
 		f, err := t.folder(c.Data.checkpoint(rng))
@@ -69,11 +69,14 @@ func (c *patchesCmd) Run(ctx context.Context, out *figures) error {
 			}
 			name, stop := "usual_s", func() error { return nil }
 			if i%2 == 1 {
-				name, stop = "during_s", c.ask(ctx, callers, held, made)
+				name, stop = "during_s", c.ask(ctx, callers, file, made)
 			}
 			seconds, failed := user.upload(ctx, i/2, f)
 			times.add(name, seconds)
-			loaded, err = loaded+seconds*float64(i%2), errors.Join(failed, stop())
+			if i%2 == 1 {
+				loaded += seconds
+			}
+			err = errors.Join(failed, stop())
 		}
 		times.print()
 		out.set("patched_gb_s", gb(made.Load())/loaded)

@@ -46,7 +46,8 @@ func crossed() (int64, error) {
 	return strconv.ParseInt(strings.Fields(counters)[0], 10, 64)
 }
 
-// prepareNamespace refuses to change any network but an empty one.
+// prepareNamespace sets up routing for the servers. It refuses to run outside a new, empty network namespace, so that
+// it never changes the machine's real network.
 func prepareNamespace() error {
 	interfaces, err := net.Interfaces()
 	if err != nil {
@@ -73,18 +74,18 @@ type processFleet struct {
 	endpoint, token, repo string
 	link                  int64
 	files                 []*checkpoint.File
-	held                  []string // caches that the servers start with, in turn
-	links                 int      // made so far
+	caches                []string // the caches that the servers start with, which they take in turn
+	links                 int      // how many network links have been made
 }
 
 func (p *processFleet) env(home string) []string {
 	return []string{"PATH=" + os.Getenv("PATH"), "HF_ENDPOINT=" + p.endpoint, "HF_TOKEN=" + p.token, "HF_HOME=" + home, "GOMAXPROCS=4"}
 }
 
-// holdCurrent makes some servers start with the repository's present version.
-func (p *processFleet) holdCurrent(ctx context.Context) error {
-	home := filepath.Join(p.work, fmt.Sprint("held-", len(p.held)))
-	p.held = append(p.held, home)
+// cacheCurrent pulls the repository's present version into a new cache, which some of the servers will start with.
+func (p *processFleet) cacheCurrent(ctx context.Context) error {
+	home := filepath.Join(p.work, fmt.Sprint("cache-", len(p.caches)))
+	p.caches = append(p.caches, home)
 	cmd := exec.CommandContext(ctx, p.binary, "pull", p.repo, "--no-peers")
 	cmd.Env, cmd.Stderr = p.env(home), os.Stderr
 	return cmd.Run()
@@ -94,11 +95,12 @@ func capCommand(device string, bytesPerSecond int64) string {
 	return fmt.Sprintf("tc qdisc add dev %s root tbf rate %dbps burst 256k latency 20ms", device, bytesPerSecond)
 }
 
-// prepare starts a shell in a new namespace with a capped link. After one more line it becomes the server.
+// prepare starts a shell in a new network namespace with a capped link. The shell turns into the server when it reads
+// its next line of input.
 func (p *processFleet) prepare(ctx context.Context, s serverSpec, home string) (*worker, error) {
-	if len(p.held) > 0 {
+	if len(p.caches) > 0 {
 		// Files in the cache are never written to, so the servers can share them.
-		script := fmt.Sprintf("cp -al %q %q; find %[2]q -type f -size -1024k -exec sh -ec 'cp -p $0 $0~; mv $0~ $0' {} ';'", p.held[s.Index%len(p.held)], home)
+		script := fmt.Sprintf("cp -al %q %q; find %[2]q -type f -size -1024k -exec sh -ec 'cp -p $0 $0~; mv $0~ $0' {} ';'", p.caches[s.Index%len(p.caches)], home)
 		if err := shell(script); err != nil {
 			return nil, err
 		}

@@ -6,7 +6,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"regexp"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -24,8 +23,8 @@ type hubCmd struct {
 	Repeats int         `default:"10" help:"Timings of each interface."`
 }
 
-// hubRun times the Hub API. Each round starts with a commit, so that a first
-// request finds nothing that its gateway has cached; "_again" repeats it.
+// hubRun times the Hub API. Each round starts with a commit, so that the first request to each route finds nothing in
+// its gateway's cache. The figures that end in "_again" time a second request.
 type hubRun struct {
 	*hubCmd
 	samples
@@ -33,7 +32,7 @@ type hubRun struct {
 	client *stockmimic.Client
 	rng    *rand.Rand
 	big    string
-	err    error // the first, after which nothing more is done
+	err    error // the first failure, after which nothing more is timed
 }
 
 func (h *hubCmd) Run(ctx context.Context, out *figures) error {
@@ -113,10 +112,8 @@ func (r *hubRun) createFiles() (err error) {
 	return err
 }
 
-var nextLink = regexp.MustCompile(`<([^>]+)>; rel="next"`)
-
-// call times a request and its further pages, which must hold marker at least n times.
-func (r *hubRun) call(name, method, path string, body any, marker string, n int) {
+// call times a request together with its further pages. The answers must contain the expected text at least n times.
+func (r *hubRun) call(name, method, path string, body any, expected string, n int) {
 	var pages []string
 	r.time(name, func() (err error) {
 		req := r.client.API(stockmimic.Step(name), method, path, body)
@@ -128,23 +125,24 @@ func (r *hubRun) call(name, method, path string, body any, marker string, n int)
 				var page strings.Builder
 				page.Grow(int(max(resp.ContentLength, 0)))
 				_, err := io.Copy(&page, resp.Body)
-				pages, req.URL = append(pages, page.String()), ""
-				if link := nextLink.FindStringSubmatch(resp.Header.Get("Link")); link != nil && !strings.Contains(path, "limit=") {
-					req.URL = link[1]
+				pages = append(pages, page.String())
+				req.URL = ""
+				if !strings.Contains(path, "limit=") {
+					req.URL, _ = hubapi.NextPage(resp)
 				}
 				return err
 			})
 		}
 		return err
 	})
-	if got := strings.Count(strings.Join(pages, ""), marker); r.err == nil && got < n {
-		r.err = fmt.Errorf("%s: found %q %d times, want %d", name, marker, got, n)
+	if got := strings.Count(strings.Join(pages, ""), expected); r.err == nil && got < n {
+		r.err = fmt.Errorf("%s: found %q %d times, want %d", name, expected, got, n)
 	}
 }
 
-func (r *hubRun) get(name, path, marker string, n int) {
-	r.call(name, http.MethodGet, path, nil, marker, n)
-	r.call(name+"_again", http.MethodGet, path, nil, marker, n)
+func (r *hubRun) get(name, path, expected string, n int) {
+	r.call(name, http.MethodGet, path, nil, expected, n)
+	r.call(name+"_again", http.MethodGet, path, nil, expected, n)
 }
 
 type fields = map[string]any

@@ -27,8 +27,8 @@ type ingestCmd struct {
 	Slow      slowFlags     `embed:""`
 }
 
-// Run reports two rates, in bytes as uploaded: until the last commit, and until
-// staging has drained. A hub can keep up only the second.
+// Run reports two rates of uploaded bytes: over the time until the last commit, and over the time until staging has
+// drained. Only the second is a rate that the hub could sustain.
 func (c *ingestCmd) Run(ctx context.Context, out *figures) error {
 	rng := c.Data.random(out)
 	return c.Target.with(func(t *target) error {
@@ -36,7 +36,7 @@ func (c *ingestCmd) Run(ctx context.Context, out *figures) error {
 		var pushed, drained float64
 		var backlog []float64
 		var last []pushedTo
-		spent, err := t.spend(func() error {
+		spent, err := t.measureUsage(func() error {
 			return c.Slow.on(t, rng).during(func() (err error) {
 				start := time.Now()
 				watching, stop := context.WithCancel(ctx)
@@ -174,7 +174,8 @@ func slope(ys []float64) float64 {
 	var top, bottom float64
 	for i, y := range ys {
 		x := float64(i) - float64(len(ys)-1)/2
-		top, bottom = top+x*y, bottom+x*x
+		top += x * y
+		bottom += x * x
 	}
 	return top / bottom
 }

@@ -34,7 +34,7 @@ type pushResult struct {
 }
 
 // newLab pushes the first version of each repository, and returns what that cost until staging had drained.
-func newLab(ctx context.Context, hub *target, data dataFlags, repos int, rng *rand.Rand) (*lab, work, error) {
+func newLab(ctx context.Context, hub *target, data dataFlags, repos int, rng *rand.Rand) (*lab, pushCost, error) {
 	l := &lab{hub: hub}
 	var first []checkpoint.Push
 	for i := range repos {
@@ -47,8 +47,8 @@ func newLab(ctx context.Context, hub *target, data dataFlags, repos int, rng *ra
 	return l, w, err
 }
 
-// work is what some pushes cost, until staging had drained.
-type work struct {
+// pushCost is what some pushes cost the cluster, counted until staging had drained.
+type pushCost struct {
 	usage
 	pushes       []pushResult
 	changedFiles int64   // summed over the pushes
@@ -60,20 +60,20 @@ type work struct {
 const writesPerByte = 6
 
 // extraWritten is what stagers and hosts received beyond what the new bytes need.
-func (w work) extraWritten() int64 { return w.stagerIn + w.hostIn - writesPerByte*w.unique }
+func (w pushCost) extraWritten() int64 { return w.stagerIn + w.hostIn - writesPerByte*w.unique }
 
-// hostBytes is what the hosts sent, over the stored size of the changed files.
-func (l *lab) hostBytes(w work) float64 {
+// hostBytes returns the bytes that the hosts sent, divided by the stored size of the changed files.
+func (l *lab) hostBytes(w pushCost) float64 {
 	return float64(w.hostOut) / (l.compression * float64(w.changedFiles))
 }
 
 // measure runs the groups of pushes one after another. If ready is not nil, it is called just before each.
-func (l *lab) measure(ctx context.Context, groups [][]checkpoint.Push, ready func() error) (w work, _ error) {
+func (l *lab) measure(ctx context.Context, groups [][]checkpoint.Push, ready func() error) (w pushCost, _ error) {
 	before, err := l.hub.drain()
 	if err != nil {
 		return w, err
 	}
-	w.usage, err = l.hub.spend(func() (err error) {
+	w.usage, err = l.hub.measureUsage(func() (err error) {
 		for _, group := range groups {
 			results, err := l.pushTogether(ctx, group, ready)
 			if err != nil {
@@ -94,7 +94,8 @@ func (l *lab) measure(ctx context.Context, groups [][]checkpoint.Push, ready fun
 	return w, err
 }
 
-// pushTogether writes all the folders before it starts any push, so that the generator slows none.
+// pushTogether runs a group of pushes side by side. It writes all their folders first, so that generating the data
+// slows no push.
 func (l *lab) pushTogether(ctx context.Context, group []checkpoint.Push, ready func() error) ([]pushResult, error) {
 	results, folders := make([]pushResult, len(group)), make([]*folder, len(group))
 	defer func() {
@@ -148,7 +149,7 @@ func (l *lab) advance(p checkpoint.Push) (changed int64) {
 	return changed
 }
 
-// upload runs hf again if it gives up, with the clock running.
+// upload times one push. If hf gives up, it is run again, and the time keeps counting.
 func (l *lab) upload(ctx context.Context, r *pushResult, f *folder) (err error) {
 	const tries = 3
 	r.seconds, err = timed(func() (failed error) {

@@ -27,7 +27,7 @@ var cli struct {
 	Serve    serveCmd    `cmd:"" help:"Time one warm gateway on a few cores, with and without TLS, beside nginx."`
 	Release  releaseCmd  `cmd:"" help:"Pull with a crowd while a gateway dies, or others push or look things up."`
 	Ranges   rangesCmd   `cmd:"" help:"Time plain GETs of small ranges and of a file, cold and warm."`
-	Chain    chainCmd    `cmd:"" help:"Push many versions of a checkpoint, and measure what the scraps cost."`
+	Chain    chainCmd    `cmd:"" help:"Push many versions of a checkpoint, and measure what the many small pieces of old versions cost."`
 	Space    spaceCmd    `cmd:"" help:"Push many versions with the stock client, keep only the last, and measure what cleanup frees and moves."`
 	Record   recordCmd   `cmd:"" help:"Push, pull and delete while something else breaks the cluster, and record what clients saw."`
 	Audit    auditCmd    `cmd:"" help:"Read back every commit in a record, and check the record against the promises."`
@@ -74,7 +74,8 @@ func (d dataFlags) Validate() error {
 	return nil
 }
 
-// random starts a run: it records the data's flags and returns the source of all choices.
+// random prints the seed and records the data's flags among the figures. It returns the generator for all of the run's
+// random choices.
 func (d dataFlags) random(out *figures) *rand.Rand {
 	fmt.Println("seed", d.Seed)
 	out.set("seed", d.Seed)

@@ -23,7 +23,7 @@ import (
 
 // minioCmd runs MinIO with 8+8 coding on 16 one-drive nodes, each behind the
 // fault injection that Granary's hosts have. The client talks to the first node
-// directly. MinIO's small messages go over WebSockets, which pass with no delay.
+// directly. MinIO's small messages go over WebSockets, which are not delayed.
 type minioCmd struct {
 	Binary        string        `default:"minio" help:"The MinIO server."`
 	First         netip.Addr    `required:"" help:"The first of 16 consecutive addresses of this machine or network namespace, one for each node."`
@@ -81,7 +81,8 @@ type minio struct {
 	stops              []func()
 }
 
-// start puts each link on its node's address and port, and the node behind it on that port of 127.0.0.1.
+// start runs the 16 nodes. Each listens on a port of 127.0.0.1. Its peers call the same port at the node's own address,
+// where a proxy adds the latency and the cap on bandwidth.
 func (m *minio) start(ctx context.Context, c *minioCmd, dir string) error {
 	var addresses, drives []string
 	for i, ip := 0, c.First; i < 16; i, ip = i+1, ip.Next() {
@@ -98,8 +99,10 @@ func (m *minio) start(ctx context.Context, c *minioCmd, dir string) error {
 			proxy.ServeHTTP(w, r)
 		}))}
 		go server.Serve(l) //nolint:errcheck // it reports the close
-		m.links, m.stops = append(m.links, link), append(m.stops, func() { server.Close() })
-		addresses, drives = append(addresses, address), append(drives, "http://"+l.Addr().String()+filepath.Join(dir, fmt.Sprint(i)))
+		m.links = append(m.links, link)
+		m.stops = append(m.stops, func() { server.Close() })
+		addresses = append(addresses, address)
+		drives = append(drives, "http://"+l.Addr().String()+filepath.Join(dir, fmt.Sprint(i)))
 	}
 	for _, address := range addresses {
 		cmd := exec.Command(c.Binary, append([]string{"server", "--quiet", "--address", address}, drives...)...)

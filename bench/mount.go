@@ -10,7 +10,8 @@ import (
 	"granary/bench/checkpoint"
 )
 
-// mount shows a checkpoint as the read-only folder dir until ctx ends, so that the stock client can push one that no disk holds.
+// mount shows a checkpoint as the read-only folder dir until ctx ends, so that the stock client can push one that is
+// too large for the disk.
 func mount(ctx context.Context, c *checkpoint.Checkpoint, dir string) error {
 	root := &fs.Inode{}
 	server, err := fs.Mount(dir, root, &fs.Options{

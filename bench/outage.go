@@ -69,7 +69,8 @@ func (c *outageCmd) Run(ctx context.Context, out *figures) error {
 	return err
 }
 
-// measure times the longest push of three groups: with no trouble, as the nodes go, and as they come back.
+// measure runs three groups of pushes, and records the longest push of each: before the event, as the nodes fail, and
+// as they come back.
 func (c *outageCmd) measure(ctx context.Context, l *lab, rng *rand.Rand, event string, s *samples) error {
 	hub := l.hub
 	if _, err := hub.drain(); err != nil {
@@ -80,16 +81,19 @@ func (c *outageCmd) measure(ctx context.Context, l *lab, rng *rand.Rand, event s
 	if err != nil {
 		return err
 	}
-	leave, back := func() error { return hub.kill(nodes) }, func() error { return hub.revive(nodes) }
+	leave := func() error { return hub.kill(nodes) }
+	back := func() error { return hub.revive(nodes) }
 	switch how {
 	case "freeze":
-		leave, back = func() error { return hub.signal(nodes, syscall.SIGSTOP) }, func() error { return hub.signal(nodes, syscall.SIGCONT) }
+		leave = func() error { return hub.signal(nodes, syscall.SIGSTOP) }
+		back = func() error { return hub.signal(nodes, syscall.SIGCONT) }
 	case "power":
-		leave, back = func() error {
+		leave = func() error {
 			err := hub.kill(nodes)
 			clock.Sleep(ctx, powerOff)
 			return errors.Join(err, hub.revive(nodes))
-		}, func() error { return nil }
+		}
+		back = func() error { return nil }
 	}
 	for _, step := range []struct {
 		series, name string
@@ -124,7 +128,8 @@ func (c *outageCmd) pushAround(ctx context.Context, l *lab, event func() error) 
 		return 0, 0, err
 	}
 	for _, r := range results {
-		longest, refusals = max(longest, r.seconds), refusals+r.refusals
+		longest = max(longest, r.seconds)
+		refusals += r.refusals
 	}
 	return longest, refusals, <-happened
 }

@@ -25,9 +25,8 @@ import (
 	"granary/internal/shardio"
 )
 
-// placeCmd drives internal/fleet itself against a cluster's host processes. It
-// deletes each bundle once it has read it back, so it can place more full bundles
-// than the machine could hold.
+// placeCmd calls package shardio directly against a cluster's hosts. It deletes each bundle once it has read it back,
+// so it can place more full bundles than the machine could store.
 type placeCmd struct {
 	Seed     uint64        `default:"${seed}" help:"Decides all data, the arrivals and which hosts are slow."`
 	Bundle   size          `default:"64MB" help:"Size of a bundle."`
@@ -42,7 +41,7 @@ func (c *placeCmd) Run(ctx context.Context, out *figures) error {
 	fmt.Println("seed", c.Seed)
 	out.set("seed", c.Seed)
 	return c.Target.with(func(t *target) error {
-		control, secret, err := t.asNode()
+		control, secret, err := t.connectAsNode()
 		if err != nil {
 			return err
 		}
@@ -73,8 +72,8 @@ func hostsUp(ctx context.Context, c *remote.Client) (*remote.Roster, error) {
 	}
 }
 
-// placer stands in for the stagers and gateways, each with scores of its own.
-// Its roster is that of the healthy fleet, so only those scores reveal a slow host.
+// placer stands in for the stagers and gateways, each of which scores the hosts for itself. Its roster always shows
+// every host as healthy, so only those scores can reveal a slow one.
 type placer struct {
 	*placeCmd
 	secret            rpc.Secret
@@ -99,11 +98,11 @@ func (p *placer) runCase(ctx context.Context, t *target, condition string, out *
 		p.stagers[i].Self = func() catalog.NodeID { return m.ID }
 	}
 	hosts := piece.Client{RPC: client}
-	if err := p.offer(ctx, hosts, 2*time.Second, &samples{}); err != nil { // so that the slowness comes as a surprise
+	if err := p.offer(ctx, hosts, 2*time.Second, &samples{}); err != nil { // The scores are first trained on healthy hosts, so that the slow ones come as a surprise.
 		return err
 	}
 	s := &samples{}
-	spent, err := t.spend(func() error {
+	spent, err := t.measureUsage(func() error {
 		return p.under(t, condition, func() error { return p.offer(ctx, hosts, p.Duration, s) })
 	})
 	p.deletes.Wait()
@@ -137,8 +136,8 @@ func (p *placer) under(t *target, condition string, job func() error) (err error
 	return errors.Join(job(), t.cluster.Sim(append([]string{"reset"}, all...)...))
 }
 
-// ref's generation is one that the catalog will never reach, so the hub leaves its shards alone.
-// ref describes random bytes, which have no chunk table.
+// ref describes a bundle of random bytes, which has no chunk table. Its generation is one that the catalog will never
+// reach, so the hub leaves its shards alone.
 func (p *placer) ref() bundle.Ref {
 	return bundle.Ref{Gen: 1<<62 + p.rng.Uint64N(1<<16), BodyLen: uint32(p.Bundle)}
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -60,13 +59,13 @@ func (c *releaseCmd) withKill(ctx context.Context, t *target, repo string, sums 
 	if t.cluster == nil {
 		return errors.New("killing a gateway needs a cluster on this machine")
 	}
-	front, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return err
 	}
-	defer front.Close()
-	go balance(front, t.endpoints)
-	t.endpoints = []string{"http://" + front.Addr().String()}
+	defer listener.Close()
+	go balance(listener, t.endpoints)
+	t.endpoints = []string{"http://" + listener.Addr().String()}
 	run := func(name string) (float64, error) {
 		if err := t.dropCaches(); err != nil {
 			return 0, err
@@ -91,9 +90,9 @@ func (c *releaseCmd) withKill(ctx context.Context, t *target, repo string, sums 
 }
 
 // balance gives connections to the gateways in turn, skipping those that refuse.
-func balance(front net.Listener, gateways []string) {
+func balance(listener net.Listener, gateways []string) {
 	for turn := 0; ; turn++ {
-		client, err := front.Accept()
+		client, err := listener.Accept()
 		if err != nil {
 			return
 		}
@@ -122,7 +121,8 @@ func (c *releaseCmd) divideCores(t *target) (err error) {
 	taken := 0
 	for _, n := range append(t.cluster.Nodes(""), cluster.Node{PID: os.Getpid()}) {
 		if n.Role == "gateway" {
-			err, taken = errors.Join(err, pin(n.PID, taken, taken+each)), taken+each
+			err = errors.Join(err, pin(n.PID, taken, taken+each))
+			taken += each
 		} else {
 			err = errors.Join(err, pin(n.PID, 3*c.Cores, runtime.NumCPU()))
 		}
@@ -130,8 +130,9 @@ func (c *releaseCmd) divideCores(t *target) (err error) {
 	return err
 }
 
-// besideCrowd runs job while the crowd pulls again and again. The crowd is another process, to have other cores.
-func (c *releaseCmd) besideCrowd(ctx context.Context, t *target, repo string, out *figures, job func() error) error {
+// duringRelease runs job while the crowd pulls again and again. The crowd runs in another process, so that it can be
+// kept on other cores.
+func (c *releaseCmd) duringRelease(ctx context.Context, t *target, repo string, out *figures, job func() error) error {
 	crowd := exec.CommandContext(ctx, "taskset", "-c", fmt.Sprintf("%d-%d", c.Cores, 3*c.Cores-1), os.Args[0], "pull", "--attach", t.cluster.Dir,
 		"--binary", c.Target.Binary, "--work", t.work, "--repo", repo, "--caches=kept", "--slow-share=0", "--passes=1000", "--pullers", strconv.Itoa(c.Crowd.Pullers))
 	crowd.Stderr = os.Stderr
@@ -140,7 +141,7 @@ func (c *releaseCmd) besideCrowd(ctx context.Context, t *target, repo string, ou
 	}
 	clock.Sleep(ctx, 3*c.Crowd.Spread)
 	var seconds float64
-	spent, err := t.spend(func() (err error) {
+	spent, err := t.measureUsage(func() (err error) {
 		seconds, err = timed(job)
 		return err
 	})
@@ -152,13 +153,14 @@ func (c *releaseCmd) besideCrowd(ctx context.Context, t *target, repo string, ou
 	return err
 }
 
-// withLookups times the metadata requests of latecomers, who take no bytes and so are not slowed by their own cores.
+// withLookups times the metadata requests of clients that arrive during the release. They fetch no file's bytes, so
+// that their own processor time does not distort the figures.
 func (c *releaseCmd) withLookups(ctx context.Context, t *target, repo string, out *figures) error {
 	if err := errors.Join(c.divideCores(t), t.dropCaches()); err != nil {
 		return err
 	}
 	m, late := &meter{}, crowd{Pullers: c.Latecomers, Spread: 10 * time.Second, AtOnce: 8, NoBytes: true}
-	err := c.besideCrowd(ctx, t, repo, out, func() error { return late.run(ctx, t, repo, nil, m, &sync.Map{}) })
+	err := c.duringRelease(ctx, t, repo, out, func() error { return late.run(ctx, t, repo, nil, m, &sync.Map{}) })
 	m.print()
 	out.set("metadata_p50_ms", 1000*m.median("metadata_s"))
 	out.set("metadata_p99_ms", 1000*m.quantile("metadata_s", 0.99))
@@ -188,68 +190,10 @@ func (c *releaseCmd) withPushes(ctx context.Context, t *target, repo string, cp 
 	if err := errors.Join(pushes("first_s", 1), pushes("usual_s", c.Pushes)); err != nil {
 		return err
 	}
-	err = c.besideCrowd(ctx, t, repo, out, func() error { return pushes("during_s", c.Pushes) })
+	err = c.duringRelease(ctx, t, repo, out, func() error { return pushes("during_s", c.Pushes) })
 	times.print()
 	out.set("usual_p99_s", times.quantile("usual_s", 0.99))
 	out.set("during_p99_s", times.quantile("during_s", 0.99))
 	out.set("during_x", times.quantile("during_s", 0.99)/times.quantile("usual_s", 0.99))
 	return err
-}
-
-// rangesCmd times plain GETs from cold and from warm caches.
-type rangesCmd struct {
-	Reads  int         `default:"100" help:"Small ranges to read, each from dropped caches and then again."`
-	Length size        `default:"8KiB" help:"Length of each."`
-	Data   dataFlags   `embed:""`
-	Target targetFlags `embed:""`
-	Slow   slowFlags   `embed:""`
-}
-
-func (c *rangesCmd) Run(ctx context.Context, out *figures) error {
-	rng := c.Data.random(out)
-	return c.Target.with(func(t *target) error {
-		repo, cp, times := t.repo(), c.Data.checkpoint(rng), &samples{}
-		file := cp.Files[0]
-		for _, f := range cp.Files {
-			if f.Size() > file.Size() {
-				file = f
-			}
-		}
-		want, readErr := io.ReadAll(file.Reader())
-		_, pushErr := push(ctx, t.client(0, nil), repo, cp.Files)
-		_, drainErr := t.drain()
-		if err := errors.Join(readErr, pushErr, drainErr); err != nil {
-			return err
-		}
-		read := func(name string, gateway int, off, n int64) error {
-			if err := t.dropCaches(); err != nil {
-				return err
-			}
-			for _, state := range []string{"cold_", "warm_"} {
-				start := time.Now()
-				got, _, err := t.client(gateway, nil).Read(ctx, repo, "main", file.Name, off, n)
-				times.add(state+name+"_ms", 1000*time.Since(start).Seconds())
-				if err != nil || !bytes.Equal(got, want[off:off+n]) {
-					return fmt.Errorf("%d bytes at %d are wrong or missing: %w", n, off, err)
-				}
-			}
-			return nil
-		}
-		offsets, n := rand.New(rand.NewPCG(rng.Uint64(), 0)), min(int64(c.Length), file.Size())
-		err := c.Slow.on(t, rng).during(func() (err error) {
-			for i := 0; i < c.Reads && err == nil; i++ {
-				err = read("range", i, offsets.Int64N(file.Size()-n+1), n)
-			}
-			for i := 0; i < 4 && err == nil; i++ {
-				err = read("file", i, 0, file.Size())
-			}
-			return err
-		})
-		times.print()
-		for _, name := range []string{"cold_range", "warm_range", "cold_file", "warm_file"} {
-			out.set(name+"_p50_ms", times.median(name+"_ms"))
-			out.set(name+"_p99_ms", times.quantile(name+"_ms", 0.99))
-		}
-		return err
-	})
 }

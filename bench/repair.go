@@ -17,8 +17,8 @@ type repairCmd struct {
 	Target targetFlags `embed:""`
 }
 
-// Run reports the time from the loss until every bundle has 30 shards again, and
-// what the hosts moved for each byte that the lost ones held.
+// Run reports the time from the loss until every bundle has 30 shards again, and the bytes that the hosts moved for
+// each byte that the lost ones stored.
 func (c *repairCmd) Run(ctx context.Context, out *figures) error {
 	rng := c.Data.random(out)
 	cp := c.Data.checkpoint(rng)
@@ -39,9 +39,10 @@ func (c *repairCmd) Run(ctx context.Context, out *figures) error {
 		}
 		rng.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
 		var lost []string
-		var held int64
+		var stored int64
 		for _, h := range hosts[:min(c.Lose, len(hosts))] {
-			lost, held = append(lost, h.Name), held+h.StoredBytes
+			lost = append(lost, h.Name)
+			stored += h.StoredBytes
 		}
 		start := time.Now()
 		if c.Drain {
@@ -53,38 +54,40 @@ func (c *repairCmd) Run(ctx context.Context, out *figures) error {
 			return err
 		}
 		var noticed time.Duration
-		spent, err := t.spend(func() (err error) { noticed, err = awaitRepair(t.cluster, lost, start); return err })
+		spent, err := t.measureUsage(func() (err error) { noticed, err = awaitRepair(t.cluster, lost, start); return err })
 		if err != nil {
 			return err
 		}
 		whole := time.Since(start)
-		out.set("lost_gb", gb(held))
+		out.set("lost_gb", gb(stored))
 		out.set("noticed_s", noticed.Seconds())
 		out.set("whole_s", whole.Seconds())
-		out.set("read_x", float64(spent.hostOut)/float64(held))
-		out.set("written_x", float64(spent.hostIn)/float64(held))
+		out.set("read_x", float64(spent.hostOut)/float64(stored))
+		out.set("written_x", float64(spent.hostIn)/float64(stored))
 		_, err = t.cluster.Granary("fsck", "--deep")
 		return err
 	})
 }
 
-// awaitRepair returns how long after start the hub gave the hosts up.
+// awaitRepair waits until every bundle is whole without the lost hosts. It returns how long after start the hub gave
+// those up.
 func awaitRepair(c *cluster.Cluster, lost []string, start time.Time) (noticed time.Duration, _ error) {
 	for ; time.Since(start) < 6*cluster.Patience; time.Sleep(200 * time.Millisecond) {
 		var st leaderapi.Status
 		if err := c.JSON(&st, "status", "--json"); err != nil {
 			return 0, err
 		}
-		given, whole := true, st.Bundles.Degraded == 0
+		givenUp, whole := true, st.Bundles.Degraded == 0
 		for _, n := range st.Nodes {
 			if slices.Contains(lost, n.Name) {
-				given, whole = given && (n.Draining || n.State == leaderapi.Lost), whole && n.PiecesLeft == 0
+				givenUp = givenUp && (n.Draining || n.State == leaderapi.Lost)
+				whole = whole && n.PiecesLeft == 0
 			}
 		}
-		if given && noticed == 0 {
+		if givenUp && noticed == 0 {
 			noticed = time.Since(start)
 		}
-		if given && whole {
+		if givenUp && whole {
 			return noticed, nil
 		}
 	}

@@ -32,7 +32,7 @@ func (f roughFlags) during(t *target, rng *rand.Rand, job func() error) error {
 	}
 	rng = rand.New(rand.NewPCG(rng.Uint64(), 0))
 	return slow.during(func() error {
-		return meanwhile(job, func(done <-chan struct{}) error {
+		return withBackground(job, func(done <-chan struct{}) error {
 			for next := time.Now(); ; next = next.Add(time.Duration(float64(f.RestartEvery) * (2 + 2*rng.Float64()) / 3)) {
 				select {
 				case <-done:

@@ -49,8 +49,8 @@ type blob struct {
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// race is what the servers of one comparison share.
-type race struct {
+// comparison is what the timings of Granary and of nginx share.
+type comparison struct {
 	*serveCmd
 	out       *figures
 	dir       string
@@ -70,10 +70,10 @@ func (c *serveCmd) Run(ctx context.Context, out *figures) error {
 		if _, err := push(ctx, t.client(0, nil), repo, cp.Files); err != nil {
 			return err
 		}
-		r := &race{serveCmd: c, out: out, dir: t.work}
+		r := &comparison{serveCmd: c, out: out, dir: t.work}
 		_, drainErr := t.drain()
 		_, checkErr := download(ctx, t.client(0, nil), repo, digests(cp), false)
-		if err := errors.Join(drainErr, checkErr, r.collect(ctx, t.client(0, nil), repo), r.certify(), t.cluster.Terminate("gateway-0")); err != nil {
+		if err := errors.Join(drainErr, checkErr, r.collect(ctx, t.client(0, nil), repo), r.writeCertificate(), t.cluster.Terminate("gateway-0")); err != nil {
 			return err
 		}
 		if err := pin(os.Getpid(), c.Cores, runtime.NumCPU()); err != nil {
@@ -106,7 +106,7 @@ func pin(pid, from, to int) (err error) {
 }
 
 // collect fetches the ranges of each file's first reconstruction, and saves them for nginx.
-func (r *race) collect(ctx context.Context, client *stockmimic.Client, repo string) error {
+func (r *comparison) collect(ctx context.Context, client *stockmimic.Client, repo string) error {
 	snapshot, err := client.Snapshot(ctx, repo, "main")
 	if err != nil {
 		return err
@@ -143,8 +143,9 @@ func (r *race) collect(ctx context.Context, client *stockmimic.Client, repo stri
 	return nil
 }
 
-// certify borrows the standard library's certificate for 127.0.0.1.
-func (r *race) certify() error {
+// writeCertificate writes the standard library's test certificate for 127.0.0.1 to files, and makes the clients trust
+// it.
+func (r *comparison) writeCertificate() error {
 	s := httptest.NewTLSServer(nil)
 	defer s.Close()
 	r.trust = &tls.Config{RootCAs: x509.NewCertPool(), MinVersion: tls.VersionTLS13}
@@ -166,7 +167,7 @@ http {
 }
 `
 
-func (r *race) nginx(ctx context.Context, name, address, sendfile string, secure bool) error {
+func (r *comparison) nginx(ctx context.Context, name, address, sendfile string, secure bool) error {
 	base, path := "http://"+address, filepath.Join(r.dir, "nginx.conf")
 	if secure {
 		base, address = "https://"+address, address+" ssl"
@@ -182,7 +183,7 @@ func (r *race) nginx(ctx context.Context, name, address, sendfile string, secure
 }
 
 // time starts a server on its cores, warms it, and records its rate and its processor time.
-func (r *race) time(ctx context.Context, name, base string, command ...string) error {
+func (r *comparison) time(ctx context.Context, name, base string, command ...string) error {
 	server := exec.Command("taskset", append([]string{"-c", fmt.Sprint("0-", r.Cores-1)}, command...)...)
 	server.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	if err := server.Start(); err != nil {
@@ -204,14 +205,14 @@ func (r *race) time(ctx context.Context, name, base string, command ...string) e
 	if _, err := r.load(ctx, client, base, r.For/2); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
-	before, start := familyCPU(server.Process.Pid), time.Now()
+	before, start := cpuWithChildren(server.Process.Pid), time.Now()
 	bytes, err := r.load(ctx, client, base, r.For)
 	r.out.set(name+"_gb_per_s", gb(bytes)/time.Since(start).Seconds())
-	r.out.set(name+"_cpu_s_per_gb", (familyCPU(server.Process.Pid)-before)/gb(bytes))
+	r.out.set(name+"_cpu_s_per_gb", (cpuWithChildren(server.Process.Pid)-before)/gb(bytes))
 	return err
 }
 
-func (r *race) load(ctx context.Context, client *stockmimic.Client, base string, d time.Duration) (int64, error) {
+func (r *comparison) load(ctx context.Context, client *stockmimic.Client, base string, d time.Duration) (int64, error) {
 	var total atomic.Int64
 	g, ctx := errgroup.WithContext(ctx)
 	end := time.Now().Add(d)
@@ -237,8 +238,8 @@ func (r *race) load(ctx context.Context, client *stockmimic.Client, base string,
 	return total.Load(), err
 }
 
-// familyCPU is the processor time of a process and of the children that its first thread started.
-func familyCPU(pid int) float64 {
+// cpuWithChildren returns the processor seconds of a process and of the children that its first thread started.
+func cpuWithChildren(pid int) float64 {
 	seconds := cpuSeconds(pid)
 	children, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", pid))
 	for text := range strings.FieldsSeq(string(children)) {

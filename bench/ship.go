@@ -98,8 +98,8 @@ func (r shipRun) part(name string, job func() error) error {
 	return nil
 }
 
-// sized returns the flags of a cluster for checkpoints of that total size. Its stagers together hold
-// twice as much, and its caches together the given share.
+// sized returns the flags of a cluster for checkpoints whose total size is inUse. Its stagers together have room for
+// twice that, and its gateways' caches together for cacheShare of it.
 func (f targetFlags) sized(inUse int64, cacheShare float64) targetFlags {
 	const leastCache, leastStaging = 64 << 20, 128 << 20
 	f.CacheSize = fmt.Sprint(max(int64(cacheShare*float64(inUse))/int64(f.Gateways), leastCache))
@@ -200,7 +200,7 @@ func (r shipRun) addCPU(name string, spent usage, bytes int64) {
 	}
 }
 
-// report ends with the headline.
+// report sets the figures of the last line, ending with the headline figure.
 func (r shipRun) report(out *figures) {
 	medians := func(names ...string) {
 		for _, name := range names {

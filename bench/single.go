@@ -63,7 +63,7 @@ func (r singleRun) compare(ctx context.Context, yardstick *target) error {
 			return err
 		}
 		before, seconds := status.UniqueBytes, 0.0
-		spent, err := r.hub.spend(func() (err error) {
+		spent, err := r.hub.measureUsage(func() (err error) {
 			if seconds, err = onHub.upload(ctx, 0, f); err == nil {
 				status, err = r.hub.drain()
 			}

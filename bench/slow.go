@@ -32,8 +32,8 @@ type slowHosts struct {
 	rng     *rand.Rand
 	n, next int
 
-	mu    sync.Mutex // held while a host changes
-	hosts []string   // the first n are slow, and the kind goes by position
+	mu    sync.Mutex // locked while a host is changed
+	hosts []string   // the first n are slow, and each one's index modulo 3 says in which way
 }
 
 func (f slowFlags) on(t *target, rng *rand.Rand) *slowHosts {
@@ -61,11 +61,11 @@ func (s *slowHosts) during(job func() error) (err error) {
 			return err
 		}
 	}
-	return meanwhile(job, s.move)
+	return withBackground(job, s.move)
 }
 
-// meanwhile runs job, and beside it background, which must return once done is closed.
-func meanwhile(job func() error, background func(done <-chan struct{}) error) error {
+// withBackground runs job, and beside it background, which must return once done is closed.
+func withBackground(job func() error, background func(done <-chan struct{}) error) error {
 	done, ended := make(chan struct{}), make(chan error)
 	go func() { ended <- background(done) }()
 	err := job()

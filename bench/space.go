@@ -19,7 +19,8 @@ type spaceCmd struct {
 	Target    targetFlags       `embed:""`
 }
 
-// Run takes the first version's stored size for the live bytes, since all versions compress alike.
+// Run takes the stored size of the first version as the size of the live data at any time, since all versions compress
+// alike.
 func (c *spaceCmd) Run(ctx context.Context, out *figures) error {
 	if !c.Target.isNew() {
 		return errors.New("this benchmark needs a cluster of its own")
@@ -91,7 +92,7 @@ func (s *spaceRun) timeClients(ctx context.Context, when string) error {
 		return err
 	}
 	var pulled float64
-	spent, err := s.hub.spend(func() (err error) {
+	spent, err := s.hub.measureUsage(func() (err error) {
 		pulled, err = s.hub.download(ctx, 1, s.user.repo, digests(s.folder.Checkpoint))
 		return err
 	})
@@ -104,7 +105,7 @@ func (s *spaceRun) timeClients(ctx context.Context, when string) error {
 
 func (s *spaceRun) timePush(ctx context.Context, when string) error {
 	var pushed float64
-	spent, err := s.hub.spend(func() (err error) {
+	spent, err := s.hub.measureUsage(func() (err error) {
 		if pushed, err = s.pushNext(ctx); err == nil {
 			_, err = s.hub.drain()
 		}
@@ -127,16 +128,17 @@ func (s *spaceRun) stored() (unique, onHosts float64, _ error) {
 	return float64(status.UniqueBytes), float64(sum.StoredBytes), err
 }
 
-// cleanUp runs four passes, a grace apart. The first retires. The second deletes whole bundles, and compacts those of good
-// yield. The third compacts the rest, and the last deletes their old generations. A pass that compacts reports
-// what the hosts sent and received, for each byte by which it shrinks their shards.
+// cleanUp runs four cleanup passes, with the grace period between them. The first retires the unused bundles and
+// chunks. The second deletes whole bundles, and compacts those in which that frees the most. The third compacts the
+// rest, and the last deletes their old generations. For a pass that compacts, it reports what the hosts sent and
+// received for each byte that was freed on them.
 func (s *spaceRun) cleanUp() error {
 	for i, name := range []string{"retired", "by_yield", "overdue", "end"} {
 		if i > 0 {
 			time.Sleep(s.Grace)
 		}
 		var r leaderapi.GCReport
-		spent, err := s.hub.spend(func() error { return s.hub.cluster.JSON(&r, "gc", "--json") })
+		spent, err := s.hub.measureUsage(func() error { return s.hub.cluster.JSON(&r, "gc", "--json") })
 		if err != nil {
 			return err
 		}
@@ -155,22 +157,23 @@ func (s *spaceRun) cleanUp() error {
 	return nil
 }
 
-// timeDuringCompaction runs the pass that retires, and times the clients from a second into the next.
+// timeDuringCompaction runs the cleanup pass that retires unused data. It then starts the pass that compacts, and times
+// the clients while that runs.
 func (s *spaceRun) timeDuringCompaction(ctx context.Context) error {
 	if _, err := s.hub.cluster.Granary("gc"); err != nil {
 		return err
 	}
 	time.Sleep(s.Grace)
-	began, pass := time.Now(), make(chan error, 1)
+	began, passEnded := time.Now(), make(chan error, 1)
 	go func() {
 		_, err := s.hub.cluster.Granary("gc")
-		pass <- err
+		passEnded <- err
 	}()
 	time.Sleep(time.Second)
-	if err := s.timeClients(ctx, "during"); err != nil || len(pass) > 0 {
-		return errors.Join(err, errors.New("the clients did not finish within the pass"), <-pass)
+	if err := s.timeClients(ctx, "during"); err != nil || len(passEnded) > 0 {
+		return errors.Join(err, errors.New("the clients did not finish within the pass"), <-passEnded)
 	}
-	err := <-pass
+	err := <-passEnded
 	s.out.set("pass_s", time.Since(began).Seconds())
 	return err
 }

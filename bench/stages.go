@@ -45,12 +45,14 @@ func (m machineFlags) apply(t *target) (err error) {
 			err = errors.Join(err, pin(n.PID, i*m.GatewayCores, (i+1)*m.GatewayCores))
 		}
 	}
+	if !m.HostsYield {
+		return err
+	}
 	for _, n := range t.cluster.Nodes("host") {
 		threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", n.PID))
 		for _, thread := range threads {
-			if id, _ := strconv.Atoi(thread.Name()); m.HostsYield {
-				err = errors.Join(err, syscall.Setpriority(syscall.PRIO_PROCESS, id, 19))
-			}
+			id, _ := strconv.Atoi(thread.Name())
+			err = errors.Join(err, syscall.Setpriority(syscall.PRIO_PROCESS, id, 19))
 		}
 	}
 	return err
@@ -96,7 +98,8 @@ func (c *stagesCmd) Run(ctx context.Context, out *figures) error {
 		}
 		for _, name := range c.steps() {
 			fmt.Printf("%s: %.2f s (%.2f-%.2f)", name, s.median(name), s.quantile(name, 0), s.quantile(name, 1))
-			if y := name + " yardstick"; !c.Alone {
+			if !c.Alone {
+				y := name + " yardstick"
 				fmt.Printf(", yardstick %.2f s (%.2f-%.2f)", s.median(y), s.quantile(y, 0), s.quantile(y, 1))
 				out.set(name+"_x", s.median(name)/s.median(y))
 			}
@@ -172,7 +175,8 @@ func (c *stagesCmd) chain(ctx context.Context, rng *rand.Rand, s *samples, hub, 
 	return nil
 }
 
-// killing runs push, kills the node that its name asks for meanwhile, and starts it again afterwards.
+// killing runs push. If the push's name has "+kill-ROLE", it kills a node of that role meanwhile, and starts it again
+// afterwards.
 func (c *stagesCmd) killing(ctx context.Context, hub *target, name string, push func() error) error {
 	_, role, ok := strings.Cut(name, "+kill-")
 	if !ok || hub.cluster == nil {
@@ -204,7 +208,7 @@ func measurePush(ctx context.Context, s *samples, name string, r *researcher, f 
 	if c := r.target.cluster; c != nil && strings.Contains(name, "+paused-hosts") {
 		paused = c.Names("host")
 	}
-	spent, err := r.target.spend(func() (err error) {
+	spent, err := r.target.measureUsage(func() (err error) {
 		if paused != nil {
 			err = r.target.cluster.Pause(paused...)
 		}

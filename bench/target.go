@@ -45,18 +45,18 @@ type target struct {
 	endpoints   []string
 	user, token string
 	work        string           // a folder that close removes
-	cluster     *cluster.Cluster // nil if only the public API is within reach
+	cluster     *cluster.Cluster // nil if only the public API can be used
 	bandwidth   int64            // of a healthy host
 	local       bool             // the nodes are processes of this machine
 	stop        func() error
 
 	binary   string
-	replaced map[string]*exec.Cmd // by name, once they have replaced those of `granary up`
-	flags    map[string][]string  // what those were given, by role
+	replaced map[string]*exec.Cmd // the nodes that were started here in place of those of `granary up`, by name
+	flags    map[string][]string  // the extra flags of those nodes, by role
 	lost     []string             // the hosts that are gone for good
 
-	counting sync.Mutex // held while hosts' counters are read
-	killed   usage      // what killed hosts had counted
+	counting sync.Mutex // locked while the hosts' counters are read
+	killed   usage      // the last counters of the hosts that have been killed
 }
 
 // isNew reports whether the hub is a cluster that the benchmark starts itself.

@@ -14,7 +14,8 @@ import (
 	"granary/test/cluster"
 )
 
-// hubRoles leaves out the hosts, which are rented.
+// hubRoles are the roles whose processor time and memory are reported. The hosts are left out, since they are other
+// people's machines.
 var hubRoles = []string{"gateway", "stager", "control"}
 
 // usage is what a cluster has spent so far.
@@ -58,7 +59,7 @@ func (t *target) pid(n cluster.Node) int {
 
 // counters asks one host or stager for the bytes of pieces that it has moved since it started.
 func (t *target) counters(n cluster.Node) (sim.Stats, error) {
-	_, secret, err := t.asNode()
+	_, secret, err := t.connectAsNode()
 	if err != nil {
 		return sim.Stats{}, err
 	}
@@ -67,7 +68,7 @@ func (t *target) counters(n cluster.Node) (sim.Stats, error) {
 	return sim.GetStats.Call(ctx, rpc.NewClient(secret, "bench"), rpc.Peer{Name: n.Name, URL: n.PeerURL}, struct{}{})
 }
 
-// killHost keeps what the host has counted, since its counters die with it.
+// killHost kills a host. It first saves the host's counters, which would be lost with it.
 func (t *target) killHost(name string) error {
 	t.counting.Lock()
 	defer t.counting.Unlock()
@@ -81,8 +82,8 @@ func (t *target) killHost(name string) error {
 	return t.cluster.Kill(name)
 }
 
-// spend returns what the cluster spent during job.
-func (t *target) spend(job func() error) (usage, error) {
+// measureUsage runs job, and returns what the cluster used meanwhile.
+func (t *target) measureUsage(job func() error) (usage, error) {
 	before, err := t.usage()
 	if err != nil {
 		return usage{}, err
@@ -120,7 +121,7 @@ func cpuSeconds(pid int) float64 {
 	return (user + system) / 100
 }
 
-// peaks returns, for each role, the most memory that any of its nodes has held.
+// peaks returns, for each role, the most memory that any of its nodes has had resident.
 func (t *target) peaks() map[string]int64 {
 	if !t.local {
 		return nil

@@ -19,7 +19,8 @@ const (
 	repo           = "admin/model"
 	checkpointSize = 100e6
 	servers        = 6
-	// With no spare host, every bundle loses exactly as many shards as it may.
+	// There are exactly as many hosts as a bundle has shards, so every bundle loses the most shards that it can survive
+	// losing.
 	hosts, destroyed = 30, 20
 )
 
@@ -161,7 +162,7 @@ func (d *demo) pull(ctx context.Context, v *version, flags ...string) (err error
 	return nil
 }
 
-// download uses a server that holds the first version, as the fleet did.
+// download updates one server with the stock client. Like the fleet, that server starts with the first version.
 func (d *demo) download(ctx context.Context) (err error) {
 	c := d.client(0)
 	if _, err := cluster.Output(c.Command(ctx, "hf", "download", repo, "--quiet", "--revision", d.versions[0].commit)); err != nil {

@@ -22,7 +22,8 @@ import (
 // expectedDir holds a node's catalog as it was when the last backup began.
 func (c *runCmd) expectedDir() string { return filepath.Join(c.controls.dir, "expected") }
 
-// backUp times a backup. The writers rest until it has begun, so that a restore can be checked against a follower's catalog.
+// backUp times a backup. The writers pause until it has begun, and a follower's catalog is copied meanwhile, so that a
+// restore can be compared with that copy.
 func (c *runCmd) backUp(ctx context.Context, leader int, note *notes) error {
 	const quiet = 2 * time.Second
 	c.stopWriters()
@@ -30,7 +31,9 @@ func (c *runCmd) backUp(ctx context.Context, leader int, note *notes) error {
 	follower := (leader + 1) % len(c.controls.procs)
 	err := errors.Join(os.RemoveAll(c.expectedDir()), c.controls.procs[follower].Process.Signal(syscall.SIGSTOP))
 	time.Sleep(signalTime)
-	if err = errors.Join(err, linkCatalog(c.controls.nodeDir(follower), c.expectedDir()), c.controls.procs[follower].Process.Signal(syscall.SIGCONT)); err != nil {
+	err = errors.Join(err, linkCatalog(c.controls.nodeDir(follower), c.expectedDir()))
+	err = errors.Join(err, c.controls.procs[follower].Process.Signal(syscall.SIGCONT))
+	if err != nil {
 		return err
 	}
 	note.restart()

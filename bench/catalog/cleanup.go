@@ -21,7 +21,7 @@ import (
 	"granary/internal/piece"
 )
 
-// cleanUp deletes a hundredth of the repositories, and runs two passes. The first retires their bundles and all
+// cleanUp deletes a hundredth of the repositories, and runs two cleanup passes. The first retires their bundles and all
 // dead chunks. The second deletes those bundles, and compacts the others until c.Compactions are done.
 func (c *runCmd) cleanUp(ctx context.Context, note *notes) error {
 	for i := range c.Repos / 100 {
@@ -71,7 +71,7 @@ func (c *runCmd) addStager(ctx context.Context) (stop func(), _ error) {
 	return server.Close, err
 }
 
-// stage takes jobs as a stager would, and does their catalog steps without moving a byte. It stops after
+// stage takes jobs as a stager would, and makes their changes in the catalog without moving any data. It stops after
 // c.Compactions compactions, and returns the time from the first to the last.
 func (c *runCmd) stage(ctx context.Context) (took time.Duration, _ error) {
 	var first time.Time
@@ -105,7 +105,8 @@ func (c *runCmd) stage(ctx context.Context) (took time.Duration, _ error) {
 			first = began
 		}
 		if compacted.Load() > 0 {
-			done, took = done+int(compacted.Load()), time.Since(first)
+			done += int(compacted.Load())
+			took = time.Since(first)
 		}
 	}
 	return took, nil

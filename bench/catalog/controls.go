@@ -53,7 +53,8 @@ func linkCatalog(from, to string) error {
 	}
 	must(0, os.MkdirAll(filepath.Join(to, "db"), 0o700))
 	for _, f := range files {
-		if to := filepath.Join(to, "db", filepath.Base(f)); strings.HasSuffix(f, ".sst") {
+		to := filepath.Join(to, "db", filepath.Base(f))
+		if strings.HasSuffix(f, ".sst") {
 			must(0, os.Link(f, to))
 		} else {
 			must(0, os.WriteFile(to, must(os.ReadFile(f)), 0o600))
@@ -80,7 +81,8 @@ func (c *controls) kill(i int) {
 	if p := c.procs[i]; p != nil {
 		_ = p.Process.Kill()
 		_ = p.Wait()
-		c.peak, c.procs[i] = max(c.peak, peakMemory(p)), nil
+		c.peak = max(c.peak, peakMemory(p))
+		c.procs[i] = nil
 	}
 }
 

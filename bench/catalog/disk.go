@@ -14,7 +14,8 @@ import (
 // diskDir is the first host's folder.
 func (s shape) diskDir() string { return filepath.Join(s.Dir, "host-0") }
 
-// fillDisk gives the first host a sparse file for each of its shards, so that its digests cost what they would.
+// fillDisk gives the first host a sparse file for each of its shards, so that computing its digests takes as long as on
+// a real host.
 func (s shape) fillDisk(ctx context.Context) error {
 	return s.eachBucket(ctx, func(bucket, from, to uint64) error {
 		dir := filepath.Join(s.diskDir(), "pieces-v1", fmt.Sprintf("%012x", bucket))
@@ -40,7 +41,8 @@ func (s shape) eachBucket(ctx context.Context, do func(bucket, from, to uint64) 
 	})
 }
 
-// bareRows visits the rows of the bare generations, which follow the repositories' own.
+// bareRows visits the rows of the generations that --bare adds. Their numbers follow those of the repositories'
+// bundles.
 func (s shape) bareRows(visit func(key, value []byte) error) error {
 	for i := uint64(s.Repos * bundlesPerRepo); i < s.bundles(); i++ {
 		c := upload(firstGen+i, bundleHash(i))

@@ -22,41 +22,41 @@ import (
 	"granary/internal/rpc"
 )
 
-// fleet is 600 stand-ins for hosts. They answer probes, inventories and deletes as if they held every bundle's
-// shards. Only the shards of backups are real.
+// fleet is 600 fake hosts. They answer probes, inventories and deletes as if they stored every bundle's shards. Only
+// the shards of backups are real. A generation that the load command made is called loaded.
 type fleet struct {
-	hosts   [hosts]*standIn
-	deleted []atomic.Uint32 // for each loaded generation, a bit for each shard
-	disk    *piece.Store    // the first host's loaded shards, which are never deleted from it
+	hosts   [hosts]*fakeHost
+	deleted []atomic.Uint32 // for each loaded generation, a bit for each shard that has been deleted
+	disk    *piece.Store    // the first host's loaded shards as real files, which are never deleted
 }
 
-type standIn struct {
+type fakeHost struct {
 	*fleet
-	number int
-	dir    string // of its backups
-	server *httptest.Server
-	down   atomic.Bool
-	life   atomic.Pointer[life]
+	number  int
+	dir     string // of its backups
+	server  *httptest.Server
+	down    atomic.Bool
+	process atomic.Pointer[process]
 
 	mu    sync.Mutex
 	sums  []piece.Digest // of the loaded shards, by bucket
-	added []piece.Info   // the shards since the load, in order
+	added []piece.Info   // the shards that were placed during this run, by generation
 }
 
-// life is what a restart replaces.
-type life struct {
+// process is the part of a fake host that a restart replaces.
+type process struct {
 	boot    uint64
 	backups *piece.Store
 	routes  *http.ServeMux
 }
 
-// hostLink is what the shards of backups pass through.
+// hostLink is the latency and bandwidth with which a host sends and receives the shards of backups.
 var hostLink = sim.Faults{Latency: 50 * time.Millisecond, Bandwidth: 12_500_000}
 
 func startFleet(ctx context.Context, hub shape, secret rpc.Secret, backupsDir string) (*fleet, error) {
 	f := &fleet{deleted: make([]atomic.Uint32, hub.bundles()), disk: must(piece.Open(hub.diskDir(), 0))}
 	for i := range f.hosts {
-		h := &standIn{fleet: f, number: i, dir: filepath.Join(backupsDir, hostName(i)),
+		h := &fakeHost{fleet: f, number: i, dir: filepath.Join(backupsDir, hostName(i)),
 			sums: make([]piece.Digest, (firstGen+hub.bundles())>>bucketBits+1)}
 		h.restart()
 		h.server, f.hosts[i] = httptest.NewServer(secret.Identity(hostName(i)).Guard(h)), h
@@ -73,7 +73,7 @@ func startFleet(ctx context.Context, hub shape, secret rpc.Secret, backupsDir st
 	})
 }
 
-// join gives the catalog the hosts' addresses. It then counts their shards at once, as if they had never restarted.
+// join gives the catalog the hosts' addresses. It also records them as verified, so that their shards count at once.
 func (f *fleet) join(ctx context.Context, c *remote.Client) error {
 	add := hostNodes()
 	for i, h := range f.hosts {
@@ -126,7 +126,7 @@ func shardOn(host int, gen uint64) (piece.Info, bool) {
 
 func (f *fleet) endOfLoad() uint64 { return firstGen + uint64(len(f.deleted)) }
 
-func (h *standIn) restart() {
+func (h *fakeHost) restart() {
 	backups, mux, pieces := must(piece.Open(h.dir, 0)), http.NewServeMux(), http.NewServeMux()
 	backups.Register(pieces)
 	mux.Handle(piece.PiecePath, sim.New(hostName(h.number), hostLink, nil).Wrap(pieces))
@@ -136,34 +136,35 @@ func (h *standIn) restart() {
 	rpc.Method[piece.Range, piece.ListPage]("/v1/list").Handle(mux, h.list)
 	rpc.Method[[]piece.Name, struct{}]("/v1/delete").Handle(mux, h.delete)
 	piece.DigestMethod.Handle(mux, h.digests)
-	h.life.Store(&life{must(backups.Health()).Boot, backups, mux})
+	h.process.Store(&process{must(backups.Health()).Boot, backups, mux})
 }
 
-func (h *standIn) boot() uint64 { return h.life.Load().boot }
+func (h *fakeHost) boot() uint64 { return h.process.Load().boot }
 
-func (h *standIn) diskID() uint64 { return uint64(h.number + 1) }
+func (h *fakeHost) diskID() uint64 { return uint64(h.number + 1) }
 
-func (h *standIn) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (h *fakeHost) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if h.down.Load() {
 		panic(http.ErrAbortHandler)
 	}
-	h.life.Load().routes.ServeHTTP(w, r)
+	h.process.Load().routes.ServeHTTP(w, r)
 }
 
 // findAdded finds the first added shard from a generation on. The caller holds h.mu.
-func (h *standIn) findAdded(gen uint64) (int, bool) {
+func (h *fakeHost) findAdded(gen uint64) (int, bool) {
 	return slices.BinarySearchFunc(h.added, gen, func(p piece.Info, gen uint64) int { return cmp.Compare(p.Name.Gen, gen) })
 }
 
 // addedIn returns the added shards in a range. The caller holds h.mu.
-func (h *standIn) addedIn(r piece.Range) []piece.Info {
+func (h *fakeHost) addedIn(r piece.Range) []piece.Info {
 	from, _ := h.findAdded(r.FromGen)
 	to, _ := h.findAdded(r.ToGen)
 	return h.added[from:max(from, to)]
 }
 
-// digests takes ranges that split no bucket's loaded shards, as the leader's do.
-func (h *standIn) digests(ctx context.Context, ranges []piece.Range) (d piece.Digests, err error) {
+// digests answers from sums that are kept for whole buckets, so no range may split a bucket's loaded shards. The
+// leader's never do.
+func (h *fakeHost) digests(ctx context.Context, ranges []piece.Range) (d piece.Digests, err error) {
 	d.Sums = make([]piece.Digest, len(ranges))
 	if h.number == 0 {
 		if d, err = h.disk.Digests(ctx, ranges); err != nil {
@@ -182,9 +183,9 @@ func (h *standIn) digests(ctx context.Context, ranges []piece.Range) (d piece.Di
 	return d, nil
 }
 
-func (h *standIn) list(_ context.Context, r piece.Range) (page piece.ListPage, _ error) {
+func (h *fakeHost) list(_ context.Context, r piece.Range) (page piece.ListPage, _ error) {
 	if r.FromGen >= piece.Reserved {
-		return h.life.Load().backups.List(r)
+		return h.process.Load().backups.List(r)
 	}
 	if r.After != nil {
 		r.FromGen = max(r.FromGen, r.After.Gen+1)
@@ -200,7 +201,7 @@ func (h *standIn) list(_ context.Context, r piece.Range) (page piece.ListPage, _
 	return piece.ListPage{Boot: h.boot(), Pieces: all[:min(len(all), piece.MaxBatch)], More: len(all) > piece.MaxBatch}, nil
 }
 
-func (h *standIn) delete(_ context.Context, names []piece.Name) (none struct{}, err error) {
+func (h *fakeHost) delete(_ context.Context, names []piece.Name) (none struct{}, err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, name := range names {
@@ -208,7 +209,7 @@ func (h *standIn) delete(_ context.Context, names []piece.Name) (none struct{}, 
 		p, loaded := shardOn(h.number, name.Gen)
 		switch bit := uint32(1) << name.Index; {
 		case name.Gen >= piece.Reserved:
-			err = cmp.Or(err, h.life.Load().backups.Delete(name))
+			err = cmp.Or(err, h.process.Load().backups.Delete(name))
 		case added:
 			h.added = slices.Delete(h.added, at, at+1)
 		case loaded && name.Gen < h.endOfLoad() && h.deleted[name.Gen-firstGen].Or(bit)&bit == 0:

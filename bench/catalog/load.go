@@ -25,9 +25,9 @@ import (
 	"granary/internal/format/xet"
 )
 
-// loadCmd runs every command through the state machine. One machine would take
-// hours, so each part of the repositories gets its own, and their rows are merged.
-// Finished parts are kept, so an interrupted load carries on.
+// loadCmd builds the catalog by running every command through the real state machine. A single state machine would take
+// hours, so the repositories are divided into parts, each part gets its own, and their rows are merged. Finished parts
+// stay on the disk, so an interrupted load can be resumed.
 type loadCmd struct {
 	shape
 	Workers int `default:"16" help:"State machines running at once."`
@@ -100,7 +100,7 @@ func loadPart(ctx context.Context, dir string, from, to int) error {
 			must(backup.Apply(db, commit))
 		}
 	}
-	// Each part remembers its own latest results, which the whole has no use for.
+	// The tables of recent commands' results are dropped, since they would conflict between the parts.
 	err = errors.Join(db.DeleteRange([]byte{0x11}, []byte{0x13}, pebble.NoSync), db.Compact(ctx, []byte{0}, []byte{0xff}, false), db.Close(), ctx.Err())
 	if err != nil {
 		return err
@@ -126,23 +126,30 @@ func (s shape) merge(parts []string, dir string) error {
 		}
 		defer db.Close()
 		m := *catalog.NewView(db).Meta()
-		m.LastCommand, m.Bundles, m.Placed = m.LastCommand+total.LastCommand, m.Bundles+total.Bundles, m.Placed+total.Placed
-		m.UniqueBytes, m.LogicalBytes = m.UniqueBytes+total.UniqueBytes, m.LogicalBytes+total.LogicalBytes
+		m.LastCommand += total.LastCommand
+		m.Bundles += total.Bundles
+		m.Placed += total.Placed
+		m.UniqueBytes += total.UniqueBytes
+		m.LogicalBytes += total.LogicalBytes
 		total = m
 		it := must(db.NewIter(nil))
 		defer it.Close()
 		it.First()
 		iters = append(iters, it)
 	}
-	total.Bundles, total.Placed, total.LastID = total.Bundles+int64(s.Bare), total.Placed+int64(s.Bare), max(total.LastID, firstGen+s.bundles())
+	total.Bundles += int64(s.Bare)
+	total.Placed += int64(s.Bare)
+	total.LastID = max(total.LastID, firstGen+s.bundles())
 	beforeBare, _ := storage.RowOfGeneration(storage.Generation{Ref: ref(uint64(firstGen+s.Repos*bundlesPerRepo-1), xet.Hash{})})
 	byKey := func(a, b *pebble.Iterator) int { return bytes.Compare(a.Key(), b.Key()) }
 	rows := func(visit func(key, value []byte) error) error {
 		var last []byte
 		for slices.SortFunc(iters, byKey); len(iters) > 0; {
 			it := iters[0]
-			if value := it.Value(); !bytes.Equal(it.Key(), last) {
-				if last = append(last[:0], it.Key()...); bytes.Equal(last, metaKey) {
+			if !bytes.Equal(it.Key(), last) {
+				last = append(last[:0], it.Key()...)
+				value := it.Value()
+				if bytes.Equal(last, metaKey) {
 					value = catalog.Marshal(total)
 				}
 				err := visit(last, value)

@@ -25,9 +25,9 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	var cli struct {
-		Load   loadCmd   `cmd:"" help:"Build a catalog with the real state machine."`
-		Run    runCmd    `cmd:"" help:"Start five control nodes on it, and time commits through a series of events."`
-		Survey surveyCmd `cmd:"" help:"Time the search for dead chunks."`
+		Load       loadCmd       `cmd:"" help:"Build a catalog with the real state machine."`
+		Run        runCmd        `cmd:"" help:"Start five control nodes on it, and time commits through a series of events."`
+		DeadChunks deadChunksCmd `cmd:"" name:"survey" help:"Time the search for dead chunks."`
 	}
 	k := kong.Parse(&cli, kong.BindTo(ctx, (*context.Context)(nil)))
 	k.FatalIfErrorf(k.Run())

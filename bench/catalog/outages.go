@@ -76,14 +76,16 @@ func (c *runCmd) cutOff(ctx context.Context, note *notes) {
 	note.lap("healthy")
 }
 
-// scatter takes one shard from each bucket of each host, and times an inventory of them all. Every bucket differs
-// like this after a restore of a backup that is older than the last cleanup pass. The damage stays, so it goes last.
+// scatter deletes one shard from each bucket of each host, and times an inventory of all hosts. Every bucket differs
+// from the catalog in this way after restoring a backup that is older than the last cleanup pass. The damage is not
+// repaired, so this event must come last.
 func (c *runCmd) scatter(ctx context.Context, note *notes) {
 	for _, h := range c.fleet.hosts {
 		var names []piece.Name
 		for gen := uint64(firstGen); gen < c.fleet.endOfLoad(); gen++ {
 			if p, ok := shardOn(h.number, gen); ok && p.Name.Index == 0 {
-				names, gen = append(names, p.Name), gen|(1<<bucketBits-1)
+				names = append(names, p.Name)
+				gen |= 1<<bucketBits - 1 // Skip the rest of the bucket.
 			}
 		}
 		must(h.delete(ctx, names))
@@ -93,12 +95,12 @@ func (c *runCmd) scatter(ctx context.Context, note *notes) {
 		h.restart()
 	}
 	for _, h := range c.fleet.hosts {
-		c.awaitNodes(ctx, []*standIn{h}, func(n storage.Node) bool { return n.BootID == h.boot() && isVerified(n) })
+		c.awaitNodes(ctx, []*fakeHost{h}, func(n storage.Node) bool { return n.BootID == h.boot() && isVerified(n) })
 	}
 	note.lap("verified")
 }
 
-func setDown(hosts []*standIn, down bool) {
+func setDown(hosts []*fakeHost, down bool) {
 	for _, h := range hosts {
 		h.down.Store(down)
 	}
@@ -106,7 +108,7 @@ func setDown(hosts []*standIn, down bool) {
 
 func isVerified(n storage.Node) bool { return !n.Lost && n.Verified }
 
-func (c *runCmd) awaitNodes(ctx context.Context, hosts []*standIn, ok func(storage.Node) bool) {
+func (c *runCmd) awaitNodes(ctx context.Context, hosts []*fakeHost, ok func(storage.Node) bool) {
 	until(ctx, func() bool {
 		nodes, err := remote.Read(ctx, c.catalog, storage.ListNodes{})
 		for _, h := range hosts {

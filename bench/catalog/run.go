@@ -49,7 +49,8 @@ type runCmd struct {
 	preparations map[int][]time.Duration // the same, for all the steps before each commit
 }
 
-// Checkpoints of 4 GB and 140 GB. Together they add about 70 bundles a second, or 17 TB/h.
+// writers maps the number of bundles in a checkpoint to how often one is committed. The checkpoints have 4 GB and 140
+// GB, and together add about 70 new bundles a second, or 17 TB/h.
 var writers = map[int]time.Duration{64: 200 * time.Millisecond, 2200: 2 * time.Second}
 
 func (c *runCmd) Run(ctx context.Context) (err error) {
@@ -77,7 +78,7 @@ func (c *runCmd) Run(ctx context.Context) (err error) {
 		fmt.Printf("peak_memory_gb=%.2f\n", float64(c.controls.peak)/1e9)
 	}()
 	c.catalog = remote.New(c.controls.client, c.controls.peers)
-	until(ctx, func() bool { // the loaded catalog is at the first version, as that of a hub that is being upgraded
+	until(ctx, func() bool { // The loaded catalog is at version 1, so the version is raised first.
 		u, err := c.catalog.Upgrade(ctx)
 		return err == nil && u.Version == catalog.Latest
 	})
@@ -247,7 +248,7 @@ func (c *runCmd) longestPause(ctx context.Context) (longest time.Duration) {
 
 func (c *runCmd) cause(ctx context.Context, event string, leader int, note *notes) error {
 	switch event {
-	case "census": // a new leader's first, for which it builds its index
+	case "census": // A new leader's first census, for which it builds its index.
 		c.awaitStatus(ctx, func(st leaderapi.Status) bool { return !st.Pending.Census })
 	case "steady":
 		return clock.Sleep(ctx, c.Steady)

@@ -54,7 +54,7 @@ func deal[T any](rng *rand.Rand, n int, deck []T) (cards []T) {
 	return cards
 }
 
-// mix holds each change as many times as it comes in 20 pushes.
+// mix lists each kind of change as many times as it occurs in 20 pushes.
 var mix = slices.Concat(slices.Repeat([]Change{Tensors}, 12), slices.Repeat([]Change{Rows}, 3),
 	slices.Repeat([]Change{Layout}, 3), slices.Repeat([]Change{Everything}, 2))
 

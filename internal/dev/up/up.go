@@ -83,7 +83,7 @@ func (o *Options) Run(ctx context.Context) error {
 }
 
 // prepare writes what the nodes need. Only a cluster that has never been ready,
-// and so has never held data, gets a new secret and may be founded.
+// and so has never stored data, gets a new secret and may be founded.
 func (s *supervisor) prepare() (err error) {
 	if s.binary, err = os.Executable(); err != nil {
 		return err

@@ -11,11 +11,11 @@ import (
 
 func TestReservedPortActsDeadButIsNotFree(t *testing.T) {
 	var port int
-	held, err := Reserve([]*int{&port})
+	reserved, err := Reserve([]*int{&port})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer held.Release()
+	defer reserved.Release()
 	for range 2 { // before the node's first run, and after it
 		if _, err := net.Dial("tcp", loopback(port)); !errors.Is(err, syscall.ECONNREFUSED) {
 			t.Fatalf("calling a node that is down: %v", err)

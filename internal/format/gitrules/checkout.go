@@ -102,7 +102,7 @@ func (a *Attributes) fill(t Treatment, attributes []string, spend Spend) error {
 	return nil
 }
 
-// IsLFS reports whether git passes the file through git-lfs.
+// IsLFS reports whether git sends the file through git-lfs.
 func (t Treatment) IsLFS() bool { return t["filter"].Attribute == lfsFilter }
 
 // Conversion is a setting under which git checks out other bytes for some files, or shows them as modified.

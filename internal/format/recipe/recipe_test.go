@@ -46,9 +46,9 @@ func TestPartsEndWhenFullOrScattered(t *testing.T) {
 func TestNoHashIsAProofOfPossession(t *testing.T) {
 	table := tableOf(1, 100)
 	part, chunk := Cut(0, table, Runs{{0, 1}})[0], table.Hash(0)
-	mark, proof := FingerprintOf(chunk, 100), xet.VerificationHash(0, 1, table.Hash)
+	fingerprint, proof := FingerprintOf(chunk, 100), xet.VerificationHash(0, 1, table.Hash)
 	for _, secret := range []xet.Hash{chunk, proof} {
-		if part.Hash == secret || bytes.Contains(secret[:], mark[4:]) {
+		if part.Hash == secret || bytes.Contains(secret[:], fingerprint[4:]) {
 			t.Errorf("%x gives away %v", part.Hash, secret)
 		}
 	}

@@ -196,7 +196,7 @@ func TestReportsOutliveEveryGatewayInTurn(t *testing.T) {
 }
 
 // BenchmarkSecondOf2500Servers is a gateway's work in one second of a release, if it takes every
-// report itself, passes them to three others, and is asked for the status.
+// report itself, sends them to three others, and is asked for the status.
 func BenchmarkSecondOf2500Servers(b *testing.B) {
 	tb, second, sent := fleetOf(2500), 1, 0
 	for b.Loop() {

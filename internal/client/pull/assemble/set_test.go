@@ -105,19 +105,19 @@ func TestAnyFileFromAnyBaseAndThenToAPeer(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			rng := rand.New(rand.NewPCG(seed, 0))
 			want, r := hub.file(hub.someRuns(rng)...)
-			size, heldRecipe := hub.file(hub.someRuns(rng)...)
+			local, localRecipe := hub.file(hub.someRuns(rng)...)
 			altered := seed%2 == 1
 			for i := 0; altered && i < 3; i++ {
-				size[rng.IntN(len(size))]++
+				local[rng.IntN(len(local))]++
 			}
 			base := filepath.Join(t.TempDir(), "base")
-			must.Do(os.WriteFile(base, size, 0o600))
+			must.Do(os.WriteFile(base, local, 0o600))
 
 			hub.sent.Store(0)
 			s, f := setFor(t, hub, want, r)
-			s.Offer(base, heldRecipe)
+			s.Offer(base, localRecipe)
 			must.Get(s.Fill(t.Context(), parts.HubOnly{}))
-			if lacking := used(r, heldRecipe) - used(heldRecipe); !altered && hub.sent.Load() != lacking {
+			if lacking := used(r, localRecipe) - used(localRecipe); !altered && hub.sent.Load() != lacking {
 				t.Errorf("%d bytes were fetched, and %d were lacking", hub.sent.Load(), lacking)
 			}
 			must.Do(os.Rename(f.Staged, f.Final))

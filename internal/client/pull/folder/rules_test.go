@@ -269,10 +269,10 @@ func TestAPinLastsUntilAPullFindsItIdle(t *testing.T) {
 			t.Errorf("the refs are %q, want %q", got, want)
 		}
 	}
-	held := pull(first.Commit, first)
+	pinned := pull(first.Commit, first)
 	pull("main", second)
 	expect(".granary/"+first.Commit, "main")
-	held.Release()
+	pinned.Release()
 	expect(".granary/"+first.Commit, "main")
 	pull("main", second)
 	expect("main")

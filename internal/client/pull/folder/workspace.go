@@ -53,7 +53,7 @@ func (w *workspace) prune(dir string, keep map[string]bool) {
 	}
 }
 
-// KeepRecipe ignores a failure and syncs nothing, because a missing recipe is asked for again.
+// SaveRecipe ignores a failure and syncs nothing, because a later pull can ask the hub for a recipe that is missing.
 func (w *workspace) SaveRecipe(etag string, recipe []byte) {
 	_ = w.root.WriteFile(w.recipe(etag), recipe, 0o666)
 }

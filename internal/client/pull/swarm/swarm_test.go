@@ -217,17 +217,17 @@ func TestASetCanBeFetchedAgain(t *testing.T) {
 
 func TestLingeringEndsWithTheNeedOrTheLimit(t *testing.T) {
 	const limit = 3 * time.Second
-	for _, lastNeeded := range []bool{false, true} {
+	for _, needed := range []bool{false, true} {
 		h := newHub(t)
-		if lastNeeded {
+		if needed {
 			must.Get(h.table.Announce(time.Now(), tracker.Visit{Key: peering.Key{9}}))
 		}
 		n := h.node(limit)
 		h.pull(n, fromHub)
 		start := time.Now()
 		n.Release()(t.Context())
-		if (time.Since(start) >= limit) != lastNeeded {
-			t.Errorf("needed %v: it stayed for %v", lastNeeded, time.Since(start))
+		if (time.Since(start) >= limit) != needed {
+			t.Errorf("needed %v: it stayed for %v", needed, time.Since(start))
 		}
 	}
 }

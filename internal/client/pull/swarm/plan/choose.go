@@ -181,7 +181,7 @@ func (p *Plan) askHub(now time.Time) {
 		return
 	}
 	_, underWay := p.onTime()
-	// It starts with few requests, so that the first parts come soon and can be passed on.
+	// It starts with few requests, so that the first parts come soon and can be served to peers.
 	room := max(min(2+p.fromHub, bits.OnesCount16(uint16(stripes))), 2) - underWay
 	for w := 0; w < len(p.open) && room > 0; w++ {
 		for word := p.open[w] & wordOf(stripes); word != 0 && room > 0; word &= word - 1 {

@@ -13,8 +13,8 @@ import (
 	"granary/internal/rpc"
 )
 
-// asNode reaches the control nodes as a stager or gateway would.
-func (t *target) asNode() (*remote.Client, rpc.Secret, error) {
+// connectAsNode returns a client that calls the control nodes as a stager or gateway would, and the cluster's secret.
+func (t *target) connectAsNode() (*remote.Client, rpc.Secret, error) {
 	if t.cluster == nil {
 		return nil, rpc.Secret{}, errors.New("this needs the cluster's folder")
 	}
@@ -29,11 +29,11 @@ func (t *target) asNode() (*remote.Client, rpc.Secret, error) {
 // asking the catalog 25 times a second until ctx ends. It needs a new cluster,
 // whose generations count from 1.
 func (t *target) watchPlacement(ctx context.Context, s *samples) {
-	control, _, err := t.asNode()
+	control, _, err := t.connectAsNode()
 	if err != nil || !t.local {
 		return
 	}
-	const window = 200 // numbers, on each side of the highest seen
+	const window = 200 // how many generations are asked about on each side of the highest seen
 	since, placed := map[uint64]time.Time{}, map[uint64]bool{}
 	for highest := uint64(0); ctx.Err() == nil; clock.Sleep(ctx, 40*time.Millisecond) {
 		var q storage.GetGenerations

@@ -14,10 +14,11 @@ import (
 	"granary/internal/catalog/files"
 )
 
-// surveyCmd does alone what the leader does for a dry run on one repository, and in each cleanup pass.
-type surveyCmd struct{ shape }
+// deadChunksCmd times, without any control node, the two searches for dead chunks that the leader makes: for a dry run
+// on one repository, and in each cleanup pass.
+type deadChunksCmd struct{ shape }
 
-func (c *surveyCmd) Run(ctx context.Context) error {
+func (c *deadChunksCmd) Run(ctx context.Context) error {
 	db, err := openCatalog(filepath.Join(c.Dir, "seed"))
 	if err != nil {
 		return err
