@@ -135,7 +135,8 @@ func (m *minio) call(ctx context.Context, method, path string, body []byte) ([]b
 	cmd := exec.CommandContext(ctx, "curl", "-sSf", "--noproxy", "*", "-m", "120", "--aws-sigv4", "aws:amz:us-east-1:s3", "-u", "bench:"+m.password,
 		"-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "-X", method, m.endpoint+path)
 	if body != nil {
-		cmd.Args, cmd.Stdin = append(cmd.Args, "--data-binary", "@-"), bytes.NewReader(body)
+		cmd.Args = append(cmd.Args, "--data-binary", "@-")
+		cmd.Stdin = bytes.NewReader(body)
 	}
 	cmd.Stderr = os.Stderr
 	return cmd.Output()

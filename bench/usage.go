@@ -46,7 +46,8 @@ func (t *target) usage() (usage, error) {
 	t.counting.Lock()
 	defer t.counting.Unlock()
 	sum, _, err := t.cluster.Stats()
-	u.hostIn, u.hostOut = sum.BytesIn+t.killed.hostIn, sum.BytesOut+t.killed.hostOut
+	u.hostIn = sum.BytesIn + t.killed.hostIn
+	u.hostOut = sum.BytesOut + t.killed.hostOut
 	return u, err
 }
 

@@ -38,7 +38,8 @@ var globToken = regexp.MustCompile(`(?s)\[!\][^\]]*\]|\[![^\]]+\]|\[[^!][^\]]*\]
 func matcher(globs []string) func(path string) bool {
 	var patterns []*regexp.Regexp
 	for _, glob := range globs {
-		if glob = strings.ReplaceAll(glob, `\`, "/"); strings.HasSuffix(glob, "/") {
+		glob = strings.ReplaceAll(glob, `\`, "/")
+		if strings.HasSuffix(glob, "/") {
 			glob += "*"
 		}
 		// What does not compile, such as a pattern that is not UTF-8, matches nothing.

@@ -253,7 +253,8 @@ type clip struct {
 func (c *clip) Write(p []byte) (int, error) {
 	from := min(c.skip, int64(len(p)))
 	n := min(c.left, int64(len(p))-from)
-	c.skip, c.left = c.skip-from, c.left-n
+	c.skip -= from
+	c.left -= n
 	_, err := c.w.Write(p[from : from+n])
 	return len(p), err
 }

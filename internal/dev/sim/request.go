@@ -187,7 +187,8 @@ func (w *replyWriter) next(n int64) (step, flip int64, err error) {
 	if w.counted {
 		w.node.bytesOut.Add(step)
 		if reached && !w.flipped && w.corruptDraw < w.node.current.Load().Corrupt {
-			flip, w.flipped = max(w.faultAt-w.written, 0), true
+			flip = max(w.faultAt-w.written, 0)
+			w.flipped = true
 		}
 	}
 	w.written += step

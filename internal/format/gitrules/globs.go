@@ -65,9 +65,11 @@ func Compile(rules []Rule) *Set {
 				prefix: glob[:max(wildcard, 0)], suffix: glob[strings.LastIndexAny(glob, `*?]\/`)+1:],
 				pattern: sync.OnceValue(func() *regexp.Regexp { return compileGlob(glob) })})
 		case anchored:
-			s.shadowed[i], s.paths[glob] = s.paths[glob], i+1
+			s.shadowed[i] = s.paths[glob]
+			s.paths[glob] = i + 1
 		default:
-			s.shadowed[i], s.names[glob] = s.names[glob], i+1
+			s.shadowed[i] = s.names[glob]
+			s.names[glob] = i + 1
 		}
 	}
 	return s

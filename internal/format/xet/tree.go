@@ -70,7 +70,10 @@ func (t *Tree) add(depth int, hash Hash, size uint64) {
 	text := hash.swapped()
 	l.text = append(hex.AppendEncode(l.text, text[:]), " : "...)
 	l.text = append(strconv.AppendUint(l.text, size, 10), '\n')
-	l.open, l.size, l.nodes, l.last = l.open+1, l.size+size, l.nodes+1, hash
+	l.open++
+	l.nodes++
+	l.size += size
+	l.last = hash
 	if l.open == 9 || l.open >= 3 && hash.lastWord()%4 == 0 {
 		t.closeGroup(depth)
 	}

@@ -100,11 +100,11 @@ func TestEachStripeHasOneFeederAndEachServerAsManyTakersAsSources(t *testing.T) 
 
 func TestANewTrackerKeepsTheFeeders(t *testing.T) {
 	var table Table
-	for i, count := range []peering.Stripes{0, 0x00ff, 0xff00} {
+	for i, stripes := range []peering.Stripes{0, 0x00ff, 0xff00} {
 		v := visit(i)
-		v.Report.Duties = &peering.Duties{Import: count, Hub: count}
+		v.Report.Duties = &peering.Duties{Import: stripes, Hub: stripes}
 		if got := announce(t, &table, 0, v).Duties; got != *v.Report.Duties {
-			t.Errorf("server %d held %b, and got %+v", i, count, got)
+			t.Errorf("server %d held %b, and got %+v", i, stripes, got)
 		}
 	}
 }

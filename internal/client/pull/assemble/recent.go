@@ -27,7 +27,8 @@ func (r *recent) keep(p *part, wire []byte) {
 	s := &r.slots[r.turn.Add(1)%recentParts]
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.part, s.wire = p, append(s.wire[:0], wire...)
+	s.part = p
+	s.wire = append(s.wire[:0], wire...)
 	p.slot.Store(s)
 }
 
