@@ -14,7 +14,6 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/client/hubcall"
 	"granary/internal/client/importer"
-	"granary/internal/client/pull"
 	"granary/internal/parallel"
 )
 
@@ -85,7 +84,7 @@ func (c *importCmd) jobs(ctx context.Context) (jobs []*importer.Job, _ error) {
 	case c.Parallel < 1:
 		return nil, errors.New("--parallel must be at least 1")
 	}
-	here, _, err := pull.FromEnvironment("", "")
+	here, _, err := hubcall.FromEnvironment("", "")
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +101,7 @@ func (c *importCmd) jobs(ctx context.Context) (jobs []*importer.Job, _ error) {
 		return jobs, nil
 	}
 	for _, kind := range []repos.RepoType{repos.Model, repos.Dataset} {
-		names, err := importer.ReposOf(ctx, there.About(string(kind), ""), owner)
+		names, err := there.About(string(kind), "").ReposOf(ctx, owner)
 		if err != nil {
 			return nil, fmt.Errorf("listing the %ss of %s at %s: %s", kind, owner, c.From, printable(err.Error()))
 		}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"time"
 
+	"granary/internal/client/hubcall"
 	"granary/internal/client/pull"
 	"granary/internal/clock"
 )
@@ -35,7 +36,7 @@ func (*pullCmd) Help() string {
 
 func (c *pullCmd) Run(ctx context.Context) error {
 	kind, name := c.repo()
-	hub, cacheDir, err := pull.FromEnvironment(string(kind), name)
+	hub, cacheDir, err := hubcall.FromEnvironment(string(kind), name)
 	if err != nil {
 		return err
 	}

@@ -12,7 +12,8 @@ import (
 	"strings"
 	"testing"
 
-	"granary/internal/client/hubclient"
+	"granary/internal/client/hubapi"
+	"granary/internal/client/stockmimic"
 	"granary/test/cluster"
 )
 
@@ -81,7 +82,7 @@ func audited(t *testing.T, c *cluster.Cluster, want ...string) {
 func TestDisablingAUserEndsEverythingOnEveryGateway(t *testing.T) {
 	c, ctx := start(t, "--hosts=30"), t.Context()
 	alice, bob, data := newTenant(t, c, "alice"), newTenant(t, c, "bob"), noise(1, mib)
-	snapshot := alice.push(alice.repo, hubclient.Bytes("weights.bin", data))
+	snapshot := alice.push(alice.repo, stockmimic.Bytes("weights.bin", data))
 	file := describe(t, snapshot, "weights.bin", data)
 	plan, err := snapshot.Plan(ctx, file.Entry)
 	must(t, err)
@@ -95,14 +96,14 @@ func TestDisablingAUserEndsEverythingOnEveryGateway(t *testing.T) {
 	everythingGives := func(status int) {
 		t.Helper()
 		for _, gateway := range c.Gateways() {
-			for what, r := range map[string]hubclient.Request{
+			for what, r := range map[string]stockmimic.Request{
 				"her token":     {URL: c.Endpoint + "/api/whoami-v2", Token: alice.Token},
 				"her device":    {URL: c.Endpoint + "/api/whoami-v2", Token: device},
 				"her Xet token": {URL: xet.CasURL + "/v2/reconstructions/" + file.XetHash, Token: xet.AccessToken},
 				"her URL":       {URL: signed.URL, Range: fmt.Sprintf("bytes=%d-%d", signed.Ranges[0].Bytes.Start, signed.Ranges[0].Bytes.End)},
 			} {
 				r.Method, r.URL = http.MethodGet, strings.Replace(r.URL, c.Endpoint, gateway, 1)
-				if _, err := alice.send(r); (err == nil) != (status == 200) || err != nil && hubclient.Status(err) != status {
+				if _, err := alice.send(r); (err == nil) != (status == 200) || err != nil && hubapi.Status(err) != status {
 					t.Errorf("%s at %s: got %v, want status %d", what, gateway, err, status)
 				}
 			}
@@ -229,7 +230,7 @@ assert len(list(list_models(author="lab"))) == 6`)
 // listed gives the names of all the models that the tenant can find, in order.
 func (u tenant) listed() string {
 	var models []struct{ ID string }
-	must(u.t, u.Do(u.t.Context(), u.API("", http.MethodGet, "/api/models", nil), hubclient.JSON(&models)))
+	must(u.t, u.Do(u.t.Context(), u.API("", http.MethodGet, "/api/models", nil), stockmimic.JSON(&models)))
 	var names []string
 	for _, m := range models {
 		names = append(names, m.ID)

@@ -17,7 +17,7 @@ import (
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
-	"granary/internal/client/hubclient"
+	"granary/internal/client/stockmimic"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
@@ -184,7 +184,7 @@ api.permanently_delete_lfs_files(sys.argv[1], [f for f in api.list_lfs_files(sys
 }
 
 // halfDead commits the even chunks of a bundle as weights.bin, with that many terms.
-func halfDead(t *testing.T, c *cluster.Cluster, terms int) (admin tenant, chunks hubclient.Bundle, want contents) {
+func halfDead(t *testing.T, c *cluster.Cluster, terms int) (admin tenant, chunks stockmimic.Bundle, want contents) {
 	var listed []int
 	for i := range 8 {
 		chunks = append(chunks, noise(byte(i), 1<<20/max(terms/4, 16)))
@@ -192,7 +192,7 @@ func halfDead(t *testing.T, c *cluster.Cluster, terms int) (admin tenant, chunks
 	for i := range terms {
 		listed = append(listed, i%4*2)
 	}
-	admin = tenant{&hubclient.Client{Endpoint: c.Endpoint, Token: c.Token}, t, repo}
+	admin = tenant{&stockmimic.Client{Endpoint: c.Endpoint, Token: c.Token}, t, repo}
 	must(t, admin.CreateRepo(t.Context(), repo, false))
 	want = contents{"weights.bin": admin.pushChunks(chunks, xet.Uncompressed, listed...)}
 	await(t, c, cluster.Whole)
@@ -340,10 +340,10 @@ func TestACompactionSurvivesACrashAtEachStep(t *testing.T) {
 	for _, role := range []string{"stager", "control"} {
 		t.Run(role, func(t *testing.T) {
 			c := start(t, "--gc-grace="+grace.String(), "--host-latency="+latency.String())
-			admin, want := tenant{&hubclient.Client{Endpoint: c.Endpoint, Token: c.Token}, t, repo}, contents{}
+			admin, want := tenant{&stockmimic.Client{Endpoint: c.Endpoint, Token: c.Token}, t, repo}, contents{}
 			must(t, admin.CreateRepo(t.Context(), repo, false))
 			for i, step := range []string{"reading", "writing", "reading back", "swapped"} {
-				chunks := hubclient.Bundle{noise(byte(3*i), 64<<10), noise(byte(3*i+1), 64<<10), noise(byte(3*i+2), 64<<10)}
+				chunks := stockmimic.Bundle{noise(byte(3*i), 64<<10), noise(byte(3*i+1), 64<<10), noise(byte(3*i+2), 64<<10)}
 				file, data := chunks.File(0, 2)
 				must(t, admin.SendBundle(t.Context(), repo, chunks, xet.Uncompressed))
 				must(t, admin.CommitFile(t.Context(), repo, step, file))

@@ -15,7 +15,8 @@ import (
 	"time"
 
 	"granary/bench/checkpoint"
-	"granary/internal/client/hubclient"
+	"granary/internal/client/hubapi"
+	"granary/internal/client/stockmimic"
 	"granary/test/cluster"
 )
 
@@ -23,16 +24,16 @@ import (
 // fails the test, even one that a client would have repeated. settle returns once
 // some more rounds have passed.
 func (s *site) load() (settle, stop func()) {
-	transport := hubclient.NewTransport()
+	transport := stockmimic.NewTransport()
 	// As with the stock client, connections idle out within the gateways' --stop-notice.
 	transport.TLSClientConfig, transport.IdleConnTimeout = s.trust, time.Second
 	var rounds, requests atomic.Int64
 	var stopped atomic.Bool
 	var workers sync.WaitGroup
 	for i := range 3 {
-		client := &hubclient.Client{Endpoint: s.endpoint, Token: s.token, Transport: transport, Observe: func(try hubclient.Try) {
+		client := &stockmimic.Client{Endpoint: s.endpoint, Token: s.token, Transport: transport, Observe: func(try stockmimic.Try) {
 			requests.Add(1)
-			if miss := try.Step == hubclient.StepDedup && hubclient.Status(try.Err) == http.StatusNotFound; try.Err != nil && !miss {
+			if miss := try.Step == stockmimic.StepDedup && hubapi.Status(try.Err) == http.StatusNotFound; try.Err != nil && !miss {
 				s.Errorf("a %s request failed: %v", try.Step, try.Err)
 			}
 		}}
@@ -60,14 +61,14 @@ func (s *site) load() (settle, stop func()) {
 	}, stop
 }
 
-func pushAndPull(ctx context.Context, client *hubclient.Client, repo string) error {
+func pushAndPull(ctx context.Context, client *stockmimic.Client, repo string) error {
 	data := make([]byte, 200<<10)
 	rand.Read(data)
-	added, err := client.Upload(ctx, repo, []hubclient.Source{hubclient.Bytes("weights.bin", data)})
+	added, err := client.Upload(ctx, repo, []stockmimic.Source{stockmimic.Bytes("weights.bin", data)})
 	if err != nil {
 		return err
 	}
-	commit, err := client.Commit(ctx, repo, hubclient.Commit{Summary: "load", Add: added, Once: true})
+	commit, err := client.Commit(ctx, repo, stockmimic.Commit{Summary: "load", Add: added, Once: true})
 	if err != nil {
 		return err
 	}
@@ -75,7 +76,7 @@ func pushAndPull(ctx context.Context, client *hubclient.Client, repo string) err
 	if err != nil {
 		return err
 	}
-	i := slices.IndexFunc(head.Files, func(e hubclient.Entry) bool { return e.LFS.OID == added[0].SHA256 })
+	i := slices.IndexFunc(head.Files, func(e hubapi.Entry) bool { return e.LFS.OID == added[0].SHA256 })
 	if head.Commit != commit || i < 0 {
 		return fmt.Errorf("%s is at %s after commit %s", repo, head.Commit, commit)
 	}

@@ -12,7 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"granary/internal/client/hubclient"
+	"granary/internal/client/hubapi"
+	"granary/internal/client/stockmimic"
 	"granary/test/cluster"
 )
 
@@ -145,7 +146,7 @@ func TestGitClonesAndPullsWhatHFUploaded(t *testing.T) {
 	refused(t, err, "a token that can read the repository")
 
 	// Knowing a large file's hash does not fetch it through another repository.
-	hub := &hubclient.Client{Endpoint: c.Endpoint, Token: eve.token}
+	hub := &stockmimic.Client{Endpoint: c.Endpoint, Token: eve.token}
 	must(t, hub.CreateRepo(t.Context(), "eve/own", false))
 	pointer := g.run("copy", "cat-file", "blob", "HEAD:weights.bin")
 	sum := strings.TrimPrefix(strings.Fields(pointer)[3], "sha256:")
@@ -168,8 +169,8 @@ func TestShallowFetchesMatchGitsOwnServer(t *testing.T) {
 		for range commits {
 			made++
 			branch := branches[rng.IntN(len(branches))]
-			id, err := hub.Commit(t.Context(), repo, hubclient.Commit{Branch: branch, Summary: fmt.Sprint("commit ", made),
-				Add: []hubclient.Added{{Path: fmt.Sprintf("%d/%d.txt", rng.IntN(3), rng.IntN(3)), Inline: true, Content: fmt.Append(nil, made%7)}}})
+			id, err := hub.Commit(t.Context(), repo, stockmimic.Commit{Branch: branch, Summary: fmt.Sprint("commit ", made),
+				Add: []hubapi.Added{{Path: fmt.Sprintf("%d/%d.txt", rng.IntN(3), rng.IntN(3)), Inline: true, Content: fmt.Append(nil, made%7)}}})
 			must(t, err)
 			if rng.IntN(3*len(branches)*len(branches)) == 0 {
 				branches = append(branches, fmt.Sprint("exp-", made))

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"granary/internal/client/hubclient"
+	"granary/internal/client/stockmimic"
 	"granary/internal/parallel"
 	"granary/test/cluster"
 )
@@ -91,8 +91,8 @@ func TestEveryLargeFileClonesWithItsBytes(t *testing.T) {
 		files[fmt.Sprint("raced-", i)] = withNul(fmt.Sprint(i))
 	}
 	must(t, parallel.For(ctx, pulls+commits, pulls+commits, func(ctx context.Context, i int) error {
-		name, commit := fmt.Sprint("raced-", i), hubclient.Commit{Summary: "race"}
-		added, err := hub.Upload(ctx, repo, []hubclient.Source{hubclient.Bytes(name, files[name])})
+		name, commit := fmt.Sprint("raced-", i), stockmimic.Commit{Summary: "race"}
+		added, err := hub.Upload(ctx, repo, []stockmimic.Source{stockmimic.Bytes(name, files[name])})
 		commit.Add = added
 		if i < pulls {
 			commit.Branch = fmt.Sprint("refs/pr/", i+1)
@@ -135,7 +135,7 @@ func TestACloneSaysWhichFilesStayPointers(t *testing.T) {
 	m, files := newMigration(t), contents{"weights.dat": withNul("w"), "model.safetensors": withNul("m")}
 	hub := goClient(m.old)
 	must(t, hub.CreateRepo(t.Context(), repo, false))
-	added, err := hub.Upload(t.Context(), repo, []hubclient.Source{hubclient.Bytes("weights.dat", files["weights.dat"]), hubclient.Bytes("model.safetensors", files["model.safetensors"])})
+	added, err := hub.Upload(t.Context(), repo, []stockmimic.Source{stockmimic.Bytes("weights.dat", files["weights.dat"]), stockmimic.Bytes("model.safetensors", files["model.safetensors"])})
 	must(t, err)
 	body := `{"key": "header", "value": {"summary": "as the first release made it"}}` + "\n" + `{"key": "deletedFile", "value": {"path": ".gitattributes"}}` + "\n"
 	for _, a := range added {

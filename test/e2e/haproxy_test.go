@@ -20,7 +20,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"granary/internal/client/hubclient"
+	"granary/internal/client/stockmimic"
 	"granary/test/cluster"
 )
 
@@ -32,7 +32,7 @@ type proxied struct {
 	*site
 	address string
 	prefix  string
-	hub     *hubclient.Client
+	hub     *stockmimic.Client
 }
 
 // startHAProxy runs deploy/haproxy.cfg before one or two gateways. Only its addresses, certificates and connection limit differ.
@@ -69,7 +69,7 @@ func (s *site) startHAProxy(binary, name, prefix string, gateways ...string) pro
 	must(s, cmd.Start())
 	s.Cleanup(func() { cmd.Process.Kill(); cmd.Wait() })
 	transport := &http.Transport{TLSClientConfig: s.trust}
-	p := proxied{s, address(name), prefix, &hubclient.Client{Endpoint: "https://" + address(name) + prefix, Token: s.token, Transport: transport}}
+	p := proxied{s, address(name), prefix, &stockmimic.Client{Endpoint: "https://" + address(name) + prefix, Token: s.token, Transport: transport}}
 	eventually(s.T, "HAProxy answers", func() bool { return answers(&http.Client{Transport: transport}, p.hub.Endpoint+"/readyz") })
 	return p
 }

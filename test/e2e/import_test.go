@@ -14,8 +14,9 @@ import (
 	"testing"
 
 	"granary/bench/checkpoint"
-	"granary/internal/client/hubclient"
+	"granary/internal/client/hubapi"
 	"granary/internal/client/importer"
+	"granary/internal/client/stockmimic"
 	"granary/test/cluster"
 )
 
@@ -178,8 +179,8 @@ func TestImportRefusesWrongBytesAndOverwritesNothing(t *testing.T) {
 	cp := newCheckpoint(t, 70*mib, 1)
 	push(t, m.old, repo, cp)
 	note := func(c *cluster.Cluster, branch, text string) {
-		_, err := goClient(c).Commit(ctx, repo, hubclient.Commit{Branch: branch, Summary: text,
-			Add: []hubclient.Added{{Path: "note.txt", Inline: true, Content: []byte(text)}}})
+		_, err := goClient(c).Commit(ctx, repo, stockmimic.Commit{Branch: branch, Summary: text,
+			Add: []hubapi.Added{{Path: "note.txt", Inline: true, Content: []byte(text)}}})
 		must(t, err)
 	}
 	note(m.old, "main", "first")

@@ -7,14 +7,14 @@ import (
 	"strings"
 	"testing"
 
-	"granary/internal/client/hubclient"
+	"granary/internal/client/stockmimic"
 	"granary/test/cluster"
 )
 
 func TestLostBundlesLeakNoURLAndResetOnlyTheirUsersCache(t *testing.T) {
 	c := start(t)
 	ann := newTenant(t, c, "ann")
-	snapshot := ann.push(ann.repo, hubclient.Bytes("weights.bin", noise(1, mib)))
+	snapshot := ann.push(ann.repo, stockmimic.Bytes("weights.bin", noise(1, mib)))
 	plan, err := snapshot.Plan(t.Context(), snapshot.Files[1]) // after .gitattributes
 	must(t, err)
 	casURL := func() string {
@@ -29,7 +29,7 @@ func TestLostBundlesLeakNoURLAndResetOnlyTheirUsersCache(t *testing.T) {
 	must(t, c.Sim("drop-caches"))
 
 	source := plan.Xorbs[plan.Terms[0].Hash][0]
-	_, err = ann.send(hubclient.Request{Method: http.MethodGet, URL: source.URL, Range: fmt.Sprint("bytes=0-", source.Ranges[0].Bytes.End)})
+	_, err = ann.send(stockmimic.Request{Method: http.MethodGet, URL: source.URL, Range: fmt.Sprint("bytes=0-", source.Ranges[0].Bytes.End)})
 	refused(t, err, "status 503")
 	log, err := os.ReadFile(c.Log("gateway-0"))
 	must(t, err)

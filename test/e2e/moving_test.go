@@ -17,7 +17,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"granary/internal/client/hubclient"
+	"granary/internal/client/stockmimic"
 	"granary/test/cluster"
 )
 
@@ -32,17 +32,17 @@ func forEachClient(t *testing.T, check func(t *testing.T, version string)) {
 	running.Wait()
 }
 
-func goClient(c *cluster.Cluster) *hubclient.Client {
-	return &hubclient.Client{Endpoint: c.Endpoint, Token: c.Token}
+func goClient(c *cluster.Cluster) *stockmimic.Client {
+	return &stockmimic.Client{Endpoint: c.Endpoint, Token: c.Token}
 }
 
 // commitWeights commits weights.bin, and returns the commit's id.
-func commitWeights(ctx context.Context, hub *hubclient.Client, repo string, data []byte) (string, error) {
-	added, err := hub.Upload(ctx, repo, []hubclient.Source{hubclient.Bytes("weights.bin", data)})
+func commitWeights(ctx context.Context, hub *stockmimic.Client, repo string, data []byte) (string, error) {
+	added, err := hub.Upload(ctx, repo, []stockmimic.Source{stockmimic.Bytes("weights.bin", data)})
 	if err != nil {
 		return "", err
 	}
-	return hub.Commit(ctx, repo, hubclient.Commit{Summary: "next", Add: added})
+	return hub.Commit(ctx, repo, stockmimic.Commit{Summary: "next", Add: added})
 }
 
 func TestADownloadIsOfOneCommitThoughItsRevisionMoves(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"net/url"
 	"testing"
 
-	"granary/internal/client/hubclient"
+	"granary/internal/client/stockmimic"
 	"granary/test/cluster"
 )
 
@@ -31,7 +31,7 @@ type outdatedClients struct {
 }
 
 // outdate starts the clients on a new repository, and then commits the new version.
-func outdate(t *testing.T, hub *hubclient.Client, repo, outcome string, newClient func(version string) *cluster.Client) *outdatedClients {
+func outdate(t *testing.T, hub *stockmimic.Client, repo, outcome string, newClient func(version string) *cluster.Client) *outdatedClients {
 	t.Helper()
 	o := &outdatedClients{t: t}
 	must(t, hub.CreateRepo(t.Context(), repo, false))

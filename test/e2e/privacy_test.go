@@ -12,14 +12,16 @@ import (
 	"testing"
 	"time"
 
-	"granary/internal/client/hubclient"
+	"granary/internal/client/hubapi"
+	"granary/internal/client/stockmimic"
+	"granary/internal/client/xetupload"
 	"granary/internal/format/xet"
 	"granary/test/cluster"
 )
 
 // tenant is a user with a private repository.
 type tenant struct {
-	*hubclient.Client
+	*stockmimic.Client
 	t    *testing.T
 	repo string
 }
@@ -29,25 +31,25 @@ func newTenant(t *testing.T, c *cluster.Cluster, name string) tenant {
 	cluster.Must(t, err)
 	token, err := c.Granary("token", "create", name)
 	cluster.Must(t, err)
-	u := tenant{&hubclient.Client{Endpoint: c.Endpoint, Token: token, MaxPause: 100 * time.Millisecond}, t, name + "/private"}
+	u := tenant{&stockmimic.Client{Endpoint: c.Endpoint, Token: token, MaxPause: 100 * time.Millisecond}, t, name + "/private"}
 	cluster.Must(t, u.CreateRepo(t.Context(), u.repo, true))
 	return u
 }
 
-func (u tenant) push(repo string, files ...hubclient.Source) *hubclient.Snapshot {
+func (u tenant) push(repo string, files ...stockmimic.Source) *stockmimic.Snapshot {
 	added, err := u.Upload(u.t.Context(), repo, files)
 	cluster.Must(u.t, err)
-	commit, err := u.Commit(u.t.Context(), repo, hubclient.Commit{Summary: "Push", Add: added})
+	commit, err := u.Commit(u.t.Context(), repo, stockmimic.Commit{Summary: "Push", Add: added})
 	cluster.Must(u.t, err)
 	s, err := u.SnapshotAt(u.t.Context(), repo, commit)
 	cluster.Must(u.t, err)
 	return s
 }
 
-func (u tenant) send(r hubclient.Request) (body []byte, err error) {
+func (u tenant) send(r stockmimic.Request) (body []byte, err error) {
 	err = u.Do(u.t.Context(), r, func(resp *http.Response) (err error) {
 		if strings.HasSuffix(r.URL, "/v2/shards") {
-			return hubclient.ManifestResult(resp)
+			return hubapi.ManifestResult(resp)
 		}
 		body, err = io.ReadAll(resp.Body)
 		return err
@@ -59,7 +61,7 @@ func (u tenant) send(r hubclient.Request) (body []byte, err error) {
 func (u tenant) cas(method, path string, body []byte) ([]byte, error) {
 	g, err := u.Grant(u.t.Context(), u.repo, "write", "main")
 	cluster.Must(u.t, err)
-	return u.send(hubclient.Request{Method: method, URL: g.CasURL + path, Token: g.AccessToken, Body: body})
+	return u.send(stockmimic.Request{Method: method, URL: g.CasURL + path, Token: g.AccessToken, Body: body})
 }
 
 // obtains sends a manifest, if there is one, commits the secret's SHA-256, and reports whether its bytes come back.
@@ -71,20 +73,20 @@ func (u tenant) obtains(s secret, manifest ...xet.File) bool {
 		}
 	}
 	path := fmt.Sprintf("taken-%d.bin", rand.Uint64())
-	u.Commit(ctx, u.repo, hubclient.Commit{Summary: "Take", Once: true, Add: []hubclient.Added{{Path: path, Size: s.Size, SHA256: s.LFS.OID}}})
+	u.Commit(ctx, u.repo, stockmimic.Commit{Summary: "Take", Once: true, Add: []hubapi.Added{{Path: path, Size: s.Size, SHA256: s.LFS.OID}}})
 	got, _, err := u.Read(ctx, u.repo, "main", path, 0, 0)
 	return err == nil && bytes.Equal(got, s.data)
 }
 
 // secret is a private file, with every hash and position that its owner can learn.
 type secret struct {
-	hubclient.Entry
+	hubapi.Entry
 	data   []byte
 	chunks []xet.Hash
 	file   xet.File // with true verification hashes
 }
 
-func describe(t *testing.T, s *hubclient.Snapshot, path string, data []byte) secret {
+func describe(t *testing.T, s *stockmimic.Snapshot, path string, data []byte) secret {
 	out := secret{data: data, file: xet.File{SHA256: sha256.Sum256(data)}}
 	for _, e := range s.Files {
 		if e.Path == path {
@@ -130,16 +132,16 @@ func TestKnowingAHashOpensNoPrivateBytes(t *testing.T) {
 
 	// The large secret shares its bundle with a file that Alice then publishes. The small one is a bundle by itself.
 	largeData, smallData, sharedData := noise(1, 1<<20), noise(2, 4<<10), noise(3, 1<<20)
-	alice.Cache = &hubclient.Cache{}
-	alice.push(alice.repo, hubclient.Bytes("large.bin", largeData), hubclient.Bytes("shared.bin", sharedData))
-	private := alice.push(alice.repo, hubclient.Bytes("small.bin", smallData))
+	alice.Cache = &xetupload.Cache{}
+	alice.push(alice.repo, stockmimic.Bytes("large.bin", largeData), stockmimic.Bytes("shared.bin", sharedData))
+	private := alice.push(alice.repo, stockmimic.Bytes("small.bin", smallData))
 	large, small := describe(t, private, "large.bin", largeData), describe(t, private, "small.bin", smallData)
 	cluster.Must(t, alice.CreateRepo(ctx, "alice/public", false))
-	shared := describe(t, alice.push("alice/public", hubclient.Bytes("shared.bin", sharedData)), "shared.bin", sharedData)
+	shared := describe(t, alice.push("alice/public", stockmimic.Bytes("shared.bin", sharedData)), "shared.bin", sharedData)
 	if shared.file.Terms[0].Bundle != large.file.Terms[0].Bundle || small.file.Terms[0].Bundle != small.chunks[0] {
 		t.Fatal("the bundles are not as the test needs them")
 	}
-	own := describe(t, bob.push(bob.repo, hubclient.Bytes("own.bin", noise(4, 1<<20))), "own.bin", noise(4, 1<<20))
+	own := describe(t, bob.push(bob.repo, stockmimic.Bytes("own.bin", noise(4, 1<<20))), "own.bin", noise(4, 1<<20))
 
 	for _, s := range []secret{large, small} {
 		readsAreRefused(ctx, bob, s, private.Commit)
@@ -196,7 +198,7 @@ func TestKnowingAHashOpensNoPrivateBytes(t *testing.T) {
 func readsAreRefused(ctx context.Context, bob tenant, s secret, commit string) {
 	t := bob.t
 	refused := func(what string, err error) {
-		if err == nil || hubclient.Retryable(err) {
+		if err == nil || stockmimic.Retryable(err) {
 			t.Errorf("%s: %s gave %v", s.Path, what, err)
 		}
 	}
@@ -227,7 +229,7 @@ func readsAreRefused(ctx context.Context, bob tenant, s secret, commit string) {
 		g, err := bob.Grant(ctx, repo, "read", "main")
 		cluster.Must(t, err)
 		for _, route := range []string{"/v1/reconstructions/", "/v2/reconstructions/"} {
-			_, err := bob.send(hubclient.Request{Method: http.MethodGet, URL: g.CasURL + route + s.XetHash, Token: g.AccessToken})
+			_, err := bob.send(stockmimic.Request{Method: http.MethodGet, URL: g.CasURL + route + s.XetHash, Token: g.AccessToken})
 			refused(route+" with a token for "+repo, err)
 		}
 		_, err = bob.LFSBatch(ctx, repo, "download", s.LFS.OID, s.Size)
@@ -242,7 +244,7 @@ func readsAreRefused(ctx context.Context, bob tenant, s secret, commit string) {
 	}
 }
 
-func signedURLOpensOnlyItsRange(ctx context.Context, bob tenant, shared hubclient.Entry) {
+func signedURLOpensOnlyItsRange(ctx context.Context, bob tenant, shared hubapi.Entry) {
 	t := bob.t
 	public, err := bob.Snapshot(ctx, "alice/public", "main")
 	cluster.Must(t, err)
@@ -251,7 +253,7 @@ func signedURLOpensOnlyItsRange(ctx context.Context, bob tenant, shared hubclien
 	source := plan.Xorbs[plan.Terms[0].Hash][0]
 	span := source.Ranges[0].Bytes
 	get := func(url, byteRange string) ([]byte, error) {
-		return bob.send(hubclient.Request{Method: http.MethodGet, URL: url, Range: byteRange})
+		return bob.send(stockmimic.Request{Method: http.MethodGet, URL: url, Range: byteRange})
 	}
 	signed := fmt.Sprintf("bytes=%d-%d", span.Start, span.End)
 	allowed, err := get(source.URL, signed)

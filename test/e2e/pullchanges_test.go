@@ -12,7 +12,8 @@ import (
 	"time"
 
 	"granary/bench/checkpoint"
-	"granary/internal/client/hubclient"
+	"granary/internal/client/hubapi"
+	"granary/internal/client/stockmimic"
 	"granary/internal/format/recipe"
 	"granary/internal/format/xet"
 	"granary/test/cluster"
@@ -197,11 +198,11 @@ func TestThePullAPIOpensOnlyWhatTheCallerCanRead(t *testing.T) {
 	alice, bob := newTenant(t, c, "alice"), newTenant(t, c, "bob")
 	must(t, alice.CreateRepo(t.Context(), "alice/public", false))
 	whole := noise(1, 2*mib)
-	secret := alice.push(alice.repo, hubclient.Bytes("w.bin", whole)).Files
-	shared := alice.push("alice/public", hubclient.Bytes("w.bin", whole[:mib])).Files
-	sumOf := func(entries []hubclient.Entry) string { return entries[len(entries)-1].LFS.OID }
+	secret := alice.push(alice.repo, stockmimic.Bytes("w.bin", whole)).Files
+	shared := alice.push("alice/public", stockmimic.Bytes("w.bin", whole[:mib])).Files
+	sumOf := func(entries []hubapi.Entry) string { return entries[len(entries)-1].LFS.OID }
 	ask := func(u tenant, repo string, held bool, sum string) (recipe.Recipe, error) {
-		body, err := u.send(u.API("", http.MethodGet, "/api/pull/model/"+repo+"/recipes?"+recipe.Request{Files: []string{sum}, Held: held}.Query(), nil))
+		body, err := u.send(u.API("", http.MethodGet, "/api/pull/model/"+repo+"/recipes?"+recipe.Request{Files: []string{sum}, Local: held}.Query(), nil))
 		if err != nil {
 			return recipe.Recipe{}, err
 		}
@@ -210,7 +211,7 @@ func TestThePullAPIOpensOnlyWhatTheCallerCanRead(t *testing.T) {
 	}
 	expect := func(status int, err error) {
 		t.Helper()
-		if hubclient.Status(err) != status || status == 0 && err != nil {
+		if hubapi.Status(err) != status || status == 0 && err != nil {
 			t.Errorf("got %v, want status %d", err, status)
 		}
 	}

@@ -21,8 +21,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"granary/internal/client/hubclient"
 	client "granary/internal/client/pull"
+	"granary/internal/client/stockmimic"
 	"granary/test/cluster"
 )
 
@@ -343,9 +343,9 @@ func TestAPullOfManySmallFiles(t *testing.T) {
 		files[fmt.Sprintf("%d/%d.txt", i%7, i)] = bytes.Repeat(fmt.Appendf(nil, "%d\n", i), 1+i%3*1000)
 	}
 	u := newTenant(t, c, "many")
-	var sources []hubclient.Source
+	var sources []stockmimic.Source
 	for name, data := range files {
-		sources = append(sources, hubclient.Bytes(name, data))
+		sources = append(sources, stockmimic.Bytes(name, data))
 	}
 	u.push(u.repo, sources...)
 	p := newPuller(t, c, cluster.Current)

@@ -15,7 +15,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"granary/internal/client/hubclient"
+	"granary/internal/client/hubapi"
+	"granary/internal/client/stockmimic"
 	"granary/internal/format/patch"
 	"granary/internal/format/recipe"
 	"granary/test/cluster"
@@ -172,14 +173,14 @@ func TestAPatchNeedsBothFiles(t *testing.T) {
 	must(t, alice.CreateRepo(t.Context(), "alice/public", false))
 	w := newMaster(1, 3)
 	base, tuned := w.saved(t, 1), w.tuned(2).saved(t, 1)
-	alice.push(alice.repo, hubclient.Bytes(onlyShard, base[onlyShard]))
-	alice.push("alice/public", hubclient.Bytes(onlyShard, tuned[onlyShard]))
+	alice.push(alice.repo, stockmimic.Bytes(onlyShard, base[onlyShard]))
+	alice.push("alice/public", stockmimic.Bytes(onlyShard, tuned[onlyShard]))
 	sumOf := func(files contents) string { return fmt.Sprintf("%x", sha256.Sum256(files[onlyShard])) }
 	expect := func(status int, u tenant, repo string, file, base contents, offset int64) {
 		t.Helper()
 		req := patch.Request{{Len: mib, Width: 2, Base: sumOf(base), BaseOffset: offset}}
 		_, err := u.send(u.API("", http.MethodGet, "/api/pull/model/"+repo+"/patch/"+sumOf(file)+"?"+req.Query(), nil))
-		if hubclient.Status(err) != status || status == 0 && err != nil {
+		if hubapi.Status(err) != status || status == 0 && err != nil {
 			t.Errorf("got %v, want status %d", err, status)
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"testing"
 	"time"
 
+	"granary/internal/client/hubapi"
 	"granary/internal/client/hubcall"
 	client "granary/internal/client/pull"
 	"granary/internal/client/pull/parts"
@@ -202,7 +203,7 @@ func TestAPeerRefusesACallerWithoutAccess(t *testing.T) {
 		err = hub.Call(t.Context(), time.Minute, hub.PullPath("/announce"), body, func(resp *http.Response) error {
 			return json.NewDecoder(resp.Body).Decode(&answer)
 		})
-		return answer, hubcall.Status(err)
+		return answer, hubapi.Status(err)
 	}
 	askPeer := func(ticket string) int {
 		req, err := http.NewRequest(http.MethodGet, fmt.Sprintf("https://127.0.0.1:%d/%x/parts/0", target.Port, target.Set), nil)

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"granary/internal/client/hubapi"
 	"granary/internal/client/hubcall"
 	"granary/internal/format/progress"
 	"granary/internal/gateway/rollout"
@@ -158,7 +159,7 @@ func TestReportsNeedAccessAndBounds(t *testing.T) {
 		must(t, err)
 		hub := &hubcall.Client{Endpoint: c.Endpoint, Token: func() string { return test.token }, Type: "model", Repo: repo, HTTP: &http.Client{}}
 		err = hub.Call(t.Context(), time.Minute, hub.PullPath("/progress"), body, func(*http.Response) error { return nil })
-		if hubcall.Status(err) != test.status {
+		if hubapi.Status(err) != test.status {
 			t.Errorf("report %d: %v", i, err)
 		}
 	}

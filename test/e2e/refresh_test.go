@@ -15,14 +15,14 @@ import (
 	"strings"
 	"testing"
 
-	"granary/internal/client/hubclient"
+	"granary/internal/client/stockmimic"
 	"granary/internal/format/xet"
 	"granary/test/cluster"
 )
 
 // pushChunks sends the chunks as one bundle, and commits the listed ones as weights.bin.
 func (u tenant) pushChunks(chunks [][]byte, scheme xet.Scheme, listed ...int) (data []byte) {
-	file, data := hubclient.Bundle(chunks).File(listed...)
+	file, data := stockmimic.Bundle(chunks).File(listed...)
 	must(u.t, u.SendBundle(u.t.Context(), u.repo, chunks, scheme))
 	must(u.t, u.CommitFile(u.t.Context(), u.repo, "weights.bin", file))
 	return data

@@ -10,7 +10,8 @@ import (
 	"strings"
 	"testing"
 
-	"granary/internal/client/hubclient"
+	"granary/internal/client/hubapi"
+	"granary/internal/client/stockmimic"
 	"granary/test/cluster"
 )
 
@@ -61,8 +62,8 @@ func importRacesWithACommit(t *testing.T, c *cluster.Cluster) {
 	landed := make(chan string, 1)
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/api/models/"+raced+"/branch/main" && len(landed) == 0 {
-			added := []hubclient.Added{{Path: "notes.txt", Inline: true, Content: []byte("theirs")}}
-			made, err := goClient(c).Commit(r.Context(), raced, hubclient.Commit{Branch: "main", Summary: "theirs", Add: added})
+			added := []hubapi.Added{{Path: "notes.txt", Inline: true, Content: []byte("theirs")}}
+			made, err := goClient(c).Commit(r.Context(), raced, stockmimic.Commit{Branch: "main", Summary: "theirs", Add: added})
 			if err != nil {
 				t.Error(err)
 			}

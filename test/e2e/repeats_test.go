@@ -17,7 +17,8 @@ import (
 	"testing"
 	"time"
 
-	"granary/internal/client/hubclient"
+	"granary/internal/client/hubapi"
+	"granary/internal/client/stockmimic"
 	"granary/test/cluster"
 )
 
@@ -129,8 +130,8 @@ func TestARepeatedCommitDoesNotUndoAColleagues(t *testing.T) {
 		}
 		l := newLossy(t, c, s.lose)
 		l.between = func() {
-			theirs := []hubclient.Added{{Path: "notes.txt", Inline: true, Content: []byte("theirs")}}
-			if _, err := goClient(c).Commit(t.Context(), name, hubclient.Commit{Branch: "main", Summary: "theirs", Add: theirs}); err != nil {
+			theirs := []hubapi.Added{{Path: "notes.txt", Inline: true, Content: []byte("theirs")}}
+			if _, err := goClient(c).Commit(t.Context(), name, stockmimic.Commit{Branch: "main", Summary: "theirs", Add: theirs}); err != nil {
 				t.Error(err)
 			}
 			if s.meanwhile != nil {

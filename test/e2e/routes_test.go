@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	"granary/internal/client/hubclient"
+	"granary/internal/client/stockmimic"
 	"granary/test/cluster"
 )
 
@@ -118,7 +118,7 @@ func TestScopesAndDisablingBindOnEveryRoute(t *testing.T) {
 	must(t, full.CreateRepo(ctx, "lab/outside-deleted", true))
 	must(t, full.DeleteRepo(ctx, "lab/outside-deleted"))
 	var deletion struct{ Changes []struct{ ID uint64 } }
-	must(t, full.Do(ctx, full.API("", http.MethodPost, "/api/granary/undo/list", struct{}{}), hubclient.JSON(&deletion)))
+	must(t, full.Do(ctx, full.API("", http.MethodPost, "/api/granary/undo/list", struct{}{}), stockmimic.JSON(&deletion)))
 	_, err := c.Client(cluster.Current).Python(`from huggingface_hub import *
 for kind in "model", "dataset":
     create_repo("lab/outside", repo_type=kind)

@@ -11,7 +11,8 @@ import (
 	"strings"
 	"testing"
 
-	"granary/internal/client/hubclient"
+	"granary/internal/client/hubapi"
+	"granary/internal/client/stockmimic"
 	"granary/internal/format/patch"
 	"granary/test/cluster"
 )
@@ -22,7 +23,7 @@ func scoped(t *testing.T, c *cluster.Cluster, repo string, scope ...string) tena
 	for _, s := range scope {
 		args = append(args, "--scope", s)
 	}
-	return tenant{&hubclient.Client{Endpoint: c.Endpoint, Token: granary(t, c, args...)}, t, repo}
+	return tenant{&stockmimic.Client{Endpoint: c.Endpoint, Token: granary(t, c, args...)}, t, repo}
 }
 
 func (u tenant) call(method, path string, in any) (string, error) {
@@ -48,10 +49,10 @@ func TestAScopedTokenReachesNothingElse(t *testing.T) {
 	u := scoped(t, c, "lab/own", "lab/own")
 
 	largeData, smallData, pendingData := noise(1, mib), noise(2, 4<<10), noise(3, mib)
-	full.push(full.repo, hubclient.Bytes("large.bin", largeData))
-	private := full.push(full.repo, hubclient.Bytes("small.bin", smallData))
-	public := full.push("lab/public", hubclient.Bytes("large.bin", noise(4, mib)))
-	pending, err := full.Upload(ctx, full.repo, []hubclient.Source{hubclient.Bytes("pending.bin", pendingData)})
+	full.push(full.repo, stockmimic.Bytes("large.bin", largeData))
+	private := full.push(full.repo, stockmimic.Bytes("small.bin", smallData))
+	public := full.push("lab/public", stockmimic.Bytes("large.bin", noise(4, mib)))
+	pending, err := full.Upload(ctx, full.repo, []stockmimic.Source{stockmimic.Bytes("pending.bin", pendingData)})
 	must(t, err)
 	secrets := []secret{describe(t, private, "large.bin", largeData), describe(t, private, "small.bin", smallData), describe(t, public, "large.bin", noise(4, mib))}
 
@@ -67,7 +68,7 @@ func TestAScopedTokenReachesNothingElse(t *testing.T) {
 	if author := git.run("own", "log", "-1", "--format=%an"); author != "admin" {
 		t.Errorf("its commit is by %q", author)
 	}
-	own := describe(t, u.push(u.repo, hubclient.Bytes("own.bin", noise(5, mib))), "own.bin", noise(5, mib))
+	own := describe(t, u.push(u.repo, stockmimic.Bytes("own.bin", noise(5, mib))), "own.bin", noise(5, mib))
 
 	// Each request works with the full token, and finds no repository with the scoped one.
 	type object = map[string]any
@@ -94,7 +95,7 @@ func TestAScopedTokenReachesNothingElse(t *testing.T) {
 			{"POST", "/api/granary/protections/list", object{"type": "model", "repo": repo}},
 		} {
 			url := strings.Replace(r.path, "/R", "/"+repo, 1)
-			if _, err := u.call(r.method, url, r.body); hubclient.Status(err) != http.StatusNotFound {
+			if _, err := u.call(r.method, url, r.body); hubapi.Status(err) != http.StatusNotFound {
 				t.Errorf("%s %s with the scoped token: %v", r.method, url, err)
 			}
 			if _, err := full.call(r.method, url, r.body); err != nil {
@@ -175,7 +176,7 @@ func TestAScopedTokenReachesNothingElse(t *testing.T) {
 			t.Errorf("in %s, the user's uncommitted upload is found: %v", who.repo, !found)
 		}
 		_, err = who.call(http.MethodGet, fmt.Sprintf("/api/pull/model/lab/own/patch/%s?%s", own.LFS.OID, patch.Request{{Len: 1000, Width: 1, Base: secrets[0].LFS.OID}}.Query()), nil)
-		if (err == nil) != found || !found && hubclient.Status(err) != http.StatusGone {
+		if (err == nil) != found || !found && hubapi.Status(err) != http.StatusGone {
 			t.Errorf("in %s, a patch from another repository's file: %v", who.repo, err)
 		}
 	}
@@ -196,7 +197,7 @@ func TestAScopeFollowsRepositoriesAndNotNames(t *testing.T) {
 	browser := newVisitor(t)
 	browser.visit(200, c.Endpoint+"/login", "token", c.Token)
 	page := browser.visit(200, c.Endpoint+"/settings/tokens", "name", "fleet", "days", "0", "access", "read", "scope", " lab/model ")
-	one := tenant{&hubclient.Client{Endpoint: c.Gateways()[1], Token: regexp.MustCompile(`hf_\w{30,}`).FindString(page)}, t, ""}
+	one := tenant{&stockmimic.Client{Endpoint: c.Gateways()[1], Token: regexp.MustCompile(`hf_\w{30,}`).FindString(page)}, t, ""}
 	lab := scoped(t, c, "", "lab")
 	sees := func(wantOne, wantLab string) {
 		t.Helper()
@@ -214,10 +215,10 @@ func TestAScopeFollowsRepositoriesAndNotNames(t *testing.T) {
 	refused(t, lab.move("admin/secret", "lab/secret"), "not found")
 
 	// A download that has begun stops when its repository leaves the scope.
-	entry := describe(t, lab.push("lab/renamed", hubclient.Bytes("a.bin", noise(1, mib))), "a.bin", noise(1, mib))
+	entry := describe(t, lab.push("lab/renamed", stockmimic.Bytes("a.bin", noise(1, mib))), "a.bin", noise(1, mib))
 	grant, err := lab.Grant(ctx, "lab/renamed", "read", "main")
 	must(t, err)
-	plan := hubclient.Request{Method: http.MethodGet, URL: grant.CasURL + "/v2/reconstructions/" + entry.XetHash, Token: grant.AccessToken}
+	plan := stockmimic.Request{Method: http.MethodGet, URL: grant.CasURL + "/v2/reconstructions/" + entry.XetHash, Token: grant.AccessToken}
 	_, err = lab.send(plan)
 	must(t, err)
 	must(t, full.move("lab/renamed", "admin/renamed"))
@@ -258,7 +259,7 @@ func TestAScopedTokenIsOfferedOnlySourcesInItsScope(t *testing.T) {
 	full, lab, data := scoped(t, c, "lab/empty"), scoped(t, c, "lab/empty", "lab"), noise(1, 33*mib)
 	must(t, full.CreateRepo(ctx, "lab/empty", true))
 	must(t, full.CreateRepo(ctx, "lab/base", true))
-	source := describe(t, full.push("lab/base", hubclient.Bytes("w.bin", data)), "w.bin", data)
+	source := describe(t, full.push("lab/base", stockmimic.Bytes("w.bin", data)), "w.bin", data)
 	offered := func(who tenant) bool {
 		answer, _ := who.cas(http.MethodGet, "/v1/chunks/default/"+strings.Repeat("ab", 32), nil)
 		return bytes.Contains(answer, source.file.Terms[0].Bundle[:])

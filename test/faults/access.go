@@ -8,7 +8,8 @@ import (
 	"time"
 
 	"granary/internal/catalog/accounts"
-	"granary/internal/client/hubclient"
+	"granary/internal/client/hubapi"
+	"granary/internal/client/stockmimic"
 	"granary/internal/gateway/admin"
 )
 
@@ -85,7 +86,7 @@ func (u user) peek(ctx context.Context, guest admin.Token, repo string, mayRead 
 	defer cancel()
 	var tries sync.WaitGroup
 	for _, endpoint := range u.Endpoints {
-		c, route := &hubclient.Client{Endpoint: endpoint, Token: guest.Secret}, u.rng.IntN(writing+1)
+		c, route := &stockmimic.Client{Endpoint: endpoint, Token: guest.Secret}, u.rng.IntN(writing+1)
 		e := Event{Kind: Peek, Repo: repo, Client: guest.User, Allowed: mayRead && route != writing}
 		tries.Go(func() {
 			u.History.record(c, e, func(*Event) (err error) {
@@ -99,8 +100,8 @@ func (u user) peek(ctx context.Context, guest admin.Token, repo string, mayRead 
 				case 3:
 					_, err = c.Grant(ctx, repo, "read", "main")
 				case writing:
-					_, err = c.Commit(ctx, repo, hubclient.Commit{Summary: "Intrude", Once: true,
-						Add: []hubclient.Added{{Path: "guest.txt", Inline: true, Content: []byte(guest.User)}}})
+					_, err = c.Commit(ctx, repo, stockmimic.Commit{Summary: "Intrude", Once: true,
+						Add: []hubapi.Added{{Path: "guest.txt", Inline: true, Content: []byte(guest.User)}}})
 				}
 				return err
 			})

@@ -4,7 +4,7 @@ import (
 	"context"
 	"net/http"
 
-	"granary/internal/client/hubclient"
+	"granary/internal/client/stockmimic"
 )
 
 // listAncestors pushes through each gateway, and then lists every commit of the branch for Check to judge.
@@ -23,7 +23,7 @@ func (r *run) listAncestors(ctx context.Context) error {
 		}
 	}
 	var commits []struct{ ID string }
-	if err := c.Do(ctx, c.API("commits", http.MethodGet, "/api/models/"+repo+"/commits/main", nil), hubclient.JSON(&commits)); err != nil {
+	if err := c.Do(ctx, c.API("commits", http.MethodGet, "/api/models/"+repo+"/commits/main", nil), stockmimic.JSON(&commits)); err != nil {
 		return err
 	}
 	for _, commit := range commits {

@@ -90,12 +90,12 @@ var plantedBugs = []struct {
 		targets := c.targets(rev.Chosen, blob)`}}},
 	{name: "granary pull trusts a ref that is under a second old", breaks: NeverOlder, edits: []edit{
 		{"(folder).\npackage pull\n", "(folder).\npackage pull\nimport (\"os\"; \"time\")\n"},
-		{"commit, err := p.Hub.Commit(ctx, p.Revision)", `refs, _ := filepath.Glob(p.CacheDir + "/*--" + filepath.Base(p.Hub.Repo) + "/refs/main")
+		{"commit, err := p.Hub.Resolve(ctx, p.Revision)", `refs, _ := filepath.Glob(p.CacheDir + "/*--" + filepath.Base(p.Hub.Repo) + "/refs/main")
 		for _, ref := range refs {
 			if info, err := os.Stat(ref); err == nil && time.Since(info.ModTime()) < time.Second {
 				commit, err := os.ReadFile(ref)
 				return string(commit), err
 			}
 		}
-		commit, err := p.Hub.Commit(ctx, p.Revision)`}}},
+		commit, err := p.Hub.Resolve(ctx, p.Revision)`}}},
 }

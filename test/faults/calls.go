@@ -7,39 +7,40 @@ import (
 	"io"
 	"sync"
 
-	"granary/internal/client/hubclient"
+	"granary/internal/client/hubapi"
+	"granary/internal/client/stockmimic"
 )
 
 // This file holds the calls that several kinds of client make, each of which records itself.
 
-func (h *History) create(ctx context.Context, c *hubclient.Client, repo string) Event {
+func (h *History) create(ctx context.Context, c *stockmimic.Client, repo string) Event {
 	return h.record(c, Event{Kind: Create, Repo: repo}, func(*Event) error { return c.CreateRepo(ctx, repo, true) })
 }
 
-func (h *History) squash(ctx context.Context, c *hubclient.Client, repo string) Event {
+func (h *History) squash(ctx context.Context, c *stockmimic.Client, repo string) Event {
 	return h.record(c, Event{Kind: Squash, Repo: repo}, func(*Event) error { return c.Squash(ctx, repo) })
 }
 
-func (h *History) delete(ctx context.Context, c *hubclient.Client, repo string) Event {
+func (h *History) delete(ctx context.Context, c *stockmimic.Client, repo string) Event {
 	return h.record(c, Event{Kind: Delete, Repo: repo}, func(*Event) error { return c.DeleteRepo(ctx, repo) })
 }
 
 // head looks a ref up by one of three routes: 0 for its commit, 1 for its tree, 2 for a file in it.
-func (h *History) head(ctx context.Context, c *hubclient.Client, at ref, route int) Event {
+func (h *History) head(ctx context.Context, c *stockmimic.Client, at ref, route int) Event {
 	return h.record(c, at.event(Head), func(e *Event) (err error) {
 		switch route {
 		case 0:
 			e.Commit, err = c.Revision(ctx, at.repo, at.revision())
 		case 1:
-			var files []hubclient.Entry
+			var files []hubapi.Entry
 			if files, err = c.Tree(ctx, at.repo, at.revision()); err == nil {
 				e.saw(files)
 			}
 		default:
 			var marker []byte
 			if marker, e.Commit, err = c.Read(ctx, at.repo, at.revision(), markerPath, 0, 0); err == nil {
-				e.Marker = hubclient.BlobID(marker)
-			} else if refusal, ok := errors.AsType[*hubclient.Error](err); ok && refusal.Code == "EntryNotFound" {
+				e.Marker = stockmimic.BlobID(marker)
+			} else if refusal, ok := errors.AsType[*hubapi.Error](err); ok && refusal.Code == "EntryNotFound" {
 				e.Marker, err = noMarker, nil
 			}
 		}
@@ -47,7 +48,7 @@ func (h *History) head(ctx context.Context, c *hubclient.Client, at ref, route i
 	})
 }
 
-func (e *Event) saw(files []hubclient.Entry) {
+func (e *Event) saw(files []hubapi.Entry) {
 	e.Files = map[string]string{}
 	for _, f := range files {
 		if f.Path != ".gitattributes" {
@@ -59,8 +60,8 @@ func (e *Event) saw(files []hubclient.Entry) {
 
 // pull lists a commit that a ref reaches and downloads its files, except those in
 // done, to which it adds. It returns its last event.
-func (h *History) pull(ctx context.Context, c *hubclient.Client, from ref, commit string, plain bool, done *sync.Map) Event {
-	var snapshot *hubclient.Snapshot
+func (h *History) pull(ctx context.Context, c *stockmimic.Client, from ref, commit string, plain bool, done *sync.Map) Event {
+	var snapshot *stockmimic.Snapshot
 	e := h.record(c, Event{Kind: List, Repo: from.repo, Ref: from.name, Commit: commit}, func(e *Event) (err error) {
 		if snapshot, err = c.SnapshotAt(ctx, from.repo, commit); err == nil {
 			e.saw(snapshot.Files)

@@ -5,7 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"granary/internal/client/hubclient"
+	"granary/internal/client/hubapi"
+	"granary/internal/client/stockmimic"
 	"granary/internal/shardio"
 )
 
@@ -112,7 +113,7 @@ func TestRewindKeepsWhatTheBackupMayHold(t *testing.T) {
 }
 
 func TestACommitUnderWayMayBeSeenUntilItIsRefused(t *testing.T) {
-	h, c := &History{}, &hubclient.Client{}
+	h, c := &History{}, &stockmimic.Client{}
 	files := map[string]string{markerPath: "a"}
 	h.record(c, Event{Kind: Create}, func(*Event) error { return nil })
 	h.record(c, Event{Kind: Commit, Marker: "a", Files: files}, func(*Event) error {
@@ -120,7 +121,7 @@ func TestACommitUnderWayMayBeSeenUntilItIsRefused(t *testing.T) {
 		if found := Check(h.SoFar()); len(found) > 0 {
 			t.Errorf("while the commit is under way: %v", found)
 		}
-		return &hubclient.Error{Status: http.StatusBadRequest}
+		return &hubapi.Error{Status: http.StatusBadRequest}
 	})
 	if len(Check(h.SoFar())) == 0 {
 		t.Error("a commit was seen and then refused, and that passed")

@@ -18,7 +18,8 @@ import (
 	"syscall"
 	"time"
 
-	"granary/internal/client/hubclient"
+	"granary/internal/client/hubapi"
+	"granary/internal/client/stockmimic"
 )
 
 // Kind is what a client did.
@@ -112,15 +113,15 @@ func (e Event) String() string {
 }
 
 func outcomeOf(e Event, err error) Outcome {
-	refusal, _ := errors.AsType[*hubclient.Error](err)
+	refusal, _ := errors.AsType[*hubapi.Error](err)
 	switch {
 	case err == nil:
 		return OK
-	case errors.Is(err, hubclient.ErrWrongBytes):
+	case errors.Is(err, stockmimic.ErrWrongBytes):
 		return Wrong
 	case errors.Is(err, syscall.ECONNREFUSED):
 		return Unsent
-	case hubclient.Retryable(err):
+	case stockmimic.Retryable(err):
 		return Unknown
 	case refusal.Status == http.StatusNotFound && refusal.Code == "RepoNotFound":
 		return Absent
@@ -163,7 +164,7 @@ var started = time.Now()
 func now() int64 { return started.UnixNano() + int64(time.Since(started)) }
 
 // record runs call, which may fill in what it learns, and adds the event.
-func (h *History) record(c *hubclient.Client, e Event, call func(*Event) error) Event {
+func (h *History) record(c *stockmimic.Client, e Event, call func(*Event) error) Event {
 	if e.Kind.deletes() {
 		h.countDeletion(e.ref(), +1)
 		defer h.countDeletion(e.ref(), -1)
@@ -171,7 +172,7 @@ func (h *History) record(c *hubclient.Client, e Event, call func(*Event) error) 
 	e.Gateway, e.Call = c.Endpoint, now()
 	begun := h.begin(e)
 	err := call(&e)
-	e.Return, e.Outcome, e.Status = now(), outcomeOf(e, err), hubclient.Status(err)
+	e.Return, e.Outcome, e.Status = now(), outcomeOf(e, err), hubapi.Status(err)
 	if err != nil {
 		e.Error = err.Error()
 		e.HungUp = h.Direct && e.Kind == Commit && e.Client == "" && errors.Is(err, context.DeadlineExceeded)

@@ -16,8 +16,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"granary/internal/client/hubclient"
 	"granary/internal/client/pull"
+	"granary/internal/client/stockmimic"
 )
 
 // chores are the stock client's commands that run beside a pull, each in turn until it has succeeded.
@@ -43,7 +43,7 @@ func (h *housekept) run(ctx context.Context) {
 			}
 			e := mainOf(repo).event(Download)
 			e.Client = h.name
-			h.History.record(&hubclient.Client{Endpoint: h.client.Endpoint}, e, func(e *Event) (err error) {
+			h.History.record(&stockmimic.Client{Endpoint: h.client.Endpoint}, e, func(e *Event) (err error) {
 				e.Commit, e.Marker, err = h.pull(ctx, repo, "main")
 				return err
 			})

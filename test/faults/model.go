@@ -9,7 +9,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"granary/internal/client/hubclient"
+	"granary/internal/client/hubapi"
+	"granary/internal/client/stockmimic"
 )
 
 const (
@@ -49,7 +50,7 @@ func (m model) files() map[string][]byte {
 // commitEvent starts the Event of committing the model.
 func (m model) commitEvent(to ref) Event {
 	e := to.event(Commit)
-	e.Marker, e.Parent = hubclient.BlobID(m.marker), m.parent
+	e.Marker, e.Parent = stockmimic.BlobID(m.marker), m.parent
 	e.Files = map[string]string{}
 	for name, content := range m.files() {
 		e.Files[name] = fmt.Sprintf("%x", sha256.Sum256(content))
@@ -59,16 +60,16 @@ func (m model) commitEvent(to ref) Event {
 }
 
 // pushModel commits a new model. It returns the Commit event, or the event at which it stopped.
-func (u user) pushModel(ctx context.Context, c *hubclient.Client, to ref) Event {
+func (u user) pushModel(ctx context.Context, c *stockmimic.Client, to ref) Event {
 	return u.pushGivenModel(ctx, c, to, modelOf(u.newMarker()))
 }
 
-func (u user) pushGivenModel(ctx context.Context, c *hubclient.Client, to ref, m model) Event {
-	commit := hubclient.Commit{Branch: to.name, Parent: m.parent, Summary: "Push", Once: true}
+func (u user) pushGivenModel(ctx context.Context, c *stockmimic.Client, to ref, m model) Event {
+	commit := stockmimic.Commit{Branch: to.name, Parent: m.parent, Summary: "Push", Once: true}
 	e := u.History.record(c, to.event(Upload), func(*Event) (err error) {
-		sources := []hubclient.Source{hubclient.Bytes(markerPath, m.marker), hubclient.Bytes(weightsPath, m.weights)}
+		sources := []stockmimic.Source{stockmimic.Bytes(markerPath, m.marker), stockmimic.Bytes(weightsPath, m.weights)}
 		for _, name := range slices.Sorted(maps.Keys(m.more)) {
-			sources = append(sources, hubclient.Bytes(name, m.more[name]))
+			sources = append(sources, stockmimic.Bytes(name, m.more[name]))
 		}
 		commit.Add, err = c.Upload(ctx, to.repo, sources)
 		return err
@@ -84,13 +85,13 @@ func (u user) pushGivenModel(ctx context.Context, c *hubclient.Client, to ref, m
 
 // commitMarker commits a new marker alone, to a repository that holds nothing else.
 // That is one request, which needs no stager or host.
-func (u user) commitMarker(ctx context.Context, c *hubclient.Client, repo string) Event {
+func (u user) commitMarker(ctx context.Context, c *stockmimic.Client, repo string) Event {
 	marker := u.newMarker()
-	e := Event{Kind: Commit, Repo: repo, Marker: hubclient.BlobID(marker)}
+	e := Event{Kind: Commit, Repo: repo, Marker: stockmimic.BlobID(marker)}
 	e.Files = map[string]string{markerPath: e.Marker}
 	return u.History.record(c, e, func(e *Event) (err error) {
-		e.Commit, err = c.Commit(ctx, repo, hubclient.Commit{Summary: "Mark", Once: true,
-			Add: []hubclient.Added{{Path: markerPath, Inline: true, Content: marker}}})
+		e.Commit, err = c.Commit(ctx, repo, stockmimic.Commit{Summary: "Mark", Once: true,
+			Add: []hubapi.Added{{Path: markerPath, Inline: true, Content: marker}}})
 		return err
 	})
 }

@@ -13,7 +13,7 @@ import (
 
 	"granary/internal/catalog"
 	controls "granary/internal/catalog/remote"
-	"granary/internal/client/hubclient"
+	"granary/internal/client/stockmimic"
 )
 
 const (
@@ -42,7 +42,7 @@ func (p *pruner) prune(ctx context.Context) {
 	pushing, cancel := context.WithTimeout(context.Background(), atHome+lateBy)
 	defer cancel()
 	c, whole := p.anyGateway(repo), p.noise(4*weightsSize)
-	push := func(c *hubclient.Client, weights []byte) Event {
+	push := func(c *stockmimic.Client, weights []byte) Event {
 		return p.pushGivenModel(pushing, c, mainOf(repo), model{marker: p.newMarker(), weights: weights})
 	}
 	p.History.create(pushing, c, repo)
@@ -94,7 +94,7 @@ func (u user) noise(n int) []byte {
 // beforeManifest is a transport that calls a function before it sends a manifest.
 type beforeManifest func()
 
-var prunersTransport = hubclient.NewTransport()
+var prunersTransport = stockmimic.NewTransport()
 
 func (hold beforeManifest) RoundTrip(r *http.Request) (*http.Response, error) {
 	if strings.HasSuffix(r.URL.Path, "/shards") {

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"granary/internal/client/hubclient"
+	"granary/internal/client/hubapi"
 	"granary/test/cluster"
 )
 
@@ -59,7 +59,7 @@ func (p *python) call(ctx context.Context, request stockRequest) (string, error)
 	case err != nil:
 		return "", fmt.Errorf("the client ended: %w", errors.Join(ctx.Err(), err))
 	case reply.Absent:
-		return "", &hubclient.Error{Status: http.StatusNotFound, Message: reply.Error}
+		return "", &hubapi.Error{Status: http.StatusNotFound, Message: reply.Error}
 	case reply.Error != "":
 		return "", errors.New(reply.Error)
 	}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"granary/bench/checkpoint"
-	"granary/internal/client/hubclient"
+	"granary/internal/client/stockmimic"
 	"granary/internal/control/leaderapi"
 	"granary/test/cluster"
 )
@@ -130,8 +130,8 @@ func (r *run) ready(ctx context.Context) error {
 		if !r.cluster.Alive(n.Name) {
 			r.found(violated(Recovers, "%s ended by itself", n.Name))
 		}
-		probe := hubclient.Request{Step: hubclient.Step(n.Name), Method: http.MethodGet, URL: n.Ops + "/readyz"}
-		if err := (&hubclient.Client{}).Do(ctx, probe, nil); err != nil {
+		probe := stockmimic.Request{Step: stockmimic.Step(n.Name), Method: http.MethodGet, URL: n.Ops + "/readyz"}
+		if err := (&stockmimic.Client{}).Do(ctx, probe, nil); err != nil {
 			return err
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"granary/internal/client/hubclient"
+	"granary/internal/client/stockmimic"
 )
 
 const (
@@ -48,7 +48,7 @@ func (r *releaser) deleteUnwanted(ctx context.Context) {
 }
 
 // tag also gives up the oldest tag, if there are too many.
-func (r *releaser) tag(ctx context.Context, c *hubclient.Client, tag ref, commit Event) Event {
+func (r *releaser) tag(ctx context.Context, c *stockmimic.Client, tag ref, commit Event) Event {
 	e := r.point(ctx, c, tag, commit, "/tag/"+commit.Commit, object{"tag": tag.name})
 	r.tags = append(r.tags, e)
 	if len(r.tags) > tagsKept {
@@ -107,7 +107,7 @@ func (r *releaser) readTag(ctx context.Context) {
 }
 
 // point creates a ref at a commit, by a POST to the path.
-func (r *releaser) point(ctx context.Context, c *hubclient.Client, at ref, commit Event, path string, body object) Event {
+func (r *releaser) point(ctx context.Context, c *stockmimic.Client, at ref, commit Event, path string, body object) Event {
 	e := at.event(Point)
 	e.Commit, e.Marker, e.Files = commit.Commit, commit.Marker, commit.Files
 	return r.History.record(c, e, func(*Event) error { return r.call(ctx, c, http.MethodPost, path, body) })
@@ -122,6 +122,6 @@ func (r *releaser) deleteRef(ctx context.Context, old refToDelete) Event {
 
 type object = map[string]any
 
-func (r *releaser) call(ctx context.Context, c *hubclient.Client, method, path string, body any) error {
-	return c.Do(ctx, c.API(hubclient.StepRepo, method, "/api/models/"+r.repo+path, body), nil)
+func (r *releaser) call(ctx context.Context, c *stockmimic.Client, method, path string, body any) error {
+	return c.Do(ctx, c.API(stockmimic.StepRepo, method, "/api/models/"+r.repo+path, body), nil)
 }

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"granary/internal/catalog/repos"
-	"granary/internal/client/hubclient"
+	"granary/internal/client/stockmimic"
 	"granary/internal/gateway/admin"
 )
 
@@ -27,9 +27,9 @@ func (w *Workload) setRule(ctx context.Context) error {
 	return keepLast(ctx, w.client(0, w.retainedRepo()), w.retainedRepo(), 2)
 }
 
-func keepLast(ctx context.Context, c *hubclient.Client, repo string, last int) error {
+func keepLast(ctx context.Context, c *stockmimic.Client, repo string, last int) error {
 	rule := admin.Retain{Type: repos.Model, Repo: repo, Rule: &repos.Rule{Last: last}}
-	return c.Do(ctx, c.API(hubclient.StepRepo, http.MethodPost, admin.Prefix+string(admin.RetainRoute), rule), nil)
+	return c.Do(ctx, c.API(stockmimic.StepRepo, http.MethodPost, admin.Prefix+string(admin.RetainRoute), rule), nil)
 }
 
 // run also runs the training jobs of trainers.go.

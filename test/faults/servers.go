@@ -18,10 +18,11 @@ import (
 	"syscall"
 	"time"
 
+	"granary/internal/client/hubapi"
 	"granary/internal/client/hubcall"
-	"granary/internal/client/hubclient"
 	"granary/internal/client/pull"
 	"granary/internal/client/pull/swarm"
+	"granary/internal/client/stockmimic"
 	"granary/internal/clock"
 	"granary/internal/must"
 	"granary/test/cluster"
@@ -104,7 +105,7 @@ func (f *fleet) worked(context.Context) error {
 // lie pulls about every other commit as soon as it is made, so that it is the others' first source.
 func (f *fleet) lie(ctx context.Context, u user) {
 	cache, last := filepath.Join(f.cluster.Dir, "clients", "liar"), ""
-	connections := must.Get(hubcall.NewHTTP(""))
+	connections := must.Get(hubapi.NewHTTP(""))
 	defer connections.CloseIdleConnections()
 	for repo := range f.mover.repos(ctx) {
 		_ = os.RemoveAll(cache) // only to save space
@@ -114,7 +115,7 @@ func (f *fleet) lie(ctx context.Context, u user) {
 		p := pull.Puller{Hub: hub, Revision: "main", CacheDir: cache, Say: func(string) {},
 			Fetcher: liar.Fetcher{Fetcher: node, Lies: &f.lies}.For}
 		for ; ctx.Err() == nil && f.mover.isCurrent(repo); u.think(100 * time.Millisecond) {
-			if commit, err := hub.Commit(ctx, "main"); err == nil && commit != last {
+			if commit, err := hub.Resolve(ctx, "main"); err == nil && commit != last {
 				last = commit
 				if u.rng.IntN(2) == 0 {
 					_, _ = p.Pull(ctx) // nobody judges a liar
@@ -158,7 +159,7 @@ func (s *server) run(ctx context.Context) {
 		for ; ctx.Err() == nil && s.fleet.mover.isCurrent(repo); s.think(700 * time.Millisecond) {
 			e := mainOf(repo).event(Download)
 			e.Client = s.name
-			e = s.History.record(&hubclient.Client{Endpoint: s.client.Endpoint}, e, func(e *Event) error { return s.pull(ctx, e) })
+			e = s.History.record(&stockmimic.Client{Endpoint: s.client.Endpoint}, e, func(e *Event) error { return s.pull(ctx, e) })
 			s.has = ""
 			if e.Outcome == OK {
 				s.has, s.filled = e.Commit, true
@@ -217,7 +218,7 @@ func (s *server) pull(ctx context.Context, e *Event) error {
 		err = fmt.Errorf("the cache's ref names %q", s.watched)
 	}
 	if err != nil {
-		return fmt.Errorf("%w: the pull succeeded, but %w", hubclient.ErrWrongBytes, err)
+		return fmt.Errorf("%w: the pull succeeded, but %w", stockmimic.ErrWrongBytes, err)
 	}
 	return nil
 }
@@ -225,7 +226,7 @@ func (s *server) pull(ctx context.Context, e *Event) error {
 // pullFailure tells a pull that gave up for good from one that was killed or could not reach the hub.
 func pullFailure(state *os.ProcessState, stderr string) error {
 	if state.ExitCode() > 0 && !strings.Contains(stderr, "gave up on the hub") {
-		return &hubclient.Error{Status: http.StatusGone, Message: "it failed for good: " + stderr}
+		return &hubapi.Error{Status: http.StatusGone, Message: "it failed for good: " + stderr}
 	}
 	return fmt.Errorf("%v: %s", state, stderr)
 }
@@ -273,7 +274,7 @@ func (s *server) checkFolder() {
 }
 
 func (s *server) judge(err error) {
-	if errors.Is(err, hubclient.ErrWrongBytes) {
+	if errors.Is(err, stockmimic.ErrWrongBytes) {
 		s.fleet.found(violated(RightBytes, "%s: %v", s.name, err))
 	} else if err != nil {
 		s.fleet.found(violated(AllOrNone, "%s shows half a revision: %v", s.name, err))

@@ -12,7 +12,7 @@ import (
 	"slices"
 	"time"
 
-	"granary/internal/client/hubclient"
+	"granary/internal/client/stockmimic"
 	"granary/internal/must"
 	"granary/test/cluster"
 )
@@ -72,7 +72,7 @@ func (s *stockUser) run(ctx context.Context) {
 
 func (s *stockUser) record(e Event, call func(*Event) error) {
 	e.Client = s.name
-	s.History.record(&hubclient.Client{Endpoint: s.gateway.URL}, e, call)
+	s.History.record(&stockmimic.Client{Endpoint: s.gateway.URL}, e, call)
 }
 
 func (s *stockUser) push(ctx context.Context, repo string) {
@@ -103,7 +103,7 @@ func (s *stockUser) download(ctx context.Context, repo, file string) {
 		e.Commit, e.Outage = filepath.Base(snapshot), s.outages.since(s.gateway.Name, e.Call)
 		e.Marker, err = markerOnDisk(snapshot, names, modelOf)
 		if errors.Is(err, fs.ErrNotExist) && !e.Outage && s.mover.isCurrent(repo) {
-			return fmt.Errorf("%w: the download succeeded, but %w", hubclient.ErrWrongBytes, err)
+			return fmt.Errorf("%w: the download succeeded, but %w", stockmimic.ErrWrongBytes, err)
 		}
 		return err
 	})
@@ -121,10 +121,10 @@ func markerOnDisk(dir string, names []string, modelOf func(marker []byte) model)
 			m = modelOf(markerIn(name, got))
 		}
 		if !bytes.Equal(got, m.files()[name]) {
-			return "", fmt.Errorf("%w: %s is not all of the commit marked %q", hubclient.ErrWrongBytes, filepath.Join(dir, name), m.marker)
+			return "", fmt.Errorf("%w: %s is not all of the commit marked %q", stockmimic.ErrWrongBytes, filepath.Join(dir, name), m.marker)
 		}
 	}
-	return hubclient.BlobID(m.marker), nil
+	return stockmimic.BlobID(m.marker), nil
 }
 
 // worked returns nil once this client has both pushed and downloaded.

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"granary/internal/client/hubclient"
+	"granary/internal/client/stockmimic"
 	"granary/test/trainer"
 )
 
@@ -123,11 +123,11 @@ func (t *training) send(ctx context.Context, c trainer.Commit, sent map[string]b
 		}
 	}
 	marker := t.newMarker()
-	commit := hubclient.Commit{Parent: t.head.Commit, Summary: c.Summary, Delete: c.Delete, Once: true}
+	commit := stockmimic.Commit{Parent: t.head.Commit, Summary: c.Summary, Delete: c.Delete, Once: true}
 	e := h.record(client, main.event(Upload), func(*Event) (err error) {
-		sources := []hubclient.Source{hubclient.Bytes(markerPath, marker)}
+		sources := []stockmimic.Source{stockmimic.Bytes(markerPath, marker)}
 		for _, f := range c.Add {
-			sources = append(sources, hubclient.Bytes(f.Path, f.Bytes()))
+			sources = append(sources, stockmimic.Bytes(f.Path, f.Bytes()))
 		}
 		commit.Add, err = client.Upload(ctx, t.repo, sources)
 		return err
@@ -136,7 +136,7 @@ func (t *training) send(ctx context.Context, c trainer.Commit, sent map[string]b
 		return false
 	}
 	e = main.event(Commit)
-	e.Marker, e.Parent = hubclient.BlobID(marker), commit.Parent
+	e.Marker, e.Parent = stockmimic.BlobID(marker), commit.Parent
 	e.Files = map[string]string{markerPath: e.Marker}
 	for _, f := range t.branch {
 		e.Files[f.Path] = fmt.Sprintf("%x", sha256.Sum256(f.Bytes()))

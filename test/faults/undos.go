@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"granary/internal/client/hubclient"
+	"granary/internal/client/stockmimic"
 	"granary/internal/gateway/admin"
 )
 
@@ -59,7 +59,7 @@ func (u user) undoMistake(ctx context.Context, repo string) bool {
 	default:
 		mistake = h.record(c, Event{Kind: Forget, Repo: repo, Loses: pushes[0].Commit}, func(*Event) error {
 			body := object{"deletions": object{"sha": []string{pushes[0].Files[weightsPath]}}}
-			return c.Do(ctx, c.API(hubclient.StepRepo, http.MethodPost, "/api/models/"+repo+"/lfs-files/batch", body), nil)
+			return c.Do(ctx, c.API(stockmimic.StepRepo, http.MethodPost, "/api/models/"+repo+"/lfs-files/batch", body), nil)
 		})
 		h.pull(ctx, u.anyGateway(repo), main, pushes[1].Commit, false, nil)
 	}
@@ -71,7 +71,7 @@ func (u user) undoMistake(ctx context.Context, repo string) bool {
 
 	c = u.anyGateway(repo)
 	var listed struct{ Changes []struct{ ID uint64 } }
-	if c.Do(ctx, c.API(hubclient.StepRepo, http.MethodPost, admin.Prefix+string(admin.ListUndoableRoute), object{"type": "model", "repo": repo}), hubclient.JSON(&listed)) != nil {
+	if c.Do(ctx, c.API(stockmimic.StepRepo, http.MethodPost, admin.Prefix+string(admin.ListUndoableRoute), object{"type": "model", "repo": repo}), stockmimic.JSON(&listed)) != nil {
 		return false
 	}
 	var undo admin.Undo // with nothing listed it is refused, which the history then shows
@@ -82,7 +82,7 @@ func (u user) undoMistake(ctx context.Context, repo string) bool {
 	e.Commit, e.Marker, e.Files = pushes[1].Commit, pushes[1].Marker, pushes[1].Files
 	e = h.record(c, e, func(e *Event) error {
 		defer func() { e.InTime = now()-mistake.Call < int64(leastGrace) }()
-		return c.Do(ctx, c.API(hubclient.StepRepo, http.MethodPost, admin.Prefix+string(admin.UndoRoute), undo), nil)
+		return c.Do(ctx, c.API(stockmimic.StepRepo, http.MethodPost, admin.Prefix+string(admin.UndoRoute), undo), nil)
 	})
 	if e.Outcome != OK {
 		return false

@@ -11,7 +11,8 @@ import (
 	"time"
 
 	"granary/bench/checkpoint"
-	"granary/internal/client/hubclient"
+	"granary/internal/client/stockmimic"
+	"granary/internal/client/xetupload"
 )
 
 const (
@@ -69,7 +70,7 @@ func (w *Workload) Run(ctx context.Context) {
 	for i := range w.Clients {
 		clients.Go(func() {
 			u := w.newUser(uint64(i))
-			u.cache, u.home = &hubclient.Cache{}, i%len(w.Endpoints)
+			u.cache, u.home = &xetupload.Cache{}, i%len(w.Endpoints)
 			for ctx.Err() == nil {
 				u.act()
 				u.think(w.Think)
@@ -80,8 +81,8 @@ func (w *Workload) Run(ctx context.Context) {
 }
 
 // client is the owner of a repository, at one gateway.
-func (w *Workload) client(gateway int, repo string) *hubclient.Client {
-	return &hubclient.Client{Endpoint: w.Endpoints[gateway], Token: w.token(repo), MaxPause: 200 * time.Millisecond}
+func (w *Workload) client(gateway int, repo string) *stockmimic.Client {
+	return &stockmimic.Client{Endpoint: w.Endpoints[gateway], Token: w.token(repo), MaxPause: 200 * time.Millisecond}
 }
 
 func (w *Workload) token(repo string) string {
@@ -106,7 +107,7 @@ func (w *Workload) slotRepo(i int) string {
 type user struct {
 	*Workload
 	rng   *rand.Rand
-	cache *hubclient.Cache
+	cache *xetupload.Cache
 	home  int
 }
 
@@ -115,7 +116,7 @@ func (w *Workload) newUser(stream uint64) user {
 	return user{Workload: w, rng: rand.New(rand.NewPCG(w.Seed, stream))}
 }
 
-func (u user) anyGateway(repo string) *hubclient.Client {
+func (u user) anyGateway(repo string) *stockmimic.Client {
 	return u.client(u.rng.IntN(len(u.Endpoints)), repo)
 }
 
@@ -181,16 +182,16 @@ func (u user) nextVersion(i int, repo string, recent []version) *checkpoint.Chec
 func (u user) newMarker() []byte { return fmt.Appendf(nil, "%d %020d\n", now(), u.rng.Uint64()) }
 
 // push returns the Commit event, or the event at which it stopped.
-func (u user) push(ctx context.Context, c *hubclient.Client, repo string, cp *checkpoint.Checkpoint) Event {
+func (u user) push(ctx context.Context, c *stockmimic.Client, repo string, cp *checkpoint.Checkpoint) Event {
 	h := u.History
 	head := h.head(ctx, c, mainOf(repo), 0)
 	if head.Outcome == Absent {
 		h.create(ctx, c, repo)
 	}
 	marker := u.newMarker()
-	sources := []hubclient.Source{hubclient.Bytes(markerPath, marker)}
+	sources := []stockmimic.Source{stockmimic.Bytes(markerPath, marker)}
 	for _, f := range cp.Files {
-		sources = append(sources, hubclient.Source{Path: f.Name, Size: f.Size(), Data: f.Reader()})
+		sources = append(sources, stockmimic.Source{Path: f.Name, Size: f.Size(), Data: f.Reader()})
 	}
 	upload := c.Upload
 	switch p := u.rng.IntN(10); {
@@ -199,7 +200,7 @@ func (u user) push(ctx context.Context, c *hubclient.Client, repo string, cp *ch
 	case p < 6:
 		c.Cache = u.cache
 	}
-	commit := hubclient.Commit{Summary: "Push", Once: true}
+	commit := stockmimic.Commit{Summary: "Push", Once: true}
 	e := h.record(c, Event{Kind: Upload, Repo: repo}, func(*Event) (err error) {
 		commit.Add, err = upload(ctx, repo, sources)
 		return err
@@ -219,10 +220,10 @@ func (u user) push(ctx context.Context, c *hubclient.Client, repo string, cp *ch
 		defer cancel()
 		c = u.anyGateway(repo)
 	}
-	files := map[string]string{markerPath: hubclient.BlobID(marker)}
+	files := map[string]string{markerPath: stockmimic.BlobID(marker)}
 	for i, f := range cp.Files {
 		if a := commit.Add[i+1]; a.Inline {
-			files[f.Name] = hubclient.BlobID(a.Content)
+			files[f.Name] = stockmimic.BlobID(a.Content)
 		} else {
 			files[f.Name] = a.SHA256
 		}
@@ -242,7 +243,7 @@ func (u user) push(ctx context.Context, c *hubclient.Client, repo string, cp *ch
 	return e
 }
 
-func (u user) readRange(ctx context.Context, c *hubclient.Client, v version) {
+func (u user) readRange(ctx context.Context, c *stockmimic.Client, v version) {
 	f := v.Files[u.rng.IntN(len(v.Files))]
 	off := u.rng.Int64N(f.Size())
 	want := make([]byte, 1+u.rng.Int64N(f.Size()-off))
@@ -250,7 +251,7 @@ func (u user) readRange(ctx context.Context, c *hubclient.Client, v version) {
 	u.History.record(c, Event{Kind: Fetch, Repo: v.repo, Commit: v.commit}, func(*Event) error {
 		got, _, err := c.Read(ctx, v.repo, v.commit, f.Name, off, int64(len(want)))
 		if err == nil && !bytes.Equal(got, want) {
-			return fmt.Errorf("%w: %d at %d of %s", hubclient.ErrWrongBytes, len(want), off, f.Name)
+			return fmt.Errorf("%w: %d at %d of %s", stockmimic.ErrWrongBytes, len(want), off, f.Name)
 		}
 		return err
 	})

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"granary/internal/catalog/files"
-	"granary/internal/client/hubclient"
+	"granary/internal/client/stockmimic"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/xet"
 	"granary/test/cluster"
@@ -16,7 +16,7 @@ import (
 func TestCompactsAroundAReleasedTermList(t *testing.T) {
 	const repo = "admin/model"
 	in := startReleased(t, "--gc-grace=1ms")
-	hub, chunks := &hubclient.Client{Endpoint: in.Endpoint, Token: in.Token}, make(hubclient.Bundle, 8)
+	hub, chunks := &stockmimic.Client{Endpoint: in.Endpoint, Token: in.Token}, make(stockmimic.Bundle, 8)
 	for i := range chunks {
 		chunks[i] = make([]byte, 1000)
 		_, _ = rand.Read(chunks[i])

@@ -14,7 +14,7 @@ import (
 	"strings"
 	"time"
 
-	"granary/internal/client/hubcall"
+	"granary/internal/client/hubapi"
 	"granary/internal/gateway/api"
 	"granary/internal/must"
 )
@@ -43,7 +43,7 @@ type Client struct {
 }
 
 // httpClient takes the token along on a redirect only to the same server.
-var httpClient = must.Get(hubcall.NewHTTP(""))
+var httpClient = must.Get(hubapi.NewHTTP(""))
 
 // Call makes one request.
 func (rt Route[Req, Resp]) Call(ctx context.Context, c Client, in Req) (out Resp, err error) {
