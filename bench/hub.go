@@ -6,12 +6,12 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"regexp"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 
-	"granary/internal/client/hubclient"
+	"granary/internal/client/hubapi"
+	"granary/internal/client/stockmimic"
 )
 
 type hubCmd struct {
@@ -23,16 +23,16 @@ type hubCmd struct {
 	Repeats int         `default:"10" help:"Timings of each interface."`
 }
 
-// hubRun times the Hub API. Each round starts with a commit, so that a first
-// request finds nothing that its gateway has cached; "_again" repeats it.
+// hubRun times the Hub API. Each round starts with a commit, so that the first request to each route finds nothing in
+// its gateway's cache. The figures that end in "_again" time a second request.
 type hubRun struct {
 	*hubCmd
 	samples
 	ctx    context.Context
-	client *hubclient.Client
+	client *stockmimic.Client
 	rng    *rand.Rand
 	big    string
-	err    error // the first, after which nothing more is done
+	err    error // the first failure, after which nothing more is timed
 }
 
 func (h *hubCmd) Run(ctx context.Context, out *figures) error {
@@ -67,12 +67,12 @@ func (r *hubRun) time(name string, job func() error) {
 
 func (r *hubRun) path(i int) string { return fmt.Sprintf("data/sample-%07d.json", i) }
 
-func (r *hubRun) file(path string) hubclient.Added {
-	return hubclient.Added{Path: path, Inline: true, Content: fmt.Appendf(nil, `{"value": %d}`, r.rng.Uint64())}
+func (r *hubRun) file(path string) hubapi.Added {
+	return hubapi.Added{Path: path, Inline: true, Content: fmt.Appendf(nil, `{"value": %d}`, r.rng.Uint64())}
 }
 
-func (r *hubRun) commit(repo string, add ...hubclient.Added) error {
-	_, err := r.client.Commit(r.ctx, repo, hubclient.Commit{Summary: "Update", Add: add, Once: true})
+func (r *hubRun) commit(repo string, add ...hubapi.Added) error {
+	_, err := r.client.Commit(r.ctx, repo, stockmimic.Commit{Summary: "Update", Add: add, Once: true})
 	return err
 }
 
@@ -86,7 +86,7 @@ func (r *hubRun) createRepos() error {
 				return err
 			}
 			card := fmt.Appendf(nil, "---\nlicense: mit\npipeline_tag: text-generation\ntags: [bench, team-%d]\n---\n# Model\n", i%50)
-			return r.commit(name, hubclient.Added{Path: "README.md", Inline: true, Content: card})
+			return r.commit(name, hubapi.Added{Path: "README.md", Inline: true, Content: card})
 		})
 	}
 	return g.Wait()
@@ -102,7 +102,7 @@ func (r *hubRun) createHistory() error {
 
 func (r *hubRun) createFiles() (err error) {
 	for from := min(r.Commits, r.Files); from < r.Files && err == nil; from += 1000 {
-		var add []hubclient.Added
+		var add []hubapi.Added
 		for i := from; i < min(from+1000, r.Files); i++ {
 			add = append(add, r.file(r.path(i)))
 		}
@@ -112,13 +112,11 @@ func (r *hubRun) createFiles() (err error) {
 	return err
 }
 
-var nextLink = regexp.MustCompile(`<([^>]+)>; rel="next"`)
-
-// call times a request and its further pages, which must hold marker at least n times.
-func (r *hubRun) call(name, method, path string, body any, marker string, n int) {
+// call times a request together with its further pages. The answers must contain the expected text at least n times.
+func (r *hubRun) call(name, method, path string, body any, expected string, n int) {
 	var pages []string
 	r.time(name, func() (err error) {
-		req := r.client.API(hubclient.Step(name), method, path, body)
+		req := r.client.API(stockmimic.Step(name), method, path, body)
 		if lines, ok := body.(string); ok {
 			req.Body = []byte(lines)
 		}
@@ -127,23 +125,24 @@ func (r *hubRun) call(name, method, path string, body any, marker string, n int)
 				var page strings.Builder
 				page.Grow(int(max(resp.ContentLength, 0)))
 				_, err := io.Copy(&page, resp.Body)
-				pages, req.URL = append(pages, page.String()), ""
-				if link := nextLink.FindStringSubmatch(resp.Header.Get("Link")); link != nil && !strings.Contains(path, "limit=") {
-					req.URL = link[1]
+				pages = append(pages, page.String())
+				req.URL = ""
+				if !strings.Contains(path, "limit=") {
+					req.URL, _ = hubapi.NextPage(resp)
 				}
 				return err
 			})
 		}
 		return err
 	})
-	if got := strings.Count(strings.Join(pages, ""), marker); r.err == nil && got < n {
-		r.err = fmt.Errorf("%s: found %q %d times, want %d", name, marker, got, n)
+	if got := strings.Count(strings.Join(pages, ""), expected); r.err == nil && got < n {
+		r.err = fmt.Errorf("%s: found %q %d times, want %d", name, expected, got, n)
 	}
 }
 
-func (r *hubRun) get(name, path, marker string, n int) {
-	r.call(name, http.MethodGet, path, nil, marker, n)
-	r.call(name+"_again", http.MethodGet, path, nil, marker, n)
+func (r *hubRun) get(name, path, expected string, n int) {
+	r.call(name, http.MethodGet, path, nil, expected, n)
+	r.call(name+"_again", http.MethodGet, path, nil, expected, n)
 }
 
 type fields = map[string]any

@@ -16,7 +16,8 @@ import (
 	"time"
 
 	"granary/bench/checkpoint"
-	"granary/internal/client/hubclient"
+	"granary/internal/client/hubapi"
+	"granary/internal/client/stockmimic"
 	"granary/test/cluster"
 )
 
@@ -44,18 +45,18 @@ type target struct {
 	endpoints   []string
 	user, token string
 	work        string           // a folder that close removes
-	cluster     *cluster.Cluster // nil if only the public API is within reach
+	cluster     *cluster.Cluster // nil if only the public API can be used
 	bandwidth   int64            // of a healthy host
 	local       bool             // the nodes are processes of this machine
 	stop        func() error
 
 	binary   string
-	replaced map[string]*exec.Cmd // by name, once they have replaced those of `granary up`
-	flags    map[string][]string  // what those were given, by role
+	replaced map[string]*exec.Cmd // the nodes that were started here in place of those of `granary up`, by name
+	flags    map[string][]string  // the extra flags of those nodes, by role
 	lost     []string             // the hosts that are gone for good
 
-	counting sync.Mutex // held while hosts' counters are read
-	killed   usage      // what killed hosts had counted
+	counting sync.Mutex // locked while the hosts' counters are read
+	killed   usage      // the last counters of the hosts that have been killed
 }
 
 // isNew reports whether the hub is a cluster that the benchmark starts itself.
@@ -131,8 +132,8 @@ func (t *target) startYardstick() error {
 func (t *target) endpoint(i int) string { return t.endpoints[i%len(t.endpoints)] }
 
 // client returns the i-th Go client. Clients take the gateways in turn.
-func (t *target) client(i int, m *meter) *hubclient.Client {
-	c := &hubclient.Client{Endpoint: t.endpoint(i), Token: t.token}
+func (t *target) client(i int, m *meter) *stockmimic.Client {
+	c := &stockmimic.Client{Endpoint: t.endpoint(i), Token: t.token}
 	if m != nil {
 		c.Observe = m.observe
 	}
@@ -143,19 +144,19 @@ func (t *target) client(i int, m *meter) *hubclient.Client {
 func (t *target) repo() string { return fmt.Sprintf("%s/bench-%x", t.user, time.Now().UnixNano()) }
 
 // push streams files into a repository, which it creates if need be.
-func push(ctx context.Context, c *hubclient.Client, repo string, files []*checkpoint.File) (commit string, err error) {
-	if err := c.CreateRepo(ctx, repo, false); err != nil && hubclient.Status(err) != http.StatusConflict {
+func push(ctx context.Context, c *stockmimic.Client, repo string, files []*checkpoint.File) (commit string, err error) {
+	if err := c.CreateRepo(ctx, repo, false); err != nil && hubapi.Status(err) != http.StatusConflict {
 		return "", err
 	}
-	var sources []hubclient.Source
+	var sources []stockmimic.Source
 	for _, f := range files {
-		sources = append(sources, hubclient.Source{Path: f.Name, Size: f.Size(), Data: f.Reader()})
+		sources = append(sources, stockmimic.Source{Path: f.Name, Size: f.Size(), Data: f.Reader()})
 	}
 	added, err := c.Upload(ctx, repo, sources)
 	if err != nil {
 		return "", err
 	}
-	return c.Commit(ctx, repo, hubclient.Commit{Summary: "Upload a checkpoint", Add: added})
+	return c.Commit(ctx, repo, stockmimic.Commit{Summary: "Upload a checkpoint", Add: added})
 }
 
 // The methods below do nothing, and count zero, without a cluster.

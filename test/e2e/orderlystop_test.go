@@ -9,7 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"granary/internal/client/hubclient"
+	"granary/internal/client/hubapi"
+	"granary/internal/client/stockmimic"
 )
 
 // A node that is killed does no more work. One that is asked to stop unwinds what it was doing, and
@@ -21,14 +22,14 @@ func TestControlNodeStoppedWhileCatchingUpKeepsTheSameCatalog(t *testing.T) {
 	defer writers.Wait()
 	defer stop()
 	var commits atomic.Int64
-	client := &hubclient.Client{Endpoint: c.Endpoint, Token: c.Token, MaxPause: 50 * time.Millisecond}
+	client := &stockmimic.Client{Endpoint: c.Endpoint, Token: c.Token, MaxPause: 50 * time.Millisecond}
 	for w := range 4 {
 		repo := fmt.Sprint(c.User, "/run-", w)
 		must(t, client.CreateRepo(ctx, repo, false))
 		writers.Go(func() {
 			for i := 0; ctx.Err() == nil; i++ {
-				step := hubclient.Added{Path: "step.txt", Inline: true, Content: fmt.Append(nil, i)}
-				if _, err := client.Commit(ctx, repo, hubclient.Commit{Summary: "Step", Add: []hubclient.Added{step}}); err == nil {
+				step := hubapi.Added{Path: "step.txt", Inline: true, Content: fmt.Append(nil, i)}
+				if _, err := client.Commit(ctx, repo, stockmimic.Commit{Summary: "Step", Add: []hubapi.Added{step}}); err == nil {
 					commits.Add(1)
 				}
 				time.Sleep(5 * time.Millisecond)

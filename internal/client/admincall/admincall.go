@@ -11,7 +11,7 @@ import (
 	"net/http"
 	"strings"
 
-	"granary/internal/client/hubcall"
+	"granary/internal/client/hubapi"
 	"granary/internal/gateway/admin"
 	"granary/internal/must"
 )
@@ -25,7 +25,7 @@ type Client struct {
 const maxReply = 1 << 30
 
 // httpClient takes the token along on a redirect only to the same server.
-var httpClient = must.Get(hubcall.NewHTTP(""))
+var httpClient = must.Get(hubapi.NewHTTP(""))
 
 // Call makes one request.
 func Call[Req, Resp any](ctx context.Context, c Client, route admin.Route[Req, Resp], in Req) (out Resp, err error) {

@@ -150,9 +150,9 @@ func TestInventedServersDisplaceOnlyTheirInventors(t *testing.T) {
 		}
 		all, found := tb.releases(start), false
 		for _, r := range all {
-			found = found || r.User == "fleet" && r.Begun == 2500 && len(r.Stragglers) == mostNamed
+			found = found || r.User == "fleet" && r.Begun == 2500 && len(r.Stragglers) == maxNamed
 		}
-		if !found || len(all) > mostReleases {
+		if !found || len(all) > maxListedReleases {
 			t.Errorf("with %d invented commits, %d releases are shown, the real one: %v", commits, len(all), found)
 		}
 	}
@@ -196,7 +196,7 @@ func TestReportsOutliveEveryGatewayInTurn(t *testing.T) {
 }
 
 // BenchmarkSecondOf2500Servers is a gateway's work in one second of a release, if it takes every
-// report itself, passes them to three others, and is asked for the status.
+// report itself, sends them to three others, and is asked for the status.
 func BenchmarkSecondOf2500Servers(b *testing.B) {
 	tb, second, sent := fleetOf(2500), 1, 0
 	for b.Loop() {

@@ -16,7 +16,7 @@ import (
 	"testing"
 	"time"
 
-	"granary/internal/client/hubcall"
+	"granary/internal/client/hubapi"
 	"granary/internal/must"
 )
 
@@ -34,7 +34,7 @@ func contents(version int) map[string]string {
 func commitOf(commit string, files map[string]string) Revision {
 	rev := Revision{Commit: strings.Repeat(commit, 40)}
 	for _, name := range slices.Sorted(maps.Keys(files)) {
-		rev.All = append(rev.All, hubcall.Entry{Path: name, Size: int64(len(files[name])), Large: true, SHA256: fmt.Sprintf("%x", sha256.Sum256([]byte(files[name])))})
+		rev.All = append(rev.All, hubapi.File{Path: name, Size: int64(len(files[name])), Large: true, SHA256: fmt.Sprintf("%x", sha256.Sum256([]byte(files[name])))})
 	}
 	rev.Chosen = rev.All
 	return rev
@@ -107,7 +107,8 @@ func TestAKilledPullLeavesOneWholeRevision(t *testing.T) {
 		must.Get(bufio.NewReader(out).ReadString('\n'))
 		time.Sleep(rand.N(3 * onePull))
 		must.Do(child.Process.Kill())
-		if err := child.Wait(); child.ProcessState.Exited() {
+		err := child.Wait()
+		if child.ProcessState.Exited() {
 			t.Fatalf("a pull failed after a kill: %v", err)
 		}
 		if version, links := check(); links > 0 {
@@ -130,7 +131,7 @@ func TestAnUndoneSwitchKeepsTheUsersLinkAndLaterEdits(t *testing.T) {
 	must.Do(l.Lock(t.Context(), nil))
 	must.Do(l.linkSides(t.Context(), nil, names))
 	must.Do(l.root.Remove("in/link"))
-	must.Do(l.root.Symlink(l.detour("in/link"), "in/link"))
+	must.Do(l.root.Symlink(l.linkTarget("in/link"), "in/link"))
 	l.Close()
 	must.Do(os.Remove(filepath.Join(dir, "edited")))
 	must.Do(os.WriteFile(filepath.Join(dir, "edited"), []byte("mine"), 0o600))
