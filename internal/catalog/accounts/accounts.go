@@ -38,7 +38,7 @@ type Account struct {
 	PrivateByDefault bool `cbor:",omitzero" since:"2"`
 }
 
-// Membership is a role in an organisation, seen from either side.
+// Membership is a role in an organisation. It appears both in the user's list of organisations and in the organisation's list of members.
 type Membership struct {
 	ID     catalog.UserID // the organisation's in a user's list, and the member's in an organisation's
 	Name   string
@@ -64,7 +64,7 @@ func init() {
 
 var namePattern = regexp.MustCompile(`^\w([\w.-]{0,94}\w)?$`)
 
-// CheckName applies the stock client's rule for each half of a repository id.
+// CheckName refuses a name that the stock client would not accept as either half of owner/name.
 func CheckName(name string) error {
 	if !namePattern.MatchString(name) || strings.Contains(name, "--") || strings.Contains(name, "..") || strings.HasSuffix(strings.ToLower(name), ".git") {
 		return catalog.Refuse(catalog.Invalid, "%.100q is not a valid name: use 1 to 96 letters, digits, '_', '-' and '.', "+
@@ -73,13 +73,14 @@ func CheckName(name string) error {
 	return nil
 }
 
-// reservedNames start the gateway's own URLs.
+// reservedNames cannot be accounts' names, because the gateway's own URLs start with them.
 var reservedNames = []string{
 	"api", "assets", "cas", "datasets", "healthz", "kernels", "lfs", "login", "logout", "metrics", "models", "new",
 	"oauth", "readyz", "search", "settings", "spaces", "static", "status", "v1", "v2", "xet",
 }
 
-// clientWords are read by huggingface_hub or the JavaScript client as a type of repository, a page or a host, and not as an owner.
+// clientWords cannot be either, because huggingface_hub or the JavaScript client would read
+// them as a type of repository, a page or a host, and not as an owner.
 var clientWords = []string{
 	"bucket", "buckets", "collections", "dataset", "docs", "hf.co", "hub-ci.huggingface.co", "huggingface.co", "kernel", "model", "papers", "space",
 }
@@ -93,7 +94,7 @@ func ByName(v *catalog.View, name string) (Account, error) {
 	return ByID(v, id), nil
 }
 
-// ByID returns the zero Account if there is none with that id. For a scoped id it returns the holder's.
+// ByID finds an account, or returns the zero Account. For a scoped token's id it returns the account of the token's user.
 func ByID(v *catalog.View, id catalog.UserID) Account {
 	a, _ := accountRows.Get(v, catalog.IDKey(Holder(v, id)))
 	return a
@@ -104,7 +105,7 @@ func addAccount(tx *catalog.Tx, name string, kind AccountKind, operator bool) (A
 	if err := CheckName(name); err != nil {
 		return Account{}, err
 	}
-	if slices.Contains(reservedNames, lower) || slices.Contains(clientWords, lower) && tx.Version() >= catalog.V2 {
+	if slices.Contains(reservedNames, lower) || slices.Contains(clientWords, lower) && tx.Has(catalog.UnusableNamesAreRefused) {
 		return Account{}, catalog.Refuse(catalog.Invalid, "the name %q is reserved", name)
 	}
 	if accountNames.Has(tx.View, catalog.Key(lower)) {
@@ -132,7 +133,7 @@ func (c Found) Apply(tx *catalog.Tx) (bool, error) {
 	return true, err
 }
 
-// AddAccount is an operator's command. By becomes a new organisation's first admin.
+// AddAccount adds a user, a service account or an organisation. By must be an operator, and becomes a new organisation's first admin.
 type AddAccount struct {
 	By       catalog.UserID
 	Name     string
@@ -155,7 +156,7 @@ func (c AddAccount) Apply(tx *catalog.Tx) (Account, error) {
 	return a, err
 }
 
-// maxMemberships bounds the work of identifying a caller.
+// maxMemberships is the most organisations that one user can be in. It bounds the work of identifying a caller.
 const maxMemberships = 1000
 
 // SetMember gives User a role in Org, or removes them with NoAccess. By must be
@@ -192,15 +193,16 @@ func (c SetMember) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 		return none, err
 	}
 	setRole(tx, org.ID, user.ID, c.Access)
-	if k := memberKey(org.ID, user.ID); tx.Version() >= catalog.V2 && groupMembers.Has(tx.View, k) {
-		groupMembers.Delete(tx, k)
+	if k := memberKey(org.ID, user.ID); groupMembers.Has(tx.View, k) {
+		groupMembers.Delete(tx, k) // the role is now one that was set by hand
 	}
 	return none, checkMemberships(tx.View, user.ID)
 }
 
-// checkPresentRole refuses a change that would do something other than its sender means, or may. A removal is never refused.
+// checkPresentRole refuses a change if the user's role is not what the sender believed, or if senders would
+// make a role of their own permanent that their groups have only lent them. A removal is never refused.
 func (c SetMember) checkPresentRole(v *catalog.View, org, user Account) error {
-	if v.Version() < catalog.V3 || c.Access == NoAccess {
+	if !v.Has(catalog.RoleChangesAreChecked) || c.Access == NoAccess {
 		return nil
 	}
 	k := memberKey(org.ID, user.ID)
@@ -242,7 +244,7 @@ func membershipsIn(v *catalog.View, t catalog.Table[Access], id catalog.UserID) 
 	return out
 }
 
-// GetAccount looks a name up. It may be cached by Versions.Names.
+// GetAccount finds an account by its name. It may be cached by Versions.Names.
 type GetAccount struct{ Name string }
 
 // Profile is an account with its organisations or its members.

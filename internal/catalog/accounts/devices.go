@@ -14,9 +14,9 @@ import (
 // DeviceWindow is how long an approval waits for its device.
 const DeviceWindow = 15 * time.Minute
 
-// An approval lets the device that holds a secret collect one token. The code
-// that the user confirms is 60 bits of the secret's hash, so starting a login
-// stores nothing and a caller with no token cannot make the catalog grow.
+// An approval is a user's answer to a device login, such as that of `hf auth login`. It lets the device that has
+// a certain secret collect one token. The code that the user confirms is 60 bits of that secret's hash. So starting
+// a login stores nothing, and a caller with no token cannot make the catalog grow.
 type approval struct {
 	User     catalog.UserID
 	ReadOnly bool
@@ -33,7 +33,7 @@ const (
 
 var (
 	approvals = catalog.NewNamesTable[approval](0x46) // user code
-	// userApprovals may still list codes that have been claimed, until their user answers another.
+	// userApprovals lists each user's approvals. One that has been claimed stays listed until its user answers another code.
 	userApprovals = catalog.NewTable[struct{}](0x65).AddedIn(catalog.V2) // user, user code
 )
 
@@ -98,7 +98,7 @@ func (c ApproveDevice) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 
 // makeRoomForApproval drops expired approvals, and counts the new one against its user's limit.
 func makeRoomForApproval(tx *catalog.Tx, user catalog.UserID, code catalog.Key) error {
-	if tx.Version() < catalog.V2 {
+	if !tx.Has(catalog.ApprovalsAreLimitedPerUser) {
 		return makeRoomAmongAllApprovals(tx)
 	}
 	if a, ok := approvals.Get(tx.View, code); ok && tx.Now.After(a.Expires) {
@@ -123,12 +123,16 @@ func makeRoomForApproval(tx *catalog.Tx, user catalog.UserID, code catalog.Key) 
 	return nil
 }
 
+// makeRoomAmongAllApprovals is makeRoomForApproval as version 1 does it, with one limit for all users.
 func makeRoomAmongAllApprovals(tx *catalog.Tx) error {
 	live := 0
 	for k, a := range approvals.Scan(tx.View, nil, nil) {
 		if tx.Now.After(a.Expires) {
 			approvals.Delete(tx, k)
-		} else if live++; live == maxApprovals {
+			continue
+		}
+		live++
+		if live == maxApprovals {
 			return catalog.Refuse(catalog.Invalid, "too many logins are waiting: try again later")
 		}
 	}
@@ -157,13 +161,13 @@ func (q DeviceAnswered) Run(v *catalog.View) (bool, error) {
 type ClaimDevice struct {
 	Code string
 	Hash TokenHash
-	// Secret is the device's, from which Code follows. The code alone must open nothing, since it is shown on screens and in URLs.
+	// Secret is the device's secret, from which Code is derived. The code alone must not be enough, since it is shown on screens and in URLs.
 	Secret string `cbor:",omitzero" since:"3"`
 }
 
 // Apply reports whether Hash is now a token.
 func (c ClaimDevice) Apply(tx *catalog.Tx) (bool, error) {
-	if tx.Version() >= catalog.V3 && (c.Secret == "" || UserCode(c.Secret) != c.Code) {
+	if tx.Has(catalog.DevicesProveTheirSecret) && (c.Secret == "" || UserCode(c.Secret) != c.Code) {
 		return false, catalog.Refuse(catalog.Forbidden, "only the device that began a login may collect its token")
 	}
 	a, ok := approvals.Get(tx.View, catalog.Key(c.Code))

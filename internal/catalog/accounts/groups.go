@@ -7,7 +7,7 @@ import (
 	"granary/internal/catalog"
 )
 
-// Everyone is the group of all whom the provider signs in.
+// Everyone is the name of a group that includes every person whom the provider signs in.
 const Everyone = "*"
 
 // Group gives the people in one of the provider's groups a role in an organisation.
@@ -24,8 +24,8 @@ const (
 
 var (
 	groupRoles = catalog.NewTable[Group](0xcb).AddedIn(catalog.V2) // organisation, group
-	// groupMembers has a row for each role that groups gave. It holds those groups, as of the user's last
-	// sign-in. A role with no row was set by hand, and groups leave it alone.
+	// groupMembers has a row for each role that groups gave. The row lists those groups, as of the user's last
+	// sign-in. A role that has no row was set by hand, and groups leave it alone.
 	groupMembers = catalog.NewTable[[]string](0xcc).AddedIn(catalog.V2) // organisation, user
 )
 
@@ -69,7 +69,7 @@ func setGroups(tx *catalog.Tx, user catalog.UserID, groups []Group) error {
 	return checkMemberships(tx.View, user)
 }
 
-// setRoleByGroups gives the highest role that any of the groups has now.
+// setRoleByGroups gives the user the highest role that any of the named groups now has in the organisation.
 func setRoleByGroups(tx *catalog.Tx, org, user catalog.UserID, names []string) {
 	role, k := NoAccess, memberKey(org, user)
 	names = slices.DeleteFunc(names, func(name string) bool {
@@ -87,8 +87,8 @@ func setRoleByGroups(tx *catalog.Tx, org, user catalog.UserID, names []string) {
 	}
 }
 
-// SetGroup gives a group a role in Org, or with NoAccess takes it away. That holds at once for those whom the
-// group has given a role, and for others from their next sign-in. It lets people into the hub, so it is for operators.
+// SetGroup gives a group a role in Org, or with NoAccess takes it away. The change applies at once to those who have
+// a role from that group, and to others from their next sign-in. It can let new people into the hub, so it is for operators.
 type SetGroup struct {
 	By         catalog.UserID
 	Org, Group string

@@ -9,8 +9,8 @@ import (
 	"granary/internal/catalog"
 )
 
-// Login is a person as an OpenID Connect provider knows them. Nothing else that a provider
-// says leads to an account, since names and addresses can be chosen, changed and reused.
+// Login identifies a person at an OpenID Connect provider. An account is found only by these two fields,
+// and never by a name or an address that the provider gives, since those can be chosen, changed and reused.
 type Login struct{ Issuer, Subject string }
 
 func (l Login) key() catalog.Key {
@@ -28,7 +28,7 @@ func init() {
 	catalog.RegisterCommand(catalog.V2, "SetLogin", SetLogin{})
 }
 
-// link lets a login sign in as a user who has none.
+// link makes a login sign in as the user. Each user can have one login, and each login one user.
 func link(tx *catalog.Tx, user Account, l Login) error {
 	switch {
 	case l.Issuer == "" || l.Subject == "" || len(l.Issuer)+len(l.Subject) > 1000:
@@ -51,9 +51,9 @@ type SignIn struct {
 	Login  Login
 	Groups []string
 	Name   string         // for a new account
-	LinkTo catalog.UserID // if set, an account that the browser has a token of, and that Login is to open from now on
+	LinkTo catalog.UserID // if set, the account that the browser is signed in to with a token, and that Login is to be linked to
 	Hash   TokenHash
-	// The session lasts for Lifetime, and the tokens that it makes until TokenLife from now.
+	// The session lasts for Lifetime. Any tokens that it creates expire no later than TokenLife from now.
 	Lifetime, TokenLife time.Duration
 
 	// A gateway sends Proof. The leader takes it out, and fills in Checked, Login, Groups, Name and the lifetimes.
@@ -63,7 +63,7 @@ type SignIn struct {
 
 // Apply implements Command.
 func (c SignIn) Apply(tx *catalog.Tx) (Token, error) {
-	if tx.Version() < catalog.V3 {
+	if !tx.Has(catalog.SignInsAreBounded) {
 		return c.startSession(tx)
 	}
 	if sender := sendersToken(tx); c.LinkTo != 0 && (sender.ReadOnly || !sender.Expires.IsZero()) {
@@ -79,6 +79,7 @@ func (c SignIn) Apply(tx *catalog.Tx) (Token, error) {
 	return session, err
 }
 
+// startSession finds, links or adds the person's account, sets the roles of their groups, and makes the session's token.
 func (c SignIn) startSession(tx *catalog.Tx) (Token, error) {
 	groups := groupsWithRoles(tx.View, c.Groups)
 	id, known := loginUsers.Get(tx.View, c.Login.key())
@@ -101,6 +102,7 @@ func (c SignIn) startSession(tx *catalog.Tx) (Token, error) {
 	return addToken(tx, c.Hash, Token{User: id, Name: "browser", Expires: tx.Now.Add(min(c.Lifetime, c.TokenLife)), Vouched: tx.Now.Add(c.TokenLife)})
 }
 
+// linkOwn links the login to the account LinkTo, if that account may manage its own tokens.
 func (c SignIn) linkOwn(tx *catalog.Tx) error {
 	user, err := tokenOwner(tx.View, c.LinkTo, ByID(tx.View, c.LinkTo).Name)
 	if err != nil {
@@ -109,6 +111,7 @@ func (c SignIn) linkOwn(tx *catalog.Tx) error {
 	return link(tx, user, c.Login)
 }
 
+// join adds an account for a person who signs in for the first time.
 func (c SignIn) join(tx *catalog.Tx) (catalog.UserID, error) {
 	user, err := addAccount(tx, c.Name, Person, false)
 	if err != nil {
@@ -128,8 +131,8 @@ func (SignIn) Audit(tx *catalog.Tx, t Token) {
 	auditTokens(tx, 0, ", by signing in at the provider")
 }
 
-// SetLogin is an operator's command. It links User to Login. With the zero Login it unlinks
-// them, which ends their browsers' sessions and the roles that groups gave them.
+// SetLogin links User to Login. It is for operators. With the zero Login it unlinks the
+// user, which ends their browsers' sessions and the roles that groups gave them.
 type SetLogin struct {
 	By    catalog.UserID
 	User  string

@@ -6,7 +6,7 @@ import (
 	"granary/internal/catalog"
 )
 
-// pastMembers says whether a user was in an organisation. Its subjects are the keys of memberships.
+// pastMembers records whether a user was in an organisation before each recent change. Its subjects are the keys of memberships.
 var pastMembers = catalog.NewPast[bool](0xda)
 
 func init() {

@@ -23,7 +23,7 @@ var roleNames = []string{"none", "read", "write", "admin"}
 func (r Access) String() string { return roleNames[min(r, Admin)] }
 
 // Identity is an account with its roles in organisations. The zero Identity is a caller with no token.
-// That of a scoped token has the scoped id as its ID, and is never an operator.
+// The identity of a scoped token has the token's scoped id as its ID, and is never an operator.
 type Identity struct {
 	Account
 	Orgs []Membership
@@ -43,11 +43,11 @@ func IdentityOf(v *catalog.View, user catalog.UserID) Identity {
 	return i
 }
 
-// HolderID is Holder for the identity.
+// HolderID is the id of the identity's account. It differs from ID only for a scoped token.
 func (i Identity) HolderID() catalog.UserID { return cmp.Or(i.ScopedUser, i.ID) }
 
-// AccessTo is the role that the identity has in a repository through its owner. It is
-// NoAccess and false if the repository is outside the scope. A repo of zero asks about the owner itself.
+// AccessTo is the role that the identity has in a repository by being its owner, or a member of its owner. It returns
+// NoAccess and false if the repository is outside a scoped token's scope. A repo of zero asks about the owner itself.
 func (i Identity) AccessTo(owner catalog.UserID, repo catalog.RepoID) (_ Access, inScope bool) {
 	if i.ID.Scoped() && !slices.Contains(i.Scope.Owners, owner) && !slices.Contains(i.Scope.Repos, repo) {
 		return NoAccess, false

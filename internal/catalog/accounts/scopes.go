@@ -4,8 +4,8 @@ import (
 	"granary/internal/catalog"
 )
 
-// Scope is all that a scoped token opens, as far as its user's roles allow. It holds ids, so it
-// follows a repository through renames and moves, and never takes in another that gets the same name.
+// Scope is all that a scoped token gives access to, and only as far as its user's roles allow. It is made of ids, so
+// it follows a repository through renames and moves, and never includes another that is later given the same name.
 type Scope struct {
 	Owners []catalog.UserID `cbor:",omitzero"` // whatever they own at the time
 	Repos  []catalog.RepoID `cbor:",omitzero"`
@@ -14,8 +14,9 @@ type Scope struct {
 // MaxScope is the most owners and repositories in one scope.
 const MaxScope = 100
 
-// scopedID says what a scoped token's id stands for. When the token ends the scope is emptied,
-// and the row stays, since records of who did what may hold the id.
+// A scoped token acts under a user id of its own, so that every check of access sees its scope. scopedID says which
+// user and which scope such an id stands for. When the token ends, the scope is emptied but the row stays,
+// since records of who did what may contain the id.
 type scopedID struct {
 	User  catalog.UserID
 	Scope Scope
@@ -35,7 +36,7 @@ func addScopedID(tx *catalog.Tx, user catalog.UserID, scope Scope) catalog.UserI
 	}
 }
 
-// Holder is the id of the account for which an id acts: itself, unless it is scoped.
+// Holder returns the id of the account that an id acts for. That is the id itself, unless it is a scoped token's.
 func Holder(v *catalog.View, id catalog.UserID) catalog.UserID {
 	if id.Scoped() {
 		row, _ := scopedIDs.Get(v, catalog.IDKey(id))

@@ -13,7 +13,7 @@ func init() {
 	catalog.RegisterCommand(catalog.V2, "SetPrivateByDefault", SetPrivateByDefault{})
 }
 
-// RequireOperator refuses anyone else.
+// RequireOperator refuses unless the user is an operator.
 func RequireOperator(v *catalog.View, by catalog.UserID) error {
 	if !IdentityOf(v, by).Operator {
 		return catalog.Refuse(catalog.Forbidden, "only an operator may do this")
@@ -33,18 +33,19 @@ func userFor(v *catalog.View, by catalog.UserID, name string) (Account, error) {
 	return a, err
 }
 
-// errOwnAccount keeps an operator on the hub who can get in: whoever takes out
-// another has just used a token that works, and commands run one at a time.
+// errOwnAccount refuses operators who would disable or demote themselves. That leaves the hub with at least one operator who
+// can get in: whoever removes another has just used a token that works, and commands run one at a time.
 var errOwnAccount = catalog.Refuse(catalog.Invalid, "you cannot do this to your own account, since that could lock out the last operator: ask another operator")
 
+// putAccount stores an account only if it has changed, since a write makes gateways look everything up again.
 func putAccount(tx *catalog.Tx, a Account) {
 	if a != ByID(tx.View, a.ID) {
 		accountRows.Put(tx, catalog.IDKey(a.ID), a)
 	}
 }
 
-// SetDisabled is an operator's command. Disabling ends all of User's tokens, on which every other
-// credential rests. Enabling brings none of them back. Roles and repositories stay as they are.
+// SetDisabled disables or enables User. It is for operators. Disabling ends all the user's tokens, and with them every
+// credential that was derived from one. Enabling brings none of them back. Roles and repositories stay as they are.
 type SetDisabled struct {
 	By       catalog.UserID
 	User     string
@@ -80,7 +81,7 @@ func (c SetDisabled) Audit(tx *catalog.Tx, a Account) {
 	tx.Record(catalog.Act{User: c.By, Action: action, Owner: a.ID, Detail: a.Name})
 }
 
-// SetOperator is an operator's command.
+// SetOperator makes User an operator, or stops them being one. It is for operators.
 type SetOperator struct {
 	By       catalog.UserID
 	User     string
@@ -128,7 +129,7 @@ func (RestoreAdmin) Audit(tx *catalog.Tx, a Account) {
 	tx.Record(catalog.Act{Action: "operator.add", Owner: a.ID, Detail: a.Name + ", enabled with the cluster's key"})
 }
 
-// SetPrivateByDefault is for operators, and for the admins of Owner.
+// SetPrivateByDefault sets Account.PrivateByDefault. It is for operators, and for the admins of Owner.
 type SetPrivateByDefault struct {
 	By      catalog.UserID
 	Owner   string

@@ -25,7 +25,7 @@ type Token struct {
 	Expires  time.Time `cbor:",omitzero"` // zero for never
 	// ScopedID is the id under which the token acts, if it has a scope.
 	ScopedID catalog.UserID `cbor:",omitzero" since:"2"`
-	// Vouched is set only on the token of a sign-in at the provider. Tokens that this one creates expire by then.
+	// Vouched is set only on a session, which is the token of a sign-in at the provider. Any token that the session creates expires by then.
 	Vouched time.Time `cbor:",omitzero" since:"2"`
 }
 
@@ -55,7 +55,7 @@ func init() {
 	tokens.GrantsAccess(nil)
 	catalog.RegisterTokenCheck(func(tx *catalog.Tx, hash [32]byte) (catalog.Bearer, error) {
 		t, ok := tokens.Get(tx.View, hash[:])
-		if tx.Version() >= catalog.V3 {
+		if tx.Has(catalog.SignInsAreBounded) {
 			t = t.withinSessionLife()
 		}
 		if !ok || t.ExpiredAt(tx.Now) {
@@ -86,7 +86,10 @@ func addToken(tx *catalog.Tx, hash TokenHash, t Token) (Token, error) {
 	for _, h := range userTokens.Scan(tx.View, catalog.IDKey(t.User), nil) {
 		if old, _ := tokens.Get(tx.View, h[:]); old.ExpiredAt(tx.Now) && !tx.Meta().Timeline.Guessed {
 			dropToken(tx, h)
-		} else if live++; live == maxTokens {
+			continue
+		}
+		live++
+		if live == maxTokens {
 			return t, catalog.Refuse(catalog.Invalid, "a user can have at most %d tokens: revoke some", maxTokens)
 		}
 	}
@@ -136,7 +139,7 @@ type CreateToken struct {
 // Apply implements Command.
 func (c CreateToken) Apply(tx *catalog.Tx) (Token, error) { return c.WithScope(tx, nil) }
 
-// WithScope is Apply for a token whose scope is found by scopeFor, unless that is nil.
+// WithScope is Apply for a scoped token. It calls scopeFor with the token's user to get the scope. If scopeFor is nil, the token has none.
 func (c CreateToken) WithScope(tx *catalog.Tx, scopeFor func(user catalog.UserID) (Scope, error)) (Token, error) {
 	owner, err := tokenOwner(tx.View, c.By, c.User)
 	if err != nil {
@@ -203,7 +206,7 @@ func (q ListTokens) Run(v *catalog.View) (out []Token, _ error) {
 	return out, nil
 }
 
-// KnownTokens keeps the hashes that belong to tokens.
+// KnownTokens asks which of the hashes are those of tokens.
 type KnownTokens struct{ Hashes []TokenHash }
 
 // Run implements Query.
@@ -220,7 +223,7 @@ type Bearer struct {
 	Token Token
 }
 
-// Run refuses with NotFound.
+// Run refuses with NotFound if there is no such token.
 func (q Identify) Run(v *catalog.View) (Bearer, error) {
 	t, ok := tokens.Get(v, q.Hash[:])
 	if !ok {
@@ -229,7 +232,7 @@ func (q Identify) Run(v *catalog.View) (Bearer, error) {
 	return Bearer{IdentityOf(v, cmp.Or(t.ScopedID, t.User)), t.withinSessionLife()}, nil
 }
 
-// RevokeSecrets ends tokens on behalf of anyone who holds them, such as the finder of a leak.
+// RevokeSecrets ends tokens on behalf of anyone who has their secrets, such as the finder of a leak.
 type RevokeSecrets struct{ Hashes []TokenHash }
 
 // Apply implements Command.

@@ -55,11 +55,12 @@ func auditTokens(tx *catalog.Tx, by catalog.UserID, how string) {
 	for _, w := range tokens.Written(tx) {
 		t, action := w.Now, "token.create"
 		if t == nil {
-			if t, action = w.Old, "token.revoke"; t.ExpiredAt(tx.Now) {
+			t, action = w.Old, "token.revoke"
+			if t.ExpiredAt(tx.Now) {
 				continue
 			}
 		}
-		detail := fmt.Sprintf("token %d of %s", t.ID, ByID(tx.View, t.User).Name) // not its label, into which a secret may have been pasted
+		detail := fmt.Sprintf("token %d of %s", t.ID, ByID(tx.View, t.User).Name) // its name is left out, since a secret may have been pasted there
 		if t.ReadOnly {
 			detail += ", read-only"
 		}

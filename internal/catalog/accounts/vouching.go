@@ -17,7 +17,8 @@ const (
 	SessionLife = 24 * time.Hour
 	// tokenWindow is how long after a sign-in its session can make tokens. The pages make them at once.
 	tokenWindow = 5 * time.Minute
-	// proofLife is how old an ID token may be. Providers' own limits reach many hours, and some backdate by minutes.
+	// proofLife is how old an ID token may be. Providers let theirs last for hours, which is too long. It cannot
+	// be much shorter, because some providers date their tokens a few minutes back.
 	proofLife = 15 * time.Minute
 )
 
@@ -35,7 +36,8 @@ type CheckedProof struct {
 
 var (
 	spentProofs = catalog.NewTable[struct{}](0xd1).AddedIn(catalog.V3) // Issued in seconds, Digest
-	// lastSignIns has the time of the upgrade under user 0. That counts for those who have not signed in since.
+	// lastSignIns says when each user last signed in. The row of user 0 has the time at which the cluster
+	// reached version 3, which counts for those who have not signed in since.
 	lastSignIns = catalog.NewTable[time.Time](0xd2).AddedIn(catalog.V3) // user
 )
 
@@ -64,7 +66,8 @@ func (p CheckedProof) spend(tx *catalog.Tx) error {
 	return nil
 }
 
-// withinSessionLife shortens a session that lasts too long. Before version 3, a gateway's key could ask for any lifetime.
+// withinSessionLife returns the token with its expiry cut to SessionLife, if it is a session.
+// Before version 3, whoever had a gateway's key could ask for a session of any length.
 func (t Token) withinSessionLife() Token {
 	if end := t.Created.Add(SessionLife); t.IsSession() && t.Expires.After(end) {
 		t.Expires = end
@@ -82,7 +85,7 @@ func sendersToken(tx *catalog.Tx) Token {
 // allowedLifetime shortens the lifetime that is asked for a new token, so that it outlives neither the sender's
 // token nor, if that is a session, what the provider vouched for. Zero means no end.
 func allowedLifetime(tx *catalog.Tx, asked time.Duration) (time.Duration, error) {
-	if tx.Version() < catalog.V3 {
+	if !tx.Has(catalog.SignInsAreBounded) {
 		return asked, nil
 	}
 	sender := sendersToken(tx)
@@ -116,8 +119,8 @@ func DueLapses(v *catalog.View, life time.Duration, now time.Time) (due []LapseG
 	return due
 }
 
-// isDue does not use View.Age, by which every restart of the cluster would renew every role.
-// A role that a wrong clock has ended comes back with the next sign-in.
+// isDue reports whether the user has not signed in for Life. It does not use View.Age, because every restart of the cluster
+// would then renew every role. If a wrong clock ends a role too soon, the role comes back with the next sign-in.
 func (c LapseGroupRoles) isDue(v *catalog.View, now time.Time) bool {
 	last, ok := lastSignIns.Get(v, catalog.IDKey(c.User))
 	if !ok {

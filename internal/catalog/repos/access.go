@@ -5,9 +5,9 @@ import (
 	"granary/internal/catalog/accounts"
 )
 
-// AccessOf is the role in one repository. A writer administers the repositories
-// they created, and a scoped token has no role outside its scope, even in a public repository.
-// Whether a caller needs a token at all is the gateway's to check.
+// AccessOf is the role that an identity has in a repository. Writers are admins of the repositories that they created.
+// A scoped token has no role outside its scope, even in a public repository. Whether a caller
+// needs a token at all is for the gateway to check.
 func AccessOf(i accounts.Identity, repo Repo) accounts.Access {
 	role, inScope := i.AccessTo(repo.Owner, repo.ID)
 	switch {
@@ -36,8 +36,8 @@ func Require(i accounts.Identity, repo Repo, need accounts.Access) error {
 	return nil
 }
 
-// openRepo returns a repository in which the user has the role.
-func openRepo(v *catalog.View, user catalog.UserID, id catalog.RepoID, need accounts.Access) (Repo, error) {
+// OpenAs returns a repository, and refuses unless the user has the needed role in it.
+func OpenAs(v *catalog.View, user catalog.UserID, id catalog.RepoID, need accounts.Access) (Repo, error) {
 	repo, ok := ByID(v, id)
 	if !ok {
 		return repo, ErrNoRepo
@@ -45,9 +45,14 @@ func openRepo(v *catalog.View, user catalog.UserID, id catalog.RepoID, need acco
 	return repo, Require(accounts.IdentityOf(v, user), repo, need)
 }
 
+// MayWrite reports whether the user is one of the repository's writers or admins.
+func MayWrite(v *catalog.View, user catalog.UserID, repo Repo) bool {
+	return AccessOf(accounts.IdentityOf(v, user), repo) >= accounts.Write
+}
+
 func init() { catalog.RegisterQuery(catalog.V1, "GetAccess", GetAccess{}) }
 
-// GetAccess is User's role in Repo: NoAccess if it is gone. It may be cached by Versions.Names.
+// GetAccess asks for User's role in Repo, which is NoAccess if the repository is gone. It may be cached by Versions.Names.
 type GetAccess struct {
 	User catalog.UserID
 	Repo catalog.RepoID

@@ -13,10 +13,10 @@ func init() {
 	catalog.RegisterQuery(catalog.V1, "MayUseSingles", MayUseSingles{})
 }
 
-// finderFor looks only among the files that the user can read or has uploaded.
-func finderFor(v *catalog.View, user catalog.UserID) *files.Finder {
+// FinderFor returns a finder that looks only among the files that the user can read or has uploaded.
+func FinderFor(v *catalog.View, user catalog.UserID) *files.Finder {
 	return files.NewFinder(v, user, func(repo catalog.RepoID) bool {
-		_, err := openRepo(v, user, repo, accounts.Read)
+		_, err := OpenAs(v, user, repo, accounts.Read)
 		return err == nil
 	})
 }
@@ -33,7 +33,7 @@ type FindFiles struct {
 
 // Run answers in order, with the zero Located where there is none.
 func (q FindFiles) Run(v *catalog.View) ([]files.Located, error) {
-	out, f := make([]files.Located, len(q.SHA256s)), finderFor(v, q.User)
+	out, f := make([]files.Located, len(q.SHA256s)), FinderFor(v, q.User)
 	f.WithRetired = q.Retired
 	for i, sum := range q.SHA256s {
 		out[i], _ = f.BySHA256(q.Repo, sum)
@@ -51,13 +51,13 @@ type FindChunk struct {
 
 // Run refuses with NotFound if there is none.
 func (q FindChunk) Run(v *catalog.View) (files.Located, error) {
-	if l, ok := finderFor(v, q.User).ByChunk(q.Repo, q.Chunk); ok {
+	if l, ok := FinderFor(v, q.User).ByChunk(q.Repo, q.Chunk); ok {
 		return l, nil
 	}
 	return files.Located{}, catalog.Refuse(catalog.NotFound, "unknown chunk")
 }
 
-// MayUseSingles asks, of one-chunk bundles, whether User has uploaded or can read each.
+// MayUseSingles asks, for each of some bundles that have only one chunk, whether User has uploaded it or can read it.
 type MayUseSingles struct {
 	User   catalog.UserID
 	Hashes []xet.Hash
@@ -65,7 +65,7 @@ type MayUseSingles struct {
 
 // Run answers in order.
 func (q MayUseSingles) Run(v *catalog.View) ([]bool, error) {
-	out, f := make([]bool, len(q.Hashes)), finderFor(v, q.User)
+	out, f := make([]bool, len(q.Hashes)), FinderFor(v, q.User)
 	for i, hash := range q.Hashes {
 		out[i] = f.MayUseSingle(hash)
 	}

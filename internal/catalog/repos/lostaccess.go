@@ -1,7 +1,7 @@
 package repos
 
-// This file remembers who could read under each repository name, so that a client that has lost a
-// repository can be told so, while others cannot tell a hidden repository from a missing one.
+// This file remembers who could read the repository of each name. A client that has lost access can then be
+// told so, while everyone else still cannot tell a hidden repository from a missing one.
 
 import (
 	"math"
@@ -11,7 +11,7 @@ import (
 	"granary/internal/catalog/accounts"
 )
 
-// named is what a name leads to, as far as that decides who may read it. It is zero for a free name.
+// named is the repository that a name leads to, with only what decides who may read it. It is zero for a free name.
 type named struct {
 	Repo    catalog.RepoID
 	Owner   catalog.UserID
@@ -24,7 +24,7 @@ func namedBy(v *catalog.View, name catalog.Key) named {
 	return named{repo.ID, repo.Owner, repo.Private}
 }
 
-// pastNames has the keys of repoNames as its subjects.
+// pastNames records what each name led to before each of its recent changes. Its subjects are NameKeys.
 var pastNames = catalog.NewPast[named](0xdb)
 
 func init() {
@@ -38,13 +38,13 @@ func init() {
 			return
 		}
 		for _, name := range append(old.Former, old.Name) {
-			pastNames.Note(tx, repoNameKey(old.Type, name), namedBy(tx.View, repoNameKey(old.Type, name)))
+			pastNames.Note(tx, NameKey(old.Type, name), namedBy(tx.View, NameKey(old.Type, name)))
 		}
 	})
 }
 
-// LastReadable says when User, who cannot read the named repository now, last could. A User of zero is
-// a caller with no token. It may be cached by Versions.Names.
+// LastReadable asks when User was last able to read a repository of this name, which they cannot do now.
+// A User of zero is a caller with no token. It may be cached by Versions.Names.
 type LastReadable struct {
 	User catalog.UserID
 	Type RepoType
@@ -54,9 +54,9 @@ type LastReadable struct {
 // maxPastNames bounds the work for a name that is taken and freed all day.
 const maxPastNames = 10_000
 
-// Run answers with the zero time if that was never, and perhaps if it was over catalog.PastKept ago.
+// Run answers with the zero time if the user never could. It may also do so if that was more than catalog.PastKept ago.
 func (q LastReadable) Run(v *catalog.View) (last time.Time, _ error) {
-	who, name := accounts.IdentityOf(v, q.User), repoNameKey(q.Type, q.Name)
+	who, name := accounts.IdentityOf(v, q.User), NameKey(q.Type, q.Name)
 	consider := func(was named, span accounts.Span) {
 		if at := lastReader(v, who, was, span); at.After(last) {
 			last = at

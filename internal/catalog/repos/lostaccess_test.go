@@ -10,6 +10,7 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/catalogtest"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/lifecycle"
 )
 
 // The test asks after every command who can read what, and expects the catalog to remember the same.
@@ -33,11 +34,11 @@ func TestTheCatalogKnowsExactlyWhoCouldReadLately(t *testing.T) {
 			// Many of these are refused, which must leave no trace.
 			switch n := rng.IntN(20); {
 			case n < 4:
-				_, _ = catalogtest.Try(r, repos.CreateRepo{User: r.Admin, Type: repos.Model, Name: pick(names...), Private: n > 0})
+				_, _ = catalogtest.Try(r, lifecycle.CreateRepo{User: r.Admin, Type: repos.Model, Name: pick(names...), Private: n > 0})
 			case n < 7:
-				_, _ = catalogtest.Try(r, repos.DeleteRepo{User: r.Admin, Repo: repo.ID})
+				_, _ = catalogtest.Try(r, lifecycle.DeleteRepo{User: r.Admin, Repo: repo.ID})
 			case n < 10:
-				_, _ = catalogtest.Try(r, repos.MoveRepo{User: r.Admin, Repo: repo.ID, To: pick(names...)})
+				_, _ = catalogtest.Try(r, lifecycle.MoveRepo{User: r.Admin, Repo: repo.ID, To: pick(names...)})
 			case n < 13:
 				_, _ = catalogtest.Try(r, repos.SetPrivate{User: r.Admin, Repo: repo.ID, Private: n > 10})
 			case n < 19:

@@ -13,7 +13,8 @@ func init() {
 	catalog.RegisterQuery(catalog.V2, "NameScopes", NameScopes{})
 }
 
-// CreateScopedToken makes a token that opens only the owners and repositories that have these names now.
+// CreateScopedToken makes a token that gives access only to certain owners and repositories.
+// The names are looked up now, and the token goes on meaning the same ones if they are renamed.
 type CreateScopedToken struct {
 	Token accounts.CreateToken
 	Scope []string // OWNER, OWNER/NAME or datasets/OWNER/NAME
@@ -50,7 +51,8 @@ func (c CreateScopedToken) Apply(tx *catalog.Tx) (accounts.Token, error) {
 // Audit implements catalog.Audited.
 func (c CreateScopedToken) Audit(tx *catalog.Tx, t accounts.Token) { c.Token.Audit(tx, t) }
 
-// NameScopes gives the present names of what scoped ids open. The caller checks who may know them.
+// NameScopes gives the present names of the owners and repositories in the scopes of some tokens,
+// which are given by their scoped ids. The caller checks who may know them.
 type NameScopes struct{ IDs []catalog.UserID }
 
 // Run answers in order.

@@ -1,0 +1,63 @@
+package branching
+
+import (
+	"cmp"
+	"strings"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/discussions"
+	"granary/internal/catalog/repos/refnames"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/threads"
+	"granary/internal/catalog/repos/trash"
+	"granary/internal/format/gitobj"
+	"granary/internal/format/xet"
+)
+
+func init() { catalog.RegisterCommand(catalog.V1, "Squash", Squash{}) }
+
+// Squash replaces a branch's history with one commit. It also deletes the refs of the pull requests that were merged into the
+// branch, since those would keep the old history. Send trash.Reclaim afterwards to learn what was freed.
+// Branch may also name an open pull request: see discussions.SquashPull.
+type Squash struct {
+	User    catalog.UserID
+	Repo    catalog.RepoID
+	Branch  string
+	Summary string
+}
+
+// Apply implements Command.
+func (c Squash) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
+	repo, ref, err := committing.Target(tx.View, c.User, c.Repo, c.Branch, false)
+	if err != nil {
+		return gitobj.Oid{}, err
+	}
+	if strings.HasPrefix(ref.Name, refnames.PullPrefix) && tx.Has(catalog.PullsOwnTheirCommits) {
+		id, err := discussions.SquashPull(tx, &repo, c.User, ref.Name, c.Summary)
+		return id, cmp.Or(err, committing.CheckMessage(c.Summary, ""), trash.SettleRefs(tx, c.User, c.Repo, "squash"))
+	} else if !strings.HasPrefix(ref.Name, refnames.BranchPrefix) {
+		return gitobj.Oid{}, catalog.Refuse(catalog.Invalid, "only a branch can be squashed")
+	}
+	for pull := range revisions.Refs(tx.View, repo.ID, refnames.PullPrefix) {
+		if d, _ := threads.ByRef(tx.View, repo.ID, pull.Name); d.Status == threads.Merged && d.Target == ref.Name {
+			revisions.DropRef(tx, &repo, pull)
+		}
+	}
+	head, _ := revisions.CommitByID(tx.View, repo.ID, ref.Commit)
+	next := committing.Append(tx, &repo, c.User, ref.Name, head.WithSameFiles(c.Summary))
+	return next.ID, cmp.Or(committing.CheckMessage(c.Summary, ""), trash.SettleRefs(tx, c.User, c.Repo, "squash"))
+}
+
+// Audit implements catalog.Audited.
+func (c Squash) Audit(tx *catalog.Tx, _ gitobj.Oid) { auditRefs(tx, c.User, c.Repo, "squash") }
+
+// RestsOn lists the bundles of the files that squashing a pull request commits again. Squashing a branch commits none.
+func (c Squash) RestsOn(v *catalog.View) []xet.Hash {
+	_, ref, err := committing.Target(v, c.User, c.Repo, c.Branch, false)
+	if err != nil || !strings.HasPrefix(ref.Name, refnames.PullPrefix) {
+		return nil
+	}
+	d, _ := threads.ByRef(v, c.Repo, ref.Name)
+	return discussions.ProposedBundles(v, c.Repo, d)
+}

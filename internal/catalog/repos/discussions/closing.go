@@ -1,0 +1,60 @@
+package discussions
+
+import (
+	"slices"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/quotas"
+	"granary/internal/catalog/repos/refnames"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/threads"
+	"granary/internal/catalog/repos/trash"
+	"granary/internal/catalog/repos/trees"
+)
+
+// settlePull does what follows from closing or reopening a pull request. d has the new status.
+func settlePull(tx *catalog.Tx, repo repos.Repo, user catalog.UserID, d threads.Discussion) error {
+	switch {
+	case !tx.Has(catalog.ProposalsCountApart):
+	case d.Status == threads.Closed:
+		closeProposal(tx, repo, user, d)
+	case !revisions.HasRef(tx.View, repo.ID, refnames.PullRef(d.Num)):
+		return catalog.Refuse(catalog.Invalid, "pull request %d gave up its files when it was closed: open a new one, or ask an admin for `granary undo`", d.Num)
+	}
+	if d.Status == threads.Open && tx.Has(catalog.PurgesAreChecked) {
+		repos.NoteRefsChanged(tx, &repo)
+		repos.Put(tx, repo)
+	}
+	return nil
+}
+
+// closeProposal gives up the commits of a pull request that is being closed, if an outsider's files take up room in them.
+// An admin can undo that.
+func closeProposal(tx *catalog.Tx, repo repos.Repo, user catalog.UserID, d threads.Discussion) {
+	author, bytes := quotas.Close(tx, repo.ID, d)
+	ref, _ := revisions.RefByName(tx.View, repo.ID, refnames.PullRef(d.Num))
+	if bytes == 0 && (repos.MayWrite(tx.View, author, repo) || !bringsFiles(tx, repo.ID, ref, d)) {
+		return
+	}
+	revisions.DropRef(tx, &repo, ref)
+	repos.Put(tx, repo)
+	trash.RememberClosedPull(tx, user, repo, ref)
+	trash.ReclaimStep(tx, repo.ID)
+}
+
+// bringsFiles reports whether any commit of a pull request, or of another that it started from, has added a file in bundles.
+// The count of proposed bytes cannot tell, since it lacks those from before version 3. If the search is too long, the answer is yes.
+func bringsFiles(tx *catalog.Tx, repo catalog.RepoID, ref revisions.Ref, d threads.Discussion) bool {
+	f := trees.NewForest(tx.View, repo)
+	base, _ := revisions.CommitByID(tx.View, repo, d.Base)
+	for c, ok := revisions.CommitByID(tx.View, repo, ref.Commit); ok && (c.Seq > base.Seq || c.Pull != 0); {
+		var parent revisions.Commit
+		parent, ok = revisions.CommitByID(tx.View, repo, c.Parent)
+		if tx.Spent() || slices.ContainsFunc(f.Diff(parent.Root, c.Root), func(d trees.Difference) bool { return d.New.Kind.InBundles() }) {
+			return true
+		}
+		c = parent
+	}
+	return false
+}

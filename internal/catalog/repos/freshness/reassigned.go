@@ -1,0 +1,71 @@
+// Package freshness records and answers what a gateway needs to tell whether a client's earlier view of a revision
+// may be out of date, so that one download never mixes the files of two commits. It knows when a file
+// replaced another, when a name came to mean something else, and what a token saw when it last listed a revision.
+package freshness
+
+import (
+	"crypto/sha256"
+	"strings"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/refnames"
+	"granary/internal/catalog/repos/revisions"
+)
+
+// Reassigned says when a name last lost its meaning other than by a commit: a repository's name was
+// freed or taken over, or a branch or tag was deleted or overwritten.
+type Reassigned struct {
+	Time    time.Time
+	Command uint64
+}
+
+// Names share a fixed number of rows, so that no row ever needs deleting. Sharing errs on the safe side:
+// it can only make a name seem to have been reassigned later than it was.
+var reassignments = catalog.NewNamesTable[Reassigned](0x78).AddedIn(catalog.V2) // 20 bits of the name's hash
+
+func init() { catalog.RegisterQuery(catalog.V2, "LastReassigned", LastReassigned{}) }
+
+// sharedRowKey picks one of about a million rows for a name.
+func sharedRowKey(name catalog.Key) catalog.Key {
+	sum := sha256.Sum256(name)
+	return catalog.Key{sum[0], sum[1], sum[2] & 0x0f}
+}
+
+// NoteNameReassigned records that a repository's name loses its meaning now.
+func NoteNameReassigned(tx *catalog.Tx, t repos.RepoType, name string) {
+	noteReassigned(tx, repos.NameKey(t, name))
+}
+
+// NoteRefReassigned records that the full name of a branch or tag loses its meaning now.
+func NoteRefReassigned(tx *catalog.Tx, repo catalog.RepoID, ref string) {
+	noteReassigned(tx, refKey(repo, ref))
+}
+
+func refKey(repo catalog.RepoID, ref string) catalog.Key { return catalog.IDKey(repo).Str(ref) }
+
+func noteReassigned(tx *catalog.Tx, name catalog.Key) {
+	reassignments.Put(tx, sharedRowKey(name), Reassigned{tx.Now, tx.Meta().LastCommand})
+}
+
+// LastReassigned asks when either of the names by which a client asks for a revision was last reassigned:
+// the repository's or the ref's. It may be cached by Versions.Names.
+type LastReassigned struct {
+	Repo      catalog.RepoID
+	Type      repos.RepoType
+	Name, Rev string
+}
+
+// Run answers with the zero value if there has been none.
+func (q LastReassigned) Run(v *catalog.View) (last Reassigned, _ error) {
+	ref, _ := revisions.FindRef(v, q.Repo, q.Rev)
+	// A tag can take the name of a deleted branch, and the reverse.
+	branch, tag := refnames.Full(strings.TrimPrefix(strings.TrimPrefix(ref.Name, refnames.BranchPrefix), refnames.TagPrefix), false)
+	for _, name := range []catalog.Key{repos.NameKey(q.Type, q.Name), refKey(q.Repo, branch), refKey(q.Repo, tag)} {
+		if r, _ := reassignments.Get(v, sharedRowKey(name)); r.Command > last.Command {
+			last = r
+		}
+	}
+	return last, nil
+}

@@ -1,0 +1,51 @@
+package lifecycle
+
+import (
+	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/largefiles"
+	"granary/internal/catalog/repos/objects"
+	"granary/internal/catalog/repos/policies"
+	"granary/internal/catalog/repos/quotas"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/threads"
+	"granary/internal/catalog/repos/trash"
+	"granary/internal/catalog/repos/trees"
+)
+
+func init() { catalog.RegisterCommand(catalog.V1, "Release", Release{}) }
+
+// Release is one bounded step of the background work on repositories. It gives up abandoned copies and undos, erases
+// the repositories that are gone for good, and removes the objects that no ref reaches any more.
+type Release struct{}
+
+// Apply reports whether there is more to do.
+func (Release) Apply(tx *catalog.Tx) (more bool, _ error) {
+	if revisions.LearnOldIDs(tx, trash.Commits) {
+		return true, nil
+	}
+	abandonCopies(tx)
+	return trash.Tidy(tx, eraseRepo) || trash.ReclaimAll(tx), nil
+}
+
+// erasers each delete one package's rows of a repository. Their order decides which rows a step
+// reaches before it is spent, so every release must have the same order for the tables that it shares with another.
+var erasers = []func(*catalog.Tx, catalog.RepoID) (more bool){
+	eraseFiles, revisions.Erase, trees.Erase, objects.EraseCounts, largefiles.EraseRows, threads.Erase,
+	objects.EraseCopyQueue, largefiles.EraseRemovals, policies.Erase, committing.EraseReceipts, quotas.Erase,
+}
+
+// eraseRepo deletes the rows of a repository that is gone for good until the step is spent, and reports whether any may be left.
+func eraseRepo(tx *catalog.Tx, repo catalog.RepoID) (more bool) {
+	for _, erase := range erasers {
+		if erase(tx, repo) {
+			return true
+		}
+	}
+	return tx.Spent()
+}
+
+func eraseFiles(tx *catalog.Tx, repo catalog.RepoID) (more bool) {
+	return objects.EraseFiles(tx, repo, func(sum catalog.SHA256) { files.Purge(tx, repo, sum) })
+}

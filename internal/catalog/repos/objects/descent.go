@@ -1,0 +1,120 @@
+package objects
+
+import (
+	"maps"
+	"slices"
+
+	"granary/internal/catalog"
+)
+
+// ReleaseStep removes queued objects until the step is spent, and reports whether any are left. remove deletes an
+// object's contents and returns the objects that it referred to. Those are removed in turn if nothing else refers to them.
+func ReleaseStep(tx *catalog.Tx, repo catalog.RepoID, remove func(Object) (children []Object)) (more bool) {
+	d := newDescent(tx, repo, unreferenced)
+	return d.run(func(o Object) bool {
+		for _, child := range remove(o) {
+			if d.add(child, -1) == 0 {
+				d.stack = append(d.stack, child)
+			}
+		}
+		return false
+	})
+}
+
+// QueueForCopy adds a reference to an object that a duplicate does not have yet, and queues the object for CopyStep.
+func QueueForCopy(tx *catalog.Tx, duplicate catalog.RepoID, o Object) {
+	Retain(tx, duplicate, o)
+	uncopied.Put(tx, catalog.IDKey(duplicate).Bytes(o), struct{}{})
+}
+
+// CopyStep copies queued objects until the step is spent, and reports whether any are left. store copies an object's
+// contents to the duplicate and returns the objects that it refers to, which are copied in turn unless the duplicate has
+// them already. If store asks for a retry, the object stays queued for the next step.
+func CopyStep(tx *catalog.Tx, duplicate catalog.RepoID, store func(Object) (children []Object, retry bool)) (more bool) {
+	d := newDescent(tx, duplicate, uncopied)
+	return d.run(func(o Object) bool {
+		children, retry := store(o)
+		for _, child := range children {
+			if d.add(child, +1) == 1 {
+				d.stack = append(d.stack, child)
+			}
+		}
+		return retry
+	})
+}
+
+// A descent is one bounded step down a repository's objects, to release or to copy them.
+//
+// Between steps the objects still to visit wait in a table. Within a step they
+// are on a stack, and counts change in memory. Going depth first visits a commit's
+// pages and then its parent's, which name nearly the same things, so most counts
+// are written once for many changes. Taking the table in its own order, which is
+// by hash, and writing every change was several times slower.
+type descent struct {
+	tx      *catalog.Tx
+	repo    catalog.RepoID
+	waiting catalog.Table[struct{}]
+	stack   []Object
+	counts  map[string]int64 // by object
+	visits  int
+}
+
+// descentVisits is the most objects that one step visits.
+const descentVisits = 1024
+
+func newDescent(tx *catalog.Tx, repo catalog.RepoID, waiting catalog.Table[struct{}]) *descent {
+	return &descent{tx: tx, repo: repo, waiting: waiting, counts: map[string]int64{}}
+}
+
+func (d *descent) spent() bool {
+	return d.tx.Spent() || len(d.counts) >= catalog.StepWrites || d.visits >= descentVisits
+}
+
+// add changes an object's count and returns the new one.
+func (d *descent) add(o Object, delta int64) int64 {
+	n, ok := d.counts[string(o)]
+	if !ok {
+		t, k := o.counter(d.repo)
+		n, _ = t.Get(d.tx.View, k)
+	}
+	n += delta
+	if n < 0 {
+		panic("catalog: released an object that nothing refers to")
+	}
+	d.counts[string(o)] = n
+	return n
+}
+
+// run visits the waiting objects, and any that visit pushes on the stack, until the step is spent. It then stores
+// the counts and puts the unvisited objects back in the table, with those for which visit returned true.
+// It reports whether any objects are still waiting.
+func (d *descent) run(visit func(Object) (again bool)) (more bool) {
+	var later []Object
+	for k := range d.waiting.Scan(d.tx.View, catalog.IDKey(d.repo), nil) {
+		if d.spent() {
+			more = true
+			break
+		}
+		d.waiting.Delete(d.tx, k)
+		for d.stack = append(d.stack, Object(k[8:])); len(d.stack) > 0 && !d.spent(); d.visits++ {
+			o := d.stack[len(d.stack)-1]
+			d.stack = d.stack[:len(d.stack)-1]
+			if visit(o) {
+				later = append(later, o)
+			}
+		}
+	}
+	later = append(later, d.stack...)
+	for _, o := range later {
+		d.waiting.Put(d.tx, catalog.IDKey(d.repo).Bytes(o), struct{}{})
+	}
+	for _, o := range slices.Sorted(maps.Keys(d.counts)) {
+		t, k := Object(o).counter(d.repo)
+		if d.counts[o] == 0 {
+			t.Delete(d.tx, k)
+		} else {
+			t.Put(d.tx, k, d.counts[o])
+		}
+	}
+	return more || len(later) > 0
+}

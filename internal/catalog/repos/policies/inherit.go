@@ -1,0 +1,56 @@
+package policies
+
+// This file keeps a repository from losing files to a new owner's default rule, when it is copied or moved.
+
+import (
+	"strings"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/refnames"
+)
+
+// InheritKeepAll gives a duplicate its source's own rule if that keeps everything, so that the duplicate
+// is exempt from its owner's default too. A rule that removes anything is not inherited.
+func InheritKeepAll(tx *catalog.Tx, source repos.Repo, duplicate catalog.RepoID) {
+	if rule, own := RuleOf(tx.View, source); own && rule == (Rule{}) {
+		rules.Put(tx, catalog.IDKey(duplicate), rule)
+	}
+}
+
+// AdoptOwners makes the protections and the rule that a repository has from its owner its own, before an operator
+// hands it to another owner. The operator cannot see them, and the new owner's rule could purge what they have kept.
+func AdoptOwners(tx *catalog.Tx, repo repos.Repo) {
+	rule, _ := RuleOf(tx.View, repo)
+	rules.Put(tx, catalog.IDKey(repo.ID), rule)
+	for _, p := range ProtectionsOf(tx.View, repos.Repo{Owner: repo.Owner}) {
+		makeOwn(tx, repo.ID, p)
+	}
+}
+
+// makeOwn copies one of an owner's protections to a repository.
+func makeOwn(tx *catalog.Tx, repo catalog.RepoID, p Protection) {
+	p.Owner = 0
+	protectionRows.Put(tx, catalog.IDKey(repo).Str(p.Pattern), p)
+}
+
+// KeepHistoryOnMove sees to it that a repository loses no more to retention under its new owner than it did under the old one.
+// Whoever set the new owner's default could not see in a dry run what it would take from this repository.
+func KeepHistoryOnMove(tx *catalog.Tx, moved repos.Repo, from catalog.UserID) {
+	after, _ := RuleOf(tx.View, moved)
+	if !tx.Has(catalog.MovesKeepRetention) || after == (Rule{}) {
+		return
+	}
+	before, _ := RuleOf(tx.View, repos.Repo{ID: moved.ID, Owner: from})
+	if before != after {
+		rules.Put(tx, catalog.IDKey(moved.ID), before)
+	}
+	if before == (Rule{}) {
+		return
+	}
+	for _, p := range ProtectionsOf(tx.View, repos.Repo{Owner: from}) {
+		if strings.HasPrefix(p.Pattern, refnames.BranchPrefix) { // only a branch's protection keeps history from the rule
+			makeOwn(tx, moved.ID, p)
+		}
+	}
+}

@@ -1,0 +1,198 @@
+package quotas
+
+// This file counts proposed bytes: those that outsiders, who may read a repository but not write to it, bring in pull requests.
+//
+// They are part of the repository's size like any others, but the owner's own changes are judged without them, so that no
+// outsider can block those. An outsider's commit needs room with them counted. They become the owner's when the pull request
+// is merged, or when a writer takes its files or its commits in another way. Closing the pull request gives them up.
+//
+// The count is kept for each pull request and not for each file, so it stays too high if a file is purged or squashed away.
+// That error favours the owner, by at most the quota, and ends with the pull request.
+
+import (
+	"github.com/dustin/go-humanize"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/repos/threads"
+)
+
+// The rows have four kinds of key, which the functions below make. Repositories and
+// accounts draw their ids from one counter, so keys that start with either cannot collide.
+var proposals = catalog.NewTable[int64](0xd7).AddedIn(catalog.V3)
+
+// proposalKey is for the bytes of one open pull request.
+func proposalKey(author catalog.UserID, repo catalog.RepoID, num int) catalog.Key {
+	return catalog.IDKey(author).U64(uint64(repo)).U64(uint64(num))
+}
+
+// proposedKey is for all the proposed bytes of a repository.
+func proposedKey(repo catalog.RepoID) catalog.Key { return catalog.IDKey(repo) }
+
+// closedKey is for the part of those that is in closed pull requests, and waits to be released.
+func closedKey(repo catalog.RepoID) catalog.Key { return catalog.IDKey(repo).Str("c") }
+
+// broughtKey is for the number of the pull request that brought a file.
+func broughtKey(repo catalog.RepoID, sum catalog.SHA256) catalog.Key {
+	return catalog.IDKey(repo).Str("f").Bytes(sum[:])
+}
+
+func addBytes(tx *catalog.Tx, k catalog.Key, bytes int64) {
+	had, _ := proposals.Get(tx.View, k)
+	if had+bytes != 0 {
+		proposals.Put(tx, k, had+bytes)
+	} else if had != 0 {
+		proposals.Delete(tx, k)
+	}
+}
+
+// takeBytes sets a count to zero, and returns what it was.
+func takeBytes(tx *catalog.Tx, k catalog.Key) int64 {
+	bytes, _ := proposals.Get(tx.View, k)
+	addBytes(tx, k, -bytes)
+	return bytes
+}
+
+// proposedIn is how many of a repository's bytes outsiders have proposed.
+func proposedIn(v *catalog.View, repo catalog.RepoID) int64 {
+	bytes, _ := proposals.Get(v, proposedKey(repo))
+	return bytes
+}
+
+// HasProposals reports whether a repository has any proposed bytes.
+func HasProposals(v *catalog.View, repo catalog.RepoID) bool { return proposedIn(v, repo) != 0 }
+
+// Repo is a repository and its owner.
+type Repo struct {
+	ID    catalog.RepoID
+	Owner catalog.UserID
+}
+
+// addProposed changes the proposed bytes of a repository, and of its owner.
+func addProposed(tx *catalog.Tx, repo Repo, bytes int64) {
+	if bytes != 0 {
+		addBytes(tx, proposedKey(repo.ID), bytes)
+		addToQuota(tx, repo.Owner, repo.ID, 0, bytes)
+	}
+}
+
+// Commit is what a quota needs to know of a commit.
+type Commit struct {
+	Repo  Repo
+	Pull  int   // the pull request that it is made in, or zero
+	Bytes int64 // by how much it makes the repository grow
+	Files []File
+}
+
+// File is a file in bundles that a commit names.
+type File struct {
+	SHA256 catalog.SHA256
+	Size   int64
+	IsNew  bool // the repository did not count it before
+}
+
+// AdmitOwn refuses a writer's commit unless the owner has room for it, and for the files that it takes from pull requests.
+func AdmitOwn(tx *catalog.Tx, c Commit) error {
+	taken := takeFiles(tx, c)
+	err := Check(tx.View, c.Repo.Owner, c.Bytes+taken)
+	addProposed(tx, c.Repo, -taken)
+	return err
+}
+
+// takeFiles removes a commit's files from the counts of the other pull requests that brought them, and returns their size.
+func takeFiles(tx *catalog.Tx, c Commit) (taken int64) {
+	repo := c.Repo.ID
+	if proposedIn(tx.View, repo) == 0 {
+		return 0
+	}
+	for _, f := range c.Files {
+		pull, brought := proposals.Get(tx.View, broughtKey(repo, f.SHA256))
+		if !brought || int(pull) == c.Pull {
+			continue
+		}
+		ForgetFile(tx, repo, f.SHA256)
+		if f.IsNew {
+			continue // the pull request's copy was purged
+		}
+		d, _ := threads.ByNum(tx.View, repo, int(pull))
+		author, _ := accounts.ByName(tx.View, d.Author)
+		k := proposalKey(author.ID, repo, d.Num)
+		left, _ := proposals.Get(tx.View, k)
+		addBytes(tx, k, -min(f.Size, left))
+		taken += min(f.Size, left)
+	}
+	return taken
+}
+
+// AdmitProposed counts an outsider's commit to a pull request. It refuses unless there is room in the owner's quota, and
+// in the outsider's own, which limits all their open pull requests together. Only repositories that still exist count towards that.
+func AdmitProposed(tx *catalog.Tx, user catalog.UserID, c Commit, exists func(*catalog.View, catalog.RepoID) bool) error {
+	if c.Bytes <= 0 {
+		return nil
+	}
+	owners, _ := quotaRows.Get(tx.View, catalog.IDKey(c.Repo.Owner))
+	if owners.Limit != 0 && max(owners.Used, owners.Proposed)+c.Bytes > owners.Limit {
+		return catalog.Refuse(OverQuota, "%s's quota of %s has no room for %s more in pull requests: close some, or ask one of its members to",
+			owners.Owner, humanize.Bytes(uint64(owners.Limit)), humanize.Bytes(uint64(c.Bytes)))
+	}
+	author := accounts.Holder(tx.View, user)
+	own, _ := quotaRows.Get(tx.View, catalog.IDKey(author))
+	if own.Limit != 0 && proposedBy(tx.View, author, exists)+c.Bytes > own.Limit {
+		return catalog.Refuse(OverQuota, "your open pull requests can hold only as much as your quota of %s, and have no room for %s more: close some",
+			humanize.Bytes(uint64(own.Limit)), humanize.Bytes(uint64(c.Bytes)))
+	}
+	addBytes(tx, proposalKey(author, c.Repo.ID, c.Pull), c.Bytes)
+	addProposed(tx, c.Repo, c.Bytes)
+	for _, f := range c.Files {
+		if f.IsNew {
+			proposals.Put(tx, broughtKey(c.Repo.ID, f.SHA256), int64(c.Pull))
+		}
+	}
+	return nil
+}
+
+// proposedBy is how many bytes a user has in open pull requests to repositories that exist.
+func proposedBy(v *catalog.View, author catalog.UserID, exists func(*catalog.View, catalog.RepoID) bool) (sum int64) {
+	for k, bytes := range proposals.Scan(v, catalog.IDKey(author), nil) {
+		if exists(v, catalog.RepoID(k.U64At(8))) {
+			sum += bytes
+		}
+	}
+	return sum
+}
+
+// Accept makes a pull request's bytes the owner's. It refuses if there is no room for them.
+func Accept(tx *catalog.Tx, repo Repo, d threads.Discussion) error {
+	if !tx.Has(catalog.ProposalsCountApart) {
+		return nil
+	}
+	author, _ := accounts.ByName(tx.View, d.Author)
+	bytes := takeBytes(tx, proposalKey(author.ID, repo.ID, d.Num))
+	err := Check(tx.View, repo.Owner, bytes)
+	addProposed(tx, repo, -bytes)
+	return err
+}
+
+// Close notes that a pull request is being closed, and returns its author and the bytes that it had proposed.
+// They go on counting as proposed until SettleClosed. Otherwise they would block the owner while they are being released.
+func Close(tx *catalog.Tx, repo catalog.RepoID, d threads.Discussion) (author catalog.UserID, bytes int64) {
+	account, _ := accounts.ByName(tx.View, d.Author)
+	bytes = takeBytes(tx, proposalKey(account.ID, repo, d.Num))
+	addBytes(tx, closedKey(repo), bytes)
+	return account.ID, bytes
+}
+
+// SettleClosed stops counting the bytes of closed pull requests. Call it once the repository has nothing left to release.
+func SettleClosed(tx *catalog.Tx, repo Repo) {
+	addProposed(tx, repo, -takeBytes(tx, closedKey(repo.ID)))
+}
+
+// ForgetFile forgets which pull request brought a file, if any did.
+func ForgetFile(tx *catalog.Tx, repo catalog.RepoID, sum catalog.SHA256) {
+	if k := broughtKey(repo, sum); proposals.Has(tx.View, k) {
+		proposals.Delete(tx, k)
+	}
+}
+
+// Erase deletes the counts of a repository that is gone for good. It returns true if the step was spent first.
+func Erase(tx *catalog.Tx, repo catalog.RepoID) (more bool) { return proposals.EraseRepo(tx, repo) }

@@ -1,0 +1,239 @@
+package retention_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/catalogtest"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/branching"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/lifecycle"
+	"granary/internal/catalog/repos/policies"
+	"granary/internal/catalog/repos/repostest"
+	"granary/internal/catalog/repos/retention"
+	"granary/internal/catalog/repos/trees"
+	"granary/internal/must"
+)
+
+// history makes commits a day apart. In each, "path=content" adds a large file, "path:content" a regular one,
+// "-path" deletes, "readme" changes a small file, "#2" numbers the commit as a part of an upload,
+// and "@branch" chooses the branch, which starts at main if it is new.
+func history(r *catalogtest.Rig, repo catalog.RepoID, commits []string) (contents map[catalog.SHA256]string) {
+	contents = map[catalog.SHA256]string{}
+	for i, text := range commits {
+		c := committing.MakeCommit{User: r.Admin, Repo: repo, Summary: "Upload"}
+		for word := range strings.FieldsSeq(text) {
+			if path, content, adds := strings.Cut(word, "="); adds {
+				change := r.Put(repo, path, trees.Large, content)
+				c.Changes, contents[change.SHA256] = append(c.Changes, change), content
+			} else if path, content, adds := strings.Cut(word, ":"); adds {
+				c.Changes = append(c.Changes, r.Put(repo, path, trees.Stored, content))
+			} else if word == "readme" {
+				c.Changes = append(c.Changes, r.Put(repo, repos.CardPath, trees.Inline, fmt.Sprint(i)))
+			} else if word[0] == '#' {
+				c.Summary = "Upload (part " + word[1:] + ")"
+			} else if word[0] == '@' {
+				c.Rev = word[1:]
+				catalogtest.Do(r, branching.SetBranch{User: r.Admin, Repo: repo, Name: c.Rev, Overwrite: true})
+			} else {
+				c.Changes = append(c.Changes, trees.Change{Path: word[1:]})
+			}
+		}
+		r.Now = r.Now.Add(24 * time.Hour)
+		catalogtest.Do(r, c)
+	}
+	return contents
+}
+
+func TestWhatARuleTakes(t *testing.T) {
+	last := func(n int) retention.Expiry { return retention.Expiry{Rule: policies.Rule{Last: n}} }
+	for name, c := range map[string]struct {
+		x       retention.Expiry
+		commits string
+		takes   string
+	}{
+		"no rule":                            {last(0), "a=1, a=2", ""},
+		"the same paths":                     {last(2), "a=1a b=1b, a=2a b=2b, a=3a b=3b", "1a 1b"},
+		"cards in between":                   {last(2), "a=1, readme, a=2, readme, readme, a=3, readme", "1"},
+		"uploads of several commits":         {last(2), "a=1a, b=1b, a=2a, b=2b, a=3a, readme, b=3b", "1a"},
+		"the same, numbered by the client":   {last(2), "a=1a, #2 b=1b, a=2a, #2 b=2b, a=3a, #2 b=3b", "1a 1b"},
+		"numbered, though each is whole":     {last(2), "a=1, #2 a=2, #3 a=3", "1"},
+		"two uploads die after a commit":     {last(2), "a=1a b=1b, a=2a b=2b, a=3a b=3b, a=4a, a=5a", "1a 1b"},
+		"the same with a folder each":        {last(1), "x/a=1a x/b=1b, -x y/a=2a, -y z/a=3a", "2a"},
+		"the first whole upload after those": {last(1), "a=1a b=1b, a=2a, a=3a, a=4a b=4b", "1a 1b 2a 3a"},
+		"a branch whose every upload dies":   {last(1), "a=1a b=1b, @run a=2a, @run a=3a, a=4a b=4b", "2a"},
+		"a frozen shard is not sent again":   {last(1), "a=1a b=1b, a=2a, -a -b, a=3a", ""},
+		"ranks that die in turn":             {last(2), "a=1a b=1b, a=2a b=2b, a=3a b=3b, a=4a, b=5b, a=6a, b=7b, a=8a, b=9b", "1a 1b 4a"},
+		"the same after numbered parts":      {last(1), "a=1a, #2 b=1b, a=2a, #2 b=2b, a=3a, b=4b, a=5a, b=6b", "1a 1b 3a"},
+		"a rank more, which then dies":       {last(2), "a=1a b=1b, a=2a b=2b, a=3a b=3b c=3c, a=4a b=4b, a=5a b=5b", "1a 1b"},
+		"the index never comes":              {last(1), "x/a=1, x/i:i1, -x y/a=2, y/i:i2, -y z/a=3, -z w/a=4", "1 3"},
+		"a tiny file comes first":            {last(1), "a=weights-number-1 r=1, r=2, a=weights-number-2, a=weights-number-3", ""},
+		"a frozen config":                    {last(1), "m/a=1 m/config:c, m/a=2, readme, m/a=3", "1 2"},
+		"a frozen config above the steps":    {last(1), "m/x/a=1 m/config:c, -m/x m/y/a=2, readme, -m/y m/z/a=3", "1 2"},
+		"two renames":                        {last(3), "a=1, a=2, a=3, -a b=3, -b c=3", ""},
+		"two renames in two commits each":    {last(3), "a=1, a=2, a=3, -a, b=3, -b, c=3", ""},
+		"three updates of a log":             {last(3), "a=1, a=2, a=3, log=x, log=y, log=z", ""},
+		"an upload that deletes first":       {last(2), "a=1a, b=1b, -b a=2a, b=2b, -b a=3a, b=3b", "1a 1b"},
+		"a shard that did not change":        {last(2), "a=1a b=1b, a=2a, a=3a b=3b, a=4a b=4b", "1a 1b 2a"},
+		"weights that came back":             {last(2), "a=1, a=2, a=3, a=1", "2"},
+		"the same weights count once":        {last(3), "a=1, a=2, a=3, a=2, a=3", ""},
+		"a folder for each step":             {last(2), "step-1/a=1, step-2/a=2, step-3/a=3", ""},
+		"each step replaces the last":        {last(2), "step-1/a=1a, step-1/b=1b, -step-1 step-2/a=2a, step-2/b=2b, -step-2 step-3/a=3a, step-3/b=3b", "1a 1b"},
+		"names that say nothing":             {last(2), "x/a=1, -x y/a=2, -y z/a=3", "1"},
+		"a window of two steps":              {last(2), "step-1/a=1, step-2/a=2, -step-1 step-3/a=3, -step-2 step-4/a=4, -step-3 step-5/a=5, -step-4 step-6/a=6, -step-5 step-7/a=7, -step-6 step-8/a=8", "1 2 3"},
+		"one upload of many steps":           {last(2), "a=1 s/step_1=1a, s/step_2=1b, s/step_3=1c, a=2 s/step_4=2a, s/step_5=2b, s/step_6=2c", ""},
+		"the same, deleting the last":        {last(2), "a=1 s/step_1=1a, s/step_2=1b, -s a=2 s/step_3=2a, s/step_4=2b, s/step_5=2c", ""},
+		"ranks are not steps":                {last(2), "rank_0/a=1a, rank_1/a=1b, rank_0/a=2a, rank_1/a=2b", ""},
+		"nor are shards":                     {last(2), "ckpt-1-of-2=1a, ckpt-2-of-2=1b, ckpt-1-of-2=2a, ckpt-2-of-2=2b", ""},
+		"nor the ends of other words":        {last(2), "writer_0=1a, writer_1=1b, writer_0=2a, writer_1=2b", ""},
+		"a deletion is no push":              {last(1), "a=1, a=2, -a", "1"},
+		"the bytes of an old regular file":   {last(1), "a=1 t:1, a=2 t:x, a=3", "2"},
+		"only the head":                      {last(1), "a=1, a=2, a=3", "1 2"},
+		"an upload that may be half done":    {last(1), "a=1a b=1b, a=2a b=2b, a=3a", "1a 1b"},
+		"each branch has its own pushes":     {last(2), "a=1, a=2, a=3, @run a=r1, @run a=r2, @run a=r3, a=4, a=5", "1 2 3 r1"},
+		"a branch that only pins a commit":   {last(2), "a=1, a=2, @stable, a=3, a=4, a=5", "1 3"},
+		"age counts from being replaced":     {retention.Expiry{Rule: policies.Rule{Within: 36 * time.Hour}}, "a=1, a=2, readme, readme, a=3, readme", "1"},
+		"either part of a rule keeps a file": {retention.Expiry{Rule: policies.Rule{Last: 3, Within: time.Hour}}, "a=1, a=2, a=3, a=4", "1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := catalogtest.New(t)
+			id := r.NewRepo("admin/run")
+			contents := history(r, id, strings.Split(c.commits, ","))
+			repo, _ := repos.ByID(r.View(), id)
+			c.x.Now = r.Now
+			var taken []string
+			for _, f := range must.Get(c.x.Plan(t.Context(), r.View(), repo)) {
+				taken = append(taken, contents[f.SHA256])
+			}
+			slices.Sort(taken)
+			if strings.Join(taken, " ") != c.takes {
+				t.Errorf("it takes %q, want %q", taken, c.takes)
+			}
+		})
+	}
+}
+
+func TestOnlyThoseWhoMayPurgeSetRules(t *testing.T) {
+	r, rule := catalogtest.New(t), &policies.Rule{Last: 1}
+	lab := catalogtest.Do(r, accounts.AddAccount{By: r.Admin, Name: "lab", Kind: accounts.Organisation}).ID
+	repo, ann := r.NewRepo("lab/run"), r.NewUser("ann")
+	catalogtest.Do(r, accounts.SetMember{By: r.Admin, Org: "lab", User: "ann", Access: accounts.Read})
+	catalogtest.Refuses(r, catalog.Forbidden, policies.SetRule{User: ann, Repo: repo, Rule: rule})
+	catalogtest.Do(r, accounts.SetMember{By: r.Admin, Org: "lab", User: "ann", Access: accounts.Write})
+	catalogtest.Do(r, policies.SetRule{User: ann, Repo: repo, Rule: rule})
+	catalogtest.Refuses(r, catalog.Forbidden, policies.SetRule{User: ann, Owner: lab, Rule: rule})
+	catalogtest.Refuses(r, catalog.Invalid, policies.SetRule{User: ann, Repo: repo, Rule: &policies.Rule{Last: -1}})
+}
+
+func TestTheLastUploadsStayWholeHoweverTheyAreSplit(t *testing.T) {
+	for seed := range uint64(200) {
+		rng, r := rand.New(rand.NewPCG(seed, 0)), catalogtest.New(t)
+		id, last := r.NewRepo("admin/run"), 1+rng.IntN(4)
+		var commits []string
+		var uploads []map[int]string // every shard's content after each
+		shards := map[int]string{}
+		for upload := range 8 {
+			commit := "readme"
+			for _, shard := range rng.Perm(5)[:1+rng.IntN(5)] {
+				if rng.IntN(2) == 0 {
+					commits, commit = append(commits, commit), ""
+				}
+				shards[shard] = fmt.Sprint(upload, "/", shard)
+				commit += fmt.Sprintf(" shard%d=%s", shard, shards[shard])
+			}
+			commits, uploads = append(commits, commit), append(uploads, maps.Clone(shards))
+		}
+		contents := history(r, id, commits)
+		repo, _ := repos.ByID(r.View(), id)
+		for _, f := range must.Get(retention.Expiry{Rule: policies.Rule{Last: last}, Now: r.Now}.Plan(t.Context(), r.View(), repo)) {
+			for _, kept := range uploads[len(uploads)-last:] {
+				if slices.Contains(slices.Collect(maps.Values(kept)), contents[f.SHA256]) {
+					t.Fatalf("keeping %d of %q takes %s", last, commits, contents[f.SHA256])
+				}
+			}
+		}
+	}
+}
+
+func TestADuplicateKeepsEverythingIfItsSourceIsSetTo(t *testing.T) {
+	r, byDefault := catalogtest.New(t), policies.Rule{Last: 5}
+	catalogtest.Do(r, policies.SetRule{User: r.Admin, Owner: r.Admin, Rule: &byDefault})
+	for own, want := range map[policies.Rule]policies.Rule{{}: {}, {Last: 1}: byDefault} {
+		source := r.NewRepo(fmt.Sprint("admin/source", own.Last))
+		catalogtest.Do(r, policies.SetRule{User: r.Admin, Repo: source, Rule: &own})
+		id := catalogtest.Do(r, lifecycle.BeginDuplicate{User: r.Admin, Source: source, Name: fmt.Sprint("admin/copy", own.Last)})
+		if got, _ := policies.RuleOf(r.View(), catalogtest.Do(r, lifecycle.ContinueDuplicate{User: r.Admin, Repo: id}).Repo); got != want {
+			t.Errorf("the source keeps %v, and its duplicate %v", own, got)
+		}
+	}
+}
+
+func TestAgeCountsFromWhenABranchWasMovedOrDeleted(t *testing.T) {
+	r, x := catalogtest.New(t), retention.Expiry{Rule: policies.Rule{Within: time.Hour}}
+	id := r.NewRepo("admin/run")
+	history(r, id, strings.Split("a=1, @moved, a=2, @deleted, a=3", ","))
+	r.Now = r.Now.Add(24 * time.Hour)
+	catalogtest.Do(r, branching.SetBranch{User: r.Admin, Repo: id, Name: "moved", From: "main", Overwrite: true})
+	catalogtest.Do(r, branching.DeleteRef{User: r.Admin, Repo: id, Name: "deleted"})
+	repo, _ := repos.ByID(r.View(), id)
+	for after, want := range map[time.Duration]int{59 * time.Minute: 0, 61 * time.Minute: 2} {
+		x.Now = r.Now.Add(after)
+		if len(must.Get(x.Plan(t.Context(), r.View(), repo))) != want {
+			t.Errorf("after %v, the rule does not take %d files", after, want)
+		}
+	}
+}
+
+func TestAPurgedCheckpointReplacesNothing(t *testing.T) {
+	r := catalogtest.New(t)
+	id := r.NewRepo("admin/run")
+	history(r, id, strings.Split("a=1, a=2, a=3", ","))
+	repostest.Purge(r, id, 0, sha256.Sum256([]byte("2")))
+	repo, _ := repos.ByID(r.View(), id)
+	if doomed := must.Get(retention.Expiry{Rule: policies.Rule{Last: 2}}.Plan(t.Context(), r.View(), repo)); len(doomed) > 0 {
+		t.Errorf("of two checkpoints, it takes %+v", doomed)
+	}
+}
+
+func TestAMoveMakesNoRuleTakeMore(t *testing.T) {
+	one, two := &policies.Rule{Last: 1}, &policies.Rule{Last: 2}
+	for name, c := range map[string]struct {
+		from, to *policies.Rule
+		protect  bool
+		want     policies.InForce
+		takes    int
+	}{
+		"no rule, to a default":       {nil, one, false, policies.InForce{Own: true}, 0},
+		"a default, to a shorter one": {two, one, false, policies.InForce{Rule: *two, Own: true}, 1},
+		"a default, to the same":      {two, two, false, policies.InForce{Rule: *two}, 1},
+		"a default, to none":          {two, nil, false, policies.InForce{}, 0},
+		"a branch that was protected": {one, one, true, policies.InForce{Rule: *one}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := catalogtest.New(t)
+			lab := catalogtest.Do(r, accounts.AddAccount{By: r.Admin, Name: "lab", Kind: accounts.Organisation}).ID
+			catalogtest.Do(r, policies.SetRule{User: r.Admin, Owner: r.Admin, Rule: c.from})
+			catalogtest.Do(r, policies.SetRule{User: r.Admin, Owner: lab, Rule: c.to})
+			if c.protect {
+				catalogtest.Do(r, policies.Protect{User: r.Admin, Owner: r.Admin, Pattern: "main"})
+			}
+			id := r.NewRepo("admin/run")
+			history(r, id, strings.Split("a=1, a=2, a=3", ","))
+			moved := catalogtest.Do(r, lifecycle.MoveRepo{User: r.Admin, Repo: id, To: "lab/run"})
+			got := catalogtest.Ask(r, policies.GetRule{Repo: id, Owner: lab})
+			doomed := must.Get(retention.Expiry{Rule: got.Rule, Now: r.Now}.Plan(t.Context(), r.View(), moved))
+			if got != c.want || len(doomed) != c.takes {
+				t.Errorf("the rule is %+v, and takes %d files", got, len(doomed))
+			}
+		})
+	}
+}

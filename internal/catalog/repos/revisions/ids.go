@@ -1,0 +1,196 @@
+package revisions
+
+// This file makes sure that a commit id means the same files for ever.
+//
+// The id of a commit that the hub has made is a hash, so its meaning cannot change. But a repository can also answer for
+// the id of another hub's commit, through a tag named imported/ID, and that tag is only a writer's claim. So the catalog
+// records what each id has meant, and keeps the record through a squash or the deletion of the tag. The tag still
+// decides whether the id can be resolved at all, and it is the tag that keeps the files.
+//
+// The hub's own ids are recorded for the whole hub. An imported id is recorded for its repository and for that one's
+// owner, which covers a repository that is deleted and made again. It binds nobody else. Otherwise a stranger could
+// make an import impossible by claiming the id first.
+//
+// The records outlive their repository, because predecessors.go reads them.
+
+import (
+	"encoding/hex"
+	"iter"
+	"strings"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/refnames"
+	"granary/internal/format/gitobj"
+)
+
+// contents identifies the files that an id means. Git's id of a tree is the same whether it has a large file or the text of
+// that file's pointer, so the size is included. The zero value stands for a commit that was gone before version 3.
+type contents struct {
+	_    struct{} `cbor:",toarray"`
+	Tree gitobj.Oid
+	Size int64
+}
+
+func (c Commit) contents() contents { return contents{Tree: c.Tree, Size: c.Size} }
+
+// A knownID is what an id means in one repository.
+type knownID struct {
+	_     struct{} `cbor:",toarray"`
+	Means contents
+	Since uint64 // the command that brought it, or zero if it may be from before version 3
+}
+
+// wholeHub takes the place of an owner in sharedIDs, for the ids that the hub has made itself.
+const wholeHub catalog.UserID = 0
+
+var (
+	repoIDs   = catalog.NewTable[knownID](0xd4).AddedIn(catalog.V3).ByRepo() // repository, id
+	sharedIDs = catalog.NewTable[contents](0xd5).AddedIn(catalog.V3)         // owner or wholeHub, id
+)
+
+func idKey[Scope ~uint64](scope Scope, id gitobj.Oid) catalog.Key {
+	return catalog.IDKey(scope).Bytes(id[:])
+}
+
+// ImportedTag is the name of the tag that makes a repository answer for a commit id from another hub.
+func ImportedTag(id string) string { return "imported/" + id }
+
+// IsCommitID reports whether a revision is a whole commit id, as the stock client recognises one.
+func IsCommitID(rev string) bool {
+	return len(rev) == 40 && strings.Trim(rev, "0123456789abcdef") == ""
+}
+
+func parseID(text string) (gitobj.Oid, bool) {
+	if !IsCommitID(text) {
+		return gitobj.Oid{}, false
+	}
+	id, _ := hex.DecodeString(text)
+	return gitobj.Oid(id), true
+}
+
+// importedID returns the id that a ref answers for, if the ref is an ImportedTag.
+func importedID(ref string) (gitobj.Oid, bool) {
+	text, ok := strings.CutPrefix(ref, refnames.TagPrefix+ImportedTag(""))
+	if !ok {
+		return gitobj.Oid{}, false
+	}
+	return parseID(text)
+}
+
+// rememberOwn records the meaning of the id of a commit that the hub has made.
+func rememberOwn(tx *catalog.Tx, repo catalog.RepoID, c Commit) {
+	setMeaning(tx, repo, c.ID, c.contents())
+	shareMeaning(tx, wholeHub, c.ID, c.contents())
+}
+
+// setMeaning records what an id means in a repository.
+func setMeaning(tx *catalog.Tx, repo catalog.RepoID, id gitobj.Oid, meaning contents) {
+	row, known := repoIDs.Get(tx.View, idKey(repo, id))
+	if !known && !isLearningOldIDs(tx.View) {
+		row.Since = tx.Meta().LastCommand
+	}
+	row.Means = meaning
+	repoIDs.Put(tx, idKey(repo, id), row)
+}
+
+func meaningIn(v *catalog.View, repo catalog.RepoID, id gitobj.Oid) (contents, bool) {
+	row, known := repoIDs.Get(v, idKey(repo, id))
+	return row.Means, known
+}
+
+// shareMeaning records what an id means for an owner, unless it has a meaning there already.
+func shareMeaning(tx *catalog.Tx, owner catalog.UserID, id gitobj.Oid, meaning contents) {
+	if k := idKey(owner, id); !sharedIDs.Has(tx.View, k) {
+		sharedIDs.Put(tx, k, meaning)
+	}
+}
+
+// rememberImported records the meaning of an imported id, and returns it.
+// That is the meaning it already has for the hub, the repository or its owner, and only otherwise the claimed one.
+func rememberImported(tx *catalog.Tx, repo repos.Repo, id gitobj.Oid, claimed contents) contents {
+	meaning, known := sharedIDs.Get(tx.View, idKey(wholeHub, id))
+	if !known {
+		meaning, known = meaningIn(tx.View, repo.ID, id)
+	}
+	if !known {
+		meaning, known = sharedIDs.Get(tx.View, idKey(repo.Owner, id))
+	}
+	if !known {
+		meaning = claimed
+	}
+	setMeaning(tx, repo.ID, id, meaning)
+	if repo.Owner != wholeHub { // a repository that is deleted or still being copied is given without its owner
+		shareMeaning(tx, repo.Owner, id, meaning)
+	}
+	return meaning
+}
+
+// copyImported gives a duplicate the meaning that an imported id has in its source, if the ref answers for such an id.
+func copyImported(tx *catalog.Tx, source catalog.RepoID, duplicate repos.Repo, ref Ref) {
+	id, imported := importedID(ref.Name)
+	if !imported {
+		return
+	}
+	if meaning, known := meaningIn(tx.View, source, id); known {
+		rememberImported(tx, duplicate, id, meaning)
+	}
+}
+
+// admitName refuses a new branch or tag that would make an id, or the start of one, mean other files than it has meant.
+func admitName(tx *catalog.Tx, repo repos.Repo, ref Ref) error {
+	kind, name := refnames.Split(ref.Name)
+	if kind == "pull" || !tx.Has(catalog.IDsKeepTheirFiles) {
+		return nil
+	}
+	head, _ := CommitByID(tx.View, repo.ID, ref.Commit)
+	if id, imported := importedID(ref.Name); imported {
+		if isLearningOldIDs(tx.View) {
+			return catalog.Refuse(catalog.Upgrading, "the hub is still listing the commit ids from before its upgrade: try again soon")
+		}
+		if rememberImported(tx, repo, id, head.contents()) != head.contents() {
+			return catalog.Refuse(catalog.Invalid, "the commit id %s has meant other files, so this tag cannot make it mean these", id)
+		}
+	}
+	// FindCommit checks a longer name each time it is used. A shorter one always means the ref, so it is checked
+	// now, unless it is a number: a job must be free to name a ref after any training step.
+	if len(name) >= gitsShortID || strings.Trim(name, "0123456789") == "" {
+		return nil
+	}
+	if other, found := otherMeaning(tx.View, repo.ID, name, head); found {
+		return catalog.Refuse(catalog.Invalid, "%s starts the commit id %s, which means other files: choose another name", name, other)
+	}
+	return nil
+}
+
+// otherMeaning finds an id that starts with rev, and that has meant other files in this repository than c has.
+func otherMeaning(v *catalog.View, repo catalog.RepoID, rev string, c Commit) (gitobj.Oid, bool) {
+	if !hexPattern.MatchString(rev) {
+		return gitobj.Oid{}, false
+	}
+	for id, known := range idsStartingWith(v, repo, rev) {
+		if known.Means != c.contents() {
+			return id, true
+		}
+	}
+	return gitobj.Oid{}, false
+}
+
+func idsStartingWith(v *catalog.View, repo catalog.RepoID, digits string) iter.Seq2[gitobj.Oid, knownID] {
+	prefix, _ := hex.DecodeString(digits[:len(digits)&^1])
+	return func(yield func(gitobj.Oid, knownID) bool) {
+		for k, known := range repoIDs.Scan(v, catalog.IDKey(repo).Bytes(prefix), nil) {
+			id := gitobj.Oid(k[8:])
+			if strings.HasPrefix(id.String(), strings.ToLower(digits)) && !yield(id, known) {
+				return
+			}
+		}
+	}
+}
+
+// WouldRedefine reports whether a new commit's id has already meant other files in the repository.
+// That can happen because a writer can work out the id of a future commit, and claim it with a tag first.
+func WouldRedefine(v *catalog.View, repo catalog.RepoID, c Commit) bool {
+	_, found := otherMeaning(v, repo, c.ID.String(), c)
+	return found
+}

@@ -1,0 +1,100 @@
+package revisions
+
+import (
+	"encoding/hex"
+	"regexp"
+	"strings"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/refnames"
+	"granary/internal/catalog/repos/trees"
+)
+
+func init() { catalog.RegisterQuery(catalog.V1, "Resolve", Resolve{}) }
+
+// Resolve finds the commit that a revision names. The revision "" means main. It may be cached by Versions.Names.
+type Resolve struct {
+	Repo catalog.RepoID
+	Rev  string
+}
+
+// Run implements Query.
+func (q Resolve) Run(v *catalog.View) (Commit, error) {
+	if !repos.Exists(v, q.Repo) {
+		return Commit{}, repos.ErrNoRepo
+	}
+	return FindCommit(v, q.Repo, q.Rev)
+}
+
+// NoRevision is the refusal of a revision that names no commit.
+func NoRevision(rev string) error {
+	return catalog.Refuse(trees.RevisionNotFound, "there is no revision %.255q", rev)
+}
+
+// FindRef finds a ref by its short or full name. As in git, a short name means the tag if there is a branch of that
+// name too, so nobody can change what a tag's name gives by making a branch. The name "main" always means the branch.
+func FindRef(v *catalog.View, repo catalog.RepoID, rev string) (Ref, bool) {
+	if rev == "" || rev == "HEAD" {
+		rev = refnames.MainRef
+	}
+	for _, prefix := range []string{refnames.BranchPrefix, refnames.TagPrefix, ""} {
+		if ref, ok := RefByName(v, repo, prefix+rev); ok {
+			if prefix == refnames.BranchPrefix && ref.Name != refnames.MainRef && v.Has(catalog.TagWinsOverBranch) {
+				if tag, ok := RefByName(v, repo, refnames.TagPrefix+rev); ok {
+					return tag, true
+				}
+			}
+			return ref, true
+		}
+	}
+	return Ref{}, false
+}
+
+// hexPattern matches what may be a commit id, or the start of one.
+var hexPattern = regexp.MustCompile(`^[0-9a-fA-F]{5,40}$`)
+
+// gitsShortID is how many digits of an id git shows. A ref with a shorter name is never refused for looking like an id,
+// because a name such as a training step's number is too often the start of some commit's id by chance.
+const gitsShortID = 7
+
+// FindCommit finds the commit that a revision names: a ref, a commit id that may be shortened, or an imported id.
+// It refuses a revision that could mean two commits, or that has meant other files before.
+func FindCommit(v *catalog.View, repo catalog.RepoID, rev string) (found Commit, _ error) {
+	ref, isRef := FindRef(v, repo, rev)
+	if isRef {
+		found, _ = CommitByID(v, repo, ref.Commit)
+		if len(rev) < gitsShortID || !v.Has(catalog.RevisionsAreComparedWithIDs) {
+			return found, nil
+		}
+	}
+	if hexPattern.MatchString(rev) {
+		prefix, _ := hex.DecodeString(rev[:len(rev)&^1])
+		for _, c := range commits.Scan(v, catalog.IDKey(repo).Bytes(prefix), nil) {
+			switch {
+			case !strings.HasPrefix(c.ID.String(), strings.ToLower(rev)) || c.ID == found.ID:
+			case isRef:
+				return found, catalog.Refuse(trees.RevisionNotFound, "%s starts the id of one commit, and names another: use %s or %s", rev, c.ID, ref.Name)
+			case found.Seq != 0:
+				return found, catalog.Refuse(trees.RevisionNotFound, "more than one commit starts with %s", rev)
+			default:
+				found = c
+			}
+		}
+	}
+	if found.Seq == 0 && IsCommitID(rev) && v.Has(catalog.RevisionsAreComparedWithIDs) {
+		ref, _ := FindRef(v, repo, refnames.TagPrefix+ImportedTag(rev))
+		found, _ = CommitByID(v, repo, ref.Commit)
+	}
+	if found.Seq == 0 {
+		return found, NoRevision(rev)
+	}
+	if id, redefined := otherMeaning(v, repo, rev, found); redefined {
+		return found, catalog.Refuse(trees.RevisionNotFound, "%s once meant the commit %s, whose files are not those of %s", rev, id, found.ID)
+	}
+	if meantOtherFilesBefore(v, repo, rev, found) {
+		return found, catalog.Refuse(trees.RevisionNotFound, "%s starts like a commit id that had other files, in a repository that had this name or that "+
+			"this one was copied from: use %s", rev, found.ID)
+	}
+	return found, nil
+}

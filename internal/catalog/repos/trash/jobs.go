@@ -1,0 +1,69 @@
+package trash
+
+import (
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos"
+)
+
+// Job is the progress of an undo that takes several steps. A repository has at most one.
+type Job struct {
+	Change  uint64      // its ID
+	Stepped time.Time   // when it last took a step
+	Depth   uint64      // of the stack of objects to restore
+	From    catalog.Key // the next note of the change, or the next file of a deleted repository
+	Bytes   int64       // of the files before From: a deleted repository's, or a purge's while they are counted
+	Counted bool        // the owner had room for all of a purge's files
+
+	// For a ref: its tree has been searched for purged files up to the path After, and Repo.Purges was Purges when that search began.
+	Purges int
+	After  string
+}
+
+// undoIdle is when a job whose gateway has gone is given up. Nothing is lost by that: the undo can start again.
+const undoIdle = files.WindowHold
+
+// isIdle reports whether the job should be given up, because nobody is finishing it or its window has closed.
+func (j Job) isIdle(tx *catalog.Tx) bool {
+	return tx.Now.Sub(j.Stepped).Abs() > undoIdle || !files.IsOpen(tx.View, j.Change)
+}
+
+var undoJobs = catalog.NewTable[Job](0xc2).AddedIn(catalog.V2) // repository
+
+func init() { catalog.RegisterCommand(catalog.V2, "AbandonUndo", AbandonUndo{}) }
+
+func isBeingUndone(v *catalog.View, repo catalog.RepoID) bool {
+	return undoJobs.Has(v, catalog.IDKey(repo))
+}
+
+// dropJob gives up an undo. What it has restored has no references, and so is released again.
+// A repository that is still deleted must also give up again the files that were revived.
+func dropJob(tx *catalog.Tx, repo catalog.RepoID) {
+	undoJobs.Delete(tx, catalog.IDKey(repo))
+	if !repos.Exists(tx.View, repo) {
+		emptying.Put(tx, catalog.IDKey(repo), nil)
+	}
+}
+
+// AbandonUndo gives up an undo that has failed. The change can still be undone.
+type AbandonUndo struct {
+	Repo catalog.RepoID
+	ID   uint64
+}
+
+// Apply implements Command.
+func (c AbandonUndo) Apply(tx *catalog.Tx) (struct{}, error) {
+	if job, ok := undoJobs.Get(tx.View, catalog.IDKey(c.Repo)); ok && job.Change == c.ID {
+		dropJob(tx, c.Repo)
+		tx.NamesChanged() // the leader looks for something to release whenever Versions.Names advances
+	}
+	return struct{}{}, nil
+}
+
+// LastStep is when the undo of a change last took a step, and whether it is under way at all.
+func LastStep(v *catalog.View, c Change) (time.Time, bool) {
+	job, _ := undoJobs.Get(v, catalog.IDKey(c.Repo))
+	return job.Stepped, job.Change == c.ID
+}

@@ -1,0 +1,80 @@
+package trash
+
+import (
+	"fmt"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/refnames"
+)
+
+func init() { catalog.RegisterQuery(catalog.V2, "ListUndoable", ListUndoable{}) }
+
+// ListUndoable lists the changes that User may undo, the newest first.
+type ListUndoable struct {
+	User catalog.UserID
+	ID   uint64 // if set, keeps only this change
+	// Repo, if set, keeps the changes to the repository of this name, and the deletions of those that had it.
+	Type   repos.RepoType
+	Repo   string
+	Before uint64    // Undoables.Next of the last page
+	Now    time.Time // lets a catalog that was restored from a backup leave out the changes that it would refuse to undo
+}
+
+// Undoables is one page of ListUndoable, perhaps empty.
+type Undoables struct {
+	Changes []Undoable `json:"changes"`
+	Next    uint64     `json:"next"` // zero at the end
+}
+
+// Undoable is a change as people and scripts see it.
+type Undoable struct {
+	ID       uint64         `json:"id"`
+	Time     time.Time      `json:"time"`
+	User     string         `json:"user"` // "" for a retention rule
+	Action   string         `json:"action"`
+	Repo     string         `json:"repo"`
+	RepoType repos.RepoType `json:"repo_type"`
+	Detail   string         `json:"detail"`
+	RepoID   catalog.RepoID `json:"-" cbor:"repo_id"`
+}
+
+// Run implements Query.
+func (q ListUndoable) Run(v *catalog.View) (out Undoables, _ error) {
+	const page = 200 // a tag's message can be long
+	subjects, user := []catalog.Subject{everyChange}, accounts.IdentityOf(v, q.User)
+	if q.Repo != "" {
+		repo, _ := repos.GetRepo{Type: q.Type, Name: q.Repo}.Run(v)
+		subjects = []catalog.Subject{catalog.OfRepo(repo.ID), catalog.OfRepoName(repos.Repo{Type: q.Type, Name: q.Repo}.TypedName())}
+	}
+	ids := []uint64{q.ID}
+	if q.ID == 0 {
+		ids = catalog.Newest(v, changeIndex, q.Before, page, subjects...)
+	}
+	for _, id := range ids {
+		if c, open := OpenChange(v, id); open && !files.MayHaveClosed(v, id, q.Now) {
+			if repo, may := c.RepoFor(v, user); may {
+				out.Changes = append(out.Changes, Undoable{id, c.Time.UTC(), accounts.ByID(v, c.User).Name, c.Action, repo.Name, repo.Type, c.describe(), repo.ID})
+			}
+		}
+	}
+	if len(ids) == page {
+		out.Next = ids[page-1]
+	}
+	return out, nil
+}
+
+// describe is the change's Detail in a listing.
+func (c Change) describe() string {
+	_, name := refnames.Split(c.Ref.Name)
+	switch {
+	case c.Deleted != nil:
+		return fmt.Sprintf("%s, bytes %d", repos.Visibility(c.Deleted.Private), c.Deleted.Bytes)
+	case c.Action == PurgeAction:
+		return fmt.Sprintf("files %d", c.Files)
+	}
+	return fmt.Sprintf("%s, was at %s", name, c.Ref.Commit)
+}

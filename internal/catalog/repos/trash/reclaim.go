@@ -1,0 +1,96 @@
+package trash
+
+import (
+	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/largefiles"
+	"granary/internal/catalog/repos/objects"
+	"granary/internal/catalog/repos/quotas"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
+	"granary/internal/format/gitobj"
+)
+
+func init() { catalog.RegisterCommand(catalog.V1, "Reclaim", Reclaim{}) }
+
+// Reclaim is one bounded step of removing the objects that none of a repository's refs reaches any more.
+// Cleanup would do that anyway. A user sends this to learn at once what a squash has freed.
+type Reclaim struct {
+	User catalog.UserID
+	Repo catalog.RepoID
+}
+
+// Reclaimed is what one step did.
+type Reclaimed struct {
+	largefiles.Freed
+	More bool
+}
+
+// Apply implements Command.
+func (c Reclaim) Apply(tx *catalog.Tx) (Reclaimed, error) {
+	if _, err := repos.OpenAs(tx.View, c.User, c.Repo, accounts.Write); err != nil {
+		return Reclaimed{}, err
+	}
+	return ReclaimStep(tx, c.Repo), nil
+}
+
+// ReclaimStep is Reclaim without the check of access. It does nothing while a change to the repository is
+// being undone, since the objects that have been restored so far have no references yet.
+func ReclaimStep(tx *catalog.Tx, repo catalog.RepoID) Reclaimed {
+	if isBeingUndone(tx.View, repo) {
+		return Reclaimed{}
+	}
+	return reclaim(tx, repo)
+}
+
+// ReclaimAll reclaims in one repository after another until the step is spent, and reports whether there is more to do.
+func ReclaimAll(tx *catalog.Tx) (more bool) {
+	for {
+		repo, ok := nextToReclaim(tx.View)
+		if !ok || reclaim(tx, repo).More {
+			return ok
+		}
+	}
+}
+
+// nextToReclaim finds the first repository that has objects to remove, and no undo under way.
+func nextToReclaim(v *catalog.View) (catalog.RepoID, bool) {
+	repo, ok := objects.NextToRelease(v, 0)
+	for ok && isBeingUndone(v, repo) {
+		repo, ok = objects.NextToRelease(v, repo)
+	}
+	return repo, ok
+}
+
+func reclaim(tx *catalog.Tx, id catalog.RepoID) (out Reclaimed) {
+	out.More = objects.ReleaseStep(tx, id, func(o objects.Object) []objects.Object {
+		return removeObject(tx, id, o, &out.Freed)
+	})
+	repo, exists := repos.ByID(tx.View, id)
+	if exists && out.Bytes > 0 {
+		repo.Bytes -= out.Bytes
+		repos.Put(tx, repo)
+	}
+	if !out.More {
+		quotas.SettleClosed(tx, quotas.Repo{ID: id, Owner: repo.Owner})
+	}
+	return out
+}
+
+// removeObject saves a copy of an object that nothing refers to, deletes it, and returns the objects that it referred to.
+func removeObject(tx *catalog.Tx, repo catalog.RepoID, o objects.Object, freed *largefiles.Freed) (children []objects.Object) {
+	saveObject(tx, repo, o)
+	switch o.Kind() {
+	case objects.Commit:
+		return revisions.DeleteCommit(tx, repo, gitobj.Oid(o.ID())).Children()
+	case objects.Page:
+		return trees.DeletePage(tx, repo, trees.PageID(o.ID())).Children()
+	case objects.Blob:
+		trees.DeleteBlob(tx, repo, catalog.SHA256(o.ID()))
+	case objects.File:
+		quotas.ForgetFile(tx, repo, catalog.SHA256(o.ID()))
+		freed.Add(largefiles.Delete(tx, repo, catalog.SHA256(o.ID())))
+	}
+	return nil
+}

@@ -1,0 +1,74 @@
+package trees
+
+// This file adds an exception to the root .gitattributes for each regular file that a rule for large files
+// also matches. Without one, git shows such a file as modified as soon as it is checked out.
+
+import (
+	"errors"
+
+	"granary/internal/format/gitrules"
+)
+
+// maxRuleSteps bounds each of a commit's two rounds of matching paths against rules,
+// so that no .gitattributes can make a commit too large for its budget.
+const maxRuleSteps = 1 << 27
+
+var errRulesTooSlow = errors.New("the rules take too long")
+
+// boundedSpend charges the work of matching to the command, and fails once that has taken maxRuleSteps.
+func (e *editor) boundedSpend() gitrules.Spend {
+	left := maxRuleSteps
+	return func(steps int) error {
+		if steps > left {
+			return errRulesTooSlow
+		}
+		left -= steps
+		e.v.Charge(steps)
+		return nil
+	}
+}
+
+// coverExactly is coverLarge, and also keeps the exceptions for regular files. It goes through the parent's tree only
+// if the rules for the files that the commit leaves alone may have changed, or have never been checked.
+func (e *editor) coverExactly(root *pendingFolder, old, given string) (text string, covered bool) {
+	exceptions, head := gitrules.Exceptions{}, e.Rules
+	canWalk, unchanged := head.Count <= maxCoverWalk, given == old
+	own, older := exceptions.Cut(given), exceptions.Cut(old)
+	restCovered := head.Covered && unchanged
+	if !canWalk && !unchanged {
+		own = carryRules(own, older)
+	}
+	large := e.paths(nil, root, "", !restCovered && canWalk, isLarge)
+	e.v.Charge(parsePrice * len(own))
+	text, err := gitrules.Cover(own, large, e.boundedSpend())
+	if err != nil {
+		return given, false
+	}
+	covered = restCovered || canWalk
+
+	restExcepted := head.Excepted && unchanged && (text == own || !gitrules.Widened(own, text, large))
+	walk := !restExcepted && canWalk
+	if walk {
+		clear(exceptions)
+	}
+	for _, path := range large {
+		exceptions.Remove(path)
+	}
+	e.v.Charge(parsePrice * len(text))
+	rules, spend := (*gitrules.Attributes)(nil).Below("", text), e.boundedSpend()
+	for _, path := range append(e.paths(nil, root, "", walk, isRegular), AttributesPath) {
+		treatment, err := rules.Of(path, spend)
+		if err != nil {
+			return exceptions.AppendTo(text), covered
+		}
+		if treatment.IsLFS() {
+			exceptions.Add(path)
+		}
+	}
+	e.coverage.Excepted = restExcepted || walk
+	return exceptions.AppendTo(text), covered
+}
+
+func isLarge(kind EntryKind) bool { return kind == Large }
+
+func isRegular(kind EntryKind) bool { return kind == Inline || kind == Stored }

@@ -1,0 +1,90 @@
+package undoing
+
+import (
+	"cmp"
+	"fmt"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/freshness"
+	"granary/internal/catalog/repos/objects"
+	"granary/internal/catalog/repos/policies"
+	"granary/internal/catalog/repos/refnames"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trash"
+	"granary/internal/catalog/repos/trees"
+)
+
+// undoRef puts a branch, a tag or a pull request's ref back where it was.
+func (u *step) undoRef() (done bool, err error) {
+	tx, ref := u.tx, u.Undoing.Ref
+	kind, name := refnames.Split(ref.Name)
+	name = cmp.Or(u.As, name)
+	var twin string
+	if kind != "pull" || u.As != "" {
+		ref.Name, twin = refnames.Full(name, kind == "tag")
+		kind, _ = refnames.Split(ref.Name)
+	}
+	now, exists := revisions.RefByName(tx.View, u.Repo, ref.Name)
+	needsForce := kind != "tag" || tx.Has(catalog.UndoNeedsForceForTags)
+	switch {
+	case kind != "pull" && !refnames.IsValid(name):
+		return false, refnames.RefuseInvalid(name)
+	case !exists && kind == "tag" && revisions.HasRef(tx.View, u.Repo, twin), exists && u.As != "":
+		return false, catalog.Refuse(catalog.Exists, "the name %s is in use: give another with --as", name)
+	case !exists && kind != "pull":
+		if err := revisions.CheckUsableName(tx.View, u.Repo, name); err != nil {
+			return false, catalog.Refuse(catalog.Exists, "%v. Give another name with --as", err)
+		}
+	case exists && needsForce && now.Commit != u.Undoing.Left && now.Commit != ref.Commit && !u.Force:
+		return false, catalog.Refuse(catalog.Exists, "the %s %s has changed since: give another name with --as, or move it back all the same with --force", kind, name)
+	case exists && now != ref:
+		if err := policies.ProtectionsOf(tx.View, u.Row).RefuseIfCovered(ref.Name); err != nil {
+			return false, err
+		}
+	}
+	if done, err = u.Restore(objects.OfCommit(ref.Commit)); !done || err != nil {
+		return false, err
+	}
+	if done, err = u.RestorePulls(); !done || err != nil {
+		return false, err
+	}
+	head, _ := revisions.CommitByID(tx.View, u.Repo, ref.Commit)
+	if done, err = u.reviveTree(head.Root); !done || err != nil {
+		return false, err
+	}
+	if exists {
+		revisions.SetRef(tx, u.Repo, ref)
+	} else if err := revisions.AddRef(tx, &u.Row, ref); err != nil {
+		return false, err
+	}
+	revisions.NoteMoved(tx, &u.Row, ref.Name, head)
+	freshness.NoteRefReassigned(tx, u.Repo, ref.Name)
+	u.result = fmt.Sprintf("the %s %s is at %s", kind, name, ref.Commit)
+	return true, trash.SettleRefs(tx, u.User, u.Repo, "move")
+}
+
+// reviveTree revives the files of a tree that have been purged since the change. The ref would have prevented
+// that if it had been there. If there is another purge between two steps, the search starts again.
+func (u *step) reviveTree(root trees.PageID) (done bool, _ error) {
+	if u.Purges != u.Row.Purges {
+		u.Purges, u.After = u.Row.Purges, ""
+	} else if u.Purges == u.Undoing.Purges {
+		return true, nil
+	}
+	for {
+		list, err := browsing.ListTree{Repo: u.Repo, Root: root, Recursive: true, After: u.After, Limit: 64}.Run(u.tx.View)
+		for _, e := range list.Entries {
+			if err == nil && e.Kind.InBundles() {
+				if u.tx.Spent() {
+					return false, nil
+				}
+				err = u.Revive(e.SHA256)
+			}
+		}
+		u.After = list.Next
+		if list.Next == "" || err != nil || u.tx.Spent() {
+			return list.Next == "", err
+		}
+	}
+}
