@@ -111,7 +111,7 @@ func (c SetOperator) Audit(tx *catalog.Tx, a Account) {
 	tx.Record(catalog.Act{User: c.By, Action: action, Owner: a.ID, Detail: a.Name})
 }
 
-// RestoreAdmin makes the account `admin` an enabled operator again, for whoever holds the cluster's key.
+// RestoreAdmin makes the account `admin` an enabled operator again, for whoever has the cluster's key.
 type RestoreAdmin struct{}
 
 // Apply implements Command.

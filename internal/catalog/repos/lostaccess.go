@@ -24,7 +24,7 @@ func namedBy(v *catalog.View, name catalog.Key) named {
 	return named{repo.ID, repo.Owner, repo.Private}
 }
 
-// pastNames records what each name led to before each of its recent changes. Its subjects are NameKeys.
+// pastNames records what each name led to before each of its recent changes. Each subject is a NameKey.
 var pastNames = catalog.NewPast[named](0xdb)
 
 func init() {

@@ -38,20 +38,24 @@ func (c SetQuota) Apply(tx *catalog.Tx) (quotas.Quota, error) {
 	if err != nil {
 		return quotas.Quota{}, err
 	}
-	return quotas.Set(tx, owner, c.Limit, func(from catalog.RepoID) iter.Seq2[catalog.RepoID, quotas.Usage] {
-		return func(yield func(catalog.RepoID, quotas.Usage) bool) {
-			for _, repo := range repoRows.Scan(tx.View, nil, catalog.IDKey(from)) {
-				if !yield(repo.ID, repo.usage()) {
-					return
-				}
+	return quotas.Set(tx, owner, c.Limit, usageFrom)
+}
+
+// usageFrom yields the usage of every repository, by id, from the given one on.
+func usageFrom(v *catalog.View, from catalog.RepoID) iter.Seq2[catalog.RepoID, quotas.Usage] {
+	return func(yield func(catalog.RepoID, quotas.Usage) bool) {
+		for _, repo := range repoRows.Scan(v, nil, catalog.IDKey(from)) {
+			if !yield(repo.ID, repo.usage()) {
+				return
 			}
 		}
-	})
+	}
 }
 
 // Audit implements catalog.Audited.
 func (c SetQuota) Audit(tx *catalog.Tx, q quotas.Quota) {
-	if owner, _ := accounts.ByName(tx.View, c.Owner); q.Uncounted == 0 {
+	owner, _ := accounts.ByName(tx.View, c.Owner)
+	if q.Uncounted == 0 {
 		RecordForRepoOrOwner(tx, c.By, 0, owner.ID, "quota.set", fmt.Sprintf("bytes %d", q.Limit))
 	}
 }

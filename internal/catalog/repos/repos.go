@@ -64,7 +64,7 @@ type Repo struct {
 
 // Card is the metadata at the top of a revision's README.md.
 type Card struct {
-	Data              catalog.SHA256 `cbor:",omitzero"` // names the blob that holds all the metadata as JSON
+	Data              catalog.SHA256 `cbor:",omitzero"` // names the blob that has all the metadata as JSON
 	Tags              []string       `cbor:",omitempty"`
 	Pipeline, Library string         `cbor:",omitempty"`
 }

@@ -56,7 +56,11 @@ func (c CreateRef) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 		err = repos.ErrStaleCheck
 	default:
 		repos.NoteRefsChanged(tx, &repo)
-		err = cmp.Or(revisions.CheckUsableName(tx.View, c.Repo, c.Name), revisions.AddRef(tx, &repo, revisions.Ref{Name: own, Commit: from.ID, Message: c.Message}), committing.AcceptHistory(tx, repo, from))
+		err = cmp.Or(
+			revisions.CheckUsableName(tx.View, c.Repo, c.Name),
+			revisions.AddRef(tx, &repo, revisions.Ref{Name: own, Commit: from.ID, Message: c.Message}),
+			committing.AcceptHistory(tx, repo, from),
+		)
 		repos.Put(tx, repo)
 	}
 	return from.ID, err

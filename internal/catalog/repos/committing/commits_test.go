@@ -218,7 +218,7 @@ func TestDeletingARepositoryHalfwayThroughARelease(t *testing.T) {
 		continue
 	}
 	if left := r.View().Meta().LogicalBytes; left != 0 {
-		t.Errorf("%d bytes are still held", left)
+		t.Errorf("%d bytes are still committed", left)
 	}
 }
 
@@ -237,7 +237,7 @@ func TestCommitsThatGitWouldConfuseStayApart(t *testing.T) {
 	}
 }
 
-// A clone made without LFS holds pointers as text, which git cannot tell from the files themselves.
+// A clone made without LFS has pointers as text, which git cannot tell from the files themselves.
 func TestMergeReplacesAPointerWithItsFile(t *testing.T) {
 	r := catalogtest.New(t)
 	repo := r.NewRepo("admin/m")

@@ -161,7 +161,7 @@ func (c ContinueDuplicate) Apply(tx *catalog.Tx) (out Duplicated, _ error) {
 	repoCopies.Delete(tx, catalog.IDKey(c.Repo))
 	policies.InheritKeepAll(tx, src, job.Repo.ID)
 	revisions.NoteCopied(tx, src, c.Repo)
-	Publish(tx, job.Repo)
+	publish(tx, job.Repo)
 	return Duplicated{Done: true, Repo: job.Repo}, nil
 }
 

@@ -28,6 +28,6 @@ func TestAbandonedCopyIsReleased(t *testing.T) {
 		continue
 	}
 	if left := r.View().Meta().LogicalBytes; left != 0 {
-		t.Errorf("%d bytes are still held", left)
+		t.Errorf("%d bytes are still committed", left)
 	}
 }

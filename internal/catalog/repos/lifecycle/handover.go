@@ -45,7 +45,8 @@ func (c HandOver) Apply(tx *catalog.Tx) (repos.Repo, error) {
 		return repos.Repo{}, repos.ErrNoRepo
 	}
 	_, name, _ := strings.Cut(repo.Name, "/")
-	if other, err := (repos.GetRepo{Type: repo.Type, Name: to.Name + "/" + name}).Run(tx.View); err == nil && other.ID != repo.ID || wouldPublish(tx.View, repo, to.Name+"/"+name) {
+	other, err := repos.GetRepo{Type: repo.Type, Name: to.Name + "/" + name}.Run(tx.View)
+	if err == nil && other.ID != repo.ID || wouldPublish(tx.View, repo, to.Name+"/"+name) {
 		name = from.Name + "-" + name
 	}
 	policies.AdoptOwners(tx, repo)

@@ -48,7 +48,7 @@ func (c CreateRepo) Apply(tx *catalog.Tx) (repos.Repo, error) {
 	if err := c.commitFirst(tx, &repo); err != nil {
 		return repo, err
 	}
-	Publish(tx, repo)
+	publish(tx, repo)
 	return repo, nil
 }
 
@@ -147,7 +147,7 @@ func move(tx *catalog.Tx, user catalog.UserID, repo repos.Repo, to string) (repo
 		forgetName(tx, repo, repo.Former[0])
 		repo.Former = repo.Former[1:]
 	}
-	Publish(tx, repo)
+	publish(tx, repo)
 	return repo, nil
 }
 
@@ -162,8 +162,8 @@ func (c MoveRepo) Audit(tx *catalog.Tx, repo repos.Repo) {
 	tx.Record(repo.Act(c.User, "repo.move", "from "+old.Name))
 }
 
-// Publish stores a repository's row, and makes its name lead to it. The name may have been a former name of another.
-func Publish(tx *catalog.Tx, repo repos.Repo) {
+// publish stores a repository's row, and makes its name lead to it. The name may have been a former name of another.
+func publish(tx *catalog.Tx, repo repos.Repo) {
 	repos.Put(tx, repo)
 	if id, taken := repos.IDByName(tx.View, repo.Type, repo.Name); taken && id != repo.ID {
 		freshness.NoteNameReassigned(tx, repo.Type, repo.Name)
@@ -183,7 +183,7 @@ func forgetName(tx *catalog.Tx, repo repos.Repo, name string) {
 	}
 }
 
-// Republish is Publish for a repository whose deletion is being undone.
+// Republish is publish for a repository whose deletion is being undone.
 // It also gives back those of its former names that are still free, and that it may have.
 func Republish(tx *catalog.Tx, repo *repos.Repo) {
 	repo.Former = slices.DeleteFunc(repo.Former, func(name string) bool {
@@ -196,5 +196,5 @@ func Republish(tx *catalog.Tx, repo *repos.Repo) {
 	for _, name := range repo.Former {
 		repos.BindName(tx, *repo, name)
 	}
-	Publish(tx, *repo)
+	publish(tx, *repo)
 }

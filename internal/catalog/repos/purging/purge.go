@@ -50,7 +50,8 @@ func (c Purge) Apply(tx *catalog.Tx) (Purged, error) {
 	if err != nil {
 		return Purged{}, err
 	}
-	if revisions.HasTags(tx.View, c.Repo) && tx.Has(catalog.PurgesAreChecked) || len(policies.ProtectionsOf(tx.View, repo)) > 0 {
+	needsCheck := revisions.HasTags(tx.View, c.Repo) && tx.Has(catalog.PurgesAreChecked)
+	if needsCheck || len(policies.ProtectionsOf(tx.View, repo)) > 0 {
 		return Purged{}, repos.ErrStaleCheck
 	}
 	return c.step(tx, repo, 0), nil

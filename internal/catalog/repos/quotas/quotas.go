@@ -77,9 +77,11 @@ func addToQuota(tx *catalog.Tx, owner catalog.UserID, repo catalog.RepoID, used,
 	}
 }
 
-// Set is one bounded step of setting an owner's quota. A limit of zero removes it. usageFrom yields
-// every repository in the hub, by id, from the given one on. The quota is in force once its Uncounted is zero.
-func Set(tx *catalog.Tx, owner accounts.Account, limit int64, usageFrom func(catalog.RepoID) iter.Seq2[catalog.RepoID, Usage]) (Quota, error) {
+// UsageScan yields the usage of every repository in the hub, by id, from the given one on.
+type UsageScan func(v *catalog.View, from catalog.RepoID) iter.Seq2[catalog.RepoID, Usage]
+
+// Set is one bounded step of setting an owner's quota. A limit of zero removes it. The quota is in force once its Uncounted is zero.
+func Set(tx *catalog.Tx, owner accounts.Account, limit int64, usageFrom UsageScan) (Quota, error) {
 	k := catalog.IDKey(owner.ID)
 	tx.NamesChanged()
 	if limit < 0 {
@@ -91,7 +93,7 @@ func Set(tx *catalog.Tx, owner accounts.Account, limit int64, usageFrom func(cat
 	q, exists := quotaRows.Get(tx.View, k)
 	if from := q.Uncounted; !exists || from != 0 {
 		q.Owner, q.Uncounted = owner.Name, 0
-		for repo, usage := range usageFrom(from) {
+		for repo, usage := range usageFrom(tx.View, from) {
 			if tx.Spent() && repo > from {
 				q.Uncounted = repo
 				break

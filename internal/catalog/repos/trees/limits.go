@@ -25,7 +25,7 @@ const (
 // EntryNotFound refuses a path that is not in the revision.
 const EntryNotFound catalog.Code = "EntryNotFound"
 
-// CheckPath refuses a path that git or a client's disk could not hold safely.
+// CheckPath refuses a path that git or a client's disk could not store safely.
 func CheckPath(path string) error {
 	if len(path) > MaxPath || strings.Count(path, "/") >= maxDepth {
 		return catalog.Refuse(catalog.Invalid, "path %.100q is too long: the limits are %d bytes and %d levels", path, MaxPath, maxDepth)

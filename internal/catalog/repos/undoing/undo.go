@@ -78,7 +78,7 @@ func (c Undo) Apply(tx *catalog.Tx) (Undone, error) {
 	if err != nil {
 		return Undone{}, err
 	}
-	if ch.Deleted == nil || done {
+	if ch.Deleted == nil || done { // a deleted repository has no row until the last step
 		stored, _ := repos.ByID(tx.View, c.Repo)
 		if err := quotas.Check(tx.View, repo.Owner, u.Row.Bytes-stored.Bytes); err != nil {
 			return Undone{}, err
@@ -88,7 +88,8 @@ func (c Undo) Apply(tx *catalog.Tx) (Undone, error) {
 	}
 	if !done {
 		u.Pause()
-		if ch.Action == trash.PurgeAction && u.Row.Bytes > repo.Bytes { // those files can be read already, and stay even if no step follows
+		// Purged files can be read as soon as they are back, and stay even if no step follows, so the trail must show them.
+		if ch.Action == trash.PurgeAction && u.Row.Bytes > repo.Bytes {
 			return Undone{false, ch.Action, fmt.Sprintf("some of the purged files are back: bytes %d", u.Row.Bytes-repo.Bytes)}, nil
 		}
 		return Undone{}, nil
