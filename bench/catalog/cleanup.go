@@ -14,7 +14,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/erasure"
@@ -25,7 +25,7 @@ import (
 // dead chunks. The second deletes those bundles, and compacts the others until c.Compactions are done.
 func (c *runCmd) cleanUp(ctx context.Context, note *notes) error {
 	for i := range c.Repos / 100 {
-		if _, err := remote.Do(ctx, c.catalog, repos.DeleteRepo{User: admin, Repo: catalog.RepoID(100 + i)}); err != nil {
+		if _, err := remote.Do(ctx, c.catalog, lifecycle.DeleteRepo{User: admin, Repo: catalog.RepoID(100 + i)}); err != nil {
 			return err
 		}
 	}

@@ -17,8 +17,10 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
+	_ "granary/internal/catalog/complete" // the machine needs every operation
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/backup"
 	"granary/internal/control/consensus"
@@ -87,7 +89,7 @@ func loadPart(ctx context.Context, dir string, from, to int) error {
 	}
 	for i := from; i < to && ctx.Err() == nil; i++ {
 		skipTo(uint64(100 + i))
-		repo := must(backup.Apply(db, repos.CreateRepo{User: admin, Type: repos.Model, Name: repoName(i)}))
+		repo := must(backup.Apply(db, lifecycle.CreateRepo{User: admin, Type: repos.Model, Name: repoName(i)}))
 		skipTo(uint64(firstGen + i*bundlesPerRepo))
 		for v := range 3 {
 			hashes := make([]xet.Hash, bundlesPerRepo/3)

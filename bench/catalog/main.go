@@ -15,7 +15,8 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
@@ -85,9 +86,9 @@ func upload(gen uint64, hash xet.Hash) storage.RecordUpload {
 }
 
 // checkpoint deals bundles into files, and returns the two steps that commit them.
-func checkpoint(repo catalog.RepoID, version uint64, bundles []xet.Hash) (files.RecordFiles, repos.MakeCommit) {
+func checkpoint(repo catalog.RepoID, version uint64, bundles []xet.Hash) (files.RecordFiles, committing.MakeCommit) {
 	record := files.RecordFiles{Repo: repo, User: admin}
-	commit := repos.MakeCommit{User: admin, Repo: repo, Rev: "main", Summary: fmt.Sprint("Checkpoint ", version)}
+	commit := committing.MakeCommit{User: admin, Repo: repo, Rev: "main", Summary: fmt.Sprint("Checkpoint ", version)}
 	for i := range filesPerCommit {
 		part, n := bundles[i*len(bundles)/filesPerCommit:(i+1)*len(bundles)/filesPerCommit], version*filesPerCommit+uint64(i)
 		f := files.File{FileInfo: files.FileInfo{SHA256: digest('s', n), Hash: digest('f', n), Size: int64(len(part)) * bundleSize}}
@@ -101,7 +102,7 @@ func checkpoint(repo catalog.RepoID, version uint64, bundles []xet.Hash) (files.
 			f.Samples = append(f.Samples, binary.BigEndian.Uint64(hash[16:]))
 		}
 		record.Files = append(record.Files, f)
-		commit.Changes = append(commit.Changes, repos.Change{Path: fmt.Sprintf("model-%02d.safetensors", i), Kind: repos.Large, SHA256: f.SHA256, Size: f.Size})
+		commit.Changes = append(commit.Changes, trees.Change{Path: fmt.Sprintf("model-%02d.safetensors", i), Kind: trees.Large, SHA256: f.SHA256, Size: f.Size})
 	}
 	return record, commit
 }

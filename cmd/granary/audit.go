@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/auditlog"
 	"granary/internal/gateway/admin"
 )
 
@@ -40,7 +41,7 @@ func (m *moment) UnmarshalText(text []byte) (err error) {
 }
 
 func (c *auditCmd) Run(ctx context.Context) error {
-	filter, entries := admin.AuditFilter{User: c.User, Since: c.Since.at, Until: c.Until.at}, []repos.TrailEntry{}
+	filter, entries := admin.AuditFilter{User: c.User, Since: c.Since.at, Until: c.Until.at}, []auditlog.TrailEntry{}
 	filter.Type, filter.Repo = c.split(c.Repo)
 	for more := true; more; {
 		page, err := admin.AuditRoute.Call(ctx, c.Client, filter)

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/policies"
 	"granary/internal/control/leaderapi"
 	"granary/internal/gateway/admin"
 	"granary/internal/node"
@@ -72,7 +72,7 @@ func (*retainCmd) Help() string {
 }
 
 func (c *retainCmd) request() (admin.Retain, error) {
-	in, rule := admin.Retain{Remove: c.Remove, DryRun: c.DryRun}, repos.Rule{}
+	in, rule := admin.Retain{Remove: c.Remove, DryRun: c.DryRun}, policies.Rule{}
 	in.Type, in.Repo = c.split(c.Repo)
 	if !strings.Contains(c.Repo, "/") {
 		in.Repo, in.Owner = "", c.Repo
@@ -86,7 +86,7 @@ func (c *retainCmd) request() (admin.Retain, error) {
 	if c.Last != nil && rule.Last <= 0 || c.Within != nil && rule.Within <= 0 {
 		return in, errors.New("--last and --within must be above zero; --remove takes a rule away")
 	}
-	if c.KeepAll || rule != (repos.Rule{}) {
+	if c.KeepAll || rule != (policies.Rule{}) {
 		in.Rule = &rule
 	}
 	return in, nil
@@ -105,12 +105,12 @@ func (c *retainCmd) Run(ctx context.Context) error {
 			return
 		case in.Repo == "":
 			t.row(fmt.Sprintf("Repositories of %s that have no rule of their own keep %s.", c.Repo, r.Rule))
-		case r.Own || r.Rule == repos.Rule{}:
+		case r.Own || r.Rule == policies.Rule{}:
 			t.row(fmt.Sprintf("%s keeps %s.", c.Repo, r.Rule))
 		default:
 			t.row(fmt.Sprintf("%s keeps %s, by its owner's default.", c.Repo, r.Rule))
 		}
-		if r.Rule != (repos.Rule{}) {
+		if r.Rule != (policies.Rule{}) {
 			t.row("Each cleanup pass purges the other large files, unless a tag, a branch's head or an open pull request has them. --dry-run lists them.")
 		}
 	})

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/trash"
+	"granary/internal/catalog/repos/undoing"
 	"granary/internal/gateway/admin"
 )
 
@@ -26,8 +28,8 @@ func init() {
 }
 
 // listUndoable gives the newest change first.
-func listUndoable(ctx context.Context, c admin.Client, kind repos.RepoType, name string) ([]repos.Undoable, error) {
-	for all, filter := []repos.Undoable{}, (admin.UndoFilter{Type: kind, Repo: name}); ; {
+func listUndoable(ctx context.Context, c admin.Client, kind repos.RepoType, name string) ([]trash.Undoable, error) {
+	for all, filter := []trash.Undoable{}, (admin.UndoFilter{Type: kind, Repo: name}); ; {
 		page, err := admin.ListUndoableRoute.Call(ctx, c, filter)
 		all, filter.Before = append(all, page.Changes...), page.Next
 		if page.Next == 0 {
@@ -53,9 +55,9 @@ type undeleteCmd struct {
 func (c *undeleteCmd) Run(ctx context.Context) error {
 	kind, name := c.split(c.Repo)
 	all, err := listUndoable(ctx, c.Client, kind, name)
-	i := slices.IndexFunc(all, func(u repos.Undoable) bool { return u.Action == "repo.delete" })
+	i := slices.IndexFunc(all, func(u trash.Undoable) bool { return u.Action == "repo.delete" })
 	if err != nil || i < 0 {
-		return cmp.Or(err, fmt.Errorf("no %s named %s can be brought back: %w", kind, name, repos.ErrNotUndoable))
+		return cmp.Or(err, fmt.Errorf("no %s named %s can be brought back: %w", kind, name, undoing.ErrNotUndoable))
 	}
 	_, as := c.split(c.As)
 	return undo(ctx, c.Client, admin.Undo{ID: all[i].ID, As: as})

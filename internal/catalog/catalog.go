@@ -2,8 +2,8 @@
 // the leader stamps the time on each entry.
 //
 // This package is the machine alone: log entries, tables, budgets and versions.
-// What it stores is in four packages, each of which imports only those after it:
-// repos, files, storage and accounts. Each declares its own tables and operations.
+// What it stores is in repos and the packages under it, files, storage and accounts.
+// Each declares its own tables and operations, and package complete imports them all.
 //
 // An operation is a struct with an Apply method (a Command) or a Run method (a
 // Query), registered under a fixed name in the file that defines it. Read Version

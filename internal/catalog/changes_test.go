@@ -8,13 +8,14 @@ import (
 	"granary/internal/catalog/catalogtest"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/trees"
 )
 
 func TestACommitOfLargeFilesChangesOnlyItsRepository(t *testing.T) {
 	r := catalogtest.New(t)
 	repo := r.NewRepo("admin/model")
 	before := r.View().Meta().Versions
-	r.Commit(repo, r.Put(repo, "weights", repos.Large, "1"), r.Put(repo, "config.json", repos.Inline, "{}"))
+	r.Commit(repo, r.Put(repo, "weights", trees.Large, "1"), r.Put(repo, "config.json", trees.Inline, "{}"))
 	after := r.View().Meta().Versions
 	want := []catalog.RepoChange{{Command: after.Names, Previous: before.Names, Repos: []catalog.RepoID{repo}}}
 	if got := catalogtest.Ask(r, catalog.ListChanges{Since: before.Names}); !reflect.DeepEqual(got, want) || after.Data != before.Data {

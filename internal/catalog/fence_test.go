@@ -11,6 +11,8 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/catalogtest"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/must"
 )
 
@@ -52,9 +54,9 @@ func TestAReservationHoldsBackOnlyLaterArrivalsAndOnlyForAWhile(t *testing.T) {
 
 func TestATryThatRunsOutNeitherOvertakesNorBarsAnyone(t *testing.T) {
 	r := catalogtest.New(t)
-	cmd := repos.MakeCommit{User: r.Admin, Repo: r.NewRepo("admin/model"), Summary: "many"}
+	cmd := committing.MakeCommit{User: r.Admin, Repo: r.NewRepo("admin/model"), Summary: "many"}
 	for i := range 100 {
-		cmd.Changes = append(cmd.Changes, repos.Change{Path: fmt.Sprint(i, "/f"), Kind: repos.Inline})
+		cmd.Changes = append(cmd.Changes, trees.Change{Path: fmt.Sprint(i, "/f"), Kind: trees.Inline})
 	}
 	arrival := func() catalog.Fence {
 		now := r.View().Meta().LastCommand

@@ -18,6 +18,12 @@ import (
 	"granary/internal/catalog/catalogtest"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/branching"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/lifecycle"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
@@ -74,15 +80,15 @@ func (a arguments) fill(v reflect.Value) {
 func populate(r *catalogtest.Rig) map[reflect.Type][]any {
 	repo, other, ann := r.NewRepo("admin/model"), r.NewRepo("admin/gone"), r.NewUser("ann")
 	org := catalogtest.Do(r, accounts.AddAccount{By: r.Admin, Name: "org", Kind: accounts.Organisation}).ID
-	large, small := r.Put(repo, "a/w", repos.Large, "weights"), r.Put(repo, "a/b", repos.Inline, "text")
+	large, small := r.Put(repo, "a/w", trees.Large, "weights"), r.Put(repo, "a/b", trees.Inline, "text")
 	first := r.Commit(repo, large, small)
-	catalogtest.Do(r, repos.SetBranch{User: r.Admin, Repo: repo, Name: "a", From: "main"})
-	catalogtest.Do(r, repos.MakeCommit{User: r.Admin, Repo: repo, Rev: "main", NewPull: true, Summary: "pull", Changes: []repos.Change{{Path: "a/b"}}})
-	second := r.Commit(repo, r.Put(repo, "b", repos.Stored, "stored"))
-	r.Commit(other, r.Put(other, "a", repos.Large, "weights"))
-	catalogtest.Do(r, repos.DeleteRepo{User: r.Admin, Repo: other})
-	catalogtest.Do(r, repos.CreateRef{User: r.Admin, Repo: repo, Name: "b", From: first.String()})
-	catalogtest.Do(r, repos.DeleteRef{User: r.Admin, Repo: repo, Name: "b"})
+	catalogtest.Do(r, branching.SetBranch{User: r.Admin, Repo: repo, Name: "a", From: "main"})
+	catalogtest.Do(r, committing.MakeCommit{User: r.Admin, Repo: repo, Rev: "main", NewPull: true, Summary: "pull", Changes: []trees.Change{{Path: "a/b"}}})
+	second := r.Commit(repo, r.Put(repo, "b", trees.Stored, "stored"))
+	r.Commit(other, r.Put(other, "a", trees.Large, "weights"))
+	catalogtest.Do(r, lifecycle.DeleteRepo{User: r.Admin, Repo: other})
+	catalogtest.Do(r, branching.CreateRef{User: r.Admin, Repo: repo, Name: "b", From: first.String()})
+	catalogtest.Do(r, branching.DeleteRef{User: r.Admin, Repo: repo, Name: "b"})
 	var nodes []storage.Node
 	var receipts []storage.Receipt
 	for i, name := range []string{"stager-0", "stager-1", "stager-2"} {
@@ -92,11 +98,11 @@ func populate(r *catalogtest.Rig) map[reflect.Type][]any {
 	catalogtest.Do(r, storage.AddNodes{Nodes: append(nodes, storage.Node{Name: "host-0", Role: storage.Host, URL: "http://host-0", BootID: 1})})
 	ref := bundle.Ref{Gen: catalogtest.Do(r, storage.OpenUpload{Hash: [32]byte{1}}).Gen, Hash: [32]byte{1}, BodyLen: 100, TableLen: uint32(bundle.TableLen(4))}
 	catalogtest.Do(r, storage.RecordUpload{Ref: ref, Receipts: receipts})
-	head := catalogtest.Ask(r, repos.Resolve{Repo: repo, Rev: "main"})
+	head := catalogtest.Ask(r, revisions.Resolve{Repo: repo, Rev: "main"})
 
 	values := []any{r.Admin, r.Admin, r.Admin, ann, org, catalog.UserID(0), ann.WithScope(1), repo, repo, repo, other, catalog.RepoID(0), catalog.RepoID(r.View().Meta().LastID + 1),
 		large.SHA256, catalog.SHA256(sha256.Sum256([]byte("stored"))), catalog.SHA256(sha256.Sum256(small.Content)), catalog.SHA256{},
-		repos.Model, repos.Dataset, repos.RepoType(""), storage.Host, storage.Stager, storage.Gateway, first, second, large.Oid, head.Root, repos.PageID{},
+		repos.Model, repos.Dataset, repos.RepoType(""), storage.Host, storage.Stager, storage.Gateway, first, second, large.Oid, head.Root, trees.PageID{},
 		ref, bundle.Ref{}, ref.Hash, xet.Hash{2}, accounts.HashToken("admin"), accounts.HashToken("new"), []byte(nil), []byte("* -filter"), []byte("{}"),
 		"main", "", first.String(), strings.Repeat("a", 300), "\xff\x00"}
 	for name := range strings.FieldsSeq(`a a a/ a/b a/w b b/c .gitattributes README.md refs/pr/1 refs/heads/a refs/tags/a * [ admin ann org
@@ -125,17 +131,17 @@ func written(b *pebble.Batch) map[string]string {
 // checkRefs requires that every ref leads to a tree whose regular files are there.
 func checkRefs(t *testing.T, v *catalog.View) {
 	for _, repo := range must.Get(repos.ListRepos{}.Run(v)) {
-		for _, ref := range must.Get(repos.ListRefs{Repo: repo.ID}.Run(v)) {
-			root := must.Get(repos.Resolve{Repo: repo.ID, Rev: ref.Commit.String()}.Run(v)).Root
-			for _, e := range must.Get(repos.ListTree{Repo: repo.ID, Root: root, Recursive: true, Limit: 100}.Run(v)).Entries {
+		for _, ref := range must.Get(revisions.ListRefs{Repo: repo.ID}.Run(v)) {
+			root := must.Get(revisions.Resolve{Repo: repo.ID, Rev: ref.Commit.String()}.Run(v)).Root
+			for _, e := range must.Get(browsing.ListTree{Repo: repo.ID, Root: root, Recursive: true, Limit: 100}.Run(v)).Entries {
 				var err error
 				switch e.Kind {
-				case repos.Inline:
-					_, err = repos.GetBlob{Repo: repo.ID, SHA256: e.SHA256}.Run(v)
-				case repos.Stored:
+				case trees.Inline:
+					_, err = browsing.GetBlob{Repo: repo.ID, SHA256: e.SHA256}.Run(v)
+				case trees.Stored:
 					_, err = files.GetFile{Repo: repo.ID, SHA256: e.SHA256}.Run(v)
 				}
-				if err != nil || repos.CheckPath(e.Name) != nil {
+				if err != nil || trees.CheckPath(e.Name) != nil {
 					t.Fatalf("%s of %s has %+v: %v", ref.Name, repo.Name, e, err)
 				}
 			}

@@ -13,6 +13,13 @@ import (
 	"granary/internal/catalog/catalogtest"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/branching"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/discussions"
+	"granary/internal/catalog/repos/lifecycle"
+	"granary/internal/catalog/repos/trash"
+	"granary/internal/catalog/repos/trees"
+	"granary/internal/catalog/repos/undoing"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/xet"
 )
@@ -23,7 +30,7 @@ func TestLargestFileFitsEveryStep(t *testing.T) {
 	r := catalogtest.New(t)
 	repo, hashes := r.NewRepo("admin/model"), storeBundles(r, files.MaxFileBundles)
 	change := record(r, repo, "weights", hashes)
-	cost(r, repos.MakeCommit{User: r.Admin, Repo: repo, Summary: "weights", Changes: []repos.Change{change}})
+	cost(r, committing.MakeCommit{User: r.Admin, Repo: repo, Summary: "weights", Changes: []trees.Change{change}})
 	r.Commit(repo, change)
 	abandoned := []catalog.SHA256{record(r, repo, "abandoned", hashes).SHA256} // prepared, and left to cleanup
 	prepare(r, repo, abandoned, func(files.PrepareFiles) {})
@@ -49,17 +56,17 @@ func TestLargestFileFitsEveryStep(t *testing.T) {
 		t.Error("the file is still lost")
 	}
 
-	r.Commit(repo, repos.Change{Path: "weights"})
-	catalogtest.Do(r, repos.Squash{User: r.Admin, Repo: repo, Branch: "main", Summary: "squash"})
-	for catalogtest.Do(r, repos.Reclaim{User: r.Admin, Repo: repo}).More {
+	r.Commit(repo, trees.Change{Path: "weights"})
+	catalogtest.Do(r, branching.Squash{User: r.Admin, Repo: repo, Branch: "main", Summary: "squash"})
+	for catalogtest.Do(r, trash.Reclaim{User: r.Admin, Repo: repo}).More {
 	}
-	catalogtest.Do(r, repos.DeleteRepo{User: r.Admin, Repo: copied})
-	for catalogtest.Do(r, repos.Release{}) {
+	catalogtest.Do(r, lifecycle.DeleteRepo{User: r.Admin, Repo: copied})
+	for catalogtest.Do(r, lifecycle.Release{}) {
 	}
-	for _, u := range catalogtest.Ask(r, repos.ListUndoable{User: r.Admin}).Changes {
-		for !catalogtest.Do(r, repos.Undo{User: r.Admin, Repo: u.RepoID, ID: u.ID}).Done {
+	for _, u := range catalogtest.Ask(r, trash.ListUndoable{User: r.Admin}).Changes {
+		for !catalogtest.Do(r, undoing.Undo{User: r.Admin, Repo: u.RepoID, ID: u.ID}).Done {
 		}
-		catalogtest.Do(r, repos.DeleteRepo{User: r.Admin, Repo: u.RepoID})
+		catalogtest.Do(r, lifecycle.DeleteRepo{User: r.Admin, Repo: u.RepoID})
 	}
 	cleanUp(r)
 	if r.View().Meta().Bundles != 0 || r.View().Meta().LogicalBytes != 0 {
@@ -71,31 +78,31 @@ func TestLargeHonestCommitsFit(t *testing.T) {
 	t.Parallel()
 	r := catalogtest.New(t)
 	repo := r.NewRepo("admin/model")
-	checkpoints := repos.MakeCommit{User: r.Admin, Repo: repo, Summary: "ten of 140 GB"}
+	checkpoints := committing.MakeCommit{User: r.Admin, Repo: repo, Summary: "ten of 140 GB"}
 	for i := range 10 {
 		checkpoints.Changes = append(checkpoints.Changes, record(r, repo, fmt.Sprint("checkpoint-", i), storeBundles(r, bundlesIn140GB)))
 	}
-	cost(r, repos.MakeCommit{User: r.Admin, Repo: repo, Summary: "one of 140 GB", Changes: checkpoints.Changes[:1]})
+	cost(r, committing.MakeCommit{User: r.Admin, Repo: repo, Summary: "one of 140 GB", Changes: checkpoints.Changes[:1]})
 	cost(r, checkpoints)
 	catalogtest.Do(r, checkpoints)
 
 	// As many paths and folders as one commit can have, each path a file in a bundle of its own.
-	pull, upload := repos.MakeCommit{User: r.Admin, Repo: repo, NewPull: true, Summary: "samples"}, files.RecordFiles{Repo: repo, User: r.Admin}
-	for i, hash := range storeBundles(r, repos.MaxChanges) {
+	pull, upload := committing.MakeCommit{User: r.Admin, Repo: repo, NewPull: true, Summary: "samples"}, files.RecordFiles{Repo: repo, User: r.Admin}
+	for i, hash := range storeBundles(r, trees.MaxChanges) {
 		path := fmt.Sprintf("sample-%d/%s/image.png", i, strings.Repeat("x", 40))
 		upload.Files = append(upload.Files, bigFile(path, []xet.Hash{hash}))
-		pull.Changes = append(pull.Changes, repos.Change{Path: path, Kind: repos.Large, SHA256: upload.Files[i].SHA256, Size: -1})
+		pull.Changes = append(pull.Changes, trees.Change{Path: path, Kind: trees.Large, SHA256: upload.Files[i].SHA256, Size: -1})
 	}
 	catalogtest.Do(r, upload)
 	cost(r, pull)
 	made := catalogtest.Do(r, pull)
-	if thread := catalogtest.Ask(r, repos.GetDiscussion{Repo: repo, Num: made.Pull}); len(thread.Changes) != repos.MaxChanges {
+	if thread := catalogtest.Ask(r, discussions.GetDiscussion{Repo: repo, Num: made.Pull}); len(thread.Changes) != trees.MaxChanges {
 		t.Errorf("the pull request lists %d changes", len(thread.Changes))
 	}
-	cost(r, repos.Merge{User: r.Admin, Repo: repo, Num: made.Pull})
-	catalogtest.Do(r, repos.Merge{User: r.Admin, Repo: repo, Num: made.Pull})
+	cost(r, discussions.Merge{User: r.Admin, Repo: repo, Num: made.Pull})
+	catalogtest.Do(r, discussions.Merge{User: r.Admin, Repo: repo, Num: made.Pull})
 	for _, id := range []catalog.RepoID{duplicate(r, repo, "admin/copy"), repo} {
-		catalogtest.Do(r, repos.DeleteRepo{User: r.Admin, Repo: id})
+		catalogtest.Do(r, lifecycle.DeleteRepo{User: r.Admin, Repo: id})
 	}
 	cleanUp(r)
 	if r.View().Meta().Bundles != 0 {

@@ -11,6 +11,11 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/catalogtest"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/auditlog"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/discussions"
+	"granary/internal/catalog/repos/lifecycle"
+	"granary/internal/catalog/repos/trees"
 )
 
 // unaudited gives the reasons why commands leave no audit entry.
@@ -47,7 +52,7 @@ func TestEveryCommandIsAuditedOrSaysWhyNot(t *testing.T) {
 }
 
 // trail reads every page, and gives the oldest entry first.
-func trail(r *catalogtest.Rig, q repos.ReadTrail) (lines []string) {
+func trail(r *catalogtest.Rig, q auditlog.ReadTrail) (lines []string) {
 	for q.Type = repos.Model; ; {
 		page := catalogtest.Ask(r, q)
 		for _, e := range page.Entries {
@@ -61,7 +66,7 @@ func trail(r *catalogtest.Rig, q repos.ReadTrail) (lines []string) {
 	}
 }
 
-func wantTrail(t *testing.T, r *catalogtest.Rig, q repos.ReadTrail, want ...string) {
+func wantTrail(t *testing.T, r *catalogtest.Rig, q auditlog.ReadTrail, want ...string) {
 	t.Helper()
 	if got := trail(r, q); !slices.Equal(got, want) {
 		t.Errorf("%+v:\n got %q\nwant %q", q, got, want)
@@ -71,50 +76,50 @@ func wantTrail(t *testing.T, r *catalogtest.Rig, q repos.ReadTrail, want ...stri
 func TestTrailFollowsARepositoryAndIsReadOnlyByItsAdmins(t *testing.T) {
 	r := catalogtest.New(t)
 	ann, bob := r.NewUser("ann"), r.NewUser("bob")
-	id := catalogtest.Do(r, repos.CreateRepo{User: ann, Type: repos.Model, Name: "ann/a"}).ID
-	commit := repos.MakeCommit{User: ann, Repo: id, Summary: "one", Changes: []repos.Change{r.Put(id, "f", repos.Inline, "1")}}
+	id := catalogtest.Do(r, lifecycle.CreateRepo{User: ann, Type: repos.Model, Name: "ann/a"}).ID
+	commit := committing.MakeCommit{User: ann, Repo: id, Summary: "one", Changes: []trees.Change{r.Put(id, "f", trees.Inline, "1")}}
 	catalogtest.Do(r, commit)
 	catalogtest.Do(r, commit) // changes nothing
-	catalogtest.Refuses(r, catalog.Forbidden, repos.DeleteRepo{User: bob, Repo: id})
+	catalogtest.Refuses(r, catalog.Forbidden, lifecycle.DeleteRepo{User: bob, Repo: id})
 	r.Now = r.Now.Add(48 * time.Hour)
-	catalogtest.Do(r, repos.MoveRepo{User: ann, Repo: id, To: "ann/b"})
-	if _, err := (repos.ReadTrail{User: bob, Type: repos.Model, Repo: "ann/b"}).Run(r.View()); catalog.CodeOf(err) != catalog.Forbidden {
+	catalogtest.Do(r, lifecycle.MoveRepo{User: ann, Repo: id, To: "ann/b"})
+	if _, err := (auditlog.ReadTrail{User: bob, Type: repos.Model, Repo: "ann/b"}).Run(r.View()); catalog.CodeOf(err) != catalog.Forbidden {
 		t.Errorf("a reader asked for the trail and got %v", err)
 	}
-	catalogtest.Do(r, repos.DeleteRepo{User: ann, Repo: id})
+	catalogtest.Do(r, lifecycle.DeleteRepo{User: ann, Repo: id})
 
 	all := []string{"ann repo.create ann/a", "ann commit ann/a", "ann repo.move ann/b", "ann repo.delete ann/b"}
 	for _, reader := range []catalog.UserID{ann, r.Admin} {
-		wantTrail(t, r, repos.ReadTrail{User: reader, Repo: "ann/a"}, all...)
-		wantTrail(t, r, repos.ReadTrail{User: reader, Repo: "ANN/B"}, all...)
-		wantTrail(t, r, repos.ReadTrail{User: reader, Actor: "ann", Since: r.Now}, all[2:]...)
-		wantTrail(t, r, repos.ReadTrail{User: reader, Actor: "ann", Until: r.Now.Add(-time.Second)}, all[:2]...)
-		wantTrail(t, r, repos.ReadTrail{User: reader, Repo: "ann/b", Actor: "bob"})
+		wantTrail(t, r, auditlog.ReadTrail{User: reader, Repo: "ann/a"}, all...)
+		wantTrail(t, r, auditlog.ReadTrail{User: reader, Repo: "ANN/B"}, all...)
+		wantTrail(t, r, auditlog.ReadTrail{User: reader, Actor: "ann", Since: r.Now}, all[2:]...)
+		wantTrail(t, r, auditlog.ReadTrail{User: reader, Actor: "ann", Until: r.Now.Add(-time.Second)}, all[:2]...)
+		wantTrail(t, r, auditlog.ReadTrail{User: reader, Repo: "ann/b", Actor: "bob"})
 	}
-	wantTrail(t, r, repos.ReadTrail{User: bob}, "admin user.add")
-	wantTrail(t, r, repos.ReadTrail{})
-	if _, err := (repos.ReadTrail{User: bob, Type: repos.Model, Repo: "ann/b"}).Run(r.View()); catalog.CodeOf(err) != repos.RepoNotFound {
+	wantTrail(t, r, auditlog.ReadTrail{User: bob}, "admin user.add")
+	wantTrail(t, r, auditlog.ReadTrail{})
+	if _, err := (auditlog.ReadTrail{User: bob, Type: repos.Model, Repo: "ann/b"}).Run(r.View()); catalog.CodeOf(err) != repos.RepoNotFound {
 		t.Errorf("a stranger asked about a deleted repository and got %v", err)
 	}
-	catalogtest.Do(r, repos.CreateRepo{User: ann, Type: repos.Model, Name: "ann/b"})
-	wantTrail(t, r, repos.ReadTrail{User: ann, Repo: "ann/b"}, all[2], all[3], "ann repo.create ann/b")
+	catalogtest.Do(r, lifecycle.CreateRepo{User: ann, Type: repos.Model, Name: "ann/b"})
+	wantTrail(t, r, auditlog.ReadTrail{User: ann, Repo: "ann/b"}, all[2], all[3], "ann repo.create ann/b")
 }
 
 func TestAFloodPushesOutOnlyItsOwnUsersEntriesOfItsOwnKind(t *testing.T) {
-	const kept = repos.TrailPage + 50
+	const kept = auditlog.TrailPage + 50
 	defer catalog.KeepActs(kept)()
 	r := catalogtest.New(t)
 	ann, id := r.NewUser("ann"), r.NewRepo("admin/model")
-	r.Commit(id, r.Put(id, "f", repos.Inline, "1"))
-	catalogtest.Do(r, repos.CreateRepo{User: ann, Type: repos.Model, Name: "ann/a"})
+	r.Commit(id, r.Put(id, "f", trees.Inline, "1"))
+	catalogtest.Do(r, lifecycle.CreateRepo{User: ann, Type: repos.Model, Name: "ann/a"})
 	catalogtest.Do(r, accounts.CreateToken{By: ann, User: "ann", Hash: accounts.HashToken("pushed out")})
-	want := trail(r, repos.ReadTrail{User: r.Admin})
+	want := trail(r, auditlog.ReadTrail{User: r.Admin})
 	want = append(want[:len(want)-1], slices.Repeat([]string{"ann discussion.open admin/model"}, kept)...)
 	for range 2*kept + 7 {
-		catalogtest.Do(r, repos.OpenDiscussion{User: ann, Repo: id, Title: "a flood"})
+		catalogtest.Do(r, discussions.OpenDiscussion{User: ann, Repo: id, Title: "a flood"})
 	}
-	wantTrail(t, r, repos.ReadTrail{User: r.Admin}, want...)
-	if got := len(trail(r, repos.ReadTrail{User: r.Admin, Repo: "admin/model"})); got != kept+2 {
+	wantTrail(t, r, auditlog.ReadTrail{User: r.Admin}, want...)
+	if got := len(trail(r, auditlog.ReadTrail{User: r.Admin, Repo: "admin/model"})); got != kept+2 {
 		t.Errorf("the repository has %d entries, want %d", got, kept+2)
 	}
 }

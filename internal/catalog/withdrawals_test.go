@@ -7,6 +7,10 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/catalogtest"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/branching"
+	"granary/internal/catalog/repos/lifecycle"
+	"granary/internal/catalog/repos/purging"
+	"granary/internal/catalog/repos/trees"
 )
 
 func TestOnlyWithdrawalsMakeGatewaysCheckRightsAgain(t *testing.T) {
@@ -22,9 +26,9 @@ func TestOnlyWithdrawalsMakeGatewaysCheckRightsAgain(t *testing.T) {
 			t.Errorf("%s: a withdrawal is %v, want %v", what, !want, want)
 		}
 	}
-	weights := r.Put(repo, "weights", repos.Large, "1")
-	withdraws("a commit", false, func() { r.Commit(repo, weights, r.Put(repo, "other", repos.Large, "2")) })
-	withdraws("a branch", false, func() { catalogtest.Do(r, repos.CreateRef{User: r.Admin, Repo: repo, Name: "work"}) })
+	weights := r.Put(repo, "weights", trees.Large, "1")
+	withdraws("a commit", false, func() { r.Commit(repo, weights, r.Put(repo, "other", trees.Large, "2")) })
+	withdraws("a branch", false, func() { catalogtest.Do(r, branching.CreateRef{User: r.Admin, Repo: repo, Name: "work"}) })
 	withdraws("a new token", false, func() {
 		catalogtest.Do(r, accounts.CreateToken{By: r.Admin, User: "ann", Hash: accounts.HashToken("ann")})
 	})
@@ -37,7 +41,7 @@ func TestOnlyWithdrawalsMakeGatewaysCheckRightsAgain(t *testing.T) {
 	})
 	withdraws("going private", true, func() { catalogtest.Do(r, repos.SetPrivate{User: r.Admin, Repo: repo, Private: true}) })
 	withdraws("a purge", true, func() {
-		catalogtest.Do(r, repos.Purge{User: r.Admin, Repo: repo, SHA256s: []catalog.SHA256{weights.SHA256}})
+		catalogtest.Do(r, purging.Purge{User: r.Admin, Repo: repo, SHA256s: []catalog.SHA256{weights.SHA256}})
 	})
-	withdraws("a deletion", true, func() { catalogtest.Do(r, repos.DeleteRepo{User: r.Admin, Repo: repo}) })
+	withdraws("a deletion", true, func() { catalogtest.Do(r, lifecycle.DeleteRepo{User: r.Admin, Repo: repo}) })
 }

@@ -13,6 +13,12 @@ import (
 	"granary/internal/catalog/catalogtest"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/branching"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/discussions"
+	"granary/internal/catalog/repos/lifecycle"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
@@ -53,10 +59,10 @@ func bigFile(name string, hashes []xet.Hash) files.File {
 	return f
 }
 
-func record(r *catalogtest.Rig, repo catalog.RepoID, path string, hashes []xet.Hash) repos.Change {
+func record(r *catalogtest.Rig, repo catalog.RepoID, path string, hashes []xet.Hash) trees.Change {
 	f := bigFile(path, hashes)
 	catalogtest.Do(r, files.RecordFiles{Repo: repo, User: r.Admin, Files: []files.File{f}})
-	return repos.Change{Path: path, Kind: repos.Large, SHA256: f.SHA256, Size: -1}
+	return trees.Change{Path: path, Kind: trees.Large, SHA256: f.SHA256, Size: -1}
 }
 
 func cost(r *catalogtest.Rig, cmd any) catalog.Work {
@@ -71,15 +77,15 @@ func cost(r *catalogtest.Rig, cmd any) catalog.Work {
 }
 
 func duplicate(r *catalogtest.Rig, repo catalog.RepoID, name string) catalog.RepoID {
-	id := catalogtest.Do(r, repos.BeginDuplicate{User: r.Admin, Source: repo, Name: name})
-	for !catalogtest.Do(r, repos.ContinueDuplicate{User: r.Admin, Repo: id}).Done {
+	id := catalogtest.Do(r, lifecycle.BeginDuplicate{User: r.Admin, Source: repo, Name: name})
+	for !catalogtest.Do(r, lifecycle.ContinueDuplicate{User: r.Admin, Repo: id}).Done {
 	}
 	return id
 }
 
 // cleanUp runs cleanup until whatever nothing holds is gone.
 func cleanUp(r *catalogtest.Rig) {
-	for catalogtest.Do(r, repos.Release{}) {
+	for catalogtest.Do(r, lifecycle.Release{}) {
 	}
 	for range 2 {
 		for step := (&files.Sweep{}); step != nil; step = catalogtest.Do(r, *step).Next {
@@ -92,7 +98,7 @@ func TestOneFileUnderManyPathsIsJudgedOnce(t *testing.T) {
 	repo := r.NewRepo("admin/model")
 	change := record(r, repo, "weights", storeBundles(r, bundlesIn140GB))
 	r.Commit(repo, change)
-	pull := repos.MakeCommit{User: r.NewUser("reader"), Repo: repo, NewPull: true, Summary: "copies"}
+	pull := committing.MakeCommit{User: r.NewUser("reader"), Repo: repo, NewPull: true, Summary: "copies"}
 	for i := range 2000 {
 		change.Path = fmt.Sprint("copy-", i)
 		pull.Changes = append(pull.Changes, change)
@@ -100,7 +106,7 @@ func TestOneFileUnderManyPathsIsJudgedOnce(t *testing.T) {
 	if work := cost(r, pull); work > 2*bundlesIn140GB+2000*12 {
 		t.Errorf("the pull request cost %d", work)
 	}
-	merge := repos.Merge{User: r.Admin, Repo: repo, Num: catalogtest.Do(r, pull).Pull}
+	merge := discussions.Merge{User: r.Admin, Repo: repo, Num: catalogtest.Do(r, pull).Pull}
 	if work := cost(r, merge); work > 2*bundlesIn140GB+2000*12 {
 		t.Errorf("its merge cost %d", work)
 	}
@@ -135,7 +141,7 @@ func TestAPreparedCommitOnlyConfirms(t *testing.T) {
 			t.Errorf("a step cost %d", work)
 		}
 	})
-	commit := repos.MakeCommit{User: r.Admin, Repo: repo, Summary: "new", Changes: []repos.Change{a, b}}
+	commit := committing.MakeCommit{User: r.Admin, Repo: repo, Summary: "new", Changes: []trees.Change{a, b}}
 	if work := cost(r, commit); work > 500 {
 		t.Errorf("the commit cost %d", work)
 	}
@@ -143,12 +149,12 @@ func TestAPreparedCommitOnlyConfirms(t *testing.T) {
 	for len(sums) > 0 {
 		sums = sums[catalogtest.Do(r, files.IndexFiles{Repo: repo, SHA256s: sums}).Done:]
 	}
-	for i, want := range map[int]repos.Change{0: a, 1999: a, 2000: b, 2199: b} {
+	for i, want := range map[int]trees.Change{0: a, 1999: a, 2000: b, 2199: b} {
 		if found := catalogtest.Ask(r, repos.FindChunk{User: r.Admin, Repo: repo, Chunk: hashes[i]}); found.SHA256 != want.SHA256 {
 			t.Errorf("chunk %d leads to the old file", i)
 		}
 	}
-	catalogtest.Do(r, repos.DeleteRepo{User: r.Admin, Repo: repo})
+	catalogtest.Do(r, lifecycle.DeleteRepo{User: r.Admin, Repo: repo})
 	cleanUp(r)
 	if r.View().Meta().Bundles != 0 {
 		t.Errorf("%d bundles are left", r.View().Meta().Bundles)
@@ -177,7 +183,7 @@ func TestEventsBetweenTheStepsOfAPreparation(t *testing.T) {
 					event(r, repo, hashes)
 				}
 			})
-			catalogtest.Refuses(r, storage.NotDurable, repos.MakeCommit{User: r.Admin, Repo: repo, Summary: "a", Changes: []repos.Change{change}})
+			catalogtest.Refuses(r, storage.NotDurable, committing.MakeCommit{User: r.Admin, Repo: repo, Summary: "a", Changes: []trees.Change{change}})
 			cleanUp(r)
 			cleanUp(r)
 			if r.View().Meta().Bundles != 0 {
@@ -191,7 +197,7 @@ func TestCommandOverBudgetChangesNothingAndFitsInParts(t *testing.T) {
 	t.Parallel()
 	r := catalogtest.New(t)
 	repo, hashes := r.NewRepo("admin/model"), storeBundles(r, bundlesIn140GB)
-	cmd := repos.MakeCommit{User: r.Admin, Repo: repo, Summary: "too much"}
+	cmd := committing.MakeCommit{User: r.Admin, Repo: repo, Summary: "too much"}
 	for i := range 160 {
 		cmd.Changes = append(cmd.Changes, record(r, repo, fmt.Sprint("file-", i), hashes))
 	}
@@ -208,7 +214,7 @@ func TestCommandOverBudgetChangesNothingAndFitsInParts(t *testing.T) {
 func TestWorkDoesNotDependOnWhatIsCached(t *testing.T) {
 	r := catalogtest.New(t)
 	repo, hashes := r.NewRepo("admin/model"), storeBundles(r, 500)
-	cmd := repos.MakeCommit{User: r.Admin, Repo: repo, Summary: "weights", Changes: []repos.Change{record(r, repo, "weights", hashes)}}
+	cmd := committing.MakeCommit{User: r.Admin, Repo: repo, Summary: "weights", Changes: []trees.Change{record(r, repo, "weights", hashes)}}
 	cold := cost(r, cmd)
 	must.Do(r.DB.Flush())
 	warm, _ := catalog.DryRun(r.DB, r.Now, cmd, func(tx *catalog.Tx) {
@@ -223,15 +229,15 @@ func TestWorkDoesNotDependOnWhatIsCached(t *testing.T) {
 func TestEntryOverItsAllowanceLeavesNoTraceAndRunsOnceLater(t *testing.T) {
 	r := catalogtest.New(t)
 	repo := r.NewRepo("admin/model")
-	e := catalog.Entry{Request: catalog.NewRequest(repos.MakeCommit{User: r.Admin, Repo: repo, NewPull: true, Summary: "weights",
-		Changes: []repos.Change{record(r, repo, "weights", storeBundles(r, 100))}}), ID: [16]byte{15: 1}, Time: r.Now}
-	send := func(allowance catalog.Work) (repos.Committed, error) {
+	e := catalog.Entry{Request: catalog.NewRequest(committing.MakeCommit{User: r.Admin, Repo: repo, NewPull: true, Summary: "weights",
+		Changes: []trees.Change{record(r, repo, "weights", storeBundles(r, 100))}}), ID: [16]byte{15: 1}, Time: r.Now}
+	send := func(allowance catalog.Work) (committing.Committed, error) {
 		e.Allowance = allowance
 		b := r.DB.NewIndexedBatch()
 		var reply catalog.Reply
 		must.Do(catalog.Unmarshal(catalog.Machine{}.Apply(b, 0, catalog.Marshal(e)), &reply))
 		must.Do(b.Commit(pebble.NoSync))
-		return catalog.Result[repos.Committed](reply)
+		return catalog.Result[committing.Committed](reply)
 	}
 	before := *r.View().Meta()
 	if _, err := send(500); catalog.CodeOf(err) != catalog.OverAllowance || *r.View().Meta() != before {
@@ -248,7 +254,7 @@ func TestEntryOverItsAllowanceLeavesNoTraceAndRunsOnceLater(t *testing.T) {
 func TestCopyOfWeakFilesStopsAtItsStep(t *testing.T) {
 	r := catalogtest.New(t)
 	repo, hashes := r.NewRepo("admin/model"), storeBundles(r, bundlesIn140GB)
-	var changes []repos.Change
+	var changes []trees.Change
 	for i := range 20 {
 		changes = append(changes, record(r, repo, fmt.Sprint("file-", i), hashes))
 	}
@@ -257,7 +263,7 @@ func TestCopyOfWeakFilesStopsAtItsStep(t *testing.T) {
 	for at := range g.Pieces() {
 		catalogtest.Do(r, storage.MarkPieces{Missing: []storage.Location{at}})
 	}
-	step := repos.ContinueDuplicate{User: r.Admin, Repo: catalogtest.Do(r, repos.BeginDuplicate{User: r.Admin, Source: repo, Name: "admin/copy"})}
+	step := lifecycle.ContinueDuplicate{User: r.Admin, Repo: catalogtest.Do(r, lifecycle.BeginDuplicate{User: r.Admin, Source: repo, Name: "admin/copy"})}
 	if work := cost(r, step); work > catalog.StepWork+3*bundlesIn140GB || len(catalogtest.Do(r, step).Weak) == 0 {
 		t.Errorf("the step cost %d, or found nothing weak", work)
 	}
@@ -267,23 +273,23 @@ func TestFailedDuplicateLetsGoOfDeletedData(t *testing.T) {
 	const abandonIdle = 30 * time.Minute
 	for name, end := range map[string]func(r *catalogtest.Rig, source, copied catalog.RepoID){
 		"its gateway gives up": func(r *catalogtest.Rig, _, copied catalog.RepoID) {
-			catalogtest.Do(r, repos.AbandonDuplicate{User: r.Admin, Repo: copied})
+			catalogtest.Do(r, lifecycle.AbandonDuplicate{User: r.Admin, Repo: copied})
 		},
 		"its gateway has gone": func(r *catalogtest.Rig, _, _ catalog.RepoID) { r.Now = r.Now.Add(abandonIdle + time.Second) },
 		"its source is deleted": func(r *catalogtest.Rig, source, _ catalog.RepoID) {
-			catalogtest.Do(r, repos.DeleteRepo{User: r.Admin, Repo: source})
+			catalogtest.Do(r, lifecycle.DeleteRepo{User: r.Admin, Repo: source})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := catalogtest.New(t)
 			repo := r.NewRepo("admin/model")
 			r.Commit(repo, record(r, repo, "a", storeBundles(r, catalog.StepWrites)), record(r, repo, "b", storeBundles(r, catalog.StepWrites)))
-			copied := catalogtest.Do(r, repos.BeginDuplicate{User: r.Admin, Source: repo, Name: "admin/copy"})
+			copied := catalogtest.Do(r, lifecycle.BeginDuplicate{User: r.Admin, Source: repo, Name: "admin/copy"})
 			r.Now = r.Now.Add(abandonIdle)
-			catalogtest.Do(r, repos.ContinueDuplicate{User: r.Admin, Repo: copied})
+			catalogtest.Do(r, lifecycle.ContinueDuplicate{User: r.Admin, Repo: copied})
 			r.Now = r.Now.Add(abandonIdle)
-			r.Commit(repo, repos.Change{Path: "a"}, repos.Change{Path: "b"})
-			catalogtest.Do(r, repos.Squash{User: r.Admin, Repo: repo, Branch: "main", Summary: "squash"})
+			r.Commit(repo, trees.Change{Path: "a"}, trees.Change{Path: "b"})
+			catalogtest.Do(r, branching.Squash{User: r.Admin, Repo: repo, Branch: "main", Summary: "squash"})
 			cleanUp(r)
 			if r.View().Meta().Bundles != catalog.StepWrites {
 				t.Fatalf("a copy under way holds %d bundles", r.View().Meta().Bundles)
@@ -298,7 +304,7 @@ func TestFailedDuplicateLetsGoOfDeletedData(t *testing.T) {
 }
 
 func TestPayer(t *testing.T) {
-	for want, args := range map[uint64]any{1: repos.MakeCommit{User: 1, Repo: 9}, 2: accounts.CreateToken{By: 2, User: "ann"}, 3: repos.Diff{Repo: 3}, 0: repos.Release{}} {
+	for want, args := range map[uint64]any{1: committing.MakeCommit{User: 1, Repo: 9}, 2: accounts.CreateToken{By: 2, User: "ann"}, 3: browsing.Diff{Repo: 3}, 0: lifecycle.Release{}} {
 		if got := catalog.NewRequest(args).Payer(); got != want {
 			t.Errorf("%T is charged to %d, not %d", args, got, want)
 		}

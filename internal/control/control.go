@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"granary/internal/catalog"
+	_ "granary/internal/catalog/complete" // the machine needs every operation
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"

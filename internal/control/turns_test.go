@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/trees"
 )
 
 // slowLog applies commands one at a time, at a microsecond for each unit of work.
@@ -43,7 +45,7 @@ func (log slowLog) costing(work catalog.Work) runner {
 }
 
 func commitBy(user catalog.UserID) catalog.Entry {
-	return catalog.Entry{Request: catalog.NewRequest(repos.MakeCommit{User: user})}
+	return catalog.Entry{Request: catalog.NewRequest(committing.MakeCommit{User: user})}
 }
 
 // The clock here is simulated, so the times count work and are the same in every run.
@@ -90,7 +92,7 @@ func TestAFloodOfCommandsDelaysOnlyItsSender(t *testing.T) {
 
 func TestACommitOfManyFilesIsProposedOnce(t *testing.T) {
 	for count, want := range map[int]catalog.Work{16: smallAllowance, 256: mediumAllowance} {
-		commit := repos.MakeCommit{User: 1, Changes: make([]repos.Change, count)}
+		commit := committing.MakeCommit{User: 1, Changes: make([]trees.Change, count)}
 		var tried []catalog.Work
 		_, err := newTurns().command(t.Context(), catalog.Entry{Request: catalog.NewRequest(commit)}, func(_ context.Context, allowance catalog.Work) (catalog.Reply, error) {
 			tried = append(tried, allowance)
@@ -136,7 +138,7 @@ func TestAFloodOfQueriesLeavesCoresForOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		turns, running := newTurns(), make(chan catalog.RepoID, 2000)
 		ask := func(repo catalog.RepoID) {
-			_, _ = turns.query(t.Context(), catalog.NewRequest(repos.Diff{Repo: repo}), func(ctx context.Context, allowance catalog.Work) (catalog.Reply, error) {
+			_, _ = turns.query(t.Context(), catalog.NewRequest(browsing.Diff{Repo: repo}), func(ctx context.Context, allowance catalog.Work) (catalog.Reply, error) {
 				if allowance != 0 {
 					return catalog.Reply{Err: &catalog.Error{Code: catalog.OverAllowance}}, nil
 				}

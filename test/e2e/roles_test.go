@@ -12,7 +12,7 @@ import (
 
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/backup"
 	"granary/internal/control/consensus"
@@ -155,7 +155,7 @@ func TestEachRolesKeyOpensOnlyItsOwnWork(t *testing.T) {
 			"approve a device":    errOf(remote.Do(ctx, gateway, accounts.ApproveDevice{User: admin.ID, Code: "ABCD-EFGH-2345"})),
 			"link a login":        errOf(remote.Do(ctx, gateway, accounts.SignIn{LinkTo: admin.ID, Login: accounts.Login{Issuer: "a", Subject: "b"}})),
 			"make a user":         errOf(remote.Do(ctx, gateway, accounts.AddAccount{By: admin.ID})),
-			"delete a repository": errOf(remote.Do(ctx, gateway, repos.DeleteRepo{User: admin.ID})),
+			"delete a repository": errOf(remote.Do(ctx, gateway, lifecycle.DeleteRepo{User: admin.ID})),
 			"drain a host":        errOf(remote.Do(ctx, gateway, storage.DrainNode{Name: host.Name, Draining: true})),
 			"remove a host":       errOf(remote.Do(ctx, gateway, storage.RemoveNode{Name: host.Name})),
 			"move a host":         errOf(remote.Do(ctx, gateway, storage.AddNodes{Nodes: []storage.Node{{Name: host.Name, Role: storage.Host, URL: keeper.URL}}})),

@@ -10,7 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/auditlog"
+	"granary/internal/catalog/repos/trash"
 	"granary/test/cluster"
 )
 
@@ -40,7 +41,7 @@ func listAs[T any](t *testing.T, c *cluster.Cluster, token string, args ...strin
 // undoLast undoes the newest change of this kind.
 func undoLast(t *testing.T, c *cluster.Cluster, action string, flags ...string) (string, error) {
 	t.Helper()
-	for _, u := range slices.Backward(listAs[repos.Undoable](t, c, c.Token, "undo", "list")) {
+	for _, u := range slices.Backward(listAs[trash.Undoable](t, c, c.Token, "undo", "list")) {
 		if u.Action == action {
 			return c.Granary(append([]string{"undo", fmt.Sprint(u.ID)}, flags...)...)
 		}
@@ -92,7 +93,7 @@ func TestEveryKindOfMistakeIsUndoneWithEveryByte(t *testing.T) {
 	}
 
 	mistake(`api.permanently_delete_lfs_files("lab/model", list(api.list_lfs_files("lab/model")))`)
-	if len(listAs[repos.Undoable](t, c, writer.Token, "undo", "list")) > 0 {
+	if len(listAs[trash.Undoable](t, c, writer.Token, "undo", "list")) > 0 {
 		t.Error("a writer may undo")
 	}
 	undo("files.purge")
@@ -262,7 +263,7 @@ api.delete_repo("lab/b")`)
 	must(t, c.Wipe(lost...))
 
 	acts := func(token string, flags ...string) (lines []string) {
-		for _, e := range listAs[repos.TrailEntry](t, c, token, append([]string{"audit"}, flags...)...) {
+		for _, e := range listAs[auditlog.TrailEntry](t, c, token, append([]string{"audit"}, flags...)...) {
 			lines = append(lines, strings.TrimSpace(e.User+" "+e.Action+" "+e.Repo))
 		}
 		return lines

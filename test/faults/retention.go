@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/policies"
 	"granary/internal/client/hubclient"
 	"granary/internal/gateway/admin"
 )
@@ -28,7 +29,7 @@ func (w *Workload) setRule(ctx context.Context) error {
 }
 
 func keepLast(ctx context.Context, c *hubclient.Client, repo string, last int) error {
-	rule := admin.Retain{Type: repos.Model, Repo: repo, Rule: &repos.Rule{Last: last}}
+	rule := admin.Retain{Type: repos.Model, Repo: repo, Rule: &policies.Rule{Last: last}}
 	return c.Do(ctx, c.API(hubclient.StepRepo, http.MethodPost, admin.Prefix+string(admin.RetainRoute), rule), nil)
 }
 

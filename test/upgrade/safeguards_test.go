@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/trash"
 	"granary/test/cluster"
 )
 
@@ -69,7 +69,7 @@ func (in installation) leaveLab() lab {
 func (l lab) undoAndCheck() {
 	in := l.in
 	in.t.Helper()
-	var mistakes []repos.Undoable
+	var mistakes []trash.Undoable
 	must(in.t, in.JSON(&mistakes, "undo", "list", l.name+"/kept", "--json"))
 	for _, mistake := range mistakes {
 		in.granary("undo", fmt.Sprint(mistake.ID))

@@ -12,8 +12,13 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
+	_ "granary/internal/catalog/complete" // the machine needs every operation
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/lifecycle"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 	"granary/internal/must"
 )
@@ -83,7 +88,7 @@ func Ask[R any](r *Rig, q catalog.Query[R]) R {
 }
 
 func (r *Rig) NewRepo(name string) catalog.RepoID {
-	return Do(r, repos.CreateRepo{User: r.Admin, Type: repos.Model, Name: name}).ID
+	return Do(r, lifecycle.CreateRepo{User: r.Admin, Type: repos.Model, Name: name}).ID
 }
 
 func (r *Rig) NewUser(name string) catalog.UserID {
@@ -91,23 +96,23 @@ func (r *Rig) NewUser(name string) catalog.UserID {
 }
 
 // Put returns the change that puts content at a path, and uploads it if need be.
-func (r *Rig) Put(repo catalog.RepoID, path string, kind repos.EntryKind, content string) repos.Change {
-	if kind == repos.Inline {
-		return repos.Change{Path: path, Kind: repos.Inline, Content: []byte(content)}
+func (r *Rig) Put(repo catalog.RepoID, path string, kind trees.EntryKind, content string) trees.Change {
+	if kind == trees.Inline {
+		return trees.Change{Path: path, Kind: trees.Inline, Content: []byte(content)}
 	}
 	info := files.FileInfo{SHA256: sha256.Sum256([]byte(content)), Hash: sha256.Sum256([]byte("xet" + content)), Size: int64(len(content))}
 	Do(r, files.RecordFiles{Repo: repo, User: r.Admin, Files: []files.File{{FileInfo: info}}})
-	return repos.Change{Path: path, Kind: kind, SHA256: info.SHA256, Oid: gitobj.BlobOid([]byte(content)), Size: info.Size}
+	return trees.Change{Path: path, Kind: kind, SHA256: info.SHA256, Oid: gitobj.BlobOid([]byte(content)), Size: info.Size}
 }
 
-func (r *Rig) Commit(repo catalog.RepoID, changes ...repos.Change) gitobj.Oid {
+func (r *Rig) Commit(repo catalog.RepoID, changes ...trees.Change) gitobj.Oid {
 	r.T.Helper()
-	return Do(r, repos.MakeCommit{User: r.Admin, Repo: repo, Summary: "change", Changes: changes}).ID
+	return Do(r, committing.MakeCommit{User: r.Admin, Repo: repo, Summary: "change", Changes: changes}).ID
 }
 
 // List reads a whole tree, a page at a time.
-func (r *Rig) List(repo catalog.RepoID, root repos.PageID, limit int) (all []repos.TreeEntry) {
-	for q := (repos.ListTree{Repo: repo, Root: root, Recursive: true, Limit: limit}); ; {
+func (r *Rig) List(repo catalog.RepoID, root trees.PageID, limit int) (all []trees.TreeEntry) {
+	for q := (browsing.ListTree{Repo: repo, Root: root, Recursive: true, Limit: limit}); ; {
 		page := Ask(r, q)
 		all, q.After = append(all, page.Entries...), page.Next
 		if page.Next == "" {

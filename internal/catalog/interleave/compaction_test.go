@@ -10,7 +10,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/compaction"
 	"granary/internal/catalog/files"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/purging"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
@@ -53,7 +53,7 @@ func (w *world) swap(c storage.RecordCompaction) error {
 }
 
 func (w *world) purge(i int, f file) {
-	must(w, repos.Purge{User: w.user, Repo: w.repos[i], SHA256s: []catalog.SHA256{f.sum()}})
+	must(w, purging.Purge{User: w.user, Repo: w.repos[i], SHA256s: []catalog.SHA256{f.sum()}})
 	delete(w.saved[i], f)
 }
 

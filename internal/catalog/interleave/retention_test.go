@@ -7,6 +7,14 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/branching"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/discussions"
+	"granary/internal/catalog/repos/policies"
+	"granary/internal/catalog/repos/purging"
+	"granary/internal/catalog/repos/retention"
+	"granary/internal/catalog/repos/threads"
+	"granary/internal/catalog/repos/trees"
 )
 
 // run is a repository that keeps its last push, and has had files a, b and c at one path.
@@ -26,26 +34,26 @@ func newRun(t *testing.T) *run {
 		made := must(w, r.putting(f, "weights", f == "p"))
 		r.commits[f], r.closed = made.ID.String(), max(r.closed, made.Pull)
 	}
-	must(w, r.setStatus(repos.Closed))
-	must(w, repos.SetRule{User: w.user, Repo: r.repo, Rule: &repos.Rule{Last: 1}})
+	must(w, r.setStatus(threads.Closed))
+	must(w, policies.SetRule{User: w.user, Repo: r.repo, Rule: &policies.Rule{Last: 1}})
 	return r
 }
 
-func (r *run) putting(f file, path string, pull bool) repos.MakeCommit {
-	return repos.MakeCommit{User: r.user, Repo: r.repo, NewPull: pull, Summary: fmt.Sprint("add ", len(r.trace)),
-		Changes: []repos.Change{{Path: path, Kind: repos.Large, SHA256: f.sum(), Size: -1}}}
+func (r *run) putting(f file, path string, pull bool) committing.MakeCommit {
+	return committing.MakeCommit{User: r.user, Repo: r.repo, NewPull: pull, Summary: fmt.Sprint("add ", len(r.trace)),
+		Changes: []trees.Change{{Path: path, Kind: trees.Large, SHA256: f.sum(), Size: -1}}}
 }
 
-func (r *run) setStatus(to repos.DiscussionStatus) repos.Discuss {
-	return repos.Discuss{User: r.user, Repo: r.repo, Num: r.closed, Type: repos.StatusChanged, Value: string(to)}
+func (r *run) setStatus(to threads.DiscussionStatus) discussions.Discuss {
+	return discussions.Discuss{User: r.user, Repo: r.repo, Num: r.closed, Type: threads.StatusChanged, Value: string(to)}
 }
 
 // plan is the leader's half of a pass.
-func (r *run) plan() repos.Expire {
+func (r *run) plan() purging.Expire {
 	repo, _ := repos.ByID(r.view, r.repo)
-	step := repos.Expire{Repo: r.repo, Checked: r.view.Meta().LastCommand}
-	step.Rule, _ = repos.RuleOf(r.view, repo)
-	doomed, err := repos.Expiry{Rule: step.Rule, Now: r.now}.Plan(r.t.Context(), r.view, repo)
+	step := purging.Expire{Repo: r.repo, Checked: r.view.Meta().LastCommand}
+	step.Rule, _ = policies.RuleOf(r.view, repo)
+	doomed, err := retention.Expiry{Rule: step.Rule, Now: r.now}.Plan(r.t.Context(), r.view, repo)
 	r.refused(err, "")
 	for _, f := range doomed {
 		step.SHA256s = append(step.SHA256s, f.SHA256)
@@ -75,28 +83,28 @@ func TestWhatHappensBetweenARetentionPlanAndItsStep(t *testing.T) {
 	}{
 		"nothing": {func(*run) {}, "c"},
 		"a tag": {func(r *run) {
-			must(r.world, repos.CreateRef{User: r.user, Repo: r.repo, Tag: true, Name: "v1", From: r.commits["a"]})
+			must(r.world, branching.CreateRef{User: r.user, Repo: r.repo, Tag: true, Name: "v1", From: r.commits["a"]})
 		}, "ac"},
 		"a branch": {func(r *run) {
-			must(r.world, repos.CreateRef{User: r.user, Repo: r.repo, Name: "stable", From: r.commits["b"]})
+			must(r.world, branching.CreateRef{User: r.user, Repo: r.repo, Name: "stable", From: r.commits["b"]})
 		}, "bc"},
 		"main is set back": {func(r *run) {
-			must(r.world, repos.SetBranch{User: r.user, Repo: r.repo, Name: "main", From: r.commits["a"], Overwrite: true})
+			must(r.world, branching.SetBranch{User: r.user, Repo: r.repo, Name: "main", From: r.commits["a"], Overwrite: true})
 		}, "a"},
 		"a commit goes back to old weights": {func(r *run) { must(r.world, r.putting("a", "weights", false)) }, "a"},
 		"a copy":                            {func(r *run) { must(r.world, r.putting("b", "best", false)) }, "bc"},
 		"a pull request adds an old file":   {func(r *run) { must(r.world, r.putting("a", "best", true)) }, "ac"},
 		"a pull request starts from an old commit": {func(r *run) {
-			must(r.world, repos.MakeCommit{User: r.user, Repo: r.repo, NewPull: true, Parent: r.commits["a"], Summary: "note",
-				Changes: []repos.Change{{Path: "note", Kind: repos.Inline, Content: []byte("x")}}})
+			must(r.world, committing.MakeCommit{User: r.user, Repo: r.repo, NewPull: true, Parent: r.commits["a"], Summary: "note",
+				Changes: []trees.Change{{Path: "note", Kind: trees.Inline, Content: []byte("x")}}})
 		}, "ac"},
-		"a pull request is reopened": {func(r *run) { must(r.world, r.setStatus(repos.Open)) }, "cp"},
+		"a pull request is reopened": {func(r *run) { must(r.world, r.setStatus(threads.Open)) }, "cp"},
 		"a pull request is merged": {func(r *run) {
-			must(r.world, repos.Merge{User: r.user, Repo: r.repo, Num: must(r.world, r.putting("a", "best", true)).Pull})
+			must(r.world, discussions.Merge{User: r.user, Repo: r.repo, Num: must(r.world, r.putting("a", "best", true)).Pull})
 		}, "ac"},
-		"the rule is removed": {func(r *run) { must(r.world, repos.SetRule{User: r.user, Repo: r.repo}) }, "abcp"},
+		"the rule is removed": {func(r *run) { must(r.world, policies.SetRule{User: r.user, Repo: r.repo}) }, "abcp"},
 		"the rule keeps more": {func(r *run) {
-			must(r.world, repos.SetRule{User: r.user, Repo: r.repo, Rule: &repos.Rule{Last: 2}})
+			must(r.world, policies.SetRule{User: r.user, Repo: r.repo, Rule: &policies.Rule{Last: 2}})
 		}, "bc"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -117,7 +125,7 @@ func TestWhatHappensBetweenARetentionPlanAndItsStep(t *testing.T) {
 
 func TestATagCheckedBeforeARetentionStepIsRefusedAfterIt(t *testing.T) {
 	r := newRun(t)
-	tag := repos.CreateRef{User: r.user, Repo: r.repo, Tag: true, Name: "v1", From: r.commits["a"]}
+	tag := branching.CreateRef{User: r.user, Repo: r.repo, Tag: true, Name: "v1", From: r.commits["a"]}
 	must(r.world, r.plan())
 	_, err := do(r.world, tag)
 	r.refused(err, repos.StaleCheck)
@@ -129,7 +137,7 @@ func TestATagBetweenTwoRetentionSteps(t *testing.T) {
 	first, second := r.plan(), r.plan()
 	first.SHA256s = []catalog.SHA256{file("a").sum()}
 	must(r.world, first)
-	must(r.world, repos.CreateRef{User: r.user, Repo: r.repo, Tag: true, Name: "v2", From: r.commits["b"], Purges: 1})
+	must(r.world, branching.CreateRef{User: r.user, Repo: r.repo, Tag: true, Name: "v2", From: r.commits["b"], Purges: 1})
 	_, err := do(r.world, second)
 	r.refused(err, repos.StaleCheck)
 	must(r.world, r.plan())

@@ -6,7 +6,9 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/lifecycle"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
 )
@@ -71,8 +73,8 @@ func (w *world) copy(i int, f file) error {
 
 // add commits the file under a new message each time, so that the command is never taken for a resent one.
 func (w *world) add(i int, f file, size int64, safe func(storage.Health) bool) error {
-	_, err := do(w, repos.MakeCommit{User: w.user, Repo: w.repos[i], Rev: "main", Summary: fmt.Sprint("add ", len(w.trace)),
-		Changes: []repos.Change{{Path: string(f), Kind: repos.Large, SHA256: f.sum(), Size: size}}})
+	_, err := do(w, committing.MakeCommit{User: w.user, Repo: w.repos[i], Rev: "main", Summary: fmt.Sprint("add ", len(w.trace)),
+		Changes: []trees.Change{{Path: string(f), Kind: trees.Large, SHA256: f.sum(), Size: size}}})
 	if err == nil {
 		w.saved[i][f] = true
 		for _, letter := range f.letters() {
@@ -159,7 +161,7 @@ func (w *world) countProven(pieces storage.Pieces) int {
 
 // pass runs a cleanup pass, calls between after each of its steps, and returns the orders to delete.
 func (w *world) pass(between func()) (orders []location) {
-	for must(w, repos.Release{}) {
+	for must(w, lifecycle.Release{}) {
 		between()
 	}
 	for step := (&files.Sweep{Grace: grace}); step != nil; between() {

@@ -7,43 +7,49 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/branching"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/lifecycle"
+	"granary/internal/catalog/repos/purging"
+	"granary/internal/catalog/repos/trash"
+	"granary/internal/catalog/repos/trees"
+	"granary/internal/catalog/repos/undoing"
 	"granary/internal/catalog/storage"
 )
 
 // mistakes are the ways to give up file "ab", which an old commit of repository 0 has.
 var mistakes = map[string]func(*world){
-	"delete": func(w *world) { must(w, repos.DeleteRepo{User: w.user, Repo: w.repos[0]}) },
+	"delete": func(w *world) { must(w, lifecycle.DeleteRepo{User: w.user, Repo: w.repos[0]}) },
 	"squash": func(w *world) {
-		must(w, repos.Squash{User: w.user, Repo: w.repos[0], Branch: "main", Summary: "squash"})
+		must(w, branching.Squash{User: w.user, Repo: w.repos[0], Branch: "main", Summary: "squash"})
 	},
 	"overwrite": func(w *world) {
-		must(w, repos.SetBranch{User: w.user, Repo: w.repos[0], Name: "main", Empty: true, Overwrite: true})
+		must(w, branching.SetBranch{User: w.user, Repo: w.repos[0], Name: "main", Empty: true, Overwrite: true})
 	},
 	"purge": func(w *world) {
-		must(w, repos.Purge{User: w.user, Repo: w.repos[0], SHA256s: []catalog.SHA256{file("ab").sum()}})
+		must(w, purging.Purge{User: w.user, Repo: w.repos[0], SHA256s: []catalog.SHA256{file("ab").sum()}})
 	},
 }
 
 // afterMistake places the file, makes the mistake, and returns the command that undoes it.
-func afterMistake(t *testing.T, mistake func(*world)) (*world, repos.Undo) {
+func afterMistake(t *testing.T, mistake func(*world)) (*world, undoing.Undo) {
 	w := script(t)
 	w.mend(w.upload('a').Gen)
 	w.mend(w.upload('b').Gen)
 	w.save(0, "ab")
-	must(w, repos.MakeCommit{User: w.user, Repo: w.repos[0], Summary: "remove", Changes: []repos.Change{{Path: "ab"}}})
+	must(w, committing.MakeCommit{User: w.user, Repo: w.repos[0], Summary: "remove", Changes: []trees.Change{{Path: "ab"}}})
 	delete(w.saved[0], "ab")
 	mistake(w)
 	return w, w.undoNewest()
 }
 
-func (w *world) undoNewest() repos.Undo {
-	list, _ := repos.ListUndoable{User: w.user}.Run(w.view)
-	return repos.Undo{User: w.user, Repo: list.Changes[0].RepoID, ID: list.Changes[0].ID}
+func (w *world) undoNewest() undoing.Undo {
+	list, _ := trash.ListUndoable{User: w.user}.Run(w.view)
+	return undoing.Undo{User: w.user, Repo: list.Changes[0].RepoID, ID: list.Changes[0].ID}
 }
 
 // undo holds the catalog to every byte if the undo succeeds.
-func (w *world) undo(cmd repos.Undo) error {
+func (w *world) undo(cmd undoing.Undo) error {
 	out, err := do(w, cmd)
 	if err == nil {
 		w.expect(out.Done, "a small undo took more than one step")
@@ -129,7 +135,7 @@ func TestASharedBundleWaitsForTheLaterMistake(t *testing.T) {
 	})
 	w.pass(w.check)
 	w.now = w.now.Add(grace / 2)
-	must(w, repos.DeleteRepo{User: w.user, Repo: w.repos[1]})
+	must(w, lifecycle.DeleteRepo{User: w.user, Repo: w.repos[1]})
 	second, saved := w.undoNewest(), maps.Clone(w.saved[1])
 	clear(w.saved[1])
 	w.pass(w.check)
@@ -193,7 +199,7 @@ func TestARestoredCatalogUndoesOnlyWhatTheLostOneCannotHaveDeleted(t *testing.T)
 		for _, node := range w.nodes() {
 			w.inventory(node, func() {})
 		}
-		listed, _ := repos.ListUndoable{User: w.user, Now: w.now}.Run(w.view)
+		listed, _ := trash.ListUndoable{User: w.user, Now: w.now}.Run(w.view)
 		w.expect(len(listed.Changes) > 0 == (want == ""), "after %v, the list has %+v", age, listed)
 		w.refused(w.undo(undo), want)
 	}

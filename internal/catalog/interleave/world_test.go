@@ -17,8 +17,10 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
+	_ "granary/internal/catalog/complete" // the machine needs every operation
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
@@ -171,12 +173,12 @@ func must[R any](w *world, cmd catalog.Command[R]) R {
 }
 
 func (w *world) createRepo(i int) {
-	w.repos[i] = must(w, repos.CreateRepo{User: w.user, Type: repos.Model, Name: fmt.Sprint("admin/repo", i)}).ID
+	w.repos[i] = must(w, lifecycle.CreateRepo{User: w.user, Type: repos.Model, Name: fmt.Sprint("admin/repo", i)}).ID
 	w.saved[i] = map[file]bool{}
 }
 
 func (w *world) deleteRepo(i int) {
-	must(w, repos.DeleteRepo{User: w.user, Repo: w.repos[i]})
+	must(w, lifecycle.DeleteRepo{User: w.user, Repo: w.repos[i]})
 	w.createRepo(i)
 }
 

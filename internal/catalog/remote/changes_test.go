@@ -13,6 +13,12 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/remote/remotetest"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/branching"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/lifecycle"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/must"
 )
 
@@ -36,7 +42,7 @@ func newTwoRepos(t *testing.T, version catalog.Version) *twoRepos {
 	do(r, accounts.Found{Token: accounts.HashToken("admin")})
 	r.admin = must.Get(remote.Read(t.Context(), r.writer, accounts.GetAccount{Name: "admin"})).ID
 	for i := range r.repos {
-		r.repos[i] = do(r, repos.CreateRepo{User: r.admin, Type: repos.Model, Name: fmt.Sprint("admin/model", i)}).ID
+		r.repos[i] = do(r, lifecycle.CreateRepo{User: r.admin, Type: repos.Model, Name: fmt.Sprint("admin/model", i)}).ID
 	}
 	return r
 }
@@ -47,8 +53,8 @@ func do[R any](r *twoRepos, cmd catalog.Command[R]) R {
 
 func (r *twoRepos) commit(repo int) {
 	r.commits++
-	do(r, repos.MakeCommit{User: r.admin, Repo: r.repos[repo], Summary: "a change",
-		Changes: []repos.Change{{Path: "a", Kind: repos.Inline, Content: fmt.Append(nil, r.commits)}}})
+	do(r, committing.MakeCommit{User: r.admin, Repo: r.repos[repo], Summary: "a change",
+		Changes: []trees.Change{{Path: "a", Kind: trees.Inline, Content: fmt.Append(nil, r.commits)}}})
 }
 
 // lookUp compares a cached answer with the catalog's, and returns how many queries it took.
@@ -70,9 +76,9 @@ func (r *twoRepos) pull(repo int) int32 {
 	return lookUp(r, accounts.Identify{Hash: accounts.HashToken("admin")}) +
 		lookUp(r, repos.GetRepo{Type: repos.Model, Name: fmt.Sprint("admin/model", repo)}) +
 		lookUp(r, repos.GetAccess{Repo: id}) +
-		lookUp(r, repos.Resolve{Repo: id, Rev: "main"}) +
-		lookUp(r, repos.Resolve{Repo: id, Rev: "work"}) +
-		lookUp(r, repos.GetPaths{Repo: id, Rev: "main", Paths: []string{"a"}})
+		lookUp(r, revisions.Resolve{Repo: id, Rev: "main"}) +
+		lookUp(r, revisions.Resolve{Repo: id, Rev: "work"}) +
+		lookUp(r, browsing.GetPaths{Repo: id, Rev: "main", Paths: []string{"a"}})
 }
 
 func TestACommitLeavesOtherRepositoriesCached(t *testing.T) {
@@ -115,9 +121,9 @@ func TestCachedLookupsFollowEveryChangeThroughAnUpgrade(t *testing.T) {
 		case 1:
 			branched[i] = !branched[i]
 			if branched[i] {
-				do(r, repos.CreateRef{User: r.admin, Repo: r.repos[i], Name: "work"})
+				do(r, branching.CreateRef{User: r.admin, Repo: r.repos[i], Name: "work"})
 			} else {
-				do(r, repos.DeleteRef{User: r.admin, Repo: r.repos[i], Name: "work"})
+				do(r, branching.DeleteRef{User: r.admin, Repo: r.repos[i], Name: "work"})
 			}
 		default:
 			r.commit(i)

@@ -16,6 +16,11 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/remote/remotetest"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/branching"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/lifecycle"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/must"
 )
 
@@ -51,17 +56,17 @@ func (r *fenceRig) connected() context.Context {
 	return remote.ForClient(r.t.Context(), func() bool { return false })
 }
 
-func (r *fenceRig) create(name string) repos.CreateRepo {
-	return repos.CreateRepo{User: r.admin, Type: repos.Model, Name: name}
+func (r *fenceRig) create(name string) lifecycle.CreateRepo {
+	return lifecycle.CreateRepo{User: r.admin, Type: repos.Model, Name: name}
 }
 
-func (r *fenceRig) commit(text string) repos.MakeCommit {
-	return repos.MakeCommit{User: r.admin, Repo: r.repo, Summary: text,
-		Changes: []repos.Change{{Path: "config.json", Kind: repos.Inline, Content: []byte(text)}}}
+func (r *fenceRig) commit(text string) committing.MakeCommit {
+	return committing.MakeCommit{User: r.admin, Repo: r.repo, Summary: text,
+		Changes: []trees.Change{{Path: "config.json", Kind: trees.Inline, Content: []byte(text)}}}
 }
 
-func (r *fenceRig) head() repos.Commit {
-	return must.Get(remote.Read(r.t.Context(), r.quick, repos.Resolve{Repo: r.repo}))
+func (r *fenceRig) head() revisions.Commit {
+	return must.Get(remote.Read(r.t.Context(), r.quick, revisions.Resolve{Repo: r.repo}))
 }
 
 type change func(context.Context, *remote.Client) error
@@ -80,20 +85,20 @@ func TestAProposalThatIsDelayedPastItsClientsNextChangeIsRefused(t *testing.T) {
 	noMember.Access = accounts.NoAccess
 	for name, c := range map[string]struct{ old, next change }{
 		"commit, then commit":   {changeOf(r.commit("old")), changeOf(r.commit("new"))},
-		"squash, then commit":   {changeOf(repos.Squash{User: r.admin, Repo: r.repo, Summary: "squash"}), changeOf(r.commit("newer"))},
-		"deletion, then commit": {changeOf(repos.DeleteRepo{User: r.admin, Repo: r.repo}), changeOf(r.commit("newest"))},
+		"squash, then commit":   {changeOf(branching.Squash{User: r.admin, Repo: r.repo, Summary: "squash"}), changeOf(r.commit("newer"))},
+		"deletion, then commit": {changeOf(lifecycle.DeleteRepo{User: r.admin, Repo: r.repo}), changeOf(r.commit("newest"))},
 		"public, then private": {changeOf(repos.SetPrivate{User: r.admin, Repo: r.repo}),
 			changeOf(repos.SetPrivate{User: r.admin, Repo: r.repo, Private: true})},
-		"tag, then a deletion that finds none": {changeOf(repos.CreateRef{User: r.admin, Repo: r.repo, Tag: true, Name: "v1"}),
-			changeOf(repos.DeleteRef{User: r.admin, Repo: r.repo, Tag: true, Name: "v1"})},
-		"move, then creation":  {changeOf(repos.MoveRepo{User: r.admin, Repo: r.repo, To: "admin/moved"}), changeOf(r.create("admin/other"))},
+		"tag, then a deletion that finds none": {changeOf(branching.CreateRef{User: r.admin, Repo: r.repo, Tag: true, Name: "v1"}),
+			changeOf(branching.DeleteRef{User: r.admin, Repo: r.repo, Tag: true, Name: "v1"})},
+		"move, then creation":  {changeOf(lifecycle.MoveRepo{User: r.admin, Repo: r.repo, To: "admin/moved"}), changeOf(r.create("admin/other"))},
 		"member, then removal": {changeOf(member), changeOf(noMember)},
 	} {
 		var hungUp atomic.Bool
 		var names uint64
 		r.beforeProposal = func() {
 			hungUp.Store(true)
-			if err := c.next(r.connected(), r.quick); err != nil && catalog.CodeOf(err) != repos.RevisionNotFound {
+			if err := c.next(r.connected(), r.quick); err != nil && catalog.CodeOf(err) != trees.RevisionNotFound {
 				t.Errorf("%s: %v", name, err)
 			}
 			names = must.Get(r.quick.Versions(t.Context())).Names

@@ -17,7 +17,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/revisions"
 	"granary/internal/client/hubcall"
 )
 
@@ -60,7 +60,7 @@ func (j *Job) Run(ctx context.Context) (out Result, err error) {
 		return out, err
 	}
 	for _, source := range want.commits {
-		if have.tags[repos.ImportedTag(source)] == "" {
+		if have.tags[revisions.ImportedTag(source)] == "" {
 			j.Say(fmt.Sprintf("Copying %s at %.7s", j.From.Repo, source))
 			err = j.copyCommit(ctx, source, have)
 		} else {
@@ -69,7 +69,7 @@ func (j *Job) Run(ctx context.Context) (out Result, err error) {
 		if err != nil {
 			return out, fmt.Errorf("commit %.7s: %w", source, err)
 		}
-		out.Commits[source] = have.tags[repos.ImportedTag(source)]
+		out.Commits[source] = have.tags[revisions.ImportedTag(source)]
 	}
 	var refused error
 	for _, name := range slices.Sorted(maps.Keys(want.tags)) {
@@ -118,7 +118,7 @@ func (j *Job) checkImported(ctx context.Context, source string) error {
 	}
 	present, err := j.To.List(ctx, source)
 	if hubcall.Status(err) == http.StatusNotFound || err == nil && len(differences(present, wanted)) > 0 {
-		return fmt.Errorf("the tag %s has other files than the source: delete it, and import again", repos.ImportedTag(source))
+		return fmt.Errorf("the tag %s has other files than the source: delete it, and import again", revisions.ImportedTag(source))
 	}
 	return err
 }
@@ -145,7 +145,7 @@ func (j *Job) copyCommit(ctx context.Context, source string, have refs) error {
 		}
 		changes := differences(present, wanted)
 		if len(changes) == 0 {
-			return j.tag(ctx, repos.ImportedTag(source), have.branches[workBranch], have)
+			return j.tag(ctx, revisions.ImportedTag(source), have.branches[workBranch], have)
 		} else if changed {
 			return fmt.Errorf("%q is not what the source lists, although it was just committed", changes[0].Path)
 		}

@@ -8,7 +8,8 @@ import (
 	"slices"
 	"strings"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/refnames"
+	"granary/internal/catalog/repos/revisions"
 	"granary/internal/client/hubcall"
 )
 
@@ -41,7 +42,7 @@ func (j *Job) tag(ctx context.Context, name, commit string, have refs) error {
 		err := change(ctx, j.To, http.MethodPost, "/tag/"+commit, map[string]string{"tag": name})
 		have.tags[name] = commit
 		if hubcall.Status(err) == http.StatusConflict { // an earlier try may have made it
-			have.tags[name], err = j.To.Commit(ctx, repos.TagPrefix+name)
+			have.tags[name], err = j.To.Commit(ctx, refnames.TagPrefix+name)
 		}
 		if err != nil {
 			return fmt.Errorf("tag %q: %w", name, err)
@@ -69,7 +70,7 @@ func (j *Job) setBranch(ctx context.Context, name, expected, commit string) erro
 	if status := hubcall.Status(err); status != http.StatusConflict && status != http.StatusPreconditionFailed {
 		return err
 	}
-	head, err := j.To.Commit(ctx, repos.BranchPrefix+name)
+	head, err := j.To.Commit(ctx, refnames.BranchPrefix+name)
 	if err != nil || head == commit { // an earlier try may have moved it
 		return err
 	}
@@ -82,19 +83,19 @@ func leftAlone(branch, commit string) error {
 
 func (j *Job) isImportSummary(summary string) bool {
 	source, ok := strings.CutPrefix(summary, j.summaryStart())
-	return ok && repos.IsCommitID(source)
+	return ok && revisions.IsCommitID(source)
 }
 
 // moveBranch moves only a branch that has never had files, or is where an import put it.
 func (j *Job) moveBranch(ctx context.Context, name, commit string, have refs) error {
-	head, err := j.To.Commit(ctx, repos.BranchPrefix+name) // the copying may have taken hours
+	head, err := j.To.Commit(ctx, refnames.BranchPrefix+name) // the copying may have taken hours
 	if hubcall.Status(err) == http.StatusNotFound {
 		return j.setBranch(ctx, name, "", commit)
 	} else if err != nil || head == commit {
 		return err
 	}
 	for tag, imported := range have.tags {
-		if imported == head && strings.HasPrefix(tag, repos.ImportedTag("")) {
+		if imported == head && strings.HasPrefix(tag, revisions.ImportedTag("")) {
 			return j.setBranch(ctx, name, head, commit)
 		}
 	}

@@ -10,7 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/refnames"
+	"granary/internal/catalog/repos/revisions"
 	"granary/internal/client/hubcall"
 )
 
@@ -49,23 +50,23 @@ func (j *Job) survey(ctx context.Context) (selection, error) {
 	if err != nil {
 		return out, err
 	}
-	revisions := slices.Clone(j.Revisions)
+	wanted := slices.Clone(j.Revisions)
 	for name := range all.tags {
 		// A source that has itself imported the repository answers for the first source's ids too.
-		if first, imported := strings.CutPrefix(name, repos.ImportedTag("")); j.Tags && imported {
-			revisions = append(revisions, first)
+		if first, imported := strings.CutPrefix(name, revisions.ImportedTag("")); j.Tags && imported {
+			wanted = append(wanted, first)
 		} else if j.Tags {
-			revisions = append(revisions, name)
+			wanted = append(wanted, name)
 		}
 	}
 	made := map[string]time.Time{}
-	for _, rev := range revisions {
+	for _, rev := range wanted {
 		// A hub may list an annotated tag by the id of its annotation, so each is resolved.
 		d, err := describe(ctx, j.From, rev)
 		if err != nil {
 			return out, err
 		}
-		tag, branch := strings.TrimPrefix(rev, repos.TagPrefix), strings.TrimPrefix(rev, repos.BranchPrefix)
+		tag, branch := strings.TrimPrefix(rev, refnames.TagPrefix), strings.TrimPrefix(rev, refnames.BranchPrefix)
 		made[d.SHA] = d.LastModified
 		if all.tags[tag] != "" {
 			out.tags[tag] = d.SHA

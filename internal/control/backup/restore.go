@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"granary/internal/catalog"
+	_ "granary/internal/catalog/complete" // the machine needs every operation
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"

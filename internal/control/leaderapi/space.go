@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/policies"
 	"granary/internal/rpc"
 )
 
@@ -13,7 +13,7 @@ const (
 	// FreeableMethod answers within a few seconds, with the last count if a new one takes longer.
 	FreeableMethod rpc.Method[struct{}, Freeable] = "/v1/keeper/freeable"
 	// DryRunMethod says what a cleanup pass would take if the command had run.
-	DryRunMethod rpc.Method[repos.SetRule, DryRun] = "/v1/keeper/dry-run"
+	DryRunMethod rpc.Method[policies.SetRule, DryRun] = "/v1/keeper/dry-run"
 )
 
 // Freeable is what deleting each repository, or all of an owner's, would free, in stored bytes before erasure coding.

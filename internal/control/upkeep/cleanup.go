@@ -10,7 +10,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/control/backup"
@@ -60,7 +60,7 @@ func (l *leader) releaser() func() error {
 
 func (l *leader) release(ctx context.Context) (err error) {
 	for more := true; more && err == nil; {
-		more, err = remote.Do(ctx, l.Cluster, repos.Release{})
+		more, err = remote.Do(ctx, l.Cluster, lifecycle.Release{})
 	}
 	return err
 }

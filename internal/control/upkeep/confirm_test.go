@@ -7,14 +7,16 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/discussions"
+	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/xet"
 	"granary/internal/must"
 	"granary/internal/piece"
 )
 
-var _ = []resting{storage.OpenUpload{}, storage.RecordUpload{}, repos.MakeCommit{}, repos.Merge{}, repos.BeginDuplicate{}, repos.ContinueDuplicate{}}
+var _ = []resting{storage.OpenUpload{}, storage.RecordUpload{}, committing.MakeCommit{}, discussions.Merge{}, lifecycle.BeginDuplicate{}, lifecycle.ContinueDuplicate{}}
 
 func TestUploadAfterAGapRestsOnlyOnPiecesThatAreThere(t *testing.T) {
 	for version := catalog.V1; version <= catalog.Latest; version++ {

@@ -8,6 +8,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/largefiles"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/parallel"
@@ -162,7 +163,7 @@ func (l *leader) judgeFiles(ctx context.Context, c checkup, r *leaderapi.FsckRep
 	}
 	return l.read(func(v *catalog.View) {
 		for _, f := range weak {
-			f.Repo, f.Path = repos.NameFile(v, f.repo, f.sum)
+			f.Repo, f.Path = largefiles.NameFile(v, f.repo, f.sum)
 			r.Problems = append(r.Problems, f.FileProblem)
 		}
 	})

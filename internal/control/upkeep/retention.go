@@ -12,6 +12,10 @@ import (
 	"granary/internal/catalog/compaction"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/largefiles"
+	"granary/internal/catalog/repos/policies"
+	"granary/internal/catalog/repos/purging"
+	"granary/internal/catalog/repos/retention"
 	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
 	"granary/internal/rpc"
@@ -22,7 +26,7 @@ func (l *leader) retain(ctx context.Context, r *leaderapi.GCReport) error {
 	var ruled []catalog.RepoID
 	err := l.read(func(v *catalog.View) {
 		for repo := range repos.All(v) {
-			if rule, _ := repos.RuleOf(v, repo); rule != (repos.Rule{}) {
+			if rule, _ := policies.RuleOf(v, repo); rule != (policies.Rule{}) {
 				ruled = append(ruled, repo.ID)
 			}
 		}
@@ -46,21 +50,21 @@ func (l *leader) retain(ctx context.Context, r *leaderapi.GCReport) error {
 
 // expire plans on a snapshot what a repository's rule takes, and has the catalog confirm and do it in steps.
 func (l *leader) expire(ctx context.Context, id catalog.RepoID, r *leaderapi.GCReport) error {
-	step := repos.Expire{Repo: id}
+	step := purging.Expire{Repo: id}
 	var left []catalog.SHA256
 	err := l.View(func(v *catalog.View) error {
 		repo, _ := repos.ByID(v, id)
-		step.Rule, _ = repos.RuleOf(v, repo)
+		step.Rule, _ = policies.RuleOf(v, repo)
 		step.Checked = v.Meta().LastCommand
-		doomed, err := repos.Expiry{Rule: step.Rule, Now: clock.Now()}.Plan(ctx, v, repo)
+		doomed, err := retention.Expiry{Rule: step.Rule, Now: clock.Now()}.Plan(ctx, v, repo)
 		for _, f := range doomed {
 			left = append(left, f.SHA256)
 		}
 		return err
 	})
 	for err == nil && len(left) > 0 {
-		var did repos.Purged
-		step.SHA256s = left[:min(len(left), repos.MaxLargeFiles)]
+		var did purging.Purged
+		step.SHA256s = left[:min(len(left), largefiles.MaxLargeFiles)]
 		did, err = remote.Do(ctx, l.Cluster, step)
 		r.ExpiredFiles, r.ExpiredBytes, left = r.ExpiredFiles+did.Files, r.ExpiredBytes+did.Bytes, left[did.Done:]
 	}
@@ -68,7 +72,7 @@ func (l *leader) expire(ctx context.Context, id catalog.RepoID, r *leaderapi.GCR
 }
 
 // dryRun runs one at a time, since any writer may ask for one.
-func (l *leader) dryRun(ctx context.Context, c repos.SetRule) (out leaderapi.DryRun, _ error) {
+func (l *leader) dryRun(ctx context.Context, c policies.SetRule) (out leaderapi.DryRun, _ error) {
 	if err := acquire(ctx, l.planning); err != nil {
 		return out, err
 	}
@@ -81,10 +85,10 @@ func (l *leader) dryRun(ctx context.Context, c repos.SetRule) (out leaderapi.Dry
 			return rpc.Errorf(http.StatusForbidden, "%v", err)
 		}
 		named := map[compaction.File]bool{}
-		if out, err = foresee(ctx, v, c, repos.Expiry{Now: clock.Now()}, named); err != nil {
+		if out, err = foresee(ctx, v, c, retention.Expiry{Now: clock.Now()}, named); err != nil {
 			return err
 		}
-		later, err := foresee(ctx, v, c, repos.Expiry{Eventually: true}, named)
+		later, err := foresee(ctx, v, c, retention.Expiry{Eventually: true}, named)
 		if later.Files > 0 {
 			later.FreedBytes -= out.FreedBytes
 			out.Later = &later
@@ -96,15 +100,15 @@ func (l *leader) dryRun(ctx context.Context, c repos.SetRule) (out leaderapi.Dry
 
 // foresee lists what would go under the command's rule and is not named yet, and adds it to named.
 // FreedBytes is for all that is named then, since files can share their bytes.
-func foresee(ctx context.Context, v *catalog.View, c repos.SetRule, x repos.Expiry, named map[compaction.File]bool) (out leaderapi.DryRun, err error) {
+func foresee(ctx context.Context, v *catalog.View, c policies.SetRule, x retention.Expiry, named map[compaction.File]bool) (out leaderapi.DryRun, err error) {
 	out.Listed = []leaderapi.Expiring{}
 	for repo := range repos.All(v) {
-		if _, own := repos.RuleOf(v, repo); repo.ID != c.Repo && (c.Repo != 0 || repo.Owner != c.Owner || own) {
+		if _, own := policies.RuleOf(v, repo); repo.ID != c.Repo && (c.Repo != 0 || repo.Owner != c.Owner || own) {
 			continue
 		}
-		var inherited repos.Rule
+		var inherited policies.Rule
 		if c.Repo != 0 {
-			inherited, _ = repos.RuleOf(v, repos.Repo{Owner: repo.Owner})
+			inherited, _ = policies.RuleOf(v, repos.Repo{Owner: repo.Owner})
 		}
 		x.Rule = *cmp.Or(c.Rule, &inherited)
 		if x.Eventually && x.Rule.Within == 0 {

@@ -8,6 +8,7 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/gateway/api"
 )
 
@@ -109,7 +110,7 @@ func (s *Server) handOver(r *http.Request, c api.Caller, in Transfer) ([]Transfe
 	l := s.lookup(r)
 	from, errFrom := api.Fresh(l, accounts.GetAccount{Name: in.From})
 	to, errTo := api.Fresh(l, accounts.GetAccount{Name: in.To})
-	if err := cmp.Or(errFrom, errTo, repos.CheckHandOver(from.Account, to.Account)); err != nil {
+	if err := cmp.Or(errFrom, errTo, lifecycle.CheckHandOver(from.Account, to.Account)); err != nil {
 		return nil, err
 	}
 	ctx, cancel := api.Hold(r)
@@ -126,7 +127,7 @@ func (s *Server) handOver(r *http.Request, c api.Caller, in Transfer) ([]Transfe
 	out := make([]Transfer, len(owned))
 	for i, repo := range owned {
 		out[i].From = repo.DisplayName()
-		switch moved, err := api.Do(l, repos.HandOver{By: c.ID, Repo: repo.ID, From: from.ID, To: to.ID}); {
+		switch moved, err := api.Do(l, lifecycle.HandOver{By: c.ID, Repo: repo.ID, From: from.ID, To: to.ID}); {
 		case err == nil:
 			out[i].To = moved.DisplayName()
 		case catalog.CodeOf(err) != "":

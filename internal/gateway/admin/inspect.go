@@ -11,6 +11,9 @@ import (
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/largefiles"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
@@ -47,7 +50,7 @@ func (s *Server) inspect(r *http.Request, c api.Caller, in Inspection) (File, er
 		return File{}, err
 	}
 	rev := cmp.Or(in.Revision, "main")
-	found, err := remote.Read(ctx, s.cluster, repos.GetPaths{Repo: repo.ID, Rev: rev, Paths: []string{in.Path}})
+	found, err := remote.Read(ctx, s.cluster, browsing.GetPaths{Repo: repo.ID, Rev: rev, Paths: []string{in.Path}})
 	switch {
 	case err != nil:
 		return File{}, err
@@ -60,7 +63,7 @@ func (s *Server) inspect(r *http.Request, c api.Caller, in Inspection) (File, er
 }
 
 // Inspect locates a committed file. The caller checks access.
-func (s *Server) Inspect(ctx context.Context, repo catalog.RepoID, e repos.TreeEntry) (File, error) {
+func (s *Server) Inspect(ctx context.Context, repo catalog.RepoID, e trees.TreeEntry) (File, error) {
 	out := File{SHA256: e.SHA256.String(), Size: e.Size, NewBytes: e.Size, Bundles: []leaderapi.BundleInfo{}}
 	if e.Xet == (xet.Hash{}) {
 		return out, nil
@@ -71,7 +74,7 @@ func (s *Server) Inspect(ctx context.Context, repo catalog.RepoID, e repos.TreeE
 	}
 	out.NewBytes = file.NewBytes
 	if s.cluster.Version() >= catalog.V2 {
-		first, err := remote.Read(ctx, s.cluster, repos.GetLargeFiles{Repo: repo, SHA256s: []catalog.SHA256{e.SHA256}})
+		first, err := remote.Read(ctx, s.cluster, largefiles.GetLargeFiles{Repo: repo, SHA256s: []catalog.SHA256{e.SHA256}})
 		if err != nil {
 			return out, err
 		}

@@ -5,6 +5,7 @@ import (
 
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/policies"
 	"granary/internal/control/leaderapi"
 	"granary/internal/gateway/api"
 )
@@ -17,14 +18,14 @@ type Retain struct {
 	Type   repos.RepoType `json:"type"`
 	Repo   string         `json:"repo"`
 	Owner  string         `json:"owner"` // if Repo is empty
-	Rule   *repos.Rule    `json:"rule"`
+	Rule   *policies.Rule `json:"rule"`
 	Remove bool           `json:"remove"`
 	DryRun bool           `json:"dry_run"`
 }
 
 // Retention is the rule in force, which a dry run leaves as it was.
 type Retention struct {
-	Rule repos.Rule `json:"rule"`
+	Rule policies.Rule `json:"rule"`
 	// Own is false if the rule is the owner's default.
 	Own    bool              `json:"own"`
 	DryRun *leaderapi.DryRun `json:"dry_run,omitempty"`
@@ -39,7 +40,7 @@ func (s *Server) retain(r *http.Request, c api.Caller, in Retain) (out Retention
 	if err != nil {
 		return out, err
 	}
-	cmd := repos.SetRule{User: c.ID, Repo: repo, Owner: owner, Rule: in.Rule}
+	cmd := policies.SetRule{User: c.ID, Repo: repo, Owner: owner, Rule: in.Rule}
 	if changes && !in.DryRun {
 		if err := c.MayChange(); err != nil {
 			return out, err
@@ -48,7 +49,7 @@ func (s *Server) retain(r *http.Request, c api.Caller, in Retain) (out Retention
 			return out, err
 		}
 	}
-	now, err := api.Read(l, repos.GetRule{Repo: repo, Owner: owner})
+	now, err := api.Read(l, policies.GetRule{Repo: repo, Owner: owner})
 	out.Rule, out.Own = now.Rule, now.Own
 	if err != nil || !in.DryRun {
 		return out, err

@@ -10,6 +10,10 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/auditlog"
+	"granary/internal/catalog/repos/policies"
+	"granary/internal/catalog/repos/trash"
+	"granary/internal/catalog/repos/undoing"
 	"granary/internal/clock"
 	"granary/internal/gateway/api"
 )
@@ -17,7 +21,7 @@ import (
 // The routes that guard against mistakes. The catalog decides who may see and do what.
 const (
 	AuditRoute           Route[AuditFilter, AuditPage]      = "audit"
-	ListUndoableRoute    Route[UndoFilter, repos.Undoables] = "undo/list"
+	ListUndoableRoute    Route[UndoFilter, trash.Undoables] = "undo/list"
 	UndoRoute            Route[Undo, string]                = "undo/apply" // answers with what it did
 	ProtectRoute         Route[Protect, struct{}]           = "protections/set"
 	ListProtectionsRoute Route[Scope, []Protection]         = "protections/list"
@@ -35,8 +39,8 @@ type AuditFilter struct {
 
 // AuditPage is some entries, the newest first. It may be empty and yet not the last.
 type AuditPage struct {
-	Entries []repos.TrailEntry `json:"entries"`
-	Next    uint64             `json:"next"` // zero at the end
+	Entries []auditlog.TrailEntry `json:"entries"`
+	Next    uint64                `json:"next"` // zero at the end
 }
 
 // UndoFilter asks for a page of the changes that the caller can undo, in one repository if Repo is set.
@@ -46,7 +50,7 @@ type UndoFilter struct {
 	Before uint64         `json:"before"` // the last page's next
 }
 
-// Undo asks for a change to be undone. See repos.Undo.
+// Undo asks for a change to be undone. See undoing.Undo.
 type Undo struct {
 	ID    uint64 `json:"id"`
 	As    string `json:"as"`
@@ -79,8 +83,8 @@ func (s *Server) registerSafeguards() {
 	AuditRoute.handle(s, anyone, func(r *http.Request, c api.Caller, in AuditFilter) (AuditPage, error) {
 		return s.Audit(r.Context(), c, in)
 	})
-	ListUndoableRoute.handle(s, anyone, func(r *http.Request, c api.Caller, in UndoFilter) (repos.Undoables, error) {
-		return remote.Read(r.Context(), s.cluster, repos.ListUndoable{User: c.ID, Type: in.Type, Repo: in.Repo, Before: in.Before, Now: clock.Now()})
+	ListUndoableRoute.handle(s, anyone, func(r *http.Request, c api.Caller, in UndoFilter) (trash.Undoables, error) {
+		return remote.Read(r.Context(), s.cluster, trash.ListUndoable{User: c.ID, Type: in.Type, Repo: in.Repo, Before: in.Before, Now: clock.Now()})
 	})
 	UndoRoute.handleSlow(s, writer, s.undo)
 	ProtectRoute.handle(s, writer, s.protect)
@@ -90,7 +94,7 @@ func (s *Server) registerSafeguards() {
 // Audit reads a page of the trail. It passes over some pages that have nothing for the caller.
 func (s *Server) Audit(ctx context.Context, c api.Caller, in AuditFilter) (AuditPage, error) {
 	const mostPassedOver = 20
-	q := repos.ReadTrail{User: c.ID, Type: in.Type, Repo: in.Repo, Actor: in.User, Since: in.Since, Until: in.Until, Before: in.Before}
+	q := auditlog.ReadTrail{User: c.ID, Type: in.Type, Repo: in.Repo, Actor: in.User, Since: in.Since, Until: in.Until, Before: in.Before}
 	for passed := 0; ; passed++ {
 		page, err := remote.Read(ctx, s.cluster, q)
 		q.Before = page.Next
@@ -102,19 +106,19 @@ func (s *Server) Audit(ctx context.Context, c api.Caller, in AuditFilter) (Audit
 
 func (s *Server) undo(r *http.Request, c api.Caller, in Undo) (string, error) {
 	l := s.lookup(r)
-	found, err := api.Read(l, repos.ListUndoable{User: c.ID, ID: in.ID})
+	found, err := api.Read(l, trash.ListUndoable{User: c.ID, ID: in.ID})
 	if err != nil || in.ID == 0 || len(found.Changes) == 0 {
-		return "", cmp.Or(err, repos.ErrNotUndoable)
+		return "", cmp.Or(err, undoing.ErrNotUndoable)
 	}
-	cmd := repos.Undo{User: c.ID, Repo: found.Changes[0].RepoID, ID: in.ID, As: in.As, Force: in.Force}
-	var step repos.Undone
+	cmd := undoing.Undo{User: c.ID, Repo: found.Changes[0].RepoID, ID: in.ID, As: in.As, Force: in.Force}
+	var step undoing.Undone
 	var partly bool // Only an undo of a purge has results before its last step.
 	for err == nil && !step.Done {
 		partly = partly || step.Result != ""
 		step, err = api.Do(l, cmd)
 	}
 	if err != nil {
-		api.Abandon(l, repos.AbandonUndo{Repo: cmd.Repo, ID: cmd.ID})
+		api.Abandon(l, trash.AbandonUndo{Repo: cmd.Repo, ID: cmd.ID})
 	}
 	if partly && catalog.CodeOf(err) == catalog.NotFound {
 		return "", api.Errorf(http.StatusConflict, "only some of the files came back: the change can no longer be undone, or no longer by you")
@@ -127,7 +131,7 @@ func (s *Server) protect(r *http.Request, c api.Caller, in Protect) (none struct
 	if err != nil {
 		return none, err
 	}
-	return remote.Do(r.Context(), s.cluster, repos.Protect{User: c.ID, Repo: repo, Owner: owner, Tag: in.Tag, Pattern: in.Pattern, Lift: in.Lift})
+	return remote.Do(r.Context(), s.cluster, policies.Protect{User: c.ID, Repo: repo, Owner: owner, Tag: in.Tag, Pattern: in.Pattern, Lift: in.Lift})
 }
 
 func (s *Server) listProtections(r *http.Request, c api.Caller, in Scope) ([]Protection, error) {
@@ -135,7 +139,7 @@ func (s *Server) listProtections(r *http.Request, c api.Caller, in Scope) ([]Pro
 	if err != nil {
 		return nil, err
 	}
-	all, err := remote.Read(r.Context(), s.cluster, repos.ListProtections{Repo: repo, Owner: owner})
+	all, err := remote.Read(r.Context(), s.cluster, policies.ListProtections{Repo: repo, Owner: owner})
 	out := []Protection{}
 	for _, p := range all {
 		kind, pattern := p.Split()

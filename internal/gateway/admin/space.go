@@ -10,6 +10,7 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/quotas"
 	"granary/internal/control/leaderapi"
 	"granary/internal/gateway/api"
 )
@@ -63,7 +64,7 @@ func (s *Server) Space(r *http.Request, c api.Caller, only string) (out Space, _
 	ctx, cancel := api.Hold(r)
 	defer cancel()
 	var wanted accounts.Profile
-	quotas, err := remote.Fresh(ctx, s.cluster, repos.ListQuotas{})
+	quotas, err := remote.Fresh(ctx, s.cluster, quotas.ListQuotas{})
 	if err == nil && only != "" {
 		wanted, err = remote.Fresh(ctx, s.cluster, accounts.GetAccount{Name: only})
 	}

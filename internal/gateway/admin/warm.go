@@ -9,6 +9,8 @@ import (
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/revisions"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest"
@@ -63,17 +65,17 @@ func (s *Server) release(r *http.Request, c api.Caller, in Revision) (out Releas
 	if err != nil {
 		return out, err
 	}
-	commit, err := remote.Fresh(r.Context(), s.cluster, repos.Resolve{Repo: repo.ID, Rev: in.Revision})
+	commit, err := remote.Fresh(r.Context(), s.cluster, revisions.Resolve{Repo: repo.ID, Rev: in.Revision})
 	if err != nil {
 		return out, err
 	}
 	const perEntry = 1 << 10 // in the set, in the answer, and as JSON
-	if err := memory.Use(r.Context(), perEntry*commit.Count+min(4<<10*commit.Count, 4*repos.MaxTreePageNames)); err != nil {
+	if err := memory.Use(r.Context(), perEntry*commit.Count+min(4<<10*commit.Count, 4*browsing.MaxTreePageNames)); err != nil {
 		return out, err
 	}
 	out.Commit = commit.ID.String()
 	seen := map[catalog.SHA256]bool{}
-	for page := (repos.ListTree{Repo: repo.ID, Root: commit.Root, Recursive: true}); ; {
+	for page := (browsing.ListTree{Repo: repo.ID, Root: commit.Root, Recursive: true}); ; {
 		list, err := remote.Forever(r.Context(), s.cluster, page)
 		for _, e := range list.Entries {
 			if e.Xet != (xet.Hash{}) && !seen[e.SHA256] {

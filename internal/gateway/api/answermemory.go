@@ -3,7 +3,12 @@ package api
 import (
 	"context"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/discussions"
+	"granary/internal/catalog/repos/largefiles"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/threads"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/memory"
 )
 
@@ -29,11 +34,11 @@ const objectMemory = 1 << 10
 // left to their callers, which know how many entries a revision has.
 func expectAnswer(ctx context.Context, query any) error {
 	switch q := query.(type) {
-	case repos.ListRefs, repos.History, repos.GetDiscussion, repos.Diff:
+	case revisions.ListRefs, browsing.History, discussions.GetDiscussion, browsing.Diff:
 		return memory.Expect(ctx, 32<<20)
-	case repos.ListLargeFiles, repos.ListDiscussions:
+	case largefiles.ListLargeFiles, threads.ListDiscussions:
 		return memory.Expect(ctx, 4<<20)
-	case repos.LastCommits:
+	case browsing.LastCommits:
 		return memory.Expect(ctx, 3<<10*int64(len(q.Seqs)))
 	}
 	return nil
@@ -43,32 +48,32 @@ func expectAnswer(ctx context.Context, query any) error {
 // a route makes of it.
 func answerMemory(answer any) (n int64) {
 	switch a := answer.(type) {
-	case []repos.Ref:
+	case []revisions.Ref:
 		for _, ref := range a {
 			n += objectMemory + 2*TextMemory(ref.Name)
 		}
-	case []repos.Commit:
+	case []revisions.Commit:
 		for _, c := range a {
 			n += 2*objectMemory + 2*TextMemory(c.Summary, c.Description) + TextMemory(c.Card.Tags...)/4
 		}
-	case map[uint64]repos.Commit:
+	case map[uint64]revisions.Commit:
 		for _, c := range a {
 			n += objectMemory + int64(len(c.Summary))
 		}
-	case repos.Thread:
+	case discussions.Thread:
 		for _, e := range a.Events {
 			n += 4*objectMemory + 4*TextMemory(e.Text, e.Was) // a comment is sent twice, both raw and as HTML
 		}
 		n += answerMemory(a.Changes) + TextMemory(a.Conflicts...)
-	case []repos.Difference:
+	case []trees.Difference:
 		for _, d := range a {
 			n += objectMemory/2 + 2*int64(len(d.Path)+len(d.Old.Name)+len(d.New.Name))
 		}
-	case repos.LargeFiles:
+	case largefiles.LargeFiles:
 		for _, f := range a.Files {
 			n += 2*objectMemory + TextMemory(f.Path, f.Ref)
 		}
-	case repos.Discussions:
+	case threads.Discussions:
 		for _, d := range a.Page {
 			n += 2*objectMemory + TextMemory(d.Title)
 		}

@@ -16,6 +16,9 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/quotas"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/catalog/storage"
 )
 
@@ -50,10 +53,10 @@ func Invalid(format string, args ...any) *Error {
 var statuses = map[catalog.Code]int{
 	catalog.NotFound:       http.StatusNotFound,
 	repos.RepoNotFound:     http.StatusNotFound,
-	repos.RevisionNotFound: http.StatusNotFound,
-	repos.EntryNotFound:    http.StatusNotFound,
-	repos.StaleParent:      http.StatusPreconditionFailed,
-	repos.OverQuota:        http.StatusRequestEntityTooLarge,
+	trees.RevisionNotFound: http.StatusNotFound,
+	trees.EntryNotFound:    http.StatusNotFound,
+	committing.StaleParent: http.StatusPreconditionFailed,
+	quotas.OverQuota:       http.StatusRequestEntityTooLarge,
 	catalog.Exists:         http.StatusConflict,
 	catalog.Forbidden:      http.StatusForbidden,
 	catalog.Expired:        http.StatusServiceUnavailable,

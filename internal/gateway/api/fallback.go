@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/clock"
 )
 
@@ -61,7 +63,7 @@ func preventFallback(w http.ResponseWriter, r *http.Request, e *Error) *Error {
 		lookup.askAgain(w, r)
 		reworded.Status, reworded.RetryAfter = http.StatusTemporaryRedirect, 0
 	case lookup.mustEndDownload(e):
-		reworded.Code = string(repos.RevisionNotFound)
+		reworded.Code = string(trees.RevisionNotFound)
 	default:
 		return e
 	}
@@ -78,7 +80,7 @@ func (l stockLookup) mustEndDownload(e *Error) bool {
 	if e == errBadToken || e == errLost || e == errLostWithoutToken {
 		return l.mayBeginDownload()
 	}
-	return e.Code == string(repos.RepoNotFound) && l.MayBeDownloading() && repos.IsCommitID(l.revision)
+	return e.Code == string(repos.RepoNotFound) && l.MayBeDownloading() && revisions.IsCommitID(l.revision)
 }
 
 // mayBeginDownload is false for the lookups by which programs ask whether a repository exists.

@@ -13,6 +13,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/memory"
 )
 
@@ -107,14 +108,14 @@ func TestOnlyRefusalsThatADownloadWouldHideAreReworded(t *testing.T) {
 		caller  []string
 		code    catalog.Code
 	}{
-		{errBadToken, byBranch, newDownload, repos.RevisionNotFound},
-		{errBadToken, "GET /api/models/a/b", newDownload, repos.RevisionNotFound},
-		{errBadToken, byBranch, oldClient, repos.RevisionNotFound},
+		{errBadToken, byBranch, newDownload, trees.RevisionNotFound},
+		{errBadToken, "GET /api/models/a/b", newDownload, trees.RevisionNotFound},
+		{errBadToken, byBranch, oldClient, trees.RevisionNotFound},
 		{errBadToken, "GET /api/models/a/b", oldClient, ""},
 		{errBadToken, byBranch, newClient, ""},
 		{errBadToken, byBranch, curl, ""},
-		{repos.ErrNoRepo, byCommit, newDownload, repos.RevisionNotFound},
-		{repos.ErrNoRepo, byCommit, oldClient, repos.RevisionNotFound},
+		{repos.ErrNoRepo, byCommit, newDownload, trees.RevisionNotFound},
+		{repos.ErrNoRepo, byCommit, oldClient, trees.RevisionNotFound},
 		{repos.ErrNoRepo, byCommit, newClient, repos.RepoNotFound},
 		{repos.ErrNoRepo, byBranch, newDownload, repos.RepoNotFound},
 	} {

@@ -6,6 +6,8 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/largefiles"
+	"granary/internal/catalog/repos/quotas"
 )
 
 // CheckQuota refuses an upload of so many bytes if the repository's owner has no room for it.
@@ -14,7 +16,7 @@ func CheckQuota(l Lookup, repo repos.Repo, bytes int64) error {
 	if bytes == 0 || l.Cluster.Version() < catalog.V2 {
 		return nil
 	}
-	quota, err := Fresh(l, repos.GetQuota{Owner: repo.Owner})
+	quota, err := Fresh(l, quotas.GetQuota{Owner: repo.Owner})
 	return cmp.Or(err, quota.Admit(bytes))
 }
 
@@ -32,10 +34,10 @@ func Removed(l Lookup, repo catalog.RepoID, sum catalog.SHA256, name string) err
 }
 
 // WhyRemoved is for a file that cannot be read. It answers with the zero Removal if the hub has no record of a purge.
-func WhyRemoved(l Lookup, repo catalog.RepoID, sum catalog.SHA256) (repos.Removal, error) {
+func WhyRemoved(l Lookup, repo catalog.RepoID, sum catalog.SHA256) (largefiles.Removal, error) {
 	if l.Cluster.Version() < catalog.V2 {
-		return repos.Removal{}, nil
+		return largefiles.Removal{}, nil
 	}
-	found, err := Fresh(l, repos.GetRemovals{Repo: repo, SHA256s: []catalog.SHA256{sum}})
+	found, err := Fresh(l, largefiles.GetRemovals{Repo: repo, SHA256s: []catalog.SHA256{sum}})
 	return found[sum], err
 }

@@ -11,6 +11,7 @@ import (
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
 	"granary/internal/gateway/upload"
 )
 
@@ -54,7 +55,7 @@ func (d *Finder) loadHead(ctx context.Context, to upload.Target) (head []files.L
 	if access, err := remote.Fresh(ctx, d.cluster, repos.GetAccess{User: to.User, Repo: to.Repo}); access < accounts.Read {
 		return nil, err
 	}
-	sums, err := remote.Fresh(ctx, d.cluster, repos.HeadFiles{Repo: to.Repo, Rev: to.Rev, Limit: maxHeadFiles})
+	sums, err := remote.Fresh(ctx, d.cluster, browsing.HeadFiles{Repo: to.Repo, Rev: to.Rev, Limit: maxHeadFiles})
 	if err != nil {
 		return nil, err
 	}

@@ -16,7 +16,8 @@ import (
 
 	"github.com/go-git/go-git/v5/plumbing"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 	"granary/internal/format/gitrules"
 	"granary/internal/gateway/api"
@@ -60,13 +61,13 @@ type checker struct {
 
 // soundKey names a folder that has passed under some rules, or a file that has passed under some attributes.
 type soundKey struct {
-	folder repos.PageID
+	folder trees.PageID
 	file   gitobj.Oid
 	under  string
 }
 
 // checkWanted judges the commits that the client wants and is sent.
-func checkWanted(ctx context.Context, repo Repo, sent []*repos.Commit, wants []plumbing.Hash) error {
+func checkWanted(ctx context.Context, repo Repo, sent []*revisions.Commit, wants []plumbing.Hash) error {
 	c := &checker{ctx: ctx, repo: repo, stepsLeft: firstSteps, sound: map[soundKey]bool{}}
 	wanted := map[gitobj.Oid]bool{}
 	for _, id := range wants {
@@ -88,7 +89,7 @@ func checkWanted(ctx context.Context, repo Repo, sent []*repos.Commit, wants []p
 	return nil
 }
 
-func (c *checker) checkTree(commit *repos.Commit) error {
+func (c *checker) checkTree(commit *revisions.Commit) error {
 	config, err := c.rulesFile(commit.Root, lfsConfigPath)
 	if err != nil {
 		return err
@@ -96,7 +97,7 @@ func (c *checker) checkTree(commit *repos.Commit) error {
 	if setting := skipping.FindSubmatch(config.text); setting != nil {
 		return flawf("%s sets %s, so large files could stay pointers", lfsConfigPath, setting[1])
 	}
-	return c.checkFolder(commit.Root, repos.TreeEntry{Page: commit.Root}, rules{})
+	return c.checkFolder(commit.Root, trees.TreeEntry{Page: commit.Root}, rules{})
 }
 
 // rules is the attributes that apply in a folder. Git reads them from its index for a checkout and from
@@ -121,12 +122,12 @@ type rulesFile struct {
 	text []byte // empty if there is no such file
 }
 
-func (c *checker) rulesFile(root repos.PageID, path string) (rulesFile, error) {
+func (c *checker) rulesFile(root trees.PageID, path string) (rulesFile, error) {
 	e, err := c.repo.Stat(root, path)
 	switch {
 	case err != nil || !e.IsFile():
 		return rulesFile{}, err
-	case e.Kind == repos.Large:
+	case e.Kind == trees.Large:
 		return rulesFile{}, flawf("%.200q is a large file, so git would read its pointer", path)
 	case e.Size > maxRulesFile:
 		return rulesFile{}, flawf("%.200q is too long to check", path)
@@ -148,13 +149,13 @@ func (c *checker) once(key soundKey, check func() error) error {
 	return memory.Use(c.ctx, int64(objectMemory+len(key.under)))
 }
 
-func (c *checker) checkFolder(root repos.PageID, folder repos.TreeEntry, applying rules) error {
+func (c *checker) checkFolder(root trees.PageID, folder trees.TreeEntry, applying rules) error {
 	prefix := folder.Name
 	if prefix != "" {
 		prefix += "/"
 	}
 	return c.once(soundKey{folder: folder.Page, under: prefix + applying.files}, func() error {
-		file, err := c.rulesFile(root, prefix+repos.AttributesPath)
+		file, err := c.rulesFile(root, prefix+trees.AttributesPath)
 		if err != nil {
 			return err
 		}
@@ -166,8 +167,8 @@ func (c *checker) checkFolder(root repos.PageID, folder repos.TreeEntry, applyin
 			defer memory.Done(c.ctx, size)
 			applying = applying.below(prefix, file)
 		}
-		return eachEntry(c.repo, root, folder.Name, func(e repos.TreeEntry) error {
-			if e.Kind == repos.Folder {
+		return eachEntry(c.repo, root, folder.Name, func(e trees.TreeEntry) error {
+			if e.Kind == trees.Folder {
 				return c.checkFolder(root, e, applying)
 			}
 			return c.checkFile(e, applying)
@@ -178,12 +179,12 @@ func (c *checker) checkFolder(root repos.PageID, folder repos.TreeEntry, applyin
 func (c *checker) spend(steps int) error {
 	c.stepsLeft -= steps
 	if c.stepsLeft < 0 {
-		return flawf("the rules in its %s files take too long to check", repos.AttributesPath)
+		return flawf("the rules in its %s files take too long to check", trees.AttributesPath)
 	}
 	return c.ctx.Err()
 }
 
-func (c *checker) checkFile(e repos.TreeEntry, applying rules) error {
+func (c *checker) checkFile(e trees.TreeEntry, applying rules) error {
 	c.stepsLeft += stepsPerFile
 	for _, attributes := range slices.Compact([]*gitrules.Attributes{applying.inIndex, applying.onDisk}) {
 		treatment, err := attributes.Of(e.Name, c.spend)
@@ -199,14 +200,14 @@ func (c *checker) checkFile(e repos.TreeEntry, applying rules) error {
 			}
 		}
 	}
-	if e.Kind == repos.Large && shortestPointer <= e.Size && e.Size <= longestPointer {
+	if e.Kind == trees.Large && shortestPointer <= e.Size && e.Size <= longestPointer {
 		return c.checkContent(e, "pointer", pointerText.Match, flawf("the large file %.200q is itself a pointer, so git would show it as modified", e.Name))
 	}
 	return nil
 }
 
-func checkFilter(e repos.TreeEntry, treatment gitrules.Treatment) error {
-	switch filter, large := treatment["filter"], e.Kind == repos.Large; {
+func checkFilter(e trees.TreeEntry, treatment gitrules.Treatment) error {
+	switch filter, large := treatment["filter"], e.Kind == trees.Large; {
 	case large && e.Size == 0:
 		return flawf("the large file %.200q is empty, so git would show it as modified", e.Name)
 	case large == treatment.IsLFS() || e.Size == 0:
@@ -220,21 +221,21 @@ func checkFilter(e repos.TreeEntry, treatment gitrules.Treatment) error {
 	}
 }
 
-func (c *checker) checkConversion(e repos.TreeEntry, conversion gitrules.Conversion) error {
+func (c *checker) checkConversion(e trees.TreeEntry, conversion gitrules.Conversion) error {
 	altered := flawf("%.200q gives %.200q %.100s, so git would change its bytes or show it as modified", conversion.File, e.Name, conversion.Attribute)
 	switch {
 	case e.Size == 0:
 		return nil
 	case conversion.Alters == nil:
 		return altered
-	case e.Kind == repos.Large: // git converts its pointer, which git-lfs reads with either line ending
+	case e.Kind == trees.Large: // git converts its pointer, which git-lfs reads with either line ending
 		return nil
 	}
 	return c.checkContent(e, conversion.Kind, conversion.Alters, altered)
 }
 
 // checkContent returns found if the file's content is bad. test names that question.
-func (c *checker) checkContent(e repos.TreeEntry, test string, bad func([]byte) bool, found error) error {
+func (c *checker) checkContent(e trees.TreeEntry, test string, bad func([]byte) bool, found error) error {
 	return c.once(soundKey{file: e.Oid, under: test}, func() error {
 		if err := memory.Use(c.ctx, e.Size); err != nil {
 			return err

@@ -8,7 +8,7 @@ import (
 	"github.com/go-git/go-git/v5/plumbing/protocol/packp"
 	"github.com/go-git/go-git/v5/plumbing/protocol/packp/capability"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/revisions"
 	"granary/internal/format/gitobj"
 )
 
@@ -17,8 +17,8 @@ const unlimited = math.MaxInt32
 
 // choice is what a fetch brings.
 type choice struct {
-	send []*repos.Commit
-	had  []*repos.Commit     // the client's commits next to those, whose files it need not be sent
+	send []*revisions.Commit
+	had  []*revisions.Commit // the client's commits next to those, whose files it need not be sent
 	ends packp.ShallowUpdate // where the client's history will now end, and where no longer
 }
 
@@ -29,14 +29,14 @@ type walk struct {
 	depth    int
 	relative bool // depth counts from the shallow commits, and not from the wanted ones
 	// endsAt reports whether a commit is the last of its line, whatever the depth.
-	endsAt func(*repos.Commit) (bool, error)
+	endsAt func(*revisions.Commit) (bool, error)
 
-	reached []*repos.Commit
+	reached []*revisions.Commit
 	left    map[gitobj.Oid]int  // the most commits that were still to go at each, itself included
 	passed  map[gitobj.Oid]bool // the walk went on to their parents
 }
 
-func (h *history) choose(req *packp.UploadRequest, common []*repos.Commit) (out choice, _ error) {
+func (h *history) choose(req *packp.UploadRequest, common []*revisions.Commit) (out choice, _ error) {
 	w := &walk{history: h, shallow: map[gitobj.Oid]bool{}, depth: unlimited, left: map[gitobj.Oid]int{}, passed: map[gitobj.Oid]bool{}}
 	var ids []gitobj.Oid
 	for _, id := range req.Shallows {
@@ -49,17 +49,17 @@ func (h *history) choose(req *packp.UploadRequest, common []*repos.Commit) (out 
 	owned, wants := h.ancestryOf(append(edge, common...), w.shallow), req.Wants
 	switch depth := req.Depth.(type) {
 	case packp.DepthSince:
-		w.endsAt = w.whenParent(func(c *repos.Commit) (bool, error) { return c.Time.Before(time.Time(depth)), nil })
+		w.endsAt = w.whenParent(func(c *revisions.Commit) (bool, error) { return c.Time.Before(time.Time(depth)), nil })
 	case packp.DepthReference:
 		head, err := h.repo.Resolve(string(depth))
 		if err != nil {
 			return out, err
 		}
-		w.endsAt = w.whenParent(h.ancestryOf([]*repos.Commit{&head}, nil).has)
+		w.endsAt = w.whenParent(h.ancestryOf([]*revisions.Commit{&head}, nil).has)
 	case packp.DepthCommits:
 		w.endsAt = owned.has
 		if depth > 0 {
-			w.endsAt = func(*repos.Commit) (bool, error) { return false, nil }
+			w.endsAt = func(*revisions.Commit) (bool, error) { return false, nil }
 			w.depth, w.relative = min(int(depth), unlimited), req.Capabilities.Supports(capability.DeepenRelative)
 		}
 		for i := 0; (w.relative || depth >= unlimited) && i < len(edge); i++ { // the client names only the refs that have moved
@@ -93,8 +93,8 @@ func (h *history) choose(req *packp.UploadRequest, common []*repos.Commit) (out 
 	return out, nil
 }
 
-func (w *walk) whenParent(is func(*repos.Commit) (bool, error)) func(*repos.Commit) (bool, error) {
-	return func(c *repos.Commit) (bool, error) {
+func (w *walk) whenParent(is func(*revisions.Commit) (bool, error)) func(*revisions.Commit) (bool, error) {
+	return func(c *revisions.Commit) (bool, error) {
 		parent, err := w.get(c.Parent)
 		if err != nil {
 			return false, err

@@ -6,6 +6,8 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/memory"
 )
@@ -21,15 +23,15 @@ const (
 type history struct {
 	ctx     context.Context
 	repo    Repo
-	commits map[gitobj.Oid]*repos.Commit
+	commits map[gitobj.Oid]*revisions.Commit
 }
 
 func newHistory(ctx context.Context, repo Repo) *history {
-	return &history{ctx, repo, map[gitobj.Oid]*repos.Commit{}}
+	return &history{ctx, repo, map[gitobj.Oid]*revisions.Commit{}}
 }
 
 // get returns nil for the zero id, which is a first commit's parent.
-func (h *history) get(id gitobj.Oid) (*repos.Commit, error) {
+func (h *history) get(id gitobj.Oid) (*revisions.Commit, error) {
 	if h.commits[id] != nil || id == (gitobj.Oid{}) {
 		return h.commits[id], nil
 	}
@@ -47,12 +49,12 @@ func (h *history) get(id gitobj.Oid) (*repos.Commit, error) {
 }
 
 // known returns those of the commits that the repository has.
-func (h *history) known(ids []gitobj.Oid) (found []*repos.Commit, _ error) {
+func (h *history) known(ids []gitobj.Oid) (found []*revisions.Commit, _ error) {
 	for i, id := range ids {
 		if i-len(found) == mostUnknown {
 			break
 		}
-		if c, err := h.get(id); err != nil && catalog.CodeOf(err) != repos.RevisionNotFound {
+		if c, err := h.get(id); err != nil && catalog.CodeOf(err) != trees.RevisionNotFound {
 			return nil, err
 		} else if c != nil {
 			found = append(found, c)
@@ -66,10 +68,10 @@ type ancestry struct {
 	*history
 	stops  map[gitobj.Oid]bool // commits whose parents do not belong through them
 	found  map[gitobj.Oid]bool
-	oldest []*repos.Commit // of each line that has not met another
+	oldest []*revisions.Commit // of each line that has not met another
 }
 
-func (h *history) ancestryOf(heads []*repos.Commit, stops map[gitobj.Oid]bool) *ancestry {
+func (h *history) ancestryOf(heads []*revisions.Commit, stops map[gitobj.Oid]bool) *ancestry {
 	a := &ancestry{h, stops, map[gitobj.Oid]bool{}, slices.Clone(heads)}
 	for _, c := range heads {
 		a.found[c.ID] = true
@@ -77,7 +79,7 @@ func (h *history) ancestryOf(heads []*repos.Commit, stops map[gitobj.Oid]bool) *
 	return a
 }
 
-func (a *ancestry) has(c *repos.Commit) (_ bool, err error) {
+func (a *ancestry) has(c *revisions.Commit) (_ bool, err error) {
 	for i, at := range a.oldest {
 		for at != nil && at.Depth > c.Depth {
 			if a.stops[at.ID] || a.found[at.Parent] {
@@ -91,6 +93,6 @@ func (a *ancestry) has(c *repos.Commit) (_ bool, err error) {
 		}
 		a.oldest[i] = at
 	}
-	a.oldest = slices.DeleteFunc(a.oldest, func(at *repos.Commit) bool { return at == nil })
+	a.oldest = slices.DeleteFunc(a.oldest, func(at *revisions.Commit) bool { return at == nil })
 	return a.found[c.ID], nil
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/go-git/go-git/v5/plumbing/format/packfile"
 	"github.com/go-git/go-git/v5/plumbing/storer"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/memory"
 )
@@ -81,20 +81,20 @@ func (p *pack) add(id gitobj.Oid, kind plumbing.ObjectType, path string, body fu
 }
 
 // addFolder adds a folder and all below it, unless they are listed already.
-func (p *pack) addFolder(root repos.PageID, path string, id gitobj.Oid) error {
+func (p *pack) addFolder(root trees.PageID, path string, id gitobj.Oid) error {
 	if p.listed(id) {
 		return nil
 	}
 	var size int64
-	var folders []repos.TreeEntry
-	err := eachEntry(p.repo, root, path, func(e repos.TreeEntry) error {
+	var folders []trees.TreeEntry
+	err := eachEntry(p.repo, root, path, func(e trees.TreeEntry) error {
 		switch size += int64(len(e.GitEntry())); {
 		case p.listed(e.Oid):
 			return nil
-		case e.Kind == repos.Folder:
+		case e.Kind == trees.Folder:
 			folders = append(folders, e)
 			return memory.Use(p.ctx, int64(objectMemory+len(e.Name)))
-		case e.Kind == repos.Large:
+		case e.Kind == trees.Large:
 			return p.add(e.Oid, plumbing.BlobObject, e.Name, func() []byte { return gitobj.Pointer(e.SHA256, e.Size) })
 		}
 		return p.addStream(e.Oid, plumbing.BlobObject, e.Name, e.Size, func(w io.Writer) error { return p.repo.Send(w, e) })
@@ -106,14 +106,14 @@ func (p *pack) addFolder(root repos.PageID, path string, id gitobj.Oid) error {
 		return err
 	}
 	return p.addStream(id, plumbing.TreeObject, path, size, func(w io.Writer) error {
-		return eachEntry(p.repo, root, path, func(e repos.TreeEntry) error {
+		return eachEntry(p.repo, root, path, func(e trees.TreeEntry) error {
 			_, err := w.Write(e.GitEntry())
 			return err
 		})
 	})
 }
 
-func eachEntry(repo Repo, root repos.PageID, folder string, visit func(repos.TreeEntry) error) error {
+func eachEntry(repo Repo, root trees.PageID, folder string, visit func(trees.TreeEntry) error) error {
 	for after := ""; ; {
 		page, err := repo.List(root, folder, after)
 		for i := 0; i < len(page.Entries) && err == nil; i++ {

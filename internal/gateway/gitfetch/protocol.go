@@ -22,7 +22,10 @@ import (
 	"github.com/go-git/go-git/v5/plumbing/protocol/packp/capability"
 	"github.com/go-git/go-git/v5/plumbing/protocol/packp/sideband"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/refnames"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/must"
@@ -34,19 +37,19 @@ const Service = "git-upload-pack"
 // Repo is one repository, as a caller who may read it sees it. Its methods are called side by side.
 type Repo interface {
 	// Resolve finds the commit of a branch or tag.
-	Resolve(rev string) (repos.Commit, error)
+	Resolve(rev string) (revisions.Commit, error)
 	// History lists a commit and some of its ancestors, newest first.
-	History(from gitobj.Oid) ([]repos.Commit, error)
+	History(from gitobj.Oid) ([]revisions.Commit, error)
 	// List lists the top of a tree from a cursor on.
-	List(root repos.PageID, folder, after string) (repos.Listing, error)
+	List(root trees.PageID, folder, after string) (browsing.Listing, error)
 	// Stat finds a path in a tree. The entry's kind is NoEntry if there is none.
-	Stat(root repos.PageID, path string) (repos.TreeEntry, error)
+	Stat(root trees.PageID, path string) (trees.TreeEntry, error)
 	// Send writes a file's content.
-	Send(w io.Writer, file repos.TreeEntry) error
+	Send(w io.Writer, file trees.TreeEntry) error
 }
 
 // Advertise lists the refs, and what the hub can do.
-func Advertise(w io.Writer, refs []repos.Ref) error {
+func Advertise(w io.Writer, refs []revisions.Ref) error {
 	out := packp.NewAdvRefs()
 	out.Prefix = [][]byte{[]byte("# service=" + Service), pktline.Flush}
 	for _, able := range []capability.Capability{
@@ -56,10 +59,10 @@ func Advertise(w io.Writer, refs []repos.Ref) error {
 	} {
 		must.Do(out.Capabilities.Add(able))
 	}
-	must.Do(out.Capabilities.Add(capability.SymRef, "HEAD:"+repos.MainRef))
+	must.Do(out.Capabilities.Add(capability.SymRef, "HEAD:"+refnames.MainRef))
 	for _, ref := range refs {
 		out.References[ref.Name] = plumbing.Hash(ref.Commit)
-		if ref.Name == repos.MainRef {
+		if ref.Name == refnames.MainRef {
 			out.Head = new(plumbing.Hash(ref.Commit))
 		}
 	}

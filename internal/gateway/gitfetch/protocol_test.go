@@ -10,27 +10,31 @@ import (
 	"github.com/go-git/go-git/v5/plumbing/protocol/packp/sideband"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 )
 
 // line is a repository of three commits with no files. test/e2e compares real ones with git's own server.
 type line struct{}
 
-func (line) Resolve(string) (repos.Commit, error) {
-	return repos.Commit{ID: gitobj.Oid{1}, Depth: 1}, nil
+func (line) Resolve(string) (revisions.Commit, error) {
+	return revisions.Commit{ID: gitobj.Oid{1}, Depth: 1}, nil
 }
 
-func (line) History(from gitobj.Oid) ([]repos.Commit, error) {
+func (line) History(from gitobj.Oid) ([]revisions.Commit, error) {
 	if n := from[0]; n <= 3 && from == (gitobj.Oid{n}) {
-		return []repos.Commit{{ID: from, Parent: gitobj.Oid{n - 1}, Depth: int(n), Tree: gitobj.TreeOid(nil)}}, nil
+		return []revisions.Commit{{ID: from, Parent: gitobj.Oid{n - 1}, Depth: int(n), Tree: gitobj.TreeOid(nil)}}, nil
 	}
-	return nil, catalog.Refuse(repos.RevisionNotFound, "no such commit")
+	return nil, catalog.Refuse(trees.RevisionNotFound, "no such commit")
 }
 
-func (line) List(repos.PageID, string, string) (repos.Listing, error) { return repos.Listing{}, nil }
-func (line) Stat(repos.PageID, string) (repos.TreeEntry, error)       { return repos.TreeEntry{}, nil }
-func (line) Send(io.Writer, repos.TreeEntry) error                    { return nil }
+func (line) List(trees.PageID, string, string) (browsing.Listing, error) {
+	return browsing.Listing{}, nil
+}
+func (line) Stat(trees.PageID, string) (trees.TreeEntry, error) { return trees.TreeEntry{}, nil }
+func (line) Send(io.Writer, trees.TreeEntry) error              { return nil }
 
 func packets(lines ...string) (out string) {
 	for _, text := range lines {

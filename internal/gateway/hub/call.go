@@ -9,6 +9,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/revisions"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/upload"
 )
@@ -108,14 +109,14 @@ func (c *call) target() upload.Target {
 }
 
 // revision is the commit that the URL names.
-func (c *call) revision() (repos.Commit, error) {
-	return api.Fresh(c.Lookup, repos.Resolve{Repo: c.repo.ID, Rev: c.rev()})
+func (c *call) revision() (revisions.Commit, error) {
+	return api.Fresh(c.Lookup, revisions.Resolve{Repo: c.repo.ID, Rev: c.rev()})
 }
 
 // idOf is the id to give the client for the URL's revision. An imported commit that was asked for by its
 // source's id keeps that, since the client looks for it under that id when it is offline.
-func (c *call) idOf(at repos.Commit) string {
-	if repos.IsCommitID(c.rev()) {
+func (c *call) idOf(at revisions.Commit) string {
+	if revisions.IsCommitID(c.rev()) {
 		return c.rev()
 	}
 	return at.ID.String()

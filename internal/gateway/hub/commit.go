@@ -7,7 +7,8 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/catalog/storage"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest"
@@ -20,7 +21,7 @@ func (c *call) commit() error {
 	if err != nil {
 		return err
 	}
-	body := c.newCommitBody(repos.MakeCommit{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev(), NewPull: c.flag("create_pr")})
+	body := c.newCommitBody(committing.MakeCommit{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev(), NewPull: c.flag("create_pr")})
 	body.mostMemory = commitMemory(c.Request.ContentLength)
 	if err := body.read(http.MaxBytesReader(c.w, c.Request.Body, maxCommitBody)); err != nil {
 		return err
@@ -53,7 +54,7 @@ func (c *call) commit() error {
 }
 
 // newCommitBody returns a body that completes cmd, and stores its files in the call's repository.
-func (c *call) newCommitBody(cmd repos.MakeCommit) *commitBody {
+func (c *call) newCommitBody(cmd committing.MakeCommit) *commitBody {
 	ctx := c.Request.Context()
 	cmd.AddRules = c.addsRules()
 	return &commitBody{ctx: ctx, version: c.Cluster.Version(), cmd: cmd, kind: c.repo.Type, store: func(contents [][]byte) ([]files.FileInfo, error) {
@@ -74,7 +75,7 @@ func (b *commitBody) sums() (sums []catalog.SHA256) {
 // written lists the paths at which the commit puts files.
 func (b *commitBody) written() (paths []string) {
 	for _, change := range b.cmd.Changes {
-		if change.Kind != repos.NoEntry {
+		if change.Kind != trees.NoEntry {
 			paths = append(paths, change.Path)
 		}
 	}
@@ -87,7 +88,7 @@ const prepareFrom = 64 << 20
 // worthPreparing lists the commit's files that are that large, or are copies, whose size is not stated.
 func (b *commitBody) worthPreparing() (sums []catalog.SHA256) {
 	for _, change := range b.cmd.Changes {
-		if change.Kind == repos.Large && (change.Size < 0 || change.Size >= prepareFrom) {
+		if change.Kind == trees.Large && (change.Size < 0 || change.Size >= prepareFrom) {
 			sums = append(sums, change.SHA256)
 		}
 	}
@@ -122,10 +123,10 @@ func withFiles[R any](c *call, cmd catalog.Command[R], sums []catalog.SHA256) (o
 
 // withoutCopies keeps the files that a command uploads. Its copies seldom need strengthening.
 func withoutCopies(cmd any, sums []catalog.SHA256) []catalog.SHA256 {
-	commit, ok := cmd.(repos.MakeCommit)
+	commit, ok := cmd.(committing.MakeCommit)
 	if !ok {
 		return sums
 	}
-	commit.Changes = slices.DeleteFunc(slices.Clone(commit.Changes), func(c repos.Change) bool { return c.Size < 0 })
+	commit.Changes = slices.DeleteFunc(slices.Clone(commit.Changes), func(c trees.Change) bool { return c.Size < 0 })
 	return (&commitBody{cmd: commit}).sums()
 }

@@ -17,6 +17,9 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest"
@@ -40,8 +43,8 @@ func commitMemory(length int64) int64 {
 	if length < 0 {
 		length = maxCommitBody
 	}
-	most := 2*min(length, maxCommitLine) + min(length, storeEvery+maxRegular) + min(changesPerByte*length, changesMemory(repos.MaxChanges, maxCommitPaths+repos.MaxInlineSum))
-	if length > repos.MaxInline {
+	most := 2*min(length, maxCommitLine) + min(length, storeEvery+maxRegular) + min(changesPerByte*length, changesMemory(trees.MaxChanges, maxCommitPaths+trees.MaxInlineSum))
+	if length > trees.MaxInline {
 		most += ingest.PutMemory(min(length, storeEvery+maxRegular))
 	}
 	return most
@@ -57,7 +60,7 @@ func changesMemory(changes, bytes int) int64 { return int64(512*changes + 4*byte
 // the command; the others go to store as they arrive, so memory stays bounded.
 type commitBody struct {
 	ctx     context.Context // has the request's memory account; may be nil
-	cmd     repos.MakeCommit
+	cmd     committing.MakeCommit
 	kind    repos.RepoType
 	version catalog.Version
 	store   func(contents [][]byte) ([]files.FileInfo, error)
@@ -143,8 +146,8 @@ func (b *commitBody) read(body io.Reader) error {
 			}
 		case !parentPattern.MatchString(v.ParentCommit):
 			return api.Invalid("parentCommit must be 5 to 40 hexadecimal digits")
-		case len(v.Summary)+len(v.Description) > repos.MaxMessage:
-			return api.Invalid("a commit's message can have at most %d bytes", repos.MaxMessage)
+		case len(v.Summary)+len(v.Description) > revisions.MaxMessage:
+			return api.Invalid("a commit's message can have at most %d bytes", revisions.MaxMessage)
 		default:
 			headed, b.cmd.Summary, b.cmd.Description, b.cmd.Parent = true, v.Summary, v.Description, v.ParentCommit
 		}
@@ -183,11 +186,11 @@ func (b *commitBody) finish() error {
 var errRegularSize = api.Errorf(http.StatusRequestEntityTooLarge, "a file inside a commit can have at most %d bytes: upload it by Xet or LFS", maxRegular)
 
 func (b *commitBody) change(line commitLine) (err error) {
-	if len(b.cmd.Changes) == repos.MaxChanges {
-		return api.Errorf(http.StatusRequestEntityTooLarge, "a commit can change at most %d paths: use `hf upload-large-folder`", repos.MaxChanges)
+	if len(b.cmd.Changes) == trees.MaxChanges {
+		return api.Errorf(http.StatusRequestEntityTooLarge, "a commit can change at most %d paths: use `hf upload-large-folder`", trees.MaxChanges)
 	}
 	v := line.Value
-	c, path := repos.Change{Path: v.Path}, v.Path
+	c, path := trees.Change{Path: v.Path}, v.Path
 	b.paths += len(path)
 	if b.paths > maxCommitPaths {
 		return api.Errorf(http.StatusRequestEntityTooLarge, "a commit's paths can have at most %d bytes together: split it", maxCommitPaths)
@@ -202,7 +205,7 @@ func (b *commitBody) change(line commitLine) (err error) {
 		if v.Algo != "" && v.Algo != "sha256" {
 			return api.Invalid("%.1024q: a large file must be named by its sha256", path)
 		}
-		c.Kind, c.Size = repos.Large, -1
+		c.Kind, c.Size = trees.Large, -1
 		if v.Size != nil {
 			c.Size = *v.Size
 			if c.Size < 0 {
@@ -222,7 +225,7 @@ func (b *commitBody) change(line commitLine) (err error) {
 		return api.Invalid("a commit has no line of kind %.40q", line.Key)
 	}
 	if err == nil {
-		err = repos.CheckPath(path)
+		err = trees.CheckPath(path)
 	}
 	b.cmd.Changes = append(b.cmd.Changes, c)
 	if err == nil && (b.waitingBytes >= storeEvery || len(b.waiting) >= storeEveryFiles) {
@@ -231,7 +234,7 @@ func (b *commitBody) change(line commitLine) (err error) {
 	return err
 }
 
-func (b *commitBody) regular(c *repos.Change, text, encoding string) (err error) {
+func (b *commitBody) regular(c *trees.Change, text, encoding string) (err error) {
 	var content []byte
 	switch encoding {
 	case "base64":
@@ -249,12 +252,12 @@ func (b *commitBody) regular(c *repos.Change, text, encoding string) (err error)
 	if c.Path == repos.CardPath {
 		b.metadata = metadataOf(string(content))
 	}
-	if repos.FitsInline(b.version, c.Path, len(content), b.inline) {
+	if trees.FitsInline(b.version, c.Path, len(content), b.inline) {
 		b.inline += len(content)
-		c.Kind, c.Content = repos.Inline, content
+		c.Kind, c.Content = trees.Inline, content
 		return nil
 	}
-	c.Kind, c.Oid = repos.Stored, gitobj.BlobOid(content)
+	c.Kind, c.Oid = trees.Stored, gitobj.BlobOid(content)
 	b.waiting, b.waitingFor = append(b.waiting, content), append(b.waitingFor, len(b.cmd.Changes))
 	b.waitingBytes += len(content)
 	return nil

@@ -6,7 +6,9 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/api"
 )
 
@@ -23,9 +25,9 @@ func (c *call) contents() Contents { return Contents{c.Lookup, c.Reader, c.repo.
 type content func(w io.Writer, offset, length int64) error
 
 // open returns a way to read a file. It refuses a file whose bytes have been purged.
-func (c Contents) open(e repos.TreeEntry) (content, error) {
-	if e.Kind == repos.Inline {
-		blob, err := api.Forever(c.Lookup, repos.GetBlob{Repo: c.Repo, SHA256: e.SHA256})
+func (c Contents) open(e trees.TreeEntry) (content, error) {
+	if e.Kind == trees.Inline {
+		blob, err := api.Forever(c.Lookup, browsing.GetBlob{Repo: c.Repo, SHA256: e.SHA256})
 		return func(w io.Writer, offset, length int64) error {
 			_, err := w.Write(blob[offset : offset+length])
 			return err
@@ -41,7 +43,7 @@ func (c Contents) open(e repos.TreeEntry) (content, error) {
 }
 
 // Start returns the start of a file, up to limit bytes.
-func (c Contents) Start(e repos.TreeEntry, limit int64) (string, error) {
+func (c Contents) Start(e trees.TreeEntry, limit int64) (string, error) {
 	var b strings.Builder
 	send, err := c.open(e)
 	if err == nil {
@@ -51,12 +53,12 @@ func (c Contents) Start(e repos.TreeEntry, limit int64) (string, error) {
 }
 
 // Stat finds a path in a revision.
-func (c Contents) Stat(at repos.Commit, path string) (repos.TreeEntry, error) {
-	return api.Forever(c.Lookup, repos.Stat{Repo: c.Repo, Root: at.Root, Path: path})
+func (c Contents) Stat(at revisions.Commit, path string) (trees.TreeEntry, error) {
+	return api.Forever(c.Lookup, browsing.Stat{Repo: c.Repo, Root: at.Root, Path: path})
 }
 
 // Named is Start for a path. It returns the empty string if the revision has no such file.
-func (c Contents) Named(at repos.Commit, path string, limit int64) (string, error) {
+func (c Contents) Named(at revisions.Commit, path string, limit int64) (string, error) {
 	e, err := c.Stat(at, path)
 	if err != nil || !e.IsFile() {
 		return "", err

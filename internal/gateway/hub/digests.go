@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/answers"
 	"granary/internal/gateway/api"
 )
@@ -35,12 +35,12 @@ func newDigests() *digests {
 }
 
 // partFinder finds the part of a file that is to be summarised.
-type partFinder func(e repos.TreeEntry, read content) (offset, length int64, _ error)
+type partFinder func(e trees.TreeEntry, read content) (offset, length int64, _ error)
 
-func wholeFile(e repos.TreeEntry, _ content) (offset, length int64, _ error) { return 0, e.Size, nil }
+func wholeFile(e trees.TreeEntry, _ content) (offset, length int64, _ error) { return 0, e.Size, nil }
 
 // digest returns a file's summary of one kind. If the file is malformed, that is remembered too.
-func digest[T any](d *digests, c Contents, e repos.TreeEntry, kind string, find partFinder, parse func([]byte) (T, error)) (T, error) {
+func digest[T any](d *digests, c Contents, e trees.TreeEntry, kind string, find partFinder, parse func([]byte) (T, error)) (T, error) {
 	var result struct {
 		Value   T
 		Problem string

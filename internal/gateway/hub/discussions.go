@@ -7,7 +7,8 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/discussions"
+	"granary/internal/catalog/repos/threads"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest"
@@ -19,28 +20,28 @@ func (c *call) num() int {
 	return n
 }
 
-func (c *call) discussionJSON(d repos.Discussion) object {
+func (c *call) discussionJSON(d threads.Discussion) object {
 	return object{
 		"num": d.Num, "title": d.Title, "status": d.Status, "isPullRequest": d.Target != "", "author": object{"name": d.Author},
 		"createdAt": api.Time(d.Created), "repo": object{"name": c.repo.Name, "type": c.repo.Type},
 	}
 }
 
-func eventJSON(e repos.Event) object {
+func eventJSON(e threads.Event) object {
 	author := object{"name": e.Author}
 	out := object{"id": objectID(e.Num), "type": e.Type, "author": author, "createdAt": api.Time(e.Created)}
 	switch e.Type {
-	case repos.Commented:
+	case threads.Commented:
 		latest := object{"raw": e.Text, "html": html.EscapeString(e.Text), "author": author, "updatedAt": api.Time(e.Created)}
 		if !e.Edited.IsZero() {
 			latest["updatedAt"] = api.Time(e.Edited)
 		}
 		out["data"] = object{"edited": !e.Edited.IsZero(), "hidden": e.Hidden, "latest": latest, "history": []object{latest}}
-	case repos.StatusChanged:
+	case threads.StatusChanged:
 		out["data"] = object{"status": e.Text}
-	case repos.Retitled:
+	case threads.Retitled:
 		out["data"] = object{"from": e.Was, "to": e.Text}
-	case repos.Pushed:
+	case threads.Pushed:
 		out["data"] = object{"subject": e.Text, "oid": e.Commit.String()}
 	}
 	return out
@@ -49,12 +50,12 @@ func eventJSON(e repos.Event) object {
 func (c *call) discussions() error {
 	query := c.Request.URL.Query()
 	page, _ := strconv.ParseUint(query.Get("p"), 10, 20)
-	q := repos.ListDiscussions{
-		Repo: c.repo.ID, Author: query.Get("author"), Start: int(page) * repos.DiscussionPage,
+	q := threads.ListDiscussions{
+		Repo: c.repo.ID, Author: query.Get("author"), Start: int(page) * threads.DiscussionPage,
 		Pulls: query.Get("type") == "pull_request", NoPulls: query.Get("type") == "discussion",
 	}
 	if status := query.Get("status"); status != "all" {
-		q.Status = repos.DiscussionStatus(status)
+		q.Status = threads.DiscussionStatus(status)
 	}
 	found, err := api.Fresh(c.Lookup, q)
 	if err != nil {
@@ -68,7 +69,7 @@ func (c *call) discussions() error {
 }
 
 func (c *call) discussion() error {
-	t, err := api.Fresh(c.Lookup, repos.GetDiscussion{Repo: c.repo.ID, Num: c.num()})
+	t, err := api.Fresh(c.Lookup, discussions.GetDiscussion{Repo: c.repo.ID, Num: c.num()})
 	if err != nil {
 		return err
 	}
@@ -79,7 +80,7 @@ func (c *call) discussion() error {
 	out["events"] = events
 	if d := t.Discussion; d.Target != "" {
 		changes := object{"base": d.Target}
-		if d.Status == repos.Merged {
+		if d.Status == threads.Merged {
 			changes["mergeCommitId"] = d.Merge.String()
 		}
 		out["changes"], out["filesWithConflicts"] = changes, append([]string{}, t.Conflicts...)
@@ -98,24 +99,24 @@ type openDiscussionRequest struct {
 }
 
 func (c *call) openDiscussion(req openDiscussionRequest) error {
-	d, err := api.Do(c.Lookup, repos.OpenDiscussion{User: c.caller.ID, Repo: c.repo.ID, Title: req.Title, Text: req.Description, Pull: req.PullRequest})
+	d, err := api.Do(c.Lookup, discussions.OpenDiscussion{User: c.caller.ID, Repo: c.repo.ID, Title: req.Title, Text: req.Description, Pull: req.PullRequest})
 	if err != nil {
 		return err
 	}
 	return c.reply(object{"num": d.Num, "pullRequest": req.PullRequest, "url": fmt.Sprint(c.pageOf(c.repo), "/discussions/", d.Num)})
 }
 
-func (c *call) comment() error   { return c.discuss(repos.Commented, "newMessage") }
-func (c *call) retitle() error   { return c.discuss(repos.Retitled, "newTitle") }
-func (c *call) setStatus() error { return c.discuss(repos.StatusChanged, "newStatus") }
+func (c *call) comment() error   { return c.discuss(threads.Commented, "newMessage") }
+func (c *call) retitle() error   { return c.discuss(threads.Retitled, "newTitle") }
+func (c *call) setStatus() error { return c.discuss(threads.StatusChanged, "newStatus") }
 
-func (c *call) discuss(t repos.EventType, field string) error {
+func (c *call) discuss(t threads.EventType, field string) error {
 	var req struct{ Comment, Title, Status string }
 	if err := c.body(&req); err != nil {
 		return err
 	}
-	cmd := repos.Discuss{User: c.caller.ID, Repo: c.repo.ID, Num: c.num(), Type: t, Value: req.Status, Comment: req.Comment}
-	if t == repos.Retitled {
+	cmd := discussions.Discuss{User: c.caller.ID, Repo: c.repo.ID, Num: c.num(), Type: t, Value: req.Status, Comment: req.Comment}
+	if t == threads.Retitled {
 		cmd.Value = req.Title
 	}
 	e, err := api.Do(c.Lookup, cmd)
@@ -127,7 +128,7 @@ func (c *call) discuss(t repos.EventType, field string) error {
 
 func (c *call) editComment(req struct{ Content string }) error {
 	num, _ := strconv.ParseInt(c.Request.PathValue("event"), 16, 32)
-	e, err := api.Do(c.Lookup, repos.EditComment{
+	e, err := api.Do(c.Lookup, discussions.EditComment{
 		User: c.caller.ID, Repo: c.repo.ID, Num: c.num(), Event: int(num), Text: req.Content, Hide: strings.HasSuffix(c.Request.URL.Path, "/hide"),
 	})
 	if err != nil {
@@ -137,7 +138,7 @@ func (c *call) editComment(req struct{ Content string }) error {
 }
 
 func (c *call) merge(req struct{ Comment string }) error {
-	id, err := c.Merge(c.Lookup, repos.Merge{User: c.caller.ID, Repo: c.repo.ID, Num: c.num(), Comment: req.Comment})
+	id, err := c.Merge(c.Lookup, discussions.Merge{User: c.caller.ID, Repo: c.repo.ID, Num: c.num(), Comment: req.Comment})
 	if err != nil {
 		return err
 	}
@@ -145,10 +146,10 @@ func (c *call) merge(req struct{ Comment string }) error {
 }
 
 // Merge merges a pull request, for a request that may write to the repository.
-func (s *Server) Merge(l api.Lookup, cmd repos.Merge) (gitobj.Oid, error) {
+func (s *Server) Merge(l api.Lookup, cmd discussions.Merge) (gitobj.Oid, error) {
 	c := &call{Server: s, Lookup: l}
 	c.caller.ID, c.repo.ID = cmd.User, cmd.Repo
-	t, err := api.Fresh(l, repos.GetDiscussion{Repo: cmd.Repo, Num: cmd.Num})
+	t, err := api.Fresh(l, discussions.GetDiscussion{Repo: cmd.Repo, Num: cmd.Num})
 	if err != nil {
 		return gitobj.Oid{}, err
 	}

@@ -5,6 +5,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/gateway/api"
 )
 
@@ -21,14 +22,14 @@ func (c *call) duplicate(req duplicateRequest) error {
 	if err != nil {
 		return err
 	}
-	id, err := api.Do(c.Lookup, repos.BeginDuplicate{User: c.caller.ID, Source: c.repo.ID, Name: req.Repository, Private: private})
+	id, err := api.Do(c.Lookup, lifecycle.BeginDuplicate{User: c.caller.ID, Source: c.repo.ID, Name: req.Repository, Private: private})
 	if err == nil {
 		var repo repos.Repo
 		if repo, err = c.finishCopy(id); err == nil {
 			return c.created(repo, nil)
 		}
 		if c.Cluster.Version() >= catalog.V2 {
-			api.Abandon(c.Lookup, repos.AbandonDuplicate{User: c.caller.ID, Repo: id})
+			api.Abandon(c.Lookup, lifecycle.AbandonDuplicate{User: c.caller.ID, Repo: id})
 		}
 	}
 	return c.created(repos.Repo{Type: c.kind, Name: req.Repository}, c.explainRefusal(req.visibility, c.kind, req.Repository, err))
@@ -38,7 +39,7 @@ func (c *call) duplicate(req duplicateRequest) error {
 func (c *call) finishCopy(id catalog.RepoID) (repos.Repo, error) {
 	var lastWeak catalog.SHA256
 	for tries := 0; ; {
-		step, err := api.Do(c.Lookup, repos.ContinueDuplicate{User: c.caller.ID, Repo: id})
+		step, err := api.Do(c.Lookup, lifecycle.ContinueDuplicate{User: c.caller.ID, Repo: id})
 		if err != nil || step.Done {
 			return step.Repo, err
 		}

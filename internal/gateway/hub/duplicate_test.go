@@ -9,7 +9,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/catalog/storage"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/upload"
@@ -46,7 +46,7 @@ func TestAFailedDuplicateHoldsNothing(t *testing.T) {
 	}))
 	r.want(503, "ann", "POST "+model+"/duplicate", `{"repository":"ann/copy"}`)
 
-	for ingesttest.Do(r.Rig, repos.Release{}) {
+	for ingesttest.Do(r.Rig, lifecycle.Release{}) {
 	}
 	if held := ingesttest.Get(r.Rig, catalog.GetMeta{}).LogicalBytes; held != 11_000 {
 		t.Errorf("%d bytes are committed, and the source has 11,000", held)

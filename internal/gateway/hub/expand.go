@@ -7,7 +7,8 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/revisions"
 	"granary/internal/gateway/api"
 )
 
@@ -58,7 +59,7 @@ func (c *call) checkExpand() error {
 func (c *call) wantsConfig() bool { return c.flag("config") || c.expanded("config") }
 
 // expand fills in the fields that the caller asked for. One that the revision lacks stays empty.
-func (c *call) expand(out *expansions, repo catalog.RepoID, at repos.Commit) (err error) {
+func (c *call) expand(out *expansions, repo catalog.RepoID, at revisions.Commit) (err error) {
 	if err := c.checkExpand(); err != nil {
 		return err
 	}
@@ -70,7 +71,7 @@ func (c *call) expand(out *expansions, repo catalog.RepoID, at repos.Commit) (er
 		out.Providers = []string{}
 	}
 	if c.expanded("mainSize") {
-		main, err := api.Fresh(c.Lookup, repos.Resolve{Repo: repo})
+		main, err := api.Fresh(c.Lookup, revisions.Resolve{Repo: repo})
 		if err != nil {
 			return err
 		}
@@ -78,7 +79,7 @@ func (c *call) expand(out *expansions, repo catalog.RepoID, at repos.Commit) (er
 	}
 	if at.Card.Data != (catalog.SHA256{}) && slices.ContainsFunc(cardFields, c.expanded) {
 		var card map[string]json.RawMessage
-		data, err := api.Forever(c.Lookup, repos.GetBlob{Repo: repo, SHA256: at.Card.Data})
+		data, err := api.Forever(c.Lookup, browsing.GetBlob{Repo: repo, SHA256: at.Card.Data})
 		if err = cmp.Or(err, json.Unmarshal(data, &card)); err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/committing"
 	"granary/internal/gateway/api"
 )
 
@@ -63,7 +64,7 @@ func firstCommit(t repos.RepoType, fileList []firstFile, license string) ([]byte
 // commitFirst commits a body from firstCommit to a repository that has just been created.
 func (c *call) commitFirst(repo repos.Repo, lines []byte) error {
 	c.repo = repo
-	body := c.newCommitBody(repos.MakeCommit{User: c.caller.ID, Repo: repo.ID})
+	body := c.newCommitBody(committing.MakeCommit{User: c.caller.ID, Repo: repo.ID})
 	err := body.read(bytes.NewReader(lines))
 	if err == nil {
 		_, err = withFiles(c, body.cmd, body.sums())

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"testing"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitrules"
 	"granary/internal/must"
 )
@@ -36,7 +36,7 @@ var ruleWords = []string{"a", "b", "/", "*", "**", "?", "[", "]", "[!", "-", `\`
 // pathsOf lists the valid paths among the lines, and some that short patterns tell apart.
 func pathsOf(lines string) []string {
 	paths := strings.Split(spell(lines, "a", "b", "/", "é", "\n", " ", "]", ".")+"\na\nb\nab\na/b\nb/a/b\né\naé\n-\n]\n[\n\\\na b\na.bin", "\n")
-	return slices.DeleteFunc(paths, func(path string) bool { return repos.CheckPath(path) != nil || path[0] == ':' })
+	return slices.DeleteFunc(paths, func(path string) bool { return trees.CheckPath(path) != nil || path[0] == ':' })
 }
 
 // gitsDisagree matches two stars that follow a name, which releases of git read differently.
@@ -80,7 +80,7 @@ func FuzzCheckoutFiltersEveryLargeFile(f *testing.F) {
 		}
 		_, git := newGit(t)
 		filters := func(text string) []string {
-			git("", "update-index", "--add", "--cacheinfo", "100644", strings.TrimSpace(git(text, "hash-object", "-w", "--stdin")), repos.AttributesPath)
+			git("", "update-index", "--add", "--cacheinfo", "100644", strings.TrimSpace(git(text, "hash-object", "-w", "--stdin")), trees.AttributesPath)
 			return strings.Split(git(strings.Join(paths, "\x00"), "check-attr", "--cached", "-z", "--stdin", "filter"), "\x00")
 		}
 		free := func(int) error { return nil }

@@ -14,6 +14,9 @@ import (
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/gitfetch"
@@ -43,14 +46,14 @@ func (c *call) gitRefs() error {
 	if c.Request.URL.Query().Get("service") != gitfetch.Service {
 		return c.gitPush()
 	}
-	refs, err := api.Fresh(c.Lookup, repos.ListRefs{Repo: c.repo.ID})
+	refs, err := api.Fresh(c.Lookup, revisions.ListRefs{Repo: c.repo.ID})
 	if err != nil {
 		return err
 	}
 	c.w.Header().Set("Content-Type", "application/x-"+gitfetch.Service+"-advertisement")
 	c.w.Header().Set("Cache-Control", "private, no-cache")
 	hidden := HiddenBranches(refs) // `git clone --branch` would prefer them to the tags
-	refs = slices.DeleteFunc(slices.Clone(refs), func(ref repos.Ref) bool { return hidden[ref.Name] })
+	refs = slices.DeleteFunc(slices.Clone(refs), func(ref revisions.Ref) bool { return hidden[ref.Name] })
 	_ = gitfetch.Advertise(c.w, refs) // it fails only if the client has left
 	return nil
 }
@@ -93,24 +96,24 @@ func uncharged[R any](r gitRepo, via func(context.Context, *remote.Client, catal
 	return via(ctx, r.Cluster, q)
 }
 
-func (r gitRepo) Resolve(rev string) (repos.Commit, error) {
-	return api.Fresh(r.Lookup, repos.Resolve{Repo: r.Repo, Rev: rev})
+func (r gitRepo) Resolve(rev string) (revisions.Commit, error) {
+	return api.Fresh(r.Lookup, revisions.Resolve{Repo: r.Repo, Rev: rev})
 }
 
 // History is not cached for ever, since a client must not be promised a commit that has been squashed away.
-func (r gitRepo) History(from gitobj.Oid) ([]repos.Commit, error) {
-	return uncharged(r, remote.Read[[]repos.Commit], repos.History{Repo: r.Repo, From: from, Limit: 200})
+func (r gitRepo) History(from gitobj.Oid) ([]revisions.Commit, error) {
+	return uncharged(r, remote.Read[[]revisions.Commit], browsing.History{Repo: r.Repo, From: from, Limit: 200})
 }
 
-func (r gitRepo) List(root repos.PageID, folder, after string) (repos.Listing, error) {
-	return uncharged(r, remote.Forever[repos.Listing], repos.ListTree{Repo: r.Repo, Root: root, Path: folder, After: after, Limit: 2000})
+func (r gitRepo) List(root trees.PageID, folder, after string) (browsing.Listing, error) {
+	return uncharged(r, remote.Forever[browsing.Listing], browsing.ListTree{Repo: r.Repo, Root: root, Path: folder, After: after, Limit: 2000})
 }
 
-func (r gitRepo) Stat(root repos.PageID, path string) (repos.TreeEntry, error) {
-	return uncharged(r, remote.Forever[repos.TreeEntry], repos.Stat{Repo: r.Repo, Root: root, Path: path})
+func (r gitRepo) Stat(root trees.PageID, path string) (trees.TreeEntry, error) {
+	return uncharged(r, remote.Forever[trees.TreeEntry], browsing.Stat{Repo: r.Repo, Root: root, Path: path})
 }
 
-func (r gitRepo) Send(w io.Writer, file repos.TreeEntry) error {
+func (r gitRepo) Send(w io.Writer, file trees.TreeEntry) error {
 	send, err := r.open(file)
 	if err != nil {
 		return err

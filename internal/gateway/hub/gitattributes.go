@@ -6,7 +6,8 @@ import (
 	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitrules"
 	"granary/internal/gateway/memory"
 )
@@ -28,9 +29,9 @@ func matches(ctx context.Context, rules *gitrules.Set, path string, folder bool)
 const readRulesWithin = 3 * time.Second
 
 // readAttributes reads the start of a .gitattributes. A push must not depend on the hosts, nor on a file that it may be meant to replace.
-func (c *call) readAttributes(e repos.TreeEntry) (text string, ok bool) {
+func (c *call) readAttributes(e trees.TreeEntry) (text string, ok bool) {
 	contents := c.contents()
-	if e.Kind != repos.Inline {
+	if e.Kind != trees.Inline {
 		ctx, cancel := context.WithTimeout(c.Request.Context(), readRulesWithin)
 		defer cancel()
 		contents.Request = c.Request.WithContext(ctx)
@@ -40,8 +41,8 @@ func (c *call) readAttributes(e repos.TreeEntry) (text string, ok bool) {
 }
 
 // lfsRulesAt reads a revision's rules. The default rules apply if .gitattributes is absent or cannot be read, and rules past the limits are left out.
-func (c *call) lfsRulesAt(at repos.Commit) (*gitrules.Set, error) {
-	e, err := c.contents().Stat(at, repos.AttributesPath)
+func (c *call) lfsRulesAt(at revisions.Commit) (*gitrules.Set, error) {
+	e, err := c.contents().Stat(at, trees.AttributesPath)
 	if err != nil || !e.IsFile() {
 		return gitrules.DefaultRules, err
 	}
@@ -59,11 +60,11 @@ func (c *call) lfsRulesAt(at repos.Commit) (*gitrules.Set, error) {
 func (c *call) addsRules() bool { return c.Cluster.Version() >= catalog.V2 && !c.flag("verbatim") }
 
 // storedAttributes is for MakeCommit.StoredAttributes. If the file cannot be read now, a later commit adds the rules.
-func (c *call) storedAttributes(head repos.Commit) []byte {
+func (c *call) storedAttributes(head revisions.Commit) []byte {
 	if head.Covered {
 		return nil
 	}
-	if e, err := c.contents().Stat(head, repos.AttributesPath); err == nil && e.Kind == repos.Stored && e.Size <= gitrules.MaxFile {
+	if e, err := c.contents().Stat(head, trees.AttributesPath); err == nil && e.Kind == trees.Stored && e.Size <= gitrules.MaxFile {
 		if text, ok := c.readAttributes(e); ok {
 			return []byte(text)
 		}

@@ -9,7 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 	"granary/internal/format/gitrules"
 	"granary/internal/gateway/ingest/ingesttest"
@@ -30,7 +31,7 @@ func TestLFSRulesAgreeWithGit(t *testing.T) {
 		for i := range paths {
 			paths[i] = some(4, "/", "a", "b", "c", "ab", "a.bin", "[x]", "a b", "#a")
 		}
-		must.Do(os.WriteFile(filepath.Join(dir, repos.AttributesPath), []byte(text), 0o600))
+		must.Do(os.WriteFile(filepath.Join(dir, trees.AttributesPath), []byte(text), 0o600))
 		answers := strings.Split(git(strings.Join(paths, "\x00"), "check-attr", "-z", "--stdin", "filter"), "\x00")
 		rules := gitrules.Compile(gitrules.LFSRules(text))
 		for i, path := range paths {
@@ -53,9 +54,9 @@ func TestPreuploadFollowsTheCommittedRules(t *testing.T) {
 		}
 	}
 	want(map[string]string{"a/w.bin": "lfs", "a.csv": "regular"}) // as in a repository from before version 2, there is no file
-	r.commit(file(repos.AttributesPath, []byte("* filter=lfs\n*.bin -filter\n")))
+	r.commit(file(trees.AttributesPath, []byte("* filter=lfs\n*.bin -filter\n")))
 	want(map[string]string{"a/w.bin": "regular", "a.csv": "lfs", "README.md": "regular", ".gitattributes": "regular", "a/.gitattributes": "regular"})
-	r.commit(file(repos.AttributesPath, []byte("*.csv filter=lfs\n"+strings.Repeat("# more than the hub reads\n", gitrules.MaxFile/10))))
+	r.commit(file(trees.AttributesPath, []byte("*.csv filter=lfs\n"+strings.Repeat("# more than the hub reads\n", gitrules.MaxFile/10))))
 	want(map[string]string{"a.csv": "lfs", "a.txt": "regular"})
 	r.hub.Reader = failing{r.Reader, 0}
 	want(map[string]string{"a/w.bin": "lfs", "a.csv": "regular"})
@@ -93,7 +94,7 @@ func TestGitReadsAddedRulesAsMeant(t *testing.T) {
 		if again := must.Get(gitrules.Cover(text, large, func(int) error { return nil })); again != text || len(text) > 80<<10 || gitrules.WithoutAdded(text) != own+"\n" {
 			t.Fatalf("%v: the rules have %d bytes, and then %d", shape, len(text), len(again))
 		}
-		must.Do(os.WriteFile(filepath.Join(dir, repos.AttributesPath), []byte(text), 0o600))
+		must.Do(os.WriteFile(filepath.Join(dir, trees.AttributesPath), []byte(text), 0o600))
 		paths := append(others, large...)
 		answers := strings.Split(git(strings.Join(paths, "\x00"), "check-attr", "-z", "--stdin", "filter"), "\x00")
 		for i, path := range paths {
@@ -108,8 +109,8 @@ func TestACommitReadsRulesFromBundles(t *testing.T) {
 	r := newRig(t)
 	own := []byte(strings.Repeat("# as the first release stored it\n", 200))
 	infos := must.Get(r.Store.PutBytes(t.Context(), r.ann, own, []byte("weights")))
-	ingesttest.Do(r.Rig, repos.MakeCommit{User: r.ann.User, Repo: r.ann.Repo, Summary: "old", Changes: []repos.Change{
-		{Path: repos.AttributesPath, Kind: repos.Stored, SHA256: infos[0].SHA256, Oid: gitobj.BlobOid(own)}}})
+	ingesttest.Do(r.Rig, committing.MakeCommit{User: r.ann.User, Repo: r.ann.Repo, Summary: "old", Changes: []trees.Change{
+		{Path: trees.AttributesPath, Kind: trees.Stored, SHA256: infos[0].SHA256, Oid: gitobj.BlobOid(own)}}})
 	r.commit(line("lfsFile", object{"path": "w.dat", "oid": infos[1].SHA256.String()}))
 	if got := r.want(200, "ann", "GET /ann/model/resolve/main/.gitattributes", "").body; !strings.HasPrefix(got, string(own)+"/w.dat ") {
 		t.Errorf("the rules are %q", got)

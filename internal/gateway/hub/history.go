@@ -10,31 +10,39 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/branching"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/largefiles"
+	"granary/internal/catalog/repos/purging"
+	"granary/internal/catalog/repos/refnames"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trash"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 )
 
 // RefsUnder returns the refs whose names have the prefix, with that taken off.
-func RefsUnder(refs []repos.Ref, prefix string) (out []repos.Ref) {
+func RefsUnder(refs []revisions.Ref, prefix string) (out []revisions.Ref) {
 	for _, ref := range refs {
 		if name, ok := strings.CutPrefix(ref.Name, prefix); ok {
-			out = append(out, repos.Ref{Name: name, Commit: ref.Commit})
+			out = append(out, revisions.Ref{Name: name, Commit: ref.Commit})
 		}
 	}
 	return out
 }
 
 // HiddenBranches has the full name of any branch whose short name means a tag.
-func HiddenBranches(refs []repos.Ref) map[string]bool {
+func HiddenBranches(refs []revisions.Ref) map[string]bool {
 	hidden := map[string]bool{}
-	for _, tag := range RefsUnder(refs, repos.TagPrefix) {
-		hidden[repos.BranchPrefix+tag.Name] = true
+	for _, tag := range RefsUnder(refs, refnames.TagPrefix) {
+		hidden[refnames.BranchPrefix+tag.Name] = true
 	}
 	return hidden
 }
 
 func (c *call) refs() error {
-	refs, err := api.Fresh(c.Lookup, repos.ListRefs{Repo: c.repo.ID})
+	refs, err := api.Fresh(c.Lookup, revisions.ListRefs{Repo: c.repo.ID})
 	if err != nil {
 		return err
 	}
@@ -45,9 +53,9 @@ func (c *call) refs() error {
 		}
 		return out
 	}
-	out := object{"branches": under(repos.BranchPrefix), "tags": under(repos.TagPrefix), "converts": []object{}}
+	out := object{"branches": under(refnames.BranchPrefix), "tags": under(refnames.TagPrefix), "converts": []object{}}
 	if c.flag("include_prs") {
-		out["pullRequests"] = under(repos.PullPrefix)
+		out["pullRequests"] = under(refnames.PullPrefix)
 	}
 	return c.reply(out)
 }
@@ -61,18 +69,18 @@ type createBranchRequest struct {
 
 func (c *call) createBranch(req createBranchRequest) error {
 	if req.EmptyBranch || req.Overwrite || req.ExpectedCommit != "" {
-		return finish(c, repos.SetBranch{
+		return finish(c, branching.SetBranch{
 			User: c.caller.ID, Repo: c.repo.ID, Name: c.rev(), From: req.StartingPoint, Empty: req.EmptyBranch, Overwrite: req.Overwrite,
 			Expected: req.ExpectedCommit,
 		})
 	}
-	return finish(c, repos.CreateRef{User: c.caller.ID, Repo: c.repo.ID, Name: c.rev(), From: req.StartingPoint})
+	return finish(c, branching.CreateRef{User: c.caller.ID, Repo: c.repo.ID, Name: c.rev(), From: req.StartingPoint})
 }
 
 func (c *call) createTag(req struct{ Tag, Message string }) error {
 	repo := c.repo
 	err := untilCurrent(func() (err error) {
-		cmd := repos.CreateRef{User: c.caller.ID, Repo: repo.ID, Tag: true, Name: req.Tag, From: c.rev(), Message: req.Message}
+		cmd := branching.CreateRef{User: c.caller.ID, Repo: repo.ID, Tag: true, Name: req.Tag, From: c.rev(), Message: req.Message}
 		if repo.Purges > 0 && c.Cluster.Version() >= catalog.V2 {
 			cmd.Purges = repo.Purges
 			cmd.From, err = c.wholeRevision()
@@ -98,11 +106,11 @@ func (c *call) createTag(req struct{ Tag, Message string }) error {
 // wholeRevision returns the id of the commit that the URL names. It refuses a commit that has a
 // purged file.
 func (c *call) wholeRevision() (string, error) {
-	at, err := api.Read(c.Lookup, repos.Resolve{Repo: c.repo.ID, Rev: c.rev()})
+	at, err := api.Read(c.Lookup, revisions.Resolve{Repo: c.repo.ID, Rev: c.rev()})
 	if err != nil {
 		return "", err
 	}
-	return at.ID.String(), c.walkPages([]repos.PageID{at.Root}, true, func(_ repos.PageID, purged repos.PageContents) error {
+	return at.ID.String(), c.walkPages([]trees.PageID{at.Root}, true, func(_ trees.PageID, purged purging.PageContents) error {
 		if len(purged.Files) == 0 {
 			return nil
 		}
@@ -113,11 +121,11 @@ func (c *call) wholeRevision() (string, error) {
 }
 
 func (c *call) deleteBranch() error {
-	return finish(c, repos.DeleteRef{User: c.caller.ID, Repo: c.repo.ID, Name: c.rev()})
+	return finish(c, branching.DeleteRef{User: c.caller.ID, Repo: c.repo.ID, Name: c.rev()})
 }
 
 func (c *call) deleteTag() error {
-	return finish(c, repos.DeleteRef{User: c.caller.ID, Repo: c.repo.ID, Tag: true, Name: c.rev()})
+	return finish(c, branching.DeleteRef{User: c.caller.ID, Repo: c.repo.ID, Tag: true, Name: c.rev()})
 }
 
 // commits lists a revision's history. The link to the next page names the next commit as its
@@ -127,7 +135,7 @@ func (c *call) commits() error {
 	if err != nil {
 		return err
 	}
-	page, err := api.Forever(c.Lookup, repos.History{Repo: c.repo.ID, From: at.ID, Limit: c.limit(repos.MaxCommitPage)})
+	page, err := api.Forever(c.Lookup, browsing.History{Repo: c.repo.ID, From: at.ID, Limit: c.limit(browsing.MaxCommitPage)})
 	if err != nil {
 		return err
 	}
@@ -150,10 +158,10 @@ func (c *call) commits() error {
 }
 
 func (c *call) squash(req struct{ Message string }) error {
-	id, err := api.Do(c.Lookup, repos.Squash{User: c.caller.ID, Repo: c.repo.ID, Branch: c.rev(), Summary: cmp.Or(req.Message, "Squash "+c.rev())})
-	var freed repos.Freed
-	for step := (repos.Reclaimed{More: true}); err == nil && step.More; freed.Add(step.Freed) {
-		step, err = api.Do(c.Lookup, repos.Reclaim{User: c.caller.ID, Repo: c.repo.ID})
+	id, err := api.Do(c.Lookup, branching.Squash{User: c.caller.ID, Repo: c.repo.ID, Branch: c.rev(), Summary: cmp.Or(req.Message, "Squash "+c.rev())})
+	var freed largefiles.Freed
+	for step := (trash.Reclaimed{More: true}); err == nil && step.More; freed.Add(step.Freed) {
+		step, err = api.Do(c.Lookup, trash.Reclaim{User: c.caller.ID, Repo: c.repo.ID})
 	}
 	if err != nil {
 		return err

@@ -10,6 +10,10 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/largefiles"
+	"granary/internal/catalog/repos/purging"
+	"granary/internal/catalog/repos/refnames"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/memory"
@@ -18,7 +22,7 @@ import (
 // A ref holds a file if its newest commit has it. Older commits do not count, since a purge is
 // meant to take files out of history, unless the branch is protected. An open pull request holds only the files that it puts
 // at a path, because merging it does not need the others, and any reader can open one.
-// repos.PurgeChecked confirms that what is read here is still true.
+// purging.PurgeChecked confirms that what is read here is still true.
 
 // holders lists the refs that hold one large file.
 type holders struct {
@@ -43,18 +47,18 @@ type holderReport struct {
 }
 
 // A headReader is api.Read, or api.Fresh if the state at the request's arrival is new enough.
-type headReader func(api.Lookup, catalog.Query[repos.Heads]) (repos.Heads, error)
+type headReader func(api.Lookup, catalog.Query[purging.Heads]) (purging.Heads, error)
 
 // findHolders finds the refs that hold each file. It reads each page of a tree once, however many
 // refs share it.
-func (c *call) findHolders(read headReader, files []repos.LargeFile) (holderReport, error) {
+func (c *call) findHolders(read headReader, files []largefiles.LargeFile) (holderReport, error) {
 	heads, asOf, err := c.heads(read)
 	if err != nil {
 		return holderReport{}, err
 	}
 	out := holderReport{asOf, make([]holders, len(files)), map[string]bool{}}
-	var roots []repos.PageID
-	histories := map[string][]repos.PageID{}
+	var roots []trees.PageID
+	histories := map[string][]trees.PageID{}
 	for _, head := range heads {
 		if histories[head.Ref], err = c.historyRoots(head.Protected); err != nil {
 			return holderReport{}, err
@@ -78,7 +82,7 @@ func (c *call) findHolders(read headReader, files []repos.LargeFile) (holderRepo
 			if len(h.refs) < maxHoldersNamed {
 				h.refs = append(h.refs, head.Ref)
 			}
-			if head.Ref != files[i].Ref || !strings.HasPrefix(head.Ref, repos.BranchPrefix) {
+			if head.Ref != files[i].Ref || !strings.HasPrefix(head.Ref, refnames.BranchPrefix) {
 				h.protector = cmp.Or(h.protector, head.Ref)
 			} else if h.protector == "" && held.Bit(len(files)+i) == 1 {
 				h.protector, h.asRegular = head.Ref, true
@@ -103,11 +107,11 @@ func (c *call) findHolders(read headReader, files []repos.LargeFile) (holderRepo
 }
 
 // historyRoots lists the trees of a commit and its ancestors, or none for the zero id.
-func (c *call) historyRoots(from gitobj.Oid) (roots []repos.PageID, _ error) {
+func (c *call) historyRoots(from gitobj.Oid) (roots []trees.PageID, _ error) {
 	for from != (gitobj.Oid{}) {
-		page, err := api.Forever(c.Lookup, repos.HistoryRoots{Repo: c.repo.ID, From: from})
+		page, err := api.Forever(c.Lookup, purging.HistoryRoots{Repo: c.repo.ID, From: from})
 		if err == nil {
-			err = memory.Use(c.Request.Context(), int64(len(page.Roots))*4*int64(len(repos.PageID{})))
+			err = memory.Use(c.Request.Context(), int64(len(page.Roots))*4*int64(len(trees.PageID{})))
 		}
 		if err != nil {
 			return nil, staleIfRemoved(err)
@@ -118,14 +122,14 @@ func (c *call) historyRoots(from gitobj.Oid) (roots []repos.PageID, _ error) {
 }
 
 // heldBy says which of the files a ref holds, in the bits of filesBelow.
-func (c *call) heldBy(head repos.Head, files []repos.LargeFile, below func(repos.PageID) *big.Int) (*big.Int, error) {
+func (c *call) heldBy(head purging.Head, files []largefiles.LargeFile, below func(trees.PageID) *big.Int) (*big.Int, error) {
 	has := below(head.Root)
 	held := new(big.Int).AndNot(has, below(head.Base))
 	if held.Cmp(has) == 0 {
 		return held, nil
 	}
 	// A pull request may have renamed or copied a file that it started with.
-	added, err := api.Forever(c.Lookup, repos.AddedFiles{Repo: c.repo.ID, Base: head.Base, Root: head.Root})
+	added, err := api.Forever(c.Lookup, purging.AddedFiles{Repo: c.repo.ID, Base: head.Base, Root: head.Root})
 	if catalog.CodeOf(err) == catalog.TooLarge {
 		return has, nil
 	}
@@ -143,7 +147,7 @@ func (c *call) heldBy(head repos.Head, files []repos.LargeFile, below func(repos
 
 // staleIfRemoved makes a check start again if a revision has gone while it was being read.
 func staleIfRemoved(err error) error {
-	if catalog.CodeOf(err) == repos.RevisionNotFound {
+	if catalog.CodeOf(err) == trees.RevisionNotFound {
 		return catalog.Refuse(repos.StaleCheck, "a revision was removed while it was being read")
 	}
 	return err
@@ -151,8 +155,8 @@ func staleIfRemoved(err error) error {
 
 // heads lists tags, then branches, then open pull requests. It also returns the catalog's LastCommand
 // when the listing began.
-func (c *call) heads(read headReader) (all []repos.Head, asOf uint64, _ error) {
-	for q, more := (repos.ListHeads{Repo: c.repo.ID}), true; more; {
+func (c *call) heads(read headReader) (all []purging.Head, asOf uint64, _ error) {
+	for q, more := (purging.ListHeads{Repo: c.repo.ID}), true; more; {
 		page, err := read(c.Lookup, q)
 		if err != nil {
 			return nil, 0, err
@@ -161,7 +165,7 @@ func (c *call) heads(read headReader) (all []repos.Head, asOf uint64, _ error) {
 		q.From, more = page.Next, page.Next != ""
 	}
 	// By name, the tags come last.
-	if i := slices.IndexFunc(all, func(h repos.Head) bool { return strings.HasPrefix(h.Ref, repos.TagPrefix) }); i >= 0 {
+	if i := slices.IndexFunc(all, func(h purging.Head) bool { return strings.HasPrefix(h.Ref, refnames.TagPrefix) }); i >= 0 {
 		all = slices.Concat(all[i:], all[:i])
 	}
 	return all, asOf, nil
@@ -169,16 +173,16 @@ func (c *call) heads(read headReader) (all []repos.Head, asOf uint64, _ error) {
 
 // filesBelow returns a function that says which of the files the tree under one of the roots has.
 // Bit i stands for files[i], and bit len(files)+i for a regular file with its bytes.
-func (c *call) filesBelow(roots []repos.PageID, files []repos.LargeFile) (func(repos.PageID) *big.Int, error) {
+func (c *call) filesBelow(roots []trees.PageID, files []largefiles.LargeFile) (func(trees.PageID) *big.Int, error) {
 	type page struct {
 		files    big.Int
-		children []repos.PageID // those that are not yet counted in files
+		children []trees.PageID // those that are not yet counted in files
 	}
-	bits, pages := map[catalog.SHA256]int{}, map[repos.PageID]*page{}
+	bits, pages := map[catalog.SHA256]int{}, map[trees.PageID]*page{}
 	for i, f := range files {
 		bits[f.SHA256] = i
 	}
-	err := c.walkPages(roots, false, func(id repos.PageID, contents repos.PageContents) error {
+	err := c.walkPages(roots, false, func(id trees.PageID, contents purging.PageContents) error {
 		p := &page{children: contents.Pages}
 		for _, sum := range contents.Files {
 			if bit, wanted := bits[sum]; wanted {
@@ -193,8 +197,8 @@ func (c *call) filesBelow(roots []repos.PageID, files []repos.LargeFile) (func(r
 		pages[id] = p
 		return nil
 	})
-	var below func(repos.PageID) *big.Int
-	below = func(id repos.PageID) *big.Int {
+	var below func(trees.PageID) *big.Int
+	below = func(id trees.PageID) *big.Int {
 		p := pages[id]
 		for _, child := range p.children {
 			p.files.Or(&p.files, below(child))
@@ -206,14 +210,14 @@ func (c *call) filesBelow(roots []repos.PageID, files []repos.LargeFile) (func(r
 }
 
 // walkPages visits every page of some trees once.
-func (c *call) walkPages(roots []repos.PageID, onlyPurged bool, visit func(repos.PageID, repos.PageContents) error) error {
-	read := api.Forever[[]repos.PageContents]
+func (c *call) walkPages(roots []trees.PageID, onlyPurged bool, visit func(trees.PageID, purging.PageContents) error) error {
+	read := api.Forever[[]purging.PageContents]
 	if onlyPurged {
 		read = api.Read
 	}
-	var queue []repos.PageID
-	seen := map[repos.PageID]bool{}
-	add := func(ids []repos.PageID) {
+	var queue []trees.PageID
+	seen := map[trees.PageID]bool{}
+	add := func(ids []trees.PageID) {
 		for _, id := range ids {
 			if !seen[id] {
 				queue, seen[id] = append(queue, id), true
@@ -228,9 +232,9 @@ func (c *call) walkPages(roots []repos.PageID, onlyPurged bool, visit func(repos
 			return err
 		}
 		charged += more
-		batch := queue[:min(len(queue), repos.MaxPageBatch)]
+		batch := queue[:min(len(queue), purging.MaxPageBatch)]
 		queue = queue[len(batch):]
-		found, err := read(c.Lookup, repos.ReadPages{Repo: c.repo.ID, Pages: batch, OnlyPurged: onlyPurged})
+		found, err := read(c.Lookup, purging.ReadPages{Repo: c.repo.ID, Pages: batch, OnlyPurged: onlyPurged})
 		if err != nil {
 			return staleIfRemoved(err)
 		}
@@ -257,20 +261,20 @@ func untilCurrent(checkAndDo func() error) error {
 }
 
 // refusePurge says what protects a file, and what the user can do about it.
-func refusePurge(f repos.LargeFile, h holders) error {
+func refusePurge(f largefiles.LargeFile, h holders) error {
 	protector := h.protector
 	why := fmt.Sprintf("the open pull request %s adds it. Close or merge that first", protector)
 	if h.byPattern {
 		why = fmt.Sprintf("the protected branch %s has it in its history. Ask an admin to lift the protection", shortRef(protector))
 	} else if h.asRegular {
 		why = "a regular file has, or had, the same bytes. Delete both files and squash the history"
-	} else if tag, ok := strings.CutPrefix(protector, repos.TagPrefix); ok {
+	} else if tag, ok := strings.CutPrefix(protector, refnames.TagPrefix); ok {
 		why = fmt.Sprintf("the tag %s has it. Delete the tag first", tag)
-	} else if branch, ok := strings.CutPrefix(protector, repos.BranchPrefix); ok {
+	} else if branch, ok := strings.CutPrefix(protector, refnames.BranchPrefix); ok {
 		why = fmt.Sprintf("it was pushed to %s, and the branch %s has it. Delete it from that branch first", shortRef(f.Ref), branch)
 	}
 	return api.Errorf(http.StatusConflict, "%s (SHA-256 %s) cannot be deleted: %s, or leave out the files that list_lfs_files gives as protected", f.Path, f.SHA256, why)
 }
 
 // shortRef gives a branch by its name alone, and other refs in full.
-func shortRef(ref string) string { return strings.TrimPrefix(ref, repos.BranchPrefix) }
+func shortRef(ref string) string { return strings.TrimPrefix(ref, refnames.BranchPrefix) }

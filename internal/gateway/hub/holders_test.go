@@ -10,7 +10,12 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/branching"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/largefiles"
+	"granary/internal/catalog/repos/purging"
+	"granary/internal/catalog/repos/refnames"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/must"
 )
@@ -73,7 +78,7 @@ func TestOtherRefsProtectAFileFromAPurge(t *testing.T) {
 			}
 			r.want(200, "ann", purgeRequest, deletions(true, older, newest, older))
 			r.want(404, "ann", "GET /ann/model/resolve/main/deep/w.bin", "")
-			r.want(200, "ann", "GET /ann/model/resolve/"+strings.TrimPrefix(ref, repos.TagPrefix)+"/deep/w.bin", "")
+			r.want(200, "ann", "GET /ann/model/resolve/"+strings.TrimPrefix(ref, refnames.TagPrefix)+"/deep/w.bin", "")
 			r.want(200, "ann", steps.release, "")
 			r.want(200, "ann", purgeRequest, deletions(true, held))
 		})
@@ -106,12 +111,12 @@ func TestWeightsThatABranchGoesBackToAreItsNewest(t *testing.T) {
 		r.put("main", "w.bin", sum)
 	}
 	r.put("main", "worst.bin", bad) // a copy is not new
-	files := ingesttest.Get(r.Rig, repos.GetLargeFiles{Repo: r.ann.Repo, SHA256s: []catalog.SHA256{good, bad}})
+	files := ingesttest.Get(r.Rig, largefiles.GetLargeFiles{Repo: r.ann.Repo, SHA256s: []catalog.SHA256{good, bad}})
 	if !files[0].Pushed.After(files[1].Pushed) {
 		t.Errorf("the present weights date from %v, and those before them from %v", files[0].Pushed, files[1].Pushed)
 	}
 	r.put("main", "w.bin", good)
-	if again := ingesttest.Get(r.Rig, repos.GetLargeFiles{Repo: r.ann.Repo, SHA256s: []catalog.SHA256{good}}); !again[0].Pushed.Equal(files[0].Pushed) {
+	if again := ingesttest.Get(r.Rig, largefiles.GetLargeFiles{Repo: r.ann.Repo, SHA256s: []catalog.SHA256{good}}); !again[0].Pushed.Equal(files[0].Pushed) {
 		t.Error("sending an unchanged file again changed its date")
 	}
 }
@@ -154,10 +159,10 @@ func TestATagIsFoundAmongManyRefsAndPages(t *testing.T) {
 	r := newRig(t)
 	sum := r.upload("weights")
 	for i := range 1100 { // more than one answer lists
-		ingesttest.Do(r.Rig, repos.CreateRef{User: r.ann.User, Repo: r.ann.Repo, Name: fmt.Sprint("run-", i)})
+		ingesttest.Do(r.Rig, branching.CreateRef{User: r.ann.User, Repo: r.ann.Repo, Name: fmt.Sprint("run-", i)})
 	}
 	var lines []string
-	for i := range 3 * repos.MaxPageBatch {
+	for i := range 3 * purging.MaxPageBatch {
 		lines = append(lines, file(fmt.Sprintf("logs/%d/log.txt", i), fmt.Append(nil, i)))
 	}
 	r.commit(lines...)
@@ -180,7 +185,7 @@ func TestAPullRequestProtectsAFileThatItRenames(t *testing.T) {
 }
 
 func TestARegularFileProtectsALargeOneWithItsBytes(t *testing.T) {
-	r, text := newRig(t), strings.Repeat("text", repos.MaxInline)
+	r, text := newRig(t), strings.Repeat("text", trees.MaxInline)
 	sum := r.upload(text)
 	r.put("main", "a.bin", sum)
 	r.commit(file("a.txt", []byte(text)), line("deletedFile", object{"path": "a.bin"}))
@@ -195,7 +200,7 @@ func TestARegularFileProtectsALargeOneWithItsBytes(t *testing.T) {
 func TestARegularFileOfAnOldCommitProtectsALargeOneWithItsBytes(t *testing.T) {
 	r := newRig(t)
 	for _, commits := range []string{"a.txt,b.bin", "a.bin,b.txt", "a.txt b.bin", "a.bin b.txt"} {
-		text := strings.Repeat(commits, repos.MaxInline)
+		text := strings.Repeat(commits, trees.MaxInline)
 		sum := r.upload(text)
 		for commit := range strings.SplitSeq(commits, ",") {
 			var adds, deletes []string
@@ -224,9 +229,9 @@ func TestAPurgeSucceedsThoughACommitPrecedesEachOfItsSteps(t *testing.T) {
 	r.listen(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		r.hub.ServeHTTP(w, req.WithContext(remote.ForClient(req.Context(), func() bool {
 			commits++
-			ingesttest.Do(r.Rig, repos.MakeCommit{User: r.ann.User, Repo: r.ann.Repo, Summary: "busy", Changes: []repos.Change{
-				{Path: "log", Kind: repos.Inline, Content: fmt.Append(nil, commits)},
-				{Path: "replaced.bin", Kind: repos.Large, SHA256: next, Size: -1},
+			ingesttest.Do(r.Rig, committing.MakeCommit{User: r.ann.User, Repo: r.ann.Repo, Summary: "busy", Changes: []trees.Change{
+				{Path: "log", Kind: trees.Inline, Content: fmt.Append(nil, commits)},
+				{Path: "replaced.bin", Kind: trees.Large, SHA256: next, Size: -1},
 			}})
 			return false
 		})))

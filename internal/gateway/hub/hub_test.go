@@ -17,7 +17,7 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
@@ -145,7 +145,7 @@ func TestBadCommitsChangeNothing(t *testing.T) {
 		good + line("lfsFile", object{"path": "w", "oid": sum, "size": 999}):           400,
 		good + line("lfsFile", object{"path": "w", "oid": secret}):                     400,
 		good + file("huge", make([]byte, maxRegular+1<<20)):                            413,
-		good + strings.Repeat(file("f", nil), repos.MaxChanges):                        413,
+		good + strings.Repeat(file("f", nil), trees.MaxChanges):                        413,
 	} {
 		r.want(status, "ann", "POST "+model+"/commit/main", body)
 	}

@@ -7,6 +7,9 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 )
@@ -46,7 +49,7 @@ type siblingJSON struct {
 	LFS    object `json:"lfs,omitempty"`
 }
 
-func describe(repo repos.Repo, at repos.Commit) repoJSON {
+func describe(repo repos.Repo, at revisions.Commit) repoJSON {
 	out := repoJSON{
 		ObjectID: objectID(repo.ID), ID: repo.Name,
 		CreatedAt: api.Time(repo.Created), LastModified: api.Time(at.Time), Private: repo.Private,
@@ -60,9 +63,9 @@ func describe(repo repos.Repo, at repos.Commit) repoJSON {
 }
 
 // detail adds the parts of a description that cost further reads.
-func (c *call) detail(out *repoJSON, repo catalog.RepoID, at repos.Commit, card, files bool) (err error) {
+func (c *call) detail(out *repoJSON, repo catalog.RepoID, at revisions.Commit, card, files bool) (err error) {
 	if card && at.Card.Data != (catalog.SHA256{}) {
-		if out.CardData, err = api.Forever(c.Lookup, repos.GetBlob{Repo: repo, SHA256: at.Card.Data}); err != nil {
+		if out.CardData, err = api.Forever(c.Lookup, browsing.GetBlob{Repo: repo, SHA256: at.Card.Data}); err != nil {
 			return err
 		}
 	}
@@ -81,7 +84,7 @@ func (c *call) detail(out *repoJSON, repo catalog.RepoID, at repos.Commit, card,
 			if blobs {
 				s.BlobID, s.Size = e.Oid.String(), &e.Size
 			}
-			if blobs && e.Kind == repos.Large {
+			if blobs && e.Kind == trees.Large {
 				s.LFS = object{"sha256": e.SHA256.String(), "size": e.Size, "pointerSize": len(gitobj.Pointer(e.SHA256, e.Size))}
 			}
 			siblings = append(siblings, s)
@@ -92,14 +95,14 @@ func (c *call) detail(out *repoJSON, repo catalog.RepoID, at repos.Commit, card,
 }
 
 // allFiles fetches a revision's whole tree, in the pages that a recursive listing will ask for.
-func (c *call) allFiles(repo catalog.RepoID, at repos.Commit) (iter.Seq[*repos.TreeEntry], error) {
+func (c *call) allFiles(repo catalog.RepoID, at revisions.Commit) (iter.Seq[*trees.TreeEntry], error) {
 	held, err := reserveWholeTree(c.Request.Context(), at, c.flag("blobs"))
 	if err != nil {
 		return nil, err
 	}
 	defer held.done()
-	var pages []repos.TreeEntries
-	for q, more := (repos.ListTree{Repo: repo, Root: at.Root, Recursive: true, Limit: repos.MaxTreePage}), true; more; {
+	var pages []trees.TreeEntries
+	for q, more := (browsing.ListTree{Repo: repo, Root: at.Root, Recursive: true, Limit: browsing.MaxTreePage}), true; more; {
 		list, err := api.Forever(c.Lookup, q)
 		if err == nil {
 			err = held.add(list.Entries)
@@ -109,7 +112,7 @@ func (c *call) allFiles(repo catalog.RepoID, at repos.Commit) (iter.Seq[*repos.T
 		}
 		pages, q.After, more = append(pages, list.Entries), list.Next, list.Next != ""
 	}
-	return func(yield func(*repos.TreeEntry) bool) {
+	return func(yield func(*trees.TreeEntry) bool) {
 		for _, page := range pages {
 			for i := range page {
 				if page[i].IsFile() && !yield(&page[i]) {

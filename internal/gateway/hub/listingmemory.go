@@ -3,7 +3,9 @@ package hub
 import (
 	"context"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/memory"
 )
@@ -19,14 +21,14 @@ const (
 const walkedPageMemory = 512
 
 // expectPage reserves memory for one page of a listing of a revision, before it is fetched.
-func expectPage(ctx context.Context, at repos.Commit, limit int) error {
+func expectPage(ctx context.Context, at revisions.Commit, limit int) error {
 	const longestPath, mostPerByte = 1 << 10, 19 // see api.TextMemory
 	entries := min(at.Count, int64(limit))
-	return memory.Expect(ctx, entries*entryMemory+mostPerByte*min(entries*longestPath, repos.MaxTreePageNames))
+	return memory.Expect(ctx, entries*entryMemory+mostPerByte*min(entries*longestPath, browsing.MaxTreePageNames))
 }
 
 // useSummaries charges for the commits' summaries, which an expanded listing repeats in every entry.
-func useSummaries(ctx context.Context, entries []repos.TreeEntry, commits map[uint64]repos.Commit) error {
+func useSummaries(ctx context.Context, entries []trees.TreeEntry, commits map[uint64]revisions.Commit) error {
 	each, total := make(map[uint64]int64, len(commits)), int64(len(entries))*entryMemory
 	for seq, commit := range commits {
 		each[seq] = api.TextMemory(commit.Summary)
@@ -44,7 +46,7 @@ type wholeTree struct {
 	reserved int64
 }
 
-func reserveWholeTree(ctx context.Context, at repos.Commit, withIDs bool) (*wholeTree, error) {
+func reserveWholeTree(ctx context.Context, at revisions.Commit, withIDs bool) (*wholeTree, error) {
 	each := int64(siblingMemory)
 	if withIDs {
 		each = entryMemory
@@ -54,7 +56,7 @@ func reserveWholeTree(ctx context.Context, at repos.Commit, withIDs bool) (*whol
 	return &wholeTree{ctx, n}, memory.Begin(ctx, n)
 }
 
-func (t *wholeTree) add(page repos.TreeEntries) error {
+func (t *wholeTree) add(page trees.TreeEntries) error {
 	var more int64
 	for i := range page {
 		if name := page[i].Name; len(name) > usualPath {

@@ -15,7 +15,8 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/freshness"
+	"granary/internal/catalog/repos/revisions"
 	"granary/internal/gateway/api"
 )
 
@@ -28,7 +29,7 @@ const (
 )
 
 // mayBeBrowsing reports whether the request could be HfFileSystem's, for a revision that can move.
-func (c *call) mayBeBrowsing(at repos.Commit) bool {
+func (c *call) mayBeBrowsing(at revisions.Commit) bool {
 	client, stock := api.Stock(c.Request)
 	return stock && !client.Downloading && c.rev() != c.idOf(at)
 }
@@ -36,14 +37,14 @@ func (c *call) mayBeBrowsing(at repos.Commit) bool {
 func (c *call) askedCookie() string { return c.cookieName(askedPrefix) }
 
 // noteAsked completes the answer to a question about the repository.
-func (c *call) noteAsked(at repos.Commit) {
+func (c *call) noteAsked(at revisions.Commit) {
 	if c.mayBeBrowsing(at) {
 		c.remember(askedPrefix, maxAsked, c.askedCookie(), "")
 	}
 }
 
 // noteListed completes the answer to a listing. prefix says how far below the path it reached.
-func (c *call) noteListed(at repos.Commit, prefix, path string) {
+func (c *call) noteListed(at revisions.Commit, prefix, path string) {
 	first := c.hasCookie(c.askedCookie())
 	// This is the request of list_repo_files, which tells an HfFileSystem nothing.
 	unrelated := prefix == treePrefix && path == "" && !first
@@ -68,8 +69,8 @@ func (c *call) noteListed(at repos.Commit, prefix, path string) {
 
 // listingNote is what a listing's cookie says.
 type listingNote struct {
-	seen    repos.Sighting
-	refused repos.Sighting // of the process's last refusal before the listing, if it had one
+	seen    freshness.Sighting
+	refused freshness.Sighting // of the process's last refusal before the listing, if it had one
 }
 
 // latestListingOf is the zero value if the process has no cookie of a listing that reached the file.
@@ -94,7 +95,7 @@ func (c *call) latestListingOf(file string) (latest listingNote) {
 }
 
 // recordListing writes only if the token has not yet seen the revision as it is.
-func (c *call) recordListing(at repos.Commit) error {
+func (c *call) recordListing(at revisions.Commit) error {
 	if c.Cluster.Version() < catalog.V3 {
 		return nil
 	}
@@ -107,27 +108,27 @@ func (c *call) recordListing(at repos.Commit) error {
 		return err
 	}
 	unordered := api.Lookup{Request: c.Request.WithContext(remote.InAnyOrder(c.Request.Context())), Cluster: c.Cluster}
-	_, err = api.Do(unordered, repos.NoteListing{User: c.caller.ID, By: c.lister(), Seen: c.sighting(at)})
+	_, err = api.Do(unordered, freshness.NoteListing{User: c.caller.ID, By: c.lister(), Seen: c.sighting(at)})
 	return err
 }
 
 // tokensListing is the zero value if the catalog knows of none.
-func (c *call) tokensListing() (repos.Sighting, error) {
+func (c *call) tokensListing() (freshness.Sighting, error) {
 	if c.Cluster.Version() < catalog.V3 {
-		return repos.Sighting{}, nil
+		return freshness.Sighting{}, nil
 	}
-	return api.Read(c.Lookup, repos.LastListing{By: c.lister()})
+	return api.Read(c.Lookup, freshness.LastListing{By: c.lister()})
 }
 
-func (c *call) lister() repos.Lister {
-	return repos.Lister{Token: c.caller.Token.ID, Type: c.kind, Name: c.askedName(), Rev: c.rev()}
+func (c *call) lister() freshness.Lister {
+	return freshness.Lister{Token: c.caller.Token.ID, Type: c.kind, Name: c.askedName(), Rev: c.rev()}
 }
 
-func (c *call) lastReassigned() (repos.Reassigned, error) {
+func (c *call) lastReassigned() (freshness.Reassigned, error) {
 	if c.Cluster.Version() < catalog.V2 {
-		return repos.Reassigned{}, nil
+		return freshness.Reassigned{}, nil
 	}
-	return api.Fresh(c.Lookup, repos.LastReassigned{Repo: c.repo.ID, Type: c.kind, Name: c.askedName(), Rev: c.rev()})
+	return api.Fresh(c.Lookup, freshness.LastReassigned{Repo: c.repo.ID, Type: c.kind, Name: c.askedName(), Rev: c.rev()})
 }
 
 // askedName is the repository's name as the URL has it, which may be a former one.
@@ -135,9 +136,9 @@ func (c *call) askedName() string {
 	return c.Request.PathValue("owner") + "/" + c.Request.PathValue("name")
 }
 
-func (c *call) sighting(at repos.Commit) repos.Sighting {
+func (c *call) sighting(at revisions.Commit) freshness.Sighting {
 	seen, _ := c.Cluster.Versions(c.Request.Context()) // from the request's confirmation, so it cannot fail
-	return repos.Sighting{Command: seen.LastCommand, Seq: at.Seq}
+	return freshness.Sighting{Command: seen.LastCommand, Seq: at.Seq}
 }
 
-func sightingNote(s repos.Sighting) string { return fmt.Sprintf("%d.%d", s.Command, s.Seq) }
+func sightingNote(s freshness.Sighting) string { return fmt.Sprintf("%d.%d", s.Command, s.Seq) }

@@ -7,6 +7,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/ingest/ingesttest"
 )
 
@@ -26,8 +27,8 @@ func TestOnlyTheDownloadsOfFormerReadersAreEnded(t *testing.T) {
 	r.want(200, "ann", "PUT "+model+"/settings", `{"private":true}`)
 	r.User("newcomer")
 
-	r.wantCode(repos.RevisionNotFound, 404, "bob", "HEAD"+weights, downloading)
-	r.wantCode(repos.RevisionNotFound, 404, "bob", "GET "+model+"/revision/main", oldClient)
+	r.wantCode(trees.RevisionNotFound, 404, "bob", "HEAD"+weights, downloading)
+	r.wantCode(trees.RevisionNotFound, 404, "bob", "GET "+model+"/revision/main", oldClient)
 	r.wantCode(repos.RepoNotFound, 404, "bob", "GET "+model, oldClient)
 	r.wantCode(repos.RepoNotFound, 404, "bob", "HEAD"+weights, reading)
 	r.wantCode(repos.RepoNotFound, 404, "bob", "HEAD"+weights, nil)
@@ -37,8 +38,8 @@ func TestOnlyTheDownloadsOfFormerReadersAreEnded(t *testing.T) {
 
 	open := serve(r.Gateway("open"))
 	open.auth.AnonymousRead = true
-	open.wantCode(repos.RevisionNotFound, 401, "", "HEAD"+weights, downloading)
-	open.wantCode(repos.RevisionNotFound, 404, "scoped", "HEAD"+weights, downloading)
+	open.wantCode(trees.RevisionNotFound, 401, "", "HEAD"+weights, downloading)
+	open.wantCode(trees.RevisionNotFound, 404, "scoped", "HEAD"+weights, downloading)
 	open.wantCode(repos.RepoNotFound, 401, "", "HEAD /bob/model/resolve/main/weights", downloading)
 }
 

@@ -6,7 +6,7 @@ import (
 	"regexp"
 	"slices"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/revisions"
 )
 
 // configFiles lists what the field `config` takes from each file, and under which name, as on the public Hub.
@@ -28,7 +28,7 @@ const maxConfig = 256 << 10 // bytes taken from one file
 // them.
 var pythonNumbers = regexp.MustCompile(`(?m)^(\s*(?:"\w+": )?)(?:-?Infinity|NaN)(,?)$`)
 
-func (d *digests) config(c Contents, at repos.Commit) (json.RawMessage, error) {
+func (d *digests) config(c Contents, at revisions.Commit) (json.RawMessage, error) {
 	out := object{}
 	for _, f := range configFiles {
 		e, err := c.Stat(at, f.path)

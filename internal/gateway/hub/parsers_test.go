@@ -15,6 +15,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/must"
 )
 
@@ -134,8 +135,8 @@ func FuzzCommitBody(f *testing.F) {
 			return
 		}
 		for _, c := range body.cmd.Changes {
-			if repos.CheckPath(strings.TrimSuffix(c.Path, "/")) != nil || len(c.Content) > repos.MaxInline ||
-				c.Kind == repos.Stored && c.SHA256 == (catalog.SHA256{}) {
+			if trees.CheckPath(strings.TrimSuffix(c.Path, "/")) != nil || len(c.Content) > trees.MaxInline ||
+				c.Kind == trees.Stored && c.SHA256 == (catalog.SHA256{}) {
 				t.Errorf("accepted %+v", c)
 			}
 		}

@@ -21,7 +21,9 @@ import (
 	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/freshness"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/clock"
 	"granary/internal/gateway/api"
 )
@@ -51,7 +53,7 @@ const (
 )
 
 // checkRead is checkSameVersion for a read that had no HEAD.
-func (c *call) checkRead(at repos.Commit, e repos.TreeEntry) error {
+func (c *call) checkRead(at revisions.Commit, e trees.TreeEntry) error {
 	this, others := c.versionCookies(readPrefix, e)
 	part := c.Request.Header.Get("Range")
 	resumes := strings.HasSuffix(part, "-") // only the resume of a whole read leaves the end open
@@ -100,14 +102,14 @@ func (c *call) mayBeOpen(cookie string) bool { return c.noteIn(cookie) == readPa
 func (c *call) refusedCookie() string { return c.cookieName(refusedPrefix, c.rev()) }
 
 // refuseRead refuses, and notes that the process now knows of the change.
-func (c *call) refuseRead(at repos.Commit, remedy string) error {
+func (c *call) refuseRead(at revisions.Commit, remedy string) error {
 	c.remember(refusedPrefix, maxRefused, c.refusedCookie(), sightingNote(c.sighting(at)))
 	return c.changed(remedy)
 }
 
 // checkReopened judges a read by a process that has read other versions of the file. It must have listed
 // this version, and if one of the others may still be open, have done so after it was refused.
-func (c *call) checkReopened(at repos.Commit, e repos.TreeEntry, mayBeOpen bool) error {
+func (c *call) checkReopened(at revisions.Commit, e trees.TreeEntry, mayBeOpen bool) error {
 	names, err := c.lastReassigned()
 	if err != nil {
 		return err
@@ -121,13 +123,13 @@ func (c *call) checkReopened(at repos.Commit, e repos.TreeEntry, mayBeOpen bool)
 
 // checkSettled judges the first part that a process reads of a file. Unless the process has listed the file
 // since it was replaced, that must be a while ago, and no listing that it may be using must be older.
-func (c *call) checkSettled(at repos.Commit, e repos.TreeEntry) error {
+func (c *call) checkSettled(at revisions.Commit, e trees.TreeEntry) error {
 	names, err := c.lastReassigned()
 	listed := c.latestListingOf(e.Name).seen
 	if err != nil || listed.Includes(e.Seq, names) {
 		return err
 	}
-	var none repos.Sighting
+	var none freshness.Sighting
 	if listed == none {
 		if listed, err = c.tokensListing(); err != nil {
 			return err
@@ -155,20 +157,20 @@ func (c *call) checkSettled(at repos.Commit, e repos.TreeEntry) error {
 // checkKnowsSize refuses a process's first read of a version if it ends exactly where the replaced one did,
 // since the reader probably still has that one open. A new reader can end there by chance. So the refusal
 // holds only while the change is recent, and until the process has been refused and has listed the file again.
-func (c *call) checkKnowsSize(at repos.Commit, e repos.TreeEntry, part string) error {
+func (c *call) checkKnowsSize(at revisions.Commit, e trees.TreeEntry, part string) error {
 	_, end, _ := api.ParseRange(strings.TrimPrefix(part, "bytes="), math.MaxInt64)
 	if end == e.Size || !isRecent(at.Time) || c.Cluster.Version() < catalog.V3 {
 		return nil
 	}
-	old, err := api.Forever(c.Lookup, repos.GetReplaced(c.replacedAt(at, e)))
+	old, err := api.Forever(c.Lookup, freshness.GetReplaced(c.replacedAt(at, e)))
 	if err != nil || old.Size != end || !isRecent(old.Time) {
 		return err
 	}
 	return c.checkReopened(at, e, true)
 }
 
-func (c *call) replacedAt(at repos.Commit, e repos.TreeEntry) repos.ReplacedAt {
-	return repos.ReplacedAt{Repo: c.repo.ID, FirstSeq: at.FirstSeq, Path: e.Name, Seq: e.Seq, SHA256: e.SHA256}
+func (c *call) replacedAt(at revisions.Commit, e trees.TreeEntry) freshness.ReplacedAt {
+	return freshness.ReplacedAt{Repo: c.repo.ID, FirstSeq: at.FirstSeq, Path: e.Name, Seq: e.Seq, SHA256: e.SHA256}
 }
 
 func isRecent(t time.Time) bool { return clock.Now().Sub(t) < justReplaced }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/diff"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/memory"
@@ -27,13 +27,13 @@ const memoryPerComparedByte, memoryPerComparedLine = 8, 200
 
 // Comparison says how a file has changed. Large files are compared as their pointers.
 type Comparison struct {
-	repos.Difference
+	trees.Difference
 	Hunks            string // in the unified format
 	Binary, TooLarge bool   // why there are none
 }
 
 // Compare compares the versions of each file, in O(n log n) time for n lines.
-func (c Contents) Compare(changes []repos.Difference) ([]Comparison, error) {
+func (c Contents) Compare(changes []trees.Difference) ([]Comparison, error) {
 	out, ctx := make([]Comparison, len(changes)), c.Request.Context()
 	textRoom, hunkRoom := int64(MaxComparedText), MaxHunkText
 	for i, d := range changes {
@@ -57,8 +57,8 @@ func (c Contents) Compare(changes []repos.Difference) ([]Comparison, error) {
 	return out, nil
 }
 
-func sizeInGit(e repos.TreeEntry) int64 {
-	if e.Kind == repos.Large {
+func sizeInGit(e trees.TreeEntry) int64 {
+	if e.Kind == trees.Large {
 		return int64(len(gitobj.Pointer(e.SHA256, e.Size)))
 	}
 	return e.Size
@@ -67,8 +67,8 @@ func sizeInGit(e repos.TreeEntry) int64 {
 func (c Contents) compare(out *Comparison) (err error) {
 	var texts [2]string
 	need := 0
-	for side, e := range []repos.TreeEntry{out.Old, out.New} {
-		if e.Kind == repos.Large {
+	for side, e := range []trees.TreeEntry{out.Old, out.New} {
+		if e.Kind == trees.Large {
 			texts[side] = string(gitobj.Pointer(e.SHA256, e.Size))
 		} else if e.IsFile() {
 			if texts[side], err = c.Start(e, e.Size); err != nil {
@@ -91,7 +91,7 @@ func (c Contents) compare(out *Comparison) (err error) {
 }
 
 // Patch shows changes as git would.
-func (c Contents) Patch(changes []repos.Difference) (string, error) {
+func (c Contents) Patch(changes []trees.Difference) (string, error) {
 	compared, err := c.Compare(changes)
 	if err != nil {
 		return "", err
@@ -100,10 +100,10 @@ func (c Contents) Patch(changes []repos.Difference) (string, error) {
 	for _, d := range compared {
 		from, to := "a/"+d.Path, "b/"+d.Path
 		fmt.Fprintf(&out, "diff --git %s %s\n", from, to)
-		if d.Old.Kind == repos.NoEntry {
+		if d.Old.Kind == trees.NoEntry {
 			from = "/dev/null"
 			out.WriteString("new file mode 100644\n")
-		} else if d.New.Kind == repos.NoEntry {
+		} else if d.New.Kind == trees.NoEntry {
 			to = "/dev/null"
 			out.WriteString("deleted file mode 100644\n")
 		}

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
 	"granary/internal/gateway/api"
 )
 
@@ -52,7 +52,7 @@ func isGitsOwn(path string) bool {
 func (c *call) checkNewPaths(paths []string) error {
 	doubtful := slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return pathProblem(path) == "" })
 	for some := range slices.Chunk(doubtful, maxPreupload) {
-		existing, err := api.Read(c.Lookup, repos.GetPaths{Repo: c.repo.ID, Rev: c.rev(), Paths: some})
+		existing, err := api.Read(c.Lookup, browsing.GetPaths{Repo: c.repo.ID, Rev: c.rev(), Paths: some})
 		if err != nil {
 			return err
 		}

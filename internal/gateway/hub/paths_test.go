@@ -4,7 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/ingest/ingesttest"
 )
 
@@ -51,7 +52,7 @@ func TestOnlyNewFilesAreRefusedForTheirPaths(t *testing.T) {
 
 	// An earlier release took them.
 	for _, path := range bad {
-		ingesttest.Do(r.Rig, repos.MakeCommit{User: r.ann.User, Repo: r.ann.Repo, Summary: "old", Changes: []repos.Change{{Path: path, Kind: repos.Inline}}})
+		ingesttest.Do(r.Rig, committing.MakeCommit{User: r.ann.User, Repo: r.ann.Repo, Summary: "old", Changes: []trees.Change{{Path: path, Kind: trees.Inline}}})
 		r.commit(file(path, []byte("replaced")))
 		r.commit(line("deletedFile", object{"path": path}))
 	}

@@ -21,6 +21,8 @@ import (
 	"strings"
 
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/api"
 )
 
@@ -35,14 +37,14 @@ const (
 )
 
 // pin completes the answer to the stock client's HEAD.
-func (c *call) pin(client api.StockClient, h http.Header, at repos.Commit, e repos.TreeEntry) {
-	if e.Kind != repos.Large || !c.offerXet(client, e) {
+func (c *call) pin(client api.StockClient, h http.Header, at revisions.Commit, e trees.TreeEntry) {
+	if e.Kind != trees.Large || !c.offerXet(client, e) {
 		c.pinByLocation(h, at)
 	}
 }
 
 // pinByLocation makes a download fetch the file from this commit, without Xet.
-func (c *call) pinByLocation(h http.Header, at repos.Commit) {
+func (c *call) pinByLocation(h http.Header, at revisions.Commit) {
 	h.Del("X-Xet-Hash")
 	h.Del("Link")
 	parts, rev := c.pathParts()
@@ -60,7 +62,7 @@ func (c *call) pathParts() (parts []string, rev int) {
 }
 
 // offerXet reports whether Xet headers are safe, and sets the cookie that makes them so.
-func (c *call) offerXet(client api.StockClient, e repos.TreeEntry) bool {
+func (c *call) offerXet(client api.StockClient, e trees.TreeEntry) bool {
 	switch {
 	case e.Size > maxPlainDownload || !client.MayBeDownloading():
 		return true
@@ -84,7 +86,7 @@ func (c *call) offerXet(client api.StockClient, e repos.TreeEntry) bool {
 }
 
 // checkSameVersion refuses the stock client's GET if it may have begun with another version of the file.
-func (c *call) checkSameVersion(client api.StockClient, at repos.Commit, e repos.TreeEntry) error {
+func (c *call) checkSameVersion(client api.StockClient, at revisions.Commit, e trees.TreeEntry) error {
 	if !client.Downloading {
 		return c.checkRead(at, e)
 	}

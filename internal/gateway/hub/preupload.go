@@ -12,13 +12,17 @@ import (
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitrules"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/upload"
 )
 
-func (c *call) mayCommit() (repos.Commit, error) {
-	return api.Fresh(c.Lookup, repos.MayCommit{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev(), NewPull: c.flag("create_pr")})
+func (c *call) mayCommit() (revisions.Commit, error) {
+	return api.Fresh(c.Lookup, committing.MayCommit{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev(), NewPull: c.flag("create_pr")})
 }
 
 // writeToken gives a Xet write token. It looks at the revision only if it must, since for a new
@@ -42,7 +46,7 @@ const maxText = 1 << 20
 
 // isRegularByName reports whether the hub or git must be able to read the file itself.
 func isRegularByName(name string) bool {
-	return name == repos.CardPath || name == gitignorePath || path.Base(name) == repos.AttributesPath
+	return name == repos.CardPath || name == gitignorePath || path.Base(name) == trees.AttributesPath
 }
 
 func uploadMode(name string, size int64, sample []byte, largeByRule bool) string {
@@ -69,7 +73,7 @@ func (c *call) preupload(req preuploadRequest) error {
 	}
 	paths := make([]string, len(req.Files))
 	for i, f := range req.Files {
-		if err := repos.CheckPath(f.Path); err != nil {
+		if err := trees.CheckPath(f.Path); err != nil {
 			return err
 		}
 		paths[i] = f.Path
@@ -96,7 +100,7 @@ func (c *call) preupload(req preuploadRequest) error {
 	if err != nil {
 		return err
 	}
-	existing, err := api.Read(c.Lookup, repos.GetPaths{Repo: c.repo.ID, Rev: c.rev(), Paths: paths})
+	existing, err := api.Read(c.Lookup, browsing.GetPaths{Repo: c.repo.ID, Rev: c.rev(), Paths: paths})
 	if err != nil {
 		return err
 	}
@@ -119,7 +123,7 @@ func (c *call) preupload(req preuploadRequest) error {
 		}
 		byRule, err := matches(matching, rules, f.Path, false)
 		if err != nil {
-			return slowRules(repos.AttributesPath)
+			return slowRules(trees.AttributesPath)
 		}
 		out[i] = object{"path": f.Path, "uploadMode": uploadMode(f.Path, f.Size, f.Sample, byRule), "shouldIgnore": ignored}
 		if e.IsFile() && !existing[i].Purged && !lost[e.SHA256] {
@@ -146,7 +150,7 @@ func slowRules(file string) error {
 
 // lostAmong finds the files whose bytes are lost. A client must send those even if it has not
 // changed them, which restores them.
-func (c *call) lostAmong(existing []repos.PathInfo) (map[catalog.SHA256]bool, error) {
+func (c *call) lostAmong(existing []browsing.PathInfo) (map[catalog.SHA256]bool, error) {
 	var sums []catalog.SHA256
 	for _, info := range existing {
 		if e := info.Entry; e.Kind.InBundles() {

@@ -8,13 +8,16 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/largefiles"
+	"granary/internal/catalog/repos/purging"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 )
 
 func (c *call) largeFiles() (err error) {
-	q := repos.ListLargeFiles{Repo: c.repo.ID}
+	q := largefiles.ListLargeFiles{Repo: c.repo.ID}
 	if cursor := c.Request.URL.Query().Get("cursor"); cursor != "" {
 		if q.From, err = api.ParseSHA256(cursor); err != nil {
 			return err
@@ -26,7 +29,7 @@ func (c *call) largeFiles() (err error) {
 	}
 	var found holderReport
 	if c.Cluster.Version() >= catalog.V2 {
-		read := api.Fresh[repos.Heads]
+		read := api.Fresh[purging.Heads]
 		if err := untilCurrent(func() (err error) {
 			found, err = c.findHolders(read, page.Files)
 			read = api.Read // if a revision has gone since the request arrived
@@ -61,12 +64,12 @@ func (c *call) largeFiles() (err error) {
 }
 
 // A purging is a request to purge, and how far it has come.
-type purging struct {
+type purgeJob struct {
 	*call
 	left    []catalog.SHA256
 	rewrite bool
-	request uint64 // see repos.DropFiles
-	freed   repos.Freed
+	request uint64 // see purging.DropFiles
+	freed   largefiles.Freed
 }
 
 type deletionsRequest struct {
@@ -80,10 +83,10 @@ type deletionsRequest struct {
 // rewriting history it adds a commit to each branch that has the files, so the newest commit of
 // every branch can still be downloaded.
 func (c *call) purge(req deletionsRequest) error {
-	if len(req.Deletions.SHA) > repos.MaxLargeFiles {
-		return api.Invalid("delete at most %d files at a time", repos.MaxLargeFiles)
+	if len(req.Deletions.SHA) > largefiles.MaxLargeFiles {
+		return api.Invalid("delete at most %d files at a time", largefiles.MaxLargeFiles)
 	}
-	p := purging{call: c, request: rand.Uint64(), rewrite: req.Deletions.RewriteHistory == nil || *req.Deletions.RewriteHistory}
+	p := purgeJob{call: c, request: rand.Uint64(), rewrite: req.Deletions.RewriteHistory == nil || *req.Deletions.RewriteHistory}
 	seen := map[catalog.SHA256]bool{}
 	for _, s := range req.Deletions.SHA {
 		sum, err := api.ParseSHA256(s)
@@ -102,7 +105,7 @@ func (c *call) purge(req deletionsRequest) error {
 
 // try purges the files that are left. It changes nothing unless all of them can be purged.
 // Until the cluster is at version 2, the check is refused with Upgrading.
-func (p *purging) try() error {
+func (p *purgeJob) try() error {
 	branches, checked, err := p.check()
 	if err != nil {
 		return err
@@ -115,8 +118,8 @@ func (p *purging) try() error {
 		}
 	}
 	for len(p.left) > 0 {
-		purge := repos.Purge{User: p.caller.ID, Repo: p.repo.ID, SHA256s: p.left}
-		step, err := api.Do(p.Lookup, repos.PurgeChecked{Purge: purge, Checked: checked, Request: p.request})
+		purge := purging.Purge{User: p.caller.ID, Repo: p.repo.ID, SHA256s: p.left}
+		step, err := api.Do(p.Lookup, purging.PurgeChecked{Purge: purge, Checked: checked, Request: p.request})
 		if err != nil {
 			return err
 		}
@@ -128,8 +131,8 @@ func (p *purging) try() error {
 
 // check refuses protected files and forgets those that are gone already. It
 // returns the branches that have the others, and the number of the command at which it checked.
-func (p *purging) check() (branches []string, checked uint64, _ error) {
-	files, err := api.Read(p.Lookup, repos.GetLargeFiles{Repo: p.repo.ID, SHA256s: p.left})
+func (p *purgeJob) check() (branches []string, checked uint64, _ error) {
+	files, err := api.Read(p.Lookup, largefiles.GetLargeFiles{Repo: p.repo.ID, SHA256s: p.left})
 	if err != nil {
 		return nil, 0, err
 	}
@@ -155,7 +158,7 @@ func (c *call) removeFrom(branch string, sums []catalog.SHA256, request uint64) 
 	for _, sum := range sums {
 		doomed[sum] = true
 	}
-	head, err := api.Read(c.Lookup, repos.Resolve{Repo: c.repo.ID, Rev: branch})
+	head, err := api.Read(c.Lookup, revisions.Resolve{Repo: c.repo.ID, Rev: branch})
 	if err != nil {
 		return staleIfRemoved(err)
 	}
@@ -163,14 +166,14 @@ func (c *call) removeFrom(branch string, sums []catalog.SHA256, request uint64) 
 	if err != nil {
 		return staleIfRemoved(err)
 	}
-	var found []repos.Change
+	var found []trees.Change
 	for e := range all {
-		if doomed[e.SHA256] && e.Kind == repos.Large {
-			found = append(found, repos.Change{Path: e.Name, SHA256: e.SHA256})
+		if doomed[e.SHA256] && e.Kind == trees.Large {
+			found = append(found, trees.Change{Path: e.Name, SHA256: e.SHA256})
 		}
 	}
-	for batch := range slices.Chunk(found, repos.MaxChanges) {
-		if _, err := api.Do(c.Lookup, repos.DropFiles{User: c.caller.ID, Repo: c.repo.ID, Branch: branch, Files: batch, Request: request}); err != nil {
+	for batch := range slices.Chunk(found, trees.MaxChanges) {
+		if _, err := api.Do(c.Lookup, purging.DropFiles{User: c.caller.ID, Repo: c.repo.ID, Branch: branch, Files: batch, Request: request}); err != nil {
 			return staleIfRemoved(err)
 		}
 	}
@@ -179,7 +182,7 @@ func (c *call) removeFrom(branch string, sums []catalog.SHA256, request uint64) 
 
 // reportFreed answers with what was freed, both in the body and in the header that the stock
 // client prints.
-func (c *call) reportFreed(freed repos.Freed, out object) error {
+func (c *call) reportFreed(freed largefiles.Freed, out object) error {
 	out["freedFiles"], out["freedBytes"], out["freedStoredBytes"] = freed.Files, freed.Bytes, freed.StoredBytes
 	c.w.Header().Set("X-HF-Warning", fmt.Sprintf("freed-%s; Freed %s in %d files. Cleanup will remove the %s of stored data that nothing else uses.",
 		api.RequestID(c.w), humanize.Bytes(uint64(freed.Bytes)), freed.Files, humanize.Bytes(uint64(freed.StoredBytes))))

@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"time"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 )
@@ -25,7 +25,7 @@ func (c *call) raw() error {
 		http.Redirect(c.w, c.Request, to, http.StatusTemporaryRedirect)
 		return nil
 	}
-	if e.Kind != repos.Large {
+	if e.Kind != trees.Large {
 		c.asText = true
 		c.Request.SetPathValue("rev", at.ID.String())
 		return c.resolve()

@@ -13,7 +13,7 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/clock"
 )
 
@@ -22,7 +22,7 @@ const maxSetCookies = 72
 
 // versionCookies returns the cookie's name for this version of the URL's file,
 // and the names that the request has for other versions of it.
-func (c *call) versionCookies(prefix string, e repos.TreeEntry) (this string, others []string) {
+func (c *call) versionCookies(prefix string, e trees.TreeEntry) (this string, others []string) {
 	file := c.fileKey(prefix, c.Request.PathValue("path")) + "."
 	this = file + versionKey(e)
 	for _, cookie := range c.cookiesStarting(file) {
@@ -44,7 +44,7 @@ func (c *call) cookieName(prefix string, parts ...string) string {
 // fileKey names a path of the URL's revision.
 func (c *call) fileKey(prefix, path string) string { return c.cookieName(prefix, c.rev(), path) }
 
-func versionKey(e repos.TreeEntry) string { return etag(e)[:16] }
+func versionKey(e trees.TreeEntry) string { return etag(e)[:16] }
 
 func (c *call) cookiesStarting(prefix string) []*http.Cookie {
 	return slices.DeleteFunc(c.Request.Cookies(), func(k *http.Cookie) bool { return !strings.HasPrefix(k.Name, prefix) })

@@ -8,7 +8,9 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/largefiles"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
 )
@@ -17,13 +19,13 @@ import (
 // Xet hash, which makes a download ask for it by HTTP, and be told why it is gone.
 
 // withoutRemovedHashes clears the Xet hash of removed files. It also returns their positions as text.
-func (c *call) withoutRemovedHashes(entries []repos.TreeEntry) (_ []repos.TreeEntry, which string, _ error) {
+func (c *call) withoutRemovedHashes(entries []trees.TreeEntry) (_ []trees.TreeEntry, which string, _ error) {
 	if c.repo.Purges == 0 || c.Cluster.Version() < catalog.V2 {
 		return entries, "", nil
 	}
-	q := repos.GetRemovals{Repo: c.repo.ID}
+	q := largefiles.GetRemovals{Repo: c.repo.ID}
 	for _, e := range entries {
-		if e.Kind == repos.Large {
+		if e.Kind == trees.Large {
 			q.SHA256s = append(q.SHA256s, e.SHA256)
 		}
 	}
@@ -49,7 +51,7 @@ func (c *call) tellOfRemoved() error {
 		return nil
 	}
 	// The token does not depend on the revision, so it is given even if this fails.
-	gaps, _ := api.Fresh(c.Lookup, repos.FirstRemoved{Repo: c.repo.ID, Rev: c.rev()})
+	gaps, _ := api.Fresh(c.Lookup, browsing.FirstRemoved{Repo: c.repo.ID, Rev: c.rev()})
 	if gaps.All {
 		return api.Errorf(http.StatusGone, "%s", gaps.Why)
 	} else if gaps.Why != "" {
@@ -60,13 +62,13 @@ func (c *call) tellOfRemoved() error {
 
 // rehashed gives purged files that have come back the Xet hash that they have now.
 // It also returns the changes as text, which is empty if there are none.
-func (c *call) rehashed(entries ...repos.TreeEntry) (_ []repos.TreeEntry, changes string, _ error) {
+func (c *call) rehashed(entries ...trees.TreeEntry) (_ []trees.TreeEntry, changes string, _ error) {
 	if c.repo.Purges == 0 {
 		return entries, "", nil
 	}
 	q := files.NewHashes{Repo: c.repo.ID, Listed: map[xet.Hash]catalog.SHA256{}}
 	for _, e := range entries {
-		if e.Kind == repos.Large {
+		if e.Kind == trees.Large {
 			q.Listed[e.Xet] = e.SHA256
 		}
 	}

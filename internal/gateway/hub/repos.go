@@ -11,6 +11,8 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/largefiles"
+	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/format/gitrules"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/dedup"
@@ -89,7 +91,7 @@ func (c *call) createRepo() error {
 	if err != nil {
 		return err
 	}
-	create := repos.CreateRepo{User: c.caller.ID, Type: t, Name: name, Private: private}
+	create := lifecycle.CreateRepo{User: c.caller.ID, Type: t, Name: name, Private: private}
 	if c.Cluster.Version() >= catalog.V2 {
 		create.Attributes = gitrules.Defaults
 	}
@@ -138,7 +140,7 @@ func (c *call) deleteRepo() error {
 	if err != nil {
 		return err
 	}
-	return finish(c, repos.DeleteRepo{User: c.caller.ID, Repo: repo.ID})
+	return finish(c, lifecycle.DeleteRepo{User: c.caller.ID, Repo: repo.ID})
 }
 
 func (c *call) moveRepo() error {
@@ -154,7 +156,7 @@ func (c *call) moveRepo() error {
 	if err != nil {
 		return err
 	}
-	return finish(c, repos.MoveRepo{User: c.caller.ID, Repo: repo.ID, To: req.ToRepo})
+	return finish(c, lifecycle.MoveRepo{User: c.caller.ID, Repo: repo.ID, To: req.ToRepo})
 }
 
 func (c *call) settings(body json.RawMessage) error {
@@ -203,8 +205,8 @@ func (c *call) copyFiles(req copyFilesRequest) error {
 	if err = cmp.Or(err, c.caller.MayChange()); err != nil {
 		return err
 	}
-	if len(req.Files) > repos.MaxLargeFiles {
-		return api.Invalid("copy at most %d files at a time", repos.MaxLargeFiles)
+	if len(req.Files) > largefiles.MaxLargeFiles {
+		return api.Invalid("copy at most %d files at a time", largefiles.MaxLargeFiles)
 	}
 	found, failed := []files.Located{}, []object{}
 	for _, f := range req.Files {

@@ -12,7 +12,8 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/api"
 )
 
@@ -25,15 +26,15 @@ func (c *call) readToken() error {
 }
 
 // etag names a file in the client's cache.
-func etag(e repos.TreeEntry) string {
-	if e.Kind == repos.Large {
+func etag(e trees.TreeEntry) string {
+	if e.Kind == trees.Large {
 		return e.SHA256.String()
 	}
 	return e.Oid.String()
 }
 
 // entry finds the commit and the path that the URL names, and puts the commit's id in the answer.
-func (c *call) entry() (at repos.Commit, e repos.TreeEntry, err error) {
+func (c *call) entry() (at revisions.Commit, e trees.TreeEntry, err error) {
 	if at, err = c.revision(); err != nil {
 		return at, e, err
 	}
@@ -50,7 +51,7 @@ func (c *call) resolve() error {
 	}
 	name := c.Request.PathValue("path")
 	if !e.IsFile() {
-		return catalog.Refuse(repos.EntryNotFound, "there is no file %.1024q in this revision", name)
+		return catalog.Refuse(trees.EntryNotFound, "there is no file %.1024q in this revision", name)
 	}
 	client, stock := api.Stock(c.Request)
 	head, purged := c.Request.Method == http.MethodHead, false
@@ -130,7 +131,7 @@ var imageTypes = map[string]string{
 // IsImage reports whether a file is served as an image.
 func IsImage(name string) bool { return imageTypes[strings.ToLower(path.Ext(name))] != "" }
 
-func (c *call) fileHeader(at repos.Commit, e repos.TreeEntry) http.Header {
+func (c *call) fileHeader(at revisions.Commit, e trees.TreeEntry) http.Header {
 	h := http.Header{}
 	h.Set("ETag", `"`+etag(e)+`"`)
 	h.Set("Accept-Ranges", "bytes")
@@ -140,7 +141,7 @@ func (c *call) fileHeader(at repos.Commit, e repos.TreeEntry) http.Header {
 	h.Set("Content-Security-Policy", "sandbox; default-src 'none'; style-src 'unsafe-inline'")
 	h.Set("X-Content-Type-Options", "nosniff")
 	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": path.Base(e.Name)}))
-	if e.Kind == repos.Large {
+	if e.Kind == trees.Large {
 		h.Set("X-Linked-Etag", h.Get("ETag"))
 		h.Set("X-Linked-Size", strconv.FormatInt(e.Size, 10))
 		h.Set("X-Xet-Hash", e.Xet.String())

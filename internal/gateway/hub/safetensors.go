@@ -12,7 +12,9 @@ import (
 	"slices"
 	"sync"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/api"
 	"granary/internal/parallel"
 )
@@ -40,7 +42,7 @@ type weightsHeader struct {
 }
 
 // safetensors counts a revision's parameters. It returns nil if the revision has no checkpoint.
-func (d *digests) safetensors(c Contents, at repos.Commit) (json.RawMessage, error) {
+func (d *digests) safetensors(c Contents, at revisions.Commit) (json.RawMessage, error) {
 	key := fmt.Sprintf("checkpoint %d %x", c.Repo, at.Root)
 	if kept, ok := d.kept.LookUp(key); ok {
 		return kept, nil
@@ -84,12 +86,12 @@ func (d *digests) safetensors(c Contents, at repos.Commit) (json.RawMessage, err
 	return body, err
 }
 
-func (d *digests) weightFiles(c Contents, at repos.Commit) ([]repos.TreeEntry, error) {
+func (d *digests) weightFiles(c Contents, at revisions.Commit) ([]trees.TreeEntry, error) {
 	for _, name := range checkpointNames {
 		if e, err := c.Stat(at, name); err != nil {
 			return nil, err
 		} else if e.IsFile() {
-			return []repos.TreeEntry{e}, nil
+			return []trees.TreeEntry{e}, nil
 		}
 		index, err := c.Stat(at, name+".index.json")
 		if err != nil {
@@ -101,8 +103,8 @@ func (d *digests) weightFiles(c Contents, at repos.Commit) ([]repos.TreeEntry, e
 		if err != nil {
 			return nil, err
 		}
-		found, err := api.Fresh(c.Lookup, repos.GetPaths{Repo: c.Repo, Rev: at.ID.String(), Paths: paths})
-		files := make([]repos.TreeEntry, len(found))
+		found, err := api.Fresh(c.Lookup, browsing.GetPaths{Repo: c.Repo, Rev: at.ID.String(), Paths: paths})
+		files := make([]trees.TreeEntry, len(found))
 		for i, info := range found {
 			files[i] = info.Entry
 			if !info.Entry.IsFile() {
@@ -130,7 +132,7 @@ func parseIndex(text []byte) ([]string, error) {
 			if len(paths) > maxWeightFiles {
 				return fmt.Errorf("it names more than %d files", maxWeightFiles)
 			}
-			return repos.CheckPath(path)
+			return trees.CheckPath(path)
 		})
 	})
 	if err != nil {
@@ -142,7 +144,7 @@ func parseIndex(text []byte) ([]string, error) {
 }
 
 // findHeader reads the number that starts a safetensors file, which is the length of the JSON after it.
-func findHeader(e repos.TreeEntry, read content) (offset, length int64, _ error) {
+func findHeader(e trees.TreeEntry, read content) (offset, length int64, _ error) {
 	const prefix = 8
 	if e.Size < prefix {
 		return 0, 0, nil

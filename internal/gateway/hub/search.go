@@ -10,6 +10,8 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/revisions"
 	"granary/internal/gateway/api"
 )
 
@@ -136,14 +138,14 @@ func (c *call) search() error {
 	}
 	out := make([]repoJSON, len(found))
 	for i, repo := range found {
-		head := repos.Commit{ID: repo.Head, Time: repo.Modified, Card: repo.Card}
+		head := revisions.Commit{ID: repo.Head, Time: repo.Modified, Card: repo.Card}
 		if files || c.wantsConfig() || c.expanded("safetensors") {
-			head, err = api.Fresh(c.Lookup, repos.Resolve{Repo: repo.ID})
+			head, err = api.Fresh(c.Lookup, revisions.Resolve{Repo: repo.ID})
 		}
 		out[i] = describe(*repo, head)
 		if err == nil {
 			// For a huge repository a listing gives no files at all, rather than only some.
-			err = c.detail(&out[i], repo.ID, head, card, files && head.Count <= repos.MaxTreePage)
+			err = c.detail(&out[i], repo.ID, head, card, files && head.Count <= browsing.MaxTreePage)
 		}
 		if err == nil {
 			err = c.expand(&out[i].expansions, repo.ID, head)

@@ -9,7 +9,9 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
@@ -39,13 +41,13 @@ type lfsJSON struct {
 }
 
 // LastCommits finds the commit that last changed each of a revision's entries, by its Seq.
-func LastCommits(l api.Lookup, repo catalog.RepoID, at repos.Commit, entries []repos.TreeEntry) (map[uint64]repos.Commit, error) {
+func LastCommits(l api.Lookup, repo catalog.RepoID, at revisions.Commit, entries []trees.TreeEntry) (map[uint64]revisions.Commit, error) {
 	seqs := make([]uint64, len(entries))
 	for i := range entries {
 		seqs[i] = entries[i].Seq
 	}
 	slices.Sort(seqs)
-	return api.Forever(l, repos.LastCommits{Repo: repo, FirstSeq: at.FirstSeq, Seqs: slices.Compact(seqs)})
+	return api.Forever(l, browsing.LastCommits{Repo: repo, FirstSeq: at.FirstSeq, Seqs: slices.Compact(seqs)})
 }
 
 // keptListings is how many bytes of listings a gateway caches.
@@ -58,8 +60,8 @@ func (s *Server) listing(key string, build func() any) ([]byte, error) {
 
 // entries answers with some of a revision's entries, and if expand is set, with the commit that
 // last changed each. selection says how the entries were chosen, and is part of the answer's key in the cache.
-func (c *call) entries(at repos.Commit, selection string, entries []repos.TreeEntry, expand bool) (err error) {
-	var commits map[uint64]repos.Commit
+func (c *call) entries(at revisions.Commit, selection string, entries []trees.TreeEntry, expand bool) (err error) {
+	var commits map[uint64]revisions.Commit
 	if expand {
 		if commits, err = LastCommits(c.Lookup, c.repo.ID, at, entries); err != nil {
 			return err
@@ -85,7 +87,7 @@ func (c *call) entries(at repos.Commit, selection string, entries []repos.TreeEn
 	return c.replyParts(body)
 }
 
-func entriesJSON(entries []repos.TreeEntry, commits map[uint64]repos.Commit, sums bool) []entryJSON {
+func entriesJSON(entries []trees.TreeEntry, commits map[uint64]revisions.Commit, sums bool) []entryJSON {
 	last := make(map[uint64]*lastJSON, len(commits))
 	for seq, commit := range commits {
 		last[seq] = &lastJSON{commit.ID.String(), commit.Summary, api.Time(commit.Time)}
@@ -94,9 +96,9 @@ func entriesJSON(entries []repos.TreeEntry, commits map[uint64]repos.Commit, sum
 	for i, e := range entries {
 		out[i] = entryJSON{Type: "file", Oid: e.Oid.String(), Size: e.Size, Path: e.Name, LastCommit: last[e.Seq]}
 		switch e.Kind {
-		case repos.Folder:
+		case trees.Folder:
 			out[i].Type, out[i].Size = "directory", 0
-		case repos.Large:
+		case trees.Large:
 			out[i].LFS = &lfsJSON{e.SHA256.String(), e.Size, len(gitobj.Pointer(e.SHA256, e.Size))}
 			if e.Xet != (xet.Hash{}) {
 				out[i].XetHash = e.Xet.String()
@@ -115,9 +117,9 @@ func (c *call) tree() error {
 	if err != nil {
 		return err
 	}
-	q := repos.ListTree{
+	q := browsing.ListTree{
 		Repo: c.repo.ID, Root: at.Root, Path: strings.Trim(c.Request.PathValue("path"), "/"),
-		Recursive: c.flag("recursive"), After: c.Request.URL.Query().Get("cursor"), Limit: c.limit(repos.MaxTreePage),
+		Recursive: c.flag("recursive"), After: c.Request.URL.Query().Get("cursor"), Limit: c.limit(browsing.MaxTreePage),
 	}
 	if err := expectPage(c.Request.Context(), at, q.Limit); err != nil {
 		return err
@@ -158,13 +160,13 @@ func (c *call) pathsInfo() error {
 	if err != nil {
 		return err
 	}
-	infos, err := api.Fresh(c.Lookup, repos.GetPaths{Repo: c.repo.ID, Rev: at.ID.String(), Paths: req.Paths})
+	infos, err := api.Fresh(c.Lookup, browsing.GetPaths{Repo: c.repo.ID, Rev: at.ID.String(), Paths: req.Paths})
 	if err != nil {
 		return err
 	}
-	var found []repos.TreeEntry
+	var found []trees.TreeEntry
 	for _, info := range infos {
-		if info.Entry.Kind != repos.NoEntry {
+		if info.Entry.Kind != trees.NoEntry {
 			found = append(found, info.Entry)
 		}
 	}

@@ -1,6 +1,6 @@
 package hub
 
-// This file keeps, in the stock client's cookies, what the catalog needs to recognise a commit that is sent again: see repos.Sender.
+// This file keeps, in the stock client's cookies, what the catalog needs to recognise a commit that is sent again: see committing.Sender.
 //
 // Threads share cookies, so each preupload and each commit's answer sets a small one of its own name, which nothing overwrites.
 // The oldest are deleted first, so a process that still has an upload's cookie also has all that were set after it.
@@ -20,7 +20,8 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/refnames"
 	"granary/internal/gateway/api"
 )
 
@@ -80,8 +81,8 @@ func (c *call) addStep(command, id uint64, value string) string {
 // branchKey names the user and the branch. An upload to a new pull request asks about main, and then commits to a ref of its own.
 func (c *call) branchKey() string {
 	rev := c.rev()
-	if c.flag("create_pr") || strings.HasPrefix(rev, repos.PullPrefix) {
-		rev = repos.PullPrefix
+	if c.flag("create_pr") || strings.HasPrefix(rev, refnames.PullPrefix) {
+		rev = refnames.PullPrefix
 	}
 	sum := sha256.Sum256(fmt.Append(nil, c.caller.ID, c.repo.ID, " ", rev))
 	return base64.RawURLEncoding.EncodeToString(sum[:6])
@@ -144,11 +145,11 @@ func (c *call) spareList() string {
 }
 
 // senderOf reads a commit's cookies. It returns nil if the client would never send the commit twice.
-func (c *call) senderOf(cmd repos.MakeCommit) *repos.Sender {
+func (c *call) senderOf(cmd committing.MakeCommit) *committing.Sender {
 	if !c.mayResend() || cmd.NewPull {
 		return nil
 	}
-	sender, lists, path, ours := &repos.Sender{}, c.longLists(), cmd.LastWritten(), c.branchKey()
+	sender, lists, path, ours := &committing.Sender{}, c.longLists(), cmd.LastWritten(), c.branchKey()
 	for _, s := range c.steps() {
 		branch, list, _ := strings.Cut(s.Value, ".")
 		if long := lists[s.Name]; long != nil {
@@ -156,34 +157,34 @@ func (c *call) senderOf(cmd repos.MakeCommit) *repos.Sender {
 		}
 		switch branch {
 		case heardValue:
-			sender.Heard = append(sender.Heard, repos.CommitMark(s.id))
+			sender.Heard = append(sender.Heard, committing.ShortID(s.id))
 		case ours:
-			sender.Uploads = append(sender.Uploads, repos.Upload{ID: s.id, Began: s.command, Has: listHas(list, path)})
+			sender.Uploads = append(sender.Uploads, committing.Upload{ID: s.id, Began: s.command, Has: listHas(list, path)})
 		}
 	}
 	return sender
 }
 
-func listHas(encoded, path string) repos.Match {
+func listHas(encoded, path string) committing.Match {
 	list, _ := base64.RawURLEncoding.DecodeString(encoded)
 	if path == "" {
-		return repos.No
+		return committing.No
 	} else if len(list) == 0 {
-		return repos.Maybe
+		return committing.Maybe
 	}
 	wanted := hashPaths(path)
 	for hash := range slices.Chunk(list, pathHash) {
 		if bytes.Equal(hash, wanted) {
-			return repos.Yes
+			return committing.Yes
 		}
 	}
-	return repos.No
+	return committing.No
 }
 
 // noteHeard sets the cookie of a commit's answer. The answer to a repeat has none, since more pieces of the commit may follow.
-func (c *call) noteHeard(cmd repos.MakeCommit, made repos.Committed) {
+func (c *call) noteHeard(cmd committing.MakeCommit, made committing.Committed) {
 	if cmd.Sender != nil && !made.Repeated {
 		// The commit came after every preupload that the process had made, and so must its cookie.
-		c.addStep(c.lastCommand()+1, uint64(repos.MarkOf(made.ID)), heardValue)
+		c.addStep(c.lastCommand()+1, uint64(committing.ShortIDOf(made.ID)), heardValue)
 	}
 }

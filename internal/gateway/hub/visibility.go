@@ -4,6 +4,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/gateway/api"
 )
 
@@ -41,7 +42,7 @@ func (c *call) newPrivate(v visibility, t repos.RepoType, name string, otherwise
 	if owner.PrivateByDefault || err != nil {
 		return true, err
 	}
-	private, err = api.Read(c.Lookup, repos.IsPrivateName{Type: t, Name: name})
+	private, err = api.Read(c.Lookup, lifecycle.IsPrivateName{Type: t, Name: name})
 	if catalog.CodeOf(err) == catalog.Upgrading { // until version 3, only a name that still leads somewhere can be judged
 		repo, _, err := c.leadsTo(t, name)
 		return repo.Private, err

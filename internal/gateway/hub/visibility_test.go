@@ -6,6 +6,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/gateway/ingest/ingesttest"
 )
 
@@ -15,7 +16,7 @@ func TestAskingForAPrivateRepositoryNeverLeadsToAPublicOne(t *testing.T) {
 	r := newRig(t)
 	bob := r.User("bob")
 	ingesttest.Do(r.Rig, repos.SetPrivate{User: r.ann.User, Repo: r.ann.Repo})
-	ingesttest.Do(r.Rig, repos.MoveRepo{User: r.ann.User, Repo: r.ann.Repo, To: "ann/open"})
+	ingesttest.Do(r.Rig, lifecycle.MoveRepo{User: r.ann.User, Repo: r.ann.Repo, To: "ann/open"})
 	ingesttest.Do(r.Rig, repos.CreateScopedToken{Token: accounts.CreateToken{By: r.ann.User, User: "ann", Hash: accounts.HashToken("job")}, Scope: []string{"ann/open"}})
 	for _, private := range []string{`"private": true`, `"visibility": "private"`} {
 		for _, token := range []string{"ann", "bob", "job"} {
@@ -41,7 +42,7 @@ func TestAFormerNameIsPrivateDuringAnUpgrade(t *testing.T) {
 	t.Parallel()
 	r := serve(ingesttest.NewAt(t, catalog.V2))
 	ann := r.User("ann")
-	ingesttest.Do(r.Rig, repos.MoveRepo{User: ann.User, Repo: ann.Repo, To: "ann/new"})
+	ingesttest.Do(r.Rig, lifecycle.MoveRepo{User: ann.User, Repo: ann.Repo, To: "ann/new"})
 	for name, want := range map[string]bool{"ann/model": true, "ann/fresh": false} {
 		r.want(200, "ann", createRequest, `{"name": "`+name+`", "private": false}`)
 		if ingesttest.Get(r.Rig, repos.GetRepo{Type: repos.Model, Name: name}).Private != want {

@@ -14,6 +14,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/upload"
@@ -86,7 +87,7 @@ func TestBasicUpload(t *testing.T) {
 		t.Errorf("a stored object with the wrong size: %+v", o)
 	}
 	must.Do(r.Commit(r.ann, sum))
-	ingesttest.Do(r.Rig, repos.DeleteRepo{User: r.ann.User, Repo: r.ann.Repo})
+	ingesttest.Do(r.Rig, lifecycle.DeleteRepo{User: r.ann.User, Repo: r.ann.Repo})
 	r.send(http.MethodPut, href, data, http.StatusNotFound)
 }
 

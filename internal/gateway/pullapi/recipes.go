@@ -14,6 +14,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/recipe"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
@@ -23,7 +24,7 @@ import (
 )
 
 // A file that is kept in the catalog has no recipe, so this must not be negative.
-const _ uint = recipe.Tiny - repos.MaxInline
+const _ uint = recipe.Tiny - trees.MaxInline
 
 const (
 	filesAtOnce  = 8

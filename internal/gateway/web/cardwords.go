@@ -13,6 +13,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/revisions"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/hub"
@@ -130,7 +131,7 @@ func (x *cardIndex) read(ctx context.Context, repo *repos.Repo, old cardEntry, s
 	defer cancel()
 	r := must.Get(http.NewRequestWithContext(ctx, http.MethodGet, "/", nil))
 	files := hub.Contents{Lookup: api.Lookup{Request: r, Cluster: x.hub.Auth.Cluster}, Reader: x.hub.Reader, Repo: repo.ID}
-	head, err := api.Forever(files.Lookup, repos.Resolve{Repo: repo.ID, Rev: repo.Head.String()})
+	head, err := api.Forever(files.Lookup, revisions.Resolve{Repo: repo.ID, Rev: repo.Head.String()})
 	if err != nil {
 		return old, err
 	}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/hub"
 )
 
@@ -25,19 +25,19 @@ type diffLine struct{ Class, Text string }
 
 // fileChange is one file on the page of a commit or a pull request.
 type fileChange struct {
-	repos.Difference
+	trees.Difference
 	Lines []diffLine
 	Note  string // why there are none, or not all
 }
 
 // changes adds what the template of that name shows.
-func (p *webPage) changes(data fields, changes []repos.Difference) error {
+func (p *webPage) changes(data fields, changes []trees.Difference) error {
 	shown := make([]fileChange, min(len(changes), maxChangesShown))
-	var regular []repos.Difference
+	var regular []trees.Difference
 	var places []*fileChange
 	for i := range shown {
 		shown[i].Difference = changes[i]
-		if changes[i].Old.Kind != repos.Large && changes[i].New.Kind != repos.Large {
+		if changes[i].Old.Kind != trees.Large && changes[i].New.Kind != trees.Large {
 			regular, places = append(regular, changes[i]), append(places, &shown[i])
 		} else if max(changes[i].Old.Size, changes[i].New.Size) > hub.MaxComparedFile {
 			shown[i].Note = "Files of more than " + humanize.IBytes(hub.MaxComparedFile) + " are not compared."

@@ -12,7 +12,11 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/discussions"
+	"granary/internal/catalog/repos/refnames"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/threads"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/memory"
@@ -20,7 +24,7 @@ import (
 
 func (p *webPage) discussions() error {
 	p.Tab = "discussions"
-	found, err := api.Fresh(p.Lookup, repos.ListDiscussions{Repo: p.Repo.ID, Start: p.from()})
+	found, err := api.Fresh(p.Lookup, threads.ListDiscussions{Repo: p.Repo.ID, Start: p.from()})
 	if err != nil {
 		return err
 	}
@@ -38,18 +42,18 @@ func (p *webPage) discussion() error { return p.showThread(http.StatusOK, fields
 func (p *webPage) showThread(status int, data fields) error {
 	p.Tab = "discussions"
 	// The head is read first, so the commit that the form offers to merge is never newer than the changes shown.
-	head, err := api.Fresh(p.Lookup, repos.Resolve{Repo: p.Repo.ID, Rev: repos.PullRef(p.num())})
-	if err != nil && catalog.CodeOf(err) != repos.RevisionNotFound {
+	head, err := api.Fresh(p.Lookup, revisions.Resolve{Repo: p.Repo.ID, Rev: refnames.PullRef(p.num())})
+	if err != nil && catalog.CodeOf(err) != trees.RevisionNotFound {
 		return err
 	}
-	t, err := api.Fresh(p.Lookup, repos.GetDiscussion{Repo: p.Repo.ID, Num: p.num()})
+	t, err := api.Fresh(p.Lookup, discussions.GetDiscussion{Repo: p.Repo.ID, Num: p.num()})
 	if err != nil {
 		return err
 	}
 	from, to := p.shownOf(len(t.Events), searchPage)
 	comments := map[int]template.HTML{}
 	for _, e := range t.Events[from:to] {
-		if e.Type == repos.Commented {
+		if e.Type == threads.Commented {
 			if comments[e.Num], err = p.render(e.Text, document{anchors: fmt.Sprint("comment-", e.Num, "-")}); err != nil {
 				return err
 			}
@@ -57,7 +61,7 @@ func (p *webPage) showThread(status int, data fields) error {
 	}
 	writer := p.mayWrite() == nil
 	data["D"], data["Events"], data["Comments"], data["Older"] = t.Discussion, t.Events[from:to], comments, older(to, len(t.Events))
-	data["Ref"], data["Target"] = repos.PullRef(p.num()), strings.TrimPrefix(t.Discussion.Target, repos.BranchPrefix)
+	data["Ref"], data["Target"] = refnames.PullRef(p.num()), strings.TrimPrefix(t.Discussion.Target, refnames.BranchPrefix)
 	data["Head"], data["Conflicts"], data["Earlier"] = head.ID, t.Conflicts, from > 0
 	data["MayComment"], data["MayMerge"], data["MayClose"] = p.Caller.MayChange() == nil, writer, writer || p.Caller.Name == t.Discussion.Author
 	if err := p.changes(data, t.Changes); err != nil {
@@ -102,16 +106,16 @@ func (p *webPage) discuss() error {
 }
 
 func (p *webPage) act(action, comment string, seen int) error {
-	cmd := repos.Discuss{User: p.Caller.ID, Repo: p.Repo.ID, Num: p.num(), Type: repos.StatusChanged, Comment: comment, Seen: seen}
+	cmd := discussions.Discuss{User: p.Caller.ID, Repo: p.Repo.ID, Num: p.num(), Type: threads.StatusChanged, Comment: comment, Seen: seen}
 	switch action {
 	case "comment":
-		cmd.Type = repos.Commented
+		cmd.Type = threads.Commented
 	case "close":
-		cmd.Value = string(repos.Closed)
+		cmd.Value = string(threads.Closed)
 	case "reopen":
-		cmd.Value = string(repos.Open)
+		cmd.Value = string(threads.Open)
 	case "merge":
-		return p.merge(repos.Merge{User: cmd.User, Repo: cmd.Repo, Num: cmd.Num, Comment: comment, Seen: seen})
+		return p.merge(discussions.Merge{User: cmd.User, Repo: cmd.Repo, Num: cmd.Num, Comment: comment, Seen: seen})
 	default:
 		return api.Invalid("The action must be comment, close, reopen or merge.")
 	}
@@ -119,7 +123,7 @@ func (p *webPage) act(action, comment string, seen int) error {
 	return err
 }
 
-func (p *webPage) merge(cmd repos.Merge) error {
+func (p *webPage) merge(cmd discussions.Merge) error {
 	if err := p.mayWrite(); err != nil {
 		return err
 	}
@@ -133,13 +137,13 @@ func (p *webPage) merge(cmd repos.Merge) error {
 }
 
 // pullOf finds the pull request that a commit was made in. Its number is zero if there is none.
-func (p *webPage) pullOf(c repos.Commit) (repos.Discussion, error) {
+func (p *webPage) pullOf(c revisions.Commit) (threads.Discussion, error) {
 	if c.Pull == 0 || c.Pull > p.Repo.Discussions {
-		return repos.Discussion{}, nil
+		return threads.Discussion{}, nil
 	}
-	t, err := api.Fresh(p.Lookup, repos.GetDiscussion{Repo: p.Repo.ID, Num: c.Pull})
-	if !slices.ContainsFunc(t.Events, func(e repos.Event) bool { return e.Commit == c.ID }) {
-		return repos.Discussion{}, err
+	t, err := api.Fresh(p.Lookup, discussions.GetDiscussion{Repo: p.Repo.ID, Num: c.Pull})
+	if !slices.ContainsFunc(t.Events, func(e threads.Event) bool { return e.Commit == c.ID }) {
+		return threads.Discussion{}, err
 	}
 	return t.Discussion, nil
 }

@@ -12,6 +12,13 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/discussions"
+	"granary/internal/catalog/repos/policies"
+	"granary/internal/catalog/repos/quotas"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/threads"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/upload"
@@ -19,17 +26,17 @@ import (
 )
 
 // change stores a regular file as a commit would.
-func (b browser) change(to upload.Target, path, text string) repos.Change {
-	if len(text) <= repos.MaxInline {
-		return repos.Change{Path: path, Kind: repos.Inline, Content: []byte(text)}
+func (b browser) change(to upload.Target, path, text string) trees.Change {
+	if len(text) <= trees.MaxInline {
+		return trees.Change{Path: path, Kind: trees.Inline, Content: []byte(text)}
 	}
 	sum := must.Get(b.PutBytes(b.T.Context(), to, []byte(text)))[0].SHA256
-	return repos.Change{Path: path, Kind: repos.Stored, SHA256: sum, Oid: gitobj.BlobOid([]byte(text)), Size: -1}
+	return trees.Change{Path: path, Kind: trees.Stored, SHA256: sum, Oid: gitobj.BlobOid([]byte(text)), Size: -1}
 }
 
 // write commits regular files, given as path and text in turn. The revision "new" opens a pull request.
-func (b browser) write(to upload.Target, rev string, files ...string) repos.Committed {
-	commit := repos.MakeCommit{User: to.User, Repo: to.Repo, Rev: rev, Summary: "Write " + files[0]}
+func (b browser) write(to upload.Target, rev string, files ...string) committing.Committed {
+	commit := committing.MakeCommit{User: to.User, Repo: to.Repo, Rev: rev, Summary: "Write " + files[0]}
 	if rev == "new" {
 		commit.Rev, commit.NewPull = "main", true
 	}
@@ -67,8 +74,8 @@ func proposal(t *testing.T) (b browser, ann, bob upload.Target) {
 	return b, ann, bob
 }
 
-func (b browser) thread(to upload.Target) repos.Thread {
-	return ingesttest.Get(b.Rig, repos.GetDiscussion{Repo: to.Repo, Num: 1})
+func (b browser) thread(to upload.Target) discussions.Thread {
+	return ingesttest.Get(b.Rig, discussions.GetDiscussion{Repo: to.Repo, Num: 1})
 }
 
 func TestAFormThatIsSentManyTimesActsOnce(t *testing.T) {
@@ -85,7 +92,7 @@ func TestAFormThatIsSentManyTimesActsOnce(t *testing.T) {
 			t.Fatalf("%s added %+v", action, added)
 		}
 	}
-	if head := ingesttest.Get(b.Rig, repos.Resolve{Repo: ann.Repo}); head.ID != b.thread(ann).Discussion.Merge || head.Depth != 2 {
+	if head := ingesttest.Get(b.Rig, revisions.Resolve{Repo: ann.Repo}); head.ID != b.thread(ann).Discussion.Merge || head.Depth != 2 {
 		t.Errorf("main is at %+v", head)
 	}
 }
@@ -138,7 +145,7 @@ func TestOnlyWhatWasReviewedIsMerged(t *testing.T) {
 	reviewed = b.form("merge", "")
 	b.write(ann, "main", "b.txt", "conflict\n")
 	b.says(b.visit(409, "ann", pullPage, reviewed), "has also changed")
-	if status := b.thread(ann).Discussion.Status; status != repos.Open {
+	if status := b.thread(ann).Discussion.Status; status != threads.Open {
 		t.Errorf("it is %s", status)
 	}
 }
@@ -149,13 +156,13 @@ func TestAMergeKeepsToQuotasAndProtection(t *testing.T) {
 	b.write(bob, "refs/pr/1", "long.txt", strings.Repeat("x", 10_000))
 	operator := ingesttest.Get(b.Rig, accounts.GetAccount{Name: "admin"}).ID
 	ingesttest.Do(b.Rig, repos.SetQuota{By: operator, Owner: "ann", Limit: 10_000})
-	ingesttest.Do(b.Rig, repos.Protect{User: ann.User, Repo: ann.Repo, Pattern: "main"})
-	before := ingesttest.Get(b.Rig, repos.Resolve{Repo: ann.Repo})
+	ingesttest.Do(b.Rig, policies.Protect{User: ann.User, Repo: ann.Repo, Pattern: "main"})
+	before := ingesttest.Get(b.Rig, revisions.Resolve{Repo: ann.Repo})
 	b.visit(303, "ann", pullPage, b.form("merge", ""))
-	if head := ingesttest.Get(b.Rig, repos.Resolve{Repo: ann.Repo}); head.Parent != before.ID {
+	if head := ingesttest.Get(b.Rig, revisions.Resolve{Repo: ann.Repo}); head.Parent != before.ID {
 		t.Errorf("main's history was not kept: %+v", head)
 	}
-	if quota := ingesttest.Get(b.Rig, repos.GetQuota{Owner: ann.User}); quota.Used != 10_000 {
+	if quota := ingesttest.Get(b.Rig, quotas.GetQuota{Owner: ann.User}); quota.Used != 10_000 {
 		t.Errorf("the quota is %+v", quota)
 	}
 }
@@ -172,7 +179,7 @@ func TestANewCommentIsOnThePageThatFollows(t *testing.T) {
 func TestACommitLeadsToItsPullRequest(t *testing.T) {
 	b, ann, bob := proposal(t)
 	first, second := b.write(bob, "new", "b.txt", "b"), b.write(bob, "refs/pr/2", "c.txt", "c")
-	for _, made := range []repos.Committed{first, second} {
+	for _, made := range []committing.Committed{first, second} {
 		b.says(b.visit(200, "ann", "/ann/model/commit/"+made.ID.String(), ""), `href="/ann/model/discussions/2"`)
 	}
 	b.omits(b.visit(200, "ann", "/ann/model/commit/"+b.write(ann, "main", "d.txt", "d").ID.String(), ""), "pull request")

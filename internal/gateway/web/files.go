@@ -8,7 +8,8 @@ import (
 	"unicode/utf8"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/hub"
 )
@@ -37,11 +38,11 @@ func (p *webPage) tree() error {
 			return err
 		case e.IsFile():
 			return p.file(e)
-		case e.Kind == repos.NoEntry:
-			return catalog.Refuse(repos.EntryNotFound, "This revision has nothing named %.1024q.", p.path)
+		case e.Kind == trees.NoEntry:
+			return catalog.Refuse(trees.EntryNotFound, "This revision has nothing named %.1024q.", p.path)
 		}
 	}
-	list, err := api.Forever(p.Lookup, repos.ListTree{
+	list, err := api.Forever(p.Lookup, browsing.ListTree{
 		Repo: p.Repo.ID, Root: p.At.Root, Path: p.path, After: p.Request.FormValue("after"), Limit: folderPage,
 	})
 	if err != nil {
@@ -56,19 +57,19 @@ func (p *webPage) tree() error {
 		return err
 	}
 	entries := slices.Clone(list.Entries)
-	slices.SortStableFunc(entries, func(a, b repos.TreeEntry) int {
-		return cmp.Compare(b.Kind/repos.Folder, a.Kind/repos.Folder) // folders first
+	slices.SortStableFunc(entries, func(a, b trees.TreeEntry) int {
+		return cmp.Compare(b.Kind/trees.Folder, a.Kind/trees.Folder) // folders first
 	})
 	return p.show("folder", cmp.Or(p.path, "Files"), fields{"Entries": entries, "Last": last, "Next": list.Next, "Purged": purged})
 }
 
 // purged names the entries whose bytes were permanently deleted.
-func (p *webPage) purged(entries []repos.TreeEntry) (map[string]bool, error) {
+func (p *webPage) purged(entries []trees.TreeEntry) (map[string]bool, error) {
 	out := map[string]bool{}
 	if p.Repo.Purges == 0 {
 		return out, nil
 	}
-	q := repos.GetPaths{Repo: p.Repo.ID, Rev: p.At.ID.String()}
+	q := browsing.GetPaths{Repo: p.Repo.ID, Rev: p.At.ID.String()}
 	for _, e := range entries {
 		q.Paths = append(q.Paths, e.Name)
 	}
@@ -79,8 +80,8 @@ func (p *webPage) purged(entries []repos.TreeEntry) (map[string]bool, error) {
 	return out, err
 }
 
-func (p *webPage) file(e repos.TreeEntry) error {
-	last, err := hub.LastCommits(p.Lookup, p.Repo.ID, p.At, []repos.TreeEntry{e})
+func (p *webPage) file(e trees.TreeEntry) error {
+	last, err := hub.LastCommits(p.Lookup, p.Repo.ID, p.At, []trees.TreeEntry{e})
 	if err != nil {
 		return err
 	}
@@ -96,7 +97,7 @@ func (p *webPage) file(e repos.TreeEntry) error {
 	}
 	lines, readable := describeStorage(stored.Bundles)
 	data["Shared"], data["CopyOf"], data["Storage"] = stored.Size-stored.NewBytes, stored.CopyOf, lines
-	if readable && (e.Kind != repos.Large || isMarkdown(e.Name)) {
+	if readable && (e.Kind != trees.Large || isMarkdown(e.Name)) {
 		if err := p.preview(data, e); err != nil {
 			return err
 		}
@@ -112,7 +113,7 @@ func isMarkdown(name string) bool {
 }
 
 // preview adds the start of a file to its page, if it is text.
-func (p *webPage) preview(data fields, e repos.TreeEntry) error {
+func (p *webPage) preview(data fields, e trees.TreeEntry) error {
 	text, err := p.contents().Start(e, maxPreview)
 	cut := e.Size > maxPreview
 	if err != nil || strings.Contains(text, "\x00") || !cut && !utf8.ValidString(text) {

@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/branching"
 	"granary/internal/gateway/hub"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/must"
@@ -114,11 +114,11 @@ func TestARevisionMayHaveSlashes(t *testing.T) {
 	b := browse(ingesttest.NewAt(t, catalog.V1)) // which lets one name be the start of another
 	ann := b.User("ann")
 	for _, branch := range []string{"exp/lora", "old/run"} {
-		ingesttest.Do(b.Rig, repos.CreateRef{User: ann.User, Repo: ann.Repo, Name: branch})
+		ingesttest.Do(b.Rig, branching.CreateRef{User: ann.User, Repo: ann.Repo, Name: branch})
 		b.write(ann, branch, "dir/a.txt", "on "+branch+".")
 	}
 	b.write(ann, "main", "dir/a.txt", "on old.")
-	ingesttest.Do(b.Rig, repos.CreateRef{User: ann.User, Repo: ann.Repo, Tag: true, Name: "old"})
+	ingesttest.Do(b.Rig, branching.CreateRef{User: ann.User, Repo: ann.Repo, Tag: true, Name: "old"})
 	b.write(ann, "new", "a.txt", "proposed")
 	for path, want := range map[string]string{
 		"/tree/exp/lora": "--revision exp/lora ", "/tree/exp/lora/dir/": "/blob/exp%2Flora/dir/a.txt", "/blob/exp/lora/dir/a.txt": "on exp/lora.",

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strings"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/memory"
 
@@ -98,7 +98,7 @@ func (p *webPage) document(name string) document {
 		first, _, _ := strings.Cut(to, "/")
 		if _, asked := inRoot[first]; !asked && len(inRoot) < maxRootLookups {
 			e, _ := p.contents().Stat(p.At, first) // a failure costs only a wrong link
-			inRoot[first] = first != "" && e.Kind != repos.NoEntry
+			inRoot[first] = first != "" && e.Kind != trees.NoEntry
 		}
 		if inRoot[first] {
 			return p.Link(view, to)

@@ -7,6 +7,10 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/refnames"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/hub"
@@ -45,8 +49,8 @@ func (p *webPage) findRevision() error {
 	var firstErr error
 	p.Rev = ""
 	for range maxRevisionSlashes + 1 {
-		at, err := api.Fresh(p.Lookup, repos.Resolve{Repo: p.Repo.ID, Rev: rev})
-		if err != nil && catalog.CodeOf(err) != repos.RevisionNotFound {
+		at, err := api.Fresh(p.Lookup, revisions.Resolve{Repo: p.Repo.ID, Rev: rev})
+		if err != nil && catalog.CodeOf(err) != trees.RevisionNotFound {
 			return err
 		}
 		firstErr = cmp.Or(firstErr, err)
@@ -55,7 +59,7 @@ func (p *webPage) findRevision() error {
 			if rest == "" {
 				return nil
 			}
-			if e, err := p.contents().Stat(at, rest); err != nil || e.Kind != repos.NoEntry {
+			if e, err := p.contents().Stat(at, rest); err != nil || e.Kind != trees.NoEntry {
 				return err
 			}
 		}
@@ -114,22 +118,22 @@ func (p *webPage) card() error {
 
 func (p *webPage) refs() error {
 	p.Tab = "refs"
-	refs, err := api.Fresh(p.Lookup, repos.ListRefs{Repo: p.Repo.ID})
+	refs, err := api.Fresh(p.Lookup, revisions.ListRefs{Repo: p.Repo.ID})
 	if err != nil {
 		return err
 	}
-	branches, hidden := hub.RefsUnder(refs, repos.BranchPrefix), hub.HiddenBranches(refs)
+	branches, hidden := hub.RefsUnder(refs, refnames.BranchPrefix), hub.HiddenBranches(refs)
 	for i, branch := range branches {
-		if full := repos.BranchPrefix + branch.Name; hidden[full] {
+		if full := refnames.BranchPrefix + branch.Name; hidden[full] {
 			branches[i].Name = full
 		}
 	}
-	return p.show("refs", "Branches and tags", fields{"Branches": branches, "Tags": hub.RefsUnder(refs, repos.TagPrefix)})
+	return p.show("refs", "Branches and tags", fields{"Branches": branches, "Tags": hub.RefsUnder(refs, refnames.TagPrefix)})
 }
 
 func (p *webPage) history() error {
 	p.Tab = "history"
-	commits, err := api.Forever(p.Lookup, repos.History{Repo: p.Repo.ID, From: p.At.ID, Limit: 50})
+	commits, err := api.Forever(p.Lookup, browsing.History{Repo: p.Repo.ID, From: p.At.ID, Limit: 50})
 	if err != nil {
 		return err
 	}
@@ -142,7 +146,7 @@ func (p *webPage) history() error {
 
 func (p *webPage) commit() error {
 	p.Tab = "history"
-	changes, err := api.Forever(p.Lookup, repos.Diff{Repo: p.Repo.ID, Commit: p.At.ID})
+	changes, err := api.Forever(p.Lookup, browsing.Diff{Repo: p.Repo.ID, Commit: p.At.ID})
 	if err != nil {
 		return err
 	}

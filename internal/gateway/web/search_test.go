@@ -10,6 +10,9 @@ import (
 	"time"
 
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/lifecycle"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/upload"
@@ -38,10 +41,10 @@ func (b browser) found(token, query string) string {
 func TestSearchFindsTagsAndWordsThatTheCallerMayRead(t *testing.T) {
 	b := newBrowser(t)
 	ann, bob := b.User("ann"), b.User("bob")
-	named := ingesttest.Do(b.Rig, repos.CreateRepo{User: ann.User, Type: repos.Model, Name: "ann/Swahili-7b"})
-	ingesttest.Do(b.Rig, repos.MakeCommit{User: ann.User, Repo: ann.Repo, Summary: "card",
+	named := ingesttest.Do(b.Rig, lifecycle.CreateRepo{User: ann.User, Type: repos.Model, Name: "ann/Swahili-7b"})
+	ingesttest.Do(b.Rig, committing.MakeCommit{User: ann.User, Repo: ann.Repo, Summary: "card",
 		Card:    repos.Card{Tags: []string{"peft", "license:apache-2.0"}},
-		Changes: []repos.Change{b.change(ann, repos.CardPath, strings.Repeat("filler ", 1000)+"Quantized for **Swahili**, from Llama-3. 这是中文模型")},
+		Changes: []trees.Change{b.change(ann, repos.CardPath, strings.Repeat("filler ", 1000)+"Quantized for **Swahili**, from Llama-3. 这是中文模型")},
 	})
 	b.write(bob, "main", repos.CardPath, "A secret about swahili")
 	expect := func(token, query, want string) {
@@ -78,7 +81,7 @@ func withCards(t testing.TB, count int) browser {
 		fmt.Fprintf(&filler, " word%04d", i)
 	}
 	must.Do(parallel.For(t.Context(), count, 16, func(_ context.Context, i int) error {
-		repo := ingesttest.Do(b.Rig, repos.CreateRepo{User: ann.User, Type: repos.Model, Name: fmt.Sprint("ann/run-", i)})
+		repo := ingesttest.Do(b.Rig, lifecycle.CreateRepo{User: ann.User, Type: repos.Model, Name: fmt.Sprint("ann/run-", i)})
 		b.write(upload.Target{User: ann.User, Repo: repo.ID}, "main", repos.CardPath, fmt.Sprintf("Seed%dx%s", i, &filler))
 		return nil
 	}))

@@ -10,7 +10,10 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/branching"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/purging"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/control/leaderapi"
 	"granary/internal/gateway/ingest/ingesttest"
 )
@@ -83,11 +86,11 @@ func TestEveryTabKeepsTheRevision(t *testing.T) {
 	b := newBrowser(t)
 	ann := b.User("ann")
 	for _, card := range []string{"The release", "Work in progress"} {
-		ingesttest.Do(b.Rig, repos.MakeCommit{User: ann.User, Repo: ann.Repo, Summary: "card", Changes: []repos.Change{
-			{Path: "README.md", Kind: repos.Inline, Content: []byte(card)},
+		ingesttest.Do(b.Rig, committing.MakeCommit{User: ann.User, Repo: ann.Repo, Summary: "card", Changes: []trees.Change{
+			{Path: "README.md", Kind: trees.Inline, Content: []byte(card)},
 		}})
 		if card == "The release" {
-			ingesttest.Do(b.Rig, repos.CreateRef{User: ann.User, Repo: ann.Repo, Tag: true, Name: "v/1+a"})
+			ingesttest.Do(b.Rig, branching.CreateRef{User: ann.User, Repo: ann.Repo, Tag: true, Name: "v/1+a"})
 		}
 	}
 	w := b.visit(200, "ann", "/ann/model/tree/v%2F1+a", "")
@@ -103,7 +106,7 @@ func TestAFolderMarksPurgedFiles(t *testing.T) {
 	b := newBrowser(t)
 	ann := b.User("ann")
 	f := b.Push(ann, []byte("weights"))
-	ingesttest.Do(b.Rig, repos.Purge{User: ann.User, Repo: ann.Repo, SHA256s: []catalog.SHA256{f.SHA256}})
+	ingesttest.Do(b.Rig, purging.Purge{User: ann.User, Repo: ann.Repo, SHA256s: []catalog.SHA256{f.SHA256}})
 	b.says(b.visit(200, "ann", "/ann/model/tree/main", ""), ">deleted<")
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/revisions"
 	"granary/internal/gateway/admin"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/hub"
@@ -110,10 +111,10 @@ type webPage struct {
 	Caller api.Caller
 
 	Title, Tab string
-	Repo       repos.Repo   // set by inRepo
-	Rev        string       // the same
-	At         repos.Commit // the same
-	path       string       // the same
+	Repo       repos.Repo       // set by inRepo
+	Rev        string           // the same
+	At         revisions.Commit // the same
+	path       string           // the same
 	Data       any
 }
 

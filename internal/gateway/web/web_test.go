@@ -13,6 +13,9 @@ import (
 
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/branching"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/admin"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/hub"
@@ -64,15 +67,15 @@ func TestPagesKeepTextAsTextAndSecretsSecret(t *testing.T) {
 	ann := b.User("ann")
 	b.User("bob")
 	name := strings.ReplaceAll(markup, "/", "")
-	commit := repos.MakeCommit{User: ann.User, Repo: ann.Repo, Summary: markup, Description: markup, Card: repos.Card{Tags: []string{markup}}, Changes: []repos.Change{
-		{Path: "README.md", Kind: repos.Inline, Content: []byte("# Card\n" + markup)},
-		{Path: name + "/" + name, Kind: repos.Inline, Content: []byte(markup)},
+	commit := committing.MakeCommit{User: ann.User, Repo: ann.Repo, Summary: markup, Description: markup, Card: repos.Card{Tags: []string{markup}}, Changes: []trees.Change{
+		{Path: "README.md", Kind: trees.Inline, Content: []byte("# Card\n" + markup)},
+		{Path: name + "/" + name, Kind: trees.Inline, Content: []byte(markup)},
 	}}
 	commit.NewPull = true
 	ingesttest.Do(b.Rig, commit)
 	commit.NewPull = false
 	id := ingesttest.Do(b.Rig, commit).ID
-	ingesttest.Do(b.Rig, repos.CreateRef{User: ann.User, Repo: ann.Repo, Tag: true, Name: "<script>"})
+	ingesttest.Do(b.Rig, branching.CreateRef{User: ann.User, Repo: ann.Repo, Tag: true, Name: "<script>"})
 	for _, path := range []string{
 		"", "/tree/main", "/tree/refs%2Fpr%2F1/", "/tree/main/" + url.PathEscape(name), "/commits/main", "/commit/" + id.String(),
 		"/refs", "/discussions", "/discussions/1",

@@ -21,6 +21,9 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/largefiles"
+	"granary/internal/catalog/repos/lifecycle"
+	"granary/internal/catalog/repos/purging"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/bulksend"
@@ -304,10 +307,10 @@ func TestPlanDoesNotChangeUnderAClientThatWasSentToRefresh(t *testing.T) {
 func (r *pullRig) purge() upload.Target {
 	to := upload.Target{User: ingesttest.Get(r.Rig, accounts.GetAccount{Name: "ann"}).ID, Repo: r.file.Repo}
 	var all []catalog.SHA256
-	for _, f := range ingesttest.Get(r.Rig, repos.ListLargeFiles{Repo: to.Repo}).Files {
+	for _, f := range ingesttest.Get(r.Rig, largefiles.ListLargeFiles{Repo: to.Repo}).Files {
 		all = append(all, f.SHA256)
 	}
-	ingesttest.Do(r.Rig, repos.Purge{User: to.User, Repo: to.Repo, SHA256s: all})
+	ingesttest.Do(r.Rig, purging.Purge{User: to.User, Repo: to.Repo, SHA256s: all})
 	return to
 }
 
@@ -321,7 +324,7 @@ func (r *pullRig) pushAnew(to upload.Target) {
 func TestAnonymousTokenEndsWithAnonymousReading(t *testing.T) {
 	r := newPullRig(t)
 	ann := ingesttest.Get(r.Rig, accounts.GetAccount{Name: "ann"}).ID
-	to := upload.Target{User: ann, Repo: ingesttest.Do(r.Rig, repos.CreateRepo{User: ann, Type: repos.Model, Name: "ann/open"}).ID}
+	to := upload.Target{User: ann, Repo: ingesttest.Do(r.Rig, lifecycle.CreateRepo{User: ann, Type: repos.Model, Name: "ann/open"}).ID}
 	r.file, r.token = r.Push(to, r.data), r.tokenFor("", 0, to.Repo)
 	if got := r.reconstruct(2, ""); got.status != http.StatusUnauthorized {
 		t.Fatalf("a closed gateway answered %d", got.status)

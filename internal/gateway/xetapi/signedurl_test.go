@@ -13,6 +13,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/ingest/ingesttest"
@@ -59,14 +60,14 @@ func TestURLEndsWithTheRightToReadAndNeverSendsTheClientToRefresh(t *testing.T) 
 		ingesttest.Do(r.Rig, accounts.RevokeSecrets{Hashes: []accounts.TokenHash{accounts.HashToken("bob")}})
 		want("revoked", bobURL, http.StatusUnauthorized)
 
-		ingesttest.Do(r.Rig, repos.MoveRepo{User: ann, Repo: r.file.Repo, To: "ann/renamed"})
+		ingesttest.Do(r.Rig, lifecycle.MoveRepo{User: ann, Repo: r.file.Repo, To: "ann/renamed"})
 		want("renamed", annURL, http.StatusPartialContent)
 		to := r.purge()
 		want("purged", annURL, http.StatusNotFound)
 		r.pushAnew(to)
 		want("pushed in other bundles", annURL, http.StatusPartialContent)
 		want("and the old bundle is gone", r.resigned(annURL, func(p *urlPass) { p.Ref.Gen += 1000 }), http.StatusGone)
-		ingesttest.Do(r.Rig, repos.DeleteRepo{User: ann, Repo: r.file.Repo})
+		ingesttest.Do(r.Rig, lifecycle.DeleteRepo{User: ann, Repo: r.file.Repo})
 		want("deleted", annURL, http.StatusNotFound)
 	}
 }

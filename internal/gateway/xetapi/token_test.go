@@ -7,6 +7,7 @@ import (
 
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/upload"
@@ -16,9 +17,9 @@ func TestADeletedRepositorysTokenOpensOnlyWhatANewOneWould(t *testing.T) {
 	r := newPullRig(t)
 	const name = "ann/again"
 	ann, bob := ingesttest.Get(r.Rig, accounts.GetAccount{Name: "ann"}).ID, r.User("bob").User
-	create := repos.CreateRepo{User: ann, Type: repos.Model, Name: name}
+	create := lifecycle.CreateRepo{User: ann, Type: repos.Model, Name: name}
 	deleted := ingesttest.Do(r.Rig, create).ID
-	ingesttest.Do(r.Rig, repos.DeleteRepo{User: ann, Repo: deleted})
+	ingesttest.Do(r.Rig, lifecycle.DeleteRepo{User: ann, Repo: deleted})
 	pass := api.Pass{User: bob, Repo: deleted, Token: accounts.HashToken("bob")}
 	r.token = r.server.tokens.Sign(grant{Pass: pass, Hint: name, Expires: time.Now().UnixNano()})
 	want := func(status int, when string) {

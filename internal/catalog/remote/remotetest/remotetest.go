@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"granary/internal/catalog"
+	_ "granary/internal/catalog/complete" // the machine needs every operation
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/rpc"

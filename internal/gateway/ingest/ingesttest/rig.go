@@ -18,6 +18,9 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/remote/remotetest"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/lifecycle"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/cache"
@@ -101,15 +104,15 @@ func (r *Rig) Gateway(name string) *Rig {
 func (r *Rig) User(name string) upload.Target {
 	user := Do(r, accounts.AddAccount{By: r.admin, Name: name, Kind: accounts.Person}).ID
 	Do(r, accounts.CreateToken{By: r.admin, User: name, Hash: accounts.HashToken(name)})
-	repo := Do(r, repos.CreateRepo{User: user, Type: repos.Model, Name: name + "/model", Private: true})
+	repo := Do(r, lifecycle.CreateRepo{User: user, Type: repos.Model, Name: name + "/model", Private: true})
 	return upload.Target{User: user, Repo: repo.ID}
 }
 
 // Commit puts recorded files on main, as file-0, file-1 and so on.
 func (r *Rig) Commit(to upload.Target, sums ...catalog.SHA256) error {
-	commit := repos.MakeCommit{User: to.User, Repo: to.Repo, Rev: "main", Summary: "test"}
+	commit := committing.MakeCommit{User: to.User, Repo: to.Repo, Rev: "main", Summary: "test"}
 	for i, sum := range sums {
-		commit.Changes = append(commit.Changes, repos.Change{Path: fmt.Sprint("file-", i), Kind: repos.Large, SHA256: sum, Size: -1})
+		commit.Changes = append(commit.Changes, trees.Change{Path: fmt.Sprint("file-", i), Kind: trees.Large, SHA256: sum, Size: -1})
 	}
 	_, err := remote.Do(r.T.Context(), r.Cluster, commit)
 	return err
