@@ -3,7 +3,7 @@
 //
 // This package is the machine alone: log entries, tables, budgets and versions.
 // What it stores is in the packages below this one, such as repos, files, storage and
-// accounts. Each of those declares its own tables and operations.
+// accounts. Each of those declares its own tables and operations, and package complete imports them all.
 //
 // An operation is a struct with an Apply method (a Command) or a Run method (a
 // Query), registered under a fixed name in the file that defines it. Read Version

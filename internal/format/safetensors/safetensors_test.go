@@ -9,7 +9,7 @@ import (
 	"slices"
 	"testing"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/safetensors/jsonobj"
 	"granary/internal/must"
 )
@@ -26,7 +26,7 @@ func FuzzSummaries(f *testing.F) {
 		if whole && (err != nil || !maps.EqualFunc(got, want, slices.Equal)) || !whole && err == nil {
 			t.Fatalf("the members are %q, with %v, and not %q", got, err, want)
 		}
-		paths, _ := ParseIndex(text, repos.CheckPath)
+		paths, _ := ParseIndex(text, trees.CheckPath)
 		if slices.ContainsFunc(paths, func(path string) bool { return !filepath.IsLocal(path) }) {
 			t.Fatalf("the index names %q", paths)
 		}

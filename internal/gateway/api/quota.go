@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/quotas"
 )
 
 // CheckQuota refuses an upload of so many bytes if the repository's owner has no room for it. This only spares the
@@ -12,6 +13,6 @@ func CheckQuota(l Lookup, repo repos.Repo, bytes int64) error {
 	if bytes == 0 {
 		return nil
 	}
-	quota, err := Fresh(l, repos.GetQuota{Owner: repo.Owner})
+	quota, err := Fresh(l, quotas.GetQuota{Owner: repo.Owner})
 	return cmp.Or(err, quota.Admit(bytes))
 }

@@ -5,7 +5,7 @@ import (
 	"net/http"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/largefiles"
 )
 
 // Removed returns the refusal for a file that a repository has not committed, or no longer has. name may be empty. The
@@ -22,7 +22,7 @@ func Removed(l Lookup, repo catalog.RepoID, sum catalog.SHA256, name string) err
 }
 
 // WhyRemoved says why a file cannot be read. It returns the zero Removal if the hub has no record of removing it.
-func WhyRemoved(l Lookup, repo catalog.RepoID, sum catalog.SHA256) (repos.Removal, error) {
-	found, err := Fresh(l, repos.GetRemovals{Repo: repo, SHA256s: []catalog.SHA256{sum}})
+func WhyRemoved(l Lookup, repo catalog.RepoID, sum catalog.SHA256) (largefiles.Removal, error) {
+	found, err := Fresh(l, largefiles.GetRemovals{Repo: repo, SHA256s: []catalog.SHA256{sum}})
 	return found[sum], err
 }

@@ -20,7 +20,8 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/files"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/largefiles"
+	"granary/internal/catalog/repos/purging"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/bulksend"
@@ -287,10 +288,10 @@ func FuzzParseRanges(f *testing.F) {
 func (r *pullRig) purge() upload.Target {
 	to := upload.Target{User: ingesttest.Get(r.Rig, accounts.GetAccount{Name: "ann"}).ID, Repo: r.file.Repo}
 	var all []catalog.SHA256
-	for _, f := range ingesttest.Get(r.Rig, repos.ListLargeFiles{Repo: to.Repo}).Files {
+	for _, f := range ingesttest.Get(r.Rig, largefiles.ListLargeFiles{Repo: to.Repo}).Files {
 		all = append(all, f.SHA256)
 	}
-	ingesttest.Do(r.Rig, repos.Purge{User: to.User, Repo: to.Repo, SHA256s: all})
+	ingesttest.Do(r.Rig, purging.Purge{User: to.User, Repo: to.Repo, SHA256s: all})
 	return to
 }
 

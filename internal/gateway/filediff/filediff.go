@@ -9,7 +9,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/diff"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/memory"
@@ -30,13 +30,13 @@ const memoryPerComparedByte, memoryPerComparedLine = 8, 200
 
 // Comparison says how a file has changed. Large files are compared as their pointers.
 type Comparison struct {
-	repos.Difference
+	trees.Difference
 	Hunks            string // the changed lines, in the unified format
 	Binary, TooLarge bool   // the reasons why Hunks can be empty although the file has changed
 }
 
 // Compare compares the versions of each file, in O(n log n) time for n lines.
-func Compare(files reporead.Reader, changes []repos.Difference) ([]Comparison, error) {
+func Compare(files reporead.Reader, changes []trees.Difference) ([]Comparison, error) {
 	out, ctx := make([]Comparison, len(changes)), files.Request.Context()
 	textRoom, hunkRoom := int64(MaxComparedText), MaxHunkText
 	for i, d := range changes {
@@ -61,8 +61,8 @@ func Compare(files reporead.Reader, changes []repos.Difference) ([]Comparison, e
 }
 
 // sizeInGit is the size of what git stores for a file, which for a large file is its pointer.
-func sizeInGit(e repos.TreeEntry) int64 {
-	if e.Kind == repos.Large {
+func sizeInGit(e trees.TreeEntry) int64 {
+	if e.Kind == trees.Large {
 		return int64(len(gitobj.Pointer(e.SHA256, e.Size)))
 	}
 	return e.Size
@@ -72,8 +72,8 @@ func sizeInGit(e repos.TreeEntry) int64 {
 func compareFile(files reporead.Reader, out *Comparison) (err error) {
 	var texts [2]string
 	need := 0
-	for side, e := range []repos.TreeEntry{out.Old, out.New} {
-		if e.Kind == repos.Large {
+	for side, e := range []trees.TreeEntry{out.Old, out.New} {
+		if e.Kind == trees.Large {
 			texts[side] = string(gitobj.Pointer(e.SHA256, e.Size))
 		} else if e.IsFile() {
 			if texts[side], err = files.Start(e, e.Size); err != nil {
@@ -96,7 +96,7 @@ func compareFile(files reporead.Reader, out *Comparison) (err error) {
 }
 
 // Unified shows the changes as `git diff` would.
-func Unified(files reporead.Reader, changes []repos.Difference) (string, error) {
+func Unified(files reporead.Reader, changes []trees.Difference) (string, error) {
 	compared, err := Compare(files, changes)
 	if err != nil {
 		return "", err
@@ -105,10 +105,10 @@ func Unified(files reporead.Reader, changes []repos.Difference) (string, error) 
 	for _, d := range compared {
 		from, to := "a/"+d.Path, "b/"+d.Path
 		fmt.Fprintf(&out, "diff --git %s %s\n", from, to)
-		if d.Old.Kind == repos.NoEntry {
+		if d.Old.Kind == trees.NoEntry {
 			from = "/dev/null"
 			out.WriteString("new file mode 100644\n")
-		} else if d.New.Kind == repos.NoEntry {
+		} else if d.New.Kind == trees.NoEntry {
 			to = "/dev/null"
 			out.WriteString("deleted file mode 100644\n")
 		}

@@ -6,7 +6,9 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/reporead"
@@ -25,24 +27,24 @@ func uncharged[R any](r catalogRepo, via func(context.Context, *remote.Client, c
 	return via(ctx, r.Cluster, q)
 }
 
-func (r catalogRepo) Resolve(rev string) (repos.Commit, error) {
-	return api.Fresh(r.Lookup, repos.Resolve{Repo: r.Repo, Rev: rev})
+func (r catalogRepo) Resolve(rev string) (revisions.Commit, error) {
+	return api.Fresh(r.Lookup, revisions.Resolve{Repo: r.Repo, Rev: rev})
 }
 
 // History always asks the leader, since a cached answer could promise the client a commit that has been squashed away.
-func (r catalogRepo) History(from gitobj.Oid) ([]repos.Commit, error) {
-	return uncharged(r, remote.Read[[]repos.Commit], repos.History{Repo: r.Repo, From: from, Limit: 200})
+func (r catalogRepo) History(from gitobj.Oid) ([]revisions.Commit, error) {
+	return uncharged(r, remote.Read[[]revisions.Commit], browsing.History{Repo: r.Repo, From: from, Limit: 200})
 }
 
-func (r catalogRepo) List(root repos.PageID, folder, after string) (repos.Listing, error) {
-	return uncharged(r, remote.Forever[repos.Listing], repos.ListTree{Repo: r.Repo, Root: root, Path: folder, After: after, Limit: 2000})
+func (r catalogRepo) List(root trees.PageID, folder, after string) (browsing.Listing, error) {
+	return uncharged(r, remote.Forever[browsing.Listing], browsing.ListTree{Repo: r.Repo, Root: root, Path: folder, After: after, Limit: 2000})
 }
 
-func (r catalogRepo) Stat(root repos.PageID, path string) (repos.TreeEntry, error) {
-	return uncharged(r, remote.Forever[repos.TreeEntry], repos.Stat{Repo: r.Repo, Root: root, Path: path})
+func (r catalogRepo) Stat(root trees.PageID, path string) (trees.TreeEntry, error) {
+	return uncharged(r, remote.Forever[trees.TreeEntry], browsing.Stat{Repo: r.Repo, Root: root, Path: path})
 }
 
-func (r catalogRepo) Send(w io.Writer, file repos.TreeEntry) error {
+func (r catalogRepo) Send(w io.Writer, file trees.TreeEntry) error {
 	send, err := r.Open(file)
 	if err != nil {
 		return err

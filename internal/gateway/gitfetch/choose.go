@@ -8,7 +8,7 @@ import (
 	"github.com/go-git/go-git/v5/plumbing/protocol/packp"
 	"github.com/go-git/go-git/v5/plumbing/protocol/packp/capability"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/revisions"
 	"granary/internal/format/gitobj"
 )
 
@@ -17,8 +17,8 @@ const unlimited = math.MaxInt32
 
 // choice is what a fetch brings.
 type choice struct {
-	send []*repos.Commit
-	had  []*repos.Commit     // commits that the client has and that border on those, so their files need not be sent
+	send []*revisions.Commit
+	had  []*revisions.Commit // commits that the client has and that border on those, so their files need not be sent
 	ends packp.ShallowUpdate // the commits at which the client's shallow history will now end, and those at which it no longer does
 }
 
@@ -29,15 +29,15 @@ type walk struct {
 	depth    int
 	relative bool // depth counts from the shallow commits, and not from the wanted ones
 	// endsAt reports whether a commit is the last of its line, whatever the depth.
-	endsAt func(*repos.Commit) (bool, error)
+	endsAt func(*revisions.Commit) (bool, error)
 
-	reached   []*repos.Commit
+	reached   []*revisions.Commit
 	left      map[gitobj.Oid]int  // for each commit reached, the greatest depth that remained there, itself included
 	continued map[gitobj.Oid]bool // the commits from which the walk went on to the parent
 }
 
 // choose decides which commits to send. common lists commits that both sides have.
-func (h *history) choose(req *packp.UploadRequest, common []*repos.Commit) (out choice, _ error) {
+func (h *history) choose(req *packp.UploadRequest, common []*revisions.Commit) (out choice, _ error) {
 	w := &walk{history: h, shallow: map[gitobj.Oid]bool{}, depth: unlimited, left: map[gitobj.Oid]int{}, continued: map[gitobj.Oid]bool{}}
 	var ids []gitobj.Oid
 	for _, id := range req.Shallows {
@@ -50,17 +50,17 @@ func (h *history) choose(req *packp.UploadRequest, common []*repos.Commit) (out 
 	owned, wants := h.ancestryOf(append(edge, common...), w.shallow), req.Wants
 	switch depth := req.Depth.(type) {
 	case packp.DepthSince:
-		w.endsAt = w.whenParent(func(c *repos.Commit) (bool, error) { return c.Time.Before(time.Time(depth)), nil })
+		w.endsAt = w.whenParent(func(c *revisions.Commit) (bool, error) { return c.Time.Before(time.Time(depth)), nil })
 	case packp.DepthReference:
 		head, err := h.repo.Resolve(string(depth))
 		if err != nil {
 			return out, err
 		}
-		w.endsAt = w.whenParent(h.ancestryOf([]*repos.Commit{&head}, nil).has)
+		w.endsAt = w.whenParent(h.ancestryOf([]*revisions.Commit{&head}, nil).has)
 	case packp.DepthCommits:
 		w.endsAt = owned.has
 		if depth > 0 {
-			w.endsAt = func(*repos.Commit) (bool, error) { return false, nil }
+			w.endsAt = func(*revisions.Commit) (bool, error) { return false, nil }
 			w.depth, w.relative = min(int(depth), unlimited), req.Capabilities.Supports(capability.DeepenRelative)
 		}
 		for i := 0; (w.relative || depth >= unlimited) && i < len(edge); i++ { // the client names only the refs that have moved
@@ -95,8 +95,8 @@ func (h *history) choose(req *packp.UploadRequest, common []*repos.Commit) (out 
 }
 
 // whenParent turns a test of a commit into a test of whether a commit's parent meets it.
-func (w *walk) whenParent(is func(*repos.Commit) (bool, error)) func(*repos.Commit) (bool, error) {
-	return func(c *repos.Commit) (bool, error) {
+func (w *walk) whenParent(is func(*revisions.Commit) (bool, error)) func(*revisions.Commit) (bool, error) {
+	return func(c *revisions.Commit) (bool, error) {
 		parent, err := w.get(c.Parent)
 		if err != nil {
 			return false, err

@@ -6,6 +6,9 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/refnames"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/api"
 )
 
@@ -28,8 +31,8 @@ func (c *call) createRepoAgain() error {
 }
 
 func (c *call) createBranchAgain() error {
-	_, err := api.Fresh(c.Lookup, repos.Resolve{Repo: c.repo.ID, Rev: repos.BranchPrefix + c.rev()})
-	if catalog.CodeOf(err) == repos.RevisionNotFound {
+	_, err := api.Fresh(c.Lookup, revisions.Resolve{Repo: c.repo.ID, Rev: refnames.BranchPrefix + c.rev()})
+	if catalog.CodeOf(err) == trees.RevisionNotFound {
 		return notFoundAfterLoss("the branch " + c.rev())
 	} else if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/revisions"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/pinning"
 	"granary/internal/gateway/reporead"
@@ -97,15 +98,15 @@ func (c *call) process() pinning.Process {
 }
 
 // revision is the commit that the URL names.
-func (c *call) revision() (repos.Commit, error) {
-	return api.Fresh(c.Lookup, repos.Resolve{Repo: c.repo.ID, Rev: c.rev()})
+func (c *call) revision() (revisions.Commit, error) {
+	return api.Fresh(c.Lookup, revisions.Resolve{Repo: c.repo.ID, Rev: c.rev()})
 }
 
 // idOf is the commit id to tell the client for the URL's revision. An imported commit can be asked for by the id that
 // it had at its source. It is then reported under that id, which is where the client will look in its cache when it is
 // offline.
-func (c *call) idOf(at repos.Commit) string {
-	if repos.IsCommitID(c.rev()) {
+func (c *call) idOf(at revisions.Commit) string {
+	if revisions.IsCommitID(c.rev()) {
 		return c.rev()
 	}
 	return at.ID.String()

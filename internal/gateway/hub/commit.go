@@ -6,6 +6,9 @@ import (
 
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/preupload"
 	"granary/internal/gateway/repowrite"
@@ -13,8 +16,8 @@ import (
 )
 
 // mayCommit checks that the caller may commit to the URL's revision, and returns the commit that theirs would follow.
-func (c *call) mayCommit() (repos.Commit, error) {
-	return api.Fresh(c.Lookup, repos.MayCommit{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev(), NewPull: c.flag("create_pr")})
+func (c *call) mayCommit() (revisions.Commit, error) {
+	return api.Fresh(c.Lookup, committing.MayCommit{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev(), NewPull: c.flag("create_pr")})
 }
 
 // writeToken gives the caller a token for uploading by Xet. It checks the revision only for a reader who is adding to
@@ -46,7 +49,7 @@ func (c *call) preupload(req preuploadRequest) error {
 	}
 	paths := make([]string, len(req.Files))
 	for i, f := range req.Files {
-		if err := repos.CheckPath(f.Path); err != nil {
+		if err := trees.CheckPath(f.Path); err != nil {
 			return err
 		}
 		paths[i] = f.Path

@@ -7,6 +7,7 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/largefiles"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/memory"
@@ -49,8 +50,8 @@ func (c *call) copyFiles(req copyFilesRequest) error {
 	if err = cmp.Or(err, c.caller.MayChange()); err != nil {
 		return err
 	}
-	if len(req.Files) > repos.MaxLargeFiles {
-		return api.Invalid("copy at most %d files at a time", repos.MaxLargeFiles)
+	if len(req.Files) > largefiles.MaxLargeFiles {
+		return api.Invalid("copy at most %d files at a time", largefiles.MaxLargeFiles)
 	}
 	found, failed := []files.Located{}, []object{}
 	for _, f := range req.Files {

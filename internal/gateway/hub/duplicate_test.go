@@ -9,7 +9,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/catalog/storage"
 	"granary/internal/gateway/hub/hubtest"
 	"granary/internal/gateway/ingest/ingesttest"
@@ -48,7 +48,7 @@ func TestAFailedDuplicateHoldsNothing(t *testing.T) {
 	}))
 	r.Want(503, "ann", "POST "+hubtest.Model+"/duplicate", `{"repository":"ann/copy"}`)
 
-	for ingesttest.Do(r.Rig, repos.Release{}) {
+	for ingesttest.Do(r.Rig, lifecycle.Release{}) {
 	}
 	if committed := ingesttest.Get(r.Rig, catalog.GetMeta{}).LogicalBytes; committed != 11_000 {
 		t.Errorf("%d bytes are committed, and the source has 11,000", committed)

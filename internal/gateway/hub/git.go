@@ -11,6 +11,7 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/revisions"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/gitfetch"
 	"granary/internal/gateway/memory"
@@ -42,14 +43,14 @@ func (c *call) gitRefs() error {
 	if c.Request.URL.Query().Get("service") != gitfetch.Service {
 		return c.gitPush()
 	}
-	refs, err := api.Fresh(c.Lookup, repos.ListRefs{Repo: c.repo.ID})
+	refs, err := api.Fresh(c.Lookup, revisions.ListRefs{Repo: c.repo.ID})
 	if err != nil {
 		return err
 	}
 	c.w.Header().Set("Content-Type", "application/x-"+gitfetch.Service+"-advertisement")
 	c.w.Header().Set("Cache-Control", "private, no-cache")
 	hidden := reporead.HiddenBranches(refs) // `git clone --branch` would prefer them to the tags
-	refs = slices.DeleteFunc(slices.Clone(refs), func(ref repos.Ref) bool { return hidden[ref.Name] })
+	refs = slices.DeleteFunc(slices.Clone(refs), func(ref revisions.Ref) bool { return hidden[ref.Name] })
 	_ = gitfetch.Advertise(c.w, refs) // it fails only if the client has left
 	return nil
 }

@@ -6,7 +6,12 @@ import (
 	"slices"
 	"strconv"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/branching"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/largefiles"
+	"granary/internal/catalog/repos/refnames"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trash"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/purge"
@@ -14,7 +19,7 @@ import (
 )
 
 func (c *call) refs() error {
-	refs, err := api.Fresh(c.Lookup, repos.ListRefs{Repo: c.repo.ID})
+	refs, err := api.Fresh(c.Lookup, revisions.ListRefs{Repo: c.repo.ID})
 	if err != nil {
 		return err
 	}
@@ -25,9 +30,9 @@ func (c *call) refs() error {
 		}
 		return out
 	}
-	out := object{"branches": under(repos.BranchPrefix), "tags": under(repos.TagPrefix), "converts": []object{}}
+	out := object{"branches": under(refnames.BranchPrefix), "tags": under(refnames.TagPrefix), "converts": []object{}}
 	if c.flag("include_prs") {
-		out["pullRequests"] = under(repos.PullPrefix)
+		out["pullRequests"] = under(refnames.PullPrefix)
 	}
 	return c.reply(out)
 }
@@ -42,16 +47,16 @@ type createBranchRequest struct {
 
 func (c *call) createBranch(req createBranchRequest) error {
 	if req.EmptyBranch || req.Overwrite || req.ExpectedCommit != "" {
-		return finish(c, repos.SetBranch{
+		return finish(c, branching.SetBranch{
 			User: c.caller.ID, Repo: c.repo.ID, Name: c.rev(), From: req.StartingPoint, Empty: req.EmptyBranch, Overwrite: req.Overwrite,
 			Expected: req.ExpectedCommit,
 		})
 	}
-	return finish(c, repos.CreateRef{User: c.caller.ID, Repo: c.repo.ID, Name: c.rev(), From: req.StartingPoint})
+	return finish(c, branching.CreateRef{User: c.caller.ID, Repo: c.repo.ID, Name: c.rev(), From: req.StartingPoint})
 }
 
 func (c *call) createTag(req struct{ Tag, Message string }) error {
-	cmd := repos.CreateRef{User: c.caller.ID, Repo: c.repo.ID, Tag: true, Name: req.Tag, From: c.rev(), Message: req.Message}
+	cmd := branching.CreateRef{User: c.caller.ID, Repo: c.repo.ID, Tag: true, Name: req.Tag, From: c.rev(), Message: req.Message}
 	if err := purge.TagIfWhole(c.reader(), c.repo, cmd); err != nil {
 		return err
 	}
@@ -59,11 +64,11 @@ func (c *call) createTag(req struct{ Tag, Message string }) error {
 }
 
 func (c *call) deleteBranch() error {
-	return finish(c, repos.DeleteRef{User: c.caller.ID, Repo: c.repo.ID, Name: c.rev()})
+	return finish(c, branching.DeleteRef{User: c.caller.ID, Repo: c.repo.ID, Name: c.rev()})
 }
 
 func (c *call) deleteTag() error {
-	return finish(c, repos.DeleteRef{User: c.caller.ID, Repo: c.repo.ID, Tag: true, Name: c.rev()})
+	return finish(c, branching.DeleteRef{User: c.caller.ID, Repo: c.repo.ID, Tag: true, Name: c.rev()})
 }
 
 // commits lists a revision's history. The link to the next page names the next commit as its
@@ -73,7 +78,7 @@ func (c *call) commits() error {
 	if err != nil {
 		return err
 	}
-	page, err := api.Forever(c.Lookup, repos.History{Repo: c.repo.ID, From: at.ID, Limit: c.limit(repos.MaxCommitPage)})
+	page, err := api.Forever(c.Lookup, browsing.History{Repo: c.repo.ID, From: at.ID, Limit: c.limit(browsing.MaxCommitPage)})
 	if err != nil {
 		return err
 	}
@@ -98,10 +103,10 @@ func (c *call) commits() error {
 // squash replaces a branch's history by one commit, and then frees, step by step, the files that only the old commits
 // had.
 func (c *call) squash(req struct{ Message string }) error {
-	id, err := api.Do(c.Lookup, repos.Squash{User: c.caller.ID, Repo: c.repo.ID, Branch: c.rev(), Summary: cmp.Or(req.Message, "Squash "+c.rev())})
-	var freed repos.Freed
-	for step := (repos.Reclaimed{More: true}); err == nil && step.More; freed.Add(step.Freed) {
-		step, err = api.Do(c.Lookup, repos.Reclaim{User: c.caller.ID, Repo: c.repo.ID})
+	id, err := api.Do(c.Lookup, branching.Squash{User: c.caller.ID, Repo: c.repo.ID, Branch: c.rev(), Summary: cmp.Or(req.Message, "Squash "+c.rev())})
+	var freed largefiles.Freed
+	for step := (trash.Reclaimed{More: true}); err == nil && step.More; freed.Add(step.Freed) {
+		step, err = api.Do(c.Lookup, trash.Reclaim{User: c.caller.ID, Repo: c.repo.ID})
 	}
 	if err != nil {
 		return err

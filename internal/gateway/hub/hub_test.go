@@ -17,7 +17,7 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
@@ -149,7 +149,7 @@ func TestBadCommitsChangeNothing(t *testing.T) {
 		good + hubtest.Line("lfsFile", map[string]any{"path": "w", "oid": sum, "size": 999}):           400,
 		good + hubtest.Line("lfsFile", map[string]any{"path": "w", "oid": secret}):                     400,
 		good + hubtest.File("huge", make([]byte, repowrite.MaxRegular+1<<20)):                          413,
-		good + strings.Repeat(hubtest.File("f", nil), repos.MaxChanges):                                413,
+		good + strings.Repeat(hubtest.File("f", nil), trees.MaxChanges):                                413,
 	} {
 		r.Want(status, "ann", "POST "+hubtest.Model+"/commit/main", body)
 	}

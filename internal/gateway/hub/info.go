@@ -6,6 +6,9 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/reporead"
@@ -46,7 +49,7 @@ type siblingJSON struct {
 	LFS    object `json:"lfs,omitempty"`
 }
 
-func describe(repo repos.Repo, at repos.Commit) repoJSON {
+func describe(repo repos.Repo, at revisions.Commit) repoJSON {
 	out := repoJSON{
 		ObjectID: objectID(repo.ID), ID: repo.Name,
 		CreatedAt: api.Time(repo.Created), LastModified: api.Time(at.Time), Private: repo.Private,
@@ -61,9 +64,9 @@ func describe(repo repos.Repo, at repos.Commit) repoJSON {
 
 // detail adds the parts of a description that cost further reads: the card's metadata and the list of files, as far as
 // each is asked for.
-func (c *call) detail(out *repoJSON, repo catalog.RepoID, at repos.Commit, card, files bool) (err error) {
+func (c *call) detail(out *repoJSON, repo catalog.RepoID, at revisions.Commit, card, files bool) (err error) {
 	if card && at.Card.Data != (catalog.SHA256{}) {
-		if out.CardData, err = api.Forever(c.Lookup, repos.GetBlob{Repo: repo, SHA256: at.Card.Data}); err != nil {
+		if out.CardData, err = api.Forever(c.Lookup, browsing.GetBlob{Repo: repo, SHA256: at.Card.Data}); err != nil {
 			return err
 		}
 	}
@@ -85,7 +88,7 @@ func (c *call) detail(out *repoJSON, repo catalog.RepoID, at repos.Commit, card,
 			if blobs {
 				s.BlobID, s.Size = e.Oid.String(), &e.Size
 			}
-			if blobs && e.Kind == repos.Large {
+			if blobs && e.Kind == trees.Large {
 				s.LFS = object{"sha256": e.SHA256.String(), "size": e.Size, "pointerSize": len(gitobj.Pointer(e.SHA256, e.Size))}
 			}
 			siblings = append(siblings, s)

@@ -3,21 +3,23 @@ package hub
 import (
 	"context"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/reporead"
 )
 
 // expectPage reserves memory for one page of a listing of a revision, before it is fetched.
-func expectPage(ctx context.Context, at repos.Commit, limit int) error {
+func expectPage(ctx context.Context, at revisions.Commit, limit int) error {
 	const longestPath, mostPerByte = 1 << 10, 19 // see api.TextMemory
 	entries := min(at.Count, int64(limit))
-	return memory.Expect(ctx, entries*reporead.EntryMemory+mostPerByte*min(entries*longestPath, repos.MaxTreePageNames))
+	return memory.Expect(ctx, entries*reporead.EntryMemory+mostPerByte*min(entries*longestPath, browsing.MaxTreePageNames))
 }
 
 // useSummaries charges the request for the commits' summaries, which an expanded listing repeats in every entry.
-func useSummaries(ctx context.Context, entries []repos.TreeEntry, commits map[uint64]repos.Commit) error {
+func useSummaries(ctx context.Context, entries []trees.TreeEntry, commits map[uint64]revisions.Commit) error {
 	each, total := make(map[uint64]int64, len(commits)), int64(len(entries))*reporead.EntryMemory
 	for seq, commit := range commits {
 		each[seq] = api.TextMemory(commit.Summary)

@@ -7,6 +7,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/hub/hubtest"
 	"granary/internal/gateway/ingest/ingesttest"
 )
@@ -29,8 +30,8 @@ func TestOnlyTheDownloadsOfFormerReadersAreEnded(t *testing.T) {
 	r.Want(200, "ann", "PUT "+hubtest.Model+"/settings", `{"private":true}`)
 	r.User("newcomer")
 
-	r.wantCode(repos.RevisionNotFound, 404, "bob", "HEAD"+weights, hubtest.Downloading)
-	r.wantCode(repos.RevisionNotFound, 404, "bob", "GET "+hubtest.Model+"/revision/main", hubtest.OldClient)
+	r.wantCode(trees.RevisionNotFound, 404, "bob", "HEAD"+weights, hubtest.Downloading)
+	r.wantCode(trees.RevisionNotFound, 404, "bob", "GET "+hubtest.Model+"/revision/main", hubtest.OldClient)
 	r.wantCode(repos.RepoNotFound, 404, "bob", "GET "+hubtest.Model, hubtest.OldClient)
 	r.wantCode(repos.RepoNotFound, 404, "bob", "HEAD"+weights, hubtest.Reading)
 	r.wantCode(repos.RepoNotFound, 404, "bob", "HEAD"+weights, nil)
@@ -40,8 +41,8 @@ func TestOnlyTheDownloadsOfFormerReadersAreEnded(t *testing.T) {
 
 	open := serve(r.Gateway("open"))
 	open.Auth.AnonymousRead = true
-	open.wantCode(repos.RevisionNotFound, 401, "", "HEAD"+weights, hubtest.Downloading)
-	open.wantCode(repos.RevisionNotFound, 404, "scoped", "HEAD"+weights, hubtest.Downloading)
+	open.wantCode(trees.RevisionNotFound, 401, "", "HEAD"+weights, hubtest.Downloading)
+	open.wantCode(trees.RevisionNotFound, 404, "scoped", "HEAD"+weights, hubtest.Downloading)
 	open.wantCode(repos.RepoNotFound, 401, "", "HEAD /bob/model/resolve/main/weights", hubtest.Downloading)
 }
 

@@ -6,7 +6,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/largefiles"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/purge"
@@ -15,7 +15,7 @@ import (
 
 // largeFiles lists a page of the repository's large files, with the refs that use each.
 func (c *call) largeFiles() (err error) {
-	q := repos.ListLargeFiles{Repo: c.repo.ID}
+	q := largefiles.ListLargeFiles{Repo: c.repo.ID}
 	if cursor := c.Request.URL.Query().Get("cursor"); cursor != "" {
 		if q.From, err = api.ParseSHA256(cursor); err != nil {
 			return err
@@ -59,8 +59,8 @@ type deletionsRequest struct {
 }
 
 func (c *call) purge(req deletionsRequest) (err error) {
-	if len(req.Deletions.SHA) > repos.MaxLargeFiles {
-		return api.Invalid("delete at most %d files at a time", repos.MaxLargeFiles)
+	if len(req.Deletions.SHA) > largefiles.MaxLargeFiles {
+		return api.Invalid("delete at most %d files at a time", largefiles.MaxLargeFiles)
 	}
 	sums := make([]catalog.SHA256, len(req.Deletions.SHA))
 	for i, text := range req.Deletions.SHA {
@@ -78,7 +78,7 @@ func (c *call) purge(req deletionsRequest) (err error) {
 
 // reportFreed answers with what was freed, both in the body and in the header that the stock
 // client prints.
-func (c *call) reportFreed(freed repos.Freed, out object) error {
+func (c *call) reportFreed(freed largefiles.Freed, out object) error {
 	out["freedFiles"], out["freedBytes"], out["freedStoredBytes"] = freed.Files, freed.Bytes, freed.StoredBytes
 	c.w.Header().Set("X-HF-Warning", fmt.Sprintf("freed-%s; Freed %s in %d files. Cleanup will remove the %s of stored data that nothing else uses.",
 		api.RequestID(c.w), humanize.Bytes(uint64(freed.Bytes)), freed.Files, humanize.Bytes(uint64(freed.StoredBytes))))

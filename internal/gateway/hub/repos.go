@@ -9,6 +9,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/format/gitrules"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/repowrite"
@@ -91,7 +92,7 @@ func (c *call) createRepo() error {
 	if err != nil {
 		return err
 	}
-	repo, err := api.Do(c.Lookup, repos.CreateRepo{User: c.caller.ID, Type: t, Name: name, Private: private, Attributes: gitrules.Defaults})
+	repo, err := api.Do(c.Lookup, lifecycle.CreateRepo{User: c.caller.ID, Type: t, Name: name, Private: private, Attributes: gitrules.Defaults})
 	if err != nil {
 		repo, err = repos.Repo{Type: t, Name: name}, c.explainRefusal(req.visibility, t, name, err)
 	} else if first != nil {
@@ -120,7 +121,7 @@ func (c *call) deleteRepo() error {
 	if err != nil {
 		return err
 	}
-	return finish(c, repos.DeleteRepo{User: c.caller.ID, Repo: repo.ID})
+	return finish(c, lifecycle.DeleteRepo{User: c.caller.ID, Repo: repo.ID})
 }
 
 func (c *call) moveRepo() error {
@@ -136,7 +137,7 @@ func (c *call) moveRepo() error {
 	if err != nil {
 		return err
 	}
-	return finish(c, repos.MoveRepo{User: c.caller.ID, Repo: repo.ID, To: req.ToRepo})
+	return finish(c, lifecycle.MoveRepo{User: c.caller.ID, Repo: repo.ID, To: req.ToRepo})
 }
 
 // settings changes a repository's visibility, which is the only setting that this hub has.

@@ -8,7 +8,8 @@ import (
 	"strconv"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/reporead"
 )
@@ -23,7 +24,7 @@ func (c *call) readToken() error {
 }
 
 // entry finds the commit and the path that the URL names, and puts the commit's id in the answer.
-func (c *call) entry() (at repos.Commit, e repos.TreeEntry, err error) {
+func (c *call) entry() (at revisions.Commit, e trees.TreeEntry, err error) {
 	if at, err = c.revision(); err != nil {
 		return at, e, err
 	}
@@ -41,7 +42,7 @@ func (c *call) resolve() error {
 	}
 	name := c.Request.PathValue("path")
 	if !e.IsFile() {
-		return catalog.Refuse(repos.EntryNotFound, "there is no file %.1024q in this revision", name)
+		return catalog.Refuse(trees.EntryNotFound, "there is no file %.1024q in this revision", name)
 	}
 	client, stock := api.Stock(c.Request)
 	head, purged := c.Request.Method == http.MethodHead, false
@@ -74,7 +75,7 @@ func (c *call) resolve() error {
 }
 
 // fileHeader is the header of an answer that has, or describes, a file's bytes.
-func (c *call) fileHeader(at repos.Commit, e repos.TreeEntry) http.Header {
+func (c *call) fileHeader(at revisions.Commit, e trees.TreeEntry) http.Header {
 	h := http.Header{}
 	h.Set("ETag", `"`+reporead.ETag(e)+`"`)
 	h.Set("Accept-Ranges", "bytes")
@@ -84,7 +85,7 @@ func (c *call) fileHeader(at repos.Commit, e repos.TreeEntry) http.Header {
 	h.Set("Content-Security-Policy", "sandbox; default-src 'none'; style-src 'unsafe-inline'")
 	h.Set("X-Content-Type-Options", "nosniff")
 	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": path.Base(e.Name)}))
-	if e.Kind == repos.Large {
+	if e.Kind == trees.Large {
 		h.Set("X-Linked-Etag", h.Get("ETag"))
 		h.Set("X-Linked-Size", strconv.FormatInt(e.Size, 10))
 		h.Set("X-Xet-Hash", e.Xet.String())

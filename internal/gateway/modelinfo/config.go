@@ -6,7 +6,7 @@ import (
 	"regexp"
 	"slices"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/revisions"
 	"granary/internal/format/safetensors/jsonobj"
 	"granary/internal/gateway/reporead"
 )
@@ -31,7 +31,7 @@ const maxConfig = 256 << 10 // bytes taken from one file
 var pythonNumbers = regexp.MustCompile(`(?m)^(\s*(?:"\w+": )?)(?:-?Infinity|NaN)(,?)$`)
 
 // Config collects the main settings from a revision's configuration files, and returns the Hub API's field `config`.
-func (c *Cache) Config(repo reporead.Reader, at repos.Commit) (json.RawMessage, error) {
+func (c *Cache) Config(repo reporead.Reader, at revisions.Commit) (json.RawMessage, error) {
 	out := map[string]any{}
 	for _, f := range configFiles {
 		e, err := repo.Stat(at, f.path)

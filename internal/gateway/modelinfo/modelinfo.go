@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/answers"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/reporead"
@@ -40,9 +40,9 @@ func NewCache() *Cache {
 }
 
 // partFinder finds the part of a file that is to be summarised.
-type partFinder func(e repos.TreeEntry, read reporead.Content) (offset, length int64, _ error)
+type partFinder func(e trees.TreeEntry, read reporead.Content) (offset, length int64, _ error)
 
-func wholeFile(e repos.TreeEntry, _ reporead.Content) (offset, length int64, _ error) {
+func wholeFile(e trees.TreeEntry, _ reporead.Content) (offset, length int64, _ error) {
 	return 0, e.Size, nil
 }
 
@@ -53,7 +53,7 @@ type outcome[T any] struct {
 }
 
 // summarise returns what parse makes of one part of a file. kind tells the different summaries of one file apart.
-func summarise[T any](c *Cache, repo reporead.Reader, e repos.TreeEntry, kind string, find partFinder, parse func([]byte) (T, error)) (none T, err error) {
+func summarise[T any](c *Cache, repo reporead.Reader, e trees.TreeEntry, kind string, find partFinder, parse func([]byte) (T, error)) (none T, err error) {
 	key := kind + " " + e.SHA256.String()
 	encoded, ok := c.summaries.LookUp(key)
 	if !ok {
@@ -70,7 +70,7 @@ func summarise[T any](c *Cache, repo reporead.Reader, e repos.TreeEntry, kind st
 
 // readOutcome reads and parses a file once there is room for it, and caches the encoded outcome under key. A failure
 // to read is not cached.
-func readOutcome[T any](c *Cache, key string, repo reporead.Reader, e repos.TreeEntry, find partFinder, parse func([]byte) (T, error)) ([]byte, error) {
+func readOutcome[T any](c *Cache, key string, repo reporead.Reader, e trees.TreeEntry, find partFinder, parse func([]byte) (T, error)) ([]byte, error) {
 	read, err := repo.Open(e)
 	if err != nil {
 		return nil, err

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"sync"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/safetensors"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/reporead"
@@ -31,7 +33,7 @@ type weightsHeader struct {
 
 // Parameters counts a revision's parameters, and returns the Hub API's field `safetensors`. It returns nil if the
 // revision has no checkpoint.
-func (c *Cache) Parameters(repo reporead.Reader, at repos.Commit) (json.RawMessage, error) {
+func (c *Cache) Parameters(repo reporead.Reader, at revisions.Commit) (json.RawMessage, error) {
 	key := fmt.Sprintf("checkpoint %d %x", repo.Repo, at.Root)
 	if cached, ok := c.summaries.LookUp(key); ok {
 		return cached, nil
@@ -76,12 +78,12 @@ func (c *Cache) Parameters(repo reporead.Reader, at repos.Commit) (json.RawMessa
 }
 
 // weightFiles finds the files of a revision's checkpoint, if it has one.
-func (c *Cache) weightFiles(repo reporead.Reader, at repos.Commit) ([]repos.TreeEntry, error) {
+func (c *Cache) weightFiles(repo reporead.Reader, at revisions.Commit) ([]trees.TreeEntry, error) {
 	for _, name := range checkpointNames {
 		if e, err := repo.Stat(at, name); err != nil {
 			return nil, err
 		} else if e.IsFile() {
-			return []repos.TreeEntry{e}, nil
+			return []trees.TreeEntry{e}, nil
 		}
 		index, err := repo.Stat(at, name+".index.json")
 		if err != nil {
@@ -90,13 +92,13 @@ func (c *Cache) weightFiles(repo reporead.Reader, at repos.Commit) ([]repos.Tree
 			continue
 		}
 		paths, err := summarise(c, repo, index, "index", wholeFile, func(text []byte) ([]string, error) {
-			return safetensors.ParseIndex(text, repos.CheckPath)
+			return safetensors.ParseIndex(text, trees.CheckPath)
 		})
 		if err != nil {
 			return nil, err
 		}
-		found, err := api.Fresh(repo.Lookup, repos.GetPaths{Repo: repo.Repo, Rev: at.ID.String(), Paths: paths})
-		files := make([]repos.TreeEntry, len(found))
+		found, err := api.Fresh(repo.Lookup, browsing.GetPaths{Repo: repo.Repo, Rev: at.ID.String(), Paths: paths})
+		files := make([]trees.TreeEntry, len(found))
 		for i, info := range found {
 			files[i] = info.Entry
 			if !info.Entry.IsFile() {
@@ -109,7 +111,7 @@ func (c *Cache) weightFiles(repo reporead.Reader, at repos.Commit) ([]repos.Tree
 }
 
 // findHeader is the partFinder of a safetensors file's header.
-func findHeader(e repos.TreeEntry, read reporead.Content) (offset, length int64, _ error) {
+func findHeader(e trees.TreeEntry, read reporead.Content) (offset, length int64, _ error) {
 	if e.Size < safetensors.LengthSize {
 		return 0, 0, nil
 	}

@@ -13,7 +13,7 @@ import (
 	"strconv"
 	"strings"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/clock"
 	"granary/internal/gateway/reporead"
 )
@@ -23,7 +23,7 @@ const maxSetCookies = 72
 
 // versionCookies returns the cookie's name for this version of the URL's file,
 // and the names that the request has for other versions of it.
-func (p Process) versionCookies(prefix string, e repos.TreeEntry) (this string, others []string) {
+func (p Process) versionCookies(prefix string, e trees.TreeEntry) (this string, others []string) {
 	file := p.fileKey(prefix, p.Request.PathValue("path")) + "."
 	this = file + versionKey(e)
 	for _, cookie := range p.cookiesStarting(file) {
@@ -45,7 +45,7 @@ func (p Process) cookieName(prefix string, parts ...string) string {
 // fileKey is cookieName for a path in the URL's revision.
 func (p Process) fileKey(prefix, path string) string { return p.cookieName(prefix, p.rev(), path) }
 
-func versionKey(e repos.TreeEntry) string { return reporead.ETag(e)[:16] }
+func versionKey(e trees.TreeEntry) string { return reporead.ETag(e)[:16] }
 
 func (p Process) cookiesStarting(prefix string) []*http.Cookie {
 	return slices.DeleteFunc(p.Request.Cookies(), func(k *http.Cookie) bool { return !strings.HasPrefix(k.Name, prefix) })

@@ -18,6 +18,8 @@ import (
 	"strings"
 
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/api"
 )
 
@@ -33,15 +35,15 @@ const (
 
 // PinFile completes the header h of the answer to a HEAD of the file e, which was found in the commit at, so that the
 // GETs that follow fetch the same version or are refused.
-func (p Process) PinFile(h http.Header, at repos.Commit, e repos.TreeEntry) {
+func (p Process) PinFile(h http.Header, at revisions.Commit, e trees.TreeEntry) {
 	client, stock := api.Stock(p.Request)
-	if stock && p.revCanMove() && (e.Kind != repos.Large || !p.offerXet(client, e)) {
+	if stock && p.revCanMove() && (e.Kind != trees.Large || !p.offerXet(client, e)) {
 		p.PinByLocation(h, at)
 	}
 }
 
 // PinByLocation makes a download fetch the file from this commit, without Xet.
-func (p Process) PinByLocation(h http.Header, at repos.Commit) {
+func (p Process) PinByLocation(h http.Header, at revisions.Commit) {
 	h.Del("X-Xet-Hash")
 	h.Del("Link")
 	parts, rev := p.pathParts()
@@ -59,7 +61,7 @@ func (p Process) pathParts() (parts []string, rev int) {
 }
 
 // offerXet reports whether it is safe to give the client Xet headers. If that takes a cookie, it sets one.
-func (p Process) offerXet(client api.StockClient, e repos.TreeEntry) bool {
+func (p Process) offerXet(client api.StockClient, e trees.TreeEntry) bool {
 	switch {
 	case e.Size > maxPlainDownload || !client.MayBeDownloading():
 		return true
@@ -84,7 +86,7 @@ func (p Process) offerXet(client api.StockClient, e repos.TreeEntry) bool {
 
 // CheckGet refuses a GET of the file e, which was found in the commit at, if it may continue a read that began with
 // another version of the file.
-func (p Process) CheckGet(at repos.Commit, e repos.TreeEntry) error {
+func (p Process) CheckGet(at revisions.Commit, e trees.TreeEntry) error {
 	client, stock := api.Stock(p.Request)
 	if !stock || !p.revCanMove() {
 		return nil

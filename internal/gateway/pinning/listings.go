@@ -16,7 +16,8 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/freshness"
+	"granary/internal/catalog/repos/revisions"
 	"granary/internal/gateway/api"
 )
 
@@ -45,7 +46,7 @@ func (p Process) NoteAsked() {
 
 // NoteListed records that the process has listed a path of the commit at. recursive says that the listing covers
 // everything at or below the path, and not only the entries of that one folder.
-func (p Process) NoteListed(at repos.Commit, path string, recursive bool) {
+func (p Process) NoteListed(at revisions.Commit, path string, recursive bool) {
 	prefix := folderPrefix
 	if recursive {
 		prefix = treePrefix
@@ -74,8 +75,8 @@ func (p Process) NoteListed(at repos.Commit, path string, recursive bool) {
 
 // listingNote is what a listing's cookie says.
 type listingNote struct {
-	seen    repos.Sighting
-	refused repos.Sighting // what the process had seen when it was last refused before this listing, if it ever was
+	seen    freshness.Sighting
+	refused freshness.Sighting // what the process had seen when it was last refused before this listing, if it ever was
 }
 
 // latestListingOf returns the note of the process's newest listing that covered the file, or the zero value if it has
@@ -101,7 +102,7 @@ func (p Process) latestListingOf(file string) (latest listingNote) {
 }
 
 // recordListing records a listing in the catalog, unless the token's last one already showed the revision as it is now.
-func (p Process) recordListing(at repos.Commit) error {
+func (p Process) recordListing(at revisions.Commit) error {
 	if !p.Cluster.Has(catalog.ListingsAreRecorded) {
 		return nil
 	}
@@ -114,27 +115,27 @@ func (p Process) recordListing(at repos.Commit) error {
 		return err
 	}
 	unordered := api.Lookup{Request: p.Request.WithContext(remote.InAnyOrder(p.Request.Context())), Cluster: p.Cluster}
-	_, err = api.Do(unordered, repos.NoteListing{User: p.Caller.ID, By: p.lister(), Seen: p.sighting(at)})
+	_, err = api.Do(unordered, freshness.NoteListing{User: p.Caller.ID, By: p.lister(), Seen: p.sighting(at)})
 	return err
 }
 
 // tokensListing returns the last listing of this revision that the catalog has recorded for the token, or the zero
 // value.
-func (p Process) tokensListing() (repos.Sighting, error) {
+func (p Process) tokensListing() (freshness.Sighting, error) {
 	if !p.Cluster.Has(catalog.ListingsAreRecorded) {
-		return repos.Sighting{}, nil
+		return freshness.Sighting{}, nil
 	}
-	return api.Read(p.Lookup, repos.LastListing{By: p.lister()})
+	return api.Read(p.Lookup, freshness.LastListing{By: p.lister()})
 }
 
-func (p Process) lister() repos.Lister {
-	return repos.Lister{Token: p.Caller.Token.ID, Type: p.Repo.Type, Name: p.askedName(), Rev: p.rev()}
+func (p Process) lister() freshness.Lister {
+	return freshness.Lister{Token: p.Caller.Token.ID, Type: p.Repo.Type, Name: p.askedName(), Rev: p.rev()}
 }
 
 // lastReassigned says when the repository's or the revision's name last came to mean something else. A listing from
 // before then says nothing about the present files.
-func (p Process) lastReassigned() (repos.Reassigned, error) {
-	return api.Fresh(p.Lookup, repos.LastReassigned{Repo: p.Repo.ID, Type: p.Repo.Type, Name: p.askedName(), Rev: p.rev()})
+func (p Process) lastReassigned() (freshness.Reassigned, error) {
+	return api.Fresh(p.Lookup, freshness.LastReassigned{Repo: p.Repo.ID, Type: p.Repo.Type, Name: p.askedName(), Rev: p.rev()})
 }
 
 // askedName is the repository's name as the URL has it, which may be a former one.
@@ -143,8 +144,8 @@ func (p Process) askedName() string {
 }
 
 // sighting says what the request has seen: a commit, and how far the catalog had come.
-func (p Process) sighting(at repos.Commit) repos.Sighting {
-	return repos.Sighting{Command: p.lastCommand(), Seq: at.Seq}
+func (p Process) sighting(at revisions.Commit) freshness.Sighting {
+	return freshness.Sighting{Command: p.lastCommand(), Seq: at.Seq}
 }
 
-func sightingNote(s repos.Sighting) string { return fmt.Sprintf("%d.%d", s.Command, s.Seq) }
+func sightingNote(s freshness.Sighting) string { return fmt.Sprintf("%d.%d", s.Command, s.Seq) }

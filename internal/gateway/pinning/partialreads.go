@@ -20,7 +20,9 @@ import (
 	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/freshness"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/clock"
 	"granary/internal/gateway/api"
 )
@@ -51,7 +53,7 @@ const (
 )
 
 // checkRead is CheckGet for a read that had no HEAD. It also records the read in the file's cookie.
-func (p Process) checkRead(at repos.Commit, e repos.TreeEntry) error {
+func (p Process) checkRead(at revisions.Commit, e trees.TreeEntry) error {
 	this, others := p.versionCookies(readPrefix, e)
 	part := p.Request.Header.Get("Range")
 	resumes := strings.HasSuffix(part, "-") // only the resume of a whole read leaves the end open
@@ -101,14 +103,14 @@ func (p Process) mayBeOpen(cookie string) bool { return p.noteIn(cookie) == read
 func (p Process) refusedCookie() string { return p.cookieName(refusedPrefix, p.rev()) }
 
 // refuseRead refuses a read, and records in a cookie that the process has now been told of the change.
-func (p Process) refuseRead(at repos.Commit, remedy string) error {
+func (p Process) refuseRead(at revisions.Commit, remedy string) error {
 	p.remember(refusedPrefix, maxRefused, p.refusedCookie(), sightingNote(p.sighting(at)))
 	return p.changed(remedy)
 }
 
 // checkReopened judges a read by a process that has read other versions of the file. The process must have listed this
 // version. If one of the others may still be open, that listing must also have come after a refusal.
-func (p Process) checkReopened(at repos.Commit, e repos.TreeEntry, mayBeOpen bool) error {
+func (p Process) checkReopened(at revisions.Commit, e trees.TreeEntry, mayBeOpen bool) error {
 	names, err := p.lastReassigned()
 	if err != nil {
 		return err
@@ -123,20 +125,20 @@ func (p Process) checkReopened(at repos.Commit, e repos.TreeEntry, mayBeOpen boo
 // checkSettled judges the first part that a process reads of a file. The read is allowed if the process has listed this
 // version. Otherwise the file must not have been replaced recently, and the listing that the process may be using,
 // which is its own or else its token's last, must not be from before the replacement.
-func (p Process) checkSettled(at repos.Commit, e repos.TreeEntry) error {
+func (p Process) checkSettled(at revisions.Commit, e trees.TreeEntry) error {
 	names, err := p.lastReassigned()
 	listed := p.latestListingOf(e.Name).seen
 	if err != nil || listed.Includes(e.Seq, names) {
 		return err
 	}
-	var none repos.Sighting
+	var none freshness.Sighting
 	if listed == none {
 		if listed, err = p.tokensListing(); err != nil {
 			return err
 		}
 	}
 	outdated := listed != none && !listed.Includes(e.Seq, names)
-	var old repos.Replaced
+	var old freshness.Replaced
 	if outdated || isRecent(at.Time) {
 		if old, err = p.replaced(at, e); err != nil {
 			return err
@@ -156,7 +158,7 @@ func (p Process) checkSettled(at repos.Commit, e repos.TreeEntry) error {
 // checkKnowsSize refuses a process's first read of a version if its range ends exactly at the size of the replaced
 // version, since the reader then probably still has that one open. A new reader can end there by chance. So the refusal
 // applies only while the change is recent, and only until the process has been refused and has listed the file again.
-func (p Process) checkKnowsSize(at repos.Commit, e repos.TreeEntry, part string) error {
+func (p Process) checkKnowsSize(at revisions.Commit, e trees.TreeEntry, part string) error {
 	_, end, _ := api.ParseRange(strings.TrimPrefix(part, "bytes="), math.MaxInt64)
 	if end == e.Size || !isRecent(at.Time) {
 		return nil
@@ -170,13 +172,13 @@ func (p Process) checkKnowsSize(at repos.Commit, e repos.TreeEntry, part string)
 
 // replaced describes the file whose place e took. Its time is zero if there was none, and its size is negative if the
 // cluster cannot tell sizes yet.
-func (p Process) replaced(at repos.Commit, e repos.TreeEntry) (repos.Replaced, error) {
-	q := repos.GetReplaced{Repo: p.Repo.ID, FirstSeq: at.FirstSeq, Path: e.Name, Seq: e.Seq, SHA256: e.SHA256}
+func (p Process) replaced(at revisions.Commit, e trees.TreeEntry) (freshness.Replaced, error) {
+	q := freshness.GetReplaced{Repo: p.Repo.ID, FirstSeq: at.FirstSeq, Path: e.Name, Seq: e.Seq, SHA256: e.SHA256}
 	if p.Cluster.Has(catalog.ReplacedSizeIsKnown) {
 		return api.Forever(p.Lookup, q)
 	}
-	when, err := api.Forever(p.Lookup, repos.ReplacedAt(q))
-	return repos.Replaced{Time: when, Size: -1}, err
+	when, err := api.Forever(p.Lookup, freshness.ReplacedAt(q))
+	return freshness.Replaced{Time: when, Size: -1}, err
 }
 
 func isRecent(t time.Time) bool { return clock.Now().Sub(t) < justReplaced }

@@ -1,6 +1,6 @@
 package pinning
 
-// This file keeps in cookies what the catalog needs to recognise a commit that is sent again. See repos.Sender.
+// This file keeps in cookies what the catalog needs to recognise a commit that is sent again. See committing.Sender.
 //
 // The client sends a commit again if it does not get the answer. So the catalog must know which uploads the process has
 // begun, and which answers it has received. Each preupload and each answer to a commit is called a step, and sets a small
@@ -24,7 +24,8 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/refnames"
 	"granary/internal/gateway/api"
 )
 
@@ -89,8 +90,8 @@ func (p Process) addStep(command, id uint64, value string) string {
 // request asks about main and then commits to a ref of its own.
 func (p Process) branchKey() string {
 	rev := p.rev()
-	if api.Flag(p.Request.URL.Query().Get("create_pr")) || strings.HasPrefix(rev, repos.PullPrefix) {
-		rev = repos.PullPrefix
+	if api.Flag(p.Request.URL.Query().Get("create_pr")) || strings.HasPrefix(rev, refnames.PullPrefix) {
+		rev = refnames.PullPrefix
 	}
 	sum := sha256.Sum256(fmt.Append(nil, p.Caller.ID, p.Repo.ID, " ", rev))
 	return base64.RawURLEncoding.EncodeToString(sum[:6])
@@ -146,11 +147,11 @@ func (p Process) spareList() string {
 
 // Sender describes the process for the command's field of that name. It returns nil if the client would never send the
 // commit twice.
-func (p Process) Sender(cmd repos.MakeCommit) *repos.Sender {
+func (p Process) Sender(cmd committing.MakeCommit) *committing.Sender {
 	if !p.mayResend() || cmd.NewPull {
 		return nil
 	}
-	sender, lists, path, ours := &repos.Sender{}, p.longLists(), cmd.LastWritten(), p.branchKey()
+	sender, lists, path, ours := &committing.Sender{}, p.longLists(), cmd.LastWritten(), p.branchKey()
 	for _, s := range p.steps() {
 		branch, list, _ := strings.Cut(s.Value, ".")
 		if long := lists[s.Name]; long != nil {
@@ -158,36 +159,36 @@ func (p Process) Sender(cmd repos.MakeCommit) *repos.Sender {
 		}
 		switch branch {
 		case heardValue:
-			sender.Heard = append(sender.Heard, repos.CommitMark(s.id))
+			sender.Heard = append(sender.Heard, committing.ShortID(s.id))
 		case ours:
-			sender.Uploads = append(sender.Uploads, repos.Upload{ID: s.id, Began: s.command, Has: listHas(list, path)})
+			sender.Uploads = append(sender.Uploads, committing.Upload{ID: s.id, Began: s.command, Has: listHas(list, path)})
 		}
 	}
 	return sender
 }
 
 // listHas says whether an upload's list has the path. An empty list is one that has been overwritten or was too long.
-func listHas(encoded, path string) repos.Match {
+func listHas(encoded, path string) committing.Match {
 	list, _ := base64.RawURLEncoding.DecodeString(encoded)
 	if path == "" {
-		return repos.No
+		return committing.No
 	} else if len(list) == 0 {
-		return repos.Maybe
+		return committing.Maybe
 	}
 	wanted := hashPaths(path)
 	for hash := range slices.Chunk(list, pathHash) {
 		if bytes.Equal(hash, wanted) {
-			return repos.Yes
+			return committing.Yes
 		}
 	}
-	return repos.No
+	return committing.No
 }
 
 // NoteCommitted records that the process has received the answer to a commit. It records nothing for a repeat, since
 // the client may be sending the commit again in several pieces, and each must be recognised.
-func (p Process) NoteCommitted(cmd repos.MakeCommit, made repos.Committed) {
+func (p Process) NoteCommitted(cmd committing.MakeCommit, made committing.Committed) {
 	if cmd.Sender != nil && !made.Repeated {
 		// The commit came after every preupload that the process had made, and so must its cookie.
-		p.addStep(p.lastCommand()+1, uint64(repos.MarkOf(made.ID)), heardValue)
+		p.addStep(p.lastCommand()+1, uint64(committing.ShortIDOf(made.ID)), heardValue)
 	}
 }

@@ -14,6 +14,9 @@ import (
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitrules"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/reporead"
@@ -26,7 +29,7 @@ const maxText = 1 << 20
 // isRegularByName reports whether the hub or git must be able to read the file's own content, and not just a pointer to
 // it.
 func isRegularByName(name string) bool {
-	return name == repos.CardPath || name == gitignorePath || path.Base(name) == repos.AttributesPath
+	return name == repos.CardPath || name == gitignorePath || path.Base(name) == trees.AttributesPath
 }
 
 // isLarge reports whether a file should be uploaded beforehand. byRule says that .gitattributes gives it to git-lfs.
@@ -54,7 +57,7 @@ type Advice struct {
 
 // Advise returns advice for each file that is to be committed to rev, whose newest commit is head. If gitignore is not
 // nil, it takes the place of the repository's .gitignore.
-func Advise(repo reporead.Reader, rev string, head repos.Commit, list []File, gitignore *string) ([]Advice, error) {
+func Advise(repo reporead.Reader, rev string, head revisions.Commit, list []File, gitignore *string) ([]Advice, error) {
 	lfsRules, err := lfsRulesAt(repo, head)
 	if err != nil {
 		return nil, err
@@ -74,7 +77,7 @@ func Advise(repo reporead.Reader, rev string, head repos.Commit, list []File, gi
 	for i, f := range list {
 		paths[i] = f.Path
 	}
-	existing, err := api.Read(repo.Lookup, repos.GetPaths{Repo: repo.Repo, Rev: rev, Paths: paths})
+	existing, err := api.Read(repo.Lookup, browsing.GetPaths{Repo: repo.Repo, Rev: rev, Paths: paths})
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +99,7 @@ func Advise(repo reporead.Reader, rev string, head repos.Commit, list []File, gi
 		}
 		byRule, err := matches(matching, lfsRules, f.Path, false)
 		if err != nil {
-			return nil, slowRules(repos.AttributesPath)
+			return nil, slowRules(trees.AttributesPath)
 		}
 		out[i].Large = f.isLarge(byRule)
 	}
@@ -108,7 +111,7 @@ func slowRules(file string) error {
 }
 
 // lostAmong finds the files whose bytes the hub has lost.
-func lostAmong(repo reporead.Reader, existing []repos.PathInfo) (map[catalog.SHA256]bool, error) {
+func lostAmong(repo reporead.Reader, existing []browsing.PathInfo) (map[catalog.SHA256]bool, error) {
 	var sums []catalog.SHA256
 	for _, info := range existing {
 		if e := info.Entry; e.Kind.InBundles() {

@@ -4,7 +4,8 @@ import (
 	"context"
 	"strings"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitrules"
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/reporead"
@@ -26,8 +27,8 @@ func matches(ctx context.Context, rules *gitrules.Set, path string, folder bool)
 
 // lfsRulesAt reads the rules by which a revision's .gitattributes gives files to git-lfs. The default rules apply if
 // that file is absent or cannot be read. Rules beyond the limits are left out.
-func lfsRulesAt(repo reporead.Reader, at repos.Commit) (*gitrules.Set, error) {
-	e, err := repo.Stat(at, repos.AttributesPath)
+func lfsRulesAt(repo reporead.Reader, at revisions.Commit) (*gitrules.Set, error) {
+	e, err := repo.Stat(at, trees.AttributesPath)
 	if err != nil || !e.IsFile() {
 		return gitrules.DefaultRules, err
 	}

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitrules"
 	"granary/internal/gateway/gittest"
 	"granary/internal/must"
@@ -28,7 +28,7 @@ func TestLFSRulesAgreeWithGit(t *testing.T) {
 		for i := range paths {
 			paths[i] = some(4, "/", "a", "b", "c", "ab", "a.bin", "[x]", "a b", "#a")
 		}
-		must.Do(os.WriteFile(filepath.Join(dir, repos.AttributesPath), []byte(text), 0o600))
+		must.Do(os.WriteFile(filepath.Join(dir, trees.AttributesPath), []byte(text), 0o600))
 		answers := strings.Split(git(strings.Join(paths, "\x00"), "check-attr", "-z", "--stdin", "filter"), "\x00")
 		rules := gitrules.Compile(gitrules.LFSRules(text))
 		for i, path := range paths {
@@ -66,7 +66,7 @@ func TestGitReadsAddedRulesAsMeant(t *testing.T) {
 		if again := must.Get(gitrules.Cover(text, large, func(int) error { return nil })); again != text || len(text) > 80<<10 || gitrules.WithoutAdded(text) != own+"\n" {
 			t.Fatalf("%v: the rules have %d bytes, and then %d", shape, len(text), len(again))
 		}
-		must.Do(os.WriteFile(filepath.Join(dir, repos.AttributesPath), []byte(text), 0o600))
+		must.Do(os.WriteFile(filepath.Join(dir, trees.AttributesPath), []byte(text), 0o600))
 		paths := append(others, large...)
 		answers := strings.Split(git(strings.Join(paths, "\x00"), "check-attr", "-z", "--stdin", "filter"), "\x00")
 		for i, path := range paths {

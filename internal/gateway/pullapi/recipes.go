@@ -14,6 +14,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/recipe"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
@@ -24,7 +25,7 @@ import (
 
 // A file whose content is in the catalog has no recipe, so clients must take every such file for tiny. This does not
 // compile otherwise.
-const _ uint = recipe.Tiny - repos.MaxInline
+const _ uint = recipe.Tiny - trees.MaxInline
 
 const (
 	filesAtOnce  = 8

@@ -21,6 +21,11 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/largefiles"
+	"granary/internal/catalog/repos/purging"
+	"granary/internal/catalog/repos/refnames"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/reporead"
 )
@@ -30,16 +35,16 @@ type job struct {
 	reporead.Reader
 	user    catalog.UserID
 	rewrite bool
-	id      uint64           // ties the job's commands together; see repos.DropFiles
+	id      uint64           // ties the job's commands together; see purging.DropFiles
 	left    []catalog.SHA256 // the files that are not purged yet
-	freed   repos.Freed
+	freed   largefiles.Freed
 }
 
 // Files deletes large files, for good unless an admin undoes it in time. It refuses if any of them must be spared.
 //
 // It never changes the id of an existing commit. With rewrite, it instead adds a commit to each branch that has the
 // files, which deletes them there, so that the newest commit of every branch can still be downloaded.
-func Files(repo reporead.Reader, user catalog.UserID, sums []catalog.SHA256, rewrite bool) (repos.Freed, error) {
+func Files(repo reporead.Reader, user catalog.UserID, sums []catalog.SHA256, rewrite bool) (largefiles.Freed, error) {
 	j := job{Reader: repo, user: user, rewrite: rewrite, id: rand.Uint64()}
 	seen := map[catalog.SHA256]bool{}
 	for _, sum := range sums {
@@ -65,8 +70,8 @@ func (j *job) try() error {
 		}
 	}
 	for len(j.left) > 0 {
-		cmd := repos.Purge{User: j.user, Repo: j.Repo, SHA256s: j.left}
-		step, err := api.Do(j.Lookup, repos.PurgeChecked{Purge: cmd, Checked: checked, Request: j.id})
+		cmd := purging.Purge{User: j.user, Repo: j.Repo, SHA256s: j.left}
+		step, err := api.Do(j.Lookup, purging.PurgeChecked{Purge: cmd, Checked: checked, Request: j.id})
 		if err != nil {
 			return err
 		}
@@ -79,7 +84,7 @@ func (j *job) try() error {
 // check refuses if a file must be spared, and drops from the job the files that are gone already. It returns the
 // branches that have the others, and the number of the catalog's last command when it began to read the refs.
 func (j *job) check() (branches []string, checked uint64, _ error) {
-	files, err := api.Read(j.Lookup, repos.GetLargeFiles{Repo: j.Repo, SHA256s: j.left})
+	files, err := api.Read(j.Lookup, largefiles.GetLargeFiles{Repo: j.Repo, SHA256s: j.left})
 	if err != nil {
 		return nil, 0, err
 	}
@@ -101,11 +106,11 @@ func (j *job) check() (branches []string, checked uint64, _ error) {
 // removeFrom commits the deletion of the job's files to a branch. If somebody commits one of them again meanwhile, the
 // purge that follows is refused, and everything is checked again.
 func (j *job) removeFrom(branch string) error {
-	purging := map[catalog.SHA256]bool{}
+	toPurge := map[catalog.SHA256]bool{}
 	for _, sum := range j.left {
-		purging[sum] = true
+		toPurge[sum] = true
 	}
-	head, err := api.Read(j.Lookup, repos.Resolve{Repo: j.Repo, Rev: branch})
+	head, err := api.Read(j.Lookup, revisions.Resolve{Repo: j.Repo, Rev: branch})
 	if err != nil {
 		return staleIfRemoved(err)
 	}
@@ -113,14 +118,14 @@ func (j *job) removeFrom(branch string) error {
 	if err != nil {
 		return staleIfRemoved(err)
 	}
-	var found []repos.Change
+	var found []trees.Change
 	for e := range all {
-		if purging[e.SHA256] && e.Kind == repos.Large {
-			found = append(found, repos.Change{Path: e.Name, SHA256: e.SHA256})
+		if toPurge[e.SHA256] && e.Kind == trees.Large {
+			found = append(found, trees.Change{Path: e.Name, SHA256: e.SHA256})
 		}
 	}
-	for batch := range slices.Chunk(found, repos.MaxChanges) {
-		if _, err := api.Do(j.Lookup, repos.DropFiles{User: j.user, Repo: j.Repo, Branch: branch, Files: batch, Request: j.id}); err != nil {
+	for batch := range slices.Chunk(found, trees.MaxChanges) {
+		if _, err := api.Do(j.Lookup, purging.DropFiles{User: j.user, Repo: j.Repo, Branch: branch, Files: batch, Request: j.id}); err != nil {
 			return staleIfRemoved(err)
 		}
 	}
@@ -128,16 +133,16 @@ func (j *job) removeFrom(branch string) error {
 }
 
 // refusal says what protects a file from a purge, and what the user can do about it.
-func refusal(f repos.LargeFile, use Use) error {
+func refusal(f largefiles.LargeFile, use Use) error {
 	protector := use.Protector
 	why := fmt.Sprintf("the open pull request %s adds it. Close or merge that first", protector)
 	if use.inProtectedHistory {
 		why = fmt.Sprintf("the protected branch %s has it in its history. Ask an admin to lift the protection", reporead.ShortRef(protector))
 	} else if use.AsRegular {
 		why = "a regular file has, or had, the same bytes. Delete both files and squash the history"
-	} else if tag, ok := strings.CutPrefix(protector, repos.TagPrefix); ok {
+	} else if tag, ok := strings.CutPrefix(protector, refnames.TagPrefix); ok {
 		why = fmt.Sprintf("the tag %s has it. Delete the tag first", tag)
-	} else if branch, ok := strings.CutPrefix(protector, repos.BranchPrefix); ok {
+	} else if branch, ok := strings.CutPrefix(protector, refnames.BranchPrefix); ok {
 		why = fmt.Sprintf("it was pushed to %s, and the branch %s has it. Delete it from that branch first", reporead.ShortRef(f.Ref), branch)
 	}
 	return api.Errorf(http.StatusConflict, "%s (SHA-256 %s) cannot be deleted: %s, or leave out the files that list_lfs_files gives as protected", f.Path, f.SHA256, why)
@@ -157,7 +162,7 @@ func untilCurrent(checkAndDo func() error) error {
 
 // staleIfRemoved makes a check start again if a revision has gone while it was being read.
 func staleIfRemoved(err error) error {
-	if catalog.CodeOf(err) == repos.RevisionNotFound {
+	if catalog.CodeOf(err) == trees.RevisionNotFound {
 		return catalog.Refuse(repos.StaleCheck, "a revision was removed while it was being read")
 	}
 	return err

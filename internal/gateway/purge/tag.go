@@ -6,12 +6,16 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/branching"
+	"granary/internal/catalog/repos/purging"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/reporead"
 )
 
 // TagIfWhole runs a command that creates a tag in repo, unless the revision has a file that has been purged.
-func TagIfWhole(reader reporead.Reader, repo repos.Repo, tag repos.CreateRef) error {
+func TagIfWhole(reader reporead.Reader, repo repos.Repo, tag branching.CreateRef) error {
 	return untilCurrent(func() (err error) {
 		cmd := tag
 		if repo.Purges > 0 {
@@ -35,11 +39,11 @@ func TagIfWhole(reader reporead.Reader, repo repos.Repo, tag repos.CreateRef) er
 
 // wholeRevision returns the id of a revision's commit. It refuses a commit that has a purged file.
 func wholeRevision(repo reporead.Reader, rev string) (string, error) {
-	at, err := api.Read(repo.Lookup, repos.Resolve{Repo: repo.Repo, Rev: rev})
+	at, err := api.Read(repo.Lookup, revisions.Resolve{Repo: repo.Repo, Rev: rev})
 	if err != nil {
 		return "", err
 	}
-	return at.ID.String(), walkPages(repo, []repos.PageID{at.Root}, true, func(_ repos.PageID, purged repos.PageContents) error {
+	return at.ID.String(), walkPages(repo, []trees.PageID{at.Root}, true, func(_ trees.PageID, purged purging.PageContents) error {
 		if len(purged.Files) == 0 {
 			return nil
 		}

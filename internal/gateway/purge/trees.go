@@ -4,7 +4,9 @@ import (
 	"math/big"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/largefiles"
+	"granary/internal/catalog/repos/purging"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/memory"
@@ -12,11 +14,11 @@ import (
 )
 
 // historyRoots lists the trees of a commit and its ancestors, or none for the zero id.
-func historyRoots(repo reporead.Reader, from gitobj.Oid) (roots []repos.PageID, _ error) {
+func historyRoots(repo reporead.Reader, from gitobj.Oid) (roots []trees.PageID, _ error) {
 	for from != (gitobj.Oid{}) {
-		page, err := api.Forever(repo.Lookup, repos.HistoryRoots{Repo: repo.Repo, From: from})
+		page, err := api.Forever(repo.Lookup, purging.HistoryRoots{Repo: repo.Repo, From: from})
 		if err == nil {
-			err = memory.Use(repo.Request.Context(), int64(len(page.Roots))*4*int64(len(repos.PageID{})))
+			err = memory.Use(repo.Request.Context(), int64(len(page.Roots))*4*int64(len(trees.PageID{})))
 		}
 		if err != nil {
 			return nil, staleIfRemoved(err)
@@ -28,16 +30,16 @@ func historyRoots(repo reporead.Reader, from gitobj.Oid) (roots []repos.PageID, 
 
 // filesBelow reads the trees under the roots, and returns a function that gives the set of files in any one of them.
 // Bit i of a set stands for files[i], and bit len(files)+i for a regular file that has the same bytes.
-func filesBelow(repo reporead.Reader, roots []repos.PageID, files []repos.LargeFile) (func(repos.PageID) *big.Int, error) {
+func filesBelow(repo reporead.Reader, roots []trees.PageID, files []largefiles.LargeFile) (func(trees.PageID) *big.Int, error) {
 	type page struct {
 		files    big.Int
-		children []repos.PageID // those that are not yet counted in files
+		children []trees.PageID // those that are not yet counted in files
 	}
-	bits, pages := map[catalog.SHA256]int{}, map[repos.PageID]*page{}
+	bits, pages := map[catalog.SHA256]int{}, map[trees.PageID]*page{}
 	for i, f := range files {
 		bits[f.SHA256] = i
 	}
-	err := walkPages(repo, roots, false, func(id repos.PageID, contents repos.PageContents) error {
+	err := walkPages(repo, roots, false, func(id trees.PageID, contents purging.PageContents) error {
 		p := &page{children: contents.Pages}
 		for _, sum := range contents.Files {
 			if bit, wanted := bits[sum]; wanted {
@@ -52,8 +54,8 @@ func filesBelow(repo reporead.Reader, roots []repos.PageID, files []repos.LargeF
 		pages[id] = p
 		return nil
 	})
-	var below func(repos.PageID) *big.Int
-	below = func(id repos.PageID) *big.Int {
+	var below func(trees.PageID) *big.Int
+	below = func(id trees.PageID) *big.Int {
 		p := pages[id]
 		for _, child := range p.children {
 			p.files.Or(&p.files, below(child))
@@ -69,14 +71,14 @@ const walkedPageMemory = 512
 
 // walkPages visits every page of some trees once. With onlyPurged, the contents list only the files that have been
 // purged. That can change, so those answers are not taken from the cache.
-func walkPages(repo reporead.Reader, roots []repos.PageID, onlyPurged bool, visit func(repos.PageID, repos.PageContents) error) error {
-	read := api.Forever[[]repos.PageContents]
+func walkPages(repo reporead.Reader, roots []trees.PageID, onlyPurged bool, visit func(trees.PageID, purging.PageContents) error) error {
+	read := api.Forever[[]purging.PageContents]
 	if onlyPurged {
 		read = api.Read
 	}
-	var queue []repos.PageID
-	seen := map[repos.PageID]bool{}
-	add := func(ids []repos.PageID) {
+	var queue []trees.PageID
+	seen := map[trees.PageID]bool{}
+	add := func(ids []trees.PageID) {
 		for _, id := range ids {
 			if !seen[id] {
 				queue, seen[id] = append(queue, id), true
@@ -91,9 +93,9 @@ func walkPages(repo reporead.Reader, roots []repos.PageID, onlyPurged bool, visi
 			return err
 		}
 		charged += more
-		batch := queue[:min(len(queue), repos.MaxPageBatch)]
+		batch := queue[:min(len(queue), purging.MaxPageBatch)]
 		queue = queue[len(batch):]
-		found, err := read(repo.Lookup, repos.ReadPages{Repo: repo.Repo, Pages: batch, OnlyPurged: onlyPurged})
+		found, err := read(repo.Lookup, purging.ReadPages{Repo: repo.Repo, Pages: batch, OnlyPurged: onlyPurged})
 		if err != nil {
 			return staleIfRemoved(err)
 		}

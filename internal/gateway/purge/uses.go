@@ -7,7 +7,10 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/largefiles"
+	"granary/internal/catalog/repos/purging"
+	"granary/internal/catalog/repos/refnames"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/reporead"
 )
@@ -35,8 +38,8 @@ type Report struct {
 }
 
 // FindUses reports which refs use each of the files, at some time since the request arrived.
-func FindUses(repo reporead.Reader, files []repos.LargeFile) (found Report, _ error) {
-	read := api.Fresh[repos.Heads]
+func FindUses(repo reporead.Reader, files []largefiles.LargeFile) (found Report, _ error) {
+	read := api.Fresh[purging.Heads]
 	err := untilCurrent(func() (err error) {
 		found, err = findUses(repo, read, files)
 		read = api.Read // another try means that a revision has gone since the request arrived
@@ -46,17 +49,17 @@ func FindUses(repo reporead.Reader, files []repos.LargeFile) (found Report, _ er
 }
 
 // A headReader is api.Read, or api.Fresh if the state at the request's arrival is new enough.
-type headReader func(api.Lookup, catalog.Query[repos.Heads]) (repos.Heads, error)
+type headReader func(api.Lookup, catalog.Query[purging.Heads]) (purging.Heads, error)
 
 // findUses finds the refs that use each file. It reads each page of a tree once, however many refs share it.
-func findUses(repo reporead.Reader, read headReader, files []repos.LargeFile) (Report, error) {
+func findUses(repo reporead.Reader, read headReader, files []largefiles.LargeFile) (Report, error) {
 	heads, asOf, err := listHeads(repo, read)
 	if err != nil {
 		return Report{}, err
 	}
 	out := Report{make([]Use, len(files)), map[string]bool{}, asOf}
-	var roots []repos.PageID
-	histories := map[string][]repos.PageID{} // of the protected branches
+	var roots []trees.PageID
+	histories := map[string][]trees.PageID{} // of the protected branches
 	for _, head := range heads {
 		if histories[head.Ref], err = historyRoots(repo, head.Protected); err != nil {
 			return Report{}, err
@@ -103,7 +106,7 @@ func (u *Use) add(ref, pushedTo string, asRegular bool) {
 	if len(u.Refs) < maxRefsNamed {
 		u.Refs = append(u.Refs, ref)
 	}
-	if ref != pushedTo || !strings.HasPrefix(ref, repos.BranchPrefix) {
+	if ref != pushedTo || !strings.HasPrefix(ref, refnames.BranchPrefix) {
 		u.Protector = cmp.Or(u.Protector, ref)
 	} else if u.Protector == "" && asRegular {
 		u.Protector, u.AsRegular = ref, true
@@ -112,14 +115,14 @@ func (u *Use) add(ref, pushedTo string, asRegular bool) {
 
 // usedBy says which of the files a ref uses, as a set of bits like those of filesBelow. For a pull request, head.Base
 // is the tree that it started from.
-func usedBy(repo reporead.Reader, head repos.Head, files []repos.LargeFile, below func(repos.PageID) *big.Int) (*big.Int, error) {
+func usedBy(repo reporead.Reader, head purging.Head, files []largefiles.LargeFile, below func(trees.PageID) *big.Int) (*big.Int, error) {
 	has := below(head.Root)
 	used := new(big.Int).AndNot(has, below(head.Base))
 	if used.Cmp(has) == 0 {
 		return used, nil
 	}
 	// A pull request may have renamed or copied a file that it started with.
-	added, err := api.Forever(repo.Lookup, repos.AddedFiles{Repo: repo.Repo, Base: head.Base, Root: head.Root})
+	added, err := api.Forever(repo.Lookup, purging.AddedFiles{Repo: repo.Repo, Base: head.Base, Root: head.Root})
 	if catalog.CodeOf(err) == catalog.TooLarge {
 		return has, nil
 	}
@@ -137,8 +140,8 @@ func usedBy(repo reporead.Reader, head repos.Head, files []repos.LargeFile, belo
 
 // listHeads lists tags, then branches, then open pull requests. It also returns the catalog's LastCommand
 // when the listing began.
-func listHeads(repo reporead.Reader, read headReader) (all []repos.Head, asOf uint64, _ error) {
-	for q, more := (repos.ListHeads{Repo: repo.Repo}), true; more; {
+func listHeads(repo reporead.Reader, read headReader) (all []purging.Head, asOf uint64, _ error) {
+	for q, more := (purging.ListHeads{Repo: repo.Repo}), true; more; {
 		page, err := read(repo.Lookup, q)
 		if err != nil {
 			return nil, 0, err
@@ -147,7 +150,7 @@ func listHeads(repo reporead.Reader, read headReader) (all []repos.Head, asOf ui
 		q.From, more = page.Next, page.Next != ""
 	}
 	// By name, the tags come last.
-	if i := slices.IndexFunc(all, func(h repos.Head) bool { return strings.HasPrefix(h.Ref, repos.TagPrefix) }); i >= 0 {
+	if i := slices.IndexFunc(all, func(h purging.Head) bool { return strings.HasPrefix(h.Ref, refnames.TagPrefix) }); i >= 0 {
 		all = slices.Concat(all[i:], all[:i])
 	}
 	return all, asOf, nil

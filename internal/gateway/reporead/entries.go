@@ -4,12 +4,12 @@ import (
 	"path"
 	"strings"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/trees"
 )
 
 // ETag identifies a file's content, and is the name under which the stock client caches it.
-func ETag(e repos.TreeEntry) string {
-	if e.Kind == repos.Large {
+func ETag(e trees.TreeEntry) string {
+	if e.Kind == trees.Large {
 		return e.SHA256.String()
 	}
 	return e.Oid.String()

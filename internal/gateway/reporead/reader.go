@@ -12,7 +12,9 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitrules"
 	"granary/internal/gateway/api"
 )
@@ -33,9 +35,9 @@ type Reader struct {
 type Content func(w io.Writer, offset, length int64) error
 
 // Open returns a way to read a file. It refuses a file whose bytes have been purged.
-func (r Reader) Open(e repos.TreeEntry) (Content, error) {
-	if e.Kind == repos.Inline {
-		blob, err := api.Forever(r.Lookup, repos.GetBlob{Repo: r.Repo, SHA256: e.SHA256})
+func (r Reader) Open(e trees.TreeEntry) (Content, error) {
+	if e.Kind == trees.Inline {
+		blob, err := api.Forever(r.Lookup, browsing.GetBlob{Repo: r.Repo, SHA256: e.SHA256})
 		return func(w io.Writer, offset, length int64) error {
 			_, err := w.Write(blob[offset : offset+length])
 			return err
@@ -51,7 +53,7 @@ func (r Reader) Open(e repos.TreeEntry) (Content, error) {
 }
 
 // Start returns the start of a file, up to limit bytes.
-func (r Reader) Start(e repos.TreeEntry, limit int64) (string, error) {
+func (r Reader) Start(e trees.TreeEntry, limit int64) (string, error) {
 	var b strings.Builder
 	send, err := r.Open(e)
 	if err == nil {
@@ -61,12 +63,12 @@ func (r Reader) Start(e repos.TreeEntry, limit int64) (string, error) {
 }
 
 // Stat finds a path in a revision. The entry's kind is NoEntry if the revision has nothing there.
-func (r Reader) Stat(at repos.Commit, path string) (repos.TreeEntry, error) {
-	return api.Forever(r.Lookup, repos.Stat{Repo: r.Repo, Root: at.Root, Path: path})
+func (r Reader) Stat(at revisions.Commit, path string) (trees.TreeEntry, error) {
+	return api.Forever(r.Lookup, browsing.Stat{Repo: r.Repo, Root: at.Root, Path: path})
 }
 
 // StartOfPath is Start for a path. It returns the empty string if the revision has no such file.
-func (r Reader) StartOfPath(at repos.Commit, path string, limit int64) (string, error) {
+func (r Reader) StartOfPath(at revisions.Commit, path string, limit int64) (string, error) {
 	e, err := r.Stat(at, path)
 	if err != nil || !e.IsFile() {
 		return "", err
@@ -79,8 +81,8 @@ const attributesWithin = 3 * time.Second
 
 // Attributes reads the start of a .gitattributes for a push, and reports whether it could. It gives up quickly,
 // because a push must depend neither on the hosts nor on a damaged file that the push may be meant to replace.
-func (r Reader) Attributes(e repos.TreeEntry) (text string, ok bool) {
-	if e.Kind != repos.Inline {
+func (r Reader) Attributes(e trees.TreeEntry) (text string, ok bool) {
+	if e.Kind != trees.Inline {
 		ctx, cancel := context.WithTimeout(r.Request.Context(), attributesWithin)
 		defer cancel()
 		r.Request = r.Request.WithContext(ctx)

@@ -3,14 +3,15 @@ package reporead
 import (
 	"strings"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/refnames"
+	"granary/internal/catalog/repos/revisions"
 )
 
 // RefsUnder returns the refs whose names start with the prefix, under their names without it.
-func RefsUnder(refs []repos.Ref, prefix string) (out []repos.Ref) {
+func RefsUnder(refs []revisions.Ref, prefix string) (out []revisions.Ref) {
 	for _, ref := range refs {
 		if name, ok := strings.CutPrefix(ref.Name, prefix); ok {
-			out = append(out, repos.Ref{Name: name, Commit: ref.Commit})
+			out = append(out, revisions.Ref{Name: name, Commit: ref.Commit})
 		}
 	}
 	return out
@@ -18,13 +19,13 @@ func RefsUnder(refs []repos.Ref, prefix string) (out []repos.Ref) {
 
 // HiddenBranches returns the full names that a branch would have if it shared its short name with a tag. The short name
 // then means the tag, so such a branch can be reached only by its full name.
-func HiddenBranches(refs []repos.Ref) map[string]bool {
+func HiddenBranches(refs []revisions.Ref) map[string]bool {
 	hidden := map[string]bool{}
-	for _, tag := range RefsUnder(refs, repos.TagPrefix) {
-		hidden[repos.BranchPrefix+tag.Name] = true
+	for _, tag := range RefsUnder(refs, refnames.TagPrefix) {
+		hidden[refnames.BranchPrefix+tag.Name] = true
 	}
 	return hidden
 }
 
 // ShortRef names a branch without its prefix, and any other ref in full.
-func ShortRef(ref string) string { return strings.TrimPrefix(ref, repos.BranchPrefix) }
+func ShortRef(ref string) string { return strings.TrimPrefix(ref, refnames.BranchPrefix) }

@@ -4,7 +4,9 @@ import (
 	"iter"
 	"slices"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/memory"
 )
@@ -25,15 +27,15 @@ const usualPath = 50
 //
 // It reserves perEntry bytes for each entry, and more as it meets long paths. The reservation stays with the request
 // but counts as unused on return, so that a request which lists many trees in turn needs memory for only one.
-func (r Reader) AllFiles(at repos.Commit, perEntry int64) (iter.Seq[*repos.TreeEntry], error) {
+func (r Reader) AllFiles(at revisions.Commit, perEntry int64) (iter.Seq[*trees.TreeEntry], error) {
 	ctx, used := r.Request.Context(), at.Count*(perEntry+4*usualPath)
 	// Begin leaves room beside the reservation for a page of the longest paths.
 	if err := memory.Begin(ctx, used); err != nil {
 		return nil, err
 	}
 	defer func() { memory.Done(ctx, used) }()
-	var pages []repos.TreeEntries
-	for q, more := (repos.ListTree{Repo: r.Repo, Root: at.Root, Recursive: true, Limit: repos.MaxTreePage}), true; more; {
+	var pages []trees.TreeEntries
+	for q, more := (browsing.ListTree{Repo: r.Repo, Root: at.Root, Recursive: true, Limit: browsing.MaxTreePage}), true; more; {
 		list, err := api.Forever(r.Lookup, q)
 		if err != nil {
 			return nil, err
@@ -45,7 +47,7 @@ func (r Reader) AllFiles(at repos.Commit, perEntry int64) (iter.Seq[*repos.TreeE
 		used += extra
 		pages, q.After, more = append(pages, list.Entries), list.Next, list.Next != ""
 	}
-	return func(yield func(*repos.TreeEntry) bool) {
+	return func(yield func(*trees.TreeEntry) bool) {
 		for _, page := range pages {
 			for i := range page {
 				if page[i].IsFile() && !yield(&page[i]) {
@@ -57,7 +59,7 @@ func (r Reader) AllFiles(at repos.Commit, perEntry int64) (iter.Seq[*repos.TreeE
 }
 
 // longPathMemory is what the parts of a page's paths beyond usualPath take.
-func longPathMemory(page repos.TreeEntries) (n int64) {
+func longPathMemory(page trees.TreeEntries) (n int64) {
 	for i := range page {
 		if name := page[i].Name; len(name) > usualPath {
 			n += api.TextMemory(name[usualPath:])
@@ -67,11 +69,11 @@ func longPathMemory(page repos.TreeEntries) (n int64) {
 }
 
 // LastCommits finds the commit that last changed each of a revision's entries. The map's key is the entry's Seq.
-func (r Reader) LastCommits(at repos.Commit, entries []repos.TreeEntry) (map[uint64]repos.Commit, error) {
+func (r Reader) LastCommits(at revisions.Commit, entries []trees.TreeEntry) (map[uint64]revisions.Commit, error) {
 	seqs := make([]uint64, len(entries))
 	for i := range entries {
 		seqs[i] = entries[i].Seq
 	}
 	slices.Sort(seqs)
-	return api.Forever(r.Lookup, repos.LastCommits{Repo: r.Repo, FirstSeq: at.FirstSeq, Seqs: slices.Compact(seqs)})
+	return api.Forever(r.Lookup, browsing.LastCommits{Repo: r.Repo, FirstSeq: at.FirstSeq, Seqs: slices.Compact(seqs)})
 }

@@ -17,6 +17,9 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 	"granary/internal/format/modelcard"
 	"granary/internal/gateway/api"
@@ -41,8 +44,8 @@ func commitMemory(length int64) int64 {
 	if length < 0 {
 		length = MaxCommitBody
 	}
-	most := 2*min(length, maxCommitLine) + min(length, storeEvery+MaxRegular) + min(changesPerByte*length, changesMemory(repos.MaxChanges, maxCommitPaths+repos.MaxInlineSum))
-	if length > repos.MaxInline {
+	most := 2*min(length, maxCommitLine) + min(length, storeEvery+MaxRegular) + min(changesPerByte*length, changesMemory(trees.MaxChanges, maxCommitPaths+trees.MaxInlineSum))
+	if length > trees.MaxInline {
 		most += ingest.PutMemory(min(length, storeEvery+MaxRegular))
 	}
 	return most
@@ -58,7 +61,7 @@ func changesMemory(changes, bytes int) int64 { return int64(512*changes + 4*byte
 // in the command. The others are stored in batches as they arrive, so the memory that it takes is bounded.
 type commitBody struct {
 	ctx     context.Context // carries the request's memory account; may be nil if mostMemory is zero
-	cmd     repos.MakeCommit
+	cmd     committing.MakeCommit
 	kind    repos.RepoType
 	version catalog.Version
 	store   func(contents [][]byte) ([]files.FileInfo, error)
@@ -146,8 +149,8 @@ func (b *commitBody) read(body io.Reader) error {
 			}
 		case !parentPattern.MatchString(v.ParentCommit):
 			return api.Invalid("parentCommit must be 5 to 40 hexadecimal digits")
-		case len(v.Summary)+len(v.Description) > repos.MaxMessage:
-			return api.Invalid("a commit's message can have at most %d bytes", repos.MaxMessage)
+		case len(v.Summary)+len(v.Description) > revisions.MaxMessage:
+			return api.Invalid("a commit's message can have at most %d bytes", revisions.MaxMessage)
 		default:
 			headed, b.cmd.Summary, b.cmd.Description, b.cmd.Parent = true, v.Summary, v.Description, v.ParentCommit
 		}
@@ -191,11 +194,11 @@ var errRegularSize = api.Errorf(http.StatusRequestEntityTooLarge, "a file inside
 
 // change adds the change that one line asks for.
 func (b *commitBody) change(line commitLine) (err error) {
-	if len(b.cmd.Changes) == repos.MaxChanges {
-		return api.Errorf(http.StatusRequestEntityTooLarge, "a commit can change at most %d paths: use `hf upload-large-folder`", repos.MaxChanges)
+	if len(b.cmd.Changes) == trees.MaxChanges {
+		return api.Errorf(http.StatusRequestEntityTooLarge, "a commit can change at most %d paths: use `hf upload-large-folder`", trees.MaxChanges)
 	}
 	v := line.Value
-	c, path := repos.Change{Path: v.Path}, v.Path
+	c, path := trees.Change{Path: v.Path}, v.Path
 	b.paths += len(path)
 	if b.paths > maxCommitPaths {
 		return api.Errorf(http.StatusRequestEntityTooLarge, "a commit's paths can have at most %d bytes together: split it", maxCommitPaths)
@@ -210,7 +213,7 @@ func (b *commitBody) change(line commitLine) (err error) {
 		if v.Algo != "" && v.Algo != "sha256" {
 			return api.Invalid("%.1024q: a large file must be named by its sha256", path)
 		}
-		c.Kind, c.Size = repos.Large, -1
+		c.Kind, c.Size = trees.Large, -1
 		if v.Size != nil {
 			c.Size = *v.Size
 			if c.Size < 0 {
@@ -230,7 +233,7 @@ func (b *commitBody) change(line commitLine) (err error) {
 		return api.Invalid("a commit has no line of kind %.40q", line.Key)
 	}
 	if err == nil {
-		err = repos.CheckPath(path)
+		err = trees.CheckPath(path)
 	}
 	b.cmd.Changes = append(b.cmd.Changes, c)
 	if err == nil && (b.batchBytes >= storeEvery || len(b.batch) >= storeEveryFiles) {
@@ -241,7 +244,7 @@ func (b *commitBody) change(line commitLine) (err error) {
 
 // regular decodes a file that is sent inside the body, and puts it into the change if it is tiny, or else into the
 // batch.
-func (b *commitBody) regular(c *repos.Change, text, encoding string) (err error) {
+func (b *commitBody) regular(c *trees.Change, text, encoding string) (err error) {
 	var content []byte
 	switch encoding {
 	case "base64":
@@ -259,12 +262,12 @@ func (b *commitBody) regular(c *repos.Change, text, encoding string) (err error)
 	if c.Path == repos.CardPath {
 		b.metadata = modelcard.Metadata(string(content))
 	}
-	if repos.FitsInline(b.version, c.Path, len(content), b.inline) {
+	if trees.FitsInline(b.version, c.Path, len(content), b.inline) {
 		b.inline += len(content)
-		c.Kind, c.Content = repos.Inline, content
+		c.Kind, c.Content = trees.Inline, content
 		return nil
 	}
-	c.Kind, c.Oid = repos.Stored, gitobj.BlobOid(content)
+	c.Kind, c.Oid = trees.Stored, gitobj.BlobOid(content)
 	b.batch, b.batchChanges = append(b.batch, content), append(b.batchChanges, len(b.cmd.Changes))
 	b.batchBytes += len(content)
 	return nil

@@ -5,19 +5,20 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/gateway/api"
 )
 
 // Duplicate copies the repository under a new name. The copy is made in steps, and appears only after the last. If a
 // step fails, the unfinished copy is given up.
 func (w Writer) Duplicate(name string, private bool) (repos.Repo, error) {
-	id, err := api.Do(w.Lookup, repos.BeginDuplicate{User: w.User, Source: w.Repo, Name: name, Private: private})
+	id, err := api.Do(w.Lookup, lifecycle.BeginDuplicate{User: w.User, Source: w.Repo, Name: name, Private: private})
 	if err != nil {
 		return repos.Repo{}, err
 	}
 	repo, err := w.finishCopy(id)
 	if err != nil {
-		api.Abandon(w.Lookup, repos.AbandonDuplicate{User: w.User, Repo: id})
+		api.Abandon(w.Lookup, lifecycle.AbandonDuplicate{User: w.User, Repo: id})
 	}
 	return repo, err
 }
@@ -27,7 +28,7 @@ func (w Writer) Duplicate(name string, private bool) (repos.Repo, error) {
 func (w Writer) finishCopy(id catalog.RepoID) (repos.Repo, error) {
 	var lastWeak catalog.SHA256
 	for tries := 0; ; {
-		step, err := api.Do(w.Lookup, repos.ContinueDuplicate{User: w.User, Repo: id})
+		step, err := api.Do(w.Lookup, lifecycle.ContinueDuplicate{User: w.User, Repo: id})
 		if err != nil || step.Done {
 			return step.Repo, err
 		}

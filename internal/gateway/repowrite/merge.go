@@ -2,16 +2,16 @@ package repowrite
 
 import (
 	"granary/internal/catalog"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/discussions"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest"
 )
 
 // Merge merges a pull request, and returns the commit that this makes. It fills in the command's user and repository.
-func (w Writer) Merge(cmd repos.Merge) (gitobj.Oid, error) {
+func (w Writer) Merge(cmd discussions.Merge) (gitobj.Oid, error) {
 	cmd.User, cmd.Repo = w.User, w.Repo
-	t, err := api.Fresh(w.Lookup, repos.GetDiscussion{Repo: cmd.Repo, Num: cmd.Num})
+	t, err := api.Fresh(w.Lookup, discussions.GetDiscussion{Repo: cmd.Repo, Num: cmd.Num})
 	if err != nil {
 		return gitobj.Oid{}, err
 	}

@@ -4,7 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/hub/hubtest"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/repowrite"
@@ -24,7 +25,7 @@ func TestOnlyNewFilesAreRefusedForTheirPaths(t *testing.T) {
 
 	// An earlier release took them.
 	for _, path := range bad {
-		ingesttest.Do(r.Rig, repos.MakeCommit{User: r.Ann.User, Repo: r.Ann.Repo, Summary: "old", Changes: []repos.Change{{Path: path, Kind: repos.Inline}}})
+		ingesttest.Do(r.Rig, committing.MakeCommit{User: r.Ann.User, Repo: r.Ann.Repo, Summary: "old", Changes: []trees.Change{{Path: path, Kind: trees.Inline}}})
 		r.CommitLines(hubtest.File(path, []byte("replaced")))
 		r.CommitLines(hubtest.Line("deletedFile", map[string]any{"path": path}))
 	}

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
 	"granary/internal/gateway/api"
 )
 
@@ -58,7 +58,7 @@ const pathsPerLookup = 1000
 func (w Writer) CheckNewPaths(paths []string) error {
 	doubtful := slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return pathProblem(path) == "" })
 	for some := range slices.Chunk(doubtful, pathsPerLookup) {
-		existing, err := api.Read(w.Lookup, repos.GetPaths{Repo: w.Repo, Rev: w.Rev, Paths: some})
+		existing, err := api.Read(w.Lookup, browsing.GetPaths{Repo: w.Repo, Rev: w.Rev, Paths: some})
 		if err != nil {
 			return err
 		}

@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/branching"
 	"granary/internal/gateway/filediff"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/must"
@@ -114,11 +114,11 @@ func TestARevisionMayHaveSlashes(t *testing.T) {
 	b := browse(ingesttest.NewAt(t, catalog.V1)) // which lets one name be the start of another
 	ann := b.User("ann")
 	for _, branch := range []string{"exp/lora", "old/run"} {
-		ingesttest.Do(b.Rig, repos.CreateRef{User: ann.User, Repo: ann.Repo, Name: branch})
+		ingesttest.Do(b.Rig, branching.CreateRef{User: ann.User, Repo: ann.Repo, Name: branch})
 		b.write(ann, branch, "dir/a.txt", "on "+branch+".")
 	}
 	b.write(ann, "main", "dir/a.txt", "on old.")
-	ingesttest.Do(b.Rig, repos.CreateRef{User: ann.User, Repo: ann.Repo, Tag: true, Name: "old"})
+	ingesttest.Do(b.Rig, branching.CreateRef{User: ann.User, Repo: ann.Repo, Tag: true, Name: "old"})
 	b.write(ann, "new", "a.txt", "proposed")
 	ingesttest.Do(b.Rig, catalog.RaiseVersion{To: catalog.Latest})
 	for path, want := range map[string]string{

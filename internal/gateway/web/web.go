@@ -17,6 +17,7 @@ import (
 
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/revisions"
 	"granary/internal/gateway/admin"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/oauth"
@@ -128,7 +129,7 @@ type webPage struct {
 	// inRepo sets these from the URL.
 	Repo repos.Repo
 	Rev  string
-	At   repos.Commit
+	At   revisions.Commit
 	path string
 }
 

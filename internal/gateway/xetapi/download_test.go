@@ -15,6 +15,7 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/download"
 	"granary/internal/gateway/ingest/ingesttest"
@@ -96,7 +97,7 @@ func (r *pullRig) firstRange() (url, bytes string) {
 func TestAnonymousTokenEndsWithAnonymousReading(t *testing.T) {
 	r := newPullRig(t)
 	ann := ingesttest.Get(r.Rig, accounts.GetAccount{Name: "ann"}).ID
-	to := upload.Target{User: ann, Repo: ingesttest.Do(r.Rig, repos.CreateRepo{User: ann, Type: repos.Model, Name: "ann/open"}).ID}
+	to := upload.Target{User: ann, Repo: ingesttest.Do(r.Rig, lifecycle.CreateRepo{User: ann, Type: repos.Model, Name: "ann/open"}).ID}
 	r.file, r.token = r.Push(to, r.data), r.tokenFor("", 0, to.Repo)
 	if got := r.reconstruct(2, ""); got.status != http.StatusUnauthorized {
 		t.Fatalf("a closed gateway answered %d", got.status)
