@@ -99,7 +99,7 @@ func (c *controls) stop() {
 func (c *controls) settle(ctx context.Context) (leader int, term uint64) {
 	until(ctx, func() bool {
 		voting := 0
-		for i, st := range consensus.Survey(ctx, c.client, c.peers) {
+		for i, st := range consensus.ReadStatuses(ctx, c.client, c.peers) {
 			if st.Voting {
 				voting++
 			}

@@ -81,7 +81,7 @@ func (c *controlRestore) Run(ctx context.Context) error {
 		return err
 	}
 	client, controls, _ := c.connect()
-	for _, st := range consensus.Survey(ctx, client, controls) {
+	for _, st := range consensus.ReadStatuses(ctx, client, controls) {
 		if st.Applied > 0 {
 			return fmt.Errorf("%s still has a catalog, which a restore would replace; `granary control status` says how to go on from it", st.Self)
 		}

@@ -99,7 +99,7 @@ func leads(view consensus.Status) bool { return view.Self == view.Leader }
 func askControls(ctx context.Context, client *rpc.Client, controls []rpc.Peer) (views []consensus.Status) {
 	deadline := time.Now().Add(5 * time.Second)
 	for range clock.Tries(ctx, clock.Forever, clock.Steady(100*time.Millisecond)) {
-		if views = consensus.Survey(ctx, client, controls); slices.ContainsFunc(views, leads) || time.Now().After(deadline) {
+		if views = consensus.ReadStatuses(ctx, client, controls); slices.ContainsFunc(views, leads) || time.Now().After(deadline) {
 			break
 		}
 		for _, view := range views {

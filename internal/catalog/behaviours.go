@@ -3,7 +3,7 @@ package catalog
 // This file names each behaviour that begins at some version, so that code asks for it by name: see Version.
 // Operations, tables and fields are not listed, since each states its version where it is declared.
 
-// The machine.
+// What version 2 changed. It is the Floor, so only commands still ask for these.
 const (
 	// CommandsHaveBudgets limits the work of each command, and of each background step.
 	CommandsHaveBudgets = V2
@@ -13,10 +13,6 @@ const (
 	TimesAreTracked = V2
 	// WithdrawalsAreTracked keeps Versions.Withdrawn.
 	WithdrawalsAreTracked = V2
-)
-
-// Bundles, pieces and backups.
-const (
 	// GapsAreRecorded stores the runs of numbers that lost commands may have issued, so that their pieces can be adopted.
 	GapsAreRecorded = V2
 	// StagersHoldShards lets a stager hold a shard of a placed bundle until a host has it.
@@ -31,21 +27,79 @@ const (
 	BackupsSpanTheGrace = V2
 	// GenerationsStayForBackups keeps a replaced or deleted generation in the catalog while a backup needs it.
 	GenerationsStayForBackups = V2
-	// TestPiecesAreSpared keeps the test pieces of a host's trial from being condemned.
-	TestPiecesAreSpared = V3
-	// UnclaimedBackupsStay keeps the backups of lost commands until the operator gives them up.
-	UnclaimedBackupsStay = V3
-)
-
-// Files.
-const (
 	// CopiesNeedOnlyBeReadable lets a committed file be copied although its bundles are not durable.
 	CopiesNeedOnlyBeReadable = V2
 	// PurgesAreDated records the command that purged a file, so that an undo can find the file.
 	PurgesAreDated = V2
-	// UndoChecksForLostBytes refuses to revive a file that lost commands may have deleted, unless it is readable.
-	UndoChecksForLostBytes = V3
+	// TagWinsOverBranch lets a branch take a tag's name, and makes that short name mean the tag.
+	TagWinsOverBranch = V2
+	// RevisionsAreComparedWithIDs refuses a ref's name that also starts another commit's id, and resolves imported ids.
+	RevisionsAreComparedWithIDs = V2
+	// UnusableNamesAreRefused refuses new accounts, branches and tags whose names would break git or the stock client.
+	UnusableNamesAreRefused = V2
+	// PurgesAreChecked records when refs and large files change, so that a purge and a new tag can each confirm an earlier check.
+	PurgesAreChecked = V2
+	// ChangesCanBeUndone remembers deleted repositories and moved or deleted refs for the grace period, and enforces protections.
+	ChangesCanBeUndone = V2
+	// PullsOwnTheirCommits records in each commit the pull request that it was made in, and lets a pull request be squashed.
+	PullsOwnTheirCommits = V2
+	// OpenPullsCanBeOpened accepts a request to open a pull request that is open already.
+	OpenPullsCanBeOpened = V2
+	// ThreadSizeIsLimited counts and limits the bytes of all of a discussion's comments.
+	ThreadSizeIsLimited = V2
+	// CopiesAreRecognised lets a commit name a file as a copy of one that its user can read, and not as an upload.
+	CopiesAreRecognised = V2
+	// IdleCopiesAreAbandoned gives up a duplicate when it stops taking steps or its source changes, and not a day after it began.
+	IdleCopiesAreAbandoned = V2
+	// LargeFilesGetRules lets commits add rules to .gitattributes, and keeps those from counting against limits or causing conflicts.
+	LargeFilesGetRules = V2
+	// ApprovalsAreLimitedPerUser limits the device logins that wait for each user, and not for the whole hub.
+	ApprovalsAreLimitedPerUser = V2
 )
 
-// LeaderChecksSignIns has the leader verify the provider's proof of a sign-in, and not take a gateway's word for it.
-const LeaderChecksSignIns = V3
+// What version 3 changes.
+const (
+	// TestPiecesAreSpared keeps the test pieces of a host's trial from being condemned.
+	TestPiecesAreSpared = V3
+	// UnclaimedBackupsStay keeps the backups of lost commands until the operator gives them up.
+	UnclaimedBackupsStay = V3
+	// UndoChecksForLostBytes refuses to revive a file that lost commands may have deleted, unless it is readable.
+	UndoChecksForLostBytes = V3
+	// LeaderChecksSignIns has the leader verify the provider's proof of a sign-in, and not take a gateway's word for it.
+	LeaderChecksSignIns = V3
+	// IDsKeepTheirFiles refuses a ref or a revision that would make a commit id, or the start of one, mean other files than before.
+	IDsKeepTheirFiles = V3
+	// ProposalsCountApart keeps the bytes in outsiders' pull requests from blocking the owner, and gives them up when one is closed.
+	ProposalsCountApart = V3
+	// PullsLeaveRoomForRefs refuses new pull requests before a repository has as many refs as it may.
+	PullsLeaveRoomForRefs = V3
+	// EmptyMergesGetACommit makes a commit even for a merge that changes no file.
+	EmptyMergesGetACommit = V3
+	// RegularFilesAreExcepted adds exceptions to .gitattributes for regular files that a rule for large files matches.
+	RegularFilesAreExcepted = V3
+	// PrivateNamesStayPrivate keeps a public repository from taking a name that a private one has given up.
+	PrivateNamesStayPrivate = V3
+	// MovesKeepRetention lets a repository keep its old retention rule when it moves to an owner with another default.
+	MovesKeepRetention = V3
+	// UndoNeedsForceForTags refuses, without Force, to move back a tag that has been made again since its deletion.
+	UndoNeedsForceForTags = V3
+	// TrailHasOnlyWhatHappened audits a duplicate only once it is finished, and no commit for a pull request that changes nothing.
+	TrailHasOnlyWhatHappened = V3
+	// RoleChangesAreChecked refuses to set a role that is not what the sender believed, or to make one's own group role permanent.
+	RoleChangesAreChecked = V3
+	// DevicesProveTheirSecret lets only the device that began a login collect its token, and not anyone who has seen the code.
+	DevicesProveTheirSecret = V3
+	// SignInsAreBounded limits what a sign-in at the provider proves: see accounts/vouching.go.
+	SignInsAreBounded = V3
+	// ListingsAreRecorded makes the catalog remember when a token last listed a revision, which is how gateways judge
+	// the partial reads of a process that has no cookies.
+	ListingsAreRecorded = V3
+	// ReplacedSizeIsKnown lets a gateway ask for the size of the file that another replaced, and not only for the time.
+	ReplacedSizeIsKnown = V3
+	// CommitsNameTheirSender lets a commit describe the process that sent it, so that the catalog recognises one that
+	// is sent again.
+	CommitsNameTheirSender = V3
+	// FormerReadersAreKnown makes the catalog remember who could read a repository until lately, so that their
+	// downloads fail and do not fall back to an old copy.
+	FormerReadersAreKnown = V3
+)

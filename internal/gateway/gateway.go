@@ -33,13 +33,13 @@ import (
 	"granary/internal/gateway/oauth"
 	"granary/internal/gateway/pullapi"
 	"granary/internal/gateway/rollout"
-	"granary/internal/gateway/signin"
 	"granary/internal/gateway/tracker"
 	"granary/internal/gateway/upload"
 	"granary/internal/gateway/web"
 	"granary/internal/gateway/xetapi"
 	"granary/internal/rpc"
 	"granary/internal/shardio"
+	"granary/internal/signin"
 )
 
 // DefaultPlacementWait is the default of --placement-wait.

@@ -20,8 +20,8 @@ import (
 	"granary/internal/control/consensus"
 	"granary/internal/control/upkeep"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/signin"
 	"granary/internal/rpc"
+	"granary/internal/signin"
 )
 
 // BootstrapFile, in a control node's folder, lets it found a new cluster. It is a

@@ -16,7 +16,7 @@ import (
 
 	"granary/internal/catalog/storage"
 	"granary/internal/gateway"
-	"granary/internal/gateway/signin"
+	"granary/internal/signin"
 )
 
 // MinGatewayMemory leaves room for two full bundles beside the cache.

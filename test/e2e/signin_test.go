@@ -12,7 +12,7 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/signin/signintest"
+	"granary/internal/signin/signintest"
 	"granary/test/cluster"
 )
 

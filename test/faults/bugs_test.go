@@ -60,7 +60,7 @@ var plantedBugs = []struct {
 	{name: "retention counts an upload that died half way", breaks: KeepsUsed, edits: []edit{
 		{"if p.isReplaced(last, all, credible) {", "if len(later) >= last {"}}},
 	{name: "retention takes a file that a tag holds", breaks: KeepsUsed, edits: []edit{
-		{"if strings.HasPrefix(ref.Name, refnames.PullPrefix) {\n\t\t\tif d, _ := threads.ByRef(v, repo.ID,", "if !strings.HasPrefix(ref.Name, refnames.BranchPrefix) {\nif d, _ := threads.ByRef(v, repo.ID,"}}},
+		{"if strings.HasPrefix(ref.Name, refname.PullPrefix) {\n\t\t\tif d, _ := threads.ByRef(v, repo.ID,", "if !strings.HasPrefix(ref.Name, refname.BranchPrefix) {\nif d, _ := threads.ByRef(v, repo.ID,"}}},
 	{name: "a host that keeps nothing is not blamed", breaks: Recovers, edits: []edit{
 		{"if s.sent && Damaged(s.err) {", "if false {"}}},
 	{name: "a plain download follows the branch as it moves", breaks: RightBytes, edits: []edit{

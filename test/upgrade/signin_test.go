@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"granary/internal/gateway/signin/signintest"
+	"granary/internal/signin/signintest"
 	"granary/test/cluster"
 )
 

@@ -23,7 +23,6 @@ import (
 	"granary/internal/catalog/repos/largefiles"
 	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/catalog/repos/purging"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/repostest"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/threads"
@@ -31,6 +30,7 @@ import (
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/catalog/repos/undoing"
 	"granary/internal/format/gitobj"
+	"granary/internal/format/refname"
 	"granary/internal/must"
 )
 
@@ -131,10 +131,10 @@ func (w *treeWorld) refName(p *plainRepo, prefixes ...string) string {
 }
 
 func (w *treeWorld) commitSome(p *plainRepo) {
-	cmd := committing.MakeCommit{User: w.Admin, Repo: p.id, Rev: w.refName(p, refnames.BranchPrefix, refnames.PullPrefix), Summary: fmt.Sprint(w.Sent)}
+	cmd := committing.MakeCommit{User: w.Admin, Repo: p.id, Rev: w.refName(p, refname.BranchPrefix, refname.PullPrefix), Summary: fmt.Sprint(w.Sent)}
 	cmd.NewPull = w.rng.IntN(5) == 0
 	if cmd.NewPull {
-		cmd.Rev = refnames.MainRef
+		cmd.Rev = refname.MainRef
 	}
 	head := p.refs[cmd.Rev]
 	files, added, want := maps.Clone(head.files), map[string]bool{}, catalog.Code("")
@@ -178,7 +178,7 @@ func (w *treeWorld) commitSome(p *plainRepo) {
 		return
 	}
 	if cmd.NewPull {
-		cmd.Rev = refnames.PullRef(made.Pull)
+		cmd.Rev = refname.PullRef(made.Pull)
 		p.bases[cmd.Rev] = head
 	}
 	for path := range added {
@@ -195,7 +195,7 @@ func (w *treeWorld) merge(p *plainRepo) {
 		return
 	}
 	name := pickOne(w.rng, slices.Sorted(maps.Keys(p.bases)))
-	base, pull, main := p.bases[name].files, p.refs[name].files, p.refs[refnames.MainRef]
+	base, pull, main := p.bases[name].files, p.refs[name].files, p.refs[refname.MainRef]
 	same := func(a, b plainFile) bool {
 		return (a.kind == trees.NoEntry) == (b.kind == trees.NoEntry) && a.oid() == b.oid()
 	}
@@ -222,16 +222,16 @@ func (w *treeWorld) merge(p *plainRepo) {
 	if want := append(refusals, "")[0]; catalog.CodeOf(err) != want {
 		w.T.Fatalf("merge: got %v, want %q", err, want)
 	} else if err == nil {
-		p.refs[refnames.MainRef], p.merged = main.child(id, files), append(p.merged, name)
+		p.refs[refname.MainRef], p.merged = main.child(id, files), append(p.merged, name)
 		delete(p.bases, name)
-		w.compare(p, refnames.MainRef)
+		w.compare(p, refname.MainRef)
 	}
 }
 
 func (w *treeWorld) create() {
 	id := w.NewRepo(fmt.Sprint("admin/r", w.Sent))
 	first := &plainCommit{id: catalogtest.Ask(w.Rig, revisions.Resolve{Repo: id}).ID, files: map[string]plainFile{}}
-	w.repos = append(w.repos, &plainRepo{id, map[string]*plainCommit{refnames.MainRef: first}, map[string]*plainCommit{}, nil, map[catalog.SHA256]bool{}})
+	w.repos = append(w.repos, &plainRepo{id, map[string]*plainCommit{refname.MainRef: first}, map[string]*plainCommit{}, nil, map[catalog.SHA256]bool{}})
 }
 
 func (w *treeWorld) step() {
@@ -254,17 +254,17 @@ func (w *treeWorld) step() {
 		repo, _ := repos.ByID(w.View(), p.id)
 		cmd.From, cmd.Purges = from.id.String()[:11], repo.Purges
 		catalogtest.Do(w.Rig, cmd)
-		name, _ := refnames.Full(cmd.Name, cmd.Tag)
+		name, _ := refname.Full(cmd.Name, cmd.Tag)
 		p.refs[name] = from
 	case n < 77:
-		if name := w.refName(p, refnames.BranchPrefix, refnames.TagPrefix); name != refnames.MainRef {
-			catalogtest.Do(w.Rig, branching.DeleteRef{User: w.Admin, Repo: p.id, Tag: strings.HasPrefix(name, refnames.TagPrefix), Name: name[strings.LastIndexByte(name, '/')+1:]})
+		if name := w.refName(p, refname.BranchPrefix, refname.TagPrefix); name != refname.MainRef {
+			catalogtest.Do(w.Rig, branching.DeleteRef{User: w.Admin, Repo: p.id, Tag: strings.HasPrefix(name, refname.TagPrefix), Name: name[strings.LastIndexByte(name, '/')+1:]})
 			delete(p.refs, name)
 		}
 	case n < 83:
-		name := w.refName(p, refnames.BranchPrefix)
+		name := w.refName(p, refname.BranchPrefix)
 		p.refs[name] = &plainCommit{id: catalogtest.Do(w.Rig, branching.Squash{User: w.Admin, Repo: p.id, Branch: name, Summary: fmt.Sprint(w.Sent)}), files: p.refs[name].files}
-		if name == refnames.MainRef {
+		if name == refname.MainRef {
 			maps.DeleteFunc(p.refs, func(name string, _ *plainCommit) bool { return slices.Contains(p.merged, name) })
 		}
 		w.compare(p, name)
@@ -282,7 +282,7 @@ func (w *treeWorld) step() {
 			catalogtest.Do(w.Rig, lifecycle.Release{})
 		}
 		dup := &plainRepo{id, maps.Clone(p.refs), map[string]*plainCommit{}, nil, maps.Clone(p.purged)}
-		maps.DeleteFunc(dup.refs, func(name string, _ *plainCommit) bool { return strings.HasPrefix(name, refnames.PullPrefix) })
+		maps.DeleteFunc(dup.refs, func(name string, _ *plainCommit) bool { return strings.HasPrefix(name, refname.PullPrefix) })
 		w.repos = append(w.repos, dup)
 	case n < 90:
 		catalogtest.Do(w.Rig, lifecycle.DeleteRepo{User: w.Admin, Repo: p.id})
@@ -409,13 +409,13 @@ func TestTreesAndCountsMatchAPlainModel(t *testing.T) {
 func (w *treeWorld) mistakes(p *plainRepo) {
 	left := &plainRepo{refs: maps.Clone(p.refs)}
 	for range 1 + w.rng.IntN(5) {
-		name := w.refName(left, refnames.BranchPrefix, refnames.TagPrefix)
-		tag, short := strings.HasPrefix(name, refnames.TagPrefix), name[strings.LastIndexByte(name, '/')+1:]
+		name := w.refName(left, refname.BranchPrefix, refname.TagPrefix)
+		tag, short := strings.HasPrefix(name, refname.TagPrefix), name[strings.LastIndexByte(name, '/')+1:]
 		large := catalogtest.Ask(w.Rig, largefiles.ListLargeFiles{Repo: p.id}).Files
 		switch n := w.rng.IntN(4); {
 		case n == 0 && len(large) > 0:
 			repostest.Purge(w.Rig, p.id, 0, pickOne(w.rng, large).SHA256)
-		case tag, n == 1 && name != refnames.MainRef:
+		case tag, n == 1 && name != refname.MainRef:
 			catalogtest.Do(w.Rig, branching.DeleteRef{User: w.Admin, Repo: p.id, Tag: tag, Name: short})
 			delete(left.refs, name)
 		case n == 2:

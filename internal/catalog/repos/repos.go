@@ -7,7 +7,7 @@
 //	trees        folders and tiny files
 //	threads      discussions and their events
 //	quotas       the bytes that each owner uses
-//	revisions    commits and refs, whose names follow package refnames
+//	revisions    commits and refs, whose names follow package refname
 //	policies     protections and retention rules
 //	largefiles   where each large file came from, and why it was purged
 //	trash        what was given up and can still be brought back

@@ -42,7 +42,7 @@ var errAskAgain = rpc.Errorf(http.StatusMisdirectedRequest, "%v", ErrNotLeader)
 func Reconfigure(ctx context.Context, c *rpc.Client, peers []rpc.Peer, change Change) error {
 	var statuses []Status
 	for try := range clock.Tries(ctx, 50, clock.Steady(200*time.Millisecond)) {
-		statuses = Survey(ctx, c, peers)
+		statuses = ReadStatuses(ctx, c, peers)
 		leader, members := leaderIn(statuses)
 		if members == nil && try == 0 {
 			break
@@ -96,8 +96,8 @@ func declareToWaiting(ctx context.Context, c *rpc.Client, statuses []Status, cha
 	return err
 }
 
-// Survey returns the status of each peer that answers in time, in their order.
-func Survey(ctx context.Context, c *rpc.Client, peers []rpc.Peer) []Status {
+// ReadStatuses returns the status of each peer that answers in time, in their order.
+func ReadStatuses(ctx context.Context, c *rpc.Client, peers []rpc.Peer) []Status {
 	ctx, cancel := context.WithTimeout(ctx, 2*askTimeout)
 	defer cancel()
 	statuses := rpc.Each(peers, func(p rpc.Peer) Status { st, _ := ReadStatus.Call(ctx, c, p, struct{}{}); return st })

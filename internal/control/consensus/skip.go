@@ -102,7 +102,7 @@ func (g *group) lastCommitted() uint64 {
 
 func (g *group) askMembers(ctx context.Context) (members []rpc.Peer, statuses []Status) {
 	g.do(func() { members = g.conf.Seats.roster() })
-	return members, Survey(ctx, g.node.cfg.RPC, members)
+	return members, ReadStatuses(ctx, g.node.cfg.RPC, members)
 }
 
 // whoApplied names a member that is past the entry, if one answers.

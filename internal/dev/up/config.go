@@ -13,9 +13,9 @@ import (
 
 	"granary/internal/catalog/storage"
 	"granary/internal/control/upkeep"
-	"granary/internal/gateway/signin"
 	"granary/internal/linux"
 	"granary/internal/node"
+	"granary/internal/signin"
 )
 
 const keyFile = "cluster.key"

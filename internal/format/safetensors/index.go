@@ -7,7 +7,7 @@ import (
 	"maps"
 	"slices"
 
-	"granary/internal/format/safetensors/jsonobj"
+	"granary/internal/format/jsonobj"
 )
 
 // maxIndexedFiles is the most files that an index may name.

@@ -9,7 +9,7 @@ package safetensors
 import (
 	"encoding/binary"
 
-	"granary/internal/format/safetensors/jsonobj"
+	"granary/internal/format/jsonobj"
 )
 
 // LengthSize is the size of the number that starts a file. The header follows it.

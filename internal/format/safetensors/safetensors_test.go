@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"granary/internal/catalog/repos/trees"
-	"granary/internal/format/safetensors/jsonobj"
+	"granary/internal/format/jsonobj"
 	"granary/internal/must"
 )
 

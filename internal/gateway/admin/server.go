@@ -76,7 +76,7 @@ func (s *Server) explain(ctx context.Context, err error) error {
 		return err
 	}
 	why := "This gateway reaches no control node."
-	for _, st := range consensus.Survey(ctx, s.cluster.RPC, s.cluster.Controls()) {
+	for _, st := range consensus.ReadStatuses(ctx, s.cluster.RPC, s.cluster.Controls()) {
 		if why = st.Waiting; why != "" {
 			break
 		}

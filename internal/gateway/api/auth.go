@@ -14,7 +14,7 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/clock"
-	"granary/internal/gateway/signin"
+	"granary/internal/signin"
 )
 
 // Auth identifies callers and checks their access. Each request is judged on a

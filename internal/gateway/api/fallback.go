@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"granary/internal/catalog/repos"
-	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/clock"
+	"granary/internal/format/gitobj"
 )
 
 // stockLookup is a request in which the stock client asks what a revision holds.
@@ -80,7 +80,7 @@ func (l stockLookup) mustEndDownload(e *Error) bool {
 	if e == errBadToken || e == errLost || e == errLostWithoutToken {
 		return l.mayBeginDownload()
 	}
-	return e.Code == string(repos.RepoNotFound) && l.MayBeDownloading() && revisions.IsCommitID(l.revision)
+	return e.Code == string(repos.RepoNotFound) && l.MayBeDownloading() && gitobj.IsOid(l.revision)
 }
 
 // mayBeginDownload is false for the lookups by which programs ask whether a repository exists.

@@ -23,10 +23,10 @@ import (
 	"github.com/go-git/go-git/v5/plumbing/protocol/packp/sideband"
 
 	"granary/internal/catalog/repos/browsing"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
+	"granary/internal/format/refname"
 	"granary/internal/gateway/api"
 	"granary/internal/must"
 )
@@ -59,10 +59,10 @@ func Advertise(w io.Writer, refs []revisions.Ref) error {
 	} {
 		must.Do(out.Capabilities.Add(able))
 	}
-	must.Do(out.Capabilities.Add(capability.SymRef, "HEAD:"+refnames.MainRef))
+	must.Do(out.Capabilities.Add(capability.SymRef, "HEAD:"+refname.MainRef))
 	for _, ref := range refs {
 		out.References[ref.Name] = plumbing.Hash(ref.Commit)
-		if ref.Name == refnames.MainRef {
+		if ref.Name == refname.MainRef {
 			out.Head = new(plumbing.Hash(ref.Commit))
 		}
 	}

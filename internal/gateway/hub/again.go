@@ -6,9 +6,9 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
+	"granary/internal/format/refname"
 	"granary/internal/gateway/api"
 )
 
@@ -31,7 +31,7 @@ func (c *call) createRepoAgain() error {
 }
 
 func (c *call) createBranchAgain() error {
-	_, err := api.Fresh(c.Lookup, revisions.Resolve{Repo: c.repo.ID, Rev: refnames.BranchPrefix + c.rev()})
+	_, err := api.Fresh(c.Lookup, revisions.Resolve{Repo: c.repo.ID, Rev: refname.BranchPrefix + c.rev()})
 	if catalog.CodeOf(err) == trees.RevisionNotFound {
 		return notFoundAfterLoss("the branch " + c.rev())
 	} else if err != nil {

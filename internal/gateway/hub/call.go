@@ -10,6 +10,7 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/revisions"
+	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/pinning"
 	"granary/internal/gateway/reporead"
@@ -106,7 +107,7 @@ func (c *call) revision() (revisions.Commit, error) {
 // it had at its source. It is then reported under that id, which is where the client will look in its cache when it is
 // offline.
 func (c *call) idOf(at revisions.Commit) string {
-	if revisions.IsCommitID(c.rev()) {
+	if gitobj.IsOid(c.rev()) {
 		return c.rev()
 	}
 	return at.ID.String()

@@ -9,10 +9,10 @@ import (
 	"granary/internal/catalog/repos/branching"
 	"granary/internal/catalog/repos/browsing"
 	"granary/internal/catalog/repos/largefiles"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trash"
 	"granary/internal/format/gitobj"
+	"granary/internal/format/refname"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/purge"
 	"granary/internal/gateway/reporead"
@@ -30,9 +30,9 @@ func (c *call) refs() error {
 		}
 		return out
 	}
-	out := object{"branches": under(refnames.BranchPrefix), "tags": under(refnames.TagPrefix), "converts": []object{}}
+	out := object{"branches": under(refname.BranchPrefix), "tags": under(refname.TagPrefix), "converts": []object{}}
 	if c.flag("include_prs") {
-		out["pullRequests"] = under(refnames.PullPrefix)
+		out["pullRequests"] = under(refname.PullPrefix)
 	}
 	return c.reply(out)
 }

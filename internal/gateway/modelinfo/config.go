@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"granary/internal/catalog/repos/revisions"
-	"granary/internal/format/safetensors/jsonobj"
+	"granary/internal/format/jsonobj"
 	"granary/internal/gateway/reporead"
 )
 

@@ -40,7 +40,7 @@ func (s server) finishDeviceLogin(w http.ResponseWriter, r *http.Request) error 
 		return api.Invalid("authorization_pending")
 	}
 	claim := accounts.ClaimDevice{Code: code, Hash: accounts.HashToken(token)}
-	if s.cluster.Has(catalog.DeviceClaimsCarrySecret) {
+	if s.cluster.Has(catalog.DevicesProveTheirSecret) {
 		claim.Secret = secret
 	}
 	if granted, err := api.Do(l, claim); err != nil {

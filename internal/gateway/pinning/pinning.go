@@ -18,7 +18,7 @@ import (
 	"net/http"
 
 	"granary/internal/catalog/repos"
-	"granary/internal/catalog/repos/revisions"
+	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 )
 
@@ -35,7 +35,7 @@ type Process struct {
 func (p Process) rev() string { return p.Request.PathValue("rev") }
 
 // revCanMove reports whether the URL names a branch, a tag or a pull request, and not a commit.
-func (p Process) revCanMove() bool { return !revisions.IsCommitID(p.rev()) }
+func (p Process) revCanMove() bool { return !gitobj.IsOid(p.rev()) }
 
 // lastCommand is the number of the catalog's last command when the request was authenticated.
 func (p Process) lastCommand() uint64 {

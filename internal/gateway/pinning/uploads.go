@@ -25,7 +25,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos/committing"
-	"granary/internal/catalog/repos/refnames"
+	"granary/internal/format/refname"
 	"granary/internal/gateway/api"
 )
 
@@ -90,8 +90,8 @@ func (p Process) addStep(command, id uint64, value string) string {
 // request asks about main and then commits to a ref of its own.
 func (p Process) branchKey() string {
 	rev := p.rev()
-	if api.Flag(p.Request.URL.Query().Get("create_pr")) || strings.HasPrefix(rev, refnames.PullPrefix) {
-		rev = refnames.PullPrefix
+	if api.Flag(p.Request.URL.Query().Get("create_pr")) || strings.HasPrefix(rev, refname.PullPrefix) {
+		rev = refname.PullPrefix
 	}
 	sum := sha256.Sum256(fmt.Append(nil, p.Caller.ID, p.Repo.ID, " ", rev))
 	return base64.RawURLEncoding.EncodeToString(sum[:6])

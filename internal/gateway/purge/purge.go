@@ -23,9 +23,9 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/largefiles"
 	"granary/internal/catalog/repos/purging"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
+	"granary/internal/format/refname"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/reporead"
 )
@@ -140,9 +140,9 @@ func refusal(f largefiles.LargeFile, use Use) error {
 		why = fmt.Sprintf("the protected branch %s has it in its history. Ask an admin to lift the protection", reporead.ShortRef(protector))
 	} else if use.AsRegular {
 		why = "a regular file has, or had, the same bytes. Delete both files and squash the history"
-	} else if tag, ok := strings.CutPrefix(protector, refnames.TagPrefix); ok {
+	} else if tag, ok := strings.CutPrefix(protector, refname.TagPrefix); ok {
 		why = fmt.Sprintf("the tag %s has it. Delete the tag first", tag)
-	} else if branch, ok := strings.CutPrefix(protector, refnames.BranchPrefix); ok {
+	} else if branch, ok := strings.CutPrefix(protector, refname.BranchPrefix); ok {
 		why = fmt.Sprintf("it was pushed to %s, and the branch %s has it. Delete it from that branch first", reporead.ShortRef(f.Ref), branch)
 	}
 	return api.Errorf(http.StatusConflict, "%s (SHA-256 %s) cannot be deleted: %s, or leave out the files that list_lfs_files gives as protected", f.Path, f.SHA256, why)

@@ -14,8 +14,8 @@ import (
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/largefiles"
 	"granary/internal/catalog/repos/purging"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/trees"
+	"granary/internal/format/refname"
 	"granary/internal/gateway/hub/hubtest"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/must"
@@ -68,7 +68,7 @@ func TestOtherRefsProtectAFileFromAPurge(t *testing.T) {
 			}
 			r.Want(200, "ann", purgeRequest, deletions(true, older, newest, older))
 			r.Want(404, "ann", "GET /ann/model/resolve/main/deep/w.bin", "")
-			r.Want(200, "ann", "GET /ann/model/resolve/"+strings.TrimPrefix(ref, refnames.TagPrefix)+"/deep/w.bin", "")
+			r.Want(200, "ann", "GET /ann/model/resolve/"+strings.TrimPrefix(ref, refname.TagPrefix)+"/deep/w.bin", "")
 			r.Want(200, "ann", steps.release, "")
 			r.Want(200, "ann", purgeRequest, deletions(true, spared))
 		})

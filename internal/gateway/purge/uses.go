@@ -9,8 +9,8 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos/largefiles"
 	"granary/internal/catalog/repos/purging"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/trees"
+	"granary/internal/format/refname"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/reporead"
 )
@@ -106,7 +106,7 @@ func (u *Use) add(ref, pushedTo string, asRegular bool) {
 	if len(u.Refs) < maxRefsNamed {
 		u.Refs = append(u.Refs, ref)
 	}
-	if ref != pushedTo || !strings.HasPrefix(ref, refnames.BranchPrefix) {
+	if ref != pushedTo || !strings.HasPrefix(ref, refname.BranchPrefix) {
 		u.Protector = cmp.Or(u.Protector, ref)
 	} else if u.Protector == "" && asRegular {
 		u.Protector, u.AsRegular = ref, true
@@ -150,7 +150,7 @@ func listHeads(repo reporead.Reader, read headReader) (all []purging.Head, asOf 
 		q.From, more = page.Next, page.Next != ""
 	}
 	// By name, the tags come last.
-	if i := slices.IndexFunc(all, func(h purging.Head) bool { return strings.HasPrefix(h.Ref, refnames.TagPrefix) }); i >= 0 {
+	if i := slices.IndexFunc(all, func(h purging.Head) bool { return strings.HasPrefix(h.Ref, refname.TagPrefix) }); i >= 0 {
 		all = slices.Concat(all[i:], all[:i])
 	}
 	return all, asOf, nil

@@ -3,8 +3,8 @@ package reporead
 import (
 	"strings"
 
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/revisions"
+	"granary/internal/format/refname"
 )
 
 // RefsUnder returns the refs whose names start with the prefix, under their names without it.
@@ -21,11 +21,11 @@ func RefsUnder(refs []revisions.Ref, prefix string) (out []revisions.Ref) {
 // then means the tag, so such a branch can be reached only by its full name.
 func HiddenBranches(refs []revisions.Ref) map[string]bool {
 	hidden := map[string]bool{}
-	for _, tag := range RefsUnder(refs, refnames.TagPrefix) {
-		hidden[refnames.BranchPrefix+tag.Name] = true
+	for _, tag := range RefsUnder(refs, refname.TagPrefix) {
+		hidden[refname.BranchPrefix+tag.Name] = true
 	}
 	return hidden
 }
 
 // ShortRef names a branch without its prefix, and any other ref in full.
-func ShortRef(ref string) string { return strings.TrimPrefix(ref, refnames.BranchPrefix) }
+func ShortRef(ref string) string { return strings.TrimPrefix(ref, refname.BranchPrefix) }

@@ -13,11 +13,11 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos/discussions"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/threads"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
+	"granary/internal/format/refname"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/repowrite"
@@ -43,7 +43,7 @@ func (p *webPage) discussion() error { return p.showThread(http.StatusOK, fields
 func (p *webPage) showThread(status int, data fields) error {
 	p.Tab = "discussions"
 	// The head is read first, so the commit that the form offers to merge is never newer than the changes shown.
-	head, err := api.Fresh(p.Lookup, revisions.Resolve{Repo: p.Repo.ID, Rev: refnames.PullRef(p.num())})
+	head, err := api.Fresh(p.Lookup, revisions.Resolve{Repo: p.Repo.ID, Rev: refname.PullRef(p.num())})
 	if err != nil && catalog.CodeOf(err) != trees.RevisionNotFound {
 		return err
 	}
@@ -62,7 +62,7 @@ func (p *webPage) showThread(status int, data fields) error {
 	}
 	writer := p.mayWrite() == nil
 	data["D"], data["Events"], data["Comments"], data["Older"] = t.Discussion, t.Events[from:to], comments, older(to, len(t.Events))
-	data["Ref"], data["Target"] = refnames.PullRef(p.num()), strings.TrimPrefix(t.Discussion.Target, refnames.BranchPrefix)
+	data["Ref"], data["Target"] = refname.PullRef(p.num()), strings.TrimPrefix(t.Discussion.Target, refname.BranchPrefix)
 	data["Head"], data["Conflicts"], data["Earlier"] = head.ID, t.Conflicts, from > 0
 	data["MayComment"], data["MayMerge"], data["MayClose"] = p.Caller.MayChange() == nil, writer, writer || p.Caller.Name == t.Discussion.Author
 	if err := p.changes(data, t.Changes); err != nil {

@@ -10,7 +10,7 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/signin"
+	"granary/internal/signin"
 )
 
 const (

@@ -8,11 +8,11 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/browsing"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 	"granary/internal/format/modelcard"
+	"granary/internal/format/refname"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/reporead"
@@ -126,13 +126,13 @@ func (p *webPage) refs() error {
 	if err != nil {
 		return err
 	}
-	branches, hidden := reporead.RefsUnder(refs, refnames.BranchPrefix), reporead.HiddenBranches(refs)
+	branches, hidden := reporead.RefsUnder(refs, refname.BranchPrefix), reporead.HiddenBranches(refs)
 	for i, branch := range branches {
-		if full := refnames.BranchPrefix + branch.Name; hidden[full] {
+		if full := refname.BranchPrefix + branch.Name; hidden[full] {
 			branches[i].Name = full
 		}
 	}
-	return p.show("refs", "Branches and tags", fields{"Branches": branches, "Tags": reporead.RefsUnder(refs, refnames.TagPrefix)})
+	return p.show("refs", "Branches and tags", fields{"Branches": branches, "Tags": reporead.RefsUnder(refs, refname.TagPrefix)})
 }
 
 func (p *webPage) history() error {

@@ -11,12 +11,12 @@ import (
 	"granary/internal/catalog/repos/branching"
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/discussions"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/repostest"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/threads"
 	"granary/internal/catalog/repos/trash"
 	"granary/internal/catalog/repos/trees"
+	"granary/internal/format/refname"
 )
 
 func TestNamesThatClientsCannotUseAreRefused(t *testing.T) {
@@ -70,7 +70,7 @@ func TestABranchNeverHidesATag(t *testing.T) {
 
 func TestASquashedPullRequestCanBeUndoneAndMerged(t *testing.T) {
 	r := catalogtest.New(t)
-	repo, pull := r.NewRepo("admin/m"), refnames.PullRef(1)
+	repo, pull := r.NewRepo("admin/m"), refname.PullRef(1)
 	base := r.Commit(repo, r.Put(repo, "deleted here", trees.Inline, "a"), r.Put(repo, "deleted on main", trees.Inline, "b"))
 	catalogtest.Do(r, discussions.OpenDiscussion{User: r.Admin, Repo: repo, Title: "t", Pull: true})
 	for _, change := range []trees.Change{r.Put(repo, "w", trees.Large, "first"), {Path: "deleted here"}, r.Put(repo, "w", trees.Large, "second")} {

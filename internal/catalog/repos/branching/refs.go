@@ -10,10 +10,10 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/freshness"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trash"
 	"granary/internal/format/gitobj"
+	"granary/internal/format/refname"
 )
 
 func init() {
@@ -40,9 +40,9 @@ func (c CreateRef) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 		return gitobj.Oid{}, err
 	}
 	from, err := revisions.FindCommit(tx.View, c.Repo, c.From)
-	switch own, twin := refnames.Full(c.Name, c.Tag); {
-	case !refnames.IsValid(c.Name):
-		err = refnames.RefuseInvalid(c.Name)
+	switch own, twin := refname.Full(c.Name, c.Tag); {
+	case !refname.IsValid(c.Name):
+		err = revisions.RefuseName(c.Name)
 	case len(c.Message) > revisions.MaxMessage:
 		err = catalog.Refuse(catalog.Invalid, "a message can have at most %d bytes", revisions.MaxMessage)
 	case revisions.HasRef(tx.View, c.Repo, own):
@@ -93,7 +93,7 @@ func (c SetBranch) set(tx *catalog.Tx) (gitobj.Oid, error) {
 	if err := c.checkExpected(tx.View); err != nil {
 		return gitobj.Oid{}, err
 	}
-	ref := refnames.BranchPrefix + c.Name
+	ref := refname.BranchPrefix + c.Name
 	if !c.Overwrite || !revisions.HasRef(tx.View, c.Repo, ref) {
 		if id, err := (CreateRef{User: c.User, Repo: c.Repo, Name: c.Name, From: c.From}).Apply(tx); err != nil || !c.Empty {
 			return id, err
@@ -129,7 +129,7 @@ func (c SetBranch) checkExpected(v *catalog.View) error {
 	if _, err := repos.OpenAs(v, c.User, c.Repo, accounts.Write); err != nil {
 		return err
 	}
-	if ref, ok := revisions.RefByName(v, c.Repo, refnames.BranchPrefix+c.Name); !ok || ref.Commit.String() != c.Expected {
+	if ref, ok := revisions.RefByName(v, c.Repo, refname.BranchPrefix+c.Name); !ok || ref.Commit.String() != c.Expected {
 		return catalog.Refuse(committing.StaleParent, "the branch %.255s is not at %.40s", c.Name, c.Expected)
 	}
 	return nil
@@ -152,11 +152,11 @@ func (c DeleteRef) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 	if err != nil {
 		return none, err
 	}
-	name, twin := refnames.Full(c.Name, c.Tag)
+	name, twin := refname.Full(c.Name, c.Tag)
 	ref, ok := revisions.RefByName(tx.View, c.Repo, name)
 	if !ok {
 		return none, revisions.NoRevision(name)
-	} else if name == refnames.MainRef {
+	} else if name == refname.MainRef {
 		return none, catalog.Refuse(catalog.Forbidden, "the main branch cannot be deleted")
 	} else if c.Tag && tx.Has(catalog.TagWinsOverBranch) && revisions.HasRef(tx.View, c.Repo, twin) {
 		return none, catalog.Refuse(catalog.Invalid, "whoever uses the tag %s would then get the branch of that name: delete the branch first", c.Name)
@@ -173,7 +173,7 @@ func (c DeleteRef) Audit(tx *catalog.Tx, _ struct{}) { auditRefs(tx, c.User, c.R
 // auditRefs records each branch and tag that the running command has made, deleted or moved. moved is the verb for a move.
 func auditRefs(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, moved string) {
 	for w := range revisions.WrittenRefs(tx) {
-		kind, name := refnames.Split(cmp.Or(w.Now, w.Old).Name)
+		kind, name := refname.Split(cmp.Or(w.Now, w.Old).Name)
 		switch {
 		case kind == "pull" && (w.Old == nil || w.Now == nil):
 		case w.Old == nil:

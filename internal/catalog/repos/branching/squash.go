@@ -7,11 +7,11 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/discussions"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/threads"
 	"granary/internal/catalog/repos/trash"
 	"granary/internal/format/gitobj"
+	"granary/internal/format/refname"
 	"granary/internal/format/xet"
 )
 
@@ -33,13 +33,13 @@ func (c Squash) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 	if err != nil {
 		return gitobj.Oid{}, err
 	}
-	if strings.HasPrefix(ref.Name, refnames.PullPrefix) && tx.Has(catalog.PullsOwnTheirCommits) {
+	if strings.HasPrefix(ref.Name, refname.PullPrefix) && tx.Has(catalog.PullsOwnTheirCommits) {
 		id, err := discussions.SquashPull(tx, &repo, c.User, ref.Name, c.Summary)
 		return id, cmp.Or(err, committing.CheckMessage(c.Summary, ""), trash.SettleRefs(tx, c.User, c.Repo, "squash"))
-	} else if !strings.HasPrefix(ref.Name, refnames.BranchPrefix) {
+	} else if !strings.HasPrefix(ref.Name, refname.BranchPrefix) {
 		return gitobj.Oid{}, catalog.Refuse(catalog.Invalid, "only a branch can be squashed")
 	}
-	for pull := range revisions.Refs(tx.View, repo.ID, refnames.PullPrefix) {
+	for pull := range revisions.Refs(tx.View, repo.ID, refname.PullPrefix) {
 		if d, _ := threads.ByRef(tx.View, repo.ID, pull.Name); d.Status == threads.Merged && d.Target == ref.Name {
 			revisions.DropRef(tx, &repo, pull)
 		}
@@ -55,7 +55,7 @@ func (c Squash) Audit(tx *catalog.Tx, _ gitobj.Oid) { auditRefs(tx, c.User, c.Re
 // RestsOn lists the bundles of the files that squashing a pull request commits again. Squashing a branch commits none.
 func (c Squash) RestsOn(v *catalog.View) []xet.Hash {
 	_, ref, err := committing.Target(v, c.User, c.Repo, c.Branch, false)
-	if err != nil || !strings.HasPrefix(ref.Name, refnames.PullPrefix) {
+	if err != nil || !strings.HasPrefix(ref.Name, refname.PullPrefix) {
 		return nil
 	}
 	d, _ := threads.ByRef(v, c.Repo, ref.Name)

@@ -11,9 +11,9 @@ import (
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/largefiles"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
+	"granary/internal/format/refname"
 )
 
 // The limits of one answer.
@@ -168,7 +168,7 @@ type HeadFiles struct {
 func (q HeadFiles) Run(v *catalog.View) (out []catalog.SHA256, _ error) {
 	c, err := revisions.Resolve{Repo: q.Repo, Rev: q.Rev}.Run(v)
 	if catalog.CodeOf(err) == trees.RevisionNotFound {
-		c, err = revisions.FindCommit(v, q.Repo, refnames.MainRef)
+		c, err = revisions.FindCommit(v, q.Repo, refname.MainRef)
 	}
 	if err != nil {
 		return nil, err

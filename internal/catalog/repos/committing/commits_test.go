@@ -17,13 +17,13 @@ import (
 	"granary/internal/catalog/repos/discussions"
 	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/catalog/repos/purging"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/repostest"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/threads"
 	"granary/internal/catalog/repos/trash"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
+	"granary/internal/format/refname"
 )
 
 func TestOnlyAResentCommitIsAReplay(t *testing.T) {
@@ -104,8 +104,8 @@ func TestCommandsCheckAccessThemselves(t *testing.T) {
 	catalogtest.Refuses(r, catalog.Forbidden, accounts.AddAccount{By: writer, Name: "x", Kind: accounts.Person})
 
 	own, others := catalogtest.Do(r, commit(reader, "main", true)).Pull, catalogtest.Do(r, commit(writer, "main", true)).Pull
-	catalogtest.Do(r, commit(reader, refnames.PullRef(own), false))
-	catalogtest.Refuses(r, catalog.Forbidden, commit(reader, refnames.PullRef(others), false))
+	catalogtest.Do(r, commit(reader, refname.PullRef(own), false))
+	catalogtest.Refuses(r, catalog.Forbidden, commit(reader, refname.PullRef(others), false))
 	catalogtest.Refuses(r, catalog.Forbidden, discussions.Discuss{User: reader, Repo: repo, Num: others, Type: threads.StatusChanged, Value: "closed"})
 	catalogtest.Refuses(r, catalog.Forbidden, discussions.Merge{User: reader, Repo: repo, Num: own})
 	catalogtest.Do(r, discussions.Merge{User: writer, Repo: repo, Num: own})

@@ -9,11 +9,11 @@ import (
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/quotas"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trash"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
+	"granary/internal/format/refname"
 )
 
 // Draft is a commit that has yet to be made.
@@ -69,7 +69,7 @@ func (d Draft) Write(tx *catalog.Tx, repo *repos.Repo) (revisions.Commit, error)
 
 // checkQuota refuses the bytes that the commit brings unless there is room. It counts them as proposed if they are an outsider's.
 func (d Draft) checkQuota(tx *catalog.Tx, repo repos.Repo, grown int64, named []quotas.File) error {
-	c := quotas.Commit{Repo: repo.ForQuota(), Pull: refnames.PullNumber(d.Ref), Bytes: grown, Files: named}
+	c := quotas.Commit{Repo: repo.ForQuota(), Pull: refname.PullNumber(d.Ref), Bytes: grown, Files: named}
 	if tx.Has(catalog.ProposalsCountApart) && c.Pull != 0 && !repos.MayWrite(tx.View, d.User, repo) {
 		return quotas.AdmitProposed(tx, d.User, c, repos.Exists)
 	}
@@ -85,7 +85,7 @@ func Append(tx *catalog.Tx, repo *repos.Repo, user catalog.UserID, ref string, c
 		c.FirstSeq = c.Seq
 	}
 	if tx.Has(catalog.PullsOwnTheirCommits) {
-		c.Pull = refnames.PullNumber(ref)
+		c.Pull = refname.PullNumber(ref)
 	}
 	// Every commit needs an id of its own, so its time is moved on until it has one. Two different commits can
 	// be the same to git, which does not tell a large file from the text of its pointer.

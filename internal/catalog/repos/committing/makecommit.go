@@ -13,11 +13,11 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/threads"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
+	"granary/internal/format/refname"
 	"granary/internal/format/xet"
 )
 
@@ -100,7 +100,7 @@ func (c MakeCommit) Apply(tx *catalog.Tx) (out Committed, _ error) {
 		if err != nil {
 			return out, err
 		}
-		out.Pull, ref.Name = d.Num, refnames.PullRef(d.Num)
+		out.Pull, ref.Name = d.Num, refname.PullRef(d.Num)
 	}
 
 	next.Card = repos.Card{Tags: c.Card.Tags, Pipeline: c.Card.Pipeline, Library: c.Card.Library}
@@ -185,7 +185,7 @@ func (c MakeCommit) Audit(tx *catalog.Tx, out Committed) {
 // AuditCommit records the commit that the running command has made, if it made one. note is added to the entry's detail.
 func AuditCommit(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, note string) {
 	for w := range revisions.WrittenRefs(tx) {
-		_, name := refnames.Split(w.Now.Name)
+		_, name := refname.Split(w.Now.Name)
 		repos.RecordRoutine(tx, user, repo, "commit", "%s on %s%s", w.Now.Commit, name, note)
 	}
 }

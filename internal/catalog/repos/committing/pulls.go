@@ -10,10 +10,10 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/quotas"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/threads"
 	"granary/internal/format/gitobj"
+	"granary/internal/format/refname"
 )
 
 const (
@@ -37,7 +37,7 @@ func OpenThread(tx *catalog.Tx, repo *repos.Repo, user catalog.UserID, title, te
 	}
 	if err == nil && target != "" {
 		d.Target, d.Base = target, base
-		err = revisions.AddRef(tx, repo, revisions.Ref{Name: refnames.PullRef(d.Num), Commit: base})
+		err = revisions.AddRef(tx, repo, revisions.Ref{Name: refname.PullRef(d.Num), Commit: base})
 	}
 	if err == nil {
 		_, err = threads.AddEvent(tx, repo.ID, &d, threads.Event{Type: threads.Commented, Author: d.Author, Text: text})
@@ -60,7 +60,7 @@ func MayManage(v *catalog.View, user catalog.UserID, repo repos.Repo, author str
 
 // NotePullCommit lists a new commit in its pull request's thread. It does nothing if the ref is a branch.
 func NotePullCommit(tx *catalog.Tx, repo catalog.RepoID, ref string, c revisions.Commit) error {
-	if !strings.HasPrefix(ref, refnames.PullPrefix) {
+	if !strings.HasPrefix(ref, refname.PullPrefix) {
 		return nil
 	}
 	d, _ := threads.ByRef(tx.View, repo, ref)

@@ -6,10 +6,10 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/threads"
 	"granary/internal/catalog/repos/trees"
+	"granary/internal/format/refname"
 )
 
 func init() { catalog.RegisterQuery(catalog.V1, "MayCommit", MayCommit{}) }
@@ -27,13 +27,13 @@ func Target(v *catalog.View, user catalog.UserID, id catalog.RepoID, rev string,
 		err = catalog.Refuse(catalog.Forbidden, "this needs a token")
 	case !ok:
 		err = catalog.Refuse(trees.RevisionNotFound, "there is no branch %.255q", rev)
-	case strings.HasPrefix(ref.Name, refnames.BranchPrefix):
+	case strings.HasPrefix(ref.Name, refname.BranchPrefix):
 		if !newPull && repos.AccessOf(accounts.IdentityOf(v, user), repo) < accounts.Write {
 			err = catalog.Refuse(catalog.Forbidden, "you need write access to %s; without it, open a pull request with create_pr", repo.Name)
 		}
-	case v.Has(catalog.TagWinsOverBranch) && revisions.HasRef(v, id, refnames.BranchPrefix+rev):
-		err = catalog.Refuse(catalog.Invalid, "%s means the tag of that name: for the branch, give the revision %s", rev, refnames.BranchPrefix+rev)
-	case newPull || !strings.HasPrefix(ref.Name, refnames.PullPrefix):
+	case v.Has(catalog.TagWinsOverBranch) && revisions.HasRef(v, id, refname.BranchPrefix+rev):
+		err = catalog.Refuse(catalog.Invalid, "%s means the tag of that name: for the branch, give the revision %s", rev, refname.BranchPrefix+rev)
+	case newPull || !strings.HasPrefix(ref.Name, refname.PullPrefix):
 		err = catalog.Refuse(catalog.Invalid, "%s is not a branch", ref.Name)
 	default:
 		d, _ := threads.ByRef(v, id, ref.Name)

@@ -6,11 +6,11 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/quotas"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/threads"
 	"granary/internal/catalog/repos/trash"
 	"granary/internal/catalog/repos/trees"
+	"granary/internal/format/refname"
 )
 
 // settlePull does what follows from closing or reopening a pull request. d has the new status.
@@ -19,7 +19,7 @@ func settlePull(tx *catalog.Tx, repo repos.Repo, user catalog.UserID, d threads.
 	case !tx.Has(catalog.ProposalsCountApart):
 	case d.Status == threads.Closed:
 		closeProposal(tx, repo, user, d)
-	case !revisions.HasRef(tx.View, repo.ID, refnames.PullRef(d.Num)):
+	case !revisions.HasRef(tx.View, repo.ID, refname.PullRef(d.Num)):
 		return catalog.Refuse(catalog.Invalid, "pull request %d gave up its files when it was closed: open a new one, or ask an admin for `granary undo`", d.Num)
 	}
 	if d.Status == threads.Open && tx.Has(catalog.PurgesAreChecked) {
@@ -33,7 +33,7 @@ func settlePull(tx *catalog.Tx, repo repos.Repo, user catalog.UserID, d threads.
 // An admin can undo that.
 func closeProposal(tx *catalog.Tx, repo repos.Repo, user catalog.UserID, d threads.Discussion) {
 	author, bytes := quotas.Close(tx, repo.ID, d)
-	ref, _ := revisions.RefByName(tx.View, repo.ID, refnames.PullRef(d.Num))
+	ref, _ := revisions.RefByName(tx.View, repo.ID, refname.PullRef(d.Num))
 	if bytes == 0 && (repos.MayWrite(tx.View, author, repo) || !bringsFiles(tx, repo.ID, ref, d)) {
 		return
 	}

@@ -9,10 +9,10 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/committing"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/threads"
 	"granary/internal/catalog/repos/trees"
+	"granary/internal/format/refname"
 )
 
 func init() {
@@ -32,7 +32,7 @@ type OpenDiscussion struct {
 
 // Apply implements Command.
 func (c OpenDiscussion) Apply(tx *catalog.Tx) (threads.Discussion, error) {
-	repo, main, err := committing.Target(tx.View, c.User, c.Repo, refnames.MainRef, true)
+	repo, main, err := committing.Target(tx.View, c.User, c.Repo, refname.MainRef, true)
 	if err != nil {
 		return threads.Discussion{}, err
 	}
@@ -64,7 +64,7 @@ type Discuss struct {
 
 // Apply returns the event of the given Type.
 func (c Discuss) Apply(tx *catalog.Tx) (e threads.Event, _ error) {
-	repo, _, err := committing.Target(tx.View, c.User, c.Repo, refnames.MainRef, true)
+	repo, _, err := committing.Target(tx.View, c.User, c.Repo, refname.MainRef, true)
 	if err != nil {
 		return e, err
 	}

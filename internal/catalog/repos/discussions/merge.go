@@ -9,11 +9,11 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/quotas"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/threads"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
+	"granary/internal/format/refname"
 	"granary/internal/format/xet"
 )
 
@@ -51,7 +51,7 @@ func (c Merge) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 		return gitobj.Oid{}, err
 	}
 	if c.Head != (gitobj.Oid{}) {
-		if pull, _ := revisions.FindRef(tx.View, c.Repo, refnames.PullRef(d.Num)); pull.Commit != c.Head {
+		if pull, _ := revisions.FindRef(tx.View, c.Repo, refname.PullRef(d.Num)); pull.Commit != c.Head {
 			return gitobj.Oid{}, catalog.Refuse(committing.StaleParent, "pull request %d has changed since you saw it: review it again", d.Num)
 		}
 	}
@@ -117,7 +117,7 @@ func ProposedBundles(v *catalog.View, repo catalog.RepoID, d threads.Discussion)
 
 // proposedChanges lists what a pull request changes. conflicts has those of the paths that its target has changed in another way since.
 func proposedChanges(v *catalog.View, repo catalog.RepoID, d threads.Discussion) (changes []trees.Difference, conflicts []string) {
-	head, err := revisions.Resolve{Repo: repo, Rev: refnames.PullRef(d.Num)}.Run(v)
+	head, err := revisions.Resolve{Repo: repo, Rev: refname.PullRef(d.Num)}.Run(v)
 	if err != nil {
 		return nil, nil
 	}
@@ -147,7 +147,7 @@ func commitProposed(tx *catalog.Tx, repo *repos.Repo, draft committing.Draft, nu
 			deletions = append(deletions, trees.Change{Path: diff.Path})
 		}
 		if diff.Path == repos.CardPath {
-			pull, _ := revisions.FindCommit(tx.View, repo.ID, refnames.PullRef(num))
+			pull, _ := revisions.FindCommit(tx.View, repo.ID, refname.PullRef(num))
 			draft.Next.Card = pull.Card
 		}
 	}

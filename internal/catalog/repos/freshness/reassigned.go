@@ -10,8 +10,8 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/revisions"
+	"granary/internal/format/refname"
 )
 
 // Reassigned says when a name last lost its meaning other than by a commit: a repository's name was
@@ -61,7 +61,7 @@ type LastReassigned struct {
 func (q LastReassigned) Run(v *catalog.View) (last Reassigned, _ error) {
 	ref, _ := revisions.FindRef(v, q.Repo, q.Rev)
 	// A tag can take the name of a deleted branch, and the reverse.
-	branch, tag := refnames.Full(strings.TrimPrefix(strings.TrimPrefix(ref.Name, refnames.BranchPrefix), refnames.TagPrefix), false)
+	branch, tag := refname.Full(strings.TrimPrefix(strings.TrimPrefix(ref.Name, refname.BranchPrefix), refname.TagPrefix), false)
 	for _, name := range []catalog.Key{repos.NameKey(q.Type, q.Name), refKey(q.Repo, branch), refKey(q.Repo, tag)} {
 		if r, _ := reassignments.Get(v, sharedRowKey(name)); r.Command > last.Command {
 			last = r

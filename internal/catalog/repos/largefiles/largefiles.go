@@ -12,8 +12,8 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/threads"
+	"granary/internal/format/refname"
 )
 
 // Row says where a large file first appeared. It exists for as long as any page names the file.
@@ -81,7 +81,7 @@ func NoteAdded(tx *catalog.Tx, a Addition) {
 
 // pushedTo is the ref that first had a file. For a pull request that has been merged, it is the target branch.
 func pushedTo(v *catalog.View, repo catalog.RepoID, f Row) string {
-	if strings.HasPrefix(f.Ref, refnames.PullPrefix) {
+	if strings.HasPrefix(f.Ref, refname.PullPrefix) {
 		if d, _ := threads.ByRef(v, repo, f.Ref); d.Status == threads.Merged {
 			return d.Target
 		}

@@ -12,12 +12,12 @@ import (
 	"granary/internal/catalog/repos/objects"
 	"granary/internal/catalog/repos/policies"
 	"granary/internal/catalog/repos/quotas"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trash"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/gitobj"
+	"granary/internal/format/refname"
 	"granary/internal/format/xet"
 )
 
@@ -75,7 +75,7 @@ func (c BeginDuplicate) Apply(tx *catalog.Tx) (catalog.RepoID, error) {
 	if err := repos.AssignName(tx.View, c.User, &repo, c.Name); err != nil {
 		return 0, err
 	}
-	for _, prefix := range []string{refnames.BranchPrefix, refnames.TagPrefix} {
+	for _, prefix := range []string{refname.BranchPrefix, refname.TagPrefix} {
 		for ref := range revisions.Refs(tx.View, src.ID, prefix) {
 			revisions.CopyRef(tx, src.ID, &repo, ref)
 		}

@@ -14,10 +14,10 @@ import (
 	"granary/internal/catalog/repos/freshness"
 	"granary/internal/catalog/repos/policies"
 	"granary/internal/catalog/repos/quotas"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trash"
 	"granary/internal/catalog/repos/trees"
+	"granary/internal/format/refname"
 )
 
 func init() {
@@ -54,11 +54,11 @@ func (c CreateRepo) Apply(tx *catalog.Tx) (repos.Repo, error) {
 
 func (c CreateRepo) commitFirst(tx *catalog.Tx, repo *repos.Repo) error {
 	if c.Attributes == "" {
-		committing.Append(tx, repo, c.User, refnames.MainRef, revisions.EmptyCommit())
+		committing.Append(tx, repo, c.User, refname.MainRef, revisions.EmptyCommit())
 		return nil
 	}
 	attributes := trees.Change{Path: trees.AttributesPath, Kind: trees.Inline, Content: []byte(c.Attributes)}
-	draft := committing.Draft{User: c.User, Ref: refnames.MainRef, Next: revisions.EmptyCommit(), Changes: []trees.Change{attributes}, AddRules: true}
+	draft := committing.Draft{User: c.User, Ref: refname.MainRef, Next: revisions.EmptyCommit(), Changes: []trees.Change{attributes}, AddRules: true}
 	_, err := draft.Write(tx, repo)
 	return err
 }

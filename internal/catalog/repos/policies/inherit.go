@@ -7,7 +7,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
-	"granary/internal/catalog/repos/refnames"
+	"granary/internal/format/refname"
 )
 
 // InheritKeepAll gives a duplicate its source's own rule if that keeps everything, so that the duplicate
@@ -49,7 +49,7 @@ func KeepHistoryOnMove(tx *catalog.Tx, moved repos.Repo, from catalog.UserID) {
 		return
 	}
 	for _, p := range ProtectionsOf(tx.View, repos.Repo{Owner: from}) {
-		if strings.HasPrefix(p.Pattern, refnames.BranchPrefix) { // only a branch's protection keeps history from the rule
+		if strings.HasPrefix(p.Pattern, refname.BranchPrefix) { // only a branch's protection keeps history from the rule
 			makeOwn(tx, moved.ID, p)
 		}
 	}

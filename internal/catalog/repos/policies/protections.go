@@ -15,8 +15,8 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/revisions"
+	"granary/internal/format/refname"
 )
 
 // Protection covers the refs whose full names match its pattern.
@@ -46,7 +46,7 @@ func matches(pattern, name string) (bool, error) {
 }
 
 // Split gives "branch" or "tag", and the pattern as it was typed.
-func (p Protection) Split() (kind, pattern string) { return refnames.Split(p.Pattern) }
+func (p Protection) Split() (kind, pattern string) { return refname.Split(p.Pattern) }
 
 // Protections is all those that apply to one repository.
 type Protections []Protection
@@ -83,7 +83,7 @@ func (all Protections) RefuseIfCovered(ref string) error {
 	if !ok {
 		return nil
 	}
-	kind, name := refnames.Split(ref)
+	kind, name := refname.Split(ref)
 	_, pattern := p.Split()
 	return catalog.Refuse(catalog.Forbidden, "the %s %s is protected by the pattern %q. An admin can lift that with `granary protect remove`", kind, name, pattern)
 }
@@ -108,7 +108,7 @@ func CheckRefChange(tx *catalog.Tx, repo repos.Repo, old revisions.Ref, now *rev
 
 // isFastForward reports whether a branch has moved to a descendant of its old head. It answers no if the step is spent before it can tell.
 func isFastForward(tx *catalog.Tx, repo catalog.RepoID, old revisions.Ref, now *revisions.Ref) bool {
-	if now == nil || !strings.HasPrefix(old.Name, refnames.BranchPrefix) {
+	if now == nil || !strings.HasPrefix(old.Name, refname.BranchPrefix) {
 		return false
 	}
 	was, _ := revisions.CommitByID(tx.View, repo, old.Commit)
@@ -128,7 +128,7 @@ func MayRemove(v *catalog.View, user catalog.UserID, repo repos.Repo) error {
 	for ref := range revisions.RefNames(v, repo.ID) {
 		v.Charge(len(all) * catalog.GlancePrice)
 		if all.Covers(ref) {
-			kind, name := refnames.Split(ref)
+			kind, name := refname.Split(ref)
 			return catalog.Refuse(catalog.Forbidden, "the %s %s is protected, so only an admin of %s may delete or move %s", kind, name, repos.OwnerName(repo.Name), repo.Name)
 		}
 	}
@@ -148,7 +148,7 @@ type Protect struct {
 // Apply implements Command.
 func (c Protect) Apply(tx *catalog.Tx) (none struct{}, err error) {
 	p := Protection{By: c.User, Command: tx.Meta().LastCommand}
-	p.Pattern, _ = refnames.Full(c.Pattern, c.Tag)
+	p.Pattern, _ = refname.Full(c.Pattern, c.Tag)
 	repo, scope := repos.Repo{Owner: c.Owner}, catalog.IDKey(c.Repo)
 	if c.Repo == 0 {
 		p.Owner, scope = c.Owner, catalog.IDKey(c.Owner)
@@ -162,7 +162,7 @@ func (c Protect) Apply(tx *catalog.Tx) (none struct{}, err error) {
 	switch _, malformed := matches(p.Pattern, ""); {
 	case !p.ByOwner && (c.Repo == 0 || old.ByOwner):
 		return none, catalog.Refuse(catalog.Forbidden, "only an admin of %s may change this protection", accounts.ByID(tx.View, repo.Owner).Name)
-	case malformed != nil || !refnames.IsValid(example):
+	case malformed != nil || !refname.IsValid(example):
 		return none, catalog.Refuse(catalog.Invalid, "%.255q is not a pattern for names: use a name, or one with *, ? or [0-9] in it", c.Pattern)
 	case c.Lift && !exists:
 		return none, catalog.Refuse(catalog.NotFound, "%q is not one of the patterns that were set here: see `granary protect list`", c.Pattern)

@@ -8,11 +8,11 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/browsing"
 	"granary/internal/catalog/repos/policies"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/threads"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
+	"granary/internal/format/refname"
 )
 
 // The limits of one answer.
@@ -63,7 +63,7 @@ func (q ListHeads) Run(v *catalog.View) (Heads, error) {
 			break
 		}
 		var base revisions.Commit
-		if strings.HasPrefix(ref.Name, refnames.PullPrefix) {
+		if strings.HasPrefix(ref.Name, refname.PullPrefix) {
 			d, _ := threads.ByRef(v, q.Repo, ref.Name)
 			if d.Status != threads.Open {
 				continue
@@ -73,7 +73,7 @@ func (q ListHeads) Run(v *catalog.View) (Heads, error) {
 		head, _ := revisions.CommitByID(v, q.Repo, ref.Commit)
 		text += len(ref.Message) + len(head.Summary) + len(head.Description) + len(base.Summary) + len(base.Description)
 		h := Head{Ref: ref.Name, Root: head.Root, Base: base.Root}
-		if strings.HasPrefix(ref.Name, refnames.BranchPrefix) && protected.Covers(ref.Name) {
+		if strings.HasPrefix(ref.Name, refname.BranchPrefix) && protected.Covers(ref.Name) {
 			h.Protected = head.ID
 		}
 		out.Heads = append(out.Heads, h)

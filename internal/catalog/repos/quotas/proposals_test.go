@@ -17,11 +17,11 @@ import (
 	"granary/internal/catalog/repos/discussions"
 	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/catalog/repos/quotas"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/repostest"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/threads"
 	"granary/internal/catalog/repos/trees"
+	"granary/internal/format/refname"
 	"granary/internal/must"
 )
 
@@ -99,7 +99,7 @@ func TestProposedBytesFollowTheirRepository(t *testing.T) {
 	catalogtest.Do(r, repos.SetQuota{By: r.Admin, Owner: "lab", Limit: 100})
 	l.wantProposed(70, 70)
 
-	catalogtest.Do(r, branching.CreateRef{User: r.Admin, Repo: l.repo, Name: "taken", From: refnames.PullRef(pull)})
+	catalogtest.Do(r, branching.CreateRef{User: r.Admin, Repo: l.repo, Name: "taken", From: refname.PullRef(pull)})
 	catalogtest.Do(r, l.status(pull, threads.Closed))
 	l.wantProposed(70, 0)
 }
@@ -138,7 +138,7 @@ func TestClosingGivesUpOnlyAnOutsidersFiles(t *testing.T) {
 	l := newOpenLab(r)
 	hidden := l.upload(l.eve, "", 60)
 	old := catalogtest.Do(r, hidden).Pull
-	catalogtest.Do(r, committing.MakeCommit{User: l.eve, Repo: l.repo, Rev: refnames.PullRef(old), Summary: "s", Changes: []trees.Change{{Path: hidden.Changes[0].Path}}})
+	catalogtest.Do(r, committing.MakeCommit{User: l.eve, Repo: l.repo, Rev: refname.PullRef(old), Summary: "s", Changes: []trees.Change{{Path: hidden.Changes[0].Path}}})
 	catalogtest.Do(r, catalog.RaiseVersion{To: catalog.V3})
 	catalogtest.Do(r, l.status(old, threads.Closed))
 	l.wantProposed(0, 0)
@@ -151,7 +151,7 @@ func TestClosingGivesUpOnlyAnOutsidersFiles(t *testing.T) {
 			change.User = commit.User
 			catalogtest.Do(r, change)
 		}
-		if catalogtest.Ask(r, revisions.Resolve{Repo: l.repo, Rev: refnames.PullRef(made.Pull)}).ID != made.ID {
+		if catalogtest.Ask(r, revisions.Resolve{Repo: l.repo, Rev: refname.PullRef(made.Pull)}).ID != made.ID {
 			t.Errorf("pull request %d lost its commit", made.Pull)
 		}
 	}
@@ -221,7 +221,7 @@ func TestWhatAWriterTakesFromAPullRequestNeedsRoom(t *testing.T) {
 			proposal := l.upload(l.eve, "", 70)
 			made := catalogtest.Do(r, proposal)
 			catalogtest.Do(r, l.upload(r.Admin, "main", 60))
-			from := refnames.PullRef(made.Pull)
+			from := refname.PullRef(made.Pull)
 			onTop := committing.MakeCommit{User: r.Admin, Repo: l.repo, NewPull: true, Parent: made.ID.String(), Summary: "s",
 				Changes: []trees.Change{r.Put(l.repo, "f", trees.Inline, "text")}}
 			switch way {
@@ -258,9 +258,9 @@ func TestACopyFromAPullRequestPaysOnceAndOnlyForItsFile(t *testing.T) {
 	small := l.upload(l.eve, "", 10)
 	small.Changes[0].Kind = trees.Stored
 	pull := catalogtest.Do(r, small).Pull
-	catalogtest.Do(r, l.upload(l.eve, refnames.PullRef(pull), 70))
+	catalogtest.Do(r, l.upload(l.eve, refname.PullRef(pull), 70))
 	catalogtest.Do(r, l.upload(r.Admin, "main", 60))
-	catalogtest.Do(r, branching.Squash{User: r.Admin, Repo: l.repo, Branch: refnames.PullRef(pull), Summary: "s"})
+	catalogtest.Do(r, branching.Squash{User: r.Admin, Repo: l.repo, Branch: refname.PullRef(pull), Summary: "s"})
 	l.wantProposed(140, 80)
 	for _, path := range []string{"a", "b"} {
 		small.Changes[0].Path = path

@@ -23,11 +23,11 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/largefiles"
 	"granary/internal/catalog/repos/policies"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/threads"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
+	"granary/internal/format/refname"
 )
 
 // Expiry is a rule, and the time at which it is applied.
@@ -47,18 +47,18 @@ func (x Expiry) Plan(ctx context.Context, v *catalog.View, repo repos.Repo) (exp
 		changes: map[gitobj.Oid]fileChanges{}}
 	protected := policies.ProtectionsOf(v, repo)
 	for ref := range revisions.Refs(v, repo.ID, "") {
-		if strings.HasPrefix(ref.Name, refnames.PullPrefix) {
+		if strings.HasPrefix(ref.Name, refname.PullPrefix) {
 			if d, _ := threads.ByRef(v, repo.ID, ref.Name); d.Status != threads.Open {
 				continue
 			}
 		}
 		head, _ := revisions.CommitByID(v, repo.ID, ref.Commit)
 		s.keep(head.Root)
-		if !strings.HasPrefix(ref.Name, refnames.BranchPrefix) {
+		if !strings.HasPrefix(ref.Name, refname.BranchPrefix) {
 			continue
 		}
 		// A branch whose head is a commit of main has had no pushes of its own.
-		if x.Rule.Last > 0 && (ref.Name == refnames.MainRef || !s.isOnMain(head.ID)) {
+		if x.Rule.Last > 0 && (ref.Name == refname.MainRef || !s.isOnMain(head.ID)) {
 			s.keepLast(x.Rule.Last, head)
 		}
 		for ok := protected.Covers(ref.Name); ok && ctx.Err() == nil; head, ok = revisions.CommitByID(v, repo.ID, head.Parent) {

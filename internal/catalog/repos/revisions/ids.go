@@ -20,8 +20,8 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/format/gitobj"
+	"granary/internal/format/refname"
 )
 
 // contents identifies the files that an id means. Git's id of a tree is the same whether it has a large file or the text of
@@ -53,16 +53,8 @@ func idKey[Scope ~uint64](scope Scope, id gitobj.Oid) catalog.Key {
 	return catalog.IDKey(scope).Bytes(id[:])
 }
 
-// ImportedTag is the name of the tag that makes a repository answer for a commit id from another hub.
-func ImportedTag(id string) string { return "imported/" + id }
-
-// IsCommitID reports whether a revision is a whole commit id, as the stock client recognises one.
-func IsCommitID(rev string) bool {
-	return len(rev) == 40 && strings.Trim(rev, "0123456789abcdef") == ""
-}
-
 func parseID(text string) (gitobj.Oid, bool) {
-	if !IsCommitID(text) {
+	if !gitobj.IsOid(text) {
 		return gitobj.Oid{}, false
 	}
 	id, _ := hex.DecodeString(text)
@@ -71,7 +63,7 @@ func parseID(text string) (gitobj.Oid, bool) {
 
 // importedID returns the id that a ref answers for, if the ref is an ImportedTag.
 func importedID(ref string) (gitobj.Oid, bool) {
-	text, ok := strings.CutPrefix(ref, refnames.TagPrefix+ImportedTag(""))
+	text, ok := strings.CutPrefix(ref, refname.TagPrefix+refname.ImportedTag(""))
 	if !ok {
 		return gitobj.Oid{}, false
 	}
@@ -139,7 +131,7 @@ func copyImported(tx *catalog.Tx, source catalog.RepoID, duplicate repos.Repo, r
 
 // admitName refuses a new branch or tag that would make an id, or the start of one, mean other files than it has meant.
 func admitName(tx *catalog.Tx, repo repos.Repo, ref Ref) error {
-	kind, name := refnames.Split(ref.Name)
+	kind, name := refname.Split(ref.Name)
 	if kind == "pull" || !tx.Has(catalog.IDsKeepTheirFiles) {
 		return nil
 	}

@@ -18,6 +18,7 @@ import (
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
+	"granary/internal/format/refname"
 )
 
 var foreignID = strings.Repeat("ab", 20)
@@ -36,11 +37,11 @@ func (p pinned) write(content string) string {
 // claim is the command that makes an id answer with main's files.
 func (p pinned) claim(id string) branching.CreateRef {
 	repo, _ := repos.ByID(p.View(), p.id)
-	return branching.CreateRef{User: p.Admin, Repo: p.id, Tag: true, Name: revisions.ImportedTag(id), Purges: repo.Purges}
+	return branching.CreateRef{User: p.Admin, Repo: p.id, Tag: true, Name: refname.ImportedTag(id), Purges: repo.Purges}
 }
 
 func (p pinned) unclaim(id string) {
-	catalogtest.Do(p.Rig, branching.DeleteRef{User: p.Admin, Repo: p.id, Tag: true, Name: revisions.ImportedTag(id)})
+	catalogtest.Do(p.Rig, branching.DeleteRef{User: p.Admin, Repo: p.id, Tag: true, Name: refname.ImportedTag(id)})
 }
 
 func (p pinned) squash() {
@@ -87,7 +88,7 @@ func TestASquashedIDCannotBeGivenOtherFiles(t *testing.T) {
 	catalogtest.Do(r, branching.CreateRef{User: r.Admin, Repo: p.id, Tag: true, Name: "other"})
 	catalogtest.Do(r, branching.DeleteRef{User: r.Admin, Repo: p.id, Tag: true, Name: "other"})
 	undo := repostest.UndoOfNewest(r)
-	undo.As = revisions.ImportedTag(old)
+	undo.As = refname.ImportedTag(old)
 	catalogtest.Refuses(r, catalog.Invalid, undo)
 
 	for i, name := range []string{old[:7], strings.ToUpper(old[:12]), old[:39]} {
@@ -117,7 +118,7 @@ func TestAnImportedIDKeepsItsFirstMeaning(t *testing.T) {
 
 	copied := p.duplicate(ann, "ann/copy")
 	copied.gives(foreignID, "1")
-	catalogtest.Do(r, branching.DeleteRef{User: ann, Repo: copied.id, Tag: true, Name: revisions.ImportedTag(foreignID)})
+	catalogtest.Do(r, branching.DeleteRef{User: ann, Repo: copied.id, Tag: true, Name: refname.ImportedTag(foreignID)})
 	again := copied.claim(foreignID)
 	again.User = ann
 	catalogtest.Refuses(r, catalog.Invalid, again)
@@ -148,7 +149,7 @@ func TestAStrangersClaimDoesNotStopAnImport(t *testing.T) {
 	r := catalogtest.New(t)
 	ann := r.NewUser("ann")
 	hers := catalogtest.Do(r, lifecycle.CreateRepo{User: ann, Type: repos.Model, Name: "ann/m"}).ID
-	catalogtest.Do(r, branching.CreateRef{User: ann, Repo: hers, Tag: true, Name: revisions.ImportedTag(foreignID)})
+	catalogtest.Do(r, branching.CreateRef{User: ann, Repo: hers, Tag: true, Name: refname.ImportedTag(foreignID)})
 	p := newPinned(r, "admin/m")
 	p.write("1")
 	catalogtest.Do(r, p.claim(foreignID))

@@ -15,8 +15,8 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/format/gitobj"
+	"granary/internal/format/refname"
 )
 
 func init() {
@@ -132,7 +132,7 @@ func learnFromAct(tx *catalog.Tx, act catalog.Act) {
 		}
 	}
 	tag, _, _ := strings.Cut(act.Detail, " ")
-	id, imported := importedID(refnames.TagPrefix + tag)
+	id, imported := importedID(refname.TagPrefix + tag)
 	if !imported || act.Action != "tag.create" || sharedIDs.Has(tx.View, idKey(wholeHub, id)) {
 		return
 	}

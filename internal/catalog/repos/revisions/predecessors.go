@@ -13,6 +13,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
+	"granary/internal/format/gitobj"
 )
 
 // A predecessor is an earlier repository, as it was when it gave up a name or was copied.
@@ -78,7 +79,7 @@ func predecessorsOf(v *catalog.View, repo repos.Repo) []predecessor {
 // meantOtherFilesBefore reports whether rev starts an id that meant other files in a predecessor than c has.
 // A whole id needs no such check, since it is either a hash or has been checked by admitName.
 func meantOtherFilesBefore(v *catalog.View, id catalog.RepoID, rev string, c Commit) bool {
-	if !v.Has(catalog.IDsKeepTheirFiles) || len(rev) < gitsShortID || IsCommitID(rev) || !hexPattern.MatchString(rev) {
+	if !v.Has(catalog.IDsKeepTheirFiles) || len(rev) < gitsShortID || gitobj.IsOid(rev) || !hexPattern.MatchString(rev) {
 		return false
 	}
 	if !strings.HasPrefix(c.ID.String(), strings.ToLower(rev)) {

@@ -7,8 +7,8 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/objects"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/format/gitobj"
+	"granary/internal/format/refname"
 )
 
 // Ref is a branch, a tag or a pull request's head.
@@ -60,7 +60,7 @@ func RefNames(v *catalog.View, repo catalog.RepoID) iter.Seq[string] {
 
 // HasTags reports whether the repository has any tag.
 func HasTags(v *catalog.View, repo catalog.RepoID) bool {
-	_, found := refs.First(v, refKey(repo, refnames.TagPrefix))
+	_, found := refs.First(v, refKey(repo, refname.TagPrefix))
 	return found
 }
 
@@ -105,9 +105,14 @@ func CopyRef(tx *catalog.Tx, source catalog.RepoID, duplicate *repos.Repo, ref R
 // NoteMoved updates a repository's row after a ref has moved to head. The caller must then store the row.
 func NoteMoved(tx *catalog.Tx, repo *repos.Repo, ref string, head Commit) {
 	repo.Modified = tx.Now
-	if ref == refnames.MainRef {
+	if ref == refname.MainRef {
 		repo.Head, repo.Card = head.ID, head.Card
 	}
+}
+
+// RefuseName is the refusal of a name that is not valid for a branch or tag.
+func RefuseName(name string) error {
+	return catalog.Refuse(catalog.Invalid, "%.255q is not a valid name for a branch or tag", name)
 }
 
 // CheckUsableName refuses a name for a new branch or tag that would break clients. Git and the stock client keep each ref
@@ -117,10 +122,10 @@ func CheckUsableName(v *catalog.View, repo catalog.RepoID, name string) error {
 	if !v.Has(catalog.UnusableNamesAreRefused) {
 		return nil
 	}
-	if !refnames.IsUsable(name) {
+	if !refname.IsUsable(name) {
 		return catalog.Refuse(catalog.Invalid, "git or huggingface_hub could not use a branch or tag named %q", name)
 	}
-	for _, prefix := range []string{refnames.BranchPrefix, refnames.TagPrefix} {
+	for _, prefix := range []string{refname.BranchPrefix, refname.TagPrefix} {
 		var other string
 		for below := range Refs(v, repo, prefix+name+"/") {
 			other = below.Name

@@ -7,8 +7,9 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/trees"
+	"granary/internal/format/gitobj"
+	"granary/internal/format/refname"
 )
 
 func init() { catalog.RegisterQuery(catalog.V1, "Resolve", Resolve{}) }
@@ -36,12 +37,12 @@ func NoRevision(rev string) error {
 // name too, so nobody can change what a tag's name gives by making a branch. The name "main" always means the branch.
 func FindRef(v *catalog.View, repo catalog.RepoID, rev string) (Ref, bool) {
 	if rev == "" || rev == "HEAD" {
-		rev = refnames.MainRef
+		rev = refname.MainRef
 	}
-	for _, prefix := range []string{refnames.BranchPrefix, refnames.TagPrefix, ""} {
+	for _, prefix := range []string{refname.BranchPrefix, refname.TagPrefix, ""} {
 		if ref, ok := RefByName(v, repo, prefix+rev); ok {
-			if prefix == refnames.BranchPrefix && ref.Name != refnames.MainRef && v.Has(catalog.TagWinsOverBranch) {
-				if tag, ok := RefByName(v, repo, refnames.TagPrefix+rev); ok {
+			if prefix == refname.BranchPrefix && ref.Name != refname.MainRef && v.Has(catalog.TagWinsOverBranch) {
+				if tag, ok := RefByName(v, repo, refname.TagPrefix+rev); ok {
 					return tag, true
 				}
 			}
@@ -82,8 +83,8 @@ func FindCommit(v *catalog.View, repo catalog.RepoID, rev string) (found Commit,
 			}
 		}
 	}
-	if found.Seq == 0 && IsCommitID(rev) && v.Has(catalog.RevisionsAreComparedWithIDs) {
-		ref, _ := FindRef(v, repo, refnames.TagPrefix+ImportedTag(rev))
+	if found.Seq == 0 && gitobj.IsOid(rev) && v.Has(catalog.RevisionsAreComparedWithIDs) {
+		ref, _ := FindRef(v, repo, refname.TagPrefix+refname.ImportedTag(rev))
 		found, _ = CommitByID(v, repo, ref.Commit)
 	}
 	if found.Seq == 0 {

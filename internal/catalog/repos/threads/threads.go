@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/format/gitobj"
+	"granary/internal/format/refname"
 )
 
 // DiscussionStatus is open, closed or merged.
@@ -95,7 +95,7 @@ func ByNum(v *catalog.View, repo catalog.RepoID, num int) (Discussion, error) {
 
 // ByRef finds a pull request by the full name of its ref, or refuses with NotFound.
 func ByRef(v *catalog.View, repo catalog.RepoID, ref string) (Discussion, error) {
-	return ByNum(v, repo, refnames.PullNumber(ref))
+	return ByNum(v, repo, refname.PullNumber(ref))
 }
 
 // CheckTitle refuses a title that is blank, is too long, or could not go in a commit's message.

@@ -24,10 +24,10 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/largefiles"
 	"granary/internal/catalog/repos/policies"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
+	"granary/internal/format/refname"
 )
 
 // Change records something that can be undone while its window is open.
@@ -138,7 +138,7 @@ func SettleRefs(tx *catalog.Tx, user catalog.UserID, id catalog.RepoID, moved st
 		if w.Old == nil || w.Now != nil && *w.Now == *w.Old {
 			continue
 		}
-		kind, _ := refnames.Split(w.Old.Name)
+		kind, _ := refname.Split(w.Old.Name)
 		if kind == "pull" && w.Now == nil {
 			pulls = append(pulls, *w.Old)
 			continue

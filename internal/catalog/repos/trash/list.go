@@ -8,7 +8,7 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
-	"granary/internal/catalog/repos/refnames"
+	"granary/internal/format/refname"
 )
 
 func init() { catalog.RegisterQuery(catalog.V2, "ListUndoable", ListUndoable{}) }
@@ -69,7 +69,7 @@ func (q ListUndoable) Run(v *catalog.View) (out Undoables, _ error) {
 
 // describe is the change's Detail in a listing.
 func (c Change) describe() string {
-	_, name := refnames.Split(c.Ref.Name)
+	_, name := refname.Split(c.Ref.Name)
 	switch {
 	case c.Deleted != nil:
 		return fmt.Sprintf("%s, bytes %d", repos.Visibility(c.Deleted.Private), c.Deleted.Bytes)

@@ -9,27 +9,27 @@ import (
 	"granary/internal/catalog/repos/freshness"
 	"granary/internal/catalog/repos/objects"
 	"granary/internal/catalog/repos/policies"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trash"
 	"granary/internal/catalog/repos/trees"
+	"granary/internal/format/refname"
 )
 
 // undoRef puts a branch, a tag or a pull request's ref back where it was.
 func (u *step) undoRef() (done bool, err error) {
 	tx, ref := u.tx, u.Undoing.Ref
-	kind, name := refnames.Split(ref.Name)
+	kind, name := refname.Split(ref.Name)
 	name = cmp.Or(u.As, name)
 	var twin string
 	if kind != "pull" || u.As != "" {
-		ref.Name, twin = refnames.Full(name, kind == "tag")
-		kind, _ = refnames.Split(ref.Name)
+		ref.Name, twin = refname.Full(name, kind == "tag")
+		kind, _ = refname.Split(ref.Name)
 	}
 	now, exists := revisions.RefByName(tx.View, u.Repo, ref.Name)
 	needsForce := kind != "tag" || tx.Has(catalog.UndoNeedsForceForTags)
 	switch {
-	case kind != "pull" && !refnames.IsValid(name):
-		return false, refnames.RefuseInvalid(name)
+	case kind != "pull" && !refname.IsValid(name):
+		return false, revisions.RefuseName(name)
 	case !exists && kind == "tag" && revisions.HasRef(tx.View, u.Repo, twin), exists && u.As != "":
 		return false, catalog.Refuse(catalog.Exists, "the name %s is in use: give another with --as", name)
 	case !exists && kind != "pull":

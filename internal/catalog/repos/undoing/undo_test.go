@@ -18,13 +18,13 @@ import (
 	"granary/internal/catalog/repos/policies"
 	"granary/internal/catalog/repos/purging"
 	"granary/internal/catalog/repos/quotas"
-	"granary/internal/catalog/repos/refnames"
 	"granary/internal/catalog/repos/repostest"
 	"granary/internal/catalog/repos/retention"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trash"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/catalog/repos/undoing"
+	"granary/internal/format/refname"
 )
 
 func TestALongHistoryComesBackInStepsAndShowsOnlyAtTheEnd(t *testing.T) {
@@ -285,7 +285,7 @@ func TestARefCannotTakeOverAShortCommitID(t *testing.T) {
 	if c, err := (revisions.Resolve{Repo: repo, Rev: release[:7]}).Run(r.View()); catalog.CodeOf(err) != trees.RevisionNotFound {
 		t.Errorf("the start of %s gave %s, %v", release, c.ID, err)
 	}
-	for _, rev := range []string{refnames.BranchPrefix + release[:7], later.String()[:7]} {
+	for _, rev := range []string{refname.BranchPrefix + release[:7], later.String()[:7]} {
 		if c := catalogtest.Ask(r, revisions.Resolve{Repo: repo, Rev: rev}); c.ID != later {
 			t.Errorf("%s gave %s", rev, c.ID)
 		}

@@ -1,4 +1,4 @@
-package refnames
+package refname
 
 import (
 	"os/exec"

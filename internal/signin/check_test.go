@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"granary/internal/catalog/accounts"
-	"granary/internal/gateway/signin/signintest"
 	"granary/internal/must"
+	"granary/internal/signin/signintest"
 )
 
 func TestOnlyAValidAnswerOfTheProviderPasses(t *testing.T) {
