@@ -15,28 +15,28 @@ import (
 // auditReads is how many pieces of backups are read at once.
 const auditReads = 30
 
-// audit reads every piece of the opened backups, and makes the survey forget the damaged ones, so that mending
+// audit reads every piece of the opened backups, and forgets the claims to the damaged ones, so that mending
 // writes them again. It deletes none: a host that lies now may have the right bytes.
-func (w *Writer) audit(ctx context.Context, s *survey) error {
-	type claim struct {
+func (w *Writer) audit(ctx context.Context, s *claims) error {
+	type checked struct {
 		name piece.Name
-		holding
+		claim
 		damaged bool
 	}
-	var claims []claim
-	for name, holders := range s.holdings {
-		for _, h := range holders {
-			claims = append(claims, claim{name: name, holding: h})
+	var all []checked
+	for name, claimants := range s.pieces {
+		for _, h := range claimants {
+			all = append(all, checked{name: name, claim: h})
 		}
 	}
-	err := parallel.For(ctx, len(claims), auditReads, func(ctx context.Context, i int) error {
-		c := &claims[i]
-		if w.damaged(ctx, s, c.name, c.holding) {
-			c.damaged = w.damaged(ctx, s, c.name, c.holding) // a byte may have flipped on the way
+	err := parallel.For(ctx, len(all), auditReads, func(ctx context.Context, i int) error {
+		c := &all[i]
+		if w.damaged(ctx, s, c.name, c.claim) {
+			c.damaged = w.damaged(ctx, s, c.name, c.claim) // a byte may have flipped on the way
 		}
 		return nil
 	})
-	for _, c := range claims {
+	for _, c := range all {
 		if c.damaged {
 			slog.Warn("a piece of a backup is damaged", "on", c.host.Name, "piece", c.name.String())
 			s.disbelieve([]storage.Location{c.name.On(c.host.ID)})
@@ -46,7 +46,7 @@ func (w *Writer) audit(ctx context.Context, s *survey) error {
 }
 
 // damaged reads one piece. It is false if the host does not answer, or if the piece belongs to no opened backup.
-func (w *Writer) damaged(ctx context.Context, s *survey, name piece.Name, h holding) bool {
+func (w *Writer) damaged(ctx context.Context, s *claims, name piece.Name, h claim) bool {
 	x, opened := s.indexes[name.Gen&^Reserved]
 	if opened && name == indexName(x.ID) {
 		_, err := s.fetchIndex(ctx, name, h)

@@ -105,7 +105,7 @@ func TestRestoringTwiceReusesNoNumber(t *testing.T) {
 }
 
 func TestRestoreTakesTheNewestBackupWhateverItsNumber(t *testing.T) {
-	s, now := &survey{indexes: map[uint64]index{}}, time.Now()
+	s, now := &claims{indexes: map[uint64]index{}}, time.Now()
 	const year = 365 * 24 * time.Hour
 	for id, age := range map[uint64]time.Duration{3: -year, 4: 0, 5: 0, 19: time.Hour} { // 3 was taken by a leader whose clock was ahead
 		s.indexes[id] = index{Backup: storage.Backup{ID: id, EarlierIDs: id / 10 * 10, Time: now.Add(-age)}}

@@ -26,7 +26,7 @@ const (
 	segmentSize = 32 << 20
 	maxIndex    = 32 << 20
 
-	// Reserved is the bit that marks a backup's pieces.
+	// Reserved is the bit that is set in the generation number of each piece of a backup.
 	Reserved = piece.Reserved
 )
 
@@ -49,7 +49,7 @@ type index struct {
 type Key struct {
 	Key []byte `json:"key"`
 	// Once its secret is retired, a key opens only the backups that there were then. Whoever has stolen it
-	// can seal an index too, which must not pass for the newest.
+	// can seal an index too, which must not be taken for the newest.
 	Retired time.Time `json:"retired,omitzero"`
 	LastID  uint64    `json:"last_id,omitempty"`
 }

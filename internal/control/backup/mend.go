@@ -41,7 +41,7 @@ func (w *Writer) tend(ctx context.Context) {
 			continue
 		}
 		seenHosts, seenState, wasWriting = hosts, state, writing
-		if !writing && (state.Unsearched != 0 || state.Unfinished() && w.cfg.Cluster.Version() >= catalog.V2) {
+		if !writing && (state.Unsearched != 0 || state.Unfinished()) {
 			w.taking.Lock()
 			_, err = w.settle(ctx)
 			w.taking.Unlock()
@@ -52,7 +52,8 @@ func (w *Writer) tend(ctx context.Context) {
 		}
 		unanswered, failure := w.mend(ctx, on, false)
 		err = errors.Join(err, failure)
-		if failed = err != nil; !failed && unanswered == nil {
+		failed = err != nil
+		if !failed && unanswered == nil {
 			failures, due = 0, time.Now().Add(usualPeriod)
 			// Mend goes by the roster, which trails the catalog. A change that it has not seen needs another turn.
 			if report := w.Report(); report != nil && len(state.Kept) > 0 {
@@ -73,44 +74,6 @@ func idsOf(kept []storage.Backup) (ids []uint64) {
 		ids = append(ids, b.ID)
 	}
 	return ids
-}
-
-// settle brings the catalog's list of backups up to date. It adopts those that lost commands took, and abandons
-// one that was left unfinished. The caller holds w.taking.
-func (w *Writer) settle(ctx context.Context) (storage.Backups, error) {
-	state, err := remote.Read(ctx, w.cfg.Cluster, storage.GetBackups{})
-	if err == nil && state.Unsearched != 0 {
-		var found []storage.Backup
-		if found, err = w.search(ctx, state); err == nil {
-			state, err = remote.Do(ctx, w.cfg.Cluster, storage.AdoptBackups{Gap: state.Unsearched, Found: found})
-		}
-	}
-	if err == nil && state.Unfinished() && w.cfg.Cluster.Version() >= catalog.V2 {
-		state, err = remote.Do(ctx, w.cfg.Cluster, storage.AbandonBackup{ID: state.Latest})
-	}
-	return state, err
-}
-
-// search lists the backups on the hosts. Each index went to every host that
-// answered, so it needs to hear from half of them, or from enough for a new backup.
-func (w *Writer) search(ctx context.Context, state storage.Backups) (found []storage.Backup, _ error) {
-	if err := w.cfg.Cluster.Refresh(ctx); err != nil {
-		return nil, err
-	}
-	all, up := w.hosts()
-	all = slices.DeleteFunc(all, func(n storage.Node) bool { return n.BootID == 0 })
-	s := newSurvey(w.store, w.cfg.Keys)
-	if answered := s.ask(ctx, onEach, up); 2*answered < len(all) && answered < storage.Shards {
-		return nil, fmt.Errorf("only %d of %d hosts say which backups they have", answered, len(all))
-	}
-	for _, id := range s.openIndexes(ctx) {
-		if i := slices.IndexFunc(state.Kept, func(k storage.Backup) bool { return k.ID == id }); i >= 0 {
-			found = append(found, state.Kept[i])
-		} else if holders := len(s.holdings[indexName(id)]); !state.Condemned(id) && holders > storage.Shards-storage.ShardsNeeded { // so many hosts are unlikely all to lie
-			return nil, fmt.Errorf("%d hosts list backup %d, and none gives its index: %w", holders, id, s.lastErr)
-		}
-	}
-	return append(found, s.backups()...), ctx.Err()
 }
 
 // Mend rebuilds the shards that the kept backups have lost, and gives their indexes to the hosts that lack them.
@@ -136,13 +99,13 @@ func (w *Writer) mend(ctx context.Context, on fanOut, deep bool) (unanswered, fa
 		return nil, err
 	}
 	all, up := w.hosts()
-	s := newSurvey(w.store, w.cfg.Keys)
+	s := newClaims(w.store, w.cfg.Keys)
 	if answered := s.ask(ctx, on, up); answered < len(up) {
 		unanswered = fmt.Errorf("%d hosts do not say which backups they have: %w", len(up)-answered, s.lastErr)
 	}
 	if err := w.read(func(v *catalog.View) error {
 		mayPrune := prunable(v)
-		maps.DeleteFunc(s.holdings, func(name piece.Name, _ []holding) bool { return mayPrune(name) })
+		maps.DeleteFunc(s.pieces, func(name piece.Name, _ []claim) bool { return mayPrune(name) })
 		maps.DeleteFunc(w.indexes, func(id uint64, _ index) bool { return mayPrune(indexName(id)) })
 		return nil
 	}); err != nil {
@@ -187,7 +150,7 @@ func (w *Writer) mend(ctx context.Context, on fanOut, deep bool) (unanswered, fa
 	up = slices.DeleteFunc(up, func(n storage.Node) bool { return !s.asked[n.Name] })
 	errs := on(ctx, up, func(ctx context.Context, host storage.Node) (err error) {
 		for id, index := range sealed {
-			if err == nil && !slices.ContainsFunc(s.holdings[indexName(id)], func(h holding) bool { return h.host.ID == host.ID }) {
+			if err == nil && !slices.ContainsFunc(s.pieces[indexName(id)], func(h claim) bool { return h.host.ID == host.ID }) {
 				err = w.putIndex(ctx, host, id, index)
 			}
 		}
@@ -206,7 +169,7 @@ func (w *Writer) keepsOnly(kept []storage.Backup) bool {
 }
 
 // mendBackup goes on after a segment fails, since each of the others may be about to lose a shard.
-func (w *Writer) mendBackup(ctx context.Context, s *survey, l *layout) (failure error) {
+func (w *Writer) mendBackup(ctx context.Context, s *claims, l *layout) (failure error) {
 	x, ok := s.indexes[l.ID]
 	if !ok {
 		return errors.New("no host gives its index")
@@ -221,7 +184,7 @@ func (w *Writer) mendBackup(ctx context.Context, s *survey, l *layout) (failure 
 }
 
 // mendSegment returns where the segment's shards lie afterwards, also if it fails.
-func (w *Writer) mendSegment(ctx context.Context, s *survey, x index, segment int) (storage.Pieces, error) {
+func (w *Writer) mendSegment(ctx context.Context, s *claims, x index, segment int) (storage.Pieces, error) {
 	g, wanted := w.shortfall(s, x, segment)
 	if len(wanted) == 0 {
 		return g.Shards, nil
@@ -230,7 +193,8 @@ func (w *Writer) mendSegment(ctx context.Context, s *survey, x index, segment in
 		return g.Shards, shardio.ErrUnreadable
 	}
 	data, err := s.read(ctx, w.fleet, x, segment, make([]byte, g.Ref.BodyLen))
-	if g, wanted = w.shortfall(s, x, segment); err != nil || len(wanted) == 0 { // the read may have found more
+	g, wanted = w.shortfall(s, x, segment) // the read may have found more shards damaged
+	if err != nil || len(wanted) == 0 {
 		return g.Shards, err
 	}
 	placed, err := w.answering(s).Place(ctx, g, segmentAttempt(segment), data, wanted)
@@ -240,9 +204,9 @@ func (w *Writer) mendSegment(ctx context.Context, s *survey, x index, segment in
 	return g.Shards, err
 }
 
-// answering is a fleet of the hosts that answered the survey. A placement that needed a stalled one would wait a
+// answering is a fleet of the hosts that said which backups they have. A placement that needed a stalled one would wait a
 // minute for it, and meanwhile see none of the hosts that came back.
-func (w *Writer) answering(s *survey) *shardio.Fleet {
+func (w *Writer) answering(s *claims) *shardio.Fleet {
 	return shardio.NewWithRoster(w.cfg.Cluster.RPC, func() *remote.Roster {
 		now := w.cfg.Cluster.Roster()
 		members := slices.Clone(now.Members)
@@ -255,11 +219,11 @@ func (w *Writer) answering(s *survey) *shardio.Fleet {
 
 // shortfall returns a segment as it lies now, and the shards to write. Like a
 // bundle's, a shard is not rebuilt while the host that first took it is only absent.
-func (w *Writer) shortfall(s *survey, x index, segment int) (g storage.Generation, wanted []int) {
+func (w *Writer) shortfall(s *claims, x index, segment int) (g storage.Generation, wanted []int) {
 	size := erasure.ShardLen(x.Segments[segment].Ref)
 	for i := range storage.Shards {
 		name := shardName(x.ID, segment, i)
-		s.holdings[name] = slices.DeleteFunc(s.holdings[name], func(h holding) bool { return h.size != size })
+		s.pieces[name] = slices.DeleteFunc(s.pieces[name], func(h claim) bool { return h.size != size })
 	}
 	g, roster := s.locate(x, segment), w.cfg.Cluster.Roster()
 	g.Placed = true // so that it may use the room that hosts keep for repair

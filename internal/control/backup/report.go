@@ -5,6 +5,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
+	"granary/internal/control/leaderapi"
 )
 
 // layout is where one backup's shards lie.
@@ -26,7 +27,7 @@ type Drain struct{ Left, Stuck int64 }
 
 // next makes the report that follows r. It takes all the hosts, and which of them answered. settled says that
 // the mending has ended, and has covered every backup. Only then is a host first called empty. It stays empty while
-// it drains, since new backups pass it by.
+// it drains, since new backups avoid it.
 func (r *Report) next(layouts []layout, hosts []storage.Node, answered map[string]bool, settled bool) *Report {
 	next := &Report{hosts: hosts, draining: map[catalog.NodeID]Drain{}}
 	for _, l := range layouts {
@@ -59,7 +60,7 @@ func (r *Report) drain(host catalog.NodeID) (d Drain, known bool) {
 	return d, known
 }
 
-// shardsOn counts the shards that only this host may have. If it has not said what it holds, it may have any that was
+// shardsOn counts the shards that only this host may have. If it has not said what it has, it may have any that was
 // not found.
 func (l layout) shardsOn(host catalog.NodeID, answered bool) (n int64) {
 	if len(l.segments) == 0 {
@@ -82,7 +83,7 @@ func (r *Report) find(id uint64) (layout, bool) {
 	return layout{}, false
 }
 
-// Shards is how many shards the weakest part of a backup has on hosts that pass the test. The test is given
+// Shards is how many shards the weakest part of a backup has on hosts that meet the test. The test is given
 // each host as it was when its shards were found.
 func (r *Report) Shards(id uint64, reaches func(then storage.Node) bool) (fewest int, known bool) {
 	l, known := r.find(id)
@@ -109,6 +110,16 @@ func (r *Report) Shards(id uint64, reaches func(then storage.Node) bool) (fewest
 
 // Report returns the latest report, at once.
 func (w *Writer) Report() *Report { return w.report.Load() }
+
+// Health judges each kept backup that the latest report knows by the hosts that meet the test.
+func (w *Writer) Health(v *catalog.View, reaches func(then storage.Node) bool) (all []leaderapi.BackupHealth) {
+	for _, b := range storage.ReadBackups(v).Kept {
+		if shards, known := w.Report().Shards(b.ID, reaches); known {
+			all = append(all, leaderapi.BackupHealth{ID: b.ID, Time: b.Time, Shards: shards})
+		}
+	}
+	return all
+}
 
 // Drain says what keeps a draining host from going, given the catalog's list of backups.
 func (w *Writer) Drain(host catalog.NodeID, state storage.Backups) (d Drain, known bool) {

@@ -19,6 +19,7 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/control/consensus"
+	"granary/internal/control/recovery"
 	"granary/internal/piece"
 	"granary/internal/rpc"
 	"granary/internal/shardio"
@@ -30,7 +31,7 @@ type Restore struct {
 	Dir    string
 	Secret rpc.Secret // opens the hosts
 	Keys   Keys
-	// Hosts needs one that holds a backup. They are added to the catalog, or moved to these addresses.
+	// Hosts needs one that has a backup. They are added to the catalog, or moved to these addresses.
 	Hosts    []rpc.Peer
 	ID       uint64 // of the backup; 0 for the newest, if all are of one history
 	Progress func(format string, args ...any)
@@ -40,7 +41,7 @@ type Restore struct {
 func (r Restore) Run(ctx context.Context) (storage.Backup, error) {
 	client := rpc.NewClient(r.Secret, "restore")
 	defer client.Close()
-	s := newSurvey(piece.Client{RPC: client}, r.Keys)
+	s := newClaims(piece.Client{RPC: client}, r.Keys)
 	hosts := r.findHosts(ctx, s)
 	x, err := r.choose(s)
 	if err != nil {
@@ -53,7 +54,7 @@ func (r Restore) Run(ctx context.Context) (storage.Backup, error) {
 	floor := floorFor(s.newest()[x.EarlierIDs], clock.Now())
 	err = consensus.Restore(r.Dir, catalog.Machine{}, state, floor, func(db *pebble.DB) error {
 		if r.ID == 0 {
-			if err := checkOneHistory(catalog.NewView(db), x.Backup, s.backups()); err != nil {
+			if err := recovery.CheckOneHistory(catalog.NewView(db), x.Backup, s.backups()); err != nil {
 				return err
 			}
 		}
@@ -65,7 +66,7 @@ func (r Restore) Run(ctx context.Context) (storage.Backup, error) {
 	return x.Backup, err
 }
 
-// amend brings the restored catalog up to this release's version, marks it as having lost commands, and adds the
+// amend brings the restored catalog up to this release's version, records that it has lost commands, and adds the
 // newest list of hosts.
 func (r Restore) amend(db *pebble.DB, b storage.Backup, hosts []storage.Node, floor uint64) error {
 	if _, err := Apply(db, catalog.RaiseVersion{To: catalog.Latest}); err != nil {
@@ -109,8 +110,8 @@ func floorFor(newest index, now time.Time) uint64 {
 }
 
 // findHosts asks the given hosts for their backups, and then all the hosts that the chosen catalog's newest backup names. It
-// returns all those hosts, with ids that hold only for this restore.
-func (r Restore) findHosts(ctx context.Context, s *survey) (hosts []storage.Node) {
+// returns all those hosts, with ids that are valid only for this restore.
+func (r Restore) findHosts(ctx context.Context, s *claims) (hosts []storage.Node) {
 	var named []storage.Node
 	for _, p := range r.Hosts {
 		named = append(named, storage.Node{Name: p.Name, URL: p.URL})
@@ -134,7 +135,7 @@ func (r Restore) findHosts(ctx context.Context, s *survey) (hosts []storage.Node
 	}
 }
 
-func (r Restore) choose(s *survey) (x index, _ error) {
+func (r Restore) choose(s *claims) (x index, _ error) {
 	ids := s.ids()
 	if len(ids) == 0 {
 		return x, errors.Join(errors.New("found no backup on those hosts; name more of them, and check the key"), s.lastErr)
@@ -150,7 +151,7 @@ func (r Restore) choose(s *survey) (x index, _ error) {
 
 // pick returns the backup that was asked for if it has been found, and else the newest. Only their times can
 // order the backups of different catalogs.
-func (r Restore) pick(s *survey) (x index) {
+func (r Restore) pick(s *claims) (x index) {
 	if asked, ok := s.indexes[r.ID]; ok {
 		return asked
 	}
@@ -163,7 +164,7 @@ func (r Restore) pick(s *survey) (x index) {
 }
 
 // reader reads shards from the hosts with no control node.
-func (s *survey) reader(hosts []storage.Node) *shardio.Fleet {
+func (s *claims) reader(hosts []storage.Node) *shardio.Fleet {
 	var members []remote.Member
 	for _, n := range hosts {
 		members = append(members, remote.Member{Node: n, Up: s.asked[n.Name]})
@@ -175,7 +176,7 @@ func (s *survey) reader(hosts []storage.Node) *shardio.Fleet {
 var errUnread = errors.New("the backup cannot be read")
 
 // rows streams a backup's rows, and calls progress as each part has been read. The caller must call stop.
-func (s *survey) rows(ctx context.Context, hosts segmentReader, x index, progress func(part int)) (_ consensus.Rows, stop func()) {
+func (s *claims) rows(ctx context.Context, hosts segmentReader, x index, progress func(part int)) (_ consensus.Rows, stop func()) {
 	state, w := io.Pipe()
 	var download sync.WaitGroup
 	download.Go(func() {

@@ -24,6 +24,7 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/control/consensus"
+	"granary/internal/control/recovery"
 	"granary/internal/format/bundle"
 	"granary/internal/piece"
 	"granary/internal/rpc"
@@ -97,7 +98,8 @@ func (w *Writer) read(f func(*catalog.View) error) error {
 // local reads the list of backups and the hosts from this node's catalog.
 func (w *Writer) local() (state storage.Backups, hosts []storage.Node, err error) {
 	err = w.read(func(v *catalog.View) (err error) {
-		if state = storage.ReadBackups(v); len(state.Kept) > 0 {
+		state = storage.ReadBackups(v)
+		if len(state.Kept) > 0 {
 			hosts, err = storage.ListNodes{}.Run(v)
 		}
 		return err
@@ -111,7 +113,6 @@ func (w *Writer) Lead(ctx context.Context) {
 	defer w.report.Store(nil)
 	defer tending.Wait()
 	tending.Go(func() { w.tend(ctx) })
-	tending.Go(func() { w.inherit(ctx) })
 	w.takeOnSchedule(ctx)
 }
 
@@ -131,7 +132,7 @@ func (w *Writer) takeOnSchedule(ctx context.Context) {
 			due = state.Kept[n-1].Time.Add(period)
 		}
 		wait := min(due.Sub(clock.Now()), period)
-		if err == nil && (wait <= 0 || state.Restored || due.Sub(clock.Now()) > 2*period) { // the last is so if the time has gone back
+		if err == nil && (wait <= 0 || state.Restored || due.Sub(clock.Now()) > 2*period) { // a due time that far ahead means that the clock has gone back
 			_, err = w.Take(ctx)
 			wait = 0
 		}
@@ -148,7 +149,7 @@ func (w *Writer) takeOnSchedule(ctx context.Context) {
 	}
 }
 
-// Take writes a backup that holds everything committed before the call.
+// Take writes a backup that has everything committed before the call.
 func (w *Writer) Take(ctx context.Context) (storage.Backup, error) {
 	w.taking.Lock()
 	defer w.taking.Unlock()
@@ -158,9 +159,11 @@ func (w *Writer) Take(ctx context.Context) (storage.Backup, error) {
 	return w.take(ctx)
 }
 
-// take is Take for a caller that holds w.taking and has run settle.
+// take is Take for a caller that has locked w.taking and has run settle.
 func (w *Writer) take(ctx context.Context) (storage.Backup, error) {
-	if err := w.checkNoneUnclaimedExpires(); err != nil {
+	if err := w.read(func(v *catalog.View) error {
+		return recovery.CheckNoneUnclaimedExpires(v, clock.Now().Add(usualPeriod), w.cfg.GCGrace) // writing may take that long
+	}); err != nil {
 		return storage.Backup{}, err
 	}
 	w.writing.Store(true)
@@ -176,9 +179,7 @@ func (w *Writer) take(ctx context.Context) (storage.Backup, error) {
 		if storage.ReadBackups(v).Latest != x.ID {
 			return consensus.ErrNotLeader
 		}
-		if v.Version() >= catalog.V2 {
-			x.LastID, x.EarlierIDs, x.LastCommand = v.Meta().LastID, v.Meta().EarlierIDs, v.Meta().LastCommand
-		}
+		x.LastID, x.EarlierIDs, x.LastCommand = v.Meta().LastID, v.Meta().EarlierIDs, v.Meta().LastCommand
 		out := bufio.NewWriterSize(&segments{ctx, w, &x}, segmentSize)
 		return cmp.Or(consensus.WriteState(out, r), out.Flush())
 	})
@@ -233,7 +234,7 @@ func (s *segments) place(data []byte) error {
 		placed, err := s.w.fleet.Place(s.ctx, g, attempt, data, open)
 		for _, r := range placed.Receipts {
 			host, _ := s.w.cfg.Cluster.Roster().Member(r.Node)
-			if _, known := s.w.Report().drain(r.Node); known { // its drain has been cancelled since
+			if _, known := s.w.Report().drain(r.Node); known { // the report has it as draining, so the report is out of date
 				s.w.report.Store(nil)
 			}
 			g.Shards[r.Index] = storage.Piece{Node: r.Node, Attempt: attempt, NodeStarts: host.Starts}

@@ -1,27 +1,16 @@
-// Package upkeep is the leader's background work. It probes nodes, hands jobs to stagers,
-// compares what nodes hold with the catalog, and runs cleanup.
+// Package upkeep starts the leader's background work, routes requests to it, and reports the cluster's status.
 //
-// # How it works
+// The work itself is in the packages below this one. Each owns its state, and chores.go wires them together:
 //
-// Probes feed liveness, which publishes a picture: how every node stands at one moment. A census
-// judges every generation by one picture, and plans a job for each that is short of pieces. The
-// queue gives jobs to the stagers that poll for them, and a job is planned again as it is handed
-// out. The decisions are in liveness.go, plan.go and queue.go, which do no I/O.
+//   - health probes the nodes, and publishes a fleet.Picture of how each stands. All the others read that picture.
+//   - repair surveys the generations, and finds those that are short of pieces.
+//   - verify finds the pieces that nodes have lost or damaged, with inventories and audits, and marks them.
+//   - cleanup gives back the space of what nothing refers to.
+//   - dispatch hands the jobs of those three to stagers, and plan decides what is in each job.
+//   - control/recovery deals with what lost commands have left behind.
 //
-// The index says which shards lie on each host, so that neither a census nor an inventory reads the whole catalog.
+// They share tenure, for loops and reads of the catalog; disks, for calls to the nodes; and shardindex.
 //
-// An inventory compares a node's listing with the catalog, where their digests differ. It marks the pieces that the node lacks.
-// Of those that the catalog does not list there, it deletes the strays and keeps the orphans, which
-// lost commands wrote. Audits and spot checks read pieces, to find damage that a listing cannot show.
-//
-// # Why a delete is safe
-//
-// A piece's name holds its generation and the attempt that wrote it, and neither number is reused.
-// The catalog accepts at most one result for an attempt. So once the attempt is closed and the
-// generation does not list the piece, it never will: the piece is condemned. Only condemned pieces
-// are deleted, so an order to delete is right however late it arrives.
-//
-// Safety therefore rests on none of this package's state, and a deposed leader that wakes with old
-// plans can waste work but cannot lose data. A new leader starts from the catalog and from probes.
-// All that it inherits is how long hosts have been silent, and the trials of those that have lost shards.
+// Safety rests on none of their state. Only pieces that the catalog has condemned are deleted, as
+// disks.Client.DeleteCondemned explains. So each new leader starts afresh, from the catalog and from probes.
 package upkeep

@@ -10,15 +10,8 @@ import (
 	"granary/internal/control/leaderapi"
 )
 
+// Only the leader has values for these gauges.
 var (
-	jobsDone = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "granary_jobs_total", Help: "Jobs that stagers have ended."}, []string{"kind", "outcome"})
-	piecesMissing = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "granary_bad_pieces_total", Help: "Shards and staged copies found absent or corrupt."})
-	piecesDeleted = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "granary_swept_pieces_total", Help: "Condemned pieces that the leader has deleted."})
-
-	// Only the leader has values for these.
 	bundlesGauge = gauge("granary_bundles", "Bundles by state.", "state")
 	shardsGauge  = gauge("granary_bundles_by_shards_left", "Placed bundles by the shards within reach.", "shards")
 	nodesGauge   = gauge("granary_nodes", "Nodes by role and state.", "role", "state")
@@ -32,8 +25,9 @@ func gauge(name, help string, labels ...string) *prometheus.GaugeVec {
 	return promauto.NewGaugeVec(prometheus.GaugeOpts{Name: name, Help: help}, labels)
 }
 
-func (l *leader) publishMetrics() error {
-	st, err := l.describe()
+// PublishMetrics sets the gauges from the status.
+func (r *Reporter) PublishMetrics() error {
+	st, err := r.Describe()
 	if err != nil {
 		return err
 	}
@@ -69,6 +63,7 @@ func (l *leader) publishMetrics() error {
 	return nil
 }
 
+// clearMetrics removes the values when this node stops leading.
 func clearMetrics() {
 	for _, g := range []*prometheus.GaugeVec{bundlesGauge, shardsGauge, nodesGauge, bytesGauge, backlogGauge, auditGauge, cleanupGauge} {
 		g.Reset()

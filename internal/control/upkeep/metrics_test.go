@@ -1,22 +1,23 @@
-package upkeep
+package upkeep_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"granary/internal/control/upkeep"
+	"granary/internal/control/upkeep/upkeeptest"
 	"granary/internal/must"
 )
 
 func TestWrongFolderGaugeReturnsToZero(t *testing.T) {
-	defer clearMetrics()
-	r := newRig(t, 30, 1)
+	defer upkeep.ClearMetrics()
+	r := upkeeptest.NewRig(t, 30, 1)
 	for _, why := range []string{"its pieces are listed on node-5", ""} {
-		r.noteWrongFolder(r.restart(4), why)
-		must.Do(r.probeNow(r.ctx, time.Second, func(n *vitals) bool { return n.ID == 4 }))
-		must.Do(r.refresh())
-		must.Do(r.publishMetrics())
+		r.Health.NoteFolder(r.Restart(4), why)
+		must.Do(r.Health.ProbeAll(r.Ctx))
+		must.Do(r.Health.Refresh())
+		must.Do(r.Reporter.PublishMetrics())
 		got := 0.0
 		for _, family := range must.Get(prometheus.DefaultGatherer.Gather()) {
 			for _, m := range family.GetMetric() {

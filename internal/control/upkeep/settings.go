@@ -3,12 +3,13 @@ package upkeep
 import (
 	"cmp"
 	"time"
+
+	"granary/internal/control/upkeep/health"
+	"granary/internal/control/upkeep/plan"
 )
 
 // DefaultGCGrace outlasts the longest upload and the oldest catalog backup.
 const DefaultGCGrace = 7 * 24 * time.Hour
-
-const defaultAuditEvery = 90 * 24 * time.Hour
 
 // Settings are the operator's choices. A zero field means its production default.
 type Settings struct {
@@ -33,8 +34,8 @@ var Local = Settings{HostLostAfter: 15 * time.Second, StagerLostAfter: 5 * time.
 func (s Settings) withDefaults() Settings {
 	s.GCGrace = cmp.Or(s.GCGrace, DefaultGCGrace)
 	s.GCEvery = cmp.Or(s.GCEvery, 24*time.Hour)
-	s.HostLostAfter = cmp.Or(s.HostLostAfter, time.Hour)
-	s.StagerLostAfter = cmp.Or(s.StagerLostAfter, 15*time.Second)
-	s.AuditEvery = cmp.Or(s.AuditEvery, defaultAuditEvery)
+	s.HostLostAfter = cmp.Or(s.HostLostAfter, health.DefaultDelays.Host)
+	s.StagerLostAfter = cmp.Or(s.StagerLostAfter, health.DefaultDelays.Hub)
+	s.AuditEvery = cmp.Or(s.AuditEvery, plan.DefaultAuditEvery)
 	return s
 }

@@ -14,197 +14,196 @@ import (
 	"granary/internal/control/backup"
 	"granary/internal/control/consensus"
 	"granary/internal/control/leaderapi"
-	"granary/internal/format/xet"
+	"granary/internal/control/recovery"
+	"granary/internal/control/upkeep/fleet"
+	"granary/internal/control/upkeep/repair"
+	"granary/internal/control/upkeep/tenure"
+	"granary/internal/control/upkeep/verify"
 )
 
-func (l *leader) status(ctx context.Context, _ struct{}) (leaderapi.Status, error) {
-	if err := l.lookAround(ctx, 3*tick); err != nil {
+// probeWait is how long an answer to the operator waits for fresh probes.
+const probeWait = 3 * tenure.Tick
+
+// Reporter puts together what the chores know, for the operator and for the metrics. It changes none of their state,
+// apart from asking for fresh probes and a fresh census.
+type Reporter struct {
+	cfg    Config
+	chores *Chores
+}
+
+// Status serves leaderapi.StatusMethod. It first brings up to date whatever is quick to count.
+func (r *Reporter) Status(ctx context.Context, _ struct{}) (leaderapi.Status, error) {
+	c := r.chores
+	if err := c.Health.LookAround(ctx, probeWait); err != nil {
 		return leaderapi.Status{}, err
 	}
-	if c := l.census.Load(); l.picture.Load().bundles <= walkGens || c != nil && c.took <= quickCensus {
-		if _, err := l.recount(ctx); err != nil {
+	last := c.Surveyor.Census()
+	if c.Health.Picture().Bundles <= tenure.SnapshotGens || last != nil && last.Took <= repair.QuickSurvey {
+		if _, err := c.Surveyor.Recount(ctx); err != nil {
 			return leaderapi.Status{}, err
 		}
 	}
-	st, err := l.describe()
+	st, err := r.Describe()
 	if err == nil {
-		st.DeadBytes, err = l.deadBytes(ctx, st.DeadBytes)
+		st.DeadBytes, err = c.Cleaner.DeadBytes(ctx, st.DeadBytes)
 	}
 	return st, err
 }
 
-// smallFleet is the most nodes that are all probed for each status.
-const smallFleet = 128
-
-// lookAround brings the picture up to date before an answer, so that whoever has
-// just killed or restarted a node is not told that all is well.
-func (l *leader) lookAround(ctx context.Context, wait time.Duration) error {
-	if err := l.confirm(ctx); err != nil {
-		return err
-	}
-	if err := l.probeNow(ctx, wait, func(n *vitals) bool { return !n.probed || n.Role == storage.Stager && n.up() }); err != nil {
-		return err
-	}
-	// A dead host refuses at once, and a slow one must not hold up every answer.
-	small := len(l.picture.Load().members) <= smallFleet
-	if err := l.probeNow(ctx, wait/3, func(n *vitals) bool { return small && n.Role == storage.Host }); err != nil {
-		return err
-	}
-	return l.recordNodes()
-}
-
-// describe puts together what is known, without waiting for anything.
-func (l *leader) describe() (leaderapi.Status, error) {
-	out := leaderapi.Status{Leader: l.Name, Warnings: []string{}}
-	now, p, c := time.Now(), l.picture.Load(), l.census.Load()
-	if c == nil {
-		c, out.Pending.Census = &census{by: p, began: l.began}, true
+// Describe returns the status as far as it is known, without waiting for anything.
+func (r *Reporter) Describe() (leaderapi.Status, error) {
+	c := r.chores
+	out := leaderapi.Status{Leader: r.cfg.Name, Warnings: []string{}}
+	now, p, census := time.Now(), c.Health.Picture(), c.Surveyor.Census()
+	if census == nil {
+		census, out.Pending.Census = &repair.Census{By: p}, true
+		out.CensusAgeSeconds = now.Sub(c.Tenure.Began).Seconds()
+	} else {
+		out.CensusAgeSeconds = census.Age(now).Seconds()
 	}
 	var drains map[catalog.NodeID]backup.Drain
-	if err := l.read(func(v *catalog.View) {
-		m := v.Meta()
-		out.Bundles = leaderapi.BundleCounts{Total: m.Bundles, Staged: m.Staged, Placed: m.Placed,
-			Degraded: min(c.degraded(), m.Placed), Exposed: min(c.exposed, m.Staged), Lost: min(c.lost, m.Bundles)}
-		out.LogicalBytes, out.UniqueBytes, out.Staging.BacklogBytes = m.LogicalBytes, m.UniqueBytes, m.StagedBytes
-		out.LastCleanup, out.DeadBytes = files.LastCleanup(v), min(m.DeadBytes, m.UniqueBytes)
-		out.UnauditedAgeSeconds = unauditedAge(v, clock.Now()).Seconds()
-		if b := storage.ReadBackups(v); len(b.Kept) > 0 {
-			out.LastBackup = b.Kept[len(b.Kept)-1].Time
-		}
-		out.Backups, drains = l.backupHealth(v, p), l.drainsOf(v, p, c)
-		n := 0
-		out.Warnings = append(out.Warnings, orphanWarnings(v, p, c)...)
-		for gen, since := range storage.StagedSince(v, 0) {
-			if storage.IsSuperseded(v, gen) {
-				continue
-			}
-			out.Staging.BacklogAgeSeconds = max(out.Staging.BacklogAgeSeconds, v.Age(since, clock.Now()).Seconds())
-			n++
-			if n == walkGens { // generations are in order of age, so the oldest has been seen
-				break
-			}
-		}
+	if err := c.Tenure.Read(func(v *catalog.View) {
+		describeCatalog(v, census, &out)
+		out.Backups = r.cfg.Backups.Health(v, p.AnswersWithSameDisk)
+		out.Warnings = append(out.Warnings, recovery.Warnings(v, p, census.Lost > 0)...)
+		drains = r.drains(v, p, census)
 	}); err != nil {
 		return out, err
 	}
-	copy(out.ShardsLeft[:], c.short[:])
-	out.ShardsLeft[storage.Shards] += out.Bundles.Placed - out.Bundles.Degraded
-	out.SickHolders = sickHolders(p, l.index)
-	out.CensusAgeSeconds = now.Sub(c.began).Seconds()
-	var clocks consensus.Clocks
-	if l.Clocks != nil {
-		clocks = l.Clocks()
-	}
+	out.VitalDomains = slices.Sorted(maps.Keys(census.Vital))
 
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	out.Staging.Placing = l.queue.running[leaderapi.Place]
-	out.Repair = leaderapi.RepairStatus{Waiting: c.waiting, WaitingBytes: c.bytes,
-		Running: l.queue.running[leaderapi.Repair] + l.queue.running[topUps], Checking: l.queue.running[leaderapi.Recheck] + l.queue.running[leaderapi.Audit],
-		ShardsRebuilt: l.rebuilt.Load(), BundlesAudited: l.audited.Load(), BadPieces: l.badPieces.Load(), BytesPerSecond: l.limits(now).rate}
-	for _, st := range p.nodes {
-		n := l.live.nodes[st.ID]
-		if n == nil {
+	load := c.Dispatcher.Load()
+	out.Staging.Placing = load.Running[leaderapi.Place]
+	out.Repair = leaderapi.RepairStatus{Waiting: census.Waiting, WaitingBytes: census.WaitingBytes,
+		Running: load.Running[leaderapi.Repair], Checking: load.Running[leaderapi.Recheck] + load.Running[leaderapi.Audit],
+		ShardsRebuilt: load.ShardsRebuilt, BundlesAudited: c.Auditor.Audited(), BadPieces: c.Marker.Marked(), BytesPerSecond: load.BytesPerSecond}
+	r.describeNodes(p, census, drains, now, &out)
+
+	out.Keys = c.Health.Keys()
+	out.Keys.Rotating = r.cfg.Rotating != nil && r.cfg.Rotating()
+	var clocks consensus.Clocks
+	if r.cfg.Clocks != nil {
+		clocks = r.cfg.Clocks()
+	}
+	out.Warnings = append(out.Warnings, slices.Concat(warnings(p, census), leaderapi.BackupWarnings(out.Backups),
+		c.OtherCatalogs.Warnings(), c.Inventory.Strays().Warnings(), out.Keys.Warnings(), c.Health.ClockWarnings(clocks))...)
+	return out, nil
+}
+
+// describeCatalog fills in the counts of bundles and bytes. The census may be older than the catalog, so its counts are
+// capped by the catalog's.
+func describeCatalog(v *catalog.View, census *repair.Census, out *leaderapi.Status) {
+	m := v.Meta()
+	out.Bundles = leaderapi.BundleCounts{Total: m.Bundles, Staged: m.Staged, Placed: m.Placed,
+		Degraded: min(census.Degraded(), m.Placed), Exposed: min(census.Exposed, m.Staged), Lost: min(census.Lost, m.Bundles)}
+	out.ShardsLeft = census.Short
+	out.ShardsLeft[storage.Shards] += out.Bundles.Placed - out.Bundles.Degraded
+	out.LogicalBytes, out.UniqueBytes, out.DeadBytes = m.LogicalBytes, m.UniqueBytes, min(m.DeadBytes, m.UniqueBytes)
+	out.Staging.BacklogBytes, out.Staging.BacklogAgeSeconds = m.StagedBytes, backlogAge(v).Seconds()
+	out.LastCleanup = files.LastCleanup(v)
+	out.UnauditedAgeSeconds = verify.UnauditedAge(v, clock.Now()).Seconds()
+	if b := storage.ReadBackups(v); len(b.Kept) > 0 {
+		out.LastBackup = b.Kept[len(b.Kept)-1].Time
+	}
+}
+
+// backlogAge is how long the oldest staged bundle has waited.
+func backlogAge(v *catalog.View) (oldest time.Duration) {
+	seen := 0
+	for gen, since := range storage.StagedSince(v, 0) {
+		if storage.IsSuperseded(v, gen) {
 			continue
 		}
-		node := leaderapi.NodeStatus{Name: st.Name, Role: st.Role, URL: st.URL, Domain: st.Domain, State: st.state(), Draining: st.Draining,
-			Used: n.health.Used, Capacity: n.health.Capacity, ProbeSeconds: n.took.Seconds(), BadPieces: n.bad, Error: n.err, Reports: n.reports}
-		// A node can be found down between one picture and the next.
-		if st.up && node.State != leaderapi.Down && node.State != leaderapi.Lost && (n.unconfirmed(now) || !n.up()) {
-			node.State = leaderapi.Unknown
+		oldest = max(oldest, v.Age(since, clock.Now()))
+		seen++
+		if seen == tenure.SnapshotGens { // generations are in order of age, so the oldest has been seen
+			break
 		}
-		then := c.by.node(st.ID).state()
-		if node.State == leaderapi.Unknown || (then == leaderapi.Up || then == leaderapi.Sick) && node.State != leaderapi.Up && node.State != leaderapi.Sick {
-			switch st.Role {
+	}
+	return oldest
+}
+
+// describeNodes fills in the list of nodes, and the totals over them.
+func (r *Reporter) describeNodes(p *fleet.Picture, census *repair.Census, drains map[catalog.NodeID]backup.Drain, now time.Time, out *leaderapi.Status) {
+	inReach := func(s leaderapi.NodeState) bool { return s == leaderapi.Up || s == leaderapi.Sick }
+	for i := range p.Nodes {
+		n := &p.Nodes[i]
+		if n.State() == leaderapi.Sick && r.chores.Index.HasShards(n.ID) {
+			out.SickHolders++
+		}
+		node, exists := r.chores.Health.NodeStatus(n, now)
+		if !exists {
+			continue
+		}
+		if node.State == leaderapi.Unknown || inReach(census.By.Node(n.ID).State()) && !inReach(node.State) {
+			switch n.Role {
 			case storage.Host:
 				out.Pending.Hosts++
 			case storage.Stager:
 				out.Pending.Stagers++
 			}
 		}
-		if !st.up || node.State == leaderapi.Unknown {
-			node.SilentSeconds = now.Sub(n.heard).Seconds()
-		}
-		if d, counted := drains[st.ID]; counted {
+		if d, counted := drains[n.ID]; counted {
 			node.PiecesLeft, node.PiecesStuck = d.Left, d.Stuck
-		} else if st.Draining {
+		} else if n.Draining {
 			node.PiecesLeft = -1
 		}
-		if st.Role == storage.Stager && !st.Lost {
+		if n.Role == storage.Stager && !n.Lost {
 			out.Staging.Used += node.Used
 			out.Staging.Capacity += node.Capacity
 		}
 		out.Nodes = append(out.Nodes, node)
 	}
-	out.Keys = l.keys(p)
-	out.VitalDomains = slices.Sorted(maps.Keys(c.vital))
-	out.Warnings = append(out.Warnings, slices.Concat(warnings(p, c), leaderapi.BackupWarnings(out.Backups), l.live.otherCatalogWarnings(), l.live.folderWarnings(), out.Keys.Warnings(), l.live.clockWarnings(clocks))...)
-	return out, nil
 }
 
-// sickHolders counts the sick hosts that have a shard which is not known to be missing.
-func sickHolders(p *picture, x *index) (hosts int) {
-	firsts := x.firsts()
-	for _, n := range p.nodes {
-		if n.state() == leaderapi.Sick && slices.ContainsFunc(firsts, func(first uint64) bool {
-			_, shards := x.digest(n.ID, first)
-			return shards > 0
-		}) {
-			hosts++
+// drains says what each draining node still has that may be needed: listed pieces, shards of backups, and orphans
+// that wait to be adopted. It leaves out a node for which one of these is not known yet.
+func (r *Reporter) drains(v *catalog.View, p *fleet.Picture, census *repair.Census) map[catalog.NodeID]backup.Drain {
+	drains, state := map[catalog.NodeID]backup.Drain{}, storage.ReadBackups(v)
+	inheriting := recovery.Inheriting(state, func(id uint64) (int, bool) {
+		return r.cfg.Backups.Report().Shards(id, func(host storage.Node) bool { return !p.Node(host.ID).Lost })
+	})
+	for id, listed := range census.Draining {
+		orphans, known := r.chores.Orphans.WantedOn(v, p.Node(id))
+		var ofBackups backup.Drain
+		if known && p.Node(id).Role == storage.Host {
+			ofBackups, known = r.cfg.Backups.Drain(id, state)
+			known = known && !inheriting
+		}
+		if known {
+			drains[id] = backup.Drain{Left: ofBackups.Left + listed + orphans, Stuck: ofBackups.Stuck + census.Unmovable[id]}
 		}
 	}
-	return hosts
+	return drains
 }
 
-func warnings(p *picture, c *census) (all []string) {
+// warnings says what puts bundles at risk, and what keeps placement or repair from going on.
+func warnings(p *fleet.Picture, c *repair.Census) (all []string) {
 	warn := func(when bool, format string, args ...any) {
 		if when {
 			all = append(all, fmt.Sprintf(format, args...))
 		}
 	}
-	warn(c.lost > 0, "%d bundles cannot be rebuilt unless lost nodes return. `granary fsck` names the files.", c.lost)
-	warn(c.exposed > 0, "%d staged bundles have fewer than %d copies within reach.", c.exposed, storage.Copies)
-	warn(p.cutOff, "More than two thirds of the hosts are silent, so the hub may be cut off. Repair waits, and no host is declared lost. "+
+	warn(c.Lost > 0, "%d bundles cannot be rebuilt unless lost nodes return. `granary fsck` names the files.", c.Lost)
+	warn(c.Exposed > 0, "%d staged bundles have fewer than %d copies within reach.", c.Exposed, storage.Copies)
+	warn(p.CutOff, "More than two thirds of the hosts are silent, so the hub may be cut off. Repair waits, and no host is declared lost. "+
 		"If they are gone for good, `granary remove --force` each and upload their files again.")
-	hosts := p.answeringTargets()
+	hosts := answeringTargets(p)
 	warn(hosts < storage.Shards, "Only %d hosts can take shards. Bundles stay in staging until there are %d.", hosts, storage.Shards)
-	warn(len(p.stagers) < storage.Copies, "Only %d stagers can take copies. Uploads wait until there are %d.", len(p.stagers), storage.Copies)
-	warn(len(c.vital) > 0, "Some bundles have fewer than %d shards outside one failure domain, and would be lost with it: %q. Add hosts in other domains.",
-		storage.ShardsNeeded, slices.Sorted(maps.Keys(c.vital)))
-	warn(c.stuck > 0, "%d bundles wait for repair because every usable host or failure domain has its share of them. Add hosts.", c.stuck)
+	warn(len(p.TargetStagers) < storage.Copies, "Only %d stagers can take copies. Uploads wait until there are %d.", len(p.TargetStagers), storage.Copies)
+	warn(len(c.Vital) > 0, "Some bundles have fewer than %d shards outside one failure domain, and would be lost with it: %q. Add hosts in other domains.",
+		storage.ShardsNeeded, slices.Sorted(maps.Keys(c.Vital)))
+	warn(c.Stuck > 0, "%d bundles wait for repair because every usable host or failure domain has its share of them. Add hosts.", c.Stuck)
 	return all
 }
 
-func (l *leader) inspect(ctx context.Context, hashes []xet.Hash) ([]leaderapi.BundleInfo, error) {
-	if err := l.lookAround(ctx, 3*tick); err != nil {
-		return nil, err
-	}
-	p, out := l.picture.Load(), make([]leaderapi.BundleInfo, len(hashes))
-	return out, l.read(func(v *catalog.View) {
-		for i, hash := range hashes {
-			g, _ := storage.GenerationByID(v, storage.BundleByHash(v, hash).Ref.Gen)
-			b := leaderapi.BundleInfo{Hash: hash.String(), State: "placed", Generation: g.Ref.Gen, Size: int64(g.Ref.BodyLen),
-				Stagers: []string{}, Hosts: []string{}, Reach: new(leaderapi.Reach(health(&g, p.reaches)))}
-			for at, piece := range g.Pieces() {
-				switch name := p.node(at.Node).Name; {
-				case !p.remains(*piece):
-				case g.Holds(at):
-					b.Held = append(b.Held, name)
-				case at.Index == storage.CopyIndex:
-					b.Stagers = append(b.Stagers, name)
-				default:
-					b.Hosts = append(b.Hosts, name)
-				}
-			}
-			switch {
-			case !health(&g, p.remains).Readable():
-				b.State = "lost"
-			case len(g.Copies) > 0:
-				b.State = "staged"
-			case health(&g, p.reaches).Shards < storage.Shards:
-				b.State = "degraded"
-			}
-			out[i] = b
+// answeringTargets counts the hosts that can take shards and answer the leader.
+// Picture.TargetHosts can be higher: while most hosts are silent, they all stay targets.
+func answeringTargets(p *fleet.Picture) (hosts int) {
+	for _, n := range p.Nodes {
+		if n.Role == storage.Host && n.Target && n.Up {
+			hosts++
 		}
-	})
+	}
+	return hosts
 }

@@ -1,0 +1,184 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
+	"granary/internal/piece"
+)
+
+// claims is what the hosts say they have of backups. Shards are found by asking, and not through an index, because they
+// are rebuilt elsewhere when hosts are lost. A host may lie, so a claim is believed only until a read fails.
+type claims struct {
+	store piece.Client
+	keys  Keys
+
+	asked   map[string]bool // by name; true if it answered
+	pieces  map[piece.Name][]claim
+	indexes map[uint64]index // those opened so far
+	lastErr error            // the last reason why a host gave no answer or no index
+}
+
+// claim is one host's claim to have a piece.
+type claim struct {
+	host storage.Node
+	size int64
+}
+
+func newClaims(c piece.Client, keys Keys) *claims {
+	return &claims{store: c, keys: keys, asked: map[string]bool{}, pieces: map[piece.Name][]claim{}, indexes: map[uint64]index{}}
+}
+
+// ask adds what these hosts claim, and returns how many answered.
+func (s *claims) ask(ctx context.Context, on fanOut, hosts []storage.Node) (answered int) {
+	var mu sync.Mutex
+	on(ctx, hosts, func(ctx context.Context, host storage.Node) error {
+		var pieces []piece.Info
+		err := persist(ctx, func() (err error) { pieces, err = list(ctx, s.store, host); return err })
+		mu.Lock()
+		defer mu.Unlock()
+		s.asked[host.Name] = err == nil
+		if err != nil {
+			s.lastErr = err
+			return err
+		}
+		answered++
+		for _, p := range pieces {
+			s.pieces[p.Name] = append(s.pieces[p.Name], claim{host, p.Size})
+		}
+		return nil
+	})
+	return answered
+}
+
+// openIndexes reads one good copy of each backup's index. A host is skipped
+// after a few bad ones, so one that lies costs little. It returns the backups
+// whose index no host would give.
+func (s *claims) openIndexes(ctx context.Context) (unread []uint64) {
+	const chances = 3
+	failures := map[string]int{}
+	for name, claimants := range s.pieces {
+		id := name.Gen &^ Reserved
+		if name != indexName(id) || s.indexes[id].ID != 0 {
+			continue
+		}
+		for _, i := range rand.Perm(len(claimants)) {
+			h := claimants[i]
+			if failures[h.host.Name] == chances {
+				continue
+			}
+			x, err := s.fetchIndex(ctx, name, h)
+			if err == nil && x.ID == id {
+				s.indexes[id] = x
+				break
+			}
+			failures[h.host.Name]++
+			s.lastErr = cmp.Or(err, s.lastErr)
+		}
+		if s.indexes[id].ID == 0 {
+			unread = append(unread, id)
+		}
+	}
+	return unread
+}
+
+func (s *claims) fetchIndex(ctx context.Context, name piece.Name, h claim) (x index, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var sealed []byte
+	err = persist(ctx, func() error {
+		body, err := s.store.Get(ctx, h.host.Peer(), name, 0, min(h.size, maxIndex))
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		sealed, err = io.ReadAll(body)
+		return err
+	})
+	if err != nil {
+		return x, err
+	}
+	return openIndex(s.keys, sealed)
+}
+
+// ids lists the backups whose indexes have been opened, in order.
+func (s *claims) ids() []uint64 { return slices.Sorted(maps.Keys(s.indexes)) }
+
+// backups lists the backups whose indexes have been opened, in order.
+func (s *claims) backups() (all []storage.Backup) {
+	for _, id := range s.ids() {
+		all = append(all, s.indexes[id].Backup)
+	}
+	return all
+}
+
+// newest returns each catalog's newest backup, by its EarlierIDs.
+func (s *claims) newest() map[uint64]index {
+	newest := map[uint64]index{}
+	for _, id := range s.ids() {
+		newest[s.indexes[id].EarlierIDs] = s.indexes[id]
+	}
+	return newest
+}
+
+func shardName(id uint64, segment, shard int) piece.Name {
+	return piece.Name{Gen: Reserved | id, Attempt: segmentAttempt(segment), Index: uint8(shard)}
+}
+
+// locate returns a segment with a host for each shard that one claims. No host
+// gets two, and one that is draining gets only a shard that no other has.
+func (s *claims) locate(x index, segment int) storage.Generation {
+	g, used := x.Segments[segment], map[catalog.NodeID]bool{}
+	g.Shards = make(storage.Pieces, storage.Shards)
+	for _, draining := range []bool{false, true} {
+		for i := range g.Shards {
+			claimants := s.pieces[shardName(x.ID, segment, i)]
+			for _, j := range rand.Perm(len(claimants)) {
+				if host := claimants[j].host; g.Shards[i].Node == 0 && !used[host.ID] && host.Draining == draining {
+					g.Shards[i], used[host.ID] = storage.Piece{Node: host.ID, Attempt: segmentAttempt(segment), NodeStarts: host.Starts}, true
+				}
+			}
+		}
+	}
+	return g
+}
+
+// disbelieve forgets that hosts claim the shards which a read has found damaged.
+func (s *claims) disbelieve(damaged []storage.Location) {
+	for _, at := range damaged {
+		name := piece.NameAt(at)
+		s.pieces[name] = slices.DeleteFunc(s.pieces[name], func(h claim) bool { return h.host.ID == at.Node })
+	}
+}
+
+// segmentReader reads a generation from its shards.
+type segmentReader interface {
+	Read(ctx context.Context, g storage.Generation, off int64, dst []byte, ready func(int)) ([]storage.Location, error)
+}
+
+// read returns a segment's checked bytes in buf. While reads find damaged shards, it tries again with other
+// hosts.
+func (s *claims) read(ctx context.Context, hosts segmentReader, x index, segment int, buf []byte) ([]byte, error) {
+	data := buf[:x.Segments[segment].Ref.BodyLen]
+	return data, persist(ctx, func() error {
+		for {
+			damaged, err := hosts.Read(ctx, s.locate(x, segment), 0, data, nil)
+			if err == nil && segment < len(x.Sums) && sha256.Sum256(data) != x.Sums[segment] {
+				err = errors.New("the shards do not make what was backed up")
+			}
+			s.disbelieve(damaged)
+			if err == nil || len(damaged) == 0 {
+				return err
+			}
+		}
+	})
+}

@@ -1,0 +1,45 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"testing"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
+	"granary/internal/format/bundle"
+	"granary/internal/piece"
+	"granary/internal/shardio"
+)
+
+// liars stands for hosts of which those numbered above 30 claim shards that they do not have.
+type liars struct{ content string }
+
+func (l liars) Read(_ context.Context, g storage.Generation, _ int64, dst []byte, _ func(int)) (damaged []storage.Location, err error) {
+	for at := range g.Pieces() {
+		if at.Node > storage.Shards {
+			damaged, err = append(damaged, at), shardio.ErrUnreadable
+		}
+	}
+	copy(dst, l.content)
+	return damaged, err
+}
+
+func TestReadPassesOverFalseClaimsAndChecksTheSegment(t *testing.T) {
+	x := index{Backup: storage.Backup{ID: 1}, Sums: [][sha256.Size]byte{sha256.Sum256([]byte("good"))},
+		Segments: []storage.Generation{{Ref: bundle.Ref{Gen: Reserved | 1, BodyLen: 4}}}}
+	s := newClaims(piece.Client{}, nil)
+	for shard := range storage.Shards {
+		claimants := []claim{{host: storage.Node{ID: catalog.NodeID(1 + shard)}}}
+		for liar := range catalog.NodeID(20) {
+			claimants = append(claimants, claim{host: storage.Node{ID: storage.Shards + 1 + liar}})
+		}
+		s.pieces[shardName(1, 0, shard)] = claimants
+	}
+	if data, err := s.read(t.Context(), liars{"good"}, x, 0, make([]byte, 4)); err != nil || string(data) != "good" {
+		t.Fatalf("read %q, %v", data, err)
+	}
+	if _, err := s.read(t.Context(), liars{"gold"}, x, 0, make([]byte, 4)); err == nil {
+		t.Fatal("wrong bytes were accepted")
+	}
+}

@@ -1,0 +1,63 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
+	"granary/internal/control/recovery"
+)
+
+// settle brings the catalog's list of backups up to date. It adopts those that lost commands took, and abandons
+// one that was left unfinished. The caller has locked w.taking.
+func (w *Writer) settle(ctx context.Context) (storage.Backups, error) {
+	state, err := remote.Read(ctx, w.cfg.Cluster, storage.GetBackups{})
+	if err == nil && state.Unsearched != 0 {
+		var found []storage.Backup
+		if found, err = w.search(ctx, state); err == nil {
+			state, err = remote.Do(ctx, w.cfg.Cluster, storage.AdoptBackups{Gap: state.Unsearched, Found: found})
+		}
+	}
+	if err == nil && state.Unfinished() {
+		state, err = remote.Do(ctx, w.cfg.Cluster, storage.AbandonBackup{ID: state.Latest})
+	}
+	return state, err
+}
+
+// search lists the backups on the hosts. Each index went to every host that
+// answered, so it needs to hear from half of them, or from enough for a new backup.
+func (w *Writer) search(ctx context.Context, state storage.Backups) (found []storage.Backup, _ error) {
+	if err := w.cfg.Cluster.Refresh(ctx); err != nil {
+		return nil, err
+	}
+	all, up := w.hosts()
+	all = slices.DeleteFunc(all, func(n storage.Node) bool { return n.BootID == 0 })
+	s := newClaims(w.store, w.cfg.Keys)
+	if answered := s.ask(ctx, onEach, up); 2*answered < len(all) && answered < storage.Shards {
+		return nil, fmt.Errorf("only %d of %d hosts say which backups they have", answered, len(all))
+	}
+	for _, id := range s.openIndexes(ctx) {
+		if i := slices.IndexFunc(state.Kept, func(k storage.Backup) bool { return k.ID == id }); i >= 0 {
+			found = append(found, state.Kept[i])
+		} else if claimants := len(s.pieces[indexName(id)]); !state.Condemned(id) && claimants > storage.Shards-storage.ShardsNeeded { // so many hosts are unlikely all to lie
+			return nil, fmt.Errorf("%d hosts list backup %d, and none gives its index: %w", claimants, id, s.lastErr)
+		}
+	}
+	return append(found, s.backups()...), ctx.Err()
+}
+
+// adoptLate has the catalog keep the backups of lost commands that the search after the gap missed.
+func (w *Writer) adoptLate(ctx context.Context, s *claims) error {
+	var late []storage.Backup
+	err := w.read(func(v *catalog.View) error {
+		late = recovery.LateBackups(v, s.backups())
+		return nil
+	})
+	if err == nil && len(late) > 0 {
+		_, err = remote.Do(ctx, w.cfg.Cluster, storage.AdoptLateBackups{Found: late})
+	}
+	return err
+}

@@ -1,0 +1,68 @@
+package recovery_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/storage"
+	"granary/internal/control/recovery"
+	"granary/internal/control/upkeep/fleet"
+	"granary/internal/control/upkeep/upkeeptest"
+	"granary/internal/format/xet"
+	"granary/internal/must"
+	"granary/internal/piece"
+)
+
+var _ = []recovery.Resting{storage.OpenUpload{}, storage.RecordUpload{}, repos.MakeCommit{}, repos.Merge{}, repos.BeginDuplicate{}, repos.ContinueDuplicate{}}
+
+func TestUploadAfterAGapRestsOnlyOnPiecesThatAreThere(t *testing.T) {
+	for version := catalog.V2; version <= catalog.Latest; version++ {
+		r := upkeeptest.NewRigAt(t, version, 30, 30)
+		onHosts := func(i int) catalog.NodeID { return catalog.NodeID(4 + i) }
+		intact, deleted := r.Place(onHosts), r.Place(onHosts)
+		must.Get(remote.Do(r.Ctx, r.Cluster, storage.LeaveGap{Era: 1}))
+		must.Do(r.Stores[deleted[7].Node].Delete(piece.NameAt(deleted[7])))
+		open := func(shards []storage.Location) storage.OpenUpload {
+			var hash xet.Hash
+			must.Do(r.Tenure.Read(func(v *catalog.View) { g, _ := storage.GenerationByID(v, shards[0].Gen); hash = g.Ref.Hash }))
+			return storage.OpenUpload{Hash: hash}
+		}
+		for want, cmd := range map[bool]storage.OpenUpload{true: open(intact), false: open(deleted)} {
+			must.Do(r.Confirmer.Confirm(r.Ctx, cmd))
+			if got := must.Get(remote.Do(r.Ctx, r.Cluster, cmd)).Stored; got != want {
+				t.Errorf("at version %d, Stored is %v for a bundle for which it should be %v", version, got, want)
+			}
+		}
+
+		must.Get(r.Inventory.Take(r.Ctx, storage.Host, r.Picture().Reachable(storage.Host)))
+		cmd := open(intact)
+		must.Do(r.Tenure.Read(func(v *catalog.View) {
+			if left := r.Confirmer.DoubtfulPieces(v, cmd); len(left) > 0 {
+				t.Errorf("at version %d, %d hosts are still asked after their inventory", version, len(left))
+			}
+		}))
+	}
+}
+
+func TestUploadAfterAGapWaitsUntilEnoughHostsAnswer(t *testing.T) {
+	for answering, want := range map[int]error{9: recovery.ErrUnconfirmed, 10: nil} {
+		r := upkeeptest.NewRigAt(t, catalog.Latest, 30, 30)
+		shards := r.Place(func(i int) catalog.NodeID { return catalog.NodeID(4 + i) })
+		must.Get(remote.Do(r.Ctx, r.Cluster, storage.LeaveGap{Era: 1}))
+		p := *r.Picture()
+		p.Nodes = slices.Clone(p.Nodes)
+		for _, at := range shards[answering:] {
+			p.Node(at.Node).Up = false
+		}
+		confirmer := recovery.NewConfirmer(r.Tenure, func() *fleet.Picture { return &p }, r.Disks, r.Marker, r.Inventory)
+		var cmd storage.OpenUpload
+		must.Do(r.Tenure.Read(func(v *catalog.View) { g, _ := storage.GenerationByID(v, shards[0].Gen); cmd.Hash = g.Ref.Hash }))
+		if err := confirmer.Confirm(r.Ctx, cmd); !errors.Is(err, want) {
+			t.Errorf("with %d hosts answering: %v", answering, err)
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package cleanup
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/compaction"
+	"granary/internal/catalog/repos"
+	"granary/internal/control/leaderapi"
+	"granary/internal/control/upkeep/tenure"
+)
+
+// Estimator tells users what deleting a repository, or setting a retention rule, would free. That takes reading the
+// record of every committed file, so it is done on a snapshot and only when someone asks, and costs the log nothing.
+// It is safe for concurrent use.
+type Estimator struct {
+	tenure *tenure.Tenure
+
+	last     atomic.Pointer[spaceCount]
+	counting singleflight.Group
+	dryRuns  *semaphore.Weighted // lets one dry run go at a time
+}
+
+// NewEstimator returns an Estimator that has counted nothing yet.
+func NewEstimator(t *tenure.Tenure) *Estimator {
+	return &Estimator{tenure: t, dryRuns: semaphore.NewWeighted(1)}
+}
+
+// spaceCount is one count of what deletions would free.
+type spaceCount struct {
+	leaderapi.Freeable
+	of   catalog.Versions // the catalog's, when it was counted
+	took time.Duration
+}
+
+// countWait is how long a caller waits for a count. A count that takes longer is used until it is ten times as old as
+// it took, or two hours old.
+const countWait = 3 * time.Second
+
+// Freeable serves leaderapi.FreeableMethod.
+func (e *Estimator) Freeable(ctx context.Context, _ struct{}) (none leaderapi.Freeable, _ error) {
+	asked, giveUp := time.Now(), time.After(countWait)
+	if err := e.tenure.Confirm(ctx); err != nil {
+		return none, err
+	}
+	for {
+		now, err := e.tenure.Meta()
+		if err != nil {
+			return none, err
+		}
+		last := e.last.Load()
+		switch {
+		case last == nil:
+			last = &spaceCount{}
+		case last.of.Names == now.Names && last.of.Data == now.Data:
+			current := last.Freeable
+			current.Counted = time.Now()
+			return current, nil
+		case last.Counted.After(asked), last.took > countWait && time.Since(last.Counted) < min(10*last.took, 2*time.Hour):
+			return last.Freeable, nil
+		}
+		select {
+		case counted := <-e.counting.DoChan("", func() (any, error) { return nil, e.tenure.View(e.countSpace) }):
+			if counted.Err != nil {
+				return none, counted.Err
+			}
+		case <-giveUp:
+			return last.Freeable, nil
+		}
+	}
+}
+
+// countSpace makes a new count, and stores it in e.last.
+func (e *Estimator) countSpace(v *catalog.View) error {
+	c := &spaceCount{of: v.Meta().Versions,
+		Freeable: leaderapi.Freeable{Counted: time.Now(), Repos: map[catalog.RepoID]int64{}, Owners: map[catalog.UserID]int64{}}}
+	// Repositories and owners are numbered from 1, which leaves 0 for repositories that are being copied or erased.
+	repoNumbers, ownerNumbers, groups := map[catalog.RepoID]uint32{}, map[catalog.UserID]uint32{}, map[uint32]uint32{}
+	next := func() uint32 { return uint32(1 + len(repoNumbers) + len(ownerNumbers)) }
+	for repo := range repos.All(v) {
+		if ownerNumbers[repo.Owner] == 0 {
+			ownerNumbers[repo.Owner] = next()
+		}
+		n := next()
+		repoNumbers[repo.ID], groups[n] = n, ownerNumbers[repo.Owner]
+	}
+	freed, err := compaction.Freeable(e.tenure.Context(), v, func(id catalog.RepoID, _ catalog.SHA256) uint32 { return repoNumbers[id] }, groups)
+	if err != nil {
+		return err
+	}
+	for id, n := range repoNumbers {
+		c.Repos[id] = freed[n]
+	}
+	for id, n := range ownerNumbers {
+		c.Owners[id] = freed[n]
+	}
+	c.took = time.Since(c.Counted)
+	e.last.Store(c)
+	return nil
+}

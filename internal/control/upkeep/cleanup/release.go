@@ -1,0 +1,34 @@
+package cleanup
+
+import (
+	"context"
+
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
+	"granary/internal/control/upkeep/tenure"
+)
+
+// Releaser returns a step that drops the references of whatever has been deleted since its last call, so that a later
+// pass can find the data unused. The step does nothing unless some name in the catalog has changed.
+func Releaser(t *tenure.Tenure) func() error {
+	var done uint64
+	return func() error {
+		m, err := t.Meta()
+		if err != nil || m.Names == done {
+			return err
+		}
+		if err := release(t.Context(), t.Cluster); err != nil {
+			return err
+		}
+		done = m.Names
+		return nil
+	}
+}
+
+// release drops all references that wait to be dropped, in as many commands as that takes.
+func release(ctx context.Context, cluster *remote.Client) (err error) {
+	for more := true; more && err == nil; {
+		more, err = remote.Do(ctx, cluster, repos.Release{})
+	}
+	return err
+}

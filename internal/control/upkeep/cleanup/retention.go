@@ -1,0 +1,65 @@
+package cleanup
+
+import (
+	"context"
+	"log/slog"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
+	"granary/internal/clock"
+	"granary/internal/control/leaderapi"
+	"granary/internal/control/upkeep/tenure"
+)
+
+// retain purges what the retention rules do not keep, and adds to the report.
+func retain(ctx context.Context, t *tenure.Tenure, r *leaderapi.GCReport) error {
+	var ruled []catalog.RepoID
+	err := t.Read(func(v *catalog.View) {
+		for repo := range repos.All(v) {
+			if rule, _ := repos.RuleOf(v, repo); rule != (repos.Rule{}) {
+				ruled = append(ruled, repo.ID)
+			}
+		}
+	})
+	for _, id := range ruled {
+		const tries = 10
+		for try := 1; ; try++ {
+			err = expire(ctx, t, id, r)
+			if catalog.CodeOf(err) != repos.StaleCheck || try == tries {
+				break
+			}
+		}
+		if catalog.CodeOf(err) != "" {
+			slog.Warn("a repository's retention waits for the next pass", "repo", id, "error", err)
+			err = nil
+		} else if err != nil {
+			break
+		}
+	}
+	return err
+}
+
+// expire works out on a snapshot which files a repository's rule takes, and then has the catalog purge them in steps.
+// The catalog refuses a step with StaleCheck if the repository has changed since the snapshot.
+func expire(ctx context.Context, t *tenure.Tenure, id catalog.RepoID, r *leaderapi.GCReport) error {
+	step := repos.Expire{Repo: id}
+	var left []catalog.SHA256
+	err := t.View(func(v *catalog.View) error {
+		repo, _ := repos.ByID(v, id)
+		step.Rule, _ = repos.RuleOf(v, repo)
+		step.Checked = v.Meta().LastCommand
+		doomed, err := repos.Expiry{Rule: step.Rule, Now: clock.Now()}.Plan(ctx, v, repo)
+		for _, f := range doomed {
+			left = append(left, f.SHA256)
+		}
+		return err
+	})
+	for err == nil && len(left) > 0 {
+		var did repos.Purged
+		step.SHA256s = left[:min(len(left), repos.MaxLargeFiles)]
+		did, err = remote.Do(ctx, t.Cluster, step)
+		r.ExpiredFiles, r.ExpiredBytes, left = r.ExpiredFiles+did.Files, r.ExpiredBytes+did.Bytes, left[did.Done:]
+	}
+	return err
+}

@@ -1,0 +1,48 @@
+package dispatch
+
+import (
+	"time"
+
+	"granary/internal/control/leaderapi"
+)
+
+// These were chosen with the simulation in churn_test.go, which also checks that they suffice.
+const (
+	hostBudget = 6e6 // bytes a second that repair and checks may take of each host
+
+	// While users are being served, repair and checks keep this many thirds of their limits.
+	busyThirds = 2
+
+	// Checks get this share of the budget however many repairs wait. Each side may use what the other leaves.
+	checkShare = 0.4
+)
+
+// budget paces the jobs that can wait: repairs, rechecks, audits and compactions. It is two token buckets, in bytes.
+// A job is paid for when it starts, which may leave a debt.
+type budget struct {
+	credit   float64 // any job may start while this is not negative
+	reserve  float64 // a check may also start while this is not negative; repairs then wait until its debt in credit is paid
+	creditAt time.Time
+}
+
+// earn adds the bytes that the time since the last call allows. At most a second's worth is saved up.
+func (b *budget) earn(rate int64, now time.Time) {
+	seconds, all := now.Sub(b.creditAt).Seconds(), float64(rate)
+	checks := all * checkShare
+	b.credit, b.reserve, b.creditAt = min(b.credit+seconds*all, all), min(b.reserve+seconds*checks, checks), now
+}
+
+func (b *budget) allows(kind leaderapi.Kind) bool {
+	return kind <= leaderapi.Place || b.credit >= 0 || isCheck(kind) && b.reserve >= 0
+}
+
+func (b *budget) spend(kind leaderapi.Kind, bytes int64) {
+	if kind > leaderapi.Place {
+		b.credit -= float64(bytes)
+	}
+	if isCheck(kind) && b.reserve >= 0 {
+		b.reserve -= float64(bytes)
+	}
+}
+
+func isCheck(kind leaderapi.Kind) bool { return kind == leaderapi.Recheck || kind == leaderapi.Audit }

@@ -1,0 +1,150 @@
+package dispatch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/compaction"
+	"granary/internal/catalog/storage"
+	"granary/internal/control/leaderapi"
+	"granary/internal/control/upkeep/fleet"
+	"granary/internal/control/upkeep/plan"
+)
+
+// leastMemory is charged even to a tiny job, which still keeps 30 connections open.
+const leastMemory = 8 << 20
+
+// Depth is how thoroughly a check reads its pieces.
+type Depth uint8
+
+// The depths of a check.
+const (
+	WholePiece Depth = iota // each piece is read and authenticated
+	LastBlock               // only the end of each piece is
+	Rebuilt                 // as WholePiece, and the shards are also compared with the rebuilt bundle
+)
+
+// Task is a job that waits or runs. It names only a generation and a kind of work, because the job is planned
+// again from the catalog when a stager takes it. From the time it is offered until its result is reported, it belongs to the
+// Dispatcher.
+type Task struct {
+	leaderapi.Ticket
+	Rank    int              // the lowest goes first, and then the oldest generation
+	traffic int64            // bytes to and from hosts
+	sources []catalog.NodeID // stagers that have the bundle's bytes on their own disks
+
+	topUp bool  // it is a repair that a push is waiting for
+	turn  int64 // orders the top-ups
+
+	check []storage.Location // for a check of given pieces, those pieces
+	depth Depth
+	due   *compaction.Due // for a compaction, what to drop
+
+	report func(leaderapi.Result) // called with the Dispatcher locked, so it must not block
+
+	notBefore time.Time
+	failures  int
+	failedOn  []catalog.NodeID // the last few stagers on which it failed
+	worker    *worker          // nil while it waits
+	sent      bool             // the worker has been told of it
+	// starts has the Starts of each node that the job checks, as of when the job was sent.
+	starts map[catalog.NodeID]uint32
+}
+
+// NewTask turns a planned job into a task. It works out what the job will cost, and how urgent it is.
+func NewTask(p *fleet.Picture, job leaderapi.Job) *Task {
+	g := &job.Generation
+	t := &Task{Ticket: job.Ticket, sources: plan.Sources(p, job)}
+	shard := g.Ref.Len() / storage.ShardsNeeded
+	t.traffic = shard * int64(len(job.Write)+2*len(job.Move)+len(job.Check))
+	if len(job.Write)+len(job.Move) > 0 || job.Rebuild || job.Kind == leaderapi.Copy || len(g.Copies) > 0 {
+		t.Memory = g.Ref.Len()
+	}
+	if len(job.Write) > 0 || job.Rebuild && !leaderapi.HasData(job.Check) {
+		t.traffic += g.Ref.Len()
+	}
+	// A check needs little memory, but is charged for some, so that checks cannot crowd the hosts.
+	t.Memory = max(t.Memory, t.traffic/4, leastMemory)
+	// The rank is how many more losses the bundle can take.
+	switch near := fleet.Count(g, p.Reaches); job.Kind {
+	case leaderapi.Copy, leaderapi.Place:
+		t.Rank = near.Copies - 1
+		if len(g.Copies) == 0 {
+			// While its missing shards are safely held, a bundle is as safe as one that has all its copies. It moves
+			// up by one place for each shard that a commit would find lacking.
+			lacking := storage.Shards - near.Shards - near.SafelyHeld
+			t.Rank = storage.Copies - 1 - lacking
+		}
+	case leaderapi.Repair:
+		t.Rank = near.Shards - storage.ShardsNeeded
+	}
+	return t
+}
+
+// NewCheck returns a task that reads the given pieces of g. Its kind is Recheck or Audit.
+func NewCheck(p *fleet.Picture, g *storage.Generation, kind leaderapi.Kind, pieces []storage.Location, depth Depth) *Task {
+	job := leaderapi.Job{Ticket: leaderapi.Ticket{Kind: kind, Gen: g.Ref.Gen}, Generation: *g, Rebuild: depth == Rebuilt}
+	if depth != LastBlock { // one block is too little to charge for
+		job.Check = pieces
+	}
+	t := NewTask(p, job)
+	t.check, t.depth = pieces, depth
+	return t
+}
+
+// NewCompaction returns a task that stores a bundle anew without its dead chunks.
+func NewCompaction(due *compaction.Due) *Task {
+	// The old generation is read once. Each shard of the new one is written and read back.
+	live := int64(float64(due.Ref.Len()) * (1 - due.Yield))
+	return &Task{Ticket: leaderapi.Ticket{Kind: leaderapi.Compact, Gen: due.Gen, Memory: max(due.Ref.Len(), leastMemory)},
+		traffic: due.Ref.Len() + 2*live*storage.Shards/storage.ShardsNeeded, due: due}
+}
+
+// Compaction returns what was given to NewCompaction.
+func (t *Task) Compaction() *compaction.Due { return t.due }
+
+// Prefer notes that a stager is likely to have the bundle on its own disk, which makes it the first choice.
+func (t *Task) Prefer(stager catalog.NodeID) { t.sources = append(t.sources, stager) }
+
+// Avoid notes that a stager has failed at the task, which makes it the last choice.
+func (t *Task) Avoid(stager catalog.NodeID) { t.failedOn = append(t.failedOn, stager) }
+
+// ByUrgency orders tasks of one kind as they are handed out.
+func ByUrgency(a, b *Task) int {
+	return cmp.Or(cmp.Compare(a.turn, b.turn), a.Rank-b.Rank, cmp.Compare(a.Gen, b.Gen))
+}
+
+func (t *Task) lane() leaderapi.Kind {
+	if t.topUp {
+		return topUps
+	}
+	return t.Kind
+}
+
+// job plans the task from the catalog as it is now. It reports false if there is nothing left to do.
+func (t *Task) job(v *catalog.View, p *fleet.Picture) (job leaderapi.Job, ok bool) {
+	g, _ := storage.GenerationByID(v, t.Gen)
+	switch {
+	case t.topUp:
+		job, ok = plan.TopUp(p, &g)
+	case t.due != nil:
+		job, ok = plan.Compaction(p, v, &g, &t.due.Compaction)
+	default:
+		job, ok = plan.Job(p, &g, t.Kind)
+	}
+	for at := range g.Pieces() {
+		if slices.Contains(t.check, at) && !slices.Contains(job.Check, at) {
+			job.Check, ok = append(job.Check, at), true
+		}
+	}
+	// Copying from a draining host may be what failed, so every other try codes those shards anew.
+	if t.failures%2 == 1 && t.Kind != leaderapi.Copy {
+		job.Write, job.Move = append(job.Write, job.Move...), nil
+	}
+	job.Ticket = t.Ticket
+	job.Rebuild = t.depth == Rebuilt || t.Kind == leaderapi.Recheck
+	job.Spot = t.depth == LastBlock
+	return job, ok
+}

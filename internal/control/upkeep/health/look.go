@@ -1,0 +1,93 @@
+package health
+
+import (
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
+	"granary/internal/control/upkeep/fleet"
+	"granary/internal/piece"
+	"granary/internal/rpc"
+)
+
+// Look takes the catalog's latest list of nodes, judges every node, and returns the picture.
+func (l *Liveness) Look(records []storage.Node, meta catalog.Meta, now time.Time) *fleet.Picture {
+	l.sync(records, now)
+	hosts, silent, settled := 0, 0, true
+	for _, n := range l.nodes {
+		if n.Role == storage.Host && !n.Lost && n.BootID != 0 {
+			hosts++
+			settled = settled && n.probed && (n.failures == 0 || n.answer.Boot != 0 || !n.up())
+			if !n.up() {
+				silent++
+			}
+		}
+	}
+	l.cutOff = 3*silent > 2*hosts
+	l.settled = l.settled || settled
+	l.hasTrials = meta.Version >= catalog.HostTrials
+	if l.cutOff {
+		l.cutOffAt = now
+		for _, n := range l.nodes {
+			if n.Role == storage.Host {
+				n.excused = now
+			}
+		}
+	}
+
+	// Sick hosts are used only if the others cannot take a whole bundle, and then only those whose trial allows it.
+	p, members := l.draw(records, meta, now, func(n fleet.Node) bool { return n.Sick })
+	if p.RoomForBundle() < storage.Shards {
+		p, members = l.draw(records, meta, now, func(n fleet.Node) bool { return n.Trial.Bars() })
+	}
+	p.Roster, p.CutOff, p.Bundles = remote.Summed(members, p.DomainCap), l.cutOff, meta.Bundles
+	return p
+}
+
+// draw makes a picture in which the nodes that are avoided take no pieces, and the members for its roster.
+func (l *Liveness) draw(records []storage.Node, meta catalog.Meta, now time.Time, avoided func(fleet.Node) bool) (*fleet.Picture, []remote.Member) {
+	nodes := make([]fleet.Node, meta.LastNode+1)
+	var members []remote.Member
+	for _, r := range records {
+		n := l.nodes[r.ID]
+		judged := fleet.Node{Node: r, Up: n.up(), Sick: l.sick(n, now), Gone: r.Lost || l.overdue(n, now), Awaited: l.awaited(n, now),
+			DiskNow: n.answer.Disk, Site: n.site, WrongFolder: n.wrongFolder}
+		m := remote.Member{Node: r, Used: n.answer.Used, Capacity: n.answer.Capacity}
+		if n.answer.Boot == 0 {
+			m.Capacity = 1 << 40 // it is not known yet, and zero would make the node look full
+		}
+		// While the hub is cut off, stagers may still reach hosts that the leader cannot.
+		m.Up = !r.Lost && n.wrongFolder == "" && r.BootID != 0 && (judged.Up || l.cutOff && r.Role == storage.Host)
+		if l.hasTrials {
+			m.Avoided = avoided(judged)
+		} else if avoided(judged) {
+			m.Up = false // stagers of the last release do not know Avoided
+		}
+		judged.Target = m.Up && !m.Avoided && !r.Draining && piece.Room(rpc.Health{Used: m.Used, Capacity: m.Capacity}, true) > 0
+		nodes[r.ID], members = judged, append(members, m)
+	}
+	return fleet.NewPicture(nodes, meta.DomainCap), members
+}
+
+// sick reports whether a host is on trial. If the catalog has no trials yet, this leader goes by the losses that it has
+// seen itself.
+func (l *Liveness) sick(n *vitals, now time.Time) bool {
+	if !l.hasTrials {
+		return n.Role == storage.Host && now.Sub(n.struckAt) < 2*l.delay(n)
+	}
+	return n.Trial.Running()
+}
+
+// awaited reports whether repair should wait for the node's inventory before it
+// replaces pieces that do not count. It waits only while that inventory is making
+// progress, or for the short time in which hosts come back after the hub was cut off.
+func (l *Liveness) awaited(n *vitals, now time.Time) bool {
+	switch {
+	case n.Verified || n.Lost || n.wrongFolder != "":
+		return false
+	case !n.up():
+		return n.Role == storage.Host && now.Sub(l.cutOffAt) < min(l.delay(n), time.Minute)
+	}
+	return n.unlistedSince.IsZero() || now.Sub(n.unlistedSince) < n.patience()
+}

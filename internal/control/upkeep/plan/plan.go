@@ -1,0 +1,108 @@
+// Package plan decides which job a generation needs, given a picture of the fleet. It keeps no state and does no I/O,
+// so a job can be planned when the need is found and again, from fresh facts, when a stager takes it.
+package plan
+
+import (
+	"slices"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
+	"granary/internal/control/leaderapi"
+	"granary/internal/control/upkeep/fleet"
+)
+
+// Job returns the job of one kind that g needs, if it needs one that could succeed now.
+func Job(p *fleet.Picture, g *storage.Generation, kind leaderapi.Kind) (job leaderapi.Job, ok bool) {
+	job = leaderapi.Job{Ticket: leaderapi.Ticket{Kind: kind, Gen: g.Ref.Gen}, Generation: *g}
+	counted, near := fleet.Count(g, p.MayCount), fleet.Count(g, p.Reaches)
+	staged := g.Staged()
+	switch {
+	case g.Ref.Gen == 0:
+	case kind == leaderapi.Copy:
+		job.Move = thinlyHeld(p, g)
+		needed := len(job.Move) > 0 || len(g.Copies) > 0 && !counted.Durable() && near.Readable()
+		ok = needed && slices.ContainsFunc(p.TargetStagers, func(id catalog.NodeID) bool { return !slices.Contains(Sources(p, job), id) })
+	case kind == leaderapi.Place && staged && fleet.Count(g, p.Proves).Shards == storage.Shards:
+		// No shard needs writing. But the job's report frees the staged copies, once every shard is within reach.
+		ok = near.Shards == storage.Shards || len(g.Copies) == 0
+	case kind == leaderapi.Place && staged, kind == leaderapi.Repair && !staged && !p.CutOff:
+		if near.Readable() {
+			job.Write, job.Move = Shortfall(p, g)
+			moveHeld(p, &job)
+		} else {
+			job.Move = movableOffDraining(p, g)
+		}
+		// Even a job that writes nothing frees the held shards of hosts that have returned.
+		ok = len(job.Write)+len(job.Move) > 0 || slices.ContainsFunc(g.Held, func(h storage.HeldShard) bool { return p.Proves(g.Shards[h.Index]) })
+	case kind == leaderapi.Recheck && !counted.Readable():
+		// The bundle cannot be rebuilt. Read the pieces that are marked as missing again, in case some are good after all.
+		for at, piece := range g.Pieces() {
+			if n := p.Node(at.Node); piece.Missing && n.Up && !n.Lost {
+				job.Check = append(job.Check, at)
+			}
+		}
+		job.Rebuild, ok = true, len(job.Check) > 0
+	}
+	return job, ok
+}
+
+// Shortfall lists the shards of g that must be coded and written anew, and those that only have to move to another
+// host. It lists no more than there are hosts for.
+func Shortfall(p *fleet.Picture, g *storage.Generation) (write, move []uint8) {
+	excess, _ := p.Crowded(g)
+	for i := range uint8(storage.Shards) {
+		if len(g.Shards) == 0 {
+			write = append(write, i)
+			continue
+		}
+		switch n := p.Node(g.Shards[i].Node); {
+		case g.Shards[i].Missing && n.Awaited && len(g.Copies) == 0: // the host's inventory may yet find the shard
+		case g.Shards[i].Missing && n.Target:
+			write = slices.Insert(write, 0, i) // put first, since its host can take no other shard of g
+		case !p.Keeps(g, g.Shards[i]) || n.Draining && !n.Up:
+			write = append(write, i)
+		case n.Draining || excess[i]:
+			move = append(move, i)
+		}
+	}
+	if len(write)+len(move) == 0 {
+		return nil, nil
+	}
+	room := p.Room(g)
+	write = write[:min(len(write), room)]
+	return write, move[:min(len(move), room-len(write))]
+}
+
+// movableOffDraining lists the shards that can be copied off draining hosts although their bundle cannot be rebuilt
+// now. Any of them may be needed once other hosts return.
+func movableOffDraining(p *fleet.Picture, g *storage.Generation) (move []uint8) {
+	for i, piece := range g.Shards {
+		if p.Reaches(piece) && p.Node(piece.Node).Draining {
+			move = append(move, uint8(i))
+		}
+	}
+	if len(move) == 0 {
+		return nil
+	}
+	return move[:min(len(move), p.Room(g))]
+}
+
+// Sources lists the stagers that have a staged copy of the job's bundle. For a job that copies held shards between
+// stagers, it lists those that hold all of them.
+func Sources(p *fleet.Picture, job leaderapi.Job) (ids []catalog.NodeID) {
+	if job.Kind == leaderapi.Copy && len(job.Move) > 0 {
+		return holdersOfAll(p, &job.Generation, job.Move)
+	}
+	for _, piece := range job.Generation.Copies {
+		if p.MayCount(piece) {
+			ids = append(ids, piece.Node)
+		}
+	}
+	return ids
+}
+
+// Compaction returns the job for a compaction, if it could succeed now.
+func Compaction(p *fleet.Picture, v *catalog.View, g *storage.Generation, c *storage.Compaction) (leaderapi.Job, bool) {
+	ok := c.Holds(v) && !p.CutOff && fleet.Count(g, p.Reaches).Readable() && p.RoomForBundle() >= storage.Shards
+	return leaderapi.Job{Generation: *g, Compaction: c}, ok
+}

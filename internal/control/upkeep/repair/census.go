@@ -1,0 +1,157 @@
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
+	"granary/internal/control/leaderapi"
+	"granary/internal/control/upkeep/dispatch"
+	"granary/internal/control/upkeep/fleet"
+	"granary/internal/control/upkeep/plan"
+)
+
+// maxUnreadable is the most generations that a census remembers for rescue.
+const maxUnreadable = 1 << 20
+
+// Census is the result of a survey: the state of every generation, judged by one picture. It is never modified once it
+// has been published.
+type Census struct {
+	By   *fleet.Picture
+	Took time.Duration
+
+	// Short counts the placed bundles that lack a host, by how many shards are within reach, held ones included.
+	Short   [storage.Shards + 1]int64
+	Exposed int64 // staged bundles with too few copies within reach
+	Lost    int64 // bundles that committed files use, and that cannot be rebuilt
+
+	Waiting, WaitingBytes int64 // bundles that need repair, whether or not it can start, and their size
+	Stuck                 int64 // how many of those have no host to go to
+
+	Draining  map[catalog.NodeID]int64 // the pieces that are left on each draining node
+	Unmovable map[catalog.NodeID]int64 // how many of those no job can move now
+	Vital     map[string]bool          // the failure domains that some bundle cannot do without
+
+	began      time.Time // when its figures were last known to be right
+	spoilt     int64     // bundles that cannot be rebuilt, and that no committed file uses
+	unreadable []uint64  // generations with too few pieces that count, for the Rescuer
+	command    uint64    // the catalog's last command when the survey began
+	changes    int64     // the ChangeCount at that time
+}
+
+// Age is how long ago the figures were last known to be right.
+func (c *Census) Age(now time.Time) time.Duration { return now.Sub(c.began) }
+
+// Degraded counts the placed bundles that lack a host.
+func (c *Census) Degraded() (n int64) {
+	for _, bundles := range c.Short {
+		n += bundles
+	}
+	return n
+}
+
+// tally is a census that is being counted, with the tasks found so far. It keeps only the most urgent repairs, so its
+// memory is bounded.
+type tally struct {
+	*Census
+	p        *fleet.Picture
+	repairs  []*dispatch.Task
+	rechecks []*dispatch.Task
+}
+
+func newTally(p *fleet.Picture) *tally {
+	c := &Census{By: p, Draining: map[catalog.NodeID]int64{}, Unmovable: map[catalog.NodeID]int64{}, Vital: map[string]bool{}}
+	for _, n := range p.Nodes {
+		if n.Draining {
+			c.Draining[n.ID] = 0
+		}
+	}
+	return &tally{Census: c, p: p}
+}
+
+// add counts one generation, and plans the repair or the recheck that it needs.
+func (c *tally) add(v *catalog.View, g *storage.Generation) {
+	p := c.p
+	_, moving := p.Crowded(g)
+	if len(c.Draining) > 0 && c.countDraining(g) {
+		moving = true
+	}
+	near := fleet.Count(g, p.Reaches)
+	if domain := p.VitalDomain(g, near, moving); domain != "" {
+		c.Vital[domain] = true
+	}
+	if near.Shards == storage.Shards && !moving {
+		return
+	}
+	// A superseded generation is repaired like any other. But only backups need it, so the operator's counts leave it out.
+	current := !storage.IsSuperseded(v, g.Ref.Gen)
+	if current && g.Placed && near.Shards < storage.Shards {
+		// A shard on fewer than three stagers adds no margin, though the bundle may be read through it.
+		c.Short[max(near.Shards+near.SafelyHeld, min(near.AllShards(), storage.ShardsNeeded))]++
+	}
+	if current && !g.Placed && !near.Durable() {
+		c.Exposed++
+	}
+	if !fleet.Count(g, p.Remains).Readable() {
+		if current && storage.IsReferenced(v, g.Ref.Hash) {
+			c.Lost++
+		} else {
+			c.spoilt++
+		}
+		if !fleet.Count(g, p.MayCount).Readable() && len(c.unreadable) < maxUnreadable {
+			c.unreadable = append(c.unreadable, g.Ref.Gen)
+		}
+		if job, ok := plan.Job(p, g, leaderapi.Recheck); ok && len(c.rechecks) < dispatch.MaxWaiting/2 {
+			c.rechecks = append(c.rechecks, dispatch.NewTask(p, job))
+		}
+		if job, ok := plan.Job(p, g, leaderapi.Repair); ok {
+			c.addRepair(job)
+		}
+		return
+	}
+	if g.Staged() || fleet.Count(g, p.MayCount).Shards == storage.Shards && !moving {
+		return
+	}
+	c.Waiting++
+	c.WaitingBytes += g.Ref.Len()
+	if job, ok := plan.Job(p, g, leaderapi.Repair); ok {
+		c.addRepair(job)
+	} else if p.Room(g) == 0 {
+		c.Stuck++
+	}
+}
+
+// countDraining counts g's pieces on draining nodes, and reports whether there are any.
+func (c *tally) countDraining(g *storage.Generation) (found bool) {
+	p := c.p
+	for at, piece := range g.Pieces() {
+		// A missing piece need not move. The wrong shards of a lost bundle must, since they still give most of its chunks.
+		if !p.Node(at.Node).Draining || piece.Missing && (!piece.Wrong || fleet.Count(g, p.MayCount).Readable()) {
+			continue
+		}
+		found = true
+		c.Draining[at.Node]++
+		_, placing := plan.Job(p, g, leaderapi.Place)
+		_, repairing := plan.Job(p, g, leaderapi.Repair)
+		if !placing && !repairing {
+			c.Unmovable[at.Node]++
+		}
+	}
+	return found
+}
+
+func (c *tally) addRepair(job leaderapi.Job) {
+	c.repairs = append(c.repairs, dispatch.NewTask(c.p, job))
+	if len(c.repairs) == 2*dispatch.MaxWaiting {
+		c.trim()
+	}
+}
+
+// trim drops all but the most urgent repairs.
+func (c *tally) trim() {
+	if len(c.repairs) > dispatch.MaxWaiting {
+		slices.SortFunc(c.repairs, dispatch.ByUrgency)
+		c.repairs = slices.Delete(c.repairs, dispatch.MaxWaiting, len(c.repairs))
+	}
+}

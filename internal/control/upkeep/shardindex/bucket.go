@@ -1,0 +1,182 @@
+package shardindex
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
+	"granary/internal/control/upkeep/fleet"
+	"granary/internal/format/erasure"
+	"granary/internal/piece"
+)
+
+// BucketGens is how many generation numbers a bucket spans. A host keeps as many in one folder, and an offset fits in
+// two bytes. Only tests change it.
+var BucketGens uint64 = 1 << 16
+
+// FirstInBucket returns the lowest number in the bucket that has gen.
+func FirstInBucket(gen uint64) uint64 { return gen - gen%BucketGens }
+
+// Bucket is the index for one run of generation numbers. It takes two bytes for each shard and twelve for each bundle.
+type Bucket struct {
+	First     uint64    // the lowest number that it covers
+	Bundles   []Summary // in order of generation
+	Hosts     map[catalog.NodeID]*HostShards
+	Unsettled int   // how many of the Bundles are Unsettled
+	Share     uint8 // no bundle's Share is larger than this
+
+	asOf    uint64   // the last command in the snapshot from which it was read
+	domains *Domains // the map by which the shares were counted
+}
+
+// Summary is what a survey needs to know of a generation, besides where its shards lie.
+type Summary struct {
+	Size       uint32
+	Offset     uint16 // its number, less the bucket's First
+	Share      uint8  // the most shards that it has in one failure domain; see CountShares
+	Unsettled  bool   // it has staged copies, or some shard has no host
+	Superseded bool   // its bundle has a newer generation, and only backups need this one
+}
+
+// HostShards lists the shards of one bucket that the catalog has on one host.
+type HostShards struct {
+	// Missing has the offsets of the generations whose shard is marked as missing, and Sound has the others.
+	// Both are in order.
+	Sound, Missing []uint16
+	Digest         piece.Digest // of the sound shards
+	// The NodeStarts of every sound shard lies between these two.
+	LeastStarts, MostStarts uint32
+}
+
+func newBucket(gen, asOf uint64) *Bucket {
+	return &Bucket{First: FirstInBucket(gen), asOf: asOf, Hosts: map[catalog.NodeID]*HostShards{}}
+}
+
+func (b *Bucket) end() uint64 { return b.First + BucketGens }
+
+// load fills an empty bucket from the catalog.
+func (b *Bucket) load(v *catalog.View) {
+	b.asOf = v.Meta().LastCommand
+	for g := range storage.Generations(v, b.First) {
+		if g.Ref.Gen >= b.end() {
+			break
+		}
+		b.change(nil, &g)
+	}
+	for gen := range storage.Superseded(v, b.First) {
+		if gen >= b.end() {
+			break
+		}
+		b.supersede(gen)
+	}
+	b.Bundles = slices.Clone(b.Bundles) // frees the spare capacity that append left
+	for _, h := range b.Hosts {
+		h.Sound = slices.Clone(h.Sound)
+	}
+}
+
+func (b *Bucket) find(gen uint64) (int, bool) {
+	return slices.BinarySearchFunc(b.Bundles, uint16(gen-b.First), func(s Summary, offset uint16) int { return cmp.Compare(s.Offset, offset) })
+}
+
+func (b *Bucket) supersede(gen uint64) {
+	if i, ok := b.find(gen); ok {
+		b.Bundles[i].Superseded = true
+	}
+}
+
+// change replaces one state of a generation with the next. One of them may be nil.
+func (b *Bucket) change(old, now *storage.Generation) {
+	ref := cmp.Or(now, old).Ref
+	offset := uint16(ref.Gen - b.First)
+	for i, shard := range shardsOf(old) {
+		if shard.Node != 0 && !hasShard(now, i, shard) {
+			b.Hosts[shard.Node].remove(offset, shard, shardInfo(old, i, erasure.ShardLen(old.Ref)))
+		}
+	}
+	size := erasure.ShardLen(ref)
+	for i, shard := range shardsOf(now) {
+		if shard.Node != 0 && !hasShard(old, i, shard) {
+			h := b.Hosts[shard.Node]
+			if h == nil {
+				h = &HostShards{LeastStarts: math.MaxUint32}
+				b.Hosts[shard.Node] = h
+			}
+			h.add(offset, shard, shardInfo(now, i, size))
+		}
+	}
+
+	at, known := b.find(ref.Gen)
+	if !known {
+		b.Bundles = slices.Insert(b.Bundles, at, Summary{Offset: offset, Size: uint32(ref.Len())})
+	}
+	s := &b.Bundles[at]
+	if s.Unsettled {
+		b.Unsettled--
+	}
+	if now == nil {
+		b.Bundles = slices.Delete(b.Bundles, at, at+1)
+		return
+	}
+	s.Unsettled = now.Staged() || !now.Placed || fleet.Count(now, func(p storage.Piece) bool { return p.Node != 0 }).Shards < storage.Shards
+	if s.Unsettled {
+		b.Unsettled++
+	}
+	s.Share = b.domains.largestShare(now.Shards)
+	b.Share = max(b.Share, s.Share)
+}
+
+func shardsOf(g *storage.Generation) storage.Pieces {
+	if g == nil {
+		return nil
+	}
+	return g.Shards
+}
+
+func hasShard(g *storage.Generation, i int, shard storage.Piece) bool {
+	return i < len(shardsOf(g)) && g.Shards[i] == shard
+}
+
+func shardInfo(g *storage.Generation, i int, size int64) piece.Info {
+	return piece.Info{Name: piece.Name{Gen: g.Ref.Gen, Attempt: g.Shards[i].Attempt, Index: uint8(i)}, Size: size}
+}
+
+func (h *HostShards) add(offset uint16, shard storage.Piece, info piece.Info) {
+	if shard.Missing {
+		h.Missing = withOffset(h.Missing, offset)
+		return
+	}
+	h.Sound, h.Digest = withOffset(h.Sound, offset), h.Digest+info.Digest()
+	h.LeastStarts, h.MostStarts = min(h.LeastStarts, shard.NodeStarts), max(h.MostStarts, shard.NodeStarts)
+}
+
+func (h *HostShards) remove(offset uint16, shard storage.Piece, info piece.Info) {
+	if shard.Missing {
+		h.Missing = withoutOffset(h.Missing, offset)
+		return
+	}
+	h.Sound, h.Digest = withoutOffset(h.Sound, offset), h.Digest-info.Digest()
+}
+
+func withOffset(list []uint16, offset uint16) []uint16 {
+	n := len(list)
+	if n == cap(list) { // append would grow it by up to half, and over time repair adds a little to every list
+		list = append(make([]uint16, 0, n+n/8+8), list...)
+	}
+	if n == 0 || list[n-1] < offset {
+		return append(list, offset)
+	}
+	at, _ := slices.BinarySearch(list, offset)
+	return slices.Insert(list, at, offset)
+}
+
+func withoutOffset(list []uint16, offset uint16) []uint16 {
+	at, _ := slices.BinarySearch(list, offset)
+	list = slices.Delete(list, at, at+1)
+	if len(list) == 0 {
+		return nil
+	}
+	return list
+}

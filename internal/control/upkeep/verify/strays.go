@@ -1,0 +1,162 @@
+package verify
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
+	"granary/internal/control/leaderapi"
+	"granary/internal/control/upkeep/disks"
+	"granary/internal/control/upkeep/fleet"
+	"granary/internal/control/upkeep/tenure"
+	"granary/internal/piece"
+)
+
+const (
+	maxDoubts    = 1 << 13 // the most doubtful pieces that one sweep remembers; a later inventory finds the rest
+	doubtsAtOnce = 8       // how many are settled at once over all sweeps, since each takes calls to 30 hosts
+)
+
+// Strays deals with the pieces that inventories find on a node and that the catalog does not list there. It remembers
+// how many were spared, for the operator and for rescues. It is safe for concurrent use.
+type Strays struct {
+	tenure   *tenure.Tenure
+	picture  func() *fleet.Picture
+	disks    *disks.Client
+	orphans  Orphans
+	doubting *semaphore.Weighted // enforces doubtsAtOnce
+
+	mu          sync.Mutex
+	sparedOn    map[catalog.NodeID]int // by each node's last whole inventory
+	sparedCount int64
+}
+
+func newStrays(t *tenure.Tenure, picture func() *fleet.Picture, d *disks.Client, orphans Orphans) *Strays {
+	return &Strays{tenure: t, picture: picture, disks: d, orphans: orphans,
+		doubting: semaphore.NewWeighted(doubtsAtOnce), sparedOn: map[catalog.NodeID]int{}}
+}
+
+// noteSpared takes how many pieces a whole inventory has left alone on a node.
+func (s *Strays) noteSpared(id catalog.NodeID, pieces int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sparedOn[id] = pieces
+	s.sparedCount += int64(pieces)
+}
+
+// MayHaveStrays is false if the node has had an inventory from this leader, and the last one spared nothing.
+func (s *Strays) MayHaveStrays(id catalog.NodeID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	spared, known := s.sparedOn[id]
+	return !known || spared > 0
+}
+
+// SparedCount adds up the pieces that all inventories of this tenure have spared.
+func (s *Strays) SparedCount() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.sparedCount
+}
+
+// Warnings tells the operator which folders and pieces have been left alone.
+func (s *Strays) Warnings() (all []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var wrong, sparing []string
+	for _, n := range s.picture().Nodes {
+		if n.WrongFolder != "" {
+			wrong = append(wrong, fmt.Sprintf("%s (%s)", n.Name, n.WrongFolder))
+		} else if spared := s.sparedOn[n.ID]; spared > 0 {
+			sparing = append(sparing, fmt.Sprintf("%s (%d)", n.Name, spared))
+		}
+	}
+	if len(wrong) > 0 {
+		all = append(all, "Some nodes have folders that do not match the catalog, and are left alone: "+leaderapi.Few(wrong)+
+			". Put each folder back where it belongs. If it belongs nowhere, empty it.")
+	}
+	if len(sparing) > 0 {
+		all = append(all, "Some nodes hold pieces that the catalog does not list there: "+leaderapi.Few(sparing)+
+			". They are kept, since a bundle here or in another cluster might need them. If lost commits wrote them, `granary control give-up` frees them.")
+	}
+	return all
+}
+
+// straySweep decides about the pieces that one node has and that the catalog does not list there. Give them to add, and
+// then call finish.
+//
+// Being condemned is not enough to be deleted. A folder can be moved, copied or put back from an older copy while its
+// node runs, and the catalog goes on counting pieces that are gone. So a piece of a stored bundle is deleted only once
+// other nodes, asked after it was found, have said that they have enough of that bundle.
+type straySweep struct {
+	*Strays
+	node   storage.Node
+	doubts []disks.Sighting // condemned pieces that could help to rebuild their generations
+
+	deleted, spared int
+}
+
+// add deletes the condemned pieces that can be of no use, and keeps the others for finish.
+func (s *straySweep) add(ctx context.Context, unlisted []piece.Info) error {
+	if len(unlisted) == 0 {
+		return nil
+	}
+	var useless []storage.Location
+	p := s.picture()
+	if err := s.tenure.ReadInTurn(ctx, len(unlisted), func(v *catalog.View) {
+		for _, have := range unlisted {
+			switch seen, g := disks.Identify(v, s.node.ID, have); {
+			case !storage.IsCondemned(v, seen.At):
+				s.orphans.Note(v, seen.At)
+			case !seen.Stored && seen.At.Attempt <= storage.NodeByID(v, s.node.ID).Unexplained, storage.IsHeldBack(v, seen.At):
+				s.spared++ // another cluster, or a backup, may need it
+			case !seen.Fits:
+				useless = append(useless, seen.At)
+			case !disks.Ample(fleet.Count(&g, p.Reaches)) || len(s.doubts) == maxDoubts:
+				s.spared++
+			default:
+				s.doubts = append(s.doubts, seen)
+			}
+		}
+	}); err != nil {
+		return err
+	}
+	return s.delete(ctx, useless)
+}
+
+// finish deletes the pieces whose bundles are shown to do without them. Any that it has no time for are spared.
+func (s *straySweep) finish(ctx context.Context) error {
+	asking, cancel := context.WithTimeout(ctx, disks.CallTime)
+	defer cancel()
+	witnesses, needless := s.disks.Witnesses(), make([]bool, len(s.doubts))
+	var calls sync.WaitGroup
+	for i, d := range s.doubts {
+		if s.doubting.Acquire(asking, 1) != nil {
+			break
+		}
+		calls.Go(func() {
+			defer s.doubting.Release(1)
+			needless[i] = witnesses.HaveTwins(asking, d) && witnesses.HaveAmple(asking, d.At.Gen)
+		})
+	}
+	calls.Wait()
+	var pieces []storage.Location
+	for i, d := range s.doubts {
+		if needless[i] {
+			pieces = append(pieces, d.At)
+		} else {
+			s.spared++
+		}
+	}
+	return s.delete(ctx, pieces)
+}
+
+func (s *straySweep) delete(ctx context.Context, pieces []storage.Location) error {
+	deleted, err := s.disks.DeleteCondemned(ctx, s.node, pieces)
+	s.deleted += deleted
+	return err
+}
