@@ -3,8 +3,6 @@ package backup
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"errors"
 	"io"
 	"maps"
 	"math/rand/v2"
@@ -158,27 +156,4 @@ func (s *claims) disbelieve(damaged []storage.Location) {
 		name := piece.NameAt(at)
 		s.pieces[name] = slices.DeleteFunc(s.pieces[name], func(h claim) bool { return h.host.ID == at.Node })
 	}
-}
-
-// segmentReader reads a generation from its shards.
-type segmentReader interface {
-	Read(ctx context.Context, g storage.Generation, off int64, dst []byte, ready func(int)) ([]storage.Location, error)
-}
-
-// read returns a segment's checked bytes in buf. While reads find damaged shards, it tries again with other
-// hosts.
-func (s *claims) read(ctx context.Context, hosts segmentReader, x index, segment int, buf []byte) ([]byte, error) {
-	data := buf[:x.Segments[segment].Ref.BodyLen]
-	return data, persist(ctx, func() error {
-		for {
-			damaged, err := hosts.Read(ctx, s.locate(x, segment), 0, data, nil)
-			if err == nil && segment < len(x.Sums) && sha256.Sum256(data) != x.Sums[segment] {
-				err = errors.New("the shards do not make what was backed up")
-			}
-			s.disbelieve(damaged)
-			if err == nil || len(damaged) == 0 {
-				return err
-			}
-		}
-	})
 }

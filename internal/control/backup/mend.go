@@ -5,69 +5,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"maps"
-	"reflect"
 	"slices"
-	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
-	"granary/internal/clock"
 	"granary/internal/format/erasure"
 	"granary/internal/piece"
 	"granary/internal/shardio"
 )
-
-const (
-	tendEvery = 200 * time.Millisecond
-	// patientAfter is how many mendings must fail before one waits for the slowest hosts, in case it needs them.
-	patientAfter = 5
-)
-
-// tend looks after the backups that exist, until ctx ends. It mends them as soon as a backup is added or dropped, or
-// a host has been lost, restarted, added or set to drain. It also does so every hour, and sooner after a failure.
-func (w *Writer) tend(ctx context.Context) {
-	var seenHosts []storage.Node
-	var seenState storage.Backups
-	var wasWriting, failed bool
-	var due time.Time
-	for failures := 0; clock.Sleep(ctx, tendEvery) == nil; {
-		writing := w.writing.Load()
-		state, hosts, err := w.local()
-		unchanged := slices.Equal(hosts, seenHosts) && reflect.DeepEqual(state, seenState) && writing == wasWriting
-		if unchanged && time.Now().Before(due) {
-			continue
-		}
-		seenHosts, seenState, wasWriting = hosts, state, writing
-		if !writing && (state.Unsearched != 0 || state.Unfinished()) {
-			w.taking.Lock()
-			_, err = w.settle(ctx)
-			w.taking.Unlock()
-		}
-		on := fanOut(onMost)
-		if unchanged && failed && failures >= patientAfter {
-			on = onEach
-		}
-		unanswered, failure := w.mend(ctx, on, false)
-		err = errors.Join(err, failure)
-		failed = err != nil
-		if !failed && unanswered == nil {
-			failures, due = 0, time.Now().Add(usualPeriod)
-			// Mend goes by the roster, which trails the catalog. A change that it has not seen needs another turn.
-			if report := w.Report(); report != nil && len(state.Kept) > 0 {
-				seenHosts = report.hosts
-			}
-		} else if ctx.Err() == nil {
-			if failed { // some hosts of a large fleet are always slow, which is worth another try but no warning
-				slog.Warn("looking after the catalog's backups failed", "err", errors.Join(unanswered, err))
-			}
-			failures++
-			due = time.Now().Add(clock.Doubling(time.Second, time.Minute)(failures))
-		}
-	}
-}
 
 func idsOf(kept []storage.Backup) (ids []uint64) {
 	for _, b := range kept {
@@ -87,7 +34,8 @@ func (w *Writer) Mend(ctx context.Context, deep bool) error {
 	return errors.Join(w.mend(ctx, on, deep))
 }
 
-// mend tells apart the hosts that did not answer from a failure of the mending itself.
+// mend does the work of Mend, and calls the hosts through on. It returns two errors, because hosts that did not answer
+// are a reason to try again, but not to warn the operator.
 func (w *Writer) mend(ctx context.Context, on fanOut, deep bool) (unanswered, failure error) {
 	w.mending.Lock()
 	defer w.mending.Unlock()
@@ -168,7 +116,8 @@ func (w *Writer) keepsOnly(kept []storage.Backup) bool {
 	return err == nil && state.Unsearched == 0 && slices.Equal(idsOf(state.Kept), idsOf(kept))
 }
 
-// mendBackup goes on after a segment fails, since each of the others may be about to lose a shard.
+// mendBackup mends each segment of a backup, and updates its layout. It goes on after a segment fails, since each of
+// the others may be about to lose a shard.
 func (w *Writer) mendBackup(ctx context.Context, s *claims, l *layout) (failure error) {
 	x, ok := s.indexes[l.ID]
 	if !ok {
@@ -183,7 +132,7 @@ func (w *Writer) mendBackup(ctx context.Context, s *claims, l *layout) (failure 
 	return failure
 }
 
-// mendSegment returns where the segment's shards lie afterwards, also if it fails.
+// mendSegment writes the shards that a segment lacks. It returns where its shards lie afterwards, also if it fails.
 func (w *Writer) mendSegment(ctx context.Context, s *claims, x index, segment int) (storage.Pieces, error) {
 	g, wanted := w.shortfall(s, x, segment)
 	if len(wanted) == 0 {
@@ -204,8 +153,11 @@ func (w *Writer) mendSegment(ctx context.Context, s *claims, x index, segment in
 	return g.Shards, err
 }
 
-// answering is a fleet of the hosts that said which backups they have. A placement that needed a stalled one would wait a
-// minute for it, and meanwhile see none of the hosts that came back.
+// answering returns a fleet of only those hosts that have just said which backups they have.
+//
+// The ordinary fleet will not do. It replaces a stalled host with a spare, but when no spare is left it waits about a
+// minute for that host, and like every placement it keeps to the hosts that it began with. This fleet fails at once
+// instead, so that tend soon starts again, with the hosts that have come back meanwhile.
 func (w *Writer) answering(s *claims) *shardio.Fleet {
 	return shardio.NewWithRoster(w.cfg.Cluster.RPC, func() *remote.Roster {
 		now := w.cfg.Cluster.Roster()
@@ -239,25 +191,4 @@ func (w *Writer) shortfall(s *claims, x index, segment int) (g storage.Generatio
 		}
 	}
 	return g, wanted
-}
-
-// renew takes a backup if a kept one has outlived the grace, so that the old one can be deleted. With a short
-// grace no backups are scheduled, so nothing else would replace it.
-func (w *Writer) renew(ctx context.Context, none struct{}) (struct{}, error) {
-	w.taking.Lock()
-	defer w.taking.Unlock()
-	state, err := w.settle(ctx)
-	var old bool
-	if err == nil {
-		err = w.read(func(v *catalog.View) error {
-			old = slices.ContainsFunc(state.Kept, func(k storage.Backup) bool {
-				return v.Age(k.Time, clock.Now()) >= w.cfg.GCGrace && !storage.IsUnclaimed(v, k.ID)
-			})
-			return nil
-		})
-	}
-	if old {
-		_, err = w.take(ctx)
-	}
-	return none, conflict(err)
 }

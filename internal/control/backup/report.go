@@ -15,7 +15,7 @@ type layout struct {
 	stuck    bool             // it could not be mended
 }
 
-// Report is what the last mending found. It is never modified. The nil Report knows nothing.
+// Report is what the last mending found. It is never modified. A nil *Report may be used, and knows nothing.
 type Report struct {
 	layouts  []layout
 	hosts    []storage.Node // as the roster had them
@@ -25,9 +25,9 @@ type Report struct {
 // Drain counts the shards of backups that have to be written elsewhere before a draining host can go.
 type Drain struct{ Left, Stuck int64 }
 
-// next makes the report that follows r. It takes all the hosts, and which of them answered. settled says that
-// the mending has ended, and has covered every backup. Only then is a host first called empty. It stays empty while
-// it drains, since new backups avoid it.
+// next makes the report that follows r, from all the hosts and which of them answered. settled says that the mending
+// has ended, and has covered every backup. Only then can a draining host be called empty for the first time. It then
+// stays empty, since new backups avoid it.
 func (r *Report) next(layouts []layout, hosts []storage.Node, answered map[string]bool, settled bool) *Report {
 	next := &Report{hosts: hosts, draining: map[catalog.NodeID]Drain{}}
 	for _, l := range layouts {
@@ -60,8 +60,8 @@ func (r *Report) drain(host catalog.NodeID) (d Drain, known bool) {
 	return d, known
 }
 
-// shardsOn counts the shards that only this host may have. If it has not said what it has, it may have any that was
-// not found.
+// shardsOn counts the segments of which this host may have a shard that is needed. If the host has not answered, it may
+// have any shard that was not found elsewhere.
 func (l layout) shardsOn(host catalog.NodeID, answered bool) (n int64) {
 	if len(l.segments) == 0 {
 		return 1

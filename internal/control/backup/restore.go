@@ -3,26 +3,21 @@ package backup
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
-	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/control/consensus"
 	"granary/internal/control/recovery"
 	"granary/internal/piece"
 	"granary/internal/rpc"
-	"granary/internal/shardio"
 )
 
 // Restore rebuilds one control node's folder from the hosts. The pieces that were
@@ -86,24 +81,12 @@ func (r Restore) amend(db *pebble.DB, b storage.Backup, hosts []storage.Node, fl
 	return err
 }
 
-// Apply runs a command on a catalog that no node is serving yet.
-func Apply[R any](db *pebble.DB, cmd catalog.Command[R]) (out R, _ error) {
-	entry := catalog.Entry{Request: catalog.NewRequest(cmd), After: catalog.NewView(db).Meta().LastCommand, Time: clock.Now().UTC()}
-	rand.Read(entry.ID[:])
-	b := db.NewIndexedBatch()
-	defer b.Close()
-	var reply catalog.Reply
-	if err := cmp.Or(catalog.Unmarshal(catalog.Machine{}.Apply(b, 0, catalog.Marshal(entry)), &reply), b.Commit(pebble.NoSync)); err != nil {
-		return out, err
-	}
-	return catalog.Result[R](reply)
-}
-
 // idGap is more commands than a catalog runs in years.
 const idGap = 1 << 36
 
-// floorFor returns a number above every command number and log index that can have been used since the newest backup. It also
-// grows with the clock, to be above an earlier restore, which left no other trace.
+// floorFor returns a number above every command number and log index that can have been used since the newest backup
+// was taken. It also grows with the clock, so that it is above the numbers of an earlier restore, of which there may be
+// no other trace.
 func floorFor(newest index, now time.Time) uint64 {
 	since := func(t time.Time) uint64 { return uint64(max(now.Unix()-t.Unix(), 0)) << 20 }
 	return max(newest.LastCommand+idGap+since(newest.Time), since(time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)))
@@ -161,38 +144,4 @@ func (r Restore) pick(s *claims) (x index) {
 		}
 	}
 	return x
-}
-
-// reader reads shards from the hosts with no control node.
-func (s *claims) reader(hosts []storage.Node) *shardio.Fleet {
-	var members []remote.Member
-	for _, n := range hosts {
-		members = append(members, remote.Member{Node: n, Up: s.asked[n.Name]})
-	}
-	roster := remote.NewRoster(members, storage.Shards)
-	return shardio.NewWithRoster(s.store.RPC, func() *remote.Roster { return roster })
-}
-
-var errUnread = errors.New("the backup cannot be read")
-
-// rows streams a backup's rows, and calls progress as each part has been read. The caller must call stop.
-func (s *claims) rows(ctx context.Context, hosts segmentReader, x index, progress func(part int)) (_ consensus.Rows, stop func()) {
-	state, w := io.Pipe()
-	var download sync.WaitGroup
-	download.Go(func() {
-		defer w.Close()
-		buf := make([]byte, min(x.Bytes, segmentSize))
-		for i := range x.Segments {
-			data, err := s.read(ctx, hosts, x, i, buf)
-			if err != nil {
-				w.CloseWithError(fmt.Errorf("%w: part %d: %w", errUnread, i+1, err))
-				return
-			}
-			progress(i + 1)
-			if _, err := w.Write(data); err != nil {
-				return
-			}
-		}
-	})
-	return consensus.ReadState(state), func() { state.Close(); download.Wait() }
 }

@@ -4,8 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"crypto/rand"
-	"crypto/sha256"
 	"fmt"
 	"io"
 	"log/slog"
@@ -25,7 +23,6 @@ import (
 	"granary/internal/clock"
 	"granary/internal/control/consensus"
 	"granary/internal/control/recovery"
-	"granary/internal/format/bundle"
 	"granary/internal/piece"
 	"granary/internal/rpc"
 	"granary/internal/shardio"
@@ -55,16 +52,17 @@ type Config struct {
 	GCGrace time.Duration
 }
 
-// Writer takes backups on the leader.
+// Writer takes backups on the leader, keeps their shards whole, and deletes them when they have expired. It is safe for
+// concurrent use.
 type Writer struct {
 	cfg    Config
 	fleet  *shardio.Fleet
 	store  piece.Client
-	taking sync.Mutex
+	taking sync.Mutex // lets one backup be taken, or the list of backups be settled, at a time
 
 	writing atomic.Bool // a backup's shards are being placed
 	report  atomic.Pointer[Report]
-	mending sync.Mutex
+	mending sync.Mutex       // lets one mending run at a time, and guards indexes
 	indexes map[uint64]index // of the kept backups, as of the last mending
 }
 
@@ -116,39 +114,6 @@ func (w *Writer) Lead(ctx context.Context) {
 	w.takeOnSchedule(ctx)
 }
 
-// takeOnSchedule takes a backup in each period until ctx ends. It takes none if the grace is only minutes, as they
-// would expire as soon as they were taken.
-func (w *Writer) takeOnSchedule(ctx context.Context) {
-	period := min(usualPeriod, w.cfg.GCGrace/4)
-	if period < time.Minute {
-		return
-	}
-	first, failures := clock.Now().Add(min(period, retryAfter)), 0
-	for {
-		state, err := remote.Read(ctx, w.cfg.Cluster, storage.GetBackups{})
-		due := first
-		if n := len(state.Kept); n > 0 {
-			lastBackup.Set(float64(state.Kept[n-1].Time.Unix()))
-			due = state.Kept[n-1].Time.Add(period)
-		}
-		wait := min(due.Sub(clock.Now()), period)
-		if err == nil && (wait <= 0 || state.Restored || due.Sub(clock.Now()) > 2*period) { // a due time that far ahead means that the clock has gone back
-			_, err = w.Take(ctx)
-			wait = 0
-		}
-		if err != nil && ctx.Err() == nil {
-			slog.Error("catalog backup failed", "err", err)
-			failures++
-			wait = clock.Doubling(5*time.Second, min(period, retryAfter))(failures)
-		} else {
-			failures = 0
-		}
-		if clock.Sleep(ctx, wait) != nil {
-			return
-		}
-	}
-}
-
 // Take writes a backup that has everything committed before the call.
 func (w *Writer) Take(ctx context.Context) (storage.Backup, error) {
 	w.taking.Lock()
@@ -198,54 +163,6 @@ func (w *Writer) take(ctx context.Context) (storage.Backup, error) {
 	return x.Backup, err
 }
 
-// segments places what is written to it, and notes each segment in the index.
-type segments struct {
-	ctx context.Context
-	w   *Writer
-	x   *index
-}
-
-func (s *segments) Write(p []byte) (n int, err error) {
-	for n < len(p) {
-		part := p[n:min(n+segmentSize, len(p))]
-		if err := s.place(part); err != nil {
-			return n, err
-		}
-		n += len(part)
-	}
-	return n, nil
-}
-
-func (s *segments) place(data []byte) error {
-	g := storage.Generation{Ref: bundle.Ref{Gen: Reserved | s.x.ID, BodyLen: uint32(len(data))}, Shards: make(storage.Pieces, storage.Shards)}
-	rand.Read(g.Key[:])
-	s.x.Sums = append(s.x.Sums, sha256.Sum256(data))
-	attempt := segmentAttempt(len(s.x.Segments))
-	err := persist(s.ctx, func() error {
-		if err := s.w.cfg.Cluster.Refresh(s.ctx); err != nil {
-			return err
-		}
-		var open []int
-		for i, p := range g.Shards {
-			if p.Node == 0 {
-				open = append(open, i)
-			}
-		}
-		placed, err := s.w.fleet.Place(s.ctx, g, attempt, data, open)
-		for _, r := range placed.Receipts {
-			host, _ := s.w.cfg.Cluster.Roster().Member(r.Node)
-			if _, known := s.w.Report().drain(r.Node); known { // the report has it as draining, so the report is out of date
-				s.w.report.Store(nil)
-			}
-			g.Shards[r.Index] = storage.Piece{Node: r.Node, Attempt: attempt, NodeStarts: host.Starts}
-		}
-		return err
-	})
-	s.x.Segments = append(s.x.Segments, g)
-	s.x.Bytes += int64(len(data))
-	return err
-}
-
 // hosts lists all hosts, and those that answer.
 func (w *Writer) hosts() (all, up []storage.Node) {
 	for _, m := range w.cfg.Cluster.Roster().WithRole(storage.Host) {
@@ -272,38 +189,4 @@ func (w *Writer) putIndex(ctx context.Context, host storage.Node, id uint64, sea
 			func(w io.Writer) error { _, err := w.Write(sealed); return err }, func(int64) {})
 		return err
 	})
-}
-
-// prune deletes condemned backups from the hosts. A host that misses this is pruned after the next backup.
-func (w *Writer) prune(ctx context.Context) {
-	_, up := w.hosts()
-	onEach(ctx, up, func(ctx context.Context, host storage.Node) error {
-		pieces, _ := list(ctx, w.store, host)
-		var names []piece.Name
-		if err := w.read(func(v *catalog.View) error {
-			mayPrune := prunable(v)
-			for _, p := range pieces {
-				if p.Name.Gen&^Reserved > host.Unexplained && mayPrune(p.Name) {
-					names = append(names, p.Name)
-				}
-			}
-			return nil
-		}); err != nil {
-			return err
-		}
-		return w.store.Delete(ctx, host.Peer(), names)
-	})
-}
-
-// prunable returns a test for pieces that may be deleted. It asks the catalog once for each backup.
-func prunable(v *catalog.View) func(piece.Name) bool {
-	answers := map[uint64]bool{}
-	return func(name piece.Name) bool {
-		answer, known := answers[name.Gen]
-		if !known {
-			answer = storage.MayPruneBackup(v, name.Gen&^Reserved)
-			answers[name.Gen] = answer
-		}
-		return answer
-	}
 }

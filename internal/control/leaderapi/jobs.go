@@ -45,12 +45,19 @@ type Ticket struct {
 type Job struct {
 	Ticket
 	Generation storage.Generation
-	Write      []uint8            // shards to code and place
-	Hold       bool               // put the shards in Write on three stagers, and on hosts only if that fails
-	Move       []uint8            // shards to copy, from a stager if one holds them: to other hosts, or in a Copy job to this stager
-	Check      []storage.Location // pieces to read in full
-	Rebuild    bool               // also put the bundle together, and compare the shards in Check with it
-	Spot       bool               // read only the last block of each, and report only the Bad
+	// Write lists the shards to code and place.
+	Write []uint8
+	// Hold puts the shards in Write on three stagers, and on hosts only if that fails.
+	Hold bool
+	// Move lists the shards to copy as they are, from a stager if one holds them and otherwise from their hosts.
+	// They go to other hosts, or in a Copy job to the stager that runs the job.
+	Move []uint8
+	// Check lists the pieces to read in full.
+	Check []storage.Location
+	// Rebuild also puts the bundle together, and compares the shards in Check with it.
+	Rebuild bool
+	// Spot reads only the last block of each piece in Check, and reports only the Bad ones.
+	Spot bool
 
 	Compaction *storage.Compaction `cbor:",omitzero"`
 }

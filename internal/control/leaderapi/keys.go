@@ -7,7 +7,7 @@ import (
 
 // Keys says what is left to do about key files.
 type Keys struct {
-	// Shared names the stagers and gateways that hold the cluster's key, and so may do everything.
+	// Shared names the stagers and gateways that have the cluster's key, and so may do everything.
 	Shared []string `json:"hold_cluster_key,omitempty"`
 	// OldHosts names the hosts that run the first release, which takes only the cluster's key.
 	OldHosts []string `json:"old_hosts,omitempty"`

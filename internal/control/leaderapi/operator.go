@@ -1,5 +1,5 @@
-// Package leaderapi is the routes and messages of the leader's upkeep: jobs for stagers, reports from
-// readers, and answers for operators. Package upkeep serves them.
+// Package leaderapi is the routes and messages by which other nodes talk to the leader's background work: jobs for
+// stagers, reports from readers, and answers for operators. Package upkeep serves them.
 package leaderapi
 
 import (
@@ -50,7 +50,7 @@ type Status struct {
 	Repair           RepairStatus `json:"repair"`
 	LastCleanup      time.Time    `json:"last_cleanup,omitzero"`
 	LastBackup       time.Time    `json:"last_backup,omitzero"`
-	// UnauditedAgeSeconds is the longest that a bundle may have gone without an audit. It is zero before version 2.
+	// UnauditedAgeSeconds is the longest that a bundle may have gone without an audit.
 	UnauditedAgeSeconds float64 `json:"unaudited_age_seconds,omitzero"`
 	// Backups lists the kept backups that this leader has looked for, oldest first.
 	Backups []BackupHealth `json:"backups,omitempty"`
@@ -59,7 +59,7 @@ type Status struct {
 	// SickHolders counts the sick hosts whose shards are among those that ShardsLeft counts.
 	SickHolders int  `json:"sick_holders,omitzero"`
 	Keys        Keys `json:"keys"`
-	// Warnings say, in sentences, what holds placement or repair back.
+	// Warnings say, in sentences, what puts data at risk, or keeps placement or repair from going on.
 	Warnings []string     `json:"warnings"`
 	Nodes    []NodeStatus `json:"nodes"`
 }
@@ -153,7 +153,7 @@ type NodeStatus struct {
 	Domain   string       `json:"domain,omitempty"`
 	State    NodeState    `json:"state"`
 	Draining bool         `json:"draining"`
-	// PiecesLeft is how many pieces a draining node still holds, or -1 until they
+	// PiecesLeft is how many pieces a draining node still has, or -1 until they
 	// have been counted. At zero it can be removed.
 	PiecesLeft int64 `json:"pieces_left"`
 	// PiecesStuck is how many of those cannot move: their bundle cannot be read, or no host may take them.
@@ -177,7 +177,7 @@ type BundleInfo struct {
 	Stagers    []string `json:"stagers"`
 	Hosts      []string `json:"hosts"`
 	Held       []string `json:"held_on,omitempty"`      // a stager's name for each missing shard that it holds
-	Reach      *Reach   `json:"within_reach,omitempty"` // nil if the leader runs the first release
+	Reach      *Reach   `json:"within_reach,omitempty"` // nil if the leader's release does not report it
 }
 
 // Reach counts the pieces of a bundle that could be read now.
@@ -212,7 +212,7 @@ type GCReport struct {
 
 // FsckRequest asks for a check of every committed file.
 type FsckRequest struct {
-	// Deep reads every piece and rebuilds every bundle. Otherwise nodes only list what they hold.
+	// Deep reads every piece and rebuilds every bundle. Otherwise nodes only list what they have.
 	Deep bool
 }
 
@@ -222,7 +222,7 @@ type FsckReport struct {
 	Bundles   int64 `json:"bundles"`
 	BadPieces int64 `json:"bad_pieces"` // newly found absent or corrupt
 	AtRisk    int64 `json:"at_risk"`    // files that can be rebuilt, but are short of pieces
-	Lost      int64 `json:"lost"`       // files that cannot be rebuilt; the check passes if there are none
+	Lost      int64 `json:"lost"`       // files that cannot be rebuilt; the check succeeds if there are none
 	// Problems names up to 1,000 of those files, the worst first.
 	Problems  []FileProblem `json:"problems"`
 	Unreached []string      `json:"unreached"`

@@ -18,7 +18,7 @@ const (
 
 // Freeable is what deleting each repository, or all of an owner's, would free, in stored bytes before erasure coding.
 type Freeable struct {
-	Counted time.Time // when the figures held, or zero if the first count is still under way
+	Counted time.Time // when the figures were last known to be right, or zero if the first count is still under way
 	Repos   map[catalog.RepoID]int64
 	Owners  map[catalog.UserID]int64
 }

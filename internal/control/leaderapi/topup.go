@@ -5,8 +5,7 @@ import (
 	"granary/internal/rpc"
 )
 
-// TopUpMethod has the missing shards of some generations rebuilt ahead of other repairs. It is safe to
-// repeat. A leader of the first release answers with status 404.
+// TopUpMethod has the missing shards of some generations rebuilt ahead of other repairs. It is safe to repeat.
 const TopUpMethod rpc.Method[TopUp, ToppedUp] = "/v2/keeper/top-up"
 
 // MaxTopUp is the most generations that one TopUp may name.
@@ -16,7 +15,7 @@ const MaxTopUp = 4096
 type TopUp struct {
 	User catalog.UserID
 	Gens []uint64
-	// Wait holds the answer until none is pending or one is stuck, for a second at most.
+	// Wait delays the answer until none is pending or one is stuck, for a second at most.
 	Wait bool
 }
 

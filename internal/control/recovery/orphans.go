@@ -90,8 +90,8 @@ func (o *Orphans) on(id catalog.NodeID) *search {
 	return o.nodes[id]
 }
 
-// whole reports whether all of g's shards are within reach, and have been seen since the last gap. The caller
-// has locked o.mu.
+// whole reports whether all of g's shards are within reach, on nodes that have had an inventory since the last gap.
+// Only then is an orphan of g certain to be of no use. The caller has locked o.mu.
 func (o *Orphans) whole(v *catalog.View, p *fleet.Picture, g *storage.Generation) bool {
 	return fleet.Count(g, func(piece storage.Piece) bool {
 		return p.Reaches(piece) && storage.NodeByID(v, piece.Node).Counts(piece) && (o.on(piece.Node).compared || storage.IsSearched(v, piece.Node))

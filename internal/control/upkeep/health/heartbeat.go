@@ -14,7 +14,8 @@ import (
 // moved reports whether the picture has an old address for the node. A roster with that address would make the
 // node think that another process has its name.
 func (m *Monitor) moved(id catalog.NodeID) (moved bool) {
-	_ = m.tenure.Read(func(v *catalog.View) { moved = storage.NodeByID(v, id).URL != m.Picture().Node(id).URL }) // after an error, the next picture mends it
+	// An error can be ignored, because the picture is refreshed at the next tick anyway.
+	_ = m.tenure.Read(func(v *catalog.View) { moved = storage.NodeByID(v, id).URL != m.Picture().Node(id).URL })
 	return moved
 }
 

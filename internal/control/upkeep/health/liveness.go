@@ -90,18 +90,21 @@ func (l *Liveness) sync(records []storage.Node, now time.Time) {
 // Observe takes the outcome of a probe. starts is what the node's Starts was when the probe began.
 func (l *Liveness) Observe(id catalog.NodeID, h rpc.Health, err error, starts uint32, began, now time.Time) {
 	n := l.nodes[id]
-	if n == nil || began.Before(n.heard) && n.probed {
+	if n == nil || began.Before(n.heard) && n.probed { // a later probe has been answered already
 		return
 	}
 	n.probed, n.took = true, now.Sub(began)
 	n.probeAt = now.Add(l.probeEvery(n))
 	if err == nil {
-		n.owesInventory, n.inherited = n.owesInventory || !n.up(), false
-		n.answer, n.probedStarts, n.heard, n.failures, n.err = h, starts, began, 0, ""
+		n.owesInventory = n.owesInventory || !n.up()
+		n.answer, n.probedStarts = h, starts
+		n.heard, n.inherited = began, false
+		n.failures, n.err = 0, ""
 		return
 	}
 	n.err = err.Error()
 	n.failures++
+	// A timeout or a refusal needs no second opinion. Any other failure is tried again at once.
 	if n.took >= n.patience() || errors.Is(err, syscall.ECONNREFUSED) {
 		n.failures = max(n.failures, probeTries)
 	}
@@ -145,7 +148,8 @@ func (l *Liveness) Changes(now time.Time) (booted map[catalog.NodeID]uint64, los
 		if shunned && now.Sub(n.unlistedSince) > 5*delay {
 			shunned, n.unlistedSince = false, time.Time{}
 		}
-		silent := !n.up() && !l.unseen(n) && now.Sub(l.synced) <= fleet.HubPatience && min(now.Sub(n.heard), now.Sub(n.excused)) > delay
+		stalled := now.Sub(l.synced) > fleet.HubPatience // then the silence may be this process's own
+		silent := !n.up() && !l.unseen(n) && !stalled && min(now.Sub(n.heard), now.Sub(n.excused)) > delay
 		switch {
 		case silent || shunned:
 			if !n.Lost && !(l.cutOff && n.Role == storage.Host) {

@@ -111,7 +111,8 @@ func (r *Rig) Restart(id catalog.NodeID) storage.Node {
 func (r *Rig) Intercept(t *testing.T, id catalog.NodeID, handle func(http.ResponseWriter, *http.Request) bool) {
 	n := r.Picture().Node(id).Node
 	n.BootID, n.URL = 0, r.Control.Serve(t, n.Name, http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-		if mux := http.NewServeMux(); !handle(w, req) {
+		if !handle(w, req) {
+			mux := http.NewServeMux()
 			r.Stores[id].Register(mux)
 			mux.ServeHTTP(w, req)
 		}
@@ -157,11 +158,11 @@ func (r *Rig) AdvanceTrials(to storage.TrialStage) {
 
 // Starts returns each node's count of starts.
 func (r *Rig) Starts() map[catalog.NodeID]uint32 {
-	lives := map[catalog.NodeID]uint32{}
+	starts := map[catalog.NodeID]uint32{}
 	for _, n := range r.Picture().Nodes {
-		lives[n.ID] = n.Starts
+		starts[n.ID] = n.Starts
 	}
-	return lives
+	return starts
 }
 
 // RunStager stands for a stager that takes checks, and finds each piece good or bad. Calling read stops it, and returns

@@ -41,12 +41,12 @@ const (
 
 // evidence sorts the pieces in a folder by what they say about it.
 type evidence struct {
-	own       int              // listed on this node before it started
-	replaced  int              // of a stored bundle, and listed nowhere
-	elsewhere []disks.Sighting // listed on other nodes only
-	alien     int              // of a size or a number that this cluster never gave out
-	orphans   int              // of no stored bundle: deleted here, or from another cluster
-	whole     bool             // the counts cover the whole folder
+	own         int              // listed on this node before it started
+	replaced    int              // of a stored bundle, and listed nowhere
+	elsewhere   []disks.Sighting // listed on other nodes only
+	alien       int              // of a size or a number that this cluster never gave out
+	unexplained int              // of no stored bundle: deleted here, or from another cluster
+	whole       bool             // the counts cover the whole folder
 
 	readable []storage.Location // a few own, replaced or elsewhere pieces, to be read as proof
 }
@@ -57,14 +57,14 @@ func (e *evidence) add(v *catalog.View, n storage.Node, have piece.Info) {
 	at := seen.At
 	switch record, listed := storage.PieceAt(v, at); {
 	case at.Gen >= piece.Reserved && at.Gen-piece.Reserved <= v.Meta().LastID:
-		return
+		return // no evidence: it belongs to a backup
 	case max(at.Gen, at.Attempt) > v.Meta().LastID, !seen.Stored && at.Attempt <= v.Meta().EarlierIDs:
 		e.alien++
 		return
 	case listed && (!seen.Fits || record.NodeStarts == n.Starts), !listed && !storage.IsCondemned(v, at):
 		return // no evidence: it is damaged, or was written after the node started
 	case !seen.Stored:
-		e.orphans++
+		e.unexplained++
 		return
 	case !seen.Fits:
 		e.alien++
@@ -116,7 +116,7 @@ func (j *folderJudge) judge(ctx context.Context, n storage.Node) (why string, er
 			misplaced[j.health.Picture().Node(d.Twins[0].Node).Name]++
 		}
 	}
-	if ours == e.own && against+e.orphans == 0 { // nothing in it would be deleted
+	if ours == e.own && against+e.unexplained == 0 { // nothing in it would be deleted
 		return "", nil
 	}
 	switch genuine := e.own >= convincing || j.anyGenuine(ctx, n, e.readable); {
@@ -125,7 +125,7 @@ func (j *folderJudge) judge(ctx context.Context, n storage.Node) (why string, er
 	case genuine && len(misplaced) > 0:
 		owner := slices.MaxFunc(slices.Sorted(maps.Keys(misplaced)), func(a, b string) int { return misplaced[a] - misplaced[b] })
 		return "its pieces are listed on " + owner, nil
-	case ours == e.own && against == 0 && e.whole: // only the orphans are in question
+	case ours == e.own && against == 0 && e.whole: // only the unexplained pieces are in question
 		return "", j.keepUnexplained(ctx, n)
 	}
 	return "its pieces are not this cluster's, or all were deleted from it", ctx.Err()

@@ -47,7 +47,7 @@ func NewFsck(x *Inventory, a *Auditor, backups Backups, rescuer Rescuer) *Fsck {
 
 // checkup is what one fsck has learnt, beyond what the catalog says.
 type checkup struct {
-	unreached map[catalog.NodeID]bool
+	unreached map[catalog.NodeID]bool   // nodes that did not answer
 	silent    map[storage.Location]bool // pieces that a deep check could not read
 	broken    map[uint64]bool           // generations whose shards do not make the bundle
 }

@@ -100,7 +100,8 @@ type straySweep struct {
 	deleted, spared int
 }
 
-// add deletes the condemned pieces that can be of no use, and keeps the others for finish.
+// add deletes those of the unlisted pieces that are condemned and can be of no use. It spares those that may be needed,
+// and leaves the rest for finish to decide.
 func (s *straySweep) add(ctx context.Context, unlisted []piece.Info) error {
 	if len(unlisted) == 0 {
 		return nil
@@ -128,7 +129,7 @@ func (s *straySweep) add(ctx context.Context, unlisted []piece.Info) error {
 	return s.delete(ctx, useless)
 }
 
-// finish deletes the pieces whose bundles are shown to do without them. Any that it has no time for are spared.
+// finish deletes each doubtful piece whose bundle is shown to do without it. Any that it has no time for are spared.
 func (s *straySweep) finish(ctx context.Context) error {
 	asking, cancel := context.WithTimeout(ctx, disks.CallTime)
 	defer cancel()

@@ -1,0 +1,67 @@
+package backup
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
+	"granary/internal/clock"
+)
+
+// takeOnSchedule takes a backup in each period until ctx ends. It takes none if the grace is only minutes, as they
+// would expire as soon as they were taken.
+func (w *Writer) takeOnSchedule(ctx context.Context) {
+	period := min(usualPeriod, w.cfg.GCGrace/4)
+	if period < time.Minute {
+		return
+	}
+	first, failures := clock.Now().Add(min(period, retryAfter)), 0
+	for {
+		state, err := remote.Read(ctx, w.cfg.Cluster, storage.GetBackups{})
+		due := first
+		if n := len(state.Kept); n > 0 {
+			lastBackup.Set(float64(state.Kept[n-1].Time.Unix()))
+			due = state.Kept[n-1].Time.Add(period)
+		}
+		wait := min(due.Sub(clock.Now()), period)
+		if err == nil && (wait <= 0 || state.Restored || due.Sub(clock.Now()) > 2*period) { // a due time that far ahead means that the clock has gone back
+			_, err = w.Take(ctx)
+			wait = 0
+		}
+		if err != nil && ctx.Err() == nil {
+			slog.Error("catalog backup failed", "err", err)
+			failures++
+			wait = clock.Doubling(5*time.Second, min(period, retryAfter))(failures)
+		} else {
+			failures = 0
+		}
+		if clock.Sleep(ctx, wait) != nil {
+			return
+		}
+	}
+}
+
+// renew takes a backup if a kept one has outlived the grace, so that the old one can be deleted. With a short
+// grace no backups are scheduled, so nothing else would replace it.
+func (w *Writer) renew(ctx context.Context, none struct{}) (struct{}, error) {
+	w.taking.Lock()
+	defer w.taking.Unlock()
+	state, err := w.settle(ctx)
+	var old bool
+	if err == nil {
+		err = w.read(func(v *catalog.View) error {
+			old = slices.ContainsFunc(state.Kept, func(k storage.Backup) bool {
+				return v.Age(k.Time, clock.Now()) >= w.cfg.GCGrace && !storage.IsUnclaimed(v, k.ID)
+			})
+			return nil
+		})
+	}
+	if old {
+		_, err = w.take(ctx)
+	}
+	return none, conflict(err)
+}
