@@ -72,7 +72,7 @@ var plantedBugs = []struct {
 		{"closed = n != 0", "closed = n < 0"}}},
 	{name: "a host sweeps another host's folder", breaks: Survives, edits: []edit{
 		{"if owner != f.owner {", `if owner != f.owner && !strings.HasPrefix(owner.Node, "host") {`},
-		{"case !seen.fits:\n\t\t\t\tuseless", "case true:\n\t\t\t\tuseless"}}},
+		{"case !seen.Fits:\n\t\t\t\tuseless", "case true:\n\t\t\t\tuseless"}}},
 	{name: "bytes that flip before they are sealed are stored", breaks: Recovers, edits: []edit{
 		{"if fingerprint(plain) != e.want[index][s] {", "if false {"}}},
 	{name: "an upload condemns the generation that a backup names", breaks: KeepsUsed, restore: true, edits: []edit{

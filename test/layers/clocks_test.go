@@ -22,11 +22,11 @@ var wallClock = regexp.MustCompile(strings.Join([]string{
 
 // ownClock names the files that may do so.
 var ownClock = []string{
-	"internal/client/hubclient/hub.go",       // renews a token by this machine's clock, as the stock client does
-	"internal/client/pull/folder/local.go",   // the stock client compares it with a file's time on this machine
-	"internal/control/consensus/fulldisk.go", // paces a log line
-	"internal/control/upkeep/freeable.go",    // other nodes only show the time
-	"internal/gateway/memory/memory.go",      // a deadline within the process
+	"internal/client/hubclient/hub.go",            // renews a token by this machine's clock, as the stock client does
+	"internal/client/pull/folder/local.go",        // the stock client compares it with a file's time on this machine
+	"internal/control/consensus/fulldisk.go",      // paces a log line
+	"internal/control/upkeep/cleanup/freeable.go", // other nodes only show the time
+	"internal/gateway/memory/memory.go",           // a deadline within the process
 }
 
 func TestNodesCompareTimesOnlyByTheClustersClock(t *testing.T) {
