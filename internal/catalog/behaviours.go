@@ -59,6 +59,8 @@ const (
 
 // What version 3 changes.
 const (
+	// HostTrials records a trial for each host that loses a shard, so that every leader avoids that host until it has passed.
+	HostTrials = V3
 	// TestPiecesAreSpared keeps the test pieces of a host's trial from being condemned.
 	TestPiecesAreSpared = V3
 	// UnclaimedBackupsStay keeps the backups of lost commands until the operator gives them up.

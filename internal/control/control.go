@@ -5,7 +5,6 @@ package control
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -17,10 +16,9 @@ import (
 	"granary/internal/catalog"
 	_ "granary/internal/catalog/complete" // the machine needs every operation
 	"granary/internal/catalog/remote"
-	"granary/internal/catalog/storage"
-	"granary/internal/clock"
 	"granary/internal/control/backup"
 	"granary/internal/control/consensus"
+	"granary/internal/control/recovery"
 	"granary/internal/control/upkeep"
 	"granary/internal/rpc"
 )
@@ -51,7 +49,7 @@ type Node struct {
 // Open opens the node's folder.
 func Open(cfg Config) (*Node, error) {
 	feed := &catalog.Feed{}
-	cfg.Raft.Machine, cfg.Raft.AfterRollCall = catalog.Machine{Feed: feed}, leaveGap
+	cfg.Raft.Machine, cfg.Raft.AfterRollCall = catalog.Machine{Feed: feed}, recovery.LeaveGap
 	raft, err := consensus.Open(cfg.Raft)
 	if err != nil {
 		return nil, err
@@ -63,19 +61,6 @@ func Open(cfg Config) (*Node, error) {
 	n.upkeep = upkeep.New(upkeep.Config{Name: cfg.Raft.Self, Cluster: client,
 		View: n.view, Applied: raft.Applied, Feed: feed, Backups: n.backups, Rotating: cfg.Rotating, Clocks: raft.Clocks, Settings: cfg.Upkeep})
 	return n, nil
-}
-
-// leaveGap returns the log entries with which a leader starts after an election among all control
-// nodes. They skip the numbers that lost commands may have issued: see storage.Gap.
-func leaveGap(era uint64, lossy bool, state pebble.Reader) (entries [][]byte) {
-	gap := storage.LeaveGap{Era: era, Lossy: lossy}
-	for _, command := range gap.Commands(catalog.NewView(state)) {
-		const neverStale = 1 << 62
-		e := catalog.Entry{Request: catalog.NewRequest(command), After: neverStale, Time: clock.Now().UTC()}
-		rand.Read(e.ID[:])
-		entries = append(entries, catalog.Marshal(e))
-	}
-	return entries
 }
 
 // Routes serves the other nodes and the operator's commands.

@@ -3,12 +3,9 @@ package backup
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,13 +13,12 @@ import (
 	"granary/internal/catalog"
 	_ "granary/internal/catalog/complete" // the machine needs every operation
 	"granary/internal/catalog/files"
-	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/control/consensus"
+	"granary/internal/control/recovery"
 	"granary/internal/piece"
 	"granary/internal/rpc"
-	"granary/internal/shardio"
 )
 
 // Restore rebuilds one control node's folder from the hosts. The pieces that were
@@ -31,7 +27,7 @@ type Restore struct {
 	Dir    string
 	Secret rpc.Secret // opens the hosts
 	Keys   Keys
-	// Hosts needs one that holds a backup. They are added to the catalog, or moved to these addresses.
+	// Hosts needs one that has a backup. They are added to the catalog, or moved to these addresses.
 	Hosts    []rpc.Peer
 	ID       uint64 // of the backup; 0 for the newest, if all are of one history
 	Progress func(format string, args ...any)
@@ -41,7 +37,7 @@ type Restore struct {
 func (r Restore) Run(ctx context.Context) (storage.Backup, error) {
 	client := rpc.NewClient(r.Secret, "restore")
 	defer client.Close()
-	s := newSurvey(piece.Client{RPC: client}, r.Keys)
+	s := newClaims(piece.Client{RPC: client}, r.Keys)
 	hosts := r.findHosts(ctx, s)
 	x, err := r.choose(s)
 	if err != nil {
@@ -54,7 +50,7 @@ func (r Restore) Run(ctx context.Context) (storage.Backup, error) {
 	floor := floorFor(s.newest()[x.EarlierIDs], clock.Now())
 	err = consensus.Restore(r.Dir, catalog.Machine{}, state, floor, func(db *pebble.DB) error {
 		if r.ID == 0 {
-			if err := checkOneHistory(catalog.NewView(db), x.Backup, s.backups()); err != nil {
+			if err := recovery.CheckOneHistory(catalog.NewView(db), x.Backup, s.backups()); err != nil {
 				return err
 			}
 		}
@@ -66,7 +62,7 @@ func (r Restore) Run(ctx context.Context) (storage.Backup, error) {
 	return x.Backup, err
 }
 
-// amend brings the restored catalog up to this release's version, marks it as having lost commands, and adds the
+// amend brings the restored catalog up to this release's version, records that it has lost commands, and adds the
 // newest list of hosts.
 func (r Restore) amend(db *pebble.DB, b storage.Backup, hosts []storage.Node, floor uint64) error {
 	if _, err := Apply(db, catalog.RaiseVersion{To: catalog.Latest}); err != nil {
@@ -86,32 +82,20 @@ func (r Restore) amend(db *pebble.DB, b storage.Backup, hosts []storage.Node, fl
 	return err
 }
 
-// Apply runs a command on a catalog that no node is serving yet.
-func Apply[R any](db *pebble.DB, cmd catalog.Command[R]) (out R, _ error) {
-	entry := catalog.Entry{Request: catalog.NewRequest(cmd), After: catalog.NewView(db).Meta().LastCommand, Time: clock.Now().UTC()}
-	rand.Read(entry.ID[:])
-	b := db.NewIndexedBatch()
-	defer b.Close()
-	var reply catalog.Reply
-	if err := cmp.Or(catalog.Unmarshal(catalog.Machine{}.Apply(b, 0, catalog.Marshal(entry)), &reply), b.Commit(pebble.NoSync)); err != nil {
-		return out, err
-	}
-	return catalog.Result[R](reply)
-}
-
 // idGap is more commands than a catalog runs in years.
 const idGap = 1 << 36
 
-// floorFor returns a number above every command number and log index that can have been used since the newest backup. It also
-// grows with the clock, to be above an earlier restore, which left no other trace.
+// floorFor returns a number above every command number and log index that can have been used since the newest backup
+// was taken. It also grows with the clock, so that it is above the numbers of an earlier restore, of which there may be
+// no other trace.
 func floorFor(newest index, now time.Time) uint64 {
 	since := func(t time.Time) uint64 { return uint64(max(now.Unix()-t.Unix(), 0)) << 20 }
 	return max(newest.LastCommand+idGap+since(newest.Time), since(time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)))
 }
 
 // findHosts asks the given hosts for their backups, and then all the hosts that the chosen catalog's newest backup names. It
-// returns all those hosts, with ids that hold only for this restore.
-func (r Restore) findHosts(ctx context.Context, s *survey) (hosts []storage.Node) {
+// returns all those hosts, with ids that are valid only for this restore.
+func (r Restore) findHosts(ctx context.Context, s *claims) (hosts []storage.Node) {
 	var named []storage.Node
 	for _, p := range r.Hosts {
 		named = append(named, storage.Node{Name: p.Name, URL: p.URL})
@@ -135,7 +119,7 @@ func (r Restore) findHosts(ctx context.Context, s *survey) (hosts []storage.Node
 	}
 }
 
-func (r Restore) choose(s *survey) (x index, _ error) {
+func (r Restore) choose(s *claims) (x index, _ error) {
 	ids := s.ids()
 	if len(ids) == 0 {
 		return x, errors.Join(errors.New("found no backup on those hosts; name more of them, and check the key"), s.lastErr)
@@ -151,7 +135,7 @@ func (r Restore) choose(s *survey) (x index, _ error) {
 
 // pick returns the backup that was asked for if it has been found, and else the newest. Only their times can
 // order the backups of different catalogs.
-func (r Restore) pick(s *survey) (x index) {
+func (r Restore) pick(s *claims) (x index) {
 	if asked, ok := s.indexes[r.ID]; ok {
 		return asked
 	}
@@ -161,38 +145,4 @@ func (r Restore) pick(s *survey) (x index) {
 		}
 	}
 	return x
-}
-
-// reader reads shards from the hosts with no control node.
-func (s *survey) reader(hosts []storage.Node) *shardio.Fleet {
-	var members []remote.Member
-	for _, n := range hosts {
-		members = append(members, remote.Member{Node: n, Up: s.asked[n.Name]})
-	}
-	roster := remote.NewRoster(members, storage.Shards)
-	return shardio.NewWithRoster(s.store.RPC, func() *remote.Roster { return roster })
-}
-
-var errUnread = errors.New("the backup cannot be read")
-
-// rows streams a backup's rows, and calls progress as each part has been read. The caller must call stop.
-func (s *survey) rows(ctx context.Context, hosts segmentReader, x index, progress func(part int)) (_ consensus.Rows, stop func()) {
-	state, w := io.Pipe()
-	var download sync.WaitGroup
-	download.Go(func() {
-		defer w.Close()
-		buf := make([]byte, min(x.Bytes, segmentSize))
-		for i := range x.Segments {
-			data, err := s.read(ctx, hosts, x, i, buf)
-			if err != nil {
-				w.CloseWithError(fmt.Errorf("%w: part %d: %w", errUnread, i+1, err))
-				return
-			}
-			progress(i + 1)
-			if _, err := w.Write(data); err != nil {
-				return
-			}
-		}
-	})
-	return consensus.ReadState(state), func() { state.Close(); download.Wait() }
 }
