@@ -26,16 +26,16 @@ type lossy struct {
 	t        *testing.T
 	url      string
 	gateways []string
+	between  func(*lossy) // runs after the first loss
 
-	mu      sync.Mutex
-	server  *http.Server
-	lose    int    // how many answers are still to be lost
-	between func() // runs after the first loss
-	sent    int    // how many commits have come
+	mu     sync.Mutex
+	server *http.Server
+	lose   int // how many answers are still to be lost
+	sent   int // how many commits have come
 }
 
-func newLossy(t *testing.T, c *cluster.Cluster, lose int) *lossy {
-	l := &lossy{t: t, gateways: c.Gateways(), lose: lose}
+func newLossy(t *testing.T, c *cluster.Cluster, lose int, between func(*lossy)) *lossy {
+	l := &lossy{t: t, gateways: c.Gateways(), lose: lose, between: between}
 	l.listen("127.0.0.1:0")
 	return l
 }
@@ -48,8 +48,11 @@ func (l *lossy) listen(address string) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.url == "" { // a restart must not write it, since it is read without the lock
+		l.url = "http://" + listener.Addr().String()
+	}
 	server := &http.Server{Handler: l}
-	l.url, l.server = "http://"+listener.Addr().String(), server
+	l.server = server
 	go server.Serve(listener)
 	l.t.Cleanup(func() { server.Close() })
 }
@@ -79,7 +82,7 @@ func (l *lossy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	gateway.ServeHTTP(httptest.NewRecorder(), r)
 	if first {
-		l.between()
+		l.between(l)
 	}
 	panic(http.ErrAbortHandler)
 }
@@ -127,8 +130,7 @@ func TestARepeatedCommitDoesNotUndoAColleagues(t *testing.T) {
 		for i := range s.files {
 			err = errors.Join(err, os.WriteFile(filepath.Join(dir, fmt.Sprint(i, ".txt")), []byte("text"), 0o600))
 		}
-		l := newLossy(t, c, s.lose)
-		l.between = func() {
+		l := newLossy(t, c, s.lose, func(l *lossy) {
 			theirs := []hubclient.Added{{Path: "notes.txt", Inline: true, Content: []byte("theirs")}}
 			if _, err := goClient(c).Commit(t.Context(), name, hubclient.Commit{Branch: "main", Summary: "theirs", Add: theirs}); err != nil {
 				t.Error(err)
@@ -136,7 +138,7 @@ func TestARepeatedCommitDoesNotUndoAColleagues(t *testing.T) {
 			if s.meanwhile != nil {
 				s.meanwhile(l)
 			}
-		}
+		})
 		client := c.Client(version)
 		client.Endpoint = l.url
 		out, failure := client.Python(repeatScript, name, dir, s.thread)
