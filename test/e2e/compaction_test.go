@@ -108,7 +108,8 @@ func holders(t *testing.T, c *cluster.Cluster, needles [][]byte) (found []string
 			}
 			if gen, ok := generationOf(d.Name()); n.Role == "host" && ok {
 				gens[gen] = true
-			} else if data, _ := os.ReadFile(path); n.Role != "control" {
+			} else if n.Role != "control" {
+				data, _ := os.ReadFile(path)
 				search(n.Role, data)
 			}
 			return nil

@@ -113,7 +113,8 @@ func TestAFineTuneArrivesAsPatches(t *testing.T) {
 	// Headers and samples come from the hub for every server of a release, so they must stay small.
 	var asked atomic.Int64
 	cached.through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
-		if req, _ := patch.ParseRequest(r.URL.Query()); isPatch(r) {
+		if isPatch(r) {
+			req, _ := patch.ParseRequest(r.URL.Query())
 			asked.Add(int64(req.Len()))
 		}
 		hub.ServeHTTP(w, r)

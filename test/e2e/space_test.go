@@ -102,7 +102,8 @@ func TestRetentionKeepsTheLastPushesAndFreesWhatItsDryRunSaid(t *testing.T) {
 	}
 	must(t, c.Sim("drop-caches"))
 	for i, commit := range commits {
-		if _, err := c.Client(cluster.Current).HF("download", "lab/run", "--revision", commit); i == 0 || i == 2 {
+		_, err := c.Client(cluster.Current).HF("download", "lab/run", "--revision", commit)
+		if i == 0 || i == 2 {
 			refused(t, err, "was removed: the retention rule, which keeps the last 2 pushes, permanently deleted it")
 		} else {
 			must(t, err)

@@ -94,9 +94,9 @@ func (c census) countWithout(gen uint64, ignored map[uint8]bool) (copies, shards
 	var match func(index uint8, tried map[string]bool) bool
 	match = func(index uint8, tried map[string]bool) bool {
 		for _, host := range holders[index] {
-			if other, taken := matched[host]; !tried[host] {
+			if !tried[host] {
 				tried[host] = true
-				if !taken || match(other, tried) {
+				if other, taken := matched[host]; !taken || match(other, tried) {
 					matched[host] = index
 					return true
 				}

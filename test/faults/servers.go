@@ -188,7 +188,8 @@ func (s *server) pull(ctx context.Context, e *Event) error {
 		defer kill()
 		line, _ := bufio.NewReader(stdout).ReadBytes('\n')
 		printed <- line
-		if err := cmd.Wait(); cmd.ProcessState.ExitCode() > 0 && len(line) > 0 {
+		err := cmd.Wait()
+		if cmd.ProcessState.ExitCode() > 0 && len(line) > 0 {
 			s.fleet.found(violated(Recovers, "%s printed its result, and then ended with %v: %.2000s", s.name, err, &stderr))
 		}
 	})
