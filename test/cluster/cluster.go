@@ -49,8 +49,9 @@ type Cluster struct {
 	temp   bool
 	up     *exec.Cmd
 	exited chan struct{}
-	ports  []*int
-	held   up.Reservation // see holdPorts
+
+	ports    []int
+	reserved up.Reservation // keeps other clusters off the ports while this one is stopped
 
 	ownDisks sync.Map // the names of the nodes whose folder is a mount
 }
@@ -115,6 +116,7 @@ func (c *Cluster) Restart() error {
 		if info, err := up.ReadInfo(c.Dir); err == nil {
 			c.Endpoint, c.User, c.Token = info.Endpoint, info.User, info.Token
 			c.notePorts(info)
+			c.copyReservation()
 			return nil
 		}
 		select {
@@ -138,7 +140,7 @@ func (c *Cluster) Stop() error {
 	c.up = nil
 	_ = cmd.Process.Signal(os.Interrupt) // it may have ended already
 	<-c.exited
-	c.holdPorts()
+	c.reserveIfNotCopied()
 	if !cmd.ProcessState.Success() {
 		return fmt.Errorf("granary up: %v", cmd.ProcessState)
 	}
@@ -149,15 +151,15 @@ func (c *Cluster) Stop() error {
 func (c *Cluster) Crash() {
 	_ = c.up.Process.Kill() // it may have ended already
 	<-c.exited
-	c.holdPorts()
+	c.reserveIfNotCopied()
 	c.up = nil
 }
 
 // Close stops the cluster and removes its folder, unless Options named one.
 func (c *Cluster) Close() error {
 	err := c.Stop()
-	c.held.Release()
-	c.held = nil
+	c.reserved.Release()
+	c.reserved = nil
 	for name := range c.ownDisks.Range {
 		err = errors.Join(err, c.leaveOwnDisk(name.(string)))
 	}

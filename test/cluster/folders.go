@@ -23,16 +23,6 @@ func (c *Cluster) SwapFolders(a, b string) error {
 // roomyDisk is the size of a node's own disk while it is not full. A tmpfs takes only what it holds.
 const roomyDisk = "size=64g"
 
-// MayMount reports whether this process may mount file systems, which GiveOwnDisk needs.
-func (c *Cluster) MayMount() bool {
-	dir, err := os.MkdirTemp(c.Dir, "mount-")
-	if err != nil {
-		return false
-	}
-	defer os.Remove(dir)
-	return unix.Mount("granary", dir, "tmpfs", 0, roomyDisk) == nil && unix.Unmount(dir, unix.MNT_DETACH) == nil
-}
-
 // GiveOwnDisk kills the node and moves its folder to a tmpfs of its own, so that FillDisk
 // can fill it. The disk lasts until the folder is wiped, rolled back or swapped, or until Close.
 func (c *Cluster) GiveOwnDisk(name string) error {

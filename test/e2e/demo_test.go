@@ -18,7 +18,7 @@ import (
 func runDemo(t *testing.T, interruptAt string) (printed string, _ error) {
 	temp := t.TempDir()
 	cmd := exec.CommandContext(t.Context(), "make", "-C", "../..", "demo")
-	cmd.Env = append(os.Environ(), "TMPDIR="+temp, "HF_HUB_OFFLINE=1", "HF_HUB_DISABLE_XET=1", "HF_TOKEN=wrong", "HF_ENDPOINT=nonsense", "HF_HUB_CACHE="+temp)
+	cmd.Env = append(os.Environ(), "MAKEFLAGS=", "TMPDIR="+temp, "HF_HUB_OFFLINE=1", "HF_HUB_DISABLE_XET=1", "HF_TOKEN=wrong", "HF_ENDPOINT=nonsense", "HF_HUB_CACHE="+temp)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	out, err := cmd.StdoutPipe()
 	must(t, err)

@@ -106,17 +106,13 @@ func metric(t testing.TB, nodes []cluster.Node, prefix string) (sum float64) {
 	return sum
 }
 
-// needProgram finds a program that Debian packages under its own name. It skips the test if there is none, except in CI.
+// needProgram finds a program that Debian packages under its own name. The test fails if there is none.
 func needProgram(t *testing.T, name string) string {
 	for _, name := range []string{name, "/usr/sbin/" + name} {
 		if path, err := exec.LookPath(name); err == nil {
 			return path
 		}
 	}
-	why := "this test needs a program: apt-get install " + name
-	if os.Getenv("CI") != "" {
-		t.Fatal(why)
-	}
-	t.Skip(why)
+	t.Fatal("this test needs a program: apt-get install " + name)
 	return ""
 }

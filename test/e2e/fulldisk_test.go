@@ -3,7 +3,6 @@ package e2e
 import (
 	"errors"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -15,22 +14,16 @@ import (
 // inOwnMounts reports whether the test may mount file systems. If not, it runs
 // the test again in a process that has mounts of its own, and passes on the result.
 func inOwnMounts(t *testing.T) bool {
-	const marker = "GRANARY_TEST_OWN_MOUNTS"
-	if os.Getenv(marker) != "" {
+	if cluster.HasOwnMounts() {
 		return true
 	}
 	t.Parallel()
 	binary, err := cluster.Binary()
 	must(t, err)
-	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-	cmd.Env = append(os.Environ(), marker+"=1", "GRANARY_BIN="+binary)
-	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWUSER, Unshareflags: syscall.CLONE_NEWNS,
-		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}}, GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}}}
-	out, err := cmd.CombinedOutput()
-	if _, ran := errors.AsType[*exec.ExitError](err); ran {
-		t.Fatalf("%v\n%s", err, out)
-	} else if err != nil {
-		t.Skipf("this machine allows no user namespaces: %v", err)
+	cmd := cluster.RerunWithOwnMounts(t.Context(), "-test.run=^"+t.Name()+"$")
+	cmd.Env = append(cmd.Env, "GRANARY_BIN="+binary)
+	if out, err := cmd.CombinedOutput(); err != nil {
+		t.Fatalf("running the test in a user namespace, where it may mount disks: %v\n%s", err, out)
 	}
 	return false
 }

@@ -61,6 +61,7 @@ func TestPushAfterARollbackDoesNotRestOnDeletedShards(t *testing.T) {
 }
 
 func TestDuplicateAndMergeAfterARollbackDoNotRestOnDeletedShards(t *testing.T) {
+	t.Parallel()
 	for name, path := range map[string]string{"duplicate": "/duplicate", "merge": "/discussions/1/merge"} {
 		t.Run(name, func(t *testing.T) {
 			c := start(t, "--gc-grace="+grace.String())

@@ -141,6 +141,7 @@ func TestCorruptKeptCopiesAreReadRoundAndWrittenAgain(t *testing.T) {
 }
 
 func TestPushOutlivesAKeeperThatFailsDuringItsCheck(t *testing.T) {
+	t.Parallel()
 	for name, fail := range map[string]func(*cluster.Cluster, ...string) error{"killed": (*cluster.Cluster).Kill, "paused": (*cluster.Cluster).Pause} {
 		t.Run(name, func(t *testing.T) {
 			r := newTraining(t)

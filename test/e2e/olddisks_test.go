@@ -21,6 +21,7 @@ func backupIndexesOn(t *testing.T, c *cluster.Cluster, hosts ...string) []string
 // Disks from before a compaction list a generation that is gone, and only a backup has the key of the one that replaced it.
 // The hub has been off for longer than the grace, so by its age that backup is due to go.
 func TestControlDisksFromBeforeACompactionCostNoFileForGood(t *testing.T) {
+	t.Parallel()
 	for name, lateHosts := range map[string]int{"all hosts start": 0, "the hosts that show the backup are late": 3} {
 		t.Run(name, func(t *testing.T) {
 			c := start(t, "--gc-grace="+grace.String())

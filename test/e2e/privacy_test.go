@@ -124,6 +124,7 @@ func noise(seed byte, n int) []byte {
 }
 
 func TestKnowingAHashOpensNoPrivateBytes(t *testing.T) {
+	t.Parallel()
 	c := cluster.New(t, cluster.Options{Hosts: 30})
 	ctx := t.Context()
 	alice, bob := newTenant(t, c, "alice"), newTenant(t, c, "bob")

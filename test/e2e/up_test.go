@@ -33,7 +33,7 @@ func processesIn(dir string) (n int) {
 }
 
 func TestRestartKeepsDataAndPortsAndLeavesNoProcess(t *testing.T) {
-	c := cluster.New(t, cluster.Options{}) // alone, or another cluster may take its ports while it is down
+	c := start(t)
 	placed, staged := newCheckpoint(t, 32*mib, 2), newCheckpoint(t, 32*mib, 2)
 	push(t, c, "admin/placed", placed)
 	await(t, c, cluster.Whole)

@@ -20,8 +20,6 @@ type mishap struct {
 	inject func(n *nemesis, nodes []string) (undo func() error, err error)
 }
 
-const fillDisk = "fill the disk"
-
 var allMishaps = []mishap{
 	{"flip memory", "stager", []int{1, 2, 5}, false, (*nemesis).flipMemory},
 	{"flip memory", "gateway", []int{1, 3}, false, (*nemesis).flipMemory},
@@ -34,22 +32,18 @@ var allMishaps = []mishap{
 	{"clone", "stager", []int{1}, true, (*nemesis).clone},
 	{"clone", "control", []int{1}, true, (*nemesis).clone},
 	{"clone", "gateway", []int{1}, true, (*nemesis).clone},
-	{fillDisk, "control", []int{1, 2, 3, 5}, false, (*nemesis).fillDisk},
-	{fillDisk, "stager", []int{1, 3, 5}, false, (*nemesis).fillDisk},
-	{fillDisk, "host", []int{1, 11}, false, (*nemesis).fillDisk},
-	{fillDisk, "gateway", []int{1, 2}, false, (*nemesis).fillDisk},
+	{"fill the disk", "control", []int{1, 2, 3, 5}, false, (*nemesis).fillDisk},
+	{"fill the disk", "stager", []int{1, 3, 5}, false, (*nemesis).fillDisk},
+	{"fill the disk", "host", []int{1, 11}, false, (*nemesis).fillDisk},
+	{"fill the disk", "gateway", []int{1, 2}, false, (*nemesis).fillDisk},
 	{"refuse writes", "host stager gateway", []int{1, 3}, false, (*nemesis).refuseWrites},
 	{"hang up", "gateway", []int{1}, false, (*nemesis).hangUp},
 }
 
-// shuffleDeck makes the deck from the mishaps that the plan has and this machine allows.
+// shuffleDeck makes the deck from the mishaps that the plan has.
 func (n *nemesis) shuffleDeck(plan Plan) {
-	mayMount := n.cluster.MayMount()
-	if !mayMount {
-		n.logf("no disk will be filled, since this user may not mount one; disks will still refuse writes")
-	}
 	n.deck = slices.DeleteFunc(slices.Clone(allMishaps), func(m mishap) bool {
-		return !plan.has(m.name) && !plan.has(m.name+" "+m.roles) || m.name == fillDisk && !mayMount
+		return !plan.has(m.name) && !plan.has(m.name+" "+m.roles)
 	})
 	n.rng.Shuffle(len(n.deck), func(i, j int) { n.deck[i], n.deck[j] = n.deck[j], n.deck[i] })
 }
