@@ -11,10 +11,19 @@ LINTER  ?= .tools/golangci-lint
 SCRIPTS  = $(shell find bench test -name '*.py')
 # The binary must build for these too. Nodes run only on Linux; the operator's commands run on all.
 ALSO_FOR = linux/arm64 darwin/arm64 darwin/amd64
-# How many clusters the tests run at once.
+# How many tests that start a cluster run at once, in each package.
 CLUSTERS ?= $(shell [ $$(nproc) -lt 16 ] && echo 3 || echo 8)
+# How many stages of `make test` run at once. With 1 they take turns.
+STAGES ?= $(shell [ $$(nproc) -lt 32 ] && echo 1 || echo 4)
+# A stage that only computes runs at a low priority beside others, so that it delays no test that measures time.
+NICE = $(if $(filter 1,$(STAGES)),,nice)
+# The catalog's state machine. Its tests are slow under the race detector, and none depends on the real clock.
+CATALOG = $(shell go list ./internal/catalog/... | grep -v /remote$$)
 
-.PHONY: build demo up clients extra-clients test test-extra lint bench soak planted fuzz install dist clean
+MAKEFLAGS += --no-print-directory
+
+.PHONY: build demo up clients extra-clients history lint bench soak planted fuzz install dist clean
+.PHONY: test test-all-but-catalog test-builds test-units test-catalog test-simulations test-e2e test-faults test-extra
 
 build:
 	CGO_ENABLED=0 go build -ldflags '-X main.version=$(VERSION)' -o bin/granary ./cmd/granary
@@ -37,16 +46,49 @@ $(GRANARY_VENVS)/%/bin/hf: | test/clients/%.txt
 	$(PYTHON) -m venv $(GRANARY_VENVS)/$*
 	$(GRANARY_VENVS)/$*/bin/pip install --quiet --disable-pip-version-check -r test/clients/$*.txt
 
-# Each package under test/ starts whole clusters, so those take turns.
-test: clients
-	go test -race -timeout 20m $$(go list ./... | grep -v ^granary/test/)
-	go test ./internal/catalog -run "LargestFile|LargeHonest"
-	go test ./internal/catalog/interleave -run RandomOrders -orders 3000
-	go test ./internal/client/pull/swarm/plan
-	go test -race -timeout 30m -count 1 -p 1 -parallel $(CLUSTERS) ./test/...
+# The upgrade tests build earlier releases from the history.
+history:
+	@[ "$$(git rev-parse --is-shallow-repository)" = false ] || git fetch --unshallow
 
-# transformers, datasets, the Rust client and the pages in a browser. It installs 7 GB, and needs cargo and chromium on PATH.
-test-extra: clients extra-clients
+test:
+	@PYTHON='$(PYTHON)' test/needs.sh
+	@$(MAKE) -j4 history clients
+	@$(MAKE) -j$(STAGES) test-catalog test-all-but-catalog
+	@echo "All tests passed."
+
+# The first three stages can keep every core busy, so the stages that start clusters wait for them.
+test-all-but-catalog:
+	@$(MAKE) test-units test-simulations test-builds
+	@$(MAKE) test-e2e test-faults
+
+test-catalog:
+	$(NICE) go test -race -timeout 20m $(CATALOG)
+
+test-units:
+	go test -race -timeout 20m $(filter-out granary/test/% $(CATALOG),$(shell go list ./...))
+
+# These would take too long under the race detector.
+test-simulations:
+	$(NICE) go test ./internal/catalog/interleave -run RandomOrders -orders 3000
+	$(NICE) go test ./internal/catalog -run "LargestFile|LargeHonest"
+	$(NICE) go test ./internal/client/pull/swarm/plan
+
+# This fills Go's cache, so that little is compiled while clusters run. The upgrade tests build with -trimpath.
+test-builds:
+	CGO_ENABLED=0 $(NICE) go build -o /dev/null ./cmd/granary
+	CGO_ENABLED=0 $(NICE) go build -o /dev/null -trimpath ./cmd/granary
+
+test-e2e: clients
+	go test -race -timeout 30m -count 1 -parallel $(CLUSTERS) ./test/e2e
+
+# The storms, the upgrades and the small packages under test/, one package at a time.
+test-faults: history clients
+	go test -race -timeout 30m -count 1 -p 1 -parallel $(CLUSTERS) $(filter-out granary/test/e2e,$(shell go list ./test/...))
+
+# transformers, datasets, the Rust client and the pages in a browser. It installs 7 GB.
+test-extra:
+	@PYTHON='$(PYTHON)' test/needs.sh extra
+	@$(MAKE) clients extra-clients
 	go test -tags extra -timeout 20m -count 1 -parallel $(CLUSTERS) ./test/extra
 
 extra-clients: $(patsubst test/extra/%.txt,$(GRANARY_VENVS)/%/bin/pip,$(wildcard test/extra/*.txt)) $(GRANARY_VENVS)/rust/bin/rust-client
@@ -55,7 +97,7 @@ $(GRANARY_VENVS)/rust/bin/rust-client: $(wildcard test/extra/rust/Cargo.* test/e
 	cargo install --quiet --locked --debug --force --path test/extra/rust --root $(GRANARY_VENVS)/rust --target-dir $(GRANARY_VENVS)/rust/target
 
 # An OpenID Connect provider, to sign in with.
-test-extra: $(GRANARY_VENVS)/provider/node_modules/.package-lock.json
+extra-clients: $(GRANARY_VENVS)/provider/node_modules/.package-lock.json
 $(GRANARY_VENVS)/provider/node_modules/.package-lock.json: test/extra/provider/package-lock.json
 	mkdir -p $(GRANARY_VENVS)/provider
 	cp test/extra/provider/package*.json $(GRANARY_VENVS)/provider
