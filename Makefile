@@ -14,7 +14,7 @@ ALSO_FOR = linux/arm64 darwin/arm64 darwin/amd64
 # How many tests that start a cluster run at once, in each package.
 CLUSTERS ?= $(shell [ $$(nproc) -lt 16 ] && echo 3 || echo 8)
 # How many stages of `make test` run at once. With 1 they take turns.
-STAGES ?= $(shell [ $$(nproc) -lt 32 ] && echo 1 || echo 4)
+STAGES ?= $(shell [ $$(nproc) -lt 32 ] && echo 1 || echo 6)
 # A stage that only computes runs at a low priority beside others, so that it delays no test that measures time.
 NICE = $(if $(filter 1,$(STAGES)),,nice)
 # The catalog's state machine. Its tests are slow under the race detector, and none depends on the real clock.
@@ -23,7 +23,8 @@ CATALOG = $(shell go list ./internal/catalog/... | grep -v /remote$$)
 MAKEFLAGS += --no-print-directory
 
 .PHONY: build demo up clients extra-clients history lint bench soak planted fuzz install dist clean
-.PHONY: test test-all-but-catalog test-builds test-units test-catalog test-simulations test-e2e test-faults test-extra
+.PHONY: test test-all-but-catalog test-builds test-units test-catalog test-simulations test-orders test-largest test-plans
+.PHONY: test-e2e test-faults test-extra
 
 build:
 	CGO_ENABLED=0 go build -ldflags '-X main.version=$(VERSION)' -o bin/granary ./cmd/granary
@@ -56,7 +57,7 @@ test:
 	@$(MAKE) -j$(STAGES) test-catalog test-all-but-catalog
 	@echo "All tests passed."
 
-# The first three stages can keep every core busy, so the stages that start clusters wait for them.
+# The stages on the first line can keep every core busy, so the stages that start clusters wait for them.
 test-all-but-catalog:
 	@$(MAKE) test-units test-simulations test-builds
 	@$(MAKE) test-e2e test-faults
@@ -68,9 +69,12 @@ test-units:
 	go test -race -timeout 20m $(filter-out granary/test/% $(CATALOG),$(shell go list ./...))
 
 # These would take too long under the race detector.
-test-simulations:
+test-simulations: test-orders test-largest test-plans
+test-orders:
 	$(NICE) go test ./internal/catalog/interleave -run RandomOrders -orders 3000
+test-largest:
 	$(NICE) go test ./internal/catalog -run "LargestFile|LargeHonest"
+test-plans:
 	$(NICE) go test ./internal/client/pull/swarm/plan
 
 # This fills Go's cache, so that little is compiled while clusters run. The upgrade tests build with -trimpath.
