@@ -25,7 +25,7 @@ import (
 )
 
 var (
-	// ErrGone means that cleanup has deleted the generation or an upload has replaced it. That is final.
+	// ErrGone means that the catalog no longer has the generation, because it was deleted or replaced. That is final.
 	ErrGone = errors.New("this version of the bundle is gone")
 	// ErrUnreadable means that too few of the generation's pieces can be read now.
 	// It wraps shardio.ErrWrongBytes if there are enough shards, but they rebuild wrong bytes.
@@ -64,7 +64,7 @@ func New(c *remote.Client, f *shardio.Fleet) *Reader {
 	}
 }
 
-// Drop forgets the tables and records that recent reads have left.
+// Drop empties the Reader's caches of chunk tables, and of the catalog's records of where pieces lie.
 func (r *Reader) Drop() {
 	r.tables.Purge()
 	r.records.Purge()
@@ -163,8 +163,8 @@ func (r *Reader) lookUp(ctx context.Context, ref bundle.Ref) (storage.Generation
 	return g, nil
 }
 
-// try fills t from the pieces that g lists. It reads from stagers first, since they are faster and that costs the
-// hosts nothing. It waits at most stall for staged copies that are silent.
+// try fills t from the pieces that g lists. It tries the staged copies and then the kept copy before any shards, since
+// they are faster and cost the hosts nothing. It waits at most stall for staged copies that are silent.
 func (r *Reader) try(ctx context.Context, g storage.Generation, t *target, stall time.Duration) error {
 	if t.end() == t.checked {
 		return nil

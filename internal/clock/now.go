@@ -61,8 +61,8 @@ func ReadWall() Reading {
 // Age is the time since the answer came.
 func (r Reading) Age() time.Duration { return time.Since(r.received) }
 
-// Offset returns the least by which the clock can be ahead of Now, or behind it if negative. So a slow answer never
-// makes a clock look wrong.
+// Offset returns how far the clock is ahead of Now, or behind it if negative. Of all the offsets that the reading
+// allows it takes the one nearest to zero, so a slow answer never makes a clock look wrong.
 func (r Reading) Offset() time.Duration {
 	ours := currentOrigin()
 	return r.nearest(ours).Sub(ours)

@@ -10,7 +10,7 @@ import (
 // Forever is a number of tries that never runs out.
 const Forever = math.MaxInt
 
-// Pause gives the time to wait after a number of failed tries, which is at least 1.
+// Pause gives the time to wait after a number of failed tries. That number is at least 1.
 type Pause func(failures int) time.Duration
 
 // Steady pauses for d every time.
@@ -26,7 +26,7 @@ func Doubling(first, longest time.Duration) Pause {
 	return func(failures int) time.Duration { return min(first<<min(failures-1, 20), longest) }
 }
 
-// Tries yields the number of earlier tries, up to most times, and pauses between them. The first try is always
+// Tries yields 0, 1, 2 and so on, once for each of up to most tries, and pauses between them. The first try is always
 // made, but no other once ctx has ended.
 func Tries(ctx context.Context, most int, pause Pause) iter.Seq[int] {
 	return func(yield func(int) bool) {

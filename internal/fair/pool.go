@@ -17,8 +17,9 @@ const maxWaiting = 8192
 
 // Pool lends amounts of one resource to owners. Three rules keep one owner from making the others wait:
 //
-//   - An owner that is using some of the pool gets more only if at least as much as it would then use stays free. So it
-//     never uses more than half, and a newcomer's request of up to half still fits.
+//   - An owner that is using some of the pool gets more only if at least as much as it would then use stays free. So
+//     further requests never take it beyond half, and a newcomer's request of up to half still fits. An owner's first
+//     request may take all that is free.
 //   - What comes free goes to the waiting owner that uses least, and among equals to the one that has waited longest
 //     since it was last served.
 //   - While an owner waits, owners that use more than it cannot go beyond a sixteenth of the pool, so that a stream of
@@ -63,8 +64,9 @@ func (p *Pool) TryAcquire(owner uint64, amount int64) bool {
 	return p.Acquire(ended, owner, amount) == nil
 }
 
-// Extend is Acquire for a request that has already acquired something. While such a request waits, others cannot have
-// what it is using. So it goes first, and its owner's new requests get nothing meanwhile.
+// Extend is Acquire for a request that has already acquired something. Such a request keeps what it has while it waits,
+// which delays everybody else. So it goes ahead of its owner's new requests, and in place of Pool's first and third
+// rules it need only keep its owner within Share.
 func (p *Pool) Extend(ctx context.Context, owner uint64, amount int64) error {
 	return p.acquire(ctx, owner, amount, true)
 }

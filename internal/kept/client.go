@@ -28,8 +28,8 @@ var readBytes = promauto.NewCounterVec(prometheus.CounterOpts{Name: "granary_kep
 var ErrMiss = errors.New("no kept copy has those bytes")
 
 const (
-	// A read gives up when its keeper has sent nothing for silentFor, to it or to any other read. A
-	// keeper that is merely busy is thus waited for, since the hosts would be slower still.
+	// A read gives up once silentFor has gone by in which none of this client's reads has received a byte from the
+	// keeper. A keeper that is merely busy is thus waited for, since the hosts would be slower still.
 	silentFor = 400 * time.Millisecond
 	// slowest is the lowest speed, in bytes a second, that a transfer may have after its first second.
 	slowest = 4 << 20

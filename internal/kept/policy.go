@@ -21,12 +21,12 @@ const (
 
 // policy decides which copies to evict, and which to read back. It does no I/O and reads no clock.
 //
-// A copy is proven once a push has built on it, and unproven until then, since it may come from a one-off upload. A
-// backlog is a time when uploads arrive faster than the hosts take them, and so need the room. Copies are evicted
-// in this order:
+// A copy is proven once a push has built on it, and unproven until then, since it may come from a one-off upload. In
+// this package, a backlog is a time when uploads arrive faster than the hosts take them, and so need the room. Copies
+// are evicted in this order:
 //
 //  1. Spare pages, which only replaced versions used.
-//  2. Proven copies that no push has wanted within staleAfter.
+//  2. Proven copies that no push has wanted within staleAfter, unless an unproven copy is older still.
 //  3. Unproven copies, the oldest first. During a backlog the newest go first, so that the backlog's own bundles do
 //     not flush out the first versions of models that came before it.
 //  4. Proven copies that have been displaced before, so that a backlog which comes and goes always takes the same
@@ -41,11 +41,11 @@ const (
 // unproven copy is read back only once, only into free room, and only when there is no backlog. After a copy has
 // been displaced twice, nothing is read back into the room that the backlog took until calmAfter has gone by.
 type policy struct {
-	copies map[uint64]*entry // the pages to read back, by generation
+	copies map[uint64]*entry // by generation
 	// These list entries, oldest first. spare has the copies with spare pages. Each copy is also in one of the
 	// other three, of which returned has the proven copies that have been displaced before.
 	spare, unproven, returned, proven list.List
-	owedUnproven, owedProven          *simplelru.LRU[uint64, Pages] // by generation
+	owedUnproven, owedProven          *simplelru.LRU[uint64, Pages] // the pages to read back, by generation
 
 	leastRoom int64     // the least room that the recent backlog has left for copies
 	calmAt    time.Time // until this time, copies are read back only up to leastRoom

@@ -96,7 +96,7 @@ func (s *Shelf) serveGet(w http.ResponseWriter, _ *http.Request, t transfer) err
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Content-Length", strconv.Itoa(t.n))
-	_, _ = io.CopyN(w, f, int64(t.n)) // a cut reply fails at the caller
+	_, _ = io.CopyN(w, f, int64(t.n)) // if this fails, the reply is too short and the caller sees an error
 	return nil
 }
 

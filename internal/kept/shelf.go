@@ -39,9 +39,9 @@ const (
 
 // Shelf stores the kept copies of one stager. It is the piece.Tenant of that stager's store.
 //
-// A copy is a sparse file that is named after its generation, and laid out like a staged copy. The file system
-// knows which parts of it exist, so reads need no lock, and a restart forgets only the advice. Nothing is synced:
-// whatever a crash leaves wrong fails its reader's check, and is written again.
+// A copy is a sparse file that is named after its generation, and laid out like a staged copy. The file system knows
+// which parts of it exist, so reads need no lock, and a restart forgets only the advice and which pages are to be read
+// back. Nothing is synced: whatever a crash leaves wrong fails its reader's check, and is written again.
 type Shelf struct {
 	store *piece.Store
 	dir   string
@@ -67,7 +67,8 @@ func (s *Shelf) Size() int64 { return s.size.Load() }
 
 // GiveWay implements piece.Tenant.
 func (s *Shelf) GiveWay() {
-	_ = s.change(func() error { return s.makeRoom(true) }) // a disk that cannot delete fails the upload too
+	// An error is ignored, since a disk that cannot delete files will fail the upload's own write too.
+	_ = s.change(func() error { return s.makeRoom(true) })
 }
 
 // Take implements piece.Tenant. It turns a staged copy into a kept one, if this stager is its keeper. That includes
@@ -113,7 +114,8 @@ func (s *Shelf) advise(advice []Advice) error {
 			if s.policy.copies[a.Gen] == nil && (a.Wanted == Pages{} || !s.keeps(a.Gen)) {
 				continue
 			}
-			e := s.policy.add(a.Gen, now) // the advice about a push's new bundles comes before their copies do, so make an entry now
+			// The advice about a push's new bundles arrives before their copies do, so there may be no entry yet.
+			e := s.policy.add(a.Gen, now)
 			s.policy.setSpare(e, e.spare.Plus(a.Spare).Minus(a.Wanted))
 			if a.Wanted != (Pages{}) {
 				s.policy.want(e, now)

@@ -4,7 +4,8 @@ package linux
 
 import "syscall"
 
-// These constants and functions only let the binary build. Require keeps them from being used.
+// These constants and functions only let the binary build. The functions return Require's error, or panic with it if
+// they cannot return one.
 const PollPeerClosed, CloseOnExec, SocketPriority, HugePages, NoHugePages, PopulateWrite = 0, 0, 0, 0, 0, 0
 
 func TotalMemory() int64                   { panic(Require()) }

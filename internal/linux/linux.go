@@ -1,7 +1,7 @@
 // Package linux wraps the system calls that only Linux has.
 //
-// Nodes run only on Linux, but the binary also builds for other systems, so that the operator's commands work
-// there. On those, Require refuses to start a node, and nothing else here is reached.
+// Nodes run only on Linux, but the binary also builds for other systems, so that the operator's commands work there. On
+// those, Require refuses to start a node. `granary pull` still runs, and does without the calls that fail.
 package linux
 
 import (

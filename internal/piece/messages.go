@@ -21,7 +21,9 @@ type Put struct {
 	AtMost bool  // Len is only an upper bound, and the piece may end sooner
 	Repair bool  // the piece may use the part of the capacity that is reserved for repair
 
-	Headroom int64 // the part of Len that must be free but will not be written, so the Tenant need not give it up
+	// Headroom is the part of Len that is reserved but will never be written. A large upload asks for some so that it
+	// leaves room for small ones. The Tenant's files may stay in that room.
+	Headroom int64
 
 	keepOld bool // if a piece of the same name exists, it must not change
 }

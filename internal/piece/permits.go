@@ -13,8 +13,9 @@ import (
 // own numbers never get that high, so it never condemns those pieces as strays.
 const Reserved = 1 << 63
 
-// permit refuses a request for a piece that the caller's role has no business with. There is one further rule,
-// which servePut enforces: only a caller with the cluster's key can replace a piece.
+// permit refuses a GET or PUT that the caller's role does not allow: only a caller with the cluster's key may touch a
+// backup's pieces, and gateways may write no shards. There is one further rule, which servePut enforces: only a caller
+// with that key can replace a piece.
 func permit(r *http.Request, name Name) error {
 	switch from := rpc.From(r.Context()); {
 	case from.Role == rpc.Control:

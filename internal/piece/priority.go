@@ -15,8 +15,8 @@ const (
 	// While any user's read is under way, background reads pause for the first usersPart of each priorityPeriod.
 	priorityPeriod = time.Second
 	usersPart      = 750 * time.Millisecond
-	// A read of at most shortRead bytes never waits. That covers the last block of
-	// a shard, which a placement reads back while a push may be waiting for it.
+	// A read of at most shortRead bytes never waits. A placement reads back the last block of each shard while a push
+	// may be waiting for it, and that block is this short unless the bundle has over about 3,000 chunks.
 	shortRead = 16 << 10
 	// A background read is sent in steps that each take about stepTime, so that it can pause promptly on a link of
 	// any speed.

@@ -57,8 +57,8 @@ func (s *Store) load() (err error) {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	// A folder without pieces is a new disk, and is stamped at once. One that has pieces and no stamp was written
-	// by the first release, and waits for Store.Stamp.
+	// A folder without pieces counts as a new disk even if it has a stamp, so it gets a new stamp at once. One that has
+	// pieces but no disk id waits for Store.Stamp.
 	if s.folder != nil && stored.Load() == 0 {
 		if disk, err = s.folder.Stamp(); err != nil {
 			return err

@@ -94,14 +94,14 @@ func (s *Store) servePut(w http.ResponseWriter, r *http.Request, name Name) erro
 	if err != nil || length < 0 {
 		return rpc.Errorf(http.StatusBadRequest, "a PUT must declare its length")
 	}
-	headroom, _ := strconv.ParseInt(q.Get("headroom"), 10, 64) // most PUTs have none
+	headroom, _ := strconv.ParseInt(q.Get("headroom"), 10, 64) // it is 0 if the parameter is absent
 	body := &putBody{w: w, body: r.Body, idle: s.idle}
 	receipt, err := s.Put(Put{Name: name, Len: length, AtMost: q.Has("at-most"), Repair: q.Has("repair"),
 		Headroom: min(max(headroom, 0), length), keepOld: rpc.From(r.Context()).Role != rpc.Control}, body)
 	if err != nil {
 		return err
 	}
-	_ = cbor.NewEncoder(w).Encode(receipt) // a cut reply fails to decode at the caller
+	_ = cbor.NewEncoder(w).Encode(receipt) // if this fails, the caller cannot decode the reply and sees an error
 	return nil
 }
 

@@ -103,8 +103,9 @@ func parseStamp(name string) (owner Owner, disk uint64, ok bool) {
 	return Owner{parts[0], parts[1]}, disk, err == nil && fmt.Sprintf("%016x", disk) == parts[2]
 }
 
-// Stamp stamps a folder that the first release wrote, and that therefore has pieces but no stamp. The leader calls
-// it after it has listed the pieces in incarnation boot, and found that they match the catalog.
+// Stamp stamps a folder that has pieces but no disk id, because the first release wrote it or because it has several
+// stamps. The leader calls it after it has listed the pieces in incarnation boot, and found that they match the
+// catalog.
 func (s *Store) Stamp(boot uint64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -43,9 +43,10 @@ const (
 // whole or absent, and a Receipt survives a power cut. Deletes are not synced: a piece that comes back after a
 // power cut is a stray, which the leader finds and deletes again.
 //
-// An incarnation is a period in which the folder has lost nothing that the store could notice. It is identified by
-// a random number, called Boot. A new one begins at every start, and whenever the folder is emptied or swapped
-// under a running store. While the folder has another node's stamp, the store refuses everything.
+// An incarnation is a period in which the folder has lost nothing that the store could notice. It is identified by a
+// random number, called Boot. A new one begins at every start, and whenever the folder is emptied or swapped under a
+// running store. While the folder has another node's stamp, the store refuses to list, write or delete pieces, and
+// never reports one as absent.
 type Store struct {
 	fs       vfs.FS
 	root     string
@@ -228,7 +229,7 @@ func (w *writeBehind) Write(p []byte) (int, error) {
 
 // discard gives up the file and the reservation of a Put that has failed.
 func (s *Store) discard(tmp string, p Put) {
-	_ = s.fs.Remove(tmp) // the next start removes it otherwise
+	_ = s.fs.Remove(tmp) // if this fails, the next start removes the file
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.reserved -= charge(p.Len)
@@ -267,7 +268,9 @@ func (s *Store) Open(n Name) (*os.File, error) {
 	f, err := os.Open(s.path(n))
 	if errors.Is(err, fs.ErrNotExist) {
 		if _, err := s.Health(); errors.Is(err, ErrForeign) {
-			return nil, err // the piece may be safe in this node's own folder
+			// Another node's folder is mounted here. The piece may still be in this node's own, so it must not be
+			// reported as absent.
+			return nil, err
 		}
 		return nil, fmt.Errorf("%v: %w", n, ErrNotFound)
 	}

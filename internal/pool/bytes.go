@@ -25,12 +25,12 @@ var shelves [33][4]shelf
 // reused because the kernel's work on fresh memory costs more than coding and sealing its contents.
 func Bytes(n int64) (buf []byte, release func()) {
 	shift := bits.Len64(uint64(max(n, 64<<10)-1)) - 3
-	steps := (max(n, 64<<10)-1)>>shift + 1 // from 5 to 8
+	steps := (max(n, 64<<10)-1)>>shift + 1 // the buffer's length in units of 1<<shift bytes, from 5 to 8
 	s := &shelves[shift][steps-5]
 	buffer := s.take()
 	if buffer == nil {
 		buffer = new(make([]byte, steps<<shift))
-		_ = unix.Madvise(*buffer, linux.HugePages) // only a hint
+		_ = unix.Madvise(*buffer, linux.HugePages) // this is only a hint to the kernel, so it may fail
 	}
 	return (*buffer)[:n], func() { s.put(buffer) }
 }

@@ -103,8 +103,8 @@ func (f *Fleet) withHost(ctx context.Context, g storage.Generation, index int, s
 	return call(ctx, host.Peer())
 }
 
-// SpotCheck reads and authenticates a shard's last block. That is only a few kilobytes, and a host that has lost
-// the shard cannot make them up. Use Damaged to tell whether an error means that the shard is bad.
+// SpotCheck reads and authenticates a shard's last block. That is usually only a few kilobytes, and a host that has
+// lost the shard cannot make them up. Use Damaged to tell whether an error means that the shard is bad.
 func (f *Fleet) SpotCheck(ctx context.Context, g storage.Generation, index int) error {
 	return f.withHost(ctx, g, index, 0, func(ctx context.Context, host rpc.Peer) error {
 		return f.readLastBlock(ctx, erasure.NewCoder(g.Ref, g.Key), host, shardName(g, index))

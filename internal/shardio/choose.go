@@ -17,7 +17,7 @@ import (
 type candidate struct {
 	remote.Member
 	cost    float64 // lower is better
-	foreign bool    // another stager should use it first; see share
+	foreign bool    // it is in another stager's share of the hosts; see share
 	taken   bool    // it has, or is being sent, a shard
 	slot    int     // the only shard that it may take, because the catalog lists that one as missing from it; or -1 for any
 	tries   int     // how many sends to it have failed or been overtaken

@@ -99,7 +99,7 @@ func Location(g storage.Generation, index int) storage.Location {
 	return storage.Location{Node: p.Node, Gen: g.Ref.Gen, Attempt: p.Attempt, Index: uint8(index)}
 }
 
-// Locations says where g lists all its shards.
+// Locations says where g lists all its shards, including those that stagers hold.
 func Locations(g storage.Generation) (shards []storage.Location) {
 	for at := range g.Pieces() {
 		if at.Index != storage.CopyIndex {

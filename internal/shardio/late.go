@@ -100,7 +100,7 @@ func (p pack) capped(usual speed) pack {
 // late reports whether t should get a spare, which would have to move redo bytes.
 func (p pack) late(t progress, redo int64) bool {
 	whole := p.time(t.total)
-	evidence := jitter + whole/8 // how long a difference must last to mean anything
+	evidence := jitter + whole/8 // a transfer must lag for this long before that is taken for more than noise
 	farAway := t.silence > evidence+2*max(p.latency, p.silence)
 	switch {
 	case t.finished:

@@ -31,8 +31,8 @@ const (
 // Placement is what an attempt wrote.
 type Placement struct {
 	Receipts []storage.Receipt
-	// Strays are the shards that were sent whole but have no receipt that counts, so their hosts may have stored
-	// them. They are condemned once the attempt is closed, and must not be deleted before that.
+	// Strays are the shards that a host or stager may have stored, but that have no receipt that counts. They are
+	// condemned once the attempt is closed, and must not be deleted before that.
 	Strays []storage.Location
 	// Unkept are the strays whose hosts gave a receipt and then failed to return them when they were read back.
 	Unkept []storage.Location
@@ -191,7 +191,8 @@ func (p *placing) send(ctx context.Context, index int, host *candidate) {
 			return err
 		}, t.reach)
 		if err == nil && receipt.Boot != host.BootID {
-			err = fmt.Errorf("%s: %w", host.Name, errOtherBoot) // the catalog would refuse the receipt
+			// The catalog counts a receipt only if it has the boot id that the catalog knows for the host.
+			err = fmt.Errorf("%s: %w", host.Name, errOtherBoot)
 		}
 		if err == nil {
 			t.acknowledge()

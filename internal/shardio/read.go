@@ -92,9 +92,11 @@ type reading struct {
 	first, next, end int // the stripes wanted are [first, end), and those before next are decoded
 	stripes          []stripe
 	direct           bool // it fetches only the data shards that contain the range
-	widening         int  // how many more blocks it needs if it stops being direct, or 0 once the budget has paid for them
-	shards           [erasure.Shards]shardState
-	finished         []progress // the streams that have succeeded, which still count in the pack
+	// widening is how many more blocks the read must fetch if it stops being direct. It is 0 once mayWiden has charged
+	// those to the budget.
+	widening int
+	shards   [erasure.Shards]shardState
+	finished []progress // the streams that have succeeded, which still count in the pack
 	// underWay is set once the first streams have been opened.
 	underWay      bool
 	running       int

@@ -60,7 +60,7 @@ func (r *reading) rankShards() {
 			shard.cost += suspect
 		}
 		if i < erasure.Data {
-			shard.cost *= 0.9 // it needs no decoding
+			shard.cost *= 0.9 // a data shard is preferred, since it needs no decoding
 		}
 		costs = append(costs, shard.cost)
 	}
@@ -146,7 +146,9 @@ func (r *reading) Plan(ctx context.Context) error {
 // 10 as spares. Later streams take less. Several spares thus share what a late host has left, and win back the time
 // that it took to notice.
 func (r *reading) streamEnd(s int) int {
-	const shortest = 8 // stripes; for fewer, another request costs more than it saves
+	// A range is not split into streams of fewer stripes than this, since another request would cost more than it
+	// saves.
+	const shortest = 8
 	parts := 2
 	if r.underWay {
 		parts = 6
@@ -211,7 +213,8 @@ func (r *reading) breakStalls(now time.Time) {
 	}
 }
 
-// Judge notes which streams are late, and ends those that have been overtaken and are not needed.
+// Judge notes which streams are late. It ends a stream whose next stripe has been decoded without it, if that stream is
+// late or the others will bring enough blocks.
 func (r *reading) Judge() error {
 	if !punctual(&r.lastTick) {
 		return nil
@@ -301,7 +304,9 @@ func (r *reading) settle(s *stream, err error) {
 	failed := err != nil && !s.dropped || Damaged(err)
 	s.score(r.gets, failed)
 	if err == nil {
-		shard.opened, shard.served = shard.opened-1, true // it is as good a choice as before
+		// prefers ranks a shard lower for each stream that was opened, and one that succeeded must not count against
+		// it.
+		shard.opened, shard.served = shard.opened-1, true
 		t := s.progress(time.Now())
 		r.finished, r.slowestAnswer = append(r.finished, t), max(r.slowestAnswer, t.latency)
 	}

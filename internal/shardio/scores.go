@@ -97,7 +97,8 @@ func (s *scores) expect(host string, bytes int64, now time.Time) float64 {
 	return known.time(bytes*int64(1+h.active)) + h.penalty
 }
 
-// queued is the seconds that host should need for its other transfers, if each has that many bytes.
+// queued is the seconds that this process's transfers with host should take at the usual speed, if each has that many
+// bytes.
 func (s *scores) queued(host string, bytes int64, now time.Time) float64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -182,7 +183,9 @@ func (s *scores) report(now time.Time) (slow []HostScore) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	describe := func(name string, v speed, penalty float64) HostScore {
-		failing := penalty >= min(failurePenalty, v.time(fullShard)) // even a faded penalty may be the main reason why the host counts as slow
+		// A host is failing while its penalty is as large as a fresh one, or outweighs the time that it takes for a
+		// shard.
+		failing := penalty >= min(failurePenalty, v.time(fullShard))
 		return HostScore{name, time.Duration(v.latency * float64(time.Second)), int64(1 / v.pace),
 			(v.time(fullShard) + penalty) / s.usual.time(fullShard), failing}
 	}

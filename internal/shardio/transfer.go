@@ -40,7 +40,7 @@ type transfer struct {
 	host    string
 	index   int
 	total   int64
-	sharing int // how many transfers the host had when this one began
+	sharing int // how many transfers this process had with the host when this one began, itself included
 	cancel  context.CancelCauseFunc
 	late    bool // the loop no longer relies on it, though it may still finish first
 	dropped bool // the loop has cancelled it, so its error is not the host's fault

@@ -23,7 +23,8 @@ type Request struct {
 	Range       string // see ByteRange
 	ContentType string
 	Body        []byte
-	// Received is called after each read of the answer's body, with the number of bytes that were read.
+	// Received is called after each read of the answer's body, with the number of bytes that were read. It must not be
+	// nil.
 	Received func(n int)
 }
 

@@ -52,7 +52,7 @@ func ParseFiles(body []byte) (files []File, _ error) {
 	var page []struct {
 		Entry
 		SHA256 string                // only Granary gives this, and only if it is asked to
-		LFS    *struct{ OID string } // hides Entry's field, to tell an empty object from none
+		LFS    *struct{ OID string } // replaces Entry.LFS by a pointer, to tell an empty object from none
 	}
 	if err := json.Unmarshal(body, &page); err != nil {
 		return nil, fmt.Errorf("the hub's listing is malformed: %w", err)

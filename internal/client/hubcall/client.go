@@ -71,7 +71,7 @@ func (c *Client) PagePath() string { return c.repo().PagePath() }
 func (c *Client) repo() hubapi.Repo { return hubapi.Repo{Type: c.Type, Name: c.Repo} }
 
 // Call gets a path, or posts JSON to it if body is not nil. It hands a successful answer to read, unless read is nil.
-// It repeats the request for as long as patience, also when it is read that fails.
+// It repeats the request for as long as patience, and an error from read counts as a failed try.
 func (c *Client) Call(ctx context.Context, patience time.Duration, path string, body []byte, read func(*http.Response) error) error {
 	r := request{method: http.MethodGet, path: path}
 	if body != nil {

@@ -50,8 +50,8 @@ func pathFrom(fallback string, variables ...string) (path string) {
 	return os.Expand(path, func(name string) string { return cmp.Or(os.Getenv(name), "$"+name) })
 }
 
-// tokenSource returns a function that gives the token in the environment, or else the one in the file at path. That
-// reads the file again after a second, since a login or a mounted secret may replace it.
+// tokenSource returns a function that gives the token in the environment, or else the one in the file at path. The
+// function reads the file again if a second has gone by, since a login or a mounted secret may replace it.
 func tokenSource(path string) func() string {
 	if given := strings.TrimSpace(cmp.Or(os.Getenv("HF_TOKEN"), os.Getenv("HUGGING_FACE_HUB_TOKEN"))); given != "" {
 		return func() string { return given }

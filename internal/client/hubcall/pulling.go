@@ -61,7 +61,8 @@ func (c *Client) spanPath(route string, s Span) string {
 	return c.PullPath(fmt.Sprintf("/%s/%s/%x?runs=%v", route, s.File, s.Bundle[:], s.Runs))
 }
 
-// Frames calls read with the span's chunks as they are stored, which is as Xet frames. If read fails, it is called again for the next try.
+// Frames calls read with the span's chunks as they are stored, which is as Xet frames. If read fails, it is called
+// again for the next try.
 func (c *Client) Frames(ctx context.Context, s Span, read func(io.Reader) error) error {
 	return c.Call(ctx, Long, c.spanPath("frames", s), nil, func(resp *http.Response) error { return read(resp.Body) })
 }

@@ -159,7 +159,8 @@ func (c *Client) eachPage(ctx context.Context, path string, query url.Values, ta
 	}
 }
 
-// ReadFile downloads a small file of a commit in one request. The caller checks the bytes, of which there may be one too many.
+// ReadFile downloads a small file of a commit in one request. It reads at most one byte more than f.Size, so a file
+// that is too long fails the check that the caller must make.
 func (c *Client) ReadFile(ctx context.Context, commit string, f hubapi.File) (content []byte, _ error) {
 	err := c.Call(ctx, Long, c.repo().FilePath(commit, f.Path), nil, readUpTo(f.Size+1, &content))
 	return content, err

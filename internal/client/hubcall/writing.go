@@ -11,7 +11,8 @@ import (
 	"granary/internal/client/hubapi"
 )
 
-// CreateRepo creates the repository, or fails with 409 if it exists. Unless private is set, it gets its owner's default visibility.
+// CreateRepo creates the repository, or fails with 409 if it exists. Unless private is set, it gets its owner's default
+// visibility.
 func (c *Client) CreateRepo(ctx context.Context, private bool) error {
 	owner, name, _ := strings.Cut(c.Repo, "/")
 	body := object{"type": c.Type, "organization": owner, "name": name}

@@ -124,7 +124,7 @@ func (j *Job) checkImported(ctx context.Context, source string) error {
 func (j *Job) summaryPrefix() string { return "Import " + j.From.Repo + " at " }
 
 // copyCommit gives the work branch the same files as a commit of the source, lists them again to be sure, and tags the
-// result as imported. It records in have the refs that it changes.
+// result as imported. have is the refs of the repository that is being written, and copyCommit keeps it up to date.
 func (j *Job) copyCommit(ctx context.Context, source string, have hubcall.Refs) error {
 	if have.Branches[workBranch] == "" {
 		if err := j.setBranch(ctx, workBranch, "", have.Branches["main"]); err != nil {

@@ -65,7 +65,7 @@ func (j *Job) isImportSummary(summary string) bool {
 // moveBranch puts a branch at an imported commit, unless that would hide somebody's work. It moves the branch only if
 // it does not exist, is where an import left it, or is still at the first commit of a new repository.
 func (j *Job) moveBranch(ctx context.Context, name, commit string, have hubcall.Refs) error {
-	head, err := j.To.Resolve(ctx, refname.BranchPrefix+name) // have may be hours old by now
+	head, err := j.To.Resolve(ctx, refname.BranchPrefix+name) // the refs in have may be hours old by now
 	if hubapi.Status(err) == http.StatusNotFound {
 		return j.setBranch(ctx, name, "", commit)
 	} else if err != nil || head == commit {

@@ -42,7 +42,7 @@ func (j *Job) selectCommits(ctx context.Context) (selection, error) {
 
 	out := selection{private: main.Restricted()}
 	out.Branches, out.Tags = map[string]string{"main": main.SHA}, map[string]string{}
-	madeAt := map[string]time.Time{} // by commit
+	madeAt := map[string]time.Time{} // when each commit was made, by its id
 	for _, rev := range revisions {
 		// The listing of refs may give the id of an annotated tag's annotation and not of its commit, so each is resolved.
 		d, err := j.From.Describe(ctx, rev)

@@ -39,7 +39,7 @@ type reporter struct {
 
 // Report makes p tell the hub of its pulls, until stop is called.
 func (p *Puller) Report(s Server) (stop func()) {
-	folder, _ := filepath.Abs(cmp.Or(p.LocalDir, p.CacheDir)) // the pull fails if this does
+	folder, _ := filepath.Abs(cmp.Or(p.LocalDir, p.CacheDir)) // if this fails, so does the pull, which reports it
 	id := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q %q", s.Name, folder, p.Revision, p.Include, p.Exclude))
 	clip := func(text string) string { return progress.Clip(text, progress.MaxName) }
 	r := &reporter{puller: p, fromPeers: s.FromPeers, changed: make(chan struct{}, 1),

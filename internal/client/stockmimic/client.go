@@ -2,7 +2,8 @@
 // repeats them as often and after the same pauses, but is cheap enough for one machine to run thousands.
 //
 // It returns the hub's answers as they came, and can report every try, so that a test can judge what the hub did.
-// Unlike the stock client it checks the bytes of every download. Granary's own commands use package hubcall instead.
+// Unlike the stock client it checks the bytes that it downloads, except in Skim and Read, whose callers do. Granary's
+// own commands use package hubcall instead.
 package stockmimic
 
 import (

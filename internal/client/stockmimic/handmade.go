@@ -21,7 +21,8 @@ func (b Bundle) Hash() xet.Hash {
 	return tree.BundleHash()
 }
 
-// File returns the description and the content of the file that is made of the chunks with these indexes. Each chunk gets its own term.
+// File returns the description and the content of the file that is made of the chunks with these indexes. Each chunk
+// gets its own term.
 func (b Bundle) File(listed ...int) (file xet.File, data []byte) {
 	var tree xet.Tree
 	bundle := b.Hash()

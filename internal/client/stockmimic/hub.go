@@ -74,7 +74,8 @@ type Commit struct {
 	Parent  string // if set, the commit fails with 412 unless this is the head
 	Add     []hubapi.Added
 	Delete  []string
-	// Once sends the commit a single time, as the stock client's create_commit does. Otherwise it is retried, as in an upload of a folder.
+	// Once sends the commit a single time, as the stock client's create_commit does. Otherwise it is retried, as in an
+	// upload of a folder.
 	Once bool
 }
 

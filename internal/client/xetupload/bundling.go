@@ -23,7 +23,8 @@ func (b *builder) fits(chunks, decoded int) bool {
 	return len(b.chunks)+chunks <= xet.MaxBundleChunks && b.decoded+decoded <= xet.MaxBundleDecoded
 }
 
-// add appends a chunk and returns its place. If it is the first, add makes room for the unread bytes of its file.
+// add appends a chunk and returns its place. unread is how much of the chunk's file is still to come. For a bundle's
+// first chunk, add allocates that much at once, up to a full bundle.
 func (b *builder) add(encoder *xet.Encoder, c xet.Chunk, data []byte, unread int64) place {
 	if b.hash == nil {
 		b.hash = new(xet.Hash)

@@ -123,7 +123,7 @@ func (u *upload) locate(ctx context.Context, chunk xet.Hash, firstOfFile bool) (
 	if at, ok := u.known.find(chunk); ok || !firstOfFile && !chunk.Sampled() {
 		return at, ok
 	}
-	// If the question fails, the chunk is only sent again.
+	// An error is ignored. At worst, a chunk that the hub has already is uploaded again.
 	_ = u.hub.FindChunk(ctx, chunk, func(answer io.Reader) error {
 		body, err := io.ReadAll(io.LimitReader(answer, xet.MaxManifestLen))
 		if err != nil {

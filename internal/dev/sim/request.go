@@ -50,7 +50,8 @@ func (n *Node) serve(next http.Handler, w http.ResponseWriter, r *http.Request) 
 		body := &requestBody{ReadCloser: r.Body, request: q}
 		length, _ := strconv.ParseInt(r.URL.Query().Get("len"), 10, 64)
 		body.stallAt = int64(q.faultPosition * float64(length))
-		inner := *r // the server keeps looking at the original's body
+		// The handler gets a copy of the request, because net/http still uses the original's Body.
+		inner := *r
 		inner.Body = body
 		var w http.ResponseWriter = reply
 		if q.piece && r.Method == http.MethodPut && rand.Float64() < n.current.Load().DropWrites {
@@ -126,7 +127,9 @@ type requestBody struct {
 	io.ReadCloser
 	*request
 	read, stallAt int64
-	unpaced       int64 // bytes read since the last call of pace, which is made once for each step so that small reads get their full share
+	// unpaced is the bytes that were read since the last call of pace. That is called once for each step and not for
+	// each read, so that a request with small reads gets its full share of the link.
+	unpaced int64
 }
 
 func (b *requestBody) Read(p []byte) (int, error) {

@@ -1,5 +1,5 @@
-// Package sim injects faults in front of a node's routes, for clusters started
-// by `granary up`. The roles know nothing of it, apart from the calls to package flip and the shift of clock.Wall.
+// Package sim injects faults in front of a node's routes, for clusters started by `granary up` and nodes run with
+// --sim. The roles know nothing of it, apart from the calls to package flip and the shift of clock.Wall.
 package sim
 
 import (

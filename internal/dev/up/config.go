@@ -89,7 +89,7 @@ func (s *supervisor) writeConfig(m *member) (string, error) {
 		"listen": loopback(m.Port), "ops-listen": loopback(m.Ops), "log-level": s.LogLevel, "sim": true}
 	switch m.Role {
 	case "control":
-		flags["gc-grace"] = max(s.GCGrace, time.Nanosecond).String() // zero would mean the default
+		flags["gc-grace"] = max(s.GCGrace, time.Nanosecond).String() // the node would take zero to mean its default
 		flags["host-lost-after"] = upkeep.Local.HostLostAfter.String()
 		flags["stager-lost-after"] = upkeep.Local.StagerLostAfter.String()
 		flags["audit-every"] = upkeep.Local.AuditEvery.String()

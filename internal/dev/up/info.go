@@ -22,7 +22,7 @@ type Info struct {
 	User       string `json:"user"`
 	Token      string `json:"token"`
 	Nodes      []Node `json:"nodes"`
-	Supervisor string `json:"supervisor"` // where `sim` finds `up`
+	Supervisor string `json:"supervisor"` // the URL at which `granary sim` calls `granary up`
 }
 
 // Node is one process of the cluster. A gateway's URL is its public one.

@@ -52,7 +52,8 @@ func readLayout(dir string) (*layout, error) {
 func openLayout(opts Options) (*layout, error) {
 	l, err := readLayout(opts.Dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		for _, name := range []string{"nodes", keyFile} { // a new cluster would overwrite these
+		// Without a layout this looks like a new cluster, whose first start would erase the nodes' folders and the key.
+		for _, name := range []string{"nodes", keyFile} {
 			if _, err := os.Stat(filepath.Join(opts.Dir, name)); err == nil {
 				return nil, fmt.Errorf("%s has %s but no layout.json: put that file back, or use another --dir", opts.Dir, name)
 			}

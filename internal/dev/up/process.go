@@ -36,7 +36,7 @@ func spawn(m *member, binary, config, log string) (*process, error) {
 	cmd.Stdout, cmd.Stderr = out, out
 	cmd.SysProcAttr = linux.Dependent()
 	if m.Role == "host" {
-		cmd.Env = append(os.Environ(), "GOMAXPROCS=2") // thousands share this machine
+		cmd.Env = append(os.Environ(), "GOMAXPROCS=2") // thousands of hosts may share this machine
 	}
 	if err := cmd.Start(); err != nil {
 		return nil, err
@@ -44,7 +44,7 @@ func spawn(m *member, binary, config, log string) (*process, error) {
 	p := &process{m, cmd, log, make(chan struct{}), make(chan struct{})}
 	close(p.queue)
 	go func() {
-		_ = cmd.Wait() // nodes are killed on purpose
+		_ = cmd.Wait() // an error is no surprise, since tests kill nodes; see failure
 		close(p.exited)
 	}()
 	return p, nil

@@ -18,7 +18,7 @@ import (
 	"granary/internal/rpc"
 )
 
-// The calls that `sim` makes to `up`.
+// These are the calls that `granary sim` makes to `granary up`.
 const (
 	supervisorName = "up"
 

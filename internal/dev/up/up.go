@@ -72,7 +72,7 @@ func (o *Options) Run(ctx context.Context) error {
 		return err
 	}
 	defer l.Close()
-	go func() { _ = http.Serve(l, s.routes()) }() // until l closes
+	go func() { _ = http.Serve(l, s.routes()) }() // it returns when l is closed
 	if err := s.publish(); err != nil {
 		return err
 	}
@@ -82,8 +82,8 @@ func (o *Options) Run(ctx context.Context) error {
 	return nil
 }
 
-// prepare writes what the nodes need. Only a cluster that has never been ready,
-// and so has never stored data, gets a new secret and may be founded.
+// prepare writes what the nodes need. Only a cluster that has never been ready, and so has never stored data, gets a
+// new secret, and the files that let its control nodes start a new catalog.
 func (s *supervisor) prepare() (err error) {
 	if s.binary, err = os.Executable(); err != nil {
 		return err

@@ -64,7 +64,7 @@ func (s ChunkSet) Minus(other ChunkSet) ChunkSet {
 
 // Runs yields the set as the fewest ranges [from, to), in order.
 func (s ChunkSet) Runs() iter.Seq2[int, int] {
-	// next finds the first chunk from i on whose bit differs from those of the byte skip.
+	// next finds the first chunk from i on that is in the set if skip is 0, or that is not in it if skip is 0xff.
 	next := func(i int, skip byte) int {
 		for ; i/8 < len(s); i += 8 - i%8 {
 			if rest := (s[i/8] ^ skip) >> (i % 8); rest != 0 {

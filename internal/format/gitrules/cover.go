@@ -147,7 +147,7 @@ func Carry(text, older string) string {
 	for _, rule := range LFSRules(text) {
 		has[rule.Glob] = true
 		if rule.Negated {
-			clear(has) // it may undo any rule before it
+			clear(has) // a negated rule may undo any rule before it
 		}
 	}
 	var more strings.Builder

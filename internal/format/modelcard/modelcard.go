@@ -42,7 +42,8 @@ const (
 	maxTags   = 64
 	maxTagLen = 100
 	maxDepth  = 64
-	// maxIndicators bounds what the YAML parser builds. The largest real cards have about one indicator in 25 bytes.
+	// maxIndicators bounds what the YAML parser builds. An indicator is a character that can start a value, such as a
+	// colon or a comma. The largest real cards have about one in 25 bytes.
 	maxIndicators = 1 << 16
 	// aliasedValues is how many more values a card may have than its own text could hold.
 	aliasedValues = 20_000
@@ -119,8 +120,8 @@ func Parse(text string, kind Kind) (card Summary, data []byte, _ error) {
 	if !ok {
 		return card, nil, errors.New("the metadata must be a mapping of keys to values")
 	}
-	// The stock client passes the keys to a constructor. These would make it
-	// raise on every lookup of the repository, and so would tags that are no list.
+	// The stock client gives the keys to a Python constructor as arguments. These three would make it raise an
+	// exception on every lookup of the repository, and so would tags that are not a list.
 	for _, name := range []string{"self", "ignore_metadata_errors", "eval_results"} {
 		delete(fields, name)
 	}

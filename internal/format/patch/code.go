@@ -71,7 +71,7 @@ func (r Request) stretches() iter.Seq[stretch] {
 
 func exponent(float uint16) uint8 { return uint8(float >> 7) }
 
-// rank turns a float's bits into a number that rises with its value, and back again.
+// rank turns a float's bits into a number that, read as an int16, rises with the float's value. It is its own inverse.
 func rank(float uint16) uint16 { return float ^ uint16(int16(float)>>15)>>1 }
 
 // layOut empties the streams, and gives each the capacity that it can need. The base decides every stream's exact

@@ -14,7 +14,7 @@ import (
 // Peers send a part as its chunks, one after another. A chunk is a Xet frame, which starts with a
 // zero, or else is coded as an array of numbers, which starts with numbersTag:
 //
-//	1, the chunk's length (4 bytes), and for each of its four planes a length (2 bytes) and the plane
+//	numbersTag (1 byte), the chunk's length (4 bytes), and for each of its four planes a length (2 bytes) and the plane
 //
 // A plane is the bytes at one offset modulo 4. It is Huffman-coded if that makes it shorter, which
 // takes bf16 weights to 0.68 of their size where a Xet frame's LZ4 takes them to 0.86.

@@ -35,7 +35,7 @@ const AllStripes Stripes = 1<<NumStripes - 1
 // StripeOf returns the stripe that a part is in.
 func StripeOf(part int) Stripes { return 1 << (part % NumStripes) }
 
-// Key names a server. It is an Ed25519 public key that is made for one pull.
+// Key names a server. It is an Ed25519 public key that each run of `granary pull` makes for itself.
 type Key [ed25519.PublicKeySize]byte
 
 func (k Key) MarshalText() ([]byte, error) { return base64.RawURLEncoding.AppendEncode(nil, k[:]), nil }
@@ -96,7 +96,7 @@ type Orders struct {
 	Duties
 	Sources  []Source      `json:"sources,omitempty"`
 	Needy    int           `json:"needy,omitempty"`    // how many servers of the swarm are not done
-	Expected bool          `json:"expected,omitempty"` // more are likely to come
+	Expected bool          `json:"expected,omitempty"` // more servers are likely to join
 	Again    time.Duration `json:"again"`              // when to announce next
 }
 

@@ -36,11 +36,11 @@ func (h Hasher) Add(chunk xet.Hash, size int) {
 // Sum returns the part's hash.
 func (h Hasher) Sum() [32]byte { return [32]byte(h.sum.Sum(nil)) }
 
-// Cut divides the chunks that a file uses of one bundle into parts. index is the bundle's place in Recipe.Bundles,
-// and used counts in chunks, not bytes.
+// Cut divides the chunks that a file uses of one bundle into parts. index is the bundle's place in Recipe.Bundles, and
+// used is ranges of chunk numbers, not of bytes.
 func Cut(index uint32, table bundle.Table, used Runs) (parts []Part) {
 	sum := NewHasher()
-	var chunks, size, runs int // of the part so far
+	var chunks, size, runs int // what the current part has so far
 	for n, run := range used {
 		for i := run.From; i < run.To; i++ {
 			end := table.DecodedOffset(i + 1)

@@ -26,7 +26,7 @@ const (
 	MaxAsked = 64
 )
 
-// Request asks for recipes. The answer is one after another, in the same order.
+// Request asks for recipes. The answer has one recipe for each file, one after another and in the same order.
 type Request struct {
 	Files []string // SHA-256s
 	// Local means that these are files which the caller has on its disk. They may then be in any repository that the

@@ -62,7 +62,8 @@ func IsValid(name string) bool {
 // keeps pull requests in a folder named refs. Git keeps a file named HEAD beside the branches.
 var unusable = regexp.MustCompile(`^([0-9a-f]{64}|refs)$|^HEAD/`)
 
-// IsUsable reports whether clients can use a valid name. It must leave room for the ".lock" that git adds while it writes a ref.
+// IsUsable reports whether clients can use a valid name. The name must also be short enough for the ".lock" that git
+// adds while it writes a ref.
 func IsUsable(name string) bool {
 	return len(name) <= maxLength-len(".lock") && !unusable.MatchString(name)
 }

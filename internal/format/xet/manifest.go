@@ -121,7 +121,8 @@ func ReadManifestWithin(src io.Reader, admit func(files, terms int) error) ([]Fi
 	listed := map[Hash]bool{}
 	r.listings(func(l Listing) {
 		r.reserve(0, 1)
-		if r.err == nil { // a listed bundle is charged as a term, which is larger
+		// The entry in listed was reserved as if it were a term, which takes more memory.
+		if r.err == nil {
 			listed[l.Bundle] = true
 		}
 	})

@@ -27,7 +27,8 @@ var (
 // ChunkHash hashes a decoded chunk.
 func ChunkHash(chunk []byte) Hash { return chunkHasher.Sum(chunk) }
 
-// VerificationHash proves knowledge of the hashes of chunks [start, end) of a bundle.
+// VerificationHash hashes the hashes of chunks [start, end) of a bundle. A manifest has one for each term, as proof
+// that its sender knows those hashes, and so has the chunks.
 func VerificationHash(start, end int, chunkHash func(int) Hash) Hash {
 	all := make([]byte, 0, (end-start)*len(Hash{}))
 	for i := start; i < end; i++ {

@@ -207,7 +207,8 @@ func (p *part) checkStaged() (bool, error) {
 	if p.check(data, sizes) != nil {
 		return false, nil
 	}
-	// If the file has some of the data at several places, only the one that was read last has been checked.
+	// If the file has some of the data at several places, only the place that was read last has been checked. So the
+	// checked bytes are written to all of them.
 	if p.fileBytes() > len(data) {
 		if err := p.write(data); err != nil {
 			return false, err

@@ -106,7 +106,9 @@ func (f *file) repair(ctx context.Context) error {
 			err = f.stageFrom(old)
 			old.Close()
 			if DiskFull(err) {
-				f.InPlace.Store(false) // so that the next pull knows to find room for it
+				// The caller records how much room the files that are not in place needed, and that must include this
+				// one.
+				f.InPlace.Store(false)
 				return err
 			}
 		}

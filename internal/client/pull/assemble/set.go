@@ -1,4 +1,5 @@
-// Package assemble puts files together from local bytes and fetched parts.
+// Package assemble puts files together from local bytes and fetched parts. A file is built at a temporary path, where
+// it is called staged. That has nothing to do with the hub's staging.
 //
 // Copying, fetching and hashing run side by side. A fetched part is checked before it is written.
 // Local bytes are copied unchecked, because the file's SHA-256 is read from the finished file anyway.
@@ -55,7 +56,8 @@ type Set struct {
 func New(ctx context.Context, hub Hub, files []*File, recipes []recipe.Recipe, done *atomic.Int64) (*Set, error) {
 	s := &Set{hub: hub, offers: map[recipe.BundleID][]extent{}, done: done}
 	id := sha256.New()
-	var groups []int // for each part, the group of files that its file is hashed together with
+	// Files are hashed in groups of filesAtOnce, so parts are ordered by their file's group and then by their offset.
+	var groups []int
 	for i, target := range files {
 		f, err := newFile(s, target, recipes[i])
 		if err != nil {

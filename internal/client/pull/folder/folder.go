@@ -1,8 +1,9 @@
 // Package folder puts a revision's files where the stock client would: into its cache, or into a local folder.
 //
-// Files are put together in a work folder, where the stock client does not look. Once they have been checked and
-// synced, Publish renames them into place. Its last step changes the one ref or link that decides which revision a
-// reader sees. Paths come from the hub and are not trusted, so every change goes through an os.Root.
+// Files are staged, which here means put together in a work folder, where the stock client does not look. Once they
+// have been checked and synced, Publish renames them into place. Its last step changes the one ref or link that decides
+// which revision a reader sees. Paths come from the hub and are not trusted, so every change at such a path goes
+// through an os.Root.
 //
 // A loader, in this package's comments, is any program that opens the files, such as transformers.
 package folder

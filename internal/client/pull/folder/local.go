@@ -79,7 +79,8 @@ func (l *local) Plan(ctx context.Context, rev Revision) ([]Target, error) {
 // checkObstacles fails if a file stands where the revision needs a folder, or the other way round, unless it is stale
 // and so can be removed. It finds this out before anything is changed, and fills l.inTheWay.
 func (l *local) checkObstacles(names []string) error {
-	gone := map[string]bool{} // the folders whose place is now taken by a stale file, and those below them
+	// gone has the needed folders that will be made from nothing, because a stale file stands at or above their path.
+	gone := map[string]bool{}
 	for _, dir := range foldersOf(names) {
 		info, err := l.root.Lstat(dir)
 		gone[dir] = gone[path.Dir(dir)] || l.stale[dir]

@@ -110,7 +110,8 @@ func (l *local) identifyFile(name string, want hubapi.File, filter Filter, recor
 	}
 	// If a file has not been written to since a pull placed it, its recorded ETag is used. Hashing it would double the
 	// work of an update.
-	etags := map[int]string{} // by their length, which tells the kind of hash
+	// etags has the file's SHA-256 and git's id for it, once they are known. The key is their number of digits.
+	etags := map[int]string{}
 	for _, p := range records {
 		if p.Stamp == now && (p.Path == name || etags[len(p.ETag)] == "") {
 			etags[len(p.ETag)] = p.ETag

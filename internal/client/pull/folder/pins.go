@@ -82,7 +82,8 @@ func (c *cache) dropIdlePins() {
 	pins, _ := fs.ReadDir(c.root.FS(), pinsDir)
 	for _, entry := range pins {
 		name := pinOf(entry.Name())
-		pin, err := c.root.OpenFile(name, os.O_RDWR, 0) // NFS gives a reader no exclusive lock
+		// The pin is opened for writing because NFS allows an exclusive lock only then.
+		pin, err := c.root.OpenFile(name, os.O_RDWR, 0)
 		if err != nil {
 			continue
 		}

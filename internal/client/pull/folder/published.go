@@ -10,7 +10,8 @@ import (
 	"granary/internal/client/hubapi"
 )
 
-// stamp changes whenever a file is written.
+// stamp is a file's size and time of modification, which show whether it has been written to. It has nothing to do with
+// the stamp of a node's folder.
 type stamp struct{ Size, Modified int64 }
 
 func stampOf(info fs.FileInfo) stamp { return stamp{info.Size(), info.ModTime().UnixNano()} }
@@ -19,8 +20,9 @@ var errDisturbed = errors.New("has been deleted or changed by another program")
 
 func disturbed(name string) error { return fmt.Errorf("%q %w", name, errDisturbed) }
 
-// Disturbed reports whether err means that another program has changed the folder under a pull, which can then start again.
-// MkdirAll gives ErrExist if a folder is deleted just after it has found that the folder exists.
+// Disturbed reports whether err means that another program has changed the folder under a pull, which can then start
+// again. A deletion usually shows as ErrNotExist. ErrExist counts too, because MkdirAll returns it if a folder is
+// deleted while it is looking at that folder.
 func Disturbed(err error) bool {
 	return errors.Is(err, errDisturbed) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist)
 }

@@ -1,8 +1,9 @@
 package folder
 
 // Loaders find weights by their file names, without consulting a list of the revision's files. If model.safetensors
-// lies beside model.safetensors.index.json and its shards, transformers opens the single file, and other loaders read
-// every shard that matches a pattern. A leftover file can thus make a loader open the wrong model.
+// lies beside model.safetensors.index.json and the numbered files that it names, transformers opens the single file,
+// and other loaders read every file that matches a pattern. A leftover file can thus make a loader open the wrong
+// model.
 //
 // File names that a loader takes for the same thing are called a family. A file that is in one of the revision's
 // families, but is not the revision's own, is called a rival. A pull fails if it would leave a rival in the folder.
@@ -30,8 +31,8 @@ var (
 // another family.
 const weightsSuffix = "\x00"
 
-// familyOf returns the name of a file's family. A file and its shards are one family, and so are weights in either
-// format and their index.
+// familyOf returns the name of a file's family. A file and its numbered forms, such as
+// model-00001-of-00002.safetensors, are one family, and so are weights in either format and their index.
 func familyOf(name string) string {
 	dir, base := path.Split(name)
 	base = shardNumber.ReplaceAllString(base, "")

@@ -38,7 +38,8 @@ func (l *local) linkTarget(name string) string {
 	return strings.Repeat("../", strings.Count(name, "/")) + l.side(currentSide, name)
 }
 
-// switchTo puts the targets in place and removes the files named by gone.
+// switchTo puts the targets in place and removes the files named by gone. On a file system that cannot make links, it
+// does so one file at a time, and a loader may then see a mix of two revisions.
 func (l *local) switchTo(ctx context.Context, targets []Target, gone []string) error {
 	names := slices.Clone(gone)
 	for _, t := range targets {

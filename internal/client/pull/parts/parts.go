@@ -33,8 +33,8 @@ type Set interface {
 	Has(i int) bool
 	// Wanted lists the parts that this server must still fetch, in the order that suits it best.
 	Wanted() []int
-	// Read writes part i's wire form, for a peer. It checks the part first, and writes nothing if
-	// that fails.
+	// Read writes part i's wire form, for a peer. It writes only bytes that have been checked, and nothing if the part
+	// turns out to be wrong.
 	Read(i int, w io.Writer) error
 	// Put checks wire against the hub's hash, then stores it. It returns ErrWrong if wire is not part
 	// i. Any other error, such as a full disk, ends the pull. It does not keep wire.

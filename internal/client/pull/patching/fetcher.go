@@ -40,8 +40,8 @@ type Hub interface {
 	Patch(ctx context.Context, file string, req patch.Request) ([]byte, error)
 }
 
-// Fetcher is a parts.Fetcher for the set Plain. It uses Next twice: to fetch patches, and then to fetch the parts that
-// are still missing.
+// Fetcher is a parts.Fetcher for the set Plain, whose parts are the files' own bytes and not patches. It uses Next
+// twice: to fetch patches, and then to fetch the parts that are still missing.
 type Fetcher struct {
 	Hub    Hub
 	Plain  *assemble.Set
@@ -216,7 +216,7 @@ func (f *Fetcher) match(ctx context.Context) ([]*target, error) {
 	}
 	if err := parallel.For(ctx, len(targets), filesAtOnce, func(ctx context.Context, i int) error {
 		src := &hubFile{ctx: ctx, hub: f.Hub, sum: targets[i].SHA256}
-		targets[i].tensors, _ = safetensors.ReadTensors(src, targets[i].Size) // a malformed file has none
+		targets[i].tensors, _ = safetensors.ReadTensors(src, targets[i].Size) // a malformed file gets no patches
 		return src.err
 	}); err != nil {
 		return nil, err

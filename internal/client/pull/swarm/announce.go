@@ -28,7 +28,8 @@ func announcer(hub *hubcall.Client, listening *net.TCPAddr) (_ *hubcall.Client, 
 	}
 	if req, err := http.NewRequest(http.MethodPost, hub.Endpoint, nil); err == nil && transport.Proxy != nil {
 		if proxy, _ := transport.Proxy(req); proxy != nil {
-			return hub, 0 // peers would be sent to the proxy
+			// The hub would see the proxy's address, and send peers there.
+			return hub, 0
 		}
 	}
 	if listening.IP.IsUnspecified() {

@@ -50,7 +50,9 @@ func newLink(s *session, source peering.Source) *link {
 		},
 		TLSClientConfig: &tls.Config{
 			Certificates: []tls.Certificate{s.node.cert}, MinVersion: tls.VersionTLS13,
-			InsecureSkipVerify: true, // The key is pinned instead, before any request is sent.
+			// No authority signs a peer's certificate. VerifyConnection checks its key instead, before any request is
+			// sent.
+			InsecureSkipVerify: true,
 			VerifyConnection: func(state tls.ConnectionState) error {
 				if key, ok := keyOf(&state); !ok || key != source.Key {
 					return errors.New("the peer does not have the key that the hub named")

@@ -74,7 +74,7 @@ func New(cfg Config) *Node {
 		ErrorLog: log.New(io.Discard, "", 0)}
 	secure := tls.NewListener(cfg.Listener, &tls.Config{Certificates: []tls.Certificate{n.cert}, MinVersion: tls.VersionTLS13,
 		ClientAuth: tls.RequireAnyClientCert, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true})
-	n.running.Go(func() { _ = n.server.Serve(secure) }) // without a listener, the node still fetches
+	n.running.Go(func() { _ = n.server.Serve(secure) }) // if serving fails, the node can still fetch
 	return n
 }
 

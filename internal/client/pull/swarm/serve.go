@@ -75,7 +75,8 @@ func (s *session) serveOffers(w http.ResponseWriter, r *http.Request) {
 	for sent := 0; ; {
 		batch, more := s.offers.since(sent)
 		sent += len(batch)
-		_ = control.SetWriteDeadline(time.Now().Add(peering.TicketLife + writeTime)) // it fails only if the write will
+		// If this fails, so does the write below.
+		_ = control.SetWriteDeadline(time.Now().Add(peering.TicketLife + writeTime))
 		if _, err := w.Write(appendBatch(nil, batch)); err != nil || control.Flush() != nil {
 			return
 		}
@@ -101,7 +102,8 @@ func (s *session) servePart(w http.ResponseWriter, r *http.Request) {
 	case <-r.Context().Done():
 		panic(http.ErrAbortHandler)
 	}
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTime)) // it fails only if the write will
+	// If this fails, so does the write below.
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTime))
 	out := &startedWriter{Writer: w}
 	if err := s.set.Read(i, out); err != nil && out.started {
 		panic(http.ErrAbortHandler)

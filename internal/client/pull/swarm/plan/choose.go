@@ -66,7 +66,9 @@ func (p *Plan) findLate(now time.Time) {
 			f.late = true
 			f.From.late++
 			p.open.set(f.Part)
-		case p.times.n-f.after > 4*peersAtOnce: // Other sources have delivered many parts meanwhile.
+		// Many other requests have succeeded since this one began, so it is the source that is slow and not this
+		// server's link.
+		case p.times.n-f.after > 4*peersAtOnce:
 			p.avoidForAWhile(now, f.From)
 		case took > hopelessFactor*max(limit, firstGuess):
 			p.Lost(now, f.From)

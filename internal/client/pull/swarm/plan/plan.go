@@ -4,8 +4,8 @@
 //
 // The tracker names some peers as the server's sources, and each source reports which parts it has. The server keeps a
 // few requests under way, for the rarest of the next parts, to the sources that have been quickest. It asks the hub
-// only for parts that no source has and that are in the stripes which the tracker gave it, unless it is left with no
-// source at all.
+// only for parts that no source has and that are in the stripes which the tracker gave it, unless it has no source at
+// all or can reach none.
 package plan
 
 import (
