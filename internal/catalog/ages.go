@@ -11,8 +11,9 @@ import (
 // With a Timeline, Age can allow for that without rewriting any of them.
 type Timeline struct {
 	Latest  time.Time // the latest time that any entry has carried since SetBack
-	SetBack time.Time // when the time last went back, or else when this record began
-	// Guessed says that the last entry's time was a guess. Confirmed is when the last run of guesses ended.
+	SetBack time.Time // when the time last went back, or else the time of the first entry that was noted
+	// Guessed says that the last entry's time was a guess (see Entry.TimeGuessed). Confirmed is when the
+	// last run of guesses ended.
 	Guessed   bool      `cbor:",omitzero"`
 	Confirmed time.Time `cbor:",omitzero"`
 }
@@ -35,11 +36,12 @@ func (t *Timeline) note(e Entry) {
 func (v *View) Age(stamp, now time.Time) time.Duration {
 	t, age := v.Meta().Timeline, now.Sub(stamp)
 	switch {
-	case t.Latest.IsZero(): // see TimesAreTracked
+	case t.Latest.IsZero(): // no timeline is kept before TimesAreTracked
 		return age
 	case t.Guessed:
 		return 0
-	case -age > clock.Tolerance && stamp.Sub(t.Latest) > clock.Tolerance: // it lies in the future, so it dates from before the time went back
+	// A stamp that lies in the future was made before the time went back, so it is at least as old as that.
+	case -age > clock.Tolerance && stamp.Sub(t.Latest) > clock.Tolerance:
 		age = now.Sub(t.SetBack)
 	}
 	return max(min(age, now.Sub(t.Confirmed)), 0) // a timestamp from a time of guessing may be too early by any amount

@@ -3,7 +3,8 @@ package catalog
 // This file names each behaviour that begins at some version, so that code asks for it by name: see Version.
 // Operations, tables and fields are not listed, since each states its version where it is declared.
 
-// What version 2 changed. It is the Floor, so only commands still ask for these.
+// What version 2 changed. That version is the Floor, and only a command's Apply ever runs below the Floor, so no other
+// code needs to ask for these.
 const (
 	// CommandsHaveBudgets limits the work of each command, and of each background step.
 	CommandsHaveBudgets = V2
@@ -27,7 +28,8 @@ const (
 	BackupsSpanTheGrace = V2
 	// GenerationsStayForBackups keeps a replaced or deleted generation in the catalog while a backup needs it.
 	GenerationsStayForBackups = V2
-	// CopiesNeedOnlyBeReadable lets a committed file be copied although its bundles are not durable.
+	// CopiesNeedOnlyBeReadable lets a committed file be copied to another path or repository although
+	// its bundles are not durable.
 	CopiesNeedOnlyBeReadable = V2
 	// PurgesAreDated records the command that purged a file, so that an undo can find the file.
 	PurgesAreDated = V2
@@ -49,7 +51,8 @@ const (
 	ThreadSizeIsLimited = V2
 	// CopiesAreRecognised lets a commit name a file as a copy of one that its user can read, and not as an upload.
 	CopiesAreRecognised = V2
-	// IdleCopiesAreAbandoned gives up a duplicate when it stops taking steps or its source changes, and not a day after it began.
+	// IdleCopiesAreAbandoned gives up duplicating a repository when the work stops taking steps or the source changes. Before,
+	// it was given up a day after it began.
 	IdleCopiesAreAbandoned = V2
 	// LargeFilesGetRules lets commits add rules to .gitattributes, and keeps those from counting against limits or causing conflicts.
 	LargeFilesGetRules = V2

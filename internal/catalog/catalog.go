@@ -5,10 +5,12 @@
 // What it stores is in the packages below this one, such as repos, files, storage and
 // accounts. Each of those declares its own tables and operations, and package complete imports them all.
 //
-// An operation is a struct with an Apply method (a Command) or a Run method (a
-// Query), registered under a fixed name in the file that defines it. Read Version
-// before changing one. A command does bounded work, and changes nothing if it
-// returns an error. Commands are numbered in the order in which they run.
+// An operation is a struct with an Apply method (a Command) or a Run method (a Query), registered under a fixed name in the
+// file that defines it. Read Version before changing one. A command does bounded work, and changes nothing if it returns an
+// error. Commands are numbered in the order in which they run.
+//
+// Work that is too large for one command is done in steps: the caller sends one command after another, and each does a bounded
+// part. A step is "spent" once it has done its part, which Tx.Spent reports.
 package catalog
 
 import (
@@ -34,7 +36,8 @@ type Entry struct {
 	Fence Fence `cbor:",omitzero" since:"2"`
 	// Token, if set, is the hash of the token that the client sent. It must still be valid when the command runs.
 	Token [32]byte `cbor:",omitzero" since:"2"`
-	// Allowance, if set, is the part of CommandBudget that this try may use. The leader sets it.
+	// Allowance, if set, is the part of CommandBudget that the command may use. The leader sets it, and proposes the entry
+	// again with a larger one if it was not enough: see OverAllowance.
 	Allowance Work `cbor:",omitzero" since:"2"`
 }
 
@@ -95,7 +98,8 @@ func AnswerWithin(v *View, req Request, allowance Work) Reply {
 	if err != nil {
 		return v.Reply(nil, err)
 	}
-	v.scope, v.memos = Scope{Narrow: true}, nil // a row that came from an earlier query's memo would be left out of the scope
+	// The memos are dropped because a row that is found in one is not read again, and so would be left out of the scope.
+	v.scope, v.memos = Scope{Narrow: true}, nil
 	reply := v.Reply(v.limited(req, QueryBudget, allowance, func() (any, error) { return op.run(v, args) }))
 	reply.Scope = v.scope
 	return reply
@@ -183,7 +187,8 @@ func applyOnce(b *pebble.Batch, e Entry, scopes []uint64, run func(*Tx) (any, er
 	}
 	tx.recordTurn(e.Fence, scopes, CodeOf(err))
 	if CodeOf(err) == OverAllowance {
-		return Marshal(tx.Reply(nil, err)) // this is not remembered, since the leader sends the same entry again with a larger allowance
+		// This result is not stored, since the leader sends the same entry again with a larger allowance.
+		return Marshal(tx.Reply(nil, err))
 	}
 	tx.checkVersion(value)
 	reply := tx.Reply(value, err)

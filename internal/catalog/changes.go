@@ -2,10 +2,10 @@ package catalog
 
 // This file lets gateways keep their cached answers about one repository when another one changes.
 //
-// Every change advances Versions.Names. If a command did so only by writing rows that belong to
-// repositories, it also leaves a RepoChange that lists them. Likewise, the answer to a query lists
-// the repositories whose rows it read. A cached answer is still right if the two lists do not meet.
-// Both lists come from the rows that were touched, so no command or query has to declare anything.
+// Every change that could outdate such an answer advances Versions.Names. If a command did so only by writing rows that belong
+// to repositories, it also leaves a RepoChange that lists them. Likewise, the answer to a query lists the repositories whose
+// rows it read. A cached answer is still right if the two lists have no repository in common. Both lists come from the rows
+// that were touched, so no command or query has to declare anything.
 //
 // Leaving ByRepo off a table costs only speed. If it is a names table (see NewNamesTable), a write to
 // it counts as a change to everything. Otherwise, a query that reads it depends on every repository.

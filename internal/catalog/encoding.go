@@ -28,7 +28,7 @@ func Marshal(v any) []byte {
 // Unmarshal is the reverse of Marshal.
 func Unmarshal(b []byte, v any) error { return decMode.Unmarshal(b, v) }
 
-// check stops at a failed disk or a row that cannot be decoded.
+// check panics on an error that a replica cannot carry on from, such as a failed disk or a row that cannot be decoded.
 func check(err error) {
 	if err != nil {
 		panic(fmt.Errorf("catalog: %w", err))

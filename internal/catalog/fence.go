@@ -7,12 +7,11 @@ import (
 
 // Fence keeps a request whose client has hung up from taking effect after a later one.
 //
-// A gateway proposes a client's change only after seeing that the client is still
-// connected. Yet the gateway or the leader may freeze at any instant after that, while
-// the client gives up and makes a newer change elsewhere. That newer request arrives
-// when the catalog has run command Connected, or later. So the catalog refuses a command
-// once it has run one of the same scope that arrived so late, and the gateway looks at
-// the connection again and proposes anew.
+// A gateway proposes a client's change only after seeing that the client is still connected. Yet the gateway or the leader may
+// freeze at any instant after that, while the client gives up and makes a newer change elsewhere. When that newer request
+// arrives, the catalog has already run the command numbered Connected, so the request's Arrived is at least that number. The
+// catalog therefore refuses a command once it has run another of the same scope whose Arrived is that high. The gateway then
+// checks the connection again and, if the client is still there, proposes the command anew.
 //
 // A command that is proposed anew has a later Connected, so the requests that had arrived
 // by then cannot overtake it a second time. Only new arrivals can. If they keep doing so,
@@ -47,8 +46,9 @@ type scopeOrder struct {
 
 var scopeOrders = NewTable[scopeOrder](0x62).AddedIn(V2) // scope
 
-// A fence orders only the commands of one scope, which is a number. Repositories are spread over a fixed number of
-// scopes, so that no row ever needs deleting. When two share a scope, the only cost is a rare second proposal.
+// A fence orders a command only against others of the same scope. A scope here is a number, and has nothing to do with the type
+// Scope. Repositories are spread over a fixed number of scopes, so that no row ever needs deleting. When two share a scope, the
+// only cost is a rare second proposal.
 const (
 	hubScope   = 0 // accounts, tokens, members, nodes and the names of repositories
 	repoScopes = 1 << 16
@@ -57,8 +57,8 @@ const (
 // RepoNamer is implemented by a command on one repository that also takes or frees a repository's name.
 type RepoNamer interface{ ChangesRepoNames() }
 
-// scopesOf returns the scopes of the repositories that a command names. It adds
-// hubScope if there are none, or if the command also changes repositories' names.
+// scopesOf returns the scopes of the repositories that a command names in its own RepoID fields. It does not look inside
+// embedded or nested structs. It adds hubScope if there are none, or if the command also changes repositories' names.
 func scopesOf(command any) (scopes []uint64) {
 	for _, field := range reflect.ValueOf(command).Fields() {
 		if field.Type() == reflect.TypeFor[RepoID]() {
@@ -96,7 +96,8 @@ func (tx *Tx) recordTurn(f Fence, scopes []uint64, outcome Code) {
 				o.ReservedFor, o.ReservedUntil = f.Arrived, tx.Now.Add(f.Reserve)
 			}
 		case f.Reserve > 0 && f.Arrived == o.ReservedFor:
-			// The reservation ends even after OverAllowance. Otherwise others would wait while this command queues for a larger one.
+			// The reservation ends even after OverAllowance, or others would wait while this command
+			// queues for a larger allowance.
 			o = scopeOrder{Past: o.Past}
 		}
 		if !outcome.AtFence() && outcome != OverAllowance {
@@ -112,7 +113,7 @@ func (tx *Tx) arrival(f Fence) uint64 { return min(f.Arrived, tx.meta.LastComman
 
 // bars reports whether the command must wait for an earlier request's reservation.
 func (o scopeOrder) bars(f Fence, now time.Time) bool {
-	// A reservation further off than any can be was made by a leader whose clock ran ahead.
+	// A reservation that ends far later than MaxReserve allows was made while the clock ran ahead, so it is ignored.
 	left := o.ReservedUntil.Sub(now)
 	return f.Arrived > o.ReservedFor && left > 0 && left <= 2*MaxReserve
 }

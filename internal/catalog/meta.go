@@ -2,7 +2,8 @@ package catalog
 
 import "github.com/fxamacker/cbor/v2"
 
-// Meta is the catalog's one row of counters. If a cached query reads a counter, each command that changes that counter must call NamesChanged.
+// Meta is the catalog's one row of counters. If a cached query reads a counter, each command that changes that
+// counter must call NamesChanged.
 type Meta struct {
 	Versions
 	Version Version `cbor:",omitzero" since:"2"` // the cluster's, or zero for V1
@@ -18,9 +19,11 @@ type Meta struct {
 	LastIDAtV1 uint64 `cbor:",omitzero" since:"2"` // LastID when the version rose to 2
 
 	LastAct  uint64 `cbor:",omitzero" since:"2"` // the number of the newest audit entry
-	Controls uint64 `cbor:",omitzero" since:"2"` // a digest of the control nodes that the trail last named
+	Controls uint64 `cbor:",omitzero" since:"2"` // a digest of the control nodes' names, as the audit trail last recorded them
 
-	DedupEpoch     uint64 `cbor:"Epoch"`     // counts the times that all clients had to forget the bundles they know; it is part of casUrl
+	// DedupEpoch rises whenever all clients must forget which bundles they have sent. It is part of the URL that they upload to
+	// (Xet's casUrl), and they forget when that URL changes.
+	DedupEpoch     uint64 `cbor:"Epoch"`
 	CleanupPass    uint64 `cbor:"Pass"`      // counts the cleanup passes that have begun
 	DedupEpochPass uint64 `cbor:"EpochPass"` // the last cleanup pass that raised DedupEpoch
 
@@ -39,7 +42,8 @@ type Meta struct {
 
 	Timeline Timeline `cbor:",omitzero" since:"2"`
 
-	// These say how far the listing of commit ids from before version 3 has come. The stage is zero once it is done.
+	// These say how far revisions.LearnOldIDs has got with recording the commit ids from before version 3.
+	// OldIDStage is zero once it is done.
 	OldIDStage int             `cbor:",omitzero" since:"3"`
 	OldIDsFrom cbor.ByteString `cbor:",omitzero" since:"3"`
 }

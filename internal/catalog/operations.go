@@ -114,7 +114,7 @@ func (r Request) Admit(cluster Version) error {
 		return Refuse(Invalid, "%s is not a command", r.Op)
 	}
 	if _, raises := args.(RaiseVersion); raises {
-		return nil // the leader has checked that every replica understands it
+		return nil // the leader proposes this only once every node supports the new version
 	}
 	return cluster.Allows(max(r.Needs, op.since, versionNeeded(args)))
 }

@@ -44,8 +44,8 @@ func (p Past[V]) Note(tx *Tx, subject Key, before V) {
 	forgetOldChanges(tx)
 }
 
-// forgetOldChanges deletes up to two expired changes for each that Note adds, so the tables need no cleanup. All Pasts forget in one
-// order, so whoever finds a change in one of them also finds every later change in the others.
+// forgetOldChanges deletes up to two expired changes for each that Note adds, so the tables need no cleanup. It takes them
+// oldest first across all Pasts. So if one Past still has a change, every Past still has all the changes that came after it.
 func forgetOldChanges(tx *Tx) {
 	left := 2
 	for k, at := range pastQueue.Scan(tx.View, nil, nil) {

@@ -10,7 +10,7 @@ import (
 
 const (
 	prefetchers   = 8
-	prefetchLeast = 8 // rows for each
+	prefetchLeast = 8 // the fewest rows that are worth a worker of their own
 )
 
 // Prefetch reads rows that the command is about to need, several at once. A large

@@ -41,7 +41,7 @@ type Act struct {
 }
 
 const (
-	// ActsKept is how many routine entries the trail keeps of each user, and how many others.
+	// ActsKept is how many routine entries the trail keeps for each user. It keeps as many again that are not routine.
 	ActsKept  = 100_000
 	maxDetail = 1000 // bytes
 )
@@ -59,7 +59,7 @@ var (
 // A Subject is something by which entries are looked up.
 type Subject Key
 
-// Key is the key in an index for the subject and a number.
+// Key is the key under which an index lists a number for this subject. Higher numbers sort first.
 func (s Subject) Key(number uint64) Key { return Key(s).U64(^number) }
 
 // OfUser, OfRepo and OfRepoName make the subjects. A name is in the form of Act.RepoName.
@@ -113,7 +113,8 @@ func (tx *Tx) Record(a Act) {
 	}
 }
 
-// Newest returns the highest numbers that an index has for any of the subjects. They are below before, unless that is zero.
+// Newest returns up to limit of the numbers that an index lists under any of the subjects, the highest first. Unless before is
+// zero, it returns only numbers below that.
 func Newest(v *View, index Table[struct{}], before uint64, limit int, subjects ...Subject) (numbers []uint64) {
 	for _, s := range subjects {
 		end := len(numbers) + limit
@@ -129,7 +130,8 @@ func Newest(v *View, index Table[struct{}], before uint64, limit int, subjects .
 	return numbers[:min(len(numbers), limit)]
 }
 
-// Acts is Newest for the trail's entries. With no subject, it takes them all.
+// Acts returns up to limit entries of the audit trail, the newest first, that are about any of the subjects. With no subject,
+// every entry qualifies. Unless before is zero, it returns only entries with a lower Number.
 func Acts(v *View, before uint64, limit int, subjects ...Subject) (out []Act) {
 	for _, n := range Newest(v, actIndex, before, limit, subjects...) {
 		a, _ := acts.Get(v, IDKey(^n))

@@ -42,7 +42,7 @@ func (v *View) read(k []byte) []byte {
 	return value
 }
 
-// load is read without the charge.
+// load fetches a row without charging for it, and without adding it to the query's scope.
 func (v *View) load(k []byte) []byte {
 	if value, ok := v.rows[string(k)]; ok {
 		return value
@@ -79,7 +79,8 @@ func newTx(b *pebble.Batch, now time.Time) *Tx {
 	return &Tx{View: &View{reader: b, rows: map[string][]byte{}}, Now: now, batch: b}
 }
 
-// Random returns a number below n that is the same on every replica. It comes from the entry's ID, which the proposer chose at random.
+// Random returns a number below n that is the same on every replica. It comes from the entry's ID, which the
+// proposer chose at random.
 func (tx *Tx) Random(n uint64) uint64 {
 	sum := sha256.Sum256(tx.entry[:])
 	return binary.BigEndian.Uint64(sum[:]) % n

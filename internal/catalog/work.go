@@ -100,8 +100,8 @@ func (tx *Tx) run(e Entry, apply func(*Tx) (any, error)) (any, error) {
 // StepWrites is how many rows a background step should change.
 const StepWrites = 2048
 
-// Spent tells a loop in a background step to stop and leave the rest to the next
-// step. It leaves enough of CommandBudget for the largest object that the loop can meet.
+// Spent reports whether a step has done its part of the work, so that its loop should stop and leave the rest to the next step.
+// That point comes early enough that CommandBudget still covers the largest object that the loop can meet.
 func (tx *Tx) Spent() bool {
 	return len(tx.undo) >= StepWrites || tx.Has(CommandsHaveBudgets) && tx.WorkDone() >= stepWork
 }
@@ -112,7 +112,7 @@ func (r Request) LeastWork() Work { return Work(len(r.Args) / ReadPrice) }
 // Payer says whose share of the leader's time a request uses. It is the
 // id of the user that it names, or else of its repository. It is zero for the hub's own work.
 func (r Request) Payer() uint64 {
-	var named struct{ User, By, Repo any } // a User may also be a name
+	var named struct{ User, By, Repo any } // in some commands, User is a name and not an id
 	_ = Unmarshal(r.Args, &named)          // malformed arguments are refused before they cost anything
 	for _, field := range []any{named.User, named.By, named.Repo} {
 		if id, _ := field.(uint64); id != 0 {

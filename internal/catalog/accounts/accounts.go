@@ -38,7 +38,8 @@ type Account struct {
 	PrivateByDefault bool `cbor:",omitzero" since:"2"`
 }
 
-// Membership is a role in an organisation. It appears both in the user's list of organisations and in the organisation's list of members.
+// Membership is a role in an organisation. It appears both in the user's list of organisations and in the
+// organisation's list of members.
 type Membership struct {
 	ID     catalog.UserID // the organisation's in a user's list, and the member's in an organisation's
 	Name   string
@@ -199,8 +200,9 @@ func (c SetMember) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 	return none, checkMemberships(tx.View, user.ID)
 }
 
-// checkPresentRole refuses a change if the user's role is not what the sender believed, or if senders would
-// make a role of their own permanent that their groups have only lent them. A removal is never refused.
+// checkPresentRole refuses a change if the user's role is not what the sender believed, or if the sender would set their own
+// role by hand while it comes from their groups, which would keep it from ever lapsing. An operator may do the latter. A
+// removal is never refused.
 func (c SetMember) checkPresentRole(v *catalog.View, org, user Account) error {
 	if !v.Has(catalog.RoleChangesAreChecked) || c.Access == NoAccess {
 		return nil

@@ -161,7 +161,8 @@ func (q DeviceAnswered) Run(v *catalog.View) (bool, error) {
 type ClaimDevice struct {
 	Code string
 	Hash TokenHash
-	// Secret is the device's secret, from which Code is derived. The code alone must not be enough, since it is shown on screens and in URLs.
+	// Secret is the device's secret, from which Code is derived. The code alone must not be enough, since it is
+	// shown on screens and in URLs.
 	Secret string `cbor:",omitzero" since:"3"`
 }
 

@@ -14,7 +14,7 @@ import (
 type Login struct{ Issuer, Subject string }
 
 func (l Login) key() catalog.Key {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%+q%+q", l.Issuer, l.Subject)) // plain %q changes with Go's Unicode tables
+	sum := sha256.Sum256(fmt.Appendf(nil, "%+q%+q", l.Issuer, l.Subject)) // unlike %+q, plain %q depends on Go's Unicode tables
 	return sum[:]
 }
 
@@ -50,8 +50,9 @@ func link(tx *catalog.Tx, user Account, l Login) error {
 type SignIn struct {
 	Login  Login
 	Groups []string
-	Name   string         // for a new account
-	LinkTo catalog.UserID // if set, the account that the browser is signed in to with a token, and that Login is to be linked to
+	Name   string // for a new account
+	// LinkTo, if set, is an existing account that Login is to be linked to. The browser has signed in to it with a token.
+	LinkTo catalog.UserID
 	Hash   TokenHash
 	// The session lasts for Lifetime. Any tokens that it creates expire no later than TokenLife from now.
 	Lifetime, TokenLife time.Duration

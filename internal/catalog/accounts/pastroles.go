@@ -23,7 +23,8 @@ type Span struct {
 	Ended       time.Time // when Until ran
 }
 
-// LastMember is the last moment of the span at which the user was in the organisation, or the zero time.
+// LastMember returns the last moment within the span at which the user was a member of the organisation. It returns the zero
+// time if they were not one at any time in it.
 func LastMember(v *catalog.View, user, org catalog.UserID, span Span) (last time.Time) {
 	k := catalog.IDKey(user).U64(uint64(org))
 	atEnd := memberships.Has(v, k)

@@ -25,7 +25,8 @@ type Token struct {
 	Expires  time.Time `cbor:",omitzero"` // zero for never
 	// ScopedID is the id under which the token acts, if it has a scope.
 	ScopedID catalog.UserID `cbor:",omitzero" since:"2"`
-	// Vouched is set only on a session, which is the token of a sign-in at the provider. Any token that the session creates expires by then.
+	// Vouched is set only on a session, which is the token that a sign-in at the provider makes. It is the time until which the
+	// hub relies on that sign-in, so any token that the session creates expires by then.
 	Vouched time.Time `cbor:",omitzero" since:"2"`
 }
 
@@ -139,7 +140,8 @@ type CreateToken struct {
 // Apply implements Command.
 func (c CreateToken) Apply(tx *catalog.Tx) (Token, error) { return c.WithScope(tx, nil) }
 
-// WithScope is Apply for a scoped token. It calls scopeFor with the token's user to get the scope. If scopeFor is nil, the token has none.
+// WithScope is Apply for a scoped token. It calls scopeFor with the token's user to get the scope. If scopeFor
+// is nil, the token has none.
 func (c CreateToken) WithScope(tx *catalog.Tx, scopeFor func(user catalog.UserID) (Scope, error)) (Token, error) {
 	owner, err := tokenOwner(tx.View, c.By, c.User)
 	if err != nil {

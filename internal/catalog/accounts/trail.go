@@ -60,7 +60,8 @@ func auditTokens(tx *catalog.Tx, by catalog.UserID, how string) {
 				continue
 			}
 		}
-		detail := fmt.Sprintf("token %d of %s", t.ID, ByID(tx.View, t.User).Name) // its name is left out, since a secret may have been pasted there
+		// The token's name is left out, since a secret may have been pasted there.
+		detail := fmt.Sprintf("token %d of %s", t.ID, ByID(tx.View, t.User).Name)
 		if t.ReadOnly {
 			detail += ", read-only"
 		}

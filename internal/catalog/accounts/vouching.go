@@ -15,7 +15,8 @@ import (
 const (
 	// SessionLife is how soon a person in a browser must sign in at the provider again.
 	SessionLife = 24 * time.Hour
-	// tokenWindow is how long after a sign-in its session can make tokens. The pages make them at once.
+	// tokenWindow is how long after a sign-in its session can make tokens. It can be short, because the web pages make a token
+	// straight after the sign-in.
 	tokenWindow = 5 * time.Minute
 	// proofLife is how old an ID token may be. Providers let theirs last for hours, which is too long. It cannot
 	// be much shorter, because some providers date their tokens a few minutes back.
@@ -30,7 +31,7 @@ type Proof struct {
 
 // CheckedProof stands in the log for an ID token that the leader has verified.
 type CheckedProof struct {
-	Digest [32]byte // of its subject and nonce, since a signature can be rewritten and stay valid
+	Digest [32]byte // of its subject and nonce; not of its bytes, since a signature can be altered and stay valid
 	Issued time.Time
 }
 
@@ -119,8 +120,9 @@ func DueLapses(v *catalog.View, life time.Duration, now time.Time) (due []LapseG
 	return due
 }
 
-// isDue reports whether the user has not signed in for Life. It does not use View.Age, because every restart of the cluster
-// would then renew every role. If a wrong clock ends a role too soon, the role comes back with the next sign-in.
+// isDue reports whether the user has not signed in for Life. It does not use View.Age, which counts from the cluster's
+// last restart at most, so that every restart would renew every role. If a wrong clock ends a role too soon, the role
+// comes back with the next sign-in.
 func (c LapseGroupRoles) isDue(v *catalog.View, now time.Time) bool {
 	last, ok := lastSignIns.Get(v, catalog.IDKey(c.User))
 	if !ok {

@@ -23,7 +23,7 @@ import (
 	"granary/internal/must"
 )
 
-// Rig is a catalog with one operator, whose files need no bundles.
+// Rig is a catalog in memory with one operator, Admin. The files that Put records have no bundles, so a test needs no nodes.
 type Rig struct {
 	T     testing.TB
 	DB    *pebble.DB

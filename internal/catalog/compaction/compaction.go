@@ -1,4 +1,5 @@
-// Package compaction decides which chunks to take out of bundles that files still use in part.
+// Package compaction decides which chunks to take out of bundles that files still use in part. From the same count of used
+// chunks, it also estimates how many bytes a deletion would free (see Freeable).
 //
 // A compacted bundle keeps its hash and its chunks' numbers, so no file's terms change. It gets a new generation,
 // with a new key, that lacks the dead chunks. The catalog counts no references to chunks. Instead each cleanup
@@ -49,9 +50,11 @@ import (
 )
 
 const (
-	// A bundle is worth rewriting once that frees this share of it, so stored bytes settle within 1.25 times the live ones.
+	// A bundle is rewritten once that would free this share of its chunks, so the stored bytes settle within
+	// 1.25 times the live ones.
 	worthwhile = 0.2
-	// After this many grace periods a bundle is rewritten however little that frees, so that purged bytes are gone within a known time.
+	// After this many grace periods a bundle is rewritten however little that frees, so that purged bytes are
+	// gone within a known time.
 	overdueGraces = 2
 	// mostPerPass bounds each of a Plan's lists. It is 32 TB of full bundles.
 	mostPerPass = 1 << 19

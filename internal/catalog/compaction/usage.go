@@ -14,9 +14,10 @@ import (
 	"granary/internal/format/xet"
 )
 
-// mostRuns is how many runs may be in memory at once. They take 24 bytes a bundle, a third of what the leader's index takes, or to 256 MB if that is
-// more. With more runs the catalog is read several times, for one window of bundles each. Under a fixed bound
-// the number of windows would grow with the catalog, and the time with its square.
+// mostRuns is how many runs may be in memory at once. That comes to 256 MB or, if it is more, to 24 bytes for each bundle,
+// which is a third of what the leader's index of shards takes. If there are more runs, the catalog is read several times, each
+// time for one window of bundles. The limit grows with the catalog because otherwise the number of windows would, and the time
+// would grow with the square of its size.
 func mostRuns(bundles int64) int { return max(1<<24, int(bundles)*3/2) }
 
 // run is chunks [from, to) of a bundle, which some recorded file has.
@@ -68,7 +69,8 @@ func eachPartlyUsed(ctx context.Context, v *catalog.View, most int, visit func(r
 	})
 }
 
-// eachGeneration visits each of the generations with the runs that the recipes have of its bundle, sorted by holder and then by position.
+// eachGeneration visits each of the generations with the runs that the recipes have of its bundle, sorted by
+// holder and then by position.
 func eachGeneration(ctx context.Context, generations iter.Seq[bundle.Ref], most int, recipes labelledRecipes, visit func(bundle.Ref, []run)) error {
 	for w := (window{}); ; w.first = w.last + 1 {
 		if err := w.fill(ctx, recipes, most); err != nil {
@@ -115,7 +117,7 @@ func (w *window) fill(ctx context.Context, recipes labelledRecipes, most int) er
 	return nil
 }
 
-// shrinkTo leaves the last bundles to a later window, if merging does not free enough.
+// shrinkTo merges the runs. If more than n remain, it narrows the window to about n, and leaves the rest to a later one.
 func (w *window) shrinkTo(n int) {
 	w.merge()
 	if len(w.runs) > n {

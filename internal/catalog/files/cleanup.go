@@ -16,10 +16,9 @@ func init() {
 	catalog.RegisterQuery(catalog.V2, "GetLastCleanup", GetLastCleanup{})
 }
 
-// Sweep is one bounded step of a cleanup pass. A pass runs repos.Release until
-// nothing is left, then starts with Sweep{Grace: g} and follows Swept.Next.
-// It retires what has no references, and deletes what an earlier pass retired
-// at least Grace ago, unless an undo may need it (undo.go). Last it drops the superseded generations that nothing needs.
+// Sweep is one bounded step of a cleanup pass. A pass runs lifecycle.Release until nothing is left, then starts with
+// Sweep{Grace: g} and follows Swept.Next. It retires what has no references, and deletes what an earlier pass retired at least
+// Grace ago, unless an undo may need it (undo.go). Last it drops the superseded generations that nothing needs.
 type Sweep struct {
 	Grace   time.Duration
 	Pass    uint64

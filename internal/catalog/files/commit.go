@@ -49,7 +49,7 @@ func Commit(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, sum catalo
 	recipe, _ := recipes.Get(tx.View, k)
 	vouched, now := row.Prepared.vouches(tx.View, recipe, origin), recipe.Samples
 	if row.Committed || vouched {
-		now = nil // they are indexed already, or IndexFiles will do it
+		now = nil // the samples are indexed already, or IndexFiles will index them
 	}
 	if !vouched {
 		prefetchRecipe(tx, repo, Recipe{Bundles: recipe.Bundles, Samples: now})
@@ -63,8 +63,8 @@ func Commit(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, sum catalo
 	return row.FileInfo, nil
 }
 
-// setCommitted makes the file readable, and takes the references that its preparation has not taken.
-// It indexes the samples in now, and leaves the others to IndexFiles.
+// setCommitted makes the file readable, and takes the references that its preparation has not taken. The argument now is either
+// all the recipe's samples, which it then indexes, or nil, which leaves them to IndexFiles.
 func setCommitted(tx *catalog.Tx, k catalog.Key, row fileRow, recipe Recipe, now []uint64) {
 	repo, sum := splitFileKey(k)
 	row.Purged = 0

@@ -1,10 +1,9 @@
 // Package files is the part of the catalog that says how each repository's files
 // are put together from bundles, and finds files and chunks for deduplication.
 //
-// An upload records a file. The record has no references on its bundles until a commit names it,
-// which is allowed only while all its bundles are durable. A large file's commit is
-// prepared in small steps beforehand (prepare.go). Purging the file gives
-// the references up. Sweep then deletes what nothing references, in two passes.
+// An upload records a file. The record has no references on its bundles until a commit names it, which is allowed only while
+// all its bundles are safe enough (see Origin). A large file's commit is prepared in small steps beforehand (prepare.go).
+// Purging the file gives the references up. Sweep then deletes what nothing references, in two passes.
 package files
 
 import (
@@ -50,8 +49,8 @@ type Recipe struct {
 	Indirect bool
 	// Listed has the chunks that the real list names, in the order of Bundles. See Recipe.Chunks.
 	Listed  []bundle.ChunkSet `cbor:",omitzero" since:"2"`
-	Samples []uint64          // the Sample of each chunk that clients ask about
-	// Home is the gateway that hashed the file, and so has it cached for the next version.
+	Samples []uint64          // the Sample of each chunk that a client may name in a dedup query
+	// Home is the gateway that hashed the file. It has the file in its cache, which helps when the next version is uploaded.
 	Home catalog.NodeID
 }
 
@@ -204,7 +203,7 @@ func healElsewhere(tx *catalog.Tx, except catalog.RepoID, f File) {
 // affordsHealing reports whether healing the file in one more repository leaves the upload enough of its budget.
 // A repository that is skipped is healed by a later upload of the file.
 func affordsHealing(tx *catalog.Tx, repo catalog.RepoID, f File) bool {
-	const perBundle, perSample = 12, 5 // of each recipe, with room to spare
+	const perBundle, perSample = 12, 5 // a generous estimate of the Work for each bundle and each sample
 	if !tx.Has(catalog.CommandsHaveBudgets) {
 		return true
 	}
@@ -245,7 +244,7 @@ func recordFile(tx *catalog.Tx, repo catalog.RepoID, user catalog.UserID, f File
 	filesBySHA.Put(tx, hashRepoKey(f.SHA256, repo), struct{}{})
 	for _, s := range f.Samples {
 		sk := sampleKey(s, repo)
-		// An upload that may never be committed must not hide a committed file.
+		// A sample that leads to a committed file keeps doing so, since this upload may never be committed.
 		if sum, ok := samples.Get(tx.View, sk); !ok || !IsCommitted(tx.View, repo, sum) {
 			samples.Put(tx, sk, f.SHA256)
 		}

@@ -109,7 +109,8 @@ func (f *Finder) offer(repo catalog.RepoID, sum catalog.SHA256) (Located, bool) 
 		return Located{}, false
 	}
 	recipe, _ := recipes.Get(f.v, Key(repo, sum))
-	// The answer is larger than what is read for it, and a gateway needs memory for it.
+	// This extra charge bounds the answer, which is larger than the rows that are read for it and must
+	// fit in a gateway's memory.
 	f.v.Charge(2*catalog.ReadPrice*len(recipe.Bundles) + catalog.GlancePrice*len(recipe.Terms))
 	l := Located{File: File{info, recipe}, Repo: repo, Refs: make([]bundle.Ref, len(recipe.Bundles))}
 	for i, hash := range recipe.Bundles {

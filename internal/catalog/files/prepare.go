@@ -20,7 +20,7 @@ type preparation struct {
 	Referenced int            `cbor:"Held"` // how many bundles, from the first, have a reference although the file is not committed
 	Judged     int            // how many bundles, from the first, have had their health checked
 	Losses     uint64         // Meta.Losses when the first of them was checked
-	Worst      storage.Health // the health of an unreadable bundle if there was one, or else of one that was not durable
+	Worst      storage.Health // that of an unreadable bundle, or else of one that was not durable, or else full health
 }
 
 // vouches reports whether the preparation shows that all the bundles are safe enough for a file of this origin.

@@ -156,8 +156,8 @@ func (q LostFiles) Run(v *catalog.View) (map[catalog.SHA256]bool, error) {
 	return lost, nil
 }
 
-// NewHashes asks which files have another Xet hash than their entries say,
-// having been purged and then pushed by a client that cuts chunks elsewhere. It may be cached by Versions.Names.
+// NewHashes asks which files now have another Xet hash than the one in their tree entries. That happens when a file is purged,
+// and then pushed again by a client that cuts its chunks in other places. It may be cached by Versions.Names.
 type NewHashes struct {
 	Repo   catalog.RepoID
 	Listed map[xet.Hash]catalog.SHA256

@@ -31,7 +31,8 @@ var (
 const (
 	// WindowExtension is how long a window stays open after a step of its undo.
 	WindowExtension = time.Minute
-	// longestOvertime bounds how far extensions can take a window past the grace, because one open window delays every later deletion in the hub.
+	// longestOvertime bounds how far extensions can take a window past the grace, because one open window delays every
+	// later deletion in the hub.
 	longestOvertime = 24 * time.Hour
 )
 
@@ -64,8 +65,9 @@ func IsOpen(v *catalog.View, id uint64) bool { return undoWindows.Has(v, catalog
 // PrecedesGap reports whether commands may have been lost since a window opened.
 func PrecedesGap(v *catalog.View, id uint64) bool { return id < storage.LastGap(v).To }
 
-// MayHaveClosed reports whether commands that have been lost may have closed a window, and then deleted what it kept.
-// It goes by the present grace, and they may have had a shorter one. So Revive also checks that the bundles are readable.
+// MayHaveClosed reports whether commands that have been lost may have closed a window, and then deleted what it kept. It
+// assumes the grace that this catalog last recorded, but those commands may have used a shorter one. So Revive also checks that
+// the bundles are readable.
 func MayHaveClosed(v *catalog.View, id uint64, now time.Time) bool {
 	opened, _ := undoWindows.Get(v, catalog.IDKey(id))
 	grace := storage.ReadBackups(v).Grace
@@ -117,8 +119,8 @@ func RevivableBundles(v *catalog.View, repo catalog.RepoID, since uint64) (hashe
 	return slices.Compact(hashes)
 }
 
-// Revive commits a file again if it was purged by the given command or a later one. The window, which was open at that
-// command, must still be open. The file is then exactly as safe as if it had stayed, unless lost commands deleted it.
+// Revive commits a file again if it was purged by the command numbered since, or by a later one. The window must have been open
+// from that command until now. The file is then exactly as safe as if it had stayed, unless lost commands deleted it.
 func Revive(tx *catalog.Tx, window uint64, repo catalog.RepoID, sum catalog.SHA256, since uint64) error {
 	k := Key(repo, sum)
 	row, _ := fileRows.Get(tx.View, k)

@@ -38,10 +38,10 @@ func Stable[R any](ctx context.Context, c *Client, q catalog.Query[R]) (out R, e
 	return cached(ctx, c, q, readSince(v.Data, v.LastCommand))
 }
 
-// Granted is Fresh for a query about a right to read: a token, a role or a committed
-// file. If the answer grants the right, the right exists now. Its other details may be out of date,
-// and so may a role that denies the right. Commits and uploads withdraw no right, so they
-// cause the leader no query.
+// Granted is Fresh for a query about a right to read: a token, a role or a committed file. It keeps using a cached answer until
+// some right may have been withdrawn. So if the answer grants the right, the right exists now, but its other details may be out
+// of date. An answer that gives too low a role may be out of date too. Commits and uploads withdraw no right, so they do not
+// make it ask the leader again.
 func Granted[R any](ctx context.Context, c *Client, q catalog.Query[R]) (out R, err error) {
 	v, err := c.Versions(ctx)
 	if err != nil {
@@ -57,8 +57,8 @@ func Forever[R any](ctx context.Context, c *Client, q catalog.Query[R]) (R, erro
 	return cached(ctx, c, q, readSince(0, math.MaxUint64))
 }
 
-// readSince returns a test for cached answers. It accepts a value that was read at command number value or
-// later, and a refusal that was read at command number refusal or later.
+// readSince returns a test that accepts a cached answer if it was read late enough. Both arguments are command numbers: value
+// is the earliest that will do for a successful answer, and refusal the earliest for a refusal.
 func readSince(value, refusal uint64) func(*flight) bool {
 	return func(f *flight) bool { return f.err == nil && f.readAt >= value || f.err != nil && f.readAt >= refusal }
 }
@@ -142,7 +142,8 @@ func cached[R any](ctx context.Context, c *Client, q catalog.Query[R], isCurrent
 		if err := f.wait(ctx); err != nil {
 			return out, err
 		}
-		// A flight that replaced a stale one began after this call did.
+		// A flight that this call started, or that replaced one it had rejected, began after this call
+		// did. So it is new enough.
 		if f.read && (mine || stale != nil || isCurrent(f)) {
 			return f.value.(R), f.err
 		}

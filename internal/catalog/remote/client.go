@@ -110,8 +110,8 @@ func Read[R any](ctx context.Context, c *Client, q catalog.Query[R]) (out R, err
 	return catalog.Result[R](reply)
 }
 
-// Peek is Read without the leader's round of confirmation, so the state may be
-// old. Use it only where acting on an old answer costs nothing but efficiency.
+// Peek is Read without the leader's check that it still leads, so the state may be old. Use it only where acting on an old
+// answer costs nothing but efficiency.
 func Peek[R any](ctx context.Context, c *Client, q catalog.Query[R]) (out R, err error) {
 	req := catalog.NewRequest(q)
 	if err := c.require(ctx, req.Needs); err != nil {

@@ -48,7 +48,7 @@ func (c *Client) proposeForClient(ctx context.Context, entry catalog.Entry, hung
 	}
 	entry.Fence = catalog.Fence{Arrived: arrived.LastCommand, Connected: arrived.LastCommand}
 	entry.Token, _ = ctx.Value(tokenKey{}).(accounts.TokenHash)
-	entry.Needs = max(entry.Needs, catalog.Floor) // so that an older leader refuses the entry below the floor
+	entry.Needs = max(entry.Needs, catalog.Floor) // below the floor, a leader of an older release must refuse it too
 	fence := &entry.Fence
 	for overtaken := 0; ; {
 		// The number is read before the connection is checked, so the client was still connected at that command.

@@ -111,7 +111,8 @@ type nameClaim struct {
 	said   time.Time
 }
 
-// renew is called after each heartbeat.
+// renew is called after each heartbeat. If another process has this node's name, and has been down in silentBeats rosters in a
+// row, it registers this process again.
 func (n *nameClaim) renew(ctx context.Context, c *Client) error {
 	self, why := c.Self(), c.Displaced()
 	if why == nil {
@@ -133,6 +134,6 @@ func (n *nameClaim) renew(ctx context.Context, c *Client) error {
 	}
 	n.silent = 0
 	slog.Info("taking this node's name back", "from", m.URL)
-	// The leader's next probe finds this process's boot id and its disk.
+	// BootID and Disk are left out, since the leader's next probe finds them.
 	return c.register(ctx, storage.Node{Name: self.Name, Role: self.Role, URL: self.URL})
 }

@@ -21,7 +21,7 @@ type Member struct {
 	storage.Node
 	Up             bool
 	Used, Capacity int64
-	// Avoided means that a sick host is to get no new shards, and is read last. It is still asked what it holds.
+	// Avoided means that a sick host is to get no new shards, and is read last. It is still asked which pieces it has.
 	Avoided bool `cbor:",omitzero"`
 }
 

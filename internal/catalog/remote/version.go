@@ -44,7 +44,7 @@ func (c *Client) AwaitFloor(ctx context.Context, patience time.Duration) error {
 	if upgrade, err := c.Upgrade(ctx); err == nil && upgrade.Version < catalog.Floor && len(upgrade.Behind) > 0 {
 		return catalog.Refuse(catalog.Upgrading, "%s", upgrade.Advice())
 	}
-	return c.Version().Allows(catalog.Floor) // a stager's key may not ask for the names
+	return c.Version().Allows(catalog.Floor) // this names no nodes; a stager, for one, is not allowed to ask for them
 }
 
 // Upgrade says how far an upgrade has got.

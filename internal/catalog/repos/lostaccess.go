@@ -75,7 +75,8 @@ func (q LastReadable) Run(v *catalog.View) (last time.Time, _ error) {
 	return last, nil
 }
 
-// lastReader is the last moment of the span at which the identity could read the repository, or the zero time.
+// lastReader returns the last moment within the span at which the identity could read the repository, or the zero time if it
+// never could. A repository that was public only before the account existed does not count.
 func lastReader(v *catalog.View, who accounts.Identity, repo named, span accounts.Span) time.Time {
 	_, inScope := who.AccessTo(repo.Owner, repo.Repo)
 	switch {

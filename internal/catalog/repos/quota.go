@@ -16,7 +16,8 @@ func (r Repo) usage() quotas.Usage { return quotas.Usage{Owner: r.Owner, Bytes: 
 // ForQuota is the repository as package quotas knows it.
 func (r Repo) ForQuota() quotas.Repo { return quotas.Repo{ID: r.ID, Owner: r.Owner} }
 
-// updateQuota must be called before the stored row is replaced or deleted.
+// updateQuota counts a change in a repository's size or owner against the quotas. It reads the old values from the stored row,
+// so it must be called before that is replaced or deleted.
 func updateQuota(tx *catalog.Tx, id catalog.RepoID, now quotas.Usage) {
 	old, _ := ByID(tx.View, id)
 	quotas.Update(tx, id, old.usage(), now)

@@ -56,9 +56,10 @@ type Repo struct {
 
 	Commits           uint64 // how many commits it has ever had, and so the Seq of the newest
 	Refs, Discussions int
-	Purges            int // how often files were purged from under its commits
-	// RefsChanged is the last command that may have given a ref a file other than by committing it: one that made a branch
-	// or a tag, moved a branch without a commit, reopened a pull request, or opened one on an earlier commit.
+	Purges            int // rises with each step that purges files which its commits still list
+	// RefsChanged is the last command that may have given a ref a file other than by committing it: one that made a branch or a
+	// tag, moved a branch without a commit, reopened a pull request, or opened one on an earlier commit. An undo counts too,
+	// and so does a move to another owner, who may protect other refs.
 	RefsChanged uint64 `cbor:"RefsStep,omitzero" since:"2"`
 }
 
@@ -103,7 +104,8 @@ func OwnerName(repo string) string {
 	return owner
 }
 
-// settings encodes the repository without the fields that everyday work changes. Access depends only on the rest.
+// settings encodes the repository without the fields that everyday work changes. Access does not depend on those, so a write
+// that leaves this the same takes away nobody's right to read.
 func (r Repo) settings() []byte {
 	r.Modified, r.Head, r.Card = time.Time{}, gitobj.Oid{}, Card{}
 	r.Bytes, r.Commits, r.Refs, r.RefsChanged, r.Discussions = 0, 0, 0, 0, 0

@@ -25,7 +25,9 @@ type auditCheckpoint struct {
 
 type auditRow struct {
 	Position AuditPosition
-	Trail    []auditCheckpoint // oldest first; after the first round, the oldest is at least a whole round behind Position
+	// Trail has the checkpoints, oldest first. Once a round is complete, the first of them is at least a whole round behind
+	// Position, so every bundle has been read since its time.
+	Trail []auditCheckpoint
 }
 
 // maxTrail bounds the size of the row. When checkpoints have to be left out, the time since

@@ -24,7 +24,8 @@ type Backup struct {
 	Inherited bool `json:"-" cbor:"inherited,omitzero" since:"2"`
 }
 
-// OwesGenerations reports whether the backup may know generations that nothing repairs: see InheritGenerations.
+// OwesGenerations reports whether InheritGenerations has yet to finish with this backup. Until then the backup may list
+// generations that this catalog does not know, and so does not repair.
 func (b Backup) OwesGenerations() bool { return b.Adopted && !b.Inherited }
 
 // Backups says which backups the hosts must keep. One that is older than Latest
@@ -35,9 +36,10 @@ type Backups struct {
 	Restored bool     // the catalog has been restored, and no backup has finished since
 	// Abandoned means that Latest will never finish.
 	Abandoned bool `cbor:",omitzero" since:"2"`
-	// Unsearched is the end of the last Gap, whose lost commands may have taken backups. It is zero once the hosts have been asked for those.
+	// Unsearched is the To of the last Gap until the hosts have been asked which backups they have, and zero afterwards. The
+	// commands that were lost in that gap may have taken backups that this catalog does not know.
 	Unsearched uint64 `cbor:",omitzero" since:"2"`
-	// InheritedAt is a number that was issued when InheritGenerations last finished with a backup.
+	// InheritedAt is a number that was issued when InheritGenerations last finished with a backup. See SearchRound.
 	InheritedAt uint64 `cbor:",omitzero" since:"2"`
 	// Foreign lists the numbers of other catalogs that overlap this one's: see skipPastBackups.
 	Foreign []span `cbor:",omitzero" since:"2"`
@@ -55,7 +57,8 @@ func (b Backups) keeps(id uint64) bool {
 	return slices.ContainsFunc(b.Kept, func(k Backup) bool { return k.ID == id })
 }
 
-// Condemned reports whether a backup has expired or been abandoned, so that this catalog will never keep it again.
+// Condemned reports whether a backup has expired, has been abandoned, or is unknown and older than Latest. That alone does not
+// allow deleting it: see MayPruneBackup.
 func (b Backups) Condemned(id uint64) bool {
 	return (id < b.Latest || id == b.Latest && b.Abandoned) && !b.keeps(id) && !b.isForeign(id)
 }
@@ -96,7 +99,8 @@ func (GetBackups) Run(v *catalog.View) (Backups, error) { return ReadBackups(v),
 // BeginBackup numbers a new backup. It drops those older than KeepFor, but never the only one, nor one that is unclaimed.
 type BeginBackup struct{ KeepFor time.Duration }
 
-// Apply refuses while the new number would condemn backups that have not been looked for.
+// Apply refuses after a gap until the hosts have been searched. Raising Latest before that would condemn the
+// backups that lost commands took.
 func (c BeginBackup) Apply(tx *catalog.Tx) (Backups, error) {
 	b := ReadBackups(tx.View)
 	if b.Unsearched != 0 {
@@ -164,7 +168,7 @@ func (c AdoptBackups) Apply(tx *catalog.Tx) (Backups, error) {
 			b.Kept, b.Latest, b.Abandoned = append(b.Kept, k), k.ID, false
 		}
 	}
-	// Only hosts that have a later backup can show that an earlier one is gone.
+	// A kept backup that was not found is forgotten only if a later one was found. Otherwise its hosts may just be away.
 	b.Kept = slices.DeleteFunc(b.Kept, func(k Backup) bool { return found.Condemned(k.ID) && !waitsForOperator(tx, k) })
 	b.Unsearched = 0
 	backups.Put(tx, nil, b)
@@ -197,9 +201,9 @@ func setKeepAdopted(tx *catalog.Tx, pass uint64) {
 	}
 }
 
-// thin drops backups so that the older ones lie further apart. A backup goes if the time between its two
-// neighbours is at most the age of the newer neighbour, and at most a seventh of keepFor. The second
-// limit means that when the oldest backup expires, the next is not much younger.
+// thin drops backups so that the older ones lie further apart. A backup goes if the time between its two neighbours is at most
+// the age of the newer neighbour, and at most a seventh of keepFor. The second limit means that when the oldest backup expires,
+// the next is not much younger. Adopted backups and the newest few always stay.
 func thin(tx *catalog.Tx, kept []Backup, keepFor time.Duration) []Backup {
 	for i := 1; i < len(kept)-recentBackups; {
 		older, newer := kept[i-1].Time, kept[i+1].Time

@@ -34,8 +34,9 @@ var (
 	bundles     = catalog.NewTable[bundleRow](0x18) // hash
 	IdleBundles = catalog.NewTable[Idle](0x19)      // hash of a bundle with no references
 
-	// A manifest proves that its sender has some chunks with a hash of those chunks' hashes. A bundle of one chunk has
-	// that chunk's hash as its own, so anyone who knows it could make the proof. This table says who has really sent each.
+	// A manifest proves that its sender has some chunks by giving a hash that is computed from the chunks' hashes. But a bundle
+	// of one chunk has the same hash as that chunk, so anyone who knows the bundle's hash could give the proof. This table
+	// therefore records who has really uploaded each such bundle.
 	singleUploaders = catalog.NewTable[struct{}](0x1a) // hash, user
 )
 

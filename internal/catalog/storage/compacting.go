@@ -18,7 +18,7 @@ func init() {
 
 // Retirement lists the chunks of a bundle that no file wanted at a cleanup pass, and that compaction may drop later.
 type Retirement struct {
-	ID     uint64          // it changes whenever chunks may have been added
+	ID     uint64          // it is new after every RetireChunks, which may have added to Chunks
 	Chunks bundle.ChunkSet // recording a file takes its chunks out
 	Since  time.Time       // when the first of them was retired
 }
@@ -54,7 +54,7 @@ type Unwanted struct {
 	Chunks bundle.ChunkSet
 }
 
-// RetireChunks sets the retired chunks of at most SweepDeletes bundles. Retiring drops
+// RetireChunks replaces the retired chunks of some bundles. The sender names at most SweepDeletes of them. Retiring drops
 // nothing, so the command is harmless if it is wrong or late.
 type RetireChunks struct{ Bundles []Unwanted }
 
@@ -102,7 +102,8 @@ func (c Compaction) StillValid(v *catalog.View) bool {
 // Overtaken refuses a compaction that is no longer valid.
 const Overtaken catalog.Code = "Overtaken"
 
-// RecordCompaction swaps in a compacted generation, which OpenUpload opened and whose 30 shards have been read back.
+// RecordCompaction replaces a bundle's generation with a compacted one. The sender has opened the new generation with
+// OpenUpload, written its 30 shards and read them back.
 type RecordCompaction struct {
 	Compaction Compaction
 	Ref        bundle.Ref

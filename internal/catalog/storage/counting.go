@@ -6,8 +6,8 @@ import "granary/internal/catalog"
 // It is the one definition: commits rest on the pieces that count, and repair
 // replaces those that do not.
 //
-// A restart is not a loss. If the node comes back on the same disk, what counted
-// before still counts, as it would if the node were absent.
+// A restart is not a loss. A node's pieces count while it is briefly away, so they go on counting if it
+// comes back on the same disk.
 func (n Node) Counts(p Piece) bool {
 	return n.ID != 0 && !n.Lost && !p.Missing && (n.Verified || p.NodeStarts+n.Carried >= n.Starts)
 }
@@ -28,7 +28,7 @@ func ProvenHealth(v *catalog.View, g Generation) Health {
 // The disk is zero if the node's folder has no stamp, and in commands of version 1.
 func (n *Node) booted(boot, disk uint64) {
 	if boot == n.BootID && !n.Lost {
-		n.Disk = disk // a folder of the first release is stamped while its node runs
+		n.Disk = disk // the disk can change without a restart: a folder of the first release gets its stamp later
 		return
 	}
 	switch {

@@ -1,8 +1,9 @@
 package storage
 
 // An operator may found a new catalog with the key of an old one, as after losing every control node. The hosts are then full
-// of the old catalog's pieces, in folders that bear this cluster's stamp, and a restore would need those pieces. The two catalogs
-// may even run in turn. So each catalog issues numbers from a random range of its own, and condemns no piece outside it.
+// of the old catalog's pieces, in folders that bear this cluster's stamp, and a restore would need those pieces. The two
+// catalogs may even run in turn. So each catalog issues numbers from a random range of its own, and no piece from outside that
+// range is deleted: see Node.Unexplained and Backups.Foreign.
 
 import (
 	"cmp"

@@ -24,9 +24,10 @@ type Gap struct {
 }
 
 var (
-	gaps          = catalog.NewTable[Gap](0x32).AddedIn(catalog.V2)      // To
-	lastGap       = catalog.NewTable[Gap](0x33).AddedIn(catalog.V2)      // one row
-	cutAttempts   = catalog.NewTable[struct{}](0x34).AddedIn(catalog.V2) // attempt that was open when a gap was left, and has had no result since
+	gaps    = catalog.NewTable[Gap](0x32).AddedIn(catalog.V2) // To
+	lastGap = catalog.NewTable[Gap](0x33).AddedIn(catalog.V2) // one row
+	// cutAttempts lists the attempts that were open when a gap was left, and whose results have not arrived since.
+	cutAttempts   = catalog.NewTable[struct{}](0x34).AddedIn(catalog.V2)
 	formerOrphans = catalog.NewTable[struct{}](0x35).AddedIn(catalog.V2) // generation, attempt, node, index
 	searchedNodes = catalog.NewTable[uint64](0x36).AddedIn(catalog.V2)   // node: the last gap for whose orphans it was searched
 )
@@ -93,7 +94,8 @@ func (c MarkRestored) Apply(tx *catalog.Tx) (struct{}, error) {
 // random number, so that two runs do not issue the same numbers even if the clock stands still. If the gap is
 // too short all the same, no piece is lost: see resultMayBeLost and skipPastBackups.
 func leaveGap(tx *catalog.Tx, era, n uint64) {
-	const perSecond, seconds = 1 << 20, 1 << 20 // the count of seconds wraps, so a wrong clock uses up few numbers
+	// The count of seconds is taken modulo about 12 days, so that a wildly wrong clock cannot use up the numbers.
+	const perSecond, seconds = 1 << 20, 1 << 20
 	var since time.Time
 	if last := LastGap(tx.View); last.To != 0 {
 		since = last.Time
@@ -130,8 +132,8 @@ func LastGap(v *catalog.View) Gap {
 	return gap
 }
 
-// IssuedID picks one of the numbers that were really issued, leaving out the gaps.
-// A share of 0 gives the first, and 1 the last.
+// IssuedID returns the number that lies the given share of the way through those that were really issued, leaving out the gaps.
+// A share of 0 gives the start, and 1 the last.
 func IssuedID(v *catalog.View, share float64) uint64 {
 	issued := v.Meta().LastID
 	for _, gap := range gaps.Scan(v, nil, nil) {
@@ -157,8 +159,8 @@ func resultMayBeLost(v *catalog.View, attempt uint64) bool {
 	return false
 }
 
-// resultArrived notes that the result of an open attempt has reached this catalog. The writer would not
-// have sent it if a lost command had accepted it, so the attempt's pieces are not orphans.
+// resultArrived notes that the result of an open attempt has reached this catalog. A writer stops sending a result once it has
+// been accepted, so no lost command accepted this one, and the attempt's pieces are not orphans.
 func resultArrived(tx *catalog.Tx, attempt uint64) {
 	if k := catalog.IDKey(attempt); cutAttempts.Has(tx.View, k) {
 		cutAttempts.Delete(tx, k)
@@ -227,12 +229,12 @@ func withOrphan(v *catalog.View, at Location) (g Generation, ok bool) {
 	return g, true
 }
 
-// AdoptPieces lists orphans that have been read and found good.
+// AdoptPieces adds orphans to their generations, once they have been read and found good.
 type AdoptPieces struct {
 	Found      []Location
 	NodeStarts map[catalog.NodeID]uint32 `cbor:"Lives,omitzero" since:"2"` // each node's Starts, from before the reads
-	// Spare names pieces on stagers to condemn, which take room from uploads. That
-	// happens only if all 30 shards count. A spare shard stays with its generation.
+	// Spare names orphans on stagers that are not needed, and that take room from uploads. Each is condemned, but only if all
+	// 30 shards of its generation count. An unneeded orphan on a host is left until its generation is deleted.
 	Spare []Location `cbor:",omitzero" since:"2"`
 }
 
@@ -259,8 +261,8 @@ func (c AdoptPieces) Apply(tx *catalog.Tx) (adopted int, _ error) {
 	return adopted, nil
 }
 
-// NodesSearched says that the nodes have had an inventory since the SearchRound
-// named by Gap, and have no orphan that is known to be of use.
+// NodesSearched records that the nodes have been searched for orphans, and have none left that is known to be of use. Gap is
+// what SearchRound returned before their inventories began.
 type NodesSearched struct {
 	Gap uint64
 	IDs []catalog.NodeID

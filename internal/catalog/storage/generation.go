@@ -150,7 +150,8 @@ func (g *Generation) piece(at Location) *Piece {
 // Health is how many of a generation's pieces count.
 type Health struct {
 	Copies, Shards int
-	// Held is how many of the shards that the hosts lack are on a stager, and SafelyHeld how many are on three.
+	// Held counts the shards that the hosts lack and that at least one stager holds. SafelyHeld counts those of
+	// them that three stagers hold.
 	Held       int `cbor:",omitzero" since:"2"`
 	SafelyHeld int `cbor:",omitzero" since:"2"`
 }
@@ -333,7 +334,8 @@ func (q GetGenerations) Run(v *catalog.View) ([]Generation, error) {
 	return out, nil
 }
 
-// FilterGone keeps the generations that do not exist and never will. That never changes, so even an old view may answer.
+// FilterGone keeps the generations that do not exist and that no open upload can still record, so even an old view may answer.
+// The one exception is a generation of lost commands, which InheritGenerations may yet add.
 type FilterGone struct{ Gens []uint64 }
 
 // Run implements Query.

@@ -58,7 +58,7 @@ func (g *generationRow) UnmarshalBinary(b []byte) error {
 			return errTruncatedRow
 		}
 		end := 4 + int(le.Uint32(rest))
-		var held []HeldShard // decoding into g.Held would move every row to the heap
+		var held []HeldShard // taking the address of g.Held would make every decoded row escape to the heap
 		if err := catalog.Unmarshal(rest[4:end], &held); err != nil {
 			return err
 		}

@@ -19,7 +19,7 @@ type Idle struct {
 // IsRetired reports whether a cleanup pass has found the file or bundle idle, so that a later one may delete it.
 func (i Idle) IsRetired() bool { return i.Pass != 0 }
 
-// One step of a cleanup pass looks at and deletes at most this many rows and generations.
+// One step of a cleanup pass looks at no more than SweepRows rows, and deletes no more than SweepDeletes generations.
 const (
 	SweepRows    = 2048
 	SweepDeletes = 128

@@ -55,7 +55,8 @@ func (c InheritGenerations) Apply(tx *catalog.Tx) (struct{}, error) {
 			superseded.Put(tx, k, supersession{})
 			changeGeneration(tx, Generation{}, Generation{Ref: g.Ref, Key: g.Key, Placed: g.Placed})
 			if IsReferenced(tx.View, g.Ref.Hash) {
-				b.KeepAdopted = tx.Meta().CleanupPass + 1 // it may have replaced this catalog's generation, whose shards may turn out to be gone
+				// Lost commands may have replaced this catalog's generation with this one, and then deleted its shards.
+				b.KeepAdopted = tx.Meta().CleanupPass + 1
 			}
 		}
 	}

@@ -6,8 +6,8 @@ import (
 	"granary/internal/catalog"
 )
 
-// Meta.Losses lets a command tell at a glance that no bundle has become less safe since an earlier one.
-// Health follows only from nodes and generations, so the two functions that store those do the counting.
+// This file keeps Meta.Losses. While that number is unchanged, a command knows that no bundle has become less safe. A bundle's
+// health depends only on nodes and generations, so it is enough to watch the writes to those.
 
 func countLoss(tx *catalog.Tx) {
 	if tx.Has(catalog.LossesAreCounted) {
@@ -15,7 +15,8 @@ func countLoss(tx *catalog.Tx) {
 	}
 }
 
-// countsFrom returns the lowest Piece.NodeStarts with which a piece counts on the node. A restart on the same disk does not change it.
+// countsFrom returns the lowest Piece.NodeStarts with which a piece counts on the node. A restart on the
+// same disk does not change it.
 func (n Node) countsFrom() uint32 {
 	switch {
 	case n.ID == 0 || n.Lost:

@@ -31,7 +31,9 @@ type MarkPieces struct{ Missing []Location }
 func (c MarkPieces) Apply(tx *catalog.Tx) (struct{}, error) {
 	changePieces(tx, c.Missing, func(p *Piece) {
 		if !p.Missing && tx.Has(catalog.AbsenceIsToldFromDamage) {
-			p.NodeStarts = max(p.NodeStarts, absentMark+1) // an earlier absence may have left absentMark here, which would now be false
+			// A piece that was once absent and then restored still has absentMark. Left there, it would make this damage look
+			// like a mere absence, which a listing could undo.
+			p.NodeStarts = max(p.NodeStarts, absentMark+1)
 		}
 		p.Missing = true
 	})

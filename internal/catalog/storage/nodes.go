@@ -42,9 +42,10 @@ type Node struct {
 	Disk uint64 `cbor:",omitzero" since:"2"`
 	// Carried is how many earlier starts were on this same disk, so that their pieces still count.
 	Carried uint32 `cbor:",omitzero" since:"2"`
-	// Unexplained is the highest attempt number that pieces of unknown origin on the node can have. See KeepUnexplained and Meta.EarlierIDs.
+	// Unexplained protects pieces on the node that may be another catalog's. A piece of no stored generation is not deleted if
+	// its attempt number is at most this. See KeepUnexplained and Meta.EarlierIDs.
 	Unexplained uint64 `cbor:",omitzero" since:"2"`
-	// Key is the serial of the earliest key that a host may have.
+	// Key is the lowest serial number of a key that is still accepted from the host. It is a copy of HostKeys.Least.
 	Key uint64 `cbor:",omitzero" since:"2"`
 	// Trial is a host's latest trial, or zero if it has never lost a shard.
 	Trial Trial `cbor:",omitzero" since:"3"`
@@ -198,9 +199,9 @@ func (c NodesVerified) Apply(tx *catalog.Tx) (struct{}, error) {
 	return struct{}{}, nil
 }
 
-// KeepUnexplained protects the pieces in a folder that nothing shows to be this cluster's: it has
-// no stamp, and none of its pieces belongs to a stored bundle. They may be another cluster's,
-// so they are never swept. The node's new pieces have higher attempt numbers, and are swept as usual.
+// KeepUnexplained protects the pieces in a folder that nothing shows to be this cluster's: it has no stamp, and none of its
+// pieces belongs to a stored bundle. They may be another cluster's, so they are never deleted as strays. The node's new pieces
+// have higher attempt numbers, and are not protected.
 type KeepUnexplained struct{ ID catalog.NodeID }
 
 // Apply implements Command.

@@ -11,7 +11,8 @@ var lastRotation = catalog.NewTable[NoteRotation](0xc4).AddedIn(catalog.V2) // o
 
 func init() { catalog.RegisterCommand(catalog.V2, "NoteRotation", NoteRotation{}) }
 
-// NoteRotation puts a step in the rotation of the cluster's key in the audit trail. Repeating it adds no second entry. No node acts on it.
+// NoteRotation puts a step in the rotation of the cluster's key in the audit trail. Repeating it adds no second
+// entry. No node acts on it.
 type NoteRotation struct {
 	Step string
 	Keys []string // the public names of the keys that are accepted after it

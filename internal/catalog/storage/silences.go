@@ -10,7 +10,7 @@ import (
 // dates, so neither a wrong clock nor time in which the hub was down counts against the host.
 type Silence struct {
 	Total   time.Duration
-	Counted time.Duration // the part that counts towards being lost
+	Counted time.Duration // the part of Total that counts towards declaring the host lost
 }
 
 var silences = catalog.NewTable[map[catalog.NodeID]Silence](0x31)

@@ -11,10 +11,9 @@ import (
 // or compaction replaced it, or cleanup deleted its bundle. A backup knows only that
 // generation's key, and a download under way knows only its number.
 //
-// So it stays a generation like any other, which is read, audited and repaired,
-// but is left out of the counters. Cleanup drops it once no backup needs it.
-// No clock is involved: a backup can need it only if the backup's number is at most
-// LastUse, and backups that begin later get higher numbers.
+// So it stays a generation like any other, which is read, audited and repaired, but is left out of the counters. Cleanup drops
+// it once no backup needs it. No clock is involved in that: unless a backup is Adopted, it can need the generation only if its
+// number is at most LastUse, and backups that begin later get higher numbers.
 type supersession struct {
 	LastUse  uint64    // Meta.LastID when a file could last have used it
 	Replaced time.Time `cbor:",omitzero"` // downloads get a grace period from then
@@ -82,7 +81,8 @@ func SweepSuperseded(tx *catalog.Tx, from catalog.Key, grace time.Duration) (con
 		}
 		switch g, _ := GenerationByID(tx.View, k.U64At(0)); {
 		case s.isInherited() && isLostInUse(tx.View, g.Ref.Hash):
-			// Lost commands stored the bundle anew, and then deleted the generation that this catalog knows.
+			// Lost commands may have stored the bundle anew, and then deleted the generation that this catalog's files use.
+			// This inherited one may be all that is left, so it stays, and so do the backups that know it.
 			setKeepAdopted(tx, thisPass)
 			fallthrough
 		case kept.need(g.Ref.Gen, s.LastUse):

@@ -43,7 +43,8 @@ func auditNodes(tx *catalog.Tx) {
 			act.Action = "node.undrain"
 		case n.Lost && !old.Lost:
 			act.Action, act.Routine = "node.lost", true
-		case old.Disk != 0 && old.Disk != n.Disk && n.Role == Host: // stagers are left out, because an empty folder counts as a new disk and theirs are often empty
+		// Stagers are left out, because an empty folder counts as a new disk, and theirs are often empty.
+		case old.Disk != 0 && old.Disk != n.Disk && n.Role == Host:
 			act.Action, act.Routine = "node.new-disk", true
 		case old.Lost && !n.Lost:
 			act.Action, act.Routine = "node.return", true

@@ -13,8 +13,8 @@ import (
 // shards and belong to no bundle, and reads them back for as long as the trial lasts. If the host loses one of
 // those, or a shard that it was given later, a longer trial begins.
 //
-// The trial belongs to the host's name, so no restart, new disk or new leader ends it. The
-// shards that the host had before it count as they did, until they are found missing.
+// The trial is stored in the host's Node, so no restart, new disk or new leader ends it. The shards that the host had before it
+// count as they did, until they are found missing.
 type Trial struct {
 	ID     uint64 // the generation and the attempt in the test pieces' names
 	Stage  TrialStage

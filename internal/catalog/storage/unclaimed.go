@@ -4,9 +4,9 @@ package storage
 // generation with such a number is from a second history, and may be the only way to a file: the lost commands may have
 // committed the file, or compacted its bundle and deleted the shards that this catalog lists.
 //
-// The catalog cannot find that out in any bounded time. Hosts return late, a loss shows only after their inventories, and
-// a long outage makes every backup old. So what the lost commands left on the hosts is unclaimed, and stays
-// until the operator gives it up. No age, pass or search ends that.
+// The catalog cannot find that out in any bounded time. Hosts return late, a loss shows only after their inventories, and a
+// long outage makes every backup old. So what the lost commands left on the hosts is unclaimed, and stays until the operator
+// gives it up. Until then it stays however old it is, whatever cleanup or a search of the hosts finds.
 
 import (
 	"cmp"

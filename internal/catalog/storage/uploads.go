@@ -57,7 +57,7 @@ type RecordUpload struct {
 // Uploaded is the state of the hash after an upload.
 type Uploaded struct {
 	Ref       bundle.Ref // the generation that the hash now stands for
-	Condemned []Location // the pieces of the generation that lost, which the caller should delete
+	Condemned []Location // the pieces that are not needed, usually the upload's own; the caller should delete them
 }
 
 // Apply leaves the attempt open if it refuses with NotDurable.
@@ -102,8 +102,10 @@ func closeUpload(tx *catalog.Tx, ref bundle.Ref) error {
 	return nil
 }
 
-// RestsOn names the bundle, because the upload is not staged if the stored generation is durable.
+// RestsOn implements recovery.Resting. It names the bundle, because the upload is not staged if the
+// stored generation is durable.
 func (c OpenUpload) RestsOn(*catalog.View) []xet.Hash { return []xet.Hash{c.Hash} }
 
-// RestsOn names the bundle, because the upload is discarded if the stored generation is durable.
+// RestsOn implements recovery.Resting. It names the bundle, because the upload is discarded if the
+// stored generation is durable.
 func (c RecordUpload) RestsOn(*catalog.View) []xet.Hash { return []xet.Hash{c.Ref.Hash} }

@@ -16,12 +16,12 @@ func init() { catalog.RegisterQuery(catalog.V2, "ReadTrail", ReadTrail{}) }
 const (
 	// TrailPage is the most entries that one ReadTrail looks at.
 	TrailPage = 1000
-	// clockSkew is how far out of order the times of entries may be, since each leader stamps them by its own clock.
+	// clockSkew is how far out of order the times of entries may be, since the cluster's time can be set back.
 	clockSkew = time.Hour
 )
 
-// ReadTrail lists the audit entries that User may read, the newest first. Operators may read all. Others may read
-// those about the repositories and accounts that they administer, and about deleted repositories that they did.
+// ReadTrail lists the audit entries that User may read, the newest first. Operators may read all. Others may read those about
+// the repositories and accounts that they administer, and about deleted repositories that they used to administer.
 type ReadTrail struct {
 	User catalog.UserID
 	// Repo, if set, selects the entries made under this name, and all those of the repository that had the name last.

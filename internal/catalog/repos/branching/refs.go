@@ -69,8 +69,8 @@ func (c CreateRef) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 // Audit implements catalog.Audited.
 func (c CreateRef) Audit(tx *catalog.Tx, _ gitobj.Oid) { auditRefs(tx, c.User, c.Repo, "move") }
 
-// SetBranch does what CreateRef cannot. With Empty, the branch gets no files and no history. With Overwrite, a branch
-// that exists is moved to From or emptied, or stays as it is if neither is given.
+// SetBranch makes a branch at From as CreateRef does, and has two more options. With Empty, the branch gets no files and no
+// history. With Overwrite, a branch that exists is moved to From or emptied, or stays as it is if neither is given.
 type SetBranch struct {
 	User             catalog.UserID
 	Repo             catalog.RepoID

@@ -52,7 +52,8 @@ func (c Squash) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 // Audit implements catalog.Audited.
 func (c Squash) Audit(tx *catalog.Tx, _ gitobj.Oid) { auditRefs(tx, c.User, c.Repo, "squash") }
 
-// RestsOn lists the bundles of the files that squashing a pull request commits again. Squashing a branch commits none.
+// RestsOn implements recovery.Resting. It lists the bundles of the files that squashing a pull request commits again.
+// Squashing a branch commits none.
 func (c Squash) RestsOn(v *catalog.View) []xet.Hash {
 	_, ref, err := committing.Target(v, c.User, c.Repo, c.Branch, false)
 	if err != nil || !strings.HasPrefix(ref.Name, refname.PullPrefix) {

@@ -37,7 +37,7 @@ func (q History) Run(v *catalog.View) (out []revisions.Commit, _ error) {
 // that was last changed before a squash gets the squash's commit. It may be cached for ever.
 type LastCommits struct {
 	Repo     catalog.RepoID
-	FirstSeq uint64 // the revision's
+	FirstSeq uint64 // the FirstSeq of the revision's commit
 	Seqs     []uint64
 }
 

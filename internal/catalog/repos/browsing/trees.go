@@ -126,7 +126,8 @@ func (q ListTree) Run(v *catalog.View) (out Listing, _ error) {
 		if len(out.Entries) == limit || names >= MaxTreePageNames {
 			return false
 		}
-		v.Charge(catalog.GlancePrice + len(e.Name)) // many folders can share one page, which is read only once
+		// Entries are charged for too, since a page that many folders share is charged as a read only once.
+		v.Charge(catalog.GlancePrice + len(e.Name))
 		out.Entries, names = append(out.Entries, e), names+len(e.Name)
 		return true
 	})

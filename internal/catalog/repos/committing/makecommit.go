@@ -134,7 +134,7 @@ func CheckMessage(summary, description string) error {
 // digest identifies the request, so that it is recognised if it is sent again. The digest changes
 // with each purge, after which the same request has work to do again.
 func (c MakeCommit) digest(repo repos.Repo) catalog.SHA256 {
-	c.StoredAttributes, c.Sender = nil, nil // they depend on the head, and on what the client has done since
+	c.StoredAttributes, c.Sender = nil, nil // these may differ when the same request is sent again
 	return sha256.Sum256(catalog.IDKey(uint64(repo.Purges)).Bytes(catalog.Marshal(c)))
 }
 
@@ -152,7 +152,7 @@ func findReplayed(v *catalog.View, repo catalog.RepoID, c revisions.Commit, requ
 	return gitobj.Oid{}, false
 }
 
-// RestsOn lists the bundles that must be durable for the commit to succeed.
+// RestsOn implements recovery.Resting. It lists the bundles of the commit's files, whose health decides whether it succeeds.
 func (c MakeCommit) RestsOn(v *catalog.View) (hashes []xet.Hash) {
 	seen := map[catalog.SHA256]bool{}
 	for _, change := range c.Changes {
@@ -167,7 +167,7 @@ func (c MakeCommit) RestsOn(v *catalog.View) (hashes []xet.Hash) {
 // Audit implements catalog.Audited.
 func (c MakeCommit) Audit(tx *catalog.Tx, out Committed) {
 	if out.Pull != 0 && tx.Has(catalog.TrailHasOnlyWhatHappened) {
-		// A new pull request that changes nothing is at somebody else's commit.
+		// A new pull request that changes nothing has made no commit, so only its opening is recorded.
 		if d, _ := threads.ByNum(tx.View, c.Repo, out.Pull); d.Base == out.ID {
 			AuditOpened(tx, c.User, c.Repo, d)
 			return

@@ -41,7 +41,7 @@ type Sender struct {
 type Upload struct {
 	ID    uint64 // a random number
 	Began uint64 // the last command that had run when it arrived
-	Has   Match  // whether it asked about the commit's LastWritten
+	Has   Match  // whether it asked about the path that MakeCommit.LastWritten returns
 }
 
 // Match is yes, no or unknown. It may be unknown because a cookie has little room for paths.
@@ -82,7 +82,8 @@ const (
 	receiptsKept = 1000
 	// receiptWork bounds the search through them. Only receipts of very large commits reach it.
 	receiptWork catalog.Work = 1 << 15
-	// doubtFor is for how long after a commit an identical one is refused, unless something shows that it is new.
+	// doubtFor is for how long after a commit an identical request is refused, if the cookies do not show whether it is a
+	// repeat and the files have changed since.
 	doubtFor = 24 * time.Hour
 )
 
@@ -182,8 +183,9 @@ func (c MakeCommit) keepReceipt(tx *catalog.Tx, ref string, made gitobj.Oid) {
 	}
 }
 
-// findEarlier looks for the newest receipt that includes the request. It also says whether the sender has begun an upload since
-// then from which the request could come. It gives up as soon as that is certain, which for a new upload is usually at the first receipt.
+// findEarlier looks for the newest receipt that includes the request. begunSince says whether the sender has begun an upload of
+// the request's path since that receipt, in which case the request may be new. The search ends with nothing as soon as that is
+// certain, which for a new upload is usually at the first receipt.
 func (c MakeCommit) findEarlier(tx *catalog.Tx, ref string) (earlier receipt, begunSince Match, found bool) {
 	request, path, limit := c.receipt(tx, ref), shortHash([]byte(c.LastWritten())), tx.WorkDone()+receiptWork
 	unfinished := slices.Clone(c.Sender.Uploads)

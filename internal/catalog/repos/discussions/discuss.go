@@ -94,7 +94,8 @@ func (c Discuss) Apply(tx *catalog.Tx) (e threads.Event, _ error) {
 	case c.Type != threads.StatusChanged || status != threads.Open && status != threads.Closed:
 		err = catalog.Refuse(catalog.Invalid, "the status must be open or closed")
 	case d.Status == threads.Open && status == threads.Open && d.Target != "" && tx.Has(catalog.OpenPullsCanBeOpened):
-		// On the public Hub a pull request starts as a draft, so scripts open it before they merge it.
+		// On the public Hub a pull request starts as a draft, so scripts open it before they merge it. Here it is open already,
+		// and the request is accepted so that those scripts work.
 	case d.Status == threads.Merged || d.Status == status:
 		err = catalog.Refuse(catalog.Invalid, "discussion %d is already %s", d.Num, d.Status)
 	default:
@@ -114,7 +115,8 @@ func (c Discuss) Audit(tx *catalog.Tx, e threads.Event) {
 	repos.RecordRoutine(tx, c.User, c.Repo, "discussion."+string(e.Type), "#%d", c.Num)
 }
 
-// EditComment replaces the text of one of the user's own comments. With Hide it erases a comment, which the repository's writers may also do.
+// EditComment replaces the text of one of the user's own comments. With Hide it erases a comment, which the
+// repository's writers may also do.
 type EditComment struct {
 	User       catalog.UserID
 	Repo       catalog.RepoID

@@ -73,7 +73,8 @@ func (c Merge) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 		return gitobj.Oid{}, err
 	}
 	if next.ID == head.ID && tx.Has(catalog.EmptyMergesGetACommit) {
-		// A merge that changes nothing gets a commit all the same, or the pull request would name somebody else's as its merge.
+		// A merge that changes nothing gets a commit all the same, or the pull request would name the branch's old head as
+		// the commit that merged it.
 		next = head.WithSameFiles(summary)
 		next.Description, next.Parent, next.FirstSeq, next.Depth = description, head.ID, head.FirstSeq, head.Depth
 		next = committing.Append(tx, &repo, c.User, ref.Name, next)
@@ -93,7 +94,7 @@ func (c Merge) Audit(tx *catalog.Tx, head gitobj.Oid) {
 	repos.RecordRoutine(tx, c.User, c.Repo, "pull.merge", "#%d as %s", c.Num, head)
 }
 
-// RestsOn lists the bundles of the files that the merge would put on the branch.
+// RestsOn implements recovery.Resting. It lists the bundles of the files that the merge would put on the branch.
 func (c Merge) RestsOn(v *catalog.View) []xet.Hash {
 	d, err := threads.ByNum(v, c.Repo, c.Num)
 	if err == nil {
@@ -115,7 +116,8 @@ func ProposedBundles(v *catalog.View, repo catalog.RepoID, d threads.Discussion)
 	return commit.RestsOn(v)
 }
 
-// proposedChanges lists what a pull request changes. conflicts has those of the paths that its target has changed in another way since.
+// proposedChanges lists what a pull request changes. conflicts has those of the paths that its target has
+// changed in another way since.
 func proposedChanges(v *catalog.View, repo catalog.RepoID, d threads.Discussion) (changes []trees.Difference, conflicts []string) {
 	head, err := revisions.Resolve{Repo: repo, Rev: refname.PullRef(d.Num)}.Run(v)
 	if err != nil {

@@ -14,12 +14,12 @@ func init() {
 
 // Sighting says how new a client's knowledge of a branch, tag or pull request is.
 type Sighting struct {
-	Command uint64 // the catalog's latest at the time
+	Command uint64 // the number of the catalog's latest command at the time
 	Seq     uint64 // of the commit that the client saw
 }
 
-// Includes reports whether the client has seen what the commit numbered seq did. It has not if the names
-// by which it asked have been reassigned since, because it then saw another history.
+// Includes reports whether the client has seen the commit numbered seq, or a later one. names says when the repository's or the
+// ref's name was last reassigned. If that was after the sighting, the client saw another history, and the answer is no.
 func (s Sighting) Includes(seq uint64, names Reassigned) bool {
 	return s.Command >= names.Command && s.Seq >= seq
 }

@@ -20,7 +20,7 @@ func init() {
 // ReplacedAt says when a file took the place of another at its path. It may be cached for ever.
 type ReplacedAt struct {
 	Repo     catalog.RepoID
-	FirstSeq uint64 // the revision's
+	FirstSeq uint64 // the FirstSeq of the revision's commit
 	Path     string
 	Seq      uint64         // the entry's
 	SHA256   catalog.SHA256 // the entry's

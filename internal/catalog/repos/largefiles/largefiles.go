@@ -19,7 +19,7 @@ import (
 // Row says where a large file first appeared. It exists for as long as any page names the file.
 type Row struct {
 	Path, Ref string
-	Pushed    time.Time // when that path of that ref last changed to it
+	Pushed    time.Time // when it was last put at that path on that ref
 	LastAdded uint64    `cbor:"Step,omitzero" since:"2"` // the last command that added it to any ref
 	// Regular is set once a commit has had the same bytes as a regular file. They must then stay, since git
 	// cannot clone a repository that lacks a regular file of any commit.
@@ -68,10 +68,10 @@ func NoteAdded(tx *catalog.Tx, a Addition) {
 	case !known:
 		f = Row{Path: a.Path, Ref: a.Ref, Pushed: tx.Now}
 	case a.Path == f.Path && a.Ref == pushedTo(tx.View, a.Repo, f) && !a.WasThere():
-		// Scripts purge the oldest files, and weights that a branch has gone back to are not old.
+		// The branch has gone back to this file. Scripts purge the oldest files by Pushed, so it must count as new again.
 		f.Pushed = tx.Now
 	case f.LastAdded == tx.Meta().LastCommand && (f.Regular || !regular):
-		return // the commit names it more than once
+		return // this commit has noted the file already, under another path
 	}
 	if tx.Has(catalog.PurgesAreChecked) {
 		f.LastAdded, f.Regular = tx.Meta().LastCommand, f.Regular || regular

@@ -64,7 +64,8 @@ func purgeFile(tx *catalog.Tx, repo catalog.RepoID, sum catalog.SHA256) Freed {
 	return Freed{1, before - tx.Meta().LogicalBytes, stored}
 }
 
-// Purge gives up the bytes of a large file that commits still list, and records why. It does nothing to a regular file.
+// Purge gives up the bytes of a large file that commits still list, and records why. It does nothing to a file that has no Row.
+// It does not look at Row.Regular, so the caller must spare such files.
 func Purge(tx *catalog.Tx, repo catalog.RepoID, sum catalog.SHA256, why Removal) Freed {
 	f, large := Get(tx.View, repo, sum)
 	if !large {

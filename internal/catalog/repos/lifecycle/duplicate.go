@@ -84,7 +84,7 @@ func (c BeginDuplicate) Apply(tx *catalog.Tx) (catalog.RepoID, error) {
 	return repo.ID, nil
 }
 
-// Audit implements catalog.Audited. Later versions record a copy only in the step that finishes it.
+// Audit implements catalog.Audited. From version 3 on it records nothing, and the step that finishes the copy does.
 func (c BeginDuplicate) Audit(tx *catalog.Tx, id catalog.RepoID) {
 	if !tx.Has(catalog.TrailHasOnlyWhatHappened) {
 		job, _ := repoCopies.Get(tx.View, catalog.IDKey(id))
@@ -92,7 +92,8 @@ func (c BeginDuplicate) Audit(tx *catalog.Tx, id catalog.RepoID) {
 	}
 }
 
-// RestsOn lists the bundles of all the source's files, once for all the steps of the copy.
+// RestsOn implements recovery.Resting. It lists the bundles of all the source's files, so that the later
+// steps of the copy need not.
 func (c BeginDuplicate) RestsOn(v *catalog.View) (hashes []xet.Hash) {
 	if _, err := repos.OpenAs(v, c.User, c.Source, accounts.Read); err != nil {
 		return nil
@@ -118,7 +119,7 @@ type ContinueDuplicate struct {
 type Duplicated struct {
 	Done bool
 	Repo repos.Repo
-	Weak []catalog.SHA256 // files of the source to stage again before the next step
+	Weak []catalog.SHA256 // files with too few pieces to be copied, which the caller must mend before the next step
 }
 
 // Apply implements Command.
@@ -185,7 +186,8 @@ func auditCopy(tx *catalog.Tx, user catalog.UserID, job repoCopy) {
 	}
 }
 
-// RestsOn lists the source's bundles again if the catalog may have lost commands since the copy began.
+// RestsOn implements recovery.Resting. It lists the source's bundles again if the catalog may have lost
+// commands since the copy began.
 func (c ContinueDuplicate) RestsOn(v *catalog.View) []xet.Hash {
 	job, ok := repoCopies.Get(v, catalog.IDKey(c.Repo))
 	if !ok || uint64(c.Repo) > storage.LastGap(v).To {

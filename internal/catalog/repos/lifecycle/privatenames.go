@@ -52,7 +52,7 @@ const trailDepth = 10_000
 // wasPrivateInTrail judges a name that was given up before version 3, of which only the audit trail has a record.
 // If the trail shows that the name was in use but not that it was public, the name counts as private.
 func wasPrivateInTrail(v *catalog.View, typedName string) bool {
-	// The entry that a move to another owner leaves under the old name has no repository, so two are read.
+	// After a move to another owner, the newest entry under the old name has no repository id. So two entries are read.
 	named := catalog.Acts(v, 0, 2, catalog.OfRepoName(typedName))
 	i := slices.IndexFunc(named, func(a catalog.Act) bool { return a.Repo != 0 })
 	if i < 0 {
@@ -65,7 +65,8 @@ func wasPrivateInTrail(v *catalog.View, typedName string) bool {
 	history := catalog.Acts(v, 0, trailDepth, catalog.OfRepo(last.Repo))
 	for _, a := range history {
 		if a.Action == "repo.create" || a.Action == "repo.visibility" {
-			// A change after the name was given up means that the repository was private either before or after it.
+			// This is the newest entry that set the visibility. If it came after the name was given up, it changed the
+			// visibility, so the repository was private on one side of it, and the name counts as private.
 			return a.Number > last.Number || strings.HasPrefix(a.Detail, repos.Visibility(true))
 		}
 	}

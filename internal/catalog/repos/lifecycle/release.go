@@ -29,8 +29,8 @@ func (Release) Apply(tx *catalog.Tx) (more bool, _ error) {
 	return trash.Tidy(tx, eraseRepo) || trash.ReclaimAll(tx), nil
 }
 
-// erasers each delete one package's rows of a repository. Their order decides which rows a step
-// reaches before it is spent, so every release must have the same order for the tables that it shares with another.
+// erasers each delete one package's rows of a repository. Their order decides which rows a step reaches before it is spent, and
+// all replicas must write the same rows. So the erasers that an earlier release has must stay in its order.
 var erasers = []func(*catalog.Tx, catalog.RepoID) (more bool){
 	eraseFiles, revisions.Erase, trees.Erase, objects.EraseCounts, largefiles.EraseRows, threads.Erase,
 	objects.EraseCopyQueue, largefiles.EraseRemovals, policies.Erase, committing.EraseReceipts, quotas.Erase,

@@ -18,8 +18,9 @@ func InheritKeepAll(tx *catalog.Tx, source repos.Repo, duplicate catalog.RepoID)
 	}
 }
 
-// AdoptOwners makes the protections and the rule that a repository has from its owner its own, before an operator
-// hands it to another owner. The operator cannot see them, and the new owner's rule could purge what they have kept.
+// AdoptOwners gives a repository its own copy of the retention rule and the protections that it has from its owner. It is
+// called before an operator hands the repository to another owner. The operator cannot see those settings, and without them the
+// new owner's rule could purge files that they have kept.
 func AdoptOwners(tx *catalog.Tx, repo repos.Repo) {
 	rule, _ := RuleOf(tx.View, repo)
 	rules.Put(tx, catalog.IDKey(repo.ID), rule)
@@ -35,7 +36,8 @@ func makeOwn(tx *catalog.Tx, repo catalog.RepoID, p Protection) {
 }
 
 // KeepHistoryOnMove sees to it that a repository loses no more to retention under its new owner than it did under the old one.
-// Whoever set the new owner's default could not see in a dry run what it would take from this repository.
+// It does so by giving the repository its old rule, and its old owner's protections of branches, as its own. The new owner's
+// default was chosen without seeing what it would take from this repository.
 func KeepHistoryOnMove(tx *catalog.Tx, moved repos.Repo, from catalog.UserID) {
 	after, _ := RuleOf(tx.View, moved)
 	if !tx.Has(catalog.MovesKeepRetention) || after == (Rule{}) {

@@ -106,7 +106,8 @@ func CheckRefChange(tx *catalog.Tx, repo repos.Repo, old revisions.Ref, now *rev
 	return nil
 }
 
-// isFastForward reports whether a branch has moved to a descendant of its old head. It answers no if the step is spent before it can tell.
+// isFastForward reports whether a branch has moved to a descendant of its old head. It answers no if the step is
+// spent before it can tell.
 func isFastForward(tx *catalog.Tx, repo catalog.RepoID, old revisions.Ref, now *revisions.Ref) bool {
 	if now == nil || !strings.HasPrefix(old.Name, refname.BranchPrefix) {
 		return false

@@ -79,8 +79,8 @@ type SetRule struct {
 	Rule  *Rule
 }
 
-// Check refuses a malformed rule, and a user who may not set it. A repository's rule
-// takes the right to purge its files, and a default takes an admin of the owner.
+// Check refuses a malformed rule, and a user who may not set it. Setting a repository's rule needs write access, as purging its
+// files does. Setting a default needs an admin of the owner.
 func (c SetRule) Check(v *catalog.View) error {
 	if c.Rule != nil && (c.Rule.Last < 0 || c.Rule.Within < 0) {
 		return catalog.Refuse(catalog.Invalid, "a rule cannot keep a negative number of pushes, or a negative time")

@@ -34,7 +34,8 @@ type Head struct {
 	Ref  string
 	Root trees.PageID
 	Base trees.PageID // of a pull request, the tree that it started from
-	// Protected is the commit's id if the ref is a protected branch, whose whole history keeps its files.
+	// Protected is the commit's id if the ref is a protected branch, and zero otherwise. No file in the history of
+	// that commit may be purged.
 	Protected gitobj.Oid
 }
 

@@ -5,7 +5,7 @@
 // command that follows only confirms that nothing has happened since which could change the verdict:
 //
 //   - PurgeChecked is refused if, after the gateway began to read, a ref was made, moved other than by
-//     a commit or protected, or one of the files was committed again.
+//     a commit, or newly protected, or one of the files was committed again.
 //   - branching.CreateRef refuses a tag if there has been a purge since the gateway began to read.
 //
 // When a tag and a purge race, whichever is second in the log is therefore checked again, and then sees the first.

@@ -7,7 +7,8 @@ package quotas
 // is merged, or when a writer takes its files or its commits in another way. Closing the pull request gives them up.
 //
 // The count is kept for each pull request and not for each file, so it stays too high if a file is purged or squashed away.
-// That error favours the owner, by at most the quota, and ends with the pull request.
+// Since proposed bytes do not count against the owner's own changes, that error gives the owner extra room, though never more
+// than the quota again. It ends when the pull request is merged or closed.
 
 import (
 	"github.com/dustin/go-humanize"
@@ -112,7 +113,7 @@ func takeFiles(tx *catalog.Tx, c Commit) (taken int64) {
 		}
 		ForgetFile(tx, repo, f.SHA256)
 		if f.IsNew {
-			continue // the pull request's copy was purged
+			continue // the pull request's file was purged, so this commit brings the bytes anew
 		}
 		d, _ := threads.ByNum(tx.View, repo, int(pull))
 		author, _ := accounts.ByName(tx.View, d.Author)

@@ -60,8 +60,9 @@ func lastPushes(pushes []*push, last int) iter.Seq[*push] {
 	}
 }
 
-// isReplaced reports whether the later pushes have replaced each of the push's files, which are `all`, so many times. A file
-// whose path is overwritten may be replaced by other pushes than the rest are. Any other files must be replaced together, each time.
+// isReplaced reports whether the later pushes have replaced each of this push's files, which are `all`, the given number of
+// times. Overwrites are counted for each path by itself, whichever pushes made them. Files that have not been overwritten often
+// enough must be replaced together, each time by a single push.
 func (p *push) isReplaced(times int, all []pushedFile, later []replacement) bool {
 	overwritten := map[string]int{}
 	for _, r := range later {
@@ -75,7 +76,8 @@ func (p *push) isReplaced(times int, all []pushedFile, later []replacement) bool
 	if len(rest) == 0 && !p.precedesDeletion {
 		return true
 	}
-	wanted := rest // If only logs and the like are left, they alone need successors.
+	// If only logs and the like are left, they alone need successors. If weights are left, the whole push does.
+	wanted := rest
 	for _, f := range rest {
 		if !p.isSubstantial(f.size) {
 			continue
@@ -96,7 +98,8 @@ func (p *push) isReplaced(times int, all []pushedFile, later []replacement) bool
 	return false
 }
 
-// replacement is a push that stays, with only those of its own files that can still be read.
+// replacement is a later push that stays, and so may count as replacing earlier ones. It has only the files that the push added
+// itself, and that have not been purged.
 type replacement struct {
 	paths  map[string]bool
 	newest []pushedFile // those at the newest paths come first
@@ -113,8 +116,9 @@ func replacementOf(p *push) replacement {
 	return r
 }
 
-// mayBeAttemptAt reports whether this push could be a failed upload of a checkpoint like an earlier push, whose files are `all`.
-// It could if it leaves some of those files without a successor, and has no weights that the earlier push has no match for.
+// mayBeAttemptAt reports whether this later push could be a failed upload of a checkpoint like the earlier push's, whose files
+// are `all`. It could if it does not replace all those files, unless its weights show it to be something else: they are at
+// other paths that are older than the earlier push, or those at other paths are larger than that whole push.
 func (r replacement) mayBeAttemptAt(earlier *push, all []pushedFile) bool {
 	var elsewhere int64
 	for _, f := range r.newest {
@@ -132,8 +136,9 @@ func (r replacement) mayBeAttemptAt(earlier *push, all []pushedFile) bool {
 // slack is by how many bytes two checkpoints may differ and still be alike. The size of a pickle or a picture varies a little.
 func (p *push) slack() int64 { return p.bytes / 100 }
 
-// replaces reports whether this push has a successor for each of these files of an earlier push. A file at the same path is a successor.
-// Where paths change, as with a folder for each step, the files at new paths must amount to as much as those that have no successor yet.
+// replaces reports whether this push has a successor for each of these files of an earlier push. A file at the same path is
+// a successor. Where paths change, as with a folder for each step, the files at new paths must amount to as much as those
+// that have no successor yet.
 func (r replacement) replaces(earlier *push, these []pushedFile) bool {
 	wanted, offered := map[string]amount{}, map[string]amount{}
 	for _, f := range these {
@@ -143,8 +148,8 @@ func (r replacement) replaces(earlier *push, these []pushedFile) bool {
 		}
 	}
 	slack := earlier.slack()
-	// A checkpoint also includes the files that its push did not need to change. If files have been
-	// deleted since, those may be among them, so a later tree that is smaller is no replacement.
+	// A checkpoint also includes the files that its push did not need to change, and a later deletion may have removed some of
+	// those. So after a deletion, a push whose tree is smaller than the earlier one's does not replace it.
 	if earlier.precedesDeletion && r.peak < earlier.peak-slack {
 		return false
 	}
@@ -169,7 +174,7 @@ func (r replacement) replaces(earlier *push, these []pushedFile) bool {
 // not replace the scheduler's state, which a dying upload never sent.
 func (p *push) kindOf(f pushedFile) string {
 	if p.isSubstantial(f.size) {
-		return "/" // No name has a slash.
+		return "/" // no file's name has a slash, so this cannot be a small file's kind
 	}
 	name := path.Base(f.path)
 	if i := strings.IndexAny(name, "0123456789"); i >= 0 {
@@ -178,8 +183,9 @@ func (p *push) kindOf(f pushedFile) string {
 	return name
 }
 
-// amount measures some files. Several half checkpoints can have as many files and bytes as a whole one, but they repeat the
-// same few names. So an amount also counts the different names: alone in names, and with the folder that they are in, in tails.
+// amount measures some files. Several half checkpoints can have as many files and bytes as a whole one, but they repeat
+// the same few names. So an amount also counts the different names. names has the bare file names, and tails has each
+// with the name of its folder.
 type amount struct {
 	files        int
 	bytes        int64

@@ -3,8 +3,8 @@ package retention
 // This file divides a branch's history into pushes. A push is meant to be one upload of one checkpoint.
 //
 // The history does not say which commits belong to one upload. But an upload never replaces or deletes a file that it has added
-// itself, so a run of commits ends when the next commit does that to a substantial part of the run's files.
-// This can take several uploads for one push, and a push can be an upload that died half way.
+// itself, so a run of commits ends when the next commit does that to a substantial part of the run's files. This is only a
+// guess: one run may contain several uploads, and it may be an upload that died half way.
 //
 // In particular, several uploads that each died can look like one whole checkpoint if they fall in one run. So the commits are
 // also grouped in a second way, into singles. A single is one commit, together with any later commits that the stock client has
@@ -54,10 +54,10 @@ type push struct {
 	sizes   map[catalog.SHA256]int64
 	largest int64 // the size of its largest file
 	bytes   int64 // of all its files
-	lost    int64 // of those that have left the branch since
-	peak    int64 // the most that the branch's large files came to after one of its commits
+	lost    int64 // the size of those of its files that have since left the branch
+	peak    int64 // the greatest total size of the branch's large files after any of its commits
 
-	precedesDeletion bool // a large file's path has been deleted since it began
+	precedesDeletion bool // some large file has been deleted from the branch since this push began
 }
 
 type pushedFile struct {
@@ -76,7 +76,7 @@ type pathUse struct {
 	present  bool // the branch has a large file there now
 }
 
-// isInPlace reports whether the job overwrites the file's path, and has not stopped using it.
+// isInPlace reports whether the job saves new versions over the file's path: it has had several, and the branch still has one.
 func (f pushedFile) isInPlace() bool { return f.use.present && f.use.versions > 1 }
 
 func newPush(c revisions.Commit) *push {
@@ -102,8 +102,9 @@ func (p *push) sortedFiles() (all []pushedFile) {
 	return all
 }
 
-// isSubstantial reports whether so many bytes could be weights, and not just a log: they are at least a tenth of the push's largest file.
-// A log that is rewritten in the middle of an upload must not end the push, nor make a push of old weights look like a new checkpoint.
+// isSubstantial reports whether so many bytes could be weights, and not just a log: they are at least a tenth of the push's
+// largest file. A log that is rewritten in the middle of an upload must not end the push, nor make a push of old weights
+// look like a new checkpoint.
 func (p *push) isSubstantial(bytes int64) bool { return 10*bytes >= p.largest }
 
 // pushFinder groups the commits of one branch, which it is given from the oldest on.
@@ -133,7 +134,7 @@ func (h *pushFinder) add(c revisions.Commit, changed fileChanges) {
 		noteDeletion(h.singles)
 	}
 	for _, e := range changed.regular {
-		// Its size is left out, since it says nothing about whether the checkpoint is whole.
+		// A regular file's size is left out, since it says nothing about whether the checkpoint is whole.
 		h.regular = append(h.regular, pushedFile{path: e.Name, use: &pathUse{since: c.Depth}})
 	}
 }
@@ -202,7 +203,7 @@ func (h *pushFinder) addToRun(c revisions.Commit, changed fileChanges) {
 		h.copies[e.SHA256]--
 		h.bytes -= e.Size
 		h.uses[e.Name].present = false
-		if h.copies[e.SHA256] == 0 { // Otherwise it has only been renamed.
+		if h.copies[e.SHA256] == 0 { // a file that is still at another path has only been renamed
 			p.lost += p.sizes[e.SHA256]
 		}
 	}

@@ -38,7 +38,8 @@ func (owners folderOwners) around(name string) (outermost string) {
 	return outermost
 }
 
-// adopt gives each push the regular files in the folders that only it has used. A checkpoint is not whole without its index or its config.
+// adopt gives each push the regular files in the folders that only it has used. A checkpoint is not whole
+// without its index or its config.
 func (owners folderOwners) adopt(regular []pushedFile) {
 	for _, f := range regular {
 		if owner := owners[owners.around(f.path)]; owner != nil {
@@ -47,8 +48,9 @@ func (owners folderOwners) adopt(regular []pushedFile) {
 	}
 }
 
-// borrowSmall gives each run the small large files that its upload may have sent before its weights. Those looked like logs when
-// they came, so they began no new run. They are therefore in the run before it, or in earlier runs that have no weights at all.
+// borrowSmall gives each run the LFS files of small size that its upload may have sent before its weights. When
+// those came they looked like logs, so they began no new run. They are therefore in the run before, or in earlier
+// runs that have no weights at all.
 func borrowSmall(runs []*push) {
 	for i, p := range slices.Backward(runs) { // newest first, so that a borrowed file is not borrowed again
 		for _, before := range slices.Backward(runs[:i]) {

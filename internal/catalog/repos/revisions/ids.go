@@ -112,7 +112,7 @@ func rememberImported(tx *catalog.Tx, repo repos.Repo, id gitobj.Oid, claimed co
 		meaning = claimed
 	}
 	setMeaning(tx, repo.ID, id, meaning)
-	if repo.Owner != wholeHub { // a repository that is deleted or still being copied is given without its owner
+	if repo.Owner != wholeHub { // LearnOldIDs knows no owner for a repository that is deleted or still being copied
 		shareMeaning(tx, repo.Owner, id, meaning)
 	}
 	return meaning
@@ -144,8 +144,9 @@ func admitName(tx *catalog.Tx, repo repos.Repo, ref Ref) error {
 			return catalog.Refuse(catalog.Invalid, "the commit id %s has meant other files, so this tag cannot make it mean these", id)
 		}
 	}
-	// FindCommit checks a longer name each time it is used. A shorter one always means the ref, so it is checked
-	// now, unless it is a number: a job must be free to name a ref after any training step.
+	// A name of gitsShortID characters or more is compared with ids by FindCommit, each time it is used. A shorter
+	// one always means the ref, so it must be checked now. A number is exempt, since a job must be free to name a
+	// ref after any training step.
 	if len(name) >= gitsShortID || strings.Trim(name, "0123456789") == "" {
 		return nil
 	}

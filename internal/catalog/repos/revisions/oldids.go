@@ -2,8 +2,8 @@ package revisions
 
 // This file fills the tables of ids.go with the ids from before version 3.
 //
-// That is too much work for the command that raises the version, so it is done in steps by the background command
-// that releases objects, before that erases anything. Meanwhile imported ids answer as before, and no new one can be claimed.
+// That is too much work for the command that raises the version, so it is done in steps by lifecycle.Release, which erases
+// nothing until this is finished. Meanwhile imported ids answer as before, and no new one can be claimed.
 
 import (
 	"iter"
@@ -35,8 +35,8 @@ type stage func(tx *catalog.Tx, from catalog.Key) catalog.Key
 // Scan yields the rows of a table whose keys start with a repository's id, from a key on.
 type Scan[V any] func(v *catalog.View, from catalog.Key) iter.Seq2[catalog.Key, V]
 
-// LearnOldIDs does one step of this work, if any is left, and reports whether it has spent the step.
-// released yields the commits that an undo could still bring back, and may yield nil between them.
+// LearnOldIDs does one step of recording the ids from before version 3, if any is left, and reports whether it has spent the
+// step. released yields the commits that an undo could still bring back, and may yield nil between them.
 func LearnOldIDs(tx *catalog.Tx, released Scan[*Commit]) (spent bool) {
 	// The stages go from the best evidence to the worst.
 	stages := []stage{
@@ -116,8 +116,8 @@ var (
 	idInDetail    = regexp.MustCompile(`(?:^| at | as | to )([0-9a-f]{40})(?:$|,| on )`)
 )
 
-// learnFromAct records the ids that one audit entry names. An entry does not say which files an id
-// meant, so one that is not known from a commit is recorded as meaning none that any commit can have.
+// learnFromAct records the ids that one audit entry names. An entry does not say which files an id meant, so an id that no
+// commit has explained gets the zero contents, which no commit matches.
 func learnFromAct(tx *catalog.Tx, act catalog.Act) {
 	if !actionWithIDs.MatchString(act.Action) {
 		return
@@ -143,8 +143,9 @@ func learnFromAct(tx *catalog.Tx, act catalog.Act) {
 	}
 }
 
-// learnPredecessor records that a repository once had a name which it has lost. The entry does not say whether it was private,
-// so it is taken to be. A repository that has gone to another owner is left out, since its later ids cannot be told from the earlier.
+// learnPredecessor makes an entry's repository a predecessor for the name in the entry, if it no longer has that name. The
+// entry does not say whether the repository was private, so it is taken to be. A repository that has since gone to another
+// owner is left out, because the ids that it made there cannot be told from its earlier ones.
 func learnPredecessor(tx *catalog.Tx, act catalog.Act) {
 	kind, name, _ := strings.Cut(act.RepoName, "/")
 	k := repos.NameKey(repos.RepoType(kind), name)

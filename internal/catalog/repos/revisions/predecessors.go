@@ -20,7 +20,7 @@ import (
 type predecessor struct {
 	_     struct{} `cbor:",toarray"`
 	Repo  catalog.RepoID
-	Until uint64 // the last command whose ids count
+	Until uint64 // the command at which it did so; ids that it got later do not count
 	// OnlyFor is its owner if it was private. It then counts only for that owner, so that others learn nothing of its ids.
 	OnlyFor catalog.UserID
 }
@@ -83,7 +83,8 @@ func meantOtherFilesBefore(v *catalog.View, id catalog.RepoID, rev string, c Com
 		return false
 	}
 	if !strings.HasPrefix(c.ID.String(), strings.ToLower(rev)) {
-		// rev is a ref's name, which a writer chooses. If more of it were compared, the refusals would reveal a whole id digit by digit.
+		// Here rev is a ref's name, which a writer chooses freely. If more than its start were compared, they could try names
+		// and learn a whole id from the refusals, digit by digit.
 		rev = rev[:gitsShortID]
 	}
 	repo, _ := repos.ByID(v, id)

@@ -55,8 +55,9 @@ func FindRef(v *catalog.View, repo catalog.RepoID, rev string) (Ref, bool) {
 // hexPattern matches what may be a commit id, or the start of one.
 var hexPattern = regexp.MustCompile(`^[0-9a-fA-F]{5,40}$`)
 
-// gitsShortID is how many digits of an id git shows. A ref with a shorter name is never refused for looking like an id,
-// because a name such as a training step's number is too often the start of some commit's id by chance.
+// gitsShortID is how many digits of an id git shows. A ref with a shorter name is not compared with commit ids when it is
+// looked up, because a name such as a training step's number is too often the start of some id by chance. admitName may refuse
+// such a name when the ref is made.
 const gitsShortID = 7
 
 // FindCommit finds the commit that a revision names: a ref, a commit id that may be shortened, or an imported id.

@@ -196,9 +196,10 @@ const DiscussionPage = 100
 
 // ListDiscussions lists matching discussions, newest first. It may be cached by Versions.Names.
 type ListDiscussions struct {
-	Repo           catalog.RepoID
-	Author         string
-	Status         DiscussionStatus // Closed includes Merged
+	Repo   catalog.RepoID
+	Author string
+	Status DiscussionStatus // Closed includes Merged
+	// NoPulls leaves the pull requests out, and Pulls leaves everything else out. Start is how many matches to skip.
 	NoPulls, Pulls bool
 	Start          int
 }

@@ -170,7 +170,9 @@ func RememberClosedPull(tx *catalog.Tx, user catalog.UserID, repo repos.Repo, re
 // purgeOf finds the change that earlier steps of the same purge have made, or else makes one.
 // A purge whose request is zero has only one step.
 func purgeOf(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, request uint64) Change {
-	const mostBetweenSteps = 16 // other changes to the repository; after more, the purge goes on as a new change
+	// Only this many of the repository's newest changes are searched. If more than that came between two steps of a purge, the
+	// purge goes on as a new change.
+	const mostBetweenSteps = 16
 	for _, id := range catalog.Newest(tx.View, changeIndex, 0, mostBetweenSteps, catalog.OfRepo(repo)) {
 		if c, ok := OpenChange(tx.View, id); ok && request != 0 && c.Request == request && c.User == user && !undoJobs.Has(tx.View, catalog.IDKey(repo)) {
 			return c

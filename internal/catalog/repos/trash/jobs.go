@@ -10,19 +10,21 @@ import (
 
 // Job is the progress of an undo that takes several steps. A repository has at most one.
 type Job struct {
-	Change  uint64      // its ID
+	Change  uint64      // the ID of the change that is being undone
 	Stepped time.Time   // when it last took a step
 	Depth   uint64      // of the stack of objects to restore
 	From    catalog.Key // the next note of the change, or the next file of a deleted repository
-	Bytes   int64       // of the files before From: a deleted repository's, or a purge's while they are counted
-	Counted bool        // the owner had room for all of a purge's files
+	// Bytes is the size of the files that have been counted so far, for a deleted repository or for a purge.
+	Bytes   int64
+	Counted bool // all of a purge's files have been counted, and the owner had room for them
 
 	// For a ref: its tree has been searched for purged files up to the path After, and Repo.Purges was Purges when that search began.
 	Purges int
 	After  string
 }
 
-// undoIdle is when a job whose gateway has gone is given up. Nothing is lost by that: the undo can start again.
+// undoIdle is how long after its last step a job is given up, in case its gateway has gone. Nothing is lost by that:
+// the undo can start again.
 const undoIdle = files.WindowExtension
 
 // isIdle reports whether the job should be given up, because nobody is finishing it or its window has closed.

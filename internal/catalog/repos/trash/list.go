@@ -20,8 +20,10 @@ type ListUndoable struct {
 	// Repo, if set, keeps the changes to the repository of this name, and the deletions of those that had it.
 	Type   repos.RepoType
 	Repo   string
-	Before uint64    // Undoables.Next of the last page
-	Now    time.Time // lets a catalog that was restored from a backup leave out the changes that it would refuse to undo
+	Before uint64 // Undoables.Next of the last page
+	// Now is the present time. After a restore, it is used to leave out the changes that can no longer be
+	// undone: see files.MayHaveClosed.
+	Now time.Time
 }
 
 // Undoables is one page of ListUndoable, perhaps empty.
@@ -44,7 +46,7 @@ type Undoable struct {
 
 // Run implements Query.
 func (q ListUndoable) Run(v *catalog.View) (out Undoables, _ error) {
-	const page = 200 // a tag's message can be long
+	const page = 200 // a page is small, because a change may include a tag's long message
 	subjects, user := []catalog.Subject{everyChange}, accounts.IdentityOf(v, q.User)
 	if q.Repo != "" {
 		repo, _ := repos.GetRepo{Type: q.Type, Name: q.Repo}.Run(v)

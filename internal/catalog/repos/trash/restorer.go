@@ -14,8 +14,9 @@ import (
 // Restorer brings back what a change gave up, during one step of an undo. Each of its methods goes on from where
 // the last step stopped, and reports whether it is done. If one is not, the step is spent, and the caller must Pause.
 //
-// Objects are restored from the bottom up, so everything below an existing object exists too. Each has no references until
-// the object above it is back, and therefore nothing in the repository is released while the job lasts.
+// Objects are restored from the bottom up, so everything below an existing object exists too. A restored object has no
+// references until the object above it is back. To keep it from being released again meanwhile, nothing in the repository is
+// released while the job lasts.
 type Restorer struct {
 	Job
 	Undoing Change
@@ -144,8 +145,8 @@ func (r *Restorer) putBack(o objects.Object, s savedRow) error {
 	return nil
 }
 
-// eachNote visits the change's notes of one kind, until a visit is not done. The job has only one position for all
-// kinds, so every step must ask for them in the order of their bytes.
+// eachNote visits the change's notes of one kind, until a visit is not done. The job has only one position, From, for all
+// kinds. So every step must ask for the kinds in the same order as their keys: pullNote, purgeNote, pathNote.
 func (r *Restorer) eachNote(kind byte, visit func(savedRow) (done bool, _ error)) (done bool, _ error) {
 	for k, s := range savedRows.Scan(r.tx.View, noteKey(r.Undoing.ID, kind), r.From) {
 		r.From = k
@@ -195,8 +196,9 @@ func (r *Restorer) checkRoom() (done bool, _ error) {
 	return true, quotas.Check(r.tx.View, r.Row.Owner, r.Bytes)
 }
 
-// RestoreFile brings back one purged file. If no commit names it any more, it is released again after the job.
-// It is then saved as a file that was readable, so undoing the earlier change that gave up those commits brings it back too.
+// RestoreFile brings back one purged file. If no commit names the file any more, because another change has given those commits
+// up since the purge, it is released again after the job. But it then counts as given up now and not by the purge, so undoing
+// that other change makes it readable too.
 func (r *Restorer) RestoreFile(sum catalog.SHA256) (done bool, err error) {
 	if done, err = r.Restore(objects.OfFile(sum)); done {
 		err = r.Revive(sum)

@@ -70,7 +70,8 @@ func (f *Forest) entriesOnlyIn(these, others []PageID) map[string]TreeEntry {
 	for _, id := range these {
 		if !shared[id] {
 			for _, e := range f.Page(id).Entries {
-				f.v.Charge(2 * catalog.GlancePrice) // many folders can share one page, which is read only once
+				// Entries are charged for too, since a page that many folders share is charged as a read only once.
+				f.v.Charge(2 * catalog.GlancePrice)
 				out[e.Name] = e
 			}
 		}

@@ -9,8 +9,8 @@ import (
 	"granary/internal/format/gitrules"
 )
 
-// maxRuleSteps bounds each of a commit's two rounds of matching paths against rules,
-// so that no .gitattributes can make a commit too large for its budget.
+// maxRuleSteps bounds the work of matching paths against rules, so that no .gitattributes can make a commit too large for its
+// budget. A commit gets this much twice: once for its large files, and once for its regular ones.
 const maxRuleSteps = 1 << 27
 
 var errRulesTooSlow = errors.New("the rules take too long")
@@ -28,8 +28,8 @@ func (e *editor) boundedSpend() gitrules.Spend {
 	}
 }
 
-// coverExactly is coverLarge, and also keeps the exceptions for regular files. It goes through the parent's tree only
-// if the rules for the files that the commit leaves alone may have changed, or have never been checked.
+// coverExactly does what coverLarge does, and also brings the exceptions for regular files up to date. It goes through the
+// parent's tree only if the rules for the files that the commit leaves alone may have changed, or have never been checked.
 func (e *editor) coverExactly(root *pendingFolder, old, given string) (text string, covered bool) {
 	exceptions, head := gitrules.Exceptions{}, e.Rules
 	canWalk, unchanged := head.Count <= maxCoverWalk, given == old

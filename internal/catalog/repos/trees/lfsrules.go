@@ -21,7 +21,7 @@ const AttributesPath = ".gitattributes"
 type Coverage struct {
 	// Covered says that it has a rule for every large file.
 	Covered bool
-	// Excepted says that it takes the regular files out of those rules, as far as there was room.
+	// Excepted says that it has an exception for each regular file that those rules match, as far as .gitattributes had room.
 	Excepted bool
 }
 
@@ -150,9 +150,9 @@ func (f *Forest) usersPart(e TreeEntry) catalog.SHA256 {
 	return e.SHA256
 }
 
-// AttributesMerge reports whether a pull request's change is to .gitattributes, and can be merged although its target
-// has changed that file too, to `now`. That is so unless users have edited it on both sides, in different ways.
-// Rules that commits have added do not count, since the merge adds them again.
+// AttributesMerge reports whether a path that both a pull request and its target have changed is a .gitattributes that can be
+// merged all the same. now is the target's version. It can be merged unless users have edited it on both sides, in different
+// ways. Rules that commits have added do not count, since the merge adds them again.
 func (f *Forest) AttributesMerge(proposed Difference, now TreeEntry) bool {
 	if proposed.Path != AttributesPath || !f.v.Has(catalog.LargeFilesGetRules) {
 		return false

@@ -40,8 +40,8 @@ func (p Page) Children() []objects.Object {
 	return out
 }
 
-// A page that is being cut takes at least minPage entries and at most maxPage.
-// In between, it ends after one name in meanCut.
+// A page that is being cut takes at least minPage entries and at most maxPage. In between, it ends at the first name that
+// cutsAfter picks, which on average is one name in meanCut.
 const minPage, meanCut, maxPage = 16, 16, 96
 
 var pages = catalog.NewTable[Page](0x50).ByRepo() // repository, page id

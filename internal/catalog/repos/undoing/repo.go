@@ -17,9 +17,10 @@ func (u *step) undelete() (done bool, _ error) {
 	if !strings.EqualFold(repos.OwnerName(name), repos.OwnerName(u.Row.Name)) {
 		return false, catalog.Refuse(catalog.Invalid, "the new name must start with %s/. Move the repository afterwards", repos.OwnerName(u.Row.Name))
 	}
-	namer := u.Row.Owner // and not the user, who may be an operator with no right to create repositories there
+	// The name is checked with the owner's rights, since the user may be an operator who cannot create repositories there.
+	namer := u.Row.Owner
 	if u.As != "" && u.User.Scoped() {
-		namer = u.User // but a scoped token may give only a name within its scope
+		namer = u.User // a scoped token may choose a new name only within its scope
 	}
 	if err := repos.AssignName(tx.View, namer, &u.Row, name); catalog.CodeOf(err) == catalog.Exists {
 		return false, catalog.Refuse(catalog.Exists, "%v: move it away first, or give another name with --as", err)

@@ -1,8 +1,9 @@
 // Package undoing has the command that undoes a change which package trash remembers. It decides whether the change
 // may be undone, and what is to happen if the repository has changed since.
 //
-// An undo takes bounded steps. A ref or a repository's name is set only in the last of them, so nobody sees a history
-// that is half restored. If the undo is given up, what it has restored is released again.
+// An undo takes bounded steps. The ref or the repository's name that it brings back is set only in the last of them, so nobody
+// sees a history that is half restored. If the undo is given up, what it has restored is released again. Purged files are the
+// exception: each can be read as soon as it is back, and stays.
 package undoing
 
 import (
@@ -65,8 +66,8 @@ func (c Undo) Apply(tx *catalog.Tx) (Undone, error) {
 		return Undone{}, err
 	}
 	u := &step{Undo: c, Restorer: restorer, tx: tx}
-	// A file may have been uploaded again since, with another Xet hash than its tree entries give.
-	// Gateways look for that only in a repository that has had a purge.
+	// A file may have been uploaded again since, with another Xet hash than its tree entries give. Gateways look for that only
+	// in a repository that has had a purge, so make it count as having had one.
 	u.Row.Purges = max(repo.Purges, 1)
 	run := u.undoRef
 	if ch.Deleted != nil {
@@ -98,8 +99,8 @@ func (c Undo) Apply(tx *catalog.Tx) (Undone, error) {
 	return Undone{true, ch.Action, u.result}, nil
 }
 
-// RestsOn lists the bundles that the undo may bring back, if the catalog has lost commands that may have deleted them.
-// It does so once for all the steps of an undo.
+// RestsOn implements recovery.Resting. It lists the bundles that the undo may bring back, if commands that may have deleted
+// them have been lost since the change. It lists none once the undo has taken a step since that loss.
 func (c Undo) RestsOn(v *catalog.View) []xet.Hash {
 	ch, open := trash.OpenChange(v, c.ID)
 	stepped, underWay := trash.LastStep(v, ch)
