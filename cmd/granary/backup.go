@@ -38,8 +38,8 @@ func (c *controlBackup) Run(ctx context.Context) error {
 
 type controlGiveUp struct{ keyHolder }
 
-// Run checks every file first, because what it gives up may be the only way to one that is lost. It ends with a
-// backup, from which a restore learns of the choice.
+// Run checks every file first, because a backup that it gives up may be the only way to get a lost file back. It ends by
+// taking a backup, so that a later restore knows that the lost commits were given up.
 func (c *controlGiveUp) Run(ctx context.Context) error {
 	leader, err := c.reachLeader(ctx)
 	if err != nil {

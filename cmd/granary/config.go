@@ -56,7 +56,8 @@ func (c *config) errorAt(offset int64, format string, args ...any) error {
 	return fmt.Errorf("%s:%d: %s", c.path, line, fmt.Sprintf(format, args...))
 }
 
-// Resolve gives the last value that the file has for the flag. It tries the value first, since kong's error would not say where it is from.
+// Resolve gives the last value that the file has for the flag. It checks that the value parses, since kong's own error
+// would not name the file and the line.
 func (c *config) Resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (value any, _ error) {
 	for _, s := range slices.Backward(c.settings) {
 		if s.name != flag.Name {

@@ -36,7 +36,8 @@ func (c *keyIssue) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// Below the floor, some node may be unable to use the new keys. With no leader the cluster is taken to be new.
+	// This fails if the cluster's version is below catalog.Floor, since some node may then be unable to use the new
+	// keys. If no leader answers, the cluster is taken to be new.
 	if _, err := leaderIfAny(ctx, key, controls, 3*time.Second); err != nil {
 		return err
 	}

@@ -27,7 +27,8 @@ To try it, run 'granary up --dir cluster' and paste the two lines that it prints
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	// A later signal ends the process at once. Some tools send the first one twice.
+	// A second signal ends the process at once, unless it comes within a second, since some tools send the first one
+	// twice.
 	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, stop) })
 	parser := newParser(ctx)
 	args := os.Args[1:]

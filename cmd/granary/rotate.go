@@ -42,7 +42,8 @@ func (c *keyRotate) Run(ctx context.Context) error {
 	leader := leaderWith(key, controls)
 	nodes, err := everyNode(ctx, leader)
 	if errors.Is(err, remote.ErrUnavailable) && c.Step == "switch" && c.SkipSilent && !repeated {
-		// After a disaster the only copy of the key may be from the step before. This step drops no secret.
+		// After a disaster, the operator's only copy of the key may be from before this step, while the nodes have taken
+		// it. Switching without a leader is safe, because the key keeps both secrets.
 		return confirm(key.Switch().Replace(c.Key), "No control node leads, so only %s has changed. It now uses the new key.", c.Key)
 	} else if err != nil {
 		return err

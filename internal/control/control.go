@@ -43,7 +43,7 @@ type Node struct {
 	provider Provider
 	controls []rpc.Peer                // as configured
 	callers  sync.Map                  // name to lastCall
-	elected  atomic.Pointer[time.Time] // when this node began to lead, while it has the version to raise
+	elected  atomic.Pointer[time.Time] // when this node began to lead; nil unless it leads and the version can still rise
 }
 
 // Open opens the node's folder.

@@ -60,7 +60,9 @@ func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Repl
 		if n.Raft.Era() != era { // commands may have been lost since the pieces were confirmed
 			return reply, consensus.ErrNotLeader
 		}
-		e.TimeGuessed = n.Raft.TimeGuessed() // this comes before reading the time, because it is cleared after the time is corrected
+		// This is read before the time, because it turns false only after the time has been corrected. In the other
+		// order, a guessed time could be logged as an agreed one.
+		e.TimeGuessed = n.Raft.TimeGuessed()
 		e.Time, e.Allowance = clock.Now().UTC().Truncate(time.Millisecond), allowance
 		raw, err := n.Raft.Propose(ctx, catalog.Marshal(e))
 		if err == nil {

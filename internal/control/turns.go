@@ -17,7 +17,8 @@ import (
 const (
 	smallAllowance  catalog.Work = 1 << 11 // a few milliseconds: nearly every request
 	mediumAllowance catalog.Work = 1 << 15 // the commit of a 140 GB file, or a step of a copy
-	// listWork estimates the work of a command that lists files or bundles, as a multiple of its Request.LeastWork.
+	// listWork estimates the work of a command whose arguments are a list of files or bundles, as a multiple of its
+	// Request.LeastWork.
 	listWork = 128
 	// payerAllowance bounds the small and medium allowances of one payer's commands in the log.
 	payerAllowance = 2 * mediumAllowance
@@ -25,21 +26,23 @@ const (
 	// proposeWithin bounds a proposal, so that every turn ends.
 	proposeWithin = time.Minute
 	maxRest       = 3 * time.Second
-	// keepFor is how long a turn is kept for a command that its fence has refused, and that should be proposed again.
+	// keepFor is how long a command keeps its turn after catalog.Fence has refused it, so that its gateway can propose
+	// it again.
 	keepFor = time.Second
 )
 
 // turns shares the leader's time between payers: the users to whom requests are charged. A payer who sends many
 // requests at once, each within its budget, delays only its own.
 //
-// Commands are applied in the order of the log, so what matters is how much work one
-// payer can have in the log ahead of somebody else's command: payerAllowance, and one
-// large command. Large commands of all payers take turns, and leave as much time
-// between them as they use. Queries run side by side, and all but the small share half the cores.
+// Commands are applied in the order of the log, so what matters is how much work one payer can have in the log ahead of
+// somebody else's command: payerAllowance, and one large command. Large commands of all payers run one at a time, each
+// followed by a pause as long as it took, up to maxRest. Queries run side by side, and all but the small ones share half
+// the cores.
 //
-// A command that has waited for its turn has often been overtaken meanwhile: see catalog.Fence. Its
-// turn is then kept while its gateway looks at the connection again. Were it to queue again, it
-// would be overtaken again, and others would be barred by its reservation for all that time.
+// While a command waits for its turn, a newer request may run first, and catalog.Fence then refuses the command. Its
+// gateway checks that the client is still connected, and proposes it again. The command keeps its turn meanwhile. If it
+// had to queue again it would be refused again, and if it has set Fence.Reserve, newer requests would wait all that
+// time.
 type turns struct {
 	largeCommands *fair.Pool
 	queries       *fair.Pool
@@ -77,7 +80,8 @@ func overAllowance(reply catalog.Reply) bool {
 	return reply.Err != nil && reply.Err.Code == catalog.OverAllowance
 }
 
-// command proposes a command in its turn. The hub's own commands come in bounded steps, and never wait.
+// command proposes a command in its turn, and again with a larger allowance whenever it runs out. A command without a
+// payer is the hub's own work, which comes in bounded steps and never waits.
 func (t *turns) command(ctx context.Context, e catalog.Entry, propose runner) (reply catalog.Reply, err error) {
 	payer := e.Payer()
 	if payer == 0 {
@@ -126,14 +130,15 @@ func (t *turns) await(ctx context.Context, payer uint64, size int) (*turn, error
 	}}, t.largeCommands.Acquire(ctx, payer, 1)
 }
 
-// keep sets a turn aside until the same proposal comes again, or keepFor is over. It reports false if an equal proposal has one already.
+// keep sets a turn aside until the same proposal comes again, or keepFor is over. It reports false if an equal proposal
+// has a kept turn already.
 func (t *turns) keep(id proposal, current *turn) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.kept[id] != nil {
 		return false
 	}
-	kept := new(*current) // the timer must not take the same turn when it is kept for a second time
+	kept := new(*current) // a copy, so that this timer cannot release the turn after it has been kept a second time
 	t.kept[id] = kept
 	time.AfterFunc(keepFor, func() {
 		if t.takeKept(id, kept) != nil {
@@ -170,7 +175,7 @@ func (t *turns) poolOf(payer uint64) *fair.Pool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.payers[payer] == nil {
-		t.payers[payer] = fair.NewPool(2 * int64(payerAllowance)) // an owner can have half of a pool
+		t.payers[payer] = fair.NewPool(2 * int64(payerAllowance)) // a fair.Pool gives one owner at most half
 	}
 	return t.payers[payer]
 }

@@ -18,7 +18,8 @@ import (
 // A gateway's key makes no change in a user's name by itself: the leader also wants the hash of that user's token.
 // No query gives such hashes out, so a gateway knows only those of the clients that it has served.
 
-// checkUser returns the reply to a gateway's command that is not to be proposed, because it lacks the right token.
+// checkUser checks the user's token that comes with a gateway's command. It returns nil if the command may be proposed,
+// and otherwise the reply to give instead.
 func (n *Node) checkUser(ctx context.Context, e catalog.Entry) (reply *catalog.Reply, _ error) {
 	from := rpc.From(ctx)
 	if from.Role != rpc.Gateway || !forUser(from, e.Request) {

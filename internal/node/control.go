@@ -50,11 +50,12 @@ type Control struct {
 
 // Run serves until ctx ends.
 func (f *Control) Run(ctx context.Context) error {
-	// The catalog is outside Go's heap, which is so small that the collector would run during every large
-	// command. These bytes make it run less often. They are never touched, and so take no memory.
+	// With a small catalog the heap is so small that the collector would run during every large command. These bytes
+	// make it run less often. They are never touched, and so take no memory.
 	ballast := make([]byte, f.Memory/128)
 	defer runtime.KeepAlive(ballast)
-	// The collector lets the heap grow right up to its limit, and beyond while it is behind.
+	// The collector lets the heap grow right up to its limit, and beyond it while collection lags. So the limit is set
+	// an eighth below --memory.
 	heap := f.Memory / 8 * 7
 	return f.run(ctx, "control", f.Key, heap, func(keys *Keyring) (service, error) { return f.guarded("control", keys, f.build) })
 }

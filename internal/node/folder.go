@@ -63,7 +63,8 @@ func (c Common) guarded(role string, keys *Keyring, build func(*Keyring) (servic
 func watchFolder(ctx context.Context, folder piece.Folder, ready func(context.Context) error) {
 	for stamped := false; ctx.Err() == nil; clock.Sleep(ctx, 100*time.Millisecond) {
 		disk, err := folder.Disk()
-		// Once there has been a stamp, a folder without one is not what the node has open.
+		// Never stamp once there has been a stamp. A folder that lacks one then has been swapped in, and is not the one
+		// that this node has open.
 		if stamped = stamped || disk != 0; !stamped && err == nil && ready(ctx) == nil {
 			_, err = folder.Stamp() // if this fails, as on a full disk, the next round tries again
 		}

@@ -75,7 +75,7 @@ func (p *public) stop(srv *http.Server) {
 	time.Sleep(p.notice)
 	deadline, finished := time.Now().Add(p.wait), make(chan struct{})
 	go func() {
-		p.underWay.Lock() // for good, so that later requests do not count
+		p.underWay.Lock() // it is never unlocked, so requests that arrive later are served but not waited for
 		close(finished)
 	}()
 	select {
@@ -167,8 +167,8 @@ func (c Common) serve(ctx context.Context, s service, keys *Keyring) error {
 	return err
 }
 
-// listen serves HTTP/1.1 in the background. It sets no timeout on bodies, since
-// uploads are held open on purpose; each handler bounds its own.
+// listen serves HTTP/1.1 in the background. It sets no timeout on bodies, since uploads are made to wait on purpose.
+// Each handler sets its own.
 func listen(addr string, handler http.Handler, config *tls.Config) (*http.Server, error) {
 	l, err := net.Listen("tcp", addr)
 	if err != nil {

@@ -13,7 +13,7 @@ import (
 	"sync/atomic"
 )
 
-// Party is a caller that a Guard has admitted.
+// Party is a caller that a Gate has admitted.
 type Party struct {
 	Name string // proven, unless Role is Control
 	Role Role
@@ -42,7 +42,7 @@ type Gate struct{ guards atomic.Pointer[[]*guard] }
 func (g *Gate) Set(ids ...Identity) {
 	var guards []*guard
 	for _, id := range ids {
-		issuer, _ := id.Issuer() // no caller accepts a damaged certificate
+		issuer, _ := id.Issuer() // it fails only for a damaged certificate, which callers refuse anyway
 		guards = append(guards, &guard{id: id, tokenSum: id.tokenSum(), protocol: protocol(issuer),
 			cert: tls.Certificate{Certificate: [][]byte{id.Cert}, PrivateKey: id.private()}})
 	}
@@ -62,7 +62,7 @@ func (g *Gate) TLS() *tls.Config {
 	}}
 }
 
-// Guard is the Guard of a Gate that has only this identity.
+// Guard checks callers as Gate.Guard does, for a node that has only this identity.
 func (id Identity) Guard(next http.Handler) http.Handler {
 	var g Gate
 	g.Set(id)

@@ -3,7 +3,7 @@ package rpc
 // Health is a node's answer to the leader's probe.
 type Health struct {
 	Boot     uint64 // names this run of the node: it is random, and new at every start
-	Used     int64  // bytes held or reserved
+	Used     int64  // bytes stored or reserved
 	Capacity int64  // the most that Used can reach, given the cap and the disk
 
 	Disk       uint64 `cbor:",omitzero"` // the id in the folder's stamp, or zero if it has none

@@ -47,8 +47,8 @@ func RoleOf(name string) Role {
 	return Role(role)
 }
 
-// Member issues the credentials of a stager or gateway. They hold only the hash of its token, so they do not
-// open even that node to more than its role may do.
+// Member issues the credentials of a stager or gateway. They have only the hash of the node's token, because a caller
+// that presents the token itself may do everything on that node.
 func (s Secret) Member(name string) Identity {
 	id := s.Identity(name)
 	ca, caKey := s.authority()

@@ -11,9 +11,9 @@ type permit struct {
 	routes         []string // patterns of http.ServeMux
 }
 
-// permits lists the routes that a stager or gateway may call with a key of its own.
-// Every other route needs the cluster's key.
-// Package control narrows the catalog's routes by operation, and package piece the pieces' by name.
+// permits lists the routes that a stager or gateway may call with a key of its own. Every other route needs the
+// cluster's key. Two packages restrict callers further: control decides which commands and queries a role may send, and
+// piece decides which pieces it may read or write.
 var permits = []permit{
 	{Gateway, Control, slices.Concat(membership, []string{
 		"/v2/keeper/top-up", "/v1/keeper/status", "/v1/keeper/inspect", "/v1/keeper/gc", "/v1/keeper/fsck", "/v1/raft/status", "/v1/catalog/upgrade",

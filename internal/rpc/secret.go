@@ -75,7 +75,8 @@ func issuer(authorityID []byte) string { return hex.EncodeToString(authorityID[:
 
 const authorityIDLen = 20
 
-// authorityID names an authority. Folders are stamped with it, so it must not follow the library's default.
+// authorityID names a certificate authority by its public key. Folders are stamped with this name, so it must never
+// change. That is why it is computed here, and not left to package x509, whose default may change.
 func authorityID(key ed25519.PublicKey) []byte {
 	sum := sha256.Sum256(key)
 	return sum[:authorityIDLen]

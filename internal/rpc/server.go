@@ -36,7 +36,7 @@ func Caller(r *http.Request) string { return r.Header.Get(callerHeader) }
 
 // UserToken is what the sender of r gave to WithUserToken, or zero.
 func UserToken(r *http.Request) (hash [32]byte) {
-	b, _ := hex.DecodeString(r.Header.Get(userHeader)) // a damaged one is no user's
+	b, _ := hex.DecodeString(r.Header.Get(userHeader)) // a malformed hash matches no user's token
 	copy(hash[:], b)
 	return hash
 }

@@ -36,7 +36,8 @@ func (s SigningKey) derive(purpose string) (key [32]byte) {
 
 // Signing holds a gateway's signing keys: one, or two during a rotation.
 type Signing struct {
-	// Seed outlives every rotation, so it is only for values that clients may know.
+	// Seed stays the same when the key is rotated, so a rotation does not take it from a thief. Derive from it only
+	// values that need not be secret.
 	Seed Secret
 
 	keys      atomic.Pointer[[]SigningKey]

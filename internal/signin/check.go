@@ -55,7 +55,8 @@ func (p *Provider) verify(ctx context.Context, raw string) (*oidc.IDToken, error
 	return provider.Verifier(&oidc.Config{ClientID: p.ClientID, Now: clock.Now}).Verify(oidc.ClientContext(ctx, httpClient), raw)
 }
 
-// claims joins those of the ID token to those behind the UserInfo endpoint, since a provider may put a claim in either.
+// claims merges the claims of the ID token with those from the UserInfo endpoint, since a provider may put a claim in
+// either. Where both have one, the ID token's is used.
 func (p *Provider) claims(ctx context.Context, id *oidc.IDToken, accessToken string) (map[string]any, error) {
 	provider, err := p.discover(ctx)
 	if err != nil {

@@ -46,7 +46,7 @@ type Provider struct {
 	discovered atomic.Pointer[oidc.Provider]
 }
 
-// New returns nil if cfg names no issuer. It does not call the provider, so a node starts without it.
+// New returns nil if cfg sets up no provider. It does not call the provider, so a node can start while that is down.
 func New(cfg Config) (*Provider, error) {
 	switch {
 	case cfg.Issuer == "" && cfg.ClientID == "" && cfg.SecretFile == "":
@@ -64,7 +64,7 @@ func New(cfg Config) (*Provider, error) {
 
 // Attempt is one sign-in.
 type Attempt struct {
-	Secret   string // from NewSecret, and known only to the browser
+	Secret   string // from NewSecret; only the browser stores it
 	Callback string // where the provider sends the browser back to
 	Bound    string // anything else that must be the same when the sign-in begins and when it ends
 }

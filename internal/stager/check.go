@@ -108,8 +108,9 @@ func (s *Stager) compare(ctx context.Context, job leaderapi.Job, stored []byte, 
 	return nil
 }
 
-// judge reads a piece until it is good, has been bad twice, or has had four tries. So a byte that flips on the way
-// does not get a good piece reported.
+// judge reads a piece until it is good, has been bad twice, or has had four tries, and returns the outcome of the last
+// read. It stops sooner if the node is down or keeps timing out. A bad piece is read again because a byte may have
+// flipped on the way.
 func (s *Stager) judge(ctx context.Context, job leaderapi.Job, at storage.Location, stored []byte) (got erasure.Fingerprints, err error) {
 	bad := 0
 	for try := range clock.Tries(ctx, 4, clock.Rising(100*time.Millisecond)) {

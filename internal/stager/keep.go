@@ -75,8 +75,8 @@ func (s *Stager) readBack(ctx context.Context, gen uint64, pages kept.Pages) err
 	return nil
 }
 
-// watchShelf deletes the kept copies of generations that are gone, and shrinks the shelf if something else has
-// filled the disk. The longer a round takes, the longer it pauses afterwards.
+// watchShelf deletes the kept copies of generations that are gone, and drops more of them if something else has filled
+// the disk. The longer a round takes, the longer it pauses afterwards.
 func (s *Stager) watchShelf(ctx context.Context) {
 	for ctx.Err() == nil {
 		began := time.Now()

@@ -119,7 +119,7 @@ func (s *claims) backups() (all []storage.Backup) {
 	return all
 }
 
-// newest returns each catalog's newest backup, by its EarlierIDs.
+// newest returns each catalog's newest backup. The map's key is EarlierIDs, which tells catalogs apart.
 func (s *claims) newest() map[uint64]index {
 	newest := map[uint64]index{}
 	for _, id := range s.ids() {

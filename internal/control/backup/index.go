@@ -30,7 +30,8 @@ const (
 	Reserved = piece.Reserved
 )
 
-// Pieces are named for their backup and their segment, which counts from 1.
+// indexName names a backup's index. Each piece of a backup has the backup's id in place of a generation. In place of an
+// attempt, the index has 0 and a shard has the number of its segment, counted from 1. Reserved is set in both.
 func indexName(id uint64) piece.Name { return piece.Name{Gen: Reserved | id, Attempt: Reserved} }
 
 func segmentAttempt(i int) uint64 { return Reserved | uint64(i+1) }

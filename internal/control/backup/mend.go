@@ -76,7 +76,7 @@ func (w *Writer) mend(ctx context.Context, on fanOut, deep bool) (unanswered, fa
 		}
 	}
 	publish := func(settled bool) {
-		if ctx.Err() == nil { // or hosts would be blamed for calls that were cut short
+		if ctx.Err() == nil { // otherwise hosts whose calls were cut short would be reported as lacking shards
 			w.report.Store(w.Report().next(layouts, all, s.asked, settled))
 		}
 	}
@@ -109,7 +109,7 @@ func (w *Writer) mend(ctx context.Context, on fanOut, deep bool) (unanswered, fa
 
 // keepsOnly reports whether these are all the backups, with no other being written or looked for.
 func (w *Writer) keepsOnly(kept []storage.Backup) bool {
-	if w.writing.Load() { // asked first, since a backup is recorded before this turns false
+	if w.writing.Load() { // this is read before the catalog, since a new backup is recorded there before this turns false
 		return false
 	}
 	state, _, err := w.local()
@@ -178,7 +178,7 @@ func (w *Writer) shortfall(s *claims, x index, segment int) (g storage.Generatio
 		s.pieces[name] = slices.DeleteFunc(s.pieces[name], func(h claim) bool { return h.size != size })
 	}
 	g, roster := s.locate(x, segment), w.cfg.Cluster.Roster()
-	g.Placed = true // so that it may use the room that hosts keep for repair
+	g.Placed = true // the write then counts as a repair, and may use the room that hosts keep for those
 	for i, p := range g.Shards {
 		if p.Node == 0 {
 			first := x.Segments[segment].Shards[i]

@@ -83,8 +83,8 @@ func (r *Report) find(id uint64) (layout, bool) {
 	return layout{}, false
 }
 
-// Shards is how many shards the weakest part of a backup has on hosts that meet the test. The test is given
-// each host as it was when its shards were found.
+// Shards is how many shards the weakest segment of a backup has on hosts that meet the test. The test is given each host
+// as it was when its shards were found.
 func (r *Report) Shards(id uint64, reaches func(then storage.Node) bool) (fewest int, known bool) {
 	l, known := r.find(id)
 	if !known {
@@ -111,7 +111,8 @@ func (r *Report) Shards(id uint64, reaches func(then storage.Node) bool) (fewest
 // Report returns the latest report, at once.
 func (w *Writer) Report() *Report { return w.report.Load() }
 
-// Health judges each kept backup that the latest report knows by the hosts that meet the test.
+// Health says how many shards each kept backup has on hosts that meet the test. It leaves out the backups that the
+// latest report does not know.
 func (w *Writer) Health(v *catalog.View, reaches func(then storage.Node) bool) (all []leaderapi.BackupHealth) {
 	for _, b := range storage.ReadBackups(v).Kept {
 		if shards, known := w.Report().Shards(b.ID, reaches); known {

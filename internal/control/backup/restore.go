@@ -27,7 +27,8 @@ type Restore struct {
 	Dir    string
 	Secret rpc.Secret // opens the hosts
 	Keys   Keys
-	// Hosts needs one that has a backup. They are added to the catalog, or moved to these addresses.
+	// Hosts are the hosts to ask first, and at least one of them must have a backup. The restored catalog gets these
+	// hosts, at these addresses.
 	Hosts    []rpc.Peer
 	ID       uint64 // of the backup; 0 for the newest, if all are of one history
 	Progress func(format string, args ...any)

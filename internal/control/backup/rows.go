@@ -14,7 +14,7 @@ import (
 	"granary/internal/shardio"
 )
 
-// reader reads shards from the hosts with no control node.
+// reader returns a reader of shards that needs no control node. It uses those of the hosts that have answered.
 func (s *claims) reader(hosts []storage.Node) *shardio.Fleet {
 	var members []remote.Member
 	for _, n := range hosts {
@@ -26,7 +26,7 @@ func (s *claims) reader(hosts []storage.Node) *shardio.Fleet {
 
 var errUnread = errors.New("the backup cannot be read")
 
-// rows streams a backup's rows, and calls progress as each part has been read. The caller must call stop.
+// rows streams a backup's rows, and calls progress as each segment has been read. The caller must call stop.
 func (s *claims) rows(ctx context.Context, hosts segmentReader, x index, progress func(part int)) (_ consensus.Rows, stop func()) {
 	state, w := io.Pipe()
 	var download sync.WaitGroup

@@ -47,7 +47,9 @@ func (s *segments) place(data []byte) error {
 		placed, err := s.w.fleet.Place(s.ctx, g, attempt, data, open)
 		for _, r := range placed.Receipts {
 			host, _ := s.w.cfg.Cluster.Roster().Member(r.Node)
-			if _, known := s.w.Report().drain(r.Node); known { // the report has it as draining, so the report is out of date
+			// The report has this host as draining, and may call it empty. It has just taken a shard, so drop the
+			// report.
+			if _, known := s.w.Report().drain(r.Node); known {
 				s.w.report.Store(nil)
 			}
 			g.Shards[r.Index] = storage.Piece{Node: r.Node, Attempt: attempt, NodeStarts: host.Starts}

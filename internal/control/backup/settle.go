@@ -27,8 +27,8 @@ func (w *Writer) settle(ctx context.Context) (storage.Backups, error) {
 	return state, err
 }
 
-// search lists the backups on the hosts. Each index went to every host that
-// answered, so it needs to hear from half of them, or from enough for a new backup.
+// search lists the backups on the hosts. Each index went to every host that answered, so search need not hear from all.
+// Half of the hosts are enough, and so are the 30 that a new backup needs.
 func (w *Writer) search(ctx context.Context, state storage.Backups) (found []storage.Backup, _ error) {
 	if err := w.cfg.Cluster.Refresh(ctx); err != nil {
 		return nil, err
@@ -42,7 +42,8 @@ func (w *Writer) search(ctx context.Context, state storage.Backups) (found []sto
 	for _, id := range s.openIndexes(ctx) {
 		if i := slices.IndexFunc(state.Kept, func(k storage.Backup) bool { return k.ID == id }); i >= 0 {
 			found = append(found, state.Kept[i])
-		} else if claimants := len(s.pieces[indexName(id)]); !state.Condemned(id) && claimants > storage.Shards-storage.ShardsNeeded { // so many hosts are unlikely all to lie
+			// So many hosts are unlikely all to lie. The backup probably exists, so fail rather than overlook it.
+		} else if claimants := len(s.pieces[indexName(id)]); !state.Condemned(id) && claimants > storage.Shards-storage.ShardsNeeded {
 			return nil, fmt.Errorf("%d hosts list backup %d, and none gives its index: %w", claimants, id, s.lastErr)
 		}
 	}

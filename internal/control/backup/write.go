@@ -93,7 +93,7 @@ func (w *Writer) read(f func(*catalog.View) error) error {
 	return w.cfg.View(func(r pebble.Reader) error { return f(catalog.NewView(r)) })
 }
 
-// local reads the list of backups and the hosts from this node's catalog.
+// local reads the list of backups from this node's catalog, and also the hosts if any backup is kept.
 func (w *Writer) local() (state storage.Backups, hosts []storage.Node, err error) {
 	err = w.read(func(v *catalog.View) (err error) {
 		state = storage.ReadBackups(v)
@@ -127,7 +127,7 @@ func (w *Writer) Take(ctx context.Context) (storage.Backup, error) {
 // take is Take for a caller that has locked w.taking and has run settle.
 func (w *Writer) take(ctx context.Context) (storage.Backup, error) {
 	if err := w.read(func(v *catalog.View) error {
-		return recovery.CheckNoneUnclaimedExpires(v, clock.Now().Add(usualPeriod), w.cfg.GCGrace) // writing may take that long
+		return recovery.CheckNoneUnclaimedExpires(v, clock.Now().Add(usualPeriod), w.cfg.GCGrace) // allow an hour for the writing
 	}); err != nil {
 		return storage.Backup{}, err
 	}

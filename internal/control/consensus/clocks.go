@@ -60,13 +60,15 @@ func (g *group) recentClocks() map[string]clock.Reading {
 	return recent
 }
 
-// medianClock also reports whether most control nodes agree with it. One that is down does not.
+// medianClock returns the median of the control nodes' wall clocks, and whether most of all control nodes agree with it.
+// A node whose clock has not been read lately counts as disagreeing.
 func (g *group) medianClock() (_ clock.Reading, agreed bool) {
 	median, agreeing := clock.Median(slices.Collect(maps.Values(g.recentClocks())))
 	return median, agreeing >= quorum(len(g.conf.Seats))
 }
 
-// setClock is the leader's part. It runs before the tenure's first command, and at every tick.
+// setClock has the leader take the median as the cluster's time, if most control nodes agree with it or no better time
+// is known. It runs before the tenure's first command, and at every tick.
 func (g *group) setClock() {
 	if median, agreed := g.medianClock(); agreed || g.node.TimeGuessed() {
 		clock.Follow(median)
@@ -84,7 +86,7 @@ type Clocks struct {
 // Clocks reports on the control nodes' clocks.
 func (n *Node) Clocks() Clocks {
 	c := Clocks{Offsets: map[string]time.Duration{}}
-	_, _ = n.asLeader(func(g *group, _ *tenure) error { // another node has nothing to report
+	_, _ = n.asLeader(func(g *group, _ *tenure) error { // a node that does not lead reports nothing
 		for name, r := range g.recentClocks() {
 			c.Offsets[name] = r.Offset()
 		}

@@ -160,7 +160,7 @@ func (f *patientFile) sync(sync func() error) error {
 			failure = sync()
 			return failure
 		case f.table:
-			return nil // the pause keeps Pebble from starting over at full speed
+			return nil // a table's sync is not repeated; the pause only keeps Pebble from starting over at full speed
 		case len(f.unsynced) > 0:
 			if _, err := f.WriteAt(f.unsynced, f.synced); err != nil {
 				return err
@@ -171,7 +171,8 @@ func (f *patientFile) sync(sync func() error) error {
 	if f.table {
 		return failure
 	}
-	if err == nil && len(f.unsynced) > 0 { // a folder has none, and may be synced by many at once
+	// A folder has no unsynced bytes. It may be synced by many goroutines at once, so its fields must not be written.
+	if err == nil && len(f.unsynced) > 0 {
 		f.synced, f.unsynced = f.synced+int64(len(f.unsynced)), f.unsynced[:0]
 	}
 	return err

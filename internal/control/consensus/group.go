@@ -41,7 +41,7 @@ type group struct {
 	wg    sync.WaitGroup
 
 	appends, applies mailbox
-	applying         sync.Mutex                // held while the state and conf change; taken before mu
+	applying         sync.Mutex                // locked while the state and conf change; taken before mu
 	sending          atomic.Int32              // snapshots on their way out
 	current          atomic.Bool               // this node votes, and has applied an entry that was proposed after it started
 	full             atomic.Bool               // the disk is down to its reserve, so leaders should propose nothing that needs this node
@@ -142,7 +142,7 @@ func (g *group) route(m *pb.Message) {
 	}
 }
 
-// respond delivers what Raft wanted said once the work in msgs was done.
+// respond sends the replies that Raft attached to msgs. The work in msgs must be done by then.
 func (g *group) respond(msgs ...*pb.Message) {
 	g.do(func() {
 		for _, m := range msgs {
@@ -230,7 +230,7 @@ func (g *group) apply(e *pb.Entry, skip bool) (err error) {
 	defer g.applying.Unlock()
 	s, at := g.store, position{e.GetTerm(), e.GetIndex()}
 	if _, applied, _ := s.progress(); at.Index <= applied.Index {
-		return nil // a snapshot overtook it
+		return nil // a snapshot that includes it has been installed meanwhile
 	} else if at.Index != applied.Index+1 {
 		return fmt.Errorf("log entry %d came to be applied straight after entry %d", at.Index, applied.Index)
 	}

@@ -16,11 +16,11 @@ const termJump = 1 << 20
 
 func sameHistory(a, b position) bool { return max(a.Term, b.Term)-min(a.Term, b.Term) < termJump }
 
-// oneHistory leaves out the reports of restored folders that no cluster has used, if they lie beside a
-// catalog that one has. Those nodes get no seat, and their folders stay as they are.
+// oneHistory leaves out the report of each folder that has been restored and not used since, if another folder has a
+// catalog that a cluster has used. A node that is left out gets no seat, and its folder stays as it is.
 //
-// It also returns a reason to wait, if the logs are of several histories and the last to be used is not on a
-// quorum of disks. Only the operator knows which to keep then.
+// It also returns a reason to wait if the logs are of several histories, and the newest history that a cluster has used
+// is not on a quorum of disks. Only the operator knows which to keep then.
 func (c rollCall) oneHistory() (_ rollCall, wait string) {
 	var used position // the end of the newest log that a cluster has written to
 	for _, p := range c.members() {

@@ -89,7 +89,8 @@ func (s *store) append(term uint64, entries []*pb.Entry) error {
 	return nil
 }
 
-// compact drops applied entries, keeping the newest keep bytes. It waits until a quarter as much can go.
+// compact drops the oldest applied entries, and keeps the newest keep bytes of them. To drop them in batches, it does
+// nothing until they exceed keep by a quarter.
 func (s *store) compact(keep int64) error {
 	s.mu.Lock()
 	n := int(s.applied.Index - s.base.Index)

@@ -22,8 +22,8 @@ type joinRequest struct {
 	Applied position
 }
 
-// admit seats a restarted node as a learner. The entry that does so is proposed after the restart, and is
-// committed without that node. That proves that this leader is current.
+// admit seats a restarted node as a learner. The entry that does so is proposed after the restart, and is committed
+// without that node's help. So a deposed leader cannot admit it, and a leader that does has every committed entry.
 func (n *Node) admit(ctx context.Context, req joinRequest) (conf config, err error) {
 	return n.changeSeats(ctx, func(g *group, ss seats) (seats, error) {
 		i := ss.named(req.Name)
@@ -71,8 +71,9 @@ func (g *group) proposeSeats(next seats) {
 	}
 }
 
-// tendMembers is the leader's work at each tick. It gives learners that have
-// caught up their seat's vote, and stores the roster if a roll call changed it.
+// tendMembers is the leader's work at each tick. It sets the cluster's time, gives each learner that has caught up its
+// seat's vote, and logs the list of members if a roll call changed that. Once in each election timeout, it hands over
+// the lead if this node's disk is full or hangs.
 func (g *group) tendMembers() {
 	ten := g.tenure
 	if ten == nil {

@@ -67,7 +67,7 @@ type Config struct {
 
 	compareEvery time.Duration
 	fs           vfs.FS
-	keepLog      int64 // the most bytes of applied log kept for nodes that are behind
+	keepLog      int64 // the most bytes of applied log to keep for slow nodes, except while a snapshot is sent
 }
 
 // Machine is the replicated state. It owns every key whose first byte is from 0x10 to 0xfe.
@@ -100,7 +100,7 @@ type Node struct {
 	timeKnown        atomic.Bool // clock.Now comes from an agreed time
 
 	digest    atomic.Pointer[digest] // the last that this node computed
-	comparing sync.Mutex             // held by the leader for one comparison
+	comparing sync.Mutex             // lets one comparison run at a time
 }
 
 // Open opens the node's folder. Run closes it.

@@ -24,7 +24,8 @@ const (
 	deadlock = 10 * time.Second
 )
 
-// newID avoids 0, the ids that a roll call gives to absent members, and Raft's own.
+// newID returns a random Raft id. It is never 0, one of the small ids that a roll call gives to absent members, or one
+// of the largest, which the Raft library reserves.
 func newID() uint64 { return 1<<32 + rand.Uint64N(1<<62) }
 
 func (n *Node) report(context.Context, struct{}) (r report, err error) {
@@ -144,8 +145,9 @@ func (n *Node) startEra(ctx context.Context, c rollCall, id uint64) (config, boo
 	return conf, wait == "" && again.Era == conf.Era
 }
 
-// watch returns when the group's Raft id is of no more use. Giving an id up is always safe, since Raft sees only a
-// crash. But the group lacks a vote until the node has a seat again.
+// watch keeps an eye on the disk and on the leader, and returns when this node should give up its Raft id and look for a
+// new seat. Giving an id up is always safe, since Raft sees only a crash. But the group lacks a vote until the node has
+// a seat again.
 func (n *Node) watch(ctx context.Context, g *group) {
 	allHeard, tidied := time.Now(), false
 	for ; ctx.Err() == nil && g.ctx.Err() == nil; clock.Sleep(ctx, tick) {
@@ -172,7 +174,7 @@ func (n *Node) watch(ctx context.Context, g *group) {
 			if time.Since(last.at) < electionTicks*tick {
 				continue
 			}
-			g.do(func() { _ = g.raft.ForgetLeader() }) // a learner would otherwise wait for it for ever
+			g.do(func() { _ = g.raft.ForgetLeader() }) // a learner never starts an election, so it would keep this leader for ever
 		}
 		c, led := n.askForReports(ctx, conf.Seats.roster(), nil, func(r report) bool { return r.Leader.Name != "" })
 		switch {

@@ -10,9 +10,9 @@ import (
 	"granary/internal/fsync"
 )
 
-// Restore fills the empty folder of a stopped node with a state,
-// after letting amend change it. The node then founds a cluster with empty ones.
-// Its log starts at term and index from, which must be at least termJump above any used before.
+// Restore fills the empty folder of a stopped node with a state, after letting amend change that. When the node starts,
+// it founds a cluster together with control nodes that are empty. Its log starts with from as both term and index, so
+// from must be at least termJump above any that was used before.
 func Restore(dir string, m Machine, state Rows, from uint64, amend func(*pebble.DB) error) error {
 	fs := &patientFS{FS: vfs.Default}
 	lock, err := lockDir(fs, dir)

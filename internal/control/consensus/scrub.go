@@ -15,7 +15,7 @@ import (
 	"granary/internal/clock"
 )
 
-// startupScrub is how long a starting node checks its files before it asks for a seat.
+// startupScrub is the longest that a starting node waits for the check of its files before it asks for a seat.
 const startupScrub = 2 * time.Second
 
 // scrub checks every table's checksums when the store opens, and then spends a hundredth of the time doing so

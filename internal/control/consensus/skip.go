@@ -64,7 +64,7 @@ func (g *group) awaitSkip(e *pb.Entry, f *failure) error {
 	defer g.failure.Store(nil)
 	for next, rounds := f.index+1, 0; clock.Sleep(g.ctx, 4*tick) == nil; {
 		if _, applied, _ := g.store.progress(); applied.Index >= f.index {
-			return nil // a snapshot overtook it
+			return nil // a snapshot that includes it has been installed meanwhile
 		}
 		for last := g.lastCommitted(); next <= last; next++ {
 			later, err := g.store.entry(next)
@@ -76,7 +76,8 @@ func (g *group) awaitSkip(e *pb.Entry, f *failure) error {
 				return g.apply(e, true)
 			}
 		}
-		// Another member may only have read the order to skip a moment sooner, so it takes five rounds to give up.
+		// A member that is past the entry may just have read the order to skip it sooner than this node. So this node
+		// gives up only after it has seen such a member five times.
 		if name := g.whoApplied(f.index); name != "" {
 			rounds++
 			if rounds == 5 {

@@ -22,8 +22,8 @@ import (
 // A snapshot replaces every key from keyApplied on.
 var (
 	keyVersion  = []byte{0x00}       // the version of the machine's state
-	keyFirst    = []byte{0x00, 0x01} // in the first write of a store, unless an earlier release made that
-	keyHadFirst = []byte{0x00, 0x02} // in each write of keyVersion, if the store has keyFirst
+	keyFirst    = []byte{0x00, 0x01} // set by a store's first write, unless an earlier release made that write
+	keyHadFirst = []byte{0x00, 0x02} // says whether the store had keyFirst when keyVersion was last written
 	keyTerm     = []byte{0x01}
 	keyApplied  = []byte{0x02}
 	keyBase     = []byte{0x03} // the entry before the first one in the log
@@ -183,7 +183,8 @@ func (s *store) load() error {
 		get(s.db, keyBase, &s.base), get(s.db, keyRoster, &s.roster), s.loadLog())
 }
 
-// raiseVersion marks the store before any state of that version is written to it.
+// raiseVersion durably records a higher version. It must come before any state of that version is written, so that an
+// older release refuses the store.
 func (s *store) raiseVersion(version int) error {
 	if int64(version) <= s.version.Load() {
 		return nil

@@ -46,9 +46,10 @@ func (g *group) answer(e *pb.Entry, result []byte) {
 	}
 	switch ten := g.tenure; {
 	case ten == nil:
-		g.tenure = &tenure{term: e.GetTerm(), proposals: map[uint64]chan []byte{}, caughtUp: e.GetIndex(), age: 1} // at age 0 tendMembers could hand over the lead at once
+		// The age starts at 1, because at age 0 the call of tendMembers below could hand over the lead at once.
+		g.tenure = &tenure{term: e.GetTerm(), proposals: map[uint64]chan []byte{}, caughtUp: e.GetIndex(), age: 1}
 		g.tenure.ctx, g.tenure.end = context.WithCancel(g.ctx)
-		g.tendMembers() // so that no command precedes the roster in the log
+		g.tendMembers() // it logs the list of members if that is new, which must come before any command
 		g.proposeAfterRollCall()
 		g.node.elected.fire()
 		slog.Info("leading", "term", e.GetTerm())

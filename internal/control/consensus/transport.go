@@ -107,7 +107,7 @@ func (g *group) carry(ctx context.Context, peer rpc.Peer, lane *mailbox) {
 		for _, m := range msgs {
 			b := marshal(m)
 			env.Messages = append(env.Messages, b)
-			timeout += time.Duration(len(b)) * time.Microsecond // 1 MB/s
+			timeout += time.Duration(len(b)) * time.Microsecond // allows for a link as slow as 1 MB/s
 		}
 		call, cancel := context.WithTimeout(ctx, timeout)
 		asked := time.Now()

@@ -91,8 +91,8 @@ type Result struct {
 	Unkept  []storage.Location // shards that were acknowledged and could not be read back, and so were not recorded
 }
 
-// HasData reports whether pieces of one generation include every data shard and no staged copy.
-// A check of such pieces reads the whole bundle, so comparing shards with it takes no second read.
+// HasData reports whether some pieces of one generation include all ten data shards and no staged copy. The data shards
+// are the bundle's own bytes, so a check of such pieces can rebuild the bundle without reading anything more.
 func HasData(pieces []storage.Location) bool {
 	data := 0
 	for _, at := range pieces {

@@ -29,7 +29,7 @@ func (k Keys) Warnings() (all []string) {
 	return all
 }
 
-// Few lists the first of the names.
+// Few lists the first five names, and says how many more there are.
 func Few(names []string) string {
 	const most = 5
 	if len(names) > most {

@@ -1,5 +1,7 @@
 // Package leaderapi is the routes and messages by which other nodes talk to the leader's background work: jobs for
 // stagers, reports from readers, and answers for operators. Package upkeep serves them.
+//
+// In the paths, "keeper" means that background work. It has nothing to do with the keeper of a kept copy.
 package leaderapi
 
 import (
@@ -20,8 +22,8 @@ const (
 	InspectMethod rpc.Method[[]xet.Hash, []BundleInfo] = "/v1/keeper/inspect"
 	// GCMethod returns when one cleanup pass and its deletes are done.
 	GCMethod rpc.Method[struct{}, GCReport] = "/v1/keeper/gc"
-	// GCWithoutBackupMethod is a pass that takes no backup to replace an expired one, as if that had failed.
-	// It lets the fault tests restore a backup that is many graces old. Only the cluster's key opens it.
+	// GCWithoutBackupMethod runs a cleanup pass that takes no backup to replace an expired one, as if taking one had
+	// failed. It lets the fault tests restore a backup that is many graces old. It needs the cluster's key.
 	GCWithoutBackupMethod rpc.Method[struct{}, GCReport]      = "/v1/keeper/gc-without-backup"
 	FsckMethod            rpc.Method[FsckRequest, FsckReport] = "/v1/keeper/fsck"
 	// SuspectMethod names pieces that a reader found absent or corrupt. A stager
@@ -68,7 +70,7 @@ type Status struct {
 type BackupHealth struct {
 	ID     uint64    `json:"id"`
 	Time   time.Time `json:"time"`
-	Shards int       `json:"shards"` // within reach, of its weakest part
+	Shards int       `json:"shards"` // within reach, of its weakest segment
 }
 
 // BackupWarnings tells the operator of the backups that are short of shards.

@@ -22,9 +22,9 @@ func LateBackups(v *catalog.View, found []storage.Backup) []storage.Backup {
 	return slices.DeleteFunc(slices.Clone(found), func(b storage.Backup) bool { return !storage.IsLateBackup(v, b) })
 }
 
-// CheckNoneUnclaimedExpires refuses a new backup, to be finished by the given time, if that would drop an unclaimed one
-// for being older than keepFor. Only a catalog without catalog.UnclaimedBackupsStay would. Disks that were rolled back may
-// well be from before the upgrade that brought it.
+// CheckNoneUnclaimedExpires refuses a new backup if finishing it, by the given time, would drop an unclaimed one for
+// being older than keepFor. Only a catalog at a version before catalog.UnclaimedBackupsStay drops those. That can happen
+// even after an upgrade, because the old disks that a cluster went back to may be from before it.
 func CheckNoneUnclaimedExpires(v *catalog.View, finishedBy time.Time, keepFor time.Duration) error {
 	for _, b := range storage.UnclaimedBackups(v) {
 		if v.Age(b.Time, finishedBy) >= keepFor {

@@ -38,7 +38,7 @@ type Confirmer struct {
 	marker    Marker
 	inventory Inventory
 
-	searched sync.Map // has the id of each node that the catalog says was searched, to save reading that again
+	searched sync.Map // caches the ids of the nodes for which storage.IsSearched is true
 }
 
 // NewConfirmer returns a Confirmer that trusts a node once it has had an inventory.
@@ -46,8 +46,9 @@ func NewConfirmer(t *tenure.Tenure, picture func() *fleet.Picture, d *disks.Clie
 	return &Confirmer{tenure: t, picture: picture, disks: d, marker: marker, inventory: inventory}
 }
 
-// Confirm marks those of the pieces under a command that turn out to be gone. A node that does not answer keeps its
-// pieces, as any absent node does. But Confirm fails if a bundle could not be read without those.
+// Confirm asks the nodes for the pieces on which a command would rest, and marks those that are gone. The pieces of a
+// node that does not answer still count, as those of any absent node do. But Confirm fails if a bundle could not be read
+// without them.
 func (c *Confirmer) Confirm(ctx context.Context, cmd Resting) error {
 	var doubtful map[catalog.NodeID][]disks.Expected
 	if err := c.tenure.Read(func(v *catalog.View) { doubtful = c.doubtfulPieces(v, cmd) }); err != nil || len(doubtful) == 0 {
@@ -106,8 +107,8 @@ func (c *Confirmer) checkReadableWithout(pieces map[storage.Location]bool) (unco
 	return cmp.Or(err, unconfirmed)
 }
 
-// doubtfulPieces lists the pieces under a command that count, are from before the last
-// gap, and lie on a node that has not been listed since.
+// doubtfulPieces lists, by node, the pieces on which a command would rest and which lost commands may have deleted.
+// Those are the pieces that count, are from before the last gap, and lie on a node that has had no inventory since.
 func (c *Confirmer) doubtfulPieces(v *catalog.View, cmd Resting) map[catalog.NodeID][]disks.Expected {
 	gap := storage.LastGap(v).To
 	if gap == 0 {

@@ -10,8 +10,8 @@ import (
 	"granary/internal/clock"
 )
 
-// LeaveGap returns the log entries with which a leader starts after an election among all control
-// nodes. They skip the numbers that lost commands may have issued: see storage.Gap.
+// LeaveGap returns the log entries with which a leader starts after a roll call. They skip the numbers that lost
+// commands may have issued: see storage.Gap. It is the control node's consensus.Config.AfterRollCall.
 func LeaveGap(era uint64, lossy bool, state pebble.Reader) (entries [][]byte) {
 	gap := storage.LeaveGap{Era: era, Lossy: lossy}
 	for _, command := range gap.Commands(catalog.NewView(state)) {

@@ -16,7 +16,7 @@ import (
 
 const (
 	inheritBatch = 256                    // how many generations go into one command
-	inheritEvery = 200 * time.Millisecond // how often the catalog is asked whether any backup owes generations
+	inheritEvery = 200 * time.Millisecond // how often to look for a backup whose generations have yet to be inherited
 )
 
 // BackupReader reads backups from the hosts. It is implemented by backup.Writer.

@@ -116,9 +116,9 @@ func (o *Orphans) Note(v *catalog.View, at storage.Location) {
 	}
 }
 
-// Search gives an inventory to each node of a role that has not been searched since the last gap, whenever it first
-// answers. It tells the catalog once none of a node's orphans waits any more, so that a new leader goes on where this
-// one stops.
+// Search looks for orphans on the nodes of a role that answer and have not been searched since the last gap, by giving
+// each an inventory. It must be called again and again. Once all of a node's orphans are dealt with, it records the node
+// as searched in the catalog, so that a new leader goes on where this one stops.
 func (o *Orphans) Search(inventory Inventory, role storage.Role) error {
 	var due, fresh []storage.Node
 	var done storage.NodesSearched

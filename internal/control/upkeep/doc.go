@@ -9,7 +9,8 @@
 //   - dispatch hands the jobs of those three to stagers, and plan decides what is in each job.
 //   - control/recovery deals with what lost commands have left behind.
 //
-// They share tenure, for loops and reads of the catalog; disks, for calls to the nodes; and shardindex.
+// They share three packages: tenure for loops and reads of the catalog, disks for calls to the nodes, and shardindex for
+// finding the shards on a host.
 //
 // Safety rests on none of their state. Only pieces that the catalog has condemned are deleted, as
 // disks.Client.DeleteCondemned explains. So each new leader starts afresh, from the catalog and from probes.

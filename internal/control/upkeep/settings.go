@@ -8,7 +8,7 @@ import (
 	"granary/internal/control/upkeep/plan"
 )
 
-// DefaultGCGrace outlasts the longest upload and the oldest catalog backup.
+// DefaultGCGrace is far longer than any upload. The grace is also how long backups are kept and changes can be undone.
 const DefaultGCGrace = 7 * 24 * time.Hour
 
 // Settings are the operator's choices. A zero field means its production default.
@@ -23,8 +23,8 @@ type Settings struct {
 	StagerLostAfter time.Duration
 	// AuditEvery is the time in which every shard is read once. The default is 90 days.
 	AuditEvery time.Duration
-	// RepairBandwidth caps repair and audits, in bytes a second over all hosts.
-	// The default is 6 MB/s for each host that is up.
+	// RepairBandwidth caps repair, audits and compaction, in bytes a second over all hosts. The default is 6 MB/s for
+	// each host that can take shards.
 	RepairBandwidth int64
 }
 

@@ -38,8 +38,8 @@ type spaceCount struct {
 	took time.Duration
 }
 
-// countWait is how long a caller waits for a count. A count that takes longer is used until it is ten times as old as
-// it took, or two hours old.
+// countWait is how long a caller waits for a new count before it gets the last one. A count that took longer than this
+// is reused for ten times as long as it took, but for two hours at most.
 const countWait = 3 * time.Second
 
 // Freeable serves leaderapi.FreeableMethod.
@@ -79,7 +79,8 @@ func (e *Estimator) Freeable(ctx context.Context, _ struct{}) (none leaderapi.Fr
 func (e *Estimator) countSpace(v *catalog.View) error {
 	c := &spaceCount{of: v.Meta().Versions,
 		Freeable: leaderapi.Freeable{Counted: time.Now(), Repos: map[catalog.RepoID]int64{}, Owners: map[catalog.UserID]int64{}}}
-	// Repositories and owners are numbered from 1, which leaves 0 for repositories that are being copied or erased.
+	// Give each repository and each owner a number from 1 on, for compaction.Freeable. The files of a repository that is
+	// being copied or erased fall under 0, which is not reported.
 	repoNumbers, ownerNumbers, groups := map[catalog.RepoID]uint32{}, map[catalog.UserID]uint32{}, map[uint32]uint32{}
 	next := func() uint32 { return uint32(1 + len(repoNumbers) + len(ownerNumbers)) }
 	for repo := range repos.All(v) {

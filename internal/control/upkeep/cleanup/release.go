@@ -9,7 +9,8 @@ import (
 )
 
 // Releaser returns a step that drops the references of whatever has been deleted since its last call, so that a later
-// pass can find the data unused. The step does nothing unless some name in the catalog has changed.
+// pass can find the data unused. The step does nothing unless catalog.Versions.Names has changed, as it does with each
+// deletion.
 func Releaser(t *tenure.Tenure) func() error {
 	var done uint64
 	return func() error {

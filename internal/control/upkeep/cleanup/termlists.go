@@ -12,8 +12,9 @@ import (
 	"granary/internal/parallel"
 )
 
-// describeOpaqueFiles tells the catalog which chunks the first release's long files have, so that their bundles can be
-// compacted. A file whose term list cannot be read keeps its bundles whole until a later pass.
+// describeOpaqueFiles tells the catalog which chunks some files have, so that their bundles can be compacted. These are
+// the files with a long list of terms that the first release recorded, for which the catalog does not know that. A file
+// whose list cannot be read keeps its bundles whole until a later pass.
 func (c *compactor) describeOpaqueFiles(ctx context.Context) error {
 	const atOnce = 16
 	reader := bundleread.New(c.tenure.Cluster, c.disks.Shards())

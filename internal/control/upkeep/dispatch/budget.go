@@ -17,11 +17,12 @@ const (
 	checkShare = 0.4
 )
 
-// budget paces the jobs that can wait: repairs, rechecks, audits and compactions. It is two token buckets, in bytes.
-// A job is paid for when it starts, which may leave a debt.
+// budget paces the jobs that can wait: repairs, rechecks, audits and compactions. It is two token buckets, in bytes. A
+// job is paid for when it starts, which may leave a debt. Every such job is charged to credit, even a check that starts
+// on the reserve, so the other jobs then wait longer.
 type budget struct {
 	credit   float64 // any job may start while this is not negative
-	reserve  float64 // a check may also start while this is not negative; repairs then wait until its debt in credit is paid
+	reserve  float64 // the checks' own share: a check may also start while this is not negative
 	creditAt time.Time
 }
 

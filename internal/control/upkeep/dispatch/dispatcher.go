@@ -55,8 +55,8 @@ func New(t *tenure.Tenure, cfg Config) *Dispatcher {
 	return &Dispatcher{tenure: t, picture: cfg.Picture, recorder: cfg.Recorder, bandwidth: cfg.Bandwidth, queue: newQueue(cfg.MaxBackoff)}
 }
 
-// Assign gives stagers all the tasks that the limits allow. Every change to the queue calls it. It must also be
-// called regularly, because the budget grows and pauses end as time goes by.
+// Assign gives stagers all the tasks that the limits allow. Offers, polls and results call it. It must also be called
+// regularly, because the budget grows and pauses end as time goes by.
 func (d *Dispatcher) Assign() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -75,7 +75,8 @@ func (d *Dispatcher) Offer(tasks ...*Task) {
 	d.Assign()
 }
 
-// Replace makes these the waiting tasks of their kind. It does not touch the tasks that are running.
+// Replace makes these the waiting tasks of their kind, except that waiting repairs of recently pushed bundles stay too.
+// It does not touch the tasks that are running, and starts none.
 func (d *Dispatcher) Replace(kind leaderapi.Kind, tasks []*Task) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

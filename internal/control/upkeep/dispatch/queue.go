@@ -202,7 +202,7 @@ func (q *queue) arrive(p leaderapi.Poll, now time.Time) *worker {
 		running[ticket.ID] = true
 	}
 	for id, t := range w.tasks {
-		if t.sent && !running[id] { // the answer was lost, or the stager restarted
+		if t.sent && !running[id] { // the answer with this job was lost, its result was lost, or the stager restarted
 			q.end(t, id)
 			q.wait(t)
 		}
@@ -292,7 +292,7 @@ func (q *queue) assignLane(lane leaderapi.Kind, lim limits, now time.Time) (star
 		}
 		w := q.choose(t, lim, now)
 		if w == nil && kind == leaderapi.Copy {
-			continue // a stager may still suit the next copy
+			continue // which stagers can take a copy depends on the bundle, so try the next one
 		} else if w == nil {
 			break
 		}

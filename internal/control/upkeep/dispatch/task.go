@@ -72,8 +72,8 @@ func NewTask(p *fleet.Picture, job leaderapi.Job) *Task {
 	case leaderapi.Copy, leaderapi.Place:
 		t.Rank = near.Copies - 1
 		if len(g.Copies) == 0 {
-			// While its missing shards are safely held, a bundle is as safe as one that has all its copies. It moves
-			// up by one place for each shard that a commit would find lacking.
+			// The bundle has held shards and no staged copy. If each shard that the hosts lack is held on three stagers,
+			// it ranks like a bundle with all its copies. Each shard that is not makes it one step more urgent.
 			lacking := storage.Shards - near.Shards - near.SafelyHeld
 			t.Rank = storage.Copies - 1 - lacking
 		}
@@ -86,7 +86,7 @@ func NewTask(p *fleet.Picture, job leaderapi.Job) *Task {
 // NewCheck returns a task that reads the given pieces of g. Its kind is Recheck or Audit.
 func NewCheck(p *fleet.Picture, g *storage.Generation, kind leaderapi.Kind, pieces []storage.Location, depth Depth) *Task {
 	job := leaderapi.Job{Ticket: leaderapi.Ticket{Kind: kind, Gen: g.Ref.Gen}, Generation: *g, Rebuild: depth == Rebuilt}
-	if depth != LastBlock { // one block is too little to charge for
+	if depth != LastBlock { // a read of one block is too small to count against the budget
 		job.Check = pieces
 	}
 	t := NewTask(p, job)

@@ -23,7 +23,7 @@ type Node struct {
 	storage.Node
 	Up      bool // it answers probes, or has not been probed yet
 	Sick    bool // it has lost or damaged a shard, and is not trusted again yet
-	Gone    bool // it is lost, or would have been declared lost if the hub were not cut off
+	Gone    bool // it is lost, or has been silent for long enough to be, even if that silence is excused
 	Target  bool // it can take a new piece
 	Awaited bool // an inventory will soon say which of its pieces count, so repair waits for that
 

@@ -20,15 +20,17 @@ func (p *Picture) MayCount(piece storage.Piece) bool {
 	return n.Counts(piece) || n.Awaited && !piece.Missing
 }
 
-// Remains is MayCount, but false if the piece's node is Gone. It decides what the operator is told.
+// Remains is MayCount, but false if the piece's node is Gone. The operator is told that a bundle is lost when too few of
+// its pieces remain.
 func (p *Picture) Remains(piece storage.Piece) bool {
 	return p.MayCount(piece) && !p.Node(piece.Node).Gone
 }
 
-// Proves reports whether the catalog would free staged copies on the strength of a piece.
+// Proves reports whether a piece counts, and its node has shown that it has the piece since it last started. The catalog
+// gives up other pieces, such as staged copies, only on the strength of such pieces.
 func (p *Picture) Proves(piece storage.Piece) bool { return p.Node(piece.Node).Proves(piece) }
 
-// Reaches reports whether a piece is within reach: the catalog would rely on it, and it could be read now.
+// Reaches reports whether a piece is within reach: Proves is true of it, and its node is up.
 func (p *Picture) Reaches(piece storage.Piece) bool {
 	n := p.Node(piece.Node)
 	return n.Up && n.Proves(piece)

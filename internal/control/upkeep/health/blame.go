@@ -15,7 +15,8 @@ import (
 // Blame counts pieces against the nodes that have lost or damaged them, and puts those that are hosts on trial.
 // Call it before the pieces are marked, so that neither their repair nor the next leader trusts those hosts.
 //
-// It returns each piece that is the first in a while for its node, also if it fails.
+// It returns each piece that is the first that its node has lost lately (see Liveness.Strike), even together with an
+// error.
 func (m *Monitor) Blame(ctx context.Context, lost []storage.Location) (firsts []storage.Location, _ error) {
 	if len(lost) == 0 {
 		return nil, nil

@@ -27,7 +27,7 @@ func (m *Monitor) Heartbeat(ctx context.Context, beat remote.Heartbeat) (remote.
 		}
 	}
 	var load uint64
-	_ = catalog.Unmarshal(beat.Reports[leaderapi.LoadReport], &load) // a stager sends none
+	_ = catalog.Unmarshal(beat.Reports[leaderapi.LoadReport], &load) // this fails for a stager, which reports no load
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if n := m.live.nodes[beat.Node]; n != nil {

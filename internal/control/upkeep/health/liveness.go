@@ -24,11 +24,10 @@ var DefaultDelays = Delays{Host: time.Hour, Hub: 15 * time.Second}
 // Liveness decides from probes which nodes are up, down or lost, and whether the hub itself is cut off.
 // It does no I/O, reads no clock, and is not safe for concurrent use. A Monitor drives it.
 //
-// A node is lost once it has been silent for its delay. But when more than two
-// thirds of the hosts are silent at once, the hub is more likely cut off than
-// the hosts gone, and no repair could help if they were. Then none is declared
-// lost, and each gets its whole delay again from the moment that ends. Their
-// pieces do stop counting, so that no upload rests on them.
+// A node is lost once it has been silent for its delay. But when more than two thirds of the hosts are silent at once,
+// the hub is more likely cut off than the hosts gone, and no repair could help if they were. Then no host is declared
+// lost, and each gets its whole delay again from the moment that ends. A host's pieces still stop counting once it has
+// been silent for its delay, so that no upload rests on them.
 type Liveness struct {
 	delays    Delays
 	nodes     map[catalog.NodeID]*vitals
@@ -105,7 +104,8 @@ func (l *Liveness) Observe(id catalog.NodeID, h rpc.Health, err error, starts ui
 	}
 	n.err = err.Error()
 	n.failures++
-	// A timeout or a refusal needs no second opinion. Any other failure is tried again at once.
+	// After a timeout or a refused connection the node is down at once. After any other failure it is probed again
+	// without a pause.
 	if n.took >= n.patience() || errors.Is(err, syscall.ECONNREFUSED) {
 		n.failures = max(n.failures, probeTries)
 	}
@@ -122,7 +122,8 @@ func (l *Liveness) probeEvery(n *vitals) time.Duration {
 	return 2 * tenure.Tick
 }
 
-// Strike notes that a node has lost or damaged a piece, and returns how many it has lost lately.
+// Strike notes that a node has lost or damaged a piece, and returns how many it has lost lately. The count starts again
+// when the node has lost none for twice its delay.
 func (l *Liveness) Strike(id catalog.NodeID, now time.Time) int {
 	n := l.nodes[id]
 	if n == nil {
@@ -175,7 +176,8 @@ func (l *Liveness) Doubts(now time.Time) map[catalog.NodeID]time.Time {
 	return since
 }
 
-// overdue reports whether a node has been silent for its whole delay, excused or not.
+// overdue reports whether a node has been silent for its whole delay. Unlike Changes, it also counts the silence that is
+// excused, such as that while the hub was cut off.
 func (l *Liveness) overdue(n *vitals, now time.Time) bool {
 	return !n.up() && !l.unseen(n) && now.Sub(n.heard) > l.delay(n)
 }

@@ -62,7 +62,7 @@ func (l *Liveness) draw(records []storage.Node, meta catalog.Meta, now time.Time
 		if l.hasTrials {
 			m.Avoided = avoided(judged)
 		} else if avoided(judged) {
-			m.Up = false // stagers that may still be running at this version do not know Avoided
+			m.Up = false // at this version a stager may run a release that ignores Member.Avoided
 		}
 		judged.Target = m.Up && !m.Avoided && !r.Draining && piece.Room(rpc.Health{Used: m.Used, Capacity: m.Capacity}, true) > 0
 		nodes[r.ID], members = judged, append(members, m)

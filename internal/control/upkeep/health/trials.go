@@ -21,7 +21,8 @@ import (
 	"granary/internal/shardio"
 )
 
-// trialTerms are the times of a storage.Trial. They all follow from HostLostAfter, which is an hour by default.
+// trialTerms are the times of a storage.Trial. They are in proportion to Delays.Host, and the times given below are for
+// its default of an hour. A lapse is a loss that has started a trial.
 type trialTerms struct{ hostLostAfter time.Duration }
 
 // firstCheck is how long a host must keep its test pieces before a hub that is short of hosts uses it again.
@@ -122,7 +123,7 @@ func (e *Examiner) conduct(ctx context.Context, host storage.Node) error {
 			err = advance(storage.PiecesGiven)
 		}
 	} else {
-		_ = e.tenure.Read(func(v *catalog.View) { earlier = v.Age(trial.Since, clock.Now()) }) // without it the trial is only longer
+		_ = e.tenure.Read(func(v *catalog.View) { earlier = v.Age(trial.Since, clock.Now()) }) // if this fails, the trial only takes longer
 	}
 	given, length := time.Now().Add(-earlier), e.length(trial.Lapses)
 	for due := e.firstCheck(trial.Lapses); err == nil; {

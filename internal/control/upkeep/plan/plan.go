@@ -58,7 +58,8 @@ func Shortfall(p *fleet.Picture, g *storage.Generation) (write, move []uint8) {
 		switch n := p.Node(g.Shards[i].Node); {
 		case g.Shards[i].Missing && n.Awaited && len(g.Copies) == 0: // the host's inventory may yet find the shard
 		case g.Shards[i].Missing && n.Target:
-			write = slices.Insert(write, 0, i) // put first, since its host can take no other shard of g
+			// This goes first in case the list is cut short. Its host may take this shard again, but no other of g.
+			write = slices.Insert(write, 0, i)
 		case !p.Keeps(g, g.Shards[i]) || n.Draining && !n.Up:
 			write = append(write, i)
 		case n.Draining || excess[i]:

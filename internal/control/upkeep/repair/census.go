@@ -21,7 +21,8 @@ type Census struct {
 	By   *fleet.Picture
 	Took time.Duration
 
-	// Short counts the placed bundles that lack a host, by how many shards are within reach, held ones included.
+	// Short counts the placed bundles that have fewer than 30 shards within reach on hosts. Its index is how many shards
+	// are within reach, held ones included.
 	Short   [storage.Shards + 1]int64
 	Exposed int64 // staged bundles with too few copies within reach
 	Lost    int64 // bundles that committed files use, and that cannot be rebuilt
@@ -43,7 +44,7 @@ type Census struct {
 // Age is how long ago the figures were last known to be right.
 func (c *Census) Age(now time.Time) time.Duration { return now.Sub(c.began) }
 
-// Degraded counts the placed bundles that lack a host.
+// Degraded counts the placed bundles that have fewer than 30 shards within reach on hosts.
 func (c *Census) Degraded() (n int64) {
 	for _, bundles := range c.Short {
 		n += bundles
@@ -87,7 +88,8 @@ func (c *tally) add(v *catalog.View, g *storage.Generation) {
 	// A superseded generation is repaired like any other. But only backups need it, so the operator's counts leave it out.
 	current := !storage.IsSuperseded(v, g.Ref.Gen)
 	if current && g.Placed && near.Shards < storage.Shards {
-		// A shard on fewer than three stagers adds no margin, though the bundle may be read through it.
+		// A held shard counts only if three stagers hold it. But one that fewer hold can still be read, so it counts as
+		// far as it is needed to show the bundle as readable.
 		c.Short[max(near.Shards+near.SafelyHeld, min(near.AllShards(), storage.ShardsNeeded))]++
 	}
 	if current && !g.Placed && !near.Durable() {

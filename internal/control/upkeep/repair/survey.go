@@ -101,7 +101,8 @@ func inReach(n *fleet.Node) bool { return n.Up && n.Verified && !n.Lost }
 // count tallies a bucket's plain bundles, and returns the others, whose rows must be read.
 func (s *survey) count(b *shardindex.Bucket) (unread []uint64) {
 	p := s.p
-	// Once every domain is known to be vital, no bundle can add to that.
+	// A domain is vital if some bundle cannot be rebuilt without it. Once this survey has found that of every domain, no
+	// further row has to be read to look for one.
 	mayBeVital := slices.ContainsFunc(p.Nodes, func(n fleet.Node) bool { return n.Site != "" && !n.Gone && !s.Vital[n.Site] })
 	plain := func(near int, share uint8) bool {
 		crowded := int(share) > p.DomainCap && len(p.TargetsByDomain) > 1

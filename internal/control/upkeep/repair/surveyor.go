@@ -58,8 +58,8 @@ func NewSurveyor(t *tenure.Tenure, picture func() *fleet.Picture, index *shardin
 // Census returns the latest census, or nil before the first.
 func (s *Surveyor) Census() *Census { return s.census.Load() }
 
-// Recount takes a new census if the last one may be out of date, and refills the repair queue from it.
-// After a slow survey it returns the last census for a while, so that surveys take at most half of the time.
+// Recount takes a new census if the last one may be out of date, and refills the repair queue from it. After a slow
+// survey it goes on returning the last census for as long as that survey took, up to longestRest.
 func (s *Surveyor) Recount(ctx context.Context) (*Census, error) {
 	if err := s.index.CatchUp(ctx); err != nil { // this comes first, or the picture would grow old while the index is built
 		return nil, err
@@ -108,7 +108,8 @@ func (c *Census) stillRight(p *fleet.Picture, meta catalog.Meta, changes int64) 
 		return false
 	}
 	troubled := c.Degraded()+c.Exposed+c.Lost+c.spoilt+c.Waiting > 0 || len(c.Draining) > 0 || !p.AllUp()
-	// In a lopsided fleet, the first bundle that is placed can make a domain vital, and deleting the last one ends that.
+	// If one failure domain may take too much of a bundle (see Picture.Lopsided), then placing the first bundle can make
+	// that domain vital, and deleting the last one ends that. Neither makes the hub troubled.
 	vitalMayChange := p.Lopsided() && (len(c.Vital) == 0) == (meta.Placed > 0)
 	return c.command == meta.LastCommand || !troubled && !vitalMayChange
 }

@@ -19,8 +19,8 @@ import (
 )
 
 // TopUps makes whole the bundles that pushes build on. A commit may rest on a stored bundle only if that has all its
-// shards, so a push asks for a top-up of each that lacks some. A top-up writes those shards to three stagers, from
-// where placement takes them to hosts.
+// shards, so a push asks for a top-up of each that lacks some. If it lacks only a few, the top-up writes them to three
+// stagers, from where placement takes them to hosts. Otherwise it writes them straight to hosts.
 type TopUps struct {
 	tenure     *tenure.Tenure
 	picture    func() *fleet.Picture

@@ -12,8 +12,8 @@ import (
 	"granary/internal/piece"
 )
 
-// BucketGens is how many generation numbers a bucket spans. A host keeps as many in one folder, and an offset fits in
-// two bytes. Only tests change it.
+// BucketGens is how many generation numbers a bucket spans. A host groups its pieces into folders by the same span, and
+// a generation's offset in its bucket fits in two bytes. Only tests change it.
 var BucketGens uint64 = 1 << 16
 
 // FirstInBucket returns the lowest number in the bucket that has gen.
@@ -37,7 +37,7 @@ type Summary struct {
 	Offset     uint16 // its number, less the bucket's First
 	Share      uint8  // the most shards that it has in one failure domain; see CountShares
 	Unsettled  bool   // it has staged copies, or some shard has no host
-	Superseded bool   // its bundle has a newer generation, and only backups need this one
+	Superseded bool   // it was replaced or deleted, and stays only for backups and downloads under way
 }
 
 // HostShards lists the shards of one bucket that the catalog has on one host.

@@ -28,9 +28,9 @@ func (t *Tenure) Read(f func(*catalog.View)) error {
 	return t.View(func(v *catalog.View) error { f(v); return nil })
 }
 
-// ReadInTurn is Read for work that hundreds of goroutines may have at once, each with some number of items to look up.
-// If they all ran, Raft's own goroutines would wait behind them for so long that this node lost its place, and the
-// next leader would start the same work.
+// ReadInTurn is Read for work that hundreds of goroutines may have at once. Unless f looks up only a few items, it first
+// waits for a spare core. If all such reads ran at once, Raft's own goroutines would wait behind them for so long that
+// this node lost the lead, and the next leader would start the same work.
 func (t *Tenure) ReadInTurn(ctx context.Context, items int, f func(*catalog.View)) error {
 	if items > FewItems {
 		if err := t.Stores.Cores.Acquire(ctx, 1); err != nil {

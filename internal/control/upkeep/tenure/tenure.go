@@ -76,8 +76,8 @@ func (t *Tenure) LogFailure(what string, err error) bool {
 	return err != nil
 }
 
-// Paced returns a step that does nothing until step has rested for four times as long as it last took.
-// So a step that turns out to be slow takes a fifth of the time, and not all of it.
+// Paced returns a step that does nothing until step has rested for four times as long as it last took, or for a minute
+// if that is less. So a step that turns out to be slow does not take all the time.
 func Paced(step func() error) func() error {
 	var next time.Time
 	return func() error {

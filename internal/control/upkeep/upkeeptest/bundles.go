@@ -61,7 +61,8 @@ func (r *Rig) Missing() (pieces []storage.Location) {
 	return pieces
 }
 
-// Seal places a bundle of real shards, and returns its generation. Hosts that have lost earlier ones take part.
+// Seal places a bundle of real shards, and returns its generation. It first ends all trials, so that sick hosts take
+// shards too.
 func (r *Rig) Seal() storage.Generation {
 	r.AdvanceTrials(storage.TrialOver)
 	data := []byte(strings.Repeat(rand.Text(), 100))
@@ -106,8 +107,8 @@ func HostsOf(g storage.Generation) (ids []catalog.NodeID) {
 	return ids
 }
 
-// Displace has repair replace g's first n shards, and then loses the new ones. The old ones stay on the disks, and the
-// catalog is not told.
+// Displace records a repair of g's first n shards on the same hosts, but writes nothing. So the catalog lists n new
+// shards that no disk has, and the old ones stay on the disks as strays.
 func (r *Rig) Displace(g storage.Generation, n int) {
 	stored := make([]byte, g.Ref.Len())
 	hosts := r.Disks.Shards()

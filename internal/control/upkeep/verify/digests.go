@@ -55,7 +55,8 @@ func (d *hostDigests) differingWindows(ctx context.Context, n storage.Node) iter
 	}
 }
 
-// parts divides the numbers below end, so that all of a part's generations are in the bucket of its last number.
+// parts divides the generation numbers below end into the ranges that differingWindows describes. Each range has
+// generations only in the bucket of its last number.
 func (d *hostDigests) parts(end uint64) (parts []piece.Range) {
 	var from uint64
 	for _, first := range append(d.index.Buckets(), end) {

@@ -34,8 +34,8 @@ const (
 	samplePages  = 16 // the most pages of a folder that are searched for pieces that say whose it is
 	samplePieces = 64 // the search stops once it has found this many such pieces
 	sampleReads  = 3  // the most of them that are read as proof
-	// convincing is how many pieces must match the catalog for a folder to count as the node's own. All clusters
-	// number their pieces alike, so fewer could match by chance, and one of them must then be read.
+	// convincing is how many pieces must match the catalog by name and size to show that a folder is from this cluster.
+	// Another cluster may number its pieces alike, so fewer could match by chance, and one must then be read as proof.
 	convincing = 4
 )
 
@@ -116,7 +116,7 @@ func (j *folderJudge) judge(ctx context.Context, n storage.Node) (why string, er
 			misplaced[j.health.Picture().Node(d.Twins[0].Node).Name]++
 		}
 	}
-	if ours == e.own && against+e.unexplained == 0 { // nothing in it would be deleted
+	if ours == e.own && against+e.unexplained == 0 { // every piece is listed on this node, so accepting the folder deletes nothing
 		return "", nil
 	}
 	switch genuine := e.own >= convincing || j.anyGenuine(ctx, n, e.readable); {
@@ -131,8 +131,8 @@ func (j *folderJudge) judge(ctx context.Context, n storage.Node) (why string, er
 	return "its pieces are not this cluster's, or all were deleted from it", ctx.Err()
 }
 
-// keepUnexplained tells the catalog to spare the node's unexplained pieces. It returns once this node has applied
-// that, because the sweep for strays reads the local catalog.
+// keepUnexplained tells the catalog to spare the node's unexplained pieces. It returns once the leader's own catalog has
+// applied that, because the sweep for strays reads that catalog.
 func (j *folderJudge) keepUnexplained(ctx context.Context, n storage.Node) error {
 	if _, err := remote.Do(ctx, j.tenure.Cluster, storage.KeepUnexplained{ID: n.ID}); err != nil {
 		return err

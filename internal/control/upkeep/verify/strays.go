@@ -90,8 +90,8 @@ func (s *Strays) Warnings() (all []string) {
 // then call finish.
 //
 // Being condemned is not enough to be deleted. A folder can be moved, copied or put back from an older copy while its
-// node runs, and the catalog goes on counting pieces that are gone. So a piece of a stored bundle is deleted only once
-// other nodes, asked after it was found, have said that they have enough of that bundle.
+// node runs, and the catalog goes on counting pieces that are gone. So a piece that could help to rebuild a stored
+// bundle is deleted only once other nodes, asked after it was found, have said that they have enough of that bundle.
 type straySweep struct {
 	*Strays
 	node   storage.Node

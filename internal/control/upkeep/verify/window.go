@@ -14,12 +14,13 @@ import (
 	"granary/internal/piece"
 )
 
-// window is what the catalog lists on one node in a range of generations, in order of name.
-// It is read before the node is asked, so a piece that the listing lacks is truly absent, and not just new.
+// window is what the catalog lists on one node in a range of generations, in order of name. It is read before the node
+// is asked, so a piece that the listing lacks is truly absent, and not just new. The exception is
+// hostDigests.narrowWindow, which makes sure of that in another way.
 type window struct {
 	piece.Range
 	pieces []disks.Expected
-	// listing is set if the node has been asked already. Both it and pieces then leave out what is known to match.
+	// listing is set if the node has been asked already. Both it and pieces may then leave out what is known to match.
 	listing *piece.ListPage
 }
 
