@@ -63,8 +63,8 @@ type Config struct {
 	TrustedProxies []netip.Prefix
 }
 
-// SplitMemory divides a gateway's memory between its cache, the bundles being
-// uploaded, and the Go heap, which holds neither.
+// SplitMemory divides a gateway's memory between its cache, the bundles being uploaded, and the Go heap. The uploads'
+// buffers and the cache's full pages lie outside that heap.
 func SplitMemory(memory, cacheSize int64) (cache, uploads, heap int64) {
 	uploads = memory / 4
 	cache = min(memory/2, cacheSize, memory-uploads-leastHeap-programSize)
@@ -145,8 +145,8 @@ func New(cfg Config) (g *Gateway, err error) {
 	return g, nil
 }
 
-// onceJoined holds requests until the gateway has its id and knows the other nodes. Requests to
-// the operator's API are let through, since that API explains why there is no leader to join.
+// onceJoined makes requests wait until the gateway has its id and knows the other nodes. Requests to the operator's API
+// are let through, since that API explains why there is no leader to join.
 func (g *Gateway) onceJoined(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if g.joined.Err() == nil && !strings.HasPrefix(r.URL.Path, admin.Prefix) {

@@ -34,7 +34,8 @@ func observe(next http.Handler) http.Handler {
 		start, id, rec, finished := time.Now(), api.RequestID(w), &recorder{ResponseWriter: w}, false
 		inFlight.Inc()
 		if r.ContentLength != 0 {
-			r = r.WithContext(r.Context()) // a copy: the server looks at its own request's body
+			// Only a copy of the request gets the counting body, because net/http still uses the original's.
+			r = r.WithContext(r.Context())
 			r.Body = countedBody{r.Body}
 		}
 		defer func() {

@@ -24,7 +24,8 @@ const (
 	SetMemberRoute    Route[Membership, struct{}] = "members/set"
 	ListMembersRoute  Route[string, []Membership] = "members/list"
 	CreateTokenRoute  Route[NewToken, Token]      = "tokens/create"
-	// Scoped tokens have a route of their own, so that a gateway that does not know scopes refuses and does not ignore one.
+	// Scoped tokens have a route of their own. An older gateway then refuses the request, instead of ignoring the
+	// scope.
 	CreateScopedTokenRoute Route[NewToken, Token] = "tokens/create-scoped"
 	ListTokensRoute        Route[string, []Token] = "tokens/list"
 	RevokeTokenRoute       Route[Token, struct{}] = "tokens/revoke"

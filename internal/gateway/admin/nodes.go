@@ -11,7 +11,8 @@ import (
 	"granary/internal/gateway/api"
 )
 
-// The operators' routes for the members. Stagers and gateways add themselves.
+// The operators' routes for adding, draining and removing nodes. Only hosts are added here, since stagers and gateways
+// add themselves.
 const (
 	AddHostsRoute Route[[]Host, struct{}]  = "nodes/add-hosts"
 	DrainRoute    Route[Drain, struct{}]   = "nodes/drain"

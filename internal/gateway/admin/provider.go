@@ -8,7 +8,8 @@ import (
 	"granary/internal/gateway/api"
 )
 
-// Operators say who the provider's people and groups are on this hub.
+// These routes map the people and groups of the OpenID Connect provider to the hub's users and roles. Only operators
+// may change that mapping.
 const (
 	LinkRoute       Route[Link, struct{}]   = "accounts/link"
 	UnlinkRoute     Route[string, struct{}] = "accounts/unlink"

@@ -27,7 +27,8 @@ const (
 // reply has.
 type Route[Req, Resp any] string
 
-// The guards of the routes. An observer is an operator whose token may be read-only.
+// These are the guards of the routes. All of them need a token, even anyone. observer admits an operator whose token
+// may be read-only, while writer and operator need one that can write.
 func anyone(c api.Caller) error   { return c.SignedIn() }
 func writer(c api.Caller) error   { return c.MayChange() }
 func observer(c api.Caller) error { return c.MayOperate() }

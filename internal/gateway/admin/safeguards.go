@@ -113,7 +113,9 @@ func (s *Server) undo(r *http.Request, c api.Caller, in Undo) (string, error) {
 	}
 	cmd := undoing.Undo{User: c.ID, Repo: found.Changes[0].RepoID, ID: in.ID, As: in.As, Force: in.Force}
 	var step undoing.Undone
-	var partly bool // Only an undo of a purge has results before its last step.
+	// partly says that an earlier step has brought some files back. Only the undo of a purge does that before its last
+	// step.
+	var partly bool
 	for err == nil && !step.Done {
 		partly = partly || step.Result != ""
 		step, err = api.Do(l, cmd)

@@ -19,7 +19,7 @@ const leaderWait = 15 * time.Second
 
 // Server serves every path under Prefix.
 type Server struct {
-	// Releases, if set, gives the status its pulls.
+	// Releases, if set, reports how far servers have come with their pulls. The status includes its answer.
 	Releases func() []rollout.Release
 
 	auth    *api.Auth

@@ -16,9 +16,9 @@ import (
 	"granary/internal/gateway/memory"
 )
 
-// Warming is open to whoever can read the repository, as a download would have
-// the same effect. The caller lists a revision and then asks for it slice by
-// slice, so it sees the progress, and no gateway keeps any state.
+// These routes warm the cache, which means loading a revision into it before anyone pulls it. Any signed-in user who
+// can read the repository may do that, as a download would have the same effect. The caller lists a revision and then
+// asks for it slice by slice, so it sees the progress, and no gateway keeps any state.
 const (
 	ReleaseRoute Route[Revision, Release] = "warm/list"
 	WarmRoute    Route[Slice, struct{}]   = "warm/load"
@@ -31,7 +31,7 @@ type Revision struct {
 	Revision string         `json:"revision"`
 }
 
-// Release is a commit's distinct files that lie in bundles.
+// Release lists what there is to warm in a commit: each distinct file that lies in bundles, as one Slice.
 type Release struct {
 	Commit string  `json:"commit"`
 	Files  []Slice `json:"files"`
@@ -71,7 +71,7 @@ func (s *Server) release(r *http.Request, c api.Caller, in Revision) (out Releas
 	if err != nil {
 		return out, err
 	}
-	const perEntry = 1 << 10 // in the set, in the answer, and as JSON
+	const perEntry = 1 << 10 // bytes of memory for each file: in seen, in the answer, and as JSON
 	if err := memory.Use(r.Context(), perEntry*commit.Count+min(4<<10*commit.Count, 4*browsing.MaxTreePageNames)); err != nil {
 		return out, err
 	}

@@ -1,8 +1,9 @@
 // Package api is what every public route of a gateway shares. A request meets its parts in this order:
 //
-//  1. Accept gives it an account in the memory budget, ties its changes to its connection, and
-//     cuts it off if its body or its answer stops moving (accept.go, pace.go). Behind a proxy
-//     that serves the hub under a path, it also adds that path to the answer (prefix.go).
+//  1. Accept gives it an account in the memory budget, keeps it from sending the catalog a change
+//     once its client has hung up, and cuts it off if its body or its answer stops moving
+//     (accept.go, pace.go). Behind a proxy that serves the hub under a path, it also adds that
+//     path to the answer (prefix.go).
 //  2. Auth or an Admission says who sent it and what they may do (auth.go, admission.go).
 //  3. Its body is decoded once there is memory for that (decode.go).
 //  4. It reaches the catalog through a Lookup, which reserves memory for large answers, and waits
@@ -60,7 +61,8 @@ func Accept(budget *memory.Budget, next http.Handler) http.Handler {
 		body := &movingBody{ReadCloser: r.Body, control: http.NewResponseController(w), ended: r.ContentLength == 0}
 		out := &pacedWriter{ResponseWriter: w, body: body, account: account, prefix: Prefix(r)}
 		defer out.start()
-		r = r.WithContext(context.WithValue(ctx, acceptedKey{}, accepted{arrived, body})) // The server must keep its own body, so this is a copy.
+		// WithContext copies the request. Only the copy gets the new body, because net/http still uses the original's.
+		r = r.WithContext(context.WithValue(ctx, acceptedKey{}, accepted{arrived, body}))
 		r.Body = body
 		next.ServeHTTP(out, r)
 	})

@@ -47,7 +47,8 @@ func (a Admission) Holds(ctx context.Context, c *remote.Client) error {
 	query := repos.GetAccess{User: a.User, Repo: a.Repo}
 	access, err := remote.Granted(ctx, c, query)
 	if err == nil && access < accounts.Read {
-		access, err = remote.Fresh(ctx, c, query) // the role may have been given since
+		// A cached denial from Granted can be out of date, since the user may have been given a role meanwhile.
+		access, err = remote.Fresh(ctx, c, query)
 	}
 	if err == nil && access < accounts.Read {
 		return repos.ErrNoRepo

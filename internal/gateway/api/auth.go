@@ -27,10 +27,11 @@ type Auth struct {
 	Provider *signin.Provider
 }
 
-// Caller is who sent a request. Its ID is zero if there was no token, and scoped if the token is.
+// Caller is who sent a request. Its ID is zero if there was no token. If the token has a scope, the ID is that token's
+// own scoped id and not the user's; see accounts.Identity.
 type Caller struct {
 	accounts.Bearer
-	outOfScope bool // set if Auth.Enter has put a scoped token aside
+	outOfScope bool // the token does not cover the repository, so Auth.Enter treats the caller as having none
 }
 
 // NewToken returns a fresh secret. Store only accounts.HashToken of it.
@@ -132,7 +133,7 @@ func (c Caller) Lifetime(asked time.Duration) time.Duration {
 	return asked
 }
 
-// A Guard is the least that a route asks of its caller, such as Caller.SignedIn.
+// A Guard returns a refusal unless the caller may use a route. Caller.SignedIn is an example.
 type Guard func(Caller) error
 
 // SignedIn refuses a caller with no token.

@@ -21,8 +21,8 @@ const (
 	maxDepth  = 32
 )
 
-// What a request is charged for its body. Both cover the catalog query that is
-// made of it, and an answer that repeats it.
+// These say how much memory a request is charged for each byte and each value of its body. That also covers the catalog
+// query that is made from the body, and an answer that repeats it.
 const (
 	memoryPerByte  = 12
 	memoryPerValue = 768
@@ -69,7 +69,7 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64, count func([]
 	var arrived bytes.Buffer
 	_, err := io.CopyN(&arrived, src, smallBody+1)
 	for err == nil {
-		// The next stretch doubles the body, in a buffer that doubles too.
+		// The next read doubles the bytes that have arrived, and their buffer may be twice as large as they are.
 		if err = memory.Grow(ctx, 4*int64(arrived.Len()), most); err == nil {
 			_, err = io.CopyN(&arrived, src, int64(arrived.Len()))
 		}
@@ -84,7 +84,8 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64, count func([]
 	}
 	decoded := int64(memoryPerByte*len(body) + memoryPerValue*values)
 	if len(body) > smallBody {
-		// Begin waits for RoomToGrow only if the request has reserved nothing yet. This one has, so it waits here.
+		// Begin, below, waits until RoomToGrow is free only if the request has reserved nothing yet. Reading a large
+		// body has reserved some, so this call does that waiting instead.
 		if err := memory.Grow(ctx, decoded+memory.RoomToGrow, decoded+memory.RoomToGrow); err != nil {
 			return nil, BadBody(err)
 		}

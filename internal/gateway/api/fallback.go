@@ -67,7 +67,7 @@ func preventFallback(w http.ResponseWriter, r *http.Request, e *Error) *Error {
 	default:
 		return e
 	}
-	// The client's exception will not give the real reason, but recent releases print this.
+	// The client's exception will not give the real reason, but its recent releases print this header to the user.
 	w.Header().Set("X-Hf-Warning", "granary-refusal; "+HeaderText(e.Message))
 	return &reworded
 }
@@ -88,9 +88,9 @@ func (l stockLookup) mayBeginDownload() bool {
 	return l.Downloading || !l.LabelsDownloads && l.revision != ""
 }
 
-// Releases before 1.0 follow a HEAD's redirects until Python's stack is full,
-// which would take most of an hour. So a cookie counts their redirects, and the last
-// one has no Location, which makes them raise an exception. deploy/haproxy.cfg does the same.
+// The stock client before its release 1.0 follows a HEAD's redirects until Python's stack is full, which would take
+// most of an hour. So a cookie counts its redirects, and the last one has no Location, which makes it raise an
+// exception. deploy/haproxy.cfg does the same.
 const (
 	turnsCookie = "granary_turns"
 	maxTurns    = int(controlWait / turnTime)

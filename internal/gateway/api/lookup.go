@@ -31,8 +31,9 @@ func LimitWait(r *http.Request) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(r.Context(), turnTime)
 }
 
-// Lookup is a request's way to the catalog. Do, Read, Fresh, Stable and Forever call their
-// namesakes in package remote within LimitWait, and charge the answer to the request's memory.
+// Lookup is a request's way to the catalog. Do, Read, Fresh, Stable and Forever call the functions of the same names in
+// package remote, which explains how they differ. They wait no longer than LimitWait allows, and charge the answer to
+// the request's memory.
 type Lookup struct {
 	Request *http.Request
 	Cluster *remote.Client

@@ -10,8 +10,8 @@ type Router interface {
 	Handle(pattern string, h http.Handler)
 }
 
-// Mux is a Router that logs each route at level debug. A test of access walks
-// that list, so that no route can be added without being checked.
+// Mux is a Router that logs each route at level debug when it is added. A test reads those lines and checks the access
+// to every route in them, so that no route can be added without being checked.
 type Mux struct{ routes *http.ServeMux }
 
 // NewMux returns one with no routes.

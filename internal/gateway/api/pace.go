@@ -65,8 +65,8 @@ func (b *movingBody) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// answering bounds the wait for what is unread of the body. The server reads that
-// before it sends an answer, and closes the connection afterwards if it cannot.
+// answering is called when the answer begins, and limits the wait for any part of the body that the route has not read.
+// net/http reads that part before it sends the answer. If it cannot, it closes the connection afterwards.
 func (b *movingBody) answering() { b.setDeadline(time.Now().Add(b.patience().unread), false) }
 
 func (b *movingBody) setDeadline(deadline time.Time, last bool) {

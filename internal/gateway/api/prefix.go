@@ -28,7 +28,7 @@ func addPrefix(h http.Header, prefix string) {
 	for i, line := range h["Set-Cookie"] {
 		if cookie, err := http.ParseSetCookie(line); err == nil {
 			if cookie.Path == "/" {
-				cookie.Path = "" // so that it covers the prefix alone, too
+				cookie.Path = "" // a path of /hub/ would keep the cookie from being sent to /hub itself
 			}
 			cookie.Path = prefix + cookie.Path
 			h["Set-Cookie"][i] = cookie.String()
@@ -36,7 +36,8 @@ func addPrefix(h http.Header, prefix string) {
 	}
 }
 
-// rootLink finds an attribute that holds a path on this site. In a page's text, quotes are escaped.
+// rootLink finds an attribute whose value is a path on this site. It cannot match in a page's text, because quotes are
+// escaped there.
 var rootLink = regexp.MustCompile(`(\s(?:href|src|action|formaction)=")(/[^/])`)
 
 // PrefixLinks puts the request's prefix before the links of a rendered page.

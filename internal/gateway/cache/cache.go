@@ -49,7 +49,7 @@ type Config struct {
 	Dir     string // the folder for pages on disk
 	Size    int64  // bytes of memory and disk together
 	Memory  int64  // the most of Size to keep in memory; 0 is an eighth of the machine's
-	Heap    int64  // how much of Memory may be on the Go heap, if more than an eighth
+	Heap    int64  // how much of Memory frames may take on the Go heap; they get at least an eighth of it
 	Cluster *remote.Client
 	Origin  Origin
 }
@@ -72,7 +72,7 @@ type Cache struct {
 
 	unsaved   chan *page
 	handovers chan bundle.Ref
-	handing   sync.Map // the refs of pushed bundles whose owners lack them so far; until then this gateway acts as the owner
+	handing   sync.Map // the refs of pushed bundles for which this gateway acts as owner until handOver ends
 	reads     atomic.Uint64
 	counts    [trafficKinds]atomic.Int64
 

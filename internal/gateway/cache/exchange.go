@@ -27,7 +27,7 @@ import (
 // words: the length of the bytes that follow, and then the two edges of the page that they belong to. A record of
 // length zero is a signal, and its second word says which. For signalWaiting, the third word is how many bytes have
 // arrived so far for the fill that is loading the page, so the caller can keep waiting as long as that grows.
-// The second release sends zero there, and ignores it.
+// Gateways of Granary's second release send zero there, and ignore the word when they read it.
 const (
 	pagesPath = "/v2/cache/pages"
 	recordLen = 12
@@ -136,7 +136,8 @@ func newRecordWriter(w http.ResponseWriter, arrived func() int64) *recordWriter 
 	out := &recordWriter{w: w}
 	out.mu.Lock()
 	defer out.mu.Unlock()
-	out.timer = time.AfterFunc(waitingEvery, func() { _ = out.write(nil, signalWaiting, uint32(arrived())) }) // if this fails, so does the next page's write
+	// The error is ignored, because the next page's write will then fail too.
+	out.timer = time.AfterFunc(waitingEvery, func() { _ = out.write(nil, signalWaiting, uint32(arrived())) })
 	return out
 }
 

@@ -11,12 +11,12 @@ import (
 
 // policy decides which pages stay on disk. It does no I/O and reads no clock.
 //
-// A page that it has never seen is admitted, because a new release or a pushed checkpoint is about to be read
-// again. Otherwise it evicts the least recently used page, with three exceptions:
+// A new page is normally admitted at once, because a new release or a pushed checkpoint is about to be read again. To
+// make room, the policy evicts the least recently used page, with three exceptions:
 //
-//   - A page that was evicted or refused before is admitted again only if the page that would go has been idle 1.5
-//     times as long as it has. When clients loop over more data than fits, that never happens, so the part that is
-//     cached stays cached. Plain LRU would never hit.
+//   - A page that was evicted or refused before is admitted again only if the page that it would displace has been
+//     idle 1.5 times as long as the returning page was. When clients loop over more data than fits, that never happens,
+//     so the part that is cached stays cached. Plain LRU would never hit.
 //   - Pages that have been used again since they came in may keep half of the space, so one long scan cannot flush
 //     them.
 //   - Borrowed pages are evicted first and never displace owned ones, since it is the owner's copy that saves
@@ -29,8 +29,8 @@ type policy struct {
 	files    map[key]*entry
 	borrowed queue[*entry]                  // pages that another gateway owns
 	next     queue[*entry]                  // pages that another gateway owns, and for which this one is next in line
-	once     queue[*entry]                  // owned pages that have been used only once, or that no longer fit in again
-	again    queue[*entry]                  // owned pages that have been used again
+	once     queue[*entry]                  // owned pages that were used only once, or were pushed out of the queue below
+	again    queue[*entry]                  // owned pages that have been used again, up to half of the capacity
 	ghosts   *simplelru.LRU[key, time.Time] // when each of some pages that are not on disk was last used
 }
 
@@ -94,7 +94,8 @@ func (p *policy) admit(f file, c claim, now time.Time) (evicted []file, ok bool)
 	for p.bytes()+f.cost() > p.capacity {
 		v := p.victim(now)
 		if old := p.again.oldest(); seen && c == owned && old != nil && v.queue == &p.once && old.used.Before(v.used) {
-			// A page that was seen before counts as used again, so it may displace an older page of that kind.
+			// The newcomer was seen before, so this is not its first use. It may therefore displace a page that was
+			// also used again, if that one is older than the usual victim.
 			v = old
 		}
 		ok = v != nil

@@ -68,8 +68,8 @@ func (c *Cache) startHandover(ref bundle.Ref) {
 	}
 }
 
-// handOver asks the owners of a pushed bundle to fetch it from this gateway. This gateway's pages then count as
-// borrowed.
+// handOver asks the owners of a pushed bundle to fetch it from this gateway. As each owner gets its pages, this gateway
+// stops counting its own copies of them as owned, so they are evicted sooner.
 func (c *Cache) handOver(ref bundle.Ref) {
 	defer c.handing.Delete(ref)
 	for _, s := range spansOf(ref, 0, int(ref.BodyLen)) {

@@ -25,7 +25,8 @@ const (
 	// smallFile is the size below which a file is not worth a query of its own. The answer about such a file
 	// describes its repository's whole head.
 	smallFile = 32 << 20
-	// hugeFile is the size above which a file may fill an answer by itself.
+	// hugeFile is the size above which a file may have more chunks than fit in one answer. The answer about such a file
+	// starts at the term that has the chunk which was asked about, and includes no head.
 	hugeFile = maxAnswerChunks * (32 << 10)
 	// answerWithin bounds a query, because the client stops work on the file until it has the answer.
 	// A query that times out only makes the client send chunks again.
@@ -37,7 +38,7 @@ var ErrNoMatch = catalog.Refuse(catalog.NotFound, "unknown chunk")
 
 // Answer answers a client's query about a chunk, by calling send. What it describes depends on what it finds:
 //
-//   - If a file contains the chunk, it describes that whole file.
+//   - If a file contains the chunk, it describes that whole file, or as much of it as fits (see hugeFile).
 //   - If that file is small, it also describes the head of the file's repository. It does the same if the file is
 //     in another repository, of which the upload may be a fork.
 //   - If no file contains the chunk, it describes the target's head. If that is empty, it describes the first parts

@@ -71,7 +71,8 @@ func RecordMemory(f files.Located) int64 {
 // EachFound runs a FindFiles query, split into as many parts as the catalog's budget requires, and calls visit with
 // each part's answer in order. The request has memory reserved for a part while visit runs.
 func (d *Finder) EachFound(ctx context.Context, q repos.FindFiles, visit func([]files.Located) error) error {
-	const mostPerFile, mostPerAnswer = 14 << 20, 32 << 20 // these follow from MaxFileBundles and QueryBudget
+	// These sizes in bytes follow from files.MaxFileBundles and catalog.QueryBudget.
+	const mostPerFile, mostPerAnswer = 14 << 20, 32 << 20
 	return remote.InHalves(q.SHA256s, func(sums []catalog.SHA256) error {
 		if err := memory.Expect(ctx, min(int64(len(sums))*mostPerFile, mostPerAnswer)); err != nil {
 			return err

@@ -21,7 +21,8 @@ const (
 	maxHeadBytes = 256 << 30
 	// headWithin bounds the loading of a head. An upload that goes without it only takes more space.
 	headWithin = 10 * time.Second
-	// headFor is how long a file's record is reused before the catalog is asked again whether its bundles can be read.
+	// headFor is how long a recentHead is used. After that the files are looked up again, in case their bundles can no
+	// longer be read.
 	headFor = 10 * time.Second
 )
 
@@ -59,7 +60,7 @@ func (d *Finder) loadHead(ctx context.Context, to upload.Target) (head []files.L
 	if err != nil {
 		return nil, err
 	}
-	versions, _ := d.cluster.Versions(ctx) // this cannot fail, since ctx has been confirmed
+	versions, _ := d.cluster.Versions(ctx) // this cannot fail, since Confirm left the answer in ctx
 	recent, _ := d.recentHeads.Get(to)
 	if recent.data != versions.Data || time.Since(recent.since) > headFor {
 		recent = recentHead{data: versions.Data, since: time.Now()}

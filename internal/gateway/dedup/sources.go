@@ -118,7 +118,8 @@ func (d *Finder) openings(ctx context.Context, to upload.Target) ([]files.Locate
 	defer cancel()
 	var starts []files.Located
 	for _, head := range rpc.Each(d.sources(ctx, to), func(u use) []files.Located {
-		head, _ := d.Head(ctx, upload.Target{User: to.User, Repo: u.Repo}) // a repository that was deleted, or that the user may no longer read, has no head
+		// A repository that was deleted, or that the user may no longer read, gives an empty head.
+		head, _ := d.Head(ctx, upload.Target{User: to.User, Repo: u.Repo})
 		return slices.DeleteFunc(slices.Clone(head), func(f files.Located) bool { return f.Size < smallFile })
 	}) {
 		starts = append(starts, head[:min(len(head), openingsPerSource)]...)

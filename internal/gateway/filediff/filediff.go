@@ -117,7 +117,7 @@ func Unified(files reporead.Reader, changes []trees.Difference) (string, error) 
 		case d.Binary:
 			fmt.Fprintf(&out, "Binary files %s and %s differ\n", from, to)
 		case d.TooLarge:
-			fmt.Fprintf(&out, "Files %s and %s differ\n", from, to) // git knows this too as a change that it cannot apply
+			fmt.Fprintf(&out, "Files %s and %s differ\n", from, to) // git takes this for a change that it cannot apply
 		case d.Hunks != "":
 			fmt.Fprintf(&out, "--- %s\n+++ %s\n%s", from, to, d.Hunks)
 		}

@@ -11,9 +11,10 @@ import (
 	"granary/internal/kept"
 )
 
-// advise tells the keepers which pages the next push is likely to read, and which it will not. The first are the
-// pages of the pushed files, and the second those that only the replaced files had. It looks up the repository's
-// head at once, before the push's commit can move it. It gives the advice only if hashed then reports success.
+// advise tells the keepers which pages the next push is likely to read, and which it will not. It expects the next push
+// to read the pages of the pushed files, and not those that only the replaced files had. It looks up the repository's
+// head at once, before the push's commit can move it. It then waits on the channel hashed, and gives the advice only if
+// that says that the files were hashed successfully.
 func (s *Hasher) advise(to upload.Target, pushed []*files.Located, hashed <-chan bool) {
 	layouts := make([]fileread.Layout, len(pushed))
 	for i, f := range pushed {

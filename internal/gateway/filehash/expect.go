@@ -65,10 +65,10 @@ type expected struct {
 
 const expectMethod rpc.Method[expectation, struct{}] = "/v1/files/expect"
 
-// Expect prepares for a push of files of these sizes, which the client is about to cut into chunks. In the
-// background it loads the chunk tables of the repository's head, which dedup answers will need. It also guesses
-// which files the push will replace, and tells their homes. It loads none of those files' bytes, since any of them
-// may turn out to be unchanged.
+// Expect prepares for a push of files of these sizes, which the client is about to cut into chunks. In the background
+// it loads the chunk tables of the repository's head, which dedup answers will need. It also guesses which files the
+// push will replace, has the leader top up their bundles, and tells their homes, which may start followers. It loads
+// none of those files' bytes, since any of them may turn out to be unchanged.
 func (s *Hasher) Expect(to upload.Target, sizes []int64) {
 	if len(sizes) == 0 {
 		return

@@ -46,8 +46,8 @@ type digest struct {
 	saved        []savedState
 }
 
-// resume returns a digest for a file of the given size. saved is the states of another file, whose first shared
-// bytes are the same as this one's. The digest starts from the last state within those bytes.
+// resume returns a digest for a file of the given size. saved is the states of another file, and shared is how many
+// bytes at the start of the two files are the same. The digest starts from the last state within those bytes.
 func resume(saved []savedState, shared, size int64) *digest {
 	h := &digest{sha: sha256.New(), gap: max(size/statesPerFile, minStateGap)}
 	for _, m := range saved {

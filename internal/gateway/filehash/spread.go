@@ -117,8 +117,8 @@ func (s *Hasher) assign(ctx context.Context, to upload.Target, files []*files.Lo
 }
 
 // level moves large files from the busiest homes to the idlest, since a push waits for the busiest. Without it, a
-// gateway that is new or was away for one push would never get any files. A home is never relieved of its first
-// cached bytes, because it can read that much from its cache.
+// gateway that is new or was away for one push would never get any files. cached is how many bytes a home can read from
+// its own cache. A home that has no more than that to hash keeps all of its files.
 func level(files []*files.Located, gateways []catalog.NodeID, cached int64) {
 	load, total := map[catalog.NodeID]int64{}, int64(0)
 	for _, d := range files {

@@ -34,8 +34,8 @@ const (
 	// each host that is up. One push may use half. It is enough to cover a round trip, and small enough that pulls
 	// and repair find only a short queue at a host.
 	perHost = 3 << 20
-	// fleetShares is the number of units into which that limit is divided, so that the pool keeps its size when the
-	// number of hosts changes.
+	// fleetShares is the size of Scanner.fleet, the pool that enforces that limit. A request takes a fraction of the
+	// pool and not a number of bytes, so the pool need not be resized when the number of hosts changes.
 	fleetShares = 1 << 20
 )
 

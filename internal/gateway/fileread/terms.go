@@ -13,7 +13,8 @@ import (
 	"granary/internal/gateway/memory"
 )
 
-// termListID names a stored term list by its content.
+// termListID identifies a stored term list. The file's SHA-256 is not enough, since the same file can be stored with
+// other terms. So it also has the first term of the list's own bytes, and the hash of the bundle in which they end.
 type termListID struct {
 	file  catalog.SHA256
 	first files.Term

@@ -61,8 +61,8 @@ type checker struct {
 	sound     map[soundKey]bool
 }
 
-// soundKey identifies a check that need not be repeated: of a folder under certain rules, or of a file's content for
-// one question.
+// soundKey identifies a check that has succeeded and need not be repeated. For a folder, under has its path and the ids
+// of the .gitattributes files above it. For a file's content, under is the name of the test.
 type soundKey struct {
 	folder trees.PageID
 	file   gitobj.Oid

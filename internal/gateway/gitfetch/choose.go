@@ -63,7 +63,9 @@ func (h *history) choose(req *packp.UploadRequest, common []*revisions.Commit) (
 			w.endsAt = func(*revisions.Commit) (bool, error) { return false, nil }
 			w.depth, w.relative = min(int(depth), unlimited), req.Capabilities.Supports(capability.DeepenRelative)
 		}
-		for i := 0; (w.relative || depth >= unlimited) && i < len(edge); i++ { // the client names only the refs that have moved
+		// A client that deepens its history asks only for the refs that have moved. So the commits at which its history
+		// ends are added as wanted too.
+		for i := 0; (w.relative || depth >= unlimited) && i < len(edge); i++ {
 			wants = append(wants, plumbing.Hash(edge[i].ID))
 		}
 	}

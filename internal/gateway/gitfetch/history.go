@@ -63,8 +63,8 @@ func (h *history) known(ids []gitobj.Oid) (found []*revisions.Commit, _ error) {
 	return found, nil
 }
 
-// ancestry is the set of some commits and all their ancestors. It is read lazily, and no further back than the commits
-// that has is asked about.
+// ancestry is the set of some commits and all their ancestors. It is read lazily: a question about a commit reads no
+// further back than that commit's depth in the history.
 type ancestry struct {
 	*history
 	stops  map[gitobj.Oid]bool // the ancestry does not go on past these commits

@@ -32,7 +32,7 @@ type pack struct {
 	ctx     context.Context
 	repo    Repo
 	objects []*object
-	byID    map[gitobj.Oid]*object // nil for one that the client has
+	byID    map[gitobj.Oid]*object // an object that the client has already is listed here as nil, and is not sent
 	working sync.WaitGroup
 }
 

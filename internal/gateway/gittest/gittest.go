@@ -9,7 +9,8 @@ import (
 	"testing"
 )
 
-// NewRepo makes a git repository. Its function runs git there, and allows the status 1, which is an answer too.
+// NewRepo makes a git repository, and returns a function that runs git there. An exit status of 1 does not fail the
+// test, since git uses it to answer no.
 func NewRepo(t *testing.T) (dir string, git func(input string, args ...string) string) {
 	dir = t.TempDir()
 	git = func(input string, args ...string) string {
@@ -25,7 +26,8 @@ func NewRepo(t *testing.T) (dir string, git func(input string, args ...string) s
 	return dir, git
 }
 
-// Picker returns a function that joins 1 to most random picks.
+// Picker returns a function that picks between 1 and most strings at random out of from, and joins them with the given
+// separator. Its seed is fixed, so every run makes the same picks.
 func Picker() func(most int, between string, from ...string) string {
 	rng := rand.New(rand.NewPCG(1, 0))
 	return func(most int, between string, from ...string) string {

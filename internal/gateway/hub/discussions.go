@@ -108,7 +108,7 @@ func (c *call) comment() error   { return c.discuss(threads.Commented, "newMessa
 func (c *call) retitle() error   { return c.discuss(threads.Retitled, "newTitle") }
 func (c *call) setStatus() error { return c.discuss(threads.StatusChanged, "newStatus") }
 
-// discuss adds an event to a discussion, and answers with that event under the name field.
+// discuss adds an event to a discussion. It answers with an object in which field is the key of that event.
 func (c *call) discuss(t threads.EventType, field string) error {
 	var req struct{ Comment, Title, Status string }
 	if err := c.body(&req); err != nil {

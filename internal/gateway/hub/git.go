@@ -49,7 +49,8 @@ func (c *call) gitRefs() error {
 	}
 	c.w.Header().Set("Content-Type", "application/x-"+gitfetch.Service+"-advertisement")
 	c.w.Header().Set("Cache-Control", "private, no-cache")
-	hidden := reporead.HiddenBranches(refs) // `git clone --branch` would prefer them to the tags
+	// A branch with the same name as a tag is left out, because `git clone --branch` would prefer it to the tag.
+	hidden := reporead.HiddenBranches(refs)
 	refs = slices.DeleteFunc(slices.Clone(refs), func(ref revisions.Ref) bool { return hidden[ref.Name] })
 	_ = gitfetch.Advertise(c.w, refs) // it fails only if the client has left
 	return nil

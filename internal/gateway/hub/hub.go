@@ -71,8 +71,8 @@ func New(cfg Config) *Server {
 	return s
 }
 
-// routeRepos adds the routes for one type of repository. Those outside /api, such as downloads, go on pages under the
-// prefix.
+// routeRepos adds the routes for one type of repository. Those outside /api, such as downloads, are added to the mux
+// pages, and their paths start with prefix.
 func (s *Server) routeRepos(t repos.RepoType, pages api.Mux, prefix string) {
 	type route struct {
 		method, path string

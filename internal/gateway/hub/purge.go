@@ -35,8 +35,9 @@ func (c *call) largeFiles() (err error) {
 			"fileOid": f.SHA256.String(), "oid": gitobj.BlobOid(gitobj.Pointer(f.SHA256, f.Size)).String(), "xetHash": f.Hash.String(),
 			"filename": f.Path, "size": f.Size, "pushedAt": api.Time(f.Pushed), "ref": reporead.ShortRef(f.Ref),
 		}
-		// Scripts choose files to purge by ref, so it names the ref that protects a file if there is one,
-		// and otherwise where the file was pushed.
+		// Scripts choose the files to purge by the field `ref`. So it names the ref that protects the file if there is
+		// one, and otherwise the ref to which the file was pushed. It is left out if that ref is gone, or if a regular
+		// file with the same bytes protects the file.
 		use := found.Uses[i]
 		out[i]["refs"], out[i]["protected"] = append([]string{}, use.Refs...), use.Protector != ""
 		if use.AsRegular || use.Protector == "" && !found.Refs[f.Ref] {

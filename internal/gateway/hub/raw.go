@@ -19,8 +19,8 @@ func (c *call) raw() error {
 	name, h := c.Request.PathValue("path"), c.w.Header()
 	h.Set("Cache-Control", "private, no-cache")
 	if e.IsFile() && c.Request.Method == http.MethodGet && c.rev() != at.ID.String() {
-		// The JavaScript client asks for the size and then for the bytes, at the URL
-		// that it ended up at. Both have to be of one commit.
+		// The JavaScript client asks for the size, and then asks for the bytes at the URL to which it was redirected.
+		// Redirecting to the commit's id makes both answers come from one commit.
 		to := c.repo.Path() + "/raw/" + at.ID.String() + "/" + api.EscapePath(name)
 		http.Redirect(c.w, c.Request, to, http.StatusTemporaryRedirect)
 		return nil

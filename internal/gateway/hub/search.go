@@ -112,11 +112,12 @@ func (c *call) search() error {
 		if err == nil {
 			err = c.expand(&out[i].expansions, repo.ID, head)
 		}
-		// One repository's malformed file must not spoil everyone's listing.
+		// One repository must not spoil everyone's listing by having a malformed file, or by being deleted since the
+		// search. It is described as far as it could be read.
 		if err != nil && catalog.CodeOf(err) == "" && !modelinfo.Unusable(err) {
 			return err
 		}
-		err = nil // the repository was deleted since the search, so it is described as it was
+		err = nil
 		if !c.flag("full") && len(c.expandFields()) == 0 {
 			out[i].fullJSON = nil
 		}

@@ -59,7 +59,8 @@ func readCard(w http.ResponseWriter, r *http.Request) (metadata string, _ modelc
 		size = most
 	}
 	if size > small {
-		// Its metadata is not known yet, so take enough for the worst that it could hold.
+		// The metadata is not known until the body has been read, so reserve enough for the worst in a body of this
+		// size.
 		if err := memory.Expect(r.Context(), modelcard.WorstParseMemory(size)+3*size); err != nil {
 			return "", "", err
 		}

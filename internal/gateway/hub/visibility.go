@@ -37,7 +37,8 @@ func (c *call) newPrivate(v visibility, t repos.RepoType, name string, otherwise
 	}
 	owner, err := api.Fresh(c.Lookup, accounts.GetAccount{Name: repos.OwnerName(name)})
 	if catalog.CodeOf(err) == catalog.NotFound {
-		return true, nil // the command refuses, unless the owner has just been added
+		// The creation will be refused, unless the owner has been added just now. Private is then the safe choice.
+		return true, nil
 	}
 	if owner.PrivateByDefault || err != nil {
 		return true, err
@@ -51,7 +52,8 @@ func (c *call) newPrivate(v visibility, t repos.RepoType, name string, otherwise
 	return private, err
 }
 
-// leadsTo finds the repository that has or had the name at this moment, whether or not the caller may see it.
+// leadsTo finds the repository to which a name leads now, as its present name or a former one. It does not check
+// whether the caller may see it.
 func (c *call) leadsTo(t repos.RepoType, name string) (_ repos.Repo, found bool, _ error) {
 	repo, err := api.Read(c.Lookup, repos.GetRepo{Type: t, Name: name})
 	if catalog.CodeOf(err) == repos.RepoNotFound {

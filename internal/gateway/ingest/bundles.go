@@ -13,8 +13,8 @@ import (
 	"granary/internal/gateway/upload"
 )
 
-// PutBundle checks a bundle that a client has sent, writes it to three stagers and adds it to the cache.
-// upload.Upload explains received, and upload.Writer.Put the errors.
+// PutBundle checks a bundle that a client has sent, writes it to three stagers and adds it to the cache. If received is
+// not nil, it is called once the body has been read; see upload.Upload. The errors are those of upload.Writer.Put.
 func (s *Store) PutBundle(ctx context.Context, to upload.Target, hash xet.Hash, size int64, body io.Reader, received func()) error {
 	ref, err := s.stage(ctx, to, hash, size, body, received)
 	if err == nil {
@@ -32,8 +32,8 @@ func (s *Store) stage(ctx context.Context, to upload.Target, hash xet.Hash, size
 // AwaitRoom returns once staging can take more of the target's uploads, or when it has had no room for upload.MaxWait.
 func (s *Store) AwaitRoom(ctx context.Context, to upload.Target) { s.staging.AwaitRoom(ctx, to.Flow()) }
 
-// putPacked stages a bundle that the hub has packed itself. Where a client would be told to send the bundle again,
-// it does so.
+// putPacked stages a bundle that the hub has packed itself. There is no client that could send it again after
+// upload.ErrResend, so putPacked tries again by itself.
 func (s *Store) putPacked(ctx context.Context, to upload.Target, hash xet.Hash, body []byte) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, upload.MaxWait, upload.ErrFull)
 	defer cancel()

@@ -33,7 +33,7 @@ var (
 type writer struct {
 	index   *index
 	packer  *packer
-	guessed int64 // the offset for which the index last guessed, in units of guessReach
+	guessed int64 // the offset at which index.guess was last called, divided by guessReach; -1 at first
 }
 
 type chunk struct {
@@ -59,9 +59,9 @@ func (w *writer) write(ctx context.Context, in Input, fill filler) (_ *files.Loc
 	return d, f.pendingTerms, nil
 }
 
-// readBody is the filler that reads an input's Body. One goroutine reads and cuts, a window ahead of the other
-// steps. A SHA-256 cannot be split between cores and is the slowest such step, so each gets a goroutine that does
-// nothing else.
+// readBody is the filler that reads an input's Body. One goroutine reads and cuts, a window ahead of the other steps.
+// The SHA-256 is the slowest of the steps that cannot be split between cores, so it has a goroutine to itself. For a
+// part of a larger file, that file's SHA-256 has another.
 func (f *fileWriter) readBody(ctx context.Context) (catalog.SHA256, error) {
 	queue, sums := make(chan []chunk, 1), []hash.Hash{sha256.New()}
 	if f.in.whole != nil {

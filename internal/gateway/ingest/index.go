@@ -17,9 +17,9 @@ const (
 	// indexChunks is the most chunks in an index. That many describe about 16 GB of files, and take indexMemory bytes.
 	indexChunks = 1 << 18
 	indexMemory = 25 << 20
-	// An index cannot cover whole files, so it covers the parts near the offset that is being written. It reaches
-	// about guessReach bytes into each file of the repository's head, and matchReach bytes each way in a file that
-	// is known to share a chunk with the upload.
+	// An index cannot cover whole files, so it covers the parts near the offset that is being written. In each file of
+	// the repository's head it reaches guessReach bytes back and twice as far ahead, and it moves on after every
+	// guessReach bytes. In a file that is known to share a chunk with the upload, it reaches matchReach bytes each way.
 	guessReach = 128 << 20
 	matchReach = 2 << 30
 	// learnWithin bounds the wait for chunk tables. An upload that goes without them only takes more

@@ -113,7 +113,7 @@ func (s *Store) lookUp(ctx context.Context, manifest []xet.File) (map[xet.Hash]s
 	for _, f := range manifest {
 		var size int64
 		for _, t := range f.Terms {
-			// A chunk costs some work however small it is.
+			// A chunk costs some work however small it is, so total counts at least xet.MinChunkLen bytes for each.
 			size, total = size+int64(t.Size), total+max(int64(t.Size), int64(t.End-t.Start)*xet.MinChunkLen)
 			if _, ok := bundles[t.Bundle]; !ok {
 				if err := memory.Use(ctx, memoryPerBundle); err != nil {

@@ -68,7 +68,8 @@ func (s *Store) put(ctx context.Context, to upload.Target, inputs []Input, fill 
 		infos[i] = d.FileInfo
 	}
 	if err = s.record(ctx, to, fileList); catalog.CodeOf(err) == files.BundleMissing {
-		// A retry will send those chunks, so the error must not look like a final refusal.
+		// The client's next try will store those chunks instead of reusing them. So the catalog's refusal, which would
+		// be final, is replaced by a plain error, which the client is told to retry.
 		err = errors.New("cleanup took chunks that the upload meant to reuse")
 	}
 	return infos, err

@@ -50,7 +50,8 @@ func (s *Store) recordFiles(ctx context.Context, to upload.Target, fileList []fi
 	return nil
 }
 
-// storeTermList stores a recipe's terms in bundles, as if they were a file's bytes, and makes the recipe point there.
+// storeTermList stores a file's list of terms in bundles, as if it were a file's bytes. It then changes r to give the
+// place of that list instead of the terms themselves.
 func (s *Store) storeTermList(ctx context.Context, to upload.Target, r *files.Recipe) error {
 	p := &packer{store: s, to: to, most: xet.MaxBundleDecoded}
 	var list pendingTerms

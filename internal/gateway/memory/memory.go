@@ -135,9 +135,10 @@ func Expect(ctx context.Context, n int64) error {
 	return with(ctx, func(a *Account) error { return a.reserve(ctx, min(a.used+n, a.budget.Share()), 0) })
 }
 
-// Grow sets the reservation to n bytes more than the request uses, for a request that may eventually need most
-// bytes more. It may wait as long as a first reservation does. If reserving only n could lead to a deadlock, it
-// reserves most at once. Call Trim when the request will grow no further.
+// Grow is for a request whose need rises in steps. Beyond what the request already uses, n is the bytes that it needs
+// now, and most is the bytes that it may need in the end. Grow reserves just n if the budget allows that (see
+// Budget.mayReserveOnly), and otherwise all of most at once. It may wait as long as a first reservation does. Call Trim
+// when the request will grow no further.
 func Grow(ctx context.Context, n, most int64) error {
 	return with(ctx, func(a *Account) error {
 		most = min(a.used+most, a.budget.Share())
@@ -146,8 +147,8 @@ func Grow(ctx context.Context, n, most int64) error {
 			a.shrink(total)
 			return nil
 		}
-		// A request that had a smaller reservation before its first Grow is not among those that the budget tracks,
-		// so it cannot safely grow by steps.
+		// A request that reserved memory in another way is not in Budget.growing, so nothing keeps it from a deadlock
+		// if it grows by steps. If it needs more than it has, it must reserve everything at once.
 		known := a.growing || a.reserved == 0 || a.reserved >= total
 		if known && total < most && a.budget.mayReserveOnly(a, total) {
 			a.growing = true

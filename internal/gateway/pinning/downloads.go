@@ -76,7 +76,8 @@ func (p Process) offerXet(client api.StockClient, e trees.TreeEntry) bool {
 	}
 	this, others := p.versionCookies(offeredPrefix, e)
 	if len(others) > 0 || !p.hasCookie(this) && len(p.cookiesStarting(offeredPrefix)) >= maxOffered {
-		// No cookie can be dropped, since its download may not have sent its GET yet.
+		// The process was offered another version of this file, or has too many of these cookies. None of them can be
+		// deleted, since its download may not have sent its GET yet. So this download goes without Xet.
 		return false
 	}
 	parts, rev := p.pathParts()
@@ -96,7 +97,9 @@ func (p Process) CheckGet(at revisions.Commit, e trees.TreeEntry) error {
 	}
 	this, others := p.versionCookies(offeredPrefix, e)
 	if p.isXetUser() {
-		p.deleteCookies(xetUserCookie) // The process has switched Xet off, and its HEAD set no cookie to compare with.
+		// The process used Xet before, so its HEAD set no cookie to compare with, and this GET must be refused. It has
+		// evidently switched Xet off, so its next HEAD must set one.
+		p.deleteCookies(xetUserCookie)
 	} else if len(others) == 0 && p.hasCookie(this) {
 		return nil
 	}

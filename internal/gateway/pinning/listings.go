@@ -52,7 +52,8 @@ func (p Process) NoteListed(at revisions.Commit, path string, recursive bool) {
 		prefix = treePrefix
 	}
 	first := p.hasCookie(p.askedCookie())
-	// This is the request of list_repo_files, which tells an HfFileSystem nothing.
+	// A recursive listing of the whole repository that follows no question about it comes from list_repo_files. No
+	// HfFileSystem learns anything from that.
 	unrelated := recursive && path == "" && !first
 	if unrelated || !p.mayBeBrowsing() {
 		return
@@ -68,7 +69,9 @@ func (p Process) NoteListed(at revisions.Commit, path string, recursive bool) {
 		if prefix == folderPrefix {
 			p.makeRoomFor(folderPrefix, maxListed, name) // threads may have added many at once
 		}
-		prefix, path = treePrefix, "" // one cookie stands for the rest of a walk over many folders
+		// The process is walking more folders than it may have cookies for. From here on, its listings are recorded in
+		// one cookie, as if they covered the whole repository.
+		prefix, path = treePrefix, ""
 	}
 	p.remember(prefix, maxListed, p.fileKey(prefix, path), sightingNote(p.sighting(at))+"."+p.noteIn(p.refusedCookie()))
 }

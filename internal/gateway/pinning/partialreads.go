@@ -56,7 +56,8 @@ const (
 func (p Process) checkRead(at revisions.Commit, e trees.TreeEntry) error {
 	this, others := p.versionCookies(readPrefix, e)
 	part := p.Request.Header.Get("Range")
-	resumes := strings.HasSuffix(part, "-") // only the resume of a whole read leaves the end open
+	// A range with no end, such as bytes=100-, is sent only to resume a read of the whole file.
+	resumes := strings.HasSuffix(part, "-")
 	switch {
 	case part == "":
 	case part == safetensorsProbe:
@@ -144,7 +145,8 @@ func (p Process) checkSettled(at revisions.Commit, e trees.TreeEntry) error {
 			return err
 		}
 	}
-	// A file is known to have replaced nothing only if no squash has erased its history and the names still mean the same.
+	// The catalog has found no file that this one replaced. That proves the file new only if no squash has erased its
+	// history, and if the repository's and the revision's names have not been reassigned since the listing.
 	knownNew := old.Time.IsZero() && e.Seq >= at.FirstSeq && listed.Command >= names.Command
 	switch {
 	case isRecent(old.Time) || isRecent(names.Time):

@@ -188,7 +188,8 @@ func listHas(encoded, path string) committing.Match {
 // the client may be sending the commit again in several pieces, and each must be recognised.
 func (p Process) NoteCommitted(cmd committing.MakeCommit, made committing.Committed) {
 	if cmd.Sender != nil && !made.Repeated {
-		// The commit came after every preupload that the process had made, and so must its cookie.
+		// Steps are ordered by their command numbers. Adding one puts this step after every preupload that the process
+		// has made.
 		p.addStep(p.lastCommand()+1, uint64(committing.ShortIDOf(made.ID)), heardValue)
 	}
 }

@@ -8,8 +8,10 @@
 //
 // Finding that out can take reading every tree, which is too much for one catalog command. So the gateway reads, and
 // then sends the command with the point in the catalog's log at which it began. The catalog refuses with StaleCheck if
-// what was read may no longer be true, and the gateway starts again. Tagging works the same way in reverse, so that no
-// tag is ever made on a commit with a purged file.
+// what was read may no longer be true, and the gateway starts again.
+//
+// Making a tag has the same two steps (tag.go). The gateway reads the commit's tree, and the catalog refuses if there has
+// been a purge since. So no tag is ever made on a commit with a purged file.
 package purge
 
 import (

@@ -33,7 +33,7 @@ func historyRoots(repo reporead.Reader, from gitobj.Oid) (roots []trees.PageID, 
 func filesBelow(repo reporead.Reader, roots []trees.PageID, files []largefiles.LargeFile) (func(trees.PageID) *big.Int, error) {
 	type page struct {
 		files    big.Int
-		children []trees.PageID // those that are not yet counted in files
+		children []trees.PageID // the child pages whose sets have not been merged into files yet
 	}
 	bits, pages := map[catalog.SHA256]int{}, map[trees.PageID]*page{}
 	for i, f := range files {

@@ -42,7 +42,8 @@ func FindUses(repo reporead.Reader, files []largefiles.LargeFile) (found Report,
 	read := api.Fresh[purging.Heads]
 	err := untilCurrent(func() (err error) {
 		found, err = findUses(repo, read, files)
-		read = api.Read // another try means that a revision has gone since the request arrived
+		// A try fails if a revision has gone since the request arrived, so the next must read the present state.
+		read = api.Read
 		return err
 	})
 	return found, err
@@ -59,7 +60,7 @@ func findUses(repo reporead.Reader, read headReader, files []largefiles.LargeFil
 	}
 	out := Report{make([]Use, len(files)), map[string]bool{}, asOf}
 	var roots []trees.PageID
-	histories := map[string][]trees.PageID{} // of the protected branches
+	histories := map[string][]trees.PageID{} // for each protected branch, the trees of all its commits
 	for _, head := range heads {
 		if histories[head.Ref], err = historyRoots(repo, head.Protected); err != nil {
 			return Report{}, err
@@ -149,7 +150,7 @@ func listHeads(repo reporead.Reader, read headReader) (all []purging.Head, asOf 
 		all, asOf = append(all, page.Heads...), cmp.Or(asOf, page.LastCommand)
 		q.From, more = page.Next, page.Next != ""
 	}
-	// By name, the tags come last.
+	// The catalog lists refs in order of name, which puts the tags last, so they are moved to the front.
 	if i := slices.IndexFunc(all, func(h purging.Head) bool { return strings.HasPrefix(h.Ref, refname.TagPrefix) }); i >= 0 {
 		all = slices.Concat(all[i:], all[:i])
 	}

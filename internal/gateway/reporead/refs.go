@@ -17,8 +17,9 @@ func RefsUnder(refs []revisions.Ref, prefix string) (out []revisions.Ref) {
 	return out
 }
 
-// HiddenBranches returns the full names that a branch would have if it shared its short name with a tag. The short name
-// then means the tag, so such a branch can be reached only by its full name.
+// HiddenBranches returns the full name of the branch that each tag would hide, whether or not that branch exists. If a
+// branch and a tag have the same short name, that name means the tag, so the branch can be reached only by its full
+// name.
 func HiddenBranches(refs []revisions.Ref) map[string]bool {
 	hidden := map[string]bool{}
 	for _, tag := range RefsUnder(refs, refname.TagPrefix) {

@@ -23,8 +23,8 @@ func (w Writer) Duplicate(name string, private bool) (repos.Repo, error) {
 	return repo, err
 }
 
-// finishCopy runs a copy's steps. When a step finds files whose bundles are short of pieces, it stages those again. It
-// gives up if the same file keeps coming back.
+// finishCopy runs a copy's steps. When a step finds files whose bundles are short of pieces, it has those pieces
+// written again. It gives up if the same file keeps coming back.
 func (w Writer) finishCopy(id catalog.RepoID) (repos.Repo, error) {
 	var lastWeak catalog.SHA256
 	for tries := 0; ; {

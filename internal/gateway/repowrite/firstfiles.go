@@ -37,7 +37,8 @@ func FirstCommitBody(t repos.RepoType, fileList []FirstFile, license string) ([]
 	}
 	var body bytes.Buffer
 	lines, paths := json.NewEncoder(&body), map[string]bool{}
-	_ = lines.Encode(map[string]any{"key": "header", "value": map[string]any{"summary": "Add the first files"}}) // writing to a Buffer cannot fail
+	// Writing to a Buffer cannot fail.
+	_ = lines.Encode(map[string]any{"key": "header", "value": map[string]any{"summary": "Add the first files"}})
 	for _, f := range fileList {
 		_ = lines.Encode(map[string]any{"key": "file", "value": f})
 		paths[f.Path] = true

@@ -17,9 +17,10 @@ import (
 const maxFileName = 255 - len(".metadata")
 
 var (
-	// The stock client reads each part of a path by the rules of Windows too, on every system.
+	// On every system, the stock client refuses a part of a path that Windows would take for a root or a drive.
 	windowsRoot = regexp.MustCompile(`(^|/)(\\|[^/]:)`)
-	// Git refuses the names that NTFS takes for .git. Two of its own files must not be folders, under any of their names.
+	// Git refuses the names that NTFS takes for .git. It also refuses a folder called .gitmodules or .gitattributes, or
+	// by any name that NTFS takes for one of those.
 	gitFolder   = regexp.MustCompile(`(?i)(^|[/\\])(\.git|git~1)[. ]*($|[/\\:])`)
 	gitFileName = regexp.MustCompile(`(?i)(^|[/\\])(\.git(modules|attributes)|git(mod|att)~[1-4]|gi7(eba|d29)~[1-9])[. ]*(:[^/]*)?/`)
 	// HFS+ ignores these characters, so git does when it looks for its own names.

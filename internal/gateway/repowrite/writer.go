@@ -45,9 +45,9 @@ func (w Writer) addsRules() bool { return !api.Flag(w.Request.URL.Query().Get("v
 // commitTries bounds how often a command is sent whose refusal the writer tries to cure.
 const commitTries = 4
 
-// commitFiles runs a command that commits the files in sums, and tries again after two kinds of refusal. It stages
-// again the bundles that are short of pieces, and it copies in missing files that the user can read in other
-// repositories.
+// commitFiles runs a command that commits the files in sums, and tries again after two kinds of refusal. If bundles are
+// short of pieces, it has those pieces written again. If files are missing, it copies in those that the user can read
+// in other repositories.
 //
 // uploaded is the part of sums that the user has just sent. The first attempt to restore redundancy looks only at
 // those, since files that are copied within the hub seldom need it.

@@ -4,6 +4,8 @@
 // exchanges its changes with the gateway whose name comes first among those that answer. If that is not the same one as
 // last time, the two exchange everything. So the reports survive for as long as any gateway does, including those of
 // servers that have finished and exited.
+//
+// A follower is a server that runs `granary pull --follow`, and so pulls again whenever its revision moves.
 package rollout
 
 import (

@@ -111,8 +111,8 @@ func (a *account) summary(now int64) []*Release {
 			current := ofRevision[inRepo{r.Repo, r.Report.Revision}]
 			isCurrent := current.Report.Commit == r.Report.Commit    // the revision still names this commit
 			isLast := ofServer[inRepo{r.Repo, r.Report.Server}] == r // the server has begun no pull since
-			// One case is left out: the revision has been rolled back to this commit, and the server has pulled another
-			// since it had this one.
+			// A pull is counted unless the revision has been rolled back to its commit and the server has pulled
+			// another commit since. That server no longer has this release.
 			if isLast || !isCurrent {
 				sumOf(r).count(r, now)
 			}
@@ -128,7 +128,8 @@ func (a *account) summary(now int64) []*Release {
 	}
 	for key, sum := range sums {
 		sum.Stragglers = worstStragglers(sum.Stragglers)
-		if now-a.releases[key].heard > keepFor.Milliseconds() { // The release is over, and only the last reports of its followers are still kept.
+		// A release this old is over. Its rows are still kept only because they are the last reports of its followers.
+		if now-a.releases[key].heard > keepFor.Milliseconds() {
 			delete(sums, key)
 		}
 	}

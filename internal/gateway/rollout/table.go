@@ -89,7 +89,8 @@ func (t *table) put(r row, from uint64) {
 	} else if !r.replaces(old) {
 		return
 	} else if old.Report.Follows && !r.Report.Follows && old.Report.Try == r.Report.Try {
-		// The released `granary pull` has no field Stopped. It says that it has stopped by clearing Follows in its last report.
+		// An older `granary pull` does not know the field Stopped. It says that it has stopped by clearing Follows in
+		// its last report.
 		r.Report.Follows, r.Report.Stopped = true, true
 	}
 	t.changes++

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// A server that is starved of a stripe may take it over only once the assignee has had it for firstTenure. That
-	// time doubles with each takeover, up to maxDoublings times, so that a slow hub is not asked for the same parts
-	// again and again.
+	// A server is starved of a stripe if it lacks parts of it and has had nothing to fetch for a while. It may then
+	// take the stripe over, but only once the assignee has had it for firstTenure. That time doubles with each
+	// takeover, up to maxDoublings times, so that a slow hub is not asked for the same parts again and again.
 	firstTenure  = time.Second
 	maxDoublings = 3
 	// excusedTenure applies instead if the assignee says that it is itself waiting for the hub. It is limited, since
@@ -82,7 +82,8 @@ func (as *assignments[T]) claim(now time.Time, c candidacy[T]) peering.Stripes {
 			minTenure = excusedTenure
 		}
 		// In a small group everybody may have a full share already, and then nobody could take over from a bad
-		// assignee. So each announce may take one stripe beyond the share. In a large group that is a last resort.
+		// assignee. So each announce may take one stripe beyond the share. In a large group that is allowed only once
+		// the assignee has had the stripe for excusedTenure.
 		mayExceedShare := c.rivals < 2*peering.NumStripes || tenure >= excusedTenure
 		hasRoom := count < share || count == countBefore && mayExceedShare
 		switch {

@@ -18,7 +18,7 @@ const (
 // sources lists whom m should fetch from: some members of its rack, and in a few other racks the importers of the
 // stripes that m imports. local says that m called from this machine.
 func (s *swarm) sources(m *member, imports peering.Stripes, local bool) (list []peering.Source) {
-	// A loopback address would lead a caller from another machine to its own.
+	// A member with a loopback address is listed only to callers on the same machine. Any other would call itself.
 	usable := func(other *member) bool {
 		return other != nil && other != m && !slices.Contains(m.avoid, other) && (local || !other.addr.Addr().IsLoopback())
 	}

@@ -11,10 +11,10 @@ import (
 // line orders the bundles that wait for room in staging, by fair queueing. Only the bundle at the front may ask the
 // stagers for room.
 //
-// The order is that of the bundles' tags. A tag is a virtual finishing time, in bytes. It starts from the tag of
-// the flow's previous bundle, or from the last tag served if that is higher. To that is added the bundle's size,
-// times the number of flows that its user has waiting. So a small upload overtakes the long queue of a huge one,
-// the huge one still gets its share, and a user gains nothing by uploading to more repositories.
+// The bundle with the lowest tag goes first. A new bundle's tag starts from that of its flow's last waiting bundle, or
+// from the last tag served if that is higher. To that is added the bundle's size, times the number of flows that its
+// user has waiting. So a small upload overtakes the long queue of a huge one, the huge one still gets its share, and a
+// user gains nothing by uploading to more repositories.
 type line struct {
 	mu      sync.Mutex
 	tickets []*ticket // sorted by tag

@@ -22,8 +22,8 @@ const (
 // the collector lets garbage grow in proportion to the heap. They are reused, because the page faults of a new
 // buffer cost as much as checking the bundle in it.
 //
-// A flow that already has a buffer gets another only if at least half of what it would then have is still free
-// afterwards. So one upload can take two thirds of the budget at most, and a newcomer still finds room.
+// A flow that already has a buffer gets another only if the memory that then stays free is at least half of the flow's
+// new total. So one upload can take two thirds of the budget at most, and a newcomer still finds room.
 type memory struct {
 	budget int64
 

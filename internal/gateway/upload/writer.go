@@ -74,7 +74,8 @@ type Writer struct {
 	stagers *stagers
 }
 
-// New returns a Writer whose buffers take at most memory bytes, or DefaultMemory if that is 0.
+// New returns a Writer whose buffers take at most memory bytes, or DefaultMemory if that is 0. It always has room for
+// two full bundles, however small memory is.
 func New(c *remote.Client, memory int64) *Writer {
 	return &Writer{cluster: c, store: piece.Client{RPC: c.RPC}, stagers: newStagers(c),
 		memory: newMemory(max(cmp.Or(memory, DefaultMemory), 2*largestBuffer))}

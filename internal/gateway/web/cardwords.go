@@ -64,7 +64,7 @@ func (x *cardIndex) lookUp(ctx context.Context, list []*repos.Repo) map[catalog.
 	ctx, cancel := context.WithTimeout(ctx, roundWait)
 	defer cancel()
 	words := map[catalog.RepoID]string{}
-	// The first round may have begun before the latest commit, but the second has not.
+	// It waits for up to two rounds, because one that is already under way may have begun before the latest commit.
 	for rounds := 0; ; rounds++ {
 		x.mu.Lock()
 		for _, repo := range list {

@@ -74,7 +74,8 @@ func (p *webPage) deviceResult() error {
 	if err != nil {
 		return err
 	}
-	// In this order, an answer that is collected between the two reads is not missed.
+	// A device that collects the answer removes it and gets its token. The answer is read first and the token second,
+	// so if the device collects in between, the page still sees the token.
 	waiting, err := api.Read(p.Lookup, accounts.DeviceAnswered{Code: code})
 	if err != nil {
 		return err

@@ -100,7 +100,8 @@ func (p *webPage) discuss() error {
 		return p.refuse(err, p.showThread, fields{"Draft": comment})
 	}
 	to := fmt.Sprint(p.Repo.Path(), "/discussions/", p.num())
-	if seen >= searchPage-1 { // an action adds up to two events
+	// An action adds up to two events. If they may fall beyond the first page, go to a page that shows them.
+	if seen >= searchPage-1 {
 		to += fmt.Sprint("?from=", seen-searchPage/2)
 	}
 	return p.redirect(to + "#reply")

@@ -32,7 +32,8 @@ func (p *webPage) Return() string {
 	}
 }
 
-// With links to this page with one parameter changed.
+// With links to this page with one parameter changed. Unless that parameter is `from`, the link leads to the start of
+// the list.
 func (p *webPage) With(name, value string) string {
 	query := p.Request.URL.Query()
 	query.Del("from")

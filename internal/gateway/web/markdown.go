@@ -163,7 +163,9 @@ func (d document) fit(clean io.Reader, most int) (_ string, whole bool) {
 	for tokens := html.NewTokenizer(clean); tokens.Next() != html.ErrorToken && out.Len() <= most; {
 		t := tokens.Token()
 		if t.Type != html.TextToken && (t.Data == "article" || t.Data == "section") {
-			t.Data = "div" // The page wraps comments in those two elements, so a comment must not imitate them.
+			// The page wraps each comment in a section and an article, so a comment must not have those elements
+			// itself.
+			t.Data = "div"
 		}
 		switch {
 		case t.Type == html.TextToken:

@@ -44,7 +44,8 @@ func (p *webPage) showMembers(status int, data fields) error {
 }
 
 // setMember sets a role, so sending its form twice does no more than sending it once. The form also says which role its
-// page showed, and the change is refused if that is out of date. The form that adds a member says none.
+// page showed, and the change is refused if that is out of date. The form that adds a member names no earlier role, so
+// it is refused if the user has another role already.
 func (p *webPage) setMember() error {
 	m := admin.Membership{Org: p.Request.PathValue("account"), User: strings.TrimSpace(p.Request.PostFormValue("user")), Role: p.Request.PostFormValue("role")}
 	m.Was = cmp.Or(p.Request.PostFormValue("was"), accounts.NoAccess.String())

@@ -127,7 +127,8 @@ func (p *webPage) startSession(proof accounts.Proof, link bool) (string, error) 
 	} else { // A sign-in must not fail because a token that the browser had before has ended.
 		p.Request = p.Request.WithContext(remote.WithToken(p.Request.Context(), accounts.TokenHash{}))
 	}
-	if !p.Cluster.Has(catalog.LeaderChecksSignIns) { // Until the leader checks the proof, the gateway must.
+	// In a cluster whose version is too old for the leader to check the proof, the gateway must check it.
+	if !p.Cluster.Has(catalog.LeaderChecksSignIns) {
 		checked, err := p.auth.Provider.Check(p.Request.Context(), cmd)
 		if catalog.CodeOf(err) != "" {
 			return "", err

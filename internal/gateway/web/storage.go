@@ -16,7 +16,7 @@ const (
 	unreadable
 	exposed
 	degraded
-	uncounted
+	uncounted // degraded, but the leader has not said how many shards are within reach
 	staged
 	placed
 	conditions
@@ -45,7 +45,7 @@ func conditionOf(b leaderapi.BundleInfo) int {
 // describeStorage says how a file's bundles are, the worst first, and whether all can be read now.
 func describeStorage(bundles []leaderapi.BundleInfo) (lines []storageLine, readable bool) {
 	var counts [conditions]int
-	fewest := storage.Shards // of a degraded bundle
+	fewest := storage.Shards // the fewest shards that a degraded bundle has within reach
 	for _, b := range bundles {
 		condition := conditionOf(b)
 		counts[condition]++

@@ -33,8 +33,8 @@ func (s *Server) dedup(w http.ResponseWriter, r *http.Request, g grant) error {
 	}
 	size := 0
 	err = s.finder.Answer(r.Context(), g.target(), chunk, offerHead, func(answer net.Buffers) error {
-		// A miss reveals nothing, so it is answered without checking the caller's access. A failed check must
-		// therefore look like a miss too.
+		// Access is checked only here, when there is something to send, since a miss reveals nothing. A caller who
+		// fails the check is told of a miss too, because any other refusal would reveal that the chunk was found.
 		if _, err := g.Caller.Check(r, s.cluster); err != nil {
 			return dedup.ErrNoMatch
 		}

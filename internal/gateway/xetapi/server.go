@@ -4,14 +4,14 @@
 // Tokens are signed, so any gateway accepts them. Each names the Hub token that it came from, which is checked at
 // every use, so revoking that takes effect at once.
 //
-// A token comes with the address to use it at, its casUrl. The last segment of that, which the routes call the era,
-// names the cluster, the user and a number called the epoch. The stock client keeps one cache of known bundles for
-// each casUrl, and never sends a bundle that is in it. So the epoch changes when cleanup deletes bundles, and when
-// a user's manifest names one that is gone.
+// A token comes with the address to use it at, its casUrl. The last segment of that names the cluster, the user and a
+// number called the epoch. The routes call that segment {era}, which has nothing to do with the catalog's eras. The
+// stock client keeps one cache of known bundles for each casUrl, and never sends a bundle that is in it. So the epoch
+// changes when cleanup deletes bundles, and when a user's manifest names one that is gone.
 //
-// While staging is full, requests for write tokens and uploads of bundles get a 200 at once, followed by spaces
-// until the real answer is ready. A refused token would break the client's process, and the client drops a
-// connection that stays silent.
+// While staging is full, requests for write tokens and uploads of bundles have to wait. One that has waited for ten
+// seconds gets a 200, followed by spaces until the real answer is ready. A refused token would break the client's
+// process, and the client drops a connection that stays silent.
 package xetapi
 
 import (

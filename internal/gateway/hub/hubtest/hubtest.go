@@ -23,7 +23,7 @@ import (
 // Model is the API path of ann's repository.
 const Model = "/api/models/ann/model"
 
-// Hub is one gateway's Hub API. On one that New makes, ann, whose token is her name, has a private repository.
+// Hub is one gateway's Hub API. A Hub from New has the user ann, whose token is her name, and her private repository.
 type Hub struct {
 	*ingesttest.Rig
 	Auth   *api.Auth
