@@ -22,7 +22,7 @@ import (
 
 const (
 	// batchLen is how much is read from a copy between checks. Any table or frame fits in it.
-	batchLen = 384 << 10
+	batchLen = max(384<<10, bundle.MaxTableLen)
 	// The read starts on one more copy whenever fewer than hedgeBytes have arrived within hedgeAfter.
 	hedgeAfter = 150 * time.Millisecond
 	hedgeBytes = 2 << 20
