@@ -24,6 +24,8 @@ const gatherPollsFor = 2 * tenure.Tick
 type Recorder interface {
 	// RecordFindings puts a result into the catalog. starts has each checked node's Starts as of the job's beginning.
 	RecordFindings(ctx context.Context, r leaderapi.Result, starts map[catalog.NodeID]uint32) error
+	// RecordRefusals does the same for the pieces that a job, begun at the given time, could not read.
+	RecordRefusals(ctx context.Context, r leaderapi.Result, began time.Time) error
 	// NoteChange says that pieces may have changed in a way that the last census does not know.
 	NoteChange()
 }

@@ -72,7 +72,8 @@ func (d *Dispatcher) handOut(w *worker, wake chan struct{}) (jobs []leaderapi.Jo
 				dropped = true
 				continue
 			}
-			t.sent, t.starts = true, map[catalog.NodeID]uint32{}
+			t.sent, t.sentAt = true, time.Now()
+			t.starts = map[catalog.NodeID]uint32{}
 			for _, at := range job.Check {
 				t.starts[at.Node] = storage.NodeByID(v, at.Node).Starts
 			}
@@ -99,13 +100,17 @@ func (d *Dispatcher) Done(ctx context.Context, r leaderapi.Result) (none struct{
 	d.mu.Lock()
 	var t *Task
 	var starts map[catalog.NodeID]uint32
+	var sentAt time.Time
 	if w := d.queue.workers[r.Stager]; w != nil && w.tasks[r.ID] != nil {
 		t = w.tasks[r.ID]
-		starts = t.starts
+		starts, sentAt = t.starts, t.sentAt
 	}
 	d.mu.Unlock()
 	if err := d.recorder.RecordFindings(ctx, r, starts); err != nil || t == nil {
 		d.recorder.NoteChange() // the job is not planned again here, so the next census must look
+		return none, err
+	}
+	if err := d.recorder.RecordRefusals(ctx, r, sentAt); err != nil {
 		return none, err
 	}
 

@@ -49,6 +49,7 @@ type Task struct {
 	failedOn  []catalog.NodeID // the last few stagers on which it failed
 	worker    *worker          // nil while it waits
 	sent      bool             // the worker has been told of it
+	sentAt    time.Time
 	// starts has the Starts of each node that the job checks, as of when the job was sent.
 	starts map[catalog.NodeID]uint32
 }

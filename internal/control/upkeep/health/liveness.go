@@ -97,6 +97,9 @@ func (l *Liveness) Observe(id catalog.NodeID, h rpc.Health, err error, starts ui
 	n.tooOld = errors.Is(err, rpc.ErrTooOld)
 	if err == nil {
 		n.owesInventory = n.owesInventory || !n.up()
+		if n.failures > 0 || h.Boot != n.answer.Boot {
+			n.steady = now
+		}
 		n.answer, n.probedStarts = h, starts
 		n.heard, n.inherited = began, false
 		n.failures, n.err = 0, ""

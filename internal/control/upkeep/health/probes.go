@@ -2,10 +2,13 @@ package health
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
+	"granary/internal/control/upkeep/fleet"
 	"granary/internal/rpc"
 )
 
@@ -107,6 +110,24 @@ func (m *Monitor) probeNow(ctx context.Context, wait time.Duration, choose func(
 	m.mu.Unlock()
 	probes.Wait()
 	return m.Refresh()
+}
+
+// SteadySince returns those of the nodes that have answered every probe from the given time until now, with no restart.
+// It probes them once more, because a node may have stopped or restarted since its last regular probe.
+func (m *Monitor) SteadySince(ctx context.Context, nodes []catalog.NodeID, since time.Time) (steady []catalog.NodeID, _ error) {
+	isSteady := func(n *vitals) bool {
+		return slices.Contains(nodes, n.ID) && n.probed && n.failures == 0 && !n.steady.After(since)
+	}
+	asked := time.Now()
+	err := m.probeNow(ctx, fleet.HubPatience, isSteady)
+	for _, id := range nodes {
+		m.withVitals(id, func(n *vitals) {
+			if isSteady(n) && !n.heard.Before(asked) {
+				steady = append(steady, id)
+			}
+		})
+	}
+	return steady, err
 }
 
 // ProbeAll probes every node at once and records the outcome, so that a node which has just started or come back is

@@ -32,6 +32,7 @@ type vitals struct {
 
 	// How long it has been silent.
 	heard     time.Time // when the last good probe began, or else when the node was first seen
+	steady    time.Time // since when every probe has been answered, by the same start of the node
 	excused   time.Time // silence before this time does not count towards being lost
 	doubted   time.Time // the value of heard when the catalog was last told to stop counting its pieces
 	inherited bool      // its silence began under an earlier leader

@@ -30,6 +30,8 @@ var piecesMissing = promauto.NewCounter(prometheus.CounterOpts{
 // Blamer keeps track of the nodes that lose pieces. It is implemented by health.Monitor.
 type Blamer interface {
 	Picture() *fleet.Picture
+	// SteadySince returns those of the nodes that have answered every probe from the given time until now, with no restart.
+	SteadySince(ctx context.Context, nodes []catalog.NodeID, since time.Time) ([]catalog.NodeID, error)
 	// Blame counts pieces against their nodes, and returns each that is the first in a while for its node.
 	Blame(ctx context.Context, lost []storage.Location) (firsts []storage.Location, err error)
 }
@@ -70,23 +72,37 @@ func (m *Marker) RecordFindings(ctx context.Context, r leaderapi.Result, starts 
 	if err := m.recordVerdicts(ctx, r); err != nil {
 		return err
 	}
-	bad := r.Bad
-	// A shard also counts as bad if its host answers probes but will not give it. If most other hosts did answer the
-	// stager, the fault cannot be the stager's.
-	if len(r.Good) >= storage.Shards-storage.ShardsNeeded {
-		for _, at := range r.Silent {
-			if m.health.Picture().Node(at.Node).Up && at.Index != storage.CopyIndex {
-				bad = append(bad, at)
-			}
-		}
-	}
-	if _, err := m.markMissing(ctx, bad); err != nil {
+	if _, err := m.markMissing(ctx, r.Bad); err != nil {
 		return err
 	}
 	found, err := m.matching(r.Good, func(p storage.Piece) bool { return p.Missing && !p.Wrong })
 	if err == nil && len(found) > 0 {
 		_, err = remote.Do(ctx, m.tenure.Cluster, storage.RestorePieces{Pieces: found, NodeStarts: starts})
 		m.NoteChange()
+	}
+	return err
+}
+
+// RecordRefusals marks the shards that a host would not give to a job, although it answered probes for as long as the
+// job ran. A host that was only away or restarting for a part of that time has lost nothing.
+func (m *Marker) RecordRefusals(ctx context.Context, r leaderapi.Result, began time.Time) error {
+	if len(r.Good) < storage.Shards-storage.ShardsNeeded {
+		return nil // so few hosts answered that the fault may be the stager's
+	}
+	var hosts []catalog.NodeID
+	for _, at := range r.Silent {
+		if at.Index != storage.CopyIndex {
+			hosts = append(hosts, at.Node)
+		}
+	}
+	if len(hosts) == 0 {
+		return nil
+	}
+	steady, err := m.health.SteadySince(ctx, hosts, began)
+	if err == nil {
+		_, err = m.markMissing(ctx, slices.DeleteFunc(slices.Clone(r.Silent), func(at storage.Location) bool {
+			return at.Index == storage.CopyIndex || !slices.Contains(steady, at.Node)
+		}))
 	}
 	return err
 }

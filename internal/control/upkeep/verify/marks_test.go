@@ -1,15 +1,19 @@
 package verify_test
 
 import (
+	"context"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/control/upkeep/upkeeptest"
 	"granary/internal/must"
+	"granary/internal/rpc"
 )
 
 func TestWrongShardCountsAgainOnlyAfterAComparison(t *testing.T) {
@@ -26,5 +30,37 @@ func TestWrongShardCountsAgainOnlyAfterAComparison(t *testing.T) {
 	must.Do(r.Marker.RecordFindings(r.Ctx, leaderapi.Result{Good: shard, Right: shard}, r.Starts()))
 	if missing := r.Missing(); len(missing) > 0 {
 		t.Fatalf("%v are still missing", missing)
+	}
+}
+
+func TestOnlyAHostThatAnsweredThroughoutIsBlamedForAShardThatItDidNotGive(t *testing.T) {
+	const host = catalog.NodeID(4)
+	timeOut := func(r *upkeeptest.Rig) {
+		r.Health.Observe(r.Picture().Node(host).Node, rpc.Health{}, context.DeadlineExceeded, time.Now(), time.Now())
+	}
+	for name, test := range map[string]struct {
+		duringTheJob func(*testing.T, *upkeeptest.Rig)
+		blamed       bool
+	}{
+		"it answered":       {func(*testing.T, *upkeeptest.Rig) {}, true},
+		"it restarted":      {duringTheJob: func(_ *testing.T, r *upkeeptest.Rig) { r.Restart(host) }},
+		"it was away":       {duringTheJob: func(_ *testing.T, r *upkeeptest.Rig) { timeOut(r); must.Do(r.Health.ProbeAll(r.Ctx)) }},
+		"the leader is new": {duringTheJob: func(_ *testing.T, r *upkeeptest.Rig) { r.Elect() }},
+		"it has just stopped": {duringTheJob: func(t *testing.T, r *upkeeptest.Rig) {
+			r.Intercept(t, host, func(http.ResponseWriter, *http.Request) bool { panic(http.ErrAbortHandler) })
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := upkeeptest.NewRig(t, 30, 30)
+			shards := r.Place(upkeeptest.InOrder)
+			must.Do(r.Health.ProbeAll(r.Ctx))
+			began := time.Now()
+			test.duringTheJob(t, r)
+			must.Do(r.Marker.RecordRefusals(r.Ctx, leaderapi.Result{Silent: shards[:1], Good: shards[1:]}, began))
+			status, _ := r.Health.NodeStatus(r.Picture().Node(host), time.Now())
+			if slices.Contains(r.Missing(), shards[0]) != test.blamed || (status.BadPieces > 0) != test.blamed {
+				t.Errorf("%v are missing, and the host is blamed for %d", r.Missing(), status.BadPieces)
+			}
+		})
 	}
 }
