@@ -62,6 +62,8 @@ const (
 
 // What version 3 changes.
 const (
+	// PurgesAreFencedByRepo orders a purge against the other changes to its repository, which it names in an embedded struct.
+	PurgesAreFencedByRepo = V3
 	// HostTrials records a trial for each host that loses a shard, so that every leader avoids that host until it has passed.
 	HostTrials = V3
 	// TestPiecesAreSpared keeps the test pieces of a host's trial from being condemned.

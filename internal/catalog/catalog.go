@@ -132,7 +132,7 @@ func (m Machine) Apply(b *pebble.Batch, _ uint64, raw []byte) []byte {
 	}
 	var scopes []uint64
 	if err == nil && e.Fence != (Fence{}) {
-		scopes = scopesOf(args)
+		scopes = scopesOf(NewView(b), args)
 	}
 	return applyOnce(b, e, scopes, func(tx *Tx) (any, error) {
 		if err != nil {

@@ -57,12 +57,14 @@ const (
 // RepoNamer is implemented by a command on one repository that also takes or frees a repository's name.
 type RepoNamer interface{ ChangesRepoNames() }
 
-// scopesOf returns the scopes of the repositories that a command names in its own RepoID fields. It does not look inside
-// embedded or nested structs. It adds hubScope if there are none, or if the command also changes repositories' names.
-func scopesOf(command any) (scopes []uint64) {
-	for _, field := range reflect.ValueOf(command).Fields() {
-		if field.Type() == reflect.TypeFor[RepoID]() {
-			scopes = append(scopes, 1+field.Uint()%repoScopes)
+// scopesOf returns the scopes of the repositories that a command names in its RepoID fields.
+// It adds hubScope if there are none, or if the command also changes repositories' names.
+func scopesOf(v *View, command any) (scopes []uint64) {
+	value := reflect.ValueOf(command)
+	for _, field := range reflect.VisibleFields(value.Type()) {
+		embedded := len(field.Index) > 1
+		if field.Type == reflect.TypeFor[RepoID]() && (!embedded || v.Has(PurgesAreFencedByRepo)) {
+			scopes = append(scopes, 1+value.FieldByIndex(field.Index).Uint()%repoScopes)
 		}
 	}
 	if _, names := command.(RepoNamer); names || scopes == nil {

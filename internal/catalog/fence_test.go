@@ -12,6 +12,7 @@ import (
 	"granary/internal/catalog/catalogtest"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/purging"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/must"
 )
@@ -85,4 +86,18 @@ func wantFenced(t *testing.T, r *catalogtest.Rig, cmd any, code catalog.Code, f 
 	if _, err := catalog.Result[any](reply); catalog.CodeOf(err) != code {
 		t.Fatalf("%+v: got %v, want %q", f, err, code)
 	}
+}
+
+func TestACommitDoesNotLandAfterItsClientsLaterPurge(t *testing.T) {
+	r := catalogtest.New(t)
+	repo := r.NewRepo("admin/model")
+	arrival := func() catalog.Fence {
+		now := r.View().Meta().LastCommand
+		return catalog.Fence{Arrived: now, Connected: now}
+	}
+	abandoned := arrival()
+	purge := purging.PurgeChecked{Purge: purging.Purge{User: r.Admin, Repo: repo}, Checked: r.View().Meta().LastCommand}
+	wantFenced(t, r, purge, "", arrival(), 0)
+	commit := committing.MakeCommit{User: r.Admin, Repo: repo, Summary: "late", Changes: []trees.Change{{Path: "f", Kind: trees.Inline}}}
+	wantFenced(t, r, commit, catalog.Overtaken, abandoned, 0)
 }
