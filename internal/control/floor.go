@@ -40,7 +40,10 @@ func checkFloor(v *catalog.View, op string) error {
 }
 
 // atFloor reports whether this node's catalog has reached the floor.
-func (n *Node) atFloor() bool { return catalog.Version(n.Raft.Version()) >= catalog.Floor }
+func (n *Node) atFloor() bool {
+	version, err := n.version()
+	return err == nil && version >= catalog.Floor
+}
 
 // leadFromFloor runs work whenever this node leads a cluster that has reached the floor, until ctx ends.
 func (n *Node) leadFromFloor(ctx context.Context, work func(context.Context)) {
@@ -58,7 +61,9 @@ func (n *Node) leadFromFloor(ctx context.Context, work func(context.Context)) {
 // Below the floor it answers with the nodes that are behind and the remedy, which `granary status` prints.
 func (n *Node) routesFromFloor(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if n.atFloor() {
+		if version, err := n.version(); err != nil {
+			rpc.WriteError(w, elsewhere(err))
+		} else if version >= catalog.Floor {
 			next.ServeHTTP(w, r)
 		} else if advice := n.whyBelowFloor(r.Context()); advice != "" {
 			http.Error(w, advice, http.StatusConflict)
