@@ -332,3 +332,34 @@ func TestBackupOutlivesAReplacementAtVersion1(t *testing.T) {
 	must(t, in.Restart())
 	in.expectSound()
 }
+
+func TestAPlainRestoreRefusesTwoHistoriesOfVersion1(t *testing.T) {
+	in := startStuck(t, "gateway-1")
+	controls, host := in.Names("control"), in.Nodes("host")[0]
+	backUp := func() string { return strings.Fields(in.granary("control", "backup", in.key()))[1] }
+	must(t, in.Pause(controls...))
+	for _, name := range controls {
+		must(t, in.Snapshot(name))
+	}
+	must(t, in.Resume(controls...))
+	in.push("admin/model", in.randomFile())
+	in.await(cluster.Whole)
+	lost := backUp()
+
+	must(t, in.Kill(controls...))
+	for _, name := range controls {
+		must(t, in.Rollback(name))
+	}
+	must(t, in.Kill(host.Name)) // at version 1, the next backup deletes the lost one from every host that answers
+	must(t, in.Revive(controls...))
+	in.await(cluster.Whole)
+	backUp()
+
+	must(t, in.Wipe(controls...))
+	in.install(cluster.Binary)
+	must(t, in.Revive(host.Name))
+	out, err := in.Granary("control", "restore", in.key(), "--dir", in.NodeDir("control-0"), "--hosts", host.Name+"="+host.PeerURL)
+	if err == nil || !strings.Contains(err.Error(), "--backup "+lost) {
+		t.Errorf("a restore that leaves out the commits of backup %s: %v\n%s", lost, err, out)
+	}
+}

@@ -50,6 +50,10 @@ func (r Restore) Run(ctx context.Context) (storage.Backup, error) {
 	defer stop()
 	floor := floorFor(s.newest()[x.EarlierIDs], clock.Now())
 	err = consensus.Restore(r.Dir, catalog.Machine{}, state, floor, func(db *pebble.DB) error {
+		// This comes first, because a catalog of version 1 shows its gaps only once the version has risen.
+		if _, err := Apply(db, catalog.RaiseVersion{To: catalog.Latest}); err != nil {
+			return err
+		}
 		if r.ID == 0 {
 			if err := recovery.CheckOneHistory(catalog.NewView(db), x.Backup, s.backups()); err != nil {
 				return err
@@ -63,12 +67,8 @@ func (r Restore) Run(ctx context.Context) (storage.Backup, error) {
 	return x.Backup, err
 }
 
-// amend brings the restored catalog up to this release's version, records that it has lost commands, and adds the
-// newest list of hosts.
+// amend records that the restored catalog has lost commands, and adds the newest list of hosts.
 func (r Restore) amend(db *pebble.DB, b storage.Backup, hosts []storage.Node, floor uint64) error {
-	if _, err := Apply(db, catalog.RaiseVersion{To: catalog.Latest}); err != nil {
-		return err
-	}
 	if _, err := Apply(db, storage.MarkRestored{Backup: b, Floor: max(floor, catalog.NewView(db).Meta().LastCommand+idGap)}); err != nil {
 		return err
 	}
