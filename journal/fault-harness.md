@@ -239,7 +239,7 @@ It adds trainers under retention, pulls beside the stock cache commands, hosts t
 | Product | Run | Faults | Result |
 |---|---|---|---|
 | `6f8c345` | Soak 12000, 12001 and 12003; 12004 with restores | 450 each; 400 | Passed |
-| `6f8c345` | Soak 12002 | 450 | **[One replica differed](a-replica-that-differed.md)**, for a reason not found |
+| `6f8c345` | Soak 12002 | 450 | **[One replica differed](a-replica-that-differed.md)** |
 | `6f8c345` | Every planted bug | | All 27 caught, within 71 faults |
 | `290c78c` | Soak 13004, in its second run (13009) | 96 | **A pull failed for good** when `hf cache rm` fell between two calls of `MkdirAll`. It now starts again |
 | `290c78c` | Every planted bug | | **26 of 27.** No cold read met a gateway's bad memory in 216 faults. The trial of bad memory now makes such reads, and seeds 1 to 4 then caught the bug within 71 |

@@ -144,7 +144,7 @@ func TestBackupOutlivesItsHosts(t *testing.T) {
 			now, _, err := c.Stats()
 			return err == nil && cluster.Whole(s) && now.StoredBytes >= before.StoredBytes
 		})
-		// One spare shard of the bundle is larger than the whole backup, so the bytes do not show that it is mended.
+		// One spare shard of the bundle outweighs what the backup has lost, so the bytes do not show that it is mended.
 		await(t, c, backupHas(allShards))
 	}
 	restoreCatalog(t, c, c.Nodes("host")[0])

@@ -83,6 +83,7 @@ func TestWhatARuleTakes(t *testing.T) {
 		"two renames in two commits each":    {last(3), "a=1, a=2, a=3, -a, b=3, -b, c=3", ""},
 		"three updates of a log":             {last(3), "a=1, a=2, a=3, log=x, log=y, log=z", ""},
 		"an upload that deletes first":       {last(2), "a=1a, b=1b, -b a=2a, b=2b, -b a=3a, b=3b", "1a 1b"},
+		"the same, after a single commit":    {last(2), "a=1a b=1b, -b a=2a, b=2b, -b a=3a, b=3b", ""},
 		"a shard that did not change":        {last(2), "a=1a b=1b, a=2a, a=3a b=3b, a=4a b=4b", "1a 1b 2a"},
 		"weights that came back":             {last(2), "a=1, a=2, a=3, a=1", "2"},
 		"the same weights count once":        {last(3), "a=1, a=2, a=3, a=2, a=3", ""},
