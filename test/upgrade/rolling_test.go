@@ -172,6 +172,9 @@ func upgradeInOrder(t *testing.T, from release, roles []string) {
 			if version := in.version(); version != from.version {
 				t.Fatalf("the version is %d while %d nodes are still to be upgraded", version, left)
 			}
+			if role == "control" { // as the changelog says, since an orderly stop can make the second release skip changes
+				must(t, in.Kill(n.Name))
+			}
 			front.without(n.Name, func() { in.restart(n) })
 			left--
 			dwell()
