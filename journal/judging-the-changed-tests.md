@@ -35,3 +35,14 @@ One change was found. `IsCondemned` reads the node's row at every version, and r
 The restore run has no `gc`, because a restore now makes a pass due. "Drop writes" is as it was, and losing shards is a mishap of its own. That makes five storms, which lose the quorum twice.
 The housekept server excuses only an `rm` that succeeded and named the repository or the commit. `IsCondemned` reads the row only from version 3.
 [The retention rule](retention-and-quotas.md) was mended for the generator's failures. The smaller remarks on the clones, cookies and rescue tests are left as they are.
+
+## From `6f8c345` to the reshaping
+
+Another model compared all 1,105 test functions before and after. The reshaping lost only the cases of version 1 and of running nodes of the first release, and each planted bug is still the same bug.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Retention, "an upload that deletes first" | Its first upload became two commits, so that the old result held | **Looser, by the new rule.** The old history is a case again, and the rule now takes nothing from it |
+| Generated trainers | "Split by a script" may keep 3 where it kept 2, and "a crash now and then" 8 where it kept 4 | **Looser, by the new rule.** It costs space, and loses nothing |
+| The catalog's check for leaked rows | Leaves out the tables of commit ids and of names' predecessors | **Looser.** Their rows are meant to stay, and nothing bounds them |
+| `TestBackupOutlivesItsHosts` | Failed once. It now also waits until the backup has 30 shards | Stricter. Unmended, the hosts are 123 KB short, and one spare shard of 210 KB satisfied the old wait |
