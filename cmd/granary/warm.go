@@ -34,12 +34,12 @@ const (
 func (c *warmCmd) Run(ctx context.Context) error {
 	start := time.Now()
 	kind, name := c.repo()
-	release, err := admincall.Call(ctx, c.Client, admin.ReleaseRoute, admin.Revision{Type: kind, Repo: name, Revision: c.Revision})
+	list, err := admincall.Call(ctx, c.Client, admin.ListToWarmRoute, admin.Revision{Type: kind, Repo: name, Revision: c.Revision})
 	if err != nil {
 		return err
 	}
 	var total int64
-	for _, f := range release.Files {
+	for _, f := range list.Files {
 		total += f.To
 	}
 	var done atomic.Int64
@@ -48,7 +48,7 @@ func (c *warmCmd) Run(ctx context.Context) error {
 	})
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(warmSlicesAtOnce)
-	for _, f := range release.Files {
+	for _, f := range list.Files {
 		for from := int64(0); from < f.To; from += warmSliceLen {
 			slice := f
 			slice.From, slice.To = from, min(from+warmSliceLen, f.To)
@@ -62,8 +62,8 @@ func (c *warmCmd) Run(ctx context.Context) error {
 	err = g.Wait()
 	stop()
 	took := time.Since(start)
-	result := map[string]any{"commit": release.Commit, "files": len(release.Files), "bytes": total, "seconds": took.Seconds()}
+	result := map[string]any{"commit": list.Commit, "files": len(list.Files), "bytes": total, "seconds": took.Seconds()}
 	return c.print(result, err, func(t *table) {
-		t.row(fmt.Sprintf("Loaded %s (%s) of commit %.12s in %v.", count(len(release.Files), "file"), size(total), release.Commit, took.Round(100*time.Millisecond)))
+		t.row(fmt.Sprintf("Loaded %s (%s) of commit %.12s in %v.", count(len(list.Files), "file"), size(total), list.Commit, took.Round(100*time.Millisecond)))
 	})
 }

@@ -150,11 +150,11 @@ func New(cfg Config) (g *Gateway, err error) {
 func (g *Gateway) onceJoined(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if g.joined.Err() == nil && !strings.HasPrefix(r.URL.Path, admin.Prefix) {
-			held, cancel := api.LimitWait(r)
+			wait, cancel := api.LimitWait(r)
 			defer cancel()
 			select {
 			case <-g.joined.Done():
-			case <-held.Done():
+			case <-wait.Done():
 				api.WriteError(w, r, remote.ErrUnavailable)
 				return
 			}

@@ -21,15 +21,15 @@ const (
 
 // policy decides which copies to evict, and which to read back. It does no I/O and reads no clock.
 //
-// A copy is proven once a push has built on it, and unproven until then, since it may come from a one-off upload. In
-// this package, a backlog is a time when uploads arrive faster than the hosts take them, and so need the room. Copies
-// are evicted in this order:
+// A copy is proven once a push has built on it, and unproven until then, since it may come from a one-off upload.
+// A surge is a time when uploads arrive faster than the hosts take them, and so need the room.
+// Copies are evicted in this order:
 //
 //  1. Spare pages, which only replaced versions used.
 //  2. Proven copies that no push has wanted within staleAfter, unless an unproven copy is older still.
-//  3. Unproven copies, the oldest first. During a backlog the newest go first, so that the backlog's own bundles do
+//  3. Unproven copies, the oldest first. During a surge the newest go first, so that the surge's own bundles do
 //     not flush out the first versions of models that came before it.
-//  4. Proven copies that have been displaced before, so that a backlog which comes and goes always takes the same
+//  4. Proven copies that have been displaced before, so that a surge which comes and goes always takes the same
 //     ones.
 //  5. The other proven copies, the least recently wanted first.
 //
@@ -38,8 +38,8 @@ const (
 // one's checkpoint.
 //
 // Pages that are evicted, or refused for lack of room, are owed: they are read back when there is room again. An
-// unproven copy is read back only once, only into free room, and only when there is no backlog. After a copy has
-// been displaced twice, nothing is read back into the room that the backlog took until calmAfter has gone by.
+// unproven copy is read back only once, only into free room, and only when there is no surge. After a copy has
+// been displaced twice, nothing is read back into the room that the surge took until calmAfter has gone by.
 type policy struct {
 	copies map[uint64]*entry // by generation
 	// These list entries, oldest first. spare has the copies with spare pages. Each copy is also in one of the
@@ -47,7 +47,7 @@ type policy struct {
 	spare, unproven, returned, proven list.List
 	owedUnproven, owedProven          *simplelru.LRU[uint64, Pages] // the pages to read back, by generation
 
-	leastRoom int64     // the least room that the recent backlog has left for copies
+	leastRoom int64     // the least room that the recent surge has left for copies
 	calmAt    time.Time // until this time, copies are read back only up to leastRoom
 }
 
@@ -113,7 +113,7 @@ func (p *policy) settle(gen uint64, pages Pages) {
 // nextOwed chooses the next pages to read back, if there is room for them, and makes an entry for their copy. room
 // is how many bytes all copies together may take, and size is how many they take now. Proven copies come first, and
 // may use the room of unproven ones.
-func (p *policy) nextOwed(size, room int64, backlog bool, now time.Time) (gen uint64, pages Pages, ok bool) {
+func (p *policy) nextOwed(size, room int64, surge bool, now time.Time) (gen uint64, pages Pages, ok bool) {
 	if now.Before(p.calmAt) {
 		room = min(room, p.leastRoom)
 	}
@@ -129,7 +129,7 @@ func (p *policy) nextOwed(size, room int64, backlog bool, now time.Time) (gen ui
 			p.want(p.add(gen, now), now)
 			p.owedProven.Remove(gen)
 		}
-	case p.owedUnproven.Len() > 0 && size <= room && !backlog:
+	case p.owedUnproven.Len() > 0 && size <= room && !surge:
 		gen, pages, ok = p.owedUnproven.RemoveOldest()
 		p.add(gen, now).displaced = true
 	}
@@ -175,7 +175,7 @@ func (p *policy) remove(e *entry) {
 
 // victim returns the copy to evict from next, and which of its pages. The entry is nil if nothing may be evicted.
 // forUpload says that an upload needs the room, and not another copy.
-func (p *policy) victim(now time.Time, forUpload, backlog bool) (*entry, Pages) {
+func (p *policy) victim(now time.Time, forUpload, surge bool) (*entry, Pages) {
 	if spare := oldest(&p.spare); spare != nil {
 		return spare, spare.spare
 	}
@@ -188,7 +188,7 @@ func (p *policy) victim(now time.Time, forUpload, backlog bool) (*entry, Pages) 
 	if unproven == nil && forUpload {
 		return cmp.Or(returned, proven), AllPages
 	}
-	if unproven != nil && backlog && now.Sub(unproven.used) <= staleAfter {
+	if unproven != nil && surge && now.Sub(unproven.used) <= staleAfter {
 		return p.unproven.Back().Value.(*entry), AllPages
 	}
 	return unproven, AllPages

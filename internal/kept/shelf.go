@@ -143,12 +143,12 @@ func (s *Shelf) Owed() (gen uint64, pages Pages, ok bool) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.policy.nextOwed(s.Size(), s.store.IdleRoom(), s.backlog(), time.Now())
+	return s.policy.nextOwed(s.Size(), s.store.IdleRoom(), s.inSurge(), time.Now())
 }
 
-// backlog reports whether uploads are arriving faster than the hosts take them, going by the room that staged
+// inSurge reports whether uploads are arriving faster than the hosts take them, going by the room that staged
 // copies take.
-func (s *Shelf) backlog() bool {
+func (s *Shelf) inSurge() bool {
 	health, err := s.store.Health()
 	return err == nil && health.Used > health.Capacity/16
 }
@@ -276,7 +276,7 @@ func (s *Shelf) load() error {
 // makeRoom evicts until the shelf fits in the store's idle room.
 func (s *Shelf) makeRoom(forUpload bool) error {
 	for room := s.store.IdleRoom(); s.Size() > room || len(s.policy.copies) > maxCopies; {
-		e, pages := s.policy.victim(time.Now(), forUpload, forUpload && s.backlog())
+		e, pages := s.policy.victim(time.Now(), forUpload, forUpload && s.inSurge())
 		if e == nil {
 			return piece.ErrFull
 		}

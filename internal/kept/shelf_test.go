@@ -216,14 +216,14 @@ func TestACopyIsWantedBeforeItIsPlaced(t *testing.T) {
 	must.Do(errors.Join(r.read(1, 0, uploadLen), r.read(4, 0, uploadLen)))
 }
 
-func TestABacklogDisplacesItsOwnBundlesBeforeEarlierOnes(t *testing.T) {
+func TestASurgeDisplacesItsOwnBundlesBeforeEarlierOnes(t *testing.T) {
 	r := newRig(t)
-	r.place(1, 2, 3, 4, 5, 6, 7, 8) // in so small a store, one upload is a backlog
+	r.place(1, 2, 3, 4, 5, 6, 7, 8) // in so small a store, one upload is a surge
 	r.expect(1, 2, 3, 8)
 
 	p, now := r.shelf.policy, time.Now()
 	if e, _ := p.victim(now, true, false); e.gen != 1 {
-		t.Errorf("with no backlog, generation %d goes first", e.gen)
+		t.Errorf("with no surge, generation %d goes first", e.gen)
 	}
 	if e, _ := p.victim(now.Add(2*staleAfter), true, true); e.gen != 1 {
 		t.Errorf("of stale copies, generation %d goes first", e.gen)
@@ -262,7 +262,7 @@ func TestACompactedBundleTakesItsOldGenerationsRankAndRoom(t *testing.T) {
 	}
 }
 
-func TestABacklogThatReturnsTakesTheSameCopies(t *testing.T) {
+func TestASurgeThatReturnsTakesTheSameCopies(t *testing.T) {
 	r := newRig(t)
 	r.place(1, 2, 3, 4)
 	r.want(1, 2, 3, 4)
@@ -274,7 +274,7 @@ func TestABacklogThatReturnsTakesTheSameCopies(t *testing.T) {
 	}
 }
 
-func TestNothingIsReadIntoRoomThatABacklogTookTwice(t *testing.T) {
+func TestNothingIsReadIntoRoomThatASurgeTookTwice(t *testing.T) {
 	const gib = 1 << 30
 	p, now := newPolicy(), time.Now()
 	p.want(p.add(1, now), now)
@@ -284,7 +284,7 @@ func TestNothingIsReadIntoRoomThatABacklogTookTwice(t *testing.T) {
 		p.owe(e, pages(0, 4), now)
 		p.remove(e)
 		if _, _, ok := p.nextOwed(5*gib, 10*gib, false, now); ok != (round == 0) {
-			t.Fatalf("after %d backlogs, reading back is %v", round+1, ok)
+			t.Fatalf("after %d surges, reading back is %v", round+1, ok)
 		}
 	}
 	if gen, _, _ := p.nextOwed(5*gib, 10*gib, false, now.Add(calmAfter)); gen != 1 {
@@ -299,9 +299,9 @@ func TestDisplacedCopiesAreOwedByRank(t *testing.T) {
 		p.owe(e, pages(0, 4), now)
 		p.remove(e)
 	}
-	next := func(size int64, backlog bool, want uint64, wantPages Pages) {
+	next := func(size int64, surge bool, want uint64, wantPages Pages) {
 		t.Helper()
-		if gen, got, _ := p.nextOwed(size, 10*gib, backlog, now); gen != want || got != wantPages {
+		if gen, got, _ := p.nextOwed(size, 10*gib, surge, now); gen != want || got != wantPages {
 			t.Fatalf("generation %d is read back, with pages %b, want %d with %b", gen, got, want, wantPages)
 		}
 	}

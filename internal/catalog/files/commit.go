@@ -63,14 +63,14 @@ func Commit(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, sum catalo
 	return row.FileInfo, nil
 }
 
-// setCommitted makes the file readable, and takes the references that its preparation has not taken. The argument now is either
+// setCommitted makes the file readable, and takes the references that its preparation has not taken. indexNow is either
 // all the recipe's samples, which it then indexes, or nil, which leaves them to IndexFiles.
-func setCommitted(tx *catalog.Tx, k catalog.Key, row fileRow, recipe Recipe, now []uint64) {
+func setCommitted(tx *catalog.Tx, k catalog.Key, row fileRow, recipe Recipe, indexNow []uint64) {
 	repo, sum := splitFileKey(k)
 	row.Purged = 0
 	storage.RefBundles(tx, recipe.Bundles[row.Prepared.Referenced:], +1)
-	indexSamples(tx, repo, sum, now)
-	row.Committed, row.Uploaders, row.Prepared.Referenced, row.Unindexed = true, nil, 0, len(recipe.Samples)-len(now)
+	indexSamples(tx, repo, sum, indexNow)
+	row.Committed, row.Uploaders, row.Prepared.Referenced, row.Unindexed = true, nil, 0, len(recipe.Samples)-len(indexNow)
 	fileRows.Put(tx, k, row)
 	idleFiles.Delete(tx, k)
 	tx.Meta().LogicalBytes += row.Size

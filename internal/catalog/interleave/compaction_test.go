@@ -141,7 +141,7 @@ func TestWhatOvertakesACompaction(t *testing.T) {
 				if !early {
 					overtake(w, d)
 				}
-				w.refused(w.swap(swap), storage.Overtaken)
+				w.refused(w.swap(swap), storage.StaleCompaction)
 			})
 		}
 	}

@@ -99,8 +99,8 @@ func (c Compaction) StillValid(v *catalog.View) bool {
 	return c.Gap == LastGap(v).To && b.Gen == c.Gen && retired.ID != 0 && retired.ID == c.Retirement && len(c.Drop.Minus(retired.Chunks)) == 0
 }
 
-// Overtaken refuses a compaction that is no longer valid.
-const Overtaken catalog.Code = "Overtaken"
+// StaleCompaction refuses a compaction that is no longer valid.
+const StaleCompaction catalog.Code = "Overtaken"
 
 // RecordCompaction replaces a bundle's generation with a compacted one. The sender has opened the new generation with
 // OpenUpload, written its 30 shards and read them back.
@@ -119,7 +119,7 @@ func (c RecordCompaction) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 		return none, err
 	}
 	if !c.Compaction.StillValid(tx.View) {
-		return none, catalog.Refuse(Overtaken, "bundle %s has changed, or a file has come to use its retired chunks", hash)
+		return none, catalog.Refuse(StaleCompaction, "bundle %s has changed, or a file has come to use its retired chunks", hash)
 	}
 	b, _ := bundles.Get(tx.View, hash[:])
 	if c.Ref.Hash != hash || !bytes.Equal(c.Dropped.Minus(b.Chunks.Dropped), c.Compaction.Drop) || len(b.Chunks.Dropped.Minus(c.Dropped)) > 0 {

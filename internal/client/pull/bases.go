@@ -18,13 +18,13 @@ const maxLocalFilesAsked = 4096
 // offerBases tells the set which local files it can copy bytes from. That needs each file's recipe, which an earlier
 // pull may have saved, and which the hub is otherwise asked for. If the hub does not know a file that is probably an
 // earlier version, the file is cut into chunks here.
-func (a *attempt) offerBases(ctx context.Context, set *assemble.Set) error {
+func (try *pullTry) offerBases(ctx context.Context, set *assemble.Set) error {
 	if len(set.Wanted()) == 0 {
 		return nil
 	}
 	var ask, unknown []folder.Base
-	for _, b := range a.bases() {
-		r, known := a.recipes[b.ETag]
+	for _, b := range try.bases() {
+		r, known := try.recipes[b.ETag]
 		if !known {
 			// A saved recipe may be out of date. If the hub has since deleted the file, later uploads have put the same
 			// chunks into other bundles. So the hub is asked again about a file of this repository that seems to share
@@ -47,7 +47,7 @@ func (a *attempt) offerBases(ctx context.Context, set *assemble.Set) error {
 
 	// Outlines are cheap, and show which files are worth a whole recipe. An empty one means that the hub does not know
 	// the file.
-	outlines, err := a.fetchRecipes(ctx, recipe.Request{Local: true, Outline: true}, ask)
+	outlines, err := try.fetchRecipes(ctx, recipe.Request{Local: true, Outline: true}, ask)
 	if err != nil {
 		return err
 	}
@@ -59,19 +59,19 @@ func (a *attempt) offerBases(ctx context.Context, set *assemble.Set) error {
 			unknown = append(unknown, ask[i])
 		}
 	}
-	recipes, err := a.fetchRecipes(ctx, recipe.Request{Local: true}, useful)
+	recipes, err := try.fetchRecipes(ctx, recipe.Request{Local: true}, useful)
 	if err != nil {
 		return err
 	}
 	for i, r := range recipes {
 		set.Offer(useful[i].Path, r)
 		if useful[i].Near {
-			a.folder.SaveRecipe(useful[i].ETag, r.Marshal())
+			try.folder.SaveRecipe(useful[i].ETag, r.Marshal())
 		}
 	}
-	a.chunked = worthChunking(unknown, set.Lacking())
-	paths := make([]string, len(a.chunked))
-	for i, b := range a.chunked {
+	try.chunked = worthChunking(unknown, set.Lacking())
+	paths := make([]string, len(try.chunked))
+	for i, b := range try.chunked {
 		paths[i] = b.Path
 	}
 	return set.OfferUnknown(ctx, paths)
@@ -79,10 +79,10 @@ func (a *attempt) offerBases(ctx context.Context, set *assemble.Set) error {
 
 // bases lists the local files that may share bytes with the revision, likeliest first. Of files with the same content
 // it lists one.
-func (a *attempt) bases() []folder.Base {
-	bases := a.folder.Bases(a.rev)
-	if a.LocalDir != "" {
-		bases = append(bases, folder.CacheBases(a.CacheDir, "")...)
+func (try *pullTry) bases() []folder.Base {
+	bases := try.folder.Bases(try.rev)
+	if try.LocalDir != "" {
+		bases = append(bases, folder.CacheBases(try.CacheDir, "")...)
 	}
 	slices.SortFunc(bases, likeliestFirst)
 	seen := map[string]bool{}
@@ -129,24 +129,24 @@ func worthChunking(bases []folder.Base, lacking int64) (chosen []folder.Base) {
 }
 
 // saveRecipes stores the recipes of the pulled files, so that the next pull can copy from them without asking the hub.
-func (a *attempt) saveRecipes() {
-	for _, t := range a.targets {
-		if r, ok := a.recipes[t.ETag()]; ok && t.Size >= folder.MinBaseSize {
-			a.folder.SaveRecipe(t.ETag(), r.Marshal())
+func (try *pullTry) saveRecipes() {
+	for _, t := range try.targets {
+		if r, ok := try.recipes[t.ETag()]; ok && t.Size >= folder.MinBaseSize {
+			try.folder.SaveRecipe(t.ETag(), r.Marshal())
 		}
 	}
 	// After a whole revision has been pulled, its files have every useful chunk of the local files that were cut into
 	// chunks. An empty recipe keeps the next pull from cutting those again.
-	for _, b := range a.chunked {
-		if b.ETag != "" && len(a.rev.Chosen) == len(a.rev.All) {
-			a.folder.SaveRecipe(b.ETag, recipe.Recipe{}.Marshal())
+	for _, b := range try.chunked {
+		if b.ETag != "" && len(try.rev.Chosen) == len(try.rev.All) {
+			try.folder.SaveRecipe(b.ETag, recipe.Recipe{}.Marshal())
 		}
 	}
 }
 
 // fetchRecipes returns a recipe for each file. It asks in batches that are small enough for the hub to answer soon,
 // even if it must first load the files' chunk tables.
-func (a *attempt) fetchRecipes(ctx context.Context, req recipe.Request, files []folder.Base) ([]recipe.Recipe, error) {
+func (try *pullTry) fetchRecipes(ctx context.Context, req recipe.Request, files []folder.Base) ([]recipe.Recipe, error) {
 	const batchLen, batchesAtOnce = 32 << 30, 4
 	var batches []recipe.Request
 	var room int64
@@ -162,7 +162,7 @@ func (a *attempt) fetchRecipes(ctx context.Context, req recipe.Request, files []
 	}
 	answers := make([][]recipe.Recipe, len(batches))
 	err := parallel.For(ctx, len(batches), batchesAtOnce, func(ctx context.Context, i int) (err error) {
-		if answers[i], err = a.Hub.Recipes(ctx, batches[i]); err != nil && req.Local && hubapi.Status(err) >= 500 {
+		if answers[i], err = try.Hub.Recipes(ctx, batches[i]); err != nil && req.Local && hubapi.Status(err) >= 500 {
 			// The hub may be unable to read an old version although it can serve the new one, so the pull goes on
 			// without these.
 			answers[i], err = make([]recipe.Recipe, len(batches[i].Files)), nil

@@ -11,13 +11,13 @@ import (
 )
 
 // withPatches returns a fetcher that first fetches patches through next, and then whatever is still missing.
-func (a *attempt) withPatches(set *assemble.Set, next parts.Fetcher, spare int64) parts.Fetcher {
-	return &patching.Fetcher{Hub: a.Hub, Plain: set, Next: next, Shared: a.Fetcher != nil, Spare: spare, Bases: a.bases, Readable: a.readable, Say: a.Say}
+func (try *pullTry) withPatches(set *assemble.Set, next parts.Fetcher, spare int64) parts.Fetcher {
+	return &patching.Fetcher{Hub: try.Hub, Plain: set, Next: next, Shared: try.Fetcher != nil, Spare: spare, Bases: try.bases, Readable: try.readable, Say: try.Say}
 }
 
 // readable returns those of the local files that the hub has, and lets this caller read.
-func (a *attempt) readable(ctx context.Context, bases []folder.Base) (known []folder.Base, _ error) {
-	outlines, err := a.fetchRecipes(ctx, recipe.Request{Local: true, Outline: true}, bases)
+func (try *pullTry) readable(ctx context.Context, bases []folder.Base) (known []folder.Base, _ error) {
+	outlines, err := try.fetchRecipes(ctx, recipe.Request{Local: true, Outline: true}, bases)
 	if err != nil {
 		return nil, err
 	}

@@ -29,8 +29,8 @@ type Puller struct {
 	Fetcher func(commit string) parts.Fetcher
 	// Say tells the user of a wait, or of a failure that is not final.
 	Say func(message string)
-	// Watch, if set, is called with the counters of each attempt when that begins. The function that it returns is
-	// called when the attempt ends.
+	// Watch, if set, is called with the counters of each try when that begins. The function that it returns is
+	// called when the try ends.
 	Watch func(*Progress) (stop func())
 
 	reporter  *reporter         // nil unless Report was called
@@ -81,7 +81,7 @@ func (p *Puller) Pull(ctx context.Context) (out Result, err error) {
 		}
 	}
 	out.Bytes.Hub = p.Hub.Received() - before
-	if out.Commit == "" { // The attempt failed before it could report that it had begun.
+	if out.Commit == "" { // The try failed before it could report that it had begun.
 		p.reporter.begin(commit, &Progress{}, before)
 	}
 	p.reporter.end(out.Bytes, err)

@@ -71,7 +71,7 @@ func (r *reporter) update(change func()) {
 	}
 }
 
-// begin reports that an attempt to pull the commit has started.
+// begin reports that a try at pulling the commit has started.
 func (r *reporter) begin(commit string, files *Progress, hubBefore int64) {
 	r.update(func() {
 		r.began, r.files = time.Now(), files

@@ -37,8 +37,8 @@ func TestRollCallAmongTwoHistories(t *testing.T) {
 			call.reports[call.roster[i]] = r
 		}
 		conf, wait := call.decide()
-		if !strings.Contains(wait, c.wait) || (wait == "") != (c.wait == "") || conf.Floor != logs[c.wins].Last {
-			t.Errorf("%s: the floor is %v, and the wait %q", c.disks, conf.Floor, wait)
+		if !strings.Contains(wait, c.wait) || (wait == "") != (c.wait == "") || conf.NewestLog != logs[c.wins].Last {
+			t.Errorf("%s: the newest log ends at %v, and the wait %q", c.disks, conf.NewestLog, wait)
 		}
 		if c.wins == 'o' && (conf.Seats.holding(100) >= 0 || conf.Term != 7) {
 			t.Errorf("%s: the restored node takes part in %+v", c.disks, conf)

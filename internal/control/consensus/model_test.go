@@ -251,8 +251,8 @@ func (n *modelNode) receive(m modelMessage) {
 		}
 	default:
 		kind := m.raft.GetType()
-		old := position{m.raft.GetLogTerm(), m.raft.GetIndex()}.before(n.conf.Floor)
-		if kind != pb.MsgVote && kind != pb.MsgPreVote || !old || n.bug == "no floor" {
+		old := position{m.raft.GetLogTerm(), m.raft.GetIndex()}.before(n.conf.NewestLog)
+		if kind != pb.MsgVote && kind != pb.MsgPreVote || !old || n.bug == "vote for an older log" {
 			_ = n.raft.Step(m.raft)
 		}
 	}

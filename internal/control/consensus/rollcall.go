@@ -35,8 +35,8 @@ type declarations struct {
 //
 // Every member must have stopped Raft, so that nothing more can commit. A
 // committed entry is on a quorum of disks and fewer than a quorum are old or
-// empty, so the newest log holds them all. That log becomes the floor below
-// which nobody gets a vote, and the ids in the reports become the voters.
+// empty, so the newest log holds them all. Nobody whose log is older than
+// that one gets a vote, and the ids in the reports become the voters.
 //
 // Any node may take a roll call. Equal reports give equal configs, and unequal ones give different eras. A Raft id
 // starts in only one era, so only one era can have a quorum. That holds only if all the reports were true at one
@@ -127,8 +127,8 @@ func (c rollCall) decide() (conf config, wait string) {
 			"Bring one back, or go on from the newest that is left with `granary control replace %s --accept-loss`.", strings.Join(lost, ", "), lost[0])
 	}
 	conf.Lossy = !founding && len(lost) >= quorum(len(c.roster))
-	conf.Floor = c.newest().Last
-	conf.Index = conf.Floor.Index
+	conf.NewestLog = c.newest().Last
+	conf.Index = conf.NewestLog.Index
 	hash := fnv.New64a()
 	hash.Write(encode(conf))
 	conf.Era = hash.Sum64()

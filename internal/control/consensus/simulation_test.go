@@ -253,7 +253,7 @@ func TestNodeLeavesAnEraThatNobodyJoined(t *testing.T) {
 }
 
 func TestRejoinModelCatchesWeakerProtocols(t *testing.T) {
-	for _, bug := range []string{"no floor", "elect after hearing from four", "take the old seat back"} {
+	for _, bug := range []string{"vote for an older log", "elect after hearing from four", "take the old seat back"} {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(5000) {

@@ -70,7 +70,7 @@ func (g *group) answer(e *pb.Entry, result []byte) {
 func (g *group) proposeAfterRollCall() {
 	ten := g.tenure
 	ten.opened = make(chan struct{})
-	if after := g.node.cfg.AfterRollCall; after != nil && g.conf.Floor.Index > 0 {
+	if after := g.node.cfg.AfterRollCall; after != nil && g.conf.NewestLog.Index > 0 {
 		for _, cmd := range after(g.era, g.conf.Lossy, g.store.db) {
 			ten.tickets++
 			if g.raft.Propose(append(binary.BigEndian.AppendUint64(nil, ten.tickets), cmd...)) == nil {

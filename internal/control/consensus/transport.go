@@ -148,7 +148,7 @@ func (g *group) step(env envelope, m *pb.Message) {
 	g.contacts[m.GetFrom()] = contact{env.From, time.Now(), env.Full}
 	switch m.GetType() {
 	case pb.MsgVote, pb.MsgPreVote:
-		if (position{m.GetLogTerm(), m.GetIndex()}).before(g.conf.Floor) {
+		if (position{m.GetLogTerm(), m.GetIndex()}).before(g.conf.NewestLog) {
 			return
 		}
 	case pb.MsgApp:

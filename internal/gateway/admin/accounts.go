@@ -92,10 +92,10 @@ func (s *Server) registerAccounts() {
 	})
 	HandOverRoute.handleSlow(s, operator, s.handOver)
 	SetMemberRoute.handle(s, writer, s.SetMember)
-	ListMembersRoute.handle(s, anyone, s.ListMembers)
+	ListMembersRoute.handle(s, signedIn, s.ListMembers)
 	CreateTokenRoute.handle(s, tokenMaker, s.CreateToken)
 	CreateScopedTokenRoute.handle(s, tokenMaker, s.CreateToken)
-	ListTokensRoute.handle(s, anyone, s.ListTokens)
+	ListTokensRoute.handle(s, signedIn, s.ListTokens)
 	RevokeTokenRoute.handle(s, writer, func(r *http.Request, c api.Caller, in Token) (struct{}, error) {
 		return remote.Do(r.Context(), s.cluster, accounts.RevokeToken{By: c.ID, User: in.User, ID: in.ID})
 	})

@@ -14,8 +14,8 @@ const (
 	FsckRoute Route[leaderapi.FsckRequest, leaderapi.FsckReport] = "fsck"
 )
 
-func (s *Server) registerData() {
-	InspectRoute.handle(s, anyone, s.inspect)
+func (s *Server) registerInspectGCAndFsck() {
+	InspectRoute.handle(s, signedIn, s.inspect)
 	GCRoute.handleSlow(s, operator, func(r *http.Request, _ api.Caller, in struct{}) (leaderapi.GCReport, error) {
 		return remote.CallLong(r.Context(), s.cluster, leaderapi.GCMethod, in)
 	})

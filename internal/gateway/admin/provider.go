@@ -47,7 +47,7 @@ func (s *Server) registerProvider() {
 		}
 		return change(s, r, accounts.SetGroup{By: c.ID, Org: in.Org, Group: in.Group, Access: role})
 	})
-	ListGroupsRoute.handle(s, anyone, func(r *http.Request, c api.Caller, name string) ([]Group, error) {
+	ListGroupsRoute.handle(s, signedIn, func(r *http.Request, c api.Caller, name string) ([]Group, error) {
 		org, err := s.ownOrg(r, c, name)
 		if err != nil {
 			return nil, err

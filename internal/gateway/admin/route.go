@@ -27,9 +27,9 @@ const (
 // reply has.
 type Route[Req, Resp any] string
 
-// These are the guards of the routes. All of them need a token, even anyone. observer admits an operator whose token
-// may be read-only, while writer and operator need one that can write.
-func anyone(c api.Caller) error   { return c.SignedIn() }
+// These are the guards of the routes. All of them need a token. observer admits an operator whose token may be
+// read-only, while writer and operator need one that can write.
+func signedIn(c api.Caller) error { return c.SignedIn() }
 func writer(c api.Caller) error   { return c.MayChange() }
 func observer(c api.Caller) error { return c.MayOperate() }
 func operator(c api.Caller) error { return cmp.Or(c.MayOperate(), c.MayChange()) }

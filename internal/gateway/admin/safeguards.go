@@ -80,15 +80,15 @@ type Protection struct {
 }
 
 func (s *Server) registerSafeguards() {
-	AuditRoute.handle(s, anyone, func(r *http.Request, c api.Caller, in AuditFilter) (AuditPage, error) {
+	AuditRoute.handle(s, signedIn, func(r *http.Request, c api.Caller, in AuditFilter) (AuditPage, error) {
 		return s.Audit(r.Context(), c, in)
 	})
-	ListUndoableRoute.handle(s, anyone, func(r *http.Request, c api.Caller, in UndoFilter) (trash.Undoables, error) {
+	ListUndoableRoute.handle(s, signedIn, func(r *http.Request, c api.Caller, in UndoFilter) (trash.Undoables, error) {
 		return remote.Read(r.Context(), s.cluster, trash.ListUndoable{User: c.ID, Type: in.Type, Repo: in.Repo, Before: in.Before, Now: clock.Now()})
 	})
 	UndoRoute.handleSlow(s, writer, s.undo)
 	ProtectRoute.handle(s, writer, s.protect)
-	ListProtectionsRoute.handle(s, anyone, s.listProtections)
+	ListProtectionsRoute.handle(s, signedIn, s.listProtections)
 }
 
 // Audit reads a page of the trail. It skips a limited number of pages that have nothing for the caller.

@@ -30,12 +30,12 @@ type Server struct {
 // New returns the API.
 func New(auth *api.Auth) *Server {
 	s := &Server{auth: auth, cluster: auth.Cluster, mux: api.NewMux()}
-	s.registerData()
+	s.registerInspectGCAndFsck()
 	s.registerNodes()
 	s.registerAccounts()
 	s.registerProvider()
 	s.registerSafeguards()
-	s.registerSpace()
+	s.registerRetentionSpaceAndQuotas()
 	StatusRoute.handle(s, observer, func(r *http.Request, _ api.Caller, _ struct{}) (Status, error) { return s.Status(r.Context()) })
 	s.mux.Handle("/", api.Handler(func(http.ResponseWriter, *http.Request) error {
 		return api.Errorf(http.StatusNotFound, "this gateway has no such operator route; it may be older than your granary command")

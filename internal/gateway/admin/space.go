@@ -46,9 +46,9 @@ type NewQuota struct {
 	Used  int64  `json:"used_bytes"`
 }
 
-func (s *Server) registerSpace() {
-	RetainRoute.handleSlow(s, anyone, s.retain)
-	SpaceRoute.handle(s, anyone, s.Space)
+func (s *Server) registerRetentionSpaceAndQuotas() {
+	RetainRoute.handleSlow(s, signedIn, s.retain)
+	SpaceRoute.handle(s, signedIn, s.Space)
 	SetQuotaRoute.handle(s, operator, func(r *http.Request, c api.Caller, in NewQuota) (NewQuota, error) {
 		for {
 			q, err := remote.Do(r.Context(), s.cluster, repos.SetQuota{By: c.ID, Owner: in.Owner, Limit: in.Bytes})

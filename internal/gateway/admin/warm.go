@@ -20,8 +20,8 @@ import (
 // can read the repository may do that, as a download would have the same effect. The caller lists a revision and then
 // asks for it slice by slice, so it sees the progress, and no gateway keeps any state.
 const (
-	ReleaseRoute Route[Revision, Release] = "warm/list"
-	WarmRoute    Route[Slice, struct{}]   = "warm/load"
+	ListToWarmRoute Route[Revision, WarmList] = "warm/list"
+	WarmRoute       Route[Slice, struct{}]    = "warm/load"
 )
 
 // Revision names a commit.
@@ -31,8 +31,8 @@ type Revision struct {
 	Revision string         `json:"revision"`
 }
 
-// Release lists what there is to warm in a commit: each distinct file that lies in bundles, as one Slice.
-type Release struct {
+// WarmList lists what there is to warm in a commit: each distinct file that lies in bundles, as one Slice.
+type WarmList struct {
 	Commit string  `json:"commit"`
 	Files  []Slice `json:"files"`
 }
@@ -48,8 +48,8 @@ type Slice struct {
 
 // ServeWarm adds the routes that load the gateways' cache.
 func (s *Server) ServeWarm(reader *fileread.Reader) {
-	ReleaseRoute.handle(s, anyone, s.release)
-	WarmRoute.handleSlow(s, anyone, func(r *http.Request, c api.Caller, in Slice) (none struct{}, _ error) {
+	ListToWarmRoute.handle(s, signedIn, s.listToWarm)
+	WarmRoute.handleSlow(s, signedIn, func(r *http.Request, c api.Caller, in Slice) (none struct{}, _ error) {
 		repo, err := s.auth.Repo(r, c, in.Type, in.Repo, accounts.Read)
 		if err != nil {
 			return none, err
@@ -62,7 +62,7 @@ func (s *Server) ServeWarm(reader *fileread.Reader) {
 	})
 }
 
-func (s *Server) release(r *http.Request, c api.Caller, in Revision) (out Release, _ error) {
+func (s *Server) listToWarm(r *http.Request, c api.Caller, in Revision) (out WarmList, _ error) {
 	repo, err := s.auth.Repo(r, c, in.Type, in.Repo, accounts.Read)
 	if err != nil {
 		return out, err

@@ -67,7 +67,7 @@ const expectMethod rpc.Method[expectation, struct{}] = "/v1/files/expect"
 
 // Expect prepares for a push of files of these sizes, which the client is about to cut into chunks. In the background
 // it loads the chunk tables of the repository's head, which dedup answers will need. It also guesses which files the
-// push will replace, has the leader top up their bundles, and tells their homes, which may start followers. It loads
+// push will replace, has the leader top up their bundles, and tells their homes, which may start early hashes. It loads
 // none of those files' bytes, since any of them may turn out to be unchanged.
 func (s *Hasher) Expect(to upload.Target, sizes []int64) {
 	if len(sizes) == 0 {
@@ -132,8 +132,8 @@ func predecessors(head []files.Located, sizes []int64) (picked []files.Located) 
 
 func (s *Hasher) expectHere(_ context.Context, e expectation) (struct{}, error) {
 	for _, f := range e.Files {
-		if l := f.Version.Layout; f.SameSize && l.Size() >= s.followFrom {
-			s.follow(followerID{e.Flow, f.Version.SHA256}, l)
+		if l := f.Version.Layout; f.SameSize && l.Size() >= s.hashEarlyFrom {
+			s.hashEarly(earlyHashID{e.Flow, f.Version.SHA256}, l)
 		}
 	}
 	return struct{}{}, nil
@@ -147,7 +147,7 @@ type arrival struct {
 
 const arrivedMethod rpc.Method[arrival, struct{}] = "/v1/files/arrived"
 
-// Announce says that an upload has sent a bundle. It tells the homes of the head's large files, whose followers may
+// Announce says that an upload has sent a bundle. It tells the homes of the head's large files, whose early hashes may
 // be able to use it.
 func (s *Hasher) Announce(to upload.Target, ref bundle.Ref) {
 	s.guess(to.User, func(ctx context.Context) error {
@@ -157,7 +157,7 @@ func (s *Hasher) Announce(to upload.Target, ref bundle.Ref) {
 		}
 		var homes []catalog.NodeID
 		for _, f := range head {
-			if f.Size >= s.followFrom && !slices.Contains(homes, f.Home) {
+			if f.Size >= s.hashEarlyFrom && !slices.Contains(homes, f.Home) {
 				homes = append(homes, f.Home)
 			}
 		}
@@ -169,6 +169,6 @@ func (s *Hasher) Announce(to upload.Target, ref bundle.Ref) {
 }
 
 func (s *Hasher) arrivedHere(_ context.Context, a arrival) (struct{}, error) {
-	s.followers.tell(a)
+	s.earlyHashes.tell(a)
 	return struct{}{}, nil
 }

@@ -9,7 +9,7 @@
 //   - Hashing resumes from a state that was saved while a file with the same start was hashed (sha256.go).
 //   - When a client announces its files, the chunk tables of their likely previous versions are loaded (expect.go).
 //   - The stagers that keep copies of bundles are told which pages the next push will read (advise.go).
-//   - A large file that was edited in place is hashed while it is still being uploaded (follower.go).
+//   - A large file that was edited in place is hashed while it is still being uploaded (earlyhash.go).
 //
 // A saved state is used only as far as the chunks' hashes prove that the bytes are the same, so a wrong guess costs
 // only time.
@@ -58,14 +58,14 @@ type Config struct {
 // Hasher is one gateway's part in hashing files.
 type Hasher struct {
 	Config
-	scanner     *fileread.Scanner
-	hashing     *semaphore.Weighted // limits how many files are hashed at once
-	savedByFile *lru.Cache[catalog.SHA256, []savedState]
-	guessing    *fair.Pool // limits the background jobs
-	guessMemory *memory.Budget
-	followers   followers
-	followFrom  int64
-	heard       sync.Map // when each other gateway last answered a probe, by name
+	scanner       *fileread.Scanner
+	hashing       *semaphore.Weighted // limits how many files are hashed at once
+	savedByFile   *lru.Cache[catalog.SHA256, []savedState]
+	guessing      *fair.Pool // limits the background jobs
+	guessMemory   *memory.Budget
+	earlyHashes   earlyHashes
+	hashEarlyFrom int64
+	heard         sync.Map // when each other gateway last answered a probe, by name
 }
 
 // New returns a Hasher.
@@ -75,12 +75,12 @@ func New(cfg Config) *Hasher {
 		Config:  cfg,
 		scanner: fileread.NewScanner(cfg.Files, cfg.Kept, cfg.Cluster.Roster, 2*quarter),
 		// More files than cores are hashed at once, since one that is not cached mostly waits.
-		hashing:     semaphore.NewWeighted(int64(max(4*runtime.GOMAXPROCS(0), 2*filesAtOnce))),
-		savedByFile: must.Get(lru.New[catalog.SHA256, []savedState](maxSavedFiles)),
-		guessing:    fair.NewPool(guessesAtOnce),
-		guessMemory: memory.NewBudget(quarter),
-		followFrom:  defaultFollowFrom,
-		followers:   followers{byID: map[followerID]*follower{}, room: quarter * followedPerByte},
+		hashing:       semaphore.NewWeighted(int64(max(4*runtime.GOMAXPROCS(0), 2*filesAtOnce))),
+		savedByFile:   must.Get(lru.New[catalog.SHA256, []savedState](maxSavedFiles)),
+		guessing:      fair.NewPool(guessesAtOnce),
+		guessMemory:   memory.NewBudget(quarter),
+		hashEarlyFrom: defaultHashEarlyFrom,
+		earlyHashes:   earlyHashes{byID: map[earlyHashID]*earlyHash{}, room: quarter * trackedPerByte},
 	}
 }
 

@@ -94,7 +94,7 @@ type sumRequest struct {
 const sumMethod rpc.Method[sumRequest, catalog.SHA256] = "/v1/files/sum"
 
 // sumHere hashes a file on this gateway. It resumes from the furthest state that was saved for the same first
-// bytes, either by the previous version or by a follower. It compares the chunks' hashes to see how far the bytes
+// bytes, either by the previous version or by an early hash. It compares the chunks' hashes to see how far the bytes
 // are the same, so a wrong guess costs only time.
 func (s *Hasher) sumHere(ctx context.Context, req sumRequest) (sum catalog.SHA256, _ error) {
 	size := req.File.Size()
@@ -106,7 +106,7 @@ func (s *Hasher) sumHere(ctx context.Context, req sumRequest) (sum catalog.SHA25
 			}
 		}
 	}
-	if f := s.followers.take(followerID{req.Flow, req.Previous.SHA256}); f != nil {
+	if f := s.earlyHashes.take(earlyHashID{req.Flow, req.Previous.SHA256}); f != nil {
 		consider(f.stop())
 	}
 	saved, _ := s.savedByFile.Get(req.Previous.SHA256)

@@ -105,12 +105,12 @@ func TestHashingResumesAtTheFilesHome(t *testing.T) {
 func TestHashingStartsBeforeTheManifest(t *testing.T) {
 	home := New(t)
 	other, c, data := home.Gateway("gateway-1"), newClient(home.User("ann")), Noise(1, 33*mib)
-	home.Hasher.FollowFrom(mib)
-	other.Hasher.FollowFrom(mib)
+	home.Hasher.HashEarlyFrom(mib)
+	other.Hasher.HashEarlyFrom(mib)
 	CommitManifest(home, c.to, c.send(home, data))
-	follow := func(version []byte) xet.File {
+	hashEarly := func(version []byte) xet.File {
 		other.Hasher.Expect(c.to, []int64{int64(len(data))})
-		until(t, "a follower starts", func() bool { return home.Hasher.Following() == 1 })
+		until(t, "an early hash starts", func() bool { return home.Hasher.EarlyHashes() == 1 })
 		before := filehash.Hashed("ahead")
 		f := c.send(other, version)
 		until(t, "the guess is hashed", func() bool { return filehash.Hashed("ahead")-before >= 28*mib })
@@ -118,13 +118,13 @@ func TestHashingStartsBeforeTheManifest(t *testing.T) {
 	}
 
 	data = edited(data, 10, mib, 15*mib, 30*mib)
-	if n := readBack(other, c.to, follow(data)); n > 3*mib {
+	if n := readBack(other, c.to, hashEarly(data)); n > 3*mib {
 		t.Errorf("after a right guess, %d bytes were hashed", n)
 	}
 
-	// The bundle that the follower sees is not all of the truth.
+	// The bundle that the early hash sees is not all of the truth.
 	misleading := edited(data, 20, mib, 30*mib)
-	follow(misleading)
+	hashEarly(misleading)
 	f := c.send(other, edited(misleading, 30, 10*mib))
 	if n := readBack(other, c.to, f); n < 23*mib || n > 26*mib {
 		t.Errorf("after a guess that was right for 10 MiB, %d bytes were hashed", n)

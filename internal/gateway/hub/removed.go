@@ -52,11 +52,11 @@ func (c *call) tellOfRemoved() error {
 		return nil
 	}
 	// The token does not depend on the revision, so it is given even if this fails.
-	gaps, _ := api.Fresh(c.Lookup, browsing.FirstRemoved{Repo: c.repo.ID, Rev: c.rev()})
-	if gaps.All {
-		return api.Errorf(http.StatusGone, "%s", gaps.Why)
-	} else if gaps.Why != "" {
-		c.w.Header().Set("X-Hf-Warning", "granary-removed; This revision is no longer whole. "+api.HeaderText(gaps.Why))
+	losses, _ := api.Fresh(c.Lookup, browsing.FirstRemoved{Repo: c.repo.ID, Rev: c.rev()})
+	if losses.All {
+		return api.Errorf(http.StatusGone, "%s", losses.Why)
+	} else if losses.Why != "" {
+		c.w.Header().Set("X-Hf-Warning", "granary-removed; This revision is no longer whole. "+api.HeaderText(losses.Why))
 	}
 	return nil
 }

@@ -9,13 +9,13 @@ import (
 
 const (
 	// A server is starved of a stripe if it lacks parts of it and has had nothing to fetch for a while. It may then
-	// take the stripe over, but only once the assignee has had it for firstTenure. That time doubles with each
+	// take the stripe over, but only once the assignee has had it for firstProtection. That time doubles with each
 	// takeover, up to maxDoublings times, so that a slow hub is not asked for the same parts again and again.
-	firstTenure  = time.Second
-	maxDoublings = 3
-	// excusedTenure applies instead if the assignee says that it is itself waiting for the hub. It is limited, since
+	firstProtection = time.Second
+	maxDoublings    = 3
+	// excusedProtection applies instead if the assignee says that it is itself waiting for the hub. It is limited, since
 	// that may be a lie.
-	excusedTenure = 30 * time.Second
+	excusedProtection = 30 * time.Second
 	// handover is how long a tracker that has taken a swarm over reserves each stripe for the server that had it
 	// before.
 	handover = 2 * importerGap
@@ -76,21 +76,21 @@ func (as *assignments[T]) claim(now time.Time, c candidacy[T]) peering.Stripes {
 		if a.assignee == c.candidate || c.open&bit == 0 {
 			continue
 		}
-		count, tenure := as.count(c.candidate), now.Sub(a.since)
-		minTenure := firstTenure << a.takeovers
+		count, assignedFor := as.count(c.candidate), now.Sub(a.since)
+		protection := firstProtection << a.takeovers
 		if a.assignee != nobody && c.excused(a.assignee, bit) {
-			minTenure = excusedTenure
+			protection = excusedProtection
 		}
 		// In a small group everybody may have a full share already, and then nobody could take over from a bad
 		// assignee. So each announce may take one stripe beyond the share. In a large group that is allowed only once
-		// the assignee has had the stripe for excusedTenure.
-		mayExceedShare := c.rivals < 2*peering.NumStripes || tenure >= excusedTenure
+		// the assignee has had the stripe for excusedProtection.
+		mayExceedShare := c.rivals < 2*peering.NumStripes || assignedFor >= excusedProtection
 		hasRoom := count < share || count == countBefore && mayExceedShare
 		switch {
 		case a.assignee == nobody:
 		case hasRoom && c.replaces(a.assignee):
 			a.ousted = a.assignee
-		case hasRoom && c.starved&bit != 0 && tenure >= minTenure:
+		case hasRoom && c.starved&bit != 0 && assignedFor >= protection:
 			a.ousted = a.assignee
 			a.takeovers = min(a.takeovers+1, maxDoublings)
 		case c.fit && a.ousted != c.candidate && as.count(a.assignee) > count+1: // The move evens out the load.

@@ -194,14 +194,14 @@ type FirstRemoved struct {
 	Rev  string
 }
 
-// Gaps says what a revision has lost.
-type Gaps struct {
+// Losses says what a revision has lost.
+type Losses struct {
 	Why string // the first removed file's explanation, or "" if there is none
 	All bool   // none of its large files is left
 }
 
 // Run implements Query.
-func (q FirstRemoved) Run(v *catalog.View) (out Gaps, _ error) {
+func (q FirstRemoved) Run(v *catalog.View) (out Losses, _ error) {
 	c, err := revisions.Resolve(q).Run(v)
 	if err != nil {
 		return out, err

@@ -45,7 +45,7 @@ type MakeCommit struct {
 	// StoredAttributes is the text of the head's .gitattributes, if that is kept in bundles.
 	AddRules         bool   `cbor:",omitzero" since:"2"`
 	StoredAttributes []byte `cbor:",omitzero" since:"2"`
-	// Sender is set if the client may send the commit again by itself. See receipts.go.
+	// Sender is set if the client may send the commit again by itself. See sentcommits.go.
 	Sender *Sender `cbor:",omitzero" since:"3"`
 }
 
@@ -118,7 +118,7 @@ func (c MakeCommit) Apply(tx *catalog.Tx) (out Committed, _ error) {
 		return out, err
 	}
 	if c.Sender != nil {
-		c.keepReceipt(tx, ref.Name, next.ID)
+		c.keepSentCommit(tx, ref.Name, next.ID)
 	}
 	return out, NotePullCommit(tx, repo.ID, ref.Name, next)
 }

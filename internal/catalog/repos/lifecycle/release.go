@@ -33,7 +33,7 @@ func (Release) Apply(tx *catalog.Tx) (more bool, _ error) {
 // all replicas must write the same rows. So the erasers that an earlier release has must stay in its order.
 var erasers = []func(*catalog.Tx, catalog.RepoID) (more bool){
 	eraseFiles, revisions.Erase, trees.Erase, objects.EraseCounts, largefiles.EraseRows, threads.Erase,
-	objects.EraseCopyQueue, largefiles.EraseRemovals, policies.Erase, committing.EraseReceipts, quotas.Erase,
+	objects.EraseCopyQueue, largefiles.EraseRemovals, policies.Erase, committing.EraseSentCommits, quotas.Erase,
 }
 
 // eraseRepo deletes the rows of a repository that is gone for good until the step is spent, and reports whether any may be left.

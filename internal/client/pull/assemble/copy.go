@@ -36,7 +36,7 @@ func (p *part) readCopies(data []byte, copies []localCopy) (n int, err error) {
 	return n, err
 }
 
-// copyLocal writes the part to the staged file, if local files have all of it. It checks nothing, and counts the part
+// copyLocal writes the part to the draft, if local files have all of it. It checks nothing, and counts the part
 // as present even if a local file has gone, because the finished file's SHA-256 will reveal any such fault.
 func (p *part) copyLocal() error {
 	p.mu.Lock()
@@ -46,7 +46,7 @@ func (p *part) copyLocal() error {
 	}
 	p.file.writing.Lock()
 	defer p.file.writing.Unlock()
-	dst, err := os.OpenFile(p.file.Staged, os.O_WRONLY, 0)
+	dst, err := os.OpenFile(p.file.Draft, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}

@@ -24,8 +24,8 @@ type File struct {
 	Size   int64
 	// Final is the path at which the caller will publish it. This package only reads from there.
 	Final string
-	// Staged is the path at which it is put together. Correct parts that an earlier pull left there are reused.
-	Staged string
+	// Draft is the path at which it is put together. Correct parts that an earlier pull left there are reused.
+	Draft string
 	// InPlace says that Final may hold the file already. It is cleared if that turns out to be wrong.
 	InPlace atomic.Bool
 }
@@ -33,8 +33,8 @@ type File struct {
 // open opens the file wherever it is now.
 func (f *File) open() (*os.File, error) {
 	if !f.InPlace.Load() {
-		if staged, err := os.Open(f.Staged); !errors.Is(err, fs.ErrNotExist) {
-			return staged, err
+		if draft, err := os.Open(f.Draft); !errors.Is(err, fs.ErrNotExist) {
+			return draft, err
 		}
 	}
 	return os.Open(f.Final)
@@ -79,12 +79,12 @@ func (f *File) verify(ctx context.Context, await func() (end int64, _ error)) (b
 	// A file system that can never be written, such as SquashFS, may refuse to sync.
 	if err := syncFile(src); err != nil && !errors.Is(err, syscall.EINVAL) {
 		// The kernel reports a failed write to one sync only. A later sync would succeed, and the bytes could still be
-		// read from memory, although they are not on the disk. So they must be written again: a staged file is emptied,
+		// read from memory, although they are not on the disk. So they must be written again: a draft is emptied,
 		// and a file that is in place counts as wrong.
 		if f.InPlace.Load() {
 			return false, nil
 		}
-		return false, errors.Join(err, os.Truncate(f.Staged, 0))
+		return false, errors.Join(err, os.Truncate(f.Draft, 0))
 	}
 	return true, nil
 }
@@ -102,10 +102,10 @@ func (f *File) wrong() error {
 	return fmt.Errorf("%q does not have the SHA-256 that the hub lists for it", f.Name)
 }
 
-// EnsureWhole produces a file that has no recipe. It uses the file at Final or Staged if that has the right SHA-256,
-// and otherwise stages what source gives. It reports whether it needed source.
+// EnsureWhole produces a file that has no recipe. It uses the file at Final or Draft if that has the right SHA-256,
+// and otherwise writes what source gives to the draft. It reports whether it needed source.
 func (f *File) EnsureWhole(ctx context.Context, source func() (io.ReadCloser, error)) (needed bool, _ error) {
-	if _, err := os.Stat(f.Staged); err == nil || f.InPlace.Load() {
+	if _, err := os.Stat(f.Draft); err == nil || f.InPlace.Load() {
 		if ok, err := f.verify(ctx, nil); ok || err != nil {
 			return false, err
 		}
@@ -116,7 +116,7 @@ func (f *File) EnsureWhole(ctx context.Context, source func() (io.ReadCloser, er
 		return true, fmt.Errorf("%q: %w", f.Name, err)
 	}
 	defer src.Close()
-	if err := f.stageFrom(src); err != nil {
+	if err := f.copyToDraft(src); err != nil {
 		return true, err
 	}
 	if ok, err := f.verify(ctx, nil); ok || err != nil {
@@ -128,8 +128,8 @@ func (f *File) EnsureWhole(ctx context.Context, source func() (io.ReadCloser, er
 // Open opens a file that EnsureWhole or Set.Fill has completed.
 func (f *File) Open() (io.ReadCloser, error) { return f.open() }
 
-func (f *File) stageFrom(src io.Reader) error {
-	dst, err := os.Create(f.Staged)
+func (f *File) copyToDraft(src io.Reader) error {
+	dst, err := os.Create(f.Draft)
 	if err != nil {
 		return err
 	}

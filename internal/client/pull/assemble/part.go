@@ -148,7 +148,7 @@ func (p *part) pack(wire []byte) ([]byte, error) {
 	if err := p.load(data); err != nil {
 		return nil, err
 	}
-	// A part that was checked earlier is trusted only while it is in a staged file that is still being filled. Other
+	// A part that was checked earlier is trusted only while it is in a draft that is still being filled. Other
 	// programs can write to a file that is in place, or is about to be published.
 	if sizes == nil || p.file.set.filled.Load() || p.file.InPlace.Load() {
 		if sizes == nil {
@@ -181,7 +181,7 @@ func (p *part) store(data []byte, sizes []int32, local int) error {
 func (p *part) write(data []byte) error {
 	p.file.writing.Lock()
 	defer p.file.writing.Unlock()
-	f, err := os.OpenFile(p.file.Staged, os.O_WRONLY, 0)
+	f, err := os.OpenFile(p.file.Draft, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
@@ -191,8 +191,8 @@ func (p *part) write(data []byte) error {
 	return cmp.Or(err, f.Close())
 }
 
-// checkStaged reports whether the staged file has the right bytes for the part, and if so records it as present.
-func (p *part) checkStaged() (bool, error) {
+// checkDraft reports whether the draft has the right bytes for the part, and if so records it as present.
+func (p *part) checkDraft() (bool, error) {
 	data, done := p.buffer()
 	defer done()
 	p.mu.Lock()

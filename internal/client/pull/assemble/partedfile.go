@@ -50,7 +50,7 @@ func newFile(s *Set, target *File, r recipe.Recipe) (*file, error) {
 }
 
 // begin finds the parts that are present already. A file that is in place is assumed to be right until its SHA-256 has
-// been computed. Otherwise begin looks for parts that an earlier pull left in the staged file. It recognises them by
+// been computed. Otherwise begin looks for parts that an earlier pull left in the draft. It recognises them by
 // their hashes, so it does not matter which writes survived a kill or a power cut.
 func (f *file) begin(ctx context.Context) error {
 	if f.InPlace.Load() {
@@ -59,28 +59,28 @@ func (f *file) begin(ctx context.Context) error {
 		}
 		return nil
 	}
-	earlier, err := f.stage()
+	earlier, err := f.createDraft()
 	if err != nil || !earlier {
 		return err
 	}
-	return f.checkStaged(ctx)
+	return f.checkDraft(ctx)
 }
 
-// stage makes a staged file of the right size, and reports whether there was one already.
-func (f *file) stage() (earlier bool, _ error) {
-	staged, err := os.OpenFile(f.Staged, os.O_WRONLY|os.O_CREATE, 0o666)
+// createDraft makes a draft of the right size, and reports whether there was one already.
+func (f *file) createDraft() (earlier bool, _ error) {
+	draft, err := os.OpenFile(f.Draft, os.O_WRONLY|os.O_CREATE, 0o666)
 	if err != nil {
 		return false, err
 	}
-	size, err := staged.Seek(0, io.SeekEnd)
-	return size > 0, cmp.Or(err, staged.Truncate(f.Size), staged.Close())
+	size, err := draft.Seek(0, io.SeekEnd)
+	return size > 0, cmp.Or(err, draft.Truncate(f.Size), draft.Close())
 }
 
-// checkStaged checks every part of the staged file. It records the right ones as present, and the wrong ones as
+// checkDraft checks every part of the draft. It records the right ones as present, and the wrong ones as
 // missing.
-func (f *file) checkStaged(ctx context.Context) error {
+func (f *file) checkDraft(ctx context.Context) error {
 	return parallel.For(ctx, len(f.parts), 2, func(_ context.Context, i int) error {
-		ok, err := f.parts[i].checkStaged()
+		ok, err := f.parts[i].checkDraft()
 		if !ok {
 			f.parts[i].setMissing()
 		}
@@ -98,12 +98,12 @@ func (f *file) verifyAsPartsArrive(ctx context.Context) (bool, error) {
 	})
 }
 
-// repair prepares another round for a file whose SHA-256 was wrong. It copies a file that was in place to the staged
+// repair prepares another round for a file whose SHA-256 was wrong. It copies a file that was in place to the draft
 // path, and finds out which parts must be fetched again.
 func (f *file) repair(ctx context.Context) error {
 	if f.InPlace.Load() {
 		if old, err := os.Open(f.Final); err == nil {
-			err = f.stageFrom(old)
+			err = f.copyToDraft(old)
 			old.Close()
 			if DiskFull(err) {
 				// The caller records how much room the files that are not in place needed, and that must include this
@@ -114,8 +114,8 @@ func (f *file) repair(ctx context.Context) error {
 		}
 		f.InPlace.Store(false)
 	}
-	if _, err := f.stage(); err != nil {
+	if _, err := f.createDraft(); err != nil {
 		return err
 	}
-	return f.checkStaged(ctx)
+	return f.checkDraft(ctx)
 }

@@ -1,5 +1,5 @@
 // Package assemble puts files together from local bytes and fetched parts. A file is built at a temporary path, where
-// it is called staged. That has nothing to do with the hub's staging.
+// it is called a draft.
 //
 // Copying, fetching and hashing run side by side. A fetched part is checked before it is written.
 // Local bytes are copied unchecked, because the file's SHA-256 is read from the finished file anyway.
@@ -85,7 +85,7 @@ func New(ctx context.Context, hub Hub, files []*File, recipes []recipe.Recipe, d
 	return s, err
 }
 
-// Fill returns once every file is durable and has its SHA-256, either in place or staged.
+// Fill returns once every file is durable and has its SHA-256, either in place or as a draft.
 func (s *Set) Fill(ctx context.Context, fetcher parts.Fetcher) (total parts.Received, _ error) {
 	s.planCopies()
 	s.offers = nil

@@ -61,7 +61,7 @@ func (c *cache) Plan(_ context.Context, rev Revision) ([]Target, error) {
 		info, err := os.Stat(t.Final)
 		targets[i].InPlace = err == nil && info.Mode().IsRegular()
 	}
-	return targets, c.checkCanStage(targets)
+	return targets, c.checkCanWrite(targets)
 }
 
 // checkSnapshot fails if somebody has put files into the commit's snapshot that the pull would replace, or that a
@@ -187,7 +187,7 @@ func (c *cache) Publish(ctx context.Context, rev Revision, targets []Target) (*P
 
 // publishReadOnly is Publish for a read-only cache. It succeeds only if the cache has the revision already.
 func (c *cache) publishReadOnly(rev Revision, targets []Target, ref string) (*Published, error) {
-	if err := c.checkCanStage(targets); err != nil {
+	if err := c.checkCanWrite(targets); err != nil {
 		return nil, err
 	}
 	for _, e := range rev.Chosen {

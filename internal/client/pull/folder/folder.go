@@ -1,6 +1,6 @@
 // Package folder puts a revision's files where the stock client would: into its cache, or into a local folder.
 //
-// Files are staged, which here means put together in a work folder, where the stock client does not look. Once they
+// Files are put together as drafts in a work folder, where the stock client does not look. Once they
 // have been checked and synced, Publish renames them into place. Its last step changes the one ref or link that decides
 // which revision a reader sees. Paths come from the hub and are not trusted, so every change at such a path goes
 // through an os.Root.
@@ -30,10 +30,10 @@ type Folder interface {
 	// CheckRoom fails if the disk is too full for the targets, and otherwise returns how many bytes will be left free.
 	// copied is how many of the targets' bytes will be copied from files on this machine.
 	CheckRoom(rev Revision, targets []Target, copied int64) (spare int64, _ error)
-	// RecordFullDisk is called if the disk fills although CheckRoom succeeded. It deletes the staged files, and makes
+	// RecordFullDisk is called if the disk fills although CheckRoom succeeded. It deletes the drafts, and makes
 	// CheckRoom stricter for this commit.
 	RecordFullDisk(rev Revision, targets []Target)
-	// Publish makes the revision visible. Each target is staged and synced, or else is in place already.
+	// Publish makes the revision visible. Each target has a synced draft, or else is in place already.
 	Publish(ctx context.Context, rev Revision, targets []Target) (*Published, error)
 	// SaveRecipe stores a file's recipe, so that a later pull can copy from the file.
 	SaveRecipe(etag string, recipe []byte)
@@ -59,10 +59,10 @@ func (f Filter) Takes(path string) bool { return f.Excludes == nil || !f.Exclude
 // Target is a file that the pull must produce.
 type Target struct {
 	hubapi.File
-	Final, Staged string // the full paths where it belongs, and where it is put together
-	InPlace       bool   // the file at Final may be right already
+	Final, Draft string // the full paths where it belongs, and where it is put together
+	InPlace      bool   // the file at Final may be right already
 
-	final, staged string // the same paths, relative to the folder's root
+	final, draft string // the same paths, relative to the folder's root
 }
 
 // Base is a file that is on the disk already, and that a pull may copy bytes from. It may have been changed since it

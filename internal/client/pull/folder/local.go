@@ -30,7 +30,7 @@ type local struct {
 	repo      string
 	inHistory History
 	notes     map[string]note      // by the file's path
-	placed    []placed             // the list at listPath
+	owned     []ownedFile          // the list at listPath
 	known     map[string]knownFile // the files that the pull may replace or remove, by path
 	stale     map[string]bool      // those of the known files that the revision no longer has
 	inTheWay  []string             // folders that stand where the revision has a file, and have only stale files in them
@@ -73,7 +73,7 @@ func (l *local) Plan(ctx context.Context, rev Revision) ([]Target, error) {
 	for i, t := range targets {
 		targets[i].InPlace = l.known[t.final].etag == t.ETag()
 	}
-	return targets, l.checkCanStage(targets)
+	return targets, l.checkCanWrite(targets)
 }
 
 // checkObstacles fails if a file stands where the revision needs a folder, or the other way round, unless it is stale
@@ -135,7 +135,7 @@ func (l *local) Bases(rev Revision) (bases []Base) {
 }
 
 func (l *local) Publish(ctx context.Context, rev Revision, targets []Target) (*Published, error) {
-	err := l.checkCanStage(targets)
+	err := l.checkCanWrite(targets)
 	if l.readOnly == nil {
 		err = l.replaceFiles(ctx, rev, targets)
 	}
@@ -195,7 +195,7 @@ func (l *local) replaceFiles(ctx context.Context, rev Revision, targets []Target
 	return nil
 }
 
-// prepareRecords writes the list of placed files and the stock client's other records. It leaves each target's note in
+// prepareRecords writes the list of owned files and the stock client's other records. It leaves each target's note in
 // the scratch folder, under the target's index.
 func (l *local) prepareRecords(ctx context.Context, rev Revision, targets []Target) error {
 	now := float64(time.Now().UnixMicro()) / 1e6

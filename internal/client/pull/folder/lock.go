@@ -79,8 +79,8 @@ func (w *workspace) checkWritable(name string) error {
 	return fmt.Errorf("%q is not as the revision needs it, and the folder cannot be written: %w", w.fullPath(name), w.readOnly)
 }
 
-// checkCanStage fails if the folder is read-only and a target is not in place.
-func (w *workspace) checkCanStage(targets []Target) error {
+// checkCanWrite fails if the folder is read-only and a target is not in place.
+func (w *workspace) checkCanWrite(targets []Target) error {
 	if i := slices.IndexFunc(targets, func(t Target) bool { return !t.InPlace }); i >= 0 {
 		return w.checkWritable(targets[i].final)
 	}

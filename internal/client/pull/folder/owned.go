@@ -33,38 +33,38 @@ import (
 	"granary/internal/parallel"
 )
 
-// placed records that a pull put a file at a path, or was about to. Lists that earlier releases wrote have only Path
+// ownedFile records that a pull put a file at a path, or was about to. Lists that earlier releases wrote have only Path
 // and ETag.
-type placed struct {
+type ownedFile struct {
 	Path, ETag string
-	Filter     string `json:",omitempty"`
-	Stamp      stamp
+	Filter     string      `json:",omitempty"`
+	Written    sizeAndTime `json:"Stamp"`
 }
 
 // knownFile is a file that is the revision's own version or an earlier one, or was until somebody wrote to it.
 type knownFile struct {
-	etag  string // empty if the file is altered
-	stamp stamp
+	etag    string // empty if the file is altered
+	written sizeAndTime
 }
 
 func (k knownFile) isAltered() bool { return k.etag == "" }
 
-// listPath returns the path of the list of files that pulls of this repository have placed here. Unlike the notes, the
+// listPath returns the path of the list of files that pulls of this repository have put here. Unlike the notes, the
 // list is written and synced before any file is replaced, so it is still right after a kill or a power cut.
 func (l *local) listPath() string {
 	return path.Join(l.work, "placing--"+strings.ReplaceAll(l.repo, "/", "--"))
 }
 
-// identify fills l.placed, l.known and l.stale.
+// identify fills l.owned, l.known and l.stale.
 func (l *local) identify(ctx context.Context, rev Revision) error {
 	text, _ := l.root.ReadFile(l.listPath())
-	_ = json.Unmarshal(text, &l.placed) // Without the list, more files are unknown, which is safe.
+	_ = json.Unmarshal(text, &l.owned) // Without the list, more files are unknown, which is safe.
 
 	// Records are looked up by folded name. If a file was renamed only in case, a file system that ignores case shows
 	// it under both names.
-	records := map[string][]placed{}
+	records := map[string][]ownedFile{}
 	names := append(pathsOf(rev.All), slices.Collect(maps.Keys(l.notes))...)
-	for _, p := range l.placed {
+	for _, p := range l.owned {
 		records[fold(p.Path)] = append(records[fold(p.Path)], p)
 		names = append(names, p.Path)
 	}
@@ -103,17 +103,17 @@ func (l *local) identify(ctx context.Context, rev Revision) error {
 
 // identifyFile returns the zero value if there is no such file, or it is unknown. want is the revision's file of that
 // name, if it has one.
-func (l *local) identifyFile(name string, want hubapi.File, filter Filter, records []placed, ancestors func() (map[string]bool, error)) (knownFile, error) {
-	now, isFile := l.stampAt(name)
+func (l *local) identifyFile(name string, want hubapi.File, filter Filter, records []ownedFile, ancestors func() (map[string]bool, error)) (knownFile, error) {
+	now, isFile := l.sizeAndTimeAt(name)
 	if !isFile {
 		return knownFile{}, nil
 	}
-	// If a file has not been written to since a pull placed it, its recorded ETag is used. Hashing it would double the
+	// If a file has not been written to since a pull put it here, its recorded ETag is used. Hashing it would double the
 	// work of an update.
 	// etags has the file's SHA-256 and git's id for it, once they are known. The key is their number of digits.
 	etags := map[int]string{}
 	for _, p := range records {
-		if p.Stamp == now && (p.Path == name || etags[len(p.ETag)] == "") {
+		if p.Written == now && (p.Path == name || etags[len(p.ETag)] == "") {
 			etags[len(p.ETag)] = p.ETag
 		}
 	}
@@ -138,7 +138,7 @@ func (l *local) identifyFile(name string, want hubapi.File, filter Filter, recor
 		if holds(p.ETag) {
 			return knownFile{p.ETag, now}, nil
 		}
-		otherwise = knownFile{stamp: now}
+		otherwise = knownFile{written: now}
 	}
 	n, noted := l.notes[name]
 	if !noted {
@@ -151,17 +151,17 @@ func (l *local) identifyFile(name string, want hubapi.File, filter Filter, recor
 	case holds(n.etag):
 		return knownFile{n.etag, now}, nil
 	}
-	return knownFile{stamp: now}, nil
+	return knownFile{written: now}, nil
 }
 
-// stampAt returns the stamp of a regular file. It reports a symbolic link as no file, since replacing a link destroys
-// no bytes.
-func (l *local) stampAt(name string) (_ stamp, isFile bool) {
+// sizeAndTimeAt returns the size and time of a regular file. It reports a symbolic link as no file, since
+// replacing a link destroys no bytes.
+func (l *local) sizeAndTimeAt(name string) (_ sizeAndTime, isFile bool) {
 	info, err := l.root.Lstat(name)
 	if err != nil || !info.Mode().IsRegular() {
-		return stamp{}, false
+		return sizeAndTime{}, false
 	}
-	return stampOf(info), true
+	return sizeAndTimeOf(info), true
 }
 
 // etagOf returns a file's SHA-256 or git's id for it, whichever has that many digits, or nothing if it cannot be read.
@@ -191,7 +191,7 @@ func (l *local) checkUnknownFiles(rev Revision) error {
 	isKnown := func(name string) bool { return l.known[name] != (knownFile{}) }
 	var unknownFiles []string
 	for _, e := range rev.Chosen {
-		if _, isFile := l.stampAt(e.Path); isFile && !isKnown(e.Path) {
+		if _, isFile := l.sizeAndTimeAt(e.Path); isFile && !isKnown(e.Path) {
 			unknownFiles = append(unknownFiles, l.fullPath(e.Path))
 		}
 	}
@@ -201,7 +201,7 @@ func (l *local) checkUnknownFiles(rev Revision) error {
 // checkUnchanged fails if a known file has been written or removed since it was identified.
 func (l *local) checkUnchanged() error {
 	for name, was := range l.known {
-		if now, _ := l.stampAt(name); now != was.stamp {
+		if now, _ := l.sizeAndTimeAt(name); now != was.written {
 			return disturbed(l.fullPath(name))
 		}
 	}
@@ -211,36 +211,36 @@ func (l *local) checkUnchanged() error {
 // record updates the list at listPath, so that it has both the present and the new version of each file that the pull
 // manages. Whichever of the two a crash leaves, the next pull will know it.
 func (l *local) record(ctx context.Context, rev Revision, targets []Target) error {
-	next := map[placed]bool{}
+	next := map[ownedFile]bool{}
 	for name, k := range l.known {
 		if rev.Filter.Takes(name) && !k.isAltered() {
-			next[placed{name, k.etag, rev.Filter.Name, k.stamp}] = true
+			next[ownedFile{name, k.etag, rev.Filter.Name, k.written}] = true
 		}
 	}
 	for _, t := range targets {
 		if t.InPlace {
 			continue
 		}
-		info, err := l.root.Lstat(t.staged)
+		info, err := l.root.Lstat(t.draft)
 		if err != nil {
 			return err
 		}
-		next[placed{t.final, t.ETag(), rev.Filter.Name, stampOf(info)}] = true
+		next[ownedFile{t.final, t.ETag(), rev.Filter.Name, sizeAndTimeOf(info)}] = true
 	}
 	missing := maps.Clone(next)
-	for _, p := range l.placed {
+	for _, p := range l.owned {
 		delete(missing, p)
 	}
 	if len(missing) == 0 {
 		return l.syncAbove(ctx, l.listPath()) // a pull that was killed may have written it, and not synced
 	}
-	for _, p := range l.placed {
+	for _, p := range l.owned {
 		k, known := l.known[p.Path]
 		superseded := known && !k.isAltered() && rev.Filter.Takes(p.Path) && (p.ETag != k.etag || p.Filter == rev.Filter.Name)
-		if _, isFile := l.stampAt(p.Path); isFile && !superseded {
+		if _, isFile := l.sizeAndTimeAt(p.Path); isFile && !superseded {
 			next[p] = true
 		}
 	}
-	list := slices.SortedFunc(maps.Keys(next), func(a, b placed) int { return cmp.Compare(a.Path, b.Path) })
+	list := slices.SortedFunc(maps.Keys(next), func(a, b ownedFile) int { return cmp.Compare(a.Path, b.Path) })
 	return l.replace(ctx, l.listPath(), must.Get(json.Marshal(list)))
 }

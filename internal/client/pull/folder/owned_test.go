@@ -13,27 +13,27 @@ import (
 	"granary/internal/must"
 )
 
-// publish puts a commit in dir whose files hold their own names. The one named by unstaged vanishes once the switch begins.
-func publish(t *testing.T, dir, commit, unstaged string, names ...string) error {
+// publish puts a commit in dir whose files hold their own names. The draft named by vanishing is removed once the switch begins.
+func publish(t *testing.T, dir, commit, vanishing string, names ...string) error {
 	files := map[string]string{}
 	for _, name := range names {
 		files[name] = name
 	}
-	return publishRevision(t, dir, commitOf(commit, files), unstaged)
+	return publishRevision(t, dir, commitOf(commit, files), vanishing)
 }
 
-func publishRevision(t *testing.T, dir string, rev Revision, unstaged string) error {
+func publishRevision(t *testing.T, dir string, rev Revision, vanishing string) error {
 	f := Local(dir, "a/b", numberedHistory)
 	defer f.Close()
 	must.Do(f.Lock(t.Context(), nil))
 	targets := must.Get(f.Plan(t.Context(), rev))
 	for _, target := range targets {
-		must.Do(os.WriteFile(target.Staged, []byte(target.Path), 0o600))
-		if target.Path == unstaged {
+		must.Do(os.WriteFile(target.Draft, []byte(target.Path), 0o600))
+		if target.Path == vanishing {
 			link := linkFile
 			defer func() { linkFile = link }()
 			linkFile = func(root *os.Root, from, to string) error {
-				must.Do(os.RemoveAll(target.Staged))
+				must.Do(os.RemoveAll(target.Draft))
 				return link(root, from, to)
 			}
 		}

@@ -10,11 +10,12 @@ import (
 	"granary/internal/client/hubapi"
 )
 
-// stamp is a file's size and time of modification, which show whether it has been written to. It has nothing to do with
-// the stamp of a node's folder.
-type stamp struct{ Size, Modified int64 }
+// sizeAndTime is a file's size and time of modification, which show whether it has been written to.
+type sizeAndTime struct{ Size, Modified int64 }
 
-func stampOf(info fs.FileInfo) stamp { return stamp{info.Size(), info.ModTime().UnixNano()} }
+func sizeAndTimeOf(info fs.FileInfo) sizeAndTime {
+	return sizeAndTime{info.Size(), info.ModTime().UnixNano()}
+}
 
 var errDisturbed = errors.New("has been deleted or changed by another program")
 
@@ -41,11 +42,11 @@ type Published struct {
 }
 
 type publishedFile struct {
-	path  string
-	stamp stamp
+	path    string
+	written sizeAndTime
 }
 
-// newPublished records the stamp of each file, following links as a loader would. It fails if one is missing or has the
+// newPublished records the size and time of each file, following links as a loader would. It fails if one is missing or has the
 // wrong size.
 func newPublished(dir string, entries []hubapi.File) (*Published, error) {
 	p := &Published{Dir: dir}
@@ -55,7 +56,7 @@ func newPublished(dir string, entries []hubapi.File) (*Published, error) {
 		if err != nil || info.Size() != e.Size {
 			return nil, disturbed(name)
 		}
-		p.files = append(p.files, publishedFile{name, stampOf(info)})
+		p.files = append(p.files, publishedFile{name, sizeAndTimeOf(info)})
 	}
 	return p, nil
 }
@@ -74,7 +75,7 @@ func (p *Published) check(files int) error {
 	for range files {
 		f := p.files[p.next]
 		p.next = (p.next + 1) % len(p.files)
-		if info, err := os.Stat(f.path); err != nil || stampOf(info) != f.stamp {
+		if info, err := os.Stat(f.path); err != nil || sizeAndTimeOf(info) != f.written {
 			return disturbed(f.path)
 		}
 	}

@@ -32,7 +32,7 @@ func pullWith(t *testing.T, f Folder, rev Revision, content files, meanwhile fun
 		there, _ := os.ReadFile(target.Final)
 		targets[i].InPlace = target.InPlace && string(there) == content[target.Path]
 		if !targets[i].InPlace {
-			must.Do(os.WriteFile(target.Staged, []byte(content[target.Path]), 0o600))
+			must.Do(os.WriteFile(target.Draft, []byte(content[target.Path]), 0o600))
 		}
 	}
 	if meanwhile != nil {

@@ -32,23 +32,23 @@ const (
 func (w *workspace) fullDiskRecord() string { return path.Join(w.work, "ran-out") }
 
 func (w *workspace) RecordFullDisk(rev Revision, targets []Target) {
-	w.discardStaged()
+	w.discardDrafts()
 	need, _ := roomFor(targets)
 	// If this cannot be written, the next pull only relies on its estimate again.
 	_ = w.root.WriteFile(w.fullDiskRecord(), fmt.Appendf(nil, "%s %d", rev.Commit, need), 0o666)
 }
 
 // roomFor returns the bytes of disk that the targets need, leaving out those in place, and how much of that their
-// staged files occupy already.
+// drafts occupy already.
 func roomFor(targets []Target) (need, taken int64) {
 	for _, t := range targets {
 		if t.InPlace {
 			continue
 		}
 		need += t.Size + t.Size/recipeShare + roomPerFile
-		var staged unix.Stat_t
-		if unix.Stat(t.Staged, &staged) == nil {
-			taken += min(staged.Blocks*512, t.Size)
+		var draft unix.Stat_t
+		if unix.Stat(t.Draft, &draft) == nil {
+			taken += min(draft.Blocks*512, t.Size)
 		}
 	}
 	return need, taken

@@ -72,7 +72,7 @@ func (l *local) linkSides(ctx context.Context, targets []Target, names []string)
 	}
 	for _, t := range targets {
 		if !t.InPlace {
-			if err := link(t.staged, l.side(newSide, t.final)); err != nil {
+			if err := link(t.draft, l.side(newSide, t.final)); err != nil {
 				return err
 			}
 		}
@@ -131,8 +131,8 @@ func (l *local) finishSwitch(ctx context.Context) error {
 		return err
 	}
 	if current == newSide {
-		// The staged files are hard links to files that are now in use, so no later pull may write to them.
-		l.discardStaged()
+		// The drafts are hard links to files that are now in use, so no later pull may write to them.
+		l.discardDrafts()
 	}
 	if err := l.syncAbove(ctx, l.side(currentSide, ""), l.incoming("any")); err != nil {
 		return err

@@ -20,7 +20,7 @@ import (
 // workspace is what both kinds of Folder have in common: a root, a lock, and a work folder inside the root. Its methods
 // take paths that are relative to the root.
 //
-// In the work folder, incoming/ has the staged files, which a later pull can resume. scratch/ has temporary files, and
+// In the work folder, incoming/ has the drafts, which a later pull can resume. scratch/ has temporary files, and
 // is emptied by Lock. recipes/ has the saved recipes.
 type workspace struct {
 	dir  string // the full path of the root
@@ -37,8 +37,8 @@ func (w *workspace) incoming(name string) string { return path.Join(w.work, "inc
 func (w *workspace) scratch(name string) string  { return path.Join(w.work, "scratch", name) }
 func (w *workspace) recipe(etag string) string   { return path.Join(w.work, "recipes", etag) }
 
-// discardStaged deletes the staged files, and any record that they filled the disk.
-func (w *workspace) discardStaged() {
+// discardDrafts deletes the drafts, and any record that they filled the disk.
+func (w *workspace) discardDrafts() {
 	w.prune(w.incoming(""), nil)
 	_ = w.root.Remove(w.fullDiskRecord())
 }
@@ -58,18 +58,18 @@ func (w *workspace) SaveRecipe(etag string, recipe []byte) {
 	_ = w.root.WriteFile(w.recipe(etag), recipe, 0o666)
 }
 
-// targets returns a target for each distinct path that final gives for the entries. It deletes any staged files of
+// targets returns a target for each distinct path that final gives for the entries. It deletes any drafts of
 // earlier pulls that these targets do not use.
 func (w *workspace) targets(entries []hubapi.File, final func(hubapi.File) string) (targets []Target) {
 	taken, copies := map[string]bool{}, map[string]int{}
 	for _, e := range entries {
-		t := Target{File: e, final: final(e), staged: w.incoming(fmt.Sprintf("%s.%d", e.SHA256, copies[e.SHA256]))}
+		t := Target{File: e, final: final(e), draft: w.incoming(fmt.Sprintf("%s.%d", e.SHA256, copies[e.SHA256]))}
 		if taken[t.final] {
 			continue
 		}
-		t.Final, t.Staged = w.fullPath(t.final), w.fullPath(t.staged)
+		t.Final, t.Draft = w.fullPath(t.final), w.fullPath(t.draft)
 		targets = append(targets, t)
-		taken[t.final], taken[t.staged] = true, true
+		taken[t.final], taken[t.draft] = true, true
 		copies[e.SHA256]++
 	}
 	w.prune(w.incoming(""), taken)
@@ -81,14 +81,14 @@ func (w *workspace) moveIn(ctx context.Context, targets []Target) error {
 	var moved []string
 	for _, t := range targets {
 		if !t.InPlace {
-			if err := w.rename(t.staged, t.final); err != nil {
+			if err := w.rename(t.draft, t.final); err != nil {
 				return err
 			}
 		}
 		// A file that is in place is synced too, since a pull may have been killed between moving it and syncing.
 		moved = append(moved, t.final)
 	}
-	w.discardStaged()
+	w.discardDrafts()
 	return w.syncAbove(ctx, moved...)
 }
 

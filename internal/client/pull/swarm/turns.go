@@ -36,15 +36,15 @@ func (t *turns) take(ctx context.Context, part int) (end func()) {
 	q.callers++
 	t.mu.Unlock()
 
-	placed := false
+	hasPlace := false
 	select {
 	case q.places <- struct{}{}:
-		placed = true
+		hasPlace = true
 	case <-time.After(longestTurn):
 	case <-ctx.Done():
 	}
 	return func() {
-		if placed {
+		if hasPlace {
 			<-q.places
 		}
 		t.mu.Lock()

@@ -4,14 +4,14 @@ package committing
 //
 // The two requests are the same byte for byte. The difference is that a new upload first asks the hub about its paths, in
 // a preupload request. The gateway answers each preupload and each commit with a cookie, so the cookies that come with a
-// commit say which uploads its process has begun, and which answers it has received. The catalog keeps a receipt for
-// each commit that came with such cookies. A request is a repeat if all of these are true:
+// commit say which uploads its process has begun, and which answers it has received. The catalog keeps a record, a
+// sentCommit, of each commit that came with such cookies. A request is a repeat if all of these are true:
 //
-//   - A receipt includes all its changes.
+//   - A record includes all its changes.
 //   - Its process sent that commit, and received no answer.
 //   - Its process has begun no other upload of those paths since.
 //
-// A receipt lists every change, because after several failures the client sends a commit again in pieces. Receipts are kept
+// A record lists every change, because after several failures the client sends a commit again in pieces. Records are kept
 // apart from the history, because a squash may come between the two requests. Sometimes the cookies do not settle the
 // matter, as when a refused connection has made the client drop them. The request is then refused rather than guessed at.
 
@@ -60,8 +60,8 @@ type ShortID uint32
 // ShortIDOf shortens an id.
 func ShortIDOf(id gitobj.Oid) ShortID { return ShortID(binary.BigEndian.Uint32(id[:])) }
 
-// receipt records a commit that its client may send again.
-type receipt struct {
+// sentCommit records a commit that its client may send again.
+type sentCommit struct {
 	Commit  gitobj.Oid
 	Command uint64
 	Time    time.Time
@@ -78,16 +78,16 @@ type hashedChange struct {
 }
 
 const (
-	// receiptsKept is how many receipts one user has in one repository.
-	receiptsKept = 1000
-	// receiptWork bounds the search through them. Only receipts of very large commits reach it.
-	receiptWork catalog.Work = 1 << 15
+	// sentCommitsKept is how many records one user has in one repository.
+	sentCommitsKept = 1000
+	// sentCommitWork bounds the search through them. Only records of very large commits reach it.
+	sentCommitWork catalog.Work = 1 << 15
 	// doubtFor is for how long after a commit an identical request is refused, if the cookies do not show whether it is a
 	// repeat and the files have changed since.
 	doubtFor = 24 * time.Hour
 )
 
-var receipts = catalog.NewTable[receipt](0xd6).AddedIn(catalog.V3).ByRepo() // repository, user, inverted count
+var sentCommits = catalog.NewTable[sentCommit](0xd6).AddedIn(catalog.V3).ByRepo() // repository, user, inverted count
 
 var errMayBeRepeat = catalog.Refuse(StaleParent, "you have already made this commit, and its files have changed since. "+
 	"It was not made again, since that would undo the change. If you mean to, run the upload again, or give it another commit message")
@@ -127,9 +127,9 @@ func contentSum(c trees.Change) catalog.SHA256 {
 	return c.SHA256
 }
 
-// receipt makes a receipt for the request, with no commit in it yet.
-func (c MakeCommit) receipt(tx *catalog.Tx, ref string) receipt {
-	r := receipt{Command: tx.Meta().LastCommand, Time: tx.Now}
+// sentCommit makes a record of the request, with no commit in it yet.
+func (c MakeCommit) sentCommit(tx *catalog.Tx, ref string) sentCommit {
+	r := sentCommit{Command: tx.Meta().LastCommand, Time: tx.Now}
 	r.Topic = shortHash([]byte(ref + "\x00" + WithoutPart(c.Summary)))
 	last := map[uint64]uint64{}
 	for _, change := range c.Changes {
@@ -149,7 +149,7 @@ func (c MakeCommit) receipt(tx *catalog.Tx, ref string) receipt {
 }
 
 // find returns the change to a path, or the zero one.
-func (r receipt) find(path uint64) (hashedChange, bool) {
+func (r sentCommit) find(path uint64) (hashedChange, bool) {
 	i, found := slices.BinarySearchFunc(r.Changes, path, func(c hashedChange, path uint64) int { return cmp.Compare(c.Path, path) })
 	if !found {
 		return hashedChange{}, false
@@ -157,8 +157,8 @@ func (r receipt) find(path uint64) (hashedChange, bool) {
 	return r.Changes[i], true
 }
 
-// includes reports whether the other receipt is for this commit, or for a piece of it.
-func (r receipt) includes(other receipt) bool {
+// includes reports whether the other record is for this commit, or for a piece of it.
+func (r sentCommit) includes(other sentCommit) bool {
 	for _, change := range other.Changes {
 		if had, _ := r.find(change.Path); had != change {
 			return false
@@ -167,29 +167,29 @@ func (r receipt) includes(other receipt) bool {
 	return r.Topic == other.Topic && len(other.Changes) > 0
 }
 
-func (c MakeCommit) receiptsKey() catalog.Key { return catalog.IDKey(c.Repo).U64(uint64(c.User)) }
+func (c MakeCommit) sentCommitsKey() catalog.Key { return catalog.IDKey(c.Repo).U64(uint64(c.User)) }
 
-// keepReceipt notes the commit that the request has made, and drops its user's oldest receipt if there are too many.
-func (c MakeCommit) keepReceipt(tx *catalog.Tx, ref string, made gitobj.Oid) {
+// keepSentCommit notes the commit that the request has made, and drops its user's oldest record if there are too many.
+func (c MakeCommit) keepSentCommit(tx *catalog.Tx, ref string, made gitobj.Oid) {
 	count := uint64(1)
-	if newest, ok := receipts.First(tx.View, c.receiptsKey()); ok {
-		count += ^newest.U64At(len(c.receiptsKey()))
+	if newest, ok := sentCommits.First(tx.View, c.sentCommitsKey()); ok {
+		count += ^newest.U64At(len(c.sentCommitsKey()))
 	}
-	r := c.receipt(tx, ref)
+	r := c.sentCommit(tx, ref)
 	r.Commit = made
-	receipts.Put(tx, c.receiptsKey().U64(^count), r)
-	if count > receiptsKept {
-		receipts.Delete(tx, c.receiptsKey().U64(^(count - receiptsKept)))
+	sentCommits.Put(tx, c.sentCommitsKey().U64(^count), r)
+	if count > sentCommitsKept {
+		sentCommits.Delete(tx, c.sentCommitsKey().U64(^(count - sentCommitsKept)))
 	}
 }
 
-// findEarlier looks for the newest receipt that includes the request. begunSince says whether the sender has begun an upload of
-// the request's path since that receipt, in which case the request may be new. The search ends with nothing as soon as that is
-// certain, which for a new upload is usually at the first receipt.
-func (c MakeCommit) findEarlier(tx *catalog.Tx, ref string) (earlier receipt, begunSince Match, found bool) {
-	request, path, limit := c.receipt(tx, ref), shortHash([]byte(c.LastWritten())), tx.WorkDone()+receiptWork
+// findEarlier looks for the newest record that includes the request. begunSince says whether the sender has begun an upload of
+// the request's path since that record, in which case the request may be new. The search ends with nothing as soon as that is
+// certain, which for a new upload is usually at the first record.
+func (c MakeCommit) findEarlier(tx *catalog.Tx, ref string) (earlier sentCommit, begunSince Match, found bool) {
+	request, path, limit := c.sentCommit(tx, ref), shortHash([]byte(c.LastWritten())), tx.WorkDone()+sentCommitWork
 	unfinished := slices.Clone(c.Sender.Uploads)
-	for _, r := range receipts.Scan(tx.View, c.receiptsKey(), nil) {
+	for _, r := range sentCommits.Scan(tx.View, c.sentCommitsKey(), nil) {
 		begunSince = No
 		for _, u := range unfinished {
 			if u.Began >= r.Command {
@@ -207,7 +207,7 @@ func (c MakeCommit) findEarlier(tx *catalog.Tx, ref string) (earlier receipt, be
 			unfinished = slices.DeleteFunc(unfinished, func(u Upload) bool { return u.ID == r.Upload })
 		}
 	}
-	return receipt{}, No, false
+	return sentCommit{}, No, false
 }
 
 // findRepeated returns the commit that the request has already made, or the zero id if the request is new.
@@ -246,7 +246,7 @@ func (c MakeCommit) isAppliedTo(v *catalog.View, head revisions.Commit) bool {
 	})
 }
 
-// EraseReceipts deletes the receipts of a repository that is gone for good. It returns true if the step was spent first.
-func EraseReceipts(tx *catalog.Tx, repo catalog.RepoID) (more bool) {
-	return receipts.EraseRepo(tx, repo)
+// EraseSentCommits deletes the records of a repository that is gone for good. It returns true if the step was spent first.
+func EraseSentCommits(tx *catalog.Tx, repo catalog.RepoID) (more bool) {
+	return sentCommits.EraseRepo(tx, repo)
 }

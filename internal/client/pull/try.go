@@ -1,0 +1,179 @@
+package pull
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+
+	"granary/internal/client/hubapi"
+	"granary/internal/client/pull/assemble"
+	"granary/internal/client/pull/folder"
+	"granary/internal/client/pull/parts"
+	"granary/internal/format/recipe"
+	"granary/internal/parallel"
+)
+
+// pullTry is the state of one try at pulling one commit.
+type pullTry struct {
+	*Puller
+	folder   folder.Folder
+	rev      folder.Revision
+	targets  []folder.Target
+	files    []*assemble.File         // one for each target
+	recipes  map[string]recipe.Recipe // by ETag
+	chunked  []folder.Base            // the local files that were cut into chunks
+	progress Progress
+	peers    int64
+	local    atomic.Int64
+}
+
+// tryOnce tries the pull once. before is what Hub.Received returned when the pull began.
+func (p *Puller) tryOnce(ctx context.Context, before int64) (out Result, err error) {
+	try := &pullTry{Puller: p, rev: folder.Revision{Name: p.Revision, Filter: newFilter(p.Include, p.Exclude)}, recipes: map[string]recipe.Recipe{}}
+	if try.folder, err = p.destination(); err != nil {
+		return out, err
+	}
+	defer try.folder.Close()
+	if err := try.folder.Lock(ctx, func() { p.Say("Waiting for another pull into the same folder.") }); err != nil {
+		return out, err
+	}
+	if p.Watch != nil {
+		defer p.Watch(&try.progress)()
+	}
+	// The revision is resolved again under the lock. Otherwise a pull that had waited could replace the commit that
+	// another pull has just put here with an older one.
+	if try.rev.Commit, err = try.commit(ctx); err != nil {
+		return out, err
+	}
+	p.reporter.begin(try.rev.Commit, &try.progress, before)
+	published, err := try.run(ctx)
+	out = Result{Commit: try.rev.Commit, Bytes: Bytes{Peers: try.peers, Local: try.local.Load()}}
+	if assemble.DiskFull(err) {
+		try.folder.RecordFullDisk(try.rev, try.targets)
+		return out, fmt.Errorf("the disk is too full for this revision, so what was fetched of it has been removed: %w", err)
+	} else if err != nil {
+		return out, err
+	}
+	if published.SetAside != "" {
+		p.Say(fmt.Sprintf("Some files had been changed here. They have been replaced, and what they held is in %q.", published.SetAside))
+	}
+	p.published.Release()
+	p.published = published
+	out.Path = published.Dir
+	return out, nil
+}
+
+func (try *pullTry) run(ctx context.Context) (_ *folder.Published, err error) {
+	if try.rev.All, err = try.Hub.FilesWithSHA256(ctx, try.rev.Commit); err != nil {
+		return nil, err
+	}
+	try.rev.Chosen = choose(try.rev.All, try.rev.Filter)
+	if len(try.rev.Chosen) == 0 && len(try.rev.All) > 0 {
+		return nil, errors.New("--include and --exclude leave none of the revision's files")
+	}
+	if try.targets, err = try.folder.Plan(ctx, try.rev); err != nil {
+		return nil, err
+	}
+	err = try.makeFiles(ctx)
+	for i, f := range try.files {
+		try.targets[i].InPlace = f.InPlace.Load()
+	}
+	if err != nil {
+		return nil, err
+	}
+	try.saveRecipes()
+	return try.folder.Publish(ctx, try.rev, try.targets)
+}
+
+// makeFiles makes sure that each target exists with the right SHA-256, either at its draft path or at its final one.
+func (try *pullTry) makeFiles(ctx context.Context) error {
+	// Each target is made in one of three ways: from the parts in its recipe, by one request if it is too small to have
+	// a recipe, or as a copy of an earlier target with the same SHA-256.
+	var inParts, tiny, duplicates []int
+	first := map[string]*assemble.File{}
+	for i, t := range try.targets {
+		f := &assemble.File{Name: t.Path, SHA256: t.SHA256, Size: t.Size, Final: t.Final, Draft: t.Draft}
+		f.InPlace.Store(t.InPlace)
+		try.files = append(try.files, f)
+		try.progress.Total.Add(t.Size)
+		switch {
+		case first[t.SHA256] != nil:
+			duplicates = append(duplicates, i)
+		case recipe.MayLack(t.Path, t.Size):
+			tiny = append(tiny, i)
+			first[t.SHA256] = f
+		default:
+			inParts = append(inParts, i)
+			first[t.SHA256] = f
+		}
+	}
+	set, err := try.planParts(ctx, inParts)
+	if err != nil {
+		return err
+	}
+	spare, err := try.folder.CheckRoom(try.rev, try.targets, set.Offered())
+	if err != nil {
+		return err
+	}
+	if err := try.makeWhole(ctx, tiny, func(ctx context.Context, e hubapi.File) (io.ReadCloser, error) {
+		content, err := try.Hub.ReadFile(ctx, try.rev.Commit, e)
+		return io.NopCloser(bytes.NewReader(content)), err
+	}); err != nil {
+		return err
+	}
+	if err := try.fill(ctx, set, spare); err != nil {
+		return err
+	}
+	return try.makeWhole(ctx, duplicates, func(_ context.Context, e hubapi.File) (io.ReadCloser, error) { return first[e.SHA256].Open() })
+}
+
+// makeWhole makes the targets with these indexes from whole contents, which source gives.
+func (try *pullTry) makeWhole(ctx context.Context, indexes []int, source func(context.Context, hubapi.File) (io.ReadCloser, error)) error {
+	const atOnce = 16
+	return parallel.For(ctx, len(indexes), atOnce, func(ctx context.Context, n int) error {
+		e := try.targets[indexes[n]].File
+		needed, err := try.files[indexes[n]].EnsureWhole(ctx, func() (io.ReadCloser, error) { return source(ctx, e) })
+		try.progress.Done.Add(e.Size)
+		if !needed {
+			try.local.Add(e.Size)
+		}
+		return err
+	})
+}
+
+// planParts fetches the recipes of the targets with these indexes. It returns the set of their parts, which knows what
+// local files can supply.
+func (try *pullTry) planParts(ctx context.Context, indexes []int) (*assemble.Set, error) {
+	files, sums := make([]*assemble.File, len(indexes)), make([]folder.Base, len(indexes))
+	for n, i := range indexes {
+		files[n] = try.files[i]
+		sums[n] = folder.Base{ETag: try.files[i].SHA256, Size: try.files[i].Size}
+	}
+	recipes, err := try.fetchRecipes(ctx, recipe.Request{}, sums)
+	if err != nil {
+		return nil, err
+	}
+	for n, i := range indexes {
+		try.recipes[try.targets[i].ETag()] = recipes[n]
+	}
+	set, err := assemble.New(ctx, try.Hub, files, recipes, &try.progress.Done)
+	if err != nil {
+		return nil, err
+	}
+	return set, try.offerBases(ctx, set)
+}
+
+// fill fetches and copies the set's parts. spare is how many bytes of the disk will still be free afterwards.
+func (try *pullTry) fill(ctx context.Context, set *assemble.Set, spare int64) error {
+	var fetcher parts.Fetcher = parts.HubOnly{}
+	if try.Fetcher != nil {
+		fetcher = try.Fetcher(try.rev.Commit)
+	}
+	received, err := set.Fill(ctx, try.withPatches(set, fetcher, spare))
+	try.peers = received.Peers
+	try.local.Add(set.Local())
+	return err
+}
