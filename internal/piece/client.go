@@ -112,7 +112,8 @@ func call[Req, Resp any](ctx context.Context, c Client, peer rpc.Peer, m rpc.Met
 	if err != nil {
 		return out, err
 	}
-	return out, c.exchange(peer, req, &out, limit)
+	err = c.exchange(peer, req, &out, limit)
+	return out, err
 }
 
 func (c Client) exchange(peer rpc.Peer, req *http.Request, out any, limit int64) error {

@@ -75,7 +75,8 @@ func (p *Provider) claims(ctx context.Context, id *oidc.IDToken, accessToken str
 			return nil, err
 		}
 	}
-	return claims, id.Claims(&claims)
+	err = id.Claims(&claims)
+	return claims, err
 }
 
 // leavesGroupsOut reports whether the provider says that the person has groups, but does not list them. Entra does so

@@ -41,7 +41,8 @@ func (p puller) try(args ...string) (r client.Result, _ error) {
 	if err != nil {
 		return r, err
 	}
-	return r, json.Unmarshal([]byte(out), &r)
+	err = json.Unmarshal([]byte(out), &r)
+	return r, err
 }
 
 // pull checks that the folder then holds exactly want, and that at most most bytes were fetched.

@@ -81,7 +81,8 @@ func announceIn(r *http.Request) (a peering.Announce, ok bool) {
 	}
 	body, _ := io.ReadAll(r.Body)
 	r.Body = io.NopCloser(bytes.NewReader(body))
-	return a, json.Unmarshal(body, &a) == nil
+	err := json.Unmarshal(body, &a)
+	return a, err == nil
 }
 
 func TestServersThatStartTogetherShareParts(t *testing.T) {

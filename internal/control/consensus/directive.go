@@ -18,7 +18,8 @@ var directiveTicket = bytes.Repeat([]byte{0xff}, ticketSize)
 
 func directiveIn(e *pb.Entry) (d directive, ok bool) {
 	body, ok := bytes.CutPrefix(e.GetData(), directiveTicket)
-	return d, ok && e.GetType() == pb.EntryNormal && cbor.Unmarshal(body, &d) == nil
+	ok = ok && e.GetType() == pb.EntryNormal && cbor.Unmarshal(body, &d) == nil
+	return d, ok
 }
 
 // direct proposes d. The caller holds Raft's lock.
