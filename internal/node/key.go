@@ -154,6 +154,7 @@ func (k Key) Replace(path string) error {
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
 	}
+	// The folder is opened first, so that the old key stays if the folder cannot be opened for syncing.
 	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err

@@ -23,8 +23,7 @@ type Request struct {
 	Range       string // see ByteRange
 	ContentType string
 	Body        []byte
-	// Received is called after each read of the answer's body, with the number of bytes that were read. It must not be
-	// nil.
+	// Received, if set, is called after each read of the answer's body, with the number of bytes that were read.
 	Received func(n int)
 }
 
@@ -53,7 +52,9 @@ func (r Request) Send(ctx context.Context, client *http.Client, read func(*http.
 		return err
 	}
 	defer resp.Body.Close()
-	resp.Body = countedBody{resp.Body, r.Received}
+	if r.Received != nil {
+		resp.Body = countedBody{resp.Body, r.Received}
+	}
 	if resp.StatusCode >= 300 {
 		return readError(resp)
 	}

@@ -9,6 +9,9 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"granary/internal/fsync"
 	"granary/internal/rpc"
 )
 
@@ -114,11 +117,7 @@ func (l *layout) save(dir string) error {
 	if err := writeJSON(filepath.Join(dir, "layout.json"), l, os.O_SYNC); err != nil {
 		return err
 	}
-	d, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
+	return fsync.Dir(vfs.Default, dir)
 }
 
 // writeJSON replaces a file atomically. Only its owner may read it.
