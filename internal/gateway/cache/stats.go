@@ -25,7 +25,7 @@ var (
 	servedBytes = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "granary_cache_served_bytes_total", Help: "Bytes read from the cache, by this gateway or by others."}, []string{"reader"})
 	copiedBytes = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "granary_cache_copied_bytes_total", Help: "Bytes served from a copy because slow readers held their share of memory."})
+		Name: "granary_cache_copied_bytes_total", Help: "Bytes served from a copy because slow readers had used up their share of memory."})
 	unsavedBytes = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "granary_cache_unsaved_bytes_total", Help: "Bytes that left memory while they waited for the cache's disk."})
 	diskErrors = promauto.NewCounter(prometheus.CounterOpts{

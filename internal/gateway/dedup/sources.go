@@ -29,6 +29,7 @@ import (
 // original only at the first sampled chunk, some 64 MB into each file, and would send all of that again. But to
 // fork a repository, a user must have pulled or pushed it. So the upload is told about the first parts, or
 // openings, of the files in the repositories that its user has used last.
+
 const (
 	maxSources = 3
 	maxUsers   = 1 << 14 // the most users whose repositories a gateway remembers

@@ -17,6 +17,7 @@ import (
 
 // The work in this file prepares for an upload that is still in progress, and is based on guesses. It may be
 // skipped or fail unnoticed, since whoever needs the bytes later reads them then.
+
 const (
 	guessesAtOnce = 512 // the most background jobs at once, of which one user can have half
 	guessFor      = 10 * time.Minute

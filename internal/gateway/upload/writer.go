@@ -53,9 +53,9 @@ var (
 	sparesStarted = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_staging_spare_copies_total",
 		Help: "Copies sent to a spare stager because another was late or failed."})
 	waiting = promauto.NewGauge(prometheus.GaugeOpts{Name: "granary_staging_waiting_bundles",
-		Help: "Bundles held until staging has room."})
+		Help: "Bundles that are waiting for room in staging."})
 	memoryLent = promauto.NewGauge(prometheus.GaugeOpts{Name: "granary_staging_memory_bytes",
-		Help: "Gateway memory that holds bundles being uploaded."})
+		Help: "Gateway memory taken by bundles being uploaded."})
 )
 
 // Flow is the unit of fairness: room is shared equally between users, and a
