@@ -148,10 +148,19 @@ func TestFolderWhoseHolesWereFilledIsTrimmedAtTheStart(t *testing.T) {
 		r.fill(gen, 0, 1)
 	}
 	copied := t.TempDir()
-	must.Do(os.CopyFS(copied, os.DirFS(r.dir)))
+	// os.CopyFS lets the kernel do the copying, which keeps the holes on some file systems.
+	must.Do(fs.WalkDir(os.DirFS(r.dir), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		if entry.IsDir() {
+			return os.MkdirAll(filepath.Join(copied, name), 0o700)
+		}
+		return os.WriteFile(filepath.Join(copied, name), must.Get(os.ReadFile(filepath.Join(r.dir, name))), 0o600)
+	}))
 	r.dir = copied
 	if r.folderSize() <= capacity {
-		t.Skip("this file system kept the holes")
+		t.Fatal("the copy kept the holes, so there is nothing to trim")
 	}
 	r.restart()
 	if r.folderSize() > capacity {
