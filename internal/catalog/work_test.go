@@ -252,6 +252,7 @@ func TestEntryOverItsAllowanceLeavesNoTraceAndRunsOnceLater(t *testing.T) {
 
 // A step that only reads writes nothing by which to notice that it has run long.
 func TestCopyOfWeakFilesStopsAtItsStep(t *testing.T) {
+	t.Parallel()
 	r := catalogtest.New(t)
 	repo, hashes := r.NewRepo("admin/model"), storeBundles(r, bundlesIn140GB)
 	var changes []trees.Change
@@ -270,6 +271,7 @@ func TestCopyOfWeakFilesStopsAtItsStep(t *testing.T) {
 }
 
 func TestFailedDuplicateLetsGoOfDeletedData(t *testing.T) {
+	t.Parallel()
 	const abandonIdle = 30 * time.Minute
 	for name, end := range map[string]func(r *catalogtest.Rig, source, copied catalog.RepoID){
 		"its gateway gives up": func(r *catalogtest.Rig, _, copied catalog.RepoID) {
@@ -281,6 +283,7 @@ func TestFailedDuplicateLetsGoOfDeletedData(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r := catalogtest.New(t)
 			repo := r.NewRepo("admin/model")
 			r.Commit(repo, record(r, repo, "a", storeBundles(r, catalog.StepWrites)), record(r, repo, "b", storeBundles(r, catalog.StepWrites)))

@@ -253,6 +253,7 @@ func TestAPoorYieldWaitsButNotForEver(t *testing.T) {
 
 // The worst case is a neighbour's compaction just before the purged file is forgotten, which starts its wait again.
 func TestAPurgedChunkLeavesTheHostsWithinFourGracesAndFourPasses(t *testing.T) {
+	t.Parallel()
 	const chunks, day = 10, grace/7 - time.Second // so a grace just misses the seventh pass
 	const promised = 4*grace + 4*day
 	db, longest := newCatalog(t), time.Duration(0)

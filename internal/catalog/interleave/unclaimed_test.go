@@ -68,6 +68,7 @@ func (r rollback) isRestorable() bool {
 }
 
 func TestABackupOfLostCommandsOutlastsEveryOrderOfTheLeadersWork(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(100) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			r, rng := rolledBackPastACompaction(t), rand.New(rand.NewPCG(seed, 0))

@@ -15,6 +15,7 @@ import (
 
 // The test asks after every command who can read what, and expects the catalog to remember the same.
 func TestTheCatalogKnowsExactlyWhoCouldReadLately(t *testing.T) {
+	t.Parallel()
 	names := []string{"admin/a", "admin/b", "lab/a", "lab/b", "team/a"}
 	for seed := range uint64(10) {
 		r, rng := catalogtest.New(t), rand.New(rand.NewPCG(seed, 0))

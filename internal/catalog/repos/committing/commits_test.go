@@ -157,6 +157,7 @@ func fill(r *catalogtest.Rig, repo catalog.RepoID, files int) {
 }
 
 func TestCommitToALargeFolderWritesLittle(t *testing.T) {
+	t.Parallel()
 	r := catalogtest.New(t)
 	repo := r.NewRepo("admin/m")
 	fill(r, repo, 20_000)

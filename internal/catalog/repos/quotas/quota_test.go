@@ -62,6 +62,7 @@ func TestQuotaFollowsEveryChangeAndLetsNoneGrowPastIt(t *testing.T) {
 }
 
 func TestQuotaIsCountedInStepsWhileRepositoriesChange(t *testing.T) {
+	t.Parallel()
 	r := catalogtest.New(t)
 	var all []catalog.RepoID
 	for i := range 12_000 {

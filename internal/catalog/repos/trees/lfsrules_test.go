@@ -125,6 +125,7 @@ func TestAddedRulesNeverConflict(t *testing.T) {
 }
 
 func TestRulesOfTheLargestCommitsStaySmall(t *testing.T) {
+	t.Parallel()
 	r := newRuledRepo(t)
 	file := r.large("f")
 	many := func(format string) (changes []trees.Change) {

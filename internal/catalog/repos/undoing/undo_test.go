@@ -28,6 +28,7 @@ import (
 )
 
 func TestALongHistoryComesBackInStepsAndShowsOnlyAtTheEnd(t *testing.T) {
+	t.Parallel()
 	r := catalogtest.New(t)
 	repo := r.NewRepo("admin/model")
 	for i := range 1200 {
@@ -334,6 +335,7 @@ func TestAnUndoMovesATagThatWasMadeAgainOnlyByForce(t *testing.T) {
 }
 
 func TestAnUndoThatBeginsWithinTheGraceFinishes(t *testing.T) {
+	t.Parallel()
 	const grace, count = time.Hour, 3000
 	// begin returns an undo of a purge that has taken its first step, just before the grace ends.
 	begin := func(t *testing.T) (*catalogtest.Rig, undoing.Undo) {
