@@ -55,10 +55,8 @@ func newPullRig(t *testing.T) *pullRig {
 	t.Cleanup(listener.Close)
 	r.url = listener.URL
 
-	to, old := r.User("ann"), ingesttest.Noise(1, 12<<20)
-	r.Push(to, old)
-	r.data = slices.Concat(old[:3<<20], ingesttest.Noise(2, 300_000), old[8<<20:], old[1<<20:4<<20])
-	r.file = r.Push(to, r.data)
+	to := r.User("ann")
+	r.data, r.file = r.PushRearranged(to)
 	r.token = r.tokenFor("ann", to.User, to.Repo)
 	return r
 }
@@ -72,26 +70,11 @@ func (r *pullRig) tokenFor(name string, user catalog.UserID, repo catalog.RepoID
 	return r.tokens().Sign(api.Admission{User: user, Repo: repo, Token: accounts.HashToken(name)})
 }
 
-type answer struct {
-	status int
-	header http.Header
-	body   []byte
+func (r *pullRig) get(url, ranges string) ingesttest.Answer {
+	return r.Download(url, ranges, r.token, !strings.Contains(url, dataPath))
 }
 
-func (r *pullRig) get(url, ranges string) answer {
-	req := must.Get(http.NewRequestWithContext(r.T.Context(), http.MethodGet, url, nil))
-	if ranges != "" {
-		req.Header.Set("Range", "bytes="+ranges)
-	}
-	if !strings.Contains(url, dataPath) {
-		req.Header.Set("Authorization", "Bearer "+r.token)
-	}
-	resp := must.Get(http.DefaultClient.Do(req))
-	defer resp.Body.Close()
-	return answer{resp.StatusCode, resp.Header, must.Get(io.ReadAll(resp.Body))}
-}
-
-func (r *pullRig) reconstruct(version int, ranges string) answer {
+func (r *pullRig) reconstruct(version int, ranges string) ingesttest.Answer {
 	return r.get(fmt.Sprintf("%s/v%d/%s", r.url, version, r.file.Hash), ranges)
 }
 
@@ -106,7 +89,7 @@ func (r *pullRig) plan(version int, ranges string) plan {
 		} `json:"fetch_info"`
 	}
 	p.Bundles = map[string][]planFetch{}
-	must.Do(json.Unmarshal(r.reconstruct(version, ranges).body, &p))
+	must.Do(json.Unmarshal(r.reconstruct(version, ranges).Body, &p))
 	for name, fetches := range p.Info {
 		for _, f := range fetches {
 			p.Bundles[name] = append(p.Bundles[name], planFetch{f.URL, []planRange{{f.Chunks, f.Bytes}}})
@@ -123,7 +106,7 @@ func (r *pullRig) assemble(p plan) (out [][]byte) {
 	for name, fetches := range p.Bundles {
 		for _, f := range fetches {
 			for _, part := range f.Ranges {
-				frames := r.get(f.URL, part.Bytes.text()).body
+				frames := r.get(f.URL, part.Bytes.text()).Body
 				for i := part.Chunks.Start; i < part.Chunks.End; i++ {
 					n := must.Get(xet.ParseFrameHeader(frames)).Len
 					chunks[fmt.Sprint(name, i)], frames = must.Get(new(xet.Decoder).Append(nil, frames[:n])), frames[n:]
@@ -166,13 +149,13 @@ func TestReconstructionCoversExactlyItsRange(t *testing.T) {
 		}
 	}
 	for ranges, status := range map[string]int{"": 200, "-5": 200, fmt.Sprint(size, "-"): 416, "5-4": 400, "x": 400, "0-1,5-6": 400} {
-		if got := r.reconstruct(2, ranges).status; got != status {
+		if got := r.reconstruct(2, ranges).Status; got != status {
 			t.Errorf("bytes=%s: status %d, not %d", ranges, got, status)
 		}
 	}
 	bob := r.User("bob")
 	r.token = r.tokenFor("bob", bob.User, bob.Repo)
-	if r.reconstruct(2, "").status != http.StatusNotFound {
+	if r.reconstruct(2, "").Status != http.StatusNotFound {
 		t.Error("a token for another repository opened the file")
 	}
 }
@@ -202,24 +185,24 @@ func TestEveryRangeOfAURLHoldsOnlyItsOwnChunks(t *testing.T) {
 	r := newPullRig(t)
 	f := r.twoRanges()
 	own, seam := slices.Concat(r.stored(f.Ranges[0].Chunks), r.stored(f.Ranges[1].Chunks)), f.Ranges[1].Bytes.Start
-	if !bytes.Equal(r.get(f.URL, "").body, own) {
+	if !bytes.Equal(r.get(f.URL, "").Body, own) {
 		t.Error("the whole of the URL is not its chunks end to end")
 	}
 	for _, asked := range []interval{{0, 0}, {0, seam}, {seam - 1, seam}, {seam, seam}, {seam - 1000, len(own) + 1000}} {
 		got, end := r.get(f.URL, asked.text()), min(asked.End+1, len(own))
-		if !bytes.Equal(got.body, own[asked.Start:end]) || got.header.Get("Content-Range") != fmt.Sprintf("bytes %d-%d/%d", asked.Start, end-1, len(own)) {
-			t.Errorf("bytes %s: status %d, and %d bytes as %s", asked.text(), got.status, len(got.body), got.header.Get("Content-Range"))
+		if !bytes.Equal(got.Body, own[asked.Start:end]) || got.Header.Get("Content-Range") != fmt.Sprintf("bytes %d-%d/%d", asked.Start, end-1, len(own)) {
+			t.Errorf("bytes %s: status %d, and %d bytes as %s", asked.text(), got.Status, len(got.Body), got.Header.Get("Content-Range"))
 		}
 	}
-	if got := r.get(f.URL, fmt.Sprint(len(own), "-")); got.status != http.StatusRequestedRangeNotSatisfiable {
-		t.Errorf("past the end: status %d", got.status)
+	if got := r.get(f.URL, fmt.Sprint(len(own), "-")); got.Status != http.StatusRequestedRangeNotSatisfiable {
+		t.Errorf("past the end: status %d", got.Status)
 	}
 
 	// Other chunks of the same bundle have another path, which these claims do not open.
 	p := r.plan(2, "1000000-1000000")
 	other := p.Bundles[p.Terms[0].Hash][0].URL
-	if got := r.get(strings.Replace(f.URL, pathOf(f.URL), pathOf(other), 1), "0-0"); got.status != http.StatusUnauthorized {
-		t.Errorf("the path of other chunks: status %d", got.status)
+	if got := r.get(strings.Replace(f.URL, pathOf(f.URL), pathOf(other), 1), "0-0"); got.Status != http.StatusUnauthorized {
+		t.Errorf("the path of other chunks: status %d", got.Status)
 	}
 }
 
@@ -229,26 +212,26 @@ func TestSignedURLOpensOnlyItsRanges(t *testing.T) {
 	first, second := f.Ranges[0].Bytes, f.Ranges[1].Bytes
 
 	both := r.get(f.URL, first.text()+","+second.text())
-	_, params, _ := mime.ParseMediaType(both.header.Get("Content-Type"))
-	parts := multipart.NewReader(bytes.NewReader(both.body), params["boundary"])
+	_, params, _ := mime.ParseMediaType(both.Header.Get("Content-Type"))
+	parts := multipart.NewReader(bytes.NewReader(both.Body), params["boundary"])
 	for _, want := range []interval{first, second} {
 		part, alone := must.Get(parts.NextPart()), r.get(f.URL, want.text())
-		if !bytes.Equal(must.Get(io.ReadAll(part)), alone.body) || part.Header.Get("Content-Range") != alone.header.Get("Content-Range") {
+		if !bytes.Equal(must.Get(io.ReadAll(part)), alone.Body) || part.Header.Get("Content-Range") != alone.Header.Get("Content-Range") {
 			t.Fatalf("part %s differs from the same range alone", want.text())
 		}
 	}
 
 	otherBundle := strings.Replace(f.URL, pathOf(f.URL), pathOf(r.plan(2, "").Bundles[r.file.Bundles[1].String()][0].URL), 1)
 	for name, c := range map[string]struct {
-		got  answer
+		got  ingesttest.Answer
 		want int
 	}{
 		"cut short":    {r.get(f.URL[:len(f.URL)-1], first.text()), http.StatusUnauthorized},
 		"other bundle": {r.get(otherBundle, first.text()), http.StatusUnauthorized},
 		"expired":      {r.get(r.resigned(f.URL, func(p *urlClaims) { p.Expires = time.Now().Unix() - 1 }), first.text()), http.StatusGone},
 	} {
-		if c.got.status != c.want {
-			t.Errorf("%s: status %d, want %d", name, c.got.status, c.want)
+		if c.got.Status != c.want {
+			t.Errorf("%s: status %d, want %d", name, c.got.Status, c.want)
 		}
 	}
 }

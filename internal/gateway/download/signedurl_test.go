@@ -42,8 +42,8 @@ func TestURLEndsWithTheRightToReadAndNeverSendsTheClientToRefresh(t *testing.T) 
 	bobURL, _ := r.firstRange()
 	want := func(when, url string, status int) {
 		t.Helper()
-		if got := r.get(url, bytes); got.status != status {
-			t.Errorf("%s: status %d, want %d: %.200s", when, got.status, status, got.body)
+		if got := r.get(url, bytes); got.Status != status {
+			t.Errorf("%s: status %d, want %d: %.200s", when, got.Status, status, got.Body)
 		}
 	}
 
@@ -69,20 +69,20 @@ func TestURLEndsWithTheRightToReadAndNeverSendsTheClientToRefresh(t *testing.T) 
 func TestURLFollowsItsChunksIntoANewGeneration(t *testing.T) {
 	r := newPullRig(t)
 	url, whole := r.firstRange()
-	want := r.get(url, whole).body
+	want := r.get(url, whole).Body
 	same := r.resigned(url, func(p *urlClaims) { p.Ref.Gen += 1000 })
-	if !bytes.Equal(r.get(same, whole).body, want) || !bytes.Equal(r.get(same, "10-19").body, want[10:20]) {
+	if !bytes.Equal(r.get(same, whole).Body, want) || !bytes.Equal(r.get(same, "10-19").Body, want[10:20]) {
 		t.Error("a generation with the same encoding gave other bytes")
 	}
 	other := r.resigned(url, func(p *urlClaims) {
 		p.Ref.Gen, p.Ref.TableSum = p.Ref.Gen+1000, [16]byte{}
 		p.Spans[0].From, p.Spans[0].To = 100, 200
 	})
-	if !bytes.Equal(r.get(other, "0-99").body, want) {
+	if !bytes.Equal(r.get(other, "0-99").Body, want) {
 		t.Error("a generation with another encoding gave other chunks")
 	}
-	if got := r.get(other, "50-99"); got.status != http.StatusGone {
-		t.Errorf("part of a range in another encoding: status %d", got.status)
+	if got := r.get(other, "50-99"); got.Status != http.StatusGone {
+		t.Errorf("part of a range in another encoding: status %d", got.Status)
 	}
 }
 
@@ -95,11 +95,11 @@ func TestLaterRangesMoveWithAnEarlierOnesEncoding(t *testing.T) {
 	})
 	// Dragonfly follows the redirect itself, and only Content-Range keeps it from storing the answer.
 	got := r.get(earlier, "100-199")
-	if !bytes.Equal(got.body, r.stored(f.Ranges[1].Chunks)) || !strings.HasPrefix(got.header.Get("Content-Range"), "bytes "+f.Ranges[1].Bytes.text()+"/") {
-		t.Errorf("status %d, and %d bytes as %s", got.status, len(got.body), got.header.Get("Content-Range"))
+	if !bytes.Equal(got.Body, r.stored(f.Ranges[1].Chunks)) || !strings.HasPrefix(got.Header.Get("Content-Range"), "bytes "+f.Ranges[1].Bytes.text()+"/") {
+		t.Errorf("status %d, and %d bytes as %s", got.Status, len(got.Body), got.Header.Get("Content-Range"))
 	}
-	if got := r.get(earlier, "0-199"); got.status != http.StatusGone {
-		t.Errorf("a widened range in another encoding: status %d", got.status)
+	if got := r.get(earlier, "0-199"); got.Status != http.StatusGone {
+		t.Errorf("a widened range in another encoding: status %d", got.Status)
 	}
 }
 
@@ -154,7 +154,7 @@ func TestCallersShareAPathWhichNamesOneEncoding(t *testing.T) {
 	if sent.Code != http.StatusTemporaryRedirect || pathOf(earlier) == pathOf(annURL) || pathOf(next) == pathOf(annURL) {
 		t.Fatalf("%s, in an encoding that is gone, got status %d and %s", earlier, sent.Code, next)
 	}
-	if !bytes.Equal(r.get(next, whole).body, r.get(annURL, whole).body) {
+	if !bytes.Equal(r.get(next, whole).Body, r.get(annURL, whole).Body) {
 		t.Error("the redirect led to other chunks")
 	}
 	for _, wrong := range []string{

@@ -3,10 +3,8 @@ package xetapi
 import (
 	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -46,10 +44,8 @@ func newPullRig(t *testing.T) *pullRig {
 	t.Cleanup(listener.Close)
 	r.url = listener.URL
 
-	to, old := r.User("ann"), ingesttest.Noise(1, 12<<20)
-	r.Push(to, old)
-	r.data = slices.Concat(old[:3<<20], ingesttest.Noise(2, 300_000), old[8<<20:], old[1<<20:4<<20])
-	r.file = r.Push(to, r.data)
+	to := r.User("ann")
+	r.data, r.file = r.PushRearranged(to)
 	r.token = r.tokenFor("ann", to.User, to.Repo)
 	return r
 }
@@ -58,26 +54,11 @@ func (r *pullRig) tokenFor(name string, user catalog.UserID, repo catalog.RepoID
 	return r.server.tokens.Sign(grant{Caller: api.Admission{User: user, Repo: repo, Token: accounts.HashToken(name)}, Expires: time.Now().UnixNano()})
 }
 
-type answer struct {
-	status int
-	header http.Header
-	body   []byte
+func (r *pullRig) get(url, ranges string) ingesttest.Answer {
+	return r.Download(url, ranges, r.token, !strings.Contains(url, Prefix+"data/"))
 }
 
-func (r *pullRig) get(url, ranges string) answer {
-	req := must.Get(http.NewRequestWithContext(r.T.Context(), http.MethodGet, url, nil))
-	if ranges != "" {
-		req.Header.Set("Range", "bytes="+ranges)
-	}
-	if !strings.Contains(url, Prefix+"data/") {
-		req.Header.Set("Authorization", "Bearer "+r.token)
-	}
-	resp := must.Get(http.DefaultClient.Do(req))
-	defer resp.Body.Close()
-	return answer{resp.StatusCode, resp.Header, must.Get(io.ReadAll(resp.Body))}
-}
-
-func (r *pullRig) reconstruct(version int, ranges string) answer {
+func (r *pullRig) reconstruct(version int, ranges string) ingesttest.Answer {
 	return r.get(fmt.Sprintf("%s%sera/v%d/reconstructions/%s", r.url, Prefix, version, r.file.Hash), ranges)
 }
 
@@ -89,7 +70,7 @@ func (r *pullRig) firstRange() (url, bytes string) {
 			Bytes struct{ Start, End int } `json:"url_range"`
 		} `json:"fetch_info"`
 	}
-	must.Do(json.Unmarshal(r.reconstruct(1, "").body, &reconstruction))
+	must.Do(json.Unmarshal(r.reconstruct(1, "").Body, &reconstruction))
 	first := reconstruction.Fetches[r.file.Bundles[0].String()][0]
 	return first.URL, fmt.Sprintf("%d-%d", first.Bytes.Start, first.Bytes.End)
 }
@@ -99,8 +80,8 @@ func TestAnonymousTokenEndsWithAnonymousReading(t *testing.T) {
 	ann := ingesttest.Get(r.Rig, accounts.GetAccount{Name: "ann"}).ID
 	to := upload.Target{User: ann, Repo: ingesttest.Do(r.Rig, lifecycle.CreateRepo{User: ann, Type: repos.Model, Name: "ann/open"}).ID}
 	r.file, r.token = r.Push(to, r.data), r.tokenFor("", 0, to.Repo)
-	if got := r.reconstruct(2, ""); got.status != http.StatusUnauthorized {
-		t.Fatalf("a closed gateway answered %d", got.status)
+	if got := r.reconstruct(2, ""); got.Status != http.StatusUnauthorized {
+		t.Fatalf("a closed gateway answered %d", got.Status)
 	}
 	open, mux := newServer(r.Rig, true), http.NewServeMux()
 	open.Register(mux)
@@ -109,11 +90,11 @@ func TestAnonymousTokenEndsWithAnonymousReading(t *testing.T) {
 	closed := r.url
 	r.url = listener.URL
 	url, bytes := r.firstRange()
-	if r.get(url, bytes).status != http.StatusPartialContent {
+	if r.get(url, bytes).Status != http.StatusPartialContent {
 		t.Fatal("an open gateway refused")
 	}
-	if got := r.get(strings.Replace(url, r.url, closed, 1), bytes); got.status != http.StatusUnauthorized {
-		t.Fatalf("a closed gateway answered %d to the open one's URL", got.status)
+	if got := r.get(strings.Replace(url, r.url, closed, 1), bytes); got.Status != http.StatusUnauthorized {
+		t.Fatalf("a closed gateway answered %d to the open one's URL", got.Status)
 	}
 }
 

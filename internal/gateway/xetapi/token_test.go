@@ -24,8 +24,8 @@ func TestADeletedRepositorysTokenOpensOnlyWhatANewOneWould(t *testing.T) {
 	r.token = r.server.tokens.Sign(grant{Caller: caller, Hint: name, Expires: time.Now().UnixNano()})
 	want := func(status int, when string) {
 		t.Helper()
-		if got := r.reconstruct(2, ""); got.status != status {
-			t.Errorf("%s, the answer is %d, want %d", when, got.status, status)
+		if got := r.reconstruct(2, ""); got.Status != status {
+			t.Errorf("%s, the answer is %d, want %d", when, got.Status, status)
 		}
 	}
 	want(http.StatusNotFound, "while the name is free")
