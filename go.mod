@@ -2,6 +2,9 @@ module granary
 
 go 1.26.0
 
+// A form may have as many values as a JSON body: see docs/limits.md.
+godebug urlmaxqueryparams=32768
+
 require (
 	github.com/alecthomas/kong v1.17.0
 	github.com/anishathalye/porcupine v1.3.1
