@@ -20,6 +20,7 @@ import (
 	"granary/internal/catalog/repos/quotas"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/catalog/storage"
+	"granary/internal/gateway/memory"
 )
 
 // Error is a refusal as the client sees it.
@@ -84,6 +85,9 @@ func Explain(err error) *Error {
 	}
 	if e, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		return Errorf(http.StatusRequestEntityTooLarge, "the request is larger than the limit of %d bytes", e.Limit)
+	}
+	if errors.Is(err, memory.ErrTooLarge) {
+		return Errorf(http.StatusRequestEntityTooLarge, "%v", err)
 	}
 	if errors.Is(err, remote.ErrUnavailable) {
 		// The message leaves out err, which holds addresses, because the caller's token has not been

@@ -68,12 +68,13 @@ func (r *Reader) Read(ctx context.Context, w io.Writer, f files.Located, offset,
 	if err != nil {
 		return err
 	}
-	return r.copyWith(ctx, w, l, offset, offset+length, decodeInStep, r.frames)
+	// A file's list of terms may be megabytes long, and a slow client would tie up a whole copy of it.
+	return r.copyWith(ctx, w, l, offset, offset+length, files.MaxInlineTerms, decodeInStep, r.frames)
 }
 
 // Copy writes bytes [from, to) to w. Fetching, decoding and writing overlap.
 func (r *Reader) Copy(ctx context.Context, w io.Writer, l Layout, from, to int64) error {
-	return r.copyWith(ctx, w, l, from, to, decodeAhead, r.frames)
+	return r.copyWith(ctx, w, l, from, to, len(l.Terms), decodeAhead, r.frames)
 }
 
 type (
@@ -84,13 +85,13 @@ type (
 )
 
 // copyWith writes bytes [from, to) of a layout to w. Only whole chunks can be decoded, so it drops the bytes of the
-// first and last chunks that lie outside the range.
-func (r *Reader) copyWith(ctx context.Context, w io.Writer, l Layout, from, to int64, decode decoder, frames framer) error {
+// first and last chunks that lie outside the range. It gives the framer a copy of termsAtOnce terms at a time.
+func (r *Reader) copyWith(ctx context.Context, w io.Writer, l Layout, from, to int64, termsAtOnce int, decode decoder, frames framer) error {
 	if from == to {
 		return nil
 	}
 	cover, skip := l.Cover(from, to), 0
-	l.Terms = slices.Clone(cover.Terms)
+	ends := map[int]files.Term{} // the first and last terms, cut down to the chunks that the range touches
 	for i, t := range cover.Terms {
 		if cover.overhangs(i) {
 			table, err := r.cache.Table(ctx, l.Refs[t.Bundle])
@@ -98,11 +99,23 @@ func (r *Reader) copyWith(ctx context.Context, w io.Writer, l Layout, from, to i
 				return err
 			}
 			trimmed, before := cover.Trim(i, table)
-			l.Terms[i], skip = trimmed, skip+before
+			ends[i], skip = trimmed, skip+before
 		}
 	}
+	inParts := func(ctx context.Context, l Layout, fn func([]byte) error) (err error) {
+		for first := 0; first < len(l.Terms) && err == nil; first += termsAtOnce {
+			part := slices.Clone(l.Terms[first:min(first+termsAtOnce, len(l.Terms))])
+			for i, t := range ends {
+				if first <= i && i < first+len(part) {
+					part[i-first] = t
+				}
+			}
+			err = frames(ctx, Layout{l.Refs, part}, fn)
+		}
+		return err
+	}
 	left := to - from
-	err := decode(ctx, l, frames, func(block []byte) error {
+	err := decode(ctx, Layout{l.Refs, cover.Terms}, inParts, func(block []byte) error {
 		part := block[min(skip, len(block)):]
 		part = part[:min(int64(len(part)), left)]
 		skip, left = skip-min(skip, len(block)), left-int64(len(part))

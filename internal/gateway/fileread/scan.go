@@ -62,7 +62,7 @@ func NewScanner(files *Reader, copies *kept.Client, roster func() *remote.Roster
 
 // Scan writes bytes [from, to) to w, for a push to the repository. Fetching, decoding and writing overlap.
 func (s *Scanner) Scan(ctx context.Context, repo catalog.RepoID, w io.Writer, l Layout, from, to int64) error {
-	return s.files.copyWith(ctx, w, l, from, to, decodeAhead, func(ctx context.Context, l Layout, fn func([]byte) error) error {
+	return s.files.copyWith(ctx, w, l, from, to, len(l.Terms), decodeAhead, func(ctx context.Context, l Layout, fn func([]byte) error) error {
 		c := &scan{Scanner: s, owner: uint64(repo), near: semaphore.NewWeighted(nearBatches), batches: make(chan *batch, mostBatches)}
 		return c.run(ctx, l, fn)
 	})
