@@ -23,7 +23,7 @@ CATALOG = $(shell go list ./internal/catalog/... | grep -v /remote$$)
 MAKEFLAGS += --no-print-directory
 
 .PHONY: build demo up clients extra-clients history lint bench soak planted fuzz install dist clean
-.PHONY: test test-all-but-catalog test-builds test-units test-catalog test-simulations test-orders test-largest test-plans
+.PHONY: test test-in-real-time test-builds test-units test-catalog test-simulations test-orders test-largest test-plans
 .PHONY: test-e2e test-faults test-extra
 
 build:
@@ -54,12 +54,12 @@ history:
 test:
 	@PYTHON='$(PYTHON)' test/needs.sh
 	@$(MAKE) -j4 history clients
-	@$(MAKE) -j$(STAGES) test-catalog test-all-but-catalog
+	@$(MAKE) -j$(STAGES) test-catalog test-simulations test-in-real-time
 	@echo "All tests passed."
 
 # The stages on the first line can keep every core busy, so the stages that start clusters wait for them.
-test-all-but-catalog:
-	@$(MAKE) test-units test-simulations test-builds
+test-in-real-time:
+	@$(MAKE) test-units test-builds
 	@$(MAKE) test-e2e test-faults
 
 test-catalog:
