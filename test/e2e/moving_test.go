@@ -75,6 +75,9 @@ func checkResume(t *testing.T, c *cluster.Cluster, version string, moves bool) {
 	must(t, goClient(c).CreateRepo(t.Context(), repo, false))
 	_, err := commitWeights(t.Context(), goClient(c), repo, first)
 	must(t, err)
+	// The client gives up on an answer that does not begin within its timeout, so only the commit is left until then.
+	next, err := goClient(c).Upload(t.Context(), repo, []stockmimic.Source{stockmimic.Bytes("weights.bin", second)})
+	must(t, err)
 
 	gateway, err := url.Parse(c.Endpoint)
 	must(t, err)
@@ -88,7 +91,7 @@ func checkResume(t *testing.T, c *cluster.Cluster, version string, moves bool) {
 		} else if resp.Request.Method == http.MethodGet && strings.HasSuffix(resp.Request.URL.Path, "/weights.bin") {
 			stall.Do(func() {
 				if moves {
-					_, err = commitWeights(t.Context(), goClient(c), repo, second)
+					_, err = goClient(c).Commit(t.Context(), repo, stockmimic.Commit{Summary: "next", Add: next})
 				}
 				// The client writes in pieces of 10 MiB.
 				resp.Body = stalledBody{io.LimitReader(resp.Body, 11*mib), resp.Body, resp.Request.Context().Done()}
