@@ -82,12 +82,12 @@ test-builds:
 	CGO_ENABLED=0 $(NICE) go build -o /dev/null ./cmd/granary
 	CGO_ENABLED=0 $(NICE) go build -o /dev/null -trimpath ./cmd/granary
 
-test-e2e: clients
-	go test -race -timeout 30m -count 1 -parallel $(CLUSTERS) ./test/e2e
+# Every package under test/ but the storms, one at a time.
+test-e2e: history clients
+	go test -race -timeout 30m -count 1 -p 1 -parallel $(CLUSTERS) $(filter-out granary/test/faults,$(shell go list ./test/...))
 
-# The storms, the upgrades and the small packages under test/, one package at a time.
-test-faults: history clients
-	go test -race -timeout 30m -count 1 -p 1 -parallel $(CLUSTERS) $(filter-out granary/test/e2e,$(shell go list ./test/...))
+test-faults: clients
+	go test -race -timeout 30m -count 1 -parallel $(CLUSTERS) ./test/faults
 
 # transformers, datasets, the Rust client and the pages in a browser. It installs 7 GB.
 test-extra:
