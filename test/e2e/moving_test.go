@@ -93,6 +93,9 @@ func checkResume(t *testing.T, c *cluster.Cluster, version string, moves bool) {
 				if moves {
 					_, err = goClient(c).Commit(t.Context(), repo, stockmimic.Commit{Summary: "next", Add: next})
 				}
+				if err != nil {
+					t.Error(err) // the proxy would only answer 502, and the client would begin again
+				}
 				// The client writes in pieces of 10 MiB.
 				resp.Body = stalledBody{io.LimitReader(resp.Body, 11*mib), resp.Body, resp.Request.Context().Done()}
 			})

@@ -181,6 +181,9 @@ func upgradeInOrder(t *testing.T, from release, roles []string) {
 		}
 	}
 	in.awaitVersion(latest)
+	for _, n := range in.Nodes("control") { // no request may fail while this release stops in order, as leader or not
+		in.restart(n)
+	}
 	dwell()
 	for _, tr := range tourists {
 		tr.stop.Close()
