@@ -61,6 +61,18 @@ The other checks stay where the behaviour is, and ask by name. Moving them into 
 **Reading comments found bugs that no storm had.** "Any table or frame fits in it" was untrue, and a valid bundle crashed each node that read it.
 The comment on the fence's scopes led to a purge that was ordered against nothing in its repository.
 
+Pushes take as long as before. `make bench` with the calm and rough fleets, three runs each in turn on an idle machine:
+
+| | `bc833ee` | `daf4282` |
+|---|---|---|
+| Calm p50, s | 0.91, 1.20, 1.04 | 0.76, 1.00, 0.93 |
+| Rough p50, s | 0.83, 1.15, 1.03 | 1.39, 1.02, 0.97 |
+| Rough over calm, p99 | 0.91, 0.92, 0.93 | **2.02**, 1.01, 1.07 |
+| Hosts' bytes over the changed files', calm | 0.001 each | **0.028, 0.032, 0.025** |
+
+The sandbox waited 329 s for its cores in the run with 2.02, though it waited longer in one old run. The hosts' bytes were 0.02 or more in 2 of 9 further runs on VMs, and in none of 9 old ones.
+Stagers restock kept copies in both. We did not find why that falls within the timed pushes more often now.
+
 ## Left as found
 
 - With three control disks rolled back and the other two replaced, a replaced node that returns on its old folder is seated with another catalog. That is beyond
