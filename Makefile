@@ -82,8 +82,10 @@ test-builds:
 	CGO_ENABLED=0 $(NICE) go build -o /dev/null ./cmd/granary
 	CGO_ENABLED=0 $(NICE) go build -o /dev/null -trimpath ./cmd/granary
 
-# Every package under test/ but the storms, one at a time.
-test-e2e: history clients
+# Every package under test/ but the storms, one at a time. If history were a prerequisite, make would
+# start the storms meanwhile and come back to this stage only after them.
+test-e2e: clients
+	@$(MAKE) history
 	go test -race -timeout 30m -count 1 -p 1 -parallel $(CLUSTERS) $(filter-out granary/test/faults,$(shell go list ./test/...))
 
 test-faults: clients
