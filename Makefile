@@ -23,7 +23,7 @@ CATALOG = $(shell go list ./internal/catalog/... | grep -v /remote$$)
 MAKEFLAGS += --no-print-directory
 
 .PHONY: build demo up clients extra-clients history lint bench soak planted fuzz install dist clean
-.PHONY: test test-in-real-time test-builds test-units test-catalog test-simulations test-orders test-largest test-plans
+.PHONY: test test-all-but-catalog test-builds test-units test-catalog test-simulations test-orders test-largest test-plans
 .PHONY: test-e2e test-faults test-extra
 
 build:
@@ -54,13 +54,14 @@ history:
 test:
 	@PYTHON='$(PYTHON)' test/needs.sh
 	@$(MAKE) -j4 history clients
-	@$(MAKE) -j$(STAGES) test-catalog test-simulations test-in-real-time
+	@$(MAKE) -j$(STAGES) test-catalog test-all-but-catalog
 	@echo "All tests passed."
 
-# The stages on the first line can keep every core busy, so the stages that start clusters wait for them.
-test-in-real-time:
-	@$(MAKE) test-units test-builds
-	@$(MAKE) test-e2e test-faults
+# Each line can keep every core busy, and tests that start clusters need slack, so the lines take turns.
+test-all-but-catalog:
+	@$(MAKE) test-units test-simulations test-builds
+	@$(MAKE) test-faults
+	@$(MAKE) test-e2e
 
 test-catalog:
 	$(NICE) go test -race -timeout 20m $(CATALOG)
@@ -82,10 +83,8 @@ test-builds:
 	CGO_ENABLED=0 $(NICE) go build -o /dev/null ./cmd/granary
 	CGO_ENABLED=0 $(NICE) go build -o /dev/null -trimpath ./cmd/granary
 
-# Every package under test/ but the storms, one at a time. If history were a prerequisite, make would
-# start the storms meanwhile and come back to this stage only after them.
-test-e2e: clients
-	@$(MAKE) history
+# Every package under test/ but the storms, one at a time.
+test-e2e: history clients
 	go test -race -timeout 30m -count 1 -p 1 -parallel $(CLUSTERS) $(filter-out granary/test/faults,$(shell go list ./test/...))
 
 test-faults: clients

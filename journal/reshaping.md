@@ -70,7 +70,7 @@ Pushes take as long as before. `make bench` with the calm and rough fleets, thre
 | Rough over calm, p99 | 0.91, 0.92, 0.93 | **2.02**, 1.01, 1.07 |
 | Hosts' bytes over the changed files', calm | 0.001 each | **0.028, 0.032, 0.025** |
 
-The sandbox waited 329 s for its cores in the run with 2.02, though it waited longer in one old run. The hosts' bytes were 0.02 or more in 2 of 9 further runs on VMs, and in none of 9 old ones.
+The virtual machine waited 329 s in all for its cores in the run with 2.02, though it waited longer in one old run. The hosts' bytes were 0.02 or more in 2 of 9 further runs on VMs, and in none of 9 old ones.
 Stagers restock kept copies in both. We did not find why that falls within the timed pushes more often now.
 
 ## Left as found
