@@ -246,6 +246,9 @@ It adds trainers under retention, pulls beside the stock cache commands, hosts t
 | `290c78c`, and `31af9f2` for the nodes that restarted late in the run | Soak 13000 to 13003 | 450 each | Passed. Two recoveries of the cluster with failure domains took 118 and 176 s, and were not traced |
 | `31af9f2` | Soak 13004 with restores | 400 | Passed |
 | `31af9f2`, with the new trial | Every planted bug | | All 27 caught, within 71 faults |
+| `9243ead`, [reshaped](reshaping.md) | Soak 13000 to 13003; 13004 with restores | 25 storms each | Passed. The longest recovery took 83 s |
+| `9243ead` | Every planted bug | | All 27 caught |
+| `c8bec75` | Soak 14000 to 14003; 14004 with restores | 450 each; 400 | Passed. One recovery of the heavy cluster took 114 s, after a long absence of five hosts, and was not traced |
 
 Three of the longest recoveries on `6f8c345` were traced. In two, of 85 and 100 s, the harness's own `fsck --deep` took 54 and 74 s after a long absence of hosts, where it usually takes 4.
 In the third, of 70 s, 640 bundles stayed degraded for over 30 s on the cluster with failure domains. Hosts on trial are the likely cause, which was not confirmed.
