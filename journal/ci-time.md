@@ -17,6 +17,6 @@ what is free. With both kinds of cluster running, the load average stood at 100 
 |---|---|
 | Units and simulations; then end to end beside the storms and upgrades (`daf4282`) | 27 minutes without the extra tests, with other work on the machine for the first half. The storms took 939 s. One test failed, since a client's 3 s timeout ran out |
 | The same, with the simulations beside everything at a low priority | The 3,000 random orders were starved, and timed out after 10 minutes. Stopped there |
-| **Units, simulations, lint and installs together; then the storms; then end to end and the upgrades.** Only the catalog's race tests run on beside them | Chosen. |
+| **Units, simulations, lint and installs together; then the storms; then end to end and the upgrades.** Only the catalog's race tests run on beside them | Chosen. It passed in 28 minutes, with Go's build cache warm |
 
 Twenty minutes needs cheaper tests, and not another schedule. Each end-to-end test starts a cluster of its own, with about 50 processes.
