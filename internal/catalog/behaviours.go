@@ -60,7 +60,7 @@ const (
 	ApprovalsAreLimitedPerUser = V2
 )
 
-// What version 3 changes.
+// What version 3 changed.
 const (
 	// PurgesAreFencedByRepo orders a purge against the other changes to its repository, which it names in an embedded struct.
 	PurgesAreFencedByRepo = V3

@@ -51,8 +51,10 @@ const (
 	V1 Version = 1
 	// V2 is the version of the second release. docs/formats.md says what each version adds.
 	V2 Version = 2
-	// V3 has not been released yet.
+	// V3 is the version of the third release.
 	V3 Version = 3
+	// V4 has not been released yet.
+	V4 Version = 4
 
 	// Floor is the lowest version at which this release serves users and does background work.
 	Floor Version = rpc.Floor
