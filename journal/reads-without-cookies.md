@@ -87,3 +87,22 @@ multiples of its block. So the rule holds for the same 15 minutes, and a refusal
 It asks for reconstructions with no `/v1`. We added the route, and killed a download of 300 MB while its first request was held. The next
 run of 0.36 sent one HEAD, asked for no bytes, and exited 0 with the wrong file: the later parts had been written first, so the
 length was right. No answer can prevent that once the download has begun, so that release stays refused.
+
+## Every other caller
+
+Only the stock client was judged. With a push between two requests, `aria2c -x4`, `aria2c -c`, `curl -C -` and `wget -c` each exited 0 with a file of
+neither version (aria2 1.36, curl 7.88, wget 1.21; 60 MiB on a local cluster). The JavaScript client took its size from one version and its bytes from the next.
+
+| Option | Result |
+|---|---|
+| Redirect every GET to the commit's URL | On a mock, each of aria2c's four connections began at the branch again. So does each new run of any tool, and `curl` without `-L` would save the redirect. Not built |
+| Answer a doubtful resume with the whole file | wget is known to skip the bytes that it has, and so would still mix. Not tried |
+| Judge every caller as `HfFileSystem` is judged | Chosen. It stops `aria2c -x4`, curl and wget. A second run of `aria2c -c` still mixed, since it begins with a whole GET and so earns the new cookie |
+| Send the file's SHA-256 in `Digest` | Chosen too. That second run now exits 32 |
+| Redirect only `bytes=0-0` | Chosen too. The JavaScript client keeps no cookies, so it would otherwise be refused parts of a replaced file for 15 minutes |
+
+The stock client's resume was refused whenever it had no cookie. For everyone, that would have ended `curl -C -` on branches. So a resume is now served if the URL never meant
+another file. It has no limit of 15 minutes, since a half-fetched file may lie on a disk for weeks. The price is that curl and wget can resume a file that once replaced another only by commit id,
+even when their start is of the present version. A closed range keeps the 15 minutes, or a reader with no cookies could never read a corrected Parquet file.
+
+A HEAD sets no such cookie, because a tool may send one just before it resumes. A token's last listing still counts only for the stock client, since no other program can renew it.

@@ -24,6 +24,7 @@ need "Python 3.10 or later, with venv (Debian: python3-venv)" "$python" -c 'impo
 need "Node.js 20 or later, with npm (https://nodejs.org)" node_is_recent
 need "HAProxy 2.6 or later (Debian: haproxy)" haproxy_is_recent
 need "git-lfs (Debian: git-lfs)" git-lfs version
+need "aria2c (Debian: aria2)" aria2c --version
 need "git, and a checkout made by git clone, since the upgrade tests build earlier releases" git ls-files --error-unmatch go.mod
 need "the right to mount a tmpfs in a user namespace, for the tests that fill disks
     (Ubuntu: sysctl kernel.apparmor_restrict_unprivileged_userns=0; Docker: --privileged)" may_mount

@@ -7,7 +7,6 @@ import (
 
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
-	"granary/internal/gateway/api"
 )
 
 // raw serves a file as git stores it: a regular file's bytes, or a large file's pointer.
@@ -16,14 +15,10 @@ func (c *call) raw() error {
 	if err != nil {
 		return err
 	}
-	name, h := c.Request.PathValue("path"), c.w.Header()
+	h := c.w.Header()
 	h.Set("Cache-Control", "private, no-cache")
 	if e.IsFile() && c.Request.Method == http.MethodGet && c.rev() != at.ID.String() {
-		// The JavaScript client asks for the size, and then asks for the bytes at the URL to which it was redirected.
-		// Redirecting to the commit's id makes both answers come from one commit.
-		to := c.repo.Path() + "/raw/" + at.ID.String() + "/" + api.EscapePath(name)
-		http.Redirect(c.w, c.Request, to, http.StatusTemporaryRedirect)
-		return nil
+		return c.redirectToCommit("raw", at)
 	}
 	if e.Kind != trees.Large {
 		c.asText = true

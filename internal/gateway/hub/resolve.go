@@ -2,6 +2,7 @@ package hub
 
 import (
 	"cmp"
+	"encoding/base64"
 	"mime"
 	"net/http"
 	"path"
@@ -10,6 +11,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
+	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/reporead"
 )
@@ -46,6 +48,9 @@ func (c *call) resolve() error {
 	}
 	client, stock := api.Stock(c.Request)
 	head, purged := c.Request.Method == http.MethodHead, false
+	if !stock && !head && c.Request.Header.Get("Range") == sizeProbe && !gitobj.IsOid(c.rev()) {
+		return c.redirectToCommit("resolve", at)
+	}
 	var send reporead.Content
 	if !head || c.repo.Purges > 0 {
 		send, err = c.reader().Open(e)
@@ -74,10 +79,26 @@ func (c *call) resolve() error {
 	return c.sendRange(out, name, e.Size, send)
 }
 
+// sizeProbe is the range with which the JavaScript client, among others, asks for a file's size.
+const sizeProbe = "bytes=0-0"
+
+// redirectToCommit sends the caller to the same file in the commit at. The JavaScript client keeps no cookies, but it
+// asks for the bytes at the URL to which its question about the size was redirected, so all come from one commit.
+func (c *call) redirectToCommit(view string, at revisions.Commit) error {
+	to := c.repo.Path() + "/" + view + "/" + at.ID.String() + "/" + api.EscapePath(c.Request.PathValue("path"))
+	if query := c.Request.URL.RawQuery; query != "" {
+		to += "?" + query
+	}
+	http.Redirect(c.w, c.Request, to, http.StatusTemporaryRedirect)
+	return nil
+}
+
 // fileHeader is the header of an answer that has, or describes, a file's bytes.
 func (c *call) fileHeader(at revisions.Commit, e trees.TreeEntry) http.Header {
 	h := http.Header{}
 	h.Set("ETag", `"`+reporead.ETag(e)+`"`)
+	// aria2c checks the finished file against this, also if an earlier run left some of its parts.
+	h.Set("Digest", "SHA-256="+base64.StdEncoding.EncodeToString(e.SHA256[:]))
 	h.Set("Accept-Ranges", "bytes")
 	h.Set("Cache-Control", "private, no-cache")
 	// A browser must never run a user's file as a page of the hub.

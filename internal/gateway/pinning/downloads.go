@@ -88,11 +88,10 @@ func (p Process) offerXet(client api.StockClient, e trees.TreeEntry) bool {
 // CheckGet refuses a GET of the file e, which was found in the commit at, if it may continue a read that began with
 // another version of the file.
 func (p Process) CheckGet(at revisions.Commit, e trees.TreeEntry) error {
-	client, stock := api.Stock(p.Request)
-	if !stock || !p.revCanMove() {
+	if !p.revCanMove() {
 		return nil
 	}
-	if !client.Downloading {
+	if client, _ := api.Stock(p.Request); !client.Downloading {
 		return p.checkRead(at, e)
 	}
 	this, others := p.versionCookies(offeredPrefix, e)

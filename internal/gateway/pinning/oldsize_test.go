@@ -54,7 +54,7 @@ func TestAWorkerThatOpensAReplacedFileAfreshCanStartAnywhere(t *testing.T) {
 			worker.readRange(206, part[0], part[1])
 			worker.readRange(206, 600, 1000)
 		}
-		r.process().ask(206, "GET"+weights, nil, "Range", "bytes=300-999")
+		r.process().ask(412, "GET"+weights, nil, "Range", "bytes=300-999") // it has listed nothing
 	}
 }
 

@@ -1,6 +1,7 @@
 package pinning
 
-// This file keeps HfFileSystem from joining parts of two versions of a file.
+// This file keeps a caller from joining parts of two versions of a file. The rules are the same for every caller, but
+// only HfFileSystem's listings are recorded, so only it can show that it has moved on to a new version.
 //
 // HfFileSystem lists a folder, and then sends ranged GETs to the branch, with no HEAD. The next GET of a file that is
 // open looks just like the first GET of a file that was opened again, and the hub never learns that a file was closed.
@@ -9,7 +10,8 @@ package pinning
 //   - A process with cookies is judged by what it has read. Once it has read a part of a file, it gets no part of
 //     another version until it has been refused, and has then listed the file again. See checkReopened.
 //   - A forked child starts with no cookies. So does a process whose connection has failed, and each thread of release
-//     0.36. Its reads are judged by when the file was replaced. See checkSettled.
+//     0.36. Its reads are judged by when the file was replaced, as are those of a program that keeps no cookies. See
+//     checkSettled and checkResumed.
 //   - If HfFileSystem's cache was emptied, an open file lists its folder again by itself, and then looks like one that was
 //     just opened. Only the old size, which it still remembers, gives it away. See checkKnowsSize.
 
@@ -42,7 +44,8 @@ const (
 	// before it. A second request, which starts with safetensorsRest, fetches a long header.
 	safetensorsProbe, safetensorsRest = "bytes=0-100000", "bytes=8-"
 
-	reopen = "close the repository's files, call invalidate_cache() on the HfFileSystem and open it again"
+	readAgain = "read it again from its start"
+	reopen    = "close the repository's files, call invalidate_cache() on the HfFileSystem and open it again"
 )
 
 // The notes in the cookie of a file that was read.
@@ -52,18 +55,21 @@ const (
 	readPart   = "part" // so the file may still be open
 )
 
-// checkRead is CheckGet for a read that had no HEAD. It also records the read in the file's cookie.
+// checkRead is CheckGet for any GET that is not labelled as the stock client's download. It also records the read in
+// the file's cookie.
 func (p Process) checkRead(at revisions.Commit, e trees.TreeEntry) error {
 	this, others := p.versionCookies(readPrefix, e)
 	part := p.Request.Header.Get("Range")
 	// A range with no end, such as bytes=100-, is sent only to resume a read of the whole file.
 	resumes := strings.HasSuffix(part, "-")
 	switch {
-	case part == "":
+	case part == "" || part == "bytes=0-" || p.namesVersion():
 	case part == safetensorsProbe:
 		p.deleteCookies(slices.DeleteFunc(others, p.mayBeOpen)...)
 	case resumes && !p.hasCookie(this):
-		return p.refuseRead(at, "read it again")
+		if err := p.checkResumed(at, e, others); err != nil {
+			return err
+		}
 	case len(others) > 0:
 		if err := p.checkReopened(at, e, resumes || slices.ContainsFunc(others, p.mayBeOpen)); err != nil {
 			return err
@@ -82,6 +88,12 @@ func (p Process) checkRead(at revisions.Commit, e trees.TreeEntry) error {
 	}
 	p.remember(readPrefix, maxRead, this, noteOfRead(p.noteIn(this), part, e.Size))
 	return nil
+}
+
+// namesVersion reports whether the request says which version it wants, so that HTTP's own rules protect it.
+func (p Process) namesVersion() bool {
+	match := p.Request.Header.Get("If-Match")
+	return p.Request.Header.Get("If-Range") != "" || match != "" && match != "*"
 }
 
 // noteOfRead is the note in a file's cookie after one more read.
@@ -105,8 +117,30 @@ func (p Process) refusedCookie() string { return p.cookieName(refusedPrefix, p.r
 
 // refuseRead refuses a read, and records in a cookie that the process has now been told of the change.
 func (p Process) refuseRead(at revisions.Commit, remedy string) error {
+	if !p.mayBeBrowsing() {
+		remedy = readAgain
+	}
 	p.remember(refusedPrefix, maxRefused, p.refusedCookie(), sightingNote(p.sighting(at)))
 	return p.changed(remedy)
+}
+
+// checkResumed judges a request for the rest of a file from a caller with no cookie of this version. The start that it
+// has may be of any age, so the URL must never have meant another file.
+func (p Process) checkResumed(at revisions.Commit, e trees.TreeEntry, others []string) error {
+	names, err := p.lastReassigned()
+	if err != nil {
+		return err
+	}
+	old, err := p.replaced(at, e)
+	if err == nil && (len(others) > 0 || !isFirstVersion(at, e, old) || names.Command > 0) {
+		return p.refuseRead(at, readAgain)
+	}
+	return err
+}
+
+// isFirstVersion reports whether the catalog has found no file that e replaced, in a history that no squash has erased.
+func isFirstVersion(at revisions.Commit, e trees.TreeEntry, old freshness.Replaced) bool {
+	return old.Time.IsZero() && e.Seq >= at.FirstSeq
 }
 
 // checkReopened judges a read by a process that has read other versions of the file. The process must have listed this
@@ -133,7 +167,7 @@ func (p Process) checkSettled(at revisions.Commit, e trees.TreeEntry) error {
 		return err
 	}
 	var none freshness.Sighting
-	if listed == none {
+	if listed == none && p.mayBeBrowsing() {
 		if listed, err = p.tokensListing(); err != nil {
 			return err
 		}
@@ -145,9 +179,8 @@ func (p Process) checkSettled(at revisions.Commit, e trees.TreeEntry) error {
 			return err
 		}
 	}
-	// The catalog has found no file that this one replaced. That proves the file new only if no squash has erased its
-	// history, and if the repository's and the revision's names have not been reassigned since the listing.
-	knownNew := old.Time.IsZero() && e.Seq >= at.FirstSeq && listed.Command >= names.Command
+	// A first version is new only if the repository's and the revision's names have not been reassigned since the listing.
+	knownNew := isFirstVersion(at, e, old) && listed.Command >= names.Command
 	switch {
 	case isRecent(old.Time) || isRecent(names.Time):
 		return p.refuseRead(at, "in the process and thread that reads it, "+reopen)

@@ -1,13 +1,13 @@
-// Package pinning keeps the stock client, huggingface_hub, from mixing two commits in one operation.
+// Package pinning keeps a client, above all the stock client huggingface_hub, from mixing two commits in one operation.
 //
-// That client names a branch and not a commit, and it makes several requests for one download or upload. If the branch
+// A client names a branch and not a commit, and it makes several requests for one download or upload. If the branch
 // moves in between, it would join parts of two versions of a file, or send a commit again on top of a newer one, and
 // report success. Gateways keep no state about clients, and each request may reach another gateway. So what a process
 // has done so far is written into its own cookies, which the client sends back although it never reads them.
 //
 // There are three cases, each explained at the top of its file:
 //   - hf_hub_download sends a HEAD and then GETs (downloads.go).
-//   - HfFileSystem lists a folder and then reads ranges (partialreads.go and listings.go).
+//   - Any caller reads ranges (partialreads.go). HfFileSystem lists their folder first (listings.go).
 //   - An upload whose answer was lost is sent again (uploads.go).
 //
 // Cookies decide only whether a request is refused or recognised as a repeat. They never give access, and never choose

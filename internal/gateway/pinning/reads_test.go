@@ -114,11 +114,11 @@ func TestRangedReadsStayWithOneVersion(t *testing.T) {
 	r := newRig(t)
 	r.setLarge(1, "weights")
 	p := r.process()
-	p.ask(412, "GET"+weights, hubtest.OldClient, "Range", "bytes=5-")
 	p.ask(200, "GET"+weights, hubtest.Reading)
 	p.ask(206, "GET"+weights, hubtest.Reading, "Range", "bytes=5-")
 
 	r.CommitLines(hubtest.File("weights", []byte("x")))
+	r.process().ask(412, "GET"+weights, hubtest.OldClient, "Range", "bytes=5-")
 	p.ask(412, "GET"+weights, hubtest.Reading, "Range", "bytes=5-") // a 416 would look like the end of the file
 	p.ask(200, "GET"+weights, hubtest.Reading)
 	p.ask(412, "GET"+weights, hubtest.Reading, "Range", "bytes=0-0")
@@ -339,8 +339,9 @@ func TestAFileThatWasReadWholeOrOnlyForItsHeaderCanBeReadAgain(t *testing.T) {
 	}
 }
 
-func TestAForkedWorkerIsRefusedForAsLongAsItsParentIsOutOfDate(t *testing.T) {
-	for name, replace := range map[string]func(*rig){
+// replacements lists the ways in which main comes to have other weights. The branch "first" must exist.
+func replacements() map[string]func(*rig) {
+	return map[string]func(*rig){
 		"by a commit": func(r *rig) { r.setLarge(3, "weights", "new") },
 		"before a squash": func(r *rig) {
 			r.CommitLines(hubtest.File("weights", make([]byte, 1000)))
@@ -349,12 +350,13 @@ func TestAForkedWorkerIsRefusedForAsLongAsItsParentIsOutOfDate(t *testing.T) {
 		"with its branch": func(r *rig) {
 			r.Want(200, "ann", "POST "+hubtest.Model+"/branch/main", `{"startingPoint":"first","overwrite":true}`)
 		},
-	} {
+	}
+}
+
+func TestAForkedWorkerIsRefusedForAsLongAsItsParentIsOutOfDate(t *testing.T) {
+	for name, replace := range replacements() {
 		t.Run(name, func(t *testing.T) {
-			base := ingesttest.New(t)
-			base.Control.Behind.Store(int64(24 * time.Hour))
-			r := serve(base)
-			r.Ann = r.User("ann")
+			r := newOldRig(t)
 			r.setLarge(1, "weights")
 			r.Want(200, "ann", "POST "+hubtest.Model+"/branch/first", "")
 			r.setLarge(2, "weights")
@@ -364,7 +366,7 @@ func TestAForkedWorkerIsRefusedForAsLongAsItsParentIsOutOfDate(t *testing.T) {
 			replace(r)
 			parent.listRepoFiles()
 			parent.ask(200, "GET "+hubtest.Model+"/tree/main", hubtest.Reading)
-			elsewhere := serve(base.Gateway("other"))
+			elsewhere := serve(r.Gateway("other"))
 			worker := elsewhere.process()
 			worker.readPart(412)
 			worker.listRepoFiles()
