@@ -38,3 +38,16 @@ names `--single-branch`. Hiding such refs was rejected, since git would give no 
 
 The test makes random histories, and clones each commit with git and git-lfs, also unchecked if it is refused. In 200 histories of 8 commits no bad clone was served. Three good ones
 were refused, all with a byte order mark: git skips it on disk but not in its index, and the hub requires both readings to be sound.
+
+## A byte order mark
+
+`*.csv filter=lfs` after a mark, with one small CSV file, made a repository that could not be cloned. The commit read the rules as a checkout does, and so added no exception.
+
+| Option | Verdict |
+|---|---|
+| Skip the mark wherever the hub reads rules | No. Git 2.39 does not skip it in a checkout: a clone of a plain git repository with such a file exited 0 with a pointer. |
+| Keep the mark, and add exceptions under both readings | Not built. Earlier commits are recorded as having all their exceptions, so each commit would have to search the tree again. |
+| **The commit drops the mark from the root's file** | Built, from version 4. Both readings then agree, and the next commit mends an older repository. |
+
+With a mark on every root file, 40 random histories of 8 commits had no bad clone, and none refused except after a verbatim commit. A `.gitignore` already skipped the mark, and both files already took CRLF.
+Lines that end in a bare CR are one line to git, and so to the hub.

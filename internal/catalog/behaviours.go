@@ -110,3 +110,9 @@ const (
 	// downloads fail and do not fall back to an old copy.
 	FormerReadersAreKnown = V3
 )
+
+// What version 4 changed.
+const (
+	// RulesLoseTheirBOM has a commit drop the byte order mark of the root .gitattributes.
+	RulesLoseTheirBOM = V4
+)

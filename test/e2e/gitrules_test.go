@@ -199,3 +199,21 @@ func TestACloneIsCleanOrSaysWhyNot(t *testing.T) {
 	files.publish(t, c, repo)
 	g.cleanClone(url, files)
 }
+
+func TestRulesThatWindowsSavedCloneAsAnyOthers(t *testing.T) {
+	const repo = "admin/notepad"
+	c := start(t)
+	g, url := newGitUser(t, c.Token), c.Endpoint+"/"+repo
+	files := contents{"few.csv": []byte("a,b\n"), "rows.csv": bytes.Repeat([]byte("a,b\n"), mib)}
+	rules := contents{".gitattributes": []byte("\ufeff*.csv filter=lfs diff=lfs merge=lfs -text\r\n*.bin filter=lfs -text\r\n")}
+	files.with(rules).publish(t, c, repo)
+	g.cleanClone(url, files)
+
+	files["later.csv"] = []byte("c,d\n")
+	files.with(rules).publish(t, c, repo)
+	dir, _ := g.cloneHas(url, files)
+	g.isClean(dir)
+	if large := g.run(dir, "lfs", "ls-files", "--name-only"); large != "later.csv\nrows.csv" {
+		t.Errorf("the large files are %q", large)
+	}
+}

@@ -54,8 +54,11 @@ func AttributesMemory(text string) (size int64) {
 // AsOnDisk rewrites a .gitattributes so that Below reads it as git does in a working tree. There git
 // skips a byte order mark, and a NUL ends only its line.
 func AsOnDisk(text string) string {
-	return fromNul.ReplaceAllString(strings.TrimPrefix(text, "\xef\xbb\xbf"), "")
+	return fromNul.ReplaceAllString(WithoutBOM(text), "")
 }
+
+// WithoutBOM returns a file of rules without the byte order mark with which some editors begin it.
+func WithoutBOM(text string) string { return strings.TrimPrefix(text, "\ufeff") }
 
 var fromNul = regexp.MustCompile(`\x00.*`)
 

@@ -11,7 +11,6 @@ import (
 const (
 	gitignorePath = ".gitignore"
 	maxRule       = 2 << 10 // bytes
-	byteOrderMark = "\ufeff"
 )
 
 // gitignore is the rules of a repository's root .gitignore.
@@ -24,7 +23,7 @@ func parseGitignore(ctx context.Context, text string) (gitignore, error) {
 		return gitignore{}, api.Invalid("%s can have at most %d bytes", gitignorePath, gitrules.MaxFile)
 	}
 	var rules []gitrules.Rule
-	for line := range strings.Lines(strings.TrimPrefix(text, byteOrderMark)) {
+	for line := range strings.Lines(gitrules.WithoutBOM(text)) {
 		line = strings.TrimSuffix(strings.TrimSuffix(line, "\n"), "\r")
 		line, _, _ = strings.Cut(line, "\x00")
 		trimmed := strings.TrimRight(line, " ")

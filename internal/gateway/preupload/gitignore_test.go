@@ -11,6 +11,8 @@ import (
 	"granary/internal/must"
 )
 
+const byteOrderMark = "\ufeff"
+
 func TestGitignoreAgreesWithGit(t *testing.T) {
 	dir, git := gittest.NewRepo(t)
 	some := gittest.Picker()

@@ -38,6 +38,6 @@ func lfsRulesAt(repo reporead.Reader, at revisions.Commit) (*gitrules.Set, error
 	} else if e.Size > gitrules.MaxFile {
 		text = text[:strings.LastIndexByte(text, '\n')+1]
 	}
-	rules := gitrules.LFSRules(text)
+	rules := gitrules.LFSRules(gitrules.WithoutBOM(text))
 	return compileRules(repo.Request.Context(), rules[:min(len(rules), maxRules)])
 }

@@ -74,11 +74,20 @@ func (e *editor) addRules(root *pendingFolder) bool {
 	if e.v.Has(catalog.RegularFilesAreExcepted) {
 		cover = e.coverExactly
 	}
-	text, covered := cover(root, old, given)
+	text, covered := cover(root, old, e.withoutBOM(given))
 	if text != given || !replaced && entry.Kind == Stored {
 		root.files[AttributesPath] = &Change{Path: AttributesPath, Kind: Inline, Content: []byte(text)}
 	}
 	return covered
+}
+
+// withoutBOM drops a .gitattributes' byte order mark. Git skips one in a working tree, but takes it for a part of the
+// first pattern during a checkout, so that a file under that rule is either left as a pointer or shown as modified.
+func (f *Forest) withoutBOM(text string) string {
+	if !f.v.Has(catalog.RulesLoseTheirBOM) {
+		return text
+	}
+	return gitrules.WithoutBOM(text)
 }
 
 // parsePrice is the work charged for parsing and compiling each byte of a .gitattributes.
@@ -145,7 +154,7 @@ func (f *Forest) usersPart(e TreeEntry) catalog.SHA256 {
 		if f.v.Has(catalog.RegularFilesAreExcepted) {
 			text = gitrules.Exceptions{}.Cut(text)
 		}
-		return sha256.Sum256([]byte(gitrules.WithoutAdded(text)))
+		return sha256.Sum256([]byte(gitrules.WithoutAdded(f.withoutBOM(text))))
 	}
 	return e.SHA256
 }
