@@ -226,9 +226,14 @@ func summarise(fields object, kind Kind) (card Summary) {
 	return card
 }
 
-// Metadata copies a README's metadata, so that the rest can be freed. Metadata that is too long
-// to parse is cut to one byte over the limit, so that it is still refused.
+// Metadata copies a README's metadata, so that the rest can be freed. It starts with an empty line for each line above
+// it, so that an error names the README's line. Metadata that is too long to parse is cut to one byte over the limit,
+// so that it is still refused.
 func Metadata(readme string) string {
 	metadata, _ := Split(readme)
-	return strings.Clone(metadata[:min(len(metadata), MaxMetadata+1)])
+	if metadata == "" {
+		return ""
+	}
+	above := min(strings.Count(cardStart.FindString(strings.TrimPrefix(readme, bom)), "\n"), MaxMetadata)
+	return strings.Clone(strings.Repeat("\n", above) + metadata[:min(len(metadata), MaxMetadata+1-above)])
 }

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"unicode/utf8"
 
-	"granary/internal/catalog/repos"
 	"granary/internal/format/modelcard"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/memory"
@@ -26,7 +25,7 @@ func (s *Server) validateCard(w http.ResponseWriter, r *http.Request) error {
 	if errors.Is(err, memory.ErrBusy) {
 		return err
 	} else if err != nil {
-		e := api.Invalid("invalid metadata in %s: %.500v", repos.CardPath, err)
+		e := repowrite.InvalidCard(err)
 		e.Fields = object{"errors": []object{{"message": e.Message}}, "warnings": []object{}}
 		return e
 	}

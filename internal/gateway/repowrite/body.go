@@ -65,6 +65,8 @@ type commitBody struct {
 	kind    repos.RepoType
 	version catalog.Version
 	store   func(contents [][]byte) ([]files.FileInfo, error)
+	// verbatim is set for an import, which must copy even a card that cannot be read. That gives no metadata.
+	verbatim bool
 
 	inline, paths int      // the bytes so far of the files that stay in the command, and of all paths
 	metadata      string   // the YAML metadata of the last README
@@ -181,13 +183,19 @@ func (b *commitBody) finish() error {
 	if err := memory.Use(ctx, int64(len(b.metadata))+parsing); err != nil {
 		return err
 	}
-	// The client has had the card validated. A card that is malformed anyway is committed, but gives
-	// the repository no metadata.
-	card, data, _ := modelcard.Parse(b.metadata, modelcard.Kind(b.kind))
+	card, data, err := modelcard.Parse(b.metadata, modelcard.Kind(b.kind))
+	if err != nil && !b.verbatim {
+		return InvalidCard(err)
+	}
 	b.cmd.Card, b.cmd.CardData = repos.Card{Tags: card.Tags, Pipeline: card.Pipeline, Library: card.Library}, data
 	memory.Done(ctx, parsing)
 	defer memory.Trim(ctx)
 	return memory.Use(ctx, changesMemory(len(b.cmd.Changes), b.paths+b.inline+len(b.cmd.CardData)))
+}
+
+// InvalidCard is the refusal of a README whose metadata cannot be used.
+func InvalidCard(why error) *api.Error {
+	return api.Invalid("invalid metadata in %s: %.500v", repos.CardPath, why)
 }
 
 var errRegularSize = api.Errorf(http.StatusRequestEntityTooLarge, "a file inside a commit can have at most %d bytes: upload it by Xet or LFS", MaxRegular)
@@ -260,6 +268,9 @@ func (b *commitBody) regular(c *trees.Change, text, encoding string) (err error)
 		return errRegularSize
 	}
 	if c.Path == repos.CardPath {
+		if !utf8.Valid(content) && !b.verbatim {
+			return api.Invalid("%s is not UTF-8, so clients could not read its metadata: save it as UTF-8", c.Path)
+		}
 		b.metadata = modelcard.Metadata(string(content))
 	}
 	if trees.FitsInline(b.version, c.Path, len(content), b.inline) {

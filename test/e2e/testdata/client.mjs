@@ -56,6 +56,22 @@ await test("raw gives a regular file's bytes and a large file's pointer", async 
   assert.equal(await begun.text(), "hello");
 });
 
+await test("a download stays with the version that it began with", async () => {
+  const repo = await create("admin/moving", { files: [file("a.txt", "hello")] });
+  const begun = await hub.downloadFile({ ...repo, path: "a.txt" });
+  await hub.uploadFile({ ...repo, file: file("a.txt", "a longer text") });
+  assert.equal(await begun.text(), "hello");
+  assert.equal(await (await hub.downloadFile({ ...repo, path: "a.txt" })).slice(2, 8).text(), "longer");
+});
+
+await test("a card with broken YAML is refused, and the old metadata stays", async () => {
+  const repo = await create("admin/card", { license: "mit" });
+  const broken = file("README.md", "---\nlicense: mit\ntitle: Larkspur: a model\n---\n");
+  await assert.rejects(hub.uploadFile({ ...repo, file: broken }), { statusCode: 400, message: /README.md.* line 3/ });
+  const info = await hub.modelInfo({ ...at, name: repo.repo, additionalFields: ["cardData"] });
+  assert.equal(info.cardData.license, "mit");
+});
+
 await test("a branch can be empty, or overwritten", async () => {
   const repo = await create("admin/branches");
   await hub.uploadFile({ ...repo, file: file("a.txt", "a") });
