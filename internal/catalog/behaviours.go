@@ -115,4 +115,8 @@ const (
 const (
 	// RulesLoseTheirBOM has a commit drop the byte order mark of the root .gitattributes.
 	RulesLoseTheirBOM = V4
+	// PrivateNamesTakeNoChanges refuses a change that comes to a public repository through a private former name.
+	PrivateNamesTakeNoChanges = V4
+	// PrivateNamesSpanTypes makes a name that is private for a model private for a dataset too, and the reverse.
+	PrivateNamesSpanTypes = V4
 )

@@ -36,6 +36,8 @@ type Entry struct {
 	Fence Fence `cbor:",omitzero" since:"2"`
 	// Token, if set, is the hash of the token that the client sent. It must still be valid when the command runs.
 	Token [32]byte `cbor:",omitzero" since:"2"`
+	// Naming, if set, must still allow a change when the command runs.
+	Naming Naming `cbor:",omitzero" since:"4"`
 	// Allowance, if set, is the part of CommandBudget that the command may use. The leader sets it, and proposes the entry
 	// again with a larger one if it was not enough: see OverAllowance.
 	Allowance Work `cbor:",omitzero" since:"2"`
@@ -143,6 +145,11 @@ func (m Machine) Apply(b *pebble.Batch, _ uint64, raw []byte) []byte {
 		}
 		if e.Token != [32]byte{} {
 			if tx.bearer, err = checkToken(tx, e.Token); err != nil {
+				return nil, err
+			}
+		}
+		if e.Naming != (Naming{}) {
+			if err := checkNaming(tx.View, e.Naming); err != nil {
 				return nil, err
 			}
 		}

@@ -26,7 +26,7 @@ var permits = map[rpc.Role][]string{
 		ListLargeFiles GetLargeFiles ListDiscussions GetDiscussion
 		ReadTrail ListUndoable AbandonUndo ListProtections HistoryRoots GetRule GetQuota ListQuotas GetRemovals FirstRemoved FilterGone GetLastCleanup
 
-		GetAccount ListAccounts RevokeSecrets ListTokens Identify KnownTokens ClaimDevice DeviceAnswered NameScopes ListGroups SignIn IsPrivateName`)),
+		GetAccount ListAccounts RevokeSecrets ListTokens Identify KnownTokens ClaimDevice DeviceAnswered NameScopes ListGroups SignIn IsPrivateName CheckNaming`)),
 }
 
 // These commands of a gateway also need a user's token: see users.go.

@@ -30,6 +30,13 @@ func WithToken(ctx context.Context, token accounts.TokenHash) context.Context {
 	return context.WithValue(ctx, tokenKey{}, token)
 }
 
+type namingKey struct{}
+
+// WithNaming makes a client's changes under the returned context run only while the name that it used allows them.
+func WithNaming(ctx context.Context, naming catalog.Naming) context.Context {
+	return context.WithValue(ctx, namingKey{}, naming)
+}
+
 // InAnyOrder undoes ForClient, for commands that change nothing which a client can see, and for
 // those that clear up after a request.
 func InAnyOrder(ctx context.Context) context.Context { return ForClient(ctx, nil) }
@@ -49,6 +56,9 @@ func (c *Client) proposeForClient(ctx context.Context, entry catalog.Entry, hung
 	entry.Fence = catalog.Fence{Arrived: arrived.LastCommand, Connected: arrived.LastCommand}
 	entry.Token, _ = ctx.Value(tokenKey{}).(accounts.TokenHash)
 	entry.Needs = max(entry.Needs, catalog.Floor) // below the floor, a leader of an older release must refuse it too
+	if naming, ok := ctx.Value(namingKey{}).(catalog.Naming); ok && c.Has(catalog.PrivateNamesTakeNoChanges) {
+		entry.Naming, entry.Needs = naming, max(entry.Needs, catalog.PrivateNamesTakeNoChanges)
+	}
 	fence := &entry.Fence
 	for overtaken := 0; ; {
 		// The number is read before the connection is checked, so the client was still connected at that command.

@@ -9,6 +9,10 @@ import (
 
 var repoNames = catalog.NewNamesTable[catalog.RepoID](0x49) // NameKey
 
+// freedNames says whether each name was private when it was last given up. The rows stay for good, since a job
+// may run again at any time.
+var freedNames = catalog.NewTable[bool](0xd0).AddedIn(catalog.V3) // NameKey
+
 func init() { catalog.RegisterQuery(catalog.V1, "GetRepo", GetRepo{}) }
 
 // NameKey is the form in which a repository's name is used in keys. Names that differ only in case have the same key.
@@ -46,6 +50,28 @@ func BindName(tx *catalog.Tx, repo Repo, name string) {
 
 // FreeName makes a name lead nowhere.
 func FreeName(tx *catalog.Tx, t RepoType, name string) { repoNames.Delete(tx, NameKey(t, name)) }
+
+// NoteFreed records whether a name that a repository gives up was private. A former name may have been private although
+// the repository has been made public since, so only the present name is ever recorded as public.
+func NoteFreed(tx *catalog.Tx, repo Repo, name string) {
+	if repo.Private || name == repo.Name {
+		freedNames.Put(tx, NameKey(repo.Type, name), repo.Private)
+	}
+}
+
+// WasPrivate returns what NoteFreed last recorded of a name, if anything.
+func WasPrivate(v *catalog.View, t RepoType, name string) (private, recorded bool) {
+	return freedNames.Get(v, NameKey(t, name))
+}
+
+// keepFormerNamesPrivate is called before a private repository is made public, which publishes only its present name.
+func keepFormerNamesPrivate(tx *catalog.Tx, repo Repo) {
+	for _, name := range repo.Former {
+		if holder, _ := IDByName(tx.View, repo.Type, name); holder == repo.ID {
+			NoteFreed(tx, repo, name)
+		}
+	}
+}
 
 // GetRepo finds a repository by its name or a former one. The caller checks
 // access. It may be cached by Versions.Names.

@@ -176,11 +176,15 @@ type SetPrivate struct {
 // Apply implements Command.
 func (c SetPrivate) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 	repo, err := OpenAs(tx.View, c.User, c.Repo, accounts.Admin)
-	if err == nil {
-		repo.Private = c.Private
-		Put(tx, repo)
+	if err != nil {
+		return none, err
 	}
-	return none, err
+	if repo.Private && !c.Private && tx.Has(catalog.PrivateNamesTakeNoChanges) {
+		keepFormerNamesPrivate(tx, repo)
+	}
+	repo.Private = c.Private
+	Put(tx, repo)
+	return none, nil
 }
 
 // Audit implements catalog.Audited.

@@ -36,7 +36,7 @@ func (s *Server) retain(r *http.Request, c api.Caller, in Retain) (out Retention
 	if in.Rule != nil && in.Remove {
 		return out, api.Invalid("a rule cannot be both set and removed")
 	}
-	repo, owner, err := s.findScope(l, c, Scope{in.Type, in.Repo, in.Owner})
+	repo, owner, err := s.findScope(&l, c, Scope{in.Type, in.Repo, in.Owner}, changes)
 	if err != nil {
 		return out, err
 	}

@@ -130,15 +130,16 @@ func (s *Server) undo(r *http.Request, c api.Caller, in Undo) (string, error) {
 }
 
 func (s *Server) protect(r *http.Request, c api.Caller, in Protect) (none struct{}, _ error) {
-	repo, owner, err := s.findScope(s.lookup(r), c, in.Scope)
+	l := s.lookup(r)
+	repo, owner, err := s.findScope(&l, c, in.Scope, true)
 	if err != nil {
 		return none, err
 	}
-	return remote.Do(r.Context(), s.cluster, policies.Protect{User: c.ID, Repo: repo, Owner: owner, Tag: in.Tag, Pattern: in.Pattern, Lift: in.Lift})
+	return remote.Do(l.Request.Context(), s.cluster, policies.Protect{User: c.ID, Repo: repo, Owner: owner, Tag: in.Tag, Pattern: in.Pattern, Lift: in.Lift})
 }
 
 func (s *Server) listProtections(r *http.Request, c api.Caller, in Scope) ([]Protection, error) {
-	repo, owner, err := s.findScope(s.lookup(r), c, in)
+	repo, owner, err := s.findScope(new(s.lookup(r)), c, in, false)
 	if err != nil {
 		return nil, err
 	}
@@ -152,12 +153,16 @@ func (s *Server) listProtections(r *http.Request, c api.Caller, in Scope) ([]Pro
 }
 
 // findScope finds the repository or owner that a request names, if the caller may see its settings.
-func (s *Server) findScope(l api.Lookup, c api.Caller, in Scope) (catalog.RepoID, catalog.UserID, error) {
+// If the request changes them, it also readies l for that.
+func (s *Server) findScope(l *api.Lookup, c api.Caller, in Scope, changes bool) (catalog.RepoID, catalog.UserID, error) {
 	if in.Repo != "" {
 		repo, err := s.auth.Repo(l.Request, c, in.Type, in.Repo, accounts.Read)
+		if err == nil && changes {
+			l.Request, err = s.auth.BeginChange(l.Request, repo, in.Repo)
+		}
 		return repo.ID, repo.Owner, err
 	}
-	owner, err := api.Fresh(l, accounts.GetAccount{Name: in.Owner})
+	owner, err := api.Fresh(*l, accounts.GetAccount{Name: in.Owner})
 	if err == nil && c.AccessIn(owner.ID) == accounts.NoAccess {
 		err = api.Errorf(http.StatusForbidden, "only %s and its members may see its settings", owner.Name)
 	}

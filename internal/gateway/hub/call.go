@@ -25,6 +25,7 @@ type call struct {
 	caller api.Caller
 	kind   repos.RepoType // the type of repository that the route is for, if it is for one
 	repo   repos.Repo     // set by inRepo
+	name   string         // the name in the URL, which may be a former one; set by inRepo
 	asText bool           // a file is to be served as plain text; set by raw
 }
 
@@ -46,18 +47,28 @@ func (s *Server) route(t repos.RepoType, serve func(*call) error) api.Handler {
 
 // inRepo finds the repository that the URL names, and checks the caller's access to it.
 func inRepo(need accounts.Access, serve func(*call) error) func(*call) error {
+	if need > accounts.Read {
+		serve = changing(serve)
+	}
 	return func(c *call) (err error) {
-		name := c.Request.PathValue("owner") + "/" + strings.TrimSuffix(c.Request.PathValue("name"), ".git")
-		if c.repo, err = c.Auth.Enter(c.Request, &c.caller, c.kind, name, need); err != nil {
+		c.name = c.Request.PathValue("owner") + "/" + strings.TrimSuffix(c.Request.PathValue("name"), ".git")
+		if c.repo, err = c.Auth.Enter(c.Request, &c.caller, c.kind, c.name, need); err != nil {
 			return err
 		}
 		return serve(c)
 	}
 }
 
-// changing wraps a route that changes something but is open to readers, such as opening a pull
-// request. It refuses a read-only token.
-func changing(serve func(*call) error) func(*call) error { return guarded(api.Caller.MayChange, serve) }
+// changing wraps a route that changes the repository. inRepo adds it to every route that readers may not use, so only
+// those that are open to them, such as opening a pull request, have to name it.
+func changing(serve func(*call) error) func(*call) error {
+	return guarded(api.Caller.MayChange, func(c *call) (err error) {
+		if c.Request, err = c.Auth.BeginChange(c.Request, c.repo, c.name); err != nil {
+			return err
+		}
+		return serve(c)
+	})
+}
 
 func signedIn(serve func(*call) error) func(*call) error { return guarded(api.Caller.SignedIn, serve) }
 

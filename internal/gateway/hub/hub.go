@@ -104,7 +104,7 @@ func (s *Server) routeRepos(t repos.RepoType, pages api.Mux, prefix string) {
 		{"GET", "/lfs-files", read, (*call).largeFiles},
 		{"POST", "/lfs-files/batch", write, withBody((*call).purge)},
 		{"POST", "/lfs-files/duplicate", read, withBody((*call).copyFiles)},
-		{"POST", "/duplicate", read, changing(withBody((*call).duplicate))},
+		{"POST", "/duplicate", read, guarded(api.Caller.MayChange, withBody((*call).duplicate))},
 		{"PUT", "/settings", admin, withBody((*call).settings)},
 		{"GET", "/auth-check", read, (*call).ok},
 		{"GET", "/auth-check/write", write, (*call).ok},

@@ -7,6 +7,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
@@ -103,7 +104,14 @@ func (c *call) info() error {
 	if err != nil {
 		return err
 	}
-	all, out := len(c.expandFields()) == 0, describe(c.repo, at)
+	repo := c.repo
+	if err := c.Auth.CheckName(c.Request, repo, c.name); catalog.CodeOf(err) == lifecycle.PrivateName {
+		// push_to_hub of the datasets library uploads to the name in this answer, which must not lead it into public.
+		repo.Name = c.name
+	} else if err != nil {
+		return err
+	}
+	all, out := len(c.expandFields()) == 0, describe(repo, at)
 	out.SHA = c.idOf(at)
 	c.process().NoteAsked()
 	if err := c.detail(&out, c.repo.ID, at, all || c.expanded("cardData"), all || c.expanded("siblings")); err != nil {

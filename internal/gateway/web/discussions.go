@@ -109,7 +109,10 @@ func (p *webPage) discuss() error {
 
 // act does what the form's button asks for. seen is how many events the page showed, by which the catalog recognises a
 // form that is sent twice or is out of date.
-func (p *webPage) act(action, comment string, seen int) error {
+func (p *webPage) act(action, comment string, seen int) (err error) {
+	if p.Request, err = p.auth.BeginChange(p.Request, p.Repo, p.askedName()); err != nil {
+		return err
+	}
 	cmd := discussions.Discuss{User: p.Caller.ID, Repo: p.Repo.ID, Num: p.num(), Type: threads.StatusChanged, Comment: comment, Seen: seen}
 	switch action {
 	case "comment":
@@ -123,7 +126,7 @@ func (p *webPage) act(action, comment string, seen int) error {
 	default:
 		return api.Invalid("The action must be comment, close, reopen or merge.")
 	}
-	_, err := api.Do(p.Lookup, cmd)
+	_, err = api.Do(p.Lookup, cmd)
 	return err
 }
 

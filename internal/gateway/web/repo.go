@@ -26,7 +26,7 @@ const pageMemory = 16 << 20
 func inRepo(t repos.RepoType, show func(*webPage) error) func(*webPage) error {
 	return func(p *webPage) (err error) {
 		r := p.Request
-		if p.Repo, err = p.auth.Enter(r, &p.Caller, t, r.PathValue("owner")+"/"+r.PathValue("name"), accounts.Read); err != nil {
+		if p.Repo, err = p.auth.Enter(r, &p.Caller, t, p.askedName(), accounts.Read); err != nil {
 			return err
 		}
 		if err := p.findRevision(); err != nil {
@@ -38,6 +38,11 @@ func inRepo(t repos.RepoType, show func(*webPage) error) func(*webPage) error {
 		}
 		return show(p)
 	}
+}
+
+// askedName is the repository's name in the URL, which may be a former one.
+func (p *webPage) askedName() string {
+	return p.Request.PathValue("owner") + "/" + p.Request.PathValue("name")
 }
 
 // maxRevisionSlashes is how many slashes of a revision's name may be left unescaped in a URL.

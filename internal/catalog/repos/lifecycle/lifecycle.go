@@ -122,7 +122,7 @@ const maxFormerNames = 16
 // move renames a repository, if the user may take the new name. The old name goes on leading to it.
 func move(tx *catalog.Tx, user catalog.UserID, repo repos.Repo, to string) (repos.Repo, error) {
 	former, owner := append(repo.Former, repo.Name), repo.Owner
-	noteFreed(tx, repo, repo.Name)
+	repos.NoteFreed(tx, repo, repo.Name)
 	for _, name := range former {
 		if holder, _ := repos.IDByName(tx.View, repo.Type, name); holder == repo.ID {
 			revisions.NoteNameGivenUp(tx, repo, name)
@@ -178,7 +178,7 @@ func forgetName(tx *catalog.Tx, repo repos.Repo, name string) {
 	if id, _ := repos.IDByName(tx.View, repo.Type, name); id == repo.ID {
 		repos.FreeName(tx, repo.Type, name)
 		freshness.NoteNameReassigned(tx, repo.Type, name)
-		noteFreed(tx, repo, name)
+		repos.NoteFreed(tx, repo, name)
 		revisions.NoteNameGivenUp(tx, repo, name)
 	}
 }

@@ -4,6 +4,9 @@ package lifecycle
 //
 // A job goes on uploading to the name that it was given, and its upload creates the repository if there is none. So the next
 // repository of such a name is private unless its creator asks for a public one, and no public repository can be moved there.
+// If the repository that gave the name up is made public, the name still leads to it, but only for reading.
+//
+// A name is judged across both types of repository, because an upload that forgets to say the type makes a model.
 
 import (
 	"slices"
@@ -14,21 +17,20 @@ import (
 	"granary/internal/catalog/repos/trash"
 )
 
-// freedNames says whether each name was private when it was last given up. The rows stay for good, since a job
-// may run again at any time.
-var freedNames = catalog.NewTable[bool](0xd0).AddedIn(catalog.V3) // repos.NameKey
+// PrivateName refuses a change that has come to a public repository through a private name.
+const PrivateName catalog.Code = "PrivateName"
 
-func init() { catalog.RegisterQuery(catalog.V3, "IsPrivateName", IsPrivateName{}) }
-
-// noteFreed records whether a name that a repository gives up was private. A former name may have been private although
-// the repository has been made public since, so only the present name is ever recorded as public.
-func noteFreed(tx *catalog.Tx, repo repos.Repo, name string) {
-	if repo.Private || name == repo.Name {
-		freedNames.Put(tx, repos.NameKey(repo.Type, name), repo.Private)
-	}
+func init() {
+	catalog.RegisterQuery(catalog.V3, "IsPrivateName", IsPrivateName{})
+	catalog.RegisterQuery(catalog.V4, "CheckNaming", CheckNaming{})
+	catalog.RegisterNamingCheck(func(v *catalog.View, n catalog.Naming) error {
+		_, err := CheckNaming(n).Run(v)
+		return err
+	})
 }
 
-// IsPrivateName asks whether a name leads to a private repository, or was last given up by one.
+// IsPrivateName asks whether a name is private. If a repository of this type has it as its present name, that one decides.
+// Otherwise the name is private if it leads to a private repository of either type, or was last given up by one.
 type IsPrivateName struct {
 	Type repos.RepoType
 	Name string
@@ -36,14 +38,28 @@ type IsPrivateName struct {
 
 // Run implements Query.
 func (q IsPrivateName) Run(v *catalog.View) (bool, error) {
-	repo, err := repos.GetRepo(q).Run(v)
-	if err == nil && (repo.Private || strings.EqualFold(repo.Name, q.Name)) {
-		return repo.Private, nil
+	private, inUse := judgeName(v, q.Type, q.Name)
+	if !private && !inUse && v.Has(catalog.PrivateNamesSpanTypes) {
+		other := repos.Dataset
+		if q.Type == repos.Dataset {
+			other = repos.Model
+		}
+		private, _ = judgeName(v, other, q.Name)
 	}
-	if private, recorded := freedNames.Get(v, repos.NameKey(q.Type, q.Name)); recorded {
-		return private, nil
+	return private, nil
+}
+
+// judgeName says whether a name is private among the repositories of one type, and whether it is the present name of one.
+func judgeName(v *catalog.View, t repos.RepoType, name string) (private, inUse bool) {
+	repo, err := repos.GetRepo{Type: t, Name: name}.Run(v)
+	inUse = err == nil && strings.EqualFold(repo.Name, name)
+	if repo.Private || inUse {
+		return repo.Private, inUse
 	}
-	return wasPrivateInTrail(v, string(q.Type)+"/"+q.Name), nil
+	if private, recorded := repos.WasPrivate(v, t, name); recorded {
+		return private, false
+	}
+	return wasPrivateInTrail(v, string(t)+"/"+name), false
 }
 
 // trailDepth bounds how many of a repository's audit entries are searched for its visibility.
@@ -86,9 +102,25 @@ func wouldPublish(v *catalog.View, repo repos.Repo, name string) bool {
 
 // RefusePrivateName refuses to give an existing public repository a private name. advice says what to do instead.
 func RefusePrivateName(v *catalog.View, repo repos.Repo, advice string) error {
-	if wouldPublish(v, repo, repo.Name) {
-		return catalog.Refuse(catalog.Invalid, "%s was last the name of a private repository, and this one is public, "+
-			"so a job that still uploads to that name would publish its files: %s", repo.Name, advice)
+	if !wouldPublish(v, repo, repo.Name) {
+		return nil
 	}
-	return nil
+	because := "was last the name of a private repository"
+	if v.Has(catalog.PrivateNamesSpanTypes) {
+		because = "is or was the name of a private model or dataset"
+	}
+	return catalog.Refuse(catalog.Invalid, "%s %s, and this one is public, "+
+		"so a job that still uploads to that name would publish its files: %s", repo.Name, because, advice)
+}
+
+// CheckNaming asks whether a repository may be changed under a name. It may be cached by Versions.Names.
+type CheckNaming catalog.Naming
+
+// Run refuses with PrivateName if not.
+func (q CheckNaming) Run(v *catalog.View) (none struct{}, _ error) {
+	if repo, exists := repos.ByID(v, q.Repo); exists && wouldPublish(v, repo, q.Name) {
+		return none, catalog.Refuse(PrivateName, "%s is a private name, but its repository is now public, as %s. Nothing was changed: "+
+			"use that name if you mean to publish, or create %[1]s again to stay private", q.Name, repo.Name)
+	}
+	return none, nil
 }
