@@ -51,6 +51,13 @@ The tables that hold names and members report their own writes, so a new way to 
 of 3,000 commands who can read what, and compares. Only requests that may begin a download get the other code, so `repo_exists` and creating work as before.
 The 30 days are a judgement: until they end, a program that downloads a repository which it has deleted gets `RevisionNotFoundError`.
 
+## A caller who has lost the token
+
+A job with no token got `RepoNotFound`, and all three clients used their old copies. We had kept that code for programs that catch it. But on a hub where every read
+needs a token it is false, and hides nothing. So there a missing token is answered as a bad one, with a message that says that one is needed.
+Only changing the code for downloads would have left `repo_exists` answering false, and a job might then start from scratch. The client takes every 401 over HTTPS for
+a missing repository unless its header has one exact sentence, so those lookups carry that sentence in the header and ours in the body.
+
 ## The proxy now speaks HTTP
 
 This replaces the choice of TCP in `running-nodes.md`. A TCP proxy can only close the connection when no gateway is up or one dies,

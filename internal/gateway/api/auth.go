@@ -163,16 +163,20 @@ func (c Caller) MayOperate() error {
 	return c.SignedIn()
 }
 
+// errTokenNeeded answers a caller with no token, on a hub where nothing can be read without one. It says nothing about any
+// repository, so the stock client is given it as if for a bad token: see preventFallback.
+var errTokenNeeded = Errorf(http.StatusUnauthorized, "every read from this hub needs a token, and none was sent: set HF_TOKEN or run `hf auth login`")
+
 // MayBrowse refuses a caller with no token, unless the hub allows anonymous reads.
 func (a *Auth) MayBrowse(c Caller) error {
-	if a.AnonymousRead {
-		return nil
+	if c.ID == 0 && !a.AnonymousRead {
+		return errTokenNeeded
 	}
-	return c.SignedIn()
+	return nil
 }
 
-// errHidden answers a caller with no token, whether or not the repository exists. Over plain HTTP
-// the stock client recognises the 401 only by this code.
+// errHidden answers a caller with no token on a hub that allows anonymous reads, whether the repository is private or
+// missing. Over plain HTTP the stock client recognises the 401 only by this code.
 var errHidden = &Error{
 	Status: http.StatusUnauthorized, Code: string(repos.RepoNotFound),
 	Message: "Repository not found, or it needs a token: set HF_TOKEN or run `hf auth login`",
@@ -181,8 +185,8 @@ var errHidden = &Error{
 // Repo finds a repository to which the caller has the needed access. Any access above Read also
 // needs a token that is not read-only. r must come from Authenticate.
 func (a *Auth) Repo(r *http.Request, c Caller, t repos.RepoType, name string, need accounts.Access) (repos.Repo, error) {
-	if a.MayBrowse(c) != nil {
-		return repos.Repo{}, errHidden
+	if err := a.MayBrowse(c); err != nil {
+		return repos.Repo{}, err
 	}
 	ctx, cancel := LimitWait(r)
 	defer cancel()
@@ -210,7 +214,7 @@ func (a *Auth) Repo(r *http.Request, c Caller, t repos.RepoType, name string, ne
 func (a *Auth) Enter(r *http.Request, c *Caller, t repos.RepoType, name string, need accounts.Access) (repos.Repo, error) {
 	repo, err := a.Repo(r, *c, t, name, need)
 	missing := catalog.CodeOf(err) == repos.RepoNotFound
-	if c.ID.Scoped() && missing {
+	if c.ID.Scoped() && missing && a.AnonymousRead {
 		outsider := Caller{outOfScope: true}
 		if open, openErr := a.Repo(r, outsider, t, name, need); !errors.Is(openErr, errHidden) {
 			*c = outsider

@@ -64,6 +64,9 @@ func preventFallback(w http.ResponseWriter, r *http.Request, e *Error) *Error {
 		reworded.Status, reworded.RetryAfter = http.StatusTemporaryRedirect, 0
 	case lookup.mustEndDownload(e):
 		reworded.Code = string(trees.RevisionNotFound)
+	case e == errTokenNeeded:
+		// With any other message in the header, the client would take the 401 to mean that the repository does not exist.
+		reworded.Message, reworded.Fields = errBadToken.Message, map[string]any{"error": e.Message}
 	default:
 		return e
 	}
@@ -73,11 +76,11 @@ func preventFallback(w http.ResponseWriter, r *http.Request, e *Error) *Error {
 }
 
 // mustEndDownload reports whether a refusal has to be reworded so that a download fails. That is so in three cases: the
-// token has expired or been revoked; the caller could read the repository until lately; or the repository went away in
+// token is bad, or missing where all reads need one; the caller could read the repository until lately; or the repository went away in
 // the middle of a snapshot_download, which by then asks by commit id. Any other download keeps the code RepoNotFound,
 // which programs catch.
 func (l stockLookup) mustEndDownload(e *Error) bool {
-	if e == errBadToken || e == errLost || e == errLostWithoutToken {
+	if e == errBadToken || e == errTokenNeeded || e == errLost || e == errLostWithoutToken {
 		return l.mayBeginDownload()
 	}
 	return e.Code == string(repos.RepoNotFound) && l.MayBeDownloading() && gitobj.IsOid(l.revision)

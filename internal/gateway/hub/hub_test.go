@@ -41,8 +41,8 @@ func TestRefusals(t *testing.T) {
 		status         int
 		code           string
 	}{
-		{"", "GET " + hubtest.Model, 401, "RepoNotFound"},
-		{"", "GET /api/models/ann/missing", 401, "RepoNotFound"},
+		{"", "GET " + hubtest.Model, 401, ""},
+		{"", "GET /api/models/ann/missing", 401, ""},
 		{"", "GET /api/models", 401, ""},
 		{"", "GET /api/users/ann/overview", 401, ""},
 		{"bob", "GET " + hubtest.Model, 404, "RepoNotFound"},

@@ -1,6 +1,8 @@
 package hub_test
 
 import (
+	"cmp"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,7 +39,7 @@ func TestOnlyTheDownloadsOfFormerReadersAreEnded(t *testing.T) {
 	r.wantCode(repos.RepoNotFound, 404, "bob", "HEAD"+weights, nil)
 	r.wantCode(repos.RepoNotFound, 404, "newcomer", "HEAD"+weights, hubtest.Downloading)
 	r.wantCode(repos.RepoNotFound, 404, "scoped", "HEAD"+weights, hubtest.Downloading)
-	r.wantCode(repos.RepoNotFound, 401, "", "HEAD"+weights, hubtest.Downloading)
+	r.wantCode(trees.RevisionNotFound, 401, "", "HEAD"+weights, hubtest.Downloading)
 
 	open := serve(r.Gateway("open"))
 	open.Auth.AnonymousRead = true
@@ -53,4 +55,20 @@ func TestALossIsForgottenInTheEnd(t *testing.T) {
 	r.Ann = r.User("ann")
 	r.Want(200, "ann", "DELETE /api/repos/delete", `{"name":"model"}`)
 	r.wantCode(repos.RepoNotFound, 404, "ann", "HEAD"+weights, hubtest.Downloading)
+}
+
+func TestAMissingTokenIsAnsweredAsABadOneWhereAllReadsNeedOne(t *testing.T) {
+	r := newRig(t)
+	for _, request := range []string{"HEAD" + weights, "GET " + hubtest.Model, "GET " + hubtest.Model + "/revision/main", "GET /api/models/no/such"} {
+		for _, kind := range [][]string{hubtest.Downloading, hubtest.Reading, hubtest.OldClient} {
+			bad, none := r.Want(401, "wrong", request, "", kind...), r.Want(401, "", request, "", kind...)
+			// The client chooses its exception by the code or, if there is none, by the message.
+			chosenBy := func(a hubtest.Answer) string {
+				return cmp.Or(a.Header.Get("X-Error-Code"), a.Header.Get("X-Error-Message"))
+			}
+			if chosenBy(none) != chosenBy(bad) || !strings.Contains(none.Header.Get("X-Hf-Warning"), "needs a token") {
+				t.Errorf("%s with %q: no token gets %v, and a bad one %v", request, kind, none.Header, bad.Header)
+			}
+		}
+	}
 }

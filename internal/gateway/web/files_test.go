@@ -139,8 +139,8 @@ func TestOnlyABrowserGetsAPageForARefusedDownload(t *testing.T) {
 	const link, page = "/ann/model/resolve/main/a%20b.txt", "text/html,application/xhtml+xml,application/xml;q=0.9,*/*;q=0.8"
 	for _, accept := range []string{"", "*/*", "application/json", "text/html, image/gif, image/jpeg, */*; q=0.2"} {
 		w := b.visit(401, "", link, "", "Accept", accept)
-		b.says(w, `{"error":"Repository not found`)
-		if w.Header().Get("X-Error-Code") != "RepoNotFound" {
+		b.says(w, `{"error":"every read from this hub needs a token`)
+		if !strings.Contains(w.Header().Get("X-Error-Message"), "needs a token") {
 			t.Errorf("a client that accepts %q got %v", accept, w.Header())
 		}
 	}

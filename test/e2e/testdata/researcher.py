@@ -97,7 +97,7 @@ class Researcher(unittest.TestCase):
 
     def test_errors(self) -> None:
         self.assertRaises(errors.RepositoryNotFoundError, api.model_info, f"{ORG}/missing")
-        self.assertRaises(errors.RepositoryNotFoundError, api.model_info, self.repo, token=False)
+        self.assertIn("needs a token", self.refused(401, api.model_info, self.repo, token=False))
         self.assertRaises(errors.RepositoryNotFoundError, api.model_info, "gpt2")
         self.assertRaises(errors.RepositoryNotFoundError, hub.hf_hub_download, "gpt2", "config.json")
         self.assertRaises(errors.RevisionNotFoundError, api.model_info, self.repo, revision="missing")
