@@ -23,10 +23,25 @@ The repeat and a deliberate "A, B, A" are the same bytes. Only a new upload has 
 - **That each cookie could list its paths.** At 1 kB for 256 paths, 64 threads at once would pass a proxy's limit on headers, and then no answer could delete a cookie.
   Long lists share four cookies. In a test of 64 such threads all the cookies stay under 8 KiB.
 
+## When the name passes to a duplicate
+
+Cookies and receipts both went by the repository's id, but the client sends its repeat to a name. In a duplicate that had taken the name, the repeat looked new and undid the colleague's commit.
+
+| Option | Why not, or why |
+|---|---|
+| Refuse a commit whose cookies come from another repository | One more recogniser, and blind once the cookies are dropped |
+| Copy the receipts into the duplicate | A user's receipts can take megabytes, and the name may pass to a copy that was made earlier |
+| Key the receipts by name | Nothing would erase them |
+| **Key the cookies by name, and also search the receipts of the name's earlier holders** | Built. The catalog already lists those holders, for short commit ids |
+
+An earlier holder's receipt is trusted only if this repository has its commit. Otherwise a script that deletes a repository and pushes the same files again, with its preuploads in other
+processes as `datasets` does, would get a 412 for a day. The two searches by digest, at the head and behind a named parent, are now one function, which leaves two recognisers.
+
 ## What is left
 
 A repeat is still made again in these cases:
 
 - Another thread of the same process and user has asked about the same path on that branch, and has not committed it.
+- The name has passed on, and either the earlier repository has been erased, which takes a whole `--gc-grace`, or the cookies were dropped and the new one lacks the commit.
 - The cookies were dropped, and the commit only deletes. Or they were dropped before its first try as well, and it has no large file.
 - The cookies were dropped, and the commit is over a day old, or the client has since asked about more batches than the four long lists hold.

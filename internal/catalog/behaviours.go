@@ -119,4 +119,6 @@ const (
 	PrivateNamesTakeNoChanges = V4
 	// PrivateNamesSpanTypes makes a name that is private for a model private for a dataset too, and the reverse.
 	PrivateNamesSpanTypes = V4
+	// RepeatsAreKnownByName recognises a commit that is sent again although its repository's name has passed to another.
+	RepeatsAreKnownByName = V4
 )

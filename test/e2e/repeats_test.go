@@ -115,6 +115,12 @@ show()
 h.upload_folder(repo_id=repo, folder_path=folder)
 show()`
 
+const passToDuplicate = `
+import sys, huggingface_hub as h
+repo = sys.argv[1]
+h.move_repo(repo, repo + "-old")
+h.duplicate_repo(repo + "-old", repo)`
+
 func TestARepeatedCommitDoesNotUndoAColleagues(t *testing.T) {
 	t.Parallel()
 	c := cluster.New(t, cluster.Options{Gateways: 3})
@@ -122,6 +128,7 @@ func TestARepeatedCommitDoesNotUndoAColleagues(t *testing.T) {
 		name, want  string
 		files, lose int
 		thread      string
+		duplicate   bool // the name passes to a duplicate after the colleague's commit
 		meanwhile   func(l *lossy)
 	}
 	tell := func(version string, s story) {
@@ -135,6 +142,11 @@ func TestARepeatedCommitDoesNotUndoAColleagues(t *testing.T) {
 			theirs := []hubapi.Added{{Path: "notes.txt", Inline: true, Content: []byte("theirs")}}
 			if _, err := goClient(c).Commit(t.Context(), name, stockmimic.Commit{Branch: "main", Summary: "theirs", Add: theirs}); err != nil {
 				t.Error(err)
+			}
+			if s.duplicate {
+				if _, err := c.Client(cluster.Current).Python(passToDuplicate, name); err != nil {
+					t.Error(err)
+				}
 			}
 			if s.meanwhile != nil {
 				s.meanwhile(l)
@@ -156,6 +168,8 @@ func TestARepeatedCommitDoesNotUndoAColleagues(t *testing.T) {
 			{name: "pieces", want: "done", files: 220, lose: 6},
 			// A refused connection makes the client drop its cookies.
 			{name: "refused", want: "412", lose: 1, meanwhile: (*lossy).restart},
+			{name: "duplicate", want: "done", lose: 1, duplicate: true},
+			{name: "duplicate-refused", want: "412", lose: 1, duplicate: true, meanwhile: (*lossy).restart},
 		} {
 			all.Go(func() { tell(version, s) })
 		}

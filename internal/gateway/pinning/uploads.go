@@ -24,6 +24,7 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/format/refname"
 	"granary/internal/gateway/api"
@@ -86,6 +87,14 @@ func (p Process) addStep(command, id uint64, value string) string {
 	return name
 }
 
+// repoName is the name by which the process knows the repository, or "" if the catalog cannot use that yet.
+func (p Process) repoName() string {
+	if !p.Cluster.Has(catalog.RepeatsAreKnownByName) {
+		return ""
+	}
+	return p.askedName()
+}
+
 // branchKey identifies the user and the branch. All pull requests share one key, because an upload to a new pull
 // request asks about main and then commits to a ref of its own.
 func (p Process) branchKey() string {
@@ -93,7 +102,11 @@ func (p Process) branchKey() string {
 	if api.Flag(p.Request.URL.Query().Get("create_pr")) || strings.HasPrefix(rev, refname.PullPrefix) {
 		rev = refname.PullPrefix
 	}
-	sum := sha256.Sum256(fmt.Append(nil, p.Caller.ID, p.Repo.ID, " ", rev))
+	var repo any = p.Repo.ID
+	if name := p.repoName(); name != "" {
+		repo = repos.NameKey(p.Repo.Type, name) // a repeat goes to the same name, whichever repository has it by then
+	}
+	sum := sha256.Sum256(fmt.Append(nil, p.Caller.ID, repo, " ", rev))
 	return base64.RawURLEncoding.EncodeToString(sum[:6])
 }
 
@@ -151,7 +164,7 @@ func (p Process) Sender(cmd committing.MakeCommit) *committing.Sender {
 	if !p.mayResend() || cmd.NewPull {
 		return nil
 	}
-	sender, lists, path, ours := &committing.Sender{}, p.longLists(), cmd.LastWritten(), p.branchKey()
+	sender, lists, path, ours := &committing.Sender{Name: p.repoName()}, p.longLists(), cmd.LastWritten(), p.branchKey()
 	for _, s := range p.steps() {
 		branch, list, _ := strings.Cut(s.Value, ".")
 		if long := lists[s.Name]; long != nil {

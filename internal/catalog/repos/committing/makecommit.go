@@ -28,8 +28,8 @@ func init() { catalog.RegisterCommand(catalog.V1, "MakeCommit", MakeCommit{}) }
 
 // MakeCommit applies Changes, in order, to a branch or an open pull request.
 //
-// A client sends a commit again if it missed the answer. The request is recognised, and gets its first result, in three
-// cases: that result is still the head, the request names its Parent, or its Sender shows it to be a repeat.
+// A client sends a commit again if it missed the answer. The request gets its first result if its Sender shows it to be a
+// repeat (see findRepeated), or if the branch's history does (see findReplayed).
 // Otherwise it is a new commit, so that pushing A, then B, then A again makes three.
 type MakeCommit struct {
 	User                 catalog.UserID
@@ -68,20 +68,21 @@ func (c MakeCommit) Apply(tx *catalog.Tx) (out Committed, _ error) {
 		return out, err
 	}
 	if c.Sender != nil {
-		if earlier, err := c.findRepeated(tx, ref.Name, head); err != nil || earlier != (gitobj.Oid{}) {
+		if earlier, err := c.findRepeated(tx, repo.Type, ref.Name, head); err != nil || earlier != (gitobj.Oid{}) {
 			return Committed{ID: earlier, Repeated: true}, err
 		}
 	}
 	next := revisions.Commit{Summary: c.Summary, Description: c.Description, Request: c.digest(repo)}
-	if !c.NewPull && head.Request == next.Request {
-		return Committed{ID: head.ID}, nil
+	movedOn := !strings.HasPrefix(head.ID.String(), strings.ToLower(c.Parent))
+	if !c.NewPull {
+		if earlier, ok := findReplayed(tx.View, repo.ID, head, next.Request, movedOn); ok {
+			return Committed{ID: earlier}, nil
+		}
 	}
-	if !strings.HasPrefix(head.ID.String(), strings.ToLower(c.Parent)) {
+	if movedOn {
 		if c.NewPull {
 			// A pull request may start from an earlier commit.
 			head, err = revisions.FindCommit(tx.View, repo.ID, c.Parent)
-		} else if earlier, ok := findReplayed(tx.View, repo.ID, head, next.Request); ok {
-			return Committed{ID: earlier}, nil
 		}
 		if !c.NewPull || err != nil {
 			return out, catalog.Refuse(StaleParent, "%s has moved on from %.40s: a commit has happened since", c.Rev, c.Parent)
@@ -141,11 +142,14 @@ func (c MakeCommit) digest(repo repos.Repo) catalog.SHA256 {
 // replayDepth is how far back in a branch's history findReplayed looks.
 const replayDepth = 1000
 
-// findReplayed looks among c and its recent ancestors for the commit that a request has already made.
-func findReplayed(v *catalog.View, repo catalog.RepoID, c revisions.Commit, request catalog.SHA256) (gitobj.Oid, bool) {
+// findReplayed looks for the commit that a request has already made. That can be the head c. It can be one of its recent
+// ancestors only if the branch has moved on from a parent that the request names, since otherwise the request may be new.
+func findReplayed(v *catalog.View, repo catalog.RepoID, c revisions.Commit, request catalog.SHA256, movedOn bool) (gitobj.Oid, bool) {
 	for n, ok := 0, true; ok && n < replayDepth; n++ {
 		if c.Request == request {
 			return c.ID, true
+		} else if !movedOn {
+			break
 		}
 		c, ok = revisions.CommitByID(v, repo, c.Parent)
 	}

@@ -14,6 +14,9 @@ package committing
 // A record lists every change, because after several failures the client sends a commit again in pieces. Records are kept
 // apart from the history, because a squash may come between the two requests. Sometimes the cookies do not settle the
 // matter, as when a refused connection has made the client drop them. The request is then refused rather than guessed at.
+//
+// The client sends its repeat to a name, which may have passed to another repository meanwhile, such as a duplicate. So the
+// records of the repositories that had the name before count too.
 
 import (
 	"cmp"
@@ -26,6 +29,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
@@ -35,6 +39,8 @@ import (
 type Sender struct {
 	Uploads []Upload  // those that it has begun to this branch as this user, the newest first
 	Heard   []ShortID // the commits whose answers it got
+	// Name is the name by which it asked for the repository.
+	Name string `cbor:",omitzero" since:"4"`
 }
 
 // Upload is one preupload request.
@@ -167,62 +173,80 @@ func (r sentCommit) includes(other sentCommit) bool {
 	return r.Topic == other.Topic && len(other.Changes) > 0
 }
 
-func (c MakeCommit) sentCommitsKey() catalog.Key { return catalog.IDKey(c.Repo).U64(uint64(c.User)) }
+func (c MakeCommit) sentCommitsKey(repo catalog.RepoID) catalog.Key {
+	return catalog.IDKey(repo).U64(uint64(c.User))
+}
 
 // keepSentCommit notes the commit that the request has made, and drops its user's oldest record if there are too many.
 func (c MakeCommit) keepSentCommit(tx *catalog.Tx, ref string, made gitobj.Oid) {
-	count := uint64(1)
-	if newest, ok := sentCommits.First(tx.View, c.sentCommitsKey()); ok {
-		count += ^newest.U64At(len(c.sentCommitsKey()))
+	prefix, count := c.sentCommitsKey(c.Repo), uint64(1)
+	if newest, ok := sentCommits.First(tx.View, prefix); ok {
+		count += ^newest.U64At(len(prefix))
 	}
 	r := c.sentCommit(tx, ref)
 	r.Commit = made
-	sentCommits.Put(tx, c.sentCommitsKey().U64(^count), r)
+	sentCommits.Put(tx, prefix.U64(^count), r)
 	if count > sentCommitsKept {
-		sentCommits.Delete(tx, c.sentCommitsKey().U64(^(count - sentCommitsKept)))
+		sentCommits.Delete(tx, prefix.U64(^(count - sentCommitsKept)))
 	}
 }
 
-// findEarlier looks for the newest record that includes the request. begunSince says whether the sender has begun an upload of
-// the request's path since that record, in which case the request may be new. The search ends with nothing as soon as that is
-// certain, which for a new upload is usually at the first record.
-func (c MakeCommit) findEarlier(tx *catalog.Tx, ref string) (earlier sentCommit, begunSince Match, found bool) {
+// An earlierCommit is a record that includes the request. It is zero if there is none.
+type earlierCommit struct {
+	sentCommit
+	repo catalog.RepoID
+	// begunSince says whether the sender has begun an upload of the request's path since, in which case the request may be new.
+	begunSince Match
+}
+
+// findEarlier looks for the newest record that includes the request. The search of a repository ends as soon as the request is
+// certainly newer than its records, which for a new upload is usually at the first.
+func (c MakeCommit) findEarlier(tx *catalog.Tx, t repos.RepoType, ref string) (newest earlierCommit) {
 	request, path, limit := c.sentCommit(tx, ref), shortHash([]byte(c.LastWritten())), tx.WorkDone()+sentCommitWork
-	unfinished := slices.Clone(c.Sender.Uploads)
-	for _, r := range sentCommits.Scan(tx.View, c.sentCommitsKey(), nil) {
-		begunSince = No
-		for _, u := range unfinished {
-			if u.Began >= r.Command {
-				begunSince = max(begunSince, u.Has)
+	unfinished, holders := slices.Clone(c.Sender.Uploads), []catalog.RepoID{c.Repo}
+	if c.Sender.Name != "" {
+		earlier := revisions.EarlierHolders(tx.View, t, c.Sender.Name)
+		holders = append(holders, slices.DeleteFunc(earlier, func(id catalog.RepoID) bool { return id == c.Repo })...)
+	}
+	for _, repo := range holders {
+		for _, r := range sentCommits.Scan(tx.View, c.sentCommitsKey(repo), nil) {
+			begunSince := No
+			for _, u := range unfinished {
+				if u.Began >= r.Command {
+					begunSince = max(begunSince, u.Has)
+				}
+			}
+			if begunSince == Yes || r.Command < newest.Command || tx.WorkDone() > limit {
+				break
+			}
+			if r.includes(request) {
+				newest = earlierCommit{r, repo, begunSince}
+				break
+			}
+			// An upload that has already committed this path belongs to another of the client's threads, and not to this request.
+			if _, wrote := r.find(path); wrote {
+				unfinished = slices.DeleteFunc(unfinished, func(u Upload) bool { return u.ID == r.Upload })
 			}
 		}
-		if begunSince == Yes || tx.WorkDone() > limit {
-			break
-		}
-		if r.includes(request) {
-			return r, begunSince, true
-		}
-		// An upload that has already committed this path belongs to another of the client's threads, and not to this request.
-		if _, wrote := r.find(path); wrote {
-			unfinished = slices.DeleteFunc(unfinished, func(u Upload) bool { return u.ID == r.Upload })
-		}
 	}
-	return sentCommit{}, No, false
+	return newest
 }
 
 // findRepeated returns the commit that the request has already made, or the zero id if the request is new.
-func (c MakeCommit) findRepeated(tx *catalog.Tx, ref string, head revisions.Commit) (gitobj.Oid, error) {
-	earlier, begunSince, found := c.findEarlier(tx, ref)
-	if !found || slices.Contains(c.Sender.Heard, ShortIDOf(earlier.Commit)) {
+func (c MakeCommit) findRepeated(tx *catalog.Tx, t repos.RepoType, ref string, head revisions.Commit) (gitobj.Oid, error) {
+	earlier := c.findEarlier(tx, t, ref)
+	if earlier.repo == 0 || slices.Contains(c.Sender.Heard, ShortIDOf(earlier.Commit)) {
 		return gitobj.Oid{}, nil
 	}
 	// A commit that only deletes or copies has no preupload, so nothing shows whether it is new.
 	uploads := earlier.Asked && c.LastWritten() != ""
+	// Nor does a missing preupload show anything if the commit never reached this repository, which may have been made afresh.
+	uploads = uploads && (earlier.repo == c.Repo || revisions.HasCommit(tx.View, c.Repo, earlier.Commit))
 	sentIt := slices.ContainsFunc(c.Sender.Uploads, func(u Upload) bool { return u.ID == earlier.Upload })
 	begunBefore := slices.ContainsFunc(c.Sender.Uploads, func(u Upload) bool { return u.Has != No && u.Began < earlier.Command })
-	lostCookies := uploads && !begunBefore && begunSince == No
+	lostCookies := uploads && !begunBefore && earlier.begunSince == No
 	switch {
-	case sentIt && uploads && begunSince == No:
+	case sentIt && uploads && earlier.begunSince == No:
 		return earlier.Commit, nil
 	case !sentIt && !lostCookies:
 		return gitobj.Oid{}, nil

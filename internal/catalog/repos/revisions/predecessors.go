@@ -76,6 +76,15 @@ func predecessorsOf(v *catalog.View, repo repos.Repo) []predecessor {
 	})
 }
 
+// EarlierHolders lists the repositories that have given up a name, and those that they were copied from.
+func EarlierHolders(v *catalog.View, t repos.RepoType, name string) (ids []catalog.RepoID) {
+	all, _ := namePredecessors.Get(v, repos.NameKey(t, name))
+	for _, p := range all {
+		ids = append(ids, p.Repo)
+	}
+	return slices.Compact(ids)
+}
+
 // meantOtherFilesBefore reports whether rev starts an id that meant other files in a predecessor than c has.
 // A whole id needs no such check, since it is either a hash or has been checked by admitName.
 func meantOtherFilesBefore(v *catalog.View, id catalog.RepoID, rev string, c Commit) bool {
