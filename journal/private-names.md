@@ -39,3 +39,22 @@ so those are refused, or take another name.
 Copying them at the upgrade would read the whole audit trail in one command. Instead the trail is read when such a name is next wanted, up to 10,000 entries of
 its last repository. If that does not show it to have been public, it counts as private. A name that no entry mentions and that leads nowhere has left no record.
 That is so for deletions under version 1.
+
+## Writes that do not create
+
+All of the above judged a name only when a repository was created. `upload_folder` creates nothing, so after "rename, then publish" it followed the former name
+into the public repository. And `hf upload` without `--repo-type` made a public model beside a private dataset. `test/e2e/formernames_test.go` showed both with all three clients.
+
+| Option | Why not, or why |
+|---|---|
+| Refuse every write under a former name of a public repository | The shortest rule, but it stops jobs whose repository was always public, for no gain |
+| Free the former names when a repository is published | It breaks the servers that read the old name, and a commit that is under way still lands |
+| Check at the gateway alone | A commit's body can take minutes. The test that publishes meanwhile fails |
+| A name in each command | Over a dozen commands, and the next one forgets it |
+| **The name in the log entry, beside the token** | Chosen. One check runs before any command, and the gateway asks the same question first, so that no bytes are sent in vain |
+
+We first thought that refusing writes was enough. But `push_to_hub` of `datasets` asks `repo_info` for the repository's id and uploads to that, so the hub itself
+handed it the public name. Under a name that takes no writes, `repo_info` now answers with that name. While the repository is private it still gives the present name, as
+the public Hub does. So a `push_to_hub` that began before the publication is an upload to the present name, and lands.
+
+Uploading bytes through an LFS batch or a copy is not refused, since nobody else can read them before a commit.

@@ -18,6 +18,7 @@ import (
 const writeAfterRelease = `
 import sys
 from huggingface_hub import *
+from huggingface_hub.errors import BadRequestError
 
 run, release, folder = sys.argv[1:]
 create_repo(run, private=True)
@@ -37,7 +38,7 @@ for name, write in {
 }.items():
     try:
         write()
-    except errors.BadRequestError as e:
+    except BadRequestError as e:
         assert release in str(e), e
     else:
         sys.exit(name + " followed the private name")
@@ -53,7 +54,7 @@ func TestNoWriteFollowsAPrivateNameIntoAPublicRepository(t *testing.T) {
 		run := "admin/run-" + version
 		must(t, errOf(c.Client(version).Python(writeAfterRelease, run, "admin/release-"+version, folder)))
 		refused(t, errOf(c.Granary("protect", "add", run, "--tag", "v*")), "private name")
-		refused(t, errOf(c.Granary("retention", run, "--last", "1")), "private name")
+		refused(t, errOf(c.Granary("retain", run, "--last", "1")), "private name")
 	})
 }
 

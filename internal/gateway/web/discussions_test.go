@@ -14,6 +14,7 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/discussions"
+	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/catalog/repos/policies"
 	"granary/internal/catalog/repos/quotas"
 	"granary/internal/catalog/repos/revisions"
@@ -220,4 +221,15 @@ func TestTheFormsWaitForAnUpgradeToFinish(t *testing.T) {
 	made := b.write(b.User("ann"), "new", "a.txt", "a")
 	b.visit(200, "ann", "/ann/model/commit/"+made.ID.String(), "")
 	b.says(b.visit(503, "ann", pullPage, b.form("merge", "my words")), "my words")
+}
+
+func TestAFormDoesNotFollowAPrivateNameIntoAPublicRepository(t *testing.T) {
+	b := newBrowser(t)
+	ann := b.User("ann")
+	b.write(ann, "new", "a.txt", "proposed\n")
+	form := b.form("comment", "secret")
+	ingesttest.Do(b.Rig, lifecycle.MoveRepo{User: ann.User, Repo: ann.Repo, To: "ann/release"})
+	ingesttest.Do(b.Rig, repos.SetPrivate{User: ann.User, Repo: ann.Repo})
+	b.says(b.visit(400, "ann", pullPage, form), "private name")
+	b.omits(b.visit(200, "ann", "/ann/release/discussions/1", ""), "secret")
 }
