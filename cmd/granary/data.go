@@ -72,7 +72,7 @@ func (c *gcCmd) Run(ctx context.Context) error {
 	stop := waiting(func() string { return "Cleaning up" })
 	r, err := admincall.Call(ctx, c.Client, admin.GCRoute, struct{}{})
 	stop()
-	return c.print(r, err, func(t *table) {
+	err = c.print(r, err, func(t *table) {
 		if r.ExpiredFiles > 0 {
 			t.row("Purged", fmt.Sprintf("%s (%s) that retention rules do not keep", count(r.ExpiredFiles, "file"), size(r.ExpiredBytes)))
 		}
@@ -93,6 +93,10 @@ func (c *gcCmd) Run(ctx context.Context) error {
 			t.row("Unreached", some(r.Unreached)+"; they are cleaned when they return")
 		}
 	})
+	if err == nil && len(r.RetentionLeft) > 0 {
+		return fmt.Errorf("retention did not finish in %s, because branches, tags or rules kept changing there: run gc again", some(r.RetentionLeft))
+	}
+	return err
 }
 
 type fsckCmd struct {

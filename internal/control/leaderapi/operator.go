@@ -202,6 +202,8 @@ type GCReport struct {
 	// ExpiredFiles were purged by retention rules. ExpiredBytes is their logical size.
 	ExpiredFiles int   `json:"expired_files"`
 	ExpiredBytes int64 `json:"expired_bytes"`
+	// RetentionLeft names the repositories in which retention gave up, because they kept changing.
+	RetentionLeft []string `json:"retention_left,omitempty"`
 	// CompactedBytes is what compaction took out of CompactedBundles. CompactionsLeft are due, and have failed or go on in the background.
 	CompactedBundles int   `json:"compacted_bundles"`
 	CompactedBytes   int64 `json:"compacted_bytes"`

@@ -18,25 +18,25 @@ import (
 
 // retain purges what the retention rules do not keep, and adds to the report.
 func retain(ctx context.Context, t *tenure.Tenure, r *leaderapi.GCReport) error {
-	var ruled []catalog.RepoID
+	var ruled []repos.Repo
 	err := t.Read(func(v *catalog.View) {
 		for repo := range repos.All(v) {
 			if rule, _ := policies.RuleOf(v, repo); rule != (policies.Rule{}) {
-				ruled = append(ruled, repo.ID)
+				ruled = append(ruled, repo)
 			}
 		}
 	})
-	for _, id := range ruled {
+	for _, repo := range ruled {
 		const tries = 10
 		for try := 1; ; try++ {
-			err = expire(ctx, t, id, r)
+			err = expire(ctx, t, repo.ID, r)
 			if catalog.CodeOf(err) != repos.StaleCheck || try == tries {
 				break
 			}
 		}
 		if catalog.CodeOf(err) != "" {
-			slog.Warn("a repository's retention waits for the next pass", "repo", id, "error", err)
-			err = nil
+			slog.Warn("a repository's retention waits for the next pass", "repo", repo.ID, "error", err)
+			r.RetentionLeft, err = append(r.RetentionLeft, repo.DisplayName()), nil
 		} else if err != nil {
 			break
 		}
