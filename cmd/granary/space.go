@@ -69,7 +69,7 @@ type retainCmd struct {
 
 func (*retainCmd) Help() string {
 	return "From the next cleanup pass on, large files that the rule does not keep are purged. " +
-		"What a tag, a branch's head or an open pull request has always stays. With no flag, this shows the rule."
+		"What a branch's head, an open pull request or a tag's last three commits have always stays. With no flag, this shows the rule."
 }
 
 func (c *retainCmd) request() (admin.Retain, error) {
@@ -119,7 +119,7 @@ func (c *retainCmd) Run(ctx context.Context) error {
 
 func printDryRun(t *table, d leaderapi.DryRun) {
 	if d.Files == 0 && d.Later == nil {
-		t.row("Nothing would go. What a tag, a branch's head or an open pull request has always stays.")
+		t.row("Nothing would go. What a branch's head, an open pull request or a tag's last three commits have always stays.")
 		return
 	}
 	if d.Files > 0 {

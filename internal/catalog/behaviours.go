@@ -121,4 +121,8 @@ const (
 	PrivateNamesSpanTypes = V4
 	// RepeatsAreKnownByName recognises a commit that is sent again although its repository's name has passed to another.
 	RepeatsAreKnownByName = V4
+	// TagsHoldTheirLastCommits keeps a history for each tag, and notes when a tag leaves a commit: see revisions/taghistory.go.
+	TagsHoldTheirLastCommits = V4
+	// RemovalsNameTheirUndo lets a gateway ask which undo would bring a purged file back.
+	RemovalsNameTheirUndo = V4
 )

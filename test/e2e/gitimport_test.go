@@ -42,7 +42,7 @@ func TestGitFollowsRemovalsSquashesAndUndos(t *testing.T) {
 	must(t, checkOut(0))
 
 	hubCall(t, client, fmt.Sprintf(`api.permanently_delete_lfs_files(%q, [min(api.list_lfs_files(%[1]q), key=lambda f: f.pushed_at)])`, repo))
-	refused(t, checkOut(0), "w.safetensors was removed: admin permanently deleted it on 20")
+	refused(t, checkOut(0), "w.safetensors was removed: admin deleted it on 20")
 	undo("files.purge")
 	must(t, checkOut(0))
 
@@ -74,7 +74,7 @@ func TestGitFollowsRemovalsSquashesAndUndos(t *testing.T) {
 }
 
 func TestImportUnderQuotasProtectionRetentionAndPurges(t *testing.T) {
-	m, ctx := newMigration(t), t.Context()
+	m, ctx := newMigration(t, "--gc-grace="+grace.String()), t.Context() // so that a deleted tag lets go at the next pass
 	c, source := m.new, m.old.Client(cluster.Current)
 	imports := func() {
 		t.Helper()

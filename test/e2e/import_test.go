@@ -28,8 +28,8 @@ type migration struct {
 	meddle   atomic.Pointer[func(*http.Response)] // with the downloads of files
 }
 
-func newMigration(t *testing.T) *migration {
-	m := &migration{t: t, old: start(t), new: cluster.New(t, cluster.Options{})}
+func newMigration(t *testing.T, flags ...string) *migration {
+	m := &migration{t: t, old: start(t), new: cluster.New(t, cluster.Options{Args: flags})}
 	target, err := url.Parse(m.old.Endpoint)
 	must(t, err)
 	proxy := httputil.NewSingleHostReverseProxy(target)

@@ -135,7 +135,7 @@ api.upload_folder(repo_id=%[1]q, folder_path=%q, path_in_repo=".")`, repo, dir))
 func TestEveryWayOfDownloadingARemovedFileSaysWhy(t *testing.T) {
 	c := start(t)
 	writer := c.Client(cluster.Current)
-	const name, why = "w.safetensors", "w.safetensors was removed: admin permanently deleted it on 20"
+	const name, why = "w.safetensors", "w.safetensors was removed: admin deleted it on 20"
 	older := pushNoise(t, writer, repo, name)
 	removed := pushNoise(t, writer, repo, name)
 	partly := pushNoise(t, writer, repo, "left.bin")

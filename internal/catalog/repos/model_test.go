@@ -329,6 +329,7 @@ func (w *treeWorld) compare(p *plainRepo, ref string) {
 
 // settle releases everything, and checks that exactly what the refs reach is left.
 func (w *treeWorld) settle() {
+	catalogtest.Do(w.Rig, trash.LetGoOfTags{})
 	for catalogtest.Do(w.Rig, lifecycle.Release{}) {
 		continue
 	}

@@ -6,6 +6,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos/largefiles"
+	"granary/internal/catalog/repos/trash"
 )
 
 // Removed returns the refusal for a file that a repository has not committed, or no longer has. name may be empty. The
@@ -24,5 +25,9 @@ func Removed(l Lookup, repo catalog.RepoID, sum catalog.SHA256, name string) err
 // WhyRemoved says why a file cannot be read. It returns the zero Removal if the hub has no record of removing it.
 func WhyRemoved(l Lookup, repo catalog.RepoID, sum catalog.SHA256) (largefiles.Removal, error) {
 	found, err := Fresh(l, largefiles.GetRemovals{Repo: repo, SHA256s: []catalog.SHA256{sum}})
-	return found[sum], err
+	why := found[sum]
+	if why.Path != "" && l.Cluster.Has(catalog.RemovalsNameTheirUndo) {
+		why.Undo, err = Fresh(l, trash.FindUndo{Repo: repo, SHA256: sum})
+	}
+	return why, err
 }

@@ -53,6 +53,11 @@ func (c *call) tellOfRemoved() error {
 	}
 	// The token does not depend on the revision, so it is given even if this fails.
 	losses, _ := api.Fresh(c.Lookup, browsing.FirstRemoved{Repo: c.repo.ID, Rev: c.rev()})
+	if losses.Path != "" {
+		if why, err := api.WhyRemoved(c.Lookup, c.repo.ID, losses.SHA256); err == nil {
+			losses.Why = why.Explain(losses.Path)
+		}
+	}
 	if losses.All {
 		return api.Errorf(http.StatusGone, "%s", losses.Why)
 	} else if losses.Why != "" {

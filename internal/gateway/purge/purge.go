@@ -2,9 +2,9 @@
 // because another ref still needs them.
 //
 // A ref uses a file if its newest commit has it. Older commits do not count, since the point of a purge is to take
-// files out of history. The exception is a protected branch, which uses every file that it ever had. An open pull
-// request uses only the files that it puts at a path, because merging it needs no others, and because any reader can
-// open one. A file is spared if any ref uses it other than the branch to which it was pushed.
+// files out of history. But a tag uses the files of its last three commits, and a protected branch every file that it
+// ever had. An open pull request uses only the files that it puts at a path, because merging it needs no others, and
+// because any reader can open one. A file is spared if any ref uses it other than the branch to which it was pushed.
 //
 // Finding that out can take reading every tree, which is too much for one catalog command. So the gateway reads, and
 // then sends the command with the point in the catalog's log at which it began. The catalog refuses with StaleCheck if
@@ -143,7 +143,7 @@ func refusal(f largefiles.LargeFile, use Use) error {
 	} else if use.AsRegular {
 		why = "a regular file has, or had, the same bytes. Delete both files and squash the history"
 	} else if tag, ok := strings.CutPrefix(protector, refname.TagPrefix); ok {
-		why = fmt.Sprintf("the tag %s has it. Delete the tag first", tag)
+		why = fmt.Sprintf("the tag %s has it in one of its last three commits. Delete the tag first", tag)
 	} else if branch, ok := strings.CutPrefix(protector, refname.BranchPrefix); ok {
 		why = fmt.Sprintf("it was pushed to %s, and the branch %s has it. Delete it from that branch first", reporead.ShortRef(f.Ref), branch)
 	}

@@ -47,8 +47,12 @@ func wholeRevision(repo reporead.Reader, rev string) (string, error) {
 		if len(purged.Files) == 0 {
 			return nil
 		}
+		why, err := api.WhyRemoved(repo.Lookup, repo.Repo, purged.Files[0])
+		if err != nil {
+			return err
+		}
 		// The status is not 409, which create_tag(exist_ok=True) takes for success.
-		return api.Errorf(http.StatusGone, "%s cannot be tagged: its file with SHA-256 %s was permanently deleted. Upload that file again, or tag another revision",
-			rev, purged.Files[0])
+		return api.Errorf(http.StatusGone, "%s cannot be tagged until it is whole again, as it is once the same bytes are uploaded. %s",
+			rev, why.Explain(cmp.Or(why.Path, "The file with SHA-256 "+purged.Files[0].String())))
 	})
 }

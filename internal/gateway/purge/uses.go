@@ -65,7 +65,7 @@ func findUses(repo reporead.Reader, read headReader, files []largefiles.LargeFil
 		if histories[head.Ref], err = historyRoots(repo, head.Protected); err != nil {
 			return Report{}, err
 		}
-		roots = append(append(roots, head.Root, head.Base), histories[head.Ref]...)
+		roots = append(append(append(roots, head.Root, head.Base), head.Earlier...), histories[head.Ref]...)
 		out.Refs[head.Ref] = true
 	}
 	below, err := filesBelow(repo, roots, files)
@@ -118,6 +118,9 @@ func (u *Use) add(ref, pushedTo string, asRegular bool) {
 // is the tree that it started from.
 func usedBy(repo reporead.Reader, head purging.Head, files []largefiles.LargeFile, below func(trees.PageID) *big.Int) (*big.Int, error) {
 	has := below(head.Root)
+	for _, root := range head.Earlier {
+		has = new(big.Int).Or(has, below(root))
+	}
 	used := new(big.Int).AndNot(has, below(head.Base))
 	if used.Cmp(has) == 0 {
 		return used, nil

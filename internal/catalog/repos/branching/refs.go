@@ -138,7 +138,8 @@ func (c SetBranch) checkExpected(v *catalog.View) error {
 // Audit implements catalog.Audited.
 func (c SetBranch) Audit(tx *catalog.Tx, _ gitobj.Oid) { auditRefs(tx, c.User, c.Repo, "move") }
 
-// DeleteRef removes a branch or a tag. The commits that only it reached are released in the background.
+// DeleteRef removes a branch or a tag. The commits that only it reached are released in the background,
+// for a tag only once it has let go of them: see trash.LetGoOfTags.
 type DeleteRef struct {
 	User catalog.UserID
 	Repo catalog.RepoID

@@ -33,6 +33,7 @@ func (c Squash) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 	if err != nil {
 		return gitobj.Oid{}, err
 	}
+	trash.StartReport(tx, c.Repo)
 	if strings.HasPrefix(ref.Name, refname.PullPrefix) && tx.Has(catalog.PullsOwnTheirCommits) {
 		id, err := discussions.SquashPull(tx, &repo, c.User, ref.Name, c.Summary)
 		return id, cmp.Or(err, committing.CheckMessage(c.Summary, ""), trash.SettleRefs(tx, c.User, c.Repo, "squash"))

@@ -198,6 +198,9 @@ type FirstRemoved struct {
 type Losses struct {
 	Why string // the first removed file's explanation, or "" if there is none
 	All bool   // none of its large files is left
+	// Path and SHA256 are that file's, so that the caller can add whether an undo would bring it back.
+	Path   string         `cbor:",omitzero" since:"4"`
+	SHA256 catalog.SHA256 `cbor:",omitzero" since:"4"`
 }
 
 // Run implements Query.
@@ -215,6 +218,9 @@ func (q FirstRemoved) Run(v *catalog.View) (out Losses, _ error) {
 			someLeft = true
 		case out.Why == "":
 			out.Why = largefiles.RemovalOf(v, q.Repo, e.SHA256).Explain(e.Name)
+			if v.Has(catalog.RemovalsNameTheirUndo) {
+				out.Path, out.SHA256 = e.Name, e.SHA256
+			}
 		}
 	}
 	out.All = out.Why != "" && !someLeft

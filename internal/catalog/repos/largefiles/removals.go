@@ -16,6 +16,8 @@ type Removal struct {
 	Path string // where the file was first pushed
 	By   string // who purged it, or "" if the retention rule did
 	Rule policies.Rule
+	// Undo is the id of the change whose undo would bring the file back, or zero. It is not stored: see trash.FindUndo.
+	Undo uint64 `cbor:"-"`
 }
 
 // A row stays for as long as any page names the file. It is ignored while the file can be read, having been committed again.
@@ -25,11 +27,15 @@ func init() { catalog.RegisterQuery(catalog.V2, "GetRemovals", GetRemovals{}) }
 
 // Explain is the sentence that a caller gets in place of the file of this name.
 func (r Removal) Explain(name string) string {
-	why, day := "it was permanently deleted", r.Time.UTC().Format(time.DateOnly)
+	deleted := "permanently deleted it on " + r.Time.UTC().Format(time.DateOnly)
+	if r.Undo != 0 {
+		deleted = fmt.Sprintf("deleted it on %s. An admin can still bring it back with `granary undo %d`", r.Time.UTC().Format(time.DateOnly), r.Undo)
+	}
+	why := "it was permanently deleted"
 	if r.By != "" {
-		why = fmt.Sprintf("%s permanently deleted it on %s", r.By, day)
+		why = r.By + " " + deleted
 	} else if r.Rule != (policies.Rule{}) {
-		why = fmt.Sprintf("the retention rule, which keeps %s, permanently deleted it on %s", r.Rule, day)
+		why = fmt.Sprintf("the retention rule, which keeps %s, %s", r.Rule, deleted)
 	}
 	return name + " was removed: " + why
 }

@@ -22,7 +22,7 @@ type Release struct{}
 
 // Apply reports whether there is more to do.
 func (Release) Apply(tx *catalog.Tx) (more bool, _ error) {
-	if revisions.LearnOldIDs(tx, trash.Commits) {
+	if revisions.LearnOldIDs(tx, trash.Commits) || revisions.LearnOldTags(tx) {
 		return true, nil
 	}
 	abandonCopies(tx)

@@ -14,7 +14,7 @@ import (
 // A file stays if either part keeps it. The zero Rule keeps everything.
 type Rule struct {
 	Last   int           `json:"last"`      // keeps each branch as it stood after each of its last pushes
-	Within time.Duration `json:"within_ns"` // keeps whatever a branch has had in this much time
+	Within time.Duration `json:"within_ns"` // keeps whatever a branch or a tag has had in this much time
 }
 
 // String says what the rule keeps.

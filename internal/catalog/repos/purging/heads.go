@@ -37,6 +37,8 @@ type Head struct {
 	// Protected is the commit's id if the ref is a protected branch, and zero otherwise. No file in the history of
 	// that commit may be purged.
 	Protected gitobj.Oid
+	// Earlier is the trees of the commits that a tag has left and still holds.
+	Earlier []trees.PageID `cbor:",omitzero" since:"4"`
 }
 
 // ListHeads lists the trees of the branches, tags and open pull requests, by name, from the given name on.
@@ -76,6 +78,10 @@ func (q ListHeads) Run(v *catalog.View) (Heads, error) {
 		h := Head{Ref: ref.Name, Root: head.Root, Base: base.Root}
 		if strings.HasPrefix(ref.Name, refname.BranchPrefix) && protected.Covers(ref.Name) {
 			h.Protected = head.ID
+		}
+		for _, id := range revisions.EarlierCommits(v, q.Repo, ref.Name) {
+			c, _ := revisions.CommitByID(v, q.Repo, id)
+			h.Earlier, text = append(h.Earlier, c.Root), text+len(c.Summary)+len(c.Description)
 		}
 		out.Heads = append(out.Heads, h)
 	}

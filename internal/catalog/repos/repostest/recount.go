@@ -61,9 +61,18 @@ func Recount(r *catalogtest.Rig, repo catalog.RepoID) {
 			}
 		}
 	}
+	countEarlier := func(tag string) {
+		for _, id := range revisions.EarlierCommits(v, repo, tag) {
+			count(objects.OfCommit(id))
+		}
+	}
 	var stored []objects.Object
 	for ref := range revisions.Refs(v, repo, "") {
 		count(objects.OfCommit(ref.Commit))
+		countEarlier(ref.Name)
+	}
+	for tag := range revisions.DeletedTags(v, repo) {
+		countEarlier(tag.Name)
 	}
 	for c := range revisions.Commits(v, repo) {
 		count(c.Children()...)

@@ -4,9 +4,10 @@
 // A large file stays if any of these is true:
 //
 //   - A branch, a tag or an open pull request has it now.
+//   - It is in one of a tag's last three commits, or in those of a deleted tag that has not let go of them yet.
 //   - It is anywhere in the history of a protected branch.
 //   - Some commit has the same bytes as a regular file.
-//   - Under Rule.Within, it was pushed in that time, or is in a commit that a branch left in that time.
+//   - Under Rule.Within, it was pushed in that time, or is in a commit that a branch or a tag left in that time.
 //   - Under Rule.Last, it is in one of a branch's last pushes. pushes.go says what a push is, and lastpushes.go which are the last.
 //
 // Wherever the history leaves room for doubt, more is kept.
@@ -34,7 +35,7 @@ import (
 type Expiry struct {
 	Rule policies.Rule
 	Now  time.Time
-	// Eventually plans for a day so late that Rule.Within keeps nothing any more, if nobody commits until then.
+	// Eventually plans for a day so late that Rule.Within and deleted tags keep nothing any more, if nobody commits until then.
 	Eventually bool
 }
 
@@ -55,6 +56,7 @@ func (x Expiry) Plan(ctx context.Context, v *catalog.View, repo repos.Repo) (exp
 		head, _ := revisions.CommitByID(v, repo.ID, ref.Commit)
 		s.keep(head.Root)
 		if !strings.HasPrefix(ref.Name, refname.BranchPrefix) {
+			s.keepCommits(revisions.EarlierCommits(v, repo.ID, ref.Name)...)
 			continue
 		}
 		// A branch whose head is a commit of main has had no pushes of its own.
@@ -64,6 +66,12 @@ func (x Expiry) Plan(ctx context.Context, v *catalog.View, repo repos.Repo) (exp
 		for ok := protected.Covers(ref.Name); ok && ctx.Err() == nil; head, ok = revisions.CommitByID(v, repo.ID, head.Parent) {
 			s.keep(head.Root)
 		}
+	}
+	if !x.Eventually {
+		for tag := range revisions.DeletedTags(v, repo.ID) {
+			s.keepCommits(revisions.EarlierCommits(v, repo.ID, tag.Name)...)
+		}
+		s.keepCommits(slices.Collect(revisions.UnlearntCommits(v, repo.ID))...)
 	}
 	if x.Rule.Within > 0 {
 		s.keepRecent(x)
@@ -114,6 +122,14 @@ func (s *survivors) keep(id trees.PageID) {
 	}
 }
 
+// keepCommits keeps the files of those commits that exist.
+func (s *survivors) keepCommits(ids ...gitobj.Oid) {
+	for _, id := range ids {
+		c, _ := revisions.CommitByID(s.v, s.repo.ID, id)
+		s.keep(c.Root)
+	}
+}
+
 // keepRegular keeps the regular files of every commit, whose bytes a large file may share.
 // It has to read every page, since the first release did not set largefiles.Row.Regular.
 func (s *survivors) keepRegular() {
@@ -129,7 +145,7 @@ func (s *survivors) keepRegular() {
 	}
 }
 
-// keepRecent keeps the commits that a branch has left lately, either for a newer commit or by being moved or deleted.
+// keepRecent keeps the commits that a branch or a tag has left lately, either for a newer commit or by being moved or deleted.
 func (s *survivors) keepRecent(x Expiry) {
 	for c := range revisions.Commits(s.v, s.repo.ID) {
 		if s.ctx.Err() != nil {

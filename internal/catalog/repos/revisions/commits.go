@@ -30,7 +30,7 @@ type Commit struct {
 	Depth       int    // how many commits its history has
 	Card        repos.Card
 	Request     catalog.SHA256 // a digest of the request that made it, for recognising that request if it comes again
-	// Left is when a branch last left this commit other than by a new commit: it was moved, squashed or deleted.
+	// Left is when a branch or a tag last left this commit other than by a new commit: it was moved, squashed or deleted.
 	// A retention rule that goes by age counts from then.
 	Left time.Time `cbor:",omitzero" since:"2"`
 	// Pull is the pull request that it was made in. A duplicate of the repository keeps the number, but has no such pull request.
@@ -145,5 +145,6 @@ func NoteLeft(tx *catalog.Tx, repo catalog.RepoID, id gitobj.Oid) {
 // Erase deletes the refs and commits of a repository that is gone for good. It returns true if the step was spent first.
 // What its ids meant is kept, for the sake of later repositories.
 func Erase(tx *catalog.Tx, repo catalog.RepoID) (more bool) {
-	return refs.EraseRepo(tx, repo) || commits.EraseRepo(tx, repo) || commitSeqs.EraseRepo(tx, repo) || copyPredecessors.EraseRepo(tx, repo)
+	return refs.EraseRepo(tx, repo) || commits.EraseRepo(tx, repo) || commitSeqs.EraseRepo(tx, repo) || copyPredecessors.EraseRepo(tx, repo) ||
+		deletedTags.EraseRepo(tx, repo) || tagHistories.EraseRepo(tx, repo)
 }

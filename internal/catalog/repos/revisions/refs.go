@@ -68,13 +68,16 @@ func HasTags(v *catalog.View, repo catalog.RepoID) bool {
 func WrittenRefs(tx *catalog.Tx) iter.Seq[catalog.Written[Ref]] { return values(refs.Written(tx)) }
 
 // SetRef stores a ref. It retains the ref's commit, and releases the one that the ref was at before.
+// For a tag, this and DropRef also keep the history that taghistory.go describes.
 func SetRef(tx *catalog.Tx, repo catalog.RepoID, ref Ref) {
 	k := refKey(repo, ref.Name)
 	objects.Retain(tx, repo, objects.OfCommit(ref.Commit))
-	if old, ok := refs.Get(tx.View, k); ok {
+	old, moves := refs.Get(tx.View, k)
+	if moves {
 		objects.Release(tx, repo, objects.OfCommit(old.Commit))
 	}
 	refs.Put(tx, k, ref)
+	noteTagMoved(tx, repo, ref.Name, old.Commit)
 }
 
 // AddRef is SetRef for a new ref, which it counts and may refuse. The caller must then store the repository's row.
@@ -92,6 +95,7 @@ func DropRef(tx *catalog.Tx, repo *repos.Repo, ref Ref) {
 	repo.Refs--
 	refs.Delete(tx, refKey(repo.ID, ref.Name))
 	objects.Release(tx, repo.ID, objects.OfCommit(ref.Commit))
+	noteTagMoved(tx, repo.ID, ref.Name, ref.Commit)
 }
 
 // CopyRef gives a duplicate one of its source's refs, and queues the ref's commit to be copied.

@@ -11,7 +11,10 @@ import (
 	"granary/internal/format/refname"
 )
 
-func init() { catalog.RegisterQuery(catalog.V2, "ListUndoable", ListUndoable{}) }
+func init() {
+	catalog.RegisterQuery(catalog.V2, "ListUndoable", ListUndoable{})
+	catalog.RegisterQuery(catalog.V4, "FindUndo", FindUndo{})
+}
 
 // ListUndoable lists the changes that User may undo, the newest first.
 type ListUndoable struct {
@@ -79,4 +82,22 @@ func (c Change) describe() string {
 		return fmt.Sprintf("files %d", c.Files)
 	}
 	return fmt.Sprintf("%s, was at %s", name, c.Ref.Commit)
+}
+
+// FindUndo finds the purge whose undo would bring a file back. It may be cached by Versions.Names.
+type FindUndo struct {
+	Repo   catalog.RepoID
+	SHA256 catalog.SHA256
+}
+
+// Run answers with the change's ID, or with zero if there is none.
+func (q FindUndo) Run(v *catalog.View) (uint64, error) {
+	subject := catalog.OfRepo(q.Repo)
+	for k := range changeIndex.Scan(v, catalog.Key(subject), nil) {
+		id := ^k.U64At(len(subject))
+		if savedRows.Has(v, noteKey(id, purgeNote).Bytes(q.SHA256[:])) && files.IsOpen(v, id) && !files.MayHaveClosed(v, id, v.Meta().Timeline.Latest) {
+			return id, nil
+		}
+	}
+	return 0, nil
 }

@@ -15,13 +15,23 @@ import (
 func init() { catalog.RegisterCommand(catalog.V1, "Reclaim", Reclaim{}) }
 
 // Reclaim is one bounded step of removing the objects that none of a repository's refs reaches any more.
-// Cleanup would do that anyway. A user sends this to learn at once what a squash has freed.
+// Cleanup would do that anyway. A user sends this to learn at once what a squash has freed. Deleted tags let go of their
+// commits first, since people delete a tag in order that a squash may free its files.
 type Reclaim struct {
 	User catalog.UserID
 	Repo catalog.RepoID
 }
 
-// Reclaimed is what one step did.
+// unreported has a row from a squash until the last Reclaim that follows it. Background steps remove objects meanwhile too,
+// so every step adds what it frees to the row, and each Reclaim reports and empties it.
+var unreported = catalog.NewTable[largefiles.Freed](0xa7).AddedIn(catalog.V4) // repository
+
+// StartReport makes the Reclaim steps that follow report all that the repository frees from now on.
+func StartReport(tx *catalog.Tx, repo catalog.RepoID) {
+	unreported.Put(tx, catalog.IDKey(repo), largefiles.Freed{})
+}
+
+// Reclaimed is what one step did, and what background steps have freed since the one before.
 type Reclaimed struct {
 	largefiles.Freed
 	More bool
@@ -32,10 +42,22 @@ func (c Reclaim) Apply(tx *catalog.Tx) (Reclaimed, error) {
 	if _, err := repos.OpenAs(tx.View, c.User, c.Repo, accounts.Write); err != nil {
 		return Reclaimed{}, err
 	}
-	return ReclaimStep(tx, c.Repo), nil
+	if letGoOfTags(tx, c.Repo, 0) {
+		return Reclaimed{More: true}, nil
+	}
+	out, k := ReclaimStep(tx, c.Repo), catalog.IDKey(c.Repo)
+	if all, reporting := unreported.Get(tx.View, k); reporting {
+		out.Freed = all
+	}
+	if out.More {
+		StartReport(tx, c.Repo)
+	} else {
+		unreported.Delete(tx, k)
+	}
+	return out, nil
 }
 
-// ReclaimStep is Reclaim without the check of access. It does nothing while a change to the repository is
+// ReclaimStep removes some of the objects that nothing refers to. It does nothing while a change to the repository is
 // being undone, since the objects that have been restored so far have no references yet.
 func ReclaimStep(tx *catalog.Tx, repo catalog.RepoID) Reclaimed {
 	if isBeingUndone(tx.View, repo) {
@@ -67,6 +89,10 @@ func reclaim(tx *catalog.Tx, id catalog.RepoID) (out Reclaimed) {
 	out.More = objects.ReleaseStep(tx, id, func(o objects.Object) []objects.Object {
 		return removeObject(tx, id, o, &out.Freed)
 	})
+	if all, reporting := unreported.Get(tx.View, catalog.IDKey(id)); reporting {
+		all.Add(out.Freed)
+		unreported.Put(tx, catalog.IDKey(id), all)
+	}
 	repo, exists := repos.ByID(tx.View, id)
 	if exists && out.Bytes > 0 {
 		repo.Bytes -= out.Bytes

@@ -14,7 +14,10 @@ var (
 )
 
 // Discard gives up for good a repository that has no row.
-func Discard(tx *catalog.Tx, repo catalog.RepoID) { discarded.Put(tx, catalog.IDKey(repo), struct{}{}) }
+func Discard(tx *catalog.Tx, repo catalog.RepoID) {
+	discarded.Put(tx, catalog.IDKey(repo), struct{}{})
+	unreported.Delete(tx, catalog.IDKey(repo))
+}
 
 // Tidy is the background work of this package, apart from ReclaimAll. It reports whether it stopped because the step was spent.
 // erase must delete a discarded repository's rows until the step is spent, and report whether any may be left.

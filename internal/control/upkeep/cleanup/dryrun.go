@@ -57,9 +57,6 @@ func foresee(ctx context.Context, v *catalog.View, c policies.SetRule, x retenti
 			inherited, _ = policies.RuleOf(v, repos.Repo{Owner: repo.Owner})
 		}
 		x.Rule = *cmp.Or(c.Rule, &inherited)
-		if x.Eventually && x.Rule.Within == 0 {
-			continue // Time changes nothing for this rule.
-		}
 		doomed, err := x.Plan(ctx, v, repo)
 		if err != nil {
 			return out, err

@@ -2,9 +2,12 @@ package cleanup
 
 import (
 	"context"
+	"time"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos/lifecycle"
+	"granary/internal/catalog/repos/trash"
 	"granary/internal/control/upkeep/tenure"
 )
 
@@ -30,6 +33,18 @@ func Releaser(t *tenure.Tenure) func() error {
 func release(ctx context.Context, cluster *remote.Client) (err error) {
 	for more := true; more && err == nil; {
 		more, err = remote.Do(ctx, cluster, lifecycle.Release{})
+	}
+	return err
+}
+
+// letGoOfTags releases the commits of the tags that were deleted and have not been made again. It leaves each tag a thousandth
+// of the grace for that, which is ten minutes by default. Waiting a whole grace would double the time until space comes back.
+func letGoOfTags(ctx context.Context, cluster *remote.Client, grace time.Duration) (err error) {
+	for more := true; more && err == nil; {
+		more, err = remote.Do(ctx, cluster, trash.LetGoOfTags{Age: grace / 1000})
+	}
+	if catalog.CodeOf(err) == catalog.Upgrading {
+		return nil // tags hold nothing yet
 	}
 	return err
 }
