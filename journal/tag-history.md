@@ -27,7 +27,8 @@ The hub cannot tell the first half of a move from a deletion for good.
 | At the first pass after a thousandth of the grace | A `gc` within ten minutes of the deletion frees nothing of the tag's | Built |
 
 A share of the grace, and not a constant, keeps "two passes, one grace apart, free it" true for a hub whose grace is seconds.
-Purges and squashes do not wait, because "delete the tag first" is how the manual says to release a file. One that falls inside a move can therefore take an earlier release, and can be undone.
+Purges and squashes do not wait, because "delete the tag first" is how the manual says to release a file. One that falls inside a move can therefore take an earlier release.
+The purge can be undone. What the squash took comes back only if it was in that branch, or the tag left it within the grace. Only a move in one step closes that gap.
 
 I first thought that no existing test would notice the wait. One import test deleted a tag and expected the next `gc` to purge. It now runs with a short grace.
 

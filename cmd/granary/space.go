@@ -112,7 +112,7 @@ func (c *retainCmd) Run(ctx context.Context) error {
 			t.row(fmt.Sprintf("%s keeps %s, by its owner's default.", c.Repo, r.Rule))
 		}
 		if r.Rule != (policies.Rule{}) {
-			t.row("Each cleanup pass purges the other large files, unless a tag, a branch's head or an open pull request has them. --dry-run lists them.")
+			t.row("Each cleanup pass purges the other large files, unless a branch's head, an open pull request or a tag's last three commits have them. --dry-run lists them.")
 		}
 	})
 }
