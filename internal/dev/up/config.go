@@ -39,8 +39,12 @@ type Options struct {
 	GCGrace       time.Duration `name:"gc-grace" default:"168h" help:"How long unreferenced data is kept before cleanup may take it."`
 	HostLatency   time.Duration `placeholder:"TIME" help:"Delay added to each request to a host."`
 	HostBandwidth node.Size     `placeholder:"SIZE" help:"Bytes a second for each host, each way (default: no cap)."`
+	TLS           bool          `name:"tls" help:"Make nodes call each other over TLS, as in a deployment. Only a new cluster can turn it on, and it then stays on."`
 	AnonymousRead bool          `help:"Let callers with no token read public repositories."`
 	LogLevel      string        `default:"info" enum:"debug,info,warn,error" help:"Of the nodes' logs. With debug they show every request."`
+
+	HostLostAfter   time.Duration `placeholder:"15s" help:"How long a host is silent before its shards are rebuilt."`
+	RepairBandwidth node.Size     `placeholder:"2GB" help:"Bytes a second for repair and audits."`
 
 	TrustedProxy []netip.Prefix `placeholder:"CIDR" help:"Load balancers whose X-Forwarded-For the gateways believe."`
 
@@ -66,7 +70,7 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("--port %d is not a port", *o.Port)
 	case o.StagingSize < minStaging:
 		return fmt.Errorf("--staging-size must be at least %dMiB, to hold one bundle", minStaging>>20)
-	case min(o.PlacementWait, o.GCGrace, o.HostLatency) < 0:
+	case min(o.PlacementWait, o.GCGrace, o.HostLatency, o.HostLostAfter) < 0:
 		return fmt.Errorf("a time cannot be negative")
 	}
 	_, err := node.NewProvider(o.OIDC)
@@ -86,14 +90,14 @@ func (s *supervisor) writeConfig(m *member) (string, error) {
 	size := func(n node.Size) string { return strconv.FormatInt(int64(n), 10) }
 	base := filepath.Join(s.Dir, "config", m.Name)
 	flags := map[string]any{"name": m.Name, "dir": s.nodeDir(m), "key": filepath.Join(s.Dir, keyFile),
-		"listen": loopback(m.Port), "ops-listen": loopback(m.Ops), "log-level": s.LogLevel, "sim": true}
+		"listen": s.layout.peer(m).URL, "ops-listen": loopback(m.Ops), "log-level": s.LogLevel, "sim": true}
 	switch m.Role {
 	case "control":
 		flags["gc-grace"] = max(s.GCGrace, time.Nanosecond).String() // the node would take zero to mean its default
-		flags["host-lost-after"] = upkeep.Local.HostLostAfter.String()
+		flags["host-lost-after"] = cmp.Or(s.HostLostAfter, upkeep.Local.HostLostAfter).String()
 		flags["stager-lost-after"] = upkeep.Local.StagerLostAfter.String()
 		flags["audit-every"] = upkeep.Local.AuditEvery.String()
-		flags["repair-bandwidth"] = size(node.Size(upkeep.Local.RepairBandwidth))
+		flags["repair-bandwidth"] = size(cmp.Or(s.RepairBandwidth, node.Size(upkeep.Local.RepairBandwidth)))
 	case "stager":
 		flags["staging-size"] = size(s.StagingSize)
 		flags["memory"] = size(cmp.Or(s.StagerMemory, s.memoryShare(m.Role, 4<<30)))

@@ -23,6 +23,7 @@ type layout struct {
 	Token      string    `json:"token"` // empty until the first start has finished
 	Supervisor int       `json:"supervisor"`
 	Members    []*member `json:"members"`
+	TLS        bool      `json:"tls,omitempty"` // the key and the catalog hold the nodes' URLs, so this never changes
 }
 
 type member struct {
@@ -34,7 +35,12 @@ type member struct {
 	Public int    `json:"public,omitempty"`
 }
 
-func (m *member) peer() rpc.Peer { return rpc.Peer{Name: m.Name, URL: loopbackURL(m.Port)} }
+func (l *layout) peer(m *member) rpc.Peer {
+	if l.TLS {
+		return rpc.Peer{Name: m.Name, URL: "https://" + loopback(m.Port)}
+	}
+	return rpc.Peer{Name: m.Name, URL: loopbackURL(m.Port)}
+}
 
 func loopback(port int) string    { return fmt.Sprintf("127.0.0.1:%d", port) }
 func loopbackURL(port int) string { return "http://" + loopback(port) }
@@ -61,9 +67,12 @@ func openLayout(opts Options) (*layout, error) {
 				return nil, fmt.Errorf("%s has %s but no layout.json: put that file back, or use another --dir", opts.Dir, name)
 			}
 		}
-		l = &layout{Version: layoutVersion}
+		l = &layout{Version: layoutVersion, TLS: opts.TLS}
 	} else if err != nil {
 		return nil, err
+	}
+	if opts.TLS && !l.TLS {
+		return nil, fmt.Errorf("the cluster in %s was made without --tls, and cannot turn it on: use another --dir", opts.Dir)
 	}
 	if have := len(l.role("control")); have > 0 && opts.Controls > 0 && opts.Controls != have {
 		return nil, fmt.Errorf("the cluster in %s has %d control nodes, and --controls cannot change that", opts.Dir, have)

@@ -67,7 +67,7 @@ func (s *supervisor) routes() http.Handler {
 			}
 			delete(s.cuts, p.Name)
 			// This fails only on a dead node, which has no cuts.
-			return func() { _, _ = sim.Heal.Call(context.Background(), s.rpc, p.peer(), struct{}{}) }
+			return func() { _, _ = sim.Heal.Call(context.Background(), s.rpc, s.layout.peer(p.member), struct{}{}) }
 		})
 		return struct{}{}, nil
 	})
@@ -77,7 +77,7 @@ func (s *supervisor) routes() http.Handler {
 func (s *supervisor) sendCuts(p *process, cuts ...sim.Cut) {
 	for _, cut := range cuts {
 		// This fails only on a dead node, which gets its cuts when it starts.
-		_, _ = sim.AddCut.Call(context.Background(), s.rpc, p.peer(), cut)
+		_, _ = sim.AddCut.Call(context.Background(), s.rpc, s.layout.peer(p.member), cut)
 	}
 }
 
@@ -208,7 +208,7 @@ func (s *supervisor) info() Info {
 	info := Info{Endpoint: loopbackURL(s.layout.role("gateway")[0].Public), User: node.Admin,
 		Token: s.layout.Token, Supervisor: loopbackURL(s.layout.Supervisor)}
 	for _, m := range s.layout.Members {
-		n := Node{Name: m.Name, Role: m.Role, URL: m.peer().URL, PeerURL: m.peer().URL, Ops: loopbackURL(m.Ops),
+		n := Node{Name: m.Name, Role: m.Role, URL: s.layout.peer(m).URL, PeerURL: s.layout.peer(m).URL, Ops: loopbackURL(m.Ops),
 			PID: s.procs[m.Name].cmd.Process.Pid, Dir: s.nodeDir(m), Domain: m.Domain}
 		if m.Role == "gateway" {
 			n.URL = loopbackURL(m.Public)

@@ -121,7 +121,7 @@ func (s *supervisor) prepare() (err error) {
 
 func (s *supervisor) controls() (peers node.Peers) {
 	for _, m := range s.layout.role("control") {
-		peers = append(peers, m.peer())
+		peers = append(peers, s.layout.peer(m))
 	}
 	return peers
 }
@@ -174,7 +174,7 @@ func (s *supervisor) addHosts(ctx context.Context, client *remote.Client) error 
 	var add storage.AddNodes
 	for _, m := range s.layout.role("host") {
 		if !slices.ContainsFunc(known, func(n storage.Node) bool { return n.Name == m.Name }) {
-			add.Nodes = append(add.Nodes, storage.Node{Name: m.Name, Role: storage.Host, URL: m.peer().URL, Domain: m.Domain})
+			add.Nodes = append(add.Nodes, storage.Node{Name: m.Name, Role: storage.Host, URL: s.layout.peer(m).URL, Domain: m.Domain})
 		}
 	}
 	_, err = remote.Do(ctx, client, add)
@@ -239,7 +239,7 @@ func (s *supervisor) checkMembersUp(ctx context.Context, client *remote.Client, 
 		}
 	}
 	for _, m := range slices.Concat(s.layout.role("stager"), s.layout.role("gateway")) {
-		if _, err := node.Refresh.Call(ctx, s.rpc, m.peer(), struct{}{}); err != nil {
+		if _, err := node.Refresh.Call(ctx, s.rpc, s.layout.peer(m), struct{}{}); err != nil {
 			return err
 		}
 	}

@@ -7,6 +7,9 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
+
+	"granary/internal/must"
 )
 
 func TestReservedPortActsDeadButIsNotFree(t *testing.T) {
@@ -54,6 +57,33 @@ func TestRestartNeverDropsANode(t *testing.T) {
 		os.WriteFile(filepath.Join(dir, name), nil, 0o600)
 		if _, err := openLayout(Options{Dir: dir}); err == nil {
 			t.Errorf("a new cluster would have been founded over another's %s", name)
+		}
+	}
+}
+
+func TestTLSIsChosenOnce(t *testing.T) {
+	for _, first := range []bool{true, false} {
+		dir := t.TempDir()
+		must.Do(must.Get(openLayout(Options{Dir: dir, TLS: first})).save(dir))
+		again, err := openLayout(Options{Dir: dir, TLS: !first})
+		if first && (err != nil || !again.TLS) || !first && err == nil {
+			t.Errorf("--tls=%v, and then the opposite, gave %+v, %v", first, again, err)
+		}
+	}
+}
+
+func TestControlNodesGetTheRepairFlags(t *testing.T) {
+	for _, c := range []struct {
+		opts            Options
+		lost, bandwidth string
+	}{{Options{}, "15s", "2000000000"}, {Options{HostLostAfter: time.Hour, RepairBandwidth: 300_000}, "1h0m0s", "300000"}} {
+		c.opts.Dir = t.TempDir()
+		s := &supervisor{Options: c.opts, layout: must.Get(openLayout(c.opts))}
+		must.Do(os.Mkdir(filepath.Join(s.Dir, "config"), 0o700))
+		var flags map[string]any
+		must.Do(readJSON(must.Get(s.writeConfig(s.layout.role("control")[0])), &flags))
+		if flags["host-lost-after"] != c.lost || flags["repair-bandwidth"] != c.bandwidth {
+			t.Errorf("want %s and %s in %v", c.lost, c.bandwidth, flags)
 		}
 	}
 }
