@@ -39,7 +39,7 @@ func (c *simStart) Run(ctx context.Context, s *up.Sim) error { return s.Start(ct
 type simSet struct {
 	simNodes
 	Latency   *time.Duration `placeholder:"TIME" help:"Delay added to each request."`
-	Bandwidth *node.Size     `placeholder:"SIZE" help:"Bytes a second, each way; 0 is no cap."`
+	Bandwidth *node.Size     `placeholder:"SIZE" help:"Bytes a second to and from other nodes, each way; 0 is no cap."`
 	Stall     *float64       `placeholder:"P" help:"Share of requests, 0 to 1, that hang part-way."`
 	Error     *float64       `placeholder:"P" help:"Share of requests that fail."`
 	Corrupt   *float64       `placeholder:"P" help:"Share of reads that return flipped bytes."`
@@ -47,11 +47,13 @@ type simSet struct {
 	DropWrites *float64 `placeholder:"P" help:"Share of shards that a host acknowledges and does not keep."`
 	FlipMemory *float64 `placeholder:"P" help:"Share of a stager's jobs, or of a gateway's reads of shards, that get a bit flipped in memory."`
 
+	DiskBandwidth *node.Size `placeholder:"SIZE" help:"Bytes a second that a stager's disk reads for SHA-256 checks; 0 is no cap."`
+
 	Clock *time.Duration `placeholder:"TIME" help:"How far the node's clock is ahead; --clock=-1h puts it behind."`
 }
 
 func (c *simSet) Run(ctx context.Context, s *up.Sim) error {
-	return s.Set(ctx, c.Nodes, sim.Change{Latency: c.Latency, Bandwidth: (*int64)(c.Bandwidth),
+	return s.Set(ctx, c.Nodes, sim.Change{Latency: c.Latency, Bandwidth: (*int64)(c.Bandwidth), DiskBandwidth: (*int64)(c.DiskBandwidth),
 		Stall: c.Stall, Error: c.Error, Corrupt: c.Corrupt, DropWrites: c.DropWrites, FlipMemory: c.FlipMemory, Clock: c.Clock})
 }
 

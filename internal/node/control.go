@@ -100,7 +100,7 @@ func (f *Control) build(keys *Keyring) (service, error) {
 		}
 		return nil
 	}
-	return service{routes: f.simulated(n.Routes(), nil), work: work, ready: ready}, nil
+	return service{routes: f.simulated(n.Routes(), &keys.Client, nil), work: work, ready: ready}, nil
 }
 
 func (f *Control) provider() (control.Provider, error) {

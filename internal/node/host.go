@@ -34,6 +34,6 @@ func (f *Host) Run(ctx context.Context) error {
 			_, err := h.Health()
 			return err
 		}
-		return service{routes: f.simulated(mux, h.StoredBytes), ready: ready}, nil
+		return service{routes: f.simulated(mux, &keys.Client, h.StoredBytes), ready: ready}, nil
 	})
 }

@@ -60,12 +60,14 @@ func (c Common) setUpLog() {
 	slog.SetDefault(slog.New(handler).With("node", c.Name))
 }
 
-// simulated puts the fault injector in front of routes, if it was asked for.
-func (c Common) simulated(routes http.Handler, stored func() int64) http.Handler {
+// simulated puts the fault injector in front of routes and of the calls through client, if it was asked for.
+func (c Common) simulated(routes http.Handler, client *rpc.Client, stored func() int64) http.Handler {
 	if !c.Sim {
 		return routes
 	}
-	return sim.New(c.Name, sim.Faults{Latency: c.SimLatency, Bandwidth: int64(c.SimBandwidth)}, stored).Wrap(routes)
+	n := sim.New(c.Name, sim.Faults{Latency: c.SimLatency, Bandwidth: int64(c.SimBandwidth)}, stored)
+	n.CapCalls(client)
+	return n.Wrap(routes)
 }
 
 // member is a stager's or gateway's link to the cluster.
@@ -106,7 +108,7 @@ func (m member) service(c Common, register func(*http.ServeMux), work func(conte
 		}
 		return none, m.client.Refresh(ctx)
 	})
-	return service{routes: c.simulated(mux, nil), ready: m.ready, work: func(ctx context.Context) error {
+	return service{routes: c.simulated(mux, m.client.RPC, nil), ready: m.ready, work: func(ctx context.Context) error {
 		defer m.client.Close()
 		go m.warnUntilJoined(ctx)
 		if err := m.awaitFloor(ctx); err != nil {

@@ -66,7 +66,16 @@ func Status(err error) int {
 }
 
 // Client calls other nodes and keeps connections to each.
-type Client struct{ caller atomic.Pointer[caller] }
+type Client struct {
+	caller      atomic.Pointer[caller]
+	interceptor atomic.Pointer[Interceptor]
+}
+
+// Interceptor stands between a Client and the network. It calls send, and may change the request and the response.
+type Interceptor func(req *http.Request, send func(*http.Request) (*http.Response, error)) (*http.Response, error)
+
+// Intercept makes every later call go through i.
+func (c *Client) Intercept(i Interceptor) { c.interceptor.Store(&i) }
 
 // caller is a Client's credentials from one Secret, and the connections that were made with them.
 type caller struct {
@@ -123,6 +132,9 @@ func WithUserToken(ctx context.Context, hash [32]byte) context.Context {
 // Do sends a request whose URL is on peer. It follows no redirect, and turns a
 // status of 300 or more into an Error. Only the request's context bounds it.
 func (c *Client) Do(peer Peer, req *http.Request) (*http.Response, error) {
+	if intercept := c.interceptor.Load(); intercept != nil {
+		return (*intercept)(req, func(req *http.Request) (*http.Response, error) { return c.caller.Load().do(peer, req, true) })
+	}
 	return c.caller.Load().do(peer, req, true)
 }
 

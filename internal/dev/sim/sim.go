@@ -1,5 +1,5 @@
 // Package sim injects faults in front of a node's routes, for clusters started by `granary up` and nodes run with
-// --sim. The roles know nothing of it, apart from the calls to package flip and the shift of clock.Wall.
+// --sim. The roles know nothing of it, apart from the calls to packages flip and disk and the shift of clock.Wall.
 package sim
 
 import (
@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"granary/internal/clock"
+	"granary/internal/dev/sim/disk"
 	"granary/internal/dev/sim/flip"
 	"granary/internal/rpc"
 )
@@ -20,7 +21,7 @@ import (
 // Faults is how a node misbehaves. The zero value is a healthy node.
 type Faults struct {
 	Latency   time.Duration `json:"latency"`   // added once to each request
-	Bandwidth int64         `json:"bandwidth"` // bytes a second each way, shared by all requests; 0 is no cap
+	Bandwidth int64         `json:"bandwidth"` // bytes a second each way, shared by all requests, served and sent; 0 is no cap
 	Stall     float64       `json:"stall"`     // share of requests that hang part-way
 	Error     float64       `json:"error"`     // share of requests that fail
 	Corrupt   float64       `json:"corrupt"`   // share of piece reads that return a flipped byte
@@ -28,15 +29,17 @@ type Faults struct {
 	DropWrites float64 `json:"drop_writes"` // share of shards that get a receipt and are not kept
 	FlipMemory float64 `json:"flip_memory"` // share of jobs and reads of shards that get a bit flipped in memory
 
+	DiskBandwidth int64 `json:"disk_bandwidth"` // bytes a second for the reads that package disk is told of; 0 is no cap
+
 	Clock time.Duration `json:"clock"` // how far the machine's clock is ahead
 }
 
 // Change sets those of a node's Faults that are not nil.
 type Change struct {
-	Latency, Clock         *time.Duration
-	Bandwidth              *int64
-	Stall, Error, Corrupt  *float64
-	DropWrites, FlipMemory *float64
+	Latency, Clock           *time.Duration
+	Bandwidth, DiskBandwidth *int64
+	Stall, Error, Corrupt    *float64
+	DropWrites, FlipMemory   *float64
 }
 
 // Cut names the callers that a node is cut off from. To lose everything that A sends to B, give B a Cut with A in
@@ -122,7 +125,7 @@ func (c Change) Validate() error {
 			return errors.New("a share of requests must be from 0 to 1")
 		}
 	}
-	if c.Latency != nil && *c.Latency < 0 || c.Bandwidth != nil && *c.Bandwidth < 0 {
+	if c.Latency != nil && *c.Latency < 0 || c.Bandwidth != nil && *c.Bandwidth < 0 || c.DiskBandwidth != nil && *c.DiskBandwidth < 0 {
 		return errors.New("latency and bandwidth cannot be negative")
 	}
 	return nil
@@ -136,6 +139,7 @@ func (n *Node) Set(c Change) error {
 	n.change(func(now *conditions) {
 		assign(&now.Latency, c.Latency)
 		assign(&now.Bandwidth, c.Bandwidth)
+		assign(&now.DiskBandwidth, c.DiskBandwidth)
 		assign(&now.Clock, c.Clock)
 		assign(&now.Stall, c.Stall)
 		assign(&now.Error, c.Error)
@@ -174,6 +178,7 @@ func (n *Node) change(edit func(*conditions)) {
 	edit(next)
 	n.current.Store(next)
 	flip.SetShare(next.FlipMemory)
+	disk.SetBandwidth(next.DiskBandwidth)
 	clock.Shift(next.Clock)
 	close(old.replaced)
 }
