@@ -5,6 +5,7 @@
 package checkpoint
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -21,7 +22,11 @@ const (
 	Layout     Change = "layout"     // the same tensors are dealt into the files differently
 	Everything Change = "everything" // no byte of weights stays
 	Fork       Change = "fork"       // as Tensors, and every file's header changes too
+	Trained    Change = "trained"    // every weight takes five steps of training, which change few bytes but every chunk
 )
+
+// Changes lists the kinds of change.
+var Changes = []Change{Tensors, Rows, Layout, Everything, Fork, Trained}
 
 const (
 	maxTensor = 8 << 20 // mean tensor size, where files are large enough for 20 of them
@@ -32,11 +37,12 @@ const (
 // Checkpoint is one immutable version.
 type Checkpoint struct {
 	Files []*File
-	// Changed is the number of weight bytes that the previous version lacks.
+	// Changed is the number of weight bytes that the previous version lacks. After training that is all of them.
 	Changed int64
 
 	seed    uint64
 	format  string // in the headers
+	number  int    // in the headers too, unless it is 0
 	tensors []*tensor
 }
 
@@ -44,6 +50,7 @@ type tensor struct {
 	name         string
 	rows, rowLen int64
 	key          uint64
+	steps        int              // of training, since the weights were drawn
 	edits        map[int64]uint64 // rows that have a key of their own
 }
 
@@ -51,18 +58,31 @@ func (t *tensor) size() int64 { return t.rows * t.rowLen }
 
 // New returns a first version of about size bytes in the given number of files.
 func New(seed uint64, size int64, files int) *Checkpoint {
+	return NewRepeating(seed, size, files, files)
+}
+
+// NewRepeating is like New, but only the first distinct files have weights of their own, and the others repeat those
+// under other names. A hub then stores little, although it and the client must read and hash everything. Later versions
+// replace tensors in each file separately, so they bring as many new bytes as ever.
+func NewRepeating(seed uint64, size int64, files, distinct int) *Checkpoint {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	perFile := size / int64(files)
 	mean := max(min(perFile/20, maxTensor), min(perFile, 64<<10), 16)
 	rowLen := min(max(mean/64&^7, 8), maxRow)
 	c := &Checkpoint{format: "pt"}
-	for range files {
+	drawn := make([][]tensor, min(distinct, files))
+	for i := range drawn {
 		for left := max(perFile/rowLen, 1); left > 0; {
 			rows := min(left, mean/rowLen/2+rng.Int64N(mean/rowLen+1))
-			name := fmt.Sprintf("model.layers.%d.weight", len(c.tensors))
-			c.tensors = append(c.tensors, &tensor{name: name, rows: rows, rowLen: rowLen, key: rng.Uint64()})
-			c.Changed += rows * rowLen
+			drawn[i] = append(drawn[i], tensor{rows: rows, rowLen: rowLen, key: rng.Uint64()})
 			left -= rows
+		}
+	}
+	for i := range files {
+		for _, t := range drawn[i%len(drawn)] {
+			t.name = fmt.Sprintf("model.layers.%d.weight", len(c.tensors))
+			c.tensors = append(c.tensors, &t)
+			c.Changed += t.size()
 		}
 	}
 	c.seed = rng.Uint64()
@@ -70,12 +90,31 @@ func New(seed uint64, size int64, files int) *Checkpoint {
 	return c
 }
 
+// Numbered returns the same weights with the version's number in every file's header, as a trainer writes its step
+// there. So no file of a later version equals one of an earlier version.
+func (c *Checkpoint) Numbered() *Checkpoint {
+	numbered := *c
+	numbered.number, numbered.Files = 1, nil
+	numbered.deal(len(c.Files))
+	return &numbered
+}
+
 // Next returns the following version. File names stay the same.
 func (c *Checkpoint) Next(change Change) *Checkpoint {
 	rng := rand.New(rand.NewPCG(c.seed, 0))
 	next := &Checkpoint{seed: rng.Uint64(), format: c.format, tensors: slices.Clone(c.tensors)}
+	if c.number > 0 {
+		next.number = c.number + 1
+	}
 	n := len(c.tensors)
 	switch change {
+	case Trained:
+		for i, old := range c.tensors {
+			t := *old
+			t.steps += stepsApart
+			next.tensors[i] = &t
+			next.Changed += t.size()
+		}
 	case Fork:
 		next.format += ", forked"
 		fallthrough
@@ -101,7 +140,7 @@ func (c *Checkpoint) Next(change Change) *Checkpoint {
 	}
 	next.deal(len(c.Files))
 	for i, f := range c.Files {
-		if change != Fork && slices.Equal(f.tensors, next.Files[i].tensors) {
+		if bytes.Equal(f.header, next.Files[i].header) && slices.Equal(f.tensors, next.Files[i].tensors) {
 			next.Files[i] = f
 		}
 	}
@@ -119,7 +158,7 @@ func (c *Checkpoint) Size() (n int64) {
 func (c *Checkpoint) replace(rng *rand.Rand, which []int) {
 	for _, i := range which {
 		t := *c.tensors[i]
-		t.key, t.edits = rng.Uint64(), nil
+		t.key, t.steps, t.edits = rng.Uint64(), 0, nil
 		c.tensors[i] = &t
 		c.Changed += t.size()
 	}
@@ -131,6 +170,10 @@ func (c *Checkpoint) deal(files int) {
 	for _, t := range c.tensors {
 		left += t.size()
 	}
+	metadata := fmt.Sprintf(`"format":%q`, c.format)
+	if c.number > 0 {
+		metadata += fmt.Sprintf(`,"step":"%06d"`, c.number)
+	}
 	rest := c.tensors
 	for i := range files {
 		later := files - i - 1
@@ -139,7 +182,7 @@ func (c *Checkpoint) deal(files int) {
 			size += rest[n].size()
 			n++
 		}
-		c.Files = append(c.Files, newFile(fmt.Sprintf("model-%05d-of-%05d.safetensors", i+1, files), c.format, rest[:n]))
+		c.Files = append(c.Files, newFile(fmt.Sprintf("model-%05d-of-%05d.safetensors", i+1, files), metadata, rest[:n]))
 		rest, left = rest[n:], left-size
 	}
 }

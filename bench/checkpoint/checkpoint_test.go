@@ -5,8 +5,11 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"testing"
+
+	"granary/internal/format/patch"
 )
 
 func content(t *testing.T, f *File) []byte {
@@ -64,8 +67,8 @@ func TestChangedCountsTheBytesThatDiffer(t *testing.T) {
 func TestAnyRangeMatchesTheStream(t *testing.T) {
 	rng := rand.New(rand.NewPCG(2, 0))
 	for _, size := range []int64{1, 100, 5000, 3 << 20} {
-		f := New(2, size, 2).Next(Rows).Next(Layout).Files[1]
-		whole := content(t, New(2, size, 2).Next(Rows).Next(Layout).Files[1])
+		f := New(2, size, 2).Next(Trained).Next(Tensors).Next(Rows).Next(Layout).Files[1]
+		whole := content(t, New(2, size, 2).Next(Trained).Next(Tensors).Next(Rows).Next(Layout).Files[1])
 		for range 200 {
 			at := rng.IntN(len(whole))
 			p := make([]byte, rng.IntN(min(len(whole)-at, 50_000)+1))
@@ -73,6 +76,63 @@ func TestAnyRangeMatchesTheStream(t *testing.T) {
 				t.Fatalf("size %d: %d bytes at %d differ: %v", size, len(p), at, err)
 			}
 		}
+	}
+}
+
+func TestEveryNumberedFileDiffersAndNoWeightMore(t *testing.T) {
+	plain, numbered := New(4, 8<<20, 16), New(4, 8<<20, 16).Numbered()
+	for _, change := range []Change{Tensors, Rows} {
+		next := numbered.Next(change)
+		for i, f := range next.Files {
+			if bytes.Equal(f.header, numbered.Files[i].header) || f == numbered.Files[i] {
+				t.Fatalf("%s left the header of %s", change, f.Name)
+			}
+		}
+		plain, numbered = plain.Next(change), next
+		if !maps.EqualFunc(weights(t, plain), weights(t, numbered), bytes.Equal) {
+			t.Fatalf("after %s the weights differ", change)
+		}
+	}
+}
+
+func TestRepeatingFilesShareWeightsButNotChanges(t *testing.T) {
+	first := NewRepeating(5, 24<<20, 12, 3)
+	body := func(f *File) string { return string(content(t, f)[len(f.header):]) }
+	bodies, files := map[string]bool{}, map[string]bool{}
+	for _, f := range first.Files {
+		bodies[body(f)], files[f.SHA256()] = true, true
+	}
+	if len(bodies) != 3 || len(files) != 12 {
+		t.Fatalf("%d different bodies in %d different files", len(bodies), len(files))
+	}
+	next, seen, fresh := first.Next(Tensors), map[string]bool{}, int64(0)
+	for _, b := range weights(t, first) {
+		seen[string(b)] = true
+	}
+	for _, b := range weights(t, next) {
+		if !seen[string(b)] {
+			fresh += int64(len(b))
+		}
+		seen[string(b)] = true
+	}
+	if fresh != next.Changed {
+		t.Fatalf("%d bytes are new, and Changed is %d", fresh, next.Changed)
+	}
+}
+
+// Five steps of really training SmolLM2-135M at a rate of 1e-5 give a patch of 0.014 of the size.
+func TestTrainingGivesThePatchOfARealModel(t *testing.T) {
+	c := New(6, 4<<20, 1)
+	for version := range 5 { // The fourth takes the walk past the steps that one random number has.
+		next := c.Next(Trained)
+		base, data := content(t, c.Files[0])[len(c.Files[0].header):], content(t, next.Files[0])[len(c.Files[0].header):]
+		wire := patch.Encode(patch.Request{{Len: len(data), Width: 2, Base: c.Files[0].SHA256()}}, base, data)
+		share := float64(len(wire)) / float64(len(data))
+		t.Log(share)
+		if share < 0.012 || share > 0.016 {
+			t.Errorf("the patch after version %d is %.4f of the size", version, share)
+		}
+		c = next
 	}
 }
 

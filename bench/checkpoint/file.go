@@ -7,13 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
-	"math/bits"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -27,9 +24,9 @@ type File struct {
 	ends    []int64 // where each tensor ends, counted from the header's end
 }
 
-func newFile(name, format string, tensors []*tensor) *File {
+func newFile(name, metadata string, tensors []*tensor) *File {
 	f := &File{Name: name, tensors: tensors}
-	h := fmt.Appendf(make([]byte, 8), `{"__metadata__":{"format":%q}`, format)
+	h := fmt.Appendf(make([]byte, 8), `{"__metadata__":{%s}`, metadata)
 	var at int64
 	for _, t := range tensors {
 		h = fmt.Appendf(h, `,%q:{"dtype":"BF16","shape":[%d,%d],"data_offsets":[%d,%d]}`, t.name, t.rows, t.rowLen/2, at, at+t.size())
@@ -75,7 +72,7 @@ func (f *File) ReadAt(p []byte, off int64) (n int, err error) {
 			key = t.key
 		}
 		m := min(len(p)-n, int(t.rowLen-at%t.rowLen))
-		fill(p[n:n+m], key, at)
+		fill(p[n:n+m], key, t.steps, at)
 		n += m
 	}
 	return n, nil
@@ -121,37 +118,4 @@ func (c *Checkpoint) Check(dir string) error {
 		}
 	}
 	return nil
-}
-
-// quantiles holds the 65,536 quantiles of N(0, 0.02) as bf16, so that 16 random
-// bits make one weight and the bytes compress as trained weights do.
-var quantiles = sync.OnceValue(func() *[1 << 16]uint16 {
-	var q [1 << 16]uint16
-	for i := range q {
-		x := 0.02 * math.Sqrt2 * math.Erfinv((2*float64(i)+1)/(1<<16)-1)
-		q[i] = uint16((math.Float32bits(float32(x)) + 0x8000) >> 16)
-	}
-	return &q
-})
-
-// fill writes the bytes from offset at of the endless stream of weights that key names.
-func fill(p []byte, key uint64, at int64) {
-	const step = 0x9e3779b97f4a7c15
-	q, x := quantiles(), key+uint64(at/8)*step
-	var edge [8]byte
-	if at%8 != 0 {
-		binary.LittleEndian.PutUint64(edge[:], fourWeights(q, x))
-		p, x = p[copy(p, edge[at%8:]):], x+step
-	}
-	for ; len(p) >= 8; p, x = p[8:], x+step {
-		binary.LittleEndian.PutUint64(p, fourWeights(q, x))
-	}
-	binary.LittleEndian.PutUint64(edge[:], fourWeights(q, x))
-	copy(p, edge[:])
-}
-
-func fourWeights(q *[1 << 16]uint16, x uint64) uint64 {
-	hi, lo := bits.Mul64(x, x^0xd1342543de82ef95)
-	r := hi ^ lo
-	return uint64(q[uint16(r)]) | uint64(q[uint16(r>>16)])<<16 | uint64(q[uint16(r>>32)])<<32 | uint64(q[r>>48])<<48
 }

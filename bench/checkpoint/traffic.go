@@ -54,13 +54,16 @@ func deal[T any](rng *rand.Rand, n int, deck []T) (cards []T) {
 	return cards
 }
 
-// mix lists each kind of change as many times as it occurs in 20 pushes.
-var mix = slices.Concat(slices.Repeat([]Change{Tensors}, 12), slices.Repeat([]Change{Rows}, 3),
+// mix lists each kind of change as many times as it occurs in ten pushes of the standard traffic.
+var mix = []Change{Tensors, Tensors, Tensors, Tensors, Tensors, Trained, Trained, Rows, Layout, Everything}
+
+// faultMix is the same for twenty pushes of the fault tests.
+var faultMix = slices.Concat(slices.Repeat([]Change{Tensors}, 12), slices.Repeat([]Change{Rows}, 3),
 	slices.Repeat([]Change{Layout}, 3), slices.Repeat([]Change{Everything}, 2))
 
-// DrawChange picks a change from the standard traffic: 60% replace tensors, 15%
-// edit rows, 15% change the layout and 10% change everything.
-func DrawChange(rng *rand.Rand) Change { return mix[rng.IntN(100)*len(mix)/100] }
+// DrawChange picks a change for the fault tests: 60% replace tensors, 15% edit rows, 15% change the layout and 10%
+// change everything.
+func DrawChange(rng *rand.Rand) Change { return faultMix[rng.IntN(100)*len(faultMix)/100] }
 
 // DrawZipf picks one of n repositories, the k-th with weight 1/k.
 func DrawZipf(rng *rand.Rand, n int) int {

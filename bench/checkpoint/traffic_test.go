@@ -25,7 +25,7 @@ func TestTrafficHasTheStandardShares(t *testing.T) {
 			t.Fatalf("a group does not push to 4 repositories: %v", group)
 		}
 	}
-	if !maps.Equal(changes, map[Change]int{Tensors: 240, Rows: 60, Layout: 60, Everything: 40}) {
+	if !maps.Equal(changes, map[Change]int{Tensors: 200, Trained: 80, Rows: 40, Layout: 40, Everything: 40}) {
 		t.Errorf("changes: %v", changes)
 	}
 	if orders[InTurn] != 200 || empty != 200 {
