@@ -16,7 +16,8 @@ import (
 // moved, so it causes one trouble at a time, on a small cluster of its own.
 func (r shipRun) causes(ctx context.Context) error {
 	repos := 2 * r.AtOnce
-	return r.Target.sized(int64(repos)*int64(r.Data.Size), r.Rough.CacheShare).with(func(hub *target) error {
+	inUse := float64(repos) * float64(r.Data.Size)
+	return r.Target.sized(2*inUse, r.Rough.CacheShare*inUse).with(func(hub *target) error {
 		l, _, err := newLab(ctx, hub, r.Data, repos, r.rng)
 		if err != nil {
 			return err

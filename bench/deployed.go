@@ -20,7 +20,7 @@ import (
 )
 
 // runControls replaces the control nodes with processes that have the default delays of a real deployment, and these
-// flags. `granary up` shortens those delays to seconds, and has no flag to prevent that.
+// flags. `granary up` shortens those delays to seconds, and earlier releases have no flag to prevent that.
 func (t *target) runControls(flags ...string) error {
 	if err := errors.Join(t.stopReplaced(), t.cluster.Kill(t.cluster.Names("control")...)); err != nil {
 		return err
@@ -124,8 +124,16 @@ func (t *target) stopReplaced() (err error) {
 const secondsToRepairAll = 500_000
 
 // deploy gives a cluster that has data the delays of a real deployment, and a repair budget in proportion to that data.
-// It also destroys lose hosts, and returns the bytes of shards that are then missing.
+// It also destroys lose hosts, and returns the bytes of shards that are then missing. A cluster that runs elsewhere has
+// its delays already.
 func (t *target) deploy(ctx context.Context, lose int) (missing int64, _ error) {
+	if !t.local && lose == 0 {
+		return 0, nil
+	}
+	if !t.local {
+		missing, err := t.loseHosts(lose)
+		return missing, errors.Join(err, t.awaitNodes(ctx))
+	}
 	status, err := t.cluster.Status()
 	if err != nil {
 		return 0, err
@@ -153,6 +161,7 @@ func (t *target) deploy(ctx context.Context, lose int) (missing int64, _ error) 
 }
 
 // loseHosts kills the n hosts whose stored bytes are nearest to the median, and returns how many bytes they stored.
+// A host on another machine fails every request instead.
 func (t *target) loseHosts(n int) (stored int64, _ error) {
 	_, hosts, err := t.cluster.Stats()
 	if err != nil {
@@ -164,7 +173,12 @@ func (t *target) loseHosts(n int) (stored int64, _ error) {
 	}
 	slices.SortFunc(hosts, func(a, b cluster.HostStats) int { return cmp.Compare(a.StoredBytes, b.StoredBytes) })
 	for _, h := range hosts[(len(hosts)-n)/2:][:n] {
-		if err := t.killHost(h.Name); err != nil {
+		if t.local {
+			err = t.killHost(h.Name)
+		} else {
+			err = t.cluster.Sim("set", h.Name, "--error", "1")
+		}
+		if err != nil {
 			return 0, err
 		}
 		t.lost = append(t.lost, h.Name)

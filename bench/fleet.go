@@ -78,7 +78,7 @@ func (f *fleetCmd) Run(ctx context.Context, out *figures) error {
 		if err != nil {
 			return err
 		}
-		front := newBalancer(listener, hub.endpoints, int64(f.Link))
+		front := newBalancer(listener, hub.endpoints, int64(f.Link), nil)
 		defer front.server.Close()
 		servers, newBytes, err := f.publish(ctx, hub, front, rng)
 		if err != nil {

@@ -25,6 +25,9 @@ type balancer struct {
 	turn     atomic.Int64
 	memory   *memoryParts // if set, it sends these parts itself, over the gateways' links
 
+	// instead, if set, passes each request on to the gateway that was chosen. Nothing is then capped or counted.
+	instead func(w http.ResponseWriter, r *http.Request, gateway int)
+
 	parts, other atomic.Int64 // the bytes of bodies that were parts or patches, and of all others
 }
 
@@ -34,8 +37,8 @@ type balancedGateway struct {
 	dead  atomic.Bool
 }
 
-func newBalancer(listener net.Listener, endpoints []string, link int64) *balancer {
-	lb, quiet := &balancer{url: "http://" + listener.Addr().String()}, log.New(io.Discard, "", 0)
+func newBalancer(listener net.Listener, endpoints []string, link int64, instead func(http.ResponseWriter, *http.Request, int)) *balancer {
+	lb, quiet := &balancer{url: "http://" + listener.Addr().String(), instead: instead}, log.New(io.Discard, "", 0)
 	for _, endpoint := range endpoints {
 		g := &balancedGateway{proxy: httputil.NewSingleHostReverseProxy(must.Get(url.Parse(endpoint))), pace: newPace(link)}
 		g.proxy.Transport, g.proxy.ErrorLog = &http.Transport{MaxIdleConnsPerHost: 1024}, quiet
@@ -58,14 +61,17 @@ func (lb *balancer) reset() {
 }
 
 func (lb *balancer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	var g *balancedGateway
+	var chosen int
 	for range lb.gateways {
-		g = lb.gateways[int(lb.turn.Add(1))%len(lb.gateways)]
-		if !g.dead.Load() {
+		chosen = int(lb.turn.Add(1)) % len(lb.gateways)
+		if !lb.gateways[chosen].dead.Load() {
 			break
 		}
 	}
+	g := lb.gateways[chosen]
 	switch number, inMemory := strings.CutPrefix(r.URL.Path, memoryPath); {
+	case lb.instead != nil:
+		lb.instead(w, r, chosen)
 	case inMemory:
 		_, _ = pacedResponse{w, g.pace, &lb.parts}.Write(lb.memory.data[must.Get(strconv.Atoi(number))]) // the caller checks what arrives
 	case strings.Contains(r.URL.Path, "/frames/") || strings.Contains(r.URL.Path, "/patch/"):

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"time"
 
@@ -22,6 +21,7 @@ type lab struct {
 	users       []*researcher
 	checkpoints []*checkpoint.Checkpoint // the version pushed last
 	gap         time.Duration            // between the starts of a group's pushes
+	mount       bool                     // the client reads the files through FUSE
 	compression float64                  // stored bytes for each byte of a file
 }
 
@@ -33,17 +33,25 @@ type pushResult struct {
 	refusals     int   // times that hf gave up and was run again
 }
 
-// newLab pushes the first version of each repository, and returns what that cost until staging had drained.
-func newLab(ctx context.Context, hub *target, data dataFlags, repos int, rng *rand.Rand) (*lab, pushCost, error) {
+// emptyLab returns a lab that has pushed nothing yet. Every file's header differs between its versions.
+func emptyLab(hub *target, data dataFlags, repos int, rng *rand.Rand) *lab {
 	l := &lab{hub: hub}
-	var first []checkpoint.Push
 	for i := range repos {
 		l.users = append(l.users, hub.researcher(fmt.Sprintf("%s-%d", hub.repo(), i)))
-		l.checkpoints = append(l.checkpoints, data.checkpoint(rng))
-		first = append(first, checkpoint.Push{Repo: i})
+		l.checkpoints = append(l.checkpoints, data.checkpoint(rng).Numbered())
 	}
-	w, err := l.measure(ctx, slices.Collect(slices.Chunk(first, 8)), nil)
-	l.compression = float64(w.unique) / float64(w.changedFiles)
+	return l
+}
+
+// newLab pushes the first version of each repository, and returns what that cost until staging had drained. Half of
+// them go at once, and eight at most, because staging holds three copies of each.
+func newLab(ctx context.Context, hub *target, data dataFlags, repos int, rng *rand.Rand) (*lab, pushCost, error) {
+	l, first := emptyLab(hub, data, repos, rng), make([]checkpoint.Push, repos)
+	for i := range first {
+		first[i].Repo = i
+	}
+	w, err := l.measure(ctx, slices.Collect(slices.Chunk(first, min((repos+1)/2, 8))), nil)
+	l.compression = float64(w.unique) / (float64(repos) * data.distinctBytes())
 	return l, w, err
 }
 
@@ -67,28 +75,41 @@ func (l *lab) hostBytes(w pushCost) float64 {
 	return float64(w.hostOut) / (l.compression * float64(w.changedFiles))
 }
 
-// measure runs the groups of pushes one after another. If ready is not nil, it is called just before each.
-func (l *lab) measure(ctx context.Context, groups [][]checkpoint.Push, ready func() error) (w pushCost, _ error) {
-	before, err := l.hub.drain()
+// measureCost runs some pushes, and counts until staging has drained.
+func (t *target) measureCost(pushes func() error) (w pushCost, _ error) {
+	before, err := t.drain()
 	if err != nil {
 		return w, err
 	}
-	w.usage, err = l.hub.measureUsage(func() (err error) {
-		for _, group := range groups {
-			results, err := l.pushTogether(ctx, group, ready)
-			if err != nil {
-				return err
-			}
-			w.pushes = append(w.pushes, results...)
+	w.usage, err = t.measureUsage(func() (err error) {
+		if err := pushes(); err != nil {
+			return err
 		}
 		w.drainSeconds, err = timed(func() error {
-			after, err := l.hub.drain()
+			after, err := t.drain()
 			w.unique = after.UniqueBytes - before.UniqueBytes
 			return err
 		})
 		return err
 	})
-	for _, p := range w.pushes {
+	return w, err
+}
+
+// measure runs the groups of pushes one after another. If ready is not nil, it is called just before each.
+func (l *lab) measure(ctx context.Context, groups [][]checkpoint.Push, ready func() error) (pushCost, error) {
+	var all []pushResult
+	w, err := l.hub.measureCost(func() error {
+		for _, group := range groups {
+			results, err := l.pushTogether(ctx, group, ready)
+			if err != nil {
+				return err
+			}
+			all = append(all, results...)
+		}
+		return nil
+	})
+	w.pushes = all
+	for _, p := range all {
 		w.changedFiles += p.changedFiles
 	}
 	return w, err
@@ -96,26 +117,23 @@ func (l *lab) measure(ctx context.Context, groups [][]checkpoint.Push, ready fun
 
 // pushTogether runs a group of pushes side by side. It writes all their folders first, so that generating the data
 // slows no push.
-func (l *lab) pushTogether(ctx context.Context, group []checkpoint.Push, ready func() error) ([]pushResult, error) {
+func (l *lab) pushTogether(ctx context.Context, group []checkpoint.Push, ready func() error) (_ []pushResult, err error) {
 	results, folders := make([]pushResult, len(group)), make([]*folder, len(group))
 	defer func() {
 		for _, f := range folders {
 			if f != nil {
-				os.RemoveAll(f.dir)
+				err = errors.Join(err, f.remove())
 			}
 		}
 	}()
 	var writers errgroup.Group
 	for i, p := range group {
-		results[i] = pushResult{Push: p, changedFiles: l.advance(p)}
 		writers.Go(func() (err error) {
-			if folders[i], err = l.hub.folder(l.checkpoints[p.Repo]); err == nil && p.EmptyCache {
-				err = l.users[p.Repo].forget()
-			}
+			results[i], folders[i], err = l.prepare(p)
 			return err
 		})
 	}
-	err := writers.Wait()
+	err = writers.Wait()
 	if err == nil && ready != nil {
 		err = ready()
 	}
@@ -132,6 +150,21 @@ func (l *lab) pushTogether(ctx context.Context, group []checkpoint.Push, ready f
 		})
 	}
 	return results, pushers.Wait()
+}
+
+// prepare makes the version that p pushes, and the folder that holds it.
+func (l *lab) prepare(p checkpoint.Push) (_ pushResult, f *folder, err error) {
+	result, show := pushResult{Push: p, changedFiles: l.advance(p)}, l.hub.folder
+	if l.mount {
+		show = l.hub.mountedFolder
+	}
+	if p.EmptyCache {
+		err = l.users[p.Repo].forget()
+	}
+	if err == nil {
+		f, err = show(l.checkpoints[p.Repo])
+	}
+	return result, f, err
 }
 
 // advance makes the version that p pushes, and returns the size of the files that the hub lacks.

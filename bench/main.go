@@ -3,7 +3,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -19,7 +21,7 @@ import (
 
 var cli struct {
 	Ship     shipCmd     `cmd:"" default:"withargs" help:"The main job: push checkpoints with the stock client, on a calm fleet and on a rough one."`
-	Stages   stagesCmd   `cmd:"" help:"Push with the stock client beside the yardstick, and break the time down by stage."`
+	Stages   stagesCmd   `cmd:"" help:"Push with the stock client in turn with the yardstick, calm or rough, and report time, processor time and bytes moved."`
 	Outage   outageCmd   `cmd:"" help:"Push with the stock client while each kind of node is killed or frozen, and while it comes back."`
 	Ingest   ingestCmd   `cmd:"" help:"Push new bytes for a while, and watch the backlog."`
 	Push     pushCmd     `cmd:"" help:"Stream one version of a checkpoint, or this machine's share of its files."`
@@ -51,6 +53,9 @@ func main() {
 	k := kong.Parse(&cli, kong.Name("bench"), kong.BindTo(ctx, (*context.Context)(nil)), kong.Bind(&out),
 		kong.Resolvers(kong.ResolverFunc(fromPreset)), kong.Vars{"outages": outages, "seed": strconv.FormatUint(rand.Uint64N(1e9), 10)})
 	err := k.Run()
+	if errors.Is(err, errRanInNamespaces) {
+		return
+	}
 	fmt.Println(out.String())
 	k.FatalIfErrorf(err)
 }
@@ -65,13 +70,20 @@ type dataFlags struct {
 	Seed  uint64 `default:"${seed}" help:"Decides all data and traffic. New for every run unless given."`
 	Size  size   `default:"512MB" help:"Size of a checkpoint."`
 	Files int    `default:"16" help:"Files in a checkpoint."`
+
+	Distinct int `placeholder:"N" help:"Only this many files of a first version have weights of their own, and the others repeat them. The hub then stores less than it must check."`
 }
 
 func (d dataFlags) Validate() error {
-	if d.Files < 1 {
-		return fmt.Errorf("--files must be at least 1")
+	if d.Files < 1 || d.Distinct < 0 || d.Distinct > d.Files {
+		return errors.New("--files must be at least 1, and --distinct at most --files")
 	}
 	return nil
+}
+
+// distinctBytes is the size of a first version, without the files that repeat others.
+func (d dataFlags) distinctBytes() float64 {
+	return float64(d.Size) * float64(cmp.Or(d.Distinct, d.Files)) / float64(d.Files)
 }
 
 // random prints the seed and records the data's flags among the figures. It returns the generator for all of the run's
@@ -85,14 +97,14 @@ func (d dataFlags) random(out *figures) *rand.Rand {
 }
 
 func (d dataFlags) checkpoint(rng *rand.Rand) *checkpoint.Checkpoint {
-	return checkpoint.New(rng.Uint64(), int64(d.Size), d.Files)
+	return checkpoint.NewRepeating(rng.Uint64(), int64(d.Size), d.Files, cmp.Or(d.Distinct, d.Files))
 }
 
 // versionFlags pick one version in a chain.
 type versionFlags struct {
 	Data    dataFlags         `embed:""`
 	Version int               `help:"How many changes to apply to the first version."`
-	Change  checkpoint.Change `default:"tensors" enum:"tensors,rows,layout,everything,fork" help:"The kind of each change: ${enum}."`
+	Change  checkpoint.Change `default:"tensors" enum:"tensors,rows,layout,everything,fork,trained" help:"The kind of each change: ${enum}."`
 }
 
 func (v versionFlags) checkpoint(out *figures) *checkpoint.Checkpoint {
@@ -112,8 +124,13 @@ type generateCmd struct {
 func (g *generateCmd) Run(ctx context.Context, out *figures) error {
 	c := g.Checkpoint.checkpoint(out)
 	out.set("changed_gb", gb(c.Changed))
-	if g.Mount {
-		return mount(ctx, c, g.Dir)
+	if !g.Mount {
+		return c.Write(g.Dir, nil)
 	}
-	return c.Write(g.Dir, nil)
+	unmount, err := mount(c, g.Dir)
+	if err != nil {
+		return err
+	}
+	<-ctx.Done()
+	return unmount()
 }

@@ -14,15 +14,19 @@ for name; do
 	backlog) bench ship --parts calm,rough --size 256MB --pushes 24 --rounds 1 --pullers 0 --backlog 0.42 ;;
 	causes) bench ship --parts causes --size 256MB --files 4 ;;
 	outage) bench outage --size 96MB ;;
-	push) bench stages --cache-size 8GiB --size 4GB --repeats 1 --pushes tensors,tensors+empty,fork+empty ;;
-	small-files) bench stages --size 1GB --files 2000 --repeats 1 --pushes tensors ;;
+	capped) bench stages --size 4GB --fleets calm,rough --stager-link 150MiB ;;
+	push) bench stages --size 4GB --fleets calm,rough --pushes tensors,tensors+empty ;;
+	fork) bench stages --size 4GB --repeats 1 --pushes fork+empty ;;
+	small-files) bench stages --size 1GB --files 2000 ;;
+	one-file) bench stages --size 4GB --files 1 ;;
+	kills) bench stages --size 4GB --repeats 1 --stager-link 150MiB --fleets rough --pushes tensors,tensors,tensors+kill-gateway,tensors+kill-stager ;;
 	fleet)
 		bench fleet --hosts 30 --gateways 4 --host-latency 0s --host-bandwidth 1GB \
 			--servers 2500 --per-process 250 --size 8MiB --part 64KiB --link 300KB --disturb
 		;;
 	server) go test ./test/e2e -run none -bench PullCost -benchtime 1x ;;
 	patches) go test ./test/e2e -run none -bench PatchCost -benchtime 1x ;; # GRANARY_CHECKPOINTS names a folder that finetune/finetune.py filled
-	download) bench ship --parts single --size 1GB --repeats 1 ;;
+	download) bench stages --size 1GB --repeats 1 --pushes tensors,tensors+empty+cold && bench ship --parts pulls --size 1GB --repeats 1 ;;
 	crowd) bench release --with kill --gateways 4 --hosts 40 --size 280MB --cache-size 172MB --pullers 200 --spread 6s ;;
 	lookups) bench release --with lookups --gateways 1 --hosts 30 --slow-share 0 --size 280MB --cache-size 172MB ;;
 	scattered) bench chain --hosts 40 --size 256MB --files 4 --cache-size 1GB --change rows ;;

@@ -10,9 +10,9 @@ import (
 	"granary/bench/checkpoint"
 )
 
-// mount shows a checkpoint as the read-only folder dir until ctx ends, so that the stock client can push one that is
-// too large for the disk.
-func mount(ctx context.Context, c *checkpoint.Checkpoint, dir string) error {
+// mount shows a checkpoint as the read-only folder dir, so that the stock client can push one that is too large for the
+// disk.
+func mount(c *checkpoint.Checkpoint, dir string) (unmount func() error, _ error) {
 	root := &fs.Inode{}
 	server, err := fs.Mount(dir, root, &fs.Options{
 		MountOptions: fuse.MountOptions{DirectMount: true, MaxWrite: 512 << 10},
@@ -23,10 +23,9 @@ func mount(ctx context.Context, c *checkpoint.Checkpoint, dir string) error {
 		},
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	<-ctx.Done()
-	return server.Unmount()
+	return server.Unmount, nil
 }
 
 type mountedFile struct {

@@ -40,7 +40,8 @@ func (c *outageCmd) Validate() error {
 
 func (c *outageCmd) Run(ctx context.Context, out *figures) error {
 	rng, s := c.Data.random(out), &samples{}
-	err := c.Target.sized(int64(c.AtOnce)*int64(c.Data.Size), 1.0/3).with(func(hub *target) error {
+	inUse := float64(c.AtOnce) * float64(c.Data.Size)
+	err := c.Target.sized(2*inUse, inUse/3).with(func(hub *target) error {
 		l, _, err := newLab(ctx, hub, c.Data, c.AtOnce, rng)
 		if err == nil {
 			_, err = hub.deploy(ctx, 0)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -15,19 +16,28 @@ import (
 
 // roughFlags describe the rough fleet. Each of its troubles can be turned off, to see what that one costs.
 type roughFlags struct {
-	Slow         slowFlags     `embed:""`
-	RestartEvery time.Duration `group:"Rough fleet" default:"1500ms" help:"The mean time between restarts of hosts. With 0, none restarts."`
-	LostShare    float64       `group:"Rough fleet" default:"0.02" help:"The share of hosts that are lost for good and not yet repaired."`
-	CacheShare   float64       `group:"Rough fleet" default:"0.3333" help:"All gateways' caches together, over the size of the checkpoints in use."`
-	Backlog      float64       `group:"Rough fleet" help:"Fill this share of staging with other uploads before each group of pushes."`
+	Slow           slowFlags     `embed:""`
+	RestartEvery   time.Duration `group:"Rough fleet" default:"1500ms" help:"The mean time between restarts of hosts. With 0, none restarts."`
+	LostShare      float64       `group:"Rough fleet" default:"0.02" help:"The share of hosts that are lost for good and not yet repaired."`
+	CacheShare     float64       `group:"Rough fleet" default:"0.3333" help:"All gateways' caches together, over the size of the checkpoints in use."`
+	CalmCacheShare float64       `group:"Rough fleet" help:"The same on the calm fleet. Default: each gateway has room for every version."`
+}
+
+// cacheShare is all caches together, over the size of the checkpoints in use. everything is the share that holds all.
+func (f roughFlags) cacheShare(fleet string, everything int) float64 {
+	if fleet == rough {
+		return f.CacheShare
+	}
+	return cmp.Or(f.CalmCacheShare, float64(everything))
 }
 
 func (f roughFlags) lostHosts(hosts int) int { return int(math.Round(f.LostShare * float64(hosts))) }
 
-// during runs job while some hosts are slow and the others are killed and started again, one at a time.
+// during runs job while some hosts are slow and the others are killed and started again, one at a time. Hosts on
+// other machines are restarted there, by `bench deploy`.
 func (f roughFlags) during(t *target, rng *rand.Rand, job func() error) error {
 	slow := f.Slow.on(t, rng)
-	if f.RestartEvery == 0 {
+	if f.RestartEvery == 0 || !t.local {
 		return slow.during(job)
 	}
 	rng = rand.New(rand.NewPCG(rng.Uint64(), 0))

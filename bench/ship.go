@@ -15,14 +15,15 @@ import (
 // shipCmd is the main job: the same pushes on a calm fleet and on a rough one.
 type shipCmd struct {
 	Preset  string      `default:"quick" enum:"quick,full" help:"Sets --size, --pushes and --rounds, unless they are given: ${enum}."`
-	Parts   []string    `default:"calm,rough,causes" enum:"calm,rough,causes,single" help:"What to run: ${enum}."`
+	Parts   []string    `default:"calm,rough,causes" enum:"calm,rough,causes,pulls" help:"What to run: ${enum}."`
 	Data    dataFlags   `embed:""`
 	Repos   int         `default:"16" help:"Repositories."`
 	Pushes  int         `help:"Pushes on each fleet, in each round."`
 	Rounds  int         `help:"Rounds. Each has new clusters, which bounds the space and loses hosts anew."`
 	AtOnce  int         `default:"4" help:"Pushes that start together."`
 	Pullers int         `default:"50" help:"Go clients that then pull the busiest repository from the rough fleet, with cold caches."`
-	Repeats int         `default:"3" help:"Checkpoints in the part 'single'."`
+	Repeats int         `default:"3" help:"Checkpoints in the part 'pulls'."`
+	Backlog float64     `help:"On the rough fleet, fill this share of staging with other uploads before each group of pushes."`
 	Rough   roughFlags  `embed:""`
 	Target  targetFlags `embed:""`
 }
@@ -48,8 +49,8 @@ func (c *shipCmd) Validate() error {
 	switch {
 	case min(c.Pushes, c.Rounds, c.AtOnce) < 1 || c.Repos < c.AtOnce:
 		return errors.New("--pushes, --rounds and --at-once must be at least 1, and --repos at least --at-once")
-	case !c.Target.isNew() && (c.runs("rough") || c.runs("causes")):
-		return errors.New("the rough fleet needs a new cluster: for another hub, give --parts calm,single")
+	case !c.Target.isNew() && c.runs("causes"):
+		return errors.New("the part 'causes' needs a new cluster: for another hub, give --parts")
 	}
 	return nil
 }
@@ -63,10 +64,13 @@ type shipRun struct {
 
 func (c *shipCmd) Run(ctx context.Context, out *figures) error {
 	r := shipRun{c, &samples{}, c.Data.random(out)}
-	fleets := slices.DeleteFunc([]string{"calm", "rough"}, func(fleet string) bool { return !c.runs(fleet) })
+	fleets := slices.DeleteFunc([]string{calm, rough}, func(fleet string) bool { return !c.runs(fleet) })
 	for range c.Rounds {
 		seed := r.rng.Uint64()
 		for _, fleet := range fleets {
+			if !c.Target.isNew() {
+				seed++ // Both fleets are then one hub, which must not have seen the bytes.
+			}
 			same := shipRun{c, r.samples, rand.New(rand.NewPCG(seed, 0))}
 			if err := r.part(fleet, func() error { return same.traffic(ctx, fleet) }); err != nil {
 				return err
@@ -77,7 +81,7 @@ func (c *shipCmd) Run(ctx context.Context, out *figures) error {
 	if err := r.part("causes", func() error { return r.causes(ctx) }); err != nil {
 		return err
 	}
-	if err := r.part("single", func() error { return r.single(ctx) }); err != nil {
+	if err := r.part("pulls", func() error { return r.pulls(ctx) }); err != nil {
 		return err
 	}
 	r.print()
@@ -98,44 +102,31 @@ func (r shipRun) part(name string, job func() error) error {
 	return nil
 }
 
-// sized returns the flags of a cluster for checkpoints whose total size is inUse. Its stagers together have room for
-// twice that, and its gateways' caches together for cacheShare of it.
-func (f targetFlags) sized(inUse int64, cacheShare float64) targetFlags {
-	const leastCache, leastStaging = 64 << 20, 128 << 20
-	f.CacheSize = fmt.Sprint(max(int64(cacheShare*float64(inUse))/int64(f.Gateways), leastCache))
-	f.Up = append([]string{fmt.Sprint("--staging-size=", max(2*inUse/int64(f.Stagers), leastStaging))}, f.Up...)
-	return f
-}
-
-// traffic runs one round of the standard traffic, on a new cluster that is calm or rough.
+// traffic runs one round of the standard traffic, on a fleet that is calm or rough.
 func (r shipRun) traffic(ctx context.Context, fleet string) error {
-	// Each calm gateway has room for every byte of the round.
-	cacheShare, lose := float64(r.Target.Gateways*(r.Repos+r.Pushes))/float64(r.Repos), 0
-	if fleet == "rough" {
-		cacheShare, lose = r.Rough.CacheShare, r.Rough.lostHosts(r.Target.Hosts)
-	}
+	inUse := float64(r.Repos) * float64(r.Data.Size)
+	caches := inUse * r.Rough.cacheShare(fleet, r.Target.Gateways*(2+r.Pushes/r.Repos))
 	groups := checkpoint.Traffic(r.rng, r.Repos, r.Pushes, r.AtOnce)
-	return r.Target.sized(int64(r.Repos)*int64(r.Data.Size), cacheShare).with(func(hub *target) error {
-		l, first, err := newLab(ctx, hub, r.Data, r.Repos, r.rng)
-		if err == nil && hub.local {
-			_, err = hub.deploy(ctx, lose)
+	var l *lab
+	return r.Rough.onFleet(ctx, fleet, r.Target.sized(2*inUse, caches), r.rng, func(hub *target) (err error) {
+		var first pushCost
+		if l, first, err = newLab(ctx, hub, r.Data, r.Repos, r.rng); err == nil && fleet == calm {
+			r.addCPU("first", first.usage, first.unique)
 		}
-		if err != nil {
-			return err
+		return err
+	}, func(*target) error {
+		if fleet == rough {
+			return r.roughTraffic(ctx, l, groups)
 		}
-		if fleet == "rough" {
-			return r.Rough.during(hub, r.rng, func() error { return r.roughTraffic(ctx, l, groups) })
-		}
-		r.addCPU("first", first.usage, first.unique)
-		return r.timePushes(ctx, "calm", l, groups, nil)
+		return r.timePushes(ctx, calm, l, groups, nil)
 	})
 }
 
 func (r shipRun) roughTraffic(ctx context.Context, l *lab, groups [][]checkpoint.Push) error {
 	var fill func() error
-	if r.Rough.Backlog > 0 {
+	if r.Backlog > 0 {
 		fill = func() error {
-			share, err := l.hub.fillStaging(ctx, r.rng, r.Rough.Backlog)
+			share, err := l.hub.fillStaging(ctx, r.rng, r.Backlog)
 			r.add("rough_backlog_share", share)
 			return err
 		}
@@ -145,7 +136,7 @@ func (r shipRun) roughTraffic(ctx context.Context, l *lab, groups [][]checkpoint
 		return err
 	}
 	r.add("rough_degraded_share", float64(status.Bundles.Degraded)/float64(status.Bundles.Placed))
-	if err := r.timePushes(ctx, "rough", l, groups, fill); err != nil || r.Pullers == 0 {
+	if err := r.timePushes(ctx, rough, l, groups, fill); err != nil || r.Pullers == 0 {
 		return err
 	}
 	if err := l.hub.dropCaches(); err != nil {
@@ -161,10 +152,6 @@ func (r shipRun) roughTraffic(ctx context.Context, l *lab, groups [][]checkpoint
 
 // timePushes fails unless staging drains afterwards and every repository reads back right.
 func (r shipRun) timePushes(ctx context.Context, fleet string, l *lab, groups [][]checkpoint.Push, ready func() error) error {
-	before, err := l.hub.gatewayCounters(ctx)
-	if err != nil {
-		return err
-	}
 	w, err := l.measure(ctx, groups, ready)
 	for _, p := range w.pushes {
 		fmt.Printf("%-5s %-4s repository %2d, %-10s empty cache %-5v %6.2f s\n", fleet, p.Order, p.Repo, p.Change, p.EmptyCache, p.seconds)
@@ -178,19 +165,11 @@ func (r shipRun) timePushes(ctx context.Context, fleet string, l *lab, groups []
 	if err != nil {
 		return err
 	}
-	after, err := l.hub.gatewayCounters(ctx)
-	if err != nil {
-		return err
-	}
-	const coldSeries = `granary_check_read_bytes_total{source="elsewhere"}`
-	r.add(fleet+"_cold_share", (after[coldSeries]-before[coldSeries])/(l.compression*float64(w.changedFiles)))
 	r.add(fleet+"_drain_s", w.drainSeconds)
 	r.add(fleet+"_host_bytes_x", l.hostBytes(w))
 	r.add(fleet+"_extra_mb", mb(w.extraWritten())/float64(len(w.pushes)))
 	r.addCPU(fleet, w.usage, w.changedFiles)
-	for role, bytes := range l.hub.peaks() {
-		r.add(fleet+"_"+role+"_peak_gb", gb(bytes))
-	}
+	r.addPeaks(fleet, l.hub)
 	return l.check(ctx)
 }
 
@@ -209,33 +188,31 @@ func (r shipRun) report(out *figures) {
 			}
 		}
 	}
-	if r.runs("single") {
-		for _, name := range []string{"first", "changed", "changed_empty_client", "changed_all_cold", "pull_warm"} {
-			medians(name + "_s")
-			out.set(name+"_x", r.median(name+"_s")/r.median(name+"_yardstick_s"))
-		}
+	if r.runs("pulls") {
+		medians("pull_warm_s")
+		out.set("pull_warm_x", r.median("pull_warm_s")/r.median("pull_warm_yardstick_s"))
 	}
-	medians("pull_cold_s", "pull_cold_slow_s", "changed_empty_client_sent_x", "pull_last_s", "pull_host_bytes_x")
-	for _, name := range []string{"first", "calm", "rough"} {
+	medians("pull_cold_s", "pull_cold_slow_s", "pull_last_s", "pull_host_bytes_x")
+	for _, name := range []string{"first", calm, rough} {
 		for _, role := range hubRoles {
 			medians(name + "_" + role + "_cpu_s_per_gb")
 		}
 	}
 	medians("cold_s", "cold_host_bytes_x", "lost_missing_mb", "lost_extra_x", "quiet_extra_mb", "restart_extra_mb",
 		"rough_degraded_share", "rough_backlog_share")
-	for _, fleet := range []string{"calm", "rough"} {
+	for _, fleet := range []string{calm, rough} {
 		if !r.runs(fleet) {
 			continue
 		}
 		out.set(fleet+"_pushes", r.count(fleet+"_s"))
 		out.set(fleet+"_refusals", r.count(fleet+"_refusals"))
-		medians(fleet+"_host_bytes_x", fleet+"_cold_share", fleet+"_extra_mb")
+		medians(fleet+"_host_bytes_x", fleet+"_extra_mb")
 		out.set(fleet+"_drain_s", r.quantile(fleet+"_drain_s", 1))
 		out.set(fleet+"_p50_s", r.median(fleet+"_s"))
 		out.set(fleet+"_tensors_p99_s", r.quantile(fleet+"_tensors_s", 0.99))
 		out.set(fleet+"_p99_s", r.quantile(fleet+"_s", 0.99))
 	}
-	if r.runs("calm") && r.runs("rough") {
+	if r.runs(calm) && r.runs(rough) {
 		out.set("all_p50_x", r.median("rough_s")/r.median("calm_s"))
 		out.set("tensors_p99_x", r.quantile("rough_tensors_s", 0.99)/r.quantile("calm_tensors_s", 0.99))
 		out.set("all_p99_x", r.quantile("rough_s", 0.99)/r.quantile("calm_s", 0.99))

@@ -1,12 +1,12 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"math/rand/v2"
-	"net/http"
 	"os"
 	"slices"
 	"strconv"
@@ -15,19 +15,82 @@ import (
 	"time"
 
 	"granary/bench/checkpoint"
-	"granary/internal/clock"
 )
 
-// stagesCmd pushes with the stock client, and says where the hub's share of the time went.
+// stagesCmd pushes with the stock client, one push at a time and in turn with the yardstick, and says what each push
+// cost the hub.
 type stagesCmd struct {
 	Data    dataFlags     `embed:""`
-	Pushes  []string      `default:"tensors,tensors+empty,rows,layout,tensors+empty+cold" help:"The pushes after the first: each a kind of change (a fork goes to a new repository), with +empty to empty the client's cache +cold the gateways', +paused-hosts to keep placement out of it, and +kill-leader, +kill-stager or +kill-gateway (the other one) to kill a node during it."`
-	KillAt  time.Duration `default:"1500ms" help:"How long into a push a node is killed."`
-	Repeats int           `default:"3" help:"Checkpoints to take through those pushes."`
-	LFS     bool          `help:"Upload without Xet."`
-	Alone   bool          `help:"Leave the yardstick out."`
-	Machine machineFlags  `embed:""`
-	Target  targetFlags   `embed:""`
+	Fleets  []string      `default:"calm" enum:"calm,rough" help:"Where to push, one after the other: ${enum}."`
+	Pushes  []step        `default:"tensors" help:"The pushes after the first, or 'none'. Each is a kind of change (tensors, rows, layout, trained, everything, or fork, which goes to a new repository), with +empty to empty the client's cache, +cold the hub's, +paused-hosts to keep placement out of it, and +kill-gateway, +kill-stager or +kill-leader to kill a node during its check."`
+	KillAt  time.Duration `help:"Kill that long into the push. Default: once the manifest has waited half as long as that of the last undisturbed push."`
+	Repeats int           `default:"3" help:"Checkpoints to take through those pushes, each in a repository of its own."`
+	Metrics []string      `default:"granary_manifest_stage_seconds_sum,granary_staging_answer_seconds_sum,granary_dedup_query_seconds_sum" placeholder:"PREFIX" help:"For each push, print how the hub's metrics with these names grew."`
+
+	LFS          bool   `help:"Upload without Xet."`
+	Mount        bool   `help:"Write no files: show them to the client through FUSE."`
+	ReadBack     bool   `default:"true" negatable:"" help:"Download and check every repository at the end."`
+	Alone        bool   `help:"Leave the yardstick out."`
+	YardstickURL string `name:"yardstick-url" placeholder:"URL" help:"Use the yardstick that runs there, and start none."`
+
+	Network networkFlags `embed:""`
+	Machine machineFlags `embed:""`
+	Rough   roughFlags   `embed:""`
+	Target  targetFlags  `embed:""`
+}
+
+// step is a kind of push: a change, and after it any options, as in "tensors+empty".
+type step string
+
+const (
+	firstPush step = "first"
+	noPush    step = "none"
+)
+
+func (s step) change() checkpoint.Change {
+	change, _, _ := strings.Cut(string(s), "+")
+	if s == firstPush {
+		return ""
+	}
+	return checkpoint.Change(change)
+}
+
+func (s step) options() []string { return strings.Split(string(s), "+")[1:] }
+
+func (s step) has(option string) bool { return slices.Contains(s.options(), option) }
+
+// victim returns the role that is killed during the push, or "", and the same step without that.
+func (s step) victim() (role string, undisturbed step) {
+	for _, option := range s.options() {
+		if role, ok := strings.CutPrefix(option, "kill-"); ok {
+			return role, step(strings.Replace(string(s), "+"+option, "", 1))
+		}
+	}
+	return "", s
+}
+
+func (c *stagesCmd) Validate() error {
+	c.Pushes = slices.DeleteFunc(c.Pushes, func(s step) bool { return s == noPush })
+	for i, s := range c.Pushes {
+		if !slices.Contains(checkpoint.Changes, s.change()) {
+			return fmt.Errorf("--pushes: %q does not start with a kind of change", s)
+		}
+		for _, option := range s.options() {
+			onlyHere := []string{"paused-hosts", "kill-gateway", "kill-stager", "kill-leader"}
+			if slices.Contains(onlyHere, option) && !c.Target.isNew() {
+				return fmt.Errorf("--pushes: +%s needs a new cluster", option)
+			} else if !slices.Contains(append(onlyHere, "empty", "cold"), option) {
+				return fmt.Errorf("--pushes: there is no option +%s", option)
+			}
+		}
+		if role, undisturbed := s.victim(); role != "" && !slices.Contains(c.Pushes[:i], undisturbed) {
+			return fmt.Errorf("--pushes: %s must come after %s, with which it is compared", s, undisturbed)
+		}
+	}
+	if c.Repeats < 1 {
+		return errors.New("--repeats must be at least 1")
+	}
+	return nil
 }
 
 // machineFlags make one machine behave more like many.
@@ -58,210 +121,223 @@ func (m machineFlags) apply(t *target) (err error) {
 	return err
 }
 
-const receivedSeries = "granary_gateway_received_bytes_total"
-
-// stageSeries are the gateways' counters that a push is broken down by.
-var stageSeries = []struct {
-	name, series string
-	scale        float64
-}{
-	{"bundles", "granary_staging_answer_seconds_count", 1},
-	{"ack_s", "granary_staging_answer_seconds_sum", 1},
-	{"queries", "granary_dedup_query_seconds_count", 1},
-	{"query_s", "granary_dedup_query_seconds_sum", 1},
-	{"check_s", `granary_manifest_stage_seconds_sum{stage="check"}`, 1},
-	{"sha256_s", `granary_manifest_stage_seconds_sum{stage="sha256"}`, 1},
-	{"record_s", `granary_manifest_stage_seconds_sum{stage="record"}`, 1},
-	{"placement_s", `granary_manifest_stage_seconds_sum{stage="placement"}`, 1},
-	{"bundle_requests_s", `granary_gateway_request_seconds_sum{route="POST /api/xet/{era}/v1/xorbs/{prefix}/{hash}",status="200"}`, 1},
-	{"commit_s", `granary_gateway_request_seconds_sum{route="POST /api/models/{owner}/{name}/commit/{rev...}",status="200"}`, 1},
-	{"lfs_put_s", `granary_gateway_request_seconds_sum{route="PUT /api/lfs/upload",status="200"}`, 1},
-	{"lfs_join_s", `granary_gateway_request_seconds_sum{route="POST /api/lfs/upload",status="200"}`, 1},
-	{"hashed_ahead_gb", `granary_sha256_bytes_total{when="ahead"}`, 1e-9},
-	{"hashed_after_gb", `granary_sha256_bytes_total{when="after"}`, 1e-9},
-	{"received_gb", receivedSeries, 1e-9},
-}
-
 func (c *stagesCmd) Run(ctx context.Context, out *figures) error {
-	rng, s := c.Data.random(out), &samples{}
-	return c.Target.with(func(hub *target) error {
-		if err := c.Machine.apply(hub); err != nil {
-			return err
-		}
-		for range c.Repeats {
-			err := targetFlags{Yardstick: true, Work: c.Target.Work, User: "admin"}.with(func(yardstick *target) error {
-				return c.chain(ctx, rng, s, hub, yardstick)
-			})
-			if err != nil {
-				return err
-			}
-		}
-		for _, name := range c.steps() {
-			fmt.Printf("%s: %.2f s (%.2f-%.2f)", name, s.median(name), s.quantile(name, 0), s.quantile(name, 1))
-			if !c.Alone {
-				y := name + " yardstick"
-				fmt.Printf(", yardstick %.2f s (%.2f-%.2f)", s.median(y), s.quantile(y, 0), s.quantile(y, 1))
-				out.set(name+"_x", s.median(name)/s.median(y))
-			}
-			for _, part := range stageSeries {
-				if value := s.median(name + part.name); value != 0 {
-					fmt.Printf(" %s=%.3g", part.name, value)
-				}
-			}
-			fmt.Printf(" received_per_changed=%.3g", s.median(name+"sent"))
-			fmt.Printf(" host_read_gb=%.3g", s.median(name+"hosts"))
-			for _, role := range hubRoles {
-				fmt.Printf(" %s_cpu_s=%.3g", role, s.median(name+role))
-			}
-			fmt.Printf(" hub_cpu_s=%.3g\n", s.median(name+"cpu"))
-			out.set(name+"_s", s.median(name))
-		}
-		hub.peakMemory(out)
-		return nil
-	})
-}
-
-func (c *stagesCmd) steps() []string {
-	steps := []string{"first"}
-	for _, push := range c.Pushes {
-		if !slices.Contains(steps, push) {
-			steps = append(steps, push)
-		}
-	}
-	return steps
-}
-
-func (c *stagesCmd) chain(ctx context.Context, rng *rand.Rand, s *samples, hub, yardstick *target) error {
-	f, err := hub.folder(c.Data.checkpoint(rng))
-	if err != nil {
+	if err := c.Network.isolate(ctx, c.Target); err != nil {
 		return err
 	}
-	defer os.RemoveAll(f.dir)
-	repo := hub.repo()
-	onYardstick, onHub := yardstick.researcher(repo), hub.researcher(repo)
-	if c.LFS {
-		onHub.client.Env = []string{"HF_HUB_DISABLE_XET=1"}
-		onYardstick.client.Env = onHub.client.Env
+	rng, s := c.Data.random(out), &samples{}
+	for _, fleet := range c.Fleets {
+		if err := c.measure(ctx, fleet, rng, s); err != nil {
+			return fmt.Errorf("%s: %w", fleet, err)
+		}
 	}
-	for _, name := range append([]string{"first"}, c.Pushes...) {
-		change, _, _ := strings.Cut(name, "+")
-		if !slices.Contains([]checkpoint.Change{"first", checkpoint.Tensors, checkpoint.Rows, checkpoint.Layout, checkpoint.Everything, checkpoint.Fork}, checkpoint.Change(change)) {
-			return fmt.Errorf("unknown change %q", change)
-		} else if change != "first" {
-			err = f.change(checkpoint.Change(change))
+	s.print()
+	for _, fleet := range c.Fleets {
+		for _, role := range hubRoles {
+			out.set(fleet+"_"+role+"_peak_gb", s.median(fleet+"_"+role+"_peak_gb"))
 		}
-		if checkpoint.Change(change) == checkpoint.Fork {
-			onHub.repo = hub.repo()
-			onYardstick.repo = onHub.repo
-		}
-		if strings.Contains(name, "+empty") {
-			err = errors.Join(err, onYardstick.forget(), onHub.forget())
-		}
-		if strings.Contains(name, "+cold") {
-			err = errors.Join(err, hub.dropCaches())
-		}
-		if !c.Alone && err == nil {
-			var seconds float64
-			seconds, err = onYardstick.upload(ctx, 0, f)
-			s.add(name+" yardstick", seconds)
-		}
-		if err == nil {
-			err = c.killing(ctx, hub, name, func() error { return measurePush(ctx, s, name, onHub, f) })
-		}
-		if err != nil {
-			return err
+	}
+	reported := map[string]bool{rough + "_first": true} // The first versions go to a fleet that is not yet rough.
+	for _, step := range append([]step{firstPush}, c.Pushes...) {
+		for _, fleet := range c.Fleets {
+			if name := step.on(fleet); !reported[name] {
+				reported[name] = true
+				step.report(out, s, fleet)
+			}
 		}
 	}
 	return nil
 }
 
-// killing runs push. If the push's name has "+kill-ROLE", it kills a node of that role meanwhile, and starts it again
-// afterwards.
-func (c *stagesCmd) killing(ctx context.Context, hub *target, name string, push func() error) error {
-	_, role, ok := strings.Cut(name, "+kill-")
-	if !ok || hub.cluster == nil {
-		return push()
-	}
-	status, err := hub.cluster.Status()
-	if err != nil {
-		return err
-	}
-	node := role + "-1"
-	if role == "leader" {
-		node = status.Leader
-	}
-	killed := make(chan error)
-	go func() {
-		clock.Sleep(ctx, c.KillAt)
-		killed <- hub.cluster.Kill(node)
-	}()
-	return errors.Join(push(), <-killed, hub.cluster.Revive(node))
+// on returns what the names of the step's samples and figures start with.
+func (s step) on(fleet string) string {
+	return fleet + "_" + strings.NewReplacer("+", "_", "-", "_").Replace(string(s))
 }
 
-// measurePush counts the hub's work until staging has drained.
-func measurePush(ctx context.Context, s *samples, name string, r *researcher, f *folder) error {
-	before, err := r.target.gatewayCounters(ctx)
+func (s step) report(out *figures, all *samples, fleet string) {
+	name := s.on(fleet)
+	for _, figure := range []string{"_gateway_cpu_s_per_gb", "_stager_cpu_s_per_gb", "_control_cpu_s_per_gb", "_hub_cpu_s_per_gb", "_host_bytes_x", "_moved_x", "_yardstick_s", "_s"} {
+		out.set(name+figure, all.median(name+figure))
+	}
+	out.set(name+"_worst_x", all.quantile(name+"_x", 1))
+	out.set(name+"_x", all.median(name+"_s")/all.median(name+"_yardstick_s"))
+	if role, undisturbed := s.victim(); role != "" {
+		usual := all.median(undisturbed.on(fleet) + "_s")
+		out.set(name+"_later_s", all.median(name+"_s")-usual)
+		out.set(name+"_worst_later_s", all.quantile(name+"_s", 1)-usual)
+	}
+}
+
+// stagesRun is the pushes to one fleet.
+type stagesRun struct {
+	*stagesCmd
+	*samples
+	*lab
+	fleet string
+	twins []*researcher // for each user of the lab, the one who pushes to the yardstick; nil with --alone
+	front *frontDoor    // nil unless some push kills a node
+}
+
+// measure takes every checkpoint through every step on one fleet.
+func (c *stagesCmd) measure(ctx context.Context, fleet string, rng *rand.Rand, s *samples) error {
+	// Staging has room for the checkpoints and for one first push, which for three checkpoints is twice their size.
+	staging, caches := float64(c.Repeats+3)*float64(c.Data.Size), float64(c.Repeats)*c.Data.distinctBytes()
+	caches *= c.Rough.cacheShare(fleet, c.Target.Gateways*(1+len(c.Pushes)))
+	r := &stagesRun{stagesCmd: c, samples: s, fleet: fleet}
+	defer func() { r.front.close() }()
+	return c.yardstick().with(func(yardstick *target) error {
+		return c.Rough.onFleet(ctx, fleet, c.Target.sized(staging, caches), rng, func(hub *target) error {
+			if err := r.setUp(hub, yardstick, rng); err != nil {
+				return err
+			}
+			return r.pushAll(ctx, firstPush)
+		}, func(hub *target) error {
+			for _, step := range c.Pushes {
+				if err := r.pushAll(ctx, step); err != nil {
+					return err
+				}
+			}
+			s.addPeaks(fleet, hub)
+			if !c.ReadBack {
+				return nil
+			}
+			return r.check(ctx)
+		})
+	})
+}
+
+func (c *stagesCmd) yardstick() targetFlags {
+	f := targetFlags{Yardstick: true, Work: c.Target.Work, User: "admin", Token: "any", uploadsOnly: true}
+	if c.YardstickURL != "" {
+		f.Yardstick, f.Endpoints = false, []string{c.YardstickURL}
+	}
+	return f
+}
+
+func (r *stagesRun) setUp(hub, yardstick *target, rng *rand.Rand) (err error) {
+	r.lab = emptyLab(hub, r.Data, r.Repeats, rng)
+	r.lab.mount = r.Mount
+	for _, user := range r.users {
+		if r.LFS {
+			user.client.Env = []string{"HF_HUB_DISABLE_XET=1"}
+		}
+		if twin := yardstick.researcher(user.repo); !r.Alone {
+			twin.client.Env = user.client.Env
+			r.twins = append(r.twins, twin)
+		}
+	}
+	if slices.ContainsFunc(r.Pushes, func(s step) bool { role, _ := s.victim(); return role != "" }) {
+		r.front, err = newFrontDoor(hub)
+	}
+	return errors.Join(err, r.Machine.apply(hub))
+}
+
+func (r *stagesRun) pushAll(ctx context.Context, s step) error {
+	for repo := range r.users {
+		if err := r.push(ctx, s, repo); err != nil {
+			return fmt.Errorf("%s: %w", s, err)
+		}
+	}
+	return nil
+}
+
+// push sends the next version of one checkpoint to the yardstick, and then to the hub.
+func (r *stagesRun) push(ctx context.Context, s step, repo int) (err error) {
+	result, f, err := r.prepare(checkpoint.Push{Repo: repo, Change: s.change(), EmptyCache: s.has("empty")})
 	if err != nil {
 		return err
 	}
-	var paused []string
-	if c := r.target.cluster; c != nil && strings.Contains(name, "+paused-hosts") {
-		paused = c.Names("host")
+	defer func() { err = errors.Join(err, f.remove()) }()
+	if s.change() == checkpoint.Fork {
+		r.users[repo].repo = r.hub.repo()
 	}
-	spent, err := r.target.measureUsage(func() (err error) {
-		if paused != nil {
-			err = r.target.cluster.Pause(paused...)
+	ceiling := math.NaN()
+	if !r.Alone {
+		twin := r.twins[repo]
+		twin.repo = r.users[repo].repo
+		if s.has("empty") {
+			err = twin.forget()
 		}
-		seconds, failed := r.upload(ctx, 0, f)
-		err = errors.Join(err, failed)
-		if paused != nil {
-			err = errors.Join(err, r.target.cluster.Resume(paused...))
-		}
-		s.add(name, seconds)
-		if err == nil {
-			_, err = r.target.drain()
-		}
+		seconds, failed := twin.upload(ctx, 0, f)
+		ceiling, err = seconds, errors.Join(err, failed)
+	}
+	if s.has("cold") {
+		err = errors.Join(err, r.hub.dropCaches())
+	}
+	if err != nil {
 		return err
+	}
+	before := r.hub.hubSeries()
+	cost, err := r.hub.measureCost(func() error {
+		return r.disturb(ctx, s, func() error { return r.upload(ctx, &result, f) })
 	})
 	if err != nil {
 		return err
 	}
-	after, err := r.target.gatewayCounters(ctx)
-	for _, part := range stageSeries {
-		s.add(name+part.name, (after[part.series]-before[part.series])*part.scale)
+	if s == firstPush {
+		r.compression = float64(cost.unique) / r.Data.distinctBytes()
 	}
-	s.add(name+"sent", (after[receivedSeries]-before[receivedSeries])/float64(max(f.Changed, 1)))
-	s.add(name+"hosts", gb(spent.hostOut))
-	for _, role := range hubRoles {
-		s.add(name+role, spent.cpu[role])
+	r.record(s, result, f.Checkpoint, ceiling, cost)
+	if role, _ := s.victim(); role == "" { // A node that was killed has lost its counters.
+		printGrowth(before, r.hub.hubSeries(), r.Metrics)
 	}
-	s.add(name+"cpu", spent.hubCPU())
-	return err
+	return nil
 }
 
-// gatewayCounters sums each series over the gateways.
-func (t *target) gatewayCounters(ctx context.Context) (map[string]float64, error) {
-	sums := map[string]float64{}
-	if t.cluster == nil {
-		return sums, nil
+// disturb runs push while the hosts are paused or a node is killed, if the step says so.
+func (r *stagesRun) disturb(ctx context.Context, s step, push func() error) (err error) {
+	if s.has("paused-hosts") {
+		hosts := r.hub.cluster.Names("host")
+		defer func() { err = errors.Join(err, r.hub.cluster.Resume(hosts...)) }()
+		if err := r.hub.cluster.Pause(hosts...); err != nil {
+			return err
+		}
 	}
-	for _, n := range t.cluster.Nodes("gateway") {
-		req, err := http.NewRequestWithContext(ctx, http.MethodGet, n.Ops+"/metrics", nil)
-		if err != nil {
-			return nil, err
-		}
-		resp, err := http.DefaultClient.Do(req)
-		if err != nil {
-			continue // it has been killed
-		}
-		for lines := bufio.NewScanner(resp.Body); lines.Scan(); {
-			line := lines.Text()
-			space := strings.LastIndexByte(line, ' ') // a label may have spaces too
-			if value, err := strconv.ParseFloat(line[space+1:], 64); err == nil && space > 0 {
-				sums[line[:space]] += value
-			}
-		}
-		resp.Body.Close()
+	if role, _ := s.victim(); role != "" {
+		return r.front.killing(ctx, role, r.KillAt, push)
 	}
-	return sums, nil
+	return push()
+}
+
+// record prints one push, and adds its samples.
+func (r *stagesRun) record(s step, p pushResult, c *checkpoint.Checkpoint, ceiling float64, cost pushCost) {
+	name := s.on(r.fleet)
+	add := func(figure string, value float64) float64 {
+		r.add(name+figure, value)
+		return value
+	}
+	if role, _ := s.victim(); role != "" {
+		cost.cpu = unknownCPU()
+	}
+	// Changed bytes are counted as they are stored, which is compressed.
+	changed := r.compression * float64(c.Changed)
+	if s == firstPush {
+		changed = float64(cost.unique)
+	}
+	fmt.Printf("%-5s %-14s %6.2f s, yardstick %6.2f s, %.2f x. Changed %.3f GB, stored %.3f GB, moved %.2f GB, %.1f x. Hosts sent %.3f x. Drained in %.1f s. CPU s:",
+		r.fleet, s, add("_s", p.seconds), add("_yardstick_s", ceiling), add("_x", p.seconds/ceiling),
+		add("_changed_gb", changed/1e9), add("_stored_gb", gb(cost.unique)), add("_moved_gb", cost.moved/1e9), add("_moved_x", cost.moved/changed),
+		add("_host_bytes_x", float64(cost.hostOut)/(r.compression*float64(p.changedFiles))), cost.drainSeconds)
+	for _, role := range hubRoles {
+		fmt.Printf(" %s %.2f,", role, cost.cpu[role])
+		add("_"+role+"_cpu_s_per_gb", cost.cpu[role]/gb(c.Size()))
+	}
+	add("_hub_cpu_s_per_gb", cost.hubCPU()/gb(c.Size()))
+	fmt.Printf(" client %.2f\n", add("_client_cpu_s", r.users[p.Repo].cpu))
+	if p.refusals > 0 {
+		fmt.Printf("      hf was run %d more times\n", p.refusals)
+	}
+}
+
+// printGrowth prints, on one line, how the series with those prefixes have grown.
+func printGrowth(before, after series, prefixes []string) {
+	var line string
+	for _, name := range slices.Sorted(maps.Keys(after)) {
+		if grown := after[name] - before[name]; grown != 0 && slices.ContainsFunc(prefixes, func(p string) bool { return strings.HasPrefix(name, p) }) {
+			line += fmt.Sprintf(" %s=%.3g", strings.TrimPrefix(name, "granary_"), grown)
+		}
+	}
+	if line != "" {
+		fmt.Println("    ", line)
+	}
 }

@@ -18,18 +18,37 @@ import (
 	"granary/test/cluster"
 )
 
-// folder is a checkpoint on disk.
+// folder is a checkpoint that a client can read.
 type folder struct {
 	dir string
 	*checkpoint.Checkpoint
+	unmount func() error // nil if the files are on disk
 }
 
+// folder writes a checkpoint into a new folder.
 func (t *target) folder(c *checkpoint.Checkpoint) (*folder, error) {
 	dir, err := os.MkdirTemp(t.work, "checkpoint-")
 	if err != nil {
 		return nil, err
 	}
-	return &folder{dir, c}, c.Write(dir, nil)
+	return &folder{dir: dir, Checkpoint: c}, c.Write(dir, nil)
+}
+
+// mountedFolder is like folder, but writes nothing. The folder must be removed, and cannot be changed.
+func (t *target) mountedFolder(c *checkpoint.Checkpoint) (*folder, error) {
+	dir, err := os.MkdirTemp(t.work, "checkpoint-")
+	if err != nil {
+		return nil, err
+	}
+	unmount, err := mount(c, dir)
+	return &folder{dir, c, unmount}, err
+}
+
+func (f *folder) remove() (err error) {
+	if f.unmount != nil {
+		err = f.unmount()
+	}
+	return errors.Join(err, os.RemoveAll(f.dir))
 }
 
 func (f *folder) change(change checkpoint.Change) error {
@@ -43,10 +62,11 @@ type researcher struct {
 	target *target
 	repo   string
 	client cluster.Client
+	cpu    float64 // the processor seconds of the last command that succeeded
 }
 
 func (t *target) researcher(repo string) *researcher {
-	return &researcher{t, repo, cluster.Client{Version: cluster.Current, Token: t.token, Home: filepath.Join(t.work, rand.Text())}}
+	return &researcher{target: t, repo: repo, client: cluster.Client{Version: cluster.Current, Token: t.token, Home: filepath.Join(t.work, rand.Text())}}
 }
 
 // forget empties the client's caches.
@@ -56,10 +76,12 @@ func (r *researcher) forget() error { return os.RemoveAll(r.client.Home) }
 func (r *researcher) hf(ctx context.Context, gateway int, args ...string) (float64, error) {
 	r.client.Endpoint = r.target.endpoint(gateway)
 	start := time.Now()
-	out, err := r.client.Command(ctx, "hf", args...).CombinedOutput()
+	cmd := r.client.Command(ctx, "hf", args...)
+	out, err := cmd.CombinedOutput()
 	if err != nil {
 		return 0, fmt.Errorf("hf %s: %w\n%s", args[0], err, out[max(len(out)-2000, 0):])
 	}
+	r.cpu = (cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()).Seconds()
 	return time.Since(start).Seconds(), nil
 }
 

@@ -9,9 +9,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
@@ -31,13 +31,17 @@ type targetFlags struct {
 	HostLatency   string   `group:"Cluster" default:"50ms" help:"A healthy host's delay."`
 	HostBandwidth size     `group:"Cluster" default:"12.5MB" help:"A healthy host's bytes a second."`
 	CacheSize     string   `group:"Cluster" default:"2GB" help:"Cache of each gateway. The calm and rough fleets size their own."`
-	Up            []string `group:"Cluster" placeholder:"FLAG" help:"Further flags for granary up, as in --up=--placement-wait=0s."`
+	StagerLink    size     `group:"Cluster" placeholder:"SIZE" help:"Bytes a second that each stager sends, and receives. Default: no cap."`
+	StagerDisk    size     `group:"Cluster" placeholder:"SIZE" help:"Bytes a second that each stager's disk reads for checks. Default: no cap."`
+	Up            []string `group:"Cluster" placeholder:"FLAG" help:"Further flags for granary up, as in --up=--tls."`
 
 	Attach    string   `group:"Another hub" xor:"hub" placeholder:"DIR" help:"Use the running cluster that DIR/cluster.json describes."`
 	Endpoints []string `group:"Another hub" placeholder:"URL" help:"Use these gateways. Without --attach, nothing is done to the cluster or read from its nodes."`
 	User      string   `group:"Another hub" default:"admin" help:"The owner of the repositories, with --endpoints."`
 	Token     string   `group:"Another hub" env:"HF_TOKEN" help:"That user's token, with --endpoints."`
 	Yardstick bool     `group:"Another hub" xor:"hub" help:"Use the yardstick, a hub that does no work."`
+
+	uploadsOnly bool // the yardstick need not keep the bytes of bundles
 }
 
 // target is a hub under test.
@@ -48,6 +52,7 @@ type target struct {
 	cluster     *cluster.Cluster // nil if only the public API can be used
 	bandwidth   int64            // of a healthy host
 	local       bool             // the nodes are processes of this machine
+	caps        []string         // the flags of `granary sim set` for each stager
 	stop        func() error
 
 	binary   string
@@ -55,8 +60,7 @@ type target struct {
 	flags    map[string][]string  // the extra flags of those nodes, by role
 	lost     []string             // the hosts that are gone for good
 
-	counting sync.Mutex // locked while the hosts' counters are read
-	killed   usage      // the last counters of the hosts that have been killed
+	hosts hostCounts
 }
 
 // isNew reports whether the hub is a cluster that the benchmark starts itself.
@@ -70,7 +74,7 @@ func (f targetFlags) open() (t *target, err error) {
 	}
 	switch {
 	case f.Yardstick:
-		err = t.startYardstick()
+		err = t.startYardstick(f.uploadsOnly)
 	case f.Attach != "":
 		t.cluster, err = cluster.Attach(cluster.Options{Dir: f.Attach, Binary: f.Binary})
 	case f.isNew():
@@ -87,6 +91,10 @@ func (f targetFlags) open() (t *target, err error) {
 		if len(t.endpoints) == 0 {
 			t.endpoints = c.Gateways()
 		}
+		t.caps = f.stagerCaps()
+	}
+	if err := t.capStagers(); err != nil {
+		return nil, errors.Join(err, t.close())
 	}
 	return t, nil
 }
@@ -100,9 +108,14 @@ func (f targetFlags) with(job func(*target) error) error {
 	return errors.Join(job(t), t.close())
 }
 
-func (t *target) close() error { return errors.Join(t.stop(), t.stopReplaced(), os.RemoveAll(t.work)) }
+func (t *target) close() (err error) {
+	if t.cluster != nil && !t.local && (t.caps != nil || t.lost != nil) {
+		err = t.cluster.Sim(slices.Concat([]string{"reset"}, t.cluster.Names("stager"), t.lost)...)
+	}
+	return errors.Join(err, t.stop(), t.stopReplaced(), os.RemoveAll(t.work))
+}
 
-func (t *target) startYardstick() error {
+func (t *target) startYardstick(uploadsOnly bool) error {
 	root, err := cluster.Root()
 	if err != nil {
 		return err
@@ -111,7 +124,7 @@ func (t *target) startYardstick() error {
 	if out, err := exec.Command("go", "build", "-C", filepath.Join(root, "bench", "yardstick"), "-buildvcs=false", "-o", path).CombinedOutput(); err != nil {
 		return fmt.Errorf("building the yardstick: %w\n%s", err, out)
 	}
-	cmd := exec.Command(path)
+	cmd := exec.Command(path, fmt.Sprint("-uploads-only=", uploadsOnly))
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	stdout, err := cmd.StdoutPipe()
 	if err != nil {
