@@ -12,7 +12,8 @@ that it needed. It left a file that it did not know, so a copied `model.safetens
 | Ancestors or descendants | Not built. An adapter's branch is a descendant of `main` |
 | Anything whose bytes the hub still has | Not built. The adapter qualifies, and the hub may purge it tomorrow |
 | Replace anything, but move it aside | Not built. Copies of weights pile up unseen, and an edit is undone with exit 0 |
-| **What a pull with this filter or none put there, or a download from an ancestor, and unwritten since** | Built |
+| What a pull with this filter or none put there, or a download from an ancestor, and unwritten since | Built for the third release, and removed: see below |
+| **What came from any commit that this repository has had, and is unwritten since** | Built |
 
 "Unwritten" cannot go by size, since weights that were trained and saved in place have the same size. Hashing every old file would double the reading of each update.
 So the list of placed files holds each one's size and time, and only a file that differs from those is hashed. Rot keeps both and is repaired. Nothing tells a truncated or
@@ -24,6 +25,24 @@ instead: one name in any weights format or sharding. A loader that reads every `
 
 A filtered pull into a cache could also fetch whatever the ref had. It fails instead, since `--include config.json` should not download 140 GB.
 Leaving the ref behind with exit 0 would make "finished" untrue.
+
+### Any commit, and the repository's id
+
+The third release spared downloads that were not from an ancestor, for the sake of an adapter from another branch. But a rollback looks the same: the bad release
+is a descendant, or on a branch of its own. So its `chat_template.jinja` stayed, with exit 0, and loaders prefer that file. Nothing tells the two cases apart,
+and a loader also picks up an adapter that it finds. The adapter now goes unless `--exclude` names it, and the list no longer records filters.
+
+Resolving the noted commit would have needed no new route, but misses a bad release whose branch was deleted or squashed. The catalog already keeps every id that
+a repository has had, so the hub is asked that. Below version 4 it cannot answer, and such a file is unknown until the upgrade ends.
+
+The list was named after the repository, so a stale job that made a new repository under a freed name inherited the weights, and the next pull removed them.
+It is now named after the id and the time of creation, since every hub numbers its repositories alike. Lists of earlier releases are not read:
+
+| For an old list | Verdict |
+|---|---|
+| Adopt it at the first pull | Not built. That pull could be the one that removes the weights |
+| Adopt it if the repository is older than the list | Not built. It compares two machines' clocks, and an older repository can be moved onto the name |
+| **Go by the notes, which those pulls wrote too** | Built. The old files are hashed once. A file whose note a crash has lost is unknown |
 
 ## Beside `hf cache prune`
 

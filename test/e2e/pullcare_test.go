@@ -64,7 +64,8 @@ func TestAPullDestroysOnlyItsOwnAndLeavesNoOldWeights(t *testing.T) {
 	for _, version := range stockVersions {
 		dir := pulled()
 		newPuller(t, c, version).hf("download", repo, "adapter_model.safetensors", "--revision=lora", "--local-dir", dir)
-		p.pull(single.with(adapter), onlyLists, repo, "--local-dir", dir)
+		p.pull(single.with(adapter), onlyLists, repo, "--local-dir", dir, "--exclude=adapter*")
+		p.pull(single, onlyLists, repo, "--local-dir", dir)
 	}
 
 	sharded.publish(t, c, repo)
@@ -86,7 +87,7 @@ func TestAPullDestroysOnlyItsOwnAndLeavesNoOldWeights(t *testing.T) {
 
 	_, err := p.Python("import sys, huggingface_hub as h; h.super_squash_history(sys.argv[1])", repo)
 	must(t, err)
-	fails(downloaded, "model.safetensors", single)
+	p.pull(sharded, anyAmount, repo, "--local-dir", downloaded)
 	p.pull(sharded, anyAmount, repo, "--local-dir", squashed)
 
 	_, err = p.try(repo, "--include", "config.json")

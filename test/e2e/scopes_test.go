@@ -86,7 +86,7 @@ func TestAScopedTokenReachesNothingElse(t *testing.T) {
 			{"GET", "/api/models/R/xet-read-token/main", nil}, {"GET", "/api/models/R/xet-write-token/main?create_pr=1", nil},
 			{"GET", "/R.git/info/refs?service=git-upload-pack", nil}, {"GET", "/R.git/info/lfs/objects/" + sum, nil},
 			{"POST", "/R.git/info/lfs/objects/batch", object{"operation": "upload", "objects": []object{}}},
-			{"GET", "/api/pull/model/R/recipes?files=" + sum, nil}, {"GET", "/R", nil}, {"GET", "/R/tree/main", nil},
+			{"GET", "/api/pull/model/R/recipes?files=" + sum, nil}, {"GET", "/api/pull/model/R/had/" + sum[:40], nil}, {"GET", "/R", nil}, {"GET", "/R/tree/main", nil},
 			{"POST", "/api/models/R/discussions", object{"title": "A question"}}, {"POST", "/api/models/R/tag/main", object{"tag": "v1"}},
 			{"POST", "/api/models/R/duplicate", object{"repository": "admin/" + path.Base(repo)}},
 			{"POST", "/api/models/lab/own/lfs-files/duplicate", object{"target": object{"name": repo}}},

@@ -4,6 +4,7 @@ package hubcall
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -30,6 +31,33 @@ func (c *Client) FilesWithSHA256(ctx context.Context, commit string) ([]hubapi.F
 		err = errors.New("the hub lists no SHA-256 for small files: it is not Granary, or is too old for `granary pull`")
 	}
 	return files, err
+}
+
+// RepoID returns 16 hexadecimal digits that identify the repository, which must have the commit. They stay the same when
+// it is renamed, and differ for another repository that takes its name.
+func (c *Client) RepoID(ctx context.Context, commit string) (string, error) {
+	var info struct {
+		ID        string `json:"_id"`
+		CreatedAt time.Time
+	}
+	err := c.Call(ctx, Long, c.repo().RevisionPath("revision", commit)+"?expand=sha", nil, readJSON(&info))
+	// Every hub numbers its repositories alike, so the time is needed to tell two hubs' repositories apart.
+	sum := sha256.Sum256(fmt.Appendf(nil, "%s %d", info.ID, info.CreatedAt.UnixMilli()))
+	return fmt.Sprintf("%x", sum[:8]), err
+}
+
+// HasHad reports whether the repository has a commit, or once had it.
+func (c *Client) HasHad(ctx context.Context, commit string) (had bool, _ error) {
+	err := c.Call(ctx, Long, c.PullPath("/had/"+commit), nil, readJSON(&had))
+	if hubapi.Status(err) != http.StatusNotImplemented {
+		return had, err
+	}
+	// Below cluster version 4, a hub can only say whether the repository has the commit now.
+	_, err = c.Resolve(ctx, commit)
+	if refusal, ok := errors.AsType[*hubapi.Error](err); ok && refusal.Code == "RevisionNotFound" {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // Recipes returns one recipe for each file that the request names.

@@ -1,7 +1,6 @@
 package pull
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"regexp"
 	"slices"
@@ -14,15 +13,8 @@ import (
 // newFilter returns a filter that takes a path if it matches no pattern of exclude, and matches one of include or
 // include is empty.
 func newFilter(include, exclude []string) folder.Filter {
-	if len(include)+len(exclude) == 0 {
-		return folder.Filter{}
-	}
 	included, excluded := matcher(include), matcher(exclude)
-	name := sha256.Sum256(fmt.Appendf(nil, "%q %q", slices.Sorted(slices.Values(include)), slices.Sorted(slices.Values(exclude))))
-	return folder.Filter{
-		Name:     fmt.Sprintf("%x", name[:8]),
-		Excludes: func(path string) bool { return len(include) > 0 && !included(path) || excluded(path) },
-	}
+	return folder.Filter{Excludes: func(path string) bool { return len(include) > 0 && !included(path) || excluded(path) }}
 }
 
 // choose returns the entries that the filter takes.

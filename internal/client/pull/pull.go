@@ -99,7 +99,7 @@ func (p *Puller) commit(ctx context.Context) (string, error) {
 func (p *Puller) destination() (folder.Folder, error) {
 	if p.LocalDir != "" {
 		dir, err := filepath.Abs(p.LocalDir)
-		return folder.Local(dir, p.Hub.Type+"/"+p.Hub.Repo, p.Hub.InHistory), err
+		return folder.Local(dir, p.Hub), err
 	}
 	dir, err := filepath.Abs(p.CacheDir)
 	return folder.InCache(dir, p.Hub.Type, p.Hub.Repo), err

@@ -48,10 +48,7 @@ type Revision struct {
 }
 
 // Filter says which paths a pull manages, whether or not its revision has them. The zero value takes all.
-type Filter struct {
-	Name     string // a digest of the patterns, or empty if there are none
-	Excludes func(path string) bool
-}
+type Filter struct{ Excludes func(path string) bool }
 
 // Takes reports whether the pull manages a path.
 func (f Filter) Takes(path string) bool { return f.Excludes == nil || !f.Excludes(path) }

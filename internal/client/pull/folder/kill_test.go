@@ -42,7 +42,7 @@ func commitOf(commit string, files map[string]string) Revision {
 
 func pullInto(t *testing.T, dir string, version int, files map[string]string) {
 	rev := commitOf(fmt.Sprint(version), files)
-	must.Get(pullWith(t, Local(dir, "a/b", numberedHistory), rev, files, nil))
+	must.Get(pullWith(t, Local(dir, theRepo), rev, files, nil))
 }
 
 // readable returns every file that a program can open in dir, and counts the links there.
@@ -127,7 +127,7 @@ func TestAnUndoneSwitchKeepsTheUsersLinkAndLaterEdits(t *testing.T) {
 	must.Do(os.Symlink("real", filepath.Join(dir, "in/link")))
 	want := map[string]string{"in/real": "real", "in/link": "real", "edited": "mine"}
 
-	l, names := Local(dir, "a/b", numberedHistory).(*local), []string{"in/link", "edited"}
+	l, names := Local(dir, theRepo).(*local), []string{"in/link", "edited"}
 	must.Do(l.Lock(t.Context(), nil))
 	must.Do(l.linkSides(t.Context(), nil, names))
 	must.Do(l.root.Remove("in/link"))
@@ -136,7 +136,7 @@ func TestAnUndoneSwitchKeepsTheUsersLinkAndLaterEdits(t *testing.T) {
 	must.Do(os.Remove(filepath.Join(dir, "edited")))
 	must.Do(os.WriteFile(filepath.Join(dir, "edited"), []byte("mine"), 0o600))
 
-	next := Local(dir, "a/b", numberedHistory)
+	next := Local(dir, theRepo)
 	defer next.Close()
 	must.Do(next.Lock(t.Context(), nil))
 	if files, links := readable(dir); !maps.Equal(files, want) || links != 1 {

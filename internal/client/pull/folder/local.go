@@ -27,22 +27,25 @@ const (
 // A file is only ever replaced by a rename, so a program that has the old one open keeps reading it.
 type local struct {
 	workspace
-	repo      string
-	inHistory History
-	notes     map[string]note      // by the file's path
-	owned     []ownedFile          // the list at listPath
-	known     map[string]knownFile // the files that the pull may replace or remove, by path
-	stale     map[string]bool      // those of the known files that the revision no longer has
-	inTheWay  []string             // folders that stand where the revision has a file, and have only stale files in them
-	setAside  string               // see Published.SetAside
+	repo     Repository
+	repoID   string
+	notes    map[string]note      // by the file's path
+	owned    []ownedFile          // the list at listPath
+	known    map[string]knownFile // the files that the pull may replace or remove, by path
+	stale    map[string]bool      // those of the known files that the revision no longer has
+	inTheWay []string             // folders that stand where the revision has a file, and have only stale files in them
+	setAside string               // see Published.SetAside
 }
 
-// History returns those of the candidates that are the commit or one of its ancestors.
-type History func(ctx context.Context, commit string, candidates map[string]bool) (map[string]bool, error)
+// Repository is what a local folder asks the hub, to learn which files are the repository's. See hubcall.Client.
+type Repository interface {
+	RepoID(ctx context.Context, commit string) (string, error)
+	HasHad(ctx context.Context, commit string) (bool, error)
+}
 
 // Local returns the local folder dir, for a pull of repo.
-func Local(dir, repo string, inHistory History) Folder {
-	return &local{workspace: workspace{dir: dir, work: bookkeeping + "/granary"}, repo: repo, inHistory: inHistory}
+func Local(dir string, repo Repository) Folder {
+	return &local{workspace: workspace{dir: dir, work: bookkeeping + "/granary"}, repo: repo}
 }
 
 // Lock also finishes or undoes a switch that was interrupted.

@@ -1,11 +1,11 @@
 package folder
 
 // This file decides which files in a local folder a pull may remove or replace. It may do so only if its filter takes
-// the path, and it knows that the file is an earlier version from the same repository. It can know that in two ways:
+// the path, and the file came from some commit of the same repository. It can know that in two ways:
 //
-//   - An earlier pull of the repository put the file there, and had the same filter or none. A pull with another filter
-//     may have had another purpose, such as adding an adapter from another branch.
-//   - The stock client's note says that the file came from a commit in the revision's history.
+//   - An earlier pull put the file there, and listed it under the repository's id. The name is not used, since it can
+//     pass to another repository.
+//   - A note, which the stock client and every pull write, names a commit that the repository has or once had.
 //
 // In both cases the file must not have been written to since, because new weights that are saved over old ones have the
 // same name and size. If it has been, it is called altered. If the revision has its path, the pull replaces it but
@@ -24,7 +24,6 @@ import (
 	"maps"
 	"path"
 	"slices"
-	"strings"
 	"sync"
 
 	"granary/internal/client/hubapi"
@@ -33,12 +32,10 @@ import (
 	"granary/internal/parallel"
 )
 
-// ownedFile records that a pull put a file at a path, or was about to. Lists that earlier releases wrote have only Path
-// and ETag.
+// ownedFile records that a pull put a file at a path, or was about to.
 type ownedFile struct {
 	Path, ETag string
-	Filter     string      `json:",omitempty"`
-	Written    sizeAndTime `json:"Stamp"`
+	Written    sizeAndTime
 }
 
 // knownFile is a file that is the revision's own version or an earlier one, or was until somebody wrote to it.
@@ -51,12 +48,13 @@ func (k knownFile) isAltered() bool { return k.etag == "" }
 
 // listPath returns the path of the list of files that pulls of this repository have put here. Unlike the notes, the
 // list is written and synced before any file is replaced, so it is still right after a kill or a power cut.
-func (l *local) listPath() string {
-	return path.Join(l.work, "placing--"+strings.ReplaceAll(l.repo, "/", "--"))
-}
+func (l *local) listPath() string { return path.Join(l.work, "placing--"+l.repoID) }
 
-// identify fills l.owned, l.known and l.stale.
-func (l *local) identify(ctx context.Context, rev Revision) error {
+// identify fills l.repoID, l.owned, l.known and l.stale.
+func (l *local) identify(ctx context.Context, rev Revision) (err error) {
+	if l.repoID, err = l.repo.RepoID(ctx, rev.Commit); err != nil {
+		return err
+	}
 	text, _ := l.root.ReadFile(l.listPath())
 	_ = json.Unmarshal(text, &l.owned) // Without the list, more files are unknown, which is safe.
 
@@ -73,18 +71,15 @@ func (l *local) identify(ctx context.Context, rev Revision) error {
 	slices.Sort(names)
 	names = slices.Compact(names)
 
-	// The hub is asked only if some file cannot be identified otherwise.
-	ancestors := sync.OnceValues(func() (map[string]bool, error) {
-		noted := map[string]bool{}
-		for _, n := range l.notes {
-			noted[n.commit] = true
-		}
-		return l.inHistory(ctx, rev.Commit, noted)
-	})
+	// The hub is asked about a commit once, and only if some file cannot be identified otherwise.
+	hasHad := map[string]func() (bool, error){}
+	for _, n := range l.notes {
+		hasHad[n.commit] = sync.OnceValues(func() (bool, error) { return l.repo.HasHad(ctx, n.commit) })
+	}
 	found := make([]knownFile, len(names))
 	const atOnce = 8
-	err := parallel.For(ctx, len(names), atOnce, func(_ context.Context, i int) (err error) {
-		found[i], err = l.identifyFile(names[i], listed[names[i]], rev.Filter, records[fold(names[i])], ancestors)
+	err = parallel.For(ctx, len(names), atOnce, func(_ context.Context, i int) (err error) {
+		found[i], err = l.identifyFile(names[i], listed[names[i]], rev.Filter, records[fold(names[i])], hasHad)
 		return err
 	})
 	l.known, l.stale = map[string]knownFile{}, map[string]bool{}
@@ -103,7 +98,7 @@ func (l *local) identify(ctx context.Context, rev Revision) error {
 
 // identifyFile returns the zero value if there is no such file, or it is unknown. want is the revision's file of that
 // name, if it has one.
-func (l *local) identifyFile(name string, want hubapi.File, filter Filter, records []ownedFile, ancestors func() (map[string]bool, error)) (knownFile, error) {
+func (l *local) identifyFile(name string, want hubapi.File, filter Filter, records []ownedFile, hasHad map[string]func() (bool, error)) (knownFile, error) {
 	now, isFile := l.sizeAndTimeAt(name)
 	if !isFile {
 		return knownFile{}, nil
@@ -132,9 +127,6 @@ func (l *local) identifyFile(name string, want hubapi.File, filter Filter, recor
 	}
 	var otherwise knownFile
 	for _, p := range records {
-		if p.Filter != "" && p.Filter != filter.Name {
-			continue
-		}
 		if holds(p.ETag) {
 			return knownFile{p.ETag, now}, nil
 		}
@@ -144,9 +136,9 @@ func (l *local) identifyFile(name string, want hubapi.File, filter Filter, recor
 	if !noted {
 		return otherwise, nil
 	}
-	inHistory, err := ancestors()
+	ours, err := hasHad[n.commit]()
 	switch {
-	case err != nil || !inHistory[n.commit]:
+	case err != nil || !ours:
 		return otherwise, err
 	case holds(n.etag):
 		return knownFile{n.etag, now}, nil
@@ -214,7 +206,7 @@ func (l *local) record(ctx context.Context, rev Revision, targets []Target) erro
 	next := map[ownedFile]bool{}
 	for name, k := range l.known {
 		if rev.Filter.Takes(name) && !k.isAltered() {
-			next[ownedFile{name, k.etag, rev.Filter.Name, k.written}] = true
+			next[ownedFile{name, k.etag, k.written}] = true
 		}
 	}
 	for _, t := range targets {
@@ -225,7 +217,7 @@ func (l *local) record(ctx context.Context, rev Revision, targets []Target) erro
 		if err != nil {
 			return err
 		}
-		next[ownedFile{t.final, t.ETag(), rev.Filter.Name, sizeAndTimeOf(info)}] = true
+		next[ownedFile{t.final, t.ETag(), sizeAndTimeOf(info)}] = true
 	}
 	missing := maps.Clone(next)
 	for _, p := range l.owned {
@@ -236,7 +228,7 @@ func (l *local) record(ctx context.Context, rev Revision, targets []Target) erro
 	}
 	for _, p := range l.owned {
 		k, known := l.known[p.Path]
-		superseded := known && !k.isAltered() && rev.Filter.Takes(p.Path) && (p.ETag != k.etag || p.Filter == rev.Filter.Name)
+		superseded := known && !k.isAltered() && rev.Filter.Takes(p.Path)
 		if _, isFile := l.sizeAndTimeAt(p.Path); isFile && !superseded {
 			next[p] = true
 		}

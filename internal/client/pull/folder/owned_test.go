@@ -23,7 +23,7 @@ func publish(t *testing.T, dir, commit, vanishing string, names ...string) error
 }
 
 func publishRevision(t *testing.T, dir string, rev Revision, vanishing string) error {
-	f := Local(dir, "a/b", numberedHistory)
+	f := Local(dir, theRepo)
 	defer f.Close()
 	must.Do(f.Lock(t.Context(), nil))
 	targets := must.Get(f.Plan(t.Context(), rev))

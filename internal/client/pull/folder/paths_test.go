@@ -21,7 +21,7 @@ func revisionOf(names ...string) (rev Revision) {
 func TestALocalFolderKeepsItsRecordsToItself(t *testing.T) {
 	for name, allowed := range map[string]bool{".cache/other": true, "a/.cache/huggingface/x": true, ".cache": false,
 		".cache/huggingface": false, ".Cache/HuggingFace/granary/lock": false, ".cache/huggingface/download/x.metadata": false} {
-		f := Local(t.TempDir(), "a/b", nil)
+		f := Local(t.TempDir(), theRepo)
 		must.Do(f.Lock(t.Context(), nil))
 		if _, err := f.Plan(t.Context(), revisionOf(name)); (err == nil) != allowed {
 			t.Errorf("%s: %v", name, err)

@@ -3,7 +3,6 @@ package folder
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"os"
@@ -46,18 +45,22 @@ func filtered(rev Revision, patterns ...string) Revision {
 	if len(patterns) == 0 {
 		return rev
 	}
-	rev.Filter = Filter{Name: fmt.Sprint(patterns), Excludes: func(name string) bool {
+	rev.Filter = Filter{Excludes: func(name string) bool {
 		return !slices.ContainsFunc(patterns, func(pattern string) bool { return must.Get(path.Match(pattern, name)) })
 	}}
 	rev.Chosen = slices.DeleteFunc(slices.Clone(rev.All), func(e hubapi.File) bool { return !rev.Filter.Takes(e.Path) })
 	return rev
 }
 
-// numberedHistory makes the commits that are digits one line. Those that are letters are on other branches.
-func numberedHistory(_ context.Context, commit string, candidates map[string]bool) (map[string]bool, error) {
-	found := maps.Clone(candidates)
-	maps.DeleteFunc(found, func(candidate string, _ bool) bool { return candidate > commit })
-	return found, nil
+// repository is a Repository whose commits are the characters of the string, which is also its id.
+type repository string
+
+const theRepo, otherRepo repository = "0123", "f"
+
+func (r repository) RepoID(context.Context, string) (string, error) { return string(r), nil }
+
+func (r repository) HasHad(_ context.Context, commit string) (bool, error) {
+	return strings.Contains(string(r), commit[:1]), nil
 }
 
 // write saves files as a user would. Their time differs from a pull's, however coarse the clock is.
@@ -89,7 +92,7 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 	type step func(t *testing.T, dir string)
 	pulled := func(commit string, content files, patterns ...string) step {
 		return func(t *testing.T, dir string) {
-			must.Get(pullWith(t, Local(dir, "a/b", numberedHistory), filtered(commitOf(commit, content), patterns...), content, nil))
+			must.Get(pullWith(t, Local(dir, theRepo), filtered(commitOf(commit, content), patterns...), content, nil))
 		}
 	}
 	saved := func(content files) step { return func(_ *testing.T, dir string) { write(dir, content) } }
@@ -107,15 +110,8 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 		must.Do(os.WriteFile(name, []byte("xx"), 0o600))
 		must.Do(os.Chtimes(name, time.Time{}, before.ModTime()))
 	}
-	byLastRelease := func(_ *testing.T, dir string) {
-		var list []struct{ Path, ETag string }
-		for _, e := range commitOf("f", single).All {
-			list = append(list, struct{ Path, ETag string }{e.Path, e.ETag()})
-		}
-		write(dir, union(single, files{bookkeeping + "/granary/placing--a--b": string(must.Get(json.Marshal(list)))}))
-	}
 	ofAnotherRepo := func(t *testing.T, dir string) {
-		must.Get(pullWith(t, Local(dir, "a/other", nil), commitOf("f", single), single, nil))
+		must.Get(pullWith(t, Local(dir, otherRepo), commitOf("f", single), single, nil))
 	}
 	mine, edited := files{"notes.txt": "mine", "mine.safetensors": "mine"}, files{"model.safetensors": "w9"}
 
@@ -131,12 +127,13 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 		"a reshard after a download":   {before: []step{downloaded("1", single)}, next: sharded, want: sharded},
 		"a rollback or a squash":       {before: []step{pulled("f", sharded)}, next: single, want: single},
 		"a filtered rollback":          {before: []step{pulled("f", tuned, "*.safetensors")}, next: single, patterns: []string{"*.safetensors"}, want: files{"model.safetensors": "w1"}},
-		"a folder of the last release": {before: []step{byLastRelease}, next: sharded, want: sharded},
+		"a rollback after a download":  {before: []step{downloaded("3", union(tuned, adapter))}, next: single, want: single},
 		"a folder that was copied":     {before: []step{pulled("f", single), saved(single)}, next: tuned, want: tuned},
 		"a copy of the revision":       {before: []step{saved(single)}, next: single, want: single},
 		"rot":                          {before: []step{pulled("1", single), rotted}, next: single, want: single},
-		"a downloaded adapter":         {before: []step{pulled("2", single), downloaded("a", adapter)}, next: single, want: union(single, adapter)},
-		"a pulled adapter":             {before: []step{pulled("2", single), pulled("a", union(single, adapter), "adapter*")}, next: single, want: union(single, adapter)},
+		"a rollback of another filter": {before: []step{pulled("2", single), pulled("3", union(single, adapter), "adapter*")}, next: single, want: single},
+		"another repository's adapter": {before: []step{pulled("2", single), downloaded("f", adapter)}, next: single, want: union(single, adapter)},
+		"an adapter that is left out":  {before: []step{pulled("2", single), downloaded("3", adapter)}, next: single, patterns: []string{"config*", "model*"}, want: union(single, adapter)},
 		"a file outside the filter":    {before: []step{pulled("1", union(single, mine))}, next: single, patterns: []string{"*.json"}, want: union(single, mine)},
 		"an edit that is left out":     {before: []step{pulled("1", single), saved(files{"config.json": "c9"})}, next: tuned, patterns: []string{"model*"}, want: union(tuned, files{"config.json": "c9"})},
 
@@ -148,7 +145,7 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 		"the user's file":               {before: []step{pulled("1", single), saved(mine)}, next: union(single, files{"notes.txt": "new"}), names: "notes.txt"},
 		"an edit, then a reshard":       {before: []step{pulled("1", single), saved(edited)}, next: sharded, names: "model.safetensors"},
 		"weights that were copied in":   {before: []step{saved(edited)}, next: sharded, names: "model.safetensors"},
-		"a download before a squash":    {before: []step{downloaded("f", edited)}, next: sharded, names: "model.safetensors"},
+		"another repository's download": {before: []step{downloaded("f", edited)}, next: sharded, names: "model.safetensors"},
 		"another repository's weights":  {before: []step{ofAnotherRepo}, next: tuned, names: "model.safetensors"},
 		"weights in another format":     {before: []step{saved(edited)}, next: files{"pytorch_model.bin": "p"}, names: "model.safetensors"},
 		"weights under a new name":      {before: []step{saved(edited)}, next: files{"config.json": "c", "consolidated.safetensors": "w"}, names: "model.safetensors"},
@@ -167,7 +164,7 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 				before, _ = readable(dir)
 			}
 			take(test.before)
-			published, err := pullWith(t, Local(dir, "a/b", numberedHistory), filtered(commitOf("2", test.next), test.patterns...), test.next, func() { take(test.meanwhile) })
+			published, err := pullWith(t, Local(dir, theRepo), filtered(commitOf("2", test.next), test.patterns...), test.next, func() { take(test.meanwhile) })
 			want := test.want
 			if want == nil {
 				want = before
@@ -193,7 +190,7 @@ func TestAPullThatChangesNothingWritesNoList(t *testing.T) {
 	dir := t.TempDir()
 	pullInto(t, dir, 1, single)
 	pullInto(t, dir, 2, sharded)
-	list := must.Get(os.Open(filepath.Join(dir, bookkeeping, "granary/placing--a--b"))) // so that its inode is not used again
+	list := must.Get(os.Open(filepath.Join(dir, bookkeeping, "granary/placing--"+string(theRepo)))) // so that its inode is not used again
 	defer list.Close()
 	pullInto(t, dir, 2, sharded)
 	if !os.SameFile(must.Get(list.Stat()), must.Get(os.Stat(list.Name()))) {
@@ -279,7 +276,7 @@ func TestAPinLastsUntilAPullFindsItIdle(t *testing.T) {
 }
 
 func TestAPullThatRanOutMustFindAllTheRoomThatItNeeded(t *testing.T) {
-	rev, f := commitOf("1", single), Local(t.TempDir(), "a/b", nil)
+	rev, f := commitOf("1", single), Local(t.TempDir(), theRepo)
 	defer f.Close()
 	must.Do(f.Lock(t.Context(), nil))
 	targets := must.Get(f.Plan(t.Context(), rev))

@@ -1,0 +1,82 @@
+package e2e
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"granary/test/cluster"
+)
+
+func TestARollbackRemovesWhatTheBadReleaseAdded(t *testing.T) {
+	c := start(t)
+	p := newPuller(t, c, cluster.Current)
+	good := contents{"config.json": []byte("{}"), "model.safetensors": noise(1, mib)}
+	bad := good.with(contents{"chat_template.jinja": []byte("bad")})
+	worse := bad.with(contents{"model.safetensors": noise(2, mib)})
+	foreign := contents{"tokenizer.json": []byte("{ }")}
+	foreign.publish(t, c, repo+"-base")
+	good.publish(t, c, repo)
+	first := p.pull(good, anyAmount, repo).Commit
+	downloaded := func(version, revision string) (dir string) {
+		dir = t.TempDir()
+		newPuller(t, c, version).hf("download", repo, "--revision", revision, "--local-dir", dir)
+		p.hf("download", repo+"-base", "tokenizer.json", "--local-dir", dir)
+		return dir
+	}
+	rollBack := func(p puller, dir string) {
+		t.Helper()
+		p.pull(good.with(foreign), anyAmount, repo, "--revision", first, "--local-dir", dir)
+	}
+	worse.publish(t, c, repo, "--revision=candidate")
+	bad.publish(t, c, repo)
+	for _, version := range stockVersions {
+		rollBack(p, downloaded(version, "main"))
+	}
+
+	// A gateway of the last release lacks this route.
+	rollBack(p.through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
+		r.URL.Path = strings.Replace(r.URL.Path, "/had/", "/unknown/", 1)
+		hub.ServeHTTP(w, r)
+	}), downloaded(cluster.Current, "candidate"))
+
+	filtered := downloaded(cluster.Current, first)
+	p.pull(bad.with(foreign), anyAmount, repo, "--include=*.jinja", "--local-dir", filtered)
+	rollBack(p, filtered)
+
+	ofDeletedBranch := downloaded(cluster.Current, "candidate")
+	p.hf("repos", "branch", "delete", repo, "candidate")
+	_, err := p.try(repo, "--revision=candidate")
+	refused(t, err, "RevisionNotFound")
+	rollBack(p, ofDeletedBranch)
+}
+
+func TestAnotherRepositoryUnderTheSameNameOwnsNothing(t *testing.T) {
+	c := start(t)
+	p := newPuller(t, c, cluster.Current)
+	model, stray := contents{"config.json": []byte("{}"), "model.safetensors": noise(1, mib)}, contents{"log.txt": []byte("step 9")}
+	model.publish(t, c, repo)
+	pulled, byLastRelease := t.TempDir(), t.TempDir()
+	p.pull(model, anyAmount, repo, "--local-dir", pulled)
+	p.pull(model, anyAmount, repo, "--local-dir", byLastRelease)
+	// The last release named its list of files after the repository.
+	lists, _ := filepath.Glob(filepath.Join(byLastRelease, ".cache/huggingface/granary/placing--*"))
+	named := filepath.Join(filepath.Dir(lists[0]), "placing--model--"+strings.ReplaceAll(repo, "/", "--"))
+	must(t, os.Rename(lists[0], named))
+
+	const renamed = repo + "-final"
+	p.hf("repos", "move", repo, renamed)
+	stray.publish(t, c, repo)
+	next := contents{"model.safetensors": noise(2, mib)}
+	next.publish(t, c, renamed)
+	_, err := p.Python("import sys, huggingface_hub as h; h.super_squash_history(sys.argv[1])", renamed)
+	must(t, err)
+	for _, dir := range []string{pulled, byLastRelease} {
+		for range 2 {
+			p.pull(model.with(stray), anyAmount, repo, "--local-dir", dir)
+		}
+		p.pull(next.with(stray), anyAmount, renamed, "--local-dir", dir)
+	}
+}
