@@ -23,8 +23,11 @@ write would keep a server off every later release. So at a path that is ours, an
 To find old weights that a loader would prefer, refusing every unknown file would be simplest, but folders hold logs and adapters. Names are put in families
 instead: one name in any weights format or sharding. A loader that reads every `*.safetensors` can still meet a file of an unrelated name.
 
-A filtered pull into a cache could also fetch whatever the ref had. It fails instead, since `--include config.json` should not download 140 GB.
-Leaving the ref behind with exit 0 would make "finished" untrue.
+A filtered pull into a cache could also fetch whatever the ref had, but `--include config.json` should not download 140 GB. Leaving the ref behind with exit 0
+would make "finished" untrue. The third release failed if the ref would lose any file, so one `hf download` of a README stopped a follower for good.
+Now unchanged files are hashed and linked into the new snapshot, and only lost weights stop a pull. Adding those files to the chosen ones would have been shorter,
+but would have put that server into a swarm of its own. Counting every format as weights would have stopped a follower for an `optimizer.pt`, so other formats
+count only where there is no safetensors or PyTorch model file.
 
 ### Any commit, and the repository's id
 

@@ -4,15 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"granary/internal/client/hubapi"
-	"granary/internal/format/gitobj"
 )
 
 // cacheWork is the name of the work folder. It lies inside the repository's folder, so that it is deleted with the
@@ -26,7 +25,8 @@ const cacheWork = ".granary"
 // whose comes last.
 type cache struct {
 	workspace
-	pinning bool // this pull has pinned the snapshots
+	pinning bool          // this pull has pinned the snapshots
+	carried []hubapi.File // the files that go into the new snapshot although they are not chosen: see refmove.go
 }
 
 // InCache returns a repository's folder in the cache at dir.
@@ -49,7 +49,7 @@ func (c *cache) Plan(_ context.Context, rev Revision) ([]Target, error) {
 	if err := c.checkPaths(rev); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(c.checkSnapshot(rev), c.checkRefMove(rev)); err != nil {
+	if err := cmp.Or(c.checkSnapshot(rev), c.planRefMove(rev)); err != nil {
 		return nil, err
 	}
 	if err := c.pinSnapshots(); err != nil {
@@ -82,53 +82,6 @@ func (c *cache) checkSnapshot(rev Revision) error {
 		return ok
 	})
 	return refuse(unknownFiles, rivals)
-}
-
-// checkRefMove fails if a filtered pull would move a ref from a snapshot that has some file to one that lacks it. Other
-// programs may load that ref, and would break.
-func (c *cache) checkRefMove(rev Revision) error {
-	text, _ := c.root.ReadFile("refs/" + rev.Name)
-	old := string(text)
-	if !gitobj.IsOid(old) || old == rev.Commit {
-		return nil
-	}
-	willHave := map[string]bool{}
-	for _, name := range append(c.filesOf(rev.Commit), pathsOf(rev.Chosen)...) {
-		willHave[name] = true
-	}
-	leftOut, brought := map[string]bool{}, map[string]bool{} // the families of files that the new snapshot will lack, and will have
-	for _, e := range rev.All {
-		if !willHave[e.Path] {
-			leftOut[familyOf(e.Path)] = true
-		} else if !isIndex(e.Path) {
-			brought[familyOf(e.Path)] = true
-		}
-	}
-	if len(leftOut) == 0 {
-		return nil
-	}
-	for _, name := range c.filesOf(old) {
-		// A file that the filter takes may simply have been deleted from the repository. That counts as a loss only if
-		// other files of its family have replaced it, and the filter leaves them all out.
-		family := familyOf(name)
-		if !willHave[name] && (!rev.Filter.Takes(name) || leftOut[family] && !brought[family]) {
-			return fmt.Errorf("the cache's %s has %q, and would lose it through --include or --exclude: "+
-				"widen them, pull by the commit's id, or delete %q if nothing else loads it", rev.Name, name, c.fullPath("refs/"+rev.Name))
-		}
-	}
-	return nil
-}
-
-// filesOf lists the files that can be opened in a commit's snapshot.
-func (c *cache) filesOf(commit string) (names []string) {
-	snapshot := os.DirFS(c.fullPath(snapshotOf(commit)))
-	_ = fs.WalkDir(snapshot, ".", func(name string, _ fs.DirEntry, _ error) error {
-		if info, err := fs.Stat(snapshot, name); err == nil && !info.IsDir() {
-			names = append(names, name)
-		}
-		return nil
-	})
-	return names
 }
 
 func (c *cache) Bases(Revision) []Base { return CacheBases(filepath.Dir(c.dir), c.dir) }
@@ -164,12 +117,13 @@ func (c *cache) Publish(ctx context.Context, rev Revision, targets []Target) (*P
 	if err := c.moveIn(ctx, targets); err != nil {
 		return nil, err
 	}
-	if err := c.link(ctx, rev.Commit, rev.Chosen); err != nil {
+	linked := slices.Concat(rev.Chosen, c.carried)
+	if err := c.link(ctx, rev.Commit, linked); err != nil {
 		return nil, err
 	}
 	c.forgetRecipes()
 	// `hf cache rm` takes no lock, and may have deleted a blob since it was checked.
-	published, err := newPublished(c.fullPath(snapshotOf(rev.Commit)), rev.Chosen)
+	published, err := newPublished(c.fullPath(snapshotOf(rev.Commit)), linked)
 	if err != nil {
 		return nil, err
 	}

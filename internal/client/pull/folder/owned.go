@@ -22,6 +22,7 @@ import (
 	"encoding/json"
 	"io"
 	"maps"
+	"os"
 	"path"
 	"slices"
 	"sync"
@@ -157,8 +158,9 @@ func (l *local) sizeAndTimeAt(name string) (_ sizeAndTime, isFile bool) {
 }
 
 // etagOf returns a file's SHA-256 or git's id for it, whichever has that many digits, or nothing if it cannot be read.
+// It follows a link out of the root, since newer clients link to blobs that repositories share.
 func (w *workspace) etagOf(name string, digits int) string {
-	f, err := w.root.Open(name)
+	f, err := os.Open(w.fullPath(name))
 	if err != nil {
 		return ""
 	}

@@ -46,8 +46,6 @@ func familyOf(name string) string {
 
 func isWeights(family string) bool { return strings.HasSuffix(family, weightsSuffix) }
 
-func isIndex(name string) bool { return path.Ext(name) == ".json" && isWeights(familyOf(name)) }
-
 // guardedFamilies returns the families in which there must be no rival: those of the chosen files, and those of all the
 // revision's weights. Weights count even if the filter leaves them out, because old weights beside a new config.json
 // are the wrong model.

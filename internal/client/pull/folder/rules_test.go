@@ -203,28 +203,54 @@ func named(name string, rev Revision) Revision {
 	return rev
 }
 
-func TestAFilteredPullTakesNothingFromARef(t *testing.T) {
-	withReadme := union(single, files{"README.md": "r"})
+func TestAFilteredPullLeavesARefItsWeights(t *testing.T) {
+	readme, license := files{"README.md": "r"}, files{"docs/LICENSE": "l"}
+	vae, quantized := files{"vae/model.safetensors": "v1"}, files{"q4.gguf": "41", "q8.gguf": "81"}
+	usual := []string{"*.json", "model*"}
 	for name, test := range map[string]struct {
+		first, next   files // first is single and readme unless it is set
 		had, patterns []string
-		next          files
-		moves         bool
+		damaged       string
+		want          files // nil if the ref must stay
 	}{
-		"no filter":                       {next: sharded, moves: true},
-		"the same filter":                 {had: []string{"*.json", "model*"}, patterns: []string{"*.json", "model*"}, next: union(sharded, files{"README.md": "r"}), moves: true},
-		"a wider filter":                  {had: []string{"config.json"}, patterns: []string{"*.json"}, next: sharded, moves: true},
-		"a filter that takes all":         {patterns: []string{"*.json", "model*"}, next: sharded, moves: true},
+		"no filter":               {next: sharded, want: sharded},
+		"the same filter":         {had: usual, patterns: usual, next: union(sharded, readme), want: sharded},
+		"a wider filter":          {had: []string{"config.json"}, patterns: []string{"config*", "README.md"}, next: sharded, want: files{"config.json": "c2"}},
+		"unchanged files":         {first: union(single, license), patterns: usual, next: union(sharded, license, readme), want: union(sharded, license)},
+		"unchanged weights":       {patterns: []string{"README.md"}, next: union(single, files{"README.md": "2"}), want: union(single, files{"README.md": "2"})},
+		"a changed file":          {patterns: usual, next: union(tuned, files{"README.md": "2"}), want: tuned},
+		"a damaged file":          {damaged: "README.md", patterns: usual, next: union(tuned, readme), want: tuned},
+		"a deleted file":          {patterns: usual, next: union(tuned, license), want: tuned},
+		"deleted weights":         {first: union(single, vae), patterns: usual, next: union(tuned, readme), want: tuned},
+		"a second format":         {first: union(single, files{"pytorch_model.bin": "1"}), patterns: usual, next: union(tuned, files{"pytorch_model.bin": "2"}), want: tuned},
+		"the state of a training": {first: union(single, files{"optimizer.pt": "1"}), patterns: usual, next: union(tuned, files{"optimizer.pt": "2"}), want: tuned},
+
 		"a narrower filter":               {patterns: []string{"config.json"}, next: tuned},
+		"damaged weights":                 {damaged: "model.safetensors", patterns: []string{"config.json"}, next: single},
 		"renamed weights":                 {patterns: []string{"config.json", "README.md"}, next: files{"config.json": "c", "b.gguf": "g"}},
 		"a filter that a reshard defeats": {had: []string{"*.json", "model.safetensors"}, patterns: []string{"*.json", "model.safetensors"}, next: sharded},
+		"one shard of two":                {first: sharded, patterns: []string{"*.json", "model-00001*"}, next: union(sharded, files{"model-00002-of-00002.safetensors": "s3"})},
+		"one component of two":            {first: union(single, vae), patterns: usual, next: union(tuned, files{"vae/model.safetensors": "v2"})},
+		"one quantization of two":         {first: quantized, patterns: []string{"q4*"}, next: files{"q4.gguf": "42", "q8.gguf": "82"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			dir := t.TempDir()
-			must.Get(pullWith(t, InCache(dir, "model", "a/b"), named("prod", filtered(commitOf("1", withReadme), test.had...)), withReadme, nil))
-			_, err := pullWith(t, InCache(dir, "model", "a/b"), named("prod", filtered(commitOf("2", test.next), test.patterns...)), test.next, nil)
-			ref := string(must.Get(os.ReadFile(filepath.Join(dir, "models--a--b/refs/prod"))))
-			if (err == nil) != test.moves || (ref[0] == '2') != test.moves {
-				t.Errorf("the pull gave %v, and the ref is %s", err, ref)
+			if test.first == nil {
+				test.first = union(single, readme)
+			}
+			first := must.Get(pullWith(t, InCache(dir, "model", "a/b"), named("prod", filtered(commitOf("1", test.first), test.had...)), test.first, nil))
+			if test.damaged != "" {
+				write(first.Dir, files{test.damaged: strings.ToUpper(test.first[test.damaged])})
+			}
+			next, err := pullWith(t, InCache(dir, "model", "a/b"), named("prod", filtered(commitOf("2", test.next), test.patterns...)), test.next, nil)
+			ref := string(must.Get(os.ReadFile(first.ref)))
+			if moves := test.want != nil; (err == nil) != moves || (ref[0] == '2') != moves {
+				t.Fatalf("the pull gave %v, and the ref is %s", err, ref)
+			}
+			if err == nil {
+				if got, _ := readable(next.Dir); !maps.Equal(got, test.want) {
+					t.Errorf("the snapshot holds %v, want %v", got, test.want)
+				}
 			}
 		})
 	}
