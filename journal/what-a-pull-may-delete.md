@@ -67,5 +67,8 @@ that decides before the pull ends and deletes after it.
 ## Room
 
 A pull compares its need with `statfs` before it fetches. Reserving each file with `fallocate` would be exact, but would give up the blocks that XFS and Btrfs share with the
-old version. So copied bytes are left out of the need where a trial clone works, and only a pull that has run out once must reserve everything. Neither that discount nor
-a quota has been tried on a real file system.
+old version. So shared bytes are left out of the need where a trial clone works, and only a pull that has run out once must reserve everything.
+
+At first every copied byte counted as shared, which had not been tried on a real file system. On XFS, 8 inserted bytes then filled the disk. A copy shares only whole blocks that
+keep their alignment, on one file system, in a part that needs no fetch. The copy and the estimate now take those from one function, and `TestOnlySharedBlocksNeedNoRoom` runs on XFS.
+Btrfs and quotas have not been tried.

@@ -114,7 +114,7 @@ func (try *pullTry) makeFiles(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	spare, err := try.folder.CheckRoom(try.rev, try.targets, set.Offered())
+	spare, err := try.folder.CheckRoom(try.rev, try.targets, set.Shareable())
 	if err != nil {
 		return err
 	}

@@ -50,7 +50,7 @@ func (p *part) copyLocal() error {
 	if err != nil {
 		return err
 	}
-	err = eachSource(p.copies, func(src *os.File, c localCopy) error { return copyRange(dst, src, c.target, c.offset, int64(c.Len())) })
+	err = eachSource(p.copies, func(src *os.File, c localCopy) error { return copyRange(dst, src, c) })
 	if !DiskFull(err) {
 		err = nil
 	}
@@ -60,16 +60,26 @@ func (p *part) copyLocal() error {
 	return err
 }
 
+// Block is the size of the blocks that a copy is arranged to share with its source.
+const Block = 4 << 10
+
+// wholeBlocks returns the stretch of a copy that is whole blocks in both files, as its distance from the copy's start
+// and its length. There is none if the bytes have moved by anything but whole blocks.
+func (c localCopy) wholeBlocks() (head, n int64) {
+	head = -c.target & (Block - 1)
+	if (c.target-c.offset)%Block != 0 || int64(c.Len()) < head {
+		return 0, 0
+	}
+	return head, (int64(c.Len()) - head) &^ (Block - 1)
+}
+
 // copyRange copies within the kernel. A file system that can share blocks between files does so
 // only for whole blocks, so those go in a call of their own.
-func copyRange(dst, src *os.File, to, from, n int64) error {
-	const block = 4 << 10
-	steps := []int64{n}
-	if head := -to & (block - 1); (to-from)%block == 0 && n >= head+block {
-		steps = []int64{head, (n - head) &^ (block - 1), (n - head) % block}
-	}
-	_, errDst := dst.Seek(to, io.SeekStart)
-	_, errSrc := src.Seek(from, io.SeekStart)
+func copyRange(dst, src *os.File, c localCopy) error {
+	head, blocks := c.wholeBlocks()
+	steps := []int64{head, blocks, int64(c.Len()) - head - blocks}
+	_, errDst := dst.Seek(c.target, io.SeekStart)
+	_, errSrc := src.Seek(c.offset, io.SeekStart)
 	err := cmp.Or(errDst, errSrc)
 	for i := 0; i < len(steps) && err == nil; i++ {
 		_, err = io.CopyN(dst, src, steps[i])

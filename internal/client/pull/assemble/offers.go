@@ -9,6 +9,8 @@ import (
 	"sort"
 	"sync"
 
+	"golang.org/x/sys/unix"
+
 	"granary/internal/format/recipe"
 	"granary/internal/format/xet"
 	"granary/internal/parallel"
@@ -59,12 +61,27 @@ func (s *Set) Lacking() (n int64) {
 	return n
 }
 
-// Offered is how many bytes will be copied from local files, given the offers so far. It must be called before Fill.
-func (s *Set) Offered() (n int64) {
+// Shareable is how many of the missing bytes take no room if the file system can share blocks between files. Those are
+// the whole blocks that copyLocal copies within one file system. It must be called before Fill.
+func (s *Set) Shareable() (n int64) {
 	s.planCopies()
+	stats := map[string]*unix.Stat_t{}
+	stat := func(path string) *unix.Stat_t {
+		if stats[path] == nil {
+			stats[path] = new(unix.Stat_t)
+			_ = unix.Stat(path, stats[path]) // A file that has gone is on no device.
+		}
+		return stats[path]
+	}
 	for _, p := range s.parts {
-		if !p.present.Load() {
-			n += int64(p.span.Runs.Len() - p.lacks.Len())
+		if p.present.Load() || len(p.lacks) > 0 {
+			continue
+		}
+		for _, c := range p.copies {
+			if stat(c.path).Dev == stat(p.file.Draft).Dev {
+				_, blocks := c.wholeBlocks()
+				n += blocks
+			}
 		}
 	}
 	return n

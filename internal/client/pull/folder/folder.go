@@ -28,8 +28,8 @@ type Folder interface {
 	// Bases lists the files here that may share bytes with the revision.
 	Bases(rev Revision) []Base
 	// CheckRoom fails if the disk is too full for the targets, and otherwise returns how many bytes will be left free.
-	// copied is how many of the targets' bytes will be copied from files on this machine.
-	CheckRoom(rev Revision, targets []Target, copied int64) (spare int64, _ error)
+	// shareable is how many of the targets' bytes take no room if the file system can share blocks between files.
+	CheckRoom(rev Revision, targets []Target, shareable int64) (spare int64, _ error)
 	// RecordFullDisk is called if the disk fills although CheckRoom succeeded. It deletes the drafts, and makes
 	// CheckRoom stricter for this commit.
 	RecordFullDisk(rev Revision, targets []Target)

@@ -22,9 +22,8 @@ import (
 )
 
 const (
-	block = 4 << 10
 	// Besides its bytes, each file takes the rest of its last block, a note, and a share of the listings.
-	roomPerFile = 3 * block
+	roomPerFile = 3 * assemble.Block
 	// A file's recipe is unlikely to take more than the file's size divided by recipeShare.
 	recipeShare = 1000
 )
@@ -54,7 +53,7 @@ func roomFor(targets []Target) (need, taken int64) {
 	return need, taken
 }
 
-func (w *workspace) CheckRoom(rev Revision, targets []Target, copied int64) (spare int64, _ error) {
+func (w *workspace) CheckRoom(rev Revision, targets []Target, shareable int64) (spare int64, _ error) {
 	need, taken := roomFor(targets)
 	if need == 0 {
 		return 0, nil
@@ -63,7 +62,7 @@ func (w *workspace) CheckRoom(rev Revision, targets []Target, copied int64) (spa
 	need = max(need, before) - taken
 	free := w.free()
 	if need > free && before == 0 && w.sharesBlocks() {
-		need -= copied
+		need -= shareable
 	}
 	if need > free {
 		return 0, fmt.Errorf("the disk is too full for this revision: it needs %s more under %q, which has %s free",
@@ -94,9 +93,13 @@ func (w *workspace) free() int64 {
 	return int64(disk.Bavail * uint64(disk.Bsize))
 }
 
-// sharesBlocks reports whether this file system can copy a file without using more space, by sharing its blocks.
+// sharesBlocks reports whether files on this file system can share blocks that are as small as assemble.Block.
 func (w *workspace) sharesBlocks() bool {
-	name, err := w.prepare("original", make([]byte, block))
+	var disk unix.Statfs_t
+	if unix.Statfs(w.fullPath(w.work), &disk) != nil || disk.Bsize > assemble.Block {
+		return false
+	}
+	name, err := w.prepare("original", make([]byte, assemble.Block))
 	if err != nil {
 		return false
 	}
