@@ -29,3 +29,9 @@ server which was retired, or restarted with other flags, is named for that day. 
 
 After a rollback, each server's old "finished" for the same commit was counted again, beside its "not begun". In a revision's current commit only a server's
 latest pull now counts.
+
+## A fleet that is wholly stopped
+
+The revision's current commit was taken from the latest report, so with no follower running, a moved tag still read "3 of 3 finished". The status now asks the catalog
+for each followed revision, at most 100 for each user, through the cache that the followers' own polls use. Reports decide only where the catalog has no such revision,
+as between deleting a tag and making it again. A release also stays listed past its hour while a follower lacks it, or a fleet that stopped overnight would show nothing.

@@ -144,7 +144,11 @@ func printNodes(t *table, st admin.Status) {
 func printReleases(t *table, releases []rollout.Release) {
 	for _, r := range releases[:min(len(releases), mostReleases)] {
 		t.row()
-		t.row(fmt.Sprintf("Pulls of %s at %.7s by %s, since %s", r.Repo, r.Commit, cmp.Or(r.User, "callers with no token"), when(r.Started)))
+		title := fmt.Sprintf("Pulls of %s at %.7s by %s", r.Repo, r.Commit, cmp.Or(r.User, "callers with no token"))
+		if r.Begun > 0 {
+			title += ", since " + when(r.Started)
+		}
+		t.row(title)
 		t.row(fmt.Sprintf("  %s; %s from the hub, %s from peers", r.Counts(), size(r.HubBytes), size(r.PeerBytes)))
 		for _, s := range r.Stragglers {
 			t.row("  "+s.Name, cmp.Or(s.Rack, "-"), s.Note())

@@ -135,6 +135,35 @@ func TestAFollowerThatFailedIsNoStragglerOnceTheReleaseIsUndone(t *testing.T) {
 	awaitRelease(t, c, first, "2 of 2 finished")
 }
 
+func TestAStoppedFleetIsBehindOnceItsTagMoves(t *testing.T) {
+	c := start(t)
+	p := newPuller(t, c, cluster.Current)
+	release := func(files contents) (commit string) {
+		files.publish(t, c, repo)
+		out, err := p.Python(moveTag+"\nprint(h.model_info(sys.argv[1]).sha)", repo, "main")
+		must(t, err)
+		return strings.TrimSpace(out)
+	}
+	old := contents{"a.bin": noise(1, mib)}
+	first := release(old)
+	for range 3 {
+		follower := newPuller(t, c, cluster.Current).stay("--revision=prod", "--follow")
+		follower.has(old)
+		must(t, follower.cmd.Process.Signal(syscall.SIGTERM))
+		must(t, follower.cmd.Wait())
+	}
+	awaitRelease(t, c, first, "3 of 3 finished")
+
+	second := release(contents{"a.bin": noise(2, mib)})
+	_, text, _ := strings.Cut(granary(t, c, "status"), "Pulls of ")
+	if want := repo + " at " + second[:7] + " by " + c.User + "\n  3 not begun;"; !strings.HasPrefix(text, want) || strings.Count(text, "was stopped") != 3 {
+		t.Fatalf("want %q first, and three stragglers, in:\n%s", want, text)
+	}
+	_, err := p.Python(moveTag, repo, first)
+	must(t, err)
+	awaitRelease(t, c, first, "3 of 3 finished")
+}
+
 func TestReportsNeedAccessAndBounds(t *testing.T) {
 	c := start(t)
 	contents{"a.txt": nil}.publish(t, c, repo, "--private")

@@ -20,7 +20,7 @@ const leaderWait = 15 * time.Second
 // Server serves every path under Prefix.
 type Server struct {
 	// Releases, if set, reports how far servers have come with their pulls. The status includes its answer.
-	Releases func() []rollout.Release
+	Releases func(context.Context, *remote.Client) ([]rollout.Release, error)
 
 	auth    *api.Auth
 	cluster *remote.Client

@@ -63,8 +63,8 @@ func (s *Server) Status(ctx context.Context) (st Status, err error) {
 	group, err := remote.Call(ctx, s.cluster, consensus.ReadStatus, struct{}{})
 	st.Controls = group.Members
 	st.addReports()
-	if s.Releases != nil {
-		st.Releases = s.Releases()
+	if s.Releases != nil && err == nil {
+		st.Releases, err = s.Releases(ctx, s.cluster)
 	}
 	return st, err
 }

@@ -68,10 +68,17 @@ func (b *Board) Record(user, repo string, r progress.Report) {
 }
 
 // Releases sums up the reports.
-func (b *Board) Releases() []Release {
+func (b *Board) Releases(ctx context.Context, cluster *remote.Client) ([]Release, error) {
+	b.mu.Lock()
+	followed := b.table.followed()
+	b.mu.Unlock()
+	current, err := readHeads(ctx, cluster, followed)
+	if err != nil {
+		return nil, err
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.table.releases(clock.Now())
+	return b.table.releases(clock.Now(), current), nil
 }
 
 // Register adds the route that other gateways call.

@@ -29,7 +29,7 @@ func FuzzNoReportSpoilsTheStatus(f *testing.F) {
 			}
 			now = now.Add(2 * progress.Every)
 		}
-		releases := tb.releases(now)
+		releases := tb.releases(now, nil)
 		if _, err := json.Marshal(releases); err != nil {
 			t.Fatal(err)
 		}

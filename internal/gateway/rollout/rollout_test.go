@@ -46,7 +46,7 @@ func TestASummaryCountsServersAndNamesStragglers(t *testing.T) {
 		tb.put(r, 1)
 	}
 	var got []string
-	for _, r := range tb.releases(start.Add(130 * time.Second)) {
+	for _, r := range tb.releases(start.Add(130*time.Second), nil) {
 		got = append(got, fmt.Sprint(r.Counts(), "; ", r.HubBytes, r.PeerBytes))
 		for _, s := range r.Stragglers {
 			got = append(got, s.Name+": "+s.Note())
@@ -63,8 +63,8 @@ func TestASummaryCountsServersAndNamesStragglers(t *testing.T) {
 		t.Errorf("%d rows are left of the second release and the sleeping follower", tb.rows)
 	}
 	tb.expire(start.Add(2 * keepFor))
-	if shown := tb.releases(start.Add(2 * keepFor)); tb.rows != 2 || len(shown) != 0 {
-		t.Errorf("%d rows are left of two followers, and %d releases are shown", tb.rows, len(shown))
+	if shown := tb.releases(start.Add(2*keepFor), nil); tb.rows != 2 || len(shown) != 1 || shown[0].Behind != 1 {
+		t.Errorf("%d rows are left of two followers, of which one is behind, and the releases are %+v", tb.rows, shown)
 	}
 	tb.expire(start.Add(keepFollowerFor + keepFor))
 	if tb.rows != 0 || len(tb.accounts) != 0 {
@@ -76,7 +76,7 @@ func TestASummaryCountsServersAndNamesStragglers(t *testing.T) {
 func newest(tb *table, second int) string {
 	now := start.Add(time.Duration(second) * time.Second)
 	tb.expire(now)
-	release := tb.releases(now)[0]
+	release := tb.releases(now, nil)[0]
 	text := release.Counts()
 	for _, s := range release.Stragglers {
 		text += "; " + s.Name + " " + s.Note()
@@ -119,6 +119,43 @@ func TestAfterARollbackEachServerCountsOnce(t *testing.T) {
 	}
 }
 
+func TestAFleetThatStoppedHoursAgoIsBehindItsRevision(t *testing.T) {
+	var tb table
+	for c := range 2 {
+		for _, server := range []string{"a", "b", "c"} {
+			tb.put(following(said(server, c, 100*c+5, progress.Finished, 100)), 1)
+		}
+	}
+	now := start.Add(3 * keepFor)
+	tb.expire(now)
+	for head, want := range []string{"3 not begun", "", "3 not begun"} { // rolled back, where it was, and moved on
+		var got string
+		for _, r := range tb.releases(now, heads{tb.followed()[0]: commit(head)}) {
+			got += r.Counts()
+			if r.Commit != commit(head) {
+				t.Errorf("with the revision at commit %d, a release of %s is shown", head, r.Commit)
+			}
+		}
+		if got != want {
+			t.Errorf("with the revision at commit %d, got %q, want %q", head, got, want)
+		}
+	}
+}
+
+func TestInventedRevisionsCostFewLookups(t *testing.T) {
+	var tb table
+	for i := range 10 * maxReleases {
+		r := following(said(fmt.Sprint(i), 0, 1, progress.Finished, 100))
+		if i >= 2 {
+			r.Report.Revision = fmt.Sprint(i)
+		}
+		tb.put(r, 1)
+	}
+	if got := tb.followed(); len(got) != maxReleases || got[0].name != "prod" {
+		t.Errorf("%d revisions are looked up, and %q first", len(got), got[0].name)
+	}
+}
+
 func fleetOf(n int) (tb table) {
 	for i := range n {
 		tb.put(said(fmt.Sprint("server-", i), 0, 1, progress.Pulling, int64(i%100)), 1)
@@ -148,7 +185,7 @@ func TestInventedServersDisplaceOnlyTheirInventors(t *testing.T) {
 		if rows, _ := tb.since(0, 0); len(must.Get(cbor.Marshal(rows))) > rpc.MaxMessage {
 			t.Error("an exchange is too large to send")
 		}
-		all, found := tb.releases(start), false
+		all, found := tb.releases(start, nil), false
 		for _, r := range all {
 			found = found || r.User == "fleet" && r.Begun == 2500 && len(r.Stragglers) == maxNamed
 		}
@@ -187,7 +224,7 @@ func TestReportsOutliveEveryGatewayInTurn(t *testing.T) {
 			t.Errorf("%d rows move for ever", moved)
 		}
 		for i, b := range boards {
-			if got := b.Releases(); len(got) != 1 || got[0].Begun != servers || got[0].Finished != servers {
+			if got := must.Get(b.Releases(t.Context(), nil)); len(got) != 1 || got[0].Begun != servers || got[0].Finished != servers {
 				t.Fatalf("after %d restarts, board %d has %+v", step, i, got)
 			}
 		}
@@ -210,7 +247,7 @@ func BenchmarkSecondOf2500Servers(b *testing.B) {
 			sent = len(must.Get(cbor.Marshal(rows)))
 		}
 		tb.expire(start)
-		tb.releases(start)
+		tb.releases(start, nil)
 	}
 	b.ReportMetric(float64(sent), "B/gateway")
 }

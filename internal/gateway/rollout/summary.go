@@ -30,8 +30,8 @@ const (
 type Release struct {
 	Repo       string      `json:"repo"`
 	Commit     string      `json:"commit"`
-	User       string      `json:"user"` // empty for callers with no token
-	Started    time.Time   `json:"started"`
+	User       string      `json:"user"`    // empty for callers with no token
+	Started    time.Time   `json:"started"` // zero if no server has begun
 	Begun      int64       `json:"begun"`
 	Finished   int64       `json:"finished"`
 	Failed     int64       `json:"failed"`
@@ -62,10 +62,10 @@ type Straggler struct {
 
 // releases sums up the most urgent releases. It lists one of each user before a second of any, so that no user can
 // crowd out the others.
-func (t *table) releases(now time.Time) []Release {
+func (t *table) releases(now time.Time, current heads) []Release {
 	all := []Release{}
 	for _, a := range t.accounts {
-		own := a.summary(now.UnixMilli())
+		own := a.summary(now.UnixMilli(), current)
 		slices.SortFunc(own, byUrgency)
 		for i, r := range own {
 			r.rank = i
@@ -82,10 +82,9 @@ func byUrgency(a, b *Release) int {
 }
 
 // summary sums up each of one user's releases.
-func (a *account) summary(now int64) []*Release {
-	// For each server, its latest pull shows which commit it is on. For each revision, the latest pull by any server
-	// shows which commit the revision names now.
-	type inRepo struct{ repo, name string }
+func (a *account) summary(now int64, current heads) []*Release {
+	// For each server, its latest pull shows which commit it is on. For a revision that is not in current, the latest
+	// pull by any server shows which commit it names.
 	ofServer, ofRevision := map[inRepo]*row{}, map[inRepo]*row{}
 	keepLast := func(m map[inRepo]*row, name string, r *row) {
 		if old := m[inRepo{r.Repo, name}]; old == nil || r.began() > old.began() {
@@ -99,37 +98,42 @@ func (a *account) summary(now int64) []*Release {
 		}
 	}
 	sums := map[releaseKey]*Release{}
-	sumOf := func(r *row) *Release {
-		key := releaseKey{r.Repo, r.Report.Commit}
+	sumOf := func(r *row, commit string) *Release {
+		key := releaseKey{r.Repo, commit}
 		if sums[key] == nil {
-			sums[key] = &Release{Repo: key.repo, Commit: key.commit, User: r.User, Started: time.UnixMilli(r.began())}
+			sums[key] = &Release{Repo: key.repo, Commit: key.commit, User: r.User}
 		}
 		return sums[key]
 	}
 	for _, rel := range a.releases {
 		for _, r := range rel.servers {
-			current := ofRevision[inRepo{r.Repo, r.Report.Revision}]
-			isCurrent := current.Report.Commit == r.Report.Commit    // the revision still names this commit
+			revision := inRepo{r.Repo, r.Report.Revision}
+			head := cmp.Or(current[revision], ofRevision[revision].Report.Commit)
+			isCurrent := head == r.Report.Commit                     // the revision still names this commit
 			isLast := ofServer[inRepo{r.Repo, r.Report.Server}] == r // the server has begun no pull since
 			// A pull is counted unless the revision has been rolled back to its commit and the server has pulled
 			// another commit since. That server no longer has this release.
 			if isLast || !isCurrent {
-				sumOf(r).count(r, now)
+				sumOf(r, r.Report.Commit).count(r, now)
 			}
 			switch {
 			case !isLast:
 			case r.Report.Follows && !isCurrent:
-				sumOf(current).Behind++
-				sumOf(current).addStraggler(r, Behind, now)
+				sumOf(r, head).Behind++
+				sumOf(r, head).addStraggler(r, Behind, now)
 			case r.state(now) != progress.Finished:
-				sumOf(r).addStraggler(r, r.state(now), now)
+				sumOf(r, r.Report.Commit).addStraggler(r, r.state(now), now)
 			}
 		}
 	}
 	for key, sum := range sums {
 		sum.Stragglers = worstStragglers(sum.Stragglers)
-		// A release this old is over. Its rows are still kept only because they are the last reports of its followers.
-		if now-a.releases[key].heard > keepFor.Milliseconds() {
+		if sum.Begun == 0 {
+			sum.latest = now // It is newer than every release that has been begun.
+		}
+		// A release this old is over, unless a follower still lacks it. Its rows are still kept only because they are the
+		// last reports of its followers.
+		if sum.Behind == 0 && now-a.releases[key].heard > keepFor.Milliseconds() {
 			delete(sums, key)
 		}
 	}
@@ -167,7 +171,7 @@ func (s *Release) count(r *row, now int64) {
 	s.HubBytes += r.Report.Hub
 	s.PeerBytes += r.Report.Peers
 	s.latest = max(s.latest, r.began())
-	if r.began() < s.Started.UnixMilli() {
+	if s.Begun == 1 || r.began() < s.Started.UnixMilli() {
 		s.Started = time.UnixMilli(r.began())
 	}
 }
@@ -197,6 +201,9 @@ func (s Straggler) share() float64 {
 
 // Counts says how far the release has come.
 func (s Release) Counts() string {
+	if s.Begun == 0 {
+		return humanize.Comma(s.Behind) + " not begun"
+	}
 	text := fmt.Sprintf("%s of %s finished", humanize.Comma(s.Finished), humanize.Comma(s.Begun))
 	for i, n := range []int64{s.Pulling, s.Failed, s.Silent, s.Behind} {
 		if n > 0 {
