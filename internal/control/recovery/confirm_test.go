@@ -22,7 +22,7 @@ import (
 var _ = []recovery.Resting{storage.OpenUpload{}, storage.RecordUpload{}, committing.MakeCommit{}, discussions.Merge{}, lifecycle.BeginDuplicate{}, lifecycle.ContinueDuplicate{}}
 
 func TestUploadAfterAGapRestsOnlyOnPiecesThatAreThere(t *testing.T) {
-	for version := catalog.V2; version <= catalog.Latest; version++ {
+	for version := catalog.Floor; version <= catalog.Latest; version++ {
 		r := upkeeptest.NewRigAt(t, version, 30, 30)
 		onHosts := func(i int) catalog.NodeID { return catalog.NodeID(4 + i) }
 		intact, deleted := r.Place(onHosts), r.Place(onHosts)

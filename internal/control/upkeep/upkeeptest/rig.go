@@ -141,7 +141,7 @@ func (r *Rig) TakeStock(ids ...catalog.NodeID) string {
 
 // AtEachVersion runs a test with 32 real hosts, at each version at which a leader does background work.
 func AtEachVersion(t *testing.T, test func(*testing.T, *Rig)) {
-	for version := catalog.V2; version <= catalog.Latest; version++ {
+	for version := catalog.Floor; version <= catalog.Latest; version++ {
 		t.Run(fmt.Sprint("V", version), func(t *testing.T) { test(t, NewRigAt(t, version, 32, 32)) })
 	}
 }
