@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -170,11 +169,10 @@ func everyNode(ctx context.Context, leader *remote.Client) (peers []rpc.Peer, _ 
 
 // keyReport names the nodes whose key files are not known to follow from the cluster's.
 type keyReport struct {
-	behind   []string // they have the files of an earlier step
-	outdated []string // they run the first release
-	silent   []string
-	why      error         // the failure of one that is silent
-	quiet    time.Duration // for how long no gateway has seen a token or URL of the other key
+	behind []string // they have the files of an earlier step
+	silent []string
+	why    error         // the failure of one that is silent
+	quiet  time.Duration // for how long no gateway has seen a token or URL of the other key
 }
 
 // checkKeys asks every node. If patient, it gives them a moment to notice a file that has just been installed.
@@ -201,8 +199,6 @@ func checkKeys(ctx context.Context, client *rpc.Client, key node.Key, nodes []rp
 	s := keyReport{quiet: math.MaxInt64}
 	for i, a := range answers {
 		switch name := nodes[i].Name; {
-		case rpc.Status(a.err) == http.StatusNotFound:
-			s.outdated = append(s.outdated, name)
 		case a.err != nil:
 			s.silent, s.why = append(s.silent, name), a.err
 		case !a.follows:
@@ -215,11 +211,8 @@ func checkKeys(ctx context.Context, client *rpc.Client, key node.Key, nodes []rp
 }
 
 func (s keyReport) failure() (err error) {
-	if len(s.outdated) > 0 {
-		err = fmt.Errorf("these nodes run the first release, so upgrade them: %s", some(s.outdated))
-	}
 	if len(s.behind) > 0 {
-		err = errors.Join(err, fmt.Errorf("these nodes do not have the key files of the last step, so install them: %s", some(s.behind)))
+		err = fmt.Errorf("these nodes do not have the key files of the last step, so install them: %s", some(s.behind))
 	}
 	if len(s.silent) > 0 {
 		err = errors.Join(err, fmt.Errorf("these nodes do not answer to this key: %s (%w)", some(s.silent), s.why))

@@ -3,8 +3,7 @@ package catalog
 // This file names each behaviour that begins at some version, so that code asks for it by name: see Version.
 // Operations, tables and fields are not listed, since each states its version where it is declared.
 
-// What version 2 changed. That version is the Floor, and only a command's Apply ever runs below the Floor, so no other
-// code needs to ask for these.
+// What version 2 changed. Only a command's Apply ever runs below the Floor, so no other code needs to ask for these.
 const (
 	// CommandsHaveBudgets limits the work of each command, and of each background step.
 	CommandsHaveBudgets = V2
@@ -60,20 +59,16 @@ const (
 	ApprovalsAreLimitedPerUser = V2
 )
 
-// What version 3 changed.
+// What version 3 changed. That version is the Floor, so these too are only for a command's Apply.
 const (
 	// PurgesAreFencedByRepo orders a purge against the other changes to its repository, which it names in an embedded struct.
 	PurgesAreFencedByRepo = V3
-	// HostTrials records a trial for each host that loses a shard, so that every leader avoids that host until it has passed.
-	HostTrials = V3
 	// TestPiecesAreSpared keeps the test pieces of a host's trial from being condemned.
 	TestPiecesAreSpared = V3
 	// UnclaimedBackupsStay keeps the backups of lost commands until the operator gives them up.
 	UnclaimedBackupsStay = V3
 	// UndoChecksForLostBytes refuses to revive a file that lost commands may have deleted, unless it is readable.
 	UndoChecksForLostBytes = V3
-	// LeaderChecksSignIns has the leader verify the provider's proof of a sign-in, and not take a gateway's word for it.
-	LeaderChecksSignIns = V3
 	// IDsKeepTheirFiles refuses a ref or a revision that would make a commit id, or the start of one, mean other files than before.
 	IDsKeepTheirFiles = V3
 	// ProposalsCountApart keeps the bytes in outsiders' pull requests from blocking the owner, and gives them up when one is closed.
@@ -98,17 +93,6 @@ const (
 	DevicesProveTheirSecret = V3
 	// SignInsAreBounded limits what a sign-in at the provider proves: see accounts/vouching.go.
 	SignInsAreBounded = V3
-	// ListingsAreRecorded makes the catalog remember when a token last listed a revision, which is how gateways judge
-	// the partial reads of a process that has no cookies.
-	ListingsAreRecorded = V3
-	// ReplacedSizeIsKnown lets a gateway ask for the size of the file that another replaced, and not only for the time.
-	ReplacedSizeIsKnown = V3
-	// CommitsNameTheirSender lets a commit describe the process that sent it, so that the catalog recognises one that
-	// is sent again.
-	CommitsNameTheirSender = V3
-	// FormerReadersAreKnown makes the catalog remember who could read a repository until lately, so that their
-	// downloads fail and do not fall back to an old copy.
-	FormerReadersAreKnown = V3
 )
 
 // What version 4 changed.

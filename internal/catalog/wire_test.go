@@ -21,9 +21,9 @@ var release = flag.Bool("release", false, "record the present wire form as relea
 // releasedForm lists every operation, table and field of the last release.
 const releasedForm = "testdata/released.txt"
 
-// retired matches the released lines that may be gone. They are parts of answers to queries, which are never
-// stored, and only nodes below the floor gave them a value.
-var retired = regexp.MustCompile(`^query \w+:result(\[\])?\.Promise\b`)
+// retired matches the released lines that may be gone. They are queries or parts of their answers, which are never
+// stored, and which no node uses from the floor on.
+var retired = regexp.MustCompile(`^query (GetEpoch|ReplacedAt)\b`)
 
 // leftOutWhenZero asks the encoder, which ignores omitzero on a struct that it writes as an array.
 func leftOutWhenZero(field reflect.StructField) bool {

@@ -12,16 +12,16 @@ import (
 // permits lists the commands and queries that a stager or gateway may send with a key of its own.
 // Every other one needs the cluster's key.
 var permits = map[rpc.Role][]string{
-	rpc.Stager: strings.Fields(`AddNodes ListNodes ListChanges GetMeta GetEpoch GetGenerations
+	rpc.Stager: strings.Fields(`AddNodes ListNodes ListChanges GetMeta GetGenerations
 		OpenUpload OpenAttempts CloseAttempts RecordPieces RecordCompaction FilterCondemned`),
 	rpc.Gateway: slices.Concat(forUsers, forOperators, strings.Fields(`
 		ListNodes ListChanges GetMeta
 		OpenUpload RecordUpload OpenAttempts CloseAttempts RecordPieces FilterCondemned GetBundles GetGenerations
-		GetEpoch GetUserEpoch NewUserEpoch ForgetBundles
+		GetUserEpoch NewUserEpoch
 		RecordFiles PrepareFiles IndexFiles GetFile KnownFiles WeakBundles LostFiles NewHashes
 
 		NoteListing LastListing LastReadable
-		GetRepo ListRepos GetAccess AbandonDuplicate ListRefs Resolve MayCommit ReplacedAt GetReplaced LastReassigned Diff
+		GetRepo ListRepos GetAccess AbandonDuplicate ListRefs Resolve MayCommit GetReplaced LastReassigned Diff
 		Stat GetPaths ListTree GetBlob HeadFiles History LastCommits ListHeads ReadPages AddedFiles FindFiles FindChunk MayUseSingles HasHad
 		ListLargeFiles GetLargeFiles ListDiscussions GetDiscussion
 		ReadTrail ListUndoable AbandonUndo ListProtections HistoryRoots GetRule GetQuota ListQuotas GetRemovals FindUndo FirstRemoved FilterGone GetLastCleanup

@@ -24,13 +24,11 @@ var requestSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{Name: "gr
 
 // propose checks that the caller may send a command, puts it in the log, and returns its result.
 func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Reply, _ error) {
-	var version catalog.Version
 	if err := n.view(func(v *catalog.View) (err error) {
 		if err := checkFloor(v, e.Op); err != nil {
 			return err
 		}
-		version = v.Version()
-		if err = e.Admit(version); err == nil {
+		if err = e.Admit(v.Version()); err == nil {
 			e.Request, err = n.permit(v, rpc.From(ctx), e.Request)
 		}
 		if rpc.Status(err) == http.StatusForbidden {
@@ -46,7 +44,7 @@ func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Repl
 	if refusal, err := n.checkUser(ctx, e); refusal != nil || err != nil {
 		return *cmp.Or(refusal, &reply), err
 	}
-	checked, err := n.checkSignIn(ctx, version, e.Request)
+	checked, err := n.checkSignIn(ctx, e.Request)
 	if err != nil {
 		return n.refuse(err)
 	}

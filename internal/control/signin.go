@@ -24,9 +24,9 @@ type Provider struct {
 const DefaultRoleLife = 90 * 24 * time.Hour
 
 // checkSignIn replaces what a gateway says about a person by what the provider says. It leaves other commands alone.
-// Gateways send no proof before catalog.LeaderChecksSignIns, and from then on the catalog refuses a sign-in that was not checked here.
-func (n *Node) checkSignIn(ctx context.Context, version catalog.Version, r catalog.Request) (catalog.Request, error) {
-	if r.Op != "SignIn" || version < catalog.LeaderChecksSignIns {
+// The catalog refuses a sign-in that was not checked here.
+func (n *Node) checkSignIn(ctx context.Context, r catalog.Request) (catalog.Request, error) {
+	if r.Op != "SignIn" {
 		return r, nil
 	}
 	if n.provider.Check == nil {

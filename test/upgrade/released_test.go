@@ -169,7 +169,7 @@ func TestAReleasedKeyIsRotated(t *testing.T) {
 	backup := strings.Fields(in.granary("control", "backup", in.key()))[1]
 
 	in.stopAndReplaceAllBut(in.Names("host")...)
-	in.await(func(s cluster.Status) bool { return len(s.Keys.Shared) == 7 && len(s.Keys.OldHosts) == 40 })
+	in.await(func(s cluster.Status) bool { return len(s.Keys.Shared) == 7 })
 	_, err := in.Granary("key", "rotate", "add", "--skip-silent", in.key(), "--out", t.TempDir())
 	if err == nil || !strings.Contains(err.Error(), "the first release") {
 		t.Fatalf("rotating the key beside old hosts: %v", err)

@@ -38,7 +38,7 @@ func TestCommandRunsOnceWhenRepliesAreLost(t *testing.T) {
 		control.Mux.ServeHTTP(w, r)
 	})
 	newEpoch(t, c)
-	if epoch := must.Get(remote.Read(t.Context(), c, storage.GetEpoch{})); epoch != 1 || sent.Load() != 4 {
+	if epoch := must.Get(remote.Read(t.Context(), c, storage.GetUserEpoch{})); epoch != 1 || sent.Load() != 4 {
 		t.Fatalf("after %d sends the command ran %d times", sent.Load(), epoch)
 	}
 }
@@ -56,15 +56,15 @@ func TestFreshNeverSharesAnEarlierConfirmation(t *testing.T) {
 		}
 		_, _ = w.Write(reply.Body.Bytes())
 	})
-	must.Get(remote.Fresh(t.Context(), reader, storage.GetEpoch{}))
+	must.Get(remote.Fresh(t.Context(), reader, storage.GetUserEpoch{}))
 
 	var wg sync.WaitGroup
 	hold.Store(true)
-	wg.Go(func() { must.Get(remote.Fresh(t.Context(), reader, storage.GetEpoch{})) })
+	wg.Go(func() { must.Get(remote.Fresh(t.Context(), reader, storage.GetUserEpoch{})) })
 	<-answered
 	newEpoch(t, control.Client(t, "gateway-1"))
 	time.AfterFunc(50*time.Millisecond, func() { close(release) })
-	if epoch := must.Get(remote.Fresh(t.Context(), reader, storage.GetEpoch{})); epoch != 1 {
+	if epoch := must.Get(remote.Fresh(t.Context(), reader, storage.GetUserEpoch{})); epoch != 1 {
 		t.Errorf("a read that began after the change saw epoch %d", epoch)
 	}
 	wg.Wait()
@@ -79,7 +79,7 @@ func TestFreshSeesEveryEarlierWriteInACrowd(t *testing.T) {
 		wg.Go(func() {
 			for floor := uint64(0); floor < 100; {
 				floor = written.Load()
-				if got := must.Get(remote.Fresh(t.Context(), reader, storage.GetEpoch{})); got < floor {
+				if got := must.Get(remote.Fresh(t.Context(), reader, storage.GetUserEpoch{})); got < floor {
 					t.Errorf("read epoch %d after %d was acknowledged", got, floor)
 				}
 			}
@@ -132,7 +132,7 @@ func TestCallLeavesASilentLeader(t *testing.T) {
 	c := remotetest.Dial(t, rpc.NewClient(control.Secret, "gateway-0"), old, next)
 	newEpoch(t, c)
 	paused.Store(true)
-	must.Get(remote.CallLong(t.Context(), c, remote.QueryMethod, catalog.NewRequest(storage.GetEpoch{})))
+	must.Get(remote.CallLong(t.Context(), c, remote.QueryMethod, catalog.NewRequest(storage.GetUserEpoch{})))
 	if c.Leader() != next {
 		t.Fatalf("the leader is %v", c.Leader())
 	}
@@ -147,11 +147,11 @@ func TestCutOffClientAnswersNothingFromItsCache(t *testing.T) {
 		}
 		control.Mux.ServeHTTP(w, r)
 	})
-	must.Get(remote.Fresh(t.Context(), c, storage.GetEpoch{}))
+	must.Get(remote.Fresh(t.Context(), c, storage.GetUserEpoch{}))
 	cut.Store(true)
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
-	if _, err := remote.Fresh(ctx, c, storage.GetEpoch{}); !errors.Is(err, remote.ErrUnavailable) {
+	if _, err := remote.Fresh(ctx, c, storage.GetUserEpoch{}); !errors.Is(err, remote.ErrUnavailable) {
 		t.Fatalf("got %v", err)
 	}
 }

@@ -3,7 +3,6 @@ package remote
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -44,7 +43,9 @@ func (c *Client) AwaitFloor(ctx context.Context, patience time.Duration) error {
 	if upgrade, err := c.Upgrade(ctx); err == nil && upgrade.Version < catalog.Floor && len(upgrade.Behind) > 0 {
 		return catalog.Refuse(catalog.Upgrading, "%s", upgrade.Advice())
 	}
-	return c.Version().Allows(catalog.Floor) // this names no nodes; a stager, for one, is not allowed to ask for them
+	// A stager is not allowed to ask for the names, and a leader of an old release knows of no node that is behind.
+	return catalog.Refuse(catalog.Upgrading, "This release serves nobody until the cluster is at version %d, and it is at %d. "+
+		"Start every control node, stager and gateway on this release.", catalog.Floor, c.Version())
 }
 
 // Upgrade says how far an upgrade has got.
@@ -60,11 +61,7 @@ const UpgradeMethod rpc.Method[struct{}, Upgrade] = "/v1/catalog/upgrade"
 
 // Upgrade asks the leader how far the upgrade has got.
 func (c *Client) Upgrade(ctx context.Context) (Upgrade, error) {
-	upgrade, err := Call(ctx, c, UpgradeMethod, struct{}{})
-	if rpc.Status(err) == http.StatusNotFound { // the leader itself runs the first release, which lacks this route
-		return Upgrade{catalog.V1, []string{c.Leader().Name}}, nil
-	}
-	return upgrade, err
+	return Call(ctx, c, UpgradeMethod, struct{}{})
 }
 
 // Advice tells the operator which nodes are behind and what to do about them. It is empty if none is.

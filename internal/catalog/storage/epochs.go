@@ -9,7 +9,6 @@ var userEpochs = catalog.NewNamesTable[uint64](0x28).AddedIn(catalog.V2) // user
 
 func init() {
 	catalog.RegisterCommand(catalog.V1, "ForgetBundles", ForgetBundles{})
-	catalog.RegisterQuery(catalog.V1, "GetEpoch", GetEpoch{})
 	catalog.RegisterCommand(catalog.V2, "NewUserEpoch", NewUserEpoch{})
 	catalog.RegisterQuery(catalog.V2, "GetUserEpoch", GetUserEpoch{})
 }
@@ -51,12 +50,6 @@ func (c ForgetBundles) Apply(tx *catalog.Tx) (struct{}, error) {
 	}
 	return struct{}{}, nil
 }
-
-// GetEpoch reads Meta.DedupEpoch. It may be cached by Versions.Names.
-type GetEpoch struct{}
-
-// Run implements Query.
-func (GetEpoch) Run(v *catalog.View) (uint64, error) { return v.Meta().DedupEpoch, nil }
 
 // NewDedupEpoch makes every client forget which bundles it has sent.
 func NewDedupEpoch(tx *catalog.Tx) {

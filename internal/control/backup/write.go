@@ -22,7 +22,6 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/control/consensus"
-	"granary/internal/control/recovery"
 	"granary/internal/piece"
 	"granary/internal/rpc"
 	"granary/internal/shardio"
@@ -126,11 +125,6 @@ func (w *Writer) Take(ctx context.Context) (storage.Backup, error) {
 
 // take is Take for a caller that has locked w.taking and has run settle.
 func (w *Writer) take(ctx context.Context) (storage.Backup, error) {
-	if err := w.read(func(v *catalog.View) error {
-		return recovery.CheckNoneUnclaimedExpires(v, clock.Now().Add(usualPeriod), w.cfg.GCGrace) // allow an hour for the writing
-	}); err != nil {
-		return storage.Backup{}, err
-	}
 	w.writing.Store(true)
 	defer w.writing.Store(false)
 	state, err := remote.Do(ctx, w.cfg.Cluster, storage.BeginBackup{KeepFor: w.cfg.GCGrace})

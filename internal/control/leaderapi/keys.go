@@ -9,8 +9,6 @@ import (
 type Keys struct {
 	// Shared names the stagers and gateways that have the cluster's key, and so may do everything.
 	Shared []string `json:"hold_cluster_key,omitempty"`
-	// OldHosts names the hosts that run the first release, which takes only the cluster's key.
-	OldHosts []string `json:"old_hosts,omitempty"`
 	// Rotating is set while the leader accepts both an old and a new key.
 	Rotating bool `json:"rotating,omitempty"`
 }
@@ -22,9 +20,6 @@ func (k Keys) Warnings() (all []string) {
 	}
 	if len(k.Shared) > 0 {
 		all = append(all, fmt.Sprintf("The cluster's key, which opens everything, is on %s. Give each its own with `granary key issue`.", Few(k.Shared)))
-	}
-	if len(k.OldHosts) > 0 {
-		all = append(all, fmt.Sprintf("Upgrade %s: a host whose release is too old counts as down, and is used again once it is upgraded.", Few(k.OldHosts)))
 	}
 	return all
 }

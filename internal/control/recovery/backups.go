@@ -14,24 +14,9 @@ import (
 // unclaimed until the operator restores it or gives it up: see storage.IsUnclaimed.
 
 // LateBackups picks, from the backups that were found on the hosts, the unclaimed ones that the catalog does not know
-// yet. They should be given to storage.AdoptLateBackups. While the catalog cannot adopt them, they just stay on the hosts.
+// yet. They should be given to storage.AdoptLateBackups.
 func LateBackups(v *catalog.View, found []storage.Backup) []storage.Backup {
-	if !v.Has(catalog.UnclaimedBackupsStay) {
-		return nil
-	}
 	return slices.DeleteFunc(slices.Clone(found), func(b storage.Backup) bool { return !storage.IsLateBackup(v, b) })
-}
-
-// CheckNoneUnclaimedExpires refuses a new backup if finishing it, by the given time, would drop an unclaimed one for
-// being older than keepFor. Only a catalog at a version before catalog.UnclaimedBackupsStay drops those. That can happen
-// even after an upgrade, because the old disks that a cluster went back to may be from before it.
-func CheckNoneUnclaimedExpires(v *catalog.View, finishedBy time.Time, keepFor time.Duration) error {
-	for _, b := range storage.UnclaimedBackups(v) {
-		if v.Age(b.Time, finishedBy) >= keepFor {
-			return v.Version().Allows(catalog.UnclaimedBackupsStay)
-		}
-	}
-	return nil
 }
 
 // CheckOneHistory refuses to restore the newest backup if the hosts have others that it does not descend from, and

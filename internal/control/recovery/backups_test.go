@@ -17,13 +17,13 @@ import (
 )
 
 // rolledBack returns a catalog that took the backup shared, and then lost the commands that took the backups lost.
-func rolledBack(t *testing.T, version catalog.Version, taken time.Time) (db *pebble.DB, shared storage.Backup, lost []storage.Backup) {
+func rolledBack(t *testing.T) (db *pebble.DB, shared storage.Backup, lost []storage.Backup) {
 	db = must.Get(pebble.Open("", &pebble.Options{FS: vfs.NewMem()}))
 	t.Cleanup(func() { db.Close() })
-	must.Get(backup.Apply(db, catalog.RaiseVersion{To: version}))
+	must.Get(backup.Apply(db, catalog.RaiseVersion{To: catalog.Latest}))
 	shared = takeIn(db)
 	for i := range uint64(2) {
-		lost = append(lost, storage.Backup{ID: shared.ID + 1 + i, Time: taken, EarlierIDs: shared.EarlierIDs})
+		lost = append(lost, storage.Backup{ID: shared.ID + 1 + i, Time: time.Now(), EarlierIDs: shared.EarlierIDs})
 	}
 	must.Get(backup.Apply(db, storage.LeaveGap{Era: 1}))
 	must.Get(backup.Apply(db, storage.AdoptBackups{Gap: storage.LastGap(catalog.NewView(db)).To, Found: lost}))
@@ -37,22 +37,8 @@ func takeIn(db *pebble.DB) storage.Backup {
 	return b
 }
 
-func TestBeforeV3NoBackupIsTakenThatWouldEndOneOfLostCommands(t *testing.T) {
-	const day = 24 * time.Hour
-	for _, c := range []struct {
-		version catalog.Version
-		age     time.Duration
-		want    catalog.Code
-	}{{catalog.V2, 6 * day, ""}, {catalog.V2, 7*day - time.Minute, catalog.Upgrading}, {catalog.V2, 8 * day, catalog.Upgrading}, {catalog.V3, 8 * day, ""}} {
-		db, _, _ := rolledBack(t, c.version, time.Now().Add(-c.age))
-		if err := recovery.CheckNoneUnclaimedExpires(catalog.NewView(db), time.Now().Add(time.Hour), 7*day); catalog.CodeOf(err) != c.want {
-			t.Errorf("at version %d, beside a backup of age %v: %v", c.version, c.age, err)
-		}
-	}
-}
-
 func TestAPlainRestoreNamesTheNewestBackupOfEachHistory(t *testing.T) {
-	db, shared, lost := rolledBack(t, catalog.Latest, time.Now())
+	db, shared, lost := rolledBack(t)
 	newest, foreign := takeIn(db), storage.Backup{ID: 7, EarlierIDs: 5}
 	all := []storage.Backup{foreign, shared, lost[0], lost[1], newest}
 	expect := func(found []storage.Backup, choices ...storage.Backup) {

@@ -173,7 +173,7 @@ func (s *Server) SetMember(r *http.Request, c api.Caller, in Membership) (struct
 		return struct{}{}, err
 	}
 	cmd := accounts.SetMember{By: c.ID, Org: in.Org, User: in.User, Access: role}
-	if in.Was != "" && s.cluster.Has(catalog.RoleChangesAreChecked) {
+	if in.Was != "" {
 		was, err := parseRole(in.Was)
 		if err != nil {
 			return struct{}{}, err

@@ -25,7 +25,7 @@ var (
 // returns a refusal that makes it fail.
 func (a *Auth) checkNotLost(r *http.Request, c Caller, t repos.RepoType, name string) error {
 	lookup, ok := asLookup(r)
-	if !ok || !lookup.mayBeginDownload() || !a.Cluster.Has(catalog.FormerReadersAreKnown) {
+	if !ok || !lookup.mayBeginDownload() {
 		return nil
 	}
 	refusal := errLostWithoutToken

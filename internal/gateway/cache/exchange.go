@@ -27,7 +27,6 @@ import (
 // words: the length of the bytes that follow, and then the two edges of the page that they belong to. A record of
 // length zero is a signal, and its second word says which. For signalWaiting, the third word is how many bytes have
 // arrived so far for the fill that is loading the page, so the caller can keep waiting as long as that grows.
-// Gateways of Granary's second release send zero there, and ignore the word when they read it.
 
 const (
 	pagesPath = "/v2/cache/pages"

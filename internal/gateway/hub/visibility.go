@@ -43,13 +43,7 @@ func (c *call) newPrivate(v visibility, t repos.RepoType, name string, otherwise
 	if owner.PrivateByDefault || err != nil {
 		return true, err
 	}
-	private, err = api.Read(c.Lookup, lifecycle.IsPrivateName{Type: t, Name: name})
-	if catalog.CodeOf(err) == catalog.Upgrading {
-		// The cluster does not have that query yet, so only a name that still leads to a repository can be judged.
-		repo, _, err := c.leadsTo(t, name)
-		return repo.Private, err
-	}
-	return private, err
+	return api.Read(c.Lookup, lifecycle.IsPrivateName{Type: t, Name: name})
 }
 
 // leadsTo finds the repository to which a name leads now, as its present name or a former one. It does not check

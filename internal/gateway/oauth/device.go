@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"net/http"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/gateway/api"
 )
@@ -39,10 +38,7 @@ func (s server) finishDeviceLogin(w http.ResponseWriter, r *http.Request) error 
 	} else if !answered {
 		return api.Invalid("authorization_pending")
 	}
-	claim := accounts.ClaimDevice{Code: code, Hash: accounts.HashToken(token)}
-	if s.cluster.Has(catalog.DevicesProveTheirSecret) {
-		claim.Secret = secret
-	}
+	claim := accounts.ClaimDevice{Code: code, Hash: accounts.HashToken(token), Secret: secret}
 	if granted, err := api.Do(l, claim); err != nil {
 		return err
 	} else if !granted {

@@ -14,7 +14,6 @@ import (
 	"path"
 	"strings"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos/freshness"
 	"granary/internal/catalog/repos/revisions"
@@ -106,9 +105,6 @@ func (p Process) latestListingOf(file string) (latest listingNote) {
 
 // recordListing records a listing in the catalog, unless the token's last one already showed the revision as it is now.
 func (p Process) recordListing(at revisions.Commit) error {
-	if !p.Cluster.Has(catalog.ListingsAreRecorded) {
-		return nil
-	}
 	names, err := p.lastReassigned()
 	if err != nil {
 		return err
@@ -125,9 +121,6 @@ func (p Process) recordListing(at revisions.Commit) error {
 // tokensListing returns the last listing of this revision that the catalog has recorded for the token, or the zero
 // value.
 func (p Process) tokensListing() (freshness.Sighting, error) {
-	if !p.Cluster.Has(catalog.ListingsAreRecorded) {
-		return freshness.Sighting{}, nil
-	}
 	return api.Read(p.Lookup, freshness.LastListing{By: p.lister()})
 }
 

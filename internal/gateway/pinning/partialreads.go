@@ -21,7 +21,6 @@ import (
 	"strings"
 	"time"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/repos/freshness"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
@@ -205,15 +204,9 @@ func (p Process) checkKnowsSize(at revisions.Commit, e trees.TreeEntry, part str
 	return p.checkReopened(at, e, true)
 }
 
-// replaced describes the file whose place e took. Its time is zero if there was none, and its size is negative if the
-// cluster cannot tell sizes yet.
+// replaced describes the file whose place e took. Its time is zero if there was none.
 func (p Process) replaced(at revisions.Commit, e trees.TreeEntry) (freshness.Replaced, error) {
-	q := freshness.GetReplaced{Repo: p.Repo.ID, FirstSeq: at.FirstSeq, Path: e.Name, Seq: e.Seq, SHA256: e.SHA256}
-	if p.Cluster.Has(catalog.ReplacedSizeIsKnown) {
-		return api.Forever(p.Lookup, q)
-	}
-	when, err := api.Forever(p.Lookup, freshness.ReplacedAt(q))
-	return freshness.Replaced{Time: when, Size: -1}, err
+	return api.Forever(p.Lookup, freshness.GetReplaced{Repo: p.Repo.ID, FirstSeq: at.FirstSeq, Path: e.Name, Seq: e.Seq, SHA256: e.SHA256})
 }
 
 func isRecent(t time.Time) bool { return clock.Now().Sub(t) < justReplaced }

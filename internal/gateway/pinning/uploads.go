@@ -49,11 +49,11 @@ type step struct {
 	command, id uint64
 }
 
-// mayResend reports whether the client may send a commit twice, and the catalog can recognise that. Releases of the
-// client before 1.0 never do. Later ones have one cookie jar for all their threads, which this file relies on.
+// mayResend reports whether the client may send a commit twice. Releases of the client before 1.0 never do. Later ones
+// have one cookie jar for all their threads, which this file relies on.
 func (p Process) mayResend() bool {
 	client, stock := api.Stock(p.Request)
-	return stock && client.AtLeast(1, 0) && p.Cluster.Has(catalog.CommitsNameTheirSender)
+	return stock && client.AtLeast(1, 0)
 }
 
 // steps lists the request's steps, the newest first.

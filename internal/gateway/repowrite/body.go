@@ -60,11 +60,10 @@ func changesMemory(changes, bytes int) int64 { return int64(512*changes + 4*byte
 // commitBody turns the body of a commit, which has one JSON object on each line, into a command. Only tiny files stay
 // in the command. The others are stored in batches as they arrive, so the memory that it takes is bounded.
 type commitBody struct {
-	ctx     context.Context // carries the request's memory account; may be nil if mostMemory is zero
-	cmd     committing.MakeCommit
-	kind    repos.RepoType
-	version catalog.Version
-	store   func(contents [][]byte) ([]files.FileInfo, error)
+	ctx   context.Context // carries the request's memory account; may be nil if mostMemory is zero
+	cmd   committing.MakeCommit
+	kind  repos.RepoType
+	store func(contents [][]byte) ([]files.FileInfo, error)
 	// verbatim is set for an import, which must copy even a card that cannot be read. That gives no metadata.
 	verbatim bool
 
@@ -273,7 +272,7 @@ func (b *commitBody) regular(c *trees.Change, text, encoding string) (err error)
 		}
 		b.metadata = modelcard.Metadata(string(content))
 	}
-	if trees.FitsInline(b.version, c.Path, len(content), b.inline) {
+	if trees.FitsInline(catalog.Floor, c.Path, len(content), b.inline) {
 		b.inline += len(content)
 		c.Kind, c.Content = trees.Inline, content
 		return nil

@@ -52,7 +52,7 @@ func (w Writer) Commit(cmd committing.MakeCommit) (committing.Committed, error) 
 func (w Writer) newCommitBody(kind repos.RepoType) *commitBody {
 	ctx := w.Request.Context()
 	return &commitBody{
-		ctx: ctx, kind: kind, version: w.Cluster.Version(), verbatim: !w.addsRules(),
+		ctx: ctx, kind: kind, verbatim: !w.addsRules(),
 		cmd: committing.MakeCommit{User: w.User, Repo: w.Repo, Rev: w.Rev, AddRules: w.addsRules()},
 		store: func(contents [][]byte) ([]files.FileInfo, error) {
 			return w.Store.PutBytes(ctx, w.Target(), contents...)

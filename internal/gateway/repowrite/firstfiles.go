@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
@@ -43,7 +42,7 @@ func FirstCommitBody(t repos.RepoType, fileList []FirstFile, license string) ([]
 		_ = lines.Encode(map[string]any{"key": "file", "value": f})
 		paths[f.Path] = true
 	}
-	trial := commitBody{kind: t, version: catalog.Latest, store: func([][]byte) ([]files.FileInfo, error) { return nil, nil }}
+	trial := commitBody{kind: t, store: func([][]byte) ([]files.FileInfo, error) { return nil, nil }}
 	if err := trial.read(bytes.NewReader(body.Bytes())); err != nil {
 		return nil, err
 	}

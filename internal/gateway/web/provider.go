@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"net/url"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
 	"granary/internal/gateway/api"
@@ -126,17 +125,6 @@ func (p *webPage) startSession(proof accounts.Proof, link bool) (string, error) 
 		cmd.LinkTo = p.Caller.ID
 	} else { // A sign-in must not fail because a token that the browser had before has ended.
 		p.Request = p.Request.WithContext(remote.WithToken(p.Request.Context(), accounts.TokenHash{}))
-	}
-	// In a cluster whose version is too old for the leader to check the proof, the gateway must check it.
-	if !p.Cluster.Has(catalog.LeaderChecksSignIns) {
-		checked, err := p.auth.Provider.Check(p.Request.Context(), cmd)
-		if catalog.CodeOf(err) != "" {
-			return "", err
-		} else if err != nil {
-			return "", p.providerFailed(err)
-		}
-		cmd = checked
-		cmd.Checked = accounts.CheckedProof{}
 	}
 	_, err := api.Do(p.Lookup, cmd)
 	return token, err

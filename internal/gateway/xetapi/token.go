@@ -37,8 +37,8 @@ const (
 type grant struct {
 	_      struct{} `cbor:",toarray"`
 	Caller api.Admission
-	// Hint is the revision for a write token, and the repository's name for a read token. The two share a field
-	// because gateways of the second release refuse a token with more fields.
+	// Hint is the revision for a write token, and the repository's name for a read token. They must share a field,
+	// because every released gateway refuses a token with more fields, and a client cannot be made to ask for another.
 	Hint    string
 	Write   bool
 	Expires int64 // Unix nanoseconds, which also tell tokens apart

@@ -12,13 +12,10 @@ import (
 // replacedDepth is how many commits back the search for an earlier file at the same path goes.
 const replacedDepth = 100
 
-func init() {
-	catalog.RegisterQuery(catalog.V2, "ReplacedAt", ReplacedAt{})
-	catalog.RegisterQuery(catalog.V3, "GetReplaced", GetReplaced{})
-}
+func init() { catalog.RegisterQuery(catalog.V3, "GetReplaced", GetReplaced{}) }
 
-// ReplacedAt says when a file took the place of another at its path. It may be cached for ever.
-type ReplacedAt struct {
+// GetReplaced describes the file whose place another took at its path. It may be cached for ever.
+type GetReplaced struct {
 	Repo     catalog.RepoID
 	FirstSeq uint64 // the FirstSeq of the revision's commit
 	Path     string
@@ -26,23 +23,14 @@ type ReplacedAt struct {
 	SHA256   catalog.SHA256 // the entry's
 }
 
-// Run answers with the zero time if the path had no other file. A squash removes the evidence, so a large
-// file from before a squash is taken to have replaced another at the time when it was pushed.
-func (q ReplacedAt) Run(v *catalog.View) (time.Time, error) {
-	old, err := GetReplaced(q).Run(v)
-	return old.Time, err
-}
-
-// GetReplaced is ReplacedAt with the size of the file that was replaced. It may be cached for ever.
-type GetReplaced ReplacedAt
-
 // Replaced describes a file whose place another took.
 type Replaced struct {
 	Time time.Time
 	Size int64 // zero if a squash has removed the file
 }
 
-// Run answers with the zero value if the path had no other file.
+// Run answers with the zero value if the path had no other file. A squash removes the evidence, so a large
+// file from before a squash is taken to have replaced another at the time when it was pushed.
 func (q GetReplaced) Run(v *catalog.View) (Replaced, error) {
 	if q.Seq < q.FirstSeq {
 		f, _ := largefiles.Get(v, q.Repo, q.SHA256)

@@ -23,9 +23,7 @@ func (m *Monitor) Blame(ctx context.Context, lost []storage.Location) (firsts []
 	}
 	var lapses []storage.Location
 	if err := m.tenure.Read(func(v *catalog.View) {
-		if v.Has(catalog.HostTrials) {
-			lapses = slices.DeleteFunc(slices.Clone(lost), func(at storage.Location) bool { return !storage.IsLapse(v, at) })
-		}
+		lapses = slices.DeleteFunc(slices.Clone(lost), func(at storage.Location) bool { return !storage.IsLapse(v, at) })
 	}); err != nil {
 		return nil, err
 	}

@@ -38,11 +38,8 @@ func (m *Monitor) RecordKeys() error {
 func (m *Monitor) Keys() (k leaderapi.Keys) {
 	for _, node := range m.Picture().Nodes {
 		m.withVitals(node.ID, func(n *vitals) {
-			switch {
-			case n.hasClusterKey:
+			if n.hasClusterKey {
 				k.Shared = append(k.Shared, n.Name)
-			case n.Role == storage.Host && n.tooOld:
-				k.OldHosts = append(k.OldHosts, n.Name)
 			}
 		})
 	}

@@ -29,14 +29,13 @@ var DefaultDelays = Delays{Host: time.Hour, Hub: 15 * time.Second}
 // lost, and each gets its whole delay again from the moment that ends. A host's pieces still stop counting once it has
 // been silent for its delay, so that no upload rests on them.
 type Liveness struct {
-	delays    Delays
-	nodes     map[catalog.NodeID]*vitals
-	hasTrials bool // the cluster's version has catalog.HostTrials
-	cutOff    bool
-	cutOffAt  time.Time // when cutOff was last true
-	synced    time.Time // when sync last ran, which shows whether this process has stalled
-	settled   bool      // every host has answered this leader, or been found down by it
-	notedAt   time.Time // when the catalog was last told of silences
+	delays   Delays
+	nodes    map[catalog.NodeID]*vitals
+	cutOff   bool
+	cutOffAt time.Time // when cutOff was last true
+	synced   time.Time // when sync last ran, which shows whether this process has stalled
+	settled  bool      // every host has answered this leader, or been found down by it
+	notedAt  time.Time // when the catalog was last told of silences
 }
 
 // NewLiveness returns a Liveness that knows no node yet.
@@ -94,7 +93,6 @@ func (l *Liveness) Observe(id catalog.NodeID, h rpc.Health, err error, starts ui
 	}
 	n.probed, n.took = true, now.Sub(began)
 	n.probeAt = now.Add(l.probeEvery(n))
-	n.tooOld = errors.Is(err, rpc.ErrTooOld)
 	if err == nil {
 		n.owesInventory = n.owesInventory || !n.up()
 		if n.failures > 0 || h.Boot != n.answer.Boot {

@@ -148,11 +148,11 @@ func TestSickHostTakesNoShardsUnlessItIsNeeded(t *testing.T) {
 	for hosts, want := range map[int]int{40: 39, 30: 30} {
 		w := upkeeptest.NewWatch(hosts, 0)
 		w.Run(1)
-		w.Strike(2, w.Now)
+		w.Records[1].Trial = storage.Trial{ID: 1, Stage: storage.PiecesChecked, Lapses: 1}
 		if p := w.Picture(); p.TargetHosts != want || p.Node(2).State() != leaderapi.Sick {
 			t.Fatalf("%d of %d hosts take shards, and the bad one is %s", p.TargetHosts, hosts, p.Node(2).State())
 		}
-		w.Run(121)
+		w.Records[1].Trial.Stage = storage.TrialOver
 		if w.Picture().TargetHosts != hosts {
 			t.Fatal("the host is never tried again")
 		}
@@ -162,7 +162,7 @@ func TestSickHostTakesNoShardsUnlessItIsNeeded(t *testing.T) {
 func TestSickHostIsNeededWhenAnotherIsFull(t *testing.T) {
 	w := upkeeptest.NewWatch(31, 0)
 	w.Run(1)
-	w.Strike(2, w.Now)
+	w.Records[1].Trial = storage.Trial{ID: 1, Stage: storage.PiecesChecked, Lapses: 1}
 	w.Observe(3, rpc.Health{Boot: 1, Used: 1 << 30, Capacity: 1 << 30}, nil, 1, w.Now, w.Now)
 	if p := w.Picture(); p.TargetHosts != 30 {
 		t.Fatalf("%d hosts take shards", p.TargetHosts)

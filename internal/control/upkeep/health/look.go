@@ -26,7 +26,6 @@ func (l *Liveness) Look(records []storage.Node, meta catalog.Meta, now time.Time
 	}
 	l.cutOff = 3*silent > 2*hosts
 	l.settled = l.settled || settled
-	l.hasTrials = meta.Version >= catalog.HostTrials
 	if l.cutOff {
 		l.cutOffAt = now
 		for _, n := range l.nodes {
@@ -51,7 +50,7 @@ func (l *Liveness) draw(records []storage.Node, meta catalog.Meta, now time.Time
 	var members []remote.Member
 	for _, r := range records {
 		n := l.nodes[r.ID]
-		judged := fleet.Node{Node: r, Up: n.up(), Sick: l.sick(n, now), Gone: r.Lost || l.overdue(n, now), Awaited: l.awaited(n, now),
+		judged := fleet.Node{Node: r, Up: n.up(), Sick: n.Trial.Running(), Gone: r.Lost || l.overdue(n, now), Awaited: l.awaited(n, now),
 			DiskNow: n.answer.Disk, Site: n.site, WrongFolder: n.wrongFolder}
 		m := remote.Member{Node: r, Used: n.answer.Used, Capacity: n.answer.Capacity}
 		if n.answer.Boot == 0 {
@@ -59,24 +58,11 @@ func (l *Liveness) draw(records []storage.Node, meta catalog.Meta, now time.Time
 		}
 		// While the hub is cut off, stagers may still reach hosts that the leader cannot.
 		m.Up = !r.Lost && n.wrongFolder == "" && r.BootID != 0 && (judged.Up || l.cutOff && r.Role == storage.Host)
-		if l.hasTrials {
-			m.Avoided = avoided(judged)
-		} else if avoided(judged) {
-			m.Up = false // at this version a stager may run a release that ignores Member.Avoided
-		}
+		m.Avoided = avoided(judged)
 		judged.Target = m.Up && !m.Avoided && !r.Draining && piece.Room(rpc.Health{Used: m.Used, Capacity: m.Capacity}, true) > 0
 		nodes[r.ID], members = judged, append(members, m)
 	}
 	return fleet.NewPicture(nodes, meta.DomainCap), members
-}
-
-// sick reports whether a host is on trial. If the catalog has no trials yet, this leader goes by the losses that it has
-// seen itself.
-func (l *Liveness) sick(n *vitals, now time.Time) bool {
-	if !l.hasTrials {
-		return n.Role == storage.Host && now.Sub(n.struckAt) < 2*l.delay(n)
-	}
-	return n.Trial.Running()
 }
 
 // awaited reports whether repair should wait for the node's inventory before it

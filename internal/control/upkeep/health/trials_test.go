@@ -157,7 +157,7 @@ func TestASickHostIsUsedOnlyIfTheOthersCannotTakeABundle(t *testing.T) {
 		for i := range c.sick {
 			w.Records[i*max(c.domains, 1)].Trial = storage.Trial{ID: 1, Stage: storage.PiecesChecked, Lapses: 1}
 		}
-		p := w.Look(w.Records, catalog.Meta{Version: catalog.V3, LastNode: catalog.NodeID(len(w.Records)), DomainCap: w.Cap}, w.Now)
+		p := w.Picture()
 		if p.Node(1).Target != c.used {
 			t.Errorf("%s: a sick host is used: %v", name, !c.used)
 		}

@@ -25,7 +25,6 @@ type vitals struct {
 	took         time.Duration // how long the last one took
 	failures     int           // how many in a row have failed
 	err          string        // why the last one failed
-	tooOld       bool          // it failed because the node's release is below the floor
 	answer       rpc.Health    // the last good answer
 	probedStarts uint32        // the node's Starts when the probe that got that answer began
 	answersTo    uint64        // the serial of the key with which it last answered

@@ -39,7 +39,7 @@ func TestLostBundleIsRescuedFromDisplacedShards(t *testing.T) {
 				}
 			}
 			must.Get(r.Fsck.Run(r.Ctx, leaderapi.FsckRequest{}))
-			// From V3 the hosts that lost the shards must pass a check before the rescue may use them.
+			// The hosts that lost the shards must pass a check before the rescue may use them.
 			if r.Picture().TargetHosts < storage.Shards {
 				r.AdvanceTrials(storage.TrialOver)
 				must.Get(r.Fsck.Run(r.Ctx, leaderapi.FsckRequest{}))
