@@ -1,9 +1,10 @@
 package upgrade
 
-// These tests start below the floor: with the first release's data, at cluster version 1.
+// These tests start below the floor: with the data of the first or second release, at cluster version 1 or 2.
 
 import (
 	"crypto/rand"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/control/leaderapi"
+	"granary/internal/rpc"
 	"granary/test/cluster"
 )
 
@@ -29,15 +31,23 @@ func (in installation) stopAndReplaceAllBut(left ...string) {
 
 // startStuck starts a cluster of the second release that stays at version 1, because the named node still runs the first.
 func startStuck(t *testing.T, old string) installation {
-	in := startReleased(t)
-	in.install(secondRelease.binary)
+	return startHalfUpgraded(t, firstRelease, secondRelease, old)
+}
+
+// startHalfUpgraded starts a cluster of one release, and upgrades every node but the named one to the next release.
+func startHalfUpgraded(t *testing.T, from, to release, old string) installation {
+	in := start(t, from)
+	in.install(to.binary)
 	in.restart(in.Nodes("host")...)
 	for _, n := range slices.Concat(in.Nodes("control"), in.Nodes("stager"), in.Nodes("gateway")) {
 		if n.Name != old {
+			if rpc.RoleOf(n.Name) == rpc.Control { // as the changelog says, since an orderly stop can make these releases skip changes
+				must(t, in.Kill(n.Name))
+			}
 			in.restart(n)
 		}
 	}
-	in.awaitVersion(1)
+	in.awaitVersion(from.version)
 	return in
 }
 
@@ -84,9 +94,12 @@ print(hashlib.sha256(pathlib.Path(h.hf_hub_download("admin/model", "weights.bin"
 
 func TestAStuckClusterNamesItsOldNodeAndServesOnceThatIsUpgraded(t *testing.T) {
 	t.Parallel()
-	for _, old := range []string{"stager-1", "gateway-1"} {
-		t.Run(old, func(t *testing.T) {
-			in := startStuck(t, old)
+	for _, c := range []struct {
+		from, to release
+		old      string
+	}{{firstRelease, secondRelease, "stager-1"}, {firstRelease, secondRelease, "gateway-1"}, {secondRelease, thirdRelease, "gateway-1"}} {
+		t.Run(c.old+" of the "+c.from.name, func(t *testing.T) {
+			in, old := startHalfUpgraded(t, c.from, c.to, c.old), c.old
 			record, reader := filepath.Join(t.TempDir(), "record"), in.Client(cluster.Current)
 			in.push("admin/model", in.randomFile())
 			stale, err := reader.Python(download)
@@ -129,14 +142,14 @@ func TestAStuckClusterNamesItsOldNodeAndServesOnceThatIsUpgraded(t *testing.T) {
 }
 
 func TestAStuckClusterIsUpgradedNodeByNodeOnceItsOldNodeIsGone(t *testing.T) {
-	in := startStuck(t, "gateway-1")
+	in := startHalfUpgraded(t, secondRelease, thirdRelease, "gateway-1")
 	in.push("admin/model", in.randomFile())
 	must(t, in.Kill("gateway-1"))
 	in.install(cluster.Binary)
 	for _, n := range in.Nodes("control") {
 		in.restart(n)
 	}
-	in.awaitVersion(int(catalog.Floor)) // the stagers and gateway-0 still run the second release
+	in.awaitVersion(int(catalog.Floor)) // the stagers and gateway-0 still run the third release
 	in.tour(in.Token, "make", filepath.Join(t.TempDir(), "record"))
 	for _, n := range append(in.Nodes("stager"), in.Nodes("gateway")[0]) {
 		in.restart(n)
@@ -169,27 +182,25 @@ func TestDeadNodesDoNotKeepReleasedDataShut(t *testing.T) {
 	in.granary("fsck", "--deep")
 }
 
-func TestStatusNamesALeaderOfTheFirstRelease(t *testing.T) {
-	in := startReleased(t)
-	in.install(cluster.Binary)
-	in.stopAndStart("gateway-0")
-	var status struct {
-		Leader string
-		Behind []string
-	}
-	must(t, in.JSON(&status, "status", "--json"))
-	if !slices.Equal(status.Behind, []string{status.Leader}) {
-		t.Errorf("the upgrade waits for %v, want %s", status.Behind, status.Leader)
-	}
-	in.eventually("the gateway to say why it does not join", func() bool {
-		log, _ := os.ReadFile(in.Log("gateway-0"))
-		return strings.Contains(string(log), "waits for "+status.Leader)
-	})
+func TestAGatewaySaysWhyItDoesNotJoinAnOldCluster(t *testing.T) {
+	forEach(t, func(t *testing.T, from release) {
+		in := start(t, from)
+		in.install(cluster.Binary)
+		in.stopAndStart("gateway-0")
+		in.eventually("the gateway to say why it does not join", func() bool {
+			log, _ := os.ReadFile(in.Log("gateway-0"))
+			return strings.Contains(string(log), fmt.Sprintf("and it is at %d. Start every control node", from.version))
+		})
+	}, firstRelease, secondRelease)
 }
 
 func TestALeftoverHostIsNamedAndUnusedUntilItIsUpgraded(t *testing.T) {
+	forEach(t, leaveAHostBehind, firstRelease, secondRelease)
+}
+
+func leaveAHostBehind(t *testing.T, from release) {
 	const old = "host-3"
-	in, record, reader, _ := leaveData(t, firstRelease)
+	in, record, reader, _ := leaveData(t, from)
 	must(t, in.Heal())
 	in.await(cluster.Whole)
 	before := in.filesOf(old)
@@ -276,8 +287,20 @@ func TestShardsOfCommandsLostAtVersion1SaveTheirFile(t *testing.T) {
 	})
 }
 
+func TestShardsOfCommandsLostAtVersion2SaveTheirFile(t *testing.T) {
+	in := start(t, secondRelease)
+	in.rollBackAPlacement()
+	in.stopAndReplace()
+	in.granary("gc")
+	in.expectSound()
+}
+
 func TestDisksFromBeforeTheUpgradeCostNoLaterShard(t *testing.T) {
-	in := startReleased(t)
+	forEach(t, goBackToDisksFromBefore, firstRelease, secondRelease)
+}
+
+func goBackToDisksFromBefore(t *testing.T, from release) {
+	in := start(t, from)
 	controls := in.Names("control")
 	in.push("admin/model", in.randomFile())
 	in.await(cluster.Whole)

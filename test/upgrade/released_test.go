@@ -17,7 +17,7 @@ var tour string
 
 var must = cluster.Must
 
-// installation is a cluster whose nodes start from one path, at which the test installs either release.
+// installation is a cluster whose nodes start from one path, at which the test installs any release.
 type installation struct {
 	*cluster.Cluster
 	t    *testing.T
@@ -133,7 +133,9 @@ func (in installation) expectTokens(reader, revoked string) {
 	}
 }
 
-func TestOpensAReleasedCluster(t *testing.T) { forEachRelease(t, openCluster) }
+func TestOpensAReleasedCluster(t *testing.T) {
+	forEach(t, openCluster, firstRelease, secondRelease, thirdRelease)
+}
 
 func openCluster(t *testing.T, from release) {
 	in, record, reader, revoked := leaveData(t, from)
@@ -144,7 +146,9 @@ func openCluster(t *testing.T, from release) {
 	in.tour(in.Token, "make", filepath.Join(t.TempDir(), "more"))
 }
 
-func TestRestoresAReleasedBackup(t *testing.T) { forEachRelease(t, restoreBackup) }
+func TestRestoresAReleasedBackup(t *testing.T) {
+	forEach(t, restoreBackup, firstRelease, secondRelease, thirdRelease)
+}
 
 func restoreBackup(t *testing.T, from release) {
 	in, record, reader, revoked := leaveData(t, from)
@@ -170,8 +174,8 @@ func TestAReleasedKeyIsRotated(t *testing.T) {
 
 	in.stopAndReplaceAllBut(in.Names("host")...)
 	in.await(func(s cluster.Status) bool { return len(s.Keys.Shared) == 7 })
-	_, err := in.Granary("key", "rotate", "add", "--skip-silent", in.key(), "--out", t.TempDir())
-	if err == nil || !strings.Contains(err.Error(), "the first release") {
+	_, err := in.Granary("key", "rotate", "add", in.key(), "--out", t.TempDir())
+	if err == nil || !strings.Contains(err.Error(), "host-0") {
 		t.Fatalf("rotating the key beside old hosts: %v", err)
 	}
 

@@ -25,11 +25,13 @@ type release struct {
 var (
 	firstRelease  = release{"first release", 1, buildOnce("7bc04b9262aa0a6d83c4bc7c53327e2e523e94aa")}
 	secondRelease = release{"second release", 2, buildOnce("258acbebc9d6df34d69b243a2a76b79658920baf")}
+	thirdRelease  = release{"third release", 3, buildOnce("47086b575c0edda756f3b3ad6f7c55239ca8cac0")}
 )
 
-func forEachRelease(t *testing.T, test func(*testing.T, release)) {
+// forEach runs the test on each of the releases.
+func forEach(t *testing.T, test func(*testing.T, release), releases ...release) {
 	t.Parallel()
-	for _, r := range []release{firstRelease, secondRelease} {
+	for _, r := range releases {
 		t.Run(r.name, func(t *testing.T) { test(t, r) })
 	}
 }

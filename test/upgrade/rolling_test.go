@@ -103,6 +103,10 @@ func (in installation) restart(nodes ...cluster.Node) {
 		names = append(names, n.Name)
 	}
 	in.stopAndStart(names...)
+	in.awaitReady(nodes...)
+}
+
+func (in installation) awaitReady(nodes ...cluster.Node) {
 	for _, n := range nodes {
 		in.eventually(n.Name+" to be ready", func() bool {
 			resp, err := http.Get(n.Ops + "/readyz")
@@ -139,7 +143,7 @@ func (in installation) upgradeAllButOneGateway() (old cluster.Node) {
 func TestRollingUpgradeUnderLoad(t *testing.T) {
 	t.Parallel()
 	for _, roles := range [][]string{{"control", "stager", "gateway", "host"}, {"host", "gateway", "stager", "control"}} {
-		t.Run(roles[0]+"s first", func(t *testing.T) { upgradeInOrder(t, secondRelease, roles) })
+		t.Run(roles[0]+"s first", func(t *testing.T) { upgradeInOrder(t, thirdRelease, roles) })
 	}
 }
 
@@ -171,9 +175,6 @@ func upgradeInOrder(t *testing.T, from release, roles []string) {
 		for _, n := range in.Nodes(role) {
 			if version := in.version(); version != from.version {
 				t.Fatalf("the version is %d while %d nodes are still to be upgraded", version, left)
-			}
-			if role == "control" { // as the changelog says, since an orderly stop can make the second release skip changes
-				must(t, in.Kill(n.Name))
 			}
 			front.without(n.Name, func() { in.restart(n) })
 			left--

@@ -82,8 +82,12 @@ func (l lab) undoAndCheck() {
 	}
 }
 
-func TestMistakesUnderTheSecondReleaseAreUndoneAfterTheUpgrade(t *testing.T) {
-	in := start(t, secondRelease)
+func TestMistakesUnderAnEarlierReleaseAreUndoneAfterTheUpgrade(t *testing.T) {
+	forEach(t, undoAfterTheUpgrade, secondRelease, thirdRelease)
+}
+
+func undoAfterTheUpgrade(t *testing.T, from release) {
+	in := start(t, from)
 	lab := in.leaveLab()
 	in.stopAndReplace()
 	in.expectSound()

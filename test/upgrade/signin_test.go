@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"granary/internal/catalog"
 	"granary/internal/signin/signintest"
 	"granary/test/cluster"
 )
@@ -28,9 +29,13 @@ func (in installation) signIn(gateway string) string {
 }
 
 func TestSigningInAndPrivateNamesAcrossTheUpgrade(t *testing.T) {
+	forEach(t, signInAcrossTheUpgrade, secondRelease, thirdRelease)
+}
+
+func signInAcrossTheUpgrade(t *testing.T, from release) {
 	provider := signintest.New(t)
 	provider.Recognise(signintest.Claims{"sub": "s-ann", "preferred_username": "ann", "groups": "research"})
-	in := start(t, secondRelease, "--hosts=30", "--oidc-issuer", provider.Issuer, "--oidc-client-id", signintest.ClientID)
+	in := start(t, from, "--hosts=30", "--oidc-issuer", provider.Issuer, "--oidc-client-id", signintest.ClientID)
 	in.granary("org", "add", "lab")
 	in.granary("org", "add-group", "lab", "research")
 	_, err := in.Client(cluster.Current).Python(`from huggingface_hub import *
@@ -46,13 +51,19 @@ for name, private in {"lab/secret": True, "lab/open": False}.items():
 			}
 		}
 	}
-	old := in.upgradeAllButOneGateway()
-	expectPage("Access tokens")
-
-	// The released `granary up` gives the control nodes no provider, like an operator who skips that step.
-	in.restart(old)
-	in.awaitVersion(latest)
-	expectPage("gives the control nodes --oidc-issuer")
+	if from.version >= int(catalog.Floor) {
+		old := in.upgradeAllButOneGateway()
+		expectPage("Access tokens")
+		in.restart(old)
+		in.awaitVersion(latest)
+	} else {
+		expectPage("Access tokens")
+		// The second release's `granary up` gives the control nodes no provider, like an operator who skips that step.
+		in.stopAndReplaceAllBut()
+		in.awaitVersion(latest)
+		in.awaitReady(in.Nodes("gateway")...)
+		expectPage("gives the control nodes --oidc-issuer")
+	}
 	if members := in.granary("org", "members", "lab"); !strings.Contains(members, "ann") {
 		t.Errorf("the upgrade took her role:\n%s", members)
 	}
