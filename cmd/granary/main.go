@@ -47,7 +47,7 @@ func newParser(ctx context.Context) *kong.Kong {
 	return kong.Must(&cli, append(slices.Concat(commands[oneMachine], commands[pulling], commands[operating], commands[deploying]),
 		kong.Name("granary"), kong.Description(description),
 		kong.Vars{"version": version, "placement_wait": gateway.DefaultPlacementWait.String(), "role_life": control.DefaultRoleLife.String()},
-		kong.BindTo(ctx, (*context.Context)(nil)), kong.Configuration(loadConfig),
+		kong.BindTo(ctx, (*context.Context)(nil)), kong.Configuration(loadConfig), kong.PostBuild(refuseURLsAsPaths),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 110}))...)
 }
 

@@ -15,7 +15,7 @@ func init() {
 }
 
 type simCmd struct {
-	Dir string `required:"" help:"The folder given to 'up'."`
+	Dir string `required:"" placeholder:"DIR" help:"The folder given to 'up'."`
 
 	Start      simStart      `cmd:"" help:"Start killed nodes on their folders as they now are."`
 	Set        simSet        `cmd:"" help:"Make nodes slow or faulty, requests in flight too."`
