@@ -4,10 +4,10 @@ With the defaults, a busy hub of 27 million bundles on 600 hosts spends 1.6 GB/s
 that it loses any bundle in a year is **estimated** at 1 in 10,000, given ten providers. All of this page is simulated, and was recorded in `720308e`.
 [The budget](background-budget.md) was chosen by it, and [the manual](../docs/sizing.md#repair-and-durability) says how to size it.
 
-    go test ./internal/control/upkeep/dispatch -v -timeout 0 -run ChurnPolicies -churn-years 10
-    go test ./internal/control/upkeep/dispatch -v -timeout 0 -run ChurnEstimates -churn-years 5
+    go test ./internal/control/upkeep/dispatch -v -timeout 0 -run ChurnPolicies -long-churn
+    go test ./internal/control/upkeep/dispatch -v -timeout 0 -run ChurnEstimates -long-churn
 
-Each row has four seeds, and the same faults as the others unless it changes them. `make test` runs a short version.
+Each row has four seeds of ten years (five for the estimates), and the same faults as the others unless it changes them. `make test` runs a short version.
 
 ## The model
 

@@ -1,8 +1,10 @@
 package dispatch
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
+	"math"
 	"sync"
 	"testing"
 	"time"
@@ -10,7 +12,7 @@ import (
 	"granary/internal/control/upkeep/plan"
 )
 
-var churnYears = flag.Float64("churn-years", 0, "years for each of the four seeds of the churn tables")
+var longChurn = flag.Bool("long-churn", false, "run the model for years, and print the rows of its tables")
 
 // overSeeds adds up four runs, made at once.
 func (s scenario) overSeeds() (total outcome) {
@@ -60,69 +62,95 @@ func TestEstimateOfLossIsNearTheCount(t *testing.T) {
 	s := scenario{climate: ordinary, sample: 200, years: 0.4, seed: 1}
 	s.rots = 6
 	o := s.run()
-	if ratio := o.estimate(s.climate, 12) / o.counted(); o.losses < 10 || ratio < 0.2 || ratio > 5 {
+	o.expectNearTheCount(t, o.estimate(s.climate, 12))
+}
+
+// estimateWithin is the factor by which an estimate of loss may differ from the count.
+const estimateWithin = 5.0
+
+func (o *outcome) expectNearTheCount(t *testing.T, estimate float64) {
+	t.Helper()
+	ratio := estimate / o.counted()
+	if near := 1/estimateWithin <= ratio && ratio <= estimateWithin; o.losses < 10 || !near {
 		t.Errorf("%d bundles were lost, and the estimate is %.2g times that", o.losses, ratio)
 	}
 }
 
-type namedScenario struct {
-	name   string
-	change func(*scenario)
+// longRun runs the ordinary climate, with a change, for some years with each of four seeds.
+func longRun(t *testing.T, years float64, change func(*scenario)) (scenario, outcome) {
+	if !*longChurn {
+		t.Skip("it takes minutes; give -long-churn")
+	}
+	s := scenario{climate: ordinary, sample: 500, years: years}
+	change(&s)
+	return s, s.overSeeds()
 }
 
-func longRuns(t *testing.T, cases []namedScenario, row func(scenario, outcome) string) {
-	if *churnYears == 0 {
-		t.Skip("it takes minutes; give -churn-years")
-	}
-	for _, c := range cases {
-		t.Run(c.name, func(*testing.T) {
-			s := scenario{climate: ordinary, sample: 500, years: *churnYears}
-			c.change(&s)
-			fmt.Printf("| %s | %s |\n", c.name, row(s, s.overSeeds()))
-		})
-	}
-}
-
-// TestChurnPolicies prints the table in journal/years-of-churn.md.
+// TestChurnPolicies prints the first table in journal/years-of-churn.md, and fails if a risk has grown by
+// an order of magnitude since that was recorded.
 func TestChurnPolicies(t *testing.T) {
 	lostAfter := func(d time.Duration) func(*scenario) { return func(s *scenario) { s.HostLostAfter = d } }
 	batch := func(n int) func(*scenario) { return func(s *scenario) { s.batch = n } }
 	busy := func(rate int64) func(*scenario) {
 		return func(s *scenario) { s.RepairBandwidth = rate * 3 / busyThirds }
 	}
-	longRuns(t, []namedScenario{
-		{"defaults", func(*scenario) {}},
-		{"lost after 6 h", lostAfter(6 * time.Hour)},
-		{"lost after 24 h", lostAfter(day)},
-		{"450 MB/s, audits last", func(s *scenario) { busy(450e6)(s); s.noReserve = true }},
-		{"1,200 MB/s", busy(1200e6)},
-		{"1,800 MB/s", busy(1800e6)},
-		{"batch of 2", batch(2)},
-		{"batch of 3", batch(3)},
-		{"batch of 5", batch(5)},
-		{"batch of 10", batch(10)},
-		{"audit in 1 year", func(s *scenario) { s.AuditEvery = year }},
-		{"no provider vanishes", func(s *scenario) { s.vanishes = 0 }},
-		{"5 providers", func(s *scenario) { s.providers = 5 }},
-		{"5 providers, batch of 5", func(s *scenario) { s.providers, s.batch = 5, 5 }},
-		{"twice the churn", func(s *scenario) { s.leaves *= 2; s.outages *= 2; s.vanishes *= 2 }},
-		{"ten times the rot", func(s *scenario) { s.rots *= 10 }},
-	}, func(s scenario, o outcome) string {
-		loss := o.estimate(s.climate, o.deepest())
-		return fmt.Sprintf("%.0f | %.0f | %.0f | %.0f%% | %.1f%% | %.0e | %.0e | %d", o.repairBytes/o.seconds/1e6, o.auditBytes/o.seconds/1e6,
-			float64(o.oldestUnaudited)/float64(day), 100*o.shareWithin(0), 100*(1-o.shareWithin(2)), loss, loss*modelBundles, o.losses)
-	})
+	for _, c := range []struct {
+		name     string
+		mostLost float64 // the limit on the whole hub's expected loss, in bundles a year
+		change   func(*scenario)
+	}{
+		{"defaults", 8e-4, func(*scenario) {}},
+		{"lost after 6 h", 6e-4, lostAfter(6 * time.Hour)},
+		{"lost after 24 h", 2e-3, lostAfter(day)},
+		{"450 MB/s, audits last", 8e-1, func(s *scenario) { busy(450e6)(s); s.noReserve = true }},
+		{"1,200 MB/s", 4e-2, busy(1200e6)},
+		{"1,800 MB/s", 5e-3, busy(1800e6)},
+		{"batch of 2", 2e-3, batch(2)},
+		{"batch of 3", 1e-3, batch(3)},
+		{"batch of 5", 1e-2, batch(5)},
+		{"batch of 10", 1, batch(10)},
+		{"audit in 1 year", 1e-3, func(s *scenario) { s.AuditEvery = year }},
+		{"no provider vanishes", 1e-20, func(s *scenario) { s.vanishes = 0 }},
+		{"5 providers", 600, func(s *scenario) { s.providers = 5 }},
+		{"5 providers, batch of 5", 400, func(s *scenario) { s.providers, s.batch = 5, 5 }},
+		{"twice the churn", 3e-2, func(s *scenario) { s.leaves *= 2; s.outages *= 2; s.vanishes *= 2 }},
+		{"ten times the rot", 3e-3, func(s *scenario) { s.rots *= 10 }},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s, o := longRun(t, 10, c.change)
+			loss := o.estimate(s.climate, o.deepest())
+			fmt.Printf("| %s | %.0f | %.0f | %.0f | %.0f%% | %.1f%% | %.0e | %.0e | %d |\n", c.name, o.repairBytes/o.seconds/1e6, o.auditBytes/o.seconds/1e6,
+				float64(o.oldestUnaudited)/float64(day), 100*o.shareWithin(0), 100*(1-o.shareWithin(2)), loss, loss*modelBundles, o.losses)
+			if o.losses > 0 || math.IsNaN(loss) || loss*modelBundles > c.mostLost {
+				t.Errorf("the sample lost %d bundles, and the hub would lose %.0e a year, want none and at most %.0e", o.losses, loss*modelBundles, c.mostLost)
+			}
+			if s.RepairBandwidth == 0 && o.oldestUnaudited > cmp.Or(s.AuditEvery, plan.DefaultAuditEvery) {
+				t.Errorf("with the default bandwidth, a bundle waited %v for its audit", o.oldestUnaudited)
+			}
+		})
+	}
 }
 
-// TestChurnEstimates compares the estimate with a count, in climates so harsh that bundles are lost.
+// TestChurnEstimates prints the second table. It compares the estimate with a count, in climates so harsh that bundles are lost.
 func TestChurnEstimates(t *testing.T) {
-	longRuns(t, []namedScenario{
+	for _, c := range []struct {
+		name   string
+		change func(*scenario)
+	}{
 		{"6 providers vanish a year, of 5", func(s *scenario) { s.providers, s.vanishes = 5, 6 }},
 		{"24 providers vanish a year, of 10", func(s *scenario) { s.vanishes = 24 }},
 		{"2 vanish a year, of 5; batch of 14", func(s *scenario) { s.batch, s.providers, s.vanishes = 14, 5, 2 }},
 		{"hosts last a month; lost after 15 days", func(s *scenario) { s.leaves, s.HostLostAfter = 12, 15*day }},
 		{"300 times the rot", func(s *scenario) { s.rots *= 300 }},
-	}, func(s scenario, o outcome) string {
-		return fmt.Sprintf("%d | %.1e | %.1e | %.1e", o.losses, o.counted(), o.estimate(s.climate, o.deepest()), o.estimate(s.climate, max(9, s.batch)))
-	})
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s, o := longRun(t, 5, c.change)
+			deep, shallow := o.estimate(s.climate, o.deepest()), o.estimate(s.climate, max(9, s.batch))
+			fmt.Printf("| %s | %d | %.1e | %.1e | %.1e |\n", c.name, o.losses, o.counted(), deep, shallow)
+			o.expectNearTheCount(t, deep)
+			if cautious := shallow >= o.counted()/estimateWithin; !cautious {
+				t.Errorf("the estimate from the shallow levels is only %.2g times the count", shallow/o.counted())
+			}
+		})
+	}
 }
