@@ -83,8 +83,9 @@ func (c rollCall) silent() string {
 	switch {
 	case len(names) > 0:
 		return fmt.Sprintf("There is no leader. With fewer than %d control nodes still voting, an election must hear from all %d, and there is no answer from %s. "+
-			"Start each one, on an empty folder if need be. If one is gone for good, run `granary control replace %s`.",
-			need, len(c.roster), strings.Join(names, ", "), names[0])
+			"Nothing is deleted meanwhile, and every commit is safe as long as %d of the %[2]d keep their folders. "+
+			"So start each one on its own folder, and empty none. If a machine or its folder is gone for good, run `granary control replace %[5]s`.",
+			need, len(c.roster), strings.Join(names, ", "), len(c.roster)-need+1, names[0])
 	case heard < need:
 		return fmt.Sprintf("There is no leader. Only %d control nodes answer and an election needs %d. Start the replacements.", heard, need)
 	}

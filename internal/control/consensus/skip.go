@@ -129,7 +129,7 @@ func (n *Node) orderSkip(ctx context.Context, index uint64) (none struct{}, err 
 	for _, p := range members {
 		i := slices.IndexFunc(statuses, func(st Status) bool { return st.Self == p.Name })
 		if i < 0 {
-			return none, refuse("%s does not answer, and may have applied entry %d. Start it, on an empty folder if need be", p.Name, index)
+			return none, refuse("%s does not answer, and may have applied entry %d. Start it on its own folder, or on an empty one only if that is lost", p.Name, index)
 		} else if statuses[i].Applied >= index {
 			return none, refuse("%s has applied entry %d, so it must not be skipped", p.Name, index)
 		}

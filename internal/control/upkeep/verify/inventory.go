@@ -89,10 +89,12 @@ type Findings struct {
 	Missing int // pieces that it marked
 	Strays  int // unlisted pieces that it deleted
 	Spared  int // unlisted pieces that it left alone
+	// Unclaimed is how many of those stay only until the operator gives up the lost commands that wrote them.
+	Unclaimed int
 }
 
 func (f *Findings) add(more Findings) {
-	*f = Findings{f.Missing + more.Missing, f.Strays + more.Strays, f.Spared + more.Spared}
+	*f = Findings{f.Missing + more.Missing, f.Strays + more.Strays, f.Spared + more.Spared, f.Unclaimed + more.Unclaimed}
 }
 
 // Outcome is the result of the inventories of several nodes.
@@ -156,7 +158,7 @@ func (x *Inventory) takeOne(ctx context.Context, n storage.Node, windows iter.Se
 			return all, err
 		}
 	}
-	x.strays.noteSpared(n.ID, all.Spared)
+	x.strays.noteSpared(n.ID, all)
 	return all, nil
 }
 

@@ -31,29 +31,29 @@ type Strays struct {
 	doubting *semaphore.Weighted // enforces doubtsAtOnce
 
 	mu          sync.Mutex
-	sparedOn    map[catalog.NodeID]int // by each node's last whole inventory
+	foundOn     map[catalog.NodeID]Findings // by each node's last whole inventory
 	sparedCount int64
 }
 
 func newStrays(t *tenure.Tenure, picture func() *fleet.Picture, d *disks.Client, orphans Orphans) *Strays {
 	return &Strays{tenure: t, picture: picture, disks: d, orphans: orphans,
-		doubting: semaphore.NewWeighted(doubtsAtOnce), sparedOn: map[catalog.NodeID]int{}}
+		doubting: semaphore.NewWeighted(doubtsAtOnce), foundOn: map[catalog.NodeID]Findings{}}
 }
 
-// noteSpared takes how many pieces a whole inventory has left alone on a node.
-func (s *Strays) noteSpared(id catalog.NodeID, pieces int) {
+// noteSpared takes what a whole inventory has left alone on a node.
+func (s *Strays) noteSpared(id catalog.NodeID, found Findings) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.sparedOn[id] = pieces
-	s.sparedCount += int64(pieces)
+	s.foundOn[id] = found
+	s.sparedCount += int64(found.Spared)
 }
 
 // MayHaveStrays is false if the node has had an inventory from this leader, and the last one spared nothing.
 func (s *Strays) MayHaveStrays(id catalog.NodeID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	spared, known := s.sparedOn[id]
-	return !known || spared > 0
+	found, known := s.foundOn[id]
+	return !known || found.Spared > 0
 }
 
 // SparedCount adds up the pieces that all inventories of this tenure have spared.
@@ -67,12 +67,18 @@ func (s *Strays) SparedCount() int64 {
 func (s *Strays) Warnings() (all []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var wrong, sparing []string
+	var wrong, sparing, unclaimed []string
 	for _, n := range s.picture().Nodes {
 		if n.WrongFolder != "" {
 			wrong = append(wrong, fmt.Sprintf("%s (%s)", n.Name, n.WrongFolder))
-		} else if spared := s.sparedOn[n.ID]; spared > 0 {
-			sparing = append(sparing, fmt.Sprintf("%s (%d)", n.Name, spared))
+			continue
+		}
+		found := s.foundOn[n.ID]
+		if others := found.Spared - found.Unclaimed; others > 0 {
+			sparing = append(sparing, fmt.Sprintf("%s (%d)", n.Name, others))
+		}
+		if found.Unclaimed > 0 {
+			unclaimed = append(unclaimed, fmt.Sprintf("%s (%d)", n.Name, found.Unclaimed))
 		}
 	}
 	if len(wrong) > 0 {
@@ -81,7 +87,11 @@ func (s *Strays) Warnings() (all []string) {
 	}
 	if len(sparing) > 0 {
 		all = append(all, "Some nodes hold pieces that the catalog does not list there: "+leaderapi.Few(sparing)+
-			". They are kept, since a bundle here or in another cluster might need them. If lost commits wrote them, `granary control give-up` frees them.")
+			". They are kept, since a bundle here or in another cluster might need them.")
+	}
+	if len(unclaimed) > 0 {
+		all = append(all, "Some hosts hold shards that lost commits wrote: "+leaderapi.Few(unclaimed)+
+			". To go on without those commits and get their space back, run `granary control give-up` and then `granary gc`.")
 	}
 	return all
 }
@@ -98,6 +108,7 @@ type straySweep struct {
 	doubts []disks.Sighting // condemned pieces that could help to rebuild their generations
 
 	deleted, spared int
+	unclaimed       int // see Findings
 }
 
 // add deletes those of the unlisted pieces that are condemned and can be of no use. It spares those that may be needed,
@@ -113,8 +124,13 @@ func (s *straySweep) add(ctx context.Context, unlisted []piece.Info) error {
 			switch seen, g := disks.Identify(v, s.node.ID, have); {
 			case !storage.IsCondemned(v, seen.At):
 				s.orphans.Note(v, seen.At)
-			case !seen.Stored && seen.At.Attempt <= storage.NodeByID(v, s.node.ID).Unexplained, storage.MustStayOnHost(v, seen.At):
-				s.spared++ // another cluster, or a backup, may need it
+			case !seen.Stored && seen.At.Attempt <= storage.NodeByID(v, s.node.ID).Unexplained:
+				s.spared++ // another cluster may need it
+			case storage.MustStayOnHost(v, seen.At):
+				s.spared++ // a backup may need it
+				if storage.IsUnclaimed(v, seen.At.Gen) {
+					s.unclaimed++
+				}
 			case !seen.Fits:
 				useless = append(useless, seen.At)
 			case !disks.Ample(fleet.Count(&g, p.Reaches)) || len(s.doubts) == maxDoubts:

@@ -2,10 +2,13 @@ package verify_test
 
 import (
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/upkeep/disks"
 	"granary/internal/control/upkeep/upkeeptest"
@@ -56,4 +59,31 @@ func TestSweepsOfManyHostsShareOneLimitOfCalls(t *testing.T) {
 			t.Errorf("%d strays were deleted, with up to %d calls at once", found.Strays, most)
 		}
 	})
+}
+
+func TestGivingUpIsSuggestedOnlyForPiecesThatItFrees(t *testing.T) {
+	const host = 4
+	r := upkeeptest.NewRig(t, 30, 30)
+	for range 2 * verify.Convincing {
+		r.Seal()
+	}
+	r.Displace(r.Seal(), storage.Shards)
+	if said := r.TakeStock(host); !strings.Contains(said, "node-4 (1)") || strings.Contains(said, "give-up") {
+		t.Fatalf("about a spare shard of a weak bundle, the operator is told %q", said)
+	}
+
+	must.Get(remote.Do(r.Ctx, r.Cluster, storage.LeaveGap{Era: 1}))
+	var gap storage.Gap
+	r.Control.View(func(v *catalog.View) { gap = storage.LastGap(v) })
+	must.Get(remote.Do(r.Ctx, r.Cluster, storage.AdoptBackups{Gap: gap.To}))
+	r.Put(storage.Location{Node: host, Gen: gap.From, Attempt: gap.From}, 9)
+	before := r.PiecesOn(host)
+	if said := r.TakeStock(host); !strings.Contains(said, "give-up") || r.PiecesOn(host) != before {
+		t.Fatalf("about a shard that lost commands wrote, the operator is told %q", said)
+	}
+
+	must.Get(remote.Do(r.Ctx, r.Cluster, storage.GiveUpLostCommands{Through: gap.To}))
+	if said := r.TakeStock(host); strings.Contains(said, "give-up") || r.PiecesOn(host) != before-1 {
+		t.Fatalf("after giving up, %d of %d pieces are left, and the operator is told %q", r.PiecesOn(host), before, said)
+	}
 }

@@ -51,7 +51,7 @@ func (x *Inventory) compare(ctx context.Context, n storage.Node, w window) (foun
 	want := w.pieces
 	var absent, back []storage.Location
 	strays := &straySweep{Strays: x.strays, node: n}
-	defer func() { found.Strays, found.Spared = strays.deleted, strays.spared }()
+	defer func() { found.Strays, found.Spared, found.Unclaimed = strays.deleted, strays.spared, strays.unclaimed }()
 	listing, cancel := context.WithTimeout(ctx, disks.ListTime)
 	defer cancel()
 	pages := x.disks.Pages(listing, n, w.Range)
