@@ -18,8 +18,8 @@ func (r shipRun) causes(ctx context.Context) error {
 	repos := 2 * r.AtOnce
 	inUse := float64(repos) * float64(r.Data.Size)
 	return r.Target.sized(2*inUse, r.Rough.CacheShare*inUse).with(func(hub *target) error {
-		l, _, err := newLab(ctx, hub, r.Data, repos, r.rng)
-		if err != nil {
+		l := newLab(hub, r.Data, repos, r.rng)
+		if _, err := l.pushFirst(ctx); err != nil {
 			return err
 		}
 		pushAll := func(change checkpoint.Change, ready func() error) (pushCost, error) {

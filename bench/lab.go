@@ -22,6 +22,7 @@ type lab struct {
 	checkpoints []*checkpoint.Checkpoint // the version pushed last
 	gap         time.Duration            // between the starts of a group's pushes
 	mount       bool                     // the client reads the files through FUSE
+	hollower    *hollower                // nil if the hosts keep every shard
 	compression float64                  // stored bytes for each byte of a file
 }
 
@@ -33,8 +34,8 @@ type pushResult struct {
 	refusals     int   // times that hf gave up and was run again
 }
 
-// emptyLab returns a lab that has pushed nothing yet. Every file's header differs between its versions.
-func emptyLab(hub *target, data dataFlags, repos int, rng *rand.Rand) *lab {
+// newLab returns a lab that has pushed nothing yet. Every file's header differs between its versions.
+func newLab(hub *target, data dataFlags, repos int, rng *rand.Rand) *lab {
 	l := &lab{hub: hub}
 	for i := range repos {
 		l.users = append(l.users, hub.researcher(fmt.Sprintf("%s-%d", hub.repo(), i)))
@@ -43,16 +44,16 @@ func emptyLab(hub *target, data dataFlags, repos int, rng *rand.Rand) *lab {
 	return l
 }
 
-// newLab pushes the first version of each repository, and returns what that cost until staging had drained. Half of
+// pushFirst pushes the first version of each repository, and returns what that cost until staging had drained. Half of
 // them go at once, and eight at most, because staging holds three copies of each.
-func newLab(ctx context.Context, hub *target, data dataFlags, repos int, rng *rand.Rand) (*lab, pushCost, error) {
-	l, first := emptyLab(hub, data, repos, rng), make([]checkpoint.Push, repos)
+func (l *lab) pushFirst(ctx context.Context) (pushCost, error) {
+	first := make([]checkpoint.Push, len(l.users))
 	for i := range first {
 		first[i].Repo = i
 	}
-	w, err := l.measure(ctx, slices.Collect(slices.Chunk(first, min((repos+1)/2, 8))), nil)
-	l.compression = float64(w.unique) / (float64(repos) * data.distinctBytes())
-	return l, w, err
+	w, err := l.measure(ctx, slices.Collect(slices.Chunk(first, min((len(first)+1)/2, 8))), nil)
+	l.compression = float64(w.unique) / float64(w.changedFiles)
+	return w, err
 }
 
 // pushCost is what some pushes cost the cluster, counted until staging had drained.
@@ -105,6 +106,9 @@ func (l *lab) measure(ctx context.Context, groups [][]checkpoint.Push, ready fun
 				return err
 			}
 			all = append(all, results...)
+			if err := l.hollowReplaced(group); err != nil {
+				return err
+			}
 		}
 		return nil
 	})
@@ -113,6 +117,17 @@ func (l *lab) measure(ctx context.Context, groups [][]checkpoint.Push, ready fun
 		w.changedFiles += p.changedFiles
 	}
 	return w, err
+}
+
+// hollowReplaced frees the hosts' room for the versions that these pushes have wholly replaced.
+func (l *lab) hollowReplaced(group []checkpoint.Push) error {
+	for _, p := range group {
+		sharesNothing := p.Change == checkpoint.Everything || p.Change == checkpoint.Trained
+		if err := l.hollower.pushed(l.users[p.Repo].repo, l.checkpoints[p.Repo].Files, sharesNothing); err != nil {
+			return err
+		}
+	}
+	return l.hollower.sweep()
 }
 
 // pushTogether runs a group of pushes side by side. It writes all their folders first, so that generating the data
@@ -210,5 +225,12 @@ func (l *lab) check(ctx context.Context) error {
 			return err
 		})
 	}
-	return g.Wait()
+	if err := g.Wait(); err != nil || l.hub.cluster == nil {
+		return err
+	}
+	status, err := l.hub.cluster.Status()
+	if status.Bundles.Lost > 0 {
+		return fmt.Errorf("%d bundles are lost", status.Bundles.Lost)
+	}
+	return err
 }

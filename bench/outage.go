@@ -42,7 +42,8 @@ func (c *outageCmd) Run(ctx context.Context, out *figures) error {
 	rng, s := c.Data.random(out), &samples{}
 	inUse := float64(c.AtOnce) * float64(c.Data.Size)
 	err := c.Target.sized(2*inUse, inUse/3).with(func(hub *target) error {
-		l, _, err := newLab(ctx, hub, c.Data, c.AtOnce, rng)
+		l := newLab(hub, c.Data, c.AtOnce, rng)
+		_, err := l.pushFirst(ctx)
 		if err == nil {
 			_, err = hub.deploy(ctx, 0)
 		}

@@ -69,8 +69,15 @@ func (t *target) liveHosts(rng *rand.Rand) []string {
 }
 
 // fillStaging pushes new bytes, faster than the hosts take them, until that share of staging is in use.
-// It returns the share reached.
-func (t *target) fillStaging(ctx context.Context, rng *rand.Rand, share float64) (float64, error) {
+// It returns the share reached. Meanwhile the stagers have no caps, or they would send the bytes as fast as they came.
+func (l *lab) fillStaging(ctx context.Context, rng *rand.Rand, share float64) (_ float64, err error) {
+	t := l.hub
+	if t.caps != nil {
+		defer func() { err = errors.Join(err, t.capStagers()) }()
+		if err := t.cluster.Sim(append([]string{"reset"}, t.cluster.Names("stager")...)...); err != nil {
+			return 0, err
+		}
+	}
 	const pushers, copies, tries = 8, 3, 5
 	for try := 0; ; try++ {
 		status, err := t.cluster.Status()
@@ -89,7 +96,12 @@ func (t *target) fillStaging(ctx context.Context, rng *rand.Rand, share float64)
 		g, ctx := errgroup.WithContext(ctx)
 		for i := range pushers {
 			repo, filler := t.repo(), checkpoint.New(rng.Uint64(), int64(bytes/pushers), 2)
-			g.Go(func() error { _, err := push(ctx, t.client(i, nil), repo, filler.Files); return err })
+			g.Go(func() error {
+				if _, err := push(ctx, t.client(i, nil), repo, filler.Files); err != nil {
+					return err
+				}
+				return l.hollower.abandon(repo, filler.Files)
+			})
 		}
 		if err := g.Wait(); err != nil {
 			return 0, err

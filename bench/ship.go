@@ -14,7 +14,7 @@ import (
 
 // shipCmd is the main job: the same pushes on a calm fleet and on a rough one.
 type shipCmd struct {
-	Preset  string      `default:"quick" enum:"quick,full" help:"Sets --size, --pushes and --rounds, unless they are given: ${enum}."`
+	Preset  string      `default:"quick" enum:"quick,at-size" help:"Sets other flags, unless they are given: ${enum}."`
 	Parts   []string    `default:"calm,rough,causes" enum:"calm,rough,causes,pulls" help:"What to run: ${enum}."`
 	Data    dataFlags   `embed:""`
 	Repos   int         `default:"16" help:"Repositories."`
@@ -30,7 +30,8 @@ type shipCmd struct {
 
 var presets = map[string]map[string]any{
 	"quick": {"size": "128MB", "pushes": "60", "rounds": "1"},
-	"full":  {"size": "256MB", "pushes": "100", "rounds": "4"},
+	"at-size": {"size": "4GB", "pushes": "26", "rounds": "4", "repos": "4", "at-once": "2", "parts": "calm,rough", "pullers": "0",
+		"stager-link": "150MiB", "calm-cache-share": "1.5", "work": "/dev/shm", "spill": "/var/tmp"},
 }
 
 // fromPreset is the kong resolver that fills in the flags of ship.
@@ -108,9 +109,12 @@ func (r shipRun) traffic(ctx context.Context, fleet string) error {
 	caches := inUse * r.Rough.cacheShare(fleet, r.Target.Gateways*(2+r.Pushes/r.Repos))
 	groups := checkpoint.Traffic(r.rng, r.Repos, r.Pushes, r.AtOnce)
 	var l *lab
-	return r.Rough.onFleet(ctx, fleet, r.Target.sized(2*inUse, caches), r.rng, func(hub *target) (err error) {
-		var first pushCost
-		if l, first, err = newLab(ctx, hub, r.Data, r.Repos, r.rng); err == nil && fleet == calm {
+	return r.Rough.onFleet(ctx, fleet, r.Target.sized(2*inUse, caches), r.rng, func(hub *target) error {
+		if l = newLab(hub, r.Data, r.Repos, r.rng); hub.local {
+			l.hollower = newHollower(hub)
+		}
+		first, err := l.pushFirst(ctx)
+		if err == nil && fleet == calm {
 			r.addCPU("first", first.usage, first.unique)
 		}
 		return err
@@ -126,7 +130,7 @@ func (r shipRun) roughTraffic(ctx context.Context, l *lab, groups [][]checkpoint
 	var fill func() error
 	if r.Backlog > 0 {
 		fill = func() error {
-			share, err := l.hub.fillStaging(ctx, r.rng, r.Backlog)
+			share, err := l.fillStaging(ctx, r.rng, r.Backlog)
 			r.add("rough_backlog_share", share)
 			return err
 		}
@@ -209,6 +213,7 @@ func (r shipRun) report(out *figures) {
 		medians(fleet+"_host_bytes_x", fleet+"_extra_mb")
 		out.set(fleet+"_drain_s", r.quantile(fleet+"_drain_s", 1))
 		out.set(fleet+"_p50_s", r.median(fleet+"_s"))
+		out.set(fleet+"_tensors_p50_s", r.median(fleet+"_tensors_s"))
 		out.set(fleet+"_tensors_p99_s", r.quantile(fleet+"_tensors_s", 0.99))
 		out.set(fleet+"_p99_s", r.quantile(fleet+"_s", 0.99))
 	}

@@ -215,7 +215,7 @@ func (c *stagesCmd) yardstick() targetFlags {
 }
 
 func (r *stagesRun) setUp(hub, yardstick *target, rng *rand.Rand) (err error) {
-	r.lab = emptyLab(hub, r.Data, r.Repeats, rng)
+	r.lab = newLab(hub, r.Data, r.Repeats, rng)
 	r.lab.mount = r.Mount
 	for _, user := range r.users {
 		if r.LFS {

@@ -25,6 +25,7 @@ import (
 type targetFlags struct {
 	Binary        string   `group:"Cluster" default:"bin/granary" help:"The granary binary that runs the cluster and its commands."`
 	Work          string   `group:"Cluster" help:"Where the run keeps its files. Default: the temporary folder."`
+	Spill         string   `group:"Cluster" placeholder:"DIR" help:"Keep the folders of two hosts in three here instead, to use both memory and a disk."`
 	Hosts         int      `group:"Cluster" default:"100" help:"Hosts."`
 	Stagers       int      `group:"Cluster" default:"5" help:"Stagers."`
 	Gateways      int      `group:"Cluster" default:"2" help:"Gateways."`
@@ -49,6 +50,7 @@ type target struct {
 	endpoints   []string
 	user, token string
 	work        string           // a folder that close removes
+	spilled     string           // another, or ""
 	cluster     *cluster.Cluster // nil if only the public API can be used
 	bandwidth   int64            // of a healthy host
 	local       bool             // the nodes are processes of this machine
@@ -93,7 +95,10 @@ func (f targetFlags) open() (t *target, err error) {
 		}
 		t.caps = f.stagerCaps()
 	}
-	if err := t.capStagers(); err != nil {
+	if t.local && f.Spill != "" {
+		err = t.spillHosts(f.Spill)
+	}
+	if err := errors.Join(err, t.capStagers()); err != nil {
 		return nil, errors.Join(err, t.close())
 	}
 	return t, nil
@@ -112,7 +117,7 @@ func (t *target) close() (err error) {
 	if t.cluster != nil && !t.local && (t.caps != nil || t.lost != nil) {
 		err = t.cluster.Sim(slices.Concat([]string{"reset"}, t.cluster.Names("stager"), t.lost)...)
 	}
-	return errors.Join(err, t.stop(), t.stopReplaced(), os.RemoveAll(t.work))
+	return errors.Join(err, t.stop(), t.stopReplaced(), os.RemoveAll(t.work), os.RemoveAll(t.spilled))
 }
 
 func (t *target) startYardstick(uploadsOnly bool) error {
