@@ -62,6 +62,7 @@ type pushCost struct {
 	pushes       []pushResult
 	changedFiles int64   // summed over the pushes
 	unique       int64   // the growth of the hub's unique bytes
+	seconds      float64 // until then
 	drainSeconds float64 // after the last push
 }
 
@@ -82,6 +83,8 @@ func (t *target) measureCost(pushes func() error) (w pushCost, _ error) {
 	if err != nil {
 		return w, err
 	}
+	start := time.Now()
+	defer func() { w.seconds = time.Since(start).Seconds() }()
 	w.usage, err = t.measureUsage(func() (err error) {
 		if err := pushes(); err != nil {
 			return err

@@ -22,6 +22,7 @@ import (
 var cli struct {
 	Ship     shipCmd     `cmd:"" default:"withargs" help:"The main job: push checkpoints with the stock client, on a calm fleet and on a rough one."`
 	Stages   stagesCmd   `cmd:"" help:"Push with the stock client in turn with the yardstick, calm or rough, and report time, processor time and bytes moved."`
+	Roofline rooflineCmd `cmd:"" help:"Time each pass over bytes, derive the floors of the paths, run the paths, and compare."`
 	Outage   outageCmd   `cmd:"" help:"Push with the stock client while each kind of node is killed or frozen, and while it comes back."`
 	Ingest   ingestCmd   `cmd:"" help:"Push new bytes for a while, and watch the backlog."`
 	Push     pushCmd     `cmd:"" help:"Stream one version of a checkpoint, or this machine's share of its files."`
@@ -51,7 +52,7 @@ func main() {
 	defer stop()
 	var out figures
 	k := kong.Parse(&cli, kong.Name("bench"), kong.BindTo(ctx, (*context.Context)(nil)), kong.Bind(&out),
-		kong.Resolvers(kong.ResolverFunc(fromPreset)), kong.Vars{"outages": outages, "seed": strconv.FormatUint(rand.Uint64N(1e9), 10)})
+		kong.Resolvers(kong.ResolverFunc(fromPreset)), kong.Vars{"outages": outages, "paths": pathNames(), "seed": strconv.FormatUint(rand.Uint64N(1e9), 10)})
 	err := k.Run()
 	if errors.Is(err, errRanInNamespaces) {
 		return
@@ -68,7 +69,7 @@ func (s *size) UnmarshalText(text []byte) error { return (*node.Size)(s).Unmarsh
 // dataFlags describe a checkpoint.
 type dataFlags struct {
 	Seed  uint64 `default:"${seed}" help:"Decides all data and traffic. New for every run unless given."`
-	Size  size   `default:"512MB" help:"Size of a checkpoint."`
+	Size  size   `default:"${size=512MB}" help:"Size of a checkpoint."`
 	Files int    `default:"16" help:"Files in a checkpoint."`
 
 	Distinct int `placeholder:"N" help:"Only this many files of a first version have weights of their own, and the others repeat them. The hub then stores less than it must check."`

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"granary/bench/checkpoint"
+	"granary/internal/clock"
 )
 
 // stagesCmd pushes with the stock client, one push at a time and in turn with the yardstick, and says what each push
@@ -175,6 +176,7 @@ type stagesRun struct {
 	*lab
 	fleet string
 	twins []*researcher // for each user of the lab, the one who pushes to the yardstick; nil with --alone
+	idle  float64       // the processor seconds that the hub spends in each second with nothing to do
 	front *frontDoor    // nil unless some push kills a node
 }
 
@@ -233,6 +235,14 @@ func (r *stagesRun) setUp(hub, yardstick *target, rng *rand.Rand) (err error) {
 }
 
 func (r *stagesRun) pushAll(ctx context.Context, s step) error {
+	r.idle = math.Inf(1)
+	for range 2 { // The quieter of two spells counts, in case some work was left over.
+		spell, err := r.hub.measureCost(func() error { return clock.Sleep(ctx, 1500*time.Millisecond) })
+		if err != nil {
+			return err
+		}
+		r.idle = min(r.idle, spell.hubCPU()/spell.seconds)
+	}
 	for repo := range r.users {
 		if err := r.push(ctx, s, repo); err != nil {
 			return fmt.Errorf("%s: %w", s, err)
@@ -323,6 +333,10 @@ func (r *stagesRun) record(s step, p pushResult, c *checkpoint.Checkpoint, ceili
 		add("_"+role+"_cpu_s_per_gb", cost.cpu[role]/gb(c.Size()))
 	}
 	add("_hub_cpu_s_per_gb", cost.hubCPU()/gb(c.Size()))
+	add("_busy_cpu_s_per_gb", cost.hubCPU()/gb(c.Size())-add("_idle_cpu_s_per_gb", r.idle*cost.seconds/gb(c.Size())))
+	add("_kernel_cpu_s_per_gb", cost.hubKernel/gb(c.Size()))
+	add("_written_gb", cost.hubWritten/1e9)
+	add("_changed_share", float64(c.Changed)/float64(c.Weights()))
 	fmt.Printf(" client %.2f\n", add("_client_cpu_s", r.users[p.Repo].cpu))
 	if p.refusals > 0 {
 		fmt.Printf("      hf was run %d more times\n", p.refusals)

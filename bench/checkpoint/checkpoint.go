@@ -155,6 +155,14 @@ func (c *Checkpoint) Size() (n int64) {
 	return n
 }
 
+// Weights is the length of all tensors together.
+func (c *Checkpoint) Weights() (n int64) {
+	for _, t := range c.tensors {
+		n += t.size()
+	}
+	return n
+}
+
 func (c *Checkpoint) replace(rng *rand.Rand, which []int) {
 	for _, i := range which {
 		t := *c.tensors[i]
@@ -166,10 +174,7 @@ func (c *Checkpoint) replace(rng *rand.Rand, which []int) {
 
 // deal cuts the tensors, in order, into files of about equal size.
 func (c *Checkpoint) deal(files int) {
-	var left int64
-	for _, t := range c.tensors {
-		left += t.size()
-	}
+	left := c.Weights()
 	metadata := fmt.Sprintf(`"format":%q`, c.format)
 	if c.number > 0 {
 		metadata += fmt.Sprintf(`,"step":"%06d"`, c.number)
