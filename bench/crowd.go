@@ -146,7 +146,11 @@ func listedDigests(ctx context.Context, client *stockmimic.Client, repo string) 
 // download downloads every file of main, or only those in sums if only is set. It checks each file against its listed
 // hash, and the listed hashes against sums.
 func download(ctx context.Context, client *stockmimic.Client, repo string, sums map[string]string, only bool) (map[string]stockmimic.Trace, error) {
-	snapshot, err := client.Snapshot(ctx, repo, "main")
+	return downloadRevision(ctx, client, repo, "main", sums, only)
+}
+
+func downloadRevision(ctx context.Context, client *stockmimic.Client, repo, revision string, sums map[string]string, only bool) (map[string]stockmimic.Trace, error) {
+	snapshot, err := client.Snapshot(ctx, repo, revision)
 	if err != nil {
 		return nil, err
 	}

@@ -167,7 +167,7 @@ func (t *target) loseHosts(n int) (stored int64, _ error) {
 	if err != nil {
 		return 0, err
 	}
-	hosts = slices.DeleteFunc(hosts, func(h cluster.HostStats) bool { return h.StoredBytes == 0 })
+	hosts = slices.DeleteFunc(hosts, func(h cluster.HostStats) bool { return h.StoredBytes == 0 || !t.mayDisturb(h.Name) })
 	if len(hosts) < n {
 		return 0, fmt.Errorf("cannot lose %d hosts: only %d hold data", n, len(hosts))
 	}
@@ -196,12 +196,15 @@ func (t *target) awaitNodes(ctx context.Context) (err error) {
 			Nodes []struct{ Name, Role, State string }
 		}
 		err = t.cluster.JSON(&status, "status", "--json")
+		if listed := len(status.Nodes); err == nil && listed < len(t.cluster.Nodes(""))-len(t.cluster.Nodes("control")) {
+			err = fmt.Errorf("only %d nodes have joined", listed)
+		}
 		for _, n := range status.Nodes {
 			want := "up"
 			if slices.Contains(t.lost, n.Name) {
 				want = "lost"
 			}
-			if n.Role != "control" && n.State != want {
+			if n.Role != "control" && n.State != want && (t.local || n.Role != "host" || !restartsElsewhere(n.Name)) {
 				err = fmt.Errorf("%s is %s, not %s", n.Name, n.State, want)
 			}
 		}

@@ -3,12 +3,10 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"runtime"
-	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -49,12 +47,11 @@ func (c *patchesCmd) Run(ctx context.Context, out *figures) error {
 			}
 		}
 		var callers []*hubcall.Client
-		for i := range c.Users {
-			_, added := t.cluster.Granary("user", "add", fmt.Sprint("server-", i))
-			token, made := t.cluster.Granary("token", "create", fmt.Sprint("server-", i))
-			err = errors.Join(err, added, made)
+		for range c.Users {
+			_, token, added := t.newUser()
+			err = errors.Join(err, added)
 			for _, endpoint := range t.endpoints {
-				callers = append(callers, &hubcall.Client{Endpoint: endpoint, Token: func() string { return strings.TrimSpace(token) }, Type: "model", Repo: repo,
+				callers = append(callers, &hubcall.Client{Endpoint: endpoint, Token: func() string { return token }, Type: "model", Repo: repo,
 					HTTP: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: c.AtOnce}}})
 			}
 		}

@@ -24,6 +24,7 @@ var cli struct {
 	Stages   stagesCmd   `cmd:"" help:"Push with the stock client in turn with the yardstick, calm or rough, and report time, processor time and bytes moved."`
 	Roofline rooflineCmd `cmd:"" help:"Time each pass over bytes, derive the floors of the paths, run the paths, and compare."`
 	Outage   outageCmd   `cmd:"" help:"Push with the stock client while each kind of node is killed or frozen, and while it comes back."`
+	Beside   besideCmd   `cmd:"" help:"Time small pushes beside large ones, and a README when staging is full."`
 	Ingest   ingestCmd   `cmd:"" help:"Push new bytes for a while, and watch the backlog."`
 	Push     pushCmd     `cmd:"" help:"Stream one version of a checkpoint, or this machine's share of its files."`
 	Pull     pullCmd     `cmd:"" help:"Pull one revision with a crowd."`
@@ -39,6 +40,7 @@ var cli struct {
 	Hub      hubCmd      `cmd:"" help:"Time each Hub interface with thousands of repositories and one very large one."`
 	Minio    minioCmd    `cmd:"" help:"Put and get bundle-sized objects on MinIO, with and without a slow node."`
 	Slow     slowCmd     `cmd:"" help:"Keep a changing share of a running cluster's hosts slow."`
+	Deploy   deployCmd   `cmd:"" help:"Run this machine's share of a cluster on several machines, for --attach."`
 	Generate generateCmd `cmd:"" help:"Write a checkpoint into a folder."`
 
 	Fleet      fleetCmd      `cmd:"" help:"Release a checkpoint with granary pull to one server, then to many, over capped links."`

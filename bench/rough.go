@@ -61,9 +61,14 @@ func (t *target) restartHost(name string) error {
 	return errors.Join(t.killHost(name), t.cluster.Revive(name))
 }
 
-// liveHosts lists the hosts that are not lost, in random order.
+// mayDisturb reports whether a host can be made slow or lost.
+func (t *target) mayDisturb(host string) bool {
+	return !slices.Contains(t.lost, host) && (t.local || !restartsElsewhere(host))
+}
+
+// liveHosts lists the hosts that may be disturbed, in random order.
 func (t *target) liveHosts(rng *rand.Rand) []string {
-	hosts := slices.DeleteFunc(t.cluster.Names("host"), func(name string) bool { return slices.Contains(t.lost, name) })
+	hosts := slices.DeleteFunc(t.cluster.Names("host"), func(name string) bool { return !t.mayDisturb(name) })
 	rng.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
 	return hosts
 }

@@ -40,7 +40,7 @@ func (f slowFlags) on(t *target, rng *rand.Rand) *slowHosts {
 	s := &slowHosts{flags: f, target: t, rng: rand.New(rand.NewPCG(rng.Uint64(), 0))}
 	if t.cluster != nil {
 		s.hosts = t.liveHosts(s.rng)
-		s.n = min(int(math.Round(f.SlowShare*float64(len(s.hosts)))), len(s.hosts))
+		s.n = min(int(math.Round(f.SlowShare*float64(len(t.cluster.Names("host"))))), len(s.hosts))
 	}
 	return s
 }

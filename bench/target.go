@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -76,7 +77,7 @@ func (f targetFlags) open() (t *target, err error) {
 	}
 	switch {
 	case f.Yardstick:
-		err = t.startYardstick(f.uploadsOnly)
+		err = t.startYardstick(fmt.Sprint("-uploads-only=", f.uploadsOnly))
 	case f.Attach != "":
 		t.cluster, err = cluster.Attach(cluster.Options{Dir: f.Attach, Binary: f.Binary})
 	case f.isNew():
@@ -120,7 +121,7 @@ func (t *target) close() (err error) {
 	return errors.Join(err, t.stop(), t.stopReplaced(), os.RemoveAll(t.work), os.RemoveAll(t.spilled))
 }
 
-func (t *target) startYardstick(uploadsOnly bool) error {
+func (t *target) startYardstick(flags ...string) error {
 	root, err := cluster.Root()
 	if err != nil {
 		return err
@@ -129,7 +130,7 @@ func (t *target) startYardstick(uploadsOnly bool) error {
 	if out, err := exec.Command("go", "build", "-C", filepath.Join(root, "bench", "yardstick"), "-buildvcs=false", "-o", path).CombinedOutput(); err != nil {
 		return fmt.Errorf("building the yardstick: %w\n%s", err, out)
 	}
-	cmd := exec.Command(path, fmt.Sprint("-uploads-only=", uploadsOnly))
+	cmd := exec.Command(path, flags...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	stdout, err := cmd.StdoutPipe()
 	if err != nil {
@@ -160,6 +161,15 @@ func (t *target) client(i int, m *meter) *stockmimic.Client {
 
 // repo returns a repository name that no other run uses.
 func (t *target) repo() string { return fmt.Sprintf("%s/bench-%x", t.user, time.Now().UnixNano()) }
+
+// newUser adds a user that no other run has.
+func (t *target) newUser() (name, token string, err error) {
+	name = "bench-" + strings.ToLower(rand.Text()[:12])
+	if _, err = t.cluster.Granary("user", "add", name); err == nil {
+		token, err = t.cluster.Granary("token", "create", name)
+	}
+	return name, token, err
+}
 
 // push streams files into a repository, which it creates if need be.
 func push(ctx context.Context, c *stockmimic.Client, repo string, files []*checkpoint.File) (commit string, err error) {

@@ -1,0 +1,238 @@
+package main
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"granary/internal/clock"
+	"granary/internal/dev/up"
+	"granary/internal/node"
+	"granary/test/cluster"
+)
+
+// deployCmd runs one machine's share of a cluster for benchmarks. Every machine works the whole plan out for itself,
+// so none needs to reach another to set it up.
+type deployCmd struct {
+	Machines []string `required:"" placeholder:"NAME" help:"Every machine's name or address, in the same order on all. Clients come first, then one machine for each control node, stager and gateway. The rest share the hosts."`
+	Index    int      `required:"" help:"This machine's place in that list, from 0."`
+	Secret   string   `required:"" env:"BENCH_SECRET" help:"Any text, the same on all machines. The cluster's key derives from it."`
+	Dir      string   `required:"" type:"path" help:"A new folder for this machine's nodes. On a client it gets what --attach needs."`
+	Binary   string   `default:"bin/granary" help:"The granary binary."`
+	Port     int      `default:"7000" help:"The first port. The cluster takes three for each node, on every interface."`
+
+	Clients  int `default:"1" help:"Machines that run no node."`
+	Controls int `default:"5" help:"Control nodes."`
+	Stagers  int `default:"5" help:"Stagers."`
+	Gateways int `default:"2" help:"Gateways. The first one's machine also runs the yardstick."`
+	Hosts    int `default:"100" help:"Hosts, each 50 ms away and capped at 12.5 MB/s."`
+
+	RestartEvery time.Duration `help:"The mean time between restarts of hosts, for a rough fleet. One host in ten takes part."`
+	With         []string      `sep:"none" placeholder:"ROLE:FLAG" help:"A further flag for the nodes of a role, as in --with=stager:--staging-size=7GB."`
+}
+
+// roleFlags come before those of --with. No other machine can start the control nodes again with a shorter delay, so
+// they give a host up after a minute. Repair has the budget of a deployment with 150 GB.
+var roleFlags = map[string][]string{
+	"control": {"--host-lost-after=1m", "--repair-bandwidth=300kB"},
+	"host":    {"--sim-latency=50ms", "--sim-bandwidth=12500000"},
+}
+
+// restartsElsewhere reports whether a host is one that its own machine may restart. It would then forget a simulated
+// fault, so it is never made slow or lost.
+func restartsElsewhere(host string) bool { return strings.HasSuffix(host, "9") }
+
+// plannedNode is a node, the machine that runs it, and the first of its three ports.
+type plannedNode struct {
+	up.Node
+	machine, port int
+}
+
+func (c *deployCmd) Validate() error {
+	least := c.Clients + c.Controls + c.Stagers + c.Gateways + 1
+	switch {
+	case min(c.Clients, c.Controls, c.Stagers, c.Gateways, c.Hosts) < 1:
+		return errors.New("there must be at least one client, and one node of each role")
+	case len(c.Machines) < least:
+		return fmt.Errorf("--machines has %d names, and this cluster needs %d. Repeat a name to give a machine two places", len(c.Machines), least)
+	case c.Index < 0 || c.Index >= len(c.Machines):
+		return fmt.Errorf("--index must be from 0 to %d", len(c.Machines)-1)
+	}
+	for _, with := range c.With {
+		if role, _, _ := strings.Cut(with, ":"); role != "host" && !slices.Contains(hubRoles, role) {
+			return fmt.Errorf("--with=%s does not start with a role", with)
+		}
+	}
+	return nil
+}
+
+func (c *deployCmd) plan() (nodes []plannedNode) {
+	add := func(role string, number, machine int) {
+		port := c.Port + 3*(len(nodes)+1) // The first three are the yardstick's.
+		at := func(scheme string, port int) string {
+			return scheme + "://" + net.JoinHostPort(c.Machines[machine], strconv.Itoa(port))
+		}
+		n := up.Node{Name: fmt.Sprint(role, "-", number), Role: role, URL: at("https", port), PeerURL: at("https", port), Ops: at("http", port+1)}
+		if role == "gateway" {
+			n.URL = at("http", port+2)
+		}
+		nodes = append(nodes, plannedNode{n, machine, port})
+	}
+	for _, r := range []struct {
+		role  string
+		count int
+	}{{"control", c.Controls}, {"stager", c.Stagers}, {"gateway", c.Gateways}} {
+		for i := range r.count {
+			add(r.role, i, c.Clients+len(nodes))
+		}
+	}
+	firstForHosts := c.Clients + len(nodes)
+	for i := range c.Hosts {
+		add("host", i, firstForHosts+i*(len(c.Machines)-firstForHosts)/c.Hosts)
+	}
+	return nodes
+}
+
+func (c *deployCmd) keyFile() string { return filepath.Join(c.Dir, "cluster.key") }
+
+// Run returns on a client once the cluster is ready. Elsewhere it runs the nodes until it is interrupted.
+func (c *deployCmd) Run(ctx context.Context, out *figures) error {
+	nodes := c.plan()
+	var controls node.Peers
+	for _, n := range nodes[:c.Controls] {
+		peer, err := node.ParsePeer("control", n.Name+"="+n.PeerURL)
+		if err != nil {
+			return err
+		}
+		controls = append(controls, peer)
+	}
+	key := node.ClusterKey(sha256.Sum256([]byte(c.Secret)), controls)
+	if err := errors.Join(os.MkdirAll(filepath.Dir(c.Dir), 0o700), os.Mkdir(c.Dir, 0o700)); err != nil {
+		return err
+	}
+	if err := key.Replace(c.keyFile()); err != nil {
+		return err
+	}
+	firstGateway := nodes[c.Controls+c.Stagers]
+	if c.Index < c.Clients {
+		out.set("attach", c.Dir)
+		out.set("yardstick_url", "http://"+net.JoinHostPort(c.Machines[firstGateway.machine], strconv.Itoa(c.Port)))
+		return c.join(ctx, nodes, firstGateway.URL)
+	}
+	if c.Index == firstGateway.machine {
+		yardstick := &target{}
+		if err := yardstick.startYardstick("-uploads-only", fmt.Sprint("-listen=:", c.Port)); err != nil {
+			return err
+		}
+		defer yardstick.stop() //nolint:errcheck // it fails only if the yardstick has ended
+	}
+	g, ctx := errgroup.WithContext(ctx)
+	for _, n := range nodes {
+		if n.machine == c.Index {
+			g.Go(func() error { return c.runNode(ctx, n, key) })
+		}
+	}
+	return g.Wait()
+}
+
+// runNode runs a node until ctx ends, and fails if it ends by itself.
+func (c *deployCmd) runNode(ctx context.Context, n plannedNode, key node.Key) error {
+	args, err := c.prepareNode(n, key)
+	if err != nil {
+		return err
+	}
+	log, err := os.Create(filepath.Join(c.Dir, n.Name+".log"))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	for ctx.Err() == nil {
+		life := time.Duration(1<<63 - 1)
+		if c.RestartEvery > 0 && n.Role == "host" && restartsElsewhere(n.Name) {
+			life = time.Duration(2 * rand.Float64() * float64(c.RestartEvery) * float64(c.Hosts/10))
+		}
+		running, cancel := context.WithTimeout(ctx, life)
+		cmd := exec.CommandContext(running, c.Binary, args...)
+		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+		err := cmd.Run()
+		byItself := running.Err() == nil
+		cancel()
+		if byItself {
+			return errors.Join(fmt.Errorf("%s ended: see %s", n.Name, log.Name()), err)
+		}
+	}
+	return nil
+}
+
+// prepareNode writes a node's key and folder, and returns its command line.
+func (c *deployCmd) prepareNode(n plannedNode, key node.Key) (args []string, err error) {
+	dir, keyFile := filepath.Join(c.Dir, n.Name), c.keyFile()
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		return nil, err
+	}
+	// Before `granary key issue`, stagers and gateways had the cluster's key.
+	if n.Role == "host" || n.Role != "control" && (targetFlags{Binary: c.Binary}).offers("issue", "key") {
+		keyFile = dir + ".key"
+		err = key.For(n.Name, 0).Replace(keyFile)
+	}
+	args = []string{"node", n.Role, "--sim", "--name", n.Name, "--dir", dir, "--key", keyFile,
+		fmt.Sprint("--listen=https://:", n.port), fmt.Sprint("--ops-listen=:", n.port+1)}
+	switch n.Role {
+	case "control":
+		err = os.WriteFile(filepath.Join(dir, node.BootstrapFile), nil, 0o600)
+	case "stager":
+		args = append(args, "--advertise", n.PeerURL)
+	case "gateway":
+		args = append(args, "--advertise", n.PeerURL, fmt.Sprint("--public-listen=http://:", n.port+2))
+	}
+	args = append(args, roleFlags[n.Role]...)
+	for _, with := range c.With {
+		if flag, ours := strings.CutPrefix(with, n.Role+":"); ours {
+			args = append(args, flag)
+		}
+	}
+	return args, err
+}
+
+// join waits for the cluster, adds its hosts, and writes cluster.json.
+func (c *deployCmd) join(ctx context.Context, nodes []plannedNode, endpoint string) error {
+	patiently := func(try func() error) error { return clock.Retry(ctx, 300, clock.Steady(time.Second), try) }
+	info, addHosts := up.Info{Endpoint: endpoint, User: node.Admin}, []string{"host", "add"}
+	for _, n := range nodes {
+		info.Nodes = append(info.Nodes, n.Node)
+		if n.Role == "host" {
+			addHosts = append(addHosts, n.Name+"="+n.PeerURL)
+		}
+	}
+	if err := patiently(func() (err error) {
+		info.Token, err = cluster.Output(exec.CommandContext(ctx, c.Binary, "admin-token", "--key", c.keyFile()))
+		return err
+	}); err != nil {
+		return err
+	}
+	text, err := json.Marshal(info)
+	if err := errors.Join(err, os.WriteFile(filepath.Join(c.Dir, "cluster.json"), text, 0o600)); err != nil {
+		return err
+	}
+	return targetFlags{Attach: c.Dir, Binary: c.Binary}.with(func(t *target) error {
+		// Every client adds the hosts, since that changes nothing once they are known.
+		if err := patiently(func() error { _, err := t.cluster.Granary(addHosts...); return err }); err != nil {
+			return err
+		}
+		return t.awaitNodes(ctx)
+	})
+}

@@ -1,0 +1,41 @@
+package main
+
+import (
+	"maps"
+	"strings"
+	"testing"
+)
+
+func TestPlanGivesEachHubNodeAMachineAndSpreadsTheHosts(t *testing.T) {
+	c := deployCmd{Machines: strings.Split("c,k0,k1,s0,s1,s2,g0,h0,h1,h2", ","), Port: 7000, Clients: 1, Controls: 2, Stagers: 3, Gateways: 1, Hosts: 30}
+	if err := c.Validate(); err != nil {
+		t.Fatal(err)
+	}
+	got, ports := map[string]int{}, map[int]bool{c.Port: true}
+	for _, n := range c.plan() {
+		got[c.Machines[n.machine]+" "+n.Role]++
+		for port := n.port; port < n.port+3; port++ {
+			if ports[port] {
+				t.Errorf("%s takes port %d again", n.Name, port)
+			}
+			ports[port] = true
+		}
+	}
+	want := map[string]int{"k0 control": 1, "k1 control": 1, "s0 stager": 1, "s1 stager": 1, "s2 stager": 1, "g0 gateway": 1, "h0 host": 10, "h1 host": 10, "h2 host": 10}
+	if !maps.Equal(got, want) {
+		t.Errorf("got %v", got)
+	}
+	if c.Machines = c.Machines[:7]; c.Validate() == nil {
+		t.Error("no machine is left for the hosts, and that was accepted")
+	}
+}
+
+func TestHostCountsOutliveARestart(t *testing.T) {
+	var c hostCounts
+	for _, counted := range [][2]int64{{10, 5}, {30, 5}, {4, 0}, {6, 1}} {
+		c.note("host-0", counted[0], counted[1])
+	}
+	if c.in != 36 || c.out != 6 {
+		t.Errorf("%d bytes in and %d out", c.in, c.out)
+	}
+}
