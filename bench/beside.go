@@ -31,7 +31,7 @@ type besideCmd struct {
 
 	Users    int  `group:"Full" default:"8" help:"Users who keep staging full."`
 	Trickle  size `group:"Full" default:"500kB" help:"The bytes a second that each host takes meanwhile."`
-	Readmes  int  `group:"Full" default:"5" help:"Commits to time meanwhile."`
+	Readmes  int  `group:"Full" default:"15" help:"Commits to time meanwhile, 3 s apart. The wait depends on the moment, so the worst counts."`
 	Capacity size `group:"Full" default:"1280MiB" help:"All stagers' room together."`
 
 	Rough  roughFlags  `embed:""`
@@ -206,9 +206,12 @@ func (c *besideCmd) whenFull(ctx context.Context, rng *rand.Rand, s *samples) er
 func (c *besideCmd) commitWhenFull(ctx context.Context, readme *bystander, s *samples) error {
 	// Staging never looks quite full, since a stager keeps an eighth for repair and takes only whole bundles.
 	hub := readme.target.cluster
-	_, err := hub.AwaitWithin(ctx, func(st cluster.Status) bool { return 2*st.Staging.Used >= st.Staging.Capacity })
+	full, err := hub.AwaitWithin(ctx, func(st cluster.Status) bool { return 2*st.Staging.Used >= st.Staging.Capacity })
+	if err == nil { // The queue behaves as it does in the long run only once it has begun to move.
+		_, err = hub.AwaitWithin(ctx, func(st cluster.Status) bool { return st.Bundles.Placed > full.Bundles.Placed+2 })
+	}
 	for i := 0; i < c.Readmes && err == nil; i++ {
-		clock.Sleep(ctx, 3*time.Second) // for the rest to fill, and the queue to form
+		clock.Sleep(ctx, 3*time.Second)
 		st, failed := hub.Status()
 		s.add("staging_share", float64(st.Staging.Used)/float64(st.Staging.Capacity))
 		err = errors.Join(failed, readme.push(ctx, s, "readme_full_s"))

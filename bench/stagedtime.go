@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
@@ -26,18 +27,19 @@ func (t *target) connectAsNode() (*remote.Client, rpc.Secret, error) {
 }
 
 // watchPlacement samples as "staged_s" how long each bundle stays staged, by
-// asking the catalog 25 times a second until ctx ends. It needs a new cluster,
-// whose generations count from 1.
+// asking the catalog 25 times a second until ctx ends. It needs a new cluster.
 func (t *target) watchPlacement(ctx context.Context, s *samples) {
 	control, _, err := t.connectAsNode()
 	if err != nil || !t.local {
 		return
 	}
-	const window = 200 // how many generations are asked about on each side of the highest seen
+	const window = 400 // how many of the catalog's latest ids are asked about, of which some are generations
 	since, placed := map[uint64]time.Time{}, map[uint64]bool{}
-	for highest := uint64(0); ctx.Err() == nil; clock.Sleep(ctx, 40*time.Millisecond) {
+	first, _ := remote.Read(ctx, control, catalog.GetMeta{}) // these reads fail only when ctx ends
+	for ; ctx.Err() == nil; clock.Sleep(ctx, 40*time.Millisecond) {
 		var q storage.GetGenerations
-		for gen := max(highest, window) - window + 1; gen <= highest+window; gen++ {
+		now, _ := remote.Read(ctx, control, catalog.GetMeta{})
+		for gen := max(now.LastID, first.LastID+window) - window + 1; gen <= now.LastID; gen++ {
 			if _, staged := since[gen]; !staged && !placed[gen] {
 				q.Gens = append(q.Gens, gen)
 			}
@@ -45,13 +47,12 @@ func (t *target) watchPlacement(ctx context.Context, s *samples) {
 		for gen := range since {
 			q.Gens = append(q.Gens, gen)
 		}
-		all, _ := remote.Read(ctx, control, q) // it fails only when ctx ends
+		all, _ := remote.Read(ctx, control, q)
 		for _, g := range all {
 			gen := g.Ref.Gen
 			if gen == 0 {
 				continue
 			}
-			highest = max(highest, gen)
 			if since[gen].IsZero() {
 				since[gen] = time.Now()
 			}
