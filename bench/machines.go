@@ -43,6 +43,10 @@ type deployCmd struct {
 
 	RestartEvery time.Duration `help:"The mean time between restarts of hosts, for a rough fleet. One host in ten takes part."`
 	With         []string      `sep:"none" placeholder:"ROLE:FLAG" help:"A further flag for the nodes of a role, as in --with=stager:--staging-size=7GB."`
+
+	// baseline is set for the binary of 4fd7c0e. Its stagers and gateways take the cluster's key, and serve clients
+	// without TLS unless they have a certificate.
+	baseline bool
 }
 
 // roleFlags come before those of --with. No other machine can start the control nodes again with a shorter delay, so
@@ -111,6 +115,7 @@ func (c *deployCmd) keyFile() string { return filepath.Join(c.Dir, "cluster.key"
 
 // Run returns on a client once the cluster is ready. Elsewhere it runs the nodes until it is interrupted.
 func (c *deployCmd) Run(ctx context.Context, out *figures) error {
+	c.baseline = !targetFlags{Binary: c.Binary}.offers("issue", "key")
 	nodes := c.plan()
 	var controls node.Peers
 	for _, n := range nodes[:c.Controls] {
@@ -184,8 +189,7 @@ func (c *deployCmd) prepareNode(n plannedNode, key node.Key) (args []string, err
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		return nil, err
 	}
-	// Before `granary key issue`, stagers and gateways had the cluster's key.
-	if n.Role == "host" || n.Role != "control" && (targetFlags{Binary: c.Binary}).offers("issue", "key") {
+	if n.Role == "host" || n.Role != "control" && !c.baseline {
 		keyFile = dir + ".key"
 		err = key.For(n.Name, 0).Replace(keyFile)
 	}
@@ -197,7 +201,11 @@ func (c *deployCmd) prepareNode(n plannedNode, key node.Key) (args []string, err
 	case "stager":
 		args = append(args, "--advertise", n.PeerURL)
 	case "gateway":
-		args = append(args, "--advertise", n.PeerURL, fmt.Sprint("--public-listen=http://:", n.port+2))
+		plain := "http://"
+		if c.baseline {
+			plain = ""
+		}
+		args = append(args, "--advertise", n.PeerURL, fmt.Sprint("--public-listen=", plain, ":", n.port+2))
 	}
 	args = append(args, roleFlags[n.Role]...)
 	for _, with := range c.With {

@@ -284,9 +284,6 @@ func (r *stagesRun) push(ctx context.Context, s step, repo int) (err error) {
 	if err != nil {
 		return err
 	}
-	if s == firstPush {
-		r.compression = float64(cost.unique) / r.Data.distinctBytes()
-	}
 	r.record(s, result, f.Checkpoint, ceiling, cost)
 	if role, _ := s.victim(); role == "" { // A node that was killed has lost its counters.
 		printGrowth(before, r.hub.hubSeries(), r.Metrics)
@@ -319,14 +316,17 @@ func (r *stagesRun) record(s step, p pushResult, c *checkpoint.Checkpoint, ceili
 	if role, _ := s.victim(); role != "" {
 		cost.cpu = unknownCPU()
 	}
-	// Changed bytes are counted as they are stored, which is compressed.
-	changed := r.compression * float64(c.Changed)
+	stored := float64(cost.unique)
+	if r.hub.cluster == nil {
+		stored = math.NaN()
+	}
+	changed := r.compression * float64(c.Changed) // Changed bytes count as they are stored, which is compressed.
 	if s == firstPush {
-		changed = float64(cost.unique)
+		r.compression, changed = stored/r.Data.distinctBytes(), stored
 	}
 	fmt.Printf("%-5s %-14s %6.2f s, yardstick %6.2f s, %.2f x. Changed %.3f GB, stored %.3f GB, moved %.2f GB, %.1f x. Hosts sent %.3f x. Drained in %.1f s. CPU s:",
 		r.fleet, s, add("_s", p.seconds), add("_yardstick_s", ceiling), add("_x", p.seconds/ceiling),
-		add("_changed_gb", changed/1e9), add("_stored_gb", gb(cost.unique)), add("_moved_gb", cost.moved/1e9), add("_moved_x", cost.moved/changed),
+		add("_changed_gb", changed/1e9), add("_stored_gb", stored/1e9), add("_moved_gb", cost.moved/1e9), add("_moved_x", cost.moved/changed),
 		add("_host_bytes_x", float64(cost.hostOut)/(r.compression*float64(p.changedFiles))), cost.drainSeconds)
 	for _, role := range hubRoles {
 		fmt.Printf(" %s %.2f,", role, cost.cpu[role])
