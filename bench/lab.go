@@ -22,7 +22,8 @@ type lab struct {
 	checkpoints []*checkpoint.Checkpoint // the version pushed last
 	gap         time.Duration            // between the starts of a group's pushes
 	mount       bool                     // the client reads the files through FUSE
-	hollower    *hollower                // nil if the hosts keep every shard
+	makesRoom   bool                     // old data is deleted between groups of pushes
+	fillers     []string                 // the repositories of the backlog
 	compression float64                  // stored bytes for each byte of a file
 }
 
@@ -109,7 +110,10 @@ func (l *lab) measure(ctx context.Context, groups [][]checkpoint.Push, ready fun
 				return err
 			}
 			all = append(all, results...)
-			if err := l.hollowReplaced(group); err != nil {
+			if !l.makesRoom {
+				continue
+			}
+			if err := l.makeRoom(ctx, group); err != nil {
 				return err
 			}
 		}
@@ -120,17 +124,6 @@ func (l *lab) measure(ctx context.Context, groups [][]checkpoint.Push, ready fun
 		w.changedFiles += p.changedFiles
 	}
 	return w, err
-}
-
-// hollowReplaced frees the hosts' room for the versions that these pushes have wholly replaced.
-func (l *lab) hollowReplaced(group []checkpoint.Push) error {
-	for _, p := range group {
-		sharesNothing := p.Change == checkpoint.Everything || p.Change == checkpoint.Trained
-		if err := l.hollower.pushed(l.users[p.Repo].repo, l.checkpoints[p.Repo].Files, sharesNothing); err != nil {
-			return err
-		}
-	}
-	return l.hollower.sweep()
 }
 
 // pushTogether runs a group of pushes side by side. It writes all their folders first, so that generating the data
@@ -228,12 +221,5 @@ func (l *lab) check(ctx context.Context) error {
 			return err
 		})
 	}
-	if err := g.Wait(); err != nil || l.hub.cluster == nil {
-		return err
-	}
-	status, err := l.hub.cluster.Status()
-	if status.Bundles.Lost > 0 {
-		return fmt.Errorf("%d bundles are lost", status.Bundles.Lost)
-	}
-	return err
+	return g.Wait()
 }

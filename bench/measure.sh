@@ -4,6 +4,7 @@
 #     TMPDIR=/dev/shm bench/measure.sh NAME...
 #
 # Run it from the top of a clone, after `make build clients`. BINARY names another release's binary to measure.
+# Those of 4 GB or more need a machine with 125 GB of memory, and at-size and 140gb also 60 GB free in /var/tmp.
 set -eu
 go build -o bin/bench ./bench
 bench() { bin/bench "$@" --binary "${BINARY:-bin/granary}"; }
@@ -12,6 +13,8 @@ for name; do
 	case $name in
 	rough) bench ship --parts calm,rough --size 256MB --pushes "${PUSHES:-136}" --rounds 1 --pullers 0 ;;
 	backlog) bench ship --parts calm,rough --size 256MB --pushes 24 --rounds 1 --pullers 0 --backlog 0.42 ;;
+	at-size) bench ship --preset at-size --rounds "${ROUNDS:-4}" ;;
+	at-size-backlog) bench ship --preset at-size --rounds "${ROUNDS:-4}" --backlog 0.42 ;;
 	causes) bench ship --parts causes --size 256MB --files 4 ;;
 	outage) bench outage --size 96MB ;;
 	capped) bench stages --size 4GB --fleets calm,rough --stager-link 150MiB ;;
@@ -19,7 +22,19 @@ for name; do
 	fork) bench stages --size 4GB --repeats 1 --pushes fork+empty ;;
 	small-files) bench stages --size 1GB --files 2000 ;;
 	one-file) bench stages --size 4GB --files 1 ;;
-	kills) bench stages --size 4GB --repeats 1 --stager-link 150MiB --fleets rough --pushes tensors,tensors,tensors+kill-gateway,tensors+kill-stager ;;
+	140gb)
+		bench stages --size 140GB --files 140 --distinct 14 --mount --spill /var/tmp --stager-disk 1.6GB \
+			--fleets "${FLEETS:-rough}" --calm-cache-share 1.5 --repeats 1 --pushes tensors,tensors,tensors
+		;;
+	140gb-client) # What --distinct and --mount do to the client's own time.
+		for flags in --distinct=24 --distinct=8 --mount; do
+			bench stages --yardstick --alone --no-read-back --size 24GB --files 24 --repeats 1 --pushes tensors,tensors,tensors $flags
+		done
+		;;
+	roofline) bench roofline --size 2GB ;;
+	kills) bench stages --size 4GB --fleets rough --stager-link 150MiB --pushes tensors,tensors,tensors+kill-gateway,tensors+kill-stager ;;
+	beside) bench beside --size 4GB --stager-link 150MiB --spill /var/tmp ;;
+	ingest) bench ingest --fleet rough --host-bandwidth 75MB --size 1GB --uploaders 6 --limit 18GB --duration 1m ;;
 	fleet)
 		bench fleet --hosts 30 --gateways 4 --host-latency 0s --host-bandwidth 1GB \
 			--servers 2500 --per-process 250 --size 8MiB --part 64KiB --link 300KB --disturb

@@ -101,12 +101,8 @@ func (l *lab) fillStaging(ctx context.Context, rng *rand.Rand, share float64) (_
 		g, ctx := errgroup.WithContext(ctx)
 		for i := range pushers {
 			repo, filler := t.repo(), checkpoint.New(rng.Uint64(), int64(bytes/pushers), 2)
-			g.Go(func() error {
-				if _, err := push(ctx, t.client(i, nil), repo, filler.Files); err != nil {
-					return err
-				}
-				return l.hollower.abandon(repo, filler.Files)
-			})
+			l.fillers = append(l.fillers, repo)
+			g.Go(func() error { _, err := push(ctx, t.client(i, nil), repo, filler.Files); return err })
 		}
 		if err := g.Wait(); err != nil {
 			return 0, err

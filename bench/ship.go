@@ -14,24 +14,25 @@ import (
 
 // shipCmd is the main job: the same pushes on a calm fleet and on a rough one.
 type shipCmd struct {
-	Preset  string      `default:"quick" enum:"quick,at-size" help:"Sets other flags, unless they are given: ${enum}."`
-	Parts   []string    `default:"calm,rough,causes" enum:"calm,rough,causes,pulls" help:"What to run: ${enum}."`
-	Data    dataFlags   `embed:""`
-	Repos   int         `default:"16" help:"Repositories."`
-	Pushes  int         `help:"Pushes on each fleet, in each round."`
-	Rounds  int         `help:"Rounds. Each has new clusters, which bounds the space and loses hosts anew."`
-	AtOnce  int         `default:"4" help:"Pushes that start together."`
-	Pullers int         `default:"50" help:"Go clients that then pull the busiest repository from the rough fleet, with cold caches."`
-	Repeats int         `default:"3" help:"Checkpoints in the part 'pulls'."`
-	Backlog float64     `help:"On the rough fleet, fill this share of staging with other uploads before each group of pushes."`
-	Rough   roughFlags  `embed:""`
-	Target  targetFlags `embed:""`
+	Preset   string      `default:"quick" enum:"quick,at-size" help:"Sets other flags, unless they are given: ${enum}."`
+	Parts    []string    `default:"calm,rough,causes" enum:"calm,rough,causes,pulls" help:"What to run: ${enum}."`
+	Data     dataFlags   `embed:""`
+	Repos    int         `default:"16" help:"Repositories."`
+	Pushes   int         `help:"Pushes on each fleet, in each round."`
+	Rounds   int         `help:"Rounds. Each has new clusters, which bounds the space and loses hosts anew."`
+	AtOnce   int         `default:"4" help:"Pushes that start together."`
+	Pullers  int         `default:"50" help:"Go clients that then pull the busiest repository from the rough fleet, with cold caches."`
+	Repeats  int         `default:"3" help:"Checkpoints in the part 'pulls'."`
+	Backlog  float64     `help:"On the rough fleet, fill this share of staging with other uploads before each group of pushes."`
+	MakeRoom bool        `help:"Between groups of pushes, have the hub delete the backlog and the versions that were wholly replaced."`
+	Rough    roughFlags  `embed:""`
+	Target   targetFlags `embed:""`
 }
 
 var presets = map[string]map[string]any{
 	"quick": {"size": "128MB", "pushes": "60", "rounds": "1"},
 	"at-size": {"size": "4GB", "pushes": "26", "rounds": "4", "repos": "4", "at-once": "2", "parts": "calm,rough", "pullers": "0",
-		"stager-link": "150MiB", "calm-cache-share": "1.5", "work": "/dev/shm", "spill": "/var/tmp"},
+		"stager-link": "150MiB", "calm-cache-share": "1.5", "work": "/dev/shm", "spill": "/var/tmp", "make-room": "true"},
 }
 
 // fromPreset is the kong resolver that fills in the flags of ship.
@@ -50,8 +51,8 @@ func (c *shipCmd) Validate() error {
 	switch {
 	case min(c.Pushes, c.Rounds, c.AtOnce) < 1 || c.Repos < c.AtOnce:
 		return errors.New("--pushes, --rounds and --at-once must be at least 1, and --repos at least --at-once")
-	case !c.Target.isNew() && c.runs("causes"):
-		return errors.New("the part 'causes' needs a new cluster: for another hub, give --parts")
+	case !c.Target.isNew() && (c.runs("causes") || c.MakeRoom):
+		return errors.New("the part 'causes' and --make-room need a new cluster: for another hub, give --parts")
 	}
 	return nil
 }
@@ -108,11 +109,14 @@ func (r shipRun) traffic(ctx context.Context, fleet string) error {
 	inUse := float64(r.Repos) * float64(r.Data.Size)
 	caches := inUse * r.Rough.cacheShare(fleet, r.Target.Gateways*(2+r.Pushes/r.Repos))
 	groups := checkpoint.Traffic(r.rng, r.Repos, r.Pushes, r.AtOnce)
+	flags := r.Target.sized(2*inUse, caches)
+	if r.MakeRoom {
+		flags.Up = append(flags.Up, "--gc-grace="+shortGrace.String())
+	}
 	var l *lab
-	return r.Rough.onFleet(ctx, fleet, r.Target.sized(2*inUse, caches), r.rng, func(hub *target) error {
-		if l = newLab(hub, r.Data, r.Repos, r.rng); hub.local {
-			l.hollower = newHollower(hub)
-		}
+	return r.Rough.onFleet(ctx, fleet, flags, r.rng, func(hub *target) error {
+		l = newLab(hub, r.Data, r.Repos, r.rng)
+		l.makesRoom = r.MakeRoom
 		first, err := l.pushFirst(ctx)
 		if err == nil && fleet == calm {
 			r.addCPU("first", first.usage, first.unique)
@@ -171,7 +175,9 @@ func (r shipRun) timePushes(ctx context.Context, fleet string, l *lab, groups []
 	}
 	r.add(fleet+"_drain_s", w.drainSeconds)
 	r.add(fleet+"_host_bytes_x", l.hostBytes(w))
-	r.add(fleet+"_extra_mb", mb(w.extraWritten())/float64(len(w.pushes)))
+	if !l.makesRoom { // Otherwise the hub's unique bytes no longer tell what was new.
+		r.add(fleet+"_extra_mb", mb(w.extraWritten())/float64(len(w.pushes)))
+	}
 	r.addCPU(fleet, w.usage, w.changedFiles)
 	r.addPeaks(fleet, l.hub)
 	return l.check(ctx)

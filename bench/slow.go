@@ -49,9 +49,32 @@ func (s *slowHosts) during(job func() error) (err error) {
 	if s.n == 0 {
 		return job()
 	}
+	s.target.slow = s
 	defer func() {
-		err = errors.Join(err, s.target.cluster.Sim(slices.Concat([]string{"reset"}, s.hosts[:s.n])...))
+		s.target.slow = nil
+		err = errors.Join(err, s.lift())
 	}()
+	if err := s.impose(); err != nil {
+		return err
+	}
+	return withBackground(job, s.move)
+}
+
+// suspended runs job while no host is slow or restarts. s may be nil.
+func (s *slowHosts) suspended(job func() error) error {
+	if s == nil {
+		return job()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return errors.Join(s.lift(), job(), s.impose())
+}
+
+func (s *slowHosts) lift() error {
+	return s.target.cluster.Sim(slices.Concat([]string{"reset"}, s.hosts[:s.n])...)
+}
+
+func (s *slowHosts) impose() error {
 	for kind := range min(3, s.n) {
 		var hosts []string
 		for i := kind; i < s.n; i += 3 {
@@ -61,7 +84,7 @@ func (s *slowHosts) during(job func() error) (err error) {
 			return err
 		}
 	}
-	return withBackground(job, s.move)
+	return nil
 }
 
 // withBackground runs job, and beside it background, which must return once done is closed.

@@ -63,6 +63,7 @@ type target struct {
 	flags    map[string][]string  // the extra flags of those nodes, by role
 	lost     []string             // the hosts that are gone for good
 
+	slow  *slowHosts // set while some hosts are slow
 	hosts hostCounts
 }
 
