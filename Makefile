@@ -127,6 +127,7 @@ lint: $(LINTER) .tools/python/bin/mypy clients
 .tools/golangci-lint:
 	GOBIN=$(CURDIR)/.tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 
+# ARGS='--preset at-size' pushes checkpoints of 4 GB, and needs a large machine: see bench/README.md.
 bench: build clients
 	go run ./bench $(ARGS)
 

@@ -40,6 +40,7 @@ copy from the hosts unless it has heard that no push wants it. So the hub, and n
 
 Only wholly replaced history is squashed. Dropping the rest would leave bundles partly dead, and compacting those would change what the next push reads.
 With slow hosts a pair of passes took 13 to 40 s, in which stagers could restock, so the slow hosts are made healthy for them.
+A rough round at an eighth of the size, with a backlog, then peaked at 8.3 GB of memory and 6.9 GB for the spilled hosts.
 
 ## 140 GB
 
