@@ -231,7 +231,8 @@ func (c *besideCmd) keepFull(ctx context.Context, hub *target, seed uint64, done
 			}
 			client := hub.client(i, nil)
 			client.Token = token
-			if _, err = push(ctx, client, user+"/large", checkpoint.New(seed+uint64(i), 100e9, 2).Files); ctx.Err() != nil {
+			_, err = push(ctx, client, user+"/large", checkpoint.New(seed+uint64(i), 100e9, 2).Files)
+			if ctx.Err() != nil {
 				return nil
 			}
 			return errors.Join(errors.New("an upload that was to keep staging full has ended"), err)

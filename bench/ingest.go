@@ -43,7 +43,8 @@ type ingestRun struct {
 func (c *ingestCmd) Run(ctx context.Context, out *figures) error {
 	rng, r := c.Data.random(out), &ingestRun{ingestCmd: c, meter: &meter{}}
 	return c.Rough.onFleet(ctx, c.Fleet, c.Target, rng, func(hub *target) (err error) {
-		if r.hub = hub; c.Fleet == rough { // Only hosts that hold something can be lost.
+		r.hub = hub
+		if c.Fleet == rough { // Only hosts that hold something can be lost.
 			if _, err = push(ctx, hub.client(0, nil), hub.repo(), c.Data.checkpoint(rng).Files); err == nil {
 				_, err = hub.drain()
 			}

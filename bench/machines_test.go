@@ -25,7 +25,8 @@ func TestPlanGivesEachHubNodeAMachineAndSpreadsTheHosts(t *testing.T) {
 	if !maps.Equal(got, want) {
 		t.Errorf("got %v", got)
 	}
-	if c.Machines = c.Machines[:7]; c.Validate() == nil {
+	c.Machines = c.Machines[:7]
+	if c.Validate() == nil {
 		t.Error("no machine is left for the hosts, and that was accepted")
 	}
 }

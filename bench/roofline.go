@@ -21,7 +21,7 @@ type rooflineCmd struct {
 	Paths   []string     `default:"${paths}" enum:"${paths},none" help:"Any of ${enum}."`
 	Data    dataFlags    `embed:"" set:"size=1GB"`
 	Repeats int          `default:"3" help:"Runs of each path. The medians are reported."`
-	Tries   int          `default:"15" help:"Runs of each pass. The best is its cost."`
+	Rounds  int          `default:"8" help:"Rounds in which every pass runs twice. Its best run is its cost."`
 	Network networkFlags `embed:""`
 	Target  targetFlags  `embed:""`
 }
@@ -72,8 +72,8 @@ type rooflineRun struct {
 }
 
 func (c *rooflineCmd) Validate() error {
-	if min(c.Repeats, c.Tries) < 1 {
-		return errors.New("--repeats and --tries must be at least 1")
+	if min(c.Repeats, c.Rounds) < 1 {
+		return errors.New("--repeats and --rounds must be at least 1")
 	}
 	return nil
 }
@@ -83,7 +83,7 @@ func (c *rooflineCmd) Run(ctx context.Context, out *figures) (err error) {
 		return err
 	}
 	r := &rooflineRun{rooflineCmd: c, rng: c.Data.random(out), pushed: map[bool]*samples{}}
-	if r.Machine, err = roofline.Measure(r.rng.Uint64(), c.Target.Work, c.Tries); err != nil {
+	if r.Machine, err = roofline.Measure(r.rng.Uint64(), c.Target.Work, c.Rounds); err != nil {
 		return err
 	}
 	fmt.Printf("%-34s %9s %9s\n", "One pass over a gigabyte", "CPU s", "GB/s")

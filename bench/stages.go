@@ -223,7 +223,8 @@ func (r *stagesRun) setUp(hub, yardstick *target, rng *rand.Rand) (err error) {
 		if r.LFS {
 			user.client.Env = []string{"HF_HUB_DISABLE_XET=1"}
 		}
-		if twin := yardstick.researcher(user.repo); !r.Alone {
+		if !r.Alone {
+			twin := yardstick.researcher(user.repo)
 			twin.client.Env = user.client.Env
 			r.twins = append(r.twins, twin)
 		}

@@ -14,7 +14,7 @@ Every time below was taken with a load average of 40 to 130 on 32 cores, and is 
 
 The same counter is in every node's metrics, for its whole machine, so it also serves on separate machines.
 
-It showed at once that the 23 bytes for each changed byte depend on the caches. With two gateways that each hold everything, `47086b57` moved 8 to 9.4 for a
+It showed at once that the 23 bytes for each changed byte depend on the caches. With two gateways that each hold everything, `47086b57` moved 7.9 to 9.4 for a
 5% push of 512 MB, because each file is hashed where it is cached. With caches of a third it moved 22 to 29.
 
 ## Capping a stager
@@ -29,7 +29,7 @@ Three pushes in ten are all new, so a hundred send 340 GB to the hosts, and each
 
 | Option | Against |
 |---|---|
-| Sixteen repositories that share a base | The base is topped up once, not sixteen times, and top-ups are the rough fleet's main cost |
+| Sixteen repositories that share a base | The base is topped up once, not sixteen times, which hides a cost of the rough fleet |
 | Rounds of ten pushes | The hosts still need 75 GB, a backlog adds 16 GB for every group, and most of the time goes on first pushes |
 | Holes punched in the shards of replaced versions, behind the hub's back | Built as "Run the main job at size on one machine". The hub reads such shards: see below |
 | **Four rounds of four repositories, with a squash and cleanup after each push that is all new** | A pass changes `casUrl` in `47086b57`, which empties every client's cache. It also gives both fleets a few seconds of rest |
@@ -52,4 +52,4 @@ On 20 GB it sent 0.98 of the changed bytes. A run at a seventh of the size peake
 
 The client reads 8 MB and then chunks it, in turn, so whatever a read costs is added to its time. The quickest such read took 1.7 ms from tmpfs,
 5.0 ms through FUSE, and 3.7 ms once the mount computed ahead on other cores. What is left is the kernel's, which asks for 1 MiB at a time.
-The client spends about 20 ms on each 8 MB, so the mount adds up to a tenth.
+On an idle machine the client spends about 20 ms on each 8 MB of a file, so the mount may add a tenth to its time.

@@ -31,9 +31,10 @@ type Machine struct {
 	InMemory    bool    // the files were on tmpfs
 }
 
-// Measure runs each pass that many times over one bundle of generated weights, with its files under dir, and keeps the
-// best times. Nothing else in this process may work meanwhile.
-func Measure(seed uint64, dir string, tries int) (m Machine, err error) {
+// Measure runs each pass over one bundle of generated weights, with its files under dir, and keeps the best times. It
+// goes through the passes in rounds, so that a busy moment cannot spoil all the runs of one. Nothing else in this
+// process may work meanwhile.
+func Measure(seed uint64, dir string, rounds int) (m Machine, err error) {
 	if dir, err = os.MkdirTemp(dir, "granary-roofline-"); err != nil {
 		return m, err
 	}
@@ -56,29 +57,35 @@ func Measure(seed uint64, dir string, tries int) (m Machine, err error) {
 	if err != nil {
 		return m, err
 	}
-	for _, p := range slices.Concat(s.computingPasses(), s.filePasses(dir, aligned), hops, s.patchPasses()) {
-		cost, err := p.time(tries)
-		if (p.Pass == DirectWrite || p.Pass == DirectRead) && errors.Is(err, unix.EINVAL) {
-			cost = Cost{p.Pass, math.NaN(), math.NaN()}
-		} else if err != nil {
-			return m, fmt.Errorf("%s: %w", p.Pass, err)
+	passes := slices.Concat(s.computingPasses(), s.filePasses(dir, aligned), hops, s.patchPasses())
+	for _, p := range passes {
+		m.Costs = append(m.Costs, Cost{p.Pass, math.Inf(1), math.Inf(1)})
+	}
+	for range rounds {
+		for i, p := range passes {
+			err := p.improve(&m.Costs[i])
+			if (p.Pass == DirectWrite || p.Pass == DirectRead) && errors.Is(err, unix.EINVAL) {
+				m.Costs[i] = Cost{p.Pass, math.NaN(), math.NaN()}
+			} else if err != nil {
+				return m, fmt.Errorf("%s: %w", p.Pass, err)
+			}
 		}
-		m.Costs = append(m.Costs, cost)
 	}
 	return m, nil
 }
 
-func (p timedPass) time(tries int) (Cost, error) {
-	best, gigabytes := Cost{p.Pass, math.Inf(1), math.Inf(1)}, float64(p.bytes)/1e9
-	for range tries {
+// improve runs the pass twice, since the first run may have to bring its pages in, and notes any better time.
+func (p timedPass) improve(best *Cost) error {
+	gigabytes := float64(p.bytes) / 1e9
+	for range 2 {
 		start, spent := time.Now(), processTime()
 		if err := p.run(); err != nil {
-			return best, err
+			return err
 		}
 		best.CPU = min(best.CPU, (processTime()-spent).Seconds()/gigabytes)
 		best.Wall = min(best.Wall, time.Since(start).Seconds()/gigabytes)
 	}
-	return best, nil
+	return nil
 }
 
 // processTime is the processor time of all of this process's threads, in and outside the kernel.
