@@ -2,7 +2,7 @@
 
 At 256 MB the client's start hid the SHA-256 check, and rough over calm looked like 1.0 while both took twice the client's own time at 12 GB.
 So the benchmarks had to run at 4 GB and at 140 GB, on a machine with 125 GB of memory and 80 GB of disk, and for old binaries too.
-Every time below was taken with a load average of 40 to 130 on 32 cores, and is no figure. Counts of bytes do not depend on that.
+Every time below was taken with a load average of 13 to 130 on 32 cores, and is no figure. Counts of bytes do not depend on that.
 
 ## Counting bytes
 
@@ -47,9 +47,10 @@ A rough round at an eighth of the size, with a backlog, then peaked at 8.3 GB of
 With each file's weights repeated in nine others, the hub stores a tenth. Whole files repeat, and not single tensors, because the chunk across
 each pair of tensors would otherwise be new, and every file would have two terms for each tensor.
 
-For 5% pushes of 6 GB, the stock client used 17.3 to 17.8 processor seconds on distinct files, and 17.3 to 18.0 on repeating ones.
+For 5% pushes of 8 GB to the yardstick, the stock client took 3.2 to 3.6 s on distinct files and 3.3 to 3.4 s on repeating ones, and 23 processor seconds on either.
 On 20 GB it sent 0.98 of the changed bytes. A run at a seventh of the size peaked at 9.3 GB of memory and 8.4 GB for the spilled hosts.
 
 The client reads 8 MB and then chunks it, in turn, so whatever a read costs is added to its time. The quickest such read took 1.7 ms from tmpfs,
 5.0 ms through FUSE, and 3.7 ms once the mount computed ahead on other cores. What is left is the kernel's, which asks for 1 MiB at a time.
-On an idle machine the client spends about 20 ms on each 8 MB of a file, so the mount may add a tenth to its time.
+We expected that to add a tenth to the client's time. The same pushes of 8 GB took 3.4 to 4.9 s through the mount, with a median of 4.4 s against 3.5 s.
+A hub's fixed delay therefore looks about a fifth smaller in a ratio, and a check that overlaps the client has a quarter more time.
