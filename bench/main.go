@@ -34,6 +34,7 @@ var cli struct {
 	Chain    chainCmd    `cmd:"" help:"Push many versions of a checkpoint, and measure what the many small pieces of old versions cost."`
 	Space    spaceCmd    `cmd:"" help:"Push many versions with the stock client, keep only the last, and measure what cleanup frees and moves."`
 	Months   monthsCmd   `cmd:"" help:"Push 200 versions from one stock client, and measure what its cache and the dedup answers cost."`
+	Full     fullCmd     `cmd:"" help:"Time small commits with the stock client while other users keep staging full."`
 	Record   recordCmd   `cmd:"" help:"Push, pull and delete while something else breaks the cluster, and record what clients saw."`
 	Audit    auditCmd    `cmd:"" help:"Read back every commit in a record, and check the record against the promises."`
 	Place    placeCmd    `cmd:"" help:"Place and read full bundles on the hosts directly, with and without slow ones."`

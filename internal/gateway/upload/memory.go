@@ -15,6 +15,7 @@ import (
 
 const (
 	smallestBuffer = 64 << 10
+	tinyBuffer     = 512 << 10
 	largestBuffer  = 66 << 20
 )
 
@@ -23,7 +24,8 @@ const (
 // buffer cost as much as checking the bundle in it.
 //
 // A flow that already has a buffer gets another only if the memory that then stays free is at least half of the flow's
-// new total. So one upload can take two thirds of the budget at most, and a newcomer still finds room.
+// new total. So one upload can take two thirds of the budget at most, and a newcomer still finds room. A buffer of up to
+// tinyBuffer may go beyond the budget by headroom in all, so that a small commit waits for no large upload.
 type memory struct {
 	budget int64
 
@@ -83,7 +85,7 @@ func bufferSize(n int64) int {
 
 func (m *memory) allows(flow Flow, size int64) bool {
 	left, lent := m.budget-m.lent-size, m.byFlow[flow]
-	return left >= 0 && (lent == 0 || left >= (lent+size)/2)
+	return left >= 0 && (lent == 0 || left >= (lent+size)/2) || size <= tinyBuffer && left >= -headroom
 }
 
 // exhausted reports whether the flow has no buffer, and could not get one for a full bundle now.

@@ -247,7 +247,7 @@ func TestLineSharesRoomByUser(t *testing.T) {
 	}
 	late := 0
 	for _, ticket := range l.tickets[:40] {
-		if ticket.flow.User == 2 {
+		if ticket.lane.User == 2 {
 			late++
 		}
 	}

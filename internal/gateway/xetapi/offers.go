@@ -33,7 +33,7 @@ const offerAgain = 5 * time.Minute
 // clientID identifies one client process, and so one index of chunks. The stock client takes a new token for each
 // commit, but keeps its session id.
 func clientID(r *http.Request, g grant) string {
-	return fmt.Sprintf("%.64s %.64s", r.PathValue("era"), cmp.Or(r.Header.Get("X-Xet-Session-Id"), fmt.Sprint(g.Expires)))
+	return fmt.Sprintf("%.64s %.64s", r.PathValue("era"), cmp.Or(r.Header.Get(sessionHeader), fmt.Sprint(g.Expires)))
 }
 
 // indexingTime is how long a slow client, at 10 MB/s, takes to index an answer.

@@ -9,9 +9,9 @@
 // stock client keeps one cache of known bundles for each casUrl, and never sends a bundle that is in it. So the epoch
 // changes when cleanup deletes bundles, and when a user's manifest names one that is gone.
 //
-// While staging is full, requests for write tokens and uploads of bundles have to wait. One that has waited for ten
-// seconds gets a 200, followed by spaces until the real answer is ready. A refused token would break the client's
-// process, and the client drops a connection that stays silent.
+// While staging is full, uploads of bundles have to wait, and so do their senders' requests for write tokens. A request that
+// has waited for ten seconds gets a 200, followed by spaces until the real answer is ready. A refused token would break the
+// client's process, and the client drops a connection that stays silent.
 package xetapi
 
 import (
@@ -26,6 +26,7 @@ import (
 	"granary/internal/gateway/download"
 	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/signed"
+	"granary/internal/gateway/upload"
 	"granary/internal/rpc"
 )
 
@@ -56,6 +57,7 @@ type Server struct {
 	clusterID []byte
 	tokens    signed.Codec[grant]
 	offers    *offers
+	senders   senders
 }
 
 // New returns a Server.
@@ -63,13 +65,14 @@ func New(cfg Config) *Server {
 	return &Server{
 		cluster: cfg.Cluster, uploads: cfg.Uploads, finder: cfg.Dedup, downloads: cfg.Downloads, anonymousRead: cfg.AnonymousRead,
 		clusterID: cfg.Secret.Seed[:4], tokens: signed.New[grant](cfg.Secret, "xet token"), offers: newOffers(),
+		senders: senders{requests: map[*http.Request]upload.Flow{}},
 	}
 }
 
 // Register adds the API to a gateway's public routes. A casUrl is Prefix and one more segment.
 func (s *Server) Register(mux api.Router) {
 	const base = Prefix + "{era}"
-	mux.Handle("POST "+base+"/v1/xorbs/{prefix}/{hash}", s.needs(accounts.Write, s.putBundle))
+	mux.Handle("POST "+base+"/v1/xorbs/{prefix}/{hash}", s.needs(accounts.Write, s.senders.during(s.putBundle)))
 	mux.Handle("POST "+base+"/v1/shards", s.needs(accounts.Write, s.putManifestV1))
 	mux.Handle("POST "+base+"/v2/shards", s.needs(accounts.Write, s.putManifestV2))
 	mux.Handle("GET "+base+"/v1/chunks/{prefix}/{hash}", s.signedFor(accounts.Read, s.dedup))

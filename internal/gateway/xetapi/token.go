@@ -110,8 +110,8 @@ func (s *Server) ReadToken(w http.ResponseWriter, r *http.Request, caller api.Ca
 }
 
 // WriteToken answers xet-write-token for a caller who may upload to the repository. While staging is full it delays
-// the answer. A refusal would break the client's process, whereas a waiting client sends nothing and uses up no
-// retry.
+// the answer to a client that is sending bundles. A refusal would break the client's process, whereas a waiting client
+// sends nothing and uses up no retry.
 func (s *Server) WriteToken(w http.ResponseWriter, r *http.Request, caller api.Caller, repo repos.Repo, rev string) error {
 	g := writeGrant(r, caller, repo, rev)
 	t, err := s.issue(r, g, writeTokenLife)
@@ -120,7 +120,9 @@ func (s *Server) WriteToken(w http.ResponseWriter, r *http.Request, caller api.C
 	}
 	t.setHeaders(w.Header().Set)
 	stop := keepAlive(w, "application/json", " ")
-	s.uploads.AwaitRoom(r.Context(), g.target())
+	if s.senders.has(r, g) {
+		s.uploads.AwaitRoom(r.Context(), g.target())
+	}
 	if !stop() {
 		return api.JSON(w, http.StatusOK, t)
 	}
