@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
 	"time"
 
+	"granary/bench/checkpoint"
 	"granary/test/cluster"
 )
 
@@ -30,7 +32,9 @@ const monthsEnds = 5
 type series struct {
 	hub        *target
 	user       *researcher
-	checkpoint *hollow
+	checkpoint *checkpoint.Hollow
+	chunkLen   int64
+	rng        *rand.Rand
 	perChunk   float64 // the bytes that the hub receives for a new chunk
 	samples
 }
@@ -42,11 +46,11 @@ func (c *monthsCmd) Run(ctx context.Context, out *figures) error {
 		if t.cluster == nil {
 			return errors.New("this needs the gateways' metrics, so it cannot use --endpoints alone or --yardstick")
 		}
-		s := &series{hub: t, user: t.researcher(t.repo())}
-		if s.checkpoint, err = newHollow(filepath.Join(t.work, "checkpoint"), int64(c.Data.Size), int64(c.Chunk), c.Data.Files, rng); err != nil {
+		s := &series{hub: t, user: t.researcher(t.repo()), chunkLen: int64(c.Chunk), rng: rng}
+		if s.checkpoint, err = checkpoint.NewHollow(filepath.Join(t.work, "checkpoint"), int64(c.Data.Size), s.chunkLen, c.Data.Files, rng); err != nil {
 			return err
 		}
-		if err := s.push(ctx, s.checkpoint.chunks(), []string{s.checkpoint.dir}, "first"); err != nil {
+		if err := s.push(ctx, s.checkpoint.Chunks(), []string{s.checkpoint.Dir}, "first"); err != nil {
 			return err
 		}
 		if c.Elsewhere {
@@ -79,16 +83,16 @@ func (c *monthsCmd) Run(ctx context.Context, out *figures) error {
 
 // change makes one change and pushes it.
 func (s *series) change(ctx context.Context, kind string, groups ...string) (err error) {
-	changed, what := 0, []string{s.checkpoint.dir}
+	changed, what := 0, []string{s.checkpoint.Dir}
 	switch kind {
 	case "tensors":
-		changed, err = s.checkpoint.replaceTensors()
+		changed, err = s.checkpoint.ReplaceTensors()
 	case "layout":
-		changed, err = s.checkpoint.shift()
+		changed, err = s.checkpoint.Shift()
 	case "file":
-		var small *hollow
-		if small, err = newHollow(filepath.Join(s.hub.work, "small"), 1<<20, s.checkpoint.chunkLen, 1, s.checkpoint.rng); err == nil {
-			changed, what = small.chunks(), []string{small.dir, fmt.Sprint("small-", small.files[0][0])}
+		var small *checkpoint.Hollow
+		if small, err = checkpoint.NewHollow(filepath.Join(s.hub.work, "small"), 1<<20, s.chunkLen, 1, s.rng); err == nil {
+			changed, what = small.Chunks(), []string{small.Dir, fmt.Sprint("small-", s.rng.Uint64())}
 		}
 	}
 	if err != nil {

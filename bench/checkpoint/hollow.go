@@ -1,4 +1,4 @@
-package main
+package checkpoint
 
 import (
 	"encoding/binary"
@@ -11,25 +11,26 @@ import (
 	"granary/internal/format/xet"
 )
 
-// tensorChunks is the length of a hollow checkpoint's tensors, which is 8 MiB in chunks of the usual size.
+// tensorChunks is the length of a Hollow's tensors, which is 8 MiB in chunks of the usual size.
 const tensorChunks = 128
 
-// hollow is a checkpoint on disk that has as many chunks as a real one, but a sixteenth of the bytes in its sparse files
+// Hollow is a checkpoint on disk that has as many chunks as a real one, but a sixteenth of the bytes in its sparse files
 // and a two-hundredth on the hub. Each chunk is a number of its own, then zeros, and then bytes that make the client cut
 // there. It suits measurements of what depends only on the chunks.
-type hollow struct {
-	dir      string
+type Hollow struct {
+	Dir      string
 	chunkLen int64
 	cut      []byte
 	files    [][]uint64 // the numbers of each file's chunks
 	rng      *rand.Rand
 }
 
-func newHollow(dir string, size, chunkLen int64, files int, rng *rand.Rand) (*hollow, error) {
+// NewHollow writes a first version into dir.
+func NewHollow(dir string, size, chunkLen int64, files int, rng *rand.Rand) (*Hollow, error) {
 	if chunkLen <= xet.MinChunkLen || chunkLen >= xet.MaxChunkLen || size/chunkLen < int64(files) {
 		return nil, fmt.Errorf("a chunk must have between %d and %d bytes, and each file needs one", xet.MinChunkLen, xet.MaxChunkLen)
 	}
-	h := &hollow{dir: dir, chunkLen: chunkLen, rng: rng}
+	h := &Hollow{Dir: dir, chunkLen: chunkLen, rng: rng}
 	probe := make([]byte, xet.MinChunkLen+1)
 	for h.cut = probe[xet.MinChunkLen-8 : xet.MinChunkLen]; xet.Cut(probe) != xet.MinChunkLen; {
 		binary.LittleEndian.PutUint64(h.cut, rng.Uint64())
@@ -42,17 +43,18 @@ func newHollow(dir string, size, chunkLen int64, files int, rng *rand.Rand) (*ho
 	return h, errors.Join(os.MkdirAll(dir, 0o700), h.write())
 }
 
-func (h *hollow) renew(chunks []uint64) {
+func (h *Hollow) renew(chunks []uint64) {
 	for i := range chunks {
 		chunks[i] = h.rng.Uint64()
 	}
 }
 
-func (h *hollow) chunks() int { return len(h.files) * len(h.files[0]) }
+// Chunks counts the chunks of all the files.
+func (h *Hollow) Chunks() int { return len(h.files) * len(h.files[0]) }
 
-// replaceTensors replaces every file's first chunk, as a new header would, and one tensor in 20. It returns how many chunks
+// ReplaceTensors replaces every file's first chunk, as a new header would, and one tensor in 20. It returns how many chunks
 // are new.
-func (h *hollow) replaceTensors() (changed int, _ error) {
+func (h *Hollow) ReplaceTensors() (changed int, _ error) {
 	for _, chunks := range h.files {
 		h.renew(chunks[:1])
 		changed++
@@ -66,8 +68,8 @@ func (h *hollow) replaceTensors() (changed int, _ error) {
 	return changed, h.write()
 }
 
-// shift moves the second half of each file to the start of the next, under new headers. It returns how many chunks are new.
-func (h *hollow) shift() (changed int, _ error) {
+// Shift moves the second half of each file to the start of the next, under new headers. It returns how many chunks are new.
+func (h *Hollow) Shift() (changed int, _ error) {
 	old := h.files
 	h.files = nil
 	for i, chunks := range old {
@@ -78,10 +80,10 @@ func (h *hollow) shift() (changed int, _ error) {
 }
 
 // write brings the files up to date. Each seam between two chunks lies in the middle of a page, so a chunk takes only one.
-func (h *hollow) write() error {
+func (h *Hollow) write() error {
 	const halfPage = 2048
 	for i, chunks := range h.files {
-		f, err := os.OpenFile(filepath.Join(h.dir, fmt.Sprintf("part-%03d.bin", i)), os.O_WRONLY|os.O_CREATE, 0o600)
+		f, err := os.OpenFile(filepath.Join(h.Dir, fmt.Sprintf("part-%03d.bin", i)), os.O_WRONLY|os.O_CREATE, 0o600)
 		if err != nil {
 			return err
 		}
