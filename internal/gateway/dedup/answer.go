@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"net"
 	"slices"
 	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
-	"granary/internal/clock"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/fileread"
@@ -41,14 +39,15 @@ var ErrNoMatch = catalog.Refuse(catalog.NotFound, "unknown chunk")
 //   - If a file contains the chunk, it describes that whole file, or as much of it as fits (see hugeFile).
 //   - If that file is small, it also describes the head of the file's repository. It does the same if the file is
 //     in another repository, of which the upload may be a fork.
-//   - If no file contains the chunk, it describes the target's head. If that is empty, it describes the first parts
-//     of the files that the upload may be a fork of (see sources.go).
+//   - If no file contains the chunk, it describes the target's head. If that is empty, it describes the files
+//     that the upload may be a fork of (see sources.go).
 //
-// A client needs each head only once, so a head is included only if offerHead agrees.
+// A client needs each head only once, so a head is included only if offerHead agrees. Of a large head, and of a fork's
+// sources, it describes only the start of each file (see openings.go).
 //
 // The answer gives the chunks' hashes only in keyed form, so a client can recognise just the chunks that it has
 // itself. The entries for other files' chunks in the same bundles are left blank.
-func (d *Finder) Answer(ctx context.Context, to upload.Target, chunk xet.Hash, offerHead func(catalog.RepoID) bool, send func(net.Buffers) error) error {
+func (d *Finder) Answer(ctx context.Context, to upload.Target, chunk xet.Hash, offerHead func(catalog.RepoID) bool, send func(Answer) error) error {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
 	memory.Identify(ctx, to.User.Share())
@@ -76,10 +75,7 @@ func (d *Finder) Answer(ctx context.Context, to upload.Target, chunk xet.Hash, o
 	if err != nil {
 		return err
 	}
-	// The dates change once a day, so equal answers have equal bytes, which the client indexes only
-	// once.
-	today := clock.Now().Truncate(24 * time.Hour)
-	return send(xet.DedupAnswer(d.key, listings, today, today.AddDate(0, 0, 21)))
+	return send(Answer{d.key, listings})
 }
 
 // likelyFiles chooses the files that an answer describes, as Answer explains.
@@ -99,17 +95,20 @@ func (d *Finder) likelyFiles(ctx context.Context, to upload.Target, chunk xet.Ha
 		return likely, nil
 	}
 	head, err := d.Head(ctx, to)
-	if f.Size < smallFile && slices.ContainsFunc(head, func(h files.Located) bool { return h.SHA256 == f.SHA256 }) {
-		return head, nil // every small file then gets the same answer, which the client indexes once
+	if err != nil && catalog.CodeOf(err) == "" {
+		return nil, err
 	}
-	if catalog.CodeOf(err) != "" {
-		err = nil
-	}
-	if err == nil && len(likely) == 0 && len(head) == 0 {
-		if guessed, err := d.openings(ctx, to); err == nil {
-			return guessed, nil
+	if len(likely) == 0 && len(head) == 0 {
+		guessed, err := d.sourceOpenings(ctx, to)
+		if err != nil {
+			return nil, ErrNoMatch
 		}
+		return guessed, nil
 	}
+	if f.Size < smallFile && slices.ContainsFunc(head, func(h files.Located) bool { return h.SHA256 == f.SHA256 }) {
+		likely = nil // every small file then gets the same answer, which the client indexes once
+	}
+	head, err = d.openings(ctx, head, headBudget)
 	return append(likely, head...), err
 }
 

@@ -2,24 +2,17 @@ package dedup
 
 import (
 	"context"
-	"maps"
 	"net/http"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
-	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
-	"granary/internal/gateway/fileread"
-	"granary/internal/gateway/memory"
 	"granary/internal/gateway/upload"
-	"granary/internal/parallel"
 	"granary/internal/rpc"
 )
 
@@ -27,18 +20,14 @@ import (
 //
 // A fork's files often have new headers, so their first chunks match nothing. The client would then learn of the
 // original only at the first sampled chunk, some 64 MB into each file, and would send all of that again. But to
-// fork a repository, a user must have pulled or pushed it. So the upload is told about the first parts, or
-// openings, of the files in the repositories that its user has used last.
+// fork a repository, a user must have pulled or pushed it. So the upload is told about the openings (see openings.go)
+// of the files in the repositories that its user has used last.
 
 const (
 	maxSources = 3
 	maxUsers   = 1 << 14 // the most users whose repositories a gateway remembers
-	// An answer describes the openings of this many files of each source. An opening has at most openingLen bytes.
+	// An answer describes the openings of this many files of each source.
 	openingsPerSource = 32
-	openingLen        = 192 << 20
-	// After the stock client has asked about a chunk, such as a file's first, it asks about none of the next
-	// querySpacing chunks.
-	querySpacing = 256
 	// These bound the waits for other gateways and for chunk tables. They are short, because an upload that gets no
 	// sources only sends a little more.
 	sourcesWithin  = 100 * time.Millisecond
@@ -111,69 +100,17 @@ func (d *Finder) preferSource(ctx context.Context, to upload.Target, chunk xet.H
 	return found
 }
 
-// openings returns the openings of the large files in the target's sources, as far as the user can read them. Each
-// opening ends just before a sampled chunk. The client will thus ask about that chunk, and be told the rest of the
-// file.
-func (d *Finder) openings(ctx context.Context, to upload.Target) ([]files.Located, error) {
+// sourceOpenings returns the shortest openings of the large files in the target's sources, as far as the user can read them.
+func (d *Finder) sourceOpenings(ctx context.Context, to upload.Target) ([]files.Located, error) {
 	ctx, cancel := context.WithTimeout(ctx, openingsWithin)
 	defer cancel()
-	var starts []files.Located
+	var large []files.Located
 	for _, head := range rpc.Each(d.sources(ctx, to), func(u use) []files.Located {
 		// A repository that was deleted, or that the user may no longer read, gives an empty head.
 		head, _ := d.Head(ctx, upload.Target{User: to.User, Repo: u.Repo})
 		return slices.DeleteFunc(slices.Clone(head), func(f files.Located) bool { return f.Size < smallFile })
 	}) {
-		starts = append(starts, head[:min(len(head), openingsPerSource)]...)
+		large = append(large, head[:min(len(head), openingsPerSource)]...)
 	}
-	if len(starts) == 0 {
-		return nil, nil
-	}
-	// Files are handled in parallel, as many at once as have room for their chunk tables in one reservation of memory.
-	var tables int64
-	for _, f := range starts {
-		tables = min(tables+fileread.TablesMemory(f.Refs), fileread.MostTablesMemory)
-	}
-	if err := memory.Use(ctx, tables); err != nil {
-		return nil, err
-	}
-	defer memory.Done(ctx, tables)
-	room := semaphore.NewWeighted(tables)
-	return starts, parallel.For(ctx, len(starts), len(starts), func(ctx context.Context, i int) error {
-		return d.endAtSample(ctx, &starts[i], room)
-	})
-}
-
-// endAtSample cuts a file's terms short before the first sampled chunk that a client would ask about.
-func (d *Finder) endAtSample(ctx context.Context, f *files.Located, room *semaphore.Weighted) error {
-	l, err := d.files.Layout(ctx, *f)
-	if err != nil {
-		return err
-	}
-	l = l.Cover(0, openingLen).Layout
-	refs := map[uint32]bundle.Ref{}
-	for _, t := range l.Terms {
-		refs[t.Bundle] = l.Refs[t.Bundle]
-	}
-	tables := fileread.TablesMemory(slices.Collect(maps.Values(refs)))
-	if err := room.Acquire(ctx, tables); err != nil {
-		return err
-	}
-	defer room.Release(tables)
-	f.Terms, f.Indirect, f.Size = nil, false, 0
-	chunks, ended := 0, false
-	return d.files.EachTerm(ctx, l, func(i int, table bundle.Table) error {
-		t := l.Terms[i]
-		kept := files.Term{Bundle: t.Bundle, Start: t.Start, End: t.Start}
-		for ; kept.End < t.End; kept.End, chunks = kept.End+1, chunks+1 {
-			ended = ended || chunks >= querySpacing && table.Hash(int(kept.End)).Sampled()
-			if ended {
-				break
-			}
-			kept.Size += uint32(fileread.ChunkSize(table, int(kept.End)))
-		}
-		if kept.Size > 0 {
-			f.Terms, f.Size = append(f.Terms, kept), f.Size+int64(kept.Size)
-		}
-		return nil
-	})
+	return d.openings(ctx, large, 0)
 }

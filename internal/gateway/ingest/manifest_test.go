@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
-	"net"
 	"slices"
 	"testing"
 	"time"
@@ -159,8 +158,8 @@ func TestTheWaitForPlacementIsShort(t *testing.T) {
 
 // offered lists the chunks of b that a query reveals.
 func offered(r *Rig, to upload.Target, b sent, chunk []byte, head bool) (indexes []int) {
-	err := r.Dedup.Answer(r.T.Context(), to, xet.ChunkHash(chunk), func(catalog.RepoID) bool { return head }, func(answer net.Buffers) error {
-		key, listings, err := xet.ParseDedupAnswer(bytes.Join(answer, nil))
+	err := r.Dedup.Answer(r.T.Context(), to, xet.ChunkHash(chunk), func(catalog.RepoID) bool { return head }, func(answer dedup.Answer) error {
+		key, listings, err := xet.ParseDedupAnswer(bytes.Join(answer.Encode(""), nil))
 		for _, l := range listings {
 			for i, c := range l.Chunks {
 				if c == (xet.Chunk{}) {
@@ -207,8 +206,8 @@ func TestDedupRevealsOnlyReadableChunks(t *testing.T) {
 
 // bytesDescribed adds up the chunks that a query reveals.
 func bytesDescribed(r *Rig, to upload.Target, chunk []byte) (size int) {
-	err := r.Dedup.Answer(r.T.Context(), to, xet.ChunkHash(chunk), func(catalog.RepoID) bool { return true }, func(answer net.Buffers) error {
-		_, listings, err := xet.ParseDedupAnswer(bytes.Join(answer, nil))
+	err := r.Dedup.Answer(r.T.Context(), to, xet.ChunkHash(chunk), func(catalog.RepoID) bool { return true }, func(answer dedup.Answer) error {
+		_, listings, err := xet.ParseDedupAnswer(bytes.Join(answer.Encode(""), nil))
 		for _, l := range listings {
 			for _, c := range l.Chunks {
 				size += int(c.Size)

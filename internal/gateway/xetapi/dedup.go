@@ -1,7 +1,6 @@
 package xetapi
 
 import (
-	"net"
 	"net/http"
 	"strconv"
 	"time"
@@ -32,12 +31,13 @@ func (s *Server) dedup(w http.ResponseWriter, r *http.Request, g grant) error {
 		return offered != nil
 	}
 	size := 0
-	err = s.finder.Answer(r.Context(), g.target(), chunk, offerHead, func(answer net.Buffers) error {
+	err = s.finder.Answer(r.Context(), g.target(), chunk, offerHead, func(found dedup.Answer) error {
 		// Access is checked only here, when there is something to send, since a miss reveals nothing. A caller who
 		// fails the check is told of a miss too, because any other refusal would reveal that the chunk was found.
 		if _, err := g.Caller.Check(r, s.cluster); err != nil {
 			return dedup.ErrNoMatch
 		}
+		answer := found.Encode(r.UserAgent())
 		for _, part := range answer {
 			size += len(part)
 		}

@@ -36,9 +36,10 @@ func clientID(r *http.Request, g grant) string {
 	return fmt.Sprintf("%.64s %.64s", r.PathValue("era"), cmp.Or(r.Header.Get(sessionHeader), fmt.Sprint(g.Expires)))
 }
 
-// indexingTime is how long a slow client, at 10 MB/s, takes to index an answer.
+// indexingTime is how long a client takes to index an answer at 100 MB/s, which is a third of its usual speed. A slower one
+// loses little, since the files that it starts with have all asked by then.
 func indexingTime(answerLen int) time.Duration {
-	return 50*time.Millisecond + time.Duration(answerLen)*100*time.Nanosecond
+	return 50*time.Millisecond + time.Duration(answerLen)*10*time.Nanosecond
 }
 
 // offers remembers the offers that this gateway has made lately.
