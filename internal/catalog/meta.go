@@ -25,7 +25,7 @@ type Meta struct {
 	// (Xet's casUrl), and they forget when that URL changes.
 	DedupEpoch     uint64 `cbor:"Epoch"`
 	CleanupPass    uint64 `cbor:"Pass"`      // counts the cleanup passes that have begun
-	DedupEpochPass uint64 `cbor:"EpochPass"` // the last cleanup pass that raised DedupEpoch
+	DedupEpochPass uint64 `cbor:"EpochPass"` // the last cleanup pass that raised DedupEpoch, before OnlySendersForget
 
 	// Losses rises whenever some bundle may have stopped being durable, or readable.
 	Losses uint64 `cbor:",omitzero" since:"2"`

@@ -5,8 +5,9 @@
 // with a new key, that lacks the dead chunks. The catalog counts no references to chunks. Instead each cleanup
 // pass reads one snapshot of it, on the leader and outside the log, and compaction takes two passes as deletion does:
 //
-//  1. A pass retires the chunks that no file wants (storage.RetireChunks). Clients then forget the bundles they know.
-//  2. A later pass finds the retired chunks that no recorded file has. That decision is a storage.Compaction.
+//  1. A pass retires the chunks that no file wants (storage.RetireChunks).
+//  2. A later pass finds the retired chunks that no recorded file has. That decision is a storage.Compaction. By then the
+//     clients that sent the bundle have been made to forget it.
 //  3. A stager writes the bundle without them, reads all 30 shards back, and swaps it in (storage.RecordCompaction).
 //
 // # Why it is safe
@@ -41,6 +42,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -72,6 +74,8 @@ type Due struct {
 type Plan struct {
 	Retire []storage.Unwanted
 	Due    []Due // the overdue first, and then by yield
+	// Forget has the users who may remember a bundle that is due, or will be soon, each with the epoch that they must leave.
+	Forget map[catalog.UserID]uint64
 	// DeadBytes is the part of the bundles that no file wants. The catalog does not know
 	// chunks' sizes, so each is taken to have the mean size of its bundle's.
 	DeadBytes int64
@@ -81,6 +85,7 @@ type Plan struct {
 // so v must be one snapshot, and have no budget.
 func MakePlan(ctx context.Context, v *catalog.View, now time.Time, grace time.Duration) (p Plan, _ error) {
 	gap := storage.LastGap(v).To
+	p.Forget = map[catalog.UserID]uint64{}
 	err := eachPartlyUsed(ctx, v, mostRuns(v.Meta().Bundles), func(ref bundle.Ref, wanted, recorded bundle.ChunkSet) {
 		state := storage.ChunksOf(v, ref.Hash)
 		stored := bundle.Chunks(0, ref.Chunks()).Minus(state.Dropped)
@@ -92,8 +97,15 @@ func MakePlan(ctx context.Context, v *catalog.View, now time.Time, grace time.Du
 		drop, age := retired.Chunks.Minus(recorded), v.Age(retired.Since, now)
 		due := Due{storage.Compaction{Hash: ref.Hash, Gen: ref.Gen, Drop: drop, Retirement: retired.ID, Gap: gap},
 			ref, float64(drop.Len()) / float64(stored.Len()), age >= overdueGraces*grace}
+		wait := grace
+		if due.Yield < worthwhile {
+			wait *= overdueGraces
+		}
+		if len(drop) > 0 && storage.IsTimeToForget(age, wait) {
+			maps.Insert(p.Forget, storage.WhoRemembers(v, ref.Gen, now))
+		}
 		switch {
-		case len(drop) > 0 && (due.Overdue || age >= grace && due.Yield >= worthwhile):
+		case len(drop) > 0 && age >= wait:
 			p.Due = append(p.Due, due)
 			if len(p.Due) == 2*mostPerPass {
 				p.keepBest()

@@ -66,6 +66,9 @@ func (c Sweep) Apply(tx *catalog.Tx) (out Swept, _ error) {
 			c.From, out.Next = k, &c
 			return out, nil
 		}
+		if c.Bundles && idle.IsRetired() && storage.IsTimeToForget(tx.Age(idle.Retired, tx.Now), c.Grace) {
+			storage.MakeSendersForget(tx, xet.Hash(k))
+		}
 		switch {
 		case !idle.IsRetired():
 			idle = (storage.Idle{Pass: c.Pass, Retired: tx.Now})
@@ -89,7 +92,7 @@ func (c Sweep) Apply(tx *catalog.Tx) (out Swept, _ error) {
 			out.DeletedFiles++
 		}
 		tx.DataChanged()
-		if c.Bundles && tx.Meta().DedupEpochPass != c.Pass {
+		if c.Bundles && !tx.Has(catalog.OnlySendersForget) && tx.Meta().DedupEpochPass != c.Pass {
 			tx.Meta().DedupEpochPass = c.Pass
 			storage.NewDedupEpoch(tx)
 		}

@@ -58,8 +58,10 @@ func (w *world) purge(i int, f file) {
 }
 
 // retired returns a world in which file "a:01" is saved, and a pass has retired chunks 2 and 3, which a purged file had.
-func retired(t *testing.T) *world {
-	w := script(t)
+func retired(t *testing.T) *world { return retiredAt(t, catalog.Latest) }
+
+func retiredAt(t *testing.T, version catalog.Version) *world {
+	w := scriptAt(t, version)
 	w.mend(w.upload('a').Gen)
 	w.save(0, "a:01")
 	w.save(0, "a:123")
@@ -88,15 +90,6 @@ func TestCompactionSwapsInASmallerGeneration(t *testing.T) {
 	w.holds(30)
 	plan := w.plan()
 	w.expect(w.view.Meta().UniqueBytes == 50 && plan.DeadBytes == 0 && len(plan.Due)+len(plan.Retire) == 0, "the plan is %+v", plan)
-}
-
-func TestRetiringChunksMakesClientsForgetThem(t *testing.T) {
-	w := retired(t)
-	epoch := w.view.Meta().DedupEpoch
-	w.expect(epoch > 0, "the epoch has not risen")
-	w.pass(w.check)
-	w.retire(w.plan())
-	w.expect(w.view.Meta().DedupEpoch == epoch, "a pass that retired nothing new raised the epoch")
 }
 
 func TestARecordedFileKeepsItsChunksThoughItIsNotWanted(t *testing.T) {

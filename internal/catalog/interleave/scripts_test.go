@@ -138,11 +138,11 @@ func TestCommitAfterItsBundleWasCollected(t *testing.T) {
 		w := scriptAt(t, version)
 		old := w.upload('a')
 		w.refused(w.recordFile(w.repos[0], "a"), "")
-		epoch := w.view.Meta().DedupEpoch
+		epoch := w.epoch(w.user)
 		w.collect()
 		w.collect()
 		w.refused(w.commit(0, "a"), files.FileMissing)
-		w.expect(w.view.Meta().DedupEpoch > epoch, "clients were not told to forget the bundle")
+		w.expect(w.epoch(w.user) > epoch, "clients were not told to forget the bundle")
 		w.expect(w.upload('a').Gen != old.Gen, "the generation came back")
 		w.save(0, "a")
 	})

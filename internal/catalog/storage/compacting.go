@@ -74,7 +74,7 @@ func (c RetireChunks) Apply(tx *catalog.Tx) (struct{}, error) {
 		}
 		b.Chunks.Retired = now
 		bundles.Put(tx, u.Hash[:], b)
-		if m := tx.Meta(); len(now.Chunks.Minus(was.Chunks)) > 0 && m.DedupEpochPass != m.CleanupPass {
+		if m := tx.Meta(); !tx.Has(catalog.OnlySendersForget) && len(now.Chunks.Minus(was.Chunks)) > 0 && m.DedupEpochPass != m.CleanupPass {
 			m.DedupEpochPass = m.CleanupPass
 			NewDedupEpoch(tx)
 		}

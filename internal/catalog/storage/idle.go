@@ -39,6 +39,7 @@ func DeleteBundle(tx *catalog.Tx, hash xet.Hash, lastUse uint64) (size int64, co
 	}
 	bundles.Delete(tx, hash[:])
 	IdleBundles.Delete(tx, hash[:])
+	senders.Delete(tx, catalog.IDKey(g.Ref.Gen))
 	for k := range singleUploaders.Scan(tx.View, hash[:], nil) {
 		singleUploaders.Delete(tx, k)
 	}

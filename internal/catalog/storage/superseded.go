@@ -42,6 +42,7 @@ func replaceGeneration(tx *catalog.Tx, old, fresh Generation) (condemned []Locat
 	b.Gen = fresh.Ref.Gen
 	bundles.Put(tx, hash[:], b)
 	changeGeneration(tx, Generation{}, fresh)
+	moveSenders(tx, old.Ref.Gen, fresh.Ref.Gen)
 	return condemned
 }
 

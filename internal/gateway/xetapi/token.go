@@ -156,7 +156,7 @@ type token struct {
 
 // issue makes a token. The client keeps one cache of known bundles for each casUrl, so the URL
 // changes with whatever makes that cache wrong: another cluster at the same address, another user,
-// or a cleanup.
+// or a cleanup of what that user has sent.
 func (s *Server) issue(r *http.Request, g grant, life time.Duration) (token, error) {
 	ctx, cancel := api.LimitWait(r)
 	defer cancel()
@@ -180,7 +180,7 @@ func (t *token) setHeaders(set func(name, value string)) {
 }
 
 // newEpoch gives the user a new epoch, and so gives their clients an empty cache of known bundles. It does nothing
-// if the user's epoch is already beyond that of the casUrl that the request was sent to.
+// if the user has already left the epoch of the casUrl that the request was sent to.
 func (s *Server) newEpoch(ctx context.Context, r *http.Request, user catalog.UserID) error {
 	era := r.PathValue("era")
 	seen, _ := strconv.ParseUint(era[strings.LastIndexByte(era, '-')+1:], 10, 64)

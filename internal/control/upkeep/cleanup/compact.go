@@ -80,6 +80,11 @@ func (c *compactor) compact(ctx context.Context, r *leaderapi.GCReport) (dead in
 	if err != nil {
 		return 0, err
 	}
+	for user, epoch := range found.Forget {
+		if _, err := remote.Do(ctx, c.tenure.Cluster, storage.NewUserEpoch{User: user, Seen: epoch}); err != nil {
+			return 0, err
+		}
+	}
 	run := c.start(found.Due)
 	for some := range slices.Chunk(found.Retire, storage.SweepDeletes) {
 		if _, err := remote.Do(ctx, c.tenure.Cluster, storage.RetireChunks{Bundles: some}); err != nil {
