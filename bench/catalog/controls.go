@@ -25,6 +25,7 @@ type controls struct {
 	client      *rpc.Client
 	peers       node.Peers
 	procs       [5]*exec.Cmd
+	ops         [5]string // the addresses that serve profiles
 	peak        int64 // bytes resident, over all processes that have ended
 }
 
@@ -32,9 +33,10 @@ type controls struct {
 func startControls(binary, seed, dir string, secret rpc.Secret) (*controls, error) {
 	c := &controls{binary: binary, dir: dir, secret: secret, client: rpc.NewClient(secret, "operator")}
 	for i := range c.procs {
-		l := must(net.Listen("tcp", "127.0.0.1:0"))
+		l, ops := must(net.Listen("tcp", "127.0.0.1:0")), must(net.Listen("tcp", "127.0.0.1:0"))
+		c.ops[i] = ops.Addr().String()
 		c.peers = append(c.peers, rpc.Peer{Name: fmt.Sprint("control-", i), URL: "http://" + l.Addr().String()})
-		if err := errors.Join(l.Close(), linkCatalog(seed, c.nodeDir(i))); err != nil {
+		if err := errors.Join(l.Close(), ops.Close(), linkCatalog(seed, c.nodeDir(i))); err != nil {
 			return nil, err
 		}
 	}
@@ -71,7 +73,7 @@ func (c *controls) start(i int) {
 	log := must(os.OpenFile(c.nodeDir(i)+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
 	defer log.Close()
 	cmd := exec.Command(c.binary, "node", "control", "--name", c.peers[i].Name, "--dir", c.nodeDir(i), "--key", c.keyFile(),
-		"--listen", c.peers[i].URL, "--gc-grace=1ms", "--host-lost-after=5s", "--repair-bandwidth=10TB")
+		"--listen", c.peers[i].URL, "--ops-listen", c.ops[i], "--gc-grace=1ms", "--host-lost-after=5s", "--repair-bandwidth=10TB")
 	cmd.Stderr = log
 	must(0, cmd.Start())
 	c.procs[i] = cmd

@@ -34,6 +34,7 @@ type runCmd struct {
 	Steady      time.Duration `default:"30s" help:"How long the steady event lasts."`
 	Compactions int           `default:"50000" help:"How many of the due compactions cleanup runs."`
 	Shards      string        `type:"path" help:"Where the hosts keep backups, which take about four times the catalog's room (default: in --dir)."`
+	Profiles    string        `type:"path" help:"A folder for CPU profiles of the node that leads when each event begins."`
 	Keep        bool          `help:"Keep the nodes' folders and logs."`
 
 	controls *controls
@@ -206,6 +207,11 @@ func (c *runCmd) measure(ctx context.Context, event string) error {
 	start, probing := time.Now(), make(chan time.Duration)
 	during, stop := context.WithCancel(ctx)
 	go func() { probing <- c.longestPause(during) }()
+	var profiling sync.WaitGroup
+	defer profiling.Wait()
+	if c.Profiles != "" {
+		profiling.Go(func() { c.profile(during, event, leader) })
+	}
 	note := &notes{start: start}
 	err := c.cause(ctx, event, leader, note)
 	stop()
