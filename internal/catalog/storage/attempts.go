@@ -75,8 +75,23 @@ func IsCondemned(v *catalog.View, at Location) bool {
 type FilterCondemned struct{ Pieces []Location }
 
 // Run implements Query.
-func (q FilterCondemned) Run(v *catalog.View) ([]Location, error) {
-	return slices.DeleteFunc(slices.Clone(q.Pieces), func(at Location) bool { return !IsCondemned(v, at) }), nil
+func (q FilterCondemned) Run(v *catalog.View) ([]Location, error) { return Condemned(v, q.Pieces), nil }
+
+// Condemned returns the pieces for which IsCondemned is true. It is quickest if those of one attempt come together: once a
+// generation is gone, the answer is the same for all of them, unless one is the test piece of its host.
+func Condemned(v *catalog.View, pieces []Location) (condemned []Location) {
+	var gone *Location // the last condemned piece whose generation is gone
+	for i, at := range pieces {
+		if gone != nil && at.Gen == gone.Gen && at.Attempt == gone.Attempt && !NodeByID(v, at.Node).Trial.Uses(at) {
+			condemned = append(condemned, at)
+		} else if IsCondemned(v, at) {
+			condemned = append(condemned, at)
+			if !generations.Has(v, catalog.IDKey(at.Gen)) {
+				gone = &pieces[i]
+			}
+		}
+	}
+	return condemned
 }
 
 func openAttempt(tx *catalog.Tx, id, gen uint64, owner catalog.NodeID) {

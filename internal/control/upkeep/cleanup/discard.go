@@ -2,28 +2,18 @@ package cleanup
 
 import (
 	"context"
-	"maps"
 	"slices"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
+	"granary/internal/control/upkeep/fleet"
 	"granary/internal/rpc"
 )
 
 // Discard serves leaderapi.DiscardMethod. A gateway writes only staged copies, so it may name no shard.
 func (c *Cleaner) Discard(ctx context.Context, pieces []storage.Location) (none struct{}, _ error) {
-	byNode := map[catalog.NodeID][]storage.Location{}
-	for _, at := range pieces {
-		if from := rpc.From(ctx); from.Role == rpc.Gateway && at.Index != storage.CopyIndex {
-			return none, from.Forbid("discard a shard")
-		}
-		if n := c.picture().Node(at.Node); n.ID != 0 && !n.Lost {
-			byNode[at.Node] = append(byNode[at.Node], at)
-		}
+	if from := rpc.From(ctx); from.Role == rpc.Gateway && slices.ContainsFunc(pieces, func(at storage.Location) bool { return at.Index != storage.CopyIndex }) {
+		return none, from.Forbid("discard a shard")
 	}
-	rpc.Each(slices.Collect(maps.Keys(byNode)), func(id catalog.NodeID) error {
-		_, err := c.disks.DeleteCondemned(ctx, c.picture().Node(id).Node, byNode[id])
-		return err // the node's next inventory finds what is left
-	})
+	c.disks.DeleteEverywhere(ctx, pieces, func(n *fleet.Node) bool { return n.ID != 0 && !n.Lost })
 	return none, nil
 }

@@ -9,8 +9,6 @@ package cleanup
 import (
 	"context"
 	"log/slog"
-	"maps"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -26,7 +24,6 @@ import (
 	"granary/internal/control/upkeep/dispatch"
 	"granary/internal/control/upkeep/fleet"
 	"granary/internal/control/upkeep/tenure"
-	"granary/internal/rpc"
 )
 
 // maxCondemned is how many condemned pieces a pass gathers before it deletes them.
@@ -153,24 +150,9 @@ func (c *Cleaner) sweep(ctx context.Context, first files.Sweep, r *leaderapi.GCR
 		step = swept.Next
 		condemned = append(condemned, swept.Condemned...)
 		if step == nil || len(condemned) >= maxCondemned {
-			c.deleteAll(ctx, condemned)
+			c.disks.DeleteEverywhere(ctx, condemned, func(n *fleet.Node) bool { return n.Up })
 			condemned = nil
 		}
 	}
 	return nil
-}
-
-// deleteAll deletes condemned pieces from the nodes that are up.
-func (c *Cleaner) deleteAll(ctx context.Context, pieces []storage.Location) {
-	byNode := map[catalog.NodeID][]storage.Location{}
-	for _, at := range pieces {
-		byNode[at.Node] = append(byNode[at.Node], at)
-	}
-	// The inventory that follows tries again, and names the nodes that fail.
-	rpc.Each(slices.Collect(maps.Keys(byNode)), func(id catalog.NodeID) (err error) {
-		if n := c.picture().Node(id); n.Up {
-			_, err = c.disks.DeleteCondemned(ctx, n.Node, byNode[id])
-		}
-		return err
-	})
 }
