@@ -29,6 +29,8 @@ type Meta struct {
 
 	// Losses rises whenever some bundle may have stopped being durable, or readable.
 	Losses uint64 `cbor:",omitzero" since:"2"`
+	// NodesDigest changes with every write to a node's row: see SharedRows.
+	NodesDigest uint64 `cbor:",omitzero" since:"4"`
 
 	Bundles      int64
 	Staged       int64 // bundles that have staged copies

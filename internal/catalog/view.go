@@ -36,10 +36,15 @@ func Memo[K comparable, V any](v *View) map[K]V {
 }
 
 func (v *View) read(k []byte) []byte {
-	v.noteRead(k)
 	value := v.load(k)
-	v.Charge(ReadPrice + len(k) + len(value))
+	v.noteRow(k, len(value))
 	return value
+}
+
+// noteRow charges for reading a row, and adds it to the query's scope.
+func (v *View) noteRow(k []byte, valueLen int) {
+	v.noteRead(k)
+	v.Charge(ReadPrice + len(k) + valueLen)
 }
 
 // load fetches a row without charging for it, and without adding it to the query's scope.

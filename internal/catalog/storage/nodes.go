@@ -57,6 +57,8 @@ func (n Node) Peer() rpc.Peer { return rpc.Peer{Name: n.Name, URL: n.URL, Key: n
 var (
 	nodes       = catalog.NewTable[Node](0x13)           // id
 	nodesByName = catalog.NewTable[catalog.NodeID](0x14) // name
+	// Judging one bundle's health reads 30 nodes' rows, and a step of a large commit reads them all.
+	nodeRows = nodes.Share(catalog.V4, func(m *catalog.Meta) *uint64 { return &m.NodesDigest })
 
 	nodeName = regexp.MustCompile(`^[a-z0-9]([a-z0-9.-]{0,61}[a-z0-9])?$`)
 )
@@ -78,7 +80,7 @@ func NodeByID(v *catalog.View, id catalog.NodeID) Node {
 	known := catalog.Memo[catalog.NodeID, Node](v)
 	n, ok := known[id]
 	if !ok {
-		n, _ = nodes.Get(v, catalog.IDKey(id))
+		n = nodeRows.Get(v, catalog.IDKey(id))
 		known[id] = n
 	}
 	return n
