@@ -140,8 +140,9 @@ func (c *runCmd) write(ctx context.Context, bundles int) error {
 	}
 	err = uploads.Wait()
 	record, commit := checkpoint(repo.ID, 1<<32+rand.Uint64N(1<<50), hashes)
+	to := staging.Target{User: admin, Repo: repo.ID}
 	if err == nil {
-		_, err = remote.Do(ctx, c.catalog, record)
+		err = ingest.Record(ctx, c.catalog, to, record.Files)
 	}
 	var sums []catalog.SHA256
 	for _, f := range record.Files {
@@ -149,7 +150,7 @@ func (c *runCmd) write(ctx context.Context, bundles int) error {
 	}
 	began := time.Now()
 	if err == nil {
-		err = ingest.Prepare(ctx, c.catalog, staging.Target{User: admin, Repo: repo.ID}, sums)
+		err = ingest.Prepare(ctx, c.catalog, to, sums)
 	}
 	start := time.Now()
 	if err == nil {

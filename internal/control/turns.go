@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"granary/internal/catalog"
 	"granary/internal/fair"
 )
@@ -22,6 +24,8 @@ const (
 	listWork = 128
 	// payerAllowance bounds the small and medium allowances of one payer's commands in the log.
 	payerAllowance = 2 * mediumAllowance
+	// ownInLog bounds the hub's own commands in the log. Hundreds may come at once, as when many compactions or repairs end.
+	ownInLog = 64
 
 	// proposeWithin bounds a proposal, so that every turn ends.
 	proposeWithin = time.Minute
@@ -44,6 +48,7 @@ const (
 // had to queue again it would be refused again, and if it has set Fence.Reserve, newer requests would wait all that
 // time.
 type turns struct {
+	own           *semaphore.Weighted
 	largeCommands *fair.Pool
 	queries       *fair.Pool
 
@@ -68,6 +73,7 @@ var proposalSeed = maphash.MakeSeed()
 
 func newTurns() *turns {
 	return &turns{
+		own:           semaphore.NewWeighted(ownInLog),
 		largeCommands: fair.NewPool(1), queries: fair.NewPool(int64(max(runtime.GOMAXPROCS(0)/2, 2))),
 		payers: map[uint64]*fair.Pool{}, kept: map[proposal]*turn{},
 	}
@@ -81,10 +87,14 @@ func overAllowance(reply catalog.Reply) bool {
 }
 
 // command proposes a command in its turn, and again with a larger allowance whenever it runs out. A command without a
-// payer is the hub's own work, which comes in bounded steps and never waits.
+// payer is the hub's own work, which comes in bounded steps and waits for no payer.
 func (t *turns) command(ctx context.Context, e catalog.Entry, propose runner) (reply catalog.Reply, err error) {
 	payer := e.Payer()
 	if payer == 0 {
+		if err := t.own.Acquire(ctx, 1); err != nil {
+			return reply, err
+		}
+		defer t.own.Release(1)
 		return propose(ctx, 0)
 	}
 	id := proposal{e.Fence.Arrived, maphash.Bytes(proposalSeed, e.Args)}

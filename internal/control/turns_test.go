@@ -11,6 +11,7 @@ import (
 	"granary/internal/catalog/repos/browsing"
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/trees"
+	"granary/internal/must"
 )
 
 // slowLog applies commands one at a time, at a microsecond for each unit of work.
@@ -156,6 +157,24 @@ func TestAFloodOfQueriesLeavesCoresForOthers(t *testing.T) {
 		synctest.Wait()
 		if int64(flood) != turns.queries.Share() || len(running) != flood+1 {
 			t.Errorf("%d of the flood run, and %d others", flood, len(running)-flood)
+		}
+	})
+}
+
+func TestABurstOfTheHubsOwnCommandsHardlyDelaysACommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const each = 200
+		turns, log := newTurns(), newSlowLog(t)
+		var burst sync.WaitGroup
+		defer burst.Wait()
+		for range 1000 {
+			burst.Go(func() { must.Get(turns.command(t.Context(), commitBy(0), log.costing(each))) })
+		}
+		synctest.Wait()
+		began := time.Now()
+		must.Get(turns.command(t.Context(), commitBy(1), log.costing(each)))
+		if ahead := time.Since(began)/(each*time.Microsecond) - 1; ahead > ownInLog {
+			t.Errorf("%d commands went first", ahead)
 		}
 	})
 }

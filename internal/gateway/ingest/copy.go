@@ -39,5 +39,5 @@ func (s *Store) Copy(ctx context.Context, to upload.Target, from ...files.Locate
 		files[i] = f.File
 		files[i].NewBytes = 0
 	}
-	return s.recordFiles(ctx, to, files)
+	return Record(ctx, s.cluster, to, files)
 }

@@ -12,8 +12,8 @@ import (
 )
 
 // recordRows limits the size of one RecordFiles command. It is compared with an estimate of the rows that the
-// files' bundles, terms and samples take.
-const recordRows = 8192
+// files' bundles, terms and samples take. Every other command waits meanwhile, which for this many is about 15 ms.
+const recordRows = 1024
 
 // record adds files that have been checked to the repository. A list of terms that is too long for the catalog is
 // first stored in bundles.
@@ -27,11 +27,11 @@ func (s *Store) record(ctx context.Context, to upload.Target, checked []*files.L
 			}
 		}
 	}
-	return s.recordFiles(ctx, to, fileList)
+	return Record(ctx, s.cluster, to, fileList)
 }
 
-// recordFiles sends the files to the catalog, in as many commands as their size needs.
-func (s *Store) recordFiles(ctx context.Context, to upload.Target, fileList []files.File) error {
+// Record sends the files to the catalog, in as many commands as their size needs.
+func Record(ctx context.Context, c *remote.Client, to upload.Target, fileList []files.File) error {
 	ctx = remote.InAnyOrder(ctx)
 	for fileList = eachOnce(fileList); len(fileList) > 0; {
 		n := 0
@@ -39,7 +39,7 @@ func (s *Store) recordFiles(ctx context.Context, to upload.Target, fileList []fi
 			rows += 8 + len(fileList[n].Bundles) + len(fileList[n].Terms)/16 + len(fileList[n].Samples)
 		}
 		err := remote.InHalves(fileList[:n], func(some []files.File) error {
-			_, err := remote.Do(ctx, s.cluster, files.RecordFiles{Repo: to.Repo, User: to.User, Files: some})
+			_, err := remote.Do(ctx, c, files.RecordFiles{Repo: to.Repo, User: to.User, Files: some})
 			return err
 		})
 		if err != nil {
