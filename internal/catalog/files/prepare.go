@@ -3,6 +3,7 @@ package files
 import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
+	"granary/internal/format/xet"
 )
 
 func init() {
@@ -94,6 +95,16 @@ func (c PrepareFiles) Apply(tx *catalog.Tx) (out Stepped, _ error) {
 		}
 	}
 	return out, nil
+}
+
+// WillRestOn implements recovery.Preparing. A step that resumes a file lists nothing, since an earlier one has.
+func (c PrepareFiles) WillRestOn(v *catalog.View) (hashes []xet.Hash) {
+	if !c.Resume {
+		for sum := range distinct(c.SHA256s[:min(len(c.SHA256s), StepFiles)]) {
+			hashes = append(hashes, BundlesOf(v, c.Repo, sum)...)
+		}
+	}
+	return hashes
 }
 
 // unprepare undoes a file's preparation. The caller stores the row.

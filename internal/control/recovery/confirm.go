@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/upkeep/disks"
 	"granary/internal/control/upkeep/fleet"
@@ -29,7 +30,8 @@ var errUnconfirmed = errors.New("too few hosts have answered since the control n
 // Confirmer keeps commits from resting on pieces that lost commands have deleted.
 //
 // After a gap the catalog may list such pieces. Inventories find that out, but take a while. Until a node has had one,
-// the leader asks it for the very pieces that a command would rest on, before it proposes the command.
+// the leader asks it for the very pieces that a command would rest on, before it proposes the command. For a large commit it
+// asks while the commit is being prepared (early.go).
 // A Confirmer is safe for concurrent use.
 type Confirmer struct {
 	tenure    *tenure.Tenure
@@ -39,19 +41,43 @@ type Confirmer struct {
 	inventory Inventory
 
 	searched sync.Map // caches the ids of the nodes for which storage.IsSearched is true
+	early    *earlyRounds
 }
 
 // NewConfirmer returns a Confirmer that trusts a node once it has had an inventory.
 func NewConfirmer(t *tenure.Tenure, picture func() *fleet.Picture, d *disks.Client, marker Marker, inventory Inventory) *Confirmer {
-	return &Confirmer{tenure: t, picture: picture, disks: d, marker: marker, inventory: inventory}
+	return &Confirmer{tenure: t, picture: picture, disks: d, marker: marker, inventory: inventory, early: newEarlyRounds()}
 }
 
 // Confirm asks the nodes for the pieces on which a command would rest, and marks those that are gone. The pieces of a
 // node that does not answer still count, as those of any absent node do. But Confirm fails if a bundle could not be read
 // without them.
 func (c *Confirmer) Confirm(ctx context.Context, cmd Resting) error {
+	hashes, gap, err := c.inDoubt(cmd.RestsOn)
+	if err != nil {
+		return err
+	}
+	return c.ask(ctx, slices.DeleteFunc(hashes, func(hash xet.Hash) bool { return c.early.confirmed(ctx, hash, gap) }))
+}
+
+// inDoubt returns the bundles that list gives, unless every node has had an inventory. It also returns the end of the last gap.
+func (c *Confirmer) inDoubt(list func(*catalog.View) []xet.Hash) (hashes []xet.Hash, gap uint64, _ error) {
+	err := c.tenure.Read(func(v *catalog.View) {
+		gap = storage.LastGap(v).To
+		if gap != 0 && slices.ContainsFunc(c.picture().Roster.Members, func(m remote.Member) bool { return c.isUnlisted(v, m) }) {
+			hashes = list(v)
+		}
+	})
+	return hashes, gap, err
+}
+
+// ask is Confirm for some bundles.
+func (c *Confirmer) ask(ctx context.Context, hashes []xet.Hash) error {
+	if len(hashes) == 0 {
+		return nil
+	}
 	var doubtful map[catalog.NodeID][]disks.Expected
-	if err := c.tenure.Read(func(v *catalog.View) { doubtful = c.doubtfulPieces(v, cmd) }); err != nil || len(doubtful) == 0 {
+	if err := c.tenure.Read(func(v *catalog.View) { doubtful = c.doubtfulPieces(v, hashes) }); err != nil || len(doubtful) == 0 {
 		return err
 	}
 	asking, cancel := context.WithTimeout(ctx, fleet.HostPatience)
@@ -107,30 +133,36 @@ func (c *Confirmer) checkReadableWithout(pieces map[storage.Location]bool) (unco
 	return cmp.Or(err, unconfirmed)
 }
 
-// doubtfulPieces lists, by node, the pieces on which a command would rest and which lost commands may have deleted.
+// isUnlisted reports whether a node that stores pieces has had no inventory since the last gap.
+func (c *Confirmer) isUnlisted(v *catalog.View, m remote.Member) bool {
+	if _, searched := c.searched.Load(m.ID); searched || c.inventory.Listed(m.ID) || m.Role == storage.Gateway || m.Lost {
+		return false
+	}
+	if storage.IsSearched(v, m.ID) {
+		c.searched.Store(m.ID, true)
+		return false
+	}
+	return true
+}
+
+// doubtfulPieces lists, by node, the bundles' pieces which lost commands may have deleted.
 // Those are the pieces that count, are from before the last gap, and lie on a node that has had no inventory since.
-func (c *Confirmer) doubtfulPieces(v *catalog.View, cmd Resting) map[catalog.NodeID][]disks.Expected {
-	gap := storage.LastGap(v).To
-	if gap == 0 {
-		return nil
-	}
-	p, unlisted := c.picture(), map[catalog.NodeID]bool{}
-	for _, m := range p.Roster.Members {
-		if _, searched := c.searched.Load(m.ID); searched || c.inventory.Listed(m.ID) || m.Role == storage.Gateway || m.Lost {
-			continue
-		}
-		if storage.IsSearched(v, m.ID) {
-			c.searched.Store(m.ID, true)
-		} else {
-			unlisted[m.ID] = true
+func (c *Confirmer) doubtfulPieces(v *catalog.View, hashes []xet.Hash) map[catalog.NodeID][]disks.Expected {
+	gap, unlisted := storage.LastGap(v).To, map[catalog.NodeID]bool{}
+	var gens []storage.Generation
+	for _, hash := range hashes {
+		if g := storage.CurrentGeneration(v, hash); g.Ref.Gen != 0 {
+			gens = append(gens, g)
 		}
 	}
-	if len(unlisted) == 0 {
+	if len(gens) == 0 { // as for every new upload
 		return nil
+	}
+	for _, m := range c.picture().Roster.Members {
+		unlisted[m.ID] = c.isUnlisted(v, m)
 	}
 	doubtful := map[catalog.NodeID][]disks.Expected{}
-	for _, hash := range cmd.RestsOn(v) {
-		g := storage.CurrentGeneration(v, hash)
+	for _, g := range gens {
 		for at, listed := range g.Pieces() {
 			if unlisted[at.Node] && at.Attempt <= gap && storage.NodeByID(v, at.Node).Counts(*listed) {
 				doubtful[at.Node] = append(doubtful[at.Node], disks.Expected{Name: piece.NameAt(at), Size: disks.PieceLen(g.Ref, at)})

@@ -10,5 +10,5 @@ import (
 var ErrUnconfirmed = errUnconfirmed
 
 func (c *Confirmer) DoubtfulPieces(v *catalog.View, cmd Resting) map[catalog.NodeID][]disks.Expected {
-	return c.doubtfulPieces(v, cmd)
+	return c.doubtfulPieces(v, cmd.RestsOn(v))
 }

@@ -66,11 +66,14 @@ func (s *Service) Lead(ctx context.Context) {
 // ConfirmPieces is called before a command is proposed. Soon after the catalog has lost commands, it checks that the
 // pieces on which the command rests are still there: see recovery.Confirmer.
 func (s *Service) ConfirmPieces(ctx context.Context, command any) error {
+	c := s.current.Load()
+	if preparing, ok := command.(recovery.Preparing); ok && c != nil {
+		c.Confirmer.AskEarly(preparing)
+	}
 	resting, ok := command.(recovery.Resting)
 	if !ok {
 		return nil
 	}
-	c := s.current.Load()
 	if c == nil || c.Tenure.Context().Err() != nil {
 		return remote.ErrNotLeader
 	}
