@@ -102,6 +102,8 @@ const (
 	// OnlySendersForget has cleanup change the dedup epoch only of users who may remember what it takes, and lets a user return
 	// to an earlier epoch. Before, every pass that retired or deleted anything changed the hub's.
 	OnlySendersForget = V4
+	// ScatteredStepsAreShort ends the steps of cleanup, retention and emptying a deleted repository sooner: see Tx.SpentOnScattered.
+	ScatteredStepsAreShort = V4
 	// PrivateNamesTakeNoChanges refuses a change that comes to a public repository through a private former name.
 	PrivateNamesTakeNoChanges = V4
 	// PrivateNamesSpanTypes makes a name that is private for a model private for a dataset too, and the reverse.

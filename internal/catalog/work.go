@@ -106,6 +106,12 @@ func (tx *Tx) Spent() bool {
 	return len(tx.undo) >= StepWrites || tx.Has(CommandsHaveBudgets) && tx.WorkDone() >= stepWork
 }
 
+// SpentOnScattered is Spent for a loop over many bundles or samples. Their rows lie all over the disk, so a whole
+// step's worth would hold up every commit for 40 ms or more.
+func (tx *Tx) SpentOnScattered() bool {
+	return tx.Spent() || tx.Has(ScatteredStepsAreShort) && tx.WorkDone() >= stepWork/8
+}
+
 // LeastWork is what the request costs before it has read anything.
 func (r Request) LeastWork() Work { return Work(len(r.Args) / ReadPrice) }
 

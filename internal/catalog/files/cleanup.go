@@ -62,7 +62,7 @@ func (c Sweep) Apply(tx *catalog.Tx) (out Swept, _ error) {
 	rows, oldestWindow := 0, OldestWindow(tx.View)
 	for k, idle := range idleRows.Scan(tx.View, nil, c.From) {
 		rows++
-		if rows > storage.SweepRows || out.DeletedBundles == storage.SweepDeletes || tx.Spent() {
+		if rows > storage.SweepRows || out.DeletedBundles == storage.SweepDeletes || tx.SpentOnScattered() {
 			c.From, out.Next = k, &c
 			return out, nil
 		}

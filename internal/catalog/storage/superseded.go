@@ -77,7 +77,7 @@ func SweepSuperseded(tx *catalog.Tx, from catalog.Key, grace time.Duration) (con
 	kept, rows, dropped, thisPass := ReadBackups(tx.View), 0, 0, tx.Meta().CleanupPass+1
 	for k, s := range superseded.Scan(tx.View, nil, from) {
 		rows++
-		if rows > SweepRows || dropped == SweepDeletes || tx.Spent() {
+		if rows > SweepRows || dropped == SweepDeletes || tx.SpentOnScattered() {
 			return condemned, forBackups, k
 		}
 		switch g, _ := GenerationByID(tx.View, k.U64At(0)); {

@@ -31,7 +31,7 @@ func (c Expire) Apply(tx *catalog.Tx) (out Purged, _ error) {
 			out.Add(largefiles.Purge(tx, c.Repo, sum, largefiles.Removal{Rule: c.Rule}))
 		}
 		out.Done++
-		if tx.Spent() {
+		if tx.SpentOnScattered() {
 			break
 		}
 	}

@@ -49,14 +49,16 @@ func dropIdleJobs(tx *catalog.Tx) (spent bool) {
 
 // emptyDeleted gives up the files of deleted repositories. Their bytes stay for as long as the deletion's window is open.
 func emptyDeleted(tx *catalog.Tx) (spent bool) {
+	purged := false
 	for k, from := range emptying.Scan(tx.View, nil, nil) {
 		repo := catalog.RepoID(k.U64At(0))
 		for sum := range objects.Files(tx.View, repo, k.Bytes(from)) {
-			if tx.Spent() {
+			if tx.Spent() || purged && tx.SpentOnScattered() {
 				emptying.Put(tx, k, sum[:])
 				return true
 			}
 			files.Purge(tx, repo, sum)
+			purged = true
 		}
 		emptying.Delete(tx, k)
 		if tx.Spent() {
