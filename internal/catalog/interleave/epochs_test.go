@@ -6,6 +6,8 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
+	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
 )
 
 const day = 24 * time.Hour
@@ -86,6 +88,28 @@ func TestAUserReturnsToAnEpochOnlyOnceItsFolderIsEmpty(t *testing.T) {
 		}
 		w.expect(len(left) <= most, "a change every %v left %d folders", every, len(left))
 	}
+}
+
+func TestAnEpochEndsOnceItIsBothLargeAndOld(t *testing.T) {
+	w := script(t)
+	first := w.epoch(w.user)
+	send := func(chunks int) {
+		for ; chunks > 0; chunks -= xet.MaxBundleChunks {
+			ref := w.openUpload('a', 100)
+			ref.TableLen = uint32(bundle.TableLen(xet.MaxBundleChunks))
+			_, err := w.recordUpload(ref, w.stage(ref.Gen, ref.Gen, 1, 2, 3))
+			w.refused(err, "")
+		}
+	}
+	send(8 << 20)
+	w.expect(w.epoch(w.user) == first, "a young epoch ended")
+	w.now = w.now.Add(day)
+	send(1)
+	w.expect(w.epoch(w.user) == first+1, "a full epoch went on")
+	send(1)
+	w.now = w.now.Add(10 * day)
+	send(1)
+	w.expect(w.epoch(w.user) == first+1, "a small epoch ended")
 }
 
 func TestEverybodyForgetsTheBundlesOfEarlierVersions(t *testing.T) {

@@ -8,6 +8,8 @@ package storage
 // the client prunes only the one that it is using. So cleanup changes an epoch only for those who may remember what it is about
 // to take (senders.go), and a user returns to an earlier epoch once all the records in its folder have expired.
 //
+// The client also indexes all its records at every start. So an epoch ends as well once a user has sent very much in it.
+//
 // No file's safety rests on any of this. A manifest that names what is gone is refused, and its user gets another epoch.
 
 import (
@@ -22,6 +24,9 @@ const (
 	recordLife = 3 * week
 	// maxLeft bounds the epochs that wait to be used again. Any that a user leaves beyond those are never returned to.
 	maxLeft = 64
+	// An epoch ends once it has both this many chunks and this age. The chunks are 512 GB, whose records take a client about 3 s
+	// to index. The age keeps a user with many busy machines from having a new epoch every few minutes.
+	fullChunks, fullAge = 8 << 20, 24 * time.Hour
 )
 
 // epochHistory is what became of a user's earlier epochs.
@@ -37,7 +42,14 @@ type leftEpoch struct {
 	At  time.Time
 }
 
+// epochUse is what a user has sent in their present epoch.
+type epochUse struct {
+	Chunks int
+	Since  time.Time // of the first
+}
+
 var (
+	epochUses      = catalog.NewTable[epochUse](0x2c).AddedIn(catalog.V4)     // user
 	userEpochs     = catalog.NewNamesTable[uint64](0x28).AddedIn(catalog.V2)  // user
 	epochHistories = catalog.NewTable[epochHistory](0x29).AddedIn(catalog.V4) // user
 )
@@ -81,8 +93,22 @@ func (c NewUserEpoch) Apply(tx *catalog.Tx) (struct{}, error) {
 		h, _ := epochHistories.Get(tx.View, k)
 		userEpochs.Put(tx, k, h.leave(tx, own))
 		epochHistories.Put(tx, k, h)
+		epochUses.Delete(tx, k)
 	}
 	return struct{}{}, nil
+}
+
+// countSent adds chunks to the user's epoch, and ends the epoch if it is full.
+func countSent(tx *catalog.Tx, user catalog.UserID, chunks int) {
+	use, begun := epochUses.Get(tx.View, catalog.IDKey(user))
+	if !begun {
+		use.Since = tx.Now
+	}
+	use.Chunks += chunks
+	epochUses.Put(tx, catalog.IDKey(user), use)
+	if use.Chunks >= fullChunks && tx.Age(use.Since, tx.Now) >= fullAge {
+		_, _ = NewUserEpoch{user, epochOf(tx.View, user)}.Apply(tx) // it never refuses
+	}
 }
 
 // leave notes that the user leaves one of their own numbers, and returns the next.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 )
 
@@ -30,11 +31,12 @@ const (
 // The key is a generation and not a hash, because that is shorter and new rows then lie together.
 var senders = catalog.NewTable[[]sending](0x2a).AddedIn(catalog.V4) // the bundle's current generation
 
-func noteSender(tx *catalog.Tx, gen uint64, user catalog.UserID) {
+func noteSender(tx *catalog.Tx, sent bundle.Ref, user catalog.UserID) {
 	h, _ := epochHistories.Get(tx.View, catalog.IDKey(user))
-	others, _ := senders.Get(tx.View, catalog.IDKey(gen))
+	others, _ := senders.Get(tx.View, catalog.IDKey(sent.Gen))
 	others = slices.DeleteFunc(others, func(s sending) bool { return s.User == user })
-	senders.Put(tx, catalog.IDKey(gen), append(others[max(len(others)+1-maxSenders, 0):], sending{User: user, Changes: h.Changes, At: tx.Now.Unix()}))
+	senders.Put(tx, catalog.IDKey(sent.Gen), append(others[max(len(others)+1-maxSenders, 0):], sending{User: user, Changes: h.Changes, At: tx.Now.Unix()}))
+	countSent(tx, user, sent.Chunks())
 }
 
 // moveSenders passes a bundle's senders on to its next generation.

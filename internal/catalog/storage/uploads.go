@@ -86,7 +86,7 @@ func (c RecordUpload) Apply(tx *catalog.Tx) (out Uploaded, _ error) {
 		out.Condemned, winner = replaceGeneration(tx, winner, fresh), fresh
 	}
 	reviveBundle(tx, hash)
-	noteSender(tx, winner.Ref.Gen, c.User)
+	noteSender(tx, winner.Ref, c.User)
 	if c.Single {
 		singleUploaders.Put(tx, catalog.Key(hash[:]).U64(uint64(c.User)), struct{}{})
 	}

@@ -7,7 +7,8 @@
 // A token comes with the address to use it at, its casUrl. The last segment of that names the cluster, the user and a
 // number called the epoch. The routes call that segment {era}, which has nothing to do with the catalog's eras. The
 // stock client keeps one cache of known bundles for each casUrl, and never sends a bundle that is in it. So the epoch
-// changes before cleanup takes bundles that the user has sent lately, and when a user's manifest names one that is gone.
+// changes before cleanup takes bundles that the user has sent lately, when a user's manifest names one that is gone, and
+// when the cache has grown large. See epochs.go in package storage.
 //
 // While staging is full, uploads of bundles have to wait, and so do their senders' requests for write tokens. A request that
 // has waited for ten seconds gets a 200, followed by spaces until the real answer is ready. A refused token would break the
