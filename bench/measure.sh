@@ -50,6 +50,10 @@ for name; do
 	space-tensors | space-rows) bench space --size 256MB --files 4 --hosts 40 --change "${name#space-}" ;;
 	compacting-push | compacting-pull) bench space --size 1GB --files 4 --versions 20 --hosts 40 --grace 5s --meanwhile "${name#compacting-}" ;;
 	repair) bench repair --hosts 40 --size 1GB --cache-size 256MB --lose 8 ;;
+	months-small) bench months --hosts 40 --size 26GB --chunk 12KiB --files 28 --change file ;; # the chunks of 140 GB
+	months) bench months --hosts 40 --size 4GB ;;
+	answers) bench months --hosts 40 --size 140GB --files 28 --pushes 3 --strangers tensors,layout ;;
+	full) bench full --hosts 30 --host-bandwidth 1.5MB --cache-size 128MB --size 1GB --files 4 ;;
 	hub) bench hub --hosts 30 ;;
 	*)
 		echo "no measurement is named $name" >&2
