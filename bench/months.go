@@ -28,8 +28,8 @@ type monthsCmd struct {
 // monthsEnds is how many pushes at each end of the series are compared, by their medians.
 const monthsEnds = 5
 
-// series is one client's pushes of a hollow checkpoint.
-type series struct {
+// pushSeries is one client's pushes of a hollow checkpoint.
+type pushSeries struct {
 	hub        *target
 	user       *researcher
 	checkpoint *checkpoint.Hollow
@@ -46,7 +46,7 @@ func (c *monthsCmd) Run(ctx context.Context, out *figures) error {
 		if t.cluster == nil {
 			return errors.New("this needs the gateways' metrics, so it cannot use --endpoints alone or --yardstick")
 		}
-		s := &series{hub: t, user: t.researcher(t.repo()), chunkLen: int64(c.Chunk), rng: rng}
+		s := &pushSeries{hub: t, user: t.researcher(t.repo()), chunkLen: int64(c.Chunk), rng: rng}
 		if s.checkpoint, err = checkpoint.NewHollow(filepath.Join(t.work, "checkpoint"), int64(c.Data.Size), s.chunkLen, c.Data.Files, rng); err != nil {
 			return err
 		}
@@ -82,7 +82,7 @@ func (c *monthsCmd) Run(ctx context.Context, out *figures) error {
 }
 
 // change makes one change and pushes it.
-func (s *series) change(ctx context.Context, kind string, groups ...string) (err error) {
+func (s *pushSeries) change(ctx context.Context, kind string, groups ...string) (err error) {
 	changed, what := 0, []string{s.checkpoint.Dir}
 	switch kind {
 	case "tensors":
@@ -102,7 +102,7 @@ func (s *series) change(ctx context.Context, kind string, groups ...string) (err
 }
 
 // push runs `hf upload` with these arguments, prints what it cost, and adds that to the samples of each group.
-func (s *series) push(ctx context.Context, changed int, what []string, groups ...string) error {
+func (s *pushSeries) push(ctx context.Context, changed int, what []string, groups ...string) error {
 	before, err := s.counters()
 	if err != nil {
 		return err
@@ -146,7 +146,7 @@ func (s *series) push(ctx context.Context, changed int, what []string, groups ..
 }
 
 // counters reads the hub's totals, once staging has drained.
-func (s *series) counters() (map[string]float64, error) {
+func (s *pushSeries) counters() (map[string]float64, error) {
 	status, err := s.hub.drain()
 	totals := map[string]float64{"stored": float64(status.UniqueBytes)}
 	for name, metric := range map[string]string{

@@ -10,8 +10,8 @@ The commit's own step takes 2 to 4 ms. Everything else was waiting.
 | Cores, while `deleteAll` checked 810,000 shards one by one on half of them | One check for a generation | 157 s of CPU | 2.7 s |
 | Other commands, 40% of whose time was reading nodes' rows | Rows are decoded once for all commands | A step of a preparation: 7.6 ms; a compaction's swap: 0.54 ms | 2.2 ms; 0.19 ms |
 | A step that empties a deleted repository, or deletes files | An eighth of the work in a step | 71 ms at most, each | 30 and 19 ms |
-| Recording another checkpoint, in one command | Commands of about 450 bundles | one of about 50 ms | five of up to 10 ms, apart from reading ahead |
-| Hundreds of compactions that ended together | 64 of the hub's own commands in the log at most | no bound | about 15 ms |
+| Recording another checkpoint, in one command | Commands of about 450 bundles | one, of 50 to 400 ms by the clock | five, each of up to 13 ms of CPU beside its reading ahead |
+| Hundreds of compactions that ended together | 64 of the hub's own commands in the log at most | no bound | 64 times 0.2 ms |
 | After a start, asking 600 hosts for its 66,000 pieces | The leader asks while the commit is being prepared | median commit: 170 ms | 39 to 47 ms |
 
 ## Choices

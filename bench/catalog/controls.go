@@ -26,7 +26,7 @@ type controls struct {
 	peers       node.Peers
 	procs       [5]*exec.Cmd
 	ops         [5]string // the addresses that serve profiles
-	peak        int64 // bytes resident, over all processes that have ended
+	peak        int64     // bytes resident, over all processes that have ended
 }
 
 // startControls starts each node on the seed's catalog.

@@ -59,7 +59,8 @@ func (h *Hollow) ReplaceTensors() (changed int, _ error) {
 		h.renew(chunks[:1])
 		changed++
 		for at := 1; at < len(chunks); at += tensorChunks {
-			if tensor := chunks[at:min(at+tensorChunks, len(chunks))]; h.rng.IntN(20) == 0 {
+			if h.rng.IntN(20) == 0 {
+				tensor := chunks[at:min(at+tensorChunks, len(chunks))]
 				h.renew(tensor)
 				changed += len(tensor)
 			}

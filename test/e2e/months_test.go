@@ -115,7 +115,8 @@ func TestCleanupChangesOnlyTheCasURLOfThoseWhoSentWhatItTakes(t *testing.T) {
 	if casURL(ann) != anns || casURL(bob) != bobs {
 		t.Error("a pass that only retired a bundle changed a casUrl")
 	}
-	if r := collect(t, c); casURL(ann) != anns || casURL(bob) == bobs {
+	r := collect(t, c)
+	if casURL(ann) != anns || casURL(bob) == bobs {
 		t.Errorf("after a pass that did %+v, %s is %s and %s is %s", r, anns, casURL(ann), bobs, casURL(bob))
 	}
 }

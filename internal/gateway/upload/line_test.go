@@ -42,7 +42,8 @@ func TestSmallBundlesStarveNobody(t *testing.T) {
 				break
 			}
 			l.leave(greedy)
-			if passed += small / 8; passed > xet.MaxBundleLen {
+			passed += small / 8
+			if passed > xet.MaxBundleLen {
 				t.Fatalf("%s: small bundles have passed a large one by more than its own size", name)
 			}
 		}
