@@ -81,6 +81,9 @@ func (d *Finder) Answer(ctx context.Context, to upload.Target, chunk xet.Hash, o
 // likelyFiles chooses the files that an answer describes, as Answer explains.
 func (d *Finder) likelyFiles(ctx context.Context, to upload.Target, chunk xet.Hash, offerHead func(catalog.RepoID) bool) (likely []files.Located, _ error) {
 	f, err := d.FindChunk(ctx, to, chunk)
+	if catalog.CodeOf(err) == catalog.NotFound {
+		f, err = d.findInHead(ctx, to, chunk)
+	}
 	elsewhere := err == nil && f.Repo != to.Repo
 	if err == nil {
 		if elsewhere {

@@ -12,6 +12,7 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/browsing"
+	"granary/internal/format/xet"
 	"granary/internal/gateway/upload"
 )
 
@@ -40,6 +41,24 @@ func (d *Finder) Head(ctx context.Context, to upload.Target) ([]files.Located, e
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+}
+
+// findInHead looks for a sampled chunk in a head that this gateway has loaded lately. The catalog's index leads only to the
+// newest file that had the chunk, which may have been purged. An opening would then lead a client nowhere.
+func (d *Finder) findInHead(ctx context.Context, to upload.Target, chunk xet.Hash) (files.Located, error) {
+	sample := files.Sample(chunk)
+	hasChunk := func(f files.Located) bool { return slices.Contains(f.Samples, sample) }
+	recent, _ := d.recentHeads.Get(to)
+	for _, f := range recent.files {
+		if hasChunk(f) {
+			head, _ := d.Head(ctx, to) // the user may have lost access since, or the file may be gone
+			if i := slices.IndexFunc(head, hasChunk); i >= 0 {
+				return head[i], nil
+			}
+			break
+		}
+	}
+	return files.Located{}, ErrNoMatch
 }
 
 // recentHead remembers the records of a head's files, so that an upload of many commits looks up each file only once.
