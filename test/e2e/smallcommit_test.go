@@ -10,7 +10,7 @@ import (
 	"granary/test/cluster"
 )
 
-// No host takes anything, so whatever waits for a large bundle waits for ever. Two users' bundles fill the gateway's
+// No host takes anything, so whatever waits for a large bundle waits for ever. Three such bundles fill the gateway's
 // memory, and wait for room in staging.
 func TestASmallCommitPassesTheUploadsThatFullStagingHolds(t *testing.T) {
 	c := start(t, "--stagers=3", "--staging-size=128MiB", "--cache-size=64MiB", "--gateway-memory=800MiB")
@@ -19,8 +19,8 @@ func TestASmallCommitPassesTheUploadsThatFullStagingHolds(t *testing.T) {
 	var held sync.WaitGroup
 	defer held.Wait()
 	defer stop()
-	ann, bob := newTenant(t, c, "ann"), newTenant(t, c, "bob")
-	for _, user := range []tenant{ann, bob} {
+	ann := newTenant(t, c, "ann")
+	for _, user := range []tenant{ann, newTenant(t, c, "bob"), newTenant(t, c, "cat")} {
 		held.Go(func() {
 			const size = 200 * mib
 			data := io.LimitReader(newCheckpoint(t, size+mib, 1).Files[0].Reader(), size)
@@ -28,7 +28,7 @@ func TestASmallCommitPassesTheUploadsThatFullStagingHolds(t *testing.T) {
 		})
 	}
 	await(t, c, func(s cluster.Status) bool {
-		return s.Bundles.Staged > 0 && metric(t, c.Nodes("gateway"), "granary_staging_waiting_bundles") == 2
+		return s.Bundles.Staged > 0 && metric(t, c.Nodes("gateway"), "granary_staging_waiting_bundles") >= 3
 	})
 
 	for i, user := range []tenant{newTenant(t, c, "eve"), ann} {
