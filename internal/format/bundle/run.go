@@ -2,7 +2,6 @@ package bundle
 
 import (
 	"fmt"
-	"hash/crc32"
 	"sort"
 )
 
@@ -29,9 +28,9 @@ func (t Table) Scan(off int, run []byte, start uint32) (end uint32, err error) {
 		}
 		n := t.Offset(i+1) - off
 		if n > len(run) {
-			return crc32.Update(end, castagnoli, run), nil
+			return extendChecksum(end, run), nil
 		}
-		if crc32.Update(end, castagnoli, run[:n]) != t.frameSum(i) {
+		if extendChecksum(end, run[:n]) != t.frameSum(i) {
 			return 0, fmt.Errorf("chunk %d: %w", i, ErrCorrupt)
 		}
 		off, run, end = off+n, run[n:], 0
