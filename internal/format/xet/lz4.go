@@ -50,7 +50,7 @@ func decodeLZ4(dst, src []byte) error {
 		block, room, n := src[4:4+size], dst[:min(len(dst), blockLimit)], size
 		if word&lz4Stored == 0 {
 			var err error
-			if n, err = decodeBlock(room, block); err != nil || n == 0 || mayEndInMatch(block, room[:n]) && !endsInLiterals(block) {
+			if n, err = lz4.UncompressBlock(block, room); err != nil || n == 0 || mayEndInMatch(block, room[:n]) && !endsInLiterals(block) {
 				return errLZ4
 			}
 		} else if copy(room, block) < size {
@@ -62,14 +62,6 @@ func decodeLZ4(dst, src []byte) error {
 		return errLZ4
 	}
 	return nil
-}
-
-// decodeBlock decodes one LZ4 block into the start of dst, and returns the decoded length. The library finishes what
-// decodeCommon leaves, so it alone decides which blocks are invalid.
-func decodeBlock(dst, block []byte) (int, error) {
-	written, read := decodeCommon(dst, block)
-	n, err := lz4.UncompressBlockWithDict(block[read:], dst[written:], dst[:written])
-	return written + n, err
 }
 
 // endsInLiterals reports whether the last sequence of a block has only literals and no match. The LZ4 format requires

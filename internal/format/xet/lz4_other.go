@@ -1,5 +1,0 @@
-//go:build !amd64
-
-package xet
-
-func decodeCommon(_, _ []byte) (written, read int) { return 0, 0 }
