@@ -71,10 +71,13 @@ func (s *Shelf) GiveWay() {
 	_ = s.change(func() error { return s.makeRoom(true) })
 }
 
+// Wants implements piece.Tenant.
+func (s *Shelf) Wants(n piece.Name) bool { return n.Index == piece.Copy && s.keeps(n.Gen) }
+
 // Take implements piece.Tenant. It turns a staged copy into a kept one, if this stager is its keeper. That includes
 // the copy of an upload that was abandoned, which stays until Forget is called.
 func (s *Shelf) Take(n piece.Name) {
-	if n.Index != piece.Copy || !s.keeps(n.Gen) {
+	if !s.Wants(n) {
 		return
 	}
 	_ = s.change(func() error { // if this fails, the store deletes the piece

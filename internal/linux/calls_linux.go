@@ -42,6 +42,17 @@ func StartWriting(fd int, off, n int64) error {
 	return unix.SyncFileRange(fd, off, n, unix.SYNC_FILE_RANGE_WRITE)
 }
 
+// BypassCache turns direct I/O on or off for an open file. While it is on, the address, offset and length of each
+// read and write must be multiples of the disk's block. It fails if the file system has no direct I/O.
+func BypassCache(fd int, on bool) error {
+	flags := 0
+	if on {
+		flags = unix.O_DIRECT
+	}
+	_, err := unix.FcntlInt(uintptr(fd), unix.F_SETFL, flags)
+	return err
+}
+
 // Dependent returns the attributes for a child process that has a process group of its own, and is killed when its
 // parent ends.
 func Dependent() *syscall.SysProcAttr {

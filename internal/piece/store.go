@@ -16,11 +16,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"granary/internal/clock"
 	"granary/internal/fsync"
-	"granary/internal/linux"
-	"granary/internal/pool"
 	"granary/internal/rpc"
 )
 
@@ -30,7 +29,6 @@ const (
 	bucketBits    = 16      // a bucket is a folder for the pieces of all generations that differ only in this many low bits
 	diskBlock     = 4 << 10 // a piece's size is rounded up to whole blocks, as on the disk
 	repairReserve = 8       // one part in this many of the capacity is reserved for repair
-	copyBuffer    = 256 << 10
 )
 
 // Store is a folder of pieces that never grows beyond a set capacity.
@@ -55,6 +53,7 @@ type Store struct {
 	capacity int64
 	idle     time.Duration // a PUT that sends nothing for this long loses its reservation
 	priority priority
+	spools   *semaphore.Weighted // counts the pieces that have large blocks
 
 	mu       sync.Mutex // it also covers renames and removals, so that stored is exact
 	boot     uint64
@@ -80,7 +79,8 @@ func open(fsys vfs.FS, dir string, capacity int64, folder *Folder) (*Store, erro
 	if capacity <= 0 {
 		capacity = math.MaxInt64
 	}
-	s := &Store{fs: fsys, root: filepath.Join(dir, formatDir), folder: folder, tenant: noTenant{}, capacity: capacity, idle: 30 * time.Second}
+	s := &Store{fs: fsys, root: filepath.Join(dir, formatDir), folder: folder, tenant: noTenant{}, capacity: capacity, idle: 30 * time.Second,
+		spools: semaphore.NewWeighted(largeSpools)}
 	if err := s.load(); errors.Is(err, ErrForeign) {
 		return nil, err
 	} else if err != nil {
@@ -184,17 +184,13 @@ func (s *Store) reserve(p Put) (boot uint64, err error) {
 	return s.boot, nil
 }
 
-var buffers pool.Of[[copyBuffer]byte]
-
 func (s *Store) write(path string, p Put, body io.Reader) (size int64, err error) {
 	f, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, f.Close()) }()
-	buf := buffers.Get()
-	defer buffers.Put(buf)
-	size, err = io.CopyBuffer(&writeBehind{file: f}, io.LimitReader(body, p.Len), buf[:])
+	size, err = s.spool(f, p.Name, io.LimitReader(body, p.Len))
 	if err != nil {
 		return 0, err
 	}
@@ -207,24 +203,6 @@ func (s *Store) write(path string, p Put, body io.Reader) (size int64, err error
 		return 0, err
 	}
 	return size, f.Sync()
-}
-
-// writeBehind makes the disk start writing a piece while the rest is still arriving, so that the final sync has
-// little left to do.
-type writeBehind struct {
-	file             vfs.File
-	written, started int64
-}
-
-func (w *writeBehind) Write(p []byte) (int, error) {
-	const batch = 2 << 20
-	n, err := w.file.Write(p)
-	w.written += int64(n)
-	if w.written-w.started >= batch {
-		_ = linux.StartWriting(int(w.file.Fd()), w.started, batch) // the sync reports any failure
-		w.started += batch
-	}
-	return n, err
 }
 
 // discard gives up the file and the reservation of a Put that has failed.

@@ -13,6 +13,8 @@ type Tenant interface {
 	// GiveWay deletes files until Size is within the store's IdleRoom. The store calls it after it has reserved
 	// room for a piece, and before it writes there.
 	GiveWay()
+	// Wants reports whether the tenant would keep the piece, which is then likely to be read soon. It must not block.
+	Wants(Name) bool
 	// Take is called before a piece is deleted. The tenant may then call MoveOut to keep the file for itself.
 	Take(Name)
 }
@@ -47,6 +49,7 @@ func (s *Store) MoveOut(n Name, path string) error {
 
 type noTenant struct{}
 
-func (noTenant) Size() int64 { return 0 }
-func (noTenant) GiveWay()    {}
-func (noTenant) Take(Name)   {}
+func (noTenant) Size() int64     { return 0 }
+func (noTenant) GiveWay()        {}
+func (noTenant) Wants(Name) bool { return true }
+func (noTenant) Take(Name)       {}

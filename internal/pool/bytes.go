@@ -22,7 +22,8 @@ type shelf struct {
 var shelves [33][4]shelf
 
 // Bytes returns a buffer of n bytes, which may contain old data, and a function that gives it back. Buffers are
-// reused because the kernel's work on fresh memory costs more than coding and sealing its contents.
+// reused because the kernel's work on fresh memory costs more than coding and sealing its contents. A buffer starts at a
+// page's start, as direct I/O needs.
 func Bytes(n int64) (buf []byte, release func()) {
 	shift := bits.Len64(uint64(max(n, 64<<10)-1)) - 3
 	steps := (max(n, 64<<10)-1)>>shift + 1 // the buffer's length in units of 1<<shift bytes, from 5 to 8
