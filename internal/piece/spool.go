@@ -39,10 +39,35 @@ func (s *Store) spool(f vfs.File, n Name, body io.Reader) (int64, error) {
 	defer s.spools.Release(1)
 	blocks, release := pool.Bytes(2 * largeBlock)
 	defer release()
-	// A file system that has no direct I/O caches every copy.
-	w.direct = !s.tenant.Wants(n) && linux.BypassCache(int(f.Fd()), true) == nil
+	w.direct = s.bypassCache(f.Fd(), n)
 	err := copyOverlapped(w, wholeBlocks{body}, blocks[:largeBlock], blocks[largeBlock:])
 	return w.written, err
+}
+
+// ReadWhole fills dst, which should come from pool.Bytes, from the start of a piece. A copy that bypassed the page cache
+// when it was written does so again. The errors include ErrNotFound.
+func (s *Store) ReadWhole(n Name, dst []byte) error {
+	f, err := s.Open(n)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if s.bypassCache(f.Fd(), n) {
+		// The read below gets the rest, and meets any error of the disk again.
+		read, _ := f.Read(dst[:len(dst)/diskBlock*diskBlock])
+		if err := linux.BypassCache(int(f.Fd()), false); err != nil {
+			return err
+		}
+		dst = dst[read:]
+	}
+	_, err = io.ReadFull(f, dst)
+	return err
+}
+
+// bypassCache turns direct I/O on for the file of a piece that will seldom be read, and reports whether it did. A file
+// system that has no direct I/O caches every piece.
+func (s *Store) bypassCache(fd uintptr, n Name) bool {
+	return !s.tenant.Wants(n) && linux.BypassCache(int(fd), true) == nil
 }
 
 // copyOverlapped copies r to w, reading into one block while the other is being written.

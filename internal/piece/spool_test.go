@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"granary/internal/must"
+	"granary/internal/pool"
 )
 
 // evenTenant wants the copies of even generations.
@@ -38,7 +39,7 @@ func (r ragged) Read(p []byte) (int, error) {
 	return r.Reader.Read(p[:min(len(p), 1+r.rng.IntN(300_000))])
 }
 
-func TestCopiesOfEveryLengthAreWrittenExactly(t *testing.T) {
+func TestCopiesOfEveryLengthAreWrittenAndReadExactly(t *testing.T) {
 	s, data, rng := must.Get(Open(t.TempDir(), 0)), noise(3*largeBlock+5000), rand.New(rand.NewPCG(1, 2))
 	s.SetTenant(evenTenant{})
 	for _, crowded := range []bool{false, true} {
@@ -52,6 +53,17 @@ func TestCopiesOfEveryLengthAreWrittenExactly(t *testing.T) {
 				if !bytes.Equal(must.Get(os.ReadFile(s.path(name))), data[:n]) {
 					t.Fatalf("a copy of %d bytes differs, in generation %d", n, gen)
 				}
+				got, release := pool.Bytes(int64(n + diskBlock + 1))
+				for _, dst := range [][]byte{got[:n], got[1:][:n]} { // direct I/O refuses the second
+					clear(dst)
+					if err := s.ReadWhole(name, dst); err != nil || !bytes.Equal(dst, data[:n]) {
+						t.Fatalf("a copy of %d bytes reads differently, in generation %d: %v", n, gen, err)
+					}
+				}
+				if s.ReadWhole(name, got) == nil {
+					t.Fatalf("a copy of %d bytes filled a longer buffer", n)
+				}
+				release()
 			}
 		}
 	}

@@ -191,10 +191,9 @@ func (s *Stager) load(ctx context.Context, g storage.Generation, stored []byte, 
 		if at.Node != s.Cluster.Self().ID || at.Index != storage.CopyIndex {
 			continue
 		}
-		f, err := s.store.Open(piece.NameAt(at))
+		err := s.store.ReadWhole(piece.NameAt(at), stored)
 		if err == nil {
-			err = bundle.ReadStored(g.Ref, f, stored)
-			f.Close()
+			err = bundle.CheckStored(g.Ref, stored)
 		}
 		if err == nil {
 			return nil
