@@ -69,15 +69,15 @@ func TestPutGetDelete(t *testing.T) {
 func TestUploadHoldsItsRoomUntilItEnds(t *testing.T) {
 	s, c, peer := serveStore(t, 8<<20)
 	p := Put{Name: Name{Index: Copy}, Len: 4 << 20, AtMost: true}
-	u := must.Get(c.Create(t.Context(), peer, p))
-	if _, err := c.Create(t.Context(), peer, p); !errors.Is(err, ErrFull) {
+	u := must.Get(c.Create(t.Context(), peer, p, nil))
+	if _, err := c.Create(t.Context(), peer, p, nil); !errors.Is(err, ErrFull) {
 		t.Fatalf("got %v", err)
 	}
 	must.Get(u.Write([]byte("given up")))
 	u.Abort()
 	awaitUsed(t, s, 0)
 
-	u = must.Get(c.Create(t.Context(), peer, p))
+	u = must.Get(c.Create(t.Context(), peer, p, nil))
 	must.Get(u.Write([]byte("kept")))
 	must.Get(u.Commit())
 	u.Abort()
@@ -91,7 +91,7 @@ func TestStalledUploadExpires(t *testing.T) {
 	s.idle = time.Second
 	s.Register(mux)
 	c, peer := serve(t, mux)
-	u := must.Get(c.Create(t.Context(), peer, Put{Len: 100, AtMost: true}))
+	u := must.Get(c.Create(t.Context(), peer, Put{Len: 100, AtMost: true}, nil))
 	awaitUsed(t, s, 0)
 	if _, err := u.Commit(); err == nil {
 		t.Fatal("an expired upload got a receipt")

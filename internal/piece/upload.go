@@ -104,8 +104,8 @@ type Upload struct {
 }
 
 // Create starts a PUT and returns once the node has reserved its room. ErrFull
-// therefore costs one round trip and no bytes. ctx bounds the whole upload.
-func (c Client) Create(ctx context.Context, peer rpc.Peer, p Put) (*Upload, error) {
+// therefore costs one round trip and no bytes. ctx bounds the whole upload. progress is as for Put.
+func (c Client) Create(ctx context.Context, peer rpc.Peer, p Put, progress func(received int64)) (*Upload, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	u := &Upload{last: make(chan struct{}), done: make(chan struct{}), cancel: cancel}
 	accepted, ready := make(chan struct{}), make(chan struct{})
@@ -123,7 +123,12 @@ func (c Client) Create(ctx context.Context, peer rpc.Peer, p Put) (*Upload, erro
 			case <-ctx.Done():
 				return ctx.Err()
 			}
-		}, func(int64) { accept() })
+		}, func(received int64) {
+			accept()
+			if progress != nil {
+				progress(received)
+			}
+		})
 	}()
 	for _, step := range []chan struct{}{ready, accepted} {
 		select {

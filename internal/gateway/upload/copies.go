@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"granary/internal/catalog/remote"
@@ -74,8 +75,8 @@ func (w *Writer) stage(ctx context.Context, flow Flow, o storage.Outcome, in *in
 // has, so that uploads never sit on parts of the room and starve each other. Then it sends the
 // bytes. In both phases a stager that fails is replaced at once, and one that is late gets a spare.
 //
-// When the gateway's own link is the limit, some copy always lags, and spares make that worse. So
-// spares come out of a budget, unless a copy is far behind.
+// When links are the limit, some copy always lags, and spares make that worse. So a late copy gets a spare only if
+// that would finish first, and only out of a budget. One that is far behind gets a spare in any case.
 type race struct {
 	*Writer
 	put      piece.Put
@@ -84,6 +85,8 @@ type race struct {
 	reserved chan *stagerCopy // each copy sends itself here once its stager has reserved room
 	send     chan struct{}    // closed once three stagers have reserved room
 	receipts []storage.Receipt
+	started  int // how many copies have been started
+	newest   int // the highest number of a copy that has got room among the first three, or has finished
 }
 
 // race tries once to write three copies. If three stagers reserve room, it calls reserved and sends
@@ -103,6 +106,7 @@ func (w *Writer) race(ctx context.Context, put piece.Put, in *incoming, reserved
 		c.unneeded = !c.hasRoom
 		if c.unneeded {
 			r.quorum.Cancel(c)
+			r.shunIfOvertaken(c)
 		}
 	}
 	close(r.send)
@@ -123,7 +127,7 @@ func (r *race) reserve(ctx context.Context) error {
 		}
 		select {
 		case c := <-r.reserved:
-			c.hasRoom = true
+			c.hasRoom, r.newest = true, max(r.newest, c.number)
 		case o := <-r.quorum.Ended():
 			r.settle(o)
 		case <-late.C:
@@ -166,11 +170,15 @@ func (r *race) finish(ctx context.Context) error {
 			r.settle(o)
 			if o.Err == nil && len(r.receipts) == 1 {
 				took := time.Since(began)
-				late, overdue = time.After(max(copyLate, took/2)), time.After(time.Second+3*took)
+				late, overdue = time.Tick(max(copyLate, took/2)), time.After(time.Second+3*took)
+				r.stalling() // this notes how far the others are
 			}
 		case <-late:
-			for n := r.quorum.Missing(); n > 0 && r.stagers.budget.Spend(); n-- {
-				r.startSpare(ctx)
+			for _, c := range r.stalling() {
+				if !c.hasSpare && r.stagers.budget.Spend() {
+					c.hasSpare = true
+					r.startSpare(ctx)
+				}
 			}
 		case <-overdue:
 			for range r.quorum.Missing() {
@@ -180,15 +188,33 @@ func (r *race) finish(ctx context.Context) error {
 		case <-watch.C:
 			r.watch(ctx)
 		case <-limit:
-			r.shunUnfinished()
+			for c := range r.quorum.Running() {
+				r.stagers.shun(c.to.ID)
+			}
 			return errSpoilt
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
 	}
-	r.shunUnfinished()
+	for c := range r.quorum.Running() {
+		r.shunIfOvertaken(c)
+	}
 	r.stagers.budget.Earn(1)
 	return nil
+}
+
+// stalling returns the copies that a spare would overtake. It is called every half of the time that the first copy
+// took, so those are the ones that would need over two more calls to finish, at their pace since the last. A copy whose
+// bytes have all arrived, and whose sync hangs, has no pace at all.
+func (r *race) stalling() (copies []*stagerCopy) {
+	for c := range r.quorum.Running() {
+		received := c.received.Load()
+		if r.in.exactLen()-received >= 2*(received-c.noted) {
+			copies = append(copies, c)
+		}
+		c.noted = received
+	}
+	return copies
 }
 
 // watch acts on what the leader knows of the stagers. It is needed because a machine that loses
@@ -218,8 +244,10 @@ func (r *race) startSpare(ctx context.Context) {
 	}
 }
 
-func (r *race) shunUnfinished() {
-	for c := range r.quorum.Running() {
+// shunIfOvertaken is called for a copy that is given up. It is the stager's fault only if one that was asked later came
+// first.
+func (r *race) shunIfOvertaken(c *stagerCopy) {
+	if c.number < r.newest {
 		r.stagers.shun(c.to.ID)
 	}
 }
@@ -230,12 +258,10 @@ func (r *race) settle(o hedge.Outcome[*stagerCopy]) {
 	c := o.Transfer
 	if o.Err == nil {
 		r.receipts = append(r.receipts, storage.Receipt{Node: c.to.ID, BootID: c.receipt.Boot, Index: storage.CopyIndex})
-		return
-	}
-	if c.unneeded {
+		r.newest = max(r.newest, c.number)
+	} else if c.unneeded {
 		r.quorum.Retry(c.lastSeen)
-	}
-	if !errors.Is(o.Err, piece.ErrFull) {
+	} else if !errors.Is(o.Err, piece.ErrFull) {
 		r.stagers.shun(c.to.ID)
 	}
 }
@@ -246,7 +272,12 @@ type stagerCopy struct {
 	to      remote.Member
 	receipt piece.Receipt // set if Run succeeds
 
+	received atomic.Int64 // the bytes that the stager has said it has
+
 	// Only the race's goroutine uses the remaining fields.
+	number   int           // counts the race's copies in the order in which they were started
+	noted    int64         // received, as stalling last saw it
+	hasSpare bool          // it was found stalling, and got a spare
 	lastSeen remote.Member // the stager as the roster last described it
 	hasRoom  bool          // the stager has reserved room
 	unneeded bool          // the copy was cancelled because three other stagers reserved room first
@@ -257,14 +288,15 @@ func (r *race) newCopy(to remote.Member) *stagerCopy {
 		to = now // the stager may have restarted since the race began
 	}
 	r.stagers.load(to.ID, r.put.Len)
-	return &stagerCopy{race: r, to: to, lastSeen: to}
+	r.started++
+	return &stagerCopy{race: r, to: to, number: r.started, lastSeen: to}
 }
 
 // Run implements hedge.Transfer. It reserves room, waits until three stagers have done so, and sends the bytes.
 func (c *stagerCopy) Run(ctx context.Context) error {
 	r := c.race
 	defer r.stagers.load(c.to.ID, -r.put.Len)
-	upload, err := r.store.Create(ctx, c.to.Peer(), r.put)
+	upload, err := r.store.Create(ctx, c.to.Peer(), r.put, c.received.Store)
 	if err != nil {
 		return err
 	}

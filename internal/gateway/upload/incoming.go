@@ -84,6 +84,9 @@ func (in *incoming) storedLen() int64 {
 	return int64(len(in.buf) + bundle.TableLen(min(len(in.buf)/(xet.FrameHeaderLen+1), xet.MaxBundleChunks)))
 }
 
+// exactLen is the length of the body and its table. It may be used only once in.whole is closed.
+func (in *incoming) exactLen() int64 { return int64(in.checked + len(in.table)) }
+
 // receive reads the body and checks it against hash.
 func (in *incoming) receive(body io.Reader, hash xet.Hash) error {
 	filled, verdict := make(chan int, len(in.buf)/step+1), make(chan error, 1)
