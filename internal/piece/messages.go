@@ -3,6 +3,8 @@ package piece
 import (
 	"cmp"
 	"errors"
+
+	"granary/internal/catalog"
 )
 
 var (
@@ -25,12 +27,15 @@ type Put struct {
 	// leaves room for small ones. The Tenant's files may stay in that room.
 	Headroom int64
 
+	Then []catalog.NodeID // the stagers to pass the piece on to, in order
+
 	keepOld bool // if a piece of the same name exists, it must not change
 }
 
 // Receipt says that a piece is synced to disk.
 type Receipt struct {
-	Boot uint64 // the incarnation of the store that synced it
+	Boot uint64   // the incarnation of the store that synced it
+	Then []uint64 `cbor:",omitempty"` // the same for each of Put.Then
 }
 
 // MaxBatch is the most pieces in one page of a list, or in one delete request.
