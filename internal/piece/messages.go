@@ -3,8 +3,6 @@ package piece
 import (
 	"cmp"
 	"errors"
-
-	"granary/internal/catalog"
 )
 
 var (
@@ -27,15 +25,12 @@ type Put struct {
 	// leaves room for small ones. The Tenant's files may stay in that room.
 	Headroom int64
 
-	Then []catalog.NodeID // the stagers to pass the piece on to, in order
-
 	keepOld bool // if a piece of the same name exists, it must not change
 }
 
 // Receipt says that a piece is synced to disk.
 type Receipt struct {
-	Boot uint64   // the incarnation of the store that synced it
-	Then []uint64 `cbor:",omitempty"` // the same for each of Put.Then
+	Boot uint64 // the incarnation of the store that synced it
 }
 
 // MaxBatch is the most pieces in one page of a list, or in one delete request.

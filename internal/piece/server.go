@@ -10,7 +10,6 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"granary/internal/catalog"
 	"granary/internal/rpc"
 )
 
@@ -97,12 +96,7 @@ func (s *Store) servePut(w http.ResponseWriter, r *http.Request, name Name) erro
 	}
 	headroom, _ := strconv.ParseInt(q.Get("headroom"), 10, 64) // it is 0 if the parameter is absent
 	body := &putBody{w: w, body: r.Body, idle: s.idle}
-	var then []catalog.NodeID
-	for _, text := range q["then"] {
-		id, _ := strconv.ParseUint(text, 10, 32)
-		then = append(then, catalog.NodeID(id))
-	}
-	receipt, err := s.putAndPass(r.Context(), Put{Then: then, Name: name, Len: length, AtMost: q.Has("at-most"), Repair: q.Has("repair"),
+	receipt, err := s.Put(Put{Name: name, Len: length, AtMost: q.Has("at-most"), Repair: q.Has("repair"),
 		Headroom: min(max(headroom, 0), length), keepOld: rpc.From(r.Context()).Role != rpc.Control}, body)
 	if err != nil {
 		return err

@@ -53,7 +53,6 @@ type Store struct {
 	capacity int64
 	idle     time.Duration // a PUT that sends nothing for this long loses its reservation
 	priority priority
-	relay    Relay
 	spools   *semaphore.Weighted // counts the pieces that have large blocks
 
 	mu       sync.Mutex // it also covers renames and removals, so that stored is exact
@@ -167,7 +166,7 @@ func (s *Store) Put(p Put, body io.Reader) (Receipt, error) {
 	if err != nil {
 		return Receipt{}, err
 	}
-	return Receipt{Boot: boot}, nil
+	return Receipt{boot}, nil
 }
 
 func (s *Store) reserve(p Put) (boot uint64, err error) {

@@ -43,9 +43,6 @@ func (c Client) put(ctx context.Context, peer rpc.Peer, p Put, write func(contex
 	if p.Headroom > 0 {
 		url += fmt.Sprint("&headroom=", p.Headroom)
 	}
-	for _, id := range p.Then {
-		url += fmt.Sprint("&then=", uint64(id))
-	}
 	if p.Repair {
 		url += "&repair"
 	}

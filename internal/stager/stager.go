@@ -23,14 +23,12 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"granary/internal/bundleread"
-	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
 	"granary/internal/kept"
 	"granary/internal/piece"
-	"granary/internal/rpc"
 	"granary/internal/shardio"
 )
 
@@ -75,10 +73,6 @@ func New(cfg Config) (*Stager, error) {
 	f, room := shardio.New(cfg.Cluster), max(cmp.Or(cfg.Memory, 2<<30)/2, 1)
 	s := &Stager{Config: cfg, store: st, stores: piece.Client{RPC: cfg.Cluster.RPC}, fleet: f, bundles: bundleread.New(cfg.Cluster, f),
 		room: semaphore.NewWeighted(room), roomSize: room, running: map[uint64]leaderapi.Ticket{}}
-	st.SetRelay(piece.Relay{Client: s.stores, Peer: func(id catalog.NodeID) (rpc.Peer, bool) {
-		m, ok := cfg.Cluster.Roster().Member(id)
-		return m.Peer(), ok
-	}})
 	s.shelf = kept.NewShelf(st, s.keeps)
 	return s, nil
 }

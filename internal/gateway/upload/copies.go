@@ -46,12 +46,6 @@ func (w *Writer) stage(ctx context.Context, flow Flow, o storage.Outcome, in *in
 	if put.Len > small {
 		put.Len, put.Headroom = put.Len+headroom, headroom
 	}
-	if chainLen > 1 && w.line.empty() {
-		if receipts, err := w.chain(ctx, put, in); err == nil {
-			return receipts, nil
-		}
-		sparesStarted.Inc()
-	}
 	if w.line.empty() {
 		if receipts, err := w.race(ctx, put, in, func() {}); !errors.Is(err, errNoRoom) {
 			return receipts, err
