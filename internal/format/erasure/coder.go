@@ -58,13 +58,14 @@ func NewCoder(ref bundle.Ref, key [32]byte) *Coder {
 // *BadShardError.
 func (c *Coder) ReadBlock(r io.Reader, shard Shard, stripe int) (*Block, error) {
 	b := blocks.Get()
-	sealed := b[:c.Stripe(stripe).SealedLen()]
+	st := c.Stripe(stripe)
+	sealed := b[:st.SealedLen()]
 	if _, err := io.ReadFull(r, sealed); err != nil {
 		b.Free()
 		return nil, err
 	}
 	s := c.openerOf(shard, sealed)
-	_, err := s.aead.Open(sealed[headerLen:headerLen], nonce(shard.Index, stripe), sealed[headerLen:], s.context)
+	err := s.key.Open(b.plain(st), nonce(shard.Index, stripe), s.context, sealed[headerLen:])
 	if err != nil || sealed[0] != s.version || sealed[1] != codecNone {
 		b.Free()
 		return nil, &BadShardError{shard.Index, stripe}

@@ -1,12 +1,11 @@
 package erasure
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"encoding/binary"
 
+	"granary/internal/aesgcm"
 	"granary/internal/must"
 )
 
@@ -34,7 +33,7 @@ type Shard struct {
 // sealer seals and opens blocks under one key.
 type sealer struct {
 	version byte
-	aead    cipher.AEAD
+	key     *aesgcm.Key
 	context []byte // authenticated with every block
 }
 
@@ -48,7 +47,7 @@ func (c *Coder) sealerOf(attempt uint64) *sealer {
 		info := binary.BigEndian.AppendUint64([]byte("granary shard"), attempt)
 		s.version, key = attemptKeyed, must.Get(hkdf.Expand(sha256.New, key, string(info), len(key)))
 	}
-	s.aead = must.Get(cipher.NewGCM(must.Get(aes.NewCipher(key))))
+	s.key = aesgcm.New([32]byte(key))
 	s.context = append(binary.BigEndian.AppendUint64([]byte{s.version, codecNone}, c.ref.Gen), c.ref.TableSum[:]...)
 	c.sealers.Store(attempt, s)
 	return s
@@ -62,11 +61,13 @@ func (c *Coder) openerOf(shard Shard, sealed []byte) *sealer {
 	return c.sealerOf(shard.Attempt)
 }
 
-func nonce(index, stripe int) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(make([]byte, 0, 12), uint32(index)), uint64(stripe))
+func nonce(index, stripe int) (n aesgcm.Nonce) {
+	binary.BigEndian.PutUint32(n[:], uint32(index))
+	binary.BigEndian.PutUint64(n[4:], uint64(stripe))
+	return n
 }
 
 // seal appends the sealed form of plain to dst.
 func (s *sealer) seal(dst []byte, index, stripe int, plain []byte) []byte {
-	return s.aead.Seal(append(dst, s.version, codecNone), nonce(index, stripe), plain, s.context)
+	return s.key.Seal(append(dst, s.version, codecNone), nonce(index, stripe), s.context, plain)
 }
