@@ -25,6 +25,7 @@ import (
 	"granary/internal/gateway/bulksend"
 	"granary/internal/gateway/memory"
 	"granary/internal/linux"
+	"granary/internal/tlsrecord"
 )
 
 // closeTime is how long calls from other nodes may go on once a node stops.
@@ -118,10 +119,10 @@ func (c Common) serve(ctx context.Context, s service, keys *Keyring) error {
 	defer stopWork()
 	go keys.Follow(working)
 
-	var nodeTLS *tls.Config
+	var nodeTLS func(net.Listener) net.Listener
 	scheme, addr := splitListen(c.Listen)
 	if scheme == "https" {
-		nodeTLS = keys.Gate.TLS()
+		nodeTLS = func(l net.Listener) net.Listener { return tlsrecord.Listener{Listener: l, Config: keys.Gate.TLS()} }
 	}
 	nodes, err := listen(addr, keys.guard(s.routes), nodeTLS)
 	if err != nil {
@@ -132,7 +133,11 @@ func (c Common) serve(ctx context.Context, s service, keys *Keyring) error {
 	ops := opsRoutes(s.ready, &stopping)
 	var clients *http.Server
 	if p := s.public; p != nil {
-		if clients, err = listen(p.listen, p.routes(ops, &stopping), p.tls); err != nil {
+		var clientTLS func(net.Listener) net.Listener
+		if p.tls != nil {
+			clientTLS = func(l net.Listener) net.Listener { return tls.NewListener(l, p.tls) }
+		}
+		if clients, err = listen(p.listen, p.routes(ops, &stopping), clientTLS); err != nil {
 			return err
 		}
 		defer clients.Close()
@@ -168,15 +173,15 @@ func (c Common) serve(ctx context.Context, s service, keys *Keyring) error {
 }
 
 // listen serves HTTP/1.1 in the background. It sets no timeout on bodies, since uploads are made to wait on purpose.
-// Each handler sets its own.
-func listen(addr string, handler http.Handler, config *tls.Config) (*http.Server, error) {
+// Each handler sets its own. addTLS may be nil.
+func listen(addr string, handler http.Handler, addTLS func(net.Listener) net.Listener) (*http.Server, error) {
 	l, err := net.Listen("tcp", addr)
 	if err != nil {
 		return nil, err
 	}
 	l = bulksend.Listener{Listener: l}
-	if config != nil {
-		l = tls.NewListener(l, config)
+	if addTLS != nil {
+		l = addTLS(l)
 	}
 	srv := &http.Server{Handler: handler, ConnContext: bulksend.ConnContext, ReadHeaderTimeout: 30 * time.Second, IdleTimeout: 5 * time.Minute,
 		MaxHeaderBytes: 64 << 10, ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn)}

@@ -14,7 +14,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -192,10 +191,9 @@ func (c *caller) newLink(name string, serial uint64) *link {
 	full, roots := keyName(name, serial), x509.NewCertPool()
 	roots.AddCert(c.authority)
 	return &link{serial: serial, auth: c.prove(full), transport: &http.Transport{
-		DialContext: (&net.Dialer{Timeout: 10 * time.Second, KeepAlive: 15 * time.Second}).DialContext,
-		TLSClientConfig: &tls.Config{RootCAs: roots, ServerName: full, MinVersion: tls.VersionTLS13,
-			NextProtos: []string{"http/1.1", protocol(issuer(c.authority.SubjectKeyId))}},
-		TLSHandshakeTimeout:    10 * time.Second,
+		DialContext: dialer.DialContext,
+		DialTLSContext: dialTLS(&tls.Config{RootCAs: roots, ServerName: full, MinVersion: tls.VersionTLS13,
+			NextProtos: []string{"http/1.1", protocol(issuer(c.authority.SubjectKeyId))}}),
 		MaxIdleConnsPerHost:    64,
 		IdleConnTimeout:        time.Minute,
 		MaxResponseHeaderBytes: 16 << 10,

@@ -10,7 +10,6 @@ package bulksend
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"math/bits"
@@ -98,7 +97,7 @@ type connKey struct{}
 
 // ConnContext is for the http.Server that serves a Listener with HTTP/1.1.
 func ConnContext(ctx context.Context, c net.Conn) context.Context {
-	if secure, ok := c.(*tls.Conn); ok {
+	if secure, ok := c.(interface{ NetConn() net.Conn }); ok {
 		c = secure.NetConn()
 		c.(*conn).secure = true
 	}
