@@ -147,7 +147,7 @@ func (c *caller) do(peer Peer, req *http.Request, mayRepeat bool) (*http.Respons
 	if hash, ok := req.Context().Value(userKey{}).([32]byte); ok {
 		req.Header.Set(userHeader, hex.EncodeToString(hash[:]))
 	}
-	resp, err := l.transport.RoundTrip(req)
+	resp, err := l.transport.RoundTrip(gather(req))
 	who := peer.Name
 	if name, serial := presented(resp, err); name != "" {
 		if refusal := c.follow(peer, l, name, serial); refusal != nil {
@@ -191,7 +191,7 @@ func (c *caller) newLink(name string, serial uint64) *link {
 	full, roots := keyName(name, serial), x509.NewCertPool()
 	roots.AddCert(c.authority)
 	return &link{serial: serial, auth: c.prove(full), transport: &http.Transport{
-		DialContext: dialer.DialContext,
+		DialContext: dialPlain,
 		DialTLSContext: dialTLS(&tls.Config{RootCAs: roots, ServerName: full, MinVersion: tls.VersionTLS13,
 			NextProtos: []string{"http/1.1", protocol(issuer(c.authority.SubjectKeyId))}}),
 		MaxIdleConnsPerHost:    64,
