@@ -5,11 +5,8 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/klauspost/reedsolomon"
-
 	"granary/internal/format/bundle"
 	"granary/internal/must"
-	"granary/internal/pool"
 )
 
 // ErrMemory means that bytes changed in this process's memory after they had been checked.
@@ -17,38 +14,11 @@ var ErrMemory = errors.New("checked bytes have changed in memory, so this machin
 
 // Fingerprints identifies the content of one shard, with one value for each stripe.
 //
-// A block's fold is the XOR of all its slices of foldLen bytes, and its fingerprint is the checksum of its fold.
+// A block's fingerprint is the checksum of its fold (see fold.go).
 // Folding and coding are both linear, so coding the folds of the ten data blocks gives the folds of all 30 blocks.
 // The right fingerprint of each parity block can thus be computed from checked data, at 3% of the cost of coding
 // the stripe again.
 type Fingerprints []uint32
-
-// foldLen is the length of a fold. Two equal flips that lie a multiple of foldLen apart cancel out. Faults in
-// memory tend to repeat at distances that are powers of two, so foldLen is not one.
-const foldLen = 31 * 64
-
-type fold [foldLen]byte
-
-// simd does XOR three times as fast as crypto/subtle.
-var simd reedsolomon.LowLevel
-
-func (f *fold) set(block []byte) {
-	clear(f[:])
-	for len(block) > 0 {
-		n := min(len(block), foldLen)
-		simd.GalMulSliceXor(1, block[:n], f[:n])
-		block = block[n:]
-	}
-}
-
-var spareFolds pool.Of[fold]
-
-func fingerprint(block []byte) uint32 {
-	f := spareFolds.Get()
-	defer spareFolds.Put(f)
-	f.set(block)
-	return bundle.Checksum(f[:])
-}
 
 // Expect returns the fingerprints that the shards of a bundle must have. stored is the body followed by the table.
 // The caller must have checked it before, so if it no longer matches its table, the error is ErrMemory.
