@@ -75,6 +75,17 @@ func (k *Key) Seal(dst []byte, nonce Nonce, context, plain []byte, suffix ...byt
 	return dst[:len(dst)+n]
 }
 
+// Intact reports whether long and short messages are still sealed with the same key. They use separate tables, so after a
+// bit has flipped in one, a short message that opens would prove nothing of the long ones.
+func (k *Key) Intact() bool {
+	if k.vector == nil {
+		return true
+	}
+	var nonce Nonce // nothing that is sealed with it here is ever given out
+	plain := make([]byte, 3*longestGroup)
+	return slices.Equal(k.Seal(nil, nonce, nil, plain), k.standard.Seal(nil, nonce[:], plain, nil))
+}
+
 // Open authenticates sealed, and decrypts it into plain, which must be TagLen shorter. The two must either start at the
 // same byte or not overlap. If it fails, plain is cleared.
 func (k *Key) Open(plain []byte, nonce Nonce, context, sealed []byte) error {

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"unsafe"
 
 	"granary/internal/must"
 )
@@ -64,6 +65,24 @@ func TestEveryLengthGivesTheBytesOfTheStandardLibrary(t *testing.T) {
 	for _, n := range []int{16<<10 + 1, 64 << 10, 1<<20 + 17} {
 		compare(t, 1, true, false, 26, n)
 		compare(t, 2, false, true, 5, n)
+	}
+}
+
+func TestAFlipThatChangesWhatIsSealedIsNoticed(t *testing.T) {
+	for _, lanes := range widths()[1:] {
+		k, plain := newKey(make([]byte, 32), lanes), make([]byte, 8<<10)
+		want, v := k.Seal(nil, Nonce{1}, nil, plain), k.vector()
+		tables := unsafe.Slice((*byte)(unsafe.Pointer(v)), unsafe.Offsetof(v.long))
+		for at := range tables {
+			tables[at] ^= 1 << (at % 8)
+			if !bytes.Equal(k.Seal(nil, Nonce{1}, nil, plain), want) && k.Intact() {
+				t.Errorf("%d lanes: a flip in byte %d of the tables is not noticed", lanes, at)
+			}
+			tables[at] ^= 1 << (at % 8)
+		}
+		if !k.Intact() {
+			t.Error("a sound key is doubted")
+		}
 	}
 }
 

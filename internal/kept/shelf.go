@@ -190,18 +190,18 @@ func (s *Shelf) open(gen uint64) (*os.File, error) {
 	return f, err
 }
 
-// ReadWhole fills dst with the generation's body and table, unchecked. It returns ErrMiss unless all of them are here.
-func (s *Shelf) ReadWhole(gen uint64, dst []byte) error {
+// OpenWhole opens the generation's body and table, unchecked, for ReadAt. It returns ErrMiss unless all n bytes of them
+// are here.
+func (s *Shelf) OpenWhole(gen uint64, n int64) (*os.File, error) {
 	f, err := s.open(gen)
 	if err != nil {
-		return ErrMiss
+		return nil, ErrMiss
 	}
-	defer f.Close()
-	if holeAfter(f, 0) < len(dst) {
-		return ErrMiss
+	if int64(holeAfter(f, 0)) < n {
+		f.Close()
+		return nil, ErrMiss
 	}
-	_, err = f.ReadAt(dst, 0)
-	return err
+	return f, nil
 }
 
 // pagesOf returns the pages that are here, among the generation's first n bytes.

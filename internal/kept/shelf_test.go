@@ -359,12 +359,13 @@ func TestOnlyACopyWithNoHolesIsReadWhole(t *testing.T) {
 	r := newRig(t)
 	r.place(1)
 	r.fill(2, 0, 3)
-	got := make([]byte, uploadLen)
-	if err := r.shelf.ReadWhole(1, got); err != nil || !bytes.Equal(got, stored(1)) {
+	f := must.Get(r.shelf.OpenWhole(1, uploadLen))
+	defer f.Close()
+	if got, err := io.ReadAll(io.NewSectionReader(f, 0, uploadLen)); err != nil || !bytes.Equal(got, stored(1)) {
 		t.Errorf("a whole copy was read wrong: %v", err)
 	}
 	for _, gen := range []uint64{2, 3} {
-		if err := r.shelf.ReadWhole(gen, got); !errors.Is(err, ErrMiss) {
+		if _, err := r.shelf.OpenWhole(gen, uploadLen); !errors.Is(err, ErrMiss) {
 			t.Errorf("generation %d: got %v, want a miss", gen, err)
 		}
 	}

@@ -64,14 +64,19 @@ func (f *Fleet) reseal(ctx context.Context, g storage.Generation, attempt uint64
 	}
 	flip.Draw(flip.Sealed).At(flip.Sealed, shard.Bytes())
 	return func(w io.Writer, _ int) error {
-		if _, err := w.Write(shard.Bytes()); err != nil {
-			return err
-		}
-		if _, err := coder.CheckShard(bytes.NewReader(shard.Bytes()), erasure.Shard{Index: index, Attempt: attempt}); err != nil {
-			return erasure.ErrMemory
-		}
-		return nil
+		return writeSealed(w, coder, shard.Bytes(), erasure.Shard{Index: index, Attempt: attempt})
 	}, nil
+}
+
+// writeSealed writes a shard that lies sealed in memory, and then makes sure that it has not changed there.
+func writeSealed(w io.Writer, coder *erasure.Coder, sealed []byte, shard erasure.Shard) error {
+	if _, err := w.Write(sealed); err != nil {
+		return err
+	}
+	if _, err := coder.CheckShard(bytes.NewReader(sealed), shard); err != nil {
+		return erasure.ErrMemory
+	}
+	return nil
 }
 
 // fetch requests one whole shard, and calls read with the stream.

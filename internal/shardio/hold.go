@@ -1,6 +1,7 @@
 package shardio
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"granary/internal/format/erasure"
 	"granary/internal/hedge"
 	"granary/internal/piece"
+	"granary/internal/pool"
 )
 
 const (
@@ -25,20 +27,34 @@ const (
 )
 
 // Hold codes the shards of g at indexes, and syncs all of them on each of three stagers, which hold them until
-// hosts take them. See storage.HeldShard. stored is the body followed by the table. The caller should record the
+// hosts take them. See storage.HeldShard. It reads stored as PlaceFrom does. The caller should record the
 // Placement even if there is an error.
 //
 // No spare starts until one stager has finished, since only that shows that the others are late. If they are all
 // equally busy, spares would just make them busier.
-func (f *Fleet) Hold(ctx context.Context, g storage.Generation, attempt uint64, stored []byte, indexes []int) (held Placement, _ error) {
-	encoder, err := erasure.NewCoder(g.Ref, g.Key).NewEncoder(stored, indexes, sealingKey(g, attempt))
+func (f *Fleet) Hold(ctx context.Context, g storage.Generation, attempt uint64, stored io.ReaderAt, indexes []int) (held Placement, _ error) {
+	coder, shardLen := erasure.NewCoder(g.Ref, g.Key), erasure.ShardLen(g.Ref)
+	encoder, err := coder.NewEncoder(stored, indexes, sealingKey(g, attempt))
 	if err != nil {
 		return held, err
+	}
+	// Each shard goes to three stagers, so it is coded once, into memory.
+	var shards [erasure.Shards][]byte
+	for _, index := range indexes {
+		room, release := pool.Bytes(shardLen)
+		defer release()
+		shards[index] = room
+		if err := encoder.WriteShard(bytes.NewBuffer(room[:0]), index); err != nil {
+			return held, err
+		}
+	}
+	write := func(w io.Writer, index int) error {
+		return writeSealed(w, coder, shards[index], erasure.Shard{Index: index, Attempt: attempt})
 	}
 	ctx, cancel := context.WithTimeout(ctx, holdWithin)
 	defer cancel()
 	q := hedge.NewQuorum(storage.Copies, f.holdingStagers(), func(to remote.Member) *stagerWrite {
-		return &stagerWrite{fleet: f, to: to, gen: g, attempt: attempt, indexes: indexes, write: encoder.WriteShard}
+		return &stagerWrite{fleet: f, to: to, gen: g, attempt: attempt, indexes: indexes, write: write}
 	})
 	askAnother := func() {
 		if ctx.Err() == nil {

@@ -6,6 +6,7 @@ import (
 
 	"granary/internal/catalog/storage"
 	"granary/internal/dev/sim"
+	"granary/internal/format/erasure"
 	"granary/internal/must"
 )
 
@@ -20,7 +21,7 @@ func newStagerRig(t *testing.T, stagers int) *rig {
 
 func (r *rig) holdOneShard() Placement {
 	g, stored := r.newBundle(100_000)
-	return must.Get(r.Hold(r.ctx, g, r.lastID, stored, []int{17}))
+	return must.Get(r.Hold(r.ctx, g, r.lastID, erasure.Checked(stored), []int{17}))
 }
 
 func TestHoldDoesNotAddToTheLoadOfBusyStagers(t *testing.T) {

@@ -49,8 +49,15 @@ func (p *Placement) Add(more Placement) {
 // failure domain gets more shards than the roster's cap. A shard that is late is sent to a spare host too. A host's
 // receipt counts only once the shard's last block has been read back from it.
 //
-// stored is the body followed by the table. The caller should record the Placement even if there is an error.
+// stored is the body followed by the table, and has been checked. The caller should record the Placement even if there
+// is an error.
 func (f *Fleet) Place(ctx context.Context, g storage.Generation, attempt uint64, stored []byte, indexes []int) (Placement, error) {
+	return f.PlaceFrom(ctx, g, attempt, erasure.Checked(stored), indexes)
+}
+
+// PlaceFrom is like Place, but reads and checks the bundle while it sends the shards. If that shows the copy to be
+// unusable, it fails with erasure.ErrSource.
+func (f *Fleet) PlaceFrom(ctx context.Context, g storage.Generation, attempt uint64, stored io.ReaderAt, indexes []int) (Placement, error) {
 	if len(indexes) == 0 {
 		for i := range erasure.Shards {
 			indexes = append(indexes, i)
@@ -88,9 +95,9 @@ type placing struct {
 type put struct {
 	*transfer
 	to       *candidate
-	hopeless bool // see pack.hopeless
-	sent     bool // the whole shard was written, so the host may have kept it
-	spoilt   bool // it failed because bytes changed in this process's memory
+	hopeless bool  // see pack.hopeless
+	sent     bool  // the whole shard was written, so the host may have kept it
+	spoilt   error // why the shard could not be made, if the fault is this node's own
 	err      error
 }
 
@@ -121,10 +128,7 @@ func (p *placing) Handle(ctx context.Context, s *put) (replan bool, _ error) {
 		s.drop()
 	}
 	p.settle(s)
-	if s.spoilt {
-		return false, erasure.ErrMemory
-	}
-	return true, nil
+	return s.spoilt == nil, s.spoilt
 }
 
 // Plan starts a send for each shard that has no receipt yet, unless one of its sends is on time.
@@ -187,7 +191,10 @@ func (p *placing) send(ctx context.Context, index int, host *candidate) {
 	go func() {
 		receipt, err := p.client.Put(ctx, host.Peer(), request, func(w io.Writer) error {
 			err := p.write(w, index)
-			s.sent, s.spoilt = err == nil, errors.Is(err, erasure.ErrMemory)
+			s.sent = err == nil
+			if errors.Is(err, erasure.ErrMemory) || errors.Is(err, erasure.ErrSource) {
+				s.spoilt = err
+			}
 			return err
 		}, t.reach)
 		if err == nil && receipt.Boot != host.BootID {
@@ -246,7 +253,7 @@ func (p *placing) Judge() error {
 // sends of that shard. After any other ending, the host must pause before it is tried again.
 func (p *placing) settle(s *put) {
 	p.running--
-	failed := s.err != nil && !s.dropped && !s.spoilt
+	failed := s.err != nil && !s.dropped && s.spoilt == nil
 	s.score(p.puts, failed)
 	if at := slices.Index(p.open, s.index); s.err == nil && at >= 0 {
 		p.open = slices.Delete(p.open, at, at+1)

@@ -29,10 +29,14 @@ func (s *Stager) keeps(gen uint64) bool {
 // offerToKeeper sends a bundle that is being placed to its keeper, unless the keeper has a staged copy that it can
 // keep.
 func (s *Stager) offerToKeeper(ctx context.Context, g storage.Generation, stored []byte) {
-	keeper, _ := kept.Keeper(s.Cluster.Roster(), g.Ref.Gen)
-	if !slices.ContainsFunc(g.Copies, func(p storage.Piece) bool { return p.Node == keeper.ID }) {
+	if s.keeperLacks(g) {
 		s.bundles.Kept.Fill(ctx, g.Ref, stored[g.Ref.BodyLen:], 0, stored[:g.Ref.BodyLen])
 	}
+}
+
+func (s *Stager) keeperLacks(g storage.Generation) bool {
+	keeper, _ := kept.Keeper(s.Cluster.Roster(), g.Ref.Gen)
+	return !slices.ContainsFunc(g.Copies, func(p storage.Piece) bool { return p.Node == keeper.ID })
 }
 
 // restock reads back the kept copies that uploads have displaced, so that no push has to wait for them. It runs one

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"sync"
 	"time"
@@ -107,18 +108,49 @@ func (s *Stager) write(ctx context.Context, job leaderapi.Job, g storage.Generat
 	if job.Kind == leaderapi.Copy && len(g.Copies) == 0 || job.Kind != leaderapi.Copy && len(indexes) == 0 {
 		return shardio.Placement{}, nil
 	}
+	if job.Kind == leaderapi.Copy {
+		return s.copyStaged(ctx, g, attempt, result)
+	}
+	return s.code(ctx, job, g, attempt, indexes, result)
+}
+
+// code writes shards that it codes from the bundle. It reads this stager's own copy as it goes, if there is a good one.
+// Otherwise it first reads the whole bundle from other nodes.
+func (s *Stager) code(ctx context.Context, job leaderapi.Job, g storage.Generation, attempt uint64, indexes []int, result *leaderapi.Result) (wrote shardio.Placement, err error) {
+	if job.Kind == leaderapi.Place && len(g.Copies) > 0 && s.keeperLacks(g) {
+		stored, release := pool.Bytes(g.Ref.Len())
+		defer release()
+		if err := s.load(ctx, g, stored, result); err != nil {
+			return wrote, err
+		}
+		var offering sync.WaitGroup
+		defer offering.Wait()
+		offering.Go(func() { s.offerToKeeper(ctx, g, stored) })
+		return s.writeShards(ctx, job, g, attempt, erasure.Checked(stored), indexes)
+	}
+	if s.useOwnCopy(g, result, func(own io.ReaderAt) (unusable error) {
+		wrote, err = s.writeShards(ctx, job, g, attempt, own, indexes)
+		if errors.Is(err, erasure.ErrSource) && len(wrote.Receipts)+len(wrote.Strays) == 0 { // no shard is whole, so start again
+			return err
+		}
+		return nil
+	}) {
+		return wrote, err
+	}
+	stored, release := pool.Bytes(g.Ref.Len())
+	defer release()
+	if err := s.bundles.Stored(ctx, g.Ref, stored); err != nil {
+		return shardio.Placement{}, err
+	}
+	return s.writeShards(ctx, job, g, attempt, erasure.Checked(stored), indexes)
+}
+
+// copyStaged makes one more staged copy, on this stager.
+func (s *Stager) copyStaged(ctx context.Context, g storage.Generation, attempt uint64, result *leaderapi.Result) (shardio.Placement, error) {
 	stored, release := pool.Bytes(g.Ref.Len())
 	defer release()
 	if err := s.load(ctx, g, stored, result); err != nil {
 		return shardio.Placement{}, err
-	}
-	if job.Kind == leaderapi.Place && len(g.Copies) > 0 {
-		var offering sync.WaitGroup
-		defer offering.Wait()
-		offering.Go(func() { s.offerToKeeper(ctx, g, stored) })
-	}
-	if job.Kind != leaderapi.Copy {
-		return s.writeShards(ctx, job, g, attempt, stored, indexes)
 	}
 	flip.Draw(flip.Checked).At(flip.Checked, stored)
 	receipt, err := s.store.Put(piece.Put{Name: piece.CopyName(g.Ref.Gen, attempt), Len: g.Ref.Len(), Repair: true}, bytes.NewReader(stored))
@@ -132,13 +164,13 @@ func (s *Stager) write(ctx context.Context, job leaderapi.Job, g storage.Generat
 }
 
 // writeShards codes shards and puts them on hosts. If the job asks for held shards, it tries stagers first.
-func (s *Stager) writeShards(ctx context.Context, job leaderapi.Job, g storage.Generation, attempt uint64, stored []byte, indexes []int) (held shardio.Placement, err error) {
+func (s *Stager) writeShards(ctx context.Context, job leaderapi.Job, g storage.Generation, attempt uint64, stored io.ReaderAt, indexes []int) (held shardio.Placement, err error) {
 	if job.Hold {
-		if held, err = s.fleet.Hold(ctx, g, attempt, stored, indexes); err == nil || errors.Is(err, erasure.ErrMemory) {
+		if held, err = s.fleet.Hold(ctx, g, attempt, stored, indexes); err == nil || errors.Is(err, erasure.ErrMemory) || errors.Is(err, erasure.ErrSource) {
 			return held, err
 		}
 	}
-	placed, err := s.fleet.Place(ctx, g, attempt, stored, indexes)
+	placed, err := s.fleet.PlaceFrom(ctx, g, attempt, stored, indexes)
 	placed.Add(held)
 	return placed, err
 }
@@ -182,28 +214,4 @@ func (s *Stager) deleteIfCondemned(ctx context.Context, pieces []storage.Locatio
 		condemned, _ := remote.Read(ctx, s.Cluster, storage.FilterCondemned{Pieces: pieces})
 		s.delete(ctx, condemned)
 	}
-}
-
-// load fills stored with g's checked body and table. It reads this stager's own staged or kept copy if that is
-// good, and otherwise other nodes.
-func (s *Stager) load(ctx context.Context, g storage.Generation, stored []byte, result *leaderapi.Result) error {
-	for at := range g.Pieces() {
-		if at.Node != s.Cluster.Self().ID || at.Index != storage.CopyIndex {
-			continue
-		}
-		err := s.store.ReadWhole(piece.NameAt(at), stored)
-		if err == nil {
-			err = bundle.CheckStored(g.Ref, stored)
-		}
-		if err == nil {
-			return nil
-		}
-		if shardio.Damaged(err) {
-			result.Bad = append(result.Bad, at)
-		}
-	}
-	if s.shelf.ReadWhole(g.Ref.Gen, stored) == nil && bundle.CheckStored(g.Ref, stored) == nil {
-		return nil
-	}
-	return s.bundles.Stored(ctx, g.Ref, stored)
 }

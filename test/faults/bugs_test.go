@@ -75,7 +75,7 @@ var plantedBugs = []struct {
 		{"if owner != f.owner {", `if owner != f.owner && !strings.HasPrefix(owner.Node, "host") {`},
 		{"case !seen.Fits:\n\t\t\t\tuseless", "case true:\n\t\t\t\tuseless"}}},
 	{name: "bytes that flip before they are sealed are stored", breaks: Recovers, edits: []edit{
-		{"if fingerprint(plain) != e.want[index][s] {", "if false {"}}},
+		{"if fingerprint(plain) != e.stripes[s].want[index] {", "if false {"}}},
 	{name: "an upload condemns the generation that a backup names", breaks: KeepsUsed, restore: true, edits: []edit{
 		{"case tx.Has(catalog.GenerationsStayForBackups):\n\t\tsupersede(", "case fresh.Placed:\n\t\tsupersede("}}},
 	{name: "compaction does not keep the old generation for a backup", breaks: KeepsUsed, restore: true, edits: []edit{

@@ -28,7 +28,7 @@ func TestOnlyGoodOrphansAreAdoptedAndNoneIsDeleted(t *testing.T) {
 	must.Get(remote.Do(r.Ctx, r.Cluster, storage.LeaveGap{Era: 1}))
 
 	// Lost commands moved three shards. Host 5 has damaged its own, and the old place of host 6's is not known to be empty.
-	encoder := must.Get(erasure.NewCoder(g.Ref, g.Key).NewEncoder(append(body, table...), []int{0, 1, 2}, g.Ref.Gen+1))
+	encoder := must.Get(erasure.NewCoder(g.Ref, g.Key).NewEncoder(erasure.Checked(append(body, table...)), []int{0, 1, 2}, g.Ref.Gen+1))
 	var moved, old []storage.Location
 	for i := range uint8(3) {
 		at := storage.Location{Node: 4 + catalog.NodeID(i), Gen: g.Ref.Gen, Attempt: g.Ref.Gen + 1, Index: i}

@@ -3,66 +3,60 @@ package erasure
 import (
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"sync"
-
-	"github.com/klauspost/reedsolomon"
+	"sync/atomic"
 
 	"granary/internal/dev/sim/flip"
-	"granary/internal/must"
 	"granary/internal/pool"
 )
 
-// sharedFrom is the number of wanted parity shards from which coding all 20 together is cheaper than coding each alone.
-const sharedFrom = 6
-
 // Encoder writes the shards of one bundle, each at the pace of its own receiver.
 //
-// Coding all the parity blocks of a stripe together is several times cheaper than coding each alone. But coding all
-// 30 shards in advance would take three times the bundle's memory. So the first writer to reach a stripe codes it
-// for all of them, and each block is freed when its writer has taken it. Memory thus grows only as far as the
-// writers lag behind the fastest, and a stalled writer ties up only its own shard. A shard that is written a second
-// time is coded alone.
+// It never has the whole bundle in memory, because new memory costs more than coding, and bytes that are used at once
+// are still in the processor's cache. The first writer to reach a stripe reads it, checks it and codes it for all of
+// them, and each block is freed when its writer has taken it. Memory thus grows only as far as the writers lag behind
+// the fastest, and a stalled writer ties up only its own shard. A writer whose block is not there, because its shard is
+// being written a second time, reads the stripe again and codes that block alone.
 type Encoder struct {
-	coder   *Coder
+	source  *source
 	sealer  *sealer
-	stored  []byte
-	want    [Shards]Fingerprints
-	wanted  [Shards]bool
-	stripes []parity // nil if every shard is coded alone
-	fate    *flip.Fate
+	indexes []int
+	stripes []prepared
+	ready   atomic.Int64 // how many of the stripes have been prepared
+	waiting atomic.Int64 // how many blocks wait for their writers
+
+	preparing sync.Mutex
+	failure   error // of the stripe after those that are ready
+
+	fate     *flip.Fate
+	fatesDue int // the stripe in which checked bytes flip, if that is the fate
 }
 
-// parity keeps one stripe's parity blocks until their writers take them.
-type parity struct {
-	mu     sync.Mutex
-	coded  bool
-	blocks [Shards]*Block
+// prepared is a stripe that has been checked and coded.
+type prepared struct {
+	want   [Shards]uint32 // the fingerprints
+	blocks [Shards]atomic.Pointer[plainBlock]
 }
+
+// mostWaiting bounds the blocks that wait, in multiples of the bundle's size. The writers of any others code them alone.
+const mostWaiting = 2
 
 // NewEncoder prepares to write the shards at indexes, sealed with the key of the given attempt, or with
-// GenerationKey. stored is the bundle's body followed by its table. It fails as Expect does.
-func (c *Coder) NewEncoder(stored []byte, indexes []int, attempt uint64) (*Encoder, error) {
-	want, err := c.Expect(stored)
+// GenerationKey. stored is the bundle's body followed by its table, and need not have been checked.
+func (c *Coder) NewEncoder(stored io.ReaderAt, indexes []int, attempt uint64) (*Encoder, error) {
+	for at, i := range indexes {
+		if i < 0 || i >= Shards || slices.Contains(indexes[:at], i) {
+			return nil, fmt.Errorf("shard index %d is out of range or repeated", i)
+		}
+	}
+	source, err := c.openSource(stored)
 	if err != nil {
 		return nil, err
 	}
-	e := &Encoder{coder: c, sealer: c.sealerOf(attempt), stored: stored, want: want, fate: flip.Draw(flip.Checked, flip.Coded, flip.Sealed)}
-	e.fate.At(flip.Checked, stored)
-	parities := 0
-	for _, i := range indexes {
-		if i < 0 || i >= Shards || e.wanted[i] {
-			return nil, fmt.Errorf("shard index %d is out of range or repeated", i)
-		}
-		e.wanted[i] = true
-		if i >= Data {
-			parities++
-		}
-	}
-	if parities >= sharedFrom {
-		e.stripes = make([]parity, c.Stripes())
-	}
-	return e, nil
+	return &Encoder{source: source, sealer: c.sealerOf(attempt), indexes: slices.Clone(indexes), stripes: make([]prepared, c.Stripes()),
+		fate: flip.Draw(flip.Checked, flip.Coded, flip.Sealed), fatesDue: rand.IntN(max(c.Stripes(), 1))}, nil
 }
 
 const blocksPerWrite = 4
@@ -71,15 +65,18 @@ var writeBuffers pool.Of[[blocksPerWrite * MaxSealedLen]byte]
 
 // WriteShard writes a whole shard to w. Several calls may run at once, even for the same index.
 //
-// If a block was sealed from wrong bytes, it fails with ErrMemory before it writes that block. It also fails with
-// ErrMemory if a sealed block changes in memory while w is writing it. After any error, the receiver must discard
+// It writes no block that was sealed from wrong bytes, and fails with ErrSource or ErrMemory instead. It also fails
+// with ErrMemory if a sealed block changes in memory while w is writing it. After any error, the receiver must discard
 // the shard.
 func (e *Encoder) WriteShard(w io.Writer, index int) (err error) {
 	buf := writeBuffers.Get()
 	defer writeBuffers.Put(buf)
-	for s, n := 0, e.coder.Stripes(); s < n; {
-		out := buf[:0]
-		for end := min(s+blocksPerWrite, n); s < end; s++ {
+	for s := 0; s < len(e.stripes); {
+		out, end := buf[:0], min(s+blocksPerWrite, len(e.stripes))
+		if err := e.prepareUpTo(end, index); err != nil {
+			return err
+		}
+		for ; s < end; s++ {
 			if out, err = e.appendBlock(out, index, s); err != nil {
 				return err
 			}
@@ -93,104 +90,121 @@ func (e *Encoder) WriteShard(w io.Writer, index int) (err error) {
 			return ErrMemory
 		}
 	}
+	if !e.sealer.key.Intact() {
+		return ErrMemory
+	}
 	return nil
 }
 
-func (e *Encoder) appendBlock(out []byte, index, s int) ([]byte, error) {
-	st := e.coder.Stripe(s)
-	var plain []byte
-	if index < Data {
-		plain = e.dataBlock(st, index)
-	} else {
-		b := e.takeShared(index, s)
-		if b == nil {
-			b = blocks.Get()
-			e.encode(rowCodes()[index-Data], st, b)
-		}
-		defer b.Free()
-		plain = b.plain(st)
+func (e *Encoder) appendBlock(out []byte, index, s int) (_ []byte, err error) {
+	st, b := e.source.Stripe(s), e.stripes[s].blocks[index].Swap(nil)
+	if b != nil {
+		e.waiting.Add(-1)
+	} else if b, err = e.codeAlone(st, index); err != nil {
+		return nil, err
+	}
+	defer plainBlocks.Put(b)
+	plain := b.content(st, index)
+	if index >= Data {
 		e.fate.At(flip.Coded, plain)
 	}
 	out = e.sealer.seal(out, index, s, plain)
 	// The check comes after the sealing, so that it catches any bit that had flipped by then.
-	if fingerprint(plain) != e.want[index][s] {
+	if fingerprint(plain) != e.stripes[s].want[index] {
 		return nil, ErrMemory
 	}
 	return out, nil
 }
 
-// takeShared returns a shard's parity block of stripe s, after coding the whole stripe if nobody has yet. It
-// returns nil if the block must be coded alone.
-func (e *Encoder) takeShared(index, s int) *Block {
-	if e.stripes == nil {
+// prepareUpTo returns once the first n stripes are prepared. The writer of the shard at index calls it.
+func (e *Encoder) prepareUpTo(n, index int) error {
+	if e.ready.Load() >= int64(n) {
 		return nil
 	}
-	p := &e.stripes[s]
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if !p.coded {
-		p.coded = true
-		for i := Data; i < Shards; i++ {
-			p.blocks[i] = blocks.Get()
+	e.preparing.Lock()
+	defer e.preparing.Unlock()
+	for e.ready.Load() < int64(n) {
+		if e.failure == nil {
+			e.failure = e.prepare(int(e.ready.Load()), index)
 		}
-		for half, code := range halfCodes() {
-			e.encode(code, e.coder.Stripe(s), p.blocks[Data+half*Data:][:Data]...)
+		if e.failure != nil {
+			return e.failure
 		}
-		for i := Data; i < Shards; i++ {
-			if !e.wanted[i] {
-				p.blocks[i].Free()
-				p.blocks[i] = nil
-			}
-		}
+		e.ready.Add(1)
 	}
-	b := p.blocks[index]
-	p.blocks[index] = nil
-	return b
+	return nil
 }
 
-func (e *Encoder) encode(code reedsolomon.Encoder, st Stripe, out ...*Block) {
-	shards := make([][]byte, 0, Shards)
+func (e *Encoder) prepare(s, index int) (err error) {
+	st, p := e.source.Stripe(s), &e.stripes[s]
+	var blocks stripeBlocks
+	defer blocks.free()
+	if p.want, err = e.source.prove(st, blocks[:Data]); err != nil {
+		return err
+	}
+	if s == e.fatesDue {
+		e.fate.At(flip.Checked, blocks[index%Data].content(st, index%Data))
+	}
+	wanted := e.indexes
+	if !slices.Contains(wanted, index) || int(e.waiting.Load()) >= mostWaiting*Data*len(e.stripes) {
+		wanted = []int{index}
+	}
+	blocks.code(st, wanted)
+	for _, i := range wanted {
+		p.blocks[i].Store(blocks.take(i))
+	}
+	e.waiting.Add(int64(len(wanted)))
+	return nil
+}
+
+// codeAlone makes a block of a stripe that was prepared before. What it reads is not checked again, because the block
+// still has to match its fingerprint.
+func (e *Encoder) codeAlone(st Stripe, index int) (_ *plainBlock, err error) {
+	if index < Data {
+		return e.source.read(st, index)
+	}
+	var blocks stripeBlocks
+	defer blocks.free()
 	for i := range Data {
-		shards = append(shards, e.dataBlock(st, i))
+		if blocks[i], err = e.source.read(st, i); err != nil {
+			return nil, err
+		}
 	}
-	for _, b := range out {
-		shards = append(shards, b.plain(st))
-	}
-	must.Do(code.Encode(shards))
+	blocks.code(st, []int{index})
+	return blocks.take(index), nil
 }
 
-// dataBlock is block i of the stripe, padded with zeros where the stripe ends inside it.
-func (e *Encoder) dataBlock(st Stripe, i int) []byte {
-	n, block := st.BlockLen(), st.block(e.stored, i)
-	if len(block) < n {
-		padded := make([]byte, n)
-		copy(padded, block)
-		return padded
+// stripeBlocks is some of the blocks of one stripe, by shard index.
+type stripeBlocks [Shards]*plainBlock
+
+// code adds at least the parity blocks that are among indexes. All the data blocks must be there.
+func (b *stripeBlocks) code(st Stripe, indexes []int) {
+	parity := slices.DeleteFunc(slices.Clone(indexes), func(i int) bool { return i < Data })
+	if len(parity) >= togetherFrom {
+		parity = allParity
 	}
+	for _, i := range parity {
+		b[i] = plainBlocks.Get()
+	}
+	var contents [Shards][]byte
+	for i, block := range b {
+		if block != nil {
+			contents[i] = block.content(st, i)
+		}
+	}
+	codeParity(contents, parity)
+}
+
+func (b *stripeBlocks) take(index int) *plainBlock {
+	block := b[index]
+	b[index] = nil
 	return block
 }
 
-var (
-	// rowCodes has a code for each parity shard alone.
-	rowCodes = sync.OnceValue(func() []reedsolomon.Encoder { return splitCode(1) })
-	// halfCodes has two codes of 10 parity shards each, because the library uses its fast GFNI instructions for no
-	// more than 10.
-	halfCodes = sync.OnceValue(func() []reedsolomon.Encoder { return splitCode(Data) })
-)
-
-// splitCode divides the full code into smaller ones, each of which yields n consecutive parity shards. The library
-// does not reveal the code's matrix, so it is recovered by coding the identity matrix.
-func splitCode(n int) (codes []reedsolomon.Encoder) {
-	rows := make([][]byte, Shards)
-	for i := range rows {
-		rows[i] = make([]byte, Data)
-		if i < Data {
-			rows[i][i] = 1
+func (b *stripeBlocks) free() {
+	for i, block := range b {
+		if block != nil {
+			plainBlocks.Put(b.take(i))
 		}
 	}
-	must.Do(code().Encode(rows))
-	for part := range slices.Chunk(rows[Data:], n) {
-		codes = append(codes, must.Get(reedsolomon.New(Data, n, reedsolomon.WithCustomMatrix(part), reedsolomon.WithMaxGoroutines(1))))
-	}
-	return codes
 }

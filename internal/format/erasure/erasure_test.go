@@ -20,7 +20,7 @@ import (
 type sample struct {
 	*Coder
 	ref    bundle.Ref
-	stored []byte
+	stored Checked
 	shards [Shards][]byte
 }
 
@@ -210,6 +210,7 @@ func BenchmarkEncode(b *testing.B) {
 				e, _ := s.NewEncoder(s.stored, shared, GenerationKey)
 				var out []byte
 				for stripe := range s.Stripes() { // as writers that keep pace with each other do
+					must.Do(e.prepareUpTo(stripe+1, 0))
 					for i := range Shards {
 						out, _ = e.appendBlock(out[:0], i, stripe)
 					}

@@ -2,11 +2,7 @@ package erasure
 
 import (
 	"errors"
-	"fmt"
 	"io"
-
-	"granary/internal/format/bundle"
-	"granary/internal/must"
 )
 
 // ErrMemory means that bytes changed in this process's memory after they had been checked.
@@ -20,46 +16,20 @@ var ErrMemory = errors.New("checked bytes have changed in memory, so this machin
 // the stripe again.
 type Fingerprints []uint32
 
-// Expect returns the fingerprints that the shards of a bundle must have. stored is the body followed by the table.
-// The caller must have checked it before, so if it no longer matches its table, the error is ErrMemory.
-//
-// Each stripe is folded first and checked against the table afterwards. A bit that flips before the fold fails that
-// check, and one that flips later makes a shard differ from its fingerprint. Data that has no table, such as a
-// backup, is taken as it is.
-func (c *Coder) Expect(stored []byte) (want [Shards]Fingerprints, err error) {
-	if int64(len(stored)) != c.ref.Len() {
-		return want, fmt.Errorf("the stored bundle has %d bytes, not %d", len(stored), c.ref.Len())
-	}
-	var table bundle.Table
-	checkTable := func() (err error) {
-		if c.table > 0 {
-			table, err = bundle.ParseTable(c.ref, stored[c.body:])
-		}
-		return err
-	}
-	folds, slices := new([Shards]fold), make([][]byte, Shards)
-	for i := range folds {
-		slices[i], want[i] = folds[i][:], make(Fingerprints, c.Stripes())
-	}
-	var edge uint32
-	err = checkTable()
+// Expect returns the fingerprints that the shards of a bundle must have. It fails with ErrMemory if stored does not
+// match its table.
+func (c *Coder) Expect(stored Checked) (want [Shards]Fingerprints, err error) {
+	source, err := c.openSource(stored)
 	for s := 0; s < c.Stripes() && err == nil; s++ {
-		st := c.Stripe(s)
-		for i := range Data {
-			folds[i].set(st.block(stored, i))
-		}
-		if table != nil && st.Off < c.body {
-			edge, err = table.Scan(int(st.Off), stored[st.Off:][:st.Len], edge)
-		}
-		must.Do(code().Encode(slices))
-		for i, f := range slices {
-			want[i][s] = bundle.Checksum(f)
+		var blocks stripeBlocks
+		var stripe [Shards]uint32
+		stripe, err = source.prove(c.Stripe(s), blocks[:Data])
+		blocks.free()
+		for i := range want {
+			want[i] = append(want[i], stripe[i])
 		}
 	}
-	if err = errors.Join(err, checkTable()); err != nil {
-		return want, fmt.Errorf("generation %d: %w (%v)", c.ref.Gen, ErrMemory, err.Error())
-	}
-	return want, nil
+	return want, err
 }
 
 // CheckShard authenticates the whole shard in r, and returns its fingerprints.
@@ -80,7 +50,8 @@ func (c *Coder) Gather(stored []byte, r io.Reader, shard Shard) (Fingerprints, e
 		st := c.Stripe(s)
 		got[s] = fingerprint(b.plain(st))
 		if stored != nil && shard.Index < Data {
-			copy(st.block(stored, shard.Index), b.plain(st))
+			off, n := st.extent(shard.Index)
+			copy(stored[off:][:n], b.plain(st))
 		}
 		b.Free()
 	}

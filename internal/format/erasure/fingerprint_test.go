@@ -27,7 +27,7 @@ func TestFingerprintsTellExactlyTheWrongShards(t *testing.T) {
 			}
 		}
 		s.stored[at] ^= 1
-		if _, err := s.NewEncoder(s.stored, nil, 5); !errors.Is(err, ErrMemory) {
+		if _, err := s.Expect(s.stored); !errors.Is(err, ErrMemory) {
 			t.Fatalf("a flip at %d gave %v", at, err)
 		}
 		s.stored[at] ^= 1

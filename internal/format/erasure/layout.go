@@ -50,10 +50,11 @@ type Stripe struct {
 // BlockLen is the length of each of the stripe's blocks before sealing.
 func (s Stripe) BlockLen() int { return (s.Len + Data - 1) / Data }
 
-// block is data block i of the stripe, without the zeros that pad it where the stripe ends inside it.
-func (s Stripe) block(stored []byte, i int) []byte {
-	n := s.BlockLen()
-	return stored[s.Off:][min(i*n, s.Len):min((i+1)*n, s.Len)]
+// extent says where data block i of the stripe lies in the stored bundle. It leaves out the zeros that pad the block
+// where the stripe ends inside it.
+func (s Stripe) extent(i int) (off int64, n int) {
+	start := min(i*s.BlockLen(), s.Len)
+	return s.Off + int64(start), min(s.BlockLen(), s.Len-start)
 }
 
 // SealedLen is the length of each of the stripe's blocks in a shard.
