@@ -28,7 +28,6 @@ type Encoder struct {
 	waiting atomic.Int64 // how many blocks wait for their writers
 
 	preparing sync.Mutex
-	proto proto
 	failure   error // of the stripe after those that are ready
 
 	fate     *flip.Fate
@@ -69,7 +68,7 @@ var writeBuffers pool.Of[[blocksPerWrite * MaxSealedLen]byte]
 // It writes no block that was sealed from wrong bytes, and fails with ErrSource or ErrMemory instead. It also fails
 // with ErrMemory if a sealed block changes in memory while w is writing it. After any error, the receiver must discard
 // the shard.
-func (e *Encoder) writeShard(w io.Writer, index int) (err error) {
+func (e *Encoder) WriteShard(w io.Writer, index int) (err error) {
 	buf := writeBuffers.Get()
 	defer writeBuffers.Put(buf)
 	for s := 0; s < len(e.stripes); {
