@@ -3,6 +3,7 @@ package piece
 import (
 	"cmp"
 	"errors"
+	"time"
 )
 
 var (
@@ -24,6 +25,9 @@ type Put struct {
 	// Headroom is the part of Len that is reserved but will never be written. A large upload asks for some so that it
 	// leaves room for small ones. The Tenant's files may stay in that room.
 	Headroom int64
+
+	// ReportEvery is how often the sender wants to hear how much has arrived. The least is ReportsApart.
+	ReportEvery time.Duration
 
 	keepOld bool // if a piece of the same name exists, it must not change
 }

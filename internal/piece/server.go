@@ -22,7 +22,9 @@ const (
 	stampMethod  rpc.Method[uint64, struct{}] = "/v1/stamp"
 
 	receivedHeader = "Granary-Received"
-	progressEvery  = 35 * time.Millisecond
+	// ReportsApart is the least time between two reports of a PUT's progress. Earlier releases report this often
+	// whatever they are asked.
+	ReportsApart = 35 * time.Millisecond
 )
 
 // Register adds the store's routes, and rpc.Probe, to mux.
@@ -95,7 +97,8 @@ func (s *Store) servePut(w http.ResponseWriter, r *http.Request, name Name) erro
 		return rpc.Errorf(http.StatusBadRequest, "a PUT must declare its length")
 	}
 	headroom, _ := strconv.ParseInt(q.Get("headroom"), 10, 64) // it is 0 if the parameter is absent
-	body := &putBody{w: w, body: r.Body, idle: s.idle}
+	every, _ := time.ParseDuration(q.Get("report"))            // and so is this
+	body := &putBody{w: w, body: r.Body, idle: s.idle, every: max(min(every, s.idle/8), ReportsApart)}
 	receipt, err := s.Put(Put{Name: name, Len: length, AtMost: q.Has("at-most"), Repair: q.Has("repair"),
 		Headroom: min(max(headroom, 0), length), keepOld: rpc.From(r.Context()).Role != rpc.Control}, body)
 	if err != nil {
@@ -112,13 +115,14 @@ type putBody struct {
 	w        http.ResponseWriter
 	body     io.Reader
 	idle     time.Duration
+	every    time.Duration
 	received int64
 	reported time.Time
 }
 
 func (b *putBody) Read(p []byte) (int, error) {
 	now := time.Now()
-	if now.Sub(b.reported) >= progressEvery {
+	if now.Sub(b.reported) >= b.every {
 		b.reported = now
 		control := http.NewResponseController(b.w)
 		if err := errors.Join(control.SetReadDeadline(now.Add(b.idle)), control.SetWriteDeadline(now.Add(2*b.idle))); err != nil {

@@ -46,6 +46,9 @@ func (c Client) put(ctx context.Context, peer rpc.Peer, p Put, write func(contex
 	if p.Repair {
 		url += "&repair"
 	}
+	if p.ReportEvery > 0 {
+		url += fmt.Sprintf("&report=%dms", p.ReportEvery.Milliseconds())
+	}
 	body := &pushBody{ctx: ctx, write: write}
 	req, err := http.NewRequestWithContext(ctx, http.MethodPut, url, body)
 	if err != nil {

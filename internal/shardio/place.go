@@ -26,6 +26,9 @@ const (
 	putSlowest = 10 << 10
 	// maxRacing is the most hosts that are being sent the same shard at one time.
 	maxRacing = 3
+	// reports is how many times a host of the usual speed reports on a shard. Each report wakes this process, which costs
+	// as much as sending a few hundred kilobytes. With fewer, a host that stalls is noticed later.
+	reports = 5
 )
 
 // Placement is what an attempt wrote.
@@ -187,7 +190,8 @@ func (p *placing) send(ctx context.Context, index int, host *candidate) {
 	ctx, t := begin(ctx, p.puts, host.Name, index, p.size)
 	s := &put{transfer: t, to: host}
 	host.taken, p.sends, p.running = true, append(p.sends, s), p.running+1
-	request := piece.Put{Name: piece.NameAt(p.location(s)), Len: p.size, Repair: p.gen.Placed}
+	request := piece.Put{Name: piece.NameAt(p.location(s)), Len: p.size, Repair: p.gen.Placed, ReportEvery: p.reportEvery(t.sharing)}
+	t.unheard = request.ReportEvery - piece.ReportsApart
 	go func() {
 		receipt, err := p.client.Put(ctx, host.Peer(), request, func(w io.Writer) error {
 			err := p.write(w, index)
@@ -211,6 +215,12 @@ func (p *placing) send(ctx context.Context, index int, host *candidate) {
 		}
 		p.results <- s
 	}()
+}
+
+// reportEvery is how often a host should report on a shard that shares it with that many of this process's transfers.
+func (p *placing) reportEvery(sharing int) time.Duration {
+	usual := time.Duration(p.puts.usualSpeed().pace * float64(p.size) * float64(sharing) * float64(time.Second))
+	return min(max(usual/reports, piece.ReportsApart), time.Second)
 }
 
 // Judge notes which sends are late. It ends those that a spare has overtaken, and those that have stalled.

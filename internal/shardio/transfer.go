@@ -41,6 +41,8 @@ type transfer struct {
 	index   int
 	total   int64
 	sharing int // how many transfers this process had with the host when this one began, itself included
+	// unheard is how much longer than usual the host was asked to wait between its reports of a put.
+	unheard time.Duration
 	cancel  context.CancelCauseFunc
 	late    bool // the loop no longer relies on it, though it may still finish first
 	dropped bool // the loop has cancelled it, so its error is not the host's fault
@@ -101,6 +103,9 @@ func (t *transfer) progress(now time.Time) progress {
 	if p.finished {
 		now = t.finish
 	} else {
+		if p.answered && !p.readingBack { // it is judged as it stood when news of it was last due
+			now = now.Add(-min(now.Sub(t.last), t.unheard))
+		}
 		p.silence = now.Sub(t.last).Seconds()
 	}
 	p.age = now.Sub(t.start).Seconds()
