@@ -283,6 +283,7 @@ func (q *queue) assignLane(lane leaderapi.Kind, lim limits, now time.Time) (star
 	if lane == leaderapi.Compact && q.repairsWait(now) {
 		return false
 	}
+	passed := 0 // the tasks that wait for a stager which has their bytes
 	for _, t := range q.waiting[lane] {
 		if now.Before(t.notBefore) {
 			continue
@@ -296,46 +297,16 @@ func (q *queue) assignLane(lane leaderapi.Kind, lim limits, now time.Time) (star
 		} else if w == nil {
 			break
 		}
+		if passed < lookAhead && q.waitsForSource(t, w, lim, now) {
+			passed++
+			continue
+		}
 		q.spend(kind, t.traffic)
 		t.ID, started = rand.Uint64(), true
 		q.start(t, w)
 		w.signal()
 	}
 	return started
-}
-
-// choose picks the least loaded stager with room, favouring one that has the
-// bundle on its own disk and has not just failed.
-func (q *queue) choose(t *Task, lim limits, now time.Time) (best *worker) {
-	var least float64
-	for _, w := range q.workers {
-		var used int64
-		for _, n := range w.used {
-			used += n
-		}
-		isSource := slices.Contains(t.sources, w.id)
-		// No lane may take all of a stager, or jobs that wait for stalled hosts would block the other lanes.
-		full := used+t.Memory > w.memory || w.used[t.lane()] > 0 && w.used[t.lane()]+t.Memory > w.memory*3/4
-		if w.hungUp || q.stranded(w, t) || !lim.suits(w.id, t.Kind) || used > 0 && full || t.Kind == leaderapi.Copy && isSource {
-			continue
-		}
-		cost := float64(used) / float64(w.memory)
-		if !isSource {
-			cost++
-		}
-		for i, id := range t.failedOn {
-			if id == w.id {
-				cost += float64(4 * (i + 1))
-			}
-		}
-		if now.Sub(w.failedAt) < 10*time.Second {
-			cost += 2
-		}
-		if best == nil || cost < least {
-			best, least = w, cost
-		}
-	}
-	return best
 }
 
 // urgent reports whether a bundle that is close to loss waits for repair.

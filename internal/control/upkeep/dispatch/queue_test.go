@@ -40,11 +40,17 @@ func (q *queue) gens(stager catalog.NodeID) (gens []uint64) {
 	return gens
 }
 
-func TestPlacementsSpreadOverTheHoldersAndThenOverflow(t *testing.T) {
+func TestPlacementsSpreadOverTheHoldersAndOverflowOnlyFromALongQueue(t *testing.T) {
 	q := queueOf(3)
-	for gen := range uint64(16) {
-		q.offer(newTask(leaderapi.Place, gen, 1, 2))
+	for gen := range uint64(14 + lookAhead) {
+		q.offer(newTask(leaderapi.Place, 100+gen, 1, 2))
 	}
+	q.assign(roomy(), epoch)
+	if c := len(q.gens(3)); c != 0 {
+		t.Fatalf("a stager that has no copy has %d jobs", c)
+	}
+	q.offer(newTask(leaderapi.Place, 1000, 1, 2))
+	q.offer(newTask(leaderapi.Place, 1001, 1, 2))
 	q.assign(roomy(), epoch)
 	if a, b, c := len(q.gens(1)), len(q.gens(2)), len(q.gens(3)); a != 7 || b != 7 || c != 2 {
 		t.Fatalf("the stagers have %d, %d and %d jobs", a, b, c)
@@ -54,6 +60,30 @@ func TestPlacementsSpreadOverTheHoldersAndThenOverflow(t *testing.T) {
 	q.assign(roomy(), epoch)
 	if !slices.Contains(q.gens(2), 99) {
 		t.Fatalf("stager 2 has %v", q.gens(2))
+	}
+}
+
+func TestAPlacementWaitsOnlyForASoundHolder(t *testing.T) {
+	for name, spoil := range map[string]func(*worker, *Task){
+		"busy":           func(*worker, *Task) {},
+		"hung up":        func(w *worker, _ *Task) { w.hungUp = true },
+		"cut off":        func(w *worker, _ *Task) { w.cutOff, w.cutOffAt = true, epoch },
+		"silent":         func(w *worker, _ *Task) { w.lapses = at(-1) },
+		"failing":        func(w *worker, _ *Task) { w.failedAt = epoch },
+		"failed at this": func(w *worker, job *Task) { job.Avoid(w.id) },
+	} {
+		q, job := queueOf(2), newTask(leaderapi.Place, 50, 1)
+		for gen := range uint64(7) {
+			q.offer(newTask(leaderapi.Place, gen, 1))
+		}
+		q.assign(roomy(), epoch)
+		spoil(q.workers[1], job)
+		q.offer(job)
+		q.offer(newTask(leaderapi.Place, 51, 2))
+		q.assign(roomy(), epoch)
+		if name == "busy" && !slices.Equal(q.gens(2), []uint64{51}) || name != "busy" && job.worker == nil && len(q.gens(2)) < 7 {
+			t.Errorf("when the holder is %s, the other stager has %v", name, q.gens(2))
+		}
 	}
 }
 

@@ -1,0 +1,69 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"granary/internal/control/leaderapi"
+)
+
+const (
+	// lookAhead is how many tasks of a lane may wait for a stager that has their bytes while another stager has room.
+	// Beyond that, such as when stagers are added to a backlog, help is worth the traffic.
+	lookAhead = 256
+	// failureMemory is how long a stager that has failed a job comes after the others.
+	failureMemory = 10 * time.Second
+)
+
+// choose picks the least loaded stager with room, favouring one that has the
+// bundle on its own disk and has not just failed.
+func (q *queue) choose(t *Task, lim limits, now time.Time) (best *worker) {
+	var least float64
+	for _, w := range q.workers {
+		var used int64
+		for _, n := range w.used {
+			used += n
+		}
+		isSource := slices.Contains(t.sources, w.id)
+		// No lane may take all of a stager, or jobs that wait for stalled hosts would block the other lanes.
+		full := used+t.Memory > w.memory || w.used[t.lane()] > 0 && w.used[t.lane()]+t.Memory > w.memory*3/4
+		if !q.canRun(w, t, lim) || used > 0 && full || t.Kind == leaderapi.Copy && isSource {
+			continue
+		}
+		cost := float64(used) / float64(w.memory)
+		if !isSource {
+			cost++
+		}
+		for i, id := range t.failedOn {
+			if id == w.id {
+				cost += float64(4 * (i + 1))
+			}
+		}
+		if now.Sub(w.failedAt) < failureMemory {
+			cost += 2
+		}
+		if best == nil || cost < least {
+			best, least = w, cost
+		}
+	}
+	return best
+}
+
+// canRun reports whether w could run the task if it had room.
+func (q *queue) canRun(w *worker, t *Task, lim limits) bool {
+	return !w.hungUp && !q.stranded(w, t) && lim.suits(w.id, t.Kind)
+}
+
+// waitsForSource reports whether the task should not go to chosen, because that would have to fetch the whole bundle
+// while a sound stager that has it is merely busy.
+func (q *queue) waitsForSource(t *Task, chosen *worker, lim limits, now time.Time) bool {
+	if t.Kind == leaderapi.Copy || slices.Contains(t.sources, chosen.id) {
+		return false
+	}
+	for _, id := range t.sources {
+		if w := q.workers[id]; w != nil && q.canRun(w, t, lim) && !slices.Contains(t.failedOn, id) && now.Sub(w.failedAt) >= failureMemory {
+			return true
+		}
+	}
+	return false
+}
