@@ -26,7 +26,8 @@ func (q *queue) choose(t *Task, lim limits, now time.Time) (best *worker) {
 		}
 		isSource := slices.Contains(t.sources, w.id)
 		// No lane may take all of a stager, or jobs that wait for stalled hosts would block the other lanes.
-		full := used+t.Memory > w.memory || w.used[t.lane()] > 0 && w.used[t.lane()]+t.Memory > w.memory*3/4
+		full := used+t.Memory > w.memory || w.used[t.lane()] > 0 && w.used[t.lane()]+t.Memory > w.memory*3/4 ||
+			t.topUp && w.running[topUps] >= lim.topUps
 		if !q.canRun(w, t, lim) || used > 0 && full || t.Kind == leaderapi.Copy && isSource {
 			continue
 		}
