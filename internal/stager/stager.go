@@ -165,7 +165,7 @@ func (s *Stager) poll(ctx context.Context) error {
 	s.mu.Lock()
 	poll := leaderapi.Poll{Stager: self, Memory: s.roomSize, CutOff: time.Since(s.reached) > cutOffAfter, Running: slices.Collect(maps.Values(s.running))}
 	s.mu.Unlock()
-	jobs, err := remote.Call(ctx, s.Cluster, leaderapi.PollMethod, poll)
+	jobs, err := remote.CallHeld(ctx, s.Cluster, leaderapi.PollMethod, poll, leaderapi.PollWait)
 	if err != nil {
 		return err
 	}

@@ -125,7 +125,13 @@ func (c *Client) Controls() []rpc.Peer {
 // Call calls the leader, again and again until one answers or ctx ends, so the
 // method must be safe to repeat and should answer within two seconds.
 func Call[Req, Resp any](ctx context.Context, c *Client, m rpc.Method[Req, Resp], in Req) (Resp, error) {
-	return call(ctx, c, m, in, firstTry)
+	return call(ctx, c, m, in, firstTry, 0)
+}
+
+// CallHeld is Call for a method whose answer the leader holds back for up to the given time while it has nothing to say.
+// Silence for that long is no reason to look for another leader.
+func CallHeld[Req, Resp any](ctx context.Context, c *Client, m rpc.Method[Req, Resp], in Req, held time.Duration) (Resp, error) {
+	return call(ctx, c, m, in, firstTry, held)
 }
 
 // CallLong is Call for a method that may take as long as it likes. It also sends the token of WithToken.
@@ -133,14 +139,14 @@ func CallLong[Req, Resp any](ctx context.Context, c *Client, m rpc.Method[Req, R
 	if token, ok := ctx.Value(tokenKey{}).(accounts.TokenHash); ok {
 		ctx = rpc.WithUserToken(ctx, token)
 	}
-	return call(ctx, c, m, in, 1000*time.Hour)
+	return call(ctx, c, m, in, 1000*time.Hour, 0)
 }
 
-func call[Req, Resp any](ctx context.Context, c *Client, m rpc.Method[Req, Resp], in Req, limit time.Duration) (out Resp, err error) {
+func call[Req, Resp any](ctx context.Context, c *Client, m rpc.Method[Req, Resp], in Req, limit, held time.Duration) (out Resp, err error) {
 	for err = errors.New("no leader"); ; {
 		leader, changed := c.leaders.current()
 		if leader.URL != "" {
-			try, stop := c.leaders.watch(ctx, changed, limit)
+			try, stop := c.leaders.watch(ctx, changed, limit, held)
 			out, err = m.Call(try, c.RPC, leader, in)
 			if errors.Is(try.Err(), context.DeadlineExceeded) && limit < time.Minute {
 				limit *= 2
@@ -164,11 +170,13 @@ func call[Req, Resp any](ctx context.Context, c *Client, m rpc.Method[Req, Resp]
 
 // watch returns the context of one try. It ends early if another node takes
 // over, since a leader that is paused or cut off never says so itself.
-func (l *leaders) watch(ctx context.Context, changed <-chan struct{}, limit time.Duration) (context.Context, func()) {
+func (l *leaders) watch(ctx context.Context, changed <-chan struct{}, limit, held time.Duration) (context.Context, func()) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	doubt := time.AfterFunc(doubtAfter, func() {
-		for {
-			l.search()
+		for began := time.Now(); ; {
+			if time.Since(began) >= held {
+				l.search()
+			}
 			select {
 			case <-changed:
 				cancel()

@@ -57,12 +57,17 @@ func (fs *patientFS) retry(op func() error) error {
 // await returns the outcome of some work. If ctx has ended and the work is waiting for room, await abandons it,
 // which leaves the files as a crash would.
 func (fs *patientFS) await(ctx context.Context, outcome <-chan error) (done bool, err error) {
+	select {
+	case err := <-outcome:
+		return true, err
+	case <-ctx.Done():
+	}
 	for {
 		select {
 		case err := <-outcome:
 			return true, err
 		case <-time.After(tick):
-			if ctx.Err() != nil && fs.stalled() {
+			if fs.stalled() {
 				return false, nil
 			}
 		}

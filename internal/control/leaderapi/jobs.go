@@ -1,6 +1,8 @@
 package leaderapi
 
 import (
+	"time"
+
 	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
 	"granary/internal/rpc"
@@ -8,10 +10,13 @@ import (
 
 // The leader's routes for stagers.
 const (
-	// PollMethod answers as soon as there are jobs, or after a second with none.
+	// PollMethod answers as soon as there are jobs, or after PollWait with none.
 	PollMethod rpc.Method[Poll, []Job]      = "/v1/keeper/poll"
 	DoneMethod rpc.Method[Result, struct{}] = "/v1/keeper/done"
 )
+
+// PollWait is how long a poll waits for a job before it is answered with none.
+const PollWait = time.Second
 
 // Kind is what a job does. The kinds are in the order in which they get a stager's room.
 type Kind uint8

@@ -29,7 +29,7 @@ func (d *Dispatcher) Poll(ctx context.Context, p leaderapi.Poll) ([]leaderapi.Jo
 	w := d.queue.arrive(p, time.Now())
 	wake := w.wake
 	d.mu.Unlock()
-	for timeout := time.After(PollWait); ; {
+	for timeout := time.After(leaderapi.PollWait); ; {
 		d.Assign()
 		jobs, dropped, err := d.handOut(w, wake)
 		if len(jobs) > 0 || err != nil {

@@ -18,10 +18,8 @@ import (
 const (
 	// MaxWaiting is the most tasks of one kind that wait. The rest are found in the catalog again later.
 	MaxWaiting = 1 << 15
-	// PollWait is how long a poll waits for a job before it is answered with none.
-	PollWait = time.Second
 	// A stager that has not polled for pollLapse loses its jobs.
-	pollLapse = PollWait + 1500*time.Millisecond
+	pollLapse = leaderapi.PollWait + 1500*time.Millisecond
 	// A repair whose bundle can take only urgentRank more losses does not yield to pushes and pulls. Half the
 	// margin is gone, so whatever took it could take the rest.
 	urgentRank = (storage.Shards - storage.ShardsNeeded) / 2

@@ -43,7 +43,7 @@ func (u *TopUps) Serve(ctx context.Context, req leaderapi.TopUp) (out leaderapi.
 		return out, rpc.Errorf(http.StatusBadRequest, "a top-up can name at most %d generations", leaderapi.MaxTopUp)
 	}
 	u.dispatcher.NotePushed(req.Gens)
-	for gens, until := req.Gens, time.Now().Add(dispatch.PollWait); ; gens = out.Pending {
+	for gens, until := req.Gens, time.Now().Add(leaderapi.PollWait); ; gens = out.Pending {
 		began := time.Now()
 		out, err = u.start(req.User.Share(), gens)
 		if err != nil || !req.Wait || len(out.Pending) == 0 || len(out.Stuck) > 0 || began.After(until) {
