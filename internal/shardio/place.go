@@ -70,7 +70,6 @@ func (f *Fleet) PlaceFrom(ctx context.Context, g storage.Generation, attempt uin
 	if err != nil {
 		return Placement{}, err
 	}
-	defer encoder.Close()
 	return f.place(ctx, g, attempt, indexes, encoder.WriteShard)
 }
 

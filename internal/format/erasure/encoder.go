@@ -103,8 +103,8 @@ func (e *Encoder) appendBlock(out []byte, index, s int) (_ []byte, err error) {
 	} else if b, err = e.codeAlone(st, index); err != nil {
 		return nil, err
 	}
-	defer e.source.room.Put(b)
-	plain := b.content(st)
+	defer plainBlocks.Put(b)
+	plain := b.content(st, index)
 	if index >= Data {
 		e.fate.At(flip.Coded, plain)
 	}
@@ -138,18 +138,18 @@ func (e *Encoder) prepareUpTo(n, index int) error {
 func (e *Encoder) prepare(s, index int) (err error) {
 	st, p := e.source.Stripe(s), &e.stripes[s]
 	var blocks stripeBlocks
-	defer blocks.free(&e.source.room)
+	defer blocks.free()
 	if p.want, err = e.source.prove(st, blocks[:Data]); err != nil {
 		return err
 	}
 	if s == e.fatesDue {
-		e.fate.At(flip.Checked, blocks[index%Data].content(st))
+		e.fate.At(flip.Checked, blocks[index%Data].content(st, index%Data))
 	}
 	wanted := e.indexes
 	if !slices.Contains(wanted, index) || int(e.waiting.Load()) >= mostWaiting*Data*len(e.stripes) {
 		wanted = []int{index}
 	}
-	blocks.code(&e.source.room, st, wanted)
+	blocks.code(st, wanted)
 	for _, i := range wanted {
 		p.blocks[i].Store(blocks.take(i))
 	}
@@ -164,13 +164,13 @@ func (e *Encoder) codeAlone(st Stripe, index int) (_ *plainBlock, err error) {
 		return e.source.read(st, index)
 	}
 	var blocks stripeBlocks
-	defer blocks.free(&e.source.room)
+	defer blocks.free()
 	for i := range Data {
 		if blocks[i], err = e.source.read(st, i); err != nil {
 			return nil, err
 		}
 	}
-	blocks.code(&e.source.room, st, []int{index})
+	blocks.code(st, []int{index})
 	return blocks.take(index), nil
 }
 
@@ -178,18 +178,18 @@ func (e *Encoder) codeAlone(st Stripe, index int) (_ *plainBlock, err error) {
 type stripeBlocks [Shards]*plainBlock
 
 // code adds at least the parity blocks that are among indexes. All the data blocks must be there.
-func (b *stripeBlocks) code(room *arena, st Stripe, indexes []int) {
+func (b *stripeBlocks) code(st Stripe, indexes []int) {
 	parity := slices.DeleteFunc(slices.Clone(indexes), func(i int) bool { return i < Data })
 	if len(parity) >= togetherFrom {
 		parity = allParity
 	}
 	for _, i := range parity {
-		b[i] = room.Get()
+		b[i] = plainBlocks.Get()
 	}
 	var contents [Shards][]byte
 	for i, block := range b {
 		if block != nil {
-			contents[i] = block.content(st)
+			contents[i] = block.content(st, i)
 		}
 	}
 	codeParity(contents, parity)
@@ -201,10 +201,10 @@ func (b *stripeBlocks) take(index int) *plainBlock {
 	return block
 }
 
-func (b *stripeBlocks) free(room *arena) {
+func (b *stripeBlocks) free() {
 	for i, block := range b {
 		if block != nil {
-			room.Put(b.take(i))
+			plainBlocks.Put(b.take(i))
 		}
 	}
 }

@@ -24,7 +24,7 @@ func (c *Coder) Expect(stored Checked) (want [Shards]Fingerprints, err error) {
 		var blocks stripeBlocks
 		var stripe [Shards]uint32
 		stripe, err = source.prove(c.Stripe(s), blocks[:Data])
-		blocks.free(&source.room)
+		blocks.free()
 		for i := range want {
 			want[i] = append(want[i], stripe[i])
 		}

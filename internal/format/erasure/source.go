@@ -8,6 +8,7 @@ import (
 
 	"granary/internal/format/bundle"
 	"granary/internal/must"
+	"granary/internal/pool"
 )
 
 // ErrSource means that the copy from which shards were being coded could not be read, or did not match its table. The
@@ -21,12 +22,22 @@ type Checked []byte
 // ReadAt implements io.ReaderAt.
 func (c Checked) ReadAt(p []byte, off int64) (int, error) { return bytes.NewReader(c).ReadAt(p, off) }
 
+// plainBlock is room for one block before it is sealed.
+type plainBlock [blockLen + Shards*stagger]byte
+
+// stagger is how much further into its room each shard's block starts. Coding reads and writes 20 blocks in step, and
+// if they all started a page, they would compete for the same few places in the processor's cache.
+const stagger = 192
+
+var plainBlocks pool.Of[plainBlock]
+
+func (b *plainBlock) content(st Stripe, index int) []byte { return b[index*stagger:][:st.BlockLen()] }
+
 // source reads a stored bundle stripe by stripe, and proves it against its table.
 type source struct {
 	Layout
 	ref    bundle.Ref
 	stored io.ReaderAt
-	room   arena
 	chunks bundle.Table // nil for data that has no table, such as a backup, which is taken as it is
 
 	// Only prove uses these.
@@ -72,10 +83,10 @@ func (s *source) blame(err error) error {
 
 // read returns data block i of a stripe, padded with zeros where the stripe ends inside it. It is not checked.
 func (s *source) read(st Stripe, i int) (*plainBlock, error) {
-	b := s.room.Get()
+	b := plainBlocks.Get()
 	off, n := st.extent(i)
-	clear(b.content(st)[n:])
-	return b, s.blame(s.readAt(b.content(st)[:n], off))
+	clear(b.content(st, i)[n:])
+	return b, s.blame(s.readAt(b.content(st, i)[:n], off))
 }
 
 // prove reads the data blocks of a stripe, checks them, and returns the fingerprints that all 30 blocks must have. The
@@ -88,7 +99,7 @@ func (s *source) prove(st Stripe, data []*plainBlock) (want [Shards]uint32, err 
 		if data[i], err = s.read(st, i); err != nil {
 			return want, err
 		}
-		block := data[i].content(st)
+		block := data[i].content(st, i)
 		off, n := st.extent(i)
 		s.folds[i].set(block[:n])
 		if err := s.check(off, block[:n]); err != nil {
@@ -126,8 +137,8 @@ func (s *source) checkCutFrame(off int64) (err error) {
 	if s.chunks == nil || off >= s.body {
 		return nil
 	}
-	b := s.room.Get()
-	defer s.room.Put(b)
+	b := plainBlocks.Get()
+	defer plainBlocks.Put(b)
 	end, edge := int64(s.chunks.Offset(s.chunks.ChunkAt(int(off)-1)+1)), s.edge
 	for ; off < end && err == nil; off += blockLen {
 		run := b[:min(end-off, blockLen)]
