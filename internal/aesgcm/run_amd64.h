@@ -47,9 +47,12 @@
 	XOR        from, to, to; \
 	XOR        V13, to, to
 
+// STORE also asks for the next page of both buffers. The processor does not by itself fetch ahead across the end of a page.
 #define STORE(i, v) \
-	XOR  (i*VLEN)(SI), v, v; \
-	MOVE v, (i*VLEN)(DI)
+	PREFETCHT0 (i*VLEN+4096)(SI); \
+	PREFETCHT0 (i*VLEN+4096)(DI); \
+	XOR        (i*VLEN)(SI), v, v; \
+	MOVE       v, (i*VLEN)(DI)
 
 	BROADCAST message_counter(BX), V9
 	VPSHUFB   vectorKey_reverse(AX), V9, V9
