@@ -11,6 +11,9 @@ const (
 	// lookAhead is how many tasks of a lane may wait for a stager that has their bytes while another stager has room.
 	// Beyond that, such as when stagers are added to a backlog, help is worth the traffic.
 	lookAhead = 256
+	// topUpMemory stops a stager's top-ups at two full bundles. They take its disk, its cores and its link in both
+	// directions, which uploads need too. Two keep it busy, and more would only get a larger share of all three.
+	topUpMemory = fullBundle * 3 / 2
 	// failureMemory is how long a stager that has failed a job comes after the others.
 	failureMemory = 10 * time.Second
 )
@@ -26,8 +29,8 @@ func (q *queue) choose(t *Task, lim limits, now time.Time) (best *worker) {
 		}
 		isSource := slices.Contains(t.sources, w.id)
 		// No lane may take all of a stager, or jobs that wait for stalled hosts would block the other lanes.
-		full := used+t.Memory > w.memory || w.used[t.lane()] > 0 && w.used[t.lane()]+t.Memory > w.memory*3/4 ||
-			t.topUp && w.running[topUps] >= lim.topUps
+		full := used+t.Memory > w.memory || w.used[t.lane()] > 0 && w.used[t.lane()]+t.Memory > w.memory*3/4
+		full = full || t.topUp && w.used[topUps] >= topUpMemory
 		if !q.canRun(w, t, lim) || used > 0 && full || t.Kind == leaderapi.Copy && isSource {
 			continue
 		}

@@ -2,30 +2,23 @@ package dispatch
 
 import (
 	"cmp"
-	"os"
-	"strconv"
 	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/control/upkeep/fleet"
 )
 
 const (
 	fullBundle = 64 << 20
-	fullShard  = fullBundle / storage.ShardsNeeded
 	busyFor    = 2 * time.Second // how long the hub counts as busy after a push or a pull
 )
 
 // limits bounds the jobs that run at once, and the rate of those that can wait.
 type limits struct {
-	memory [kinds]int64 // for each kind of job, over all stagers
-	rate   int64        // bytes a second
-	// placing is the most bytes of shards that placements may be sending, over all stagers.
-	placing int64
-	topUps  int                                       // the most that one stager runs at once
-	suits   func(catalog.NodeID, leaderapi.Kind) bool // whether a stager may run a kind of job
+	memory [kinds]int64                              // for each kind of job, over all stagers
+	rate   int64                                     // bytes a second
+	suits  func(catalog.NodeID, leaderapi.Kind) bool // whether a stager may run a kind of job
 }
 
 // limitsFor keeps about seven shards in flight to each host. That covers a round trip and a slow tail, and is not so
@@ -41,7 +34,7 @@ func limitsFor(p *fleet.Picture, bandwidth int64, yield bool) limits {
 	return limits{
 		memory: [kinds]int64{leaderapi.Copy: place, leaderapi.Place: place, leaderapi.Repair: repair,
 			leaderapi.Recheck: repair / 2, leaderapi.Audit: repair, leaderapi.Compact: repair / 2},
-		rate: rate, placing: int64(knob("K", 3) * float64(max(hosts, storage.Shards)) * fullShard), topUps: int(knob("T", 2)),
+		rate: rate,
 		// The catalog accepts no work from a lost stager, and no copy from one that is not a target.
 		suits: func(stager catalog.NodeID, kind leaderapi.Kind) bool {
 			n := p.Node(stager)
@@ -54,11 +47,4 @@ func limitsFor(p *fleet.Picture, bandwidth int64, yield bool) limits {
 func (d *Dispatcher) limits(now time.Time) limits {
 	busy := now.Sub(d.tenure.Activity.Last()) < busyFor
 	return limitsFor(d.picture(), d.bandwidth, busy && !d.queue.urgent())
-}
-
-func knob(n string, d float64) float64 {
-	if v, err := strconv.ParseFloat(os.Getenv("PL_"+n), 64); err == nil {
-		return v
-	}
-	return d
 }

@@ -48,7 +48,6 @@ type worker struct {
 	memory   int64            // how much it has for jobs
 	tasks    map[uint64]*Task // those that it runs, by the ticket's ID
 	used     [lanes]int64     // the memory of those tasks
-	running  [lanes]int       // how many they are
 	lapses   time.Time        // when it loses its jobs, unless it polls again
 	hungUp   bool             // it closed the connection of its latest poll
 	cutOff   bool             // its latest poll said that no host answers it
@@ -67,7 +66,6 @@ type queue struct {
 	unique     map[taskKey]*Task
 	running    [lanes]int
 	used       [lanes]int64 // the memory of the running tasks
-	placing    int64        // the sum of theirs
 	workers    map[catalog.NodeID]*worker
 	someReach  bool // some stager has been reaching the hosts for a while
 	maxBackoff time.Duration
@@ -93,7 +91,7 @@ func (q *queue) offer(t *Task) bool {
 	if old := q.unique[taskKey{t.Kind, t.Gen}]; old != nil {
 		if old.worker == nil && !old.topUp {
 			q.unsorted[t.Kind] = q.unsorted[t.Kind] || old.Rank != t.Rank
-			old.Rank, old.traffic, old.placing, old.Memory, old.sources = t.Rank, t.traffic, t.placing, t.Memory, t.sources
+			old.Rank, old.traffic, old.Memory, old.sources = t.Rank, t.traffic, t.Memory, t.sources
 			for _, at := range t.check {
 				if !slices.Contains(old.check, at) {
 					old.check = append(old.check, at)
@@ -145,8 +143,6 @@ func (q *queue) start(t *Task, w *worker) {
 	w.used[t.lane()] += t.Memory
 	q.used[t.lane()] += t.Memory
 	q.running[t.lane()]++
-	w.running[t.lane()]++
-	q.placing += t.placing
 	q.turn = max(q.turn, t.turn)
 }
 
@@ -163,8 +159,6 @@ func (q *queue) end(t *Task, id uint64) bool {
 	w.used[t.lane()] -= t.Memory
 	q.used[t.lane()] -= t.Memory
 	q.running[t.lane()]--
-	w.running[t.lane()]--
-	q.placing -= t.placing
 	t.worker, t.sent = nil, false
 	return true
 }
@@ -292,8 +286,7 @@ func (q *queue) assignLane(lane leaderapi.Kind, lim limits, now time.Time) (star
 		if now.Before(t.notBefore) {
 			continue
 		}
-		crowded := q.used[lane]+t.Memory > lim.memory[kind] || t.placing > 0 && q.placing+t.placing > lim.placing
-		if q.running[lane] > 0 && crowded || !q.allows(kind) {
+		if q.running[lane] > 0 && q.used[lane]+t.Memory > lim.memory[kind] || !q.allows(kind) {
 			break
 		}
 		w := q.choose(t, lim, now)

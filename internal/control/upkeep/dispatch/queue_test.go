@@ -16,8 +16,7 @@ var epoch = time.Unix(1e9, 0)
 func at(seconds float64) time.Time { return epoch.Add(time.Duration(seconds * float64(time.Second))) }
 
 func roomy() limits {
-	return limits{memory: [kinds]int64{1000, 1000, 1000, 1000, 1000}, rate: 1e9, placing: 1000, topUps: 100,
-		suits: func(catalog.NodeID, leaderapi.Kind) bool { return true }}
+	return limits{[kinds]int64{1000, 1000, 1000, 1000, 1000}, 1e9, func(catalog.NodeID, leaderapi.Kind) bool { return true }}
 }
 
 func newTask(kind leaderapi.Kind, gen uint64, holders ...catalog.NodeID) *Task {

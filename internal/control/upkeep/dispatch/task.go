@@ -33,7 +33,6 @@ type Task struct {
 	leaderapi.Ticket
 	Rank    int              // the lowest goes first, and then the oldest generation
 	traffic int64            // bytes to and from hosts
-	placing int64            // for a placement, the bytes of shards that it sends
 	sources []catalog.NodeID // stagers that have the bundle's bytes on their own disks
 
 	topUp bool  // it is a repair that a push is waiting for
@@ -61,9 +60,6 @@ func NewTask(p *fleet.Picture, job leaderapi.Job) *Task {
 	t := &Task{Ticket: job.Ticket, sources: plan.Sources(p, job)}
 	shard := g.Ref.Len() / storage.ShardsNeeded
 	t.traffic = shard * int64(len(job.Write)+2*len(job.Move)+len(job.Check))
-	if job.Kind == leaderapi.Place {
-		t.placing = shard * int64(len(job.Write)+len(job.Move))
-	}
 	if len(job.Write)+len(job.Move) > 0 || job.Rebuild || job.Kind == leaderapi.Copy || len(g.Copies) > 0 {
 		t.Memory = g.Ref.Len()
 	}

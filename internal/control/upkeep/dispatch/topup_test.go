@@ -3,7 +3,9 @@ package dispatch
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 )
@@ -75,5 +77,24 @@ func TestPushedBundlesAreRepairedAfterUrgentOnesAndBeforeTheRest(t *testing.T) {
 	}
 	if !slices.Equal(order, []uint64{3, 9, 2, 1}) {
 		t.Fatalf("the order is %v", order)
+	}
+}
+
+func TestAStagerRunsTwoFullTopUpsAtOnceOrManySmallOnes(t *testing.T) {
+	for memory, want := range map[int64]int{fullBundle + 50<<10: 2, 60 << 20: 2, leastMemory: 12} {
+		q, lim, tasks := newQueue(time.Minute), roomy(), repairsOf(1, 50)
+		lim.memory[leaderapi.Place] = 1 << 40
+		for id := range catalog.NodeID(2) {
+			q.arrive(leaderapi.Poll{Stager: id + 1, Memory: 2 << 30}, epoch)
+		}
+		for _, task := range tasks {
+			task.Memory = memory
+			task.Prefer(1)
+		}
+		q.offerTopUps(1, tasks, epoch)
+		q.assign(lim, epoch)
+		if keeper, other := len(q.gens(1)), len(q.gens(2)); keeper != want || other != 0 {
+			t.Errorf("of top-ups of %d bytes, their keeper runs %d and another stager %d", memory, keeper, other)
+		}
 	}
 }
