@@ -11,6 +11,7 @@ package shardio
 import (
 	"errors"
 	"fmt"
+	"sync"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
@@ -31,6 +32,7 @@ type Fleet struct {
 	roster     func() *remote.Roster
 	puts, gets *direction
 	widenings  *hedge.Budget // the extra blocks that short reads may fetch to avoid slow hosts; see mayWiden
+	choosing   sync.Mutex    // locked while a placement chooses its first hosts, so that the next sees their load
 }
 
 // direction is what the fleet has learnt about transfers in one direction, which is either puts or gets.

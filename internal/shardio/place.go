@@ -109,9 +109,14 @@ func (f *Fleet) place(ctx context.Context, g storage.Generation, attempt uint64,
 	roster := f.roster()
 	p := &placing{Fleet: f, gen: g, coder: erasure.NewCoder(g.Ref, g.Key), attempt: attempt, size: erasure.ShardLen(g.Ref), write: write,
 		domainCap: roster.DomainCap, open: slices.Clone(indexes), results: make(chan *put), lastTick: time.Now()}
-	p.hosts, p.staying = f.candidates(roster, g, indexes, p.size)
 	f.puts.budget.Earn(len(indexes))
-	err := hedge.Run(ctx, p, p.results, tick)
+	f.choosing.Lock()
+	p.hosts, p.staying = f.candidates(roster, g, indexes, p.size)
+	err := p.Plan(ctx)
+	f.choosing.Unlock()
+	if err == nil {
+		err = hedge.Run(ctx, p, p.results, tick)
+	}
 	for _, s := range p.sends {
 		s.drop()
 	}

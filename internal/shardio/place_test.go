@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -139,5 +141,39 @@ func TestCheckAndCopy(t *testing.T) {
 				t.Errorf("shard %d: got %v", index, err)
 			}
 		}
+	}
+}
+
+func TestPlacementsThatStartTogetherChooseDifferentHosts(t *testing.T) {
+	r := newRig(t, 2*erasure.Shards)
+	for round := range 10 {
+		r.forget()
+		r.puts.usual.pace = 1 // so that a host with a second shard is surely the dearer
+		ctx, cancel := context.WithCancel(r.ctx)
+		var placing, writing sync.WaitGroup
+		writing.Add(2 * erasure.Shards)
+		start, indexes := make(chan struct{}), make([]int, erasure.Shards)
+		for i := range indexes {
+			indexes[i] = i
+		}
+		for range 2 {
+			g, _ := r.newBundle(1000)
+			var began [erasure.Shards]sync.Once
+			placing.Go(func() {
+				<-start
+				r.place(ctx, g, 1, indexes, func(_ io.Writer, index int) error {
+					began[index].Do(writing.Done)
+					<-ctx.Done()
+					return ctx.Err()
+				})
+			})
+		}
+		close(start)
+		writing.Wait()
+		if slices.ContainsFunc(r.members, func(m remote.Member) bool { return r.puts.active(m.Name) == 0 }) {
+			t.Errorf("round %d: a host is idle, so another has two shards", round)
+		}
+		cancel()
+		placing.Wait()
 	}
 }
