@@ -9,6 +9,10 @@ import (
 	"runtime"
 )
 
+// UsualPriority and BulkPriority are TC_PRIO_BESTEFFORT and TC_PRIO_BULK, for SocketPriority. They only order this
+// machine's own queues, and change nothing in the packets.
+const UsualPriority, BulkPriority = 0, 2
+
 // Require fails on any other system.
 func Require() error {
 	if runtime.GOOS != "linux" {

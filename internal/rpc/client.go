@@ -190,10 +190,12 @@ func (c *caller) link(peer Peer) *link {
 func (c *caller) newLink(name string, serial uint64) *link {
 	full, roots := keyName(name, serial), x509.NewCertPool()
 	roots.AddCert(c.authority)
+	d := dialer{bulk: IsBulk(c.self.Name, name),
+		tls: &tls.Config{RootCAs: roots, ServerName: full, MinVersion: tls.VersionTLS13,
+			NextProtos: []string{"http/1.1", protocol(issuer(c.authority.SubjectKeyId))}}}
 	return &link{serial: serial, auth: c.prove(full), transport: &http.Transport{
-		DialContext: dialPlain,
-		DialTLSContext: dialTLS(&tls.Config{RootCAs: roots, ServerName: full, MinVersion: tls.VersionTLS13,
-			NextProtos: []string{"http/1.1", protocol(issuer(c.authority.SubjectKeyId))}}),
+		DialContext:            d.dialPlain,
+		DialTLSContext:         d.dialTLS,
 		MaxIdleConnsPerHost:    64,
 		IdleConnTimeout:        time.Minute,
 		MaxResponseHeaderBytes: 16 << 10,

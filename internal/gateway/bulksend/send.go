@@ -135,9 +135,7 @@ func (c *conn) limitUnsent(senders int64) {
 	}
 }
 
-// These are TC_PRIO_BESTEFFORT and TC_PRIO_BULK. They only order this machine's own queues, and change nothing in
-// the packets.
-const usualPriority, bulkPriority = 0, 2
+const usualPriority, bulkPriority = linux.UsualPriority, linux.BulkPriority
 
 func (c *conn) setPriority(priority int32) {
 	if c.priority.Swap(priority) != priority {
