@@ -71,7 +71,7 @@ type Client struct {
 }
 
 // Interceptor stands between a Client and the network. It calls send, and may change the request and the response.
-type Interceptor func(req *http.Request, send func(*http.Request) (*http.Response, error)) (*http.Response, error)
+type Interceptor func(to Peer, req *http.Request, send func(*http.Request) (*http.Response, error)) (*http.Response, error)
 
 // Intercept makes every later call go through i.
 func (c *Client) Intercept(i Interceptor) { c.interceptor.Store(&i) }
@@ -132,7 +132,7 @@ func WithUserToken(ctx context.Context, hash [32]byte) context.Context {
 // status of 300 or more into an Error. Only the request's context bounds it.
 func (c *Client) Do(peer Peer, req *http.Request) (*http.Response, error) {
 	if intercept := c.interceptor.Load(); intercept != nil {
-		return (*intercept)(req, func(req *http.Request) (*http.Response, error) { return c.caller.Load().do(peer, req, true) })
+		return (*intercept)(peer, req, func(req *http.Request) (*http.Response, error) { return c.caller.Load().do(peer, req, true) })
 	}
 	return c.caller.Load().do(peer, req, true)
 }

@@ -53,6 +53,26 @@ func TestSentAndServedRequestsShareOneLink(t *testing.T) {
 	})
 }
 
+func TestAnAnswerDoesNotQueueBehindBulkCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, start := New("stager-0", Faults{Bandwidth: 1e6}, nil), time.Now()
+		var wg sync.WaitGroup
+		for range 100 {
+			body := n.capped(t.Context(), io.NopCloser(bytes.NewReader(make([]byte, 50e3))), &n.out)
+			body.bulk = true
+			wg.Go(func() { must.Get(body.WriteTo(io.Discard)) })
+		}
+		time.Sleep(time.Second)
+		n.Wrap(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write([]byte("stored")) })).
+			ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/", nil))
+		waited := time.Since(start) - time.Second
+		wg.Wait()
+		if took := time.Since(start); waited > 2*slice || (took-5*time.Second).Abs() > 100*time.Millisecond {
+			t.Errorf("the answer waited %v, and 5 MB left in %v", waited, took)
+		}
+	})
+}
+
 func TestDiskReadsShareTheCapOnlyWhileItIsSet(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		readTwice := func() time.Duration {

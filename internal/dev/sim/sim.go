@@ -77,9 +77,10 @@ type Node struct {
 	base   Faults
 	stored func() int64
 
-	mu      sync.Mutex // orders changes
-	current atomic.Pointer[conditions]
-	in, out link
+	mu       sync.Mutex // orders changes
+	current  atomic.Pointer[conditions]
+	in, out  link
+	bulkTurn chan struct{} // see cappedBody.cross
 
 	gets, puts, bytesOut, bytesIn atomic.Int64
 }
@@ -94,7 +95,7 @@ type conditions struct {
 
 // New returns a node that starts with the faults base. stored reports Stats.StoredBytes, and may be nil.
 func New(name string, base Faults, stored func() int64) *Node {
-	n := &Node{name: name, base: base, stored: stored}
+	n := &Node{name: name, base: base, stored: stored, bulkTurn: make(chan struct{}, 1)}
 	n.current.Store(&conditions{Faults: base, replaced: make(chan struct{})})
 	return n
 }
