@@ -37,6 +37,10 @@ func (q *queue) choose(t *Task, lim limits, now time.Time) (best *worker) {
 		cost := float64(used) / float64(w.memory)
 		if !isSource {
 			cost++
+		} else if t.keeper != nil && t.keeper() == w.id {
+			// The keeper's copy is the one that checks read, so it is the likeliest to be in the page cache. That is worth
+			// running beside two more jobs.
+			cost -= 2.5 * float64(t.Memory) / float64(w.memory)
 		}
 		for i, id := range t.failedOn {
 			if id == w.id {

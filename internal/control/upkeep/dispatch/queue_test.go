@@ -87,6 +87,19 @@ func TestAPlacementWaitsOnlyForASoundHolder(t *testing.T) {
 	}
 }
 
+func TestTheKeeperPlacesUnlessItIsMuchBusier(t *testing.T) {
+	q := queueOf(3)
+	for gen := range uint64(6) {
+		job := newTask(leaderapi.Place, gen, 1, 2, 3)
+		job.keeper = func() catalog.NodeID { return 2 }
+		q.offer(job)
+	}
+	q.assign(roomy(), epoch)
+	if gens := q.gens(2); !slices.Equal(gens, []uint64{0, 1, 2, 5}) {
+		t.Fatalf("the keeper has %v", gens)
+	}
+}
+
 func TestSilentStagerLosesItsJobs(t *testing.T) {
 	q := queueOf(2)
 	job := newTask(leaderapi.Place, 7, 1)

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"granary/internal/catalog"
@@ -11,6 +12,7 @@ import (
 	"granary/internal/control/leaderapi"
 	"granary/internal/control/upkeep/fleet"
 	"granary/internal/control/upkeep/plan"
+	"granary/internal/kept"
 )
 
 // leastMemory is charged even to a tiny job, which still keeps 30 connections open.
@@ -34,6 +36,8 @@ type Task struct {
 	Rank    int              // the lowest goes first, and then the oldest generation
 	traffic int64            // bytes to and from hosts
 	sources []catalog.NodeID // stagers that have the bundle's bytes on their own disks
+	// keeper finds the source that will keep its copy, if the task is a placement. It takes a pass over the roster.
+	keeper func() catalog.NodeID
 
 	topUp bool  // it is a repair that a push is waiting for
 	turn  int64 // orders the top-ups
@@ -58,6 +62,13 @@ type Task struct {
 func NewTask(p *fleet.Picture, job leaderapi.Job) *Task {
 	g := &job.Generation
 	t := &Task{Ticket: job.Ticket, sources: plan.Sources(p, job)}
+	if job.Kind == leaderapi.Place && len(g.Copies) > 0 {
+		gen, roster := g.Ref.Gen, p.Roster
+		t.keeper = sync.OnceValue(func() catalog.NodeID {
+			keeper, _ := kept.Keeper(roster, gen)
+			return keeper.ID
+		})
+	}
 	shard := g.Ref.Len() / storage.ShardsNeeded
 	t.traffic = shard * int64(len(job.Write)+2*len(job.Move)+len(job.Check))
 	if len(job.Write)+len(job.Move) > 0 || job.Rebuild || job.Kind == leaderapi.Copy || len(g.Copies) > 0 {
