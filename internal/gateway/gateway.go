@@ -37,6 +37,7 @@ import (
 	"granary/internal/gateway/upload"
 	"granary/internal/gateway/web"
 	"granary/internal/gateway/xetapi"
+	"granary/internal/hashrelay"
 	"granary/internal/rpc"
 	"granary/internal/shardio"
 	"granary/internal/signin"
@@ -92,6 +93,7 @@ type Gateway struct {
 	reader  *fileread.Reader
 	finder  *dedup.Finder
 	hasher  *filehash.Hasher
+	worker  *hashrelay.Worker
 	tracker *tracker.Tracker
 	board   *rollout.Board
 
@@ -116,8 +118,9 @@ func New(cfg Config) (g *Gateway, err error) {
 	auth := &api.Auth{Cluster: cfg.Cluster, AnonymousRead: cfg.AnonymousRead, Provider: cfg.Provider}
 	g.reader = fileread.New(g.cache, cfg.CacheSize)
 	g.finder = dedup.New(cfg.Cluster, g.reader, cfg.Secret)
+	g.worker = hashrelay.NewWorker(bundles, nil, cfg.Cluster.Roster, cfg.Memory/16)
 	g.hasher = filehash.New(filehash.Config{Cluster: cfg.Cluster, Cache: g.cache, Files: g.reader, Dedup: g.finder, Kept: bundles.Kept,
-		CacheSize: cfg.CacheSize, Memory: cfg.Memory / 8})
+		Relay: hashrelay.NewClient(cfg.Cluster, g.worker), Memory: cfg.Memory / 16})
 	uploads := ingest.New(ingest.Config{Cluster: cfg.Cluster, Staging: upload.New(cfg.Cluster, uploadMemory), Cache: g.cache,
 		Reader: g.reader, Dedup: g.finder, Hasher: g.hasher, PlacementWait: cfg.PlacementWait})
 	downloads := download.New(download.Config{Cluster: cfg.Cluster, Secret: cfg.Secret, Cache: g.cache, Reader: g.reader,
@@ -169,12 +172,13 @@ func (g *Gateway) Register(mux *http.ServeMux) {
 	g.tracker.Register(mux)
 	g.board.Register(mux)
 	g.hasher.Register(mux)
+	g.worker.Register(mux)
 	g.finder.Register(mux)
 	rpc.Probe.Handle(mux, func(context.Context, struct{}) (rpc.Health, error) {
 		return rpc.Health{Boot: g.cfg.Self.BootID, Capacity: g.cfg.CacheSize, Supports: rpc.Supported}, nil
 	})
 	DropCache.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) {
-		g.hasher.Drop()
+		g.worker.Drop()
 		g.reader.Drop()
 		return none, nil
 	})

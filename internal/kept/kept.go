@@ -18,6 +18,7 @@ import (
 	"iter"
 	"math"
 	"math/bits"
+	"slices"
 
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
@@ -29,7 +30,7 @@ import (
 func Keeper(roster *remote.Roster, gen uint64) (keeper remote.Member, ok bool) {
 	var best uint64
 	for _, m := range roster.Members {
-		if m.Role != storage.Stager || !m.Up || m.Lost || m.Draining {
+		if !mayKeep(m) {
 			continue
 		}
 		if score := rendezvous.Score(uint64(m.ID), gen); score >= best {
@@ -38,6 +39,15 @@ func Keeper(roster *remote.Roster, gen uint64) (keeper remote.Member, ok bool) {
 	}
 	return keeper, ok
 }
+
+// Successors lists the generation's keeper, and then the stagers that would take its place one after another.
+func Successors(roster *remote.Roster, gen uint64) []remote.Member {
+	stagers := slices.DeleteFunc(roster.WithRole(storage.Stager), func(m remote.Member) bool { return !mayKeep(m) })
+	rendezvous.Rank(stagers, 0, func(m remote.Member) uint64 { return rendezvous.Score(uint64(m.ID), gen) })
+	return stagers
+}
+
+func mayKeep(m remote.Member) bool { return m.Role == storage.Stager && m.Up && !m.Lost && !m.Draining }
 
 // PageLen is the unit in which a copy is filled and evicted. It is one stripe, which is what reading one block from
 // each of ten shards gives.

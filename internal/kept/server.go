@@ -21,8 +21,6 @@ const (
 
 	adviseMethod rpc.Method[[]Advice, struct{}] = "/v1/kept-advice"
 	pagesMethod  rpc.Method[bundle.Ref, Pages]  = "/v1/kept-pages"
-	// Drop makes a stager delete its kept copies.
-	Drop rpc.Method[struct{}, struct{}] = "/v1/kept-drop"
 
 	// maxFill is the most of a body in one PUT.
 	maxFill = 16 * PageLen
@@ -38,7 +36,6 @@ func (s *Shelf) Register(mux *http.ServeMux) {
 	pagesMethod.Handle(mux, func(_ context.Context, ref bundle.Ref) (Pages, error) {
 		return s.pagesOf(ref.Gen, int(ref.BodyLen)), nil
 	})
-	Drop.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) { return none, s.drop() })
 }
 
 // transfer describes a GET or PUT: n bytes from off, of a generation whose body and table have these lengths.
@@ -83,12 +80,12 @@ func route(serve func(http.ResponseWriter, *http.Request, transfer) error) http.
 }
 
 func (s *Shelf) serveGet(w http.ResponseWriter, _ *http.Request, t transfer) error {
-	f, err := s.open(t.gen)
+	f, err := s.Open(t.gen)
 	if err != nil {
 		return ErrMiss
 	}
 	defer f.Close()
-	if holeAfter(f, t.off) < t.off+t.n {
+	if f.HoleAfter(t.off) < t.off+t.n {
 		return ErrMiss
 	}
 	if _, err := f.Seek(int64(t.off), io.SeekStart); err != nil {
@@ -96,7 +93,7 @@ func (s *Shelf) serveGet(w http.ResponseWriter, _ *http.Request, t transfer) err
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Content-Length", strconv.Itoa(t.n))
-	_, _ = io.CopyN(w, f, int64(t.n)) // if this fails, the reply is too short and the caller sees an error
+	_, _ = io.CopyN(w, f.File, int64(t.n)) // if this fails, the reply is too short and the caller sees an error
 	return nil
 }
 
@@ -118,5 +115,5 @@ func (s *Shelf) servePut(w http.ResponseWriter, r *http.Request, t transfer) err
 	if _, err := io.ReadFull(r.Body, buf); err != nil {
 		return err
 	}
-	return s.Fill(t.gen, t.off, buf[:t.n], t.body, buf[t.n:])
+	return s.fill(t.gen, t.off, buf[:t.n], t.body, buf[t.n:])
 }

@@ -17,8 +17,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sys/unix"
 
+	"granary/internal/format/bundle"
 	"granary/internal/linux"
 	"granary/internal/piece"
 )
@@ -129,8 +129,8 @@ func (s *Shelf) advise(advice []Advice) error {
 	})
 }
 
-// drop deletes every copy, and forgets those that were to be read back.
-func (s *Shelf) drop() error {
+// Drop deletes every copy, and forgets those that were to be read back.
+func (s *Shelf) Drop() error {
 	s.mu.Lock()
 	s.policy.owedUnproven.Purge()
 	s.policy.owedProven.Purge()
@@ -156,8 +156,16 @@ func (s *Shelf) inSurge() bool {
 	return err == nil && health.Used > health.Capacity/16
 }
 
-// Fill writes whole pages of a bundle's body at off, and its table. Without room, it returns piece.ErrFull.
-func (s *Shelf) Fill(gen uint64, off int, body []byte, bodyLen int, table []byte) error {
+// Fill writes checked bytes of a bundle's body at off, and its table. Without room, it returns piece.ErrFull.
+func (s *Shelf) Fill(ref bundle.Ref, table bundle.Table, off int, body []byte) (err error) {
+	const step = 8 * PageLen // uploads that need room wait while a step is written
+	for ; len(body) > 0 && err == nil; off, body = off+step, body[min(step, len(body)):] {
+		err = s.fill(ref.Gen, off, body[:min(step, len(body))], int(ref.BodyLen), table)
+	}
+	return err
+}
+
+func (s *Shelf) fill(gen uint64, off int, body []byte, bodyLen int, table []byte) error {
 	return s.change(func() error {
 		room := int64(len(body) + len(table) + writeSlack)
 		s.size.Add(room)
@@ -179,57 +187,6 @@ func (s *Shelf) Fill(gen uint64, off int, body []byte, bodyLen int, table []byte
 		_, tableErr := f.WriteAt(table, int64(bodyLen))
 		return errors.Join(bodyErr, tableErr, f.Close())
 	})
-}
-
-// open opens the generation's staged copy if it still has one here, and otherwise its kept copy.
-func (s *Shelf) open(gen uint64) (*os.File, error) {
-	f, err := s.store.Open(piece.CopyName(gen, gen))
-	if errors.Is(err, piece.ErrNotFound) {
-		return os.Open(s.path(gen))
-	}
-	return f, err
-}
-
-// OpenWhole opens the generation's body and table, unchecked, for ReadAt. It returns ErrMiss unless all n bytes of them
-// are here.
-func (s *Shelf) OpenWhole(gen uint64, n int64) (*os.File, error) {
-	f, err := s.open(gen)
-	if err != nil {
-		return nil, ErrMiss
-	}
-	if int64(holeAfter(f, 0)) < n {
-		f.Close()
-		return nil, ErrMiss
-	}
-	return f, nil
-}
-
-// pagesOf returns the pages that are here, among the generation's first n bytes.
-func (s *Shelf) pagesOf(gen uint64, n int) (pages Pages) {
-	f, err := s.open(gen)
-	if err != nil {
-		return pages
-	}
-	defer f.Close()
-	for off, hole := 0, 0; off < min(n, maxPages*PageLen); off += PageLen {
-		end := min(off+PageLen, n)
-		if hole < end {
-			hole = holeAfter(f, off)
-		}
-		if hole >= end {
-			pages = pages.With(off, end)
-		}
-	}
-	return pages
-}
-
-// holeAfter returns the offset of the file's first hole at or after off. The end of the file counts as a hole.
-func holeAfter(f *os.File, off int) int {
-	hole, err := f.Seek(int64(off), unix.SEEK_HOLE)
-	if err != nil {
-		return off
-	}
-	return int(hole)
 }
 
 // change calls do with the lock taken, after loading the folder again if it has been replaced. It fails if the

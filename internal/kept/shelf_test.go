@@ -137,7 +137,7 @@ func TestCopiesAreNoPiecesAndSurviveARestart(t *testing.T) {
 		must.Do(r.store.Delete(piece.CopyName(1, 1))) // as a sweep that comes late would
 		r.restart()
 	}
-	must.Get(Drop.Call(t.Context(), r.rpc, r.roster().Members[0].Peer(), struct{}{}))
+	must.Do(r.shelf.Drop())
 	r.restart()
 	r.expect()
 }

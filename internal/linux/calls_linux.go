@@ -37,6 +37,9 @@ func Allocate(fd int, n int64) error { return unix.Fallocate(fd, 0, 0, n) }
 // ShareBlocks makes one file a copy of another that takes no room, if the file system can.
 func ShareBlocks(to, from int) error { return unix.IoctlFileClone(to, from) }
 
+// StartReading has the disk begin to read a range of a file into the kernel's cache.
+func StartReading(fd int, off, n int64) error { return unix.Fadvise(fd, off, n, unix.FADV_WILLNEED) }
+
 // StartWriting has the disk begin to write a range of a file. It makes nothing durable.
 func StartWriting(fd int, off, n int64) error {
 	return unix.SyncFileRange(fd, off, n, unix.SYNC_FILE_RANGE_WRITE)

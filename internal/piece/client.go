@@ -42,6 +42,9 @@ func (c Client) Get(ctx context.Context, peer rpc.Peer, name Name, off, n int64)
 		return nil, err
 	}
 	req.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", off, off+n-1))
+	if ctx.Value(forUserKey{}) != nil {
+		req.Header.Set(forUserHeader, "1")
+	}
 	resp, err := c.do(peer, req)
 	if err != nil {
 		return nil, err

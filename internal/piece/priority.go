@@ -25,8 +25,8 @@ const (
 )
 
 // priority makes the background reads of a store's shards give way to users' reads. A read is a user's if it comes
-// from a gateway. Stagers and control nodes read in the background, for repair, audits, compaction, backups and
-// kept copies.
+// from a gateway, or was made under ForUser. Otherwise stagers and control nodes read in the background, for repair,
+// audits, compaction, backups and kept copies.
 //
 // Only the host sees everyone who shares its link, so the priority is enforced here. It is not strict, and
 // background reads keep a quarter of the time. Otherwise a steady stream of pulls, or one frozen gateway, could
@@ -36,6 +36,13 @@ type priority struct {
 	users int
 	since time.Time // when the first period began
 }
+
+const forUserHeader = "Granary-For-User"
+
+type forUserKey struct{}
+
+// ForUser returns a context whose reads count as a user's, because one is waiting for them.
+func ForUser(ctx context.Context) context.Context { return context.WithValue(ctx, forUserKey{}, true) }
 
 // enter counts a user's read until the returned function is called.
 func (p *priority) enter() (leave func()) {

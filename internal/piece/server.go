@@ -80,7 +80,7 @@ func (s *Store) serveGet(w http.ResponseWriter, r *http.Request, name Name) erro
 	switch {
 	case name.Index == Copy: // staged copies never give way, because reading them in the background is what frees staging
 	// The role is taken from the caller's name and not from its key, since a gateway may run with the cluster's key.
-	case rpc.RoleOf(rpc.Caller(r)) == rpc.Gateway:
+	case rpc.RoleOf(rpc.Caller(r)) == rpc.Gateway || r.Header.Get(forUserHeader) != "":
 		defer s.priority.enter()()
 	case !isShort(r):
 		content = &yielding{ReadSeeker: f, ctx: r.Context(), priority: &s.priority}

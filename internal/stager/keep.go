@@ -71,7 +71,7 @@ func (s *Stager) readBack(ctx context.Context, gen uint64, pages kept.Pages) err
 		if err := s.bundles.Read(ctx, ref, table, off, [][]byte{buf[:end-off]}, nil); err != nil {
 			return err
 		}
-		if err := s.shelf.Fill(gen, off, buf[:end-off], int(ref.BodyLen), table); err != nil {
+		if err := s.shelf.Fill(ref, table, off, buf[:end-off]); err != nil {
 			return err
 		}
 		restocked.Add(float64(end - off))

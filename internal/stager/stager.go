@@ -27,13 +27,18 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
+	"granary/internal/hashrelay"
 	"granary/internal/kept"
 	"granary/internal/piece"
+	"granary/internal/rpc"
 	"granary/internal/shardio"
 )
 
 var jobSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{Name: "granary_job_seconds",
 	Help: "Time that a stager took over a job.", Buckets: prometheus.ExponentialBuckets(0.01, 2, 15)}, []string{"kind"})
+
+// DropCache makes a stager delete its kept copies, and forget the states of SHA-256 checks.
+const DropCache rpc.Method[struct{}, struct{}] = "/v1/kept-drop"
 
 // Config describes one stager.
 type Config struct {
@@ -41,7 +46,9 @@ type Config struct {
 	Folder    piece.Folder
 	Capacity  int64 // the size of staging; 0 means the whole disk
 	Memory    int64 // the memory for jobs; 0 means 2 GiB
-	Cluster   *remote.Client
+	// HashMemory is the memory for SHA-256 checks.
+	HashMemory int64
+	Cluster    *remote.Client
 }
 
 // Stager serves the staged copies in one folder, and works for the leader.
@@ -52,6 +59,7 @@ type Stager struct {
 	stores  piece.Client
 	fleet   *shardio.Fleet
 	bundles *bundleread.Reader
+	hasher  *hashrelay.Worker
 
 	// room limits the bytes of bundles that jobs have in memory, even if two leaders are handing out jobs. It is
 	// half of Memory. The other half is for the bundles' parity shards.
@@ -74,13 +82,19 @@ func New(cfg Config) (*Stager, error) {
 	s := &Stager{Config: cfg, store: st, stores: piece.Client{RPC: cfg.Cluster.RPC}, fleet: f, bundles: bundleread.New(cfg.Cluster, f),
 		room: semaphore.NewWeighted(room), roomSize: room, running: map[uint64]leaderapi.Ticket{}}
 	s.shelf = kept.NewShelf(st, s.keeps)
+	s.hasher = hashrelay.NewWorker(s.bundles, s.shelf, cfg.Cluster.Roster, cfg.HashMemory)
 	return s, nil
 }
 
-// Register adds the routes of the store and the shelf.
+// Register adds the routes of the store, the shelf and SHA-256 checks.
 func (s *Stager) Register(mux *http.ServeMux) {
 	s.store.Register(mux)
 	s.shelf.Register(mux)
+	s.hasher.Register(mux)
+	DropCache.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) {
+		s.hasher.Drop()
+		return none, s.shelf.Drop()
+	})
 }
 
 // Ready fails while the stager's folder is unusable, or belongs to another node.

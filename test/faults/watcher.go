@@ -16,9 +16,9 @@ import (
 	controls "granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/gateway"
-	"granary/internal/kept"
 	"granary/internal/node"
 	"granary/internal/rpc"
+	"granary/internal/stager"
 	"granary/test/cluster"
 )
 
@@ -171,7 +171,7 @@ func (w *watcher) leader(ctx context.Context) string {
 
 // dropCaches reaches the gateways and stagers that answer soon.
 func (w *watcher) dropCaches(ctx context.Context) {
-	for role, drop := range map[string]rpc.Method[struct{}, struct{}]{"gateway": gateway.DropCache, "stager": kept.Drop} {
+	for role, drop := range map[string]rpc.Method[struct{}, struct{}]{"gateway": gateway.DropCache, "stager": stager.DropCache} {
 		for _, n := range w.disks.cluster.Nodes(role) {
 			ctx, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
 			_, _ = drop.Call(ctx, w.catalog.RPC, rpc.Peer{Name: n.Name, URL: n.PeerURL}, struct{}{})

@@ -50,7 +50,7 @@ type Recipe struct {
 	// Listed has the chunks that the real list names, in the order of Bundles. See Recipe.Chunks.
 	Listed  []bundle.ChunkSet `cbor:",omitzero" since:"2"`
 	Samples []uint64          // the Sample of each chunk that a client may name in a dedup query
-	// Home is the gateway that hashed the file. It has the file in its cache, which helps when the next version is uploaded.
+	// Home is unused. Earlier releases stored a gateway here, and rows must keep their form.
 	Home catalog.NodeID
 }
 

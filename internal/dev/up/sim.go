@@ -15,9 +15,9 @@ import (
 
 	"granary/internal/dev/sim"
 	"granary/internal/gateway"
-	"granary/internal/kept"
 	"granary/internal/node"
 	"granary/internal/rpc"
+	"granary/internal/stager"
 )
 
 // Sim steers the faults of a running cluster. Wherever it takes the names of
@@ -75,7 +75,7 @@ func (s *Sim) DropCaches(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	_, err = callLive(ctx, s, []string{"stager"}, kept.Drop, struct{}{})
+	_, err = callLive(ctx, s, []string{"stager"}, stager.DropCache, struct{}{})
 	return err
 }
 

@@ -57,7 +57,7 @@ func (rt Route[Req, Resp]) handleSlow(s *Server, may api.Guard, serve func(*http
 		if err != nil {
 			return err
 		}
-		stop := api.KeepAlive(w, keepAlive, "application/json", "\n")
+		stop := api.KeepAlive(w, keepAlive, "application/json", func() string { return "\n" })
 		defer stop() // in case serve panics
 		out, err := serve(r, caller, in)
 		started := stop()

@@ -9,8 +9,8 @@ import (
 
 // KeepAlive keeps a client waiting while a route works. If the route calls stop within the first
 // interval, nothing has been written and it may choose any status. After that the client has been
-// sent a 200, and filler at every interval. The route must not use w until it has called stop.
-func KeepAlive(w http.ResponseWriter, interval time.Duration, contentType, filler string) (stop func() (started bool)) {
+// sent a 200, and what filler returns at every interval. The route must not use w until it has called stop.
+func KeepAlive(w http.ResponseWriter, interval time.Duration, contentType string, filler func() string) (stop func() (started bool)) {
 	stopping, stopped := make(chan struct{}), make(chan bool)
 	go func() {
 		tick := time.NewTicker(interval)
@@ -25,7 +25,7 @@ func KeepAlive(w http.ResponseWriter, interval time.Duration, contentType, fille
 			if !started {
 				w.Header().Set("Content-Type", contentType)
 			}
-			w.Write([]byte(filler))
+			w.Write([]byte(filler()))
 			_ = http.NewResponseController(w).Flush() // a client that has gone ends the request's context
 		}
 	}()

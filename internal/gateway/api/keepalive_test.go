@@ -12,7 +12,7 @@ func TestKeepAliveWritesOnlyAfterAHeartbeat(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for wait, want := range map[time.Duration]string{heartbeat / 2: "", 7 * heartbeat / 2: "..."} {
 			w := httptest.NewRecorder()
-			stop := KeepAlive(w, heartbeat, "text/plain", ".")
+			stop := KeepAlive(w, heartbeat, "text/plain", func() string { return "." })
 			time.Sleep(wait)
 			if started := stop(); started != (want != "") || w.Flushed != started || w.Body.String() != want {
 				t.Errorf("after %v: started %v, body %q", wait, started, w.Body)

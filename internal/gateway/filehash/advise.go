@@ -15,12 +15,12 @@ import (
 // to read the pages of the pushed files, and not those that only the replaced files had. It looks up the repository's
 // head at once, before the push's commit can move it. It then waits on the channel hashed, and gives the advice only if
 // that says that the files were hashed successfully.
-func (s *Hasher) advise(to upload.Target, pushed []*files.Located, hashed <-chan bool) {
+func (s *Hasher) advise(to upload.Target, pushed []File, hashed <-chan bool) {
 	layouts := make([]fileread.Layout, len(pushed))
 	for i, f := range pushed {
 		layouts[i] = fileread.Layout{Refs: f.Refs, Terms: f.Terms}
 	}
-	s.guess(to.User, func(ctx context.Context) error {
+	s.inBackground(to.User, func(ctx context.Context) error {
 		head, err := s.Dedup.Head(ctx, to)
 		if err != nil || !<-hashed {
 			return err

@@ -4,7 +4,6 @@
 // in the catalog. A long one is stored in bundles, like a file's bytes.
 //
 // Layout and Cover do the arithmetic on terms, without I/O. Reader fetches term lists, chunk tables and bytes.
-// Scanner reads whole files for the SHA-256 check of a push, and avoids filling the cache with them where it can.
 package fileread
 
 import (
@@ -69,12 +68,12 @@ func (r *Reader) Read(ctx context.Context, w io.Writer, f files.Located, offset,
 		return err
 	}
 	// A file's list of terms may be megabytes long, and a slow client would tie up a whole copy of it.
-	return r.copyWith(ctx, w, l, offset, offset+length, files.MaxInlineTerms, decodeInStep, r.frames)
+	return r.copyWith(ctx, w, l, offset, offset+length, files.MaxInlineTerms, decodeInStep)
 }
 
 // Copy writes bytes [from, to) to w. Fetching, decoding and writing overlap.
 func (r *Reader) Copy(ctx context.Context, w io.Writer, l Layout, from, to int64) error {
-	return r.copyWith(ctx, w, l, from, to, len(l.Terms), decodeAhead, r.frames)
+	return r.copyWith(ctx, w, l, from, to, len(l.Terms), decodeAhead)
 }
 
 type (
@@ -85,8 +84,8 @@ type (
 )
 
 // copyWith writes bytes [from, to) of a layout to w. Only whole chunks can be decoded, so it drops the bytes of the
-// first and last chunks that lie outside the range. It gives the framer a copy of termsAtOnce terms at a time.
-func (r *Reader) copyWith(ctx context.Context, w io.Writer, l Layout, from, to int64, termsAtOnce int, decode decoder, frames framer) error {
+// first and last chunks that lie outside the range. It copies termsAtOnce terms at a time.
+func (r *Reader) copyWith(ctx context.Context, w io.Writer, l Layout, from, to int64, termsAtOnce int, decode decoder) error {
 	if from == to {
 		return nil
 	}
@@ -110,7 +109,7 @@ func (r *Reader) copyWith(ctx context.Context, w io.Writer, l Layout, from, to i
 					part[i-first] = t
 				}
 			}
-			err = frames(ctx, Layout{l.Refs, part}, fn)
+			err = r.frames(ctx, Layout{l.Refs, part}, fn)
 		}
 		return err
 	}
@@ -195,7 +194,7 @@ func decodeBlocks(ctx context.Context, l Layout, frames framer, block []byte, sw
 	return err
 }
 
-// frames is the framer that reads through the cache.
+// frames is a framer, and reads through the cache.
 func (r *Reader) frames(ctx context.Context, l Layout, fn func(frames []byte) error) error {
 	r.readers.Add(1)
 	defer r.readers.Add(-1)

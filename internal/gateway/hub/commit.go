@@ -10,6 +10,7 @@ import (
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/filehash"
 	"granary/internal/gateway/preupload"
 	"granary/internal/gateway/repowrite"
 	"granary/internal/gateway/upload"
@@ -66,7 +67,7 @@ func (c *call) preupload(req preuploadRequest) error {
 		return err
 	}
 	out := make([]object, len(req.Files))
-	var largeSizes []int64
+	var large []filehash.Announced
 	var toUpload int64
 	for i, f := range req.Files {
 		out[i] = object{"path": f.Path, "uploadMode": "regular", "shouldIgnore": advice[i].Ignored}
@@ -74,8 +75,9 @@ func (c *call) preupload(req preuploadRequest) error {
 			out[i]["oid"] = advice[i].Existing
 		}
 		if advice[i].Large {
-			out[i]["uploadMode"], largeSizes = "lfs", append(largeSizes, f.Size)
+			out[i]["uploadMode"] = "lfs"
 			if !advice[i].Ignored {
+				large = append(large, filehash.Announced{Size: f.Size, Sample: f.Sample, Replaces: advice[i].Replaces})
 				toUpload += min(max(f.Size, 0), upload.MaxFileSize)
 			}
 		}
@@ -83,7 +85,7 @@ func (c *call) preupload(req preuploadRequest) error {
 	if err := api.CheckQuota(c.Lookup, c.repo, toUpload); err != nil {
 		return err
 	}
-	c.Hasher.Expect(c.writer().Target(), largeSizes)
+	c.Hasher.Expect(c.writer().Target(), large)
 	c.process().NoteUpload(paths)
 	return c.reply(object{"files": out, "commitOid": head.ID.String()})
 }

@@ -54,7 +54,7 @@ func (w *writer) write(ctx context.Context, in Input, fill filler) (_ *files.Loc
 	if in.SHA256 != (catalog.SHA256{}) && in.SHA256 != d.SHA256 {
 		return nil, nil, changed(in.SHA256, d.SHA256)
 	}
-	d.Size, d.NewBytes, d.Home = in.Size, min(f.newBytes, in.Size), w.packer.store.cluster.Self().ID
+	d.Size, d.NewBytes = in.Size, min(f.newBytes, in.Size)
 	d.Hash, d.Samples = f.id.finish()
 	return d, f.pendingTerms, nil
 }

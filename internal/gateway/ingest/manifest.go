@@ -20,9 +20,11 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
+	"granary/internal/gateway/filehash"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/upload"
+	"granary/internal/hashrelay"
 	"granary/internal/parallel"
 )
 
@@ -48,7 +50,7 @@ func ReadManifest(ctx context.Context, body io.Reader) ([]xet.File, error) {
 // AddManifest checks a manifest's files against the stored bundles, computes
 // their SHA-256 and records them, ready for a commit. A refusal with the code
 // files.BundleMissing means that the client must forget the bundles it knows.
-func (s *Store) AddManifest(ctx context.Context, to upload.Target, manifest []xet.File) error {
+func (s *Store) AddManifest(ctx context.Context, to upload.Target, manifest []xet.File, progress *filehash.Progress) error {
 	since := time.Now()
 	stageDone := func(stage string) {
 		stageSeconds.WithLabelValues(stage).Observe(time.Since(since).Seconds())
@@ -62,7 +64,7 @@ func (s *Store) AddManifest(ctx context.Context, to upload.Target, manifest []xe
 	// client send it. A cache may still have its bytes, though. So the manifest is refused only if the bundle
 	// cannot be staged again.
 	lost, short := lostAndWeak(bundles)
-	files, err := s.checkManifest(ctx, to.User, manifest, bundles)
+	checked, err := s.checkManifest(ctx, to, manifest, bundles)
 	if err == nil {
 		err = s.strengthen(ctx, to, lost)
 	}
@@ -74,20 +76,22 @@ func (s *Store) AddManifest(ctx context.Context, to upload.Target, manifest []xe
 	stageDone("check")
 
 	g, gctx := errgroup.WithContext(ctx)
-	g.Go(func() error { return s.hasher.Sum(gctx, to, files) })
+	g.Go(func() error { return s.hasher.Sum(gctx, to, checked, progress) })
 	g.Go(func() error { s.finder.WillReuse(gctx, to.User, refsOf(bundles)); return nil })
 	g.Go(func() error { return s.strengthen(gctx, to, short) })
 	if err := g.Wait(); err != nil {
 		return err
 	}
-	for i, d := range files {
-		if claim := catalog.SHA256(manifest[i].SHA256); claim != (catalog.SHA256{}) && claim != d.SHA256 {
-			return changed(claim, d.SHA256)
+	hashed := make([]*files.Located, len(checked))
+	for i, f := range checked {
+		if f.Claim != (catalog.SHA256{}) && f.Claim != f.SHA256 {
+			return changed(f.Claim, f.SHA256)
 		}
+		hashed[i] = f.Located
 	}
 	stageDone("sha256")
 
-	if err := s.record(ctx, to, files); catalog.CodeOf(err) == catalog.CodeOf(errForgotten) {
+	if err := s.record(ctx, to, hashed); catalog.CodeOf(err) == catalog.CodeOf(errForgotten) {
 		return errForgotten // cleanup deleted the chunks during the check
 	} else if err != nil {
 		return err
@@ -142,7 +146,7 @@ func (s *Store) lookUp(ctx context.Context, manifest []xet.File) (map[xet.Hash]s
 // hash. Each term carries a verification hash, which only someone who knows its chunks' hashes can compute. That
 // proves nothing for a bundle of one chunk, whose hash is the chunk's own, so for those the catalog is asked
 // whether the user may use them.
-func (s *Store) checkManifest(ctx context.Context, user catalog.UserID, manifest []xet.File, bundles map[xet.Hash]storage.Bundle) ([]*files.Located, error) {
+func (s *Store) checkManifest(ctx context.Context, to upload.Target, manifest []xet.File, bundles map[xet.Hash]storage.Bundle) ([]filehash.File, error) {
 	var singles []xet.Hash
 	for hash, b := range bundles {
 		if b.Ref.TableLen == uint32(bundle.TableLen(1)) {
@@ -151,7 +155,7 @@ func (s *Store) checkManifest(ctx context.Context, user catalog.UserID, manifest
 	}
 	for batch := range slices.Chunk(singles, queryBatch) {
 		allowed, err := remote.ReadEach(ctx, s.cluster, batch, func(some []xet.Hash) catalog.Query[[]bool] {
-			return repos.MayUseSingles{User: user, Hashes: some}
+			return repos.MayUseSingles{User: to.User, Hashes: some}
 		})
 		if err != nil {
 			return nil, err
@@ -172,9 +176,11 @@ func (s *Store) checkManifest(ctx context.Context, user catalog.UserID, manifest
 	}
 	defer memory.Trim(ctx)
 	defer memory.Done(ctx, size)
-	fileList, tables := make([]*files.Located, len(manifest)), semaphore.NewWeighted(fileread.MostTablesMemory)
+	fileList, tables := make([]filehash.File, len(manifest)), semaphore.NewWeighted(fileread.MostTablesMemory)
 	err := parallel.For(ctx, len(manifest), filesAtOnce, func(ctx context.Context, i int) (err error) {
-		fileList[i], err = s.checkFile(ctx, manifest[i], bundles, tables)
+		plan := hashrelay.NewPlan(to.Repo)
+		fileList[i].Located, err = s.checkFile(ctx, manifest[i], bundles, tables, plan)
+		fileList[i].Legs, fileList[i].Claim = plan.Legs(), catalog.SHA256(manifest[i].SHA256)
 		return err
 	})
 	// Other errors are reported only once every term has been verified. Otherwise the choice of error would reveal
@@ -189,10 +195,11 @@ func (s *Store) checkManifest(ctx context.Context, user catalog.UserID, manifest
 	return fileList, err
 }
 
-// checkFile checks a file's terms against the chunk tables, and computes its Xet hash. If a term's bundle is
+// checkFile checks a file's terms against the chunk tables, computes its Xet hash, and adds the terms to the plan
+// for its SHA-256. If a term's bundle is
 // missing, it first checks all the terms before that one. It thus does the same work as for a term with a wrong
 // verification hash, and the sender cannot tell the two apart.
-func (s *Store) checkFile(ctx context.Context, f xet.File, bundles map[xet.Hash]storage.Bundle, tables *semaphore.Weighted) (*files.Located, error) {
+func (s *Store) checkFile(ctx context.Context, f xet.File, bundles map[xet.Hash]storage.Bundle, tables *semaphore.Weighted, plan *hashrelay.Plan) (*files.Located, error) {
 	d := &files.Located{}
 	d.Terms = make([]files.Term, len(f.Terms))
 	indexes := map[xet.Hash]uint32{}
@@ -229,6 +236,7 @@ func (s *Store) checkFile(ctx context.Context, f xet.File, bundles map[xet.Hash]
 		for c := start; c < end; c++ {
 			id.add(table.Hash(c), fileread.ChunkSize(table, c))
 		}
+		plan.Add(d.Refs[d.Terms[i].Bundle], table, start, end)
 		return nil
 	})
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/dedup"
+	"granary/internal/gateway/filehash"
 	. "granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/upload"
 	"granary/internal/must"
@@ -85,7 +86,7 @@ func TestBadManifestsRecordNothing(t *testing.T) {
 		} {
 			f, _ := b.file(0, 3, 7, 10)
 			c.spoil(&f)
-			wantError(t, r.AddManifest(t.Context(), ann, []xet.File{other, f}), c.code, c.text)
+			wantError(t, r.AddManifest(t.Context(), ann, []xet.File{other, f}, new(filehash.Progress)), c.code, c.text)
 			wantError(t, r.Commit(ann, other.SHA256), files.FileMissing, "")
 			if !known {
 				wantError(t, r.Commit(ann, f.SHA256), files.FileMissing, "")
@@ -103,11 +104,11 @@ func TestAOneChunkBundleNeedsMoreThanItsHash(t *testing.T) {
 	ann, bob, eve := r.User("ann"), r.User("bob"), r.User("eve")
 	f, _ := send(r, ann, 1, 1).file(0, 1)
 	CommitManifest(r, ann, f)
-	wantError(t, r.AddManifest(t.Context(), bob, []xet.File{f}), files.BundleMissing, "")
+	wantError(t, r.AddManifest(t.Context(), bob, []xet.File{f}, new(filehash.Progress)), files.BundleMissing, "")
 	send(r, bob, 1, 1)
 	CommitManifest(r, bob, f)
 
-	wantError(t, r.AddManifest(t.Context(), eve, []xet.File{f}), files.BundleMissing, "")
+	wantError(t, r.AddManifest(t.Context(), eve, []xet.File{f}, new(filehash.Progress)), files.BundleMissing, "")
 	Do(r, repos.SetPrivate{User: ann.User, Repo: ann.Repo})
 	CommitManifest(r, eve, f)
 }

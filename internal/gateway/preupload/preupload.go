@@ -53,6 +53,7 @@ type Advice struct {
 	// Existing is the ETag of the file that the path has now, so that the client can skip an unchanged one. It is empty
 	// if there is no such file, or if its bytes are purged or lost: sending those again restores them.
 	Existing string
+	Replaces catalog.SHA256 // the SHA-256 of that file, if it is a large one
 }
 
 // Advise returns advice for each file that is to be committed to rev, whose newest commit is head. If gitignore is not
@@ -95,7 +96,7 @@ func Advise(repo reporead.Reader, rev string, head revisions.Commit, list []File
 				return nil, slowRules(gitignorePath)
 			}
 		} else if !existing[i].Purged && !lost[e.SHA256] {
-			out[i].Existing = reporead.ETag(e)
+			out[i].Existing, out[i].Replaces = reporead.ETag(e), e.SHA256
 		}
 		byRule, err := matches(matching, lfsRules, f.Path, false)
 		if err != nil {

@@ -115,9 +115,9 @@ func pathHash(r *http.Request) (xet.Hash, error) {
 	return hash, nil
 }
 
-// keepAlive is api.KeepAlive at an interval far below the client's limit of 300 s, and below the
+// keepAlive is api.KeepAlive for an answer in JSON, at an interval far below the client's limit of 300 s, and below the
 // idle limits of load balancers.
-func keepAlive(w http.ResponseWriter, contentType, filler string) (stop func() (started bool)) {
+func keepAlive(w http.ResponseWriter) (stop func() (started bool)) {
 	w.Header().Set("X-Accel-Buffering", "no")
-	return api.KeepAlive(w, 10*time.Second, contentType, filler)
+	return api.KeepAlive(w, 10*time.Second, "application/json", func() string { return " " })
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"granary/internal/clock"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/filehash"
 	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/upload"
@@ -24,6 +26,9 @@ const manifestFor = 4 * time.Hour
 // refusalTick hides how long it took to find that a manifest names chunks which it may not use. The refusal is sent
 // only after a whole number of ticks.
 const refusalTick = time.Second
+
+// progressEvery is how often a client is told how far the check of its manifest has got.
+const progressEvery = 500 * time.Millisecond
 
 type object = map[string]any
 
@@ -41,7 +46,7 @@ func (s *Server) putBundle(w http.ResponseWriter, r *http.Request, g grant) erro
 	}
 	var stop func() bool
 	err = s.uploads.PutBundle(r.Context(), g.target(), hash, r.ContentLength, r.Body, func() {
-		stop = keepAlive(w, "application/json", " ")
+		stop = keepAlive(w)
 	})
 	inserted := object{"was_inserted": true}
 	switch started := stop != nil && stop(); {
@@ -76,7 +81,7 @@ func (s *Server) putManifestV1(w http.ResponseWriter, r *http.Request, g grant) 
 	if err != nil {
 		return err
 	}
-	if err := s.addManifest(r, g, manifest); err != nil {
+	if err := s.addManifest(r, g, manifest, new(filehash.Progress)); err != nil {
 		return err
 	}
 	return api.JSON(w, http.StatusOK, object{"result": 1})
@@ -92,8 +97,12 @@ func (s *Server) putManifestV2(w http.ResponseWriter, r *http.Request, g grant) 
 	}
 	w.Header().Set("Content-Type", events)
 	w.Header().Set("Cache-Control", "no-cache")
-	stop := keepAlive(w, events, `{"type":"validating","verified":0,"total":1}`+"\n")
-	err = s.addManifest(r, g, manifest)
+	w.Header().Set("X-Accel-Buffering", "no")
+	var progress filehash.Progress
+	stop := api.KeepAlive(w, progressEvery, events, func() string {
+		return fmt.Sprintf(`{"type":"validating","verified":%d,"total":%d}`+"\n", progress.Done.Load(), max(progress.Total.Load(), 1))
+	})
+	err = s.addManifest(r, g, manifest, &progress)
 	stop()
 	if err == nil {
 		api.AppendJSON(w, object{"type": "result", "result": 1})
@@ -120,11 +129,11 @@ func readManifest(r *http.Request) ([]xet.File, error) {
 	return manifest, nil
 }
 
-func (s *Server) addManifest(r *http.Request, g grant, manifest []xet.File) error {
+func (s *Server) addManifest(r *http.Request, g grant, manifest []xet.File, progress *filehash.Progress) error {
 	ctx, cancel := context.WithTimeout(r.Context(), manifestFor)
 	defer cancel()
 	began := time.Now()
-	err := s.uploads.AddManifest(ctx, g.target(), manifest)
+	err := s.uploads.AddManifest(ctx, g.target(), manifest, progress)
 	if err == nil {
 		// The upload has lasted at least since its token was issued, and any gateway can tell when that was.
 		s.uploads.AwaitPlacement(ctx, manifest, time.Unix(0, g.Expires).Add(-writeTokenLife), began)

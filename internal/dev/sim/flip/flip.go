@@ -17,6 +17,7 @@ const (
 	Coded                // a block of parity has been computed
 	Sealed               // a block has been encrypted, and is about to be sent
 	Decoded              // bytes have been rebuilt from shards
+	Hashed               // chunks have been checked and decoded, and are about to be hashed
 )
 
 var share atomic.Uint64 // the bits of a float64

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"strings"
-	"sync/atomic"
 	"testing"
 
 	"granary/internal/bundleread"
@@ -30,9 +28,8 @@ import (
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/upload"
-	"granary/internal/kept"
+	"granary/internal/hashrelay"
 	"granary/internal/must"
-	"granary/internal/piece"
 	"granary/internal/rpc"
 	"granary/internal/shardio"
 )
@@ -46,11 +43,11 @@ type Rig struct {
 	Reader  *fileread.Reader
 	Dedup   *dedup.Finder
 	Hasher  *filehash.Hasher
+	Relay   *hashrelay.Client
 
 	T       testing.TB
 	Control *remotetest.Control
-	// Stalled makes the gateway leave other gateways' calls unanswered, except those to its cache.
-	Stalled *atomic.Bool
+	Stagers []*Stager
 	admin   catalog.UserID
 }
 
@@ -74,15 +71,11 @@ func NewAt(t testing.TB, version catalog.Version) *Rig {
 	leaderapi.TopUpMethod.Handle(control.Mux, func(_ context.Context, asked leaderapi.TopUp) (leaderapi.ToppedUp, error) {
 		return leaderapi.ToppedUp{Stuck: asked.Gens}, nil
 	})
-	c := control.Client(t, "operator")
+	hub := &Rig{T: t, Control: control}
 	for i := range 5 {
-		s, mux := must.Get(piece.Open(t.TempDir(), 0)), http.NewServeMux()
-		s.Register(mux)
-		peer := control.Serve(t, fmt.Sprint("stager-", i), mux)
-		node := storage.Node{Name: peer.Name, URL: peer.URL, Role: storage.Stager, BootID: must.Get(s.Health()).Boot}
-		must.Get(remote.Do(t.Context(), c, storage.AddNodes{Nodes: []storage.Node{node}}))
+		hub.Stagers = append(hub.Stagers, newStager(t, control, fmt.Sprint("stager-", i)))
 	}
-	r := (&Rig{T: t, Control: control}).Gateway("gateway-0")
+	r := hub.Gateway("gateway-0")
 	Do(r, accounts.Found{Token: accounts.HashToken("admin")})
 	r.admin = Get(r, accounts.Identify{Hash: accounts.HashToken("admin")}).ID
 	return r
@@ -92,20 +85,18 @@ func NewAt(t testing.TB, version catalog.Version) *Rig {
 func (r *Rig) Gateway(name string) *Rig {
 	const cacheSize = 256 << 20
 	t, c, mux := r.T, r.Control.Client(r.T, name), http.NewServeMux()
-	g := &Rig{T: t, Control: r.Control, admin: r.admin, Stalled: new(atomic.Bool)}
-	peer := r.Control.Serve(t, name, http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-		if g.Stalled.Load() && !strings.Contains(req.URL.Path, "cache") {
-			<-t.Context().Done()
-			return
-		}
-		mux.ServeHTTP(w, req)
-	}))
+	g := &Rig{T: t, Control: r.Control, admin: r.admin, Stagers: r.Stagers}
+	peer := r.Control.Serve(t, name, mux)
 	must.Do(c.Join(t.Context(), storage.Node{Name: name, Role: storage.Gateway, URL: peer.URL, BootID: 1}))
 	g.Cluster, g.Secret = c, r.Control.Secret.Signing()
-	g.Cache = must.Get(cache.New(cache.Config{Dir: t.TempDir(), Size: cacheSize, Cluster: c, Origin: bundleread.New(c, shardio.New(c))}))
+	bundles := bundleread.New(c, shardio.New(c))
+	worker := hashrelay.NewWorker(bundles, nil, c.Roster, 0)
+	worker.Register(mux)
+	g.Relay = hashrelay.NewClient(c, worker)
+	g.Cache = must.Get(cache.New(cache.Config{Dir: t.TempDir(), Size: cacheSize, Cluster: c, Origin: bundles}))
 	g.Reader = fileread.New(g.Cache, cacheSize)
 	g.Dedup = dedup.New(c, g.Reader, g.Secret)
-	g.Hasher = filehash.New(filehash.Config{Cluster: c, Cache: g.Cache, Files: g.Reader, Dedup: g.Dedup, Kept: kept.NewClient(c.RPC, c.Roster), CacheSize: cacheSize})
+	g.Hasher = filehash.New(filehash.Config{Cluster: c, Cache: g.Cache, Files: g.Reader, Dedup: g.Dedup, Kept: bundles.Kept, Relay: g.Relay})
 	g.Store = ingest.New(ingest.Config{Cluster: c, Staging: upload.New(c, 0), Cache: g.Cache, Reader: g.Reader, Dedup: g.Dedup, Hasher: g.Hasher})
 	g.Hasher.Register(mux)
 	g.Dedup.Register(mux)
@@ -151,7 +142,7 @@ func Noise(seed byte, n int) []byte {
 
 // CommitManifest records and commits one file whose bundles have been sent.
 func CommitManifest(r *Rig, to upload.Target, f xet.File) files.Located {
-	must.Do(r.AddManifest(r.T.Context(), to, []xet.File{f}))
+	must.Do(r.AddManifest(r.T.Context(), to, []xet.File{f}, new(filehash.Progress)))
 	must.Do(r.Commit(to, f.SHA256))
 	return Get(r, files.GetFile{Repo: to.Repo, Hash: f.Hash})
 }

@@ -1,0 +1,264 @@
+package filehash
+
+import (
+	"context"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/storage"
+	"granary/internal/fair"
+	"granary/internal/format/bundle"
+	"granary/internal/gateway/fileread"
+	"granary/internal/gateway/upload"
+	"granary/internal/hashrelay"
+	"granary/internal/rendezvous"
+	"granary/internal/rpc"
+)
+
+var xNoEarly = os.Getenv("X_NOEARLY") != ""
+
+const (
+	// hashEarlyFrom is the size of the smallest file that is hashed early. A smaller one takes too little time to matter.
+	hashEarlyFrom = 32 << 20
+	// trackedPerByte is how many bytes of a file an early hash can track with one byte of memory.
+	trackedPerByte = 1500
+	// earlyHashIdle is how long an early hash waits for the next bundle.
+	earlyHashIdle = 5 * time.Minute
+	maxUnread     = 256 // the most bundles that may wait for an early hash
+	tellWithin    = 5 * time.Second
+)
+
+// expectation says that an upload is beginning.
+type expectation struct {
+	To    upload.Target
+	Edits []edit
+}
+
+// arrival says that an upload has sent a bundle.
+type arrival struct {
+	Flow upload.Flow
+	Ref  bundle.Ref
+}
+
+const (
+	expectMethod  rpc.Method[expectation, struct{}] = "/v2/files/expect"
+	arrivedMethod rpc.Method[arrival, struct{}]     = "/v2/files/arrived"
+)
+
+// tell calls m on the gateway that runs a flow's early hashes, and ignores the result. If that is this gateway, it calls
+// the function here instead. An upload's requests may come to any gateway, so all must choose the same.
+func tell[Req any](ctx context.Context, s *Hasher, flow upload.Flow, m rpc.Method[Req, struct{}], here func(context.Context, Req) (struct{}, error), req Req) {
+	score := func(id catalog.NodeID) uint64 {
+		return rendezvous.Score(uint64(id), uint64(flow.User), uint64(flow.Repo))
+	}
+	best := s.Cluster.Self()
+	for _, other := range s.Cluster.Roster().WithRole(storage.Gateway) {
+		if other.Up && score(other.ID) > score(best.ID) {
+			best = other.Node
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, tellWithin)
+	defer cancel()
+	if best.ID == s.Cluster.Self().ID {
+		_, _ = here(ctx, req)
+	} else {
+		_, _ = m.Call(ctx, s.Cluster.RPC, best.Peer(), req)
+	}
+}
+
+// Announce says that an upload has sent a bundle.
+func (s *Hasher) Announce(to upload.Target, ref bundle.Ref) {
+	s.inBackground(to.User, func(ctx context.Context) error {
+		tell(ctx, s, to.Flow(), arrivedMethod, s.arrivedHere, arrival{to.Flow(), ref})
+		return nil
+	})
+}
+
+// earlyHash hashes what a guesser makes of one upload's bundles, while the upload goes on. Its results are only the
+// states that the workers save, which the manifest's check finds on whichever gateway it runs.
+type earlyHash struct {
+	expectation
+	arrivals chan bundle.Ref
+	cancel   context.CancelFunc
+}
+
+// earlyHashes are those that run on this gateway. A flow has several if several machines upload at once.
+type earlyHashes struct {
+	room   *fair.Pool // the total size of the files that there is memory to track
+	mu     sync.Mutex
+	byFlow map[upload.Flow][]*earlyHash
+}
+
+func (s *Hasher) expectHere(_ context.Context, e expectation) (struct{}, error) {
+	owner := uint64(e.To.User.Share())
+	if !s.jobs.TryAcquire(owner, 1) {
+		return struct{}{}, nil
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	h := &earlyHash{e, make(chan bundle.Ref, maxUnread), cancel}
+	s.early.add(h)
+	go func() {
+		defer s.jobs.Release(owner, 1)
+		defer s.early.remove(h)
+		defer cancel()
+		_ = s.hashEarly(ctx, h) // the manifest's check does whatever is left
+	}()
+	return struct{}{}, nil
+}
+
+func (s *Hasher) arrivedHere(_ context.Context, a arrival) (struct{}, error) {
+	s.early.mu.Lock()
+	defer s.early.mu.Unlock()
+	for _, h := range s.early.byFlow[a.Flow] {
+		select {
+		case h.arrivals <- a.Ref:
+		default:
+		}
+	}
+	return struct{}{}, nil
+}
+
+func (hs *earlyHashes) add(h *earlyHash) {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	hs.byFlow[h.To.Flow()] = append(hs.byFlow[h.To.Flow()], h)
+}
+
+func (hs *earlyHashes) remove(h *earlyHash) {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	flow := h.To.Flow()
+	if hs.byFlow[flow] = slices.DeleteFunc(hs.byFlow[flow], func(other *earlyHash) bool { return other == h }); len(hs.byFlow[flow]) == 0 {
+		delete(hs.byFlow, flow)
+	}
+}
+
+// endEarlier ends the flow's earlier early hashes whose uploads must be over: one of their old files has left the head,
+// or h expects an edit of it too.
+func (hs *earlyHashes) endEarlier(h *earlyHash, head map[catalog.SHA256]files.Located) {
+	again := map[catalog.SHA256]bool{}
+	for _, e := range h.Edits {
+		again[e.Of] = true
+	}
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	all := hs.byFlow[h.To.Flow()]
+	for _, earlier := range all[:slices.Index(all, h)] {
+		if earlier.To == h.To && slices.ContainsFunc(earlier.Edits, func(e edit) bool { return again[e.Of] || head[e.Of].Repo == 0 }) {
+			earlier.cancel()
+		}
+	}
+}
+
+// hashEarly runs an early hash, until it has guessed all that it can or the upload falls silent.
+func (s *Hasher) hashEarly(ctx context.Context, h *earlyHash) error {
+	list, err := s.Dedup.Head(ctx, h.To)
+	if err != nil {
+		return err
+	}
+	head, size := map[catalog.SHA256]files.Located{}, int64(0)
+	for _, f := range list {
+		head[f.SHA256] = f
+	}
+	s.early.endEarlier(h, head)
+	for _, e := range h.Edits {
+		size += head[e.Of].Size
+	}
+	// The early hash that has just been ended gives its room back in a moment.
+	soon, cancel := context.WithTimeout(ctx, tellWithin)
+	defer cancel()
+	owner, room := uint64(h.To.User.Share()), min(size, s.early.room.Share())
+	if err := s.early.room.Acquire(soon, owner, room); err != nil {
+		return err
+	}
+	var hashing sync.WaitGroup
+	defer hashing.Wait()
+	defer s.early.room.Release(owner, room)
+	g, err := s.newGuesser(ctx, h.Edits, head, room)
+	if err != nil {
+		return err
+	}
+
+	followers := map[*draft]*follower{}
+	for !g.finished() {
+		var ref bundle.Ref
+		select {
+		case ref = <-h.arrivals:
+		case <-time.After(earlyHashIdle):
+			return nil
+		case <-ctx.Done():
+			return nil
+		}
+		table, err := s.Cache.Table(ctx, ref)
+		if err != nil {
+			return err
+		}
+		for _, d := range g.add(ref, table) {
+			if followers[d] == nil {
+				followers[d] = &follower{plan: hashrelay.NewPlan(h.To.Repo), state: hashrelay.Start}
+			}
+			followers[d].extend(ctx, s, &hashing, d.take())
+		}
+	}
+	return nil
+}
+
+// newGuesser returns a guesser for as many of the edits as have room.
+func (s *Hasher) newGuesser(ctx context.Context, edits []edit, head map[catalog.SHA256]files.Located, room int64) (*guesser, error) {
+	g := newGuesser(room)
+	for _, e := range edits {
+		f, ok := head[e.Of]
+		if !ok || f.Size > room {
+			continue
+		}
+		room -= f.Size
+		old, err := s.Files.Layout(ctx, f)
+		if err != nil {
+			return nil, err
+		}
+		d := g.expect(old, e)
+		if err := s.Files.EachTerm(ctx, old, func(i int, table bundle.Table) error {
+			g.addOld(d, old.Terms[i], table)
+			return nil
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return g, nil
+}
+
+// follower hashes one file's guess as that grows.
+type follower struct {
+	idle chan struct{} // closed when the last part has been dealt with, or nil before the first
+
+	// Only the goroutine of one part at a time uses these.
+	plan  *hashrelay.Plan
+	state hashrelay.State
+	err   error
+}
+
+// extend hashes the next part of the guess in the background, after the earlier ones.
+func (f *follower) extend(ctx context.Context, s *Hasher, hashing *sync.WaitGroup, part fileread.Layout) {
+	earlier, done := f.idle, make(chan struct{})
+	f.idle = done
+	hashing.Go(func() {
+		defer close(done)
+		if earlier != nil {
+			<-earlier
+		}
+		if f.err == nil {
+			f.err = s.Files.EachTerm(ctx, part, func(i int, table bundle.Table) error {
+				t := part.Terms[i]
+				f.plan.Add(part.Refs[t.Bundle], table, int(t.Start), int(t.End))
+				return nil
+			})
+		}
+		if f.err == nil {
+			f.state, f.err = s.Relay.Hash(ctx, f.state, f.plan.Legs(), counter("ahead"))
+		}
+	})
+}

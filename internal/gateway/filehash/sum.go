@@ -1,0 +1,104 @@
+package filehash
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/remote"
+	"granary/internal/format/xet"
+	"granary/internal/gateway/upload"
+	"granary/internal/hashrelay"
+	"granary/internal/parallel"
+)
+
+var sumBytes = promauto.NewCounterVec(prometheus.CounterOpts{
+	Name: "granary_sha256_bytes_total",
+	Help: "Bytes of files hashed ahead of their manifest on a guess, skipped after it thanks to a saved state, hashed after it, and hashed twice to be sure.",
+}, []string{"when"})
+
+// filesAtOnce is how many files of one manifest are hashed at a time. It is enough for all the stagers' cores.
+const filesAtOnce = 128
+
+// File is an uploaded file whose terms have been checked.
+type File struct {
+	*files.Located
+	Legs  []hashrelay.Leg
+	Claim catalog.SHA256 // what the client says that its SHA-256 is, or zero
+}
+
+// Progress counts the bytes of a manifest's files that need no more hashing, and all of them.
+type Progress struct{ Done, Total atomic.Int64 }
+
+// Sum fills in each file's SHA-256. A file's Xet hash determines its bytes, so a file that has been hashed before, for
+// any user, is not read again.
+func (s *Hasher) Sum(ctx context.Context, to upload.Target, all []File, progress *Progress) (err error) {
+	hashed := make(chan bool, 1)
+	defer func() { hashed <- err == nil }()
+	s.advise(to, all, hashed)
+
+	const hashesPerQuery = 4096
+	var unknown []File
+	for batch := range slices.Chunk(all, hashesPerQuery) {
+		hashes := make([]xet.Hash, len(batch))
+		for i, f := range batch {
+			hashes[i] = f.Hash
+		}
+		sums, err := remote.Read(ctx, s.Cluster, files.KnownFiles{Hashes: hashes})
+		if err != nil {
+			return err
+		}
+		for i, f := range batch {
+			if f.SHA256 = sums[i]; f.SHA256 == (catalog.SHA256{}) {
+				unknown = append(unknown, f)
+				progress.Total.Add(f.Size)
+			}
+		}
+	}
+	// The longest files start first, since one file's hash cannot be split between cores.
+	slices.SortStableFunc(unknown, func(a, b File) int { return cmp.Compare(b.Size, a.Size) })
+	return parallel.For(ctx, len(unknown), filesAtOnce, func(ctx context.Context, i int) (err error) {
+		unknown[i].SHA256, err = s.sum(ctx, unknown[i], progress)
+		return err
+	})
+}
+
+// sum returns a file's SHA-256. One pass is enough if it gives what the client claims. Otherwise either of the two may
+// be wrong, so pairs of nodes must agree on every part.
+func (s *Hasher) sum(ctx context.Context, f File, progress *Progress) (catalog.SHA256, error) {
+	count := func(when string) hashrelay.Progress {
+		return func(n int64, skipped bool) {
+			progress.Done.Add(n)
+			counter(when)(n, skipped)
+		}
+	}
+	if f.Claim != (catalog.SHA256{}) {
+		state, err := s.Relay.Hash(ctx, hashrelay.Start, f.Legs, count("after"))
+		if err != nil || state.Sum() == f.Claim {
+			return f.Claim, err
+		}
+		progress.Total.Add(f.Size)
+	}
+	state, err := s.Relay.Agree(ctx, f.Legs, count("twice"))
+	if err != nil {
+		return catalog.SHA256{}, err
+	}
+	return state.Sum(), nil
+}
+
+// counter adds the bytes that are hashed to the metric, with when as their label.
+func counter(when string) hashrelay.Progress {
+	return func(n int64, skipped bool) {
+		if skipped {
+			sumBytes.WithLabelValues("skipped").Add(float64(n))
+		} else {
+			sumBytes.WithLabelValues(when).Add(float64(n))
+		}
+	}
+}

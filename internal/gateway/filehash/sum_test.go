@@ -1,0 +1,155 @@
+package filehash_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+	"testing"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/format/xet"
+	"granary/internal/gateway/filehash"
+	. "granary/internal/gateway/ingest/ingesttest"
+	"granary/internal/gateway/upload"
+	"granary/internal/must"
+)
+
+// client chunks files and sends only the chunks that it has not sent before.
+type client struct {
+	to    upload.Target
+	known map[xet.Hash]xet.Term
+}
+
+func newClient(to upload.Target) *client { return &client{to, map[xet.Hash]xet.Term{}} }
+
+// send uploads data's new chunks as one bundle, and returns its manifest.
+func (c *client) send(r *Rig, data []byte) xet.File {
+	var file, bundle xet.Tree
+	var all, fresh []xet.Hash
+	var body []byte
+	e := new(xet.Encoder)
+	for rest := data; len(rest) > 0; {
+		chunk := rest[:xet.Cut(rest)]
+		hash := xet.ChunkHash(chunk)
+		if _, ok := c.known[hash]; !ok {
+			c.known[hash] = xet.Term{Start: uint32(len(fresh)), End: uint32(len(fresh) + 1), Size: uint32(len(chunk))}
+			bundle.Add(hash, len(chunk))
+			fresh, body = append(fresh, hash), e.Append(body, chunk, xet.Uncompressed)
+		}
+		file.Add(hash, len(chunk))
+		all, rest = append(all, hash), rest[len(chunk):]
+	}
+	name := bundle.BundleHash()
+	must.Do(r.PutBundle(r.T.Context(), c.to, name, int64(len(body)), bytes.NewReader(body), nil))
+	for _, hash := range fresh {
+		t := c.known[hash]
+		t.Bundle = name
+		c.known[hash] = t
+	}
+	f := xet.File{Hash: file.FileHash(), SHA256: sha256.Sum256(data)}
+	for i := 0; i < len(all); {
+		t, first := c.known[all[i]], i
+		for i++; i < len(all) && c.known[all[i]].Bundle == t.Bundle && c.known[all[i]].Start == t.End; i++ {
+			t.End, t.Size = t.End+1, t.Size+c.known[all[i]].Size
+		}
+		t.Verification = xet.VerificationHash(first, i, func(i int) xet.Hash { return all[i] })
+		f.Terms = append(f.Terms, t)
+	}
+	return f
+}
+
+const mib = 1 << 20
+
+func edited(data []byte, seed byte, offsets ...int) []byte {
+	data = slices.Clone(data)
+	for i, at := range offsets {
+		copy(data[at:], Noise(seed+byte(i), 400_000))
+	}
+	return data
+}
+
+// readBack is how many bytes are hashed after the manifest. The commit fails unless the SHA-256 is right.
+func readBack(r *Rig, to upload.Target, f xet.File) int64 {
+	before := filehash.Hashed("after")
+	CommitManifest(r, to, f)
+	return filehash.Hashed("after") - before
+}
+
+func until(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("never:", what)
+		}
+	}
+}
+
+func TestHashingStartsBeforeTheManifest(t *testing.T) {
+	one := New(t)
+	other, c, data := one.Gateway("gateway-1"), newClient(one.User("ann")), Noise(1, 33*mib)
+	must.Do(one.Cluster.Refresh(t.Context()))
+	last := CommitManifest(one, c.to, c.send(one, data))
+	hashEarly := func(version []byte) xet.File {
+		until(t, "no early hash is left", func() bool { return one.Hasher.EarlyHashes()+other.Hasher.EarlyHashes() == 0 })
+		one.Hasher.Expect(c.to, []filehash.Announced{{Size: int64(len(version)), Sample: version[:512], Replaces: last.SHA256}})
+		until(t, "an early hash starts", func() bool { return one.Hasher.EarlyHashes()+other.Hasher.EarlyHashes() == 1 })
+		before := filehash.Hashed("ahead") + filehash.Hashed("skipped")
+		f := c.send(other, version)
+		until(t, "the guess is hashed", func() bool {
+			return filehash.Hashed("ahead")+filehash.Hashed("skipped")-before == int64(len(version))
+		})
+		return f
+	}
+
+	// The header grows, and the other edits are in place.
+	data = slices.Concat(Noise(9, 108), edited(data, 10, mib, 15*mib, 30*mib)[100:])
+	f := hashEarly(data)
+	if n := readBack(other, c.to, f); n != 0 {
+		t.Errorf("after a right guess, %d bytes were hashed", n)
+	}
+	last = Get(one, files.GetFile{Repo: c.to.Repo, Hash: f.Hash})
+
+	// The bundle that the early hash sees is not all of the truth.
+	misleading := edited(data, 20, 8*mib, 30*mib)
+	hashEarly(misleading)
+	f = c.send(other, edited(misleading, 30, 10*mib))
+	if n := readBack(one, c.to, f); n < 23*mib || n > 26*mib {
+		t.Errorf("after a guess that was right for 10 MiB, %d bytes were hashed", n)
+	}
+	if got := Get(one, files.GetFile{Repo: c.to.Repo, Hash: f.Hash}); sha256.Sum256(ReadRange(other, got, 0, got.Size)) != got.SHA256 {
+		t.Error("the recorded SHA-256 is not that of the bytes")
+	}
+}
+
+func TestSavedStatesServeEveryGatewayAndOneRepository(t *testing.T) {
+	one := New(t)
+	other, c, data := one.Gateway("gateway-1"), newClient(one.User("ann")), Noise(1, 12*mib)
+	CommitManifest(one, c.to, c.send(one, data))
+	data = edited(data, 10, 10*mib)
+	CommitManifest(one, c.to, c.send(one, data))
+
+	if n := readBack(other, c.to, c.send(other, edited(data, 20, 11*mib))); n > 2*mib {
+		t.Errorf("an edit near the end had %d bytes hashed", n)
+	}
+	// A quick answer would tell bob that someone has stored a file that starts like his.
+	bob := newClient(one.User("bob"))
+	bob.known = c.known
+	if n := readBack(other, bob.to, bob.send(other, edited(data, 30, 11*mib))); n != 12*mib {
+		t.Errorf("in another repository, only %d bytes were hashed", n)
+	}
+}
+
+func TestAFileWithoutAClaimIsHashedTwice(t *testing.T) {
+	r := New(t)
+	c, data := newClient(r.User("ann")), Noise(1, 3*mib)
+	f, progress := c.send(r, data), new(filehash.Progress)
+	f.SHA256 = [32]byte{}
+	before := filehash.Hashed("twice")
+	must.Do(r.AddManifest(t.Context(), c.to, []xet.File{f}, progress))
+	must.Do(r.Commit(c.to, catalog.SHA256(sha256.Sum256(data))))
+	if n := filehash.Hashed("twice") - before; n != 3*mib || progress.Done.Load() != n || progress.Total.Load() != n {
+		t.Errorf("%d bytes were hashed twice, and the progress is %d of %d", n, progress.Done.Load(), progress.Total.Load())
+	}
+}

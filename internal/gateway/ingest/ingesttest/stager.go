@@ -1,0 +1,43 @@
+package ingesttest
+
+import (
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"granary/internal/bundleread"
+	"granary/internal/catalog/remote/remotetest"
+	"granary/internal/catalog/storage"
+	"granary/internal/hashrelay"
+	"granary/internal/kept"
+	"granary/internal/must"
+	"granary/internal/piece"
+	"granary/internal/shardio"
+)
+
+// Stager stores copies and hashes them, but runs no jobs.
+type Stager struct {
+	storage.Node
+	Dir string
+	// Intercept, if it is set, gets the requests to hash, along with the handler that would have served them.
+	Intercept atomic.Pointer[func(http.ResponseWriter, *http.Request, http.Handler)]
+}
+
+func newStager(t testing.TB, control *remotetest.Control, name string) *Stager {
+	s, c, mux := &Stager{Dir: t.TempDir()}, control.Client(t, name), http.NewServeMux()
+	store := must.Get(piece.Open(s.Dir, 0))
+	shelf := kept.NewShelf(store, func(uint64) bool { return false })
+	store.Register(mux)
+	hashrelay.NewWorker(bundleread.New(c, shardio.New(c)), shelf, c.Roster, 0).Register(mux)
+	peer := control.Serve(t, name, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if intercept := s.Intercept.Load(); intercept != nil && strings.HasPrefix(r.URL.Path, "/v1/hash/") {
+			(*intercept)(w, r, mux)
+		} else {
+			mux.ServeHTTP(w, r)
+		}
+	}))
+	must.Do(c.Join(t.Context(), storage.Node{Name: name, URL: peer.URL, Role: storage.Stager, BootID: must.Get(store.Health()).Boot}))
+	s.Node = c.Self()
+	return s
+}

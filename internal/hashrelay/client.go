@@ -1,0 +1,200 @@
+package hashrelay
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
+	"granary/internal/kept"
+	"granary/internal/rpc"
+)
+
+const (
+	// All the files that a client is hashing share legsAtOnce legs that have been announced and are not finished. Each
+	// file has at least leastAhead of them and at most mostAhead.
+	legsAtOnce = 256
+	leastAhead = 2
+	mostAhead  = 16
+
+	// resumeFrom is the size below which hashing is quicker than asking whether it has been done.
+	resumeFrom = 8 << 20
+	// shunFor is how long a node is passed over after it has failed or fallen silent.
+	shunFor = 5 * time.Second
+)
+
+// Client hashes files for one gateway.
+type Client struct {
+	cluster *remote.Client
+	own     *Worker
+	files   atomic.Int64 // how many are being hashed
+
+	mu      sync.Mutex
+	shunned map[catalog.NodeID]shunning
+}
+
+// shunning is why and since when a node is passed over.
+type shunning struct {
+	since time.Time
+	slow  bool // it fell silent, so it would be slow to send its bytes too
+}
+
+// NewClient returns a Client. own is this gateway's worker.
+func NewClient(cluster *remote.Client, own *Worker) *Client {
+	return &Client{cluster: cluster, own: own, shunned: map[catalog.NodeID]shunning{}}
+}
+
+// Progress is told the size of each part of a file that needs no more work, and whether that is thanks to a saved
+// state.
+type Progress func(n int64, skipped bool)
+
+// Hash returns the state after consecutive legs, given the state before them. It skips the legs up to the furthest
+// state that a worker has saved. The result may be wrong: see the package's comment.
+func (c *Client) Hash(ctx context.Context, from State, legs []Leg, progress Progress) (State, error) {
+	if sizeOf(legs) >= resumeFrom {
+		if made := c.furthest(ctx, legs); made.Marks > 0 {
+			progress(sizeOf(legs[:made.Marks]), true)
+			from, legs = made.State, legs[made.Marks:]
+		}
+	}
+	return c.relay(ctx, from, legs, 1, progress)
+}
+
+// Agree returns the state after all of a file's legs. It uses no saved state, and takes a leg's result only when two
+// nodes have each computed it.
+func (c *Client) Agree(ctx context.Context, legs []Leg, progress Progress) (State, error) {
+	return c.relay(ctx, Start, legs, 2, progress)
+}
+
+func sizeOf(legs []Leg) (n int64) {
+	for _, l := range legs {
+		n += l.Size()
+	}
+	return n
+}
+
+// relay runs the legs in order, and announces each some legs ahead. votes is how many nodes must give the same result.
+func (c *Client) relay(ctx context.Context, from State, legs []Leg, votes int, progress Progress) (State, error) {
+	c.files.Add(1)
+	defer c.files.Add(-1)
+	races, ctx := errgroup.WithContext(ctx)
+	last := newBaton()
+	last.pass(from)
+	var open []*baton // the results of the legs that may not be finished, oldest first
+	for _, leg := range legs {
+		for ; len(open) >= min(max(legsAtOnce/int(c.files.Load()), leastAhead), mostAhead); open = open[1:] {
+			select {
+			case <-open[0].known:
+			case <-ctx.Done():
+				_ = races.Wait() // the first error is the context's cause
+				return "", context.Cause(ctx)
+			}
+		}
+		if votes > 1 {
+			leg.End = Mark{}
+		}
+		before, after := last, newBaton()
+		races.Go(func() error {
+			state, err := c.race(ctx, leg, before, votes)
+			if err == nil {
+				after.pass(state)
+				progress(leg.Size(), false)
+			}
+			return err
+		})
+		last, open = after, append(open, after)
+	}
+	err := races.Wait()
+	return last.state, err
+}
+
+// furthest asks the workers that would run the legs for the furthest state that they have saved.
+func (c *Client) furthest(ctx context.Context, legs []Leg) (best progressMade) {
+	type question struct {
+		node  remote.Member
+		marks []Mark
+		legs  []int // for each mark, how many legs lie up to it
+	}
+	questions, first := map[catalog.NodeID]*question{}, map[uint64]*question{}
+	for i, leg := range legs {
+		q := first[leg.Refs[0].Gen]
+		if q == nil {
+			nodes, _ := c.rank(leg)
+			if q = questions[nodes[0].ID]; q == nil {
+				q = &question{node: nodes[0]}
+			}
+			questions[q.node.ID], first[leg.Refs[0].Gen] = q, q
+		}
+		q.marks, q.legs = append(q.marks, leg.End), append(q.legs, i+1)
+	}
+	asking, cancel := context.WithTimeout(ctx, silentFor)
+	defer cancel()
+	for _, made := range rpc.Each(slices.Collect(maps.Values(questions)), func(q *question) (made progressMade) {
+		var err error
+		if c.isSelf(q.node) {
+			made = c.own.furthest(q.marks)
+		} else if made, err = furthestMethod.Call(asking, c.cluster.RPC, q.node.Peer(), q.marks); err != nil && ctx.Err() == nil {
+			c.shun(q.node, asking.Err() != nil)
+		}
+		if err != nil || made.Marks < 1 || made.Marks > len(q.legs) || made.State == "" {
+			return progressMade{}
+		}
+		return progressMade{q.legs[made.Marks-1], made.State}
+	}) {
+		if made.Marks > best.Marks {
+			best = made
+		}
+	}
+	return best
+}
+
+// stagersFirst is how many stagers are asked to run a leg before this gateway runs it.
+const stagersFirst = 3
+
+// rank lists the nodes that can run a leg, best first. The stagers come in the order in which they would become the
+// keeper of its bundle, so that what a stand-in fetches is in the right place if the keeper stays away. Shunned nodes
+// come last. It also reports whether the keeper was shunned for being slow.
+func (c *Client) rank(leg Leg) (nodes []remote.Member, keeperIsSlow bool) {
+	roster := c.cluster.Roster()
+	nodes = kept.Successors(roster, leg.Refs[0].Gen)
+	keeperIsSlow = len(nodes) > 0 && c.shunning(nodes[0]).slow
+	nodes = append(nodes, slices.DeleteFunc(roster.WithRole(storage.Gateway), func(m remote.Member) bool { return !m.Up || c.isSelf(m) })...)
+	var well, shunned []remote.Member
+	before := 0 // how many stagers are well
+	for _, m := range nodes {
+		if c.shunning(m) != (shunning{}) {
+			shunned = append(shunned, m)
+			continue
+		}
+		if well = append(well, m); m.Role == storage.Stager {
+			before++
+		}
+	}
+	well = slices.Insert(well, min(before, stagersFirst), remote.Member{Node: c.cluster.Self()})
+	return append(well, shunned...), keeperIsSlow
+}
+
+func (c *Client) isSelf(m remote.Member) bool { return m.ID == c.cluster.Self().ID }
+
+func (c *Client) shun(m remote.Member, slow bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.shunned[m.ID] = shunning{time.Now(), slow}
+}
+
+// shunning returns the zero value unless the node is being passed over.
+func (c *Client) shunning(m remote.Member) shunning {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s := c.shunned[m.ID]; time.Since(s.since) < shunFor {
+		return s
+	}
+	return shunning{}
+}

@@ -1,0 +1,153 @@
+package hashrelay
+
+import (
+	"context"
+	"fmt"
+	"hash"
+	"log/slog"
+	"os"
+	"runtime"
+
+	"granary/internal/dev/sim/flip"
+	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
+	"granary/internal/kept"
+	"granary/internal/pool"
+)
+
+const (
+	// blockLen is the most bytes that are read, checked, decoded and hashed in one step. The frames and their decoded
+	// bytes then both stay in the core's cache.
+	blockLen = 256 << 10
+	// blocksAhead is how far decoding may be ahead of hashing, if they have a core each.
+	blocksAhead = 8
+	// diskAhead is how many bytes the disk is asked for before they are needed.
+	diskAhead = 4 << 20
+)
+
+var (
+	blocks       pool.Of[[blockLen]byte]
+	storedBlocks pool.Of[[blockLen + xet.MaxFrameLen]byte]
+)
+
+var xInline = os.Getenv("X_INLINE") != ""
+
+// badCopy says that this node's copy of a bundle did not give the right bytes.
+type badCopy struct {
+	error
+	ref bundle.Ref
+}
+
+// hash returns the state after the stretches' bytes. SHA-256 takes most of the time and cannot be split, so while
+// there are cores to spare another one does the rest.
+func (w *Worker) hash(ctx context.Context, from State, stretches []stretch) (State, error) {
+	sha, err := from.resume()
+	if err != nil {
+		return "", err
+	}
+	defer w.hashing.Add(-1)
+	if 2*w.hashing.Add(1) <= int64(runtime.GOMAXPROCS(0)) && !xInline {
+		err = w.hashBesideDecoding(ctx, sha, stretches)
+	} else {
+		block := blocks.Get()
+		defer blocks.Put(block)
+		err = w.decode(ctx, stretches, func() []byte { return block[:0] }, func(b []byte) { sha.Write(b) })
+	}
+	return stateOf(sha), err
+}
+
+func (w *Worker) hashBesideDecoding(ctx context.Context, sha hash.Hash, stretches []stretch) (err error) {
+	decoded := make(chan []byte, blocksAhead)
+	go func() {
+		defer close(decoded)
+		err = w.decode(ctx, stretches, func() []byte { return blocks.Get()[:0] }, func(b []byte) { decoded <- b })
+	}()
+	for b := range decoded {
+		sha.Write(b)
+		blocks.Put((*[blockLen]byte)(b[:blockLen]))
+	}
+	return err
+}
+
+// decode gives emit the stretches' checked bytes, each time in a block that next has returned.
+func (w *Worker) decode(ctx context.Context, stretches []stretch, next func() []byte, emit func([]byte)) error {
+	decoder, fate := xet.Decoders.Get(), flip.Draw(flip.Hashed)
+	defer xet.Decoders.Put(decoder)
+	for _, s := range stretches {
+		err := w.read(ctx, s, func(start, end int, frames []byte) (err error) {
+			block := next()
+			for c := start; c < end && err == nil; c++ {
+				n := s.table.Offset(c+1) - s.table.Offset(c)
+				block, err = decoder.Append(block, frames[:n])
+				frames = frames[n:]
+			}
+			if err == nil {
+				fate.At(flip.Hashed, block)
+				w.progress.Add(int64(len(block)))
+				emit(block)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// read calls use with the checked frames of chunks [start, end), a block's worth at a time.
+func (w *Worker) read(ctx context.Context, s stretch, use func(start, end int, frames []byte) error) error {
+	t := s.table
+	get := func(off, end int) ([]byte, error) { return s.fetch.data[off-s.fetch.off : end-s.fetch.off], nil }
+	blame := func(err error) error { return err }
+	if s.fetch == nil {
+		blame = func(err error) error {
+			slog.Warn("fetching a bundle, since this node's copy is bad or gone", "generation", s.ref.Gen, "error", err)
+			return badCopy{err, s.ref}
+		}
+		c, err := w.shelf.Open(s.ref.Gen)
+		if err != nil {
+			return blame(err)
+		}
+		defer c.Close()
+		buf := storedBlocks.Get()
+		defer storedBlocks.Put(buf)
+		get = readerOf(c, buf[:], t.Offset(s.start), t.Offset(s.end))
+	}
+	for start := s.start; start < s.end; {
+		end := start + 1
+		for end < s.end && t.DecodedOffset(end+1)-t.DecodedOffset(start) <= blockLen && t.Offset(end)-t.Offset(start) <= blockLen {
+			end++
+		}
+		frames, err := get(t.Offset(start), t.Offset(end))
+		if err == nil {
+			err = t.Check(start, end, frames)
+		}
+		if err != nil {
+			return blame(fmt.Errorf("generation %d: %w", s.ref.Gen, err))
+		}
+		if err := use(start, end, frames); err != nil {
+			return err
+		}
+		if start = end; ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// readerOf returns a function that reads consecutive parts of bytes [first, last) of a copy into buf, and keeps the
+// disk ahead of itself.
+func readerOf(c *kept.Copy, buf []byte, first, last int) func(off, end int) ([]byte, error) {
+	asked, counter := first, readBytes.WithLabelValues("kept")
+	return func(off, end int) ([]byte, error) {
+		for asked < min(end+diskAhead, last) {
+			n := min(diskAhead, last-asked)
+			c.WillRead(asked, n)
+			asked += n
+		}
+		counter.Add(float64(end - off))
+		_, err := c.ReadAt(buf[:end-off], int64(off))
+		return buf[:end-off], err
+	}
+}

@@ -1,0 +1,170 @@
+package hashrelay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"granary/internal/bundleread"
+	"granary/internal/catalog/remote"
+	"granary/internal/hedge"
+)
+
+var (
+	sparesStarted = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_check_spares_total",
+		Help: "Parts of SHA-256 checks that went to another node, because one had failed or fallen silent."})
+	wrongStates = promauto.NewCounterVec(prometheus.CounterOpts{Name: "granary_check_wrong_hashes_total",
+		Help: "Parts of SHA-256 checks for which a node's result differed from that of two others. Its memory is probably bad."}, []string{"node"})
+)
+
+const (
+	// A worker that has the state and sends no beat for silentFor gets a spare, and after giveUpAfter it is dropped. The
+	// first limit doubles with each spare, since all workers are silent when the hosts or the leader are.
+	silentFor   = time.Second
+	giveUpAfter = 30 * time.Second
+)
+
+var errNoAgreement = fmt.Errorf("%w: no two nodes compute the same SHA-256 of it", bundleread.ErrUnreadable)
+
+// race runs one leg on as many workers as it takes to get enough equal results. It is a hedge.Race.
+type race struct {
+	*Client
+	leg   Leg
+	from  *baton
+	votes int
+
+	ended   chan *try
+	trying  sync.WaitGroup
+	asked   []remote.Member
+	running []*try
+	results map[State][]remote.Member
+	best    State // the result with the most votes
+	spares  int
+	// failure is why this gateway's own worker failed. Its bytes are then out of anyone's reach, so no more are asked.
+	failure error
+}
+
+// try is the leg on one node.
+type try struct {
+	node   remote.Member
+	began  time.Time
+	cancel context.CancelFunc
+	heard  atomic.Bool // a beat has come since the last tick
+	silent time.Duration
+	late   bool // it has been given a spare
+
+	state State
+	err   error
+}
+
+func (c *Client) race(ctx context.Context, leg Leg, from *baton, votes int) (State, error) {
+	r := &race{Client: c, leg: leg, from: from, votes: votes, ended: make(chan *try), results: map[State][]remote.Member{}}
+	ctx, cancel := context.WithCancel(ctx)
+	defer r.trying.Wait()
+	defer cancel()
+	if err := hedge.Run(ctx, r, r.ended, beatEvery); err != nil {
+		return "", err
+	}
+	for state, nodes := range r.results {
+		if state != r.best {
+			slog.Warn("a node computed a wrong SHA-256, so its memory may be bad", "node", nodes[0].Name)
+			wrongStates.WithLabelValues(nodes[0].Name).Inc()
+		}
+	}
+	return r.best, nil
+}
+
+func (r *race) Done() bool { return len(r.results[r.best]) >= r.votes }
+
+// Plan starts tries until those that are on time could bring the votes that are missing.
+func (r *race) Plan(ctx context.Context) error {
+	missing := r.votes - len(r.results[r.best])
+	for _, t := range r.running {
+		if !t.late {
+			missing--
+		}
+	}
+	if missing > 0 && r.failure == nil {
+		nodes, keeperIsSlow := r.rank(r.leg)
+		nodes = slices.DeleteFunc(nodes, func(m remote.Member) bool {
+			return slices.ContainsFunc(r.asked, func(asked remote.Member) bool { return asked.ID == m.ID })
+		})
+		for _, node := range nodes[:min(missing, len(nodes))] {
+			r.start(ctx, node, order{r.leg, keeperIsSlow})
+		}
+	}
+	switch {
+	case len(r.running) > 0:
+		return nil
+	case r.failure != nil:
+		return r.failure
+	}
+	return fmt.Errorf("generation %d: %w", r.leg.Refs[0].Gen, errNoAgreement)
+}
+
+func (r *race) start(ctx context.Context, node remote.Member, o order) {
+	if len(r.asked) >= r.votes {
+		sparesStarted.Inc()
+	}
+	own, cancel := context.WithCancel(ctx)
+	t := &try{node: node, began: time.Now(), cancel: cancel}
+	r.asked, r.running = append(r.asked, node), append(r.running, t)
+	r.trying.Go(func() {
+		defer cancel()
+		if r.isSelf(node) {
+			t.state, t.err = r.own.runHere(own, o, r.from)
+		} else {
+			t.state, t.err = runThere(own, r.cluster.RPC, node.Peer(), o, r.from, func() { t.heard.Store(true) })
+		}
+		select {
+		case r.ended <- t:
+		case <-ctx.Done():
+		}
+	})
+}
+
+// Handle takes the result of a try.
+func (r *race) Handle(ctx context.Context, t *try) (replan bool, _ error) {
+	r.running = slices.DeleteFunc(r.running, func(other *try) bool { return other == t })
+	switch {
+	case t.err == nil:
+		r.results[t.state] = append(r.results[t.state], t.node)
+		if len(r.results[t.state]) > len(r.results[r.best]) {
+			r.best = t.state
+		}
+	case ctx.Err() != nil:
+	case r.isSelf(t.node):
+		r.failure = t.err
+	case !t.late && !errors.Is(t.err, errLegFailed):
+		r.shun(t.node, false)
+	}
+	return !r.Done(), nil
+}
+
+// Judge finds the tries that need a spare: those that are silent, and those whose node another leg has found at fault.
+func (r *race) Judge() error {
+	for _, t := range r.running {
+		if t.silent += beatEvery; t.heard.Swap(false) || !r.from.isKnown() || r.isSelf(t.node) {
+			t.silent = 0
+		}
+		switch {
+		case t.silent > giveUpAfter:
+			t.cancel()
+		case t.late:
+		case t.silent > silentFor<<r.spares:
+			t.late, r.spares = true, r.spares+1
+			r.shun(t.node, true)
+		case r.shunning(t.node).since.After(t.began):
+			t.late = true
+		}
+	}
+	return nil
+}

@@ -1,0 +1,161 @@
+package hashrelay
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"granary/internal/catalog/files"
+	"granary/internal/format/bundle"
+	"granary/internal/must"
+	"granary/internal/rpc"
+)
+
+// A leg is one POST to legPath. Its body is an order, and later the state at the leg's start, so the worker can
+// load the bytes in between. The answer is a series of replies, of which the last has the result. All are CBOR.
+const (
+	legPath  = "/v1/hash/leg"
+	maxOrder = 64 << 10
+
+	furthestMethod rpc.Method[[]Mark, progressMade] = "/v1/hash/furthest"
+
+	// A worker that has a leg's state sends an empty reply, called a beat, whenever its progress has grown by beatBytes.
+	// That is its progress with all legs, so a busy worker beats and only a slow one does not. It looks every beatEvery.
+	beatBytes = 32 << 20
+	beatEvery = 200 * time.Millisecond
+)
+
+type reply struct {
+	State State  `cbor:",omitzero"`
+	Error string `cbor:",omitzero"`
+}
+
+// errLegFailed wraps the errors of a worker that is well, but could not get a leg's bytes.
+var errLegFailed = errors.New("cannot hash")
+
+// Register adds the routes that a Client calls.
+func (w *Worker) Register(mux *http.ServeMux) {
+	mux.HandleFunc("POST "+legPath, w.serveLeg)
+	furthestMethod.Handle(mux, func(_ context.Context, marks []Mark) (progressMade, error) { return w.furthest(marks), nil })
+}
+
+func (w *Worker) serveLeg(rw http.ResponseWriter, r *http.Request) {
+	body := io.LimitReader(r.Body, maxOrder)
+	in, out := cbor.NewDecoder(body), cbor.NewEncoder(rw)
+	var o order
+	if err := errors.Join(in.Decode(&o), o.validate()); err != nil {
+		http.Error(rw, err.Error(), http.StatusBadRequest)
+		return
+	}
+	j, leave := w.join(o)
+	defer leave()
+	var from State
+	if err := in.Decode(&from); err != nil {
+		http.Error(rw, err.Error(), http.StatusBadRequest)
+		return
+	}
+	j.begin(from)
+	_, _ = io.Copy(io.Discard, body) // net/http notices that a caller has left only after the body's end
+
+	tick := time.NewTicker(beatEvery)
+	defer tick.Stop()
+	for beaten := w.progress.Load(); ; {
+		select {
+		case <-tick.C:
+			if now := w.progress.Load(); now-beaten >= beatBytes {
+				beaten = now
+				_ = out.Encode(reply{}) // a caller who has left ends the request's context
+				_ = http.NewResponseController(rw).Flush()
+			}
+		case <-j.done:
+			result := reply{State: j.state}
+			if j.err != nil {
+				result = reply{Error: fmt.Sprintf("%+q", j.err.Error())}
+			}
+			_ = out.Encode(result) // a cut reply fails to decode at the caller
+			return
+		case <-r.Context().Done():
+			return
+		}
+	}
+}
+
+func (l Leg) validate() error {
+	if len(l.Terms) == 0 || len(l.Terms) > maxLegTerms || len(l.Refs) > maxLegBundles || l.Size() > maxLegSize ||
+		slices.ContainsFunc(l.Terms, func(t files.Term) bool { return int(t.Bundle) >= len(l.Refs) }) ||
+		slices.ContainsFunc(l.Refs, func(ref bundle.Ref) bool { return ref.TableLen > bundle.MaxTableLen }) {
+		return errors.New("no plan has such a leg")
+	}
+	return nil
+}
+
+// runThere has another node's worker run a leg. It calls heard at each beat.
+func runThere(ctx context.Context, client *rpc.Client, peer rpc.Peer, o order, from *baton, heard func()) (State, error) {
+	encoded := must.Get(cbor.Marshal(o))
+	newBody := func() (io.ReadCloser, error) {
+		return io.NopCloser(io.MultiReader(bytes.NewReader(encoded), &stateReader{ctx: ctx, from: from})), nil
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, peer.URL+legPath, must.Get(newBody()))
+	if err != nil {
+		return "", err
+	}
+	req.ContentLength, req.GetBody = -1, newBody
+	resp, err := client.Do(peer, req)
+	if err != nil {
+		return "", err
+	}
+	defer resp.Body.Close()
+	for in := cbor.NewDecoder(resp.Body); ; heard() {
+		var r reply
+		if err := in.Decode(&r); err != nil {
+			return "", fmt.Errorf("%s: %w", peer.Name, err)
+		} else if r.Error != "" {
+			return "", fmt.Errorf("%s %w: %s", peer.Name, errLegFailed, r.Error)
+		} else if r.State != "" {
+			_, _ = io.Copy(io.Discard, resp.Body) // only a connection that was read to its end is used again
+			return r.State, nil
+		}
+	}
+}
+
+// stateReader yields an encoded state, once that is known.
+type stateReader struct {
+	ctx     context.Context
+	from    *baton
+	encoded io.Reader
+}
+
+func (s *stateReader) Read(p []byte) (int, error) {
+	if s.encoded == nil {
+		select {
+		case <-s.from.known:
+			s.encoded = bytes.NewReader(must.Get(cbor.Marshal(s.from.state)))
+		case <-s.ctx.Done():
+			return 0, s.ctx.Err()
+		}
+	}
+	return s.encoded.Read(p)
+}
+
+// runHere runs a leg on this node.
+func (w *Worker) runHere(ctx context.Context, o order, from *baton) (State, error) {
+	j, leave := w.join(o)
+	defer leave()
+	for known := from.known; ; known = nil {
+		select {
+		case <-known:
+			j.begin(from.state)
+		case <-j.done:
+			return j.state, j.err
+		case <-ctx.Done():
+			return "", ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package kept
+
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"granary/internal/format/bundle"
+	"granary/internal/linux"
+	"granary/internal/piece"
+)
+
+// Copy is an open copy of a generation. It may have holes, and its reader must check its bytes.
+type Copy struct {
+	*os.File
+	whole struct{ off, end int } // the last stretch that was found to have no hole
+}
+
+// Open opens the generation's staged copy if it still has one here, and otherwise its kept copy.
+func (s *Shelf) Open(gen uint64) (*Copy, error) {
+	f, err := s.store.Open(piece.CopyName(gen, gen))
+	if errors.Is(err, piece.ErrNotFound) {
+		f, err = os.Open(s.path(gen))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &Copy{File: f}, nil
+}
+
+// HoleAfter returns the offset of the first hole at or after off. The end of the file counts as a hole. It may move
+// the file's position.
+func (c *Copy) HoleAfter(off int) int {
+	if off < c.whole.off || off >= c.whole.end {
+		hole, err := c.Seek(int64(off), unix.SEEK_HOLE)
+		if err != nil {
+			return off
+		}
+		c.whole.off, c.whole.end = off, int(hole)
+	}
+	return c.whole.end
+}
+
+// WillRead has the disk begin to read n bytes from off.
+func (c *Copy) WillRead(off, n int) {
+	if n > 0 {
+		_ = linux.StartReading(int(c.Fd()), int64(off), int64(n)) // it is only a hint
+	}
+}
+
+// readAll fills dst from off, unchecked. It returns ErrMiss unless all those bytes are here.
+func (s *Shelf) readAll(gen uint64, off int, dst []byte) error {
+	c, err := s.Open(gen)
+	if err != nil {
+		return ErrMiss
+	}
+	defer c.Close()
+	if c.HoleAfter(off) < off+len(dst) {
+		return ErrMiss
+	}
+	_, err = c.ReadAt(dst, int64(off))
+	return err
+}
+
+// ReadWhole fills dst with the generation's body and table, unchecked. It returns ErrMiss unless all of them are here.
+func (s *Shelf) ReadWhole(gen uint64, dst []byte) error { return s.readAll(gen, 0, dst) }
+
+// Table returns the generation's checked chunk table, or nil if no copy here has it.
+func (s *Shelf) Table(ref bundle.Ref) bundle.Table {
+	raw := make([]byte, ref.TableLen)
+	if s.readAll(ref.Gen, int(ref.BodyLen), raw) != nil {
+		return nil
+	}
+	table, _ := bundle.ParseTable(ref, raw) // a table that is wrong is as good as none
+	return table
+}
+
+// pagesOf returns the pages that are here, among the generation's first n bytes.
+func (s *Shelf) pagesOf(gen uint64, n int) (pages Pages) {
+	c, err := s.Open(gen)
+	if err != nil {
+		return pages
+	}
+	defer c.Close()
+	for off := 0; off < min(n, maxPages*PageLen); off += PageLen {
+		if end := min(off+PageLen, n); c.HoleAfter(off) >= end {
+			pages = pages.With(off, end)
+		}
+	}
+	return pages
+}
