@@ -173,7 +173,8 @@ func (c *Client) rank(leg Leg) (nodes []remote.Member, keeperIsSlow bool) {
 			shunned = append(shunned, m)
 			continue
 		}
-		if well = append(well, m); m.Role == storage.Stager {
+		well = append(well, m)
+		if m.Role == storage.Stager {
 			before++
 		}
 	}

@@ -129,7 +129,8 @@ func (w *Worker) read(ctx context.Context, s stretch, use func(start, end int, f
 		if err := use(start, end, frames); err != nil {
 			return err
 		}
-		if start = end; ctx.Err() != nil {
+		start = end
+		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 	}

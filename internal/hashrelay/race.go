@@ -152,7 +152,8 @@ func (r *race) Handle(ctx context.Context, t *try) (replan bool, _ error) {
 // Judge finds the tries that need a spare: those that are silent, and those whose node another leg has found at fault.
 func (r *race) Judge() error {
 	for _, t := range r.running {
-		if t.silent += beatEvery; t.heard.Swap(false) || !r.from.isKnown() || r.isSelf(t.node) {
+		t.silent += beatEvery
+		if t.heard.Swap(false) || !r.from.isKnown() || r.isSelf(t.node) {
 			t.silent = 0
 		}
 		switch {

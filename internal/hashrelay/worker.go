@@ -129,7 +129,8 @@ func (w *Worker) join(o order) (_ *job, leave func()) {
 	return j, func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		if j.callers--; j.callers == 0 {
+		j.callers--
+		if j.callers == 0 {
 			j.cancel()
 			delete(w.jobs, id)
 		}

@@ -132,7 +132,8 @@ func (hs *earlyHashes) remove(h *earlyHash) {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
 	flow := h.To.Flow()
-	if hs.byFlow[flow] = slices.DeleteFunc(hs.byFlow[flow], func(other *earlyHash) bool { return other == h }); len(hs.byFlow[flow]) == 0 {
+	hs.byFlow[flow] = slices.DeleteFunc(hs.byFlow[flow], func(other *earlyHash) bool { return other == h })
+	if len(hs.byFlow[flow]) == 0 {
 		delete(hs.byFlow, flow)
 	}
 }

@@ -70,11 +70,14 @@ func predecessors(head []files.Located, announced []Announced) (picked []files.L
 	var others []files.Located
 	for _, f := range head {
 		e := edit{Of: f.SHA256, Size: f.Size}
-		if a, ok := byPath[f.SHA256]; ok {
+		switch a, ok := byPath[f.SHA256]; {
+		case ok:
 			var lead [8]byte
 			copy(lead[:], a.Sample)
 			e.Size, e.Lead = a.Size, binary.LittleEndian.Uint64(lead[:])
-		} else if bySize[f.Size]--; bySize[f.Size] < 0 {
+		case bySize[f.Size] > 0:
+			bySize[f.Size]--
+		default:
 			others = append(others, f)
 			continue
 		}

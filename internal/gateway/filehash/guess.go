@@ -204,7 +204,8 @@ func (g *guesser) bridge(d *draft, last run, limit int64, long bool) (middle []r
 		}
 		if !d.started {
 			first := append(middle, last)[0]
-			if end -= d.growth; first.start == first.end || first.table.Lead(first.start) != d.lead {
+			end -= d.growth
+			if first.start == first.end || first.table.Lead(first.start) != d.lead {
 				continue
 			}
 		}
@@ -239,7 +240,8 @@ func (g *guesser) follow(d *draft, r run, anchored bool) (end int) {
 		if !d.onBoundary(at) {
 			continue
 		}
-		if closed = end; end == r.end {
+		closed = end
+		if end == r.end {
 			break
 		}
 		if other, next := g.anchorAt(r.table, end); other == d && next >= at {

@@ -51,7 +51,8 @@ func (w *world) store(chunks []model) (ref bundle.Ref, table bundle.Table) {
 func (w *world) replace(old []model) (run []model) {
 	for left := sizeOf(old); left > 0; {
 		c := w.chunk()
-		if c.size = min(c.size, left); len(old) == 1 {
+		c.size = min(c.size, left)
+		if len(old) == 1 {
 			c.size = left
 		}
 		run, left = append(run, c), left-c.size
@@ -84,13 +85,16 @@ func (w *world) edit(old []model, s scenario) (version []model) {
 		if end > len(old) {
 			return append(version, old...)
 		}
-		version, old = slices.Concat(version, old[:start], w.replace(old[start:end])), old[end:]
+		version, old = append(append(version, old[:start]...), w.replace(old[start:end])...), old[end:]
 	}
 }
 
 // upload calls send with the bundles that the stock client makes of the files. It reads eight at a time.
 func (w *world) upload(versions [][]model, send func([]model)) {
-	type reading struct{ left, fresh []model }
+	type reading struct {
+		left, fresh []model
+		size        int // of fresh
+	}
 	var open []*reading
 	var ends []model
 	for len(versions) > 0 || len(open) > 0 {
@@ -101,19 +105,20 @@ func (w *world) upload(versions [][]model, send func([]model)) {
 		r := open[i]
 		step := min(len(r.left), 64)
 		for _, c := range r.left[:step] {
-			if c.isNew && sizeOf(r.fresh)+c.size > xet.MaxBundleDecoded {
+			if c.isNew && r.size+c.size > xet.MaxBundleDecoded {
 				send(r.fresh)
-				r.fresh = nil
+				r.fresh, r.size = nil, 0
 			}
 			if c.isNew {
-				r.fresh = append(r.fresh, c)
+				r.fresh, r.size = append(r.fresh, c), r.size+c.size
 			}
 		}
-		if r.left = r.left[step:]; len(r.left) > 0 {
+		r.left = r.left[step:]
+		if len(r.left) > 0 {
 			continue
 		}
 		open = slices.Delete(open, i, i+1)
-		switch mine, theirs := sizeOf(r.fresh), sizeOf(ends); {
+		switch mine, theirs := r.size, sizeOf(ends); {
 		case mine+theirs <= xet.MaxBundleDecoded:
 			ends = append(ends, r.fresh...)
 		case mine > theirs:

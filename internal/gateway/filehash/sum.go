@@ -55,7 +55,8 @@ func (s *Hasher) Sum(ctx context.Context, to upload.Target, all []File, progress
 			return err
 		}
 		for i, f := range batch {
-			if f.SHA256 = sums[i]; f.SHA256 == (catalog.SHA256{}) {
+			f.SHA256 = sums[i]
+			if f.SHA256 == (catalog.SHA256{}) {
 				unknown = append(unknown, f)
 				progress.Total.Add(f.Size)
 			}

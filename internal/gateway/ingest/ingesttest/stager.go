@@ -2,7 +2,6 @@ package ingesttest
 
 import (
 	"net/http"
-	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -20,7 +19,7 @@ import (
 type Stager struct {
 	storage.Node
 	Dir string
-	// Intercept, if it is set, gets the requests to hash, along with the handler that would have served them.
+	// Intercept, if it is set, gets every request, along with the handler that would have served them.
 	Intercept atomic.Pointer[func(http.ResponseWriter, *http.Request, http.Handler)]
 }
 
@@ -31,7 +30,7 @@ func newStager(t testing.TB, control *remotetest.Control, name string) *Stager {
 	store.Register(mux)
 	hashrelay.NewWorker(bundleread.New(c, shardio.New(c)), shelf, c.Roster, 0).Register(mux)
 	peer := control.Serve(t, name, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if intercept := s.Intercept.Load(); intercept != nil && strings.HasPrefix(r.URL.Path, "/v1/hash/") {
+		if intercept := s.Intercept.Load(); intercept != nil {
 			(*intercept)(w, r, mux)
 		} else {
 			mux.ServeHTTP(w, r)

@@ -1,0 +1,3 @@
+package hashrelay
+
+const LegPath = legPath

@@ -1,0 +1,268 @@
+package hashrelay_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"granary/internal/bundleread"
+	"granary/internal/catalog"
+	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
+	"granary/internal/gateway/ingest/ingesttest"
+	"granary/internal/hashrelay"
+	"granary/internal/kept"
+	"granary/internal/must"
+	"granary/internal/piece"
+)
+
+type interceptor = func(http.ResponseWriter, *http.Request, http.Handler)
+
+// stored is a bundle in staging.
+type stored struct {
+	ref   bundle.Ref
+	table bundle.Table
+	data  []byte
+}
+
+type rig struct {
+	*ingesttest.Rig
+	bundles []stored
+	random  *rand.Rand
+}
+
+// newRig stages bundles of 3 MiB, every other of which can be compressed.
+func newRig(t *testing.T, bundles int) *rig {
+	t.Parallel()
+	r := &rig{Rig: ingesttest.New(t), random: rand.New(rand.NewPCG(1, 2))}
+	to := r.User("ann")
+	for i := range bundles {
+		data := ingesttest.Noise(byte(i), 3<<20)
+		for j := 1; i%2 == 1 && j < len(data); j += 2 {
+			data[j] = 7
+		}
+		ref := r.Push(to, data).Refs[0]
+		r.bundles = append(r.bundles, stored{ref, must.Get(r.Cache.Table(t.Context(), ref)), data})
+	}
+	return r
+}
+
+// file returns the legs and the SHA-256 of a file of long and short terms, drawn at random.
+func (r *rig) file(repo catalog.RepoID, terms int) ([]hashrelay.Leg, catalog.SHA256) {
+	plan, sum := hashrelay.NewPlan(repo), sha256.New()
+	for range terms {
+		b := r.bundles[r.random.IntN(len(r.bundles))]
+		start := r.random.IntN(b.table.Chunks())
+		end := min(start+1+r.random.IntN([]int{2, 40}[r.random.IntN(2)]), b.table.Chunks())
+		plan.Add(b.ref, b.table, start, end)
+		sum.Write(b.data[b.table.DecodedOffset(start):b.table.DecodedOffset(end)])
+	}
+	return plan.Legs(), catalog.SHA256(sum.Sum(nil))
+}
+
+// hash fails the test unless the result is right, and returns how many bytes were hashed.
+func (r *rig) hash(c *hashrelay.Client, legs []hashrelay.Leg, want catalog.SHA256) int64 {
+	r.T.Helper()
+	var hashed atomic.Int64
+	state, err := c.Hash(r.T.Context(), hashrelay.Start, legs, func(n int64, skipped bool) {
+		if !skipped {
+			hashed.Add(n)
+		}
+	})
+	if err != nil || state.Sum() != want {
+		r.T.Fatal("no right SHA-256:", err)
+	}
+	return hashed.Load()
+}
+
+func (r *rig) keeperOf(b stored) *ingesttest.Stager {
+	keeper, _ := kept.Keeper(r.Cluster.Roster(), b.ref.Gen)
+	return r.Stagers[slices.IndexFunc(r.Stagers, func(s *ingesttest.Stager) bool { return s.ID == keeper.ID })]
+}
+
+// interceptPath has the stagers give the requests for a path to intercept.
+func interceptPath(prefix string, intercept interceptor, stagers ...*ingesttest.Stager) {
+	for _, s := range stagers {
+		s.Intercept.Store(new(func(w http.ResponseWriter, req *http.Request, next http.Handler) {
+			if strings.HasPrefix(req.URL.Path, prefix) {
+				intercept(w, req, next)
+			} else {
+				next.ServeHTTP(w, req)
+			}
+		}))
+	}
+}
+
+func hang(_ http.ResponseWriter, req *http.Request, _ http.Handler) {
+	io.Copy(io.Discard, req.Body)
+	<-req.Context().Done()
+}
+
+func TestAnyTermsGiveTheRightSum(t *testing.T) {
+	r := newRig(t, 20)
+	for _, terms := range []int{0, 1, 2, 10, 300} {
+		legs, want := r.file(1, terms)
+		r.hash(r.Relay, legs, want)
+		if state := must.Get(r.Relay.Agree(t.Context(), legs, func(int64, bool) {})); state.Sum() != want {
+			t.Errorf("two nodes agree on a wrong sum of %d terms", terms)
+		}
+	}
+}
+
+func TestLongTermsAreHashedWhereTheyLie(t *testing.T) {
+	r := newRig(t, 6)
+	var reads atomic.Int64
+	interceptPath(piece.PiecePath, func(w http.ResponseWriter, req *http.Request, next http.Handler) {
+		reads.Add(1)
+		next.ServeHTTP(w, req)
+	}, r.Stagers...)
+	plan, sum := hashrelay.NewPlan(1), sha256.New()
+	for _, b := range r.bundles {
+		// On a loaded machine an upload may have passed the keeper over.
+		if copies, _ := filepath.Glob(filepath.Join(r.keeperOf(b).Dir, "pieces-v1", "*", piece.CopyName(b.ref.Gen, b.ref.Gen).String())); len(copies) == 1 {
+			plan.Add(b.ref, b.table, 0, b.table.Chunks())
+			sum.Write(b.data)
+		}
+	}
+	if n := r.hash(r.Relay, plan.Legs(), catalog.SHA256(sum.Sum(nil))); n == 0 || reads.Load() > 0 {
+		t.Errorf("hashing %d bytes took %d reads from other nodes", n, reads.Load())
+	}
+}
+
+func TestAWorkerThatFailsCostsOnlyTime(t *testing.T) {
+	for name, fault := range map[string]interceptor{
+		"silent": hang,
+		"broken": func(http.ResponseWriter, *http.Request, http.Handler) { panic(http.ErrAbortHandler) },
+		"of an earlier release": func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+			w.WriteHeader(http.StatusForbidden)
+		},
+		"garbled": func(w http.ResponseWriter, req *http.Request, _ http.Handler) {
+			io.Copy(io.Discard, req.Body)
+			w.Write([]byte("\xa1\x65State\x43abc"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 6)
+			for _, faulty := range [][]*ingesttest.Stager{{r.keeperOf(r.bundles[0])}, r.Stagers} {
+				interceptPath("/v1/hash/", fault, faulty...)
+				legs, want := r.file(1, 60)
+				r.hash(r.Relay, legs, want)
+			}
+		})
+	}
+}
+
+func TestAWorkerThatFallsSilentHalfWayIsReplaced(t *testing.T) {
+	r := newRig(t, 6)
+	var legsRun atomic.Int64
+	interceptPath(hashrelay.LegPath, func(w http.ResponseWriter, req *http.Request, next http.Handler) {
+		if legsRun.Add(1) > 3 {
+			hang(w, req, next)
+		} else {
+			next.ServeHTTP(w, req)
+		}
+	}, r.keeperOf(r.bundles[0]))
+	legs, want := r.file(1, 200)
+	r.hash(r.Relay, legs, want)
+	if legsRun.Load() <= 3 {
+		t.Error("the worker was not needed after it fell silent")
+	}
+}
+
+func TestAnotherGatewayGoesOnFromTheFurthestState(t *testing.T) {
+	r := newRig(t, 6)
+	legs, want := r.file(1, 100)
+	must.Get(r.Relay.Hash(t.Context(), hashrelay.Start, legs[:len(legs)-1], func(int64, bool) {}))
+	if n, last := r.hash(r.Gateway("gateway-1").Relay, legs, want), legs[len(legs)-1].Size(); n != last {
+		t.Errorf("%d bytes were hashed, and only %d were left", n, last)
+	}
+}
+
+func TestAWrongStateIsOutvoted(t *testing.T) {
+	r := newRig(t, 6)
+	r.Gateway("gateway-1")
+	must.Do(r.Cluster.Refresh(t.Context()))
+	var flips atomic.Uint32
+	flip := func(w http.ResponseWriter, req *http.Request, next http.Handler) {
+		answer := httptest.NewRecorder()
+		next.ServeHTTP(answer, req)
+		if body := answer.Body.Bytes(); bytes.Contains(body, []byte("sha\x03")) {
+			n := flips.Add(1)
+			body[bytes.Index(body, []byte("sha\x03"))+4+int(n%32)] ^= byte(1 + n/32%255)
+		}
+		w.Write(answer.Body.Bytes())
+	}
+	for _, faulty := range [][]*ingesttest.Stager{{r.keeperOf(r.bundles[0])}, r.Stagers} {
+		interceptPath(hashrelay.LegPath, flip, faulty...)
+		legs, want := r.file(1, 40)
+		if must.Get(r.Relay.Hash(t.Context(), hashrelay.Start, legs, func(int64, bool) {})).Sum() == want {
+			t.Fatal("the flipped bits had no effect")
+		}
+		if must.Get(r.Relay.Agree(t.Context(), legs, func(int64, bool) {})).Sum() != want {
+			t.Errorf("with %d faulty stagers, two nodes agreed on a wrong sum", len(faulty))
+		}
+	}
+}
+
+func TestBadCopiesAreNeverHashed(t *testing.T) {
+	r := newRig(t, 1)
+	b := r.bundles[0]
+	spoil := func(s *ingesttest.Stager) {
+		for _, path := range must.Get(filepath.Glob(filepath.Join(s.Dir, "pieces-v1", "0*", "*"))) {
+			data := must.Get(os.ReadFile(path))
+			data[1<<20+xet.FrameHeaderLen] ^= 1
+			must.Do(os.WriteFile(path, data, 0o600))
+		}
+	}
+	legs := func(repo catalog.RepoID) []hashrelay.Leg {
+		plan := hashrelay.NewPlan(repo)
+		plan.Add(b.ref, b.table, 0, b.table.Chunks())
+		return plan.Legs()
+	}
+	spoil(r.keeperOf(b))
+	r.hash(r.Relay, legs(1), sha256.Sum256(b.data))
+
+	for _, s := range r.Stagers {
+		must.Do(os.RemoveAll(filepath.Join(s.Dir, "kept")))
+		if s != r.keeperOf(b) {
+			spoil(s)
+		}
+	}
+	if _, err := r.Relay.Hash(t.Context(), hashrelay.Start, legs(2), func(int64, bool) {}); !errors.Is(err, bundleread.ErrUnreadable) {
+		t.Errorf("with no good copy: %v", err)
+	}
+}
+
+// Many files wait for memory that legs ahead of their states have taken.
+func TestLittleMemoryIsNoDeadlock(t *testing.T) {
+	r := newRig(t, 20)
+	interceptPath("/v1/hash/", func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { w.WriteHeader(http.StatusForbidden) }, r.Stagers...)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	var files errgroup.Group
+	for i := range 12 {
+		legs, want := r.file(catalog.RepoID(i%3), 50)
+		files.Go(func() error {
+			state, err := r.Relay.Hash(ctx, hashrelay.Start, legs, func(int64, bool) {})
+			if err == nil && state.Sum() != want {
+				t.Error("a wrong sum")
+			}
+			return err
+		})
+	}
+	must.Do(files.Wait())
+}
