@@ -45,7 +45,7 @@ type simSet struct {
 	Corrupt   *float64       `placeholder:"P" help:"Share of reads that return flipped bytes."`
 
 	DropWrites *float64 `placeholder:"P" help:"Share of shards that a host acknowledges and does not keep."`
-	FlipMemory *float64 `placeholder:"P" help:"Share of a stager's jobs, or of a gateway's reads of shards, that get a bit flipped in memory."`
+	FlipMemory *float64 `placeholder:"P" help:"Share of a node's jobs, reads of shards and parts of SHA-256 checks that get a bit flipped in memory."`
 
 	DiskBandwidth *node.Size `placeholder:"SIZE" help:"Bytes a second that a stager's disk reads for SHA-256 checks; 0 is no cap."`
 

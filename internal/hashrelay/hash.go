@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 
+	"granary/internal/dev/sim/disk"
 	"granary/internal/dev/sim/flip"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
@@ -112,7 +113,7 @@ func (w *Worker) read(ctx context.Context, s stretch, use func(start, end int, f
 		defer c.Close()
 		buf := storedBlocks.Get()
 		defer storedBlocks.Put(buf)
-		get = readerOf(c, buf[:], t.Offset(s.start), t.Offset(s.end))
+		get = readerOf(ctx, c, buf[:], t.Offset(s.start), t.Offset(s.end))
 	}
 	for start := s.start; start < s.end; {
 		end := start + 1
@@ -139,7 +140,7 @@ func (w *Worker) read(ctx context.Context, s stretch, use func(start, end int, f
 
 // readerOf returns a function that reads consecutive parts of bytes [first, last) of a copy into buf, and keeps the
 // disk ahead of itself.
-func readerOf(c *kept.Copy, buf []byte, first, last int) func(off, end int) ([]byte, error) {
+func readerOf(ctx context.Context, c *kept.Copy, buf []byte, first, last int) func(off, end int) ([]byte, error) {
 	asked, counter := first, readBytes.WithLabelValues("kept")
 	return func(off, end int) ([]byte, error) {
 		for asked < min(end+diskAhead, last) {
@@ -149,6 +150,7 @@ func readerOf(c *kept.Copy, buf []byte, first, last int) func(off, end int) ([]b
 		}
 		counter.Add(float64(end - off))
 		_, err := c.ReadAt(buf[:end-off], int64(off))
+		disk.Read(ctx, end-off)
 		return buf[:end-off], err
 	}
 }

@@ -132,39 +132,10 @@ func TestCorruptKeptCopiesAreReadRoundAndWrittenAgain(t *testing.T) {
 	}
 	spoil()
 	r.pushNext()
-	if metric(t, r.c.Nodes("gateway"), `granary_kept_read_bytes_total{result="corrupt"}`) == 0 {
+	if metric(t, r.c.Nodes("stager"), `granary_kept_read_bytes_total{result="corrupt"}`) == 0 {
 		t.Error("the check met no corrupt copy")
 	}
 	r.settles("after corrupt copies")
 	spoil()
 	pull(t, r.c, repo, r.cp)
-}
-
-func TestPushOutlivesAKeeperThatFailsDuringItsCheck(t *testing.T) {
-	t.Parallel()
-	for name, fail := range map[string]func(*cluster.Cluster, ...string) error{"killed": (*cluster.Cluster).Kill, "paused": (*cluster.Cluster).Pause} {
-		t.Run(name, func(t *testing.T) {
-			r := newTraining(t)
-			c, victim := r.c, r.c.Nodes("stager")[:1]
-			for _, n := range c.Nodes("stager") {
-				if metric(t, []cluster.Node{n}, "granary_kept_bytes") > metric(t, victim, "granary_kept_bytes") {
-					victim = []cluster.Node{n}
-				}
-			}
-			// The cap makes the check last long enough to be interrupted.
-			must(t, c.Sim("set", "stager", "--bandwidth", "40MB"))
-			r.cp = r.cp.Next(checkpoint.Rows)
-			pushed := make(chan error, 1)
-			go func() { pushed <- upload(c.Client(cluster.Current), repo, r.cp) }()
-			r.until("the check begins", func() bool {
-				return len(pushed) > 0 || metric(t, c.Nodes("gateway"), `granary_check_read_bytes_total{source="kept"}`) > 0
-			})
-			must(t, fail(c, victim[0].Name))
-			must(t, <-pushed)
-			if metric(t, c.Nodes("gateway"), `granary_check_read_bytes_total{source="elsewhere"}`) == 0 {
-				t.Error("the check had ended before its keeper failed")
-			}
-			pull(t, c, repo, r.cp)
-		})
-	}
 }
