@@ -26,8 +26,10 @@ const (
 
 	// resumeFrom is the size below which hashing is quicker than asking whether it has been done.
 	resumeFrom = 8 << 20
-	// shunFor is how long a node is passed over after it has failed or fallen silent.
-	shunFor = 5 * time.Second
+	// A node that has failed or fallen silent is passed over for leastShun. The time doubles, up to mostShun, if it does so
+	// again soon after.
+	leastShun = 5 * time.Second
+	mostShun  = time.Minute
 )
 
 // Client hashes files for one gateway.
@@ -43,6 +45,7 @@ type Client struct {
 // shunning is why and since when a node is passed over.
 type shunning struct {
 	since time.Time
+	lasts time.Duration
 	slow  bool // it fell silent, so it would be slow to send its bytes too
 }
 
@@ -51,29 +54,31 @@ func NewClient(cluster *remote.Client, own *Worker) *Client {
 	return &Client{cluster: cluster, own: own, shunned: map[catalog.NodeID]shunning{}}
 }
 
-// Progress is told the size of each part of a file that needs no more work, and whether that is thanks to a saved
-// state.
-type Progress func(n int64, skipped bool)
-
-// Hash returns the state after consecutive legs, given the state before them. It skips the legs up to the furthest
-// state that a worker has saved. The result may be wrong: see the package's comment.
-func (c *Client) Hash(ctx context.Context, from State, legs []Leg, progress Progress) (State, error) {
-	if sizeOf(legs) >= resumeFrom {
+// Resume returns the furthest state that a worker has saved for a file, which is Start if there is none, and the legs
+// that come after it. The state may be wrong: see the package's comment.
+func (c *Client) Resume(ctx context.Context, legs []Leg) (State, []Leg) {
+	if SizeOf(legs) >= resumeFrom {
 		if made := c.furthest(ctx, legs); made.Marks > 0 {
-			progress(sizeOf(legs[:made.Marks]), true)
-			from, legs = made.State, legs[made.Marks:]
+			return made.State, legs[made.Marks:]
 		}
 	}
+	return Start, legs
+}
+
+// Hash returns the state after consecutive legs, given the state before them. It calls progress with the size of each
+// leg that is done. The result may be wrong: see the package's comment.
+func (c *Client) Hash(ctx context.Context, from State, legs []Leg, progress func(int64)) (State, error) {
 	return c.relay(ctx, from, legs, 1, progress)
 }
 
 // Agree returns the state after all of a file's legs. It uses no saved state, and takes a leg's result only when two
 // nodes have each computed it.
-func (c *Client) Agree(ctx context.Context, legs []Leg, progress Progress) (State, error) {
+func (c *Client) Agree(ctx context.Context, legs []Leg, progress func(int64)) (State, error) {
 	return c.relay(ctx, Start, legs, 2, progress)
 }
 
-func sizeOf(legs []Leg) (n int64) {
+// SizeOf is the number of bytes in the legs.
+func SizeOf(legs []Leg) (n int64) {
 	for _, l := range legs {
 		n += l.Size()
 	}
@@ -81,7 +86,7 @@ func sizeOf(legs []Leg) (n int64) {
 }
 
 // relay runs the legs in order, and announces each some legs ahead. votes is how many nodes must give the same result.
-func (c *Client) relay(ctx context.Context, from State, legs []Leg, votes int, progress Progress) (State, error) {
+func (c *Client) relay(ctx context.Context, from State, legs []Leg, votes int, progress func(int64)) (State, error) {
 	c.files.Add(1)
 	defer c.files.Add(-1)
 	races, ctx := errgroup.WithContext(ctx)
@@ -105,7 +110,7 @@ func (c *Client) relay(ctx context.Context, from State, legs []Leg, votes int, p
 			state, err := c.race(ctx, leg, before, votes)
 			if err == nil {
 				after.pass(state)
-				progress(leg.Size(), false)
+				progress(leg.Size())
 			}
 			return err
 		})
@@ -187,14 +192,19 @@ func (c *Client) isSelf(m remote.Member) bool { return m.ID == c.cluster.Self().
 func (c *Client) shun(m remote.Member, slow bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.shunned[m.ID] = shunning{time.Now(), slow}
+	switch last := c.shunned[m.ID]; {
+	case time.Since(last.since) > 2*last.lasts:
+		c.shunned[m.ID] = shunning{time.Now(), leastShun, slow}
+	case time.Since(last.since) > last.lasts:
+		c.shunned[m.ID] = shunning{time.Now(), min(2*last.lasts, mostShun), slow}
+	}
 }
 
 // shunning returns the zero value unless the node is being passed over.
 func (c *Client) shunning(m remote.Member) shunning {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if s := c.shunned[m.ID]; time.Since(s.since) < shunFor {
+	if s := c.shunned[m.ID]; time.Since(s.since) < s.lasts {
 		return s
 	}
 	return shunning{}

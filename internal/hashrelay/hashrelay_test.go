@@ -78,11 +78,8 @@ func (r *rig) file(repo catalog.RepoID, terms int) ([]hashrelay.Leg, catalog.SHA
 func (r *rig) hash(c *hashrelay.Client, legs []hashrelay.Leg, want catalog.SHA256) int64 {
 	r.T.Helper()
 	var hashed atomic.Int64
-	state, err := c.Hash(r.T.Context(), hashrelay.Start, legs, func(n int64, skipped bool) {
-		if !skipped {
-			hashed.Add(n)
-		}
-	})
+	state, left := c.Resume(r.T.Context(), legs)
+	state, err := c.Hash(r.T.Context(), state, left, func(n int64) { hashed.Add(n) })
 	if err != nil || state.Sum() != want {
 		r.T.Fatal("no right SHA-256:", err)
 	}
@@ -117,7 +114,7 @@ func TestAnyTermsGiveTheRightSum(t *testing.T) {
 	for _, terms := range []int{0, 1, 2, 10, 300} {
 		legs, want := r.file(1, terms)
 		r.hash(r.Relay, legs, want)
-		if state := must.Get(r.Relay.Agree(t.Context(), legs, func(int64, bool) {})); state.Sum() != want {
+		if state := must.Get(r.Relay.Agree(t.Context(), legs, func(int64) {})); state.Sum() != want {
 			t.Errorf("two nodes agree on a wrong sum of %d terms", terms)
 		}
 	}
@@ -186,7 +183,7 @@ func TestAWorkerThatFallsSilentHalfWayIsReplaced(t *testing.T) {
 func TestAnotherGatewayGoesOnFromTheFurthestState(t *testing.T) {
 	r := newRig(t, 6)
 	legs, want := r.file(1, 100)
-	must.Get(r.Relay.Hash(t.Context(), hashrelay.Start, legs[:len(legs)-1], func(int64, bool) {}))
+	must.Get(r.Relay.Hash(t.Context(), hashrelay.Start, legs[:len(legs)-1], func(int64) {}))
 	if n, last := r.hash(r.Gateway("gateway-1").Relay, legs, want), legs[len(legs)-1].Size(); n != last {
 		t.Errorf("%d bytes were hashed, and only %d were left", n, last)
 	}
@@ -209,10 +206,10 @@ func TestAWrongStateIsOutvoted(t *testing.T) {
 	for _, faulty := range [][]*ingesttest.Stager{{r.keeperOf(r.bundles[0])}, r.Stagers} {
 		interceptPath(hashrelay.LegPath, flip, faulty...)
 		legs, want := r.file(1, 40)
-		if must.Get(r.Relay.Hash(t.Context(), hashrelay.Start, legs, func(int64, bool) {})).Sum() == want {
+		if must.Get(r.Relay.Hash(t.Context(), hashrelay.Start, legs, func(int64) {})).Sum() == want {
 			t.Fatal("the flipped bits had no effect")
 		}
-		if must.Get(r.Relay.Agree(t.Context(), legs, func(int64, bool) {})).Sum() != want {
+		if must.Get(r.Relay.Agree(t.Context(), legs, func(int64) {})).Sum() != want {
 			t.Errorf("with %d faulty stagers, two nodes agreed on a wrong sum", len(faulty))
 		}
 	}
@@ -242,7 +239,7 @@ func TestBadCopiesAreNeverHashed(t *testing.T) {
 			spoil(s)
 		}
 	}
-	if _, err := r.Relay.Hash(t.Context(), hashrelay.Start, legs(2), func(int64, bool) {}); !errors.Is(err, bundleread.ErrUnreadable) {
+	if _, err := r.Relay.Hash(t.Context(), hashrelay.Start, legs(2), func(int64) {}); !errors.Is(err, bundleread.ErrUnreadable) {
 		t.Errorf("with no good copy: %v", err)
 	}
 }
@@ -257,7 +254,7 @@ func TestLittleMemoryIsNoDeadlock(t *testing.T) {
 	for i := range 12 {
 		legs, want := r.file(catalog.RepoID(i%3), 50)
 		files.Go(func() error {
-			state, err := r.Relay.Hash(ctx, hashrelay.Start, legs, func(int64, bool) {})
+			state, err := r.Relay.Hash(ctx, hashrelay.Start, legs, func(int64) {})
 			if err == nil && state.Sum() != want {
 				t.Error("a wrong sum")
 			}
@@ -265,4 +262,37 @@ func TestLittleMemoryIsNoDeadlock(t *testing.T) {
 		})
 	}
 	must.Do(files.Wait())
+}
+
+func TestALentBundleIsHashedFromMemoryAndThenFromStaging(t *testing.T) {
+	r := newRig(t, 1)
+	b, lender := r.bundles[0], r.Gateway("gateway-1")
+	must.Do(r.Cluster.Refresh(t.Context()))
+	var body []byte
+	must.Do(r.Cache.Bytes(t.Context(), b.ref, 0, int(b.ref.BodyLen), func(part []byte) error {
+		body = append(body, part...)
+		return nil
+	}))
+	var asked atomic.Int64
+	interceptPath("/v1/", func(w http.ResponseWriter, req *http.Request, next http.Handler) {
+		asked.Add(1)
+		next.ServeHTTP(w, req)
+	}, r.Stagers...)
+	stagersAsked := func(repo catalog.RepoID) bool {
+		plan := hashrelay.NewPlan(repo)
+		plan.Add(b.ref, b.table, 0, b.table.Chunks())
+		legs := plan.Legs()
+		legs[0].Lender = lender.Cluster.Self().ID
+		r.hash(r.Relay, legs, sha256.Sum256(b.data))
+		return asked.Swap(0) > 0
+	}
+	end := lender.Hasher.Worker.Lend(b.ref, b.table, body)
+	if stagersAsked(1) {
+		t.Error("a stager was asked for a bundle that was lent")
+	}
+	end()
+	clear(body)
+	if !stagersAsked(2) {
+		t.Error("no stager was asked after the loan")
+	}
 }

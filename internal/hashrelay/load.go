@@ -3,6 +3,7 @@ package hashrelay
 import (
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 
@@ -107,10 +108,20 @@ func (l *loading) loadTables(ctx context.Context) ([]bundle.Table, error) {
 	}
 	tables := make([]bundle.Table, len(l.job.Refs))
 	return tables, parallel.For(ctx, len(tables), len(tables), func(ctx context.Context, i int) (err error) {
-		tables[i], err = l.table(ctx, l.job.Refs[i])
-		return err
+		if !l.isLent(l.job.Refs[i]) {
+			tables[i], err = l.table(ctx, l.job.Refs[i])
+			return err
+		}
+		tables[i] = l.loans.read(l.job.Refs[i], 0, nil)
+		if tables[i] == nil {
+			return errNotLent
+		}
+		return nil
 	})
 }
+
+// isLent reports whether the job is to read a bundle from this node's memory.
+func (l *loading) isLent(ref bundle.Ref) bool { return l.job.OnlyIfLent && ref == l.job.Refs[0] }
 
 func (w *Worker) table(ctx context.Context, ref bundle.Ref) (t bundle.Table, err error) {
 	t, ok := w.tables.Get(ref)
@@ -185,19 +196,32 @@ func (l *loading) fetchAll(ctx context.Context) error {
 	for _, f := range l.fetches {
 		f.data, buf = buf[:f.end-f.off], buf[f.end-f.off:]
 	}
+	var far []*fetch
+	for _, f := range l.fetches {
+		if !l.isLent(f.ref) {
+			far = append(far, f)
+		} else if l.loans.read(f.ref, f.off, f.data) == nil {
+			return errNotLent
+		} else {
+			size -= int64(len(f.data))
+		}
+	}
+	if size == 0 {
+		return nil
+	}
 	shares := l.sharesOf(size)
 	if err := l.fleet.Acquire(ctx, l.owner, shares); err != nil {
 		return err
 	}
 	defer l.fleet.Release(l.owner, shares)
-	return parallel.For(ctx, len(l.fetches), maxLegBundles, func(ctx context.Context, i int) error {
-		f := l.fetches[i]
+	return parallel.For(ctx, len(far), maxLegBundles, func(ctx context.Context, i int) error {
+		f := far[i]
 		if err := l.bundles.Read(ctx, f.ref, f.table, f.off, [][]byte{f.data}, nil); err != nil {
 			return err
 		}
 		readBytes.WithLabelValues("elsewhere").Add(float64(len(f.data)))
 		// A leg without a mark is a second opinion, whose bytes the next push will not look for on this node.
-		if l.shelf != nil && l.job.End != (Mark{}) {
+		if l.shelf != nil && l.job.End != (Mark{}) && os.Getenv("X_NOKEEP") == "" {
 			l.keeping.Go(func() { _ = l.shelf.Fill(f.ref, f.table, f.off, f.data) }) // it is only a cache
 		}
 		return nil

@@ -92,13 +92,16 @@ func (r *race) Plan(ctx context.Context) error {
 			missing--
 		}
 	}
-	if missing > 0 && r.failure == nil {
+	if lender, _ := r.cluster.Roster().Member(r.leg.Lender); lender.Up && r.shunning(lender) == (shunning{}) {
+		r.leg.Lender = 0
+		r.start(ctx, lender, order{Leg: r.leg, OnlyIfLent: true})
+	} else if missing > 0 && r.failure == nil {
 		nodes, keeperIsSlow := r.rank(r.leg)
 		nodes = slices.DeleteFunc(nodes, func(m remote.Member) bool {
 			return slices.ContainsFunc(r.asked, func(asked remote.Member) bool { return asked.ID == m.ID })
 		})
 		for _, node := range nodes[:min(missing, len(nodes))] {
-			r.start(ctx, node, order{r.leg, keeperIsSlow})
+			r.start(ctx, node, order{Leg: r.leg, KeeperIsSlow: keeperIsSlow})
 		}
 	}
 	switch {
@@ -114,9 +117,12 @@ func (r *race) start(ctx context.Context, node remote.Member, o order) {
 	if len(r.asked) >= r.votes {
 		sparesStarted.Inc()
 	}
+	if !o.OnlyIfLent {
+		r.asked = append(r.asked, node)
+	}
 	own, cancel := context.WithCancel(ctx)
 	t := &try{node: node, began: time.Now(), cancel: cancel}
-	r.asked, r.running = append(r.asked, node), append(r.running, t)
+	r.running = append(r.running, t)
 	r.trying.Go(func() {
 		defer cancel()
 		if r.isSelf(node) {
@@ -141,6 +147,7 @@ func (r *race) Handle(ctx context.Context, t *try) (replan bool, _ error) {
 			r.best = t.state
 		}
 	case ctx.Err() != nil:
+	case errors.Is(t.err, errNotLent):
 	case r.isSelf(t.node):
 		r.failure = t.err
 	case !t.late && !errors.Is(t.err, errLegFailed):

@@ -23,6 +23,7 @@ type Worker struct {
 	bundles *bundleread.Reader
 	shelf   *kept.Shelf // nil on a gateway
 	roster  func() *remote.Roster
+	loans   loans
 
 	tables              *lru.Cache[bundle.Ref, bundle.Table]
 	tableRoom, bodyRoom allowance
@@ -82,12 +83,15 @@ type order struct {
 	Leg
 	// KeeperIsSlow says that the keeper of the leg's bundle is being replaced, so the bytes should not come from there.
 	KeeperIsSlow bool
+	// OnlyIfLent says that the leg is better run elsewhere, unless its bundle is lent to this worker.
+	OnlyIfLent bool
 }
 
 // jobID tells apart the legs that cover different bytes.
 type jobID struct {
-	end  Mark
-	size int64
+	end        Mark
+	size       int64
+	onlyIfLent bool
 }
 
 // job is one run of a leg. Callers who order the same bytes share it, and it goes on until all of them have left.
@@ -110,7 +114,7 @@ func (j *job) begin(from State) { j.once.Do(func() { j.from.pass(from) }) }
 // join returns the job for an order, which it starts if there is none. The job loads its bytes until begin is called.
 // The caller must call leave when it has the result or no longer wants it.
 func (w *Worker) join(o order) (_ *job, leave func()) {
-	id := jobID{o.End, o.Size()}
+	id := jobID{o.End, o.Size(), o.OnlyIfLent}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	j := w.jobs[id]

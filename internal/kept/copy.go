@@ -49,27 +49,31 @@ func (c *Copy) WillRead(off, n int) {
 	}
 }
 
-// readAll fills dst from off, unchecked. It returns ErrMiss unless all those bytes are here.
-func (s *Shelf) readAll(gen uint64, off int, dst []byte) error {
+// OpenWhole opens the generation's body and table. It returns ErrMiss unless all n bytes of them are here.
+func (s *Shelf) OpenWhole(gen uint64, n int64) (*Copy, error) { return s.openRange(gen, 0, int(n)) }
+
+// openRange opens a copy that has the bytes from off to end, or returns ErrMiss.
+func (s *Shelf) openRange(gen uint64, off, end int) (*Copy, error) {
 	c, err := s.Open(gen)
 	if err != nil {
-		return ErrMiss
+		return nil, ErrMiss
 	}
-	defer c.Close()
-	if c.HoleAfter(off) < off+len(dst) {
-		return ErrMiss
+	if c.HoleAfter(off) < end {
+		c.Close()
+		return nil, ErrMiss
 	}
-	_, err = c.ReadAt(dst, int64(off))
-	return err
+	return c, nil
 }
-
-// ReadWhole fills dst with the generation's body and table, unchecked. It returns ErrMiss unless all of them are here.
-func (s *Shelf) ReadWhole(gen uint64, dst []byte) error { return s.readAll(gen, 0, dst) }
 
 // Table returns the generation's checked chunk table, or nil if no copy here has it.
 func (s *Shelf) Table(ref bundle.Ref) bundle.Table {
+	c, err := s.openRange(ref.Gen, int(ref.BodyLen), int(ref.Len()))
+	if err != nil {
+		return nil
+	}
+	defer c.Close()
 	raw := make([]byte, ref.TableLen)
-	if s.readAll(ref.Gen, int(ref.BodyLen), raw) != nil {
+	if _, err := c.ReadAt(raw, int64(ref.BodyLen)); err != nil {
 		return nil
 	}
 	table, _ := bundle.ParseTable(ref, raw) // a table that is wrong is as good as none

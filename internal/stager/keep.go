@@ -3,6 +3,7 @@ package stager
 import (
 	"context"
 	"log/slog"
+	"os"
 	"slices"
 	"time"
 
@@ -29,7 +30,7 @@ func (s *Stager) keeps(gen uint64) bool {
 // offerToKeeper sends a bundle that is being placed to its keeper, unless the keeper has a staged copy that it can
 // keep.
 func (s *Stager) offerToKeeper(ctx context.Context, g storage.Generation, stored []byte) {
-	if s.keeperLacks(g) {
+	if os.Getenv("X_NOOFFER") == "" && s.keeperLacks(g) {
 		s.bundles.Kept.Fill(ctx, g.Ref, stored[g.Ref.BodyLen:], 0, stored[:g.Ref.BodyLen])
 	}
 }
@@ -42,7 +43,7 @@ func (s *Stager) keeperLacks(g storage.Generation) bool {
 // restock reads back the kept copies that uploads have displaced, so that no push has to wait for them. It runs one
 // read at a time, which leaves most hosts free for other work.
 func (s *Stager) restock(ctx context.Context) {
-	for ctx.Err() == nil {
+	for ctx.Err() == nil && os.Getenv("X_NORESTOCK") == "" {
 		gen, pages, ok := s.shelf.Owed()
 		if !ok {
 			clock.Sleep(ctx, 250*time.Millisecond)

@@ -189,7 +189,7 @@ func TestOneWayCuts(t *testing.T) {
 	f.Heal()
 	must.Do(put())
 
-	u := must.Get(f.client.Create(ctx, f.peer, piece.Put{Name: piece.Name{Gen: 4}, Len: 1}))
+	u := must.Get(f.client.Create(ctx, f.peer, piece.Put{Name: piece.Name{Gen: 4}, Len: 1}, nil))
 	f.AddCut(Cut{Requests: []string{"caller"}})
 	must.Get(u.Write([]byte{1}))
 	commit := hangs(t, func() error { _, err := u.Commit(); return err })

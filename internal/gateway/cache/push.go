@@ -21,7 +21,7 @@ const addAtOnce = 4
 // Add puts a bundle that was just pushed and checked into this gateway's cache, and later into its owners' caches.
 // It copies table and body.
 func (c *Cache) Add(ref bundle.Ref, table bundle.Table, body []byte) {
-	if xFill {
+	if xFill && body != nil {
 		c.handing.Store(ref, true)
 		defer c.startHandover(ref)
 	} else {

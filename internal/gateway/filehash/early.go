@@ -2,6 +2,7 @@ package filehash
 
 import (
 	"context"
+	"maps"
 	"os"
 	"slices"
 	"sync"
@@ -12,13 +13,13 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/fair"
 	"granary/internal/format/bundle"
-	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/upload"
 	"granary/internal/hashrelay"
 	"granary/internal/rendezvous"
 	"granary/internal/rpc"
 )
 
+var xNoLend = os.Getenv("X_NOLEND") != ""
 var xNoEarly = os.Getenv("X_NOEARLY") != ""
 
 const (
@@ -28,7 +29,7 @@ const (
 	trackedPerByte = 1500
 	// earlyHashIdle is how long an early hash waits for the next bundle.
 	earlyHashIdle = 5 * time.Minute
-	maxUnread     = 256 // the most bundles that may wait for an early hash
+	maxUnread     = 128 // the most arrivals that may wait for an early hash
 	tellWithin    = 5 * time.Second
 )
 
@@ -38,10 +39,13 @@ type expectation struct {
 	Edits []edit
 }
 
-// arrival says that an upload has sent a bundle.
+// arrival says that an upload has sent a bundle. It comes again, with neither Table nor Lender, when the gateway has
+// finished staging the bundle.
 type arrival struct {
-	Flow upload.Flow
-	Ref  bundle.Ref
+	Flow   upload.Flow
+	Ref    bundle.Ref
+	Table  bundle.Table
+	Lender catalog.NodeID // the gateway that has it in memory
 }
 
 const (
@@ -70,19 +74,27 @@ func tell[Req any](ctx context.Context, s *Hasher, flow upload.Flow, m rpc.Metho
 	}
 }
 
-// Announce says that an upload has sent a bundle.
-func (s *Hasher) Announce(to upload.Target, ref bundle.Ref) {
-	s.inBackground(to.User, func(ctx context.Context) error {
-		tell(ctx, s, to.Flow(), arrivedMethod, s.arrivedHere, arrival{to.Flow(), ref})
+// Announce says that an upload has sent a bundle, which has been checked and is being staged until ctx ends. Early hashes
+// may read it meanwhile, so Announce returns only then.
+func (s *Hasher) Announce(ctx context.Context, to upload.Target, ref bundle.Ref, table bundle.Table, body []byte) {
+	defer s.Worker.Lend(ref, table, body)()
+	s.inBackground(to.User, func(job context.Context) error {
+		if xNoLend {
+			<-ctx.Done()
+		}
+		tell(job, s, to.Flow(), arrivedMethod, s.arrivedHere, arrival{to.Flow(), ref, table, s.Cluster.Self().ID})
+		<-ctx.Done()
+		tell(context.WithoutCancel(job), s, to.Flow(), arrivedMethod, s.arrivedHere, arrival{Flow: to.Flow(), Ref: ref})
 		return nil
 	})
+	<-ctx.Done()
 }
 
 // earlyHash hashes what a guesser makes of one upload's bundles, while the upload goes on. Its results are only the
 // states that the workers save, which the manifest's check finds on whichever gateway it runs.
 type earlyHash struct {
 	expectation
-	arrivals chan bundle.Ref
+	arrivals chan arrival
 	cancel   context.CancelFunc
 }
 
@@ -99,7 +111,7 @@ func (s *Hasher) expectHere(_ context.Context, e expectation) (struct{}, error) 
 		return struct{}{}, nil
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	h := &earlyHash{e, make(chan bundle.Ref, maxUnread), cancel}
+	h := &earlyHash{e, make(chan arrival, maxUnread), cancel}
 	s.early.add(h)
 	go func() {
 		defer s.jobs.Release(owner, 1)
@@ -115,7 +127,7 @@ func (s *Hasher) arrivedHere(_ context.Context, a arrival) (struct{}, error) {
 	defer s.early.mu.Unlock()
 	for _, h := range s.early.byFlow[a.Flow] {
 		select {
-		case h.arrivals <- a.Ref:
+		case h.arrivals <- a:
 		default:
 		}
 	}
@@ -184,25 +196,39 @@ func (s *Hasher) hashEarly(ctx context.Context, h *earlyHash) error {
 		return err
 	}
 
-	followers := map[*draft]*follower{}
-	for !g.finished() {
-		var ref bundle.Ref
+	followers, staging := map[*draft]*follower{}, map[bundle.Ref]*unstaged{}
+	defer func() {
+		for _, u := range staging {
+			close(u.staged)
+		}
+	}()
+	for !g.finished() || len(staging) > 0 {
+		var a arrival
 		select {
-		case ref = <-h.arrivals:
+		case a = <-h.arrivals:
 		case <-time.After(earlyHashIdle):
 			return nil
 		case <-ctx.Done():
 			return nil
 		}
-		table, err := s.Cache.Table(ctx, ref)
+		if u := staging[a.Ref]; u != nil {
+			close(u.staged)
+			delete(staging, a.Ref)
+		}
+		if a.Lender == 0 {
+			continue
+		}
+		table, err := bundle.ParseTable(a.Ref, a.Table)
 		if err != nil {
 			return err
 		}
-		for _, d := range g.add(ref, table) {
+		s.Cache.Add(a.Ref, table, nil) // nobody else can give it yet
+		staging[a.Ref] = &unstaged{a.Lender, make(chan struct{})}
+		for _, d := range g.add(a.Ref, table) {
 			if followers[d] == nil {
-				followers[d] = &follower{plan: hashrelay.NewPlan(h.To.Repo), state: hashrelay.Start}
+				followers[d] = &follower{Hasher: s, plan: hashrelay.NewPlan(h.To.Repo), state: hashrelay.Start}
 			}
-			followers[d].extend(ctx, s, &hashing, d.take())
+			followers[d].extend(ctx, &hashing, d.take(), maps.Clone(staging))
 		}
 	}
 	return nil
@@ -230,36 +256,4 @@ func (s *Hasher) newGuesser(ctx context.Context, edits []edit, head map[catalog.
 		}
 	}
 	return g, nil
-}
-
-// follower hashes one file's guess as that grows.
-type follower struct {
-	idle chan struct{} // closed when the last part has been dealt with, or nil before the first
-
-	// Only the goroutine of one part at a time uses these.
-	plan  *hashrelay.Plan
-	state hashrelay.State
-	err   error
-}
-
-// extend hashes the next part of the guess in the background, after the earlier ones.
-func (f *follower) extend(ctx context.Context, s *Hasher, hashing *sync.WaitGroup, part fileread.Layout) {
-	earlier, done := f.idle, make(chan struct{})
-	f.idle = done
-	hashing.Go(func() {
-		defer close(done)
-		if earlier != nil {
-			<-earlier
-		}
-		if f.err == nil {
-			f.err = s.Files.EachTerm(ctx, part, func(i int, table bundle.Table) error {
-				t := part.Terms[i]
-				f.plan.Add(part.Refs[t.Bundle], table, int(t.Start), int(t.End))
-				return nil
-			})
-		}
-		if f.err == nil {
-			f.state, f.err = s.Relay.Hash(ctx, f.state, f.plan.Legs(), counter("ahead"))
-		}
-	})
 }

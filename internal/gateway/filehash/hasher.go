@@ -35,6 +35,7 @@ type Config struct {
 	Dedup   *dedup.Finder
 	Kept    *kept.Client
 	Relay   *hashrelay.Client
+	Worker  *hashrelay.Worker // this gateway's
 	// Memory is the bytes that the Hasher may use, all of which go to work that nobody waits for.
 	Memory int64
 }

@@ -73,14 +73,16 @@ func (s *Hasher) Sum(ctx context.Context, to upload.Target, all []File, progress
 // sum returns a file's SHA-256. One pass is enough if it gives what the client claims. Otherwise either of the two may
 // be wrong, so pairs of nodes must agree on every part.
 func (s *Hasher) sum(ctx context.Context, f File, progress *Progress) (catalog.SHA256, error) {
-	count := func(when string) hashrelay.Progress {
-		return func(n int64, skipped bool) {
+	count := func(when string) func(int64) {
+		return func(n int64) {
 			progress.Done.Add(n)
-			counter(when)(n, skipped)
+			sumBytes.WithLabelValues(when).Add(float64(n))
 		}
 	}
 	if f.Claim != (catalog.SHA256{}) {
-		state, err := s.Relay.Hash(ctx, hashrelay.Start, f.Legs, count("after"))
+		state, left := s.Relay.Resume(ctx, f.Legs)
+		count("skipped")(f.Size - hashrelay.SizeOf(left))
+		state, err := s.Relay.Hash(ctx, state, left, count("after"))
 		if err != nil || state.Sum() == f.Claim {
 			return f.Claim, err
 		}
@@ -91,15 +93,4 @@ func (s *Hasher) sum(ctx context.Context, f File, progress *Progress) (catalog.S
 		return catalog.SHA256{}, err
 	}
 	return state.Sum(), nil
-}
-
-// counter adds the bytes that are hashed to the metric, with when as their label.
-func counter(when string) hashrelay.Progress {
-	return func(n int64, skipped bool) {
-		if skipped {
-			sumBytes.WithLabelValues("skipped").Add(float64(n))
-		} else {
-			sumBytes.WithLabelValues(when).Add(float64(n))
-		}
-	}
 }

@@ -13,20 +13,15 @@ import (
 	"granary/internal/gateway/upload"
 )
 
-// PutBundle checks a bundle that a client has sent, writes it to three stagers and adds it to the cache. If received is
-// not nil, it is called once the body has been read; see upload.Upload. The errors are those of upload.Writer.Put.
+// PutBundle checks a bundle that a client has sent, and writes it to three stagers. If received is not nil, it is called
+// once the body has been read; see upload.Upload. The errors are those of upload.Writer.Put.
 func (s *Store) PutBundle(ctx context.Context, to upload.Target, hash xet.Hash, size int64, body io.Reader, received func()) error {
-	ref, err := s.stage(ctx, to, hash, size, body, received)
-	if err == nil {
-		s.hasher.Announce(to, ref)
-	}
+	_, err := s.staging.Put(remote.InAnyOrder(ctx), upload.Upload{Flow: to.Flow(), Hash: hash, Len: size, Body: body, Received: received,
+		Checked: func(ctx context.Context, ref bundle.Ref, table bundle.Table, body []byte) {
+			s.cache.Add(ref, table, body)
+			s.hasher.Announce(ctx, to, ref, table, body)
+		}})
 	return err
-}
-
-func (s *Store) stage(ctx context.Context, to upload.Target, hash xet.Hash, size int64, body io.Reader, received func()) (bundle.Ref, error) {
-	return s.staging.Put(remote.InAnyOrder(ctx), upload.Upload{
-		Flow: to.Flow(), Hash: hash, Len: size, Body: body, Received: received, Checked: s.cache.Add,
-	})
 }
 
 // AwaitRoom returns once staging can take more of the target's uploads, or when it has had no room for upload.MaxWait.
@@ -38,7 +33,7 @@ func (s *Store) putPacked(ctx context.Context, to upload.Target, hash xet.Hash, 
 	ctx, cancel := context.WithTimeoutCause(ctx, upload.MaxWait, upload.ErrFull)
 	defer cancel()
 	for {
-		if _, err := s.stage(ctx, to, hash, int64(len(body)), bytes.NewReader(body), nil); !errors.Is(err, upload.ErrResend) {
+		if err := s.PutBundle(ctx, to, hash, int64(len(body)), bytes.NewReader(body), nil); !errors.Is(err, upload.ErrResend) {
 			return err
 		}
 	}

@@ -91,10 +91,10 @@ type Upload struct {
 	// Received, if set, is called once Body has been read to its end. The wait that
 	// follows can last MaxWait, so the caller must keep its client from timing out.
 	Received func()
-	// Checked, if set, is given the verified bytes so that it can cache them. For a new generation it runs while
-	// the stagers are syncing, which may still fail, and Put does not wait for it. It is also called when a stored
-	// generation is sent again, since that one's hosts may be out of reach. body is valid only during the call.
-	Checked func(ref bundle.Ref, table bundle.Table, body []byte)
+	// Checked, if set, is given the verified bytes while the stagers are still receiving them, which may yet fail. It is
+	// also called when a stored generation is sent again. Put does not wait for it, and ends ctx when it returns. body is
+	// valid only during the call.
+	Checked func(ctx context.Context, ref bundle.Ref, table bundle.Table, body []byte)
 }
 
 // Put stores a bundle, and returns once the catalog lists a durable generation of it. If the bundle was stored
@@ -133,8 +133,10 @@ func (w *Writer) Put(ctx context.Context, u Upload) (bundle.Ref, error) {
 	u.Received()
 	received := time.Now()
 	if err := <-staged; err != nil {
+		err = cmp.Or(context.Cause(ctx), err)
+		cancel()
 		release()
-		return bundle.Ref{}, cmp.Or(context.Cause(ctx), err)
+		return bundle.Ref{}, err
 	}
 	go release()
 	answerSeconds.Observe(time.Since(received).Seconds())
@@ -184,7 +186,7 @@ func (w *Writer) record(ctx context.Context, u Upload, in *incoming) (bundle.Ref
 		} else {
 			in.readers.Go(func() {
 				if u.Checked != nil && in.await(ctx) == nil {
-					u.Checked(in.table.Ref(open.Gen, u.Hash), in.table, in.body())
+					u.Checked(ctx, in.table.Ref(open.Gen, u.Hash), in.table, in.body())
 				}
 			})
 			o.Receipts, err = w.stage(ctx, u.Flow, o, in)
@@ -196,7 +198,7 @@ func (w *Writer) record(ctx context.Context, u Upload, in *incoming) (bundle.Ref
 			if done, err = remote.Do(ctx, w.cluster, cmd); err == nil {
 				go w.delete(done.Condemned)
 				if open.Stored && u.Checked != nil && in.matches(ctx, done.Ref) {
-					u.Checked(done.Ref, in.table, in.body())
+					in.readers.Go(func() { u.Checked(ctx, done.Ref, in.table, in.body()) })
 				}
 				return done.Ref, nil
 			}

@@ -96,7 +96,7 @@ func (r *Rig) Gateway(name string) *Rig {
 	g.Cache = must.Get(cache.New(cache.Config{Dir: t.TempDir(), Size: cacheSize, Cluster: c, Origin: bundles}))
 	g.Reader = fileread.New(g.Cache, cacheSize)
 	g.Dedup = dedup.New(c, g.Reader, g.Secret)
-	g.Hasher = filehash.New(filehash.Config{Cluster: c, Cache: g.Cache, Files: g.Reader, Dedup: g.Dedup, Kept: bundles.Kept, Relay: g.Relay})
+	g.Hasher = filehash.New(filehash.Config{Cluster: c, Cache: g.Cache, Files: g.Reader, Dedup: g.Dedup, Kept: bundles.Kept, Relay: g.Relay, Worker: worker})
 	g.Store = ingest.New(ingest.Config{Cluster: c, Staging: upload.New(c, 0), Cache: g.Cache, Reader: g.Reader, Dedup: g.Dedup, Hasher: g.Hasher})
 	g.Hasher.Register(mux)
 	g.Dedup.Register(mux)
