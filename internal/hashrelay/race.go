@@ -26,8 +26,7 @@ var (
 )
 
 const (
-	// A worker that has the state and sends no beat for silentFor gets a spare, and after giveUpAfter it is dropped. The
-	// first limit doubles with each spare, since all workers are silent when the hosts or the leader are.
+	// A worker that has the state and sends no beat for silentFor gets a spare, and after giveUpAfter it is dropped.
 	silentFor   = time.Second
 	giveUpAfter = 30 * time.Second
 )
@@ -47,7 +46,6 @@ type race struct {
 	running []*try
 	results map[State][]remote.Member
 	best    State // the result with the most votes
-	spares  int
 	// failure is why this gateway's own worker failed. Its bytes are then out of anyone's reach, so no more are asked.
 	failure error
 }
@@ -167,8 +165,8 @@ func (r *race) Judge() error {
 		case t.silent > giveUpAfter:
 			t.cancel()
 		case t.late:
-		case t.silent > silentFor<<r.spares:
-			t.late, r.spares = true, r.spares+1
+		case t.silent > silentFor:
+			t.late = true
 			r.shun(t.node, true)
 		case r.shunning(t.node).since.After(t.began):
 			t.late = true

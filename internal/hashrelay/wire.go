@@ -30,6 +30,8 @@ const (
 	// That is its progress with all legs, so a busy worker beats and only a slow one does not. It looks every beatEvery.
 	beatBytes = 32 << 20
 	beatEvery = 200 * time.Millisecond
+	// It also beats for this long while it is loading the leg, since another node would wait for the same leader and hosts.
+	loadPatience = 5 * time.Second
 )
 
 type reply struct {
@@ -66,10 +68,10 @@ func (w *Worker) serveLeg(rw http.ResponseWriter, r *http.Request) {
 
 	tick := time.NewTicker(beatEvery)
 	defer tick.Stop()
-	for beaten := w.progress.Load(); ; {
+	for beaten, began := w.progress.Load(), time.Now(); ; {
 		select {
 		case <-tick.C:
-			if now := w.progress.Load(); now-beaten >= beatBytes {
+			if now := w.progress.Load(); now-beaten >= beatBytes || !j.loaded.Load() && time.Since(began) < loadPatience {
 				beaten = now
 				_ = out.Encode(reply{}) // a caller who has left ends the request's context
 				_ = http.NewResponseController(rw).Flush()

@@ -100,8 +100,9 @@ type job struct {
 	callers int // guarded by the worker's mu
 	cancel  context.CancelFunc
 
-	once sync.Once
-	from *baton
+	once   sync.Once
+	from   *baton
+	loaded atomic.Bool
 
 	done  chan struct{} // closed once state and err are set
 	state State
@@ -166,6 +167,7 @@ func (w *Worker) try(ctx context.Context, j *job, distrusted []bundle.Ref) (Stat
 	if err := l.load(ctx, distrusted); err != nil {
 		return "", err
 	}
+	j.loaded.Store(true)
 	select {
 	case <-j.from.known:
 	case <-ctx.Done():
