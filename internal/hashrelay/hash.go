@@ -57,13 +57,27 @@ func (w *Worker) hash(ctx context.Context, from State, stretches []stretch) (Sta
 	return stateOf(sha), err
 }
 
+var xWake = 4
+
 func (w *Worker) hashBesideDecoding(ctx context.Context, sha hash.Hash, stretches []stretch) (err error) {
-	decoded := make(chan []byte, blocksAhead)
+	// Decoding is the quicker, and waking it for each block would cost a tenth more. So it waits for room for several.
+	decoded, room := make(chan []byte, 2*xWake+2), make(chan struct{}, 1)
 	go func() {
 		defer close(decoded)
-		err = w.decode(ctx, stretches, func() []byte { return blocks.Get()[:0] }, func(b []byte) { decoded <- b })
+		err = w.decode(ctx, stretches, func() []byte { return blocks.Get()[:0] }, func(b []byte) {
+			for len(decoded) == cap(decoded) {
+				<-room
+			}
+			decoded <- b
+		})
 	}()
 	for b := range decoded {
+		if len(decoded) <= xWake {
+			select {
+			case room <- struct{}{}:
+			default:
+			}
+		}
 		sha.Write(b)
 		blocks.Put((*[blockLen]byte)(b[:blockLen]))
 	}

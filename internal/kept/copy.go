@@ -26,7 +26,12 @@ func (s *Shelf) Open(gen uint64) (*Copy, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Copy{File: f}, nil
+	c := &Copy{File: f}
+	// Looking for a hole takes the kernel a step for each page, so a file that takes its whole length is not searched.
+	if info, err := f.Stat(); err == nil && onDisk(info) >= info.Size() {
+		c.whole.end = int(info.Size())
+	}
+	return c, nil
 }
 
 // HoleAfter returns the offset of the first hole at or after off. The end of the file counts as a hole. It may move
