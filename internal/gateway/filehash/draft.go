@@ -16,7 +16,7 @@ type draft struct {
 	offsets []int64 // where each old chunk starts, and then where the file ends
 	firsts  []int   // the number of each old term's first chunk
 
-	lead uint64 // of the new version's first chunk
+	start start // of the new version
 	// growth is how much longer the new version is. All of that is put down to its header, so the first run starts at
 	// the offset -growth.
 	growth    int64

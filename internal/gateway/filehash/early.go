@@ -39,13 +39,14 @@ type expectation struct {
 	Edits []edit
 }
 
-// arrival says that an upload has sent a bundle. It comes again, with neither Table nor Lender, when the gateway has
+// arrival says that an upload has sent a bundle. It comes again, with only Flow and Ref, when the gateway has
 // finished staging the bundle.
 type arrival struct {
-	Flow   upload.Flow
-	Ref    bundle.Ref
-	Table  bundle.Table
-	Lender catalog.NodeID // the gateway that has it in memory
+	Flow     upload.Flow
+	Ref      bundle.Ref
+	Table    bundle.Table
+	Openings []uint64
+	Lender   catalog.NodeID // the gateway that has it in memory
 }
 
 const (
@@ -76,15 +77,15 @@ func tell[Req any](ctx context.Context, s *Hasher, flow upload.Flow, m rpc.Metho
 
 // Announce says that an upload has sent a bundle, which has been checked and is being staged until ctx ends. Early hashes
 // may read it meanwhile, so Announce returns only then.
-func (s *Hasher) Announce(ctx context.Context, to upload.Target, ref bundle.Ref, table bundle.Table, body []byte) {
-	defer s.Worker.Lend(ref, table, body)()
+func (s *Hasher) Announce(ctx context.Context, to upload.Target, b upload.Verified) {
+	defer s.Worker.Lend(b.Ref, b.Table, b.Body)()
 	s.inBackground(to.User, func(job context.Context) error {
 		if xNoLend {
 			<-ctx.Done()
 		}
-		tell(job, s, to.Flow(), arrivedMethod, s.arrivedHere, arrival{to.Flow(), ref, table, s.Cluster.Self().ID})
+		tell(job, s, to.Flow(), arrivedMethod, s.arrivedHere, arrival{to.Flow(), b.Ref, b.Table, b.Openings, s.Cluster.Self().ID})
 		<-ctx.Done()
-		tell(context.WithoutCancel(job), s, to.Flow(), arrivedMethod, s.arrivedHere, arrival{Flow: to.Flow(), Ref: ref})
+		tell(context.WithoutCancel(job), s, to.Flow(), arrivedMethod, s.arrivedHere, arrival{Flow: to.Flow(), Ref: b.Ref})
 		return nil
 	})
 	<-ctx.Done()
@@ -219,12 +220,12 @@ func (s *Hasher) hashEarly(ctx context.Context, h *earlyHash) error {
 			continue
 		}
 		table, err := bundle.ParseTable(a.Ref, a.Table)
-		if err != nil {
+		if err != nil || len(a.Openings) != table.Chunks() {
 			return err
 		}
 		s.Cache.Add(a.Ref, table, nil) // nobody else can give it yet
 		staging[a.Ref] = &unstaged{a.Lender, make(chan struct{})}
-		for _, d := range g.add(a.Ref, table) {
+		for _, d := range g.add(a.Ref, table, a.Openings) {
 			if followers[d] == nil {
 				followers[d] = &follower{Hasher: s, plan: hashrelay.NewPlan(h.To.Repo), state: hashrelay.Start}
 			}

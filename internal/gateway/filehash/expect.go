@@ -48,9 +48,9 @@ func (s *Hasher) Expect(to upload.Target, announced []Announced) {
 
 // edit is a file of an upload that may be an edit of a stored one.
 type edit struct {
-	Of   catalog.SHA256
-	Size int64
-	Lead uint64 // its first bytes, as in bundle.Table.Lead, or zero if they are taken to be the old file's
+	Of    catalog.SHA256
+	Size  int64
+	Start start // or zero if it is taken to have the old file's lead
 }
 
 // predecessors guesses which files of the head an upload replaces. A file replaces the one at its path, or else the
@@ -72,9 +72,10 @@ func predecessors(head []files.Located, announced []Announced) (picked []files.L
 		e := edit{Of: f.SHA256, Size: f.Size}
 		switch a, ok := byPath[f.SHA256]; {
 		case ok:
-			var lead [8]byte
-			copy(lead[:], a.Sample)
-			e.Size, e.Lead = a.Size, binary.LittleEndian.Uint64(lead[:])
+			e.Size = a.Size
+			if len(a.Sample) >= upload.OpeningLen {
+				e.Start = start{binary.LittleEndian.Uint64(a.Sample), upload.Opening(a.Sample)}
+			}
 		case bySize[f.Size] > 0:
 			bySize[f.Size]--
 		default:

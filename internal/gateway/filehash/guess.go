@@ -21,27 +21,46 @@ import (
 //
 //   - A run of new chunks starts at the same offset as some old chunk, and the edit lies further in. So its first chunk
 //     has the same lead, or first bytes, as that old chunk. Such a chunk is called an anchor.
-//   - A file's first chunk has the lead that the client announced, which other files may share.
+//   - A file's first chunk starts with the bytes that the client announced.
 //   - A run ends on a boundary between old chunks. Chunks that are put in the wrong place do so once in 65,536 times.
 //
 // The last one places the chunks before a file's first anchor in a bundle, and whole bundles from the middle of a long
 // run, which have no anchor.
 type guesser struct {
 	drafts  []*draft
-	anchors map[uint64]anchor // by lead
-	leads   map[uint64]bool   // those of the new versions' first chunks
-	bundles int               // how many have arrived
-	waiting []run             // the latest chunks that could not be placed, in order of arrival
+	anchors []anchor         // the first is unused
+	byLead  map[uint64]int32 // the last of the anchors with each lead
+	starts  map[start]bool   // those of the new versions
+	bundles int              // how many have arrived
+	waiting []run            // the latest chunks that could not be placed, in order of arrival
 }
 
-// anchor is an old chunk. A chunk of 0 is no use as one: that is a file's first, or stands for several with one lead.
-type anchor struct{ draft, chunk int32 }
+// anchor is an old chunk other than a file's first.
+type anchor struct {
+	draft, chunk int32
+	before       int32 // the anchor before it with the same lead, or 0
+}
+
+// maxTwins is how many old chunks with one lead are looked at. Files may repeat each other's tensors.
+const maxTwins = 32
+
+// start describes how a file starts.
+type start struct {
+	Lead    uint64 // as in bundle.Table.Lead
+	Opening uint64 // as in upload.Opening, or zero if it is not known
+}
 
 // arrived is a bundle of the upload.
 type arrived struct {
-	ref    bundle.Ref
-	table  bundle.Table
-	number int // in order of arrival, from 1
+	ref      bundle.Ref
+	table    bundle.Table
+	openings []uint64
+	number   int // in order of arrival, from 1
+}
+
+// startsAt returns the two forms of start that a file would have if it began with a chunk.
+func (a *arrived) startsAt(chunk int) []start {
+	return []start{{a.table.Lead(chunk), a.openings[chunk]}, {a.table.Lead(chunk), 0}}
 }
 
 // maxWaiting is small because every subset of the waiting bundles may be tried.
@@ -49,12 +68,12 @@ const maxWaiting = 12
 
 // newGuesser returns a guesser for old versions of about this size in all.
 func newGuesser(size int64) *guesser {
-	return &guesser{anchors: make(map[uint64]anchor, size>>16), leads: map[uint64]bool{}}
+	return &guesser{anchors: make([]anchor, 1, 1+size>>16), byLead: make(map[uint64]int32, size>>16), starts: map[start]bool{}}
 }
 
 // expect adds a file. Call addOld for each of its old terms, in order, before the next call.
 func (g *guesser) expect(old fileread.Layout, e edit) *draft {
-	d := &draft{old: old, offsets: []int64{0}, lead: e.Lead, growth: e.Size - old.Size()}
+	d := &draft{old: old, offsets: []int64{0}, start: e.Start, growth: e.Size - old.Size()}
 	g.drafts = append(g.drafts, d)
 	return d
 }
@@ -62,17 +81,17 @@ func (g *guesser) expect(old fileread.Layout, e edit) *draft {
 func (g *guesser) addOld(d *draft, t files.Term, table bundle.Table) {
 	if len(d.firsts) == 0 {
 		oldLead := table.Lead(int(t.Start))
-		d.lead = cmp.Or(d.lead, oldLead)
-		d.sameStart, g.leads[d.lead] = d.lead == oldLead && d.growth == 0, true
+		d.start = cmp.Or(d.start, start{Lead: oldLead})
+		d.sameStart, g.starts[d.start] = d.start.Lead == oldLead && d.growth == 0, true
 	}
 	d.firsts = append(d.firsts, len(d.offsets)-1)
 	for c := int(t.Start); c < int(t.End); c++ {
 		chunk, lead := len(d.offsets)-1, table.Lead(c)
 		d.offsets = append(d.offsets, d.offsets[chunk]+int64(fileread.ChunkSize(table, c)))
-		if _, taken := g.anchors[lead]; taken {
-			chunk = 0
+		if chunk > 0 {
+			g.anchors = append(g.anchors, anchor{int32(len(g.drafts) - 1), int32(chunk), g.byLead[lead]})
+			g.byLead[lead] = int32(len(g.anchors) - 1)
 		}
-		g.anchors[lead] = anchor{int32(len(g.drafts) - 1), int32(chunk)}
 	}
 }
 
@@ -82,9 +101,9 @@ func (g *guesser) finished() bool {
 
 // add takes a bundle of the upload, and returns the drafts that have grown. Bundles can overtake each other, so it
 // tries the chunks that are waiting again, for as long as any find a place.
-func (g *guesser) add(ref bundle.Ref, table bundle.Table) (grown []*draft) {
+func (g *guesser) add(ref bundle.Ref, table bundle.Table, openings []uint64) (grown []*draft) {
 	g.bundles++
-	g.waiting = append(g.waiting, run{&arrived{ref, table, g.bundles}, 0, table.Chunks()})
+	g.waiting = append(g.waiting, run{&arrived{ref, table, openings, g.bundles}, 0, table.Chunks()})
 	for g.placeSome() {
 	}
 	g.waiting = slices.Delete(g.waiting, 0, max(len(g.waiting)-maxWaiting, 0))
@@ -99,21 +118,21 @@ func (g *guesser) add(ref bundle.Ref, table bundle.Table) (grown []*draft) {
 // placeSome places one file's chunks of one waiting run, and reports whether it could.
 func (g *guesser) placeSome() bool {
 	for _, r := range g.waiting {
-		for start := r.start; start < r.end; start = g.nextStart(r.from(start + 1)) {
-			d, middle, anchored := g.owner(r.from(start))
-			if d == nil {
+		for from := r.start; from < r.end; from = g.nextClue(r.from(from + 1)) {
+			f, ok := g.owner(r.from(from))
+			if !ok {
 				continue
 			}
-			if !d.started && (len(middle) > 0 || !anchored || r.table.Lead(start) == d.lead) {
-				d.at = -d.growth
+			if !f.draft.started {
+				f.draft.at = -f.draft.growth
 			}
-			for _, m := range middle {
-				d.appendNew(m)
+			for _, m := range f.middle {
+				f.draft.appendNew(m)
 			}
-			end := g.follow(d, r.from(start), anchored)
-			g.waiting = slices.DeleteFunc(g.waiting, func(w run) bool { return slices.Contains(middle, w) })
+			end := g.follow(f.draft, r.from(from), f.anchored)
+			g.waiting = slices.DeleteFunc(g.waiting, func(w run) bool { return slices.Contains(f.middle, w) })
 			i := slices.Index(g.waiting, r)
-			rest := slices.DeleteFunc([]run{r.upTo(start), r.from(end)}, func(w run) bool { return w.start == w.end })
+			rest := slices.DeleteFunc([]run{r.upTo(from), r.from(end)}, func(w run) bool { return w.start == w.end })
 			g.waiting = slices.Replace(g.waiting, i, i+1, rest...)
 			return true
 		}
@@ -121,24 +140,28 @@ func (g *guesser) placeSome() bool {
 	return false
 }
 
-// anchorAt returns the draft for which a chunk is an anchor that still lies ahead, and the anchor's offset.
-func (g *guesser) anchorAt(table bundle.Table, chunk int) (*draft, int64) {
-	a := g.anchors[table.Lead(chunk)]
-	if a.chunk == 0 {
-		return nil, 0
+// anchorsAt returns the drafts for which a chunk is an anchor that still lies ahead, each with the nearest such offset.
+func (g *guesser) anchorsAt(r run, chunk int) (offsets map[*draft]int64) {
+	for i, n := g.byLead[r.table.Lead(chunk)], 0; i != 0 && n < maxTwins; i, n = g.anchors[i].before, n+1 {
+		if d := g.drafts[g.anchors[i].draft]; !d.ended && d.offsets[g.anchors[i].chunk] >= d.at {
+			if offsets == nil {
+				offsets = map[*draft]int64{}
+			}
+			offsets[d] = d.offsets[g.anchors[i].chunk]
+		}
 	}
-	if d := g.drafts[a.draft]; !d.ended && d.offsets[a.chunk] >= d.at {
-		return d, d.offsets[a.chunk]
-	}
-	return nil, 0
+	return offsets
 }
 
-// nextStart returns the first chunk of r that is an anchor or may start a file, or else r.end.
-func (g *guesser) nextStart(r run) int {
-	for ; r.start < r.end; r.start++ {
-		if d, _ := g.anchorAt(r.table, r.start); d != nil || g.leads[r.table.Lead(r.start)] {
-			break
-		}
+// isClue reports whether a chunk is an anchor, or may start a file.
+func (g *guesser) isClue(r run, chunk int) bool {
+	return g.anchorsAt(r, chunk) != nil || slices.ContainsFunc(r.startsAt(chunk), func(s start) bool { return g.starts[s] })
+}
+
+// nextClue returns the first chunk of r that is a clue, or else r.end.
+func (g *guesser) nextClue(r run) int {
+	for r.start < r.end && !g.isClue(r, r.start) {
+		r.start++
 	}
 	return r.start
 }
@@ -149,40 +172,51 @@ func (r run) isMiddle() bool {
 		(r.size()+xet.MaxChunkLen > xet.MaxBundleDecoded || r.end == xet.MaxBundleChunks)
 }
 
-// owner finds the draft that goes on with r's first chunk, and the waiting bundles that come in between. anchored says
-// that the draft has an anchor in r. Otherwise its file ends at r's next start.
-func (g *guesser) owner(r run) (_ *draft, middle []run, anchored bool) {
-	if d, _ := g.anchorAt(r.table, r.start); d != nil && !d.started && d.sameStart {
-		return d, nil, true
-	}
-	next := g.nextStart(r)
-	if next == r.start && g.leads[r.table.Lead(next)] {
-		next = g.nextStart(r.from(next + 1))
-	}
-	if next < r.end {
-		if d, offset := g.anchorAt(r.table, next); d != nil {
-			if middle, ok := g.bridge(d, r.upTo(next), offset, true); ok {
-				return d, middle, true
+// fit is a way in which a draft could go on with some chunks.
+type fit struct {
+	draft    *draft
+	middle   []run // the waiting bundles that come first
+	anchored bool  // it has an anchor among those chunks; otherwise its file ends at the next clue
+}
+
+// owner finds the draft that goes on with r's first chunk. It tries the surest ways first, and fails if one of them fits
+// several drafts.
+func (g *guesser) owner(r run) (_ fit, ok bool) {
+	var fits []fit
+	// reach tries the drafts that have an anchor at a chunk.
+	reach := func(chunk int) {
+		for d, offset := range g.anchorsAt(r, chunk) {
+			if middle, ok := g.bridge(d, r.upTo(chunk), offset, true); ok {
+				fits = append(fits, fit{d, middle, true})
 			}
 		}
 	}
-	if next == r.start || next == r.end && r.isMiddle() {
-		return nil, nil, false
-	}
-	// There is less to go by for a file that has no anchor here, so exactly one must fit.
-	var only *draft
-	for _, d := range g.drafts {
-		if d.ended || d.started && !d.anchored {
-			continue
-		}
-		if m, ok := g.bridge(d, r.upTo(next), d.offsets[len(d.offsets)-1], d.anchored); ok {
-			if only != nil {
-				return nil, nil, false
+	reach(r.start)
+	if len(fits) == 0 {
+		for d := range g.anchorsAt(r, r.start) {
+			if !d.started && d.sameStart {
+				fits = append(fits, fit{d, nil, true})
 			}
-			only, middle = d, m
 		}
 	}
-	return only, middle, false
+	next := g.nextClue(r.from(r.start + 1))
+	if len(fits) == 0 && next < r.end {
+		reach(next)
+	}
+	if len(fits) == 0 && (next < r.end || !r.isMiddle()) {
+		for _, d := range g.drafts {
+			if d.ended || d.started && !d.anchored {
+				continue
+			}
+			if middle, ok := g.bridge(d, r.upTo(next), d.offsets[len(d.offsets)-1], d.anchored); ok {
+				fits = append(fits, fit{d, middle, false})
+			}
+		}
+	}
+	if len(fits) != 1 {
+		return fit{}, false
+	}
+	return fits[0], true
 }
 
 // bridge looks for waiting bundles that, followed by last, take a draft to a boundary no later than limit. It tries
@@ -205,7 +239,7 @@ func (g *guesser) bridge(d *draft, last run, limit int64, long bool) (middle []r
 		if !d.started {
 			first := append(middle, last)[0]
 			end -= d.growth
-			if first.start == first.end || first.table.Lead(first.start) != d.lead {
+			if first.start == first.end || !slices.Contains(first.startsAt(first.start), d.start) {
 				continue
 			}
 		}
@@ -220,23 +254,23 @@ func (g *guesser) bridge(d *draft, last run, limit int64, long bool) (middle []r
 // from the middle of its file.
 func (g *guesser) follow(d *draft, r run, anchored bool) (end int) {
 	if !anchored {
-		end = g.nextStart(r.from(r.start + 1))
+		end = g.nextClue(r.from(r.start + 1))
 		d.appendNew(r.upTo(end))
 		d.finish()
 		return end
 	}
 	d.anchored = true
-	// The run from start is to go at offset, and has reached a boundary at closed. It is appended only once it is over,
+	// The run that begins at from is to go at offset, and has reached a boundary at closed. It is appended only once it is over,
 	// since a run that ends on no boundary shows that the guess is wrong.
-	start, offset, closed := r.start, d.at, -1
+	from, offset, closed := r.start, d.at, -1
 	flush := func(end int) {
 		if offset > d.at {
 			d.keepOld(offset)
 		}
-		d.appendNew(run{r.arrived, start, end})
+		d.appendNew(run{r.arrived, from, end})
 	}
 	for end = r.start; end <= r.end; end++ {
-		at := offset + run{r.arrived, start, end}.size()
+		at := offset + run{r.arrived, from, end}.size()
 		if !d.onBoundary(at) {
 			continue
 		}
@@ -244,10 +278,10 @@ func (g *guesser) follow(d *draft, r run, anchored bool) (end int) {
 		if end == r.end {
 			break
 		}
-		if other, next := g.anchorAt(r.table, end); other == d && next >= at {
+		if next, ok := g.anchorsAt(r, end)[d]; ok && next >= at {
 			flush(end)
-			start, offset = end, next
-		} else if end > r.start && (other != nil || g.leads[r.table.Lead(end)]) {
+			from, offset = end, next
+		} else if end > r.start && g.isClue(r, end) {
 			break
 		}
 	}
@@ -255,11 +289,11 @@ func (g *guesser) follow(d *draft, r run, anchored bool) (end int) {
 	case end >= r.end && r.isMiddle():
 		flush(r.end)
 		return r.end
-	case closed > start:
+	case closed > from:
 		flush(closed)
 		d.finish()
 		return closed
 	}
 	d.ended = true
-	return start + 1
+	return from + 1
 }

@@ -67,6 +67,7 @@ type scenario struct {
 	runLen, gap   int  // the most old chunks that one edit replaces, and that lie between two
 	header        bool // every file's first chunk changes
 	growth        int  // of the header
+	distinct      int  // if it is not 0, the files after this many repeat the earlier ones, but for their first chunks
 	others        int  // how many all-new files are sent too
 	// These are shares of the files' bytes.
 	leastRight, mostWrong float64
@@ -138,12 +139,16 @@ func (w *world) upload(versions [][]model, send func([]model)) {
 func (s scenario) simulate(seed uint64) (right, wrong, all int) {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), zeros: make([]byte, xet.MaxChunkLen)}
 	g, guesses := newGuesser(0), map[*draft][]model{}
-	var versions [][]model
+	var olds, versions [][]model
 	for range s.files {
 		old := make([]model, s.chunks)
 		for i := range old {
 			old[i] = w.chunk()
 			old[i].isNew = false
+		}
+		olds = append(olds, old)
+		if s.distinct > 0 {
+			copy(old[1:], olds[(len(olds)-1)%s.distinct][1:])
 		}
 		old[0].lead = 7 + 8*uint64(w.IntN(3)) // many headers have the same length
 		var l fileread.Layout
@@ -155,7 +160,7 @@ func (s scenario) simulate(seed uint64) (right, wrong, all int) {
 		}
 		version := w.edit(old, s)
 		versions = append(versions, version)
-		d := g.expect(l, edit{Size: int64(sizeOf(version)), Lead: version[0].lead})
+		d := g.expect(l, edit{Size: int64(sizeOf(version)), Start: start{version[0].lead, version[0].id}})
 		for i, t := range l.Terms {
 			g.addOld(d, t, tables[i])
 		}
@@ -169,7 +174,12 @@ func (s scenario) simulate(seed uint64) (right, wrong, all int) {
 		sent = slices.Insert(sent, w.IntN(len(sent)), other)
 	}
 	w.upload(sent, func(chunks []model) {
-		for _, d := range g.add(w.store(chunks)) {
+		ref, table := w.store(chunks)
+		var openings []uint64
+		for _, c := range chunks {
+			openings = append(openings, c.id)
+		}
+		for _, d := range g.add(ref, table, openings) {
 			part := d.take()
 			for _, t := range part.Terms {
 				guesses[d] = append(guesses[d], w.bundles[part.Refs[t.Bundle].Gen][t.Start:t.End]...)
@@ -192,12 +202,13 @@ func (s scenario) simulate(seed uint64) (right, wrong, all int) {
 func TestGuessesAreMostlyRight(t *testing.T) {
 	for name, s := range map[string]scenario{
 		"small files":           {files: 16, chunks: 1000, runLen: 100, gap: 2000, header: true, leastRight: 0.9, mostWrong: 0.03},
-		"tensors":               {files: 12, chunks: 30_000, runLen: 130, gap: 2500, header: true, leastRight: 0.95, mostWrong: 0.02},
-		"the same header":       {files: 12, chunks: 30_000, runLen: 130, gap: 2500, leastRight: 0.95, mostWrong: 0.02},
-		"a longer header":       {files: 12, chunks: 30_000, runLen: 130, gap: 2500, header: true, growth: 8, leastRight: 0.95, mostWrong: 0.02},
+		"tensors":               {files: 12, chunks: 20_000, runLen: 130, gap: 2500, header: true, leastRight: 0.95, mostWrong: 0.02},
+		"the same header":       {files: 12, chunks: 20_000, runLen: 130, gap: 2500, leastRight: 0.95, mostWrong: 0.02},
+		"a longer header":       {files: 12, chunks: 20_000, runLen: 130, gap: 2500, header: true, growth: 8, leastRight: 0.95, mostWrong: 0.02},
+		"repeated tensors":      {files: 12, distinct: 3, chunks: 10_000, runLen: 130, gap: 1000, header: true, leastRight: 0.95, mostWrong: 0.02},
 		"rows":                  {files: 12, chunks: 10_000, runLen: 2, gap: 120, header: true, leastRight: 0.95, mostWrong: 0.02},
 		"beside all-new files":  {files: 12, chunks: 10_000, runLen: 130, gap: 2500, header: true, others: 6, leastRight: 0.9, mostWrong: 0.05},
-		"runs of many bundles":  {files: 12, chunks: 30_000, runLen: 4000, gap: 50_000, header: true, leastRight: 0.6, mostWrong: 0.1},
+		"runs of many bundles":  {files: 12, chunks: 20_000, runLen: 4000, gap: 50_000, header: true, leastRight: 0.6, mostWrong: 0.1},
 		"nearly all chunks new": {files: 12, chunks: 4000, runLen: 16, gap: 1, header: true, leastRight: 0.9, mostWrong: 0.02},
 	} {
 		t.Run(name, func(t *testing.T) {

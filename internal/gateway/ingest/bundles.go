@@ -17,9 +17,9 @@ import (
 // once the body has been read; see upload.Upload. The errors are those of upload.Writer.Put.
 func (s *Store) PutBundle(ctx context.Context, to upload.Target, hash xet.Hash, size int64, body io.Reader, received func()) error {
 	_, err := s.staging.Put(remote.InAnyOrder(ctx), upload.Upload{Flow: to.Flow(), Hash: hash, Len: size, Body: body, Received: received,
-		Checked: func(ctx context.Context, ref bundle.Ref, table bundle.Table, body []byte) {
-			s.cache.Add(ref, table, body)
-			s.hasher.Announce(ctx, to, ref, table, body)
+		Checked: func(ctx context.Context, b upload.Verified) {
+			s.cache.Add(b.Ref, b.Table, b.Body)
+			s.hasher.Announce(ctx, to, b)
 		}})
 	return err
 }

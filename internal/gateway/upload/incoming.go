@@ -19,8 +19,9 @@ import (
 // It is safe to send bytes before the whole bundle has been verified. A copy ends with the chunk table, which
 // exists only once the body has matched its hash, and a stager discards a copy that is cut off.
 type incoming struct {
-	buf     []byte
-	readers sync.WaitGroup // the goroutines that may still read buf after the upload has been answered
+	buf      []byte
+	readers  sync.WaitGroup // the goroutines that may still read buf after the upload has been answered
+	openings []uint64       // complete once whole is closed
 
 	mu      sync.Mutex
 	checked int
@@ -133,7 +134,7 @@ func (in *incoming) check(filled <-chan int, want xet.Hash) error {
 			}
 			hash := xet.ChunkHash(chunk)
 			tree.Add(hash, len(chunk))
-			table = table.Append(hash, frame, chunk)
+			table, in.openings = table.Append(hash, frame, chunk), append(in.openings, Opening(chunk))
 			at += h.Len
 		}
 		in.advance(at, nil)

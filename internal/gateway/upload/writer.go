@@ -92,9 +92,9 @@ type Upload struct {
 	// follows can last MaxWait, so the caller must keep its client from timing out.
 	Received func()
 	// Checked, if set, is given the verified bytes while the stagers are still receiving them, which may yet fail. It is
-	// also called when a stored generation is sent again. Put does not wait for it, and ends ctx when it returns. body is
-	// valid only during the call.
-	Checked func(ctx context.Context, ref bundle.Ref, table bundle.Table, body []byte)
+	// also called when a stored generation is sent again. Put does not wait for it, and ends the context when it
+	// returns.
+	Checked func(context.Context, Verified)
 }
 
 // Put stores a bundle, and returns once the catalog lists a durable generation of it. If the bundle was stored
@@ -186,7 +186,7 @@ func (w *Writer) record(ctx context.Context, u Upload, in *incoming) (bundle.Ref
 		} else {
 			in.readers.Go(func() {
 				if u.Checked != nil && in.await(ctx) == nil {
-					u.Checked(ctx, in.table.Ref(open.Gen, u.Hash), in.table, in.body())
+					u.Checked(ctx, in.verified(in.table.Ref(open.Gen, u.Hash)))
 				}
 			})
 			o.Receipts, err = w.stage(ctx, u.Flow, o, in)
@@ -198,7 +198,7 @@ func (w *Writer) record(ctx context.Context, u Upload, in *incoming) (bundle.Ref
 			if done, err = remote.Do(ctx, w.cluster, cmd); err == nil {
 				go w.delete(done.Condemned)
 				if open.Stored && u.Checked != nil && in.matches(ctx, done.Ref) {
-					in.readers.Go(func() { u.Checked(ctx, done.Ref, in.table, in.body()) })
+					in.readers.Go(func() { u.Checked(ctx, in.verified(done.Ref)) })
 				}
 				return done.Ref, nil
 			}

@@ -191,7 +191,7 @@ func TestRestageReplacesLostCopies(t *testing.T) {
 	body, hash := randomBundle(1, 10)
 	tables := make(chan bundle.Table, 1)
 	ref := must.Get(r.Put(t.Context(), Upload{Hash: hash, Len: int64(len(body)), Body: bytes.NewReader(body),
-		Checked: func(_ context.Context, _ bundle.Ref, t bundle.Table, _ []byte) { tables <- t }}))
+		Checked: func(_ context.Context, b Verified) { tables <- b.Table }}))
 	table := <-tables
 	must.Get(remote.Do(t.Context(), r.cluster, storage.NodesLost{IDs: []catalog.NodeID{r.copies(ref, body)[0].node.ID}}))
 	must.Do(r.cluster.Refresh(t.Context()))
