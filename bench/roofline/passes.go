@@ -1,6 +1,7 @@
 package roofline
 
 import (
+	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/sha256"
@@ -139,7 +140,7 @@ func (s *sample) writeShards() func() error {
 	}
 	return func() error {
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // Waking other cores is no part of a floor.
-		encoder, err := coder.NewEncoder(stored, indexes, 1)
+		encoder, err := coder.NewEncoder(bytes.NewReader(stored), indexes, 1)
 		if err != nil {
 			return err
 		}
