@@ -18,7 +18,7 @@ import (
 // are still in the processor's cache. The first writer to reach a stripe reads it, checks it and codes it for all of
 // them, and each block is freed when its writer has taken it. Memory thus grows only as far as the writers lag behind
 // the fastest, and a stalled writer ties up only its own shard. A writer whose block is not there, because its shard is
-// being written a second time, reads the stripe again and codes that block alone.
+// being written a second time, reads and checks the stripe again, and codes that block alone.
 type Encoder struct {
 	source  *source
 	sealer  *sealer
@@ -100,7 +100,7 @@ func (e *Encoder) appendBlock(out []byte, index, s int) (_ []byte, err error) {
 	st, b := e.source.Stripe(s), e.stripes[s].blocks[index].Swap(nil)
 	if b != nil {
 		e.waiting.Add(-1)
-	} else if b, err = e.codeAlone(st, index); err != nil {
+	} else if b, err = e.codeAlone(s, index); err != nil {
 		return nil, err
 	}
 	defer plainBlocks.Put(b)
@@ -139,7 +139,7 @@ func (e *Encoder) prepare(s, index int) (err error) {
 	st, p := e.source.Stripe(s), &e.stripes[s]
 	var blocks stripeBlocks
 	defer blocks.free()
-	if p.want, err = e.source.prove(st, blocks[:Data]); err != nil {
+	if p.want, err = e.source.prove(s, blocks[:Data]); err != nil {
 		return err
 	}
 	if s == e.fatesDue {
@@ -157,20 +157,19 @@ func (e *Encoder) prepare(s, index int) (err error) {
 	return nil
 }
 
-// codeAlone makes a block of a stripe that was prepared before. What it reads is not checked again, because the block
-// still has to match its fingerprint.
-func (e *Encoder) codeAlone(st Stripe, index int) (_ *plainBlock, err error) {
+// codeAlone makes a block of stripe s, which was prepared before.
+func (e *Encoder) codeAlone(s, index int) (_ *plainBlock, err error) {
 	if index < Data {
-		return e.source.read(st, index)
+		return e.source.readAgain(s, index)
 	}
 	var blocks stripeBlocks
 	defer blocks.free()
 	for i := range Data {
-		if blocks[i], err = e.source.read(st, i); err != nil {
+		if blocks[i], err = e.source.readAgain(s, i); err != nil {
 			return nil, err
 		}
 	}
-	blocks.code(st, []int{index})
+	blocks.code(e.source.Stripe(s), []int{index})
 	return blocks.take(index), nil
 }
 

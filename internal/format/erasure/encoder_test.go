@@ -46,7 +46,7 @@ func TestNoBlockOfADamagedCopyLeaves(t *testing.T) {
 			}
 		}
 	}
-	if _, err := s.NewEncoder(bytes.NewReader(s.stored[:len(s.stored)-1]), nil, GenerationKey); !errors.Is(err, ErrSource) {
+	if _, err := s.NewEncoder(bytes.NewReader(s.stored[:len(s.stored)-1]), nil, GenerationKey); !errors.Is(err, ErrSource) || !errors.Is(err, bundle.ErrCorrupt) {
 		t.Errorf("a short copy gave %v", err)
 	}
 }
@@ -61,9 +61,26 @@ func TestACopyThatChangesAfterItsCheckIsNotSealed(t *testing.T) {
 			t.Fatal("a good copy failed")
 		}
 		stored[at] ^= 1
-		if whole := s.expectOnlyRightBlocks(t, e, ErrMemory); whole != Data-1 {
+		if whole := s.expectOnlyRightBlocks(t, e, ErrSource); whole != Data-1 {
 			t.Fatalf("after a flip at %d, %d shards are whole", at, whole)
 		}
+	}
+}
+
+// Fingerprints are made for single flips. Two changes that lie a fold apart cancel out in them, and sealing those would
+// put a second content under the same key and nonce.
+func TestAChangeThatNoFingerprintShowsIsNotSealed(t *testing.T) {
+	s := encode(t, StripeLen+999, 2000)
+	stored := slices.Clone(s.stored)
+	e := must.Get(s.NewEncoder(bytes.NewReader(stored), allIndexes(), GenerationKey))
+	s.expectOnlyRightBlocks(t, e, nil)
+	for _, at := range []int{5, blockLen - foldLen - 1} {
+		stored[at] ^= 1
+		stored[at+foldLen] ^= 1
+		if whole := s.expectOnlyRightBlocks(t, e, ErrSource); whole != Data-1 {
+			t.Fatalf("after a change at %d, %d shards are whole", at, whole)
+		}
+		copy(stored, s.stored)
 	}
 }
 

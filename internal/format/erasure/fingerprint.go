@@ -23,7 +23,7 @@ func (c *Coder) Expect(stored Checked) (want [Shards]Fingerprints, err error) {
 	for s := 0; s < c.Stripes() && err == nil; s++ {
 		var blocks stripeBlocks
 		var stripe [Shards]uint32
-		stripe, err = source.prove(c.Stripe(s), blocks[:Data])
+		stripe, err = source.prove(s, blocks[:Data])
 		blocks.free()
 		for i := range want {
 			want[i] = append(want[i], stripe[i])

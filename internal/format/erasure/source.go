@@ -40,13 +40,12 @@ type source struct {
 	stored io.ReaderAt
 	chunks bundle.Table // nil for data that has no table, such as a backup, which is taken as it is
 
-	// Only prove uses these.
-	edge  uint32 // at the start of the next stripe; see bundle.Edges
-	folds [Shards]fold
+	edges []uint32     // at the start of each data block, as far as prove has come; see bundle.Edges
+	folds [Shards]fold // only prove uses these
 }
 
 func (c *Coder) openSource(stored io.ReaderAt) (*source, error) {
-	s := &source{Layout: c.Layout, ref: c.ref, stored: stored}
+	s := &source{Layout: c.Layout, ref: c.ref, stored: stored, edges: make([]uint32, c.Stripes()*Data+1)}
 	if c.table == 0 {
 		return s, nil
 	}
@@ -59,10 +58,14 @@ func (c *Coder) openSource(stored io.ReaderAt) (*source, error) {
 }
 
 func (s *source) readAt(p []byte, off int64) error {
-	if n, err := s.stored.ReadAt(p, off); n < len(p) {
-		return err
+	n, err := s.stored.ReadAt(p, off)
+	switch {
+	case n == len(p):
+		return nil
+	case errors.Is(err, io.EOF):
+		return fmt.Errorf("it is too short: %w", bundle.ErrCorrupt)
 	}
-	return nil
+	return err
 }
 
 // blame wraps a failure in ErrMemory or ErrSource.
@@ -89,12 +92,29 @@ func (s *source) read(st Stripe, i int) (*plainBlock, error) {
 	return b, s.blame(s.readAt(b.content(st, i)[:n], off))
 }
 
+// readAgain returns data block i of a stripe that has been proved. It checks the block again, because the file may have
+// changed: a kept copy loses pages whenever uploads need the room.
+func (s *source) readAgain(stripe, i int) (*plainBlock, error) {
+	st, edges := s.Stripe(stripe), s.edges[stripe*Data+i:]
+	b, err := s.read(st, i)
+	if err != nil {
+		return nil, err
+	}
+	off, n := st.extent(i)
+	end, err := s.check(off, b.content(st, i)[:n], edges[0])
+	if err == nil && end != edges[1] {
+		err = fmt.Errorf("it has changed since it was checked: %w", bundle.ErrCorrupt)
+	}
+	return b, s.blame(err)
+}
+
 // prove reads the data blocks of a stripe, checks them, and returns the fingerprints that all 30 blocks must have. The
 // stripes must be proved in order.
 //
 // Each block is folded first and checked against the table afterwards. A bit that flips before the fold fails that
 // check, and one that flips later makes a shard differ from its fingerprint.
-func (s *source) prove(st Stripe, data []*plainBlock) (want [Shards]uint32, err error) {
+func (s *source) prove(stripe int, data []*plainBlock) (want [Shards]uint32, err error) {
+	st, edges := s.Stripe(stripe), s.edges[stripe*Data:]
 	for i := range Data {
 		if data[i], err = s.read(st, i); err != nil {
 			return want, err
@@ -102,11 +122,11 @@ func (s *source) prove(st Stripe, data []*plainBlock) (want [Shards]uint32, err 
 		block := data[i].content(st, i)
 		off, n := st.extent(i)
 		s.folds[i].set(block[:n])
-		if err := s.check(off, block[:n]); err != nil {
+		if edges[i+1], err = s.check(off, block[:n], edges[i]); err != nil {
 			return want, s.blame(err)
 		}
 	}
-	if err := s.checkCutFrame(st.Off + int64(st.Len)); err != nil {
+	if err := s.checkCutFrame(st.Off+int64(st.Len), edges[Data]); err != nil {
 		return want, s.blame(err)
 	}
 	folds := make([][]byte, Shards)
@@ -120,26 +140,26 @@ func (s *source) prove(st Stripe, data []*plainBlock) (want [Shards]uint32, err 
 	return want, nil
 }
 
-// check checks the bytes that follow those of its last call.
-func (s *source) check(off int64, run []byte) (err error) {
+// check checks the bytes at off, given the edge there, and returns the edge at their end.
+func (s *source) check(off int64, run []byte, edge uint32) (uint32, error) {
 	switch {
 	case s.chunks == nil || len(run) == 0:
 	case off < s.body:
-		s.edge, err = s.chunks.Scan(int(off), run, s.edge)
+		return s.chunks.Scan(int(off), run, edge)
 	case !bytes.Equal(run, s.chunks[off-s.body:][:len(run)]):
-		err = fmt.Errorf("the chunk table has changed: %w", bundle.ErrCorrupt)
+		return 0, fmt.Errorf("the chunk table has changed: %w", bundle.ErrCorrupt)
 	}
-	return err
+	return edge, nil
 }
 
 // checkCutFrame reads the rest of the frame that goes on at off, since only its end shows whether its start was right.
-func (s *source) checkCutFrame(off int64) (err error) {
+func (s *source) checkCutFrame(off int64, edge uint32) (err error) {
 	if s.chunks == nil || off >= s.body {
 		return nil
 	}
 	b := plainBlocks.Get()
 	defer plainBlocks.Put(b)
-	end, edge := int64(s.chunks.Offset(s.chunks.ChunkAt(int(off)-1)+1)), s.edge
+	end := int64(s.chunks.Offset(s.chunks.ChunkAt(int(off)-1) + 1))
 	for ; off < end && err == nil; off += blockLen {
 		run := b[:min(end-off, blockLen)]
 		if err = s.readAt(run, off); err == nil {
