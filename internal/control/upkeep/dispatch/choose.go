@@ -11,6 +11,9 @@ const (
 	// lookAhead is how many tasks of a lane may wait for a stager that has their bytes while another stager has room.
 	// Beyond that, such as when stagers are added to a backlog, help is worth the traffic.
 	lookAhead = 256
+	// longestWait is how long a task may wait for such a stager. That one may be slow or stuck although it polls, or
+	// smaller tasks may take all the room that it frees.
+	longestWait = 5 * time.Second
 	// topUpMemory stops a stager's top-ups at two full bundles. They take its disk, its cores and its link in both
 	// directions, which uploads need too. Two keep it busy, and more would only get a larger share of all three.
 	topUpMemory = fullBundle * 3 / 2
@@ -65,7 +68,7 @@ func (q *queue) canRun(w *worker, t *Task, lim limits) bool {
 // waitsForSource reports whether the task should not go to chosen, because that would have to fetch the whole bundle
 // while a sound stager that has it is merely busy.
 func (q *queue) waitsForSource(t *Task, chosen *worker, lim limits, now time.Time) bool {
-	if t.Kind == leaderapi.Copy || slices.Contains(t.sources, chosen.id) {
+	if t.Kind == leaderapi.Copy || slices.Contains(t.sources, chosen.id) || !t.passedAt.IsZero() && now.Sub(t.passedAt) >= longestWait {
 		return false
 	}
 	for _, id := range t.sources {

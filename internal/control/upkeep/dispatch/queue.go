@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -296,7 +297,7 @@ func (q *queue) assignLane(lane leaderapi.Kind, lim limits, now time.Time) (star
 			break
 		}
 		if passed < lookAhead && q.waitsForSource(t, w, lim, now) {
-			passed++
+			passed, t.passedAt = passed+1, cmp.Or(t.passedAt, now)
 			continue
 		}
 		q.spend(kind, t.traffic)

@@ -87,6 +87,26 @@ func TestAPlacementWaitsOnlyForASoundHolder(t *testing.T) {
 	}
 }
 
+// A holder may poll for ever and never have room for the job: because its disk hangs, or because smaller jobs take
+// each bit of room as it comes free.
+func TestAJobWaitsOnlySoLongForItsHolder(t *testing.T) {
+	q, job := queueOf(2), newTask(leaderapi.Place, 50, 1)
+	for gen := range uint64(7) {
+		q.offer(newTask(leaderapi.Place, gen, 1))
+	}
+	q.offer(job)
+	for second := range 7 {
+		now := at(float64(second))
+		for id := range q.workers {
+			q.arrive(leaderapi.Poll{Stager: id, Memory: 100}, now)
+		}
+		q.assign(roomy(), now)
+		if started := job.worker != nil; started != (second >= 5) {
+			t.Fatalf("after %d seconds, the other stager has %v", second, q.gens(2))
+		}
+	}
+}
+
 func TestTheKeeperPlacesUnlessItIsMuchBusier(t *testing.T) {
 	q := queueOf(3)
 	for gen := range uint64(6) {

@@ -49,6 +49,7 @@ type Task struct {
 	report func(leaderapi.Result) // called with the Dispatcher locked, so it must not block
 
 	notBefore time.Time
+	passedAt  time.Time // when it first let a stager with room go by, to wait for one of its sources
 	failures  int
 	failedOn  []catalog.NodeID // the last few stagers on which it failed
 	worker    *worker          // nil while it waits
