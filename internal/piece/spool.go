@@ -2,7 +2,9 @@ package piece
 
 import (
 	"cmp"
+	"errors"
 	"io"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -28,7 +30,7 @@ var smallBlocks pool.Of[[smallBlock]byte]
 // spool writes body to f, and returns its length. It does not sync the file.
 //
 // Of a bundle's three copies, the keeper's is read within seconds, and the others seldom are. So those bypass the page
-// cache. That takes a tenth of the processor time, and leaves the cache to copies that the next push will read.
+// cache. That halves the processor time, and leaves the cache to copies that the next push will read.
 func (s *Store) spool(f vfs.File, n Name, body io.Reader) (int64, error) {
 	w := &blockWriter{file: f}
 	if n.Index != Copy || !s.spools.TryAcquire(1) {
@@ -39,35 +41,9 @@ func (s *Store) spool(f vfs.File, n Name, body io.Reader) (int64, error) {
 	defer s.spools.Release(1)
 	blocks, release := pool.Bytes(2 * largeBlock)
 	defer release()
-	w.direct = s.bypassCache(f.Fd(), n)
+	w.direct = !s.tenant.Wants(n) && linux.BypassCache(int(f.Fd()), true) == nil // not every file system can
 	err := copyOverlapped(w, wholeBlocks{body}, blocks[:largeBlock], blocks[largeBlock:])
 	return w.written, err
-}
-
-// ReadWhole fills dst, which should come from pool.Bytes, from the start of a piece. A copy that bypassed the page cache
-// when it was written does so again. The errors include ErrNotFound.
-func (s *Store) ReadWhole(n Name, dst []byte) error {
-	f, err := s.Open(n)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	if s.bypassCache(f.Fd(), n) {
-		// The read below gets the rest, and meets any error of the disk again.
-		read, _ := f.Read(dst[:len(dst)/diskBlock*diskBlock])
-		if err := linux.BypassCache(int(f.Fd()), false); err != nil {
-			return err
-		}
-		dst = dst[read:]
-	}
-	_, err = io.ReadFull(f, dst)
-	return err
-}
-
-// bypassCache turns direct I/O on for the file of a piece that will seldom be read, and reports whether it did. A file
-// system that has no direct I/O caches every piece.
-func (s *Store) bypassCache(fd uintptr, n Name) bool {
-	return !s.tenant.Wants(n) && linux.BypassCache(int(fd), true) == nil
 }
 
 // copyOverlapped copies r to w, reading into one block while the other is being written.
@@ -113,8 +89,21 @@ type blockWriter struct {
 	started int64 // the disk has been given the bytes before this offset
 }
 
-func (w *blockWriter) Write(p []byte) (int, error) {
-	if w.direct && len(p) < largeBlock { // direct I/O cannot write the piece's end, which may have any length
+func (w *blockWriter) Write(p []byte) (n int, err error) {
+	if w.direct && len(p) == largeBlock { // direct I/O cannot write the piece's end, which may have any length
+		n, err = w.file.Write(p)
+		w.written += int64(n)
+		w.started = w.written
+		if !errors.Is(err, syscall.EINVAL) { // a file system may accept the flag and refuse the write
+			return n, err
+		}
+	}
+	more, err := w.writeCached(p[n:])
+	return n + more, err
+}
+
+func (w *blockWriter) writeCached(p []byte) (int, error) {
+	if w.direct {
 		if err := linux.BypassCache(int(w.file.Fd()), false); err != nil {
 			return 0, err
 		}
@@ -123,9 +112,7 @@ func (w *blockWriter) Write(p []byte) (int, error) {
 	n, err := w.file.Write(p)
 	w.written += int64(n)
 	if w.written-w.started >= largeBlock {
-		if !w.direct {
-			_ = linux.StartWriting(int(w.file.Fd()), w.started, largeBlock) // the sync reports any failure
-		}
+		_ = linux.StartWriting(int(w.file.Fd()), w.started, largeBlock) // the sync reports any failure
 		w.started += largeBlock
 	}
 	return n, err

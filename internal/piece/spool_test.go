@@ -6,6 +6,8 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -14,8 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"granary/internal/linux"
 	"granary/internal/must"
-	"granary/internal/pool"
 )
 
 // evenTenant wants the copies of even generations.
@@ -39,7 +41,7 @@ func (r ragged) Read(p []byte) (int, error) {
 	return r.Reader.Read(p[:min(len(p), 1+r.rng.IntN(300_000))])
 }
 
-func TestCopiesOfEveryLengthAreWrittenAndReadExactly(t *testing.T) {
+func TestCopiesOfEveryLengthAreWrittenExactly(t *testing.T) {
 	s, data, rng := must.Get(Open(t.TempDir(), 0)), noise(3*largeBlock+5000), rand.New(rand.NewPCG(1, 2))
 	s.SetTenant(evenTenant{})
 	for _, crowded := range []bool{false, true} {
@@ -53,19 +55,27 @@ func TestCopiesOfEveryLengthAreWrittenAndReadExactly(t *testing.T) {
 				if !bytes.Equal(must.Get(os.ReadFile(s.path(name))), data[:n]) {
 					t.Fatalf("a copy of %d bytes differs, in generation %d", n, gen)
 				}
-				got, release := pool.Bytes(int64(n + diskBlock + 1))
-				for _, dst := range [][]byte{got[:n], got[1:][:n]} { // direct I/O refuses the second
-					clear(dst)
-					if err := s.ReadWhole(name, dst); err != nil || !bytes.Equal(dst, data[:n]) {
-						t.Fatalf("a copy of %d bytes reads differently, in generation %d: %v", n, gen, err)
-					}
-				}
-				if s.ReadWhole(name, got) == nil {
-					t.Fatalf("a copy of %d bytes filled a longer buffer", n)
-				}
-				release()
 			}
 		}
+	}
+}
+
+// A file system may accept the flag for direct I/O and still refuse the writes, such as when it needs another alignment.
+func TestABlockThatDirectIORefusesGoesThroughTheCache(t *testing.T) {
+	path, data := filepath.Join(t.TempDir(), "copy"), noise(2*largeBlock + 1)[1:]
+	f := must.Get(vfs.Default.Create(path, vfs.WriteCategoryUnspecified))
+	defer f.Close()
+	if err := linux.BypassCache(int(f.Fd()), true); err != nil {
+		t.Skip("this file system has no direct I/O:", err)
+	}
+	w := &blockWriter{file: f, direct: true}
+	for block := range slices.Chunk(data, largeBlock) {
+		if n, err := w.Write(block); n != len(block) || err != nil {
+			t.Fatalf("%d bytes were written: %v", n, err)
+		}
+	}
+	if w.written != int64(len(data)) || !bytes.Equal(must.Get(os.ReadFile(path)), data) {
+		t.Error("the file differs")
 	}
 }
 
