@@ -1,6 +1,8 @@
 package linux
 
 import (
+	"errors"
+	"os"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -40,6 +42,22 @@ func ShareBlocks(to, from int) error { return unix.IoctlFileClone(to, from) }
 // StartReading has the disk begin to read a range of a file into the kernel's cache.
 func StartReading(fd int, off, n int64) error { return unix.Fadvise(fd, off, n, unix.FADV_WILLNEED) }
 
+// FinishReading returns once the first n bytes of a file, or all if it is shorter, are in the kernel's cache. It copies
+// nothing.
+func FinishReading(fd int, n int64) error {
+	null, err := unix.Open(os.DevNull, unix.O_WRONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(null)
+	for off := int64(0); off < n; {
+		if sent, err := unix.Sendfile(null, fd, &off, int(n-off)); sent <= 0 && !errors.Is(err, unix.EINTR) {
+			return err
+		}
+	}
+	return nil
+}
+
 // StartWriting has the disk begin to write a range of a file. It makes nothing durable.
 func StartWriting(fd int, off, n int64) error {
 	return unix.SyncFileRange(fd, off, n, unix.SYNC_FILE_RANGE_WRITE)
@@ -48,11 +66,14 @@ func StartWriting(fd int, off, n int64) error {
 // BypassCache turns direct I/O on or off for an open file. While it is on, the address, offset and length of each
 // read and write must be multiples of the disk's block. It fails if the file system has no direct I/O.
 func BypassCache(fd int, on bool) error {
-	flags := 0
-	if on {
-		flags = unix.O_DIRECT
+	flags, err := unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0)
+	if err != nil {
+		return err
 	}
-	_, err := unix.FcntlInt(uintptr(fd), unix.F_SETFL, flags)
+	if flags &^= unix.O_DIRECT; on {
+		flags |= unix.O_DIRECT
+	}
+	_, err = unix.FcntlInt(uintptr(fd), unix.F_SETFL, flags)
 	return err
 }
 

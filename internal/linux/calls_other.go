@@ -14,6 +14,7 @@ func PunchHole(int, int64, int64) error    { return Require() }
 func Allocate(int, int64) error            { return Require() }
 func ShareBlocks(int, int) error           { return Require() }
 func StartReading(int, int64, int64) error { return Require() }
+func FinishReading(int, int64) error       { return Require() }
 func StartWriting(int, int64, int64) error { return Require() }
 func BypassCache(int, bool) error          { return Require() }
 func Dependent() *syscall.SysProcAttr      { panic(Require()) }

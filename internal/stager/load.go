@@ -2,7 +2,9 @@ package stager
 
 import (
 	"context"
+	"errors"
 	"io"
+	"os"
 
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
@@ -14,8 +16,13 @@ import (
 // load fills stored with g's checked body and table. It reads this stager's own copy if that is good, and otherwise
 // other nodes.
 func (s *Stager) load(ctx context.Context, g storage.Generation, stored []byte, result *leaderapi.Result) error {
-	if s.useOwnCopy(g, result, func(own io.ReaderAt) error {
-		return bundle.ReadStored(g.Ref, io.NewSectionReader(own, 0, g.Ref.Len()), stored)
+	if s.useOwnCopy(g, result, func(own *os.File) error {
+		if _, err := own.ReadAt(stored, 0); errors.Is(err, io.EOF) {
+			return piece.ErrShort
+		} else if err != nil {
+			return err
+		}
+		return bundle.CheckStored(g.Ref, stored)
 	}) {
 		return nil
 	}
@@ -25,7 +32,7 @@ func (s *Stager) load(ctx context.Context, g storage.Generation, stored []byte, 
 // useOwnCopy calls use with this stager's staged copy of g, or with its kept copy if it has no staged one. use says why
 // the copy is unusable, if it is. useOwnCopy reports whether there was a usable copy, and notes a damaged staged one in
 // result.
-func (s *Stager) useOwnCopy(g storage.Generation, result *leaderapi.Result, use func(own io.ReaderAt) (unusable error)) bool {
+func (s *Stager) useOwnCopy(g storage.Generation, result *leaderapi.Result, use func(own *os.File) (unusable error)) bool {
 	for at := range g.Pieces() {
 		if at.Node != s.Cluster.Self().ID || at.Index != storage.CopyIndex {
 			continue
@@ -45,5 +52,5 @@ func (s *Stager) useOwnCopy(g storage.Generation, result *leaderapi.Result, use 
 		return false
 	}
 	defer f.Close()
-	return use(f) == nil
+	return use(f.File) == nil
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"granary/internal/dev/sim/flip"
 	"granary/internal/format/bundle"
 	"granary/internal/format/erasure"
+	"granary/internal/linux"
 	"granary/internal/piece"
 	"granary/internal/pool"
 	"granary/internal/shardio"
@@ -128,13 +130,16 @@ func (s *Stager) code(ctx context.Context, job leaderapi.Job, g storage.Generati
 		offering.Go(func() { s.offerToKeeper(ctx, g, stored) })
 		return s.writeShards(ctx, job, g, attempt, erasure.Checked(stored), indexes)
 	}
-	if s.useOwnCopy(g, result, func(own io.ReaderAt) (unusable error) {
+	usable := s.useOwnCopy(g, result, func(own *os.File) (unusable error) {
+		// If the shards had to wait for this disk, their hosts would be taken for slow. The encoder meets any error again.
+		_ = linux.FinishReading(int(own.Fd()), g.Ref.Len())
 		wrote, err = s.writeShards(ctx, job, g, attempt, own, indexes)
-		if errors.Is(err, erasure.ErrSource) && len(wrote.Receipts)+len(wrote.Strays) == 0 { // no shard is whole, so start again
+		if errors.Is(err, erasure.ErrSource) {
 			return err
 		}
 		return nil
-	}) {
+	})
+	if usable || len(wrote.Receipts)+len(wrote.Strays) > 0 { // once a shard is whole, the rest are left to the next job
 		return wrote, err
 	}
 	stored, release := pool.Bytes(g.Ref.Len())
