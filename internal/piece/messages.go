@@ -26,7 +26,7 @@ type Put struct {
 	// leaves room for small ones. The Tenant's files may stay in that room.
 	Headroom int64
 
-	// ReportEvery is how often the sender wants to hear how much has arrived. The least is ReportsApart.
+	// ReportEvery is how often the sender wants to hear how much has arrived. See ReportGap.
 	ReportEvery time.Duration
 
 	keepOld bool // if a piece of the same name exists, it must not change

@@ -1,6 +1,7 @@
 package piece
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -98,7 +99,7 @@ func (s *Store) servePut(w http.ResponseWriter, r *http.Request, name Name) erro
 	}
 	headroom, _ := strconv.ParseInt(q.Get("headroom"), 10, 64) // it is 0 if the parameter is absent
 	every, _ := time.ParseDuration(q.Get("report"))            // and so is this
-	body := &putBody{w: w, body: r.Body, idle: s.idle, every: max(min(every, s.idle/8), ReportsApart)}
+	body := &putBody{w: w, body: r.Body, idle: s.idle, every: min(every, s.idle/8)}
 	receipt, err := s.Put(Put{Name: name, Len: length, AtMost: q.Has("at-most"), Repair: q.Has("repair"),
 		Headroom: min(max(headroom, 0), length), keepOld: rpc.From(r.Context()).Role != rpc.Control}, body)
 	if err != nil {
@@ -117,13 +118,20 @@ type putBody struct {
 	idle     time.Duration
 	every    time.Duration
 	received int64
-	reported time.Time
+	began    time.Time // when the first report was sent
+	due      time.Time // when the next is
 }
+
+// ReportGap is the time from one report of a PUT to the next, if the PUT had run for age at the first of them, and its
+// sender gave every as Put.ReportEvery. The gaps start short and double, so a node that is slow from the outset shows
+// that early, whatever speed the sender expected.
+func ReportGap(age, every time.Duration) time.Duration { return max(min(age, every), ReportsApart) }
 
 func (b *putBody) Read(p []byte) (int, error) {
 	now := time.Now()
-	if now.Sub(b.reported) >= b.every {
-		b.reported = now
+	if !now.Before(b.due) {
+		b.began = cmp.Or(b.began, now)
+		b.due = now.Add(ReportGap(now.Sub(b.began), b.every))
 		control := http.NewResponseController(b.w)
 		if err := errors.Join(control.SetReadDeadline(now.Add(b.idle)), control.SetWriteDeadline(now.Add(2*b.idle))); err != nil {
 			return 0, err

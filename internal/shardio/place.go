@@ -26,8 +26,8 @@ const (
 	putSlowest = 10 << 10
 	// maxRacing is the most hosts that are being sent the same shard at one time.
 	maxRacing = 3
-	// reports is how many times a host of the usual speed reports on a shard. Each report wakes this process, which costs
-	// as much as sending a few hundred kilobytes. With fewer, a host that stalls is noticed later.
+	// reports is how many times a host of the usual speed reports on a shard, apart from a few quick reports at the
+	// start. Each report wakes this process. With fewer, a host that stalls midway is noticed later.
 	reports = 5
 )
 
@@ -196,7 +196,7 @@ func (p *placing) send(ctx context.Context, index int, host *candidate) {
 	s := &put{transfer: t, to: host}
 	host.taken, p.sends, p.running = true, append(p.sends, s), p.running+1
 	request := piece.Put{Name: piece.NameAt(p.location(s)), Len: p.size, Repair: p.gen.Placed, ReportEvery: p.reportEvery(t.sharing)}
-	t.unheard = request.ReportEvery - piece.ReportsApart
+	t.reportEvery = request.ReportEvery
 	go func() {
 		receipt, err := p.client.Put(ctx, host.Peer(), request, func(w io.Writer) error {
 			err := p.write(w, index)

@@ -11,6 +11,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"granary/internal/piece"
 )
 
 // tick is how often a placement or read looks for late transfers.
@@ -41,12 +43,12 @@ type transfer struct {
 	index   int
 	total   int64
 	sharing int // how many transfers this process had with the host when this one began, itself included
-	// unheard is how much longer than usual the host was asked to wait between its reports of a put.
-	unheard time.Duration
-	cancel  context.CancelCauseFunc
-	late    bool // the loop no longer relies on it, though it may still finish first
-	dropped bool // the loop has cancelled it, so its error is not the host's fault
-	ended   bool
+	// reportEvery is what the host of a put was asked for; see piece.ReportGap.
+	reportEvery time.Duration
+	cancel      context.CancelCauseFunc
+	late        bool // the loop no longer relies on it, though it may still finish first
+	dropped     bool // the loop has cancelled it, so its error is not the host's fault
+	ended       bool
 
 	mu                 sync.Mutex
 	start, first, last time.Time
@@ -104,7 +106,8 @@ func (t *transfer) progress(now time.Time) progress {
 		now = t.finish
 	} else {
 		if p.answered && !p.readingBack { // it is judged as it stood when news of it was last due
-			now = now.Add(-min(now.Sub(t.last), t.unheard))
+			unheard := piece.ReportGap(t.last.Sub(t.first), t.reportEvery) - piece.ReportsApart
+			now = now.Add(-min(now.Sub(t.last), unheard))
 		}
 		p.silence = now.Sub(t.last).Seconds()
 	}
