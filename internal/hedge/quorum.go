@@ -50,6 +50,9 @@ func (q *Quorum[Node, T]) InFlight() int { return len(q.running) }
 // Running yields those transfers, in no particular order.
 func (q *Quorum[Node, T]) Running() iter.Seq[T] { return maps.Keys(q.running) }
 
+// Untried is how many nodes Start could still use.
+func (q *Quorum[Node, T]) Untried() int { return len(q.untried) }
+
 // Start starts a transfer to the best node that has not been tried. It reports false if there is none.
 func (q *Quorum[Node, T]) Start(ctx context.Context) bool {
 	if len(q.untried) == 0 {

@@ -174,11 +174,9 @@ func (r *race) finish(ctx context.Context) error {
 				r.stalling() // this notes how far the others are
 			}
 		case <-late:
-			for _, c := range r.stalling() {
-				if !c.hasSpare && r.stagers.budget.Spend() {
-					c.hasSpare = true
-					r.startSpare(ctx)
-				}
+			onTime := r.quorum.InFlight() - r.stalling()
+			for n := min(r.quorum.Missing()-onTime, r.quorum.Untried()); n > 0 && r.stagers.budget.Spend(); n-- {
+				r.startSpare(ctx)
 			}
 		case <-overdue:
 			for range r.quorum.Missing() {
@@ -203,18 +201,18 @@ func (r *race) finish(ctx context.Context) error {
 	return nil
 }
 
-// stalling returns the copies that a spare would overtake. It is called every half of the time that the first copy
+// stalling counts the copies that a spare would overtake. It is called every half of the time that the first copy
 // took, so those are the ones that would need over two more calls to finish, at their pace since the last. A copy whose
 // bytes have all arrived, and whose sync hangs, has no pace at all.
-func (r *race) stalling() (copies []*stagerCopy) {
+func (r *race) stalling() (n int) {
 	for c := range r.quorum.Running() {
 		received := c.received.Load()
 		if r.in.exactLen()-received >= 2*(received-c.noted) {
-			copies = append(copies, c)
+			n++
 		}
 		c.noted = received
 	}
-	return copies
+	return n
 }
 
 // watch acts on what the leader knows of the stagers. It is needed because a machine that loses
@@ -277,7 +275,6 @@ type stagerCopy struct {
 	// Only the race's goroutine uses the remaining fields.
 	number   int           // counts the race's copies in the order in which they were started
 	noted    int64         // received, as stalling last saw it
-	hasSpare bool          // it was found stalling, and got a spare
 	lastSeen remote.Member // the stager as the roster last described it
 	hasRoom  bool          // the stager has reserved room
 	unneeded bool          // the copy was cancelled because three other stagers reserved room first

@@ -97,3 +97,27 @@ func TestOnlyAnOvertakenStagerIsShunned(t *testing.T) {
 		}
 	}
 }
+
+func TestASpareThatFailsIsReplacedWithoutDelay(t *testing.T) {
+	const usual = 2 * time.Second // the spares should start after 3 s and 4 s, and a copy is overdue after 9 s
+	r := newRig(t, 0)
+	var failed, replaced atomic.Pointer[time.Time]
+	r.steer(func(_ *stager, number int64, began time.Time, _ int) {
+		switch number {
+		case storage.Copies:
+			<-t.Context().Done()
+		case storage.Copies + 1:
+			failed.Store(&began)
+			panic(http.ErrAbortHandler)
+		case storage.Copies + 2:
+			replaced.Store(&began)
+		default:
+			time.Sleep(time.Until(began.Add(usual)))
+		}
+	})
+	body, hash := randomBundle(1, 60)
+	r.copies(must.Get(r.put(Flow{}, body, hash)), body)
+	if waited := replaced.Load().Sub(*failed.Load()); waited > 2*usual {
+		t.Errorf("the next spare came after %v", waited)
+	}
+}
