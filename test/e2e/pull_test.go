@@ -61,6 +61,27 @@ func TestCrowdCostsTheHostsOneCopy(t *testing.T) {
 	}
 }
 
+func TestDownloadAfterAPushNeedsNoHosts(t *testing.T) {
+	c, first, second := start(t), newCheckpoint(t, 40*mib, 4), newCheckpoint(t, 40*mib, 4)
+	push(t, c, "admin/placed", first)
+	await(t, c, cluster.Drained)
+	before, _, err := c.Stats()
+	must(t, err)
+	pull(t, c, "admin/placed", first)
+	after, _, err := c.Stats()
+	must(t, err)
+	// Load can make a gateway give up on a stager, and it is then right to ask the hosts.
+	gaveUp := metric(t, c.Nodes("gateway"), `granary_kept_read_bytes_total{result="failed"}`) > 0
+	if sent := after.BytesOut - before.BytesOut; sent > 0 && !gaveUp {
+		t.Errorf("the hosts sent %d bytes of a checkpoint that the stagers keep", sent)
+	}
+
+	// This download begins while its bundles are being placed.
+	must(t, c.Partition(c.Names("gateway"), c.Names("host"), false))
+	push(t, c, repo, second)
+	must(t, pullEverywhere(c, c.Gateways(), second))
+}
+
 func TestWarmedReleaseNeedsNoHosts(t *testing.T) {
 	c, cp := start(t), newCheckpoint(t, 40*mib, 4)
 	released(t, c, cp)

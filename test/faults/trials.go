@@ -72,6 +72,12 @@ func (r *run) spoilCache(ctx context.Context) error {
 		pushed = r.probe(ctx, i, cp)
 		return pushed.failure()
 	})
+	pull := func(plain bool) {
+		r.await(ctx, "a pull works", func(ctx context.Context) error {
+			return u.History.pull(ctx, u.client(i, pushed.Repo), pushed.ref(), pushed.Commit, plain, nil).failure()
+		})
+	}
+	pull(false)
 	time.Sleep(200 * time.Millisecond) // pages go to the disk in the background
 	revive, err := n.destroy(gateway, func(node string) error {
 		_, err := r.cluster.Corrupt(node, 1<<30, n.rng)
@@ -79,11 +85,8 @@ func (r *run) spoilCache(ctx context.Context) error {
 	})
 	err = errors.Join(err, revive())
 	n.outages.end(gateway)
-	for _, plain := range []bool{false, true} {
-		r.await(ctx, "a pull works", func(ctx context.Context) error {
-			return u.History.pull(ctx, u.client(i, pushed.Repo), pushed.ref(), pushed.Commit, plain, nil).failure()
-		})
-	}
+	pull(false)
+	pull(true)
 	return err
 }
 

@@ -70,11 +70,9 @@ type Cache struct {
 	// own queue, since loading any other page needs its table first.
 	diskTurns, peerTurns, tableTurns, originTurns *semaphore.Weighted
 
-	unsaved   chan *page
-	handovers chan bundle.Ref
-	handing   sync.Map // the refs of pushed bundles for which this gateway acts as owner until handOver ends
-	reads     atomic.Uint64
-	counts    [trafficKinds]atomic.Int64
+	unsaved chan *page
+	reads   atomic.Uint64
+	counts  [trafficKinds]atomic.Int64
 
 	mu     sync.Mutex
 	memory *memory
@@ -102,8 +100,8 @@ func newCache(cfg Config, client *rpc.Client, members membership) (*Cache, error
 		origin: cfg.Origin, peers: newPeers(client, members),
 		diskTurns: semaphore.NewWeighted(32), peerTurns: semaphore.NewWeighted(128),
 		tableTurns: semaphore.NewWeighted(128), originTurns: semaphore.NewWeighted(128),
-		unsaved: make(chan *page, m.most/PageLen+1024), handovers: make(chan bundle.Ref, 1024),
-		memory: m, policy: newPolicy(cfg.Size - m.least),
+		unsaved: make(chan *page, m.most/PageLen+1024),
+		memory:  m, policy: newPolicy(cfg.Size - m.least),
 	}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.peers.ctx = c.ctx
@@ -113,8 +111,7 @@ func newCache(cfg Config, client *rpc.Client, members membership) (*Cache, error
 	return c, nil
 }
 
-// Run saves pages to disk, returns memory to the system and hands pushed bundles to their owners,
-// until ctx ends.
+// Run saves pages to disk and returns memory to the system, until ctx ends.
 func (c *Cache) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, c.stop)()
 	var workers sync.WaitGroup
@@ -122,7 +119,6 @@ func (c *Cache) Run(ctx context.Context) error {
 	workers.Go(c.disk.removeUnchecked)
 	for range 8 {
 		workers.Go(func() { each(c.ctx, c.unsaved, c.save) })
-		workers.Go(func() { each(c.ctx, c.handovers, c.handOver) })
 	}
 	workers.Wait()
 	return nil

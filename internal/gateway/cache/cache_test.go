@@ -172,21 +172,36 @@ func TestLoopLargerThanTheCacheStillHits(t *testing.T) {
 func TestBundleLargerThanTheCache(t *testing.T) {
 	r := newRig(t)
 	n, s := r.join(MinSize), r.store(64*mib)
-	n.Add(s.ref, s.table, s.body)
-	n.pull(s, s)
+	n.pull(s, s, s)
 	n.checkSize()
+}
+
+func TestAPushedTableIsServedBeforeTheOriginHasIt(t *testing.T) {
+	r := newRig(t)
+	nodes := r.joinMany(2, MinSize)
+	good, bad := r.ownedBy(nodes[0], 4*PageLen), r.store(4*PageLen)
+	r.bundles.Delete(good.ref.Gen)
+	table := bytes.Clone(good.table)
+	nodes[1].AddTable(good.ref, table)
+	clear(table)
+	if !bytes.Equal(must.Get(nodes[1].Table(r.ctx, good.ref)), good.table) {
+		t.Error("the table changed with the caller's buffer")
+	}
+	table = bytes.Clone(bad.table)
+	table[len(table)/2] ^= 1
+	nodes[1].AddTable(bad.ref, table)
+	if !bytes.Equal(must.Get(nodes[1].Table(r.ctx, bad.ref)), bad.table) {
+		t.Error("a table with a flipped bit was served")
+	}
+	nodes[1].settle()
 }
 
 func TestDropForgetsEverything(t *testing.T) {
 	r := newRig(t)
 	n, s := r.join(64*mib), r.store(4*PageLen)
-	body := bytes.Clone(s.body)
-	n.Add(s.ref, s.table, body)
-	clear(body)
-	n.pullSlowly(s)
-	if r.sent.Load() != 0 {
-		t.Fatal("a pushed bundle was read from the origin")
-	}
+	n.pullSlowly(s, s)
+	r.wantSent(int64(len(s.body)))
+	r.sent.Store(0)
 	n.Drop()
 	if stats := n.Stats(); stats.Memory != 0 || stats.Disk != 0 || len(n.files()) != 0 {
 		t.Fatalf("after Drop: %+v and %d files", stats, len(n.files()))
@@ -268,7 +283,7 @@ func TestChurn(t *testing.T) {
 				case dice == 0:
 					n.Drop()
 				case dice < 4:
-					n.Add(s.ref, s.table, s.body)
+					n.AddTable(s.ref, s.table)
 				case dice < 8:
 					_ = n.Bytes(r.ctx, s.ref, off, len(s.body), func([]byte) error { return context.Canceled })
 				default:

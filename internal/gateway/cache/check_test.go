@@ -47,18 +47,6 @@ func TestPageThatChangesInMemoryIsNotServedAgain(t *testing.T) {
 	r.wantSent(int64(len(s.body))) // the disk had the right bytes
 }
 
-func TestPushedBytesThatHaveChangedAreNotCached(t *testing.T) {
-	r := newRig(t)
-	n := r.join(256 * mib)
-	for _, at := range spots {
-		s := r.store(3 * PageLen)
-		body := slices.Clone(s.body)
-		body[PageLen+at] ^= 1
-		n.Add(s.ref, s.table, body)
-		n.pullSlowly(s)
-	}
-}
-
 func TestOwnerThatKnowsNoRouteIsPassedOver(t *testing.T) {
 	r := newRig(t)
 	nodes := r.joinMany(3, 256*mib)

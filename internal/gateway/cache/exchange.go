@@ -84,7 +84,6 @@ func (c *Cache) readerFor(ctx context.Context, s span) (_ *reader, err error) {
 type pagesRequest struct {
 	Span       span
 	CachedOnly bool `cbor:"HeldOnly"` // the gateway must not fetch the pages that it lacks
-	AtOnce     bool // see reader.atOnce
 }
 
 // Register adds the routes that other gateways call.
@@ -107,7 +106,6 @@ func (c *Cache) servePages(w http.ResponseWriter, r *http.Request) {
 	out := newRecordWriter(w, func() int64 { return c.arrivedFor(keyOf(s.Ref, int(awaited.Load()))) })
 	defer out.close()
 	reader, err := c.readerFor(r.Context(), s)
-	reader.atOnce = req.AtOnce
 	if req.CachedOnly {
 		reader.end, reader.cachedOnly = s.First, true
 	}
@@ -169,7 +167,7 @@ func (o *recordWriter) close() {
 }
 
 // read fills pages from another gateway. It checks each page in turn, and then calls done with its edges.
-func (p *peers) read(ctx context.Context, from lender, atOnce bool, check pageCheck, pages []*page, done func(bundle.Edges)) (err error) {
+func (p *peers) read(ctx context.Context, from lender, check pageCheck, pages []*page, done func(bundle.Edges)) (err error) {
 	if !p.usable(gateway{Peer: from.Peer}) { // it has failed since this fill joined the queue
 		return errNotCached
 	}
@@ -183,7 +181,7 @@ func (p *peers) read(ctx context.Context, from lender, atOnce bool, check pageCh
 	silence := time.AfterFunc(p.silence, func() { cancel(errors.New("it has gone silent")) })
 	defer silence.Stop()
 
-	body, err := cbor.Marshal(pagesRequest{span{check.ref, pages[0].index, pages[0].index + len(pages)}, from.cachedOnly, atOnce})
+	body, err := cbor.Marshal(pagesRequest{span{check.ref, pages[0].index, pages[0].index + len(pages)}, from.cachedOnly})
 	if err != nil {
 		return err
 	}

@@ -25,8 +25,6 @@ type fill struct {
 	pages []*page  // the pages that are still to be loaded; the fill has pinned each
 
 	arrived *atomic.Int64 // the bytes that have come from any source, checked or not
-
-	atOnce bool // see reader.atOnce
 }
 
 const (
@@ -64,7 +62,7 @@ func (f *fill) fetch() (err error) {
 	}
 	for _, s := range f.from {
 		err := f.try(turns, func(ctx context.Context, done func(bundle.Edges)) error {
-			return f.peers.read(ctx, s, f.atOnce, f.check, f.pages, done)
+			return f.peers.read(ctx, s, f.check, f.pages, done)
 		}, fromPeer)
 		if err == nil || errors.Is(err, bundleread.ErrGone) {
 			return err

@@ -80,7 +80,7 @@ func Scattered(ranges iter.Seq2[int, int]) bool {
 
 // SendFrames is like Send, but caches frames instead of stripes. Use it for ranges that Scattered is true of.
 func (c *Cache) SendFrames(ctx context.Context, ref bundle.Ref, off, end int, send func([]byte, bulksend.Extent) error) error {
-	if c.Has(ref, off, end) {
+	if c.hasIn(grid{ref: ref}, off, end) {
 		return c.Send(ctx, ref, off, end, send)
 	}
 	table, err := c.Table(ctx, ref)

@@ -13,6 +13,8 @@ import (
 	"granary/internal/must"
 )
 
+const shareLen = pagesPerShare * PageLen
+
 // scraps yields the bytes of two chunks in every eight.
 func (s stored) scraps(yield func(off, end int) bool) {
 	for i := 0; i+2 <= s.table.Chunks() && yield(s.table.Offset(i), s.table.Offset(i+2)); i += 8 {
@@ -59,7 +61,7 @@ func TestScatteredNeedsGapsThatSaveBlocks(t *testing.T) {
 
 func TestOriginSendsScrapsOnceAndNothingBetweenThem(t *testing.T) {
 	r := newRig(t)
-	nodes, s := r.joinMany(3, 256*mib), r.store(3*ShareLen)
+	nodes, s := r.joinMany(3, 256*mib), r.store(3*shareLen)
 	var readers sync.WaitGroup
 	for _, n := range nodes {
 		readers.Go(func() { n.ExpectFrames(r.ctx, s.ref, s.scraps) })
@@ -72,16 +74,16 @@ func TestOriginSendsScrapsOnceAndNothingBetweenThem(t *testing.T) {
 func TestScrapsAreCutFromTheOwnersStripes(t *testing.T) {
 	r := newRig(t)
 	nodes := r.joinMany(2, 256*mib)
-	s := r.ownedBy(nodes[0], ShareLen)
+	s := r.ownedBy(nodes[0], shareLen)
 	must.Do(nodes[1].Warm(r.ctx, s.ref, 0, len(s.body)))
 	nodes[0].pullScraps(s)
 	nodes[1].pullScraps(s)
-	r.wantSent(ShareLen)
+	r.wantSent(shareLen)
 }
 
 func TestScrapsAreCheckedOnDiskAndBetweenGateways(t *testing.T) {
 	r := newRig(t)
-	n, s := r.join(MinSize), r.store(ShareLen)
+	n, s := r.join(MinSize), r.store(shareLen)
 	total := n.pullScraps(s)
 	n.settle()
 	n = r.restart(n, MinSize)
@@ -102,5 +104,5 @@ func TestScrapsAreCheckedOnDiskAndBetweenGateways(t *testing.T) {
 	}
 	n.fault.Store(&flip)
 	other := r.join(MinSize)
-	other.pullScraps(r.ownedBy(n, ShareLen))
+	other.pullScraps(r.ownedBy(n, shareLen))
 }

@@ -32,9 +32,6 @@ type share struct {
 
 const pagesPerShare = 16
 
-// ShareLen is how much of a body has one owner.
-const ShareLen = pagesPerShare * PageLen
-
 // shareOf returns the share of a page. The table belongs to the first share.
 func shareOf(ref bundle.Ref, page int) share { return share{ref.Gen, max(page, 0) / pagesPerShare} }
 
@@ -146,12 +143,8 @@ const (
 	newFor = 15 * time.Minute
 )
 
-// lenders lists the gateways to try, in order, before the origin. source is a gateway that is known to have the
-// pages, or is zero.
-func (p *peers) lenders(s share, source rpc.Peer) (list []lender) {
-	if source.URL != "" {
-		list = append(list, lender{source, true})
-	}
+// lenders lists the gateways to try, in order, before the origin.
+func (p *peers) lenders(s share) (list []lender) {
 	above, below := p.ranked(s)
 	for _, g := range above[:min(len(above), maxOwnersTried)] {
 		list = append(list, lender{g.Peer, false})
@@ -165,9 +158,7 @@ func (p *peers) lenders(s share, source rpc.Peer) (list []lender) {
 		asked = 1
 	}
 	for _, g := range below[:min(len(below), asked)] {
-		if g.Peer != source {
-			list = append(list, lender{g.Peer, true})
-		}
+		list = append(list, lender{g.Peer, true})
 	}
 	return list
 }

@@ -194,17 +194,6 @@ func TestOwnersAreEvenAndStable(t *testing.T) {
 	}
 }
 
-func TestPushedBundleReachesItsOwner(t *testing.T) {
-	r := newRig(t)
-	nodes := r.joinMany(3, 256*mib)
-	s := r.ownedBy(nodes[0], 4*PageLen)
-	nodes[1].Add(s.ref, s.table, s.body)
-	r.await("the owner has it", func() bool { return nodes[0].Stats().FromPeers == s.ref.Len() })
-	nodes[1].halt()
-	nodes[2].pull(s)
-	r.wantSent(0)
-}
-
 func TestWarmLoadsTheOwnerAlone(t *testing.T) {
 	r := newRig(t)
 	nodes := r.joinMany(2, 256*mib)

@@ -11,7 +11,7 @@ import (
 
 // policy decides which pages stay on disk. It does no I/O and reads no clock.
 //
-// A new page is normally admitted at once, because a new release or a pushed checkpoint is about to be read again. To
+// A new page is normally admitted at once, because a new release is about to be read again. To
 // make room, the policy evicts the least recently used page, with three exceptions:
 //
 //   - A page that was evicted or refused before is admitted again only if the page that it would displace has been

@@ -40,23 +40,19 @@ func (c *Cache) Read(ctx context.Context, ref bundle.Ref, from, to int, fn func(
 	}
 	spare := spares.Get()
 	defer spares.Put(spare)
-	j := Joiner{split: spare[:0]}
-	j.Seek(t, t.Offset(from))
-	return c.Bytes(ctx, ref, t.Offset(from), t.Offset(to), func(b []byte) error { return j.Join(b, fn) })
+	j := joiner{table: t, chunk: from, split: spare[:0]}
+	return c.Bytes(ctx, ref, t.Offset(from), t.Offset(to), func(b []byte) error { return j.join(b, fn) })
 }
 
-// Joiner turns consecutive runs of a body, cut anywhere, into runs of whole frames.
-type Joiner struct {
+// joiner turns consecutive runs of a body, cut anywhere, into runs of whole frames.
+type joiner struct {
 	table bundle.Table
 	chunk int    // the first chunk whose frame fn has not been given yet
 	split []byte // the first bytes of that frame, if the last run ended inside it
 }
 
-// Seek says where the next run starts in the body. That must be the start of a frame, or where the last run ended.
-func (j *Joiner) Seek(t bundle.Table, off int) { j.table, j.chunk = t, t.ChunkAt(off) }
-
-// Join takes the next run, and calls fn with the frames that end in it.
-func (j *Joiner) Join(b []byte, fn func(frames []byte) error) error {
+// join takes the next run, and calls fn with the frames that end in it.
+func (j *joiner) join(b []byte, fn func(frames []byte) error) error {
 	t := j.table
 	if len(j.split) > 0 {
 		whole := t.Offset(j.chunk+1) - t.Offset(j.chunk)
@@ -80,20 +76,7 @@ func (j *Joiner) Join(b []byte, fn func(frames []byte) error) error {
 	return fn(b[:n])
 }
 
-// Load fills dst with the body's bytes from off. It fetches all the missing pages of a share in one read, however
-// little memory is free. So the caller must limit how much it loads at once.
-func (c *Cache) Load(ctx context.Context, ref bundle.Ref, off int, dst []byte) error {
-	r := c.readerOf(grid{ref: ref}, off, off+len(dst))
-	r.atOnce = true
-	return r.stream(ctx, off, off+len(dst), func(p part) error {
-		dst = dst[copy(dst, p.data):]
-		return nil
-	})
-}
-
-// Has reports whether this gateway has cached bytes [off, end) of the body, or is fetching them.
-func (c *Cache) Has(ref bundle.Ref, off, end int) bool { return c.hasIn(grid{ref: ref}, off, end) }
-
+// hasIn reports whether this gateway has cached bytes [off, end) of the body, or is fetching them.
 func (c *Cache) hasIn(g grid, off, end int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -125,7 +108,7 @@ func (c *Cache) expect(g grid, ranges iter.Seq2[int, int]) {
 	for off, end := range ranges {
 		if len(runs) == 0 && c.hasIn(g, end-1, end) {
 			return
-		} else if g.frames != nil && c.Has(ref, off, end) {
+		} else if g.frames != nil && c.hasIn(grid{ref: ref}, off, end) {
 			continue
 		}
 		first, end := g.pagesOf(off, end)

@@ -11,7 +11,6 @@ import (
 	"granary/internal/format/bundle"
 	"granary/internal/gateway/bulksend"
 	"granary/internal/pool"
-	"granary/internal/rpc"
 )
 
 // spareLen is the size of a scratch buffer. It has room for any frame. It is also how much a reader copies at a
@@ -24,19 +23,15 @@ var spares pool.Of[[spareLen]byte]
 type reader struct {
 	*Cache
 	grid
-	handing    bool // the bundle was pushed here, and its owners do not have it yet
 	first, end int
-	ahead      int      // the first page that readAhead has not looked for
-	exposing   bool     // it gives each part an extent for sendfile, where that pays
-	cachedOnly bool     // it reads only cached pages, and neither starts a fill nor waits for one
-	atOnce     bool     // each of its fills may load a whole share, however much memory is pinned
-	source     rpc.Peer // a gateway that is known to have the pages, if any
+	ahead      int  // the first page that readAhead has not looked for
+	exposing   bool // it gives each part an extent for sendfile, where that pays
+	cachedOnly bool // it reads only cached pages, and neither starts a fill nor waits for one
 }
 
 func (c *Cache) newReader(g grid, first, end int) *reader {
 	c.reads.Add(1)
-	_, handing := c.handing.Load(g.ref)
-	return &reader{Cache: c, grid: g, handing: handing, first: first, end: end, ahead: first}
+	return &reader{Cache: c, grid: g, first: first, end: end, ahead: first}
 }
 
 // readerOf returns a reader of the pages that contain bytes [off, end).
@@ -46,9 +41,6 @@ func (c *Cache) readerOf(g grid, off, end int) *reader {
 }
 
 func (r *reader) claimTo(page int) claim {
-	if r.handing {
-		return owned
-	}
 	return r.peers.claimTo(r.share(page))
 }
 
@@ -193,11 +185,7 @@ func (p *page) await(ctx context.Context) error {
 // window is how many pages one fill may load, which is half of those that may still be pinned. The caller must have
 // locked mu.
 func (r *reader) window() int {
-	window := int((r.memory.inUse() - r.memory.pinned) / 2 / PageLen)
-	if r.atOnce {
-		return max(window, pagesPerShare)
-	}
-	return window
+	return int((r.memory.inUse() - r.memory.pinned) / 2 / PageLen)
 }
 
 // readAhead starts fills for the missing pages that lie within a window after page i. The caller must have locked mu.
@@ -221,7 +209,7 @@ func (r *reader) readAhead(i int) {
 // The caller must have locked mu.
 func (r *reader) startFill(i, n int) int {
 	first, claim := r.share(i), r.claimTo(i)
-	f := &fill{Cache: r.Cache, ref: r.ref, atOnce: r.atOnce, from: r.peers.lenders(first, r.source), arrived: new(atomic.Int64)}
+	f := &fill{Cache: r.Cache, ref: r.ref, from: r.peers.lenders(first), arrived: new(atomic.Int64)}
 	for room := n * PageLen; room > 0 && i < r.end && !r.has(keyOf(r.ref, i)); i++ {
 		if s := r.share(i); s != first && (len(f.from) > 0 || !r.peers.owns(s)) {
 			break

@@ -32,13 +32,6 @@ func (c *Cache) note(p *page) {
 	}
 }
 
-// diskIsBehind reports whether a new page might be evicted before it is saved.
-func (c *Cache) diskIsBehind() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return !c.memory.mayPinUnsaved()
-}
-
 // save writes p to disk if it is still in memory and the policy wants it.
 func (c *Cache) save(p *page) {
 	c.mu.Lock()

@@ -11,10 +11,7 @@ import (
 )
 
 // loadRequest asks a gateway to bring pages into its cache.
-type loadRequest struct {
-	Span   span
-	Source rpc.Peer `cbor:"Holder"` // a gateway that is known to have the pages, if any
-}
+type loadRequest struct{ Span span }
 
 const loadMethod rpc.Method[loadRequest, struct{}] = "/v1/cache/load"
 
@@ -23,7 +20,6 @@ func (c *Cache) serveLoad(ctx context.Context, req loadRequest) (struct{}, error
 	if err != nil {
 		return struct{}{}, err
 	}
-	r.source = req.Source
 	return struct{}{}, r.load(ctx)
 }
 

@@ -223,7 +223,7 @@ func (s *Hasher) hashEarly(ctx context.Context, h *earlyHash) error {
 		if err != nil || len(a.Openings) != table.Chunks() {
 			return err
 		}
-		s.Cache.Add(a.Ref, table, nil) // nobody else can give it yet
+		s.Cache.AddTable(a.Ref, table) // nobody else can give it yet
 		staging[a.Ref] = &unstaged{a.Lender, make(chan struct{})}
 		for _, d := range g.add(a.Ref, table, a.Openings) {
 			if followers[d] == nil {

@@ -18,7 +18,7 @@ import (
 func (s *Store) PutBundle(ctx context.Context, to upload.Target, hash xet.Hash, size int64, body io.Reader, received func()) error {
 	_, err := s.staging.Put(remote.InAnyOrder(ctx), upload.Upload{Flow: to.Flow(), Hash: hash, Len: size, Body: body, Received: received,
 		Checked: func(ctx context.Context, b upload.Verified) {
-			s.cache.Add(b.Ref, b.Table, b.Body)
+			s.cache.AddTable(b.Ref, b.Table)
 			s.hasher.Announce(ctx, to, b)
 		}})
 	return err
