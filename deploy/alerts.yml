@@ -56,6 +56,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Bytes changed in the memory of {{ $labels.instance }}. Drain that stager, and test its memory."
+      - alert: GranaryWrongHashes
+        # A node's series starts at its first fault, which increase() does not see.
+        expr: >
+          increase(granary_check_wrong_hashes_total[1h]) > 0
+          or (granary_check_wrong_hashes_total unless granary_check_wrong_hashes_total offset 1h)
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} computed a wrong SHA-256, which was not used. Take it out of service, and test its memory."
       - alert: GranaryWrongRebuilds
         expr: increase(granary_wrong_rebuilds_total[1h]) > 0
         labels: {severity: ticket}
