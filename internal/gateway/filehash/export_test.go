@@ -14,3 +14,5 @@ func (s *Hasher) EarlyHashes() (n int) {
 func Hashed(when string) int64 { return int64(testutil.ToFloat64(sumBytes.WithLabelValues(when))) }
 
 var Compare = (*Hasher).compare
+
+const FilesOfAllUsers = filesOfAllUsers

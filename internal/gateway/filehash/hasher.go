@@ -43,6 +43,7 @@ type Config struct {
 // Hasher is one gateway's part in hashing files.
 type Hasher struct {
 	Config
+	hashing   *fair.Pool // see filesOfAllUsers
 	jobs      *fair.Pool // limits the background jobs
 	jobMemory *memory.Budget
 	early     earlyHashes
@@ -56,7 +57,7 @@ const (
 // New returns a Hasher.
 func New(cfg Config) *Hasher {
 	third := max(cfg.Memory, 48<<20) / 3
-	return &Hasher{Config: cfg, jobs: fair.NewPool(jobsAtOnce), jobMemory: memory.NewBudget(third),
+	return &Hasher{Config: cfg, hashing: fair.NewPool(filesOfAllUsers), jobs: fair.NewPool(jobsAtOnce), jobMemory: memory.NewBudget(third),
 		early: earlyHashes{byFlow: map[upload.Flow][]*earlyHash{}, room: fair.NewPool(2 * third * trackedPerByte)}}
 }
 

@@ -26,6 +26,10 @@ var sumBytes = promauto.NewCounterVec(prometheus.CounterOpts{
 // filesAtOnce is how many files of one manifest are hashed at a time. It is enough for all the stagers' cores.
 const filesAtOnce = 128
 
+// filesOfAllUsers is how many files a gateway has hashed at a time, of which one user can have half. Each takes
+// connections and goroutines, which its manifest's memory does not cover.
+const filesOfAllUsers = 8 * filesAtOnce
+
 // File is an uploaded file whose terms have been checked.
 type File struct {
 	*files.Located
@@ -35,6 +39,9 @@ type File struct {
 
 // Progress counts the bytes of a manifest's files that need no more hashing, and all of them.
 type Progress struct{ Done, Total atomic.Int64 }
+
+// Percent is all that a client may be told. Exact counts would show it which of its files other users have stored.
+func (p *Progress) Percent() int64 { return 100 * p.Done.Load() / max(p.Total.Load(), 1) }
 
 // Sum fills in each file's SHA-256. A file's Xet hash determines its bytes, so a file that has been hashed before, for
 // any user, is not read again.
@@ -56,15 +63,22 @@ func (s *Hasher) Sum(ctx context.Context, to upload.Target, all []File, progress
 		}
 		for i, f := range batch {
 			f.SHA256 = sums[i]
+			progress.Total.Add(f.Size)
 			if f.SHA256 == (catalog.SHA256{}) {
 				unknown = append(unknown, f)
-				progress.Total.Add(f.Size)
+			} else {
+				progress.Done.Add(f.Size)
 			}
 		}
 	}
 	// The longest files start first, since one file's hash cannot be split between cores.
 	slices.SortStableFunc(unknown, func(a, b File) int { return cmp.Compare(b.Size, a.Size) })
 	return parallel.For(ctx, len(unknown), filesAtOnce, func(ctx context.Context, i int) (err error) {
+		owner := uint64(to.User.Share())
+		if err := s.hashing.Acquire(ctx, owner, 1); err != nil {
+			return err
+		}
+		defer s.hashing.Release(owner, 1)
 		unknown[i].SHA256, err = s.sum(ctx, unknown[i], progress)
 		return err
 	})

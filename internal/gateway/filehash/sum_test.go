@@ -3,16 +3,22 @@ package filehash_test
 import (
 	"bytes"
 	"crypto/sha256"
+	"io"
+	"net/http"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
+	"granary/internal/clock"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/filehash"
 	. "granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/upload"
+	"granary/internal/hashrelay"
 	"granary/internal/must"
 )
 
@@ -151,5 +157,64 @@ func TestAFileWithoutAClaimIsHashedTwice(t *testing.T) {
 	must.Do(r.Commit(c.to, catalog.SHA256(sha256.Sum256(data))))
 	if n := filehash.Hashed("twice") - before; n != 3*mib || progress.Done.Load() != n || progress.Total.Load() != n {
 		t.Errorf("%d bytes were hashed twice, and the progress is %d of %d", n, progress.Done.Load(), progress.Total.Load())
+	}
+}
+
+// Exact counts would tell which of many small files someone else has stored.
+func TestProgressHidesWhichFilesWereKnown(t *testing.T) {
+	r := New(t)
+	secret := Noise(1, 1000)
+	r.Push(r.User("ann"), secret)
+	c, progress := newClient(r.User("bob")), new(filehash.Progress)
+	must.Do(r.AddManifest(t.Context(), c.to, []xet.File{c.send(r, secret), c.send(r, Noise(2, 2000))}, progress))
+	if done, total := progress.Done.Load(), progress.Total.Load(); done != 3000 || total != 3000 || progress.Percent() != 100 {
+		t.Errorf("the progress is %d of %d", done, total)
+	}
+}
+
+// Each file takes connections and goroutines, on the gateway and on stagers.
+func TestOneUserHashesOnlySoManyFilesAtOnce(t *testing.T) {
+	r := New(t)
+	ann, bob := r.User("ann"), r.User("bob")
+	ref := r.Push(ann, Noise(1, 1000)).Refs[0]
+	table := must.Get(r.Cache.Table(t.Context(), ref))
+	var open atomic.Int64
+	for _, s := range r.Stagers {
+		s.Intercept.Store(new(func(w http.ResponseWriter, req *http.Request, next http.Handler) {
+			if req.URL.Path != "/v1/hash/leg" {
+				next.ServeHTTP(w, req)
+				return
+			}
+			io.Copy(io.Discard, req.Body)
+			open.Add(1)
+			defer open.Add(-1)
+			for clock.Sleep(req.Context(), 100*time.Millisecond) == nil {
+				w.Write([]byte("\xa0")) // a beat, so that the leg stays here
+				http.NewResponseController(w).Flush()
+			}
+		}))
+	}
+	var sums sync.WaitGroup
+	t.Cleanup(sums.Wait)
+	sum := func(to upload.Target, n int) {
+		all := make([]filehash.File, n)
+		for i := range all {
+			plan := hashrelay.NewPlan(to.Repo)
+			plan.Add(ref, table, 0, 1)
+			all[i] = filehash.File{Located: new(files.Located), Legs: plan.Legs(), Claim: catalog.SHA256{1}}
+			all[i].Size = 1000
+		}
+		sums.Go(func() { r.Hasher.Sum(t.Context(), to, all, new(filehash.Progress)) })
+	}
+	const share = filehash.FilesOfAllUsers / 2
+	for range share/100 + 3 {
+		sum(ann, 100)
+	}
+	until(t, "ann has her share", func() bool { return open.Load() >= share })
+	sum(bob, 1)
+	until(t, "bob's file is being hashed", func() bool { return open.Load() > share })
+	time.Sleep(300 * time.Millisecond)
+	if n := open.Load(); n > share+share/10 { // a few legs may have got a spare
+		t.Errorf("%d files are being hashed", n)
 	}
 }

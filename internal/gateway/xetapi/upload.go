@@ -27,8 +27,9 @@ const manifestFor = 4 * time.Hour
 // only after a whole number of ticks.
 const refusalTick = time.Second
 
-// progressEvery is how often a client is told how far the check of its manifest has got.
-const progressEvery = 500 * time.Millisecond
+// progressEvery is how often a client is told how far the check of its manifest has got. No event falls due together with
+// a prompt refusal, so all of those look the same.
+const progressEvery = refusalTick * 3 / 2
 
 type object = map[string]any
 
@@ -100,7 +101,7 @@ func (s *Server) putManifestV2(w http.ResponseWriter, r *http.Request, g grant) 
 	w.Header().Set("X-Accel-Buffering", "no")
 	var progress filehash.Progress
 	stop := api.KeepAlive(w, progressEvery, events, func() string {
-		return fmt.Sprintf(`{"type":"validating","verified":%d,"total":%d}`+"\n", progress.Done.Load(), max(progress.Total.Load(), 1))
+		return fmt.Sprintf(`{"type":"validating","verified":%d,"total":100}`+"\n", progress.Percent())
 	})
 	err = s.addManifest(r, g, manifest, &progress)
 	stop()
