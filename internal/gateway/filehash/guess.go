@@ -33,7 +33,15 @@ type guesser struct {
 	starts  map[start]bool   // those of the new versions
 	bundles int              // how many have arrived
 	waiting []run            // the latest chunks that could not be placed, in order of arrival
+	steps   int64            // how many more the search may take; see bytesPerStep
 }
+
+// Bundles can be made so that the search takes hours. So it gets one step for this many bytes that have arrived, of
+// which it can save up mostSteps, and forgets the waiting chunks when it has none left.
+const (
+	bytesPerStep = 16
+	mostSteps    = xet.MaxBundleDecoded / bytesPerStep
+)
 
 // anchor is an old chunk other than a file's first.
 type anchor struct {
@@ -104,7 +112,11 @@ func (g *guesser) finished() bool {
 func (g *guesser) add(ref bundle.Ref, table bundle.Table, openings []uint64) (grown []*draft) {
 	g.bundles++
 	g.waiting = append(g.waiting, run{&arrived{ref, table, openings, g.bundles}, 0, table.Chunks()})
+	g.steps = min(g.steps+int64(table.DecodedOffset(table.Chunks()))/bytesPerStep, mostSteps)
 	for g.placeSome() {
+	}
+	if g.steps < 0 {
+		g.waiting = nil
 	}
 	g.waiting = slices.Delete(g.waiting, 0, max(len(g.waiting)-maxWaiting, 0))
 	for _, d := range g.drafts {
@@ -118,7 +130,7 @@ func (g *guesser) add(ref bundle.Ref, table bundle.Table, openings []uint64) (gr
 // placeSome places one file's chunks of one waiting run, and reports whether it could.
 func (g *guesser) placeSome() bool {
 	for _, r := range g.waiting {
-		for from := r.start; from < r.end; from = g.nextClue(r.from(from + 1)) {
+		for from := r.start; from < r.end && g.steps >= 0; from = g.nextClue(r.from(from + 1)) {
 			f, ok := g.owner(r.from(from))
 			if !ok {
 				continue
@@ -142,7 +154,9 @@ func (g *guesser) placeSome() bool {
 
 // anchorsAt returns the drafts for which a chunk is an anchor that still lies ahead, each with the nearest such offset.
 func (g *guesser) anchorsAt(r run, chunk int) (offsets map[*draft]int64) {
+	g.steps--
 	for i, n := g.byLead[r.table.Lead(chunk)], 0; i != 0 && n < maxTwins; i, n = g.anchors[i].before, n+1 {
+		g.steps--
 		if d := g.drafts[g.anchors[i].draft]; !d.ended && d.offsets[g.anchors[i].chunk] >= d.at {
 			if offsets == nil {
 				offsets = map[*draft]int64{}
@@ -228,7 +242,8 @@ func (g *guesser) bridge(d *draft, last run, limit int64, long bool) (middle []r
 			candidates = append(candidates, w)
 		}
 	}
-	for subset := range 1 << len(candidates) {
+	for subset := 0; subset < 1<<len(candidates) && g.steps >= 0; subset++ {
+		g.steps--
 		middle = middle[:0]
 		end := d.at + last.size()
 		for i, w := range candidates {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"granary/internal/catalog/files"
 	"granary/internal/format/bundle"
@@ -223,5 +224,24 @@ func TestGuessesAreMostlyRight(t *testing.T) {
 				t.Error("too little was guessed, or too much wrongly")
 			}
 		})
+	}
+}
+
+// Each of these bundles is full, and each of its chunks is an anchor of every file. None fits anywhere.
+func TestBundlesThatAreMadeToPuzzleTakeLittleTime(t *testing.T) {
+	w := &world{zeros: make([]byte, xet.MaxChunkLen)}
+	g := newGuesser(0)
+	for range maxTwins {
+		ref, table := w.store([]model{{lead: 1, size: xet.MaxChunkLen}, {lead: 2, size: xet.MaxChunkLen}})
+		term := files.Term{End: 2, Size: 2 * xet.MaxChunkLen}
+		g.addOld(g.expect(fileread.Layout{Refs: []bundle.Ref{ref}, Terms: []files.Term{term}}, edit{Size: 1}), term, table)
+	}
+	const ample = 20 * time.Second // trying every way takes hours
+	for began := time.Now(); g.bundles <= 2*maxWaiting; {
+		ref, table := w.store(slices.Repeat([]model{{lead: 2, size: 9}}, xet.MaxBundleChunks))
+		g.add(ref, table, make([]uint64, xet.MaxBundleChunks))
+		if time.Since(began) > ample {
+			t.Fatalf("%d bundles of %d bytes took %v", g.bundles, table.DecodedOffset(table.Chunks()), time.Since(began))
+		}
 	}
 }
