@@ -72,7 +72,7 @@ func (c *Client) Hash(ctx context.Context, from State, legs []Leg, progress func
 }
 
 // Agree returns the state after all of a file's legs. It uses no saved state, and takes a leg's result only when two
-// nodes have each computed it.
+// nodes have each computed it. They save it, in place of a state that may have been wrong.
 func (c *Client) Agree(ctx context.Context, legs []Leg, progress func(int64)) (State, error) {
 	return c.relay(ctx, Start, legs, 2, progress)
 }
@@ -103,7 +103,7 @@ func (c *Client) relay(ctx context.Context, from State, legs []Leg, votes int, p
 			}
 		}
 		if votes > 1 {
-			leg.End = Mark{}
+			leg.End, leg.Corrects = Mark{}, leg.End
 		}
 		before, after := last, newBaton()
 		races.Go(func() error {

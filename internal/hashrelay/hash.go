@@ -8,6 +8,9 @@ import (
 	"os"
 	"runtime"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"granary/internal/dev/sim/disk"
 	"granary/internal/dev/sim/flip"
 	"granary/internal/format/bundle"
@@ -32,6 +35,9 @@ var (
 )
 
 var xInline = os.Getenv("X_INLINE") != ""
+
+var badCopies = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_check_bad_copies_total",
+	Help: "Times that a SHA-256 check began on this node's copy of a bundle, and found it corrupt or gone."})
 
 // badCopy says that this node's copy of a bundle did not give the right bytes.
 type badCopy struct {
@@ -118,6 +124,7 @@ func (w *Worker) read(ctx context.Context, s stretch, use func(start, end int, f
 	if s.fetch == nil {
 		blame = func(err error) error {
 			slog.Warn("fetching a bundle, since this node's copy is bad or gone", "generation", s.ref.Gen, "error", err)
+			badCopies.Inc()
 			return badCopy{err, s.ref}
 		}
 		c, err := w.shelf.Open(s.ref.Gen)

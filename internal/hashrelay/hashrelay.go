@@ -40,6 +40,8 @@ type Leg struct {
 	Terms []files.Term // each Bundle is an index into Refs
 	// End is the mark at the leg's end. If it is zero, the worker neither uses nor keeps any other run of the leg.
 	End Mark
+	// Corrects is for a leg without an End. The result replaces whatever state the worker has saved under this mark.
+	Corrects Mark
 	// Lender, if it is not zero, is a gateway that may still have the leg's bundle in memory (lend.go). It is asked first.
 	Lender catalog.NodeID
 }

@@ -215,6 +215,31 @@ func TestAWrongStateIsOutvoted(t *testing.T) {
 	}
 }
 
+// Otherwise every later version with the same start would be hashed three times.
+func TestAWrongStateIsNotSavedForGood(t *testing.T) {
+	r := newRig(t, 6)
+	legs, want := r.file(1, 100)
+	wrong := must.Get(r.Relay.Hash(t.Context(), hashrelay.Start, legs[1:2], func(int64) {}))
+	must.Get(r.Relay.Hash(t.Context(), wrong, legs[2:], func(int64) {}))
+	if state, _ := r.Relay.Resume(t.Context(), legs); state == hashrelay.Start || state.Sum() == want {
+		t.Fatal("no wrong state was saved")
+	}
+	must.Get(r.Relay.Agree(t.Context(), legs, func(int64) {}))
+	r.hash(r.Relay, legs, want)
+}
+
+func TestAGatewayAgreesWithItselfOnlyAmongNodesOfAnEarlierRelease(t *testing.T) {
+	r := newRig(t, 2)
+	legs, want := r.file(1, 10)
+	for status, agrees := range map[int]bool{http.StatusForbidden: true, http.StatusInternalServerError: false} {
+		interceptPath("/v1/hash/", func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { w.WriteHeader(status) }, r.Stagers...)
+		state, err := r.Relay.Agree(t.Context(), legs, func(int64) {})
+		if (err == nil) != agrees || agrees && state.Sum() != want {
+			t.Errorf("with stagers that answer %d: %v", status, err)
+		}
+	}
+}
+
 func TestBadCopiesAreNeverHashed(t *testing.T) {
 	r := newRig(t, 1)
 	b := r.bundles[0]

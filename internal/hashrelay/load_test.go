@@ -49,3 +49,25 @@ func TestFetchesLeaveRoomAtTheHosts(t *testing.T) {
 		t.Errorf("two pushes await %v bytes, of an allowance of %d", asked, allowance)
 	}
 }
+
+// LZ4 lets a client make a frame far longer than its chunk, and a file may name the same chunks again and again.
+func TestLongFramesMakeNoLongFetch(t *testing.T) {
+	var table bundle.Table
+	for frame := make([]byte, xet.MaxChunkLen); table.Chunks() < 500; {
+		table = table.Append(xet.Hash{}, frame, frame[:1])
+	}
+	plan := NewPlan(1)
+	for start := maxLegTerms; start > 0; start-- {
+		plan.Add(table.Ref(1, xet.Hash{}), table, start, table.Chunks())
+	}
+	for _, leg := range plan.Legs() {
+		l, size := &loading{job: &job{order: order{Leg: leg}}}, 0
+		must.Do(l.locate([]bundle.Table{table}, []*kept.Copy{nil}))
+		for _, f := range l.fetches {
+			size += f.end - f.off
+		}
+		if size > 2*maxLegSize {
+			t.Fatalf("a leg of %d bytes takes %d bytes of memory", leg.Size(), size)
+		}
+	}
+}

@@ -31,7 +31,7 @@ type Plan struct {
 	chunks hash.Hash // of the repository's id, and then of every chunk's hash so far
 	legs   []Leg
 	open   Leg
-	size   int64 // of the open leg
+	size   int64 // of the open leg, counting each term as stored or as decoded, whichever is more
 }
 
 // NewPlan starts the plan for a file of a repository.
@@ -44,9 +44,11 @@ func NewPlan(repo catalog.RepoID) *Plan {
 // Add appends chunks [start, end) of a bundle to the file.
 func (p *Plan) Add(ref bundle.Ref, table bundle.Table, start, end int) {
 	size := table.DecodedOffset(end) - table.DecodedOffset(start)
+	// A client can make frames far longer than their chunks, and it is frames that a worker holds in memory.
+	weight := max(size, table.Offset(end)-table.Offset(start))
 	index := slices.Index(p.open.Refs, ref)
-	full := p.size+int64(size) > maxLegSize || len(p.open.Terms) == maxLegTerms || index < 0 && len(p.open.Refs) == maxLegBundles
-	if full || index != 0 && size >= shortTerm {
+	full := p.size+int64(weight) > maxLegSize || len(p.open.Terms) == maxLegTerms || index < 0 && len(p.open.Refs) == maxLegBundles
+	if full || index != 0 && weight >= shortTerm {
 		p.cut()
 		index = -1
 	}
@@ -54,7 +56,7 @@ func (p *Plan) Add(ref bundle.Ref, table bundle.Table, start, end int) {
 		index, p.open.Refs = len(p.open.Refs), append(p.open.Refs, ref)
 	}
 	p.open.Terms = append(p.open.Terms, files.Term{Bundle: uint32(index), Start: uint32(start), End: uint32(end), Size: uint32(size)})
-	p.size += int64(size)
+	p.size += int64(weight)
 	var chunk xet.Hash
 	for c := start; c < end; c++ {
 		chunk = table.Hash(c)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"granary/internal/bundleread"
 	"granary/internal/catalog/remote"
 	"granary/internal/hedge"
+	"granary/internal/rpc"
 )
 
 var (
@@ -48,6 +50,8 @@ type race struct {
 	best    State // the result with the most votes
 	// failure is why this gateway's own worker failed. Its bytes are then out of anyone's reach, so no more are asked.
 	failure error
+	// upgrading says that a node has refused the leg as one of an earlier release does.
+	upgrading bool
 }
 
 // try is the leg on one node.
@@ -107,6 +111,10 @@ func (r *race) Plan(ctx context.Context) error {
 		return nil
 	case r.failure != nil:
 		return r.failure
+	case r.upgrading && len(r.results) == 1 && r.isSelf(r.results[r.best][0]):
+		// This gateway is the first to be upgraded, so it has to give the second opinion too.
+		r.start(ctx, r.results[r.best][0], order{Leg: r.leg})
+		return nil
 	}
 	return fmt.Errorf("generation %d: %w", r.leg.Refs[0].Gen, errNoAgreement)
 }
@@ -150,6 +158,8 @@ func (r *race) Handle(ctx context.Context, t *try) (replan bool, _ error) {
 		r.failure = t.err
 	case !t.late && !errors.Is(t.err, errLegFailed):
 		r.shun(t.node, false)
+		refusal, _ := errors.AsType[*rpc.Error](t.err)
+		r.upgrading = r.upgrading || refusal != nil && refusal.Status == http.StatusForbidden
 	}
 	return !r.Done(), nil
 }

@@ -1,6 +1,7 @@
 package hashrelay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -154,8 +155,8 @@ func (w *Worker) run(ctx context.Context, j *job) (State, error) {
 			distrusted = append(distrusted, bad.ref)
 			continue
 		}
-		if err == nil && j.End != (Mark{}) {
-			w.saved.Add(j.End, state)
+		if mark := cmp.Or(j.End, j.Corrects); err == nil && mark != (Mark{}) {
+			w.saved.Add(mark, state)
 		}
 		return state, err
 	}
