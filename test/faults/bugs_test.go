@@ -61,6 +61,15 @@ var plantedBugs = []struct {
 		{"if p.isReplaced(last, all, credible) {", "if len(later) >= last {"}}},
 	{name: "retention takes a file that a tag holds", breaks: KeepsUsed, edits: []edit{
 		{"if strings.HasPrefix(ref.Name, refname.PullPrefix) {\n\t\t\tif d, _ := threads.ByRef(v, repo.ID,", "if !strings.HasPrefix(ref.Name, refname.BranchPrefix) {\nif d, _ := threads.ByRef(v, repo.ID,"}}},
+	{name: "retention takes the files of a tag's earlier commits", breaks: KeepsUsed, edits: []edit{
+		{"s.keepCommits(revisions.EarlierCommits(v, repo.ID, ref.Name)...)", ""}}},
+	{name: "a SHA-256 that nobody claimed is believed after one computation", breaks: RightBytes, edits: []edit{
+		{`state, err := s.Relay.Agree(ctx, f.Legs, count("twice"))`, `state, err := s.Relay.Hash(ctx, hashrelay.Start, f.Legs, count("twice"))
+		if f.Claim != (catalog.SHA256{}) {
+			state, err = s.Relay.Agree(ctx, f.Legs, count("twice"))
+		}`}}},
+	{name: "a saved state is used for other bytes", breaks: RightBytes, edits: []edit{
+		{"p.chunks.Write(chunk[:])", "p.chunks.Write(chunk[:0])"}}},
 	{name: "a host that keeps nothing is not blamed", breaks: Recovers, edits: []edit{
 		{"if s.sent && Damaged(s.err) {", "if false {"}}},
 	{name: "a plain download follows the branch as it moves", breaks: RightBytes, edits: []edit{

@@ -58,6 +58,7 @@ func Check(events []Event) []Violation {
 		c.checkRefusal(e)
 		c.checkAccess(e)
 		c.checkStored(e)
+		c.checkClaim(e)
 	}
 	for _, name := range slices.Sorted(maps.Keys(byRef)) {
 		c.checkOrder(name, byRef[name])
@@ -157,6 +158,17 @@ func (c *checker) checkRefusal(e Event) {
 func (c *checker) checkStored(e Event) {
 	if strings.Contains(e.Error, shardio.ErrWrongBytes.Error()) {
 		c.report(Recovers, "wrong bytes were sealed and stored: %v", e)
+	}
+}
+
+// checkClaim requires that an upload is never accepted with a wrong SHA-256, nor told that its right one is wrong.
+func (c *checker) checkClaim(e Event) {
+	switch {
+	case e.Kind != Upload:
+	case e.Stale && e.Outcome == OK:
+		c.report(RightBytes, "an upload was accepted with another file's SHA-256: %v", e)
+	case !e.Stale && strings.Contains(e.Error, otherSum):
+		c.report(RightBytes, "an upload was refused because of a wrong SHA-256 that it did not claim: %v", e)
 	}
 }
 

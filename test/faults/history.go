@@ -36,6 +36,7 @@ const (
 	Expire Kind = "expire" // no call: from now on a retention rule may take the files of the commit in Loses, unless a tag has them
 	Undo   Kind = "undo"   // of the Delete, Squash or Forget in a repository, whose head is then Commit
 	Upload Kind = "upload"
+	Sum    Kind = "sum" // learn which SHA-256 the hub has computed for an upload
 	Commit Kind = "commit"
 	Head   Kind = "head"  // look up a ref
 	List   Kind = "list"  // list a commit's files
@@ -57,7 +58,7 @@ const (
 	Refused Outcome = "refused" // any other final refusal
 	Unsent  Outcome = "unsent"  // the gateway took no connection
 	Unknown Outcome = "unknown" // a retryable error or none in time: it may yet take effect
-	Wrong   Outcome = "wrong"   // a download completed with other bytes
+	Wrong   Outcome = "wrong"   // a download completed with other bytes, or a Sum is not that of the bytes sent
 )
 
 // markerPath is a small file whose content is new in every commit. Each commit
@@ -89,6 +90,7 @@ type Event struct {
 	Outage  bool `json:",omitempty"` // the gateway of a Download was dead or frozen for part of it
 	Allowed bool `json:",omitempty"` // the guest who made a Peek had the right to
 	InTime  bool `json:",omitempty"` // an Undo was answered within the grace
+	Stale   bool `json:",omitempty"` // an Upload claimed the SHA-256 of the file's previous version
 }
 
 // ref is a branch or tag of a repository. The empty name is main, which also stands

@@ -11,8 +11,8 @@ import (
 const (
 	drawnInStorm   = 12
 	mishapsInStorm = 4
-	// faultsInRound counts a storm and the two trials that follow it.
-	faultsInRound = drawnInStorm + mishapsInStorm + 2
+	// faultsInRound counts a storm and the three trials that follow it.
+	faultsInRound = drawnInStorm + mishapsInStorm + 3
 
 	stagingCap = 128 << 20
 	leastGrace = time.Second
@@ -29,7 +29,8 @@ type Plan struct {
 	// Restore puts a backup before the storms, and after them loses the catalog and restores it.
 	Restore bool
 	// Only, if set, narrows a run to these mishaps and trials, and to these of "drawn faults",
-	// "stock clients", "servers", "releases", "undos", "pruning", "retention" and "guests". It is for finding the cause of a violation.
+	// "stock clients", "servers", "releases", "undos", "pruning", "retention", "claims" and "guests".
+	// It is for finding the cause of a violation.
 	Only []string
 	// Seeks, if set, keeps the run going until this promise is broken or the hub is stuck. One bug often
 	// breaks several promises, and which of them is seen first is a matter of timing.

@@ -55,7 +55,7 @@ func (p *pruner) prune(ctx context.Context) {
 		if push(c, whole[:2*weightsSize]).failure() == nil && p.History.squash(pushing, c, repo).Outcome == Unknown {
 			p.givenUp++
 		}
-		p.awaitPasses(ctx, 2)
+		awaitPasses(ctx, p.catalog, 2)
 		p.think(150 * time.Millisecond)
 	}))
 	push(late, whole)
@@ -73,11 +73,11 @@ func (p *pruner) prune(ctx context.Context) {
 }
 
 // awaitPasses returns when n more cleanup passes have begun, or after lateBy.
-func (p *pruner) awaitPasses(ctx context.Context, n uint64) {
+func awaitPasses(ctx context.Context, c *controls.Client, n uint64) {
 	ctx, cancel := context.WithTimeout(ctx, lateBy)
 	defer cancel()
 	for until := uint64(0); ctx.Err() == nil; time.Sleep(25 * time.Millisecond) {
-		if m, err := controls.Peek(ctx, p.catalog, catalog.GetMeta{}); err == nil {
+		if m, err := controls.Peek(ctx, c, catalog.GetMeta{}); err == nil {
 			if until = cmp.Or(until, m.CleanupPass+n); m.CleanupPass >= until {
 				return
 			}

@@ -30,6 +30,8 @@ const (
 	undoStream
 	retainerStream
 	ancestorStream
+	claimantStream
+	rollbackStream
 )
 
 type run struct {
@@ -169,6 +171,10 @@ func (r *run) startClients(ctx context.Context, background *sync.WaitGroup) {
 		background.Go(func() {
 			(&retainer{releaser: releaser{user: w.newUser(retainerStream), repo: w.retainedRepo()}}).run(ctx)
 		})
+		background.Go(func() { w.newUser(rollbackStream).keepRollbacks(ctx, r.watcher.catalog) })
+	}
+	if r.plan.has("claims") {
+		background.Go(func() { r.claimAlways(ctx) })
 	}
 	for i := range pruners {
 		if r.plan.has("pruning") {

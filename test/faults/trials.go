@@ -25,6 +25,8 @@ var allTrials = [][]trial{
 		{"seal with bad memory", (*run).sealWithBadMemory}},
 	{{"lose the quorum", (*run).loseQuorum}, {"keep dropping writes", (*run).keepDroppingWrites}, {"keep flapping", (*run).keepFlapping},
 		{"keep losing shards", (*run).keepLosingShards}},
+	{{"hash with bad memory", (*run).hashWithBadMemory}, {"kill a hasher", (*run).killHasher}, {"take a hasher's copies", (*run).takeHashersCopies},
+		{"freeze a hasher", (*run).freezeHasher}},
 }
 
 // deposeLeader freezes the leader, alone with one gateway, until the others have made a commit.

@@ -20,6 +20,7 @@ import (
 	"granary/internal/client/hubapi"
 	"granary/internal/client/xetupload"
 	"granary/internal/clock"
+	"granary/internal/format/xet"
 )
 
 // ErrWrongBytes is wrapped by the error of a download that gave other bytes than the hub listed.
@@ -60,6 +61,8 @@ type Client struct {
 	Cache *xetupload.Cache
 	// Observe, if set, is told of every try.
 	Observe func(Try)
+	// EditManifest, if set, may change an upload's files just before their manifest is sent, as another client might.
+	EditManifest func([]xet.File)
 	// MaxPause, if set, is the longest pause between two tries.
 	MaxPause time.Duration
 	// Transport, if set, is used in place of the one that all clients share.

@@ -1,6 +1,7 @@
 package stockmimic
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net/http"
@@ -82,6 +83,14 @@ func (s *session) SendBundle(ctx context.Context, bundle xet.Hash, body []byte) 
 }
 
 func (s *session) SendManifest(ctx context.Context, manifest []byte) error {
+	if edit := s.client.EditManifest; edit != nil {
+		files, err := xet.ReadManifest(bytes.NewReader(manifest))
+		if err != nil {
+			return err
+		}
+		edit(files)
+		manifest = xet.AppendManifest(nil, files, nil)
+	}
 	r := Request{Step: StepManifest, Method: http.MethodPost, URL: "/v2/shards", Body: manifest}
 	return s.do(ctx, r, hubapi.ManifestResult)
 }
