@@ -1,9 +1,11 @@
 package e2e
 
 import (
+	"context"
 	"testing"
 
 	"granary/bench/checkpoint"
+	"granary/internal/client/stockmimic"
 	"granary/test/cluster"
 )
 
@@ -84,4 +86,72 @@ func TestBitsThatFlipInACheckRefuseNoHonestPush(t *testing.T) {
 		t.Error("no gateway has named the stager whose bits flip")
 	}
 	pull(t, r.c, repo, r.cp)
+}
+
+func TestACheckOutlivesItsGateway(t *testing.T) {
+	r := &training{t, start(t), newCheckpoint(t, 400*mib, 1)}
+	c, gateways := r.c, r.c.Nodes("gateway")
+	hashed := func(gateway int, when string) float64 {
+		return metric(t, gateways[gateway:gateway+1], `granary_sha256_bytes_total{when="`+when+`"}`)
+	}
+	client := func(gateway int) *stockmimic.Client {
+		return &stockmimic.Client{Endpoint: c.Gateways()[gateway], Token: c.Token}
+	}
+	var size float64 // of the files that are not sent inside the commit
+	send := func(ctx context.Context, gateway int) error {
+		var sources []stockmimic.Source
+		for _, f := range r.cp.Files {
+			sources = append(sources, stockmimic.Source{Path: f.Name, Size: f.Size(), Data: f.Reader()})
+		}
+		added, err := client(gateway).Upload(ctx, repo, sources)
+		if err != nil {
+			return err
+		}
+		for _, a := range added {
+			if !a.Inline {
+				size += float64(a.Size)
+			}
+		}
+		_, err = client(gateway).Commit(ctx, repo, stockmimic.Commit{Summary: "Push", Add: added})
+		return err
+	}
+	must(t, client(0).CreateRepo(t.Context(), repo, true))
+	must(t, c.Sim("set", "stager", "--disk-bandwidth", "64MiB"))
+
+	// A first push is not hashed before its manifest.
+	first, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	ended := make(chan error, 1)
+	go func() { ended <- send(first, 0) }()
+	var done float64
+	r.until("two bundles are hashed", func() bool {
+		done = hashed(0, "after")
+		return done > 100*mib || len(ended) > 0
+	})
+	must(t, c.Kill(gateways[0].Name))
+	giveUp()
+	if <-ended == nil {
+		t.Fatal("the push had ended before its gateway was killed")
+	}
+
+	must(t, send(t.Context(), 1))
+	// On a loaded machine a keeper may be passed over, and nobody asks its stand-in for the last state.
+	if skipped, after := hashed(1, "skipped"), hashed(1, "after"); skipped < done/3 || after == 0 || skipped+after != size || hashed(1, "twice") > 0 {
+		t.Errorf("%.0f of %.0f bytes had been hashed, and the repeated manifest skipped %.0f and hashed %.0f", done, size, skipped, after)
+	}
+	pull(t, c, repo, r.cp)
+}
+
+func TestWithNothingKeptHostsSendEachByteOnceToAStager(t *testing.T) {
+	r := newTraining(t)
+	read := func(role string) float64 { return metric(t, r.c.Nodes(role), readFromOthers) / float64(r.cp.Size()) }
+	must(t, r.c.Sim("drop-caches"))
+	byStagers, byGateways := read("stager"), read("gateway")
+	sent := r.pushNext()
+	byStagers, byGateways = read("stager")-byStagers, read("gateway")-byGateways
+	t.Logf("of the checkpoint, the hosts sent %.2f, and checks fetched %.2f on stagers and %.2f on gateways", sent, byStagers, byGateways)
+	// The margin above 1 is for hedged reads, which a loaded machine has many of.
+	if sent < 0.9 || sent > 1.3 || byStagers < 0.7 || byGateways > 0.1 {
+		t.Error("each byte should go once from the hosts to the stager that hashes it")
+	}
 }
