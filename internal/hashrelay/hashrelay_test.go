@@ -12,7 +12,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -237,6 +239,38 @@ func TestAGatewayAgreesWithItselfOnlyAmongNodesOfAnEarlierRelease(t *testing.T) 
 		if (err == nil) != agrees || agrees && state.Sum() != want {
 			t.Errorf("with stagers that answer %d: %v", status, err)
 		}
+	}
+}
+
+// This is how a wrong guess and the manifest's check meet.
+func TestChecksOfNearlyTheSameBytesFetchThemOnce(t *testing.T) {
+	r := newRig(t, 1)
+	b, keeper := r.bundles[0], r.keeperOf(r.bundles[0])
+	for _, path := range must.Get(filepath.Glob(filepath.Join(keeper.Dir, "pieces-v1", "0*", "*"))) {
+		must.Do(os.Remove(path))
+	}
+	var sent atomic.Int64
+	var ranges sync.Map // a read that is hedged counts once
+	interceptPath(piece.PiecePath, func(w http.ResponseWriter, req *http.Request, next http.Handler) {
+		time.Sleep(50 * time.Millisecond)
+		next.ServeHTTP(w, req)
+		if n, _ := strconv.ParseInt(w.Header().Get("Content-Length"), 10, 64); n > 0 {
+			if _, again := ranges.LoadOrStore(req.URL.RequestURI()+req.Header.Get("Range"), nil); !again {
+				sent.Add(n)
+			}
+		}
+	}, r.Stagers...)
+	var checks sync.WaitGroup
+	for end := b.table.Chunks() - 6; end < b.table.Chunks(); end++ {
+		plan := hashrelay.NewPlan(1)
+		plan.Add(b.ref, b.table, 0, end)
+		checks.Go(func() {
+			r.hash(r.Relay, plan.Legs(), sha256.Sum256(b.data[:b.table.DecodedOffset(end)]))
+		})
+	}
+	checks.Wait()
+	if n := sent.Load(); n < int64(b.ref.BodyLen)/2 || n > 3*int64(b.ref.BodyLen) { // the keeper may get stand-ins
+		t.Errorf("%d bytes were sent for six checks of a bundle of %d", n, b.ref.BodyLen)
 	}
 }
 

@@ -61,11 +61,18 @@ type loading struct {
 
 // release gives the memory back, once it has been written to the shelf. It does not wait for that.
 func (l *loading) release() {
-	go func() {
-		l.keeping.Wait()
+	l.afterKeeping(func() {
 		for _, release := range l.releases {
 			release()
 		}
+	})
+}
+
+// afterKeeping calls do in the background, once the fetched bytes have been written to the shelf.
+func (l *loading) afterKeeping(do func()) {
+	go func() {
+		l.keeping.Wait()
+		do()
 	}()
 }
 
@@ -80,22 +87,44 @@ func (l *loading) load(ctx context.Context, distrusted []bundle.Ref) error {
 	if err != nil {
 		return err
 	}
+	if err := l.survey(tables, distrusted); err != nil || len(l.fetches) == 0 {
+		return err
+	}
+	if err := l.reserve(ctx, l.bodyRoom, l.fetchSize()); err != nil {
+		return err
+	}
+	if l.keeps() {
+		end, err := l.claims.take(ctx, l.owner, l.fetches)
+		if err != nil {
+			return err
+		}
+		defer l.afterKeeping(end)
+		// Other jobs may have brought some of the bytes meanwhile.
+		if err := l.survey(tables, distrusted); err != nil {
+			return err
+		}
+	}
+	return l.fetchAll(ctx)
+}
+
+// keeps reports whether fetched bytes go to the shelf. A leg without a mark is a second opinion, whose bytes the next
+// push will not look for on this node.
+func (l *loading) keeps() bool {
+	return l.shelf != nil && l.job.End != (Mark{}) && os.Getenv("X_NOKEEP") == ""
+}
+
+// survey works out from the shelf as it is now which stretches are here, and which must be fetched.
+func (l *loading) survey(tables []bundle.Table, distrusted []bundle.Ref) error {
 	copies := make([]*kept.Copy, len(l.job.Refs))
 	for i, ref := range l.job.Refs {
 		if l.shelf != nil && !slices.Contains(distrusted, ref) {
-			copies[i], _ = l.shelf.Open(ref.Gen) // without a copy, the bytes are fetched
+			if copies[i], _ = l.shelf.Open(ref.Gen); copies[i] != nil { // without a copy, the bytes are fetched
+				defer copies[i].Close()
+			}
 		}
 	}
-	err = l.locate(tables, copies)
-	for _, c := range copies {
-		if c != nil {
-			c.Close()
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return l.fetchAll(ctx)
+	l.stretches, l.fetches = nil, nil
+	return l.locate(tables, copies)
 }
 
 func (l *loading) loadTables(ctx context.Context) ([]bundle.Table, error) {
@@ -180,16 +209,17 @@ func (l *loading) fetchFor(s stretch) *fetch {
 	return f
 }
 
-func (l *loading) fetchAll(ctx context.Context) error {
-	var size int64
+func (l *loading) fetchSize() (n int64) {
 	for _, f := range l.fetches {
-		size += int64(f.end - f.off)
+		n += int64(f.end - f.off)
 	}
+	return n
+}
+
+func (l *loading) fetchAll(ctx context.Context) error {
+	size := l.fetchSize()
 	if size == 0 {
 		return nil
-	}
-	if err := l.reserve(ctx, l.bodyRoom, size); err != nil {
-		return err
 	}
 	buf, release := pool.Bytes(size)
 	l.releases = append(l.releases, release)
@@ -220,8 +250,7 @@ func (l *loading) fetchAll(ctx context.Context) error {
 			return err
 		}
 		readBytes.WithLabelValues("elsewhere").Add(float64(len(f.data)))
-		// A leg without a mark is a second opinion, whose bytes the next push will not look for on this node.
-		if l.shelf != nil && l.job.End != (Mark{}) && os.Getenv("X_NOKEEP") == "" {
+		if l.keeps() {
 			l.keeping.Go(func() { _ = l.shelf.Fill(f.ref, f.table, f.off, f.data) }) // it is only a cache
 		}
 		return nil

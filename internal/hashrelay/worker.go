@@ -25,6 +25,7 @@ type Worker struct {
 	shelf   *kept.Shelf // nil on a gateway
 	roster  func() *remote.Roster
 	loans   loans
+	claims  claims
 
 	tables              *lru.Cache[bundle.Ref, bundle.Table]
 	tableRoom, bodyRoom allowance
