@@ -78,19 +78,18 @@ func (p Pages) Minus(q Pages) Pages { return Pages{p[0] &^ q[0], p[1] &^ q[1]} }
 // Count is the number of pages.
 func (p Pages) Count() int { return bits.OnesCount64(p[0]) + bits.OnesCount64(p[1]) }
 
-// Runs yields the byte range of each run of consecutive pages in the set. It stops after n bytes, and splits runs
-// at each multiple of longest.
-func (p Pages) Runs(n, longest int) iter.Seq2[int, int] {
+// Runs yields the byte range of each run of consecutive pages in the set.
+func (p Pages) Runs() iter.Seq2[int, int] {
 	return func(yield func(off, end int) bool) {
-		for i := 0; i < maxPages && i*PageLen < n; i++ {
+		for i := 0; i < maxPages; i++ {
 			off := i * PageLen
 			if !p.has(i) {
 				continue
 			}
-			for i+1 < maxPages && p.has(i+1) && (i+1)*PageLen%longest != 0 {
+			for i+1 < maxPages && p.has(i+1) {
 				i++
 			}
-			if !yield(off, min((i+1)*PageLen, n)) {
+			if !yield(off, (i+1)*PageLen) {
 				return
 			}
 		}

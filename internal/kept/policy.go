@@ -7,19 +7,13 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
-	"granary/internal/format/xet"
 	"granary/internal/must"
 )
 
-const (
-	// staleAfter is how long after the last push that wanted a copy its training run is taken to have ended.
-	staleAfter = 6 * time.Hour
-	// calmAfter is how long room stays empty after uploads have displaced the same copy twice. Uploads that come in
-	// bursts would otherwise displace it again as soon as it had been read back.
-	calmAfter = 10 * time.Minute
-)
+// staleAfter is how long after the last push that wanted a copy its training run is taken to have ended.
+const staleAfter = 6 * time.Hour
 
-// policy decides which copies to evict, and which to read back. It does no I/O and reads no clock.
+// policy decides which copies to evict. It does no I/O and reads no clock.
 //
 // A copy is proven once a push has built on it, and unproven until then, since it may come from a one-off upload.
 // A surge is a time when uploads arrive faster than the hosts take them, and so need the room.
@@ -36,26 +30,18 @@ const (
 // Reading a copy does not change its rank, so pulls have no effect. Only an upload can evict the last two kinds. If
 // filling another copy could, then training runs that push in turn, and do not all fit, would each evict the next
 // one's checkpoint.
-//
-// Pages that are evicted, or refused for lack of room, are owed: they are read back when there is room again. An
-// unproven copy is read back only once, only into free room, and only when there is no surge. After a copy has
-// been displaced twice, nothing is read back into the room that the surge took until calmAfter has gone by.
 type policy struct {
 	copies map[uint64]*entry // by generation
 	// These list entries, oldest first. spare has the copies with spare pages. Each copy is also in one of the
 	// other three, of which returned has the proven copies that have been displaced before.
 	spare, unproven, returned, proven list.List
-	owedUnproven, owedProven          *simplelru.LRU[uint64, Pages] // the pages to read back, by generation
-
-	leastRoom int64     // the least room that the recent surge has left for copies
-	calmAt    time.Time // until this time, copies are read back only up to leastRoom
+	displaced                         *simplelru.LRU[uint64, struct{}] // the generations whose copies were last evicted
 }
 
 type entry struct {
 	gen       uint64
 	size      int64 // the room that its file takes on disk
 	displaced bool  // it has been displaced before
-	length    int
 	spare     Pages
 	used      time.Time
 
@@ -64,83 +50,14 @@ type entry struct {
 }
 
 func newPolicy() *policy {
-	return &policy{copies: map[uint64]*entry{},
-		owedUnproven: must.Get(simplelru.NewLRU[uint64, Pages](maxCopies/2, nil)),
-		owedProven:   must.Get(simplelru.NewLRU[uint64, Pages](maxCopies/2, nil))}
-}
-
-// owe notes that these pages of a copy are being evicted, and should be read back if they are still worth it.
-func (p *policy) owe(e *entry, pages Pages, now time.Time) {
-	owed := p.owedProven
-	if e.queue == &p.unproven {
-		owed = p.owedUnproven
-	}
-	if now.Sub(e.used) < staleAfter && (owed == p.owedProven || !e.displaced) && pages != (Pages{}) {
-		addOwed(owed, e.gen, pages)
-	}
-}
-
-// refuse notes that there was no room for these pages, so they should be read back later.
-func (p *policy) refuse(gen uint64, pages Pages) { addOwed(p.owedUnproven, gen, pages) }
-
-func addOwed(owed *simplelru.LRU[uint64, Pages], gen uint64, pages Pages) {
-	before, _ := owed.Peek(gen)
-	owed.Add(gen, before.Plus(pages))
-}
-
-// squeeze notes that copy e is being evicted because uploads have left only this much room for copies. If e has
-// been displaced before, that starts or extends a time in which copies stay within the lowest such room.
-func (p *policy) squeeze(e *entry, room int64, now time.Time) {
-	if now.Before(p.calmAt) {
-		room = min(room, p.leastRoom)
-	} else if !e.displaced {
-		return
-	}
-	p.leastRoom, p.calmAt = room, now.Add(calmAfter)
-}
-
-// settle notes that these pages are no longer owed, because they are back or are not needed any more.
-func (p *policy) settle(gen uint64, pages Pages) {
-	for _, owed := range []*simplelru.LRU[uint64, Pages]{p.owedUnproven, p.owedProven} {
-		if left, _ := owed.Peek(gen); left.Minus(pages) == (Pages{}) {
-			owed.Remove(gen)
-		} else {
-			owed.Add(gen, left.Minus(pages))
-		}
-	}
-}
-
-// nextOwed chooses the next pages to read back, if there is room for them, and makes an entry for their copy. room
-// is how many bytes all copies together may take, and size is how many they take now. Proven copies come first, and
-// may use the room of unproven ones.
-func (p *policy) nextOwed(size, room int64, surge bool, now time.Time) (gen uint64, pages Pages, ok bool) {
-	if now.Before(p.calmAt) {
-		room = min(room, p.leastRoom)
-	}
-	room -= xet.MaxBundleLen + room/16 // leave some room free, or the next upload would displace the pages again
-	switch {
-	case p.owedProven.Len() > 0:
-		for at := p.unproven.Front(); at != nil && size > room; at = at.Next() {
-			size -= at.Value.(*entry).size
-		}
-		ok = size <= room
-		if ok {
-			gen, pages, _ = p.owedProven.GetOldest()
-			p.want(p.add(gen, now), now)
-			p.owedProven.Remove(gen)
-		}
-	case p.owedUnproven.Len() > 0 && size <= room && !surge:
-		gen, pages, ok = p.owedUnproven.RemoveOldest()
-		p.add(gen, now).displaced = true
-	}
-	return gen, pages, ok
+	return &policy{copies: map[uint64]*entry{}, displaced: must.Get(simplelru.NewLRU[uint64, struct{}](maxCopies, nil))}
 }
 
 // add returns the generation's entry, which it makes if there is none.
 func (p *policy) add(gen uint64, now time.Time) *entry {
 	e := p.copies[gen]
 	if e == nil {
-		e = &entry{gen: gen, used: now, queue: &p.unproven, displaced: p.owedUnproven.Contains(gen) || p.owedProven.Contains(gen)}
+		e = &entry{gen: gen, used: now, queue: &p.unproven, displaced: p.displaced.Remove(gen)}
 		e.place, p.copies[gen] = p.unproven.PushBack(e), e
 	}
 	return e

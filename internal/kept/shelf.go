@@ -40,8 +40,8 @@ const (
 // Shelf stores the kept copies of one stager. It is the piece.Tenant of that stager's store.
 //
 // A copy is a sparse file that is named after its generation, and laid out like a staged copy. The file system knows
-// which parts of it exist, so reads need no lock, and a restart forgets only the advice and which pages are to be read
-// back. Nothing is synced: whatever a crash leaves wrong fails its reader's check, and is written again.
+// which parts of it exist, so reads need no lock, and a restart forgets only the advice.
+// Nothing is synced: whatever a crash leaves wrong fails its reader's check, and is written again.
 type Shelf struct {
 	store *piece.Store
 	dir   string
@@ -113,7 +113,6 @@ func (s *Shelf) advise(advice []Advice) error {
 	return s.change(func() error {
 		now := time.Now()
 		for _, a := range advice {
-			s.policy.settle(a.Gen, a.Spare)
 			if s.policy.copies[a.Gen] == nil && (a.Wanted == Pages{} || !s.keeps(a.Gen)) {
 				continue
 			}
@@ -129,25 +128,8 @@ func (s *Shelf) advise(advice []Advice) error {
 	})
 }
 
-// Drop deletes every copy, and forgets those that were to be read back.
-func (s *Shelf) Drop() error {
-	s.mu.Lock()
-	s.policy.owedUnproven.Purge()
-	s.policy.owedProven.Purge()
-	s.mu.Unlock()
-	return s.Forget(s.Generations()...)
-}
-
-// Owed returns pages that were evicted or refused, and for which there is room again. The caller should read them
-// from the hosts and call Fill.
-func (s *Shelf) Owed() (gen uint64, pages Pages, ok bool) {
-	if _, err := s.store.Health(); err != nil {
-		return 0, pages, false
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.policy.nextOwed(s.Size(), s.store.IdleRoom(), s.inSurge(), time.Now())
-}
+// Drop deletes every copy.
+func (s *Shelf) Drop() error { return s.Forget(s.Generations()...) }
 
 // inSurge reports whether uploads are arriving faster than the hosts take them, going by the room that staged
 // copies take.
@@ -171,7 +153,6 @@ func (s *Shelf) fill(gen uint64, off int, body []byte, bodyLen int, table []byte
 		s.size.Add(room)
 		defer s.size.Add(-room)
 		if err := s.makeRoom(false); err != nil {
-			s.policy.refuse(gen, Pages{}.With(off, bodyLen))
 			return err
 		}
 		f, err := os.OpenFile(s.path(gen), os.O_WRONLY|os.O_CREATE, 0o600)
@@ -180,9 +161,7 @@ func (s *Shelf) fill(gen uint64, off int, body []byte, bodyLen int, table []byte
 		}
 		e := s.policy.add(gen, time.Now())
 		defer s.measure(e)
-		filled := Pages{}.With(off, off+len(body))
-		s.policy.settle(gen, filled)
-		s.policy.setSpare(e, e.spare.Minus(filled.With(bodyLen, bodyLen+len(table))))
+		s.policy.setSpare(e, e.spare.Minus(Pages{}.With(off, off+len(body)).With(bodyLen, bodyLen+len(table))))
 		_, bodyErr := f.WriteAt(body, int64(off))
 		_, tableErr := f.WriteAt(table, int64(bodyLen))
 		return errors.Join(bodyErr, tableErr, f.Close())
@@ -244,10 +223,7 @@ func (s *Shelf) makeRoom(forUpload bool) error {
 		if pages == e.spare {
 			kind = "spare"
 		} else {
-			if forUpload {
-				s.policy.squeeze(e, room, time.Now())
-			}
-			s.policy.owe(e, s.pagesOf(e.gen, e.length), time.Now())
+			s.policy.displaced.Add(e.gen, struct{}{})
 		}
 		if err := s.trim(e, pages); err != nil {
 			slog.Warn("cannot delete a kept copy", "generation", e.gen, "error", err)
@@ -278,7 +254,7 @@ func punch(path string, pages Pages) error {
 	if err != nil {
 		return err
 	}
-	for off, end := range pages.Runs(maxPages*PageLen, maxPages*PageLen) {
+	for off, end := range pages.Runs() {
 		err = errors.Join(err, linux.PunchHole(int(f.Fd()), int64(off), int64(end-off)))
 	}
 	return errors.Join(err, f.Close())
@@ -288,7 +264,7 @@ func punch(path string, pages Pages) error {
 func (s *Shelf) measure(e *entry) {
 	if info, err := os.Stat(s.path(e.gen)); err == nil {
 		s.size.Add(onDisk(info) - e.size)
-		e.size, e.length = onDisk(info), int(info.Size())
+		e.size = onDisk(info)
 	}
 }
 

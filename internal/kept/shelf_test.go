@@ -204,19 +204,6 @@ func TestFillsDisplaceNoCopyThatPushesBuildOn(t *testing.T) {
 	r.expect(2, 3, 5, 6)
 }
 
-func TestWhatAFillDisplacesOrIsRefusedIsOwed(t *testing.T) {
-	r := newRig(t)
-	r.place(1, 2, 3, 4)
-	r.fill(5, 0, 4)
-	r.want(2, 3, 4, 5)
-	r.fill(6, 0, 4)
-	r.shelf.mu.Lock()
-	defer r.shelf.mu.Unlock()
-	if owed := r.shelf.policy.owedUnproven.Keys(); !slices.Equal(owed, []uint64{1, 6}) {
-		t.Errorf("generations %v are owed", owed)
-	}
-}
-
 func TestACopyIsWantedBeforeItIsPlaced(t *testing.T) {
 	r := newRig(t)
 	r.want(1, 4)
@@ -281,51 +268,6 @@ func TestASurgeThatReturnsTakesTheSameCopies(t *testing.T) {
 		r.fill(1, 0, 4)
 		r.want(1)
 	}
-}
-
-func TestNothingIsReadIntoRoomThatASurgeTookTwice(t *testing.T) {
-	const gib = 1 << 30
-	p, now := newPolicy(), time.Now()
-	p.want(p.add(1, now), now)
-	for round := range 2 {
-		e := p.copies[1]
-		p.squeeze(e, 5*gib, now)
-		p.owe(e, pages(0, 4), now)
-		p.remove(e)
-		if _, _, ok := p.nextOwed(5*gib, 10*gib, false, now); ok != (round == 0) {
-			t.Fatalf("after %d surges, reading back is %v", round+1, ok)
-		}
-	}
-	if gen, _, _ := p.nextOwed(5*gib, 10*gib, false, now.Add(calmAfter)); gen != 1 {
-		t.Error("the copy is never read back")
-	}
-}
-
-func TestDisplacedCopiesAreOwedByRank(t *testing.T) {
-	const gib = 1 << 30
-	p, now := newPolicy(), time.Now()
-	displace := func(e *entry) {
-		p.owe(e, pages(0, 4), now)
-		p.remove(e)
-	}
-	next := func(size int64, surge bool, want uint64, wantPages Pages) {
-		t.Helper()
-		if gen, got, _ := p.nextOwed(size, 10*gib, surge, now); gen != want || got != wantPages {
-			t.Fatalf("generation %d is read back, with pages %b, want %d with %b", gen, got, want, wantPages)
-		}
-	}
-	displace(p.add(1, now))
-	p.want(p.add(2, now), now)
-	displace(p.copies[2])
-	p.settle(2, pages(0, 1))
-	next(10*gib, false, 0, Pages{})
-	p.add(3, now).size = 2 * gib // a one-off, which a wanted copy may displace
-	next(10*gib, true, 2, pages(1, 4))
-	next(10*gib, false, 0, Pages{})
-	next(gib, true, 0, Pages{})
-	next(gib, false, 1, pages(0, 4))
-	displace(p.copies[1])
-	next(gib, false, 0, Pages{})
 }
 
 func TestKeeperThatFailsIsPassedOverUntilItAnswers(t *testing.T) {

@@ -73,7 +73,8 @@ func (s *Stager) writeCompacted(ctx context.Context, old storage.Generation, gen
 	_, _ = rand.Read(swap.Key[:]) // it never fails
 	fresh := storage.Generation{Ref: swap.Ref, Key: swap.Key}
 	if wrote, err = s.fleet.Place(ctx, fresh, gen, stored, nil); err == nil {
-		s.offerToKeeper(ctx, fresh, stored) // the next push is likely to read what is left
+		// The next push is likely to read what is left, and there is no staged copy for the keeper to keep.
+		s.bundles.Kept.Fill(ctx, fresh.Ref, stored[fresh.Ref.BodyLen:], 0, stored[:fresh.Ref.BodyLen])
 	}
 	swap.Dropped, swap.Receipts = bundle.Table(stored[swap.Ref.BodyLen:]).Dropped(), wrote.Receipts
 	return wrote, err

@@ -124,7 +124,6 @@ func (s *Stager) Run(ctx context.Context) error {
 	s.work.Go(func() { s.watchHosts(ctx) })
 	s.work.Go(func() { s.watchDisk(ctx) })
 	s.work.Go(func() { s.watchShelf(ctx) })
-	s.work.Go(func() { s.restock(ctx) })
 	s.work.Go(func() {
 		for ctx.Err() == nil {
 			if s.Cluster.Displaced() != nil {

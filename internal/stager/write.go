@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -119,17 +118,6 @@ func (s *Stager) write(ctx context.Context, job leaderapi.Job, g storage.Generat
 // code writes shards that it codes from the bundle. It reads this stager's own copy as it goes, if there is a good one.
 // Otherwise it first reads the whole bundle from other nodes.
 func (s *Stager) code(ctx context.Context, job leaderapi.Job, g storage.Generation, attempt uint64, indexes []int, result *leaderapi.Result) (wrote shardio.Placement, err error) {
-	if job.Kind == leaderapi.Place && len(g.Copies) > 0 && s.keeperLacks(g) {
-		stored, release := pool.Bytes(g.Ref.Len())
-		defer release()
-		if err := s.load(ctx, g, stored, result); err != nil {
-			return wrote, err
-		}
-		var offering sync.WaitGroup
-		defer offering.Wait()
-		offering.Go(func() { s.offerToKeeper(ctx, g, stored) })
-		return s.writeShards(ctx, job, g, attempt, erasure.Checked(stored), indexes)
-	}
 	usable := s.useOwnCopy(g, result, func(own *os.File) (unusable error) {
 		// If the shards had to wait for this disk, their hosts would be taken for slow. The encoder meets any error again.
 		_ = linux.FinishReading(int(own.Fd()), g.Ref.Len())

@@ -113,8 +113,7 @@ func TestCopiesThatABacklogDisplacesComeBack(t *testing.T) {
 	}
 	must(t, c.Heal())
 	await(t, c, cluster.Drained)
-	r.until("displaced copies are read back", func() bool { return metric(t, c.Nodes("stager"), "granary_kept_restocked_bytes_total") > 0 })
-	r.pushNext()
+	r.settles("after a backlog")
 }
 
 func TestCorruptKeptCopiesAreReadRoundAndWrittenAgain(t *testing.T) {
