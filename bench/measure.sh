@@ -8,6 +8,8 @@
 set -eu
 go build -o bin/bench ./bench
 bench() { bin/bench "$@" --binary "${BINARY:-bin/granary}"; }
+large="stages --size 140GB --files 140 --distinct 14 --mount --spill /var/tmp --stager-disk 1.6GB --calm-cache-share 1.5
+	--repeats 1 --pushes tensors,tensors,tensors"
 
 for name; do
 	case $name in
@@ -22,9 +24,11 @@ for name; do
 	fork) bench stages --size 4GB --repeats 1 --pushes fork+empty ;;
 	small-files) bench stages --size 1GB --files 2000 ;;
 	one-file) bench stages --size 4GB --files 1 ;;
-	140gb)
-		bench stages --size 140GB --files 140 --distinct 14 --mount --spill /var/tmp --stager-disk 1.6GB \
-			--fleets "${FLEETS:-rough}" --calm-cache-share 1.5 --repeats 1 --pushes tensors,tensors,tensors
+	140gb) bench $large --fleets "${FLEETS:-rough}" ;;
+	140gb-apart) # The client has 16 cores to itself, as on a machine of its own, and the cluster has the other 16.
+		printf '#!/bin/sh\nexec taskset -c 16-31 "%s" "$@"\n' "$(realpath "${BINARY:-bin/granary}")" >bin/apart
+		chmod +x bin/apart
+		taskset -c 0-15 bin/bench $large --fleets "${FLEETS:-rough}" --binary bin/apart
 		;;
 	140gb-client) # What --distinct and --mount do to the client's own time.
 		for flags in --distinct=24 --distinct=8 --mount; do

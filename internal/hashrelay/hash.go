@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"hash"
 	"log/slog"
-	"os"
 	"runtime"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -23,8 +22,9 @@ const (
 	// blockLen is the most bytes that are read, checked, decoded and hashed in one step. The frames and their decoded
 	// bytes then both stay in the core's cache.
 	blockLen = 256 << 10
-	// blocksAhead is how far decoding may be ahead of hashing, if they have a core each.
-	blocksAhead = 8
+	// blocksAhead is how far decoding may be ahead of hashing, if they have a core each. It then rests until it is only
+	// wakeAt blocks ahead, because waking it for each block would cost a tenth more.
+	blocksAhead, wakeAt = 10, 4
 	// diskAhead is how many bytes the disk is asked for before they are needed.
 	diskAhead = 4 << 20
 )
@@ -33,8 +33,6 @@ var (
 	blocks       pool.Of[[blockLen]byte]
 	storedBlocks pool.Of[[blockLen + xet.MaxFrameLen]byte]
 )
-
-var xInline = os.Getenv("X_INLINE") != ""
 
 var badCopies = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_check_bad_copies_total",
 	Help: "Times that a SHA-256 check began on this node's copy of a bundle, and found it corrupt or gone."})
@@ -45,15 +43,16 @@ type badCopy struct {
 	ref bundle.Ref
 }
 
-// hash returns the state after the stretches' bytes. SHA-256 takes most of the time and cannot be split, so while
-// there are cores to spare another one does the rest.
-func (w *Worker) hash(ctx context.Context, from State, stretches []stretch) (State, error) {
+// hash returns the state after the stretches' bytes. SHA-256 takes most of the time and cannot be split. A second core
+// that does the rest saves three tenths of the time, and adds as much to the processor time. So that is only for a leg
+// that a client awaits, and while there are cores to spare.
+func (w *Worker) hash(ctx context.Context, from State, stretches []stretch, awaited bool) (State, error) {
 	sha, err := from.resume()
 	if err != nil {
 		return "", err
 	}
 	defer w.hashing.Add(-1)
-	if 2*w.hashing.Add(1) <= int64(runtime.GOMAXPROCS(0)) && !xInline {
+	if 2*w.hashing.Add(1) <= int64(runtime.GOMAXPROCS(0)) && awaited {
 		err = w.hashBesideDecoding(ctx, sha, stretches)
 	} else {
 		block := blocks.Get()
@@ -63,11 +62,8 @@ func (w *Worker) hash(ctx context.Context, from State, stretches []stretch) (Sta
 	return stateOf(sha), err
 }
 
-var xWake = 4
-
 func (w *Worker) hashBesideDecoding(ctx context.Context, sha hash.Hash, stretches []stretch) (err error) {
-	// Decoding is the quicker, and waking it for each block would cost a tenth more. So it waits for room for several.
-	decoded, room := make(chan []byte, 2*xWake+2), make(chan struct{}, 1)
+	decoded, room := make(chan []byte, blocksAhead), make(chan struct{}, 1)
 	go func() {
 		defer close(decoded)
 		err = w.decode(ctx, stretches, func() []byte { return blocks.Get()[:0] }, func(b []byte) {
@@ -78,7 +74,7 @@ func (w *Worker) hashBesideDecoding(ctx context.Context, sha hash.Hash, stretche
 		})
 	}()
 	for b := range decoded {
-		if len(decoded) <= xWake {
+		if len(decoded) <= wakeAt {
 			select {
 			case room <- struct{}{}:
 			default:

@@ -44,6 +44,8 @@ type Leg struct {
 	Corrects Mark
 	// Lender, if it is not zero, is a gateway that may still have the leg's bundle in memory (lend.go). It is asked first.
 	Lender catalog.NodeID
+	// Awaited says that a client is waiting for the result, which is not so for a guess.
+	Awaited bool
 }
 
 // Size is the number of the file's bytes in the leg.

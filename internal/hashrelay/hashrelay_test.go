@@ -80,6 +80,9 @@ func (r *rig) file(repo catalog.RepoID, terms int) ([]hashrelay.Leg, catalog.SHA
 func (r *rig) hash(c *hashrelay.Client, legs []hashrelay.Leg, want catalog.SHA256) int64 {
 	r.T.Helper()
 	var hashed atomic.Int64
+	for i := range legs {
+		legs[i].Awaited = i%2 == 0 // the two kinds are hashed differently
+	}
 	state, left := c.Resume(r.T.Context(), legs)
 	state, err := c.Hash(r.T.Context(), state, left, func(n int64) { hashed.Add(n) })
 	if err != nil || state.Sum() != want {

@@ -3,7 +3,6 @@ package hashrelay
 import (
 	"context"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 
@@ -110,7 +109,7 @@ func (l *loading) load(ctx context.Context, distrusted []bundle.Ref) error {
 // keeps reports whether fetched bytes go to the shelf. A leg without a mark is a second opinion, whose bytes the next
 // push will not look for on this node.
 func (l *loading) keeps() bool {
-	return l.shelf != nil && l.job.End != (Mark{}) && os.Getenv("X_NOKEEP") == ""
+	return l.shelf != nil && l.job.End != (Mark{})
 }
 
 // survey works out from the shelf as it is now which stretches are here, and which must be fetched.

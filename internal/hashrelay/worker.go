@@ -102,9 +102,10 @@ type job struct {
 	callers int // guarded by the worker's mu
 	cancel  context.CancelFunc
 
-	once   sync.Once
-	from   *baton
-	loaded atomic.Bool
+	once    sync.Once
+	from    *baton
+	loaded  atomic.Bool
+	awaited atomic.Bool // see Leg.Awaited; any of its callers may set it
 
 	done  chan struct{} // closed once state and err are set
 	state State
@@ -133,6 +134,9 @@ func (w *Worker) join(o order) (_ *job, leave func()) {
 		}
 	}
 	j.callers++
+	if o.Awaited {
+		j.awaited.Store(true)
+	}
 	return j, func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
@@ -179,5 +183,5 @@ func (w *Worker) try(ctx context.Context, j *job, distrusted []bundle.Ref) (Stat
 		return "", err
 	}
 	defer w.turns.Release(l.owner, 1)
-	return w.hash(ctx, j.from.state, l.stretches)
+	return w.hash(ctx, j.from.state, l.stretches, j.awaited.Load())
 }

@@ -3,7 +3,6 @@ package filehash
 import (
 	"context"
 	"maps"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -18,9 +17,6 @@ import (
 	"granary/internal/rendezvous"
 	"granary/internal/rpc"
 )
-
-var xNoLend = os.Getenv("X_NOLEND") != ""
-var xNoEarly = os.Getenv("X_NOEARLY") != ""
 
 const (
 	// hashEarlyFrom is the size of the smallest file that is hashed early. A smaller one takes too little time to matter.
@@ -80,9 +76,6 @@ func tell[Req any](ctx context.Context, s *Hasher, flow upload.Flow, m rpc.Metho
 func (s *Hasher) Announce(ctx context.Context, to upload.Target, b upload.Verified) {
 	defer s.Worker.Lend(b.Ref, b.Table, b.Body)()
 	s.inBackground(to.User, func(job context.Context) error {
-		if xNoLend {
-			<-ctx.Done()
-		}
 		tell(job, s, to.Flow(), arrivedMethod, s.arrivedHere, arrival{to.Flow(), b.Ref, b.Table, b.Openings, s.Cluster.Self().ID})
 		<-ctx.Done()
 		tell(context.WithoutCancel(job), s, to.Flow(), arrivedMethod, s.arrivedHere, arrival{Flow: to.Flow(), Ref: b.Ref})

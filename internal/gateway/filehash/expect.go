@@ -83,7 +83,7 @@ func predecessors(head []files.Located, announced []Announced) (picked []files.L
 			continue
 		}
 		picked, left = append(picked, f), left-f.Size
-		if f.Size >= hashEarlyFrom && !xNoEarly {
+		if f.Size >= hashEarlyFrom {
 			edits = append(edits, e)
 		}
 	}

@@ -93,6 +93,9 @@ func (s *Hasher) sum(ctx context.Context, f File, progress *Progress) (catalog.S
 			sumBytes.WithLabelValues(when).Add(float64(n))
 		}
 	}
+	for i := range f.Legs {
+		f.Legs[i].Awaited = true
+	}
 	if f.Claim != (catalog.SHA256{}) {
 		state, left := s.Relay.Resume(ctx, f.Legs)
 		count("skipped")(f.Size - hashrelay.SizeOf(left))
