@@ -73,6 +73,7 @@ func (c *Conn) NetConn() net.Conn { return c.Conn }
 
 func (c *Conn) handshake(ctx context.Context, config *tls.Config, client bool) error {
 	var secrets trafficSecrets
+	// Session tickets must stay off. Package crypto/tls would seal one with the key and the nonce of our first record.
 	config = config.Clone()
 	config.MinVersion, config.SessionTicketsDisabled, config.KeyLogWriter = tls.VersionTLS13, true, &secrets
 	c.in.raw.from = c.Conn
@@ -80,12 +81,13 @@ func (c *Conn) handshake(ctx context.Context, config *tls.Config, client bool) e
 	if client {
 		begin, ours, theirs = tls.Client, &secrets.client, &secrets.server
 	}
-	standard := begin(&recordByRecord{Conn: c.Conn, raw: &c.in.raw}, config)
+	below := &recordByRecord{Conn: c.Conn, raw: &c.in.raw}
+	standard := begin(below, config)
 	if err := standard.HandshakeContext(ctx); err != nil {
 		return err
 	}
 	if standard.ConnectionState().CipherSuite != tls.TLS_AES_128_GCM_SHA256 {
-		c.standard = standard
+		c.standard, below.unlimited = standard, true
 		return nil
 	}
 	if *ours == nil || *theirs == nil {
@@ -117,16 +119,20 @@ func (s *trafficSecrets) Write(line []byte) (int, error) {
 // that follow the handshake in a buffer of its own.
 type recordByRecord struct {
 	net.Conn
-	raw  *inbox
-	left int // of the record that has been begun
+	raw       *inbox
+	left      int  // of the record that has been begun
+	unlimited bool // package crypto/tls goes on to read all the records
 }
 
 func (r *recordByRecord) Read(p []byte) (int, error) {
+	if r.unlimited && len(r.raw.unread) == 0 {
+		return r.Conn.Read(p)
+	}
 	need := 1
 	if r.left == 0 {
 		need = headerLen
 	}
-	if err := r.raw.await(need, len(p)); err != nil {
+	if err := r.raw.await(need, 0); err != nil { // a stranger's handshake must borrow no buffer
 		return 0, err
 	}
 	if r.left == 0 {

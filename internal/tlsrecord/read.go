@@ -43,18 +43,21 @@ func (c *Conn) Read(p []byte) (n int, _ error) {
 			n, r.opened = n+copied, r.opened[copied:]
 			continue
 		}
+		r.opened = nil // even an empty slice would keep the buffer in memory
 		need := headerLen
-		if len(r.raw.unread) >= headerLen {
+		if r.err == nil && len(r.raw.unread) >= headerLen {
 			need = recordLen(r.raw.unread)
-			if need < overhead || need > maxRecord {
-				r.err = errMalformed
+			if r.raw.unread[0] != applicationData || need < overhead || need > maxRecord {
+				c.endReading(errMalformed)
 			}
 		}
 		switch {
 		case r.err == nil && len(r.raw.unread) >= need:
-			var direct int
-			direct, r.err = c.open(need, p[n:])
+			direct, err := c.open(need, p[n:])
 			n += direct
+			if err != nil {
+				c.endReading(err)
+			}
 		case n > 0:
 			return n, nil
 		case r.err != nil:
@@ -66,6 +69,15 @@ func (c *Conn) Read(p []byte) (n int, _ error) {
 		}
 	}
 	return n, nil
+}
+
+// endReading makes err the outcome of every later Read. Unless the other end has only finished, it also closes the
+// connection, as section 6.2 requires.
+func (c *Conn) endReading(err error) {
+	c.in.err = err
+	if !errors.Is(err, io.EOF) {
+		c.Close()
+	}
 }
 
 // open takes a record of that length from the inbox. If its data fits in p, it decrypts it there and returns its

@@ -23,13 +23,15 @@ import (
 	"granary/internal/must"
 )
 
-// config serves both ends.
+// config serves both ends. It asks for session tickets, which package crypto/tls would seal with the key and the nonce
+// of our first record.
 var config = sync.OnceValue(func() *tls.Config {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	template := &x509.Certificate{SerialNumber: big.NewInt(1), DNSNames: []string{"node"}, NotAfter: time.Now().Add(24 * time.Hour)}
 	der, roots := must.Get(x509.CreateCertificate(nil, template, template, key.Public(), key)), x509.NewCertPool()
 	roots.AddCert(must.Get(x509.ParseCertificate(der)))
-	return &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: key}}, RootCAs: roots, ServerName: "node"}
+	return &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: key}}, RootCAs: roots, ServerName: "node",
+		ClientSessionCache: tls.NewLRUClientSessionCache(1)}
 })
 
 // pair connects a client to a server. Either may be package crypto/tls, as a node of an earlier release is.
@@ -101,6 +103,9 @@ func exchange(t *testing.T, a, b net.Conn, n int) {
 func TestEitherEndMayBeTheStandardLibrary(t *testing.T) {
 	eachPair(t, func(t *testing.T, client, server net.Conn) {
 		exchange(t, client, server, 8<<20)
+		if c, ok := server.(*Conn); ok && c.standard != nil && c.in.raw.borrowed != nil {
+			t.Error("it keeps a buffer besides that of package crypto/tls")
+		}
 		client.Close()
 		if n, err := server.Read(make([]byte, 1)); n != 0 || !errors.Is(err, io.EOF) {
 			t.Errorf("after a close: %d, %v", n, err)
@@ -154,7 +159,8 @@ func TestAKeySealsNoMoreThanItsLimit(t *testing.T) {
 
 // detached returns a Conn that reads from r, and the writer whose records it can open.
 func detached(r io.Reader) (*Conn, *writer) {
-	c, w := &Conn{ready: func() error { return nil }}, new(writer)
+	unused, _ := net.Pipe()
+	c, w := &Conn{Conn: unused, ready: func() error { return nil }}, new(writer)
 	c.in.raw.from = r
 	c.in.set(make([]byte, 32))
 	w.set(make([]byte, 32))
@@ -201,10 +207,6 @@ func TestADeadlineInsideARecordLosesNothing(t *testing.T) {
 	}
 	if !bytes.Equal(got, sent) {
 		t.Fatal("other bytes arrived")
-	}
-	c.Read(make([]byte, 1))
-	if c.in.raw.borrowed != nil {
-		t.Error("an idle connection keeps a large buffer")
 	}
 }
 
