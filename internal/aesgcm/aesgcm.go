@@ -27,6 +27,9 @@ var ErrNotAuthentic = errors.New("the message is not authentic")
 // shortest is the length from which the vector code makes up for its longer start and end.
 const shortest = 1 << 10
 
+// longest is far below the 64 GiB at which GCM's counter would repeat. Only crypto/cipher checks for that.
+const longest = 1 << 30
+
 // Key seals and opens messages. It is safe for concurrent use.
 type Key struct {
 	standard cipher.AEAD
@@ -55,7 +58,7 @@ func newKey(secret []byte, lanes int) *Key {
 }
 
 func (k *Key) usesVectors(message, context []byte) bool {
-	return k.vector != nil && len(message) >= shortest && len(context) <= longestContext
+	return k.vector != nil && len(message) >= shortest && len(message) <= longest && len(context) <= longestContext
 }
 
 // Seal appends to dst the encryption of plain, and a tag that authenticates both it and context. If suffix is given,
