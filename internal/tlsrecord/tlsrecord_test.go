@@ -286,21 +286,3 @@ func FuzzRecordsFromAHost(f *testing.F) {
 		}
 	})
 }
-
-// BenchmarkHop is both ends of a connection on loopback. Run it with -cpu 1, so that its time is the processor's.
-func BenchmarkHop(b *testing.B) {
-	for _, kind := range []string{"no TLS", "standard", "ours"} {
-		b.Run(kind, func(b *testing.B) {
-			client, server := pair(b, kind != "standard", kind != "standard")
-			if kind == "no TLS" {
-				client, server = client.(*Conn).Conn, server.(*Conn).Conn
-			}
-			sent, got := random(1, 256<<10), make([]byte, 256<<10)
-			b.SetBytes(int64(len(sent)))
-			for b.Loop() {
-				go client.Write(sent)
-				must.Get(io.ReadFull(server, got))
-			}
-		})
-	}
-}
