@@ -1,6 +1,7 @@
 package roofline
 
 import (
+	"context"
 	"crypto/sha256"
 	"crypto/tls"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"granary/internal/format/xet"
+	"granary/internal/tlsrecord"
 	"granary/test/cluster"
 )
 
@@ -105,19 +107,28 @@ func (s *sample) hopPasses(dir string) ([]timedPass, error) {
 	}
 	cert, err := tls.LoadX509KeyPair(filepath.Join(dir, "hub.pem"), filepath.Join(dir, "hub.pem"))
 	trust.ServerName = "127.0.0.1"
-	plain := func(c net.Conn) net.Conn { return c }
-	client := func(c net.Conn) net.Conn { return tls.Client(c, trust) }
-	server := func(c net.Conn) net.Conn {
-		return tls.Server(c, &tls.Config{Certificates: []tls.Certificate{cert}, SessionTicketsDisabled: true})
-	}
+	plain := transport{
+		listen: func(l net.Listener) net.Listener { return l },
+		dial:   func(c net.Conn) (net.Conn, error) { return c, nil }}
+	secure := transport{
+		listen: func(l net.Listener) net.Listener {
+			return tlsrecord.Listener{Listener: l, Config: &tls.Config{Certificates: []tls.Certificate{cert}}}
+		},
+		dial: func(c net.Conn) (net.Conn, error) { return tlsrecord.Client(context.Background(), c, trust) }}
 	return []timedPass{
-		{Hop, len(s.body), func() error { return s.hop(plain, plain) }},
-		{TLSHop, len(s.body), func() error { return s.hop(client, server) }},
+		{Hop, len(s.body), func() error { return s.hop(plain) }},
+		{TLSHop, len(s.body), func() error { return s.hop(secure) }},
 	}, err
 }
 
+// transport is what the two ends of a hop put on top of TCP.
+type transport struct {
+	listen func(net.Listener) net.Listener
+	dial   func(net.Conn) (net.Conn, error)
+}
+
 // hop sends the bundle over a new connection on loopback.
-func (s *sample) hop(client, server func(net.Conn) net.Conn) error {
+func (s *sample) hop(over transport) error {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return err
@@ -128,20 +139,20 @@ func (s *sample) hop(client, server func(net.Conn) net.Conn) error {
 		return err
 	}
 	defer sender.Close()
-	receiver, err := listener.Accept()
+	receiver, err := over.listen(listener).Accept()
 	if err != nil {
 		return err
 	}
 	var g errgroup.Group
 	g.Go(func() error {
 		defer receiver.Close()
-		return discard(server(receiver), make([]byte, ioLen))
+		return discard(receiver, make([]byte, ioLen))
 	})
-	out := client(sender)
+	out, err := over.dial(sender)
 	for part := range slices.Chunk(s.body, ioLen) {
-		if _, err = out.Write(part); err != nil {
-			break
+		if err == nil {
+			_, err = out.Write(part)
 		}
 	}
-	return errors.Join(err, out.Close(), g.Wait())
+	return errors.Join(err, sender.Close(), g.Wait())
 }

@@ -2,8 +2,6 @@ package roofline
 
 import (
 	"bytes"
-	"crypto/aes"
-	"crypto/cipher"
 	"crypto/sha256"
 	"errors"
 	"io"
@@ -13,6 +11,7 @@ import (
 	"github.com/klauspost/reedsolomon"
 	"golang.org/x/sync/errgroup"
 
+	"granary/internal/aesgcm"
 	"granary/internal/format/bundle"
 	"granary/internal/format/erasure"
 	"granary/internal/format/patch"
@@ -96,8 +95,7 @@ func (s *sample) computingPasses() []timedPass {
 		sum     = sha256.New()
 		decoder = new(xet.Decoder)
 		encoder = new(xet.Encoder)
-		sealer  = must.Get(cipher.NewGCM(must.Get(aes.NewCipher(make([]byte, 32)))))
-		nonce   = make([]byte, sealer.NonceSize()) // What is sealed here is thrown away.
+		sealer  = aesgcm.New([32]byte{}) // What is sealed here is thrown away, so one nonce will do.
 	)
 	return []timedPass{
 		{Copy, len(s.data), func() error { copy(room, s.data); return nil }},
@@ -113,7 +111,7 @@ func (s *sample) computingPasses() []timedPass {
 		{Decode, len(s.data), each(s.frames, func(frame []byte) { must.Get(decoder.Decode(frame)) })},
 		{Encode, len(s.data), each(s.chunks, func(chunk []byte) { encoder.Append(room[:0], chunk, xet.GroupedLZ4) })},
 		{Code, len(s.body) / erasure.StripeLen * erasure.StripeLen, s.code()},
-		{Seal, len(s.body), each(s.blocks(), func(b []byte) { sealer.Seal(room[:0], nonce, b, nil) })},
+		{Seal, len(s.body), each(s.blocks(), func(b []byte) { sealer.Seal(room[:0], aesgcm.Nonce{}, nil, b) })},
 		{Shards, len(s.body), s.writeShards()},
 	}
 }
