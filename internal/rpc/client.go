@@ -147,7 +147,7 @@ func (c *caller) do(peer Peer, req *http.Request, mayRepeat bool) (*http.Respons
 	if hash, ok := req.Context().Value(userKey{}).([32]byte); ok {
 		req.Header.Set(userHeader, hex.EncodeToString(hash[:]))
 	}
-	resp, err := l.transport.RoundTrip(gather(req))
+	resp, err := l.transport.RoundTrip(req)
 	who := peer.Name
 	if name, serial := presented(resp, err); name != "" {
 		if refusal := c.follow(peer, l, name, serial); refusal != nil {
@@ -194,7 +194,7 @@ func (c *caller) newLink(name string, serial uint64) *link {
 		tls: &tls.Config{RootCAs: roots, ServerName: full, MinVersion: tls.VersionTLS13,
 			NextProtos: []string{"http/1.1", protocol(issuer(c.authority.SubjectKeyId))}}}
 	return &link{serial: serial, auth: c.prove(full), transport: &http.Transport{
-		DialContext:            d.dialPlain,
+		DialContext:            d.dial,
 		DialTLSContext:         d.dialTLS,
 		MaxIdleConnsPerHost:    64,
 		IdleConnTimeout:        time.Minute,

@@ -40,17 +40,6 @@ func (d dialer) dial(ctx context.Context, network, address string) (net.Conn, er
 	return (&net.Dialer{Timeout: connectWithin, KeepAlive: 15 * time.Second, Control: prepare}).DialContext(ctx, network, address)
 }
 
-func (d dialer) dialPlain(ctx context.Context, network, address string) (net.Conn, error) {
-	raw, err := d.dial(ctx, network, address)
-	if err != nil {
-		return nil, err
-	}
-	return &gatheringConn{Conn: raw, writeAll: func(parts ...[]byte) error {
-		_, err := (*net.Buffers)(&parts).WriteTo(raw)
-		return err
-	}}, nil
-}
-
 func (d dialer) dialTLS(ctx context.Context, network, address string) (net.Conn, error) {
 	raw, err := d.dial(ctx, network, address)
 	if err != nil {
@@ -58,9 +47,5 @@ func (d dialer) dialTLS(ctx context.Context, network, address string) (net.Conn,
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectWithin)
 	defer cancel()
-	secure, err := tlsrecord.Client(ctx, raw, d.tls)
-	if err != nil {
-		return nil, err
-	}
-	return &gatheringConn{Conn: secure, writeAll: secure.WriteAll}, nil
+	return tlsrecord.Client(ctx, raw, d.tls)
 }

@@ -20,7 +20,7 @@ func TestOnlyAStagersCallsToHostsGiveWayAndNoneSendsAfterItsClose(t *testing.T) 
 		{"stager-0", "control-0"}: linux.UsualPriority, {"gateway-0", "stager-0"}: linux.UsualPriority, {"control-0", "host-0"}: linux.UsualPriority} {
 		priority, linger := -1, &unix.Linger{}
 		ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
-			must.Do(must.Get(got.Conn.(*gatheringConn).Conn.(*net.TCPConn).SyscallConn()).Control(func(socket uintptr) {
+			must.Do(must.Get(got.Conn.(*net.TCPConn).SyscallConn()).Control(func(socket uintptr) {
 				priority = must.Get(unix.GetsockoptInt(int(socket), unix.SOL_SOCKET, linux.SocketPriority))
 				linger = must.Get(unix.GetsockoptLinger(int(socket), unix.SOL_SOCKET, unix.SO_LINGER))
 			}))

@@ -33,7 +33,7 @@ type Conn struct {
 }
 
 // Client makes the handshake on a connection that it has dialled. If that fails, it closes the connection.
-func Client(ctx context.Context, raw net.Conn, config *tls.Config) (*Conn, error) {
+func Client(ctx context.Context, raw net.Conn, config *tls.Config) (net.Conn, error) {
 	c := &Conn{Conn: raw, ready: func() error { return nil }}
 	if err := c.handshake(ctx, config, true); err != nil {
 		raw.Close()

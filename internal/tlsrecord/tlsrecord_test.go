@@ -148,12 +148,20 @@ func TestKeysChange(t *testing.T) {
 }
 
 func TestAKeySealsNoMoreThanItsLimit(t *testing.T) {
-	client, server := pair(t, true, true)
-	from, to := ours(t, client), ours(t, server)
-	from.out.records, to.in.records = recordsPerKey-3, recordsPerKey-3
-	exchange(t, client, server, 1<<20)
-	if from.out.records > recordsPerKey {
-		t.Error("the key was not changed")
+	data := random(1, recordsPerWrite*maxContent)
+	for left := uint64(1); left <= 2*recordsPerWrite+1; left++ {
+		var wire bytes.Buffer
+		c, w := detached(&wire)
+		w.records, c.in.records = recordsPerKey-left, recordsPerKey-left
+		for range 3 {
+			wire.Write(w.sealBatch(nil, data))
+			if w.records >= recordsPerKey { // the record that announces the next key needs this one too
+				t.Fatalf("with %d records left, the key was not changed in time", left)
+			}
+		}
+		if got, err := io.ReadAll(c); err != nil || !bytes.Equal(got, bytes.Repeat(data, 3)) {
+			t.Fatalf("with %d records left, other bytes arrived, and %v", left, err)
+		}
 	}
 }
 

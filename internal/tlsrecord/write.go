@@ -14,9 +14,10 @@ import (
 // it still fits in a core's cache beside the bytes that it was made from.
 const recordsPerWrite = 18
 
+// Each buffer also has room for a key update.
 var (
-	longWrites  pool.Of[[recordsPerWrite * maxRecord]byte]
-	shortWrites pool.Of[[2 * maxRecord]byte]
+	longWrites  pool.Of[[recordsPerWrite*maxRecord + overhead + len(keyUpdate)]byte]
+	shortWrites pool.Of[[maxRecord + overhead + len(keyUpdate)]byte]
 )
 
 type writer struct {
@@ -26,55 +27,46 @@ type writer struct {
 	err         error       // a write that fails may have cut a record, so none can follow it
 }
 
-func (c *Conn) Write(p []byte) (int, error) {
-	if err := c.WriteAll(p); err != nil {
+// Write sends p in batches of records, with one system call for each batch.
+func (c *Conn) Write(p []byte) (sent int, _ error) {
+	if err := c.ready(); err != nil {
 		return 0, err
 	}
-	return len(p), nil
-}
-
-// WriteAll sends the parts in order, with as few system calls as if they were one.
-func (c *Conn) WriteAll(parts ...[]byte) error {
-	if err := c.ready(); err != nil {
-		return err
-	}
 	if c.standard != nil {
-		_, err := c.standard.Write(slices.Concat(parts...))
-		return err
-	}
-	var batch []byte
-	if slices.ContainsFunc(parts, func(p []byte) bool { return len(p) > maxContent }) {
-		buffer := longWrites.Get()
-		defer longWrites.Put(buffer)
-		batch = buffer[:0]
-	} else {
-		buffer := shortWrites.Get()
-		defer shortWrites.Put(buffer)
-		batch = buffer[:0]
+		return c.standard.Write(p)
 	}
 	w := &c.out
 	w.Lock()
 	defer w.Unlock()
-	send := func() {
-		if w.err == nil && len(batch) > 0 {
-			_, w.err = c.Conn.Write(batch)
-		}
-		batch = batch[:0]
+	var room []byte
+	if len(p) > maxContent {
+		buffer := longWrites.Get()
+		defer longWrites.Put(buffer)
+		room = buffer[:0]
+	} else {
+		buffer := shortWrites.Get()
+		defer shortWrites.Put(buffer)
+		room = buffer[:0]
 	}
-	for _, part := range parts {
-		for content := range slices.Chunk(part, maxContent) {
-			if cap(batch)-len(batch) < len(keyUpdate)+len(content)+2*overhead {
-				send()
-			}
-			if w.records >= recordsPerKey || w.updateAsked.CompareAndSwap(true, false) {
-				batch = w.seal(batch, handshake, []byte(keyUpdate))
-				w.update()
-			}
-			batch = w.seal(batch, applicationData, content)
+	for w.err == nil && sent < len(p) {
+		part := p[sent:min(sent+recordsPerWrite*maxContent, len(p))]
+		if _, w.err = c.Conn.Write(w.sealBatch(room, part)); w.err == nil {
+			sent += len(part)
 		}
 	}
-	send()
-	return w.err
+	return sent, w.err
+}
+
+// sealBatch appends the records of data to batch. It changes the key first if that is due.
+func (w *writer) sealBatch(batch, data []byte) []byte {
+	if asked := w.updateAsked.Swap(false); asked || w.records+recordsPerWrite >= recordsPerKey {
+		batch = w.seal(batch, handshake, []byte(keyUpdate))
+		w.update()
+	}
+	for content := range slices.Chunk(data, maxContent) {
+		batch = w.seal(batch, applicationData, content)
+	}
+	return batch
 }
 
 // seal appends a record to batch.
