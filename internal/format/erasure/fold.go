@@ -14,21 +14,11 @@ const foldLen = 31 * 64
 // fold is the XOR of all the slices of foldLen bytes in a block.
 type fold [foldLen]byte
 
-func (f *fold) set(block []byte) {
-	whole := len(block) / foldLen * foldLen
-	if !foldsInRegisters || whole == 0 {
-		clear(f[:])
-		f.add(block)
-		return
-	}
-	foldInRegisters(f, &block[0], whole)
-	f.add(block[whole:])
-}
-
 // simd does XOR three times as fast as crypto/subtle.
 var simd reedsolomon.LowLevel
 
-func (f *fold) add(block []byte) {
+func (f *fold) set(block []byte) {
+	clear(f[:])
 	for len(block) > 0 {
 		n := min(len(block), foldLen)
 		simd.GalMulSliceXor(1, block[:n], f[:n])

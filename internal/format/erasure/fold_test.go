@@ -12,14 +12,13 @@ func TestAFoldIsTheXOROfItsSlices(t *testing.T) {
 	must.Get(rand.NewChaCha8([32]byte{}).Read(all))
 	var got fold // it is not cleared between blocks
 	for off, n := range []int{blockLen, 0, 1, 63, foldLen - 1, foldLen, foldLen + 1, 2 * foldLen, MaxSealedLen} {
-		var want, plain fold
+		var want fold
 		block := all[off:][:n]
 		for i, b := range block {
 			want[i%foldLen] ^= b
 		}
 		got.set(block)
-		plain.add(block)
-		if got != want || plain != want {
+		if got != want {
 			t.Errorf("the fold of %d bytes is wrong", n)
 		}
 	}
