@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 
 	"granary/internal/format/xet"
@@ -44,7 +45,13 @@ const (
 	MaxTableLen = headerLen + xet.MaxBundleChunks*entryLen
 )
 
-var le = binary.LittleEndian
+var (
+	le         = binary.LittleEndian
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// Checksum is the CRC-32C of b, which is the checksum that a table has for each frame.
+func Checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
 
 // Table is a chunk table in its stored form. A frame is a chunk as it lies in
 // the body: an 8-byte header and the compressed bytes.

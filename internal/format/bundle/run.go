@@ -2,6 +2,7 @@ package bundle
 
 import (
 	"fmt"
+	"hash/crc32"
 	"sort"
 )
 
@@ -28,9 +29,9 @@ func (t Table) Scan(off int, run []byte, start uint32) (end uint32, err error) {
 		}
 		n := t.Offset(i+1) - off
 		if n > len(run) {
-			return extendChecksum(end, run), nil
+			return crc32.Update(end, castagnoli, run), nil
 		}
-		if extendChecksum(end, run[:n]) != t.frameSum(i) {
+		if crc32.Update(end, castagnoli, run[:n]) != t.frameSum(i) {
 			return 0, fmt.Errorf("chunk %d: %w", i, ErrCorrupt)
 		}
 		off, run, end = off+n, run[n:], 0
