@@ -5,8 +5,9 @@
 // It exists for speed. Package crypto/tls makes a system call for every record of 16 KiB, copies each byte once more,
 // and cannot be given the faster cipher of package aesgcm.
 //
-// Both ends must speak a protocol that marks the end of its own messages, as HTTP does, because closing a connection
-// sends no alert.
+// It departs from RFC 8446, whose sections the comments cite, in two ways. It sends no alert after the handshake, so
+// both ends must speak a protocol that marks the end of its own messages, as HTTP does. And it takes no handshake message
+// after the handshake but a key update that fills its record, which is all that crypto/tls sends without session tickets.
 package tlsrecord
 
 import (
@@ -20,7 +21,8 @@ import (
 	"sync"
 )
 
-// Conn is one end of a connection. One goroutine may read while another writes.
+// Conn is one end of a connection. One goroutine may read while another writes. Package net/http does not know it for
+// TLS, so a Request that came over it has no TLS field.
 type Conn struct {
 	net.Conn
 	// ready makes the handshake if that has not been done, and returns its outcome.
