@@ -7,7 +7,7 @@ processor time on the hub, which is 0.6 of about 12 CPU s/GB. Two pieces do.
 | Piece | Saves, in CPU s for each GB pushed | Choice |
 |---|---|---|
 | `tlsrecord`: TLS 1.3 records in batches, with `aesgcm` | 2.6 to 3.7 over `crypto/tls` on a buffered connection | kept |
-| `aesgcm`: AES-GCM with VAES | 3.4 to 3.8, with the hosts' share | kept |
+| `aesgcm`: AES-GCM with VAES | 3.3 to 3.8, with the hosts' share | kept |
 | CRC-32C by carry-less multiplication (`879d4895`) | 0.26, and about 0.06 of a 5% push | deleted |
 | Folds in AVX-512 registers (`50007e56`) | 0.20 | deleted |
 | One system call for each write of a streamed body (`531d8369`) | nothing that could be told from noise | deleted |

@@ -44,8 +44,8 @@ func TestAnIdleConnectionKeepsNoLargeBuffer(t *testing.T) {
 		wait(server)
 		return server
 	})
-	if t.Logf("both ends keep %d bytes", each); each > 24<<10 {
-		t.Fail()
+	if each > 24<<10 {
+		t.Errorf("both ends together keep %d bytes", each)
 	}
 }
 

@@ -50,7 +50,8 @@ func (c *Conn) Write(p []byte) (sent int, _ error) {
 	}
 	for w.err == nil && sent < len(p) {
 		part := p[sent:min(sent+recordsPerWrite*maxContent, len(p))]
-		if _, w.err = c.Conn.Write(w.sealBatch(room, part)); w.err == nil {
+		_, w.err = c.Conn.Write(w.sealBatch(room, part))
+		if w.err == nil {
 			sent += len(part)
 		}
 	}
