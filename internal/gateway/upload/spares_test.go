@@ -21,7 +21,8 @@ type steeredBody struct {
 
 func (b *steeredBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p[:min(len(p), 16<<10)])
-	if b.read += n; n > 0 {
+	b.read += n
+	if n > 0 {
 		b.step(b.read)
 	}
 	return n, err
