@@ -95,3 +95,7 @@ there as on the busy one, which suggests that waking an idle processor is what c
 | Overwriting deleted staged files | 0.8 | A file that was ever sent or read may still be in use, which leaves half of them. A bundle waits for its slowest copy, so no push gets quicker |
 | Placing from a mapping of the staged file | 0.5, or 1.5 in a new cluster | A bad sector would end the stager with a signal |
 | Hashing a file as its bundle arrives, to decode once | 0.25 | A bundle does not say where its files begin |
+
+## Since then
+
+Direct I/O and batched TLS records were taken up again, and kept. See [staging-cpu.md](staging-cpu.md), [placing-cpu.md](placing-cpu.md) and [sealing-and-tls.md](sealing-and-tls.md).
