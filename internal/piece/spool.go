@@ -51,7 +51,7 @@ func copyOverlapped(w io.Writer, r io.Reader, block, other []byte) error {
 	var writing errgroup.Group
 	for ; ; block, other = other, block {
 		n, err := r.Read(block)
-		ended := err == io.EOF //nolint:errorlint // only a bare EOF is a clean end
+		ended := err == io.EOF // only a bare EOF is a clean end
 		if ended {
 			err = nil
 		}
