@@ -62,24 +62,26 @@ func TestCrowdCostsTheHostsOneCopy(t *testing.T) {
 }
 
 func TestDownloadAfterAPushNeedsNoHosts(t *testing.T) {
-	c, first, second := start(t), newCheckpoint(t, 40*mib, 4), newCheckpoint(t, 40*mib, 4)
-	push(t, c, "admin/placed", first)
+	c, placed, fresh := start(t), newCheckpoint(t, 40*mib, 4), newCheckpoint(t, 40*mib, 4)
+	gateways := c.Nodes("gateway")
+	// The hosts' own counters would include audits.
+	fromHosts := func() float64 { return metric(t, gateways, "granary_shard_bytes_total") }
+	push(t, c, "admin/placed", placed)
 	await(t, c, cluster.Drained)
-	before, _, err := c.Stats()
-	must(t, err)
-	pull(t, c, "admin/placed", first)
-	after, _, err := c.Stats()
-	must(t, err)
+	pull(t, c, "admin/placed", placed)
+	push(t, c, repo, fresh)
+	must(t, pullEverywhere(c, c.Gateways(), fresh))
 	// Load can make a gateway give up on a stager, and it is then right to ask the hosts.
-	gaveUp := metric(t, c.Nodes("gateway"), `granary_kept_read_bytes_total{result="failed"}`) > 0
-	if sent := after.BytesOut - before.BytesOut; sent > 0 && !gaveUp {
-		t.Errorf("the hosts sent %d bytes of a checkpoint that the stagers keep", sent)
+	gaveUp := metric(t, gateways, `granary_kept_read_bytes_total{result="failed"}`) > 0
+	if got := fromHosts(); got > 0 && !gaveUp {
+		t.Errorf("the gateways read %.0f bytes from the hosts", got)
 	}
 
-	// This download begins while its bundles are being placed.
-	must(t, c.Partition(c.Names("gateway"), c.Names("host"), false))
-	push(t, c, repo, second)
-	must(t, pullEverywhere(c, c.Gateways(), second))
+	must(t, c.Sim("drop-caches"))
+	pull(t, c, "admin/placed", placed)
+	if got := fromHosts(); got < 20*mib {
+		t.Errorf("with no kept copies, the gateways counted only %.0f bytes from the hosts", got)
+	}
 }
 
 func TestWarmedReleaseNeedsNoHosts(t *testing.T) {
