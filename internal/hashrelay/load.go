@@ -117,8 +117,9 @@ func (l *loading) survey(tables []bundle.Table, distrusted []bundle.Ref) error {
 	copies := make([]*kept.Copy, len(l.job.Refs))
 	for i, ref := range l.job.Refs {
 		if l.shelf != nil && !slices.Contains(distrusted, ref) {
-			if copies[i], _ = l.shelf.Open(ref.Gen); copies[i] != nil { // without a copy, the bytes are fetched
-				defer copies[i].Close()
+			if c, err := l.shelf.Open(ref.Gen); err == nil { // without a copy, the bytes are fetched
+				copies[i] = c
+				defer c.Close()
 			}
 		}
 	}
