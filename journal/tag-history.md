@@ -27,8 +27,10 @@ The hub cannot tell the first half of a move from a deletion for good.
 | At the first pass after a thousandth of the grace | A `gc` within ten minutes of the deletion frees nothing of the tag's | Built |
 
 A share of the grace, and not a constant, keeps "two passes, one grace apart, free it" true for a hub whose grace is seconds.
-Purges and squashes do not wait, because "delete the tag first" is how the manual says to release a file. One that falls inside a move can therefore take an earlier release.
-The purge can be undone. What the squash took comes back only if it was in that branch, or the tag left it within the grace. Only a move in one step closes that gap.
+A purge does not wait, because "delete the tag first" is how the manual says to release a file. One that falls inside a move can take an earlier release, but it names that file, and can be undone.
+
+At first a squash did not wait either. But a job may squash after every push, and one squash inside a rollback took all three releases, so that the tag could not be made again.
+An undo would have brought back only those that the branch or the tag had left within the grace. A squash now waits ten minutes too. That is a constant, because the command does not know the grace.
 
 I first thought that no existing test would notice the wait. One import test deleted a tag and expected the next `gc` to purge. It now runs with a short grace.
 

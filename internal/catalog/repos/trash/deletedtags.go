@@ -9,6 +9,10 @@ import (
 
 func init() { catalog.RegisterCommand(catalog.V4, "LetGoOfTags", LetGoOfTags{}) }
 
+// timeToMoveATag is for how long after a tag's deletion a squash leaves the tag its commits. Clients move a tag by deleting it
+// and making it again, and a job that squashes after each push may do so in between.
+const timeToMoveATag = 10 * time.Minute
+
 // LetGoOfTags is one bounded step of releasing the commits that deleted tags still hold. A cleanup pass begins with it.
 type LetGoOfTags struct {
 	Age time.Duration // spares the tags that were deleted more lately, since they may be about to be made again
