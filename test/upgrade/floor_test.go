@@ -203,6 +203,7 @@ func leaveAHostBehind(t *testing.T, from release) {
 	in, record, reader, _ := leaveData(t, from)
 	must(t, in.Heal())
 	in.await(cluster.Whole)
+	must(t, in.Kill(in.namesBut(old)...)) // so that the old release deletes no spare shard after the listing
 	before := in.filesOf(old)
 	in.stopAndReplaceAllBut(old)
 	in.awaitVersion(latest)
@@ -216,7 +217,7 @@ func leaveAHostBehind(t *testing.T, from release) {
 	}
 	in.tour(reader, "check", record)
 	in.tour(in.Token, "make", filepath.Join(t.TempDir(), "more"))
-	in.await(cluster.Drained)
+	in.await(cluster.Whole) // the old host's shards have been rebuilt elsewhere
 	in.granary("gc")
 	if after := in.filesOf(old); !slices.Equal(after, before) {
 		t.Errorf("the folder of %s had %v, and now has %v", old, before, after)

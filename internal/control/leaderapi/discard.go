@@ -18,7 +18,7 @@ const DiscardMethod rpc.Method[[]storage.Location, struct{}] = "/v2/keeper/disca
 const discardFor = 30 * time.Second
 
 // Discard deletes condemned pieces at once, since uploads may be waiting for the room.
-// Only the cluster's key can delete, so a node without it asks the leader.
+// Only the cluster's key can delete, so a node without it asks the leader. A node that is down is left alone.
 func Discard(ctx context.Context, c *remote.Client, condemned []storage.Location) {
 	ctx, cancel := context.WithTimeout(ctx, discardFor)
 	defer cancel()
@@ -28,7 +28,7 @@ func Discard(ctx context.Context, c *remote.Client, condemned []storage.Location
 	}
 	var deletes sync.WaitGroup
 	for _, at := range condemned {
-		if m, ok := c.Roster().Member(at.Node); ok && !m.Lost {
+		if m, ok := c.Roster().Member(at.Node); ok && m.Up {
 			deletes.Go(func() { _ = piece.Client{RPC: c.RPC}.Delete(ctx, m.Peer(), []piece.Name{piece.NameAt(at)}) })
 		}
 	}
