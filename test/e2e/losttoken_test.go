@@ -40,3 +40,17 @@ func TestAJobThatHasLostItsTokenDoesNotUseItsOldCopy(t *testing.T) {
 		refused(t, errOf(client.HF("download", repo)), "token")
 	})
 }
+
+func TestWithAnonymousReadsAHiddenRepositoryIsNotFound(t *testing.T) {
+	c := start(t, "--hosts=30", "--anonymous-read")
+	contents{"a.txt": nil}.publish(t, c, repo, "--private")
+	forEachClient(t, func(t *testing.T, version string) {
+		client := c.Client(version)
+		client.Token = ""
+		must(t, errOf(client.Python(`
+import sys, unittest, huggingface_hub as h
+for repo in sys.argv[1:]:
+    assert not h.repo_exists(repo)
+    unittest.TestCase().assertRaises(h.errors.RepositoryNotFoundError, h.model_info, repo)`, repo, "admin/missing")))
+	})
+}

@@ -175,7 +175,7 @@ func TestAReleasedKeyIsRotated(t *testing.T) {
 	in.stopAndReplaceAllBut(in.Names("host")...)
 	in.await(func(s cluster.Status) bool { return len(s.Keys.Shared) == 7 })
 	_, err := in.Granary("key", "rotate", "add", in.key(), "--out", t.TempDir())
-	if err == nil || !strings.Contains(err.Error(), "host-0") {
+	if err == nil || !strings.Contains(err.Error(), "do not answer to this key: host-0") {
 		t.Fatalf("rotating the key beside old hosts: %v", err)
 	}
 

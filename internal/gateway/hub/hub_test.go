@@ -17,6 +17,7 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/gitobj"
@@ -91,7 +92,10 @@ func TestPublicMeansSignedIn(t *testing.T) {
 	open := serve(r.Gateway("gateway-1"))
 	open.Auth.AnonymousRead = true
 	open.Want(200, "", "GET "+hubtest.Model+"/xet-read-token/main", "")
-	open.Want(401, "", "GET /api/models/ann/m0", "")
+	for _, hidden := range []string{"ann/m0", "ann/missing"} {
+		open.wantCode(repos.RepoNotFound, 401, "", "GET /api/models/"+hidden, nil)
+		open.wantCode(repos.RepoNotFound, 401, "", "HEAD /"+hidden+"/resolve/main/f", hubtest.Downloading)
+	}
 	open.Want(401, "", "POST "+hubtest.Model+"/commit/main?create_pr=1", hubtest.Header)
 	if found := hubtest.Decode[[]struct{ ID string }](open.Want(200, "", "GET /api/models", "")); len(found) != 1 {
 		t.Errorf("a stranger finds %v", found)

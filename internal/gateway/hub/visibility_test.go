@@ -37,3 +37,16 @@ func TestAskingForAPrivateRepositoryNeverLeadsToAPublicOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAFormerNameIsPrivateDuringAnUpgrade(t *testing.T) {
+	t.Parallel()
+	r := serve(ingesttest.NewAt(t, catalog.Floor))
+	ann := r.User("ann")
+	ingesttest.Do(r.Rig, lifecycle.MoveRepo{User: ann.User, Repo: ann.Repo, To: "ann/new"})
+	for name, want := range map[string]bool{"ann/model": true, "ann/fresh": false} {
+		r.Want(200, "ann", createRequest, `{"name": "`+name+`", "private": false}`)
+		if ingesttest.Get(r.Rig, repos.GetRepo{Type: repos.Model, Name: name}).Private != want {
+			t.Errorf("%s: want private to be %v", name, want)
+		}
+	}
+}

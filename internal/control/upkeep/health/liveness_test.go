@@ -159,6 +159,18 @@ func TestSickHostTakesNoShardsUnlessItIsNeeded(t *testing.T) {
 	}
 }
 
+func TestAHostsLossesAreCountedAfreshAfterAQuietTime(t *testing.T) {
+	w := upkeeptest.NewWatch(40, 0)
+	w.Run(1)
+	var counts []int
+	for _, seconds := range []time.Duration{0, 119, 238, 359} {
+		counts = append(counts, w.Strike(2, w.Now.Add(seconds*time.Second)))
+	}
+	if !slices.Equal(counts, []int{1, 2, 3, 1}) {
+		t.Errorf("the counts are %v", counts)
+	}
+}
+
 func TestSickHostIsNeededWhenAnotherIsFull(t *testing.T) {
 	w := upkeeptest.NewWatch(31, 0)
 	w.Run(1)
