@@ -46,3 +46,32 @@ Another model compared all 1,105 test functions before and after. The reshaping 
 | Generated trainers | "Split by a script" may keep 3 where it kept 2, and "a crash now and then" 8 where it kept 4 | **Looser, by the new rule.** It costs space, and loses nothing |
 | The catalog's check for leaked rows | Leaves out the tables of commit ids and of names' predecessors | **Looser.** Their rows are meant to stay, and nothing bounds them |
 | `TestBackupOutlivesItsHosts` | Failed once. It now also waits until the backup has 30 shards | Stricter. Unmended, the hosts are 123 KB short, and one spare shard of 210 KB satisfied the old wait |
+
+## From `47086b57` to `0223b7dd`
+
+A model that wrote none of the fixes compared the tests that were changed or deleted with the fixes of leaks, losses and wrong answers, and with the work on epochs.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestRefusals`, lost access, `researcher.py`, a refused download's page | No token gets the answer for a bad one | New rule, but **looser:** they were the checks that a private or missing repository is `RepoNotFound` to a stranger, which still holds with `--anonymous-read`. Restored there, also with the real clients |
+| A former name during an upgrade | Deleted with version 2 | **Looser.** The same moment now occurs at version 3. Restored at the floor |
+| A backup beside one of lost commands, before version 3 | Deleted | Right. A leader does no background work below the floor |
+| Sick hosts | Set a trial, where they struck a host | Right, since only trials are left. But nothing tested `Strike` any more, and now something does |
+| Rotating a key beside old hosts | No longer refused with `--skip-silent` | New rule: such a host is silent. Any error that named the host passed, so the reason is checked again |
+| Stuck clusters, rolling upgrades, signing in | Start from later releases | As strict, and control nodes now stop in order. A gateway's log no longer names a leader of the first release, nor does the status |
+| Ranged reads | A first version may be resumed with no cookie; any caller's part of a replaced file is refused | New rule. A resume can now mix if the file was absent for over 100 commits, which the manual says |
+| Dense cards | Their commits are refused | As strict: an import still commits them, within the same memory |
+| Import under quotas | Runs with a grace of a second | As strict. Only a pass ends the time for an undelete, and none comes between |
+| What a pull may remove; adapters; after a squash | Any commit of the repository counts | New rule. The folder of the last release was only imitated, so an upgrade test now has that release fill one |
+| A filtered pull and its ref | Fails only for weights | New rule, and stricter: it compares the snapshot's files |
+| A commit's history, for pulls | Deleted with its function | Right. Rollbacks test what replaced it, with and without the new route |
+| Rollouts | A follower that is behind stays on show | New rule. A fleet that is up to date still leaves the list |
+| Retiring chunks; a commit after its bundle was collected | Ask for the sender's epoch | As strict. The first is unchanged at version 3, and has a twin at version 4 |
+| Messages about removed files | Drop "permanently" while an undo is possible | New rule. Both wordings are tested |
+| The wire form | Two queries may be gone | Right. `released.txt` equals what `47086b57` records |
+| Churn tables | Have assertions | Stricter |
+
+Trying each fix with the real clients found one loss, [a squash inside a rollback](tag-history.md#between-deleting-a-tag-and-making-it-again).
+
+The test of a leftover host failed in three runs, because two of the host's shards had gone. A host is repaired from the moment that it is overdue, and was spared deletions only once it was recorded as lost.
+Those shards had been rebuilt, so nothing was at risk. Deletions now spare any node that is down, and the test waits for the repair before it looks.
