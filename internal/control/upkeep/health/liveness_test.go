@@ -163,8 +163,8 @@ func TestAHostsLossesAreCountedAfreshAfterAQuietTime(t *testing.T) {
 	w := upkeeptest.NewWatch(40, 0)
 	w.Run(1)
 	var counts []int
-	for _, seconds := range []time.Duration{0, 119, 238, 359} {
-		counts = append(counts, w.Strike(2, w.Now.Add(seconds*time.Second)))
+	for _, second := range []int{0, 119, 238, 359} {
+		counts = append(counts, w.Strike(2, w.Now.Add(time.Duration(second)*time.Second)))
 	}
 	if !slices.Equal(counts, []int{1, 2, 3, 1}) {
 		t.Errorf("the counts are %v", counts)
