@@ -14,7 +14,7 @@ had been loosened to allow one refusal. With the manifest held back by a proxy, 
 | Stop offering a bundle some time before it stops counting | A client's own cache remembers bundles for 21 days, and asks nobody. |
 | **Stage the bundle again from the cache, and refuse only if it cannot be read** | Built. A commit already did so for a bundle that was lost after its manifest. |
 
-A client that sent the bundle had the same failure, since the hub dropped the bytes of a bundle that still counted. They now go into the cache.
+A client that sent the bundle had the same failure, since the hub dropped the bytes of a bundle that still counted. They went into the cache. Since pushes no longer fill that, they go to the bundle's keeper.
 
 ## What is left
 

@@ -31,6 +31,14 @@ func (s *Hasher) advise(to upload.Target, pushed []File, hashed <-chan bool) {
 	})
 }
 
+// KeepResent gives the keeper a bundle that a client has sent although the hub had it, unless the keeper has it too. The
+// push's check is about to read it. And if its hosts are lost meanwhile, no answer will make the client send it again.
+func (s *Hasher) KeepResent(ctx context.Context, b upload.Verified) {
+	if (kept.Pages{}).With(0, len(b.Body)).Minus(s.Kept.PagesOf(ctx, b.Ref)).Count() > 0 {
+		s.Kept.Fill(ctx, b.Ref, b.Table, 0, b.Body)
+	}
+}
+
 // compare works out the advice. A file of the head counts as replaced if at least half of its pages are also in the
 // pushed files. Failing that, it counts as replaced if a pushed file of the same size has not been matched to
 // another. A push that replaces nothing gets no advice, since nothing suggests that another push will follow.

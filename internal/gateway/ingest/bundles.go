@@ -20,6 +20,9 @@ func (s *Store) PutBundle(ctx context.Context, to upload.Target, hash xet.Hash, 
 		Checked: func(ctx context.Context, b upload.Verified) {
 			s.cache.AddTable(b.Ref, b.Table)
 			s.hasher.Announce(ctx, to, b)
+			if b.Resent {
+				s.hasher.KeepResent(context.WithoutCancel(ctx), b)
+			}
 		}})
 	return err
 }

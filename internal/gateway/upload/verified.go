@@ -12,6 +12,8 @@ type Verified struct {
 	Table    bundle.Table
 	Body     []byte   // valid only during the call that it is given to
 	Openings []uint64 // the Opening of each chunk
+	// Resent says that the hub had the bundle already, so these bytes are not staged.
+	Resent bool
 }
 
 // OpeningLen is how many of a file's first bytes a client sends when it announces the file.
@@ -21,5 +23,5 @@ const OpeningLen = 512
 func Opening(b []byte) uint64 { return xxhash.Sum64(b[:min(len(b), OpeningLen)]) }
 
 func (in *incoming) verified(ref bundle.Ref) Verified {
-	return Verified{ref, in.table, in.body(), in.openings}
+	return Verified{Ref: ref, Table: in.table, Body: in.body(), Openings: in.openings}
 }

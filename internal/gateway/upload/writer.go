@@ -198,7 +198,11 @@ func (w *Writer) record(ctx context.Context, u Upload, in *incoming) (bundle.Ref
 			if done, err = remote.Do(ctx, w.cluster, cmd); err == nil {
 				go w.delete(done.Condemned)
 				if open.Stored && u.Checked != nil && in.matches(ctx, done.Ref) {
-					in.readers.Go(func() { u.Checked(ctx, in.verified(done.Ref)) })
+					in.readers.Go(func() {
+						b := in.verified(done.Ref)
+						b.Resent = true
+						u.Checked(ctx, b)
+					})
 				}
 				return done.Ref, nil
 			}
