@@ -1,5 +1,7 @@
 # Where and when SHA-256 is computed
 
+This describes the check on gateways. [moving-the-hash.md](moving-the-hash.md) has the design that replaced it.
+
 ## The problem
 
 A commit names a file by SHA-256, but a Xet upload proves only its chunks' BLAKE3 hashes. The two can disagree
