@@ -16,6 +16,7 @@
 //
 // A worker with bad memory can return a wrong state. A result is therefore good only if it equals the SHA-256 that the
 // client computed by itself, or if it comes from Client.Agree, which has two nodes run every leg.
+// Only the first gateway to be upgraded from a release without workers runs a leg twice by itself.
 package hashrelay
 
 import (
