@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"granary/internal/catalog"
@@ -43,6 +44,11 @@ type arrival struct {
 	Table    bundle.Table
 	Openings []uint64
 	Lender   catalog.NodeID // the gateway that has it in memory
+}
+
+// tablesSize is the memory of a bundle's table and openings.
+func tablesSize(table bundle.Table, openings []uint64) int64 {
+	return int64(len(table) + 8*len(openings))
 }
 
 const (
@@ -90,11 +96,15 @@ type earlyHash struct {
 	expectation
 	arrivals chan arrival
 	cancel   context.CancelFunc
+	tables   atomic.Int64 // what it has of earlyHashes.tables
 }
+
+func (h *earlyHash) owner() uint64 { return uint64(h.To.User.Share()) }
 
 // earlyHashes are those that run on this gateway. A flow has several if several machines upload at once.
 type earlyHashes struct {
 	room   *fair.Pool // the total size of the files that there is memory to track
+	tables *fair.Pool // the memory of the bundles that have arrived, until they are placed or forgotten
 	mu     sync.Mutex
 	byFlow map[upload.Flow][]*earlyHash
 }
@@ -105,7 +115,7 @@ func (s *Hasher) expectHere(_ context.Context, e expectation) (struct{}, error) 
 		return struct{}{}, nil
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	h := &earlyHash{e, make(chan arrival, maxUnread), cancel}
+	h := &earlyHash{expectation: e, arrivals: make(chan arrival, maxUnread), cancel: cancel}
 	s.early.add(h)
 	go func() {
 		defer s.jobs.Release(owner, 1)
@@ -119,10 +129,12 @@ func (s *Hasher) expectHere(_ context.Context, e expectation) (struct{}, error) 
 func (s *Hasher) arrivedHere(_ context.Context, a arrival) (struct{}, error) {
 	s.early.mu.Lock()
 	defer s.early.mu.Unlock()
+	size := tablesSize(a.Table, a.Openings)
 	for _, h := range s.early.byFlow[a.Flow] {
-		select {
-		case h.arrivals <- a:
-		default:
+		// An early hash that misses a bundle only guesses less.
+		if len(h.arrivals) < cap(h.arrivals) && s.early.tables.TryAcquire(h.owner(), size) {
+			h.tables.Add(size)
+			h.arrivals <- a
 		}
 	}
 	return struct{}{}, nil
@@ -142,6 +154,12 @@ func (hs *earlyHashes) remove(h *earlyHash) {
 	if len(hs.byFlow[flow]) == 0 {
 		delete(hs.byFlow, flow)
 	}
+	hs.release(h, h.tables.Load())
+}
+
+func (hs *earlyHashes) release(h *earlyHash, tables int64) {
+	h.tables.Add(-tables)
+	hs.tables.Release(h.owner(), tables)
 }
 
 // endEarlier ends the flow's earlier early hashes whose uploads must be over: one of their old files has left the head,
@@ -178,7 +196,7 @@ func (s *Hasher) hashEarly(ctx context.Context, h *earlyHash) error {
 	// The early hash that has just been ended gives its room back in a moment.
 	soon, cancel := context.WithTimeout(ctx, tellWithin)
 	defer cancel()
-	owner, room := uint64(h.To.User.Share()), min(size, s.early.room.Share())
+	owner, room := h.owner(), min(size, s.early.room.Share())
 	if err := s.early.room.Acquire(soon, owner, room); err != nil {
 		return err
 	}
@@ -218,7 +236,10 @@ func (s *Hasher) hashEarly(ctx context.Context, h *earlyHash) error {
 		}
 		s.Cache.AddTable(a.Ref, table) // nobody else can give it yet
 		staging[a.Ref] = &unstaged{a.Lender, make(chan struct{})}
-		for _, d := range g.add(a.Ref, table, a.Openings) {
+		before := g.waitingSize() + tablesSize(a.Table, a.Openings)
+		grown := g.add(a.Ref, table, a.Openings)
+		s.early.release(h, before-g.waitingSize())
+		for _, d := range grown {
 			if followers[d] == nil {
 				followers[d] = &follower{Hasher: s, plan: hashrelay.NewPlan(h.To.Repo), state: hashrelay.Start}
 			}

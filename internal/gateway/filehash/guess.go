@@ -127,6 +127,16 @@ func (g *guesser) add(ref bundle.Ref, table bundle.Table, openings []uint64) (gr
 	return grown
 }
 
+// waitingSize is the memory of the bundles that still have waiting chunks.
+func (g *guesser) waitingSize() (n int64) {
+	for i, r := range g.waiting {
+		if i == 0 || g.waiting[i-1].arrived != r.arrived {
+			n += tablesSize(r.table, r.openings)
+		}
+	}
+	return n
+}
+
 // placeSome places one file's chunks of one waiting run, and reports whether it could.
 func (g *guesser) placeSome() bool {
 	for _, r := range g.waiting {

@@ -58,7 +58,7 @@ const (
 func New(cfg Config) *Hasher {
 	third := max(cfg.Memory, 48<<20) / 3
 	return &Hasher{Config: cfg, hashing: fair.NewPool(filesOfAllUsers), jobs: fair.NewPool(jobsAtOnce), jobMemory: memory.NewBudget(third),
-		early: earlyHashes{byFlow: map[upload.Flow][]*earlyHash{}, room: fair.NewPool(2 * third * trackedPerByte)}}
+		early: earlyHashes{byFlow: map[upload.Flow][]*earlyHash{}, room: fair.NewPool(third * 3 / 2 * trackedPerByte), tables: fair.NewPool(third / 2)}}
 }
 
 // Register adds the routes that other gateways call.
