@@ -44,8 +44,7 @@ type deployCmd struct {
 	RestartEvery time.Duration `help:"The mean time between restarts of hosts, for a rough fleet. One host in ten takes part."`
 	With         []string      `sep:"none" placeholder:"ROLE:FLAG" help:"A further flag for the nodes of a role, as in --with=stager:--staging-size=7GB."`
 
-	// baseline is set for the binary of 4fd7c0e. Its stagers and gateways take the cluster's key, and serve clients
-	// without TLS unless they have a certificate.
+	// baseline is set for the binary of 4fd7c0e. Its stagers and gateways take the cluster's key.
 	baseline bool
 }
 
@@ -92,7 +91,7 @@ func (c *deployCmd) plan() (nodes []plannedNode) {
 		}
 		n := up.Node{Name: fmt.Sprint(role, "-", number), Role: role, URL: at("https", port), PeerURL: at("https", port), Ops: at("http", port+1)}
 		if role == "gateway" {
-			n.URL = at("http", port+2)
+			n.URL = at("https", port+2)
 		}
 		nodes = append(nodes, plannedNode{n, machine, port})
 	}
@@ -129,12 +128,13 @@ func (c *deployCmd) Run(ctx context.Context, out *figures) error {
 	if err := errors.Join(os.MkdirAll(filepath.Dir(c.Dir), 0o700), os.Mkdir(c.Dir, 0o700)); err != nil {
 		return err
 	}
-	if err := key.Replace(c.keyFile()); err != nil {
+	if err := errors.Join(key.Replace(c.keyFile()), c.issueCertificate(), os.Setenv("SSL_CERT_FILE", c.authorityFile())); err != nil {
 		return err
 	}
 	firstGateway := nodes[c.Controls+c.Stagers]
 	if c.Index < c.Clients {
 		out.set("attach", c.Dir)
+		out.set("SSL_CERT_FILE", c.authorityFile())
 		out.set("yardstick_url", "http://"+net.JoinHostPort(c.Machines[firstGateway.machine], strconv.Itoa(c.Port)))
 		return c.join(ctx, nodes, firstGateway.URL)
 	}
@@ -154,7 +154,10 @@ func (c *deployCmd) Run(ctx context.Context, out *figures) error {
 	return g.Wait()
 }
 
-// runNode runs a node until ctx ends, and fails if it ends by itself.
+// revivalDelay is how long a node that someone has killed stays dead. It outlasts the push that the kill disturbs.
+const revivalDelay = 30 * time.Second
+
+// runNode runs a node until ctx ends. It starts the node again if someone kills it, and fails if it ends by itself.
 func (c *deployCmd) runNode(ctx context.Context, n plannedNode, key node.Key) error {
 	args, err := c.prepareNode(n, key)
 	if err != nil {
@@ -174,9 +177,15 @@ func (c *deployCmd) runNode(ctx context.Context, n plannedNode, key node.Key) er
 		cmd := exec.CommandContext(running, c.Binary, args...)
 		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 		err := cmd.Run()
-		byItself := running.Err() == nil
+		expected := running.Err() != nil
 		cancel()
-		if byItself {
+		var exit *exec.ExitError
+		switch {
+		case expected:
+		case errors.As(err, &exit) && !exit.Exited():
+			fmt.Printf("%s was killed, and starts again in %s\n", n.Name, revivalDelay)
+			clock.Sleep(ctx, revivalDelay)
+		default:
 			return errors.Join(fmt.Errorf("%s ended: see %s", n.Name, log.Name()), err)
 		}
 	}
@@ -201,11 +210,8 @@ func (c *deployCmd) prepareNode(n plannedNode, key node.Key) (args []string, err
 	case "stager":
 		args = append(args, "--advertise", n.PeerURL)
 	case "gateway":
-		plain := "http://"
-		if c.baseline {
-			plain = ""
-		}
-		args = append(args, "--advertise", n.PeerURL, fmt.Sprint("--public-listen=", plain, ":", n.port+2))
+		args = append(args, "--advertise", n.PeerURL, fmt.Sprint("--public-listen=:", n.port+2),
+			"--tls-cert", c.certificateFile(), "--tls-key", c.certificateFile())
 	}
 	args = append(args, roleFlags[n.Role]...)
 	for _, with := range c.With {
