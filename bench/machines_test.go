@@ -1,9 +1,14 @@
 package main
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"maps"
+	"os"
 	"strings"
 	"testing"
+
+	"granary/internal/must"
 )
 
 func TestPlanGivesEachHubNodeAMachineAndSpreadsTheHosts(t *testing.T) {
@@ -28,6 +33,27 @@ func TestPlanGivesEachHubNodeAMachineAndSpreadsTheHosts(t *testing.T) {
 	c.Machines = c.Machines[:7]
 	if c.Validate() == nil {
 		t.Error("no machine is left for the hosts, and that was accepted")
+	}
+}
+
+func TestMachinesTrustCertificatesOfTheSameSecretOnly(t *testing.T) {
+	machine := func(index int, secret string) *deployCmd {
+		c := &deployCmd{Machines: []string{"client", "10.0.2.1"}, Index: index, Secret: secret, Dir: t.TempDir()}
+		if err := c.issueCertificate(); err != nil {
+			t.Fatal(err)
+		}
+		return c
+	}
+	gateway := machine(1, "ours")
+	leaf := must.Get(tls.LoadX509KeyPair(gateway.certificateFile(), gateway.certificateFile())).Leaf
+	for secret, want := range map[string]bool{"ours": true, "theirs": false} {
+		roots := x509.NewCertPool()
+		roots.AppendCertsFromPEM(must.Get(os.ReadFile(machine(0, secret).authorityFile())))
+		for _, name := range gateway.Machines {
+			if _, err := leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: name}); (err == nil) != want {
+				t.Errorf("as %s, on a machine with the secret %q: %v", name, secret, err)
+			}
+		}
 	}
 }
 
