@@ -78,12 +78,14 @@ func TestHubCommands(t *testing.T) {
 	_, err := client.HF("spaces", "ls")
 	refused(t, err, "does not support Spaces")
 
-	// A squash says what it freed.
-	must(t, upload(client, "admin/moved", newCheckpoint(t, 4*mib, 2)))
+	// A squash says what it freed. That is not what a tag had until a moment ago, since the tag may be about to be made again.
 	hf("", "repos tag delete admin/moved v1 --yes")
 	hf("", "repos branch delete admin/moved dev")
-	out, err := client.Command(t.Context(), "python", "-c", "import huggingface_hub as h; h.super_squash_history('admin/moved')").CombinedOutput()
-	if err != nil || !strings.Contains(string(out), "Freed 4.2 MB in 2 files") {
-		t.Fatalf("squash: %v: %s", err, out)
+	for _, want := range []string{"Freed 0 B in 0 files", "Freed 4.2 MB in 2 files"} {
+		must(t, upload(client, "admin/moved", newCheckpoint(t, 4*mib, 2)))
+		out, err := client.Command(t.Context(), "python", "-c", "import huggingface_hub as h; h.super_squash_history('admin/moved')").CombinedOutput()
+		if err != nil || !strings.Contains(string(out), want) {
+			t.Fatalf("squash: %v; want %q in: %s", err, want, out)
+		}
 	}
 }
