@@ -154,3 +154,28 @@ The goal of 4 TB/h was not reached, and this run does not show the hub's limit. 
 straight to the gateways. They held **1.32 TB/h** for ten minutes, with no failed try, and read all 267 GB back. The backlog was flat, at most 27 GB with all copies, and drained in 6 s.
 Each of the two sent 0.2 GB/s and received as much, and neither sent more than 0.35 GB/s in any run. In one sampled minute the gateways were 36 to 46% busy and sent 0.35 to 0.56 GB/s each, and the stagers were 25 to 43% busy.
 4 TB/h would need 0.83 GB/s from each of four gateways for the copies alone. A fair trial needs about three times the clients, gateways and stagers.
+
+## The same on the final code
+
+All of this is `b92e85b2`, on new machines with the layout and method above. Each run has ten 5% pushes, and read the last version back.
+
+| Fleet | Seconds | Yardstick | Ratio of the medians |
+|---|---|---|---|
+| Rough | 8.56, 7.79, 7.85, 8.00, 8.29, 8.46, 8.31, 8.46, 7.71, 7.28 | 6.73, 6.59, 6.77, 7.09, 7.26, 7.11, 6.76, 6.90, 7.36, 6.70 | 1.19 |
+| Calm | 7.84, 8.48, 7.83, 7.77, 8.24, 7.66, 7.98, 7.83, 8.05, 8.74 | 6.93, 7.16, 6.99, 7.50, 7.26, 6.90, 7.03, 6.98, 7.39, 7.43 | 1.11 |
+
+The two first pushes took 65 and 62 s, against 68 and 69 s, since the client's link bound both. Their checks read 0.033 and 0.005 of the files from the hosts.
+That began when a placement stopped sending its bundle to a keeper with no staged copy, which is the likely cause.
+
+### Ingest, in three tries
+
+Ten machines of 8 cores ran `bench ingest --size 1GB --files 2 --delete --duration 10m` on the rough fleet, with 24 stagers of 6 cores and 8 GB, and the cleanup settings above.
+
+| Gateways of 8 cores | Machines for the 600 hosts | Uploaders | Result |
+|---|---|---|---|
+| 12 | 30, with 690 GB | 60 | Stopped after 7 minutes. From the fourth, staging was full. The hosts that we looked at were nearly full of data that waited for cleanup |
+| 12 | 60, with 1,350 GB | 50 | 3.18 TB/h, with a flat backlog, and 22 tries that failed and were repeated. Each gateway sent 0.32 to 0.42 GB/s, with 3 cores busy |
+| 24 | the same | 50 | **5.46 TB/h.** 943 GB went in with no failed try, and all 1,093 GB of files were read back. Sampled every 18 s, 37 to 175 bundles were waiting, with no trend |
+
+So the gateways' links bound the second try: they carry three copies of each upload, and the reading back as well.
+In the first, `granary status` said "requests fail or hang" of most hosts. A host that refuses a shard for lack of room is scored as one that failed, which is misleading.
