@@ -271,3 +271,49 @@ Each was measured once, on small EPYC virtual machines whose network runs throug
 | The same with a gateway killed | `84e31eb` | 37.5 s, and host bytes of 1.30 |
 | 160 hosts, two control nodes and two stagers destroyed, among partitions and power cuts | `d6e5fd6` | No violation in the 459 of 3,311 commits that remained. Every bundle was whole 9 minutes after the second loss of hosts |
 | Power cuts, on a smaller cluster | `20182e4`, `94fe4a6` | No violation in the 645 of 2,540 commits that remained, and no bad piece |
+
+## Pushes while gateways computed SHA-256
+
+The tables for one machine are of `e8ccd4c`, with the goals of that time.
+
+### Rough against calm
+
+Sixteen checkpoints of 256 MB are pushed again and again, four at a time. The first two rows pool three runs, which gives 408 pushes on each fleet.
+For the first release and for the backlog, p99 is the slowest of a run's 32 or 24 pushes. No push was refused, and staging drained within 6 s.
+
+| What | Goal | Measured | First release | Name |
+|---|---|---|---|---|
+| p99, rough over calm | 1.25 | Met: 0.99, 1.73 s against 1.75 s. The runs gave 0.86, 0.99 and 1.22 | 2.14 (1.70-2.18), 3.20 s against 1.49 s | `rough` |
+| The same for pushes that replace 5% of the tensors | 1.25 | Met: 0.98, 1.30 s against 1.33 s. The runs gave 0.85, 0.91 and 1.18 | 2.91 (2.47-3.24), 3.27 s against 1.13 s | `rough` |
+| All pushes, with staging half full of backlog | 1.25 | **Missed** in one run of three: 1.20 (0.99-1.47), 2.16 s against 1.81 s | | `backlog` |
+| The same for pushes that replace 5% | 1.25 | **Missed**: 1.45 (1.36-1.69), 1.67 s against 1.15 s | | `backlog` |
+
+A ratio under 1 is noise, and no gain. The median push takes 1.03 s on the rough fleet and 0.98 s on the calm one. Under the backlog it takes 1.51 (1.19-1.55) times as long as calm.
+These figures need [staging of twice the checkpoints in use](../docs/cache.md#previous-versions).
+
+### On a calm fleet
+
+| What | Goal | Measured | First release | Name |
+|---|---|---|---|---|
+| 5% of 4 GB replaced, over the yardstick | 1.15 | **Missed**: 1.21 (1.18-1.22), 2.12 s against 1.76 s | 1.08 (1.06-1.24), 2.10 s against 1.94 s | `push` |
+| The same from an empty client cache | 1.15 | **Missed**: 1.20 (1.14-1.23), 1.98 s against 1.65 s | 1.08 (0.94-1.18), 1.95 s against 1.80 s | `push` |
+| A first push of 4 GB, over the yardstick | 1.25 | **Missed**: 1.46 (1.36-1.47), 5.74 s against 3.93 s | 1.43 (1.42-1.46), 5.15 s against 3.62 s | `push` |
+| A first push of 1 GB in 2,000 files | 1.25 | **Missed**: 1.43 (1.36-1.44), 4.20 s against 2.95 s | 1.4 to 1.7† | `small-files` |
+| The hub's CPU for each GB of a first push | 6 s | **Missed**: 20.6 s (20.5-21.1) | 19.0 s (18.5-19.4) | `push` |
+
+### A checkpoint of 140 GB
+
+One stock client pushed through HAProxy to 4 gateways of 8 cores and 13 stagers of 2. There was no calm fleet to compare with.
+
+    bench generate DIR --mount --seed 17 --size 140GB --files 140 --version N
+    hf upload admin/big DIR
+
+| Push | Commit | Seconds in all | Upload | SHA-256 check | Commit step |
+|---|---|---|---|---|---|
+| The first | `9540311` | 639 | 531 | 107 | 0.4 |
+| 5% changed, with half of the bundles short of shards | `9540311` | 178 | 76 | 101 | 0.3 |
+| 5% changed, with nothing cached anywhere | `3f24e1c` | 355 | 77 | 278 | 0.3 |
+| 5% changed, links at half speed, and two gateways killed | `3f24e1c` | 705 | 75 | 630 | 0.4 |
+| 5% changed, links at half speed | `735adf9` | 541 | 75 | 466 | 0.4 |
+
+The last push lost over three minutes to a fault that `4b346a8` mends, and was not repeated. **573 s after it began, the last of 205 servers had its share,** which is the 4 GB below.

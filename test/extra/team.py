@@ -81,7 +81,9 @@ with sync_playwright() as playwright:
         page.get_by_role("button", name="Sign in").click()
     assert Path(download.value.path()).stat().st_size == 230_000
     expect(main).to_contain_text("230 kB")
-    assert [cookie["secure"] for cookie in context.cookies()] == [hub.startswith("https:")]
+    # The download has set a cookie too, which only ties its ranges to one commit.
+    assert [cookie["secure"] for cookie in context.cookies() if cookie["httpOnly"]] == [hub.startswith("https:")]
+    assert not any(os.environ["PROPOSER_TOKEN"] in cookie["value"] for cookie in context.cookies() if not cookie["httpOnly"])
 
     # The card, and another Markdown file.
     follow("Card")
