@@ -53,8 +53,10 @@ const (
 	V2 Version = 2
 	// V3 is the version of the third release.
 	V3 Version = 3
-	// V4 has not been released yet.
+	// V4 is the version of the fourth release.
 	V4 Version = 4
+	// V5 has not been released yet.
+	V5 Version = 5
 
 	// Floor is the lowest version at which this release serves users and does background work.
 	Floor Version = rpc.Floor
