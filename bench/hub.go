@@ -171,7 +171,7 @@ func (r *hubRun) round(round int) {
 		samples = append(samples, fields{"path": some(), "size": 30})
 	}
 	r.call("paths_info", http.MethodPost, api+"/paths-info/main", fields{"paths": paths, "expand": true}, "lastCommit", 256)
-	r.call("preupload", http.MethodPost, api+"/preupload/main", fields{"files": samples}, `"oid"`, 256)
+	r.call("preupload", http.MethodPost, api+"/preupload/main", fields{"files": samples}, `"uploadMode"`, 256)
 	r.call("branch", http.MethodPost, fmt.Sprint(api, "/branch/b", round), nil, "{", 1)
 	r.get("refs", api+"/refs", "targetCommit", 2)
 	r.call("delete_branch", http.MethodDelete, fmt.Sprint(api, "/branch/b", round), nil, "{", 1)

@@ -71,7 +71,7 @@ func TestEveryLargeFileClonesWithItsBytes(t *testing.T) {
 	files.publish(t, c, repo)
 	g.cleanClone(url, files)
 
-	// A folder's own file replaces the default rules, and the client does not send the unchanged files again.
+	// A folder's own file replaces the default rules, and the unchanged files keep their own rules.
 	own := "# mine\n*.txt text"
 	folder := files.with(contents{".gitattributes": []byte(own)})
 	folder.publish(t, c, repo)

@@ -144,7 +144,18 @@ func (w *treeWorld) commitSome(p *plainRepo) {
 	}
 	remove := func(path string) {
 		cmd.Changes = append(cmd.Changes, trees.Change{Path: path})
-		maps.DeleteFunc(files, func(name string, _ plainFile) bool { return name == path || strings.HasPrefix(name, path+"/") })
+		if files[path].kind != trees.NoEntry || head.files[path].kind != trees.NoEntry {
+			delete(files, path)
+			return
+		}
+		for name := range files {
+			if strings.HasPrefix(name, path+"/") {
+				delete(files, name)
+				if added[name] {
+					want = trees.EntryNotFound
+				}
+			}
+		}
 	}
 	for range 1 + w.rng.IntN(5) {
 		existing := slices.Sorted(maps.Keys(files))

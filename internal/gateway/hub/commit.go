@@ -71,9 +71,6 @@ func (c *call) preupload(req preuploadRequest) error {
 	var toUpload int64
 	for i, f := range req.Files {
 		out[i] = object{"path": f.Path, "uploadMode": "regular", "shouldIgnore": advice[i].Ignored}
-		if advice[i].Existing != "" {
-			out[i]["oid"] = advice[i].Existing
-		}
 		if advice[i].Large {
 			out[i]["uploadMode"] = "lfs"
 			if !advice[i].Ignored {

@@ -1,18 +1,19 @@
 // Package preupload decides what a client should do with each file of a commit that it is about to make: leave it out
-// because .gitignore says so, skip it if it is unchanged, send it inside the commit as a regular file, or upload it
-// beforehand by Xet or LFS as a large file.
+// because .gitignore says so, send it inside the commit as a regular file, or upload it beforehand by Xet or LFS as a
+// large file.
+//
+// It never tells the client what a path has now. The client would leave an equal file out of its commit, and the commit
+// would then lack that file if the path changed in between, or if the same commit deleted its folder. Nor would the hub
+// check that the file is still safely stored.
 package preupload
 
 import (
 	"bytes"
 	"context"
-	"maps"
 	"path"
 	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/files"
-	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/browsing"
 	"granary/internal/catalog/repos/revisions"
@@ -50,10 +51,7 @@ type File struct {
 // Advice is what the client should do with one file.
 type Advice struct {
 	Large, Ignored bool
-	// Existing is the ETag of the file that the path has now, so that the client can skip an unchanged one. It is empty
-	// if there is no such file, or if its bytes are purged or lost: sending those again restores them.
-	Existing string
-	Replaces catalog.SHA256 // the SHA-256 of that file, if it is a large one
+	Replaces       catalog.SHA256 // the file that the path has now, unless it is purged
 }
 
 // Advise returns advice for each file that is to be committed to rev, whose newest commit is head. If gitignore is not
@@ -82,10 +80,6 @@ func Advise(repo reporead.Reader, rev string, head revisions.Commit, list []File
 	if err != nil {
 		return nil, err
 	}
-	lost, err := lostAmong(repo, existing)
-	if err != nil {
-		return nil, err
-	}
 	matching, cancel := context.WithTimeout(repo.Request.Context(), matchWithin)
 	defer cancel()
 	out := make([]Advice, len(list))
@@ -95,8 +89,8 @@ func Advise(repo reporead.Reader, rev string, head revisions.Commit, list []File
 			if out[i].Ignored, err = ignore.ignores(matching, f.Path); err != nil {
 				return nil, slowRules(gitignorePath)
 			}
-		} else if !existing[i].Purged && !lost[e.SHA256] {
-			out[i].Existing, out[i].Replaces = reporead.ETag(e), e.SHA256
+		} else if !existing[i].Purged {
+			out[i].Replaces = e.SHA256
 		}
 		byRule, err := matches(matching, lfsRules, f.Path, false)
 		if err != nil {
@@ -109,25 +103,6 @@ func Advise(repo reporead.Reader, rev string, head revisions.Commit, list []File
 
 func slowRules(file string) error {
 	return api.Invalid("the rules of %s take over %v to match against these paths: simplify them, or send fewer files at a time", file, matchWithin)
-}
-
-// lostAmong finds the files whose bytes the hub has lost.
-func lostAmong(repo reporead.Reader, existing []browsing.PathInfo) (map[catalog.SHA256]bool, error) {
-	var sums []catalog.SHA256
-	for _, info := range existing {
-		if e := info.Entry; e.Kind.InBundles() {
-			sums = append(sums, e.SHA256)
-		}
-	}
-	if len(sums) == 0 {
-		return nil, nil
-	}
-	lost := map[catalog.SHA256]bool{}
-	return lost, remote.InHalves(sums, func(some []catalog.SHA256) error {
-		found, err := api.Read(repo.Lookup, files.LostFiles{Repo: repo.Repo, SHA256s: some})
-		maps.Copy(lost, found)
-		return err
-	})
 }
 
 const (

@@ -10,7 +10,8 @@ import (
 	"granary/internal/format/gitobj"
 )
 
-// Change puts a file at Path. With kind NoEntry, it deletes the file or folder there instead.
+// Change puts a file at Path. With kind NoEntry, it deletes the file there instead, or the folder if there is no such file
+// or Path ends in a slash.
 type Change struct {
 	_       struct{} `cbor:",toarray"`
 	Path    string
@@ -129,11 +130,28 @@ func (e *editor) note(root *pendingFolder, c *Change) error {
 	if (!fileToo || d.files[name] == nil) && d.folders[name+"/"] == nil && e.Stat(root.base, c.Path).Kind == NoEntry {
 		return catalog.Refuse(EntryNotFound, "cannot delete %q: there is no such file or folder", c.Path)
 	}
+	if fileToo && e.v.Has(catalog.FileDeletionsSpareFolders) {
+		if d.files[name] != nil || e.File(root.base, path).IsFile() {
+			d.files[name] = nil
+			return nil
+		} else if d.folders[name+"/"].hasWrites() {
+			return catalog.Refuse(EntryNotFound, "cannot delete the file %q: it is a folder, into which this commit writes", path)
+		}
+	}
 	d.folders[name+"/"] = newPendingFolder(PageID{})
 	if fileToo {
 		d.files[name] = nil
 	}
 	return nil
+}
+
+// hasWrites reports whether a file is to be put in the folder or below it. The folder may be nil.
+func (d *pendingFolder) hasWrites() bool {
+	if d == nil {
+		return false
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Values(d.files)), func(c *Change) bool { return c != nil }) ||
+		slices.ContainsFunc(slices.Collect(maps.Values(d.folders)), (*pendingFolder).hasWrites)
 }
 
 // flush stores a pending folder and those below it, and returns its new entry.
