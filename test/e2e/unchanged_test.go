@@ -23,13 +23,12 @@ api.create_repo(repo)
 first = commit([Add("last/base.bin", b"first")])
 commit(folder(b"1"))
 show(commit(folder(b"2"), create_pr=True, parent_commit=first))
+show(commit([Delete("last/"), *folder(b"3")]))
 
-overlapped = folder(b"3")
+overlapped = folder(b"4")
 api.preupload_lfs_files(repo, overlapped)
 api.upload_file(repo_id=repo, path_in_repo="last/base.bin", path_or_fileobj=b"another")
-show(commit(overlapped))
-
-show(commit([Delete("last/"), *folder(b"4")]))`
+show(commit(overlapped))`
 
 func TestACommitHasTheFilesThatHadNotChanged(t *testing.T) {
 	c := start(t)

@@ -5,6 +5,7 @@ package hubcall
 
 import (
 	"context"
+	"crypto/rand"
 	"net/http"
 	"strings"
 
@@ -40,11 +41,11 @@ func (c *Client) DeleteBranch(ctx context.Context, name string) error {
 }
 
 // CommitVerbatim commits to a branch that is at parent, and returns the id of the new commit. Because the request names
-// the parent, sending it twice cannot make two commits. The hub stores exactly these files, and adds no rules to .gitattributes.
+// the parent and itself, a second try gets the answer of the first. The hub stores exactly these files, and adds no rules to .gitattributes.
 func (c *Client) CommitVerbatim(ctx context.Context, branch, parent, summary string, deleted []string, added []hubapi.Added) (string, error) {
 	commit := request{
 		method:      http.MethodPost,
-		path:        c.repo().RevisionPath("commit", branch) + "?verbatim=1",
+		path:        c.repo().RevisionPath("commit", branch) + "?verbatim=1&requestId=" + rand.Text(),
 		contentType: hubapi.CommitContentType,
 		body:        hubapi.CommitBody(summary, parent, deleted, added),
 	}

@@ -57,6 +57,7 @@ var statuses = map[catalog.Code]int{
 	trees.RevisionNotFound: http.StatusNotFound,
 	trees.EntryNotFound:    http.StatusNotFound,
 	committing.StaleParent: http.StatusPreconditionFailed,
+	committing.MayBeRepeat: http.StatusPreconditionFailed,
 	quotas.OverQuota:       http.StatusRequestEntityTooLarge,
 	catalog.Exists:         http.StatusConflict,
 	catalog.Forbidden:      http.StatusForbidden,

@@ -99,10 +99,13 @@ func (c *call) commit() error {
 	}
 	cmd.Sender = c.process().Sender(cmd)
 	made, err := c.writer().Commit(cmd)
+	c.process().NoteCommitted(cmd, made, err)
 	if err != nil {
 		return err
+	} else if made.Confirm != 0 {
+		c.process().AskAgain(made.Confirm)
+		return nil
 	}
-	c.process().NoteCommitted(cmd, made)
 	page := c.pageOf(c.repo)
 	out := object{"success": true, "commitOid": made.ID.String(), "commitUrl": page + "/commit/" + made.ID.String()}
 	if made.Pull != 0 {

@@ -149,6 +149,7 @@ func (c *call) pathsInfo() error {
 	if err != nil {
 		return err
 	}
+	c.process().NoteLookedUp()
 	var found []trees.TreeEntry
 	for _, info := range infos {
 		if info.Entry.Kind != trees.NoEntry {

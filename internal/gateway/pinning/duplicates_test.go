@@ -74,3 +74,19 @@ func TestARepeatUndoesNothingDuringAnUpgrade(t *testing.T) {
 	u.send(412, "A", "w") // its cookies are of the older form, and so count as lost
 	u.has("B", "w")
 }
+
+func TestReceiptsOfVersion4StillCount(t *testing.T) {
+	t.Parallel()
+	r := &rig{Hub: hubtest.Serve(ingesttest.NewAt(t, catalog.V4))}
+	r.Ann = r.User("ann")
+	u := r.newUploader()
+	u.upload("A", "heard")
+	u.upload("B", "heard")
+	u.overtaken("w")
+	u.send(200, "A", "w")
+	ingesttest.Do(r.Rig, catalog.RaiseVersion{To: catalog.V5})
+	u.send(200, "A", "w")
+	u.has("B", "w")
+	u.upload("A", "heard")
+	u.has("A", "heard")
+}

@@ -26,14 +26,22 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/refname"
 	"granary/internal/gateway/api"
 )
 
 const (
 	// A step's cookie is named after the catalog's last command at the time, and an id. For the answer to a commit its
-	// value is heardValue. For an upload it is the branchKey, a dot, and the list of paths if that is short.
-	stepPrefix, heardValue = "gr_up_", "heard"
+	// value is heardValue, or toldValue if the commit may be a repeat. For an upload it is the branchKey, a dot, and the
+	// list of paths if that is short.
+	stepPrefix, heardValue, toldValue = "gr_up_", "heard", "told"
+	// lookedUpCookie marks a process that has looked up paths, as the client does before it copies a file.
+	lookedUpCookie = "gr_looked"
+	// seenParameter carries a committing.Committed's Confirm in the URL to which the client is sent back.
+	seenParameter = "seen"
+	// These are the summaries that the client gives the commits of upload_folder and of upload_large_folder.
+	folderSummary, largeFolderSummary = "Upload folder using huggingface_hub", "Add files using upload-large-folder tool"
 	// stepBytes is the room for all steps' cookies, and stepDeletions the most of them that one answer deletes.
 	stepBytes, stepDeletions = 3000, 32
 	// A long list's cookie is named after its number. Its value is the name of its upload's cookie, and the list.
@@ -54,6 +62,12 @@ type step struct {
 func (p Process) mayResend() bool {
 	client, stock := api.Stock(p.Request)
 	return stock && client.AtLeast(1, 0)
+}
+
+// keepsSteps reports whether the process gets cookies for its steps.
+func (p Process) keepsSteps() bool {
+	_, stock := api.Stock(p.Request)
+	return p.mayResend() || stock && p.Cluster.Has(catalog.CommitsLandOnce)
 }
 
 // steps lists the request's steps, the newest first.
@@ -120,7 +134,7 @@ func hashPaths(paths ...string) (list []byte) {
 
 // NoteUpload records that the process has begun to upload these paths.
 func (p Process) NoteUpload(paths []string) {
-	if !p.mayResend() {
+	if !p.keepsSteps() {
 		return
 	}
 	list, value := base64.RawURLEncoding.EncodeToString(hashPaths(paths...)), p.branchKey()+"."
@@ -130,6 +144,13 @@ func (p Process) NoteUpload(paths []string) {
 	name := p.addStep(p.lastCommand(), 1+rand.Uint64N(1<<40), value)
 	if shortList < len(paths) && len(paths) <= longList {
 		p.setUploadCookie(p.spareList(), name+"."+list, 0)
+	}
+}
+
+// NoteLookedUp records that the process has looked up paths.
+func (p Process) NoteLookedUp() {
+	if p.mayResend() && !p.hasCookie(lookedUpCookie) {
+		p.setUploadCookie(lookedUpCookie, "1", 0)
 	}
 }
 
@@ -158,10 +179,10 @@ func (p Process) spareList() string {
 	return spare[rand.IntN(len(spare))] // at random, so that threads do not all take the same
 }
 
-// Sender describes the process for the command's field of that name. It returns nil if the client would never send the
-// commit twice.
+// Sender describes the process for the command's field of that name. It returns nil if the process keeps no steps,
+// or if the commit opens a pull request, and so can undo nothing.
 func (p Process) Sender(cmd committing.MakeCommit) *committing.Sender {
-	if !p.mayResend() || cmd.NewPull {
+	if !p.keepsSteps() || cmd.NewPull {
 		return nil
 	}
 	sender, lists, path, ours := &committing.Sender{Name: p.repoName()}, p.longLists(), cmd.LastWritten(), p.branchKey()
@@ -177,7 +198,28 @@ func (p Process) Sender(cmd committing.MakeCommit) *committing.Sender {
 			sender.Uploads = append(sender.Uploads, committing.Upload{ID: s.id, Began: s.command, Has: listHas(list, path)})
 		}
 	}
+	if p.Cluster.Has(catalog.CommitsLandOnce) {
+		p.describeRequest(sender, cmd)
+	}
 	return sender
+}
+
+// describeRequest fills in when the process was last seen, what it has been told, and which of the client's calls it may be in.
+func (p Process) describeRequest(sender *committing.Sender, cmd committing.MakeCommit) {
+	sender.Seen, _ = strconv.ParseUint(p.Request.URL.Query().Get(seenParameter), 10, 64) // zero if there is none
+	sender.Confirmed = sender.Seen != 0
+	mark := uint64(cmd.Mark())
+	for _, s := range p.steps() {
+		sender.Seen = max(sender.Seen, s.command)
+		if s.Value == toldValue && s.id == mark {
+			sender.Told = max(sender.Told, s.command)
+		}
+	}
+	// Only upload_folder repeats a commit, and it neither copies a large file nor deletes a whole folder.
+	sender.Once = !p.mayResend() || cmd.Summary == largeFolderSummary ||
+		slices.ContainsFunc(cmd.Changes, func(c trees.Change) bool { return c.Size < 0 || strings.HasSuffix(c.Path, "/") })
+	// A small file comes without its preupload if it is a copy, or if the cookies have been dropped in between.
+	sender.Folder = committing.WithoutPart(cmd.Summary) == folderSummary || cmd.LastWritten() != "" && !p.hasCookie(lookedUpCookie)
 }
 
 // listHas says whether an upload's list has the path. An empty list is one that has been overwritten or was too long.
@@ -197,12 +239,26 @@ func listHas(encoded, path string) committing.Match {
 	return committing.No
 }
 
-// NoteCommitted records that the process has received the answer to a commit. It records nothing for a repeat, since
-// the client may be sending the commit again in several pieces, and each must be recognised.
-func (p Process) NoteCommitted(cmd committing.MakeCommit, made committing.Committed) {
-	if cmd.Sender != nil && !made.Repeated {
-		// Steps are ordered by their command numbers. Adding one puts this step after every preupload that the process
-		// has made.
-		p.addStep(p.lastCommand()+1, uint64(committing.ShortIDOf(made.ID)), heardValue)
+// NoteCommitted records that the process has received the answer to a commit. An answer to what may be a repeat does not
+// count as hearing the first one, since the client may be sending the commit again in several pieces, and each must be recognised.
+func (p Process) NoteCommitted(cmd committing.MakeCommit, made committing.Committed, refusal error) {
+	if cmd.Sender == nil {
+		return
 	}
+	// Steps are ordered by their command numbers. Adding one puts this step after every preupload that the process has made.
+	now := p.lastCommand() + 1
+	if made.Repeated || catalog.CodeOf(refusal) == committing.MayBeRepeat {
+		p.addStep(now, uint64(cmd.Mark()), toldValue)
+	} else if refusal == nil && made.Confirm == 0 {
+		p.addStep(now, uint64(cmp.Or(made.Receipt, committing.ShortIDOf(made.ID))), heardValue)
+	}
+}
+
+// AskAgain answers a commit with a redirect to itself, which only a client that still waits will follow. seen is the
+// command that the client then shows to have run before its request.
+func (p Process) AskAgain(seen uint64) {
+	query := p.Request.URL.Query()
+	query.Set(seenParameter, strconv.FormatUint(seen, 10))
+	p.W.Header().Set("Location", "?"+query.Encode()) // relative, so that it holds behind any proxy
+	p.W.WriteHeader(http.StatusTemporaryRedirect)
 }

@@ -172,12 +172,17 @@ func TestADeliberateUploadIsNeverTakenForARepeat(t *testing.T) {
 			u.upload(content, paths...)
 			u.has(content, paths[0])
 		}
-		for _, next := range []uploader{u, r.newUploader()} {
-			u.upload("C", paths...)
-			u.overtaken(paths...)
-			next.upload("A", paths...)
-			u.has("A", paths[n-1])
-		}
+		u.upload("C", paths...)
+		u.overtaken(paths...)
+		r.newUploader().upload("A", paths...)
+		u.has("A", paths[n-1])
+
+		// The process that has missed the answer is told once, since another of its threads may be repeating that commit.
+		u.upload("C", paths...)
+		u.begin(paths...)
+		u.hear(u.send(412, "A", paths...))
+		u.upload("A", paths...)
+		u.has("A", paths[n-1])
 	}
 
 	// preupload_lfs_files lets a program ask about all its versions before it commits any.
@@ -191,7 +196,9 @@ func TestADeliberateUploadIsNeverTakenForARepeat(t *testing.T) {
 
 	// The copy of a small file has no preupload.
 	for _, content := range []string{"A", "B", "A"} {
-		r.newUploader().send(200, content, "copy")
+		copying := r.newUploader()
+		copying.hear(copying.post(200, "/paths-info/main", "paths=copy"))
+		copying.send(200, content, "copy")
 		early.has(content, "copy")
 	}
 

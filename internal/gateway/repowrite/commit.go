@@ -14,6 +14,8 @@ import (
 	"granary/internal/gateway/ingest"
 )
 
+const maxRequestID = 128
+
 // ReadCommit turns the body of a request to commit into a command, and stores the files that are inside it. head is
 // the commit that the new one will follow. The caller limits body to MaxCommitBody.
 func (w Writer) ReadCommit(kind repos.RepoType, head revisions.Commit, newPull bool, body io.Reader) (committing.MakeCommit, error) {
@@ -24,6 +26,11 @@ func (w Writer) ReadCommit(kind repos.RepoType, head revisions.Commit, newPull b
 	}
 	if err := w.CheckNewPaths(writtenPaths(b.cmd.Changes)); err != nil {
 		return committing.MakeCommit{}, err
+	}
+	if w.Cluster.Has(catalog.CommitsLandOnce) {
+		if b.cmd.RequestID = w.Request.URL.Query().Get("requestId"); len(b.cmd.RequestID) > maxRequestID {
+			return committing.MakeCommit{}, api.Invalid("requestId can have at most %d bytes", maxRequestID)
+		}
 	}
 	if b.cmd.AddRules {
 		b.cmd.StoredAttributes = w.storedAttributes(head)
@@ -41,7 +48,7 @@ func (w Writer) Commit(cmd committing.MakeCommit) (committing.Committed, error) 
 	made, err := commitFiles(w, cmd, sumsOf(cmd.Changes, isInBundles), sumsOf(cmd.Changes, isUploaded))
 	if catalog.CodeOf(err) == files.FileMissing {
 		return made, api.Invalid("%v (the file changed during upload, or was never uploaded)", err)
-	} else if err != nil {
+	} else if err != nil || made.Confirm != 0 {
 		return made, err
 	}
 	ingest.Index(w.Cluster, w.Repo, large)

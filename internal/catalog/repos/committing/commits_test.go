@@ -45,10 +45,16 @@ func TestOnlyAResentCommitIsAReplay(t *testing.T) {
 	}
 
 	removal := committing.MakeCommit{User: r.Admin, Repo: repo, Summary: "remove", Parent: third.String()[:7], Changes: []trees.Change{{Path: "f"}}}
+	removal.RequestID = "mine"
 	removed := catalogtest.Do(r, removal)
 	later := r.Commit(repo, b)
 	if catalogtest.Do(r, removal) != removed || catalogtest.Ask(r, revisions.Resolve{Repo: repo}).ID != later {
-		t.Error("resending a commit that names its parent did not return its result, or moved the branch")
+		t.Error("resending a commit that names its parent and itself did not return its result, or moved the branch")
+	}
+	for _, id := range []string{"another's", ""} {
+		rival := removal
+		rival.RequestID = id
+		catalogtest.Refuses(r, committing.StaleParent, rival)
 	}
 	removal.Summary = "another"
 	catalogtest.Refuses(r, committing.StaleParent, removal)

@@ -28,9 +28,8 @@ func init() { catalog.RegisterCommand(catalog.V1, "MakeCommit", MakeCommit{}) }
 
 // MakeCommit applies Changes, in order, to a branch or an open pull request.
 //
-// A client sends a commit again if it missed the answer. The request gets its first result if its Sender shows it to be a
-// repeat (see findRepeated), or if the branch's history does (see findReplayed).
-// Otherwise it is a new commit, so that pushing A, then B, then A again makes three.
+// A client sends a commit again if it missed the answer. repeats.go tells that from a new commit of the same
+// files, so that a request lands once, and yet pushing A, then B, then A again makes three commits.
 type MakeCommit struct {
 	User                 catalog.UserID
 	Repo                 catalog.RepoID
@@ -45,16 +44,22 @@ type MakeCommit struct {
 	// StoredAttributes is the text of the head's .gitattributes, if that is kept in bundles.
 	AddRules         bool   `cbor:",omitzero" since:"2"`
 	StoredAttributes []byte `cbor:",omitzero" since:"2"`
-	// Sender is set if the client may send the commit again by itself. See sentcommits.go.
+	// Sender is set for the stock client. See sentcommits.go.
 	Sender *Sender `cbor:",omitzero" since:"3"`
+	// RequestID is a name that another client has given to this one request. Sent again, it gets its first answer although its parent is stale.
+	RequestID string `cbor:",omitzero" since:"5"`
 }
 
 // Committed is the result of a commit.
 type Committed struct {
 	ID   gitobj.Oid
 	Pull int // the new pull request's number
-	// Repeated says that the request's Sender had made this commit before.
+	// Repeated says that the request's Sender had, or may have, made this commit before.
 	Repeated bool `cbor:",omitzero" since:"3"`
+	// Receipt names this answer for Sender.Heard. It is zero for a repeat that got its first answer.
+	Receipt ShortID `cbor:",omitzero" since:"5"`
+	// Confirm, if set, says that nothing was done, because the Sender may have gone. It is to send the request again with this as its Seen.
+	Confirm uint64 `cbor:",omitzero" since:"5"`
 }
 
 // Apply implements Command.
@@ -67,17 +72,11 @@ func (c MakeCommit) Apply(tx *catalog.Tx) (out Committed, _ error) {
 	if err := CheckMessage(c.Summary, c.Description); err != nil {
 		return out, err
 	}
-	if c.Sender != nil {
-		if earlier, err := c.findRepeated(tx, repo.Type, ref.Name, head); err != nil || earlier != (gitobj.Oid{}) {
-			return Committed{ID: earlier, Repeated: true}, err
-		}
-	}
 	next := revisions.Commit{Summary: c.Summary, Description: c.Description, Request: c.digest(repo)}
 	movedOn := !strings.HasPrefix(head.ID.String(), strings.ToLower(c.Parent))
-	if !c.NewPull {
-		if earlier, ok := findReplayed(tx.View, repo.ID, head, next.Request, movedOn); ok {
-			return Committed{ID: earlier}, nil
-		}
+	v, err := c.judge(tx, target{repo, ref.Name, head, next.Request, movedOn})
+	if err != nil || v.answer != (Committed{}) {
+		return v.answer, err
 	}
 	if movedOn {
 		if c.NewPull {
@@ -104,24 +103,40 @@ func (c MakeCommit) Apply(tx *catalog.Tx) (out Committed, _ error) {
 		out.Pull, ref.Name = d.Num, refname.PullRef(d.Num)
 	}
 
-	next.Card = repos.Card{Tags: c.Card.Tags, Pipeline: c.Card.Pipeline, Library: c.Card.Library}
-	if !slices.ContainsFunc(c.Changes, func(change trees.Change) bool { return change.Path == repos.CardPath }) {
-		next.Card, c.CardData = head.Card, nil
-	} else if len(c.CardData) > repos.MaxCardData {
-		return out, catalog.Refuse(catalog.Invalid, "the metadata in %s is larger than %d bytes", repos.CardPath, repos.MaxCardData)
+	if v.afterIdle {
+		// This is its upload's first commit. Retention would take a later part for more of the upload before.
+		next.Summary = WithoutPart(c.Summary)
 	}
-	next, err = Draft{
-		User: c.User, Ref: ref.Name, Parent: head, Next: next, Changes: c.Changes,
-		CardData: c.CardData, AddRules: c.AddRules, StoredAttributes: c.StoredAttributes,
-	}.Write(tx, &repo)
-	out.ID = next.ID
-	if err != nil || next.ID == head.ID {
+	if next, err = c.write(tx, &repo, Draft{User: c.User, Ref: ref.Name, Parent: head, Next: next}, v.applied); err != nil {
 		return out, err
 	}
-	if c.Sender != nil {
-		c.keepSentCommit(tx, ref.Name, next.ID)
+	out.ID, out.Repeated = next.ID, v.doubted
+	changed := next.ID != head.ID
+	if c.Sender != nil && (changed || tx.Has(catalog.CommitsLandOnce)) {
+		out.Receipt = c.keepSentCommit(tx, ref.Name, next.ID, !changed && (v.afterIdle || c.Summary == WithoutPart(c.Summary)))
+	}
+	if !changed {
+		return out, nil
 	}
 	return out, NotePullCommit(tx, repo.ID, ref.Name, next)
+}
+
+// write adds the request's changes and its card to the draft, and writes that. If the parent has the changes already, it only
+// checks that their files are safely stored.
+func (c MakeCommit) write(tx *catalog.Tx, repo *repos.Repo, d Draft, applied bool) (revisions.Commit, error) {
+	d.Next.Card = d.Parent.Card
+	if applied {
+		d.Changes = c.filesIn(tx.View, d.Parent)
+		return d.Write(tx, repo)
+	}
+	d.Changes, d.AddRules, d.StoredAttributes = c.Changes, c.AddRules, c.StoredAttributes
+	if slices.ContainsFunc(c.Changes, func(change trees.Change) bool { return change.Path == repos.CardPath }) {
+		if len(c.CardData) > repos.MaxCardData {
+			return d.Next, catalog.Refuse(catalog.Invalid, "the metadata in %s is larger than %d bytes", repos.CardPath, repos.MaxCardData)
+		}
+		d.Next.Card, d.CardData = repos.Card{Tags: c.Card.Tags, Pipeline: c.Card.Pipeline, Library: c.Card.Library}, c.CardData
+	}
+	return d.Write(tx, repo)
 }
 
 // CheckMessage refuses a commit's message if it has no summary, is too long, or is one that git could not store.
@@ -137,23 +152,6 @@ func CheckMessage(summary, description string) error {
 func (c MakeCommit) digest(repo repos.Repo) catalog.SHA256 {
 	c.StoredAttributes, c.Sender = nil, nil // these may differ when the same request is sent again
 	return sha256.Sum256(catalog.IDKey(uint64(repo.Purges)).Bytes(catalog.Marshal(c)))
-}
-
-// replayDepth is how far back in a branch's history findReplayed looks.
-const replayDepth = 1000
-
-// findReplayed looks for the commit that a request has already made. That can be the head c. It can be one of its recent
-// ancestors only if the branch has moved on from a parent that the request names, since otherwise the request may be new.
-func findReplayed(v *catalog.View, repo catalog.RepoID, c revisions.Commit, request catalog.SHA256, movedOn bool) (gitobj.Oid, bool) {
-	for n, ok := 0, true; ok && n < replayDepth; n++ {
-		if c.Request == request {
-			return c.ID, true
-		} else if !movedOn {
-			break
-		}
-		c, ok = revisions.CommitByID(v, repo, c.Parent)
-	}
-	return gitobj.Oid{}, false
 }
 
 // RestsOn implements recovery.Resting. It lists the bundles of the commit's files, whose health decides whether it succeeds.

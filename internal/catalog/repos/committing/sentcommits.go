@@ -1,22 +1,11 @@
 package committing
 
-// This file tells a commit that the stock client sends again, having missed the answer, from a new upload of the same files.
+// This file keeps a receipt, a sentCommit, for each commit of the stock client, and describes the process that sent one.
+// repeats.go decides by them whether a request may land.
 //
-// The two requests are the same byte for byte. The difference is that a new upload first asks the hub about its paths, in
-// a preupload request. The gateway answers each preupload and each commit with a cookie, so the cookies that come with a
-// commit say which uploads its process has begun, and which answers it has received. The catalog keeps a record, a
-// sentCommit, of each commit that came with such cookies. A request is a repeat if all of these are true:
-//
-//   - A record includes all its changes.
-//   - Its process sent that commit, and received no answer.
-//   - Its process has begun no other upload of those paths since.
-//
-// A record lists every change, because after several failures the client sends a commit again in pieces. Records are kept
-// apart from the history, because a squash may come between the two requests. Sometimes the cookies do not settle the
-// matter, as when a refused connection has made the client drop them. The request is then refused rather than guessed at.
-//
-// The client sends its repeat to a name, which may have passed to another repository meanwhile, such as a duplicate. So the
-// records of the repositories that had the name before count too.
+// The gateway answers each preupload and each commit with a cookie, so the cookies that come with a commit say which uploads
+// its process has begun, and which answers it has received. A receipt lists every change, because after several failures the
+// client sends a commit again in pieces. Receipts are kept apart from the history, which a squash may remove.
 
 import (
 	"cmp"
@@ -38,9 +27,19 @@ import (
 // Sender is what a commit's cookies say about the process that sent it.
 type Sender struct {
 	Uploads []Upload  // those that it has begun to this branch as this user, the newest first
-	Heard   []ShortID // the commits whose answers it got
+	Heard   []ShortID // the receipts of the commits whose answers it got
 	// Name is the name by which it asked for the repository.
 	Name string `cbor:",omitzero" since:"4"`
+	// Seen is the newest command that is known to have run before the process sent the request, or zero if none is.
+	// Confirmed says that the hub has asked for this request again, with Committed.Confirm.
+	Seen      uint64 `cbor:",omitzero" since:"5"`
+	Confirmed bool   `cbor:",omitzero" since:"5"`
+	// Told is the last command whose answer told the process that a request with this one's Mark is, or may be, a repeat.
+	Told uint64 `cbor:",omitzero" since:"5"`
+	// Once says that the client never sends a request of this kind a second time by itself.
+	Once bool `cbor:",omitzero" since:"5"`
+	// Folder says that the request may come from upload_folder although it has no preupload to show.
+	Folder bool `cbor:",omitzero" since:"5"`
 }
 
 // Upload is one preupload request.
@@ -60,10 +59,10 @@ const (
 	Yes
 )
 
-// ShortID is as much of a commit's id as a cookie needs.
+// ShortID is as much of a name as a cookie needs.
 type ShortID uint32
 
-// ShortIDOf shortens an id.
+// ShortIDOf shortens a commit's id, which names its receipt before catalog.CommitsLandOnce.
 func ShortIDOf(id gitobj.Oid) ShortID { return ShortID(binary.BigEndian.Uint32(id[:])) }
 
 // sentCommit records a commit that its client may send again.
@@ -75,6 +74,13 @@ type sentCommit struct {
 	Asked   bool           // it is known to have had a preupload
 	Topic   uint64         // a hash of its ref and summary
 	Changes []hashedChange // sorted by path
+
+	ID     ShortID `cbor:",omitzero" since:"5"` // its name in Sender.Heard. The commit's id will not do, as many requests may leave one head
+	Newest uint64  `cbor:",omitzero" since:"5"` // the ID of its process's newest Upload, whose cookie lasts the longest
+	Seen   uint64  `cbor:",omitzero" since:"5"` // the last command that had run when its process began it
+	Once   bool    `cbor:",omitzero" since:"5"` // as in Sender
+	Folder bool    `cbor:",omitzero" since:"5"` // as in Sender
+	Idle   bool    `cbor:",omitzero" since:"5"` // neither it nor an earlier part of its upload changed anything
 }
 
 // hashedChange is a short hash of a path, and one of the content that a commit left there.
@@ -84,9 +90,9 @@ type hashedChange struct {
 }
 
 const (
-	// sentCommitsKept is how many records one user has in one repository.
+	// sentCommitsKept is how many receipts one user has in one repository.
 	sentCommitsKept = 1000
-	// sentCommitWork bounds the search through them. Only records of very large commits reach it.
+	// sentCommitWork bounds the search through them. Only those of very large commits reach it.
 	sentCommitWork catalog.Work = 1 << 15
 	// doubtFor is for how long after a commit an identical request is refused, if the cookies do not show whether it is a
 	// repeat and the files have changed since.
@@ -94,9 +100,6 @@ const (
 )
 
 var sentCommits = catalog.NewTable[sentCommit](0xd6).AddedIn(catalog.V3).ByRepo() // repository, user, inverted count
-
-var errMayBeRepeat = catalog.Refuse(StaleParent, "you have already made this commit, and its files have changed since. "+
-	"It was not made again, since that would undo the change. If you mean to, run the upload again, or give it another commit message")
 
 func shortHash(b []byte) uint64 {
 	sum := sha256.Sum256(b)
@@ -123,6 +126,17 @@ func (c MakeCommit) LastWritten() (path string) {
 	return path
 }
 
+// Mark identifies the commit in a cookie, by its last written file or else its last change. The piece that has that file has the same mark.
+func (c MakeCommit) Mark() ShortID {
+	path := c.LastWritten()
+	for _, change := range slices.Backward(c.Changes) {
+		if sum := contentSum(change); path == "" || change.Path == path {
+			return ShortID(shortHash(append(sum[:], change.Path...)))
+		}
+	}
+	return 0
+}
+
 func isLargeUpload(c trees.Change) bool { return c.Kind == trees.Large && c.Size >= 0 }
 
 // contentSum is the SHA-256 of a change's content, or zero for a deletion.
@@ -133,7 +147,7 @@ func contentSum(c trees.Change) catalog.SHA256 {
 	return c.SHA256
 }
 
-// sentCommit makes a record of the request, with no commit in it yet.
+// sentCommit makes a receipt for the request, with no commit in it yet.
 func (c MakeCommit) sentCommit(tx *catalog.Tx, ref string) sentCommit {
 	r := sentCommit{Command: tx.Meta().LastCommand, Time: tx.Now}
 	r.Topic = shortHash([]byte(ref + "\x00" + WithoutPart(c.Summary)))
@@ -151,6 +165,16 @@ func (c MakeCommit) sentCommit(tx *catalog.Tx, ref string) sentCommit {
 	}
 	r.Upload = from.ID
 	r.Asked = from.Has == Yes || slices.ContainsFunc(c.Changes, isLargeUpload)
+	if !tx.Has(catalog.CommitsLandOnce) {
+		return r
+	}
+	r.ID, r.Seen, r.Once, r.Folder = ShortID(r.Command), r.Command-1, c.Sender.Once, c.Sender.Folder
+	if len(c.Sender.Uploads) > 0 {
+		r.Newest = c.Sender.Uploads[0].ID
+	}
+	if from.Has != No || c.Sender.Confirmed { // otherwise its cookies may be far older than the request
+		r.Seen = min(r.Seen, c.Sender.Seen)
+	}
 	return r
 }
 
@@ -163,7 +187,7 @@ func (r sentCommit) find(path uint64) (hashedChange, bool) {
 	return r.Changes[i], true
 }
 
-// includes reports whether the other record is for this commit, or for a piece of it.
+// includes reports whether the other receipt is for this commit, or for a piece of it.
 func (r sentCommit) includes(other sentCommit) bool {
 	for _, change := range other.Changes {
 		if had, _ := r.find(change.Path); had != change {
@@ -177,85 +201,30 @@ func (c MakeCommit) sentCommitsKey(repo catalog.RepoID) catalog.Key {
 	return catalog.IDKey(repo).U64(uint64(c.User))
 }
 
-// keepSentCommit notes the commit that the request has made, and drops its user's oldest record if there are too many.
-func (c MakeCommit) keepSentCommit(tx *catalog.Tx, ref string, made gitobj.Oid) {
+// holders lists the repositories whose receipts count. The client sends its repeat to a name, which may have passed to
+// another repository meanwhile, such as a duplicate.
+func (c MakeCommit) holders(v *catalog.View, t repos.RepoType) []catalog.RepoID {
+	var earlier []catalog.RepoID
+	if c.Sender.Name != "" {
+		earlier = revisions.EarlierHolders(v, t, c.Sender.Name)
+	}
+	return append([]catalog.RepoID{c.Repo}, slices.DeleteFunc(earlier, func(id catalog.RepoID) bool { return id == c.Repo })...)
+}
+
+// keepSentCommit stores the receipt of the request, which has left the ref at made, and returns its ID. It drops the user's
+// oldest receipt if there are too many.
+func (c MakeCommit) keepSentCommit(tx *catalog.Tx, ref string, made gitobj.Oid, idle bool) ShortID {
 	prefix, count := c.sentCommitsKey(c.Repo), uint64(1)
 	if newest, ok := sentCommits.First(tx.View, prefix); ok {
 		count += ^newest.U64At(len(prefix))
 	}
 	r := c.sentCommit(tx, ref)
-	r.Commit = made
+	r.Commit, r.Idle = made, idle
 	sentCommits.Put(tx, prefix.U64(^count), r)
 	if count > sentCommitsKept {
 		sentCommits.Delete(tx, prefix.U64(^(count - sentCommitsKept)))
 	}
-}
-
-// An earlierCommit is a record that includes the request. It is zero if there is none.
-type earlierCommit struct {
-	sentCommit
-	repo catalog.RepoID
-	// begunSince says whether the sender has begun an upload of the request's path since, in which case the request may be new.
-	begunSince Match
-}
-
-// findEarlier looks for the newest record that includes the request. The search of a repository ends as soon as the request is
-// certainly newer than its records, which for a new upload is usually at the first.
-func (c MakeCommit) findEarlier(tx *catalog.Tx, t repos.RepoType, ref string) (newest earlierCommit) {
-	request, path, limit := c.sentCommit(tx, ref), shortHash([]byte(c.LastWritten())), tx.WorkDone()+sentCommitWork
-	unfinished, holders := slices.Clone(c.Sender.Uploads), []catalog.RepoID{c.Repo}
-	if c.Sender.Name != "" {
-		earlier := revisions.EarlierHolders(tx.View, t, c.Sender.Name)
-		holders = append(holders, slices.DeleteFunc(earlier, func(id catalog.RepoID) bool { return id == c.Repo })...)
-	}
-	for _, repo := range holders {
-		for _, r := range sentCommits.Scan(tx.View, c.sentCommitsKey(repo), nil) {
-			begunSince := No
-			for _, u := range unfinished {
-				if u.Began >= r.Command {
-					begunSince = max(begunSince, u.Has)
-				}
-			}
-			if begunSince == Yes || r.Command < newest.Command || tx.WorkDone() > limit {
-				break
-			}
-			if r.includes(request) {
-				newest = earlierCommit{r, repo, begunSince}
-				break
-			}
-			// An upload that has already committed this path belongs to another of the client's threads, and not to this request.
-			if _, wrote := r.find(path); wrote {
-				unfinished = slices.DeleteFunc(unfinished, func(u Upload) bool { return u.ID == r.Upload })
-			}
-		}
-	}
-	return newest
-}
-
-// findRepeated returns the commit that the request has already made, or the zero id if the request is new.
-func (c MakeCommit) findRepeated(tx *catalog.Tx, t repos.RepoType, ref string, head revisions.Commit) (gitobj.Oid, error) {
-	earlier := c.findEarlier(tx, t, ref)
-	if earlier.repo == 0 || slices.Contains(c.Sender.Heard, ShortIDOf(earlier.Commit)) {
-		return gitobj.Oid{}, nil
-	}
-	// A commit that only deletes or copies has no preupload, so nothing shows whether it is new.
-	uploads := earlier.Asked && c.LastWritten() != ""
-	// Nor does a missing preupload show anything if the commit never reached this repository, which may have been made afresh.
-	uploads = uploads && (earlier.repo == c.Repo || revisions.HasCommit(tx.View, c.Repo, earlier.Commit))
-	sentIt := slices.ContainsFunc(c.Sender.Uploads, func(u Upload) bool { return u.ID == earlier.Upload })
-	begunBefore := slices.ContainsFunc(c.Sender.Uploads, func(u Upload) bool { return u.Has != No && u.Began < earlier.Command })
-	lostCookies := uploads && !begunBefore && earlier.begunSince == No
-	switch {
-	case sentIt && uploads && earlier.begunSince == No:
-		return earlier.Commit, nil
-	case !sentIt && !lostCookies:
-		return gitobj.Oid{}, nil
-	case c.isAppliedTo(tx.View, head):
-		return earlier.Commit, nil
-	case tx.Age(earlier.Time, tx.Now) < doubtFor:
-		return gitobj.Oid{}, errMayBeRepeat
-	}
-	return gitobj.Oid{}, nil
+	return r.ID
 }
 
 // isAppliedTo reports whether a revision has all the commit's changes already, and can serve its files.
@@ -270,7 +239,7 @@ func (c MakeCommit) isAppliedTo(v *catalog.View, head revisions.Commit) bool {
 	})
 }
 
-// EraseSentCommits deletes the records of a repository that is gone for good. It returns true if the step was spent first.
+// EraseSentCommits deletes the receipts of a repository that is gone for good. It returns true if the step was spent first.
 func EraseSentCommits(tx *catalog.Tx, repo catalog.RepoID) (more bool) {
 	return sentCommits.EraseRepo(tx, repo)
 }

@@ -1,0 +1,278 @@
+package pinning_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+
+	"granary/internal/gateway/hub/hubtest"
+	"granary/internal/must"
+)
+
+const folderSummary = "Upload folder using huggingface_hub"
+
+func header(summary, parent string) string {
+	return hubtest.Line("header", map[string]any{"summary": summary, "parentCommit": parent})
+}
+
+func deletion(path string) string { return hubtest.Line("deletedFile", map[string]any{"path": path}) }
+
+// held returns a function that delivers the commit later, as a proxy would whose client has gone. Nobody follows a redirect.
+func (u uploader) held(agent, body string) (deliver func() int) {
+	cookies := u.cookies()
+	return func() int {
+		req := httptest.NewRequest(http.MethodPost, hubtest.Model+"/commit/main", strings.NewReader(body))
+		req.Header = http.Header{"Authorization": {"Bearer ann"}, "User-Agent": {agent}, "Cookie": {cookies}}
+		answer := httptest.NewRecorder()
+		httputil.NewSingleHostReverseProxy(must.Get(url.Parse(u.URL))).ServeHTTP(answer, req)
+		return answer.Code
+	}
+}
+
+func TestARepeatUndoesNothingAfterAnEqualCommitOfAnotherProcess(t *testing.T) {
+	r := newRig(t)
+	u := r.newUploader()
+	lost := u.overtaken("w")
+	r.newUploader().upload("A", "w")
+	r.CommitLines(writing("fix", "w"))
+	if again := u.send(200, "A", "w"); again.Body != lost.Body {
+		t.Errorf("the repeat got %s, and the commit %s", again.Body, lost.Body)
+	}
+	u.has("fix", "w")
+}
+
+func TestTheRepeatOfACommitThatChangedNothingUndoesNothing(t *testing.T) {
+	r := newRig(t)
+	u := r.newUploader()
+	for _, first := range []uploader{u, r.newUploader()} {
+		first.upload("A", "w")
+		u.overtaken("w")
+		u.hear(u.send(200, "A", "w"))
+		u.has("B", "w")
+	}
+}
+
+func TestARepeatUndoesNothingWithoutItsPreupload(t *testing.T) {
+	for name, body := range map[string]string{"a small file": hubtest.Header + writing("A", "w"), "a deletion": header(folderSummary, "") + deletion("w")} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.CommitLines(writing("old", "w"))
+			r.newUploader().post(200, "/commit/main", body)
+			r.CommitLines(writing("B", "w"))
+			u := r.newUploader()
+			u.hear(u.post(412, "/commit/main", body))
+			u.has("B", "w")
+			u.post(200, "/commit/main", body) // The client does not repeat a small commit that was refused.
+		})
+	}
+}
+
+func TestARepeatUndoesNothingWhileAnotherThreadUploadsItsPath(t *testing.T) {
+	u, paths := newRig(t).newUploader(), numbered("d", 30)
+	u.overtaken(paths...)
+	u.begin(paths[29])
+	u.hear(u.send(412, "A", paths...))
+	u.hear(u.send(412, "A", paths[20:]...))
+	u.has("B", paths[29])
+}
+
+func TestOnlyOneSenderWinsAParent(t *testing.T) {
+	r := newRig(t)
+	first, second := r.newUploader(), r.newUploader()
+	claim := header("claim", r.Head()) + writing("taken", "job")
+	first.begin("job")
+	second.begin("job")
+	lost := first.post(200, "/commit/main", claim)
+	second.post(412, "/commit/main", claim)
+	r.Want(412, "ann", "POST "+hubtest.Model+"/commit/main", claim)
+	if again := first.post(200, "/commit/main", claim); again.Body != lost.Body {
+		t.Errorf("the winner's repeat got %s, and its commit %s", again.Body, lost.Body)
+	}
+
+	threads := r.newUploader()
+	claim = header("claim", r.Head()) + writing("taken", "next")
+	threads.begin("next")
+	threads.begin("next")
+	threads.post(200, "/commit/main", claim)
+	threads.post(412, "/commit/main", claim)
+
+	named := header("claim", r.Head()) + writing("taken", "last")
+	for _, try := range []struct {
+		id     string
+		status int
+	}{{"1", 200}, {"2", 412}, {"1", 200}} {
+		r.Want(try.status, "ann", "POST "+hubtest.Model+"/commit/main?requestId="+try.id, named)
+	}
+}
+
+func TestACommitThatNamesTheHeadIsNoRepeat(t *testing.T) {
+	r := newRig(t)
+	for _, content := range []string{"A", "B", "A"} {
+		// The datasets library asks about its files in other processes than the one that commits them.
+		line := hubtest.Line("lfsFile", map[string]any{"path": "w.bin", "oid": r.Upload(content).String(), "size": 1})
+		u := r.newUploader()
+		u.post(200, "/commit/main", header("test", r.Head())+line)
+		u.has(content, "w.bin")
+	}
+}
+
+func TestACommitWhoseClientHasGoneDoesNotLandOverItsSuccessor(t *testing.T) {
+	folder := hubtest.Line("deletedFolder", map[string]any{"path": "d/"})
+	for name, c := range map[string]struct{ late, next string }{
+		"a new version":         {writing("1", "d/e/w"), writing("2", "d/e/w")},
+		"the old version again": {writing("1", "d/e/w"), writing("0", "d/e/w")},
+		"a deleted folder":      {writing("1", "d/e/w"), folder},
+		"a late deletion":       {folder, writing("2", "d/e/new")},
+	} {
+		for _, agent := range []string{"hf_hub/2.9.0", "hf_hub/0.36.0"} {
+			t.Run(name+" "+agent, func(t *testing.T) {
+				r := newRig(t)
+				r.CommitLines(writing("0", "d/e/w"))
+				gone := r.newUploader()
+				gone.begin("d/e/w")
+				deliver := gone.held(agent, hubtest.Header+c.late)
+				r.Want(200, "ann", "POST "+hubtest.Model+"/commit/main", hubtest.Header+c.next, "User-Agent", agent)
+				head := r.Head()
+				if status := deliver(); status != http.StatusTemporaryRedirect || r.Head() != head {
+					t.Errorf("the late commit got %d, and main went from %s to %s", status, head, r.Head())
+				}
+			})
+		}
+	}
+}
+
+func TestOverlappingUploadsOfOneUserAllLand(t *testing.T) {
+	r := newRig(t)
+	slow, elsewhere := r.newUploader(), r.newUploader()
+	slow.begin("w")
+	elsewhere.begin("other")
+	r.newUploader().upload("fast", "w")
+	slow.send(200, "slow", "w")
+	slow.has("slow", "w")
+	if status := elsewhere.held("hf_hub/2.9.0", hubtest.Header+writing("A", "other"))(); status != http.StatusOK {
+		t.Errorf("a commit to another path got %d", status)
+	}
+}
+
+func TestAnUploadsFirstCommitIsNoLaterPart(t *testing.T) {
+	r := newRig(t)
+	r.CommitLines(writing("same", "0", "1"))
+	u := r.newUploader()
+	for i, summary := range []string{"save", "save (part 2)", "save (part 3)", "save (part 4)", "save (part 5)"} {
+		path := fmt.Sprint(min(i, 2) + i/4) // the fourth part changes nothing either
+		u.begin(path)
+		u.hear(u.post(200, "/commit/main", header(summary, "")+writing("same", path)))
+	}
+	type commit struct{ Title string }
+	got := hubtest.Decode[[]commit](r.Want(200, "ann", "GET "+hubtest.Model+"/commits/main", ""))
+	if want := []commit{{"save (part 5)"}, {"save"}, {"test"}}; !slices.Equal(got[:3], want) {
+		t.Errorf("the history is %v", got)
+	}
+}
+
+// call is one upload_folder of a process in the random test.
+type call struct {
+	path, content string
+	tries         int
+	reached       bool // one of its requests has succeeded at the hub
+	troubled      bool // it has missed an answer or dropped its cookies, so it may be refused
+	ended         bool
+}
+
+// lossyProcess is a process of the random test.
+type lossyProcess struct {
+	uploader
+	call    *call
+	unheard bool // an earlier call of this process missed an answer
+}
+
+// TestEveryUploadLandsOnceWhateverIsLost has several processes of one account push few contents to few paths, a step at a time.
+func TestEveryUploadLandsOnceWhateverIsLost(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w := lossyWorld{rig: newRig(t), rng: rand.New(rand.NewPCG(seed, 44))}
+			processes := make([]lossyProcess, 4)
+			for range 700 {
+				switch n := w.rng.IntN(20); {
+				case n == 0:
+					w.CommitLines(writing("fix", w.pick("v", "w")))
+				case n == 1 && len(w.late) > 0:
+					w.late[0]()
+					w.late = w.late[1:]
+				default:
+					w.step(&processes[w.rng.IntN(len(processes))])
+				}
+			}
+			if w.repeats < 30 || w.fresh < 30 {
+				t.Errorf("only %d repeats and %d untroubled uploads were tried", w.repeats, w.fresh)
+			}
+		})
+	}
+}
+
+type lossyWorld struct {
+	*rig
+	rng            *rand.Rand
+	late           []func() // each delivers a request that a proxy has held
+	repeats, fresh int
+}
+
+func (w *lossyWorld) pick(from ...string) string { return from[w.rng.IntN(len(from))] }
+
+// step begins a call, or makes its next try.
+func (w *lossyWorld) step(p *lossyProcess) {
+	if p.call == nil || p.call.ended {
+		if p.call == nil || w.rng.IntN(2) == 0 {
+			*p = lossyProcess{uploader: w.newUploader()}
+		}
+		p.call = &call{path: w.pick("v", "w"), content: w.pick("A", "B"), troubled: p.unheard}
+		p.begin(p.call.path)
+		return
+	}
+	c := p.call
+	body := hubtest.Header + writing(c.content, c.path)
+	c.tries++
+	c.ended = c.tries == 6
+	switch fate := w.rng.IntN(10); fate {
+	case 0: // The connection is refused.
+		p.uploader, c.troubled = w.newUploader(), true
+	case 1: // A proxy holds the request, and tells the client that it failed.
+		deliver := p.held("hf_hub/2.9.0", body)
+		w.late = append(w.late, func() { w.check(c, deliver) })
+		c.troubled, p.unheard = true, true
+	default:
+		w.check(c, func() int {
+			a := must.Get(w.Send("ann", "POST "+hubtest.Model+"/commit/main", body, "User-Agent", "hf_hub/2.9.0", "Cookie", p.cookies()))
+			if fate < 6 { // The answer is lost.
+				c.troubled, p.unheard = true, true
+			} else if p.hear(a); !c.troubled {
+				w.fresh++
+				p.has(c.content, c.path)
+			}
+			c.ended = c.ended || fate >= 6
+			return a.StatusCode
+		})
+	}
+}
+
+// check makes one request of the call, and checks that it changes nothing if an earlier one has succeeded.
+func (w *lossyWorld) check(c *call, send func() int) {
+	before, troubled := w.Head(), c.troubled
+	status := send()
+	if status != http.StatusOK && (!troubled || status != http.StatusPreconditionFailed && status != http.StatusTemporaryRedirect) {
+		w.T.Fatalf("%+v got %d", c, status)
+	}
+	if c.reached {
+		w.repeats++
+		if w.Head() != before {
+			w.T.Fatalf("%+v landed again", c)
+		}
+	}
+	c.reached = c.reached || status == http.StatusOK
+}
