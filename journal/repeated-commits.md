@@ -39,7 +39,7 @@ processes as `datasets` does, would get a 412 for a day. The two searches by dig
 
 ## What is left
 
-A repeat is still made again in these cases:
+Version 5 has [another rule](bugs/repeat-undoes-a-colleagues-commit.md). Up to version 4, a repeat is still made again in these cases:
 
 - Another thread of the same process and user has asked about the same path on that branch, and has not committed it.
 - The name has passed on, and either the earlier repository has been erased, which takes a whole `--gc-grace`, or the cookies were dropped and the new one lacks the commit.

@@ -1,0 +1,19 @@
+# A commit whose client had gone landed over that client's newer one
+
+**Found by** reasoning in [earlier work](../hung-up-clients.md), and shown by a tester, which is a model, with all three Python clients.
+
+**How it showed.** A proxy held a commit and hid that its client was killed. The job ran again and saved version 2. The proxy delivered, and main went back to version 1.
+
+**Cause.** The gateway knew that a client had gone only from a closed connection.
+
+**Fix.** The cookies say when a process was last seen. If a receipt of the same user has one of the request's paths, and its upload began no earlier than that, the hub does nothing and answers 307,
+with the catalog's present step in the URL. Only a client that still waits follows. If that second request is held too, the same rule judges it by the step in its URL.
+
+The tester's suggestion was a 412. That fails the slower of any two overlapping uploads by one account, such as two ranks. We first thought of asking after every later commit, but with n writers of one path
+that takes n rounds, and the client follows 20 redirects. Comparing with when the other upload *began* takes one or two.
+
+**Cost.** Such a commit's body is sent twice. So is that of a process with no cookies, such as a lone `delete_file`, if its user wrote the path in the last day. 0.36 gets cookies.
+
+**Left.** Other clients keep no cookies and may not follow a redirect, so their commits are neither judged nor counted as newer.
+
+**Tests.** `TestACommitWhoseClientHasGoneDoesNotLandOverItsSuccessor`, `TestOverlappingUploadsOfOneUserAllLand`, and `TestAHeldCommitLandsOnlyIfItsClientStillWaits` with the real clients.
