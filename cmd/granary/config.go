@@ -11,14 +11,17 @@ import (
 	"slices"
 
 	"github.com/alecthomas/kong"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
-// config gives flags their values from a file. Unlike kong's own reader, it refuses
-// unknown keys, since a misspelt tls-cert must not mean plain HTTP, and each error names its line.
+// config gives flags their values from a file, and refuses whatever the command line would refuse. Kong's own reader
+// ignores unknown keys, so that a misspelt tls-cert means plain HTTP, and takes a bare number for nanoseconds.
 type config struct {
 	path     string
 	text     []byte
 	settings []setting
+	command  *kong.Context // the command line that named the file
 }
 
 type setting struct {
@@ -29,13 +32,14 @@ type setting struct {
 
 func loadConfig(r io.Reader) (_ kong.Resolver, err error) {
 	c := &config{path: r.(*os.File).Name()}
-	if c.text, err = io.ReadAll(r); err != nil {
+	if c.text, err = io.ReadAll(transform.NewReader(r, unicode.BOMOverride(transform.Nop))); err != nil {
 		return nil, err
 	}
 	if syntax, ok := errors.AsType[*json.SyntaxError](json.Unmarshal(c.text, new(any))); ok {
 		return nil, c.errorAt(syntax.Offset, "%v", syntax)
 	}
 	dec := json.NewDecoder(bytes.NewReader(c.text))
+	dec.UseNumber()
 	if first, _ := dec.Token(); first != json.Delim('{') {
 		return nil, c.errorAt(dec.InputOffset(), `the file must hold a JSON object, such as {"name": "host-7"}`)
 	}
@@ -58,10 +62,14 @@ func (c *config) errorAt(offset int64, format string, args ...any) error {
 
 // Resolve gives the last value that the file has for the flag. It checks that the value parses, since kong's own error
 // would not name the file and the line.
-func (c *config) Resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (value any, _ error) {
+func (c *config) Resolve(command *kong.Context, _ *kong.Path, flag *kong.Flag) (value any, _ error) {
+	c.command = command
 	for _, s := range slices.Backward(c.settings) {
 		if s.name != flag.Name {
 			continue
+		}
+		if number, ok := s.value.(json.Number); ok {
+			s.value = number.String() // as it would be typed
 		}
 		if s.value != nil {
 			scanner := kong.Scan().PushTyped(s.value, kong.FlagValueToken)
@@ -74,18 +82,12 @@ func (c *config) Resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (value 
 	return nil, nil
 }
 
-func (c *config) Validate(app *kong.Application) error {
-	known := map[string]bool{}
-	err := kong.Visit(app, func(v kong.Visitable, next kong.Next) error {
-		if flag, ok := v.(*kong.Flag); ok {
-			known[flag.Name] = true
-		}
-		return next(nil)
-	})
+// Validate refuses a key that is no flag of the command being run. Kong calls it after Resolve.
+func (c *config) Validate(*kong.Application) error {
 	for _, s := range c.settings {
-		if !known[s.name] {
-			return c.errorAt(s.offset, "the configuration file sets %q, which is not a flag", s.name)
+		if !slices.ContainsFunc(c.command.Flags(), func(flag *kong.Flag) bool { return flag.Name == s.name }) {
+			return c.errorAt(s.offset, "the configuration file sets %q, which is not a flag of `granary %s`", s.name, c.command.Command())
 		}
 	}
-	return err
+	return nil
 }

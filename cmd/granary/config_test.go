@@ -5,8 +5,13 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
 
 	"granary/internal/must"
+	"granary/internal/node"
 )
 
 func TestAConfigurationErrorNamesItsLine(t *testing.T) {
@@ -20,10 +25,43 @@ func TestAConfigurationErrorNamesItsLine(t *testing.T) {
 		"{\n\n\"tls-crt\": \"a\"}":            `:3: the configuration file sets "tls-crt"`,
 		"{\n\"memory\": \"1,5GB\"\n}":         `:2: "1,5GB" is not a plain size`,
 		"{\n\n\n\"stop-wait\": \"a week\"\n}": ":4: expected duration",
+		"{\n\"stop-wait\": 300}":              `:2: expected duration but got "300"`,
+		"{\n\"stop-wait\": \"-5m\"}":          ":2: -5m is negative",
+		"{\n\"staging-size\": \"1TB\"}":       `:2: the configuration file sets "staging-size", which is not a flag of ` + "`granary node gateway`",
 	} {
 		must.Do(os.WriteFile(path, []byte(text), 0o600))
 		if _, err := newParser(t.Context()).Parse([]string{"node", "--config", path, "gateway"}); err == nil || !strings.Contains(err.Error(), path+want) {
 			t.Errorf("%q gave %v, want %q", text, err, want)
+		}
+	}
+}
+
+func TestAConfigurationMayStartWithAByteOrderMark(t *testing.T) {
+	const text = `{"name": "gateway-0", "dir": "d", "key": "k", "stop-wait": "7m", "memory": 1000000000}`
+	path := filepath.Join(t.TempDir(), "node.json")
+	for _, saved := range []encoding.Encoding{unicode.UTF8, unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM)} {
+		must.Do(os.WriteFile(path, must.Get(saved.NewEncoder().Bytes([]byte(text))), 0o600))
+		command, err := newParser(t.Context()).Parse([]string{"node", "--config", path, "gateway"})
+		if err != nil {
+			t.Fatalf("%v: %v", saved, err)
+		}
+		if got := command.Selected().Target.Interface().(node.Gateway); got.StopWait != 7*time.Minute || got.Memory != 1e9 {
+			t.Errorf("%v gave a wait of %v and %d bytes of memory", saved, got.StopWait, got.Memory)
+		}
+	}
+}
+
+func TestOnlyAClockMayBeSetBack(t *testing.T) {
+	for line, refused := range map[string]bool{
+		"up --dir d --gc-grace=-1h":          true,
+		"retain lab/model --within=-720h":    true,
+		"token create ann --expires=-1h":     true,
+		"sim --dir . set host-0 --clock=-1h": false,
+		"up --dir d --gc-grace=0s":           false,
+	} {
+		_, err := newParser(t.Context()).Parse(strings.Fields(line))
+		if got := err != nil && strings.Contains(err.Error(), "is negative"); got != refused || !refused && err != nil {
+			t.Errorf("granary %s: %v", line, err)
 		}
 	}
 }

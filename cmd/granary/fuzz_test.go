@@ -1,12 +1,16 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"granary/internal/must"
 )
@@ -20,7 +24,10 @@ func FuzzConfig(f *testing.F) {
 		defer file.Close()
 		var want map[string]any
 		loaded, err := loadConfig(file)
-		if valid := json.Unmarshal(text, &want) == nil && want != nil; valid != (err == nil) || !valid && !strings.HasPrefix(err.Error(), path+":") {
+		text, _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), text)
+		dec := json.NewDecoder(bytes.NewReader(text))
+		dec.UseNumber()
+		if valid := json.Valid(text) && dec.Decode(&want) == nil && want != nil; valid != (err == nil) || !valid && !strings.HasPrefix(err.Error(), path+":") {
 			t.Fatalf("got %v", err)
 		} else if !valid {
 			return

@@ -48,6 +48,7 @@ func newParser(ctx context.Context) *kong.Kong {
 		kong.Name("granary"), kong.Description(description),
 		kong.Vars{"version": version, "placement_wait": gateway.DefaultPlacementWait.String(), "role_life": control.DefaultRoleLife.String()},
 		kong.BindTo(ctx, (*context.Context)(nil)), kong.Configuration(loadConfig), kong.PostBuild(refuseURLsAsPaths),
+		kong.PostBuild(refuseNegativeTimes),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 110}))...)
 }
 

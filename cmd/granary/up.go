@@ -49,7 +49,7 @@ type simSet struct {
 
 	DiskBandwidth *node.Size `placeholder:"SIZE" help:"Bytes a second that a stager's disk reads for SHA-256 checks; 0 is no cap."`
 
-	Clock *time.Duration `placeholder:"TIME" help:"How far the node's clock is ahead; --clock=-1h puts it behind."`
+	Clock *time.Duration `signed:"" placeholder:"TIME" help:"How far the node's clock is ahead; --clock=-1h puts it behind."`
 }
 
 func (c *simSet) Run(ctx context.Context, s *up.Sim) error {
