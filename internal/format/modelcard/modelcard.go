@@ -13,6 +13,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -52,6 +53,9 @@ const (
 var (
 	cardStart = regexp.MustCompile(`^\s*---[ \t]*[\r\n]`)
 	cardEnd   = regexp.MustCompile(`(?:^|[\r\n])(---[ \t]*(?:[\r\n]|$))`)
+	// tagDirective starts a line, by any of YAML's line breaks. The parser copies the text that it declares into every
+	// tagged value, before anything can count those bytes.
+	tagDirective = regexp.MustCompile(`(?:^|[\r\n\x{85}\x{2028}\x{2029}\x{feff}])%TAG[ \t]`)
 )
 
 // Split separates a README's YAML metadata, if it has any, from its Markdown.
@@ -106,6 +110,12 @@ func Parse(text string, kind Kind) (card Summary, data []byte, _ error) {
 	indicators := countIndicators(text)
 	if len(text) > MaxMetadata || indicators > maxIndicators {
 		return card, nil, errTooLarge
+	}
+	if !utf8.ValidString(text) { // the parser would also read UTF-16, in which the checks here find nothing
+		return card, nil, errors.New("the metadata is not UTF-8")
+	}
+	if tagDirective.MatchString(text) {
+		return card, nil, errors.New("the metadata may not have a %TAG directive")
 	}
 	var doc yaml.Node
 	if err := yaml.Unmarshal([]byte(text), &doc); err != nil || len(doc.Content) == 0 {

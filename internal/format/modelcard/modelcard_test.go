@@ -6,6 +6,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"granary/internal/must"
 )
 
 func TestCards(t *testing.T) {
@@ -33,6 +37,19 @@ func TestCards(t *testing.T) {
 		if _, _, err := Parse(metadata, Model); err == nil {
 			t.Errorf("%.40q was accepted", metadata)
 		}
+	}
+}
+
+func TestMetadataCannotDeclareAPrefixForTags(t *testing.T) {
+	const tagged = "%TAG ! tag:a-long-prefix\n--- #\nx: !b c\n"
+	utf16 := must.Get(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(tagged))
+	for _, metadata := range []string{tagged, bom + tagged, "#\r" + tagged, "#\u0085" + tagged, "#\u2028" + tagged, "#\u2029" + tagged, utf16} {
+		if _, _, err := Parse(metadata, Model); err == nil {
+			t.Errorf("%q was accepted", metadata)
+		}
+	}
+	if _, _, err := Parse("prompt: |\n  %TAG is replaced\n", Model); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -16,11 +16,9 @@ import (
 
 	"github.com/microcosm-cc/bluemonday"
 	"github.com/yuin/goldmark"
-	"github.com/yuin/goldmark/ast"
 	"github.com/yuin/goldmark/extension"
 	"github.com/yuin/goldmark/parser"
 	renderer "github.com/yuin/goldmark/renderer/html"
-	"github.com/yuin/goldmark/text"
 	"golang.org/x/net/html"
 )
 
@@ -40,32 +38,6 @@ var markdown = goldmark.New(
 )
 
 var alignment = regexp.MustCompile(`^(left|center|right)$`)
-
-var (
-	pairedDelimiter  = regexp.MustCompile(`[*_~\[]`)
-	openingDelimiter = regexp.MustCompile("\\]\\(|<[!?]|`+")
-	nesting          = regexp.MustCompile(`^[>\s*+\d.)-]*`)
-)
-
-// affordable estimates whether parsing will take time in proportion to the length. Within a paragraph, the parser's
-// time is quadratic in the delimiters that must be paired, in those for which it searches an end, in nested quotes and
-// in a table's missing cells. 256 KB of those would take a minute. Its time for footnotes is quadratic in the whole
-// text.
-func affordable(source string) bool {
-	var paired, searching, widest int
-	footnotes := strings.Count(source, "[^")
-	cost := 20 * footnotes * footnotes
-	for line := range strings.Lines(source) {
-		if strings.Trim(line, " \t\r\n") == "" {
-			paired, searching, widest = 0, 0, 0
-		}
-		delimiters, depth := len(pairedDelimiter.FindAllStringIndex(line, -1)), len(nesting.FindString(line))
-		paired, widest = paired+delimiters, max(widest, strings.Count(line, "|"))
-		searching += len(openingDelimiter.FindAllStringIndex(line, -1))
-		cost += delimiters*paired + searching*len(line)/2 + depth*depth + 200*widest
-	}
-	return cost <= 1e7+1000*len(source)
-}
 
 // render is document.render, once there is memory for it.
 func (p *webPage) render(source string, d document) (template.HTML, error) {
@@ -110,31 +82,15 @@ func (p *webPage) document(name string) document {
 
 // render turns a user's Markdown into safe HTML. What would take too much time or memory is shown as it was typed.
 func (d document) render(source string) template.HTML {
-	if affordable(source) {
-		src, most := []byte(source), 64<<10+maxExpansion*len(source)
-		if doc := markdown.Parser().Parse(text.NewReader(src)); linkBytes(doc) <= most/maxEscaping {
-			var out bytes.Buffer
-			_ = markdown.Renderer().Render(&out, src, doc) // writing to a Buffer cannot fail
-			if fitted, whole := d.fit(cleaner.SanitizeReader(&out), most); whole {
-				return template.HTML(fitted)
-			}
+	src, most := []byte(source), 64<<10+maxExpansion*len(source)
+	if doc := parseIfAffordable(src); doc != nil && linkBytes(doc) <= most/maxEscaping {
+		var out bytes.Buffer
+		_ = markdown.Renderer().Render(&out, src, doc) // writing to a Buffer cannot fail
+		if fitted, whole := d.fit(cleaner.SanitizeReader(&out), most); whole {
+			return template.HTML(fitted)
 		}
 	}
 	return template.HTML("<pre>" + template.HTMLEscapeString(source) + "</pre>")
-}
-
-// linkBytes adds up the destinations and titles of a document's links. That can be far more than the document's length,
-// since many links can refer to one long definition.
-func linkBytes(doc ast.Node) (n int) {
-	_ = ast.Walk(doc, func(node ast.Node, entering bool) (ast.WalkStatus, error) {
-		if link, ok := node.(*ast.Link); ok && entering {
-			n += len(link.Destination) + len(link.Title)
-		} else if image, ok := node.(*ast.Image); ok && entering {
-			n += len(image.Destination) + len(image.Title)
-		}
-		return ast.WalkContinue, nil
-	})
-	return n
 }
 
 var cleaner = func() *bluemonday.Policy {

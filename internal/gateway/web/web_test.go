@@ -163,13 +163,27 @@ func TestShellWordSurvivesAShell(t *testing.T) {
 }
 
 func TestOnlyAbsurdMarkdownIsLeftUnparsed(t *testing.T) {
-	for _, unit := range []string{"[a](", "> ", "*a_ ", "*a_\n", "[a](<b", "a <!--\n", "[^a]\n\n"} {
+	for _, unit := range []string{"[a](", "> ", "*a_ ", "*a_\n", "[a](<b", "a <!--\n", "[^a]\n\n", "www._"} {
 		if got := (document{}).render(strings.Repeat(unit, maxMarkdown/len(unit))); !strings.HasPrefix(string(got), "<pre>") {
 			t.Errorf("a card of nothing but %q was parsed", unit)
 		}
 	}
 	if got := (document{}).render("[a]: /" + strings.Repeat("x", 100_000) + strings.Repeat("\n\n[a]", 30_000)); !strings.HasPrefix(string(got), "<pre>") {
 		t.Error("a card that repeats one long link was rendered")
+	}
+	for shape, source := range map[string]string{
+		"empty lines in a deep list":      strings.Repeat("- ", 30) + "a" + strings.Repeat("\n", 30_000),
+		"empty lines in nested footnotes": strings.Repeat("[^a]: ", 30) + "a" + strings.Repeat("\n", 30_000),
+		"deep quotes in a footnote":       "[^a]: " + strings.Repeat(">", 30_000),
+		"rows that lack most cells":       strings.Repeat("a|", 9) + "\n" + strings.Repeat("-|", 9) + strings.Repeat("\na", 30_000),
+	} {
+		if parseIfAffordable([]byte(source)) != nil {
+			t.Errorf("a card of %s was parsed", shape)
+		}
+	}
+	outline := "- Results\n  - By task\n    1. See https://example.com/a or www.example.com\n\n       > A note\n\n"
+	if got := (document{}).render(strings.Repeat(outline, maxMarkdown/len(outline))); !strings.HasPrefix(string(got), "<ul>") {
+		t.Error("a long outline was not parsed")
 	}
 	row := "| [some_model-7b](https://example.com/some_model-7b) | **71.2** | 8.5 | 33.0 | `bf16` |\n"
 	if got := (document{}).render("|a|b|c|d|e|\n|-|-|-|-|-|\n" + strings.Repeat(row, 500)); !strings.HasPrefix(string(got), "<table>") {
