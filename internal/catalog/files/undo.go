@@ -100,6 +100,13 @@ func closeOldWindows(tx *catalog.Tx, grace time.Duration) (more bool) {
 	return false
 }
 
+// GivenUpBy is the number of the command that last made a file unreadable, by a purge or in any other way. It is zero
+// for a file that is committed or has no record.
+func GivenUpBy(v *catalog.View, repo catalog.RepoID, sum catalog.SHA256) uint64 {
+	row, _ := fileRows.Get(v, Key(repo, sum))
+	return row.Purged
+}
+
 // Revivable is the size of a file that Revive would commit, or else zero.
 func Revivable(v *catalog.View, repo catalog.RepoID, sum catalog.SHA256, since uint64) int64 {
 	if row, _ := fileRows.Get(v, Key(repo, sum)); row.Purged >= since {

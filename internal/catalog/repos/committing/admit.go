@@ -6,6 +6,7 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/largefiles"
 	"granary/internal/catalog/repos/quotas"
+	"granary/internal/catalog/repos/trash"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 )
@@ -16,6 +17,8 @@ type admitter struct {
 	repo   catalog.RepoID
 	draft  *Draft
 	forest *trees.Forest
+	// refusesPurged is set if the commit's user may not bring purged files back.
+	refusesPurged bool
 
 	known map[claim]files.FileInfo // the files that files.Commit has accepted, so that each is checked only once
 	files []quotas.File            // the same files, in order
@@ -61,6 +64,11 @@ func (a *admitter) Admit(c *trees.Change) (trees.TreeEntry, error) {
 // commitFile has package files check that a file is safely stored, and record it as committed.
 func (a *admitter) commitFile(c claim) (files.FileInfo, error) {
 	tx, user, origin := a.tx, a.draft.User, files.Uploaded
+	// Committing a purged file makes it readable in every old commit, so a reader's pull request must not do that.
+	if a.refusesPurged && trash.IsPurged(tx.View, a.repo, c.sum) {
+		return files.FileInfo{}, catalog.Refuse(catalog.Forbidden,
+			"this file was purged from the repository, and only someone who may write there can bring it back: leave it out of the pull request")
+	}
 	if c.copied && repos.FinderFor(tx.View, user).IsCopy(a.repo, c.sum) {
 		origin = files.Copied
 	}

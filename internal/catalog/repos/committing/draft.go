@@ -36,6 +36,7 @@ func (d Draft) Write(tx *catalog.Tx, repo *repos.Repo) (revisions.Commit, error)
 	head, next := d.Parent, d.Next
 	before, f := tx.Meta().LogicalBytes, trees.NewForest(tx.View, repo.ID)
 	admitted := &admitter{tx: tx, repo: repo.ID, draft: &d, forest: f, known: map[claim]files.FileInfo{}}
+	admitted.refusesPurged = tx.Has(catalog.PurgesOutlastOtherChanges) && d.isOutsiders(tx, *repo)
 	edit := trees.Edit{Base: head.Root, Seq: repo.Commits + 1, Changes: d.Changes, Files: admitted}
 	if d.AddRules {
 		coverage := trees.Coverage{Covered: head.Covered, Excepted: head.Excepted}
@@ -67,10 +68,15 @@ func (d Draft) Write(tx *catalog.Tx, repo *repos.Repo) (revisions.Commit, error)
 	return Append(tx, repo, d.User, d.Ref, next), nil
 }
 
+// isOutsiders reports whether the commit is to a pull request, by someone who may not write to the repository.
+func (d Draft) isOutsiders(tx *catalog.Tx, repo repos.Repo) bool {
+	return refname.PullNumber(d.Ref) != 0 && !repos.MayWrite(tx.View, d.User, repo)
+}
+
 // checkQuota refuses the bytes that the commit brings unless there is room. It counts them as proposed if they are an outsider's.
 func (d Draft) checkQuota(tx *catalog.Tx, repo repos.Repo, grown int64, named []quotas.File) error {
 	c := quotas.Commit{Repo: repo.ForQuota(), Pull: refname.PullNumber(d.Ref), Bytes: grown, Files: named}
-	if tx.Has(catalog.ProposalsCountApart) && c.Pull != 0 && !repos.MayWrite(tx.View, d.User, repo) {
+	if tx.Has(catalog.ProposalsCountApart) && d.isOutsiders(tx, repo) {
 		return quotas.AdmitProposed(tx, d.User, c, repos.Exists)
 	}
 	return quotas.AdmitOwn(tx, c)

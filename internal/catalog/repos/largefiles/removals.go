@@ -16,6 +16,8 @@ type Removal struct {
 	Path string // where the file was first pushed
 	By   string // who purged it, or "" if the retention rule did
 	Rule policies.Rule
+	// Command is the number of the command that purged the file. It is zero for a purge before version 5.
+	Command uint64 `cbor:",omitzero" since:"5"`
 	// Undo is the id of the change whose undo would bring the file back, or zero. It is not stored: see trash.FindUndo.
 	Undo uint64 `cbor:"-"`
 }
@@ -80,6 +82,9 @@ func Purge(tx *catalog.Tx, repo catalog.RepoID, sum catalog.SHA256, why Removal)
 	freed := purgeFile(tx, repo, sum)
 	if freed.Files > 0 {
 		why.Time, why.Path = tx.Now, f.Path
+		if tx.Has(catalog.PurgesOutlastOtherChanges) {
+			why.Command = tx.Meta().LastCommand
+		}
 		removals.Put(tx, files.Key(repo, sum), why)
 	}
 	return freed

@@ -124,7 +124,7 @@ func (r *Restorer) Restore(target objects.Object) (done bool, _ error) {
 	return r.Depth == 0 && !r.tx.Spent(), nil
 }
 
-// putBack is the reverse of removeObject. All the object's children must exist.
+// putBack is the reverse of removeObject, so a file that had been purged by then stays purged. All the object's children must exist.
 func (r *Restorer) putBack(o objects.Object, s savedRow) error {
 	tx, repo := r.tx, r.Undoing.Repo
 	for _, child := range s.children() {
@@ -139,8 +139,11 @@ func (r *Restorer) putBack(o objects.Object, s savedRow) error {
 	case objects.Blob:
 		trees.PutBlob(tx, repo, catalog.SHA256(o.ID()), s.Blob)
 	case objects.File:
-		largefiles.Restore(tx, repo, catalog.SHA256(o.ID()), s.Large, s.Removal)
-		return r.Revive(catalog.SHA256(o.ID()))
+		sum := catalog.SHA256(o.ID())
+		largefiles.Restore(tx, repo, sum, s.Large, s.Removal)
+		if !s.wasPurged(tx.View, repo, sum) {
+			return r.Revive(sum)
+		}
 	}
 	return nil
 }

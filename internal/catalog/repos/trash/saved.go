@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos/largefiles"
 	"granary/internal/catalog/repos/objects"
 	"granary/internal/catalog/repos/revisions"
@@ -80,6 +81,22 @@ func (s savedRow) children() []objects.Object {
 		return s.Page.Children()
 	}
 	return nil
+}
+
+// wasPurged reports whether a saved file was unreadable already when it was released. That it has a Removal does not
+// show this, since it may have been committed again after the purge.
+func (s savedRow) wasPurged(v *catalog.View, repo catalog.RepoID, sum catalog.SHA256) bool {
+	return s.Removal != nil && s.Removal.Command != 0 && files.GivenUpBy(v, repo, sum) <= s.Removal.Command
+}
+
+// IsPurged reports whether a file has been purged, and is named by commits that exist or that an undo could bring back.
+func IsPurged(v *catalog.View, repo catalog.RepoID, sum catalog.SHA256) bool {
+	if files.IsCommitted(v, repo, sum) {
+		return false
+	}
+	_, named := largefiles.Get(v, repo, sum)
+	saved, _ := savedRows.Get(v, catalog.IDKey(repo).Bytes(objects.OfFile(sum)))
+	return named || saved.wasPurged(v, repo, sum)
 }
 
 // HasCommit reports whether an undo could bring back a commit with this id.

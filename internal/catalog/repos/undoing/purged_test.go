@@ -1,0 +1,121 @@
+package undoing_test
+
+import (
+	"testing"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/catalogtest"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos/branching"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/lifecycle"
+	"granary/internal/catalog/repos/repostest"
+	"granary/internal/catalog/repos/trees"
+	"granary/internal/catalog/repos/undoing"
+)
+
+// leak is a repository with a large file that is in the history of main and of the branch "side", and in neither head.
+type leak struct {
+	*catalogtest.Rig
+	repo catalog.RepoID
+	file trees.Change
+}
+
+func newLeak(t *testing.T) leak {
+	r := catalogtest.New(t)
+	l := leak{Rig: r, repo: r.NewRepo("admin/model")}
+	l.commitAndDelete()
+	catalogtest.Do(r, branching.CreateRef{User: r.Admin, Repo: l.repo, Name: "side"})
+	return l
+}
+
+func (l *leak) commitAndDelete() {
+	l.file = l.Put(l.repo, "customers", trees.Large, "secret")
+	l.Commit(l.repo, l.file)
+	l.Commit(l.repo, trees.Change{Path: l.file.Path})
+}
+
+func (l leak) deleteSide() undoing.Undo {
+	catalogtest.Do(l.Rig, branching.DeleteRef{User: l.Admin, Repo: l.repo, Name: "side"})
+	return repostest.UndoOfNewest(l.Rig)
+}
+
+func (l leak) purge() undoing.Undo {
+	repostest.Purge(l.Rig, l.repo, 0, l.file.SHA256)
+	return repostest.UndoOfNewest(l.Rig)
+}
+
+func (l leak) squash() {
+	catalogtest.Do(l.Rig, branching.Squash{User: l.Admin, Repo: l.repo, Branch: "main", Summary: "squash"})
+}
+
+func (l leak) wantReadable(want bool) {
+	l.T.Helper()
+	if got := files.IsCommitted(l.View(), l.repo, l.file.SHA256); got != want {
+		l.T.Fatalf("the file can be read: %v", got)
+	}
+	repostest.ReleaseAll(l.Rig)
+	repostest.Recount(l.Rig, l.repo)
+}
+
+func TestOnlyThePurgesOwnUndoBringsBackAFileOfABranchsHistory(t *testing.T) {
+	for _, purgeFirst := range []bool{false, true} {
+		l := newLeak(t)
+		deletion, purge := l.deleteSide(), l.purge()
+		l.squash()
+		repostest.ReleaseAll(l.Rig)
+		if purgeFirst {
+			repostest.Finish(l.Rig, purge)
+			repostest.ReleaseAll(l.Rig)
+		}
+		repostest.Finish(l.Rig, deletion)
+		l.wantReadable(purgeFirst)
+		if !purgeFirst {
+			repostest.Finish(l.Rig, purge)
+			l.wantReadable(true)
+		}
+	}
+}
+
+func TestAnUndoBringsBackAFileThatWasCommittedAgainAfterItsPurge(t *testing.T) {
+	for _, deleteRepo := range []bool{false, true} {
+		l := newLeak(t)
+		deletion := l.deleteSide()
+		l.purge()
+		l.commitAndDelete()
+		l.squash()
+		if deleteRepo { // which gives the file up before the squash has released it
+			catalogtest.Do(l.Rig, lifecycle.DeleteRepo{User: l.Admin, Repo: l.repo})
+			repostest.ReleaseAll(l.Rig)
+			repostest.Finish(l.Rig, repostest.UndoOfNewest(l.Rig))
+		}
+		repostest.ReleaseAll(l.Rig)
+		repostest.Finish(l.Rig, deletion)
+		l.wantReadable(true)
+	}
+}
+
+func TestOnlyAWriterCanCommitAPurgedFileAgain(t *testing.T) {
+	for _, squashed := range []bool{false, true} {
+		l := newLeak(t)
+		propose := func(user catalog.UserID, kind trees.EntryKind) committing.MakeCommit {
+			file := files.File{FileInfo: files.FileInfo{SHA256: l.file.SHA256, Size: l.file.Size, Hash: [32]byte(l.file.SHA256)}}
+			catalogtest.Do(l.Rig, files.RecordFiles{Repo: l.repo, User: user, Files: []files.File{file}})
+			change := trees.Change{Path: "copy", Kind: kind, SHA256: l.file.SHA256, Size: l.file.Size}
+			return committing.MakeCommit{User: user, Repo: l.repo, NewPull: true, Summary: "s", Changes: []trees.Change{change}}
+		}
+		l.deleteSide()
+		l.purge()
+		if squashed { // an undo of that would have commits name the file again
+			l.squash()
+			repostest.ReleaseAll(l.Rig)
+		}
+		outsider := l.NewUser("eve")
+		catalogtest.Refuses(l.Rig, catalog.Forbidden, propose(outsider, trees.Large))
+		catalogtest.Refuses(l.Rig, catalog.Forbidden, propose(outsider, trees.Stored))
+		l.wantReadable(false)
+		catalogtest.Do(l.Rig, propose(l.Admin, trees.Large))
+		l.wantReadable(true)
+		catalogtest.Do(l.Rig, propose(outsider, trees.Large))
+	}
+}

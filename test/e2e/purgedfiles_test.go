@@ -1,0 +1,27 @@
+package e2e
+
+import (
+	"testing"
+
+	"granary/test/cluster"
+)
+
+func TestAnOutsidersPullRequestCannotBringBackAPurgedFile(t *testing.T) {
+	c := start(t)
+	granary(t, c, "org", "add", "lab")
+	granary(t, c, "quota", "lab", "10MB")
+	granary(t, c, "user", "add", "visitor")
+	owner, outsider := member(t, c, "alice", "admin"), c.Client(cluster.Current)
+	outsider.Token = granary(t, c, "token", "create", "visitor")
+	const upload = "import random\ndef upload(size, **how): return api.upload_file(repo_id='lab/model', path_in_repo='w.bin', path_or_fileobj=random.Random(size).randbytes(size), **how)\n"
+
+	old := hubCall(t, owner, upload+`api.create_repo("lab/model")
+print(upload(8_000_000).oid)
+api.permanently_delete_lfs_files("lab/model", list(api.list_lfs_files("lab/model")))`)
+	refused(t, tryHub(outsider, upload+"upload(8_000_000, create_pr=True)"), "w.bin: this file was purged")
+
+	_, err := outsider.HF("download", "lab/model", "w.bin", "--revision", old)
+	refused(t, err, "w.bin was removed")
+	hubCall(t, owner, upload+"upload(3_000_000)") // it fits only if the purged bytes count for nothing
+	hubCall(t, outsider, upload+"upload(1_000_000, create_pr=True)")
+}
