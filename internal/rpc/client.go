@@ -162,6 +162,11 @@ func (c *caller) do(peer Peer, req *http.Request, mayRepeat bool) (*http.Respons
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", who, err)
 	}
+	if resp.StatusCode < http.StatusOK {
+		// After "101 Switching Protocols" the body is the bare connection, and no deadline or cancellation ends a read of it.
+		resp.Body.Close()
+		return nil, fmt.Errorf("%s: it answered with the status %d, which no node sends", who, resp.StatusCode)
+	}
 	if resp.StatusCode >= 300 {
 		defer resp.Body.Close()
 		text, _ := io.ReadAll(io.LimitReader(resp.Body, 4<<10))

@@ -2,11 +2,14 @@ package rpc
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"testing"
+	"time"
 )
 
 const echo Method[string, string] = "/echo"
@@ -40,6 +43,24 @@ func TestCallAndRefusal(t *testing.T) {
 	}
 	if _, err := echo.Call(t.Context(), c, peer, ""); Status(err) != http.StatusTeapot {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAPeerCannotHoldACallBySwitchingProtocols(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		conn, _, _ := http.NewResponseController(w).Hijack()
+		defer conn.Close()
+		io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: x\r\n\r\n")
+		conn.SetReadDeadline(time.Now().Add(30 * time.Second))
+		if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Error("the caller went on waiting")
+		}
+	}))
+	defer server.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	if _, err := echo.Call(ctx, NewClient(NewSecret(), "stager-0"), Peer{Name: "host-0", URL: server.URL}, "hello"); err == nil {
+		t.Error("the call succeeded")
 	}
 }
 

@@ -55,6 +55,9 @@ func (r Request) Send(ctx context.Context, client *http.Client, read func(*http.
 	if r.Received != nil {
 		resp.Body = countedBody{resp.Body, r.Received}
 	}
+	if resp.StatusCode < http.StatusOK { // its body would be the bare connection, which no deadline ends
+		return &Error{Status: resp.StatusCode, Message: "the answer is not what a hub gives"}
+	}
 	if resp.StatusCode >= 300 {
 		return readError(resp)
 	}
