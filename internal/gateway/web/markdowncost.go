@@ -39,7 +39,8 @@ type blockMeter struct {
 type tooCostly struct{}
 
 func (m *blockMeter) PeekLine() ([]byte, text.Segment) {
-	if m.looksLeft--; m.looksLeft < 0 || len(m.state.OpenedBlocks()) > maxNesting {
+	m.looksLeft--
+	if m.looksLeft < 0 || len(m.state.OpenedBlocks()) > maxNesting {
 		panic(tooCostly{})
 	}
 	return m.Reader.PeekLine()
