@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -119,6 +120,22 @@ func (p proxied) occupy(n int) (release func()) {
 	return release
 }
 
+// failsRustClient checks that a GET of a file ends in a redirect or in a broken body. The Rust client would store any other answer.
+func (p proxied) failsRustClient(path string) {
+	p.Helper()
+	req, err := http.NewRequestWithContext(p.Context(), http.MethodGet, p.hub.Endpoint+path, nil)
+	must(p, err)
+	req.Header.Set("User-Agent", "hf-hub/1.0.0")
+	resp, err := p.hub.Transport.RoundTrip(req)
+	if err != nil {
+		return
+	}
+	defer resp.Body.Close()
+	if body, err := io.ReadAll(resp.Body); err == nil && resp.StatusCode != http.StatusTemporaryRedirect {
+		p.Errorf("the Rust client would store this %s as the file: %s", resp.Status, body)
+	}
+}
+
 func (s *site) inFlight(gateways ...string) float64 {
 	var nodes []cluster.Node
 	for _, name := range gateways {
@@ -137,6 +154,7 @@ func TestHAProxyNeverMakesAClientUseItsOldCopy(t *testing.T) {
 	cp := newCheckpoint(t, 32*mib, 2)
 	must(t, upload(first.stockClient(cluster.Current), repo, cp))
 	must(t, download(first.stockClient(cluster.Current), repo, cp))
+	first.failsRustClient("/" + repo + "/resolve/main/absent")
 
 	// More connections arrive than the proxy may hold. Its answers may be refusals, but never late.
 	crowded := first.outdate("crowded", mustNotMislead)
@@ -176,6 +194,7 @@ func TestHAProxyNeverMakesAClientUseItsOldCopy(t *testing.T) {
 	unready.ask()
 	unready.check()
 	gone.check()
+	second.failsRustClient("/" + repo + "/resolve/main/config.json")
 	s.endpoint = first.hub.Endpoint
 	_, err := s.try("user", "list")
 	refused(t, err, "the catalog is not available")

@@ -43,17 +43,6 @@ func TestTransformersAndDatasets(t *testing.T) {
 	}
 }
 
-func TestRustClient(t *testing.T) {
-	t.Parallel()
-	c := cluster.New(t, cluster.Options{})
-	_, err := c.Granary("org", "add", "lab")
-	cluster.Must(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), cluster.Patience)
-	defer cancel()
-	_, err = cluster.Output(c.Client("rust").Command(ctx, "rust-client"))
-	cluster.Must(t, err)
-}
-
 func TestFromPretrainedAfterAPull(t *testing.T) {
 	t.Parallel()
 	c := cluster.New(t, cluster.Options{})

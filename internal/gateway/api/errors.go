@@ -114,6 +114,10 @@ func WriteError(w http.ResponseWriter, r *http.Request, err error) {
 	if e.RetryAfter > 0 {
 		h.Set("Retry-After", strconv.Itoa(int((e.RetryAfter+time.Second-1)/time.Second)))
 	}
+	if isRustFileRequest(r) {
+		refuseRustFile(w, r, e)
+		return
+	}
 	body := map[string]any{"error": e.Message}
 	maps.Copy(body, e.Fields)
 	_ = JSON(w, e.Status, body)

@@ -23,7 +23,7 @@ import (
 //   - More redirects than it follows. This says nothing false, and the client
 //     carries on if the hub recovers meanwhile, so it is used for temporary failures.
 //   - The error code RevisionNotFound. It makes file_exists and revision_exists
-//     answer false, so it is used only where the caller can read nothing anyway.
+//     answer false, so it is used only for a lookup that may be a download's.
 type stockLookup struct {
 	StockClient
 	revision string // empty if the URL names none
@@ -37,6 +37,10 @@ var (
 
 func asLookup(r *http.Request) (stockLookup, bool) {
 	client, ok := Stock(r)
+	if r.Method == http.MethodHead && isRustFileRequest(r) {
+		// That client uses its old copy only after a temporary failure, so it is treated like one that is not downloading.
+		client, ok = StockClient{major: 1, LabelsDownloads: true}, true
+	}
 	if !ok {
 		return stockLookup{}, false
 	}
@@ -62,7 +66,7 @@ func preventFallback(w http.ResponseWriter, r *http.Request, e *Error) *Error {
 	case e.temporary():
 		lookup.askAgain(w, r)
 		reworded.Status, reworded.RetryAfter = http.StatusTemporaryRedirect, 0
-	case lookup.mustEndDownload(e):
+	case lookup.mustEndDownload(r, e):
 		reworded.Code = string(trees.RevisionNotFound)
 	case e == errTokenNeeded:
 		// With any other message in the header, the client would take the 401 to mean that the repository does not exist.
@@ -75,15 +79,18 @@ func preventFallback(w http.ResponseWriter, r *http.Request, e *Error) *Error {
 	return &reworded
 }
 
-// mustEndDownload reports whether a refusal has to be reworded so that a download fails. That is so in three cases: the
-// token is bad, or missing where all reads need one; the caller could read the repository until lately; or the repository went away in
-// the middle of a snapshot_download, which by then asks by commit id. Any other download keeps the code RepoNotFound,
-// which programs catch.
-func (l stockLookup) mustEndDownload(e *Error) bool {
-	if e == errBadToken || e == errTokenNeeded || e == errLost || e == errLostWithoutToken {
+// mustEndDownload reports whether a refusal has to be reworded so that a download fails. Every refusal of a download's
+// lookup must be, except those that say what was not found, since programs catch them. RepoNotFound too is reworded if the caller
+// could read the repository until lately, or if it went away in the middle of a snapshot_download, which by then asks by commit id.
+func (l stockLookup) mustEndDownload(r *http.Request, e *Error) bool {
+	switch {
+	case e == errBadToken || e == errTokenNeeded || e == errLost || e == errLostWithoutToken:
 		return l.mayBeginDownload()
+	case e.Code == string(repos.RepoNotFound):
+		return l.MayBeDownloading() && gitobj.IsOid(l.revision)
 	}
-	return e.Code == string(repos.RepoNotFound) && l.MayBeDownloading() && gitobj.IsOid(l.revision)
+	// Where downloads are not labelled, the lookups after which one uses its old copy have no parameters and no body.
+	return e.Code == "" && (l.Downloading || l.mayBeginDownload() && r.URL.RawQuery == "" && r.Method != http.MethodPost)
 }
 
 // mayBeginDownload is false for the lookups by which programs ask whether a repository exists.

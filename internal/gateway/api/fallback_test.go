@@ -118,6 +118,14 @@ func TestOnlyRefusalsThatADownloadWouldHideAreReworded(t *testing.T) {
 		{repos.ErrNoRepo, byCommit, oldClient, trees.RevisionNotFound},
 		{repos.ErrNoRepo, byCommit, newClient, repos.RepoNotFound},
 		{repos.ErrNoRepo, byBranch, newDownload, repos.RepoNotFound},
+		{catalog.Refuse(trees.EntryNotFound, "no file"), byBranch, newDownload, trees.EntryNotFound},
+		{memory.ErrTooLarge, "GET /api/models/a/b/revision/main", newDownload, trees.RevisionNotFound},
+		{memory.ErrTooLarge, "GET /api/models/a/b/revision/main", oldClient, trees.RevisionNotFound},
+		{memory.ErrTooLarge, "GET /api/models/a/b/revision/main", newClient, ""},
+		{memory.ErrTooLarge, "GET /api/models/a/b/revision/main?blobs=True", oldClient, ""},
+		{Invalid("bad"), "GET /api/models/a/b/tree/main?recursive=true", newDownload, trees.RevisionNotFound},
+		{Invalid("bad"), "POST /api/models/a/b/paths-info/main", oldClient, ""},
+		{catalog.Refuse(catalog.Forbidden, "no"), byBranch, newDownload, trees.RevisionNotFound},
 	} {
 		got := serveOnce(refusing(c.err), c.request, c.caller...)
 		if got.StatusCode != Explain(c.err).Status || got.Header.Get("X-Error-Code") != string(c.code) {

@@ -224,6 +224,9 @@ func TestRangesOfEveryKindOfFile(t *testing.T) {
 			}
 		}
 		r.Want(416, "ann", get, "", "Range", fmt.Sprintf("bytes=%d-", n))
+		r.Want(416, "ann", get, "", "Range", "bytes=50-49")
+		r.Want(416, "ann", get, "", "Range", "bytes=0--1")
+		r.Want(200, "ann", get, "", "Range", "bytes=0-1,5-6")
 		r.Want(304, "ann", get, "", "If-None-Match", tag)
 		if r.Want(200, "ann", get, "", "Range", "bytes=1-", "If-Range", `"old"`).Body != string(content) {
 			t.Errorf("%s is wrong", name)

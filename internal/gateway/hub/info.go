@@ -99,6 +99,13 @@ func (c *call) detail(out *repoJSON, repo catalog.RepoID, at revisions.Commit, c
 	return err
 }
 
+// listsByPages reports whether the caller is a download that will ask for the tree, and so needs no list of files. If
+// the long answer with that list were refused or cut short, the download could use its old copy.
+func (c *call) listsByPages() bool {
+	client, _ := api.Stock(c.Request)
+	return client.Downloading
+}
+
 func (c *call) info() error {
 	at, err := c.revision()
 	if err != nil {
@@ -114,7 +121,7 @@ func (c *call) info() error {
 	all, out := len(c.expandFields()) == 0, describe(repo, at)
 	out.SHA = c.idOf(at)
 	c.process().NoteAsked()
-	if err := c.detail(&out, c.repo.ID, at, all || c.expanded("cardData"), all || c.expanded("siblings")); err != nil {
+	if err := c.detail(&out, c.repo.ID, at, all || c.expanded("cardData"), all && !c.listsByPages() || c.expanded("siblings")); err != nil {
 		return err
 	}
 	if err := c.expand(&out.expansions, c.repo.ID, at); err != nil {

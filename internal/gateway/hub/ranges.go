@@ -24,9 +24,11 @@ func (c *call) sendRange(out *api.Download, name string, size int64, send repore
 	} else if ranged && size == 0 {
 		out.Header.Set("Content-Range", "bytes */0")
 	} else if same := c.Request.Header.Get("If-Range"); ranged && (same == "" || same == tag) {
-		if from, to, ok := api.ParseRange(spec, size); ok && from >= size {
+		// HTTP allows the whole file in answer to a malformed range, but the JavaScript client would take that for the
+		// empty slice that it asked for. A caller that sends several ranges knows to look at the status.
+		if from, to, ok := api.ParseRange(spec, size); ok && from >= size || !ok && !strings.Contains(spec, ",") {
 			c.w.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", size))
-			return api.Errorf(http.StatusRequestedRangeNotSatisfiable, "the file has %d bytes", size)
+			return api.Errorf(http.StatusRequestedRangeNotSatisfiable, "the range %.64q is malformed, empty or past the end: the file has %d bytes", spec, size)
 		} else if ok {
 			out.Status, offset, length = http.StatusPartialContent, from, to-from
 			out.Header.Set("Content-Range", api.ContentRange(from, to, size))

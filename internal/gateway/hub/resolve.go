@@ -51,6 +51,9 @@ func (c *call) resolve() error {
 	if !stock && !head && c.Request.Header.Get("Range") == sizeProbe && !gitobj.IsOid(c.rev()) {
 		return c.redirectToCommit("resolve", at)
 	}
+	if !head && e.Kind == trees.Large && c.Request.Header.Get("Accept") == xetFileInfo {
+		return api.Errorf(http.StatusNotAcceptable, "this hub does not give %s: ask for the file itself, or send a HEAD for its X-Xet-Hash", xetFileInfo)
+	}
 	var send reporead.Content
 	if !head || c.repo.Purges > 0 {
 		send, err = c.reader().Open(e)
@@ -78,6 +81,10 @@ func (c *call) resolve() error {
 	}
 	return c.sendRange(out, name, e.Size, send)
 }
+
+// xetFileInfo is a description of a large file, for which OpenDAL asks at the file's own URL. The JavaScript client asks
+// for it too, but accepts any other type as well.
+const xetFileInfo = "application/vnd.xet-fileinfo+json"
 
 // sizeProbe is the range with which the JavaScript client, among others, asks for a file's size.
 const sizeProbe = "bytes=0-0"

@@ -1,10 +1,38 @@
-//! Uses the hub at HF_ENDPOINT through the hf-hub crate, and checks that each call did what it was asked.
+//! Uses the hub at HF_ENDPOINT through the hf-hub crate, with its default settings.
+//! With no arguments it makes many calls, and checks that each did what it was asked. Otherwise it makes one: see `call`.
 
 use hf_hub::repository::{AddSource, RepoTreeEntry};
 use hf_hub::{HFClientSync, HFError, HFResult, RepoTypeModel};
+use std::path::PathBuf;
 
 fn main() -> HFResult<()> {
     let hub = HFClientSync::new()?;
+    let args: Vec<String> = std::env::args().skip(1).collect();
+    match args.iter().map(String::as_str).collect::<Vec<_>>()[..] {
+        [] => tour(&hub),
+        [command, repo, ref rest @ ..] => call(&hub, command, repo, rest),
+        _ => panic!("give a command and a repository"),
+    }
+}
+
+/// Runs `get REPO FILE [REVISION]`, `snapshot REPO`, `put REPO FILE PATH` or `put-folder REPO FOLDER [PATTERN-TO-DELETE]`.
+fn call(hub: &HFClientSync, command: &str, repo: &str, args: &[&str]) -> HFResult<()> {
+    let (owner, name) = repo.split_once('/').unwrap();
+    let repo = hub.model(owner, name);
+    let second = args.get(1).map(|arg| arg.to_string());
+    match command {
+        "get" => println!("{}", repo.download_file().filename(args[0]).maybe_revision(second).send()?.display()),
+        "snapshot" => println!("{}", repo.snapshot_download().send()?.display()),
+        "put" => drop(repo.upload_file().source(AddSource::File(args[0].into())).path_in_repo(args[1]).send()?),
+        "put-folder" => {
+            drop(repo.upload_folder().folder_path(PathBuf::from(args[0])).maybe_delete_patterns(second.map(|p| vec![p])).send()?)
+        }
+        _ => panic!("no such command"),
+    }
+    Ok(())
+}
+
+fn tour(hub: &HFClientSync) -> HFResult<()> {
     assert_eq!(hub.whoami().send()?.username, "admin");
     assert_eq!(hub.user_overview().username("admin").send()?.username, "admin");
     assert_eq!(hub.organization_overview().organization("lab").send()?.name, "lab");
