@@ -41,6 +41,8 @@ type Entry struct {
 	// Allowance, if set, is the part of CommandBudget that the command may use. The leader sets it, and proposes the entry
 	// again with a larger one if it was not enough: see OverAllowance.
 	Allowance Work `cbor:",omitzero" since:"2"`
+	// Down lists, in order, the stagers and hosts that the leader finds down. The leader sets it: see View.Knowing.
+	Down []NodeID `cbor:",omitzero" since:"5"`
 }
 
 // Versions tells a cache whether any of its answers may be out of date. It has nothing to do with the cluster's Version.
@@ -154,6 +156,7 @@ func (m Machine) Apply(b *pebble.Batch, _ uint64, raw []byte) []byte {
 			}
 		}
 		tx.feed = m.Feed
+		tx.Knowing(e.Down)
 		return op.apply(tx, args)
 	})
 }

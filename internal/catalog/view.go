@@ -18,6 +18,7 @@ type View struct {
 	scope  Scope             // during a query, what it has read so far
 	memos  []any             // see Memo
 	rows   map[string][]byte // during a command, those read or written so far; nil if absent
+	down   []NodeID          // see Knowing
 }
 
 // NewView reads from a snapshot or an indexed batch.

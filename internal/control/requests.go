@@ -24,6 +24,7 @@ var requestSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{Name: "gr
 
 // propose checks that the caller may send a command, puts it in the log, and returns its result.
 func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Reply, _ error) {
+	var knowsDown bool
 	if err := n.view(func(v *catalog.View) (err error) {
 		if err := checkFloor(v, e.Op); err != nil {
 			return err
@@ -31,6 +32,7 @@ func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Repl
 		if err = e.Admit(v.Version()); err == nil {
 			e.Request, err = n.permit(v, rpc.From(ctx), e.Request)
 		}
+		knowsDown = v.Has(catalog.DownNodesAreKnown)
 		if rpc.Status(err) == http.StatusForbidden {
 			err = catalog.Refuse(catalog.Forbidden, "%v", err)
 		}
@@ -62,6 +64,10 @@ func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Repl
 		// order, a guessed time could be logged as an agreed one.
 		e.TimeGuessed = n.Raft.TimeGuessed()
 		e.Time, e.Allowance = clock.Now().UTC().Truncate(time.Millisecond), allowance
+		e.Down = nil
+		if knowsDown {
+			e.Down = n.upkeep.Down()
+		}
 		raw, err := n.Raft.Propose(ctx, catalog.Marshal(e))
 		if err == nil {
 			err = catalog.Unmarshal(raw, &reply)
@@ -106,7 +112,7 @@ func (n *Node) peek(ctx context.Context, req catalog.Request) (catalog.Reply, er
 			if err := checkFloor(v, req.Op); err != nil {
 				return err
 			}
-			reply = catalog.AnswerWithin(v, req, allowance)
+			reply = catalog.AnswerWithin(v.Knowing(n.upkeep.Down()), req, allowance)
 			return nil
 		})
 		return reply, err

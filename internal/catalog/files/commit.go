@@ -47,7 +47,9 @@ func Commit(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, sum catalo
 		return FileInfo{}, catalog.Refuse(FileMissing, "no uploaded file has SHA-256 %s", sum)
 	}
 	recipe, _ := recipes.Get(tx.View, k)
-	vouched, now := row.Prepared.vouches(tx.View, recipe, origin), recipe.Samples
+	// The preparation of a smaller file is left from an earlier commit, so it knows nothing of the nodes that are down now.
+	current := row.Size >= PrepareFrom || !tx.AnyDown()
+	vouched, now := current && row.Prepared.vouches(tx.View, recipe, origin), recipe.Samples
 	if row.Committed || vouched {
 		now = nil // the samples are indexed already, or IndexFiles will index them
 	}
@@ -84,7 +86,7 @@ func judge(tx *catalog.Tx, sum catalog.SHA256, r Recipe, origin Origin) error {
 	for i, hash := range r.Bundles {
 		if g := generation(i); g.Ref.Gen == 0 {
 			return errCleanedUp(sum)
-		} else if !origin.accepts(tx.View, storage.HealthOf(tx.View, g)) {
+		} else if !origin.accepts(tx.View, storage.UsableHealth(tx.View, g)) {
 			return catalog.Refuse(storage.NotDurable, "bundle %s of file %s is short of copies", hash, sum)
 		}
 	}

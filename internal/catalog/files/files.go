@@ -166,6 +166,7 @@ func (c RecordFiles) Apply(tx *catalog.Tx) (struct{}, error) {
 			}
 		}
 		recordFile(tx, c.Repo, c.User, f)
+		topUpInstead(tx, c.Repo, f)
 		healElsewhere(tx, c.Repo, f)
 	}
 	return struct{}{}, nil
@@ -184,6 +185,24 @@ func (c RecordFiles) rowKeys(f File) [][]byte {
 		keys = append(keys, samples.RowKey(sampleKey(f.Samples[0], c.Repo)))
 	}
 	return keys
+}
+
+// topUpInstead deals with an upload whose recipe is dropped because the repository has committed the file with another.
+// The bundles that take the place of the upload's must be as safe as those, so any that is exposed has to be topped up.
+// Changing the recipe instead would end the downloads that are under way.
+func topUpInstead(tx *catalog.Tx, repo catalog.RepoID, f File) {
+	if !tx.AnyDown() {
+		return
+	}
+	uploaded := make(map[xet.Hash]bool, len(f.Bundles))
+	for _, hash := range f.Bundles {
+		uploaded[hash] = true
+	}
+	for _, hash := range BundlesOf(tx.View, repo, f.SHA256) {
+		if !uploaded[hash] {
+			storage.DemandTopUp(tx, hash)
+		}
+	}
 }
 
 // maxHealed bounds the other repositories that one upload looks at.

@@ -120,7 +120,7 @@ func (f *Finder) offer(repo catalog.RepoID, sum catalog.SHA256) (Located, bool) 
 			f.bundles[hash] = b
 		}
 		l.Refs[i] = b.Ref
-		if b.Retired && !f.WithRetired || !b.Health.Readable() {
+		if b.Retired && !f.WithRetired || !b.Health.Readable() || b.Reach.OutOfReach {
 			return Located{}, false
 		}
 	}

@@ -17,6 +17,8 @@ func init() {
 // while Meta.Losses is unchanged, since nothing else can make a referenced bundle less safe. Commit
 // does whatever has not been done or is out of date. So a preparation only saves time: a commit
 // succeeds without one, however often pieces are being lost.
+//
+// Nodes go down without changing Meta.Losses. So while any is down, each preparation judges the bundles anew.
 type preparation struct {
 	Referenced int            `cbor:"Held"` // how many bundles, from the first, have a reference although the file is not committed
 	Judged     int            // how many bundles, from the first, have had their health checked
@@ -28,6 +30,10 @@ type preparation struct {
 func (p preparation) vouches(v *catalog.View, r Recipe, origin Origin) bool {
 	return p.Judged > 0 && p.Judged == len(r.Bundles) && p.Losses == v.Meta().Losses && origin.accepts(v, p.Worst)
 }
+
+// PrepareFrom is the size from which a file is prepared before each of its commits. A smaller one has too few bundles to
+// gain by it.
+const PrepareFrom = 64 << 20
 
 // One step handles this many bundles or samples, which keeps it within the leader's smallest allowance.
 const (
@@ -63,7 +69,7 @@ func (c PrepareFiles) Apply(tx *catalog.Tx) (out Stepped, _ error) {
 		}
 		recipe, _ := recipes.Get(tx.View, k)
 		p := &row.Prepared
-		if p.vouches(tx.View, recipe, Uploaded) {
+		if p.vouches(tx.View, recipe, Uploaded) && !tx.AnyDown() {
 			room -= len(recipe.Bundles) / stepBundles // for reading the recipe
 			continue
 		}
@@ -80,7 +86,7 @@ func (c PrepareFiles) Apply(tx *catalog.Tx) (out Stepped, _ error) {
 			if g.Ref.Gen == 0 {
 				return out, errCleanedUp(row.SHA256)
 			}
-			if h := storage.HealthOf(tx.View, g); !h.Durable() && p.Worst.Readable() {
+			if h := storage.UsableHealth(tx.View, g); !h.Durable() && p.Worst.Readable() {
 				p.Worst = h
 			}
 		}

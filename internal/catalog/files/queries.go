@@ -117,7 +117,7 @@ func (q WeakBundles) Run(v *catalog.View) (weak []storage.Bundle, _ error) {
 		for _, hash := range recipe.Bundles {
 			if !seen[hash] {
 				seen[hash] = true
-				if b := storage.BundleByHash(v, hash); b.Ref.Gen != 0 && !b.Health.Durable() {
+				if b := storage.BundleByHash(v, hash); b.Ref.Gen != 0 && (!b.Health.Durable() || b.Reach.OutOfReach) {
 					weak = append(weak, b)
 				}
 			}
@@ -139,7 +139,7 @@ func distinct(sums []catalog.SHA256) iter.Seq[catalog.SHA256] {
 	}
 }
 
-// LostFiles asks, of a repository's files, whether too few pieces count to read each.
+// LostFiles asks, of a repository's files, whether too few pieces count, or are within reach, to read each.
 type LostFiles struct {
 	Repo    catalog.RepoID
 	SHA256s []catalog.SHA256

@@ -165,7 +165,7 @@ func (c RecordPieces) Apply(tx *catalog.Tx) ([]Recorded, error) {
 		if open && exists {
 			resultArrived(tx, o.Attempt)
 			old := g
-			g = mergeOutcome(tx.View, g, o)
+			g = mergeOutcome(tx.View, replaceDownPieces(tx.View, g, o), o)
 			out[i].Condemned = changeGeneration(tx, old, g)
 		}
 		out[i].Health = HealthOf(tx.View, g)

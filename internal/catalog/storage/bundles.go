@@ -55,9 +55,9 @@ func CurrentWithDropped(v *catalog.View, hash xet.Hash) (Generation, bundle.Chun
 	return g, b.Chunks.Dropped
 }
 
-// AllBundles reports whether the health of every bundle satisfies a condition.
+// AllBundles reports whether the UsableHealth of every bundle satisfies a condition.
 func AllBundles(v *catalog.View, hashes []xet.Hash, is func(Health) bool) bool {
-	return !slices.ContainsFunc(hashes, func(h xet.Hash) bool { return !is(HealthOf(v, CurrentGeneration(v, h))) })
+	return !slices.ContainsFunc(hashes, func(h xet.Hash) bool { return !is(UsableHealth(v, CurrentGeneration(v, h))) })
 }
 
 // IsReferenced reports whether a committed file, or one whose commit is prepared, uses the bundle.
@@ -118,16 +118,17 @@ func RefBundles(tx *catalog.Tx, hashes []xet.Hash, delta int64) {
 type Bundle struct {
 	Ref     bundle.Ref
 	Retired bool // cleanup is about to delete it, so it must stay out of dedup answers
-	// Health and Placed change without advancing any version: ignore them in a cached answer.
+	// Health, Placed and Reach change without advancing any version: ignore them in a cached answer.
 	Health Health
 	Placed bool
+	Reach  Reach `cbor:",omitzero" since:"5"`
 }
 
 // BundleByHash looks a hash up.
 func BundleByHash(v *catalog.View, hash xet.Hash) Bundle {
 	g := CurrentGeneration(v, hash)
 	row, _ := IdleBundles.Get(v, hash[:])
-	return Bundle{g.Ref, row.IsRetired(), HealthOf(v, g), g.Placed}
+	return Bundle{g.Ref, row.IsRetired(), HealthOf(v, g), g.Placed, ReachOf(v, g)}
 }
 
 // GetBundles looks hashes up.

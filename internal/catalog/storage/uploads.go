@@ -20,9 +20,9 @@ type OpenUpload struct {
 // Upload is an open generation.
 type Upload struct {
 	Gen uint64
-	// Stored means that the bundle is durable already: the body needs checking but no staging.
+	// Stored means that the bundle is durable already, on nodes that are up: the body needs checking but no staging.
 	Stored bool
-	// Weak is the bundle's generation if that can be read but is not durable. An
+	// Weak is the bundle's generation if that is readable, but exposed or not durable. An
 	// upload of the very same bytes should add its copies to that one.
 	Weak *bundle.Ref `cbor:",omitzero" since:"2"`
 }
@@ -36,7 +36,7 @@ func (c OpenUpload) Apply(tx *catalog.Tx) (Upload, error) {
 	if len(dropped) > 0 {
 		return Upload{Gen: id}, nil // a compacted generation cannot stand in for the upload
 	}
-	out := Upload{Gen: id, Stored: health.Durable()}
+	out := Upload{Gen: id, Stored: HealthInReach(tx.View, g).Durable()}
 	if tx.Has(catalog.UploadsMendWeakBundles) && health.Readable() && !out.Stored {
 		out.Weak = &g.Ref
 	}
@@ -45,7 +45,7 @@ func (c OpenUpload) Apply(tx *catalog.Tx) (Upload, error) {
 
 // RecordUpload says that User sent the bundle, every chunk was checked, and it
 // is staged as the receipts say. The first generation recorded for a hash wins,
-// unless it is no longer durable or has been compacted. So the hash is durable and whole after every upload.
+// unless it is exposed, is no longer durable or has been compacted. So the hash is durable and whole after every upload.
 type RecordUpload struct {
 	Ref      bundle.Ref
 	Key      [32]byte
@@ -73,7 +73,7 @@ func (c RecordUpload) Apply(tx *catalog.Tx) (out Uploaded, _ error) {
 		bundles.Put(tx, hash[:], b)
 	}
 	winner := CurrentGeneration(tx.View, hash)
-	if health := HealthOf(tx.View, winner); compacted || !health.Readable() || tx.Has(catalog.UploadsMendWeakBundles) && !health.Durable() {
+	if health := HealthInReach(tx.View, winner); compacted || !health.Readable() || tx.Has(catalog.UploadsMendWeakBundles) && !health.Durable() {
 		fresh := mergeOutcome(tx.View, Generation{Ref: c.Ref, Key: c.Key}, o)
 		if !HealthOf(tx.View, fresh).Durable() {
 			return out, catalog.Refuse(NotDurable, "bundle %s has fewer than %d staged copies", hash, Copies)

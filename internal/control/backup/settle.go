@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -10,6 +11,8 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/control/recovery"
 )
+
+var errUnsearched = errors.New("the hosts must first say which backups they have")
 
 // settle brings the catalog's list of backups up to date. It adopts those that lost commands took, and abandons
 // one that was left unfinished. The caller has locked w.taking.
@@ -37,7 +40,7 @@ func (w *Writer) search(ctx context.Context, state storage.Backups) (found []sto
 	all = slices.DeleteFunc(all, func(n storage.Node) bool { return n.BootID == 0 })
 	s := newClaims(w.store, w.cfg.Keys)
 	if answered := s.ask(ctx, onEach, up); 2*answered < len(all) && answered < storage.Shards {
-		return nil, fmt.Errorf("only %d of %d hosts say which backups they have", answered, len(all))
+		return nil, fmt.Errorf("%w, and only %d of %d answer", errUnsearched, answered, len(all))
 	}
 	for _, id := range s.openIndexes(ctx) {
 		if i := slices.IndexFunc(state.Kept, func(k storage.Backup) bool { return k.ID == id }); i >= 0 {

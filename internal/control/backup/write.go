@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -37,6 +38,8 @@ const RenewMethod rpc.Method[struct{}, struct{}] = "/v1/backup/renew"
 const (
 	usualPeriod = time.Hour
 	retryAfter  = 10 * time.Minute // the longest pause after a failure, and also the wait before a cluster's first backup
+	searchWait  = 30 * time.Second
+	searchPause = 250 * time.Millisecond
 )
 
 var lastBackup = promauto.NewGauge(prometheus.GaugeOpts{Name: "granary_backup_timestamp_seconds",
@@ -113,8 +116,19 @@ func (w *Writer) Lead(ctx context.Context) {
 	w.takeOnSchedule(ctx)
 }
 
-// Take writes a backup that has everything committed before the call.
-func (w *Writer) Take(ctx context.Context) (storage.Backup, error) {
+// Take writes a backup that has everything committed before the call. Just after the control nodes have started, it
+// first waits up to searchWait until the hosts have said which backups they have.
+func (w *Writer) Take(ctx context.Context) (b storage.Backup, err error) {
+	giveUpAt := time.Now().Add(searchWait)
+	for range clock.Tries(ctx, clock.Forever, clock.Steady(searchPause)) {
+		if b, err = w.settleAndTake(ctx); !errors.Is(err, errUnsearched) || time.Now().After(giveUpAt) {
+			break
+		}
+	}
+	return b, err
+}
+
+func (w *Writer) settleAndTake(ctx context.Context) (storage.Backup, error) {
 	w.taking.Lock()
 	defer w.taking.Unlock()
 	if _, err := w.settle(ctx); err != nil {
@@ -128,7 +142,9 @@ func (w *Writer) take(ctx context.Context) (storage.Backup, error) {
 	w.writing.Store(true)
 	defer w.writing.Store(false)
 	state, err := remote.Do(ctx, w.cfg.Cluster, storage.BeginBackup{KeepFor: w.cfg.GCGrace})
-	if err != nil {
+	if catalog.CodeOf(err) == storage.AttemptClosed { // a gap has been left since settle looked
+		return storage.Backup{}, errUnsearched
+	} else if err != nil {
 		return storage.Backup{}, err
 	}
 	defer w.prune(ctx)

@@ -7,6 +7,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/control/backup"
 	"granary/internal/control/consensus"
@@ -78,6 +79,18 @@ func (s *Service) ConfirmPieces(ctx context.Context, command any) error {
 		return remote.ErrNotLeader
 	}
 	return c.Confirmer.Confirm(ctx, resting)
+}
+
+// Down lists, in order, the stagers and hosts that this leader finds down and has not given up.
+func (s *Service) Down() (ids []catalog.NodeID) {
+	if c := s.current.Load(); c != nil {
+		for _, n := range c.Health.Picture().Nodes {
+			if n.ID != 0 && n.Role != storage.Gateway && !n.Up && !n.Lost {
+				ids = append(ids, n.ID)
+			}
+		}
+	}
+	return ids
 }
 
 // Register adds the leader's routes.

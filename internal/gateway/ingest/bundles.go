@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
@@ -42,6 +43,21 @@ func (s *Store) putPacked(ctx context.Context, to upload.Target, hash xet.Hash, 
 	}
 }
 
+// getBundles looks hashes up. One that is unknown gets the zero value.
+func (s *Store) getBundles(ctx context.Context, hashes []xet.Hash) (map[xet.Hash]storage.Bundle, error) {
+	bundles := make(map[xet.Hash]storage.Bundle, len(hashes))
+	for batch := range slices.Chunk(hashes, queryBatch) {
+		found, err := remote.Read(ctx, s.cluster, storage.GetBundles{Hashes: batch})
+		if err != nil {
+			return nil, err
+		}
+		for i, b := range found {
+			bundles[batch[i]] = b
+		}
+	}
+	return bundles, nil
+}
+
 func refsOf(bundles map[xet.Hash]storage.Bundle) (refs []bundle.Ref) {
 	for _, b := range bundles {
 		refs = append(refs, b.Ref)
@@ -50,10 +66,12 @@ func refsOf(bundles map[xet.Hash]storage.Bundle) (refs []bundle.Ref) {
 }
 
 // lostAndWeak picks out the stored bundles that have too few pieces for a commit to use them. The weak ones can
-// still be read, and the lost ones cannot.
+// still be read. The lost ones cannot, at least while some nodes are down.
 func lostAndWeak(bundles map[xet.Hash]storage.Bundle) (lost, weak []storage.Bundle) {
 	for _, b := range bundles {
 		switch {
+		case b.Reach.OutOfReach:
+			lost = append(lost, b)
 		case b.Ref.Gen == 0 || b.Health.Durable():
 		case b.Health.Readable():
 			weak = append(weak, b)

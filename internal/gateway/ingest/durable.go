@@ -2,11 +2,13 @@ package ingest
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"granary/internal/bundleread"
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
@@ -45,19 +47,25 @@ func (s *Store) MakeDurable(ctx context.Context, to upload.Target, sums []catalo
 
 // strengthen returns once the bundles have enough pieces for a commit. It first asks the leader to have their
 // missing shards rebuilt. A bundle whose shards the hosts cannot take soon is staged again instead, which writes
-// thirty times as much as rebuilding one shard.
+// thirty times as much as rebuilding one shard. So is one that is out of reach, if a cache has its bytes.
 func (s *Store) strengthen(ctx context.Context, to upload.Target, short []storage.Bundle) error {
 	for batch := range slices.Chunk(short, leaderapi.MaxTopUp) {
-		refs, gens := map[uint64]bundle.Ref{}, make([]uint64, len(batch))
-		for i, b := range batch {
-			refs[b.Ref.Gen], gens[i] = b.Ref, b.Ref.Gen
+		byGen := map[uint64]storage.Bundle{}
+		var gens, outOfReach []uint64
+		for _, b := range batch {
+			if byGen[b.Ref.Gen] = b; b.Reach.OutOfReach {
+				outOfReach = append(outOfReach, b.Ref.Gen)
+			} else {
+				gens = append(gens, b.Ref.Gen)
+			}
 		}
 		stuck, err := s.topUp(ctx, to.User, gens)
 		if err != nil {
 			return err
 		}
 		const atOnce = 8
-		if err := parallel.For(ctx, len(stuck), atOnce, func(ctx context.Context, i int) error { return s.restage(ctx, to, refs[stuck[i]]) }); err != nil {
+		stuck = append(stuck, outOfReach...)
+		if err := parallel.For(ctx, len(stuck), atOnce, func(ctx context.Context, i int) error { return s.restage(ctx, to, byGen[stuck[i]]) }); err != nil {
 			return err
 		}
 	}
@@ -82,16 +90,42 @@ func (s *Store) topUp(ctx context.Context, user catalog.UserID, gens []uint64) (
 }
 
 // restage gives a bundle three staged copies again.
-func (s *Store) restage(ctx context.Context, to upload.Target, ref bundle.Ref) error {
-	table, err := s.cache.Table(ctx, ref)
+func (s *Store) restage(ctx context.Context, to upload.Target, b storage.Bundle) error {
+	table, err := s.tableOf(ctx, b)
 	if err != nil {
 		return err
 	}
-	restagedBytes.Add(float64(ref.BodyLen))
-	return s.staging.Restage(remote.InAnyOrder(ctx), to.Flow(), ref, table, func(body []byte) error {
-		return s.cache.Read(ctx, ref, 0, table.Chunks(), func(frames []byte) error {
-			body = body[copy(body, frames):]
-			return nil
+	restagedBytes.Add(float64(b.Ref.BodyLen))
+	return s.staging.Restage(remote.InAnyOrder(ctx), to.Flow(), b.Ref, table, func(body []byte) error {
+		return s.readBriefly(ctx, b, func(ctx context.Context) error {
+			return s.cache.Read(ctx, b.Ref, 0, table.Chunks(), func(frames []byte) error {
+				body = body[copy(body, frames):]
+				return nil
+			})
 		})
 	})
+}
+
+// tableOf reads a bundle's chunk table, as briefly as readBriefly does.
+func (s *Store) tableOf(ctx context.Context, b storage.Bundle) (table bundle.Table, _ error) {
+	err := s.readBriefly(ctx, b, func(ctx context.Context) (err error) {
+		table, err = s.cache.Table(ctx, b.Ref)
+		return err
+	})
+	return table, err
+}
+
+// readBriefly runs a read of the bundle, and limits its time if the bundle is out of reach. A cache answers soon,
+// while hosts that are cut off would keep the read waiting for minutes.
+func (s *Store) readBriefly(ctx context.Context, b storage.Bundle, read func(context.Context) error) error {
+	if !b.Reach.OutOfReach {
+		return read(ctx)
+	}
+	brief, cancel := context.WithTimeout(ctx, s.cacheWait)
+	defer cancel()
+	err := read(brief)
+	if err != nil && brief.Err() != nil && ctx.Err() == nil {
+		return fmt.Errorf("generation %d: %w: too many of its nodes are down", b.Ref.Gen, bundleread.ErrUnreadable)
+	}
+	return err
 }

@@ -3,6 +3,8 @@ package ingest
 import (
 	"context"
 	"log/slog"
+	"maps"
+	"slices"
 	"time"
 
 	"granary/internal/catalog"
@@ -60,25 +62,42 @@ func (x *index) makeRoom() {
 	}
 }
 
-// learn adds the chunks in bytes [from, to) of a file, until the index is full.
-func (x *index) learn(ctx context.Context, f files.Located, from, to int64) error {
-	l, err := x.store.reader.Layout(ctx, f)
-	if err != nil {
-		return err
-	}
-	fresh, room := fileread.Layout{Refs: l.Refs}, indexChunks-len(x.chunks)
-	for _, t := range l.Cover(from, to).Terms {
-		hash := f.Bundles[t.Bundle]
-		if x.bundles[hash] == nil {
-			x.bundles[hash] = &hash
+// learn adds the chunks in bytes [from, to) of some files, until the index is full. It leaves out the bundles that are
+// exposed, because bytes that a client has sent must not be dropped in favour of pieces on nodes that are down.
+func (x *index) learn(ctx context.Context, from, to int64, fileList ...files.Located) error {
+	fresh, room := make([]fileread.Layout, len(fileList)), indexChunks-len(x.chunks)
+	used := map[xet.Hash]bool{}
+	for i, f := range fileList {
+		l, err := x.store.reader.Layout(ctx, f)
+		if err != nil {
+			return err
 		}
-		if id := (learntTerm{x.bundles[hash], t.Start, t.End}); !x.learnt[id] && room > 0 {
-			x.learnt[id], fresh.Terms, room = true, append(fresh.Terms, t), room-int(t.End-t.Start)
+		fresh[i].Refs = l.Refs
+		for _, t := range l.Cover(from, to).Terms {
+			hash := f.Bundles[t.Bundle]
+			if x.bundles[hash] == nil {
+				x.bundles[hash] = &hash
+			}
+			if id := (learntTerm{x.bundles[hash], t.Start, t.End}); !x.learnt[id] && room > 0 {
+				x.learnt[id], used[hash] = true, true
+				fresh[i].Terms, room = append(fresh[i].Terms, t), room-int(t.End-t.Start)
+			}
 		}
 	}
-	return x.store.reader.EachTerm(ctx, fresh, func(i int, table bundle.Table) error {
-		t := fresh.Terms[i]
-		hash := x.bundles[f.Bundles[t.Bundle]]
+	bundles, err := x.store.getBundles(ctx, slices.Collect(maps.Keys(used)))
+	for i := 0; i < len(fresh) && err == nil; i++ {
+		l := fresh[i]
+		l.Terms = slices.DeleteFunc(l.Terms, func(t files.Term) bool { return bundles[l.Refs[t.Bundle].Hash].Reach.Exposed })
+		err = x.addChunks(ctx, l)
+	}
+	return err
+}
+
+// addChunks adds the chunks of the layout's terms.
+func (x *index) addChunks(ctx context.Context, l fileread.Layout) error {
+	return x.store.reader.EachTerm(ctx, l, func(i int, table bundle.Table) error {
+		t := l.Terms[i]
+		hash := x.bundles[l.Refs[t.Bundle].Hash]
 		for c := t.Start; c < t.End; c++ {
 			x.chunks[table.Hash(int(c))] = position{hash, c}
 		}
@@ -91,10 +110,10 @@ func (x *index) learn(ctx context.Context, f files.Located, from, to int64) erro
 func (x *index) guess(ctx context.Context, offset int64) {
 	x.try(ctx, func(ctx context.Context) error {
 		head, err := x.store.finder.Head(ctx, x.to)
-		for i := 0; i < len(head) && err == nil; i++ {
-			err = x.learn(ctx, head[i], offset-guessReach, offset+2*guessReach)
+		if err != nil {
+			return err
 		}
-		return err
+		return x.learn(ctx, offset-guessReach, offset+2*guessReach, head...)
 	})
 }
 
@@ -106,7 +125,7 @@ func (x *index) ask(ctx context.Context, chunk xet.Hash, offset int64) {
 			return err
 		}
 		offset = min(offset, f.Size)
-		return x.learn(ctx, f, offset-matchReach, offset+matchReach)
+		return x.learn(ctx, offset-matchReach, offset+matchReach, f)
 	})
 }
 

@@ -18,6 +18,7 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/storage"
+	"granary/internal/clock"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/filehash"
@@ -56,23 +57,11 @@ func (s *Store) AddManifest(ctx context.Context, to upload.Target, manifest []xe
 		stageSeconds.WithLabelValues(stage).Observe(time.Since(since).Seconds())
 		since = time.Now()
 	}
-	bundles, err := s.lookUp(ctx, manifest)
+	checked, bundles, err := s.checkAndRestage(ctx, to, manifest)
 	if err != nil {
 		return err
 	}
-	// A bundle can lose its pieces after the client has decided not to send it, and by then no answer makes the
-	// client send it. A cache may still have its bytes, though. So the manifest is refused only if the bundle
-	// cannot be staged again.
-	lost, short := lostAndWeak(bundles)
-	checked, err := s.checkManifest(ctx, to, manifest, bundles)
-	if err == nil {
-		err = s.strengthen(ctx, to, lost)
-	}
-	if len(lost) > 0 && (errors.Is(err, bundleread.ErrUnreadable) || errors.Is(err, bundleread.ErrGone)) {
-		return errForgotten
-	} else if err != nil {
-		return err
-	}
+	_, short := lostAndWeak(bundles)
 	stageDone("check")
 
 	g, gctx := errgroup.WithContext(ctx)
@@ -100,6 +89,65 @@ func (s *Store) AddManifest(ctx context.Context, to upload.Target, manifest []xe
 	return nil
 }
 
+// checkAndRestage checks the manifest, and stages again those of its bundles that cannot be read. It also returns the
+// bundles as they were before that.
+//
+// A bundle can lose its pieces after the client has decided not to send it, and by then no answer makes the client send
+// it. A cache may still have its bytes, though, or its nodes may only be restarting. So the manifest is refused only if
+// the bundle cannot be staged again, and has not come back within reach in time.
+func (s *Store) checkAndRestage(ctx context.Context, to upload.Target, manifest []xet.File) ([]filehash.File, map[xet.Hash]storage.Bundle, error) {
+	bundles, err := s.lookUp(ctx, manifest)
+	if err != nil {
+		return nil, nil, err
+	}
+	giveUpAt := time.Now().Add(s.returnWait)
+	lost, _ := lostAndWeak(bundles)
+	// The check would wait without a limit for these tables, if it did not find them in the cache.
+	err = parallel.For(ctx, len(lost), filesAtOnce, func(ctx context.Context, i int) error {
+		_, err := s.tableOf(ctx, lost[i])
+		return err
+	})
+	var checked []filehash.File
+	if err == nil {
+		checked, err = s.checkManifest(ctx, to, manifest, bundles)
+	}
+	if err == nil {
+		err = s.strengthen(ctx, to, lost)
+	}
+	if len(lost) > 0 && (errors.Is(err, bundleread.ErrUnreadable) || errors.Is(err, bundleread.ErrGone)) {
+		err = s.awaitReturn(ctx, lost, giveUpAt)
+	}
+	return checked, bundles, err
+}
+
+// errReturned has the client send its manifest again.
+var errReturned = errors.New("nodes that have some of the upload's chunks were down, and are back")
+
+// awaitReturn waits for lost bundles that are only out of reach. It returns errReturned once all of them can be read, and
+// errForgotten if the time is up, or if one is lost for another reason.
+func (s *Store) awaitReturn(ctx context.Context, lost []storage.Bundle, giveUpAt time.Time) error {
+	const pollEvery = 500 * time.Millisecond
+	for len(lost) > 0 {
+		hashes := make([]xet.Hash, len(lost))
+		for i, b := range lost {
+			if hashes[i] = b.Ref.Hash; !b.Health.Readable() {
+				return errForgotten
+			}
+		}
+		if err := clock.Sleep(ctx, pollEvery); err != nil {
+			return err
+		}
+		now, err := s.getBundles(ctx, hashes)
+		if err != nil {
+			return err
+		}
+		if lost, _ = lostAndWeak(now); len(lost) > 0 && time.Now().After(giveUpAt) {
+			return errForgotten
+		}
+	}
+	return errReturned
+}
+
 func changed(claim, got catalog.SHA256) error {
 	return invalid("the file changed during upload: it was announced with SHA-256 %s, but the bytes sent have %s; upload it again", claim, got)
 }
@@ -111,7 +159,7 @@ var errForgotten error = &catalog.Error{Code: files.BundleMissing,
 
 // lookUp finds every bundle that the manifest names. One that is unknown gets the zero value.
 func (s *Store) lookUp(ctx context.Context, manifest []xet.File) (map[xet.Hash]storage.Bundle, error) {
-	bundles := map[xet.Hash]storage.Bundle{}
+	seen := map[xet.Hash]bool{}
 	var hashes []xet.Hash
 	var total int64
 	for _, f := range manifest {
@@ -119,27 +167,18 @@ func (s *Store) lookUp(ctx context.Context, manifest []xet.File) (map[xet.Hash]s
 		for _, t := range f.Terms {
 			// A chunk costs some work however small it is, so total counts at least xet.MinChunkLen bytes for each.
 			size, total = size+int64(t.Size), total+max(int64(t.Size), int64(t.End-t.Start)*xet.MinChunkLen)
-			if _, ok := bundles[t.Bundle]; !ok {
+			if !seen[t.Bundle] {
 				if err := memory.Use(ctx, memoryPerBundle); err != nil {
 					return nil, err
 				}
-				bundles[t.Bundle], hashes = storage.Bundle{}, append(hashes, t.Bundle)
+				seen[t.Bundle], hashes = true, append(hashes, t.Bundle)
 			}
 		}
 		if size > upload.MaxFileSize || total > maxManifestBytes {
 			return nil, invalid("a file may have at most %d bytes, and a manifest's files %d together", upload.MaxFileSize, maxManifestBytes)
 		}
 	}
-	for batch := range slices.Chunk(hashes, queryBatch) {
-		found, err := remote.Read(ctx, s.cluster, storage.GetBundles{Hashes: batch})
-		if err != nil {
-			return nil, err
-		}
-		for i, b := range found {
-			bundles[batch[i]] = b
-		}
-	}
-	return bundles, nil
+	return s.getBundles(ctx, hashes)
 }
 
 // checkManifest makes sure that the user really has every chunk of every file, and does not merely know a bundle's

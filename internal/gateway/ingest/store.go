@@ -24,6 +24,11 @@ import (
 const (
 	queryBatch  = 4096 // hashes in one catalog query
 	filesAtOnce = 32   // files of one manifest that are checked at a time
+
+	// returnWait is how long a manifest waits for nodes that are down, if it cannot do without them. It covers a restart.
+	returnWait = 15 * time.Second
+	// cacheWait bounds each read of a bundle that is out of reach.
+	cacheWait = 15 * time.Second
 )
 
 // Config is what a gateway gives its Store.
@@ -47,6 +52,8 @@ type Store struct {
 	finder        *dedup.Finder
 	hasher        *filehash.Hasher
 	placementWait time.Duration
+	returnWait    time.Duration
+	cacheWait     time.Duration
 
 	prefixes *lru.Cache[prefixID, prefix]
 }
@@ -55,7 +62,8 @@ type Store struct {
 func New(cfg Config) *Store {
 	return &Store{
 		cluster: cfg.Cluster, staging: cfg.Staging, cache: cfg.Cache, reader: cfg.Reader, finder: cfg.Dedup, hasher: cfg.Hasher,
-		placementWait: cfg.PlacementWait, prefixes: must.Get(lru.New[prefixID, prefix](maxPrefixes)),
+		placementWait: cfg.PlacementWait, returnWait: returnWait, cacheWait: cacheWait,
+		prefixes: must.Get(lru.New[prefixID, prefix](maxPrefixes)),
 	}
 }
 

@@ -101,9 +101,8 @@ func writtenPaths(changes []trees.Change) (paths []string) {
 	return paths
 }
 
-// prepareFrom is the size from which a file goes through ingest.Prepare. A smaller one has too few bundles to gain by
-// it.
-const prepareFrom = 64 << 20
+// prepareFrom is the size from which a file goes through ingest.Prepare.
+const prepareFrom = files.PrepareFrom
 
 // isWorthPreparing reports whether a change's file is that large, or may be.
 func isWorthPreparing(c trees.Change) bool {

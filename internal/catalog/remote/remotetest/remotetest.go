@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -22,7 +23,7 @@ import (
 	"granary/internal/rpc"
 )
 
-// Control stands for the control nodes. It reports every node as up.
+// Control stands for the control nodes. It reports every node as up, until SetDown is called.
 type Control struct {
 	Secret rpc.Secret
 	Mux    *http.ServeMux
@@ -30,8 +31,9 @@ type Control struct {
 	// Behind is how many nanoseconds the leader's clock is behind.
 	Behind atomic.Int64
 
-	mu sync.Mutex
-	db *pebble.DB
+	mu   sync.Mutex
+	db   *pebble.DB
+	down []catalog.NodeID
 }
 
 // New returns an empty catalog of the latest version, which lasts as long as the test.
@@ -62,9 +64,13 @@ func NewAt(t testing.TB, version catalog.Version) *Control {
 	})
 	remote.HeartbeatMethod.Handle(c.Mux, func(_ context.Context, beat remote.Heartbeat) (r remote.Roster, err error) {
 		var nodes []storage.Node
-		c.View(func(v *catalog.View) { nodes, err = storage.ListNodes{}.Run(v); r.DomainCap = v.Meta().DomainCap })
+		var down []catalog.NodeID
+		c.View(func(v *catalog.View) {
+			nodes, err = storage.ListNodes{}.Run(v)
+			r.DomainCap, down = v.Meta().DomainCap, c.down
+		})
 		for _, n := range nodes {
-			r.Members = append(r.Members, remote.Member{Node: n, Up: true, Capacity: 1 << 40})
+			r.Members = append(r.Members, remote.Member{Node: n, Up: !slices.Contains(down, n.ID), Capacity: 1 << 40})
 		}
 		return remote.Summed(r.Members, r.DomainCap).For(beat), err
 	})
@@ -93,11 +99,18 @@ func Dial(t testing.TB, caller *rpc.Client, controls ...rpc.Peer) *remote.Client
 	return client
 }
 
+// SetDown has the leader find these nodes down, and no others.
+func (c *Control) SetDown(ids ...catalog.NodeID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.down = slices.Sorted(slices.Values(ids))
+}
+
 // View runs f on the current state.
 func (c *Control) View(f func(*catalog.View)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	f(catalog.NewView(c.db))
+	f(catalog.NewView(c.db).Knowing(c.down))
 }
 
 // Snapshot runs f on the rows as they are now. Commands go on meanwhile.
@@ -114,6 +127,7 @@ func (c *Control) propose(_ context.Context, e catalog.Entry) (reply catalog.Rep
 	if err := e.Admit(v.Version()); err != nil {
 		return v.Reply(nil, err), nil
 	}
+	e.Down = c.down
 	e.Time = time.Now().Add(-time.Duration(c.Behind.Load()))
 	b := c.db.NewIndexedBatch()
 	raw := catalog.Machine{Feed: &c.Feed}.Apply(b, 0, catalog.Marshal(e))

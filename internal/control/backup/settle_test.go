@@ -1,0 +1,32 @@
+package backup
+
+import (
+	"net/http"
+	"sync"
+	"testing"
+
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/remote/remotetest"
+	"granary/internal/catalog/storage"
+	"granary/internal/must"
+	"granary/internal/rpc"
+)
+
+// A new leader answers queries before its first command has left a gap.
+func TestABackupWaitsForTheSearchAfterAGapThatItDidNotSee(t *testing.T) {
+	control := remotetest.New(t)
+	direct := control.Client(t, "control-1")
+	leaveGap := sync.OnceFunc(func() { must.Get(remote.Do(t.Context(), direct, storage.LeaveGap{Era: 1})) })
+	leader := control.Serve(t, "control-0", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == string(remote.ProposeMethod) {
+			leaveGap()
+		}
+		control.Mux.ServeHTTP(w, r)
+	}))
+	client := remotetest.Dial(t, rpc.NewClient(control.Secret, "control-0"), leader)
+	_, err := NewWriter(Config{Keys: only(KeyOf(control.Secret)), Cluster: client, View: control.Snapshot}).Take(t.Context())
+	// The backup cannot be finished, because there are no hosts.
+	if state := must.Get(remote.Read(t.Context(), direct, storage.GetBackups{})); state.Latest == 0 {
+		t.Errorf("no backup was begun: %v", err)
+	}
+}
