@@ -65,14 +65,15 @@ func place(r *Rig, hash xet.Hash) storage.Generation {
 // wantDurableInReach checks that the bundles keep the whole promise without the nodes that are down.
 func wantDurableInReach(r *Rig, hashes ...xet.Hash) {
 	r.T.Helper()
-	r.Control.View(func(v *catalog.View) {
-		for _, hash := range hashes {
-			g := storage.CurrentGeneration(v, hash)
-			if h := g.HealthBy(func(p storage.Piece, _ uint8) bool { return !p.Missing && !v.IsDown(p.Node) }); !h.Durable() {
-				r.T.Errorf("a bundle has %+v on nodes that are up", h)
-			}
+	inReach := func(p storage.Piece, _ uint8) bool {
+		m, _ := r.Cluster.Roster().Member(p.Node)
+		return m.Up && !p.Missing
+	}
+	for _, hash := range hashes {
+		if g := generationOf(r, hash); !g.HealthBy(inReach).Durable() {
+			r.T.Errorf("a bundle has %+v on nodes that are up", g.HealthBy(inReach))
 		}
-	})
+	}
 }
 
 // eachOutage runs a test for each way in which some of a bundle's pieces can be on nodes that are down.
