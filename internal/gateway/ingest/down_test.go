@@ -177,7 +177,8 @@ func TestAManifestThatNamesABundleOutOfReach(t *testing.T) {
 		b := send(r, ann, 1, 10)
 		first, _ := b.file(0, 10)
 		f := CommitManifest(r, ann, first)
-		if ReadRange(r, f, 0, f.Size); !cached {
+		ReadRange(r, f, 0, f.Size)
+		if !cached {
 			r.Cache.Drop()
 		}
 		takeDown(r, place(r, b.hash).Shards[:21]...)

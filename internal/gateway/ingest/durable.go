@@ -53,7 +53,8 @@ func (s *Store) strengthen(ctx context.Context, to upload.Target, short []storag
 		byGen := map[uint64]storage.Bundle{}
 		var gens, outOfReach []uint64
 		for _, b := range batch {
-			if byGen[b.Ref.Gen] = b; b.Reach.OutOfReach {
+			byGen[b.Ref.Gen] = b
+			if b.Reach.OutOfReach {
 				outOfReach = append(outOfReach, b.Ref.Gen)
 			} else {
 				gens = append(gens, b.Ref.Gen)

@@ -130,7 +130,8 @@ func (s *Store) awaitReturn(ctx context.Context, lost []storage.Bundle, giveUpAt
 	for len(lost) > 0 {
 		hashes := make([]xet.Hash, len(lost))
 		for i, b := range lost {
-			if hashes[i] = b.Ref.Hash; !b.Health.Readable() {
+			hashes[i] = b.Ref.Hash
+			if !b.Health.Readable() {
 				return errForgotten
 			}
 		}
