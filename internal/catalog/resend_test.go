@@ -14,6 +14,7 @@ func TestResendingTheHeadChecksItsFiles(t *testing.T) {
 	repo, hashes := r.NewRepo("admin/m"), storeBundles(r, 1)
 	r.Commit(repo, r.Put(repo, "old", trees.Inline, "old"))
 	file := record(r, repo, "w", hashes)
+	file.Size = 1 << 26 // only an upload states a size, and a copy need not be durable
 	push := committing.MakeCommit{User: r.Admin, Repo: repo, Summary: "push", Changes: []trees.Change{{Path: "old"}, file}}
 	if first := catalogtest.Do(r, push); catalogtest.Do(r, push) != first {
 		t.Error("resending the head made a commit")
