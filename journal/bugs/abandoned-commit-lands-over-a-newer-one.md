@@ -14,6 +14,6 @@ that takes n rounds, and the client follows 20 redirects. Comparing with when th
 
 **Cost.** Such a commit's body is sent twice. So is that of a process with no cookies, such as a lone `delete_file`, if its user wrote the path in the last day. 0.36 gets cookies.
 
-**Left.** Other clients keep no cookies and may not follow a redirect, so their commits are neither judged nor counted as newer.
+**Left.** The [Rust client](rust-repeat-undoes-a-colleagues-commit.md) is judged too. Others keep no cookies and may not follow a redirect, so their commits are neither judged nor counted as newer.
 
 **Tests.** `TestACommitWhoseClientHasGoneDoesNotLandOverItsSuccessor`, `TestOverlappingUploadsOfOneUserAllLand`, and `TestAHeldCommitLandsOnlyIfItsClientStillWaits` with the real clients.

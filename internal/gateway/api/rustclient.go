@@ -12,10 +12,13 @@ import (
 	"granary/internal/format/gitobj"
 )
 
-// isRustFileRequest reports whether that crate is asking for a file. Its earlier releases start their User-Agent
-// otherwise, and check what they get. deploy/haproxy.cfg has the same test.
+// IsRust reports whether the request is from that crate. Its earlier releases start their User-Agent otherwise, and check
+// what they get. deploy/haproxy.cfg has the same test.
+func IsRust(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "hf-hub/") }
+
+// isRustFileRequest reports whether that crate is asking for a file.
 func isRustFileRequest(r *http.Request) bool {
-	return strings.HasPrefix(r.UserAgent(), "hf-hub/") && filePath.MatchString(r.URL.EscapedPath())
+	return IsRust(r) && filePath.MatchString(r.URL.EscapedPath())
 }
 
 // refuseRustFile sends the refusal e of a request for a file, in a form that the crate cannot take for the file or its absence.

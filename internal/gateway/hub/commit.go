@@ -83,7 +83,9 @@ func (c *call) preupload(req preuploadRequest) error {
 		return err
 	}
 	c.Hasher.Expect(c.writer().Target(), large)
-	c.process().NoteUpload(paths)
+	if err := c.process().NoteUpload(paths); err != nil {
+		return err
+	}
 	return c.reply(object{"files": out, "commitOid": head.ID.String()})
 }
 
@@ -97,7 +99,9 @@ func (c *call) commit() error {
 	if err != nil {
 		return err
 	}
-	cmd.Sender = c.process().Sender(cmd)
+	if cmd.Sender, err = c.process().Sender(cmd); err != nil {
+		return err
+	}
 	made, err := c.writer().Commit(cmd)
 	c.process().NoteCommitted(cmd, made, err)
 	if err != nil {

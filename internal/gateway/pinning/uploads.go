@@ -133,9 +133,11 @@ func hashPaths(paths ...string) (list []byte) {
 }
 
 // NoteUpload records that the process has begun to upload these paths.
-func (p Process) NoteUpload(paths []string) {
-	if !p.keepsSteps() {
-		return
+func (p Process) NoteUpload(paths []string) error {
+	if p.isRust() {
+		return p.noteRustUpload(paths)
+	} else if !p.keepsSteps() {
+		return nil
 	}
 	list, value := base64.RawURLEncoding.EncodeToString(hashPaths(paths...)), p.branchKey()+"."
 	if len(paths) <= shortList {
@@ -145,6 +147,7 @@ func (p Process) NoteUpload(paths []string) {
 	if shortList < len(paths) && len(paths) <= longList {
 		p.setUploadCookie(p.spareList(), name+"."+list, 0)
 	}
+	return nil
 }
 
 // NoteLookedUp records that the process has looked up paths.
@@ -179,11 +182,13 @@ func (p Process) spareList() string {
 	return spare[rand.IntN(len(spare))] // at random, so that threads do not all take the same
 }
 
-// Sender describes the process for the command's field of that name. It returns nil if the process keeps no steps,
+// Sender describes the process for the command's field of that name. It returns nil for a client that is not known,
 // or if the commit opens a pull request, and so can undo nothing.
-func (p Process) Sender(cmd committing.MakeCommit) *committing.Sender {
-	if !p.keepsSteps() || cmd.NewPull {
-		return nil
+func (p Process) Sender(cmd committing.MakeCommit) (*committing.Sender, error) {
+	if cmd.NewPull || !p.keepsSteps() && !p.isRust() {
+		return nil, nil
+	} else if p.isRust() {
+		return p.rustSender(cmd)
 	}
 	sender, lists, path, ours := &committing.Sender{Name: p.repoName()}, p.longLists(), cmd.LastWritten(), p.branchKey()
 	for _, s := range p.steps() {
@@ -201,13 +206,18 @@ func (p Process) Sender(cmd committing.MakeCommit) *committing.Sender {
 	if p.Cluster.Has(catalog.CommitsLandOnce) {
 		p.describeRequest(sender, cmd)
 	}
-	return sender
+	return sender, nil
+}
+
+// confirmed returns the command that AskAgain has put in the request's URL, if it has.
+func (p Process) confirmed() (seen uint64, ok bool) {
+	seen, err := strconv.ParseUint(p.Request.URL.Query().Get(seenParameter), 10, 64)
+	return seen, err == nil
 }
 
 // describeRequest fills in when the process was last seen, what it has been told, and which of the client's calls it may be in.
 func (p Process) describeRequest(sender *committing.Sender, cmd committing.MakeCommit) {
-	sender.Seen, _ = strconv.ParseUint(p.Request.URL.Query().Get(seenParameter), 10, 64) // zero if there is none
-	sender.Confirmed = sender.Seen != 0
+	sender.Seen, sender.Confirmed = p.confirmed()
 	mark := uint64(cmd.Mark())
 	for _, s := range p.steps() {
 		sender.Seen = max(sender.Seen, s.command)
@@ -242,7 +252,7 @@ func listHas(encoded, path string) committing.Match {
 // NoteCommitted records that the process has received the answer to a commit. An answer to what may be a repeat does not
 // count as hearing the first one, since the client may be sending the commit again in several pieces, and each must be recognised.
 func (p Process) NoteCommitted(cmd committing.MakeCommit, made committing.Committed, refusal error) {
-	if cmd.Sender == nil {
+	if cmd.Sender == nil || cmd.Sender.Shared {
 		return
 	}
 	// Steps are ordered by their command numbers. Adding one puts this step after every preupload that the process has made.

@@ -24,7 +24,11 @@ func (w Writer) ReadCommit(kind repos.RepoType, head revisions.Commit, newPull b
 	if err := b.read(body); err != nil {
 		return committing.MakeCommit{}, err
 	}
-	if err := w.CheckNewPaths(writtenPaths(b.cmd.Changes)); err != nil {
+	var err error
+	if b.cmd.Changes, err = w.settleClashes(b.cmd.Changes); err != nil {
+		return committing.MakeCommit{}, err
+	}
+	if err := w.CheckNewPaths(b.cmd.WrittenPaths()); err != nil {
 		return committing.MakeCommit{}, err
 	}
 	if w.Cluster.Has(catalog.CommitsLandOnce) {
@@ -98,14 +102,25 @@ func isCopy(c trees.Change) bool { return c.Size < 0 }
 
 func isUploaded(c trees.Change) bool { return isInBundles(c) && !isCopy(c) }
 
-// writtenPaths lists the paths at which the changes put files.
-func writtenPaths(changes []trees.Change) (paths []string) {
+// settleClashes deals with a commit that writes a path and then deletes it, which would succeed and save nothing there.
+// The Rust crate does so for each uploaded file that matches its delete_patterns, and means the file to stay. The Python
+// client warns its user and means the order. Any other may be the crate under another name, and is refused.
+func (w Writer) settleClashes(changes []trees.Change) ([]trees.Change, error) {
+	if _, python := api.Stock(w.Request); python {
+		return changes, nil
+	}
+	kept, written := changes[:0], map[string]bool{}
 	for _, change := range changes {
 		if change.Kind != trees.NoEntry {
-			paths = append(paths, change.Path)
+			written[change.Path] = true
+		} else if written[change.Path] && api.IsRust(w.Request) {
+			continue
+		} else if written[change.Path] {
+			return nil, api.Invalid("the commit writes %q and then deletes it: put the deletion first, or leave one of them out", change.Path)
 		}
+		kept = append(kept, change)
 	}
-	return paths
+	return kept, nil
 }
 
 // prepareFrom is the size from which a file goes through ingest.Prepare.

@@ -65,8 +65,8 @@ func (c MakeCommit) judge(tx *catalog.Tx, at target) (verdict, error) {
 	}
 	v := verdict{afterIdle: found.afterIdle, applied: at.head.Request == at.request}
 	switch {
-	// Two threads that ask for the same path may both have sent this request, and only one of them may win its parent.
-	case found.repeatOf != (gitobj.Oid{}) && (!at.movedOn || len(c.Sender.uploadsOfPath()) == 1):
+	// Two threads or processes that ask for the same path may both have sent this request, and only one of them may win its parent.
+	case found.repeatOf != (gitobj.Oid{}) && (!at.movedOn || !c.Sender.Shared && len(c.Sender.uploadsOfPath()) == 1):
 		return verdict{answer: Committed{ID: found.repeatOf, Repeated: true}}, nil
 	case c.Parent != "" || !found.doubted && !found.overtaken:
 		return v, nil

@@ -40,6 +40,8 @@ type Sender struct {
 	Once bool `cbor:",omitzero" since:"5"`
 	// Folder says that the request may come from upload_folder although it has no preupload to show.
 	Folder bool `cbor:",omitzero" since:"5"`
+	// Shared says that the client keeps no cookies, so Uploads has the last preupload of the paths by any process with its token.
+	Shared bool `cbor:",omitzero" since:"5"`
 }
 
 // Upload is one preupload request.
@@ -126,6 +128,16 @@ func (c MakeCommit) LastWritten() (path string) {
 	return path
 }
 
+// WrittenPaths lists the paths at which the commit puts files.
+func (c MakeCommit) WrittenPaths() (paths []string) {
+	for _, change := range c.Changes {
+		if change.Kind != trees.NoEntry {
+			paths = append(paths, change.Path)
+		}
+	}
+	return paths
+}
+
 // Mark identifies the commit in a cookie, by its last written file or else its last change. The piece that has that file has the same mark.
 func (c MakeCommit) Mark() ShortID {
 	path := c.LastWritten()
@@ -172,7 +184,7 @@ func (c MakeCommit) sentCommit(tx *catalog.Tx, ref string) sentCommit {
 	if len(c.Sender.Uploads) > 0 {
 		r.Newest = c.Sender.Uploads[0].ID
 	}
-	if from.Has != No || c.Sender.Confirmed { // otherwise its cookies may be far older than the request
+	if from.Has != No && !c.Sender.Shared || c.Sender.Confirmed { // otherwise its cookies may be far older than the request
 		r.Seen = min(r.Seen, c.Sender.Seen)
 	}
 	return r
