@@ -148,11 +148,8 @@ func TestACloneIsRefusedExactlyIfItWouldBeWrongOrDirty(t *testing.T) {
 			follower := must.Get(c.clone())
 			for range 8 {
 				changes, verbatim := []string{h.change(), h.change(), h.change()}, h.rng.IntN(5) == 0
-				if verbatim {
-					c.commitVerbatim(changes...)
-				} else {
-					c.CommitLines(changes...)
-				}
+				// Only the Python client may delete a path that the same commit has written.
+				c.Want(200, "ann", fmt.Sprint("POST ", hubtest.Model, "/commit/main?verbatim=", verbatim), hubtest.Header+strings.Join(changes, ""), "User-Agent", "hf_hub/0.36.0")
 				h.log = append(h.log, fmt.Sprint("commit, verbatim: ", verbatim))
 				fail := func(format string, args ...any) {
 					t.Fatalf("%s\n%s", fmt.Sprintf(format, args...), strings.Join(h.log, "\n"))

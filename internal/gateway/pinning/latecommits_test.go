@@ -251,11 +251,14 @@ func (w *lossyWorld) step(p *lossyProcess) {
 			a := must.Get(w.Send("ann", "POST "+hubtest.Model+"/commit/main", body, "User-Agent", "hf_hub/2.9.0", "Cookie", p.cookies()))
 			if fate < 6 { // The answer is lost.
 				c.troubled, p.unheard = true, true
-			} else if p.hear(a); !c.troubled {
+				return a.StatusCode
+			}
+			p.hear(a)
+			c.ended = true
+			if !c.troubled {
 				w.fresh++
 				p.has(c.content, c.path)
 			}
-			c.ended = c.ended || fate >= 6
 			return a.StatusCode
 		})
 	}

@@ -32,7 +32,8 @@ func (w Writer) ReadCommit(kind repos.RepoType, head revisions.Commit, newPull b
 		return committing.MakeCommit{}, err
 	}
 	if w.Cluster.Has(catalog.CommitsLandOnce) {
-		if b.cmd.RequestID = w.Request.URL.Query().Get("requestId"); len(b.cmd.RequestID) > maxRequestID {
+		b.cmd.RequestID = w.Request.URL.Query().Get("requestId")
+		if len(b.cmd.RequestID) > maxRequestID {
 			return committing.MakeCommit{}, api.Invalid("requestId can have at most %d bytes", maxRequestID)
 		}
 	}

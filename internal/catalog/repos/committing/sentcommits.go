@@ -142,7 +142,8 @@ func (c MakeCommit) WrittenPaths() (paths []string) {
 func (c MakeCommit) Mark() ShortID {
 	path := c.LastWritten()
 	for _, change := range slices.Backward(c.Changes) {
-		if sum := contentSum(change); path == "" || change.Path == path {
+		if path == "" || change.Path == path {
+			sum := contentSum(change)
 			return ShortID(shortHash(append(sum[:], change.Path...)))
 		}
 	}

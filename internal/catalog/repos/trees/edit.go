@@ -150,8 +150,8 @@ func (d *pendingFolder) hasWrites() bool {
 	if d == nil {
 		return false
 	}
-	return slices.ContainsFunc(slices.Collect(maps.Values(d.files)), func(c *Change) bool { return c != nil }) ||
-		slices.ContainsFunc(slices.Collect(maps.Values(d.folders)), (*pendingFolder).hasWrites)
+	return slices.ContainsFunc(slices.Sorted(maps.Keys(d.files)), func(name string) bool { return d.files[name] != nil }) ||
+		slices.ContainsFunc(slices.Sorted(maps.Keys(d.folders)), func(name string) bool { return d.folders[name].hasWrites() })
 }
 
 // flush stores a pending folder and those below it, and returns its new entry.
