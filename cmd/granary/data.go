@@ -26,18 +26,6 @@ type revision struct {
 
 func (r revision) repo() (repos.RepoType, string) { return r.split(r.Repo) }
 
-// repoType is embedded by commands that name a repository.
-type repoType struct {
-	RepoType repos.RepoType `default:"model" enum:"model,dataset" help:"model or dataset."`
-}
-
-func (r repoType) split(path string) (repos.RepoType, string) {
-	if kind, name := repos.SplitPath(path); kind == repos.Dataset {
-		return kind, name
-	}
-	return r.RepoType, path
-}
-
 type inspectCmd struct {
 	report
 	revision

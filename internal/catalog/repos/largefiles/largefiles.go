@@ -79,6 +79,14 @@ func NoteAdded(tx *catalog.Tx, a Addition) {
 	largeFiles.Put(tx, files.Key(a.Repo, a.SHA256), f)
 }
 
+// NoteRegular notes in a large file's row, if there is one, that a commit has the same bytes as a regular file.
+func NoteRegular(tx *catalog.Tx, repo catalog.RepoID, sum catalog.SHA256) {
+	if f, known := Get(tx.View, repo, sum); known && !f.Regular {
+		f.Regular = true
+		largeFiles.Put(tx, files.Key(repo, sum), f)
+	}
+}
+
 // pushedTo is the ref that first had a file. For a pull request that has been merged, it is the target branch.
 func pushedTo(v *catalog.View, repo catalog.RepoID, f Row) string {
 	if strings.HasPrefix(f.Ref, refname.PullPrefix) {

@@ -174,11 +174,17 @@ func purgeOf(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, request u
 	// purge goes on as a new change.
 	const mostBetweenSteps = 16
 	for _, id := range catalog.Newest(tx.View, changeIndex, 0, mostBetweenSteps, catalog.OfRepo(repo)) {
-		if c, ok := OpenChange(tx.View, id); ok && request != 0 && c.Request == request && c.User == user && !undoJobs.Has(tx.View, catalog.IDKey(repo)) {
+		if c, ok := OpenChange(tx.View, id); ok && request != 0 && c.Request == request && c.User == user && !closesPurge(tx, c) {
 			return c
 		}
 	}
 	return remember(tx, Change{User: user, Action: PurgeAction, Repo: repo, Request: request})
+}
+
+// closesPurge reports whether an undo under way keeps more files from joining the change, since it would miss them.
+func closesPurge(tx *catalog.Tx, c Change) bool {
+	job, busy := undoJobs.Get(tx.View, catalog.IDKey(c.Repo))
+	return busy && (job.Change == c.ID || !tx.Has(catalog.PurgesIgnoreOtherUndos))
 }
 
 // RememberPurged adds the files that the running command has purged to the change for their purge.

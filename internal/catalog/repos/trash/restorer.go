@@ -136,6 +136,9 @@ func (r *Restorer) putBack(o objects.Object, s savedRow) error {
 		revisions.RestoreCommit(tx, repo, *s.Commit)
 	case objects.Page:
 		trees.PutPage(tx, repo, trees.PageID(o.ID()), *s.Page)
+		if tx.Has(catalog.UndosMarkRegularFiles) {
+			return r.keepRegularFiles(*s.Page)
+		}
 	case objects.Blob:
 		trees.PutBlob(tx, repo, catalog.SHA256(o.ID()), s.Blob)
 	case objects.File:
@@ -143,6 +146,20 @@ func (r *Restorer) putBack(o objects.Object, s savedRow) error {
 		largefiles.Restore(tx, repo, sum, s.Large, s.Removal)
 		if !s.wasPurged(tx.View, repo, sum) {
 			return r.Revive(sum)
+		}
+	}
+	return nil
+}
+
+// keepRegularFiles makes a restored page's regular files readable, and keeps them so. While the page was gone, the same
+// bytes may have been committed as a large file, and even purged. git cannot clone a history that lacks a regular file.
+func (r *Restorer) keepRegularFiles(page trees.Page) error {
+	for _, e := range page.Entries {
+		if e.Kind == trees.Stored {
+			largefiles.NoteRegular(r.tx, r.Undoing.Repo, e.SHA256)
+			if err := r.Revive(e.SHA256); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

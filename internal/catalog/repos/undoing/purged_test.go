@@ -1,15 +1,20 @@
 package undoing_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/catalogtest"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos/branching"
 	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/largefiles"
 	"granary/internal/catalog/repos/lifecycle"
+	"granary/internal/catalog/repos/purging"
 	"granary/internal/catalog/repos/repostest"
+	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/catalog/repos/undoing"
 )
@@ -117,5 +122,51 @@ func TestOnlyAWriterCanCommitAPurgedFileAgain(t *testing.T) {
 		catalogtest.Do(l.Rig, propose(l.Admin, trees.Large))
 		l.wantReadable(true)
 		catalogtest.Do(l.Rig, propose(outsider, trees.Large))
+	}
+}
+
+func TestAnUndoKeepsItsRegularFilesFromAPurgeOfTheSameBytes(t *testing.T) {
+	for _, purgedMeanwhile := range []bool{false, true} {
+		r := catalogtest.New(t)
+		l := leak{Rig: r, repo: r.NewRepo("admin/model")}
+		catalogtest.Do(r, branching.CreateRef{User: r.Admin, Repo: l.repo, Name: "side"})
+		for _, change := range []trees.Change{r.Put(l.repo, "notes", trees.Stored, "secret"), {Path: "notes"}} {
+			catalogtest.Do(r, committing.MakeCommit{User: r.Admin, Repo: l.repo, Rev: "side", Summary: "s", Changes: []trees.Change{change}})
+		}
+		deletion := l.deleteSide()
+		repostest.ReleaseAll(r)
+		l.commitAndDelete()
+		if purgedMeanwhile {
+			l.purge()
+		}
+		repostest.Finish(r, deletion)
+		l.wantReadable(true)
+		if row, _ := largefiles.Get(r.View(), l.repo, l.file.SHA256); !row.Regular {
+			t.Error("a purge could take the regular file")
+		}
+	}
+}
+
+func TestAPurgeIsOneChangeBesideAnInterruptedUndo(t *testing.T) {
+	l := newLeak(t)
+	for i := range 400 {
+		change := l.Put(l.repo, "log", trees.Inline, fmt.Sprint(i))
+		catalogtest.Do(l.Rig, committing.MakeCommit{User: l.Admin, Repo: l.repo, Rev: "side", Summary: "s", Changes: []trees.Change{change}})
+	}
+	deletion := l.deleteSide()
+	repostest.ReleaseAll(l.Rig)
+	if catalogtest.Do(l.Rig, deletion).Done {
+		t.Fatal("the undo took only one step")
+	}
+	const request = 7
+	l.Commit(l.repo, l.file)
+	catalogtest.Do(l.Rig, purging.DropFiles{User: l.Admin, Repo: l.repo, Branch: "main", Files: []trees.Change{l.file}, Request: request})
+	repostest.Purge(l.Rig, l.repo, request, l.file.SHA256)
+
+	l.Now = l.Now.Add(2 * time.Minute)
+	repostest.Finish(l.Rig, repostest.UndoOfNewest(l.Rig))
+	head := catalogtest.Ask(l.Rig, revisions.Resolve{Repo: l.repo})
+	if !trees.NewForest(l.View(), l.repo).HasFile(head.Root, l.file.Path) {
+		t.Error("the purge's undo left the file off its branch")
 	}
 }
