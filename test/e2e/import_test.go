@@ -26,6 +26,8 @@ type migration struct {
 	old, new *cluster.Cluster
 	from     string
 	meddle   atomic.Pointer[func(*http.Response)] // with the downloads of files
+
+	meddleWithAll atomic.Pointer[func(*http.Response)] // with every answer
 }
 
 func newMigration(t *testing.T, flags ...string) *migration {
@@ -38,6 +40,9 @@ func newMigration(t *testing.T, flags ...string) *migration {
 			t.Error("the source was sent this hub's token")
 		}
 		if meddle := m.meddle.Load(); meddle != nil && strings.Contains(resp.Request.URL.Path, "/resolve/") {
+			(*meddle)(resp)
+		}
+		if meddle := m.meddleWithAll.Load(); meddle != nil {
 			(*meddle)(resp)
 		}
 		return nil

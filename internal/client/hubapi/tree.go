@@ -73,11 +73,12 @@ func ParseFiles(body []byte) (files []File, _ error) {
 	return files, nil
 }
 
-var nextLink = regexp.MustCompile(`(?:<([^>]*)>[^<]*)?rel="next"`)
+// nextLink matches a link whose relation is "next", with or without quotes, and alone or among others.
+var nextLink = regexp.MustCompile(`(?i)(?:<([^>]*)>[^<]*)?\brel\s*=\s*(?:next\s*(?:[;,]|$)|"(?:[^"]*\s)?next(?:\s[^"]*)?")`)
 
 // NextPage reports whether a listing has a page after this answer, and returns its URL. That is empty if the link is malformed.
 func NextPage(resp *http.Response) (link string, more bool) {
-	match := nextLink.FindStringSubmatch(resp.Header.Get("Link"))
+	match := nextLink.FindStringSubmatch(strings.Join(resp.Header.Values("Link"), ", "))
 	if match == nil {
 		return "", false
 	}

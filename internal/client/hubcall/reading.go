@@ -82,6 +82,28 @@ func (c *Client) Summaries(ctx context.Context, commit string, limit int) (summa
 	return summaries, err
 }
 
+// InHistory returns those of the candidates that are the commit or one of its ancestors.
+func (c *Client) InHistory(ctx context.Context, commit string, candidates []string) (map[string]bool, error) {
+	found := map[string]bool{}
+	for len(found) < len(candidates) {
+		var page []struct{ ID string }
+		if err := c.Call(ctx, Long, c.repo().RevisionPath("commits", commit)+"?limit=1000", nil, readJSON(&page)); err != nil {
+			return nil, err
+		}
+		for _, ancestor := range page {
+			if slices.Contains(candidates, ancestor.ID) {
+				found[ancestor.ID] = true
+			}
+		}
+		// Each page is asked for from the oldest commit of the page before, so a page with one commit is the last.
+		if len(page) < 2 || !gitobj.IsOid(page[len(page)-1].ID) {
+			break
+		}
+		commit = page[len(page)-1].ID
+	}
+	return found, nil
+}
+
 // Files lists a commit's files. Only the large ones have a SHA256.
 func (c *Client) Files(ctx context.Context, commit string) ([]hubapi.File, error) {
 	return c.listTree(ctx, commit, url.Values{"recursive": {"true"}})

@@ -13,7 +13,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -50,8 +52,23 @@ type Result struct {
 
 // Run copies the repository. It may be repeated, to finish an import that was interrupted or to bring what is new.
 func (j *Job) Run(ctx context.Context) (out Result, err error) {
+	const tries = 3
+	for range tries {
+		if out, err = j.runOnce(ctx); !errors.Is(err, errOvertaken) {
+			break
+		}
+	}
+	out.CopiedBytes = j.copied.Load()
+	return out, err
+}
+
+func (j *Job) runOnce(ctx context.Context) (out Result, _ error) {
 	out = Result{Repo: strings.TrimPrefix(j.To.PagePath(), "/"), Commits: map[string]string{}}
-	defer func() { out.CopiedBytes = j.copied.Load() }()
+	// The branches are read before the source is, so whatever an import has put on them is no newer than this run's commits.
+	before, err := j.To.Refs(ctx)
+	if err != nil && hubapi.Status(err) != http.StatusNotFound {
+		return out, err
+	}
 	want, err := j.selectCommits(ctx)
 	if err != nil {
 		return out, fmt.Errorf("reading %s%s: %w", j.From.Endpoint, j.From.PagePath(), err)
@@ -63,35 +80,60 @@ func (j *Job) Run(ctx context.Context) (out Result, err error) {
 	if err != nil {
 		return out, err
 	}
-	for _, source := range want.commits {
-		if have.Tags[refname.ImportedTag(source)] == "" {
-			j.Say(fmt.Sprintf("Copying %s at %.7s", j.From.Repo, source))
-			err = j.copyCommit(ctx, source, have)
-		} else {
-			err = j.checkImported(ctx, source)
-		}
-		if err != nil {
-			return out, fmt.Errorf("commit %.7s: %w", source, err)
-		}
-		out.Commits[source] = have.Tags[refname.ImportedTag(source)]
-	}
 
-	// A ref that cannot be set does not stop the others.
-	var refused error
+	// A commit that cannot be copied, or a ref that cannot be set, does not stop the others.
+	uncopied := j.copyCommits(ctx, want, have, out.Commits)
+	failed := errors.Join(want.unresolved, uncopied)
 	for _, name := range slices.Sorted(maps.Keys(want.Tags)) {
-		if err := j.tag(ctx, name, out.Commits[want.Tags[name]], have); err != nil {
-			refused = errors.Join(refused, err)
+		if commit := out.Commits[want.Tags[name]]; commit == "" {
+			continue
+		} else if err := j.tag(ctx, name, commit, have); err != nil {
+			failed = errors.Join(failed, err)
 		} else {
 			out.Tags++
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(want.Branches)) {
-		refused = errors.Join(refused, j.moveBranch(ctx, name, out.Commits[want.Branches[name]], have))
+		if commit := out.Commits[want.Branches[name]]; commit != "" {
+			failed = errors.Join(failed, j.moveBranch(ctx, name, before.Branches[name], commit, have))
+		}
 	}
-	if have.Branches[workBranch] != "" {
-		refused = errors.Join(refused, j.deleteWorkBranch(ctx))
+	if have.Branches[workBranch] != "" && uncopied == nil { // Otherwise the next run goes on from it.
+		failed = errors.Join(failed, j.deleteWorkBranch(ctx))
 	}
-	return out, refused
+	return out, failed
+}
+
+// copyCommits makes sure that each selected commit has a copy, and adds those that have one to copies. Its error names
+// the refs of the others.
+func (j *Job) copyCommits(ctx context.Context, want selection, have hubcall.Refs, copies map[string]string) (failed error) {
+	// A request that gets no answer is retried for minutes. After a few such commits in a row, only main's is still tried.
+	const mostUnanswered = 3
+	var unanswered int
+	for _, source := range want.commits {
+		var err error
+		switch {
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case unanswered >= mostUnanswered && source != want.Branches["main"]:
+			failed = errors.Join(failed, fmt.Errorf("%s: not tried, after so many failures", want.describe(source)))
+			continue
+		case have.Tags[refname.ImportedTag(source)] == "":
+			j.Say(fmt.Sprintf("Copying %s at %.7s", j.From.Repo, source))
+			err = j.copyCommit(ctx, source, have)
+		default:
+			err = j.checkImported(ctx, source)
+		}
+		if err == nil {
+			copies[source], unanswered = have.Tags[refname.ImportedTag(source)], 0
+			continue
+		}
+		failed = errors.Join(failed, fmt.Errorf("%s: %w", want.describe(source), err))
+		if _, broken := errors.AsType[net.Error](err); broken || hubapi.Status(err) != 0 && hubapi.Transient(err) {
+			unanswered++
+		}
+	}
+	return failed
 }
 
 // create makes sure that the repository exists. If the source is private, it refuses to use a public one.
@@ -120,34 +162,41 @@ func (j *Job) checkImported(ctx context.Context, source string) error {
 	return err
 }
 
-// summaryPrefix returns how the summary of each commit of an import begins. The id of the source's commit follows it.
-func (j *Job) summaryPrefix() string { return "Import " + j.From.Repo + " at " }
+// summary returns the summary of each commit that copies the source's commit with this id.
+func (j *Job) summary(source string) string { return "Import " + j.From.Repo + " at " + source }
+
+// importSummary matches what summary returns, and captures the name of the source.
+var importSummary = regexp.MustCompile(`^Import (\S+) at [0-9a-f]{40}$`)
 
 // copyCommit gives the work branch the same files as a commit of the source, lists them again to be sure, and tags the
 // result as imported. have is the refs of the repository that is being written, and copyCommit keeps it up to date.
 func (j *Job) copyCommit(ctx context.Context, source string, have hubcall.Refs) error {
-	if have.Branches[workBranch] == "" {
-		if err := j.setBranch(ctx, workBranch, "", have.Branches["main"]); err != nil {
-			return err
-		}
-		have.Branches[workBranch] = have.Branches["main"]
+	// The branch is looked up each time, since a copy that failed may have left some commits on it.
+	head, err := j.To.Resolve(ctx, refname.BranchPrefix+workBranch)
+	if hubapi.Status(err) == http.StatusNotFound {
+		head = have.Branches["main"]
+		err = j.setBranch(ctx, workBranch, "", head)
 	}
+	if err != nil {
+		return err
+	}
+	have.Branches[workBranch] = head
 	wanted, err := j.From.Files(ctx, source)
 	if err != nil {
 		return err
 	}
 	for committed := false; ; committed = true {
-		present, err := j.To.Files(ctx, have.Branches[workBranch])
+		present, err := j.To.Files(ctx, head)
 		if err != nil {
 			return err
 		}
 		changes := differences(present, wanted)
 		if len(changes) == 0 {
-			return j.tag(ctx, refname.ImportedTag(source), have.Branches[workBranch], have)
+			return j.tag(ctx, refname.ImportedTag(source), head, have)
 		} else if committed {
 			return fmt.Errorf("%q is not what the source lists, although it was just committed", changes[0].Path)
 		}
-		if have.Branches[workBranch], err = j.commitAll(ctx, source, have.Branches[workBranch], changes); err != nil {
+		if head, err = j.commitAll(ctx, source, head, changes); err != nil {
 			return err
 		}
 	}

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -17,28 +18,40 @@ import (
 func (j *Job) tag(ctx context.Context, name, commit string, have hubcall.Refs) error {
 	if have.Tags[name] == "" {
 		err := j.To.CreateTag(ctx, name, commit)
-		have.Tags[name] = commit
+		tagged := commit
 		if hubapi.Status(err) == http.StatusConflict { // an earlier try may have made it
-			have.Tags[name], err = j.To.Resolve(ctx, refname.TagPrefix+name)
+			tagged, err = j.To.Resolve(ctx, refname.TagPrefix+name)
 		}
 		if err != nil {
 			return fmt.Errorf("tag %q: %w", name, err)
 		}
-	}
-	if have.Tags[name] == commit {
-		return nil
+		have.Tags[name] = tagged
 	}
 	// The ids may differ although the files do not: a commit whose imported/ tag was deleted is copied again, under a new id.
-	present, err := j.To.Files(ctx, have.Tags[name])
-	if err != nil {
-		return err
-	}
-	wanted, err := j.To.Files(ctx, commit)
-	if err == nil && len(differences(present, wanted)) > 0 {
+	same, err := j.sameFiles(ctx, have.Tags[name], commit)
+	if err == nil && !same {
 		return fmt.Errorf("tag %q names another commit here, and was left so: delete it to import it", name)
 	}
 	return err
 }
+
+// sameFiles reports whether two commits of the repository that is being written have the same files.
+func (j *Job) sameFiles(ctx context.Context, a, b string) (bool, error) {
+	if a == b {
+		return true, nil
+	}
+	present, err := j.To.Files(ctx, a)
+	if err != nil {
+		return false, err
+	}
+	wanted, err := j.To.Files(ctx, b)
+	return err == nil && len(differences(present, wanted)) == 0, err
+}
+
+// errOvertaken makes a run start again, since what it has read from the source may be older than what is here.
+var errOvertaken = errors.New("was moved by somebody else during the import")
+
+func overtaken(branch string) error { return fmt.Errorf("branch %q %w", branch, errOvertaken) }
 
 // setBranch puts a branch at a commit, if it is still at expected. If expected is empty, the branch must not exist.
 func (j *Job) setBranch(ctx context.Context, name, expected, commit string) error {
@@ -50,47 +63,61 @@ func (j *Job) setBranch(ctx context.Context, name, expected, commit string) erro
 	if err != nil || head == commit { // an earlier try may have moved it
 		return err
 	}
-	return errOwnCommits(name, commit)
+	return overtaken(name)
 }
 
-func errOwnCommits(branch, commit string) error {
-	return fmt.Errorf("branch %q has commits of its own here, and was left so: the source's files are at commit %s", branch, commit)
-}
-
-func (j *Job) isImportSummary(summary string) bool {
-	source, ok := strings.CutPrefix(summary, j.summaryPrefix())
-	return ok && gitobj.IsOid(source)
-}
-
-// moveBranch puts a branch at an imported commit, unless that would hide somebody's work. It moves the branch only if
-// it does not exist, is where an import left it, or is still at the first commit of a new repository.
-func (j *Job) moveBranch(ctx context.Context, name, commit string, have hubcall.Refs) error {
+// moveBranch puts a branch at an imported commit, unless that would hide somebody's work or a newer import. It moves the
+// branch only if it does not exist, is still at the first commit of a new repository, or is at a commit that an import
+// made. That commit must be before, where the branch was when this run began.
+func (j *Job) moveBranch(ctx context.Context, name, before, commit string, have hubcall.Refs) error {
 	head, err := j.To.Resolve(ctx, refname.BranchPrefix+name) // the refs in have may be hours old by now
 	if hubapi.Status(err) == http.StatusNotFound {
 		return j.setBranch(ctx, name, "", commit)
 	} else if err != nil || head == commit {
 		return err
 	}
-	for tag, imported := range have.Tags {
-		if imported == head && strings.HasPrefix(tag, refname.ImportedTag("")) {
-			return j.setBranch(ctx, name, head, commit)
+	history, err := j.To.Summaries(ctx, head, 2)
+	if err != nil {
+		return err
+	}
+	if len(history) > 0 && j.madeByImport(head, history[0], have) {
+		if head != before {
+			return overtaken(name)
 		}
+		return j.setBranch(ctx, name, head, commit)
 	}
 	files, err := j.To.Files(ctx, head)
 	if err != nil {
 		return err
 	}
-	history, err := j.To.Summaries(ctx, head, 2)
-	if err != nil {
-		return err
-	}
-	if len(history) > 0 && j.isImportSummary(history[0]) { // an import made it, but its imported/ tag has been deleted
+	if len(history) <= 1 && !slices.ContainsFunc(files, func(e hubapi.File) bool { return e.Path != ".gitattributes" }) {
 		return j.setBranch(ctx, name, head, commit)
 	}
-	if len(history) > 1 || slices.ContainsFunc(files, func(e hubapi.File) bool { return e.Path != ".gitattributes" }) {
-		return errOwnCommits(name, commit)
+	if same, err := j.sameFiles(ctx, head, commit); err != nil || same {
+		return err
 	}
-	return j.setBranch(ctx, name, head, commit)
+	return fmt.Errorf("branch %q has commits of its own here, and was left so: the source's files are at commit %s", name, commit)
+}
+
+// madeByImport reports whether an import made a commit. An imported/ tag does not show that, since a user's commit gets
+// one if it has the files of one of the source's. The tag is needed only if the source had another name then.
+func (j *Job) madeByImport(commit, summary string, have hubcall.Refs) bool {
+	match := importSummary.FindStringSubmatch(summary)
+	if match == nil {
+		return false
+	}
+	for tag, tagged := range have.Tags {
+		if _, imported := importedID(tag); imported && tagged == commit {
+			return true
+		}
+	}
+	return match[1] == j.From.Repo
+}
+
+// importedID returns the commit id that a tag answers for, if its name is imported/ID.
+func importedID(tag string) (string, bool) {
+	id, ok := strings.CutPrefix(tag, refname.ImportedTag(""))
+	return id, ok && gitobj.IsOid(id)
 }
 
 func (j *Job) deleteWorkBranch(ctx context.Context) error {

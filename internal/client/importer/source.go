@@ -2,11 +2,14 @@ package importer
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"time"
 
+	"granary/internal/client/hubapi"
 	"granary/internal/client/hubcall"
 	"granary/internal/format/gitobj"
 	"granary/internal/format/refname"
@@ -17,6 +20,24 @@ type selection struct {
 	hubcall.Refs
 	commits []string // from the oldest to the newest, except that main's comes last
 	private bool
+	// unresolved names the revisions for which the source gave no commit.
+	unresolved error
+}
+
+// describe names one of the commits for a message, with the refs that are to lead to it.
+func (s selection) describe(commit string) string {
+	var names []string
+	for _, refs := range []map[string]string{s.Branches, s.Tags} {
+		for name, at := range refs {
+			if at == commit {
+				names = append(names, name)
+			}
+		}
+	}
+	if slices.Sort(names); len(names) == 0 {
+		return fmt.Sprintf("commit %.7s", commit)
+	}
+	return fmt.Sprintf("commit %.7s (%s)", commit, strings.Join(names, ", "))
 }
 
 // selectCommits asks the source which commits, branches and tags the job's options stand for.
@@ -33,20 +54,27 @@ func (j *Job) selectCommits(ctx context.Context) (selection, error) {
 	}
 	revisions := slices.Clone(j.Revisions)
 	if j.Tags {
-		for name := range all.Tags {
-			// If the source has imported the repository itself, its tag "imported/ID" is not copied as a tag.
-			// The source resolves ID, so that is asked for as a revision.
-			revisions = append(revisions, strings.TrimPrefix(name, refname.ImportedTag("")))
+		for _, name := range slices.Sorted(maps.Keys(all.Tags)) {
+			if id, imported := importedID(name); imported {
+				// The source has imported the repository itself, and resolves the id. That is copied, and not the tag.
+				name = id
+			} else if all.Branches[name] != "" || strings.HasPrefix(name, "refs/") {
+				name = refname.TagPrefix + name // The name alone could mean another ref.
+			}
+			revisions = append(revisions, name)
 		}
 	}
 
 	out := selection{private: main.Restricted()}
 	out.Branches, out.Tags = map[string]string{"main": main.SHA}, map[string]string{}
 	madeAt := map[string]time.Time{} // when each commit was made, by its id
-	for _, rev := range revisions {
+	for i, rev := range revisions {
 		// The listing of refs may give the id of an annotated tag's annotation and not of its commit, so each is resolved.
 		d, err := j.From.Describe(ctx, rev)
-		if err != nil {
+		if isListedTag := i >= len(j.Revisions); isListedTag && err != nil && !hubapi.Transient(err) {
+			out.unresolved = errors.Join(out.unresolved, fmt.Errorf("tag %q of the source: %w", rev, err))
+			continue
+		} else if err != nil {
 			return selection{}, err
 		}
 		madeAt[d.SHA] = d.LastModified

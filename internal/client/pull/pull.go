@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"sync/atomic"
 
 	"granary/internal/client/hubcall"
@@ -94,6 +95,16 @@ func (p *Puller) commit(ctx context.Context) (string, error) {
 		return "", fmt.Errorf("cannot confirm revision %s of %s: %w", p.Revision, p.Hub.Repo, err)
 	}
 	return commit, nil
+}
+
+// line returns the folder.Revision.Line of a pull whose revision names commit. A server that is given commit ids follows
+// one line for as long as it keeps its filter.
+func (p *Puller) line(commit string) string {
+	const shortestID = 7
+	if len(p.Revision) >= shortestID && strings.HasPrefix(commit, p.Revision) {
+		return fmt.Sprintf("commit ids %q %q", p.Include, p.Exclude)
+	}
+	return p.Revision
 }
 
 func (p *Puller) destination() (folder.Folder, error) {

@@ -37,7 +37,7 @@ func (p *Puller) tryOnce(ctx context.Context, before int64) (out Result, err err
 		return out, err
 	}
 	defer try.folder.Close()
-	if err := try.folder.Lock(ctx, func() { p.Say("Waiting for another pull into the same folder.") }); err != nil {
+	if err := try.folder.Lock(ctx, p.Say); err != nil {
 		return out, err
 	}
 	if p.Watch != nil {
@@ -48,6 +48,7 @@ func (p *Puller) tryOnce(ctx context.Context, before int64) (out Result, err err
 	if try.rev.Commit, err = try.commit(ctx); err != nil {
 		return out, err
 	}
+	try.rev.Line = p.line(try.rev.Commit)
 	p.reporter.begin(try.rev.Commit, &try.progress, before)
 	published, err := try.run(ctx)
 	out = Result{Commit: try.rev.Commit, Bytes: Bytes{Peers: try.peers, Local: try.local.Load()}}
@@ -56,9 +57,6 @@ func (p *Puller) tryOnce(ctx context.Context, before int64) (out Result, err err
 		return out, fmt.Errorf("the disk is too full for this revision, so what was fetched of it has been removed: %w", err)
 	} else if err != nil {
 		return out, err
-	}
-	if published.SetAside != "" {
-		p.Say(fmt.Sprintf("Some files had been changed here. They have been replaced, and what they held is in %q.", published.SetAside))
 	}
 	p.published.Release()
 	p.published = published
@@ -95,7 +93,7 @@ func (try *pullTry) makeFiles(ctx context.Context) error {
 	var inParts, tiny, duplicates []int
 	first := map[string]*assemble.File{}
 	for i, t := range try.targets {
-		f := &assemble.File{Name: t.Path, SHA256: t.SHA256, Size: t.Size, Final: t.Final, Draft: t.Draft}
+		f := &assemble.File{Name: t.Path, SHA256: t.SHA256, Size: t.Size, Final: t.Final, Root: t.Root, Draft: t.Draft}
 		f.InPlace.Store(t.InPlace)
 		try.files = append(try.files, f)
 		try.progress.Total.Add(t.Size)

@@ -46,7 +46,7 @@ func (p *part) copyLocal() error {
 	}
 	p.file.writing.Lock()
 	defer p.file.writing.Unlock()
-	dst, err := os.OpenFile(p.file.Draft, os.O_WRONLY, 0)
+	dst, err := p.file.Root.OpenFile(p.file.Draft, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"syscall"
 
@@ -24,16 +25,21 @@ type File struct {
 	Size   int64
 	// Final is the path at which the caller will publish it. This package only reads from there.
 	Final string
-	// Draft is the path at which it is put together. Correct parts that an earlier pull left there are reused.
+	// Draft is the path under Root at which it is put together. Correct parts that an earlier pull left there are
+	// reused. Root is an open folder, so the draft stays the same file if that folder is renamed.
+	Root  *os.Root
 	Draft string
 	// InPlace says that Final may hold the file already. It is cleared if that turns out to be wrong.
 	InPlace atomic.Bool
 }
 
-// open opens the file wherever it is now.
+// DraftPath returns where the draft was when the pull began. Nothing may be written there, since the folder can move.
+func (f *File) DraftPath() string { return filepath.Join(f.Root.Name(), f.Draft) }
+
+// open opens the file wherever it is now. Peers are still served after the pull has closed Root.
 func (f *File) open() (*os.File, error) {
 	if !f.InPlace.Load() {
-		if draft, err := os.Open(f.Draft); !errors.Is(err, fs.ErrNotExist) {
+		if draft, err := f.Root.Open(f.Draft); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrClosed) {
 			return draft, err
 		}
 	}
@@ -84,7 +90,7 @@ func (f *File) verify(ctx context.Context, await func() (end int64, _ error)) (b
 		if f.InPlace.Load() {
 			return false, nil
 		}
-		return false, errors.Join(err, os.Truncate(f.Draft, 0))
+		return false, errors.Join(err, f.Root.WriteFile(f.Draft, nil, 0o666))
 	}
 	return true, nil
 }
@@ -105,7 +111,7 @@ func (f *File) wrong() error {
 // EnsureWhole produces a file that has no recipe. It uses the file at Final or Draft if that has the right SHA-256,
 // and otherwise writes what source gives to the draft. It reports whether it needed source.
 func (f *File) EnsureWhole(ctx context.Context, source func() (io.ReadCloser, error)) (needed bool, _ error) {
-	if _, err := os.Stat(f.Draft); err == nil || f.InPlace.Load() {
+	if _, err := f.Root.Stat(f.Draft); err == nil || f.InPlace.Load() {
 		if ok, err := f.verify(ctx, nil); ok || err != nil {
 			return false, err
 		}
@@ -129,7 +135,7 @@ func (f *File) EnsureWhole(ctx context.Context, source func() (io.ReadCloser, er
 func (f *File) Open() (io.ReadCloser, error) { return f.open() }
 
 func (f *File) copyToDraft(src io.Reader) error {
-	dst, err := os.Create(f.Draft)
+	dst, err := f.Root.Create(f.Draft)
 	if err != nil {
 		return err
 	}

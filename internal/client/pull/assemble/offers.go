@@ -78,7 +78,7 @@ func (s *Set) Shareable() (n int64) {
 			continue
 		}
 		for _, c := range p.copies {
-			if stat(c.path).Dev == stat(p.file.Draft).Dev {
+			if stat(c.path).Dev == stat(p.file.DraftPath()).Dev {
 				_, blocks := c.wholeBlocks()
 				n += blocks
 			}

@@ -181,7 +181,7 @@ func (p *part) store(data []byte, sizes []int32, local int) error {
 func (p *part) write(data []byte) error {
 	p.file.writing.Lock()
 	defer p.file.writing.Unlock()
-	f, err := os.OpenFile(p.file.Draft, os.O_WRONLY, 0)
+	f, err := p.file.Root.OpenFile(p.file.Draft, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}

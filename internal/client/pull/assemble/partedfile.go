@@ -68,7 +68,7 @@ func (f *file) begin(ctx context.Context) error {
 
 // createDraft makes a draft of the right size, and reports whether there was one already.
 func (f *file) createDraft() (earlier bool, _ error) {
-	draft, err := os.OpenFile(f.Draft, os.O_WRONLY|os.O_CREATE, 0o666)
+	draft, err := f.Root.OpenFile(f.Draft, os.O_WRONLY|os.O_CREATE, 0o666)
 	if err != nil {
 		return false, err
 	}

@@ -79,7 +79,7 @@ func (b *oneBundle) someRuns(rng *rand.Rand) (chunks []recipe.Run) {
 
 func setFor(t testing.TB, hub Hub, data []byte, r recipe.Recipe) (*Set, *File) {
 	dir := t.TempDir()
-	f := &File{Name: "f", SHA256: fmt.Sprintf("%x", sha256.Sum256(data)), Size: int64(len(data)), Final: filepath.Join(dir, "final"), Draft: filepath.Join(dir, "draft")}
+	f := &File{Name: "f", SHA256: fmt.Sprintf("%x", sha256.Sum256(data)), Size: int64(len(data)), Final: filepath.Join(dir, "final"), Root: must.Get(os.OpenRoot(dir)), Draft: "draft"}
 	return must.Get(New(t.Context(), hub, []*File{f}, []recipe.Recipe{r}, new(atomic.Int64))), f
 }
 
@@ -120,17 +120,17 @@ func TestAnyFileFromAnyBaseAndThenToAPeer(t *testing.T) {
 			if lacking := used(r, localRecipe) - used(localRecipe); !altered && hub.sent.Load() != lacking {
 				t.Errorf("%d bytes were fetched, and %d were lacking", hub.sent.Load(), lacking)
 			}
-			must.Do(os.Rename(f.Draft, f.Final))
+			must.Do(os.Rename(f.DraftPath(), f.Final))
 			second, copied := setFor(t, nil, want, r)
 			must.Get(second.Fill(t.Context(), fromPeer{s}))
-			if !bytes.Equal(must.Get(os.ReadFile(f.Final)), want) || !bytes.Equal(must.Get(os.ReadFile(copied.Draft)), want) {
+			if !bytes.Equal(must.Get(os.ReadFile(f.Final)), want) || !bytes.Equal(must.Get(os.ReadFile(copied.DraftPath())), want) {
 				t.Error("wrong bytes")
 			}
 
 			must.Do(os.WriteFile(f.Final, make([]byte, len(want)), 0o600))
 			third, fromMemory := setFor(t, nil, want, r)
 			must.Get(third.Fill(t.Context(), fromPeer{s}))
-			if !bytes.Equal(must.Get(os.ReadFile(fromMemory.Draft)), want) {
+			if !bytes.Equal(must.Get(os.ReadFile(fromMemory.DraftPath())), want) {
 				t.Error("wrong bytes from the parts that were kept")
 			}
 			for range recentParts {
@@ -186,7 +186,7 @@ func TestBytesThatFailedToSyncAreWrittenAgain(t *testing.T) {
 		if pull() != nil {
 			must.Do(pull())
 		}
-		if f.InPlace.Load() || !inPlace && hub.sent.Load() != f.Size || !bytes.Equal(must.Get(os.ReadFile(f.Draft)), want) {
+		if f.InPlace.Load() || !inPlace && hub.sent.Load() != f.Size || !bytes.Equal(must.Get(os.ReadFile(f.DraftPath())), want) {
 			t.Errorf("in place %t: the pull ends with the bytes that the disk did not take", inPlace)
 		}
 	}
@@ -202,7 +202,7 @@ func FuzzPut(f *testing.F) {
 	f.Fuzz(func(t *testing.T, wire []byte) {
 		s, file := setFor(t, nil, want, r)
 		err := s.Put(0, wire)
-		got := must.Get(os.ReadFile(file.Draft))
+		got := must.Get(os.ReadFile(file.DraftPath()))
 		accepted := err == nil && s.Has(0) && bytes.Equal(got, want)
 		refused := errors.Is(err, parts.ErrWrong) && !s.Has(0) && bytes.Equal(got, make([]byte, len(want)))
 		if !accepted && (!refused || bytes.Equal(wire, hub.body)) {
@@ -239,7 +239,7 @@ func TestTheSetOfALargeCheckpointIsSmall(t *testing.T) {
 		for b := range r.Bundles {
 			r.Bundles[b] = recipe.BundleID{byte(i), byte(b)}
 		}
-		targets, recipes = append(targets, &File{Size: r.Size(), Draft: filepath.Join(dir, fmt.Sprint(i))}), append(recipes, r)
+		targets, recipes = append(targets, &File{Size: r.Size(), Root: must.Get(os.OpenRoot(dir)), Draft: fmt.Sprint(i)}), append(recipes, r)
 	}
 	s := must.Get(New(t.Context(), nil, targets, recipes, new(atomic.Int64)))
 	for _, r := range recipes {
@@ -249,5 +249,18 @@ func TestTheSetOfALargeCheckpointIsSmall(t *testing.T) {
 	t.Logf("%d parts take %d bytes of memory, and %d as recipes", s.Len(), took, wire)
 	if lacking != 0 || took > 64<<20 || wire > 80*s.Len() {
 		t.Errorf("%d bytes are lacking, or the set is too large", lacking)
+	}
+}
+
+func TestADraftIsFilledInItsOwnFolderAfterARename(t *testing.T) {
+	hub := newBundle(1 << 20)
+	want, r := hub.file(recipe.Run{From: 0, To: hub.table.Chunks()})
+	s, f := setFor(t, hub, want, r)
+	dir := f.Root.Name()
+	must.Do(os.Rename(dir, dir+".bak"))
+	must.Do(os.CopyFS(dir, os.DirFS(dir+".bak")))
+	must.Get(s.Fill(t.Context(), parts.HubOnly{}))
+	if !bytes.Equal(must.Get(f.Root.ReadFile(f.Draft)), want) {
+		t.Error("the draft that would be published was not filled")
 	}
 }

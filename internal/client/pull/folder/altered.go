@@ -2,33 +2,70 @@ package folder
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
 	"path"
+	"slices"
 
 	"granary/internal/clock"
+	"granary/internal/parallel"
 )
 
-// setAlteredAside preserves each file that somebody has written to since it was downloaded, before the pull replaces
-// it. The change may be damage, which the pull must repair, or the user's work, which it must not destroy, and it
-// cannot tell which. So it gives the file a hard link in the work folder. That takes no room, and leaves the file where
-// it is if the pull goes no further.
-func (l *local) setAlteredAside(ctx context.Context) error {
-	dir := path.Join(l.work, "altered", clock.Now().UTC().Format("2006-01-02T15-04-05.000"))
-	var links []string
-	for name, known := range l.known {
-		if !known.isAltered() {
-			continue
-		}
-		link := path.Join(dir, name)
-		err := l.root.MkdirAll(path.Dir(link), 0o777)
-		if err == nil {
-			err = l.root.Link(name, link)
-		}
-		if err != nil {
-			return fmt.Errorf("move or delete %q: it has been changed here, and cannot be set aside: %w", l.fullPath(name), err)
-		}
-		links = append(links, link)
-		l.setAside = l.fullPath(dir)
+// setAside preserves files that the pull is about to replace or remove, and tells the user. files gives the present path
+// of each, by the name under which it is kept.
+//
+// A file gets a hard link in the work folder. That takes no room, and leaves the file where it is if the pull goes no
+// further. Where links cannot be made, the file is moved.
+func (w *workspace) setAside(ctx context.Context, files map[string]string) error {
+	if len(files) == 0 {
+		return nil
 	}
-	return l.syncAbove(ctx, links...)
+	dir := path.Join(w.work, "altered", clock.Now().UTC().Format("2006-01-02T15-04-05.000000"))
+	names := slices.Sorted(maps.Keys(files))
+	w.say(fmt.Sprintf("Setting aside %s in %q. What was there had been changed here, or is not known to be an older version of this revision.",
+		quoteSome(names), w.fullPath(dir)))
+	var kept []string
+	for _, name := range names {
+		to := path.Join(dir, name)
+		err := w.root.MkdirAll(path.Dir(to), 0o777)
+		if err == nil {
+			if err = linkFile(w.root, files[name], to); cannotLink(err) {
+				err = w.root.Rename(files[name], to)
+			}
+		}
+		if err != nil && !errors.Is(err, fs.ErrExist) { // Two of the names may be one to a file system that ignores case.
+			return fmt.Errorf("move or delete %q: it is not this pull's to destroy, and cannot be set aside: %w", w.fullPath(files[name]), err)
+		}
+		kept = append(kept, to)
+	}
+	return w.syncAbove(ctx, kept...)
+}
+
+// filesToSetAside returns, as setAside takes them, those of the files that the pull will replace or remove which it may
+// not destroy.
+//
+// The others are hashed first. A write can leave size and time as they were, as one through a memory map does on
+// tmpfs. A change may also be damage and not the user's work, but the pull cannot tell which.
+func (l *local) filesToSetAside(ctx context.Context, targets []Target) (map[string]string, error) {
+	leaving := slices.Collect(maps.Keys(l.stale))
+	for _, t := range targets {
+		if _, known := l.known[t.final]; known && !t.InPlace {
+			leaving = append(leaving, t.final)
+		}
+	}
+	disposable := make([]bool, len(leaving))
+	err := parallel.For(ctx, len(leaving), hashesAtOnce, func(_ context.Context, i int) error {
+		k := l.known[leaving[i]]
+		disposable[i] = k.ofThisLine && l.etagOf(leaving[i], len(k.etag)) == k.etag
+		return nil
+	})
+	files := map[string]string{}
+	for i, name := range leaving {
+		if !disposable[i] {
+			files[name] = name
+		}
+	}
+	return files, err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
@@ -27,6 +28,8 @@ type cache struct {
 	workspace
 	pinning bool          // this pull has pinned the snapshots
 	carried []hubapi.File // the files that go into the new snapshot although they are not chosen: see refmove.go
+	// carriedStates has the state in which each of them was hashed.
+	carriedStates map[checkedFile]bool
 }
 
 // InCache returns a repository's folder in the cache at dir.
@@ -38,8 +41,8 @@ func blob(e hubapi.File) string { return "blobs/" + e.ETag() }
 
 func snapshotOf(commit string) string { return "snapshots/" + commit }
 
-func (c *cache) Lock(ctx context.Context, waiting func()) error {
-	if err := c.workspace.Lock(ctx, waiting); err != nil || c.readOnly != nil {
+func (c *cache) Lock(ctx context.Context, say func(string)) error {
+	if err := c.workspace.Lock(ctx, say); err != nil || c.readOnly != nil {
 		return err
 	}
 	return c.root.MkdirAll("snapshots", 0o777) // Without this folder, the stock client reports the repository as corrupt.
@@ -58,15 +61,16 @@ func (c *cache) Plan(_ context.Context, rev Revision) ([]Target, error) {
 	targets := c.targets(rev.Chosen, blob)
 	for i, t := range targets {
 		// This follows a link, since newer clients link to blobs that repositories share.
-		info, err := os.Stat(t.Final)
-		targets[i].InPlace = err == nil && info.Mode().IsRegular()
+		if info, err := os.Stat(t.Final); err == nil && info.Mode().IsRegular() {
+			targets[i].InPlace, targets[i].found = true, sizeAndTimeOf(info)
+		}
 	}
 	return targets, c.checkCanWrite(targets)
 }
 
 // checkSnapshot fails if somebody has put files into the commit's snapshot that the pull would replace, or that a
 // loader would open in place of the revision's. Blobs are not checked here: a blob's name says what its content must
-// be, so a wrong one is always safe to replace.
+// be, so a wrong one is set aside and replaced.
 func (c *cache) checkSnapshot(rev Revision) error {
 	snapshot := snapshotOf(rev.Commit)
 	var unknownFiles []string
@@ -108,13 +112,21 @@ func (c *cache) Publish(ctx context.Context, rev Revision, targets []Target) (*P
 	if rev.Name == rev.Commit {
 		ref = pinOf(rev.Commit)
 	}
+	if err := c.checkDraftsCanBePublished(); err != nil {
+		return nil, err
+	}
+	checked := checkedStates(targets)
+	maps.Copy(checked, c.carriedStates)
 	if c.readOnly != nil {
-		return c.publishReadOnly(rev, targets, ref)
+		return c.publishReadOnly(rev, targets, ref, checked)
 	}
 	if err := c.replace(ctx, "trees/"+rev.Commit+".json", treeJSON(rev.All)); err != nil {
 		return nil, err
 	}
-	if err := c.moveIn(ctx, targets); err != nil {
+	if err := c.setWrongBlobsAside(ctx, targets); err != nil {
+		return nil, err
+	}
+	if err := c.moveIn(ctx, targets, func(string) error { return nil }); err != nil {
 		return nil, err
 	}
 	linked := slices.Concat(rev.Chosen, c.carried)
@@ -122,8 +134,8 @@ func (c *cache) Publish(ctx context.Context, rev Revision, targets []Target) (*P
 		return nil, err
 	}
 	c.forgetRecipes()
-	// `hf cache rm` takes no lock, and may have deleted a blob since it was checked.
-	published, err := newPublished(c.fullPath(snapshotOf(rev.Commit)), linked)
+	// `hf cache rm` takes no lock, and may have deleted a blob since it was checked. Or somebody may have written to one.
+	published, err := c.newPublished(snapshotOf(rev.Commit), linked, checked)
 	if err != nil {
 		return nil, err
 	}
@@ -139,20 +151,31 @@ func (c *cache) Publish(ctx context.Context, rev Revision, targets []Target) (*P
 	return published, nil
 }
 
+// setWrongBlobsAside keeps the blobs that were here with wrong bytes. An edit of a file in a snapshot lands in its blob.
+func (c *cache) setWrongBlobsAside(ctx context.Context, targets []Target) error {
+	wrong := map[string]string{}
+	for _, t := range targets {
+		if _, isFile := c.sizeAndTimeAt(t.final); isFile && !t.InPlace && t.found != (sizeAndTime{}) {
+			wrong[t.Path] = t.final
+		}
+	}
+	return c.setAside(ctx, wrong)
+}
+
 // publishReadOnly is Publish for a read-only cache. It succeeds only if the cache has the revision already.
-func (c *cache) publishReadOnly(rev Revision, targets []Target, ref string) (*Published, error) {
+func (c *cache) publishReadOnly(rev Revision, targets []Target, ref string, checked map[checkedFile]bool) (*Published, error) {
 	if err := c.checkCanWrite(targets); err != nil {
 		return nil, err
 	}
 	for _, e := range rev.Chosen {
 		name := path.Join(snapshotOf(rev.Commit), e.Path)
 		linked, err := os.Stat(c.fullPath(name))
-		checked, _ := os.Stat(c.fullPath(blob(e)))
-		if err != nil || !os.SameFile(linked, checked) {
+		content, _ := os.Stat(c.fullPath(blob(e)))
+		if err != nil || !os.SameFile(linked, content) {
 			return nil, c.checkWritable(name)
 		}
 	}
-	published, err := newPublished(c.fullPath(snapshotOf(rev.Commit)), rev.Chosen)
+	published, err := c.newPublished(snapshotOf(rev.Commit), rev.Chosen, checked)
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ package folder
 import (
 	"context"
 	"encoding/json"
+	"os"
 	"time"
 
 	"granary/internal/client/hubapi"
@@ -20,8 +21,9 @@ import (
 
 // Folder is where one repository's files go. A pull calls Lock first, and Close last.
 type Folder interface {
-	// Lock waits until no other pull is using the folder, and calls waiting if there is one.
-	Lock(ctx context.Context, waiting func()) error
+	// Lock waits until no other pull is using the folder. Through say, it and the later methods tell the user of a
+	// wait, and of files that they set aside.
+	Lock(ctx context.Context, say func(message string)) error
 	// Plan refuses a revision that cannot be written here. Otherwise it returns a target for each
 	// file that has to exist. It changes nothing that a loader can see.
 	Plan(ctx context.Context, rev Revision) ([]Target, error)
@@ -45,6 +47,9 @@ type Revision struct {
 	Name, Commit string        // the revision that the user asked for, and the commit that it names
 	All, Chosen  []hubapi.File // the commit's files, and those of them that are wanted
 	Filter       Filter        // what chose them
+	// Line is the same for pulls that follow one branch or tag. What one of them brings is an older version to the next,
+	// even after a rollback or a squash.
+	Line string
 }
 
 // Filter says which paths a pull manages, whether or not its revision has them. The zero value takes all.
@@ -56,10 +61,13 @@ func (f Filter) Takes(path string) bool { return f.Excludes == nil || !f.Exclude
 // Target is a file that the pull must produce.
 type Target struct {
 	hubapi.File
-	Final, Draft string // the full paths where it belongs, and where it is put together
-	InPlace      bool   // the file at Final may be right already
+	Root    *os.Root // the folder, which is open until Close
+	Draft   string   // where it is put together, relative to Root
+	Final   string   // the full path where it belongs
+	InPlace bool     // the file at Final may be right already
 
-	final, draft string // the same paths, relative to the folder's root
+	final string      // Final, relative to Root
+	found sizeAndTime // what Plan saw at Final, before the pull hashed it
 }
 
 // Base is a file that is on the disk already, and that a pull may copy bytes from. It may have been changed since it

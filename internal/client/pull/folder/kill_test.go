@@ -32,7 +32,7 @@ func contents(version int) map[string]string {
 }
 
 func commitOf(commit string, files map[string]string) Revision {
-	rev := Revision{Commit: strings.Repeat(commit, 40)}
+	rev := Revision{Commit: strings.Repeat(commit, 40), Line: "main"}
 	for _, name := range slices.Sorted(maps.Keys(files)) {
 		rev.All = append(rev.All, hubapi.File{Path: name, Size: int64(len(files[name])), Large: true, SHA256: fmt.Sprintf("%x", sha256.Sum256([]byte(files[name])))})
 	}
@@ -128,7 +128,7 @@ func TestAnUndoneSwitchKeepsTheUsersLinkAndLaterEdits(t *testing.T) {
 	want := map[string]string{"in/real": "real", "in/link": "real", "edited": "mine"}
 
 	l, names := Local(dir, theRepo).(*local), []string{"in/link", "edited"}
-	must.Do(l.Lock(t.Context(), nil))
+	must.Do(l.Lock(t.Context(), func(string) {}))
 	must.Do(l.linkSides(t.Context(), nil, names))
 	must.Do(l.root.Remove("in/link"))
 	must.Do(l.root.Symlink(l.linkTarget("in/link"), "in/link"))
@@ -138,7 +138,7 @@ func TestAnUndoneSwitchKeepsTheUsersLinkAndLaterEdits(t *testing.T) {
 
 	next := Local(dir, theRepo)
 	defer next.Close()
-	must.Do(next.Lock(t.Context(), nil))
+	must.Do(next.Lock(t.Context(), func(string) {}))
 	if files, links := readable(dir); !maps.Equal(files, want) || links != 1 {
 		t.Errorf("the folder holds %v and %d links", files, links)
 	}

@@ -34,13 +34,13 @@ type local struct {
 	known    map[string]knownFile // the files that the pull may replace or remove, by path
 	stale    map[string]bool      // those of the known files that the revision no longer has
 	inTheWay []string             // folders that stand where the revision has a file, and have only stale files in them
-	setAside string               // see Published.SetAside
 }
 
 // Repository is what a local folder asks the hub, to learn which files are the repository's. See hubcall.Client.
 type Repository interface {
 	RepoID(ctx context.Context, commit string) (string, error)
 	HasHad(ctx context.Context, commit string) (bool, error)
+	InHistory(ctx context.Context, commit string, candidates []string) (map[string]bool, error)
 }
 
 // Local returns the local folder dir, for a pull of repo.
@@ -49,8 +49,8 @@ func Local(dir string, repo Repository) Folder {
 }
 
 // Lock also finishes or undoes a switch that was interrupted.
-func (l *local) Lock(ctx context.Context, waiting func()) error {
-	if err := l.workspace.Lock(ctx, waiting); err != nil || l.readOnly != nil {
+func (l *local) Lock(ctx context.Context, say func(string)) error {
+	if err := l.workspace.Lock(ctx, say); err != nil || l.readOnly != nil {
 		return err
 	}
 	return l.finishSwitch(ctx)
@@ -74,7 +74,7 @@ func (l *local) Plan(ctx context.Context, rev Revision) ([]Target, error) {
 	}
 	targets := l.targets(rev.Chosen, func(e hubapi.File) string { return e.Path })
 	for i, t := range targets {
-		targets[i].InPlace = l.known[t.final].etag == t.ETag()
+		targets[i].InPlace, targets[i].found = l.known[t.final].etag == t.ETag(), l.known[t.final].written
 	}
 	return targets, l.checkCanWrite(targets)
 }
@@ -84,6 +84,7 @@ func (l *local) Plan(ctx context.Context, rev Revision) ([]Target, error) {
 func (l *local) checkObstacles(names []string) error {
 	// gone has the needed folders that will be made from nothing, because a stale file stands at or above their path.
 	gone := map[string]bool{}
+	l.inTheWay = nil
 	for _, dir := range foldersOf(names) {
 		info, err := l.root.Lstat(dir)
 		gone[dir] = gone[path.Dir(dir)] || l.stale[dir]
@@ -129,6 +130,11 @@ func (l *local) Bases(rev Revision) (bases []Base) {
 			}
 		}
 	}
+	for name, k := range l.known {
+		if k.found { // Such a file has no note.
+			names[name] = note{etag: k.etag}
+		}
+	}
 	for name, n := range names {
 		if info, err := l.root.Lstat(name); err == nil && info.Mode().IsRegular() {
 			bases = append(bases, Base{l.fullPath(name), n.etag, l.fullPath(l.recipe(n.etag)), info.Size(), info.ModTime(), true})
@@ -138,32 +144,34 @@ func (l *local) Bases(rev Revision) (bases []Base) {
 }
 
 func (l *local) Publish(ctx context.Context, rev Revision, targets []Target) (*Published, error) {
-	err := l.checkCanWrite(targets)
-	if l.readOnly == nil {
-		err = l.replaceFiles(ctx, rev, targets)
-	}
-	if err != nil {
+	if err := cmp.Or(l.checkDraftsCanBePublished(), l.checkCanWrite(targets)); err != nil {
 		return nil, err
 	}
-	published, err := newPublished(l.dir, rev.Chosen)
-	if err == nil {
-		published.SetAside = l.setAside
+	checked := checkedStates(targets)
+	if l.readOnly == nil {
+		if err := l.replaceFiles(ctx, rev, targets); err != nil {
+			return nil, err
+		}
 	}
-	return published, err
+	return l.newPublished(".", rev.Chosen, checked)
 }
 
 // replaceFiles changes the folder to the revision. It first writes everything that takes space, so that a full disk
 // cannot stop it half way. It removes a file's note before it replaces the file, so the stock client never takes one
 // version for another.
 func (l *local) replaceFiles(ctx context.Context, rev Revision, targets []Target) error {
+	kept, err := l.filesToSetAside(ctx, targets)
+	if err != nil {
+		return err
+	}
 	if err := l.prepareRecords(ctx, rev, targets); err != nil {
 		return err
 	}
 	// The fetch may have taken hours, so what was found before it is checked again at the last moment.
-	if err := cmp.Or(l.checkUnchanged(), l.checkUnknownFiles(rev)); err != nil {
+	if err := cmp.Or(l.checkDraftsCanBePublished(), l.checkUnchanged(), l.checkObstacles(pathsOf(rev.Chosen)), l.checkUnknownFiles(rev)); err != nil {
 		return err
 	}
-	if err := l.setAlteredAside(ctx); err != nil {
+	if err := l.setAside(ctx, kept); err != nil {
 		return err
 	}
 	for _, t := range targets {
@@ -184,8 +192,13 @@ func (l *local) replaceFiles(ctx context.Context, rev Revision, targets []Target
 		_ = l.root.Remove(notePath(name)) // a note without its file is disregarded
 		delete(l.notes, name)
 	}
+	_ = l.forgetOldVersions(ctx, targets) // The revision is in place, so a full disk must not fail the pull here.
 	keep := map[string]bool{}
 	for i, t := range targets {
+		keep[l.recipe(t.ETag())] = true
+		if t.InPlace && l.known[t.final].found {
+			continue // A note would say that the file had been downloaded.
+		}
 		// A failure is ignored, since the path may be too long for a note. Without its note, the file is only hashed
 		// again.
 		_ = l.rename(l.scratch(strconv.Itoa(i)), notePath(t.final))

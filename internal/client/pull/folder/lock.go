@@ -16,14 +16,15 @@ import (
 	"granary/internal/clock"
 )
 
-func (w *workspace) Lock(ctx context.Context, waiting func()) (err error) {
+func (w *workspace) Lock(ctx context.Context, say func(string)) (err error) {
+	w.say = say
 	if err := os.MkdirAll(w.dir, 0o777); err != nil {
 		return err
 	}
 	if w.root, err = os.OpenRoot(w.dir); err != nil {
 		return err
 	}
-	name, kind := path.Join(w.work, "lock"), unix.LOCK_EX
+	name, kind := w.lockPath(), unix.LOCK_EX
 	err = cmp.Or(w.root.MkdirAll(w.incoming(""), 0o777), w.root.MkdirAll(w.recipe(""), 0o777))
 	if err == nil {
 		w.lock, err = w.root.OpenFile(name, os.O_RDWR|os.O_CREATE, 0o666)
@@ -39,19 +40,50 @@ func (w *workspace) Lock(ctx context.Context, waiting func()) (err error) {
 			return nil
 		}
 	}
-	if err := w.awaitLock(ctx, kind, waiting); err != nil || w.readOnly != nil {
+	if err := w.awaitLock(ctx, kind); err != nil {
+		return err
+	}
+	if err := w.checkNotMoved(); err != nil || w.readOnly != nil {
 		return err
 	}
 	return w.unlessReadOnly(w.emptyScratch())
 }
 
-func (w *workspace) awaitLock(ctx context.Context, kind int, waiting func()) error {
+func (w *workspace) lockPath() string { return path.Join(w.work, "lock") }
+
+// checkNotMoved fails unless the folder that the pull has opened and locked is still the one at its path. A pull writes
+// to the open folder, but reads by path, and a path is what it gives to the user.
+func (w *workspace) checkNotMoved() error {
+	isAt := func(name string, open fs.FileInfo) bool {
+		there, _ := os.Stat(w.fullPath(name))
+		return os.SameFile(open, there)
+	}
+	root, _ := w.root.Stat(".")
+	lock, _ := w.lock.Stat()
+	if !isAt(".", root) || w.lock != nil && !isAt(w.lockPath(), lock) {
+		return disturbed(w.dir)
+	}
+	return nil
+}
+
+// checkDraftsCanBePublished is like checkNotMoved, but also deletes the drafts of a folder that has moved, since no
+// later pull would find them there.
+func (w *workspace) checkDraftsCanBePublished() error {
+	err := w.checkNotMoved()
+	held, _ := w.lock.Stat()
+	if inRoot, _ := w.root.Stat(w.lockPath()); err != nil && w.readOnly == nil && os.SameFile(held, inRoot) {
+		w.discardDrafts()
+	}
+	return err
+}
+
+func (w *workspace) awaitLock(ctx context.Context, kind int) error {
 	for try := range clock.Tries(ctx, clock.Forever, clock.Steady(100*time.Millisecond)) {
 		if err := tryLock(w.lock, kind); !errors.Is(err, unix.EWOULDBLOCK) {
 			return err
 		}
 		if try == 0 {
-			waiting()
+			w.say("Waiting for another pull into the same folder.")
 		}
 	}
 	return context.Cause(ctx)

@@ -24,7 +24,7 @@ func (l *local) readNotes() {
 		}
 		text, _ := l.root.ReadFile(at)
 		n, ok := parseNote(string(text))
-		if info, err := l.root.Lstat(name); ok && err == nil && info.Mode().IsRegular() {
+		if _, isFile := l.sizeAndTimeAt(name); ok && isFile {
 			l.notes[name] = n
 		}
 		return nil

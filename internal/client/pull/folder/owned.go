@@ -1,15 +1,18 @@
 package folder
 
 // This file decides which files in a local folder a pull may remove or replace. It may do so only if its filter takes
-// the path, and the file came from some commit of the same repository. It can know that in two ways:
+// the path, and the file is that of some commit of the same repository. It can know that in two ways:
 //
-//   - An earlier pull put the file there, and listed it under the repository's id. The name is not used, since it can
-//     pass to another repository.
+//   - An earlier pull put the file there or found it right, and listed it under the repository's id. The name is not
+//     used, since it can pass to another repository.
 //   - A note, which the stock client and every pull write, names a commit that the repository has or once had.
 //
-// In both cases the file must not have been written to since, because new weights that are saved over old ones have the
-// same name and size. If it has been, it is called altered. If the revision has its path, the pull replaces it but
-// preserves its bytes: see altered.go.
+// Such a file is destroyed only if it is of this line: a pull of the same Revision.Line brought it, or its note names
+// the revision's commit or an ancestor. Any other is set aside, since it may be the last copy of an adapter from another
+// branch, or the original that a job wrote and uploaded. See altered.go.
+//
+// A file that has been written to since is called altered. New weights that are saved over old ones have the same name
+// and size. If the revision has its path, the pull sets it aside and replaces it.
 //
 // Every other file is unknown. If one is in the way, the pull fails and names it.
 
@@ -33,16 +36,22 @@ import (
 	"granary/internal/parallel"
 )
 
-// ownedFile records that a pull put a file at a path, or was about to.
+const hashesAtOnce = 8
+
+// ownedFile records that a pull put a file at a path, or was about to, or found the right one there.
 type ownedFile struct {
 	Path, ETag string
 	Written    sizeAndTime
+	Line       string `json:",omitempty"` // the Revision.Line that it was brought for, if that is known
+	Found      bool   `json:",omitempty"` // no download of this repository is known to have brought it
 }
 
-// knownFile is a file that is the revision's own version or an earlier one, or was until somebody wrote to it.
+// knownFile is a file of the revision or of another commit, or was until somebody wrote to it.
 type knownFile struct {
-	etag    string // empty if the file is altered
-	written sizeAndTime
+	etag       string // empty if the file is altered
+	written    sizeAndTime
+	found      bool // as in ownedFile
+	ofThisLine bool
 }
 
 func (k knownFile) isAltered() bool { return k.etag == "" }
@@ -77,11 +86,21 @@ func (l *local) identify(ctx context.Context, rev Revision) (err error) {
 	for _, n := range l.notes {
 		hasHad[n.commit] = sync.OnceValues(func() (bool, error) { return l.repo.HasHad(ctx, n.commit) })
 	}
+	ancestors := sync.OnceValues(func() (map[string]bool, error) {
+		return l.repo.InHistory(ctx, rev.Commit, slices.Collect(maps.Keys(hasHad)))
+	})
 	found := make([]knownFile, len(names))
-	const atOnce = 8
-	err = parallel.For(ctx, len(names), atOnce, func(_ context.Context, i int) (err error) {
-		found[i], err = l.identifyFile(names[i], listed[names[i]], rev.Filter, records[fold(names[i])], hasHad)
-		return err
+	err = parallel.For(ctx, len(names), hashesAtOnce, func(_ context.Context, i int) (err error) {
+		name, k := names[i], &found[i]
+		if *k, err = l.identifyFile(name, listed[name], rev, records[fold(name)], hasHad); err != nil {
+			return err
+		}
+		if n := l.notes[name]; !k.isAltered() && !k.found && !k.ofThisLine && n.etag == k.etag && rev.Filter.Takes(name) {
+			inHistory, err := ancestors()
+			k.ofThisLine = inHistory[n.commit]
+			return err
+		}
+		return nil
 	})
 	l.known, l.stale = map[string]knownFile{}, map[string]bool{}
 	for i, name := range names {
@@ -99,13 +118,13 @@ func (l *local) identify(ctx context.Context, rev Revision) (err error) {
 
 // identifyFile returns the zero value if there is no such file, or it is unknown. want is the revision's file of that
 // name, if it has one.
-func (l *local) identifyFile(name string, want hubapi.File, filter Filter, records []ownedFile, hasHad map[string]func() (bool, error)) (knownFile, error) {
+func (l *local) identifyFile(name string, want hubapi.File, rev Revision, records []ownedFile, hasHad map[string]func() (bool, error)) (knownFile, error) {
 	now, isFile := l.sizeAndTimeAt(name)
 	if !isFile {
 		return knownFile{}, nil
 	}
-	// If a file has not been written to since a pull put it here, its recorded ETag is used. Hashing it would double the
-	// work of an update.
+	// If a file has not been written to since a pull put it here, its recorded ETag is used for now. It is hashed later,
+	// whether it stays or goes.
 	// etags has the file's SHA-256 and git's id for it, once they are known. The key is their number of digits.
 	etags := map[int]string{}
 	for _, p := range records {
@@ -120,39 +139,57 @@ func (l *local) identifyFile(name string, want hubapi.File, filter Filter, recor
 		return etags[len(etag)] == etag
 	}
 
-	if want.Path != "" && want.Size == now.Size && holds(want.ETag()) {
-		return knownFile{want.ETag(), now}, nil
-	}
-	if !filter.Takes(name) {
+	isWanted := want.Path != "" && want.Size == now.Size && holds(want.ETag())
+	if !rev.Filter.Takes(name) {
+		if isWanted {
+			return knownFile{etag: want.ETag(), written: now}, nil
+		}
 		return knownFile{}, nil
 	}
-	var otherwise knownFile
-	for _, p := range records {
-		if holds(p.ETag) {
-			return knownFile{p.ETag, now}, nil
+	// as returns the file, which has this ETag. If the revision has those bytes too, they become part of its line.
+	as := func(etag string, found, ofThisLine bool) (knownFile, error) {
+		if isWanted {
+			etag, ofThisLine = want.ETag(), !found
 		}
-		otherwise = knownFile{written: now}
+		return knownFile{etag, now, found, ofThisLine}, nil
+	}
+	// A record with the file's own size and time says more than one that only has its bytes.
+	for _, exact := range []bool{true, false} {
+		for _, p := range records {
+			if (p.Written == now) == exact && holds(p.ETag) {
+				return as(p.ETag, p.Found, p.Line == rev.Line)
+			}
+		}
 	}
 	n, noted := l.notes[name]
-	if !noted {
-		return otherwise, nil
+	if noted {
+		var err error
+		if noted, err = hasHad[n.commit](); err != nil {
+			return knownFile{}, err
+		}
 	}
-	ours, err := hasHad[n.commit]()
 	switch {
-	case err != nil || !ours:
-		return otherwise, err
-	case holds(n.etag):
-		return knownFile{n.etag, now}, nil
+	case noted && holds(n.etag):
+		return as(n.etag, false, false)
+	case isWanted:
+		return as(want.ETag(), true, false)
+	case noted || len(records) > 0:
+		return knownFile{written: now}, nil
 	}
-	return knownFile{written: now}, nil
+	return knownFile{}, nil
 }
 
-// sizeAndTimeAt returns the size and time of a regular file. It reports a symbolic link as no file, since
-// replacing a link destroys no bytes.
-func (l *local) sizeAndTimeAt(name string) (_ sizeAndTime, isFile bool) {
-	info, err := l.root.Lstat(name)
+// sizeAndTimeAt returns the size and time of a regular file. It reports a symbolic link as no file, since replacing a
+// link destroys no bytes. Nor is there a file at a path that leads through a link: what lies there has another path.
+func (w *workspace) sizeAndTimeAt(name string) (_ sizeAndTime, isFile bool) {
+	info, err := w.root.Lstat(name)
 	if err != nil || !info.Mode().IsRegular() {
 		return sizeAndTime{}, false
+	}
+	for dir := path.Dir(name); dir != "."; dir = path.Dir(dir) {
+		if above, err := w.root.Lstat(dir); err != nil || !above.IsDir() {
+			return sizeAndTime{}, false
+		}
 	}
 	return sizeAndTimeOf(info), true
 }
@@ -202,24 +239,37 @@ func (l *local) checkUnchanged() error {
 	return nil
 }
 
+// checkNotWritten fails if there is a file at name that the pull has not seen as it is now. It is called just before the
+// path is taken from the file, since a switch of many files takes seconds.
+func (l *local) checkNotWritten(name string) error {
+	if now, isFile := l.sizeAndTimeAt(name); isFile && now != l.known[name].written {
+		return disturbed(l.fullPath(name))
+	}
+	return nil
+}
+
 // record updates the list at listPath, so that it has both the present and the new version of each file that the pull
 // manages. Whichever of the two a crash leaves, the next pull will know it.
 func (l *local) record(ctx context.Context, rev Revision, targets []Target) error {
 	next := map[ownedFile]bool{}
 	for name, k := range l.known {
 		if rev.Filter.Takes(name) && !k.isAltered() {
-			next[ownedFile{name, k.etag, k.written}] = true
+			p := ownedFile{Path: name, ETag: k.etag, Written: k.written, Found: k.found}
+			if k.ofThisLine {
+				p.Line = rev.Line
+			}
+			next[p] = true
 		}
 	}
 	for _, t := range targets {
 		if t.InPlace {
 			continue
 		}
-		info, err := l.root.Lstat(t.draft)
+		info, err := l.root.Lstat(t.Draft)
 		if err != nil {
 			return err
 		}
-		next[ownedFile{t.final, t.ETag(), sizeAndTimeOf(info)}] = true
+		next[ownedFile{Path: t.final, ETag: t.ETag(), Written: sizeAndTimeOf(info), Line: rev.Line}] = true
 	}
 	missing := maps.Clone(next)
 	for _, p := range l.owned {
@@ -235,6 +285,29 @@ func (l *local) record(ctx context.Context, rev Revision, targets []Target) erro
 			next[p] = true
 		}
 	}
-	list := slices.SortedFunc(maps.Keys(next), func(a, b ownedFile) int { return cmp.Compare(a.Path, b.Path) })
-	return l.replace(ctx, l.listPath(), must.Get(json.Marshal(list)))
+	l.owned = slices.SortedFunc(maps.Keys(next), func(a, b ownedFile) int { return cmp.Compare(a.Path, b.Path) })
+	return l.writeList(ctx)
+}
+
+func (l *local) writeList(ctx context.Context) error {
+	return l.replace(ctx, l.listPath(), must.Get(json.Marshal(l.owned)))
+}
+
+// forgetOldVersions takes the files that the pull has replaced or removed off the list. If their bytes come back to
+// those paths, the user has put them there.
+func (l *local) forgetOldVersions(ctx context.Context, targets []Target) error {
+	brought, before := map[string]string{}, len(l.owned)
+	for _, t := range targets {
+		if !t.InPlace {
+			brought[t.final] = t.ETag()
+		}
+	}
+	l.owned = slices.DeleteFunc(l.owned, func(p ownedFile) bool {
+		etag, replaced := brought[p.Path]
+		return l.stale[p.Path] || replaced && (p.ETag != etag || p.Found)
+	})
+	if len(l.owned) == before {
+		return nil
+	}
+	return l.writeList(ctx)
 }

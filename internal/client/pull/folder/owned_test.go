@@ -25,15 +25,15 @@ func publish(t *testing.T, dir, commit, vanishing string, names ...string) error
 func publishRevision(t *testing.T, dir string, rev Revision, vanishing string) error {
 	f := Local(dir, theRepo)
 	defer f.Close()
-	must.Do(f.Lock(t.Context(), nil))
+	must.Do(f.Lock(t.Context(), func(string) {}))
 	targets := must.Get(f.Plan(t.Context(), rev))
 	for _, target := range targets {
-		must.Do(os.WriteFile(target.Draft, []byte(target.Path), 0o600))
+		must.Do(target.Root.WriteFile(target.Draft, []byte(target.Path), 0o600))
 		if target.Path == vanishing {
 			link := linkFile
 			defer func() { linkFile = link }()
 			linkFile = func(root *os.Root, from, to string) error {
-				must.Do(os.RemoveAll(target.Draft))
+				must.Do(root.RemoveAll(target.Draft))
 				return link(root, from, to)
 			}
 		}

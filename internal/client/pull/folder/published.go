@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
+	"path"
 
 	"granary/internal/client/hubapi"
 )
@@ -31,8 +31,6 @@ func Disturbed(err error) bool {
 // Published is a revision as a pull left it.
 type Published struct {
 	Dir string // the folder that has the files
-	// SetAside is the folder that now has the altered files which the pull replaced, if there were any.
-	SetAside string
 
 	files       []publishedFile
 	ref, commit string   // the path of the cache's ref, if there is one, and the commit that it must name
@@ -46,17 +44,41 @@ type publishedFile struct {
 	written sizeAndTime
 }
 
-// newPublished records the size and time of each file, following links as a loader would. It fails if one is missing or has the
-// wrong size.
-func newPublished(dir string, entries []hubapi.File) (*Published, error) {
-	p := &Published{Dir: dir}
-	for _, e := range entries {
-		name := filepath.Join(dir, e.Path)
-		info, err := os.Stat(name)
-		if err != nil || info.Size() != e.Size {
-			return nil, disturbed(name)
+// checkedStates returns the sizes and times that the targets had when their SHA-256 was checked. It must be
+// called before the drafts are moved.
+func checkedStates(targets []Target) map[checkedFile]bool {
+	checked := map[checkedFile]bool{}
+	for _, t := range targets {
+		if t.InPlace {
+			checked[checkedFile{t.ETag(), t.found}] = true
+		} else if info, err := t.Root.Stat(t.Draft); err == nil {
+			checked[checkedFile{t.ETag(), sizeAndTimeOf(info)}] = true
 		}
-		p.files = append(p.files, publishedFile{name, sizeAndTimeOf(info)})
+	}
+	return checked
+}
+
+// checkedFile is the state in which a file was found to have an ETag.
+type checkedFile struct {
+	etag    string
+	written sizeAndTime
+}
+
+// newPublished records the size and time of each file under dir, following links as a loader would. It fails if one is
+// missing or wrong. A file that is not in a checked state is hashed again, since another download may have replaced it
+// by the same bytes.
+func (w *workspace) newPublished(dir string, entries []hubapi.File, checked map[checkedFile]bool) (*Published, error) {
+	p := &Published{Dir: w.fullPath(dir)}
+	for _, e := range entries {
+		name := path.Join(dir, e.Path)
+		info, err := os.Stat(w.fullPath(name))
+		if err != nil || !checked[checkedFile{e.ETag(), sizeAndTimeOf(info)}] && w.etagOf(name, len(e.ETag())) != e.ETag() {
+			return nil, disturbed(w.fullPath(name))
+		}
+		p.files = append(p.files, publishedFile{w.fullPath(name), sizeAndTimeOf(info)})
+	}
+	if err := w.checkNotMoved(); err != nil {
+		return nil, err
 	}
 	return p, nil
 }

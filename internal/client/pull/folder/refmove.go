@@ -28,9 +28,15 @@ func (c *cache) planRefMove(rev Revision) error {
 	for _, name := range append(c.filesOf(rev.Commit), pathsOf(rev.Chosen)...) {
 		willHave[name] = true
 	}
+	c.carriedStates = map[checkedFile]bool{}
 	for _, name := range had {
-		if e, ok := listed[name]; ok && !willHave[name] && c.etagOf(blob(e), len(e.ETag())) == e.ETag() {
+		e, ok := listed[name]
+		if !ok || willHave[name] {
+			continue
+		}
+		if info, err := os.Stat(c.fullPath(blob(e))); err == nil && c.etagOf(blob(e), len(e.ETag())) == e.ETag() {
 			c.carried, willHave[name] = append(c.carried, e), true
+			c.carriedStates[checkedFile{e.ETag(), sizeAndTimeOf(info)}] = true
 		}
 	}
 	if lost := lostWeights(had, pathsOf(rev.All), willHave); lost != "" {

@@ -22,7 +22,7 @@ type files = map[string]string
 // pullWith does to f what a pull does. It calls meanwhile, if that is set, where a pull fetches.
 func pullWith(t *testing.T, f Folder, rev Revision, content files, meanwhile func()) (*Published, error) {
 	defer f.Close()
-	must.Do(f.Lock(t.Context(), nil))
+	must.Do(f.Lock(t.Context(), func(string) {}))
 	targets, err := f.Plan(t.Context(), rev)
 	if err != nil {
 		return nil, err
@@ -31,7 +31,7 @@ func pullWith(t *testing.T, f Folder, rev Revision, content files, meanwhile fun
 		there, _ := os.ReadFile(target.Final)
 		targets[i].InPlace = target.InPlace && string(there) == content[target.Path]
 		if !targets[i].InPlace {
-			must.Do(os.WriteFile(target.Draft, []byte(content[target.Path]), 0o600))
+			must.Do(target.Root.WriteFile(target.Draft, []byte(content[target.Path]), 0o600))
 		}
 	}
 	if meanwhile != nil {
@@ -63,6 +63,27 @@ func (r repository) HasHad(_ context.Context, commit string) (bool, error) {
 	return strings.Contains(string(r), commit[:1]), nil
 }
 
+// InHistory takes each commit for the parent of the next one.
+func (r repository) InHistory(_ context.Context, commit string, candidates []string) (map[string]bool, error) {
+	found := map[string]bool{}
+	for _, c := range candidates {
+		found[c] = strings.Contains(string(r), c[:1]) && c <= commit
+	}
+	return found, nil
+}
+
+// setAsideIn returns what pulls have set aside in a work folder.
+func setAsideIn(work string) files {
+	all := files{}
+	for _, dir := range must.Get(filepath.Glob(filepath.Join(work, "altered/*"))) {
+		kept, _ := readable(dir)
+		maps.Copy(all, kept)
+	}
+	return all
+}
+
+const localWork = bookkeeping + "/granary"
+
 // write saves files as a user would. Their time differs from a pull's, however coarse the clock is.
 func write(dir string, content files) {
 	for name, text := range content {
@@ -93,6 +114,13 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 	pulled := func(commit string, content files, patterns ...string) step {
 		return func(t *testing.T, dir string) {
 			must.Get(pullWith(t, Local(dir, theRepo), filtered(commitOf(commit, content), patterns...), content, nil))
+		}
+	}
+	ofLine := func(line, commit string, content files, patterns ...string) step {
+		return func(t *testing.T, dir string) {
+			rev := filtered(commitOf(commit, content), patterns...)
+			rev.Line = line
+			must.Get(pullWith(t, Local(dir, theRepo), rev, content, nil))
 		}
 	}
 	saved := func(content files) step { return func(_ *testing.T, dir string) { write(dir, content) } }
@@ -127,10 +155,10 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 		"a reshard after a download":   {before: []step{downloaded("1", single)}, next: sharded, want: sharded},
 		"a rollback or a squash":       {before: []step{pulled("f", sharded)}, next: single, want: single},
 		"a filtered rollback":          {before: []step{pulled("f", tuned, "*.safetensors")}, next: single, patterns: []string{"*.safetensors"}, want: files{"model.safetensors": "w1"}},
-		"a rollback after a download":  {before: []step{downloaded("3", union(tuned, adapter))}, next: single, want: single},
+		"a rollback after a download":  {before: []step{downloaded("3", union(tuned, adapter))}, next: single, want: single, setAside: union(adapter, files{"model.safetensors": "w2"})},
 		"a folder that was copied":     {before: []step{pulled("f", single), saved(single)}, next: tuned, want: tuned},
 		"a copy of the revision":       {before: []step{saved(single)}, next: single, want: single},
-		"rot":                          {before: []step{pulled("1", single), rotted}, next: single, want: single},
+		"rot":                          {before: []step{pulled("1", single), rotted}, next: single, want: single, setAside: files{"model.safetensors": "xx"}},
 		"a rollback of another filter": {before: []step{pulled("2", single), pulled("3", union(single, adapter), "adapter*")}, next: single, want: single},
 		"another repository's adapter": {before: []step{pulled("2", single), downloaded("f", adapter)}, next: single, want: union(single, adapter)},
 		"an adapter that is left out":  {before: []step{pulled("2", single), downloaded("3", adapter)}, next: single, patterns: []string{"config*", "model*"}, want: union(single, adapter)},
@@ -139,6 +167,16 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 
 		"weights saved over a pull's":   {before: []step{pulled("1", single), saved(edited)}, next: single, want: single, setAside: edited},
 		"weights saved over a download": {before: []step{downloaded("1", single), saved(edited)}, next: tuned, want: tuned, setAside: edited},
+
+		"an unseen edit, then an update":   {before: []step{pulled("1", single), rotted}, next: tuned, want: tuned, setAside: files{"model.safetensors": "xx"}},
+		"an unseen edit, then a reshard":   {before: []step{pulled("1", single), rotted}, next: sharded, want: sharded, setAside: files{"model.safetensors": "xx"}},
+		"a download from another branch":   {before: []step{pulled("2", single), downloaded("3", adapter)}, next: single, want: single, setAside: adapter},
+		"a pull from another branch":       {before: []step{pulled("2", single), ofLine("lora", "3", union(single, adapter), "adapter*")}, next: single, want: single, setAside: adapter},
+		"a pull of an older tag":           {before: []step{ofLine("v1", "1", single)}, next: sharded, want: sharded},
+		"a job's originals":                {before: []step{saved(single), pulled("1", single), pulled("1", single)}, next: sharded, want: sharded, setAside: single},
+		"a job's originals, once replaced": {before: []step{saved(single), pulled("0", single), pulled("1", tuned)}, next: union(tuned, files{"model.safetensors": "w3"}), want: union(tuned, files{"model.safetensors": "w3"}), setAside: files{"model.safetensors": "w1"}},
+		"a removed file that was put back": {before: []step{pulled("1", union(single, adapter)), pulled("2", single), saved(adapter)}, next: single, want: union(single, adapter)},
+		"an old version that was put back": {before: []step{pulled("1", single), pulled("2", tuned), saved(files{"model.safetensors": "w1"})}, next: tuned, want: tuned, setAside: files{"model.safetensors": "w1"}},
 
 		"a reshard that is left out":    {before: []step{pulled("1", single)}, next: sharded, patterns: []string{"*.json"}, names: "model.safetensors"},
 		"new weights that are left out": {before: []step{pulled("1", single)}, next: tuned, patterns: []string{"*.json"}, names: "model.safetensors"},
@@ -164,7 +202,7 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 				before, _ = readable(dir)
 			}
 			take(test.before)
-			published, err := pullWith(t, Local(dir, theRepo), filtered(commitOf("2", test.next), test.patterns...), test.next, func() { take(test.meanwhile) })
+			_, err := pullWith(t, Local(dir, theRepo), filtered(commitOf("2", test.next), test.patterns...), test.next, func() { take(test.meanwhile) })
 			want := test.want
 			if want == nil {
 				want = before
@@ -175,11 +213,7 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 			if got, _ := readable(dir); !maps.Equal(got, want) {
 				t.Errorf("the folder holds %v, want %v", got, want)
 			}
-			var setAside files
-			if err == nil && published.SetAside != "" {
-				setAside, _ = readable(published.SetAside)
-			}
-			if !maps.Equal(setAside, test.setAside) {
+			if setAside := setAsideIn(filepath.Join(dir, localWork)); !maps.Equal(setAside, test.setAside) {
 				t.Errorf("the pull set aside %v, want %v", setAside, test.setAside)
 			}
 		})
@@ -304,10 +338,10 @@ func TestAPinLastsUntilAPullFindsItIdle(t *testing.T) {
 func TestAPullThatRanOutMustFindAllTheRoomThatItNeeded(t *testing.T) {
 	rev, f := commitOf("1", single), Local(t.TempDir(), theRepo)
 	defer f.Close()
-	must.Do(f.Lock(t.Context(), nil))
+	must.Do(f.Lock(t.Context(), func(string) {}))
 	targets := must.Get(f.Plan(t.Context(), rev))
 	must.Get(f.CheckRoom(rev, targets, 0))
-	f.RecordFullDisk(rev, append(targets, Target{File: hubapi.File{Size: 1 << 60}})) // a file that turned out to be damaged
+	f.RecordFullDisk(rev, append(targets, Target{Root: targets[0].Root, File: hubapi.File{Size: 1 << 60}})) // a file that turned out to be damaged
 	if _, err := f.CheckRoom(rev, targets, 0); err == nil {
 		t.Error("the same commit may be fetched again")
 	}

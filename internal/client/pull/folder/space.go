@@ -13,6 +13,7 @@ import (
 	"math"
 	"os"
 	"path"
+	"syscall"
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
@@ -45,9 +46,8 @@ func roomFor(targets []Target) (need, taken int64) {
 			continue
 		}
 		need += t.Size + t.Size/recipeShare + roomPerFile
-		var draft unix.Stat_t
-		if unix.Stat(t.Draft, &draft) == nil {
-			taken += min(draft.Blocks*512, t.Size)
+		if draft, err := t.Root.Stat(t.Draft); err == nil {
+			taken += min(draft.Sys().(*syscall.Stat_t).Blocks*512, t.Size)
 		}
 	}
 	return need, taken

@@ -10,6 +10,9 @@ package folder
 //  4. Each path becomes the file that it leads to, or goes if it leads to none.
 //
 // Each step is synced before the next. After a crash the last step alone puts the folder in order, at whichever revision it shows.
+//
+// A write to one of the paths during a switch lands under old/ or new/. So step 1 also records each file's size and time,
+// and step 4 sets aside any file that differs from the record and is not the one that stays.
 
 import (
 	"cmp"
@@ -48,19 +51,28 @@ func (l *local) switchTo(ctx context.Context, targets []Target, gone []string) e
 		}
 	}
 	if len(names) == 0 {
-		return l.moveIn(ctx, targets)
+		return l.moveIn(ctx, targets, l.checkNotWritten)
 	}
 	err := l.linkSides(ctx, targets, names)
-	if errors.Is(err, fs.ErrPermission) || errors.Is(err, errors.ErrUnsupported) { // links cannot be made here
-		if err := cmp.Or(l.root.RemoveAll(l.side("", "")), l.remove(gone)); err != nil {
-			return err
-		}
-		return l.moveIn(ctx, targets)
+	if cannotLink(err) {
+		return l.switchWithoutLinks(ctx, targets, gone)
 	}
 	if err == nil {
 		err = l.flip(ctx, names)
 	}
 	return cmp.Or(err, l.finishSwitch(ctx))
+}
+
+// cannotLink reports whether err means that this file system, or this user, cannot make the link.
+func cannotLink(err error) bool {
+	return errors.Is(err, fs.ErrPermission) || errors.Is(err, errors.ErrUnsupported)
+}
+
+func (l *local) switchWithoutLinks(ctx context.Context, targets []Target, gone []string) error {
+	if err := cmp.Or(l.root.RemoveAll(l.side("", "")), l.remove(gone)); err != nil {
+		return err
+	}
+	return l.moveIn(ctx, targets, l.checkNotWritten)
 }
 
 // linkSides is step 1 of a switch.
@@ -72,7 +84,7 @@ func (l *local) linkSides(ctx context.Context, targets []Target, names []string)
 	}
 	for _, t := range targets {
 		if !t.InPlace {
-			if err := link(t.draft, l.side(newSide, t.final)); err != nil {
+			if err := link(t.Draft, l.side(newSide, t.final)); err != nil {
 				return err
 			}
 		}
@@ -85,7 +97,10 @@ func (l *local) linkSides(ctx context.Context, targets []Target, names []string)
 			}
 		}
 	}
-	if err := cmp.Or(l.root.MkdirAll(l.side("", ""), 0o777), l.root.Symlink(oldSide, made[0])); err != nil {
+	if err := l.recordStates(ctx, targets, names); err != nil {
+		return err
+	}
+	if err := l.root.Symlink(oldSide, made[0]); err != nil {
 		return err
 	}
 	return l.syncAbove(ctx, made...)
@@ -107,6 +122,9 @@ func (l *local) hardLink(from, to string) error {
 func (l *local) flip(ctx context.Context, names []string) error {
 	point := func(name, at string) error {
 		if err := l.root.Symlink(at, l.scratch("link")); err != nil {
+			return err
+		}
+		if err := l.checkNotWritten(name); err != nil {
 			return err
 		}
 		return l.rename(l.scratch("link"), name)
@@ -153,6 +171,13 @@ func (l *local) finishSwitch(ctx context.Context) error {
 		}
 	}
 	if err := cmp.Or(l.remove(gone), l.syncAbove(ctx, names...)); err != nil {
+		return err
+	}
+	if err := l.setWrittenAside(ctx, names); err != nil {
+		return err
+	}
+	// The link goes first, so that a switch whose record has been removed is not finished a second time.
+	if err := l.root.Remove(l.side(currentSide, "")); err != nil {
 		return err
 	}
 	return l.root.RemoveAll(l.side("", ""))
@@ -207,6 +232,9 @@ func (l *local) removeObstacles(targets []Target) (others []string, _ error) {
 // remove removes files, and then those of their folders and of dirs that are empty.
 func (l *local) remove(names []string, dirs ...string) error {
 	for _, name := range names {
+		if err := l.checkNotWritten(name); err != nil {
+			return err
+		}
 		if err := l.root.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

@@ -27,6 +27,7 @@ type workspace struct {
 	work string // the work folder, relative to the root
 	root *os.Root
 	lock *os.File
+	say  func(message string)
 	// readOnly is the error that showed the folder to be read-only, or nil. A pull into such a folder can only check
 	// that the revision is there.
 	readOnly error
@@ -63,25 +64,29 @@ func (w *workspace) SaveRecipe(etag string, recipe []byte) {
 func (w *workspace) targets(entries []hubapi.File, final func(hubapi.File) string) (targets []Target) {
 	taken, copies := map[string]bool{}, map[string]int{}
 	for _, e := range entries {
-		t := Target{File: e, final: final(e), draft: w.incoming(fmt.Sprintf("%s.%d", e.SHA256, copies[e.SHA256]))}
+		t := Target{File: e, Root: w.root, final: final(e), Draft: w.incoming(fmt.Sprintf("%s.%d", e.SHA256, copies[e.SHA256]))}
 		if taken[t.final] {
 			continue
 		}
-		t.Final, t.Draft = w.fullPath(t.final), w.fullPath(t.draft)
+		t.Final = w.fullPath(t.final)
 		targets = append(targets, t)
-		taken[t.final], taken[t.draft] = true, true
+		taken[t.final], taken[t.Draft] = true, true
 		copies[e.SHA256]++
 	}
 	w.prune(w.incoming(""), taken)
 	return targets
 }
 
-// moveIn renames the targets that are not in place, and makes that durable.
-func (w *workspace) moveIn(ctx context.Context, targets []Target) error {
+// moveIn renames the targets that are not in place, and makes that durable. It calls check with each path just
+// before it replaces what is there.
+func (w *workspace) moveIn(ctx context.Context, targets []Target, check func(name string) error) error {
 	var moved []string
 	for _, t := range targets {
 		if !t.InPlace {
-			if err := w.rename(t.draft, t.final); err != nil {
+			if err := check(t.final); err != nil {
+				return err
+			}
+			if err := w.rename(t.Draft, t.final); err != nil {
 				return err
 			}
 		}

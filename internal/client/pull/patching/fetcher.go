@@ -96,7 +96,7 @@ func (f *Fetcher) plan(ctx context.Context) (*set, error) {
 	if err != nil || len(targets) == 0 {
 		return s, err
 	}
-	s.spool = spoolIn(filepath.Dir(targets[0].Draft))
+	s.spool = spoolIn(filepath.Dir(targets[0].DraftPath()))
 	id := sha256.New()
 	revealed := map[string]bool{} // the files whose bytes the patches reveal, by SHA-256
 	patchOf := map[int]int{}      // for a part of the plain set, its index in s.patches
