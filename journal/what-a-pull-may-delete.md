@@ -13,7 +13,7 @@ that it needed. It left a file that it did not know, so a copied `model.safetens
 | Anything whose bytes the hub still has | Not built. The adapter qualifies, and the hub may purge it tomorrow |
 | Replace anything, but move it aside | Not built. Copies of weights pile up unseen, and an edit is undone with exit 0 |
 | What a pull with this filter or none put there, or a download from an ancestor, and unwritten since | Built for the third release, and removed: see below |
-| **What came from any commit that this repository has had, and is unwritten since** | Built |
+| **What came from any commit that this repository has had, and is unwritten since** | Built. Only [a part of that](bugs/pull-deleted-another-branchs-file.md) is destroyed |
 
 "Unwritten" cannot go by size, since weights that were trained and saved in place have the same size. Hashing every old file would double the reading of each update.
 So the list of placed files holds each one's size and time, and only a file that differs from those is hashed. Rot keeps both and is repaired. Nothing tells a truncated or

@@ -1,0 +1,9 @@
+# One tag that the source could not serve stopped a whole import
+
+**Found by** a tester, which is a model. The source had lost a file of an old tag, and neither `main` nor any other tag arrived.
+
+**Cause.** The first commit that failed ended the run, before any ref was set.
+
+**Fix.** The other commits and their refs arrive, and the error names the refs that did not. After three commits in a row that got no answer only `main` is still tried, since each such failure takes minutes.
+
+**Test.** `TestImportLosesNoCommitAndNoTag`.
