@@ -55,7 +55,9 @@ func (c *pullCmd) Run(ctx context.Context) error {
 	}
 	defer p.Report(server)()
 	result, err := p.Pull(ctx)
-	if err != nil {
+	if err != nil && c.Follow && ctx.Err() != nil {
+		return nil // Being stopped is how a follower ends.
+	} else if err != nil {
 		return errors.New(printable(err.Error()))
 	}
 	if err := c.print(result); err != nil {

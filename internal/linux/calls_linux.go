@@ -83,3 +83,7 @@ func BypassCache(fd int, on bool) error {
 func Dependent() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
+
+// FreeBytes returns what a user may still write to a file system. Its blocks are counted in units of Frsize. Bsize is
+// only the best size for a transfer, and is larger on some, such as virtiofs.
+func FreeBytes(disk *unix.Statfs_t) int64 { return int64(disk.Bavail) * disk.Frsize }

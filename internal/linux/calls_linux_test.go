@@ -47,3 +47,9 @@ func TestFinishReadingLeavesTheWholeFileInTheCache(t *testing.T) {
 		}
 	}
 }
+
+func TestFreeBlocksAreCountedInFragments(t *testing.T) {
+	if free := FreeBytes(&unix.Statfs_t{Bavail: 10, Bsize: 1 << 20, Frsize: 4096}); free != 40960 {
+		t.Errorf("%d bytes are free", free)
+	}
+}

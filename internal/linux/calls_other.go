@@ -2,7 +2,11 @@
 
 package linux
 
-import "syscall"
+import (
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
 
 // These constants and functions only let the binary build. The functions return Require's error, or panic with it if
 // they cannot return one.
@@ -18,3 +22,4 @@ func FinishReading(int, int64) error       { return Require() }
 func StartWriting(int, int64, int64) error { return Require() }
 func BypassCache(int, bool) error          { return Require() }
 func Dependent() *syscall.SysProcAttr      { panic(Require()) }
+func FreeBytes(*unix.Statfs_t) int64       { panic(Require()) }

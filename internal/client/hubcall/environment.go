@@ -53,7 +53,7 @@ func pathFrom(fallback string, variables ...string) (path string) {
 // tokenSource returns a function that gives the token in the environment, or else the one in the file at path. The
 // function reads the file again if a second has gone by, since a login or a mounted secret may replace it.
 func tokenSource(path string) func() string {
-	if given := strings.TrimSpace(cmp.Or(os.Getenv("HF_TOKEN"), os.Getenv("HUGGING_FACE_HUB_TOKEN"))); given != "" {
+	if given := cleanToken(cmp.Or(os.Getenv("HF_TOKEN"), os.Getenv("HUGGING_FACE_HUB_TOKEN"))); given != "" {
 		return func() string { return given }
 	}
 	var mu sync.Mutex
@@ -64,8 +64,13 @@ func tokenSource(path string) func() string {
 		defer mu.Unlock()
 		if time.Since(read) > time.Second {
 			text, _ := os.ReadFile(path) // If there is no token and the hub needs one, it will say so.
-			saved, read = strings.TrimSpace(string(text)), time.Now()
+			saved, read = cleanToken(string(text)), time.Now()
 		}
 		return saved
 	}
+}
+
+// cleanToken drops line breaks from anywhere in a token, and spaces from around it, as the stock client does.
+func cleanToken(text string) string {
+	return strings.TrimSpace(strings.NewReplacer("\r", "", "\n", "").Replace(text))
 }

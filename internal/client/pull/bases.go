@@ -162,9 +162,9 @@ func (try *pullTry) fetchRecipes(ctx context.Context, req recipe.Request, files 
 	}
 	answers := make([][]recipe.Recipe, len(batches))
 	err := parallel.For(ctx, len(batches), batchesAtOnce, func(ctx context.Context, i int) (err error) {
-		if answers[i], err = try.Hub.Recipes(ctx, batches[i]); err != nil && req.Local && hubapi.Status(err) >= 500 {
+		if answers[i], err = try.Hub.Recipes(ctx, batches[i]); err != nil && req.Local && ctx.Err() == nil && (hubapi.Transient(err) || hubapi.Status(err) >= 500) {
 			// The hub may be unable to read an old version although it can serve the new one, so the pull goes on
-			// without these.
+			// without these. If the hub is away, the next request waits for it.
 			answers[i], err = make([]recipe.Recipe, len(batches[i].Files)), nil
 		}
 		return err

@@ -6,6 +6,7 @@
 package pull
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -57,6 +58,9 @@ type Bytes struct {
 
 var repoName = regexp.MustCompile(`^\w[\w.-]*/\w[\w.-]*$`)
 
+// isURL matches an address such as s3://bucket, also after it has been cleaned as a path.
+var isURL = regexp.MustCompile(`^[a-z][a-z0-9+]+:/`)
+
 // Pull resolves the revision to one commit. It returns once each of that commit's files is in place, is synced to the
 // disk, and has the SHA-256 that the commit lists.
 func (p *Puller) Pull(ctx context.Context) (out Result, err error) {
@@ -65,6 +69,9 @@ func (p *Puller) Pull(ctx context.Context) (out Result, err error) {
 	}
 	if folder.CheckPath(p.Revision) != nil {
 		return out, fmt.Errorf("%q is not the name of a revision", p.Revision)
+	}
+	if dir := cmp.Or(p.LocalDir, p.CacheDir); isURL.MatchString(dir) {
+		return out, fmt.Errorf("%q is a URL, and a pull needs a folder on this machine", dir)
 	}
 	before := p.Hub.Received()
 	// The hub is asked before the folder is created, so that a wrong name or token leaves nothing on the disk.

@@ -32,7 +32,7 @@ type pullTry struct {
 
 // tryOnce tries the pull once. before is what Hub.Received returned when the pull began.
 func (p *Puller) tryOnce(ctx context.Context, before int64) (out Result, err error) {
-	try := &pullTry{Puller: p, rev: folder.Revision{Name: p.Revision, Filter: newFilter(p.Include, p.Exclude)}, recipes: map[string]recipe.Recipe{}}
+	try := &pullTry{Puller: p, rev: folder.Revision{Name: p.Revision, Dataset: p.Hub.Type == "dataset", Filter: newFilter(p.Include, p.Exclude)}, recipes: map[string]recipe.Recipe{}}
 	if try.folder, err = p.destination(); err != nil {
 		return out, err
 	}

@@ -43,18 +43,24 @@ func (w *workspace) setAside(ctx context.Context, files map[string]string) error
 	return w.syncAbove(ctx, kept...)
 }
 
+// leaving lists the files that the pull will replace or remove.
+func (l *local) leaving(targets []Target) []string {
+	names := slices.Collect(maps.Keys(l.stale))
+	for _, t := range targets {
+		if _, known := l.known[t.final]; known && !t.InPlace {
+			names = append(names, t.final)
+		}
+	}
+	return names
+}
+
 // filesToSetAside returns, as setAside takes them, those of the files that the pull will replace or remove which it may
 // not destroy.
 //
 // The others are hashed first. A write can leave size and time as they were, as one through a memory map does on
 // tmpfs. A change may also be damage and not the user's work, but the pull cannot tell which.
 func (l *local) filesToSetAside(ctx context.Context, targets []Target) (map[string]string, error) {
-	leaving := slices.Collect(maps.Keys(l.stale))
-	for _, t := range targets {
-		if _, known := l.known[t.final]; known && !t.InPlace {
-			leaving = append(leaving, t.final)
-		}
-	}
+	leaving := l.leaving(targets)
 	disposable := make([]bool, len(leaving))
 	err := parallel.For(ctx, len(leaving), hashesAtOnce, func(_ context.Context, i int) error {
 		k := l.known[leaving[i]]

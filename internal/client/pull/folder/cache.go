@@ -30,6 +30,7 @@ type cache struct {
 	carried []hubapi.File // the files that go into the new snapshot although they are not chosen: see refmove.go
 	// carriedStates has the state in which each of them was hashed.
 	carriedStates map[checkedFile]bool
+	plain         map[string]bool // the blobs that are not needed, since the snapshot has their files and not links
 }
 
 // InCache returns a repository's folder in the cache at dir.
@@ -59,6 +60,7 @@ func (c *cache) Plan(_ context.Context, rev Revision) ([]Target, error) {
 		return nil, err
 	}
 	targets := c.targets(rev.Chosen, blob)
+	c.takePlainFiles(rev, targets)
 	for i, t := range targets {
 		// This follows a link, since newer clients link to blobs that repositories share.
 		if info, err := os.Stat(t.Final); err == nil && info.Mode().IsRegular() {
@@ -66,6 +68,25 @@ func (c *cache) Plan(_ context.Context, rev Revision) ([]Target, error) {
 		}
 	}
 	return targets, c.checkCanWrite(targets)
+}
+
+// takePlainFiles points each target that needs no blob at its file in the snapshot, and fills c.plain. With
+// HF_HUB_DISABLE_SYMLINKS, or where it cannot make links, the stock client puts the files themselves there.
+func (c *cache) takePlainFiles(rev Revision, targets []Target) {
+	needed := map[string]bool{}
+	for _, e := range rev.Chosen {
+		if _, isFile := c.sizeAndTimeAt(path.Join(snapshotOf(rev.Commit), e.Path)); !isFile {
+			needed[blob(e)] = true
+		}
+	}
+	c.plain = map[string]bool{}
+	for i, t := range targets {
+		if !needed[t.final] {
+			c.plain[t.final] = true
+			targets[i].final = path.Join(snapshotOf(rev.Commit), t.Path)
+			targets[i].Final = c.fullPath(targets[i].final)
+		}
+	}
 }
 
 // checkSnapshot fails if somebody has put files into the commit's snapshot that the pull would replace, or that a
@@ -81,14 +102,27 @@ func (c *cache) checkSnapshot(rev Revision) error {
 		}
 	}
 	listed := byPath(rev.All)
-	rivals := rivalsIn(c.fullPath(snapshot), rev, func(name string) bool {
+	rivals := rivalsIn(c.fullPath(snapshot), rev, nil, func(name string) bool {
 		_, ok := listed[name]
 		return ok
 	})
 	return refuse(unknownFiles, rivals)
 }
 
-func (c *cache) Bases(Revision) []Base { return CacheBases(filepath.Dir(c.dir), c.dir) }
+// Bases lists every repository's blobs, and any files that this one's snapshots have in place of links.
+func (c *cache) Bases(Revision) []Base {
+	bases := CacheBases(filepath.Dir(c.dir), c.dir)
+	_ = fs.WalkDir(c.root.FS(), "snapshots", func(name string, d fs.DirEntry, err error) error {
+		if err != nil || !d.Type().IsRegular() {
+			return nil
+		}
+		if info, err := d.Info(); err == nil {
+			bases = append(bases, Base{Path: c.fullPath(name), Size: info.Size(), Modified: info.ModTime(), Near: true})
+		}
+		return nil
+	})
+	return bases
+}
 
 // CacheBases lists the blobs of every repository in the cache at dir. It sets Near for those of the repository whose
 // folder is near.
@@ -148,6 +182,7 @@ func (c *cache) Publish(ctx context.Context, rev Revision, targets []Target) (*P
 	}
 	published.pin = c.lockPin(rev)
 	c.dropIdlePins()
+	c.sharePins()
 	return published, nil
 }
 
@@ -171,7 +206,7 @@ func (c *cache) publishReadOnly(rev Revision, targets []Target, ref string, chec
 		name := path.Join(snapshotOf(rev.Commit), e.Path)
 		linked, err := os.Stat(c.fullPath(name))
 		content, _ := os.Stat(c.fullPath(blob(e)))
-		if err != nil || !os.SameFile(linked, content) {
+		if err != nil || !c.plain[blob(e)] && !os.SameFile(linked, content) {
 			return nil, c.checkWritable(name)
 		}
 	}
@@ -198,6 +233,9 @@ func (c *cache) link(ctx context.Context, commit string, entries []hubapi.File) 
 	}
 	var drafted, final []string
 	for _, e := range entries {
+		if _, isFile := c.sizeAndTimeAt(path.Join(snapshot, e.Path)); isFile && c.plain[blob(e)] {
+			continue
+		}
 		to := strings.Repeat("../", 2+strings.Count(e.Path, "/")) + blob(e)
 		name := path.Join(draft, e.Path)
 		if err := cmp.Or(c.root.MkdirAll(path.Dir(name), 0o777), c.root.Symlink(to, name)); err != nil {

@@ -47,6 +47,7 @@ type Revision struct {
 	Name, Commit string        // the revision that the user asked for, and the commit that it names
 	All, Chosen  []hubapi.File // the commit's files, and those of them that are wanted
 	Filter       Filter        // what chose them
+	Dataset      bool          // the repository is a dataset, and not a model
 	// Line is the same for pulls that follow one branch or tag. What one of them brings is an older version to the next,
 	// even after a rollback or a squash.
 	Line string

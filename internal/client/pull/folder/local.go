@@ -27,13 +27,14 @@ const (
 // A file is only ever replaced by a rename, so a program that has the old one open keeps reading it.
 type local struct {
 	workspace
-	repo     Repository
-	repoID   string
-	notes    map[string]note      // by the file's path
-	owned    []ownedFile          // the list at listPath
-	known    map[string]knownFile // the files that the pull may replace or remove, by path
-	stale    map[string]bool      // those of the known files that the revision no longer has
-	inTheWay []string             // folders that stand where the revision has a file, and have only stale files in them
+	repo       Repository
+	repoID     string
+	notes      map[string]note      // by the file's path
+	owned      []ownedFile          // the list at listPath
+	known      map[string]knownFile // the files that the pull may replace or remove, by path
+	stale      map[string]bool      // those of the known files that the revision no longer has
+	oldWeights map[string]bool      // weights of other commits that lie beside one of the revision's models
+	inTheWay   []string             // folders that stand where the revision has a file, and have only stale files in them
 }
 
 // Repository is what a local folder asks the hub, to learn which files are the repository's. See hubcall.Client.

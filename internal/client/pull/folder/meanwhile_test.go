@@ -129,3 +129,16 @@ func TestABlobThatIsWrittenDuringAPullIsNotPublished(t *testing.T) {
 		}
 	}
 }
+
+func TestRoomForACopyOfAnImagesFileIsFoundBeforeTheFetch(t *testing.T) {
+	dir := t.TempDir()
+	pullInto(t, dir, 1, files{"model.safetensors": strings.Repeat("1", MinBaseSize)})
+	linkFile = func(*os.Root, string, string) error { return syscall.ENOSPC }
+	defer func() { linkFile = (*os.Root).Link }()
+	f, rev := Local(dir, theRepo), commitOf("2", tuned)
+	defer f.Close()
+	must.Do(f.Lock(t.Context(), nil))
+	if _, err := f.CheckRoom(rev, must.Get(f.Plan(t.Context(), rev)), 0); err == nil {
+		t.Error("the pull would fetch, and then fill the disk")
+	}
+}

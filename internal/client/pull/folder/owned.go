@@ -76,8 +76,10 @@ func (l *local) identify(ctx context.Context, rev Revision) (err error) {
 		records[fold(p.Path)] = append(records[fold(p.Path)], p)
 		names = append(names, p.Path)
 	}
-	guarded, listed := guardedFamilies(rev), byPath(rev.All)
-	names = slices.DeleteFunc(names, func(name string) bool { return !rev.Filter.Takes(name) && !guarded[familyOf(name)] })
+	guard, listed := guardOf(rev), byPath(rev.All)
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return !rev.Filter.Takes(name) && !guard.covers(name) && !guard.coversOld(name)
+	})
 	slices.Sort(names)
 	names = slices.Compact(names)
 
@@ -102,10 +104,21 @@ func (l *local) identify(ctx context.Context, rev Revision) (err error) {
 		}
 		return nil
 	})
-	l.known, l.stale = map[string]knownFile{}, map[string]bool{}
+	if err != nil {
+		return err
+	}
+	l.known, l.stale, l.oldWeights = map[string]knownFile{}, map[string]bool{}, map[string]bool{}
 	for i, name := range names {
 		_, wanted := listed[name]
 		if found[i] == (knownFile{}) || found[i].isAltered() && !wanted {
+			if _, isFile := l.sizeAndTimeAt(name); isFile && guard.coversOld(name) {
+				l.oldWeights[name] = len(records[fold(name)]) > 0
+				if n, noted := l.notes[name]; noted && !l.oldWeights[name] {
+					if l.oldWeights[name], err = hasHad[n.commit](); err != nil {
+						return err
+					}
+				}
+			}
 			continue
 		}
 		l.known[name] = found[i]
@@ -113,7 +126,7 @@ func (l *local) identify(ctx context.Context, rev Revision) (err error) {
 			l.stale[name] = true
 		}
 	}
-	return err
+	return nil
 }
 
 // identifyFile returns the zero value if there is no such file, or it is unknown. want is the revision's file of that
@@ -226,7 +239,7 @@ func (l *local) checkUnknownFiles(rev Revision) error {
 			unknownFiles = append(unknownFiles, l.fullPath(e.Path))
 		}
 	}
-	return refuse(unknownFiles, rivalsIn(l.dir, rev, isKnown))
+	return refuse(unknownFiles, rivalsIn(l.dir, rev, l.oldWeights, isKnown))
 }
 
 // checkUnchanged fails if a known file has been written or removed since it was identified.

@@ -7,6 +7,9 @@ package folder
 //   - While a pull runs, it pins every snapshot, since it may be copying from any of their blobs.
 //   - A pull that names a commit by its id writes no ordinary ref, so it leaves a pin for that commit. The pin stays
 //     while the process lives, and after that until a pull of another revision succeeds.
+//   - prune chooses snapshots by their commit's id alone, and deletes the first that it finds in any repository. A
+//     duplicate, or a repository under two names, shares ids with another. So while one repository has a ref to such an
+//     id, every repository that has its snapshot gets a pin: see sharedpins.go.
 
 import (
 	"cmp"
@@ -43,21 +46,25 @@ func (c *cache) pinSnapshots() error {
 		}
 	}
 	c.prune(pullPinsDir, keep)
+	c.sharePins()
 	return err
 }
 
-// pinForPull syncs nothing, since the pin need not outlast the process.
+// pinForPull syncs the pin's content, although the pin need not outlast the process. A power cut could otherwise leave
+// it empty, and the stock client takes a repository with such a ref for corrupt.
 func (c *cache) pinForPull(commit string) error {
-	if err := c.root.WriteFile(c.scratch("pin"), []byte(commit), 0o666); err != nil {
+	ready, err := c.prepare("pin", []byte(commit))
+	if err != nil {
 		return err
 	}
-	return c.rename(c.scratch("pin"), path.Join(pullPinsDir, commit))
+	return c.rename(ready, path.Join(pullPinsDir, commit))
 }
 
 // Close removes the pins that pinSnapshots made. If that fails, they only protect their snapshots until the next pull.
 func (c *cache) Close() {
 	if c.pinning {
 		_ = c.root.RemoveAll(pullPinsDir)
+		c.sharePins()
 		_ = c.root.Remove(pinsDir) // it goes only if it is empty
 	}
 	c.workspace.Close()

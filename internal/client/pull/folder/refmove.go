@@ -9,8 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"regexp"
-	"slices"
 
 	"granary/internal/format/gitobj"
 )
@@ -58,41 +56,38 @@ func (c *cache) filesOf(commit string) (names []string) {
 	return names
 }
 
-var otherWeightsName = regexp.MustCompile(`\.(gguf|onnx|pt|pth|ckpt|h5|keras|msgpack|npz|tflite)$`)
-
-func isUsualWeights(name string) bool { return isWeights(familyOf(name)) && path.Ext(name) != ".json" }
-
-func isAnyWeights(name string) bool {
-	return isUsualWeights(name) || otherWeightsName.MatchString(name)
-}
-
 // lostWeights returns a file of weights that the old snapshot had and for which the new one has no successor, although
 // the new commit, whose files are all, has one. It returns "" if there is none.
 func lostWeights(had, all []string, willHave map[string]bool) string {
-	// Beside the usual formats, a file in another is an export or the state of an optimizer, and not what gets loaded.
-	counts := isAnyWeights
-	if slices.ContainsFunc(had, isUsualWeights) {
-		counts = isUsualWeights
+	// groupsOf returns the groups of weights in which a file's successor may be, from the narrowest to the widest.
+	groupsOf := func(name string) []string {
+		dir := path.Dir(name) + "/"
+		return []string{familyOf(name), dir + weightsSuffix + weightsFormat(name), dir, ""}
 	}
-	leftOut, brought := map[string]bool{}, map[string]string{} // by family; brought has the extension of one of its files
+	// A file is of no use without the other shards of its set.
+	shardsOf := func(name string) string { return shardNumber.ReplaceAllString(name, "-of-") }
+	incomplete := map[string]bool{}
 	for _, name := range all {
-		switch {
-		case !isAnyWeights(name):
-		case willHave[name]:
-			brought[familyOf(name)] = path.Ext(name)
-		default:
-			leftOut[familyOf(name)] = true
+		incomplete[shardsOf(name)] = incomplete[shardsOf(name)] || !willHave[name]
+	}
+	brought := map[string]bool{} // has each group in which the new commit has weights
+	for _, name := range all {
+		if isWeights(name) {
+			for _, group := range groupsOf(name) {
+				brought[group] = brought[group] || !incomplete[shardsOf(name)]
+			}
 		}
 	}
 	for _, name := range had {
-		if willHave[name] || !counts(name) {
+		if willHave[name] || !isWeights(name) {
 			continue
 		}
-		// A file is succeeded by the same weights in another format, or by other shards if the commit no longer has it.
-		ext, some := brought[familyOf(name)]
-		succeeded := some && (ext != path.Ext(name) || !slices.Contains(all, name))
-		if !succeeded && (leftOut[familyOf(name)] || len(brought) == 0 && len(leftOut) > 0) {
-			return name
+		for _, group := range groupsOf(name) {
+			if succeeded, exists := brought[group]; succeeded {
+				break
+			} else if exists {
+				return name
+			}
 		}
 	}
 	return ""

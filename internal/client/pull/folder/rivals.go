@@ -5,8 +5,8 @@ package folder
 // and other loaders read every file that matches a pattern. A leftover file can thus make a loader open the wrong
 // model.
 //
-// File names that a loader takes for the same thing are called a family. A file that is in one of the revision's
-// families, but is not the revision's own, is called a rival. A pull fails if it would leave a rival in the folder.
+// A file that is in one of the revision's families (see familyOf), but is not the revision's own, is called a rival. So
+// are some weights of any name beside a model's config.json. A pull fails if it would leave a rival in the folder.
 
 import (
 	"errors"
@@ -15,67 +15,64 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 )
 
-var (
-	shardNumber = regexp.MustCompile(`-\d+-of-\d+`)
-	// Both patterns capture the name of some weights, and the variant that the name of their index may have.
-	safetensorsName = regexp.MustCompile(`^(.+)\.safetensors(?:\.index(\.\w+)?\.json)?$`)
-	pickleName      = regexp.MustCompile(`^(?:pytorch_)?(.*model.*)\.bin(?:\.index(\.\w+)?\.json)?$`)
-)
-
-// weightsSuffix ends the name of each family of weights. No path can contain it, so such a name is never that of
-// another family.
-const weightsSuffix = "\x00"
-
-// familyOf returns the name of a file's family. A file and its numbered forms, such as
-// model-00001-of-00002.safetensors, are one family, and so are weights in either format and their index.
-func familyOf(name string) string {
-	dir, base := path.Split(name)
-	base = shardNumber.ReplaceAllString(base, "")
-	for _, pattern := range []*regexp.Regexp{safetensorsName, pickleName} {
-		if match := pattern.FindStringSubmatch(base); match != nil {
-			return dir + match[1] + match[2] + weightsSuffix
-		}
-	}
-	return dir + base
+// guard says where a revision allows no rival.
+type guard struct {
+	// families has those of the chosen files, and those of all the revision's weights. Weights count even if the filter
+	// leaves them out, because old weights beside a new config.json are the wrong model.
+	families map[string]bool
+	// models has the folders in which the revision has a config.json and weights.
+	models map[string]bool
+	// globbed has those of them whose safetensors have no index, so that a loader such as vLLM reads every such file.
+	globbed map[string]bool
 }
 
-func isWeights(family string) bool { return strings.HasSuffix(family, weightsSuffix) }
-
-// guardedFamilies returns the families in which there must be no rival: those of the chosen files, and those of all the
-// revision's weights. Weights count even if the filter leaves them out, because old weights beside a new config.json
-// are the wrong model.
-func guardedFamilies(rev Revision) map[string]bool {
-	guarded, listed := map[string]bool{}, byPath(rev.All)
+func guardOf(rev Revision) guard {
+	g, listed := guard{map[string]bool{}, map[string]bool{}, map[string]bool{}}, byPath(rev.All)
 	for _, e := range rev.All {
-		family, dir := familyOf(e.Path), path.Dir(e.Path)
-		if isWeights(family) || rev.Filter.Takes(e.Path) {
-			guarded[family] = true
+		format, dir := weightsFormat(e.Path), path.Dir(e.Path)
+		// A dataset's .npz or .h5 files are its rows, and a pull may update just some of those.
+		counts := format == usualFormat || format != "" && !rev.Dataset
+		if counts || rev.Filter.Takes(e.Path) {
+			g.families[familyOf(e.Path)] = true
 		}
-		// Beside a config.json, a loader tries the usual name first, whatever the revision calls its weights.
-		if _, ok := listed[path.Join(dir, "config.json")]; ok && isWeights(family) {
-			guarded[familyOf(path.Join(dir, "model.safetensors"))] = true
+		if _, ok := listed[path.Join(dir, "config.json")]; ok && counts {
+			g.models[dir] = true
+			// A loader tries the usual name first, whatever the revision calls its weights.
+			g.families[familyOf(path.Join(dir, "model.safetensors"))] = true
+			if _, indexed := listed[path.Join(dir, "model.safetensors.index.json")]; !indexed && path.Ext(e.Path) == ".safetensors" {
+				g.globbed[dir] = true
+			}
 		}
 	}
-	return guarded
+	return g
+}
+
+// covers reports whether a file of this name is a rival unless it is the revision's own, wherever it came from.
+func (g guard) covers(name string) bool {
+	return g.families[familyOf(name)] || g.globbed[path.Dir(name)] && path.Ext(name) == ".safetensors" && g.coversOld(name)
+}
+
+// coversOld reports whether a file of this name is a rival if it came from another commit of the repository.
+func (g guard) coversOld(name string) bool {
+	return g.models[path.Dir(name)] && isWeights(name) && !isAdapter(name)
 }
 
 // rivalsIn returns the full paths of the rivals under the folder top. Chosen files are not rivals, nor are those for
-// which harmless is true.
-func rivalsIn(top string, rev Revision, harmless func(name string) bool) (rivals []string) {
-	guarded, chosen, dirs := guardedFamilies(rev), byPath(rev.Chosen), map[string]bool{}
-	for family := range guarded {
+// which harmless is true. old has further names that count: see guard.coversOld.
+func rivalsIn(top string, rev Revision, old map[string]bool, harmless func(name string) bool) (rivals []string) {
+	g, chosen, dirs := guardOf(rev), byPath(rev.Chosen), map[string]bool{}
+	for family := range g.families {
 		dirs[path.Dir(family)] = true
 	}
 	for _, dir := range slices.Sorted(maps.Keys(dirs)) {
 		entries, _ := os.ReadDir(filepath.Join(top, dir))
 		for _, e := range entries {
 			name := path.Join(dir, e.Name())
-			if _, ok := chosen[name]; !ok && !e.IsDir() && guarded[familyOf(name)] && !harmless(name) {
+			if _, ok := chosen[name]; !ok && !e.IsDir() && (g.covers(name) || old[name]) && !harmless(name) {
 				rivals = append(rivals, filepath.Join(top, name))
 			}
 		}

@@ -142,6 +142,7 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 		must.Get(pullWith(t, Local(dir, otherRepo), commitOf("f", single), single, nil))
 	}
 	mine, edited := files{"notes.txt": "mine", "mine.safetensors": "mine"}, files{"model.safetensors": "w9"}
+	others, onnx := files{"notes.txt": "n", "step-1/model.safetensors": "w0", "optimizer.pt": "o"}, files{"config.json": "c1", "model.onnx": "1"}
 
 	for name, test := range map[string]struct {
 		before, meanwhile []step
@@ -162,7 +163,7 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 		"a rollback of another filter": {before: []step{pulled("2", single), pulled("3", union(single, adapter), "adapter*")}, next: single, want: single},
 		"another repository's adapter": {before: []step{pulled("2", single), downloaded("f", adapter)}, next: single, want: union(single, adapter)},
 		"an adapter that is left out":  {before: []step{pulled("2", single), downloaded("3", adapter)}, next: single, patterns: []string{"config*", "model*"}, want: union(single, adapter)},
-		"a file outside the filter":    {before: []step{pulled("1", union(single, mine))}, next: single, patterns: []string{"*.json"}, want: union(single, mine)},
+		"a file outside the filter":    {before: []step{pulled("1", union(single, others))}, next: single, patterns: []string{"*.json"}, want: union(single, others)},
 		"an edit that is left out":     {before: []step{pulled("1", single), saved(files{"config.json": "c9"})}, next: tuned, patterns: []string{"model*"}, want: union(tuned, files{"config.json": "c9"})},
 
 		"weights saved over a pull's":   {before: []step{pulled("1", single), saved(edited)}, next: single, want: single, setAside: edited},
@@ -178,19 +179,25 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 		"a removed file that was put back": {before: []step{pulled("1", union(single, adapter)), pulled("2", single), saved(adapter)}, next: single, want: union(single, adapter)},
 		"an old version that was put back": {before: []step{pulled("1", single), pulled("2", tuned), saved(files{"model.safetensors": "w1"})}, next: tuned, want: tuned, setAside: files{"model.safetensors": "w1"}},
 
-		"a reshard that is left out":    {before: []step{pulled("1", single)}, next: sharded, patterns: []string{"*.json"}, names: "model.safetensors"},
-		"new weights that are left out": {before: []step{pulled("1", single)}, next: tuned, patterns: []string{"*.json"}, names: "model.safetensors"},
-		"the user's file":               {before: []step{pulled("1", single), saved(mine)}, next: union(single, files{"notes.txt": "new"}), names: "notes.txt"},
-		"an edit, then a reshard":       {before: []step{pulled("1", single), saved(edited)}, next: sharded, names: "model.safetensors"},
-		"weights that were copied in":   {before: []step{saved(edited)}, next: sharded, names: "model.safetensors"},
-		"another repository's download": {before: []step{downloaded("f", edited)}, next: sharded, names: "model.safetensors"},
-		"another repository's weights":  {before: []step{ofAnotherRepo}, next: tuned, names: "model.safetensors"},
-		"weights in another format":     {before: []step{saved(edited)}, next: files{"pytorch_model.bin": "p"}, names: "model.safetensors"},
-		"weights under a new name":      {before: []step{saved(edited)}, next: files{"config.json": "c", "consolidated.safetensors": "w"}, names: "model.safetensors"},
-		"a dataset's old shard":         {before: []step{saved(files{"d/train-0-of-1.parquet": "1"})}, next: files{"d/train-0-of-2.parquet": "2"}, names: "d/train-0-of-1.parquet"},
-		"an edit during the fetch":      {before: []step{pulled("1", single)}, meanwhile: []step{saved(edited)}, next: tuned, names: "model.safetensors"},
-		"a new file during the fetch":   {meanwhile: []step{saved(edited)}, next: tuned, names: "model.safetensors"},
-		"a rival during the fetch":      {meanwhile: []step{saved(edited)}, next: sharded, names: "model.safetensors"},
+		"a reshard that is left out":         {before: []step{pulled("1", single)}, next: sharded, patterns: []string{"*.json"}, names: "model.safetensors"},
+		"new weights that are left out":      {before: []step{pulled("1", single)}, next: tuned, patterns: []string{"*.json"}, names: "model.safetensors"},
+		"new ONNX weights that are left out": {before: []step{pulled("1", onnx)}, next: union(onnx, files{"model.onnx": "2"}), patterns: []string{"*.json"}, names: "model.onnx"},
+		"a new LoRA that is left out":        {before: []step{pulled("1", files{"pytorch_lora_weights.bin": "1"})}, next: files{"a.json": "a", "pytorch_lora_weights.bin": "2"}, patterns: []string{"*.json"}, names: "pytorch_lora_weights.bin"},
+		"renamed weights that are left out":  {before: []step{pulled("1", onnx)}, next: files{"config.json": "c2", "net.onnx": "2"}, patterns: []string{"*.json"}, names: "model.onnx"},
+		"edited weights of an old name":      {before: []step{downloaded("1", files{"consolidated.safetensors": "1"}), saved(files{"consolidated.safetensors": "9"})}, next: sharded, names: "consolidated.safetensors"},
+		"weights that a pattern would find":  {before: []step{saved(mine)}, next: single, names: "mine.safetensors"},
+		"the user's own export":              {before: []step{saved(files{"model.gguf": "g"})}, next: single, want: union(single, files{"model.gguf": "g"})},
+		"the user's file":                    {before: []step{pulled("1", single), saved(mine)}, next: union(single, files{"notes.txt": "new"}), names: "notes.txt"},
+		"an edit, then a reshard":            {before: []step{pulled("1", single), saved(edited)}, next: sharded, names: "model.safetensors"},
+		"weights that were copied in":        {before: []step{saved(edited)}, next: sharded, names: "model.safetensors"},
+		"another repository's download":      {before: []step{downloaded("f", edited)}, next: sharded, names: "model.safetensors"},
+		"another repository's weights":       {before: []step{ofAnotherRepo}, next: tuned, names: "model.safetensors"},
+		"weights in another format":          {before: []step{saved(edited)}, next: files{"pytorch_model.bin": "p"}, names: "model.safetensors"},
+		"weights under a new name":           {before: []step{saved(edited)}, next: files{"config.json": "c", "consolidated.safetensors": "w"}, names: "model.safetensors"},
+		"a dataset's old shard":              {before: []step{saved(files{"d/train-0-of-1.parquet": "1"})}, next: files{"d/train-0-of-2.parquet": "2"}, names: "d/train-0-of-1.parquet"},
+		"an edit during the fetch":           {before: []step{pulled("1", single)}, meanwhile: []step{saved(edited)}, next: tuned, names: "model.safetensors"},
+		"a new file during the fetch":        {meanwhile: []step{saved(edited)}, next: tuned, names: "model.safetensors"},
+		"a rival during the fetch":           {meanwhile: []step{saved(edited)}, next: sharded, names: "model.safetensors"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			dir := t.TempDir()
@@ -259,13 +266,16 @@ func TestAFilteredPullLeavesARefItsWeights(t *testing.T) {
 		"a second format":         {first: union(single, files{"pytorch_model.bin": "1"}), patterns: usual, next: union(tuned, files{"pytorch_model.bin": "2"}), want: tuned},
 		"the state of a training": {first: union(single, files{"optimizer.pt": "1"}), patterns: usual, next: union(tuned, files{"optimizer.pt": "2"}), want: tuned},
 
-		"a narrower filter":               {patterns: []string{"config.json"}, next: tuned},
-		"damaged weights":                 {damaged: "model.safetensors", patterns: []string{"config.json"}, next: single},
-		"renamed weights":                 {patterns: []string{"config.json", "README.md"}, next: files{"config.json": "c", "b.gguf": "g"}},
-		"a filter that a reshard defeats": {had: []string{"*.json", "model.safetensors"}, patterns: []string{"*.json", "model.safetensors"}, next: sharded},
-		"one shard of two":                {first: sharded, patterns: []string{"*.json", "model-00001*"}, next: union(sharded, files{"model-00002-of-00002.safetensors": "s3"})},
-		"one component of two":            {first: union(single, vae), patterns: usual, next: union(tuned, files{"vae/model.safetensors": "v2"})},
-		"one quantization of two":         {first: quantized, patterns: []string{"q4*"}, next: files{"q4.gguf": "42", "q8.gguf": "82"}},
+		"a narrower filter":                {patterns: []string{"config.json"}, next: tuned},
+		"damaged weights":                  {damaged: "model.safetensors", patterns: []string{"config.json"}, next: single},
+		"renamed weights":                  {patterns: []string{"config.json", "README.md"}, next: files{"config.json": "c", "b.gguf": "g"}},
+		"a filter that a reshard defeats":  {had: []string{"*.json", "model.safetensors"}, patterns: []string{"*.json", "model.safetensors"}, next: sharded},
+		"one shard of two":                 {first: sharded, patterns: []string{"*.json", "model-00001*"}, next: union(sharded, files{"model-00002-of-00002.safetensors": "s3"})},
+		"one component of two":             {first: union(single, vae), patterns: usual, next: union(tuned, files{"vae/model.safetensors": "v2"})},
+		"a component in another precision": {first: files{"unet/model.fp16.safetensors": "u", "vae/model.fp16.safetensors": "v"}, patterns: []string{"*/*.fp16.*"}, next: files{"unet/model.safetensors": "u2", "vae/model.fp16.safetensors": "v"}},
+		"an export that has changed":       {first: union(single, files{"q4.gguf": "41"}), patterns: usual, next: union(tuned, files{"q4.gguf": "42"})},
+		"a half of new shards":             {patterns: []string{"*.json", "model-00001*"}, next: sharded},
+		"one quantization of two":          {first: quantized, patterns: []string{"q4*"}, next: files{"q4.gguf": "42", "q8.gguf": "82"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			dir := t.TempDir()

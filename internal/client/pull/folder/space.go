@@ -53,6 +53,24 @@ func roomFor(targets []Target) (need, taken int64) {
 	return need, taken
 }
 
+// CheckRoom first gives a second name to each large file that will leave, as the switch must. That takes no room, except
+// in a container: overlayfs copies a file of the image when it is linked. So the room is counted again afterwards.
+func (l *local) CheckRoom(rev Revision, targets []Target, shareable int64) (spare int64, _ error) {
+	if _, err := l.workspace.CheckRoom(rev, targets, shareable); err != nil || l.readOnly != nil {
+		return 0, err
+	}
+	for _, name := range l.leaving(targets) {
+		if l.known[name].written.Size < MinBaseSize {
+			continue
+		}
+		if err := linkFile(l.root, name, l.scratch("second name")); assemble.DiskFull(err) {
+			return 0, fmt.Errorf("the disk is too full for this revision: %q must be copied before it can be replaced (%s)", l.fullPath(name), err.Error())
+		}
+		_ = l.root.Remove(l.scratch("second name"))
+	}
+	return l.workspace.CheckRoom(rev, targets, shareable)
+}
+
 func (w *workspace) CheckRoom(rev Revision, targets []Target, shareable int64) (spare int64, _ error) {
 	need, taken := roomFor(targets)
 	if need == 0 {
@@ -90,7 +108,7 @@ func (w *workspace) free() int64 {
 	if unix.Statfs(w.fullPath(w.work), &disk) != nil || disk.Blocks == 0 {
 		return math.MaxInt64 / 2
 	}
-	return int64(disk.Bavail * uint64(disk.Bsize))
+	return linux.FreeBytes(&disk)
 }
 
 // sharesBlocks reports whether files on this file system can share blocks that are as small as assemble.Block.

@@ -131,12 +131,19 @@ func foldersOf(names []string) []string {
 
 // prepare writes a small file in the scratch folder and syncs it. It returns the file's name.
 func (w *workspace) prepare(name string, content []byte) (string, error) {
-	f, err := w.root.Create(w.scratch(name))
+	return w.scratch(name), writeSynced(w.root, w.scratch(name), content)
+}
+
+// syncFile is a variable so that a test can see which files a power cut would spare.
+var syncFile = (*os.File).Sync
+
+func writeSynced(root *os.Root, name string, content []byte) error {
+	f, err := root.Create(name)
 	if err != nil {
-		return "", err
+		return err
 	}
 	_, err = f.Write(content)
-	return w.scratch(name), cmp.Or(err, f.Sync(), f.Close())
+	return cmp.Or(err, syncFile(f), f.Close())
 }
 
 // replace writes a small file so that a power cut leaves either the old one or the new.

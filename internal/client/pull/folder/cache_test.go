@@ -1,0 +1,65 @@
+package folder
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"granary/internal/must"
+)
+
+func TestACommitOfTwoRepositoriesIsPinnedInBothWhileEitherNeedsIt(t *testing.T) {
+	dir := t.TempDir()
+	pull := func(repo, commit string) {
+		must.Get(pullWith(t, InCache(dir, "model", repo), named("main", commitOf(commit, single)), single, nil))
+	}
+	pinned := func(repo string) bool {
+		refs, _ := readable(filepath.Join(dir, "models--a--"+repo, "refs"))
+		return slices.Contains(slices.Collect(maps.Values(refs)), strings.Repeat("1", 40))
+	}
+	pull("a/fork", "1")
+	pull("a/fork", "2")
+	if pinned("fork") {
+		t.Error("a commit that nobody needs has a ref")
+	}
+	pull("a/base", "1")
+	pull("a/fork", "3")
+	if !pinned("fork") {
+		t.Error("prune would look for the fork's old commit, and could find the base's")
+	}
+	pull("a/base", "4")
+	if pinned("fork") || pinned("base") {
+		t.Error("the commit can never be pruned")
+	}
+}
+
+func TestAPowerCutDuringAPullLeavesNoEmptyPin(t *testing.T) {
+	dir := t.TempDir()
+	must.Get(pullWith(t, InCache(dir, "model", "a/b"), named("main", commitOf("1", single)), single, nil))
+	var synced []os.FileInfo
+	syncFile = func(f *os.File) error {
+		synced = append(synced, must.Get(f.Stat()))
+		return f.Sync()
+	}
+	defer func() { syncFile = (*os.File).Sync }()
+	must.Get(pullWith(t, InCache(dir, "model", "a/b"), named("main", commitOf("2", tuned)), tuned, func() {
+		pin := must.Get(os.Stat(filepath.Join(dir, "models--a--b", pullPinsDir, strings.Repeat("1", 40))))
+		if !slices.ContainsFunc(synced, func(f os.FileInfo) bool { return os.SameFile(f, pin) }) {
+			t.Error("the pin has its name, and has not been synced")
+		}
+	}))
+}
+
+func TestPlainFilesInASnapshotNeedNoBlobs(t *testing.T) {
+	dir, content := t.TempDir(), union(single, files{"copy.json": single["config.json"]})
+	rev, repo := named("main", commitOf("1", content)), filepath.Join(dir, "models--a--b")
+	write(filepath.Join(repo, snapshotOf(rev.Commit)), content)
+	published := must.Get(pullWith(t, InCache(dir, "model", "a/b"), rev, content, nil))
+	blobs, _ := os.ReadDir(filepath.Join(repo, "blobs"))
+	if got, links := readable(published.Dir); !maps.Equal(got, content) || links+len(blobs) > 0 {
+		t.Errorf("the snapshot holds %v, with %d links and %d blobs", got, links, len(blobs))
+	}
+}

@@ -1,0 +1,57 @@
+package folder
+
+// This file says which files are a model's weights. Both kinds of Folder go by it.
+
+import (
+	"path"
+	"regexp"
+	"strings"
+)
+
+var (
+	shardNumber = regexp.MustCompile(`-\d+-of-\d+`)
+	// Both patterns capture the name of some weights, and the variant that the name of their index may have.
+	safetensorsName = regexp.MustCompile(`^(.+)\.safetensors(?:\.index(\.\w+)?\.json)?$`)
+	pickleName      = regexp.MustCompile(`^(?:pytorch_)?(.*(?:model|weights|adapter|lora|embeds).*)\.bin(?:\.index(\.\w+)?\.json)?$`)
+	// A loader opens weights in these formats only if it is asked for that format.
+	otherWeightsName = regexp.MustCompile(`\.(gguf|ggml|onnx|onnx[._]data(_\d+)?|pt|pth|ckpt|h5|keras|msgpack|npz|tflite|nemo|pdparams)$`)
+	// Trainers save these beside the weights and in the same formats, but nothing loads them to serve a model.
+	trainingStateName = regexp.MustCompile(`(^|[._-])(optim|optimizer|scheduler|scaler|rng|random_states|training_args|(train|training|trainer)_state)([._-]|$)`)
+	adapterName       = regexp.MustCompile(`(?i)adapter|lora`)
+)
+
+// weightsSuffix ends the name of each family of weights in the usual formats. No path can contain it, so such a name is
+// never that of another family.
+const weightsSuffix = "\x00"
+
+// familyOf returns the name of a file's family: the names that a loader takes for the same thing. A file and its numbered
+// forms, such as model-00001-of-00002.safetensors, are one family. So are weights in the two usual formats, safetensors
+// and PyTorch's .bin, and their index.
+func familyOf(name string) string {
+	dir, base := path.Split(name)
+	base = shardNumber.ReplaceAllString(base, "")
+	for _, pattern := range []*regexp.Regexp{safetensorsName, pickleName} {
+		if match := pattern.FindStringSubmatch(base); match != nil {
+			return dir + match[1] + match[2] + weightsSuffix
+		}
+	}
+	return dir + base
+}
+
+const usualFormat = "safetensors or bin"
+
+// weightsFormat returns the format of a file of weights, or "" for any other file, an index included.
+func weightsFormat(name string) string {
+	switch {
+	case path.Ext(name) == ".json" || trainingStateName.MatchString(path.Base(name)):
+		return ""
+	case strings.HasSuffix(familyOf(name), weightsSuffix):
+		return usualFormat
+	}
+	return otherWeightsName.FindString(name)
+}
+
+func isWeights(name string) bool { return weightsFormat(name) != "" }
+
+// isAdapter reports whether weights are by their name an addition to a model, and not a model.
+func isAdapter(name string) bool { return adapterName.MatchString(path.Base(name)) }
