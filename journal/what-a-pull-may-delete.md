@@ -21,7 +21,7 @@ overwritten file from the user's work. At first it stopped the pull, but the rel
 write would keep a server off every later release. So at a path that is ours, and only there, the pull replaces such a file and keeps a link to its bytes.
 
 To find old weights that a loader would prefer, refusing every unknown file would be simplest, but folders hold logs and adapters. Names are put in families
-instead: one name in any weights format or sharding. A loader that reads every `*.safetensors` can still meet a file of an unrelated name.
+instead: one name in any weights format or sharding. Unrelated names [came later](bugs/pull-left-old-weights.md).
 
 A filtered pull into a cache could also fetch whatever the ref had, but `--include config.json` should not download 140 GB. Leaving the ref behind with exit 0
 would make "finished" untrue. The third release failed if the ref would lose any file, so one `hf download` of a README stopped a follower for good.
