@@ -34,9 +34,10 @@ func (s selection) describe(commit string) string {
 			}
 		}
 	}
-	if slices.Sort(names); len(names) == 0 {
+	if len(names) == 0 {
 		return fmt.Sprintf("commit %.7s", commit)
 	}
+	slices.Sort(names)
 	return fmt.Sprintf("commit %.7s (%s)", commit, strings.Join(names, ", "))
 }
 
