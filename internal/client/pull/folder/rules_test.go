@@ -22,7 +22,7 @@ type files = map[string]string
 // pullWith does to f what a pull does. It calls meanwhile, if that is set, where a pull fetches.
 func pullWith(t *testing.T, f Folder, rev Revision, content files, meanwhile func()) (*Published, error) {
 	defer f.Close()
-	must.Do(f.Lock(t.Context(), nil))
+	must.Do(f.Lock(t.Context(), func(string) {}))
 	targets, err := f.Plan(t.Context(), rev)
 	if err != nil {
 		return nil, err
@@ -31,7 +31,7 @@ func pullWith(t *testing.T, f Folder, rev Revision, content files, meanwhile fun
 		there, _ := os.ReadFile(target.Final)
 		targets[i].InPlace = target.InPlace && string(there) == content[target.Path]
 		if !targets[i].InPlace {
-			must.Do(os.WriteFile(target.Draft, []byte(content[target.Path]), 0o600))
+			must.Do(target.Root.WriteFile(target.Draft, []byte(content[target.Path]), 0o600))
 		}
 	}
 	if meanwhile != nil {
@@ -62,6 +62,27 @@ func (r repository) RepoID(context.Context, string) (string, error) { return str
 func (r repository) HasHad(_ context.Context, commit string) (bool, error) {
 	return strings.Contains(string(r), commit[:1]), nil
 }
+
+// InHistory takes each commit for the parent of the next one.
+func (r repository) InHistory(_ context.Context, commit string, candidates []string) (map[string]bool, error) {
+	found := map[string]bool{}
+	for _, c := range candidates {
+		found[c] = strings.Contains(string(r), c[:1]) && c <= commit
+	}
+	return found, nil
+}
+
+// setAsideIn returns what pulls have set aside in a work folder.
+func setAsideIn(work string) files {
+	all := files{}
+	for _, dir := range must.Get(filepath.Glob(filepath.Join(work, "altered/*"))) {
+		kept, _ := readable(dir)
+		maps.Copy(all, kept)
+	}
+	return all
+}
+
+const localWork = bookkeeping + "/granary"
 
 // write saves files as a user would. Their time differs from a pull's, however coarse the clock is.
 func write(dir string, content files) {
@@ -95,6 +116,13 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 			must.Get(pullWith(t, Local(dir, theRepo), filtered(commitOf(commit, content), patterns...), content, nil))
 		}
 	}
+	ofLine := func(line, commit string, content files, patterns ...string) step {
+		return func(t *testing.T, dir string) {
+			rev := filtered(commitOf(commit, content), patterns...)
+			rev.Line = line
+			must.Get(pullWith(t, Local(dir, theRepo), rev, content, nil))
+		}
+	}
 	saved := func(content files) step { return func(_ *testing.T, dir string) { write(dir, content) } }
 	downloaded := func(commit string, content files) step {
 		return func(_ *testing.T, dir string) {
@@ -114,6 +142,7 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 		must.Get(pullWith(t, Local(dir, otherRepo), commitOf("f", single), single, nil))
 	}
 	mine, edited := files{"notes.txt": "mine", "mine.safetensors": "mine"}, files{"model.safetensors": "w9"}
+	others, onnx := files{"notes.txt": "n", "step-1/model.safetensors": "w0", "optimizer.pt": "o"}, files{"config.json": "c1", "model.onnx": "1"}
 
 	for name, test := range map[string]struct {
 		before, meanwhile []step
@@ -127,32 +156,48 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 		"a reshard after a download":   {before: []step{downloaded("1", single)}, next: sharded, want: sharded},
 		"a rollback or a squash":       {before: []step{pulled("f", sharded)}, next: single, want: single},
 		"a filtered rollback":          {before: []step{pulled("f", tuned, "*.safetensors")}, next: single, patterns: []string{"*.safetensors"}, want: files{"model.safetensors": "w1"}},
-		"a rollback after a download":  {before: []step{downloaded("3", union(tuned, adapter))}, next: single, want: single},
+		"a rollback after a download":  {before: []step{downloaded("3", union(tuned, adapter))}, next: single, want: single, setAside: union(adapter, files{"model.safetensors": "w2"})},
 		"a folder that was copied":     {before: []step{pulled("f", single), saved(single)}, next: tuned, want: tuned},
 		"a copy of the revision":       {before: []step{saved(single)}, next: single, want: single},
-		"rot":                          {before: []step{pulled("1", single), rotted}, next: single, want: single},
+		"rot":                          {before: []step{pulled("1", single), rotted}, next: single, want: single, setAside: files{"model.safetensors": "xx"}},
 		"a rollback of another filter": {before: []step{pulled("2", single), pulled("3", union(single, adapter), "adapter*")}, next: single, want: single},
 		"another repository's adapter": {before: []step{pulled("2", single), downloaded("f", adapter)}, next: single, want: union(single, adapter)},
 		"an adapter that is left out":  {before: []step{pulled("2", single), downloaded("3", adapter)}, next: single, patterns: []string{"config*", "model*"}, want: union(single, adapter)},
-		"a file outside the filter":    {before: []step{pulled("1", union(single, mine))}, next: single, patterns: []string{"*.json"}, want: union(single, mine)},
+		"a file outside the filter":    {before: []step{pulled("1", union(single, others))}, next: single, patterns: []string{"*.json"}, want: union(single, others)},
 		"an edit that is left out":     {before: []step{pulled("1", single), saved(files{"config.json": "c9"})}, next: tuned, patterns: []string{"model*"}, want: union(tuned, files{"config.json": "c9"})},
 
 		"weights saved over a pull's":   {before: []step{pulled("1", single), saved(edited)}, next: single, want: single, setAside: edited},
 		"weights saved over a download": {before: []step{downloaded("1", single), saved(edited)}, next: tuned, want: tuned, setAside: edited},
 
-		"a reshard that is left out":    {before: []step{pulled("1", single)}, next: sharded, patterns: []string{"*.json"}, names: "model.safetensors"},
-		"new weights that are left out": {before: []step{pulled("1", single)}, next: tuned, patterns: []string{"*.json"}, names: "model.safetensors"},
-		"the user's file":               {before: []step{pulled("1", single), saved(mine)}, next: union(single, files{"notes.txt": "new"}), names: "notes.txt"},
-		"an edit, then a reshard":       {before: []step{pulled("1", single), saved(edited)}, next: sharded, names: "model.safetensors"},
-		"weights that were copied in":   {before: []step{saved(edited)}, next: sharded, names: "model.safetensors"},
-		"another repository's download": {before: []step{downloaded("f", edited)}, next: sharded, names: "model.safetensors"},
-		"another repository's weights":  {before: []step{ofAnotherRepo}, next: tuned, names: "model.safetensors"},
-		"weights in another format":     {before: []step{saved(edited)}, next: files{"pytorch_model.bin": "p"}, names: "model.safetensors"},
-		"weights under a new name":      {before: []step{saved(edited)}, next: files{"config.json": "c", "consolidated.safetensors": "w"}, names: "model.safetensors"},
-		"a dataset's old shard":         {before: []step{saved(files{"d/train-0-of-1.parquet": "1"})}, next: files{"d/train-0-of-2.parquet": "2"}, names: "d/train-0-of-1.parquet"},
-		"an edit during the fetch":      {before: []step{pulled("1", single)}, meanwhile: []step{saved(edited)}, next: tuned, names: "model.safetensors"},
-		"a new file during the fetch":   {meanwhile: []step{saved(edited)}, next: tuned, names: "model.safetensors"},
-		"a rival during the fetch":      {meanwhile: []step{saved(edited)}, next: sharded, names: "model.safetensors"},
+		"an unseen edit, then an update":   {before: []step{pulled("1", single), rotted}, next: tuned, want: tuned, setAside: files{"model.safetensors": "xx"}},
+		"an unseen edit, then a reshard":   {before: []step{pulled("1", single), rotted}, next: sharded, want: sharded, setAside: files{"model.safetensors": "xx"}},
+		"a download from another branch":   {before: []step{pulled("2", single), downloaded("3", adapter)}, next: single, want: single, setAside: adapter},
+		"a pull from another branch":       {before: []step{pulled("2", single), ofLine("lora", "3", union(single, adapter), "adapter*")}, next: single, want: single, setAside: adapter},
+		"a pull of an older tag":           {before: []step{ofLine("v1", "1", single)}, next: sharded, want: sharded},
+		"a job's originals":                {before: []step{saved(single), pulled("1", single), pulled("1", single)}, next: sharded, want: sharded, setAside: single},
+		"a job's originals, once replaced": {before: []step{saved(single), pulled("0", single), pulled("1", tuned)}, next: union(tuned, files{"model.safetensors": "w3"}), want: union(tuned, files{"model.safetensors": "w3"}), setAside: files{"model.safetensors": "w1"}},
+		"a removed file that was put back": {before: []step{pulled("1", union(single, adapter)), pulled("2", single), saved(adapter)}, next: single, want: union(single, adapter)},
+		"an old version that was put back": {before: []step{pulled("1", single), pulled("2", tuned), saved(files{"model.safetensors": "w1"})}, next: tuned, want: tuned, setAside: files{"model.safetensors": "w1"}},
+
+		"a reshard that is left out":         {before: []step{pulled("1", single)}, next: sharded, patterns: []string{"*.json"}, names: "model.safetensors"},
+		"new weights that are left out":      {before: []step{pulled("1", single)}, next: tuned, patterns: []string{"*.json"}, names: "model.safetensors"},
+		"new ONNX weights that are left out": {before: []step{pulled("1", onnx)}, next: union(onnx, files{"model.onnx": "2"}), patterns: []string{"*.json"}, names: "model.onnx"},
+		"a new LoRA that is left out":        {before: []step{pulled("1", files{"pytorch_lora_weights.bin": "1"})}, next: files{"a.json": "a", "pytorch_lora_weights.bin": "2"}, patterns: []string{"*.json"}, names: "pytorch_lora_weights.bin"},
+		"renamed weights that are left out":  {before: []step{pulled("1", onnx)}, next: files{"config.json": "c2", "net.onnx": "2"}, patterns: []string{"*.json"}, names: "model.onnx"},
+		"edited weights of an old name":      {before: []step{downloaded("1", files{"consolidated.safetensors": "1"}), saved(files{"consolidated.safetensors": "9"})}, next: sharded, names: "consolidated.safetensors"},
+		"weights that a pattern would find":  {before: []step{saved(mine)}, next: single, names: "mine.safetensors"},
+		"the user's own export":              {before: []step{saved(files{"model.gguf": "g"})}, next: single, want: union(single, files{"model.gguf": "g"})},
+		"the user's file":                    {before: []step{pulled("1", single), saved(mine)}, next: union(single, files{"notes.txt": "new"}), names: "notes.txt"},
+		"an edit, then a reshard":            {before: []step{pulled("1", single), saved(edited)}, next: sharded, names: "model.safetensors"},
+		"weights that were copied in":        {before: []step{saved(edited)}, next: sharded, names: "model.safetensors"},
+		"another repository's download":      {before: []step{downloaded("f", edited)}, next: sharded, names: "model.safetensors"},
+		"another repository's weights":       {before: []step{ofAnotherRepo}, next: tuned, names: "model.safetensors"},
+		"weights in another format":          {before: []step{saved(edited)}, next: files{"pytorch_model.bin": "p"}, names: "model.safetensors"},
+		"weights under a new name":           {before: []step{saved(edited)}, next: files{"config.json": "c", "consolidated.safetensors": "w"}, names: "model.safetensors"},
+		"a dataset's old shard":              {before: []step{saved(files{"d/train-0-of-1.parquet": "1"})}, next: files{"d/train-0-of-2.parquet": "2"}, names: "d/train-0-of-1.parquet"},
+		"an edit during the fetch":           {before: []step{pulled("1", single)}, meanwhile: []step{saved(edited)}, next: tuned, names: "model.safetensors"},
+		"a new file during the fetch":        {meanwhile: []step{saved(edited)}, next: tuned, names: "model.safetensors"},
+		"a rival during the fetch":           {meanwhile: []step{saved(edited)}, next: sharded, names: "model.safetensors"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			dir := t.TempDir()
@@ -164,7 +209,7 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 				before, _ = readable(dir)
 			}
 			take(test.before)
-			published, err := pullWith(t, Local(dir, theRepo), filtered(commitOf("2", test.next), test.patterns...), test.next, func() { take(test.meanwhile) })
+			_, err := pullWith(t, Local(dir, theRepo), filtered(commitOf("2", test.next), test.patterns...), test.next, func() { take(test.meanwhile) })
 			want := test.want
 			if want == nil {
 				want = before
@@ -175,11 +220,7 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 			if got, _ := readable(dir); !maps.Equal(got, want) {
 				t.Errorf("the folder holds %v, want %v", got, want)
 			}
-			var setAside files
-			if err == nil && published.SetAside != "" {
-				setAside, _ = readable(published.SetAside)
-			}
-			if !maps.Equal(setAside, test.setAside) {
+			if setAside := setAsideIn(filepath.Join(dir, localWork)); !maps.Equal(setAside, test.setAside) {
 				t.Errorf("the pull set aside %v, want %v", setAside, test.setAside)
 			}
 		})
@@ -225,13 +266,16 @@ func TestAFilteredPullLeavesARefItsWeights(t *testing.T) {
 		"a second format":         {first: union(single, files{"pytorch_model.bin": "1"}), patterns: usual, next: union(tuned, files{"pytorch_model.bin": "2"}), want: tuned},
 		"the state of a training": {first: union(single, files{"optimizer.pt": "1"}), patterns: usual, next: union(tuned, files{"optimizer.pt": "2"}), want: tuned},
 
-		"a narrower filter":               {patterns: []string{"config.json"}, next: tuned},
-		"damaged weights":                 {damaged: "model.safetensors", patterns: []string{"config.json"}, next: single},
-		"renamed weights":                 {patterns: []string{"config.json", "README.md"}, next: files{"config.json": "c", "b.gguf": "g"}},
-		"a filter that a reshard defeats": {had: []string{"*.json", "model.safetensors"}, patterns: []string{"*.json", "model.safetensors"}, next: sharded},
-		"one shard of two":                {first: sharded, patterns: []string{"*.json", "model-00001*"}, next: union(sharded, files{"model-00002-of-00002.safetensors": "s3"})},
-		"one component of two":            {first: union(single, vae), patterns: usual, next: union(tuned, files{"vae/model.safetensors": "v2"})},
-		"one quantization of two":         {first: quantized, patterns: []string{"q4*"}, next: files{"q4.gguf": "42", "q8.gguf": "82"}},
+		"a narrower filter":                {patterns: []string{"config.json"}, next: tuned},
+		"damaged weights":                  {damaged: "model.safetensors", patterns: []string{"config.json"}, next: single},
+		"renamed weights":                  {patterns: []string{"config.json", "README.md"}, next: files{"config.json": "c", "b.gguf": "g"}},
+		"a filter that a reshard defeats":  {had: []string{"*.json", "model.safetensors"}, patterns: []string{"*.json", "model.safetensors"}, next: sharded},
+		"one shard of two":                 {first: sharded, patterns: []string{"*.json", "model-00001*"}, next: union(sharded, files{"model-00002-of-00002.safetensors": "s3"})},
+		"one component of two":             {first: union(single, vae), patterns: usual, next: union(tuned, files{"vae/model.safetensors": "v2"})},
+		"a component in another precision": {first: files{"unet/model.fp16.safetensors": "u", "vae/model.fp16.safetensors": "v"}, patterns: []string{"*/*.fp16.*"}, next: files{"unet/model.safetensors": "u2", "vae/model.fp16.safetensors": "v"}},
+		"an export that has changed":       {first: union(single, files{"q4.gguf": "41"}), patterns: usual, next: union(tuned, files{"q4.gguf": "42"})},
+		"a half of new shards":             {patterns: []string{"*.json", "model-00001*"}, next: sharded},
+		"one quantization of two":          {first: quantized, patterns: []string{"q4*"}, next: files{"q4.gguf": "42", "q8.gguf": "82"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			dir := t.TempDir()
@@ -304,10 +348,10 @@ func TestAPinLastsUntilAPullFindsItIdle(t *testing.T) {
 func TestAPullThatRanOutMustFindAllTheRoomThatItNeeded(t *testing.T) {
 	rev, f := commitOf("1", single), Local(t.TempDir(), theRepo)
 	defer f.Close()
-	must.Do(f.Lock(t.Context(), nil))
+	must.Do(f.Lock(t.Context(), func(string) {}))
 	targets := must.Get(f.Plan(t.Context(), rev))
 	must.Get(f.CheckRoom(rev, targets, 0))
-	f.RecordFullDisk(rev, append(targets, Target{File: hubapi.File{Size: 1 << 60}})) // a file that turned out to be damaged
+	f.RecordFullDisk(rev, append(targets, Target{Root: targets[0].Root, File: hubapi.File{Size: 1 << 60}})) // a file that turned out to be damaged
 	if _, err := f.CheckRoom(rev, targets, 0); err == nil {
 		t.Error("the same commit may be fetched again")
 	}
