@@ -3,12 +3,14 @@ package hub
 import (
 	"fmt"
 	"net/http"
+	"strings"
 
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
+	"granary/internal/format/refname"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/filehash"
 	"granary/internal/gateway/preupload"
@@ -17,16 +19,25 @@ import (
 )
 
 // mayCommit checks that the caller may commit to the URL's revision, and returns the commit that theirs would follow.
-func (c *call) mayCommit() (revisions.Commit, error) {
-	return api.Fresh(c.Lookup, committing.MayCommit{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev(), NewPull: c.flag("create_pr")})
+func (c *call) mayCommit(newPull bool) (revisions.Commit, error) {
+	return api.Fresh(c.Lookup, committing.MayCommit{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev(), NewPull: newPull})
+}
+
+func (c *call) isReader() bool {
+	return repos.AccessOf(c.caller.Bearer.Identity, c.repo) < accounts.Write
+}
+
+// uploadsForNewPull reports whether a step before a commit may be for a new pull request. The Rust crate says so only in the commit.
+func (c *call) uploadsForNewPull() bool {
+	return c.flag("create_pr") || api.IsRust(c.Request) && c.isReader() && !strings.HasPrefix(c.rev(), refname.PullPrefix)
 }
 
 // writeToken gives the caller a token for uploading by Xet. It checks the revision only for a reader who is adding to
 // their own pull request. A writer needs no check, and for a new pull request the client may send the word None as the
 // revision.
 func (c *call) writeToken() error {
-	if repos.AccessOf(c.caller.Bearer.Identity, c.repo) < accounts.Write && !c.flag("create_pr") {
-		if _, err := c.mayCommit(); err != nil {
+	if c.isReader() && !c.uploadsForNewPull() {
+		if _, err := c.mayCommit(false); err != nil {
 			return err
 		}
 	}
@@ -55,7 +66,7 @@ func (c *call) preupload(req preuploadRequest) error {
 		}
 		paths[i] = f.Path
 	}
-	head, err := c.mayCommit()
+	head, err := c.mayCommit(c.uploadsForNewPull())
 	if err != nil {
 		return err
 	}
@@ -90,7 +101,7 @@ func (c *call) preupload(req preuploadRequest) error {
 }
 
 func (c *call) commit() error {
-	head, err := c.mayCommit()
+	head, err := c.mayCommit(c.flag("create_pr"))
 	if err != nil {
 		return err
 	}

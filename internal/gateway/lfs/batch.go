@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/clock"
@@ -150,9 +151,11 @@ func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller
 	if err != nil {
 		return err
 	}
-	var missing int64
+	// Only the first of several equal objects is asked for. The stock client would send one open file for all, in several threads at once.
+	missing, wanted := int64(0), map[catalog.SHA256]int{}
 	for i, o := range req.Objects {
-		if stored[i].SHA256 != sums[i] {
+		if _, again := wanted[sums[i]]; !again && stored[i].SHA256 != sums[i] {
+			wanted[sums[i]] = i
 			missing += o.Size
 		}
 	}
@@ -167,6 +170,9 @@ func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller
 			return err
 		}
 		href := api.BaseURL(r) + repo.APIPath() + "/xet-write-token/" + url.PathEscape(cmp.Or(t.Rev, "main"))
+		if repos.AccessOf(caller.Bearer.Identity, repo) < accounts.Write {
+			href += "?create_pr=1" // a reader can only be uploading for a pull request
+		}
 		transfer, actionFor = "xet", func(ticket) action { return action{href, header} }
 	} else if slices.Contains(req.Transfers, "multipart") {
 		transfer, actionFor = "multipart", func(t ticket) action { return s.multipart(r, t, max(minPartSize, total/maxBatchParts)) }
@@ -175,10 +181,11 @@ func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller
 	objects := make([]object, len(sums))
 	for i, o := range req.Objects {
 		objects[i] = object{OID: o.OID, Size: o.Size}
-		if stored[i].SHA256 != sums[i] {
+		first, isWanted := wanted[sums[i]]
+		if isWanted && first == i {
 			t.SHA256, t.Size = sums[i], o.Size
 			objects[i].Actions = map[string]action{"upload": actionFor(t)}
-		} else if stored[i].Size != o.Size {
+		} else if !isWanted && stored[i].Size != o.Size {
 			objects[i].Error = &objectError{http.StatusUnprocessableEntity, fmt.Sprintf(
 				"the file changed during upload: that SHA-256 belongs to %d bytes, not %d", stored[i].Size, o.Size)}
 		}

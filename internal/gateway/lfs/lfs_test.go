@@ -139,3 +139,14 @@ func TestBadBatches(t *testing.T) {
 		r.send(http.MethodPost, r.url+"/batch", []byte(`{"operation":"upload","objects":[`+objects+`]}`), status)
 	}
 }
+
+func TestEqualObjectsOfABatchAreAskedForOnce(t *testing.T) {
+	r := newRig(t)
+	reply, _ := r.send(http.MethodPost, r.url+"/batch", fmt.Appendf(nil,
+		`{"operation":"upload","objects":[{"oid":"%s","size":5},{"oid":"%s","size":5},{"oid":"%[1]s","size":5}]}`, catalog.SHA256{1}, catalog.SHA256{2}), http.StatusOK)
+	var out struct{ Objects []object }
+	must.Do(json.Unmarshal(reply, &out))
+	if o := out.Objects; len(o) != 3 || o[0].Actions == nil || o[1].Actions == nil || o[2].Actions != nil || o[2].Error != nil {
+		t.Errorf("%s", reply)
+	}
+}

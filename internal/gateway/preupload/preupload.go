@@ -106,8 +106,9 @@ func slowRules(file string) error {
 }
 
 const (
-	// MaxFiles is the most files that one request may ask about.
-	MaxFiles = 1000
+	// MaxFiles is the most files that one request may ask about. The Rust crate asks about a whole folder at once, and this
+	// many, with their samples, about fill a request's body.
+	MaxFiles = 5000
 	// matchWithin bounds the time that one request may spend on matching patterns, which users write.
 	matchWithin = 20 * time.Second
 )
