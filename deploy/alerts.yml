@@ -105,6 +105,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} {{ $labels.role }}s have a folder that does not match the catalog. granary status names them."
+      - alert: GranaryDiskUnwritable
+        expr: granary_nodes{state="unwritable"} > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} {{ $labels.role }}s have a disk that fails or hangs on writes. granary status names them."
       - alert: GranaryRepairBehind
         expr: max(granary_hub_bytes{of="awaiting_repair"}) > 0 and max(granary_hub_bytes{of="awaiting_repair"}) >= max(granary_hub_bytes{of="awaiting_repair"} offset 6h)
         for: 6h

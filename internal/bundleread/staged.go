@@ -106,7 +106,7 @@ func (c *race) Plan(ctx context.Context) error {
 		c.untried, c.running = c.untried[1:], c.running+1
 		c.runners.Go(func() {
 			err := c.readCopy(ctx, from)
-			if shardio.Damaged(err) {
+			if shardio.Suspect(err) {
 				c.report([]storage.Location{from.at})
 			}
 			c.results <- err

@@ -2,7 +2,15 @@
 // just a piece store.
 package host
 
-import "granary/internal/piece"
+import (
+	"context"
+	"time"
+
+	"granary/internal/piece"
+)
+
+// checkDiskEvery is small beside the hour after which a host is lost.
+const checkDiskEvery = 30 * time.Second
 
 // Host serves the shards in one folder. Register adds its routes.
 type Host struct{ *piece.Store }
@@ -14,6 +22,12 @@ func New(folder piece.Folder, capacity int64) (*Host, error) {
 		return nil, err
 	}
 	return &Host{s}, nil
+}
+
+// Run watches the disk until ctx ends.
+func (h *Host) Run(ctx context.Context) error {
+	h.WatchDisk(ctx, checkDiskEvery)
+	return nil
 }
 
 // StoredBytes is the room that shards take or have reserved, or 0 if the disk does not answer.

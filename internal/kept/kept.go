@@ -47,7 +47,9 @@ func Successors(roster *remote.Roster, gen uint64) []remote.Member {
 	return stagers
 }
 
-func mayKeep(m remote.Member) bool { return m.Role == storage.Stager && m.Up && !m.Lost && !m.Draining }
+func mayKeep(m remote.Member) bool {
+	return m.Role == storage.Stager && m.Up && !m.Avoided && !m.Lost && !m.Draining
+}
 
 // PageLen is the unit in which a copy is filled and evicted. It is one stripe, which is what reading one block from
 // each of ten shards gives.

@@ -30,10 +30,10 @@ func (f *Host) Run(ctx context.Context) error {
 		}
 		mux := http.NewServeMux()
 		h.Register(mux)
-		ready := func(context.Context) error {
-			_, err := h.Health()
+		ready := func(ctx context.Context) error {
+			_, err := h.Probe(ctx)
 			return err
 		}
-		return service{routes: f.simulated(mux, &keys.Client, h.StoredBytes), ready: ready}, nil
+		return service{routes: f.simulated(mux, &keys.Client, h.StoredBytes), work: h.Run, ready: ready}, nil
 	})
 }

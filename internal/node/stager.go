@@ -33,7 +33,7 @@ func (f *Stager) Run(ctx context.Context) error {
 			return service{}, err
 		}
 		served := m.service(f.Common, s.Register, s.Run)
-		served.ready = func(ctx context.Context) error { return errors.Join(s.Ready(), m.ready(ctx)) }
+		served.ready = func(ctx context.Context) error { return errors.Join(s.Ready(ctx), m.ready(ctx)) }
 		return served, nil
 	})
 }

@@ -32,20 +32,12 @@ type Client struct {
 const longReply = 16 << 10
 
 // Get opens n bytes of a piece, from off. The reader yields exactly that many,
-// or fails. The errors include ErrNotFound and ErrShort.
+// or fails. The errors include ErrNotFound, ErrShort and ErrUnreadable.
 func (c Client) Get(ctx context.Context, peer rpc.Peer, name Name, off, n int64) (io.ReadCloser, error) {
 	if n == 0 {
 		return http.NoBody, nil
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, peer.URL+PiecePath+name.String(), nil)
-	if err != nil {
-		return nil, err
-	}
-	req.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", off, off+n-1))
-	if ctx.Value(forUserKey{}) != nil {
-		req.Header.Set(forUserHeader, "1")
-	}
-	resp, err := c.do(peer, req)
+	resp, err := c.askFor(ctx, http.MethodGet, peer, name, off, n)
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +45,20 @@ func (c Client) Get(ctx context.Context, peer rpc.Peer, name Name, off, n int64)
 		resp.Body.Close()
 		return nil, fmt.Errorf("%s offers %d bytes of %v for %d: %w", peer.Name, resp.ContentLength, name, n, ErrShort)
 	}
-	return watchedBody{resp.Body, ctx}, nil
+	return watchedBody{&explainedBody{resp.Body, ctx, c, peer, name, off, off + n}, ctx}, nil
+}
+
+// askFor sends a GET or a HEAD for n bytes of a piece, from off.
+func (c Client) askFor(ctx context.Context, method string, peer rpc.Peer, name Name, off, n int64) (*http.Response, error) {
+	req, err := http.NewRequestWithContext(ctx, method, peer.URL+PiecePath+name.String(), nil)
+	if err != nil {
+		return nil, err
+	}
+	req.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", off, off+n-1))
+	if ctx.Value(forUserKey{}) != nil {
+		req.Header.Set(forUserHeader, "1")
+	}
+	return c.do(peer, req)
 }
 
 // Delete removes pieces, in as many requests as it takes.

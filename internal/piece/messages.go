@@ -13,6 +13,8 @@ var (
 	ErrNotFound = errors.New("no such piece")
 	// ErrShort means that the piece ends before the range that was asked for.
 	ErrShort = errors.New("the piece is too short")
+	// ErrUnreadable means that the store has the piece, and its disk has just failed to read it. That may pass.
+	ErrUnreadable = errors.New("the disk cannot read the piece")
 )
 
 // Put describes a piece that is about to be written.

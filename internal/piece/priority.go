@@ -2,7 +2,6 @@ package piece
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"net/http"
 	"sync"
@@ -68,9 +67,8 @@ func (p *priority) reserved() bool {
 
 // isShort reports whether a GET asks for at most shortRead bytes.
 func isShort(r *http.Request) bool {
-	var first, last int64
-	_, err := fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last)
-	return err == nil && last-first < shortRead
+	first, last, ok := rangeOf(r)
+	return ok && last-first < shortRead
 }
 
 // yielding reads a shard for background work, and pauses whenever the moment is reserved for users.

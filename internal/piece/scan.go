@@ -170,6 +170,7 @@ func (s *Store) inOneIncarnation(read func(buckets []uint64) error) (boot uint64
 	s.mu.Unlock()
 	if err == nil {
 		err = read(buckets)
+		s.noteFailure(err)
 	}
 	if err == nil && s.lacks(s.tmp(h.Boot)) {
 		err = errors.New("the folder changed while it was being listed")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strconv"
@@ -38,7 +39,7 @@ func (s *Store) Register(mux *http.ServeMux) {
 		return struct{}{}, s.Delete(names...)
 	})
 	stampMethod.Handle(mux, func(_ context.Context, boot uint64) (struct{}, error) { return struct{}{}, s.Stamp(boot) })
-	rpc.Probe.Handle(mux, func(context.Context, struct{}) (rpc.Health, error) { return s.Health() })
+	rpc.Probe.Handle(mux, func(ctx context.Context, _ struct{}) (rpc.Health, error) { return s.Probe(ctx) })
 }
 
 // statuses maps the HTTP statuses that carry this package's errors between nodes.
@@ -46,6 +47,7 @@ var statuses = map[int]error{
 	http.StatusInsufficientStorage:          ErrFull,
 	http.StatusGone:                         ErrNotFound, // not 404, which any server gives for a wrong path
 	http.StatusRequestedRangeNotSatisfiable: ErrShort,
+	http.StatusFailedDependency:             ErrUnreadable,
 }
 
 func route(serve func(http.ResponseWriter, *http.Request, Name) error) http.HandlerFunc {
@@ -77,6 +79,9 @@ func (s *Store) serveGet(w http.ResponseWriter, r *http.Request, name Name) erro
 		return err
 	}
 	defer f.Close()
+	if r.Method == http.MethodHead {
+		return s.tryPiece(r, name)
+	}
 	var content io.ReadSeeker = f
 	switch {
 	case name.Index == Copy: // staged copies never give way, because reading them in the background is what frees staging
@@ -89,6 +94,12 @@ func (s *Store) serveGet(w http.ResponseWriter, r *http.Request, name Name) erro
 	w.Header().Set("Content-Type", "application/octet-stream")
 	http.ServeContent(w, r, "", time.Time{}, content)
 	return nil
+}
+
+// rangeOf returns the first and the last byte that a request asks for. It reports false if it names no such range.
+func rangeOf(r *http.Request) (first, last int64, ok bool) {
+	_, err := fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last)
+	return first, last, err == nil
 }
 
 func (s *Store) servePut(w http.ResponseWriter, r *http.Request, name Name) error {

@@ -55,6 +55,9 @@ type Store struct {
 	priority priority
 	spools   *semaphore.Weighted // counts the pieces that have large blocks
 
+	reading, writing diskCheck           // see WatchDisk
+	probing          *semaphore.Weighted // counts the probes that wait for the disk
+
 	mu       sync.Mutex // it also covers renames and removals, so that stored is exact
 	boot     uint64
 	disk     uint64          // the disk id in the folder's stamp, or zero
@@ -80,7 +83,7 @@ func open(fsys vfs.FS, dir string, capacity int64, folder *Folder) (*Store, erro
 		capacity = math.MaxInt64
 	}
 	s := &Store{fs: fsys, root: filepath.Join(dir, formatDir), folder: folder, tenant: noTenant{}, capacity: capacity, idle: 30 * time.Second,
-		spools: semaphore.NewWeighted(largeSpools)}
+		spools: semaphore.NewWeighted(largeSpools), probing: semaphore.NewWeighted(1)}
 	if err := s.load(); errors.Is(err, ErrForeign) {
 		return nil, err
 	} else if err != nil {
@@ -111,8 +114,8 @@ func (s *Store) health() (rpc.Health, error) {
 // reloadIfReplaced starts a new incarnation if the folder has been emptied or swapped. The caller must have locked
 // s.mu.
 func (s *Store) reloadIfReplaced() error {
-	if !s.lacks(s.tmp(s.boot)) {
-		return nil
+	if _, err := s.fs.Stat(s.tmp(s.boot)); !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	// Swapping folders takes several renames, between which the folder does not exist. Creating it then would spoil
 	// the swap, so wait briefly for it to come back.
@@ -164,8 +167,10 @@ func (s *Store) Put(p Put, body io.Reader) (Receipt, error) {
 		err = fmt.Errorf("%w: %w", ErrFull, err)
 	}
 	if err != nil {
+		s.noteFailure(err)
 		return Receipt{}, err
 	}
+	s.writing.answered.Store(true)
 	return Receipt{boot}, nil
 }
 
@@ -241,18 +246,18 @@ func (s *Store) publish(tmp string, p Put, size int64) error {
 	return nil
 }
 
-// Open opens a piece for reading, or returns ErrNotFound.
+// Open opens a piece for reading, or returns ErrNotFound or ErrUnreadable.
 func (s *Store) Open(n Name) (*os.File, error) {
 	f, err := os.Open(s.path(n))
 	if errors.Is(err, fs.ErrNotExist) {
-		if _, err := s.Health(); errors.Is(err, ErrForeign) {
-			// Another node's folder is mounted here. The piece may still be in this node's own, so it must not be
-			// reported as absent.
+		if _, err := s.Health(); err != nil {
+			// The folder is unusable, or another node's is mounted here. The piece may still be in this node's own, so it
+			// must not be reported as absent.
 			return nil, err
 		}
 		return nil, fmt.Errorf("%v: %w", n, ErrNotFound)
 	}
-	return f, err
+	return f, s.unreadable(err)
 }
 
 // Delete removes pieces. One that is not there is no error.
@@ -260,6 +265,7 @@ func (s *Store) Delete(names ...Name) error {
 	for _, n := range names {
 		s.tenant.Take(n)
 		if err := s.remove(n); err != nil {
+			s.noteFailure(err)
 			return err
 		}
 	}

@@ -9,6 +9,9 @@ type Health struct {
 	Disk       uint64 `cbor:",omitzero"` // the id in the folder's stamp, or zero if it has none
 	WantsStamp bool   `cbor:",omitzero"` // the folder is from the first release, and this node can stamp it
 	Supports   int    `cbor:",omitzero"` // the highest cluster version; the first release states none
+
+	// Unwritable says why the disk takes no writes although it is not full. Capacity is then equal to Used.
+	Unwritable string `cbor:",omitzero"`
 }
 
 // Probe is served by every host, stager and gateway.

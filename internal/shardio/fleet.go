@@ -69,6 +69,10 @@ func Damaged(err error) bool {
 	return errors.Is(err, piece.ErrNotFound) || errors.Is(err, piece.ErrShort) || errors.Is(err, bundle.ErrCorrupt)
 }
 
+// Suspect reports whether err is a reason to have a piece checked: it is Damaged, or its disk has failed to read it.
+// A disk's error may pass, so one alone shows no damage.
+func Suspect(err error) bool { return Damaged(err) || errors.Is(err, piece.ErrUnreadable) }
+
 // quote formats a host's error for the end of a message. It is quoted instead of wrapped, because otherwise Damaged
 // could be true of the whole operation's error.
 func quote(last error) string {

@@ -94,7 +94,7 @@ func (f *Fleet) Hold(ctx context.Context, g storage.Generation, attempt uint64, 
 
 // holdingStagers lists the stagers that can take a shard, in random order.
 func (f *Fleet) holdingStagers() []remote.Member {
-	stagers := slices.DeleteFunc(f.roster().WithRole(storage.Stager), func(m remote.Member) bool { return !m.Up || m.Lost || m.Draining })
+	stagers := slices.DeleteFunc(f.roster().WithRole(storage.Stager), func(m remote.Member) bool { return !m.Up || m.Avoided || m.Lost || m.Draining })
 	rand.Shuffle(len(stagers), func(i, j int) { stagers[i], stagers[j] = stagers[j], stagers[i] })
 	return stagers
 }

@@ -26,7 +26,7 @@ var ErrUnreadable = errors.New("too few shards can be read")
 // If ready is not nil, it is called whenever more of dst is final, with the length of that prefix. It must not
 // block. Nothing writes to dst after Read returns.
 //
-// damaged lists the shards that were found absent or corrupt, whether or not there is an error.
+// damaged lists the shards that were found absent, corrupt or unreadable, whether or not there is an error.
 func (f *Fleet) Read(ctx context.Context, g storage.Generation, off int64, dst []byte, ready func(n int)) (damaged []storage.Location, err error) {
 	return f.ReadParts(ctx, g, off, [][]byte{dst}, ready)
 }

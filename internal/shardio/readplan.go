@@ -301,7 +301,7 @@ func (r *reading) needs(s *stream) bool {
 func (r *reading) settle(s *stream, err error) {
 	shard := &r.shards[s.index]
 	shard.stream, r.running = nil, r.running-1
-	failed := err != nil && !s.dropped || Damaged(err)
+	failed := err != nil && !s.dropped || Suspect(err)
 	s.score(r.gets, failed)
 	if err == nil {
 		// prefers ranks a shard lower for each stream that was opened, and one that succeeded must not count against
@@ -317,7 +317,7 @@ func (r *reading) settle(s *stream, err error) {
 		shard.strikes = map[int]int{}
 	}
 	r.lastErr, shard.retryAt = err, time.Now().Add(tick<<min(shard.strikes[s.at], maxStrikes))
-	shard.damaged = shard.damaged || Damaged(err)
+	shard.damaged = shard.damaged || Suspect(err)
 	switch {
 	case errors.Is(err, bundle.ErrCorrupt):
 		shard.strikes[s.at] += maxStrikes / 2

@@ -37,7 +37,7 @@ func (s *Stager) check(ctx context.Context, job leaderapi.Job, result *leaderapi
 			mu.Lock()
 			defer mu.Unlock()
 			switch {
-			case shardio.Damaged(err):
+			case shardio.Damaged(err) || errors.Is(err, errStaysUnreadable):
 				result.Bad = append(result.Bad, at)
 			case job.Spot: // a good last block does not show that the whole shard is good
 			case err != nil:
@@ -108,12 +108,19 @@ func (s *Stager) compare(ctx context.Context, job leaderapi.Job, stored []byte, 
 	return nil
 }
 
+// errStaysUnreadable means that a node's disk has failed to read a piece at every try, although the node is up.
+var errStaysUnreadable = errors.New("the piece stays unreadable")
+
+// diskPause is the extra time that a disk gets to recover before it is asked again for a piece that it failed to read.
+const diskPause = 500 * time.Millisecond
+
 // judge reads a piece until it is good, has been bad twice, or has had four tries, and returns the outcome of the last
 // read. It stops sooner if the node is down or keeps timing out. A bad piece is read again because a byte may have
 // flipped on the way.
 func (s *Stager) judge(ctx context.Context, job leaderapi.Job, at storage.Location, stored []byte) (got erasure.Fingerprints, err error) {
-	bad := 0
-	for try := range clock.Tries(ctx, 4, clock.Rising(100*time.Millisecond)) {
+	const tries = 4
+	bad, unreadable := 0, 0
+	for try := range clock.Tries(ctx, tries, clock.Rising(100*time.Millisecond)) {
 		if got, err = s.readPiece(ctx, job, at, stored); shardio.Damaged(err) {
 			bad++
 			if bad == 2 {
@@ -121,6 +128,12 @@ func (s *Stager) judge(ctx context.Context, job leaderapi.Job, at storage.Locati
 			}
 		} else if m, _ := s.Cluster.Roster().Member(at.Node); err == nil || !m.Up || try > 0 && errors.Is(err, context.DeadlineExceeded) {
 			return got, err
+		} else if errors.Is(err, piece.ErrUnreadable) {
+			unreadable++
+			if unreadable == tries {
+				return got, errStaysUnreadable
+			}
+			clock.Sleep(ctx, diskPause)
 		}
 	}
 	return got, cmp.Or(ctx.Err(), err) // a check that was cut short must not report the piece as bad

@@ -97,9 +97,9 @@ func (s *Stager) Register(mux *http.ServeMux) {
 	})
 }
 
-// Ready fails while the stager's folder is unusable, or belongs to another node.
-func (s *Stager) Ready() error {
-	_, err := s.store.Health()
+// Ready fails while the stager's disk has failed, or its folder belongs to another node.
+func (s *Stager) Ready(ctx context.Context) error {
+	_, err := s.store.Probe(ctx)
 	return err
 }
 
@@ -122,7 +122,8 @@ func (s *Stager) Run(ctx context.Context) error {
 	defer s.work.Wait()
 	s.reached = time.Now()
 	s.work.Go(func() { s.watchHosts(ctx) })
-	s.work.Go(func() { s.watchDisk(ctx) })
+	s.work.Go(func() { s.store.WatchDisk(ctx, checkDiskEvery) })
+	s.work.Go(func() { s.recount(ctx) })
 	s.work.Go(func() { s.watchShelf(ctx) })
 	s.work.Go(func() {
 		for ctx.Err() == nil {
@@ -137,9 +138,12 @@ func (s *Stager) Run(ctx context.Context) error {
 	return s.Cluster.Run(ctx)
 }
 
-// watchDisk recounts the store, so that copies which the disk has lost do not take
+// checkDiskEvery is short, because uploads wait for a stager's disk and a staged bundle has only three copies.
+const checkDiskEvery = 5 * time.Second
+
+// recount counts the store again and again, so that copies which the disk has lost do not take
 // staging room for ever. The longer a count takes, the longer the pause after it.
-func (s *Stager) watchDisk(ctx context.Context) {
+func (s *Stager) recount(ctx context.Context) {
 	for ctx.Err() == nil {
 		began := time.Now()
 		if err := s.store.Recount(); err != nil {

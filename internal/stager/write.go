@@ -29,10 +29,7 @@ var memoryFaults = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_sta
 
 // patience is how long a job may spend on reading and writing. The pieces that it has stored by then are still
 // recorded.
-func patience(job leaderapi.Job) time.Duration {
-	const slowest = 512 << 10 // bytes a second
-	return 30*time.Second + time.Duration(job.Generation.Ref.Len()/slowest)*time.Second
-}
+func patience(job leaderapi.Job) time.Duration { return leaderapi.Patience(job.Generation.Ref.Len()) }
 
 // run does one job, and fills in what it finds even if it fails.
 func (s *Stager) run(ctx context.Context, job leaderapi.Job, result *leaderapi.Result) error {

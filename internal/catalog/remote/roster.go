@@ -21,7 +21,8 @@ type Member struct {
 	storage.Node
 	Up             bool
 	Used, Capacity int64
-	// Avoided means that a sick host is to get no new shards, and is read last. It is still asked which pieces it has.
+	// Avoided means that a node is sick or unwritable. It is to get no new pieces, and its shards are read last.
+	// It is still asked which pieces it has.
 	Avoided bool `cbor:",omitzero"`
 }
 

@@ -59,5 +59,5 @@ func (w *Writer) damaged(ctx context.Context, s *claims, name piece.Name, h clai
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	_, err := w.fleet.Check(ctx, x.Segments[segment].WithOnly(name.On(h.host.ID)), int(name.Index))
-	return shardio.Damaged(err)
+	return shardio.Suspect(err)
 }

@@ -18,6 +18,12 @@ const (
 // PollWait is how long a poll waits for a job before it is answered with none.
 const PollWait = time.Second
 
+// Patience is how long a stager may spend on reading and writing a bundle of this length.
+func Patience(bundleLen int64) time.Duration {
+	const slowest = 512 << 10 // bytes a second
+	return 30*time.Second + time.Duration(bundleLen/slowest)*time.Second
+}
+
 // Kind is what a job does. The kinds are in the order in which they get a stager's room.
 type Kind uint8
 

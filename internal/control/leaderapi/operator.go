@@ -142,10 +142,12 @@ const (
 	Lost      NodeState = "lost"      // it was silent for too long, and its pieces are being replaced
 	// WrongFolder means that its folder has no stamp and does not match the catalog. Nothing in it counts or is changed.
 	WrongFolder NodeState = "wrong-folder"
+	// Unwritable means that its disk fails or hangs on writes. Its pieces can be read and count, and it gets no new ones.
+	Unwritable NodeState = "unwritable"
 )
 
 // NodeStates lists every state.
-var NodeStates = []NodeState{Up, Unknown, Verifying, Sick, Down, Lost, WrongFolder}
+var NodeStates = []NodeState{Up, Unknown, Verifying, Sick, Down, Lost, WrongFolder, Unwritable}
 
 // NodeStatus is one stager, gateway or host.
 type NodeStatus struct {
@@ -165,7 +167,7 @@ type NodeStatus struct {
 	ProbeSeconds  float64 `json:"probe_seconds"`
 	SilentSeconds float64 `json:"silent_seconds,omitempty"`
 	BadPieces     int64   `json:"bad_pieces,omitempty"`
-	Error         string  `json:"error,omitempty"` // why the last probe failed; a host can choose this text
+	Error         string  `json:"error,omitempty"` // why the last probe or write failed; a host can choose this text
 	// Reports is the node's last heartbeat, by the name given to remote.Client.Report.
 	Reports map[string]cbor.RawMessage `json:"-" cbor:"reports"`
 }

@@ -125,10 +125,12 @@ func backlogAge(v *catalog.View) (oldest time.Duration) {
 
 // describeNodes fills in the list of nodes, and the totals over them.
 func (r *Reporter) describeNodes(p *fleet.Picture, census *repair.Census, drains map[catalog.NodeID]backup.Drain, now time.Time, out *leaderapi.Status) {
-	inReach := func(s leaderapi.NodeState) bool { return s == leaderapi.Up || s == leaderapi.Sick }
+	inReach := func(s leaderapi.NodeState) bool {
+		return s == leaderapi.Up || s == leaderapi.Sick || s == leaderapi.Unwritable
+	}
 	for i := range p.Nodes {
 		n := &p.Nodes[i]
-		if n.State() == leaderapi.Sick && r.chores.Index.HasShards(n.ID) {
+		if n.Sick && inReach(n.State()) && r.chores.Index.HasShards(n.ID) {
 			out.SickHolders++
 		}
 		node, exists := r.chores.Health.NodeStatus(n, now)
@@ -188,6 +190,13 @@ func warnings(p *fleet.Picture, c *repair.Census) (all []string) {
 	warn(c.Exposed > 0, "%d staged bundles have fewer than %d copies within reach.", c.Exposed, storage.Copies)
 	warn(p.CutOff, "More than two thirds of the hosts are silent, so the hub may be cut off. Repair waits, and no host is declared lost. "+
 		"If they are gone for good, `granary remove --force` each and upload their files again.")
+	var unwritable []string
+	for _, n := range p.Nodes {
+		if n.State() == leaderapi.Unwritable {
+			unwritable = append(unwritable, n.Name)
+		}
+	}
+	warn(len(unwritable) > 0, "Some nodes' disks fail or hang on writes: %s. `granary nodes` says why. Drain each, and replace its disk.", leaderapi.Few(unwritable))
 	hosts := answeringTargets(p)
 	warn(hosts < storage.Shards, "Only %d hosts can take shards. Bundles stay in staging until there are %d.", hosts, storage.Shards)
 	warn(len(p.TargetStagers) < storage.Copies, "Only %d stagers can take copies. Uploads wait until there are %d.", len(p.TargetStagers), storage.Copies)

@@ -232,7 +232,7 @@ func (s *supervisor) checkMembersUp(ctx context.Context, client *remote.Client, 
 	}
 	for _, m := range s.layout.Members {
 		switch state := states[m.Name]; {
-		case m.Role == "control", state == leaderapi.Up, state == leaderapi.Sick:
+		case m.Role == "control", state == leaderapi.Up, state == leaderapi.Sick, state == leaderapi.Unwritable:
 		case (state == leaderapi.Verifying || state == leaderapi.Unknown || state == leaderapi.WrongFolder) && waited > 10*time.Second:
 		default:
 			return fmt.Errorf("%s is not up yet", m.Name)

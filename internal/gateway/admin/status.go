@@ -191,6 +191,8 @@ func (st Status) Note(n leaderapi.NodeStatus) string {
 		add("restarted; its inventory is not done")
 	} else if n.State == leaderapi.WrongFolder {
 		add("its folder does not match the catalog, and is left alone")
+	} else if n.State == leaderapi.Unwritable {
+		add("its disk takes no writes (%.240s)", n.Error)
 	}
 	if n.State == leaderapi.Sick {
 		add("sick: it has lost or damaged shards, and must keep test pieces for a while to be trusted again")
@@ -205,7 +207,7 @@ func (st Status) Note(n leaderapi.NodeStatus) string {
 			add("%.0f times slower than usual (%s/s, %.0f ms)", h.Slowness, humanize.Bytes(uint64(h.BytesPerSecond)), h.LatencySeconds*1000)
 		}
 	}
-	if n.Role != storage.Gateway && n.Capacity > 0 && n.Used > n.Capacity/10*9 {
+	if n.Role != storage.Gateway && n.State != leaderapi.Unwritable && n.Capacity > 0 && n.Used > n.Capacity/10*9 {
 		add("over 90%% full")
 	}
 	switch {

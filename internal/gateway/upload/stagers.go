@@ -46,7 +46,7 @@ func (s *stagers) ranked(gen uint64) []remote.Member {
 		// The roster's figure for fullness is up to a second old, so a full disk weighs only as much as four copies
 		// under way.
 		cost := s.sending[m.ID] + int64(float64(m.Used)/float64(max(m.Capacity, 1))*4)*largestBuffer
-		if !m.Up || now.Before(s.shunned[m.ID]) {
+		if !m.Up || m.Avoided || now.Before(s.shunned[m.ID]) {
 			cost += 1 << 50
 		} else if m.ID == keeper.ID {
 			return -1

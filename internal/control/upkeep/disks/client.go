@@ -5,6 +5,7 @@ package disks
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"time"
 
@@ -29,6 +30,9 @@ const (
 
 // ErrRestarted means that an answer came from a later start of the node than the one that the caller knew of.
 var ErrRestarted = errors.New("the node restarted during its inventory")
+
+// ErrUnlisted marks the failure of a listing for which the node is to blame, and not the leader.
+var ErrUnlisted = errors.New("the node does not list its pieces")
 
 // Client calls the nodes that store pieces. It is safe for concurrent use.
 type Client struct {
@@ -62,9 +66,18 @@ func (c *Client) CallWithin(ctx context.Context, n storage.Node, limit time.Dura
 	})
 }
 
+// CallForListing is CallWithin for a listing or its digests. Its failure is ErrUnlisted, unless ctx has ended.
+func (c *Client) CallForListing(ctx context.Context, n storage.Node, limit time.Duration, do func(context.Context) error) error {
+	err := c.CallWithin(ctx, n, limit, do)
+	if err != nil && ctx.Err() == nil {
+		return fmt.Errorf("%w: %w", ErrUnlisted, err)
+	}
+	return err
+}
+
 // list returns one page of a listing. It fails with ErrRestarted if the node has restarted since the record n was made.
 func (c *Client) list(ctx context.Context, n storage.Node, r piece.Range) (page piece.ListPage, err error) {
-	err = c.Call(ctx, n, func(ctx context.Context) (err error) {
+	err = c.CallForListing(ctx, n, CallTime, func(ctx context.Context) (err error) {
 		page, err = c.tenure.Stores.List(ctx, n.Peer(), r)
 		return err
 	})

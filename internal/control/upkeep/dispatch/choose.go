@@ -30,6 +30,9 @@ func (q *queue) choose(t *Task, lim limits, now time.Time) (best *worker) {
 		for _, n := range w.used {
 			used += n
 		}
+		for _, n := range w.stuck {
+			used += n
+		}
 		isSource := slices.Contains(t.sources, w.id)
 		// No lane may take all of a stager, or jobs that wait for stalled hosts would block the other lanes.
 		full := used+t.Memory > w.memory || w.used[t.lane()] > 0 && w.used[t.lane()]+t.Memory > w.memory*3/4
@@ -50,7 +53,7 @@ func (q *queue) choose(t *Task, lim limits, now time.Time) (best *worker) {
 				cost += float64(4 * (i + 1))
 			}
 		}
-		if now.Sub(w.failedAt) < failureMemory {
+		if now.Sub(w.failedAt) < failureMemory || len(w.stuck) > 0 {
 			cost += 2
 		}
 		if best == nil || cost < least {

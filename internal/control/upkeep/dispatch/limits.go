@@ -19,6 +19,7 @@ type limits struct {
 	memory [kinds]int64                              // for each kind of job, over all stagers
 	rate   int64                                     // bytes a second
 	suits  func(catalog.NodeID, leaderapi.Kind) bool // whether a stager may run a kind of job
+	failed func(catalog.NodeID, leaderapi.Kind) bool // whether it cannot be expected to finish one that it has
 }
 
 // limitsFor keeps about seven shards in flight to each host. That covers a round trip and a slow tail, and is not so
@@ -39,6 +40,10 @@ func limitsFor(p *fleet.Picture, bandwidth int64, yield bool) limits {
 		suits: func(stager catalog.NodeID, kind leaderapi.Kind) bool {
 			n := p.Node(stager)
 			return n.ID != 0 && !n.Lost && (kind != leaderapi.Copy || n.Target)
+		},
+		failed: func(stager catalog.NodeID, kind leaderapi.Kind) bool {
+			n := p.Node(stager)
+			return n.Lost || n.Unwritable && kind == leaderapi.Copy
 		},
 	}
 }

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -49,6 +50,7 @@ type worker struct {
 	memory   int64            // how much it has for jobs
 	tasks    map[uint64]*Task // those that it runs, by the ticket's ID
 	used     [lanes]int64     // the memory of those tasks
+	stuck    map[uint64]int64 // the memory of the jobs that were taken from it as overdue and that it still runs, by ID
 	lapses   time.Time        // when it loses its jobs, unless it polls again
 	hungUp   bool             // it closed the connection of its latest poll
 	cutOff   bool             // its latest poll said that no host answers it
@@ -185,10 +187,10 @@ func (q *queue) retry(last, next *Task, by catalog.NodeID, progress bool, now ti
 func (q *queue) arrive(p leaderapi.Poll, now time.Time) *worker {
 	w := q.workers[p.Stager]
 	if w == nil {
-		w = &worker{id: p.Stager, tasks: map[uint64]*Task{}}
+		w = &worker{id: p.Stager, tasks: map[uint64]*Task{}, stuck: map[uint64]int64{}}
 		q.workers[w.id] = w
 		for _, ticket := range p.Running {
-			q.adopt(ticket, w)
+			q.adopt(ticket, w, now)
 		}
 	}
 	w.memory, w.lapses, w.hungUp = p.Memory, now.Add(pollLapse), false
@@ -200,6 +202,7 @@ func (q *queue) arrive(p leaderapi.Poll, now time.Time) *worker {
 	for _, ticket := range p.Running {
 		running[ticket.ID] = true
 	}
+	maps.DeleteFunc(w.stuck, func(id uint64, _ int64) bool { return !running[id] })
 	for id, t := range w.tasks {
 		if t.sent && !running[id] { // the answer with this job was lost, its result was lost, or the stager restarted
 			q.end(t, id)
@@ -212,7 +215,7 @@ func (q *queue) arrive(p leaderapi.Poll, now time.Time) *worker {
 }
 
 // adopt takes over a job that an earlier leader handed out.
-func (q *queue) adopt(ticket leaderapi.Ticket, w *worker) {
+func (q *queue) adopt(ticket leaderapi.Ticket, w *worker, now time.Time) {
 	key := taskKey{ticket.Kind, ticket.Gen}
 	old := q.unique[key]
 	if !ticket.Kind.Writes() || old != nil && old.worker != nil {
@@ -221,7 +224,7 @@ func (q *queue) adopt(ticket leaderapi.Ticket, w *worker) {
 	if old != nil {
 		q.waiting[old.lane()] = slices.DeleteFunc(q.waiting[old.lane()], func(t *Task) bool { return t == old })
 	}
-	q.unique[key] = &Task{Ticket: ticket, sent: true}
+	q.unique[key] = &Task{Ticket: ticket, sent: true, sentAt: now}
 	q.start(q.unique[key], w)
 }
 
@@ -232,9 +235,10 @@ func (w *worker) signal() {
 	}
 }
 
-// reclaim takes jobs from stagers that are silent, or that cannot reach the hosts while another can. It leaves
+// reclaim takes jobs from stagers that are silent, whose disks have failed, or that cannot reach the hosts while
+// another can. It also takes jobs that are overdue, which only a hanging disk explains. It leaves
 // jobs that are only late, since running those twice would double the load on hosts that are merely slow.
-func (q *queue) reclaim(now time.Time) {
+func (q *queue) reclaim(lim limits, now time.Time) {
 	q.someReach = false
 	for _, w := range q.workers {
 		q.someReach = q.someReach || now.Sub(w.cutOffAt) > pollLapse && !now.After(w.lapses)
@@ -242,7 +246,13 @@ func (q *queue) reclaim(now time.Time) {
 	for id, w := range q.workers {
 		lapsed := now.After(w.lapses)
 		for _, t := range w.tasks {
-			if lapsed || q.stranded(w, t) {
+			overdue := t.overdue(now)
+			if overdue {
+				t.overruns++
+				t.Avoid(id)
+				w.stuck[t.ID] = t.Memory
+			}
+			if lapsed || overdue || lim.failed(id, t.Kind) || q.stranded(w, t) {
 				q.end(t, t.ID)
 				q.wait(t)
 			}
@@ -260,7 +270,7 @@ func (q *queue) stranded(w *worker, t *Task) bool {
 
 // assign gives out all the jobs that the limits allow.
 func (q *queue) assign(lim limits, now time.Time) {
-	q.reclaim(now)
+	q.reclaim(lim, now)
 	q.earn(lim.rate, now)
 	for _, lane := range laneOrder {
 		if q.unsorted[lane] {

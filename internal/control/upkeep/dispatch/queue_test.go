@@ -16,7 +16,8 @@ var epoch = time.Unix(1e9, 0)
 func at(seconds float64) time.Time { return epoch.Add(time.Duration(seconds * float64(time.Second))) }
 
 func roomy() limits {
-	return limits{[kinds]int64{1000, 1000, 1000, 1000, 1000}, 1e9, func(catalog.NodeID, leaderapi.Kind) bool { return true }}
+	return limits{[kinds]int64{1000, 1000, 1000, 1000, 1000}, 1e9, func(catalog.NodeID, leaderapi.Kind) bool { return true },
+		func(catalog.NodeID, leaderapi.Kind) bool { return false }}
 }
 
 func newTask(kind leaderapi.Kind, gen uint64, holders ...catalog.NodeID) *Task {

@@ -51,6 +51,7 @@ type Task struct {
 	notBefore time.Time
 	passedAt  time.Time // when it first let a stager with room go by, to wait for one of its sources
 	failures  int
+	overruns  int              // how often it has been overdue
 	failedOn  []catalog.NodeID // the last few stagers on which it failed
 	worker    *worker          // nil while it waits
 	sent      bool             // the worker has been told of it
@@ -127,6 +128,16 @@ func (t *Task) Avoid(stager catalog.NodeID) { t.failedOn = append(t.failedOn, st
 // ByUrgency orders tasks of one kind as they are handed out.
 func ByUrgency(a, b *Task) int {
 	return cmp.Or(cmp.Compare(a.turn, b.turn), a.Rank-b.Rank, cmp.Compare(a.Gen, b.Gen))
+}
+
+// overdue reports whether the task has run for twice as long as a stager spends on the network for it. A check or a
+// compaction reads in several rounds, and gets more. The time doubles at each overrun, so that any job can finish.
+func (t *Task) overdue(now time.Time) bool {
+	limit := 2 * leaderapi.Patience(t.Memory) << min(t.overruns, 6)
+	if !t.Kind.Writes() {
+		limit *= 4
+	}
+	return t.sent && now.Sub(t.sentAt) > limit
 }
 
 func (t *Task) lane() leaderapi.Kind {

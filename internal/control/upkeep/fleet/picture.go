@@ -27,6 +27,8 @@ type Node struct {
 	Target  bool // it can take a new piece
 	Awaited bool // an inventory will soon say which of its pieces count, so repair waits for that
 
+	Unwritable bool // its disk fails or hangs on writes
+
 	DiskNow uint64 // the id of its disk as the last probe found it, which the record may not have yet
 	Site    string // the name of its failure domain, in the canonical spelling
 	// WrongFolder says why its folder does not match the catalog. It is empty if the folder does.
@@ -44,6 +46,8 @@ func (n *Node) State() leaderapi.NodeState {
 		return leaderapi.WrongFolder
 	case !n.Verified:
 		return leaderapi.Verifying
+	case n.Unwritable:
+		return leaderapi.Unwritable
 	case n.Sick:
 		return leaderapi.Sick
 	}

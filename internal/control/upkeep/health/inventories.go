@@ -20,7 +20,7 @@ func (m *Monitor) StartInventories() (due []storage.Node) {
 	now := time.Now()
 	for _, n := range m.live.nodes {
 		// A node that asks for a stamp gets at most one inventory for that reason each time it starts.
-		owes := !n.Verified || n.answer.WantsStamp && n.inventoriedStarts != n.Starts || n.owesInventory
+		owes := !n.Verified || n.answer.WantsStamp && n.inventoriedStarts != n.Starts || n.owesInventory || !n.refusingSince.IsZero()
 		ready := !n.Lost && n.up() && n.BootID != 0 && n.answer.Boot == n.BootID
 		if owes && ready && !n.inInventory && !now.Before(n.inventoryAt) {
 			n.inInventory, n.owesInventory = true, false
@@ -60,6 +60,28 @@ func (l *Liveness) FailsToList(id catalog.NodeID, now time.Time) bool {
 	}
 	n.unlistedSince = now
 	return true
+}
+
+// NoteListing takes whether a node has given a listing of its pieces.
+func (m *Monitor) NoteListing(id catalog.NodeID, given bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.live.NoteListing(id, given, time.Now())
+}
+
+// NoteListing asks a verified node that has failed to give a listing again and again, and has it declared lost at the
+// first failure that comes a whole delay later. So a listing that is merely slow does not count against it.
+// FailsToList is for the other nodes.
+func (l *Liveness) NoteListing(id catalog.NodeID, given bool, now time.Time) {
+	switch n := l.nodes[id]; {
+	case n == nil || !n.Verified:
+	case given:
+		n.refusingSince, n.unlistedSince = time.Time{}, time.Time{}
+	case n.refusingSince.IsZero():
+		n.refusingSince = now
+	case now.Sub(n.refusingSince) > l.delay(n):
+		n.unlistedSince = n.refusingSince
+	}
 }
 
 // oweInventory has StartInventories return a node although it is verified.

@@ -74,7 +74,10 @@ func (l *Liveness) sync(records []storage.Node, now time.Time) {
 		if gap > fleet.HubPatience { // this process has stalled, so the node is not to blame for that part of its silence
 			n.excused = now.Add(-max(min(now.Sub(n.heard), now.Sub(n.excused))-gap, 0))
 		}
-		if r.Verified || n.wrongFolder != "" || !n.up() && (r.Lost || l.cutOff) {
+		if !r.Verified || r.Lost || !n.up() {
+			n.refusingSince = time.Time{}
+		}
+		if r.Verified && (!n.Verified || !n.up()) || n.wrongFolder != "" || !n.up() && (r.Lost || l.cutOff) {
 			n.unlistedSince = time.Time{}
 		} else if !n.up() && !n.unlistedSince.IsZero() {
 			// While the node is down this clock is paused, and not reset. Otherwise the pieces of a node that keeps crashing

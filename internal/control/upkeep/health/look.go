@@ -51,14 +51,14 @@ func (l *Liveness) draw(records []storage.Node, meta catalog.Meta, now time.Time
 	for _, r := range records {
 		n := l.nodes[r.ID]
 		judged := fleet.Node{Node: r, Up: n.up(), Sick: n.Trial.Running(), Gone: r.Lost || l.overdue(n, now), Awaited: l.awaited(n, now),
-			DiskNow: n.answer.Disk, Site: n.site, WrongFolder: n.wrongFolder}
+			Unwritable: n.answer.Unwritable != "", DiskNow: n.answer.Disk, Site: n.site, WrongFolder: n.wrongFolder}
 		m := remote.Member{Node: r, Used: n.answer.Used, Capacity: n.answer.Capacity}
 		if n.answer.Boot == 0 {
 			m.Capacity = 1 << 40 // it is not known yet, and zero would make the node look full
 		}
 		// While the hub is cut off, stagers may still reach hosts that the leader cannot.
 		m.Up = !r.Lost && n.wrongFolder == "" && r.BootID != 0 && (judged.Up || l.cutOff && r.Role == storage.Host)
-		m.Avoided = avoided(judged)
+		m.Avoided = avoided(judged) || judged.Unwritable
 		judged.Target = m.Up && !m.Avoided && !r.Draining && piece.Room(rpc.Health{Used: m.Used, Capacity: m.Capacity}, true) > 0
 		nodes[r.ID], members = judged, append(members, m)
 	}

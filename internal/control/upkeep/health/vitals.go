@@ -48,6 +48,7 @@ type vitals struct {
 	inventoriedStarts uint32    // its Starts at the last one that succeeded
 	owesInventory     bool      // it was away and may have missed deletes, or it is on trial
 	unlistedSince     time.Time // when it began to answer probes while failing its inventory
+	refusingSince     time.Time // when it first failed to give a listing although it is verified, if it has given none since
 	wrongFolder       string    // why its folder does not match the catalog, as judged since it last started
 
 	// The pieces that it has lost or damaged.

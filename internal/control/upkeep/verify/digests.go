@@ -94,7 +94,7 @@ func (d *hostDigests) differing(ctx context.Context, n storage.Node, parts []pie
 // pages. It fails if the host has restarted since the record n was made.
 func (d *hostDigests) digests(ctx context.Context, n storage.Node, parts []piece.Range, pages int) ([]piece.Digest, error) {
 	var answer piece.Digests
-	err := d.disks.CallWithin(ctx, n, time.Duration(pages)*disks.CallTime, func(ctx context.Context) (err error) {
+	err := d.disks.CallForListing(ctx, n, time.Duration(pages)*disks.CallTime, func(ctx context.Context) (err error) {
 		answer, err = d.tenure.Stores.Digests(ctx, n.Peer(), parts)
 		return err
 	})

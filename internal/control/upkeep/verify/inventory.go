@@ -2,6 +2,7 @@ package verify
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"sync"
 
@@ -31,6 +32,7 @@ type Health interface {
 	NoteFolder(node storage.Node, wrong string)
 	StartInventories() []storage.Node
 	EndInventory(node storage.Node, nodeErr, ownErr error)
+	NoteListing(id catalog.NodeID, given bool)
 }
 
 // Orphans takes the pieces that lost commands may have written. It is implemented by recovery.Orphans.
@@ -120,6 +122,9 @@ func (x *Inventory) Take(ctx context.Context, role storage.Role, nodes []storage
 	var mu sync.Mutex
 	err := parallel.For(ctx, len(nodes), nodesAtOnce, func(ctx context.Context, i int) error {
 		found, err := x.takeOne(ctx, nodes[i], windowsOf(ctx, nodes[i]))
+		if errors.Is(err, disks.ErrUnlisted) {
+			x.health.NoteListing(nodes[i].ID, false)
+		}
 		mu.Lock()
 		defer mu.Unlock()
 		out.add(found)
@@ -131,26 +136,32 @@ func (x *Inventory) Take(ctx context.Context, role storage.Role, nodes []storage
 	return out, err
 }
 
-// takeOne compares a node with the catalog, one window at a time.
+// takeOne compares a node with the catalog, one window at a time. If its strays cannot be dealt with, as on a disk that
+// has become read-only, it still marks all that the node lacks, and fails only afterwards.
 func (x *Inventory) takeOne(ctx context.Context, n storage.Node, windows iter.Seq2[window, error]) (all Findings, _ error) {
 	if err := x.folders.check(ctx, n); err != nil {
 		return all, err
 	}
+	var unswept error
 	for w, err := range windows {
 		if err != nil {
 			return all, err
 		}
-		found, err := x.compare(ctx, n, w)
+		found, err := x.compare(ctx, n, w, &unswept)
 		all.add(found)
 		if err != nil {
 			return all, err
 		}
 	}
 	x.listed.Store(n.ID, true)
+	x.health.NoteListing(n.ID, true)
 	if !n.Verified {
 		if err := x.recordVerified(ctx, n); err != nil {
 			return all, err
 		}
+	}
+	if unswept != nil {
+		return all, unswept
 	}
 	// A folder of the first release gets its stamp only once nothing in it is in doubt.
 	if all.Spared == 0 && x.health.LastAnswer(n).WantsStamp {

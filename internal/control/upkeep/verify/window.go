@@ -46,8 +46,9 @@ func (x *Inventory) stagedWindows() (func(context.Context, storage.Node) iter.Se
 	}, err
 }
 
-// compare lists one window of a node: it marks what the node lacks, and deletes its strays.
-func (x *Inventory) compare(ctx context.Context, n storage.Node, w window) (found Findings, err error) {
+// compare lists one window of a node: it marks what the node lacks, and deletes its strays. A failure over the strays
+// goes into unswept, and once that is set they are left alone.
+func (x *Inventory) compare(ctx context.Context, n storage.Node, w window, unswept *error) (found Findings, err error) {
 	want := w.pieces
 	var absent, back []storage.Location
 	strays := &straySweep{Strays: x.strays, node: n}
@@ -65,8 +66,8 @@ func (x *Inventory) compare(ctx context.Context, n storage.Node, w window) (foun
 		var d disks.Difference
 		want, d = disks.ComparePage(want, page)
 		absent, back = append(absent, disks.Locate(n.ID, d.Lacks...)...), append(back, disks.Locate(n.ID, d.Back...)...)
-		if err := strays.add(listing, d.Extra); err != nil {
-			return found, err
+		if *unswept == nil {
+			*unswept = strays.add(listing, d.Extra)
 		}
 	}
 	if err := x.welcomeBack(ctx, n, back); err != nil {
@@ -75,7 +76,10 @@ func (x *Inventory) compare(ctx context.Context, n storage.Node, w window) (foun
 	if found.Missing, err = x.marker.MarkAbsent(ctx, absent); err != nil {
 		return found, err
 	}
-	return found, strays.finish(ctx)
+	if *unswept == nil {
+		*unswept = strays.finish(ctx)
+	}
+	return found, nil
 }
 
 // welcomeBack takes pieces that are marked as missing and are in the node's listing again. Those that were only absent
