@@ -53,7 +53,7 @@ type Cluster struct {
 	ports    []int
 	reserved up.Reservation // keeps other clusters off the ports while this one is stopped
 
-	ownDisks sync.Map // the names of the nodes whose folder is a mount
+	ownDisks sync.Map // the names of the nodes whose folder is a mount, each with its faultyDisk if it is one
 }
 
 // Start returns once uploads can succeed.
@@ -157,6 +157,7 @@ func (c *Cluster) Crash() {
 
 // Close stops the cluster and removes its folder, unless Options named one.
 func (c *Cluster) Close() error {
+	c.endDiskFaults()
 	err := c.Stop()
 	c.reserved.Release()
 	c.reserved = nil

@@ -79,8 +79,8 @@ func (l *Liveness) NoteListing(id catalog.NodeID, given bool, now time.Time) {
 		n.refusingSince, n.unlistedSince = time.Time{}, time.Time{}
 	case n.refusingSince.IsZero():
 		n.refusingSince = now
-	case now.Sub(n.refusingSince) > l.delay(n):
-		n.unlistedSince = n.refusingSince
+	case now.Sub(n.refusingSince) > l.delay(n) && n.unlistedSince.IsZero():
+		n.unlistedSince = now.Add(-l.delay(n))
 	}
 }
 
