@@ -42,10 +42,15 @@ func TestFailedDisksAndUnreadableShardsAreFound(t *testing.T) {
 	must(t, c.SetDiskFault(cluster.DiskFault{Of: cluster.Reads, Error: syscall.EIO, Beyond: 64 << 10}, scratched...))
 	must(t, c.SetDiskFault(cluster.DiskFault{Of: cluster.Reads, Error: syscall.EIO}, dead))
 	must(t, c.SetDiskFault(cluster.DiskFault{Of: cluster.Syncs, Error: syscall.EIO}, "stager-0"))
-	granary(t, c, "fsck", "--deep")
-	for _, host := range scratched {
-		awaitStatus(t, c, isIn(host, leaderapi.Sick))
-	}
+	eventually(t, "each host with an unreadable shard is blamed for it", func() bool {
+		_, _ = c.Granary("fsck", "--deep") // what it finds shows in the status
+		for _, n := range fullStatus(t, c).Nodes {
+			if n.BadPieces > 0 {
+				scratched = slices.DeleteFunc(scratched, func(host string) bool { return host == n.Name })
+			}
+		}
+		return len(scratched) == 0
+	})
 	awaitStatus(t, c, isIn(dead, leaderapi.Down, leaderapi.Lost))
 	awaitStatus(t, c, isIn("stager-0", leaderapi.Unwritable))
 	pull(t, c, repo, cp)
