@@ -226,7 +226,7 @@ func (w *treeWorld) merge(p *plainRepo) {
 		}
 	}
 	if plainConflict(files) {
-		refusals = append(refusals, catalog.Invalid)
+		refusals = append(refusals, catalog.Exists)
 	}
 	d, _ := threads.ByRef(w.View(), p.id, name)
 	id, err := catalogtest.Try(w.Rig, discussions.Merge{User: w.Admin, Repo: p.id, Num: d.Num})

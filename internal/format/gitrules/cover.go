@@ -141,6 +141,33 @@ func WithoutAdded(text string) string {
 	return own.String()
 }
 
+// carriedRoom is the most bytes of lines that JoinAdded takes over without asking whether each has a wildcard.
+const carriedRoom = 8 << 10
+
+// JoinAdded adds to a .gitattributes the lines in Cover's form that another version has gained since their common base,
+// since a user may have written them. If there are many, it leaves out those for single files, which Cover adds again.
+func JoinAdded(text, other, base string) string {
+	known := map[string]bool{}
+	for line := range strings.Lines(appendLines(text, "") + appendLines(base, "")) {
+		known[line] = true
+	}
+	lines := slices.DeleteFunc(slices.Collect(strings.Lines(appendLines(other, ""))), func(line string) bool {
+		return known[line] || !strings.HasSuffix(line, addedSuffix)
+	})
+	if len(strings.Join(lines, "")) > carriedRoom {
+		lines = slices.DeleteFunc(lines, func(line string) bool { return !strings.Contains(line, "*") })
+	}
+	if len(lines) == 0 {
+		return text
+	}
+	exceptions := Exceptions{}
+	rules := appendLines(exceptions.Cut(text), strings.Join(lines, ""))
+	if len(rules) > MaxFile {
+		return text
+	}
+	return exceptions.AppendTo(rules)
+}
+
 // Carry appends to a .gitattributes the rules for large files that an older one had and it lacks.
 func Carry(text, older string) string {
 	has := map[string]bool{}

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 
 	"granary/internal/catalog"
 )
@@ -77,4 +78,30 @@ func (f *Forest) entriesOnlyIn(these, others []PageID) map[string]TreeEntry {
 		}
 	}
 	return out
+}
+
+// Clashes lists the files of the differences that a tree has no place for, even once it has lost those that they delete.
+// It has a folder at such a path, or a file in place of one of the path's folders.
+func (f *Forest) Clashes(diffs []Difference, root PageID) (paths []string) {
+	deleted := map[string]bool{}
+	for _, d := range diffs {
+		deleted[d.Path] = !d.New.IsFile()
+	}
+	stays := func(e TreeEntry) bool { return e.IsFile() && !deleted[e.Name] }
+	for _, d := range diffs {
+		if !d.New.IsFile() {
+			continue
+		}
+		// Find the path's entry, or else that of the nearest folder around it.
+		path, e := d.Path, f.Stat(root, d.Path)
+		for e.Kind == NoEntry && strings.Contains(path, "/") {
+			path = path[:strings.LastIndexByte(path, '/')]
+			e = f.Stat(root, path)
+		}
+		if path != d.Path && stays(e) ||
+			path == d.Path && e.Kind == Folder && !f.Walk(e.Page, path+"/", "", true, func(e TreeEntry) bool { return !stays(e) }) {
+			paths = append(paths, d.Path)
+		}
+	}
+	return paths
 }

@@ -178,3 +178,23 @@ func (f *Forest) KeepTargetsRules(diffs []Difference, target PageID) []Differenc
 			!SameFile(f.File(target, d.Path), d.Old) && f.usersPart(d.New) == f.usersPart(d.Old)
 	})
 }
+
+// JoinRules returns the change, if one is needed, that gives a merge's .gitattributes the rules that both sides have gained.
+// AttributesMerge takes every line of a certain form for one that a commit has added, but users copy that form.
+func (f *Forest) JoinRules(diffs []Difference, target PageID) []Change {
+	i := slices.IndexFunc(diffs, func(d Difference) bool { return d.Path == AttributesPath })
+	if i < 0 || !f.v.Has(catalog.MergesKeepBothSidesRules) {
+		return nil
+	}
+	base, kept, other := diffs[i].Old, diffs[i].New, f.File(target, AttributesPath)
+	if f.usersPart(kept) == f.usersPart(base) && !SameFile(other, base) {
+		kept, other = other, kept
+	}
+	baseText, okBase := f.attributes(base.Kind, base.SHA256)
+	keptText, okKept := f.attributes(kept.Kind, kept.SHA256)
+	otherText, okOther := f.attributes(other.Kind, other.SHA256)
+	if joined := gitrules.JoinAdded(keptText, otherText, baseText); okBase && okKept && okOther && joined != keptText {
+		return []Change{{Path: AttributesPath, Kind: Inline, Content: []byte(joined)}}
+	}
+	return nil
+}

@@ -189,3 +189,27 @@ func TestNoRulesMakeACommitTooLarge(t *testing.T) {
 		t.Error("a commit that gave up claims to have all its rules")
 	}
 }
+
+func TestAMergeKeepsAUsersLineInTheFormOfAnAddedOne(t *testing.T) {
+	const line = "*.jsonl -text filter=lfs diff=lfs merge=lfs\n"
+	for _, sides := range []struct{ pull, target, own string }{{line, "", ""}, {line, "# edit\n", "# edit\n"}, {"# edit\n", line, "# edit\n"}} {
+		r := newRuledRepo(t)
+		r.commit(r.own("# base\n"))
+		merge := r.propose(r.own("# base\n" + sides.pull))
+		r.commit(r.own("# base\n"+sides.target), r.large("main"))
+		catalogtest.Do(r.Rig, merge)
+		if text := r.check("# base\n" + sides.own); !strings.Contains(text, line) {
+			t.Errorf("merging %q into %q left %q", sides.pull, sides.target, text)
+		}
+	}
+}
+
+func TestAFileConflictsWithAFolderOfItsName(t *testing.T) {
+	for _, sides := range [][2]string{{"w", "w/deep/0"}, {"w/deep/0", "w"}} {
+		r := newRuledRepo(t)
+		merge := r.propose(r.large(sides[0]))
+		r.commit(r.large(sides[1]))
+		catalogtest.Refuses(r.Rig, catalog.Exists, merge)
+		catalogtest.Do(r.Rig, r.propose(trees.Change{Path: sides[1]}, r.large(sides[0])))
+	}
+}
