@@ -34,6 +34,7 @@ type proxied struct {
 	address string
 	prefix  string
 	hub     *stockmimic.Client
+	process *os.Process
 }
 
 // startHAProxy runs deploy/haproxy.cfg before one or two gateways. Only its addresses, certificates and connection limit differ.
@@ -70,7 +71,7 @@ func (s *site) startHAProxy(binary, name, prefix string, gateways ...string) pro
 	must(s, cmd.Start())
 	s.Cleanup(func() { cmd.Process.Kill(); cmd.Wait() })
 	transport := &http.Transport{TLSClientConfig: s.trust}
-	p := proxied{s, address(name), prefix, &stockmimic.Client{Endpoint: "https://" + address(name) + prefix, Token: s.token, Transport: transport}}
+	p := proxied{s, address(name), prefix, &stockmimic.Client{Endpoint: "https://" + address(name) + prefix, Token: s.token, Transport: transport}, cmd.Process}
 	eventually(s.T, "HAProxy answers", func() bool { return answers(&http.Client{Transport: transport}, p.hub.Endpoint+"/readyz") })
 	return p
 }
@@ -212,5 +213,18 @@ func TestHAProxyNeverMakesAClientUseItsOldCopy(t *testing.T) {
 		if regexp.MustCompile(`request failed.*admin/abandoned`).Match(log) {
 			t.Errorf("%s held the request to its end, so it never learnt that the client had left", name)
 		}
+	}
+
+	// A reload tells the old process to stop. A lookup may be on its way on any idle connection.
+	get := first.connect(t.Context(), http.StatusOK)
+	must(t, get())
+	must(t, first.process.Signal(syscall.SIGUSR1))
+	eventually(t, "the old process stops listening", func() bool {
+		conn, err := net.Dial("tcp", first.address)
+		return err != nil || conn.Close() != nil
+	})
+	time.Sleep(time.Second) // in which it would close its idle connections
+	if err := get(); err != nil {
+		t.Errorf("a reload closed a connection without an answer: %v", err)
 	}
 }
