@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -94,6 +95,7 @@ type testMember struct {
 	used     atomic.Uint64 // of diskSize
 	shortage atomic.Pointer[shortage]
 	hung     atomic.Bool
+	ioError  atomic.Pointer[func(errorfs.Op) bool] // picks the operations that fail with EIO
 
 	broken atomic.Bool
 	gate   atomic.Pointer[chan struct{}]
@@ -162,7 +164,7 @@ func (c *testCluster) boot(i int, bootstrap bool, peers []rpc.Peer) {
 	m := c.members[i]
 	client := rpc.NewClient(c.secret, m.peer.Name)
 	n, err := Open(Config{Dir: "/node", Self: m.peer.Name, Peers: peers, Bootstrap: bootstrap, RPC: client,
-		Machine: registers{&m.broken, &m.gate}, compareEvery: c.compareEvery, AfterRollCall: noteLoss, fs: limitedFS{errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.delay)), &m.used}, keepLog: c.keepLog})
+		Machine: registers{&m.broken, &m.gate}, compareEvery: c.compareEvery, unreadableFor: time.Second, AfterRollCall: noteLoss, fs: limitedFS{errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.delay)), &m.used}, keepLog: c.keepLog})
 	if err != nil {
 		c.t.Fatal(err)
 	}
@@ -365,6 +367,9 @@ func (c *testCluster) reconfigure(change Change) error {
 func (m *testMember) delay(op errorfs.Op) error {
 	for m.hung.Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
 		time.Sleep(tick)
+	}
+	if fails := m.ioError.Load(); fails != nil && (*fails)(op) {
+		return syscall.EIO
 	}
 	return m.shortage.Load().strike(op)
 }

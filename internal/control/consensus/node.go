@@ -11,7 +11,8 @@
 // were old or empty. A restored log does not count as the newest beside the cluster's own (histories.go).
 //
 // Each node checks its own files (scrub.go), and the leader compares the replicas (compare.go). A node that is
-// damaged or differs sets its store aside, starts empty and catches up.
+// damaged or differs sets its store aside (damage.go), starts empty and catches up. One whose disk fails a read waits
+// to see whether that passes (unreadable.go).
 package consensus
 
 import (
@@ -65,9 +66,10 @@ type Config struct {
 	// lossy says that the operator has accepted a loss.
 	AfterRollCall func(era uint64, lossy bool, state pebble.Reader) [][]byte
 
-	compareEvery time.Duration
-	fs           vfs.FS
-	keepLog      int64 // the most bytes of applied log to keep for slow nodes, except while a snapshot is sent
+	compareEvery  time.Duration
+	unreadableFor time.Duration
+	fs            vfs.FS
+	keepLog       int64 // the most bytes of applied log to keep for slow nodes, except while a snapshot is sent
 }
 
 // Machine is the replicated state. It owns every key whose first byte is from 0x10 to 0xfe.
@@ -109,7 +111,7 @@ func Open(cfg Config) (*Node, error) {
 		return nil, fmt.Errorf("%s is not among the control nodes", cfg.Self)
 	}
 	cfg.fs, cfg.keepLog = cmp.Or(cfg.fs, vfs.Default), cmp.Or(cfg.keepLog, 64<<20)
-	cfg.compareEvery = cmp.Or(cfg.compareEvery, compareEvery)
+	cfg.compareEvery, cfg.unreadableFor = cmp.Or(cfg.compareEvery, compareEvery), cmp.Or(cfg.unreadableFor, unreadableFor)
 	n := &Node{cfg: cfg, disk: &patientFS{FS: cfg.fs}, opened: make(chan error, 1), founding: cfg.Bootstrap}
 	n.cfg.fs = n.disk
 	n.store.Store(unopenedStore())
@@ -138,9 +140,14 @@ func (n *Node) open() (err error) {
 	return nil
 }
 
+// openStore opens the store. After a read error it leaves one that has failed with it, for run to deal with.
 func (n *Node) openStore() error {
 	return n.disk.retry(func() error {
 		s, err := openStore(n.cfg.fs, n.cfg.Dir, n.cfg.CacheSize)
+		if failed, ok := errors.AsType[*readError](err); ok {
+			s, err = unopenedStore(), nil
+			s.fail(failed)
+		}
 		if err == nil {
 			n.store.Store(s)
 		}
@@ -209,8 +216,14 @@ func (n *Node) run(ctx context.Context) error {
 	comparer.Go(func() { n.Lead(ctx, n.keepComparing) })
 	for {
 		s := n.store.Load()
-		err := n.runOn(ctx, s)
+		err := context.Cause(s.ctx)
+		if err == nil {
+			err = n.runOn(ctx, s)
+		}
 		s.close()
+		if failed, ok := errors.AsType[*readError](err); ok {
+			err = n.outlast(ctx, failed)
+		}
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -219,7 +232,7 @@ func (n *Node) run(ctx context.Context) error {
 			if err := setAside(n.cfg.fs, n.cfg.Dir, err); err != nil {
 				return err
 			}
-		case !isFull(err): // a full disk, which installing a snapshot can meet, only means opening the store again
+		case err != nil && !isFull(err): // a full disk, which installing a snapshot can meet, only means opening the store again
 			return err
 		}
 		if err := n.openStore(); err != nil {
@@ -247,7 +260,7 @@ func (n *Node) runOn(ctx context.Context, s *store) error {
 		}
 		g, err := startGroup(n, s, id, conf)
 		if err != nil {
-			return err
+			return cmp.Or(context.Cause(s.ctx), err)
 		}
 		n.leaderless.Store(&Status{Waiting: "An election is under way."})
 		n.group.Store(g)

@@ -155,7 +155,7 @@ func (n *Node) watch(ctx context.Context, g *group) {
 		g.full.Store(full)
 		g.spent.Store(spent)
 		if !tidied && g.current.Load() {
-			tidied = n.cfg.fs.RemoveAll(n.cfg.fs.PathJoin(n.cfg.Dir, "damaged")) == nil
+			tidied = removeSetAside(n.cfg.fs, n.cfg.Dir) == nil
 		}
 		var conf config
 		var lead uint64

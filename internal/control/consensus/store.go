@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -8,7 +9,6 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -63,7 +63,7 @@ type store struct {
 	db   *pebble.DB
 	opts *pebble.Options
 	dir  string
-	ctx  context.Context // ends at the first damage or failed write, with that cause
+	ctx  context.Context // ends at the first damage, failed read or failed write, with that cause
 	fail context.CancelCauseFunc
 
 	readers sync.RWMutex // Pebble's snapshots survive neither an excise nor Close
@@ -119,27 +119,10 @@ func openStore(fs vfs.FS, dir string, cacheSize int64) (*store, error) {
 	return loadStore(fs, dir, cacheSize)
 }
 
-// isDamage reports whether err means that the files are bad, and not that this machine cannot open good ones.
-func isDamage(err error) bool {
-	if errno, ok := errors.AsType[syscall.Errno](err); ok {
-		return errno == syscall.ENOENT || errno == syscall.EIO
-	}
-	return !errors.Is(err, errFormat)
-}
-
-// setAside keeps the damaged files until the node has caught up again.
-func setAside(fs vfs.FS, dir string, cause error) error {
-	slog.Error("catalog damaged; starting empty and catching up from the other control nodes", "dir", dir, "cause", cause)
-	damagedStores.Inc()
-	if err := fs.RemoveAll(fs.PathJoin(dir, "damaged")); err != nil {
-		return err
-	}
-	return fs.Rename(fs.PathJoin(dir, "db"), fs.PathJoin(dir, "damaged"))
-}
-
 func loadStore(fs vfs.FS, dir string, cacheSize int64) (*store, error) {
-	s := &store{dir: dir, opts: pebbleOptions(fs, cacheSize)}
+	s := &store{dir: dir}
 	s.ctx, s.fail = context.WithCancelCause(context.Background())
+	s.opts = pebbleOptions(watchedFS{fs, s.fail}, cacheSize)
 	s.opts.EventListener = &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) { s.damaged(info.Details) },
 		BackgroundError: func(err error) {
@@ -149,11 +132,11 @@ func loadStore(fs vfs.FS, dir string, cacheSize int64) (*store, error) {
 	s.opts.EnsureDefaults()
 	var err error
 	if s.db, err = pebble.Open(fs.PathJoin(dir, "db"), s.opts); err != nil {
-		return nil, err
+		return nil, cmp.Or(context.Cause(s.ctx), err)
 	}
 	if err := s.load(); err != nil {
 		s.close()
-		return nil, err
+		return nil, cmp.Or(context.Cause(s.ctx), err)
 	}
 	return s, nil
 }
@@ -202,13 +185,22 @@ func (s *store) raiseVersion(version int) error {
 func (s *store) close() {
 	s.readers.Lock()
 	defer s.readers.Unlock()
+	if s.closed {
+		return
+	}
 	s.closed = true
 	if err := s.db.Close(); err != nil {
 		slog.Warn("closing the catalog", "err", err)
 	}
 }
 
-func (s *store) damaged(err error) { s.fail(fmt.Errorf("%w: %w", errDamaged, err)) }
+// damaged fails the store, so that it is set aside. If err shows that the machine is at fault, it only ends the process.
+func (s *store) damaged(err error) {
+	if isDamage(err) {
+		err = fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	s.fail(err)
+}
 
 // check notes the damage that err reports, if any.
 func (s *store) check(err error) error {

@@ -1,0 +1,129 @@
+package consensus
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"granary/internal/must"
+)
+
+func isRead(op errorfs.Op) bool {
+	return op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt
+}
+
+func setAsideOn(fs vfs.FS) []string {
+	return slices.DeleteFunc(must.Get(fs.List("/node")), func(name string) bool { return !strings.HasPrefix(name, asideName) })
+}
+
+func diskWithAStore() *vfs.MemFS {
+	disk := vfs.NewMem()
+	must.Do(disk.MkdirAll("/node", 0o700))
+	s := must.Get(openStore(disk, "/node", 0))
+	b := s.db.NewBatch()
+	put(b, keyMachine, true)
+	must.Do(errors.Join(s.commit(b), s.sync()))
+	s.close()
+	return disk
+}
+
+// The disk fails for two starts, from its first sync on, or from each of its reads in turn.
+func TestAnIOErrorAtAStartSetsNothingAside(t *testing.T) {
+	for name, picks := range map[string]func(errorfs.Op) bool{
+		"reads": isRead,
+		"syncs": func(op errorfs.Op) bool { return op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData },
+	} {
+		for good, failed := int32(0), true; failed; good++ {
+			disk, m, seen := diskWithAStore(), &testMember{}, new(atomic.Int32)
+			m.ioError.Store(new(func(op errorfs.Op) bool { return picks(op) && seen.Add(1) > good }))
+			failed = false
+			for range 2 {
+				if s, err := openStore(errorfs.Wrap(disk, errorfs.InjectorFunc(m.delay)), "/node", 0); err == nil {
+					s.close()
+					break
+				} else if failed = true; !errors.Is(err, syscall.EIO) {
+					t.Fatalf("after %d good %s, opening gives %v", good, name, err)
+				}
+			}
+			s, kept := must.Get(openStore(disk, "/node", 0)), false
+			must.Do(get(s.db, keyMachine, &kept))
+			s.close()
+			if !kept {
+				t.Fatalf("after %d good %s, the store is empty", good, name)
+			}
+			failed = failed && name == "reads" // only the first sync is tried, as Pebble panics at some later ones
+		}
+	}
+}
+
+func TestEveryStoreThatIsSetAsideStays(t *testing.T) {
+	disk := diskWithAStore()
+	for range 3 {
+		must.Do(setAside(disk, "/node", errDamaged))
+		must.Get(openStore(disk, "/node", 0)).close()
+	}
+	if kept := setAsideOn(disk); len(kept) != 3 {
+		t.Fatalf("%v are kept", kept)
+	}
+	must.Do(removeSetAside(disk, "/node"))
+	if kept := setAsideOn(disk); len(kept) != 0 {
+		t.Fatalf("%v are left", kept)
+	}
+}
+
+// The outage lasts longer than a node waits for a bad sector, but no node may give its files up while the others lack theirs.
+func TestNodesWaitOutReadErrorsThatHitThemAll(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.set("k", "v")
+	c.kill(0, 1, 2)
+	for _, m := range c.members {
+		m.ioError.Store(new(isRead))
+	}
+	c.start(0, 1, 2)
+	c.expectWait(0, "fails a read")
+	for _, m := range c.members {
+		if aside := setAsideOn(m.fs); len(aside) > 0 {
+			t.Errorf("%s has set its store aside", m.peer.Name)
+		}
+	}
+	for _, m := range c.members {
+		m.ioError.Store(nil)
+	}
+	c.expect("k", "v")
+	c.expect("loss", "")
+	c.settle()
+}
+
+func TestANodeWithABadSectorCatchesUp(t *testing.T) {
+	t.Parallel()
+	for name, restarted := range map[string][]int{"while it runs": nil, "beside a leader": {0}, "after a power cut": {0, 1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 3)
+			c.set("k", "v")
+			c.settle()
+			m, old := c.members[0], c.node(0).store.Load()
+			must.Do(old.db.Flush())
+			c.kill(restarted...)
+			disk, wasSetAside := m.fs, new(atomic.Bool)
+			m.ioError.Store(new(func(op errorfs.Op) bool {
+				if op.Kind == errorfs.OpRename && op.Path == "/node/db" {
+					wasSetAside.Store(true)
+				}
+				return isRead(op) && strings.HasSuffix(op.Path, ".sst") && !wasSetAside.Load()
+			}))
+			c.start(restarted...)
+			c.eventually("the store to be set aside", wasSetAside.Load)
+			c.settle()
+			c.expect("k", "v")
+			c.eventually("the old store to be deleted", func() bool { return len(setAsideOn(disk)) == 0 })
+		})
+	}
+}
