@@ -122,7 +122,7 @@ func openStore(fs vfs.FS, dir string, cacheSize int64) (*store, error) {
 func loadStore(fs vfs.FS, dir string, cacheSize int64) (*store, error) {
 	s := &store{dir: dir}
 	s.ctx, s.fail = context.WithCancelCause(context.Background())
-	s.opts = pebbleOptions(watchedFS{fs, s.fail}, cacheSize)
+	s.opts = pebbleOptions(&watchedFS{fs, s.fail}, cacheSize)
 	s.opts.EventListener = &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) { s.damaged(info.Details) },
 		BackgroundError: func(err error) {

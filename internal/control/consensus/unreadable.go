@@ -43,14 +43,14 @@ type watchedFS struct {
 	fail func(error)
 }
 
-func (fs watchedFS) note(err error, again func() error) error {
+func (fs *watchedFS) note(err error, again func() error) error {
 	if errors.Is(err, syscall.EIO) {
 		fs.fail(&readError{err, again})
 	}
 	return err
 }
 
-func (fs watchedFS) noteFile(err error, name string) error {
+func (fs *watchedFS) noteFile(err error, name string) error {
 	if err == nil {
 		return nil
 	}
@@ -64,7 +64,7 @@ func (fs watchedFS) noteFile(err error, name string) error {
 	})
 }
 
-func (fs watchedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+func (fs *watchedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	f, err := fs.FS.Open(name, opts...)
 	if err != nil {
 		return nil, fs.noteFile(err, name)
@@ -72,21 +72,21 @@ func (fs watchedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) 
 	return watchedFile{f, fs, name}, nil
 }
 
-func (fs watchedFS) Stat(name string) (vfs.FileInfo, error) {
+func (fs *watchedFS) Stat(name string) (vfs.FileInfo, error) {
 	info, err := fs.FS.Stat(name)
 	return info, fs.note(err, func() error { _, err := fs.FS.Stat(name); return err })
 }
 
-func (fs watchedFS) List(dir string) ([]string, error) {
+func (fs *watchedFS) List(dir string) ([]string, error) {
 	names, err := fs.FS.List(dir)
 	return names, fs.note(err, func() error { _, err := fs.FS.List(dir); return err })
 }
 
-func (fs watchedFS) Unwrap() vfs.FS { return fs.FS }
+func (fs *watchedFS) Unwrap() vfs.FS { return fs.FS }
 
 type watchedFile struct {
 	vfs.File
-	fs   watchedFS
+	fs   *watchedFS
 	name string
 }
 
