@@ -25,7 +25,7 @@ import (
 
 // Config describes a control node.
 type Config struct {
-	Raft   consensus.Config // Machine and AfterRollCall are filled in
+	Raft   consensus.Config // Machine, AfterRollCall and Lineage are filled in
 	Upkeep upkeep.Settings
 	// BackupKeys and Rotating are functions because the key file can change while the node runs.
 	BackupKeys backup.Keys
@@ -49,7 +49,7 @@ type Node struct {
 // Open opens the node's folder.
 func Open(cfg Config) (*Node, error) {
 	feed := &catalog.Feed{}
-	cfg.Raft.Machine, cfg.Raft.AfterRollCall = catalog.Machine{Feed: feed}, recovery.LeaveGap
+	cfg.Raft.Machine, cfg.Raft.AfterRollCall, cfg.Raft.Lineage = catalog.Machine{Feed: feed}, recovery.LeaveGap, lineage
 	raft, err := consensus.Open(cfg.Raft)
 	if err != nil {
 		return nil, err

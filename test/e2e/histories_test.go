@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"granary/bench/checkpoint"
 	"granary/test/cluster"
 )
@@ -25,6 +27,31 @@ func TestRestoreBesideIntactDisksLosesNothing(t *testing.T) {
 	eventually(t, "the restored node says what to do", func() bool {
 		return strings.Contains(granary(t, c, "control", "status", keyFlag(c)), "move the folder away")
 	})
+}
+
+func TestTwoRestoresAreNotTakenForOne(t *testing.T) {
+	c := start(t)
+	controls, seed, cp := c.Names("control"), c.Nodes("host")[0], newCheckpoint(t, 2*mib, 1)
+	push(t, c, repo, cp)
+	granary(t, c, "control", "backup", keyFlag(c))
+	must(t, c.Wipe(controls...))
+	var restores errgroup.Group
+	for _, name := range controls[:2] {
+		restores.Go(func() error {
+			_, err := c.Granary("control", "restore", keyFlag(c), "--dir", c.NodeDir(name), "--hosts", seed.Name+"="+seed.PeerURL)
+			return err
+		})
+	}
+	must(t, restores.Wait())
+	must(t, c.Revive(controls...))
+	eventually(t, "the nodes say that there are two restores", func() bool {
+		said, err := c.Granary("control", "status", keyFlag(c))
+		return err != nil && strings.Contains(said+err.Error(), "what other restores wrote")
+	})
+	must(t, c.Wipe(controls[1]))
+	must(t, c.Revive(controls[1]))
+	restartStagersAndGateways(t, c)
+	expectIntact(t, c, cp)
 }
 
 // loseADeletion deletes repo and its shards, and starts the control nodes from disks that still have it.

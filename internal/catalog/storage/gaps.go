@@ -132,6 +132,14 @@ func LastGap(v *catalog.View) Gap {
 	return gap
 }
 
+// Gaps lists every gap, oldest first. None is ever changed or forgotten, and each ends at a random number.
+func Gaps(v *catalog.View) (all []Gap) {
+	for _, gap := range gaps.Scan(v, nil, nil) {
+		all = append(all, gap)
+	}
+	return all
+}
+
 // IssuedID returns the number that lies the given share of the way through those that were really issued, leaving out the gaps.
 // A share of 0 gives the start, and 1 the last.
 func IssuedID(v *catalog.View, share float64) uint64 {

@@ -61,7 +61,7 @@ func quorum(voters int) int { return voters/2 + 1 }
 // config is the membership as of a log index: all that a new Raft id needs to start.
 type config struct {
 	Era       uint64   // names the roll call that formed this group; messages from another era are dropped
-	Term      uint64   // the highest term that the roll call saw
+	Term      uint64   // the highest term that the roll call saw, or far more if it began a new history
 	NewestLog position `cbor:"Floor"` // the end of the newest log that the roll call saw; no vote goes to an older log
 	Lossy     bool     // the operator accepted that the log may lack commits
 	Index     uint64   // membership changes up to this index are in Seats, or belong to an earlier era

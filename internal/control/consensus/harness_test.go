@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -58,6 +59,15 @@ func (r registers) Apply(b *pebble.Batch, _ uint64, cmd []byte) []byte {
 
 func noteLoss(_ uint64, lossy bool, _ pebble.Reader) [][]byte {
 	return map[bool][][]byte{true: {[]byte("loss=accepted")}}[lossy]
+}
+
+// founding gives a lineage to a state in which the key "founded" has a number.
+func founding(r pebble.Reader) *Lineage {
+	id, err := strconv.ParseUint(lookup(r, "founded"), 10, 64)
+	if err != nil {
+		return nil
+	}
+	return &Lineage{Jumps: []Jump{{To: id}}, Counter: id}
 }
 
 func lookup(r pebble.Reader, key string) string {
@@ -164,7 +174,7 @@ func (c *testCluster) boot(i int, bootstrap bool, peers []rpc.Peer) {
 	m := c.members[i]
 	client := rpc.NewClient(c.secret, m.peer.Name)
 	n, err := Open(Config{Dir: "/node", Self: m.peer.Name, Peers: peers, Bootstrap: bootstrap, RPC: client,
-		Machine: registers{&m.broken, &m.gate}, compareEvery: c.compareEvery, unreadableFor: time.Second, AfterRollCall: noteLoss, fs: limitedFS{errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.delay)), &m.used}, keepLog: c.keepLog})
+		Machine: registers{&m.broken, &m.gate}, compareEvery: c.compareEvery, unreadableFor: time.Second, AfterRollCall: noteLoss, Lineage: founding, fs: limitedFS{errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.delay)), &m.used}, keepLog: c.keepLog})
 	if err != nil {
 		c.t.Fatal(err)
 	}

@@ -1,47 +1,171 @@
 package consensus
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
+	"granary/internal/must"
 	"granary/internal/rpc"
 )
 
-func TestRollCallAmongTwoHistories(t *testing.T) {
+// callAmong is a roll call in which node i has the folder that letter i names.
+func callAmong(disks string) (call rollCall, folders map[rune]report) {
 	const restoredAt = 1 << 36
+	call = rollCall{reports: map[rpc.Peer]report{}}
+	for i := range disks {
+		call.roster = append(call.roster, rpc.Peer{Name: string(rune('0' + i))})
+	}
+	used := func(term, index, counter uint64, jumps ...Jump) report {
+		at := position{term, index}
+		return report{Term: term, Last: at, Roster: call.roster, Lineage: &Lineage{jumps, counter, at}}
+	}
+	restored := func(jumps ...Jump) report {
+		at := position{restoredAt, restoredAt}
+		return report{Last: at, Founding: true, Lineage: &Lineage{jumps, jumps[len(jumps)-1].To, at}}
+	}
+	founding := Jump{From: 1, To: 1000, Time: 1}
+	folders = map[rune]report{
+		'b': {Founding: true},
+		'o': {Term: 7, Last: position{7, 90}, Roster: call.roster},
+		'r': {Last: position{restoredAt, restoredAt}, Founding: true},
+		'n': {Term: restoredAt + 2, Last: position{restoredAt + 2, restoredAt + 9}, Roster: call.roster},
+
+		'O': used(7, 90, 1090, founding),
+		'B': used(1, 20, 1020, founding),
+		'P': used(8, 95, 2005, founding, Jump{From: 1090, To: 2000, Time: 2}),
+		'L': used(2, 40, 3005, founding, Jump{From: 1020, To: 3000, Time: 3}),
+		'F': used(1, 30, 505, Jump{From: 1, To: 500, Time: 4}),
+		'R': restored(founding, Jump{From: 1010, To: 4000, Time: 5}),
+		'S': restored(founding, Jump{From: 1010, To: 4001, Time: 5}),
+		'N': used(restoredAt+1, restoredAt+9, 4009, founding, Jump{From: 1010, To: 4000, Time: 5}),
+	}
+	for i, disk := range disks {
+		r := folders[disk]
+		r.ID = uint64(100 + i)
+		call.reports[call.roster[i]] = r
+	}
+	return call, folders
+}
+
+// A dash is an empty folder, and b is one with a bootstrap file. The other small letters state no lineage: o is the first history,
+// r a restore that was never used, and n one that was.
+//
+// The capitals do. O is the first history, B an older copy of it, and P goes on from O after a power cut. L accepted a loss and
+// went on from B, and F is a later cluster, both in the first history's terms. R and S are two restores, and N went on from R.
+func TestRollCallAmongTwoHistories(t *testing.T) {
 	for _, c := range []struct {
-		disks string // o: the first history; r: a restore that was never used; n: one that was; -: empty
-		wins  rune
-		wait  string
+		disks    string
+		wins     rune
+		unseated string
+		wait     string
 	}{
 		{disks: "r----", wins: 'r'},
-		{disks: "roooo", wins: 'o'},
-		{disks: "rooo-", wins: 'o'},
-		{disks: "nnnoo", wins: 'n'},
+		{disks: "roooo", wins: 'o', unseated: "r"},
+		{disks: "rooo-", wins: 'o', unseated: "r"},
+		{disks: "nnnoo", wins: 'n', unseated: "o"},
 		{disks: "roo--", wait: "a restored backup on 0, and the cluster's own on 1, 2."},
 		{disks: "rrroo", wait: "a restored backup on 0, 1, 2,"},
-		{disks: "noooo", wait: "went on from a restore on 0, and one from before that restore on 1, 2, 3, 4."},
+		{disks: "noooo", wait: "started last on 0, and one that a restore, an accepted loss or a new cluster has parted from it on 1, 2, 3, 4."},
+
+		{disks: "BOPo-", wins: 'P'},
+		{disks: "OLLLL", wins: 'L', unseated: "O"},
+		{disks: "LLPBL", wins: 'L', unseated: "P"},
+		{disks: "OOOLL", wait: "started last on 3, 4,"},
+		{disks: "OFFFF", wins: 'F', unseated: "O"},
+		{disks: "FFOP-", wait: "started last on 0, 1,"},
+		{disks: "FOOOO", wait: "started last on 0,"},
+		{disks: "RR---", wins: 'R'},
+		{disks: "RS---", wait: "a restored backup on 0, and what other restores wrote on 1."},
+		{disks: "RRRRS", wait: "what other restores wrote on 4."},
+		{disks: "SNNNR", wins: 'N', unseated: "S"},
+
+		{disks: "b--OO", wait: "--accept-loss"},
+		{disks: "bbbbO", wait: "--accept-loss"},
+		{disks: "R---N", wait: "--accept-loss"},
+		{disks: "bbOOO", wins: 'O'},
 	} {
-		call := rollCall{reports: map[rpc.Peer]report{}, declarations: declarations{acceptLoss: true}}
-		for i := range c.disks {
-			call.roster = append(call.roster, rpc.Peer{Name: string(rune('0' + i))})
-		}
-		logs := map[rune]report{
-			'o': {Term: 7, Last: position{7, 90}, Roster: call.roster},
-			'r': {Last: position{restoredAt, restoredAt}, Founding: true},
-			'n': {Term: restoredAt + 2, Last: position{restoredAt + 2, restoredAt + 9}, Roster: call.roster},
+		call, folders := callAmong(c.disks)
+		call.declarations.acceptLoss = c.wait != "--accept-loss"
+		conf, wait := call.decide()
+		if !strings.Contains(wait, c.wait) || (wait == "") != (c.wait == "") || conf.NewestLog != folders[c.wins].Last {
+			t.Errorf("%s: the newest log ends at %v, and the wait is %q", c.disks, conf.NewestLog, wait)
 		}
 		for i, disk := range c.disks {
-			r := logs[disk]
-			r.ID = uint64(100 + i)
-			call.reports[call.roster[i]] = r
+			if wait == "" && (conf.Seats.holding(uint64(100+i)) < 0) != strings.ContainsRune(c.unseated, disk) {
+				t.Errorf("%s: node %d is wrongly seated or left out in %+v", c.disks, i, conf)
+			}
 		}
-		conf, wait := call.decide()
-		if !strings.Contains(wait, c.wait) || (wait == "") != (c.wait == "") || conf.NewestLog != logs[c.wins].Last {
-			t.Errorf("%s: the newest log ends at %v, and the wait %q", c.disks, conf.NewestLog, wait)
-		}
-		if c.wins == 'o' && (conf.Seats.holding(100) >= 0 || conf.Term != 7) {
-			t.Errorf("%s: the restored node takes part in %+v", c.disks, conf)
+		if wait == "" && conf.Term != conf.NewestLog.Term {
+			t.Errorf("%s: the era starts after term %d", c.disks, conf.Term)
 		}
 	}
+}
+
+func TestAFoundingAndAnAcceptedLossLeaveTheOldTermsBehind(t *testing.T) {
+	for _, disks := range []string{"bbbbb", "---BB"} {
+		call, folders := callAmong(disks)
+		call.declarations.acceptLoss = true
+		if conf, wait := call.decide(); wait != "" || termsAreNear(position{Term: conf.Term}, folders['P'].Last) {
+			t.Errorf("%s: the era starts after term %d, and the wait is %q", disks, conf.Term, wait)
+		}
+	}
+}
+
+// The folder's log is the longest, and the new history has dropped the entries that could show that it is another's.
+func TestAFolderThatWasGivenUpNeitherWinsNorIsOverwritten(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	c.keepLog = 4 << 10
+	for i := range 5 {
+		c.boot(i, true, c.peers)
+	}
+	c.settle()
+	c.kill(3, 4)
+	for i := range 30 {
+		c.set("k", fmt.Sprint("given up ", i))
+	}
+	c.kill(0, 1, 2)
+	givenUp := c.copyDisk(0)
+	c.wipe(0, 1, 2)
+	c.start(0, 1, 2, 3, 4)
+	c.expectWait(0, "--accept-loss")
+	must.Do(c.reconfigure(Change{Old: "control-0", AcceptLoss: true}))
+	for range 60 {
+		c.set("k", "since")
+	}
+	c.settle()
+
+	c.kill(0, 1, 2, 3, 4)
+	c.members[0].fs = givenUp
+	c.start(0, 1, 2, 3, 4)
+	_, _, before := c.node(0).store.Load().progress()
+	c.expect("k", "since")
+	c.eventually("the node to be refused", func() bool { return strings.Contains(c.node(0).Status().Waiting, "move the folder away") })
+	if _, _, after := c.node(0).store.Load().progress(); after != before {
+		t.Errorf("its log ended at %v, and ends at %v", before, after)
+	}
+}
+
+// Two clusters use the same terms and indexes, so only their lineages tell them apart.
+func TestALeaderRefusesAFolderOfAnotherCluster(t *testing.T) {
+	t.Parallel()
+	var clusters [2]*testCluster
+	for i := range clusters {
+		c := newCluster(t, 3)
+		c.keepLog = 4 << 10
+		for i := range 3 {
+			c.boot(i, true, c.peers)
+		}
+		for range 2 + 30*i { // the second makes the first one's result durable
+			c.set("founded", fmt.Sprint(1+i))
+			c.settle()
+		}
+		c.kill(0)
+		clusters[i] = c
+	}
+	c := clusters[1]
+	c.members[0].fs = clusters[0].members[0].fs
+	c.start(0)
+	c.eventually("the node to be refused", func() bool { return strings.Contains(c.node(0).Status().Waiting, "move the folder away") })
 }

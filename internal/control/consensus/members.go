@@ -20,17 +20,22 @@ type joinRequest struct {
 	Name    string
 	ID      uint64
 	Applied position
+	Lineage *Lineage `cbor:",omitempty"`
 }
 
 // admit seats a restarted node as a learner. The entry that does so is proposed after the restart, and is committed
 // without that node's help. So a deposed leader cannot admit it, and a leader that does has every committed entry.
 func (n *Node) admit(ctx context.Context, req joinRequest) (conf config, err error) {
+	own, err := n.lineage(n.store.Load())
+	if err != nil {
+		return conf, err
+	}
 	return n.changeSeats(ctx, func(g *group, ss seats) (seats, error) {
 		i := ss.named(req.Name)
 		if i < 0 || ss[i].Voter == g.id {
 			return nil, rpc.Errorf(http.StatusForbidden, "%s is not a member; add it with `granary control add` or `granary control replace`", req.Name)
 		}
-		if term, err := g.store.Term(req.Applied.Index); !errors.Is(err, raft.ErrCompacted) && term != req.Applied.Term {
+		if req.Lineage.forksFrom(own) || !g.store.mayFollow(req.Applied) {
 			return nil, rpc.Errorf(http.StatusConflict, "the folder of %s holds changes that this cluster does not have; stop it, move the folder away and start it again", req.Name)
 		}
 		if ss[i].Voter != req.ID {
@@ -38,6 +43,18 @@ func (n *Node) admit(ctx context.Context, req joinRequest) (conf config, err err
 		}
 		return ss, nil
 	})
+}
+
+// mayFollow reports whether the log may have gone on from the entry. Of one that has been dropped, it knows only whether its term
+// is of the same history.
+func (s *store) mayFollow(at position) bool {
+	term, err := s.Term(at.Index)
+	if !errors.Is(err, raft.ErrCompacted) {
+		return term == at.Term
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return at.Index == 0 || termsAreNear(at, s.base)
 }
 
 // changeSeats proposes the seats that edit returns, again and again, until edit finds nothing left to change.

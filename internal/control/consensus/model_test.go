@@ -26,7 +26,7 @@ type modelDisk struct {
 }
 
 // restoredDisk is a folder that a restore has just filled. Its term and index are above any that a history reaches.
-var restoredDisk = modelDisk{log: slices.Repeat([]*pb.Entry{{Term: new(uint64(2 * termJump))}}, 1<<16), base: 1 << 16, applied: 1 << 16}
+var restoredDisk = modelDisk{log: slices.Repeat([]*pb.Entry{{Term: new(uint64(1 << 36))}}, 1<<16), base: 1 << 16, applied: 1 << 16}
 
 func (d *modelDisk) at(index uint64) position {
 	if index == 0 {
@@ -153,7 +153,7 @@ func (n *modelNode) askOne() {
 	n.unasked = n.unasked[1:]
 	r, ok := other.report()
 	if n.bug == "a restored log is the newest" {
-		r.Roster = nil
+		r.Roster, r.Last.Term = nil, min(r.Last.Term, 3*termJump-1) // so that it looks like the cluster's own
 	}
 	if ok {
 		n.asked.reports[other.peer] = r
@@ -166,7 +166,7 @@ func (n *modelNode) askOne() {
 		n.start(*r.Conf)
 	case n.decided == nil && r.Leader.Name != "" && r.Leader != n.peer:
 		n.unasked = nil
-		n.post(modelMessage{to: slices.Index(n.peers, r.Leader), from: slices.Index(n.peers, n.peer), join: &joinRequest{n.peer.Name, n.id, n.disk.at(n.disk.applied)}})
+		n.post(modelMessage{to: slices.Index(n.peers, r.Leader), from: slices.Index(n.peers, n.peer), join: &joinRequest{n.peer.Name, n.id, n.disk.at(n.disk.applied), nil}})
 	case len(n.unasked) == 0:
 		if n.bug == "elect after hearing from four" && len(n.asked.reports) == 4 {
 			n.asked.declarations.gone = map[string]rpc.Peer{}

@@ -8,7 +8,7 @@
 //
 // With too few voters left for that, every member must answer a roll call (rollcall.go), and the newest log wins.
 // That starts a new era. It is the only way in which the state can go back, which it does if most of the disks
-// were old or empty. A restored log does not count as the newest beside the cluster's own (histories.go).
+// were old or empty. A log of another history takes no part in it (histories.go).
 //
 // Each node checks its own files (scrub.go), and the leader compares the replicas (compare.go). A node that is
 // damaged or differs sets its store aside (damage.go), starts empty and catches up. One whose disk fails a read waits
@@ -65,6 +65,8 @@ type Config struct {
 	// be missing after any roll call but a new cluster's first, since an old disk cannot be told from a current one.
 	// lossy says that the operator has accepted a loss.
 	AfterRollCall func(era uint64, lossy bool, state pebble.Reader) [][]byte
+	// Lineage, if set, describes a state's past. It returns nil for a state that does not record that.
+	Lineage func(state pebble.Reader) *Lineage
 
 	compareEvery  time.Duration
 	unreadableFor time.Duration

@@ -95,9 +95,13 @@ func (n *Node) findSeat(ctx context.Context, s *store) (uint64, config, error) {
 	if err != nil {
 		return 0, config{}, err
 	}
+	lineage, err := n.lineage(s)
+	if err != nil {
+		return 0, config{}, err
+	}
 	term, applied, last := s.progress()
 	n.founding = n.founding && last.Index == 0
-	self := report{ID: newID(), Term: term, Last: last, Roster: roster, Founding: n.founding || last.Index > 0 && roster == nil}
+	self := report{ID: newID(), Term: term, Last: last, Roster: roster, Lineage: lineage, Founding: n.founding || last.Index > 0 && roster == nil}
 	n.waiting.Store(&self)
 	defer n.waiting.Store(nil)
 	if roster == nil {
@@ -112,7 +116,7 @@ func (n *Node) findSeat(ctx context.Context, s *store) (uint64, config, error) {
 		case found != nil:
 			n.declarations.Store(&declarations{})
 			call, cancel := context.WithTimeout(ctx, 2*askTimeout)
-			conf, err := join.Call(call, n.cfg.RPC, found.Leader, joinRequest{n.cfg.Self, self.ID, applied})
+			conf, err := join.Call(call, n.cfg.RPC, found.Leader, joinRequest{n.cfg.Self, self.ID, applied, lineage})
 			cancel()
 			if err == nil {
 				return self.ID, conf, nil

@@ -21,7 +21,8 @@ type report struct {
 	Term     uint64
 	Last     position
 	Roster   []rpc.Peer
-	Founding bool // the cluster is new or just restored, so empty nodes have lost nothing
+	Lineage  *Lineage `cbor:",omitempty"` // nil before version 5's release
+	Founding bool     // the cluster is new or just restored, so empty nodes have lost nothing
 }
 
 // declarations is what the operator has declared while there was no leader.
@@ -101,7 +102,7 @@ func (c rollCall) decide() (conf config, wait string) {
 		return conf, wait
 	}
 	var lost []string
-	founding := false
+	founding, used := false, false
 	for i, p := range c.members() {
 		r, ok := c.reports[p]
 		if r.Conf != nil {
@@ -113,10 +114,11 @@ func (c rollCall) decide() (conf config, wait string) {
 		if r.Last.Index == 0 {
 			lost = append(lost, p.Name)
 		}
-		founding = founding || r.Founding
+		founding, used = founding || r.Founding, used || r.used()
 		conf.Term = max(conf.Term, r.Term, r.Last.Term)
 		conf.Seats = append(conf.Seats, seat{Peer: p, Voter: r.ID})
 	}
+	founding = founding && !used // a cluster that has served is not new, whatever an empty node was told
 	switch {
 	case founding:
 	case len(lost) == len(c.roster):
@@ -130,6 +132,9 @@ func (c rollCall) decide() (conf config, wait string) {
 	conf.Lossy = !founding && len(lost) >= quorum(len(c.roster))
 	conf.NewestLog = c.newest().Last
 	conf.Index = conf.NewestLog.Index
+	if conf.Lossy || conf.Index == 0 {
+		conf.Term += 2 * termJump // the history that is given up may have gone on to higher terms than any that was reported
+	}
 	hash := fnv.New64a()
 	hash.Write(encode(conf))
 	conf.Era = hash.Sum64()

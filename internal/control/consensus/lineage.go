@@ -1,0 +1,59 @@
+package consensus
+
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Lineage says how a state came to be, so that states of two histories can be told apart even if their logs use the same
+// terms. The machine has a counter that only rises, and each founding, restore and roll call makes it jump to a random number.
+type Lineage struct {
+	Jumps   []Jump // oldest first
+	Counter uint64
+	Applied position // the entry at which the state stands; this package fills it in
+}
+
+// Jump is one jump of the counter.
+type Jump struct {
+	_        struct{} `cbor:",toarray"`
+	From, To uint64   // the counter before and after
+	Time     int64    // in Unix nanoseconds
+}
+
+// lineage returns that of the store's state, or nil if the machine gives none.
+func (n *Node) lineage(s *store) (l *Lineage, err error) {
+	err = s.view(func(r pebble.Reader) error {
+		if n.cfg.Lineage != nil {
+			l = n.cfg.Lineage(r)
+		}
+		if l == nil {
+			return nil
+		}
+		return get(r, keyApplied, &l.Applied)
+	})
+	return l, err
+}
+
+// forksFrom reports whether it is certain that neither state can have led to the other.
+func (l *Lineage) forksFrom(other *Lineage) bool {
+	if l == nil || other == nil {
+		return false
+	}
+	if len(l.Jumps) > len(other.Jumps) {
+		l, other = other, l
+	}
+	shared := len(l.Jumps)
+	if !slices.Equal(l.Jumps, other.Jumps[:shared]) {
+		return true
+	}
+	return shared < len(other.Jumps) && (l.Counter > other.Jumps[shared].From || !l.Applied.before(other.Applied))
+}
+
+// started is when the state's control nodes last started together, or zero if that is not known.
+func (l *Lineage) started() int64 {
+	if l == nil || len(l.Jumps) == 0 {
+		return 0
+	}
+	return l.Jumps[len(l.Jumps)-1].Time
+}
