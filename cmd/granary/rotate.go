@@ -49,7 +49,7 @@ func (c *keyRotate) Run(ctx context.Context) error {
 	}
 	found := checkKeys(ctx, leader.RPC, key, nodes, !repeated)
 	if !repeated {
-		if key, err = c.advance(ctx, key, leader, found); err != nil {
+		if key, err = c.advance(ctx, key, leader, nodes, found); err != nil {
 			return err
 		}
 		// This file is written first, so that no node ever has a secret that the operator lacks.
@@ -77,7 +77,8 @@ func (c *keyRotate) Run(ctx context.Context) error {
 }
 
 // advance returns the key after the step, if every node has taken the one before.
-func (c *keyRotate) advance(ctx context.Context, key node.Key, leader *remote.Client, s keyReport) (node.Key, error) {
+func (c *keyRotate) advance(ctx context.Context, key node.Key, leader *remote.Client, nodes []rpc.Peer, s keyReport) (node.Key, error) {
+	hosts := slices.DeleteFunc(slices.Clone(nodes), func(n rpc.Peer) bool { return rpc.RoleOf(n.Name) != rpc.Host || slices.Contains(s.silent, n.Name) })
 	if c.SkipSilent && len(s.silent) > 0 {
 		fmt.Fprintf(os.Stderr, "Going on without %s.\n", some(s.silent))
 		s.silent = nil
@@ -100,7 +101,11 @@ func (c *keyRotate) advance(ctx context.Context, key node.Key, leader *remote.Cl
 	if err != nil {
 		return key, err
 	}
-	key = key.Retire(time.Now().UTC(), meta.LastID)
+	others, err := backup.OthersAbove(ctx, leader.RPC, key.Backups, hosts, meta.LastID)
+	if err != nil {
+		return key, fmt.Errorf("%w; the old key is not retired, so repeat this step", err)
+	}
+	key = key.Retire(time.Now().UTC(), meta.LastID, others...)
 	// With a backup under the new secret, a restore needs nothing of the old one.
 	stop := waiting(func() string { return "Backing up" })
 	_, err = remote.CallLong(ctx, leader, backup.TakeMethod, struct{}{})

@@ -108,7 +108,7 @@ func (m member) service(c Common, register func(*http.ServeMux), work func(conte
 		}
 		return none, m.client.Refresh(ctx)
 	})
-	return service{routes: c.simulated(mux, m.client.RPC, nil), ready: m.ready, work: func(ctx context.Context) error {
+	return service{routes: c.simulated(refuseStaleDeletes(m.client.Version, mux), m.client.RPC, nil), ready: m.ready, work: func(ctx context.Context) error {
 		defer m.client.Close()
 		go m.warnUntilJoined(ctx)
 		if err := m.awaitFloor(ctx); err != nil {

@@ -71,10 +71,11 @@ func (k Key) Switch() Key {
 	return k
 }
 
-// Retire is the last step. The key must have Previous, of which it keeps only what opens the backups up to lastID.
-func (k Key) Retire(now time.Time, lastID uint64) Key {
+// Retire is the last step. The key must have Previous, of which it keeps only what opens the backups up to lastID,
+// and the others that are named.
+func (k Key) Retire(now time.Time, lastID uint64, others ...backup.Other) Key {
 	old := backup.KeyOf(k.Previous.Root())
-	old.Retired, old.LastID = now, lastID
+	old.Retired, old.LastID, old.Others = now, lastID, others
 	k.Previous, k.BackupKeys = nil, slices.Concat([]backup.Key{old}, k.BackupKeys)
 	return k
 }

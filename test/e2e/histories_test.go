@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"io"
 	"net/http"
 	"os"
@@ -182,4 +183,20 @@ func TestFoundingAgainLeavesBothCatalogsRestorable(t *testing.T) {
 	first.restore(t, c)
 	second.isLeftAlone(t, c)
 	second.restore(t, c)
+}
+
+// Each catalog draws its numbers at random, so the key is rotated under whichever has the lower ones.
+func TestARotationKeepsAnotherCatalogRestorable(t *testing.T) {
+	c := start(t)
+	other := fillAndBackUp(t, c)
+	foundAgain(t, c)
+	running := fillAndBackUp(t, c)
+	if cmp.Or(cmp.Compare(len(running.backup), len(other.backup)), cmp.Compare(running.backup, other.backup)) > 0 {
+		running, other = other, running
+		running.restore(t, c)
+	}
+	rotate(t, c, "add")
+	rotate(t, c, "switch")
+	rotate(t, c, "retire", "--quiet=0")
+	other.restore(t, c)
 }

@@ -19,7 +19,7 @@ func (w *world) sweepAsLeader() {
 		must(w, storage.CloseAttempts{IDs: []uint64{a.ID}})
 	}
 	for _, node := range w.nodes() {
-		w.erase(w.strays(slices.DeleteFunc(w.list(node), func(at location) bool { return storage.MustStayOnHost(w.view, at) })))
+		w.erase(w.strays(slices.DeleteFunc(w.list(node), func(at location) bool { return storage.MustStay(w.view, at) })))
 	}
 }
 

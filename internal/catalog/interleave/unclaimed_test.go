@@ -60,7 +60,7 @@ func (r rollback) cleanUpAsLeader() {
 // isRestorable reports whether the leader would leave the backup and the shards that it needs on the hosts.
 func (r rollback) isRestorable() bool {
 	for _, at := range r.good {
-		if storage.IsCondemned(r.view, at) && !storage.MustStayOnHost(r.view, at) {
+		if storage.IsCondemned(r.view, at) && !storage.MustStay(r.view, at) {
 			return false
 		}
 	}
@@ -117,6 +117,46 @@ func TestABackupThatAPowerCutInterruptedExpiresByItself(t *testing.T) {
 	w.now = w.now.Add(keepFor)
 	w.backUp()
 	w.expect(storage.MayPruneBackup(w.view, cut.ID), "the backup is still kept")
+}
+
+func TestStagedCopiesOfAnotherHistoryStayUntilItIsGivenUp(t *testing.T) {
+	for name, lostUpload := range map[string]func(w *world) uint64{
+		"begun by lost commands": func(w *world) uint64 {
+			w.loseCommands()
+			return storage.LastGap(w.view).From
+		},
+		"begun by a catalog that was restored elsewhere": func(w *world) uint64 {
+			must(w, storage.LeaveGap{Era: 1})
+			gap := storage.LastGap(w.view)
+			must(w, storage.AdoptBackups{Gap: gap.To})
+			return gap.To - 1
+		},
+		"finished by lost commands": func(w *world) uint64 {
+			defer w.loseCommands()
+			return w.openUpload('a', 100).Gen
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := script(t)
+			gen := lostUpload(w)
+			w.stage(gen, gen, 1, 2, 3)
+			w.sweepAsLeader()
+			w.expect(len(w.list(1)) == 1, "the staged copy was deleted")
+			w.giveUp()
+			w.sweepAsLeader()
+			w.expect(len(w.list(1)) == 0, "the staged copy stays after it was given up")
+		})
+	}
+}
+
+func TestAnUploadThatAPowerCutInterruptedLeavesNothingStaged(t *testing.T) {
+	w := script(t)
+	gen := w.openUpload('a', 100).Gen
+	w.stage(gen, gen, 1, 2, 3)
+	must(w, storage.LeaveGap{Era: 1})
+	must(w, storage.AdoptBackups{Gap: storage.LastGap(w.view).To})
+	w.sweepAsLeader()
+	w.expect(len(w.list(1)) == 0, "the staged copy stays")
 }
 
 func (w *world) giveUp() { must(w, storage.GiveUpLostCommands{Through: w.view.Meta().LastID}) }

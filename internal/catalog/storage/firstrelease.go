@@ -70,13 +70,13 @@ func recordPlaceholderGaps(tx *catalog.Tx) {
 	}
 }
 
-// MustStayOnHost reports whether a shard whose generation is not in the catalog must stay on its host, even if it
-// is condemned. That is so if the generation is unclaimed (see IsUnclaimed). It is also so if the
+// MustStay reports whether a piece whose generation is not in the catalog must stay on its node, even if it
+// is condemned. That is so if the generation is unclaimed (see IsUnclaimedGeneration). It is also so for a shard on a host if the
 // generation was deleted at version 1, and a backup from that time, which may list it, is still kept.
-func MustStayOnHost(v *catalog.View, at Location) bool {
-	if generations.Has(v, catalog.IDKey(at.Gen)) || OnStager(v, at) {
+func MustStay(v *catalog.View, at Location) bool {
+	if generations.Has(v, catalog.IDKey(at.Gen)) {
 		return false
 	}
 	lastUse := v.Meta().LastIDAtV1
-	return IsUnclaimed(v, at.Gen) || at.Gen <= lastUse && ReadBackups(v).need(at.Gen, lastUse)
+	return IsUnclaimedGeneration(v, at.Gen) || !OnStager(v, at) && at.Gen <= lastUse && ReadBackups(v).need(at.Gen, lastUse)
 }

@@ -121,6 +121,7 @@ func distrust(tx *catalog.Tx) {
 	for _, n := range nodes.Scan(tx.View, nil, nil) {
 		changeNodes(tx, []catalog.NodeID{n.ID}, (*Node).doubt)
 	}
+	lastLoss.Put(tx, nil, tx.Meta().LastID)
 	tx.Meta().LastNode += 1 << 14
 	tx.Meta().DedupEpoch = max(tx.Meta().DedupEpoch, tx.Meta().LastID)
 	NewDedupEpoch(tx)

@@ -5,8 +5,9 @@ package storage
 // committed the file, or compacted its bundle and deleted the shards that this catalog lists.
 //
 // The catalog cannot find that out in any bounded time. Hosts return late, a loss shows only after their inventories, and a
-// long outage makes every backup old. So what the lost commands left on the hosts is unclaimed, and stays until the operator
-// gives it up. Until then it stays however old it is, whatever cleanup or a search of the hosts finds.
+// long outage makes every backup old. So what the lost commands left on the hosts and stagers is unclaimed, and stays
+// until the operator gives it up. The other history may even be running still, on control nodes that got their power back.
+// Until then it stays however old it is, whatever cleanup or a search of the hosts finds.
 
 import (
 	"cmp"
@@ -14,6 +15,9 @@ import (
 
 	"granary/internal/catalog"
 )
+
+// lastLoss has one row: the end of the gap that the last restore or accepted loss left.
+var lastLoss = catalog.NewTable[uint64](0x80).AddedIn(catalog.V5)
 
 func init() {
 	catalog.RegisterCommand(catalog.V3, "AdoptLateBackups", AdoptLateBackups{})
@@ -27,6 +31,13 @@ func IsUnclaimed(v *catalog.View, id uint64) bool {
 	}
 	_, skipped := GapAround(v, id)
 	return (skipped || id > v.Meta().LastID) && id > ReadBackups(v).GivenUp
+}
+
+// IsUnclaimedGeneration is IsUnclaimed for a generation that the catalog does not have. It also covers one that was being written
+// when commands were certainly lost, since they may have recorded it. After a mere power cut that would keep every cut-off upload.
+func IsUnclaimedGeneration(v *catalog.View, gen uint64) bool {
+	loss, _ := lastLoss.Get(v, nil)
+	return IsUnclaimed(v, gen) || gen < loss && loss > ReadBackups(v).GivenUp && cutAttempts.Has(v, catalog.IDKey(gen))
 }
 
 // GapAround returns the gap that a number is in.

@@ -32,6 +32,16 @@ func TestARetiredKeyOpensOnlyTheBackupsOfItsTime(t *testing.T) {
 	}
 }
 
+func TestARetiredKeyOpensTheOtherHistoriesBackupsThatItNames(t *testing.T) {
+	old := KeyOf(rpc.NewSecret())
+	keys := only(KeyOf(rpc.NewSecret()), Key{Key: old.Key, Retired: time.Now(), LastID: 7, Others: []Other{{ID: 90, Catalog: 80}}})
+	for b, opens := range map[storage.Backup]bool{{ID: 90, EarlierIDs: 80}: true, {ID: 91, EarlierIDs: 80}: false, {ID: 90, EarlierIDs: 1}: false} {
+		if _, err := openIndex(keys, index{Backup: b}.seal(only(old))); (err == nil) != opens {
+			t.Errorf("opening %+v gives %v", b, err)
+		}
+	}
+}
+
 func TestIndexIsSealed(t *testing.T) {
 	secret, key := only(KeyOf(rpc.NewSecret())), [32]byte(bytes.Repeat([]byte{7}, 32))
 	sealed := index{Segments: []storage.Generation{{Key: key}}}.seal(secret)

@@ -13,6 +13,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"granary/internal/catalog"
@@ -53,6 +54,8 @@ type Key struct {
 	// can seal an index too, which must not be taken for the newest.
 	Retired time.Time `json:"retired,omitzero"`
 	LastID  uint64    `json:"last_id,omitempty"`
+	// Others lists those of the backups whose ids are above LastID. They are of other histories, which number theirs apart.
+	Others []Other `json:"others,omitempty"`
 }
 
 // KeyOf derives a secret's Key.
@@ -90,7 +93,7 @@ func openIndex(keys Keys, sealed []byte) (x index, err error) {
 		if err = catalog.Unmarshal(plain, &x); err != nil || key.Retired.IsZero() {
 			return x, err
 		}
-		if x.ID > key.LastID {
+		if x.ID > key.LastID && !slices.Contains(key.Others, Other{x.ID, x.EarlierIDs}) {
 			return index{}, fmt.Errorf("backup %d is sealed with a key that was retired before it", x.ID)
 		}
 		if x.Time.After(key.Retired) {

@@ -90,7 +90,7 @@ func (s *Strays) Warnings() (all []string) {
 			". They are kept, since a bundle here or in another cluster might need them.")
 	}
 	if len(unclaimed) > 0 {
-		all = append(all, "Some hosts hold shards that lost commits wrote: "+leaderapi.Few(unclaimed)+
+		all = append(all, "Some nodes hold pieces that lost commits wrote: "+leaderapi.Few(unclaimed)+
 			". To go on without those commits and get their space back, run `granary control give-up` and then `granary gc`.")
 	}
 	return all
@@ -126,9 +126,9 @@ func (s *straySweep) add(ctx context.Context, unlisted []piece.Info) error {
 				s.orphans.Note(v, seen.At)
 			case !seen.Stored && seen.At.Attempt <= storage.NodeByID(v, s.node.ID).Unexplained:
 				s.spared++ // another cluster may need it
-			case storage.MustStayOnHost(v, seen.At):
-				s.spared++ // a backup may need it
-				if storage.IsUnclaimed(v, seen.At.Gen) {
+			case storage.MustStay(v, seen.At):
+				s.spared++ // a backup or another history may need it
+				if storage.IsUnclaimedGeneration(v, seen.At.Gen) {
 					s.unclaimed++
 				}
 			case !seen.Fits:
