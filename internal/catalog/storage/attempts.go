@@ -59,7 +59,7 @@ func Attempts(v *catalog.View) iter.Seq[Attempt] {
 // is safe even from an old view.
 //
 // It speaks only for this catalog. A piece that was found by listing a node may belong to another catalog, or to a backup.
-// Before deleting such a piece, the caller must also check Node.Unexplained and MustStayOnHost.
+// Before deleting such a piece, the caller must also check Node.Unexplained and MustStay.
 func IsCondemned(v *catalog.View, at Location) bool {
 	if at.Attempt > v.Meta().LastID || attempts.Has(v, catalog.IDKey(at.Attempt)) {
 		return false
