@@ -44,10 +44,13 @@ func TestAnIOErrorAtAStartSetsNothingAside(t *testing.T) {
 			m.ioError.Store(new(func(op errorfs.Op) bool { return picks(op) && seen.Add(1) > good }))
 			failed = false
 			for range 2 {
-				if s, err := openStore(errorfs.Wrap(disk, errorfs.InjectorFunc(m.delay)), "/node", 0); err == nil {
+				s, err := openStore(errorfs.Wrap(disk, errorfs.InjectorFunc(m.delay)), "/node", 0)
+				if err == nil {
 					s.close()
 					break
-				} else if failed = true; !errors.Is(err, syscall.EIO) {
+				}
+				failed = true
+				if !errors.Is(err, syscall.EIO) {
 					t.Fatalf("after %d good %s, opening gives %v", good, name, err)
 				}
 			}
