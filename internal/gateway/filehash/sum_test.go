@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/clock"
@@ -178,16 +180,25 @@ func TestOneUserHashesOnlySoManyFilesAtOnce(t *testing.T) {
 	ann, bob := r.User("ann"), r.User("bob")
 	ref := r.Push(ann, Noise(1, 1000)).Refs[0]
 	table := must.Get(r.Cache.Table(t.Context(), ref))
-	var open atomic.Int64
+	// A file's leg may run on several stagers at once, if one is late. So each file has a repository of its own, by
+	// which it is counted. None of them ever ends.
+	var lastRepo catalog.RepoID
+	var seen sync.Map
+	var begun atomic.Int64
 	for _, s := range r.Stagers {
 		s.Intercept.Store(new(func(w http.ResponseWriter, req *http.Request, next http.Handler) {
 			if req.URL.Path != "/v1/hash/leg" {
 				next.ServeHTTP(w, req)
 				return
 			}
+			var leg hashrelay.Leg
+			if cbor.NewDecoder(req.Body).Decode(&leg) != nil {
+				return // the caller has left
+			}
 			io.Copy(io.Discard, req.Body)
-			open.Add(1)
-			defer open.Add(-1)
+			if _, again := seen.LoadOrStore(leg.Repo, true); !again {
+				begun.Add(1)
+			}
 			for clock.Sleep(req.Context(), 100*time.Millisecond) == nil {
 				w.Write([]byte("\xa0")) // a beat, so that the leg stays here
 				http.NewResponseController(w).Flush()
@@ -199,7 +210,8 @@ func TestOneUserHashesOnlySoManyFilesAtOnce(t *testing.T) {
 	sum := func(to upload.Target, n int) {
 		all := make([]filehash.File, n)
 		for i := range all {
-			plan := hashrelay.NewPlan(to.Repo)
+			lastRepo++
+			plan := hashrelay.NewPlan(lastRepo)
 			plan.Add(ref, table, 0, 1)
 			all[i] = filehash.File{Located: new(files.Located), Legs: plan.Legs(), Claim: catalog.SHA256{1}}
 			all[i].Size = 1000
@@ -210,11 +222,11 @@ func TestOneUserHashesOnlySoManyFilesAtOnce(t *testing.T) {
 	for range share/100 + 3 {
 		sum(ann, 100)
 	}
-	until(t, "ann has her share", func() bool { return open.Load() >= share })
+	until(t, "ann has her share", func() bool { return begun.Load() >= share })
 	sum(bob, 1)
-	until(t, "bob's file is being hashed", func() bool { return open.Load() > share })
+	until(t, "bob's file is being hashed", func() bool { _, ok := seen.Load(lastRepo); return ok })
 	time.Sleep(300 * time.Millisecond)
-	if n := open.Load(); n > share+share/10 { // a few legs may have got a spare
+	if n := begun.Load(); n != share+1 {
 		t.Errorf("%d files are being hashed", n)
 	}
 }

@@ -1,7 +1,10 @@
 package hub
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
+	"reflect"
 
 	"granary/internal/catalog/repos/browsing"
 	"granary/internal/catalog/repos/revisions"
@@ -34,4 +37,23 @@ func useSummaries(ctx context.Context, entries []trees.TreeEntry, commits map[ui
 func useDescription(ctx context.Context, d *repoJSON) error {
 	encoded := len(d.Siblings) + len(d.CardData) + len(d.Config) + len(d.ModelIndex) + len(d.WidgetData) + len(d.PaperID)
 	return memory.Use(ctx, reporead.EntryMemory+api.TextMemory(d.Tags...)+4*int64(encoded))
+}
+
+// marshalList is json.Marshal for a slice whose JSON may be many megabytes. It encodes each element by itself, because
+// package json would double a buffer until it held them all, and then keep one such buffer for each core. No request's
+// reservation covers those.
+func marshalList(slice any) ([]byte, error) {
+	list, comma := reflect.ValueOf(slice), []byte(",")
+	parts := append(make([][]byte, 0, 2*list.Len()+2), []byte("["))
+	for i := range list.Len() {
+		element, err := json.Marshal(list.Index(i).Addr().Interface())
+		if err != nil {
+			return nil, err
+		}
+		if i > 0 {
+			parts = append(parts, comma)
+		}
+		parts = append(parts, element)
+	}
+	return bytes.Join(append(parts, []byte("]")), nil), nil
 }

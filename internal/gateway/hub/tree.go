@@ -1,7 +1,6 @@
 package hub
 
 import (
-	"encoding/json"
 	"fmt"
 	"mime"
 	"net/url"
@@ -41,9 +40,9 @@ type lfsJSON struct {
 // listingCacheSize is how many bytes of listings a gateway caches.
 const listingCacheSize = 64 << 20
 
-// listing returns the JSON of what build makes, which must depend on nothing but the key.
+// listing returns the JSON of the slice that build makes, which must depend on nothing but the key.
 func (s *Server) listing(key string, build func() any) ([]byte, error) {
-	return s.listings.Get(key, func() ([]byte, error) { return json.Marshal(build()) })
+	return s.listings.Get(key, func() ([]byte, error) { return marshalList(build()) })
 }
 
 // entries answers with some of a revision's entries, and if expand is set, with the commit that
