@@ -28,14 +28,18 @@ const (
 	// Uploaded is a file that the user has sent, or would have sent had the hub lacked it. The user may
 	// delete the original next, so its bundles must be durable.
 	Uploaded Origin = iota
-	// Copied is a file that is committed already, under another name or in another repository. The
-	// copy is exactly as safe as that file, so its bundles need only be readable.
+	// Copied is a file that is committed already, under another name or in another repository. Its
+	// bundles must be durable too, except from version 2 to version 4.
 	Copied
+	// Restored is a committed file that an undo or a squash puts where it was before. That saves
+	// nothing new, so its bundles need only be readable.
+	Restored
 )
 
 // accepts reports whether a file of this origin may rest on a bundle.
 func (o Origin) accepts(v *catalog.View, h storage.Health) bool {
-	return h.Durable() || o == Copied && v.Has(catalog.CopiesNeedOnlyBeReadable) && h.Readable()
+	lenient := o == Restored || o == Copied && !v.Has(catalog.CopiesAreToppedUp)
+	return h.Durable() || lenient && v.Has(catalog.CopiesNeedOnlyBeReadable) && h.Readable()
 }
 
 // Commit makes a file readable and takes references on its bundles. It refuses unless the file is verified,

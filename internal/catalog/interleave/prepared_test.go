@@ -4,13 +4,16 @@ import (
 	"maps"
 	"testing"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/storage"
 )
 
 // prepared returns a world in which file "ab" is placed, recorded and prepared, and a host of bundle b.
-func prepared(t *testing.T) (*world, nodeID) {
-	w := script(t)
+func prepared(t *testing.T) (*world, nodeID) { return preparedAt(t, catalog.Latest) }
+
+func preparedAt(t *testing.T, version catalog.Version) (*world, nodeID) {
+	w := scriptAt(t, version)
 	w.mend(w.upload('a').Gen)
 	w.mend(w.upload('b').Gen)
 	w.refused(w.recordFile(w.repos[0], "ab"), "")
@@ -105,8 +108,13 @@ func TestPreparedFileIsUploadedAgainInOtherBundles(t *testing.T) {
 	w.expect(!storage.IsReferenced(w.view, hashOf('b')), "the old recipe still holds its bundle")
 }
 
-func TestOnlyACopyMayRestOnAWeakBundle(t *testing.T) {
-	w, host := prepared(t)
+func TestOnlyACopyBeforeVersion5MayRestOnAWeakBundle(t *testing.T) {
+	copyOfAWeakFile(t, catalog.V4, "")
+	copyOfAWeakFile(t, catalog.V5, storage.NotDurable)
+}
+
+func copyOfAWeakFile(t *testing.T, version catalog.Version, refusal catalog.Code) {
+	w, host := preparedAt(t, version)
 	must(w, storage.NodesLost{IDs: []nodeID{host}})
 	w.refused(w.copy(0, "ab"), storage.NotDurable) // nothing is committed that it could be a copy of
 	w.mend(w.generation('a').Ref.Gen)
@@ -118,7 +126,7 @@ func TestOnlyACopyMayRestOnAWeakBundle(t *testing.T) {
 	for i := range w.repos {
 		w.refused(w.prepare(i, "ab"), "")
 		w.refused(w.commit(i, "ab"), storage.NotDurable)
-		w.refused(w.copy(i, "ab"), "")
+		w.refused(w.copy(i, "ab"), refusal)
 	}
 	for _, shard := range w.generation('b').Shards[:21] {
 		must(w, storage.MarkPieces{Missing: w.list(shard.Node)})

@@ -63,9 +63,9 @@ func (w *world) commit(i int, f file) error {
 	return w.add(i, f, 1, func(h storage.Health) bool { return h.Copies >= 3 || h.Shards == 30 })
 }
 
-// copy adds a file as a rename or copy does. If it is saved already, it need only be readable.
+// copy adds a file as a rename or copy does. From version 2 to version 4, one that is saved already need only be readable.
 func (w *world) copy(i int, f file) error {
-	saved := w.version >= catalog.V2 && (w.saved[0][f] || w.saved[1][f])
+	saved := w.version >= catalog.V2 && w.version < catalog.V5 && (w.saved[0][f] || w.saved[1][f])
 	return w.add(i, f, -1, func(h storage.Health) bool {
 		return h.Copies >= 3 || h.Shards == 30 || saved && (h.Copies > 0 || h.Shards >= 10)
 	})

@@ -71,6 +71,9 @@ func (a *admitter) commitFile(c claim) (files.FileInfo, error) {
 	}
 	if c.copied && repos.FinderFor(tx.View, user).IsCopy(a.repo, c.sum) {
 		origin = files.Copied
+		if a.draft.Restores {
+			origin = files.Restored
+		}
 	}
 	before := tx.Meta().LogicalBytes
 	info, err := files.Commit(tx, user, a.repo, c.sum, origin)

@@ -24,6 +24,8 @@ type Draft struct {
 	// Next has the commit's message, its card and its Request. Write fills in the rest.
 	Next    revisions.Commit
 	Changes []trees.Change
+	// Restores says that the changes only put files where the ref has had them before: see files.Restored.
+	Restores bool
 	// These are as in MakeCommit.
 	CardData         []byte
 	AddRules         bool

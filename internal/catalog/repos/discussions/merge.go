@@ -165,7 +165,7 @@ func SquashPull(tx *catalog.Tx, repo *repos.Repo, user catalog.UserID, ref, summ
 		return gitobj.Oid{}, errTooManyChanges
 	}
 	base, _ := revisions.CommitByID(tx.View, repo.ID, d.Base)
-	draft := committing.Draft{User: user, Ref: ref, Parent: base, Next: revisions.Commit{Summary: summary, Card: base.Card}}
+	draft := committing.Draft{User: user, Ref: ref, Parent: base, Next: revisions.Commit{Summary: summary, Card: base.Card}, Restores: true}
 	next, err := commitProposed(tx, repo, draft, d.Num, diffs)
 	if err != nil {
 		return gitobj.Oid{}, err

@@ -20,7 +20,7 @@ func (u *step) unpurge() (done bool, err error) {
 		return false, err
 	}
 	// Each step makes at most one commit, which is to one branch and has a bounded number of paths and bundles.
-	v, draft, bundles := u.tx.View, committing.Draft{User: u.User, AddRules: true}, 0
+	v, draft, bundles := u.tx.View, committing.Draft{User: u.User, AddRules: true, Restores: true}, 0
 	done, err = u.EachDropped(func(branch, path string, file catalog.SHA256) (bool, error) {
 		bundles += len(files.BundlesOf(v, u.Repo, file))
 		if n := len(draft.Changes); n > 0 && (branch != draft.Ref || n == largefiles.MaxLargeFiles || bundles > files.MaxFileBundles/4) {
