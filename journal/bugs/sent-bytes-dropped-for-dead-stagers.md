@@ -10,7 +10,7 @@ down was known only in the leader's memory, so no command could use it.
 (`catalog/down.go`). `storage/reach.go` has the two rules.
 
 1. Sent bytes are not dropped for an *exposed* bundle, which is one that has pieces on such nodes and is not durable without them.
-   - A Xet bundle with the same bytes adds three copies to the stored generation. The step that records them marks the pieces that are down as absent.
+   - A Xet bundle with the same bytes adds three copies to the stored generation. The step that records them marks the shards that are down as absent, by [the rule for freeing copies](copies-freed-for-dead-shards.md).
    - One that is encoded differently becomes a new generation.
    - When the hub cuts the chunks (LFS, or a file inside a commit), its index leaves out exposed bundles.
    - If the repository has committed the file with other bundles, the upload's recipe is dropped. The exposed ones among those bundles are then topped up before the commit.

@@ -142,8 +142,8 @@ type Outcome struct {
 
 // RecordPieces closes attempts and takes from each the pieces that its
 // generation has a use for, so a partial result is progress and a second
-// complete one is harmless. Staged copies are freed when all 30 shards are proven,
-// and a held shard when its own is; an outcome with no receipts does just that.
+// complete one is harmless. Staged copies are freed when all 30 shards are proven, on hosts
+// that are not down, and a held shard when its own is; an outcome with no receipts does just that.
 type RecordPieces struct{ Outcomes []Outcome }
 
 // Recorded is a generation's state after an outcome.
@@ -165,7 +165,7 @@ func (c RecordPieces) Apply(tx *catalog.Tx) ([]Recorded, error) {
 		if open && exists {
 			resultArrived(tx, o.Attempt)
 			old := g
-			g = mergeOutcome(tx.View, replaceDownPieces(tx.View, g, o), o)
+			g = mergeOutcome(tx.View, g, o)
 			out[i].Condemned = changeGeneration(tx, old, g)
 		}
 		out[i].Health = HealthOf(tx.View, g)
@@ -205,8 +205,11 @@ func mergeOutcome(v *catalog.View, g Generation, o Outcome) Generation {
 			putShard(v, g.Shards, int(r.Index), p)
 		}
 	}
-	g.freeHeld(v)
-	switch h := ProvenHealth(v, g); {
+	g.giveUpDownShards(v, o)
+	// A node that has just given a receipt is up, whatever the leader's probes say.
+	shown := func(p Piece, _ uint8) bool { return pieceProves(v, p) && (p.Attempt == o.Attempt || !v.IsDown(p.Node)) }
+	g.freeHeld(shown)
+	switch h := g.HealthBy(shown); {
 	case h.Shards == Shards:
 		g.Placed, g.Copies = true, nil
 	case h.Copies >= Copies:

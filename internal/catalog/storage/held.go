@@ -50,9 +50,9 @@ func (g *Generation) hold(index uint8, p Piece) {
 	g.Held = append(g.Held, HeldShard{index, p})
 }
 
-// freeHeld drops the held shards that hosts have proven to have.
-func (g *Generation) freeHeld(v *catalog.View) {
-	g.Held = slices.DeleteFunc(g.Held, func(h HeldShard) bool { return pieceProves(v, g.Shards[h.Index]) })
+// freeHeld drops the held shards that hosts have shown that they have.
+func (g *Generation) freeHeld(shown func(p Piece, index uint8) bool) {
+	g.Held = slices.DeleteFunc(g.Held, func(h HeldShard) bool { return shown(g.Shards[h.Index], h.Index) })
 	if len(g.Held) == 0 {
 		g.Held = nil
 	}

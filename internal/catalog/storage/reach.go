@@ -1,9 +1,10 @@
 package storage
 
-// A piece on a node that is down still counts, since most nodes return. This file has the two limits to that:
+// A piece on a node that is down still counts, since most nodes return. This file has the limits to that:
 //
 //   - Bytes that a client has sent are not dropped in favour of an exposed bundle.
 //   - No commit rests on a bundle that is out of reach, and none is offered for reuse.
+//   - Nothing on a stager is freed in favour of a shard on a host that is down.
 
 import (
 	"slices"
@@ -43,28 +44,33 @@ func UsableHealth(v *catalog.View, g Generation) Health {
 	return HealthOf(v, g)
 }
 
-// markDownAbsent stops counting g's pieces on nodes that are down, so that they are written again elsewhere. They stay
-// listed until then, and count again if their node returns and lists them first.
-func (g *Generation) markDownAbsent(v *catalog.View, except []Receipt) {
-	for _, p := range g.Pieces() {
-		if v.IsDown(p.Node) && !p.Missing && !slices.ContainsFunc(except, func(r Receipt) bool { return r.Node == p.Node }) {
-			p.Missing, p.NodeStarts = true, absentMark
-		}
+// markAbsentIfDown stops counting a piece whose node is down, so that it is written again elsewhere. It stays listed until
+// then, and counts again if its node returns and lists it first.
+func (p *Piece) markAbsentIfDown(v *catalog.View) {
+	if v.IsDown(p.Node) && !p.Missing {
+		p.Missing, p.NodeStarts = true, absentMark
 	}
 }
 
-// replaceDownPieces prepares g for an outcome that stages it anew. If g is exposed, the new copies take the place of the
-// pieces that are down. They would otherwise be freed at once, in favour of 30 shards of which some cannot be read.
-func replaceDownPieces(v *catalog.View, g Generation, o Outcome) Generation {
-	if !ReachOf(v, g).Exposed {
-		return g
+// giveUpDownShards marks the shards on hosts that are down, if they are all that keeps g's pieces on stagers from being
+// freed. Staging would otherwise wait for each such host until it returned or was lost.
+//
+// It does nothing if the outcome has a shard on such a host. Stagers then reach hosts that the leader does not, and
+// each attempt would have the shards of the one before written again.
+func (g *Generation) giveUpDownShards(v *catalog.View, o Outcome) {
+	if !v.AnyDown() || slices.ContainsFunc(o.Receipts, func(r Receipt) bool { return v.IsDown(r.Node) && NodeByID(v, r.Node).Role == Host }) {
+		return
 	}
-	marked := g.cloned()
-	marked.markDownAbsent(v, o.Receipts)
-	if HealthOf(v, mergeOutcome(v, marked, o)).Copies < Copies {
-		return g
+	if len(g.Copies) > 0 && ProvenHealth(v, *g).Shards == Shards {
+		for i := range g.Shards {
+			g.Shards[i].markAbsentIfDown(v)
+		}
 	}
-	return marked
+	for _, h := range g.Held {
+		if pieceProves(v, g.Shards[h.Index]) {
+			g.Shards[h.Index].markAbsentIfDown(v)
+		}
+	}
 }
 
 // DemandTopUp keeps a commit from resting on an exposed bundle until its pieces that are down have been written again.
@@ -73,7 +79,9 @@ func DemandTopUp(tx *catalog.Tx, hash xet.Hash) {
 	old := CurrentGeneration(tx.View, hash)
 	if reach := ReachOf(tx.View, old); reach.Exposed && !reach.OutOfReach {
 		g := old.cloned()
-		g.markDownAbsent(tx.View, nil)
+		for _, p := range g.Pieces() {
+			p.markAbsentIfDown(tx.View)
+		}
 		changeGeneration(tx, old, g)
 	}
 }

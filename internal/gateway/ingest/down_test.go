@@ -53,10 +53,15 @@ func addHosts(r *Rig, h http.Handler) []storage.Node {
 
 // place records 30 shards of a bundle on new hosts, which frees its staged copies. Nothing can be read from those hosts.
 func place(r *Rig, hash xet.Hash) storage.Generation {
+	return recordShards(r, hash, addHosts(r, http.NotFoundHandler()), 0, storage.Shards)
+}
+
+// recordShards records a bundle's shards [from, to) in one attempt, each on the host with its index.
+func recordShards(r *Rig, hash xet.Hash, hosts []storage.Node, from, to uint8) storage.Generation {
 	opened := Do(r, storage.OpenAttempts{Gens: []uint64{generationOf(r, hash).Ref.Gen}})[0]
 	o := storage.Outcome{Attempt: opened.Attempt, Gen: opened.Generation.Ref.Gen}
-	for i, host := range addHosts(r, http.NotFoundHandler()) {
-		o.Receipts = append(o.Receipts, storage.Receipt{Node: host.ID, BootID: 1, Index: uint8(i)})
+	for i := from; i < to; i++ {
+		o.Receipts = append(o.Receipts, storage.Receipt{Node: hosts[i].ID, BootID: 1, Index: i})
 	}
 	Do(r, storage.RecordPieces{Outcomes: []storage.Outcome{o}})
 	return generationOf(r, hash)
@@ -225,6 +230,40 @@ func TestAManifestThatNamesABundleOutOfReach(t *testing.T) {
 		defer time.AfterFunc(time.Second, func() { r.Control.SetDown() }).Stop()
 		if err := add(); catalog.CodeOf(err) != "" {
 			t.Errorf("the refusal is final: %v", err)
+		}
+	})
+}
+
+func TestStagedCopiesAreNotFreedForShardsOnHostsThatAreDown(t *testing.T) {
+	// partlyPlaced stages a bundle, records 24 of its shards, and takes their hosts down.
+	partlyPlaced := func(r *Rig) (xet.Hash, []storage.Node) {
+		hash, hosts := send(r, r.User("ann"), 1, 10).hash, addHosts(r, http.NotFoundHandler())
+		takeDown(r, recordShards(r, hash, hosts, 0, 24).Shards[:24]...)
+		return hash, hosts
+	}
+	t.Run("they are written again", func(t *testing.T) {
+		r := New(t)
+		hash, hosts := partlyPlaced(r)
+		g := recordShards(r, hash, hosts, 24, 30)
+		wantDurableInReach(r, hash)
+		if !g.Shards[0].OnlyAbsent() {
+			t.Error("the copies wait for hosts that are down")
+		}
+		takeDown(r)
+		if g = recordShards(r, hash, hosts, 0, 24); g.Staged() || !g.Placed {
+			t.Errorf("the bundle has all its shards, and is %+v", g)
+		}
+	})
+	t.Run("they stay if stagers reach hosts that the leader does not", func(t *testing.T) {
+		r := New(t)
+		hash, hosts := partlyPlaced(r)
+		var all []storage.Piece
+		for _, host := range hosts {
+			all = append(all, storage.Piece{Node: host.ID})
+		}
+		takeDown(r, all...)
+		if g := recordShards(r, hash, hosts, 24, 30); len(g.Copies) != storage.Copies || g.Shards[0].Missing {
+			t.Errorf("the bundle is %+v", g)
 		}
 	})
 }
