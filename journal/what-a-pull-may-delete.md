@@ -13,7 +13,7 @@ that it needed. It left a file that it did not know, so a copied `model.safetens
 | Anything whose bytes the hub still has | Not built. The adapter qualifies, and the hub may purge it tomorrow |
 | Replace anything, but move it aside | Not built. Copies of weights pile up unseen, and an edit is undone with exit 0 |
 | What a pull with this filter or none put there, or a download from an ancestor, and unwritten since | Built for the third release, and removed: see below |
-| **What came from any commit that this repository has had, and is unwritten since** | Built |
+| **What came from any commit that this repository has had, and is unwritten since** | Built. Only [a part of that](bugs/pull-deleted-another-branchs-file.md) is destroyed |
 
 "Unwritten" cannot go by size, since weights that were trained and saved in place have the same size. Hashing every old file would double the reading of each update.
 So the list of placed files holds each one's size and time, and only a file that differs from those is hashed. Rot keeps both and is repaired. Nothing tells a truncated or
@@ -21,7 +21,7 @@ overwritten file from the user's work. At first it stopped the pull, but the rel
 write would keep a server off every later release. So at a path that is ours, and only there, the pull replaces such a file and keeps a link to its bytes.
 
 To find old weights that a loader would prefer, refusing every unknown file would be simplest, but folders hold logs and adapters. Names are put in families
-instead: one name in any weights format or sharding. A loader that reads every `*.safetensors` can still meet a file of an unrelated name.
+instead: one name in any weights format or sharding. Unrelated names [came later](bugs/pull-left-old-weights.md).
 
 A filtered pull into a cache could also fetch whatever the ref had, but `--include config.json` should not download 140 GB. Leaving the ref behind with exit 0
 would make "finished" untrue. The third release failed if the ref would lose any file, so one `hf download` of a README stopped a follower for good.
