@@ -193,8 +193,9 @@ func TestCommitWaitsForDurableBundles(t *testing.T) {
 	ingesttest.Do(r.Rig, storage.NodesLost{IDs: []catalog.NodeID{holder}})
 	add := hubtest.Line("lfsFile", map[string]any{"path": "again", "oid": f.SHA256.String(), "size": f.Size})
 	r.Server.Files = incurable{r.Store}
-	r.CommitLines(hubtest.Line("lfsFile", map[string]any{"path": "renamed", "oid": f.SHA256.String()})) // only an upload states a size
-	r.Want(200, "ann", "POST "+hubtest.Model+"/duplicate", `{"repository":"ann/copy"}`)
+	renamed := hubtest.Line("lfsFile", map[string]any{"path": "renamed", "oid": f.SHA256.String()}) // only an upload states a size
+	r.Want(503, "ann", "POST "+hubtest.Model+"/commit/main", hubtest.Header+renamed)
+	r.Want(503, "ann", "POST "+hubtest.Model+"/duplicate", `{"repository":"ann/copy"}`)
 	r.Want(503, "ann", "POST "+hubtest.Model+"/commit/main", hubtest.Header+add)
 	r.Server.Files = r.Store
 	r.CommitLines(add)
