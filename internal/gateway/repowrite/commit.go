@@ -50,7 +50,7 @@ func (w Writer) Commit(cmd committing.MakeCommit) (committing.Committed, error) 
 	if err := ingest.Prepare(w.Request.Context(), w.Cluster, w.Target(), large); err != nil {
 		return committing.Committed{}, err
 	}
-	made, err := commitFiles(w, cmd, sumsOf(cmd.Changes, isInBundles), sumsOf(cmd.Changes, isUploaded))
+	made, err := commitFiles(w, cmd, sumsOf(cmd.Changes, isInBundles))
 	if catalog.CodeOf(err) == files.FileMissing {
 		return made, api.Invalid("%v (the file changed during upload, or was never uploaded)", err)
 	} else if err != nil || made.Confirm != 0 {
@@ -101,8 +101,6 @@ func isInBundles(c trees.Change) bool { return c.Kind.InBundles() }
 // isCopy reports whether a change copies a file that the hub already has. The client states no size for those.
 func isCopy(c trees.Change) bool { return c.Size < 0 }
 
-func isUploaded(c trees.Change) bool { return isInBundles(c) && !isCopy(c) }
-
 // settleClashes deals with a commit that writes a path and then deletes it, which would succeed and save nothing there.
 // The Rust crate does so for each uploaded file that matches its delete_patterns, and means the file to stay. The Python
 // client warns its user and means the order. Any other may be the crate under another name, and is refused.
@@ -124,10 +122,7 @@ func (w Writer) settleClashes(changes []trees.Change) ([]trees.Change, error) {
 	return kept, nil
 }
 
-// prepareFrom is the size from which a file goes through ingest.Prepare.
-const prepareFrom = files.PrepareFrom
-
-// isWorthPreparing reports whether a change's file is that large, or may be.
+// isWorthPreparing reports whether a change's file is large enough for ingest.Prepare, or may be.
 func isWorthPreparing(c trees.Change) bool {
-	return c.Kind == trees.Large && (isCopy(c) || c.Size >= prepareFrom)
+	return c.Kind == trees.Large && (isCopy(c) || c.Size >= files.PrepareFrom)
 }

@@ -2,6 +2,7 @@ package repowrite
 
 import (
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos/discussions"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
@@ -17,7 +18,7 @@ func (w Writer) Merge(cmd discussions.Merge) (gitobj.Oid, error) {
 	}
 	var sums, large []catalog.SHA256
 	for _, d := range t.Changes {
-		if d.New.Size >= prepareFrom {
+		if d.New.Size >= files.PrepareFrom {
 			large = append(large, d.New.SHA256)
 		}
 		if d.New.Kind.InBundles() {
@@ -28,5 +29,5 @@ func (w Writer) Merge(cmd discussions.Merge) (gitobj.Oid, error) {
 		return gitobj.Oid{}, err
 	}
 	cmd.AddRules = w.addsRules()
-	return commitFiles(w, cmd, sums, sums)
+	return commitFiles(w, cmd, sums)
 }

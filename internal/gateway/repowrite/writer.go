@@ -48,10 +48,7 @@ const commitTries = 4
 // commitFiles runs a command that commits the files in sums, and tries again after two kinds of refusal. If bundles are
 // short of pieces, it has those pieces written again. If files are missing, it copies in those that the user can read
 // in other repositories.
-//
-// uploaded is the part of sums that the user has just sent. The first attempt to restore redundancy looks only at
-// those, since files that are copied within the hub seldom need it.
-func commitFiles[R any](w Writer, cmd catalog.Command[R], sums, uploaded []catalog.SHA256) (out R, err error) {
+func commitFiles[R any](w Writer, cmd catalog.Command[R], sums []catalog.SHA256) (out R, err error) {
 	ctx := w.Request.Context()
 	for try, searched := 1, false; ; try++ {
 		out, err = api.Do(w.Lookup, cmd)
@@ -59,8 +56,6 @@ func commitFiles[R any](w Writer, cmd catalog.Command[R], sums, uploaded []catal
 		switch code := catalog.CodeOf(err); {
 		case try == commitTries:
 			return out, err
-		case code == storage.NotDurable && try == 1:
-			failure = w.Store.MakeDurable(ctx, w.Target(), uploaded)
 		case code == storage.NotDurable:
 			failure = w.Store.MakeDurable(ctx, w.Target(), sums)
 		case code == files.FileMissing && !searched:
