@@ -107,7 +107,9 @@ func (w *pacedWriter) start() {
 }
 
 func (w *pacedWriter) WriteHeader(status int) {
-	w.start()
+	if status != http.StatusProcessing { // which is no answer yet
+		w.start()
+	}
 	w.ResponseWriter.WriteHeader(status)
 }
 

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/clock"
@@ -167,6 +168,9 @@ func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller
 			return err
 		}
 		href := api.BaseURL(r) + repo.APIPath() + "/xet-write-token/" + url.PathEscape(cmp.Or(t.Rev, "main"))
+		if repos.AccessOf(caller.Bearer.Identity, repo) < accounts.Write {
+			href += "?create_pr=1" // a reader can only be uploading for a pull request
+		}
 		transfer, actionFor = "xet", func(ticket) action { return action{href, header} }
 	} else if slices.Contains(req.Transfers, "multipart") {
 		transfer, actionFor = "multipart", func(t ticket) action { return s.multipart(r, t, max(minPartSize, total/maxBatchParts)) }

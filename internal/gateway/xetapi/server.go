@@ -59,6 +59,8 @@ type Server struct {
 	tokens    signed.Codec[grant]
 	offers    *offers
 	senders   senders
+
+	keepAliveEvery time.Duration
 }
 
 // New returns a Server.
@@ -66,7 +68,7 @@ func New(cfg Config) *Server {
 	return &Server{
 		cluster: cfg.Cluster, uploads: cfg.Uploads, finder: cfg.Dedup, downloads: cfg.Downloads, anonymousRead: cfg.AnonymousRead,
 		clusterID: cfg.Secret.Seed[:4], tokens: signed.New[grant](cfg.Secret, "xet token"), offers: newOffers(),
-		senders: senders{requests: map[*http.Request]upload.Flow{}},
+		senders: senders{requests: map[*http.Request]upload.Flow{}}, keepAliveEvery: keepAliveEvery,
 	}
 }
 
@@ -115,9 +117,11 @@ func pathHash(r *http.Request) (xet.Hash, error) {
 	return hash, nil
 }
 
-// keepAlive is api.KeepAlive for an answer in JSON, at an interval far below the client's limit of 300 s, and below the
-// idle limits of load balancers.
-func keepAlive(w http.ResponseWriter) (stop func() (started bool)) {
+// keepAliveEvery is far below the clients' limit of 300 s, and below the idle limits of load balancers.
+const keepAliveEvery = 10 * time.Second
+
+// keepAlive is api.KeepAlive for an answer in JSON.
+func (s *Server) keepAlive(w http.ResponseWriter) (stop func() (started bool)) {
 	w.Header().Set("X-Accel-Buffering", "no")
-	return api.KeepAlive(w, 10*time.Second, "application/json", func() string { return " " })
+	return api.KeepAlive(w, s.keepAliveEvery, "application/json", func() string { return " " })
 }

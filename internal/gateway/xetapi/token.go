@@ -119,7 +119,7 @@ func (s *Server) WriteToken(w http.ResponseWriter, r *http.Request, caller api.C
 		return err
 	}
 	t.setHeaders(w.Header().Set)
-	stop := keepAlive(w)
+	stop := s.keepAlive(w)
 	if s.senders.has(r, g) {
 		s.uploads.AwaitRoom(r.Context(), g.target())
 	}

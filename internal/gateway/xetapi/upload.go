@@ -47,7 +47,12 @@ func (s *Server) putBundle(w http.ResponseWriter, r *http.Request, g grant) erro
 	}
 	var stop func() bool
 	err = s.uploads.PutBundle(r.Context(), g.target(), hash, r.ContentLength, r.Body, func() {
-		stop = keepAlive(w)
+		// The JavaScript client, whose fetch always sends this header, looks only at the status. The others ignore a 102.
+		if r.Header.Get("Sec-Fetch-Mode") != "" {
+			stop = api.KeepUndecided(w, s.keepAliveEvery)
+		} else {
+			stop = s.keepAlive(w)
+		}
 	})
 	inserted := object{"was_inserted": true}
 	switch started := stop != nil && stop(); {

@@ -7,8 +7,11 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
+	"net/textproto"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -207,4 +210,30 @@ func TestTheHeadIsOfferedUntilTheClientHasIt(t *testing.T) {
 	if miss(r.token("write", "ann")) != http.StatusOK {
 		t.Fatal("another client did not get the head")
 	}
+}
+
+func TestAJavaScriptClientGetsNo200BeforeItsBundleIsStored(t *testing.T) {
+	r := newUploadRig(t)
+	r.server.keepAliveEvery = time.Millisecond
+	heard := make(chan struct{})
+	release := sync.OnceFunc(func() { close(heard) })
+	defer release()
+	for _, s := range r.Stagers {
+		s.Intercept.Store(new(func(w http.ResponseWriter, req *http.Request, next http.Handler) {
+			<-heard
+			next.ServeHTTP(w, req)
+		}))
+	}
+	ann := r.token("write", "ann")
+	path, body, manifest, _ := captured("none")
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
+		release()
+		return nil
+	}})
+	req := must.Get(http.NewRequestWithContext(ctx, http.MethodPost, ann.URL+path, bytes.NewReader(body)))
+	req.Header.Set("Authorization", "Bearer "+ann.Token)
+	req.Header.Set("Sec-Fetch-Mode", "cors")
+	resp := must.Get(http.DefaultClient.Do(req))
+	defer resp.Body.Close()
+	r.post(ann, "/v1/shards", manifest, http.StatusOK, "")
 }
