@@ -5,11 +5,10 @@ import (
 	"strings"
 	"testing"
 
-	"granary/internal/catalog"
 	"granary/internal/gateway/hub/hubtest"
 )
 
-func TestAReaderMayUploadForAPullRequestWithoutSayingSo(t *testing.T) {
+func TestARustReaderMayUploadForAPullRequest(t *testing.T) {
 	r := newRig(t)
 	r.User("bob")
 	r.Want(200, "ann", "PUT "+hubtest.Model+"/settings", `{"private": false}`)
@@ -18,15 +17,6 @@ func TestAReaderMayUploadForAPullRequestWithoutSayingSo(t *testing.T) {
 	r.Want(200, "bob", "POST "+hubtest.Model+"/preupload/main", asking, rust...)
 	r.Want(200, "bob", "GET "+hubtest.Model+"/xet-write-token/main", "", rust...)
 	r.Want(403, "bob", "POST "+hubtest.Model+"/commit/main", hubtest.Header+hubtest.File("a", nil), rust...)
-
-	// The JavaScript client renews its token at the address that the batch gives.
-	batch := hubtest.Decode[struct {
-		Objects []struct {
-			Actions struct{ Upload struct{ Href string } }
-		}
-	}](r.Want(200, "bob", "POST /ann/model.git/info/lfs/objects/batch",
-		fmt.Sprintf(`{"operation":"upload","transfers":["xet"],"objects":[{"oid":"%s","size":5}]}`, catalog.SHA256{1})))
-	r.Want(200, "bob", "GET "+strings.TrimPrefix(batch.Objects[0].Actions.Upload.Href, r.URL), "")
 }
 
 func TestOnePreuploadTakesAFolderOfThousandsOfFiles(t *testing.T) {

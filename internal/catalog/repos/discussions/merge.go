@@ -2,6 +2,7 @@ package discussions
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"granary/internal/catalog"
@@ -67,8 +68,9 @@ func (c Merge) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 	head, _ := revisions.CommitByID(tx.View, c.Repo, ref.Commit)
 	summary, description := fmt.Sprintf("%s (#%d)", d.Title, d.Num), "Proposed by "+d.Author+"."
 	next := revisions.Commit{Summary: summary, Description: description, Card: head.Card}
-	diffs = trees.NewForest(tx.View, c.Repo).KeepTargetsRules(diffs, head.Root)
-	draft := committing.Draft{User: c.User, Ref: ref.Name, Parent: head, Next: next, AddRules: c.AddRules}
+	f := trees.NewForest(tx.View, c.Repo)
+	draft := committing.Draft{User: c.User, Ref: ref.Name, Parent: head, Next: next, AddRules: c.AddRules, Changes: f.JoinRules(diffs, head.Root)}
+	diffs = f.KeepTargetsRules(diffs, head.Root)
 	if next, err = commitProposed(tx, &repo, draft, d.Num, diffs); err != nil {
 		return gitobj.Oid{}, err
 	}
@@ -132,13 +134,16 @@ func proposedChanges(v *catalog.View, repo catalog.RepoID, d threads.Discussion)
 				conflicts = append(conflicts, c.Path)
 			}
 		}
+		if v.Has(catalog.FilesConflictWithFolders) {
+			conflicts = slices.Compact(slices.Sorted(slices.Values(append(conflicts, f.Clashes(changes, target.Root)...))))
+		}
 	}
 	return changes, conflicts
 }
 
 var errTooManyChanges = catalog.Refuse(catalog.Invalid, "a pull request can change at most %d files", trees.MaxChanges)
 
-// commitProposed adds the changes of pull request num to a draft, and writes it.
+// commitProposed adds the changes of pull request num to a draft, before those that it has, and writes it.
 func commitProposed(tx *catalog.Tx, repo *repos.Repo, draft committing.Draft, num int, diffs []trees.Difference) (revisions.Commit, error) {
 	var deletions, additions []trees.Change
 	f := trees.NewForest(tx.View, repo.ID)
@@ -153,7 +158,7 @@ func commitProposed(tx *catalog.Tx, repo *repos.Repo, draft committing.Draft, nu
 			draft.Next.Card = pull.Card
 		}
 	}
-	draft.Changes = append(deletions, additions...)
+	draft.Changes = slices.Concat(deletions, additions, draft.Changes)
 	return draft.Write(tx, repo)
 }
 
