@@ -18,6 +18,9 @@ made of repeated tokens showed that footnotes nest too, and that `[^a]: ` at the
 It also showed that a line of `www._www._...` takes quadratic time, about 13 s for the largest card by extrapolation. Reading the code gave one more:
 short rows under a wide header make five cells for each byte. The estimate for paragraphs and tables charges for those two.
 
+My first version charged five times as much for each `|`, on any line. A second tester found small, ordinary cards shown as typed, such as one with a
+tokenizer's `<|tokens|>` in a code block. Only the row of dashes under a header sets a table's width, so only such rows count.
+
 After the fix, the worst of 11,000 texts of 100 kB allocated 925 bytes in all for each byte, garbage included, and took 4 µs for each.
 It was nothing but empty headings. Before, the worst of 24 kB allocated 131,565 for each byte.
 

@@ -17,6 +17,9 @@ The suggested fix, to purge the file again when the pull request is closed, was 
 readable in the owner's old commits, and the outsider can open another at once. A tag made meanwhile would lose a file on closing. A merge, a second request with the same
 file, and an undo of the closing would each have needed a rule of their own.
 
+A second tester got past my first version in a duplicate. I had asked for the file's row among the large files, which a duplicate lacks for a purged file.
+The test is now whether any tree names the file.
+
 The tester's script expects the outsider's upload to succeed, so it stops at the 403. The end-to-end test below takes its place. It has the same steps
 and the same two checks, that the old commit refuses the file and that the owner's push fits, and it demands the refusal as well.
 

@@ -19,6 +19,8 @@ A request for a file from that crate gets no answer that it would take for succe
 - By commit id, only a missing file gets a 404. A missing commit or repository gets a 410.
 - A temporary failure of a HEAD is a redirect to the same URL, as for Python. The load balancer does the same for HEADs and GETs that no gateway answers.
 
+A second tester found that I had missed the request for a Xet token, whose 503 also gave the old copy of a large file. It is redirected like a HEAD.
+
 Closing the connection without an answer would have lost the reason, and the load balancer would have sent a page of its own.
 
 ## Cost

@@ -196,6 +196,7 @@ func TestHAProxyNeverMakesAClientUseItsOldCopy(t *testing.T) {
 	unready.check()
 	gone.check()
 	second.failsRustClient("/" + repo + "/resolve/main/config.json")
+	second.failsRustClient("/api/models/" + repo + "/xet-read-token/main")
 	s.endpoint = first.hub.Endpoint
 	_, err := s.try("user", "list")
 	refused(t, err, "the catalog is not available")

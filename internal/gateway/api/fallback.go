@@ -36,11 +36,11 @@ var (
 )
 
 func asLookup(r *http.Request) (stockLookup, bool) {
-	client, ok := Stock(r)
-	if r.Method == http.MethodHead && isRustFileRequest(r) {
+	if isRustLookup(r) {
 		// That client uses its old copy only after a temporary failure, so it is treated like one that is not downloading.
-		client, ok = StockClient{major: 1, LabelsDownloads: true}, true
+		return stockLookup{StockClient: StockClient{major: 1, LabelsDownloads: true}}, true
 	}
+	client, ok := Stock(r)
 	if !ok {
 		return stockLookup{}, false
 	}

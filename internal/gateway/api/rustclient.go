@@ -1,10 +1,11 @@
 package api
 
 // This file words refusals for release 1 of the Rust crate hf-hub, which takes some of them for success. It is told of a
-// temporary failure of a HEAD as the Python client is: see asLookup.
+// temporary failure of a lookup as the Python client is: see asLookup.
 
 import (
 	"net/http"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -16,9 +17,19 @@ import (
 // what they get. deploy/haproxy.cfg has the same test.
 func IsRust(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "hf-hub/") }
 
-// isRustFileRequest reports whether that crate is asking for a file.
+// isRust reports whether the request is from that crate. Its earlier releases start their User-Agent
+// otherwise, and check what they get. deploy/haproxy.cfg has the same test.
+func isRust(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "hf-hub/") }
+
 func isRustFileRequest(r *http.Request) bool {
-	return IsRust(r) && filePath.MatchString(r.URL.EscapedPath())
+	return isRust(r) && filePath.MatchString(r.URL.EscapedPath())
+}
+
+var readTokenPath = regexp.MustCompile(`^/api/(?:models|datasets)/[^/]+/[^/]+/xet-read-token/`)
+
+// isRustLookup reports whether the crate would use its old copy if the request failed for the time being.
+func isRustLookup(r *http.Request) bool {
+	return r.Method == http.MethodHead && isRustFileRequest(r) || isRust(r) && readTokenPath.MatchString(r.URL.EscapedPath())
 }
 
 // refuseRustFile sends the refusal e of a request for a file, in a form that the crate cannot take for the file or its absence.

@@ -61,6 +61,7 @@ func TestTheRustClientsHeadGets404OnlyForAFileThatItMayLeaveOut(t *testing.T) {
 			{repos.ErrNoRepo, byCommit, http.StatusGone},
 			{repos.ErrNoRepo, byBranch, http.StatusNotFound},
 			{remote.ErrUnavailable, byBranch, http.StatusTemporaryRedirect}, // after a 503 it would use its old copy
+			{remote.ErrUnavailable, "GET /api/models/a/b/xet-read-token/main", http.StatusTemporaryRedirect},
 		} {
 			if got := serveOnce(refusing(c.err), c.request, rustClient...); got.StatusCode != c.status {
 				t.Errorf("case %d: %s, want %d", i, got.Status, c.status)

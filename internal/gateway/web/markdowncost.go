@@ -55,7 +55,7 @@ var (
 // paragraphCost estimates the nanoseconds that parsing paragraphs and tables takes. Within a paragraph, the time is quadratic in
 // the delimiters that must be paired and in those for which the parser searches an end. Within a line it is quadratic in
 // bare links, and in the whole text in footnotes. 256 KB of those would take a minute. Each row of a table gets as many cells as
-// the widest, and a cell is charged like a byte of text, since it takes as much memory.
+// its header, and a cell is charged like a byte of text, since it takes as much memory.
 func paragraphCost(source []byte) int {
 	var paired, searching, widest int
 	footnotes := bytes.Count(source, []byte("[^"))
@@ -65,12 +65,18 @@ func paragraphCost(source []byte) int {
 			paired, searching, widest = 0, 0, 0
 		}
 		delimiters, links := len(pairedDelimiter.FindAllIndex(line, -1)), len(bareLink.FindAllIndex(line, -1))
-		paired, widest = paired+delimiters, max(widest, bytes.Count(line, []byte("|")))
+		paired += delimiters
+		if mayEndTableHeader(line) {
+			widest = max(widest, bytes.Count(line, []byte("|")))
+		}
 		searching += len(openingDelimiter.FindAllIndex(line, -1))
 		cost += delimiters*paired + searching*len(line)/2 + links*len(line) + 1000*widest
 	}
 	return cost
 }
+
+// mayEndTableHeader reports whether a line has nothing but what the row of dashes under a table's header can have, also in a quote.
+func mayEndTableHeader(line []byte) bool { return len(bytes.Trim(line, "-:|> \t\r\n\v\f")) == 0 }
 
 // linkBytes adds up the destinations and titles of a document's links. That can be far more than the document's length,
 // since many links can refer to one long definition.

@@ -181,6 +181,9 @@ func TestOnlyAbsurdMarkdownIsLeftUnparsed(t *testing.T) {
 			t.Errorf("a card of %s was parsed", shape)
 		}
 	}
+	if parseIfAffordable([]byte("```\n"+strings.Repeat(`"<|a|>", `, 100)+strings.Repeat("\n1,", 100)+"\n```")) == nil {
+		t.Error("a listing with many bars was taken for a table")
+	}
 	outline := "- Results\n  - By task\n    1. See https://example.com/a or www.example.com\n\n       > A note\n\n"
 	if got := (document{}).render(strings.Repeat(outline, maxMarkdown/len(outline))); !strings.HasPrefix(string(got), "<ul>") {
 		t.Error("a long outline was not parsed")

@@ -94,9 +94,9 @@ func IsPurged(v *catalog.View, repo catalog.RepoID, sum catalog.SHA256) bool {
 	if files.IsCommitted(v, repo, sum) {
 		return false
 	}
-	_, named := largefiles.Get(v, repo, sum)
-	saved, _ := savedRows.Get(v, catalog.IDKey(repo).Bytes(objects.OfFile(sum)))
-	return named || saved.wasPurged(v, repo, sum)
+	file := objects.OfFile(sum)
+	saved, _ := savedRows.Get(v, catalog.IDKey(repo).Bytes(file))
+	return objects.Exists(v, repo, file) || saved.wasPurged(v, repo, sum)
 }
 
 // HasCommit reports whether an undo could bring back a commit with this id.

@@ -101,7 +101,7 @@ func TestAnUndoBringsBackAFileThatWasCommittedAgainAfterItsPurge(t *testing.T) {
 }
 
 func TestOnlyAWriterCanCommitAPurgedFileAgain(t *testing.T) {
-	for _, squashed := range []bool{false, true} {
+	for _, then := range []string{"nothing", "squash", "duplicate"} {
 		l := newLeak(t)
 		propose := func(user catalog.UserID, kind trees.EntryKind) committing.MakeCommit {
 			file := files.File{FileInfo: files.FileInfo{SHA256: l.file.SHA256, Size: l.file.Size, Hash: [32]byte(l.file.SHA256)}}
@@ -111,9 +111,12 @@ func TestOnlyAWriterCanCommitAPurgedFileAgain(t *testing.T) {
 		}
 		l.deleteSide()
 		l.purge()
-		if squashed { // an undo of that would have commits name the file again
+		switch then {
+		case "squash": // an undo of that would have commits name the file again
 			l.squash()
 			repostest.ReleaseAll(l.Rig)
+		case "duplicate":
+			l.repo = repostest.Duplicate(l.Rig, l.Admin, l.repo, "admin/copy")
 		}
 		outsider := l.NewUser("eve")
 		catalogtest.Refuses(l.Rig, catalog.Forbidden, propose(outsider, trees.Large))
