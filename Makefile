@@ -24,7 +24,7 @@ MAKEFLAGS += --no-print-directory
 
 .PHONY: build demo up clients extra-clients history lint bench soak planted fuzz install dist clean
 .PHONY: test test-all-but-catalog test-builds test-units test-catalog test-simulations test-orders test-largest test-plans
-.PHONY: test-e2e test-faults test-extra
+.PHONY: test-e2e test-faults test-extra test-known
 
 build:
 	CGO_ENABLED=0 go build -ldflags '-X main.version=$(VERSION)' -o bin/granary ./cmd/granary
@@ -96,6 +96,12 @@ test-extra:
 	@$(MAKE) clients extra-clients
 	go test -tags extra -timeout 20m -count 1 -parallel $(CLUSTERS) ./test/extra
 
+# The known bugs, each of which is expected to show. Their scripts mostly wait, and some need root for their disks.
+test-known:
+	@PYTHON='$(PYTHON)' test/needs.sh extra
+	@$(MAKE) build clients extra-clients
+	go test -tags extra -v -timeout 1h -count 1 -parallel $$((2 * $(CLUSTERS))) -exec "$$([ $$(id -u) = 0 ] || echo sudo) env PATH=$$PATH" ./test/known
+
 extra-clients: $(patsubst test/extra/%.txt,$(GRANARY_VENVS)/%/bin/pip,$(wildcard test/extra/*.txt)) $(GRANARY_VENVS)/rust/bin/rust-client
 
 $(GRANARY_VENVS)/rust/bin/rust-client: $(wildcard test/extra/rust/Cargo.* test/extra/rust/src/*)
@@ -118,7 +124,7 @@ lint: $(LINTER) .tools/python/bin/mypy clients
 	$(LINTER) run --build-tags extra
 	.tools/python/bin/ruff check --no-cache $(SCRIPTS)
 	.tools/python/bin/mypy --cache-dir .tools/mypy --ignore-missing-imports --check-untyped-defs \
-		--python-executable $(GRANARY_VENVS)/current/bin/python $(SCRIPTS)
+		--python-executable $(GRANARY_VENVS)/current/bin/python $(filter-out test/known/%,$(SCRIPTS))
 
 .tools/python/bin/mypy:
 	$(PYTHON) -m venv .tools/python

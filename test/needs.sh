@@ -1,6 +1,6 @@
 #!/bin/sh
 # Lists everything that the tests need and this machine lacks, and fails if there is anything.
-# With the argument "extra" it also looks for what `make test-extra` needs.
+# With the argument "extra" it also looks for what `make test-extra` and `make test-known` need.
 cd "$(dirname "$0")/.." || exit
 PATH=$PATH:/usr/sbin
 python=${PYTHON:-python3}
@@ -28,10 +28,14 @@ need "aria2c (Debian: aria2)" aria2c --version
 need "git, and a checkout made by git clone, since the upgrade tests build earlier releases" git ls-files --error-unmatch go.mod
 need "the right to mount a tmpfs in a user namespace, for the tests that fill disks
     (Ubuntu: sysctl kernel.apparmor_restrict_unprivileged_userns=0; Docker: --privileged)" may_mount
+need "access to /dev/fuse, for the tests of failing disks" test -w /dev/fuse
 if [ "${1:-}" = extra ]; then
 	need "Python 3.11 or later" "$python" -c 'import sys; sys.exit(sys.version_info < (3, 11))'
 	need "Rust 1.95 or later, with cargo (https://rustup.rs)" cargo --version
 	need "Chromium (Debian: chromium)" command -v chromium
+	for program in curl wget strace mkfs.xfs mkfs.ext4; do
+		need "$program (Debian: curl wget strace xfsprogs e2fsprogs)" command -v "$program"
+	done
 fi
 
 if [ -n "$missing" ]; then

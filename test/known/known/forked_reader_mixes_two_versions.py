@@ -1,0 +1,52 @@
+"""An open HfFileSystem file must give one version, or an error.
+
+A parent reads the start of a file, which is then replaced. The parent empties its cache of listings, as any write of 2.9 also does,
+and a forked worker reads on. With --control the cache is not emptied."""
+
+import os
+
+from rig import CONTROL, finish, run, sha, until
+
+READER = """
+import hashlib
+repo, sign, how = sys.argv[1:]
+fs = HfFileSystem()
+f = fs.open(repo + "/data/shard.bin", block_size=4096)
+start = f.read(5000)
+open(sign + ".read", "w").close()
+while not os.path.exists(sign + ".replaced"):
+    time.sleep(0.05)
+if how == "invalidate":
+    fs.invalidate_cache()
+elif how == "write":
+    fs.write_text(repo + "/log.txt", "epoch 1")
+if os.fork() == 0:
+    try:
+        print(hashlib.sha256(start + f.read()).hexdigest(), flush=True)
+    except Exception as e:
+        print("refused", type(e).__name__, flush=True)
+    os._exit(0)
+os.wait()
+"""
+
+
+def test(c):
+    faults = []
+    for n, (release, how) in enumerate([("current", "invalidate"), ("current", "write"), ("1.32", "invalidate")]):
+        repo, sign, old, new = c.api.create_repo(f"rows{n}").repo_id, f"{c.tmp}/{n}", os.urandom(60_000), os.urandom(60_000)
+        c.put(repo, {"data/shard.bin": old})
+        reader = c.python(READER, repo, sign, "nothing" if CONTROL else how, release=release)
+        until("the reader has begun", lambda: os.path.exists(sign + ".read"))
+        c.put(repo, {"data/shard.bin": new})
+        open(sign + ".replaced", "w").close()
+        code, out = finish(reader)
+        if code != 0:
+            raise RuntimeError(out)
+        got = out.splitlines()[-1]
+        print(release, how, got)
+        if not got.startswith("refused") and got not in (sha(old), sha(new)):
+            faults.append(f"client {release}, after {how}: the worker read bytes of neither version, with no error")
+    return faults, "each worker got one version or an error"
+
+
+run(test)
