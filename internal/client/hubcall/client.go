@@ -99,6 +99,8 @@ func jsonRequest(method, path string, body any) request {
 // send is Call for any request.
 func (c *Client) send(ctx context.Context, patience time.Duration, r request, read func(*http.Response) error) error {
 	start := time.Now()
+	// Patience is counted from the first failure, since one try on a frozen gateway can take longer than all of it.
+	var firstFailure time.Time
 	longestPause := clock.Doubling(200*time.Millisecond, 4*time.Second)
 	pause := func(failures int) time.Duration { return rand.N(longestPause(failures)) }
 	for range clock.Tries(ctx, clock.Forever, pause) {
@@ -112,8 +114,10 @@ func (c *Client) send(ctx context.Context, patience time.Duration, r request, re
 		if err == nil || !hubapi.Transient(err) {
 			return err
 		}
-		if took := time.Since(start); took > patience {
-			return fmt.Errorf("gave up on the hub after %v: %w", took.Round(time.Second), err)
+		if firstFailure.IsZero() {
+			firstFailure = time.Now()
+		} else if time.Since(firstFailure) > patience {
+			return fmt.Errorf("gave up on the hub after %v: %w", time.Since(start).Round(time.Second), err)
 		}
 	}
 	return context.Cause(ctx)

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"granary/internal/client/hubapi"
@@ -47,4 +48,24 @@ func TestARedirectTakesTheTokenOnlyToTheSameServer(t *testing.T) {
 			t.Errorf("the server got %q, want %q: %v", got, want, err)
 		}
 	}
+}
+
+// frozenOnce is a hub whose first request reaches a gateway that never answers.
+type frozenOnce struct{ asked atomic.Bool }
+
+func (h *frozenOnce) RoundTrip(r *http.Request) (*http.Response, error) {
+	if !h.asked.Swap(true) {
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+}
+
+func TestATryThatOutlastsThePatienceIsRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &Client{Endpoint: "http://hub.test", Token: func() string { return "" }, HTTP: &http.Client{Transport: &frozenOnce{}}}
+		if err := c.Call(t.Context(), Brief, "/", nil, nil); err != nil {
+			t.Error(err)
+		}
+	})
 }

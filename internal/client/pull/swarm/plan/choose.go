@@ -161,6 +161,12 @@ func (p *Plan) hubStripes(now time.Time) peering.Stripes {
 	if p.duties == nil && !p.trackerSilent {
 		return 0
 	}
+	if _, toHub := p.onTime(); toHub == 0 && now.Sub(p.lastPart) > despairAfter {
+		p.despairs = true
+	}
+	if p.despairs {
+		return peering.AllStripes
+	}
 	if p.trackerSilent && now.Sub(p.lastBusy) > abandonAfter {
 		p.duties = &peering.Duties{Import: peering.AllStripes, Hub: peering.AllStripes}
 	}
@@ -187,7 +193,7 @@ func (p *Plan) askHub(now time.Time) {
 	room := max(min(2+p.fromHub, bits.OnesCount16(uint16(stripes))), 2) - underWay
 	for w := 0; w < len(p.open) && room > 0; w++ {
 		for word := p.open[w] & wordOf(stripes); word != 0 && room > 0; word &= word - 1 {
-			if i := w*64 + bits.TrailingZeros64(word); !p.availableFromPeer(i) {
+			if i := w*64 + bits.TrailingZeros64(word); p.despairs || !p.availableFromPeer(i) {
 				p.start(now, i, nil)
 				room--
 			}

@@ -5,7 +5,7 @@
 // The tracker names some peers as the server's sources, and each source reports which parts it has. The server keeps a
 // few requests under way, for the rarest of the next parts, to the sources that have been quickest. It asks the hub
 // only for parts that no source has and that are in the stripes which the tracker gave it, unless it has no source at
-// all or can reach none.
+// all, can reach none, or has long been given nothing.
 package plan
 
 import (
@@ -24,6 +24,9 @@ const (
 	// If no tracker answers and a server has had no request under way for abandonAfter, it may fetch every stripe from
 	// the hub.
 	abandonAfter = 10 * time.Second
+	// After despairAfter with no part and no request to the hub, it may do so whatever the tracker says, until a peer delivers again. This is
+	// longer than the tracker waits for a stripe's holder, so that a slow hub is not stormed before that has been tried.
+	despairAfter = 45 * time.Second
 	// minAnnounceGap is how soon after one announce a problem may cause the next.
 	minAnnounceGap = 400 * time.Millisecond
 	// maxAvoided bounds the list of avoided sources. When it is full, the oldest entry is dropped.
@@ -90,6 +93,8 @@ type Plan struct {
 	times    recent
 	fromHub  int       // how many parts have come from the hub
 	lastBusy time.Time // when a request was last under way
+	despairs bool      // see despairAfter
+	lastPart time.Time // when a part last arrived
 
 	duties        *peering.Duties // nil until the tracker has answered
 	trackerSilent bool            // the last announce failed
@@ -109,7 +114,7 @@ func New(n int, seed uint64) *Plan {
 // Want adds parts to fetch.
 func (p *Plan) Want(now time.Time, parts []int) {
 	if p.left == 0 {
-		p.lastBusy, p.due = now, now
+		p.lastBusy, p.lastPart, p.due = now, now, now
 	}
 	for _, i := range parts {
 		if !p.wanted.has(i) {
@@ -220,9 +225,11 @@ func (p *Plan) Ended(now time.Time, f *Fetch, outcome Outcome) {
 	case !current:
 	case s == nil:
 		p.fromHub++
+		p.lastPart = now
 	case outcome == Stored:
 		took := now.Sub(f.started)
 		p.times.add(took)
+		p.lastPart, p.despairs = now, false
 		s.typicalTime, s.strikes = (p.expected(s)+took)/2, 0
 	case outcome == Lacking && s.has.has(f.Part):
 		s.has.clear(f.Part)
