@@ -22,7 +22,7 @@ func (s *Server) Watch(mux api.Router, board *rollout.Board) {
 		if err := report.Check(); err != nil {
 			return api.Invalid("%v", err)
 		}
-		board.Record(c.caller.Name, c.repo.DisplayName(), report)
+		board.Record(c.caller.Name, c.repo.DisplayName(), c.repo.ID, report)
 		c.w.WriteHeader(http.StatusNoContent)
 		return nil
 	}))

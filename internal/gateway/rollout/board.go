@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
@@ -61,10 +62,10 @@ type Board struct {
 func New() *Board { return &Board{id: rand.Uint64() | 1} }
 
 // Record stores a report. The caller has checked it, and that the user may read the repository.
-func (b *Board) Record(user, repo string, r progress.Report) {
+func (b *Board) Record(user, repo string, id catalog.RepoID, r progress.Report) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.table.put(row{User: user, Repo: repo, Heard: clock.Now().UnixMilli(), Report: r}, b.id)
+	b.table.put(row{User: user, Repo: repo, RepoID: id, Heard: clock.Now().UnixMilli(), Report: r}, b.id)
 }
 
 // Releases sums up the reports.

@@ -101,6 +101,19 @@ func TestAStoppedFollowerIsAStragglerHoursLater(t *testing.T) {
 	}
 }
 
+func TestAFollowerIsNotBehindUnderItsRepositorysOldName(t *testing.T) {
+	var tb table
+	before, after := following(said("a", 0, 5, progress.Finished, 100)), following(said("a", 1, 105, progress.Finished, 100))
+	before.RepoID, after.RepoID, after.Repo = 7, 7, "admin/renamed"
+	tb.put(before, 1)
+	tb.put(after, 1)
+	for _, release := range tb.releases(start.Add(110*time.Second), heads{{before.Repo, "prod"}: commit(1), {after.Repo, "prod"}: commit(1)}) {
+		if release.Behind > 0 {
+			t.Errorf("%s at %s: %s", release.Repo, release.Commit, release.Counts())
+		}
+	}
+}
+
 func TestAfterARollbackEachServerCountsOnce(t *testing.T) {
 	var tb table
 	for c := range 2 {
@@ -216,7 +229,7 @@ func TestReportsOutliveEveryGatewayInTurn(t *testing.T) {
 	const servers = 2*rowsInExchange + 1
 	for second, state := range []progress.State{progress.Pulling, progress.Finished} {
 		for i := range servers {
-			boards[rand.N(3)].Record("fleet", "admin/model", said(fmt.Sprint(i), 0, second, state, 0).Report)
+			boards[rand.N(3)].Record("fleet", "admin/model", 1, said(fmt.Sprint(i), 0, second, state, 0).Report)
 		}
 	}
 	for step, first := range []int{0, 0, 0, 1} {

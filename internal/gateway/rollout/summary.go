@@ -10,6 +10,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"granary/internal/catalog"
 	"granary/internal/format/progress"
 )
 
@@ -91,8 +92,18 @@ func (a *account) summary(now int64, current heads) []*Release {
 			m[inRepo{r.Repo, name}] = r
 		}
 	}
+	// A server's latest pull may be under a later name of the repository.
+	type serverOf struct {
+		repo   catalog.RepoID
+		server string
+	}
+	lastBegan := map[serverOf]int64{}
 	for _, rel := range a.releases {
 		for _, r := range rel.servers {
+			if r.RepoID != 0 {
+				key := serverOf{r.RepoID, r.Report.Server}
+				lastBegan[key] = max(lastBegan[key], r.began())
+			}
 			keepLast(ofServer, r.Report.Server, r)
 			keepLast(ofRevision, r.Report.Revision, r)
 		}
@@ -109,8 +120,9 @@ func (a *account) summary(now int64, current heads) []*Release {
 		for _, r := range rel.servers {
 			revision := inRepo{r.Repo, r.Report.Revision}
 			head := cmp.Or(current[revision], ofRevision[revision].Report.Commit)
-			isCurrent := head == r.Report.Commit                     // the revision still names this commit
-			isLast := ofServer[inRepo{r.Repo, r.Report.Server}] == r // the server has begun no pull since
+			isCurrent := head == r.Report.Commit // the revision still names this commit
+			// The server has begun no pull since.
+			isLast := ofServer[inRepo{r.Repo, r.Report.Server}] == r && r.began() >= lastBegan[serverOf{r.RepoID, r.Report.Server}]
 			// A pull is counted unless the revision has been rolled back to its commit and the server has pulled
 			// another commit since. That server no longer has this release.
 			if isLast || !isCurrent {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"granary/internal/catalog"
 	"granary/internal/format/progress"
 )
 
@@ -25,7 +26,8 @@ const (
 // row is a server's latest report about one commit.
 type row struct {
 	User, Repo string
-	Heard      int64 // Unix milliseconds, at the gateway that took the report
+	RepoID     catalog.RepoID // zero if a gateway of an earlier release took the report or passed it on
+	Heard      int64          // Unix milliseconds, at the gateway that took the report
 	Report     progress.Report
 
 	change uint64 // the number of the change that stored it in this table

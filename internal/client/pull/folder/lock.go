@@ -89,8 +89,11 @@ func (w *workspace) awaitLock(ctx context.Context, kind int) error {
 	return context.Cause(ctx)
 }
 
+// flock is a variable so that a test can be a file system whose locks do not work.
+var flock = unix.Flock
+
 func tryLock(f *os.File, kind int) error {
-	return os.NewSyscallError("flock", unix.Flock(int(f.Fd()), kind|unix.LOCK_NB))
+	return os.NewSyscallError("flock", flock(int(f.Fd()), kind|unix.LOCK_NB))
 }
 
 // unlessReadOnly returns err, unless it says that writing is not allowed. In that case it records that the folder is
