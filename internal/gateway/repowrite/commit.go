@@ -14,6 +14,8 @@ import (
 	"granary/internal/gateway/ingest"
 )
 
+const maxRequestID = 128
+
 // ReadCommit turns the body of a request to commit into a command, and stores the files that are inside it. head is
 // the commit that the new one will follow. The caller limits body to MaxCommitBody.
 func (w Writer) ReadCommit(kind repos.RepoType, head revisions.Commit, newPull bool, body io.Reader) (committing.MakeCommit, error) {
@@ -22,8 +24,18 @@ func (w Writer) ReadCommit(kind repos.RepoType, head revisions.Commit, newPull b
 	if err := b.read(body); err != nil {
 		return committing.MakeCommit{}, err
 	}
-	if err := w.CheckNewPaths(writtenPaths(b.cmd.Changes)); err != nil {
+	var err error
+	if b.cmd.Changes, err = w.settleClashes(b.cmd.Changes); err != nil {
 		return committing.MakeCommit{}, err
+	}
+	if err := w.CheckNewPaths(b.cmd.WrittenPaths()); err != nil {
+		return committing.MakeCommit{}, err
+	}
+	if w.Cluster.Has(catalog.CommitsLandOnce) {
+		b.cmd.RequestID = w.Request.URL.Query().Get("requestId")
+		if len(b.cmd.RequestID) > maxRequestID {
+			return committing.MakeCommit{}, api.Invalid("requestId can have at most %d bytes", maxRequestID)
+		}
 	}
 	if b.cmd.AddRules {
 		b.cmd.StoredAttributes = w.storedAttributes(head)
@@ -41,7 +53,7 @@ func (w Writer) Commit(cmd committing.MakeCommit) (committing.Committed, error) 
 	made, err := commitFiles(w, cmd, sumsOf(cmd.Changes, isInBundles), sumsOf(cmd.Changes, isUploaded))
 	if catalog.CodeOf(err) == files.FileMissing {
 		return made, api.Invalid("%v (the file changed during upload, or was never uploaded)", err)
-	} else if err != nil {
+	} else if err != nil || made.Confirm != 0 {
 		return made, err
 	}
 	ingest.Index(w.Cluster, w.Repo, large)
@@ -91,14 +103,25 @@ func isCopy(c trees.Change) bool { return c.Size < 0 }
 
 func isUploaded(c trees.Change) bool { return isInBundles(c) && !isCopy(c) }
 
-// writtenPaths lists the paths at which the changes put files.
-func writtenPaths(changes []trees.Change) (paths []string) {
+// settleClashes deals with a commit that writes a path and then deletes it, which would succeed and save nothing there.
+// The Rust crate does so for each uploaded file that matches its delete_patterns, and means the file to stay. The Python
+// client warns its user and means the order. Any other may be the crate under another name, and is refused.
+func (w Writer) settleClashes(changes []trees.Change) ([]trees.Change, error) {
+	if _, python := api.Stock(w.Request); python {
+		return changes, nil
+	}
+	kept, written := changes[:0], map[string]bool{}
 	for _, change := range changes {
 		if change.Kind != trees.NoEntry {
-			paths = append(paths, change.Path)
+			written[change.Path] = true
+		} else if written[change.Path] && api.IsRust(w.Request) {
+			continue
+		} else if written[change.Path] {
+			return nil, api.Invalid("the commit writes %q and then deletes it: put the deletion first, or leave one of them out", change.Path)
 		}
+		kept = append(kept, change)
 	}
-	return paths
+	return kept, nil
 }
 
 // prepareFrom is the size from which a file goes through ingest.Prepare.
