@@ -147,6 +147,11 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	}
 }
 
+func TestRollingUpgradeFromTheFloor(t *testing.T) {
+	t.Parallel()
+	upgradeInOrder(t, thirdRelease, []string{"control", "stager", "gateway", "host"})
+}
+
 func upgradeInOrder(t *testing.T, from release, roles []string) {
 	in := start(t, from, "--gc-grace=30s")
 	front := &balancer{gateways: in.Nodes("gateway"), inUse: make([]sync.RWMutex, len(in.Gateways()))}
