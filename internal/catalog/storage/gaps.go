@@ -121,6 +121,7 @@ func distrust(tx *catalog.Tx) {
 	for _, n := range nodes.Scan(tx.View, nil, nil) {
 		changeNodes(tx, []catalog.NodeID{n.ID}, (*Node).doubt)
 	}
+	lastLoss.Put(tx, nil, tx.Meta().LastID)
 	tx.Meta().LastNode += 1 << 14
 	tx.Meta().DedupEpoch = max(tx.Meta().DedupEpoch, tx.Meta().LastID)
 	NewDedupEpoch(tx)
@@ -130,6 +131,14 @@ func distrust(tx *catalog.Tx) {
 func LastGap(v *catalog.View) Gap {
 	gap, _ := lastGap.Get(v, nil)
 	return gap
+}
+
+// Gaps lists every gap, oldest first. None is ever changed or forgotten, and each ends at a random number.
+func Gaps(v *catalog.View) (all []Gap) {
+	for _, gap := range gaps.Scan(v, nil, nil) {
+		all = append(all, gap)
+	}
+	return all
 }
 
 // IssuedID returns the number that lies the given share of the way through those that were really issued, leaving out the gaps.
