@@ -6,4 +6,6 @@
 
 **Fix.** The other commits and their refs arrive, and the error names the refs that did not. After three commits in a row that got no answer only `main` is still tried, since each such failure takes minutes.
 
+At first it also went on after losing a race for the work branch, and a tester showed that two overlapping imports could then both fail. The loser stops at once.
+
 **Test.** `TestImportLosesNoCommitAndNoTag`.

@@ -8,4 +8,6 @@
 
 **Cost.** A pull lists the snapshots of every repository in the cache three times. The duplicate's old snapshot stays longer. **Limit.** It needs to be able to write to the other repository's folder.
 
+The pins first had a folder of their own. A tester showed that root then locked a user out of their own repository, so they are plain refs: `TestASharedPinNeedsNoNewFolder`.
+
 **Test.** `TestACommitOfTwoRepositoriesIsPinnedInBothWhileEitherNeedsIt`.

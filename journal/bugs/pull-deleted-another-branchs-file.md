@@ -4,15 +4,18 @@
 
 **Cause.** A file of any commit of the repository was the pull's to delete, because a rollback must remove a bad release's files and looks the same: see [the earlier rule](../what-a-pull-may-delete.md).
 
-**Fix.** Both leave the folder, but only a file of this line is destroyed: one that a pull of the same branch or tag brought, or whose note names an ancestor. Any other is set aside, and the user is told.
+**Fix.** Both leave the folder, but only a file of this line is destroyed: one that a pull of the same branch, or the same series of releases, brought, or whose note names an ancestor. Any other is set aside, and the user is told.
 
 | Rule | Verdict |
 |---|---|
 | Destroy only what came from ancestors | Not built. Every rollback of a tag and every squash would leave a copy of the weights on each server |
 | Destroy whatever a pull brought | Not built. A pull can fetch the adapter too |
-| Count each commit id as a line of its own | Not built. A fleet that deploys by id would fill its disks after squashes. Ids count as one line while the filter stays |
+| Count each tag as a line of its own | Built first. A tester filled a disk with rollbacks, and with new tags after squashes. Tags and ids count as one line while the filter stays |
+| Go only by ancestry for the lists of earlier releases, which have no lines | Built first. After a squash, every upgraded server kept a whole model. Their files count as this line's if the revision has the same family |
 
-**Cost.** Going back from one tag to another, or to another branch, keeps the files that leave until the user deletes them. Lists of earlier releases have no lines, so the first update goes by ancestry.
+Bytes that are set aside already are not kept again, and an imported commit is an ancestor under its source's id too. The same tester found both gaps.
+
+**Cost.** Going to another branch keeps the files that leave until the user deletes them. A pull into a folder asks once more, to learn whether its revision is a branch.
 Asking for ancestors takes one request for each 1,000 commits, and is not needed while a server stays on one line.
 
-**Test.** The cases "from another branch" of `TestWhatAPullMayRemoveOrReplace`.
+**Test.** The cases "from another branch" of `TestWhatAPullMayRemoveOrReplace`, `TestGoingBackAndForthSetsAFileAsideOnce`, `TestReleasesDoNotPileUpInAFolder`.

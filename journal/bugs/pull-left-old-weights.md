@@ -11,4 +11,7 @@ Refusing every unknown file of weights was rejected: users keep their own export
 
 **Cost.** Such pulls fail, and name the file to move. **Limit.** A file of unknown origin and unrelated name stays if the revision has an index, or if it has another format.
 
+The first pattern for a trainer's state matched a word anywhere in a name. A tester showed that `sql-optimizer-7b.safetensors` was then no weights, while `opt_state.msgpack` and `optimizer/rank0.pt` were.
+The whole name must match: `TestATrainersStateIsToldFromWeightsByItsWholeName`.
+
 **Test.** The cases on ONNX, LoRA, renamed and edited weights and patterns in `TestWhatAPullMayRemoveOrReplace`.

@@ -6,4 +6,7 @@
 
 **Fix.** A right file in the snapshot is in place, and those of other snapshots are copied from.
 
+A tester then showed that a filtered pull did not carry such files, and that a damaged one was refused. They get a blob by a hard link, and a wrong one is set aside and replaced:
+`TestAFilteredPullCarriesPlainFiles`, `TestAPullSparesAFileInASnapshot`.
+
 **Test.** `TestPlainFilesInASnapshotNeedNoBlobs`.

@@ -80,6 +80,25 @@ func TestImportLosesNoCommitAndNoTag(t *testing.T) {
 		expect(t, repo, "main", "second")
 	})
 
+	t.Run("an import that finds another at work", func(t *testing.T) {
+		const repo = "admin/second"
+		must(t, caller(m.old, repo).CreateTag(ctx, "v1", begin(repo)))
+		note(m.old, repo, "main", "second")
+		var downloads atomic.Int64
+		m.meddle.Store(new(func(resp *http.Response) {
+			if strings.HasSuffix(resp.Request.URL.Path, "note.txt") && downloads.Add(1) == 1 {
+				_, _ = goClient(m.new).Commit(ctx, repo, stockmimic.Commit{Branch: "import-in-progress", Summary: "the other import",
+					Add: []hubapi.Added{{Path: "other.txt", Inline: true, Content: []byte("other")}}})
+			}
+		}))
+		_, err := m.run(ctx, repo)
+		m.meddle.Store(nil)
+		refused(t, err, "another import")
+		if downloads.Load() != 1 {
+			t.Error("it went on with the next commit")
+		}
+	})
+
 	t.Run("a tag that has lost a file, and one with an odd name", func(t *testing.T) {
 		const repo = "admin/tags"
 		source := caller(m.old, repo)

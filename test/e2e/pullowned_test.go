@@ -80,3 +80,35 @@ func TestAnotherRepositoryUnderTheSameNameOwnsNothing(t *testing.T) {
 		p.pull(next.with(stray), anyAmount, renamed, "--local-dir", dir)
 	}
 }
+
+func TestReleasesDoNotPileUpInAFolder(t *testing.T) {
+	c := start(t)
+	p, dir := newPuller(t, c, cluster.Current), t.TempDir()
+	releases := map[string]contents{"v1": {"model.safetensors": noise(1, mib)}, "v2": {"model.safetensors": noise(2, mib)}}
+	for _, tag := range []string{"v1", "v2"} {
+		releases[tag].publish(t, c, repo)
+		p.hf("repos", "tag", "create", repo, tag)
+	}
+	setAside := func() int {
+		kept, _ := filepath.Glob(filepath.Join(dir, ".cache/huggingface/granary/altered/*/model.safetensors"))
+		return len(kept)
+	}
+	for _, tag := range []string{"v2", "v1", "v2"} {
+		p.pull(releases[tag], anyAmount, repo, "--revision", tag, "--local-dir", dir)
+	}
+
+	// An imported commit is an ancestor under its source's id too.
+	const sourceID = "0123456789012345678901234567890123456789"
+	p.hf("repos", "tag", "create", repo, "imported/"+sourceID)
+	p.hf("download", repo, "--revision", sourceID, "--force-download", "--local-dir", dir)
+	tuned := contents{"model.safetensors": noise(3, mib)}
+	tuned.publish(t, c, repo, "--revision=tuned")
+	p.pull(tuned, anyAmount, repo, "--revision=tuned", "--local-dir", dir)
+	if n := setAside(); n != 0 {
+		t.Errorf("%d older versions were set aside", n)
+	}
+	p.pull(releases["v2"], anyAmount, repo, "--local-dir", dir)
+	if n := setAside(); n != 1 {
+		t.Errorf("another branch's weights were set aside %d times", n)
+	}
+}

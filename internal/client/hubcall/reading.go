@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -16,12 +17,26 @@ import (
 
 	"granary/internal/client/hubapi"
 	"granary/internal/format/gitobj"
+	"granary/internal/format/refname"
 )
 
 // Resolve returns the id of the commit that a revision names now.
 func (c *Client) Resolve(ctx context.Context, revision string) (string, error) {
+	return c.resolve(ctx, Brief, revision)
+}
+
+// FindRef is Resolve for a pull that is under way, and for a ref that may not exist. In that case it returns "".
+func (c *Client) FindRef(ctx context.Context, ref string) (string, error) {
+	commit, err := c.resolve(ctx, Long, ref)
+	if hubapi.Status(err) == http.StatusNotFound {
+		return "", nil
+	}
+	return commit, err
+}
+
+func (c *Client) resolve(ctx context.Context, patience time.Duration, revision string) (string, error) {
 	var body []byte
-	if err := c.Call(ctx, Brief, c.repo().RevisionPath("revision", revision)+"?expand=sha", nil, readUpTo(maxAnswer, &body)); err != nil {
+	if err := c.Call(ctx, patience, c.repo().RevisionPath("revision", revision)+"?expand=sha", nil, readUpTo(maxAnswer, &body)); err != nil {
 		return "", err
 	}
 	var info struct{ SHA string }
@@ -82,8 +97,33 @@ func (c *Client) Summaries(ctx context.Context, commit string, limit int) (summa
 	return summaries, err
 }
 
-// InHistory returns those of the candidates that are the commit or one of its ancestors.
+// InHistory returns those of the candidates that are the commit or one of its ancestors. A candidate may also be the id
+// that such a commit had on the hub from which it was imported.
 func (c *Client) InHistory(ctx context.Context, commit string, candidates []string) (map[string]bool, error) {
+	found, err := c.findAncestors(ctx, commit, candidates)
+	if err != nil {
+		return nil, err
+	}
+	copies := map[string]string{}
+	for _, id := range candidates {
+		if found[id] {
+			continue
+		}
+		copied, err := c.FindRef(ctx, refname.TagPrefix+refname.ImportedTag(id))
+		if err != nil {
+			return nil, err
+		} else if copied != "" {
+			copies[id] = copied
+		}
+	}
+	foundCopies, err := c.findAncestors(ctx, commit, slices.Collect(maps.Values(copies)))
+	for id, copied := range copies {
+		found[id] = foundCopies[copied]
+	}
+	return found, err
+}
+
+func (c *Client) findAncestors(ctx context.Context, commit string, candidates []string) (map[string]bool, error) {
 	found := map[string]bool{}
 	for len(found) < len(candidates) {
 		var page []struct{ ID string }

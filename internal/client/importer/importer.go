@@ -29,6 +29,9 @@ import (
 
 const workBranch = "import-in-progress"
 
+// errSecondImport ends a run at once, so that the other one is not disturbed in its turn.
+var errSecondImport = errors.New("somebody else has moved the branch " + workBranch + ": another import of this repository is probably running")
+
 // Job copies one repository.
 type Job struct {
 	From, To  *hubcall.Client
@@ -83,6 +86,9 @@ func (j *Job) runOnce(ctx context.Context) (out Result, _ error) {
 
 	// A commit that cannot be copied, or a ref that cannot be set, does not stop the others.
 	uncopied := j.copyCommits(ctx, want, have, out.Commits)
+	if errors.Is(uncopied, errSecondImport) {
+		return out, uncopied
+	}
 	failed := errors.Join(want.unresolved, uncopied)
 	for _, name := range slices.Sorted(maps.Keys(want.Tags)) {
 		if commit := out.Commits[want.Tags[name]]; commit == "" {
@@ -127,6 +133,9 @@ func (j *Job) copyCommits(ctx context.Context, want selection, have hubcall.Refs
 		if err == nil {
 			copies[source], unanswered = have.Tags[refname.ImportedTag(source)], 0
 			continue
+		}
+		if hubapi.Status(err) == http.StatusPreconditionFailed || errors.Is(err, errOvertaken) {
+			return errSecondImport
 		}
 		failed = errors.Join(failed, fmt.Errorf("%s: %w", want.describe(source), err))
 		if _, broken := errors.AsType[net.Error](err); broken || hubapi.Status(err) != 0 && hubapi.Transient(err) {

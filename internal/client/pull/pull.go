@@ -17,6 +17,7 @@ import (
 	"granary/internal/client/hubcall"
 	"granary/internal/client/pull/folder"
 	"granary/internal/client/pull/parts"
+	"granary/internal/format/refname"
 )
 
 // Puller pulls one revision of the repository that Hub names. It runs one pull at a time.
@@ -104,14 +105,17 @@ func (p *Puller) commit(ctx context.Context) (string, error) {
 	return commit, nil
 }
 
-// line returns the folder.Revision.Line of a pull whose revision names commit. A server that is given commit ids follows
-// one line for as long as it keeps its filter.
-func (p *Puller) line(commit string) string {
-	const shortestID = 7
-	if len(p.Revision) >= shortestID && strings.HasPrefix(commit, p.Revision) {
-		return fmt.Sprintf("commit ids %q %q", p.Include, p.Exclude)
+// line returns the folder.Revision.Line of a pull into a local folder. Each branch is a line. Tags and commit ids name
+// releases, and a server that goes from one to another follows one line for as long as it keeps its filter.
+func (p *Puller) line(ctx context.Context) (string, error) {
+	if p.LocalDir == "" || strings.HasPrefix(p.Revision, refname.PullPrefix) {
+		return p.Revision, nil
 	}
-	return p.Revision
+	branch := strings.TrimPrefix(p.Revision, refname.BranchPrefix)
+	if head, err := p.Hub.FindRef(ctx, refname.BranchPrefix+branch); err != nil || head != "" {
+		return branch, err
+	}
+	return fmt.Sprintf("releases %q %q", p.Include, p.Exclude), nil
 }
 
 func (p *Puller) destination() (folder.Folder, error) {

@@ -48,7 +48,6 @@ func (p *Puller) tryOnce(ctx context.Context, before int64) (out Result, err err
 	if try.rev.Commit, err = try.commit(ctx); err != nil {
 		return out, err
 	}
-	try.rev.Line = p.line(try.rev.Commit)
 	p.reporter.begin(try.rev.Commit, &try.progress, before)
 	published, err := try.run(ctx)
 	out = Result{Commit: try.rev.Commit, Bytes: Bytes{Peers: try.peers, Local: try.local.Load()}}
@@ -71,6 +70,9 @@ func (try *pullTry) run(ctx context.Context) (_ *folder.Published, err error) {
 	try.rev.Chosen = choose(try.rev.All, try.rev.Filter)
 	if len(try.rev.Chosen) == 0 && len(try.rev.All) > 0 {
 		return nil, errors.New("--include and --exclude leave none of the revision's files")
+	}
+	if try.rev.Line, err = try.line(ctx); err != nil {
+		return nil, err
 	}
 	if try.targets, err = try.folder.Plan(ctx, try.rev); err != nil {
 		return nil, err

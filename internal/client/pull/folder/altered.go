@@ -13,6 +13,8 @@ import (
 	"granary/internal/parallel"
 )
 
+func (w *workspace) alteredDir() string { return path.Join(w.work, "altered") }
+
 // setAside preserves files that the pull is about to replace or remove, and tells the user. files gives the present path
 // of each, by the name under which it is kept.
 //
@@ -22,7 +24,7 @@ func (w *workspace) setAside(ctx context.Context, files map[string]string) error
 	if len(files) == 0 {
 		return nil
 	}
-	dir := path.Join(w.work, "altered", clock.Now().UTC().Format("2006-01-02T15-04-05.000000"))
+	dir := path.Join(w.alteredDir(), clock.Now().UTC().Format("2006-01-02T15-04-05.000000"))
 	names := slices.Sorted(maps.Keys(files))
 	w.say(fmt.Sprintf("Setting aside %s in %q. What was there had been changed here, or is not known to be an older version of this revision.",
 		quoteSome(names), w.fullPath(dir)))
@@ -41,6 +43,17 @@ func (w *workspace) setAside(ctx context.Context, files map[string]string) error
 		kept = append(kept, to)
 	}
 	return w.syncAbove(ctx, kept...)
+}
+
+// isKept reports whether an earlier pull has set aside the same bytes under this name, as happens when a folder goes back
+// and forth between two branches.
+func (l *local) isKept(name string, k knownFile) bool {
+	times, _ := fs.ReadDir(l.root.FS(), l.alteredDir())
+	return !k.isAltered() && slices.ContainsFunc(times, func(time fs.DirEntry) bool {
+		kept := path.Join(l.alteredDir(), time.Name(), name)
+		state, isFile := l.sizeAndTimeAt(kept)
+		return isFile && state.Size == k.written.Size && l.etagOf(kept, len(k.etag)) == k.etag
+	})
 }
 
 // leaving lists the files that the pull will replace or remove.
@@ -64,7 +77,7 @@ func (l *local) filesToSetAside(ctx context.Context, targets []Target) (map[stri
 	disposable := make([]bool, len(leaving))
 	err := parallel.For(ctx, len(leaving), hashesAtOnce, func(_ context.Context, i int) error {
 		k := l.known[leaving[i]]
-		disposable[i] = k.ofThisLine && l.etagOf(leaving[i], len(k.etag)) == k.etag
+		disposable[i] = (k.ofThisLine || l.isKept(leaving[i], k)) && l.etagOf(leaving[i], len(k.etag)) == k.etag
 		return nil
 	})
 	files := map[string]string{}

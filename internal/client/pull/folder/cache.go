@@ -30,7 +30,9 @@ type cache struct {
 	carried []hubapi.File // the files that go into the new snapshot although they are not chosen: see refmove.go
 	// carriedStates has the state in which each of them was hashed.
 	carriedStates map[checkedFile]bool
-	plain         map[string]bool // the blobs that are not needed, since the snapshot has their files and not links
+	// wrong has the snapshot's files that are not links and have other bytes than the commit's, as setAside takes them.
+	wrong map[string]string
+	plain map[string]bool // the blobs that are not needed, since the snapshot has their files and not links
 }
 
 // InCache returns a repository's folder in the cache at dir.
@@ -75,7 +77,7 @@ func (c *cache) Plan(_ context.Context, rev Revision) ([]Target, error) {
 func (c *cache) takePlainFiles(rev Revision, targets []Target) {
 	needed := map[string]bool{}
 	for _, e := range rev.Chosen {
-		if _, isFile := c.sizeAndTimeAt(path.Join(snapshotOf(rev.Commit), e.Path)); !isFile {
+		if _, isFile := c.sizeAndTimeAt(path.Join(snapshotOf(rev.Commit), e.Path)); !isFile || c.wrong[e.Path] != "" {
 			needed[blob(e)] = true
 		}
 	}
@@ -89,16 +91,15 @@ func (c *cache) takePlainFiles(rev Revision, targets []Target) {
 	}
 }
 
-// checkSnapshot fails if somebody has put files into the commit's snapshot that the pull would replace, or that a
-// loader would open in place of the revision's. Blobs are not checked here: a blob's name says what its content must
-// be, so a wrong one is set aside and replaced.
+// checkSnapshot fails if somebody has put files into the commit's snapshot that a loader would open in place of the
+// revision's. It fills c.wrong. Blobs are checked later, with the other targets.
 func (c *cache) checkSnapshot(rev Revision) error {
 	snapshot := snapshotOf(rev.Commit)
-	var unknownFiles []string
+	c.wrong = map[string]string{}
 	for _, e := range rev.Chosen {
 		name := path.Join(snapshot, e.Path)
 		if info, err := c.root.Lstat(name); err == nil && info.Mode().IsRegular() && c.etagOf(name, len(e.ETag())) != e.ETag() {
-			unknownFiles = append(unknownFiles, c.fullPath(name))
+			c.wrong[e.Path] = name
 		}
 	}
 	listed := byPath(rev.All)
@@ -106,7 +107,7 @@ func (c *cache) checkSnapshot(rev Revision) error {
 		_, ok := listed[name]
 		return ok
 	})
-	return refuse(unknownFiles, rivals)
+	return refuse(nil, rivals)
 }
 
 // Bases lists every repository's blobs, and any files that this one's snapshots have in place of links.
@@ -157,7 +158,7 @@ func (c *cache) Publish(ctx context.Context, rev Revision, targets []Target) (*P
 	if err := c.replace(ctx, "trees/"+rev.Commit+".json", treeJSON(rev.All)); err != nil {
 		return nil, err
 	}
-	if err := c.setWrongBlobsAside(ctx, targets); err != nil {
+	if err := cmp.Or(c.setAside(ctx, c.wrong), c.setWrongBlobsAside(ctx, targets)); err != nil {
 		return nil, err
 	}
 	if err := c.moveIn(ctx, targets, func(string) error { return nil }); err != nil {

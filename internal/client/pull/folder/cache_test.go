@@ -63,3 +63,26 @@ func TestPlainFilesInASnapshotNeedNoBlobs(t *testing.T) {
 		t.Errorf("the snapshot holds %v, with %d links and %d blobs", got, links, len(blobs))
 	}
 }
+
+func TestAFilteredPullCarriesPlainFiles(t *testing.T) {
+	dir, next := t.TempDir(), union(single, files{"config.json": "c2"})
+	first, repo := commitOf("1", single), filepath.Join(dir, "models--a--b")
+	write(filepath.Join(repo, snapshotOf(first.Commit)), single)
+	write(repo, files{"refs/main": first.Commit})
+	published := must.Get(pullWith(t, InCache(dir, "model", "a/b"), named("main", filtered(commitOf("2", next), "*.json")), next, nil))
+	if got, _ := readable(published.Dir); !maps.Equal(got, next) {
+		t.Errorf("the snapshot holds %v", got)
+	}
+}
+
+// The other repository may be another user's, who could not write to a folder that this pull had made.
+func TestASharedPinNeedsNoNewFolder(t *testing.T) {
+	dir, rev := t.TempDir(), named("main", commitOf("1", single))
+	other := filepath.Join(dir, "models--a--other")
+	write(other, files{snapshotOf(rev.Commit) + "/config.json": "c1", "refs/main": rev.Commit})
+	must.Get(pullWith(t, InCache(dir, "model", "a/b"), rev, single, nil))
+	refs := must.Get(os.ReadDir(filepath.Join(other, "refs")))
+	if top := must.Get(os.ReadDir(other)); len(top) != 2 || len(refs) != 2 || slices.ContainsFunc(refs, os.DirEntry.IsDir) {
+		t.Errorf("the other repository has %v, and the refs %v", top, refs)
+	}
+}

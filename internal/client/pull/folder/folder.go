@@ -48,7 +48,7 @@ type Revision struct {
 	All, Chosen  []hubapi.File // the commit's files, and those of them that are wanted
 	Filter       Filter        // what chose them
 	Dataset      bool          // the repository is a dataset, and not a model
-	// Line is the same for pulls that follow one branch or tag. What one of them brings is an older version to the next,
+	// Line is the same for pulls that follow one branch, or one series of releases. What one of them brings is an older version to the next,
 	// even after a rollback or a squash.
 	Line string
 }

@@ -38,11 +38,14 @@ import (
 
 const hashesAtOnce = 8
 
+// otherLine is no revision's line, since a branch's name has no space.
+const otherLine = "another line"
+
 // ownedFile records that a pull put a file at a path, or was about to, or found the right one there.
 type ownedFile struct {
 	Path, ETag string
 	Written    sizeAndTime
-	Line       string `json:",omitempty"` // the Revision.Line that it was brought for, if that is known
+	Line       string `json:",omitempty"` // the Revision.Line that it was brought for, or otherLine; earlier releases wrote none
 	Found      bool   `json:",omitempty"` // no download of this repository is known to have brought it
 }
 
@@ -72,11 +75,14 @@ func (l *local) identify(ctx context.Context, rev Revision) (err error) {
 	// it under both names.
 	records := map[string][]ownedFile{}
 	names := append(pathsOf(rev.All), slices.Collect(maps.Keys(l.notes))...)
+	guard, listed := guardOf(rev), byPath(rev.All)
 	for _, p := range l.owned {
+		if p.Line == "" && guard.families[familyOf(p.Path)] { // It is taken for an older version of a file that the revision has.
+			p.Line = rev.Line
+		}
 		records[fold(p.Path)] = append(records[fold(p.Path)], p)
 		names = append(names, p.Path)
 	}
-	guard, listed := guardOf(rev), byPath(rev.All)
 	names = slices.DeleteFunc(names, func(name string) bool {
 		return !rev.Filter.Takes(name) && !guard.covers(name) && !guard.coversOld(name)
 	})
@@ -267,7 +273,7 @@ func (l *local) record(ctx context.Context, rev Revision, targets []Target) erro
 	next := map[ownedFile]bool{}
 	for name, k := range l.known {
 		if rev.Filter.Takes(name) && !k.isAltered() {
-			p := ownedFile{Path: name, ETag: k.etag, Written: k.written, Found: k.found}
+			p := ownedFile{Path: name, ETag: k.etag, Written: k.written, Line: otherLine, Found: k.found}
 			if k.ofThisLine {
 				p.Line = rev.Line
 			}

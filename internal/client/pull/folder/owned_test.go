@@ -89,3 +89,15 @@ func stopAPullAndPullAnother(t *testing.T, stopsMidway bool) {
 		t.Errorf("the folder holds %s", got)
 	}
 }
+
+func TestGoingBackAndForthSetsAFileAsideOnce(t *testing.T) {
+	dir, lora := t.TempDir(), commitOf("3", union(single, adapter))
+	lora.Line = "lora"
+	for range 3 {
+		must.Get(pullWith(t, Local(dir, theRepo), lora, union(single, adapter), nil))
+		pullInto(t, dir, 2, single)
+	}
+	if times := must.Get(os.ReadDir(filepath.Join(dir, localWork, "altered"))); len(times) != 1 {
+		t.Errorf("files were set aside at %v", times)
+	}
+}

@@ -5,11 +5,14 @@ package folder
 // it would with the stock client. But the pull fails if that would cost the ref its weights, since a server may load them.
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"io/fs"
 	"os"
 	"path"
 
+	"granary/internal/client/hubapi"
 	"granary/internal/format/gitobj"
 )
 
@@ -32,6 +35,7 @@ func (c *cache) planRefMove(rev Revision) error {
 		if !ok || willHave[name] {
 			continue
 		}
+		c.makeBlobOf(path.Join(snapshotOf(old), name), e)
 		if info, err := os.Stat(c.fullPath(blob(e))); err == nil && c.etagOf(blob(e), len(e.ETag())) == e.ETag() {
 			c.carried, willHave[name] = append(c.carried, e), true
 			c.carriedStates[checkedFile{e.ETag(), sizeAndTimeOf(info)}] = true
@@ -42,6 +46,14 @@ func (c *cache) planRefMove(rev Revision) error {
 			"widen them, pull by the commit's id, or delete %q if nothing else loads it", rev.Name, lost, c.fullPath("refs/"+rev.Name))
 	}
 	return nil
+}
+
+// makeBlobOf gives e its blob if the snapshot's file at name is not a link and has its bytes: see takePlainFiles. If that
+// fails, the file is not carried.
+func (c *cache) makeBlobOf(name string, e hubapi.File) {
+	if _, isFile := c.sizeAndTimeAt(name); isFile && c.etagOf(name, len(e.ETag())) == e.ETag() {
+		_ = cmp.Or(c.root.MkdirAll("blobs", 0o777), linkFile(c.root, name, blob(e)), c.syncAbove(context.Background(), blob(e)))
+	}
 }
 
 // filesOf lists the files that can be opened in a commit's snapshot.

@@ -34,8 +34,8 @@ func guardOf(rev Revision) guard {
 	g, listed := guard{map[string]bool{}, map[string]bool{}, map[string]bool{}}, byPath(rev.All)
 	for _, e := range rev.All {
 		format, dir := weightsFormat(e.Path), path.Dir(e.Path)
-		// A dataset's .npz or .h5 files are its rows, and a pull may update just some of those.
-		counts := format == usualFormat || format != "" && !rev.Dataset
+		// A dataset's .npz, .h5 or .bin files are its rows, and a pull may update just some of those.
+		counts := format != "" && (!rev.Dataset || path.Ext(e.Path) == ".safetensors")
 		if counts || rev.Filter.Takes(e.Path) {
 			g.families[familyOf(e.Path)] = true
 		}

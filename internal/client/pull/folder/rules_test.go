@@ -138,6 +138,8 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 		must.Do(os.WriteFile(name, []byte("xx"), 0o600))
 		must.Do(os.Chtimes(name, time.Time{}, before.ModTime()))
 	}
+	// An earlier release's list is as this one's, but has no lines.
+	byEarlierRelease := func(content files) step { return ofLine("", "f", content) }
 	ofAnotherRepo := func(t *testing.T, dir string) {
 		must.Get(pullWith(t, Local(dir, otherRepo), commitOf("f", single), single, nil))
 	}
@@ -169,15 +171,16 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 		"weights saved over a pull's":   {before: []step{pulled("1", single), saved(edited)}, next: single, want: single, setAside: edited},
 		"weights saved over a download": {before: []step{downloaded("1", single), saved(edited)}, next: tuned, want: tuned, setAside: edited},
 
-		"an unseen edit, then an update":   {before: []step{pulled("1", single), rotted}, next: tuned, want: tuned, setAside: files{"model.safetensors": "xx"}},
-		"an unseen edit, then a reshard":   {before: []step{pulled("1", single), rotted}, next: sharded, want: sharded, setAside: files{"model.safetensors": "xx"}},
-		"a download from another branch":   {before: []step{pulled("2", single), downloaded("3", adapter)}, next: single, want: single, setAside: adapter},
-		"a pull from another branch":       {before: []step{pulled("2", single), ofLine("lora", "3", union(single, adapter), "adapter*")}, next: single, want: single, setAside: adapter},
-		"a pull of an older tag":           {before: []step{ofLine("v1", "1", single)}, next: sharded, want: sharded},
-		"a job's originals":                {before: []step{saved(single), pulled("1", single), pulled("1", single)}, next: sharded, want: sharded, setAside: single},
-		"a job's originals, once replaced": {before: []step{saved(single), pulled("0", single), pulled("1", tuned)}, next: union(tuned, files{"model.safetensors": "w3"}), want: union(tuned, files{"model.safetensors": "w3"}), setAside: files{"model.safetensors": "w1"}},
-		"a removed file that was put back": {before: []step{pulled("1", union(single, adapter)), pulled("2", single), saved(adapter)}, next: single, want: union(single, adapter)},
-		"an old version that was put back": {before: []step{pulled("1", single), pulled("2", tuned), saved(files{"model.safetensors": "w1"})}, next: tuned, want: tuned, setAside: files{"model.safetensors": "w1"}},
+		"an unseen edit, then an update":           {before: []step{pulled("1", single), rotted}, next: tuned, want: tuned, setAside: files{"model.safetensors": "xx"}},
+		"an unseen edit, then a reshard":           {before: []step{pulled("1", single), rotted}, next: sharded, want: sharded, setAside: files{"model.safetensors": "xx"}},
+		"a download from another branch":           {before: []step{pulled("2", single), downloaded("3", adapter)}, next: single, want: single, setAside: adapter},
+		"a pull from another branch":               {before: []step{pulled("2", single), ofLine("lora", "3", union(single, adapter), "adapter*")}, next: single, want: single, setAside: adapter},
+		"an earlier release's pull, then a squash": {before: []step{byEarlierRelease(union(single, adapter))}, next: sharded, want: sharded, setAside: adapter},
+		"a pull of an older tag":                   {before: []step{ofLine("v1", "1", single)}, next: sharded, want: sharded},
+		"a job's originals":                        {before: []step{saved(single), pulled("1", single), pulled("1", single)}, next: sharded, want: sharded, setAside: single},
+		"a job's originals, once replaced":         {before: []step{saved(single), pulled("0", single), pulled("1", tuned)}, next: union(tuned, files{"model.safetensors": "w3"}), want: union(tuned, files{"model.safetensors": "w3"}), setAside: files{"model.safetensors": "w1"}},
+		"a removed file that was put back":         {before: []step{pulled("1", union(single, adapter)), pulled("2", single), saved(adapter)}, next: single, want: union(single, adapter)},
+		"an old version that was put back":         {before: []step{pulled("1", single), pulled("2", tuned), saved(files{"model.safetensors": "w1"})}, next: tuned, want: tuned, setAside: files{"model.safetensors": "w1"}},
 
 		"a reshard that is left out":         {before: []step{pulled("1", single)}, next: sharded, patterns: []string{"*.json"}, names: "model.safetensors"},
 		"new weights that are left out":      {before: []step{pulled("1", single)}, next: tuned, patterns: []string{"*.json"}, names: "model.safetensors"},
@@ -300,14 +303,18 @@ func TestAFilteredPullLeavesARefItsWeights(t *testing.T) {
 	}
 }
 
-func TestAPullSparesAndNamesAFileInASnapshot(t *testing.T) {
-	for _, name := range []string{"model.safetensors", "config.json"} {
+func TestAPullSparesAFileInASnapshot(t *testing.T) {
+	for name, isRival := range map[string]bool{"model.safetensors": true, "config.json": false} {
 		dir, rev := t.TempDir(), named("prod", commitOf("1", sharded))
-		snapshot := filepath.Join(dir, "models--a--b", snapshotOf(rev.Commit))
-		write(snapshot, files{name: "mine"})
+		snapshot, mine := filepath.Join(dir, "models--a--b", snapshotOf(rev.Commit)), files{name: "mine"}
+		write(snapshot, mine)
 		_, err := pullWith(t, InCache(dir, "model", "a/b"), rev, sharded, nil)
-		if got, _ := readable(snapshot); err == nil || !strings.Contains(err.Error(), name) || !maps.Equal(got, files{name: "mine"}) {
-			t.Errorf("the pull gave %v, and left %v", err, got)
+		got, _ := readable(snapshot)
+		kept := setAsideIn(filepath.Join(dir, "models--a--b", cacheWork))
+		refused := err != nil && strings.Contains(err.Error(), name) && maps.Equal(got, mine)
+		repaired := err == nil && maps.Equal(got, sharded) && maps.Equal(kept, mine)
+		if refused != isRival || repaired == isRival {
+			t.Errorf("the pull gave %v, left %v, and set aside %v", err, got, kept)
 		}
 	}
 }

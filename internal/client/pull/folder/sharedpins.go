@@ -7,14 +7,17 @@ import (
 	"crypto/rand"
 	"io/fs"
 	"os"
-	"path"
 	"path/filepath"
 	"slices"
+	"strings"
+	"syscall"
 
 	"granary/internal/format/gitobj"
 )
 
-const sharedPinsDir = pinsDir + "/shared"
+// A shared pin's name is this and the commit's id. It has no folder of its own, since one that root had made in a user's
+// repository would be closed to that user.
+const sharedPinPrefix = "refs/.granary-shared-"
 
 // sharePins makes or removes the shared pins of each commit that this repository has a snapshot of. It ignores failures,
 // since the other repositories may belong to other users.
@@ -43,8 +46,7 @@ func (c *cache) sharePins() {
 		}
 		if !isNeeded() {
 			for _, dir := range dirs {
-				_ = os.Remove(filepath.Join(dir, sharedPinsDir, commit))
-				_ = os.Remove(filepath.Join(dir, sharedPinsDir)) // it goes only if it is empty
+				_ = os.Remove(filepath.Join(dir, sharedPinPrefix+commit))
 			}
 		}
 		// This asks again, since a pull of another repository may have made its ref and these pins meanwhile.
@@ -60,7 +62,7 @@ func (c *cache) sharePins() {
 func hasRefTo(dir, commit string) (found bool) {
 	repo := os.DirFS(dir)
 	_ = fs.WalkDir(repo, "refs", func(name string, d fs.DirEntry, err error) error {
-		if err == nil && !d.IsDir() && path.Dir(name) != sharedPinsDir {
+		if err == nil && !d.IsDir() && !strings.HasPrefix(name, sharedPinPrefix) {
 			text, _ := fs.ReadFile(repo, name)
 			found = found || string(text) == commit
 		}
@@ -69,19 +71,29 @@ func hasRefTo(dir, commit string) (found bool) {
 	return found
 }
 
-// makeSharedPin does not hold the repository's lock, so it keeps out of its scratch folder.
+// makeSharedPin does not hold the repository's lock, so it keeps out of its work folder.
 func makeSharedPin(dir, commit string) error {
 	repo, err := os.OpenRoot(dir)
 	if err != nil {
 		return err
 	}
 	defer repo.Close()
-	pin, draft := path.Join(sharedPinsDir, commit), path.Join(cacheWork, "pin-"+rand.Text())
+	pin, draft := sharedPinPrefix+commit, ".granary-pin-"+rand.Text()
 	if _, err := repo.Stat(pin); err == nil {
 		return nil
 	}
+	top, err := repo.Stat(".")
+	if err != nil {
+		return err
+	}
+	// A repository that was only downloaded by commit id has no refs yet. Only root may give the folder to another user,
+	// and anybody else who can make it has the access that the mode gives.
+	if repo.Mkdir("refs", 0o777) == nil {
+		owner := top.Sys().(*syscall.Stat_t)
+		_, _ = repo.Chown("refs", int(owner.Uid), int(owner.Gid)), repo.Chmod("refs", top.Mode())
+	}
 	defer func() { _ = repo.Remove(draft) }()
-	if err := cmp.Or(repo.MkdirAll(cacheWork, 0o777), repo.MkdirAll(sharedPinsDir, 0o777), writeSynced(repo, draft, []byte(commit))); err != nil {
+	if err := cmp.Or(writeSynced(repo, draft, []byte(commit)), repo.Chmod(draft, 0o644)); err != nil {
 		return err
 	}
 	return repo.Rename(draft, pin)

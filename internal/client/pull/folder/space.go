@@ -10,6 +10,7 @@ package folder
 
 import (
 	"fmt"
+	"io/fs"
 	"math"
 	"os"
 	"path"
@@ -83,8 +84,12 @@ func (w *workspace) CheckRoom(rev Revision, targets []Target, shareable int64) (
 		need -= shareable
 	}
 	if need > free {
-		return 0, fmt.Errorf("the disk is too full for this revision: it needs %s more under %q, which has %s free",
-			humanize.Bytes(uint64(need)), w.dir, humanize.Bytes(uint64(free)))
+		var hint string
+		if kept, _ := fs.ReadDir(w.root.FS(), w.alteredDir()); len(kept) > 0 {
+			hint = fmt.Sprintf(". Earlier pulls have set files aside in %q, which you may no longer need", w.fullPath(w.alteredDir()))
+		}
+		return 0, fmt.Errorf("the disk is too full for this revision: it needs %s more under %q, which has %s free%s",
+			humanize.Bytes(uint64(need)), w.dir, humanize.Bytes(uint64(free)), hint)
 	}
 	if before == 0 {
 		return free - need, nil

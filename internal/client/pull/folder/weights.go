@@ -12,12 +12,14 @@ var (
 	shardNumber = regexp.MustCompile(`-\d+-of-\d+`)
 	// Both patterns capture the name of some weights, and the variant that the name of their index may have.
 	safetensorsName = regexp.MustCompile(`^(.+)\.safetensors(?:\.index(\.\w+)?\.json)?$`)
-	pickleName      = regexp.MustCompile(`^(?:pytorch_)?(.*(?:model|weights|adapter|lora|embeds).*)\.bin(?:\.index(\.\w+)?\.json)?$`)
+	pickleName      = regexp.MustCompile(`^(?:pytorch_)?(.*(?:model|weights|adapter|lora|learned_embeds).*)\.bin(?:\.index(\.\w+)?\.json)?$`)
 	// A loader opens weights in these formats only if it is asked for that format.
 	otherWeightsName = regexp.MustCompile(`\.(gguf|ggml|onnx|onnx[._]data(_\d+)?|pt|pth|ckpt|h5|keras|msgpack|npz|tflite|nemo|pdparams)$`)
 	// Trainers save these beside the weights and in the same formats, but nothing loads them to serve a model.
-	trainingStateName = regexp.MustCompile(`(^|[._-])(optim|optimizer|scheduler|scaler|rng|random_states|training_args|(train|training|trainer)_state)([._-]|$)`)
-	adapterName       = regexp.MustCompile(`(?i)adapter|lora`)
+	// The whole name must say so, since a model can be called sql-optimizer-7b.
+	trainingStateName = regexp.MustCompile(`(^|/)(optim(izer)?(_\d+)?/[^/]+|[^/]*_optim_states\.pt|` +
+		`(optim|optimizer|scheduler|scaler|training_args|(opt|rng|random|recipe|train|training|trainer)_states?)([._-](states?|rank|shard|of|pt|(rank)?\d+))*\.\w+)$`)
+	adapterName = regexp.MustCompile(`(?i)adapter|lora`)
 )
 
 // weightsSuffix ends the name of each family of weights in the usual formats. No path can contain it, so such a name is
@@ -43,7 +45,7 @@ const usualFormat = "safetensors or bin"
 // weightsFormat returns the format of a file of weights, or "" for any other file, an index included.
 func weightsFormat(name string) string {
 	switch {
-	case path.Ext(name) == ".json" || trainingStateName.MatchString(path.Base(name)):
+	case path.Ext(name) == ".json" || trainingStateName.MatchString(name):
 		return ""
 	case strings.HasSuffix(familyOf(name), weightsSuffix):
 		return usualFormat
