@@ -13,9 +13,10 @@
 | Count each tag as a line of its own | Built first. A tester filled a disk with rollbacks, and with new tags after squashes. Tags and ids count as one line while the filter stays |
 | Go only by ancestry for the lists of earlier releases, which have no lines | Built first. After a squash, every upgraded server kept a whole model. Their files count as this line's if the revision has the same family |
 
+A file that a pull of another branch brought is destroyed too if the hub still serves it, which takes one request for each such file.
 Bytes that are set aside already are not kept again, and an imported commit is an ancestor under its source's id too. The same tester found both gaps.
 
-**Cost.** Going to another branch keeps the files that leave until the user deletes them. A pull into a folder asks once more, to learn whether its revision is a branch.
+**Cost.** What is set aside stays until the user deletes them. A pull into a folder asks once more, to learn whether its revision is a branch.
 Asking for ancestors takes one request for each 1,000 commits, and is not needed while a server stays on one line.
 
 **Test.** The cases "from another branch" of `TestWhatAPullMayRemoveOrReplace`, `TestGoingBackAndForthSetsAFileAsideOnce`, `TestReleasesDoNotPileUpInAFolder`.

@@ -14,4 +14,7 @@ Refusing every unknown file of weights was rejected: users keep their own export
 The first pattern for a trainer's state matched a word anywhere in a name. A tester showed that `sql-optimizer-7b.safetensors` was then no weights, while `opt_state.msgpack` and `optimizer/rank0.pt` were.
 The whole name must match: `TestATrainersStateIsToldFromWeightsByItsWholeName`.
 
+It also refused too much: two filters for two GGUF files blocked each other, and `--exclude` did not keep an adapter called `legal.safetensors`. Other formats count only beside settings that the pull brings,
+and an unrelated name that the filter leaves out may stay beside the revision's own weights.
+
 **Test.** The cases on ONNX, LoRA, renamed and edited weights and patterns in `TestWhatAPullMayRemoveOrReplace`.

@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -104,11 +106,19 @@ func TestReleasesDoNotPileUpInAFolder(t *testing.T) {
 	tuned := contents{"model.safetensors": noise(3, mib)}
 	tuned.publish(t, c, repo, "--revision=tuned")
 	p.pull(tuned, anyAmount, repo, "--revision=tuned", "--local-dir", dir)
+	p.pull(releases["v2"], anyAmount, repo, "--local-dir", dir)
 	if n := setAside(); n != 0 {
 		t.Errorf("%d older versions were set aside", n)
 	}
+	p.pull(tuned, anyAmount, repo, "--revision=tuned", "--local-dir", dir)
+	_, err := p.Python(`import sys, huggingface_hub as h
+api, (repo, sum) = h.HfApi(), sys.argv[1:]
+api.delete_file("model.safetensors", repo, revision="tuned")
+api.permanently_delete_lfs_files(repo, [f for f in api.list_lfs_files(repo) if f.file_oid == sum], rewrite_history=False)`,
+		repo, fmt.Sprintf("%x", sha256.Sum256(tuned["model.safetensors"])))
+	must(t, err)
 	p.pull(releases["v2"], anyAmount, repo, "--local-dir", dir)
 	if n := setAside(); n != 1 {
-		t.Errorf("another branch's weights were set aside %d times", n)
+		t.Errorf("another branch's purged weights were set aside %d times", n)
 	}
 }

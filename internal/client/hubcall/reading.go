@@ -206,6 +206,11 @@ func (c *Client) ReadFile(ctx context.Context, commit string, f hubapi.File) (co
 	return content, err
 }
 
+// Serves reports whether the hub can still give a file of a commit. Any failure counts as no.
+func (c *Client) Serves(ctx context.Context, commit, path string) bool {
+	return c.send(ctx, Brief, request{method: http.MethodHead, path: c.repo().FilePath(commit, path)}, nil) == nil
+}
+
 // ReadRange downloads the bytes [from, to) of a file of a commit in one request. The caller checks them.
 func (c *Client) ReadRange(ctx context.Context, commit string, f hubapi.File, from, to int64) ([]byte, error) {
 	get := request{method: http.MethodGet, path: c.repo().FilePath(commit, f.Path)}

@@ -42,6 +42,7 @@ type Repository interface {
 	RepoID(ctx context.Context, commit string) (string, error)
 	HasHad(ctx context.Context, commit string) (bool, error)
 	InHistory(ctx context.Context, commit string, candidates []string) (map[string]bool, error)
+	Serves(ctx context.Context, commit, path string) bool
 }
 
 // Local returns the local folder dir, for a pull of repo.

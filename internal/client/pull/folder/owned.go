@@ -8,7 +8,8 @@ package folder
 //   - A note, which the stock client and every pull write, names a commit that the repository has or once had.
 //
 // Such a file is destroyed only if it is of this line: a pull of the same Revision.Line brought it, or its note names
-// the revision's commit or an ancestor. Any other is set aside, since it may be the last copy of an adapter from another
+// the revision's commit or an ancestor. One that a pull of another line brought counts too, while the hub still serves it.
+// Any other is set aside, since it may be the last copy of an adapter from another
 // branch, or the original that a job wrote and uploaded. See altered.go.
 //
 // A file that has been written to since is called altered. New weights that are saved over old ones have the same name
@@ -55,6 +56,7 @@ type knownFile struct {
 	written    sizeAndTime
 	found      bool // as in ownedFile
 	ofThisLine bool
+	pulled     bool // a pull brought it, for whichever line
 }
 
 func (k knownFile) isAltered() bool { return k.etag == "" }
@@ -105,7 +107,7 @@ func (l *local) identify(ctx context.Context, rev Revision) (err error) {
 		}
 		if n := l.notes[name]; !k.isAltered() && !k.found && !k.ofThisLine && n.etag == k.etag && rev.Filter.Takes(name) {
 			inHistory, err := ancestors()
-			k.ofThisLine = inHistory[n.commit]
+			k.ofThisLine = inHistory[n.commit] || err == nil && k.pulled && l.repo.Serves(ctx, n.commit, name)
 			return err
 		}
 		return nil
@@ -166,17 +168,17 @@ func (l *local) identifyFile(name string, want hubapi.File, rev Revision, record
 		return knownFile{}, nil
 	}
 	// as returns the file, which has this ETag. If the revision has those bytes too, they become part of its line.
-	as := func(etag string, found, ofThisLine bool) (knownFile, error) {
+	as := func(etag string, found, ofThisLine, pulled bool) (knownFile, error) {
 		if isWanted {
 			etag, ofThisLine = want.ETag(), !found
 		}
-		return knownFile{etag, now, found, ofThisLine}, nil
+		return knownFile{etag, now, found, ofThisLine, pulled}, nil
 	}
 	// A record with the file's own size and time says more than one that only has its bytes.
 	for _, exact := range []bool{true, false} {
 		for _, p := range records {
 			if (p.Written == now) == exact && holds(p.ETag) {
-				return as(p.ETag, p.Found, p.Line == rev.Line)
+				return as(p.ETag, p.Found, p.Line == rev.Line, p.Line != otherLine)
 			}
 		}
 	}
@@ -189,9 +191,9 @@ func (l *local) identifyFile(name string, want hubapi.File, rev Revision, record
 	}
 	switch {
 	case noted && holds(n.etag):
-		return as(n.etag, false, false)
+		return as(n.etag, false, false, false)
 	case isWanted:
-		return as(want.ETag(), true, false)
+		return as(want.ETag(), true, false, false)
 	case noted || len(records) > 0:
 		return knownFile{written: now}, nil
 	}

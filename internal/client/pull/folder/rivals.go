@@ -32,10 +32,18 @@ type guard struct {
 
 func guardOf(rev Revision) guard {
 	g, listed := guard{map[string]bool{}, map[string]bool{}, map[string]bool{}}, byPath(rev.All)
+	configured := map[string]bool{} // the folders to which the pull brings a JSON file
+	for _, e := range rev.Chosen {
+		configured[path.Dir(e.Path)] = configured[path.Dir(e.Path)] || path.Ext(e.Path) == ".json"
+	}
 	for _, e := range rev.All {
 		format, dir := weightsFormat(e.Path), path.Dir(e.Path)
 		// A dataset's .npz, .h5 or .bin files are its rows, and a pull may update just some of those.
 		counts := format != "" && (!rev.Dataset || path.Ext(e.Path) == ".safetensors")
+		// A file such as a GGUF quantization stands by itself, unless the pull brings settings that go with it.
+		if format != usualFormat && !configured[dir] && !configured["."] {
+			counts = false
+		}
 		if counts || rev.Filter.Takes(e.Path) {
 			g.families[familyOf(e.Path)] = true
 		}
@@ -62,16 +70,27 @@ func (g guard) coversOld(name string) bool {
 }
 
 // rivalsIn returns the full paths of the rivals under the folder top. Chosen files are not rivals, nor are those for
-// which harmless is true. old has further names that count: see guard.coversOld.
+// which harmless is true. Nor is a file of an unrelated name that the filter leaves out, if the revision's own weights
+// will be beside it: that is how a user keeps an adapter. old has further names that count: see guard.coversOld.
 func rivalsIn(top string, rev Revision, old map[string]bool, harmless func(name string) bool) (rivals []string) {
 	g, chosen, dirs := guardOf(rev), byPath(rev.Chosen), map[string]bool{}
 	for family := range g.families {
 		dirs[path.Dir(family)] = true
 	}
+	hasWeights := map[string]bool{}
+	for _, e := range rev.All {
+		if dir := path.Dir(e.Path); g.models[dir] && isWeights(e.Path) {
+			_, err := os.Stat(filepath.Join(top, e.Path))
+			hasWeights[dir] = hasWeights[dir] || err == nil || rev.Filter.Takes(e.Path)
+		}
+	}
 	for _, dir := range slices.Sorted(maps.Keys(dirs)) {
 		entries, _ := os.ReadDir(filepath.Join(top, dir))
 		for _, e := range entries {
 			name := path.Join(dir, e.Name())
+			if !g.families[familyOf(name)] && !rev.Filter.Takes(name) && hasWeights[dir] {
+				continue
+			}
 			if _, ok := chosen[name]; !ok && !e.IsDir() && (g.covers(name) || old[name]) && !harmless(name) {
 				rivals = append(rivals, filepath.Join(top, name))
 			}

@@ -55,7 +55,7 @@ func filtered(rev Revision, patterns ...string) Revision {
 // repository is a Repository whose commits are the characters of the string, which is also its id.
 type repository string
 
-const theRepo, otherRepo repository = "0123", "f"
+const theRepo, otherRepo repository = "01234", "f"
 
 func (r repository) RepoID(context.Context, string) (string, error) { return string(r), nil }
 
@@ -71,6 +71,9 @@ func (r repository) InHistory(_ context.Context, commit string, candidates []str
 	}
 	return found, nil
 }
+
+// Serves is true of commit 4 alone, as if the files of the others had been purged.
+func (repository) Serves(_ context.Context, commit, _ string) bool { return commit[0] == '4' }
 
 // setAsideIn returns what pulls have set aside in a work folder.
 func setAsideIn(work string) files {
@@ -171,16 +174,20 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 		"weights saved over a pull's":   {before: []step{pulled("1", single), saved(edited)}, next: single, want: single, setAside: edited},
 		"weights saved over a download": {before: []step{downloaded("1", single), saved(edited)}, next: tuned, want: tuned, setAside: edited},
 
-		"an unseen edit, then an update":           {before: []step{pulled("1", single), rotted}, next: tuned, want: tuned, setAside: files{"model.safetensors": "xx"}},
-		"an unseen edit, then a reshard":           {before: []step{pulled("1", single), rotted}, next: sharded, want: sharded, setAside: files{"model.safetensors": "xx"}},
-		"a download from another branch":           {before: []step{pulled("2", single), downloaded("3", adapter)}, next: single, want: single, setAside: adapter},
-		"a pull from another branch":               {before: []step{pulled("2", single), ofLine("lora", "3", union(single, adapter), "adapter*")}, next: single, want: single, setAside: adapter},
-		"an earlier release's pull, then a squash": {before: []step{byEarlierRelease(union(single, adapter))}, next: sharded, want: sharded, setAside: adapter},
-		"a pull of an older tag":                   {before: []step{ofLine("v1", "1", single)}, next: sharded, want: sharded},
-		"a job's originals":                        {before: []step{saved(single), pulled("1", single), pulled("1", single)}, next: sharded, want: sharded, setAside: single},
-		"a job's originals, once replaced":         {before: []step{saved(single), pulled("0", single), pulled("1", tuned)}, next: union(tuned, files{"model.safetensors": "w3"}), want: union(tuned, files{"model.safetensors": "w3"}), setAside: files{"model.safetensors": "w1"}},
-		"a removed file that was put back":         {before: []step{pulled("1", union(single, adapter)), pulled("2", single), saved(adapter)}, next: single, want: union(single, adapter)},
-		"an old version that was put back":         {before: []step{pulled("1", single), pulled("2", tuned), saved(files{"model.safetensors": "w1"})}, next: tuned, want: tuned, setAside: files{"model.safetensors": "w1"}},
+		"an unseen edit, then an update":                {before: []step{pulled("1", single), rotted}, next: tuned, want: tuned, setAside: files{"model.safetensors": "xx"}},
+		"an unseen edit, then a reshard":                {before: []step{pulled("1", single), rotted}, next: sharded, want: sharded, setAside: files{"model.safetensors": "xx"}},
+		"a download from another branch":                {before: []step{pulled("2", single), downloaded("3", adapter)}, next: single, want: single, setAside: adapter},
+		"a pull from another branch":                    {before: []step{pulled("2", single), ofLine("lora", "3", union(single, adapter), "adapter*")}, next: single, want: single, setAside: adapter},
+		"an earlier release's pull, then a squash":      {before: []step{byEarlierRelease(union(single, adapter))}, next: sharded, want: sharded, setAside: adapter},
+		"a pull of a branch that the hub still has":     {before: []step{ofLine("lora", "4", union(tuned, adapter))}, next: single, want: single},
+		"a download of a branch that the hub still has": {before: []step{downloaded("4", adapter)}, next: single, want: single, setAside: adapter},
+		"weights outside the filter":                    {before: []step{pulled("1", union(single, mine))}, next: single, patterns: []string{"*.json"}, want: union(single, mine)},
+		"a quantization of another filter":              {before: []step{pulled("1", files{"q4.gguf": "41", "q8.gguf": "81"})}, next: files{"config.json": "c", "q4.gguf": "42", "q8.gguf": "82"}, patterns: []string{"q4*"}, want: files{"q4.gguf": "42", "q8.gguf": "81"}},
+		"a pull of an older tag":                        {before: []step{ofLine("v1", "1", single)}, next: sharded, want: sharded},
+		"a job's originals":                             {before: []step{saved(single), pulled("1", single), pulled("1", single)}, next: sharded, want: sharded, setAside: single},
+		"a job's originals, once replaced":              {before: []step{saved(single), pulled("0", single), pulled("1", tuned)}, next: union(tuned, files{"model.safetensors": "w3"}), want: union(tuned, files{"model.safetensors": "w3"}), setAside: files{"model.safetensors": "w1"}},
+		"a removed file that was put back":              {before: []step{pulled("1", union(single, adapter)), pulled("2", single), saved(adapter)}, next: single, want: union(single, adapter)},
+		"an old version that was put back":              {before: []step{pulled("1", single), pulled("2", tuned), saved(files{"model.safetensors": "w1"})}, next: tuned, want: tuned, setAside: files{"model.safetensors": "w1"}},
 
 		"a reshard that is left out":         {before: []step{pulled("1", single)}, next: sharded, patterns: []string{"*.json"}, names: "model.safetensors"},
 		"new weights that are left out":      {before: []step{pulled("1", single)}, next: tuned, patterns: []string{"*.json"}, names: "model.safetensors"},
