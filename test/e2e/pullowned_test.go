@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -78,5 +80,45 @@ func TestAnotherRepositoryUnderTheSameNameOwnsNothing(t *testing.T) {
 			p.pull(model.with(stray), anyAmount, repo, "--local-dir", dir)
 		}
 		p.pull(next.with(stray), anyAmount, renamed, "--local-dir", dir)
+	}
+}
+
+func TestReleasesDoNotPileUpInAFolder(t *testing.T) {
+	c := start(t)
+	p, dir := newPuller(t, c, cluster.Current), t.TempDir()
+	releases := map[string]contents{"v1": {"model.safetensors": noise(1, mib)}, "v2": {"model.safetensors": noise(2, mib)}}
+	for _, tag := range []string{"v1", "v2"} {
+		releases[tag].publish(t, c, repo)
+		p.hf("repos", "tag", "create", repo, tag)
+	}
+	setAside := func() int {
+		kept, _ := filepath.Glob(filepath.Join(dir, ".cache/huggingface/granary/altered/*/model.safetensors"))
+		return len(kept)
+	}
+	for _, tag := range []string{"v2", "v1", "v2"} {
+		p.pull(releases[tag], anyAmount, repo, "--revision", tag, "--local-dir", dir)
+	}
+
+	// An imported commit is an ancestor under its source's id too.
+	const sourceID = "0123456789012345678901234567890123456789"
+	p.hf("repos", "tag", "create", repo, "imported/"+sourceID)
+	p.hf("download", repo, "--revision", sourceID, "--force-download", "--local-dir", dir)
+	tuned := contents{"model.safetensors": noise(3, mib)}
+	tuned.publish(t, c, repo, "--revision=tuned")
+	p.pull(tuned, anyAmount, repo, "--revision=tuned", "--local-dir", dir)
+	p.pull(releases["v2"], anyAmount, repo, "--local-dir", dir)
+	if n := setAside(); n != 0 {
+		t.Errorf("%d older versions were set aside", n)
+	}
+	p.pull(tuned, anyAmount, repo, "--revision=tuned", "--local-dir", dir)
+	_, err := p.Python(`import sys, huggingface_hub as h
+api, (repo, sum) = h.HfApi(), sys.argv[1:]
+api.delete_file("model.safetensors", repo, revision="tuned")
+api.permanently_delete_lfs_files(repo, [f for f in api.list_lfs_files(repo) if f.file_oid == sum], rewrite_history=False)`,
+		repo, fmt.Sprintf("%x", sha256.Sum256(tuned["model.safetensors"])))
+	must(t, err)
+	p.pull(releases["v2"], anyAmount, repo, "--local-dir", dir)
+	if n := setAside(); n != 1 {
+		t.Errorf("another branch's purged weights were set aside %d times", n)
 	}
 }
