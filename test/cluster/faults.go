@@ -99,7 +99,12 @@ func (c *Cluster) Partition(a, b []string, oneWay bool) error {
 func (c *Cluster) Heal() error { return c.Sim("heal") }
 
 // NodeDir is the folder that holds a node's state.
-func (c *Cluster) NodeDir(name string) string { return filepath.Join(c.Dir, "nodes", name) }
+func (c *Cluster) NodeDir(name string) string {
+	if disk := c.faultyDisk(name); disk != nil {
+		return disk.files
+	}
+	return filepath.Join(c.Dir, "nodes", name)
+}
 
 // Alive reports whether the node's process exists, paused or not.
 func (c *Cluster) Alive(name string) bool {

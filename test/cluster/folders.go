@@ -68,14 +68,18 @@ func (c *Cluster) resizeDisk(name, size string) error {
 func (c *Cluster) leaveOwnDisk(name string) error {
 	if _, ok := c.ownDisks.Load(name); !ok {
 		return nil
+	} else if c.HasFaultyDisk(name) {
+		return c.dropOwnDisk(name)
 	}
 	return c.moveFolder(name, func(string) error { return c.dropOwnDisk(name) })
 }
 
-// dropOwnDisk discards a node's own disk, if it has one, and leaves an empty folder.
+// dropOwnDisk discards a node's own disk, if it has one, and leaves an empty folder. A faulty disk leaves the files.
 func (c *Cluster) dropOwnDisk(name string) error {
-	if _, ok := c.ownDisks.LoadAndDelete(name); !ok {
+	if own, ok := c.ownDisks.LoadAndDelete(name); !ok {
 		return nil
+	} else if disk, faulty := own.(*faultyDisk); faulty {
+		return disk.unmount()
 	}
 	return unix.Unmount(c.NodeDir(name), unix.MNT_DETACH)
 }

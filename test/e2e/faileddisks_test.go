@@ -11,9 +11,6 @@ import (
 )
 
 func TestFailedDisksAndUnreadableShardsAreFound(t *testing.T) {
-	if !cluster.HasOwnMounts() && !cluster.MayGiveFaultyDisks() {
-		t.Skip("this needs the right to mount FUSE file systems")
-	}
 	if !inOwnMounts(t) {
 		return
 	}
