@@ -57,19 +57,38 @@ func (s *Store) load() (err error) {
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	return s.begin(disk, stored.Load(), buckets)
+}
+
+// begin makes the incarnation's folder for unfinished pieces, which is also its marker. If the disk is full or
+// read-only, the store is cramped: it serves what it has and takes nothing, and the folder's stamp is the marker.
+func (s *Store) begin(stamped uint64, stored int64, buckets map[uint64]bool) (err error) {
+	boot, disk := rand.Uint64N(math.MaxUint64)+1, stamped
 	// A folder without pieces counts as a new disk even if it has a stamp, so it gets a new stamp at once. One that has
 	// pieces but no disk id waits for Store.Stamp.
-	if s.folder != nil && stored.Load() == 0 {
-		if disk, err = s.folder.Stamp(); err != nil {
-			return err
+	if s.folder != nil && stored == 0 {
+		if disk, err = s.folder.Stamp(); err == nil {
+			stamped = disk
+		} else {
+			disk = 0
 		}
 	}
-	boot := rand.Uint64N(math.MaxUint64) + 1
-	if err := s.fs.MkdirAll(s.tmp(boot), 0o700); err != nil {
-		return err
+	marker := s.tmp(boot)
+	if err == nil {
+		err = s.fs.MkdirAll(marker, 0o700)
 	}
-	s.boot, s.disk, s.stored, s.buckets = boot, disk, stored.Load(), buckets
+	if err != nil {
+		if stamped == 0 || !refusesWrites(err) {
+			return err
+		}
+		marker = s.folder.path(stamped)
+	}
+	s.boot, s.marker, s.cramped, s.disk, s.stored, s.buckets = boot, marker, err, disk, stored, buckets
 	return nil
+}
+
+func refusesWrites(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EROFS)
 }
 
 // Recount counts the pieces on disk again, and so frees the room of any that the disk has lost or cut short.
@@ -89,7 +108,7 @@ func (s *Store) Recount() error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.boot == boot && s.changes == changes && !s.lacks(s.tmp(boot)) {
+	if s.boot == boot && s.changes == changes && !s.lacks(s.marker) {
 		s.stored = stored
 	}
 	return nil
@@ -126,9 +145,13 @@ func (s *Store) prepare() error {
 			return err
 		}
 		if d == filepath.Dir(d) {
-			return s.fs.RemoveAll(filepath.Join(s.root, "tmp"))
+			break
 		}
 	}
+	if err := s.fs.RemoveAll(filepath.Join(s.root, "tmp")); !refusesWrites(err) {
+		return err
+	}
+	return nil
 }
 
 // List returns the first page of r.
@@ -166,13 +189,13 @@ func (s *Store) List(r Range) (page ListPage, _ error) {
 func (s *Store) inOneIncarnation(read func(buckets []uint64) error) (boot uint64, _ error) {
 	s.mu.Lock()
 	h, err := s.health()
-	buckets := slices.Sorted(maps.Keys(s.buckets))
+	buckets, marker := slices.Sorted(maps.Keys(s.buckets)), s.marker
 	s.mu.Unlock()
 	if err == nil {
 		err = read(buckets)
 		s.noteFailure(err)
 	}
-	if err == nil && s.lacks(s.tmp(h.Boot)) {
+	if err == nil && s.lacks(marker) {
 		err = errors.New("the folder changed while it was being listed")
 	}
 	return h.Boot, err

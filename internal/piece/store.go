@@ -60,6 +60,8 @@ type Store struct {
 
 	mu       sync.Mutex // it also covers renames and removals, so that stored is exact
 	boot     uint64
+	marker   string          // the path whose vanishing ends the incarnation
+	cramped  error           // why the incarnation has no folder for unfinished pieces, if it has none: see begin
 	disk     uint64          // the disk id in the folder's stamp, or zero
 	stored   int64           // the room that finished pieces take
 	changes  uint64          // how often stored has changed, for Recount
@@ -107,14 +109,23 @@ func (s *Store) health() (rpc.Health, error) {
 	if err != nil {
 		return rpc.Health{}, err
 	}
-	return rpc.Health{Boot: s.boot, Used: s.stored + s.reserved, Capacity: min(s.capacity, s.stored+s.tenant.Size()+int64(disk.AvailBytes)),
-		Disk: s.disk, WantsStamp: s.folder != nil && s.disk == 0, Supports: rpc.Supported}, nil
+	h := rpc.Health{Boot: s.boot, Used: s.stored + s.reserved, Capacity: min(s.capacity, s.stored+s.tenant.Size()+int64(disk.AvailBytes)),
+		Disk: s.disk, WantsStamp: s.folder != nil && s.disk == 0 && s.cramped == nil, Supports: rpc.Supported}
+	if s.cramped != nil {
+		h.Capacity = h.Used
+		if blamesDisk(s.cramped) {
+			h.Unwritable = fmt.Sprintf("%.*s", maxReason, s.cramped)
+		}
+	}
+	return h, nil
 }
 
-// reloadIfReplaced starts a new incarnation if the folder has been emptied or swapped. The caller must have locked
-// s.mu.
+// reloadIfReplaced starts a new incarnation if the folder has been emptied or swapped, or if a cramped store can
+// write again. The caller must have locked s.mu.
 func (s *Store) reloadIfReplaced() error {
-	if _, err := s.fs.Stat(s.tmp(s.boot)); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := s.fs.Stat(s.marker); err == nil && s.cramped != nil && s.fs.MkdirAll(s.tmp(s.boot), 0o700) == nil {
+		return s.load()
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	// Swapping folders takes several renames, between which the folder does not exist. Creating it then would spoil
@@ -311,7 +322,7 @@ func (s *Store) charged(n Name) int64 {
 
 func charge(size int64) int64 { return (max(size, 1) + diskBlock - 1) / diskBlock * diskBlock }
 
-// tmp is the folder for one incarnation's unfinished pieces. If it vanishes, the incarnation has ended.
+// tmp is the folder for one incarnation's unfinished pieces.
 func (s *Store) tmp(boot uint64) string {
 	return filepath.Join(s.root, "tmp", strconv.FormatUint(boot, 16))
 }

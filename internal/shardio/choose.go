@@ -9,7 +9,6 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
-	"granary/internal/piece"
 	"granary/internal/rpc"
 )
 
@@ -42,7 +41,7 @@ func (f *Fleet) candidates(roster *remote.Roster, g storage.Generation, indexes 
 	for _, m := range roster.Members {
 		slot, listed := slots[m.ID]
 		if m.Role != storage.Host || !m.Up || m.Avoided || m.Lost || m.Draining || listed && !g.Shards[slot].Missing ||
-			piece.Room(rpc.Health{Used: m.Used, Capacity: m.Capacity}, g.Placed) < size {
+			!HasRoom(rpc.Health{Used: m.Used, Capacity: m.Capacity}, &g) {
 			continue
 		}
 		c := &candidate{Member: m, foreign: !ours(m.ID), slot: -1}

@@ -269,7 +269,7 @@ func (p *placing) Judge() error {
 func (p *placing) settle(s *put) {
 	p.running--
 	failed := s.err != nil && !s.dropped && s.spoilt == nil
-	s.score(p.puts, failed)
+	s.score(p.puts, failed && !errors.Is(s.err, piece.ErrFull)) // a host that is full has not failed
 	if at := slices.Index(p.open, s.index); s.err == nil && at >= 0 {
 		p.open = slices.Delete(p.open, at, at+1)
 		p.Receipts = append(p.Receipts, storage.Receipt{Node: s.to.ID, BootID: s.to.BootID, Index: uint8(s.index)})

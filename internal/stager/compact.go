@@ -38,7 +38,7 @@ func (s *Stager) compact(ctx context.Context, job leaderapi.Job, result *leadera
 	}
 	shards, unused := shardio.Locations(fresh), wrote.Strays
 	if err == nil {
-		err = s.readBackWhole(writing, fresh)
+		err = s.readBackWhole(writing, fresh, result)
 	}
 	if err == nil {
 		_, err = remote.Do(ctx, s.Cluster, swap)
@@ -81,10 +81,11 @@ func (s *Stager) writeCompacted(ctx context.Context, old storage.Generation, gen
 }
 
 // readBackWhole reads all 30 shards of a new generation. It fails unless each can be read, and is what coding the
-// bundle gives.
-func (s *Stager) readBackWhole(ctx context.Context, g storage.Generation) error {
+// bundle gives. It notes the bad ones in result, so that their hosts are blamed.
+func (s *Stager) readBackWhole(ctx context.Context, g storage.Generation, result *leaderapi.Result) error {
 	var found leaderapi.Result
 	err := s.check(ctx, leaderapi.Job{Generation: g, Check: shardio.Locations(g), Rebuild: true}, &found)
+	result.Unkept = append(result.Unkept, found.Bad...)
 	if err != nil || len(found.Right) < storage.Shards {
 		return fmt.Errorf("generation %d was not read back whole: %d shards are bad, %d wrong and %d silent", g.Ref.Gen, len(found.Bad), len(found.Wrong), len(found.Silent))
 	}

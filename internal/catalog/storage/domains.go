@@ -48,25 +48,43 @@ func (c RenameDomains) Apply(tx *catalog.Tx) (struct{}, error) {
 }
 
 // updateDomainCap sets Meta.DomainCap, the most shards of one bundle that a failure domain may have.
-// It picks the lowest value, from 8 up, at which a bundle can be placed with a few hosts to spare.
+//
+// It loosens the cap so that new bundles can do without the full hosts, if the others are enough for one. Full hosts
+// never tighten it, since they keep their shards and may take rebuilt ones.
 func updateDomainCap(tx *catalog.Tx) {
-	const tightest, wanted = 8, Shards + 6
-	sizes, usable := map[string]int{}, 0
+	var usable, withRoom []string
 	for _, n := range nodes.Scan(tx.View, nil, nil) {
 		if n.Role == Host && !n.Lost && !n.Draining && !n.Trial.Bars() {
-			usable++
-			if n.Domain != "" {
-				sizes[n.Domain]++
+			usable = append(usable, n.Domain)
+			if !n.Full {
+				withRoom = append(withRoom, n.Domain)
 			}
 		}
 	}
-	for tx.Meta().DomainCap = tightest; tx.Meta().DomainCap < Shards; tx.Meta().DomainCap++ {
-		room := usable
-		for _, size := range sizes {
-			room -= max(size-tx.Meta().DomainCap, 0)
-		}
-		if room >= min(wanted, usable) {
-			return
+	tx.Meta().DomainCap = domainCapFor(usable)
+	if len(withRoom) >= Shards {
+		tx.Meta().DomainCap = max(tx.Meta().DomainCap, domainCapFor(withRoom))
+	}
+}
+
+// domainCapFor takes the failure domain of each host. It returns the lowest cap, from 8 up, at which a bundle can be
+// placed on those hosts with a few to spare.
+func domainCapFor(hosts []string) (limit int) {
+	const tightest, wanted = 8, Shards + 6
+	sizes := map[string]int{}
+	for _, domain := range hosts {
+		if domain != "" {
+			sizes[domain]++
 		}
 	}
+	for limit = tightest; limit < Shards; limit++ {
+		room := len(hosts)
+		for _, size := range sizes {
+			room -= max(size-limit, 0)
+		}
+		if room >= min(wanted, len(hosts)) {
+			break
+		}
+	}
+	return limit
 }

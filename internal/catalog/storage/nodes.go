@@ -49,6 +49,8 @@ type Node struct {
 	Key uint64 `cbor:",omitzero" since:"2"`
 	// Trial is a host's latest trial, or zero if it has never lost a shard.
 	Trial Trial `cbor:",omitzero" since:"3"`
+	// Full means that the host has had no room for the shards of new bundles lately. See NoteFullHosts.
+	Full bool `cbor:",omitzero" since:"5"`
 }
 
 // Peer is where to call the node.

@@ -164,6 +164,7 @@ type NodeStatus struct {
 	PiecesStuck   int64   `json:"pieces_stuck,omitempty"`
 	Used          int64   `json:"used_bytes"`
 	Capacity      int64   `json:"capacity_bytes"`
+	Full          bool    `json:"full,omitempty"` // it is a host, and lacks the room for the shards of new bundles
 	ProbeSeconds  float64 `json:"probe_seconds"`
 	SilentSeconds float64 `json:"silent_seconds,omitempty"`
 	BadPieces     int64   `json:"bad_pieces,omitempty"`

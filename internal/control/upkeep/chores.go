@@ -101,6 +101,7 @@ func (c *Chores) run(cfg Config) {
 	t.Every(tick, "recording nodes", c.Health.RecordNodes)
 	t.Every(tick, "recording hosts' keys", c.Health.RecordKeys)
 	t.Every(time.Second, "respelling failure domains", c.Health.RespellDomains)
+	t.Every(time.Second, "recording full hosts", c.Health.RecordFullHosts)
 	t.Go(func() { c.Examiner.Run(ctx) })
 
 	// Repair.

@@ -190,19 +190,23 @@ func warnings(p *fleet.Picture, c *repair.Census) (all []string) {
 	warn(c.Exposed > 0, "%d staged bundles have fewer than %d copies within reach.", c.Exposed, storage.Copies)
 	warn(p.CutOff, "More than two thirds of the hosts are silent, so the hub may be cut off. Repair waits, and no host is declared lost. "+
 		"If they are gone for good, `granary remove --force` each and upload their files again.")
-	var unwritable []string
+	var unwritable, full []string
 	for _, n := range p.Nodes {
 		if n.State() == leaderapi.Unwritable {
 			unwritable = append(unwritable, n.Name)
+		} else if n.LacksRoom && n.Up && !n.Lost && !n.Draining {
+			full = append(full, n.Name)
 		}
 	}
 	warn(len(unwritable) > 0, "Some nodes' disks fail or hang on writes: %s. `granary nodes` says why. Drain each, and replace its disk.", leaderapi.Few(unwritable))
 	hosts := answeringTargets(p)
 	warn(hosts < storage.Shards, "Only %d hosts can take shards. Bundles stay in staging until there are %d.", hosts, storage.Shards)
+	warn(len(full) > 0 && p.RoomForBundle() < storage.Shards, "Some hosts are full: %s. The others can take only %d of a bundle's %d shards, "+
+		"so new bundles stay in staging. Add hosts, or free some room.", leaderapi.Few(full), p.RoomForBundle(), storage.Shards)
 	warn(len(p.TargetStagers) < storage.Copies, "Only %d stagers can take copies. Uploads wait until there are %d.", len(p.TargetStagers), storage.Copies)
 	warn(len(c.Vital) > 0, "Some bundles have fewer than %d shards outside one failure domain, and would be lost with it: %q. Add hosts in other domains.",
 		storage.ShardsNeeded, slices.Sorted(maps.Keys(c.Vital)))
-	warn(c.Stuck > 0, "%d bundles wait for repair because every usable host or failure domain has its share of them. Add hosts.", c.Stuck)
+	warn(c.Stuck > 0, "%d bundles wait for repair because every usable host or failure domain is full or has its share of them. Add hosts.", c.Stuck)
 	return all
 }
 

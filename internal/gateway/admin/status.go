@@ -207,7 +207,9 @@ func (st Status) Note(n leaderapi.NodeStatus) string {
 			add("%.0f times slower than usual (%s/s, %.0f ms)", h.Slowness, humanize.Bytes(uint64(h.BytesPerSecond)), h.LatencySeconds*1000)
 		}
 	}
-	if n.Role != storage.Gateway && n.State != leaderapi.Unwritable && n.Capacity > 0 && n.Used > n.Capacity/10*9 {
+	if n.Full {
+		add("full")
+	} else if n.Role != storage.Gateway && n.State != leaderapi.Unwritable && n.Capacity > 0 && n.Used > n.Capacity/10*9 {
 		add("over 90%% full")
 	}
 	switch {

@@ -2,18 +2,24 @@ package fleet
 
 import (
 	"granary/internal/catalog/storage"
+	"granary/internal/shardio"
 )
 
-// Room is how many more of g's shards the targets could take, one to a host and within the domain cap.
+// Room is how many more of g's shards the targets could take, one to a host that has the room and within the domain cap.
 func (p *Picture) Room(g *storage.Generation) (room int) {
 	taken, staying := map[string]int{}, map[string]int{}
 	for _, piece := range g.Shards {
 		n := p.Node(piece.Node)
-		if n.Target && !piece.Missing {
+		if h, tight := p.Tight[n.ID]; n.Target && !piece.Missing && (!tight || shardio.HasRoom(h, g)) {
 			taken[n.Domain]++
 		}
 		if !n.Draining && p.Keeps(g, piece) {
 			staying[n.Domain]++
+		}
+	}
+	for id, h := range p.Tight {
+		if !shardio.HasRoom(h, g) {
+			taken[p.Node(id).Domain]++
 		}
 	}
 	for domain, targets := range p.TargetsByDomain {
@@ -94,5 +100,5 @@ func (p *Picture) VitalDomain(g *storage.Generation, near storage.Health, crowde
 	return vital
 }
 
-// RoomForBundle is how many shards of a new bundle the targets could take.
-func (p *Picture) RoomForBundle() int { return p.Room(&storage.Generation{}) }
+// RoomForBundle is how many shards of any new bundle the targets could take.
+func (p *Picture) RoomForBundle() int { return p.Room(&shardio.LargestBundle) }

@@ -10,6 +10,7 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
+	"granary/internal/rpc"
 )
 
 // These say how long the leader waits for a node to answer a simple request.
@@ -27,6 +28,7 @@ type Node struct {
 	Target  bool // it can take a new piece
 	Awaited bool // an inventory will soon say which of its pieces count, so repair waits for that
 
+	LacksRoom  bool // it is a host, and is full by its last probe: see shardio.IsFull
 	Unwritable bool // its disk fails or hangs on writes
 
 	DiskNow uint64 // the id of its disk as the last probe found it, which the record may not have yet
@@ -67,6 +69,9 @@ type Picture struct {
 	TargetHosts     int              // how many hosts can take a new shard
 	TargetsByDomain map[string]int   // the same hosts, counted by failure domain
 	TargetStagers   []catalog.NodeID // the stagers that can take a new copy
+
+	// Tight has the figures of the target hosts that lack the room for some shards. They do not count for the Version.
+	Tight map[catalog.NodeID]rpc.Health
 
 	largestShare int // the result of mostInOneDomain
 }

@@ -9,6 +9,7 @@ import (
 	"granary/internal/control/upkeep/fleet"
 	"granary/internal/piece"
 	"granary/internal/rpc"
+	"granary/internal/shardio"
 )
 
 // Look takes the catalog's latest list of nodes, judges every node, and returns the picture.
@@ -48,6 +49,7 @@ func (l *Liveness) Look(records []storage.Node, meta catalog.Meta, now time.Time
 func (l *Liveness) draw(records []storage.Node, meta catalog.Meta, now time.Time, avoided func(fleet.Node) bool) (*fleet.Picture, []remote.Member) {
 	nodes := make([]fleet.Node, meta.LastNode+1)
 	var members []remote.Member
+	tight := map[catalog.NodeID]rpc.Health{}
 	for _, r := range records {
 		n := l.nodes[r.ID]
 		judged := fleet.Node{Node: r, Up: n.up(), Sick: n.Trial.Running(), Gone: r.Lost || l.overdue(n, now), Awaited: l.awaited(n, now),
@@ -59,10 +61,17 @@ func (l *Liveness) draw(records []storage.Node, meta catalog.Meta, now time.Time
 		// While the hub is cut off, stagers may still reach hosts that the leader cannot.
 		m.Up = !r.Lost && n.wrongFolder == "" && r.BootID != 0 && (judged.Up || l.cutOff && r.Role == storage.Host)
 		m.Avoided = avoided(judged) || judged.Unwritable
-		judged.Target = m.Up && !m.Avoided && !r.Draining && piece.Room(rpc.Health{Used: m.Used, Capacity: m.Capacity}, true) > 0
+		disk := rpc.Health{Used: m.Used, Capacity: m.Capacity}
+		judged.Target = m.Up && !m.Avoided && !r.Draining && piece.Room(disk, true) > 0
+		judged.LacksRoom = r.Role == storage.Host && !judged.Unwritable && shardio.IsFull(disk)
+		if judged.Target && judged.LacksRoom {
+			tight[r.ID] = disk
+		}
 		nodes[r.ID], members = judged, append(members, m)
 	}
-	return fleet.NewPicture(nodes, meta.DomainCap), members
+	p := fleet.NewPicture(nodes, meta.DomainCap)
+	p.Tight = tight
+	return p, members
 }
 
 // awaited reports whether repair should wait for the node's inventory before it

@@ -20,7 +20,7 @@ func (m *Monitor) NodeStatus(judged *fleet.Node, now time.Time) (out leaderapi.N
 	m.withVitals(judged.ID, func(n *vitals) {
 		out = leaderapi.NodeStatus{Name: judged.Name, Role: judged.Role, URL: judged.URL, Domain: judged.Domain, State: judged.State(),
 			Draining: judged.Draining, Used: n.answer.Used, Capacity: n.answer.Capacity, ProbeSeconds: n.took.Seconds(),
-			BadPieces: n.bad, Error: cmp.Or(n.err, n.answer.Unwritable), Reports: n.reports}
+			Full: judged.LacksRoom, BadPieces: n.bad, Error: cmp.Or(n.err, n.answer.Unwritable), Reports: n.reports}
 		// A node can be found down between one picture and the next.
 		if judged.Up && out.State != leaderapi.Down && out.State != leaderapi.Lost && (n.unconfirmed(now) || !n.up()) {
 			out.State = leaderapi.Unknown

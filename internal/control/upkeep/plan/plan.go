@@ -104,6 +104,6 @@ func Sources(p *fleet.Picture, job leaderapi.Job) (ids []catalog.NodeID) {
 
 // Compaction returns the job for a compaction, if it could succeed now.
 func Compaction(p *fleet.Picture, v *catalog.View, g *storage.Generation, c *storage.Compaction) (leaderapi.Job, bool) {
-	ok := c.StillValid(v) && !p.CutOff && fleet.Count(g, p.Reaches).Readable() && p.RoomForBundle() >= storage.Shards
+	ok := c.StillValid(v) && !p.CutOff && fleet.Count(g, p.Reaches).Readable() && p.Room(&storage.Generation{Ref: g.Ref}) >= storage.Shards
 	return leaderapi.Job{Generation: *g, Compaction: c}, ok
 }

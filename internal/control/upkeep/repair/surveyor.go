@@ -9,6 +9,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"maps"
 	"sync/atomic"
 	"time"
 
@@ -108,6 +109,9 @@ func (c *Census) stillRight(p *fleet.Picture, meta catalog.Meta, changes int64) 
 		return false
 	}
 	troubled := c.Degraded()+c.Exposed+c.Lost+c.spoilt+c.Waiting > 0 || len(c.Draining) > 0 || !p.AllUp()
+	if troubled && !maps.Equal(c.By.Tight, p.Tight) {
+		return false // the hosts may have room for other repairs
+	}
 	// If one failure domain may take too much of a bundle (see Picture.Lopsided), then placing the first bundle can make
 	// that domain vital, and deleting the last one ends that. Neither makes the hub troubled.
 	vitalMayChange := p.Lopsided() && (len(c.Vital) == 0) == (meta.Placed > 0)
