@@ -42,7 +42,11 @@ var allMishaps = []mishap{
 
 // shuffleDeck makes the deck from the mishaps that the plan has.
 func (n *nemesis) shuffleDeck(plan Plan) {
-	n.deck = slices.DeleteFunc(slices.Clone(allMishaps), func(m mishap) bool {
+	cards := allMishaps
+	if plan.FaultyDisks {
+		cards = diskMishaps
+	}
+	n.deck = slices.DeleteFunc(slices.Clone(cards), func(m mishap) bool {
 		return !plan.has(m.name) && !plan.has(m.name+" "+m.roles)
 	})
 	n.rng.Shuffle(len(n.deck), func(i, j int) { n.deck[i], n.deck[j] = n.deck[j], n.deck[i] })

@@ -28,6 +28,8 @@ type Plan struct {
 	Domains int
 	// Restore puts a backup before the storms, and after them loses the catalog and restores it.
 	Restore bool
+	// FaultyDisks gives the storms diskMishaps in place of the other mishaps.
+	FaultyDisks bool
 	// Only, if set, narrows a run to these mishaps and trials, and to these of "drawn faults",
 	// "stock clients", "servers", "releases", "undos", "pruning", "retention", "claims" and "guests".
 	// It is for finding the cause of a violation.

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"maps"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -79,7 +81,7 @@ func domainCapFor(hosts []string) (limit int) {
 	}
 	for limit = tightest; limit < Shards; limit++ {
 		room := len(hosts)
-		for _, size := range sizes {
+		for _, size := range slices.Sorted(maps.Values(sizes)) {
 			room -= max(size-limit, 0)
 		}
 		if room >= min(wanted, len(hosts)) {
