@@ -98,7 +98,8 @@ func (d *faultyDisk) mount() error {
 	}
 	// With passthrough, the kernel would read and write the files by itself.
 	options := fs.Options{EntryTimeout: new(time.Second), AttrTimeout: new(time.Second), MountOptions: fuse.MountOptions{
-		DirectMountStrict: true, MaxWrite: 1 << 20, DisableXAttrs: true, DisableSplice: true, DisabledCapabilities: fuse.CAP_PASSTHROUGH}}
+		DirectMountStrict: true, MaxWrite: 1 << 20, DisableXAttrs: true, DisableSplice: true, DisableReadDirPlus: true,
+		DisabledCapabilities: fuse.CAP_PASSTHROUGH}}
 	d.RawFileSystem = fs.NewNodeFS(root, &options)
 	server, err := fuse.NewServer(d, d.at, &options.MountOptions)
 	if err != nil {

@@ -17,7 +17,9 @@ import (
 )
 
 // withRoom is a host that has this much room outside its reserve for repair.
-func withRoom(room int64) rpc.Health { return rpc.Health{Boot: 1, Capacity: 8 << 30, Used: 7<<30 - room} }
+func withRoom(room int64) rpc.Health {
+	return rpc.Health{Boot: 1, Capacity: 8 << 30, Used: 7<<30 - room}
+}
 
 func TestFullHostsLoosenTheCapOrAreNamed(t *testing.T) {
 	for _, version := range []catalog.Version{catalog.V4, catalog.Latest} {
