@@ -148,10 +148,13 @@ func (d *disks) repaired(whole []uint64, present census) {
 	maps.DeleteFunc(d.excused, func(gen uint64, _ map[piece]bool) bool { return present[gen] == nil })
 }
 
-// filesIn returns the room that each file under a folder takes.
-func filesIn(dir string) map[string]int64 {
+// filesIn returns the room that each file under a folder takes. It leaves out the given folders.
+func filesIn(dir string, but ...string) map[string]int64 {
 	sizes := map[string]int64{}
 	_ = filepath.WalkDir(dir, func(path string, e fs.DirEntry, err error) error {
+		if slices.Contains(but, path) {
+			return fs.SkipDir
+		}
 		if err == nil && e.Type().IsRegular() {
 			if info, err := e.Info(); err == nil {
 				sizes[path] = cluster.Occupied(info)
@@ -178,7 +181,13 @@ func (d *disks) fullestStager() (most int64) {
 
 // space is the bytes in the whole cluster's folder.
 func (d *disks) space() (sum int64) {
-	for _, size := range filesIn(d.cluster.Dir) {
+	var twice []string // a faulty disk shows files that lie elsewhere in that folder
+	for _, n := range d.cluster.Nodes("") {
+		if d.cluster.HasFaultyDisk(n.Name) {
+			twice = append(twice, n.Dir)
+		}
+	}
+	for _, size := range filesIn(d.cluster.Dir, twice...) {
 		sum += size
 	}
 	return sum
