@@ -86,7 +86,7 @@ func (f *Control) build(keys *Keyring) (service, error) {
 	if err != nil {
 		return service{}, err
 	}
-	promauto.NewGaugeFunc(prometheus.GaugeOpts{Name: "granary_control_voting", Help: "1 while this control node has caught up and votes."},
+	promauto.NewGaugeFunc(prometheus.GaugeOpts{Name: "granary_control_voting", Help: "1 while this control node has caught up, has room and votes."},
 		func() float64 { return map[bool]float64{true: 1}[n.Raft.Status().Voting] })
 	work := func(ctx context.Context) error {
 		if err := os.RemoveAll(bootstrap); err != nil {

@@ -44,7 +44,11 @@ func (s *segments) place(data []byte) error {
 				open = append(open, i)
 			}
 		}
-		placed, err := s.w.fleet.Place(s.ctx, g, attempt, data, open)
+		// Cleanup frees nothing that the newest backup has, so full hosts would stay full if they took no backup. The write
+		// therefore counts as a repair, and may use the room that hosts keep for those.
+		repair := g
+		repair.Placed = true
+		placed, err := s.w.fleet.Place(s.ctx, repair, attempt, data, open)
 		for _, r := range placed.Receipts {
 			host, _ := s.w.cfg.Cluster.Roster().Member(r.Node)
 			// The report has this host as draining, and may call it empty. It has just taken a shard, so drop the

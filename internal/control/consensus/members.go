@@ -26,6 +26,9 @@ type joinRequest struct {
 // admit seats a restarted node as a learner. The entry that does so is proposed after the restart, and is committed
 // without that node's help. So a deposed leader cannot admit it, and a leader that does has every committed entry.
 func (n *Node) admit(ctx context.Context, req joinRequest) (conf config, err error) {
+	if err := n.checkAddress(ctx, req); err != nil {
+		return conf, err
+	}
 	own, err := n.lineage(n.store.Load())
 	if err != nil {
 		return conf, err
@@ -43,6 +46,26 @@ func (n *Node) admit(ctx context.Context, req joinRequest) (conf config, err err
 		}
 		return ss, nil
 	})
+}
+
+// checkAddress refuses a member that is not the process at its seat's address. A machine that was replaced under its name may
+// boot again, and would take the seat from its successor time after time.
+func (n *Node) checkAddress(ctx context.Context, req joinRequest) error {
+	var peer rpc.Peer
+	if _, err := n.asLeader(func(g *group, _ *tenure) error {
+		if i := g.conf.Seats.named(req.Name); i >= 0 {
+			peer = g.conf.Seats[i].Peer
+		}
+		return nil
+	}); err != nil || peer.Name == "" {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	if r, err := ask.Call(ctx, n.cfg.RPC, peer, struct{}{}); err != nil || r.ID != req.ID {
+		return refuse("the seat of %s is at %s, where this node does not answer. If it was replaced, stop it. If it has moved, run `granary control replace %[1]s %[1]s=ADDR`", req.Name, peer.URL)
+	}
+	return nil
 }
 
 // mayFollow reports whether the log may have gone on from the entry. Of one that has been dropped, it knows only whether its term

@@ -88,6 +88,9 @@ func TestFullDiskIsAnError(t *testing.T) {
 	c.members[full].used.Store(diskSize - 1<<20)
 	c.eventually("the lead to move", func() bool { return c.leader() != full })
 	c.set("k", "1")
+	if st := c.node(full).Status(); st.Voting {
+		t.Errorf("a node that takes no changes counts as ready: %+v", st)
+	}
 
 	c.members[(full+1)%3].used.Store(diskSize - 400<<20)
 	c.eventually("a refusal", func() bool {

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -121,7 +122,7 @@ func (n *Node) reconfigure(ctx context.Context, change Change) (none struct{}, e
 		}
 		return none, err
 	}
-	first := true
+	committed, first := n.awaitVoters(ctx), true
 	_, err = n.changeSeats(ctx, func(g *group, ss seats) (seats, error) {
 		if !first && change.Remove && ss.named(change.Old) < 0 {
 			return ss, nil
@@ -131,7 +132,7 @@ func (n *Node) reconfigure(ctx context.Context, change Change) (none struct{}, e
 		if err != nil || slices.Equal(next, ss) {
 			return next, err
 		}
-		return next, g.allow(change, next)
+		return next, g.allow(change, next, committed)
 	})
 	if errors.Is(err, ErrNotLeader) {
 		err = errAskAgain
@@ -165,13 +166,41 @@ func (c Change) edit(ss seats) (seats, error) {
 	return ss, nil
 }
 
-// allow refuses a change that would weaken commits or stop them.
-func (g *group) allow(c Change, next seats) error {
+// awaitVoters gives the voters a moment to store all that is committed by now, and returns the index of that.
+func (n *Node) awaitVoters(ctx context.Context) (committed uint64) {
+	behind := true
+	for try := range clock.Tries(ctx, 2*electionTicks, clock.Steady(tick)) {
+		if _, err := n.asLeader(func(g *group, _ *tenure) error {
+			if try == 0 {
+				committed = g.raft.BasicStatus().GetCommit()
+			}
+			behind = slices.ContainsFunc(g.conf.Seats, func(s seat) bool { return g.answering(s.Voter) && !g.holds(s.Voter, committed) })
+			return nil
+		}); err != nil || !behind {
+			break
+		}
+	}
+	return committed
+}
+
+// holds reports whether a voter has stored the log up to the index, and has room for more.
+func (g *group) holds(voter, index uint64) bool {
+	return g.raft.Status().Progress[voter].Match >= index && !g.contacts[voter].full
+}
+
+// allow refuses a change that would weaken commits or stop them. Replacing a node that holds nothing of use weakens none.
+func (g *group) allow(c Change, next seats, committed uint64) error {
 	before, _ := g.conf.Seats.ids()
 	after, _ := next.ids()
-	alive := 0
-	for _, s := range next {
-		if s.Voter != 0 && g.answering(s.Voter) && slices.Contains(g.conf.Seats, s) {
+	alive, sound, takesAway := 0, 0, c.Remove
+	for _, s := range g.conf.Seats {
+		switch stays := slices.Contains(next, s); {
+		case s.Voter == 0 || !g.answering(s.Voter):
+		case !stays:
+			takesAway = takesAway || g.holds(s.Voter, committed)
+		case g.holds(s.Voter, committed):
+			alive, sound = alive+1, sound+1
+		default:
 			alive++
 		}
 	}
@@ -182,6 +211,9 @@ func (g *group) allow(c Change, next seats) error {
 		return refuse("without %s a commit would rest on only %d disks; replace it instead", c.Old, quorum(len(after)))
 	case alive < quorum(len(after)):
 		return refuse("that would leave %d running voters, and commits need %d", alive, quorum(len(after)))
+	case takesAway && sound < quorum(len(after)):
+		return refuse("without %s only %d voters would have the latest commits and room for more, and commits need %d; "+
+			"free the disks that are full, or wait for the nodes that are behind", c.Old, sound, quorum(len(after)))
 	}
 	return nil
 }
@@ -202,6 +234,6 @@ func (n *Node) declare(change Change) {
 	old := n.declarations.Load()
 	next := declarations{map[string]rpc.Peer{}, old.acceptLoss || change.AcceptLoss}
 	maps.Copy(next.gone, old.gone)
-	next.gone[change.Old] = change.New
+	next.gone[change.Old] = cmp.Or(change.New, old.gone[change.Old]) // naming a node again does not undo its new address
 	n.declarations.Store(&next)
 }

@@ -15,7 +15,7 @@ type Status struct {
 	Leader  string   `json:"leader"`
 	Term    uint64   `json:"term"`
 	Applied uint64   `json:"applied"`
-	Voting  bool     `json:"voting"` // it has caught up, so the next node may be restarted
+	Voting  bool     `json:"voting"` // it has caught up and has room, so the next node may be restarted
 	Members []Member `json:"members"`
 	Waiting string   `json:"waiting,omitempty"` // why this node gives no service, and what ends the wait
 }
@@ -61,7 +61,7 @@ func (n *Node) Status() Status {
 		}
 	}
 	if n.disk.stalled() {
-		st.Waiting = diskFullAdvice
+		st.Waiting, st.Voting = diskFullAdvice, false
 	}
 	return st
 }
@@ -76,7 +76,7 @@ func (g *group) describe(st *Status) {
 	st.Members, st.Waiting = nil, ""
 	switch {
 	case g.full.Load():
-		st.Waiting = diskFullAdvice
+		st.Waiting, st.Voting = diskFullAdvice, false
 	case !g.current.Load():
 		st.Waiting = "Catching up from " + st.Leader + ". This node votes once it has."
 	}

@@ -1,0 +1,71 @@
+package consensus
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+
+	"granary/internal/rpc"
+)
+
+func TestNoChangeOfMembersLeavesCommitsOnTwoDisks(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(m *testMember, bad bool){
+		"full": func(m *testMember, bad bool) { m.used.Store(map[bool]uint64{true: diskSize - 1<<20}[bad]) },
+		"hung": func(m *testMember, bad bool) { m.hung.Store(bad) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 5)
+			leader := c.leader()
+			others := slices.DeleteFunc([]int{0, 1, 2, 3, 4}, func(i int) bool { return i == leader })
+			for _, i := range others[:2] {
+				spoil(c.members[i], true)
+				defer spoil(c.members[i], false)
+				c.eventually("the node to see its disk", func() bool { return name != "full" || c.node(i).Status().Waiting == diskFullAdvice })
+			}
+			c.set("k", "v")
+			for _, change := range []Change{{Remove: true}, {New: rpc.Peer{Name: "control-9", URL: c.addMachine().URL}}} {
+				c.eventually("a refusal", func() bool {
+					leader := c.leader()
+					change.Old = c.peers[others[2+slices.IndexFunc(others[2:], func(i int) bool { return i != leader })]].Name
+					err := c.reconfigure(change)
+					if err == nil {
+						t.Fatalf("%+v was made", change)
+					}
+					return strings.Contains(err.Error(), "only 2 voters would have the latest commits")
+				})
+			}
+		})
+	}
+}
+
+func TestAcceptingALossKeepsANewAddress(t *testing.T) {
+	n, moved := &Node{}, rpc.Peer{Name: "control-0", URL: "https://new:1"}
+	n.declarations.Store(&declarations{})
+	n.declare(Change{Old: moved.Name, New: moved})
+	n.declare(Change{Old: moved.Name, AcceptLoss: true})
+	if d := n.declarations.Load(); d.gone[moved.Name] != moved || !d.acceptLoss {
+		t.Errorf("the declarations are %+v", d)
+	}
+}
+
+func TestAReplacedMachineDoesNotTakeItsSuccessorsSeat(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.kill(2)
+	moved := rpc.Peer{Name: c.peers[2].Name, URL: c.addMachine().URL}
+	c.eventually("the replacement", func() bool { return c.reconfigure(Change{Old: moved.Name, New: moved}) == nil })
+	c.start(2)
+	c.eventually("a refusal", func() bool { return strings.Contains(c.node(2).Status().Waiting, "If it was replaced, stop it") })
+	c.onLeader("the seats", func(_ context.Context, n *Node) error {
+		_, err := n.asLeader(func(g *group, _ *tenure) error {
+			if s := g.conf.Seats[2]; s.Learner != 0 {
+				t.Errorf("the seat is %+v", s)
+			}
+			return nil
+		})
+		return err
+	})
+}
