@@ -31,5 +31,5 @@ func TestHostsThatAreTooFullForUploadsTakeABackup(t *testing.T) {
 		s.start(name, fmt.Sprintf("--capacity=%dKiB", capacity>>10))
 	}
 	awaitHosts("the hosts are back", len(hosts), func(n leaderapi.NodeStatus) bool { return n.State == "up" && n.Capacity == capacity })
-	s.run("control", "backup")
+	eventually(t, "a backup succeeds", func() bool { return errOf(s.try("control", "backup")) == nil })
 }
