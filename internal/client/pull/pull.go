@@ -6,10 +6,12 @@
 package pull
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"sync/atomic"
 
 	"granary/internal/client/hubcall"
@@ -56,6 +58,9 @@ type Bytes struct {
 
 var repoName = regexp.MustCompile(`^\w[\w.-]*/\w[\w.-]*$`)
 
+// isURL matches an address such as s3://bucket, also after it has been cleaned as a path.
+var isURL = regexp.MustCompile(`^[a-z][a-z0-9+]+:/`)
+
 // Pull resolves the revision to one commit. It returns once each of that commit's files is in place, is synced to the
 // disk, and has the SHA-256 that the commit lists.
 func (p *Puller) Pull(ctx context.Context) (out Result, err error) {
@@ -64,6 +69,9 @@ func (p *Puller) Pull(ctx context.Context) (out Result, err error) {
 	}
 	if folder.CheckPath(p.Revision) != nil {
 		return out, fmt.Errorf("%q is not the name of a revision", p.Revision)
+	}
+	if dir := cmp.Or(p.LocalDir, p.CacheDir); isURL.MatchString(dir) {
+		return out, fmt.Errorf("%q is a URL, and a pull needs a folder on this machine", dir)
 	}
 	before := p.Hub.Received()
 	// The hub is asked before the folder is created, so that a wrong name or token leaves nothing on the disk.
@@ -94,6 +102,16 @@ func (p *Puller) commit(ctx context.Context) (string, error) {
 		return "", fmt.Errorf("cannot confirm revision %s of %s: %w", p.Revision, p.Hub.Repo, err)
 	}
 	return commit, nil
+}
+
+// line returns the folder.Revision.Line of a pull whose revision names commit. A server that is given commit ids follows
+// one line for as long as it keeps its filter.
+func (p *Puller) line(commit string) string {
+	const shortestID = 7
+	if len(p.Revision) >= shortestID && strings.HasPrefix(commit, p.Revision) {
+		return fmt.Sprintf("commit ids %q %q", p.Include, p.Exclude)
+	}
+	return p.Revision
 }
 
 func (p *Puller) destination() (folder.Folder, error) {

@@ -71,9 +71,6 @@ func (c *call) preupload(req preuploadRequest) error {
 	var toUpload int64
 	for i, f := range req.Files {
 		out[i] = object{"path": f.Path, "uploadMode": "regular", "shouldIgnore": advice[i].Ignored}
-		if advice[i].Existing != "" {
-			out[i]["oid"] = advice[i].Existing
-		}
 		if advice[i].Large {
 			out[i]["uploadMode"] = "lfs"
 			if !advice[i].Ignored {
@@ -86,7 +83,9 @@ func (c *call) preupload(req preuploadRequest) error {
 		return err
 	}
 	c.Hasher.Expect(c.writer().Target(), large)
-	c.process().NoteUpload(paths)
+	if err := c.process().NoteUpload(paths); err != nil {
+		return err
+	}
 	return c.reply(object{"files": out, "commitOid": head.ID.String()})
 }
 
@@ -100,12 +99,17 @@ func (c *call) commit() error {
 	if err != nil {
 		return err
 	}
-	cmd.Sender = c.process().Sender(cmd)
-	made, err := c.writer().Commit(cmd)
-	if err != nil {
+	if cmd.Sender, err = c.process().Sender(cmd); err != nil {
 		return err
 	}
-	c.process().NoteCommitted(cmd, made)
+	made, err := c.writer().Commit(cmd)
+	c.process().NoteCommitted(cmd, made, err)
+	if err != nil {
+		return err
+	} else if made.Confirm != 0 {
+		c.process().AskAgain(made.Confirm)
+		return nil
+	}
 	page := c.pageOf(c.repo)
 	out := object{"success": true, "commitOid": made.ID.String(), "commitUrl": page + "/commit/" + made.ID.String()}
 	if made.Pull != 0 {
