@@ -1,7 +1,9 @@
 package consensus
 
 import (
+	"bytes"
 	"errors"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -128,5 +130,19 @@ func TestANodeWithABadSectorCatchesUp(t *testing.T) {
 			c.expect("k", "v")
 			c.eventually("the old store to be deleted", func() bool { return len(setAsideOn(disk)) == 0 })
 		})
+	}
+}
+
+func TestFailedFlushesDoNotFloodTheLog(t *testing.T) {
+	var log bytes.Buffer
+	defer slog.SetDefault(slog.Default())
+	slog.SetDefault(slog.New(slog.NewTextHandler(&log, nil)))
+	s := must.Get(openStore(diskWithAStore(), "/node", 0))
+	for range 100 {
+		s.opts.EventListener.BackgroundError(syscall.EMFILE)
+	}
+	s.close()
+	if lines := strings.Count(log.String(), "compaction failed"); lines != 1 {
+		t.Errorf("%d lines were logged", lines)
 	}
 }

@@ -98,6 +98,7 @@ type Node struct {
 	group        atomic.Pointer[group]  // while it has a seat
 	waiting      atomic.Pointer[report] // while it has no seat
 	declarations atomic.Pointer[declarations]
+	replacements sync.Map // from the name of a node that is gone to a Change; see passOn
 	leaderless   atomic.Pointer[Status]
 
 	applied, elected signal
@@ -211,11 +212,12 @@ func (n *Node) run(ctx context.Context) error {
 		return err
 	}
 	defer n.lock.Close()
-	var comparer sync.WaitGroup
-	defer comparer.Wait()
+	var background sync.WaitGroup
+	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	comparer.Go(func() { n.Lead(ctx, n.keepComparing) })
+	background.Go(func() { n.Lead(ctx, n.keepComparing) })
+	background.Go(func() { n.passOn(ctx) })
 	for {
 		s := n.store.Load()
 		err := context.Cause(s.ctx)

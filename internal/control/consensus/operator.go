@@ -34,6 +34,8 @@ type Change struct {
 	AcceptLoss bool
 	// OnlyAsLeader tells a node that has just lost the lead to refuse the change, and not to keep it for a roll call.
 	OnlyAsLeader bool
+	// OnlyAt, if set, is the address that Old must still have. A change that is passed on late then undoes no later one.
+	OnlyAt string `cbor:",omitempty"`
 }
 
 var errAskAgain = rpc.Errorf(http.StatusMisdirectedRequest, "%v", ErrNotLeader)
@@ -117,14 +119,17 @@ func (n *Node) reconfigure(ctx context.Context, change Change) (none struct{}, e
 		for _, m := range st.Members {
 			ss = append(ss, seat{Peer: m.Peer})
 		}
-		if _, err = change.edit(ss); err == nil {
-			n.declare(change)
+		if _, err := change.edit(slices.Clone(ss)); err != nil {
+			return none, err
 		}
-		return none, err
+		n.declare(change)
+		n.keepForLeader(change, ss)
+		return none, nil
 	}
 	committed, first := n.awaitVoters(ctx), true
 	_, err = n.changeSeats(ctx, func(g *group, ss seats) (seats, error) {
-		if !first && change.Remove && ss.named(change.Old) < 0 {
+		old := ss.named(change.Old)
+		if !first && change.Remove && old < 0 || change.OnlyAt != "" && (old < 0 || ss[old].Peer.URL != change.OnlyAt) {
 			return ss, nil
 		}
 		first = false

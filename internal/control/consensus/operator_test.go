@@ -69,3 +69,20 @@ func TestAReplacedMachineDoesNotTakeItsSuccessorsSeat(t *testing.T) {
 		return err
 	})
 }
+
+func TestAReplacementOutlivesAnOrdinaryElection(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5)
+	c.kill(0, 1)
+	c.isolate(2, true)
+	c.expectWait(3, "must hear from all 5")
+	c.expectWait(4, "must hear from all 5")
+	spare := c.addMachine()
+	_, err := c.node(3).reconfigure(t.Context(), Change{Old: "control-0", New: spare})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.isolate(2, false)
+	c.boot(5, false, append(c.peers[1:5:5], spare))
+	c.settle()
+}

@@ -9,11 +9,13 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/time/rate"
 
 	"granary/internal/must"
 	"granary/internal/rpc"
@@ -123,10 +125,12 @@ func loadStore(fs vfs.FS, dir string, cacheSize int64) (*store, error) {
 	s := &store{dir: dir}
 	s.ctx, s.fail = context.WithCancelCause(context.Background())
 	s.opts = pebbleOptions(&watchedFS{fs, s.fail}, cacheSize)
+	warnings := rate.Sometimes{Interval: 10 * time.Second} // Pebble tries again without a pause
 	s.opts.EventListener = &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) { s.damaged(info.Details) },
 		BackgroundError: func(err error) {
-			slog.Warn("catalog compaction failed", "err", s.check(err))
+			err = s.check(err)
+			warnings.Do(func() { slog.Warn("catalog compaction failed", "err", err) })
 		},
 	}
 	s.opts.EnsureDefaults()
