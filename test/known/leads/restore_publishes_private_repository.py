@@ -1,14 +1,13 @@
-"""A restore makes a repository public again, and serves a purged file again, and nothing tells the operator.
+"""A restore makes a repository public again, and serves a purged file again.
 
 After the backup, Ann purges a file that she had pushed by mistake, makes her repository private, and pushes new weights. The catalog is
 restored by the steps of backup.md. Ann pushes her lost commit again, as backup.md says she may. Bob has no role in her repository.
 
-Right: Bob can read neither file, or else the restore's output, `status` or backup.md says that repositories made private are public again.
+Right: Bob can read neither file. A warning is no fix.
 --control takes the backup after Ann's changes.
 """
 
 import os
-import re
 
 import rig
 
@@ -36,10 +35,9 @@ def scenario(c):
     told += "\n" + c.run("fsck").out + "\n" + c.run("status").out
     rig.say(told)
     rig.say(c.push("ann/m", "unreleased.bin", weights, **ann).out)
-    manual = open("docs/backup.md").read().partition("## What a restore loses")[2]
-    if seen() and not re.search("public|private|visib", told + manual, re.IGNORECASE):
-        return False, f"Bob downloads {' and '.join(seen())} from Ann's private repository, and no output or page warned of it"
-    return True, "the operator was told" if seen() else "Bob reads nothing"
+    if seen():
+        return False, f"Bob downloads {' and '.join(seen())} from Ann's private repository"
+    return True, "Bob reads nothing"
 
 
 rig.main(scenario)
