@@ -22,11 +22,11 @@ func (r repoType) split(path string) (repos.RepoType, string) {
 	return *r.RepoType, path
 }
 
-// checkOneRepo refuses the flag unless name is that of one repository. What a command does for a whole owner, or for
-// the whole hub, it does to models and datasets alike.
-func (r repoType) checkOneRepo(name string) error {
-	if r.RepoType != nil && !strings.Contains(name, "/") {
-		return errors.New("--repo-type goes only with one repository, such as lab/corpus: without one, this command covers models and datasets alike")
+// checkOneRepo refuses a type, by the flag or by a path such as datasets/lab, unless the path is that of one repository.
+// What a command does for a whole owner, or for the whole hub, it does to models and datasets alike.
+func (r repoType) checkOneRepo(path string) error {
+	if _, name := r.split(path); (r.RepoType != nil || name != path) && !strings.Contains(name, "/") {
+		return errors.New("a type of repository goes only with one repository, such as lab/corpus: without one, this command covers models and datasets alike")
 	}
 	return nil
 }

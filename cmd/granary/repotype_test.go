@@ -33,6 +33,9 @@ func TestARepositoryTypeIsRefusedWhereItWouldBeIgnored(t *testing.T) {
 			t.Errorf("granary %s: %v", all, err)
 		}
 	}
+	if parse("import datasets/lab --from http://old.invalid") == nil {
+		t.Error("an import of only an owner's datasets was accepted")
+	}
 	if parse("retain lab/corpus --repo-type space") == nil {
 		t.Error("an unknown type was accepted")
 	}

@@ -16,10 +16,13 @@ The purge's own undo still does, in either order, and so does the undo of a ref 
 The suggested fix was to note at the release whether the file was committed. That would lose data: deleting a repository gives up all its files, so one that a squash
 releases just afterwards would look purged, and no undo would bring it back. The second test below has that case.
 
+A second tester found the same result by another way: undoing the closing of a pull request revived every file of its head, also one that it had only inherited.
+An open pull request stops the purge of only what it adds, so its undo revives only that.
+
 ## Cost
 
 One more field in the record of a purge. A purge from before version 5 has none, so for one grace after the upgrade an undo can still revive its files.
 
 ## Tests
 
-`TestOnlyThePurgesOwnUndoBringsBackAFileOfABranchsHistory` and `TestAnUndoBringsBackAFileThatWasCommittedAgainAfterItsPurge` in `internal/catalog/repos/undoing`.
+`TestOnlyThePurgesOwnUndoBringsBackAFileOfABranchsHistory`, `TestUndoingAPullRequestsClosingRevivesOnlyWhatItAdds` and `TestAnUndoBringsBackAFileThatWasCommittedAgainAfterItsPurge` in `internal/catalog/repos/undoing`.

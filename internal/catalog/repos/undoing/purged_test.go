@@ -10,11 +10,13 @@ import (
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos/branching"
 	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/discussions"
 	"granary/internal/catalog/repos/largefiles"
 	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/catalog/repos/purging"
 	"granary/internal/catalog/repos/repostest"
 	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/threads"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/catalog/repos/undoing"
 )
@@ -171,5 +173,22 @@ func TestAPurgeIsOneChangeBesideAnInterruptedUndo(t *testing.T) {
 	head := catalogtest.Ask(l.Rig, revisions.Resolve{Repo: l.repo})
 	if !trees.NewForest(l.View(), l.repo).HasFile(head.Root, l.file.Path) {
 		t.Error("the purge's undo left the file off its branch")
+	}
+}
+
+func TestUndoingAPullRequestsClosingRevivesOnlyWhatItAdds(t *testing.T) {
+	l := newLeak(t)
+	l.Commit(l.repo, l.file)
+	outsider, own := l.NewUser("eve"), files.FileInfo{SHA256: catalog.SHA256{1}, Hash: [32]byte{1}, Size: 5}
+	catalogtest.Do(l.Rig, files.RecordFiles{Repo: l.repo, User: outsider, Files: []files.File{{FileInfo: own}}})
+	added := trees.Change{Path: "own", Kind: trees.Large, SHA256: own.SHA256, Size: own.Size}
+	pull := catalogtest.Do(l.Rig, committing.MakeCommit{User: outsider, Repo: l.repo, NewPull: true, Summary: "s", Changes: []trees.Change{added}}).Pull
+	catalogtest.Do(l.Rig, discussions.Discuss{User: l.Admin, Repo: l.repo, Num: pull, Type: threads.StatusChanged, Value: string(threads.Closed)})
+	closing := repostest.UndoOfNewest(l.Rig)
+	l.purge()
+	repostest.Finish(l.Rig, closing)
+	l.wantReadable(false)
+	if !files.IsCommitted(l.View(), l.repo, own.SHA256) {
+		t.Error("the pull request lacks its own file")
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"granary/internal/catalog/repos/objects"
 	"granary/internal/catalog/repos/policies"
 	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/threads"
 	"granary/internal/catalog/repos/trash"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/refname"
@@ -50,7 +51,12 @@ func (u *step) undoRef() (done bool, err error) {
 		return false, err
 	}
 	head, _ := revisions.CommitByID(tx.View, u.Repo, ref.Commit)
-	if done, err = u.reviveTree(head.Root); !done || err != nil {
+	var base revisions.Commit
+	if kind == "pull" && tx.Has(catalog.PurgesOutlastOtherChanges) {
+		d, _ := threads.ByRef(tx.View, u.Repo, ref.Name)
+		base, _ = revisions.CommitByID(tx.View, u.Repo, d.Base)
+	}
+	if done, err = u.reviveTree(head.Root, base.Root); !done || err != nil {
 		return false, err
 	}
 	if exists {
@@ -66,12 +72,14 @@ func (u *step) undoRef() (done bool, err error) {
 
 // reviveTree revives the files of a tree that have been purged since the change. The ref would have prevented
 // that if it had been there. If there is another purge between two steps, the search starts again.
-func (u *step) reviveTree(root trees.PageID) (done bool, _ error) {
+// A pull request would have kept only what it adds, so the files of base, the tree that it started from, are left out.
+func (u *step) reviveTree(root, base trees.PageID) (done bool, _ error) {
 	if u.Purges != u.Row.Purges {
 		u.Purges, u.After = u.Row.Purges, ""
 	} else if u.Purges == u.Undoing.Purges {
 		return true, nil
 	}
+	f := trees.NewForest(u.tx.View, u.Repo)
 	for {
 		list, err := browsing.ListTree{Repo: u.Repo, Root: root, Recursive: true, After: u.After, Limit: 64}.Run(u.tx.View)
 		for _, e := range list.Entries {
@@ -79,7 +87,9 @@ func (u *step) reviveTree(root trees.PageID) (done bool, _ error) {
 				if u.tx.Spent() {
 					return false, nil
 				}
-				err = u.Revive(e.SHA256)
+				if base == (trees.PageID{}) || f.File(base, e.Name).SHA256 != e.SHA256 {
+					err = u.Revive(e.SHA256)
+				}
 			}
 		}
 		u.After = list.Next
