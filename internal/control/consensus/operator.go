@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -33,6 +34,8 @@ type Change struct {
 	AcceptLoss bool
 	// OnlyAsLeader tells a node that has just lost the lead to refuse the change, and not to keep it for a roll call.
 	OnlyAsLeader bool
+	// OnlyAt, if set, is the address that Old must still have. A change that is passed on late then undoes no later one.
+	OnlyAt string `cbor:",omitempty"`
 }
 
 var errAskAgain = rpc.Errorf(http.StatusMisdirectedRequest, "%v", ErrNotLeader)
@@ -116,14 +119,17 @@ func (n *Node) reconfigure(ctx context.Context, change Change) (none struct{}, e
 		for _, m := range st.Members {
 			ss = append(ss, seat{Peer: m.Peer})
 		}
-		if _, err = change.edit(ss); err == nil {
-			n.declare(change)
+		if _, err := change.edit(slices.Clone(ss)); err != nil {
+			return none, err
 		}
-		return none, err
+		n.declare(change)
+		n.keepForLeader(change, ss)
+		return none, nil
 	}
-	first := true
+	committed, first := n.awaitVoters(ctx), true
 	_, err = n.changeSeats(ctx, func(g *group, ss seats) (seats, error) {
-		if !first && change.Remove && ss.named(change.Old) < 0 {
+		old := ss.named(change.Old)
+		if !first && change.Remove && old < 0 || change.OnlyAt != "" && (old < 0 || ss[old].Peer.URL != change.OnlyAt) {
 			return ss, nil
 		}
 		first = false
@@ -131,7 +137,7 @@ func (n *Node) reconfigure(ctx context.Context, change Change) (none struct{}, e
 		if err != nil || slices.Equal(next, ss) {
 			return next, err
 		}
-		return next, g.allow(change, next)
+		return next, g.allow(change, next, committed)
 	})
 	if errors.Is(err, ErrNotLeader) {
 		err = errAskAgain
@@ -165,13 +171,41 @@ func (c Change) edit(ss seats) (seats, error) {
 	return ss, nil
 }
 
-// allow refuses a change that would weaken commits or stop them.
-func (g *group) allow(c Change, next seats) error {
+// awaitVoters gives the voters a moment to store all that is committed by now, and returns the index of that.
+func (n *Node) awaitVoters(ctx context.Context) (committed uint64) {
+	behind := true
+	for try := range clock.Tries(ctx, 2*electionTicks, clock.Steady(tick)) {
+		if _, err := n.asLeader(func(g *group, _ *tenure) error {
+			if try == 0 {
+				committed = g.raft.BasicStatus().GetCommit()
+			}
+			behind = slices.ContainsFunc(g.conf.Seats, func(s seat) bool { return g.answering(s.Voter) && !g.holds(s.Voter, committed) })
+			return nil
+		}); err != nil || !behind {
+			break
+		}
+	}
+	return committed
+}
+
+// holds reports whether a voter has stored the log up to the index, and has room for more.
+func (g *group) holds(voter, index uint64) bool {
+	return g.raft.Status().Progress[voter].Match >= index && !g.contacts[voter].full
+}
+
+// allow refuses a change that would weaken commits or stop them. Replacing a node that holds nothing of use weakens none.
+func (g *group) allow(c Change, next seats, committed uint64) error {
 	before, _ := g.conf.Seats.ids()
 	after, _ := next.ids()
-	alive := 0
-	for _, s := range next {
-		if s.Voter != 0 && g.answering(s.Voter) && slices.Contains(g.conf.Seats, s) {
+	alive, sound, takesAway := 0, 0, c.Remove
+	for _, s := range g.conf.Seats {
+		switch stays := slices.Contains(next, s); {
+		case s.Voter == 0 || !g.answering(s.Voter):
+		case !stays:
+			takesAway = takesAway || g.holds(s.Voter, committed)
+		case g.holds(s.Voter, committed):
+			alive, sound = alive+1, sound+1
+		default:
 			alive++
 		}
 	}
@@ -182,6 +216,9 @@ func (g *group) allow(c Change, next seats) error {
 		return refuse("without %s a commit would rest on only %d disks; replace it instead", c.Old, quorum(len(after)))
 	case alive < quorum(len(after)):
 		return refuse("that would leave %d running voters, and commits need %d", alive, quorum(len(after)))
+	case takesAway && sound < quorum(len(after)):
+		return refuse("without %s only %d voters would have the latest commits and room for more, and commits need %d; "+
+			"free the disks that are full, or wait for the nodes that are behind", c.Old, sound, quorum(len(after)))
 	}
 	return nil
 }
@@ -202,6 +239,6 @@ func (n *Node) declare(change Change) {
 	old := n.declarations.Load()
 	next := declarations{map[string]rpc.Peer{}, old.acceptLoss || change.AcceptLoss}
 	maps.Copy(next.gone, old.gone)
-	next.gone[change.Old] = change.New
+	next.gone[change.Old] = cmp.Or(change.New, old.gone[change.Old]) // naming a node again does not undo its new address
 	n.declarations.Store(&next)
 }

@@ -8,7 +8,8 @@ package folder
 //   - A note, which the stock client and every pull write, names a commit that the repository has or once had.
 //
 // Such a file is destroyed only if it is of this line: a pull of the same Revision.Line brought it, or its note names
-// the revision's commit or an ancestor. Any other is set aside, since it may be the last copy of an adapter from another
+// the revision's commit or an ancestor. One that a pull of another line brought counts too, while the hub still serves it.
+// Any other is set aside, since it may be the last copy of an adapter from another
 // branch, or the original that a job wrote and uploaded. See altered.go.
 //
 // A file that has been written to since is called altered. New weights that are saved over old ones have the same name
@@ -38,11 +39,14 @@ import (
 
 const hashesAtOnce = 8
 
+// otherLine is no revision's line, since a branch's name has no space.
+const otherLine = "another line"
+
 // ownedFile records that a pull put a file at a path, or was about to, or found the right one there.
 type ownedFile struct {
 	Path, ETag string
 	Written    sizeAndTime
-	Line       string `json:",omitempty"` // the Revision.Line that it was brought for, if that is known
+	Line       string `json:",omitempty"` // the Revision.Line that it was brought for, or otherLine; earlier releases wrote none
 	Found      bool   `json:",omitempty"` // no download of this repository is known to have brought it
 }
 
@@ -52,6 +56,7 @@ type knownFile struct {
 	written    sizeAndTime
 	found      bool // as in ownedFile
 	ofThisLine bool
+	pulled     bool // a pull brought it, for whichever line
 }
 
 func (k knownFile) isAltered() bool { return k.etag == "" }
@@ -72,11 +77,14 @@ func (l *local) identify(ctx context.Context, rev Revision) (err error) {
 	// it under both names.
 	records := map[string][]ownedFile{}
 	names := append(pathsOf(rev.All), slices.Collect(maps.Keys(l.notes))...)
+	guard, listed := guardOf(rev), byPath(rev.All)
 	for _, p := range l.owned {
+		if p.Line == "" && guard.families[familyOf(p.Path)] { // It is taken for an older version of a file that the revision has.
+			p.Line = rev.Line
+		}
 		records[fold(p.Path)] = append(records[fold(p.Path)], p)
 		names = append(names, p.Path)
 	}
-	guard, listed := guardOf(rev), byPath(rev.All)
 	names = slices.DeleteFunc(names, func(name string) bool {
 		return !rev.Filter.Takes(name) && !guard.covers(name) && !guard.coversOld(name)
 	})
@@ -99,7 +107,7 @@ func (l *local) identify(ctx context.Context, rev Revision) (err error) {
 		}
 		if n := l.notes[name]; !k.isAltered() && !k.found && !k.ofThisLine && n.etag == k.etag && rev.Filter.Takes(name) {
 			inHistory, err := ancestors()
-			k.ofThisLine = inHistory[n.commit]
+			k.ofThisLine = inHistory[n.commit] || err == nil && k.pulled && l.repo.Serves(ctx, n.commit, name)
 			return err
 		}
 		return nil
@@ -160,17 +168,17 @@ func (l *local) identifyFile(name string, want hubapi.File, rev Revision, record
 		return knownFile{}, nil
 	}
 	// as returns the file, which has this ETag. If the revision has those bytes too, they become part of its line.
-	as := func(etag string, found, ofThisLine bool) (knownFile, error) {
+	as := func(etag string, found, ofThisLine, pulled bool) (knownFile, error) {
 		if isWanted {
 			etag, ofThisLine = want.ETag(), !found
 		}
-		return knownFile{etag, now, found, ofThisLine}, nil
+		return knownFile{etag, now, found, ofThisLine, pulled}, nil
 	}
 	// A record with the file's own size and time says more than one that only has its bytes.
 	for _, exact := range []bool{true, false} {
 		for _, p := range records {
 			if (p.Written == now) == exact && holds(p.ETag) {
-				return as(p.ETag, p.Found, p.Line == rev.Line)
+				return as(p.ETag, p.Found, p.Line == rev.Line, p.Line != otherLine)
 			}
 		}
 	}
@@ -183,9 +191,9 @@ func (l *local) identifyFile(name string, want hubapi.File, rev Revision, record
 	}
 	switch {
 	case noted && holds(n.etag):
-		return as(n.etag, false, false)
+		return as(n.etag, false, false, false)
 	case isWanted:
-		return as(want.ETag(), true, false)
+		return as(want.ETag(), true, false, false)
 	case noted || len(records) > 0:
 		return knownFile{written: now}, nil
 	}
@@ -267,7 +275,7 @@ func (l *local) record(ctx context.Context, rev Revision, targets []Target) erro
 	next := map[ownedFile]bool{}
 	for name, k := range l.known {
 		if rev.Filter.Takes(name) && !k.isAltered() {
-			p := ownedFile{Path: name, ETag: k.etag, Written: k.written, Found: k.found}
+			p := ownedFile{Path: name, ETag: k.etag, Written: k.written, Line: otherLine, Found: k.found}
 			if k.ofThisLine {
 				p.Line = rev.Line
 			}
