@@ -16,6 +16,9 @@ func lineage(state pebble.Reader) *consensus.Lineage {
 		return nil
 	}
 	l := &consensus.Lineage{Counter: v.Meta().LastID}
+	if losses, ok := storage.LossesBeforeV5(v); ok {
+		l.Epoch = 1 + losses
+	}
 	for _, gap := range storage.Gaps(v) {
 		l.Jumps = append(l.Jumps, consensus.Jump{From: gap.From - 1, To: gap.To, Time: gap.Time.UnixNano()})
 	}

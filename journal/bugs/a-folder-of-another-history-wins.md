@@ -30,8 +30,14 @@ The history whose last gap is the latest goes on if it has a quorum, and anythin
 | The highest term is the current history | Replaced. After founding again it made four current folders wait for one of a cluster that had once been restored. |
 | Any history with a quorum goes on | Rejected. Three folders that were given up would silently undo the commits since. |
 
-**What is left.** Nodes that still run the fourth release state no gaps, so among them only the terms count. If that release accepted the loss, the
-side that was given up issued no number, and its log is the older one, it looks like a folder that is merely behind. It cannot win, and the comparison of replicas replaces it.
+A second tester broke the first version of this twice.
+
+- After a loss that the fourth release accepted, a side that had committed only small files had issued no number. It looked merely behind, and got a vote.
+  Every loss skips 2^14 node ids, so those count the losses, and folders with different counts are of different histories.
+- A power cut while empty nodes caught up after `--accept-loss` left them with only old terms in their logs, and the hub waited for the operator. The term that
+  they had from the leader counts too.
+
+**What is left.** Nodes that still run the fourth release state no gaps, so among them only the terms count.
 
 **Cost.** A folder from before a restore or an accepted loss used to be overwritten if the leader had trimmed its log. It now waits until the operator
 moves it away. If a first election or the one after a restore is cut short before three folders have the catalog, going on needs `--accept-loss`.

@@ -115,6 +115,15 @@ func leaveGap(tx *catalog.Tx, era, n uint64) {
 	backups.Put(tx, nil, b)
 }
 
+// skippedNodeIDs is more nodes than a cluster adds in years.
+const skippedNodeIDs = 1 << 14
+
+// LossesBeforeV5 counts the catalog's restores and accepted losses by the node ids that they skipped, which is all that earlier
+// versions recorded of them. ok is false once there has been one at version 5 or later.
+func LossesBeforeV5(v *catalog.View) (losses uint64, ok bool) {
+	return uint64(v.Meta().LastNode / skippedNodeIDs), !lastLoss.Has(v, nil)
+}
+
 // distrust runs when commands are certain to have been lost. It stops every piece from counting until an inventory
 // has found it, skips the node ids that those commands may have given out, and makes clients forget their bundles.
 func distrust(tx *catalog.Tx) {
@@ -122,7 +131,7 @@ func distrust(tx *catalog.Tx) {
 		changeNodes(tx, []catalog.NodeID{n.ID}, (*Node).doubt)
 	}
 	lastLoss.Put(tx, nil, tx.Meta().LastID)
-	tx.Meta().LastNode += 1 << 14
+	tx.Meta().LastNode += skippedNodeIDs
 	tx.Meta().DedupEpoch = max(tx.Meta().DedupEpoch, tx.Meta().LastID)
 	NewDedupEpoch(tx)
 }

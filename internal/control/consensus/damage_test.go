@@ -106,6 +106,29 @@ func TestNodesWaitOutReadErrorsThatHitThemAll(t *testing.T) {
 	c.settle()
 }
 
+// Three nodes can read their logs, but two were down for the last commit and the third is on an old disk.
+func TestNodesThatMayHaveTheOnlyCopiesWaitOutReadErrors(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5)
+	c.set("k", "old")
+	c.settle()
+	before := c.copyDisk(2)
+	c.kill(3, 4)
+	c.set("k", "new")
+	c.kill(0, 1, 2)
+	c.members[2].fs = before
+	for _, m := range c.members[:2] {
+		m.ioError.Store(new(isRead))
+	}
+	c.start(0, 1, 2, 3, 4)
+	c.expectWait(0, "fails a read")
+	c.expectWait(1, "fails a read")
+	for _, m := range c.members[:2] {
+		m.ioError.Store(nil)
+	}
+	c.expect("k", "new")
+}
+
 func TestANodeWithABadSectorCatchesUp(t *testing.T) {
 	t.Parallel()
 	for name, restarted := range map[string][]int{"while it runs": nil, "beside a leader": {0}, "after a power cut": {0, 1, 2}} {

@@ -174,7 +174,7 @@ func (c *testCluster) boot(i int, bootstrap bool, peers []rpc.Peer) {
 	m := c.members[i]
 	client := rpc.NewClient(c.secret, m.peer.Name)
 	n, err := Open(Config{Dir: "/node", Self: m.peer.Name, Peers: peers, Bootstrap: bootstrap, RPC: client,
-		Machine: registers{&m.broken, &m.gate}, compareEvery: c.compareEvery, unreadableFor: time.Second, AfterRollCall: noteLoss, Lineage: founding, fs: limitedFS{errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.delay)), &m.used}, keepLog: c.keepLog})
+		Machine: registers{&m.broken, &m.gate}, compareEvery: c.compareEvery, unreadableFor: time.Second / leaderlessTimes, AfterRollCall: noteLoss, Lineage: founding, fs: limitedFS{errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.delay)), &m.used}, keepLog: c.keepLog})
 	if err != nil {
 		c.t.Fatal(err)
 	}

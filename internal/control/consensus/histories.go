@@ -20,11 +20,13 @@ import (
 // termJump is the least by which the terms of a new history lie above the old one's. It is more elections than a cluster holds.
 const termJump = 1 << 20
 
-func termsAreNear(a, b position) bool { return max(a.Term, b.Term)-min(a.Term, b.Term) < termJump }
+func termsAreNear(a, b uint64) bool { return max(a, b)-min(a, b) < termJump }
 
-// sharesHistory reports whether two logs may be of one history. Neither may be empty.
+// sharesHistory reports whether two logs may be of one history. Neither may be empty. A node that is catching up may hold only
+// entries from before its history began, but it has had that history's term from the leader.
 func (r report) sharesHistory(other report) bool {
-	return termsAreNear(r.Last, other.Last) && !r.Lineage.forksFrom(other.Lineage)
+	near := termsAreNear(r.Last.Term, other.Last.Term) || termsAreNear(max(r.Term, r.Last.Term), max(other.Term, other.Last.Term))
+	return near && !r.Lineage.forksFrom(other.Lineage)
 }
 
 // used reports whether a cluster has written to the log. It has not in an empty folder, or one that was just restored.

@@ -18,11 +18,11 @@ func callAmong(disks string) (call rollCall, folders map[rune]report) {
 	}
 	used := func(term, index, counter uint64, jumps ...Jump) report {
 		at := position{term, index}
-		return report{Term: term, Last: at, Roster: call.roster, Lineage: &Lineage{jumps, counter, at}}
+		return report{Term: term, Last: at, Roster: call.roster, Lineage: &Lineage{Jumps: jumps, Counter: counter, Applied: at}}
 	}
 	restored := func(jumps ...Jump) report {
 		at := position{restoredAt, restoredAt}
-		return report{Last: at, Founding: true, Lineage: &Lineage{jumps, jumps[len(jumps)-1].To, at}}
+		return report{Last: at, Founding: true, Lineage: &Lineage{Jumps: jumps, Counter: jumps[len(jumps)-1].To, Applied: at}}
 	}
 	founding := Jump{From: 1, To: 1000, Time: 1}
 	folders = map[rune]report{
@@ -40,6 +40,12 @@ func callAmong(disks string) (call rollCall, folders map[rune]report) {
 		'S': restored(founding, Jump{From: 1010, To: 4001, Time: 5}),
 		'N': used(restoredAt+1, restoredAt+9, 4009, founding, Jump{From: 1010, To: 4000, Time: 5}),
 	}
+	folders['G'], folders['M'] = used(1, 30, 1020, founding), used(2, 40, 3005, founding, Jump{From: 1020, To: 3000, Time: 3})
+	folders['G'].Lineage.Epoch, folders['M'].Lineage.Epoch = 1, 2
+	folders['J'] = used(2*termJump+2, 25, 3005, founding, Jump{From: 1020, To: 3000, Time: 3})
+	halfFilled := used(1, 10, 1010, founding)
+	halfFilled.Term = folders['J'].Term
+	folders['H'] = halfFilled
 	for i, disk := range disks {
 		r := folders[disk]
 		r.ID = uint64(100 + i)
@@ -53,6 +59,8 @@ func callAmong(disks string) (call rollCall, folders map[rune]report) {
 //
 // The capitals do. O is the first history, B an older copy of it, and P goes on from O after a power cut. L accepted a loss and
 // went on from B, and F is a later cluster, both in the first history's terms. R and S are two restores, and N went on from R.
+// M is L with its loss counted, and G was given up for it, after commits that took no number. J accepted a loss with a jump in the
+// terms, and H has begun to catch up from it.
 func TestRollCallAmongTwoHistories(t *testing.T) {
 	for _, c := range []struct {
 		disks    string
@@ -72,6 +80,9 @@ func TestRollCallAmongTwoHistories(t *testing.T) {
 		{disks: "OLLLL", wins: 'L', unseated: "O"},
 		{disks: "LLPBL", wins: 'L', unseated: "P"},
 		{disks: "OOOLL", wait: "started last on 3, 4,"},
+		{disks: "GMMMM", wins: 'M', unseated: "G"},
+		{disks: "HHHJJ", wins: 'J'},
+		{disks: "OHHJJ", wins: 'J', unseated: "O"},
 		{disks: "OFFFF", wins: 'F', unseated: "O"},
 		{disks: "FFOP-", wait: "started last on 0, 1,"},
 		{disks: "FOOOO", wait: "started last on 0,"},
@@ -106,7 +117,7 @@ func TestAFoundingAndAnAcceptedLossLeaveTheOldTermsBehind(t *testing.T) {
 	for _, disks := range []string{"bbbbb", "---BB"} {
 		call, folders := callAmong(disks)
 		call.declarations.acceptLoss = true
-		if conf, wait := call.decide(); wait != "" || termsAreNear(position{Term: conf.Term}, folders['P'].Last) {
+		if conf, wait := call.decide(); wait != "" || termsAreNear(conf.Term, folders['P'].Last.Term) {
 			t.Errorf("%s: the era starts after term %d, and the wait is %q", disks, conf.Term, wait)
 		}
 	}

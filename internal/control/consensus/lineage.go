@@ -11,6 +11,8 @@ import (
 type Lineage struct {
 	Jumps   []Jump // oldest first
 	Counter uint64
+	// Epoch rises at each loss of commits that may have left the terms as they were. It is zero if that is not known.
+	Epoch   uint64
 	Applied position // the entry at which the state stands; this package fills it in
 }
 
@@ -35,10 +37,13 @@ func (n *Node) lineage(s *store) (l *Lineage, err error) {
 	return l, err
 }
 
-// forksFrom reports whether it is certain that neither state can have led to the other.
+// forksFrom reports whether the states are of two histories: neither can have led to the other, or commits were lost between them.
 func (l *Lineage) forksFrom(other *Lineage) bool {
 	if l == nil || other == nil {
 		return false
+	}
+	if l.Epoch != 0 && other.Epoch != 0 && l.Epoch != other.Epoch {
+		return true
 	}
 	if len(l.Jumps) > len(other.Jumps) {
 		l, other = other, l

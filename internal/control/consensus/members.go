@@ -77,7 +77,7 @@ func (s *store) mayFollow(at position) bool {
 	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return at.Index == 0 || termsAreNear(at, s.base)
+	return at.Index == 0 || termsAreNear(at.Term, s.base.Term)
 }
 
 // changeSeats proposes the seats that edit returns, again and again, until edit finds nothing left to change.

@@ -25,7 +25,9 @@ import (
 const (
 	// unreadableFor is how long a read must go on failing before the file may be called damaged.
 	unreadableFor = 30 * time.Second
-	rereadEvery   = 500 * time.Millisecond
+	// leaderlessTimes multiplies that while the others have no leader. If two of their disks are old, this node may have the only copy of a commit.
+	leaderlessTimes = 10
+	rereadEvery     = 500 * time.Millisecond
 )
 
 // readError is an I/O error that a read of the store's folder met.
@@ -105,21 +107,27 @@ func (f watchedFile) ReadAt(p []byte, offset int64) (int, error) {
 func (n *Node) outlast(ctx context.Context, failed *readError) error {
 	slog.Error("the catalog's files cannot be read; trying again", "err", failed)
 	n.leaderless.Store(&Status{Waiting: fmt.Sprintf("This node's disk fails a read (%v). It carries on once the read works. "+
-		"If that takes more than %v and most control nodes have the catalog, it catches up from them.", failed, n.cfg.unreadableFor)})
+		"Otherwise it catches up from the others: after %v if they have a leader, or after %v if they all have the catalog.",
+		failed, n.cfg.unreadableFor, leaderlessTimes*n.cfg.unreadableFor)})
 	for began := time.Now(); clock.Sleep(ctx, rereadEvery) == nil && errors.Is(failed.again(), syscall.EIO); {
-		if time.Since(began) >= n.cfg.unreadableFor && n.othersHaveTheCatalog(ctx) {
+		if lasted := time.Since(began); lasted >= n.cfg.unreadableFor && n.othersHaveTheCatalog(ctx, lasted >= leaderlessTimes*n.cfg.unreadableFor) {
 			return fmt.Errorf("%w: %w", errDamaged, failed)
 		}
 	}
 	return nil
 }
 
-// othersHaveTheCatalog reports whether the other nodes have a leader, or a quorum of them have a log to elect one from.
-func (n *Node) othersHaveTheCatalog(ctx context.Context) bool {
+// othersHaveTheCatalog reports whether the other nodes have a leader. With orLogs it is enough that every one of them has a log of one history.
+// A quorum of logs would not do: some may be behind or on old disks, and the latest commits only on the nodes that cannot read.
+func (n *Node) othersHaveTheCatalog(ctx context.Context, orLogs bool) bool {
 	c, led := n.askForReports(ctx, n.cfg.Peers, nil, func(r report) bool { return r.Leader.Name != "" && r.Leader.Name != n.cfg.Self })
+	if led != nil || !orLogs {
+		return led != nil
+	}
+	c, _ = c.oneHistory()
 	holders := slices.DeleteFunc(c.members(), func(p rpc.Peer) bool {
 		r := c.reports[p]
-		return r.Last.Index == 0 && (r.Conf == nil || !r.Conf.Seats.votes(r.ID))
+		return !r.used() && (r.Conf == nil || !r.Conf.Seats.votes(r.ID))
 	})
-	return led != nil || len(holders) >= quorum(len(c.roster))
+	return len(holders) >= max(len(c.roster)-1, quorum(len(c.roster)))
 }
