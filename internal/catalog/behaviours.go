@@ -115,3 +115,28 @@ const (
 	// RemovalsNameTheirUndo lets a gateway ask which undo would bring a purged file back.
 	RemovalsNameTheirUndo = V4
 )
+
+// What version 5 changed.
+const (
+	// FileDeletionsSpareFolders keeps the deletion of a file from dropping what the same commit writes into a folder of that name.
+	FileDeletionsSpareFolders = V5
+	// CommitsLandOnce judges a commit by all its user's receipts, and keeps one also for a commit that changes nothing: see committing/repeats.go.
+	CommitsLandOnce = V5
+	// MergesKeepBothSidesRules keeps the lines of .gitattributes that look as if a commit had added them, whichever side has them.
+	MergesKeepBothSidesRules = V5
+	// FilesConflictWithFolders counts it as a conflict if a pull request has a file where its target has a folder, or the reverse.
+	FilesConflictWithFolders = V5
+	// DownNodesAreKnown keeps uploads and commits from resting on nodes that the leader finds down: see storage/reach.go.
+	DownNodesAreKnown = V5
+	// CopiesAreToppedUp holds a copy, rename, merge or duplicate to the durability of an upload.
+	CopiesAreToppedUp = V5
+	// FullHostsAreKnown records which hosts are full, and loosens the cap on failure domains for them.
+	FullHostsAreKnown = V5
+	// PurgesOutlastOtherChanges keeps a purged file from coming back through an outsider's pull request, or through the undo
+	// of another change whose history names it.
+	PurgesOutlastOtherChanges = V5
+	// UndosMarkRegularFiles has an undo protect the regular files that it brings back from a purge of equal large files.
+	UndosMarkRegularFiles = V5
+	// PurgesIgnoreOtherUndos keeps a purge one change while another change to its repository is being undone.
+	PurgesIgnoreOtherUndos = V5
+)

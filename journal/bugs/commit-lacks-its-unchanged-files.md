@@ -39,3 +39,5 @@ a commit's 25,000 paths, and an upload that changes nothing gets a 412 for a sta
 **Left.** The clients also skip a *copy* whose target is equal. They learn that from `paths-info`, which must give ids.
 
 **Tests.** `TestPreuploadLetsNoClientLeaveOutAnUnchangedFile`, and `TestACommitHasTheFilesThatHadNotChanged` with the real clients.
+
+[The cost in time](../what-the-fixes-cost.md) was measured together with that of the other fixes.

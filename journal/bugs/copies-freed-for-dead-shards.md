@@ -14,3 +14,5 @@ shards of the one before written again. So an attempt that has written to a host
 **Cost.** A shard is written twice if its host goes down before the bundle's placement ends. While the leader is cut off, a bundle that takes more than one attempt stays staged.
 
 **Test.** `TestStagedCopiesAreNotFreedForShardsOnHostsThatAreDown` in `gateway/ingest`.
+
+[The cost in time](../what-the-fixes-cost.md) was measured together with that of the other fixes.

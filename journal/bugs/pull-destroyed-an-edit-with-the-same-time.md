@@ -10,3 +10,5 @@ The time of the inode's last change would not do: a map on tmpfs leaves that alo
 **Cost.** An update of a local folder reads and hashes the files that leave, eight at once, before the switch. Pulls into a cache do not.
 
 **Test.** The cases "rot" and "an unseen edit" of `TestWhatAPullMayRemoveOrReplace`.
+
+[The cost in time](../what-the-fixes-cost.md) was measured together with that of the other fixes.

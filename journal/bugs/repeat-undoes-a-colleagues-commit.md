@@ -33,3 +33,5 @@ Refusing those would refuse every second `delete_file` of a lock, and every roll
 
 **Tests.** `TestARepeatUndoesNothingAfterAnEqualCommitOfAnotherProcess`, `TestAnUploadsFirstCommitIsNoLaterPart`, `TestResendingTheHeadChecksItsFiles`, and the seeded `TestEveryUploadLandsOnceWhateverIsLost`,
 with equal contents, several processes of one account, lost answers, held requests and refused connections.
+
+[The cost in time](../what-the-fixes-cost.md) was measured together with that of the other fixes.

@@ -17,3 +17,5 @@ too few hosts, a push stages again all that it reuses, or sends it again, where 
 
 **Tests.** In `gateway/ingest`: `TestNoCommitRestsOnABundleThatIsOutOfReach`, and `TestABundleThatIsNotSentMayCountTwentyAbsentHosts` for the other side of the limit.
 `TestAPushWhileHostsAreDownKeepsWhatItSends` in `test/e2e` shows that the leader tells the catalog.
+
+[The cost in time](../what-the-fixes-cost.md) was measured together with that of the other fixes.

@@ -14,7 +14,7 @@ import (
 var (
 	soakStorms   = flag.Int("storms", 0, "storms that TestSoak gives each cluster")
 	soakClusters = flag.Int("clusters", 5, "clusters that TestSoak runs side by side")
-	soakSeed     = flag.Uint64("seed", 0, "the seed of TestSoak's first cluster (default: random)")
+	soakSeed     = flag.Uint64("seed", 0, "the seed of TestSoak's first cluster (default: random), or another for the storms of failing disks")
 	only         = flag.String("only", "", "narrow the runs to these parts, separated by commas: see Plan.Only")
 )
 
@@ -24,6 +24,12 @@ func parts() []string { return strings.FieldsFunc(*only, func(r rune) bool { ret
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
 	survive(t, Plan{Seed: 1, Storms: (len(allMishaps) + mishapsInStorm - 1) / mishapsInStorm})
+}
+
+// These storms have disks of every role that fail or hang, among the everyday faults.
+func TestPromisesHoldWhileDisksFail(t *testing.T) {
+	t.Parallel()
+	survive(t, Plan{Seed: cmp.Or(*soakSeed, 3), Storms: len(diskMishaps) / mishapsInStorm, FaultyDisks: true})
 }
 
 func TestRestoreBringsBackWhatTheBackupHeld(t *testing.T) {

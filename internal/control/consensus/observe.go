@@ -1,8 +1,11 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -40,3 +43,14 @@ func (raftLogger) Panicf(f string, v ...any)   { panic(fmt.Sprintf(f, v...)) }
 type pebbleLogger struct{ raftLogger }
 
 func (pebbleLogger) Errorf(f string, v ...any) { slog.Error("pebble: " + fmt.Sprintf(f, v...)) }
+
+// Fatalf must not return. A disk that fails a write is no bug, so that ends the process with its reason and no panic.
+func (l pebbleLogger) Fatalf(f string, v ...any) {
+	for _, arg := range v {
+		if err, ok := arg.(error); ok && errors.As(err, new(syscall.Errno)) {
+			slog.Error("the catalog cannot be written; exiting", "err", fmt.Sprintf(f, v...))
+			os.Exit(1)
+		}
+	}
+	l.raftLogger.Fatalf(f, v...)
+}

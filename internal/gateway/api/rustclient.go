@@ -17,19 +17,15 @@ import (
 // what they get. deploy/haproxy.cfg has the same test.
 func IsRust(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "hf-hub/") }
 
-// isRust reports whether the request is from that crate. Its earlier releases start their User-Agent
-// otherwise, and check what they get. deploy/haproxy.cfg has the same test.
-func isRust(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "hf-hub/") }
-
 func isRustFileRequest(r *http.Request) bool {
-	return isRust(r) && filePath.MatchString(r.URL.EscapedPath())
+	return IsRust(r) && filePath.MatchString(r.URL.EscapedPath())
 }
 
 var readTokenPath = regexp.MustCompile(`^/api/(?:models|datasets)/[^/]+/[^/]+/xet-read-token/`)
 
 // isRustLookup reports whether the crate would use its old copy if the request failed for the time being.
 func isRustLookup(r *http.Request) bool {
-	return r.Method == http.MethodHead && isRustFileRequest(r) || isRust(r) && readTokenPath.MatchString(r.URL.EscapedPath())
+	return r.Method == http.MethodHead && isRustFileRequest(r) || IsRust(r) && readTokenPath.MatchString(r.URL.EscapedPath())
 }
 
 // refuseRustFile sends the refusal e of a request for a file, in a form that the crate cannot take for the file or its absence.
