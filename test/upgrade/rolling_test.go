@@ -148,7 +148,6 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 }
 
 func TestRollingUpgradeFromTheFloor(t *testing.T) {
-	t.Parallel()
 	upgradeInOrder(t, thirdRelease, []string{"control", "stager", "gateway", "host"})
 }
 
