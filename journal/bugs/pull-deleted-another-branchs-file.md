@@ -16,6 +16,11 @@
 A file that a pull of another branch brought is destroyed too if the hub still serves it, which takes one request for each such file.
 Bytes that are set aside already are not kept again, and an imported commit is an ancestor under its source's id too. The same tester found both gaps.
 
+A later tester found two more ways to lose a last copy. The hub was asked by HEAD, which it answers for a lost file, so the first byte is read. And a tag can be on another branch, so between tags
+a file with no successor needs the same proof as another branch's: `TestAFileThatIsListedButCannotBeReadIsNotServed`, `TestAnotherTagsAdapterThatTheHubHasLostIsSetAside`.
+
+**Limit.** A file that has lost only a later bundle counts as served. Between tags, a file that is replaced, or whose whole folder goes, is deleted without asking, or releases would fill the disk.
+
 **Cost.** What is set aside stays until the user deletes them. A pull into a folder asks once more, to learn whether its revision is a branch.
 Asking for ancestors takes one request for each 1,000 commits, and is not needed while a server stays on one line.
 

@@ -69,3 +69,16 @@ func TestATryThatOutlastsThePatienceIsRepeated(t *testing.T) {
 		}
 	})
 }
+
+func TestAFileThatIsListedButCannotBeReadIsNotServed(t *testing.T) {
+	hub := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, "/lost") {
+			w.WriteHeader(http.StatusGone)
+		}
+	}))
+	defer hub.Close()
+	c := &Client{Endpoint: hub.URL, Type: "model", Repo: "a/b", Token: func() string { return "" }, HTTP: hub.Client()}
+	if c.Serves(t.Context(), "main", "lost") || !c.Serves(t.Context(), "main", "sound") {
+		t.Error("the lost file counts as served, or the sound one does not")
+	}
+}

@@ -206,9 +206,10 @@ func (c *Client) ReadFile(ctx context.Context, commit string, f hubapi.File) (co
 	return content, err
 }
 
-// Serves reports whether the hub can still give a file of a commit. Any failure counts as no.
+// Serves reports whether the hub can still give a file of a commit. Any failure counts as no. It asks for the first
+// byte, since a HEAD is answered even if the hub has lost the bytes.
 func (c *Client) Serves(ctx context.Context, commit, path string) bool {
-	return c.send(ctx, Brief, request{method: http.MethodHead, path: c.repo().FilePath(commit, path)}, nil) == nil
+	return c.send(ctx, Brief, request{method: http.MethodGet, path: c.repo().FilePath(commit, path), byteRange: hubapi.ByteRange(0, 1)}, readUpTo(1, new([]byte))) == nil
 }
 
 // ReadRange downloads the bytes [from, to) of a file of a commit in one request. The caller checks them.

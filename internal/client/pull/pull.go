@@ -115,7 +115,7 @@ func (p *Puller) line(ctx context.Context) (string, error) {
 	if head, err := p.Hub.FindRef(ctx, refname.BranchPrefix+branch); err != nil || head != "" {
 		return branch, err
 	}
-	return fmt.Sprintf("releases %q %q", p.Include, p.Exclude), nil
+	return folder.ReleasesLine + fmt.Sprintf("%q %q", p.Include, p.Exclude), nil
 }
 
 func (p *Puller) destination() (folder.Folder, error) {

@@ -53,6 +53,9 @@ type Revision struct {
 	Line string
 }
 
+// ReleasesLine begins the Line of pulls by tag or commit id. No branch's name has a space.
+const ReleasesLine = "releases "
+
 // Filter says which paths a pull manages, whether or not its revision has them. The zero value takes all.
 type Filter struct{ Excludes func(path string) bool }
 

@@ -29,6 +29,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 
 	"granary/internal/client/hubapi"
@@ -78,7 +79,13 @@ func (l *local) identify(ctx context.Context, rev Revision) (err error) {
 	records := map[string][]ownedFile{}
 	names := append(pathsOf(rev.All), slices.Collect(maps.Keys(l.notes))...)
 	guard, listed := guardOf(rev), byPath(rev.All)
+	dirs := append(foldersOf(pathsOf(rev.All)), ".")
 	for _, p := range l.owned {
+		// A tag may be on another branch. So what a release had beside this one's files, and has no successor, needs the
+		// same proof as a file of another line.
+		if strings.HasPrefix(p.Line, ReleasesLine) && !guard.families[familyOf(p.Path)] && slices.Contains(dirs, path.Dir(p.Path)) {
+			p.Line = ReleasesLine
+		}
 		if p.Line == "" && guard.families[familyOf(p.Path)] { // It is taken for an older version of a file that the revision has.
 			p.Line = rev.Line
 		}

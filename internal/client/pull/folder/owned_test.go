@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -99,5 +100,15 @@ func TestGoingBackAndForthSetsAFileAsideOnce(t *testing.T) {
 	}
 	if times := must.Get(os.ReadDir(filepath.Join(dir, localWork, "altered"))); len(times) != 1 {
 		t.Errorf("files were set aside at %v", times)
+	}
+}
+
+func TestAnotherTagsAdapterThatTheHubHasLostIsSetAside(t *testing.T) {
+	dir, experiment, release := t.TempDir(), commitOf("3", union(tuned, adapter)), commitOf("2", single)
+	experiment.Line, release.Line = ReleasesLine+"all", ReleasesLine+"all"
+	must.Get(pullWith(t, Local(dir, theRepo), experiment, union(tuned, adapter), nil))
+	must.Get(pullWith(t, Local(dir, theRepo), release, single, nil))
+	if kept := setAsideIn(filepath.Join(dir, localWork)); !maps.Equal(kept, adapter) {
+		t.Errorf("%v is set aside", kept)
 	}
 }
