@@ -160,6 +160,26 @@ func TestOverlappingUploadsOfOneUserAllLand(t *testing.T) {
 	}
 }
 
+func TestASlowCommitLandsBesideAWriterThatOvertakesEachTry(t *testing.T) {
+	r := newRig(t)
+	slow := r.newUploader()
+	slow.begin("w")
+	hub, tries := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(r.URL))), 0
+	commit := must.Get(url.Parse(hubtest.Model + "/commit/main"))
+	for status := http.StatusTemporaryRedirect; status == http.StatusTemporaryRedirect && tries < 5; tries++ {
+		r.newUploader().upload(fmt.Sprint("fast ", tries), "w")
+		req := httptest.NewRequest(http.MethodPost, commit.String(), strings.NewReader(hubtest.Header+writing("slow", "w")))
+		req.Header = http.Header{"Authorization": {"Bearer ann"}, "User-Agent": {"hf_hub/2.9.0"}, "Cookie": {slow.cookies()}}
+		answer := httptest.NewRecorder()
+		hub.ServeHTTP(answer, req)
+		status, commit = answer.Code, must.Get(commit.Parse(answer.Header().Get("Location")))
+	}
+	if tries != 2 {
+		t.Errorf("it was sent %d times", tries)
+	}
+	slow.has("slow", "w")
+}
+
 func TestAnUploadsFirstCommitIsNoLaterPart(t *testing.T) {
 	r := newRig(t)
 	r.CommitLines(writing("same", "0", "1"))

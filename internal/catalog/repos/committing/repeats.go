@@ -9,7 +9,8 @@ package committing
 //
 // A proxy may also deliver a request long after its client has given up and made a newer commit. So if the same user has
 // committed one of its paths in an upload that began after its process was last seen, the hub asks for the request again.
-// A client that still waits sends it, and one that has gone does not.
+// A client that still waits sends it, and one that has gone does not. The hub asks only once, or a writer that
+// commits more often than the request takes to send would keep it out for ever.
 //
 // A request whose parent is the head needs neither check, since its sender has seen everything that it replaces.
 
@@ -189,7 +190,7 @@ func (s *search) note(r sentCommit) {
 	if !s.heardPart && r.Topic == s.request.Topic && s.heard(r) {
 		s.heardPart, s.afterIdle = true, r.Idle
 	}
-	s.overtaken = s.overtaken || r.Seen >= s.Seen && s.meets(r)
+	s.overtaken = s.overtaken || !s.Confirmed && r.Seen >= s.Seen && s.meets(r)
 }
 
 // meets reports whether the receipt and the request may have changed the same file.
