@@ -31,12 +31,39 @@ var restagedBytes = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_re
 // MakeDurable finds the bundles of these files that lack pieces, and has the pieces written again. Call it when a
 // commit is refused with storage.NotDurable, and then send the commit again.
 func (s *Store) MakeDurable(ctx context.Context, to upload.Target, sums []catalog.SHA256) error {
+	return s.eachWeakBatch(ctx, to, sums, func(short []storage.Bundle) error { return s.strengthen(ctx, to, short) })
+}
+
+// AwaitTopUps is for a change that may rest on far more than staging holds, and comes before MakeDurable. It has the missing
+// shards of the files' placed bundles rebuilt, and fails if the hosts cannot take them. Staging those bundles again would fill the
+// stagers for everybody, and they could not drain until hosts were added.
+func (s *Store) AwaitTopUps(ctx context.Context, to upload.Target, sums []catalog.SHA256) error {
+	return s.eachWeakBatch(ctx, to, sums, func(short []storage.Bundle) error {
+		var placed []uint64
+		for _, b := range short {
+			if b.Placed && b.Health.Readable() && !b.Reach.OutOfReach {
+				placed = append(placed, b.Ref.Gen)
+			}
+		}
+		for batch := range slices.Chunk(placed, leaderapi.MaxTopUp) {
+			if stuck, err := s.topUp(ctx, to.User, batch); err != nil {
+				return err
+			} else if len(stuck) > 0 {
+				return catalog.Refuse(storage.NotDurable, "some files lack shards that no host can take now: try again once `granary status` shows them repaired")
+			}
+		}
+		return nil
+	})
+}
+
+// eachWeakBatch calls mend with those bundles of the files that lack pieces, for some of the files at a time.
+func (s *Store) eachWeakBatch(ctx context.Context, to upload.Target, sums []catalog.SHA256, mend func([]storage.Bundle) error) error {
 	for batch := range slices.Chunk(sums, dedup.SumsPerQuery) {
 		short, err := remote.ReadEach(ctx, s.cluster, batch, func(some []catalog.SHA256) catalog.Query[[]storage.Bundle] {
 			return files.WeakBundles{Repo: to.Repo, SHA256s: some}
 		})
 		if err == nil {
-			err = s.strengthen(ctx, to, short)
+			err = mend(short)
 		}
 		if err != nil {
 			return err
