@@ -11,7 +11,10 @@ there. If only such shards stand in the way, it marks them absent, so that place
 Marking alone would have gone round in circles while the leader is cut off from hosts that the stagers reach: each attempt would have had the
 shards of the one before written again. So an attempt that has written to a host which seems down marks nothing, and the copies wait.
 
-**Cost.** A shard is written twice if its host goes down before the bundle's placement ends. While the leader is cut off, a bundle that takes more than one attempt stays staged.
+The first version trusted any host that had given a receipt in the same job. A second tester had 20 such hosts die while the job waited for a slow one, and the copies were freed.
+It also made pushes fail while only the leader was cut off from the hosts: their new bundles were freed, and then judged out of reach. That exception is gone.
+
+**Cost.** A shard is written twice if its host goes down between two attempts. If it does so during the last one, the copies stay until it returns or is lost. While the leader is cut off, bundles stay staged.
 
 **Test.** `TestStagedCopiesAreNotFreedForShardsOnHostsThatAreDown` in `gateway/ingest`.
 

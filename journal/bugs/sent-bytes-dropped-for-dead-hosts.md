@@ -19,3 +19,6 @@ too few hosts, a push stages again all that it reuses, or sends it again, where 
 `TestAPushWhileHostsAreDownKeepsWhatItSends` in `test/e2e` shows that the leader tells the catalog.
 
 [The cost in time](../what-the-fixes-cost.md) was measured together with that of the other fixes.
+
+A second tester found that hiding files out of reach also hid an LFS upload's own parts: if 21 hosts restarted during a push, its completion got a final 400.
+Joining finds its parts wherever they are. Test: `TestPartsThatAreOutOfReachAreStillJoined`.

@@ -12,3 +12,6 @@
 **Cost.** A program that resends a commit with neither gets a 412 where it got its first answer, and must look at the branch.
 
 **Test.** `TestOnlyOneSenderWinsAParent`.
+
+A second tester found two flaws in this rule. A winner whose answer was lost got a 412 if its process had ever uploaded the path before, so uploads that have made another commit
+are no rivals. And a resent commit that named the new head got the old answer, and did not land. Tests: `TestTheWinnerOfAParentIsToldSoInEveryRound` and `TestAResentCommitThatNamesTheNewHeadLands`.

@@ -27,7 +27,10 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 }
 
 // These storms have disks of every role that fail or hang, among the everyday faults.
-func TestPromisesHoldWhileDisksFail(t *testing.T) {
+func TestSoakOfFailingDisks(t *testing.T) {
+	if *soakStorms == 0 {
+		t.Skip("run `make soak`")
+	}
 	t.Parallel()
 	survive(t, Plan{Seed: cmp.Or(*soakSeed, 3), Storms: len(diskMishaps) / mishapsInStorm, FaultyDisks: true})
 }

@@ -13,7 +13,7 @@ import (
 // Finder looks for files on one user's behalf, during one query. Small files
 // share their repository and their bundles, so it remembers both.
 type Finder struct {
-	WithRetired bool // also find what cleanup has retired
+	WithRetired bool // also find what cleanup has retired, or is out of reach: the caller needs these files, and has no choice of others
 
 	v        *catalog.View
 	user     catalog.UserID
@@ -120,7 +120,7 @@ func (f *Finder) offer(repo catalog.RepoID, sum catalog.SHA256) (Located, bool) 
 			f.bundles[hash] = b
 		}
 		l.Refs[i] = b.Ref
-		if b.Retired && !f.WithRetired || !b.Health.Readable() || b.Reach.OutOfReach {
+		if (b.Retired || b.Reach.OutOfReach) && !f.WithRetired || !b.Health.Readable() {
 			return Located{}, false
 		}
 	}

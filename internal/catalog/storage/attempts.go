@@ -206,8 +206,8 @@ func mergeOutcome(v *catalog.View, g Generation, o Outcome) Generation {
 		}
 	}
 	g.giveUpDownShards(v, o)
-	// A node that has just given a receipt is up, whatever the leader's probes say.
-	shown := func(p Piece, _ uint8) bool { return pieceProves(v, p) && (p.Attempt == o.Attempt || !v.IsDown(p.Node)) }
+	// Even a receipt of this outcome does not show that its host is up, since the job may have waited long for another.
+	shown := func(p Piece, _ uint8) bool { return pieceProves(v, p) && !v.IsDown(p.Node) }
 	g.freeHeld(shown)
 	switch h := g.HealthBy(shown); {
 	case h.Shards == Shards:

@@ -11,6 +11,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/filehash"
@@ -175,6 +176,20 @@ func TestNoCommitRestsOnABundleThatIsOutOfReach(t *testing.T) {
 	}
 }
 
+func TestPartsThatAreOutOfReachAreStillJoined(t *testing.T) {
+	r := New(t)
+	ann, data := r.User("ann"), Noise(1, 2<<20)
+	sum := catalog.SHA256(sha256.Sum256(data))
+	parts := putParts(r, ann, sum, data, 1<<20)
+	part := Get(r, repos.FindFiles{User: ann.User, Repo: ann.Repo, SHA256s: parts[:1]})[0]
+	var down []catalog.NodeID
+	for _, p := range generationOf(r, part.Bundles[0]).Copies {
+		down = append(down, p.Node)
+	}
+	r.Control.SetDown(down...) // only the leader finds them so
+	must.Do(r.Join(t.Context(), ann, parts, sum, int64(len(data))))
+}
+
 func TestAManifestThatNamesABundleOutOfReach(t *testing.T) {
 	// outOfReach commits a file, and takes 21 of its hosts down. It returns a function that adds another file with its chunks.
 	outOfReach := func(r *Rig, cached bool) (add func() error, _ xet.Hash) {
@@ -252,6 +267,14 @@ func TestStagedCopiesAreNotFreedForShardsOnHostsThatAreDown(t *testing.T) {
 		takeDown(r)
 		if g = recordShards(r, hash, hosts, 0, 24); g.Staged() || !g.Placed {
 			t.Errorf("the bundle has all its shards, and is %+v", g)
+		}
+	})
+	t.Run("they stay if the hosts went down during the one attempt", func(t *testing.T) {
+		r := New(t)
+		hash, hosts := send(r, r.User("ann"), 1, 10).hash, addHosts(r, http.NotFoundHandler())
+		takeDown(r, storage.Piece{Node: hosts[0].ID})
+		if g := recordShards(r, hash, hosts, 0, 30); len(g.Copies) != storage.Copies {
+			t.Errorf("the bundle is %+v", g)
 		}
 	})
 	t.Run("they stay if stagers reach hosts that the leader does not", func(t *testing.T) {

@@ -111,6 +111,29 @@ func TestOnlyOneSenderWinsAParent(t *testing.T) {
 	}
 }
 
+func TestTheWinnerOfAParentIsToldSoInEveryRound(t *testing.T) {
+	r := newRig(t)
+	u := r.newUploader()
+	for round := range 3 {
+		claim := header("count", r.Head()) + writing(fmt.Sprint(round), "counter")
+		u.begin("counter")
+		lost := u.post(200, "/commit/main", claim)
+		if u.hear(u.post(200, "/commit/main", claim)); !strings.Contains(lost.Body, r.Head()) {
+			t.Errorf("round %d landed twice", round)
+		}
+	}
+}
+
+func TestAResentCommitThatNamesTheNewHeadLands(t *testing.T) {
+	r := newRig(t)
+	u := r.newUploader()
+	u.begin("w")
+	u.post(200, "/commit/main", header("save", "")+writing("mine", "w")) // its answer is lost
+	r.CommitLines(writing("theirs", "w"))
+	u.post(200, "/commit/main", header("save", r.Head())+writing("mine", "w"))
+	u.has("mine", "w")
+}
+
 func TestACommitThatNamesTheHeadIsNoRepeat(t *testing.T) {
 	r := newRig(t)
 	for _, content := range []string{"A", "B", "A"} {

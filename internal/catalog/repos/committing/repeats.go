@@ -66,8 +66,7 @@ func (c MakeCommit) judge(tx *catalog.Tx, at target) (verdict, error) {
 	}
 	v := verdict{afterIdle: found.afterIdle, applied: at.head.Request == at.request}
 	switch {
-	// Two threads or processes that ask for the same path may both have sent this request, and only one of them may win its parent.
-	case found.repeatOf != (gitobj.Oid{}) && (!at.movedOn || !c.Sender.Shared && len(c.Sender.uploadsOfPath()) == 1):
+	case found.repeatOf != (gitobj.Oid{}) && (c.Parent == "" || at.movedOn && c.hasNoRival(tx, found.repeatOf)):
 		return verdict{answer: Committed{ID: found.repeatOf, Repeated: true}}, nil
 	case c.Parent != "" || !found.doubted && !found.overtaken:
 		return v, nil
@@ -78,6 +77,22 @@ func (c MakeCommit) judge(tx *catalog.Tx, at target) (verdict, error) {
 		return v, errMayBeRepeat
 	}
 	return verdict{answer: Committed{Confirm: tx.Meta().LastCommand}}, nil
+}
+
+// hasNoRival reports whether only one of the process's uploads can have sent the request that made a commit. Two threads or
+// processes that ask for the same path may both have sent it, and only one of them may win its parent. An upload that
+// has made another commit is no rival.
+func (c MakeCommit) hasNoRival(tx *catalog.Tx, made gitobj.Oid) bool {
+	uploads, limit := c.Sender.uploadsOfPath(), tx.WorkDone()+sentCommitWork
+	for _, r := range sentCommits.Scan(tx.View, c.sentCommitsKey(c.Repo), nil) {
+		if len(uploads) <= 1 || !anyBefore(uploads, r.Command) || tx.WorkDone() > limit {
+			break
+		}
+		if r.Commit != made {
+			uploads = slices.DeleteFunc(uploads, func(u Upload) bool { return u.ID == r.Upload })
+		}
+	}
+	return !c.Sender.Shared && len(uploads) == 1
 }
 
 // findings is what a user's receipts say about a request.
