@@ -118,7 +118,8 @@ func TestTheWinnerOfAParentIsToldSoInEveryRound(t *testing.T) {
 		claim := header("count", r.Head()) + writing(fmt.Sprint(round), "counter")
 		u.begin("counter")
 		lost := u.post(200, "/commit/main", claim)
-		if u.hear(u.post(200, "/commit/main", claim)); !strings.Contains(lost.Body, r.Head()) {
+		u.hear(u.post(200, "/commit/main", claim))
+		if !strings.Contains(lost.Body, r.Head()) {
 			t.Errorf("round %d landed twice", round)
 		}
 	}
