@@ -160,7 +160,7 @@ func TestACloneSaysWhichFilesStayPointers(t *testing.T) {
 
 	// Any later commit names the files that were there before it.
 	files.with(contents{"README.md": []byte("# Old")}).publish(t, m.new, repo)
-	g.cleanClone(url, files, "--single-branch") // the import's tag still has no rules
+	g.cleanClone(url, files, "--depth=1") // the import's own commit still has no rules
 }
 
 // chunk is a Zarr chunk of 6 kB. Most have a NUL near their start, and so become large files.
@@ -197,6 +197,10 @@ func TestACloneIsCleanOrSaysWhyNot(t *testing.T) {
 	refused(t, err, "sub/.gitattributes")
 	files["sub/.gitattributes"] = []byte("# no rules\n")
 	files.publish(t, c, repo)
+	g.cleanClone(url, files, "--depth=1")
+	_, err = g.try(".", "clone", url, "refused")
+	refused(t, err, "--shallow-exclude")
+	squash(t, c, repo)
 	g.cleanClone(url, files)
 }
 

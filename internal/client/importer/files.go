@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 
 	"granary/internal/client/hubapi"
 	"granary/internal/client/hubcall"
@@ -28,7 +29,8 @@ type difference struct {
 }
 
 // differences returns the changes that turn the files that are present into those that are wanted. Deletions come
-// first, so that a file can take the place of a folder even if the changes need several commits.
+// first, so that a file can take the place of a folder even if the changes need several commits. The rules for git-lfs
+// come next, since git cannot clone a history in which a large file arrives before its rule.
 func differences(present, wanted []hubapi.File) (changes []difference) {
 	isWanted := map[string]bool{}
 	for _, f := range wanted {
@@ -41,12 +43,17 @@ func differences(present, wanted []hubapi.File) (changes []difference) {
 			changes = append(changes, difference{File: f, deleted: true})
 		}
 	}
+	var others []difference
 	for _, f := range wanted {
-		if presentETags[f.Path] != f.ETag() {
+		switch {
+		case presentETags[f.Path] == f.ETag():
+		case path.Base(f.Path) == ".gitattributes":
 			changes = append(changes, difference{File: f})
+		default:
+			others = append(others, difference{File: f})
 		}
 	}
-	return changes
+	return append(changes, others...)
 }
 
 // commitAll makes as many commits on the work branch as the changes need, starting from parent, and returns the last.

@@ -119,8 +119,8 @@ type Conversion struct {
 
 var identKeyword = regexp.MustCompile(`\$Id(:[^$\n]*)?\$`)
 
-// Conversions lists the conversions that git applies to the file, on a system whose lines end in LF.
-func (t Treatment) Conversions() (all []Conversion) {
+// Rewrites lists the conversions under which git checks out other bytes, on a system whose lines end in LF.
+func (t Treatment) Rewrites() (all []Conversion) {
 	encoding := t["working-tree-encoding"]
 	if _, name, _ := strings.Cut(strings.ToUpper(encoding.Attribute), "="); name != "" && name != "UTF-8" && name != "UTF8" {
 		all = append(all, Conversion{encoding, "encoding", nil})
@@ -128,18 +128,33 @@ func (t Treatment) Conversions() (all []Conversion) {
 	if t["ident"].Attribute == "ident" {
 		all = append(all, Conversion{t["ident"], "ident", identKeyword.Match})
 	}
+	_, kind := t.textKind()
+	switch eol := t["eol"]; {
+	case kind == binary || eol.Attribute != "eol=crlf":
+	case kind == guessed:
+		all = append(all, Conversion{eol, "guessed CRLF", isUnixText})
+	default:
+		all = append(all, Conversion{eol, "CRLF", hasBareLF})
+	}
+	return all
+}
+
+var rewriting = regexp.MustCompile(`working-tree-encoding=|\sident\b|eol=crlf`)
+
+// MayRewrite reports whether a .gitattributes could give any file one of the Rewrites.
+func MayRewrite(text []byte) bool { return rewriting.Match(text) }
+
+// Conversions lists the Rewrites, and the conversion under which git checks out the right bytes but shows them as modified.
+func (t Treatment) Conversions() []Conversion {
+	all := t.Rewrites()
 	text, kind := t.textKind()
 	switch eol := t["eol"]; {
 	case kind == binary:
-	case kind == guessed && eol.Attribute == "eol=crlf":
-		all = append(all, Conversion{eol, "guessed CRLF", isUnixText})
 	case kind == guessed: // git leaves alone a file that was committed with CRLF
-	case eol.Attribute == "eol=crlf":
-		all = append(all, Conversion{eol, "CRLF", contains("\n")})
-	case eol.Attribute == "eol=lf":
-		all = append(all, Conversion{eol, "LF", contains("\r\n")})
+	case eol.Attribute == "eol=crlf" || eol.Attribute == "eol=lf":
+		all = append(all, Conversion{eol, "LF", hasCRLF})
 	case kind == alwaysText:
-		all = append(all, Conversion{text, "LF", contains("\r\n")})
+		all = append(all, Conversion{text, "LF", hasCRLF})
 	}
 	return all
 }
@@ -168,8 +183,10 @@ func (t Treatment) textKind() (Setting, textKind) {
 	return Setting{}, unspecified
 }
 
-func contains(text string) func([]byte) bool {
-	return func(content []byte) bool { return bytes.Contains(content, []byte(text)) }
+func hasCRLF(content []byte) bool { return bytes.Contains(content, []byte("\r\n")) }
+
+func hasBareLF(content []byte) bool {
+	return bytes.Count(content, []byte("\n")) > bytes.Count(content, []byte("\r\n"))
 }
 
 // isUnixText reports whether git takes the content for text whose lines all end in LF. Git allows

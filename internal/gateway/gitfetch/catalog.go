@@ -36,6 +36,10 @@ func (r catalogRepo) History(from gitobj.Oid) ([]revisions.Commit, error) {
 	return uncharged(r, remote.Read[[]revisions.Commit], browsing.History{Repo: r.Repo, From: from, Limit: 200})
 }
 
+func (r catalogRepo) HasHad(id gitobj.Oid) (bool, error) {
+	return uncharged(r, remote.Read[bool], revisions.HasHad{Repo: r.Repo, Commit: id})
+}
+
 func (r catalogRepo) List(root trees.PageID, folder, after string) (browsing.Listing, error) {
 	return uncharged(r, remote.Forever[browsing.Listing], browsing.ListTree{Repo: r.Repo, Root: root, Path: folder, After: after, Limit: 2000})
 }

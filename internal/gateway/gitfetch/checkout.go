@@ -4,8 +4,8 @@ package gitfetch
 // a fresh checkout as modified. That happens when .gitattributes disagrees with how the files are stored, and git itself
 // would report success.
 //
-// A request does not say which of the commits that it wants will be checked out, so all of them are judged.
-// Their ancestors are not: one bad commit would otherwise stop every clone for good.
+// Any commit that is sent may be checked out, so all of them are judged. For the ancestors of the wanted commits only
+// the bytes count, since no later commit can mend them.
 
 import (
 	"bytes"
@@ -59,6 +59,7 @@ type checker struct {
 	repo      Repo
 	stepsLeft int
 	sound     map[soundKey]bool
+	onlyBytes bool // a file may show as modified
 }
 
 // soundKey identifies a check that has succeeded and need not be repeated. For a folder, under has its path and the ids
@@ -69,8 +70,8 @@ type soundKey struct {
 	under  string
 }
 
-// checkWanted judges the commits that the client wants and is sent.
-func checkWanted(ctx context.Context, repo Repo, sent []*revisions.Commit, wants []plumbing.Hash) error {
+// checkSent judges the commits that a client is sent, first those that it wants and then their ancestors.
+func checkSent(ctx context.Context, repo Repo, sent []*revisions.Commit, wants []plumbing.Hash) error {
 	c := &checker{ctx: ctx, repo: repo, stepsLeft: firstSteps, sound: map[soundKey]bool{}}
 	wanted := map[gitobj.Oid]bool{}
 	for _, id := range wants {
@@ -80,16 +81,31 @@ func checkWanted(ctx context.Context, repo Repo, sent []*revisions.Commit, wants
 		if !wanted[commit.ID] {
 			continue
 		}
-		err := c.checkTree(commit)
-		if found, ok := errors.AsType[flaw](err); ok {
-			return api.Errorf(http.StatusConflict, "git cannot check out commit %s rightly: %s.\n"+
-				"Use `hf download`, or leave that commit out with `git clone --single-branch`, or take it as it is with `git -c http.extraHeader=%s:1`.",
-				commit.ID, found, UncheckedHeader)
-		} else if err != nil {
-			return err
+		if err := c.checkTree(commit); err != nil {
+			return refusal(err, commit.ID, "--single-branch")
+		}
+	}
+	c.onlyBytes = true
+	for _, commit := range sent {
+		if wanted[commit.ID] {
+			continue
+		}
+		if err := c.checkAncestor(commit); err != nil {
+			return refusal(err, commit.ID, "--shallow-exclude="+commit.ID.String())
 		}
 	}
 	return nil
+}
+
+// refusal words a flaw for the user, and passes on any other error. leaveOut is git's option for a clone without the commit.
+func refusal(err error, commit gitobj.Oid, leaveOut string) error {
+	found, ok := errors.AsType[flaw](err)
+	if !ok {
+		return err
+	}
+	return api.Errorf(http.StatusConflict, "git cannot check out commit %s rightly: %s.\n"+
+		"Use `hf download`, or leave that commit out with `git clone %s`, or take it as it is with `git -c http.extraHeader=%s:1`.",
+		commit, found, leaveOut, UncheckedHeader)
 }
 
 func (c *checker) checkTree(commit *revisions.Commit) error {
@@ -195,28 +211,42 @@ func (c *checker) checkFile(e trees.TreeEntry, applying rules) error {
 		if err != nil {
 			return err
 		}
-		if err := checkFilter(e, treatment); err != nil {
+		if err := c.checkFilter(e, treatment); err != nil {
 			return err
 		}
-		for _, conversion := range treatment.Conversions() {
+		conversions := treatment.Conversions
+		if c.onlyBytes {
+			conversions = treatment.Rewrites
+		}
+		for _, conversion := range conversions() {
 			if err := c.checkConversion(e, conversion); err != nil {
 				return err
 			}
 		}
 	}
-	if e.Kind == trees.Large && shortestPointer <= e.Size && e.Size <= longestPointer {
-		return c.checkContent(e, "pointer", pointerText.Match, flawf("the large file %.200q is itself a pointer, so git would show it as modified", e.Name))
+	if e.Kind == trees.Large && !c.onlyBytes {
+		return c.checkIsNoPointer(e, "the large file %.200q is itself a pointer, so git would show it as modified")
 	}
 	return nil
 }
 
-// checkFilter requires that large files, and only they, go through git-lfs.
-func checkFilter(e trees.TreeEntry, treatment gitrules.Treatment) error {
-	switch filter, large := treatment["filter"], e.Kind == trees.Large; {
-	case large && e.Size == 0:
-		return flawf("the large file %.200q is empty, so git would show it as modified", e.Name)
-	case large == treatment.IsLFS() || e.Size == 0:
+// checkIsNoPointer refuses a file whose content is a pointer. The format of the refusal takes the file's name.
+func (c *checker) checkIsNoPointer(e trees.TreeEntry, format string) error {
+	if e.Size < shortestPointer || e.Size > longestPointer {
 		return nil
+	}
+	return c.checkContent(e, "pointer", pointerText.Match, flawf(format, e.Name))
+}
+
+// checkFilter requires that large files, and only they, go through git-lfs.
+func (c *checker) checkFilter(e trees.TreeEntry, treatment gitrules.Treatment) error {
+	switch filter, large := treatment["filter"], e.Kind == trees.Large; {
+	case large && e.Size == 0 && !c.onlyBytes:
+		return flawf("the large file %.200q is empty, so git would show it as modified", e.Name)
+	case large == treatment.IsLFS() || !large && e.Size == 0:
+		return nil
+	case !large && c.onlyBytes:
+		return c.checkIsNoPointer(e, "the regular file %.200q is a pointer and has filter=lfs, so git would replace it")
 	case !large:
 		return flawf("%.200q is a regular file, but %.200q gives it filter=lfs, so git would show it as modified", e.Name, filter.File)
 	case filter.File == "":

@@ -2,6 +2,8 @@ package gitfetch
 
 import (
 	"math"
+	"net/http"
+	"slices"
 	"time"
 
 	"github.com/go-git/go-git/v5/plumbing"
@@ -10,6 +12,7 @@ import (
 
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/format/gitobj"
+	"granary/internal/gateway/api"
 )
 
 // unlimited is the depth that `git fetch --unshallow` asks for.
@@ -65,8 +68,13 @@ func (h *history) choose(req *packp.UploadRequest, common []*revisions.Commit) (
 		}
 		// A client that deepens its history asks only for the refs that have moved. So the commits at which its history
 		// ends are added as wanted too.
-		for i := 0; (w.relative || depth >= unlimited) && i < len(edge); i++ {
-			wants = append(wants, plumbing.Hash(edge[i].ID))
+		if w.relative || depth >= unlimited {
+			if err := h.checkNoneGone(ids); err != nil {
+				return out, err
+			}
+			for _, c := range edge {
+				wants = append(wants, plumbing.Hash(c.ID))
+			}
 		}
 	}
 	for _, want := range wants {
@@ -94,6 +102,22 @@ func (h *history) choose(req *packp.UploadRequest, common []*revisions.Commit) (
 		}
 	}
 	return out, nil
+}
+
+// checkNoneGone refuses to deepen a history that ends at a commit which the repository no longer has. Git believes the
+// fetch's first answer about where its history will end. If the commit was still there then, a pack without its ancestors
+// would leave the clone corrupt, and nothing in a later request says whether it was. It follows a call of known for the ends.
+func (h *history) checkNoneGone(ends []gitobj.Oid) error {
+	unknown := slices.DeleteFunc(slices.Clone(ends), func(id gitobj.Oid) bool { return h.commits[id] != nil })
+	for _, id := range unknown[:min(len(unknown), mostUnknown)] {
+		if had, err := h.repo.HasHad(id); err != nil {
+			return err
+		} else if had {
+			return api.Errorf(http.StatusConflict, "this clone's history ends at commit %s, which has been squashed away or deleted, so it cannot be deepened there.\n"+
+				"To deepen the rest, run `git fetch` and then `git fetch --depth=1000000`, or clone again.", id)
+		}
+	}
+	return nil
 }
 
 // whenParent turns a test of a commit into a test of whether a commit's parent meets it.

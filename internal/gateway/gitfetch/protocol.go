@@ -40,6 +40,8 @@ type Repo interface {
 	Resolve(rev string) (revisions.Commit, error)
 	// History lists a commit and some of its ancestors, newest first.
 	History(from gitobj.Oid) ([]revisions.Commit, error)
+	// HasHad reports whether the repository has a commit, or once had it.
+	HasHad(id gitobj.Oid) (bool, error)
 	// List lists one page of a folder's own entries, from the cursor after on.
 	List(root trees.PageID, folder, after string) (browsing.Listing, error)
 	// Stat finds a path in a tree. The entry's kind is NoEntry if there is none.
@@ -184,7 +186,7 @@ func negotiate(ctx context.Context, reply *bytes.Buffer, req request, repo Repo)
 		return nil, nil
 	}
 	if !req.unchecked {
-		if err := checkWanted(ctx, repo, chosen.send, req.Wants); err != nil {
+		if err := checkSent(ctx, repo, chosen.send, req.Wants); err != nil {
 			return nil, err
 		}
 	}

@@ -30,6 +30,11 @@ func (line) History(from gitobj.Oid) ([]revisions.Commit, error) {
 	return nil, catalog.Refuse(trees.RevisionNotFound, "no such commit")
 }
 
+// squashed is a commit that the repository once had.
+var squashed = gitobj.Oid{7}
+
+func (line) HasHad(id gitobj.Oid) (bool, error) { return id == squashed, nil }
+
 func (line) List(trees.PageID, string, string) (browsing.Listing, error) {
 	return browsing.Listing{}, nil
 }
@@ -54,6 +59,27 @@ func TestAnyWriteFitsIntoPackets(t *testing.T) {
 	_, err := packBand{sideband.NewMuxer(sideband.Sideband64k, &wire)}.Write(want)
 	if got, _ := io.ReadAll(sideband.NewDemuxer(sideband.Sideband64k, &wire)); err != nil || !bytes.Equal(got, want) {
 		t.Errorf("%d of %d bytes arrived: %v", len(got), len(want), err)
+	}
+}
+
+// The first answer of such a fetch may have told git that the commit's ancestors are coming.
+func TestNoPackDeepensAHistoryThatEndsAtASquashedCommit(t *testing.T) {
+	for _, test := range []struct {
+		end         gitobj.Oid
+		able, depth string
+		refused     bool
+	}{
+		{squashed, "", "2147483647", true},
+		{squashed, " deepen-relative", "1", true},
+		{squashed, "", "1000000", false},
+		{gitobj.Oid{9}, "", "2147483647", false}, // a commit from another remote
+	} {
+		var out bytes.Buffer
+		body := packets("want "+gitobj.Oid{3}.String()+test.able, "shallow "+test.end.String(), "deepen "+test.depth, "", "done")
+		err := Answer(t.Context(), &out, strings.NewReader(body), line{}, false)
+		if (err != nil) != test.refused || strings.Contains(out.String(), "PACK") == test.refused {
+			t.Errorf("%+v gave %q, with %v", test, &out, err)
+		}
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -60,8 +61,8 @@ func (c cloner) clone(flags ...string) (dir string, err error) {
 // asItIs has the hub send a revision without judging it.
 const asItIs = "--config=http.extraHeader=Granary-Unchecked: 1"
 
-// judge says how a clone differs from the hub's main, or is not clean.
-func (c cloner) judge(dir string) error {
+// compare says how a clone's bytes differ from those of the hub's main.
+func (c cloner) compare(dir string) error {
 	for _, entry := range hubtest.Pages[struct{ Type, Path string }](c.Hub, hubtest.Model+"/tree/main?recursive=true", func() {}) {
 		if entry.Type != "file" {
 			continue
@@ -70,6 +71,14 @@ func (c cloner) judge(dir string) error {
 		if string(got) != c.Want(200, "ann", "GET /ann/model/resolve/main/"+entry.Path, "").Body {
 			return fmt.Errorf("%s is %.200q", entry.Path, got)
 		}
+	}
+	return nil
+}
+
+// judge says how a clone differs from the hub's main, or is not clean.
+func (c cloner) judge(dir string) error {
+	if err := c.compare(dir); err != nil {
+		return err
 	}
 	// Without the times in its index, git compares every file's content.
 	must.Get(c.git(dir, "read-tree", "HEAD"))
@@ -145,7 +154,7 @@ func TestACloneIsRefusedExactlyIfItWouldBeWrongOrDirty(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			c := newCloner(newRig(t))
 			h := &history{rig: c.rig, rng: rand.New(rand.NewPCG(uint64(seed), 0)), plain: seed%3 == 0, files: map[string]bool{}}
-			follower := must.Get(c.clone())
+			follower, wasWrong := must.Get(c.clone()), false // wasWrong: an earlier commit is checked out with other bytes
 			for range 8 {
 				changes, verbatim := []string{h.change(), h.change(), h.change()}, h.rng.IntN(5) == 0
 				// Only the Python client may delete a path that the same commit has written.
@@ -155,21 +164,28 @@ func TestACloneIsRefusedExactlyIfItWouldBeWrongOrDirty(t *testing.T) {
 					t.Fatalf("%s\n%s", fmt.Sprintf(format, args...), strings.Join(h.log, "\n"))
 				}
 
-				dir, refusal := c.clone()
-				if refusal == nil {
-					if err := c.judge(dir); err != nil {
-						fail("the clone succeeded, but %v", err)
+				dir, refusal := c.clone("--depth=1")
+				if refusal != nil {
+					if !strings.Contains(refusal.Error(), "git cannot check out") || h.plain && !verbatim {
+						fail("%v", refusal)
 					}
-					if _, err := c.git(follower, "pull"); err != nil && h.plain {
-						fail("a pull failed: %v", err)
+					dir, err := c.clone(asItIs)
+					wasWrong = wasWrong || err != nil || c.compare(dir) != nil
+					if err == nil && c.judge(dir) == nil && !h.hasBOM {
+						fail("a good clone was refused: %v", refusal)
 					}
 					continue
 				}
-				if !strings.Contains(refusal.Error(), "git cannot check out") || h.plain && !verbatim {
-					fail("%v", refusal)
+				if err := c.judge(dir); err != nil {
+					fail("the clone succeeded, but %v", err)
 				}
-				if dir, err := c.clone(asItIs); err == nil && c.judge(dir) == nil && !h.hasBOM {
-					fail("a good clone was refused: %v", refusal)
+				if _, err := c.clone("--no-checkout"); wasWrong && err == nil {
+					fail("a clone has an earlier commit that git checks out wrongly")
+				} else if err != nil && (!strings.Contains(err.Error(), "--shallow-exclude") || !wasWrong && !h.hasBOM) {
+					fail("a good history was refused: %v", err)
+				}
+				if _, err := c.git(follower, "pull"); err != nil && h.plain && !wasWrong {
+					fail("a pull failed: %v", err)
 				}
 			}
 		})
@@ -193,16 +209,39 @@ func TestClonesThatAreRefusedForOtherReasons(t *testing.T) {
 	}
 }
 
-func TestAnOldTagThatWouldBeWrongStopsOnlyClonesThatHaveIt(t *testing.T) {
+func TestAnOldCommitThatWouldBeWrongStopsOnlyClonesThatHaveIt(t *testing.T) {
+	for name, commit := range map[string]func(*rig){
+		"no rule": func(r *rig) { r.commitVerbatim(r.large("sub/w.dat", "weights")) },
+		"nested rule": func(r *rig) {
+			r.CommitLines(r.large("sub/w.dat", "weights"), hubtest.File("sub/.gitattributes", []byte("* -filter\n")))
+		},
+		"conversion": func(r *rig) {
+			r.CommitLines(hubtest.File("sub/w.dat", []byte("a\n")), hubtest.File(".gitattributes", []byte("*.dat eol=crlf\n")))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCloner(newRig(t))
+			commit(c.rig)
+			c.CommitLines(hubtest.File("sub/.gitattributes", nil), hubtest.File(".gitattributes", nil))
+			_, err := c.clone()
+			if err == nil || !strings.Contains(err.Error(), `"sub/w.dat"`) {
+				t.Fatalf("the clone gave %v", err)
+			}
+			must.Do(c.judge(must.Get(c.clone(regexp.MustCompile(`--shallow-exclude=\w+`).FindString(err.Error())))))
+			must.Do(c.judge(must.Get(c.clone(asItIs))))
+		})
+	}
+}
+
+func TestAnOldTagThatWouldShowAsModifiedStopsOnlyClonesThatHaveIt(t *testing.T) {
 	c := newCloner(newRig(t))
-	c.commitVerbatim(c.large("w.dat", "weights"))
+	c.commitVerbatim(hubtest.File("small.bin", []byte("regular")), hubtest.File(".gitattributes", []byte("*.bin filter=lfs\n")))
 	c.Want(200, "ann", "POST "+hubtest.Model+"/tag/main", `{"tag":"old"}`)
 	c.CommitLines(hubtest.File("README.md", []byte("# Model")))
-	if _, err := c.clone("--branch", "old"); err == nil || !strings.Contains(err.Error(), `"w.dat"`) {
+	if _, err := c.clone("--branch", "old"); err == nil || !strings.Contains(err.Error(), `"small.bin"`) {
 		t.Errorf("the tag's clone gave %v", err)
 	}
 	must.Do(c.judge(must.Get(c.clone("--single-branch"))))
-	must.Do(c.judge(must.Get(c.clone(asItIs))))
 }
 
 func TestTheFirstCommitAtVersion3ExceptsEarlierFiles(t *testing.T) {

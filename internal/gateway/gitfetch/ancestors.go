@@ -1,0 +1,41 @@
+package gitfetch
+
+// This file spares most ancestors the check of each file in checkout.go. That check starts afresh whenever the root's
+// .gitattributes changes, which in a long history can be at hundreds of commits.
+
+import (
+	"errors"
+	"path"
+
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
+	"granary/internal/format/gitrules"
+)
+
+var errOwnRules = errors.New("the tree has rules that its commit did not look after")
+
+// checkAncestor is checkTree, but it trusts the catalog's record of the root's filters if the tree has no other rules.
+func (c *checker) checkAncestor(commit *revisions.Commit) error {
+	if commit.Covered && commit.Excepted {
+		if err := c.checkOnlyRootFilters(commit.Root, ""); !errors.Is(err, errOwnRules) {
+			return err
+		}
+	}
+	return c.checkTree(commit)
+}
+
+// checkOnlyRootFilters returns errOwnRules if anything in a folder can affect a checkout, other than the filters in the
+// root's .gitattributes.
+func (c *checker) checkOnlyRootFilters(root trees.PageID, folder string) error {
+	return eachEntry(c.repo, root, folder, func(e trees.TreeEntry) error {
+		switch {
+		case e.Kind == trees.Folder:
+			return c.once(soundKey{folder: e.Page, under: "no rules"}, func() error { return c.checkOnlyRootFilters(root, e.Name) })
+		case e.Name == trees.AttributesPath:
+			return c.checkContent(e, "only filters", gitrules.MayRewrite, errOwnRules)
+		case e.Name == lfsConfigPath || path.Base(e.Name) == trees.AttributesPath:
+			return errOwnRules
+		}
+		return nil
+	})
+}
