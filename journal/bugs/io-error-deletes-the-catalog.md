@@ -27,5 +27,7 @@ a command looked like a command that panics.
 **Cost.** A bad sector heals 30 s later, or holds the election after a power cut up for 5 minutes. An error that lasts that long and then passes
 can still cost commits if two other disks are old. After a power cut, a bad sector beside another lost folder waits for `control replace`. A node that is damaged again and again before it catches up keeps each copy, and can fill its disk.
 
+The rule of 5 minutes [has since gone](long-read-error-costs-commits.md).
+
 **Tests.** In `internal/control/consensus`: `TestAnIOErrorAtAStartSetsNothingAside`, `TestEveryStoreThatIsSetAsideStays`,
 `TestNodesWaitOutReadErrorsThatHitThemAll`, `TestNodesThatMayHaveTheOnlyCopiesWaitOutReadErrors` and `TestANodeWithABadSectorCatchesUp`.

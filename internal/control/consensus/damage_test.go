@@ -129,6 +129,25 @@ func TestNodesThatMayHaveTheOnlyCopiesWaitOutReadErrors(t *testing.T) {
 	c.expect("k", "new")
 }
 
+// Four nodes can read their logs, but two were down for the last commit and two are on old disks.
+func TestTheOnlyCopyOutlastsAReadError(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5)
+	c.set("k", "old")
+	c.settle()
+	before := []*vfs.MemFS{c.copyDisk(1), c.copyDisk(2)}
+	c.kill(3, 4)
+	c.set("k", "new")
+	c.kill(0, 1, 2)
+	c.members[1].fs, c.members[2].fs = before[0], before[1]
+	c.members[0].ioError.Store(new(func(op errorfs.Op) bool { return isRead(op) && len(setAsideOn(c.members[0].fs)) == 0 }))
+	c.start(0, 1, 2, 3, 4)
+	c.expectWait(0, "fails a read")
+	c.expectWait(1, "no answer from control-0.")
+	c.members[0].ioError.Store(nil)
+	c.expect("k", "new")
+}
+
 func TestANodeWithABadSectorCatchesUp(t *testing.T) {
 	t.Parallel()
 	for name, restarted := range map[string][]int{"while it runs": nil, "beside a leader": {0}, "after a power cut": {0, 1, 2}} {
@@ -148,6 +167,10 @@ func TestANodeWithABadSectorCatchesUp(t *testing.T) {
 				return isRead(op) && strings.HasSuffix(op.Path, ".sst") && !wasSetAside.Load()
 			}))
 			c.start(restarted...)
+			if len(restarted) == 3 {
+				c.expectWait(0, "granary control replace control-0")
+				c.eventually("the operator's word to be taken", func() bool { return c.reconfigure(Change{Old: "control-0"}) == nil })
+			}
 			c.eventually("the store to be set aside", wasSetAside.Load)
 			c.settle()
 			c.expect("k", "v")

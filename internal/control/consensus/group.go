@@ -47,6 +47,7 @@ type group struct {
 	full             atomic.Bool               // the disk is down to its reserve, so leaders should propose nothing that needs this node
 	spent            atomic.Bool               // half of the reserve is gone too, so this node drops commands that are sent to it
 	failure          atomic.Pointer[failure]   // the panic at which applying has stopped, if it has
+	skipped          bool                      // the batch being applied has an order to skip a command
 	writing          atomic.Pointer[time.Time] // when the append under way began
 
 	mu       sync.Mutex
@@ -200,7 +201,25 @@ func (g *group) appendAll(msgs []*pb.Message) error {
 	return nil
 }
 
+// applyAll applies entries, and only then drops old ones, because Raft may read any entry until it is told that it is applied.
 func (g *group) applyAll(msgs []*pb.Message) error {
+	if err := g.applyEach(msgs); err != nil {
+		return err
+	}
+	// Replaying a byte of log takes far longer than sending a byte of state, so a small state keeps a short log.
+	most := g.node.cfg.keepLog
+	keep := min(max(g.store.tableBytes.Load()/4, most/16), most)
+	if g.skipped {
+		keep, g.skipped = 1, false
+	} else if g.sending.Load() > 0 {
+		keep = 16 * most // the receiver will need what follows its snapshot
+	}
+	g.applying.Lock()
+	defer g.applying.Unlock()
+	return g.store.compact(keep)
+}
+
+func (g *group) applyEach(msgs []*pb.Message) error {
 	for _, m := range msgs {
 		for _, e := range m.GetEntries() {
 			err := g.apply(e, false)
@@ -213,15 +232,7 @@ func (g *group) applyAll(msgs []*pb.Message) error {
 		}
 		g.respond(m)
 	}
-	// Replaying a byte of log takes far longer than sending a byte of state, so a small state keeps a short log.
-	most := g.node.cfg.keepLog
-	keep := min(max(g.store.tableBytes.Load()/4, most/16), most)
-	if g.sending.Load() > 0 {
-		keep = 16 * most // the receiver will need what follows its snapshot
-	}
-	g.applying.Lock()
-	defer g.applying.Unlock()
-	return g.store.compact(keep)
+	return nil
 }
 
 // apply applies one entry, or with skip only records that its command was refused.

@@ -134,13 +134,17 @@ func startCluster(t testing.TB, size int) *testCluster {
 	return c
 }
 
-// addMachine holds one port for the whole test, so that no other process can take it.
 func (c *testCluster) addMachine() rpc.Peer {
+	return c.addMachineNamed(fmt.Sprint("control-", len(c.members)))
+}
+
+// addMachineNamed holds one port for the whole test, so that no other process can take it.
+func (c *testCluster) addMachineNamed(name string) rpc.Peer {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	m := &testMember{peer: rpc.Peer{Name: fmt.Sprint("control-", len(c.members)), URL: "http://" + l.Addr().String()}, fs: vfs.NewCrashableMem()}
+	m := &testMember{peer: rpc.Peer{Name: name, URL: "http://" + l.Addr().String()}, fs: vfs.NewCrashableMem()}
 	c.members = append(c.members, m)
 	server := &http.Server{Handler: c.secret.Identity(m.peer.Name).Guard(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// A cut link holds requests and delivers them late, as a pause does.
@@ -174,7 +178,7 @@ func (c *testCluster) boot(i int, bootstrap bool, peers []rpc.Peer) {
 	m := c.members[i]
 	client := rpc.NewClient(c.secret, m.peer.Name)
 	n, err := Open(Config{Dir: "/node", Self: m.peer.Name, Peers: peers, Bootstrap: bootstrap, RPC: client,
-		Machine: registers{&m.broken, &m.gate}, compareEvery: c.compareEvery, unreadableFor: time.Second / leaderlessTimes, AfterRollCall: noteLoss, Lineage: founding, fs: limitedFS{errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.delay)), &m.used}, keepLog: c.keepLog})
+		Machine: registers{&m.broken, &m.gate}, compareEvery: c.compareEvery, unreadableFor: 100 * time.Millisecond, AfterRollCall: noteLoss, Lineage: founding, fs: limitedFS{errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.delay)), &m.used}, keepLog: c.keepLog})
 	if err != nil {
 		c.t.Fatal(err)
 	}

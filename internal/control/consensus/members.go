@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -63,9 +64,14 @@ func (n *Node) checkAddress(ctx context.Context, req joinRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	if r, err := ask.Call(ctx, n.cfg.RPC, peer, struct{}{}); err != nil || r.ID != req.ID {
-		return refuse("the seat of %s is at %s, where this node does not answer. If it was replaced, stop it. If it has moved, run `granary control replace %[1]s %[1]s=ADDR`", req.Name, peer.URL)
+		return refuse("%s", notAtItsSeat(peer))
 	}
 	return nil
+}
+
+func notAtItsSeat(p rpc.Peer) string {
+	return fmt.Sprintf("The seat of %s is at %s, where this node does not answer. If it was replaced, stop it. "+
+		"If it has moved, run `granary control replace %[1]s %[1]s=ADDR`.", p.Name, p.URL)
 }
 
 // mayFollow reports whether the log may have gone on from the entry. Of one that has been dropped, it knows only whether its term

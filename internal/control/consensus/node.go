@@ -98,7 +98,7 @@ type Node struct {
 	group        atomic.Pointer[group]  // while it has a seat
 	waiting      atomic.Pointer[report] // while it has no seat
 	declarations atomic.Pointer[declarations]
-	replacements sync.Map // from the name of a node that is gone to a Change; see passOn
+	replacements replacements
 	leaderless   atomic.Pointer[Status]
 
 	applied, elected signal

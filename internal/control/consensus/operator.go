@@ -62,7 +62,7 @@ func Reconfigure(ctx context.Context, c *rpc.Client, peers []rpc.Peer, change Ch
 			return err
 		}
 	}
-	return declareToWaiting(ctx, c, statuses, change)
+	return declareToWaiting(ctx, c, peers, statuses, change)
 }
 
 // leaderIn returns a leader that some node names, and the members as that node has them.
@@ -75,11 +75,14 @@ func leaderIn(statuses []Status) (leader rpc.Peer, members []Member) {
 	return leader, nil
 }
 
-func declareToWaiting(ctx context.Context, c *rpc.Client, statuses []Status, change Change) error {
+// declareToWaiting tells the nodes that have answered, at the addresses where they did, and those that they hear from.
+func declareToWaiting(ctx context.Context, c *rpc.Client, peers []rpc.Peer, statuses []Status, change Change) error {
 	if len(statuses) == 0 {
 		return errors.New("no control node answers")
 	}
-	var targets []rpc.Peer
+	targets := slices.DeleteFunc(slices.Clone(peers), func(p rpc.Peer) bool {
+		return !slices.ContainsFunc(statuses, func(st Status) bool { return st.Self == p.Name && st.Leader == "" && len(st.Members) > 0 })
+	})
 	for _, st := range statuses {
 		for _, m := range st.Members {
 			if m.State == StateWaiting && !slices.Contains(targets, m.Peer) {
@@ -123,7 +126,7 @@ func (n *Node) reconfigure(ctx context.Context, change Change) (none struct{}, e
 			return none, err
 		}
 		n.declare(change)
-		n.keepForLeader(change, ss)
+		n.replacements.add(change, ss)
 		return none, nil
 	}
 	committed, first := n.awaitVoters(ctx), true
@@ -239,6 +242,12 @@ func (n *Node) declare(change Change) {
 	old := n.declarations.Load()
 	next := declarations{map[string]rpc.Peer{}, old.acceptLoss || change.AcceptLoss}
 	maps.Copy(next.gone, old.gone)
-	next.gone[change.Old] = cmp.Or(change.New, old.gone[change.Old]) // naming a node again does not undo its new address
+	seat := change.Old
+	for name, replacement := range old.gone {
+		if replacement.Name == change.Old { // the roster still has this seat under its former name
+			seat = name
+		}
+	}
+	next.gone[seat] = cmp.Or(change.New, old.gone[seat]) // naming a node again does not undo its new address
 	n.declarations.Store(&next)
 }

@@ -2,10 +2,12 @@ package consensus
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
+	"granary/internal/must"
 	"granary/internal/rpc"
 )
 
@@ -70,6 +72,35 @@ func TestAReplacedMachineDoesNotTakeItsSuccessorsSeat(t *testing.T) {
 	})
 }
 
+// The successor has the only copy of a commit. The key file of one node still has the old address.
+func TestAReplacedMachineDoesNotAnswerForItsSuccessor(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5)
+	c.kill(4)
+	moved := c.addMachineNamed(c.peers[4].Name)
+	edited := append(c.peers[:4:4], moved)
+	c.eventually("the replacement", func() bool { return c.reconfigure(Change{Old: moved.Name, New: moved}) == nil })
+	c.boot(5, false, edited)
+	c.settle()
+	c.kill(2, 3)
+	c.set("k", "v")
+	c.kill(5)
+	c.wipe(0, 1)
+	c.start(0, 1, 2, 3, 4)
+	c.expectWait(4, "If it was replaced, stop it")
+	c.expectWait(0, "no answer from control-4.")
+	c.boot(5, false, edited)
+	c.expect("k", "v")
+}
+
+func TestOnlyTheMemberAtItsAddressGivesASeat(t *testing.T) {
+	at := rpc.Peer{Name: "control-0", URL: "https://new:1"}
+	r := report{ID: 7, Conf: &config{Seats: seats{{Peer: at, Voter: 7}}}}
+	if !r.isFromSeatAt(at) || r.isFromSeatAt(rpc.Peer{Name: at.Name, URL: "https://old:1"}) {
+		t.Error("the address was not heeded")
+	}
+}
+
 func TestAReplacementOutlivesAnOrdinaryElection(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 5)
@@ -84,5 +115,48 @@ func TestAReplacementOutlivesAnOrdinaryElection(t *testing.T) {
 	}
 	c.isolate(2, false)
 	c.boot(5, false, append(c.peers[1:5:5], spare))
+	c.settle()
+}
+
+func TestACorrectedReplacementCounts(t *testing.T) {
+	t.Parallel()
+	typo, right := rpc.Peer{Name: "control-5", URL: "https://typo:1"}, rpc.Peer{Name: "control-5", URL: "https://right:1"}
+	roster, n := []rpc.Peer{{Name: "control-0", URL: "https://old:1"}}, &Node{}
+	n.store.Store(unopenedStore())
+	n.disk = &patientFS{}
+	n.declarations.Store(&declarations{})
+	members := func() []rpc.Peer { return rollCall{roster: roster, declarations: *n.declarations.Load()}.members() }
+	for _, change := range []Change{{Old: "control-0", New: typo}, {Old: typo.Name, New: right}} {
+		n.explain(rollCall{roster: members()}, "")
+		must.Get(n.reconfigure(t.Context(), change))
+	}
+	if got := members(); got[0] != right {
+		t.Errorf("a roll call would ask %v", got)
+	}
+	for _, want := range []rpc.Peer{typo, right} {
+		due := n.replacements.due()
+		if len(due) != 1 || due[0].New != want {
+			t.Fatalf("a leader would be given %+v, want only %v", due, want)
+		}
+		n.replacements.remove(due[0])
+	}
+}
+
+func TestEveryNodeMovesAtOnce(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.set("k", "v")
+	c.kill(0, 1, 2)
+	for i, p := range c.peers {
+		c.peers[i] = c.addMachineNamed(p.Name)
+		c.members[3+i].fs = c.members[i].fs
+	}
+	c.start(3, 4, 5)
+	for i, p := range c.peers {
+		c.expectWait(3+i, fmt.Sprintf("granary control replace %s %[1]s=ADDR", p.Name))
+		c.eventually("the new address to be taken", func() bool { return c.reconfigure(Change{Old: p.Name, New: p}) == nil })
+	}
+	c.expect("k", "v")
+	c.expect("loss", "")
 	c.settle()
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"slices"
+	"sync"
 	"time"
 
 	"granary/internal/clock"
@@ -13,17 +15,41 @@ import (
 // mostRefusals is enough tries for a minute. A new leader refuses a change until it has heard from enough voters.
 const mostRefusals = int(time.Minute / silence)
 
-// keepForLeader notes a replacement for passOn. The seats already show any earlier one.
-func (n *Node) keepForLeader(change Change, ss seats) {
+// replacements are those that a node took while there was no leader, oldest first.
+type replacements struct {
+	mu      sync.Mutex
+	changes []Change
+}
+
+// add notes a replacement for passOn. The seats already show any earlier one.
+func (r *replacements) add(change Change, ss seats) {
 	old := ss.named(change.Old)
 	if old < 0 || change.New.Name == "" {
 		return
 	}
 	change.OnlyAsLeader, change.OnlyAt = true, ss[old].Peer.URL
-	if earlier, ok := n.replacements.Load(change.Old); ok {
-		change.OnlyAt = earlier.(Change).OnlyAt
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.changes = append(r.changes, change)
+}
+
+// due leaves out each replacement that corrects an earlier one, since the leader would find nothing to replace yet.
+func (r *replacements) due() (due []Change) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i, change := range r.changes {
+		if !slices.ContainsFunc(r.changes[:i], func(earlier Change) bool { return earlier.New.Name == change.Old }) {
+			due = append(due, change)
+		}
 	}
-	n.replacements.Store(change.Old, change)
+	return due
+}
+
+func (r *replacements) remove(change Change) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	i := slices.Index(r.changes, change)
+	r.changes = slices.Delete(r.changes, i, i+1)
 }
 
 // passOn gives the leader the replacements that this node took while there was none, until ctx ends. A roll call makes them
@@ -31,24 +57,22 @@ func (n *Node) keepForLeader(change Change, ss seats) {
 func (n *Node) passOn(ctx context.Context) {
 	refusals := map[Change]int{}
 	for clock.Sleep(ctx, silence) == nil {
-		n.replacements.Range(func(name, value any) bool {
+		for _, change := range n.replacements.due() {
 			leader, members := leaderIn([]Status{n.Status()})
 			if members == nil {
-				return false
+				break
 			}
 			call, cancel := context.WithTimeout(ctx, deadlock)
-			defer cancel()
-			change := value.(Change)
 			_, err := reconfigure.Call(call, n.cfg.RPC, leader, change)
+			cancel()
 			if rpc.Status(err) == http.StatusConflict {
 				refusals[change]++
 			}
 			if err == nil || refusals[change] == mostRefusals {
-				slog.Warn("passed on a replacement that was made while there was no leader", "of", name, "refusal", err)
-				n.replacements.CompareAndDelete(name, change)
+				slog.Warn("passed on a replacement that was made while there was no leader", "of", change.Old, "refusal", err)
+				n.replacements.remove(change)
 				delete(refusals, change)
 			}
-			return true
-		})
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -51,8 +52,9 @@ func (g *group) leader() uint64 {
 	return raft.None
 }
 
-// askForReports asks the roster and any others for reports, and stops early at one that is enough.
-func (n *Node) askForReports(ctx context.Context, roster, others []rpc.Peer, enough func(report) bool) (rollCall, *report) {
+// askForReports asks the roster and any others for reports, and stops early at one that is enough. It asks even for this
+// node's own at the member's address, since this may be a machine that was replaced under its name.
+func (n *Node) askForReports(ctx context.Context, roster, others []rpc.Peer, enough func(rpc.Peer, report) bool) (rollCall, *report) {
 	c := rollCall{roster, map[rpc.Peer]report{}, *n.declarations.Load()}
 	peers := map[rpc.Peer]bool{}
 	for _, p := range slices.Concat(c.members(), others) {
@@ -68,24 +70,23 @@ func (n *Node) askForReports(ctx context.Context, roster, others []rpc.Peer, eno
 	answers := make(chan answer, len(peers))
 	for p := range peers {
 		go func() {
-			a := answer{peer: p}
-			if p.Name == n.cfg.Self {
-				a.report, a.err = n.report(ctx, struct{}{})
-			} else {
-				a.report, a.err = ask.Call(ctx, n.cfg.RPC, p, struct{}{})
-			}
-			answers <- a
+			r, err := ask.Call(ctx, n.cfg.RPC, p, struct{}{})
+			answers <- answer{p, r, err}
 		}()
 	}
 	for range peers {
 		if a := <-answers; a.err == nil {
 			c.reports[a.peer] = a.report
-			if enough(a.report) {
+			if enough(a.peer, a.report) {
 				return c, &a.report
 			}
 		}
 	}
 	return c, nil
+}
+
+func (n *Node) ledByAnother(_ rpc.Peer, r report) bool {
+	return r.Leader.Name != "" && r.Leader.Name != n.cfg.Self
 }
 
 // findSeat waits, with a fresh id and the log standing still, until the id has a
@@ -107,11 +108,12 @@ func (n *Node) findSeat(ctx context.Context, s *store) (uint64, config, error) {
 	if roster == nil {
 		roster = n.cfg.Peers
 	}
-	seated := func(r report) bool { return r.Conf != nil && r.Conf.Seats.holding(self.ID) >= 0 }
 	for ; ctx.Err() == nil; clock.Sleep(ctx, tick) {
-		c, found := n.askForReports(ctx, roster, n.cfg.Peers, func(r report) bool { return seated(r) || r.Leader.Name != "" && r.Leader.Name != n.cfg.Self })
+		c, found := n.askForReports(ctx, roster, n.cfg.Peers, func(p rpc.Peer, r report) bool {
+			return r.seats(self.ID) && r.isFromSeatAt(p) || n.ledByAnother(p, r)
+		})
 		switch {
-		case found != nil && seated(*found):
+		case found != nil && found.seats(self.ID):
 			return self.ID, *found.Conf, nil
 		case found != nil:
 			n.declarations.Store(&declarations{})
@@ -140,11 +142,14 @@ func (n *Node) startEra(ctx context.Context, c rollCall, id uint64) (config, boo
 	if wait == "" && conf.Seats.holding(id) < 0 {
 		wait = n.cfg.Self + " has no seat in this election. The leader will say why, once there is one."
 	}
+	if i := slices.IndexFunc(c.members(), func(p rpc.Peer) bool { return p.Name == n.cfg.Self && c.reports[p].ID != id }); i >= 0 {
+		wait = strings.TrimSpace(c.silent() + " " + notAtItsSeat(c.members()[i]))
+	}
 	if wait != "" {
 		n.explain(c, wait)
 		return conf, false
 	}
-	c, _ = n.askForReports(ctx, c.roster, nil, func(report) bool { return false })
+	c, _ = n.askForReports(ctx, c.roster, nil, func(rpc.Peer, report) bool { return false })
 	again, wait := c.decide()
 	return conf, wait == "" && again.Era == conf.Era
 }
@@ -180,7 +185,7 @@ func (n *Node) watch(ctx context.Context, g *group) {
 			}
 			g.do(func() { _ = g.raft.ForgetLeader() }) // a learner never starts an election, so it would keep this leader for ever
 		}
-		c, led := n.askForReports(ctx, conf.Seats.roster(), nil, func(r report) bool { return r.Leader.Name != "" })
+		c, led := n.askForReports(ctx, conf.Seats.roster(), nil, func(_ rpc.Peer, r report) bool { return r.Leader.Name != "" })
 		switch {
 		case led != nil:
 			allHeard = time.Now()

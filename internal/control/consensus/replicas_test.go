@@ -3,6 +3,7 @@ package consensus
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"granary/internal/must"
 	"granary/internal/rpc"
@@ -160,6 +162,37 @@ func TestOperatorSkipsACommandThatFailsEverywhere(t *testing.T) {
 			c.expect("poison", "")
 		})
 	}
+}
+
+// Before it campaigns, Raft reads the entries that it has not yet been told are applied.
+func TestAVoterMayCampaignJustAfterASkip(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	for _, m := range c.members {
+		m.broken.Store(true)
+	}
+	c.poison()
+	index := c.failedEntry(0)
+	c.eventually("the order to be taken", func() bool { return c.skip(index) == nil })
+	c.set("k", "v")
+	c.settle()
+
+	leader, gate := c.leader(), make(chan struct{})
+	follower := (leader + 1) % 3
+	c.members[follower].gate.Store(&gate)
+	defer close(gate)
+	before := c.node(leader).Status().Applied
+	must.Get(c.node(leader).asLeader(func(g *group, ten *tenure) error {
+		ten.tickets++
+		ten.proposals[ten.tickets] = make(chan []byte, 1)
+		return g.raft.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: &g.id, Entries: []*pb.Entry{{},
+			{Data: append(bytes.Clone(directiveTicket), encode(directive{Skip: index})...)},
+			{Data: append(binary.BigEndian.AppendUint64(nil, ten.tickets), "gate=1"...)}}})
+	}))
+	g := c.node(follower).group.Load()
+	c.eventually("the order to be applied", func() bool { return c.node(follower).Status().Applied > before+1 })
+	time.Sleep(silence)
+	g.do(func() { must.Do(g.raft.Campaign()) })
 }
 
 func TestCommandThatFailsOnOneNodeIsNotSkipped(t *testing.T) {

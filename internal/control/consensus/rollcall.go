@@ -25,6 +25,15 @@ type report struct {
 	Founding bool     // the cluster is new or just restored, so empty nodes have lost nothing
 }
 
+// seats reports whether the node runs Raft with a seat for the id.
+func (r report) seats(id uint64) bool { return r.Conf != nil && r.Conf.Seats.holding(id) >= 0 }
+
+// isFromSeatAt reports whether the node's own seat has the address. A replaced machine that still runs a release before
+// version 5 takes its successor's seat in a roll call of its own.
+func (r report) isFromSeatAt(p rpc.Peer) bool {
+	return r.seats(r.ID) && r.Conf.Seats[r.Conf.Seats.holding(r.ID)].Peer == p
+}
+
 // declarations is what the operator has declared while there was no leader.
 type declarations struct {
 	gone       map[string]rpc.Peer // maps the name of each node that is gone to its replacement, or to the zero Peer

@@ -143,7 +143,7 @@ func (n *Node) orderSkip(ctx context.Context, index uint64) (none struct{}, err 
 	return none, err
 }
 
-// confirmSkip runs when the order itself is applied. It drops the log up to there, so that
+// confirmSkip runs when the order itself is applied. It has the log dropped up to there, so that
 // no node replays the skipped command under a release in which it would succeed.
 func (g *group) confirmSkip(index uint64) error {
 	var skipped bool
@@ -154,5 +154,6 @@ func (g *group) confirmSkip(index uint64) error {
 		g.store.damaged(errors.New("it applied a command that the other control nodes skipped"))
 		return nil
 	}
-	return g.store.compact(1)
+	g.skipped = true
+	return nil
 }

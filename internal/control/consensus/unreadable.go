@@ -3,7 +3,7 @@ package consensus
 // An I/O error says nothing about the bytes on a disk. Shared storage gives such errors to every node at once during an
 // outage, and the files are whole afterwards. A bad sector gives the same error for ever. So a node that cannot read a
 // file stops using its store and tries the read again. It takes the error for damage only if it lasts, and the
-// other nodes have the catalog.
+// other nodes have a leader. That they all have logs is not enough: those may be behind or on old disks.
 
 import (
 	"context"
@@ -12,22 +12,18 @@ import (
 	"io"
 	"log/slog"
 	"math"
-	"slices"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"granary/internal/clock"
-	"granary/internal/rpc"
 )
 
 const (
 	// unreadableFor is how long a read must go on failing before the file may be called damaged.
 	unreadableFor = 30 * time.Second
-	// leaderlessTimes multiplies that while the others have no leader. If two of their disks are old, this node may have the only copy of a commit.
-	leaderlessTimes = 10
-	rereadEvery     = 500 * time.Millisecond
+	rereadEvery   = 500 * time.Millisecond
 )
 
 // readError is an I/O error that a read of the store's folder met.
@@ -107,27 +103,15 @@ func (f watchedFile) ReadAt(p []byte, offset int64) (int, error) {
 func (n *Node) outlast(ctx context.Context, failed *readError) error {
 	slog.Error("the catalog's files cannot be read; trying again", "err", failed)
 	n.leaderless.Store(&Status{Waiting: fmt.Sprintf("This node's disk fails a read (%v). It carries on once the read works. "+
-		"Otherwise it catches up from the others: after %v if they have a leader, or after %v if they all have the catalog.",
-		failed, n.cfg.unreadableFor, leaderlessTimes*n.cfg.unreadableFor)})
+		"Otherwise it catches up from the others after %v, if they have a leader. If they wait for it, it may have the latest commits: "+
+		"mend its disk if you can, or else run `granary control replace %s`.", failed, n.cfg.unreadableFor, n.cfg.Self)})
 	for began := time.Now(); clock.Sleep(ctx, rereadEvery) == nil && errors.Is(failed.again(), syscall.EIO); {
-		if lasted := time.Since(began); lasted >= n.cfg.unreadableFor && n.othersHaveTheCatalog(ctx, lasted >= leaderlessTimes*n.cfg.unreadableFor) {
+		if time.Since(began) < n.cfg.unreadableFor {
+			continue
+		}
+		if _, led := n.askForReports(ctx, n.cfg.Peers, nil, n.ledByAnother); led != nil {
 			return fmt.Errorf("%w: %w", errDamaged, failed)
 		}
 	}
 	return nil
-}
-
-// othersHaveTheCatalog reports whether the other nodes have a leader. With orLogs it is enough that every one of them has a log of one history.
-// A quorum of logs would not do: some may be behind or on old disks, and the latest commits only on the nodes that cannot read.
-func (n *Node) othersHaveTheCatalog(ctx context.Context, orLogs bool) bool {
-	c, led := n.askForReports(ctx, n.cfg.Peers, nil, func(r report) bool { return r.Leader.Name != "" && r.Leader.Name != n.cfg.Self })
-	if led != nil || !orLogs {
-		return led != nil
-	}
-	c, _ = c.oneHistory()
-	holders := slices.DeleteFunc(c.members(), func(p rpc.Peer) bool {
-		r := c.reports[p]
-		return !r.used() && (r.Conf == nil || !r.Conf.Seats.votes(r.ID))
-	})
-	return len(holders) >= max(len(c.roster)-1, quorum(len(c.roster)))
 }
