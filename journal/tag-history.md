@@ -34,6 +34,8 @@ An undo would have brought back only those that the branch or the tag had left w
 
 I first thought that no existing test would notice the wait. One import test deleted a tag and expected the next `gc` to purge. It now runs with a short grace.
 
+From version 5 a deleted tag holds for the whole grace, also against a purge: see [the bug](bugs/a-purge-inside-a-tags-move.md).
+
 ## Moves before version 4
 
 The trail has said where each tag was since version 2, so the rise to version 4 starts a walk back through it. Until that is done, retention keeps every commit that the trail names for a tag.

@@ -23,7 +23,7 @@ var permits = map[rpc.Role][]string{
 		NoteListing LastListing LastReadable
 		GetRepo ListRepos GetAccess AbandonDuplicate ListRefs Resolve MayCommit GetReplaced LastReassigned Diff
 		Stat GetPaths ListTree GetBlob HeadFiles History LastCommits ListHeads ReadPages AddedFiles FindFiles FindChunk MayUseSingles HasHad
-		ListLargeFiles GetLargeFiles ListDiscussions GetDiscussion
+		ListLargeFiles GetLargeFiles ContinuePurge HelpPurges ListDiscussions GetDiscussion
 		ReadTrail ListUndoable AbandonUndo ListProtections HistoryRoots GetRule GetQuota ListQuotas GetRemovals FindUndo FirstRemoved FilterGone GetLastCleanup
 
 		GetAccount ListAccounts RevokeSecrets ListTokens Identify KnownTokens ClaimDevice DeviceAnswered NameScopes ListGroups SignIn IsPrivateName CheckNaming`)),
@@ -33,7 +33,7 @@ var permits = map[rpc.Role][]string{
 var (
 	forUsers = strings.Fields(`
 		CreateRepo DeleteRepo MoveRepo SetPrivate BeginDuplicate ContinueDuplicate
-		CreateRef DeleteRef SetBranch MakeCommit Squash Reclaim Merge Purge DropFiles PurgeChecked OpenDiscussion Discuss EditComment
+		CreateRef DeleteRef SetBranch MakeCommit Squash Reclaim Merge Purge DropFiles PurgeChecked BeginPurge ForgetTags OpenDiscussion Discuss EditComment
 		Undo Protect SetRule SetQuota
 		AddAccount SetMember CreateToken CreateScopedToken RevokeToken ApproveDevice
 		SetDisabled SetOperator SetPrivateByDefault SetLogin SetGroup HandOver`)

@@ -105,6 +105,7 @@ func TestImportUnderQuotasProtectionRetentionAndPurges(t *testing.T) {
 
 	// Without its tag a revision expires, and another run brings it back.
 	hubCall(t, c.Client(cluster.Current), fmt.Sprintf(`api.delete_tag(%q, tag="imported/%s")`, repo, first))
+	granary(t, c, "forget-tags", repo, "--all")
 	mentions(t, granary(t, c, "gc"), "Purged   1 file (")
 	_, err = m.run(ctx, repo, "--revision", first)
 	must(t, err)

@@ -95,11 +95,14 @@ func TestASquashAndAPurgeLeaveWhatARollbackNeeds(t *testing.T) {
 
 	const purgeSecond = "api.permanently_delete_lfs_files(repo, sorted(api.list_lfs_files(repo), key=lambda f: f.pushed_at)[-4:-3])"
 	refused(t, r.try(purgeSecond), "the tag prod has it")
+	r.run(`api.delete_tag(repo, tag="prod")`)
+	refused(t, r.try(purgeSecond), "granary forget-tags")
 	must(t, r.try("release(%q)", commits[1]))
 	must(t, r.download("prod", commits[2], commits[3]))
 
 	// Once the tag is gone for good, two passes free what only it held.
 	r.run("api.super_squash_history(repo)\napi.delete_tag(repo, tag='prod')")
+	granary(t, c, "forget-tags", repo, "--tag", "prod")
 	collect(t, c)
 	if left := status(t, c).UniqueBytes; left >= 200_000 {
 		t.Fatalf("%d bytes are left, and main has one file of 100,000", left)

@@ -87,6 +87,7 @@ func (s *Server) registerSafeguards() {
 		return remote.Read(r.Context(), s.cluster, trash.ListUndoable{User: c.ID, Type: in.Type, Repo: in.Repo, Before: in.Before, Now: clock.Now()})
 	})
 	UndoRoute.handleSlow(s, writer, s.undo)
+	ForgetTagsRoute.handleSlow(s, writer, s.forgetTags)
 	ProtectRoute.handle(s, writer, s.protect)
 	ListProtectionsRoute.handle(s, signedIn, s.listProtections)
 }

@@ -2,9 +2,10 @@
 // because another ref still needs them.
 //
 // A ref uses a file if its newest commit has it. Older commits do not count, since the point of a purge is to take
-// files out of history. But a tag uses the files of its last three commits, and a protected branch every file that it
-// ever had. An open pull request uses only the files that it puts at a path, because merging it needs no others, and
-// because any reader can open one. A file is spared if any ref uses it other than the branch to which it was pushed.
+// files out of history. But a tag, even a lately deleted one, uses the files of its last three commits, and a protected
+// branch every file that it ever had. An open pull request uses only the files that it puts at a path, because merging it
+// needs no others, and because any reader can open one. A file is spared if any ref uses it other
+// than the branch to which it was pushed.
 //
 // Finding that out can take reading every tree, which is too much for one catalog command. So the gateway reads, and
 // then sends the command with the point in the catalog's log at which it began. The catalog refuses with StaleCheck if
@@ -15,6 +16,8 @@
 package purge
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -22,6 +25,7 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/largefiles"
 	"granary/internal/catalog/repos/purging"
@@ -61,15 +65,60 @@ func Files(repo reporead.Reader, user catalog.UserID, sums []catalog.SHA256, rew
 // try purges the files that are left. It changes nothing unless all of them can be purged.
 func (j *job) try() error {
 	branches, checked, err := j.check()
-	if err != nil {
+	if err != nil || len(j.left) == 0 {
 		return err
 	}
+	var drops []purging.Drop
 	if j.rewrite {
-		for _, branch := range branches {
-			if err := j.removeFrom(branch); err != nil {
-				return err
-			}
+		if drops, err = j.findPaths(branches); err != nil {
+			return staleIfRemoved(err)
 		}
+	}
+	first := fitInOneCommand(drops)
+	begun := purging.Begun{Again: true}
+	for begun.Again && err == nil {
+		begun, err = api.Do(j.Lookup, purging.BeginPurge{User: j.user, Repo: j.Repo, SHA256s: j.left, Drops: drops[:first], Checked: checked, Request: j.id})
+	}
+	if catalog.CodeOf(err) == catalog.Upgrading {
+		return j.purgeInCheckedSteps(drops, checked)
+	} else if err != nil {
+		return staleIfRemoved(err)
+	}
+	j.freed, j.left = begun.Freed, j.left[begun.Done:]
+	return cmp.Or(j.drop(drops[first:]), j.finish())
+}
+
+// finish takes the remaining steps of a purge that has begun, even if the client has left.
+func (j *job) finish() error {
+	l := j.Lookup
+	l.Request = l.Request.WithContext(remote.InAnyOrder(context.WithoutCancel(l.Request.Context())))
+	for len(j.left) > 0 {
+		step, err := api.Do(l, purging.ContinuePurge{Repo: j.Repo, SHA256s: j.left})
+		if err != nil {
+			return err
+		}
+		j.freed.StoredBytes += step.StoredBytes
+		j.left = j.left[step.Done:]
+	}
+	return nil
+}
+
+// fitInOneCommand is how many of the drops together have no more paths than a commit may.
+func fitInOneCommand(drops []purging.Drop) int {
+	paths := 0
+	for i, drop := range drops {
+		paths += len(drop.Files)
+		if paths > trees.MaxChanges {
+			return i
+		}
+	}
+	return len(drops)
+}
+
+// purgeInCheckedSteps is the way to purge until the cluster is at version 5.
+func (j *job) purgeInCheckedSteps(drops []purging.Drop, checked uint64) error {
+	if err := j.drop(drops); err != nil {
+		return err
 	}
 	for len(j.left) > 0 {
 		cmd := purging.Purge{User: j.user, Repo: j.Repo, SHA256s: j.left}
@@ -105,30 +154,41 @@ func (j *job) check() (branches []string, checked uint64, _ error) {
 	return slices.Compact(branches), found.asOf, nil
 }
 
-// removeFrom commits the deletion of the job's files to a branch. If somebody commits one of them again meanwhile, the
+// findPaths lists where the branches have the job's files. If somebody commits one of them again meanwhile, the
 // purge that follows is refused, and everything is checked again.
-func (j *job) removeFrom(branch string) error {
+func (j *job) findPaths(branches []string) (drops []purging.Drop, _ error) {
 	toPurge := map[catalog.SHA256]bool{}
 	for _, sum := range j.left {
 		toPurge[sum] = true
 	}
-	head, err := api.Read(j.Lookup, revisions.Resolve{Repo: j.Repo, Rev: branch})
-	if err != nil {
-		return staleIfRemoved(err)
-	}
-	all, err := j.AllFiles(head, reporead.PathOnlyMemory)
-	if err != nil {
-		return staleIfRemoved(err)
-	}
-	var found []trees.Change
-	for e := range all {
-		if toPurge[e.SHA256] && e.Kind == trees.Large {
-			found = append(found, trees.Change{Path: e.Name, SHA256: e.SHA256})
+	for _, branch := range branches {
+		head, err := api.Read(j.Lookup, revisions.Resolve{Repo: j.Repo, Rev: branch})
+		if err != nil {
+			return nil, err
+		}
+		all, err := j.AllFiles(head, reporead.PathOnlyMemory)
+		if err != nil {
+			return nil, err
+		}
+		var found []trees.Change
+		for e := range all {
+			if toPurge[e.SHA256] && e.Kind == trees.Large {
+				found = append(found, trees.Change{Path: e.Name, SHA256: e.SHA256})
+			}
+		}
+		for batch := range slices.Chunk(found, trees.MaxChanges) {
+			drops = append(drops, purging.Drop{Branch: branch, Files: batch})
 		}
 	}
-	for batch := range slices.Chunk(found, trees.MaxChanges) {
-		if _, err := api.Do(j.Lookup, purging.DropFiles{User: j.user, Repo: j.Repo, Branch: branch, Files: batch, Request: j.id}); err != nil {
-			return staleIfRemoved(err)
+	return drops, nil
+}
+
+// drop commits the deletions, to those of the branches that still exist.
+func (j *job) drop(drops []purging.Drop) error {
+	for _, drop := range drops {
+		_, err := api.Do(j.Lookup, purging.DropFiles{User: j.user, Repo: j.Repo, Branch: drop.Branch, Files: drop.Files, Request: j.id})
+		if err != nil && catalog.CodeOf(err) != trees.RevisionNotFound {
+			return err
 		}
 	}
 	return nil
@@ -143,7 +203,8 @@ func refusal(f largefiles.LargeFile, use Use) error {
 	} else if use.AsRegular {
 		why = "a regular file has, or had, the same bytes. Delete both files and squash the history"
 	} else if tag, ok := strings.CutPrefix(protector, refname.TagPrefix); ok {
-		why = fmt.Sprintf("the tag %s has it in one of its last three commits. Delete the tag first", tag)
+		why = fmt.Sprintf("the tag %s has it in one of its last three commits, and keeps those for a while even once it is deleted. "+
+			"Delete the tag if it exists, and run `granary forget-tags REPO --tag %[1]s`", tag)
 	} else if branch, ok := strings.CutPrefix(protector, refname.BranchPrefix); ok {
 		why = fmt.Sprintf("it was pushed to %s, and the branch %s has it. Delete it from that branch first", reporead.ShortRef(f.Ref), branch)
 	}

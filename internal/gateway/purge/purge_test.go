@@ -14,6 +14,7 @@ import (
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/largefiles"
 	"granary/internal/catalog/repos/purging"
+	"granary/internal/catalog/repos/trash"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/refname"
 	"granary/internal/gateway/hub/hubtest"
@@ -70,6 +71,13 @@ func TestOtherRefsProtectAFileFromAPurge(t *testing.T) {
 			r.Want(404, "ann", "GET /ann/model/resolve/main/deep/w.bin", "")
 			r.Want(200, "ann", "GET /ann/model/resolve/"+strings.TrimPrefix(ref, refname.TagPrefix)+"/deep/w.bin", "")
 			r.Want(200, "ann", steps.release, "")
+			if ref == "refs/tags/v1" { // It may be about to be made again.
+				if f := r.listed(spared); f.Ref != ref || !f.Protected {
+					t.Errorf("a deleted tag's file is listed as %+v", f)
+				}
+				r.Want(409, "ann", purgeRequest, deletions(true, spared))
+				ingesttest.Do(r.Rig, trash.ForgetTags{User: r.Ann.User, Repo: r.Ann.Repo, Name: "v1"})
+			}
 			r.Want(200, "ann", purgeRequest, deletions(true, spared))
 		})
 	}
@@ -159,6 +167,48 @@ func TestATagIsFoundAmongManyRefsAndPages(t *testing.T) {
 	r.PutLarge("main", "logs/99/z/w.bin", sum)
 	r.Want(200, "ann", "POST "+hubtest.Model+"/tag/main", `{"tag":"v1"}`)
 	r.Want(409, "ann", purgeRequest, deletions(true, sum))
+
+	for i := range 1100 { // These are listed before v1 once it is deleted.
+		name := fmt.Sprint("nightly-", i)
+		ingesttest.Do(r.Rig, branching.CreateRef{User: r.Ann.User, Repo: r.Ann.Repo, Tag: true, Name: name, From: "run-0"})
+		ingesttest.Do(r.Rig, branching.DeleteRef{User: r.Ann.User, Repo: r.Ann.Repo, Tag: true, Name: name})
+	}
+	r.Want(200, "ann", "DELETE "+hubtest.Model+"/tag/v1", "")
+	r.Want(409, "ann", purgeRequest, deletions(true, sum))
+}
+
+func TestAPurgeThatATagOvertakesChangesNothing(t *testing.T) {
+	r := newRig(t)
+	var beforeCommand func()
+	r.Listen(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		r.Server.ServeHTTP(w, req.WithContext(remote.ForClient(req.Context(), func() bool {
+			if strings.HasSuffix(req.URL.Path, "/lfs-files/batch") {
+				beforeCommand()
+			}
+			return false
+		})))
+	}))
+	for n := 1; ; n++ {
+		sum := r.Upload(fmt.Sprint("weights ", n))
+		r.PutLarge("main", "w.bin", sum)
+		head, commands, tagged := r.Head(), 0, false
+		beforeCommand = func() {
+			commands++
+			if commands == n {
+				tagged = must.Get(r.Send("ann", "POST "+hubtest.Model+"/tag/"+head, fmt.Sprintf(`{"tag":"v%d"}`, n))).StatusCode == 200
+			}
+		}
+		status := must.Get(r.Send("ann", purgeRequest, deletions(true, sum))).StatusCode
+		if !tagged {
+			if n == 1 || status != 200 {
+				t.Fatalf("with no tag before its command %d, the purge got %d", n, status)
+			}
+			return
+		}
+		if changes := ingesttest.Get(r.Rig, trash.ListUndoable{User: r.Ann.User}).Changes; status != 409 || r.Head() != head || len(changes) > 0 {
+			t.Fatalf("with a tag before its command %d, the purge got %d, main went from %s to %s, and %v can be undone", n, status, head, r.Head(), changes)
+		}
+	}
 }
 
 func TestAPullRequestProtectsAFileThatItRenames(t *testing.T) {

@@ -28,6 +28,9 @@ func TagIfWhole(reader reporead.Reader, repo repos.Repo, tag branching.CreateRef
 		if catalog.CodeOf(err) != repos.StaleCheck {
 			return err
 		}
+		if failure := awaitPurges(reader); failure != nil {
+			return failure
+		}
 		// The next try needs the repository's present count of purges.
 		now, failure := api.Read(reader.Lookup, repos.GetRepo{Type: repo.Type, Name: repo.Name})
 		if failure == nil && now.ID == repo.ID {
@@ -35,6 +38,17 @@ func TagIfWhole(reader reporead.Reader, repo repos.Repo, tag branching.CreateRef
 		}
 		return cmp.Or(failure, err)
 	})
+}
+
+// awaitPurges returns once every purge that has begun in the repository has taken its files.
+func awaitPurges(repo reporead.Reader) (err error) {
+	for more := true; more && err == nil; {
+		more, err = api.Do(repo.Lookup, purging.HelpPurges{Repo: repo.Repo})
+	}
+	if catalog.CodeOf(err) == catalog.Upgrading {
+		return nil
+	}
+	return err
 }
 
 // wholeRevision returns the id of a revision's commit. It refuses a commit that has a purged file.

@@ -33,7 +33,7 @@ const maxRefsNamed = 100
 // Report says which refs use some files.
 type Report struct {
 	Uses []Use           // in the order of the files
-	Refs map[string]bool // all tags, branches and open pull requests
+	Refs map[string]bool // all branches and open pull requests, and all tags that hold commits
 	asOf uint64          // the report shows the catalog after this command, or after later ones
 }
 

@@ -52,7 +52,7 @@ func (c CreateRef) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 	case tx.Has(catalog.TagWinsOverBranch) && c.Tag && revisions.HasRef(tx.View, c.Repo, twin):
 		err = catalog.Refuse(catalog.Invalid, "%s exists, and a tag of the same name would hide it", twin)
 	case err != nil:
-	case c.Tag && c.Purges != repo.Purges && tx.Has(catalog.PurgesAreChecked):
+	case c.Tag && (c.Purges != repo.Purges || trash.IsPurging(tx.View, c.Repo)) && tx.Has(catalog.PurgesAreChecked):
 		err = repos.ErrStaleCheck
 	default:
 		repos.NoteRefsChanged(tx, &repo)

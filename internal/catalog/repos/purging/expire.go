@@ -11,7 +11,7 @@ import (
 func init() { catalog.RegisterCommand(catalog.V2, "Expire", Expire{}) }
 
 // Expire is one bounded step of purging the files that retention.Expiry chose under Rule, as of the command numbered Checked.
-// Like PurgeChecked, it confirms that the choice still stands. It also confirms that the rule is still in force.
+// Like BeginPurge, it confirms that the choice still stands. It also confirms that the rule is still in force.
 // It skips a file that has been committed again since.
 type Expire struct {
 	Repo    catalog.RepoID
@@ -36,7 +36,7 @@ func (c Expire) Apply(tx *catalog.Tx) (out Purged, _ error) {
 		}
 	}
 	if out.Files > 0 {
-		notePurge(tx, repo, out.Freed)
+		trash.NotePurge(tx, repo, out.Freed)
 		trash.RememberPurged(tx, 0, c.Repo, c.Checked)
 	}
 	return out, nil

@@ -1,6 +1,7 @@
 package purging
 
 import (
+	"iter"
 	"strings"
 
 	"granary/internal/catalog"
@@ -29,7 +30,7 @@ func init() {
 	catalog.RegisterQuery(catalog.V2, "AddedFiles", AddedFiles{})
 }
 
-// Head is the tree that a ref is at.
+// Head is the tree that a ref is at. A deleted tag has only Earlier.
 type Head struct {
 	Ref  string
 	Root trees.PageID
@@ -41,10 +42,11 @@ type Head struct {
 	Earlier []trees.PageID `cbor:",omitzero" since:"4"`
 }
 
-// ListHeads lists the trees of the branches, tags and open pull requests, by name, from the given name on.
+// ListHeads lists the trees of the branches, tags and open pull requests, by name, and then those of the deleted
+// tags that still hold their commits. A tag that is deleted between two pages is therefore in at least one of them.
 type ListHeads struct {
 	Repo catalog.RepoID
-	From string
+	From string // Heads.Next of the last page
 }
 
 // Heads is one page of ListHeads, perhaps empty.
@@ -59,10 +61,10 @@ func (q ListHeads) Run(v *catalog.View) (Heads, error) {
 	out, n, text := Heads{LastCommand: v.Meta().LastCommand}, 0, 0
 	repo, _ := repos.ByID(v, q.Repo)
 	protected := policies.ProtectionsOf(v, repo)
-	for ref := range revisions.RefsFrom(v, q.Repo, q.From) {
+	for position, ref := range q.refs(v) {
 		n++
 		if n > maxHeads || text > maxHeadText {
-			out.Next = ref.Name
+			out.Next = position
 			break
 		}
 		var base revisions.Commit
@@ -86,6 +88,26 @@ func (q ListHeads) Run(v *catalog.View) (Heads, error) {
 		out.Heads = append(out.Heads, h)
 	}
 	return out, nil
+}
+
+// deletedMark starts the position of a deleted tag. It sorts after the name of every ref.
+const deletedMark = "~"
+
+// refs yields what is to be listed, each with its position.
+func (q ListHeads) refs(v *catalog.View) iter.Seq2[string, revisions.Ref] {
+	return func(yield func(string, revisions.Ref) bool) {
+		for ref := range revisions.RefsFrom(v, q.Repo, q.From) {
+			if !yield(ref.Name, ref) {
+				return
+			}
+		}
+		_, from, _ := strings.Cut(q.From, deletedMark)
+		for tag := range revisions.DeletedTagsFrom(v, q.Repo, from) {
+			if tag.Repo != q.Repo || !yield(deletedMark+tag.Name, revisions.Ref{Name: tag.Name}) {
+				return
+			}
+		}
+	}
 }
 
 // HistoryRoots is browsing.History with only the commits' trees. It may be cached for ever.

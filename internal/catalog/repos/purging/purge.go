@@ -4,7 +4,7 @@
 // trees, which is too much for one command. So a gateway reads them with the bounded queries in heads.go, and the
 // command that follows only confirms that nothing has happened since which could change the verdict:
 //
-//   - PurgeChecked is refused if, after the gateway began to read, a ref was made, moved other than by
+//   - BeginPurge is refused if, after the gateway began to read, a ref was made, moved other than by
 //     a commit, or newly protected, or one of the files was committed again.
 //   - branching.CreateRef refuses a tag if there has been a purge since the gateway began to read.
 //
@@ -13,6 +13,8 @@
 package purging
 
 import (
+	"slices"
+
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
@@ -25,17 +27,38 @@ import (
 )
 
 func init() {
-	catalog.RegisterCommand(catalog.V1, "Purge", Purge{})
-	catalog.RegisterCommand(catalog.V2, "PurgeChecked", PurgeChecked{})
 	catalog.RegisterCommand(catalog.V2, "DropFiles", DropFiles{})
+	catalog.RegisterCommand(catalog.V5, "BeginPurge", BeginPurge{})
+	catalog.RegisterCommand(catalog.V5, "ContinuePurge", ContinuePurge{})
+	catalog.RegisterCommand(catalog.V5, "HelpPurges", HelpPurges{})
 }
 
-// Purge gives up the bytes of large files. Commits keep their ids and still list the files, but cannot serve them unless someone
-// commits them again. Gateways send PurgeChecked. The plain command is in logs of version 1, and is refused where a check is needed.
-type Purge struct {
+// BeginPurge accepts or refuses a purge as a whole. The purge gives up the bytes of large files. Commits keep their ids and
+// still list the files, but cannot serve them unless someone commits them again.
+//
+// The caller has found no ref which needs the files, in trees that it began to read after the command numbered Checked had run.
+type BeginPurge struct {
 	User    catalog.UserID
 	Repo    catalog.RepoID
-	SHA256s []catalog.SHA256
+	SHA256s []catalog.SHA256 // all different
+	Drops   []Drop           // each becomes a commit
+	Checked uint64
+	Request uint64 // as in DropFiles
+}
+
+// Drop is the paths at which a branch has files that are to be purged.
+type Drop struct {
+	Branch string
+	Files  []trees.Change // only Path and SHA256 count
+}
+
+// Begun is the answer to BeginPurge.
+type Begun struct {
+	// Again says that the command has only prepared the repository for its first purge. The caller sends it again.
+	Again bool
+	// Freed has the number and size of all the files, but the stored bytes only of those before Done.
+	// The caller sends the others in ContinuePurge.
+	Purged
 }
 
 // Purged is what one step did. The caller sends the files from Done on again.
@@ -45,69 +68,69 @@ type Purged struct {
 }
 
 // Apply implements Command.
-func (c Purge) Apply(tx *catalog.Tx) (Purged, error) {
+func (c BeginPurge) Apply(tx *catalog.Tx) (out Begun, _ error) {
 	repo, err := repos.OpenAs(tx.View, c.User, c.Repo, accounts.Write)
 	if err != nil {
-		return Purged{}, err
+		return out, err
+	} else if len(c.SHA256s) > largefiles.MaxLargeFiles {
+		return out, catalog.Refuse(catalog.Invalid, "delete at most %d files at a time", largefiles.MaxLargeFiles)
 	}
-	needsCheck := revisions.HasTags(tx.View, c.Repo) && tx.Has(catalog.PurgesAreChecked)
-	if needsCheck || len(policies.ProtectionsOf(tx.View, repo)) > 0 {
-		return Purged{}, repos.ErrStaleCheck
+	if largefiles.FindRegular(tx, c.Repo) {
+		return Begun{Again: true}, nil
 	}
-	return c.step(tx, repo, 0), nil
-}
-
-func (c Purge) step(tx *catalog.Tx, repo repos.Repo, request uint64) (out Purged) {
-	why := largefiles.Removal{By: accounts.ByID(tx.View, c.User).Name}
-	for _, sum := range c.SHA256s[:min(len(c.SHA256s), largefiles.MaxLargeFiles)] {
-		out.Add(largefiles.Purge(tx, c.Repo, sum, why))
-		out.Done++
-		if tx.Spent() {
-			break
+	if refsChangedSince(tx, repo, c.Checked) {
+		return out, repos.ErrStaleCheck
+	}
+	for _, sum := range c.SHA256s {
+		if f, _ := largefiles.Get(tx.View, c.Repo, sum); f.LastAdded > c.Checked || f.Regular {
+			return out, repos.ErrStaleCheck
 		}
 	}
-	notePurge(tx, repo, out.Freed)
-	trash.RememberPurged(tx, c.User, c.Repo, request)
-	return out
+	for _, drop := range c.Drops {
+		if _, err := (DropFiles{c.User, c.Repo, drop.Branch, drop.Files, c.Request}).Apply(tx); err != nil {
+			return out, err
+		}
+	}
+	out.Freed = trash.Doom(tx, c.User, c.Repo, c.Request, c.SHA256s)
+	step, err := ContinuePurge{c.Repo, c.SHA256s}.Apply(tx)
+	out.StoredBytes, out.Done = step.StoredBytes, step.Done
+	return out, err
 }
 
-// notePurge stores a repository's row after a purge.
-func notePurge(tx *catalog.Tx, repo repos.Repo, freed largefiles.Freed) {
-	repo.Bytes -= freed.Bytes
-	repo.Purges++
-	repos.Put(tx, repo)
+// Audit implements catalog.Audited.
+func (c BeginPurge) Audit(tx *catalog.Tx, out Begun) {
+	DropFiles{User: c.User, Repo: c.Repo}.Audit(tx, committing.Committed{})
+	auditPurge(tx, c.User, c.Repo, out.Freed)
 }
 
-// Audit implements catalog.Audited, for PurgeChecked too.
-func (c Purge) Audit(tx *catalog.Tx, out Purged) {
-	if out.Files > 0 {
-		repos.Record(tx, c.User, c.Repo, trash.PurgeAction, "files %d, bytes %d", out.Files, out.Bytes)
+func auditPurge(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, freed largefiles.Freed) {
+	if freed.Files > 0 {
+		repos.Record(tx, user, repo, trash.PurgeAction, "files %d, bytes %d", freed.Files, freed.Bytes)
 	}
 }
 
-// PurgeChecked is Purge for a caller that has found no ref which needs the files,
-// in trees that it began to read after the command numbered Checked had run.
-type PurgeChecked struct {
-	Purge
-	Checked uint64
-	Request uint64 // as in DropFiles
+// ContinuePurge is one bounded step of a purge that has begun.
+type ContinuePurge struct {
+	Repo    catalog.RepoID
+	SHA256s []catalog.SHA256
 }
 
 // Apply implements Command.
-func (c PurgeChecked) Apply(tx *catalog.Tx) (Purged, error) {
-	repo, err := repos.OpenAs(tx.View, c.User, c.Repo, accounts.Write)
-	if err != nil {
-		return Purged{}, err
+func (c ContinuePurge) Apply(tx *catalog.Tx) (out Purged, _ error) {
+	repo, exists := repos.ByID(tx.View, c.Repo)
+	if !exists {
+		return out, repos.ErrNoRepo
 	}
-	if refsChangedSince(tx, repo, c.Checked) {
-		return Purged{}, repos.ErrStaleCheck
-	}
-	for _, sum := range c.SHA256s[:min(len(c.SHA256s), largefiles.MaxLargeFiles)] {
-		if f, _ := largefiles.Get(tx.View, c.Repo, sum); f.LastAdded > c.Checked {
-			return Purged{}, repos.ErrStaleCheck
-		}
-	}
-	return c.step(tx, repo, c.Request), nil
+	out.Freed, out.Done = trash.PurgeDoomed(tx, repo, slices.Values(c.SHA256s))
+	return out, nil
+}
+
+// HelpPurges is one bounded step of any purge that has begun in a repository. It is for a caller who must wait for those.
+type HelpPurges struct{ Repo catalog.RepoID }
+
+// Apply reports whether there may be more to do.
+func (c HelpPurges) Apply(tx *catalog.Tx) (more bool, _ error) {
+	return trash.HelpPurges(tx, c.Repo), nil
 }
 
 // refsChangedSince reports whether, since the command numbered checked, a ref may have become
@@ -118,6 +141,7 @@ func refsChangedSince(tx *catalog.Tx, repo repos.Repo, checked uint64) bool {
 
 // DropFiles commits the deletion of large files that are about to be purged. It skips a path that has
 // another file by now, so that other commits to the branch cannot make it fail.
+// It is sent by itself for the paths that do not fit into BeginPurge, and before version 5.
 type DropFiles struct {
 	User   catalog.UserID
 	Repo   catalog.RepoID

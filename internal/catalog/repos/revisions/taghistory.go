@@ -58,8 +58,17 @@ func DeletedTags(v *catalog.View, repo catalog.RepoID) iter.Seq[DeletedTag] {
 	if repo != 0 {
 		prefix = catalog.IDKey(repo)
 	}
+	return scanDeletedTags(v, prefix, nil)
+}
+
+// DeletedTagsFrom yields them by repository and full name, from the given ones on. It goes on into later repositories.
+func DeletedTagsFrom(v *catalog.View, repo catalog.RepoID, name string) iter.Seq[DeletedTag] {
+	return scanDeletedTags(v, nil, refKey(repo, name))
+}
+
+func scanDeletedTags(v *catalog.View, prefix, from catalog.Key) iter.Seq[DeletedTag] {
 	return func(yield func(DeletedTag) bool) {
-		for k, deleted := range deletedTags.Scan(v, prefix, nil) {
+		for k, deleted := range deletedTags.Scan(v, prefix, from) {
 			if !yield(DeletedTag{catalog.RepoID(k.U64At(0)), string(k[8:]), deleted}) {
 				return
 			}

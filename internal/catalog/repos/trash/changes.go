@@ -16,6 +16,7 @@
 package trash
 
 import (
+	"iter"
 	"time"
 
 	"granary/internal/catalog"
@@ -189,8 +190,12 @@ func closesPurge(tx *catalog.Tx, c Change) bool {
 
 // RememberPurged adds the files that the running command has purged to the change for their purge.
 func RememberPurged(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, request uint64) {
+	rememberPurged(tx, user, repo, request, largefiles.JustPurged(tx))
+}
+
+func rememberPurged(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, request uint64, sums iter.Seq[catalog.SHA256]) {
 	var c Change
-	for sum := range largefiles.JustPurged(tx) {
+	for sum := range sums {
 		if c.ID == 0 {
 			c = purgeOf(tx, user, repo, request)
 		}

@@ -15,8 +15,7 @@ import (
 func init() { catalog.RegisterCommand(catalog.V1, "Reclaim", Reclaim{}) }
 
 // Reclaim is one bounded step of removing the objects that none of a repository's refs reaches any more.
-// Cleanup would do that anyway. A user sends this to learn at once what a squash has freed. Tags that were deleted a while ago
-// let go of their commits first, since people delete a tag in order that a squash may free its files.
+// Cleanup would do that anyway. A user sends this to learn at once what a squash has freed.
 type Reclaim struct {
 	User catalog.UserID
 	Repo catalog.RepoID
@@ -42,7 +41,7 @@ func (c Reclaim) Apply(tx *catalog.Tx) (Reclaimed, error) {
 	if _, err := repos.OpenAs(tx.View, c.User, c.Repo, accounts.Write); err != nil {
 		return Reclaimed{}, err
 	}
-	if letGoOfTags(tx, c.Repo, timeToMoveATag) {
+	if !tx.Has(catalog.DeletedTagsHoldForTheGrace) && letGoOfTags(tx, c.Repo, timeToMoveATag) {
 		return Reclaimed{More: true}, nil
 	}
 	out, k := ReclaimStep(tx, c.Repo), catalog.IDKey(c.Repo)
@@ -86,6 +85,10 @@ func nextToReclaim(v *catalog.View) (catalog.RepoID, bool) {
 }
 
 func reclaim(tx *catalog.Tx, id catalog.RepoID) (out Reclaimed) {
+	// A doomed file that was merely released would come back with an undo of whatever released it.
+	if HelpPurges(tx, id) {
+		return Reclaimed{More: true}
+	}
 	out.More = objects.ReleaseStep(tx, id, func(o objects.Object) []objects.Object {
 		return removeObject(tx, id, o, &out.Freed)
 	})

@@ -89,10 +89,10 @@ func (s savedRow) wasPurged(v *catalog.View, repo catalog.RepoID, sum catalog.SH
 	return s.Removal != nil && s.Removal.Command != 0 && files.GivenUpBy(v, repo, sum) <= s.Removal.Command
 }
 
-// IsPurged reports whether a file has been purged, and is named by commits that exist or that an undo could bring back.
+// IsPurged reports whether a file has been purged or doomed, and is named by commits that exist or that an undo could bring back.
 func IsPurged(v *catalog.View, repo catalog.RepoID, sum catalog.SHA256) bool {
 	if files.IsCommitted(v, repo, sum) {
-		return false
+		return isDoomed(v, repo, sum)
 	}
 	file := objects.OfFile(sum)
 	saved, _ := savedRows.Get(v, catalog.IDKey(repo).Bytes(file))

@@ -22,7 +22,7 @@ func Discard(tx *catalog.Tx, repo catalog.RepoID) {
 // Tidy is the background work of this package, apart from ReclaimAll. It reports whether it stopped because the step was spent.
 // erase must delete a discarded repository's rows until the step is spent, and report whether any may be left.
 func Tidy(tx *catalog.Tx, erase func(*catalog.Tx, catalog.RepoID) (more bool)) (spent bool) {
-	if dropIdleJobs(tx) || emptyDeleted(tx) || forgetClosed(tx) {
+	if helpIdlePurge(tx) || dropIdleJobs(tx) || emptyDeleted(tx) || forgetClosed(tx) {
 		return true
 	}
 	for k := range discarded.Scan(tx.View, nil, nil) {

@@ -72,8 +72,13 @@ func DeletePage(tx *catalog.Tx, repo catalog.RepoID, id PageID) Page {
 
 // Pages yields every page of every revision of a repository.
 func Pages(v *catalog.View, repo catalog.RepoID) iter.Seq2[PageID, Page] {
+	return PagesFrom(v, repo, PageID{})
+}
+
+// PagesFrom yields those by id, from the given one on.
+func PagesFrom(v *catalog.View, repo catalog.RepoID, from PageID) iter.Seq2[PageID, Page] {
 	return func(yield func(PageID, Page) bool) {
-		for k, p := range pages.Scan(v, catalog.IDKey(repo), nil) {
+		for k, p := range pages.Scan(v, catalog.IDKey(repo), pageKey(repo, from)) {
 			if !yield(PageID(k[8:]), p) {
 				return
 			}

@@ -61,6 +61,9 @@ func (c Undo) Apply(tx *catalog.Tx) (Undone, error) {
 	if !open || !may || ch.Repo != c.Repo || files.MayHaveClosed(tx.View, c.ID, tx.Now) {
 		return Undone{}, ErrNotUndoable
 	}
+	if trash.HelpPurges(tx, c.Repo) {
+		return Undone{}, nil
+	}
 	restorer, err := trash.Resume(tx, ch, repo)
 	if err != nil {
 		return Undone{}, err

@@ -37,11 +37,10 @@ func release(ctx context.Context, cluster *remote.Client) (err error) {
 	return err
 }
 
-// letGoOfTags releases the commits of the tags that were deleted and have not been made again. It leaves each tag a thousandth
-// of the grace for that, which is ten minutes by default. Waiting a whole grace would double the time until space comes back.
+// letGoOfTags releases the commits of the tags that were deleted a grace ago, and have not been made again.
 func letGoOfTags(ctx context.Context, cluster *remote.Client, grace time.Duration) (err error) {
 	for more := true; more && err == nil; {
-		more, err = remote.Do(ctx, cluster, trash.LetGoOfTags{Age: grace / 1000})
+		more, err = remote.Do(ctx, cluster, trash.LetGoOfTags{Age: grace})
 	}
 	if catalog.CodeOf(err) == catalog.Upgrading {
 		return nil // tags hold nothing yet
