@@ -111,6 +111,76 @@ func TestOnlyOneSenderWinsAParent(t *testing.T) {
 	}
 }
 
+func TestAThreadWhoseClaimIsSlowOnTheWayDoesNotWinToo(t *testing.T) {
+	r := newRig(t)
+	for round := range 8 { // the order of two cookies of one command is left to chance
+		u, claim := r.newUploader(), header("claim", r.Head())+writing(fmt.Sprint(round), "job")
+		u.begin("job")
+		slow := u.held("hf_hub/2.9.0", claim)
+		u.begin("job")
+		u.post(200, "/commit/main", claim)
+		if status := slow(); status != http.StatusPreconditionFailed {
+			t.Fatalf("the second claim got %d", status)
+		}
+	}
+}
+
+func TestTheWinnerOfAParentIsToldSoAfterALostRound(t *testing.T) {
+	r := newRig(t)
+	u, stale := r.newUploader(), r.Head()
+	r.CommitLines(writing("1", "counter"))
+	u.begin("counter")
+	u.hear(u.post(412, "/commit/main", header("count", stale)+writing("1", "counter")))
+	claim := header("count", r.Head()) + writing("2", "counter")
+	u.begin("counter")
+	if lost, again := u.post(200, "/commit/main", claim), u.post(200, "/commit/main", claim); again.Body != lost.Body {
+		t.Errorf("the winner's repeat got %s, and its commit %s", again.Body, lost.Body)
+	}
+}
+
+func TestARepeatUndoesNothingIfOnlyTheAnswersHeadArrived(t *testing.T) {
+	u := newRig(t).newUploader()
+	u.hear(u.overtaken("w"))
+	u.hear(u.send(412, "A", "w"))
+	u.has("B", "w")
+	u.upload("A", "w")
+	u.has("A", "w")
+}
+
+func TestARepeatUndoesNothingAfterOtherThreadsHavePushedOutItsCookie(t *testing.T) {
+	r := newRig(t)
+	u := r.newUploader()
+	u.overtaken("w")
+	busy := func(u uploader) {
+		for i := range 100 {
+			u.begin(numbered(fmt.Sprint(i), 17)...)
+		}
+	}
+	busy(u)
+	u.send(412, "A", "w")
+	u.has("B", "w")
+
+	// A process that began after the commit cannot have sent it, however many files it asks about.
+	later := r.newUploader()
+	later.begin(append(numbered("d", 16), "w")...)
+	busy(later)
+	later.send(200, "A", "w")
+	u.has("A", "w")
+}
+
+func TestCallsThatNeverRepeatAreNotTakenForRepeats(t *testing.T) {
+	r := newRig(t)
+	for _, summary := range []string{"Upload w with huggingface_hub", "Upload dataset (part 00000-of-00002)"} {
+		u, body := r.newUploader(), header(summary, "")+writing("A", "w")
+		u.begin("w")
+		u.begin("w")
+		u.post(200, "/commit/main", body) // another thread's, whose answer is still on its way
+		u.CommitLines(writing("B", "w"))
+		u.post(200, "/commit/main", body)
+		u.has("A", "w")
+	}
+}
+
 func TestTheWinnerOfAParentIsToldSoInEveryRound(t *testing.T) {
 	r := newRig(t)
 	u := r.newUploader()

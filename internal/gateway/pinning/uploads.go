@@ -17,8 +17,10 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -34,14 +36,16 @@ import (
 const (
 	// A step's cookie is named after the catalog's last command at the time, and an id. For the answer to a commit its
 	// value is heardValue, or toldValue if the commit may be a repeat. For an upload it is the branchKey, a dot, and the
-	// list of paths if that is short.
-	stepPrefix, heardValue, toldValue = "gr_up_", "heard", "told"
+	// list of paths if that is short. It gains lostSuffix when its commit is refused for a stale parent.
+	stepPrefix, heardValue, toldValue, lostSuffix = "gr_up_", "heard", "told", ".lost"
+	// forgotCookie has the command of the first step that was deleted.
+	forgotCookie = "gr_forgot"
 	// lookedUpCookie marks a process that has looked up paths, as the client does before it copies a file.
 	lookedUpCookie = "gr_looked"
 	// seenParameter carries a committing.Committed's Confirm in the URL to which the client is sent back.
 	seenParameter = "seen"
-	// These are the summaries that the client gives the commits of upload_folder and of upload_large_folder.
-	folderSummary, largeFolderSummary = "Upload folder using huggingface_hub", "Add files using upload-large-folder tool"
+	// folderSummary is what the client calls a commit of upload_folder.
+	folderSummary = "Upload folder using huggingface_hub"
 	// stepBytes is the room for all steps' cookies, and stepDeletions the most of them that one answer deletes.
 	stepBytes, stepDeletions = 3000, 32
 	// A long list's cookie is named after its number. Its value is the name of its upload's cookie, and the list.
@@ -50,6 +54,9 @@ const (
 	// The client asks about up to 256 paths at a time.
 	pathHash, shortList, longList = 3, 16, 256
 )
+
+// otherSummary matches what upload_file, upload_large_folder and the datasets library call their commits.
+var otherSummary = regexp.MustCompile(`^Upload .+ with huggingface_hub$|^Add files using upload-large-folder tool$| \(part \d{5}-of-\d{5}\)$`)
 
 // step is the cookie of a preupload, or of a commit's answer.
 type step struct {
@@ -95,6 +102,9 @@ func (p Process) addStep(command, id uint64, value string) string {
 	}
 	for _, old := range steps[max(kept, len(steps)-stepDeletions):] {
 		p.setUploadCookie(old.Name, "", -1)
+	}
+	if kept < len(steps) && !p.hasCookie(forgotCookie) {
+		p.setUploadCookie(forgotCookie, strconv.FormatUint(steps[len(steps)-1].command, 10), 0)
 	}
 	name := fmt.Sprintf(stepPrefix+"%x_%x", command, id)
 	p.setUploadCookie(name, value, 0)
@@ -190,23 +200,38 @@ func (p Process) Sender(cmd committing.MakeCommit) (*committing.Sender, error) {
 	} else if p.isRust() {
 		return p.rustSender(cmd)
 	}
-	sender, lists, path, ours := &committing.Sender{Name: p.repoName()}, p.longLists(), cmd.LastWritten(), p.branchKey()
+	sender := &committing.Sender{Name: p.repoName()}
 	for _, s := range p.steps() {
-		branch, list, _ := strings.Cut(s.Value, ".")
-		if long := lists[s.Name]; long != nil {
-			_, list, _ = strings.Cut(long.Value, ".")
-		}
-		switch branch {
-		case heardValue:
+		if s.Value == heardValue {
 			sender.Heard = append(sender.Heard, committing.ShortID(s.id))
-		case ours:
-			sender.Uploads = append(sender.Uploads, committing.Upload{ID: s.id, Began: s.command, Has: listHas(list, path)})
 		}
+	}
+	for s, has := range p.uploads(cmd.LastWritten()) {
+		if strings.HasSuffix(s.Value, lostSuffix) {
+			has = committing.No
+		}
+		sender.Uploads = append(sender.Uploads, committing.Upload{ID: s.id, Began: s.command, Has: has})
 	}
 	if p.Cluster.Has(catalog.CommitsLandOnce) {
 		p.describeRequest(sender, cmd)
 	}
 	return sender, nil
+}
+
+// uploads yields the steps of the process's uploads to this branch, the newest first, and whether each has the path.
+func (p Process) uploads(path string) iter.Seq2[step, committing.Match] {
+	return func(yield func(step, committing.Match) bool) {
+		lists, ours := p.longLists(), p.branchKey()
+		for _, s := range p.steps() {
+			branch, list, _ := strings.Cut(strings.TrimSuffix(s.Value, lostSuffix), ".")
+			if long := lists[s.Name]; long != nil {
+				_, list, _ = strings.Cut(long.Value, ".")
+			}
+			if branch == ours && !yield(s, listHas(list, path)) {
+				return
+			}
+		}
+	}
 }
 
 // confirmed returns the command that AskAgain has put in the request's URL, if it has.
@@ -218,6 +243,9 @@ func (p Process) confirmed() (seen uint64, ok bool) {
 // describeRequest fills in when the process was last seen, what it has been told, and which of the client's calls it may be in.
 func (p Process) describeRequest(sender *committing.Sender, cmd committing.MakeCommit) {
 	sender.Seen, sender.Confirmed = p.confirmed()
+	if cookie, err := p.Request.Cookie(forgotCookie); err == nil {
+		sender.Forgot, _ = strconv.ParseUint(cookie.Value, 10, 64)
+	}
 	mark := uint64(cmd.Mark())
 	for _, s := range p.steps() {
 		sender.Seen = max(sender.Seen, s.command)
@@ -226,7 +254,7 @@ func (p Process) describeRequest(sender *committing.Sender, cmd committing.MakeC
 		}
 	}
 	// Only upload_folder repeats a commit, and it neither copies a large file nor deletes a whole folder.
-	sender.Once = !p.mayResend() || cmd.Summary == largeFolderSummary ||
+	sender.Once = !p.mayResend() || otherSummary.MatchString(cmd.Summary) ||
 		slices.ContainsFunc(cmd.Changes, func(c trees.Change) bool { return c.Size < 0 || strings.HasSuffix(c.Path, "/") })
 	// A small file comes without its preupload if it is a copy, or if the cookies have been dropped in between.
 	sender.Folder = committing.WithoutPart(cmd.Summary) == folderSummary || cmd.LastWritten() != "" && !p.hasCookie(lookedUpCookie)
@@ -261,6 +289,18 @@ func (p Process) NoteCommitted(cmd committing.MakeCommit, made committing.Commit
 		p.addStep(now, uint64(cmd.Mark()), toldValue)
 	} else if refusal == nil && made.Confirm == 0 {
 		p.addStep(now, uint64(cmp.Or(made.Receipt, committing.ShortIDOf(made.ID))), heardValue)
+	} else if catalog.CodeOf(refusal) == committing.StaleParent && p.Cluster.Has(catalog.CommitsLandOnce) {
+		p.noteLost(cmd.LastWritten())
+	}
+}
+
+// noteLost marks the newest upload of the path as one that has lost its parent, so that it is no rival to a later one.
+func (p Process) noteLost(path string) {
+	for s, has := range p.uploads(path) {
+		if has == committing.Yes {
+			p.setUploadCookie(s.Name, strings.TrimSuffix(s.Value, lostSuffix)+lostSuffix, 0)
+			return
+		}
 	}
 }
 

@@ -64,10 +64,13 @@ type commitBody struct {
 	cmd   committing.MakeCommit
 	kind  repos.RepoType
 	store func(contents [][]byte) ([]files.FileInfo, error)
+	// shed, if set, takes the changes from the given one on that would change nothing out of cmd.
+	shed func(from int) error
 	// verbatim is set for an import, which must copy even a card that cannot be read. That gives no metadata.
 	verbatim bool
 
 	inline, paths int      // the bytes so far of the files that stay in the command, and of all paths
+	weighed       int      // how many of the changes shed has seen and left
 	metadata      string   // the YAML metadata of the last README
 	batch         [][]byte // the contents of the files that are not stored yet
 	batchChanges  []int    // for each of those, the index of its change
@@ -202,7 +205,9 @@ var errRegularSize = api.Errorf(http.StatusRequestEntityTooLarge, "a file inside
 // change adds the change that one line asks for.
 func (b *commitBody) change(line commitLine) (err error) {
 	if len(b.cmd.Changes) == trees.MaxChanges {
-		return api.Errorf(http.StatusRequestEntityTooLarge, "a commit can change at most %d paths: use `hf upload-large-folder`", trees.MaxChanges)
+		if err := b.makeRoom(); err != nil {
+			return err
+		}
 	}
 	v := line.Value
 	c, path := trees.Change{Path: v.Path}, v.Path
@@ -247,6 +252,29 @@ func (b *commitBody) change(line commitLine) (err error) {
 		err = b.flush()
 	}
 	return err
+}
+
+// leastShed is the room that shedding must make, so that it is not done again for every few lines.
+const leastShed = 500
+
+// makeRoom is for a commit that has more paths than it may change.
+func (b *commitBody) makeRoom() error {
+	if err := b.flush(); err != nil {
+		return err
+	}
+	if b.shed != nil {
+		if err := b.shed(b.weighed); err != nil {
+			return err
+		}
+	}
+	b.weighed, b.paths, b.inline = len(b.cmd.Changes), 0, 0
+	for _, c := range b.cmd.Changes {
+		b.paths, b.inline = b.paths+len(c.Path), b.inline+len(c.Content)
+	}
+	if b.weighed > trees.MaxChanges-leastShed {
+		return api.Errorf(http.StatusRequestEntityTooLarge, "a commit can change at most %d paths: upload a part at a time", trees.MaxChanges)
+	}
+	return nil
 }
 
 // regular decodes a file that is sent inside the body, and puts it into the change if it is tiny, or else into the

@@ -21,6 +21,7 @@ const maxRequestID = 128
 func (w Writer) ReadCommit(kind repos.RepoType, head revisions.Commit, newPull bool, body io.Reader) (committing.MakeCommit, error) {
 	b := w.newCommitBody(kind)
 	b.cmd.NewPull, b.mostMemory = newPull, commitMemory(w.Request.ContentLength)
+	b.shed = func(from int) error { return w.shedUnchanged(&b.cmd, head, from) }
 	if err := b.read(body); err != nil {
 		return committing.MakeCommit{}, err
 	}

@@ -66,7 +66,7 @@ func (c MakeCommit) judge(tx *catalog.Tx, at target) (verdict, error) {
 	}
 	v := verdict{afterIdle: found.afterIdle, applied: at.head.Request == at.request}
 	switch {
-	case found.repeatOf != (gitobj.Oid{}) && (c.Parent == "" || at.movedOn && c.hasNoRival(tx, found.repeatOf)):
+	case found.repeatOf != (gitobj.Oid{}) && (c.Parent == "" || at.movedOn && c.hasNoRival(tx, found)):
 		return verdict{answer: Committed{ID: found.repeatOf, Repeated: true}}, nil
 	case c.Parent != "" || !found.doubted && !found.overtaken:
 		return v, nil
@@ -79,10 +79,15 @@ func (c MakeCommit) judge(tx *catalog.Tx, at target) (verdict, error) {
 	return verdict{answer: Committed{Confirm: tx.Meta().LastCommand}}, nil
 }
 
-// hasNoRival reports whether only one of the process's uploads can have sent the request that made a commit. Two threads or
-// processes that ask for the same path may both have sent it, and only one of them may win its parent. An upload that
-// has made another commit is no rival.
-func (c MakeCommit) hasNoRival(tx *catalog.Tx, made gitobj.Oid) bool {
+// hasNoRival reports whether only one of the process's uploads can have sent the request that it repeats. Two threads or
+// processes that ask for the same path may both have sent it, and only one of them may win its parent. Either of the
+// two requests may have left before the other thread's preupload was answered, so neither may show a rival.
+func (c MakeCommit) hasNoRival(tx *catalog.Tx, found findings) bool {
+	return !c.Sender.Shared && !found.contested && c.openUploads(tx, found.repeatOf) == 1
+}
+
+// openUploads counts the process's uploads of the request's path that have made no other commit than the given one.
+func (c MakeCommit) openUploads(tx *catalog.Tx, made gitobj.Oid) int {
 	uploads, limit := c.Sender.uploadsOfPath(), tx.WorkDone()+sentCommitWork
 	for _, r := range sentCommits.Scan(tx.View, c.sentCommitsKey(c.Repo), nil) {
 		if len(uploads) <= 1 || !anyBefore(uploads, r.Command) || tx.WorkDone() > limit {
@@ -92,13 +97,14 @@ func (c MakeCommit) hasNoRival(tx *catalog.Tx, made gitobj.Oid) bool {
 			uploads = slices.DeleteFunc(uploads, func(u Upload) bool { return u.ID == r.Upload })
 		}
 	}
-	return !c.Sender.Shared && len(uploads) == 1
+	return len(uploads)
 }
 
 // findings is what a user's receipts say about a request.
 type findings struct {
 	doubted   bool       // one includes it, and its process may have missed that answer
 	repeatOf  gitobj.Oid // the commit of that receipt, if the request is certainly its repeat
+	contested bool       // that receipt's Contested
 	overtaken bool       // one has a path of the request's, and began after its process was last seen
 	afterIdle bool       // as in verdict
 }
@@ -114,6 +120,7 @@ type search struct {
 
 	spent     []Upload // the process's uploads that have committed the path in the receipts so far
 	heardSame bool     // one of those receipts includes the request, and the process has its answer
+	wentOn    bool     // one of them has the path, and the process has its answer
 	heardPart bool     // one of them has the request's topic, and the process has its answer
 }
 
@@ -151,8 +158,13 @@ func (s *Sender) heard(r sentCommit) bool {
 }
 
 // begunAfter reports whether the process has begun an upload of the path after the command, and has not committed that.
+// An upload that only may have the path counts unless the cookie of an upload from before the command may have been deleted.
 func (s *search) begunAfter(command uint64) bool {
-	return slices.ContainsFunc(s.Uploads, func(u Upload) bool { return u.Has != No && u.Began >= command && !slices.Contains(s.spent, u) })
+	least := Maybe
+	if s.Forgot != 0 && s.Forgot < command && !anyBefore(s.Uploads, command) {
+		least = Yes
+	}
+	return slices.ContainsFunc(s.Uploads, func(u Upload) bool { return u.Has >= least && u.Began >= command && !slices.Contains(s.spent, u) })
 }
 
 func anyBefore(uploads []Upload, command uint64) bool {
@@ -175,16 +187,19 @@ const unsplit = 20
 // reached says that the repository has the receipt's commit. If not, it may have been made afresh under the same name.
 func (s *search) mayHaveMissed(r sentCommit, reached bool) bool {
 	switch {
-	case s.heard(r):
+	case s.heard(r) && (!r.Asked || s.wentOn || s.begunAfter(r.Command)):
 		s.heardSame = true
 	case s.Told > r.Command && (len(r.Changes) <= unsplit || s.begunAfter(s.Told)):
 		// The call that was told has ended, so this is another.
+	case s.heard(r):
+		// The client keeps an answer's cookie even if the body is then cut off, and nothing shows that it has gone on.
+		s.doubted = true
 	case s.sent(r) && (reached || !s.begunAfter(r.Command)):
 		// A later preupload does not show that the request is new, since it may be another thread's. Nor does the lack of one
 		// show that it is not, if the process preuploads several versions before it commits them.
 		s.doubted = true
 		if r.Asked && reached && len(s.uploadsOfPath()) > 0 && !s.begunAfter(r.Command) && !anyBefore(s.spent, r.Command) {
-			s.repeatOf = r.Commit
+			s.repeatOf, s.contested = r.Commit, r.Contested
 		}
 	default:
 		// A refused connection makes the client drop its cookies, so the receipt may be its own all the same. A preupload from
@@ -198,6 +213,7 @@ func (s *search) mayHaveMissed(r sentCommit, reached bool) bool {
 // note takes account of a receipt that the request does not repeat.
 func (s *search) note(r sentCommit) {
 	if _, wrote := r.find(s.path); wrote {
+		s.wentOn = s.wentOn || s.heard(r)
 		if i := slices.IndexFunc(s.Uploads, func(u Upload) bool { return u.ID == r.Upload }); i >= 0 {
 			s.spent = append(s.spent, s.Uploads[i])
 		}

@@ -36,6 +36,8 @@ type Sender struct {
 	Confirmed bool   `cbor:",omitzero" since:"5"`
 	// Told is the last command whose answer told the process that a request with this one's Mark is, or may be, a repeat.
 	Told uint64 `cbor:",omitzero" since:"5"`
+	// Forgot is the command of the oldest step whose cookie the hub has deleted for lack of room, or zero if it has deleted none.
+	Forgot uint64 `cbor:",omitzero" since:"5"`
 	// Once says that the client never sends a request of this kind a second time by itself.
 	Once bool `cbor:",omitzero" since:"5"`
 	// Folder says that the request may come from upload_folder although it has no preupload to show.
@@ -83,6 +85,8 @@ type sentCommit struct {
 	Once   bool    `cbor:",omitzero" since:"5"` // as in Sender
 	Folder bool    `cbor:",omitzero" since:"5"` // as in Sender
 	Idle   bool    `cbor:",omitzero" since:"5"` // neither it nor an earlier part of its upload changed anything
+	// Contested says that it named a parent, and that another of its process's uploads may send an equal request.
+	Contested bool `cbor:",omitzero" since:"5"`
 }
 
 // hashedChange is a short hash of a path, and one of the content that a commit left there.
@@ -143,7 +147,7 @@ func (c MakeCommit) Mark() ShortID {
 	path := c.LastWritten()
 	for _, change := range slices.Backward(c.Changes) {
 		if path == "" || change.Path == path {
-			sum := contentSum(change)
+			sum := change.ContentSum()
 			return ShortID(shortHash(append(sum[:], change.Path...)))
 		}
 	}
@@ -152,21 +156,13 @@ func (c MakeCommit) Mark() ShortID {
 
 func isLargeUpload(c trees.Change) bool { return c.Kind == trees.Large && c.Size >= 0 }
 
-// contentSum is the SHA-256 of a change's content, or zero for a deletion.
-func contentSum(c trees.Change) catalog.SHA256 {
-	if c.Kind == trees.Inline && c.SHA256 == (catalog.SHA256{}) {
-		return sha256.Sum256(c.Content)
-	}
-	return c.SHA256
-}
-
 // sentCommit makes a receipt for the request, with no commit in it yet.
 func (c MakeCommit) sentCommit(tx *catalog.Tx, ref string) sentCommit {
 	r := sentCommit{Command: tx.Meta().LastCommand, Time: tx.Now}
 	r.Topic = shortHash([]byte(ref + "\x00" + WithoutPart(c.Summary)))
 	last := map[uint64]uint64{}
 	for _, change := range c.Changes {
-		sum := contentSum(change)
+		sum := change.ContentSum()
 		last[shortHash([]byte(change.Path))] = binary.BigEndian.Uint64(sum[:])
 	}
 	for _, path := range slices.Sorted(maps.Keys(last)) {
@@ -233,6 +229,7 @@ func (c MakeCommit) keepSentCommit(tx *catalog.Tx, ref string, made gitobj.Oid, 
 	}
 	r := c.sentCommit(tx, ref)
 	r.Commit, r.Idle = made, idle
+	r.Contested = tx.Has(catalog.CommitsLandOnce) && c.Parent != "" && c.openUploads(tx, made) > 1
 	sentCommits.Put(tx, prefix.U64(^count), r)
 	if count > sentCommitsKept {
 		sentCommits.Delete(tx, prefix.U64(^(count - sentCommitsKept)))
@@ -248,7 +245,7 @@ func (c MakeCommit) isAppliedTo(v *catalog.View, head revisions.Commit) bool {
 		if change.Kind == trees.NoEntry {
 			return e.Kind != trees.NoEntry
 		}
-		return e.SHA256 != contentSum(change) || e.Kind.InBundles() && !files.IsCommitted(v, c.Repo, e.SHA256)
+		return e.SHA256 != change.ContentSum() || e.Kind.InBundles() && !files.IsCommitted(v, c.Repo, e.SHA256)
 	})
 }
 

@@ -22,6 +22,14 @@ type Change struct {
 	Size    int64      // if Large: the size the client expects. It is -1 for a file that is copied inside the hub
 }
 
+// ContentSum is the SHA-256 of the change's content, or zero for a deletion.
+func (c Change) ContentSum() catalog.SHA256 {
+	if c.Kind == Inline && c.SHA256 == (catalog.SHA256{}) {
+		return sha256.Sum256(c.Content)
+	}
+	return c.SHA256
+}
+
 // Edit is one commit's changes to a tree.
 type Edit struct {
 	Base    PageID // the root of the tree before the changes
