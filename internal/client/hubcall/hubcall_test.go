@@ -1,7 +1,9 @@
 package hubcall
 
 import (
+	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -78,7 +80,21 @@ func TestAFileThatIsListedButCannotBeReadIsNotServed(t *testing.T) {
 	}))
 	defer hub.Close()
 	c := &Client{Endpoint: hub.URL, Type: "model", Repo: "a/b", Token: func() string { return "" }, HTTP: hub.Client()}
-	if c.Serves(t.Context(), "main", "lost") || !c.Serves(t.Context(), "main", "sound") {
+	if must.Get(c.Serves(t.Context(), "main", "lost")) || !must.Get(c.Serves(t.Context(), "main", "sound")) {
 		t.Error("the lost file counts as served, or the sound one does not")
+	}
+}
+
+func TestAnAncestorThatAnImportMadeIsToldFromOthers(t *testing.T) {
+	imported := hubapi.ImportSummary("c/d", strings.Repeat("e", 40))
+	hub := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(w, `[{"id": "3", "title": %q}, {"id": "2", "title": "a fix"}, {"id": "1", "title": %[1]q}]`, imported)
+	}))
+	defer hub.Close()
+	c := &Client{Endpoint: hub.URL, Type: "model", Repo: "a/b", Token: func() string { return "" }, HTTP: hub.Client()}
+	got := must.Get(c.InHistory(t.Context(), "3", []string{"1", "2", "3"}))
+	want := map[string]hubapi.Kinship{"1": hubapi.ImportedBefore, "2": hubapi.Ancestor, "3": hubapi.Ancestor}
+	if !maps.Equal(got, want) {
+		t.Errorf("the commits are %v", got)
 	}
 }

@@ -97,16 +97,16 @@ func (c *Client) Summaries(ctx context.Context, commit string, limit int) (summa
 	return summaries, err
 }
 
-// InHistory returns those of the candidates that are the commit or one of its ancestors. A candidate may also be the id
-// that such a commit had on the hub from which it was imported.
-func (c *Client) InHistory(ctx context.Context, commit string, candidates []string) (map[string]bool, error) {
+// InHistory says how each of the candidates stands to the commit. A candidate may also be the id
+// that a commit had on the hub from which it was imported.
+func (c *Client) InHistory(ctx context.Context, commit string, candidates []string) (map[string]hubapi.Kinship, error) {
 	found, err := c.findAncestors(ctx, commit, candidates)
 	if err != nil {
 		return nil, err
 	}
 	copies := map[string]string{}
 	for _, id := range candidates {
-		if found[id] {
+		if found[id] != hubapi.Unrelated {
 			continue
 		}
 		copied, err := c.FindRef(ctx, refname.TagPrefix+refname.ImportedTag(id))
@@ -123,23 +123,27 @@ func (c *Client) InHistory(ctx context.Context, commit string, candidates []stri
 	return found, err
 }
 
-func (c *Client) findAncestors(ctx context.Context, commit string, candidates []string) (map[string]bool, error) {
-	found := map[string]bool{}
-	for len(found) < len(candidates) {
-		var page []struct{ ID string }
-		if err := c.Call(ctx, Long, c.repo().RevisionPath("commits", commit)+"?limit=1000", nil, readJSON(&page)); err != nil {
+func (c *Client) findAncestors(ctx context.Context, commit string, candidates []string) (map[string]hubapi.Kinship, error) {
+	found := map[string]hubapi.Kinship{}
+	for from := commit; len(found) < len(candidates); {
+		var page []struct{ ID, Title string }
+		if err := c.Call(ctx, Long, c.repo().RevisionPath("commits", from)+"?limit=1000", nil, readJSON(&page)); err != nil {
 			return nil, err
 		}
 		for _, ancestor := range page {
-			if slices.Contains(candidates, ancestor.ID) {
-				found[ancestor.ID] = true
+			switch {
+			case !slices.Contains(candidates, ancestor.ID):
+			case ancestor.ID != commit && hubapi.ImportedFrom.MatchString(ancestor.Title):
+				found[ancestor.ID] = hubapi.ImportedBefore
+			default:
+				found[ancestor.ID] = hubapi.Ancestor
 			}
 		}
 		// Each page is asked for from the oldest commit of the page before, so a page with one commit is the last.
 		if len(page) < 2 || !gitobj.IsOid(page[len(page)-1].ID) {
 			break
 		}
-		commit = page[len(page)-1].ID
+		from = page[len(page)-1].ID
 	}
 	return found, nil
 }
@@ -206,10 +210,14 @@ func (c *Client) ReadFile(ctx context.Context, commit string, f hubapi.File) (co
 	return content, err
 }
 
-// Serves reports whether the hub can still give a file of a commit. Any failure counts as no. It asks for the first
-// byte, since a HEAD is answered even if the hub has lost the bytes.
-func (c *Client) Serves(ctx context.Context, commit, path string) bool {
-	return c.send(ctx, Brief, request{method: http.MethodGet, path: c.repo().FilePath(commit, path), byteRange: hubapi.ByteRange(0, 1)}, readUpTo(1, new([]byte))) == nil
+// Serves reports whether the hub can still give a file of a commit. It asks for the first byte, since a HEAD is answered
+// even if the hub has lost the bytes. It returns an error if it has waited in vain for an answer either way.
+func (c *Client) Serves(ctx context.Context, commit, path string) (bool, error) {
+	err := c.send(ctx, Brief, request{method: http.MethodGet, path: c.repo().FilePath(commit, path), byteRange: hubapi.ByteRange(0, 1)}, readUpTo(1, new([]byte)))
+	if err != nil && hubapi.Transient(err) {
+		return false, err
+	}
+	return err == nil, nil
 }
 
 // ReadRange downloads the bytes [from, to) of a file of a commit in one request. The caller checks them.

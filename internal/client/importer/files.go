@@ -99,7 +99,7 @@ func (j *Job) commit(ctx context.Context, source, parent string, changes []diffe
 	if err != nil {
 		return "", err
 	}
-	return j.To.CommitVerbatim(ctx, workBranch, parent, j.summary(source), deleted, added)
+	return j.To.CommitVerbatim(ctx, workBranch, parent, hubapi.ImportSummary(j.From.Repo, source), deleted, added)
 }
 
 // prepare makes a file ready to be committed. It copies a large file to the hub, and reads a small one into memory.

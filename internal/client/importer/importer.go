@@ -15,7 +15,6 @@ import (
 	"maps"
 	"net"
 	"net/http"
-	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -170,12 +169,6 @@ func (j *Job) checkImported(ctx context.Context, source string) error {
 	}
 	return err
 }
-
-// summary returns the summary of each commit that copies the source's commit with this id.
-func (j *Job) summary(source string) string { return "Import " + j.From.Repo + " at " + source }
-
-// importSummary matches what summary returns, and captures the name of the source.
-var importSummary = regexp.MustCompile(`^Import (\S+) at [0-9a-f]{40}$`)
 
 // copyCommit gives the work branch the same files as a commit of the source, lists them again to be sure, and tags the
 // result as imported. have is the refs of the repository that is being written, and copyCommit keeps it up to date.

@@ -102,7 +102,7 @@ func (j *Job) moveBranch(ctx context.Context, name, before, commit string, have 
 // madeByImport reports whether an import made a commit. An imported/ tag does not show that, since a user's commit gets
 // one if it has the files of one of the source's. The tag is needed only if the source had another name then.
 func (j *Job) madeByImport(commit, summary string, have hubcall.Refs) bool {
-	match := importSummary.FindStringSubmatch(summary)
+	match := hubapi.ImportedFrom.FindStringSubmatch(summary)
 	if match == nil {
 		return false
 	}

@@ -8,8 +8,8 @@ package folder
 //   - A note, which the stock client and every pull write, names a commit that the repository has or once had.
 //
 // Such a file is destroyed only if it is of this line: a pull of the same Revision.Line brought it, or its note names
-// the revision's commit or an ancestor. One that a pull of another line brought counts too, while the hub still serves it.
-// Any other is set aside, since it may be the last copy of an adapter from another
+// the revision's commit or an ancestor. One that a pull of another line brought counts too while the hub still serves it, and
+// so does one from an earlier import. Any other is set aside, since it may be the last copy of an adapter from another
 // branch, or the original that a job wrote and uploaded. See altered.go.
 //
 // A file that has been written to since is called altered. New weights that are saved over old ones have the same name
@@ -31,6 +31,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"granary/internal/client/hubapi"
 	"granary/internal/format/gitobj"
@@ -103,9 +104,21 @@ func (l *local) identify(ctx context.Context, rev Revision) (err error) {
 	for _, n := range l.notes {
 		hasHad[n.commit] = sync.OnceValues(func() (bool, error) { return l.repo.HasHad(ctx, n.commit) })
 	}
-	ancestors := sync.OnceValues(func() (map[string]bool, error) {
+	ancestors := sync.OnceValues(func() (map[string]hubapi.Kinship, error) {
 		return l.repo.InHistory(ctx, rev.Commit, slices.Collect(maps.Keys(hasHad)))
 	})
+	// Each question to a hub that cannot answer is a long wait, so after the first the other files are set aside unasked.
+	var unanswered atomic.Bool
+	serves := func(commit, name string) bool {
+		if unanswered.Load() {
+			return false
+		}
+		served, err := l.repo.Serves(ctx, commit, name)
+		if err != nil {
+			unanswered.Store(true)
+		}
+		return served
+	}
 	found := make([]knownFile, len(names))
 	err = parallel.For(ctx, len(names), hashesAtOnce, func(_ context.Context, i int) (err error) {
 		name, k := names[i], &found[i]
@@ -114,7 +127,8 @@ func (l *local) identify(ctx context.Context, rev Revision) (err error) {
 		}
 		if n := l.notes[name]; !k.isAltered() && !k.found && !k.ofThisLine && n.etag == k.etag && rev.Filter.Takes(name) {
 			inHistory, err := ancestors()
-			k.ofThisLine = inHistory[n.commit] || err == nil && k.pulled && l.repo.Serves(ctx, n.commit, name)
+			kin := inHistory[n.commit]
+			k.ofThisLine = kin == hubapi.Ancestor || err == nil && (k.pulled || kin == hubapi.ImportedBefore) && serves(n.commit, name)
 			return err
 		}
 		return nil

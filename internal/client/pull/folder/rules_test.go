@@ -3,6 +3,7 @@ package folder
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -55,7 +57,7 @@ func filtered(rev Revision, patterns ...string) Revision {
 // repository is a Repository whose commits are the characters of the string, which is also its id.
 type repository string
 
-const theRepo, otherRepo repository = "01234", "f"
+const theRepo, otherRepo repository = "01234ab", "f"
 
 func (r repository) RepoID(context.Context, string) (string, error) { return string(r), nil }
 
@@ -63,17 +65,23 @@ func (r repository) HasHad(_ context.Context, commit string) (bool, error) {
 	return strings.Contains(string(r), commit[:1]), nil
 }
 
-// InHistory takes each commit for the parent of the next one.
-func (r repository) InHistory(_ context.Context, commit string, candidates []string) (map[string]bool, error) {
-	found := map[string]bool{}
+// InHistory takes each commit for the parent of the next one, except that imports made a and b before all the others.
+func (r repository) InHistory(_ context.Context, commit string, candidates []string) (map[string]hubapi.Kinship, error) {
+	found := map[string]hubapi.Kinship{}
 	for _, c := range candidates {
-		found[c] = strings.Contains(string(r), c[:1]) && c <= commit
+		if c[0] == 'a' || c[0] == 'b' {
+			found[c] = hubapi.ImportedBefore
+		} else if strings.Contains(string(r), c[:1]) && c <= commit {
+			found[c] = hubapi.Ancestor
+		}
 	}
 	return found, nil
 }
 
-// Serves is true of commit 4 alone, as if the files of the others had been purged.
-func (repository) Serves(_ context.Context, commit, _ string) bool { return commit[0] == '4' }
+// Serves is true of commits 4 and b alone, as if the files of the others had been purged.
+func (repository) Serves(_ context.Context, commit, _ string) (bool, error) {
+	return commit[0] == '4' || commit[0] == 'b', nil
+}
 
 // setAsideIn returns what pulls have set aside in a work folder.
 func setAsideIn(work string) files {
@@ -111,6 +119,31 @@ var (
 	sharded = files{"config.json": "c2", "model.safetensors.index.json": "i", "model-00001-of-00002.safetensors": "s1", "model-00002-of-00002.safetensors": "s2"}
 	adapter = files{"adapter_config.json": "ac", "adapter_model.safetensors": "aw"}
 )
+
+// silent is a Repository that cannot say whether it serves a file.
+type silent struct {
+	repository
+	asked *atomic.Int32
+}
+
+func (s silent) Serves(context.Context, string, string) (bool, error) {
+	s.asked.Add(1)
+	return false, errors.New("no answer")
+}
+
+func TestAHubThatCannotAnswerIsNotAskedAboutEveryFile(t *testing.T) {
+	dir, many, hub := t.TempDir(), files{}, silent{theRepo, new(atomic.Int32)}
+	for i := range 3 * hashesAtOnce {
+		many[fmt.Sprint("extra-", i)] = fmt.Sprint(i)
+	}
+	rev := commitOf("4", many)
+	rev.Line = "lora"
+	must.Get(pullWith(t, Local(dir, hub), rev, many, nil))
+	must.Get(pullWith(t, Local(dir, hub), commitOf("2", single), single, nil))
+	if kept := setAsideIn(filepath.Join(dir, localWork)); hub.asked.Load() > hashesAtOnce || !maps.Equal(kept, many) {
+		t.Errorf("the hub was asked %d times, and %d files were set aside", hub.asked.Load(), len(kept))
+	}
+}
 
 func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 	type step func(t *testing.T, dir string)
@@ -177,6 +210,8 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 		"an unseen edit, then an update":                {before: []step{pulled("1", single), rotted}, next: tuned, want: tuned, setAside: files{"model.safetensors": "xx"}},
 		"an unseen edit, then a reshard":                {before: []step{pulled("1", single), rotted}, next: sharded, want: sharded, setAside: files{"model.safetensors": "xx"}},
 		"a download from another branch":                {before: []step{pulled("2", single), downloaded("3", adapter)}, next: single, want: single, setAside: adapter},
+		"a download of an earlier import":               {before: []step{downloaded("a", adapter)}, next: single, want: single, setAside: adapter},
+		"an import that the hub still has":              {before: []step{downloaded("b", adapter)}, next: single, want: single},
 		"a pull from another branch":                    {before: []step{pulled("2", single), ofLine("lora", "3", union(single, adapter), "adapter*")}, next: single, want: single, setAside: adapter},
 		"an earlier release's pull, then a squash":      {before: []step{byEarlierRelease(union(single, adapter))}, next: sharded, want: sharded, setAside: adapter},
 		"a pull of a branch that the hub still has":     {before: []step{ofLine("lora", "4", union(tuned, adapter))}, next: single, want: single},
