@@ -37,7 +37,9 @@ func main() {
 	}
 	command, err := parser.Parse(args)
 	parser.FatalIfErrorf(err)
-	parser.FatalIfErrorf(command.Run())
+	if err := command.Run(); err != nil {
+		parser.FatalIfErrorf(printableError{err})
+	}
 }
 
 func newParser(ctx context.Context) *kong.Kong {

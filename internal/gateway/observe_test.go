@@ -30,7 +30,7 @@ func TestLogsAndMetricsHoldNoSecret(t *testing.T) {
 	signed, token := strings.Repeat("s1-_", 40), api.NewToken()
 	for _, target := range []string{
 		"/api/xet/data/" + signed, "//api/xet//data/" + signed, "/hub/api/xet/data/" + signed + "/", "/api/xet/data/abc?pass=" + signed,
-		"/api/lfs/upload?ticket=" + signed + "&part=1", "/api/users/" + token, "/ann/model/resolve/" + token,
+		"/api/lfs/upload?ticket=" + signed + "&part=1", "/api/users/" + token, "/ann/model/resolve/" + token, "/api/xet/v1/" + signed,
 	} {
 		for _, method := range []string{http.MethodGet, http.MethodPost} {
 			observe(mux).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(method, target, nil))

@@ -141,8 +141,8 @@ func RequestID(w http.ResponseWriter) string {
 }
 
 // secrets matches what grants access and may be found in a path or an error: a Hub
-// token, a signed URL's query, and its path.
-var secrets = regexp.MustCompile(`(hf_)[0-9A-Za-z]{30,}|((?:pass|ticket)=|xet/+data/+)[\w-]{32,}`)
+// token, a signed URL's query, its path, and a word that is longer than any name, as a Xet token is.
+var secrets = regexp.MustCompile(`(hf_)[0-9A-Za-z]{30,}|((?:pass|ticket)=|xet/+data/+)[\w-]{32,}|[\w-]{97,}`)
 
 // Redact makes text that came from a client's request fit for a log.
 func Redact(text string) string { return secrets.ReplaceAllString(text, "$1$2...") }
