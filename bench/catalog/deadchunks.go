@@ -29,7 +29,7 @@ func (c *deadChunksCmd) Run(ctx context.Context) error {
 	for repo, f := range files.ListCommitted(v, 100, 0, catalog.SHA256{}) {
 		going = append(going, compaction.File{Repo: repo, SHA256: f.SHA256})
 	}
-	freed := must(compaction.FreeableFiles(ctx, v, going))
+	freed := must(compaction.FreeableFiles(ctx, v, going, func(catalog.RepoID) bool { return false }))
 	dryRun, _ := usage()
 	fmt.Printf("dry_run: freed_gb=%.1f took_s=%.1f cpu_s=%.1f\n", float64(freed)/1e9, time.Since(start).Seconds(), dryRun)
 

@@ -3,6 +3,7 @@ package compaction
 import (
 	"context"
 	"iter"
+	"maps"
 	"slices"
 
 	"granary/internal/catalog"
@@ -12,14 +13,68 @@ import (
 	"granary/internal/format/xet"
 )
 
-// Freeable says, for each holder, how many stored bytes cleanup and compaction would free if all its committed files were deleted.
-// A holder is any set of files, such as a repository's, and holderOf gives each file the number of its holder. groups maps holders
-// to larger ones, such as their owners, which get an answer too. Holder 0 gets none. v must be one snapshot, and have no budget.
+// A Holder is a repository, as Freeable needs to know it.
+type Holder struct {
+	Owner  uint32 // a number that no holder has, and not zero
+	Public bool
+}
+
+// Freed has a number of bytes for each holder and each owner.
+type Freed struct {
+	Exact map[uint32]int64
+	// Discreet leaves out of account the files of other owners that are not public, so that it tells an owner nothing about them.
+	Discreet map[uint32]int64
+}
+
+// Freeable says, for each holder and each owner, how many stored bytes cleanup and compaction would free if all its committed files
+// were deleted. holderOf gives each file the number of its holder, or 0 for none. v must be one snapshot, and have no budget.
 //
 // A bundle that only one holder uses counts in full. Of a shared bundle, a holder frees the chunks that no other holder
 // has. The catalog does not know chunks' sizes, so each is taken to have the mean size of its bundle's.
-func Freeable(ctx context.Context, v *catalog.View, holderOf func(catalog.RepoID, catalog.SHA256) uint32, groups map[uint32]uint32) (map[uint32]int64, error) {
-	return freeable(ctx, v, storage.CurrentRefs(v), files.CommittedRecipes(v, holderOf), groups)
+func Freeable(ctx context.Context, v *catalog.View, holderOf func(catalog.RepoID, catalog.SHA256) uint32, holders map[uint32]Holder) (Freed, error) {
+	freed := Freed{map[uint32]int64{}, map[uint32]int64{}}
+	ownerOf := func(holder uint32) uint32 { return holders[holder].Owner }
+	add := func(to map[uint32]int64, ref bundle.Ref, runs []run) {
+		addFreed(to, v, ref, runs, itself)
+		addFreed(to, v, ref, runs, ownerOf)
+	}
+	err := eachGeneration(ctx, storage.CurrentRefs(v), mostRuns(v.Meta().Bundles), files.CommittedRecipes(v, holderOf), func(ref bundle.Ref, runs []run) {
+		add(freed.Exact, ref, runs)
+		for seen := range seenByOwners(ref.Chunks(), runs, holders) {
+			add(freed.Discreet, ref, seen)
+		}
+	})
+	return freed, err
+}
+
+// seenByOwners yields, for each owner of some of a bundle's runs, those runs and what other owners have in public. The latter
+// comes as holder 0.
+func seenByOwners(chunks int, runs []run, holders map[uint32]Holder) iter.Seq[[]run] {
+	owned, public := map[uint32][]run{}, []run{}
+	for _, r := range runs {
+		h := holders[r.holder]
+		owned[h.Owner] = append(owned[h.Owner], r)
+		if h.Public {
+			public = append(public, r)
+		}
+	}
+	var uses []use
+	if len(owned) > 1 {
+		uses = usesOf(chunks, public, func(holder uint32) uint32 { return holders[holder].Owner })
+	}
+	return func(yield func([]run) bool) {
+		for _, owner := range slices.Sorted(maps.Keys(owned)) {
+			seen := owned[owner]
+			for i, u := range uses {
+				if u.shared || u.used && u.by != owner {
+					seen = append(seen, run{from: uint16(i), to: uint16(i + 1)})
+				}
+			}
+			if !yield(seen) {
+				return
+			}
+		}
+	}
 }
 
 // A File is one repository's file.
@@ -31,72 +86,85 @@ type File struct {
 // mostSingledOut bounds the memory of FreeableFiles. It is 17 TB of full bundles.
 const mostSingledOut = 1 << 18
 
-// FreeableFiles is Freeable for one holder, which has these files. Unless they are very many,
-// it reads the other files' recipes once and no other generation, which is much faster.
-func FreeableFiles(ctx context.Context, v *catalog.View, going []File) (int64, error) {
+// FreeableFiles is Freeable for one holder, which has these files. It leaves the repositories that are hidden out of account. Unless
+// the files are very many, it reads the other files' recipes once and no other generation, which is much faster.
+func FreeableFiles(ctx context.Context, v *catalog.View, going []File, hidden func(catalog.RepoID) bool) (int64, error) {
+	const staying, leaving, ignored = 0, 1, 2
 	goes := map[File]bool{}
 	for _, f := range going {
 		goes[f] = true
 	}
 	holderOf := func(repo catalog.RepoID, sum catalog.SHA256) uint32 {
-		if goes[File{repo, sum}] {
-			return 1
+		switch {
+		case goes[File{repo, sum}]:
+			return leaving
+		case hidden(repo):
+			return ignored
 		}
-		return 0
+		return staying
 	}
+	generations, matters := bundlesOf(v, going)
+	recipes := func(yield func(files.Recipe, uint32) bool) {
+		for r, holder := range files.CommittedRecipes(v, holderOf) {
+			if holder != ignored && slices.ContainsFunc(r.Bundles, matters) && !yield(r, holder) {
+				return
+			}
+		}
+	}
+	freed := map[uint32]int64{}
+	err := eachGeneration(ctx, generations, mostRuns(v.Meta().Bundles), recipes, func(ref bundle.Ref, runs []run) { addFreed(freed, v, ref, runs, itself) })
+	return freed[leaving], err
+}
+
+// bundlesOf returns the generations of the files' bundles, and a test for those bundles. If they are very many, it returns all.
+func bundlesOf(v *catalog.View, some []File) (iter.Seq[bundle.Ref], func(xet.Hash) bool) {
 	theirs := map[xet.Hash]bool{}
 	var generations []bundle.Ref
-	for _, f := range going {
+	for _, f := range some {
 		for _, hash := range files.BundlesOf(v, f.Repo, f.SHA256) {
 			if !theirs[hash] {
 				theirs[hash], generations = true, append(generations, storage.CurrentGeneration(v, hash).Ref)
 			}
 		}
 		if len(theirs) > mostSingledOut {
-			freed, err := Freeable(ctx, v, holderOf, nil)
-			return freed[1], err
+			return storage.CurrentRefs(v), func(xet.Hash) bool { return true }
 		}
 	}
-	recipes := func(yield func(files.Recipe, uint32) bool) {
-		for r, holder := range files.CommittedRecipes(v, holderOf) {
-			if slices.ContainsFunc(r.Bundles, func(hash xet.Hash) bool { return theirs[hash] }) && !yield(r, holder) {
-				return
-			}
-		}
-	}
-	freed, err := freeable(ctx, v, slices.Values(generations), recipes, nil)
-	return freed[1], err
+	return slices.Values(generations), func(hash xet.Hash) bool { return theirs[hash] }
 }
 
-func freeable(ctx context.Context, v *catalog.View, generations iter.Seq[bundle.Ref], recipes labelledRecipes, groups map[uint32]uint32) (map[uint32]int64, error) {
-	freed := map[uint32]int64{}
-	add := func(ref bundle.Ref, runs []run, as func(holder uint32) uint32) {
-		first := as(runs[0].holder)
-		if !slices.ContainsFunc(runs, func(r run) bool { return as(r.holder) != first }) {
-			freed[first] += int64(ref.BodyLen)
-			return
-		}
-		stored := max(ref.Chunks()-storage.ChunksOf(v, ref.Hash).Dropped.Len(), 1)
-		for holder, n := range soleChunks(ref.Chunks(), runs, as) {
-			freed[holder] += int64(ref.BodyLen) * int64(min(n, stored)) / int64(stored)
+func itself(holder uint32) uint32 { return holder }
+
+// addFreed adds what each holder of the runs would free of one generation. as gives the number under which a holder is counted.
+func addFreed(freed map[uint32]int64, v *catalog.View, ref bundle.Ref, runs []run, as func(holder uint32) uint32) {
+	if len(runs) == 0 {
+		return
+	}
+	first := as(runs[0].holder)
+	if !slices.ContainsFunc(runs, func(r run) bool { return as(r.holder) != first }) {
+		freed[first] += int64(ref.BodyLen)
+		return
+	}
+	sole := map[uint32]int{}
+	for _, u := range usesOf(ref.Chunks(), runs, as) {
+		if u.used && !u.shared {
+			sole[u.by]++
 		}
 	}
-	err := eachGeneration(ctx, generations, mostRuns(v.Meta().Bundles), recipes, func(ref bundle.Ref, runs []run) {
-		if len(runs) > 0 {
-			add(ref, runs, func(holder uint32) uint32 { return holder })
-			add(ref, runs, func(holder uint32) uint32 { return groups[holder] })
-		}
-	})
-	delete(freed, 0)
-	return freed, err
+	stored := max(ref.Chunks()-storage.ChunksOf(v, ref.Hash).Dropped.Len(), 1)
+	for holder, n := range sole {
+		freed[holder] += int64(ref.BodyLen) * int64(min(n, stored)) / int64(stored)
+	}
 }
 
-// soleChunks counts, for each holder, the chunks that no other has.
-func soleChunks(chunks int, runs []run, as func(holder uint32) uint32) map[uint32]int {
-	type use struct {
-		by           uint32
-		used, shared bool
-	}
+// use says who has a chunk: nobody, one holder, or several.
+type use struct {
+	by           uint32
+	used, shared bool
+}
+
+// usesOf returns the use of each of a bundle's chunks.
+func usesOf(chunks int, runs []run, as func(holder uint32) uint32) []use {
 	uses := make([]use, chunks)
 	for _, r := range runs {
 		holder := as(r.holder)
@@ -105,11 +173,5 @@ func soleChunks(chunks int, runs []run, as func(holder uint32) uint32) map[uint3
 			uses[i] = use{holder, true, u.shared || u.used && u.by != holder}
 		}
 	}
-	counts := map[uint32]int{}
-	for _, u := range uses {
-		if u.used && !u.shared {
-			counts[u.by]++
-		}
-	}
-	return counts
+	return uses
 }

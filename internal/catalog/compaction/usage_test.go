@@ -26,14 +26,18 @@ func rigWithStagers(t *testing.T) *catalogtest.Rig {
 	return r
 }
 
-func upload(r *catalogtest.Rig, number, chunks int) bundle.Ref {
-	var receipts []storage.Receipt
+// receipts has one for each of those stagers.
+func receipts() (all []storage.Receipt) {
 	for id := range catalog.NodeID(storage.Copies) {
-		receipts = append(receipts, storage.Receipt{Node: id + 1, BootID: 1, Index: storage.CopyIndex})
+		all = append(all, storage.Receipt{Node: id + 1, BootID: 1, Index: storage.CopyIndex})
 	}
+	return all
+}
+
+func upload(r *catalogtest.Rig, number, chunks int) bundle.Ref {
 	hash := xet.ChunkHash([]byte{byte(number)})
 	gen := catalogtest.Do(r, storage.OpenUpload{Hash: hash}).Gen
-	return catalogtest.Do(r, storage.RecordUpload{Ref: bundle.Ref{Gen: gen, Hash: hash, TableLen: uint32(bundle.TableLen(chunks))}, Receipts: receipts}).Ref
+	return catalogtest.Do(r, storage.RecordUpload{Ref: bundle.Ref{Gen: gen, Hash: hash, TableLen: uint32(bundle.TableLen(chunks))}, Receipts: receipts()}).Ref
 }
 
 func TestNarrowWindowsFindTheSameChunks(t *testing.T) {

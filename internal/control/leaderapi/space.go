@@ -21,6 +21,9 @@ type Freeable struct {
 	Counted time.Time // when the figures were last known to be right, or zero if the first count is still under way
 	Repos   map[catalog.RepoID]int64
 	Owners  map[catalog.UserID]int64
+	// These are for all but operators. They take no account of what other owners have in private, and so tell nothing of it.
+	DiscreetRepos  map[catalog.RepoID]int64 `cbor:",omitzero"`
+	DiscreetOwners map[catalog.UserID]int64 `cbor:",omitzero"`
 }
 
 // DryRun is what a retention rule would take at the next cleanup pass.

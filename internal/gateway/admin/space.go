@@ -75,6 +75,9 @@ func (s *Server) Space(r *http.Request, c api.Caller, only string) (out Space, _
 	if err != nil {
 		return out, err
 	}
+	if !c.Operator {
+		freeable.Repos, freeable.Owners = freeable.DiscreetRepos, freeable.DiscreetOwners
+	}
 	out = Space{freeable.Counted, []Usage{}, []Usage{}}
 	listed := func(owner catalog.UserID) bool { return only == "" || owner == wanted.ID }
 	inside := func(owner catalog.UserID) bool { return c.Operator || c.AccessIn(owner) >= accounts.Read }

@@ -76,7 +76,7 @@ func foresee(ctx context.Context, v *catalog.View, c policies.SetRule, x retenti
 		}
 	}
 	if out.Files > 0 {
-		out.FreedBytes, err = compaction.FreeableFiles(ctx, v, slices.Collect(maps.Keys(named)))
+		out.FreedBytes, err = compaction.FreeableFiles(ctx, v, slices.Collect(maps.Keys(named)), hiddenFrom(v, c.User))
 	}
 	return out, err
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/compaction"
 	"granary/internal/catalog/repos"
 	"granary/internal/control/leaderapi"
@@ -78,29 +79,39 @@ func (e *Estimator) Freeable(ctx context.Context, _ struct{}) (none leaderapi.Fr
 // countSpace makes a new count, and stores it in e.last.
 func (e *Estimator) countSpace(v *catalog.View) error {
 	c := &spaceCount{of: v.Meta().Versions,
-		Freeable: leaderapi.Freeable{Counted: time.Now(), Repos: map[catalog.RepoID]int64{}, Owners: map[catalog.UserID]int64{}}}
+		Freeable: leaderapi.Freeable{Counted: time.Now(), Repos: map[catalog.RepoID]int64{}, Owners: map[catalog.UserID]int64{},
+			DiscreetRepos: map[catalog.RepoID]int64{}, DiscreetOwners: map[catalog.UserID]int64{}}}
 	// Give each repository and each owner a number from 1 on, for compaction.Freeable. The files of a repository that is
 	// being copied or erased fall under 0, which is not reported.
-	repoNumbers, ownerNumbers, groups := map[catalog.RepoID]uint32{}, map[catalog.UserID]uint32{}, map[uint32]uint32{}
+	repoNumbers, ownerNumbers, holders := map[catalog.RepoID]uint32{}, map[catalog.UserID]uint32{}, map[uint32]compaction.Holder{}
 	next := func() uint32 { return uint32(1 + len(repoNumbers) + len(ownerNumbers)) }
 	for repo := range repos.All(v) {
 		if ownerNumbers[repo.Owner] == 0 {
 			ownerNumbers[repo.Owner] = next()
 		}
 		n := next()
-		repoNumbers[repo.ID], groups[n] = n, ownerNumbers[repo.Owner]
+		repoNumbers[repo.ID], holders[n] = n, compaction.Holder{Owner: ownerNumbers[repo.Owner], Public: !repo.Private}
 	}
-	freed, err := compaction.Freeable(e.tenure.Context(), v, func(id catalog.RepoID, _ catalog.SHA256) uint32 { return repoNumbers[id] }, groups)
+	freed, err := compaction.Freeable(e.tenure.Context(), v, func(id catalog.RepoID, _ catalog.SHA256) uint32 { return repoNumbers[id] }, holders)
 	if err != nil {
 		return err
 	}
 	for id, n := range repoNumbers {
-		c.Repos[id] = freed[n]
+		c.Repos[id], c.DiscreetRepos[id] = freed.Exact[n], freed.Discreet[n]
 	}
 	for id, n := range ownerNumbers {
-		c.Owners[id] = freed[n]
+		c.Owners[id], c.DiscreetOwners[id] = freed.Exact[n], freed.Discreet[n]
 	}
 	c.took = time.Since(c.Counted)
 	e.last.Store(c)
 	return nil
+}
+
+// hiddenFrom returns a test for the repositories of whose files a figure must tell the user nothing. An operator's figures are exact.
+func hiddenFrom(v *catalog.View, user catalog.UserID) func(catalog.RepoID) bool {
+	who, readable := accounts.IdentityOf(v, user), map[catalog.RepoID]bool{}
+	for repo := range repos.All(v) {
+		readable[repo.ID] = repos.AccessOf(who, repo) >= accounts.Read
+	}
+	return func(id catalog.RepoID) bool { return !who.Operator && !readable[id] }
 }

@@ -1,0 +1,19 @@
+# `granary space` told when a stranger stored the same file
+
+**Found by** a tester, which is a model.
+
+**How it showed.** Bob's `freed_bytes` fell to 0 when Alice pushed the same file to a private repository. `retain --dry-run` has the same figure.
+
+**Cause.** It counted every repository's references.
+
+**Fix.** For all but operators, `space` counts only the owner's repositories and public ones, and a dry run only those that the caller can read.
+Hiding the figure would have been simpler, but owners need it to choose what to delete.
+
+## Cost
+
+The figure is too high by what others keep in private. The leader's count makes both sets of figures in its one pass.
+While the leader runs the fourth release, only operators get the figure of `space`.
+
+## Tests
+
+`TestAnOwnersFiguresTellNothingOfOthersPrivateFiles`.
