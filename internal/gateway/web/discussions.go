@@ -55,7 +55,7 @@ func (p *webPage) showThread(status int, data fields) error {
 	comments := map[int]template.HTML{}
 	for _, e := range t.Events[from:to] {
 		if e.Type == threads.Commented {
-			if comments[e.Num], err = p.render(e.Text, document{anchors: fmt.Sprint("comment-", e.Num, "-")}); err != nil {
+			if comments[e.Num], err = p.render(e.Text, document{repo: p.Repo, anchors: fmt.Sprint("comment-", e.Num, "-")}); err != nil {
 				return err
 			}
 		}

@@ -87,7 +87,7 @@ func TestMarkdownFilesAreRenderedWhereTheyLie(t *testing.T) {
 	page := b.visit(200, "ann", "/ann/model/blob/main/docs/Guide.MD", "")
 	for _, want := range []string{
 		"title: &lt;b&gt;", `<h1 id="guide">`, `href="/ann/model/blob/main/docs/next.md?a=1#top"`, `href="/ann/model/blob/main/README.md"`,
-		`src="/ann/model/resolve/main/assets/x.png"`, `href="/bob/model"`, `src="//example.com/y.png"`,
+		`src="/ann/model/resolve/main/assets/x.png"`, `href="/bob/model"`, `<img>`,
 		`<input type="checkbox" disabled checked> done`, `<input type="checkbox" disabled> open`, `href="#fn:1"`, `<li id="fn:1">`,
 	} {
 		b.says(page, want)

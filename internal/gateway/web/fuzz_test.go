@@ -51,7 +51,7 @@ func FuzzMarkdownStaysInItsPlace(f *testing.F) {
 				t.Fatalf("%q has a %s", out, n.Data)
 			}
 			for _, a := range n.Attr {
-				script := views[a.Key] != "" && strings.HasPrefix(strings.ToLower(strings.Join(strings.Fields(a.Val), "")), "javascript:")
+				script := (a.Key == "href" || a.Key == "src") && strings.HasPrefix(strings.ToLower(strings.Join(strings.Fields(a.Val), "")), "javascript:")
 				if script || strings.HasPrefix(a.Key, "on") || a.Key == "style" || a.Key == "id" && !strings.HasPrefix(a.Val, d.anchors) {
 					t.Fatalf("%q has %s=%q", out, a.Key, a.Val)
 				}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/memory"
@@ -51,7 +52,8 @@ func (p *webPage) render(source string, d document) (template.HTML, error) {
 
 // document says what the links in some Markdown refer to.
 type document struct {
-	anchors string // a prefix for its ids, which keeps them distinct if a page has several documents
+	repo    repos.Repo // the one that it is in
+	anchors string     // a prefix for its ids, which keeps them distinct if a page has several documents
 	// locate, if set, gives the URL for a path in a link, whose view is "blob", or in an image, whose view is "resolve".
 	locate func(view, path string) string
 }
@@ -60,14 +62,17 @@ type document struct {
 const maxRootLookups = 64
 
 // document describes a file of this revision. A relative path starts at the file's folder. One with a leading
-// slash starts at the top of the repository if its first part is there, and is otherwise a page of the hub.
+// slash starts at the top of the repository, unless it is a link whose first part is not there. That is a page of the hub.
 func (p *webPage) document(name string) document {
 	inRoot := map[string]bool{}
-	return document{locate: func(view, to string) string {
+	return document{repo: p.Repo, locate: func(view, to string) string {
 		if to[0] != '/' {
 			return p.Link(view, path.Join("/", path.Dir(name), to)[1:])
 		}
 		to = path.Clean(to)[1:]
+		if view == "resolve" {
+			return p.Link(view, to)
+		}
 		first, _, _ := strings.Cut(to, "/")
 		if _, asked := inRoot[first]; !asked && len(inRoot) < maxRootLookups {
 			e, _ := p.reader().Stat(p.At, first) // a failure costs only a wrong link
@@ -139,6 +144,7 @@ func (d document) fit(clean io.Reader, most int) (_ string, whole bool) {
 			for i := range t.Attr {
 				d.fitAttribute(&t.Attr[i])
 			}
+			t.Attr = slices.DeleteFunc(t.Attr, func(a html.Attribute) bool { return a.Key == "src" && a.Val == "" })
 			t.Type = html.StartTagToken
 			if !slices.Contains(voidElements, t.Data) {
 				open = append(open, t.Data)
@@ -161,17 +167,17 @@ func checkbox(attributes []html.Attribute) string {
 	return `<input type="checkbox" disabled>`
 }
 
-var views = map[string]string{"href": "blob", "src": "resolve"}
-
 func (d document) fitAttribute(a *html.Attribute) {
-	switch view := views[a.Key]; {
+	switch {
 	case a.Key == "id" || a.Key == "name":
 		a.Val = d.anchors + a.Val
 	case a.Key == "href" && strings.HasPrefix(a.Val, "#"):
 		a.Val = "#" + d.anchors + a.Val[1:]
-	case view != "" && d.locate != nil:
+	case a.Key == "src":
+		a.Val = d.image(a.Val)
+	case a.Key == "href" && d.locate != nil:
 		if u, err := url.Parse(a.Val); err == nil && u.Scheme == "" && u.Host == "" && u.Path != "" {
-			a.Val = d.locate(view, u.Path) + (&url.URL{RawQuery: u.RawQuery, Fragment: u.Fragment}).String()
+			a.Val = d.locate("blob", u.Path) + (&url.URL{RawQuery: u.RawQuery, Fragment: u.Fragment}).String()
 		}
 	}
 }
