@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 
 	"granary/internal/client/admincall"
 	"granary/internal/gateway/admin"
@@ -37,12 +38,29 @@ func (c *orgRemoveGroup) Run(ctx context.Context) error {
 
 type orgAddGroup struct {
 	orgRemoveGroup
-	Role string `default:"write" enum:"read,write,admin" help:"read, write or admin."`
+	Role *string `enum:"read,write,admin" help:"read, write or admin (default: write). Only with this flag is a group's role changed."`
 }
 
 func (c *orgAddGroup) Run(ctx context.Context) error {
-	_, err := admincall.Call(ctx, c.Client, admin.SetGroupRoute, admin.Group{Org: c.Org, Group: c.Group, Role: c.Role})
-	return confirm(err, "People in the group %s get the role %s in %s as they sign in.", c.Group, c.Role, c.Org)
+	group := admin.Group{Org: c.Org, Group: c.Group, Role: "write"}
+	if c.Role != nil {
+		group.Role = *c.Role
+	} else if err := c.keepRole(ctx, group); err != nil {
+		return err
+	}
+	_, err := admincall.Call(ctx, c.Client, admin.SetGroupRoute, group)
+	return confirm(err, "People in the group %s get the role %s in %s as they sign in.", c.Group, group.Role, c.Org)
+}
+
+// keepRole refuses if the group has another role already.
+func (c *orgAddGroup) keepRole(ctx context.Context, group admin.Group) error {
+	present, err := admincall.Call(ctx, c.Client, admin.ListGroupsRoute, c.Org)
+	for _, g := range present {
+		if g.Group == group.Group && g.Role != group.Role {
+			return fmt.Errorf("the group %s has the role %s in %s, so nothing was changed; give --role to change it", g.Group, g.Role, g.Org)
+		}
+	}
+	return err
 }
 
 type orgGroups struct {

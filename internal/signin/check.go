@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"golang.org/x/oauth2"
@@ -17,9 +18,41 @@ import (
 	"granary/internal/clock"
 )
 
+// verdictLife is how long the outcome of a check is kept. A gateway gives a sign-in up sooner.
+const verdictLife = time.Minute
+
+// verdict is the outcome of one sign-in's check. Its other fields are set before done is closed.
+type verdict struct {
+	done    chan struct{}
+	checked accounts.SignIn
+	err     error
+}
+
 // Check verifies the proof in a sign-in, and returns the command to propose. Who the person is comes from the
 // provider alone. The sender can shorten the lifetimes, but not lengthen them. A *catalog.Error is for the person to read.
-func (p *Provider) Check(ctx context.Context, asked accounts.SignIn) (none accounts.SignIn, _ error) {
+//
+// A gateway sends a sign-in again whenever a try takes long or another change overtakes it. So the provider is asked only
+// once for each sign-in, and that call outlives the try that began it. Otherwise a slow provider would fail every try.
+func (p *Provider) Check(ctx context.Context, asked accounts.SignIn) (accounts.SignIn, error) {
+	key := sha256.Sum256(catalog.Marshal(asked))
+	stored, known := p.verdicts.LoadOrStore(key, &verdict{done: make(chan struct{})})
+	v := stored.(*verdict)
+	if !known {
+		go func() {
+			v.checked, v.err = p.check(context.WithoutCancel(ctx), asked)
+			close(v.done)
+			time.AfterFunc(verdictLife, func() { p.verdicts.Delete(key) })
+		}()
+	}
+	select {
+	case <-v.done:
+		return v.checked, v.err
+	case <-ctx.Done():
+		return accounts.SignIn{}, ctx.Err()
+	}
+}
+
+func (p *Provider) check(ctx context.Context, asked accounts.SignIn) (none accounts.SignIn, _ error) {
 	id, err := p.verify(ctx, asked.Proof.IDToken)
 	if err != nil {
 		return none, err
@@ -41,7 +74,7 @@ func (p *Provider) Check(ctx context.Context, asked accounts.SignIn) (none accou
 	life := min(asked.TokenLife, p.TokenLife)
 	return accounts.SignIn{
 		Login: accounts.Login{Issuer: p.Issuer, Subject: id.Subject}, Name: nameIn(claims), Groups: texts(claims[p.GroupsClaim]),
-		LinkTo: asked.LinkTo, Hash: asked.Hash, Lifetime: accounts.SessionLife, TokenLife: life,
+		LinkTo: asked.LinkTo, Began: asked.Began, Hash: asked.Hash, Lifetime: accounts.SessionLife, TokenLife: life,
 		Checked: accounts.CheckedProof{Digest: sha256.Sum256(fmt.Appendf(nil, "%+q%+q", id.Subject, id.Nonce)), Issued: id.IssuedAt.UTC()},
 	}, nil
 }

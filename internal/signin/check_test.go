@@ -1,7 +1,9 @@
 package signin
 
 import (
+	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,5 +50,24 @@ func TestOnlyAValidAnswerOfTheProviderPasses(t *testing.T) {
 	}
 	if first, second := must.Get(check(with("nonce", "1"), plain, "groups")), must.Get(check(with("nonce", "1"), plain, "groups")); first.Checked.Digest != second.Checked.Digest {
 		t.Error("an answer with a second signature counts as a new one")
+	}
+}
+
+func TestTheProviderIsAskedOnceHoweverOftenASignInIsTried(t *testing.T) {
+	provider := signintest.New(t)
+	p := must.Get(New(Config{Trust: Trust{Issuer: provider.Issuer, ClientID: signintest.ClientID, TokenLife: time.Hour}}))
+	token := provider.Sign(signintest.Claims{"sub": "ann"})
+	asked := accounts.SignIn{Proof: accounts.Proof{IDToken: token, AccessToken: token}, Began: 7}
+	try, giveUp := context.WithCancel(t.Context())
+	var calls atomic.Int32
+	provider.BeforeUserInfo = func() {
+		calls.Add(1)
+		giveUp()
+	}
+	_, _ = p.Check(try, asked)
+	for range 3 {
+		if got := must.Get(p.Check(t.Context(), asked)); got.Login.Subject != "ann" || got.Began != 7 || calls.Load() != 1 {
+			t.Fatalf("got %+v after %d calls", got, calls.Load())
+		}
 	}
 }

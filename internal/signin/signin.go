@@ -15,6 +15,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -44,6 +45,7 @@ type Provider struct {
 	Config
 	secret     string
 	discovered atomic.Pointer[oidc.Provider]
+	verdicts   sync.Map // from a sign-in's hash to its *verdict
 }
 
 // New returns nil if cfg sets up no provider. It does not call the provider, so a node can start while that is down.

@@ -82,6 +82,30 @@ func TestOnlyTheProviderVouchesForPeopleAndOnlyForAWhile(t *testing.T) {
 		refused(t, errOf(c.GranaryAs(browser.session(hub), "token", "create", "ann")), "/settings/tokens")
 	})
 
+	t.Run("a second sign-in ends the browser's first", func(t *testing.T) {
+		browser, _ := signIn(t, ann, 200)
+		first := browser.session(hub)
+		browser.viaProvider(200, hub+"/login/provider", "next", "/")
+		second := browser.session(hub)
+		browser.visit(200, hub+"/login", "token", second)
+		must(t, errOf(c.GranaryAs(second, "token", "list", "ann")))
+		browser.visit(200, hub+"/login", "token", endless.Token)
+		for _, session := range []string{first, second} {
+			refused(t, errOf(c.GranaryAs(session, "token", "list", "ann")), "Invalid credentials")
+		}
+	})
+
+	t.Run("an overtaken sign-in brings no role back", func(t *testing.T) {
+		provider.Recognise(ann)
+		slow := newVisitor(t)
+		onward := onwardLink.FindStringSubmatch(slow.visit(200, hub+"/login/provider", "next", "/"))[1]
+		signIn(t, signintest.Claims{"sub": "s-ann"}, 200)
+		provider.Recognise(ann)
+		if page := slow.visit(403, html.UnescapeString(onward)); !strings.Contains(page, "Sign in again") || isMember("ann") {
+			t.Errorf("she has her role, or is not told why she is refused:\n%s", page)
+		}
+	})
+
 	t.Run("groups that the provider leaves out take no role away", func(t *testing.T) {
 		signIn(t, ann, 200)
 		_, page := signIn(t, provider.GroupsElsewhere("s-ann"), 403)
@@ -101,6 +125,7 @@ func TestOnlyTheProviderVouchesForPeopleAndOnlyForAWhile(t *testing.T) {
 
 		// With an answer of the provider it gets one session, on the provider's and the leader's terms.
 		granary(t, c, "org", "add-group", "lab", "guests", "--role", "read")
+		refused(t, errOf(c.Granary("org", "add-group", "lab", "guests")), "has the role read")
 		answer := provider.Sign(signintest.Claims{"sub": "s-gus", "preferred_username": "gus", "groups": "guests"})
 		asked := accounts.SignIn{Proof: accounts.Proof{IDToken: answer, AccessToken: answer, GroupsClaim: "groups"},
 			Login: accounts.Login{Issuer: provider.Issuer, Subject: "s-ann"}, Groups: []string{"research"},

@@ -193,6 +193,12 @@ func (c SetMember) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 	if err := c.checkPresentRole(tx.View, org, user); err != nil {
 		return none, err
 	}
+	if tx.Has(catalog.AddingAMemberKeepsTheirRole) && c.isDone(tx.View, org, user) {
+		return none, nil
+	}
+	if tx.Has(catalog.OrganisationsKeepAnAdmin) && c.By == user.ID && !user.Operator && c.Access != Admin && !hasOtherAdmin(tx.View, org.ID, user.ID) {
+		return none, catalog.Refuse(catalog.Invalid, "you are the last admin of %s: make somebody else an admin first", org.Name)
+	}
 	setRole(tx, org.ID, user.ID, c.Access)
 	if k := memberKey(org.ID, user.ID); groupMembers.Has(tx.View, k) {
 		groupMembers.Delete(tx, k) // the role is now one that was set by hand
@@ -218,6 +224,23 @@ func (c SetMember) checkPresentRole(v *catalog.View, org, user Account) error {
 		return catalog.Refuse(catalog.Exists, "%s is no longer a member of %s, so nothing was changed", user.Name, org.Name)
 	}
 	return catalog.Refuse(catalog.Exists, "%s has the role %s in %s, so nothing was changed", user.Name, role, org.Name)
+}
+
+// isDone reports whether the user has the role already, although the sender believed otherwise. That sender has not asked
+// to change the present role, so one that comes from a group must stay so.
+func (c SetMember) isDone(v *catalog.View, org, user Account) bool {
+	role, _ := members.Get(v, memberKey(org.ID, user.ID))
+	return c.Was != nil && *c.Was != role && c.Access == role
+}
+
+// hasOtherAdmin reports whether the organisation has an admin besides the user, whose account is not disabled.
+func hasOtherAdmin(v *catalog.View, org, user catalog.UserID) bool {
+	for k, role := range members.Scan(v, catalog.IDKey(org), nil) {
+		if other := catalog.UserID(k.U64At(8)); role == Admin && other != user && !ByID(v, other).Disabled {
+			return true
+		}
+	}
+	return false
 }
 
 func checkMemberships(v *catalog.View, user catalog.UserID) error {

@@ -23,6 +23,13 @@ type approval struct {
 	Denied   bool
 	Expires  time.Time
 	Lifetime time.Duration // how long the token lasts, counted from the approval
+
+	// GivenWith is the id of the token that the user answered with. The approval ends with that token.
+	GivenWith uint64 `cbor:",omitzero" since:"5"`
+	// Collected says that the device has asked since, and Token is the id of the token that it was given, if any. The
+	// approval stays until it expires, because that answer may be lost.
+	Collected bool   `cbor:",omitzero" since:"5"`
+	Token     uint64 `cbor:",omitzero" since:"5"`
 }
 
 // Limits of the approvals that no device has claimed yet.
@@ -33,7 +40,7 @@ const (
 
 var (
 	approvals = catalog.NewNamesTable[approval](0x46) // user code
-	// userApprovals lists each user's approvals. One that has been claimed stays listed until its user answers another code.
+	// userApprovals lists each user's approvals. One that is gone stays listed until its user answers another code.
 	userApprovals = catalog.NewTable[struct{}](0x65).AddedIn(catalog.V2) // user, user code
 )
 
@@ -92,7 +99,11 @@ func (c ApproveDevice) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 	if err != nil && !c.Deny {
 		return none, err
 	}
-	approvals.Put(tx, code, approval{c.User, c.ReadOnly, c.Deny, tx.Now.Add(DeviceWindow), lifetime})
+	a := approval{User: c.User, ReadOnly: c.ReadOnly, Denied: c.Deny, Expires: tx.Now.Add(DeviceWindow), Lifetime: lifetime}
+	if tx.Has(catalog.ApprovalsAreFollowed) {
+		a.GivenWith = tx.Bearer().Token
+	}
+	approvals.Put(tx, code, a)
 	return none, nil
 }
 
@@ -112,6 +123,7 @@ func makeRoomForApproval(tx *catalog.Tx, user catalog.UserID, code catalog.Key) 
 		case tx.Now.After(a.Expires):
 			userApprovals.Delete(tx, k)
 			approvals.Delete(tx, k[8:])
+		case a.Token != 0 && hasToken(tx.View, user, a.Token): // the limit on tokens bounds these
 		case !bytes.Equal(k[8:], code):
 			live++
 		}
@@ -150,14 +162,20 @@ func denyApprovals(tx *catalog.Tx, user catalog.UserID) {
 }
 
 // DeviceAnswered reports whether ClaimDevice has anything to claim. It may be cached by Versions.Names.
-type DeviceAnswered struct{ Code string }
+type DeviceAnswered struct {
+	Code string
+	// Waiting leaves out an answer that the device has collected.
+	Waiting bool `cbor:",omitzero" since:"5"`
+}
 
 // Run implements Query.
 func (q DeviceAnswered) Run(v *catalog.View) (bool, error) {
-	return approvals.Has(v, catalog.Key(q.Code)), nil
+	a, ok := approvals.Get(v, catalog.Key(q.Code))
+	return ok && (!q.Waiting || !a.Collected), nil
 }
 
-// ClaimDevice exchanges an approval for a token, once.
+// ClaimDevice exchanges an approval for one token. A device that asks again has lost the answer, so its token gets Hash
+// in place of the secret that it had.
 type ClaimDevice struct {
 	Code string
 	Hash TokenHash
@@ -172,14 +190,32 @@ func (c ClaimDevice) Apply(tx *catalog.Tx) (bool, error) {
 		return false, catalog.Refuse(catalog.Forbidden, "only the device that began a login may collect its token")
 	}
 	a, ok := approvals.Get(tx.View, catalog.Key(c.Code))
-	approvals.Delete(tx, catalog.Key(c.Code))
-	if !ok || a.Denied || tx.Now.After(a.Expires) {
+	if !ok || tx.Now.After(a.Expires) {
+		approvals.Delete(tx, catalog.Key(c.Code))
 		return false, nil
+	}
+	if a.Collected {
+		return renewSecret(tx, a.User, a.Token, c.Hash), nil
+	}
+	if !tx.Has(catalog.ApprovalsAreFollowed) {
+		approvals.Delete(tx, catalog.Key(c.Code))
+	}
+	t, err := c.grant(tx, a)
+	if tx.Has(catalog.ApprovalsAreFollowed) {
+		a.Collected, a.Token = true, t.ID
+		approvals.Put(tx, catalog.Key(c.Code), a)
+	}
+	return t.ID != 0, err
+}
+
+// grant makes the device's token. It returns the zero Token if the approval gives none.
+func (c ClaimDevice) grant(tx *catalog.Tx, a approval) (Token, error) {
+	if a.Denied || a.GivenWith != 0 && !hasToken(tx.View, a.User, a.GivenWith) {
+		return Token{}, nil
 	}
 	t := Token{User: a.User, Name: DeviceTokenName(c.Code), ReadOnly: a.ReadOnly}
 	if a.Lifetime != 0 {
 		t.Expires = a.Expires.Add(a.Lifetime - DeviceWindow)
 	}
-	_, err := addToken(tx, c.Hash, t)
-	return true, err
+	return addToken(tx, c.Hash, t)
 }

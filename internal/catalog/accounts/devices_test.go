@@ -8,6 +8,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/catalogtest"
+	"granary/internal/must"
 )
 
 func TestOneUserCannotUseUpDeviceLogins(t *testing.T) {
@@ -28,7 +29,7 @@ func TestOneUserCannotUseUpDeviceLogins(t *testing.T) {
 	catalogtest.Refuses(r, catalog.Invalid, accounts.ApproveDevice{User: greedy, Code: accounts.UserCode("later")})
 	r.Now = r.Now.Add(accounts.DeviceWindow + time.Second)
 	catalogtest.Do(r, accounts.ApproveDevice{User: greedy, Code: accounts.UserCode("later")})
-	if catalogtest.Ask(r, accounts.DeviceAnswered{accounts.UserCode("1")}) {
+	if catalogtest.Ask(r, accounts.DeviceAnswered{Code: accounts.UserCode("1")}) {
 		t.Error("an expired approval was kept")
 	}
 }
@@ -41,5 +42,45 @@ func TestTheCodeAloneCollectsNoToken(t *testing.T) {
 	}
 	if !catalogtest.Do(r, accounts.ClaimDevice{code, accounts.HashToken("device"), "laptop"}) {
 		t.Error("the device got no token")
+	}
+}
+
+// claim asks for the token of the device whose secret is "laptop".
+func (h hub) claim(token string) bool {
+	return must.Get(send(h, "", accounts.ClaimDevice{Code: accounts.UserCode("laptop"), Hash: accounts.HashToken(token), Secret: "laptop"}))
+}
+
+func TestAnApprovalEndsWithTheTokenThatGaveIt(t *testing.T) {
+	h := newHub(t, catalog.Latest)
+	must.Get(send(h, "admin", accounts.ApproveDevice{User: h.admin, Code: accounts.UserCode("laptop")}))
+	must.Get(send(h, "", accounts.RevokeSecrets{Hashes: []accounts.TokenHash{accounts.HashToken("admin")}}))
+	if h.claim("first") || h.claim("second") {
+		t.Error("the device got a token")
+	}
+}
+
+func TestADeviceThatLostItsAnswerGetsTheSameTokenWithANewSecret(t *testing.T) {
+	h := newHub(t, catalog.Latest)
+	approve := func() {
+		must.Get(send(h, "admin", accounts.ApproveDevice{User: h.admin, Code: accounts.UserCode("laptop")}))
+	}
+	approve()
+	h.claim("lost")
+	lost := h.holder("lost").Token
+	if !h.claim("second") || h.holder("second").Token.ID != lost.ID {
+		t.Fatal("the device got no token, or another")
+	}
+	if _, err := send(h, "lost", accounts.RevokeSecrets{}); catalog.CodeOf(err) != accounts.TokenEnded {
+		t.Errorf("the lost secret gave %v", err)
+	}
+	must.Get(send(h, "admin", accounts.RevokeToken{By: h.admin, User: "admin", ID: lost.ID}))
+	if h.claim("third") {
+		t.Error("a revoked token came back")
+	}
+	approve()
+	h.claim("fourth")
+	h.wait(accounts.DeviceWindow + time.Minute)
+	if h.claim("late") {
+		t.Error("the device's secret outlived its approval")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
+	"reflect"
 	"time"
 
 	"granary/internal/catalog"
@@ -21,12 +22,19 @@ func (l Login) key() catalog.Key {
 var (
 	loginUsers = catalog.NewTable[catalog.UserID](0xc9).AddedIn(catalog.V2) // Login.key
 	userLogins = catalog.NewTable[Login](0xca).AddedIn(catalog.V2)          // user
+	// signInCommands has the number of the command by which each user last signed in.
+	signInCommands = catalog.NewTable[uint64](0xce).AddedIn(catalog.SignInsAreOrdered) // user
 )
 
 func init() {
 	catalog.RegisterCommand(catalog.V2, "SignIn", SignIn{})
 	catalog.RegisterCommand(catalog.V2, "SetLogin", SetLogin{})
 }
+
+// mayLink reports whether the token may link an account. A link gives access for good, and so would outlive a token that expires.
+func (t Token) mayLink() bool { return !t.ReadOnly && t.Expires.IsZero() }
+
+var errBriefLink = catalog.Refuse(catalog.Forbidden, "a link lasts, so it takes a token that can write and never expires")
 
 // link makes a login sign in as the user. Each user can have one login, and each login one user.
 func link(tx *catalog.Tx, user Account, l Login) error {
@@ -60,6 +68,9 @@ type SignIn struct {
 	// A gateway sends Proof. The leader takes it out, and fills in Checked, Login, Groups, Name and the lifetimes.
 	Proof   Proof        `cbor:",omitzero" since:"3"`
 	Checked CheckedProof `cbor:",omitzero" since:"3"`
+
+	// Began, if set, is the number of the latest command when the browser left for the provider.
+	Began uint64 `cbor:",omitzero" since:"5"`
 }
 
 // Apply implements Command.
@@ -67,17 +78,32 @@ func (c SignIn) Apply(tx *catalog.Tx) (Token, error) {
 	if !tx.Has(catalog.SignInsAreBounded) {
 		return c.startSession(tx)
 	}
-	if sender := sendersToken(tx); c.LinkTo != 0 && (sender.ReadOnly || !sender.Expires.IsZero()) {
-		return Token{}, catalog.Refuse(catalog.Forbidden, "a link lasts, so it takes a token that can write and never expires")
+	if !sendersToken(tx).mayLink() && c.LinkTo != 0 {
+		return Token{}, errBriefLink
 	}
 	if err := c.Checked.spend(tx); err != nil {
 		return Token{}, err
 	}
 	session, err := c.startSession(tx)
-	if err == nil {
-		noteSignIn(tx, session.User)
+	if err != nil {
+		return session, err
 	}
-	return session, err
+	noteSignIn(tx, session.User)
+	return session, c.takeTurn(tx, session.User)
+}
+
+// takeTurn refuses a sign-in that has changed the user's groups, if another of theirs has ended since it began. The provider
+// may have read the groups at any time during a sign-in, so the hub cannot tell which of the two is the newer.
+func (c SignIn) takeTurn(tx *catalog.Tx, user catalog.UserID) error {
+	if last, _ := signInCommands.Get(tx.View, catalog.IDKey(user)); c.Began != 0 && c.Began < last {
+		for _, w := range groupMembers.Written(tx) {
+			if !reflect.DeepEqual(w.Old, w.Now) {
+				return catalog.Refuse(catalog.Forbidden, "You have signed in with other groups since this sign-in began. Sign in again.")
+			}
+		}
+	}
+	signInCommands.Put(tx, catalog.IDKey(user), tx.Meta().LastCommand)
+	return nil
 }
 
 // startSession finds, links or adds the person's account, sets the roles of their groups, and makes the session's token.
@@ -145,7 +171,11 @@ func (c SetLogin) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 	user, err := userFor(tx.View, c.By, c.User)
 	if err != nil {
 		return none, err
-	} else if c.Login != (Login{}) {
+	}
+	if c.Login != (Login{}) {
+		if tx.Has(catalog.LinksNeedALastingToken) && !sendersToken(tx).mayLink() {
+			return none, catalog.Refuse(catalog.Forbidden, "%v, such as one from `granary admin-token`", errBriefLink)
+		}
 		return none, link(tx, user, c.Login)
 	}
 	old, linked := userLogins.Get(tx.View, catalog.IDKey(user.ID))

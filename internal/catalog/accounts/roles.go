@@ -74,6 +74,11 @@ func (i Identity) OrgsInScope() []Membership {
 	return slices.DeleteFunc(slices.Clone(i.Orgs), func(m Membership) bool { return i.AccessIn(m.ID) == NoAccess })
 }
 
+// SeesMembersOf reports whether the identity may know who is in an organisation.
+func (i Identity) SeesMembersOf(org catalog.UserID) bool {
+	return i.Operator || i.AccessIn(org) != NoAccess
+}
+
 // manages reports whether the identity may change an account's members and settings.
 func (i Identity) manages(owner catalog.UserID) bool {
 	return i.Operator || !i.ID.Scoped() && i.AccessIn(owner) == Admin

@@ -159,3 +159,14 @@ func TestTheCatalogItselfBoundsWhatATokenMakes(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOperatorsExpiringTokenLinksNobody(t *testing.T) {
+	h := newHub(t, catalog.Latest)
+	must.Get(send(h, "", accounts.CreateToken{By: h.admin, User: "admin", Hash: accounts.HashToken("brief"), Lifetime: day}))
+	link := accounts.SetLogin{By: h.admin, User: "admin", Login: accounts.Login{Issuer: "https://a", Subject: "1"}}
+	if _, err := send(h, "brief", link); catalog.CodeOf(err) != catalog.Forbidden {
+		t.Errorf("the link gave %v", err)
+	}
+	must.Get(send(h, "admin", link))
+	must.Get(send(h, "brief", accounts.SetLogin{By: h.admin, User: "admin"}))
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
@@ -67,11 +68,13 @@ func (c *call) overview() error {
 	}
 	if p.Kind == accounts.Organisation {
 		out := accountJSON(p.ID, p.Name, "org")
-		out["numUsers"] = len(p.Members)
+		if c.caller.SeesMembersOf(p.ID) {
+			out["numUsers"] = len(p.Members)
+		}
 		return c.reply(out)
 	}
 	out := userJSON(p.ID, p.Name)
-	out["orgs"] = orgsJSON(p.Orgs)
+	out["orgs"] = orgsJSON(slices.DeleteFunc(slices.Clone(p.Orgs), func(m accounts.Membership) bool { return !c.caller.SeesMembersOf(m.ID) }))
 	return c.reply(out)
 }
 
@@ -79,6 +82,9 @@ func (c *call) members() error {
 	p, err := c.profile()
 	if err != nil {
 		return err
+	}
+	if p.Kind == accounts.Organisation && !c.caller.SeesMembersOf(p.ID) {
+		return api.Errorf(http.StatusForbidden, "only a member of %s may list its members", p.Name)
 	}
 	out := []object{}
 	for _, m := range p.Members {

@@ -28,11 +28,14 @@ func TestDeviceLogin(t *testing.T) {
 		ingesttest.Do(r.Rig, accounts.ApproveDevice{User: r.Ann.User, Code: strings.ToLower(codes["user_code"].(string)), ReadOnly: true, Deny: deny})
 		if deny {
 			poll(400, "error", "access_denied")
+			poll(400, "error", "access_denied") // in case the first answer was lost
 			continue
 		}
-		token := poll(200, "access_token", "hf_")
+		lost, token := poll(200, "access_token", "hf_"), poll(200, "access_token", "hf_")
+		r.Want(401, lost, "GET "+hubtest.Model, "")
 		r.Want(200, token, "GET "+hubtest.Model, "")
 		r.Want(403, token, "GET "+hubtest.Model+"/auth-check/write", "")
-		poll(400, "error", "authorization_pending")
+		r.Want(200, "", "POST /api/credentials/revoke", `{"credentials": ["`+token+`"]}`)
+		poll(400, "error", "access_denied")
 	}
 }

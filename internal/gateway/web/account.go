@@ -57,20 +57,33 @@ func (p *webPage) refuseLogin(next, problem string) error {
 
 // enter signs the browser in, and sends it on to the page that it wanted.
 func (p *webPage) enter(token, next string) error {
-	p.setSession(token)
+	if err := p.replaceSession(token); err != nil {
+		return err
+	}
 	if !ownPage.MatchString(next) {
 		next = "/"
 	}
 	return p.redirect(next)
 }
 
-func (p *webPage) logout() error {
-	if c := p.Caller; c.Token.IsSession() {
-		if _, err := api.Do(p.Lookup, accounts.RevokeToken{By: c.ID, User: c.Name, ID: c.Token.ID}); err != nil {
+// replaceSession is setSession for a browser that may be signed in. If the provider signed it in, that session ends, since
+// nothing else should have its token.
+func (p *webPage) replaceSession(token string) error {
+	old, _ := p.Request.Cookie(api.SessionCookie)
+	if c := p.Caller; c.Token.IsSession() && (old == nil || old.Value != token) {
+		_, err := api.Do(p.Lookup, accounts.RevokeToken{By: c.ID, User: c.Name, ID: c.Token.ID})
+		if err != nil && catalog.CodeOf(err) != accounts.TokenEnded {
 			return err
 		}
 	}
-	p.setSession("")
+	p.setSession(token)
+	return nil
+}
+
+func (p *webPage) logout() error {
+	if err := p.replaceSession(""); err != nil {
+		return err
+	}
 	return p.redirect("/")
 }
 

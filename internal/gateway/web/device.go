@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"slices"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/clock"
 	"granary/internal/gateway/api"
@@ -74,9 +75,9 @@ func (p *webPage) deviceResult() error {
 	if err != nil {
 		return err
 	}
-	// A device that collects the answer removes it and gets its token. The answer is read first and the token second,
+	// A device that collects the answer gets its token in the same step. The answer is read first and the token second,
 	// so if the device collects in between, the page still sees the token.
-	waiting, err := api.Read(p.Lookup, accounts.DeviceAnswered{Code: code})
+	waiting, err := api.Read(p.Lookup, accounts.DeviceAnswered{Code: code, Waiting: p.Cluster.Has(catalog.ApprovalsAreFollowed)})
 	if err != nil {
 		return err
 	}

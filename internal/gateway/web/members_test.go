@@ -1,6 +1,7 @@
 package web
 
 import (
+	"strings"
 	"testing"
 
 	"granary/internal/catalog/accounts"
@@ -32,6 +33,23 @@ func TestAMembersFormChangesOnlyWhatItsPageShowed(t *testing.T) {
 		b.says(b.visit(step.status, "admin", page, "user=bob&"+step.form), step.says)
 		if who := ingesttest.Get(b.Rig, accounts.Identify{Hash: accounts.HashToken("bob")}); who.ID != bob || who.AccessIn(lab) != step.want {
 			t.Fatalf("after %s he has %v, want %s", step.form, who.Orgs, step.want)
+		}
+	}
+}
+
+func TestOnlyMembersLearnWhoIsInAnOrganisation(t *testing.T) {
+	b := newBrowser(t)
+	b.User("ann")
+	b.User("bob")
+	operator := ingesttest.Get(b.Rig, accounts.GetAccount{Name: "admin"}).ID
+	ingesttest.Do(b.Rig, accounts.AddAccount{By: operator, Name: "lab", Kind: accounts.Organisation})
+	ingesttest.Do(b.Rig, accounts.SetMember{By: operator, Org: "lab", User: "ann", Access: accounts.Read})
+	for user, status := range map[string]int{"ann": 200, "bob": 403} {
+		b.visit(status, "", "/api/organizations/lab/members", "", "Authorization", "Bearer "+user)
+		for path, word := range map[string]string{"/api/users/ann/overview": `"lab"`, "/api/organizations/lab/overview": "numUsers"} {
+			if got := b.visit(200, "", path, "", "Authorization", "Bearer "+user).Body.String(); strings.Contains(got, word) != (status == 200) {
+				t.Errorf("%s tells %s %s", path, user, got)
+			}
 		}
 	}
 }

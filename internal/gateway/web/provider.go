@@ -5,7 +5,9 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"strconv"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
 	"granary/internal/gateway/api"
@@ -73,6 +75,11 @@ func (p *webPage) leaveForProvider(form url.Values) error {
 	if err != nil {
 		return err
 	}
+	now, err := p.Cluster.Versions(p.Request.Context())
+	if err != nil {
+		return err
+	}
+	form.Set("began", strconv.FormatUint(now.LastCommand, 10))
 	if len(form.Encode()) > maxAttempt {
 		return api.Invalid("This form is too long for a browser to carry to the provider. Make a token with a long scope with `granary token create`.")
 	}
@@ -107,7 +114,7 @@ func (p *webPage) finishSignIn() error {
 	if err != nil {
 		return p.providerFailed(err)
 	}
-	session, err := p.startSession(proof, form.Get("link") != "")
+	session, err := p.startSession(proof, form)
 	if err != nil {
 		return err
 	}
@@ -117,16 +124,19 @@ func (p *webPage) finishSignIn() error {
 	return p.enter(session, form.Get("next"))
 }
 
-// startSession returns the token of a new session. With link, it also links the caller's account.
-func (p *webPage) startSession(proof accounts.Proof, link bool) (string, error) {
-	token := api.NewToken()
+// startSession returns the token of a new session. If the form asks for a link, it also links the caller's account.
+func (p *webPage) startSession(proof accounts.Proof, form url.Values) (string, error) {
+	l, token := p.Lookup, api.NewToken()
 	cmd := accounts.SignIn{Proof: proof, Hash: accounts.HashToken(token), TokenLife: p.auth.Provider.TokenLife}
-	if link {
+	if p.Cluster.Has(catalog.SignInsAreOrdered) {
+		cmd.Began, _ = strconv.ParseUint(form.Get("began"), 10, 64)
+	}
+	if form.Get("link") != "" {
 		cmd.LinkTo = p.Caller.ID
 	} else { // A sign-in must not fail because a token that the browser had before has ended.
-		p.Request = p.Request.WithContext(remote.WithToken(p.Request.Context(), accounts.TokenHash{}))
+		l.Request = p.Request.WithContext(remote.WithToken(p.Request.Context(), accounts.TokenHash{}))
 	}
-	_, err := api.Do(p.Lookup, cmd)
+	_, err := api.Do(l, cmd)
 	return token, err
 }
 
@@ -136,16 +146,14 @@ func (p *webPage) finishForm(session string, form url.Values) error {
 	if err != nil {
 		return err
 	}
-	old := p.Caller
-	if caller.ID != old.ID {
+	if caller.ID != p.Caller.ID {
 		return p.refuseLogin(form.Get("next"), "Your session has ended, or the provider signed in somebody else, so no token was made.")
+	}
+	if err := p.replaceSession(session); err != nil {
+		return err
 	}
 	r.Form, r.PostForm = form, form
 	p.Request, p.Caller = r, caller
-	p.setSession(session)
-	if _, err := api.Do(p.Lookup, accounts.RevokeToken{By: old.ID, User: old.Name, ID: old.Token.ID}); err != nil {
-		return err
-	}
 	if form.Get("posted") == tokensPage {
 		return p.makeToken()
 	}

@@ -32,7 +32,10 @@ type Claims = map[string]any
 // Its codes and access tokens are simply ID tokens.
 type Provider struct {
 	Issuer string
-	key    *ecdsa.PrivateKey
+	// BeforeUserInfo, if set, runs before each answer of that endpoint.
+	BeforeUserInfo func()
+
+	key *ecdsa.PrivateKey
 
 	mu     sync.Mutex
 	person Claims
@@ -54,6 +57,9 @@ func New(t testing.TB) *Provider {
 		answer(w, Claims{"id_token": r.FormValue("code"), "access_token": r.FormValue("code"), "token_type": "Bearer"})
 	})
 	mux.HandleFunc("/userinfo", func(w http.ResponseWriter, r *http.Request) {
+		if p.BeforeUserInfo != nil {
+			p.BeforeUserInfo()
+		}
 		w.Header().Set("Content-Type", "application/jwt")
 		w.Write([]byte(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")))
 	})
