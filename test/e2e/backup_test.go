@@ -85,6 +85,14 @@ func TestRestoreAfterLosingEveryControlNode(t *testing.T) {
 	must(c.Granary("fsck", "--deep"))
 	expect("placed.bin", "staged.bin")
 
+	// Nothing is public until somebody says that it still should be.
+	must(c.Granary("user", "add", "bob"))
+	outsider := c.Client(cluster.Current)
+	outsider.Token = granary(t, c, "token", "create", "bob")
+	refused(t, errOf(outsider.HF("download", "admin/model", ".gitattributes")), "not found")
+	mentions(t, granary(t, c, "republish", "--all"), "admin/model  public")
+	must(outsider.HF("download", "admin/model", ".gitattributes"))
+
 	// The client still remembers the lost file's bundle, and must send it again.
 	if generation := push("late.bin"); generation <= lostGeneration {
 		t.Fatalf("generation %d was issued after %d", generation, lostGeneration)

@@ -138,16 +138,23 @@ type SetPrivateByDefault struct {
 
 // Apply implements Command.
 func (c SetPrivateByDefault) Apply(tx *catalog.Tx) (Account, error) {
-	a, err := ByName(tx.View, c.Owner)
+	a, err := managed(tx.View, c.By, c.Owner)
 	if err != nil {
 		return a, err
 	}
-	if !IdentityOf(tx.View, c.By).manages(a.ID) {
-		return a, catalog.Refuse(catalog.Forbidden, "only an admin of %s may change its settings", a.Name)
-	}
 	a.PrivateByDefault = c.Private
 	putAccount(tx, a)
+	withheldDefaults.Delete(tx, catalog.IDKey(a.ID))
 	return a, nil
+}
+
+// managed finds an owner whose settings the user may change.
+func managed(v *catalog.View, by catalog.UserID, owner string) (Account, error) {
+	a, err := ByName(v, owner)
+	if err == nil && !IdentityOf(v, by).manages(a.ID) {
+		err = catalog.Refuse(catalog.Forbidden, "only an admin of %s may change its settings", a.Name)
+	}
+	return a, err
 }
 
 // Audit implements catalog.Audited.

@@ -149,6 +149,7 @@ func Put(tx *catalog.Tx, repo Repo) {
 // Delete removes a repository's row, and takes its size off its owner's quota.
 func Delete(tx *catalog.Tx, id catalog.RepoID) {
 	updateQuota(tx, id, quotas.Usage{})
+	release(tx, id)
 	repoRows.Delete(tx, catalog.IDKey(id))
 }
 
@@ -179,7 +180,7 @@ func (c SetPrivate) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 	if err != nil {
 		return none, err
 	}
-	if repo.Private && !c.Private && tx.Has(catalog.PrivateNamesTakeNoChanges) {
+	if withheld := release(tx, repo.ID); repo.Private && !withheld && !c.Private && tx.Has(catalog.PrivateNamesTakeNoChanges) {
 		keepFormerNamesPrivate(tx, repo)
 	}
 	repo.Private = c.Private

@@ -90,6 +90,7 @@ func (s *Server) registerAccounts() {
 	SetPrivateRoute.handle(s, writer, func(r *http.Request, c api.Caller, in Switch) (struct{}, error) {
 		return change(s, r, accounts.SetPrivateByDefault{By: c.ID, Owner: in.Name, Private: in.On})
 	})
+	RepublishRoute.handleSlow(s, writer, s.republish)
 	HandOverRoute.handleSlow(s, operator, s.handOver)
 	SetMemberRoute.handle(s, writer, s.SetMember)
 	ListMembersRoute.handle(s, signedIn, s.ListMembers)
@@ -160,7 +161,7 @@ func (s *Server) ownOrg(r *http.Request, c api.Caller, name string) (accounts.Pr
 	case err != nil:
 	case org.Kind != accounts.Organisation:
 		err = api.Invalid("%s is not an organisation", org.Name)
-	case !c.Operator && c.AccessIn(org.ID) == accounts.NoAccess:
+	case !c.SeesMembersOf(org.ID):
 		err = api.Errorf(http.StatusForbidden, "only a member of %s may list its members", org.Name)
 	}
 	return org, err
