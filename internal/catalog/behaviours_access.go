@@ -12,4 +12,6 @@ const (
 	LinksNeedALastingToken = V5
 	// ApprovalsAreFollowed ties a device's approval to the token that gave it, and keeps it after it is collected.
 	ApprovalsAreFollowed = V5
+	// DatasetPushesAreAsked has gateways find out whether a push of the datasets library wants a private repository.
+	DatasetPushesAreAsked = V5
 )

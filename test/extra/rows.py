@@ -14,7 +14,17 @@ if sys.argv[1] == "push":
     splits = {"train": datasets.Dataset.from_dict(rows), "test": datasets.Dataset.from_dict(rows).select(range(5))}
     datasets.DatasetDict(splits).push_to_hub("admin/rows", private=True)
     splits["test"].push_to_hub("admin/rows", config_name="small")
+
+    for private in None, None, False:
+        splits["test"].push_to_hub("admin/open", private=private)
+    try:
+        splits["train"].push_to_hub("admin/open", private=True)
+    except Exception as refusal:
+        assert "this repository is public" in str(refusal), refusal
+    else:
+        sys.exit("a private push landed in a public repository")
 else:
     assert datasets.load_dataset("admin/rows", split="train").to_dict() == rows
     assert len(datasets.load_dataset("admin/rows", "small", split="train")) == 5
     assert [row["label"] for row in datasets.load_dataset("admin/rows", split="test", streaming=True)] == list(range(5))
+    assert len(datasets.load_dataset("admin/open", split="train")) == 5

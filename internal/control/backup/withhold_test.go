@@ -34,11 +34,13 @@ func republish(r *catalogtest.Rig, c repos.Republish) (changed []string) {
 }
 
 func TestARestoreMakesEverythingPrivateUntilItIsPublishedAgain(t *testing.T) {
-	const many = catalog.StepWrites // more than fit in one step
+	const many, users = catalog.StepWrites/3 + 10, catalog.StepWrites/2 + 10 // more than fit in one step
 	r := catalogtest.New(t)
 	ann := r.NewUser("ann")
 	for i := range many {
 		r.NewRepo(fmt.Sprint("admin/", i))
+	}
+	for i := range users {
 		r.NewUser(fmt.Sprint("user-", i))
 	}
 	pushed, confirmed, deleted := r.NewRepo("admin/pushed"), r.NewRepo("admin/confirmed"), r.NewRepo("admin/deleted")
@@ -51,7 +53,7 @@ func TestARestoreMakesEverythingPrivateUntilItIsPublishedAgain(t *testing.T) {
 
 	must.Do(Restore{}.amend(r.DB, storage.Backup{ID: 1}, nil, 0))
 	republish(r, repos.Republish{By: r.Admin, DryRun: true})
-	if publicRepos(r) != nil || privateByDefault() != many+2 {
+	if publicRepos(r) != nil || privateByDefault() != users+2 {
 		t.Fatalf("%d repositories are public, and %d accounts are private by default", len(publicRepos(r)), privateByDefault())
 	}
 
@@ -61,7 +63,7 @@ func TestARestoreMakesEverythingPrivateUntilItIsPublishedAgain(t *testing.T) {
 	}
 	republish(r, repos.Republish{By: ann, Owner: "ann"})
 	catalogtest.Do(r, accounts.ReleaseDefaults{By: ann, Owner: "ann"})
-	if got := publicRepos(r); !slices.Equal(got, []string{"ann/public"}) || privateByDefault() != many+1 {
+	if got := publicRepos(r); !slices.Equal(got, []string{"ann/public"}) || privateByDefault() != users+1 {
 		t.Fatalf("after Ann's turn %.5v are public, and %d accounts are private by default", got, privateByDefault())
 	}
 

@@ -111,8 +111,11 @@ func (c *call) info() error {
 	if err != nil {
 		return err
 	}
-	repo := c.repo
-	if err := c.Auth.CheckName(c.Request, repo, c.name); catalog.CodeOf(err) == lifecycle.PrivateName {
+	if err := c.askWhatPushWants(); err != nil {
+		return err
+	}
+	repo := c.asToldToPush(c.repo)
+	if err := c.Auth.CheckName(c.Request, c.repo, c.name); catalog.CodeOf(err) == lifecycle.PrivateName {
 		// push_to_hub of the datasets library uploads to the name in this answer, which must not lead it into public.
 		repo.Name = c.name
 	} else if err != nil {

@@ -50,12 +50,12 @@ func (c *call) named() (req repoRequest, t repos.RepoType, name string, err erro
 func (c *call) created(repo repos.Repo, err error) error {
 	if catalog.CodeOf(err) == catalog.Exists {
 		e := api.Explain(err)
-		e.Fields = object{"url": c.pageOf(repo)}
+		e.Fields = object{"url": c.pageOf(c.asToldToPush(repo))}
 		return e
 	} else if err != nil {
 		return err
 	}
-	return c.reply(object{"url": c.pageOf(repo), "name": repo.Name, "id": objectID(repo.ID)})
+	return c.reply(object{"url": c.pageOf(c.asToldToPush(repo)), "name": repo.Name, "id": objectID(repo.ID)})
 }
 
 // exists answers a request to create a repository that is there already.

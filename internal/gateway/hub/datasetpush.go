@@ -1,0 +1,56 @@
+package hub
+
+// push_to_hub of the datasets library asks repo_info whether its repository exists, and says whether it wants a private one only
+// if the answer is no. Its private=True would so be lost on a public repository, and the rows be published. So that call is told
+// that a public repository is missing. The library then asks to create it, which fails for private=True, and otherwise goes on.
+//
+// Later in the push it calls repo_info again in the same way, and must then find the repository. By then it uses the name that it
+// was last given. Names are the same in any case, so the hub gives it the name in the opposite case, and knows the later calls by that.
+
+import (
+	"net/http"
+	"strings"
+	"unicode"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/repos"
+	"granary/internal/gateway/api"
+)
+
+// pushesDataset reports whether the request is from that function, in a release that is known to work as above.
+// The library names pyarrow in the requests by which it loads a dataset.
+func (c *call) pushesDataset(repo repos.Repo) bool {
+	agent := c.Request.UserAgent()
+	return repo.Type == repos.Dataset && strings.HasPrefix(agent, "datasets/5.") && !strings.Contains(agent, "pyarrow/")
+}
+
+// asToldToPush returns the repository with the name that an answer should give it.
+func (c *call) asToldToPush(repo repos.Repo) repos.Repo {
+	if !repo.Private && c.pushesDataset(repo) {
+		repo.Name = oppositeCase(repo.Name)
+	}
+	return repo
+}
+
+// askWhatPushWants refuses the repo_info with which a push to a public dataset begins. It lets through a caller who may not
+// write and a former name, for which creating the repository would fail or make another.
+func (c *call) askWhatPushWants() error {
+	begins := c.pushesDataset(c.repo) && c.Request.PathValue("rev") == "" && c.name != oppositeCase(c.repo.Name)
+	mayCreate := strings.EqualFold(c.name, c.repo.Name) && c.caller.MayChange() == nil && repos.AccessOf(c.caller.Identity, c.repo) >= accounts.Write
+	// Below that version the creation may reach a gateway of an older release, which would give the name as it is.
+	if c.repo.Private || !begins || !mayCreate || !c.Cluster.Has(catalog.DatasetPushesAreAsked) {
+		return nil
+	}
+	return &api.Error{Status: http.StatusNotFound, Code: string(repos.RepoNotFound),
+		Message: c.repo.Name + " is public, so a push must first say whether it wants a private repository: run it again"}
+}
+
+func oppositeCase(name string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsUpper(r) {
+			return unicode.ToLower(r)
+		}
+		return unicode.ToUpper(r)
+	}, name)
+}

@@ -1,0 +1,42 @@
+package hub_test
+
+import (
+	"strings"
+	"testing"
+
+	"granary/internal/gateway/hub/hubtest"
+)
+
+func TestAPushOfDatasetsMustSayWhetherItWantsAPrivateRepository(t *testing.T) {
+	const push = "datasets/5.2.0; hf_hub/2.9.0; python/3.11.7"
+	r := newRig(t)
+	r.User("bob")
+	info := func(status int, token, name, agent string) string {
+		t.Helper()
+		return hubtest.Decode[struct{ ID string }](r.Want(status, token, "GET /api/datasets/"+name, "", "User-Agent", agent)).ID
+	}
+	create := func(status int, name, more string) string {
+		t.Helper()
+		answer := r.Want(status, "ann", "POST /api/repos/create", `{"type": "dataset", "name": "`+name+`"`+more+`}`, "User-Agent", push)
+		_, told, _ := strings.Cut(hubtest.Decode[struct{ URL string }](answer).URL, "/datasets/")
+		return told
+	}
+	info(200, "ann", create(200, "old", ""), push)
+	r.Want(200, "ann", "POST /api/repos/move", `{"type": "dataset", "fromRepo": "ann/old", "toRepo": "ann/Rows"}`)
+	for _, name := range []string{"ann/Rows", "ann/rows"} {
+		info(404, "ann", name, push)
+	}
+	create(400, "Rows", `, "visibility": "private"`)
+	info(200, "ann", create(409, "Rows", ""), push)
+
+	// None of these could go on by creating the repository, or has a reason to.
+	info(200, "ann", info(200, "ann", "ann/old", push), push)
+	info(200, "bob", "ann/Rows", push)
+	info(200, "ann", create(200, "secret", `, "visibility": "private"`), push)
+	info(200, "ann", "ann/Rows/revision/main", push)
+	for _, agent := range []string{push + "; pyarrow/22.0.0", "unknown/None; hf_hub/2.9.0"} {
+		if got := info(200, "ann", "ann/Rows", agent); got != "ann/Rows" {
+			t.Errorf("%s is told the name %s", agent, got)
+		}
+	}
+}
