@@ -39,4 +39,4 @@ A program that calls `repo_info` with that library's name as its own would be to
 ## Tests
 
 `TestAPushOfDatasetsMustSayWhetherItWantsAPrivateRepository`, and `test/extra/rows.py` with the real library. Datasets, dictionaries and iterables were also pushed by hand,
-to branches, as pull requests and in 60 shards. `test/known/known/private_push_lands_in_a_public_repository.py` now shows only the second way.
+to branches, as pull requests and in 60 shards. `test/known/known/private_push_lands_in_a_public_repository.py` shows the second way, and with `former` the former name.

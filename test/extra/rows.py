@@ -3,6 +3,7 @@
 import sys
 
 import datasets
+from huggingface_hub.errors import HfHubHTTPError
 
 # By default, datasets also calls a dataset viewer and a download counter, neither of which is the hub.
 datasets.config.USE_PARQUET_EXPORT = False
@@ -19,7 +20,7 @@ if sys.argv[1] == "push":
         splits["test"].push_to_hub("admin/open", private=private)
     try:
         splits["train"].push_to_hub("admin/open", private=True)
-    except Exception as refusal:
+    except HfHubHTTPError as refusal:
         assert "this repository is public" in str(refusal), refusal
     else:
         sys.exit("a private push landed in a public repository")

@@ -1,16 +1,28 @@
 """An upload that is meant for a private repository must not land in a public one.
 
-`hf upload` without --repo-type goes to a name that is a private dataset and also a public model. With --control the model is private."""
+`hf upload` without --repo-type goes to a name that is a private dataset and also a public model. With `former`, `push_to_hub(private=True)`
+of `datasets` goes to a former name of a public dataset, which needs `make extra-clients`. With --control the public one is private."""
+
+import os
+import sys
 
 from rig import CONTROL, finish, run
+
+PUSH = "import datasets; datasets.Dataset.from_dict({'patient': ['Ann', 'Bo']}).push_to_hub('admin/old', private=True)"
 
 
 def test(c):
     outsider = c.user("eve")
-    c.api.create_repo("rows", private=CONTROL)
-    c.api.create_repo("rows", repo_type="dataset", private=True)
-    code, _ = finish(c.hf("upload", "admin/rows", c.folder("rows", {"rows.csv": b"Ann\nBo\n"}), "."))
-    leaked = c.get("admin/rows", "main", "rows.csv", token=outsider)[0] == 200
+    if "former" in sys.argv:
+        c.api.create_repo("old", repo_type="dataset", private=CONTROL)
+        c.api.move_repo("admin/old", "admin/rows", repo_type="dataset")
+        code, _ = finish(c.start([os.path.abspath(".venv/ml/bin/python"), "-c", PUSH]), 100)
+        leaked = c.get("datasets/admin/rows", "main", "data/train-00000-of-00001.parquet", token=outsider)[0] == 200
+    else:
+        c.api.create_repo("rows", private=CONTROL)
+        c.api.create_repo("rows", repo_type="dataset", private=True)
+        code, _ = finish(c.hf("upload", "admin/rows", c.folder("rows", {"rows.csv": b"Ann\nBo\n"}), "."))
+        leaked = c.get("admin/rows", "main", "rows.csv", token=outsider)[0] == 200
     faults = [f"the upload exited {code}, and an outsider can read its rows"] if leaked else []
     return faults, f"the upload exited {code}, and an outsider cannot read its rows"
 
