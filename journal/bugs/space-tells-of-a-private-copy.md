@@ -2,12 +2,13 @@
 
 **Found by** a tester, which is a model.
 
-**How it showed.** Bob's `freed_bytes` fell to 0 when Alice pushed the same file to a private repository. `retain --dry-run` has the same figure.
+**How it showed.** Bob's `freed_bytes` fell to 0 when Alice pushed the same file to a private repository. `retain --dry-run` has the same figure, and so has the answer to a purge or a squash.
 
 **Cause.** It counted every repository's references.
 
 **Fix.** For all but operators, `space` counts only the owner's repositories and public ones, and a dry run only those that the caller can read.
-Hiding the figure would have been simpler, but owners need it to choose what to delete.
+A purge or a squash reads its figure from reference counts, which know no owners, so it now gives that only to operators.
+Hiding every figure would have been simpler, but owners need one to choose what to delete.
 
 ## Cost
 
@@ -16,4 +17,4 @@ While the leader runs the fourth release, only operators get the figure of `spac
 
 ## Tests
 
-`TestAnOwnersFiguresTellNothingOfOthersPrivateFiles`.
+`TestAnOwnersFiguresTellNothingOfOthersPrivateFiles` and `TestAPurgeTellsNoOrdinaryUserWhetherOthersHaveTheFile`.

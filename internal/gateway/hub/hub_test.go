@@ -291,8 +291,18 @@ func TestPagesHoldStillWhileThingsChange(t *testing.T) {
 	}
 }
 
+func TestAPurgeTellsNoOrdinaryUserWhetherOthersHaveTheFile(t *testing.T) {
+	r := newRig(t)
+	f := r.Push(r.Ann, ingesttest.Noise(1, 300_000))
+	freed := r.Want(200, "ann", "POST "+hubtest.Model+"/lfs-files/batch", fmt.Sprintf(`{"deletions":{"sha":[%q],"rewriteHistory":false}}`, f.SHA256))
+	if warning := freed.Header.Get("X-HF-Warning"); strings.Contains(freed.Body, "Stored") || !strings.Contains(warning, "remove the stored data") {
+		t.Errorf("it reports %s and %q", freed.Body, warning)
+	}
+}
+
 func TestPurgedFileIsGoneFromOldRevisions(t *testing.T) {
 	r := newRig(t)
+	ingesttest.Do(r.Rig, accounts.SetOperator{By: ingesttest.Get(r.Rig, accounts.GetAccount{Name: "admin"}).ID, User: "ann", Operator: true})
 	f := r.Push(r.Ann, ingesttest.Noise(1, 300_000))
 	r.Want(200, "ann", "GET /ann/model/resolve/main/file-0", "")
 	freed := r.Want(200, "ann", "POST "+hubtest.Model+"/lfs-files/batch", fmt.Sprintf(`{"deletions":{"sha":[%q],"rewriteHistory":false}}`, f.SHA256))

@@ -78,10 +78,15 @@ func (c *call) purge(req deletionsRequest) (err error) {
 }
 
 // reportFreed answers with what was freed, both in the body and in the header that the stock
-// client prints.
+// client prints. Only an operator is told the stored bytes, since they show whether others have the same files in private.
 func (c *call) reportFreed(freed largefiles.Freed, out object) error {
-	out["freedFiles"], out["freedBytes"], out["freedStoredBytes"] = freed.Files, freed.Bytes, freed.StoredBytes
-	c.w.Header().Set("X-HF-Warning", fmt.Sprintf("freed-%s; Freed %s in %d files. Cleanup will remove the %s of stored data that nothing else uses.",
-		api.RequestID(c.w), humanize.Bytes(uint64(freed.Bytes)), freed.Files, humanize.Bytes(uint64(freed.StoredBytes))))
+	out["freedFiles"], out["freedBytes"] = freed.Files, freed.Bytes
+	stored := "the stored data"
+	if c.caller.Operator {
+		out["freedStoredBytes"] = freed.StoredBytes
+		stored = "the " + humanize.Bytes(uint64(freed.StoredBytes)) + " of stored data"
+	}
+	c.w.Header().Set("X-HF-Warning", fmt.Sprintf("freed-%s; Freed %s in %d files. Cleanup will remove %s that nothing else uses.",
+		api.RequestID(c.w), humanize.Bytes(uint64(freed.Bytes)), freed.Files, stored))
 	return c.reply(out)
 }
