@@ -36,7 +36,7 @@ var (
 		CreateRef DeleteRef SetBranch MakeCommit Squash Reclaim Merge Purge DropFiles PurgeChecked BeginPurge ForgetTags OpenDiscussion Discuss EditComment
 		Undo Protect SetRule SetQuota
 		AddAccount SetMember CreateToken CreateScopedToken RevokeToken ApproveDevice
-		SetDisabled SetOperator SetPrivateByDefault SetLogin SetGroup HandOver`)
+		SetDisabled SetOperator SetPrivateByDefault SetLogin SetGroup HandOver Republish ReleaseDefaults`)
 	forOperators = strings.Fields(`AddNodes DrainNode RemoveNode`) // these name no user, so the leader checks that the token is an operator's
 )
 

@@ -10,7 +10,7 @@ import (
 	"granary/internal/gateway/api"
 )
 
-// RetainRoute shows a rule to whoever can read what it covers. The catalog decides who may change or try one.
+// RetainRoute shows a rule to the owner of what it covers, and to that owner's members. The catalog decides who may change or try one.
 const RetainRoute Route[Retain, Retention] = "retain"
 
 // Retain asks about a repository's retention rule, or an owner's default. With neither Rule nor Remove, it changes nothing.

@@ -158,6 +158,9 @@ func (s *Server) listProtections(r *http.Request, c api.Caller, in Scope) ([]Pro
 func (s *Server) findScope(l *api.Lookup, c api.Caller, in Scope, changes bool) (catalog.RepoID, catalog.UserID, error) {
 	if in.Repo != "" {
 		repo, err := s.auth.Repo(l.Request, c, in.Type, in.Repo, accounts.Read)
+		if role, _ := c.AccessTo(repo.Owner, repo.ID); err == nil && role == accounts.NoAccess && !c.Operator {
+			err = hiddenSettings(repos.OwnerName(repo.Name))
+		}
 		if err == nil && changes {
 			l.Request, err = s.auth.BeginChange(l.Request, repo, in.Repo)
 		}
@@ -165,7 +168,11 @@ func (s *Server) findScope(l *api.Lookup, c api.Caller, in Scope, changes bool) 
 	}
 	owner, err := api.Fresh(*l, accounts.GetAccount{Name: in.Owner})
 	if err == nil && c.AccessIn(owner.ID) == accounts.NoAccess {
-		err = api.Errorf(http.StatusForbidden, "only %s and its members may see its settings", owner.Name)
+		err = hiddenSettings(owner.Name)
 	}
 	return 0, owner.ID, err
+}
+
+func hiddenSettings(owner string) error {
+	return api.Errorf(http.StatusForbidden, "only %s and its members may see its settings", owner)
 }
