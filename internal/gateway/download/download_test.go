@@ -26,6 +26,7 @@ import (
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/bulksend"
 	"granary/internal/gateway/ingest/ingesttest"
+	"granary/internal/gateway/memory"
 	"granary/internal/gateway/signed"
 	"granary/internal/gateway/upload"
 	"granary/internal/must"
@@ -76,6 +77,13 @@ func (r *pullRig) get(url, ranges string) ingesttest.Answer {
 
 func (r *pullRig) reconstruct(version int, ranges string) ingesttest.Answer {
 	return r.get(fmt.Sprintf("%s/v%d/%s", r.url, version, r.file.Hash), ranges)
+}
+
+// plan is a reconstruction in the form RangesPerURL.
+type plan struct {
+	Skip    int                    `json:"offset_into_first_range"`
+	Terms   []planTerm             `json:"terms"`
+	Bundles map[string][]planFetch `json:"xorbs"`
 }
 
 // plan reads either version of a reconstruction as the second.
@@ -301,5 +309,31 @@ func TestAFileOfScrapsIsReadAsFrames(t *testing.T) {
 	}
 	if loaded := r.Cache.Stats().FromOrigin - before; loaded > int64(len(r.data))*11/10 {
 		t.Errorf("%d bytes were loaded for a file of %d", loaded, len(r.data))
+	}
+}
+
+func TestAFileOfVeryManyTermsIsDescribedWithinOneUsersMemory(t *testing.T) {
+	const times = 10_000
+	r := newPullRig(t)
+	file := r.file
+	file.Terms, file.Size = slices.Repeat(file.Terms, times), file.Size*times
+	ctx, account := memory.Open(t.Context(), memory.NewBudget(16<<20), time.Minute)
+	defer account.Close()
+	made, err := r.server.reconstruct(ctx, api.Admission{}, file, byteRange{To: file.Size})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var text bytes.Buffer
+	made.writeJSON(&text, RangesPerURL, func(urlClaims) string { return "" })
+	var got plan
+	must.Do(json.Unmarshal(text.Bytes(), &got))
+	once := r.plan(2, "")
+	if !slices.Equal(got.Terms, slices.Repeat(once.Terms, times)) {
+		t.Errorf("there are %d terms, or other ones", len(got.Terms))
+	}
+	for name, fetches := range once.Bundles {
+		if !slices.Equal(got.Bundles[name][0].Ranges, fetches[0].Ranges) {
+			t.Errorf("bundle %s has the ranges %v", name, got.Bundles[name])
+		}
 	}
 }

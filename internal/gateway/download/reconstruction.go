@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,6 +16,7 @@ import (
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/cache"
+	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
 )
 
@@ -24,28 +26,13 @@ type interval struct {
 	End   int `json:"end"`
 }
 
-type planTerm struct {
-	Hash   string   `json:"hash"`
-	Size   int      `json:"unpacked_length"`
-	Chunks interval `json:"range"`
-}
-
-type planRange struct {
-	Chunks interval `json:"chunks"`
-	Bytes  interval `json:"bytes"`
-}
-
-type planFetch struct {
-	URL    string      `json:"url"`
-	Ranges []planRange `json:"ranges"`
-}
-
-// plan is a reconstruction, in the form RangesPerURL. It lists the fewest whole chunks that cover a range of a
-// file, and says where to fetch them.
-type plan struct {
-	Skip    int                    `json:"offset_into_first_range"`
-	Terms   []planTerm             `json:"terms"`
-	Bundles map[string][]planFetch `json:"xorbs"`
+// reconstruction lists the fewest whole chunks that cover a range of a file, and says where to fetch them.
+// It is much smaller than its JSON, which reconstructionjson.go makes while it is sent.
+type reconstruction struct {
+	fileread.Layout
+	ends    map[int]files.Term // the first and last of the terms, without the chunks that lie outside the range
+	skip    int                // how many bytes of the first still do
+	fetches [][]urlClaims      // for each of Refs
 }
 
 // Form is one of the two ways in which the Xet API writes a reconstruction.
@@ -74,17 +61,17 @@ func (s *Server) Reconstruct(w http.ResponseWriter, r *http.Request, caller api.
 	if len(ranges) > 1 {
 		return api.Invalid("a reconstruction covers one range")
 	}
-	plan, err := s.plan(ctx, caller, file, ranges[0], api.BaseURL(r))
+	made, err := s.reconstruct(ctx, caller, file, ranges[0])
 	if goneOrUnreadable(err) {
 		return api.Errorf(http.StatusServiceUnavailable, "%v", err)
 	} else if err != nil {
 		return err
 	}
 	w.Header().Set("Cache-Control", "private, no-store")
-	if form == URLPerRange {
-		return api.JSON(w, http.StatusOK, plan.withURLPerRange())
-	}
-	return api.JSON(w, http.StatusOK, plan)
+	w.Header().Set("Content-Type", "application/json")
+	base := api.BaseURL(r)
+	made.writeJSON(w, form, func(c urlClaims) string { return base + s.signedURL(c) })
+	return nil
 }
 
 const (
@@ -94,77 +81,92 @@ const (
 	expectedSoon = 256 << 20
 )
 
-// plan makes the reconstruction of a range of a file. base is the hub's address, for the URLs.
-func (s *Server) plan(ctx context.Context, caller api.Admission, file files.Located, want byteRange, base string) (*plan, error) {
+// reconstruct makes the reconstruction of a range of a file.
+func (s *Server) reconstruct(ctx context.Context, caller api.Admission, file files.Located, want byteRange) (*reconstruction, error) {
 	l, err := s.reader.Layout(ctx, file)
 	if err != nil {
 		return nil, err
 	}
 	cover := l.Cover(want.From, want.To)
-	terms := cover.Terms
-	const perTerm, perBundle = 768, 2 << 10 // bytes in the plan and its JSON, with the ranges and URLs
-	const perFileTerm = 32                  // bytes in the list called used, below
-	if err := memory.Use(ctx, int64(perTerm*len(terms)+perFileTerm*len(l.Terms)+perBundle*min(len(terms), len(file.Refs)))); err != nil {
+	if err := memory.Use(ctx, reconstructionMemory(cover.Layout, l)); err != nil {
 		return nil, err
 	}
-	out := &plan{Terms: make([]planTerm, len(terms)), Bundles: map[string][]planFetch{}}
-	users := map[uint32][]int{} // for each bundle, the indexes of the terms that use it
-	soon, at := 0, 0            // how many terms the client will fetch straight away, and their size
-	for i, t := range terms {
-		users[t.Bundle] = append(users[t.Bundle], i)
+	out := &reconstruction{Layout: cover.Layout, ends: map[int]files.Term{}, fetches: make([][]urlClaims, len(l.Refs))}
+	// wanted has the chunks of each bundle, but for those of the first and last terms, which must wait for their tables.
+	// soon has the bundles that the client will fetch straight away.
+	wanted, soon, last, at := map[uint32]chunkList{}, map[uint32]bool{}, len(cover.Terms)-1, 0
+	for i, t := range cover.Terms {
+		chunks := wanted[t.Bundle]
+		if i != 0 && i != last {
+			chunks = chunks.with(t)
+		}
+		wanted[t.Bundle] = chunks
 		if at < expectedSoon {
-			soon, at = i+1, at+int(t.Size)
+			soon[t.Bundle], at = true, at+int(t.Size)
 		}
 	}
 
-	// used lists the chunks that the whole file uses of each bundle. Whether the cache reads a bundle as stripes or
+	// used has the chunks that the whole file uses of each bundle. Whether the cache reads a bundle as stripes or
 	// as frames depends on that, and not on the range, so that clients who ask for different ranges share the same
 	// pages.
-	used := make([][]interval, len(file.Refs))
+	used := map[uint32]chunkList{}
 	for _, t := range l.Terms {
-		if users[t.Bundle] != nil {
-			used[t.Bundle] = append(used[t.Bundle], interval{int(t.Start), int(t.End)})
+		if _, inRange := wanted[t.Bundle]; inRange {
+			used[t.Bundle] = used[t.Bundle].with(t)
 		}
 	}
 
 	expires := clock.Now().Add(urlLifetime).Unix()
-	fetches := make([][]planFetch, len(file.Refs))
+	var trimming sync.Mutex
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(tablesInFlight)
-	for b, indexes := range users {
+	for b, chunks := range wanted {
 		g.Go(func() error {
-			ref := file.Refs[b]
-			table, err := s.cache.Table(ctx, ref)
+			table, err := s.cache.Table(ctx, l.Refs[b])
 			if err != nil {
 				return err
 			}
-			name, chunks := ref.Hash.String(), make([]interval, len(indexes))
-			for n, i := range indexes {
-				t, skip := cover.Trim(i, table)
-				if i == 0 {
-					out.Skip = skip
+			for _, i := range []int{0, last} {
+				if cover.Terms[i].Bundle == b {
+					t, skip := cover.Trim(i, table)
+					chunks = chunks.with(t)
+					trimming.Lock()
+					out.ends[i], out.skip = t, max(out.skip, skip)
+					trimming.Unlock()
 				}
-				chunks[n] = interval{int(t.Start), int(t.End)}
-				out.Terms[i] = planTerm{name, int(t.Size), chunks[n]}
 			}
 			scattered := isScattered(table, used[b])
 			for group := range slices.Chunk(merged(chunks), rangesPerURL) {
-				c := urlClaims{Expires: expires, Caller: caller, File: file.SHA256, Ref: ref, Spans: spansOf(table, group), Scattered: scattered}
-				if indexes[0] < soon && fetches[b] == nil {
+				c := urlClaims{Expires: expires, Caller: caller, File: file.SHA256, Ref: l.Refs[b], Spans: spansOf(table, group), Scattered: scattered}
+				if soon[b] && out.fetches[b] == nil {
 					s.expect(ctx, c, -1)
 				}
-				fetches[b] = append(fetches[b], planFetch{base + s.signedURL(c), c.planRanges()})
+				out.fetches[b] = append(out.fetches[b], c)
 			}
 			return nil
 		})
 	}
-	if err := g.Wait(); err != nil {
-		return nil, err
+	return out, g.Wait()
+}
+
+// chunkList is some chunks of one bundle. Its intervals may overlap.
+type chunkList []interval
+
+// with adds a term's chunks. The list never has more intervals than a bundle has chunks.
+func (l chunkList) with(t files.Term) chunkList {
+	if len(l) == xet.MaxBundleChunks {
+		l = merged(l)
 	}
-	for b, indexes := range users {
-		out.Bundles[out.Terms[indexes[0]].Hash] = fetches[b]
-	}
-	return out, nil
+	return append(l, interval{int(t.Start), int(t.End)})
+}
+
+// reconstructionMemory is the most that the reconstruction of a part of a file takes.
+func reconstructionMemory(part, whole fileread.Layout) int64 {
+	// An interval takes 16 bytes and a span 32, in lists that may have room to spare. A bundle has the claims of a URL.
+	const perInterval, perSpan, perBundle = 32, 48, 1 << 10
+	bundles := min(len(part.Terms), len(whole.Refs))
+	most := bundles * xet.MaxBundleChunks
+	return int64((perInterval+perSpan)*min(len(part.Terms), most) + perInterval*min(len(whole.Terms), most) + perBundle*bundles + 24*len(whole.Refs))
 }
 
 // merged joins the intervals that touch or overlap. It never bridges a gap, however small, since
@@ -197,30 +199,4 @@ func spansOf(table bundle.Table, chunks []interval) (spans []chunkRange) {
 		spans = append(spans, chunkRange{Start: c.Start, End: c.End, From: int64(table.Offset(c.Start)), To: int64(table.Offset(c.End))})
 	}
 	return spans
-}
-
-func (c urlClaims) planRanges() (ranges []planRange) {
-	places, _ := c.places()
-	for i, s := range c.Spans {
-		ranges = append(ranges, planRange{interval{s.Start, s.End}, interval{int(places[i].From), int(places[i].To) - 1}})
-	}
-	return ranges
-}
-
-// withURLPerRange returns the plan in the form URLPerRange.
-func (p *plan) withURLPerRange() any {
-	type fetch struct {
-		Chunks interval `json:"range"`
-		URL    string   `json:"url"`
-		Bytes  interval `json:"url_range"`
-	}
-	fetches := map[string][]fetch{}
-	for name, list := range p.Bundles {
-		for _, f := range list {
-			for _, r := range f.Ranges {
-				fetches[name] = append(fetches[name], fetch{r.Chunks, f.URL, r.Bytes})
-			}
-		}
-	}
-	return map[string]any{"offset_into_first_range": p.Skip, "terms": p.Terms, "fetch_info": fetches}
 }

@@ -152,7 +152,7 @@ func TestARepeatUndoesNothingAfterOtherThreadsHavePushedOutItsCookie(t *testing.
 	u := r.newUploader()
 	u.overtaken("w")
 	busy := func(u uploader) {
-		for i := range 100 {
+		for i := range 150 {
 			u.begin(numbered(fmt.Sprint(i), 17)...)
 		}
 	}
