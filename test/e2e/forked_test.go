@@ -51,7 +51,7 @@ func TestAForkedWorkerDoesNotJoinTwoVersionsAnHourLater(t *testing.T) {
 func readsWithoutCookie(t *testing.T, c *cluster.Cluster, repo string) bool {
 	req, err := http.NewRequestWithContext(t.Context(), http.MethodGet, c.Endpoint+"/"+repo+"/resolve/main/weights.bin", nil)
 	must(t, err)
-	req.Header = http.Header{"Authorization": {"Bearer " + c.Token}, "User-Agent": {"hf_hub/2.9.0"}, "Range": {"bytes=1-1"}}
+	req.Header = http.Header{"Authorization": {"Bearer " + c.Token}, "User-Agent": {"hf_hub/2.9.0"}, "Range": {"bytes=0-1"}}
 	resp, err := http.DefaultClient.Do(req)
 	must(t, err)
 	resp.Body.Close()

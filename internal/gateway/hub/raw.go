@@ -18,7 +18,7 @@ func (c *call) raw() error {
 	h := c.w.Header()
 	h.Set("Cache-Control", "private, no-cache")
 	if e.IsFile() && c.Request.Method == http.MethodGet && c.rev() != at.ID.String() {
-		return c.redirectToCommit("raw", at)
+		return c.redirectToCommit("raw", at, e)
 	}
 	if e.Kind != trees.Large {
 		c.asText = true

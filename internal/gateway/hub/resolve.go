@@ -13,6 +13,7 @@ import (
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/pinning"
 	"granary/internal/gateway/reporead"
 )
 
@@ -48,8 +49,8 @@ func (c *call) resolve() error {
 	}
 	client, stock := api.Stock(c.Request)
 	head, purged := c.Request.Method == http.MethodHead, false
-	if !stock && !head && c.Request.Header.Get("Range") == sizeProbe && !gitobj.IsOid(c.rev()) {
-		return c.redirectToCommit("resolve", at)
+	if !stock && !head && c.Request.Header.Get("Range") == pinning.SizeProbe && !gitobj.IsOid(c.rev()) {
+		return c.redirectToCommit("resolve", at, e)
 	}
 	if !head && e.Kind == trees.Large && c.Request.Header.Get("Accept") == xetFileInfo {
 		return api.Errorf(http.StatusNotAcceptable, "this hub does not give %s: ask for the file itself, or send a HEAD for its X-Xet-Hash", xetFileInfo)
@@ -73,11 +74,12 @@ func (c *call) resolve() error {
 	case purged:
 		c.process().PinByLocation(out.Header, at)
 	case head:
-		c.process().PinFile(out.Header, at, e)
+		err = c.process().PinFile(out.Header, at, e)
 	default:
-		if err := c.process().CheckGet(at, e); err != nil {
-			return err
-		}
+		err = c.process().CheckGet(at, e)
+	}
+	if err != nil {
+		return err
 	}
 	return c.sendRange(out, name, e.Size, send)
 }
@@ -86,12 +88,12 @@ func (c *call) resolve() error {
 // for it too, but accepts any other type as well.
 const xetFileInfo = "application/vnd.xet-fileinfo+json"
 
-// sizeProbe is the range with which the JavaScript client, among others, asks for a file's size.
-const sizeProbe = "bytes=0-0"
-
 // redirectToCommit sends the caller to the same file in the commit at. The JavaScript client keeps no cookies, but it
 // asks for the bytes at the URL to which its question about the size was redirected, so all come from one commit.
-func (c *call) redirectToCommit(view string, at revisions.Commit) error {
+func (c *call) redirectToCommit(view string, at revisions.Commit, e trees.TreeEntry) error {
+	if err := c.process().CheckProbe(at, e); err != nil {
+		return err
+	}
 	to := c.repo.Path() + "/" + view + "/" + at.ID.String() + "/" + api.EscapePath(c.Request.PathValue("path"))
 	if query := c.Request.URL.RawQuery; query != "" {
 		to += "?" + query

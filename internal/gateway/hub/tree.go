@@ -157,6 +157,11 @@ func (c *call) pathsInfo() error {
 	}
 	if len(found) == 1 && found[0].IsFile() { // This is how HfFileSystem looks up one file.
 		c.process().NoteListed(at, found[0].Name, true)
+		if req.Expand && len(req.Paths) == 1 {
+			if err := c.process().NoteDescribed(found[0]); err != nil {
+				return err
+			}
+		}
 	}
 	return c.entries(at, fmt.Sprintf("paths %q", req.Paths), found, req.Expand)
 }

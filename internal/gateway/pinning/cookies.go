@@ -76,6 +76,10 @@ func (p Process) noteIn(name string) string {
 	if err != nil {
 		return ""
 	}
+	return noteOf(cookie)
+}
+
+func noteOf(cookie *http.Cookie) string {
 	_, note, _ := strings.Cut(cookie.Value, ".")
 	return note
 }

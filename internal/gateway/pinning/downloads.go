@@ -35,11 +35,14 @@ const (
 
 // PinFile completes the header h of the answer to a HEAD of the file e, which was found in the commit at, so that the
 // GETs that follow fetch the same version or are refused.
-func (p Process) PinFile(h http.Header, at revisions.Commit, e trees.TreeEntry) {
-	client, stock := api.Stock(p.Request)
-	if stock && p.revCanMove() && (e.Kind != trees.Large || !p.offerXet(client, e)) {
+func (p Process) PinFile(h http.Header, at revisions.Commit, e trees.TreeEntry) error {
+	if !p.revCanMove() {
+		return nil
+	}
+	if client, stock := api.Stock(p.Request); stock && (e.Kind != trees.Large || !p.offerXet(client, e)) {
 		p.PinByLocation(h, at)
 	}
+	return (&version{Process: p, at: at, e: e}).noteHead()
 }
 
 // PinByLocation makes a download fetch the file from this commit, without Xet.
@@ -92,7 +95,7 @@ func (p Process) CheckGet(at revisions.Commit, e trees.TreeEntry) error {
 		return nil
 	}
 	if client, _ := api.Stock(p.Request); !client.Downloading {
-		return p.checkRead(at, e)
+		return (&version{Process: p, at: at, e: e}).checkRead()
 	}
 	this, others := p.versionCookies(offeredPrefix, e)
 	if p.isXetUser() {

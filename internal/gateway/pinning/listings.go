@@ -14,7 +14,6 @@ import (
 	"path"
 	"strings"
 
-	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos/freshness"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/gateway/api"
@@ -57,6 +56,7 @@ func (p Process) NoteListed(at revisions.Commit, path string, recursive bool) {
 	if unrelated || !p.mayBeBrowsing() {
 		return
 	}
+	p.noteFirst(at)
 	if first {
 		p.deleteCookies(p.askedCookie())
 		if err := p.recordListing(at); err != nil {
@@ -113,8 +113,7 @@ func (p Process) recordListing(at revisions.Commit) error {
 	if err != nil || last.Includes(at.Seq, names) {
 		return err
 	}
-	unordered := api.Lookup{Request: p.Request.WithContext(remote.InAnyOrder(p.Request.Context())), Cluster: p.Cluster}
-	_, err = api.Do(unordered, freshness.NoteListing{User: p.Caller.ID, By: p.lister(), Seen: p.sighting(at)})
+	_, err = api.Do(p.inAnyOrder(), freshness.NoteListing{User: p.Caller.ID, By: p.lister(), Seen: p.sighting(at)})
 	return err
 }
 
@@ -126,12 +125,6 @@ func (p Process) tokensListing() (freshness.Sighting, error) {
 
 func (p Process) lister() freshness.Lister {
 	return freshness.Lister{Token: p.Caller.Token.ID, Type: p.Repo.Type, Name: p.askedName(), Rev: p.rev()}
-}
-
-// lastReassigned says when the repository's or the revision's name last came to mean something else. A listing from
-// before then says nothing about the present files.
-func (p Process) lastReassigned() (freshness.Reassigned, error) {
-	return api.Fresh(p.Lookup, freshness.LastReassigned{Repo: p.Repo.ID, Type: p.Repo.Type, Name: p.askedName(), Rev: p.rev()})
 }
 
 // askedName is the repository's name as the URL has it, which may be a former one.

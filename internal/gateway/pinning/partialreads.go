@@ -1,92 +1,115 @@
 package pinning
 
-// This file keeps a caller from joining parts of two versions of a file. The rules are the same for every caller, but
-// only HfFileSystem's listings are recorded, so only it can show that it has moved on to a new version.
+// This file keeps a caller from joining parts of two versions of a file. A request for a part seldom says which version
+// the other parts are of. So there is one rule: a part is served only if the URL has meant no other file since the reader
+// may have begun. When that was is known from the best evidence that the request has:
 //
-// HfFileSystem lists a folder, and then sends ranged GETs to the branch, with no HEAD. The next GET of a file that is
-// open looks just like the first GET of a file that was opened again, and the hub never learns that a file was closed.
-// So a read is judged in one of three ways:
+//   - Cookies say what the process has read (readcookies.go), and what HfFileSystem has listed (listings.go).
+//   - A forked child has no cookies. Nor has a process whose connection has failed, or a new thread of release 0.36.
+//     For HfFileSystem, the token's last listing stands in.
+//   - For any other program, the catalog knows whether it has opened this version (openings.go).
+//   - With no evidence, the reader may have begun at any time, so the URL must never have meant another file.
 //
-//   - A process with cookies is judged by what it has read. Once it has read a part of a file, it gets no part of
-//     another version until it has been refused, and has then listed the file again. See checkReopened.
-//   - A forked child starts with no cookies. So does a process whose connection has failed, and each thread of release
-//     0.36. Its reads are judged by when the file was replaced, as are those of a program that keeps no cookies. See
-//     checkSettled and checkResumed.
-//   - If HfFileSystem's cache was emptied, an open file lists its folder again by itself, and then looks like one that was
-//     just opened. Only the old size, which it still remembers, gives it away. See checkKnowsSize.
+// HfFileSystem lists a folder, and then sends ranged GETs to the branch, with no HEAD. The next GET of a file that is open
+// looks just like the first GET of a file that was opened again, and the hub never learns that a file was closed or a
+// listing dropped. So what a process knew of an older version counts until it has been refused and has then listed again.
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"granary/internal/catalog/repos/freshness"
-	"granary/internal/catalog/repos/revisions"
-	"granary/internal/catalog/repos/trees"
-	"granary/internal/clock"
 	"granary/internal/gateway/api"
 )
 
 const (
-	// readPrefix starts the cookies of files that were read with no HEAD.
-	readPrefix, maxRead = "gr_read_", 64
 	// refusedPrefix starts the cookies of revisions in which a read was refused.
 	refusedPrefix, maxRefused = "gr_refused_", 8
-
-	// justReplaced is how long after a file was replaced a process must have a cookie of its own listing to read a part
-	// of it. A newer listing by the same token is not enough in that time, since it may come from another process that
-	// started while this one was reading.
-	justReplaced = 15 * time.Minute
 
 	// safetensorsProbe is the first request of get_safetensors_metadata, which asks for no listing
 	// before it. A second request, which starts with safetensorsRest, fetches a long header.
 	safetensorsProbe, safetensorsRest = "bytes=0-100000", "bytes=8-"
 
 	readAgain = "read it again from its start"
+	openAgain = "send a HEAD for it and " + readAgain
 	reopen    = "close the repository's files, call invalidate_cache() on the HfFileSystem and open it again"
 )
 
-// The notes in the cookie of a file that was read.
-const (
-	readWhole  = "whole"
-	readHeader = "header"
-	readPart   = "part" // so the file may still be open
-)
-
-// checkRead is CheckGet for any GET that is not labelled as the stock client's download. It also records the read in
-// the file's cookie.
-func (p Process) checkRead(at revisions.Commit, e trees.TreeEntry) error {
-	this, others := p.versionCookies(readPrefix, e)
-	part := p.Request.Header.Get("Range")
-	// A range with no end, such as bytes=100-, is sent only to resume a read of the whole file.
-	resumes := strings.HasSuffix(part, "-")
-	switch {
-	case part == "" || part == "bytes=0-" || p.namesVersion():
-	case part == safetensorsProbe:
-		p.deleteCookies(slices.DeleteFunc(others, p.mayBeOpen)...)
-	case resumes && !p.hasCookie(this):
-		if err := p.checkResumed(at, e, others); err != nil {
-			return err
-		}
-	case len(others) > 0:
-		if err := p.checkReopened(at, e, resumes || slices.ContainsFunc(others, p.mayBeOpen)); err != nil {
-			return err
-		}
-		if err := p.checkKnowsSize(at, e, part); err != nil {
-			return err
-		}
-		p.deleteCookies(others...)
-	case !p.hasCookie(this):
-		if err := p.checkSettled(at, e); err != nil {
-			return err
-		}
-		if err := p.checkKnowsSize(at, e, part); err != nil {
-			return err
-		}
+// checkRead is CheckGet for any GET that is not labelled as the stock client's download. It also records the read.
+func (v *version) checkRead() error {
+	part, r := v.Request.Header.Get("Range"), v.readSoFar()
+	if r.overwritten && v.changedSince(v.firstSeen()) {
+		r.others = streamed | inParts
 	}
-	p.remember(readPrefix, maxRead, this, noteOfRead(p.noteIn(this), part, e.Size))
+	use := useOf(part, v.e.Size, r)
+	remedy := v.judge(part, use, &r)
+	switch {
+	case v.err != nil:
+		return v.err
+	case remedy != "":
+		if v.mayBeBrowsing() {
+			v.remember(refusedPrefix, maxRefused, v.refusedCookie(), sightingNote(v.sighting(v.at)))
+		}
+		return v.changed(remedy)
+	}
+	r.this |= use
+	v.noteRead(r)
 	return nil
+}
+
+func (p Process) refusedCookie() string { return p.cookieName(refusedPrefix, p.rev()) }
+
+// useOf says how a request with this Range header reads a file.
+func useOf(part string, size int64, r reading) uses {
+	from, to, _ := api.ParseRange(strings.TrimPrefix(part, "bytes="), size)
+	switch {
+	case part == "" || strings.HasSuffix(part, "-"):
+		return streamed
+	case part == safetensorsProbe || strings.HasPrefix(part, safetensorsRest) && r.this&inHeader != 0 && r.others&inParts == 0:
+		return inHeader
+	case from == 0 && to == size:
+		return inOnePart
+	}
+	return inParts
+}
+
+// judge returns "" if the read may be served, and otherwise what the caller should do. It drops from r what no longer counts.
+func (v *version) judge(part string, use uses, r *reading) (remedy string) {
+	refuseIf := func(doubt bool, remedy string) string {
+		if doubt {
+			return remedy
+		}
+		return ""
+	}
+	switch {
+	case v.namesVersion():
+		return ""
+	case use == streamed && v.filesByETag():
+		return refuseIf(v.changedSince(ever) && !v.hasOpened(part), "download it again")
+	case part == "" || part == "bytes=0-":
+		return ""
+	case use == inHeader && v.mayBeBrowsing():
+		return ""
+	case use == streamed && v.mayBeBrowsing():
+		return refuseIf(r.others&streamed != 0 || r.this&streamed == 0 && v.changedSince(ever), readAgain)
+	case v.mayBeBrowsing():
+		return v.judgeBlock(part, r)
+	case use == inHeader && r.others&^inHeader == 0:
+		r.others = 0
+	case r.others != 0:
+		return readAgain
+	}
+	switch {
+	case r.this != 0 || !v.changedSince(ever):
+		return ""
+	case use == streamed: // what it has may lie on a disk, and be of any age
+		return readAgain
+	case r.overwritten && !isRecent(v.lastChange()): // as when aria2c fetches many small files beside a large one
+		return ""
+	}
+	return refuseIf(!v.mayRead(part), openAgain)
 }
 
 // namesVersion reports whether the request says which version it wants, so that HTTP's own rules protect it.
@@ -95,118 +118,60 @@ func (p Process) namesVersion() bool {
 	return p.Request.Header.Get("If-Range") != "" || match != "" && match != "*"
 }
 
-// noteOfRead is the note in a file's cookie after one more read.
-func noteOfRead(before, part string, size int64) string {
-	from, to, _ := api.ParseRange(strings.TrimPrefix(part, "bytes="), size)
+// judgeBlock is judge for a range with an end, as HfFileSystem asks for a block of an open file.
+func (v *version) judgeBlock(part string, r *reading) (remedy string) {
+	listing, first := v.latestListingOf(v.e.Name), r.this&(inOnePart|inParts) == 0
 	switch {
-	case before == readPart:
-		return readPart
-	case part == "" || from == 0 && to == size:
-		return readWhole
-	case part == safetensorsProbe || before == readHeader && strings.HasPrefix(part, safetensorsRest):
-		return readHeader
-	}
-	return readPart
-}
-
-// mayBeOpen reports whether the version of a file that a cookie stands for may still be open in the process.
-func (p Process) mayBeOpen(cookie string) bool { return p.noteIn(cookie) == readPart }
-
-func (p Process) refusedCookie() string { return p.cookieName(refusedPrefix, p.rev()) }
-
-// refuseRead refuses a read, and records in a cookie that the process has now been told of the change.
-func (p Process) refuseRead(at revisions.Commit, remedy string) error {
-	if !p.mayBeBrowsing() {
-		remedy = readAgain
-	}
-	p.remember(refusedPrefix, maxRefused, p.refusedCookie(), sightingNote(p.sighting(at)))
-	return p.changed(remedy)
-}
-
-// checkResumed judges a request for the rest of a file from a caller with no cookie of this version. The start that it
-// has may be of any age, so the URL must never have meant another file.
-func (p Process) checkResumed(at revisions.Commit, e trees.TreeEntry, others []string) error {
-	names, err := p.lastReassigned()
-	if err != nil {
-		return err
-	}
-	old, err := p.replaced(at, e)
-	if err == nil && (len(others) > 0 || !isFirstVersion(at, e, old) || names.Command > 0) {
-		return p.refuseRead(at, readAgain)
-	}
-	return err
-}
-
-// isFirstVersion reports whether the catalog has found no file that e replaced, in a history that no squash has erased.
-func isFirstVersion(at revisions.Commit, e trees.TreeEntry, old freshness.Replaced) bool {
-	return old.Time.IsZero() && e.Seq >= at.FirstSeq
-}
-
-// checkReopened judges a read by a process that has read other versions of the file. The process must have listed this
-// version. If one of the others may still be open, that listing must also have come after a refusal.
-func (p Process) checkReopened(at revisions.Commit, e trees.TreeEntry, mayBeOpen bool) error {
-	names, err := p.lastReassigned()
-	if err != nil {
-		return err
-	}
-	listing := p.latestListingOf(e.Name)
-	if !listing.seen.Includes(e.Seq, names) || mayBeOpen && !listing.refused.Includes(e.Seq, names) {
-		return p.refuseRead(at, reopen)
-	}
-	return nil
-}
-
-// checkSettled judges the first part that a process reads of a file. The read is allowed if the process has listed this
-// version. Otherwise the file must not have been replaced recently, and the listing that the process may be using,
-// which is its own or else its token's last, must not be from before the replacement.
-func (p Process) checkSettled(at revisions.Commit, e trees.TreeEntry) error {
-	names, err := p.lastReassigned()
-	listed := p.latestListingOf(e.Name).seen
-	if err != nil || listed.Includes(e.Seq, names) {
-		return err
-	}
-	var none freshness.Sighting
-	if listed == none && p.mayBeBrowsing() {
-		if listed, err = p.tokensListing(); err != nil {
-			return err
+	case r.others&inParts != 0 && !v.isIn(listing.refused), first && r.others != 0 && !v.isIn(listing.seen):
+		return reopen
+	case first && !v.isIn(listing.seen):
+		if remedy = v.judgeUnlisted(part, listing.seen, *r); remedy != "" {
+			return remedy
 		}
 	}
-	outdated := listed != none && !listed.Includes(e.Seq, names)
-	var old freshness.Replaced
-	if outdated || isRecent(at.Time) {
-		if old, err = p.replaced(at, e); err != nil {
-			return err
-		}
+	if !v.isIn(listing.refused) && v.hasOldSize(part, first, listing) {
+		return reopen
 	}
-	// A first version is new only if the repository's and the revision's names have not been reassigned since the listing.
-	knownNew := isFirstVersion(at, e, old) && listed.Command >= names.Command
-	switch {
-	case isRecent(old.Time) || isRecent(names.Time):
-		return p.refuseRead(at, "in the process and thread that reads it, "+reopen)
-	case outdated && !knownNew:
-		return p.refuseRead(at, reopen)
-	}
-	return nil
+	r.others &= streamed // only a stream goes on by itself after a refusal of another read
+	return ""
 }
 
-// checkKnowsSize refuses a process's first read of a version if its range ends exactly at the size of the replaced
-// version, since the reader then probably still has that one open. A new reader can end there by chance. So the refusal
-// applies only while the change is recent, and only until the process has been refused and has listed the file again.
-func (p Process) checkKnowsSize(at revisions.Commit, e trees.TreeEntry, part string) error {
+// judgeUnlisted judges a process's first block of a version that it has not listed. The listing that it may be using is
+// its own, or else its token's last. The token's is not enough while the file has just been replaced, since it may come
+// from another process that started while this one was reading.
+func (v *version) judgeUnlisted(part string, listed freshness.Sighting, r reading) (remedy string) {
+	if listed == ever && v.err == nil {
+		listed, v.err = v.tokensListing()
+	}
+	switch {
+	case listed == ever && (r.this != 0 || !v.changedSince(ever) || v.mayRead(part)): // it is no HfFileSystem
+		return ""
+	case isRecent(v.names().Time) || isRecent(v.at.Time) && isRecent(v.replaced().Time):
+		return "in the process and thread that reads it, " + reopen
+	case v.changedSince(listed):
+		return reopen
+	}
+	return ""
+}
+
+// hasOldSize reports whether the reader may take the file to have the size of an older version. HfFileSystem has that
+// size from a listing, which a newer one need not have replaced, and would stop there as at the end of the file. Its
+// ranges show the size, since none goes past it.
+//
+// The listing may be any since the process's first, or since its last refusal. A forked child may also have inherited
+// one, so a first block is compared with the sizes that were just replaced too.
+func (v *version) hasOldSize(part string, first bool, listing listingNote) bool {
 	_, end, _ := api.ParseRange(strings.TrimPrefix(part, "bytes="), math.MaxInt64)
-	if end == e.Size || !isRecent(at.Time) {
-		return nil
+	since := slices.MaxFunc([]freshness.Sighting{v.firstSeen(), listing.refused},
+		func(a, b freshness.Sighting) int { return cmp.Compare(a.Command, b.Command) })
+	inherits := first && isRecent(v.at.Time)
+	if end == v.e.Size || v.isIn(since) && !inherits {
+		return false
 	}
-	old, err := p.replaced(at, e)
-	if err != nil || old.Size != end || !isRecent(old.Time) {
-		return err
-	}
-	return p.checkReopened(at, e, true)
+	return first && v.names().Command > since.Command || slices.ContainsFunc(v.replaced().Earlier, func(old freshness.Earlier) bool {
+		if old.Size == freshness.AnySize {
+			return first && old.Until > since.Seq
+		}
+		return old.Size == end && (old.Until > since.Seq || inherits && isRecent(old.Time))
+	})
 }
-
-// replaced describes the file whose place e took. Its time is zero if there was none.
-func (p Process) replaced(at revisions.Commit, e trees.TreeEntry) (freshness.Replaced, error) {
-	return api.Forever(p.Lookup, freshness.GetReplaced{Repo: p.Repo.ID, FirstSeq: at.FirstSeq, Path: e.Name, Seq: e.Seq, SHA256: e.SHA256})
-}
-
-func isRecent(t time.Time) bool { return clock.Now().Sub(t) < justReplaced }

@@ -5,6 +5,8 @@
 // report success. Gateways keep no state about clients, and each request may reach another gateway. So what a process
 // has done so far is written into its own cookies, which the client sends back although it never reads them.
 //
+// Where there are no cookies, the catalog keeps a little under the caller's token.
+//
 // There are three cases, each explained at the top of its file:
 //   - hf_hub_download sends a HEAD and then GETs (downloads.go).
 //   - Any caller reads ranges (partialreads.go). HfFileSystem lists their folder first (listings.go).

@@ -139,7 +139,7 @@ func TestCookiesStayFew(t *testing.T) {
 		p.isOfferedXet("HEAD /ann/model/resolve/main/"+name, hubtest.Downloading)
 		p.ask(206, "GET /ann/model/resolve/main/"+name, hubtest.Reading, "Range", "bytes=0-1")
 	}
-	if n := len(p.jar.Cookies(must.Get(url.Parse(r.URL + weights[1:])))); n != pinning.MaxOffered+pinning.MaxRead {
+	if n := len(p.jar.Cookies(must.Get(url.Parse(r.URL + weights[1:])))); n != pinning.MaxOffered+pinning.MaxRead+1 {
 		t.Errorf("the client has %d cookies", n)
 	}
 	p.ask(200, "GET /ann/model/resolve/main/"+names[0], hubtest.Downloading)
@@ -239,7 +239,7 @@ func TestAWalkOverManyFoldersCanReadThemAll(t *testing.T) {
 	for _, folder := range folders {
 		p.ask(200, "GET "+hubtest.Model+"/tree/main/"+folder, hubtest.Reading)
 	}
-	if n := len(p.jar.Cookies(must.Get(url.Parse(r.URL)))); n > pinning.MaxListed {
+	if n := len(p.jar.Cookies(must.Get(url.Parse(r.URL)))); n > pinning.MaxListed+1 {
 		t.Errorf("the client has %d cookies", n)
 	}
 	for _, name := range names {
@@ -273,7 +273,7 @@ func TestAPartNeedsAListingSinceItsNamesWereReassigned(t *testing.T) {
 	}
 }
 
-func TestAFileThatWasReplacedAWhileAgoNeedsNoCookie(t *testing.T) {
+func TestAFileThatWasReplacedAWhileAgoNeedsOnlyTheTokensListing(t *testing.T) {
 	base := ingesttest.New(t)
 	base.Control.Behind.Store(int64(pinning.JustReplaced + time.Minute))
 	r := serve(base)
@@ -283,6 +283,8 @@ func TestAFileThatWasReplacedAWhileAgoNeedsNoCookie(t *testing.T) {
 	r.Want(200, "ann", "POST "+hubtest.Model+"/branch/main", `{"startingPoint":"main","overwrite":true}`)
 	base.Control.Behind.Store(0)
 	r.CommitLines(hubtest.File("other", nil))
+	r.process().ask(412, "GET"+weights, hubtest.Reading, "Range", "bytes=1-2")
+	r.process().open()
 	r.process().ask(206, "GET"+weights, hubtest.Reading, "Range", "bytes=1-2")
 }
 
@@ -371,7 +373,7 @@ func TestAForkedWorkerIsRefusedForAsLongAsItsParentIsOutOfDate(t *testing.T) {
 			worker.readPart(412)
 			worker.listRepoFiles()
 			worker.readPart(412)
-			elsewhere.process().ask(206, "GET"+weights, nil, "Range", "bytes=100-199")
+			elsewhere.process().ask(206, "GET"+weights, nil, "Range", "bytes=0-99")
 			elsewhere.process().ask(206, "GET"+weights, hubtest.Reading, "Range", pinning.SafetensorsProbe)
 			if name == "by a commit" {
 				elsewhere.process().ask(206, "GET /ann/model/resolve/main/new", hubtest.Reading, "Range", "bytes=100-199")

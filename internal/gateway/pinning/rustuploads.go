@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/freshness"
 	"granary/internal/gateway/api"
@@ -28,8 +27,7 @@ func (p Process) asker(paths []string) freshness.Lister {
 }
 
 func (p Process) noteRustUpload(paths []string) error {
-	unordered := api.Lookup{Request: p.Request.WithContext(remote.InAnyOrder(p.Request.Context())), Cluster: p.Cluster}
-	_, err := api.Do(unordered, freshness.NoteListing{User: p.Caller.ID, By: p.asker(paths), Seen: freshness.Sighting{Command: p.lastCommand()}})
+	_, err := api.Do(p.inAnyOrder(), freshness.NoteListing{User: p.Caller.ID, By: p.asker(paths), Seen: freshness.Sighting{Command: p.lastCommand()}})
 	return err
 }
 

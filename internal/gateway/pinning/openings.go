@@ -1,0 +1,190 @@
+package pinning
+
+// This file has the catalog remember what a program that keeps no cookies has opened.
+//
+// Such a program asks about a file, and then fetches it or its parts from the branch's URL:
+//
+//	The Rust crate 1.0        a HEAD, then a GET. It stores the bytes under the HEAD's ETag
+//	Earlier Rust crates       bytes=0-0, then ranges. They do the same
+//	DuckDB, fsspec and others a HEAD, or a first look at one end of the file, then ranges
+//	The JavaScript client     paths-info, then bytes=0-0, which leads to the commit's URL. It stores the bytes under the
+//	                          hash from paths-info, but uses the second request by itself too
+//
+// It is known by its token and its User-Agent, and so looks like every other process that has those. Two things keep
+// one that opens a new version from vouching for another that is reading the old. It has to wait for freshness.Settling,
+// in which the other's next request is refused. And while a file has just been replaced, its ranges must come from the
+// machine that opened it.
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos/freshness"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
+	"granary/internal/clock"
+	"granary/internal/gateway/api"
+)
+
+const (
+	// lengthProbe asks for the length of a safetensors header.
+	lengthProbe = "bytes=0-7"
+	// fetchWithin is how long after the JavaScript client's paths-info its fetch may come. The hub's own waits are shorter.
+	fetchWithin = 2 * time.Minute
+)
+
+// filesByETag reports whether the request is from a Rust crate, and so follows an opening that the catalog knows.
+// Release 1.0 fetches a large file by Xet, and earlier releases always send a range.
+func (v *version) filesByETag() bool {
+	if api.IsRust(v.Request) {
+		return v.hasOpenings() && v.e.Kind != trees.Large
+	}
+	return v.hasOpenings() && strings.Contains(v.Request.UserAgent(), "; hf-hub/") && v.Request.Header.Get("Range") != ""
+}
+
+// reader is the hash by which the catalog knows the caller's program when it reads a path of the URL's revision.
+func (p Process) reader(path string, more ...any) catalog.SHA256 {
+	return sha256.Sum256(fmt.Appendf(nil, "%d %q %s %q", p.Caller.Token.ID, p.Request.UserAgent(), p.fileKey("", path), fmt.Sprintln(more...)))
+}
+
+// readerOn is the reader of this version on one machine, or on any if that is "". What it has opened never changes.
+func (v *version) readerOn(machine string) catalog.SHA256 {
+	return v.reader(v.e.Name, v.Repo.ID, v.e.Seq, v.e.SHA256, v.names().Command, machine)
+}
+
+// machine is the caller's address while the file has just been replaced, and later "", since not every caller keeps one
+// address. A caller that lies about it misleads only its own token.
+func (v *version) machine() string {
+	if !isRecent(v.lastChange()) {
+		return ""
+	}
+	host, _, _ := net.SplitHostPort(v.Request.RemoteAddr)
+	return cmp.Or(v.Request.Header.Get("X-Forwarded-For"), host)
+}
+
+// inAnyOrder is for commands that only note what a client has seen.
+func (p Process) inAnyOrder() api.Lookup {
+	return api.Lookup{Request: p.Request.WithContext(remote.InAnyOrder(p.Request.Context())), Cluster: p.Cluster}
+}
+
+func (v *version) isOpenOn(machine string) bool {
+	_, err := api.Stable(v.Lookup, freshness.GetOpening{Reader: v.readerOn(machine)})
+	if catalog.CodeOf(err) != freshness.NotOpened {
+		v.err = cmp.Or(v.err, err)
+	}
+	return err == nil
+}
+
+// hasOpened reports whether the caller has opened this version. A request for all of it follows its opening at once.
+func (v *version) hasOpened(part string) bool {
+	if part == "" || part == "bytes=0-" {
+		return v.isOpenOn("")
+	}
+	return v.isOpenOn(v.machine())
+}
+
+// open records that the caller has opened this version, unless the URL never meant another and so needs no record.
+func (v *version) open() {
+	if !v.hasOpenings() || !v.changedSince(ever) {
+		return
+	}
+	machines := []string{""}
+	if machine := v.machine(); machine != "" && !api.IsRust(v.Request) {
+		machines = append(machines, machine)
+	}
+	wait := min(v.lastChange().Add(freshness.Settling).Sub(clock.Now()), freshness.Settling)
+	v.err = cmp.Or(v.err, clock.Sleep(v.Request.Context(), wait))
+	for _, machine := range machines {
+		if v.isOpenOn(machine) || v.err != nil {
+			continue
+		}
+		_, err := api.Do(v.inAnyOrder(), freshness.NoteOpening{User: v.Caller.ID, Reader: v.readerOn(machine), Version: v.e.SHA256})
+		if err != nil && !v.filesByETag() {
+			// This caller may not need the record. If it does, its ranges are refused.
+			slog.Warn("an opening was not recorded", "request", api.RequestID(v.W), "err", err)
+			return
+		}
+		v.err = err
+	}
+}
+
+// mayRead reports whether a caller with no cookies may have a range of a file whose URL has meant another. It must have
+// opened this version, or be doing so. A look at the header always counts as that. Any other range at either end of the
+// file may also be a later part of a read, and counts only once the old version's readers have had time to finish.
+func (v *version) mayRead(part string) bool {
+	recent := isRecent(v.lastChange())
+	atAnEnd := strings.HasPrefix(part, "bytes=0-") || strings.HasPrefix(part, "bytes=-")
+	switch {
+	case part == lengthProbe && !v.mayBeBrowsing() || part == safetensorsProbe || atAnEnd && !recent:
+		v.open()
+		return true
+	case !v.hasOpenings():
+		return !recent
+	}
+	return v.hasOpened(part)
+}
+
+// noteHead records a HEAD as an opening, if ranges or a GET with no cookies can follow it.
+func (v *version) noteHead() error {
+	client, stock := api.Stock(v.Request)
+	withHfTransfer := !client.LabelsDownloads && v.e.Size > maxPlainDownload
+	if stock && withHfTransfer || !stock && (!api.IsRust(v.Request) || v.filesByETag()) {
+		v.open()
+	}
+	return v.err
+}
+
+// NoteDescribed records that a caller has had the file e described with its last commit, as the JavaScript client does
+// before it fetches a file into its cache.
+func (p Process) NoteDescribed(e trees.TreeEntry) error {
+	if _, stock := api.Stock(p.Request); stock || api.IsRust(p.Request) || !p.revCanMove() || !p.hasOpenings() {
+		return nil
+	}
+	ctx, cancel := api.LimitWait(p.Request)
+	defer cancel()
+	for {
+		noted, err := api.Do(p.inAnyOrder(), freshness.NoteOpening{User: p.Caller.ID, Reader: p.reader(e.Name), Version: e.SHA256, Fetches: true})
+		if noted || err != nil {
+			return err
+		}
+		if clock.Sleep(ctx, freshness.Settling/10) != nil {
+			return api.Errorf(http.StatusServiceUnavailable, "%.1024q keeps changing: try again, or ask for a commit id", e.Name)
+		}
+	}
+}
+
+// CheckProbe is for a request that is about to be redirected to the file e in the commit at. It refuses the JavaScript
+// client's if another version has been described to that client, and records any other caller's as an opening.
+func (p Process) CheckProbe(at revisions.Commit, e trees.TreeEntry) error {
+	if !strings.Contains(p.Request.Header.Get("Accept"), "xet-fileinfo") {
+		v := &version{Process: p, at: at, e: e}
+		if p.Request.Header.Get("Range") == SizeProbe {
+			v.open()
+		}
+		return v.err
+	} else if !p.hasOpenings() {
+		return nil
+	}
+	told, err := api.Read(p.Lookup, freshness.GetOpening{Reader: p.reader(e.Name)})
+	if catalog.CodeOf(err) == freshness.NotOpened || err == nil && (told.Due == 0 || clock.Now().Sub(told.Time) > fetchWithin) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	_, err = api.Do(p.inAnyOrder(), freshness.NoteFetch{User: p.Caller.ID, Reader: told.Reader, Version: told.Version})
+	if err == nil && told.Version != e.SHA256 {
+		return p.changed("download it again")
+	}
+	return err
+}
+
+// SizeProbe is the range with which the JavaScript client, among others, asks for a file's size.
+const SizeProbe = "bytes=0-0"

@@ -1,0 +1,128 @@
+package pinning_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/repos/freshness"
+	"granary/internal/gateway/hub/hubtest"
+	"granary/internal/gateway/ingest/ingesttest"
+	"granary/internal/gateway/pinning"
+)
+
+var (
+	rustOne    = []string{"User-Agent", "hf-hub/1.0.0"}
+	rustBefore = []string{"User-Agent", "unknown/None; hf-hub/0.5.0; rust/unknown"}
+	javaScript = []string{"User-Agent", "node"}
+)
+
+// alone sends a request about the weights with no cookies. part may be empty.
+func (r *rig) alone(status int, method, part string, headers ...string) {
+	r.T.Helper()
+	if part != "" {
+		headers = append(slices.Clip(headers), "Range", part)
+	}
+	r.Want(status, "ann", method+weights, "", headers...)
+}
+
+func TestARangeWithNoCookiesNeedsAnOpeningOfItsVersion(t *testing.T) {
+	r := newOldRig(t)
+	other := serve(r.Gateway("other"))
+	r.resize(1000)
+	r.alone(206, "GET", "bytes=100-199")
+	for i, opening := range []string{"", pinning.SizeProbe, "bytes=0-7", pinning.SafetensorsProbe, "bytes=0-99", "bytes=-8"} {
+		r.resize(2000 + i)
+		r.alone(412, "GET", "bytes=100-199")
+		if opening == "" {
+			r.alone(200, "HEAD", "")
+		} else {
+			r.alone(206, "GET", opening)
+		}
+		other.alone(206, "GET", "bytes=100-199", "X-Forwarded-For", "10.0.0.2")
+		r.alone(412, "GET", "bytes=100-199", "User-Agent", "another")
+		r.alone(412, "GET", "bytes=100-")
+	}
+}
+
+func TestAnEarlierRustCrateDownloadsAFileThatWasJustReplaced(t *testing.T) {
+	r, elsewhere := newRig(t), append([]string{"X-Forwarded-For", "10.0.0.2"}, rustBefore...)
+	r.setLarge(1, "weights")
+	r.alone(206, "GET", pinning.SizeProbe, elsewhere...)
+	r.setLarge(2, "weights")
+	parts := []string{"bytes=0-", "bytes=0-99", "bytes=100-199", "bytes=100-"}
+	for _, part := range parts {
+		r.alone(412, "GET", part, rustBefore...)
+	}
+	r.alone(206, "GET", pinning.SizeProbe, rustBefore...)
+	for _, part := range parts {
+		r.alone(206, "GET", part, rustBefore...)
+	}
+	r.alone(412, "GET", "bytes=100-199", elsewhere...) // that machine is still on the first version
+}
+
+func TestTheRustCratesGetNeedsTheVersionOfItsHead(t *testing.T) {
+	r := newRig(t)
+	refused := func() bool {
+		a, _ := r.Send("ann", "GET"+weights, "", rustOne...) // the body of its refusal ends early
+		return a.StatusCode == 412
+	}
+	for size := range 2 {
+		r.resize(1000 + size)
+		r.alone(200, "HEAD", "", rustOne...)
+		r.alone(200, "GET", "", rustOne...)
+		replaced := time.Now().Truncate(time.Second)
+		r.resize(2000)
+		if !refused() {
+			t.Error("the next version was served after a HEAD of the one before")
+		}
+		r.alone(200, "HEAD", "", rustOne...)
+		if time.Since(replaced) < freshness.Settling {
+			t.Error("a HEAD of the next version left another process no time to be refused")
+		}
+	}
+}
+
+func TestTheJavaScriptClientFetchesTheVersionThatWasDescribedToIt(t *testing.T) {
+	r := newRig(t)
+	describe := func() {
+		r.Want(200, "ann", "POST "+hubtest.Model+"/paths-info/main", `{"paths":["weights"],"expand":true}`, append(javaScript, "Content-Type", "application/json")...)
+	}
+	fetch := func(status int) {
+		t.Helper()
+		r.alone(status, "GET", pinning.SizeProbe, append(javaScript, "Accept", "application/vnd.xet-fileinfo+json, */*")...)
+	}
+	r.resize(1000)
+	describe()
+	describe() // a second process
+	fetch(206)
+	r.resize(2000)
+	fetch(412)
+	fetch(206) // both have had their answer, so this is a download with no cache
+
+	began := time.Now()
+	describe() // the file is in its cache, or its fetch is on the way
+	r.resize(3000)
+	describe()
+	if time.Since(began) < freshness.Settling {
+		t.Error("the next version was described before another process had time to be refused")
+	}
+	fetch(206)
+}
+
+func TestDuringAnUpgradeOnlyAFileThatWasJustReplacedIsRefused(t *testing.T) {
+	t.Parallel()
+	base := ingesttest.NewAt(t, catalog.V4)
+	base.Control.Behind.Store(int64(time.Hour))
+	r := serve(base)
+	r.Ann = r.User("ann")
+	r.resize(1000, 2000)
+	r.alone(200, "HEAD", "")
+	r.alone(206, "GET", "bytes=100-199")
+	r.alone(412, "GET", "bytes=100-")
+	base.Control.Behind.Store(0)
+	r.resize(3000)
+	r.alone(412, "GET", "bytes=100-199")
+	r.alone(200, "GET", "", rustOne...)
+}

@@ -1,0 +1,77 @@
+package pinning
+
+// This file says whether a URL has meant another file since some moment. Every rule about reads rests on that.
+
+import (
+	"slices"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/repos/freshness"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
+	"granary/internal/clock"
+	"granary/internal/gateway/api"
+)
+
+// justReplaced is how long after a file was replaced the readers of the old version are taken to be still at work.
+const justReplaced = 15 * time.Minute
+
+func isRecent(t time.Time) bool { return clock.Now().Sub(t) < justReplaced }
+
+// ever is the sighting of a reader that may have begun at any time.
+var ever freshness.Sighting
+
+// version is the file that the request's URL means now. Its methods ask the catalog only when they must. Once that has
+// failed their answers mean nothing, and err has the reason.
+type version struct {
+	Process
+	at  revisions.Commit
+	e   trees.TreeEntry
+	err error
+}
+
+// lastReassigned says when the repository's or the revision's name last came to mean something else. A listing from
+// before then says nothing about the present files.
+func (p Process) lastReassigned() (freshness.Reassigned, error) {
+	return api.Fresh(p.Lookup, freshness.LastReassigned{Repo: p.Repo.ID, Type: p.Repo.Type, Name: p.askedName(), Rev: p.rev()})
+}
+
+func (v *version) names() (names freshness.Reassigned) {
+	if v.err == nil {
+		names, v.err = v.lastReassigned()
+	}
+	return names
+}
+
+// replaced describes the other files that the path has had in the revision's history.
+func (v *version) replaced() (r freshness.Replaced) {
+	q := freshness.GetReplaced{Repo: v.Repo.ID, FirstSeq: v.at.FirstSeq, Path: v.e.Name, Seq: v.e.Seq, SHA256: v.e.SHA256, All: v.hasOpenings()}
+	if v.err == nil {
+		r, v.err = api.Forever(v.Lookup, q)
+	}
+	if !q.All && (!r.Time.IsZero() || q.Seq < q.FirstSeq) {
+		r.Earlier = []freshness.Earlier{{Size: r.Size, Until: q.Seq, Time: r.Time}}
+	}
+	return r
+}
+
+func (p Process) hasOpenings() bool { return p.Cluster.Has(catalog.OpeningsAreRecorded) }
+
+// isIn reports whether the sighting was of this version.
+func (v *version) isIn(seen freshness.Sighting) bool { return seen.Includes(v.e.Seq, v.names()) }
+
+// changedSince reports whether the URL may have meant another file at the sighting, or at any time after it.
+func (v *version) changedSince(seen freshness.Sighting) bool {
+	return !v.isIn(seen) && (v.names().Command > seen.Command ||
+		slices.ContainsFunc(v.replaced().Earlier, func(old freshness.Earlier) bool { return old.Until > seen.Seq }))
+}
+
+// lastChange is the latest time at which the URL may have meant another file.
+func (v *version) lastChange() time.Time {
+	last := v.names().Time
+	if earlier := v.replaced().Earlier; len(earlier) > 0 && earlier[0].Time.After(last) {
+		return earlier[0].Time
+	}
+	return last
+}
