@@ -47,7 +47,8 @@ func (c NoteOpening) Apply(tx *catalog.Tx) (bool, error) {
 		}
 		row = Opening{Reader: c.Reader, Version: c.Version}
 	}
-	if row.Time = tx.Now; c.Fetches {
+	row.Time = tx.Now
+	if c.Fetches {
 		row.Due++
 	}
 	openings.Put(tx, sharedRowKey(c.Reader[:]), row)
