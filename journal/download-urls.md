@@ -91,3 +91,10 @@ A released gateway reads a pass from the path and ignores the query, so until th
 digest of the terms is zero, which never matches, so a released gateway answers 503 where it would have answered 403. A released
 gateway's own URLs name no user and no chunks: new gateways serve them for their hour and then answer 410. Reconstructions
 still honour the promises that released gateways make.
+
+## Two suspicions that did not show
+
+A review feared that a suspended client pairs new ranges with old terms. Only a 403 makes a client ask for new URLs, and no path of `download.serve` gives one.
+
+It also feared a 404 for a client with an old listing of a file that was purged and pushed again. With 2.9, `HfFileSystem.get_file` and `snapshot_download` gave the right bytes after
+pushes by Xet and Xet, Xet and LFS, and LFS and Xet. An uploader that cuts the same bytes into other chunks was not tried, nor was a proxy that asks for part of a range during a compaction.
