@@ -20,7 +20,7 @@ var permits = map[rpc.Role][]string{
 		GetUserEpoch NewUserEpoch
 		RecordFiles PrepareFiles IndexFiles GetFile KnownFiles WeakBundles LostFiles NewHashes
 
-		NoteListing LastListing LastReadable
+		NoteListing LastListing NoteOpening NoteFetch GetOpening LastReadable
 		GetRepo ListRepos GetAccess AbandonDuplicate ListRefs Resolve MayCommit GetReplaced LastReassigned Diff
 		Stat GetPaths ListTree GetBlob HeadFiles History LastCommits ListHeads ReadPages AddedFiles FindFiles FindChunk MayUseSingles HasHad
 		ListLargeFiles GetLargeFiles ContinuePurge HelpPurges ListDiscussions GetDiscussion
