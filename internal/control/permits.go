@@ -23,7 +23,7 @@ var permits = map[rpc.Role][]string{
 		NoteListing LastListing LastReadable
 		GetRepo ListRepos GetAccess AbandonDuplicate ListRefs Resolve MayCommit GetReplaced LastReassigned Diff
 		Stat GetPaths ListTree GetBlob HeadFiles History LastCommits ListHeads ReadPages AddedFiles FindFiles FindChunk MayUseSingles HasHad
-		ListLargeFiles GetLargeFiles ContinuePurge HelpPurges ListDiscussions GetDiscussion
+		ListLargeFiles GetLargeFiles ContinuePurge HelpPurges FinishedUndo ListDiscussions GetDiscussion
 		ReadTrail ListUndoable AbandonUndo ListProtections HistoryRoots GetRule GetQuota ListQuotas GetRemovals FindUndo FirstRemoved FilterGone GetLastCleanup
 
 		GetAccount ListAccounts RevokeSecrets ListTokens Identify KnownTokens ClaimDevice DeviceAnswered NameScopes ListGroups SignIn IsPrivateName CheckNaming`)),

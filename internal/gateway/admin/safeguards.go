@@ -124,10 +124,17 @@ func (s *Server) undo(r *http.Request, c api.Caller, in Undo) (string, error) {
 	if err != nil {
 		api.Abandon(l, trash.AbandonUndo{Repo: cmd.Repo, ID: cmd.ID})
 	}
-	if partly && catalog.CodeOf(err) == catalog.NotFound {
+	if catalog.CodeOf(err) != catalog.NotFound {
+		return step.Result, err
+	}
+	// Another run of the same undo may have taken its last step.
+	result, failure := api.Read(l, trash.FinishedUndo{Repo: cmd.Repo, ID: cmd.ID})
+	if result != "" || failure != nil && catalog.CodeOf(failure) != catalog.Upgrading {
+		return result, failure
+	} else if partly {
 		return "", api.Errorf(http.StatusConflict, "only some of the files came back: the change can no longer be undone, or no longer by you")
 	}
-	return step.Result, err
+	return "", err
 }
 
 func (s *Server) protect(r *http.Request, c api.Caller, in Protect) (none struct{}, _ error) {

@@ -41,7 +41,7 @@ func (c *call) writeToken() error {
 			return err
 		}
 	}
-	if err := api.CheckQuota(c.Lookup, c.repo, 1); err != nil {
+	if err := api.CheckQuota(c.Lookup, c.caller, c.repo, 1); err != nil {
 		return err
 	}
 	return c.Xet.WriteToken(c.w, c.Request, c.caller, c.repo, c.rev())
@@ -90,7 +90,7 @@ func (c *call) preupload(req preuploadRequest) error {
 			}
 		}
 	}
-	if err := api.CheckQuota(c.Lookup, c.repo, toUpload); err != nil {
+	if err := api.CheckQuota(c.Lookup, c.caller, c.repo, toUpload); err != nil {
 		return err
 	}
 	c.Hasher.Expect(c.writer().Target(), large)

@@ -159,7 +159,7 @@ func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller
 			missing += o.Size
 		}
 	}
-	if err := api.CheckQuota(api.Lookup{Request: r, Cluster: s.cluster}, repo, missing); err != nil {
+	if err := api.CheckQuota(api.Lookup{Request: r, Cluster: s.cluster}, caller, repo, missing); err != nil {
 		return err
 	}
 

@@ -77,7 +77,7 @@ func (d Draft) isOutsiders(tx *catalog.Tx, repo repos.Repo) bool {
 
 // checkQuota refuses the bytes that the commit brings unless there is room. It counts them as proposed if they are an outsider's.
 func (d Draft) checkQuota(tx *catalog.Tx, repo repos.Repo, grown int64, named []quotas.File) error {
-	c := quotas.Commit{Repo: repo.ForQuota(), Pull: refname.PullNumber(d.Ref), Bytes: grown, Files: named}
+	c := quotas.Commit{Repo: repo.ForQuota(), Pull: refname.PullNumber(d.Ref), ParentPull: d.Parent.Pull, Bytes: grown, Files: named}
 	if tx.Has(catalog.ProposalsCountApart) && d.isOutsiders(tx, repo) {
 		return quotas.AdmitProposed(tx, d.User, c, repos.Exists)
 	}

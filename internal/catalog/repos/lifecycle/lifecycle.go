@@ -135,7 +135,7 @@ func move(tx *catalog.Tx, user catalog.UserID, repo repos.Repo, to string) (repo
 		return repo, err
 	}
 	if repo.Owner != owner {
-		if err := quotas.Check(tx.View, repo.Owner, repo.Bytes); err != nil {
+		if err := quotas.CheckMove(tx.View, repo.ForQuota(), repo.Bytes); err != nil {
 			return repo, err
 		}
 		repo.Creator = accounts.Holder(tx.View, user)

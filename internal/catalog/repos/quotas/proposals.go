@@ -5,12 +5,16 @@ package quotas
 // They are part of the repository's size like any others, but the owner's own changes are judged without them, so that no
 // outsider can block those. An outsider's commit needs room with them counted. They become the owner's when the pull request
 // is merged, or when a writer takes its files or its commits in another way. Closing the pull request gives them up.
+// A file is counted for the pull request that brought it. If that is closed while another outsider's has the file too, the
+// bytes stay proposed until the other is closed or accepted.
 //
 // The count is kept for each pull request and not for each file, so it stays too high if a file is purged or squashed away.
 // Since proposed bytes do not count against the owner's own changes, that error gives the owner extra room, though never more
 // than the quota again. It ends when the pull request is merged or closed.
 
 import (
+	"slices"
+
 	"github.com/dustin/go-humanize"
 
 	"granary/internal/catalog"
@@ -18,7 +22,7 @@ import (
 	"granary/internal/catalog/repos/threads"
 )
 
-// The rows have four kinds of key, which the functions below make. Repositories and
+// The rows have five kinds of key, which the functions below make. Repositories and
 // accounts draw their ids from one counter, so keys that start with either cannot collide.
 var proposals = catalog.NewTable[int64](0xd7).AddedIn(catalog.V3)
 
@@ -30,13 +34,16 @@ func proposalKey(author catalog.UserID, repo catalog.RepoID, num int) catalog.Ke
 // proposedKey is for all the proposed bytes of a repository.
 func proposedKey(repo catalog.RepoID) catalog.Key { return catalog.IDKey(repo) }
 
-// closedKey is for the part of those that is in closed pull requests, and waits to be released.
+// closedKey is for the part of those that is in closed pull requests, and has not been released.
 func closedKey(repo catalog.RepoID) catalog.Key { return catalog.IDKey(repo).Str("c") }
 
 // broughtKey is for the number of the pull request that brought a file.
 func broughtKey(repo catalog.RepoID, sum catalog.SHA256) catalog.Key {
 	return catalog.IDKey(repo).Str("f").Bytes(sum[:])
 }
+
+// borrowersKey starts the keys that mark the outsiders' open pull requests which have files or commits of another.
+func borrowersKey(repo catalog.RepoID) catalog.Key { return catalog.IDKey(repo).Str("b") }
 
 func addBytes(tx *catalog.Tx, k catalog.Key, bytes int64) {
 	had, _ := proposals.Get(tx.View, k)
@@ -63,6 +70,40 @@ func proposedIn(v *catalog.View, repo catalog.RepoID) int64 {
 // HasProposals reports whether a repository has any proposed bytes.
 func HasProposals(v *catalog.View, repo catalog.RepoID) bool { return proposedIn(v, repo) != 0 }
 
+// OwnBytes is how many of a repository's bytes are not proposed.
+func OwnBytes(v *catalog.View, repo catalog.RepoID, all int64) int64 {
+	if !v.Has(catalog.ProposalsStayApart) {
+		return all
+	}
+	return max(all-proposedIn(v, repo), 0)
+}
+
+// CheckMove refuses unless a repository's new owner has room for its bytes, and room in pull requests for those that are proposed.
+func CheckMove(v *catalog.View, to Repo, bytes int64) error {
+	if err := Check(v, to.Owner, bytes); err != nil || !v.Has(catalog.ProposalsStayApart) {
+		return err
+	}
+	q, _ := quotaRows.Get(v, catalog.IDKey(to.Owner))
+	if proposed := proposedIn(v, to.ID); q.Limit != 0 && proposed > 0 && q.Proposed+proposed > q.Limit {
+		return q.refuseProposed(proposed)
+	}
+	return nil
+}
+
+// refuseProposed does not say what the quota is, since an outsider may get the refusal.
+func (q Quota) refuseProposed(more int64) error {
+	return catalog.Refuse(OverQuota, "%s's quota has no room for %s more in pull requests: close some, or ask one of its members to",
+		q.Owner, humanize.Bytes(uint64(more)))
+}
+
+// AdmitFromOutsider is Admit with a refusal that an outsider may see.
+func (q Quota) AdmitFromOutsider(more int64) error {
+	if q.Admit(more) != nil {
+		return q.refuseProposed(more)
+	}
+	return nil
+}
+
 // Repo is a repository and its owner.
 type Repo struct {
 	ID    catalog.RepoID
@@ -79,10 +120,11 @@ func addProposed(tx *catalog.Tx, repo Repo, bytes int64) {
 
 // Commit is what a quota needs to know of a commit.
 type Commit struct {
-	Repo  Repo
-	Pull  int   // the pull request that it is made in, or zero
-	Bytes int64 // by how much it makes the repository grow
-	Files []File
+	Repo       Repo
+	Pull       int   // the pull request that it is made in, or zero
+	ParentPull int   // the same for its parent
+	Bytes      int64 // by how much it makes the repository grow
+	Files      []File
 }
 
 // File is a file in bundles that a commit names.
@@ -115,9 +157,7 @@ func takeFiles(tx *catalog.Tx, c Commit) (taken int64) {
 		if f.IsNew {
 			continue // the pull request's file was purged, so this commit brings the bytes anew
 		}
-		d, _ := threads.ByNum(tx.View, repo, int(pull))
-		author, _ := accounts.ByName(tx.View, d.Author)
-		k := proposalKey(author.ID, repo, d.Num)
+		k := countOf(tx.View, repo, int(pull))
 		left, _ := proposals.Get(tx.View, k)
 		addBytes(tx, k, -min(f.Size, left))
 		taken += min(f.Size, left)
@@ -125,14 +165,51 @@ func takeFiles(tx *catalog.Tx, c Commit) (taken int64) {
 	return taken
 }
 
+// countOf is the key of the count that has the bytes which a pull request brought.
+func countOf(v *catalog.View, repo catalog.RepoID, pull int) catalog.Key {
+	d, _ := threads.ByNum(v, repo, pull)
+	if d.Status == threads.Closed && v.Has(catalog.ProposalsStayApart) {
+		return closedKey(repo)
+	}
+	author, _ := accounts.ByName(v, d.Author)
+	return proposalKey(author.ID, repo, d.Num)
+}
+
+// borrows reports whether a commit in a pull request starts from another one, or names a file that another has brought.
+func (c Commit) borrows(v *catalog.View) bool {
+	return c.ParentPull != 0 && c.ParentPull != c.Pull || slices.ContainsFunc(c.Files, func(f File) bool {
+		pull := BroughtBy(v, c.Repo.ID, f.SHA256)
+		return pull != 0 && pull != c.Pull && !f.IsNew
+	})
+}
+
+// stopBorrowing takes a pull request's mark away, and reports whether it had one.
+func stopBorrowing(tx *catalog.Tx, repo catalog.RepoID, pull int) bool {
+	return tx.Has(catalog.ProposalsStayApart) && takeBytes(tx, borrowersKey(repo).U64(uint64(pull))) != 0
+}
+
+func hasBorrowers(v *catalog.View, repo catalog.RepoID) bool {
+	if !v.Has(catalog.ProposalsStayApart) {
+		return false
+	}
+	_, found := proposals.First(v, borrowersKey(repo))
+	return found
+}
+
 // AdmitProposed counts an outsider's commit to a pull request. It refuses unless there is room in the owner's quota, and
 // in the outsider's own, which limits all their open pull requests together. Only repositories that still exist count towards that.
 func AdmitProposed(tx *catalog.Tx, user catalog.UserID, c Commit, exists func(*catalog.View, catalog.RepoID) bool) error {
+	if tx.Has(catalog.ProposalsStayApart) && HasProposals(tx.View, c.Repo.ID) && c.borrows(tx.View) {
+		proposals.Put(tx, borrowersKey(c.Repo.ID).U64(uint64(c.Pull)), 1)
+	}
 	if c.Bytes <= 0 {
 		return nil
 	}
 	owners, _ := quotaRows.Get(tx.View, catalog.IDKey(c.Repo.Owner))
 	if owners.Limit != 0 && max(owners.Used, owners.Proposed)+c.Bytes > owners.Limit {
+		if tx.Has(catalog.QuotasAreNotToldToOutsiders) {
+			return owners.refuseProposed(c.Bytes)
+		}
 		return catalog.Refuse(OverQuota, "%s's quota of %s has no room for %s more in pull requests: close some, or ask one of its members to",
 			owners.Owner, humanize.Bytes(uint64(owners.Limit)), humanize.Bytes(uint64(c.Bytes)))
 	}
@@ -169,6 +246,9 @@ func Accept(tx *catalog.Tx, repo Repo, d threads.Discussion) error {
 	}
 	author, _ := accounts.ByName(tx.View, d.Author)
 	bytes := takeBytes(tx, proposalKey(author.ID, repo.ID, d.Num))
+	if stopBorrowing(tx, repo.ID, d.Num) && !hasBorrowers(tx.View, repo.ID) {
+		bytes += takeBytes(tx, closedKey(repo.ID))
+	}
 	err := Check(tx.View, repo.Owner, bytes)
 	addProposed(tx, repo, -bytes)
 	return err
@@ -180,12 +260,29 @@ func Close(tx *catalog.Tx, repo catalog.RepoID, d threads.Discussion) (author ca
 	account, _ := accounts.ByName(tx.View, d.Author)
 	bytes = takeBytes(tx, proposalKey(account.ID, repo, d.Num))
 	addBytes(tx, closedKey(repo), bytes)
+	stopBorrowing(tx, repo, d.Num)
 	return account.ID, bytes
 }
 
-// SettleClosed stops counting the bytes of closed pull requests. Call it once the repository has nothing left to release.
+// SettleClosed stops counting the bytes of closed pull requests, unless an outsider's open one may have them.
+// Call it once the repository has nothing left to release.
 func SettleClosed(tx *catalog.Tx, repo Repo) {
-	addProposed(tx, repo, -takeBytes(tx, closedKey(repo.ID)))
+	if !hasBorrowers(tx.View, repo.ID) {
+		addProposed(tx, repo, -takeBytes(tx, closedKey(repo.ID)))
+	}
+}
+
+// BroughtBy is the number of the outsider's pull request that brought a file, or zero.
+func BroughtBy(v *catalog.View, repo catalog.RepoID, sum catalog.SHA256) int {
+	pull, _ := proposals.Get(v, broughtKey(repo, sum))
+	return int(pull)
+}
+
+// NoteReleased stops counting bytes of a closed pull request that no commit names any more.
+func NoteReleased(tx *catalog.Tx, repo Repo, bytes int64) {
+	left, _ := proposals.Get(tx.View, closedKey(repo.ID))
+	addBytes(tx, closedKey(repo.ID), -min(bytes, left))
+	addProposed(tx, repo, -min(bytes, left))
 }
 
 // ForgetFile forgets which pull request brought a file, if any did.

@@ -279,3 +279,70 @@ func TestClosingFreesWhatAPullRequestHoldsOfAnother(t *testing.T) {
 	catalogtest.Do(r, l.status(onTop.Pull, threads.Closed))
 	l.wantProposed(0, 0)
 }
+
+func TestBytesStayProposedWhileAnyOutsidersPullRequestHasThem(t *testing.T) {
+	for _, way := range []string{"the same file", "on top"} {
+		for _, end := range []string{"closed", "accepted", "copied"} {
+			t.Run(way+", "+end, func(t *testing.T) {
+				r := catalogtest.New(t)
+				l := newOpenLab(r)
+				again := l.upload(l.eve, "", 70)
+				shared, first := again.Changes, catalogtest.Do(r, again)
+				catalogtest.Do(r, l.upload(l.eve, refname.PullRef(first.Pull), 10))
+				again.Summary = "again"
+				if way == "on top" {
+					again.Parent, again.Changes = first.ID.String(), []trees.Change{r.Put(l.repo, "f", trees.Inline, "text")}
+				}
+				second := catalogtest.Do(r, again).Pull
+				catalogtest.Do(r, l.status(first.Pull, threads.Closed))
+				repostest.ReleaseAll(r)
+				l.wantProposed(70, 70)
+				catalogtest.Do(r, l.upload(r.Admin, "main", 60))
+				switch end {
+				case "closed":
+					catalogtest.Do(r, l.status(second, threads.Closed))
+					l.wantProposed(60, 0)
+					return
+				case "accepted":
+					takeOnceThereIsRoom(l, branching.CreateRef{User: r.Admin, Repo: l.repo, Name: "taken", From: refname.PullRef(second)})
+				case "copied":
+					takeOnceThereIsRoom(l, committing.MakeCommit{User: r.Admin, Repo: l.repo, Summary: "copy", Changes: shared})
+				}
+				l.wantProposed(130, 0)
+				catalogtest.Do(r, l.status(second, threads.Closed))
+				l.wantProposed(130, 0)
+			})
+		}
+	}
+}
+
+func TestAnOutsiderCannotBlockAnUndelete(t *testing.T) {
+	r := catalogtest.New(t)
+	l := newOpenLab(r)
+	catalogtest.Do(r, l.upload(l.eve, "", 80))
+	catalogtest.Do(r, l.upload(r.Admin, "main", 50))
+	catalogtest.Do(r, lifecycle.DeleteRepo{User: r.Admin, Repo: l.repo})
+	undo, other := repostest.UndoOfNewest(r), l
+	other.repo = r.NewRepo("lab/other")
+	catalogtest.Do(r, other.upload(l.eve, "", 100))
+	catalogtest.Do(r, other.upload(r.Admin, "main", 50))
+	catalogtest.Do(r, repos.SetQuota{By: r.Admin, Owner: "lab", Limit: 99})
+	catalogtest.Refuses(r, quotas.OverQuota, undo)
+	catalogtest.Do(r, repos.SetQuota{By: r.Admin, Owner: "lab", Limit: 100})
+	repostest.Finish(r, undo)
+	l.wantProposed(280, 180)
+}
+
+func TestAMoveNeedsRoomForItsPullRequests(t *testing.T) {
+	r := catalogtest.New(t)
+	l := newOpenLab(r)
+	pull := catalogtest.Do(r, l.upload(l.eve, "", 60)).Pull
+	other := l
+	other.repo = r.NewRepo("admin/other")
+	catalogtest.Do(r, other.upload(l.eve, "", 41))
+	move := lifecycle.MoveRepo{User: r.Admin, Repo: other.repo, To: "lab/other"}
+	catalogtest.Refuses(r, quotas.OverQuota, move)
+	catalogtest.Do(r, l.status(pull, threads.Closed))
+	catalogtest.Do(r, move)
+	l.wantProposed(41, 41)
+}

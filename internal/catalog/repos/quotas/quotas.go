@@ -35,8 +35,7 @@ func init() {
 	catalog.RegisterQuery(catalog.V2, "ListQuotas", ListQuotas{})
 }
 
-// Admit refuses unless there is room for more bytes. It does not say how many are used,
-// since anyone who can open a pull request may get the refusal.
+// Admit refuses unless there is room for more bytes. Its refusal is for the owner's writers.
 func (q Quota) Admit(more int64) error {
 	if q.Limit == 0 || more <= max(q.Limit-max(q.Used-q.Proposed, 0), 0) {
 		return nil

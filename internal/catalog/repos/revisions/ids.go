@@ -16,6 +16,7 @@ package revisions
 import (
 	"encoding/hex"
 	"iter"
+	"slices"
 	"strings"
 
 	"granary/internal/catalog"
@@ -140,6 +141,9 @@ func admitName(tx *catalog.Tx, repo repos.Repo, ref Ref) error {
 		if isLearningOldIDs(tx.View) {
 			return catalog.Refuse(catalog.Upgrading, "the hub is still listing the commit ids from before its upgrade: try again soon")
 		}
+		if err := spareRefs(tx.View, repo.ID, id, head); err != nil {
+			return err
+		}
 		if rememberImported(tx, repo, id, head.contents()) != head.contents() {
 			return catalog.Refuse(catalog.Invalid, "the commit id %s has meant other files, so this tag cannot make it mean these", id)
 		}
@@ -181,9 +185,48 @@ func idsStartingWith(v *catalog.View, repo catalog.RepoID, digits string) iter.S
 	}
 }
 
-// WouldRedefine reports whether a new commit's id has already meant other files in the repository.
-// That can happen because a writer can work out the id of a future commit, and claim it with a tag first.
+// spareRefs refuses an imported id that is new to the repository if the name of a ref starts it. FindCommit would
+// refuse that name from then on, unless it is a tag with the same files as c.
+func spareRefs(v *catalog.View, repo catalog.RepoID, id gitobj.Oid, c Commit) error {
+	if !v.Has(catalog.NewIDsSpareRefs) || repoIDs.Has(v, idKey(repo, id)) {
+		return nil
+	}
+	for _, ref := range refsStarting(v, repo, id) {
+		kind, name := refname.Split(ref.Name)
+		if head, _ := CommitByID(v, repo, ref.Commit); kind != "tag" || head.contents() != c.contents() {
+			return catalog.Refuse(catalog.Invalid, "the commit id %s starts with the name of the %s %s, which could then no longer be used", id, kind, name)
+		}
+	}
+	return nil
+}
+
+// refsStarting lists the branches and tags whose names FindCommit would also take for the start of the id.
+func refsStarting(v *catalog.View, repo catalog.RepoID, id gitobj.Oid) (found []Ref) {
+	digits := id.String()
+	// Names may be in either case, so they are followed one digit at a time, for as long as any ref starts that way.
+	var follow func(start string, n int)
+	follow = func(start string, n int) {
+		k, exists := refs.First(v, refKey(repo, start))
+		if exists && n >= gitsShortID && string(k[8:]) == start {
+			ref, _ := refs.Get(v, k)
+			found = append(found, ref)
+		}
+		if !exists || n == len(digits) {
+			return
+		}
+		next := digits[n : n+1]
+		for _, digit := range slices.Compact([]string{next, strings.ToUpper(next)}) {
+			follow(start+digit, n+1)
+		}
+	}
+	follow(refname.BranchPrefix, 0)
+	follow(refname.TagPrefix, 0)
+	return found
+}
+
+// WouldRedefine reports whether a new commit's id has already meant other files in the repository, or starts with the name of a ref.
+// That can happen because a writer can work out the id of a future commit, and claim it with a tag first or try many.
 func WouldRedefine(v *catalog.View, repo catalog.RepoID, c Commit) bool {
 	_, found := otherMeaning(v, repo, c.ID.String(), c)
-	return found
+	return found || v.Has(catalog.NewIDsSpareRefs) && len(refsStarting(v, repo, c.ID)) > 0
 }

@@ -333,3 +333,38 @@ func TestNamesRevealNoPrivateIDs(t *testing.T) {
 	later := published.write("333")
 	hers.nameMain(ann, "22", secret[:7], later[:7])
 }
+
+func TestAnImportedIDCannotDisableARef(t *testing.T) {
+	r := catalogtest.New(t)
+	p := newPinned(r, "admin/m")
+	p.write("1")
+	names := map[string]bool{"20270107": true, "aBcDeF1": true, "7654321": false}
+	for name, tag := range names {
+		catalogtest.Do(r, branching.CreateRef{User: r.Admin, Repo: p.id, Tag: tag, Name: name})
+	}
+	idOf := func(name, digit string) string { return strings.ToLower(name) + strings.Repeat(digit, 40-len(name)) }
+	catalogtest.Do(r, p.claim(idOf("20270107", "1")))                      // which has the tag's own files
+	catalogtest.Refuses(r, catalog.Invalid, p.claim(idOf("7654321", "1"))) // since a branch moves on
+	p.write("22")
+	for name := range names {
+		catalogtest.Refuses(r, catalog.Invalid, p.claim(idOf(name, "0")))
+		p.gives(name, "1")
+	}
+	catalogtest.Do(r, p.claim(idOf("2027010", "0")))
+}
+
+func TestANewCommitCannotDisableARef(t *testing.T) {
+	var name string
+	for range 2 { // The second hub would give its commit the same id as the first.
+		r := catalogtest.New(t)
+		p := newPinned(r, "admin/m")
+		p.write("1")
+		if name == "" {
+			name = p.write("22")[:7]
+			continue
+		}
+		catalogtest.Do(r, branching.CreateRef{User: r.Admin, Repo: p.id, Tag: true, Name: name})
+		p.write("22")
+		p.gives(name, "1")
+	}
+}

@@ -1,6 +1,7 @@
 package revisions
 
 import (
+	"cmp"
 	"iter"
 	"strings"
 
@@ -87,7 +88,7 @@ func AddRef(tx *catalog.Tx, repo *repos.Repo, ref Ref) error {
 		return catalog.Refuse(catalog.Invalid, "a repository can have at most %d branches, tags and pull requests", MaxRefs)
 	}
 	SetRef(tx, repo.ID, ref)
-	return admitName(tx, *repo, ref)
+	return cmp.Or(admitMessage(tx.View, repo.ID, ref), admitName(tx, *repo, ref))
 }
 
 // DropRef deletes a ref, and releases its commit. The caller must then store the repository's row.

@@ -127,6 +127,3 @@ func helpIdlePurge(tx *catalog.Tx) (helped bool) {
 	}
 	return false
 }
-
-// EraseDoomed forgets the purges of a repository that is gone for good. It returns true if the step was spent first.
-func EraseDoomed(tx *catalog.Tx, repo catalog.RepoID) (more bool) { return doomed.EraseRepo(tx, repo) }

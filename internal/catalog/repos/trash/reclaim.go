@@ -8,8 +8,10 @@ import (
 	"granary/internal/catalog/repos/objects"
 	"granary/internal/catalog/repos/quotas"
 	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/threads"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
+	"granary/internal/format/refname"
 )
 
 func init() { catalog.RegisterCommand(catalog.V1, "Reclaim", Reclaim{}) }
@@ -118,8 +120,25 @@ func removeObject(tx *catalog.Tx, repo catalog.RepoID, o objects.Object, freed *
 	case objects.Blob:
 		trees.DeleteBlob(tx, repo, catalog.SHA256(o.ID()))
 	case objects.File:
-		quotas.ForgetFile(tx, repo, catalog.SHA256(o.ID()))
-		freed.Add(largefiles.Delete(tx, repo, catalog.SHA256(o.ID())))
+		sum := catalog.SHA256(o.ID())
+		gone := largefiles.Delete(tx, repo, sum)
+		if tx.Has(catalog.ProposalsStayApart) && isOfClosedPull(tx.View, repo, sum) {
+			row, _ := repos.ByID(tx.View, repo)
+			quotas.NoteReleased(tx, quotas.Repo{ID: repo, Owner: row.Owner}, gone.Bytes)
+		}
+		quotas.ForgetFile(tx, repo, sum)
+		freed.Add(gone)
 	}
 	return nil
+}
+
+// isOfClosedPull reports whether a file was brought by a pull request that has given up its commits on being closed.
+// It goes by the ref, since the command that closes a pull request stores its status last.
+func isOfClosedPull(v *catalog.View, repo catalog.RepoID, sum catalog.SHA256) bool {
+	pull := quotas.BroughtBy(v, repo, sum)
+	if pull == 0 || revisions.HasRef(v, repo, refname.PullRef(pull)) {
+		return false
+	}
+	d, _ := threads.ByNum(v, repo, pull)
+	return d.Status != threads.Merged
 }

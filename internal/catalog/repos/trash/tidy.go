@@ -19,6 +19,11 @@ func Discard(tx *catalog.Tx, repo catalog.RepoID) {
 	unreported.Delete(tx, catalog.IDKey(repo))
 }
 
+// Erase deletes this package's rows of a repository that is gone for good. It returns true if the step was spent first.
+func Erase(tx *catalog.Tx, repo catalog.RepoID) (more bool) {
+	return doomed.EraseRepo(tx, repo) || finishedUndos.EraseRepo(tx, repo)
+}
+
 // Tidy is the background work of this package, apart from ReclaimAll. It reports whether it stopped because the step was spent.
 // erase must delete a discarded repository's rows until the step is spent, and report whether any may be left.
 func Tidy(tx *catalog.Tx, erase func(*catalog.Tx, catalog.RepoID) (more bool)) (spent bool) {

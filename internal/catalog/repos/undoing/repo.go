@@ -24,7 +24,7 @@ func (u *step) undelete() (done bool, _ error) {
 	}
 	if err := repos.AssignName(tx.View, namer, &u.Row, name); catalog.CodeOf(err) == catalog.Exists {
 		return false, catalog.Refuse(catalog.Exists, "%v: move it away first, or give another name with --as", err)
-	} else if err = cmp.Or(err, quotas.Check(tx.View, u.Row.Owner, u.Row.Bytes)); err != nil {
+	} else if err = cmp.Or(err, quotas.Check(tx.View, u.Row.Owner, quotas.OwnBytes(tx.View, u.Repo, u.Row.Bytes))); err != nil {
 		return false, err
 	}
 	if err := lifecycle.RefusePrivateName(tx.View, u.Row, "give another name with --as"); err != nil {

@@ -99,6 +99,9 @@ func (c Undo) Apply(tx *catalog.Tx) (Undone, error) {
 		return Undone{}, nil
 	}
 	u.Finish()
+	if ch.Action == trash.PurgeAction {
+		trash.NoteFinished(tx, ch, u.result)
+	}
 	return Undone{true, ch.Action, u.result}, nil
 }
 
