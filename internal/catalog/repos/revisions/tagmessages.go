@@ -27,7 +27,8 @@ func init() {
 			return
 		}
 		sum, _ := tagMessageBytes.Get(tx.View, repo)
-		if sum += len(next.Message) - len(old.Message); sum > 0 {
+		sum += len(next.Message) - len(old.Message)
+		if sum > 0 {
 			tagMessageBytes.Put(tx, repo, sum)
 		} else {
 			tagMessageBytes.Delete(tx, repo)

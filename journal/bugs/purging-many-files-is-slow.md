@@ -1,0 +1,21 @@
+# Purging many files of a large tree is slow (open)
+
+A tester, which is a model, found that purging a tenth of 100,000 files takes 50 to 64 times the processor time of a tenth of 10,000. The script demands under 15 times.
+
+## Cause
+
+The stock client sends 1,000 files in a request, and each request makes one commit. Files listed by SHA-256 lie all over the tree, so each commit touches nearly every folder.
+It must hash each of those whole, for git's id, and it rewrites a page for nearly every file. Ten times the files thus means ten times the commits, each to ten times the folders.
+
+With `rewrite_history=False`, which makes no commit, a request took a fifth of the leader's time. Beside a purge, another user's commits waited about as long as beside
+an ordinary commit of 10,000 files, which is within what the manual allows. Both were measured on a busy machine.
+
+## Why it stays
+
+| Way | Problem |
+|---|---|
+| One commit for all the requests | Nothing says that another request follows, and the branch would list purged files meanwhile |
+| Several small commits for each request | Others wait less, but the work grows, and a gateway that dies leaves part of the paths on the branch |
+| An index from files to paths | It saves only the gateway's walk, which is a seventh of the time |
+
+No result is wrong. To avoid the cost, delete the files in one commit first, and then purge them.
