@@ -13,7 +13,7 @@ The first half of a move sends the same request as a deletion for good, so no sh
 until the first pass after the grace, which is also when its deletion can no longer be undone. `list_lfs_files` names it as their holder.
 
 That alone would keep a leaked file readable for a week, and leave an owner at the quota no way to make room. No request of the stock client can say that a tag is gone for good,
-so `granary forget-tags` does, and the purge's 409 names it.
+so `granary forget-tags` does, and the purge's 409 names it. At first it left the tag's history, and a second tester found that the tag held its old commits once it was made again. It now erases the history.
 
 | Also considered | Problem |
 |---|---|

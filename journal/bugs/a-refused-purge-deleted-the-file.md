@@ -18,7 +18,16 @@ From version 5 one command, `BeginPurge`, confirms the check, makes the commits,
 | Purge all the files in one command | A thousand checkpoints do not fit its budget, and would stall the hub |
 | Lock the repository's refs while a purge runs | A dead gateway would hold the lock, and protections are set for whole owners |
 
-Paths beyond the 25,000 of one commit are deleted by commands that follow. If the gateway dies just then, those paths stay on the branch, as with `rewrite_history=False`.
+Paths beyond the 25,000 of one commit, and branches beyond a sixteenth of the command's budget, are left to commands that follow. If the gateway dies just then,
+those paths stay on their branches, as with `rewrite_history=False`.
+
+A second tester found three gaps in the first version:
+
+- The leader looked for work only when names changed, so on a quiet hub a dead gateway's purge stayed half done. It now also looks for a purge that is over 10 s old.
+- A duplicate made meanwhile kept the doomed files. It is now refused, as beside any purge.
+- Commits to 1,000 branches of a large tree passed the budget, since I had counted only their paths.
+
+My first mend of the last sent the later commits without the user's token, which only a real cluster refuses. `TestAPurgeDeletesMorePathsThanOneCommitMay` in `test/e2e` covers them.
 
 ## Cost
 
@@ -27,4 +36,4 @@ Until the cluster is at version 5, purges run as before.
 
 ## Tests
 
-`TestAPurgeThatATagOvertakesChangesNothing` in `internal/gateway/purge`, and `TestAPurgeThatHasBegunTakesEffectAsAWhole` in `internal/catalog/repos/purging`.
+`TestAPurgeThatATagOvertakesChangesNothing` in `internal/gateway/purge`, `purge_test.go` in `internal/catalog/repos/purging`, and `TestTheLeaderFinishesAPurgeOnAQuietHub` in `cleanup`.

@@ -12,6 +12,8 @@ Counting a shared file for both pull requests was considered. The owner's own by
 
 I first told a closed pull request's file by the discussion's status. The command that closes it releases files before it stores that status, so the test now goes by the ref.
 
+A second tester branched from one of two pull requests that shared a closed one's file, and needed no room. Such a branch or tag now takes all that closed pull requests have left.
+
 ## Cost
 
 An undelete asks no room for pull requests, so it can take an owner past twice its quota until some are closed. Asking would let an outsider fill that room, and so cost the owner the repository.

@@ -25,3 +25,17 @@ api.permanently_delete_lfs_files("lab/model", list(api.list_lfs_files("lab/model
 	hubCall(t, owner, upload+"upload(3_000_000)") // it fits only if the purged bytes count for nothing
 	hubCall(t, outsider, upload+"upload(1_000_000, create_pr=True)")
 }
+
+func TestAPurgeDeletesMorePathsThanOneCommitMay(t *testing.T) {
+	hubCall(t, start(t).Client(cluster.Current), `
+import json, os, urllib.request
+repo = api.create_repo("model").repo_id
+api.upload_file(repo_id=repo, path_in_repo="w.bin", path_or_fileobj=os.urandom(9000))
+[file] = api.list_lfs_files(repo)
+lines = [{"key": "header", "value": {"summary": "Copy"}}]
+lines += [{"key": "lfsFile", "value": {"path": f"{i // 1000}/{i}.bin", "oid": file.file_oid}} for i in range(25_000)]
+headers = {"Authorization": "Bearer " + os.environ["HF_TOKEN"], "Content-Type": "application/x-ndjson"}
+urllib.request.urlopen(urllib.request.Request(f"{api.endpoint}/api/models/{repo}/commit/main", "\n".join(map(json.dumps, lines)).encode(), headers))
+api.permanently_delete_lfs_files(repo, [file])
+assert api.list_repo_files(repo) == [".gitattributes"]`)
+}

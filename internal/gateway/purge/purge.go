@@ -74,10 +74,10 @@ func (j *job) try() error {
 			return staleIfRemoved(err)
 		}
 	}
-	first := fitInOneCommand(drops)
+	first := drops[:fitInOneCommand(drops)]
 	begun := purging.Begun{Again: true}
 	for begun.Again && err == nil {
-		begun, err = api.Do(j.Lookup, purging.BeginPurge{User: j.user, Repo: j.Repo, SHA256s: j.left, Drops: drops[:first], Checked: checked, Request: j.id})
+		begun, err = api.Do(j.Lookup, purging.BeginPurge{User: j.user, Repo: j.Repo, SHA256s: j.left, Drops: first, Checked: checked, Request: j.id})
 	}
 	if catalog.CodeOf(err) == catalog.Upgrading {
 		return j.purgeInCheckedSteps(drops, checked)
@@ -85,15 +85,18 @@ func (j *job) try() error {
 		return staleIfRemoved(err)
 	}
 	j.freed, j.left = begun.Freed, j.left[begun.Done:]
-	return cmp.Or(j.drop(drops[first:]), j.finish())
+	// The purge has been accepted, so it goes on even if the client leaves.
+	// Its commits are still the user's, and need their token.
+	j.Request = j.Request.WithContext(remote.ForClient(context.WithoutCancel(j.Request.Context()), func() bool { return false }))
+	err = j.drop(drops[begun.Dropped:], checked)
+	j.Request = j.Request.WithContext(remote.InAnyOrder(j.Request.Context()))
+	return cmp.Or(err, j.finish())
 }
 
-// finish takes the remaining steps of a purge that has begun, even if the client has left.
+// finish takes the remaining steps of a purge that has begun.
 func (j *job) finish() error {
-	l := j.Lookup
-	l.Request = l.Request.WithContext(remote.InAnyOrder(context.WithoutCancel(l.Request.Context())))
 	for len(j.left) > 0 {
-		step, err := api.Do(l, purging.ContinuePurge{Repo: j.Repo, SHA256s: j.left})
+		step, err := api.Do(j.Lookup, purging.ContinuePurge{Repo: j.Repo, SHA256s: j.left})
 		if err != nil {
 			return err
 		}
@@ -117,7 +120,7 @@ func fitInOneCommand(drops []purging.Drop) int {
 
 // purgeInCheckedSteps is the way to purge until the cluster is at version 5.
 func (j *job) purgeInCheckedSteps(drops []purging.Drop, checked uint64) error {
-	if err := j.drop(drops); err != nil {
+	if err := j.drop(drops, 0); err != nil {
 		return err
 	}
 	for len(j.left) > 0 {
@@ -184,9 +187,9 @@ func (j *job) findPaths(branches []string) (drops []purging.Drop, _ error) {
 }
 
 // drop commits the deletions, to those of the branches that still exist.
-func (j *job) drop(drops []purging.Drop) error {
+func (j *job) drop(drops []purging.Drop, checked uint64) error {
 	for _, drop := range drops {
-		_, err := api.Do(j.Lookup, purging.DropFiles{User: j.user, Repo: j.Repo, Branch: drop.Branch, Files: drop.Files, Request: j.id})
+		_, err := api.Do(j.Lookup, purging.DropFiles{User: j.user, Repo: j.Repo, Branch: drop.Branch, Files: drop.Files, Request: j.id, Checked: checked})
 		if err != nil && catalog.CodeOf(err) != trees.RevisionNotFound {
 			return err
 		}

@@ -76,7 +76,7 @@ func AcceptHistory(tx *catalog.Tx, repo repos.Repo, c revisions.Commit) error {
 		if err != nil || base.Seq >= c.Seq || c.Time.Before(d.Created.Truncate(time.Second)) {
 			break // it was made in a pull request of the repository that this one was copied from
 		}
-		if err := quotas.Accept(tx, repo.ForQuota(), d); err != nil {
+		if err := quotas.AcceptCommits(tx, repo.ForQuota(), d); err != nil {
 			return err
 		}
 		c = base

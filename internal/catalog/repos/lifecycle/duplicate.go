@@ -67,6 +67,8 @@ func (c BeginDuplicate) Apply(tx *catalog.Tx) (catalog.RepoID, error) {
 	src, err := repos.OpenAs(tx.View, c.User, c.Source, accounts.Read)
 	if err != nil {
 		return 0, err
+	} else if trash.IsPurging(tx.View, src.ID) {
+		return 0, errSourceChanged
 	}
 	repo := repos.Repo{
 		ID: catalog.RepoID(tx.NewID()), Type: src.Type, Creator: accounts.Holder(tx.View, c.User), Private: c.Private, Created: tx.Now, Modified: tx.Now,

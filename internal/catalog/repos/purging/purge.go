@@ -41,7 +41,7 @@ type BeginPurge struct {
 	User    catalog.UserID
 	Repo    catalog.RepoID
 	SHA256s []catalog.SHA256 // all different
-	Drops   []Drop           // each becomes a commit
+	Drops   []Drop           // each becomes a commit, as far as they fit
 	Checked uint64
 	Request uint64 // as in DropFiles
 }
@@ -52,10 +52,15 @@ type Drop struct {
 	Files  []trees.Change // only Path and SHA256 count
 }
 
+// workForDrops is the work after which BeginPurge starts no further commit.
+const workForDrops = catalog.CommandBudget / 16
+
 // Begun is the answer to BeginPurge.
 type Begun struct {
 	// Again says that the command has only prepared the repository for its first purge. The caller sends it again.
 	Again bool
+	// Dropped is how many of the Drops are done. The caller sends the others in DropFiles.
+	Dropped int
 	// Freed has the number and size of all the files, but the stored bytes only of those before Done.
 	// The caller sends the others in ContinuePurge.
 	Purged
@@ -87,9 +92,13 @@ func (c BeginPurge) Apply(tx *catalog.Tx) (out Begun, _ error) {
 		}
 	}
 	for _, drop := range c.Drops {
-		if _, err := (DropFiles{c.User, c.Repo, drop.Branch, drop.Files, c.Request}).Apply(tx); err != nil {
+		if tx.WorkDone() > workForDrops {
+			break
+		}
+		if _, err := (DropFiles{User: c.User, Repo: c.Repo, Branch: drop.Branch, Files: drop.Files, Request: c.Request}).Apply(tx); err != nil {
 			return out, err
 		}
+		out.Dropped++
 	}
 	out.Freed = trash.Doom(tx, c.User, c.Repo, c.Request, c.SHA256s)
 	step, err := ContinuePurge{c.Repo, c.SHA256s}.Apply(tx)
@@ -149,6 +158,8 @@ type DropFiles struct {
 	Files  []trees.Change // only Path and SHA256 count
 	// Request is the same in all the steps of one purge, so that they are undone together.
 	Request uint64
+	// Checked, if set, is as in BeginPurge. A file that has been committed again since then stays.
+	Checked uint64 `cbor:",omitzero" since:"5"`
 }
 
 // Apply implements Command.
@@ -162,12 +173,20 @@ func (c DropFiles) Apply(tx *catalog.Tx) (committing.Committed, error) {
 	f := trees.NewForest(tx.View, c.Repo)
 	var dropped []trees.Change
 	for _, file := range c.Files {
-		if e := f.File(head.Root, file.Path); e.Kind == trees.Large && e.SHA256 == file.SHA256 {
+		if e := f.File(head.Root, file.Path); e.Kind == trees.Large && e.SHA256 == file.SHA256 && !c.spares(tx.View, file.SHA256) {
 			commit.Changes, dropped = append(commit.Changes, trees.Change{Path: file.Path}), append(dropped, file)
 		}
 	}
 	trash.RememberDropped(tx, c.User, c.Repo, c.Request, ref.Name, dropped)
 	return commit.Apply(tx)
+}
+
+func (c DropFiles) spares(v *catalog.View, sum catalog.SHA256) bool {
+	if c.Checked == 0 {
+		return false
+	}
+	f, _ := largefiles.Get(v, c.Repo, sum)
+	return f.LastAdded > c.Checked
 }
 
 // Audit implements catalog.Audited.

@@ -15,8 +15,10 @@ import (
 	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/catalog/repos/purging"
 	"granary/internal/catalog/repos/repostest"
+	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trash"
 	"granary/internal/catalog/repos/trees"
+	"granary/internal/format/gitobj"
 )
 
 // prepared sends BeginPurge until the repository is prepared for it, and returns the command that will be judged.
@@ -82,6 +84,9 @@ func TestAPurgeThatHasBegunTakesEffectAsAWhole(t *testing.T) {
 			repo, _ := repos.ByID(h.View(), h.repo)
 			catalogtest.Refuses(h.Rig, repos.StaleCheck, branching.CreateRef{User: h.Admin, Repo: h.repo, Tag: true, Name: "v1", From: h.commit, Purges: repo.Purges})
 		},
+		"a duplicate is refused": func(h halfPurged) {
+			catalogtest.Refuses(h.Rig, catalog.Invalid, lifecycle.BeginDuplicate{User: h.Admin, Source: h.repo, Name: "admin/copy"})
+		},
 		"a new branch does not stop it": func(h halfPurged) {
 			catalogtest.Do(h.Rig, branching.CreateRef{User: h.Admin, Repo: h.repo, Name: "side", From: h.commit})
 			h.finish()
@@ -127,6 +132,42 @@ func TestAPurgeThatHasBegunTakesEffectAsAWhole(t *testing.T) {
 			t.Parallel()
 			test(newHalfPurged(t))
 		})
+	}
+}
+
+func TestAPurgeLeavesTheCommitsThatDoNotFitToLaterCommands(t *testing.T) {
+	r := catalogtest.New(t)
+	repo := r.NewRepo("admin/model")
+	var tree, all []trees.Change
+	for i := range 5000 {
+		tree = append(tree, trees.Change{Path: fmt.Sprint(i), Kind: trees.Inline, Content: []byte("text")})
+	}
+	r.Commit(repo, tree...)
+	var drops []purging.Drop
+	commitTo := func(drop purging.Drop) gitobj.Oid {
+		return catalogtest.Do(r, committing.MakeCommit{User: r.Admin, Repo: repo, Rev: drop.Branch, Summary: fmt.Sprint(r.Sent), Changes: drop.Files}).ID
+	}
+	for i := range 300 {
+		drop := purging.Drop{Branch: fmt.Sprint("run-", i), Files: []trees.Change{r.Put(repo, "w.bin", trees.Large, fmt.Sprint(i))}}
+		catalogtest.Do(r, branching.CreateRef{User: r.Admin, Repo: repo, Name: drop.Branch})
+		commitTo(drop)
+		drops, all = append(drops, drop), append(all, drop.Files...)
+	}
+	cmd, _ := prepared(r, repo, all...)
+	cmd.Drops = drops
+	dropped := catalogtest.Do(r, cmd).Dropped
+	if dropped == 0 || dropped > len(drops)-2 {
+		t.Fatalf("one command made %d of %d commits", dropped, len(drops))
+	}
+	for i, drop := range drops[dropped:][:2] {
+		head, again := catalogtest.Ask(r, revisions.Resolve{Repo: repo, Rev: drop.Branch}).ID, i == 0
+		if again {
+			head = commitTo(purging.Drop{Branch: drop.Branch, Files: []trees.Change{r.Put(repo, "w.bin", trees.Large, fmt.Sprint(dropped))}})
+		}
+		late := purging.DropFiles{User: r.Admin, Repo: repo, Branch: drop.Branch, Files: drop.Files, Request: cmd.Request, Checked: cmd.Checked}
+		if stayed := catalogtest.Do(r, late).ID == head; stayed != again {
+			t.Errorf("the file was committed again: %t, and stayed: %t", again, stayed)
+		}
 	}
 }
 

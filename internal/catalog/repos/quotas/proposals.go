@@ -254,6 +254,16 @@ func Accept(tx *catalog.Tx, repo Repo, d threads.Discussion) error {
 	return err
 }
 
+// AcceptCommits is Accept for a writer who takes a pull request's commits as they are. Nothing then tells which files of
+// closed pull requests those have, so if they may have any, all become the owner's.
+func AcceptCommits(tx *catalog.Tx, repo Repo, d threads.Discussion) error {
+	if stopBorrowing(tx, repo.ID, d.Num) {
+		author, _ := accounts.ByName(tx.View, d.Author)
+		addBytes(tx, proposalKey(author.ID, repo.ID, d.Num), takeBytes(tx, closedKey(repo.ID)))
+	}
+	return Accept(tx, repo, d)
+}
+
 // Close notes that a pull request is being closed, and returns its author and the bytes that it had proposed.
 // They go on counting as proposed until SettleClosed. Otherwise they would block the owner while they are being released.
 func Close(tx *catalog.Tx, repo catalog.RepoID, d threads.Discussion) (author catalog.UserID, bytes int64) {

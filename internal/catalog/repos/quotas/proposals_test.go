@@ -304,6 +304,7 @@ func TestBytesStayProposedWhileAnyOutsidersPullRequestHasThem(t *testing.T) {
 					l.wantProposed(60, 0)
 					return
 				case "accepted":
+					catalogtest.Do(r, committing.MakeCommit{User: l.eve, Repo: l.repo, NewPull: true, Summary: "third", Changes: shared})
 					takeOnceThereIsRoom(l, branching.CreateRef{User: r.Admin, Repo: l.repo, Name: "taken", From: refname.PullRef(second)})
 				case "copied":
 					takeOnceThereIsRoom(l, committing.MakeCommit{User: r.Admin, Repo: l.repo, Summary: "copy", Changes: shared})

@@ -82,6 +82,12 @@ func (t DeletedTag) LetGo(tx *catalog.Tx) {
 	putHistory(tx, t.Repo, t.Name, EarlierCommits(tx.View, t.Repo, t.Name), false)
 }
 
+// Forget is LetGo, after which a new tag of the same name starts with no history.
+func (t DeletedTag) Forget(tx *catalog.Tx) {
+	t.LetGo(tx)
+	tagHistories.Delete(tx, refKey(t.Repo, t.Name))
+}
+
 // noteTagMoved updates a tag's history after its row has been written or deleted. from is zero if the tag is new.
 func noteTagMoved(tx *catalog.Tx, repo catalog.RepoID, name string, from gitobj.Oid) {
 	if !strings.HasPrefix(name, refname.TagPrefix) || !tx.Has(catalog.TagsHoldTheirLastCommits) {

@@ -97,7 +97,7 @@ func (c ForgetTags) Apply(tx *catalog.Tx) (out Forgotten, _ error) {
 			out.More = true
 			break
 		}
-		tag.LetGo(tx)
+		tag.Forget(tx)
 		out.Tags++
 	}
 	if c.Name != "" && out.Tags == 0 {

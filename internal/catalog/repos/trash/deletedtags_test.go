@@ -12,6 +12,7 @@ import (
 	"granary/internal/catalog/repos/repostest"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trash"
+	"granary/internal/catalog/repos/trees"
 )
 
 func deleteTags(r *catalogtest.Rig, repo catalog.RepoID, names ...string) {
@@ -49,6 +50,11 @@ func TestAWriterCanForgetDeletedTags(t *testing.T) {
 	}
 	catalogtest.Do(r, trash.ForgetTags{User: r.Admin, Repo: repo, Name: "t1"})
 	wantHolding(r, repo, 699)
+	r.Commit(repo, r.Put(repo, "w", trees.Large, "mended"))
+	catalogtest.Do(r, branching.CreateRef{User: r.Admin, Repo: repo, Tag: true, Name: "t1"})
+	if held := revisions.EarlierCommits(r.View(), repo, "refs/tags/t1"); len(held) > 0 {
+		t.Errorf("made again, the forgotten tag holds %v", held)
+	}
 	for catalogtest.Do(r, trash.ForgetTags{User: r.Admin, Repo: repo}).More {
 		continue
 	}

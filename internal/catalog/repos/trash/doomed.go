@@ -7,6 +7,7 @@ package trash
 //
 //   - A writer who commits one of them again brings it back, so the purge leaves it. An outsider cannot.
 //   - A new tag, an undo and the release of objects wait until the files are gone, and help with the steps.
+//   - A duplicate is refused until then.
 //
 // If the purge's gateway goes away, Tidy takes the remaining steps.
 
@@ -33,7 +34,7 @@ type doom struct {
 var doomed = catalog.NewTable[doom](0x8e).AddedIn(catalog.V5).ByRepo() // repository, SHA-256
 
 // purgeIdle is how long Tidy leaves a purge to its gateway, which reports what the steps free.
-const purgeIdle = time.Minute
+const purgeIdle = 10 * time.Second
 
 // Doom marks those of the files that a purge can take, and returns their number and size.
 func Doom(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, request uint64, sums []catalog.SHA256) (out largefiles.Freed) {
@@ -112,18 +113,24 @@ func HelpPurges(tx *catalog.Tx, id catalog.RepoID) (helped bool) {
 	return true
 }
 
-// helpIdlePurge takes one step of a purge that nobody is finishing, and reports whether there was one.
-func helpIdlePurge(tx *catalog.Tx) (helped bool) {
-	for from, found := catalog.RepoID(0), true; found; {
-		found = false
-		for k, d := range doomed.Scan(tx.View, nil, catalog.IDKey(from)) {
-			repo := catalog.RepoID(k.U64At(0))
-			if tx.Now.Sub(d.Time).Abs() > purgeIdle && HelpPurges(tx, repo) {
-				return true
-			}
-			from, found = repo+1, true
-			break
+// IdlePurge finds a repository with a purge that nobody may be finishing. lifecycle.Release takes its steps.
+func IdlePurge(v *catalog.View, now time.Time) (repo catalog.RepoID, found bool) {
+	for {
+		k, d := firstDoomedAfter(v, repo)
+		if k == nil {
+			return 0, false
+		}
+		repo = catalog.RepoID(k.U64At(0))
+		if now.Sub(d.Time).Abs() > purgeIdle && repos.Exists(v, repo) {
+			return repo, true
 		}
 	}
-	return false
+}
+
+// firstDoomedAfter returns the first row of any repository above the given one, or a nil key.
+func firstDoomedAfter(v *catalog.View, repo catalog.RepoID) (catalog.Key, doom) {
+	for k, d := range doomed.Scan(v, nil, catalog.IDKey(repo+1)) {
+		return k, d
+	}
+	return nil, doom{}
 }

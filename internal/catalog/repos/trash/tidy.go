@@ -27,7 +27,10 @@ func Erase(tx *catalog.Tx, repo catalog.RepoID) (more bool) {
 // Tidy is the background work of this package, apart from ReclaimAll. It reports whether it stopped because the step was spent.
 // erase must delete a discarded repository's rows until the step is spent, and report whether any may be left.
 func Tidy(tx *catalog.Tx, erase func(*catalog.Tx, catalog.RepoID) (more bool)) (spent bool) {
-	if helpIdlePurge(tx) || dropIdleJobs(tx) || emptyDeleted(tx) || forgetClosed(tx) {
+	if repo, found := IdlePurge(tx.View, tx.Now); found {
+		return HelpPurges(tx, repo)
+	}
+	if dropIdleJobs(tx) || emptyDeleted(tx) || forgetClosed(tx) {
 		return true
 	}
 	for k := range discarded.Scan(tx.View, nil, nil) {

@@ -8,23 +8,29 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/catalog/repos/trash"
+	"granary/internal/clock"
 	"granary/internal/control/upkeep/tenure"
 )
 
 // Releaser returns a step that drops the references of whatever has been deleted since its last call, so that a later
 // pass can find the data unused. The step does nothing unless catalog.Versions.Names has changed, as it does with each
-// deletion.
+// deletion, or a purge's gateway may have left it half done.
 func Releaser(t *tenure.Tenure) func() error {
 	var done uint64
 	return func() error {
-		m, err := t.Meta()
-		if err != nil || m.Names == done {
+		var names uint64
+		var idle bool
+		err := t.Read(func(v *catalog.View) {
+			names = v.Meta().Names
+			_, idle = trash.IdlePurge(v, clock.Now())
+		})
+		if err != nil || names == done && !idle {
 			return err
 		}
 		if err := release(t.Context(), t.Cluster); err != nil {
 			return err
 		}
-		done = m.Names
+		done = names
 		return nil
 	}
 }
