@@ -83,6 +83,12 @@ type Job struct {
 	Shuffles bool // each upload sends its files in another order
 	Grows    bool // the shards are named after ranks, and one whole commit adds a rank
 	Index    bool // each step's folder gets a regular file, in a commit after the others
+
+	FileByFile bool // each commit has one file
+	AnyOrder   bool // a dying upload sends any of its files in any order, whatever a whole one does
+	GrowsDying bool // with Grows, no upload after the new rank is whole
+	State      bool // with InPlace, a regular file is overwritten in a commit after the others
+	Batch      int  // each commit has so many files, and the summary of upload_large_folder
 }
 
 // Draw picks a job at random.
@@ -95,8 +101,7 @@ func Draw(rng *rand.Rand) Job {
 		Logs: sometimes(), Samples: sometimes(), Renames: sometimes(), Reshards: sometimes(), Reverts: sometimes(),
 	}
 	if j.Layout == StepNames && j.Crashes {
-		// In a flat window, several half checkpoints look like a whole one that a script has split: see docs/space.md.
-		j.Window = 1
+		j.Window = 1 // DrawUnknowable has the wider ones.
 	}
 	return j
 }
@@ -120,6 +125,27 @@ func DrawDeceptive(rng *rand.Rand) Job {
 	}
 	if j.Layout == StepNames && !j.Scatters {
 		j.Window = 1
+	}
+	return j
+}
+
+// DrawUnknowable picks a job that sends its checkpoints in commits of its own, and whose crash loops leave the commits of a healthy job.
+func DrawUnknowable(rng *rand.Rand) Job {
+	j := Draw(rng)
+	j.Crashes, j.Split, j.Parts, j.FileByFile, j.Reverts = true, true, false, rng.IntN(2) == 0, false
+	j.Shards = max(j.Shards, 2)
+	switch rng.IntN(5) {
+	case 0:
+		j.AnyOrder = true
+	case 1:
+		j.Layout, j.Window, j.AnyOrder = StepNames, 2+rng.IntN(2), rng.IntN(2) == 0
+	case 2:
+		j.Grows, j.GrowsDying, j.Reshards, j.Frozen = true, true, false, false
+	case 3:
+		j.State, j.Layout, j.Shards = true, InPlace, 1+rng.IntN(3)
+	default:
+		j.Grows, j.GrowsDying, j.Reshards, j.Frozen = true, true, false, false
+		j.Batch, j.Optimizer = j.Shards, false
 	}
 	return j
 }
@@ -155,10 +181,16 @@ func (j Job) Run(rng *rand.Rand, uploads int) []Commit {
 			diesAfter = rng.IntN(3) // Zero stands for a different commit each time.
 		}
 		r.Split = j.Split
+		if r.GrowsDying && step == 0 {
+			r.FileByFile = true // A job that has only ever made single commits is promised nothing once it stops.
+		} else {
+			r.FileByFile = j.FileByFile
+		}
 		if r.Grows && step == uploads/2 {
-			// If this upload came in pieces or died, it would look just like a whole one of the old size.
 			r.Shards++
-			r.Split, doomed = false, 0
+			if r.Split, doomed = r.GrowsDying, 0; r.GrowsDying {
+				doomed, diesAfter = uploads, 0
+			}
 		}
 		switch {
 		case doomed == 0:
@@ -197,6 +229,9 @@ func (r *run) checkpoint(step int) (files []File) {
 		add("optimizer", 2*weightsSize)
 		add("rng", tinySize)
 	}
+	if r.State {
+		files = append(files, r.newFile(indexName, tinySize))
+	}
 	if r.Index {
 		folder, _, _ := strings.Cut(files[0].Path, "/")
 		files = append(files, r.newFile(path.Join(folder, indexName), tinySize))
@@ -211,7 +246,7 @@ func (r *run) upload(step, diesAfter int) {
 	if len(unsent) == 0 {
 		return
 	}
-	if r.Shuffles || r.Scatters && diesAfter > 0 {
+	if r.Shuffles || (r.Scatters || r.AnyOrder) && diesAfter > 0 {
 		r.rng.Shuffle(len(unsent), func(i, j int) { unsent[i], unsent[j] = unsent[j], unsent[i] })
 	}
 	r.steps = append(r.steps, files)
@@ -231,9 +266,12 @@ func (r *run) upload(step, diesAfter int) {
 		if len(unsent) == 0 {
 			next.Whole = files
 		}
+		if r.Batch > 0 {
+			next.Summary = "Add files using upload-large-folder tool"
+		}
 		r.commit(next)
 		r.log()
-		if len(unsent) > 0 && (part == diesAfter || r.Scatters && diesAfter > 0 && len(unsent) == 1) {
+		if len(unsent) > 0 && (part == diesAfter || (r.Scatters || r.GrowsDying) && diesAfter > 0 && len(unsent) == 1) {
 			r.crashes++
 			return
 		}
@@ -254,7 +292,12 @@ func (r *run) upload(step, diesAfter int) {
 // nextCommitSize says how many of the unsent files go into the next commit.
 func (r *run) nextCommitSize(unsent []File, dying bool) int {
 	most := len(unsent)
-	if most > 1 && (r.Index || r.Scatters && dying) {
+	if r.Batch > 0 {
+		return min(most, r.Batch)
+	} else if r.FileByFile {
+		return 1
+	}
+	if most > 1 && (r.Index || r.State || (r.Scatters || r.GrowsDying) && dying) {
 		most-- // The last file comes alone, or never.
 	}
 	if !r.Split || r.Scatters && !dying && !r.Parts {

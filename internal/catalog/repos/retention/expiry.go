@@ -8,7 +8,7 @@
 //   - It is anywhere in the history of a protected branch.
 //   - Some commit has the same bytes as a regular file.
 //   - Under Rule.Within, it was pushed in that time, or is in a commit that a branch or a tag left in that time.
-//   - Under Rule.Last, it is in one of a branch's last pushes. pushes.go says what a push is, and lastpushes.go which are the last.
+//   - Under Rule.Last, it may be in one of a branch's last whole checkpoints: see last.go.
 //
 // Wherever the history leaves room for doubt, more is kept.
 package retention
@@ -16,6 +16,7 @@ package retention
 import (
 	"cmp"
 	"context"
+	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -40,166 +41,200 @@ type Expiry struct {
 }
 
 // Plan lists the files that the rule does not keep, the oldest first.
-func (x Expiry) Plan(ctx context.Context, v *catalog.View, repo repos.Repo) (expired []largefiles.LargeFile, _ error) {
-	if x.Rule == (policies.Rule{}) {
+func (x Expiry) Plan(ctx context.Context, v *catalog.View, repo repos.Repo) ([]largefiles.LargeFile, error) {
+	return x.Planner().Plan(ctx, v, repo)
+}
+
+// Planner returns a Planner for one repository.
+func (x Expiry) Planner() *Planner {
+	return &Planner{x: x, walked: map[trees.PageID]bool{{}: true}, kept: map[catalog.SHA256]bool{}, parents: map[gitobj.Oid]gitobj.Oid{},
+		judged: map[string]gitobj.Oid{}, doubts: map[string]Doubt{}}
+}
+
+// Planner collects the files of the revisions that stay. It remembers what it has read, so that a plan which a new tag or branch
+// has made stale can be mended in much less time than it took to make.
+type Planner struct {
+	x       Expiry
+	walked  map[trees.PageID]bool
+	kept    map[catalog.SHA256]bool
+	parents map[gitobj.Oid]gitobj.Oid // of every commit
+	judged  map[string]gitobj.Oid     // the head at which Rule.Last was applied to each branch
+	doubts  map[string]Doubt          // by branch
+
+	// These belong to the call under way.
+	ctx  context.Context
+	v    *catalog.View
+	repo repos.Repo
+}
+
+// Plan lists the files that the rule does not keep, the oldest first. It is called once.
+func (p *Planner) Plan(ctx context.Context, v *catalog.View, repo repos.Repo) ([]largefiles.LargeFile, error) {
+	if p.x.Rule == (policies.Rule{}) {
 		return nil, nil
 	}
-	s := survivors{ctx: ctx, v: v, repo: repo, walked: map[trees.PageID]bool{{}: true}, kept: map[catalog.SHA256]bool{},
-		changes: map[gitobj.Oid]fileChanges{}}
-	protected := policies.ProtectionsOf(v, repo)
-	for ref := range revisions.Refs(v, repo.ID, "") {
-		if strings.HasPrefix(ref.Name, refname.PullPrefix) {
-			if d, _ := threads.ByRef(v, repo.ID, ref.Name); d.Status != threads.Open {
-				continue
-			}
-		}
-		head, _ := revisions.CommitByID(v, repo.ID, ref.Commit)
-		s.keep(head.Root)
-		if !strings.HasPrefix(ref.Name, refname.BranchPrefix) {
-			s.keepCommits(revisions.EarlierCommits(v, repo.ID, ref.Name)...)
-			continue
-		}
-		// A branch whose head is a commit of main has had no pushes of its own.
-		if x.Rule.Last > 0 && (ref.Name == refname.MainRef || !s.isOnMain(head.ID)) {
-			s.keepLast(x.Rule.Last, head)
-		}
-		for ok := protected.Covers(ref.Name); ok && ctx.Err() == nil; head, ok = revisions.CommitByID(v, repo.ID, head.Parent) {
-			s.keep(head.Root)
-		}
-	}
-	if !x.Eventually {
-		for tag := range revisions.DeletedTags(v, repo.ID) {
-			s.keepCommits(revisions.EarlierCommits(v, repo.ID, tag.Name)...)
-		}
-		s.keepCommits(slices.Collect(revisions.UnlearntCommits(v, repo.ID))...)
-	}
-	if x.Rule.Within > 0 {
-		s.keepRecent(x)
-	}
-	expired = slices.Collect(largefiles.Matching(v, repo.ID, func(sum catalog.SHA256, f largefiles.Row) bool {
-		return !s.kept[sum] && !x.isRecent(v, f.Pushed)
+	p.survey(ctx, v, repo)
+	expired := slices.Collect(largefiles.Matching(v, repo.ID, func(sum catalog.SHA256, f largefiles.Row) bool {
+		return !p.kept[sum] && !p.x.isRecent(v, f.Pushed)
 	}))
 	if len(expired) > 0 {
-		s.keepRegular()
-		expired = slices.DeleteFunc(expired, func(f largefiles.LargeFile) bool { return s.kept[f.SHA256] })
-	}
-	if err := ctx.Err(); err != nil {
-		return nil, err // the walks ended early, so not everything that stays was found
+		p.keepRegular()
 	}
 	slices.SortFunc(expired, func(a, b largefiles.LargeFile) int {
 		return cmp.Or(a.Pushed.Compare(b.Pushed), cmp.Compare(a.Path, b.Path))
 	})
-	return expired, nil
+	return p.withoutKept(expired)
+}
+
+// Mend returns those files of a plan that may still go in a later snapshot. checked is the last command of the snapshot before.
+func (p *Planner) Mend(ctx context.Context, v *catalog.View, repo repos.Repo, expired []largefiles.LargeFile, checked uint64) ([]largefiles.LargeFile, error) {
+	p.survey(ctx, v, repo)
+	for _, f := range expired {
+		if row, _ := largefiles.Get(v, repo.ID, f.SHA256); row.LastAdded > checked {
+			p.kept[f.SHA256] = true
+		}
+	}
+	return p.withoutKept(expired)
+}
+
+func (p *Planner) withoutKept(files []largefiles.LargeFile) ([]largefiles.LargeFile, error) {
+	if err := p.ctx.Err(); err != nil {
+		return nil, err // the walks ended early, so not everything that stays was found
+	}
+	return slices.DeleteFunc(files, func(f largefiles.LargeFile) bool { return p.kept[f.SHA256] }), nil
 }
 
 func (x Expiry) isRecent(v *catalog.View, t time.Time) bool {
 	return x.Rule.Within > 0 && !x.Eventually && v.Age(t, x.Now) < x.Rule.Within
 }
 
-// survivors collects the files of the revisions that stay.
-type survivors struct {
-	ctx     context.Context
-	v       *catalog.View
-	repo    repos.Repo
-	walked  map[trees.PageID]bool
-	kept    map[catalog.SHA256]bool
-	onMain  map[gitobj.Oid]bool        // main's history, once it is needed
-	changes map[gitobj.Oid]fileChanges // by commit, since branches share most of their history
+// survey keeps what the commits and refs of a snapshot need.
+func (p *Planner) survey(ctx context.Context, v *catalog.View, repo repos.Repo) {
+	p.ctx, p.v, p.repo = ctx, v, repo
+	p.readCommits()
+	protected, tagged := policies.ProtectionsOf(v, repo), map[gitobj.Oid]bool{}
+	var branches []revisions.Ref
+	for ref := range revisions.Refs(v, repo.ID, "") {
+		if strings.HasPrefix(ref.Name, refname.PullPrefix) {
+			if d, _ := threads.ByRef(v, repo.ID, ref.Name); d.Status != threads.Open {
+				continue
+			}
+		}
+		held := []gitobj.Oid{ref.Commit}
+		if strings.HasPrefix(ref.Name, refname.TagPrefix) {
+			held = append(held, revisions.EarlierCommits(v, repo.ID, ref.Name)...)
+			for _, id := range held {
+				tagged[id] = true
+			}
+		} else if strings.HasPrefix(ref.Name, refname.BranchPrefix) {
+			branches = append(branches, ref)
+			if protected.Covers(ref.Name) {
+				held = slices.Collect(p.ancestry(ref.Commit))
+			}
+		}
+		p.keepCommits(held...)
+	}
+	if p.x.Rule.Last > 0 {
+		p.keepLast(p.x.Rule.Last, p.toJudge(branches), tagged)
+	}
+	if !p.x.Eventually {
+		for tag := range revisions.DeletedTags(v, repo.ID) {
+			p.keepCommits(revisions.EarlierCommits(v, repo.ID, tag.Name)...)
+		}
+		p.keepCommits(slices.Collect(revisions.UnlearntCommits(v, repo.ID))...)
+	}
+}
+
+// readCommits notes each commit's parent. It keeps the commits that a branch or a tag has left lately, either for a newer commit or
+// by being moved or deleted, and those that have been made or restored since the plan.
+func (p *Planner) readCommits() {
+	planned := len(p.parents) > 0
+	for c := range revisions.Commits(p.v, p.repo.ID) {
+		if p.ctx.Err() != nil {
+			return
+		}
+		if _, known := p.parents[c.ID]; planned && !known || p.x.isRecent(p.v, c.Left) {
+			p.keep(c.Root)
+		}
+		if p.x.isRecent(p.v, c.Time) {
+			p.keepCommits(c.Parent)
+		}
+		p.parents[c.ID] = c.Parent
+	}
+}
+
+// ancestry yields a commit and all those before it.
+func (p *Planner) ancestry(head gitobj.Oid) iter.Seq[gitobj.Oid] {
+	return func(yield func(gitobj.Oid) bool) {
+		for id := head; id != (gitobj.Oid{}) && yield(id); {
+			id = p.parents[id]
+		}
+	}
+}
+
+// toJudge returns the branches to which Rule.Last has yet to be applied, with main first. It leaves out one that has only gained
+// commits since, and one whose head is a commit of main, which has had no uploads of its own.
+func (p *Planner) toJudge(branches []revisions.Ref) (out []revisions.Ref) {
+	onMain := map[gitobj.Oid]bool{}
+	for id := range p.ancestry(p.repo.Head) {
+		onMain[id] = true
+	}
+	for _, ref := range branches {
+		switch before, judged := p.judged[ref.Name]; {
+		case judged && p.descends(ref.Commit, before), ref.Name != refname.MainRef && onMain[ref.Commit]:
+			continue
+		case ref.Name == refname.MainRef:
+			out = slices.Insert(out, 0, ref)
+		default:
+			out = append(out, ref)
+		}
+		p.judged[ref.Name] = ref.Commit
+	}
+	return out
+}
+
+func (p *Planner) descends(head, from gitobj.Oid) bool {
+	for id := range p.ancestry(head) {
+		if id == from {
+			return true
+		}
+	}
+	return false
 }
 
 // keep keeps all the files below a page.
-func (s *survivors) keep(id trees.PageID) {
-	if s.walked[id] || s.ctx.Err() != nil {
+func (p *Planner) keep(id trees.PageID) {
+	if p.walked[id] || p.ctx.Err() != nil {
 		return
 	}
-	s.walked[id] = true
-	for _, e := range trees.NewForest(s.v, s.repo.ID).Page(id).Entries {
+	p.walked[id] = true
+	for _, e := range trees.NewForest(p.v, p.repo.ID).Page(id).Entries {
 		if !e.IsFile() {
-			s.keep(e.Page)
+			p.keep(e.Page)
 		} else if e.Kind != trees.Inline {
-			s.kept[e.SHA256] = true
+			p.kept[e.SHA256] = true
 		}
 	}
 }
 
 // keepCommits keeps the files of those commits that exist.
-func (s *survivors) keepCommits(ids ...gitobj.Oid) {
+func (p *Planner) keepCommits(ids ...gitobj.Oid) {
 	for _, id := range ids {
-		c, _ := revisions.CommitByID(s.v, s.repo.ID, id)
-		s.keep(c.Root)
+		c, _ := revisions.CommitByID(p.v, p.repo.ID, id)
+		p.keep(c.Root)
 	}
 }
 
 // keepRegular keeps the regular files of every commit, whose bytes a large file may share.
 // It has to read every page, since the first release did not set largefiles.Row.Regular.
-func (s *survivors) keepRegular() {
-	for _, page := range trees.Pages(s.v, s.repo.ID) {
-		if s.ctx.Err() != nil {
+func (p *Planner) keepRegular() {
+	for _, page := range trees.Pages(p.v, p.repo.ID) {
+		if p.ctx.Err() != nil {
 			return
 		}
 		for _, e := range page.Entries {
 			if e.Kind == trees.Stored {
-				s.kept[e.SHA256] = true
+				p.kept[e.SHA256] = true
 			}
 		}
 	}
-}
-
-// keepRecent keeps the commits that a branch or a tag has left lately, either for a newer commit or by being moved or deleted.
-func (s *survivors) keepRecent(x Expiry) {
-	for c := range revisions.Commits(s.v, s.repo.ID) {
-		if s.ctx.Err() != nil {
-			return
-		}
-		if x.isRecent(s.v, c.Left) {
-			s.keep(c.Root)
-		}
-		if x.isRecent(s.v, c.Time) {
-			parent, _ := revisions.CommitByID(s.v, s.repo.ID, c.Parent)
-			s.keep(parent.Root)
-		}
-	}
-}
-
-// keepLast keeps the revisions of a branch's last pushes. It reads the whole history, since where
-// one push ends and the next begins can be told only by going forward from the first commit.
-func (s *survivors) keepLast(last int, head revisions.Commit) {
-	var history []revisions.Commit
-	for c, ok := head, true; ok && s.ctx.Err() == nil; c, ok = revisions.CommitByID(s.v, s.repo.ID, c.Parent) {
-		history = append(history, revisions.Commit{ID: c.ID, Depth: c.Depth, Root: c.Root, Summary: c.Summary})
-	}
-	finder, parent := newPushFinder(s.v, s.repo.ID), trees.PageID{}
-	for _, c := range slices.Backward(history) {
-		if s.ctx.Err() != nil {
-			return
-		}
-		changed, known := s.changes[c.ID]
-		if !known {
-			changed = changesBetween(trees.NewForest(s.v, s.repo.ID), parent, c.Root)
-			s.changes[c.ID] = changed
-		}
-		finder.add(c, changed)
-		parent = c.Root
-	}
-	for _, pushes := range finder.groupings() {
-		for p := range lastPushes(pushes, last) {
-			if s.ctx.Err() != nil {
-				return
-			}
-			for _, root := range p.revisions {
-				s.keep(root)
-			}
-		}
-	}
-}
-
-// isOnMain reports whether a commit is in main's history.
-func (s *survivors) isOnMain(id gitobj.Oid) bool {
-	if s.onMain == nil {
-		s.onMain = map[gitobj.Oid]bool{}
-		for c, ok := revisions.CommitByID(s.v, s.repo.ID, s.repo.Head); ok && s.ctx.Err() == nil; c, ok = revisions.CommitByID(s.v, s.repo.ID, c.Parent) {
-			s.onMain[c.ID] = true
-		}
-	}
-	return s.onMain[id]
 }

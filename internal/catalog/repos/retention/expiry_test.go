@@ -26,13 +26,19 @@ import (
 
 // history makes commits a day apart. In each, "path=content" adds a large file, "path:content" a regular one,
 // "-path" deletes, "readme" changes a small file, "#2" numbers the commit as a part of an upload,
-// and "@branch" chooses the branch, which starts at main if it is new.
+// "=text" is its summary, "!tag" tags main in place of a commit, and "@branch" chooses the branch, which starts at main if it is new.
 func history(r *catalogtest.Rig, repo catalog.RepoID, commits []string) (contents map[catalog.SHA256]string) {
 	contents = map[catalog.SHA256]string{}
 	for i, text := range commits {
+		if tag, is := strings.CutPrefix(text, " !"); is {
+			catalogtest.Do(r, branching.CreateRef{User: r.Admin, Repo: repo, Tag: true, Name: tag})
+			continue
+		}
 		c := committing.MakeCommit{User: r.Admin, Repo: repo, Summary: "Upload"}
 		for word := range strings.FieldsSeq(text) {
-			if path, content, adds := strings.Cut(word, "="); adds {
+			if word[0] == '=' {
+				c.Summary = word[1:]
+			} else if path, content, adds := strings.Cut(word, "="); adds {
 				change := r.Put(repo, path, trees.Large, content)
 				c.Changes, contents[change.SHA256] = append(c.Changes, change), content
 			} else if path, content, adds := strings.Cut(word, ":"); adds {
@@ -61,49 +67,61 @@ func TestWhatARuleTakes(t *testing.T) {
 		commits string
 		takes   string
 	}{
-		"no rule":                            {last(0), "a=1, a=2", ""},
-		"the same paths":                     {last(2), "a=1a b=1b, a=2a b=2b, a=3a b=3b", "1a 1b"},
-		"cards in between":                   {last(2), "a=1, readme, a=2, readme, readme, a=3, readme", "1"},
-		"uploads of several commits":         {last(2), "a=1a, b=1b, a=2a, b=2b, a=3a, readme, b=3b", "1a"},
-		"the same, numbered by the client":   {last(2), "a=1a, #2 b=1b, a=2a, #2 b=2b, a=3a, #2 b=3b", "1a 1b"},
-		"numbered, though each is whole":     {last(2), "a=1, #2 a=2, #3 a=3", "1"},
-		"two uploads die after a commit":     {last(2), "a=1a b=1b, a=2a b=2b, a=3a b=3b, a=4a, a=5a", "1a 1b"},
-		"the same with a folder each":        {last(1), "x/a=1a x/b=1b, -x y/a=2a, -y z/a=3a", "2a"},
-		"the first whole upload after those": {last(1), "a=1a b=1b, a=2a, a=3a, a=4a b=4b", "1a 1b 2a 3a"},
-		"a branch whose every upload dies":   {last(1), "a=1a b=1b, @run a=2a, @run a=3a, a=4a b=4b", "2a"},
-		"a frozen shard is not sent again":   {last(1), "a=1a b=1b, a=2a, -a -b, a=3a", ""},
-		"ranks that die in turn":             {last(2), "a=1a b=1b, a=2a b=2b, a=3a b=3b, a=4a, b=5b, a=6a, b=7b, a=8a, b=9b", "1a 1b 4a"},
-		"the same after numbered parts":      {last(1), "a=1a, #2 b=1b, a=2a, #2 b=2b, a=3a, b=4b, a=5a, b=6b", "1a 1b 3a"},
-		"a rank more, which then dies":       {last(2), "a=1a b=1b, a=2a b=2b, a=3a b=3b c=3c, a=4a b=4b, a=5a b=5b", "1a 1b"},
-		"the index never comes":              {last(1), "x/a=1, x/i:i1, -x y/a=2, y/i:i2, -y z/a=3, -z w/a=4", "1 3"},
-		"a tiny file comes first":            {last(1), "a=weights-number-1 r=1, r=2, a=weights-number-2, a=weights-number-3", ""},
-		"a frozen config":                    {last(1), "m/a=1 m/config:c, m/a=2, readme, m/a=3", "1 2"},
-		"a frozen config above the steps":    {last(1), "m/x/a=1 m/config:c, -m/x m/y/a=2, readme, -m/y m/z/a=3", "1 2"},
-		"two renames":                        {last(3), "a=1, a=2, a=3, -a b=3, -b c=3", ""},
-		"two renames in two commits each":    {last(3), "a=1, a=2, a=3, -a, b=3, -b, c=3", ""},
-		"three updates of a log":             {last(3), "a=1, a=2, a=3, log=x, log=y, log=z", ""},
-		"an upload that deletes first":       {last(2), "a=1a, b=1b, -b a=2a, b=2b, -b a=3a, b=3b", "1a 1b"},
-		"the same, after a single commit":    {last(2), "a=1a b=1b, -b a=2a, b=2b, -b a=3a, b=3b", ""},
-		"a shard that did not change":        {last(2), "a=1a b=1b, a=2a, a=3a b=3b, a=4a b=4b", "1a 1b 2a"},
-		"weights that came back":             {last(2), "a=1, a=2, a=3, a=1", "2"},
-		"the same weights count once":        {last(3), "a=1, a=2, a=3, a=2, a=3", ""},
-		"a folder for each step":             {last(2), "step-1/a=1, step-2/a=2, step-3/a=3", ""},
-		"each step replaces the last":        {last(2), "step-1/a=1a, step-1/b=1b, -step-1 step-2/a=2a, step-2/b=2b, -step-2 step-3/a=3a, step-3/b=3b", "1a 1b"},
-		"names that say nothing":             {last(2), "x/a=1, -x y/a=2, -y z/a=3", "1"},
-		"a window of two steps":              {last(2), "step-1/a=1, step-2/a=2, -step-1 step-3/a=3, -step-2 step-4/a=4, -step-3 step-5/a=5, -step-4 step-6/a=6, -step-5 step-7/a=7, -step-6 step-8/a=8", "1 2 3"},
-		"one upload of many steps":           {last(2), "a=1 s/step_1=1a, s/step_2=1b, s/step_3=1c, a=2 s/step_4=2a, s/step_5=2b, s/step_6=2c", ""},
-		"the same, deleting the last":        {last(2), "a=1 s/step_1=1a, s/step_2=1b, -s a=2 s/step_3=2a, s/step_4=2b, s/step_5=2c", ""},
-		"ranks are not steps":                {last(2), "rank_0/a=1a, rank_1/a=1b, rank_0/a=2a, rank_1/a=2b", ""},
-		"nor are shards":                     {last(2), "ckpt-1-of-2=1a, ckpt-2-of-2=1b, ckpt-1-of-2=2a, ckpt-2-of-2=2b", ""},
-		"nor the ends of other words":        {last(2), "writer_0=1a, writer_1=1b, writer_0=2a, writer_1=2b", ""},
-		"a deletion is no push":              {last(1), "a=1, a=2, -a", "1"},
-		"the bytes of an old regular file":   {last(1), "a=1 t:1, a=2 t:x, a=3", "2"},
-		"only the head":                      {last(1), "a=1, a=2, a=3", "1 2"},
-		"an upload that may be half done":    {last(1), "a=1a b=1b, a=2a b=2b, a=3a", "1a 1b"},
-		"each branch has its own pushes":     {last(2), "a=1, a=2, a=3, @run a=r1, @run a=r2, @run a=r3, a=4, a=5", "1 2 3 r1"},
-		"a branch that only pins a commit":   {last(2), "a=1, a=2, @stable, a=3, a=4, a=5", "1 3"},
-		"age counts from being replaced":     {retention.Expiry{Rule: policies.Rule{Within: 36 * time.Hour}}, "a=1, a=2, readme, readme, a=3, readme", "1"},
-		"either part of a rule keeps a file": {retention.Expiry{Rule: policies.Rule{Last: 3, Within: time.Hour}}, "a=1, a=2, a=3, a=4", "1"},
+		"no rule":                              {last(0), "a=1, a=2", ""},
+		"the same paths":                       {last(2), "a=1a b=1b, a=2a b=2b, a=3a b=3b", "1a 1b"},
+		"cards in between":                     {last(2), "a=1, readme, a=2, readme, readme, a=3, readme", "1"},
+		"uploads of several commits":           {last(2), "a=1a, b=1b, a=2a, b=2b, a=3a, readme, b=3b", ""},
+		"the same, numbered by the client":     {last(2), "a=1a, #2 b=1b, a=2a, #2 b=2b, a=3a, #2 b=3b", "1a 1b"},
+		"numbered, though each is whole":       {last(2), "a=1, #2 a=2, #3 a=3", "1"},
+		"two uploads die after a commit":       {last(2), "a=1a b=1b, a=2a b=2b, a=3a b=3b, a=4a, a=5a", "1a 1b"},
+		"the same with a folder each":          {last(1), "x/a=1a x/b=1b, -x y/a=2a, -y z/a=3a", ""},
+		"the first whole upload after those":   {last(1), "a=1a b=1b, a=2a, a=3a, a=4a b=4b", "1a 2a"},
+		"a branch whose every upload dies":     {last(1), "a=1a b=1b, @run a=2a, @run a=3a, a=4a b=4b", "2a"},
+		"a frozen shard is not sent again":     {last(1), "a=1a b=1b, a=2a, -a -b, a=3a", ""},
+		"ranks that die in turn":               {last(2), "a=1a b=1b, a=2a b=2b, a=3a b=3b, a=4a, b=5b, a=6a, b=7b, a=8a, b=9b", "1a 1b"},
+		"the same after numbered parts":        {last(1), "a=1a, #2 b=1b, a=2a, #2 b=2b, a=3a, b=4b, a=5a, b=6b", "1a 1b"},
+		"a rank more, which then dies":         {last(2), "a=1a b=1b, a=2a b=2b, a=3a b=3b c=3c, a=4a b=4b, a=5a b=5b", ""},
+		"the index never comes":                {last(1), "x/a=1, x/i:i1, -x y/a=2, y/i:i2, -y z/a=3, -z w/a=4", ""},
+		"a tiny file comes first":              {last(1), "a=weights-number-1 r=1, r=2, a=weights-number-2, a=weights-number-3", ""},
+		"a frozen config":                      {last(1), "m/a=1 m/config:c, m/a=2, readme, m/a=3", "2"},
+		"a frozen config above the steps":      {last(1), "m/1/a=1 m/config:c, -m/1 m/2/a=2, readme, -m/2 m/3/a=3", "2"},
+		"two renames":                          {last(3), "a=1, a=2, a=3, -a b=3, -b c=3", ""},
+		"two renames in two commits each":      {last(3), "a=1, a=2, a=3, -a, b=3, -b, c=3", ""},
+		"three updates of a log":               {last(3), "a=1, a=2, a=3, log=x, log=y, log=z", ""},
+		"an upload that deletes first":         {last(2), "a=1a, b=1b, -b a=2a, b=2b, -b a=3a, b=3b", ""},
+		"the same, after a single commit":      {last(2), "a=1a b=1b, -b a=2a, b=2b, -b a=3a, b=3b", ""},
+		"a shard that did not change":          {last(2), "a=1a b=1b, a=2a, a=3a b=3b, a=4a b=4b", "1a"},
+		"weights that came back":               {last(2), "a=1, a=2, a=3, a=1", "2"},
+		"the same weights count once":          {last(3), "a=1, a=2, a=3, a=2, a=3", ""},
+		"a folder for each step":               {last(2), "step-1/a=1, step-2/a=2, step-3/a=3", ""},
+		"each step replaces the last":          {last(2), "step-1/a=1a, step-1/b=1b, -step-1 step-2/a=2a, step-2/b=2b, -step-2 step-3/a=3a, step-3/b=3b", ""},
+		"names that say nothing":               {last(2), "x/a=1, -x y/a=2, -y z/a=3", ""},
+		"a window of two steps":                {last(2), "step-1/a=1, step-2/a=2, -step-1 step-3/a=3, -step-2 step-4/a=4, -step-3 step-5/a=5, -step-4 step-6/a=6, -step-5 step-7/a=7, -step-6 step-8/a=8", "1 2 3 4 5"},
+		"one upload of many steps":             {last(2), "a=1 s/step_1=1a, s/step_2=1b, s/step_3=1c, a=2 s/step_4=2a, s/step_5=2b, s/step_6=2c", ""},
+		"the same, deleting the last":          {last(2), "a=1 s/step_1=1a, s/step_2=1b, -s a=2 s/step_3=2a, s/step_4=2b, s/step_5=2c", ""},
+		"ranks are not steps":                  {last(2), "rank_0/a=1a, rank_1/a=1b, rank_0/a=2a, rank_1/a=2b", ""},
+		"nor are shards":                       {last(2), "ckpt-1-of-2=1a, ckpt-2-of-2=1b, ckpt-1-of-2=2a, ckpt-2-of-2=2b", ""},
+		"nor the ends of other words":          {last(2), "writer_0=1a, writer_1=1b, writer_0=2a, writer_1=2b", ""},
+		"a deletion is no push":                {last(1), "a=1, a=2, -a", "1"},
+		"the bytes of an old regular file":     {last(1), "a=1 t:1, a=2 t:x, a=3 t:y", "2"},
+		"only the head":                        {last(1), "a=1, a=2, a=3", "1 2"},
+		"an upload that may be half done":      {last(1), "a=1a b=1b, a=2a b=2b, a=3a", "1a 1b"},
+		"each branch has its own pushes":       {last(2), "a=1, a=2, a=3, @run a=r1, @run a=r2, @run a=r3, a=4, a=5", "1 2 3 r1"},
+		"a branch that only pins a commit":     {last(2), "a=1, a=2, @stable, a=3, a=4, a=5", "1 3"},
+		"pieces, and then one dies after each": {last(1), "a=1a, b=1b, a=2a, b=2b, a=3a, b=4b, a=5a, b=6b", ""},
+		"pieces, and then a rank more":         {last(1), "a=1a, b=1b, a=2a b=2b, a=3a b=3b, a=4a b=4b", ""},
+		"a part of a rank more":                {last(1), "a=1a b=1b, a=2a b=2b c=2c, a=3a b=3b", ""},
+		"ranks in folders with numbers":        {last(1), "0/a=1a, 1/a=1b, -0 -1, 0/a=2a, 1/a=2b, -0 -1, 1/a=3b, -1, 1/a=4b", ""},
+		"shards named after their steps":       {last(1), "r0_1=1a, r1_1=1b, -r0_1 -r1_1, r0_2=2a, -r0_2, r0_3=3a", ""},
+		"the state never comes":                {last(1), "a=1, s:s1, a=2, s:s2, a=3, a=4, a=5", "4"},
+		"an edit by hand":                      {last(1), "a=1, a=2, s:s, a=3, a=4, a=5", "1 4"},
+		"tags say what is whole":               {last(2), "a=1a, b=1b, !t, a=2a, b=2b, a=3a, b=3b, !u, a=4a, b=4b, !v, a=5a", "2a 2b"},
+		"two tags on one checkpoint":           {last(2), "a=1a, b=1b, a=2a, b=2b, !t, s:s, !u", ""},
+		"a tag ends the doubt":                 {last(1), "a=1a, b=1b, a=2a b=2b, !t, a=3a b=3b, a=4a b=4b", "1a 1b 3a 3b"},
+		"a commit between two parts":           {last(1), "a=1a, #2 b=1b, a=2a, =e s:s, #2 b=2b, a=3a, #2 b=3b, a=4a, #2 b=4b", "1a 1b 3a 3b"},
+		"a number that is no step":             {last(1), "m/1/a=1, m/1/a=2", "1"},
+		"age counts from being replaced":       {retention.Expiry{Rule: policies.Rule{Within: 36 * time.Hour}}, "a=1, a=2, readme, readme, a=3, readme", "1"},
+		"either part of a rule keeps a file":   {retention.Expiry{Rule: policies.Rule{Last: 3, Within: time.Hour}}, "a=1, a=2, a=3, a=4", "1"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := catalogtest.New(t)

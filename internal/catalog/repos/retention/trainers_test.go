@@ -79,6 +79,10 @@ func TestDeceptiveTrainersKeepTheirLastWholeCheckpoints(t *testing.T) {
 	checkTrainers(t, trainer.DrawDeceptive)
 }
 
+func TestTrainersThatLookHealthyKeepTheirLastWholeCheckpoints(t *testing.T) {
+	checkTrainers(t, trainer.DrawUnknowable)
+}
+
 func checkTrainers(t *testing.T, draw func(*rand.Rand) trainer.Job, seeds ...uint64) {
 	for seed := range uint64(200) {
 		seeds = append(seeds, seed)
@@ -123,9 +127,10 @@ func TestJobsThatChangeLittleGiveTheirSpaceBack(t *testing.T) {
 		commits []trainer.Commit
 		most    int
 	}{
-		"some of 4 shards":  {trainer.FineTune(rng(), 4, 320, 50), 2},
-		"some of 16 shards": {trainer.FineTune(rng(), 16, 320, 50), 5},
-		"an adapter":        {adapters, 6},
+		"some of 4 shards":          {trainer.FineTune(rng(), 4, 320, 50), 2},
+		"a Trainer that is resumed": {trainer.Resumed(rng(), 6, 5), 3},
+		"Orbax":                     {trainer.Orbax(rng(), 24), 5},
+		"an adapter":                {adapters, 6},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -149,13 +154,13 @@ func TestSteadyTrainersGiveTheirSpaceBack(t *testing.T) {
 		"one commit each":            {trainer.Job{Layout: trainer.InPlace, Shards: 3}, 1, 1},
 		"with logs and samples":      {trainer.Job{Layout: trainer.InPlace, Shards: 3, Optimizer: true, Logs: true, Samples: true, Renames: true}, 2, 2},
 		"split by the stock client":  {trainer.Job{Layout: trainer.InPlace, Shards: 4, Split: true, Parts: true}, 1, 1},
-		"split by a script":          {trainer.Job{Layout: trainer.InPlace, Shards: 4, Split: true}, 1, 3},
 		"a frozen shard":             {trainer.Job{Layout: trainer.InPlace, Shards: 3, Frozen: true}, 1, 2},
-		"a folder for each step":     {trainer.Job{Layout: trainer.StepFolders, Window: 1, Shards: 3, Split: true}, 2, 2},
+		"a folder for each step":     {trainer.Job{Layout: trainer.StepFolders, Window: 1, Shards: 3, Split: true, Parts: true}, 2, 2},
 		"a name for each step":       {trainer.Job{Layout: trainer.StepNames, Window: 1, Shards: 1}, 2, 2},
-		"a window of three steps":    {trainer.Job{Layout: trainer.StepFolders, Window: 3, Shards: 2}, 2, 10},
-		"a crash now and then":       {trainer.Job{Layout: trainer.InPlace, Shards: 4, Split: true, Crashes: true}, 2, 8},
-		"a change in the shard size": {trainer.Job{Layout: trainer.InPlace, Shards: 2, Reshards: true}, 2, 2},
+		"a window of three steps":    {trainer.Job{Layout: trainer.StepFolders, Window: 3, Shards: 2}, 2, 4},
+		"deleted after the upload":   {trainer.Job{Layout: trainer.StepFolders, Rotation: trainer.AfterUpload, Window: 1, Shards: 2}, 3, 4},
+		"a crash now and then":       {trainer.Job{Layout: trainer.InPlace, Shards: 4, Split: true, Parts: true, Crashes: true}, 2, 9},
+		"a change in the shard size": {trainer.Job{Layout: trainer.InPlace, Shards: 2, Reshards: true}, 2, 4},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

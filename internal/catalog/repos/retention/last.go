@@ -1,0 +1,288 @@
+package retention
+
+// This file decides what `--last N` keeps: the branch as it stood after each upload, until N later checkpoints are known to be whole.
+//
+// The hub is not told where a checkpoint ends, and a job that keeps dying can leave the very commits of a healthy one. So only two
+// things count as a later checkpoint:
+//
+//   - A commit that a tag holds. The user has said that it is whole.
+//   - One upload that writes the same files as the earlier checkpoint can have written, in however many pieces. If that checkpoint
+//     was whole, so is this one, unless the job now has more files and sends them separately. So such uploads no longer count once
+//     the branch has had a checkpoint in pieces. They count again after the next tag.
+
+import (
+	"crypto/sha256"
+	"maps"
+	"slices"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
+	"granary/internal/format/gitobj"
+	"granary/internal/format/refname"
+)
+
+// Doubt says that a branch keeps uploads beyond its last N, because too few later ones are known to be whole checkpoints.
+type Doubt struct {
+	Branch  string
+	Uploads int
+	// InPieces says that the job sends a checkpoint in several uploads, or seems to. Otherwise its uploads differ in their files.
+	InPieces bool
+}
+
+// stretch is the commits that a branch does not share with the branches before it, the oldest first.
+type stretch struct {
+	branch  string
+	commits []gitobj.Oid
+}
+
+// lastWalk applies Rule.Last to some branches. It reads each commit once, however many of them have it.
+type lastWalk struct {
+	*Planner
+	last    int
+	tagged  map[gitobj.Oid]bool
+	forks   map[gitobj.Oid][]stretch // by the commit that they follow
+	inPlace map[string]bool          // the roles of files that have been overwritten, so that no number in their paths is a step
+	fixed   map[string]bool          // the paths of those files
+	shapes  map[span]shape
+	purged  map[span]bool
+}
+
+// keepLast keeps what each of the branches needs under Rule.Last.
+func (p *Planner) keepLast(last int, branches []revisions.Ref, tagged map[gitobj.Oid]bool) {
+	w := lastWalk{p, last, tagged, map[gitobj.Oid][]stretch{}, map[string]bool{}, map[string]bool{}, map[span]shape{}, map[span]bool{}}
+	seen := map[gitobj.Oid]bool{{}: true}
+	for _, ref := range branches {
+		_, name := refname.Split(ref.Name)
+		s, id := stretch{branch: name}, ref.Commit
+		for ; !seen[id]; id = p.parents[id] {
+			s.commits, seen[id] = append(s.commits, id), true
+		}
+		slices.Reverse(s.commits)
+		w.forks[id] = append(w.forks[id], s)
+	}
+	w.fork(gitobj.Oid{}, &history{large: map[catalog.SHA256]presence{}})
+}
+
+// fork goes through the stretches that follow a commit, whose history is h.
+func (w lastWalk) fork(after gitobj.Oid, h *history) {
+	for _, s := range w.forks[after] {
+		own := h.clone()
+		for _, id := range s.commits {
+			if w.ctx.Err() != nil {
+				return
+			}
+			c, _ := revisions.CommitByID(w.v, w.repo.ID, id)
+			changes := w.changes(span{own.root, c.Root})
+			w.noteOverwrites(changes)
+			own.add(c, changes, w.tagged[id])
+			w.fork(id, own)
+		}
+		w.judge(s.branch, own)
+	}
+}
+
+// changes lists the differences of a span, except in files that are aside.
+func (w lastWalk) changes(s span) (out []trees.Difference) {
+	for d := range trees.NewForest(w.v, w.repo.ID).Differences(s.from, s.to) {
+		if !isAside(d.Path) {
+			out = append(out, d)
+		}
+	}
+	return out
+}
+
+func (w lastWalk) noteOverwrites(changes []trees.Difference) {
+	for _, d := range changes {
+		if !d.Old.IsFile() || !d.New.IsFile() || w.fixed[d.Path] {
+			continue
+		}
+		role, hasStep := roleOf(d.Path)
+		if !hasStep && !w.inPlace[role] {
+			w.inPlace[role] = true
+			clear(w.shapes)
+		}
+		w.fixed[d.Path] = !hasStep
+	}
+}
+
+// roleOf is the path itself if the job overwrites such files.
+func (w lastWalk) roleOf(name string) string {
+	if !w.fixed[name] {
+		if role, _ := roleOf(name); !w.inPlace[role] {
+			return role
+		}
+	}
+	return name
+}
+
+// shape describes the files that a span writes.
+type shape struct {
+	roles    catalog.SHA256 // equal for two checkpoints of the same files
+	contents catalog.SHA256 // equal if their large files are
+	files    int
+	bytes    int64 // of the large files
+	step     []int // that its weights are named after
+}
+
+func (w lastWalk) shapeOf(s span) shape {
+	out, known := w.shapes[s]
+	if known {
+		return out
+	}
+	var roles []string
+	var large []trees.Difference
+	contents := sha256.New()
+	for _, d := range w.changes(s) {
+		if !d.New.IsFile() {
+			continue
+		}
+		roles = append(roles, w.roleOf(d.Path))
+		if d.New.Kind == trees.Large {
+			large, out.bytes = append(large, d), out.bytes+d.New.Size
+			contents.Write(d.New.SHA256[:])
+		}
+	}
+	slices.Sort(roles)
+	out.files = len(roles)
+	out.roles, out.contents = sha256.Sum256(catalog.Marshal(roles)), catalog.SHA256(contents.Sum(nil))
+	_, out.step = largestOf(large)
+	w.shapes[s] = out
+	return out
+}
+
+// checkpoint is the files of a shape, and the size of the branch once it had them.
+type checkpoint struct {
+	shape
+	tree treeSize
+}
+
+// isAsLarge compares the sizes of two checkpoints. That of a pickle or of a compressed file varies a little.
+func isAsLarge(bytes, other int64) bool { return bytes >= other-other/100 }
+
+// replaces reports whether a checkpoint takes the place of an earlier one that has the same roles.
+func (c checkpoint) replaces(earlier checkpoint, hasSteps bool) bool {
+	if hasSteps && earlier.step != nil {
+		return slices.Compare(c.step, earlier.step) > 0 && isAsLarge(c.bytes, earlier.bytes)
+	}
+	// A checkpoint also has the files that it did not need to write, and a deletion may have taken those.
+	return c.tree.deletions == earlier.tree.deletions || c.tree.files >= earlier.tree.files && isAsLarge(c.tree.bytes, earlier.tree.bytes)
+}
+
+// successors is what is known to be whole after some point of a branch. Each checkpoint counts once, however often it came back.
+type successors struct {
+	last     int
+	hasSteps bool // the branch's uploads are named after more than one step
+	tagged   map[catalog.SHA256]bool
+	uploaded map[catalog.SHA256]bool
+	byRoles  map[catalog.SHA256]*series
+}
+
+// series is the checkpoints that have the same roles, the newest first.
+type series struct {
+	checkpoints []checkpoint
+	fuller      int // how many uploads among or before them have had a few small files more
+}
+
+// mostCompared bounds the number of series, and of the checkpoints beyond N that an earlier one is compared with.
+// Comparing with fewer can only keep more.
+const mostCompared = 200
+
+func (s successors) add(c checkpoint) {
+	if s.byRoles[c.roles] == nil && len(s.byRoles) < mostCompared {
+		s.byRoles[c.roles] = &series{}
+	}
+	if same := s.byRoles[c.roles]; same != nil {
+		same.checkpoints, s.uploaded[c.contents] = append(same.checkpoints, c), true
+	}
+}
+
+// doubtLesser takes an upload that stays. Later ones with fewer files may have died before they sent the rest, so they do not count
+// against what came before it. If only small files are missing, it counts in their place.
+func (s successors) doubtLesser(kept shape) {
+	for roles, later := range s.byRoles {
+		switch c := later.checkpoints[0]; {
+		case c.files >= kept.files:
+		case isAsLarge(c.bytes, kept.bytes):
+			later.fuller++
+			later.checkpoints = later.checkpoints[:min(len(later.checkpoints), later.fuller)]
+		default:
+			delete(s.byRoles, roles)
+		}
+	}
+}
+
+// replace reports whether N of them take the place of an earlier checkpoint.
+func (s successors) replace(earlier checkpoint) bool {
+	same := s.byRoles[earlier.roles]
+	if same == nil {
+		return false
+	}
+	later, n := same.checkpoints, 0
+	for i, c := range slices.Backward(later) {
+		if n >= s.last || len(later)-i-mostCompared > s.last {
+			break
+		}
+		if c.replaces(earlier, s.hasSteps) {
+			n++
+		}
+	}
+	return n >= s.last
+}
+
+// judge goes back through a branch's uploads, and keeps those that N later checkpoints have not replaced. Only those that stay count
+// against earlier ones, so the answer is the same after the others have been purged.
+func (w lastWalk) judge(branch string, h *history) {
+	later := successors{w.last, h.hasSteps(), map[catalog.SHA256]bool{}, map[catalog.SHA256]bool{}, map[catalog.SHA256]*series{}}
+	inPieces, doubt, newer := h.inPieces(), Doubt{Branch: branch}, 0
+	first := slices.IndexFunc(h.uploads, func(u upload) bool { return u.fresh > 0 })
+	for i, u := range slices.Backward(h.uploads) {
+		if len(later.tagged) >= w.last || w.ctx.Err() != nil {
+			break
+		}
+		if u.tagged {
+			later.tagged[w.shapeOf(u.own).contents] = true
+		}
+		if !u.endless && len(later.byRoles) > 0 && later.replace(checkpoint{w.shapeOf(u.pieces), u.tree}) {
+			continue
+		}
+		w.keep(u.own.to)
+		if u.fresh == 0 {
+			continue
+		}
+		// The first upload is not worth a word: it nearly always has a file that never changes.
+		if newer++; newer > w.last && u.lost > 0 && !u.tagged && (i > first || inPieces[i]) {
+			doubt.Uploads++
+			doubt.InPieces = doubt.InPieces || inPieces[i] || u.open
+		}
+		own := w.shapeOf(u.own)
+		later.doubtLesser(own)
+		if !inPieces[i] && !u.open && !later.uploaded[own.contents] && !w.hasPurged(u.own) {
+			later.add(checkpoint{own, u.tree})
+		}
+	}
+	if doubt.Uploads > 0 {
+		w.doubts[branch] = doubt
+	}
+}
+
+// hasPurged reports whether one of the large files that a span writes has been purged.
+func (w lastWalk) hasPurged(s span) bool {
+	purged, known := w.purged[s]
+	if !known {
+		purged = slices.ContainsFunc(w.changes(s), func(d trees.Difference) bool {
+			return d.New.Kind == trees.Large && !files.IsCommitted(w.v, w.repo.ID, d.New.SHA256)
+		})
+		w.purged[s] = purged
+	}
+	return purged
+}
+
+// Doubts lists, by name, the branches that keep more than Rule.Last asks for.
+func (p *Planner) Doubts() (out []Doubt) {
+	for _, branch := range slices.Sorted(maps.Keys(p.doubts)) {
+		out = append(out, p.doubts[branch])
+	}
+	return out
+}
