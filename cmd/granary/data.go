@@ -80,6 +80,7 @@ func (c *gcCmd) Run(ctx context.Context) error {
 		if len(r.Unreached) > 0 {
 			t.row("Unreached", some(r.Unreached)+"; they are cleaned when they return")
 		}
+		printDoubts(t, r.RetentionDoubts)
 	})
 	if err == nil && len(r.RetentionLeft) > 0 {
 		return fmt.Errorf("retention did not finish in %s, because branches, tags or rules kept changing there: run gc again", some(r.RetentionLeft))

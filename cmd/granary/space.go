@@ -60,7 +60,7 @@ type retainCmd struct {
 	report
 	repoType
 	Repo    string         `arg:"" help:"Such as admin/model or datasets/admin/corpus. An owner's name alone stands for the default of its repositories."`
-	Last    *int           `placeholder:"N" xor:"last" help:"Keep each checkpoint until every large file in it has been replaced N times."`
+	Last    *int           `placeholder:"N" xor:"last" help:"Keep each checkpoint until N later ones are known to be whole."`
 	Within  *time.Duration `placeholder:"TIME" xor:"within" help:"Keep whatever a branch has had in this time, such as 720h. With --last, what either keeps stays."`
 	KeepAll bool           `xor:"last,within" help:"Keep everything, whatever the owner's default."`
 	Remove  bool           `xor:"last,within" help:"Remove the rule. A repository then follows its owner's default."`

@@ -18,7 +18,7 @@ def commit(*operations):
     return api.create_commit(repo, list(operations), commit_message="Upload").oid
 def upload():
     commit(add("a.safetensors"))
-    print(commit(add("b.safetensors")))
+    print(api.create_commit(repo, [add("b.safetensors")], commit_message="Upload (part 2)").oid)
 def rename(old, new):
     commit(CommitOperationCopy(old, new), CommitOperationDelete(old))
 api.create_repo(repo)
@@ -67,13 +67,28 @@ for step in range(8):
 		repo := fmt.Sprint("admin/loop", i)
 		wholes := train(stockClients[i], repo, job)
 		granary(t, c, "retain", repo, "--last", "2")
-		expect(repo, wholes[:2], wholes[2:])
+		expect(repo, wholes[:[]int{2, 0, 0}[i]], wholes[2:])
 	}
+
+	// Nothing goes from a job that splits its checkpoints itself, until it tags them.
+	const split, why = "admin/split", `admin/split keeps 8 uploads on "main" beyond --last: its checkpoints seem to come in pieces`
+	wholes := train(cluster.Current, split, `
+for _ in range(3):
+    commit(add("a.safetensors"))
+    print(commit(add("b.safetensors")))
+for rank in "abab": commit(add(rank + ".safetensors"))`)
+	granary(t, c, "retain", split, "--last", "2")
+	mentions(t, granary(t, c, "gc"), why)
+	expect(split, nil, wholes)
+	for _, whole := range wholes[1:] {
+		hubCall(t, c.Client(cluster.Current), fmt.Sprintf("api.create_tag(%q, tag='v%.4s', revision=%[2]q)", split, whole))
+	}
+	expect(split, wholes[:1], wholes[1:])
 
 	// A move to an owner with a default takes nothing, and a dry run names all that its own rule then takes.
 	granary(t, c, "org", "add", "lab")
 	granary(t, c, "retain", "lab", "--last", "1")
-	wholes := train(cluster.Current, "admin/moved", `
+	wholes = train(cluster.Current, "admin/moved", `
 for _ in range(2): print(commit(add("a.safetensors")))
 api.move_repo(repo, "lab/moved")`)
 	expect("lab/moved", nil, wholes)

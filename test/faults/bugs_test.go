@@ -56,13 +56,13 @@ var plantedBugs = []struct {
 	{name: "an undo leaves files purged", breaks: KeepsUsed, edits: []edit{
 		{"if row.Committed || row.Purged < since {", "if row.Committed || row.Purged <= since {"}}},
 	{name: "retention keeps one push too few", breaks: KeepsUsed, edits: []edit{
-		{"s.keepLast(x.Rule.Last, head)", "s.keepLast(x.Rule.Last-1, head)"}}},
+		{"p.keepLast(p.x.Rule.Last, ", "p.keepLast(p.x.Rule.Last-1, "}}},
 	{name: "retention counts an upload that died half way", breaks: KeepsUsed, edits: []edit{
-		{"if p.isReplaced(last, all, credible) {", "if len(later) >= last {"}}},
+		{"if !u.endless && len(later.byRoles) > 0 && later.replace(checkpoint{w.shapeOf(u.pieces), u.tree}) {", "if newer >= w.last {"}}},
 	{name: "retention takes a file that a tag holds", breaks: KeepsUsed, edits: []edit{
 		{"if strings.HasPrefix(ref.Name, refname.PullPrefix) {\n\t\t\tif d, _ := threads.ByRef(v, repo.ID,", "if !strings.HasPrefix(ref.Name, refname.BranchPrefix) {\nif d, _ := threads.ByRef(v, repo.ID,"}}},
 	{name: "retention takes the files of a tag's earlier commits", breaks: KeepsUsed, edits: []edit{
-		{"s.keepCommits(revisions.EarlierCommits(v, repo.ID, ref.Name)...)", ""}}},
+		{"held = append(held, revisions.EarlierCommits(v, repo.ID, ref.Name)...)", ""}}},
 	{name: "a SHA-256 that nobody claimed is believed after one computation", breaks: RightBytes, edits: []edit{
 		{`state, err := s.Relay.Agree(ctx, f.Legs, count("twice"))`, `state, err := s.Relay.Hash(ctx, hashrelay.Start, f.Legs, count("twice"))
 		if f.Claim != (catalog.SHA256{}) {

@@ -188,7 +188,8 @@ func (j Job) Run(rng *rand.Rand, uploads int) []Commit {
 		}
 		if r.Grows && step == uploads/2 {
 			r.Shards++
-			if r.Split, doomed = r.GrowsDying, 0; r.GrowsDying {
+			r.Split, doomed = r.GrowsDying, 0
+			if r.GrowsDying {
 				doomed, diesAfter = uploads, 0
 			}
 		}

@@ -2,6 +2,8 @@ package interleave
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"granary/internal/catalog"
@@ -10,6 +12,7 @@ import (
 	"granary/internal/catalog/repos/branching"
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/discussions"
+	"granary/internal/catalog/repos/largefiles"
 	"granary/internal/catalog/repos/policies"
 	"granary/internal/catalog/repos/purging"
 	"granary/internal/catalog/repos/retention"
@@ -119,6 +122,24 @@ func TestWhatHappensBetweenARetentionPlanAndItsStep(t *testing.T) {
 				must(r.world, again)
 			}
 			r.leaves(c.leaves)
+		})
+		t.Run(name+", and the plan is mended", func(t *testing.T) {
+			r, rule := newRun(t), policies.Rule{Last: 1}
+			repo, _ := repos.ByID(r.view, r.repo)
+			planner, checked := retention.Expiry{Rule: rule, Now: r.now}.Planner(), r.view.Meta().LastCommand
+			doomed, err := planner.Plan(t.Context(), r.view, repo)
+			r.refused(err, "")
+			c.race(r)
+			repo, _ = repos.ByID(r.view, r.repo)
+			if r.plan().Rule != rule {
+				return // another rule gets a new plan
+			}
+			doomed, err = planner.Mend(t.Context(), r.view, repo, doomed, checked)
+			r.refused(err, "")
+			for _, f := range []file{"a", "b", "p"} {
+				goes := slices.ContainsFunc(doomed, func(d largefiles.LargeFile) bool { return d.SHA256 == f.sum() })
+				r.expect(goes != strings.Contains(c.leaves, string(f)), "file %s goes: %v", f, goes)
+			}
 		})
 	}
 }

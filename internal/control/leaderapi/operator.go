@@ -207,6 +207,8 @@ type GCReport struct {
 	ExpiredBytes int64 `json:"expired_bytes"`
 	// RetentionLeft names the repositories in which retention gave up, because they kept changing.
 	RetentionLeft []string `json:"retention_left,omitempty"`
+	// RetentionDoubts names the branches on which a rule keeps more than it asks for.
+	RetentionDoubts []Doubt `json:"retention_doubts,omitempty" cbor:",omitzero"`
 	// CompactedBytes is what compaction took out of CompactedBundles. CompactionsLeft are due, and have failed or go on in the background.
 	CompactedBundles int   `json:"compacted_bundles"`
 	CompactedBytes   int64 `json:"compacted_bytes"`

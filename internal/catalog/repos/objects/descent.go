@@ -11,7 +11,11 @@ import (
 // object's contents and returns the objects that it referred to. Those are removed in turn if nothing else refers to them.
 func ReleaseStep(tx *catalog.Tx, repo catalog.RepoID, remove func(Object) (children []Object)) (more bool) {
 	d := newDescent(tx, repo, unreferenced)
+	d.notesLeft = tx.Has(catalog.ReleasesNoteWhatStays)
 	return d.run(func(o Object) bool {
+		if k := catalog.IDKey(repo).Bytes(o); left.Has(tx.View, k) {
+			left.Delete(tx, k)
+		}
 		for _, child := range remove(o) {
 			if d.add(child, -1) == 0 {
 				d.stack = append(d.stack, child)
@@ -56,7 +60,10 @@ type descent struct {
 	waiting catalog.Table[struct{}]
 	stack   []Object
 	counts  map[string]int64 // by object
+	staying int              // how many of those are above zero
 	visits  int
+	// notesLeft is set if each object that keeps some of its references also gets a row in left.
+	notesLeft bool
 }
 
 // descentVisits is the most objects that one step visits.
@@ -67,7 +74,11 @@ func newDescent(tx *catalog.Tx, repo catalog.RepoID, waiting catalog.Table[struc
 }
 
 func (d *descent) spent() bool {
-	return d.tx.Spent() || len(d.counts) >= catalog.StepWrites || d.visits >= descentVisits
+	writes := len(d.counts)
+	if d.notesLeft {
+		writes += d.staying
+	}
+	return d.tx.Spent() || writes >= catalog.StepWrites || d.visits >= descentVisits
 }
 
 // add changes an object's count and returns the new one.
@@ -76,8 +87,12 @@ func (d *descent) add(o Object, delta int64) int64 {
 	if !ok {
 		t, k := o.counter(d.repo)
 		n, _ = t.Get(d.tx.View, k)
+		d.staying++
 	}
 	n += delta
+	if n == 0 {
+		d.staying--
+	}
 	if n < 0 {
 		panic("catalog: released an object that nothing refers to")
 	}
@@ -114,6 +129,9 @@ func (d *descent) run(visit func(Object) (again bool)) (more bool) {
 			t.Delete(d.tx, k)
 		} else {
 			t.Put(d.tx, k, d.counts[o])
+		}
+		if d.notesLeft && d.counts[o] > 0 && Object(o).Kind() != Blob {
+			left.Put(d.tx, catalog.IDKey(d.repo).Str(o), d.tx.Now)
 		}
 	}
 	return more || len(later) > 0

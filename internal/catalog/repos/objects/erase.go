@@ -28,7 +28,7 @@ func EraseFiles(tx *catalog.Tx, repo catalog.RepoID, purge func(catalog.SHA256))
 
 // EraseCounts forgets the repository's other objects.
 func EraseCounts(tx *catalog.Tx, repo catalog.RepoID) (more bool) {
-	return objectCounts.EraseRepo(tx, repo) || unreferenced.EraseRepo(tx, repo)
+	return objectCounts.EraseRepo(tx, repo) || unreferenced.EraseRepo(tx, repo) || left.EraseRepo(tx, repo)
 }
 
 // EraseCopyQueue forgets what an abandoned duplicate had yet to copy.

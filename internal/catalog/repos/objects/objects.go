@@ -12,6 +12,7 @@ package objects
 
 import (
 	"iter"
+	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/format/gitobj"
@@ -55,6 +56,21 @@ var (
 	unreferenced = catalog.NewTable[struct{}](0x52) // repository, object that waits for ReleaseStep
 	uncopied     = catalog.NewTable[struct{}](0x57) // repository, object that waits for CopyStep
 )
+
+// left has a row for each commit, page and file that has outlived an object which referred to it.
+var left = catalog.NewTable[time.Time](0x5c).AddedIn(catalog.V5) // repository, object
+
+// Left yields the objects that stayed when something that referred to them was removed, each with the last time that happened.
+// So a branch that is gone may have had them until then.
+func Left(v *catalog.View, repo catalog.RepoID) iter.Seq2[Object, time.Time] {
+	return func(yield func(Object, time.Time) bool) {
+		for k, at := range left.Scan(v, catalog.IDKey(repo), nil) {
+			if !yield(Object(k[8:]), at) {
+				return
+			}
+		}
+	}
+}
 
 // counter gives the table and the key of the row that counts the references to the object.
 func (o Object) counter(repo catalog.RepoID) (catalog.Table[int64], catalog.Key) {

@@ -24,6 +24,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/largefiles"
+	"granary/internal/catalog/repos/objects"
 	"granary/internal/catalog/repos/policies"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/threads"
@@ -111,6 +112,7 @@ func (x Expiry) isRecent(v *catalog.View, t time.Time) bool {
 func (p *Planner) survey(ctx context.Context, v *catalog.View, repo repos.Repo) {
 	p.ctx, p.v, p.repo = ctx, v, repo
 	p.readCommits()
+	p.keepLeft()
 	protected, tagged := policies.ProtectionsOf(v, repo), map[gitobj.Oid]bool{}
 	var branches []revisions.Ref
 	for ref := range revisions.Refs(v, repo.ID, "") {
@@ -159,6 +161,23 @@ func (p *Planner) readCommits() {
 			p.keepCommits(c.Parent)
 		}
 		p.parents[c.ID] = c.Parent
+	}
+}
+
+// keepLeft keeps what the commits that were removed lately had in common with those that stay.
+func (p *Planner) keepLeft() {
+	for o, at := range objects.Left(p.v, p.repo.ID) {
+		if !p.x.isRecent(p.v, at) {
+			continue
+		}
+		switch o.Kind() {
+		case objects.Commit:
+			p.keepCommits(gitobj.Oid(o.ID()))
+		case objects.Page:
+			p.keep(trees.PageID(o.ID()))
+		case objects.File:
+			p.kept[catalog.SHA256(o.ID())] = true
+		}
 	}
 }
 

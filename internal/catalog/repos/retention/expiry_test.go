@@ -212,6 +212,56 @@ func TestAgeCountsFromWhenABranchWasMovedOrDeleted(t *testing.T) {
 	}
 }
 
+func TestAgeCountsFromTheDeletionOfABranchThatHadItsOwnCommits(t *testing.T) {
+	for name, c := range map[string]struct {
+		commits string
+		squash  bool
+		takes   int // at once, of the two old files
+	}{
+		"it added a file":         {"a=1, @run, a=2, a=3, @run s:s", false, 1},
+		"it went back to a file":  {"a=1, a=2, a=3, @run a=1", false, 1},
+		"it was squashed earlier": {"a=1, @run, a=2, a=3", true, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, x := catalogtest.New(t), retention.Expiry{Rule: policies.Rule{Within: time.Hour}}
+			id := r.NewRepo("admin/run")
+			history(r, id, strings.Split(c.commits, ","))
+			if c.squash {
+				catalogtest.Do(r, branching.Squash{User: r.Admin, Repo: id, Branch: "run", Summary: "squash"})
+			}
+			r.Now = r.Now.Add(24 * time.Hour)
+			catalogtest.Do(r, branching.DeleteRef{User: r.Admin, Repo: id, Name: "run"})
+			repostest.ReleaseAll(r)
+			repo, _ := repos.ByID(r.View(), id)
+			for after, want := range map[time.Duration]int{59 * time.Minute: c.takes, 61 * time.Minute: 2} {
+				x.Now = r.Now.Add(after)
+				if got := len(must.Get(x.Plan(t.Context(), r.View(), repo))); got != want {
+					t.Errorf("after %v, the rule takes %d files, want %d", after, got, want)
+				}
+			}
+		})
+	}
+}
+
+func TestARuleSaysWhereItKeepsMore(t *testing.T) {
+	for commits, want := range map[string][]retention.Doubt{
+		"a=1 s:s, a=2, a=3, a=4":                             nil,
+		"x/a=1, y/a=2, z/a=3":                                nil,
+		"a=1a, b=1b, a=2a, b=2b, a=3a, b=3b":                 {{Branch: "main", Uploads: 4, InPieces: true}},
+		"x/a=1, @run -x y/a=2, @run -y z/a=3, @run -z w/a=4": {{Branch: "run", Uploads: 2}},
+	} {
+		r := catalogtest.New(t)
+		id := r.NewRepo("admin/run")
+		history(r, id, strings.Split(commits, ","))
+		repo, _ := repos.ByID(r.View(), id)
+		p := retention.Expiry{Rule: policies.Rule{Last: 1}}.Planner()
+		must.Get(p.Plan(t.Context(), r.View(), repo))
+		if !slices.Equal(p.Doubts(), want) {
+			t.Errorf("after %q it says %+v, want %+v", commits, p.Doubts(), want)
+		}
+	}
+}
+
 func TestAPurgedCheckpointReplacesNothing(t *testing.T) {
 	r := catalogtest.New(t)
 	id := r.NewRepo("admin/run")

@@ -177,6 +177,7 @@ type successors struct {
 	tagged   map[catalog.SHA256]bool
 	uploaded map[catalog.SHA256]bool
 	byRoles  map[catalog.SHA256]*series
+	roles    []catalog.SHA256 // its keys
 }
 
 // series is the checkpoints that have the same roles, the newest first.
@@ -189,9 +190,9 @@ type series struct {
 // Comparing with fewer can only keep more.
 const mostCompared = 200
 
-func (s successors) add(c checkpoint) {
+func (s *successors) add(c checkpoint) {
 	if s.byRoles[c.roles] == nil && len(s.byRoles) < mostCompared {
-		s.byRoles[c.roles] = &series{}
+		s.byRoles[c.roles], s.roles = &series{}, append(s.roles, c.roles)
 	}
 	if same := s.byRoles[c.roles]; same != nil {
 		same.checkpoints, s.uploaded[c.contents] = append(same.checkpoints, c), true
@@ -200,21 +201,25 @@ func (s successors) add(c checkpoint) {
 
 // doubtLesser takes an upload that stays. Later ones with fewer files may have died before they sent the rest, so they do not count
 // against what came before it. If only small files are missing, it counts in their place.
-func (s successors) doubtLesser(kept shape) {
-	for roles, later := range s.byRoles {
+func (s *successors) doubtLesser(kept shape) {
+	for _, roles := range s.roles {
+		later := s.byRoles[roles]
+		if len(later.checkpoints) == 0 {
+			continue
+		}
 		switch c := later.checkpoints[0]; {
 		case c.files >= kept.files:
 		case isAsLarge(c.bytes, kept.bytes):
 			later.fuller++
 			later.checkpoints = later.checkpoints[:min(len(later.checkpoints), later.fuller)]
 		default:
-			delete(s.byRoles, roles)
+			*later = series{}
 		}
 	}
 }
 
 // replace reports whether N of them take the place of an earlier checkpoint.
-func (s successors) replace(earlier checkpoint) bool {
+func (s *successors) replace(earlier checkpoint) bool {
 	same := s.byRoles[earlier.roles]
 	if same == nil {
 		return false
@@ -234,7 +239,7 @@ func (s successors) replace(earlier checkpoint) bool {
 // judge goes back through a branch's uploads, and keeps those that N later checkpoints have not replaced. Only those that stay count
 // against earlier ones, so the answer is the same after the others have been purged.
 func (w lastWalk) judge(branch string, h *history) {
-	later := successors{w.last, h.hasSteps(), map[catalog.SHA256]bool{}, map[catalog.SHA256]bool{}, map[catalog.SHA256]*series{}}
+	later := successors{w.last, h.hasSteps(), map[catalog.SHA256]bool{}, map[catalog.SHA256]bool{}, map[catalog.SHA256]*series{}, nil}
 	inPieces, doubt, newer := h.inPieces(), Doubt{Branch: branch}, 0
 	first := slices.IndexFunc(h.uploads, func(u upload) bool { return u.fresh > 0 })
 	for i, u := range slices.Backward(h.uploads) {
@@ -252,7 +257,8 @@ func (w lastWalk) judge(branch string, h *history) {
 			continue
 		}
 		// The first upload is not worth a word: it nearly always has a file that never changes.
-		if newer++; newer > w.last && u.lost > 0 && !u.tagged && (i > first || inPieces[i]) {
+		newer++
+		if newer > w.last && u.lost > 0 && !u.tagged && (i > first || inPieces[i]) {
 			doubt.Uploads++
 			doubt.InPieces = doubt.InPieces || inPieces[i] || u.open
 		}
