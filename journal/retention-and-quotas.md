@@ -2,6 +2,8 @@
 
 ## What "last N" counts
 
+The rules in this section still lost checkpoints, and [have been replaced](bugs/retention-took-the-last-whole-checkpoint.md).
+
 The first rule counted pushes: runs of commits that replace nothing that they added, helped by step numbers in paths and a wait of an hour.
 That is right only if every upload finishes and only checkpoints are large. Two uploads that died, two renames or three updates of a log
 each pushed whole checkpoints out, and the wait made a dry run leave out what went an hour later.

@@ -99,7 +99,11 @@ func (c *retainCmd) Run(ctx context.Context) error {
 		return err
 	}
 	r, err := admincall.Call(ctx, c.Client, admin.RetainRoute, in)
+	if err == nil && !in.DryRun && r.Rule.Last > 0 {
+		r.Doubts = c.doubts(ctx, in)
+	}
 	return c.print(r, err, func(t *table) {
+		defer printDoubts(t, r.Doubts)
 		switch {
 		case r.DryRun != nil:
 			printDryRun(t, *r.DryRun)
@@ -115,6 +119,15 @@ func (c *retainCmd) Run(ctx context.Context) error {
 			t.row("Each cleanup pass purges the other large files, unless a branch's head, an open pull request or a tag's last three commits have them. --dry-run lists them.")
 		}
 	})
+}
+
+// doubts asks a dry run where the rule in force keeps more than it asks for. The rule stands whatever comes of that, so this
+// gives none if it takes long, or if the user may only read.
+func (c *retainCmd) doubts(ctx context.Context, in admin.Retain) []leaderapi.Doubt {
+	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
+	defer cancel()
+	tried, _ := admincall.Call(ctx, c.Client, admin.RetainRoute, admin.Retain{Type: in.Type, Repo: in.Repo, Owner: in.Owner, DryRun: true})
+	return tried.Doubts
 }
 
 func printDryRun(t *table, d leaderapi.DryRun) {

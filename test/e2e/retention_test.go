@@ -77,7 +77,8 @@ for _ in range(3):
     commit(add("a.safetensors"))
     print(commit(add("b.safetensors")))
 for rank in "abab": commit(add(rank + ".safetensors"))`)
-	granary(t, c, "retain", split, "--last", "2")
+	mentions(t, granary(t, c, "retain", split, "--last", "2", "--dry-run"), why)
+	mentions(t, granary(t, c, "retain", split, "--last", "2"), why)
 	mentions(t, granary(t, c, "gc"), why)
 	expect(split, nil, wholes)
 	for _, whole := range wholes[1:] {

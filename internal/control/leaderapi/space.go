@@ -35,6 +35,8 @@ type DryRun struct {
 	Listed []Expiring `json:"listed"`
 	// Later is what a rule by age goes on to take if nobody commits again. It is nil if that is nothing.
 	Later *DryRun `json:"later,omitempty" cbor:",omitzero" since:"3"`
+	// Doubts names the branches on which the rule keeps more than it asks for.
+	Doubts []Doubt `json:"-" cbor:",omitzero" since:"5"`
 }
 
 // MaxListed bounds DryRun.Listed.

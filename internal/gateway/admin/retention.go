@@ -29,6 +29,8 @@ type Retention struct {
 	// Own is false if the rule is the owner's default.
 	Own    bool              `json:"own"`
 	DryRun *leaderapi.DryRun `json:"dry_run,omitempty"`
+	// Doubts come with a dry run. They name the branches on which its rule keeps more than it asks for.
+	Doubts []leaderapi.Doubt `json:"doubts,omitempty"`
 }
 
 func (s *Server) retain(r *http.Request, c api.Caller, in Retain) (out Retention, _ error) {
@@ -58,6 +60,6 @@ func (s *Server) retain(r *http.Request, c api.Caller, in Retain) (out Retention
 		cmd.Rule = &now.Rule
 	}
 	plan, err := remote.CallLong(r.Context(), s.cluster, leaderapi.DryRunMethod, cmd)
-	out.DryRun = &plan
+	out.DryRun, out.Doubts = &plan, plan.Doubts
 	return out, err
 }

@@ -15,8 +15,10 @@ import (
 )
 
 // TagIfWhole runs a command that creates a tag in repo, unless the revision has a file that has been purged.
+//
+// Each step of a retention pass makes the check stale. A pass ends, so this goes on trying for as long as files are being purged.
 func TagIfWhole(reader reporead.Reader, repo repos.Repo, tag branching.CreateRef) error {
-	return untilCurrent(func() (err error) {
+	try := func() (err error) {
 		cmd := tag
 		if repo.Purges > 0 {
 			cmd.Purges = repo.Purges
@@ -37,6 +39,14 @@ func TagIfWhole(reader reporead.Reader, repo repos.Repo, tag branching.CreateRef
 			repo = now
 		}
 		return cmp.Or(failure, err)
+	}
+	return untilCurrent(func() error {
+		for {
+			before := repo.Purges
+			if err := try(); catalog.CodeOf(err) != repos.StaleCheck || repo.Purges == before {
+				return err
+			}
+		}
 	})
 }
 

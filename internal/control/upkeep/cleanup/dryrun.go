@@ -57,9 +57,13 @@ func foresee(ctx context.Context, v *catalog.View, c policies.SetRule, x retenti
 			inherited, _ = policies.RuleOf(v, repos.Repo{Owner: repo.Owner})
 		}
 		x.Rule = *cmp.Or(c.Rule, &inherited)
-		doomed, err := x.Plan(ctx, v, repo)
+		planner := x.Planner()
+		doomed, err := planner.Plan(ctx, v, repo)
 		if err != nil {
 			return out, err
+		}
+		if !x.Eventually {
+			out.Doubts = append(out.Doubts, doubtsOf(planner, repo)...)
 		}
 		for _, f := range doomed {
 			file := compaction.File{Repo: repo.ID, SHA256: f.SHA256}
