@@ -7,3 +7,5 @@ shunned, and then every leg on it gets a spare. Starved on one core, the test fa
 
 **Fix.** Each file has its own repository id, by which the test counts it once. So the test needs no allowance: exactly the user's share must have begun, and the other user's one file.
 Starved in the same way, it never counted too many. It did once run out of its minute of waiting, on a few percent of one core.
+
+**Cost.** None: only the test changed.

@@ -9,3 +9,5 @@
 **Fix.** One is logged every 10 s. Each is still checked for damage. Pebble still spins until it can open a file.
 
 **Test.** `TestFailedFlushesDoNotFloodTheLog`.
+
+**Cost.** The log no longer has every failure.

@@ -7,3 +7,5 @@
 **Fix.** It is stripped only before an id. A tag whose name could also mean a branch is resolved as `refs/tags/NAME`.
 
 **Test.** `TestImportLosesNoCommitAndNoTag`.
+
+**Cost.** None.

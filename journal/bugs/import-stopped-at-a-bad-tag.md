@@ -9,3 +9,5 @@
 At first it also went on after losing a race for the work branch, and a tester showed that two overlapping imports could then both fail. The loser stops at once.
 
 **Test.** `TestImportLosesNoCommitAndNoTag`.
+
+**Cost.** An import with a bad tag does all its other work before it fails.

@@ -7,3 +7,5 @@
 **Fix.** All of them are read, and the relation may have no quotes, any case, or others beside it.
 
 **Test.** `TestTheNextPageIsFoundAmongOtherLinks`.
+
+**Cost.** None.

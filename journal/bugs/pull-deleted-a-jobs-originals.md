@@ -9,3 +9,5 @@
 **Limit.** `hf download` writes the same note for a file that it finds as for one that it fetches, and so did earlier releases of the pull. Such a file counts as downloaded.
 
 **Test.** The cases "a job's originals" of `TestWhatAPullMayRemoveOrReplace`.
+
+**Cost.** What is set aside takes room until the user deletes it.

@@ -7,3 +7,5 @@
 **Fix.** Line breaks are dropped as the stock client drops them, a URL is refused, and a follower that is stopped exits 0.
 
 **Test.** `TestATokenMayBeBrokenAcrossLines`, `TestAURLIsNotTakenForAFolder`, `TestAFollowerThatIsStoppedInItsFirstPullSucceeds`.
+
+**Cost.** A script that gave a URL as `HF_HOME` now fails.

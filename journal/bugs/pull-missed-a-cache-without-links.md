@@ -10,3 +10,5 @@ A tester then showed that a filtered pull did not carry such files, and that a d
 `TestAFilteredPullCarriesPlainFiles`, `TestAPullSparesAFileInASnapshot`.
 
 **Test.** `TestPlainFilesInASnapshotNeedNoBlobs`.
+
+**Cost.** A pull hashes those plain files, as it does blobs.

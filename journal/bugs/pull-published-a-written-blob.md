@@ -8,3 +8,5 @@
 Failing on any difference was rejected, since `hf download` may replace a blob by the same bytes.
 
 **Test.** `TestABlobThatIsWrittenDuringAPullIsNotPublished`.
+
+**Cost.** A blob that changes during a pull is hashed twice.

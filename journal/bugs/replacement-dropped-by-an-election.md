@@ -11,3 +11,5 @@
 **What is left.** The change is in memory only, so it is lost if every node that took it restarts first. If the leader refuses it, only the log says so.
 
 **Test.** `TestAReplacementOutlivesAnOrdinaryElection`.
+
+**Cost.** A node calls the new leader once for each replacement that it took, or for a minute if it is refused.
