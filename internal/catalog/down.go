@@ -13,6 +13,9 @@ func (v *View) Knowing(down []NodeID) *View {
 	return v
 }
 
+// Down lists the nodes that are known to be down. The caller must not change the list.
+func (v *View) Down() []NodeID { return v.down }
+
 // AnyDown reports whether some stager or host is known to be down.
 func (v *View) AnyDown() bool { return len(v.down) > 0 }
 

@@ -52,6 +52,9 @@ func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Repl
 	}
 	e.Request = checked
 	defer prometheus.NewTimer(requestSeconds.WithLabelValues(e.Op)).ObserveDuration()
+	if _, err := n.awaitDown(ctx); err != nil { // this must not wait in a turn, and ConfirmPieces needs the same first look
+		return reply, elsewhere(err)
+	}
 	era := n.Raft.Era()
 	if err := n.upkeep.ConfirmPieces(ctx, e.Decoded()); err != nil {
 		return reply, elsewhere(err)
@@ -66,7 +69,10 @@ func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Repl
 		e.Time, e.Allowance = clock.Now().UTC().Truncate(time.Millisecond), allowance
 		e.Down = nil
 		if knowsDown {
-			e.Down = n.upkeep.Down()
+			var known bool
+			if e.Down, known = n.upkeep.Down(); !known {
+				return reply, consensus.ErrNotLeader
+			}
 		}
 		raw, err := n.Raft.Propose(ctx, catalog.Marshal(e))
 		if err == nil {
@@ -99,7 +105,26 @@ func (n *Node) query(ctx context.Context, req catalog.Request) (reply catalog.Re
 	if err := n.Raft.Confirm(ctx); err != nil {
 		return reply, elsewhere(err)
 	}
-	return n.peek(ctx, req)
+	down, err := n.awaitDown(ctx)
+	if err != nil {
+		return reply, elsewhere(err)
+	}
+	return n.answer(ctx, req, down)
+}
+
+// awaitDown returns the nodes that are down. If this node has only just been elected, it waits until that is known.
+func (n *Node) awaitDown(ctx context.Context) ([]catalog.NodeID, error) {
+	for {
+		if down, known := n.upkeep.Down(); known || !n.atFloor() { // below the floor nobody looks
+			return down, nil
+		}
+		if s := n.Raft.Status(); s.Leader != s.Self {
+			return nil, consensus.ErrNotLeader
+		}
+		if err := clock.Sleep(ctx, 10*time.Millisecond); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // peek answers from this node's state, without checking that it is the latest.
@@ -107,12 +132,18 @@ func (n *Node) peek(ctx context.Context, req catalog.Request) (catalog.Reply, er
 	if err := mayAsk(rpc.From(ctx), req.Op); err != nil {
 		return catalog.Reply{}, err
 	}
+	down, _ := n.upkeep.Down()
+	return n.answer(ctx, req, down)
+}
+
+// answer runs a query on this node's state.
+func (n *Node) answer(ctx context.Context, req catalog.Request, down []catalog.NodeID) (catalog.Reply, error) {
 	reply, err := n.turns.query(ctx, req, func(_ context.Context, allowance catalog.Work) (reply catalog.Reply, err error) {
 		err = n.view(func(v *catalog.View) error {
 			if err := checkFloor(v, req.Op); err != nil {
 				return err
 			}
-			reply = catalog.AnswerWithin(v.Knowing(n.upkeep.Down()), req, allowance)
+			reply = catalog.AnswerWithin(v.Knowing(down), req, allowance)
 			return nil
 		})
 		return reply, err

@@ -52,7 +52,8 @@ func Commit(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, sum catalo
 	}
 	recipe, _ := recipes.Get(tx.View, k)
 	// The preparation of a smaller file is left from an earlier commit, so it knows nothing of the nodes that are down now.
-	current := row.Size >= PrepareFrom || !tx.AnyDown()
+	// A larger file's is this commit's, but a stager may have gone down while other files were being topped up.
+	current := !tx.AnyDown() || row.Size >= PrepareFrom && !storage.AnyStagerDown(tx.View)
 	vouched, now := current && row.Prepared.vouches(tx.View, recipe, origin), recipe.Samples
 	if row.Committed || vouched {
 		now = nil // the samples are indexed already, or IndexFiles will index them

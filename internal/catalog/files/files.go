@@ -209,14 +209,22 @@ func topUpInstead(tx *catalog.Tx, repo catalog.RepoID, f File) {
 const maxHealed = 16
 
 // healElsewhere offers a new upload's recipe to the other repositories that have committed the same file.
-// Each takes it only if its own recipe names a bundle that cannot be read.
+// Each takes it only if its own recipe names a bundle that is lost.
 func healElsewhere(tx *catalog.Tx, except catalog.RepoID, f File) {
 	f.NewBytes = 0
 	for k := range atMost(maxHealed+1, filesByHash.Scan(tx.View, f.Hash[:], nil)) {
-		if repo := catalog.RepoID(k.U64At(32)); repo != except && IsCommitted(tx.View, repo, f.SHA256) && affordsHealing(tx, repo, f) {
+		if repo := catalog.RepoID(k.U64At(32)); repo != except && IsCommitted(tx.View, repo, f.SHA256) && affordsHealing(tx, repo, f) && !onlyAway(tx, repo, f.SHA256) {
 			recordFile(tx, repo, 0, f)
 		}
 	}
+}
+
+// onlyAway reports whether a file needs no healing although some nodes are down, since it lacks nothing that they do
+// not have. A new recipe would end its downloads, which are waiting for those nodes.
+func onlyAway(tx *catalog.Tx, repo catalog.RepoID, sum catalog.SHA256) bool {
+	return tx.AnyDown() && !slices.ContainsFunc(BundlesOf(tx.View, repo, sum), func(hash xet.Hash) bool {
+		return !storage.HealthOf(tx.View, storage.CurrentGeneration(tx.View, hash)).Readable()
+	})
 }
 
 // affordsHealing reports whether healing the file in one more repository leaves the upload enough of its budget.

@@ -117,7 +117,7 @@ func (q WeakBundles) Run(v *catalog.View) (weak []storage.Bundle, _ error) {
 		for _, hash := range recipe.Bundles {
 			if !seen[hash] {
 				seen[hash] = true
-				if b := storage.BundleByHash(v, hash); b.Ref.Gen != 0 && (!b.Health.Durable() || b.Reach.OutOfReach) {
+				if b := storage.BundleByHash(v, hash); b.Ref.Gen != 0 && !b.Usable() {
 					weak = append(weak, b)
 				}
 			}

@@ -124,6 +124,11 @@ type Bundle struct {
 	Reach  Reach `cbor:",omitzero" since:"5"`
 }
 
+// Usable reports whether a commit may rest on the bundle.
+func (b Bundle) Usable() bool {
+	return b.Health.Durable() && !b.Reach.OutOfReach && !b.Reach.Understaged
+}
+
 // BundleByHash looks a hash up.
 func BundleByHash(v *catalog.View, hash xet.Hash) Bundle {
 	g := CurrentGeneration(v, hash)

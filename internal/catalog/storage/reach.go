@@ -4,6 +4,7 @@ package storage
 //
 //   - Bytes that a client has sent are not dropped in favour of an exposed bundle.
 //   - No commit rests on a bundle that is out of reach, and none is offered for reuse.
+//   - No commit counts a piece on a stager that is down. A host that is down is one of the 20 that may be lost.
 //   - Nothing on a stager is freed in favour of a shard on a host that is down.
 
 import (
@@ -19,6 +20,8 @@ type Reach struct {
 	Exposed bool
 	// OutOfReach means, in addition, that the others are not readable.
 	OutOfReach bool
+	// Understaged means that it is durable only by counting pieces on stagers that are down.
+	Understaged bool
 }
 
 // HealthInReach is HealthOf without the pieces on nodes that are down.
@@ -31,15 +34,33 @@ func ReachOf(v *catalog.View, g Generation) Reach {
 	if !v.AnyDown() {
 		return Reach{}
 	}
-	near := HealthInReach(v, g)
-	exposed := !near.Durable() && near != HealthOf(v, g)
-	return Reach{Exposed: exposed, OutOfReach: exposed && !near.Readable()}
+	near, all := HealthInReach(v, g), HealthOf(v, g)
+	if near.Durable() || near == all {
+		return Reach{}
+	}
+	return Reach{Exposed: true, OutOfReach: !near.Readable(), Understaged: all.Durable() && !healthWithoutDownStagers(v, g).Durable()}
 }
 
-// UsableHealth is the health by which a commit judges a generation. That is HealthOf, or none at all if it is out of reach.
+func healthWithoutDownStagers(v *catalog.View, g Generation) Health {
+	return g.HealthBy(func(p Piece, _ uint8) bool {
+		n := NodeByID(v, p.Node)
+		return n.Counts(p) && !(n.Role == Stager && v.IsDown(n.ID))
+	})
+}
+
+// AnyStagerDown reports whether some stager is known to be down.
+func AnyStagerDown(v *catalog.View) bool {
+	return slices.ContainsFunc(v.Down(), func(id catalog.NodeID) bool { return NodeByID(v, id).Role == Stager })
+}
+
+// UsableHealth is the health by which a commit judges a generation. That is HealthOf without the stagers that are down,
+// or none at all if it is out of reach.
 func UsableHealth(v *catalog.View, g Generation) Health {
-	if ReachOf(v, g).OutOfReach {
+	switch reach := ReachOf(v, g); {
+	case reach.OutOfReach:
 		return Health{}
+	case reach.Understaged:
+		return healthWithoutDownStagers(v, g)
 	}
 	return HealthOf(v, g)
 }

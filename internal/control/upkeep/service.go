@@ -7,7 +7,6 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
-	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/control/backup"
 	"granary/internal/control/consensus"
@@ -55,7 +54,7 @@ func New(cfg Config) *Service {
 // Lead does the leader's work until ctx ends.
 func (s *Service) Lead(ctx context.Context) {
 	c := NewChores(ctx, s.cfg)
-	if clock.Retry(ctx, clock.Forever, clock.Steady(tenure.Tick), c.Health.Refresh) != nil {
+	if clock.Retry(ctx, clock.Forever, clock.Steady(tenure.Tick), func() error { return c.Health.FirstLook(ctx) }) != nil {
 		return
 	}
 	s.current.Store(c)
@@ -81,16 +80,14 @@ func (s *Service) ConfirmPieces(ctx context.Context, command any) error {
 	return c.Confirmer.Confirm(ctx, resting)
 }
 
-// Down lists, in order, the stagers and hosts that this leader finds down and has not given up.
-func (s *Service) Down() (ids []catalog.NodeID) {
-	if c := s.current.Load(); c != nil {
-		for _, n := range c.Health.Picture().Nodes {
-			if n.ID != 0 && n.Role != storage.Gateway && !n.Up && !n.Lost {
-				ids = append(ids, n.ID)
-			}
-		}
+// Down lists, in order, the stagers and hosts that this leader takes for down and has not given up. It reports false
+// unless this node leads and has had its first look at them.
+func (s *Service) Down() (ids []catalog.NodeID, known bool) {
+	c := s.current.Load()
+	if c == nil || c.Tenure.Context().Err() != nil {
+		return nil, false
 	}
-	return ids
+	return c.Health.Down(), true
 }
 
 // Register adds the leader's routes.

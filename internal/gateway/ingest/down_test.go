@@ -290,3 +290,58 @@ func TestStagedCopiesAreNotFreedForShardsOnHostsThatAreDown(t *testing.T) {
 		}
 	})
 }
+
+func TestNoCommitCountsACopyOnAStagerThatIsDown(t *testing.T) {
+	for name, size := range map[string]int{"a small file": 1000, "a file that is prepared": files.PrepareFrom} {
+		t.Run(name, func(t *testing.T) {
+			r := New(t)
+			ann := r.User("ann")
+			sums := []catalog.SHA256{must.Get(r.PutBytes(t.Context(), ann, make([]byte, size)))[0].SHA256}
+			hash := Get(r, repos.FindFiles{User: ann.User, Repo: ann.Repo, SHA256s: sums})[0].Bundles[0]
+			must.Do(ingest.Prepare(t.Context(), r.Cluster, ann, sums))
+			takeDown(r, generationOf(r, hash).Copies[:1]...)
+			wantError(t, r.Commit(ann, sums...), storage.NotDurable, "")
+			must.Do(r.MakeDurable(t.Context(), ann, sums))
+			wantDurableInReach(r, hash)
+			must.Do(r.Commit(ann, sums...))
+		})
+	}
+}
+
+func TestACommitThatWaitsForAThirdStagerEndsOnceItsBundleIsPlaced(t *testing.T) {
+	r := New(t)
+	ann := r.User("ann")
+	f := r.Push(ann, Noise(1, 1000))
+	var down []storage.Piece
+	for _, s := range r.Stagers {
+		if s.ID != generationOf(r, f.Bundles[0]).Copies[0].Node {
+			down = append(down, storage.Piece{Node: s.ID})
+		}
+	}
+	takeDown(r, down...)
+	done := make(chan error)
+	go func() { done <- r.MakeDurable(t.Context(), ann, []catalog.SHA256{f.SHA256}) }()
+	select {
+	case err := <-done:
+		t.Fatalf("it ended with one stager up: %v", err)
+	case <-time.After(500 * time.Millisecond):
+	}
+	place(r, f.Bundles[0])
+	select {
+	case err := <-done:
+		must.Do(err)
+	case <-time.After(time.Minute):
+		t.Fatal("it is still waiting")
+	}
+}
+
+func TestAnotherUsersUploadLeavesAFileThatIsOnlyOutOfReachAsItIs(t *testing.T) {
+	r := New(t)
+	ann, data := r.User("ann"), Noise(1, 1<<20)
+	first := r.Push(ann, data)
+	takeDown(r, place(r, first.Bundles[0]).Shards[:21]...)
+	must.Get(r.PutBytes(t.Context(), r.User("bea"), data, Noise(2, 1<<20)))
+	if now := Get(r, files.GetFile{Repo: ann.Repo, SHA256: first.SHA256}); !slices.Equal(now.Bundles, first.Bundles) {
+		t.Error("the file has other bundles, which ends its downloads")
+	}
+}

@@ -2,8 +2,10 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -13,8 +15,10 @@ import (
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
+	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
 	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/upload"
 	"granary/internal/parallel"
@@ -74,15 +78,16 @@ func (s *Store) eachWeakBatch(ctx context.Context, to upload.Target, sums []cata
 
 // strengthen returns once the bundles have enough pieces for a commit. It first asks the leader to have their
 // missing shards rebuilt. A bundle whose shards the hosts cannot take soon is staged again instead, which writes
-// thirty times as much as rebuilding one shard. So is one that is out of reach, if a cache has its bytes.
+// thirty times as much as rebuilding one shard. So is one that counts on stagers that are down, and one that is
+// out of reach, if a cache has its bytes.
 func (s *Store) strengthen(ctx context.Context, to upload.Target, short []storage.Bundle) error {
 	for batch := range slices.Chunk(short, leaderapi.MaxTopUp) {
 		byGen := map[uint64]storage.Bundle{}
-		var gens, outOfReach []uint64
+		var gens, onDownNodes []uint64
 		for _, b := range batch {
 			byGen[b.Ref.Gen] = b
-			if b.Reach.OutOfReach {
-				outOfReach = append(outOfReach, b.Ref.Gen)
+			if b.Reach.OutOfReach || b.Reach.Understaged {
+				onDownNodes = append(onDownNodes, b.Ref.Gen)
 			} else {
 				gens = append(gens, b.Ref.Gen)
 			}
@@ -92,7 +97,7 @@ func (s *Store) strengthen(ctx context.Context, to upload.Target, short []storag
 			return err
 		}
 		const atOnce = 8
-		stuck = append(stuck, outOfReach...)
+		stuck = append(stuck, onDownNodes...)
 		if err := parallel.For(ctx, len(stuck), atOnce, func(ctx context.Context, i int) error { return s.restage(ctx, to, byGen[stuck[i]]) }); err != nil {
 			return err
 		}
@@ -117,8 +122,27 @@ func (s *Store) topUp(ctx context.Context, user catalog.UserID, gens []uint64) (
 	return append(stuck, gens...), nil
 }
 
-// restage gives a bundle three staged copies again.
+// restage gives a bundle three staged copies again. That may wait long for room or for a third stager, so it stops if
+// the bundle becomes usable in another way: its nodes may return, or it may reach the hosts.
 func (s *Store) restage(ctx context.Context, to upload.Target, b storage.Bundle) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func() {
+		for clock.Sleep(ctx, time.Second) == nil {
+			if now, err := s.getBundles(ctx, []xet.Hash{b.Ref.Hash}); err == nil && now[b.Ref.Hash].Usable() {
+				stop(errMended)
+			}
+		}
+	}()
+	if err := s.stageAgain(ctx, to, b); err != nil && !errors.Is(context.Cause(ctx), errMended) {
+		return err
+	}
+	return nil
+}
+
+var errMended = errors.New("the bundle no longer needs staging")
+
+func (s *Store) stageAgain(ctx context.Context, to upload.Target, b storage.Bundle) error {
 	table, err := s.tableOf(ctx, b)
 	if err != nil {
 		return err

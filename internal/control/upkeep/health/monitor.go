@@ -26,6 +26,7 @@ type Monitor struct {
 	terms  trialTerms
 
 	picture    atomic.Pointer[fleet.Picture]
+	down       atomic.Pointer[[]catalog.NodeID]
 	refreshing sync.Mutex // locked while a picture is made, so that pictures are published in order
 
 	mu   sync.Mutex
@@ -64,6 +65,7 @@ func (m *Monitor) Refresh() error {
 		m.live.Inherit(records, noted, now)
 	}
 	p := m.live.Look(records, meta, now)
+	m.down.Store(new(m.live.down()))
 	m.mu.Unlock()
 	if old != nil {
 		p.Version = old.Version
