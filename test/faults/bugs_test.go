@@ -73,8 +73,8 @@ var plantedBugs = []struct {
 	{name: "a host that keeps nothing is not blamed", breaks: Recovers, edits: []edit{
 		{"if s.sent && Damaged(s.err) {", "if false {"}}},
 	{name: "a plain download follows the branch as it moves", breaks: RightBytes, edits: []edit{
-		{"if stock && p.revCanMove() && (", "if stock && false && ("},
-		{"if !p.revCanMove() {", "if true {"}}},
+		{"stock && (e.Kind != trees.Large || !p.offerXet(", "stock && false && (e.Kind != trees.Large || !p.offerXet("},
+		{"CheckGet(at revisions.Commit, e trees.TreeEntry) error {\n\tif !p.revCanMove() {", "CheckGet(at revisions.Commit, e trees.TreeEntry) error {\nif true {"}}},
 	{name: "an outage lets the stock client use its old copy", breaks: NeverOlder, edits: []edit{
 		{"case e.temporary():\n\t\tlookup.", "case false:\n\t\tlookup."}}},
 	{name: "a commit goes on after its client has hung up", breaks: NeverOlder, edits: []edit{
