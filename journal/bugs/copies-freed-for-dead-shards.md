@@ -14,7 +14,7 @@ shards of the one before written again. So an attempt that has written to a host
 The first version trusted any host that had given a receipt in the same job. A second tester had 20 such hosts die while the job waited for a slow one, and the copies were freed.
 It also made pushes fail while only the leader was cut off from the hosts: their new bundles were freed, and then judged out of reach. That exception is gone.
 
-**Cost.** A shard is written twice if its host goes down between two attempts. If it does so during the last one, the copies stay until it returns or is lost. While the leader is cut off, bundles stay staged.
+**Cost.** A shard is written twice if its host goes down between two attempts. The case where it does so during the last one was [fixed later](copies-wait-for-a-dead-host.md). While the leader is cut off, bundles stay staged.
 
 **Test.** `TestStagedCopiesAreNotFreedForShardsOnHostsThatAreDown` in `gateway/ingest`.
 

@@ -18,5 +18,5 @@ tops up the files of the whole history, a few at a time. If the hosts cannot tak
 `TestOnlyACopyBeforeVersion5MayRestOnAWeakBundle` in `catalog/interleave`.
 
 A second tester found that this fix let a duplicate fill staging. With 30 hosts and one lost, no top-up was possible, so every bundle was staged again, and other users' pushes hung.
-A duplicate stages no placed bundle that can be read, and gets a 503 instead. A copy, rename or merge still does, as an upload of the same files would.
+A duplicate stages no placed bundle that can be read, and gets a 503 instead. That later became [one rule for all such changes](rename-fills-staging.md).
 Test: `TestADuplicateThatCannotBeToppedUpLeavesStagingFree` in `test/e2e`.

@@ -76,10 +76,11 @@ func (p *Piece) markAbsentIfDown(v *catalog.View) {
 // giveUpDownShards marks the shards on hosts that are down, if they are all that keeps g's pieces on stagers from being
 // freed. Staging would otherwise wait for each such host until it returned or was lost.
 //
-// It does nothing if the outcome has a shard on such a host. Stagers then reach hosts that the leader does not, and
-// each attempt would have the shards of the one before written again.
+// It does nothing if the outcome has a shard on such a host while the leader is cut off. Stagers then go on writing to
+// hosts that the leader does not reach, and each attempt would have the shards of the one before written again.
 func (g *Generation) giveUpDownShards(v *catalog.View, o Outcome) {
-	if !v.AnyDown() || slices.ContainsFunc(o.Receipts, func(r Receipt) bool { return v.IsDown(r.Node) && NodeByID(v, r.Node).Role == Host }) {
+	onDownHost := func(r Receipt) bool { return v.IsDown(r.Node) && NodeByID(v, r.Node).Role == Host }
+	if !v.AnyDown() || slices.ContainsFunc(o.Receipts, onDownHost) && leaderIsCutOff(v) {
 		return
 	}
 	if len(g.Copies) > 0 && ProvenHealth(v, *g).Shards == Shards {
@@ -92,6 +93,22 @@ func (g *Generation) giveUpDownShards(v *catalog.View, o Outcome) {
 			g.Shards[h.Index].markAbsentIfDown(v)
 		}
 	}
+}
+
+// LooksCutOff reports whether so many of the hosts are silent that the fault is more likely the hub's own.
+func LooksCutOff(silent, hosts int) bool { return 3*silent > 2*hosts }
+
+func leaderIsCutOff(v *catalog.View) bool {
+	silent, hosts := 0, 0
+	for _, n := range nodes.Scan(v, nil, nil) {
+		if n.Role == Host && !n.Lost && n.BootID != 0 {
+			hosts++
+			if v.IsDown(n.ID) {
+				silent++
+			}
+		}
+	}
+	return LooksCutOff(silent, hosts)
 }
 
 // DemandTopUp keeps a commit from resting on an exposed bundle until its pieces that are down have been written again.

@@ -273,7 +273,7 @@ func TestStagedCopiesAreNotFreedForShardsOnHostsThatAreDown(t *testing.T) {
 		r := New(t)
 		hash, hosts := send(r, r.User("ann"), 1, 10).hash, addHosts(r, http.NotFoundHandler())
 		takeDown(r, storage.Piece{Node: hosts[0].ID})
-		if g := recordShards(r, hash, hosts, 0, 30); len(g.Copies) != storage.Copies {
+		if g := recordShards(r, hash, hosts, 0, 30); len(g.Copies) != storage.Copies || !g.Shards[0].OnlyAbsent() {
 			t.Errorf("the bundle is %+v", g)
 		}
 	})

@@ -32,83 +32,79 @@ const topUpStall = 10
 var restagedBytes = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_restaged_bytes_total",
 	Help: "Size of the bundles that were staged again, because the hosts could not make them durable for a push."})
 
+// terms say how far a request goes to make its bundles durable.
+type terms struct {
+	stall int     // see topUpStall
+	share float64 // see checkRoom
+}
+
 // MakeDurable finds the bundles of these files that lack pieces, and has the pieces written again. Call it when a
 // commit is refused with storage.NotDurable, and then send the commit again.
 func (s *Store) MakeDurable(ctx context.Context, to upload.Target, sums []catalog.SHA256) error {
-	return s.eachWeakBatch(ctx, to, sums, func(short []storage.Bundle) error { return s.strengthen(ctx, to, short) })
+	return s.strengthenFiles(ctx, to, sums, terms{topUpStall, s.restageShare})
 }
 
-// AwaitTopUps is for a change that may rest on far more than staging holds, and comes before MakeDurable. It has the missing
-// shards of the files' placed bundles rebuilt, and fails if the hosts cannot take them. Staging those bundles again would fill the
-// stagers for everybody, and they could not drain until hosts were added.
-func (s *Store) AwaitTopUps(ctx context.Context, to upload.Target, sums []catalog.SHA256) error {
-	return s.eachWeakBatch(ctx, to, sums, func(short []storage.Bundle) error {
-		var placed []uint64
-		for _, b := range short {
-			if b.Placed && b.Health.Readable() && !b.Reach.OutOfReach {
-				placed = append(placed, b.Ref.Gen)
-			}
-		}
-		for batch := range slices.Chunk(placed, leaderapi.MaxTopUp) {
-			if stuck, err := s.topUp(ctx, to.User, batch); err != nil {
-				return err
-			} else if len(stuck) > 0 {
-				return catalog.Refuse(storage.NotDurable, "some files lack shards that no host can take now: try again once `granary status` shows them repaired")
-			}
-		}
-		return nil
-	})
+// MakePartDurable is MakeDurable for one step of a change that may rest on far more than staging holds. It waits much longer
+// for slow hosts, and stages nothing that would be stuck, since a later step could still be refused.
+func (s *Store) MakePartDurable(ctx context.Context, to upload.Target, sums []catalog.SHA256) error {
+	return s.strengthenFiles(ctx, to, sums, terms{stall: 30 * topUpStall})
 }
 
-// eachWeakBatch calls mend with those bundles of the files that lack pieces, for some of the files at a time.
-func (s *Store) eachWeakBatch(ctx context.Context, to upload.Target, sums []catalog.SHA256, mend func([]storage.Bundle) error) error {
+func (s *Store) strengthenFiles(ctx context.Context, to upload.Target, sums []catalog.SHA256, t terms) error {
+	var short []storage.Bundle
 	for batch := range slices.Chunk(sums, dedup.SumsPerQuery) {
-		short, err := remote.ReadEach(ctx, s.cluster, batch, func(some []catalog.SHA256) catalog.Query[[]storage.Bundle] {
+		found, err := remote.ReadEach(ctx, s.cluster, batch, func(some []catalog.SHA256) catalog.Query[[]storage.Bundle] {
 			return files.WeakBundles{Repo: to.Repo, SHA256s: some}
 		})
-		if err == nil {
-			err = mend(short)
-		}
 		if err != nil {
 			return err
 		}
+		short = append(short, found...)
 	}
-	return nil
+	return s.strengthen(ctx, to, short, t)
 }
 
 // strengthen returns once the bundles have enough pieces for a commit. It first asks the leader to have their
 // missing shards rebuilt. A bundle whose shards the hosts cannot take soon is staged again instead, which writes
 // thirty times as much as rebuilding one shard. So is one that counts on stagers that are down, and one that is
 // out of reach, if a cache has its bytes.
-func (s *Store) strengthen(ctx context.Context, to upload.Target, short []storage.Bundle) error {
-	for batch := range slices.Chunk(short, leaderapi.MaxTopUp) {
-		byGen := map[uint64]storage.Bundle{}
-		var gens, onDownNodes []uint64
-		for _, b := range batch {
-			byGen[b.Ref.Gen] = b
-			if b.Reach.OutOfReach || b.Reach.Understaged {
-				onDownNodes = append(onDownNodes, b.Ref.Gen)
-			} else {
-				gens = append(gens, b.Ref.Gen)
-			}
+func (s *Store) strengthen(ctx context.Context, to upload.Target, short []storage.Bundle, t terms) error {
+	byGen := map[uint64]storage.Bundle{}
+	var gens []uint64
+	var left []storage.Bundle
+	for _, b := range short {
+		if _, seen := byGen[b.Ref.Gen]; seen {
+			continue
 		}
-		stuck, err := s.topUp(ctx, to.User, gens)
+		byGen[b.Ref.Gen] = b
+		if b.Reach.OutOfReach || b.Reach.Understaged {
+			left = append(left, b)
+		} else {
+			gens = append(gens, b.Ref.Gen)
+		}
+	}
+	for batch := range slices.Chunk(gens, leaderapi.MaxTopUp) {
+		stuck, err := s.topUp(ctx, to.User, batch, t.stall)
 		if err != nil {
 			return err
 		}
-		const atOnce = 8
-		stuck = append(stuck, onDownNodes...)
-		if err := parallel.For(ctx, len(stuck), atOnce, func(ctx context.Context, i int) error { return s.restage(ctx, to, byGen[stuck[i]]) }); err != nil {
-			return err
+		for _, gen := range stuck {
+			left = append(left, byGen[gen])
 		}
 	}
-	return nil
+	if len(left) == 0 {
+		return nil
+	}
+	if err := checkRoom(s.cluster.Roster(), left, t.share); err != nil {
+		return err
+	}
+	return s.restageAll(ctx, to, left)
 }
 
 // topUp asks the leader to rebuild the generations' missing shards, and waits for that. It returns the generations
 // that will not get their shards soon.
-func (s *Store) topUp(ctx context.Context, user catalog.UserID, gens []uint64) (stuck []uint64, _ error) {
-	for stalled := 0; len(gens) > 0 && stalled < topUpStall; {
+func (s *Store) topUp(ctx context.Context, user catalog.UserID, gens []uint64, stall int) (stuck []uint64, _ error) {
+	for stalled := 0; len(gens) > 0 && stalled < stall; {
 		left, err := remote.Call(ctx, s.cluster, leaderapi.TopUpMethod, leaderapi.TopUp{User: user, Gens: gens, Wait: true})
 		if err != nil {
 			return nil, err
@@ -120,6 +116,11 @@ func (s *Store) topUp(ctx context.Context, user catalog.UserID, gens []uint64) (
 		gens, stuck = left.Pending, append(stuck, left.Stuck...)
 	}
 	return append(stuck, gens...), nil
+}
+
+func (s *Store) restageAll(ctx context.Context, to upload.Target, bundles []storage.Bundle) error {
+	const atOnce = 8
+	return parallel.For(ctx, len(bundles), atOnce, func(ctx context.Context, i int) error { return s.restage(ctx, to, bundles[i]) })
 }
 
 // restage gives a bundle three staged copies again. That may wait long for room or for a third stager, so it stops if

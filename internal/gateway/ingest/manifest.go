@@ -67,7 +67,7 @@ func (s *Store) AddManifest(ctx context.Context, to upload.Target, manifest []xe
 	g, gctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return s.hasher.Sum(gctx, to, checked, progress) })
 	g.Go(func() error { s.finder.WillReuse(gctx, to.User, refsOf(bundles)); return nil })
-	g.Go(func() error { return s.strengthen(gctx, to, short) })
+	g.Go(func() error { return s.strengthen(gctx, to, short, terms{topUpStall, s.restageShare}) })
 	if err := g.Wait(); err != nil {
 		return err
 	}
@@ -112,7 +112,7 @@ func (s *Store) checkAndRestage(ctx context.Context, to upload.Target, manifest 
 		checked, err = s.checkManifest(ctx, to, manifest, bundles)
 	}
 	if err == nil {
-		err = s.strengthen(ctx, to, lost)
+		err = s.restageAll(ctx, to, lost) // with no check of room, since the client would otherwise send as much
 	}
 	if len(lost) > 0 && (errors.Is(err, bundleread.ErrUnreadable) || errors.Is(err, bundleread.ErrGone)) {
 		err = s.awaitReturn(ctx, lost, giveUpAt)

@@ -54,6 +54,7 @@ type Store struct {
 	placementWait time.Duration
 	returnWait    time.Duration
 	cacheWait     time.Duration
+	restageShare  float64
 
 	prefixes *lru.Cache[prefixID, prefix]
 }
@@ -62,7 +63,7 @@ type Store struct {
 func New(cfg Config) *Store {
 	return &Store{
 		cluster: cfg.Cluster, staging: cfg.Staging, cache: cfg.Cache, reader: cfg.Reader, finder: cfg.Dedup, hasher: cfg.Hasher,
-		placementWait: cfg.PlacementWait, returnWait: returnWait, cacheWait: cacheWait,
+		placementWait: cfg.PlacementWait, returnWait: returnWait, cacheWait: cacheWait, restageShare: restageShare,
 		prefixes: must.Get(lru.New[prefixID, prefix](maxPrefixes)),
 	}
 }

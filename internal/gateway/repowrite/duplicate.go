@@ -41,10 +41,7 @@ func (w Writer) finishCopy(id catalog.RepoID) (repos.Repo, error) {
 		} else if tries == commitTries {
 			return step.Repo, api.Errorf(http.StatusServiceUnavailable, "file %s is short of copies: try again later", lastWeak)
 		}
-		if err := w.Store.AwaitTopUps(w.Request.Context(), w.Target(), step.Weak); err != nil {
-			return step.Repo, err
-		}
-		if err := w.Store.MakeDurable(w.Request.Context(), w.Target(), step.Weak); err != nil {
+		if err := w.Store.MakePartDurable(w.Request.Context(), w.Target(), step.Weak); err != nil {
 			return step.Repo, err
 		}
 	}

@@ -23,7 +23,7 @@ type Store interface {
 	Find(ctx context.Context, to upload.Target, sums []catalog.SHA256) ([]files.FileInfo, error)
 	Copy(ctx context.Context, to upload.Target, from ...files.Located) error
 	MakeDurable(ctx context.Context, to upload.Target, sums []catalog.SHA256) error
-	AwaitTopUps(ctx context.Context, to upload.Target, sums []catalog.SHA256) error
+	MakePartDurable(ctx context.Context, to upload.Target, sums []catalog.SHA256) error
 }
 
 // Writer changes one repository for one request.

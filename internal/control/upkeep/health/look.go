@@ -25,7 +25,7 @@ func (l *Liveness) Look(records []storage.Node, meta catalog.Meta, now time.Time
 			}
 		}
 	}
-	l.cutOff = 3*silent > 2*hosts
+	l.cutOff = storage.LooksCutOff(silent, hosts)
 	l.settled = l.settled || settled
 	if l.cutOff {
 		l.cutOffAt = now

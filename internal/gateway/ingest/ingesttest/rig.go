@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"granary/internal/bundleread"
@@ -36,6 +37,9 @@ import (
 
 // Rig is a hub with no hosts, so every bundle stays staged.
 type Rig struct {
+	// SlowTopUps is how many more times the leader answers that top-ups are pending.
+	SlowTopUps *atomic.Int32
+
 	*ingest.Store
 	Cluster *remote.Client
 	Secret  *rpc.Signing
@@ -67,11 +71,14 @@ func New(t testing.TB) *Rig { return NewAt(t, catalog.Latest) }
 // NewAt is New for a cluster whose upgrade has got no further than the given version.
 func NewAt(t testing.TB, version catalog.Version) *Rig {
 	control := remotetest.NewAt(t, version)
+	hub := &Rig{T: t, Control: control, SlowTopUps: new(atomic.Int32)}
 	// There are no hosts, so the leader can top up no bundle.
 	leaderapi.TopUpMethod.Handle(control.Mux, func(_ context.Context, asked leaderapi.TopUp) (leaderapi.ToppedUp, error) {
+		if hub.SlowTopUps.Add(-1) >= 0 {
+			return leaderapi.ToppedUp{Pending: asked.Gens}, nil
+		}
 		return leaderapi.ToppedUp{Stuck: asked.Gens}, nil
 	})
-	hub := &Rig{T: t, Control: control}
 	for i := range 5 {
 		hub.Stagers = append(hub.Stagers, newStager(t, control, fmt.Sprint("stager-", i)))
 	}
@@ -85,7 +92,7 @@ func NewAt(t testing.TB, version catalog.Version) *Rig {
 func (r *Rig) Gateway(name string) *Rig {
 	const cacheSize = 256 << 20
 	t, c, mux := r.T, r.Control.Client(r.T, name), http.NewServeMux()
-	g := &Rig{T: t, Control: r.Control, admin: r.admin, Stagers: r.Stagers}
+	g := &Rig{T: t, Control: r.Control, admin: r.admin, Stagers: r.Stagers, SlowTopUps: r.SlowTopUps}
 	peer := r.Control.Serve(t, name, mux)
 	must.Do(c.Join(t.Context(), storage.Node{Name: name, Role: storage.Gateway, URL: peer.URL, BootID: 1}))
 	g.Cluster, g.Secret = c, r.Control.Secret.Signing()
