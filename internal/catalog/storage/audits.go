@@ -70,3 +70,11 @@ func AuditProgress(v *catalog.View) (at AuditPosition, since time.Time) {
 	}
 	return row.Position, row.Trail[0].Time
 }
+
+// AuditLastMoved returns a time that is at most one Grain before the audit last moved on. It is zero before the first round.
+func AuditLastMoved(v *catalog.View) (at time.Time) {
+	if row, started := audits.Get(v, nil); started {
+		at = row.Trail[len(row.Trail)-1].Time
+	}
+	return at
+}

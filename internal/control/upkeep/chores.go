@@ -112,10 +112,11 @@ func (c *Chores) run(cfg Config) {
 
 	// Verifying.
 	t.Every(tick, "starting inventories", func() error { c.Inventory.StartDue(); return nil })
-	t.Go(func() { c.Inventory.TakeRegularly(storage.Stager, stagersEvery) })
-	t.Go(func() { c.Inventory.TakeRegularly(storage.Host, 4*cfg.HostLostAfter) })
+	t.Go(func() { c.Inventory.WatchStagers(stagersEvery) })
+	t.Every(time.Second, "listing hosts", tenure.Paced(func() error { return c.Inventory.ListHosts(4 * cfg.HostLostAfter) }))
 	t.Every(time.Second, "auditing", c.Auditor.AuditNext)
 	t.Every(time.Second, "auditing sick hosts", c.Auditor.FollowUp)
+	t.Every(time.Second, "storing the checks that are due", c.Marker.StoreAgendas)
 
 	// Cleanup.
 	t.Every(time.Second, "closing stale attempts", func() error { return cleanup.CloseStaleAttempts(t) })

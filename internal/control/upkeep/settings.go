@@ -24,7 +24,7 @@ type Settings struct {
 	// AuditEvery is the time in which every shard is read once. The default is 90 days.
 	AuditEvery time.Duration
 	// RepairBandwidth caps repair, audits and compaction, in bytes a second over all hosts. The default is 6 MB/s for
-	// each host that can take shards.
+	// each host that can take shards or is full.
 	RepairBandwidth int64
 }
 

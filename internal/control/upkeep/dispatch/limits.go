@@ -24,17 +24,19 @@ type limits struct {
 
 // limitsFor keeps about seven shards in flight to each host. That covers a round trip and a slow tail, and is not so
 // many that every shard looks late. Repair gets half as much, and less again if it has to yield to users.
+// Hosts that are full count for checks and for the rate, since their shards must still be read.
 // bandwidth is the operator's cap on the rate, or zero.
 func limitsFor(p *fleet.Picture, bandwidth int64, yield bool) limits {
 	hosts := int64(p.TargetHosts)
 	place := max(hosts/4, 8) * fullBundle
-	repair, rate := place/2, cmp.Or(bandwidth, max(hosts, 1)*hostBudget)
+	readable := hosts + int64(p.FullHosts)
+	repair, check, rate := place/2, max(readable/4, 8)*fullBundle/2, cmp.Or(bandwidth, max(readable, 1)*hostBudget)
 	if yield {
-		repair, rate = repair*busyThirds/3, rate*busyThirds/3
+		repair, check, rate = repair*busyThirds/3, check*busyThirds/3, rate*busyThirds/3
 	}
 	return limits{
 		memory: [kinds]int64{leaderapi.Copy: place, leaderapi.Place: place, leaderapi.Repair: repair,
-			leaderapi.Recheck: repair / 2, leaderapi.Audit: repair, leaderapi.Compact: repair / 2},
+			leaderapi.Recheck: check / 2, leaderapi.Audit: check, leaderapi.Compact: repair / 2},
 		rate: rate,
 		// The catalog accepts no work from a lost stager, and no copy from one that is not a target.
 		suits: func(stager catalog.NodeID, kind leaderapi.Kind) bool {

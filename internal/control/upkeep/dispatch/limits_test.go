@@ -1,10 +1,12 @@
 package dispatch
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/control/upkeep/fleet"
 	"granary/internal/control/upkeep/tenure"
@@ -38,5 +40,16 @@ func TestRepairYieldsToUsersUnlessABundleIsNearLoss(t *testing.T) {
 	d.queue.offer(&Task{Ticket: leaderapi.Ticket{Kind: leaderapi.Repair, Gen: 1}, Rank: urgentRank})
 	if urgent := d.limits(busyAt); urgent.rate != idle.rate || urgent.memory != idle.memory {
 		t.Errorf("an urgent repair has the limits %+v", urgent)
+	}
+}
+
+func TestAFullFleetIsAuditedAsFastAsAnEmptyOne(t *testing.T) {
+	limitsWith := func(host fleet.Node) limits {
+		host.Role, host.Up = storage.Host, true
+		return limitsFor(fleet.NewPicture(slices.Repeat([]fleet.Node{host}, 600), storage.Shards), 0, false)
+	}
+	empty, full := limitsWith(fleet.Node{Target: true}), limitsWith(fleet.Node{LacksRoom: true})
+	if full.rate != empty.rate || full.memory[leaderapi.Audit] != empty.memory[leaderapi.Audit] {
+		t.Errorf("the limits are %+v when full, and %+v when empty", full, empty)
 	}
 }

@@ -3,11 +3,10 @@ package verify
 import (
 	"math"
 	"slices"
-	"sync"
-	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
+	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
 	"granary/internal/control/upkeep/dispatch"
 	"granary/internal/control/upkeep/fleet"
@@ -18,58 +17,56 @@ const (
 	maxSearches = 8  // how many hosts are searched at once
 )
 
-// leads remembers the hosts that have had a bad shard and should be searched for more, since rot seldom comes alone.
-// It is safe for concurrent use.
-type leads struct {
-	mu        sync.Mutex
-	from      map[catalog.NodeID]uint64 // the generation at which to start each search that has yet to begin
-	searching map[catalog.NodeID]bool
-}
-
-// add asks for a search of each piece's node, starting at that piece.
-func (l *leads) add(bad []storage.Location) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.from == nil {
-		l.from, l.searching = map[catalog.NodeID]uint64{}, map[catalog.NodeID]bool{}
-	}
+// noteLeads asks for a search of each piece's node, starting at that piece, since rot seldom comes alone.
+func (as *agendas) noteLeads(bad []storage.Location) {
 	for _, at := range bad {
-		l.from[at.Node] = at.Gen
+		as.edit(at.Node, func(a *agenda) { a.SearchFrom, a.searchAgain = at.Gen, a.searching })
 	}
 }
 
-// start returns the searches that may begin now. The caller must call end for each.
-func (l *leads) start(p *fleet.Picture) map[catalog.NodeID]uint64 {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	started := map[catalog.NodeID]uint64{}
-	for id, gen := range l.from {
-		if p.Node(id).Role != storage.Host {
-			delete(l.from, id)
-		} else if !l.searching[id] && len(l.searching) < maxSearches {
-			started[id], l.searching[id] = gen, true
-			delete(l.from, id)
+// startSearches returns the searches that may begin now. The caller must call endSearch for each.
+func (as *agendas) startSearches(p *fleet.Picture) map[catalog.NodeID]uint64 {
+	running, started := 0, map[catalog.NodeID]uint64{}
+	as.each(func(_ catalog.NodeID, a *agenda) {
+		if a.searching {
+			running++
 		}
-	}
+	})
+	as.each(func(id catalog.NodeID, a *agenda) {
+		if p.Node(id).Role != storage.Host {
+			a.SearchFrom = 0
+		} else if a.SearchFrom != 0 && !a.searching && running+len(started) < maxSearches {
+			started[id], a.searching = a.SearchFrom, true
+		}
+	})
 	return started
 }
 
-func (l *leads) end(id catalog.NodeID) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	delete(l.searching, id)
+// moveSearch says from where the search under way would have to go on if it were cut short. Zero means that it is done.
+func (as *agendas) moveSearch(id catalog.NodeID, from uint64) {
+	as.edit(id, func(a *agenda) {
+		if !a.searchAgain {
+			a.SearchFrom = from
+		}
+	})
+}
+
+func (as *agendas) endSearch(id catalog.NodeID) {
+	as.edit(id, func(a *agenda) { a.searching, a.searchAgain = false, false })
 }
 
 // FollowUp starts the spot checks that are due, and a search for more bad shards on each host that has had one.
 // It does not wait for either.
 func (a *Auditor) FollowUp() error {
-	if err := a.spotCheck(time.Now()); err != nil {
+	if err := a.spotCheck(clock.Now()); err != nil {
 		return err
 	}
-	for id, from := range a.marker.leads.start(a.picture()) {
+	for id, from := range a.marker.agendas.startSearches(a.picture()) {
 		a.tenure.Go(func() {
-			defer a.marker.leads.end(id)
-			a.tenure.LogFailure("auditing a host", a.searchHost(id, from))
+			defer a.marker.agendas.endSearch(id)
+			if !a.tenure.LogFailure("auditing a host", a.searchHost(id, from)) {
+				a.marker.agendas.moveSearch(id, 0)
+			}
 		})
 	}
 	return nil
@@ -99,6 +96,7 @@ func (a *Auditor) searchHost(id catalog.NodeID, start uint64) error {
 					good++
 					if len(r.Bad) > 0 {
 						good = 0
+						a.marker.agendas.moveSearch(id, r.Bad[0].Gen)
 					}
 				})
 				if good >= cleanRun {

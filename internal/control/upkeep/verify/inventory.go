@@ -9,6 +9,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
+	"granary/internal/clock"
 	"granary/internal/control/upkeep/disks"
 	"granary/internal/control/upkeep/dispatch"
 	"granary/internal/control/upkeep/fleet"
@@ -142,6 +143,7 @@ func (x *Inventory) takeOne(ctx context.Context, n storage.Node, windows iter.Se
 	if err := x.folders.check(ctx, n); err != nil {
 		return all, err
 	}
+	began := clock.Now()
 	var unswept error
 	for w, err := range windows {
 		if err != nil {
@@ -154,6 +156,9 @@ func (x *Inventory) takeOne(ctx context.Context, n storage.Node, windows iter.Se
 		}
 	}
 	x.listed.Store(n.ID, true)
+	if n.Role == storage.Host {
+		x.marker.agendas.edit(n.ID, func(a *agenda) { a.Listed = began.UnixMilli() })
+	}
 	x.health.NoteListing(n.ID, true)
 	if !n.Verified {
 		if err := x.recordVerified(ctx, n); err != nil {

@@ -19,6 +19,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
+	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
 	"granary/internal/control/upkeep/fleet"
 	"granary/internal/control/upkeep/tenure"
@@ -45,13 +46,13 @@ type Marker struct {
 	changes atomic.Int64
 	marked  atomic.Int64
 
-	// These two are what it leaves for the Auditor to follow up.
-	writes recentWrites
-	leads  leads
+	agendas agendas // what it leaves for the Auditor and the Inventory to follow up
 }
 
 // NewMarker returns a Marker that tells health of each loss before it marks the piece.
-func NewMarker(t *tenure.Tenure, health Blamer) *Marker { return &Marker{tenure: t, health: health} }
+func NewMarker(t *tenure.Tenure, health Blamer) *Marker {
+	return &Marker{tenure: t, health: health, agendas: agendas{hosts: map[catalog.NodeID]*agenda{}}}
+}
 
 // NoteChange says that pieces have been marked, cleared or written, so that the last census is out of date.
 func (m *Marker) NoteChange() { m.changes.Add(1) }
@@ -65,7 +66,7 @@ func (m *Marker) Marked() int64 { return m.marked.Load() }
 // RecordFindings puts what a job has learnt about pieces into the catalog. starts has each checked node's Starts as of
 // the beginning of the job.
 func (m *Marker) RecordFindings(ctx context.Context, r leaderapi.Result, starts map[catalog.NodeID]uint32) error {
-	m.writes.add(r.Written, time.Now())
+	m.agendas.noteWrites(r.Written, clock.Now())
 	if err := m.blame(ctx, r.Unkept); err != nil {
 		return err
 	}
@@ -167,7 +168,7 @@ func (m *Marker) clearAbsent(ctx context.Context, n storage.Node, pieces []stora
 // blame counts lost pieces against their nodes, and has the Auditor look for more on those nodes.
 func (m *Marker) blame(ctx context.Context, lost []storage.Location) error {
 	firsts, err := m.health.Blame(ctx, lost)
-	m.leads.add(firsts)
+	m.agendas.noteLeads(firsts)
 	return err
 }
 

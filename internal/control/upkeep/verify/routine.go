@@ -23,10 +23,12 @@ const (
 
 // routine is the progress of the audit that goes round all generations.
 type routine struct {
-	at    storage.AuditPosition // zero until it has been read from the catalog
-	noted time.Time             // when the catalog was last told the position
-	owed  float64               // how many bundles are due at the present pace
-	last  time.Time             // when owed was last added to
+	at   storage.AuditPosition // zero until it has been read from the catalog
+	owed float64               // how many bundles are due at the present pace
+	last time.Time             // when owed was last added to
+	// waited is how long the audit had stood still when this tenure began, until it moves on. Without it, a hub whose leaders
+	// change more often than a bundle comes due would never be audited.
+	waited time.Duration
 }
 
 // AuditNext audits the bundles that have come due since its last call, so that every shard is compared with its bundle
@@ -40,23 +42,25 @@ func (a *Auditor) AuditNext() error {
 	if err := a.tenure.Read(func(v *catalog.View) {
 		bundles, age = v.Meta().Bundles, UnauditedAge(v, clock.Now())
 		stored, _ = storage.AuditProgress(v)
+		if moved := storage.AuditLastMoved(v); r.at.Round == 0 && !moved.IsZero() {
+			r.waited = clock.Now().Sub(moved).Abs()
+		}
 		r.at = cmp.Or(r.at, stored, storage.AuditPosition{Round: 1, Next: 1})
 	}); err != nil || bundles == 0 || p.CutOff {
 		return err
 	}
-	if grain := a.every / 64; r.at != stored && now.Sub(r.noted) >= min(grain, time.Minute) {
-		if _, err := remote.Do(ctx, a.tenure.Cluster, storage.NoteAudit{Position: r.at, Grain: grain}); err != nil {
+	if r.at != stored {
+		if _, err := remote.Do(ctx, a.tenure.Cluster, storage.NoteAudit{Position: r.at, Grain: a.every / 64}); err != nil {
 			return err
 		}
-		r.noted = now
 	}
-	r.owed = min(r.owed+plan.AuditPace(bundles, a.period(now), age)*now.Sub(r.last).Seconds(), auditBatch)
-	r.last = now
-	if r.owed < 1 {
+	pace := plan.AuditPace(bundles, a.period(now), age)
+	r.owed, r.last = min(r.owed+pace*now.Sub(r.last).Seconds(), auditBatch), now
+	if r.owed+pace*r.waited.Seconds() < 1 {
 		return nil
 	}
 	var tasks []*dispatch.Task
-	due := int(r.owed)
+	due := max(int(r.owed), 1)
 	next, err := a.tenure.Walk(r.at.Next, due, func(_ *catalog.View, g *storage.Generation) {
 		if pieces := p.Readable(g, 0); len(pieces) > 0 {
 			tasks = append(tasks, dispatch.NewCheck(p, g, leaderapi.Audit, pieces, dispatch.Rebuilt))
@@ -69,7 +73,7 @@ func (a *Auditor) AuditNext() error {
 	if ctx.Err() != nil || a.picture().CutOff {
 		return nil // the batch may not have been read, so the position stays
 	}
-	r.owed -= float64(due)
+	r.owed, r.waited = max(r.owed-float64(due), 0), 0
 	r.at.Next = max(next, 1)
 	if next == 0 {
 		r.at.Round++

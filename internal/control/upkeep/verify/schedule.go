@@ -12,16 +12,37 @@ import (
 	"granary/internal/clock"
 )
 
-// TakeRegularly gives every reachable node of a role an inventory again and again, with a pause between, until the tenure
+// triesInPeriod is how many times in one period a host is asked for its regular listing, if it fails to give that.
+const triesInPeriod = 16
+
+// WatchStagers gives every reachable stager an inventory again and again, with a pause between, until the tenure
 // ends. After slow inventories the pause is up to four times as long.
-func (x *Inventory) TakeRegularly(role storage.Role, pause time.Duration) {
+func (x *Inventory) WatchStagers(pause time.Duration) {
 	ctx := x.tenure.Context()
 	for took := time.Duration(0); clock.Sleep(ctx, max(pause, min(4*took, 4*pause))) == nil; {
 		began := time.Now()
-		_, err := x.Take(ctx, role, x.health.Picture().Reachable(role))
+		_, err := x.Take(ctx, storage.Stager, x.health.Picture().Reachable(storage.Stager))
 		x.tenure.LogFailure("an inventory", err)
 		took = time.Since(began)
 	}
+}
+
+// ListHosts gives an inventory to each reachable host that has finished none within the period, under this leader or an earlier one.
+// It leaves those that are not verified to StartDue.
+func (x *Inventory) ListHosts(period time.Duration) error {
+	if err := x.marker.agendas.inherit(x.tenure); err != nil {
+		return err
+	}
+	var due []storage.Node
+	for _, n := range x.health.Picture().Reachable(storage.Host) {
+		x.marker.agendas.edit(n.ID, func(a *agenda) {
+			if n.Verified && isDue(a.Listed, period, clock.Now()) && time.Since(a.listingTried) >= period/triesInPeriod {
+				due, a.listingTried = append(due, n), time.Now()
+			}
+		})
+	}
+	_, err := x.Take(x.tenure.Context(), storage.Host, due)
+	return err
 }
 
 // StartDue starts an inventory for each node that is due one of its own, usually because it has just come back.
