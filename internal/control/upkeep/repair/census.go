@@ -75,7 +75,7 @@ func newTally(p *fleet.Picture) *tally {
 func (c *tally) add(v *catalog.View, g *storage.Generation) {
 	p := c.p
 	_, moving := p.Crowded(g)
-	if len(c.Draining) > 0 && c.countDraining(g) {
+	if len(c.Draining) > 0 && c.countDraining(v, g) {
 		moving = true
 	}
 	near := fleet.Count(g, p.Reaches)
@@ -125,11 +125,14 @@ func (c *tally) add(v *catalog.View, g *storage.Generation) {
 }
 
 // countDraining counts g's pieces on draining nodes, and reports whether there are any.
-func (c *tally) countDraining(g *storage.Generation) (found bool) {
+func (c *tally) countDraining(v *catalog.View, g *storage.Generation) (found bool) {
 	p := c.p
 	for at, piece := range g.Pieces() {
 		// A missing piece need not move. The wrong shards of a lost bundle must, since they still give most of its chunks.
 		if !p.Node(at.Node).Draining || piece.Missing && (!piece.Wrong || fleet.Count(g, p.MayCount).Readable()) {
+			continue
+		}
+		if !p.Reaches(*piece) && isRemnant(v, g) {
 			continue
 		}
 		found = true
@@ -141,6 +144,16 @@ func (c *tally) countDraining(g *storage.Generation) (found bool) {
 		}
 	}
 	return found
+}
+
+// isRemnant reports whether no file needs g, and so many of its pieces are gone that it could not be rebuilt even if every node
+// came back. A restored catalog lists such generations if lost commands deleted them. A dead node cannot show that it lacks their
+// pieces too.
+func isRemnant(v *catalog.View, g *storage.Generation) bool {
+	if fleet.Count(g, func(p storage.Piece) bool { return !p.Missing || p.Wrong }).Readable() {
+		return false
+	}
+	return !storage.IsReferenced(v, g.Ref.Hash) || storage.HealthOf(v, storage.CurrentGeneration(v, g.Ref.Hash)).Readable()
 }
 
 func (c *tally) addRepair(job leaderapi.Job) {
