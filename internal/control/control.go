@@ -44,6 +44,8 @@ type Node struct {
 	controls []rpc.Peer                // as configured
 	callers  sync.Map                  // name to lastCall
 	elected  atomic.Pointer[time.Time] // when this node began to lead; nil unless it leads and the version can still rise
+
+	handedOver atomic.Pointer[handOvers]
 }
 
 // Open opens the node's folder.
@@ -56,6 +58,7 @@ func Open(cfg Config) (*Node, error) {
 	}
 	client := remote.New(cfg.Raft.RPC, cfg.Raft.Peers)
 	n := &Node{Raft: raft, client: client, turns: newTurns(), provider: cfg.Provider, controls: cfg.Raft.Peers}
+	n.handedOver.Store(&handOvers{})
 	n.backups = backup.NewWriter(backup.Config{Keys: cfg.BackupKeys, Cluster: client, View: raft.View,
 		GCGrace: cmp.Or(cfg.Upkeep.GCGrace, upkeep.DefaultGCGrace)})
 	n.upkeep = upkeep.New(upkeep.Config{Name: cfg.Raft.Self, Cluster: client,
@@ -77,6 +80,7 @@ func (n *Node) Routes() http.Handler {
 	remote.PeekMethod.Handle(mux, n.peek)
 	remote.ClaimMethod.Handle(mux, n.claim)
 	remote.UpgradeMethod.Handle(mux, n.upgrade)
+	reachMethod.Handle(mux, n.reportReach)
 	return n.checkCallers(n.checkOperators(mux))
 }
 
@@ -87,7 +91,7 @@ func (n *Node) Run(ctx context.Context) error {
 	g.Go(func() error { return n.Raft.Run(ctx) })
 	g.Go(func() error { n.Raft.Lead(ctx, n.raiseVersion); return nil })
 	g.Go(func() error { n.Raft.Lead(ctx, n.warnBelowFloor); return nil })
-	for _, work := range []func(context.Context){n.upkeep.Lead, n.backups.Lead, n.noteControls, n.lapseGroupRoles} {
+	for _, work := range []func(context.Context){n.upkeep.Lead, n.backups.Lead, n.noteControls, n.lapseGroupRoles, n.yieldIfCutOff} {
 		g.Go(func() error { n.leadFromFloor(ctx, work); return nil })
 	}
 	return g.Wait()

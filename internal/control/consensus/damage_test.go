@@ -39,7 +39,7 @@ func diskWithAStore() *vfs.MemFS {
 func TestAnIOErrorAtAStartSetsNothingAside(t *testing.T) {
 	for name, picks := range map[string]func(errorfs.Op) bool{
 		"reads": isRead,
-		"syncs": func(op errorfs.Op) bool { return op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData },
+		"syncs": isSync,
 	} {
 		for good, failed := int32(0), true; failed; good++ {
 			disk, m, seen := diskWithAStore(), &testMember{}, new(atomic.Int32)

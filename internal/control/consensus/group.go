@@ -21,8 +21,6 @@ const (
 	electionTicks  = 20
 	// silence is how long a leader may say nothing before its followers ask after it.
 	silence = 5 * tick
-	// hungDisk is how long a leader waits for its own disk before it hands over.
-	hungDisk = 5 * time.Second
 )
 
 // group is this node's part in Raft under one id, from the moment it is given a
@@ -41,14 +39,13 @@ type group struct {
 	wg    sync.WaitGroup
 
 	appends, applies mailbox
-	applying         sync.Mutex                // locked while the state and conf change; taken before mu
-	sending          atomic.Int32              // snapshots on their way out
-	current          atomic.Bool               // this node votes, and has applied an entry that was proposed after it started
-	full             atomic.Bool               // the disk is down to its reserve, so leaders should propose nothing that needs this node
-	spent            atomic.Bool               // half of the reserve is gone too, so this node drops commands that are sent to it
-	failure          atomic.Pointer[failure]   // the panic at which applying has stopped, if it has
-	skipped          bool                      // the batch being applied has an order to skip a command
-	writing          atomic.Pointer[time.Time] // when the append under way began
+	applying         sync.Mutex              // locked while the state and conf change; taken before mu
+	sending          atomic.Int32            // snapshots on their way out
+	current          atomic.Bool             // this node votes, and has applied an entry that was proposed after it started
+	full             atomic.Bool             // the disk is down to its reserve, so leaders should propose nothing that needs this node
+	spent            atomic.Bool             // half of the reserve is gone too, so this node drops commands that are sent to it
+	failure          atomic.Pointer[failure] // the panic at which applying has stopped, if it has
+	skipped          bool                    // the batch being applied has an order to skip a command
 
 	mu       sync.Mutex
 	raft     *raft.RawNode
@@ -69,6 +66,7 @@ type contact struct {
 	peer rpc.Peer
 	at   time.Time
 	full bool
+	lag  lag // the worst that it remembers
 }
 
 func startGroup(n *Node, s *store, id uint64, conf config) (*group, error) {
@@ -171,8 +169,6 @@ func (g *group) serve(box *mailbox, work func([]*pb.Message) error) {
 
 // appendAll makes everything that has queued up durable with one sync.
 func (g *group) appendAll(msgs []*pb.Message) error {
-	g.writing.Store(new(time.Now()))
-	defer g.writing.Store(nil)
 	dirty := false
 	for _, m := range msgs {
 		if m.GetSnapshot() != nil {
@@ -185,14 +181,14 @@ func (g *group) appendAll(msgs []*pb.Message) error {
 		}
 		if term, _, _ := g.store.progress(); m.GetTerm() > term || len(m.GetEntries()) > 0 {
 			dirty = true
-			if err := g.store.append(m.GetTerm(), m.GetEntries()); err != nil {
+			if err := g.node.lag.time(func() error { return g.store.append(m.GetTerm(), m.GetEntries()) }); err != nil {
 				return err
 			}
 		}
 	}
 	if dirty {
 		start := time.Now()
-		if err := g.store.sync(); err != nil {
+		if err := g.node.lag.time(g.store.sync); err != nil {
 			return err
 		}
 		syncSeconds.Observe(time.Since(start).Seconds())
@@ -323,6 +319,7 @@ func (g *group) keepTime() {
 			g.raft.Tick()
 			g.campaignInTurn()
 			g.tendMembers()
+			g.yieldIfLagging()
 			g.dropIdleLinks()
 		})
 	}

@@ -379,7 +379,7 @@ func (c *testCluster) reconfigure(change Change) error {
 }
 
 func (m *testMember) delay(op errorfs.Op) error {
-	for m.hung.Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+	for m.hung.Load() && isSync(op) {
 		time.Sleep(tick)
 	}
 	if fails := m.ioError.Load(); fails != nil && (*fails)(op) {

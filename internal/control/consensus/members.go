@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -119,7 +118,7 @@ func (g *group) proposeSeats(next seats) {
 
 // tendMembers is the leader's work at each tick. It sets the cluster's time, gives each learner that has caught up its
 // seat's vote, and logs the list of members if a roll call changed that. Once in each election timeout, it hands over
-// the lead if this node's disk is full or hangs.
+// the lead if this node's disk is full.
 func (g *group) tendMembers() {
 	ten := g.tenure
 	if ten == nil {
@@ -135,8 +134,8 @@ func (g *group) tendMembers() {
 	if ten.age%electionTicks == 0 {
 		status := g.raft.BasicStatus()
 		ten.caughtUp = status.GetCommit()
-		if since := g.writing.Load(); g.full.Load() || since != nil && time.Since(*since) > hungDisk {
-			g.handOver()
+		if g.full.Load() {
+			g.handOver(anyone)
 		}
 	}
 	ten.age++
@@ -159,31 +158,4 @@ func (g *group) outOfRoom() bool {
 	need := quorum(len(voters))
 	roomy := slices.DeleteFunc(voters, func(id uint64) bool { return g.contacts[id].full })
 	return g.full.Load() || len(roomy) < need
-}
-
-// handOver offers the lead to the voter with the longest log, if there is one fit to take it.
-func (g *group) handOver() bool {
-	var heir, longest uint64
-	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
-		if id != g.id && g.conf.Seats.votes(id) && g.answering(id) && !g.contacts[id].full &&
-			cmp.Or(cmp.Compare(pr.Match, longest), g.contacts[id].at.Compare(g.contacts[heir].at)) > 0 {
-			heir, longest = id, pr.Match
-		}
-	})
-	if heir != raft.None {
-		g.raft.TransferLeader(heir)
-	}
-	return heir != raft.None
-}
-
-// resign hands over the lead before a shutdown, and stays briefly to vote for the heir.
-func (g *group) resign() {
-	waiting := false
-	g.do(func() { waiting = g.tenure != nil && g.handOver() })
-	for deadline := time.Now().Add(silence * 2); waiting && time.Now().Before(deadline); time.Sleep(tick / 10) {
-		g.do(func() {
-			lead := g.raft.BasicStatus().Lead
-			waiting = lead == g.id || lead == raft.None
-		})
-	}
 }

@@ -12,7 +12,7 @@
 //
 // Each node checks its own files (scrub.go), and the leader compares the replicas (compare.go). A node that is
 // damaged or differs sets its store aside (damage.go), starts empty and catches up. One whose disk fails a read waits
-// to see whether that passes (unreadable.go).
+// to see whether that passes (unreadable.go). A leader whose disk is full or lags hands over (handover.go).
 package consensus
 
 import (
@@ -91,6 +91,7 @@ type Node struct {
 	cfg      Config
 	lock     io.Closer
 	disk     *patientFS
+	lag      lagMeter
 	opened   chan error // gets the outcome of open
 	founding bool
 
@@ -116,7 +117,7 @@ func Open(cfg Config) (*Node, error) {
 	cfg.fs, cfg.keepLog = cmp.Or(cfg.fs, vfs.Default), cmp.Or(cfg.keepLog, 64<<20)
 	cfg.compareEvery, cfg.unreadableFor = cmp.Or(cfg.compareEvery, compareEvery), cmp.Or(cfg.unreadableFor, unreadableFor)
 	n := &Node{cfg: cfg, disk: &patientFS{FS: cfg.fs}, opened: make(chan error, 1), founding: cfg.Bootstrap}
-	n.cfg.fs = n.disk
+	n.cfg.fs = timedFS{n.disk, &n.lag}
 	n.store.Store(unopenedStore())
 	n.declarations.Store(&declarations{})
 	n.leaderless.Store(&Status{Waiting: "Looking for the other control nodes."})
@@ -218,6 +219,7 @@ func (n *Node) run(ctx context.Context) error {
 	defer cancel()
 	background.Go(func() { n.Lead(ctx, n.keepComparing) })
 	background.Go(func() { n.passOn(ctx) })
+	background.Go(func() { n.lag.run(ctx) })
 	for {
 		s := n.store.Load()
 		err := context.Cause(s.ctx)

@@ -15,7 +15,7 @@ type Status struct {
 	Leader  string   `json:"leader"`
 	Term    uint64   `json:"term"`
 	Applied uint64   `json:"applied"`
-	Voting  bool     `json:"voting"` // it has caught up and has room, so the next node may be restarted
+	Voting  bool     `json:"voting"` // it has caught up, and its disk works and has room, so the next node may be restarted
 	Members []Member `json:"members"`
 	Waiting string   `json:"waiting,omitempty"` // why this node gives no service, and what ends the wait
 }
@@ -62,6 +62,8 @@ func (n *Node) Status() Status {
 	}
 	if n.disk.stalled() {
 		st.Waiting, st.Voting = diskFullAdvice, false
+	} else if present, _ := n.lag.read(); present >= hungDisk {
+		st.Waiting, st.Voting = diskHangsAdvice, false
 	}
 	return st
 }

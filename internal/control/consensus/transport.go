@@ -26,6 +26,7 @@ type envelope struct {
 	Era      uint64
 	From     rpc.Peer
 	Full     bool // the sender's disk is full
+	Lag      lag  `cbor:",omitempty"` // the worst that the sender remembers
 	Messages [][]byte
 }
 
@@ -46,7 +47,8 @@ func (g *group) peer(id uint64) (rpc.Peer, bool) {
 
 func (g *group) envelope() envelope {
 	self, _ := g.peer(g.id)
-	return envelope{Era: g.conf.Era, From: self, Full: g.full.Load()}
+	_, worst := g.node.lag.read()
+	return envelope{Era: g.conf.Era, From: self, Full: g.full.Load(), Lag: worst}
 }
 
 func (g *group) send(m *pb.Message) {
@@ -145,7 +147,7 @@ func (g *group) step(env envelope, m *pb.Message) {
 	if env.Era != g.conf.Era || m.GetTo() != g.id {
 		return
 	}
-	g.contacts[m.GetFrom()] = contact{env.From, time.Now(), env.Full}
+	g.contacts[m.GetFrom()] = contact{env.From, time.Now(), env.Full, env.Lag}
 	switch m.GetType() {
 	case pb.MsgVote, pb.MsgPreVote:
 		if (position{m.GetLogTerm(), m.GetIndex()}).before(g.conf.NewestLog) {

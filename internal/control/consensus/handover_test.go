@@ -1,0 +1,123 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"granary/internal/must"
+)
+
+func isSync(op errorfs.Op) bool {
+	return op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
+}
+
+// slow makes some of a member's operations take that long, until the test ends.
+func (m *testMember) slow(t *testing.T, picks func(errorfs.Op) bool, by time.Duration) {
+	m.ioError.Store(new(func(op errorfs.Op) bool {
+		if picks(op) {
+			select {
+			case <-time.After(by):
+			case <-t.Context().Done():
+			}
+		}
+		return false
+	}))
+}
+
+// read has the node read one of its files in the background.
+func (c *testCluster) read(i int) {
+	f := must.Get(c.node(i).cfg.fs.Open("/node/lock"))
+	go func() { _, _ = f.ReadAt(make([]byte, 1), 0) }()
+}
+
+func TestLeaderWithASlowDiskHandsOver(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5)
+	old := c.leader()
+	c.members[old].slow(t, isSync, 3*time.Second)
+	c.eventually("another leader", func() bool { c.set("k", "v"); return c.leader() != old })
+}
+
+func TestLeaderWhoseReadsHangHandsOverAndSaysWhy(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5)
+	old := c.leader()
+	c.members[old].slow(t, isRead, time.Hour)
+	c.read(old)
+	c.eventually("another leader", func() bool { return c.leader() != old })
+	c.eventually("the reason", func() bool { st := c.node(old).Status(); return !st.Voting && st.Waiting == diskHangsAdvice })
+}
+
+// Only a node that has handed over holds a lag. Terms would not do, since a busy machine can start an election at any time.
+func (c *testCluster) handOvers() (times []lag) {
+	for i := range c.members {
+		m := &c.node(i).lag
+		m.mu.Lock()
+		if m.heldTo != 0 {
+			times = append(times, m.heldTo)
+		}
+		m.mu.Unlock()
+	}
+	return times
+}
+
+func TestTheLeadStaysWhileEveryDiskIsSlow(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5)
+	for _, m := range c.members {
+		m.slow(t, isSync, 1500*time.Millisecond)
+	}
+	for range 4 {
+		c.set("k", "v")
+	}
+	if times := c.handOvers(); len(times) > 1 { // the others may be late to see their first slow sync
+		t.Errorf("%d nodes handed over", len(times))
+	}
+}
+
+// The followers read nothing, so each looks sound until it leads.
+func TestTheLeadGoesRoundOnceIfEveryLeadersReadsAreSlow(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	for _, m := range c.members {
+		m.slow(t, isRead, 1500*time.Millisecond)
+	}
+	for range 5 {
+		c.read(c.leader())
+		time.Sleep(1600 * time.Millisecond)
+		for i := range c.members {
+			m := &c.node(i).lag
+			m.mu.Lock()
+			m.worst = [2]lag{} // as a minute would
+			m.mu.Unlock()
+		}
+	}
+	if times := c.handOvers(); len(times) > 1 {
+		t.Errorf("%d nodes handed over", len(times))
+	}
+}
+
+func TestALagIsRememberedForAWhile(t *testing.T) {
+	var m lagMeter
+	expect := func(after, present, worst lag) {
+		t.Helper()
+		for range after {
+			m.tick()
+		}
+		if p, w := m.read(); p != present || w != worst {
+			t.Fatalf("the lag is %d and was %d, want %d and %d", p, w, present, worst)
+		}
+	}
+	first := m.begin()
+	expect(5, 5, 5)
+	second := m.begin()
+	m.end(first)
+	expect(2, 2, 5)
+	m.hold()
+	m.end(second)
+	expect(lagMemory, 0, 5)
+	expect(lagMemory, 0, 2)
+	expect(handOverMemory, 0, 0)
+}
