@@ -12,10 +12,10 @@ import (
 // catalog's numbers, so the gaps say which history a catalog is of.
 func lineage(state pebble.Reader) *consensus.Lineage {
 	v := catalog.NewView(state)
-	if !v.Has(catalog.GapsAreRecorded) {
-		return nil
+	l := &consensus.Lineage{Counter: v.Meta().LastID, Version: int(v.Version()), Partial: !v.Has(catalog.GapsAreRecorded)}
+	if l.Partial {
+		return l
 	}
-	l := &consensus.Lineage{Counter: v.Meta().LastID}
 	if losses, ok := storage.LossesBeforeV5(v); ok {
 		l.Epoch = 1 + losses
 	}

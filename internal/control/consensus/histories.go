@@ -35,12 +35,12 @@ func (r report) used() bool { return r.Roster != nil }
 // yieldsTo reports whether the other folder has the better claim to be the current one. The clock only chooses which history
 // must be on a quorum of disks, so a wrong one cannot make a few folders win.
 func (r report) yieldsTo(other report) bool {
-	mine, theirs := r.Lineage.started(), other.Lineage.started()
+	order := r.Lineage.compareStarts(other.Lineage)
 	switch {
 	case r.used() != other.used():
 		return other.used()
-	case !r.sharesHistory(other) && mine != 0 && theirs != 0 && mine != theirs:
-		return mine < theirs
+	case !r.sharesHistory(other) && order != 0:
+		return order < 0
 	}
 	return r.Last.before(other.Last)
 }

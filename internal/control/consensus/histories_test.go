@@ -46,6 +46,12 @@ func callAmong(disks string) (call rollCall, folders map[rune]report) {
 	halfFilled := used(1, 10, 1010, founding)
 	halfFilled.Term = folders['J'].Term
 	folders['H'] = halfFilled
+	folders['X'], folders['Y'], folders['Z'] = used(6, 80, 70), used(2, 30, 1<<28), used(1, 10, 10)
+	for _, disk := range "XYZ" {
+		folders[disk].Lineage.Version, folders[disk].Lineage.Partial = 1, true
+	}
+	folders['U'], folders['V'] = used(3, 90, 1<<29, Jump{From: 1<<28 - 1, To: 1 << 29, Time: 6}), used(3, 90, 20)
+	folders['U'].Lineage.Version, folders['V'].Lineage.Version = 5, 5
 	for i, disk := range disks {
 		r := folders[disk]
 		r.ID = uint64(100 + i)
@@ -61,6 +67,9 @@ func callAmong(disks string) (call rollCall, folders map[rune]report) {
 // went on from B, and F is a later cluster, both in the first history's terms. R and S are two restores, and N went on from R.
 // M is L with its loss counted, and G was given up for it, after commits that took no number. J accepted a loss with a jump in the
 // terms, and H has begun to catch up from it.
+//
+// X, Y and Z are of the first release. Y accepted a loss, gave X up and went on from Z. U is Y after an upgrade, and V is another
+// cluster after one.
 func TestRollCallAmongTwoHistories(t *testing.T) {
 	for _, c := range []struct {
 		disks    string
@@ -90,6 +99,12 @@ func TestRollCallAmongTwoHistories(t *testing.T) {
 		{disks: "RS---", wait: "a restored backup on 0, and what other restores wrote on 1."},
 		{disks: "RRRRS", wait: "what other restores wrote on 4."},
 		{disks: "SNNNR", wins: 'N', unseated: "S"},
+
+		{disks: "XUUUU", wins: 'U', unseated: "X"},
+		{disks: "XVVVV", wins: 'V', unseated: "X"},
+		{disks: "XYYYY", wins: 'Y', unseated: "X"},
+		{disks: "XXXUU", wait: "started last on 3, 4,"},
+		{disks: "ZYYUU", wins: 'U'},
 
 		{disks: "b--OO", wait: "--accept-loss"},
 		{disks: "bbbbO", wait: "--accept-loss"},

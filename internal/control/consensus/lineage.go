@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,6 +12,9 @@ import (
 type Lineage struct {
 	Jumps   []Jump // oldest first
 	Counter uint64
+	Version int // of the state, which only rises too
+	// Partial means that the state's version does not record jumps, so that Jumps and Epoch say nothing.
+	Partial bool
 	// Epoch rises at each loss of commits that may have left the terms as they were. It is zero if that is not known.
 	Epoch   uint64
 	Applied position // the entry at which the state stands; this package fills it in
@@ -42,6 +46,12 @@ func (l *Lineage) forksFrom(other *Lineage) bool {
 	if l == nil || other == nil {
 		return false
 	}
+	if l.outruns(other) || other.outruns(l) {
+		return true
+	}
+	if l.Partial || other.Partial {
+		return false
+	}
 	if l.Epoch != 0 && other.Epoch != 0 && l.Epoch != other.Epoch {
 		return true
 	}
@@ -55,10 +65,21 @@ func (l *Lineage) forksFrom(other *Lineage) bool {
 	return shared < len(other.Jumps) && (l.Counter > other.Jumps[shared].From || !l.Applied.before(other.Applied))
 }
 
-// started is when the state's control nodes last started together, or zero if that is not known.
-func (l *Lineage) started() int64 {
-	if l == nil || len(l.Jumps) == 0 {
+// outruns reports whether the state has got further than the other, although it stands at no later entry.
+func (l *Lineage) outruns(other *Lineage) bool {
+	return (l.Version > other.Version || l.Counter > other.Counter) && (l.Applied.Term < other.Applied.Term || l.Applied.Index <= other.Applied.Index)
+}
+
+// compareStarts compares two histories by when their control nodes last started together. If one does not record that, the one
+// that was upgraded or has skipped more numbers counts as the later. It returns zero if it cannot tell.
+func (l *Lineage) compareStarts(other *Lineage) int {
+	switch {
+	case l == nil || other == nil:
+		return 0
+	case l.Partial || other.Partial:
+		return cmp.Or(cmp.Compare(l.Version, other.Version), cmp.Compare(l.Counter, other.Counter))
+	case len(l.Jumps) == 0 || len(other.Jumps) == 0:
 		return 0
 	}
-	return l.Jumps[len(l.Jumps)-1].Time
+	return cmp.Compare(l.Jumps[len(l.Jumps)-1].Time, other.Jumps[len(other.Jumps)-1].Time)
 }
