@@ -113,7 +113,7 @@ func (c *Chores) run(cfg Config) {
 	// Verifying.
 	t.Every(tick, "starting inventories", func() error { c.Inventory.StartDue(); return nil })
 	t.Go(func() { c.Inventory.WatchStagers(stagersEvery) })
-	t.Every(time.Second, "listing hosts", tenure.Paced(func() error { return c.Inventory.ListHosts(4 * cfg.HostLostAfter) }))
+	t.Every(time.Second, "starting listings", func() error { return c.Inventory.StartListings(4 * cfg.HostLostAfter) })
 	t.Every(time.Second, "auditing", c.Auditor.AuditNext)
 	t.Every(time.Second, "auditing sick hosts", c.Auditor.FollowUp)
 	t.Every(time.Second, "storing the checks that are due", c.Marker.StoreAgendas)

@@ -25,7 +25,8 @@ type agenda struct {
 	storage.Agenda
 	stored storage.Agenda // as the catalog has it
 
-	listingTried time.Time // when a regular listing last began
+	listing      bool      // a regular listing is under way
+	listingEnded time.Time // when the last one finished or failed
 	// nextSpot is the latest shard that the host has been given since Spot.
 	nextSpot    storage.Location
 	nextWritten int64

@@ -1,6 +1,9 @@
 package verify_test
 
 import (
+	"context"
+	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -16,6 +19,11 @@ import (
 	"granary/internal/piece"
 )
 
+func listHosts(r *upkeeptest.Rig, period time.Duration) {
+	must.Do(r.Inventory.StartListings(period))
+	r.Tenure.Wait()
+}
+
 func TestElectionsNeitherPutOffNorHastenAListing(t *testing.T) {
 	r := upkeeptest.NewRig(t, 30, 1)
 	shard := r.Place(upkeeptest.InOrder)[0]
@@ -24,14 +32,14 @@ func TestElectionsNeitherPutOffNorHastenAListing(t *testing.T) {
 	must.Do(r.Stores[shard.Node].Delete(piece.NameAt(shard)))
 
 	r.Elect()
-	must.Do(r.Inventory.ListHosts(time.Hour))
+	listHosts(r, time.Hour)
 	if r.Inventory.Listed(shard.Node) {
 		t.Fatal("the host was listed before it was due")
 	}
 	const period = time.Second
 	time.Sleep(period)
 	r.Elect()
-	must.Do(r.Inventory.ListHosts(period))
+	listHosts(r, period)
 	if missing := r.Missing(); !slices.Equal(missing, []storage.Location{shard}) {
 		t.Errorf("%v are missing", missing)
 	}
@@ -50,15 +58,48 @@ func TestAListingThatFailsIsRepeatedWithinThePeriod(t *testing.T) {
 	r.Elect()
 	const period = 4 * time.Second
 	failing.Store(true)
-	must.Do(r.Inventory.ListHosts(period))
+	listHosts(r, period)
 	if r.Inventory.Listed(4) {
 		t.Fatal("the listing did not fail")
 	}
 	failing.Store(false)
 	time.Sleep(period / 8)
-	must.Do(r.Inventory.ListHosts(period))
+	listHosts(r, period)
 	if !r.Inventory.Listed(4) {
 		t.Error("the host was not asked again")
+	}
+}
+
+func TestOneSlowHostHoldsUpNoOthersListing(t *testing.T) {
+	r := upkeeptest.NewRig(t, 3, 3)
+	var slow atomic.Bool
+	var asked atomic.Int64
+	r.Intercept(t, 4, func(_ http.ResponseWriter, req *http.Request) bool {
+		if slow.Load() {
+			asked.Add(1)
+			_, _ = io.Copy(io.Discard, req.Body)
+			<-req.Context().Done()
+		}
+		return slow.Load()
+	})
+	r.TakeStock(4, 5, 6)
+	slow.Store(true)
+
+	r.Inventory.SetLeastGrace(time.Second)
+	failed := must.Get(r.Inventory.Take(r.Ctx, storage.Host, r.Picture().Reachable(storage.Host))).Failed
+	if len(failed) != 1 || !errors.Is(failed[4], context.Canceled) {
+		t.Errorf("these failed: %v", failed)
+	}
+
+	asked.Store(0)
+	t.Cleanup(r.Tenure.Wait)
+	for listings := map[int64]bool{}; len(listings) < 4 || asked.Load() == 0; time.Sleep(10 * time.Millisecond) {
+		must.Do(r.Inventory.StartListings(time.Millisecond))
+		must.Do(r.Marker.StoreAgendas())
+		r.Control.View(func(v *catalog.View) { listings[storage.Agendas(v)[5].Listed] = true })
+		if asked.Load() > 2 { // one call may be left over from Take
+			t.Fatal("the slow host was asked again before another had been listed three times")
+		}
 	}
 }
 

@@ -19,3 +19,5 @@ func (x *Inventory) HostWindow(ctx context.Context, n storage.Node, part piece.R
 	w, err := x.hosts.hostWindow(ctx, n, part)
 	return w.pieces, w.listing, err
 }
+
+func (x *Inventory) SetLeastGrace(d time.Duration) { x.leastGrace = d }

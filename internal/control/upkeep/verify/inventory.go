@@ -5,6 +5,9 @@ import (
 	"errors"
 	"iter"
 	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
@@ -15,12 +18,17 @@ import (
 	"granary/internal/control/upkeep/fleet"
 	"granary/internal/control/upkeep/shardindex"
 	"granary/internal/control/upkeep/tenure"
+	"granary/internal/hedge"
 	"granary/internal/parallel"
 	"granary/internal/rpc"
 )
 
-// nodesAtOnce is how many nodes one call of Take asks at the same time.
-const nodesAtOnce = 256
+const (
+	// nodesAtOnce is how many nodes one call of Take asks at the same time.
+	nodesAtOnce = 256
+	// mostStragglers is how many nodes Take may give up on for being slow. Without them a bundle still has twice the shards it needs.
+	mostStragglers = storage.Shards - 2*storage.ShardsNeeded
+)
 
 // Health is what inventories need to know of the nodes, and what they tell of them.
 // It is implemented by health.Monitor.
@@ -63,16 +71,19 @@ type Inventory struct {
 	dispatcher *dispatch.Dispatcher
 	marker     *Marker
 	orphans    Orphans
+	leastGrace time.Duration // for stragglers
 
-	folders *folderJudge
-	hosts   *hostDigests
-	strays  *Strays
-	listed  sync.Map // has the id of each node that has been compared in full during this tenure
+	folders  *folderJudge
+	hosts    *hostDigests
+	strays   *Strays
+	listings *semaphore.Weighted // bounds the regular listings under way
+	listed   sync.Map            // has the id of each node that has been compared in full during this tenure
 }
 
 // NewInventory returns an Inventory that has compared no node yet.
 func NewInventory(t *tenure.Tenure, cfg InventoryConfig) *Inventory {
 	return &Inventory{tenure: t, health: cfg.Health, disks: cfg.Disks, dispatcher: cfg.Dispatcher, marker: cfg.Marker, orphans: cfg.Orphans,
+		leastGrace: disks.ListTime, listings: semaphore.NewWeighted(nodesAtOnce),
 		folders: &folderJudge{tenure: t, health: cfg.Health, disks: cfg.Disks},
 		hosts:   &hostDigests{tenure: t, disks: cfg.Disks, index: cfg.Index},
 		strays:  newStrays(t, cfg.Health.Picture, cfg.Disks, cfg.Orphans)}
@@ -108,6 +119,9 @@ type Outcome struct {
 
 // Take gives an inventory to each of the nodes, which all have the given role. No node waits for another. A node's
 // failure goes into the Outcome, and the error is for failures of the leader itself.
+//
+// A host can take its time over each part of its disk, which adds up to hours. So the last few nodes fail if they take far longer
+// than the rest. Each still gets its own regular listing, for which nobody waits.
 func (x *Inventory) Take(ctx context.Context, role storage.Role, nodes []storage.Node) (Outcome, error) {
 	out := Outcome{Failed: map[catalog.NodeID]error{}}
 	if len(nodes) == 0 {
@@ -121,8 +135,11 @@ func (x *Inventory) Take(ctx context.Context, role storage.Role, nodes []storage
 		}
 	}
 	var mu sync.Mutex
-	err := parallel.For(ctx, len(nodes), nodesAtOnce, func(ctx context.Context, i int) error {
-		found, err := x.takeOne(ctx, nodes[i], windowsOf(ctx, nodes[i]))
+	asking, cutoff := hedge.WithCutoff(ctx, func(took time.Duration) time.Duration { return max(4*took, x.leastGrace) })
+	defer cutoff.Stop()
+	err := parallel.For(ctx, len(nodes), nodesAtOnce, func(_ context.Context, i int) error {
+		found, err := x.takeOne(asking, nodes[i], windowsOf(asking, nodes[i]))
+		cutoff.Count(max(len(nodes)-mostStragglers, len(nodes)/2+1))
 		if errors.Is(err, disks.ErrUnlisted) {
 			x.health.NoteListing(nodes[i].ID, false)
 		}

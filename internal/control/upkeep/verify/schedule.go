@@ -27,22 +27,32 @@ func (x *Inventory) WatchStagers(pause time.Duration) {
 	}
 }
 
-// ListHosts gives an inventory to each reachable host that has finished none within the period, under this leader or an earlier one.
-// It leaves those that are not verified to StartDue.
-func (x *Inventory) ListHosts(period time.Duration) error {
+// StartListings starts an inventory of each reachable host that has finished none within the period, under this leader or an
+// earlier one. It does not wait for them, and leaves the hosts that are not verified to StartDue.
+func (x *Inventory) StartListings(period time.Duration) error {
 	if err := x.marker.agendas.inherit(x.tenure); err != nil {
 		return err
 	}
-	var due []storage.Node
 	for _, n := range x.health.Picture().Reachable(storage.Host) {
 		x.marker.agendas.edit(n.ID, func(a *agenda) {
-			if n.Verified && isDue(a.Listed, period, clock.Now()) && time.Since(a.listingTried) >= period/triesInPeriod {
-				due, a.listingTried = append(due, n), time.Now()
+			if n.Verified && !a.listing && isDue(a.Listed, period, clock.Now()) && time.Since(a.listingEnded) >= period/triesInPeriod {
+				a.listing = true
+				x.tenure.Go(func() { x.list(n) })
 			}
 		})
 	}
-	_, err := x.Take(x.tenure.Context(), storage.Host, due)
-	return err
+	return nil
+}
+
+func (x *Inventory) list(host storage.Node) {
+	ctx := x.tenure.Context()
+	defer x.marker.agendas.edit(host.ID, func(a *agenda) { a.listing, a.listingEnded = false, time.Now() })
+	if x.listings.Acquire(ctx, 1) != nil {
+		return
+	}
+	defer x.listings.Release(1)
+	_, err := x.Take(ctx, storage.Host, []storage.Node{host})
+	x.tenure.LogFailure("an inventory", err)
 }
 
 // StartDue starts an inventory for each node that is due one of its own, usually because it has just come back.
