@@ -60,7 +60,7 @@ type retainCmd struct {
 	report
 	repoType
 	Repo    string         `arg:"" help:"Such as admin/model or datasets/admin/corpus. An owner's name alone stands for the default of its repositories."`
-	Last    *int           `placeholder:"N" xor:"last" help:"Keep each checkpoint until every large file in it has been replaced N times."`
+	Last    *int           `placeholder:"N" xor:"last" help:"Keep each checkpoint until N later ones are known to be whole."`
 	Within  *time.Duration `placeholder:"TIME" xor:"within" help:"Keep whatever a branch has had in this time, such as 720h. With --last, what either keeps stays."`
 	KeepAll bool           `xor:"last,within" help:"Keep everything, whatever the owner's default."`
 	Remove  bool           `xor:"last,within" help:"Remove the rule. A repository then follows its owner's default."`
@@ -99,7 +99,11 @@ func (c *retainCmd) Run(ctx context.Context) error {
 		return err
 	}
 	r, err := admincall.Call(ctx, c.Client, admin.RetainRoute, in)
+	if err == nil && !in.DryRun && r.Rule.Last > 0 {
+		r.Doubts = c.doubts(ctx, in)
+	}
 	return c.print(r, err, func(t *table) {
+		defer printDoubts(t, r.Doubts)
 		switch {
 		case r.DryRun != nil:
 			printDryRun(t, *r.DryRun)
@@ -115,6 +119,15 @@ func (c *retainCmd) Run(ctx context.Context) error {
 			t.row("Each cleanup pass purges the other large files, unless a branch's head, an open pull request or a tag's last three commits have them. --dry-run lists them.")
 		}
 	})
+}
+
+// doubts asks a dry run where the rule in force keeps more than it asks for. The rule stands whatever comes of that, so this
+// gives none if it takes long, or if the user may only read.
+func (c *retainCmd) doubts(ctx context.Context, in admin.Retain) []leaderapi.Doubt {
+	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
+	defer cancel()
+	tried, _ := admincall.Call(ctx, c.Client, admin.RetainRoute, admin.Retain{Type: in.Type, Repo: in.Repo, Owner: in.Owner, DryRun: true})
+	return tried.Doubts
 }
 
 func printDryRun(t *table, d leaderapi.DryRun) {

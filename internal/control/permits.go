@@ -20,10 +20,10 @@ var permits = map[rpc.Role][]string{
 		GetUserEpoch NewUserEpoch
 		RecordFiles PrepareFiles IndexFiles GetFile KnownFiles WeakBundles LostFiles NewHashes
 
-		NoteListing LastListing LastReadable
+		NoteListing LastListing NoteOpening NoteFetch GetOpening LastReadable
 		GetRepo ListRepos GetAccess AbandonDuplicate ListRefs Resolve MayCommit GetReplaced LastReassigned Diff
 		Stat GetPaths ListTree GetBlob HeadFiles History LastCommits ListHeads ReadPages AddedFiles FindFiles FindChunk MayUseSingles HasHad
-		ListLargeFiles GetLargeFiles ContinuePurge HelpPurges ListDiscussions GetDiscussion
+		ListLargeFiles GetLargeFiles ContinuePurge HelpPurges FinishedUndo ListDiscussions GetDiscussion
 		ReadTrail ListUndoable AbandonUndo ListProtections HistoryRoots GetRule GetQuota ListQuotas GetRemovals FindUndo FirstRemoved FilterGone GetLastCleanup
 
 		GetAccount ListAccounts RevokeSecrets ListTokens Identify KnownTokens ClaimDevice DeviceAnswered NameScopes ListGroups SignIn IsPrivateName CheckNaming`)),
