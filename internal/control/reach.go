@@ -130,7 +130,8 @@ func (n *Node) reportReach(ctx context.Context, _ struct{}) (reachReport, error)
 // mayBeCutOff reports whether the leader would lack a role beside a node that reaches everything. It makes no call.
 func (n *Node) mayBeCutOff() bool {
 	nodes, _ := n.witnesses()
-	down, all, present := n.upkeep.Down(), reach{}, reach{}
+	down, _ := n.upkeep.Down()
+	all, present := reach{}, reach{}
 	for _, node := range nodes {
 		all[node.Role]++
 		if n.hasCalled(node) && (node.Role == storage.Gateway || !node.Lost && !slices.Contains(down, node.ID)) {
