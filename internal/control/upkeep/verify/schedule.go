@@ -12,16 +12,47 @@ import (
 	"granary/internal/clock"
 )
 
-// TakeRegularly gives every reachable node of a role an inventory again and again, with a pause between, until the tenure
+// triesInPeriod is how many times in one period a host is asked for its regular listing, if it fails to give that.
+const triesInPeriod = 16
+
+// WatchStagers gives every reachable stager an inventory again and again, with a pause between, until the tenure
 // ends. After slow inventories the pause is up to four times as long.
-func (x *Inventory) TakeRegularly(role storage.Role, pause time.Duration) {
+func (x *Inventory) WatchStagers(pause time.Duration) {
 	ctx := x.tenure.Context()
 	for took := time.Duration(0); clock.Sleep(ctx, max(pause, min(4*took, 4*pause))) == nil; {
 		began := time.Now()
-		_, err := x.Take(ctx, role, x.health.Picture().Reachable(role))
+		_, err := x.Take(ctx, storage.Stager, x.health.Picture().Reachable(storage.Stager))
 		x.tenure.LogFailure("an inventory", err)
 		took = time.Since(began)
 	}
+}
+
+// StartListings starts an inventory of each reachable host that has finished none within the period, under this leader or an
+// earlier one. It does not wait for them, and leaves the hosts that are not verified to StartDue.
+func (x *Inventory) StartListings(period time.Duration) error {
+	if err := x.marker.agendas.inherit(x.tenure); err != nil {
+		return err
+	}
+	for _, n := range x.health.Picture().Reachable(storage.Host) {
+		x.marker.agendas.edit(n.ID, func(a *agenda) {
+			if n.Verified && !a.listing && isDue(a.Listed, period, clock.Now()) && time.Since(a.listingEnded) >= period/triesInPeriod {
+				a.listing = true
+				x.tenure.Go(func() { x.list(n) })
+			}
+		})
+	}
+	return nil
+}
+
+func (x *Inventory) list(host storage.Node) {
+	ctx := x.tenure.Context()
+	defer x.marker.agendas.edit(host.ID, func(a *agenda) { a.listing, a.listingEnded = false, time.Now() })
+	if x.listings.Acquire(ctx, 1) != nil {
+		return
+	}
+	defer x.listings.Release(1)
+	_, err := x.Take(ctx, storage.Host, []storage.Node{host})
+	x.tenure.LogFailure("an inventory", err)
 }
 
 // StartDue starts an inventory for each node that is due one of its own, usually because it has just come back.
