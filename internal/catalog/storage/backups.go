@@ -57,6 +57,23 @@ func (b Backups) keeps(id uint64) bool {
 	return slices.ContainsFunc(b.Kept, func(k Backup) bool { return k.ID == id })
 }
 
+// own lists the kept backups that are certain to be of this catalog's history, oldest first.
+func (b Backups) own() []Backup {
+	return slices.DeleteFunc(slices.Clone(b.Kept), func(k Backup) bool { return k.Adopted })
+}
+
+// Newest returns the newest backup of this catalog's history. Only if there is none does it return an Adopted one.
+func (b Backups) Newest() (_ Backup, ok bool) {
+	among := b.own()
+	if len(among) == 0 {
+		among = b.Kept
+	}
+	if len(among) == 0 {
+		return Backup{}, false
+	}
+	return among[len(among)-1], true
+}
+
 // Condemned reports whether a backup has expired, has been abandoned, or is unknown and older than Latest. That alone does not
 // allow deleting it: see MayPruneBackup.
 func (b Backups) Condemned(id uint64) bool {
@@ -96,7 +113,7 @@ type GetBackups struct{}
 // Run implements Query.
 func (GetBackups) Run(v *catalog.View) (Backups, error) { return ReadBackups(v), nil }
 
-// BeginBackup numbers a new backup. It drops those older than KeepFor, but never the only one, nor one that is unclaimed.
+// BeginBackup numbers a new backup. It drops those older than KeepFor, but never the newest, nor one that is unclaimed.
 type BeginBackup struct{ KeepFor time.Duration }
 
 // Apply refuses after a gap until the hosts have been searched. Raising Latest before that would condemn the
@@ -182,14 +199,21 @@ func putBackups(tx *catalog.Tx, b Backups, keepFor time.Duration) Backups {
 	if !tx.Has(catalog.BackupsSpanTheGrace) {
 		b.Kept = b.Kept[max(len(b.Kept)-recentBackups, 0):]
 	}
+	newest, _ := b.Newest()
+	apart := tx.Has(catalog.OwnBackupsAreKeptApart)
 	for i := 0; i < len(b.Kept)-1 && tx.Age(b.Kept[i].Time, tx.Now) >= keepFor; {
-		if b.KeepAdopted != 0 && b.Kept[i].Adopted || waitsForOperator(tx, b.Kept[i]) {
+		if k := b.Kept[i]; apart && k.ID == newest.ID || b.KeepAdopted != 0 && k.Adopted || waitsForOperator(tx, k) {
 			i++
 		} else {
 			b.Kept = slices.Delete(b.Kept, i, i+1)
 		}
 	}
-	b.Kept = thin(tx, b.Kept, keepFor)
+	if apart { // an adopted backup lacks this history's commits, so it stands in for none of its backups
+		thinned := Backups{Kept: thin(tx, b.own(), keepFor)}
+		b.Kept = slices.DeleteFunc(b.Kept, func(k Backup) bool { return !k.Adopted && !thinned.keeps(k.ID) })
+	} else {
+		b.Kept = thin(tx, b.Kept, keepFor)
+	}
 	backups.Put(tx, nil, b)
 	return b
 }

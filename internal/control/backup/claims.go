@@ -1,9 +1,7 @@
 package backup
 
 import (
-	"cmp"
 	"context"
-	"io"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -23,6 +21,7 @@ type claims struct {
 	asked   map[string]bool // by name; true if it answered
 	pieces  map[piece.Name][]claim
 	indexes map[uint64]index // those opened so far
+	unread  []unreadIndex    // those that the last openIndexes could not open
 	lastErr error            // the last reason why a host gave no answer or no index
 }
 
@@ -56,56 +55,6 @@ func (s *claims) ask(ctx context.Context, on fanOut, hosts []storage.Node) (answ
 		return nil
 	})
 	return answered
-}
-
-// openIndexes reads one good copy of each backup's index. A host is skipped
-// after a few bad ones, so one that lies costs little. It returns the backups
-// whose index no host would give.
-func (s *claims) openIndexes(ctx context.Context) (unread []uint64) {
-	const chances = 3
-	failures := map[string]int{}
-	for name, claimants := range s.pieces {
-		id := name.Gen &^ Reserved
-		if name != indexName(id) || s.indexes[id].ID != 0 {
-			continue
-		}
-		for _, i := range rand.Perm(len(claimants)) {
-			h := claimants[i]
-			if failures[h.host.Name] == chances {
-				continue
-			}
-			x, err := s.fetchIndex(ctx, name, h)
-			if err == nil && x.ID == id {
-				s.indexes[id] = x
-				break
-			}
-			failures[h.host.Name]++
-			s.lastErr = cmp.Or(err, s.lastErr)
-		}
-		if s.indexes[id].ID == 0 {
-			unread = append(unread, id)
-		}
-	}
-	return unread
-}
-
-func (s *claims) fetchIndex(ctx context.Context, name piece.Name, h claim) (x index, err error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	var sealed []byte
-	err = persist(ctx, func() error {
-		body, err := s.store.Get(ctx, h.host.Peer(), name, 0, min(h.size, maxIndex))
-		if err != nil {
-			return err
-		}
-		defer body.Close()
-		sealed, err = io.ReadAll(body)
-		return err
-	})
-	if err != nil {
-		return x, err
-	}
-	return openIndex(s.keys, sealed)
 }
 
 // ids lists the backups whose indexes have been opened, in order.

@@ -79,7 +79,10 @@ func (x index) seal(keys Keys) []byte {
 	return keys()[0].sealer().Seal([]byte{format}, nil, catalog.Marshal(x), []byte{format})
 }
 
-var errBadIndex = errors.New("the backup's index is damaged")
+var (
+	errBadIndex   = errors.New("the backup's index is damaged")
+	errRetiredKey = errors.New("sealed with a key that was retired before it")
+)
 
 func openIndex(keys Keys, sealed []byte) (x index, err error) {
 	if len(sealed) == 0 || sealed[0] != format {
@@ -94,7 +97,7 @@ func openIndex(keys Keys, sealed []byte) (x index, err error) {
 			return x, err
 		}
 		if x.ID > key.LastID && !slices.Contains(key.Others, Other{x.ID, x.EarlierIDs}) {
-			return index{}, fmt.Errorf("backup %d is sealed with a key that was retired before it", x.ID)
+			return index{}, fmt.Errorf("backup %d is %w", x.ID, errRetiredKey)
 		}
 		if x.Time.After(key.Retired) {
 			x.Time = key.Retired

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 
 	"granary/internal/catalog/storage"
 	"granary/internal/piece"
@@ -29,6 +30,9 @@ func OthersAbove(ctx context.Context, client *rpc.Client, keys Keys, hosts []rpc
 	}
 	maps.DeleteFunc(s.pieces, func(name piece.Name, _ []claim) bool { return name.Gen&^Reserved <= last })
 	s.openIndexes(ctx)
+	if i := slices.IndexFunc(s.unread, unreadIndex.overlooked); i >= 0 {
+		return nil, s.unread[i].failure()
+	}
 	for _, b := range s.backups() {
 		others = append(others, Other{b.ID, b.EarlierIDs})
 	}

@@ -23,9 +23,9 @@ func (w *Writer) takeOnSchedule(ctx context.Context) {
 	for {
 		state, err := remote.Read(ctx, w.cfg.Cluster, storage.GetBackups{})
 		due := first
-		if n := len(state.Kept); n > 0 {
-			lastBackup.Set(float64(state.Kept[n-1].Time.Unix()))
-			due = state.Kept[n-1].Time.Add(period)
+		if newest, ok := state.Newest(); ok {
+			lastBackup.Set(float64(newest.Time.Unix()))
+			due = newest.Time.Add(period)
 		}
 		wait := min(due.Sub(clock.Now()), period)
 		if err == nil && (wait <= 0 || state.Restored || due.Sub(clock.Now()) > 2*period) { // a due time that far ahead means that the clock has gone back

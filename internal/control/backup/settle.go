@@ -42,12 +42,12 @@ func (w *Writer) search(ctx context.Context, state storage.Backups) (found []sto
 	if answered := s.ask(ctx, onEach, up); 2*answered < len(all) && answered < storage.Shards {
 		return nil, fmt.Errorf("%w, and only %d of %d answer", errUnsearched, answered, len(all))
 	}
-	for _, id := range s.openIndexes(ctx) {
-		if i := slices.IndexFunc(state.Kept, func(k storage.Backup) bool { return k.ID == id }); i >= 0 {
+	s.openIndexes(ctx)
+	for _, u := range s.unread {
+		if i := slices.IndexFunc(state.Kept, func(k storage.Backup) bool { return k.ID == u.id }); i >= 0 {
 			found = append(found, state.Kept[i])
-			// So many hosts are unlikely all to lie. The backup probably exists, so fail rather than overlook it.
-		} else if claimants := len(s.pieces[indexName(id)]); !state.Condemned(id) && claimants > storage.Shards-storage.ShardsNeeded {
-			return nil, fmt.Errorf("%d hosts list backup %d, and none gives its index: %w", claimants, id, s.lastErr)
+		} else if !state.Condemned(u.id) && u.overlooked() {
+			return nil, u.failure()
 		}
 	}
 	return append(found, s.backups()...), ctx.Err()
