@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -36,6 +37,40 @@ func TestDeepCheckMendsARottingBackup(t *testing.T) {
 	must(t, c.Revive(c.Names("control")...))
 	await(t, c, cluster.Whole)
 	run("token", "create", "ann")
+}
+
+func TestABackupBeyondRepairShowsAsSuchToEveryLeaderUntilItReadsWell(t *testing.T) {
+	t.Parallel()
+	c := cluster.New(t, cluster.Options{Hosts: 30})
+	takeBackup(t, c)
+	shards, err := filepath.Glob(filepath.Join(c.NodeDir("host-*"), "pieces-v1", "*", "8*-8000000000000001-*"))
+	if err != nil || len(shards) != 30 {
+		t.Fatalf("found %d shards: %v", len(shards), err)
+	}
+	flip := func() {
+		for _, path := range shards[:21] {
+			data, err := os.ReadFile(path)
+			must(t, err)
+			data[0] ^= 1
+			must(t, os.WriteFile(path, data, 0o600))
+		}
+	}
+	expect := func(lost bool, command ...string) {
+		t.Helper()
+		if out := granary(t, c, command...); strings.Contains(out, "cannot be restored") != lost {
+			t.Fatalf("%s says:\n%s", command, out)
+		}
+	}
+	flip()
+	expect(true, "fsck", "--deep")
+	expect(true, "fsck")
+	must(t, c.Kill(c.Names("control")...))
+	must(t, c.Revive(c.Names("control")...))
+	await(t, c, cluster.Whole)
+	expect(true, "fsck")
+	flip()
+	expect(false, "fsck", "--deep")
+	expect(false, "fsck")
 }
 
 func TestDeepCheckWaitsForASlowHostsBackupPiecesOrSaysSo(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"granary/internal/catalog/storage"
 )
@@ -160,3 +161,31 @@ func TestAnUploadThatAPowerCutInterruptedLeavesNothingStaged(t *testing.T) {
 }
 
 func (w *world) giveUp() { must(w, storage.GiveUpLostCommands{Through: w.view.Meta().LastID}) }
+
+func TestBackupsOfLostCommandsStandInForNoneOfTheCatalogsOwn(t *testing.T) {
+	for _, c := range []struct {
+		wait    time.Duration
+		givenUp bool
+	}{{0, false}, {keepFor, false}, {0, true}, {keepFor, true}} {
+		w := script(t)
+		w.backUp()
+		w.backUp()
+		own := w.newestBackup()
+		var lost []storage.Backup
+		for i := range uint64(3) {
+			id := w.view.Meta().LastID + 1 + i
+			lost = append(lost, storage.Backup{ID: id, LastID: id, Time: w.now, EarlierIDs: own.EarlierIDs})
+		}
+		w.loseCommands(lost...)
+		if c.givenUp {
+			w.giveUp()
+		}
+		w.now = w.now.Add(c.wait)
+		w.beginBackup() // which fails
+		newest, _ := storage.ReadBackups(w.view).Newest()
+		w.expect(!storage.MayPruneBackup(w.view, own.ID) && newest == own, "%+v: the backups are %+v", c, storage.ReadBackups(w.view))
+		w.now = w.now.Add(keepFor)
+		w.backUp()
+		w.expect(storage.MayPruneBackup(w.view, own.ID), "%+v: it stays after another has succeeded", c)
+	}
+}

@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"slices"
 
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/parallel"
 	"granary/internal/piece"
@@ -15,13 +17,13 @@ import (
 // auditReads is how many pieces of backups are read at once.
 const auditReads = 30
 
-// audit reads every piece of the opened backups, and forgets the claims to the damaged ones, so that mending
-// writes them again. It deletes none: a host that lies now may have the right bytes.
-func (w *Writer) audit(ctx context.Context, s *claims) error {
+// audit reads every piece of the opened backups, and returns the damaged ones. It deletes none: a host that lies now
+// may have the right bytes. Of the pieces that are known to be damaged, it also returns those that it could not read.
+func (w *Writer) audit(ctx context.Context, s *claims, known []storage.Location) (damaged []storage.Location, _ error) {
 	type checked struct {
 		name piece.Name
 		claim
-		damaged bool
+		damaged, good bool
 	}
 	var all []checked
 	for name, claimants := range s.pieces {
@@ -31,33 +33,65 @@ func (w *Writer) audit(ctx context.Context, s *claims) error {
 	}
 	err := parallel.For(ctx, len(all), auditReads, func(ctx context.Context, i int) error {
 		c := &all[i]
-		if w.damaged(ctx, s, c.name, c.claim) {
-			c.damaged = w.damaged(ctx, s, c.name, c.claim) // a byte may have flipped on the way
+		if c.damaged, c.good = w.check(ctx, s, c.name, c.claim); c.damaged {
+			c.damaged, c.good = w.check(ctx, s, c.name, c.claim) // a byte may have flipped on the way
 		}
 		return nil
 	})
+	judged := map[storage.Location]bool{}
 	for _, c := range all {
+		at := c.name.On(c.host.ID)
+		judged[at] = c.damaged || c.good
 		if c.damaged {
 			slog.Warn("a piece of a backup is damaged", "on", c.host.Name, "piece", c.name.String())
-			s.disbelieve([]storage.Location{c.name.On(c.host.ID)})
+			damaged = append(damaged, at)
 		}
 	}
-	return err
+	return append(damaged, slices.DeleteFunc(slices.Clone(known), func(at storage.Location) bool { return judged[at] })...), err
 }
 
-// damaged reads one piece. It is false if the host does not answer, or if the piece belongs to no opened backup.
-func (w *Writer) damaged(ctx context.Context, s *claims, name piece.Name, h claim) bool {
+// noteDamage has the catalog remember the damaged shards that have not been written again, in place of the known ones.
+func (w *Writer) noteDamage(ctx context.Context, s *claims, layouts []layout, known, damaged []storage.Location) error {
+	var left []storage.Location
+	found := map[piece.Name][]storage.Location{}
+	for _, at := range damaged {
+		found[piece.NameAt(at)] = append(found[piece.NameAt(at)], at)
+	}
+	roster := w.cfg.Cluster.Roster()
+	for _, l := range slices.Backward(layouts) {
+		for segment, shards := range l.segments {
+			for i, p := range shards {
+				if host, _ := roster.Member(p.Node); !s.asked[host.Name] {
+					left = append(left, found[shardName(l.ID, segment, i)]...)
+				}
+			}
+		}
+		if len(l.segments) == 0 { // its index has not been read, so nothing new is known of it
+			left = append(left, slices.DeleteFunc(slices.Clone(known), func(at storage.Location) bool { return at.Gen != Reserved|l.ID })...)
+		}
+	}
+	if slices.Equal(left, known) {
+		return nil
+	}
+	if _, err := remote.Do(ctx, w.cfg.Cluster, storage.NoteBackupDamage{Shards: left}); catalog.CodeOf(err) != catalog.Upgrading {
+		return err
+	}
+	return nil
+}
+
+// check reads one piece. Both results are false if the host does not answer, or if the piece belongs to no opened backup.
+func (w *Writer) check(ctx context.Context, s *claims, name piece.Name, h claim) (damaged, good bool) {
 	x, opened := s.indexes[name.Gen&^Reserved]
 	if opened && name == indexName(x.ID) {
 		_, err := s.fetchIndex(ctx, name, h)
-		return errors.Is(err, errBadIndex)
+		return errors.Is(err, errBadIndex), err == nil
 	}
 	segment := slices.IndexFunc(x.Segments, func(g storage.Generation) bool { return g.Shards[0].Attempt == name.Attempt })
 	if segment < 0 || name.Index >= storage.Shards {
-		return false
+		return false, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	_, err := w.fleet.Check(ctx, x.Segments[segment].WithOnly(name.On(h.host.ID)), int(name.Index))
-	return shardio.Suspect(err)
+	return shardio.Suspect(err), err == nil
 }

@@ -77,6 +77,19 @@ func (s *claims) newest() map[uint64]index {
 	return newest
 }
 
+// holders returns the hosts that claim any piece of a backup.
+func (s *claims) holders(id uint64) map[catalog.NodeID]bool {
+	holders := map[catalog.NodeID]bool{}
+	for name, claimants := range s.pieces {
+		if name.Gen == Reserved|id {
+			for _, h := range claimants {
+				holders[h.host.ID] = true
+			}
+		}
+	}
+	return holders
+}
+
 func shardName(id uint64, segment, shard int) piece.Name {
 	return piece.Name{Gen: Reserved | id, Attempt: segmentAttempt(segment), Index: uint8(shard)}
 }

@@ -25,7 +25,7 @@ func idsOf(kept []storage.Backup) (ids []uint64) {
 
 // Mend rebuilds the shards that the kept backups have lost, and gives their indexes to the hosts that lack them.
 // It renews the Report as it goes, also if it fails. If deep, it waits for slow hosts, reads every piece,
-// and takes a damaged one for lost.
+// and takes a damaged one for lost until it has been written again or read as good.
 func (w *Writer) Mend(ctx context.Context, deep bool) error {
 	on := fanOut(onMost)
 	if deep {
@@ -51,7 +51,9 @@ func (w *Writer) mend(ctx context.Context, on fanOut, deep bool) (unanswered, fa
 	if answered := s.ask(ctx, on, up); answered < len(up) {
 		unanswered = fmt.Errorf("%d hosts do not say which backups they have: %w", len(up)-answered, s.lastErr)
 	}
+	var knownDamage []storage.Location
 	if err := w.read(func(v *catalog.View) error {
+		knownDamage = storage.BackupDamage(v)
 		mayPrune := prunable(v)
 		maps.DeleteFunc(s.pieces, func(name piece.Name, _ []claim) bool { return mayPrune(name) })
 		maps.DeleteFunc(w.indexes, func(id uint64, _ index) bool { return mayPrune(indexName(id)) })
@@ -63,13 +65,16 @@ func (w *Writer) mend(ctx context.Context, on fanOut, deep bool) (unanswered, fa
 	s.openIndexes(ctx)
 	w.indexes = s.indexes
 	failure = w.adoptLate(ctx, s)
+	damaged := knownDamage
 	if deep {
-		failure = errors.Join(failure, w.audit(ctx, s))
+		damaged, err = w.audit(ctx, s, knownDamage)
+		failure = errors.Join(failure, err)
 	}
+	s.disbelieve(damaged)
 
 	layouts := make([]layout, len(state.Kept))
 	for i, kept := range state.Kept {
-		layouts[i].Backup = kept
+		layouts[i].Backup, layouts[i].holders = kept, s.holders(kept.ID)
 		for segment := range s.indexes[kept.ID].Segments {
 			g, _ := w.shortfall(s, s.indexes[kept.ID], segment)
 			layouts[i].segments = append(layouts[i].segments, g.Shards)
@@ -88,6 +93,7 @@ func (w *Writer) mend(ctx context.Context, on fanOut, deep bool) (unanswered, fa
 		}
 		publish(false)
 	}
+	failure = errors.Join(failure, w.noteDamage(ctx, s, layouts, knownDamage, damaged))
 	// Each host takes the indexes at its own pace, and one that is cut short gets the rest next time.
 	sealed := map[uint64][]byte{}
 	for _, kept := range state.Kept {

@@ -11,8 +11,9 @@ import (
 // layout is where one backup's shards lie.
 type layout struct {
 	storage.Backup
-	segments []storage.Pieces // none if no host gives its index
-	stuck    bool             // it could not be mended
+	segments []storage.Pieces        // none if no host gives its index
+	holders  map[catalog.NodeID]bool // the hosts that list any piece of it
+	stuck    bool                    // it could not be mended
 }
 
 // Report is what the last mending found. It is never modified. A nil *Report may be used, and knows nothing.
@@ -34,13 +35,14 @@ func (r *Report) next(layouts []layout, hosts []storage.Node, answered map[strin
 		l.segments = slices.Clone(l.segments)
 		next.layouts = append(next.layouts, l)
 	}
+	silent := len(slices.DeleteFunc(slices.Clone(hosts), func(n storage.Node) bool { return answered[n.Name] }))
 	for _, host := range hosts {
 		if !host.Draining {
 			continue
 		}
 		var d Drain
 		for _, l := range layouts {
-			left := l.shardsOn(host.ID, answered[host.Name])
+			left := l.shardsOn(host.ID, answered[host.Name], silent)
 			d.Left += left
 			if l.stuck {
 				d.Stuck += left
@@ -61,9 +63,12 @@ func (r *Report) drain(host catalog.NodeID) (d Drain, known bool) {
 }
 
 // shardsOn counts the segments of which this host may have a shard that is needed. If the host has not answered, it may
-// have any shard that was not found elsewhere.
-func (l layout) shardsOn(host catalog.NodeID, answered bool) (n int64) {
-	if len(l.segments) == 0 {
+// have any shard that was not found elsewhere. silent is how many hosts have not answered.
+func (l layout) shardsOn(host catalog.NodeID, answered bool, silent int) (n int64) {
+	switch {
+	case !answered && len(l.holders)+silent < storage.ShardsNeeded: // lost commands have deleted it, or it is beyond saving
+		return 0
+	case len(l.segments) == 0 && (l.holders[host] || !answered):
 		return 1
 	}
 	for _, shards := range l.segments {

@@ -152,10 +152,38 @@ func (r Restore) choose(s *claims) (x index, _ error) {
 	for _, id := range ids {
 		r.Progress("The hosts have backup %d, taken at %s.", id, s.indexes[id].Time.Format(time.RFC3339))
 	}
-	if x = r.pick(s); r.ID != 0 && x.ID != r.ID {
+	x = r.pick(s)
+	if err := r.checkUnread(s, x); err != nil {
+		return index{}, err
+	}
+	if r.ID != 0 && x.ID != r.ID {
 		return index{}, fmt.Errorf("there is no backup %d; the hosts have %v", r.ID, ids)
 	}
 	return x, nil
+}
+
+// checkUnread names the backups that many hosts list and that did not open. It fails if one of them was asked for,
+// or if it may yet open and may be a better choice than x.
+func (r Restore) checkUnread(s *claims, x index) (err error) {
+	answered := 0
+	for _, ok := range s.asked {
+		if ok {
+			answered++
+		}
+	}
+	for _, u := range s.unread {
+		if u.id == r.ID {
+			return u.failure()
+		}
+		if u.hosts <= min(mostLiars, answered/2) {
+			continue
+		}
+		r.Progress("%v.", u.failure())
+		if older := x.EarlierIDs < u.id && u.id < x.ID; r.ID == 0 && !older && !u.locked() {
+			err = fmt.Errorf("nothing was restored, because backup %d may be the newest and cannot be read now; try again, or go without it with --backup %d", u.id, x.ID)
+		}
+	}
+	return err
 }
 
 // pick returns the backup that was asked for if it has been found, and else the newest. Only their times can

@@ -102,8 +102,8 @@ func describeCatalog(v *catalog.View, census *repair.Census, out *leaderapi.Stat
 	out.Staging.BacklogBytes, out.Staging.BacklogAgeSeconds = m.StagedBytes, backlogAge(v).Seconds()
 	out.LastCleanup = files.LastCleanup(v)
 	out.UnauditedAgeSeconds = verify.UnauditedAge(v, clock.Now()).Seconds()
-	if b := storage.ReadBackups(v); len(b.Kept) > 0 {
-		out.LastBackup = b.Kept[len(b.Kept)-1].Time
+	if b, ok := storage.ReadBackups(v).Newest(); ok {
+		out.LastBackup = b.Time
 	}
 }
 
