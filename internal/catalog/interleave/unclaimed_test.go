@@ -176,7 +176,7 @@ func TestBackupsOfLostCommandsStandInForNoneOfTheCatalogsOwn(t *testing.T) {
 			id := w.view.Meta().LastID + 1 + i
 			lost = append(lost, storage.Backup{ID: id, LastID: id, Time: w.now, EarlierIDs: own.EarlierIDs})
 		}
-		w.loseCommands(lost...)
+		w.loseCommands(append(lost, storage.ReadBackups(w.view).Kept...)...)
 		if c.givenUp {
 			w.giveUp()
 		}
