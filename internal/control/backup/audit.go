@@ -33,7 +33,8 @@ func (w *Writer) audit(ctx context.Context, s *claims, known []storage.Location)
 	}
 	err := parallel.For(ctx, len(all), auditReads, func(ctx context.Context, i int) error {
 		c := &all[i]
-		if c.damaged, c.good = w.check(ctx, s, c.name, c.claim); c.damaged {
+		c.damaged, c.good = w.check(ctx, s, c.name, c.claim)
+		if c.damaged {
 			c.damaged, c.good = w.check(ctx, s, c.name, c.claim) // a byte may have flipped on the way
 		}
 		return nil

@@ -75,7 +75,8 @@ func TestAHostThatMakesUpIndexesIsSoonSkipped(t *testing.T) {
 		sealed[id+1] = []byte("noise")
 	}
 	s, reads := indexHosts(t, 1, only(KeyOf(rpc.NewSecret())), sealed)
-	if s.openIndexes(t.Context()); reads.Load() > int64(hostPatience/leastCostOfACopy) {
+	s.openIndexes(t.Context())
+	if reads.Load() > int64(hostPatience/leastCostOfACopy) {
 		t.Errorf("it was asked %d times", reads.Load())
 	}
 }
