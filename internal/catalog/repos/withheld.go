@@ -13,9 +13,14 @@ type asRestored struct {
 	Name        string
 	Commits     uint64
 	Discussions int
+	RefsChanged uint64
+	// Discussed is set when a discussion is added to or edited, which the repository's own row does not show.
+	Discussed bool
 }
 
-func (r Repo) asRestored() asRestored { return asRestored{r.Name, r.Commits, r.Discussions} }
+func (r Repo) asRestored() asRestored {
+	return asRestored{Name: r.Name, Commits: r.Commits, Discussions: r.Discussions, RefsChanged: r.RefsChanged}
+}
 
 // withheldRepos has the repositories that a restore made private, until their visibility is set again.
 var withheldRepos = catalog.NewTable[asRestored](0xcf).AddedIn(catalog.V5) // repository
@@ -47,6 +52,14 @@ func (c Withhold) Apply(tx *catalog.Tx) (catalog.RepoID, error) {
 func (Withhold) Audit(tx *catalog.Tx, _ catalog.RepoID) {
 	for _, w := range repoRows.Written(tx) {
 		tx.Record(w.Now.Act(0, "repo.withhold", "private, because the hub was restored"))
+	}
+}
+
+// NoteDiscussed keeps Republish from publishing what has just been written in a discussion, if the repository is withheld.
+func NoteDiscussed(tx *catalog.Tx, id catalog.RepoID) {
+	if was, withheld := withheldRepos.Get(tx.View, catalog.IDKey(id)); withheld {
+		was.Discussed = true
+		withheldRepos.Put(tx, catalog.IDKey(id), was)
 	}
 }
 

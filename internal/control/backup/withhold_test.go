@@ -9,7 +9,10 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/catalogtest"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/branching"
+	"granary/internal/catalog/repos/discussions"
 	"granary/internal/catalog/repos/lifecycle"
+	"granary/internal/catalog/repos/threads"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/catalog/storage"
 	"granary/internal/must"
@@ -76,5 +79,29 @@ func TestARestoreMakesEverythingPrivateUntilItIsPublishedAgain(t *testing.T) {
 	}
 	if got := len(publicRepos(r)); got != many+1 || !slices.Equal(changed, []string{"admin/pushed"}) || privateByDefault() != 2 {
 		t.Errorf("%d repositories are public, %v have changed, and %d accounts are private by default", got, changed, privateByDefault())
+	}
+}
+
+func TestWordsWrittenSinceARestoreAreNotPublished(t *testing.T) {
+	r := catalogtest.New(t)
+	discussed := func(name string) catalog.RepoID {
+		repo := r.NewRepo("admin/" + name)
+		catalogtest.Do(r, discussions.OpenDiscussion{User: r.Admin, Repo: repo, Title: "Plans", Text: "None yet"})
+		return repo
+	}
+	commented, retitled, edited, hidden := discussed("commented"), discussed("retitled"), discussed("edited"), discussed("hidden")
+	tagged, branched, untouched := discussed("tagged"), discussed("branched"), discussed("untouched")
+	catalogtest.Do(r, branching.CreateRef{User: r.Admin, Repo: untouched, Tag: true, Name: "v1", From: "main"})
+	must.Do(Restore{}.amend(r.DB, storage.Backup{ID: 1}, nil, 0))
+
+	catalogtest.Do(r, discussions.Discuss{User: r.Admin, Repo: commented, Num: 1, Type: threads.Commented, Comment: "secret"})
+	catalogtest.Do(r, discussions.Discuss{User: r.Admin, Repo: retitled, Num: 1, Type: threads.Retitled, Value: "secret"})
+	catalogtest.Do(r, discussions.EditComment{User: r.Admin, Repo: edited, Num: 1, Event: 1, Text: "secret"})
+	catalogtest.Do(r, discussions.EditComment{User: r.Admin, Repo: hidden, Num: 1, Event: 1, Hide: true})
+	catalogtest.Do(r, branching.CreateRef{User: r.Admin, Repo: tagged, Tag: true, Name: "v1", From: "main", Message: "secret"})
+	catalogtest.Do(r, branching.CreateRef{User: r.Admin, Repo: branched, Name: "secret", From: "main"})
+	changed := republish(r, repos.Republish{By: r.Admin})
+	if got := publicRepos(r); !slices.Equal(got, []string{"admin/hidden", "admin/untouched"}) || len(changed) != 5 {
+		t.Errorf("%v are public, and %v have changed", got, changed)
 	}
 }

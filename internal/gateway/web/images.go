@@ -30,14 +30,16 @@ func (d document) image(source string) string {
 	return d.locate("resolve", u.Path) + tail
 }
 
-// downloadOf recognises the address of one of the repository's files, under any of its names, and returns its path on this hub.
+// downloadOf recognises the address of one of the repository's files, under any of its names in any case, and returns its path on this hub.
 func downloadOf(repo repos.Repo, u *url.URL) (string, bool) {
 	if !path.IsAbs(u.Path) || path.Clean(u.Path) != u.Path {
 		return "", false
 	}
+	escaped := u.EscapedPath()
 	for _, name := range append([]string{repo.Name}, repo.Former...) {
-		if _, file, ok := strings.Cut(u.EscapedPath(), "/"+name+"/resolve/"); ok {
-			return repo.Path() + "/resolve/" + file, true
+		before, file, ok := strings.Cut(strings.ToLower(escaped), "/"+strings.ToLower(name)+"/resolve/")
+		if ok && strings.HasSuffix(before, "/datasets") == (repo.Type == repos.Dataset) {
+			return repo.Path() + "/resolve/" + escaped[len(escaped)-len(file):], true
 		}
 	}
 	return "", false
