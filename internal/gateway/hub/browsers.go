@@ -7,6 +7,7 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/pinning"
 )
 
 // wantsPage reports whether a browser is following a link. Some libraries also accept HTML by default, but not XHTML.
@@ -17,7 +18,7 @@ func wantsPage(r *http.Request) bool {
 // downloadRoute is route for the URLs of files, which browsers open too. It accepts a browser's session, and if there
 // is nothing to download, it lets the web pages say why.
 func (s *Server) downloadRoute(t repos.RepoType, serve func(*call) error) http.Handler {
-	route := s.route(t, inRepo(accounts.Read, serve))
+	route := pinning.Settling(s.route(t, inRepo(accounts.Read, serve)))
 	return api.WithSession(api.Handler(func(w http.ResponseWriter, r *http.Request) error {
 		err := route(w, r)
 		if err == nil || s.Fallback == nil || !wantsPage(r) {

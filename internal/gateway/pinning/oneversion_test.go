@@ -150,3 +150,21 @@ func TestSquashingAPullRequestDoesNotHideAReplacement(t *testing.T) {
 	r.Want(200, "ann", "POST "+hubtest.Model+"/super-squash/refs%2Fpr%2F1", `{"message":"squash"}`)
 	r.process().ask(412, "GET /ann/model/resolve/refs%2Fpr%2F1/weights", nil, "Range", "bytes=100-")
 }
+
+func TestSquashingAPullRequestDoesNotHideAChangeThatWasTakenBack(t *testing.T) {
+	r := newOldRig(t)
+	r.resize(1000)
+	r.Want(200, "ann", "POST "+hubtest.Model+"/commit/main?create_pr=1", hubtest.Header+hubtest.File("weights", make([]byte, 2000)))
+	r.Want(200, "ann", "POST "+hubtest.Model+"/commit/refs%2Fpr%2F1", hubtest.Header+hubtest.File("weights", make([]byte, 1000)))
+	r.Want(200, "ann", "POST "+hubtest.Model+"/super-squash/refs%2Fpr%2F1", `{"message":"squash"}`)
+	r.process().ask(412, "GET /ann/model/resolve/refs%2Fpr%2F1/weights", nil, "Range", "bytes=100-")
+	r.process().ask(206, "GET"+weights, nil, "Range", "bytes=100-")
+}
+
+func TestAFileThatAPullRequestAddsHasReplacedNone(t *testing.T) {
+	r := newRig(t)
+	r.Want(200, "ann", "POST "+hubtest.Model+"/commit/main?create_pr=1", hubtest.Header+hubtest.File("weights", make([]byte, 1000)))
+	for _, part := range []string{"bytes=100-", "bytes=-8", "bytes=100-199"} {
+		r.process().ask(206, "GET /ann/model/resolve/refs%2Fpr%2F1/weights", nil, "Range", part)
+	}
+}

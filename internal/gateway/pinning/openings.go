@@ -11,8 +11,8 @@ package pinning
 //	                          hash from paths-info, but uses the second request by itself too
 //
 // It is known by its token and its User-Agent, and so looks like every other process that has those. Two things keep
-// one that opens a new version from vouching for another that is reading the old. It has to wait for freshness.Settling,
-// in which the other's next request is refused. And while a file has just been replaced, its ranges must come from the
+// one that opens a new version from vouching for another that is reading the old. It has to wait (settling.go),
+// and meanwhile the other's next request is refused. And while a file has just been replaced, its ranges must come from the
 // machine that opened it.
 
 import (
@@ -93,15 +93,13 @@ func (v *version) hasOpened(part string) bool {
 
 // open records that the caller has opened this version, unless the URL never meant another and so needs no record.
 func (v *version) open() {
-	if !v.hasOpenings() || !v.changedSince(ever) {
+	if !v.hasOpenings() || !v.changedSince(ever) || !v.hasSettled() {
 		return
 	}
 	machines := []string{""}
 	if machine := v.machine(); machine != "" && !api.IsRust(v.Request) {
 		machines = append(machines, machine)
 	}
-	wait := min(v.lastChange().Add(freshness.Settling).Sub(clock.Now()), freshness.Settling)
-	v.err = cmp.Or(v.err, clock.Sleep(v.Request.Context(), wait))
 	for _, machine := range machines {
 		if v.isOpenOn(machine) || v.err != nil {
 			continue

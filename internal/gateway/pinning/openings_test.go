@@ -10,6 +10,7 @@ import (
 	"granary/internal/gateway/hub/hubtest"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/pinning"
+	"granary/internal/must"
 )
 
 var (
@@ -125,4 +126,22 @@ func TestDuringAnUpgradeOnlyAFileThatWasJustReplacedIsRefused(t *testing.T) {
 	r.resize(3000)
 	r.alone(412, "GET", "bytes=100-199")
 	r.alone(200, "GET", "", rustOne...)
+}
+
+// Its caller takes the answer for the version that its next request will fetch, and another may have opened a newer one by then.
+func TestAnOpeningThatWaitedIsOfTheVersionAtTheEndOfItsWait(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.Control.Behind.Store(int64(-time.Minute)) // so that every version counts as unsettled, however slowly this runs
+	r.resize(1000, 2000)
+	began, answer := time.Now(), make(chan hubtest.Answer)
+	go func() { answer <- must.Get(r.Send("ann", "HEAD"+weights, "")) }()
+	time.Sleep(freshness.Settling / 10)
+	r.resize(3000)
+	inTime := time.Since(began) < freshness.Settling
+	if got := <-answer; got.StatusCode != 200 || inTime && got.ContentLength != 3000 {
+		t.Errorf("status %d, and a file of %d bytes", got.StatusCode, got.ContentLength)
+	}
+	r.alone(200, "HEAD", "") // a clock that is ahead costs only the wait
+	r.alone(206, "GET", "bytes=100-199")
 }

@@ -7,6 +7,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/discussions"
+	"granary/internal/catalog/repos/freshness"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/threads"
 	"granary/internal/catalog/repos/trash"
@@ -35,6 +36,9 @@ func (c Squash) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 	}
 	trash.StartReport(tx, c.Repo)
 	if strings.HasPrefix(ref.Name, refname.PullPrefix) && tx.Has(catalog.PullsOwnTheirCommits) {
+		if tx.Has(catalog.OpeningsAreRecorded) {
+			freshness.NoteRefReassigned(tx, c.Repo, ref.Name) // its history will not show that any commit is missing
+		}
 		id, err := discussions.SquashPull(tx, &repo, c.User, ref.Name, c.Summary)
 		return id, cmp.Or(err, committing.CheckMessage(c.Summary, ""), trash.SettleRefs(tx, c.User, c.Repo, "squash"))
 	} else if !strings.HasPrefix(ref.Name, refname.BranchPrefix) {

@@ -15,7 +15,7 @@ import (
 )
 
 // Reassigned says when a name last lost its meaning other than by a commit: a repository's name was
-// freed or taken over, or a branch or tag was deleted or overwritten.
+// freed or taken over, a branch or tag was deleted or overwritten, or a pull request was squashed.
 type Reassigned struct {
 	Time    time.Time
 	Command uint64
@@ -38,7 +38,7 @@ func NoteNameReassigned(tx *catalog.Tx, t repos.RepoType, name string) {
 	noteReassigned(tx, repos.NameKey(t, name))
 }
 
-// NoteRefReassigned records that the full name of a branch or tag loses its meaning now.
+// NoteRefReassigned records that the full name of a ref loses its meaning now.
 func NoteRefReassigned(tx *catalog.Tx, repo catalog.RepoID, ref string) {
 	noteReassigned(tx, refKey(repo, ref))
 }
@@ -62,6 +62,9 @@ func (q LastReassigned) Run(v *catalog.View) (last Reassigned, _ error) {
 	ref, _ := revisions.FindRef(v, q.Repo, q.Rev)
 	// A tag can take the name of a deleted branch, and the reverse.
 	branch, tag := refname.Full(strings.TrimPrefix(strings.TrimPrefix(ref.Name, refname.BranchPrefix), refname.TagPrefix), false)
+	if refname.PullNumber(ref.Name) != 0 {
+		branch = ref.Name
+	}
 	for _, name := range []catalog.Key{repos.NameKey(q.Type, q.Name), refKey(q.Repo, branch), refKey(q.Repo, tag)} {
 		if r, _ := reassignments.Get(v, sharedRowKey(name)); r.Command > last.Command {
 			last = r

@@ -81,9 +81,6 @@ func (q GetReplaced) search(v *catalog.View, c revisions.Commit) (found []Earlie
 		if !ok || len(found) >= mostEarlier {
 			break
 		}
-		if c.Pull != parent.Pull { // squashing a pull request leaves only such a commit
-			found = append(found, Earlier{AnySize, c.Seq, c.Time})
-		}
 		old := f.File(parent.Root, q.Path)
 		if old.Kind == trees.NoEntry {
 			c = parent
