@@ -139,4 +139,34 @@ const (
 	UndosMarkRegularFiles = V5
 	// PurgesIgnoreOtherUndos keeps a purge one change while another change to its repository is being undone.
 	PurgesIgnoreOtherUndos = V5
+	// AddingAMemberKeepsTheirRole leaves a role from a group as it is when its holder is added as a member again.
+	AddingAMemberKeepsTheirRole = V5
+	// OrganisationsKeepAnAdmin keeps an organisation's last admin from stepping down.
+	OrganisationsKeepAnAdmin = V5
+	// SignInsAreOrdered refuses a sign-in that would change the roles which a later one may have set.
+	SignInsAreOrdered = V5
+	// LinksNeedALastingToken refuses an operator's link that is asked for with a token that expires.
+	LinksNeedALastingToken = V5
+	// ApprovalsAreFollowed ties a device's approval to the token that gave it, and keeps it after it is collected.
+	ApprovalsAreFollowed = V5
+	// DatasetPushesAreAsked has gateways find out whether a push of the datasets library wants a private repository.
+	DatasetPushesAreAsked = V5
+	// OwnBackupsAreKeptApart leaves adopted backups out when it counts which backups are the newest, and thins the others.
+	OwnBackupsAreKeptApart = V5
+	// AgendasAreStored keeps the checks that each host is due in the catalog, for the next leader: see storage/agenda.go.
+	AgendasAreStored = V5
+	// DeletedTagsHoldForTheGrace keeps a squash from releasing the commits of deleted tags, and has cleanup go through those in steps.
+	DeletedTagsHoldForTheGrace = V5
+	// NewIDsSpareRefs keeps a new commit id, or an imported one, from starting with the name of a branch or tag.
+	NewIDsSpareRefs = V5
+	// ProposalsStayApart keeps outsiders' bytes apart from the owner's through an undelete, a move, and the closing of one of
+	// several pull requests that have them.
+	ProposalsStayApart = V5
+	// QuotasAreNotToldToOutsiders leaves the owner's quota out of the refusal of an outsider's commit.
+	QuotasAreNotToldToOutsiders = V5
+	// OpeningsAreRecorded keeps which version of a file a reader with no cookies has opened, and lets a gateway ask for all
+	// of a path's earlier files: see package freshness. It also counts the squash of a pull request as a reassignment.
+	OpeningsAreRecorded = V5
+	// ReleasesNoteWhatStays records when a removed commit or page last shared an object that stays: see objects.Left.
+	ReleasesNoteWhatStays = V5
 )
