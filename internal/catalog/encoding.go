@@ -28,6 +28,9 @@ func Marshal(v any) []byte {
 // Unmarshal is the reverse of Marshal.
 func Unmarshal(b []byte, v any) error { return decMode.Unmarshal(b, v) }
 
+// UnmarshalFirst decodes the first of several values, and returns the bytes after it.
+func UnmarshalFirst(b []byte, v any) ([]byte, error) { return decMode.UnmarshalFirst(b, v) }
+
 // check panics on an error that a replica cannot carry on from, such as a failed disk or a row that cannot be decoded.
 func check(err error) {
 	if err != nil {

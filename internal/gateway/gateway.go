@@ -110,14 +110,14 @@ func New(cfg Config) (g *Gateway, err error) {
 	cfg.Cluster.LimitCache(int(heap / 12))
 	bundles := bundleread.New(cfg.Cluster, shardio.New(cfg.Cluster))
 	g.cache, err = cache.New(cache.Config{Dir: cfg.Dir, Size: cfg.CacheSize, Memory: cacheMemory, Heap: (heap - leastHeap) / 4,
-		Cluster: cfg.Cluster, Origin: bundles})
+		Index: cfg.Memory / 16, Cluster: cfg.Cluster, Origin: bundles})
 	if err != nil {
 		return nil, err
 	}
 	cfg.Cluster.Report(admin.CacheReport, func() any { return g.cache.Stats() })
 	auth := &api.Auth{Cluster: cfg.Cluster, AnonymousRead: cfg.AnonymousRead, Provider: cfg.Provider}
-	g.reader = fileread.New(g.cache, cfg.CacheSize)
-	g.finder = dedup.New(cfg.Cluster, g.reader, cfg.Secret)
+	g.reader = fileread.New(g.cache, cfg.CacheSize, heap/32)
+	g.finder = dedup.New(cfg.Cluster, g.reader, cfg.Secret, heap/24)
 	g.worker = hashrelay.NewWorker(bundles, nil, cfg.Cluster.Roster, cfg.Memory/16)
 	g.hasher = filehash.New(filehash.Config{Cluster: cfg.Cluster, Cache: g.cache, Files: g.reader, Dedup: g.finder, Kept: bundles.Kept,
 		Relay: hashrelay.NewClient(cfg.Cluster, g.worker), Worker: g.worker, Memory: cfg.Memory / 16})

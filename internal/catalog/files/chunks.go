@@ -3,8 +3,6 @@ package files
 // This file says which chunks each recorded file has, which is what compaction must keep.
 
 import (
-	"bytes"
-	"fmt"
 	"iter"
 	"slices"
 	"sync"
@@ -16,25 +14,6 @@ import (
 )
 
 func init() { catalog.RegisterCommand(catalog.V2, "DescribeFile", DescribeFile{}) }
-
-// termListVersion is the first byte of a term list that is stored in bundles. The list follows in
-// the catalog's encoding.
-const termListVersion = 1
-
-// EncodeTerms returns the bytes under which a long term list is stored.
-func EncodeTerms(terms []Term) []byte {
-	return append([]byte{termListVersion}, catalog.Marshal(terms)...)
-}
-
-// DecodeTerms is the reverse of EncodeTerms.
-func DecodeTerms(raw []byte) (terms []Term, _ error) {
-	list, ok := bytes.CutPrefix(raw, []byte{termListVersion})
-	if !ok {
-		return nil, fmt.Errorf("the term list has version %v, which this release cannot read", raw[:min(len(raw), 1)])
-	}
-	err := catalog.Unmarshal(list, &terms)
-	return terms, err
-}
 
 // maxListedBytes bounds Recipe.Listed. It is enough for MaxFileBundles of the usual 1,024 chunks.
 const maxListedBytes = 8 << 20

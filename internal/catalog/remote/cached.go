@@ -95,7 +95,11 @@ type answers struct {
 	era   uint64
 }
 
-const answerBytes = 96 << 20
+const (
+	answerBytes = 96 << 20
+	// flightSize is the encoded size of an answer that takes as much memory as an entry itself does.
+	flightSize = 192
+)
 
 func newAnswers() *answers {
 	a := &answers{most: answerBytes}
@@ -160,17 +164,19 @@ func fetch[R any](c *Client, req catalog.Request, id [32]byte, f *flight) {
 	defer cancel()
 	reply, err := c.query(ctx, req)
 	f.err = err
-	if err != nil {
-		return
+	if err == nil {
+		f.value, f.err = catalog.Result[R](reply)
+		f.readAt, f.scope, f.read = reply.Versions.LastCommand, reply.Scope, true
 	}
-	f.value, f.err = catalog.Result[R](reply)
-	f.readAt, f.scope, f.read = reply.Versions.LastCommand, reply.Scope, true
 
 	a := c.answers
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if stored, _ := a.byKey.Peek(id); stored == f {
-		f.size = len(reply.Value)
+		f.size = flightSize + len(reply.Value)
+		if f.err != nil {
+			f.size += len(f.err.Error()) // a refusal may quote a long name from the query
+		}
 		for a.bytes += f.size; a.bytes > a.most; {
 			a.byKey.RemoveOldest()
 		}

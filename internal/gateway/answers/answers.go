@@ -3,30 +3,25 @@
 package answers
 
 import (
-	"sync"
-
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/singleflight"
+
+	"granary/internal/gateway/memory"
 )
 
 // Cache keeps the answers that were used last.
 type Cache struct {
-	flights  singleflight.Group
-	mu       sync.Mutex
-	byKey    *simplelru.LRU[string, []byte]
-	bytes    int
-	capacity int // bytes
+	*memory.Cache[string, []byte]
+	flights singleflight.Group
 }
 
 // New returns a cache that keeps up to capacity bytes.
 func New(capacity int) *Cache {
-	c := &Cache{capacity: capacity}
-	c.byKey, _ = simplelru.NewLRU(1<<14, func(key string, body []byte) { c.bytes -= len(key) + len(body) })
-	return c
+	return &Cache{Cache: memory.NewCache(int64(capacity), func(key string, body []byte) int64 { return int64(len(key) + cap(body)) })}
 }
 
 // Get returns the answer for a key, and calls build if there is none. What build makes must depend on nothing but the
-// key. Callers that ask for the same key at the same time share one call.
+// key. Callers that ask for the same key at the same time share one call. It runs in the first one's request, so it can
+// use the memory that this has reserved.
 func (c *Cache) Get(key string, build func() ([]byte, error)) ([]byte, error) {
 	shared, err, _ := c.flights.Do(key, func() (any, error) {
 		if body, ok := c.LookUp(key); ok {
@@ -39,22 +34,4 @@ func (c *Cache) Get(key string, build func() ([]byte, error)) ([]byte, error) {
 		return body, err
 	})
 	return shared.([]byte), err
-}
-
-// LookUp returns an answer if it is kept.
-func (c *Cache) LookUp(key string) ([]byte, bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.byKey.Get(key)
-}
-
-// Keep adds an answer.
-func (c *Cache) Keep(key string, body []byte) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.byKey.Remove(key)
-	c.byKey.Add(key, body)
-	for c.bytes += len(key) + len(body); c.bytes > c.capacity; {
-		c.byKey.RemoveOldest()
-	}
 }

@@ -16,6 +16,7 @@
 package cache
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -50,6 +51,7 @@ type Config struct {
 	Size    int64  // bytes of memory and disk together
 	Memory  int64  // the most of Size to keep in memory; 0 is an eighth of the machine's
 	Heap    int64  // how much of Memory frames may take on the Go heap; they get at least an eighth of it
+	Index   int64  // the memory, beside Memory, for the records of the pages on disk; 0 is 64 MiB
 	Cluster *remote.Client
 	Origin  Origin
 }
@@ -101,7 +103,7 @@ func newCache(cfg Config, client *rpc.Client, members membership) (*Cache, error
 		diskTurns: semaphore.NewWeighted(32), peerTurns: semaphore.NewWeighted(128),
 		tableTurns: semaphore.NewWeighted(128), originTurns: semaphore.NewWeighted(128),
 		unsaved: make(chan *page, m.most/PageLen+1024),
-		memory:  m, policy: newPolicy(cfg.Size - m.least),
+		memory:  m, policy: newPolicy(cfg.Size-m.least, cmp.Or(cfg.Index, 64<<20)),
 	}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.peers.ctx = c.ctx

@@ -25,13 +25,14 @@ import (
 //
 // The exceptions protect only pages that were used within staleAfter.
 type policy struct {
-	capacity int64
-	files    map[key]*entry
-	borrowed queue[*entry]                  // pages that another gateway owns
-	next     queue[*entry]                  // pages that another gateway owns, and for which this one is next in line
-	once     queue[*entry]                  // owned pages that were used only once, or were pushed out of the queue below
-	again    queue[*entry]                  // owned pages that have been used again, up to half of the capacity
-	ghosts   *simplelru.LRU[key, time.Time] // when each of some pages that are not on disk was last used
+	capacity  int64
+	mostFiles int
+	files     map[key]*entry
+	borrowed  queue[*entry]                  // pages that another gateway owns
+	next      queue[*entry]                  // pages that another gateway owns, and for which this one is next in line
+	once      queue[*entry]                  // owned pages that were used only once, or were pushed out of the queue below
+	again     queue[*entry]                  // owned pages that have been used again, up to half of the capacity
+	ghosts    *simplelru.LRU[key, time.Time] // when each of some pages that are not on disk was last used
 }
 
 const staleAfter = 15 * time.Minute
@@ -54,9 +55,11 @@ type entry struct {
 	place *list.Element
 }
 
-func newPolicy(capacity int64) *policy {
-	ghosts, _ := simplelru.NewLRU[key, time.Time](int(4*capacity/PageLen)+1, nil)
-	return &policy{capacity: capacity, files: map[key]*entry{}, ghosts: ghosts}
+// newPolicy returns a policy for capacity bytes of disk, whose own records take up to index bytes of memory.
+func newPolicy(capacity, index int64) *policy {
+	const perFile, perGhost = 256, 192
+	ghosts, _ := simplelru.NewLRU[key, time.Time](int(min(4*capacity/PageLen, index/4/perGhost))+1, nil)
+	return &policy{capacity: capacity, mostFiles: int(index / 4 * 3 / perFile), files: map[key]*entry{}, ghosts: ghosts}
 }
 
 func (p *policy) bytes() int64 { return p.borrowed.bytes + p.next.bytes + p.once.bytes + p.again.bytes }
@@ -91,7 +94,7 @@ func (p *policy) use(k key, c claim, now time.Time) bool {
 // even if the answer is no.
 func (p *policy) admit(f file, c claim, now time.Time) (evicted []file, ok bool) {
 	previous, seen := p.ghosts.Peek(f.key)
-	for p.bytes()+f.cost() > p.capacity {
+	for p.bytes()+f.cost() > p.capacity || len(p.files) >= p.mostFiles {
 		v := p.victim(now)
 		if old := p.again.oldest(); seen && c == owned && old != nil && v.queue == &p.once && old.used.Before(v.used) {
 			// The newcomer was seen before, so this is not its first use. It may therefore displace a page that was

@@ -117,7 +117,7 @@ func misses(all []access, disk candidate) (n int) {
 
 func pageFile(page int) file { return file{key: key{index: page}, len: PageLen} }
 
-func policyOf(pages int) *policy { return newPolicy(int64(pages) * pageFile(0).cost()) }
+func policyOf(pages int) *policy { return newPolicy(int64(pages)*pageFile(0).cost(), 1<<30) }
 
 func (p *policy) touch(page int, now time.Time) bool {
 	f := pageFile(page)
@@ -135,6 +135,19 @@ func TestPolicyOnTraces(t *testing.T) {
 		if got > traffic.most {
 			t.Errorf("%s: more than %d misses", traffic.name, traffic.most)
 		}
+	}
+}
+
+func TestSmallPagesOnALargeDiskStayWithinTheIndexsMemory(t *testing.T) {
+	const index, leastPerRecord = 64 << 10, 150
+	p, now := newPolicy(1<<40, index), time.Unix(1e9, 0)
+	for page := range 10_000 {
+		if _, ok := p.admit(file{key: key{index: page}, len: 100}, owned, now); !ok {
+			t.Fatalf("page %d was refused", page)
+		}
+	}
+	if records := len(p.files) + p.ghosts.Len(); records*leastPerRecord > index {
+		t.Errorf("%d records are kept", records)
 	}
 }
 

@@ -177,11 +177,11 @@ func (d *Finder) listings(ctx context.Context, l fileread.Layout) (encoded [][]b
 
 // LoadTables caches the chunk tables that a dedup answer about the files would need.
 func (d *Finder) LoadTables(ctx context.Context, files []files.Located) error {
-	defer memory.Restart(ctx)
 	all, err := d.files.Joined(ctx, files)
 	if err != nil {
 		return err
 	}
+	defer memory.Done(ctx, fileread.TermsMemory(files))
 	all, _ = listable(all)
 	return d.files.EachTerm(ctx, all, func(int, bundle.Table) error { return nil })
 }

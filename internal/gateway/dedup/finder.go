@@ -20,6 +20,7 @@ import (
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
+	"granary/internal/fair"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
@@ -37,15 +38,18 @@ type Finder struct {
 	files       *fileread.Reader
 	key         xet.Hash // the key for the chunk hashes in answers
 	heads       singleflight.Group
-	recentHeads *lru.Cache[upload.Target, recentHead]
+	headLoads   *fair.Pool // limits how many heads are loaded at once
+	recentHeads *memory.Cache[upload.Target, recentHead]
 	noting      sync.Mutex // locked while uses is updated
 	uses        *lru.Cache[catalog.UserID, []use]
 }
 
-// New returns a Finder.
-func New(cluster *remote.Client, files *fileread.Reader, secret *rpc.Signing) *Finder {
+// New returns a Finder that caches up to headMemory bytes of heads, which must be more than maxHeadMemory.
+func New(cluster *remote.Client, files *fileread.Reader, secret *rpc.Signing, headMemory int64) *Finder {
 	return &Finder{cluster: cluster, files: files, key: secret.Seed.Derive("dedup answers"),
-		recentHeads: must.Get(lru.New[upload.Target, recentHead](64)), uses: must.Get(lru.New[catalog.UserID, []use](maxUsers))}
+		headLoads:   fair.NewPool(2 * headMemory / maxHeadMemory),
+		recentHeads: memory.NewCache(headMemory, func(to upload.Target, h recentHead) int64 { return int64(len(to.Rev)) + h.size }),
+		uses:        must.Get(lru.New[catalog.UserID, []use](maxUsers))}
 }
 
 // FindChunk returns a file that contains the chunk and that the user can read. Most queries find nothing, and a

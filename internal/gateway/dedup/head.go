@@ -13,13 +13,16 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/browsing"
 	"granary/internal/format/xet"
+	"granary/internal/gateway/fileread"
+	"granary/internal/gateway/memory"
 	"granary/internal/gateway/upload"
 )
 
 const (
 	// A push is compared with at most this much of its repository's head.
-	maxHeadFiles = 4096
-	maxHeadBytes = 256 << 30
+	maxHeadFiles  = 4096
+	maxHeadBytes  = 256 << 30
+	maxHeadMemory = 16 << 20 // of the files' records
 	// headWithin bounds the loading of a head. An upload that goes without it only takes more space.
 	headWithin = 10 * time.Second
 	// headFor is how long a recentHead is used. After that the files are looked up again, in case their bundles can no
@@ -27,9 +30,34 @@ const (
 	headFor = 10 * time.Second
 )
 
-// Head returns the large files of the target's revision that the user can
-// build on, newest first. Callers share the result and must not modify it.
+// Head returns the large files of the target's revision that the user can build on, newest first, and reserves their
+// memory. Callers share the result and must not modify it.
 func (d *Finder) Head(ctx context.Context, to upload.Target) ([]files.Located, error) {
+	for reserved := int64(0); ; {
+		h, err := d.sharedHead(ctx, to)
+		if err != nil || h.size <= reserved {
+			return h.files, err
+		}
+		// Many requests may wait here for different heads, so none holds on to its head meanwhile.
+		size := h.size
+		if err := memory.Use(ctx, size-reserved); err != nil {
+			return nil, err
+		}
+		reserved = size
+		if h, ok := d.recentHeads.LookUp(to); ok && h.size <= reserved {
+			return h.files, nil
+		}
+	}
+}
+
+// GlanceAtHead is Head without the reservation, for a request that has much reserved already and is soon done with the head.
+func (d *Finder) GlanceAtHead(ctx context.Context, to upload.Target) ([]files.Located, error) {
+	h, err := d.sharedHead(ctx, to)
+	return h.files, err
+}
+
+// sharedHead loads a head, or waits for a load of it that is under way.
+func (d *Finder) sharedHead(ctx context.Context, to upload.Target) (recentHead, error) {
 	shared := d.heads.DoChan(fmt.Sprint(to), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), headWithin)
 		defer cancel()
@@ -37,9 +65,9 @@ func (d *Finder) Head(ctx context.Context, to upload.Target) ([]files.Located, e
 	})
 	select {
 	case r := <-shared:
-		return r.Val.([]files.Located), r.Err
+		return r.Val.(recentHead), r.Err
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return recentHead{}, ctx.Err()
 	}
 }
 
@@ -48,14 +76,10 @@ func (d *Finder) Head(ctx context.Context, to upload.Target) ([]files.Located, e
 func (d *Finder) findInHead(ctx context.Context, to upload.Target, chunk xet.Hash) (files.Located, error) {
 	sample := files.Sample(chunk)
 	hasChunk := func(f files.Located) bool { return slices.Contains(f.Samples, sample) }
-	recent, _ := d.recentHeads.Get(to)
-	for _, f := range recent.files {
-		if hasChunk(f) {
-			head, _ := d.Head(ctx, to) // the user may have lost access since, or the file may be gone
-			if i := slices.IndexFunc(head, hasChunk); i >= 0 {
-				return head[i], nil
-			}
-			break
+	if recent, _ := d.recentHeads.LookUp(to); slices.ContainsFunc(recent.files, hasChunk) {
+		head, _ := d.GlanceAtHead(ctx, to) // the user may have lost access since, or the file may be gone
+		if i := slices.IndexFunc(head, hasChunk); i >= 0 {
+			return head[i], nil
 		}
 	}
 	return files.Located{}, ErrNoMatch
@@ -63,51 +87,85 @@ func (d *Finder) findInHead(ctx context.Context, to upload.Target, chunk xet.Has
 
 // recentHead remembers the records of a head's files, so that an upload of many commits looks up each file only once.
 type recentHead struct {
-	files map[catalog.SHA256]files.Located
+	files []files.Located
+	size  int64  // the memory of those records
 	data  uint64 // the catalog's Versions.Data when they were read
 	since time.Time
 }
 
-func (d *Finder) loadHead(ctx context.Context, to upload.Target) (head []files.Located, err error) {
+// decodedMemory is the memory that a file's record takes once it is decoded.
+func decodedMemory(f files.Located) int64 {
+	const perFile, perBundle, perSet, perSample = 256, 96, 32, 8
+	size := perFile + perBundle*len(f.Bundles) + fileread.TermSize*len(f.Terms) + perSample*len(f.Samples)
+	for _, chunks := range f.Listed {
+		size += perSet + cap(chunks)
+	}
+	return int64(size)
+}
+
+func (d *Finder) loadHead(ctx context.Context, to upload.Target) (none recentHead, err error) {
 	if ctx, err = d.cluster.Confirm(ctx); err != nil {
-		return nil, err
+		return none, err
 	}
 	if access, err := remote.Fresh(ctx, d.cluster, repos.GetAccess{User: to.User, Repo: to.Repo}); access < accounts.Read {
-		return nil, err
+		return none, err
 	}
 	sums, err := remote.Fresh(ctx, d.cluster, browsing.HeadFiles{Repo: to.Repo, Rev: to.Rev, Limit: maxHeadFiles})
 	if err != nil {
-		return nil, err
+		return none, err
 	}
+	if err := d.headLoads.Acquire(ctx, uint64(to.User.Share()), 1); err != nil {
+		return none, err
+	}
+	defer d.headLoads.Release(uint64(to.User.Share()), 1)
 	versions, _ := d.cluster.Versions(ctx) // this cannot fail, since Confirm left the answer in ctx
-	recent, _ := d.recentHeads.Get(to)
-	if recent.data != versions.Data || time.Since(recent.since) > headFor {
-		recent = recentHead{data: versions.Data, since: time.Now()}
+	head, known := recentHead{data: versions.Data, since: time.Now()}, map[catalog.SHA256]files.Located{}
+	if recent, _ := d.recentHeads.LookUp(to); recent.data == versions.Data && time.Since(recent.since) <= headFor {
+		head.since = recent.since
+		for _, f := range recent.files {
+			known[f.SHA256] = f
+		}
 	}
-	files, size := make(map[catalog.SHA256]files.Located, len(sums)), int64(0)
-	for ; len(sums) > 0 && size < maxHeadBytes; sums = sums[min(len(sums), SumsPerQuery):] {
+	for bytes := int64(0); len(sums) > 0; sums = sums[min(len(sums), SumsPerQuery):] {
 		batch := sums[:min(len(sums), SumsPerQuery)]
-		missing := slices.DeleteFunc(slices.Clone(batch), func(sum catalog.SHA256) bool { return recent.files[sum].Repo != 0 })
-		if len(missing) > 0 {
-			found, err := d.FindAll(ctx, repos.FindFiles{User: to.User, Repo: to.Repo, SHA256s: missing})
-			if err != nil {
-				return nil, err
-			}
-			for _, f := range found {
-				files[f.SHA256] = f
-			}
+		records, err := d.recordsOf(ctx, to, batch, known)
+		if err != nil {
+			return none, err
 		}
-		for _, sum := range batch {
-			f, ok := files[sum]
-			if !ok {
-				f = recent.files[sum]
+		for _, f := range records {
+			size := decodedMemory(f)
+			if bytes >= maxHeadBytes || head.size+size > maxHeadMemory {
+				sums = nil
+				break
 			}
-			if f.Repo == to.Repo && size < maxHeadBytes {
-				files[sum], head, size = f, append(head, f), size+f.Size
-			}
+			head.files, head.size, bytes = append(head.files, f), head.size+size, bytes+f.Size
 		}
 	}
-	recent.files = files
-	d.recentHeads.Add(to, recent)
+	d.recentHeads.Keep(to, head)
 	return head, nil
+}
+
+// recordsOf returns the records of those of the files that are in the target's repository, in order. It looks up the ones
+// that are not known.
+func (d *Finder) recordsOf(ctx context.Context, to upload.Target, sums []catalog.SHA256, known map[catalog.SHA256]files.Located) (records []files.Located, _ error) {
+	found := map[catalog.SHA256]files.Located{}
+	if missing := slices.DeleteFunc(slices.Clone(sums), func(sum catalog.SHA256) bool { return known[sum].Repo != 0 }); len(missing) > 0 {
+		all, err := d.FindAll(ctx, repos.FindFiles{User: to.User, Repo: to.Repo, SHA256s: missing})
+		if err != nil {
+			return nil, err
+		}
+		for _, f := range all {
+			found[f.SHA256] = f
+		}
+	}
+	for _, sum := range sums {
+		f, ok := found[sum]
+		if !ok {
+			f = known[sum]
+		}
+		if f.Repo == to.Repo {
+			records = append(records, f)
+		}
+	}
+	return records, nil
 }

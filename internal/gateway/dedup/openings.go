@@ -55,12 +55,12 @@ func (d *Finder) openings(ctx context.Context, whole []files.Located, budget int
 	var tables int64
 	out := slices.Clone(whole)
 	for i, f := range out {
-		l, err := d.files.Layout(ctx, f)
+		l, err := d.files.Cover(ctx, f, 0, f.Size)
 		if err != nil {
 			return nil, err
 		}
 		least := max(budget/budgetParts, querySpacing)
-		start, chunks := firstChunks(l, least+sampleWithin)
+		start, chunks := firstChunks(l.Layout, least+sampleWithin)
 		budget -= min(chunks, least)
 		if chunks > least && f.Size >= smallFile {
 			c := cut{&out[i], start, least, tablesOf(start)}

@@ -25,6 +25,7 @@ import (
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/bulksend"
+	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/signed"
@@ -309,6 +310,17 @@ func TestAFileOfScrapsIsReadAsFrames(t *testing.T) {
 	}
 	if loaded := r.Cache.Stats().FromOrigin - before; loaded > int64(len(r.data))*11/10 {
 		t.Errorf("%d bytes were loaded for a file of %d", loaded, len(r.data))
+	}
+}
+
+func TestEveryFileThatIsAcceptedCanBeDescribed(t *testing.T) {
+	for _, terms := range []int{files.MaxInlineTerms, 1 << 20} {
+		for _, bundles := range []int{1, 128, files.MaxFileBundles} {
+			need := reconstructionMemory(terms, terms, bundles) + fileread.TermSize*int64(terms)
+			if allowed := fileread.DescriptionMemory(terms, bundles, 0); need > allowed {
+				t.Errorf("%d terms in %d bundles take %d bytes, and an upload allows for %d", terms, bundles, need, allowed)
+			}
+		}
 	}
 }
 

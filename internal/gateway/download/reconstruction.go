@@ -83,15 +83,11 @@ const (
 
 // reconstruct makes the reconstruction of a range of a file.
 func (s *Server) reconstruct(ctx context.Context, caller api.Admission, file files.Located, want byteRange) (*reconstruction, error) {
-	l, err := s.reader.Layout(ctx, file)
+	cover, err := s.cover(ctx, file, want)
 	if err != nil {
 		return nil, err
 	}
-	cover := l.Cover(want.From, want.To)
-	if err := memory.Use(ctx, reconstructionMemory(cover.Layout, l)); err != nil {
-		return nil, err
-	}
-	out := &reconstruction{Layout: cover.Layout, ends: map[int]files.Term{}, fetches: make([][]urlClaims, len(l.Refs))}
+	out := &reconstruction{Layout: cover.Layout, ends: map[int]files.Term{}, fetches: make([][]urlClaims, len(file.Refs))}
 	// wanted has the chunks of each bundle, but for those of the first and last terms, which must wait for their tables.
 	// soon has the bundles that the client will fetch straight away.
 	wanted, soon, last, at := map[uint32]chunkList{}, map[uint32]bool{}, len(cover.Terms)-1, 0
@@ -110,10 +106,15 @@ func (s *Server) reconstruct(ctx context.Context, caller api.Admission, file fil
 	// as frames depends on that, and not on the range, so that clients who ask for different ranges share the same
 	// pages.
 	used := map[uint32]chunkList{}
-	for _, t := range l.Terms {
-		if _, inRange := wanted[t.Bundle]; inRange {
-			used[t.Bundle] = used[t.Bundle].with(t)
+	if err := s.reader.EachPart(ctx, file, 0, file.Size, func(part fileread.Layout, _ int64) error {
+		for _, t := range part.Terms {
+			if _, inRange := wanted[t.Bundle]; inRange {
+				used[t.Bundle] = used[t.Bundle].with(t)
+			}
 		}
+		return nil
+	}); err != nil {
+		return nil, err
 	}
 
 	expires := clock.Now().Add(urlLifetime).Unix()
@@ -122,7 +123,7 @@ func (s *Server) reconstruct(ctx context.Context, caller api.Admission, file fil
 	g.SetLimit(tablesInFlight)
 	for b, chunks := range wanted {
 		g.Go(func() error {
-			table, err := s.cache.Table(ctx, l.Refs[b])
+			table, err := s.cache.Table(ctx, file.Refs[b])
 			if err != nil {
 				return err
 			}
@@ -137,7 +138,7 @@ func (s *Server) reconstruct(ctx context.Context, caller api.Admission, file fil
 			}
 			scattered := isScattered(table, used[b])
 			for group := range slices.Chunk(merged(chunks), rangesPerURL) {
-				c := urlClaims{Expires: expires, Caller: caller, File: file.SHA256, Ref: l.Refs[b], Spans: spansOf(table, group), Scattered: scattered}
+				c := urlClaims{Expires: expires, Caller: caller, File: file.SHA256, Ref: file.Refs[b], Spans: spansOf(table, group), Scattered: scattered}
 				if soon[b] && out.fetches[b] == nil {
 					s.expect(ctx, c, -1)
 				}
@@ -147,6 +148,26 @@ func (s *Server) reconstruct(ctx context.Context, caller api.Admission, file fil
 		})
 	}
 	return out, g.Wait()
+}
+
+// cover reserves the memory for the reconstruction of a range of a file, and returns the terms that overlap the range.
+func (s *Server) cover(ctx context.Context, file files.Located, want byteRange) (none fileread.Cover, _ error) {
+	all, err := s.reader.CountTerms(ctx, file, 0, file.Size)
+	if err != nil {
+		return none, err
+	}
+	inRange, err := s.reader.CountTerms(ctx, file, want.From, want.To)
+	if err != nil {
+		return none, err
+	}
+	need := reconstructionMemory(inRange, all, len(file.Refs))
+	if file.Indirect {
+		need += fileread.TermSize * int64(inRange)
+	}
+	if err := memory.Use(ctx, need); err != nil {
+		return none, err
+	}
+	return s.reader.Cover(ctx, file, want.From, want.To)
 }
 
 // chunkList is some chunks of one bundle. Its intervals may overlap.
@@ -160,13 +181,13 @@ func (l chunkList) with(t files.Term) chunkList {
 	return append(l, interval{int(t.Start), int(t.End)})
 }
 
-// reconstructionMemory is the most that the reconstruction of a part of a file takes.
-func reconstructionMemory(part, whole fileread.Layout) int64 {
+// reconstructionMemory is the most that the reconstruction of some of a file's terms takes, apart from those terms.
+func reconstructionMemory(terms, allTerms, allBundles int) int64 {
 	// An interval takes 16 bytes and a span 32, in lists that may have room to spare. A bundle has the claims of a URL.
 	const perInterval, perSpan, perBundle = 32, 48, 1 << 10
-	bundles := min(len(part.Terms), len(whole.Refs))
+	bundles := min(terms, allBundles)
 	most := bundles * xet.MaxBundleChunks
-	return int64((perInterval+perSpan)*min(len(part.Terms), most) + perInterval*min(len(whole.Terms), most) + perBundle*bundles + 24*len(whole.Refs))
+	return int64((perInterval+perSpan)*min(terms, most) + perInterval*min(allTerms, most) + perBundle*bundles + 24*allBundles)
 }
 
 // merged joins the intervals that touch or overlap. It never bridges a gap, however small, since

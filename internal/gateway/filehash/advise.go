@@ -116,11 +116,7 @@ func (p footprint) add(ctx context.Context, s *Hasher, l fileread.Layout) error 
 }
 
 func (p footprint) addFile(ctx context.Context, s *Hasher, f files.Located) error {
-	l, err := s.Files.Layout(ctx, f)
-	if err != nil {
-		return err
-	}
-	return p.add(ctx, s, l)
+	return s.Files.EachPart(ctx, f, 0, f.Size, func(part fileread.Layout, _ int64) error { return p.add(ctx, s, part) })
 }
 
 func (p footprint) merge(q footprint) {

@@ -13,6 +13,7 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/fair"
 	"granary/internal/format/bundle"
+	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/upload"
 	"granary/internal/hashrelay"
 	"granary/internal/rendezvous"
@@ -24,6 +25,10 @@ const (
 	hashEarlyFrom = 32 << 20
 	// trackedPerByte is how many bytes of a file an early hash can track with one byte of memory.
 	trackedPerByte = 1500
+	// An early hash's memory really grows with chunks and terms. So a file counts as if each chunk had at least
+	// leastTrackedChunk bytes, and as trackedPerTerm bytes more for each term.
+	leastTrackedChunk = 48 << 10
+	trackedPerTerm    = 24 * trackedPerByte
 	// earlyHashIdle is how long an early hash waits for the next bundle.
 	earlyHashIdle = 5 * time.Minute
 	maxUnread     = 128 // the most arrivals that may wait for an early hash
@@ -103,7 +108,7 @@ func (h *earlyHash) owner() uint64 { return uint64(h.To.User.Share()) }
 
 // earlyHashes are those that run on this gateway. A flow has several if several machines upload at once.
 type earlyHashes struct {
-	room   *fair.Pool // the total size of the files that there is memory to track
+	room   *fair.Pool // the total weight of the files that there is memory to track
 	tables *fair.Pool // the memory of the bundles that have arrived, until they are placed or forgotten
 	mu     sync.Mutex
 	byFlow map[upload.Flow][]*earlyHash
@@ -181,29 +186,10 @@ func (hs *earlyHashes) endEarlier(h *earlyHash, head map[catalog.SHA256]files.Lo
 
 // hashEarly runs an early hash, until it has guessed all that it can or the upload falls silent.
 func (s *Hasher) hashEarly(ctx context.Context, h *earlyHash) error {
-	list, err := s.Dedup.Head(ctx, h.To)
-	if err != nil {
-		return err
-	}
-	head, size := map[catalog.SHA256]files.Located{}, int64(0)
-	for _, f := range list {
-		head[f.SHA256] = f
-	}
-	s.early.endEarlier(h, head)
-	for _, e := range h.Edits {
-		size += head[e.Of].Size
-	}
-	// The early hash that has just been ended gives its room back in a moment.
-	soon, cancel := context.WithTimeout(ctx, tellWithin)
-	defer cancel()
-	owner, room := h.owner(), min(size, s.early.room.Share())
-	if err := s.early.room.Acquire(soon, owner, room); err != nil {
-		return err
-	}
 	var hashing sync.WaitGroup
 	defer hashing.Wait()
-	defer s.early.room.Release(owner, room)
-	g, err := s.newGuesser(ctx, h.Edits, head, room)
+	g, room, err := s.startGuessing(ctx, h)
+	defer s.early.room.Release(h.owner(), room)
 	if err != nil {
 		return err
 	}
@@ -249,26 +235,60 @@ func (s *Hasher) hashEarly(ctx context.Context, h *earlyHash) error {
 	return nil
 }
 
-// newGuesser returns a guesser for as many of the edits as have room.
-func (s *Hasher) newGuesser(ctx context.Context, edits []edit, head map[catalog.SHA256]files.Located, room int64) (*guesser, error) {
-	g := newGuesser(room)
-	for _, e := range edits {
-		f, ok := head[e.Of]
-		if !ok || f.Size > room {
-			continue
-		}
-		room -= f.Size
-		old, err := s.Files.Layout(ctx, f)
+// startGuessing returns a guesser for as many of h's edits as one user has room for. It also returns the room that it has
+// taken, even if it fails.
+func (s *Hasher) startGuessing(ctx context.Context, h *earlyHash) (_ *guesser, room int64, _ error) {
+	ctx, account := s.openAccount(ctx, h.To.User)
+	defer account.Close()
+	list, err := s.Dedup.Head(ctx, h.To)
+	if err != nil {
+		return nil, 0, err
+	}
+	head := map[catalog.SHA256]files.Located{}
+	for _, f := range list {
+		head[f.SHA256] = f
+	}
+	s.early.endEarlier(h, head)
+	var tracked []edit
+	for _, e := range h.Edits {
+		weight, err := s.weigh(ctx, head[e.Of])
 		if err != nil {
-			return nil, err
+			return nil, 0, err
+		} else if weight > 0 && room+weight <= s.early.room.Share() {
+			tracked, room = append(tracked, e), room+weight
 		}
-		d := g.expect(old, e)
-		if err := s.Files.EachTerm(ctx, old, func(i int, table bundle.Table) error {
+	}
+	// The early hash that has just been ended gives its room back in a moment.
+	soon, cancel := context.WithTimeout(ctx, tellWithin)
+	defer cancel()
+	if err := s.early.room.Acquire(soon, h.owner(), room); err != nil {
+		return nil, 0, err
+	}
+	g := newGuesser(room)
+	for _, e := range tracked {
+		old, err := s.Files.Cover(ctx, head[e.Of], 0, head[e.Of].Size)
+		if err != nil {
+			return nil, room, err
+		}
+		d := g.expect(old.Layout, e)
+		if err := s.Files.EachTerm(ctx, old.Layout, func(i int, table bundle.Table) error {
 			g.addOld(d, old.Terms[i], table)
 			return nil
 		}); err != nil {
-			return nil, err
+			return nil, room, err
 		}
 	}
-	return g, nil
+	return g, room, nil
+}
+
+// weigh returns how much of earlyHashes.room it takes to track an old file. For most files that is about their size.
+func (s *Hasher) weigh(ctx context.Context, f files.Located) (int64, error) {
+	var terms, chunks int64
+	err := s.Files.EachPart(ctx, f, 0, f.Size, func(part fileread.Layout, _ int64) error {
+		for _, t := range part.Terms {
+			terms, chunks = terms+1, chunks+int64(t.End-t.Start)
+		}
+		return nil
+	})
+	return max(f.Size, chunks*leastTrackedChunk) + terms*trackedPerTerm, err
 }

@@ -1,9 +1,14 @@
 package filehash
 
 import (
+	"slices"
 	"testing"
 
+	"granary/internal/catalog/files"
+	"granary/internal/format/xet"
+	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/upload"
+	"granary/internal/must"
 )
 
 func TestBundlesThatWaitForEarlyHashesStayWithinTheBudget(t *testing.T) {
@@ -33,5 +38,21 @@ func TestBundlesThatWaitForEarlyHashesStayWithinTheBudget(t *testing.T) {
 	}
 	if len(fill(upload.Target{User: 2, Repo: 4}).arrivals) == 0 {
 		t.Error("another user got no room")
+	}
+}
+
+func TestAFileOfTinyChunksIsNotTracked(t *testing.T) {
+	s := New(Config{Files: fileread.New(nil, 0, 0)})
+	const terms, chunks = files.MaxInlineTerms, xet.MaxBundleChunks
+	withChunksOf := func(size uint32, terms int) (f files.Located) {
+		f.Terms, f.Size = slices.Repeat([]files.Term{{End: chunks, Size: chunks * size}}, terms), int64(terms)*chunks*int64(size)
+		return f
+	}
+	if weight := must.Get(s.weigh(t.Context(), withChunksOf(1, terms))); weight <= s.early.room.Share() {
+		t.Errorf("there is room to track %d chunks of one byte", terms*chunks)
+	}
+	usual := withChunksOf(64<<10, 10)
+	if weight := must.Get(s.weigh(t.Context(), usual)); weight > usual.Size*101/100 {
+		t.Errorf("a usual file of %d bytes weighs %d", usual.Size, weight)
 	}
 }

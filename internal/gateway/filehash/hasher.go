@@ -67,8 +67,14 @@ func (s *Hasher) Register(mux *http.ServeMux) {
 	arrivedMethod.Handle(mux, s.arrivedHere)
 }
 
-// inBackground runs a job that only makes a push quicker, or skips it if the user has too many running. The job's
-// reservations of memory fail instead of waiting.
+// openAccount gives a background job an account, whose reservations of memory fail instead of waiting.
+func (s *Hasher) openAccount(ctx context.Context, user catalog.UserID) (context.Context, *memory.Account) {
+	ctx, account := memory.Open(ctx, s.jobMemory, 0)
+	memory.Identify(ctx, user.Share())
+	return ctx, account
+}
+
+// inBackground runs a job that only makes a push quicker, or skips it if the user has too many running.
 func (s *Hasher) inBackground(user catalog.UserID, job func(context.Context) error) {
 	user = user.Share()
 	if s.jobs.TryAcquire(uint64(user), 1) {
@@ -76,9 +82,8 @@ func (s *Hasher) inBackground(user catalog.UserID, job func(context.Context) err
 			defer s.jobs.Release(uint64(user), 1)
 			ctx, cancel := context.WithTimeout(context.Background(), jobFor)
 			defer cancel()
-			ctx, account := memory.Open(ctx, s.jobMemory, 0)
+			ctx, account := s.openAccount(ctx, user)
 			defer account.Close()
-			memory.Identify(ctx, user)
 			_ = job(ctx)
 		}()
 	}

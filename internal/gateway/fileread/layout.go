@@ -27,13 +27,13 @@ type Cover struct {
 	before, after int // how many bytes of the terms lie before and after the range
 }
 
-// Cover returns the terms that overlap bytes [from, to).
+// Cover returns the terms that overlap bytes [from, to). The range may reach beyond either end of the layout.
 func (l Layout) Cover(from, to int64) Cover {
 	terms, at := l.Terms, int64(0)
 	for len(terms) > 0 && at+int64(terms[0].Size) <= from {
 		at, terms = at+int64(terms[0].Size), terms[1:]
 	}
-	before, n := from-at, 0
+	before, n := max(from-at, 0), 0
 	for ; n < len(terms) && at < to; n++ {
 		at += int64(terms[n].Size)
 	}

@@ -25,10 +25,10 @@ func (r *Reader) Prefetch(ctx context.Context, l Layout, from, to int64) error {
 
 // Warm loads the terms of a file that start within bytes [from, to), each into the cache of the gateway that owns it.
 func (r *Reader) Warm(ctx context.Context, f files.Located, from, to int64) error {
-	l, err := r.Layout(ctx, f)
-	if err != nil {
-		return err
-	}
+	return r.EachPart(ctx, f, from, to, func(part Layout, offset int64) error { return r.warm(ctx, part, from-offset, to-offset) })
+}
+
+func (r *Reader) warm(ctx context.Context, l Layout, from, to int64) error {
 	var terms []files.Term
 	var at int64
 	for _, t := range l.Terms {

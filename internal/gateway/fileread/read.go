@@ -14,7 +14,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -23,7 +22,6 @@ import (
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/cache"
-	"granary/internal/must"
 	"granary/internal/pool"
 )
 
@@ -44,17 +42,18 @@ type Reader struct {
 	cache     *cache.Cache
 	cacheSize int64
 	readers   atomic.Int64 // reads under way
-	termLists *lru.Cache[termListID, []files.Term]
+	termLists
 }
 
-// New returns a Reader. The cache's size sets how far it reads ahead.
-func New(c *cache.Cache, cacheSize int64) *Reader {
-	return &Reader{cache: c, cacheSize: cacheSize, termLists: must.Get(lru.New[termListID, []files.Term](32))}
+// New returns a Reader, which caches up to termMemory bytes of term lists. The size of c sets how far it reads ahead.
+func New(c *cache.Cache, cacheSize, termMemory int64) *Reader {
+	return &Reader{cache: c, cacheSize: cacheSize, termLists: newTermLists(termMemory)}
 }
 
 // Drop forgets the term lists, and empties the cache.
 func (r *Reader) Drop() {
-	r.termLists.Purge()
+	r.outlines.Drop()
+	r.pieces.Drop()
 	r.cache.Drop()
 }
 
@@ -63,17 +62,21 @@ func (r *Reader) Read(ctx context.Context, w io.Writer, f files.Located, offset,
 	if offset < 0 || length < 0 || length > f.Size-offset {
 		return catalog.Refuse(catalog.Invalid, "bytes [%d, %d) are not within a file of %d", offset, offset+length, f.Size)
 	}
-	l, err := r.Layout(ctx, f)
-	if err != nil {
-		return err
+	from, to := offset, offset+length
+	if from == to {
+		return nil
 	}
-	// A file's list of terms may be megabytes long, and a slow client would tie up a whole copy of it.
-	return r.copyWith(ctx, w, l, offset, offset+length, files.MaxInlineTerms, decodeInStep)
+	err := r.EachPart(ctx, f, from, to, func(part Layout, start int64) error {
+		begin := from - start
+		from = min(to, start+part.Size())
+		return r.copyWith(ctx, w, part, begin, from-start, decodeInStep)
+	})
+	return cmp.Or(err, checkNoneLeft(to-from))
 }
 
 // Copy writes bytes [from, to) to w. Fetching, decoding and writing overlap.
 func (r *Reader) Copy(ctx context.Context, w io.Writer, l Layout, from, to int64) error {
-	return r.copyWith(ctx, w, l, from, to, len(l.Terms), decodeAhead)
+	return r.copyWith(ctx, w, l, from, to, decodeAhead)
 }
 
 type (
@@ -84,13 +87,13 @@ type (
 )
 
 // copyWith writes bytes [from, to) of a layout to w. Only whole chunks can be decoded, so it drops the bytes of the
-// first and last chunks that lie outside the range. It copies termsAtOnce terms at a time.
-func (r *Reader) copyWith(ctx context.Context, w io.Writer, l Layout, from, to int64, termsAtOnce int, decode decoder) error {
+// first and last chunks that lie outside the range.
+func (r *Reader) copyWith(ctx context.Context, w io.Writer, l Layout, from, to int64, decode decoder) error {
 	if from == to {
 		return nil
 	}
 	cover, skip := l.Cover(from, to), 0
-	ends := map[int]files.Term{} // the first and last terms, cut down to the chunks that the range touches
+	terms := slices.Clone(cover.Terms) // the first and last are cut down to the chunks that the range touches
 	for i, t := range cover.Terms {
 		if cover.overhangs(i) {
 			table, err := r.cache.Table(ctx, l.Refs[t.Bundle])
@@ -98,33 +101,25 @@ func (r *Reader) copyWith(ctx context.Context, w io.Writer, l Layout, from, to i
 				return err
 			}
 			trimmed, before := cover.Trim(i, table)
-			ends[i], skip = trimmed, skip+before
+			terms[i], skip = trimmed, skip+before
 		}
-	}
-	inParts := func(ctx context.Context, l Layout, fn func([]byte) error) (err error) {
-		for first := 0; first < len(l.Terms) && err == nil; first += termsAtOnce {
-			part := slices.Clone(l.Terms[first:min(first+termsAtOnce, len(l.Terms))])
-			for i, t := range ends {
-				if first <= i && i < first+len(part) {
-					part[i-first] = t
-				}
-			}
-			err = r.frames(ctx, Layout{l.Refs, part}, fn)
-		}
-		return err
 	}
 	left := to - from
-	err := decode(ctx, Layout{l.Refs, cover.Terms}, inParts, func(block []byte) error {
+	err := decode(ctx, Layout{l.Refs, terms}, r.frames, func(block []byte) error {
 		part := block[min(skip, len(block)):]
 		part = part[:min(int64(len(part)), left)]
 		skip, left = skip-min(skip, len(block)), left-int64(len(part))
 		_, err := w.Write(part)
 		return err
 	})
-	if err == nil && left != 0 {
-		err = fmt.Errorf("a file's terms are %d bytes short: %w", left, bundle.ErrCorrupt)
+	return cmp.Or(err, checkNoneLeft(left))
+}
+
+func checkNoneLeft(bytes int64) error {
+	if bytes != 0 {
+		return fmt.Errorf("a file's terms are %d bytes short: %w", bytes, bundle.ErrCorrupt)
 	}
-	return err
+	return nil
 }
 
 // decodeInStep decodes and writes by turns, in one goroutine. It uses only half a block, since a slow client can

@@ -1,53 +1,14 @@
 package fileread
 
 import (
-	"bytes"
 	"context"
-	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/format/bundle"
 	"granary/internal/gateway/memory"
 )
-
-// termListID identifies a stored term list. The file's SHA-256 is not enough, since the same file can be stored with
-// other terms. So it also has the first term of the list's own bytes, and the hash of the bundle in which they end.
-type termListID struct {
-	file  catalog.SHA256
-	first files.Term
-	last  [32]byte
-}
-
-// Layout returns the file's terms, reading the list from its bundles if it is not in the catalog.
-// Callers share the terms and must not modify them.
-func (r *Reader) Layout(ctx context.Context, f files.Located) (l Layout, err error) {
-	l = (Layout{f.Refs, f.Terms})
-	if f.Indirect {
-		l.Terms, err = r.storedTerms(ctx, f)
-	}
-	return l, err
-}
-
-func (r *Reader) storedTerms(ctx context.Context, f files.Located) ([]files.Term, error) {
-	id := termListID{f.SHA256, f.Terms[0], f.Bundles[f.Terms[len(f.Terms)-1].Bundle]}
-	if terms, ok := r.termLists.Get(id); ok {
-		return terms, nil
-	}
-	var raw bytes.Buffer
-	list := Layout{f.Refs, f.Terms}
-	if err := r.Copy(ctx, &raw, list, 0, list.Size()); err != nil {
-		return nil, err
-	}
-	terms, err := files.DecodeTerms(raw.Bytes())
-	if err != nil {
-		return nil, fmt.Errorf("file %s: %w", f.SHA256, err)
-	}
-	r.termLists.Add(id, terms)
-	return terms, nil
-}
 
 // tablesAtOnce is the most chunk tables that EachTerm has in memory at one time.
 const tablesAtOnce = 128
@@ -89,19 +50,21 @@ func (r *Reader) Joined(ctx context.Context, files []files.Located) (all Layout,
 	}
 	indexes := map[uint64]uint32{}
 	for _, f := range files {
-		l, err := r.Layout(ctx, f)
+		err := r.EachPart(ctx, f, 0, f.Size, func(part Layout, _ int64) error {
+			for _, t := range part.Terms {
+				ref := f.Refs[t.Bundle]
+				index, ok := indexes[ref.Gen]
+				if !ok {
+					index, all.Refs = uint32(len(all.Refs)), append(all.Refs, ref)
+					indexes[ref.Gen] = index
+				}
+				t.Bundle = index
+				all.Terms = append(all.Terms, t)
+			}
+			return nil
+		})
 		if err != nil {
 			return Layout{}, err
-		}
-		for _, t := range l.Terms {
-			ref := f.Refs[t.Bundle]
-			index, ok := indexes[ref.Gen]
-			if !ok {
-				index, all.Refs = uint32(len(all.Refs)), append(all.Refs, ref)
-				indexes[ref.Gen] = index
-			}
-			t.Bundle = index
-			all.Terms = append(all.Terms, t)
 		}
 	}
 	return all, nil
@@ -118,6 +81,13 @@ func TermsMemory(files []files.Located) (n int64) {
 		n += perTerm*terms + perBundle*int64(len(f.Bundles))
 	}
 	return n
+}
+
+// DescriptionMemory is the most that a request needs to describe a whole file to a client, whether as a Xet reconstruction or
+// as a recipe for granary pull.
+func DescriptionMemory(terms, bundles int, size int64) int64 {
+	const perTerm, perBundle, sizePerByte, tables = 128, 1152, 24 << 10, 16 * bundle.MaxTableLen
+	return perTerm*int64(terms) + perBundle*int64(bundles) + size/sizePerByte + tables
 }
 
 // MostTablesMemory is the most that TablesMemory can be.

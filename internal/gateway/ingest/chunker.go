@@ -14,6 +14,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/format/xet"
+	"granary/internal/gateway/memory"
 	"granary/internal/pool"
 )
 
@@ -136,6 +137,7 @@ type fileWriter struct {
 	newBytes     int64
 	id           identifier
 	pendingTerms pendingTerms
+	termBatches  int // how many batches of terms have memory reserved
 }
 
 // store appends chunks to the file. Those that the index does not know are compressed and given to the packer.
@@ -165,16 +167,27 @@ func (f *fileWriter) store(ctx context.Context, chunks []chunk) error {
 			f.index.chunks[c.hash] = at
 			f.newBytes += int64(len(c.data))
 		}
-		f.add(at, c.hash, len(c.data))
+		if err := f.add(ctx, at, c.hash, len(c.data)); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
+// A file that repeats itself, such as a sparse one, gets a term for nearly every chunk. So the request reserves
+// batchMemory for each termBatch of them.
+const termBatch, batchMemory = 1 << 15, 1 << 20
+
 // add appends a stored chunk to the file.
-func (f *fileWriter) add(at position, hash xet.Hash, size int) {
+func (f *fileWriter) add(ctx context.Context, at position, hash xet.Hash, size int) error {
 	f.pendingTerms.add(at, size)
 	f.id.add(hash, size)
 	f.done += int64(size)
+	if len(f.pendingTerms)/termBatch == f.termBatches {
+		return nil
+	}
+	f.termBatches++
+	return memory.Use(ctx, batchMemory)
 }
 
 // prepareIndex makes the index learn the files that are likely to contain these chunks.

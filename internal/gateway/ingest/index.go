@@ -68,20 +68,21 @@ func (x *index) learn(ctx context.Context, from, to int64, fileList ...files.Loc
 	fresh, room := make([]fileread.Layout, len(fileList)), indexChunks-len(x.chunks)
 	used := map[xet.Hash]bool{}
 	for i, f := range fileList {
-		l, err := x.store.reader.Layout(ctx, f)
-		if err != nil {
+		fresh[i].Refs = f.Refs
+		if err := x.store.reader.EachPart(ctx, f, from, to, func(part fileread.Layout, offset int64) error {
+			for _, t := range part.Cover(from-offset, to-offset).Terms {
+				hash := f.Bundles[t.Bundle]
+				if x.bundles[hash] == nil {
+					x.bundles[hash] = &hash
+				}
+				if id := (learntTerm{x.bundles[hash], t.Start, t.End}); !x.learnt[id] && room > 0 {
+					x.learnt[id], used[hash] = true, true
+					fresh[i].Terms, room = append(fresh[i].Terms, t), room-int(t.End-t.Start)
+				}
+			}
+			return nil
+		}); err != nil {
 			return err
-		}
-		fresh[i].Refs = l.Refs
-		for _, t := range l.Cover(from, to).Terms {
-			hash := f.Bundles[t.Bundle]
-			if x.bundles[hash] == nil {
-				x.bundles[hash] = &hash
-			}
-			if id := (learntTerm{x.bundles[hash], t.Start, t.End}); !x.learnt[id] && room > 0 {
-				x.learnt[id], used[hash] = true, true
-				fresh[i].Terms, room = append(fresh[i].Terms, t), room-int(t.End-t.Start)
-			}
 		}
 	}
 	bundles, err := x.store.getBundles(ctx, slices.Collect(maps.Keys(used)))
@@ -109,7 +110,7 @@ func (x *index) addChunks(ctx context.Context, l fileread.Layout) error {
 // resembles the last one at the same offsets.
 func (x *index) guess(ctx context.Context, offset int64) {
 	x.try(ctx, func(ctx context.Context) error {
-		head, err := x.store.finder.Head(ctx, x.to)
+		head, err := x.store.finder.GlanceAtHead(ctx, x.to)
 		if err != nil {
 			return err
 		}

@@ -146,7 +146,9 @@ func (f *fileWriter) join(ctx context.Context, whole fileread.Layout, parts []fi
 				partEnd, f.newBytes = partEnd+parts[0].Size, f.newBytes+parts[0].NewBytes
 			}
 			if uncut.Len() == 0 && (at < partEnd || at == f.in.Size) {
-				f.add(position{&whole.Refs[t.Bundle].Hash, c}, table.Hash(int(c)), size)
+				if err := f.add(ctx, position{&whole.Refs[t.Bundle].Hash, c}, table.Hash(int(c)), size); err != nil {
+					return err
+				}
 				continue
 			}
 			one := fileread.Layout{Refs: whole.Refs, Terms: []files.Term{{Bundle: t.Bundle, Start: c, End: c + 1, Size: uint32(size)}}}

@@ -2,12 +2,15 @@ package ingest
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/format/xet"
+	"granary/internal/gateway/fileread"
+	"granary/internal/gateway/memory"
 	"granary/internal/gateway/upload"
 )
 
@@ -22,6 +25,10 @@ func (s *Store) record(ctx context.Context, to upload.Target, checked []*files.L
 	for i, d := range checked {
 		fileList[i] = d.File
 		if len(d.Terms) > files.MaxInlineTerms {
+			if !memory.CouldHave(ctx, fileread.DescriptionMemory(len(d.Terms), len(d.Bundles), d.Size)) {
+				return fmt.Errorf("%w: file %s is stored in %d pieces, which are too many to describe to a download. Split the file, or have --memory raised",
+					memory.ErrTooLarge, d.SHA256, len(d.Terms))
+			}
 			if err := s.storeTermList(ctx, to, &fileList[i].Recipe); err != nil {
 				return err
 			}

@@ -160,6 +160,12 @@ func Grow(ctx context.Context, n, most int64) error {
 	})
 }
 
+// CouldHave reports whether a request like this one could ever reserve n bytes.
+func CouldHave(ctx context.Context, n int64) bool {
+	a, ok := ctx.Value(accountKey{}).(*Account)
+	return !ok || n <= a.budget.Share()
+}
+
 // Done undoes a Use. The request keeps the reservation, for its next step.
 func Done(ctx context.Context, n int64) {
 	_ = with(ctx, func(a *Account) error { a.used = max(a.used-n, 0); return nil })

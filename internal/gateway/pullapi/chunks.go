@@ -48,7 +48,7 @@ func (c *call) span() (s span, _ error) {
 	if b < 0 {
 		return s, errNotInFile
 	}
-	l, err := c.reader.Layout(ctx, f)
+	allowed, err := c.usedChunks(f, uint32(b))
 	if err != nil {
 		return s, err
 	}
@@ -56,7 +56,6 @@ func (c *call) span() (s span, _ error) {
 	if s.table, err = c.cache.Table(ctx, s.ref); err != nil {
 		return s, err
 	}
-	allowed := usedChunks(l.Terms, uint32(b))
 	for _, run := range runs {
 		chunks := recipe.Run{From: int(fileread.ChunkAt(s.table, run.From)), To: int(fileread.ChunkAt(s.table, run.To))}
 		if s.table.DecodedOffset(chunks.From) != run.From || s.table.DecodedOffset(chunks.To) != run.To || !allowed.Covers(chunks) {
@@ -67,22 +66,25 @@ func (c *call) span() (s span, _ error) {
 	return s, nil
 }
 
-// usedChunks returns the chunks that the terms use of one bundle. Its memory does not grow with the
+// usedChunks returns the chunks that a file uses of one bundle. Its memory does not grow with the
 // number of terms.
-func usedChunks(terms []files.Term, bundle uint32) recipe.Runs {
+func (c *call) usedChunks(f files.Located, bundle uint32) (recipe.Runs, error) {
 	var furthest [xet.MaxBundleChunks]uint16 // the end of the longest term that starts at each chunk
-	for _, t := range terms {
-		if t.Bundle == bundle {
-			furthest[t.Start] = max(furthest[t.Start], uint16(t.End))
+	err := c.reader.EachPart(c.Request.Context(), f, 0, f.Size, func(part fileread.Layout, _ int64) error {
+		for _, t := range part.Terms {
+			if t.Bundle == bundle {
+				furthest[t.Start] = max(furthest[t.Start], uint16(t.End))
+			}
 		}
-	}
+		return nil
+	})
 	var used []recipe.Run
 	for start, end := range furthest[:] {
 		if end > 0 {
 			used = append(used, recipe.Run{From: start, To: int(end)})
 		}
 	}
-	return recipe.Merge(used)
+	return recipe.Merge(used), err
 }
 
 // frames sends a span's chunks as they are stored, which is as Xet frames.

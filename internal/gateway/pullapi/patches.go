@@ -5,10 +5,8 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"maps"
 	"net/http"
 	"runtime"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,6 +17,7 @@ import (
 	"granary/internal/format/patch"
 	"granary/internal/gateway/answers"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
 	"granary/internal/parallel"
@@ -66,7 +65,11 @@ func (c *call) patch() error {
 			return err
 		}
 	}
-	if err := memory.Use(c.Request.Context(), fileread.TermsMemory(append(slices.Collect(maps.Values(bases)), target))); err != nil {
+	records := dedup.RecordMemory(target)
+	for _, base := range bases {
+		records += dedup.RecordMemory(base)
+	}
+	if err := memory.Use(c.Request.Context(), records); err != nil {
 		return err
 	}
 	var ranges []fileRange
@@ -133,11 +136,10 @@ func (p *patcher) get(ctx context.Context, user uint64, key string, req patch.Re
 // queued therefore take none of the memory that their user's pushes and downloads need.
 func (p *patcher) build(ctx context.Context, user uint64, req patch.Request, ranges []fileRange) ([]byte, error) {
 	if err := parallel.For(ctx, len(ranges), filesAtOnce, func(ctx context.Context, i int) error {
-		l, err := p.reader.Layout(ctx, ranges[i].file)
-		if err != nil {
-			return err
-		}
-		return p.reader.Prefetch(ctx, l, ranges[i].from, ranges[i].to)
+		r := ranges[i]
+		return p.reader.EachPart(ctx, r.file, r.from, r.to, func(part fileread.Layout, offset int64) error {
+			return p.reader.Prefetch(ctx, part, r.from-offset, r.to-offset)
+		})
 	}); err != nil {
 		return nil, err
 	}

@@ -18,7 +18,6 @@ import (
 	"granary/internal/format/recipe"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
 	"granary/internal/parallel"
 )
@@ -111,7 +110,11 @@ func (s *Server) recipe(ctx context.Context, f files.Located) ([]byte, error) {
 	return s.cached.Get(fmt.Sprintf("%s %x", f.SHA256, f.Digest()), func() ([]byte, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), buildTime)
 		defer cancel()
-		need := buildMemory(f)
+		terms, err := s.reader.CountTerms(ctx, f, 0, f.Size)
+		if err != nil {
+			return nil, err
+		}
+		need := buildMemory(f, terms)
 		if err := memory.Use(ctx, need); err != nil {
 			return nil, err
 		}
@@ -125,18 +128,18 @@ func (s *Server) recipe(ctx context.Context, f files.Located) ([]byte, error) {
 var recipesMade = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_gateway_recipes_made_total",
 	Help: "Recipes of files that were computed for granary pull, and not found in the cache."})
 
-// buildMemory returns the most bytes of memory that build needs for a file.
-func buildMemory(f files.Located) int64 {
-	const perPart = 160
+// buildMemory returns the most bytes of memory that build needs for a file with so many terms.
+func buildMemory(f files.Located, terms int) int64 {
+	const perTerm, perBundle, perPart = 128, 320, 160
 	var largest int64
 	for _, ref := range f.Refs {
 		largest = max(largest, int64(ref.TableLen))
 	}
-	return 2*fileread.TermsMemory([]files.Located{f}) + perPart*(f.Size/recipe.PartLen) + largest*int64(min(len(f.Refs), tablesAtOnce))
+	return int64(perTerm*terms+perBundle*len(f.Refs)) + perPart*(f.Size/recipe.PartLen) + largest*int64(min(len(f.Refs), tablesAtOnce))
 }
 
 func (s *Server) build(ctx context.Context, f files.Located) (r recipe.Recipe, _ error) {
-	l, err := s.reader.Layout(ctx, f)
+	l, err := s.reader.Cover(ctx, f, 0, f.Size)
 	if err != nil {
 		return r, err
 	}
