@@ -6,17 +6,18 @@
 
 **Cause.** The first claim deleted the approval, and a missing approval means one that has not come yet. A lost denial had the same effect.
 
-**Fix.** An approval stays until it expires. A device that asks again gets the same token with a new secret, and the lost secret ends.
-If the token has been revoked, the device is denied.
+**Fix.** An approval stays until it expires, and every poll gets the same token. The gateway derives two things from the device's code: the token, and the secret that
+goes into the catalog's log. If the token has been revoked, the device is denied.
 
-A new token for each claim would let a hostile device keep changing the id that its user must revoke. Deriving the token from the device's secret
-would make repeats free, but that secret is in the catalog's log.
+The first fix gave the token a new secret at each poll, because I had taken the device's code itself to be needed in the log. A second tester, also a model, held up one poll until
+the device had signed in with the next. The late one then ended the token that the device had saved.
 
 ## Cost
 
-Version 5: three fields. The device's secret can replace its token for up to 15 minutes after the approval, where it used to work once.
+Version 5: three fields. The device's code is now as secret as its token. While gateways of two releases run, only those of the release that began a login can finish it.
+So it can take a few more polls, or has to be begun again.
 
 ## Tests
 
-`TestADeviceThatLostItsAnswerGetsTheSameTokenWithANewSecret`. `TestDeviceLogin` expected the endless `authorization_pending`. It now checks that
-only one secret works at a time, and that a revoked token does not come back.
+`TestADeviceThatLostItsAnswerGetsTheSameToken`. `TestDeviceLogin` expected the endless `authorization_pending`. It now checks that
+a second poll leaves the token as it is, and that a revoked token does not come back.

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"html"
 	"net/url"
 	"path/filepath"
@@ -76,9 +77,13 @@ func TestOnlyTheProviderVouchesForPeopleAndOnlyForAWhile(t *testing.T) {
 		if newSecret.MatchString(browser.viaProvider(401, hub+"/settings/tokens", tokenForm...)) {
 			t.Error("the page made a token")
 		}
-		code := accounts.UserCode("device")
-		browser.viaProvider(401, hub+"/login/device", "user_code", code, "access", "write", "answer", "approve")
-		browser.visit(400, hub+"/oauth/token", "grant_type", "urn:ietf:params:oauth:grant-type:device_code", "device_code", "device")
+		var login struct {
+			DeviceCode string `json:"device_code"`
+			UserCode   string `json:"user_code"`
+		}
+		must(t, json.Unmarshal([]byte(browser.visit(200, hub+"/oauth/device", "client_id", "hf")), &login))
+		browser.viaProvider(401, hub+"/login/device", "user_code", login.UserCode, "access", "write", "answer", "approve")
+		browser.visit(400, hub+"/oauth/token", "grant_type", "urn:ietf:params:oauth:grant-type:device_code", "device_code", login.DeviceCode)
 		refused(t, errOf(c.GranaryAs(browser.session(hub), "token", "create", "ann")), "/settings/tokens")
 	})
 

@@ -174,8 +174,7 @@ func (q DeviceAnswered) Run(v *catalog.View) (bool, error) {
 	return ok && (!q.Waiting || !a.Collected), nil
 }
 
-// ClaimDevice exchanges an approval for one token. A device that asks again has lost the answer, so its token gets Hash
-// in place of the secret that it had.
+// ClaimDevice exchanges an approval for one token. It may come again with the same Hash, since an answer can be lost.
 type ClaimDevice struct {
 	Code string
 	Hash TokenHash
@@ -195,7 +194,8 @@ func (c ClaimDevice) Apply(tx *catalog.Tx) (bool, error) {
 		return false, nil
 	}
 	if a.Collected {
-		return renewSecret(tx, a.User, a.Token, c.Hash), nil
+		t, live := tokens.Get(tx.View, c.Hash[:])
+		return live && t.ID == a.Token, nil
 	}
 	if !tx.Has(catalog.ApprovalsAreFollowed) {
 		approvals.Delete(tx, catalog.Key(c.Code))
@@ -212,6 +212,9 @@ func (c ClaimDevice) Apply(tx *catalog.Tx) (bool, error) {
 func (c ClaimDevice) grant(tx *catalog.Tx, a approval) (Token, error) {
 	if a.Denied || a.GivenWith != 0 && !hasToken(tx.View, a.User, a.GivenWith) {
 		return Token{}, nil
+	}
+	if old, _ := tokens.Get(tx.View, c.Hash[:]); old.User == a.User && tx.Has(catalog.ApprovalsAreFollowed) {
+		dropToken(tx, c.Hash) // the user has answered the same code again
 	}
 	t := Token{User: a.User, Name: DeviceTokenName(c.Code), ReadOnly: a.ReadOnly}
 	if a.Lifetime != 0 {

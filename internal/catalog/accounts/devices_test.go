@@ -59,28 +59,29 @@ func TestAnApprovalEndsWithTheTokenThatGaveIt(t *testing.T) {
 	}
 }
 
-func TestADeviceThatLostItsAnswerGetsTheSameTokenWithANewSecret(t *testing.T) {
+func TestADeviceThatLostItsAnswerGetsTheSameToken(t *testing.T) {
 	h := newHub(t, catalog.Latest)
 	approve := func() {
 		must.Get(send(h, "admin", accounts.ApproveDevice{User: h.admin, Code: accounts.UserCode("laptop")}))
 	}
 	approve()
-	h.claim("lost")
-	lost := h.holder("lost").Token
-	if !h.claim("second") || h.holder("second").Token.ID != lost.ID {
+	h.claim("token")
+	first := h.holder("token").Token
+	if h.claim("another") || !h.claim("token") || h.holder("token").Token.ID != first.ID {
 		t.Fatal("the device got no token, or another")
 	}
-	if _, err := send(h, "lost", accounts.RevokeSecrets{}); catalog.CodeOf(err) != accounts.TokenEnded {
-		t.Errorf("the lost secret gave %v", err)
-	}
-	must.Get(send(h, "admin", accounts.RevokeToken{By: h.admin, User: "admin", ID: lost.ID}))
-	if h.claim("third") {
+	must.Get(send(h, "admin", accounts.RevokeToken{By: h.admin, User: "admin", ID: first.ID}))
+	if h.claim("token") {
 		t.Error("a revoked token came back")
 	}
-	approve()
-	h.claim("fourth")
+	for range 2 {
+		approve()
+		if !h.claim("token") {
+			t.Error("a new approval gave no token")
+		}
+	}
 	h.wait(accounts.DeviceWindow + time.Minute)
-	if h.claim("late") {
+	if h.claim("token") {
 		t.Error("the device's secret outlived its approval")
 	}
 }

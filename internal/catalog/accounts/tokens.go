@@ -116,21 +116,6 @@ func hasToken(v *catalog.View, user catalog.UserID, id uint64) bool {
 	return userTokens.Has(v, catalog.IDKey(user).U64(id))
 }
 
-// renewSecret gives a token another secret, and ends its present one. The id stays, so that the user can still revoke the
-// token that they were shown. It returns false if the user has no such token, or the secret is in use.
-func renewSecret(tx *catalog.Tx, user catalog.UserID, id uint64, hash TokenHash) bool {
-	k := catalog.IDKey(user).U64(id)
-	old, ok := userTokens.Get(tx.View, k)
-	if !ok || tokens.Has(tx.View, hash[:]) {
-		return false
-	}
-	t, _ := tokens.Get(tx.View, old[:])
-	tokens.Delete(tx, old[:])
-	tokens.Put(tx, hash[:], t)
-	userTokens.Put(tx, k, hash)
-	return true
-}
-
 // tokenOwner finds the named account, if the user `by` may manage its tokens.
 // A person may manage their own, and an operator anyone's.
 func tokenOwner(v *catalog.View, by catalog.UserID, name string) (Account, error) {

@@ -70,6 +70,13 @@ func Split(readme string) (metadata, markdown string) {
 	return "", readme
 }
 
+// Unclosed reports whether a README begins as if it had metadata, which never ends. Clients take all of it for Markdown.
+func Unclosed(readme string) bool {
+	readme = strings.TrimPrefix(readme, bom)
+	_, markdown := Split(readme)
+	return cardStart.MatchString(readme) && len(markdown) == len(readme)
+}
+
 var errTooLarge = fmt.Errorf("the metadata is larger than %d bytes, has more than %d keys and list items, or is nested more than %d deep",
 	MaxMetadata, maxIndicators, maxDepth)
 
@@ -106,42 +113,73 @@ func ParseMemory(metadata string) int64 {
 }
 
 // Parse returns a card's summary, and all its metadata as JSON. The JSON is nil if the metadata is empty.
-func Parse(text string, kind Kind) (card Summary, data []byte, _ error) {
+func Parse(text string, kind Kind) (Summary, []byte, error) {
+	fields, err := parseFields(text)
+	if err != nil || fields == nil {
+		return Summary{}, nil, err
+	}
+	data, err := encodeForClients(fields)
+	if err != nil {
+		return Summary{}, nil, err
+	}
+	return summarise(fields, kind), data, nil
+}
+
+// Validate refuses what Parse does, and also a model's card that huggingface_hub could not load.
+func Validate(text string, kind Kind) error {
+	fields, err := parseFields(text)
+	if err == nil && kind != Dataset {
+		err = checkModelIndex(fields["model-index"])
+	}
+	if err == nil {
+		_, err = encodeForClients(fields)
+	}
+	return err
+}
+
+// parseFields returns nil if the metadata is empty.
+func parseFields(text string) (object, error) {
 	indicators := countIndicators(text)
 	if len(text) > MaxMetadata || indicators > maxIndicators {
-		return card, nil, errTooLarge
+		return nil, errTooLarge
 	}
 	if !utf8.ValidString(text) { // the parser would also read UTF-16, in which the checks here find nothing
-		return card, nil, errors.New("the metadata is not UTF-8")
+		return nil, errors.New("the metadata is not UTF-8")
 	}
 	if tagDirective.MatchString(text) {
-		return card, nil, errors.New("the metadata may not have a %TAG directive")
+		return nil, errors.New("the metadata may not have a %TAG directive")
 	}
-	var doc yaml.Node
-	if err := yaml.Unmarshal([]byte(text), &doc); err != nil || len(doc.Content) == 0 {
-		return card, nil, err
+	doc, err := parseYAML(text)
+	if err != nil || len(doc.Content) == 0 {
+		return nil, err
 	}
 	budget := expansionBudget{MaxMetadata, 3*indicators + aliasedValues}
 	value, err := toJSONValue(doc.Content[0], 0, &budget)
 	if err != nil || value == nil {
-		return card, nil, err
+		return nil, err
 	}
 	fields, ok := value.(object)
 	if !ok {
-		return card, nil, errors.New("the metadata must be a mapping of keys to values")
+		return nil, errors.New("the metadata must be a mapping of keys to values")
 	}
-	// The stock client gives the keys to a Python constructor as arguments. These three would make it raise an
-	// exception on every lookup of the repository, and so would tags that are not a list.
-	for _, name := range []string{"self", "ignore_metadata_errors", "eval_results"} {
+	return fields, nil
+}
+
+// encodeForClients returns the fields as JSON. It first takes out whatever would make the stock client raise an exception
+// on every lookup of the repository.
+func encodeForClients(fields object) ([]byte, error) {
+	for _, name := range []string{"self", "ignore_metadata_errors", "eval_results"} { // the keys become a constructor's arguments
 		delete(fields, name)
 	}
 	if fields["tags"] != nil {
 		fields["tags"] = labels(fields["tags"])
 	}
-	if data, err = json.Marshal(fields); err == nil && len(data) > MaxMetadata {
-		return card, nil, errTooLarge
+	dropOddSources(fields["model-index"])
+	data, err := json.Marshal(fields)
+	if len(data) > MaxMetadata {
+		return nil, errTooLarge
 	}
-	return summarise(fields, kind), data, err
+	return data, err
 }
 
 // expansionBudget is how many more bytes and values a card may expand to.

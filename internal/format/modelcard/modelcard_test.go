@@ -53,6 +53,26 @@ func TestMetadataCannotDeclareAPrefixForTags(t *testing.T) {
 	}
 }
 
+func TestEscapesOfJSONAreReadOnlyInDoubleQuotes(t *testing.T) {
+	for value, want := range map[string]string{
+		`"a\/b"`: "a/b", `"\ud83e\udd17\/\u00e9"`: "\U0001f917/é", `"\ud83e"`: "\ufffd", `"a\\/b"`: `a\/b`, `"a\\\/b"`: `a\/b`,
+		`a\/b`: `a\/b`, `'\ud83e\udd17'`: `\ud83e\udd17`, "|-\n  \"a\\/b\"": `"a\/b"`, hiddenBackslash + "/": hiddenBackslash + "/",
+	} {
+		if fields, err := parseFields("text: " + value); err != nil || fields["text"] != want {
+			t.Errorf("%s gave %q, %v", value, fields["text"], err)
+		}
+	}
+}
+
+func TestASourceThatIsNoMappingNeverReachesAClient(t *testing.T) {
+	for _, source := range []string{"", "text", "[]"} {
+		card := "model-index: [{name: m, results: [{task: {type: t}, dataset: {type: d, name: D}, metrics: [], source: " + source + "}]}]"
+		if _, data, err := Parse(card, Model); err != nil || strings.Contains(string(data), "source") || Validate(card, Model) == nil {
+			t.Errorf("%q gave %s, %v, or was found valid", source, data, err)
+		}
+	}
+}
+
 func FuzzCard(f *testing.F) {
 	f.Add("---\nbase: &b {tags: x}\n<<: *b\nlibrary_name: [a, {b: c}]\n---\ntext")
 	f.Fuzz(func(t *testing.T, readme string) {
@@ -65,5 +85,5 @@ func FuzzCard(f *testing.F) {
 
 func FuzzModelIndex(f *testing.F) {
 	f.Add([]byte(`{"model-index":[{"name":"m","results":[{"task":{"type":"t"},"dataset":{"type":"d","name":"d"},"source":{"url":"u"},"metrics":[{"type":"a","value":1}]}]}]}`))
-	f.Fuzz(func(_ *testing.T, text []byte) { _ = CheckModelIndex(text) })
+	f.Fuzz(func(_ *testing.T, text []byte) { _ = Validate(string(text), Model) })
 }

@@ -1,16 +1,10 @@
 package modelcard
 
-import (
-	"encoding/json"
-	"fmt"
-)
+import "fmt"
 
-// CheckModelIndex refuses a card's metadata, given as JSON, if its evaluation results would make huggingface_hub's
-// ModelCard.load raise an exception.
-func CheckModelIndex(data []byte) error {
-	var fields map[string]json.RawMessage
-	var index any
-	if json.Unmarshal(data, &fields) != nil || json.Unmarshal(fields["model-index"], &index) != nil || index == nil {
+// checkModelIndex refuses evaluation results that would make huggingface_hub's ModelCard.load raise an exception.
+func checkModelIndex(index any) error {
+	if index == nil {
 		return nil // the card has none
 	}
 	return eachItem("model-index", index, func(at string, model any) error {
@@ -32,12 +26,33 @@ func checkResult(at string, value any) error {
 	if err := needKeys(at+".dataset", result["dataset"], "type", "name"); err != nil {
 		return err
 	}
-	if source, ok := result["source"].(object); result["source"] != nil && (!ok || source["name"] != nil) {
+	if source, _ := result["source"].(object); hasOddSource(result) || source["name"] != nil {
 		if err := needKeys(at+".source", result["source"], "url"); err != nil {
 			return err
 		}
 	}
 	return eachItem(at+".metrics", result["metrics"], func(at string, metric any) error { return needKeys(at, metric, "type", "value") })
+}
+
+// hasOddSource reports whether a result has a source that is no mapping. It is the one fault in a model-index that the
+// stock client does not pass over when it looks up a repository.
+func hasOddSource(result object) bool {
+	source, present := result["source"]
+	_, isMapping := source.(object)
+	return present && !isMapping
+}
+
+func dropOddSources(index any) {
+	models, _ := index.([]any)
+	for _, model := range models {
+		fields, _ := model.(object)
+		results, _ := fields["results"].([]any)
+		for _, value := range results {
+			if result, _ := value.(object); hasOddSource(result) {
+				delete(result, "source")
+			}
+		}
+	}
 }
 
 func eachItem(at string, value any, check func(at string, item any) error) error {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base32"
 	"errors"
 	"net/http"
 	"strings"
@@ -35,7 +37,13 @@ type Caller struct {
 }
 
 // NewToken returns a fresh secret. Store only accounts.HashToken of it.
-func NewToken() string { return "hf_" + rand.Text() + rand.Text()[:8] }
+func NewToken() string { return TokenFrom(rand.Text() + rand.Text()) }
+
+// TokenFrom returns the same secret for the same seed, which must be as hard to guess as a token.
+func TokenFrom(seed string) string {
+	sum := sha256.Sum256([]byte(seed))
+	return "hf_" + base32.StdEncoding.EncodeToString(sum[:])[:34]
+}
 
 // The stock client recognises a bad token by this exact message.
 var errBadToken = Errorf(http.StatusUnauthorized, "Invalid credentials in Authorization header")

@@ -121,10 +121,9 @@ func (c *call) commit() error {
 		c.process().AskAgain(made.Confirm)
 		return nil
 	}
-	page := c.pageOf(c.repo)
-	out := object{"success": true, "commitOid": made.ID.String(), "commitUrl": page + "/commit/" + made.ID.String()}
+	out := object{"success": true, "commitOid": made.ID.String(), "commitUrl": c.pageOfCommit(made.ID)}
 	if made.Pull != 0 {
-		out["pullRequestUrl"] = fmt.Sprint(page, "/discussions/", made.Pull)
+		out["pullRequestUrl"] = fmt.Sprint(c.pageOf(c.repo), "/discussions/", made.Pull)
 	}
 	return c.reply(out)
 }

@@ -23,7 +23,7 @@ type cannotStage struct {
 	hungUp *atomic.Bool
 }
 
-func (f cannotStage) MakeDurable(context.Context, upload.Target, []catalog.SHA256) error {
+func (f cannotStage) MakePartDurable(context.Context, upload.Target, []catalog.SHA256) error {
 	f.hungUp.Store(true)
 	return errors.New("staging is full")
 }

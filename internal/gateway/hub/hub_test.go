@@ -184,6 +184,8 @@ type incurable struct{ repowrite.Store }
 
 func (incurable) MakeDurable(context.Context, upload.Target, []catalog.SHA256) error { return nil }
 
+func (incurable) MakePartDurable(context.Context, upload.Target, []catalog.SHA256) error { return nil }
+
 func TestCommitWaitsForDurableBundles(t *testing.T) {
 	r := newRig(t)
 	content := ingesttest.Noise(1, 100_000)

@@ -30,3 +30,12 @@ func TestAModelIndexThatTheClientCannotLoadIsRefused(t *testing.T) {
 	validate(400, "model", "oops")
 	validate(200, "dataset", "oops")
 }
+
+func TestACardThatNeverClosesGetsAWarning(t *testing.T) {
+	r := newRig(t)
+	for readme, warned := range map[string]bool{`---\nlicense: mit\n# Title`: true, `---\n---\n`: false, `# Title\n---\n`: false} {
+		if got := r.Want(200, "ann", "POST /api/validate-yaml", `{"content":"`+readme+`"}`).Body; strings.Contains(got, "no metadata") != warned {
+			t.Errorf("%s gave %s", readme, got)
+		}
+	}
+}

@@ -3,9 +3,11 @@ package hub
 import (
 	"net/http"
 	"strconv"
+	"strings"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
+	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 )
 
@@ -54,4 +56,17 @@ func (c *call) pageOf(repo repos.Repo) string {
 		return c.url("/" + repo.Path())
 	}
 	return c.url(repo.Path())
+}
+
+// pageOfCommit is the URL of one of the repository's commits. The stock client ends the repository's URL at the first
+// "/commit/", so a name that is that word is written with a capital. Case means nothing in a name.
+func (c *call) pageOfCommit(id gitobj.Oid) string {
+	repo, names := c.repo, strings.Split(c.repo.Name, "/")
+	for i, name := range names {
+		if name == "commit" {
+			names[i] = "Commit"
+		}
+	}
+	repo.Name = strings.Join(names, "/")
+	return c.pageOf(repo) + "/commit/" + id.String()
 }

@@ -21,7 +21,7 @@ func (s *Server) validateCard(w http.ResponseWriter, r *http.Request) error {
 	if r.Header.Get("Authorization") != "" {
 		_, _, _ = s.Auth.Authenticate(r) // a token that fails is as good as none
 	}
-	err := checkCard(w, r)
+	warnings, err := checkCard(w, r)
 	if errors.Is(err, memory.ErrBusy) {
 		return err
 	} else if err != nil {
@@ -29,27 +29,27 @@ func (s *Server) validateCard(w http.ResponseWriter, r *http.Request) error {
 		e.Fields = object{"errors": []object{{"message": e.Message}}, "warnings": []object{}}
 		return e
 	}
-	return api.JSON(w, http.StatusOK, object{"errors": []object{}, "warnings": []object{}})
+	return api.JSON(w, http.StatusOK, object{"errors": []object{}, "warnings": warnings})
 }
 
-func checkCard(w http.ResponseWriter, r *http.Request) error {
-	metadata, kind, err := readCard(w, r)
+func checkCard(w http.ResponseWriter, r *http.Request) (warnings []object, _ error) {
+	readme, kind, err := readCard(w, r)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	if modelcard.Unclosed(readme) {
+		return []object{{"message": "the first `---` has no closing one, so the card has no metadata"}}, nil
+	}
+	metadata := modelcard.Metadata(readme)
 	if err := memory.Use(r.Context(), int64(len(metadata))+modelcard.ParseMemory(metadata)); err != nil {
-		return err
+		return nil, err
 	}
-	_, data, err := modelcard.Parse(metadata, kind)
-	if err != nil || kind == modelcard.Dataset {
-		return err
-	}
-	return modelcard.CheckModelIndex(data)
+	return []object{}, modelcard.Validate(metadata, kind)
 }
 
-// readCard reads a request to validate a README, and returns the README's metadata. It does not use api.ReadJSON, whose
+// readCard reads a request to validate a README, and returns the README. It does not use api.ReadJSON, whose
 // estimate of memory is far too high for a body that is one long string.
-func readCard(w http.ResponseWriter, r *http.Request) (metadata string, _ modelcard.Kind, _ error) {
+func readCard(w http.ResponseWriter, r *http.Request) (readme string, _ modelcard.Kind, _ error) {
 	const most, small = 2 * repowrite.MaxRegular, 16 << 10
 	size := r.ContentLength
 	if size > most {
@@ -74,5 +74,5 @@ func readCard(w http.ResponseWriter, r *http.Request) (metadata string, _ modelc
 	}
 	var req struct{ Content, RepoType string }
 	err := json.Unmarshal(body.Bytes(), &req)
-	return modelcard.Metadata(req.Content), modelcard.Kind(fmt.Sprintf("%.20s", req.RepoType)), err
+	return req.Content, modelcard.Kind(fmt.Sprintf("%.20s", req.RepoType)), err
 }

@@ -1,10 +1,14 @@
 package modelinfo
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"regexp"
 	"slices"
+	"unicode/utf8"
 
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/format/jsonobj"
@@ -24,7 +28,10 @@ var configFiles = []struct {
 	{"model_index.json", "diffusers", []string{"_class_name"}},
 }
 
-const maxConfig = 256 << 10 // bytes taken from one file
+const (
+	maxConfig = 256 << 10 // bytes taken from one file
+	maxDepth  = 64        // of a value that is taken
+)
 
 // pythonNumbers matches the NaN and Infinity that Python writes as values, although JSON lacks
 // them.
@@ -68,7 +75,29 @@ func pickMembers(text []byte, wanted []string) (map[string]json.RawMessage, erro
 		if size > maxConfig {
 			return fmt.Errorf("its settings are longer than %d bytes", maxConfig)
 		}
+		// The value goes into listings as it is, and a client that cannot decode it would lose the whole page.
+		if !utf8.Valid(value) {
+			return fmt.Errorf("its %s is not UTF-8", name)
+		} else if !isDecodable(value) {
+			return fmt.Errorf("its %s is nested more than %d deep, or has too large a number", name, maxDepth)
+		}
 		members[name] = slices.Clone(value)
 		return nil
 	})
+}
+
+// isDecodable reports whether Python could decode a JSON value. Python limits both nesting and the digits of a number.
+func isDecodable(value []byte) bool {
+	dec := json.NewDecoder(bytes.NewReader(value))
+	for depth := 0; depth <= maxDepth; {
+		switch token, err := dec.Token(); {
+		case err != nil:
+			return errors.Is(err, io.EOF)
+		case token == json.Delim('[') || token == json.Delim('{'):
+			depth++
+		case token == json.Delim(']') || token == json.Delim('}'):
+			depth--
+		}
+	}
+	return false
 }

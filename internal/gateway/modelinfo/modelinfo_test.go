@@ -73,3 +73,14 @@ func TestConfigAndCardFieldsAreExpanded(t *testing.T) {
 		t.Errorf("the listing is %s", a.Body)
 	}
 }
+
+func TestAConfigThatAClientCannotDecodeIsLeftOutOfListings(t *testing.T) {
+	r := hubtest.New(t)
+	for _, value := range []string{"\"caf\xe9\"", strings.Repeat("[", 9999) + strings.Repeat("]", 9999), strings.Repeat("9", 5000)} {
+		r.CommitLines(hubtest.File("config.json", []byte(`{"auto_map":`+value+"}")))
+		r.Want(422, "ann", "GET "+hubtest.Model+"?expand=config", "")
+		if a := r.Want(200, "ann", "GET /api/models?config=True", ""); strings.Contains(a.Body, "auto_map") {
+			t.Errorf("%.10q is listed", value)
+		}
+	}
+}

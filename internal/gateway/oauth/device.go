@@ -2,6 +2,8 @@ package oauth
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
 	"net/http"
 
 	"granary/internal/catalog/accounts"
@@ -12,18 +14,25 @@ import (
 // Its user_code parameter holds the code.
 const DevicePage = "/login/device"
 
-// startDeviceLogin gives a device its secret, and the code and the page that it should show to the person.
+// derive makes a login's token from the device's code, so that every poll gets the same one, in whatever order they arrive.
+// The catalog's log has only the secret, from which the token cannot be found.
+func derive(deviceCode string) (secret, token string) {
+	return fmt.Sprintf("%x", sha256.Sum256([]byte("secret "+deviceCode))), api.TokenFrom("token " + deviceCode)
+}
+
+// startDeviceLogin gives a device its own code, and the shorter one and the page that it should show to the person.
 func startDeviceLogin(w http.ResponseWriter, r *http.Request) error {
-	secret := rand.Text()
+	deviceCode := rand.Text() + rand.Text()
+	secret, _ := derive(deviceCode)
 	code, page := accounts.UserCode(secret), api.BaseURL(r)+DevicePage
 	w.Header().Set("Cache-Control", "no-store")
 	return api.JSON(w, http.StatusOK, object{
-		"device_code": secret, "user_code": code, "interval": 1, "expires_in": int(accounts.DeviceWindow.Seconds()),
+		"device_code": deviceCode, "user_code": code, "interval": 1, "expires_in": int(accounts.DeviceWindow.Seconds()),
 		"verification_uri": page, "verification_uri_complete": page + "?user_code=" + code,
 	})
 }
 
-// finishDeviceLogin answers a device that asks whether the person has approved it, and if so gives it a new token. A
+// finishDeviceLogin answers a device that asks whether the person has approved it, and if so gives it its token. A
 // refusal's message is its OAuth error code.
 func (s server) finishDeviceLogin(w http.ResponseWriter, r *http.Request) error {
 	r.Body = http.MaxBytesReader(w, r.Body, maxForm)
@@ -31,8 +40,8 @@ func (s server) finishDeviceLogin(w http.ResponseWriter, r *http.Request) error 
 	if r.PostFormValue("grant_type") != "urn:ietf:params:oauth:grant-type:device_code" {
 		return api.Invalid("unsupported_grant_type")
 	}
-	secret := r.PostFormValue("device_code")
-	l, code, token := s.lookup(r), accounts.UserCode(secret), api.NewToken()
+	secret, token := derive(r.PostFormValue("device_code"))
+	l, code := s.lookup(r), accounts.UserCode(secret)
 	if answered, err := api.Fresh(l, accounts.DeviceAnswered{Code: code}); err != nil {
 		return err
 	} else if !answered {

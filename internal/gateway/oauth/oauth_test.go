@@ -31,8 +31,8 @@ func TestDeviceLogin(t *testing.T) {
 			poll(400, "error", "access_denied") // in case the first answer was lost
 			continue
 		}
-		lost, token := poll(200, "access_token", "hf_"), poll(200, "access_token", "hf_")
-		r.Want(401, lost, "GET "+hubtest.Model, "")
+		token := poll(200, "access_token", "hf_")
+		poll(200, "access_token", token) // the first answer was lost, or this poll was held up on its way
 		r.Want(200, token, "GET "+hubtest.Model, "")
 		r.Want(403, token, "GET "+hubtest.Model+"/auth-check/write", "")
 		r.Want(200, "", "POST /api/credentials/revoke", `{"credentials": ["`+token+`"]}`)

@@ -72,7 +72,7 @@ func TestTheDevicePageReportsWhatHappened(t *testing.T) {
 	for _, again := range []string{"approve", "deny"} {
 		b.says(answer(409, laptop, again), "still signed in")
 	}
-	if collect("laptop") {
+	if ingesttest.Do(b.Rig, accounts.ClaimDevice{Code: laptop, Hash: accounts.HashToken("second"), Secret: "laptop"}) {
 		t.Error("a used code gave a second token")
 	}
 
