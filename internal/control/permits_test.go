@@ -20,7 +20,7 @@ import (
 var closed = strings.Fields(`
 	Expire LetGoOfTags PromiseTerms ForgetBundles RetireChunks DescribeFile NoteControls RestoreAdmin LapseGroupRoles OpenTrials AdvanceTrial ForgetCleanup
 	Found RaiseVersion NoteRotation RaiseHostKeys GetHostKeys Release Sweep FinishCleanup NoteAudit RenameDomains NoteSilences
-	NoteFullHosts NoteAgendas Withhold WithholdDefaults
+	NoteFullHosts NoteAgendas NoteBackupDamage Withhold WithholdDefaults
 	NodesBooted NodesLost NodesDoubted NodesVerified NodesSearched KeepUnexplained MarkPieces RestorePieces RecordListing JudgeShards
 	BeginBackup FinishBackup AbandonBackup AdoptBackups AdoptLateBackups GiveUpLostCommands GetBackups SkipIDs MarkRestored AdoptPieces LeaveGap InheritGenerations`)
 

@@ -130,7 +130,6 @@ func TestDuringAnUpgradeOnlyAFileThatWasJustReplacedIsRefused(t *testing.T) {
 
 // Its caller takes the answer for the version that its next request will fetch, and another may have opened a newer one by then.
 func TestAnOpeningThatWaitedIsOfTheVersionAtTheEndOfItsWait(t *testing.T) {
-	t.Parallel()
 	r := newRig(t)
 	r.Control.Behind.Store(int64(-time.Minute)) // so that every version counts as unsettled, however slowly this runs
 	r.resize(1000, 2000)
