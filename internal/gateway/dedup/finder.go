@@ -38,16 +38,19 @@ type Finder struct {
 	files       *fileread.Reader
 	key         xet.Hash // the key for the chunk hashes in answers
 	heads       singleflight.Group
+	perHead     int64      // the most memory of one head
 	headLoads   *fair.Pool // limits how many heads are loaded at once
 	recentHeads *memory.Cache[upload.Target, recentHead]
 	noting      sync.Mutex // locked while uses is updated
 	uses        *lru.Cache[catalog.UserID, []use]
 }
 
-// New returns a Finder that caches up to headMemory bytes of heads, which must be more than maxHeadMemory.
+// New returns a Finder that caches up to headMemory bytes of heads.
 func New(cluster *remote.Client, files *fileread.Reader, secret *rpc.Signing, headMemory int64) *Finder {
+	perHead := min(maxHeadMemory, headMemory/5*4)
 	return &Finder{cluster: cluster, files: files, key: secret.Seed.Derive("dedup answers"),
-		headLoads:   fair.NewPool(2 * headMemory / maxHeadMemory),
+		perHead:     perHead,
+		headLoads:   fair.NewPool(2 * headMemory / perHead),
 		recentHeads: memory.NewCache(headMemory, func(to upload.Target, h recentHead) int64 { return int64(len(to.Rev)) + h.size }),
 		uses:        must.Get(lru.New[catalog.UserID, []use](maxUsers))}
 }

@@ -134,7 +134,7 @@ func (d *Finder) loadHead(ctx context.Context, to upload.Target) (none recentHea
 		}
 		for _, f := range records {
 			size := decodedMemory(f)
-			if bytes >= maxHeadBytes || head.size+size > maxHeadMemory {
+			if bytes >= maxHeadBytes || head.size+size > d.perHead {
 				sums = nil
 				break
 			}

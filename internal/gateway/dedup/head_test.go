@@ -5,9 +5,11 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"weak"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
+	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/memory"
@@ -28,34 +30,26 @@ func commitFragmented(r *ingesttest.Rig, to upload.Target, n int) {
 	must.Do(r.Commit(to, sums...))
 }
 
-func heapInUse() int64 {
-	var stats runtime.MemStats
-	runtime.GC()
-	runtime.GC() // the second empties the pools
-	runtime.ReadMemStats(&stats)
-	return int64(stats.HeapAlloc)
-}
-
 func TestHeadsStayWithinTheirMemory(t *testing.T) {
 	r := ingesttest.New(t)
-	to := r.User("ann")
-	commitFragmented(r, to, 270)
-	if n := len(must.Get(r.Dedup.Head(t.Context(), to))); n < 200 || n > 256 {
-		t.Errorf("the head has %d files of 64 KiB each", n)
+	finder, to := dedup.New(r.Cluster, r.Reader, r.Secret, 256<<10), r.User("ann")
+	commitFragmented(r, to, 5)
+	first := must.Get(finder.Head(t.Context(), to))
+	if len(first) != 3 {
+		t.Fatalf("the head has %d files of 64 KiB each", len(first))
+	}
+	record := weak.Make(&first[0].Terms[0])
+
+	to.Rev = "main" // which is another head to the cache
+	must.Get(finder.Head(t.Context(), to))
+	runtime.GC()
+	if record.Value() != nil {
+		t.Error("the first head is kept beside the second, although only one fits")
 	}
 
-	// Each name of the branch is another head. The first one already fills most of the cache.
-	before := heapInUse()
-	for _, to.Rev = range []string{"main", "refs/heads/main"} {
-		must.Get(r.Dedup.Head(t.Context(), to))
-	}
-	if grown := heapInUse() - before; grown > 16<<20 {
-		t.Errorf("two more heads take %d MiB", grown>>20)
-	}
-
-	ctx, account := memory.Open(t.Context(), memory.NewBudget(16<<20), 0)
+	ctx, account := memory.Open(t.Context(), memory.NewBudget(256<<10), 0)
 	defer account.Close()
-	if _, err := r.Dedup.Head(ctx, to); !errors.Is(err, memory.ErrTooLarge) {
+	if _, err := finder.Head(ctx, to); !errors.Is(err, memory.ErrTooLarge) {
 		t.Errorf("a request without room for the head got: %v", err)
 	}
 }
