@@ -122,6 +122,8 @@ const (
 	FileDeletionsSpareFolders = V5
 	// CommitsLandOnce judges a commit by all its user's receipts, and keeps one also for a commit that changes nothing: see committing/repeats.go.
 	CommitsLandOnce = V5
+	// EscapingIsCharged has a commit pay for each path that it turns into a pattern of .gitattributes.
+	EscapingIsCharged = V5
 	// MergesKeepBothSidesRules keeps the lines of .gitattributes that look as if a commit had added them, whichever side has them.
 	MergesKeepBothSidesRules = V5
 	// FilesConflictWithFolders counts it as a conflict if a pull request has a file where its target has a folder, or the reverse.

@@ -18,4 +18,8 @@ an ordinary commit of 10,000 files, which is within what the manual allows. Both
 | Several small commits for each request | Others wait less, but the work grows, and a gateway that dies leaves part of the paths on the branch |
 | An index from files to paths | It saves only the gateway's walk, which is a seventh of the time |
 
+A second attempt looked for work that the budget does not count, and found none. In a profile of the tester's case, which still gave 50 times, a third of the leader's time goes to the
+reference counts of the entries in rewritten pages, which are charged as rows. The queries and the gateway's walks of the tree, which every request repeats, alone take ten times as much as the whole small purge.
+So listing files in order of path, which would keep each commit to a few folders, would not be enough. The check would also need an index from files to the refs that use them, which is a new format.
+
 No result is wrong. To avoid the cost, delete the files in one commit first, and then purge them.

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"math"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 )
@@ -36,9 +35,16 @@ var widerPatterns = []func(file string) string{
 
 const firstRoom, moreRoom = 32 << 10, 8 << 10
 
-var special = regexp.MustCompile(`^[!#]|[*?[\\]`)
+// literal returns the pattern that matches only text. A commit may call it several times for every path of a tree, so it
+// must take no more than a few nanoseconds for each byte.
+func literal(text string) string {
+	if strings.HasPrefix(text, "!") || strings.HasPrefix(text, "#") {
+		return `\` + wildcards.Replace(text)
+	}
+	return wildcards.Replace(text)
+}
 
-func literal(text string) string { return special.ReplaceAllString(text, `\$0`) }
+var wildcards = strings.NewReplacer(`*`, `\*`, `?`, `\?`, `[`, `\[`, `\`, `\\`)
 
 // extensionPattern returns the pattern for all names with the file's extension.
 func extensionPattern(file string) string { return "*" + literal(path.Ext(file)) }
@@ -50,18 +56,17 @@ func topFolder(file string) string {
 	return "/*"
 }
 
-var (
-	plainPattern = regexp.MustCompile(`^[!#-~]*$`)
-	inQuotes     = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
-)
+var inQuotes = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 
 func lineFor(pattern string) string { return quote(pattern) + addedSuffix }
 
 func quote(pattern string) string {
-	if plainPattern.MatchString(pattern) {
-		return pattern
+	for _, c := range []byte(pattern) {
+		if c <= ' ' || c == '"' || c > '~' {
+			return `"` + inQuotes.Replace(pattern) + `"`
+		}
 	}
-	return `"` + inQuotes.Replace(pattern) + `"`
+	return pattern
 }
 
 // Cover returns the .gitattributes text with lines appended, so that it has a git-lfs rule for each of the large files.

@@ -39,7 +39,11 @@ func exceptionFor(file string) string { return quote("/"+literal(file)) + except
 func (x Exceptions) Add(file string) { x[exceptionFor(file)] = true }
 
 // Remove ends a file's exception, if it has one.
-func (x Exceptions) Remove(file string) { delete(x, exceptionFor(file)) }
+func (x Exceptions) Remove(file string) {
+	if len(x) > 0 {
+		delete(x, exceptionFor(file))
+	}
+}
 
 // AppendTo appends as many of the exceptions to a .gitattributes as fit.
 func (x Exceptions) AppendTo(text string) string {

@@ -6,6 +6,7 @@ package trees
 import (
 	"errors"
 
+	"granary/internal/catalog"
 	"granary/internal/format/gitrules"
 )
 
@@ -28,6 +29,17 @@ func (e *editor) boundedSpend() gitrules.Spend {
 	}
 }
 
+// escapePrice is the work charged for each byte of a path that may be turned into a pattern.
+const escapePrice = 3
+
+func (e *editor) chargeEscaping(paths ...string) {
+	if e.v.Has(catalog.EscapingIsCharged) {
+		for _, path := range paths {
+			e.v.Charge(escapePrice * len(path))
+		}
+	}
+}
+
 // coverExactly does what coverLarge does, and also brings the exceptions for regular files up to date. It goes through the
 // parent's tree only if the rules for the files that the commit leaves alone may have changed, or have never been checked.
 func (e *editor) coverExactly(root *pendingFolder, old, given string) (text string, covered bool) {
@@ -39,6 +51,7 @@ func (e *editor) coverExactly(root *pendingFolder, old, given string) (text stri
 		own = carryRules(own, older)
 	}
 	large := e.paths(nil, root, "", !restCovered && canWalk, isLarge)
+	e.chargeEscaping(large...)
 	e.v.Charge(parsePrice * len(own))
 	text, err := gitrules.Cover(own, large, e.boundedSpend())
 	if err != nil {
@@ -62,6 +75,7 @@ func (e *editor) coverExactly(root *pendingFolder, old, given string) (text stri
 			return exceptions.AppendTo(text), covered
 		}
 		if treatment.IsLFS() {
+			e.chargeEscaping(path)
 			exceptions.Add(path)
 		}
 	}

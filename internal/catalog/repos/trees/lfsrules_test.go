@@ -2,6 +2,7 @@ package trees_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -187,6 +188,28 @@ func TestNoRulesMakeACommitTooLarge(t *testing.T) {
 	r.commit(changes...)
 	if r.head().Covered {
 		t.Error("a commit that gave up claims to have all its rules")
+	}
+}
+
+func TestACommitPaysForThePathsThatItEscapes(t *testing.T) {
+	const files, allowance = 500, 6000 // enough to walk the tree and match its paths
+	folder := strings.Repeat(strings.Repeat("*", 245)+"/", 4)
+	for version, want := range map[catalog.Version]catalog.Code{catalog.V4: "", catalog.EscapingIsCharged: catalog.OverAllowance} {
+		rig := catalogtest.NewAt(t, version)
+		r := ruledRepo{rig, rig.NewRepo("admin/m")}
+		changes := slices.Repeat([]trees.Change{r.large("x")}, files)
+		for i := range changes {
+			changes[i].Path = fmt.Sprint(folder, i)
+		}
+		r.commit(changes...)
+		e := catalog.Entry{Request: catalog.NewRequest(r.command(r.own("# none\n"))), After: r.View().Meta().LastCommand, Time: r.Now, Allowance: allowance}
+		b := r.DB.NewIndexedBatch()
+		var reply catalog.Reply
+		must.Do(catalog.Unmarshal(catalog.Machine{}.Apply(b, 0, catalog.Marshal(e)), &reply))
+		must.Do(b.Close())
+		if _, err := catalog.Result[committing.Committed](reply); catalog.CodeOf(err) != want {
+			t.Errorf("at version %d: %v", version, err)
+		}
 	}
 }
 
