@@ -1,3 +1,5 @@
+//go:build !purego
+
 #include "textflag.h"
 
 // func substitute(word uint32) uint32

@@ -1,13 +1,19 @@
+//go:build !purego
+
 package aesgcm
 
-import "github.com/klauspost/cpuid/v2"
+import (
+	"github.com/klauspost/cpuid/v2"
+	"golang.org/x/sys/cpu"
+)
 
 // widest is the most AES blocks that this processor takes in one vector, or 0 if it takes only one.
+// Package cpu obeys GODEBUG, as the standard library does, but sees the vector forms only beside AVX-512.
 var widest = func() int {
-	switch cpu := &cpuid.CPU; {
-	case !cpu.Supports(cpuid.AESNI, cpuid.AVX2, cpuid.VAES, cpuid.VPCLMULQDQ):
+	switch x := &cpu.X86; {
+	case !x.HasAES || !x.HasPCLMULQDQ || !x.HasAVX2 || !cpuid.CPU.Supports(cpuid.VAES, cpuid.VPCLMULQDQ):
 		return 0
-	case cpu.Supports(cpuid.AVX512F, cpuid.AVX512BW, cpuid.AVX512DQ, cpuid.AVX512VL):
+	case x.HasAVX512F && x.HasAVX512BW && x.HasAVX512DQ && x.HasAVX512VL:
 		return 4
 	}
 	return 2

@@ -2,8 +2,10 @@ package hashrelay
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"hash"
+	"io/fs"
 	"log/slog"
 	"runtime"
 
@@ -41,6 +43,15 @@ var badCopies = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_check_
 type badCopy struct {
 	error
 	ref bundle.Ref
+}
+
+// blameCopy counts a copy that failed. One that was freed or evicted while its leg waited is no reason for a warning.
+func blameCopy(ref bundle.Ref, err error) error {
+	if !errors.Is(err, kept.ErrMiss) && !errors.Is(err, fs.ErrNotExist) {
+		slog.Warn("fetching a bundle, since this node's copy is bad", "generation", ref.Gen, "error", err)
+	}
+	badCopies.Inc()
+	return badCopy{err, ref}
 }
 
 // hash returns the state after the stretches' bytes. SHA-256 takes most of the time and cannot be split. A second core
@@ -118,19 +129,15 @@ func (w *Worker) read(ctx context.Context, s stretch, use func(start, end int, f
 	get := func(off, end int) ([]byte, error) { return s.fetch.data[off-s.fetch.off : end-s.fetch.off], nil }
 	blame := func(err error) error { return err }
 	if s.fetch == nil {
-		blame = func(err error) error {
-			slog.Warn("fetching a bundle, since this node's copy is bad or gone", "generation", s.ref.Gen, "error", err)
-			badCopies.Inc()
-			return badCopy{err, s.ref}
-		}
 		c, err := w.shelf.Open(s.ref.Gen)
 		if err != nil {
-			return blame(err)
+			return blameCopy(s.ref, err)
 		}
 		defer c.Close()
 		buf := storedBlocks.Get()
 		defer storedBlocks.Put(buf)
 		get = readerOf(ctx, c, buf[:], t.Offset(s.start), t.Offset(s.end))
+		blame = func(err error) error { return blameCopy(s.ref, c.Explain(err, t.Offset(s.start), t.Offset(s.end))) }
 	}
 	for start := s.start; start < s.end; {
 		end := start + 1

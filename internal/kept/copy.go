@@ -47,6 +47,16 @@ func (c *Copy) HoleAfter(off int) int {
 	return c.whole.end
 }
 
+// Explain takes the failure to read or check bytes [off, end). It returns ErrMiss instead if some of them have been evicted.
+// It must look again, since a hole can be made in a copy that is open.
+func (c *Copy) Explain(failure error, off, end int) error {
+	c.whole.off, c.whole.end = 0, 0
+	if c.HoleAfter(off) < end {
+		return ErrMiss
+	}
+	return failure
+}
+
 // WillRead has the disk begin to read n bytes from off.
 func (c *Copy) WillRead(off, n int) {
 	if n > 0 {

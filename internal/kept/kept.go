@@ -3,13 +3,12 @@
 //
 // A kept copy is only a cache. The catalog does not know of it, it does not count towards durability, and whoever
 // reads it checks it against the chunk table. It lies on the generation's keeper, which is a stager that every node
-// can work out from the roster. It gets there in one of four ways:
+// can work out from the roster. It gets there in one of three ways:
 //
 //   - Uploads prefer the keeper for one of their staged copies. Once the bundle is placed, that copy is renamed
 //     instead of deleted.
-//   - If the keeper had no staged copy, the stager that placed the bundle sends it one.
-//   - A SHA-256 check that had to read pages from elsewhere sends it those pages.
-//   - If uploads have displaced a copy, the keeper reads it back from the hosts when there is room again.
+//   - A stager that fetches pages for a SHA-256 check keeps them.
+//   - A gateway sends it a bundle that a client has uploaded again, and a stager one that it has compacted.
 //
 // Shelf is the stager's side, and Client is everyone else's.
 package kept

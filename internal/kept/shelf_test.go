@@ -327,3 +327,15 @@ func TestOneFailedReadDoesNotHideAKeeperThatAnswers(t *testing.T) {
 		t.Errorf("straight after a failed read, the keeper seems to hold %b", got)
 	}
 }
+
+func TestACopyThatIsEvictedWhileOpenIsMissingAndNotCorrupt(t *testing.T) {
+	r := newRig(t)
+	must.Do(r.shelf.Fill(refOf(1), stored(1)[bodyLen:], 0, stored(1)[:bodyLen]))
+	c := must.Get(r.shelf.Open(1))
+	defer c.Close()
+	must.Do(punch(r.shelf.path(1), pages(2, 3)))
+	corrupt := errors.New("corrupt")
+	if kept, evicted := c.Explain(corrupt, 0, 2*PageLen), c.Explain(corrupt, 0, bodyLen); !errors.Is(kept, corrupt) || !errors.Is(evicted, ErrMiss) {
+		t.Errorf("pages that are there: %v; with one that is not: %v", kept, evicted)
+	}
+}
