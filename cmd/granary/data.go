@@ -37,7 +37,7 @@ func (c *inspectCmd) Run(ctx context.Context) error {
 	f, err := admincall.Call(ctx, c.Client, admin.InspectRoute, admin.Inspection{Type: kind, Repo: name, Revision: c.Revision, Path: c.Path})
 	return c.print(f, err, func(t *table) {
 		t.row("SHA-256", f.SHA256)
-		t.row("Size", size(f.Size)+share(f.Size-f.NewBytes, f.Size, ", of which %.0f%% was already stored"))
+		t.row("Size", size(f.Size)+share(f.Size-f.NewBytes, f.Size, ", of which %.0f%% was already stored or repeats"))
 		t.row()
 		if len(f.Bundles) == 0 {
 			t.row("It is small enough to be kept in the catalog.")

@@ -65,6 +65,7 @@ func (p *webPage) showThread(status int, data fields) error {
 	data["Ref"], data["Target"] = refname.PullRef(p.num()), strings.TrimPrefix(t.Discussion.Target, refname.BranchPrefix)
 	data["Head"], data["Conflicts"], data["Earlier"] = head.ID, t.Conflicts, from > 0
 	data["MayComment"], data["MayMerge"], data["MayClose"] = p.Caller.MayChange() == nil, writer, writer || p.Caller.Name == t.Discussion.Author
+	data["HasFiles"], data["OwnWork"] = head.ID != gitobj.Oid{}, writer && p.Caller.Name == t.Discussion.Author
 	if err := p.changes(data, t.Changes); err != nil {
 		return err
 	}
@@ -96,7 +97,13 @@ func (p *webPage) discuss() error {
 	if err != nil || seen == 0 {
 		return api.Invalid("The form is incomplete. Load the discussion again.")
 	}
-	if err := p.act(p.Request.PostFormValue("action"), comment, int(seen)); err != nil {
+	action := p.Request.PostFormValue("action")
+	err = p.act(action, comment, int(seen))
+	if err == nil && action != "comment" && comment != "" {
+		// A second merge or close does nothing, so its comment has to be made by itself. One that was made is recognised.
+		err = p.act("comment", comment, int(seen))
+	}
+	if err != nil {
 		return p.refuse(err, p.showThread, fields{"Draft": comment})
 	}
 	to := fmt.Sprint(p.Repo.Path(), "/discussions/", p.num())
@@ -105,6 +112,14 @@ func (p *webPage) discuss() error {
 		to += fmt.Sprint("?from=", seen-searchPage/2)
 	}
 	return p.redirect(to + "#reply")
+}
+
+// unsentComment returns the comment of a form that has failed, so that another page than its own can show it.
+func (p *webPage) unsentComment() string {
+	if p.Request.Method != http.MethodPost || p.num() == 0 || memory.Use(p.Request.Context(), 8*maxCommentForm) != nil {
+		return ""
+	}
+	return p.Request.PostFormValue("comment")
 }
 
 // act does what the form's button asks for. seen is how many events the page showed, by which the catalog recognises a

@@ -233,3 +233,33 @@ func TestAFormDoesNotFollowAPrivateNameIntoAPublicRepository(t *testing.T) {
 	b.says(b.visit(400, "ann", pullPage, form), "private name")
 	b.omits(b.visit(200, "ann", "/ann/release/discussions/1", ""), "secret")
 }
+
+func TestACommentKeepsItsWordsInAngleBrackets(t *testing.T) {
+	b, _, _ := proposal(t)
+	b.visit(303, "ann", pullPage, b.form("comment", "It ends in <UNK>, and the <title> is **wrong**: <script>alert(1)</script> <kbd>x"))
+	b.says(b.visit(200, "ann", pullPage, ""), "It ends in &lt;UNK&gt;, and the &lt;title&gt; is <strong>wrong</strong>: &lt;script&gt;alert(1)&lt;/script&gt; &lt;kbd&gt;x")
+}
+
+func TestNoCommentVanishes(t *testing.T) {
+	b, ann, _ := proposal(t)
+	b.says(b.visit(401, "ended", pullPage, b.form("comment", "my <words>")), "my &lt;words&gt;")
+	b.says(b.visit(404, "ann", "/ann/gone/discussions/1", b.form("comment", "my words")), "my words")
+	first, second := b.form("merge", "first"), b.form("merge", "second")
+	b.visit(303, "ann", pullPage, first)
+	b.visit(303, "ann", pullPage, second)
+	if events := b.thread(ann).Events; events[len(events)-1].Text != "second" {
+		t.Errorf("the events are %+v", events)
+	}
+}
+
+func TestThePageSaysThatClosingDropsAnOutsidersFiles(t *testing.T) {
+	b, ann, bob := proposal(t)
+	f := b.Push(ann, ingesttest.Noise(1, 100_000))
+	ingesttest.Do(b.Rig, committing.MakeCommit{User: bob.User, Repo: bob.Repo, Rev: "refs/pr/1", Summary: "weights",
+		Changes: []trees.Change{{Path: "weights", Kind: trees.Large, SHA256: f.SHA256, Size: f.Size}}})
+	b.says(b.visit(200, "ann", pullPage, ""), "closing can drop the proposed files")
+	b.visit(303, "ann", pullPage, b.form("close", ""))
+	closed := b.visit(200, "ann", pullPage, "")
+	b.says(closed, "Its files were dropped")
+	b.omits(closed, "Reopen")
+}

@@ -175,13 +175,13 @@ func (p *webPage) fail(err error) {
 	}
 	if e.Status == http.StatusUnauthorized {
 		p.Repo = repos.Repo{}
-		p.write(e.Status, "login", "Sign in", fields{"Next": p.Return()})
+		p.write(e.Status, "login", "Sign in", fields{"Next": p.Return(), "Unsent": p.unsentComment()})
 		return
 	}
 	if errors.Is(err, remote.ErrUnavailable) {
 		e = api.Errorf(e.Status, "The control nodes are not answering. `granary status` says why.")
 	}
-	p.write(e.Status, "error", http.StatusText(e.Status), fields{"Message": e.Message, "Request": api.RequestID(p.w)})
+	p.write(e.Status, "error", http.StatusText(e.Status), fields{"Message": e.Message, "Request": api.RequestID(p.w), "Unsent": p.unsentComment()})
 }
 
 // refuse answers a form that failed by showing its page again, with the reason and with what was typed.

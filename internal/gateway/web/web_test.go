@@ -139,6 +139,7 @@ func TestCardsAreCleanedAndLinked(t *testing.T) {
 		"[x](https://example.com/a)":          `href="https://example.com/a"`,
 		"|a|\n|-:|\n|1|":                      `<td align="right">1</td>`,
 		"<details><summary>x</summary>":       "<details><summary>",
+		"<center>an <unk></center>":           "an &lt;unk&gt;",
 	} {
 		if got := string(card.render(source)); !strings.Contains(got, want) {
 			t.Errorf("%q became %s", source, got)

@@ -1,0 +1,40 @@
+package web
+
+import (
+	"bytes"
+	"io"
+	"slices"
+	"strings"
+
+	"golang.org/x/net/html"
+	"golang.org/x/net/html/atom"
+)
+
+// shownElements are those that the cleaner lets through.
+var shownElements = strings.Fields(`a abbr acronym area article aside b bdi bdo blockquote br caption cite code col colgroup dd del details dfn div dl dt
+	em figcaption figure h1 h2 h3 h4 h5 h6 hgroup hr i img input ins li map mark meter ol p pre progress q rp rt ruby s samp section small span strike
+	strong sub summary sup table tbody td tfoot th thead time tr tt u ul var wbr`)
+
+// isWord reports whether a tag is to be shown as it was typed. People write words such as <unk> in angle brackets, which the
+// cleaner would drop, and for some all that follows. In a file, a tag that HTML knows is taken to be markup for another site.
+func (d document) isWord(name []byte) bool {
+	isComment := d.locate == nil
+	return !slices.Contains(shownElements, string(name)) && (isComment || atom.Lookup(name) == 0)
+}
+
+// spellOutTags escapes the tags in HTML that are words.
+func (d document) spellOutTags(in io.Reader) io.Reader {
+	var out bytes.Buffer
+	for tokens := html.NewTokenizer(in); ; {
+		kind := tokens.Next()
+		raw := string(tokens.Raw()) // TagName changes its case
+		if name, _ := tokens.TagName(); name != nil && d.isWord(name) {
+			raw = html.EscapeString(raw)
+			tokens.NextIsNotRawText()
+		}
+		out.WriteString(raw)
+		if kind == html.ErrorToken {
+			return &out
+		}
+	}
+}
