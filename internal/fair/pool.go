@@ -11,6 +11,9 @@ import (
 // ErrCrowded refuses an owner that has too many requests waiting already.
 var ErrCrowded = errors.New("too many requests of one user are waiting")
 
+// ErrDeadlock refuses an extension that would otherwise wait for ever: see Extend.
+var ErrDeadlock = errors.New("too many requests that hold some are waiting for more")
+
 // maxWaiting is how many requests one owner may have waiting. It allows for many servers that
 // share one token.
 const maxWaiting = 8192
@@ -42,8 +45,17 @@ type queue struct {
 }
 
 type waiter struct {
-	amount  int64
-	granted chan struct{}
+	amount int64
+	held   Holding
+	ended  chan error // gets nil if the amount is granted
+}
+
+// Holding is what a request keeps while it waits in Extend.
+type Holding struct {
+	Amount int64
+	// Firm keeps the request from being refused with ErrDeadlock. The caller must make sure that firm requests cannot
+	// deadlock with each other.
+	Firm bool
 }
 
 // NewPool returns a pool with all of size free.
@@ -54,7 +66,7 @@ func (p *Pool) Share() int64 { return p.size / 2 }
 
 // Acquire waits until the owner can have the amount, or ctx ends.
 func (p *Pool) Acquire(ctx context.Context, owner uint64, amount int64) error {
-	return p.acquire(ctx, owner, amount, false)
+	return p.acquire(ctx, owner, amount, Holding{}, false)
 }
 
 // TryAcquire is Acquire that never waits. It reports whether the owner got the amount.
@@ -67,26 +79,32 @@ func (p *Pool) TryAcquire(owner uint64, amount int64) bool {
 // Extend is Acquire for a request that has already acquired something. Such a request keeps what it has while it waits,
 // which delays everybody else. So it goes ahead of its owner's new requests, and in place of Pool's first and third
 // rules it need only keep its owner within Share.
-func (p *Pool) Extend(ctx context.Context, owner uint64, amount int64) error {
-	return p.acquire(ctx, owner, amount, true)
+//
+// If all that keeps an extension waiting is held by requests that wait too, none would ever go on. One of them is then
+// refused with ErrDeadlock at once, and must give back what it holds.
+func (p *Pool) Extend(ctx context.Context, owner uint64, amount int64, held Holding) error {
+	if ctx.Err() != nil {
+		held = Holding{} // it will not wait, so nobody must be refused for its sake
+	}
+	return p.acquire(ctx, owner, amount, held, true)
 }
 
-func (p *Pool) acquire(ctx context.Context, owner uint64, amount int64, isExtension bool) error {
-	w := &waiter{amount, make(chan struct{})}
+func (p *Pool) acquire(ctx context.Context, owner uint64, amount int64, held Holding, isExtension bool) error {
+	w := &waiter{amount, held, make(chan error, 1)}
 	q, err := p.join(owner, w, isExtension)
 	if err != nil {
 		return err
 	}
 	select {
-	case <-w.granted:
-		return nil
+	case err := <-w.ended:
+		return err
 	case <-ctx.Done():
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	i := slices.Index(q.waiters, w)
 	if i < 0 {
-		return nil // it was granted meanwhile
+		return <-w.ended // it was granted or refused meanwhile
 	}
 	p.remove(q, i)
 	p.serve()
@@ -145,12 +163,15 @@ func (p *Pool) serve() {
 			}
 		}
 		if next == nil {
-			return
+			if !p.breakDeadlock() {
+				return
+			}
+			continue
 		}
 		w := next.waiters[at]
 		p.free -= w.amount
 		p.inUse[next.owner] += w.amount
-		close(w.granted)
+		w.ended <- nil
 		p.remove(next, at)
 		p.sendToBack(next.owner)
 	}

@@ -80,7 +80,9 @@ func TestARequestThatHoldsSomethingGoesFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := NewPool(160)
 		ask(t, p.Acquire, ann, 70)
-		more := ask(t, p.Extend, ann, 20)
+		more := ask(t, func(ctx context.Context, owner uint64, amount int64) error {
+			return p.Extend(ctx, owner, amount, Holding{Amount: 60})
+		}, ann, 20)
 		fresh := ask(t, p.Acquire, ann, 10)
 		p.Release(ann, 10)
 		if !more() || fresh() {

@@ -82,7 +82,7 @@ const (
 )
 
 // requestMemory is the part of the heap that requests may reserve. The rest is room for garbage,
-// which the budget's spare pool for reads borrows when other requests have reserved all of this part.
+// which the budget's pools for reads and small changes borrow when other requests have reserved all of this part.
 func requestMemory(heap int64) int64 { return (heap - sharedHeap) / 4 * 3 }
 
 // Gateway serves clients as an http.Handler, and other nodes through Register.

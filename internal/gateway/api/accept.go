@@ -31,6 +31,9 @@ const (
 	changesWait = 20 * time.Minute
 )
 
+// smallChange is the longest body of a change that may use the memory which large uploads cannot take.
+const smallChange = 1 << 20
+
 // accepted is what Accept keeps in a request's context.
 type accepted struct {
 	at   time.Time
@@ -44,7 +47,7 @@ type acceptedKey struct{}
 // a client that keeps a request open by not sending its body or not taking its answer.
 func Accept(budget *memory.Budget, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		arrived, wait, terms := time.Now(), changesWait, memory.Terms{}
+		arrived, wait, terms := time.Now(), changesWait, memory.Terms{Small: r.ContentLength >= 0 && r.ContentLength <= smallChange}
 		// paths-info only reads, although it is a POST. It counts as a read only if its body is small, since otherwise
 		// it could need more than the memory that is set aside for reads, and a POST cannot be run again with more.
 		if onlyReads(r) || r.ContentLength >= 0 && r.ContentLength <= smallBody && listingPath.MatchString(r.URL.EscapedPath()) {

@@ -83,13 +83,6 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64, count func([]
 		return nil, Errorf(http.StatusRequestEntityTooLarge, "a request can hold at most %d values, nested at most %d deep", maxValues, maxDepth)
 	}
 	decoded := int64(memoryPerByte*len(body) + memoryPerValue*values)
-	if len(body) > smallBody {
-		// Begin, below, waits until RoomToGrow is free only if the request has reserved nothing yet. Reading a large
-		// body has reserved some, so this call does that waiting instead.
-		if err := memory.Grow(ctx, decoded+memory.RoomToGrow, decoded+memory.RoomToGrow); err != nil {
-			return nil, BadBody(err)
-		}
-	}
 	if err := memory.Begin(ctx, decoded); err != nil {
 		return nil, BadBody(err)
 	}

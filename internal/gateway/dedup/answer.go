@@ -64,6 +64,9 @@ func (d *Finder) Answer(ctx context.Context, to upload.Target, chunk xet.Hash, o
 			return err
 		}
 	}
+	if l, err = d.withoutRefusedSingles(ctx, to.User, l); err != nil {
+		return err
+	}
 	l, chunks := listable(l)
 	if chunks == 0 {
 		return ErrNoMatch

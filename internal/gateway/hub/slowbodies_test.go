@@ -1,12 +1,14 @@
 package hub_test
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"granary/internal/catalog/accounts"
 	"granary/internal/gateway/api"
@@ -69,5 +71,23 @@ func TestABodyThatEndsAfterItsTokenChangesNothing(t *testing.T) {
 				t.Errorf("%s got %d, and names changed at step %d, after %d", c[0], status, now, names)
 			}
 		})
+	}
+}
+
+func TestASmallCommitNeedsNoMemoryThatUploadsCanHold(t *testing.T) {
+	r, budget := newRig(t), memory.NewBudget(240<<20)
+	must.Do(budget.Acquire(t.Context(), 0, 240<<20))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for request, body := range map[string]string{
+		"/preupload/main": `{"files":[]` + strings.Repeat(" ", 100<<10) + "}",
+		"/commit/main":    hubtest.Header + hubtest.File("a", ingesttest.Noise(1, 10<<10)) + hubtest.File("b", ingesttest.Noise(2, 300<<10)),
+	} {
+		w, req := httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, hubtest.Model+request, strings.NewReader(body))
+		req.Header.Set("Authorization", "Bearer ann")
+		api.Accept(budget, r.Server).ServeHTTP(w, req)
+		if w.Code != http.StatusOK || ctx.Err() != nil {
+			t.Errorf("%s got %d %s", request, w.Code, w.Body)
+		}
 	}
 }

@@ -83,7 +83,9 @@ func (f *fileWriter) readBody(ctx context.Context) (catalog.SHA256, error) {
 			if err != nil {
 				return err
 			}
-			windows.Put((*[windowLen]byte)(chunks[0].data[:windowLen]))
+			if window := chunks[0].data; cap(window) == windowLen {
+				windows.Put((*[windowLen]byte)(window[:windowLen]))
+			}
 		}
 		return nil
 	})
@@ -99,8 +101,8 @@ func (f *fileWriter) readBody(ctx context.Context) (catalog.SHA256, error) {
 func cutAll(ctx context.Context, in Input, queue chan<- []chunk) error {
 	carry := make([]byte, 0, min(in.Size, xet.MaxChunkLen))
 	for left := in.Size; left > 0; {
-		window := windows.Get()
-		fresh := window[copy(window[:], carry):]
+		window := newWindow(in.Size)
+		fresh := window[copy(window, carry):]
 		fresh = fresh[:min(int64(len(fresh)), left)]
 		if _, err := io.ReadFull(in.Body, fresh); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 			return wrongSize(in.Size)
@@ -128,6 +130,14 @@ func cutAll(ctx context.Context, in Input, queue chan<- []chunk) error {
 	return nil
 }
 
+// newWindow returns a window for an input of this size. A small input gets only what it fills.
+func newWindow(size int64) []byte {
+	if size <= smallBody {
+		return make([]byte, size)
+	}
+	return windows.Get()[:]
+}
+
 // fileWriter is the state of a writer while it writes one file.
 type fileWriter struct {
 	*writer
@@ -142,9 +152,15 @@ type fileWriter struct {
 func (f *fileWriter) store(ctx context.Context, chunks []chunk) error {
 	eachChunk(chunks, func(c *chunk) { c.hash = xet.ChunkHash(c.data) })
 	f.prepareIndex(ctx, chunks)
-	room := frameRooms.Get()
-	defer frameRooms.Put(room)
-	for i, rest := 0, room[:]; i < len(chunks); i++ {
+	var room []byte
+	if f.in.Size <= smallBody {
+		room = make([]byte, int(f.in.Size)+len(chunks)*xet.FrameHeaderLen)
+	} else {
+		pooled := frameRooms.Get()
+		defer frameRooms.Put(pooled)
+		room = pooled[:]
+	}
+	for i, rest := 0, room; i < len(chunks); i++ {
 		n := xet.FrameHeaderLen + len(chunks[i].data)
 		chunks[i].frame, rest = rest[:0:n], rest[n:]
 	}

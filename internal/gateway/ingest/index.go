@@ -29,12 +29,17 @@ const (
 	learnWithin = 10 * time.Second
 )
 
+// indexDivisor is by how much the index of an upload of this total size is smaller than a whole one, and reaches less
+// far. It keeps a small commit from needing the memory of a large upload.
+func indexDivisor(total int64) int64 { return min(max(8<<20/max(total, 1), 1), 16) }
+
 // index lists the stored chunks that an upload may reuse, when the hub does the chunking. It learns them as a Xet
 // client would: from the files of the repository's head, and from files that contain one of the upload's sampled
 // chunks. It only ever learns from files that the user can read or has uploaded.
 type index struct {
 	store   *Store
 	to      upload.Target
+	divisor int64 // see indexDivisor
 	chunks  map[xet.Hash]position
 	bundles map[xet.Hash]*xet.Hash
 	learnt  map[learntTerm]bool
@@ -45,8 +50,8 @@ type learntTerm struct {
 	start, end uint32
 }
 
-func (s *Store) newIndex(to upload.Target) *index {
-	x := &index{store: s, to: to}
+func (s *Store) newIndex(to upload.Target, total int64) *index {
+	x := &index{store: s, to: to, divisor: indexDivisor(total)}
 	x.clear()
 	return x
 }
@@ -55,9 +60,11 @@ func (x *index) clear() {
 	x.chunks, x.bundles, x.learnt = map[xet.Hash]position{}, map[xet.Hash]*xet.Hash{}, map[learntTerm]bool{}
 }
 
+func (x *index) capacity() int { return indexChunks / int(x.divisor) }
+
 // makeRoom empties the index if it is over half full.
 func (x *index) makeRoom() {
-	if len(x.chunks) > indexChunks/2 {
+	if len(x.chunks) > x.capacity()/2 {
 		x.clear()
 	}
 }
@@ -65,7 +72,7 @@ func (x *index) makeRoom() {
 // learn adds the chunks in bytes [from, to) of some files, until the index is full. It leaves out the bundles that are
 // exposed, because bytes that a client has sent must not be dropped in favour of pieces on nodes that are down.
 func (x *index) learn(ctx context.Context, from, to int64, fileList ...files.Located) error {
-	fresh, room := make([]fileread.Layout, len(fileList)), indexChunks-len(x.chunks)
+	fresh, room := make([]fileread.Layout, len(fileList)), x.capacity()-len(x.chunks)
 	used := map[xet.Hash]bool{}
 	for i, f := range fileList {
 		l, err := x.store.reader.Layout(ctx, f)
@@ -113,7 +120,7 @@ func (x *index) guess(ctx context.Context, offset int64) {
 		if err != nil {
 			return err
 		}
-		return x.learn(ctx, offset-guessReach, offset+2*guessReach, head...)
+		return x.learn(ctx, offset-guessReach/x.divisor, offset+2*guessReach/x.divisor, head...)
 	})
 }
 
@@ -125,7 +132,7 @@ func (x *index) ask(ctx context.Context, chunk xet.Hash, offset int64) {
 			return err
 		}
 		offset = min(offset, f.Size)
-		return x.learn(ctx, offset-matchReach, offset+matchReach, f)
+		return x.learn(ctx, offset-matchReach/x.divisor, offset+matchReach/x.divisor, f)
 	})
 }
 

@@ -15,8 +15,6 @@ import (
 	"granary/internal/bundleread"
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
-	"granary/internal/catalog/remote"
-	"granary/internal/catalog/repos"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/format/bundle"
@@ -187,24 +185,12 @@ func (s *Store) lookUp(ctx context.Context, manifest []xet.File) (map[xet.Hash]s
 // proves nothing for a bundle of one chunk, whose hash is the chunk's own, so for those the catalog is asked
 // whether the user may use them.
 func (s *Store) checkManifest(ctx context.Context, to upload.Target, manifest []xet.File, bundles map[xet.Hash]storage.Bundle) ([]filehash.File, error) {
-	var singles []xet.Hash
-	for hash, b := range bundles {
-		if b.Ref.TableLen == uint32(bundle.TableLen(1)) {
-			singles = append(singles, hash)
-		}
+	refused, err := s.finder.RefusedSingles(ctx, to.User, refsOf(bundles))
+	if err != nil {
+		return nil, err
 	}
-	for batch := range slices.Chunk(singles, queryBatch) {
-		allowed, err := remote.ReadEach(ctx, s.cluster, batch, func(some []xet.Hash) catalog.Query[[]bool] {
-			return repos.MayUseSingles{User: to.User, Hashes: some}
-		})
-		if err != nil {
-			return nil, err
-		}
-		for i, ok := range allowed {
-			if !ok {
-				bundles[batch[i]] = storage.Bundle{}
-			}
-		}
+	for hash := range refused {
+		bundles[hash] = storage.Bundle{}
 	}
 	// Files are checked in parallel, as many at once as have room for their chunk tables in one reservation of memory.
 	var size int64
@@ -217,7 +203,7 @@ func (s *Store) checkManifest(ctx context.Context, to upload.Target, manifest []
 	defer memory.Trim(ctx)
 	defer memory.Done(ctx, size)
 	fileList, tables := make([]filehash.File, len(manifest)), semaphore.NewWeighted(fileread.MostTablesMemory)
-	err := parallel.For(ctx, len(manifest), filesAtOnce, func(ctx context.Context, i int) (err error) {
+	err = parallel.For(ctx, len(manifest), filesAtOnce, func(ctx context.Context, i int) (err error) {
 		plan := hashrelay.NewPlan(to.Repo)
 		fileList[i].Located, err = s.checkFile(ctx, manifest[i], bundles, tables, plan)
 		fileList[i].Legs, fileList[i].Claim = plan.Legs(), catalog.SHA256(manifest[i].SHA256)

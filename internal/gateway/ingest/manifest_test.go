@@ -14,6 +14,7 @@ import (
 	"granary/internal/format/xet"
 	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/filehash"
+	"granary/internal/gateway/ingest"
 	. "granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/upload"
 	"granary/internal/must"
@@ -285,5 +286,32 @@ func TestAForkIsOfferedTheHeadOfItsSource(t *testing.T) {
 	}
 	if got := described(ann); got != len(large) {
 		t.Errorf("the file's own repository is told of %d bytes, want the file's %d", got, len(large))
+	}
+}
+
+func TestDedupOffersNoBundleThatAManifestIsRefusedFor(t *testing.T) {
+	r := New(t)
+	ann, bob, eve := r.User("ann"), r.User("bob"), r.User("eve")
+	b := send(r, ann, 1, 1)
+	f, _ := b.file(0, 1)
+	secret := CommitManifest(r, ann, f)
+	send(r, bob, 1, 1)
+	CommitManifest(r, bob, f)
+	Do(r, repos.SetPrivate{User: bob.User, Repo: bob.Repo})
+	if got := offered(r, eve, b, b.chunks[0], true); len(got) != 1 {
+		t.Fatalf("a bundle that few files use is offered as %v", got)
+	}
+
+	crowd := make([]files.File, 1100) // private files that use the bundle, and come first in the catalog
+	for i := range crowd {
+		crowd[i] = secret.File
+		crowd[i].SHA256, crowd[i].Hash, crowd[i].Samples = sha256.Sum256([]byte{byte(i), byte(i >> 8)}), xet.Hash{1, byte(i), byte(i >> 8)}, nil
+	}
+	must.Do(ingest.Record(t.Context(), r.Cluster, ann, crowd))
+	if len(offered(r, eve, b, b.chunks[0], true)) == 0 {
+		send(r, eve, 1, 1)
+	}
+	if err := r.AddManifest(t.Context(), eve, []xet.File{f}, new(filehash.Progress)); err != nil {
+		t.Errorf("a client that follows the dedup answer got: %v", err)
 	}
 }

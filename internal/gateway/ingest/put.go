@@ -48,7 +48,7 @@ func (s *Store) put(ctx context.Context, to upload.Target, inputs []Input, fill 
 	}
 	defer memory.Done(ctx, PutMemory(total))
 
-	w := &writer{index: s.newIndex(to), packer: &packer{store: s, to: to, most: int(min(total, xet.MaxBundleDecoded))}, guessed: -1}
+	w := &writer{index: s.newIndex(to, total), packer: &packer{store: s, to: to, most: int(min(total, xet.MaxBundleDecoded))}, guessed: -1}
 	if total > smallBody && total <= xet.MaxBundleLen/2 {
 		// Allocate just enough, or the packer would take a buffer for the largest bundle.
 		w.packer.body = make([]byte, 0, total+xet.FrameHeaderLen*xet.MaxBundleChunks)
@@ -78,11 +78,14 @@ func (s *Store) put(ctx context.Context, to upload.Target, inputs []Input, fill 
 // PutMemory is the memory that Put needs for inputs of this total size. It covers one bundle, the windows of bytes
 // on their way into it, and the index of reusable chunks.
 func PutMemory(total int64) int64 {
-	body := total
+	body, buffers := total, int64(2*windowLen)
+	if total <= smallBody {
+		buffers = 2 * total
+	}
 	if total > xet.MaxBundleLen/2 {
 		body = xet.MaxBundleLen
 	}
-	return body + min(3*total, 3*windowLen) + 2*windowLen + indexMemory
+	return body + min(3*total, 3*windowLen) + buffers + indexMemory/indexDivisor(total)
 }
 
 // PutBytes is Put for files that are in memory.

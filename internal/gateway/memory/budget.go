@@ -10,10 +10,12 @@ import (
 // Budget is the memory that a gateway's requests reserve from.
 //
 // An upload can keep its reservation in the Pool for minutes, while its client is slow or staging is full. So there
-// is also a spare pool, a quarter as large, which only requests that read may use.
+// is also a spare pool, a quarter as large, which only requests that read may use. A third pool, a twelfth as large, is
+// only for small changes.
 type Budget struct {
 	*fair.Pool
-	spare *fair.Pool
+	spare, small *fair.Pool
+	mostSmall    int64 // the most that one request may have of small, so that some is left for another
 
 	mu      sync.Mutex
 	growing map[uint64]growth // each user's one request that has reserved less than it may need; see mayReserveOnly
@@ -27,36 +29,52 @@ type growth struct {
 
 // NewBudget returns a budget with a Pool of the given size.
 func NewBudget(size int64) *Budget {
-	return &Budget{Pool: fair.NewPool(size), spare: fair.NewPool(size / 4), growing: map[uint64]growth{}}
+	return &Budget{Pool: fair.NewPool(size), spare: fair.NewPool(size / 4), small: fair.NewPool(size / 12), mostSmall: size / 16,
+		growing: map[uint64]growth{}}
 }
 
-// acquireForRead reserves amount from whichever pool has room first, and returns that pool and how much it got. If
-// amount is too large for the spare pool, that pool grants less, but never less than least.
-func (b *Budget) acquireForRead(ctx context.Context, user uint64, least, amount int64) (*fair.Pool, int64, error) {
-	fits := min(amount, 2*b.spare.Share())
-	if fits < least {
-		return b.Pool, amount, b.Acquire(ctx, user, amount)
-	} else if b.TryAcquire(user, amount) {
-		return b.Pool, amount, nil
+// claim is an amount that a user asks of a pool.
+type claim struct {
+	pool   *fair.Pool
+	user   uint64
+	amount int64
+	held   *fair.Holding // set if the request has a reservation already, in any pool
+}
+
+func (c claim) acquire(ctx context.Context) error {
+	if c.held != nil {
+		return c.pool.Extend(ctx, c.user, c.amount, *c.held)
+	}
+	return c.pool.Acquire(ctx, c.user, c.amount)
+}
+
+// either acquires whichever claim has room first, and returns it. If both have room now, that is the first.
+func either(ctx context.Context, first, second claim) (claim, error) {
+	now, end := context.WithCancel(ctx)
+	end()
+	for _, c := range []claim{first, second} {
+		if c.acquire(now) == nil {
+			return c, nil
+		}
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	fromSpare := make(chan error)
+	fromSecond := make(chan error)
 	go func() {
-		err := b.spare.Acquire(ctx, user, fits)
+		err := second.acquire(ctx)
 		if err == nil {
 			cancel()
 		}
-		fromSpare <- err
+		fromSecond <- err
 	}()
-	err := b.Acquire(ctx, user, amount)
+	err := first.acquire(ctx)
 	cancel()
-	if <-fromSpare != nil {
-		return b.Pool, amount, err
+	if <-fromSecond != nil {
+		return first, err
 	} else if err != nil {
-		return b.spare, fits, nil
+		return second, nil
 	}
-	b.spare.Release(user, fits)
-	return b.Pool, amount, nil
+	second.pool.Release(second.user, second.amount)
+	return first, nil
 }
 
 // mayReserveOnly reports whether a request may reserve only this amount, although it may need more later. If so, it

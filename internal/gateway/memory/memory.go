@@ -12,7 +12,7 @@
 //   - A request that only reads runs under Repeatable. It never waits for more, but gives everything back and
 //     starts again with a larger reservation.
 //   - Any other request that may need more starts with Begin. Its later reservations go ahead of new requests, and
-//     wait only briefly.
+//     wait only briefly. If such requests do come to wait only for each other, one is refused at once.
 //   - A request whose body arrives bit by bit, and whose greatest need is known, uses Grow.
 package memory
 
@@ -72,6 +72,9 @@ type Account struct {
 type Terms struct {
 	// Reads lets the request use the budget's spare pool.
 	Reads bool
+	// Small lets a change use the budget's pool for small changes, while it needs little. Set it only if the request's body
+	// is small, since one with a large body could sit there while it waits to grow.
+	Small bool
 	// Deadline, if set, ends all of its waits.
 	Deadline time.Time
 }
@@ -112,7 +115,7 @@ func Identify[ID ~uint64](ctx context.Context, user ID) {
 // Use records that the request is about to allocate n more bytes, and waits until they are reserved.
 func Use(ctx context.Context, n int64) error { return use(ctx, n, 0) }
 
-// Begin is like Use, for a request that may need more later. If this is the request's first reservation, it also
+// Begin is like Use, for a request that may need more later. Unless the request has begun already, it also
 // waits until RoomToGrow more bytes are free. Such requests therefore leave each other room to grow.
 func Begin(ctx context.Context, n int64) error { return use(ctx, n, RoomToGrow) }
 
@@ -194,7 +197,8 @@ func Repeatable(ctx context.Context, work func() error) error {
 	}
 }
 
-// reserve raises the reservation to total. A first reservation also waits until room more bytes are free.
+// reserve raises the reservation to total. A first reservation, or one that follows Grow, also waits until room more
+// bytes are free.
 func (a *Account) reserve(ctx context.Context, total, room int64) error {
 	if total <= max(a.reserved, unreserved) {
 		return nil
@@ -212,8 +216,8 @@ func (a *Account) reserve(ctx context.Context, total, room int64) error {
 	defer cancel()
 	waitingRequests.Inc()
 	defer waitingRequests.Dec()
-	amount, err := a.acquire(ctx, total, room)
-	if errors.Is(err, fair.ErrCrowded) {
+	got, err := a.acquire(ctx, total, room)
+	if errors.Is(err, fair.ErrCrowded) || errors.Is(err, fair.ErrDeadlock) {
 		return fmt.Errorf("%w: %w", ErrBusy, err)
 	} else if err != nil {
 		if a.reserved > 0 {
@@ -221,25 +225,46 @@ func (a *Account) reserve(ctx context.Context, total, room int64) error {
 		}
 		return err
 	}
-	a.reserved += amount
-	reservedBytes.Add(float64(amount))
+	if got.pool != a.pool {
+		a.shrink(0)
+		a.pool = got.pool
+	}
+	a.reserved += got.amount
+	reservedBytes.Add(float64(got.amount))
 	a.shrink(total)
 	return nil
 }
 
-// acquire takes from a pool what the account lacks of total. A first reservation takes room more, which the caller
-// gives back.
-func (a *Account) acquire(ctx context.Context, total, room int64) (amount int64, err error) {
-	amount = min(total+room, a.budget.Share())
-	switch {
-	case a.reserved > 0:
-		return total - a.reserved, a.pool.Extend(ctx, a.user, total-a.reserved)
-	case a.Reads:
-		a.pool, amount, err = a.budget.acquireForRead(ctx, a.user, total, amount)
-		return amount, err
+// acquire takes from a pool what the account lacks of total, and perhaps of room, which the caller gives back. If that is
+// not the account's pool, it takes all of total.
+func (a *Account) acquire(ctx context.Context, total, room int64) (claim, error) {
+	b := a.budget
+	if a.reserved > 0 && !a.growing {
+		room = 0
 	}
-	a.pool = a.budget.Pool
-	return amount, a.pool.Acquire(ctx, a.user, amount)
+	amount := min(total+room, b.Share())
+	usual := a.claim(b.Pool, amount)
+	switch {
+	case a.Reads && a.reserved > 0:
+		usual = a.claim(a.pool, amount)
+	case a.Reads && total <= 2*b.spare.Share():
+		return either(ctx, usual, a.claim(b.spare, min(amount, 2*b.spare.Share())))
+	case !a.Reads && a.Small && total <= b.mostSmall:
+		return either(ctx, usual, a.claim(b.small, total))
+	}
+	return usual, usual.acquire(ctx)
+}
+
+// claim asks a pool for what the account needs to have total there.
+func (a *Account) claim(pool *fair.Pool, total int64) claim {
+	switch {
+	case a.reserved == 0:
+		return claim{pool, a.user, total, nil}
+	case pool != a.pool:
+		return claim{pool, a.user, total, &fair.Holding{}}
+	}
+	// A small change that is stuck in its own pool can move to the large one, so it need not be refused there.
+	return claim{pool, a.user, total - a.reserved, &fair.Holding{Amount: a.reserved, Firm: a.growing || pool == a.budget.small}}
 }
 
 func (a *Account) shrink(total int64) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -134,6 +135,95 @@ func TestBodiesThatAllGrowToAWholeShareAllFinish(t *testing.T) {
 		wg.Wait()
 		if budget.grown != 0 || !budget.TryAcquire(1, 240*mib) {
 			t.Error("memory is still held")
+		}
+	})
+}
+
+func TestChangesThatWaitOnlyForEachOtherDoNotWaitOutTheirTime(t *testing.T) {
+	for name, users := range map[string][]uint64{"one user's share": {1, 1}, "the whole pool": {1, 2, 3, 4, 5}} {
+		synctest.Test(t, func(t *testing.T) {
+			budget, began := NewBudget(240*mib), time.Now()
+			var refused atomic.Int32
+			var wg sync.WaitGroup
+			for _, user := range users {
+				ctx, a := open(t, budget, user)
+				must.Do(Use(ctx, 45*mib))
+				wg.Go(func() {
+					defer a.Close()
+					if err := Use(ctx, 50*mib); errors.Is(err, ErrBusy) {
+						refused.Add(1)
+					} else if err != nil {
+						t.Error(err)
+					}
+				})
+			}
+			wg.Wait()
+			if took := time.Since(began); took > 0 || refused.Load() != 1 {
+				t.Errorf("%s: %d were refused, after %v", name, refused.Load(), took)
+			}
+		})
+	}
+}
+
+func TestAChangeWaitsForOneThatIsStillAtWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := NewBudget(240 * mib)
+		working, other := open(t, budget, 1)
+		ctx, _ := open(t, budget, 1)
+		must.Do(Use(working, 45*mib))
+		must.Do(Use(ctx, 45*mib))
+		time.AfterFunc(time.Second, other.Close)
+		must.Do(Use(ctx, 50*mib))
+	})
+}
+
+func TestAGrowingBodyOutlastsADeadlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := NewBudget(240 * mib)
+		body, _ := open(t, budget, 1)
+		ctx, other := open(t, budget, 1)
+		must.Do(Grow(body, 30*mib, 120*mib))
+		must.Do(Use(ctx, 60*mib))
+		go func() {
+			defer other.Close()
+			if err := Use(ctx, 50*mib); !errors.Is(err, ErrBusy) {
+				t.Errorf("the other change got %v", err)
+			}
+		}()
+		must.Do(Grow(body, 100*mib, 120*mib))
+	})
+}
+
+func TestSmallChangesGoOnWhileUploadsHoldEverything(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := NewBudget(240 * mib)
+		var uploads []*Account
+		for user := range uint64(2) {
+			ctx, a := open(t, budget, user)
+			must.Do(Use(ctx, 120*mib))
+			uploads = append(uploads, a)
+		}
+		var wg sync.WaitGroup
+		for i := range uint64(90) {
+			wg.Go(func() {
+				ctx, a := open(t, budget, i%3)
+				defer a.Close()
+				a.Small = true
+				if err := errors.Join(Grow(ctx, mib, 5*mib), Grow(ctx, 4*mib, 5*mib), Begin(ctx, 4*mib)); err != nil {
+					t.Error(err)
+				}
+				time.Sleep(time.Millisecond)
+			})
+		}
+		wg.Wait()
+
+		ctx, a := open(t, budget, 5)
+		a.Small = true
+		must.Do(Use(ctx, mib))
+		time.AfterFunc(time.Second, uploads[0].Close)
+		must.Do(Use(ctx, 100*mib))
+		if !budget.small.TryAcquire(6, 20*mib) {
+			t.Error("a change that has outgrown the small pool still holds some of it")
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/bits"
@@ -9,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"granary/internal/catalog"
 	"granary/internal/format/xet"
 	"granary/internal/linux"
 )
@@ -23,20 +25,34 @@ const (
 // the collector lets garbage grow in proportion to the heap. They are reused, because the page faults of a new
 // buffer cost as much as checking the bundle in it.
 //
-// A flow that already has a buffer gets another only if the memory that then stays free is at least half of the flow's
-// new total. So one upload can take two thirds of the budget at most, and a newcomer still finds room. A buffer of up to
-// tinyBuffer may go beyond the budget by headroom in all, so that a small commit waits for no large upload.
+// A user's first buffer of over tinyBuffer may take all that is free. The others follow three rules:
+//
+//   - They leave room for a newcomer: an eighth of the budget, and at least one full bundle.
+//   - A flow that has a buffer gets another only if the memory that then stays free is at least half of its user's new
+//     total. So a user's uploads take two thirds of the budget at most, apart from one buffer for each further repository.
+//   - A flow that has a buffer gets no other while another flow of its user waits for its first.
+//
+// A buffer of up to tinyBuffer may break these rules, and go beyond the budget by headroom in all, so that a small commit
+// waits for no large upload. One user can have half of headroom in that way.
 type memory struct {
 	budget int64
 
-	mu       sync.Mutex
-	lent     int64
-	mapped   int64
-	byFlow   map[Flow]int64
-	spare    map[int][][]byte // buffers that are mapped and not lent, by size
-	released chan struct{}
+	mu      sync.Mutex
+	lent    int64
+	tiny    int64 // the part of lent that is in buffers of up to tinyBuffer
+	mapped  int64
+	byFlow  map[Flow]int64
+	byUser  map[catalog.UserID]*borrower // by UserID.Share
+	spare   map[int][][]byte             // buffers that are mapped and not lent, by size
+	changed chan struct{}                // closed when a buffer that was refused may be allowed
 
 	awaitingResend sync.Map // maps each resend to the *[]byte that was set aside for it
+}
+
+// borrower is a user who has buffers, or waits for some.
+type borrower struct {
+	lent, tiny int64        // the bytes of all the user's buffers, and of those of up to tinyBuffer
+	waiting    map[Flow]int // how many buffers each flow waits for
 }
 
 // resend names a bundle that its client is about to send again.
@@ -73,7 +89,8 @@ func (m *memory) claim(r resend) []byte {
 }
 
 func newMemory(budget int64) *memory {
-	return &memory{budget: budget, byFlow: map[Flow]int64{}, spare: map[int][][]byte{}, released: make(chan struct{})}
+	return &memory{budget: budget, byFlow: map[Flow]int64{}, byUser: map[catalog.UserID]*borrower{}, spare: map[int][][]byte{},
+		changed: make(chan struct{})}
 }
 
 func bufferSize(n int64) int {
@@ -84,37 +101,69 @@ func bufferSize(n int64) int {
 }
 
 func (m *memory) allows(flow Flow, size int64) bool {
-	left, lent := m.budget-m.lent-size, m.byFlow[flow]
-	return left >= 0 && (lent == 0 || left >= (lent+size)/2) || size <= tinyBuffer && left >= -headroom
+	left, user := m.budget-m.lent-size, cmp.Or(m.byUser[flow.User.Share()], &borrower{})
+	switch {
+	case size <= tinyBuffer && left >= -headroom && user.tiny+size <= headroom/2:
+		return true
+	case user.lent == user.tiny && size > tinyBuffer:
+		return left+min(m.tiny, headroom) >= 0
+	case left < max(m.budget/8, largestBuffer):
+		return false
+	case m.byFlow[flow] == 0:
+		return true
+	}
+	for other := range user.waiting {
+		if m.byFlow[other] == 0 {
+			return false
+		}
+	}
+	return left >= (user.lent+size)/2
 }
 
-// exhausted reports whether the flow has no buffer, and could not get one for a full bundle now.
+// exhausted reports whether the flow has no buffer, and the budget has no room for a full bundle. A flow that only its
+// own user's other flows keep out is not exhausted, because it must ask for a buffer to get its turn.
 func (m *memory) exhausted(flow Flow) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.byFlow[flow] == 0 && !m.allows(flow, largestBuffer)
+	return m.byFlow[flow] == 0 && m.budget-m.lent < largestBuffer
 }
 
 // acquire returns a buffer of at least n bytes.
 func (m *memory) acquire(ctx context.Context, flow Flow, n int64) ([]byte, error) {
 	size := bufferSize(n)
 	m.mu.Lock()
-	for !m.allows(flow, int64(size)) {
-		released := m.released
-		m.mu.Unlock()
-		select {
-		case <-released:
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
-		}
-		m.mu.Lock()
-	}
 	defer m.mu.Unlock()
+	if err := m.await(ctx, flow, int64(size)); err != nil {
+		return nil, err
+	}
 	buf, err := m.take(size)
 	if err == nil {
 		m.account(flow, int64(size))
 	}
 	return buf, err
+}
+
+// await returns once the flow may have a buffer of this size. It unlocks mu while it waits.
+func (m *memory) await(ctx context.Context, flow Flow, size int64) error {
+	if m.allows(flow, size) {
+		return nil
+	}
+	m.update(flow, func(user *borrower) { user.waiting[flow]++ })
+	defer m.wake() // its user's other flows may have been yielding to this one
+	defer m.update(flow, func(user *borrower) { user.waiting[flow]-- })
+	for !m.allows(flow, size) {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		changed := m.changed
+		m.mu.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		m.mu.Lock()
+	}
+	return nil
 }
 
 // take returns a spare buffer, or else maps a new one. To stay within the budget, it first unmaps spare buffers of
@@ -152,15 +201,43 @@ func (m *memory) release(flow Flow, buf []byte) {
 	defer m.mu.Unlock()
 	m.spare[len(buf)] = append(m.spare[len(buf)], buf)
 	m.account(flow, -int64(len(buf)))
-	close(m.released)
-	m.released = make(chan struct{})
+	m.wake()
 }
 
+func (m *memory) wake() {
+	close(m.changed)
+	m.changed = make(chan struct{})
+}
+
+// account records that one buffer is lent, or given back if delta is negative.
 func (m *memory) account(flow Flow, delta int64) {
 	m.lent += delta
 	m.byFlow[flow] += delta
 	if m.byFlow[flow] == 0 {
 		delete(m.byFlow, flow)
 	}
+	m.update(flow, func(user *borrower) {
+		user.lent += delta
+		if max(delta, -delta) <= tinyBuffer {
+			user.tiny, m.tiny = user.tiny+delta, m.tiny+delta
+		}
+	})
 	memoryLent.Add(float64(delta))
+}
+
+// update changes the record of the flow's user, and drops what has become empty.
+func (m *memory) update(flow Flow, change func(*borrower)) {
+	id := flow.User.Share()
+	user := m.byUser[id]
+	if user == nil {
+		user = &borrower{waiting: map[Flow]int{}}
+		m.byUser[id] = user
+	}
+	change(user)
+	if user.waiting[flow] == 0 {
+		delete(user.waiting, flow)
+	}
+	if user.lent == 0 && len(user.waiting) == 0 {
+		delete(m.byUser, id)
+	}
 }

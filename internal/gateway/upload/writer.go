@@ -28,7 +28,8 @@ import (
 )
 
 const (
-	// MaxWait is how long an upload may wait for memory and room before it is refused with ErrFull.
+	// MaxWait is how long an upload may wait for memory and room before it is refused with ErrFull. The time
+	// that its body takes to arrive does not count.
 	MaxWait = 20 * time.Minute
 	// MaxBody is the longest body that is accepted. It leaves room for the footer that some clients add.
 	MaxBody = xet.MaxBundleLen + 1<<20
@@ -72,12 +73,13 @@ type Writer struct {
 	memory  *memory
 	line    line
 	stagers *stagers
+	maxWait time.Duration // MaxWait, except in tests
 }
 
 // New returns a Writer whose buffers take at most memory bytes, or DefaultMemory if that is 0. It always has room for
 // two full bundles, however small memory is.
 func New(c *remote.Client, memory int64) *Writer {
-	return &Writer{cluster: c, store: piece.Client{RPC: c.RPC}, stagers: newStagers(c),
+	return &Writer{cluster: c, store: piece.Client{RPC: c.RPC}, stagers: newStagers(c), maxWait: MaxWait,
 		memory: newMemory(max(cmp.Or(memory, DefaultMemory), 2*largestBuffer))}
 }
 
@@ -106,9 +108,9 @@ func (w *Writer) Put(ctx context.Context, u Upload) (bundle.Ref, error) {
 	if u.Received == nil {
 		u.Received = func() {}
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, MaxWait, ErrFull)
+	ctx, waited, cancel := withPatience(ctx, w.maxWait)
 	defer cancel()
-	buf, err := w.admit(ctx, u)
+	buf, err := w.admit(ctx, u, waited)
 	if err != nil {
 		return bundle.Ref{}, err
 	}
@@ -124,7 +126,7 @@ func (w *Writer) Put(ctx context.Context, u Upload) (bundle.Ref, error) {
 		ref, err = w.record(ctx, u, in)
 		staged <- err
 	}()
-	if err := in.receive(u.Body, u.Hash); err != nil {
+	if err := waited.excluding(func() error { return in.receive(u.Body, u.Hash) }); err != nil {
 		cancel()
 		<-staged //nolint:errcheck // it only repeats the cancellation
 		release()
@@ -148,7 +150,7 @@ func (w *Writer) Put(ctx context.Context, u Upload) (bundle.Ref, error) {
 // A client does not wait long while its body is unread. So if no memory becomes free in time, admit reads and
 // discards the body, after which the client is patient. It waits until there is memory, sets that aside for this
 // bundle, and returns ErrResend. Setting it aside matters because a client sends a bundle again only five times.
-func (w *Writer) admit(ctx context.Context, u Upload) ([]byte, error) {
+func (w *Writer) admit(ctx context.Context, u Upload, waited *patience) ([]byte, error) {
 	again := resend{u.Flow, u.Hash, u.Len}
 	if buf := w.memory.claim(again); buf != nil {
 		return buf, nil
@@ -159,7 +161,7 @@ func (w *Writer) admit(ctx context.Context, u Upload) ([]byte, error) {
 	if !errors.Is(err, context.DeadlineExceeded) {
 		return buf, err
 	}
-	if _, err := io.CopyN(io.Discard, u.Body, u.Len); err != nil {
+	if err := waited.excluding(func() error { _, err := io.CopyN(io.Discard, u.Body, u.Len); return err }); err != nil {
 		return nil, err
 	}
 	u.Received()

@@ -257,21 +257,23 @@ func TestLineSharesRoomByUser(t *testing.T) {
 }
 
 func TestOneFlowLeavesMemoryForOthers(t *testing.T) {
-	m := newMemory(9 << 20)
+	m := newMemory(9 * 32 << 20)
 	gone, cancel := context.WithCancel(t.Context())
 	cancel()
 	var lent [][]byte
-	for buf, err := m.acquire(gone, Flow{}, 1<<20); err == nil; buf, err = m.acquire(gone, Flow{}, 1<<20) {
+	for buf, err := m.acquire(gone, Flow{}, 32<<20); err == nil; buf, err = m.acquire(gone, Flow{}, 32<<20) {
 		lent = append(lent, buf)
 	}
 	if len(lent) != 6 {
 		t.Fatalf("one flow got %d of 9 buffers", len(lent))
 	}
-	m.release(Flow{User: 2}, must.Get(m.acquire(gone, Flow{User: 2}, 2<<20)))
+	m.release(Flow{User: 2}, must.Get(m.acquire(gone, Flow{User: 2}, largestBuffer)))
 	for _, buf := range lent {
 		m.release(Flow{}, buf)
 	}
-	must.Get(m.acquire(gone, Flow{}, 8<<20))
+	for range 2 {
+		must.Get(m.acquire(gone, Flow{}, largestBuffer))
+	}
 	if m.mapped > m.budget {
 		t.Fatalf("%d bytes are mapped", m.mapped)
 	}
@@ -284,12 +286,14 @@ func TestDroppedBodyHasMemoryKeptForItsResend(t *testing.T) {
 		time.AfterFunc(15*time.Minute, func() { w.memory.release(Flow{User: 2}, other) })
 		body := bytes.NewReader(make([]byte, 1<<20))
 		u := Upload{Len: body.Size(), Body: body, Received: func() {}}
+		ctx, waited, cancel := withPatience(t.Context(), MaxWait)
+		defer cancel()
 		for _, claimed := range []bool{true, false} {
-			if _, err := w.admit(t.Context(), u); !errors.Is(err, ErrResend) || body.Len() != 0 {
+			if _, err := w.admit(ctx, u, waited); !errors.Is(err, ErrResend) || body.Len() != 0 {
 				t.Fatalf("got %v with %d bytes unread", err, body.Len())
 			}
 			if claimed {
-				buf := must.Get(w.admit(t.Context(), u))
+				buf := must.Get(w.admit(ctx, u, waited))
 				time.AfterFunc(time.Minute, func() { w.memory.release(Flow{}, buf) })
 				must.Get(body.Seek(0, io.SeekStart))
 			}
