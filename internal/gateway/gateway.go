@@ -32,6 +32,7 @@ import (
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/oauth"
 	"granary/internal/gateway/pullapi"
+	"granary/internal/gateway/reach"
 	"granary/internal/gateway/rollout"
 	"granary/internal/gateway/tracker"
 	"granary/internal/gateway/upload"
@@ -193,6 +194,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return g.cfg.Cluster.Run(ctx) })
 	group.Go(func() error { return g.cache.Run(ctx) })
+	group.Go(func() error { return reach.New(g.cfg.Cluster).Run(ctx) })
 	group.Go(func() error { return g.board.Run(ctx, g.cfg.Cluster) })
 	group.Go(func() error { return g.cache.FollowCleanup(ctx, g.cfg.Cluster) })
 	return group.Wait()

@@ -170,7 +170,7 @@ func (c *Client) rank(leg Leg) (nodes []remote.Member, keeperIsSlow bool) {
 	roster := c.cluster.Roster()
 	nodes = kept.Successors(roster, leg.Refs[0].Gen)
 	keeperIsSlow = len(nodes) > 0 && c.shunning(nodes[0]).slow
-	nodes = append(nodes, slices.DeleteFunc(roster.WithRole(storage.Gateway), func(m remote.Member) bool { return !m.Up || c.isSelf(m) })...)
+	nodes = append(nodes, slices.DeleteFunc(roster.WithRole(storage.Gateway), func(m remote.Member) bool { return !m.Up || m.CutFrom != 0 || c.isSelf(m) })...)
 	var well, shunned []remote.Member
 	before := 0 // how many stagers are well
 	for _, m := range nodes {

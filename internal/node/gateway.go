@@ -73,6 +73,12 @@ func (f *Gateway) build(keys *Keyring) (service, error) {
 		return service{}, err
 	}
 	s := m.service(f.Common, g.Register, g.Run)
+	s.ready = func(ctx context.Context) error {
+		if cut := m.client.CutFrom(); cut != 0 {
+			return fmt.Errorf("this gateway cannot reach %v, but another can", cut)
+		}
+		return m.ready(ctx)
+	}
 	s.public = &public{listen: addr, handler: g, tls: clientTLS, notice: f.StopNotice, wait: f.StopWait}
 	return s, nil
 }

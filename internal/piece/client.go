@@ -114,6 +114,15 @@ func (c Client) Probe(ctx context.Context, peer rpc.Peer) (rpc.Health, error) {
 	return h, err
 }
 
+// pingMethod does nothing, and so costs the node's disk nothing.
+const pingMethod rpc.Method[struct{}, struct{}] = "/v1/ping"
+
+// Answers reports whether a node can be reached. A refusal counts, since that is how an earlier release answers.
+func (c Client) Answers(ctx context.Context, peer rpc.Peer) bool {
+	_, err := call(ctx, c, peer, pingMethod, struct{}{}, maxSmallReply)
+	return err == nil || rpc.Status(err) != 0
+}
+
 // call is Method.Call with a tight bound on the reply.
 func call[Req, Resp any](ctx context.Context, c Client, peer rpc.Peer, m rpc.Method[Req, Resp], in Req, limit int64) (out Resp, err error) {
 	req, err := m.Request(ctx, peer, in)

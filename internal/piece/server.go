@@ -39,6 +39,7 @@ func (s *Store) Register(mux *http.ServeMux) {
 		return struct{}{}, s.Delete(names...)
 	})
 	stampMethod.Handle(mux, func(_ context.Context, boot uint64) (struct{}, error) { return struct{}{}, s.Stamp(boot) })
+	pingMethod.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) { return none, nil })
 	rpc.Probe.Handle(mux, func(ctx context.Context, _ struct{}) (rpc.Health, error) { return s.Probe(ctx) })
 }
 

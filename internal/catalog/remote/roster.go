@@ -24,6 +24,9 @@ type Member struct {
 	// Avoided means that a node is sick or unwritable. It is to get no new pieces, and its shards are read last.
 	// It is still asked which pieces it has.
 	Avoided bool `cbor:",omitzero"`
+	// CutFrom is what a gateway cannot reach, if another gateway is better placed. Such a gateway steps aside: it is not
+	// ready, and fetches nothing for the others.
+	CutFrom Stores `cbor:",omitzero"`
 }
 
 // Roster lists the stagers, gateways and hosts. It guides choices and may be

@@ -16,6 +16,7 @@ import (
 	"granary/internal/control/leaderapi"
 	"granary/internal/control/recovery"
 	"granary/internal/control/upkeep/fleet"
+	"granary/internal/control/upkeep/health"
 	"granary/internal/control/upkeep/repair"
 	"granary/internal/control/upkeep/tenure"
 	"granary/internal/control/upkeep/verify"
@@ -85,7 +86,7 @@ func (r *Reporter) Describe() (leaderapi.Status, error) {
 	if r.cfg.Clocks != nil {
 		clocks = r.cfg.Clocks()
 	}
-	out.Warnings = append(out.Warnings, slices.Concat(warnings(p, census), leaderapi.BackupWarnings(out.Backups),
+	out.Warnings = append(out.Warnings, slices.Concat(warnings(p, census), health.GatewayWarnings(p), leaderapi.BackupWarnings(out.Backups),
 		c.OtherCatalogs.Warnings(), c.Inventory.Strays().Warnings(), out.Keys.Warnings(), c.Health.ClockWarnings(clocks))...)
 	return out, nil
 }

@@ -74,9 +74,10 @@ type Cache struct {
 	reads   atomic.Uint64
 	counts  [trafficKinds]atomic.Int64
 
-	mu     sync.Mutex
-	memory *memory
-	policy *policy
+	mu      sync.Mutex
+	memory  *memory
+	policy  *policy
+	reading diskState
 }
 
 // New opens the cache, and indexes the pages that are in its folder.
@@ -98,11 +99,13 @@ func newCache(cfg Config, client *rpc.Client, members membership) (*Cache, error
 	}
 	c := &Cache{
 		origin: cfg.Origin, peers: newPeers(client, members),
-		diskTurns: semaphore.NewWeighted(32), peerTurns: semaphore.NewWeighted(128),
+		diskTurns: semaphore.NewWeighted(diskReads), peerTurns: semaphore.NewWeighted(128),
 		tableTurns: semaphore.NewWeighted(128), originTurns: semaphore.NewWeighted(128),
 		unsaved: make(chan *page, m.most/PageLen+1024),
 		memory:  m, policy: newPolicy(cfg.Size - m.least),
+		reading: diskState{patience: diskPatience, rest: diskRest},
 	}
+	c.reading.inUse, c.reading.passOver = context.WithCancel(context.Background())
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.peers.ctx = c.ctx
 	if err := c.openDisk(cfg.Dir); err != nil {
@@ -148,8 +151,7 @@ func (c *Cache) Drop() {
 
 // has reports whether a page is in memory, is being loaded, or is on disk. The caller must have locked mu.
 func (c *Cache) has(k key) bool {
-	_, saved := c.policy.find(k)
-	return saved || c.memory.pages[k] != nil
+	return c.onDisk(k) || c.memory.pages[k] != nil
 }
 
 // key names a page. The table's digest is part of it because a catalog that

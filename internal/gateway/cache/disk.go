@@ -12,8 +12,6 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-
-	"granary/internal/format/bundle"
 )
 
 // disk is a folder with one file for each page. A file's name gives the page's key and edges, so there is no index.
@@ -124,41 +122,4 @@ func (c *Cache) openDisk(dir string) error {
 	}
 	c.memory.yieldTo(c.policy.bytes())
 	return nil
-}
-
-// errRetry tells a page's readers to look for it again. It does not mean that the bundle is unreadable.
-var errRetry = errors.New("look for the page again")
-
-// loadFile loads page p from its file f, on behalf of every reader who waits for it.
-func (c *Cache) loadFile(ref bundle.Ref, p *page, f file) {
-	check, err := c.checkFor(c.ctx, ref, p.index)
-	if err == nil {
-		err = c.diskTurns.Acquire(c.ctx, 1)
-	}
-	if err != nil {
-		c.failed(p, err)
-		return
-	}
-	defer c.diskTurns.Release(1)
-	c.allocate(p)
-	if err = c.disk.read(f, p.data); err == nil {
-		err = check.run(p, f.edges)
-	}
-	if err == nil {
-		c.loaded(p, f.edges, fromDisk)
-		return
-	}
-	c.mu.Lock()
-	_, wanted := c.policy.find(f.key) // false if it was evicted during the read
-	c.policy.remove(f.key)
-	c.mu.Unlock()
-	if wanted {
-		c.disk.remove(f)
-	}
-	// An absent file is not the disk's fault: a delayed eviction can remove the file of a page that has been saved
-	// again.
-	if wanted && !errors.Is(err, fs.ErrNotExist) {
-		diskFailed(fmt.Errorf("%s: %w", f.name(), err))
-	}
-	c.failed(p, errRetry)
 }

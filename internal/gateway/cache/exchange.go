@@ -106,7 +106,7 @@ func (c *Cache) servePages(w http.ResponseWriter, r *http.Request) {
 	out := newRecordWriter(w, func() int64 { return c.arrivedFor(keyOf(s.Ref, int(awaited.Load()))) })
 	defer out.close()
 	reader, err := c.readerFor(r.Context(), s)
-	if req.CachedOnly {
+	if req.CachedOnly || c.peers.current().self.cutOff {
 		reader.end, reader.cachedOnly = s.First, true
 	}
 	for i := s.First; i < s.End && err == nil; i++ {

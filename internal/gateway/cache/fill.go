@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"granary/internal/bundleread"
+	"granary/internal/clock"
 	"granary/internal/format/bundle"
 	"granary/internal/piece"
 )
@@ -21,6 +23,8 @@ type fill struct {
 	*Cache
 	ref   bundle.Ref
 	check pageCheck
+	share share    // that of the first page
+	view  *view    // the gateways as they were when from was chosen
 	from  []lender // the gateways to try before the origin
 	pages []*page  // the pages that are still to be loaded; the fill has pinned each
 
@@ -56,34 +60,63 @@ func (f *fill) fetch() (err error) {
 	if f.check, err = f.checkFor(f.ctx, f.ref, f.pages[0].index); err != nil {
 		return err
 	}
+	for {
+		if err := f.trySources(); !errors.Is(err, errNewSources) {
+			return err
+		}
+		f.view, f.from = f.peers.current(), f.peers.lenders(f.share)
+	}
+}
+
+// errNewSources means that a gateway has stepped aside or come back, so the fill must choose its sources again.
+var errNewSources = errors.New("the gateways' ranks have changed")
+
+// watchRanks calls cancel if this gateway steps aside or comes back, or if a lender steps aside, before ctx ends.
+func (f *fill) watchRanks(ctx context.Context, cancel context.CancelCauseFunc) {
+	was, lenders := f.view, f.from
+	go func() {
+		for clock.Sleep(ctx, time.Second) == nil {
+			now := f.peers.current()
+			if now.self.cutOff != was.self.cutOff || slices.ContainsFunc(lenders, func(l lender) bool { return now.isCutOff(l.Name) }) {
+				cancel(errNewSources)
+			}
+		}
+	}()
+}
+
+// trySources tries each lender, and then the origin.
+func (f *fill) trySources() error {
+	ctx, cancel := context.WithCancelCause(f.ctx)
+	defer cancel(nil)
+	f.watchRanks(ctx, cancel)
 	turns := f.peerTurns
 	if f.pages[0].index == tableIndex {
 		turns = f.tableTurns
 	}
 	for _, s := range f.from {
-		err := f.try(turns, func(ctx context.Context, done func(bundle.Edges)) error {
+		err := f.try(ctx, turns, func(ctx context.Context, done func(bundle.Edges)) error {
 			return f.peers.read(ctx, s, f.check, f.pages, done)
 		}, fromPeer)
-		if err == nil || errors.Is(err, bundleread.ErrGone) {
+		if err == nil || errors.Is(err, bundleread.ErrGone) || errors.Is(err, errNewSources) {
 			return err
 		}
 		if errors.Is(err, bundleread.ErrUnreadable) {
 			break // any other gateway would only ask the same owner again
 		}
 	}
-	return f.try(f.originTurns, f.readOrigin, fromOrigin)
+	return f.try(ctx, f.originTurns, f.readOrigin, fromOrigin)
 }
 
 // try waits for a turn, and runs read on the pages that are left. read checks each page in order, and calls done with its edges.
-func (f *fill) try(turns *semaphore.Weighted, read func(ctx context.Context, done func(bundle.Edges)) error, from traffic) error {
-	if err := turns.Acquire(f.ctx, 1); err != nil {
-		return fmt.Errorf("%w: the gateway is stopping", bundleread.ErrUnreadable)
+func (f *fill) try(ctx context.Context, turns *semaphore.Weighted, read func(ctx context.Context, done func(bundle.Edges)) error, from traffic) error {
+	if err := turns.Acquire(ctx, 1); err != nil {
+		return f.whyEnded(ctx)
 	}
 	defer turns.Release(1)
 	for _, p := range f.pages {
 		f.allocate(p)
 	}
-	ctx, cancel := context.WithCancel(f.ctx)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stalled := time.AfterFunc(giveUpAfter, cancel)
 	defer stalled.Stop()
@@ -106,9 +139,17 @@ func (f *fill) try(turns *semaphore.Weighted, read func(ctx context.Context, don
 	case len(f.pages) == 0:
 		return nil
 	case ctx.Err() != nil:
-		return fmt.Errorf("generation %d: %w: nothing arrived in time", f.ref.Gen, bundleread.ErrUnreadable)
+		return f.whyEnded(ctx)
 	}
 	return err
+}
+
+// whyEnded is the error of a try whose context has ended.
+func (f *fill) whyEnded(ctx context.Context) error {
+	if errors.Is(context.Cause(ctx), errNewSources) {
+		return errNewSources
+	}
+	return fmt.Errorf("generation %d: %w: nothing arrived in time", f.ref.Gen, bundleread.ErrUnreadable)
 }
 
 func (f *fill) readOrigin(ctx context.Context, done func(bundle.Edges)) error {

@@ -39,7 +39,8 @@ func shareOf(ref bundle.Ref, page int) share { return share{ref.Gen, max(page, 0
 // share's owner.
 //
 // A gateway waits for a page only at gateways that outrank it. All gateways agree on the order even when they
-// disagree on who is up, so they can never wait for each other in a circle.
+// disagree on who is up, so they can never wait for each other in a circle. The exception is a gateway that is
+// cut off, and knows it before the others do. So nobody may wait for that one, and fills start over when they learn of it.
 type peers struct {
 	ctx     context.Context // ends when the cache stops
 	rpc     *rpc.Client
@@ -55,17 +56,26 @@ type view struct {
 	roster *remote.Roster
 	self   gateway
 	others []gateway
-	absent []gateway // the gateways that are down or draining, which are not among others
+	absent []gateway // the gateways that are down, draining or cut off, which are not among others
 }
 
 type gateway struct {
 	rpc.Peer
-	seed uint64
+	seed   uint64
+	cutOff bool // it has stepped aside; see remote.Member.CutFrom
 }
 
-func gatewayOf(n storage.Node) gateway { return gateway{n.Peer(), xxhash.Sum64String(n.Name)} }
+func gatewayOf(m remote.Member) gateway {
+	return gateway{m.Peer(), xxhash.Sum64String(m.Name), m.CutFrom != 0}
+}
 
-func (g gateway) score(s share) uint64 { return rendezvous.Score(g.seed, s.gen, uint64(s.number)) }
+// score is the gateway's rank for a share. One that is cut off ranks last, and so borrows everything.
+func (g gateway) score(s share) uint64 {
+	if g.cutOff {
+		return 0
+	}
+	return rendezvous.Score(g.seed, s.gen, uint64(s.number))
+}
 
 func newPeers(client *rpc.Client, members membership) *peers {
 	return &peers{rpc: client, members: members, started: time.Now(), silence: silenceLimit}
@@ -76,16 +86,24 @@ func (p *peers) current() *view {
 	if v := p.view.Load(); v != nil && v.roster == roster {
 		return v
 	}
-	v := &view{roster: roster, self: gatewayOf(p.members.Self())}
+	v := &view{roster: roster, self: gatewayOf(remote.Member{Node: p.members.Self()})}
 	for _, m := range roster.WithRole(storage.Gateway) {
-		if m.Up && !m.Draining && m.Name != v.self.Name {
-			v.others = append(v.others, gatewayOf(m.Node))
-		} else if m.Name != v.self.Name {
-			v.absent = append(v.absent, gatewayOf(m.Node))
+		switch {
+		case m.Name == v.self.Name:
+			v.self = gatewayOf(m)
+		case m.Up && !m.Draining && m.CutFrom == 0:
+			v.others = append(v.others, gatewayOf(m))
+		default:
+			v.absent = append(v.absent, gatewayOf(m))
 		}
 	}
 	p.view.Store(v)
 	return v
+}
+
+// isCutOff reports whether the named gateway has stepped aside.
+func (v *view) isCutOff(name string) bool {
+	return slices.ContainsFunc(v.absent, func(g gateway) bool { return g.Name == name && g.cutOff })
 }
 
 func (p *peers) usable(g gateway) bool {

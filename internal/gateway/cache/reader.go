@@ -49,8 +49,7 @@ func (r *reader) load(ctx context.Context) error {
 	for i := r.first; i < r.end; i++ {
 		r.mu.Lock()
 		k := keyOf(r.ref, i)
-		_, saved := r.policy.find(k)
-		saved = saved && r.memory.pages[k] == nil
+		saved := r.onDisk(k) && r.memory.pages[k] == nil
 		if saved {
 			r.readAhead(i)
 		}
@@ -133,10 +132,11 @@ func (r *reader) get(ctx context.Context, i int) (*page, error) {
 		if !r.has(k) {
 			r.ahead = r.startFill(i, max(r.window(), 1))
 		}
-		p, f, fromFile := r.memory.pages[k], file{}, false
+		p := r.memory.pages[k]
 		if p == nil {
-			f, fromFile = r.policy.find(k)
+			f, _ := r.policy.find(k)
 			p = r.memory.create(r.grid, i, claim)
+			r.startLoad(r.ref, p, f)
 		} else {
 			r.memory.pin(p)
 			r.memory.dropUnreadPin(p)
@@ -150,9 +150,6 @@ func (r *reader) get(ctx context.Context, i int) (*page, error) {
 		r.mu.Unlock()
 
 		var err error
-		if fromFile {
-			r.loadFile(r.ref, p, f)
-		}
 		if !loaded {
 			err = p.await(ctx)
 		} else if !trusted {
@@ -209,7 +206,7 @@ func (r *reader) readAhead(i int) {
 // The caller must have locked mu.
 func (r *reader) startFill(i, n int) int {
 	first, claim := r.share(i), r.claimTo(i)
-	f := &fill{Cache: r.Cache, ref: r.ref, from: r.peers.lenders(first), arrived: new(atomic.Int64)}
+	f := &fill{Cache: r.Cache, ref: r.ref, share: first, view: r.peers.current(), from: r.peers.lenders(first), arrived: new(atomic.Int64)}
 	for room := n * PageLen; room > 0 && i < r.end && !r.has(keyOf(r.ref, i)); i++ {
 		if s := r.share(i); s != first && (len(f.from) > 0 || !r.peers.owns(s)) {
 			break

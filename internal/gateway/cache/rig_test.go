@@ -140,7 +140,7 @@ func (r *rig) joinAt(dir string, size int64) *node {
 	n.self = storage.Node{ID: catalog.NodeID(len(members) + 1), Name: fmt.Sprint("gateway-", len(members)), Role: storage.Gateway, URL: n.server.URL}
 	client := rpc.NewClient(rpc.Secret{}, n.self.Name)
 	n.Cache = must.Get(newCache(Config{Dir: dir, Size: size, Origin: r}, client, n))
-	n.peers.silence = r.silence
+	n.peers.silence, n.reading.patience = r.silence, time.Minute
 	n.Register(mux)
 	r.roster.Store(remote.NewRoster(append(members[:len(members):len(members)], remote.Member{Node: n.self, Up: true}), 0))
 	ctx, cancel := context.WithCancel(r.ctx)

@@ -42,6 +42,8 @@ var errNoRoom = errors.New("no room")
 // stage writes three copies of a bundle under an open attempt. If staging has no room, or other bundles are waiting
 // for room already, it waits in line.
 func (w *Writer) stage(ctx context.Context, flow Flow, o storage.Outcome, in *incoming) ([]storage.Receipt, error) {
+	ctx, stop := w.untilCutOff(ctx)
+	defer stop()
 	put := piece.Put{Name: piece.CopyName(o.Gen, o.Attempt), Len: in.storedLen(), AtMost: true}
 	if put.Len > small {
 		put.Len, put.Headroom = put.Len+headroom, headroom
@@ -64,7 +66,7 @@ func (w *Writer) stage(ctx context.Context, flow Flow, o storage.Outcome, in *in
 		// Two gateways can each reserve room that the other needs for its third copy. The random pause keeps that
 		// from repeating for ever.
 		if err := clock.Sleep(ctx, pollRoom/2+rand.N(pollRoom)); err != nil {
-			return nil, err
+			return nil, context.Cause(ctx)
 		}
 	}
 }

@@ -30,6 +30,8 @@ type Control struct {
 	Feed   catalog.Feed
 	// Behind is how many nanoseconds the leader's clock is behind.
 	Behind atomic.Int64
+	// CutFrom maps the names of gateways to their remote.Member.CutFrom.
+	CutFrom sync.Map
 
 	mu   sync.Mutex
 	db   *pebble.DB
@@ -70,7 +72,11 @@ func NewAt(t testing.TB, version catalog.Version) *Control {
 			r.DomainCap, down = v.Meta().DomainCap, c.down
 		})
 		for _, n := range nodes {
-			r.Members = append(r.Members, remote.Member{Node: n, Up: !slices.Contains(down, n.ID), Capacity: 1 << 40})
+			m := remote.Member{Node: n, Up: !slices.Contains(down, n.ID), Capacity: 1 << 40}
+			if cut, ok := c.CutFrom.Load(n.Name); ok {
+				m.CutFrom = cut.(remote.Stores)
+			}
+			r.Members = append(r.Members, m)
 		}
 		return remote.Summed(r.Members, r.DomainCap).For(beat), err
 	})

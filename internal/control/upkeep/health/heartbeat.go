@@ -28,6 +28,8 @@ func (m *Monitor) Heartbeat(ctx context.Context, beat remote.Heartbeat) (remote.
 	}
 	var load uint64
 	_ = catalog.Unmarshal(beat.Reports[leaderapi.LoadReport], &load) // this fails for a stager, which reports no load
+	var reach *remote.Reach
+	_ = catalog.Unmarshal(beat.Reports[remote.ReachReport], &reach) // this fails for a gateway of an earlier release too
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if n := m.live.nodes[beat.Node]; n != nil {
@@ -41,6 +43,7 @@ func (m *Monitor) Heartbeat(ctx context.Context, beat remote.Heartbeat) (remote.
 		}
 		if n.Role == storage.Gateway { // a heartbeat shows that a gateway is alive, even if probes cannot reach it
 			n.excused = time.Now()
+			n.reach = reach
 		}
 		n.reports, n.load, n.clockOffset = beat.Reports, load, beat.ClockOffset
 	}

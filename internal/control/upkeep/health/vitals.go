@@ -5,6 +5,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/upkeep/fleet"
 	"granary/internal/rpc"
@@ -38,7 +39,8 @@ type vitals struct {
 
 	// What its last heartbeat said.
 	reports       map[string]cbor.RawMessage
-	load          uint64 // see leaderapi.LoadReport
+	load          uint64        // see leaderapi.LoadReport
+	reach         *remote.Reach // nil unless it is a gateway that reports one
 	hasClusterKey bool
 	clockOffset   time.Duration
 
