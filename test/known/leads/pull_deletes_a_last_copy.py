@@ -25,8 +25,9 @@ def between_tags(c):
     c.python("api.create_tag('admin/m', tag='try', revision='tuned')")
     c.run("pull", "admin/m", "--revision", "try", "--local-dir", folder)
     if not rig.CONTROL:
+        c.python("api.delete_tag('admin/m', tag='try'); api.delete_branch('admin/m', branch='tuned')")
+        c.run("forget-tags", "admin/m", "--tag", "try")
         c.python("""
-api.delete_tag('admin/m', tag='try'); api.delete_branch('admin/m', branch='tuned')
 release = api.get_paths_info('admin/m', 'model.safetensors')[0].lfs.sha256
 api.permanently_delete_lfs_files('admin/m', [f for f in api.list_lfs_files('admin/m') if f.file_oid != release], rewrite_history=False)""")
     c.run("pull", "admin/m", "--revision", "v1", "--local-dir", folder)
