@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -120,5 +121,44 @@ api.permanently_delete_lfs_files(repo, [f for f in api.list_lfs_files(repo) if f
 	p.pull(releases["v2"], anyAmount, repo, "--local-dir", dir)
 	if n := setAside(); n != 1 {
 		t.Errorf("another branch's purged weights were set aside %d times", n)
+	}
+
+	// A server that is given each new head of main by its id keeps nothing at a squash.
+	for seed := range 3 {
+		next := contents{"model.safetensors": noise(byte(4+seed), mib)}
+		next.publish(t, c, repo)
+		id, err := p.Python(`import sys, huggingface_hub as h
+h.super_squash_history(sys.argv[1])
+print(h.model_info(sys.argv[1]).sha)`, repo)
+		must(t, err)
+		p.pull(next, anyAmount, repo, "--revision", strings.TrimSpace(id), "--local-dir", dir)
+	}
+	if n := setAside() - 1; n != 0 {
+		t.Errorf("%d older versions were set aside after squashes", n)
+	}
+}
+
+func TestAPullLearnsThatALaterBundleIsLost(t *testing.T) {
+	c := start(t, "--hosts=52")
+	p, dir := newPuller(t, c, cluster.Current), t.TempDir()
+	base := contents{"base.bin": noise(1, 4*mib)}
+	grown := contents{"grown.bin": slices.Concat(base["base.bin"], noise(2, mib))}
+	base.publish(t, c, repo)
+	p.hf("repos", "branch", "create", repo, "plain")
+	grown.publish(t, c, repo)
+	await(t, c, func(s cluster.Status) bool { return s.Bundles.Staged == 0 })
+	p.pull(grown, anyAmount, repo, "--local-dir", dir)
+
+	f, err := c.Inspect(repo, "grown.bin")
+	must(t, err)
+	first, last := f.Bundles[0].Hosts, f.Bundles[len(f.Bundles)-1].Hosts
+	apart := slices.DeleteFunc(slices.Clone(last), func(host string) bool { return slices.Contains(first, host) })
+	shared := slices.DeleteFunc(last, func(host string) bool { return !slices.Contains(first, host) })
+	must(t, c.Sim("drop-caches"))
+	must(t, c.Kill(slices.Concat(apart, shared)[:21]...))
+	await(t, c, func(s cluster.Status) bool { return s.Bundles.Lost > 0 })
+	p.pull(base, anyAmount, repo, "--revision=plain", "--local-dir", dir)
+	if kept, _ := filepath.Glob(filepath.Join(dir, ".cache/huggingface/granary/altered/*/grown.bin")); len(kept) != 1 {
+		t.Error("the last copy was deleted")
 	}
 }

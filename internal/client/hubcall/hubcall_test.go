@@ -76,12 +76,21 @@ func TestAFileThatIsListedButCannotBeReadIsNotServed(t *testing.T) {
 	hub := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, "/lost") {
 			w.WriteHeader(http.StatusGone)
+		} else if strings.HasSuffix(r.URL.Path, "/lost/unknown") {
+			w.WriteHeader(http.StatusNotImplemented)
+		} else {
+			fmt.Fprint(w, strings.HasSuffix(r.URL.Path, "/lost/partly"))
 		}
 	}))
 	defer hub.Close()
 	c := &Client{Endpoint: hub.URL, Type: "model", Repo: "a/b", Token: func() string { return "" }, HTTP: hub.Client()}
-	if must.Get(c.Serves(t.Context(), "main", "lost")) || !must.Get(c.Serves(t.Context(), "main", "sound")) {
-		t.Error("the lost file counts as served, or the sound one does not")
+	for _, f := range []struct {
+		path, sum string
+		served    bool
+	}{{"sound", "whole", true}, {"lost", "whole", false}, {"sound", "partly", false}, {"sound", "unknown", false}} {
+		if served := must.Get(c.Serves(t.Context(), "main", f.path, f.sum)); served != f.served {
+			t.Errorf("%v gives %v", f, served)
+		}
 	}
 }
 

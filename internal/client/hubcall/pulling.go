@@ -60,6 +60,21 @@ func (c *Client) HasHad(ctx context.Context, commit string) (had bool, _ error) 
 	return err == nil, err
 }
 
+// Serves reports whether the hub can still give all of a commit's file, which has this SHA-256. The hub must know of no lost
+// part, and must give the first byte, which it does not if the file is purged. A hub that is too old to say counts as not
+// serving it. Serves returns an error if it has waited in vain for an answer either way.
+func (c *Client) Serves(ctx context.Context, commit, path, sum string) (bool, error) {
+	var lost bool
+	err := c.Call(ctx, Brief, c.PullPath("/lost/"+sum), nil, readJSON(&lost))
+	if err == nil && !lost {
+		err = c.send(ctx, Brief, request{method: http.MethodGet, path: c.repo().FilePath(commit, path), byteRange: hubapi.ByteRange(0, 1)}, readUpTo(1, new([]byte)))
+	}
+	if err != nil && hubapi.Transient(err) {
+		return false, err
+	}
+	return err == nil && !lost, nil
+}
+
 // Recipes returns one recipe for each file that the request names.
 func (c *Client) Recipes(ctx context.Context, req recipe.Request) ([]recipe.Recipe, error) {
 	patience := Long

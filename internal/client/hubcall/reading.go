@@ -210,16 +210,6 @@ func (c *Client) ReadFile(ctx context.Context, commit string, f hubapi.File) (co
 	return content, err
 }
 
-// Serves reports whether the hub can still give a file of a commit. It asks for the first byte, since a HEAD is answered
-// even if the hub has lost the bytes. It returns an error if it has waited in vain for an answer either way.
-func (c *Client) Serves(ctx context.Context, commit, path string) (bool, error) {
-	err := c.send(ctx, Brief, request{method: http.MethodGet, path: c.repo().FilePath(commit, path), byteRange: hubapi.ByteRange(0, 1)}, readUpTo(1, new([]byte)))
-	if err != nil && hubapi.Transient(err) {
-		return false, err
-	}
-	return err == nil, nil
-}
-
 // ReadRange downloads the bytes [from, to) of a file of a commit in one request. The caller checks them.
 func (c *Client) ReadRange(ctx context.Context, commit string, f hubapi.File, from, to int64) ([]byte, error) {
 	get := request{method: http.MethodGet, path: c.repo().FilePath(commit, f.Path)}

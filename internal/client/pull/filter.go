@@ -14,7 +14,7 @@ import (
 // include is empty.
 func newFilter(include, exclude []string) folder.Filter {
 	included, excluded := matcher(include), matcher(exclude)
-	return folder.Filter{Excludes: func(path string) bool { return len(include) > 0 && !included(path) || excluded(path) }}
+	return folder.Filter{Excludes: func(path string) bool { return len(include) > 0 && !included(path) || excluded(path) }, Keeps: excluded}
 }
 
 // choose returns the entries that the filter takes.

@@ -105,9 +105,9 @@ func (p *Puller) commit(ctx context.Context) (string, error) {
 	return commit, nil
 }
 
-// line returns the folder.Revision.Line of a pull into a local folder. Each branch is a line. Tags and commit ids name
-// releases, and a server that goes from one to another follows one line for as long as it keeps its filter.
-func (p *Puller) line(ctx context.Context) (string, error) {
+// line returns the folder.Revision.Line of a pull of the commit into a local folder. Each branch is a line. A tag or commit id
+// that names the head of main counts as main, or a server that takes each release so would keep a copy at every squash.
+func (p *Puller) line(ctx context.Context, commit string) (string, error) {
 	if p.LocalDir == "" || strings.HasPrefix(p.Revision, refname.PullPrefix) {
 		return p.Revision, nil
 	}
@@ -115,7 +115,10 @@ func (p *Puller) line(ctx context.Context) (string, error) {
 	if head, err := p.Hub.FindRef(ctx, refname.BranchPrefix+branch); err != nil || head != "" {
 		return branch, err
 	}
-	return folder.ReleasesLine + fmt.Sprintf("%q %q", p.Include, p.Exclude), nil
+	if head, err := p.Hub.FindRef(ctx, refname.BranchPrefix+"main"); err != nil || head == commit {
+		return "main", err
+	}
+	return folder.NoLine, nil
 }
 
 func (p *Puller) destination() (folder.Folder, error) {

@@ -71,7 +71,7 @@ func (try *pullTry) run(ctx context.Context) (_ *folder.Published, err error) {
 	if len(try.rev.Chosen) == 0 && len(try.rev.All) > 0 {
 		return nil, errors.New("--include and --exclude leave none of the revision's files")
 	}
-	if try.rev.Line, err = try.line(ctx); err != nil {
+	if try.rev.Line, err = try.line(ctx, try.rev.Commit); err != nil {
 		return nil, err
 	}
 	if try.targets, err = try.folder.Plan(ctx, try.rev); err != nil {

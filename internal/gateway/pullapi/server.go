@@ -50,6 +50,7 @@ func (s *Server) Register(mux api.Router) {
 	mux.Handle("GET "+Prefix+"/marks/{file}/{bundle}", s.route((*call).fingerprints))
 	mux.Handle("GET "+Prefix+"/patch/{file}", s.route((*call).patch))
 	mux.Handle("GET "+Prefix+"/had/{commit}", s.route((*call).had))
+	mux.Handle("GET "+Prefix+"/lost/{file}", s.route((*call).lost))
 }
 
 // call is a request by someone who may read the repository that it names.

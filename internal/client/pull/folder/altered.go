@@ -2,13 +2,16 @@ package folder
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
 	"path"
 	"slices"
+	"sync/atomic"
 
+	"granary/internal/client/hubapi"
 	"granary/internal/clock"
 	"granary/internal/parallel"
 )
@@ -68,16 +71,32 @@ func (l *local) leaving(targets []Target) []string {
 }
 
 // filesToSetAside returns, as setAside takes them, those of the files that the pull will replace or remove which it may
-// not destroy.
+// not destroy. The hub is asked only now, since it may have lost a file while the pull was fetching.
 //
 // The others are hashed first. A write can leave size and time as they were, as one through a memory map does on
 // tmpfs. A change may also be damage and not the user's work, but the pull cannot tell which.
 func (l *local) filesToSetAside(ctx context.Context, targets []Target) (map[string]string, error) {
 	leaving := l.leaving(targets)
 	disposable := make([]bool, len(leaving))
+	// Each question to a hub that cannot answer is a long wait, so after the first the other files are set aside unasked.
+	var unanswered atomic.Bool
+	isServed := func(name string, k knownFile) bool {
+		if k.sparedBy == "" || unanswered.Load() {
+			return false
+		}
+		sum := k.etag
+		if !hubapi.IsHash(sum) {
+			sum = l.etagOf(name, 2*sha256.Size)
+		}
+		served, err := l.repo.Serves(ctx, k.sparedBy, name, sum)
+		if err != nil {
+			unanswered.Store(true)
+		}
+		return served
+	}
 	err := parallel.For(ctx, len(leaving), hashesAtOnce, func(_ context.Context, i int) error {
-		k := l.known[leaving[i]]
-		disposable[i] = (k.ofThisLine || l.isKept(leaving[i], k)) && l.etagOf(leaving[i], len(k.etag)) == k.etag
+		name, k := leaving[i], l.known[leaving[i]]
+		disposable[i] = (k.ofThisLine || isServed(name, k) || l.isKept(name, k)) && l.etagOf(name, len(k.etag)) == k.etag
 		return nil
 	})
 	files := map[string]string{}

@@ -48,19 +48,25 @@ type Revision struct {
 	All, Chosen  []hubapi.File // the commit's files, and those of them that are wanted
 	Filter       Filter        // what chose them
 	Dataset      bool          // the repository is a dataset, and not a model
-	// Line is the same for pulls that follow one branch, or one series of releases. What one of them brings is an older version to the next,
+	// Line is the branch whose head the commit is, or NoLine. What a pull of a branch brings is an older version to the next,
 	// even after a rollback or a squash.
 	Line string
 }
 
-// ReleasesLine begins the Line of pulls by tag or commit id. No branch's name has a space.
-const ReleasesLine = "releases "
+// NoLine is the Line of a tag or commit that may be on any branch. No branch's name has a space.
+const NoLine = "no line"
 
 // Filter says which paths a pull manages, whether or not its revision has them. The zero value takes all.
-type Filter struct{ Excludes func(path string) bool }
+type Filter struct {
+	Excludes func(path string) bool
+	// Keeps reports whether the user has asked by name that a path be left alone, and has not merely left it out.
+	Keeps func(path string) bool
+}
 
 // Takes reports whether the pull manages a path.
 func (f Filter) Takes(path string) bool { return f.Excludes == nil || !f.Excludes(path) }
+
+func (f Filter) keeps(path string) bool { return f.Keeps != nil && f.Keeps(path) }
 
 // Target is a file that the pull must produce.
 type Target struct {

@@ -42,7 +42,7 @@ type Repository interface {
 	RepoID(ctx context.Context, commit string) (string, error)
 	HasHad(ctx context.Context, commit string) (bool, error)
 	InHistory(ctx context.Context, commit string, candidates []string) (map[string]hubapi.Kinship, error)
-	Serves(ctx context.Context, commit, path string) (bool, error)
+	Serves(ctx context.Context, commit, path, sha256 string) (bool, error)
 }
 
 // Local returns the local folder dir, for a pull of repo.

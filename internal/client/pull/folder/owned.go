@@ -8,8 +8,8 @@ package folder
 //   - A note, which the stock client and every pull write, names a commit that the repository has or once had.
 //
 // Such a file is destroyed only if it is of this line: a pull of the same Revision.Line brought it, or its note names
-// the revision's commit or an ancestor. One that a pull of another line brought counts too while the hub still serves it, and
-// so does one from an earlier import. Any other is set aside, since it may be the last copy of an adapter from another
+// the revision's commit or an ancestor. One that any other pull brought may go while the hub still serves all of it, and
+// so may one from an earlier import. Any other is set aside, since it may be the last copy of an adapter from another
 // branch, or the original that a job wrote and uploaded. See altered.go.
 //
 // A file that has been written to since is called altered. New weights that are saved over old ones have the same name
@@ -29,9 +29,7 @@ import (
 	"os"
 	"path"
 	"slices"
-	"strings"
 	"sync"
-	"sync/atomic"
 
 	"granary/internal/client/hubapi"
 	"granary/internal/format/gitobj"
@@ -59,6 +57,8 @@ type knownFile struct {
 	found      bool // as in ownedFile
 	ofThisLine bool
 	pulled     bool // a pull brought it, for whichever line
+	// sparedBy, if set, is a commit whose copy of the file makes this one spare, for as long as the hub serves that.
+	sparedBy string
 }
 
 func (k knownFile) isAltered() bool { return k.etag == "" }
@@ -80,13 +80,7 @@ func (l *local) identify(ctx context.Context, rev Revision) (err error) {
 	records := map[string][]ownedFile{}
 	names := append(pathsOf(rev.All), slices.Collect(maps.Keys(l.notes))...)
 	guard, listed := guardOf(rev), byPath(rev.All)
-	dirs := append(foldersOf(pathsOf(rev.All)), ".")
 	for _, p := range l.owned {
-		// A tag may be on another branch. So what a release had beside this one's files, and has no successor, needs the
-		// same proof as a file of another line.
-		if strings.HasPrefix(p.Line, ReleasesLine) && !guard.families[familyOf(p.Path)] && slices.Contains(dirs, path.Dir(p.Path)) {
-			p.Line = ReleasesLine
-		}
 		if p.Line == "" && guard.families[familyOf(p.Path)] { // It is taken for an older version of a file that the revision has.
 			p.Line = rev.Line
 		}
@@ -107,18 +101,6 @@ func (l *local) identify(ctx context.Context, rev Revision) (err error) {
 	ancestors := sync.OnceValues(func() (map[string]hubapi.Kinship, error) {
 		return l.repo.InHistory(ctx, rev.Commit, slices.Collect(maps.Keys(hasHad)))
 	})
-	// Each question to a hub that cannot answer is a long wait, so after the first the other files are set aside unasked.
-	var unanswered atomic.Bool
-	serves := func(commit, name string) bool {
-		if unanswered.Load() {
-			return false
-		}
-		served, err := l.repo.Serves(ctx, commit, name)
-		if err != nil {
-			unanswered.Store(true)
-		}
-		return served
-	}
 	found := make([]knownFile, len(names))
 	err = parallel.For(ctx, len(names), hashesAtOnce, func(_ context.Context, i int) (err error) {
 		name, k := names[i], &found[i]
@@ -128,7 +110,10 @@ func (l *local) identify(ctx context.Context, rev Revision) (err error) {
 		if n := l.notes[name]; !k.isAltered() && !k.found && !k.ofThisLine && n.etag == k.etag && rev.Filter.Takes(name) {
 			inHistory, err := ancestors()
 			kin := inHistory[n.commit]
-			k.ofThisLine = kin == hubapi.Ancestor || err == nil && (k.pulled || kin == hubapi.ImportedBefore) && serves(n.commit, name)
+			k.ofThisLine = kin == hubapi.Ancestor
+			if k.pulled || kin == hubapi.ImportedBefore {
+				k.sparedBy = n.commit
+			}
 			return err
 		}
 		return nil
@@ -193,13 +178,13 @@ func (l *local) identifyFile(name string, want hubapi.File, rev Revision, record
 		if isWanted {
 			etag, ofThisLine = want.ETag(), !found
 		}
-		return knownFile{etag, now, found, ofThisLine, pulled}, nil
+		return knownFile{etag: etag, written: now, found: found, ofThisLine: ofThisLine, pulled: pulled}, nil
 	}
 	// A record with the file's own size and time says more than one that only has its bytes.
 	for _, exact := range []bool{true, false} {
 		for _, p := range records {
 			if (p.Written == now) == exact && holds(p.ETag) {
-				return as(p.ETag, p.Found, p.Line == rev.Line, p.Line != otherLine)
+				return as(p.ETag, p.Found, p.Line == rev.Line && p.Line != NoLine, p.Line != otherLine)
 			}
 		}
 	}
@@ -299,6 +284,8 @@ func (l *local) record(ctx context.Context, rev Revision, targets []Target) erro
 			p := ownedFile{Path: name, ETag: k.etag, Written: k.written, Line: otherLine, Found: k.found}
 			if k.ofThisLine {
 				p.Line = rev.Line
+			} else if k.pulled && !k.found {
+				p.Line = NoLine
 			}
 			next[p] = true
 		}

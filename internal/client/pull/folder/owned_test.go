@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"context"
 	"maps"
 	"os"
 	"path/filepath"
@@ -103,11 +104,34 @@ func TestGoingBackAndForthSetsAFileAsideOnce(t *testing.T) {
 	}
 }
 
-func TestAnotherTagsAdapterThatTheHubHasLostIsSetAside(t *testing.T) {
-	dir, experiment, release := t.TempDir(), commitOf("3", union(tuned, adapter)), commitOf("2", single)
-	experiment.Line, release.Line = ReleasesLine+"all", ReleasesLine+"all"
-	must.Get(pullWith(t, Local(dir, theRepo), experiment, union(tuned, adapter), nil))
-	must.Get(pullWith(t, Local(dir, theRepo), release, single, nil))
+func TestAnotherTagsFilesAreDeletedOnlyWhileTheHubServesThem(t *testing.T) {
+	other := union(tuned, adapter, files{"lora/adapter.bin": "l"})
+	lastCopies := maps.Clone(other)
+	delete(lastCopies, "config.json")
+	for commit, want := range map[string]files{"3": lastCopies, "4": {}, "1": {}} { // purged, served, and an ancestor
+		dir, experiment, release := t.TempDir(), commitOf(commit, other), commitOf("2", single)
+		experiment.Line, release.Line = NoLine, NoLine
+		must.Get(pullWith(t, Local(dir, theRepo), experiment, other, nil))
+		must.Get(pullWith(t, Local(dir, theRepo), release, single, nil))
+		if kept := setAsideIn(filepath.Join(dir, localWork)); !maps.Equal(kept, want) {
+			t.Errorf("of commit %s, %v is set aside", commit, kept)
+		}
+	}
+}
+
+// losing is a Repository that serves nothing once lost is set.
+type losing struct {
+	repository
+	lost *bool
+}
+
+func (l losing) Serves(context.Context, string, string, string) (bool, error) { return !*l.lost, nil }
+
+func TestAFileThatTheHubLosesDuringTheFetchIsSetAside(t *testing.T) {
+	dir, lora, hub := t.TempDir(), commitOf("4", adapter), losing{theRepo, new(bool)}
+	lora.Line = "lora"
+	must.Get(pullWith(t, Local(dir, hub), lora, adapter, nil))
+	must.Get(pullWith(t, Local(dir, hub), commitOf("2", single), single, func() { *hub.lost = true }))
 	if kept := setAsideIn(filepath.Join(dir, localWork)); !maps.Equal(kept, adapter) {
 		t.Errorf("%v is set aside", kept)
 	}

@@ -26,7 +26,8 @@ type guard struct {
 	families map[string]bool
 	// models has the folders in which the revision has a config.json and weights.
 	models map[string]bool
-	// globbed has those of them whose safetensors have no index, so that a loader such as vLLM reads every such file.
+	// globbed has patterns such as "dir/*.safetensors" for those of them whose weights are in a usual format. Some loaders read
+	// every file that matches, even if there is an index, and they try safetensors first.
 	globbed map[string]bool
 }
 
@@ -51,8 +52,8 @@ func guardOf(rev Revision) guard {
 			g.models[dir] = true
 			// A loader tries the usual name first, whatever the revision calls its weights.
 			g.families[familyOf(path.Join(dir, "model.safetensors"))] = true
-			if _, indexed := listed[path.Join(dir, "model.safetensors.index.json")]; !indexed && path.Ext(e.Path) == ".safetensors" {
-				g.globbed[dir] = true
+			if format == usualFormat {
+				g.globbed[globOf(e.Path)], g.globbed[path.Join(dir, "*.safetensors")] = true, true
 			}
 		}
 	}
@@ -61,8 +62,10 @@ func guardOf(rev Revision) guard {
 
 // covers reports whether a file of this name is a rival unless it is the revision's own, wherever it came from.
 func (g guard) covers(name string) bool {
-	return g.families[familyOf(name)] || g.globbed[path.Dir(name)] && path.Ext(name) == ".safetensors" && g.coversOld(name)
+	return g.families[familyOf(name)] || g.globbed[globOf(name)] && g.coversOld(name)
 }
+
+func globOf(name string) string { return path.Join(path.Dir(name), "*"+path.Ext(name)) }
 
 // coversOld reports whether a file of this name is a rival if it came from another commit of the repository.
 func (g guard) coversOld(name string) bool {
@@ -71,7 +74,8 @@ func (g guard) coversOld(name string) bool {
 
 // rivalsIn returns the full paths of the rivals under the folder top. Chosen files are not rivals, nor are those for
 // which harmless is true. Nor is a file of an unrelated name that the filter leaves out, if the revision's own weights
-// will be beside it: that is how a user keeps an adapter. old has further names that count: see guard.coversOld.
+// will be beside it. If a loader's pattern finds that file, the user must have named it, as one does to keep an adapter.
+// old has further names that count: see guard.coversOld.
 func rivalsIn(top string, rev Revision, old map[string]bool, harmless func(name string) bool) (rivals []string) {
 	g, chosen, dirs := guardOf(rev), byPath(rev.Chosen), map[string]bool{}
 	for family := range g.families {
@@ -88,7 +92,8 @@ func rivalsIn(top string, rev Revision, old map[string]bool, harmless func(name 
 		entries, _ := os.ReadDir(filepath.Join(top, dir))
 		for _, e := range entries {
 			name := path.Join(dir, e.Name())
-			if !g.families[familyOf(name)] && !rev.Filter.Takes(name) && hasWeights[dir] {
+			isSpared := rev.Filter.keeps(name) || !rev.Filter.Takes(name) && !g.covers(name)
+			if !g.families[familyOf(name)] && isSpared && hasWeights[dir] {
 				continue
 			}
 			if _, ok := chosen[name]; !ok && !e.IsDir() && (g.covers(name) || old[name]) && !harmless(name) {

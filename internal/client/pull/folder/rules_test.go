@@ -79,7 +79,7 @@ func (r repository) InHistory(_ context.Context, commit string, candidates []str
 }
 
 // Serves is true of commits 4 and b alone, as if the files of the others had been purged.
-func (repository) Serves(_ context.Context, commit, _ string) (bool, error) {
+func (repository) Serves(_ context.Context, commit, _, _ string) (bool, error) {
 	return commit[0] == '4' || commit[0] == 'b', nil
 }
 
@@ -126,7 +126,7 @@ type silent struct {
 	asked *atomic.Int32
 }
 
-func (s silent) Serves(context.Context, string, string) (bool, error) {
+func (s silent) Serves(context.Context, string, string, string) (bool, error) {
 	s.asked.Add(1)
 	return false, errors.New("no answer")
 }
@@ -186,11 +186,12 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 		before, meanwhile []step
 		next              files
 		patterns          []string
+		keep              string // a path that the user excludes by name
 		want              files  // nil if the pull must fail
 		names             string // in its error
 		setAside          files
 	}{
-		"a reshard":                    {before: []step{pulled("1", single), saved(mine)}, next: sharded, want: union(sharded, mine)},
+		"a reshard":                    {before: []step{pulled("1", single), saved(others)}, next: sharded, want: union(sharded, others)},
 		"a reshard after a download":   {before: []step{downloaded("1", single)}, next: sharded, want: sharded},
 		"a rollback or a squash":       {before: []step{pulled("f", sharded)}, next: single, want: single},
 		"a filtered rollback":          {before: []step{pulled("f", tuned, "*.safetensors")}, next: single, patterns: []string{"*.safetensors"}, want: files{"model.safetensors": "w1"}},
@@ -216,7 +217,7 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 		"an earlier release's pull, then a squash":      {before: []step{byEarlierRelease(union(single, adapter))}, next: sharded, want: sharded, setAside: adapter},
 		"a pull of a branch that the hub still has":     {before: []step{ofLine("lora", "4", union(tuned, adapter))}, next: single, want: single},
 		"a download of a branch that the hub still has": {before: []step{downloaded("4", adapter)}, next: single, want: single, setAside: adapter},
-		"weights outside the filter":                    {before: []step{pulled("1", union(single, mine))}, next: single, patterns: []string{"*.json"}, want: union(single, mine)},
+		"weights outside the filter":                    {before: []step{pulled("1", union(single, mine))}, next: single, patterns: []string{"*.json"}, keep: "mine.safetensors", want: union(single, mine)},
 		"a quantization of another filter":              {before: []step{pulled("1", files{"q4.gguf": "41", "q8.gguf": "81"})}, next: files{"config.json": "c", "q4.gguf": "42", "q8.gguf": "82"}, patterns: []string{"q4*"}, want: files{"q4.gguf": "42", "q8.gguf": "81"}},
 		"a pull of an older tag":                        {before: []step{ofLine("v1", "1", single)}, next: sharded, want: sharded},
 		"a job's originals":                             {before: []step{saved(single), pulled("1", single), pulled("1", single)}, next: sharded, want: sharded, setAside: single},
@@ -231,6 +232,9 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 		"renamed weights that are left out":  {before: []step{pulled("1", onnx)}, next: files{"config.json": "c2", "net.onnx": "2"}, patterns: []string{"*.json"}, names: "model.onnx"},
 		"edited weights of an old name":      {before: []step{downloaded("1", files{"consolidated.safetensors": "1"}), saved(files{"consolidated.safetensors": "9"})}, next: sharded, names: "consolidated.safetensors"},
 		"weights that a pattern would find":  {before: []step{saved(mine)}, next: single, names: "mine.safetensors"},
+		"unknown weights beside shards":      {before: []step{saved(mine)}, next: sharded, names: "mine.safetensors"},
+		"the same, outside the filter":       {before: []step{saved(mine)}, next: sharded, patterns: []string{"*.json", "model-*"}, names: "mine.safetensors"},
+		"unknown weights beside a pickle":    {before: []step{saved(mine)}, next: files{"config.json": "c", "pytorch_model.bin": "p"}, names: "mine.safetensors"},
 		"the user's own export":              {before: []step{saved(files{"model.gguf": "g"})}, next: single, want: union(single, files{"model.gguf": "g"})},
 		"the user's file":                    {before: []step{pulled("1", single), saved(mine)}, next: union(single, files{"notes.txt": "new"}), names: "notes.txt"},
 		"an edit, then a reshard":            {before: []step{pulled("1", single), saved(edited)}, next: sharded, names: "model.safetensors"},
@@ -254,7 +258,9 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 				before, _ = readable(dir)
 			}
 			take(test.before)
-			_, err := pullWith(t, Local(dir, theRepo), filtered(commitOf("2", test.next), test.patterns...), test.next, func() { take(test.meanwhile) })
+			rev := filtered(commitOf("2", test.next), test.patterns...)
+			rev.Filter.Keeps = func(name string) bool { return name == test.keep }
+			_, err := pullWith(t, Local(dir, theRepo), rev, test.next, func() { take(test.meanwhile) })
 			want := test.want
 			if want == nil {
 				want = before
