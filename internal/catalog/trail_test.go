@@ -25,11 +25,12 @@ var unaudited = map[string][]string{
 	"it writes no row, and records its own entry":            {"NoteControls"},
 	"it notes a read, and changes nothing that anyone sees":  {"NoteListing", "NoteOpening", "NoteFetch"},
 	"it gives no access until ClaimDevice, which is audited": {"ApproveDevice"},
+	"it only keeps a private repository so":                  {"KeepPrivate"},
 	"it clears away what an audited command has given up":    {"Release", "Reclaim", "LetGoOfTags", "ContinuePurge", "HelpPurges", "Sweep", "FinishCleanup", "ForgetCleanup", "AbandonUndo", "RetireChunks", "RecordCompaction"},
 	"it moves, checks or repairs pieces, and changes no file": {
 		"OpenAttempts", "CloseAttempts", "RecordPieces", "MarkPieces", "RestorePieces", "RecordListing", "JudgeShards", "NoteAudit",
 		"AdoptPieces", "InheritGenerations", "NodesDoubted", "NodesVerified", "NodesSearched", "KeepUnexplained", "NoteSilences",
-		"OpenTrials", "AdvanceTrial", "NoteFullHosts", "NoteAgendas"},
+		"OpenTrials", "AdvanceTrial", "NoteFullHosts", "NoteAgendas", "NoteBackupDamage"},
 	"it is the hub's own bookkeeping": {
 		"RaiseVersion", "PromiseTerms", "DescribeFile", "SkipIDs", "BeginBackup", "FinishBackup", "AbandonBackup", "AdoptBackups", "AdoptLateBackups"},
 }

@@ -26,13 +26,13 @@ var permits = map[rpc.Role][]string{
 		ListLargeFiles GetLargeFiles ContinuePurge HelpPurges FinishedUndo ListDiscussions GetDiscussion
 		ReadTrail ListUndoable AbandonUndo ListProtections HistoryRoots GetRule GetQuota ListQuotas GetRemovals FindUndo FirstRemoved FilterGone GetLastCleanup
 
-		GetAccount ListAccounts RevokeSecrets ListTokens Identify KnownTokens ClaimDevice DeviceAnswered NameScopes ListGroups SignIn IsPrivateName CheckNaming`)),
+		GetAccount ListAccounts RevokeSecrets ListTokens Identify KnownTokens ClaimDevice DeviceAnswered NameScopes ListGroups SignIn IsPrivateName CheckNaming MayBePublished`)),
 }
 
 // These commands of a gateway also need a user's token: see users.go.
 var (
 	forUsers = strings.Fields(`
-		CreateRepo DeleteRepo MoveRepo SetPrivate BeginDuplicate ContinueDuplicate
+		CreateRepo DeleteRepo MoveRepo SetPrivate KeepPrivate BeginDuplicate ContinueDuplicate
 		CreateRef DeleteRef SetBranch MakeCommit Squash Reclaim Merge Purge DropFiles PurgeChecked BeginPurge ForgetTags OpenDiscussion Discuss EditComment
 		Undo Protect SetRule SetQuota
 		AddAccount SetMember CreateToken CreateScopedToken RevokeToken ApproveDevice

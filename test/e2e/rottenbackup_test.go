@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -90,4 +91,37 @@ func TestDeepCheckWaitsForASlowHostsBackupPiecesOrSaysSo(t *testing.T) {
 	granary(t, c, "fsck", "--deep")
 	must(t, c.Sim("reset", "host"))
 	restoreCatalog(t, c, slow)
+}
+
+func TestABackupsShardThatWasRebuiltElsewhereDoesNotCountWhereItRotted(t *testing.T) {
+	t.Parallel()
+	c := cluster.New(t, cluster.Options{Hosts: 32})
+	takeBackup(t, c)
+	copies := func(name string) []string {
+		paths, err := filepath.Glob(filepath.Join(c.NodeDir("host-*"), "pieces-v1", "*", name))
+		must(t, err)
+		return paths
+	}
+	hostOf := func(path string) string { return filepath.Base(filepath.Dir(filepath.Dir(filepath.Dir(path)))) }
+	rotten := copies("8*-8000000000000001-*")[0]
+	data, err := os.ReadFile(rotten)
+	must(t, err)
+	data[0] ^= 1
+	must(t, os.WriteFile(rotten, data, 0o600))
+	elsewhere := func() []string {
+		return slices.DeleteFunc(copies(filepath.Base(rotten)), func(path string) bool { return path == rotten })
+	}
+	must(t, c.RefuseWrites(hostOf(rotten)))
+	granary(t, c, "fsck", "--deep")
+	must(t, c.AllowWrites(hostOf(rotten)))
+	rebuilt := elsewhere()
+	if len(rebuilt) == 0 {
+		t.Fatal("the shard was not rebuilt")
+	}
+	granary(t, c, "drain", hostOf(rebuilt[0]))
+	now, err := os.ReadFile(rotten)
+	must(t, err)
+	if bytes.Equal(now, data) && !slices.ContainsFunc(elsewhere(), func(path string) bool { return path != rebuilt[0] }) {
+		t.Error("the only good copy is on the host that was drained")
+	}
 }

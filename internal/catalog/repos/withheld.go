@@ -14,8 +14,8 @@ type asRestored struct {
 	Commits     uint64
 	Discussions int
 	RefsChanged uint64
-	// Discussed is set when a discussion is added to or edited, which the repository's own row does not show.
-	Discussed bool
+	// Used is set by what the repository's own row does not show: see NoteUsedInPrivate.
+	Used bool
 }
 
 func (r Repo) asRestored() asRestored {
@@ -25,7 +25,12 @@ func (r Repo) asRestored() asRestored {
 // withheldRepos has the repositories that a restore made private, until their visibility is set again.
 var withheldRepos = catalog.NewTable[asRestored](0xcf).AddedIn(catalog.V5) // repository
 
+// lastWithholding has one row: the number of the last command of the latest restore's Withhold.
+var lastWithholding = catalog.NewTable[uint64](0xc7).AddedIn(catalog.V5)
+
 func init() {
+	catalog.RegisterQuery(catalog.V5, "MayBePublished", MayBePublished{})
+	catalog.RegisterCommand(catalog.V5, "KeepPrivate", KeepPrivate{})
 	catalog.RegisterCommand(catalog.V5, "Withhold", Withhold{})
 	catalog.RegisterCommand(catalog.V5, "Republish", Republish{})
 }
@@ -45,7 +50,14 @@ func (c Withhold) Apply(tx *catalog.Tx) (catalog.RepoID, error) {
 			Put(tx, repo)
 		}
 	}
+	lastWithholding.Put(tx, nil, tx.Meta().LastCommand)
 	return 0, nil
+}
+
+// RestoredSince reports whether the hub has been restored since a command. What was public then may have been made private later.
+func RestoredSince(v *catalog.View, command uint64) bool {
+	last, _ := lastWithholding.Get(v, nil)
+	return last > command
 }
 
 // Audit implements catalog.Audited.
@@ -55,12 +67,38 @@ func (Withhold) Audit(tx *catalog.Tx, _ catalog.RepoID) {
 	}
 }
 
-// NoteDiscussed keeps Republish from publishing what has just been written in a discussion, if the repository is withheld.
-func NoteDiscussed(tx *catalog.Tx, id catalog.RepoID) {
+// NoteUsedInPrivate keeps Republish from publishing a withheld repository, because somebody relies on its being private. They
+// have written in a discussion, or asked for a private repository to upload to.
+func NoteUsedInPrivate(tx *catalog.Tx, id catalog.RepoID) {
 	if was, withheld := withheldRepos.Get(tx.View, catalog.IDKey(id)); withheld {
-		was.Discussed = true
+		was.Used = true
 		withheldRepos.Put(tx, catalog.IDKey(id), was)
 	}
+}
+
+// MayBePublished asks whether a repository is public, or Republish would make it so.
+type MayBePublished struct{ Repo catalog.RepoID }
+
+// Run implements Query.
+func (q MayBePublished) Run(v *catalog.View) (bool, error) {
+	repo, exists := repoRows.Get(v, catalog.IDKey(q.Repo))
+	was, withheld := withheldRepos.Get(v, catalog.IDKey(q.Repo))
+	return exists && !repo.Private || withheld && repo.asRestored() == was, nil
+}
+
+// KeepPrivate is NoteUsedInPrivate for a user who is about to upload.
+type KeepPrivate struct {
+	User catalog.UserID
+	Repo catalog.RepoID
+}
+
+// Apply returns the repository, which may have been published already.
+func (c KeepPrivate) Apply(tx *catalog.Tx) (Repo, error) {
+	repo, err := OpenAs(tx.View, c.User, c.Repo, accounts.Read)
+	if err == nil {
+		NoteUsedInPrivate(tx, c.Repo)
+	}
+	return repo, err
 }
 
 // release ends the withholding of a repository, and reports whether it was withheld.

@@ -51,24 +51,23 @@ func (w *Writer) audit(ctx context.Context, s *claims, known []storage.Location)
 	return append(damaged, slices.DeleteFunc(slices.Clone(known), func(at storage.Location) bool { return judged[at] })...), err
 }
 
-// noteDamage has the catalog remember the damaged shards that have not been written again, in place of the known ones.
+// noteDamage has the catalog remember the damaged shards, in place of the known ones. A shard stays damaged when it is rebuilt on
+// another host, since its own host still lists it. It is forgotten only once it has been written there again, or its backup has gone.
 func (w *Writer) noteDamage(ctx context.Context, s *claims, layouts []layout, known, damaged []storage.Location) error {
 	var left []storage.Location
-	found := map[piece.Name][]storage.Location{}
-	for _, at := range damaged {
-		found[piece.NameAt(at)] = append(found[piece.NameAt(at)], at)
-	}
 	roster := w.cfg.Cluster.Roster()
 	for _, l := range slices.Backward(layouts) {
+		written := map[storage.Location]bool{}
 		for segment, shards := range l.segments {
 			for i, p := range shards {
-				if host, _ := roster.Member(p.Node); !s.asked[host.Name] {
-					left = append(left, found[shardName(l.ID, segment, i)]...)
-				}
+				host, _ := roster.Member(p.Node)
+				written[shardName(l.ID, segment, i).On(p.Node)] = s.asked[host.Name]
 			}
 		}
-		if len(l.segments) == 0 { // its index has not been read, so nothing new is known of it
-			left = append(left, slices.DeleteFunc(slices.Clone(known), func(at storage.Location) bool { return at.Gen != Reserved|l.ID })...)
+		for _, at := range damaged {
+			if at.Gen == Reserved|l.ID && !written[at] && piece.NameAt(at) != indexName(l.ID) {
+				left = append(left, at)
+			}
 		}
 	}
 	if slices.Equal(left, known) {

@@ -12,6 +12,7 @@ import (
 	"granary/internal/catalog/repos/branching"
 	"granary/internal/catalog/repos/discussions"
 	"granary/internal/catalog/repos/lifecycle"
+	"granary/internal/catalog/repos/repostest"
 	"granary/internal/catalog/repos/threads"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/catalog/storage"
@@ -103,5 +104,17 @@ func TestWordsWrittenSinceARestoreAreNotPublished(t *testing.T) {
 	changed := republish(r, repos.Republish{By: r.Admin})
 	if got := publicRepos(r); !slices.Equal(got, []string{"admin/hidden", "admin/untouched"}) || len(changed) != 5 {
 		t.Errorf("%v are public, and %v have changed", got, changed)
+	}
+}
+
+func TestARepositoryThatWasDeletedBeforeARestoreComesBackPrivate(t *testing.T) {
+	r := catalogtest.New(t)
+	catalogtest.Do(r, lifecycle.DeleteRepo{User: r.Admin, Repo: r.NewRepo("admin/before")})
+	must.Do(Restore{}.amend(r.DB, storage.Backup{ID: 1}, nil, 0))
+	repostest.Finish(r, repostest.UndoOfNewest(r))
+	catalogtest.Do(r, lifecycle.DeleteRepo{User: r.Admin, Repo: r.NewRepo("admin/after")})
+	repostest.Finish(r, repostest.UndoOfNewest(r))
+	if got := publicRepos(r); !slices.Equal(got, []string{"admin/after"}) {
+		t.Errorf("%v are public", got)
 	}
 }

@@ -60,7 +60,7 @@ func (c *call) created(repo repos.Repo, err error) error {
 
 // exists answers a request to create a repository that is there already.
 func (c *call) exists(req repoRequest, repo repos.Repo, conflict error) error {
-	return c.created(repo, req.refusePublic(repo, conflict))
+	return c.created(repo, c.refusePublic(req.visibility, repo, conflict))
 }
 
 func (c *call) createRepo() error {

@@ -70,12 +70,25 @@ func (c *call) explainRefusal(v visibility, t repos.RepoType, name string, refus
 	if !found || repos.Require(c.caller.Identity, repo, accounts.Read) != nil {
 		return refusal
 	}
-	return v.refusePublic(repo, refusal)
+	return c.refusePublic(v, repo, refusal)
 }
 
-// refusePublic is explainRefusal for a repository that the caller has found already.
-func (v visibility) refusePublic(repo repos.Repo, refusal error) error {
-	if asked, _ := v.private(false); asked && !repo.Private {
+// refusePublic is explainRefusal for a repository that the caller has found already. If only a restore has made it private,
+// it is kept so.
+func (c *call) refusePublic(v visibility, repo repos.Repo, refusal error) error {
+	if asked, _ := v.private(false); !asked {
+		return refusal
+	}
+	if repo.Private {
+		atRisk, err := api.Read(c.Lookup, repos.MayBePublished{Repo: repo.ID})
+		if atRisk {
+			repo, err = api.Do(c.Lookup, repos.KeepPrivate{User: c.caller.ID, Repo: repo.ID})
+		}
+		if err != nil && catalog.CodeOf(err) != catalog.Upgrading {
+			return err
+		}
+	}
+	if !repo.Private {
 		return api.Invalid("you asked for a private repository, but %s exists and this repository is public: "+
 			"make it private first, choose another name, or do not ask for a private one", repo.Name)
 	}

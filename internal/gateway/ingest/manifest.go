@@ -229,6 +229,7 @@ func (s *Store) checkFile(ctx context.Context, f xet.File, bundles map[xet.Hash]
 	d := &files.Located{}
 	d.Terms = make([]files.Term, len(f.Terms))
 	indexes := map[xet.Hash]uint32{}
+	counted := map[uint32]uint32{} // a new bundle is filled in order, so a term before this chunk of it is a repeat
 	for i, t := range f.Terms {
 		index, ok := indexes[t.Bundle]
 		if !ok {
@@ -238,8 +239,9 @@ func (s *Store) checkFile(ctx context.Context, f xet.File, bundles map[xet.Hash]
 		}
 		d.Terms[i] = files.Term{Bundle: index, Start: t.Start, End: t.End, Size: t.Size}
 		d.Size += int64(t.Size)
-		if t.Listed {
-			d.NewBytes += int64(t.Size)
+		if from := max(t.Start, counted[index]); t.Listed && from < t.End {
+			d.NewBytes += int64(t.Size) * int64(t.End-from) / int64(t.End-t.Start)
+			counted[index] = t.End
 		}
 	}
 	stored := fileread.Layout{Refs: d.Refs, Terms: d.Terms}

@@ -315,3 +315,15 @@ func TestDedupOffersNoBundleThatAManifestIsRefusedFor(t *testing.T) {
 		t.Errorf("a client that follows the dedup answer got: %v", err)
 	}
 }
+
+func TestAChunkThatRepeatsIsNewOnlyOnce(t *testing.T) {
+	r := New(t)
+	ann := r.User("ann")
+	f, data := send(r, ann, 1, 10).file(0, 10, 0, 10, 0, 10)
+	for i := range f.Terms {
+		f.Terms[i].Listed = true
+	}
+	if stored := CommitManifest(r, ann, f); stored.NewBytes != int64(len(data)/3) {
+		t.Errorf("%d of %d bytes are new", stored.NewBytes, len(data))
+	}
+}

@@ -60,7 +60,8 @@ func TestPlacedBundlesAreStagedAgainOnlyIfTheyCanMoveOnOrLeaveRoom(t *testing.T)
 			if !c.roomy {
 				w.SetRestageShare(1e-12)
 			}
-			if err := w.requests[c.request](); c.restaged {
+			err := w.requests[c.request]()
+			if c.restaged {
 				must.Do(err)
 			} else {
 				wantError(t, err, storage.NotDurable, "no host can take")

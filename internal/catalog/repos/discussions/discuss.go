@@ -76,7 +76,7 @@ func (c Discuss) Apply(tx *catalog.Tx) (e threads.Event, _ error) {
 	if made, ok := threads.FindResent(tx.View, c.Repo, c.Num, c.Seen, threads.Event{Type: c.Type, Author: author, Text: cmp.Or(c.Value, c.Comment)}); ok {
 		return made, nil
 	}
-	repos.NoteDiscussed(tx, c.Repo)
+	repos.NoteUsedInPrivate(tx, c.Repo)
 	if c.Comment != "" {
 		e, err = threads.AddEvent(tx, c.Repo, &d, threads.Event{Type: threads.Commented, Author: author, Text: c.Comment})
 	} else if c.Type == threads.Commented {
@@ -145,7 +145,7 @@ func (c EditComment) Apply(tx *catalog.Tx) (threads.Event, error) {
 			return catalog.Refuse(catalog.Invalid, "a comment must have 1 to %d bytes", threads.MaxComment)
 		}
 		e.Text, e.Edited = c.Text, tx.Now
-		repos.NoteDiscussed(tx, c.Repo)
+		repos.NoteUsedInPrivate(tx, c.Repo)
 		return nil
 	})
 }

@@ -27,7 +27,7 @@ type upload struct {
 	largest   int64 // of those
 	lost      int64 // the size of those that have left the branch since
 	overwrote bool  // one of them took the place of another
-	tagged    bool  // a tag holds one of the commits from its last until the next upload of large files
+	tagged    bool  // a tag holds one of the commits from its last until the next upload of weights
 
 	// If it is the last piece of a checkpoint, pieces has all that this checkpoint can have written. endless says that it may be more.
 	pieces  span
@@ -51,14 +51,18 @@ func isSubstantial(bytes, largest int64) bool { return bytes > 0 && 10*bytes >= 
 
 // history is a branch's uploads, the oldest first.
 type history struct {
-	uploads []upload
-	large   map[catalog.SHA256]presence // the branch's large files now
-	root    trees.PageID
-	tree    treeSize
-	sealed  bool // the branch has shrunk since the last upload
+	uploads  []upload
+	large    map[catalog.SHA256]presence // the branch's large files now
+	root     trees.PageID
+	tree     treeSize
+	sealed   bool  // the branch has shrunk since the last upload
+	mostLost int64 // the size of the largest file that has left the branch
 }
 
-type presence struct{ paths, upload int }
+type presence struct {
+	paths, upload int
+	size          int64
+}
 
 func (h *history) clone() *history {
 	c := *h
@@ -84,7 +88,7 @@ func (h *history) add(c revisions.Commit, changes []trees.Difference, tagged boo
 		} else if p.upload == len(h.uploads)-1 {
 			copied[d.New.SHA256] = true
 		}
-		h.large[d.New.SHA256] = presence{p.paths + 1, p.upload}
+		h.large[d.New.SHA256] = presence{p.paths + 1, p.upload, d.New.Size}
 	}
 	h.applyRemovals(changes)
 	if written > 0 {
@@ -92,7 +96,10 @@ func (h *history) add(c revisions.Commit, changes []trees.Difference, tagged boo
 		h.extend(c, fresh, written)
 	}
 	h.root = c.Root
-	if i := h.lastOfLargeFiles(); tagged && i >= 0 {
+	if !tagged {
+		return
+	}
+	if i := h.lastOfWeights(); i >= 0 {
 		h.uploads[i].tagged = true
 	}
 }
@@ -115,20 +122,25 @@ func (h *history) applyRemovals(changes []trees.Difference) {
 		}
 		h.tree.bytes -= d.Old.Size
 		if p := h.large[d.Old.SHA256]; p.paths > 1 {
-			h.large[d.Old.SHA256] = presence{p.paths - 1, p.upload}
+			h.large[d.Old.SHA256] = presence{p.paths - 1, p.upload, p.size}
 		} else {
 			delete(h.large, d.Old.SHA256)
 			h.uploads[p.upload].lost += max(d.Old.Size, 1)
-			h.sealed = true
+			h.sealed, h.mostLost = true, max(h.mostLost, d.Old.Size)
 		}
 	}
 	h.sealed = h.sealed || h.tree.files < before.files
 }
 
-// lastOfLargeFiles returns the index of the last upload that brought large files, or -1.
-func (h *history) lastOfLargeFiles() int {
+// lastOfWeights returns the index of the last upload that brought weights, or -1. A picture is a large file too, so weights must be
+// substantial beside the files that the job replaces. Those are no larger than the largest that has left, nor than the largest that is there.
+func (h *history) lastOfWeights() int {
+	var replaced int64
+	for _, p := range h.large {
+		replaced = max(replaced, min(p.size, h.mostLost))
+	}
 	i := len(h.uploads) - 1
-	for i >= 0 && h.uploads[i].fresh == 0 {
+	for i >= 0 && (h.uploads[i].fresh == 0 || !isSubstantial(h.uploads[i].largest, replaced)) {
 		i--
 	}
 	return i
@@ -184,7 +196,7 @@ func (h *history) extend(c revisions.Commit, fresh []trees.Difference, written i
 	brought := map[catalog.SHA256]bool{}
 	for _, d := range fresh {
 		brought[d.New.SHA256] = true
-		h.large[d.New.SHA256] = presence{h.large[d.New.SHA256].paths, i}
+		h.large[d.New.SHA256] = presence{h.large[d.New.SHA256].paths, i, d.New.Size}
 		u.overwrote, u.tagged = u.overwrote || d.Old.Kind == trees.Large, false
 	}
 	u.fresh += len(brought)

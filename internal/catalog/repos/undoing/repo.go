@@ -11,7 +11,8 @@ import (
 	"granary/internal/catalog/repos/quotas"
 )
 
-// undelete brings a repository back with the owner, creator and visibility that it had.
+// undelete brings a repository back with the owner, creator and visibility that it had. One that was deleted before a restore
+// comes back private, since the lost commits may have brought it back and hidden it.
 func (u *step) undelete() (done bool, _ error) {
 	tx, name := u.tx, cmp.Or(u.As, u.Row.Name)
 	if !strings.EqualFold(repos.OwnerName(name), repos.OwnerName(u.Row.Name)) {
@@ -26,6 +27,9 @@ func (u *step) undelete() (done bool, _ error) {
 		return false, catalog.Refuse(catalog.Exists, "%v: move it away first, or give another name with --as", err)
 	} else if err = cmp.Or(err, quotas.Check(tx.View, u.Row.Owner, quotas.OwnBytes(tx.View, u.Repo, u.Row.Bytes))); err != nil {
 		return false, err
+	}
+	if repos.RestoredSince(tx.View, u.Undoing.Command) {
+		u.Row.Private = true
 	}
 	if err := lifecycle.RefusePrivateName(tx.View, u.Row, "give another name with --as"); err != nil {
 		return false, err
