@@ -28,8 +28,10 @@ const (
 	callsEveryControlWithin = 4 * time.Second
 	// hostSample is the most hosts that are probed to tell whether the hosts can be reached.
 	hostSample = 32
-	// cutRounds is how many comparisons in a row must go against a leader.
+	// cutRounds is how many rounds of comparisons in a row must go against a leader.
 	cutRounds = 3
+	// comparisonsInRound is how many each round after the first has. A few would often go against it by chance, if nodes fail most calls.
+	comparisonsInRound = 6
 	// firstRest is how long a node that has handed over is not offered the lead. That doubles each time that it does so within
 	// restMemory, in case the trouble comes with leading.
 	firstRest, restMemory = 30 * time.Second, time.Hour
@@ -41,7 +43,7 @@ type reach map[storage.Role]int
 // reachReport is what a control node says of its reach.
 type reachReport struct {
 	Reach   reach
-	Resting bool // it has lately handed over for lack of reach
+	Resting bool // it has lately handed over for lack of reach, or cannot lead now
 }
 
 // lacks returns the roles of which r has under half as many nodes as best, or too few stagers for an upload where best has enough.
@@ -54,22 +56,74 @@ func (r reach) lacks(best reach) (roles []storage.Role) {
 	return roles
 }
 
-// betterPlaced names the control nodes that should lead in place of the given one.
-func betterPlaced(reports map[string]reachReport, leader string) (names []string) {
-	best := reach{}
-	for _, report := range reports {
-		for role, count := range report.Reach {
-			best[role] = max(best[role], count)
-		}
+func (r reach) raiseTo(other reach) {
+	for role, count := range other {
+		r[role] = max(r[role], count)
 	}
-	own := reports[leader].Reach.lacks(best)
-	for name, report := range reports {
+}
+
+// standings sums up several comparisons, and gives the leader the benefit of the doubt. The zero value has none.
+type standings struct {
+	rounds       int
+	atWorst      map[string]reachReport // of each node that has answered every time
+	leaderAtBest reach
+}
+
+// add takes in one comparison, and keeps its maps.
+func (s *standings) add(reports map[string]reachReport, leader string) {
+	if s.atWorst == nil {
+		s.atWorst, s.leaderAtBest = reports, reach{}
+	}
+	s.leaderAtBest.raiseTo(reports[leader].Reach)
+	for name, worst := range s.atWorst {
+		report, answered := reports[name]
+		if !answered {
+			delete(s.atWorst, name)
+			continue
+		}
+		for role, count := range worst.Reach {
+			worst.Reach[role] = min(count, report.Reach[role])
+		}
+		s.atWorst[name] = reachReport{worst.Reach, report.Resting}
+	}
+}
+
+// betterPlaced names the control nodes that should lead in place of the leader.
+func (s *standings) betterPlaced(leader string) (names []string) {
+	if _, answered := s.atWorst[leader]; !answered {
+		return nil
+	}
+	best := reach{}
+	for _, report := range s.atWorst {
+		best.raiseTo(report.Reach)
+	}
+	own := s.leaderAtBest.lacks(best)
+	for name, report := range s.atWorst {
 		lacked := report.Reach.lacks(best)
 		if !report.Resting && len(lacked) < len(own) && !slices.ContainsFunc(lacked, func(role storage.Role) bool { return !slices.Contains(own, role) }) {
 			names = append(names, name)
 		}
 	}
 	return names
+}
+
+// round adds a round of comparisons, and returns the heirs once cutRounds have gone against the leader. It then starts afresh,
+// as it does after a round that has not.
+func (s *standings) round(leader string, compare func() map[string]reachReport) []string {
+	times := comparisonsInRound
+	if s.rounds == 0 {
+		times = 1
+	}
+	for _, reports := range rpc.Each(make([]struct{}, times), func(struct{}) map[string]reachReport { return compare() }) {
+		s.add(reports, leader)
+	}
+	s.rounds++
+	heirs := s.betterPlaced(leader)
+	if len(heirs) > 0 && s.rounds < cutRounds {
+		return nil
+	}
+	*s = standings{}
+	return heirs
 }
 
 // handOvers are the times at which a node has lately handed over for lack of reach, oldest first.
@@ -79,9 +133,9 @@ func (h handOvers) with(now time.Time) handOvers {
 	return append(slices.DeleteFunc(slices.Clone(h), func(at time.Time) bool { return now.Sub(at) > restMemory }), now)
 }
 
-func (h handOvers) resting(now time.Time) bool {
-	return len(h) > 0 && now.Sub(h[len(h)-1]) < firstRest<<(len(h)-1)
-}
+func (h handOvers) resting(now time.Time) bool { return len(h) > 0 && now.Before(h.restEnds()) }
+
+func (h handOvers) restEnds() time.Time { return h[len(h)-1].Add(firstRest << (len(h) - 1)) }
 
 // witnesses returns the stagers, the gateways, and a sample of the hosts, which is the same on every control node.
 func (n *Node) witnesses() (nodes []storage.Node, _ error) {
@@ -112,7 +166,7 @@ func (n *Node) reportReach(ctx context.Context, _ struct{}) (reachReport, error)
 	}
 	ctx, cancel := context.WithTimeout(ctx, fleet.HubPatience)
 	defer cancel()
-	report := reachReport{Reach: reach{}, Resting: n.handedOver.Load().resting(time.Now())}
+	report := reachReport{Reach: reach{}, Resting: n.handedOver.Load().resting(time.Now()) || !n.Raft.Status().Voting}
 	for i, inTouch := range rpc.Each(nodes, func(node storage.Node) bool {
 		if called := n.hasCalled(node); !called || node.Role == storage.Gateway {
 			return called
@@ -141,39 +195,36 @@ func (n *Node) mayBeCutOff() bool {
 	return len(present.lacks(all)) > 0
 }
 
-// findHeirs compares the reach of the control nodes, and names those that should lead in place of this one.
-func (n *Node) findHeirs(ctx context.Context) []string {
+// compareReach asks the control nodes for their reach, and returns the answers by name.
+func (n *Node) compareReach(ctx context.Context) map[string]reachReport {
 	ctx, cancel := context.WithTimeout(ctx, 2*fleet.HubPatience)
 	defer cancel()
-	status, reports := n.Raft.Status(), map[string]reachReport{}
-	for i, report := range rpc.Each(status.Members, func(m consensus.Member) reachReport {
+	members, reports := n.Raft.Status().Members, map[string]reachReport{}
+	for i, report := range rpc.Each(members, func(m consensus.Member) reachReport {
 		report, _ := reachMethod.Call(ctx, n.client.RPC, m.Peer, struct{}{})
 		return report
 	}) {
 		if report.Reach != nil {
-			reports[status.Members[i].Name] = report
+			reports[members[i].Name] = report
 		}
 	}
-	if _, answered := reports[status.Self]; !answered {
-		return nil
-	}
-	return betterPlaced(reports, status.Self)
+	return reports
 }
 
 // yieldIfCutOff runs while this node leads.
 func (n *Node) yieldIfCutOff(ctx context.Context) {
-	offered := false
-	for rounds := 0; clock.Sleep(ctx, time.Second) == nil; {
-		var heirs []string
-		if n.mayBeCutOff() {
-			heirs = n.findHeirs(ctx)
+	var s standings
+	for self, offered := n.Raft.Status().Self, false; clock.Sleep(ctx, time.Second) == nil; {
+		if !n.mayBeCutOff() {
+			s = standings{}
+			continue
 		}
-		rounds++
-		if len(heirs) == 0 {
-			rounds = 0
-		} else if rounds >= cutRounds && n.Raft.HandOver(heirs) && !offered {
+		heirs := s.round(self, func() map[string]reachReport { return n.compareReach(ctx) })
+		if len(heirs) > 0 && n.Raft.HandOver(heirs) && !offered {
 			slog.Warn("handing over the lead, because other control nodes reach gateways, stagers or hosts that this one does not")
-			n.handedOver.Store(new(n.handedOver.Load().with(time.Now())))
+			turns := n.handedOver.Load().with(time.Now())
+			n.handedOver.Store(&turns)
+			n.Raft.RestUntil(turns.restEnds())
 			offered = true
 		}
 	}

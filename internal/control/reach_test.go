@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,6 +13,50 @@ import (
 
 func reaching(gateways, stagers, hosts int) reachReport {
 	return reachReport{Reach: reach{storage.Gateway: gateways, storage.Stager: stagers, storage.Host: hosts}}
+}
+
+func betterPlaced(reports map[string]reachReport, leader string) []string {
+	var s standings
+	s.add(reports, leader)
+	return s.betterPlaced(leader)
+}
+
+// verdicts counts the hand-overs in some rounds, while each control node's calls get through with the same chance.
+func verdicts(rounds, leadersGateways int, stager, host float64) (count int) {
+	var mu sync.Mutex
+	rng := rand.New(rand.NewPCG(1, 1))
+	answers := func(nodes int, chance float64) (count int) {
+		for range nodes {
+			if rng.Float64() < chance {
+				count++
+			}
+		}
+		return count
+	}
+	var s standings
+	for range rounds {
+		count += min(1, len(s.round("0", func() map[string]reachReport {
+			mu.Lock()
+			defer mu.Unlock()
+			reports := map[string]reachReport{}
+			for i, gateways := range []int{leadersGateways, 2, 2, 2, 2} {
+				reports[fmt.Sprint(i)] = reaching(gateways, 2+answers(1, stager), answers(32, host))
+			}
+			return reports
+		})))
+	}
+	return count
+}
+
+func TestNodesThatFailCallsAtRandomNeitherMoveTheLeadNorHoldIt(t *testing.T) {
+	for _, chance := range [][2]float64{{0.3, 1}, {0.5, 1}, {1, 0.02}, {1, 0.05}, {1, 0.2}} {
+		if moves := verdicts(1000, 2, chance[0], chance[1]); moves > 0 {
+			t.Errorf("with chances of %v the lead moved %d times", chance, moves)
+		}
+		if verdicts(10*cutRounds, 0, chance[0], chance[1]) == 0 {
+			t.Errorf("with chances of %v a leader that no gateway reaches stayed", chance)
+		}
+	}
 }
 
 func TestWhoIsBetterPlacedToLead(t *testing.T) {

@@ -63,10 +63,11 @@ type group struct {
 
 // contact is the last that was heard from a Raft id.
 type contact struct {
-	peer rpc.Peer
-	at   time.Time
-	full bool
-	lag  lag // the worst that it remembers
+	peer    rpc.Peer
+	at      time.Time
+	full    bool
+	lag     lag // the worst that it remembers
+	resting bool
 }
 
 func startGroup(n *Node, s *store, id uint64, conf config) (*group, error) {

@@ -50,29 +50,40 @@ func anyone(contact) bool { return true }
 //
 // The test is against the other nodes' disks, so the lead stays where it is if all are slow. Some trouble shows only on a
 // leader, which reads far more than the others. Then each node remembers why it gave up the lead, which goes round at most once.
+//
+// A node that rests could not do a leader's work at all, so it is worse than a slow disk.
 func (g *group) yieldIfLagging() {
 	present, _ := g.node.lag.read()
 	if st := g.raft.BasicStatus(); present < slowDisk || st.RaftState != raft.StateLeader || st.LeadTransferee != raft.None {
 		return
 	}
 	quick := func(c contact) bool { return c.lag*muchQuicker <= present }
+	fit := func(c contact) bool { return quick(c) && !c.resting }
 	voters, _ := g.conf.Seats.ids()
-	if (present >= hungDisk || len(g.heirs(quick)) >= quorum(len(voters))) && g.handOver(quick) {
+	if hung := present >= hungDisk; (hung || len(g.heirs(fit)) >= quorum(len(voters))) && g.handOver(fit) || hung && g.handOver(quick) {
 		g.node.lag.hold()
 		slog.Warn("handing over the lead, because this node's disk is slow or hangs", "waited", time.Duration(present)*tick)
 	}
 }
 
-// HandOver offers the lead to one of the named nodes, unless its disk has been much slower than this node's. It reports whether it did.
+// HandOver offers the lead to one of the named nodes, if possible one whose disk has not been much slower than this node's. It
+// reports whether it did.
 func (n *Node) HandOver(names []string) (offered bool) {
 	_, own := n.lag.read()
 	_, _ = n.asLeader(func(g *group, _ *tenure) error {
-		offered = g.handOver(func(c contact) bool {
-			return slices.Contains(names, c.peer.Name) && c.lag < max(slowDisk, own*muchQuicker)
-		})
+		named := func(c contact) bool { return slices.Contains(names, c.peer.Name) }
+		offered = g.handOver(func(c contact) bool { return named(c) && c.lag < max(slowDisk, own*muchQuicker) }) || g.handOver(named)
 		return nil
 	})
 	return offered
+}
+
+// RestUntil keeps leaders whose disks are slow from handing over to this node until then.
+func (n *Node) RestUntil(end time.Time) { n.restEnds.Store(&end) }
+
+func (n *Node) resting() bool {
+	end := n.restEnds.Load()
+	return end != nil && time.Now().Before(*end)
 }
 
 // resign hands over the lead before a shutdown, and stays briefly to vote for the heir.

@@ -99,6 +99,39 @@ func TestTheLeadGoesRoundOnceIfEveryLeadersReadsAreSlow(t *testing.T) {
 	}
 }
 
+func TestTheLeadGoesBackToTheOnlyHeirWhateverItsDiskWasLike(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	old := c.leader()
+	c.members[old].slow(t, isSync, 3*time.Second)
+	c.eventually("another leader", func() bool { c.set("k", "v"); return c.leader() != old })
+	c.members[old].ioError.Store(nil)
+	c.eventually("the lead to go back", func() bool {
+		leader := c.leader()
+		return leader == old || c.node(leader).HandOver([]string{c.peers[old].Name}) && c.leader() == old
+	})
+}
+
+func TestNodesThatRestTakeOverFromAHungDiskButNotFromASlowOne(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	for i := range c.members {
+		c.node(i).RestUntil(time.Now().Add(time.Hour))
+	}
+	c.set("k", "v")
+	c.settle()
+	old := c.leader()
+	c.members[old].slow(t, isRead, time.Hour)
+	c.read(old)
+	c.eventually("another leader", func() bool { return c.leader() != old })
+	m := &c.node(old).lag
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if waited := m.presentLocked(); m.heldTo != 0 && waited < hungDisk {
+		t.Errorf("it handed over after %d ticks", waited)
+	}
+}
+
 func TestALagIsRememberedForAWhile(t *testing.T) {
 	var m lagMeter
 	expect := func(after, present, worst lag) {

@@ -101,6 +101,7 @@ type Node struct {
 	declarations atomic.Pointer[declarations]
 	replacements replacements
 	leaderless   atomic.Pointer[Status]
+	restEnds     atomic.Pointer[time.Time]
 
 	applied, elected signal
 	timeKnown        atomic.Bool // clock.Now comes from an agreed time

@@ -27,6 +27,7 @@ type envelope struct {
 	From     rpc.Peer
 	Full     bool // the sender's disk is full
 	Lag      lag  `cbor:",omitempty"` // the worst that the sender remembers
+	Resting  bool `cbor:",omitempty"` // see Node.RestUntil
 	Messages [][]byte
 }
 
@@ -48,7 +49,7 @@ func (g *group) peer(id uint64) (rpc.Peer, bool) {
 func (g *group) envelope() envelope {
 	self, _ := g.peer(g.id)
 	_, worst := g.node.lag.read()
-	return envelope{Era: g.conf.Era, From: self, Full: g.full.Load(), Lag: worst}
+	return envelope{Era: g.conf.Era, From: self, Full: g.full.Load(), Lag: worst, Resting: g.node.resting()}
 }
 
 func (g *group) send(m *pb.Message) {
@@ -147,7 +148,7 @@ func (g *group) step(env envelope, m *pb.Message) {
 	if env.Era != g.conf.Era || m.GetTo() != g.id {
 		return
 	}
-	g.contacts[m.GetFrom()] = contact{env.From, time.Now(), env.Full, env.Lag}
+	g.contacts[m.GetFrom()] = contact{env.From, time.Now(), env.Full, env.Lag, env.Resting}
 	switch m.GetType() {
 	case pb.MsgVote, pb.MsgPreVote:
 		if (position{m.GetLogTerm(), m.GetIndex()}).before(g.conf.NewestLog) {
