@@ -32,6 +32,7 @@ import (
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/oauth"
 	"granary/internal/gateway/pullapi"
+	"granary/internal/gateway/reach"
 	"granary/internal/gateway/rollout"
 	"granary/internal/gateway/tracker"
 	"granary/internal/gateway/upload"
@@ -82,7 +83,7 @@ const (
 )
 
 // requestMemory is the part of the heap that requests may reserve. The rest is room for garbage,
-// which the budget's spare pool for reads borrows when other requests have reserved all of this part.
+// which the budget's pools for reads and small changes borrow when other requests have reserved all of this part.
 func requestMemory(heap int64) int64 { return (heap - sharedHeap) / 4 * 3 }
 
 // Gateway serves clients as an http.Handler, and other nodes through Register.
@@ -193,6 +194,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return g.cfg.Cluster.Run(ctx) })
 	group.Go(func() error { return g.cache.Run(ctx) })
+	group.Go(func() error { return reach.New(g.cfg.Cluster).Run(ctx) })
 	group.Go(func() error { return g.board.Run(ctx, g.cfg.Cluster) })
 	group.Go(func() error { return g.cache.FollowCleanup(ctx, g.cfg.Cluster) })
 	return group.Wait()
