@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote/remotetest"
@@ -38,6 +39,7 @@ type hosts struct {
 	data    []byte
 	bundles sync.Map // by generation
 	gens    uint64
+	delay   time.Duration // of each read
 }
 
 func (h *hosts) Drop() {}
@@ -52,6 +54,7 @@ func (h *hosts) Table(_ context.Context, ref bundle.Ref) (bundle.Table, error) {
 }
 
 func (h *hosts) Read(_ context.Context, ref bundle.Ref, table bundle.Table, off int, dst [][]byte, done func(bundle.Edges)) error {
+	time.Sleep(h.delay)
 	body := h.bundle(ref).body
 	for _, page := range dst {
 		start := must.Get(table.EdgeAt(body, off))
@@ -186,6 +189,7 @@ func TestSlowReadersKeepNoLongListsOfTerms(t *testing.T) {
 func TestACrowdDecodesAListOfTermsOnce(t *testing.T) {
 	r, h := newReader(t)
 	f, _ := h.repeating(40_000)
+	h.delay = 100 * time.Millisecond // so that the whole crowd arrives while the list is cold
 	allocatedBy := func(readers int) int64 {
 		r.Drop()
 		_, before := heap()
