@@ -166,6 +166,9 @@ func (c checkpoint) replaces(earlier checkpoint, hasSteps bool) bool {
 	if hasSteps && earlier.step != nil {
 		return slices.Compare(c.step, earlier.step) > 0 && isAsLarge(c.bytes, earlier.bytes)
 	}
+	if c.bytes < earlier.bytes-earlier.bytes/10 { // the job may have sent files that a full disk had cut short
+		return false
+	}
 	// A checkpoint also has the files that it did not need to write, and a deletion may have taken those.
 	return c.tree.deletions == earlier.tree.deletions || c.tree.files >= earlier.tree.files && isAsLarge(c.tree.bytes, earlier.tree.bytes)
 }
