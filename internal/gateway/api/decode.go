@@ -30,9 +30,36 @@ const (
 	smallBody = 16 << 10
 )
 
+// Limits and prices of a body that lists a commit's files, as far as it is larger than an ordinary one.
+const (
+	maxFileList        = 24 << 20
+	maxListValues      = 1 << 17
+	listMemoryPerByte  = 4
+	listMemoryPerValue = 128
+)
+
+// bodyLimits bounds a body. Only a list of files may have more than its ordinary bytes, or more than maxValues.
+type bodyLimits struct{ ordinary, bytes, values int64 }
+
+// memory is what a body of this size is charged.
+func (l bodyLimits) memory(bytes, values int64) int64 {
+	ordinary := memoryPerByte*min(bytes, l.ordinary) + memoryPerValue*min(values, maxValues)
+	return max(ordinary, listMemoryPerByte*bytes+listMemoryPerValue*values)
+}
+
 // ReadJSON decodes a body of at most limit bytes. An empty body leaves v as it is.
 func ReadJSON(w http.ResponseWriter, r *http.Request, limit int64, v any) error {
-	body, err := readBody(w, r, limit, countJSON)
+	return readJSON(w, r, bodyLimits{limit, limit, maxValues}, v)
+}
+
+// ReadFileList is ReadJSON for a body that may list every file of a commit, as those of the Rust crate do. Past the ordinary
+// limit it is charged only for being decoded into small structs, so the caller must charge for what it makes of each file.
+func ReadFileList(w http.ResponseWriter, r *http.Request, ordinary int64, v any) error {
+	return readJSON(w, r, bodyLimits{ordinary, maxFileList, maxListValues}, v)
+}
+
+func readJSON(w http.ResponseWriter, r *http.Request, limits bodyLimits, v any) error {
+	body, err := readBody(w, r, limits, countJSON)
 	if err != nil || len(bytes.TrimSpace(body)) == 0 {
 		return err
 	}
@@ -44,7 +71,7 @@ func ReadJSON(w http.ResponseWriter, r *http.Request, limit int64, v any) error 
 
 // ReadForm decodes a URL-encoded body of at most limit bytes.
 func ReadForm(w http.ResponseWriter, r *http.Request, limit int64) (url.Values, error) {
-	body, err := readBody(w, r, limit, func(b []byte) (int, int) { return bytes.Count(b, []byte("&")) + 1, 0 })
+	body, err := readBody(w, r, bodyLimits{limit, limit, maxValues}, func(b []byte) (int, int) { return bytes.Count(b, []byte("&")) + 1, 0 })
 	if err != nil {
 		return nil, err
 	}
@@ -57,7 +84,8 @@ func ReadForm(w http.ResponseWriter, r *http.Request, limit int64) (url.Values, 
 
 // readBody reads a body, and returns it once there is memory to decode it. It reserves memory as the bytes arrive, so a
 // client that sends slowly ties up little.
-func readBody(w http.ResponseWriter, r *http.Request, limit int64, count func([]byte) (values, depth int)) ([]byte, error) {
+func readBody(w http.ResponseWriter, r *http.Request, limits bodyLimits, count func([]byte) (values, depth int)) ([]byte, error) {
+	limit := limits.bytes
 	if r.ContentLength > limit {
 		return nil, &http.MaxBytesError{Limit: limit}
 	}
@@ -65,7 +93,7 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64, count func([]
 	if r.ContentLength > 0 {
 		limit = r.ContentLength
 	}
-	most := memoryPerByte*limit + memoryPerValue*min(limit, maxValues) + memory.RoomToGrow
+	most := limits.memory(limit, min(limit, limits.values)) + memory.RoomToGrow
 	var arrived bytes.Buffer
 	_, err := io.CopyN(&arrived, src, smallBody+1)
 	for err == nil {
@@ -79,10 +107,10 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64, count func([]
 	}
 	body := arrived.Bytes()
 	values, depth := count(body)
-	if values > maxValues || depth > maxDepth {
-		return nil, Errorf(http.StatusRequestEntityTooLarge, "a request can hold at most %d values, nested at most %d deep", maxValues, maxDepth)
+	if int64(values) > limits.values || depth > maxDepth {
+		return nil, Errorf(http.StatusRequestEntityTooLarge, "a request can hold at most %d values, nested at most %d deep", limits.values, maxDepth)
 	}
-	decoded := int64(memoryPerByte*len(body) + memoryPerValue*values)
+	decoded := limits.memory(int64(len(body)), int64(values))
 	if len(body) > smallBody {
 		// Begin, below, waits until RoomToGrow is free only if the request has reserved nothing yet. Reading a large
 		// body has reserved some, so this call does that waiting instead.

@@ -13,6 +13,7 @@ import (
 	"granary/internal/format/refname"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/filehash"
+	"granary/internal/gateway/memory"
 	"granary/internal/gateway/preupload"
 	"granary/internal/gateway/repowrite"
 	"granary/internal/gateway/upload"
@@ -54,17 +55,34 @@ type preuploadRequest struct {
 	GitIgnore *string // replaces the repository's .gitignore, if it is set
 }
 
+// uploadMode is what a preupload's answer says of one file.
+type uploadMode struct {
+	Path    string `json:"path"`
+	Ignored bool   `json:"shouldIgnore"`
+	Mode    string `json:"uploadMode"`
+}
+
+// These cover what a preupload makes of each file: the queries about it, its advice, and its part of the answer.
+const memoryPerFile, copiesOfPath = 256, 6
+
 // preupload tells a client how to send each file of the commit that it is about to make.
-func (c *call) preupload(req preuploadRequest) error {
+func (c *call) preupload() error {
+	var req preuploadRequest
+	if err := api.ReadFileList(c.w, c.Request, maxJSON, &req); err != nil {
+		return err
+	}
 	if len(req.Files) > preupload.MaxFiles {
 		return api.Invalid("ask about at most %d files at a time", preupload.MaxFiles)
 	}
-	paths := make([]string, len(req.Files))
+	paths, pathBytes := make([]string, len(req.Files)), 0
 	for i, f := range req.Files {
 		if err := trees.CheckPath(f.Path); err != nil {
 			return err
 		}
-		paths[i] = f.Path
+		paths[i], pathBytes = f.Path, pathBytes+len(f.Path)
+	}
+	if err := memory.Use(c.Request.Context(), int64(memoryPerFile*len(paths)+copiesOfPath*pathBytes)); err != nil {
+		return err
 	}
 	head, err := c.mayCommit(c.uploadsForNewPull())
 	if err != nil {
@@ -77,13 +95,13 @@ func (c *call) preupload(req preuploadRequest) error {
 	if err != nil {
 		return err
 	}
-	out := make([]object, len(req.Files))
+	out := make([]uploadMode, len(req.Files))
 	var large []filehash.Announced
 	var toUpload int64
 	for i, f := range req.Files {
-		out[i] = object{"path": f.Path, "uploadMode": "regular", "shouldIgnore": advice[i].Ignored}
+		out[i] = uploadMode{Path: f.Path, Mode: "regular", Ignored: advice[i].Ignored}
 		if advice[i].Large {
-			out[i]["uploadMode"] = "lfs"
+			out[i].Mode = "lfs"
 			if !advice[i].Ignored {
 				large = append(large, filehash.Announced{Size: f.Size, Sample: f.Sample, Replaces: advice[i].Replaces})
 				toUpload += min(max(f.Size, 0), upload.MaxFileSize)

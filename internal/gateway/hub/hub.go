@@ -91,7 +91,7 @@ func (s *Server) routeRepos(t repos.RepoType, pages api.Mux, prefix string) {
 		{"POST", "/paths-info/{rev...}", read, (*call).pathsInfo},
 		{"GET", "/xet-read-token/{rev...}", read, (*call).readToken},
 		{"GET", "/xet-write-token/{rev...}", read, changing((*call).writeToken)},
-		{"POST", "/preupload/{rev...}", read, changing(withBody((*call).preupload))},
+		{"POST", "/preupload/{rev...}", read, changing((*call).preupload)},
 		{"POST", "/commit/{rev...}", read, changing((*call).commit)},
 		{"GET", "/refs", read, (*call).refs},
 		{"GET", "/commits/{rev...}", read, (*call).commits},

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/hub/hubtest"
 )
 
@@ -21,7 +22,7 @@ func TestARustReaderMayUploadForAPullRequest(t *testing.T) {
 
 func TestOnePreuploadTakesAFolderOfThousandsOfFiles(t *testing.T) {
 	var files []string
-	for i := range 5000 {
+	for i := range trees.MaxChanges {
 		files = append(files, fmt.Sprintf(`{"path":"data/train/%d.json","size":600,"sample":"%s"}`, i, strings.Repeat("YWJj", 171)))
 	}
 	newRig(t).Want(200, "ann", "POST "+hubtest.Model+"/preupload/main", `{"files":[`+strings.Join(files, ",")+`]}`)

@@ -20,9 +20,11 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/clock"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest"
+	"granary/internal/gateway/memory"
 	"granary/internal/gateway/signed"
 	"granary/internal/gateway/upload"
 	"granary/internal/gateway/xetapi"
@@ -30,8 +32,10 @@ import (
 )
 
 const (
-	maxObjects   = 1000 // in one batch
+	maxObjects   = 1000 // in one batch, unless it is an upload by Xet
 	maxBatchBody = 1 << 20
+	// xetObjectMemory covers one object of a batch by Xet, whose answer repeats the token for each.
+	xetObjectMemory = 3 << 10
 	// A part has the size of a bundle, or more if the batch would otherwise need too many URLs.
 	minPartSize   = 64 << 20
 	maxBatchParts = 10_000
@@ -99,14 +103,23 @@ func parseOID(text string) (catalog.SHA256, error) {
 	return sum, nil
 }
 
+// mostObjects is how many objects the batch may have. The Rust crate names all the large files of a commit in one. It uploads by
+// Xet, for which no file needs URLs of its own.
+func (b batchRequest) mostObjects() int {
+	if b.Operation == "upload" && slices.Contains(b.Transfers, "xet") {
+		return trees.MaxChanges
+	}
+	return maxObjects
+}
+
 func (b batchRequest) check() (sums []catalog.SHA256, total int64, _ error) {
 	switch {
 	case b.Operation != "upload" && b.Operation != "download":
 		return nil, 0, api.Errorf(http.StatusUnprocessableEntity, "the operation must be upload or download")
 	case b.HashAlgo != "" && b.HashAlgo != "sha256" && b.HashAlgo != "sha_256":
 		return nil, 0, api.Errorf(http.StatusConflict, "the only hash is sha256")
-	case len(b.Objects) > maxObjects:
-		return nil, 0, api.Errorf(http.StatusRequestEntityTooLarge, "a batch may have at most %d objects", maxObjects)
+	case len(b.Objects) > b.mostObjects():
+		return nil, 0, api.Errorf(http.StatusRequestEntityTooLarge, "a batch may have at most %d objects", b.mostObjects())
 	case len(b.Ref.Name) > 1024:
 		return nil, 0, api.Errorf(http.StatusUnprocessableEntity, "the ref's name is too long")
 	}
@@ -127,7 +140,7 @@ func (b batchRequest) check() (sums []catalog.SHA256, total int64, _ error) {
 // upload too, because the batch cannot tell whether that is for a pull request.
 func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller, repo repos.Repo) error {
 	var req batchRequest
-	if err := api.ReadJSON(w, r, maxBatchBody, &req); err != nil {
+	if err := api.ReadFileList(w, r, maxBatchBody, &req); err != nil {
 		return err
 	}
 	sums, total, err := req.check()
@@ -142,6 +155,9 @@ func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller
 		return reply(w, "basic", objects)
 	}
 	if err := caller.MayChange(); err != nil {
+		return err
+	}
+	if err := memory.Use(r.Context(), int64(xetObjectMemory*max(len(sums)-maxObjects, 0))); err != nil {
 		return err
 	}
 	ctx, cancel := api.LimitWait(r)

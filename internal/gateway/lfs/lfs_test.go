@@ -15,6 +15,7 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/lifecycle"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/upload"
@@ -124,6 +125,18 @@ func TestClientsThatOfferXetGetAToken(t *testing.T) {
 	a := newRig(t).batch("xet", catalog.SHA256{1}, 5).Actions["upload"]
 	if !strings.HasSuffix(a.Href, "/api/models/ann/model/xet-write-token/main") || a.Header["X-Xet-Access-Token"] == "" {
 		t.Fatalf("%+v", a)
+	}
+}
+
+func TestOneBatchByXetTakesAllOfACommitsFiles(t *testing.T) {
+	r, objects := newRig(t), make([]string, trees.MaxChanges)
+	for i := range objects {
+		objects[i] = fmt.Sprintf(`{"oid":"%064x","size":1}`, i+1)
+	}
+	body := `{"operation":"upload","transfers":["basic","xet"],"objects":[` + strings.Join(objects, ",") + `]}`
+	reply, _ := r.send(http.MethodPost, r.url+"/batch", []byte(body), http.StatusOK)
+	if each := len(reply) / len(objects); 3*each > xetObjectMemory {
+		t.Errorf("each object has %d bytes of the answer, which is more than it is charged for", each)
 	}
 }
 

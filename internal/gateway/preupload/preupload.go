@@ -11,6 +11,7 @@ import (
 	"bytes"
 	"context"
 	"path"
+	"slices"
 	"time"
 
 	"granary/internal/catalog"
@@ -76,9 +77,13 @@ func Advise(repo reporead.Reader, rev string, head revisions.Commit, list []File
 	for i, f := range list {
 		paths[i] = f.Path
 	}
-	existing, err := api.Read(repo.Lookup, browsing.GetPaths{Repo: repo.Repo, Rev: rev, Paths: paths})
-	if err != nil {
-		return nil, err
+	var existing []browsing.PathInfo
+	for some := range slices.Chunk(paths, pathsPerLookup) {
+		found, err := api.Read(repo.Lookup, browsing.GetPaths{Repo: repo.Repo, Rev: rev, Paths: some})
+		if err != nil {
+			return nil, err
+		}
+		existing = append(existing, found...)
 	}
 	matching, cancel := context.WithTimeout(repo.Request.Context(), matchWithin)
 	defer cancel()
@@ -106,9 +111,10 @@ func slowRules(file string) error {
 }
 
 const (
-	// MaxFiles is the most files that one request may ask about. The Rust crate asks about a whole folder at once, and this
-	// many, with their samples, about fill a request's body.
-	MaxFiles = 5000
+	// MaxFiles is the most files that one request may ask about. The Rust crate asks about a whole folder at once.
+	MaxFiles = trees.MaxChanges
+	// pathsPerLookup is how many of them one query asks about.
+	pathsPerLookup = 5000
 	// matchWithin bounds the time that one request may spend on matching patterns, which users write.
 	matchWithin = 20 * time.Second
 )
