@@ -122,6 +122,10 @@ const (
 	FileDeletionsSpareFolders = V5
 	// CommitsLandOnce judges a commit by all its user's receipts, and keeps one also for a commit that changes nothing: see committing/repeats.go.
 	CommitsLandOnce = V5
+	// LargeFoldersLandOnce leaves the files that upload_large_folder sends a second time out of its commit: see committing/sentfiles.go.
+	LargeFoldersLandOnce = V5
+	// AllCommitsHaveReceipts keeps a receipt for a merge and for a commit of any client, so that a late commit does not undo those.
+	AllCommitsHaveReceipts = V5
 	// MergesKeepBothSidesRules keeps the lines of .gitattributes that look as if a commit had added them, whichever side has them.
 	MergesKeepBothSidesRules = V5
 	// FilesConflictWithFolders counts it as a conflict if a pull request has a file where its target has a folder, or the reverse.

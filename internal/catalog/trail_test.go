@@ -23,7 +23,7 @@ var unaudited = map[string][]string{
 	"it is part of an upload or a copy, which changes nothing that anyone sees until an audited command ends it": {
 		"OpenUpload", "RecordUpload", "RecordFiles", "PrepareFiles", "IndexFiles", "ForgetBundles", "NewUserEpoch", "AbandonDuplicate"},
 	"it writes no row, and records its own entry":            {"NoteControls"},
-	"it notes a read, and changes nothing that anyone sees":  {"NoteListing", "NoteOpening", "NoteFetch"},
+	"it notes a read, and changes nothing that anyone sees":  {"NoteListing", "NoteOpening", "NoteFetch", "AskAgainAbout"},
 	"it gives no access until ClaimDevice, which is audited": {"ApproveDevice"},
 	"it clears away what an audited command has given up":    {"Release", "Reclaim", "LetGoOfTags", "ContinuePurge", "HelpPurges", "Sweep", "FinishCleanup", "ForgetCleanup", "AbandonUndo", "RetireChunks", "RecordCompaction"},
 	"it moves, checks or repairs pieces, and changes no file": {

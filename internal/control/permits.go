@@ -20,7 +20,7 @@ var permits = map[rpc.Role][]string{
 		GetUserEpoch NewUserEpoch
 		RecordFiles PrepareFiles IndexFiles GetFile KnownFiles WeakBundles LostFiles NewHashes
 
-		NoteListing LastListing NoteOpening NoteFetch GetOpening LastReadable
+		NoteListing LastListing NoteOpening NoteFetch GetOpening LastReadable HasSentFiles
 		GetRepo ListRepos GetAccess AbandonDuplicate ListRefs Resolve MayCommit GetReplaced LastReassigned Diff
 		Stat GetPaths ListTree GetBlob HeadFiles History LastCommits ListHeads ReadPages AddedFiles FindFiles FindChunk MayUseSingles HasHad
 		ListLargeFiles GetLargeFiles ContinuePurge HelpPurges FinishedUndo ListDiscussions GetDiscussion
@@ -33,7 +33,7 @@ var permits = map[rpc.Role][]string{
 var (
 	forUsers = strings.Fields(`
 		CreateRepo DeleteRepo MoveRepo SetPrivate BeginDuplicate ContinueDuplicate
-		CreateRef DeleteRef SetBranch MakeCommit Squash Reclaim Merge Purge DropFiles PurgeChecked BeginPurge ForgetTags OpenDiscussion Discuss EditComment
+		CreateRef DeleteRef SetBranch AskAgainAbout MakeCommit Squash Reclaim Merge Purge DropFiles PurgeChecked BeginPurge ForgetTags OpenDiscussion Discuss EditComment
 		Undo Protect SetRule SetQuota
 		AddAccount SetMember CreateToken CreateScopedToken RevokeToken ApproveDevice
 		SetDisabled SetOperator SetPrivateByDefault SetLogin SetGroup HandOver Republish ReleaseDefaults`)

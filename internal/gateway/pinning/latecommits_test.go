@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/hub/hubtest"
 	"granary/internal/must"
 )
@@ -239,6 +240,52 @@ func TestACommitWhoseClientHasGoneDoesNotLandOverItsSuccessor(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestALateCommitUndoesNoMergeAndNoOtherClientsCommit(t *testing.T) {
+	propose := func(r *rig) {
+		r.Want(200, "ann", "POST "+hubtest.Model+"/commit/main?create_pr=1", hubtest.Header+writing("newer", "w"))
+	}
+	merge := func(r *rig) { r.Want(200, "ann", "POST "+hubtest.Model+"/discussions/1/merge", "{}") }
+	for name, steps := range map[string]struct{ before, after func(*rig) }{
+		"a merge":        {propose, merge},
+		"another client": {func(*rig) {}, func(r *rig) { r.CommitLines(writing("newer", "w")) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			steps.before(r)
+			u := r.newUploader()
+			u.begin("w")
+			deliver := u.held("hf_hub/2.9.0", hubtest.Header+writing("older", "w"))
+			steps.after(r)
+			deliver()
+			u.has("newer", "w")
+			u.send(200, "older", "w") // A client that still waits follows the redirect.
+			u.has("older", "w")
+		})
+	}
+}
+
+func TestALateCommitOfAGrownFolderUndoesNothing(t *testing.T) {
+	r := newRig(t)
+	r.CommitLines(writing("x", numbered("d", 1000)...))
+	gone := r.newUploader()
+	gone.begin("w")
+	deliver := gone.held("hf_hub/2.9.0", hubtest.Header+writing("older", "w")+writing("x", numbered("d", trees.MaxChanges)...))
+	r.newUploader().upload("newer", "w")
+	if status := deliver(); status != http.StatusTemporaryRedirect {
+		t.Errorf("the late commit got %d", status)
+	}
+	gone.has("newer", "w")
+}
+
+func TestAFolderThatIsCalledLikeOneFileIsStillKnownAsARepeat(t *testing.T) {
+	u, body := newRig(t).newUploader(), header("Upload model with huggingface_hub", "")+writing("A", "w")
+	u.begin("w")
+	u.post(200, "/commit/main", body)
+	u.CommitLines(writing("B", "w"))
+	u.post(200, "/commit/main", body)
+	u.has("B", "w")
 }
 
 func TestOverlappingUploadsOfOneUserAllLand(t *testing.T) {

@@ -55,8 +55,19 @@ const (
 	pathHash, shortList, longList = 3, 16, 256
 )
 
-// otherSummary matches what upload_file, upload_large_folder and the datasets library call their commits.
-var otherSummary = regexp.MustCompile(`^Upload .+ with huggingface_hub$|^Add files using upload-large-folder tool$| \(part \d{5}-of-\d{5}\)$`)
+// datasetPart matches what the datasets library calls each of several commits.
+var datasetPart = regexp.MustCompile(` \(part \d{5}-of-\d{5}\)$`)
+
+// hasOtherSummary reports whether the commit is called as upload_file, upload_large_folder or the datasets library would call it.
+func hasOtherSummary(cmd committing.MakeCommit) bool {
+	if path, isUpload := strings.CutPrefix(cmd.Summary, "Upload "); isUpload && len(cmd.Changes) == 1 {
+		// The client names the path as it was given, and tidies its start only in the change.
+		if strings.HasSuffix(path, cmd.Changes[0].Path+" with huggingface_hub") {
+			return true
+		}
+	}
+	return cmd.Summary == committing.LargeFolderSummary || datasetPart.MatchString(cmd.Summary)
+}
 
 // step is the cookie of a preupload, or of a commit's answer.
 type step struct {
@@ -123,7 +134,7 @@ func (p Process) repoName() string {
 // request asks about main and then commits to a ref of its own.
 func (p Process) branchKey() string {
 	rev := p.rev()
-	if api.Flag(p.Request.URL.Query().Get("create_pr")) || strings.HasPrefix(rev, refname.PullPrefix) {
+	if p.opensPull() || strings.HasPrefix(rev, refname.PullPrefix) {
 		rev = refname.PullPrefix
 	}
 	var repo any = p.Repo.ID
@@ -149,6 +160,9 @@ func (p Process) NoteUpload(paths []string) error {
 	} else if !p.keepsSteps() {
 		return nil
 	}
+	if err := p.countPreupload(paths); err != nil {
+		return err
+	}
 	list, value := base64.RawURLEncoding.EncodeToString(hashPaths(paths...)), p.branchKey()+"."
 	if len(paths) <= shortList {
 		value += list
@@ -159,6 +173,21 @@ func (p Process) NoteUpload(paths []string) error {
 	}
 	return nil
 }
+
+// countPreupload tells the catalog of a preupload, if upload_large_folder has committed any of its paths before.
+func (p Process) countPreupload(paths []string) error {
+	if !p.Cluster.Has(catalog.LargeFoldersLandOnce) || p.opensPull() {
+		return nil
+	}
+	asked := committing.Preupload{User: p.Caller.ID, Repo: p.Repo.ID, Rev: p.rev(), Paths: paths}
+	sent, err := api.Read(p.Lookup, committing.HasSentFiles(asked))
+	if sent {
+		_, err = api.Do(p.Lookup, committing.AskAgainAbout(asked))
+	}
+	return err
+}
+
+func (p Process) opensPull() bool { return api.Flag(p.Request.URL.Query().Get("create_pr")) }
 
 // NoteLookedUp records that the process has looked up paths.
 func (p Process) NoteLookedUp() {
@@ -253,8 +282,8 @@ func (p Process) describeRequest(sender *committing.Sender, cmd committing.MakeC
 			sender.Told = max(sender.Told, s.command)
 		}
 	}
-	// Only upload_folder repeats a commit, and it neither copies a large file nor deletes a whole folder.
-	sender.Once = !p.mayResend() || otherSummary.MatchString(cmd.Summary) ||
+	// Only upload_folder repeats a commit, and it neither copies a large file, nor deletes a whole folder, nor sends so many files at once.
+	sender.Once = !p.mayResend() || hasOtherSummary(cmd) || cmd.Compared ||
 		slices.ContainsFunc(cmd.Changes, func(c trees.Change) bool { return c.Size < 0 || strings.HasSuffix(c.Path, "/") })
 	// A small file comes without its preupload if it is a copy, or if the cookies have been dropped in between.
 	sender.Folder = committing.WithoutPart(cmd.Summary) == folderSummary || cmd.LastWritten() != "" && !p.hasCookie(lookedUpCookie)

@@ -1,6 +1,6 @@
 package repowrite
 
-// This file lets a client send a folder of more files than a commit can change, if few of them differ.
+// This file lets the stock client send a folder of more files than a commit can change, if few of them differ.
 //
 // The unchanged files are left out of the command, which then names the head that they were compared with as its
 // parent. So the commit has every file that it was given, or is refused because the branch has moved.
@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/browsing"
@@ -20,9 +21,17 @@ import (
 
 // shedUnchanged takes out of the command's changes, from the given one on, each file that head has already and that
 // no earlier change touches. It makes those files durable, as the command would have.
-func (w Writer) shedUnchanged(cmd *committing.MakeCommit, head revisions.Commit, from int) error {
+func (w Writer) shedUnchanged(cmd *committing.MakeCommit, head revisions.Commit, from int) (err error) {
+	if _, python := api.Stock(w.Request); !python {
+		// A later line may delete a file that was left out, and settleClashes must see both lines.
+		cmd.Changes, err = w.settleClashes(cmd.Changes)
+		return err
+	}
 	if !strings.HasPrefix(head.ID.String(), strings.ToLower(cmd.Parent)) {
 		return nil
+	}
+	if cmd.Parent == "" {
+		cmd.Compared = w.Cluster.Has(catalog.CommitsLandOnce)
 	}
 	cmd.Parent = head.ID.String()
 	// The command does more with these two files than store them.

@@ -48,6 +48,8 @@ type MakeCommit struct {
 	Sender *Sender `cbor:",omitzero" since:"3"`
 	// RequestID is a name that another client has given to this one request. Sent again, it gets its first answer although its parent is stale.
 	RequestID string `cbor:",omitzero" since:"5"`
+	// Compared says that the sender named no Parent. The gateway has left out files that this parent has, and named it for that reason.
+	Compared bool `cbor:",omitzero" since:"5"`
 }
 
 // Committed is the result of a commit.
@@ -103,6 +105,9 @@ func (c MakeCommit) Apply(tx *catalog.Tx) (out Committed, _ error) {
 		out.Pull, ref.Name = d.Num, refname.PullRef(d.Num)
 	}
 
+	if !v.doubted {
+		c.Changes = c.settleSentFiles(tx, ref.Name, head)
+	}
 	if v.afterIdle {
 		// This is its upload's first commit. Retention would take a later part for more of the upload before.
 		next.Summary = WithoutPart(c.Summary)
@@ -114,6 +119,8 @@ func (c MakeCommit) Apply(tx *catalog.Tx) (out Committed, _ error) {
 	changed := next.ID != head.ID
 	if c.Sender != nil && (changed || tx.Has(catalog.CommitsLandOnce)) {
 		out.Receipt = c.keepSentCommit(tx, ref.Name, next.ID, !changed && (v.afterIdle || c.Summary == WithoutPart(c.Summary)))
+	} else if c.Sender == nil {
+		KeepReceipt(tx, c.User, c.Repo, ref.Name, next.ID, c.Changes)
 	}
 	if !changed {
 		return out, nil

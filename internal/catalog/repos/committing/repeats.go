@@ -12,7 +12,8 @@ package committing
 // A client that still waits sends it, and one that has gone does not. The hub asks only once, or a writer that
 // commits more often than the request takes to send would keep it out for ever.
 //
-// A request whose parent is the head needs neither check, since its sender has seen everything that it replaces.
+// A request whose sender names the head as its parent needs neither check, since it has seen everything that it replaces.
+// sentfiles.go has the rule for upload_large_folder, which repeats files and not requests.
 
 import (
 	"cmp"
@@ -68,7 +69,7 @@ func (c MakeCommit) judge(tx *catalog.Tx, at target) (verdict, error) {
 	switch {
 	case found.repeatOf != (gitobj.Oid{}) && (c.Parent == "" || at.movedOn && c.hasNoRival(tx, found)):
 		return verdict{answer: Committed{ID: found.repeatOf, Repeated: true}}, nil
-	case c.Parent != "" || !found.doubted && !found.overtaken:
+	case c.Parent != "" && !c.Compared || !found.doubted && !found.overtaken:
 		return v, nil
 	case v.applied || c.isAppliedTo(tx.View, at.head):
 		v.applied, v.doubted = true, found.doubted

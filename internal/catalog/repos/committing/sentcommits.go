@@ -1,6 +1,6 @@
 package committing
 
-// This file keeps a receipt, a sentCommit, for each commit of the stock client, and describes the process that sent one.
+// This file keeps a receipt, a sentCommit, for each commit and merge, and describes the process of the stock client that sent one.
 // repeats.go decides by them whether a request may land.
 //
 // The gateway answers each preupload and each commit with a cookie, so the cookies that come with a commit say which uploads
@@ -112,6 +112,11 @@ func shortHash(b []byte) uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
+func contentHash(c trees.Change) uint64 {
+	sum := c.ContentSum()
+	return binary.BigEndian.Uint64(sum[:])
+}
+
 // partSuffix is what the stock client adds to the summary of every commit but the first, when it sends an upload in several.
 var partSuffix = regexp.MustCompile(` \(part \d+\)$`)
 
@@ -162,8 +167,7 @@ func (c MakeCommit) sentCommit(tx *catalog.Tx, ref string) sentCommit {
 	r.Topic = shortHash([]byte(ref + "\x00" + WithoutPart(c.Summary)))
 	last := map[uint64]uint64{}
 	for _, change := range c.Changes {
-		sum := change.ContentSum()
-		last[shortHash([]byte(change.Path))] = binary.BigEndian.Uint64(sum[:])
+		last[shortHash([]byte(change.Path))] = contentHash(change)
 	}
 	for _, path := range slices.Sorted(maps.Keys(last)) {
 		r.Changes = append(r.Changes, hashedChange{Path: path, Content: last[path]})
@@ -235,6 +239,13 @@ func (c MakeCommit) keepSentCommit(tx *catalog.Tx, ref string, made gitobj.Oid, 
 		sentCommits.Delete(tx, prefix.U64(^(count - sentCommitsKept)))
 	}
 	return r.ID
+}
+
+// KeepReceipt records a commit that its sender will not repeat, so that a late request of the same user does not undo it.
+func KeepReceipt(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, ref string, made gitobj.Oid, changes []trees.Change) {
+	if tx.Has(catalog.AllCommitsHaveReceipts) {
+		MakeCommit{User: user, Repo: repo, Changes: changes, Sender: &Sender{Once: true}}.keepSentCommit(tx, ref, made, false)
+	}
 }
 
 // isAppliedTo reports whether a revision has all the commit's changes already, and can serve its files.

@@ -81,6 +81,7 @@ func (c Merge) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 		next.Description, next.Parent, next.FirstSeq, next.Depth = description, head.ID, head.FirstSeq, head.Depth
 		next = committing.Append(tx, &repo, c.User, ref.Name, next)
 	}
+	committing.KeepReceipt(tx, c.User, c.Repo, ref.Name, next.ID, changedPaths(diffs))
 	d.Status, d.Merge = threads.Merged, next.ID
 	if c.Comment != "" {
 		if _, err := threads.AddEvent(tx, c.Repo, &d, threads.Event{Type: threads.Commented, Author: author, Text: c.Comment}); err != nil {
@@ -139,6 +140,13 @@ func proposedChanges(v *catalog.View, repo catalog.RepoID, d threads.Discussion)
 		}
 	}
 	return changes, conflicts
+}
+
+func changedPaths(diffs []trees.Difference) (changes []trees.Change) {
+	for _, diff := range diffs {
+		changes = append(changes, trees.Change{Path: diff.Path})
+	}
+	return changes
 }
 
 var errTooManyChanges = catalog.Refuse(catalog.Invalid, "a pull request can change at most %d files", trees.MaxChanges)

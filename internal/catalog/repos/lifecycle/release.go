@@ -34,7 +34,7 @@ func (Release) Apply(tx *catalog.Tx) (more bool, _ error) {
 var erasers = []func(*catalog.Tx, catalog.RepoID) (more bool){
 	eraseFiles, revisions.Erase, trees.Erase, objects.EraseCounts, largefiles.EraseRows, threads.Erase,
 	objects.EraseCopyQueue, largefiles.EraseRemovals, policies.Erase, committing.EraseSentCommits, quotas.Erase,
-	largefiles.EraseSearch, trash.Erase,
+	largefiles.EraseSearch, trash.Erase, committing.EraseSentFiles,
 }
 
 // eraseRepo deletes the rows of a repository that is gone for good until the step is spent, and reports whether any may be left.

@@ -1,0 +1,80 @@
+package pinning_test
+
+import (
+	"testing"
+
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/gateway/hub/hubtest"
+)
+
+// group is a commit of upload_large_folder. Its workers of 0.36 do not share their cookies, so it comes with none.
+func (r *rig) group(lines string) {
+	r.T.Helper()
+	r.newUploader().post(200, "/commit/main", header(committing.LargeFolderSummary, "")+lines)
+}
+
+func TestALargeFoldersRepeatUndoesNothing(t *testing.T) {
+	for name, change := range map[string]func(r *rig){
+		"another client":    func(r *rig) { r.CommitLines(writing("B", "w")) },
+		"its user's upload": func(r *rig) { r.newUploader().upload("B", "w") },
+		"the same upload twice": func(r *rig) {
+			r.newUploader().upload("B", "w")
+			r.newUploader().upload("B", "w")
+		},
+		"another large folder": func(r *rig) {
+			r.newUploader().begin("w")
+			r.group(writing("B", "w"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			u := r.newUploader()
+			u.begin("w", "deleted", "same", "new")
+			r.group(writing("A", "w", "deleted", "same"))
+			change(r)
+			r.CommitLines(deletion("deleted"))
+			head := r.Head()
+			r.group(writing("A", "w"))
+			if r.Head() != head {
+				t.Error("a repeat alone made a commit")
+			}
+			r.group(writing("A", "new", "w", "deleted", "same"))
+			u.has("B", "w")
+			u.has("A", "new")
+			u.has("A", "same")
+			r.Want(404, "ann", "GET /ann/model/resolve/main/deleted", "")
+		})
+	}
+}
+
+func TestAFreshLargeFolderAlwaysLands(t *testing.T) {
+	r := newRig(t)
+	u := r.newUploader()
+	for _, content := range []string{"A", "B", "A", "A", "B"} {
+		u.begin("w")
+		r.newUploader().upload("meanwhile", "w")
+		r.group(writing(content, "w"))
+		u.has(content, "w")
+	}
+
+	// An upload that resumes has asked about its files long before, and perhaps for another branch.
+	r.Want(200, "ann", "POST "+hubtest.Model+"/branch/other", "{}")
+	r.newUploader().post(200, "/commit/other", header(committing.LargeFolderSummary, "")+writing("A", "w"))
+	if got := r.Want(200, "ann", "GET /ann/model/resolve/other/w", "").Body; got != "A" {
+		t.Errorf("the other branch has %s", got)
+	}
+	r.group(writing("C", "w"))
+	u.has("C", "w")
+}
+
+func TestAnAbandonedPreuploadLetsNoRepeatThrough(t *testing.T) {
+	r := newRig(t)
+	u := r.newUploader()
+	r.group(writing("old", "w"))
+	u.begin("w")
+	u.begin("w")
+	r.group(writing("A", "w"))
+	r.CommitLines(writing("B", "w"))
+	r.group(writing("A", "w"))
+	u.has("B", "w")
+}
