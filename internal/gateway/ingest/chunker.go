@@ -14,6 +14,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/format/xet"
+	"granary/internal/gateway/memory"
 	"granary/internal/pool"
 )
 
@@ -83,7 +84,9 @@ func (f *fileWriter) readBody(ctx context.Context) (catalog.SHA256, error) {
 			if err != nil {
 				return err
 			}
-			windows.Put((*[windowLen]byte)(chunks[0].data[:windowLen]))
+			if window := chunks[0].data; cap(window) == windowLen {
+				windows.Put((*[windowLen]byte)(window[:windowLen]))
+			}
 		}
 		return nil
 	})
@@ -99,8 +102,8 @@ func (f *fileWriter) readBody(ctx context.Context) (catalog.SHA256, error) {
 func cutAll(ctx context.Context, in Input, queue chan<- []chunk) error {
 	carry := make([]byte, 0, min(in.Size, xet.MaxChunkLen))
 	for left := in.Size; left > 0; {
-		window := windows.Get()
-		fresh := window[copy(window[:], carry):]
+		window := newWindow(in.Size)
+		fresh := window[copy(window, carry):]
 		fresh = fresh[:min(int64(len(fresh)), left)]
 		if _, err := io.ReadFull(in.Body, fresh); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 			return wrongSize(in.Size)
@@ -128,6 +131,14 @@ func cutAll(ctx context.Context, in Input, queue chan<- []chunk) error {
 	return nil
 }
 
+// newWindow returns a window for an input of this size. A small input gets only what it fills.
+func newWindow(size int64) []byte {
+	if size <= smallBody {
+		return make([]byte, size)
+	}
+	return windows.Get()[:]
+}
+
 // fileWriter is the state of a writer while it writes one file.
 type fileWriter struct {
 	*writer
@@ -136,15 +147,22 @@ type fileWriter struct {
 	newBytes     int64
 	id           identifier
 	pendingTerms pendingTerms
+	termBatches  int // how many batches of terms have memory reserved
 }
 
 // store appends chunks to the file. Those that the index does not know are compressed and given to the packer.
 func (f *fileWriter) store(ctx context.Context, chunks []chunk) error {
 	eachChunk(chunks, func(c *chunk) { c.hash = xet.ChunkHash(c.data) })
 	f.prepareIndex(ctx, chunks)
-	room := frameRooms.Get()
-	defer frameRooms.Put(room)
-	for i, rest := 0, room[:]; i < len(chunks); i++ {
+	var room []byte
+	if f.in.Size <= smallBody {
+		room = make([]byte, int(f.in.Size)+len(chunks)*xet.FrameHeaderLen)
+	} else {
+		pooled := frameRooms.Get()
+		defer frameRooms.Put(pooled)
+		room = pooled[:]
+	}
+	for i, rest := 0, room; i < len(chunks); i++ {
 		n := xet.FrameHeaderLen + len(chunks[i].data)
 		chunks[i].frame, rest = rest[:0:n], rest[n:]
 	}
@@ -165,16 +183,27 @@ func (f *fileWriter) store(ctx context.Context, chunks []chunk) error {
 			f.index.chunks[c.hash] = at
 			f.newBytes += int64(len(c.data))
 		}
-		f.add(at, c.hash, len(c.data))
+		if err := f.add(ctx, at, c.hash, len(c.data)); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
+// A file that repeats itself, such as a sparse one, gets a term for nearly every chunk. So the request reserves
+// batchMemory for each termBatch of them.
+const termBatch, batchMemory = 1 << 15, 1 << 20
+
 // add appends a stored chunk to the file.
-func (f *fileWriter) add(at position, hash xet.Hash, size int) {
+func (f *fileWriter) add(ctx context.Context, at position, hash xet.Hash, size int) error {
 	f.pendingTerms.add(at, size)
 	f.id.add(hash, size)
 	f.done += int64(size)
+	if len(f.pendingTerms)/termBatch == f.termBatches {
+		return nil
+	}
+	f.termBatches++
+	return memory.Use(ctx, batchMemory)
 }
 
 // prepareIndex makes the index learn the files that are likely to contain these chunks.

@@ -29,12 +29,17 @@ const (
 	learnWithin = 10 * time.Second
 )
 
+// indexDivisor is by how much the index of an upload of this total size is smaller than a whole one, and reaches less
+// far. It keeps a small commit from needing the memory of a large upload.
+func indexDivisor(total int64) int64 { return min(max(8<<20/max(total, 1), 1), 16) }
+
 // index lists the stored chunks that an upload may reuse, when the hub does the chunking. It learns them as a Xet
 // client would: from the files of the repository's head, and from files that contain one of the upload's sampled
 // chunks. It only ever learns from files that the user can read or has uploaded.
 type index struct {
 	store   *Store
 	to      upload.Target
+	divisor int64 // see indexDivisor
 	chunks  map[xet.Hash]position
 	bundles map[xet.Hash]*xet.Hash
 	learnt  map[learntTerm]bool
@@ -45,8 +50,8 @@ type learntTerm struct {
 	start, end uint32
 }
 
-func (s *Store) newIndex(to upload.Target) *index {
-	x := &index{store: s, to: to}
+func (s *Store) newIndex(to upload.Target, total int64) *index {
+	x := &index{store: s, to: to, divisor: indexDivisor(total)}
 	x.clear()
 	return x
 }
@@ -55,9 +60,11 @@ func (x *index) clear() {
 	x.chunks, x.bundles, x.learnt = map[xet.Hash]position{}, map[xet.Hash]*xet.Hash{}, map[learntTerm]bool{}
 }
 
+func (x *index) capacity() int { return indexChunks / int(x.divisor) }
+
 // makeRoom empties the index if it is over half full.
 func (x *index) makeRoom() {
-	if len(x.chunks) > indexChunks/2 {
+	if len(x.chunks) > x.capacity()/2 {
 		x.clear()
 	}
 }
@@ -65,23 +72,24 @@ func (x *index) makeRoom() {
 // learn adds the chunks in bytes [from, to) of some files, until the index is full. It leaves out the bundles that are
 // exposed, because bytes that a client has sent must not be dropped in favour of pieces on nodes that are down.
 func (x *index) learn(ctx context.Context, from, to int64, fileList ...files.Located) error {
-	fresh, room := make([]fileread.Layout, len(fileList)), indexChunks-len(x.chunks)
+	fresh, room := make([]fileread.Layout, len(fileList)), x.capacity()-len(x.chunks)
 	used := map[xet.Hash]bool{}
 	for i, f := range fileList {
-		l, err := x.store.reader.Layout(ctx, f)
-		if err != nil {
+		fresh[i].Refs = f.Refs
+		if err := x.store.reader.EachPart(ctx, f, from, to, func(part fileread.Layout, offset int64) error {
+			for _, t := range part.Cover(from-offset, to-offset).Terms {
+				hash := f.Bundles[t.Bundle]
+				if x.bundles[hash] == nil {
+					x.bundles[hash] = &hash
+				}
+				if id := (learntTerm{x.bundles[hash], t.Start, t.End}); !x.learnt[id] && room > 0 {
+					x.learnt[id], used[hash] = true, true
+					fresh[i].Terms, room = append(fresh[i].Terms, t), room-int(t.End-t.Start)
+				}
+			}
+			return nil
+		}); err != nil {
 			return err
-		}
-		fresh[i].Refs = l.Refs
-		for _, t := range l.Cover(from, to).Terms {
-			hash := f.Bundles[t.Bundle]
-			if x.bundles[hash] == nil {
-				x.bundles[hash] = &hash
-			}
-			if id := (learntTerm{x.bundles[hash], t.Start, t.End}); !x.learnt[id] && room > 0 {
-				x.learnt[id], used[hash] = true, true
-				fresh[i].Terms, room = append(fresh[i].Terms, t), room-int(t.End-t.Start)
-			}
 		}
 	}
 	bundles, err := x.store.getBundles(ctx, slices.Collect(maps.Keys(used)))
@@ -109,11 +117,11 @@ func (x *index) addChunks(ctx context.Context, l fileread.Layout) error {
 // resembles the last one at the same offsets.
 func (x *index) guess(ctx context.Context, offset int64) {
 	x.try(ctx, func(ctx context.Context) error {
-		head, err := x.store.finder.Head(ctx, x.to)
+		head, err := x.store.finder.GlanceAtHead(ctx, x.to)
 		if err != nil {
 			return err
 		}
-		return x.learn(ctx, offset-guessReach, offset+2*guessReach, head...)
+		return x.learn(ctx, offset-guessReach/x.divisor, offset+2*guessReach/x.divisor, head...)
 	})
 }
 
@@ -125,7 +133,7 @@ func (x *index) ask(ctx context.Context, chunk xet.Hash, offset int64) {
 			return err
 		}
 		offset = min(offset, f.Size)
-		return x.learn(ctx, offset-matchReach, offset+matchReach, f)
+		return x.learn(ctx, offset-matchReach/x.divisor, offset+matchReach/x.divisor, f)
 	})
 }
 
