@@ -126,6 +126,8 @@ const (
 	LargeFoldersLandOnce = V5
 	// AllCommitsHaveReceipts keeps a receipt for a merge and for a commit of any client, so that a late commit does not undo those.
 	AllCommitsHaveReceipts = V5
+	// EscapingIsCharged has a commit pay for each path that it turns into a pattern of .gitattributes.
+	EscapingIsCharged = V5
 	// MergesKeepBothSidesRules keeps the lines of .gitattributes that look as if a commit had added them, whichever side has them.
 	MergesKeepBothSidesRules = V5
 	// FilesConflictWithFolders counts it as a conflict if a pull request has a file where its target has a folder, or the reverse.
