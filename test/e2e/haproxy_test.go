@@ -111,6 +111,15 @@ func (p proxied) connect(ctx context.Context, statuses ...int) (get func() error
 	}
 }
 
+// stopListening does to the process what a reload does to the old one.
+func (p proxied) stopListening() {
+	must(p, p.process.Signal(syscall.SIGUSR1))
+	eventually(p.T, "the old process stops listening", func() bool {
+		conn, err := net.Dial("tcp", p.address)
+		return err != nil || conn.Close() != nil
+	})
+}
+
 // occupy opens idle connections, and returns a function that closes them.
 func (p proxied) occupy(n int) (release func()) {
 	ctx, release := context.WithCancel(p.Context())
@@ -219,11 +228,7 @@ func TestHAProxyNeverMakesAClientUseItsOldCopy(t *testing.T) {
 	// A reload tells the old process to stop. A lookup may be on its way on any idle connection.
 	get := first.connect(t.Context(), http.StatusOK)
 	must(t, get())
-	must(t, first.process.Signal(syscall.SIGUSR1))
-	eventually(t, "the old process stops listening", func() bool {
-		conn, err := net.Dial("tcp", first.address)
-		return err != nil || conn.Close() != nil
-	})
+	first.stopListening()
 	time.Sleep(time.Second) // in which it would close its idle connections
 	if err := get(); err != nil {
 		t.Errorf("a reload closed a connection without an answer: %v", err)

@@ -27,6 +27,8 @@ import (
 // unreliable stands before gateway-0, under the name "unreliable".
 type unreliable struct {
 	handshake atomic.Int64 // the delay of each
+	silent    atomic.Bool  // health checks get a handshake, but no answer
+	others    atomic.Int64 // how many other requests have come
 
 	mu   sync.Mutex
 	lose *regexp.Regexp // requests, as "METHOD PATH", whose first answer is lost
@@ -39,6 +41,12 @@ func (s *site) startUnreliable() *unreliable {
 	gateway := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: fmt.Sprint("127.0.0.1:", s.machine("gateway-0").public)})
 	gateway.Transport, gateway.ErrorLog = &http.Transport{TLSClientConfig: s.trust}, log.New(io.Discard, "", 0)
 	server := &http.Server{ErrorLog: gateway.ErrorLog, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/readyz" && r.URL.Path != "/healthz" {
+			u.others.Add(1)
+		} else if u.silent.Load() {
+			<-r.Context().Done()
+			return
+		}
 		if u.loses(r.Method + " " + r.URL.Path) {
 			gateway.ServeHTTP(httptest.NewRecorder(), r)
 			panic(http.ErrAbortHandler)
@@ -87,7 +95,22 @@ func (p proxied) beginUpload() (conn net.Conn, rest string) {
 
 func TestHAProxyEndsAnUploadToAFrozenGateway(t *testing.T) {
 	binary, s := needProgram(t, "haproxy"), newSite(t)
-	conn, _ := s.startHAProxy(binary, "first", "", "gateway-0").beginUpload()
+	s.startHAProxy(binary, "first", "", "gateway-0").endsAnUploadThatFreezes()
+}
+
+func TestHAProxyEndsAnUploadThatBeganWhileItsChecksDisagreed(t *testing.T) {
+	binary, s := needProgram(t, "haproxy"), newSite(t)
+	slow := s.startUnreliable()
+	p := s.startHAProxy(binary, "first", "", "gateway-0", "unreliable")
+	slow.handshake.Store(int64(2500 * time.Millisecond)) // too slow for the quick check, but not for the other
+	time.Sleep(8 * time.Second)
+	must(t, upload(p.stockClient(cluster.Current), repo, newCheckpoint(t, mib, 1)))
+	p.endsAnUploadThatFreezes()
+}
+
+func (p proxied) endsAnUploadThatFreezes() {
+	t, s := p.T, p.site
+	conn, _ := p.beginUpload()
 	must(t, s.machine("gateway-0").cmd.Process.Signal(syscall.SIGSTOP))
 	defer s.destroy("gateway-0")
 	// The checks take up to 31 s.
@@ -168,4 +191,78 @@ h.create_tag("resolve/repeated-0", tag="never")
 again = h.get_session().post(h.constants.ENDPOINT + "/api/models/resolve/repeated-0/branch-again/never", headers=h.utils.build_hf_headers(), json={})
 assert again.status_code == 404 and "never" not in [b.name for b in h.list_repo_refs("resolve/repeated-0").branches], again`)
 	must(t, err)
+}
+
+// Without TLS, a frozen gateway's kernel completes the connection, and only the answer to a check is missing.
+func TestHAProxySoonStopsUsingAGatewayThatAnswersNoCheck(t *testing.T) {
+	binary, s := needProgram(t, "haproxy"), newSite(t)
+	gateway := s.startUnreliable()
+	p := s.startHAProxy(binary, "first", "", "gateway-0", "unreliable")
+	gateway.silent.Store(true)
+	time.Sleep(6 * time.Second)
+	const each = 20
+	for _, method := range []string{http.MethodGet, http.MethodPost} {
+		for range each {
+			req, err := http.NewRequestWithContext(t.Context(), method, p.hub.Endpoint+"/api/whoami-v2", nil)
+			must(t, err)
+			resp, err := p.hub.Transport.RoundTrip(req)
+			must(t, err)
+			resp.Body.Close()
+		}
+		// A few may come while the other gateway is late with a check too. If both were used, it would be half.
+		if got := gateway.others.Swap(0); got > each/4 {
+			t.Errorf("it got %d of %d %s requests", got, each, method)
+		}
+	}
+}
+
+func TestHAProxyHasTheCompletionOfAnUploadRepeated(t *testing.T) {
+	binary, s := needProgram(t, "haproxy"), newSite(t)
+	gateway := s.startUnreliable()
+	p := s.startHAProxy(binary, "first", "/hub", "unreliable")
+	const completion = "POST /api/lfs/upload"
+	for i, version := range []string{cluster.V036, cluster.Current} {
+		client, file := p.stockClient(version), filepath.Join(t.TempDir(), "model.bin")
+		client.Env = append(client.Env, "HF_HUB_DISABLE_XET=1")
+		must(t, os.WriteFile(file, make([]byte, 65*mib+i), 0o600))
+		gateway.loseAnswers(completion)
+		_, err := client.HF("upload", repo, file)
+		if sent := gateway.loseAnswers("^$")[completion]; sent != 2 || err != nil {
+			t.Errorf("%s: a completion lost its answer and was sent %d times, with the error %v", version, sent, err)
+		}
+	}
+}
+
+func TestHAProxyLetsAPushThroughACrowd(t *testing.T) {
+	binary, s := needProgram(t, "haproxy"), newSite(t)
+	p := s.startHAProxy(binary, "first", "", "gateway-0", "gateway-1")
+	defer p.occupy(testMaxConn)()
+	for i, version := range []string{cluster.Current, cluster.V036} {
+		must(t, upload(p.stockClient(version), fmt.Sprint("admin/crowded-", i), newCheckpoint(t, mib, 1)))
+	}
+	must(t, p.connect(t.Context(), http.StatusServiceUnavailable)())
+}
+
+func TestHAProxyPassesPushesOnToItsSuccessor(t *testing.T) {
+	binary, s := needProgram(t, "haproxy"), newSite(t)
+	old := s.startHAProxy(binary, "first", "", "gateway-1")
+	conn, err := tls.Dial("tcp", old.address, old.trust)
+	must(t, err)
+	defer conn.Close()
+	in := bufio.NewReader(conn)
+	post := func() {
+		_, err := io.WriteString(conn, "POST /api/whoami-v2 HTTP/1.1\r\nHost: hub\r\nContent-Length: 0\r\n\r\n")
+		must(t, err)
+		resp, err := http.ReadResponse(in, nil)
+		must(t, err)
+		resp.Body.Close()
+	}
+	post()
+	old.stopListening()
+	gateway := s.startUnreliable()
+	s.startHAProxy(binary, "first", "", "unreliable")
+	post()
+	if gateway.others.Load() == 0 {
+		t.Error("the old process gave the push to a gateway that it no longer checks")
+	}
 }
