@@ -137,6 +137,9 @@ func (r *Reader) read(ctx context.Context, ref bundle.Ref, t *target) error {
 		tried = g
 	}
 	slog.Warn("cannot read a bundle", "generation", ref.Gen, "error", failure)
+	if ctx.Err() == nil && r.seemsReadable(tried) {
+		r.report(shardio.Locations(tried)) // their hosts may be refusing them, which no probe shows
+	}
 	if errors.Is(failure, shardio.ErrWrongBytes) {
 		return fmt.Errorf("%w: %w", ErrUnreadable, failure)
 	}
@@ -209,6 +212,11 @@ func (r *Reader) holdersOf(g storage.Generation) (stagers []catalog.NodeID) {
 func (r *Reader) inReach(p storage.Piece) bool {
 	m, _ := r.cluster.Roster().Member(p.Node)
 	return m.Up && !p.Missing
+}
+
+// seemsReadable reports whether enough of g's shards are within reach, as far as the leader knows.
+func (r *Reader) seemsReadable(g storage.Generation) bool {
+	return g.HealthBy(func(p storage.Piece, _ uint8) bool { return r.inReach(p) }).Shards >= storage.ShardsNeeded
 }
 
 // report tells the leader of pieces that are absent or corrupt. If too many reports

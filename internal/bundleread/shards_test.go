@@ -9,6 +9,8 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
+	"granary/internal/clock"
+	"granary/internal/dev/sim"
 	"granary/internal/format/erasure/erasuretest"
 	"granary/internal/must"
 	"granary/internal/piece"
@@ -73,5 +75,22 @@ func TestTooFewShardsAreNotCalledWrong(t *testing.T) {
 	r.placeWrongly(700_000, 30, storage.ShardsNeeded-1)
 	if err := r.read(700_000, 1); !errors.Is(err, ErrUnreadable) || errors.Is(err, shardio.ErrWrongBytes) {
 		t.Fatalf("got %v", err)
+	}
+}
+
+func TestAFailedReadReportsHostsThatRefuse(t *testing.T) {
+	r := newRig(t, storage.Shards)
+	r.placeWrongly(0, 0, storage.Shards)
+	shards := shardio.Locations(r.generation())
+	for _, at := range shards[:storage.Shards-storage.ShardsNeeded+1] {
+		must.Do(r.holders[at.Node].Set(sim.Change{Error: new(1.0)}))
+	}
+	if err := r.read(0, len(r.body)); !errors.Is(err, ErrUnreadable) {
+		t.Fatalf("the read gave %v", err)
+	}
+	for _, told := r.suspects.Load(shards[0]); !told; _, told = r.suspects.Load(shards[0]) {
+		if clock.Sleep(r.ctx, time.Millisecond) != nil {
+			t.Fatal("the leader was not told")
+		}
 	}
 }

@@ -198,6 +198,7 @@ func TestHAProxySoonStopsUsingAGatewayThatAnswersNoCheck(t *testing.T) {
 	binary, s := needProgram(t, "haproxy"), newSite(t)
 	gateway := s.startUnreliable()
 	p := s.startHAProxy(binary, "first", "", "gateway-0", "unreliable")
+	time.Sleep(3 * time.Second) // at the start, one failed check is enough
 	gateway.silent.Store(true)
 	time.Sleep(6 * time.Second)
 	const each = 20

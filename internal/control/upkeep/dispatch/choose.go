@@ -63,8 +63,16 @@ func (q *queue) choose(t *Task, lim limits, now time.Time) (best *worker) {
 	return best
 }
 
-// canRun reports whether w could run the task if it had room.
+// canRun reports whether w could run the task if it had room. A second opinion comes from the same stager only if no other is left.
 func (q *queue) canRun(w *worker, t *Task, lim limits) bool {
+	if t.hearing != nil && slices.Contains(t.hearing.witnesses, w.id) && q.hasNewWitness(t, lim) {
+		return false
+	}
+	return q.isFit(w, t, lim)
+}
+
+// isFit reports whether w is in a state to run the task.
+func (q *queue) isFit(w *worker, t *Task, lim limits) bool {
 	return !w.hungUp && !q.stranded(w, t) && lim.suits(w.id, t.Kind)
 }
 

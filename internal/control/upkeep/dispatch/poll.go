@@ -89,9 +89,11 @@ func (d *Dispatcher) drop(t *Task) {
 	if t.lane() == leaderapi.Repair || t.Kind == leaderapi.Compact {
 		d.queue.credit += float64(t.traffic) // it was paid for when it started, and has moved nothing
 	}
-	if t.report != nil {
-		t.report(leaderapi.Result{})
+	var found leaderapi.Result
+	if t.hearing != nil {
+		found = t.hearing.Result
 	}
+	t.end(found)
 }
 
 // Done serves leaderapi.DoneMethod. It records what the job has found, even if an earlier leader handed it out, and
@@ -101,34 +103,54 @@ func (d *Dispatcher) Done(ctx context.Context, r leaderapi.Result) (none struct{
 	var t *Task
 	var starts map[catalog.NodeID]uint32
 	var sentAt time.Time
+	var heard bool
 	if w := d.queue.workers[r.Stager]; w != nil && w.tasks[r.ID] != nil {
 		t = w.tasks[r.ID]
-		starts, sentAt = t.starts, t.sentAt
+		starts, sentAt, heard = t.starts, t.sentAt, t.hearing != nil
 	}
 	d.mu.Unlock()
 	if err := d.recorder.RecordFindings(ctx, r, starts); err != nil || t == nil {
 		d.recorder.NoteChange() // the job is not planned again here, so the next census must look
 		return none, err
 	}
-	if err := d.recorder.RecordRefusals(ctx, r, sentAt); err != nil {
-		return none, err
-	}
-
-	var next *Task
-	if err := d.tenure.Read(func(v *catalog.View) {
-		p := d.picture()
-		g, _ := storage.GenerationByID(v, t.Gen)
-		if job, ok := plan.Job(p, &g, t.Kind); ok {
-			next = NewTask(p, job)
+	if len(r.Silent) > 0 || heard {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if d.endRun(t, r) {
+			go d.hear(t, r, sentAt) // it may wait for hosts longer than the stager waits for this answer
 		}
-	}); err != nil {
+		return none, nil
+	}
+	next, err := d.planNext(t)
+	if err != nil {
 		return none, err
 	}
 	defer d.Assign()
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if d.endRun(t, r) {
+		d.conclude(t, r, next)
+	}
+	return none, nil
+}
+
+// planNext returns the work of t's kind that its generation still needs, if any.
+func (d *Dispatcher) planNext(t *Task) (next *Task, _ error) {
+	err := d.tenure.Read(func(v *catalog.View) {
+		p := d.picture()
+		g, _ := storage.GenerationByID(v, t.Gen)
+		if job, ok := plan.Job(p, &g, t.Kind); ok {
+			next = NewTask(p, job)
+		}
+	})
+	return next, err
+}
+
+// endRun takes a task from the stager that has sent r, and counts the job. It reports false if that run has ended already.
+// The caller has locked d.mu.
+func (d *Dispatcher) endRun(t *Task, r leaderapi.Result) bool {
 	if !d.queue.end(t, r.ID) {
-		return none, nil
+		return false
 	}
 	outcome := "ok"
 	if r.Error != "" {
@@ -141,11 +163,13 @@ func (d *Dispatcher) Done(ctx context.Context, r leaderapi.Result) (none struct{
 	if t.Kind == leaderapi.Repair {
 		d.rebuilt += int64(r.Stored)
 	}
-	if t.report != nil {
-		t.report(r)
-	}
+	return true
+}
+
+// conclude reports a task's result, and queues the work that remains. The caller has locked d.mu.
+func (d *Dispatcher) conclude(t *Task, r leaderapi.Result, next *Task) {
+	t.end(r)
 	if next != nil {
 		d.queue.retry(t, next, r.Stager, r.Stored > 0, time.Now())
 	}
-	return none, nil
 }

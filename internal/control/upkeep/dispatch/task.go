@@ -42,9 +42,10 @@ type Task struct {
 	topUp bool  // it is a repair that a push is waiting for
 	turn  int64 // orders the top-ups
 
-	check []storage.Location // for a check of given pieces, those pieces
-	depth Depth
-	due   *compaction.Due // for a compaction, what to drop
+	check   []storage.Location // for a check of given pieces, those pieces
+	depth   Depth
+	hearing *hearing        // set while a check that has left pieces unread goes from stager to stager
+	due     *compaction.Due // for a compaction, what to drop
 
 	report func(leaderapi.Result) // called with the Dispatcher locked, so it must not block
 
@@ -140,6 +141,14 @@ func (t *Task) overdue(now time.Time) bool {
 	return t.sent && now.Sub(t.sentAt) > limit
 }
 
+// end gives the task back to whoever offered it, with its result.
+func (t *Task) end(r leaderapi.Result) {
+	t.hearing = nil
+	if t.report != nil {
+		t.report(r)
+	}
+}
+
 func (t *Task) lane() leaderapi.Kind {
 	if t.topUp {
 		return topUps
@@ -162,6 +171,10 @@ func (t *Task) job(v *catalog.View, p *fleet.Picture) (job leaderapi.Job, ok boo
 		if slices.Contains(t.check, at) && !slices.Contains(job.Check, at) {
 			job.Check, ok = append(job.Check, at), true
 		}
+	}
+	if t.hearing != nil {
+		job.Check = slices.DeleteFunc(job.Check, t.hearing.settled)
+		ok = len(job.Check) > 0
 	}
 	// Copying from a draining host may be what failed, so every other try codes those shards anew.
 	if t.failures%2 == 1 && t.Kind != leaderapi.Copy {

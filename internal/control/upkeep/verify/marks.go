@@ -84,30 +84,6 @@ func (m *Marker) RecordFindings(ctx context.Context, r leaderapi.Result, starts 
 	return err
 }
 
-// RecordRefusals marks the shards that a host would not give to a job, although it answered probes for as long as the
-// job ran. A host that was only away or restarting for a part of that time has lost nothing.
-func (m *Marker) RecordRefusals(ctx context.Context, r leaderapi.Result, began time.Time) error {
-	if len(r.Good) < storage.Shards-storage.ShardsNeeded {
-		return nil // so few hosts answered that the fault may be the stager's
-	}
-	var hosts []catalog.NodeID
-	for _, at := range r.Silent {
-		if at.Index != storage.CopyIndex {
-			hosts = append(hosts, at.Node)
-		}
-	}
-	if len(hosts) == 0 {
-		return nil
-	}
-	steady, err := m.health.SteadySince(ctx, hosts, began)
-	if err == nil {
-		_, err = m.markMissing(ctx, slices.DeleteFunc(slices.Clone(r.Silent), func(at storage.Location) bool {
-			return at.Index == storage.CopyIndex || !slices.Contains(steady, at.Node)
-		}))
-	}
-	return err
-}
-
 // recordVerdicts puts the outcome of comparing shards with their bundle into the catalog. No host is blamed for a wrong
 // shard, because a host cannot make one that authenticates.
 func (m *Marker) recordVerdicts(ctx context.Context, r leaderapi.Result) error {

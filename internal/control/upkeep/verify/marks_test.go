@@ -56,7 +56,8 @@ func TestOnlyAHostThatAnsweredThroughoutIsBlamedForAShardThatItDidNotGive(t *tes
 			must.Do(r.Health.ProbeAll(r.Ctx))
 			began := time.Now()
 			test.duringTheJob(t, r)
-			must.Do(r.Marker.RecordRefusals(r.Ctx, leaderapi.Result{Silent: shards[:1], Good: shards[1:]}, began))
+			_, _, err := r.Marker.RecordRefusals(r.Ctx, shards[:1], began, true)
+			must.Do(err)
 			status, _ := r.Health.NodeStatus(r.Picture().Node(host), time.Now())
 			if slices.Contains(r.Missing(), shards[0]) != test.blamed || (status.BadPieces > 0) != test.blamed {
 				t.Errorf("%v are missing, and the host is blamed for %d", r.Missing(), status.BadPieces)
