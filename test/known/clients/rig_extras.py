@@ -1,4 +1,4 @@
-"""Shared by some scripts in this folder: the Rust client, and a proxy that can delay a request or lose an answer."""
+"""Shared by some scripts in this folder: the Rust and JavaScript clients, and a proxy that can delay a request or lose an answer."""
 
 import http.client
 import http.server
@@ -7,7 +7,7 @@ import socket
 import subprocess
 import threading
 
-from rig import ROOT
+from rig import ROOT, RigError
 
 
 def rust(c, *args, timeout=110, **env):
@@ -15,6 +15,20 @@ def rust(c, *args, timeout=110, **env):
     return subprocess.run(
         [os.path.join(ROOT, ".venv/rust/bin/rust-client"), *args], env=c.env(**env), capture_output=True, text=True, timeout=timeout, check=False
     )
+
+
+def node(c, code, *args, **env):
+    """Runs code in a new process of the JavaScript client, where `hub` is its module and `repo` the options for admin/m. Returns its output."""
+    head = """
+import * as hub from "@huggingface/hub";
+import fs from "node:fs";
+const repo = { repo: { type: "model", name: "admin/m" }, hubUrl: process.env.HF_ENDPOINT, accessToken: process.env.HF_TOKEN };
+"""
+    command = ["node", "--input-type=module", "-e", head + code, *args]
+    r = subprocess.run(command, cwd=os.path.join(ROOT, ".venv/js"), env=c.env(**env), capture_output=True, text=True, timeout=110, check=False)
+    if r.returncode:
+        raise RigError("the JavaScript program failed: " + r.stderr[-1500:])
+    return r.stdout
 
 
 def proxy(upstream, before=lambda method, path: None, after=lambda method, path: True, seen=lambda path, body: None):
