@@ -32,6 +32,7 @@ import (
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/oauth"
 	"granary/internal/gateway/pullapi"
+	"granary/internal/gateway/reach"
 	"granary/internal/gateway/rollout"
 	"granary/internal/gateway/tracker"
 	"granary/internal/gateway/upload"
@@ -82,7 +83,7 @@ const (
 )
 
 // requestMemory is the part of the heap that requests may reserve. The rest is room for garbage,
-// which the budget's spare pool for reads borrows when other requests have reserved all of this part.
+// which the budget's pools for reads and small changes borrow when other requests have reserved all of this part.
 func requestMemory(heap int64) int64 { return (heap - sharedHeap) / 4 * 3 }
 
 // Gateway serves clients as an http.Handler, and other nodes through Register.
@@ -110,14 +111,14 @@ func New(cfg Config) (g *Gateway, err error) {
 	cfg.Cluster.LimitCache(int(heap / 12))
 	bundles := bundleread.New(cfg.Cluster, shardio.New(cfg.Cluster))
 	g.cache, err = cache.New(cache.Config{Dir: cfg.Dir, Size: cfg.CacheSize, Memory: cacheMemory, Heap: (heap - leastHeap) / 4,
-		Cluster: cfg.Cluster, Origin: bundles})
+		Index: cfg.Memory / 16, Cluster: cfg.Cluster, Origin: bundles})
 	if err != nil {
 		return nil, err
 	}
 	cfg.Cluster.Report(admin.CacheReport, func() any { return g.cache.Stats() })
 	auth := &api.Auth{Cluster: cfg.Cluster, AnonymousRead: cfg.AnonymousRead, Provider: cfg.Provider}
-	g.reader = fileread.New(g.cache, cfg.CacheSize)
-	g.finder = dedup.New(cfg.Cluster, g.reader, cfg.Secret)
+	g.reader = fileread.New(g.cache, cfg.CacheSize, heap/32)
+	g.finder = dedup.New(cfg.Cluster, g.reader, cfg.Secret, heap/24)
 	g.worker = hashrelay.NewWorker(bundles, nil, cfg.Cluster.Roster, cfg.Memory/16)
 	g.hasher = filehash.New(filehash.Config{Cluster: cfg.Cluster, Cache: g.cache, Files: g.reader, Dedup: g.finder, Kept: bundles.Kept,
 		Relay: hashrelay.NewClient(cfg.Cluster, g.worker), Worker: g.worker, Memory: cfg.Memory / 16})
@@ -193,6 +194,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return g.cfg.Cluster.Run(ctx) })
 	group.Go(func() error { return g.cache.Run(ctx) })
+	group.Go(func() error { return reach.New(g.cfg.Cluster).Run(ctx) })
 	group.Go(func() error { return g.board.Run(ctx, g.cfg.Cluster) })
 	group.Go(func() error { return g.cache.FollowCleanup(ctx, g.cfg.Cluster) })
 	return group.Wait()
