@@ -30,16 +30,17 @@ type difference struct {
 
 // differences returns the changes that turn the files that are present into those that are wanted. Deletions come
 // first, so that a file can take the place of a folder even if the changes need several commits. The rules for git-lfs
-// come next, since git cannot clone a history in which a large file arrives before its rule.
+// come next, since git cannot clone a history in which a large file arrives before its rule. Nor may one outlast its
+// rule, so a large file that turns into a regular one is among the deletions.
 func differences(present, wanted []hubapi.File) (changes []difference) {
-	isWanted := map[string]bool{}
+	successors := map[string]hubapi.File{}
 	for _, f := range wanted {
-		isWanted[f.Path] = true
+		successors[f.Path] = f
 	}
 	presentETags := map[string]string{}
 	for _, f := range present {
 		presentETags[f.Path] = f.ETag()
-		if !isWanted[f.Path] {
+		if next, ok := successors[f.Path]; !ok || f.Large && !next.Large {
 			changes = append(changes, difference{File: f, deleted: true})
 		}
 	}

@@ -60,6 +60,8 @@ type checker struct {
 	stepsLeft int
 	sound     map[soundKey]bool
 	onlyBytes bool // a file may show as modified
+	// trustsRoot says that the root's .gitattributes is known to give every file the right filter.
+	trustsRoot bool
 }
 
 // soundKey identifies a check that has succeeded and need not be repeated. For a folder, under has its path and the ids
@@ -178,6 +180,9 @@ func (c *checker) checkFolder(root trees.PageID, folder trees.TreeEntry, applyin
 		if err != nil {
 			return err
 		}
+		if c.trustsRoot && prefix == "" {
+			file = usersPart(file)
+		}
 		if len(file.text) > 0 {
 			size := gitrules.AttributesMemory(string(file.text))
 			if err := memory.Use(c.ctx, size); err != nil {
@@ -241,6 +246,8 @@ func (c *checker) checkIsNoPointer(e trees.TreeEntry, format string) error {
 // checkFilter requires that large files, and only they, go through git-lfs.
 func (c *checker) checkFilter(e trees.TreeEntry, treatment gitrules.Treatment) error {
 	switch filter, large := treatment["filter"], e.Kind == trees.Large; {
+	case c.trustsRoot && (filter.File == "" || filter.File == trees.AttributesPath):
+		return nil
 	case large && e.Size == 0 && !c.onlyBytes:
 		return flawf("the large file %.200q is empty, so git would show it as modified", e.Name)
 	case large == treatment.IsLFS() || !large && e.Size == 0:

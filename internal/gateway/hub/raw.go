@@ -17,8 +17,12 @@ func (c *call) raw() error {
 	}
 	h := c.w.Header()
 	h.Set("Cache-Control", "private, no-cache")
-	if e.IsFile() && c.Request.Method == http.MethodGet && c.rev() != at.ID.String() {
-		return c.redirectToCommit("raw", at, e)
+	if e.IsFile() && c.rev() != at.ID.String() {
+		if c.Request.Method == http.MethodGet {
+			return c.redirectToCommit("raw", at, e)
+		} else if err := c.process().NoteHead(at, e); err != nil {
+			return err
+		}
 	}
 	if e.Kind != trees.Large {
 		c.asText = true

@@ -55,6 +55,10 @@ func (c *call) resolve() error {
 	if !head && e.Kind == trees.Large && c.Request.Header.Get("Accept") == xetFileInfo {
 		return api.Errorf(http.StatusNotAcceptable, "this hub does not give %s: ask for the file itself, or send a HEAD for its X-Xet-Hash", xetFileInfo)
 	}
+	if head && api.IsRust(c.Request) {
+		// After a 304 the crate links its file into whichever commit its cache names by then. With a 200 it uses the right one.
+		c.Request.Header.Del("If-None-Match")
+	}
 	var send reporead.Content
 	if !head || c.repo.Purges > 0 {
 		send, err = c.reader().Open(e)
@@ -91,7 +95,7 @@ const xetFileInfo = "application/vnd.xet-fileinfo+json"
 // redirectToCommit sends the caller to the same file in the commit at. The JavaScript client keeps no cookies, but it
 // asks for the bytes at the URL to which its question about the size was redirected, so all come from one commit.
 func (c *call) redirectToCommit(view string, at revisions.Commit, e trees.TreeEntry) error {
-	if err := c.process().CheckProbe(at, e); err != nil {
+	if err := c.process().CheckRedirect(at, e); err != nil {
 		return err
 	}
 	to := c.repo.Path() + "/" + view + "/" + at.ID.String() + "/" + api.EscapePath(c.Request.PathValue("path"))

@@ -42,7 +42,7 @@ func (p Process) PinFile(h http.Header, at revisions.Commit, e trees.TreeEntry) 
 	if client, stock := api.Stock(p.Request); stock && (e.Kind != trees.Large || !p.offerXet(client, e)) {
 		p.PinByLocation(h, at)
 	}
-	return (&version{Process: p, at: at, e: e}).noteHead()
+	return p.NoteHead(at, e)
 }
 
 // PinByLocation makes a download fetch the file from this commit, without Xet.
@@ -91,7 +91,7 @@ func (p Process) offerXet(client api.StockClient, e trees.TreeEntry) bool {
 // CheckGet refuses a GET of the file e, which was found in the commit at, if it may continue a read that began with
 // another version of the file.
 func (p Process) CheckGet(at revisions.Commit, e trees.TreeEntry) error {
-	if !p.revCanMove() {
+	if !p.revCanMove() || revisions.IsShortID(p.rev(), at.ID) {
 		return nil
 	}
 	if client, _ := api.Stock(p.Request); !client.Downloading {

@@ -23,7 +23,8 @@ const (
 	// folderPrefix starts the cookies of listings of one folder, and treePrefix those of listings of
 	// everything at or below a path.
 	folderPrefix, treePrefix, maxListed = "gr_folder_", "gr_tree_", 32
-	// askedPrefix starts the cookies of repositories that a process has asked about, and not listed since.
+	// askedPrefix starts the cookies of repositories that a process has asked about. Such a cookie has no note until the
+	// next listing, and then has that listing's note and the name of a cookie for all of its revision.
 	askedPrefix, maxAsked = "gr_asked_", 8
 )
 
@@ -49,16 +50,23 @@ func (p Process) NoteListed(at revisions.Commit, path string, recursive bool) {
 	if recursive {
 		prefix = treePrefix
 	}
-	first := p.hasCookie(p.askedCookie())
-	// A recursive listing of the whole repository that follows no question about it comes from list_repo_files. No
-	// HfFileSystem learns anything from that.
-	unrelated := recursive && path == "" && !first
-	if unrelated || !p.mayBeBrowsing() {
+	if !p.mayBeBrowsing() {
+		return
+	}
+	asked, whole := p.noteIn(p.askedCookie()), p.fileKey(treePrefix, "")
+	first := p.hasCookie(p.askedCookie()) && asked == ""
+	if recursive && path == "" && !first {
+		// This may come from list_repo_files, from which no HfFileSystem learns anything. So it counts only as being as new
+		// as the first listing.
+		if note, ok := strings.CutSuffix(asked, whole); ok && parseListing(note).isNewerThan(parseListing(p.noteIn(whole))) {
+			p.remember(treePrefix, maxListed, whole, note)
+		}
 		return
 	}
 	p.noteFirst(at)
+	note := sightingNote(p.sighting(at)) + "." + p.noteIn(p.refusedCookie())
 	if first {
-		p.deleteCookies(p.askedCookie())
+		p.remember(askedPrefix, maxAsked, p.askedCookie(), note+whole)
 		if err := p.recordListing(at); err != nil {
 			// A read must not fail because a write did. Forked children are then judged by the token's earlier listing.
 			slog.Warn("a listing was not recorded", "request", api.RequestID(p.W), "err", err)
@@ -72,13 +80,23 @@ func (p Process) NoteListed(at revisions.Commit, path string, recursive bool) {
 		// one cookie, as if they covered the whole repository.
 		prefix, path = treePrefix, ""
 	}
-	p.remember(prefix, maxListed, p.fileKey(prefix, path), sightingNote(p.sighting(at))+"."+p.noteIn(p.refusedCookie()))
+	p.remember(prefix, maxListed, p.fileKey(prefix, path), note)
 }
 
 // listingNote is what a listing's cookie says.
 type listingNote struct {
 	seen    freshness.Sighting
 	refused freshness.Sighting // what the process had seen when it was last refused before this listing, if it ever was
+}
+
+// parseListing leaves what is missing or malformed zero, and so older than any file.
+func parseListing(note string) (n listingNote) {
+	_, _ = fmt.Sscanf(note, "%d.%d.%d.%d", &n.seen.Command, &n.seen.Seq, &n.refused.Command, &n.refused.Seq)
+	return n
+}
+
+func (n listingNote) isNewerThan(other listingNote) bool {
+	return cmp.Or(cmp.Compare(n.seen.Command, other.seen.Command), cmp.Compare(n.refused.Command, other.refused.Command)) > 0
 }
 
 // latestListingOf returns the note of the process's newest listing that covered the file, or the zero value if it has
@@ -93,10 +111,7 @@ func (p Process) latestListingOf(file string) (latest listingNote) {
 		cookies = append(cookies, p.fileKey(treePrefix, above))
 	}
 	for _, cookie := range cookies {
-		var n listingNote
-		// What is missing or malformed stays zero, and so is older than any file.
-		_, _ = fmt.Sscanf(p.noteIn(cookie), "%d.%d.%d.%d", &n.seen.Command, &n.seen.Seq, &n.refused.Command, &n.refused.Seq)
-		if cmp.Or(cmp.Compare(n.seen.Command, latest.seen.Command), cmp.Compare(n.refused.Command, latest.refused.Command)) > 0 {
+		if n := parseListing(p.noteIn(cookie)); n.isNewerThan(latest) {
 			latest = n
 		}
 	}

@@ -42,12 +42,10 @@ const (
 )
 
 // filesByETag reports whether the request is from a Rust crate, and so follows an opening that the catalog knows.
-// Release 1.0 fetches a large file by Xet, and earlier releases always send a range.
+// Releases before 1.0 always send a range.
 func (v *version) filesByETag() bool {
-	if api.IsRust(v.Request) {
-		return v.hasOpenings() && v.e.Kind != trees.Large
-	}
-	return v.hasOpenings() && strings.Contains(v.Request.UserAgent(), "; hf-hub/") && v.Request.Header.Get("Range") != ""
+	earlier := strings.Contains(v.Request.UserAgent(), "; hf-hub/") && v.Request.Header.Get("Range") != ""
+	return v.hasOpenings() && (api.IsRust(v.Request) || earlier)
 }
 
 // reader is the hash by which the catalog knows the caller's program when it reads a path of the URL's revision.
@@ -61,9 +59,10 @@ func (v *version) readerOn(machine string) catalog.SHA256 {
 }
 
 // machine is the caller's address while the file has just been replaced, and later "", since not every caller keeps one
-// address. A caller that lies about it misleads only its own token.
+// address. A caller that lies about it misleads only its own token. The Rust crate needs none, since it opens the file
+// before every range.
 func (v *version) machine() string {
-	if !isRecent(v.lastChange()) {
+	if api.IsRust(v.Request) || !isRecent(v.lastChange()) {
 		return ""
 	}
 	host, _, _ := net.SplitHostPort(v.Request.RemoteAddr)
@@ -97,7 +96,7 @@ func (v *version) open() {
 		return
 	}
 	machines := []string{""}
-	if machine := v.machine(); machine != "" && !api.IsRust(v.Request) {
+	if machine := v.machine(); machine != "" {
 		machines = append(machines, machine)
 	}
 	for _, machine := range machines {
@@ -130,11 +129,14 @@ func (v *version) mayRead(part string) bool {
 	return v.hasOpened(part)
 }
 
-// noteHead records a HEAD as an opening, if ranges or a GET with no cookies can follow it.
-func (v *version) noteHead() error {
-	client, stock := api.Stock(v.Request)
-	withHfTransfer := !client.LabelsDownloads && v.e.Size > maxPlainDownload
-	if stock && withHfTransfer || !stock && (!api.IsRust(v.Request) || v.filesByETag()) {
+// NoteHead records a HEAD of the file e in the commit at as an opening, if ranges or a GET with no cookies can follow it.
+// The Rust crate fetches a large file by Xet, so its GET of one can only follow the HEAD of another version.
+func (p Process) NoteHead(at revisions.Commit, e trees.TreeEntry) error {
+	v := &version{Process: p, at: at, e: e}
+	client, stock := api.Stock(p.Request)
+	withHfTransfer := !client.LabelsDownloads && e.Size > maxPlainDownload
+	byXet := api.IsRust(p.Request) && e.Kind == trees.Large
+	if p.revCanMove() && (stock && withHfTransfer || !stock && !byXet) {
 		v.open()
 	}
 	return v.err
@@ -159,26 +161,37 @@ func (p Process) NoteDescribed(e trees.TreeEntry) error {
 	}
 }
 
-// CheckProbe is for a request that is about to be redirected to the file e in the commit at. It refuses the JavaScript
-// client's if another version has been described to that client, and records any other caller's as an opening.
-func (p Process) CheckProbe(at revisions.Commit, e trees.TreeEntry) error {
-	if !strings.Contains(p.Request.Header.Get("Accept"), "xet-fileinfo") {
-		v := &version{Process: p, at: at, e: e}
-		if p.Request.Header.Get("Range") == SizeProbe {
-			v.open()
-		}
-		return v.err
-	} else if !p.hasOpenings() {
+// CheckRedirect is CheckGet for a request that is about to be redirected to the file e in the commit at, where nothing
+// will be checked. A SizeProbe is an opening, unless it is the JavaScript client's.
+func (p Process) CheckRedirect(at revisions.Commit, e trees.TreeEntry) error {
+	switch {
+	case p.Request.Header.Get("Range") != SizeProbe:
+		return p.CheckGet(at, e)
+	case strings.Contains(p.Request.Header.Get("Accept"), "xet-fileinfo"):
+		return p.checkFetch(e)
+	}
+	v := &version{Process: p, at: at, e: e}
+	v.open()
+	return v.err
+}
+
+// checkFetch refuses the JavaScript client's fetch of the file e if it may follow a description of another version.
+// A download with no cache sends the same request, and so can be counted in place of a fetch that is still on its way.
+// The count is therefore trusted only once every fetch has had its time.
+func (p Process) checkFetch(e trees.TreeEntry) error {
+	if !p.hasOpenings() {
 		return nil
 	}
 	told, err := api.Read(p.Lookup, freshness.GetOpening{Reader: p.reader(e.Name)})
-	if catalog.CodeOf(err) == freshness.NotOpened || err == nil && (told.Due == 0 || clock.Now().Sub(told.Time) > fetchWithin) {
+	if catalog.CodeOf(err) == freshness.NotOpened {
 		return nil
-	} else if err != nil {
-		return err
 	}
-	_, err = api.Do(p.inAnyOrder(), freshness.NoteFetch{User: p.Caller.ID, Reader: told.Reader, Version: told.Version})
-	if err == nil && told.Version != e.SHA256 {
+	age := clock.Now().Sub(told.Time)
+	due := told.Due > 0 && age <= fetchWithin
+	if err == nil && due {
+		_, err = api.Do(p.inAnyOrder(), freshness.NoteFetch{User: p.Caller.ID, Reader: told.Reader, Version: told.Version})
+	}
+	if err == nil && told.Version != e.SHA256 && (due || age.Abs() < freshness.Settling) {
 		return p.changed("download it again")
 	}
 	return err

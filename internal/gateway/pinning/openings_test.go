@@ -16,8 +16,13 @@ import (
 var (
 	rustOne    = []string{"User-Agent", "hf-hub/1.0.0"}
 	rustBefore = []string{"User-Agent", "unknown/None; hf-hub/0.5.0; rust/unknown"}
-	javaScript = []string{"User-Agent", "node"}
+
+	javaScriptFetch = []string{"User-Agent", "node", "Accept", "application/vnd.xet-fileinfo+json, */*"}
 )
+
+func (r *rig) describeToJavaScript() {
+	r.Want(200, "ann", "POST "+hubtest.Model+"/paths-info/main", `{"paths":["weights"],"expand":true}`, "User-Agent", "node", "Content-Type", "application/json")
+}
 
 // alone sends a request about the weights with no cookies. part may be empty.
 func (r *rig) alone(status int, method, part string, headers ...string) {
@@ -87,18 +92,17 @@ func TestTheRustCratesGetNeedsTheVersionOfItsHead(t *testing.T) {
 
 func TestTheJavaScriptClientFetchesTheVersionThatWasDescribedToIt(t *testing.T) {
 	r := newRig(t)
-	describe := func() {
-		r.Want(200, "ann", "POST "+hubtest.Model+"/paths-info/main", `{"paths":["weights"],"expand":true}`, append(javaScript, "Content-Type", "application/json")...)
-	}
+	describe := r.describeToJavaScript
 	fetch := func(status int) {
 		t.Helper()
-		r.alone(status, "GET", pinning.SizeProbe, append(javaScript, "Accept", "application/vnd.xet-fileinfo+json, */*")...)
+		r.alone(status, "GET", pinning.SizeProbe, javaScriptFetch...)
 	}
 	r.resize(1000)
 	describe()
 	describe() // a second process
 	fetch(206)
 	r.resize(2000)
+	time.Sleep(freshness.Settling)
 	fetch(412)
 	fetch(206) // both have had their answer, so this is a download with no cache
 

@@ -137,7 +137,7 @@ func (v *version) judgeBlock(part string, r *reading) (remedy string) {
 }
 
 // judgeUnlisted judges a process's first block of a version that it has not listed. The listing that it may be using is
-// its own, or else its token's last. The token's is not enough while the file has just been replaced, since it may come
+// its own, or else its token's last. The token's is not enough while the file may just have been replaced, since it may come
 // from another process that started while this one was reading.
 func (v *version) judgeUnlisted(part string, listed freshness.Sighting, r reading) (remedy string) {
 	if listed == ever && v.err == nil {
@@ -146,7 +146,9 @@ func (v *version) judgeUnlisted(part string, listed freshness.Sighting, r readin
 	switch {
 	case listed == ever && (r.this != 0 || !v.changedSince(ever) || v.mayRead(part)): // it is no HfFileSystem
 		return ""
-	case isRecent(v.names().Time) || isRecent(v.at.Time) && isRecent(v.replaced().Time):
+	case r.overwritten && strings.HasPrefix(part, safetensorsRest): // other threads took the slots of its probe
+		return ""
+	case isRecent(v.lastChange()):
 		return "in the process and thread that reads it, " + reopen
 	case v.changedSince(listed):
 		return reopen

@@ -38,11 +38,11 @@ type NoteOpening struct {
 	Fetches bool
 }
 
-// Apply returns false, and records nothing, if a fetch of another version is due and has not had its time yet.
+// Apply returns false, and records nothing, if the reader has opened another version and has not had its time to fetch that.
 func (c NoteOpening) Apply(tx *catalog.Tx) (bool, error) {
 	row, _ := GetOpening{c.Reader}.Run(tx.View)
 	if row.Version != c.Version {
-		if row.Due > 0 && tx.Now.Sub(row.Time).Abs() < Settling {
+		if tx.Now.Sub(row.Time).Abs() < Settling {
 			return false, nil
 		}
 		row = Opening{Reader: c.Reader, Version: c.Version}

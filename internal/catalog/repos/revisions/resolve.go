@@ -60,6 +60,11 @@ var hexPattern = regexp.MustCompile(`^[0-9a-fA-F]{5,40}$`)
 // such a name when the ref is made.
 const gitsShortID = 7
 
+// IsShortID reports whether a revision is the start of an id, with enough digits that it can never mean other files.
+func IsShortID(rev string, id gitobj.Oid) bool {
+	return len(rev) >= gitsShortID && strings.HasPrefix(id.String(), strings.ToLower(rev))
+}
+
 // FindCommit finds the commit that a revision names: a ref, a commit id that may be shortened, or an imported id.
 // It refuses a revision that could mean two commits, or that has meant other files before.
 func FindCommit(v *catalog.View, repo catalog.RepoID, rev string) (found Commit, _ error) {
