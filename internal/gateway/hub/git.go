@@ -21,6 +21,9 @@ import (
 // maxGitRequest is room for about 80,000 refs and commits, before and after decompression.
 const maxGitRequest = 4 << 20
 
+// challenge makes git ask for a name and a password.
+const challenge = `Basic realm="Granary"`
+
 // gitRoute is route with refusals in the form that git needs. Git shows only plain text, and sends a token only when it
 // is asked for one.
 func (s *Server) gitRoute(t repos.RepoType, serve func(*call) error) http.Handler {
@@ -30,7 +33,7 @@ func (s *Server) gitRoute(t repos.RepoType, serve func(*call) error) http.Handle
 		if err := api.Serve(r, func() error { return route(w, r) }); err != nil {
 			e := api.Explain(err)
 			if e.Status == http.StatusUnauthorized {
-				w.Header().Set("WWW-Authenticate", `Basic realm="Granary"`)
+				w.Header().Set("WWW-Authenticate", challenge)
 				e = api.Errorf(e.Status, "give any user name, and a token that can read the repository as the password")
 			}
 			http.Error(w, e.Message, e.Status)
@@ -103,4 +106,23 @@ func (c *call) lfsObject() error {
 	return c.sendRange(out, sum.String(), file.Size, func(w io.Writer, offset, length int64) error {
 		return c.Reader.Read(c.Request.Context(), w, file, offset, length)
 	})
+}
+
+// lfsRoute is route for git-lfs, whose specification has its own names for a refusal's text and for the challenge.
+func (s *Server) lfsRoute(t repos.RepoType, serve func(*call) error) api.Handler {
+	route := s.route(t, inRepo(accounts.Read, serve))
+	return func(w http.ResponseWriter, r *http.Request) error {
+		err := route(w, r)
+		if err == nil {
+			return nil
+		}
+		e := *api.Explain(err)
+		if e.Status >= http.StatusInternalServerError {
+			return err // it is logged with its cause
+		} else if e.Status == http.StatusUnauthorized {
+			w.Header().Set("LFS-Authenticate", challenge)
+		}
+		e.Fields = object{"message": e.Message}
+		return &e
+	}
 }

@@ -124,7 +124,7 @@ func (s *Server) routeRepos(t repos.RepoType, pages api.Mux, prefix string) {
 	prefix += "/{owner}/{name}"
 	pages.Handle("GET "+prefix+"/resolve/{rev}/{path...}", s.downloadRoute(t, (*call).resolve))
 	pages.Handle("GET "+prefix+"/raw/{rev}/{path...}", s.downloadRoute(t, (*call).raw))
-	pages.Handle("POST "+prefix+"/info/lfs/objects/batch", s.route(t, inRepo(read, (*call).lfsBatch)))
+	pages.Handle("POST "+prefix+"/info/lfs/objects/batch", s.lfsRoute(t, (*call).lfsBatch))
 	pages.Handle("GET "+prefix+"/info/lfs/objects/{oid}", s.gitRoute(t, (*call).lfsObject))
 	pages.Handle("GET "+prefix+"/info/refs", s.gitRoute(t, (*call).gitRefs))
 	pages.Handle("POST "+prefix+"/git-upload-pack", s.gitRoute(t, (*call).gitFetch))
