@@ -19,6 +19,9 @@ passes the push through HAProxy again with that name in a header. An old process
 | A short timeout, with interim answers from the gateway | HAProxy passes those on, and 0.36 takes any but 100 for the final answer. A commit can be rightly silent for 20 minutes |
 | A Lua task that checks in the old process | It might work, but needs a second file and a build with Lua |
 
+The rig of the `history` scripts rewrites every server line with a gateway's address, which turns the new backend into one with no check. A push then went to a gateway that had stepped aside,
+and this looked like a bug for a while. The scripts were run again with a rig that changes only the name and the address in each line, and passed.
+
 ## Cost
 
 Gateways are listed in four backends, not three. While a gateway is alive but not ready, the bytes of pushes pass through HAProxy twice.
