@@ -88,7 +88,10 @@ func (f *Fleet) fetch(ctx context.Context, g storage.Generation, index int, read
 			return err
 		}
 		defer body.Close()
-		if err := read(body); err != nil {
+		began, counted := time.Now(), &io.LimitedReader{R: body, N: size + 1} // the extra byte lets read see a shard that is too long
+		err = read(counted)
+		f.gets.paces.note(host.Name, size+1-counted.N, time.Since(began).Seconds())
+		if err != nil {
 			return fmt.Errorf("%s: %w", host.Name, err)
 		}
 		bytesTotal.WithLabelValues("check").Add(float64(size))
@@ -102,8 +105,7 @@ func (f *Fleet) withHost(ctx context.Context, g storage.Generation, index int, s
 	if !ok {
 		return fmt.Errorf("no known host has shard %d of generation %d", index, g.Ref.Gen)
 	}
-	const slowest = 100 << 10 // bytes a second
-	ctx, cancel := context.WithTimeout(ctx, 15*time.Second+time.Duration(size/slowest)*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, f.timeToRead(size))
 	defer cancel()
 	return call(ctx, host.Peer())
 }

@@ -40,10 +40,11 @@ type direction struct {
 	op string // the label in metrics
 	*scores
 	budget *hedge.Budget
+	paces  paces
 }
 
 func newDirection(op string, alike float64) *direction {
-	d := &direction{op, newScores(), newBudget()}
+	d := &direction{op: op, scores: newScores(), budget: newBudget()}
 	d.alike = alike
 	return d
 }

@@ -22,7 +22,8 @@ var errOtherBoot = errors.New("the host has restarted, and the catalog does not 
 const (
 	// putSilence is the seconds after which a silent PUT fails, even if all the others of its bundle are silent too.
 	putSilence = 15.0
-	// A PUT also fails once it has taken putSilence longer than it would at putSlowest bytes a second.
+	// A PUT also fails once it has taken putSilence longer than it would at putSlowest bytes a second. That limit
+	// stretches on a slow fleet, as does the one on reading the shard back, which counts as silence.
 	putSlowest = 10 << 10
 	// maxRacing is the most hosts that are being sent the same shard at one time.
 	maxRacing = 3
@@ -253,11 +254,12 @@ func (p *placing) Judge() error {
 			lead[s.index] = max(lead[s.index], all[i].done)
 		}
 	}
+	stretch := p.stretch()
 	for i, s := range p.sends {
 		switch t := all[i]; {
 		case s.late && lead[s.index] > t.done:
 			s.drop()
-		case t.silence > putSilence || t.age > putSilence+float64(p.size)/putSlowest:
+		case t.silence > putSilence && !t.readingBack || t.silence > putSilence*stretch || t.age > (putSilence+float64(p.size)/putSlowest)*stretch:
 			s.cancel(errStalled)
 		}
 	}

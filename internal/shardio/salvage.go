@@ -18,11 +18,8 @@ import (
 // ErrWrongBytes means that ten or more shards authenticate, and no ten that were tried give the right bytes.
 var ErrWrongBytes = errors.New("the shards do not rebuild what was uploaded")
 
-const (
-	// searchEvery is how long a salvage waits for further hosts before it tries those that have answered.
-	searchEvery = 200 * time.Millisecond
-	salvageTime = 15 * time.Second
-)
+// searchEvery is how long a salvage waits for further hosts before it tries those that have answered.
+const searchEvery = 200 * time.Millisecond
 
 // shardBlocks is one shard's blocks of the stripes that are being salvaged.
 type shardBlocks struct {
@@ -35,7 +32,7 @@ type shardBlocks struct {
 func (f *Fleet) Salvage(ctx context.Context, g storage.Generation, off int64, dst []byte, check func() error) error {
 	coder := erasure.NewCoder(g.Ref, g.Key)
 	first, end := coder.StripeAt(off), coder.StripeAt(off+int64(len(dst))-1)+1
-	fetching, cancel := context.WithTimeout(ctx, salvageTime)
+	fetching, cancel := context.WithTimeout(ctx, f.timeToRead(coder.ShardOffset(end)-coder.ShardOffset(first)))
 	var fetches sync.WaitGroup
 	defer fetches.Wait()
 	defer cancel()

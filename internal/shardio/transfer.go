@@ -135,6 +135,7 @@ func (t *transfer) score(s *direction, failed bool) {
 		outcome = "late"
 	}
 	s.end(t.host, t.sharing, p, failed || outcome == "late", now)
+	s.paces.note(t.host, p.done, p.age-p.latency)
 	transfersTotal.WithLabelValues(s.op, outcome).Inc()
 	bytesTotal.WithLabelValues(s.op).Add(float64(p.done))
 }

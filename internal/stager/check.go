@@ -79,7 +79,7 @@ func (s *Stager) expect(ctx context.Context, job leaderapi.Job, stored []byte, r
 			return want, nil
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience(job))
+	ctx, cancel := context.WithTimeout(ctx, s.patience(job))
 	defer cancel()
 	if err := s.bundles.Stored(ctx, g.Ref, stored); err != nil {
 		return want, err
@@ -157,7 +157,7 @@ func (s *Stager) checkCopy(ctx context.Context, job leaderapi.Job, at storage.Lo
 	if !ok {
 		return fmt.Errorf("node %d is unknown", at.Node)
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience(job))
+	ctx, cancel := context.WithTimeout(ctx, s.patience(job))
 	defer cancel()
 	body, err := s.stores.Get(ctx, m.Peer(), piece.NameAt(at), 0, g.Ref.Len())
 	if err != nil {

@@ -23,7 +23,7 @@ func (s *Stager) compact(ctx context.Context, job leaderapi.Job, result *leadera
 	if err != nil {
 		return err
 	}
-	writing, cancel := context.WithTimeout(ctx, 2*patience(job))
+	writing, cancel := context.WithTimeout(ctx, 2*s.patience(job))
 	defer cancel()
 	swap := storage.RecordCompaction{Compaction: *job.Compaction}
 	wrote, err := s.writeCompacted(writing, job.Generation, open.Gen, &swap, result)

@@ -29,7 +29,9 @@ var memoryFaults = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_sta
 
 // patience is how long a job may spend on reading and writing. The pieces that it has stored by then are still
 // recorded.
-func patience(job leaderapi.Job) time.Duration { return leaderapi.Patience(job.Generation.Ref.Len()) }
+func (s *Stager) patience(job leaderapi.Job) time.Duration {
+	return s.fleet.Stretch(leaderapi.Patience(job.Generation.Ref.Len()))
+}
 
 // run does one job, and fills in what it finds even if it fails.
 func (s *Stager) run(ctx context.Context, job leaderapi.Job, result *leaderapi.Result) error {
@@ -50,7 +52,7 @@ func (s *Stager) run(ctx context.Context, job leaderapi.Job, result *leaderapi.R
 		return err
 	}
 	attempt, g := opened[0].Attempt, opened[0].Generation
-	writing, cancel := context.WithTimeout(ctx, patience(job))
+	writing, cancel := context.WithTimeout(ctx, s.patience(job))
 	wrote, failure := s.write(writing, job, g, attempt, result)
 	cancel()
 	// The job and the attempt each came with their own copy of the generation's record, so a bit that has flipped

@@ -1,0 +1,70 @@
+package shardio
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"granary/internal/dev/sim"
+	"granary/internal/format/erasure"
+	"granary/internal/must"
+	"granary/internal/rpc"
+)
+
+func TestWorkThatSlowLinksCutOffGetsLongEnoughNextTime(t *testing.T) {
+	const bandwidth = 10 << 10
+	r := newRig(t, 30)
+	g, _ := r.placeNew(10 << 20)
+	for _, h := range r.hosts {
+		h.Set(sim.Change{Bandwidth: new(int64(bandwidth))})
+	}
+	size := erasure.ShardLen(g.Ref)
+	for name, try := range map[string]func(context.Context){
+		"a check": func(ctx context.Context) {
+			var checks sync.WaitGroup
+			for i := range erasure.Shards {
+				checks.Go(func() { _, _ = r.Check(ctx, g, i) })
+			}
+			checks.Wait()
+		},
+		"a read": func(ctx context.Context) { _, _ = r.Read(ctx, g, 0, make([]byte, g.Ref.Len()), nil) },
+	} {
+		r.forget()
+		cutOff, cancel := context.WithTimeout(r.ctx, 8*time.Second)
+		try(cutOff)
+		cancel()
+		must.Do(r.withHost(r.ctx, g, 0, size, func(ctx context.Context, _ rpc.Peer) error {
+			if deadline, _ := ctx.Deadline(); time.Until(deadline) < time.Duration(size/bandwidth)*time.Second {
+				t.Errorf("after %s, a shard that takes %d s gets %v", name, size/bandwidth, time.Until(deadline))
+			}
+			return nil
+		}))
+	}
+}
+
+func TestOnlyAFleetThatIsMostlySlowStretchesDeadlines(t *testing.T) {
+	var p paces
+	for range 100 {
+		p.note("slow", 1, 60)
+	}
+	for _, c := range []struct {
+		slow int // of 30 hosts
+		want float64
+	}{{0, 1}, {14, 1}, {20, 50}, {2, 1}} {
+		if got := p.stretch(); c.slow == 0 && got != 1 {
+			t.Errorf("one host alone stretches deadlines %v times", got)
+		}
+		for i := range 30 {
+			seconds := 0.1
+			if i < c.slow {
+				seconds = 256
+			}
+			p.note(fmt.Sprint(i), 1<<20, seconds)
+		}
+		if got := p.stretch(); got != c.want {
+			t.Errorf("with %d slow hosts, deadlines stretch %v times, want %v", c.slow, got, c.want)
+		}
+	}
+}
