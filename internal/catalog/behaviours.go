@@ -128,6 +128,8 @@ const (
 	FilesConflictWithFolders = V5
 	// DownNodesAreKnown keeps uploads and commits from resting on nodes that the leader finds down: see storage/reach.go.
 	DownNodesAreKnown = V5
+	// SentBytesAwaitTheirCommit keeps a commit from resting on hosts that went down after its bytes were sent: see files/sent.go.
+	SentBytesAwaitTheirCommit = V5
 	// CopiesAreToppedUp holds a copy, rename, merge or duplicate to the durability of an upload.
 	CopiesAreToppedUp = V5
 	// FullHostsAreKnown records which hosts are full, and loosens the cap on failure domains for them.

@@ -18,7 +18,7 @@ var permits = map[rpc.Role][]string{
 		ListNodes ListChanges GetMeta
 		OpenUpload RecordUpload OpenAttempts CloseAttempts RecordPieces FilterCondemned GetBundles GetGenerations
 		GetUserEpoch NewUserEpoch
-		RecordFiles PrepareFiles IndexFiles GetFile KnownFiles WeakBundles LostFiles NewHashes
+		RecordFiles PrepareFiles DemandTopUps IndexFiles GetFile KnownFiles WeakBundles LostFiles NewHashes
 
 		NoteListing LastListing NoteOpening NoteFetch GetOpening LastReadable
 		GetRepo ListRepos GetAccess AbandonDuplicate ListRefs Resolve MayCommit GetReplaced LastReassigned Diff

@@ -114,7 +114,7 @@ func deleteFile(tx *catalog.Tx, k catalog.Key) {
 	}
 	recipe, _ := recipes.Get(tx.View, k)
 	unprepare(tx, &row, recipe)
-	unindexFile(tx, repo, File{row.FileInfo, recipe})
+	unindexFile(tx, repo, File{FileInfo: row.FileInfo, Recipe: recipe})
 	fileRows.Delete(tx, k)
 	recipes.Delete(tx, k)
 	idleFiles.Delete(tx, k)

@@ -52,20 +52,23 @@ func Commit(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, sum catalo
 	}
 	recipe, _ := recipes.Get(tx.View, k)
 	// The preparation of a smaller file is left from an earlier commit, so it knows nothing of the nodes that are down now.
-	// A larger file's is this commit's, but a stager may have gone down while other files were being topped up.
-	current := !tx.AnyDown() || row.Size >= PrepareFrom && !storage.AnyStagerDown(tx.View)
+	// A larger file's is this commit's, but a stager or a sent bundle's host may have gone down since.
+	current := !tx.AnyDown() || row.Size >= PrepareFrom && !storage.AnyStagerDown(tx.View) && row.Prepared.Down == row.downDigest(tx.View)
 	vouched, now := current && row.Prepared.vouches(tx.View, recipe, origin), recipe.Samples
 	if row.Committed || vouched {
 		now = nil // the samples are indexed already, or IndexFiles will index them
 	}
 	if !vouched {
 		prefetchRecipe(tx, repo, Recipe{Bundles: recipe.Bundles, Samples: now})
-		if err := judge(tx, sum, recipe, origin); err != nil {
+		if err := judge(tx, row, recipe, origin); err != nil {
 			return FileInfo{}, err
 		}
 	}
 	if !row.Committed {
 		setCommitted(tx, k, row, recipe, now)
+	} else if len(row.Sent) > 0 && origin != Restored {
+		row.Sent, row.Prepared.Down = nil, 0
+		fileRows.Put(tx, k, row)
 	}
 	return row.FileInfo, nil
 }
@@ -74,7 +77,7 @@ func Commit(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, sum catalo
 // all the recipe's samples, which it then indexes, or nil, which leaves them to IndexFiles.
 func setCommitted(tx *catalog.Tx, k catalog.Key, row fileRow, recipe Recipe, indexNow []uint64) {
 	repo, sum := splitFileKey(k)
-	row.Purged = 0
+	row.Purged, row.Sent, row.Prepared.Down = 0, nil, 0
 	storage.RefBundles(tx, recipe.Bundles[row.Prepared.Referenced:], +1)
 	indexSamples(tx, repo, sum, indexNow)
 	row.Committed, row.Uploaders, row.Prepared.Referenced, row.Unindexed = true, nil, 0, len(recipe.Samples)-len(indexNow)
@@ -85,14 +88,14 @@ func setCommitted(tx *catalog.Tx, k catalog.Key, row fileRow, recipe Recipe, ind
 }
 
 // judge refuses unless a file of this origin may rest on every bundle of the recipe.
-func judge(tx *catalog.Tx, sum catalog.SHA256, r Recipe, origin Origin) error {
+func judge(tx *catalog.Tx, row fileRow, r Recipe, origin Origin) error {
 	storage.PrefetchGenerations(tx, r.Bundles)
 	generation := r.generations(tx.View)
 	for i, hash := range r.Bundles {
 		if g := generation(i); g.Ref.Gen == 0 {
-			return errCleanedUp(sum)
-		} else if !origin.accepts(tx.View, storage.UsableHealth(tx.View, g)) {
-			return catalog.Refuse(storage.NotDurable, "bundle %s of file %s is short of copies", hash, sum)
+			return errCleanedUp(row.SHA256)
+		} else if !origin.accepts(tx.View, row.healthOf(tx.View, i, g)) {
+			return catalog.Refuse(storage.NotDurable, "bundle %s of file %s is short of copies", hash, row.SHA256)
 		}
 	}
 	return nil
@@ -142,7 +145,7 @@ func Copy(tx *catalog.Tx, user catalog.UserID, from, to catalog.RepoID, sum cata
 		return false, catalog.Refuse(storage.NotDurable, "file %s is short of copies", sum)
 	}
 	info.NewBytes = 0
-	recordFile(tx, to, user, File{info, recipe})
+	recordFile(tx, to, user, File{FileInfo: info, Recipe: recipe})
 	_, err := Commit(tx, user, to, sum, Copied)
 	return true, err
 }

@@ -72,6 +72,8 @@ func (r Recipe) Digest() uint64 {
 type File struct {
 	FileInfo
 	Recipe
+	// Sent is set only in RecordFiles. It has the bundles whose bytes the upload has sent: see sent.go.
+	Sent BundleSet `cbor:",omitzero" since:"5"`
 }
 
 // Sample shortens a chunk hash for the dedup index. A collision costs only a useless answer.
@@ -86,6 +88,7 @@ type fileRow struct {
 	Prepared  preparation `cbor:",omitzero" since:"2"`
 	Unindexed int         `cbor:",omitzero" since:"2"` // the first this many samples wait for IndexFiles
 	Purged    uint64      `cbor:",omitzero" since:"2"` // the command that purged it, unless it has been committed since
+	Sent      BundleSet   `cbor:",omitzero" since:"5"` // the bundles that uploads have sent since its last commit
 }
 
 const maxUploaders = 64
@@ -165,8 +168,7 @@ func (c RecordFiles) Apply(tx *catalog.Tx) (struct{}, error) {
 				return struct{}{}, catalog.Refuse(BundleMissing, "bundle %s is not stored", hash)
 			}
 		}
-		recordFile(tx, c.Repo, c.User, f)
-		topUpInstead(tx, c.Repo, f)
+		recordUpload(tx, c.Repo, c.User, f)
 		healElsewhere(tx, c.Repo, f)
 	}
 	return struct{}{}, nil
@@ -185,24 +187,6 @@ func (c RecordFiles) rowKeys(f File) [][]byte {
 		keys = append(keys, samples.RowKey(sampleKey(f.Samples[0], c.Repo)))
 	}
 	return keys
-}
-
-// topUpInstead deals with an upload whose recipe is dropped because the repository has committed the file with another.
-// The bundles that take the place of the upload's must be as safe as those, so any that is exposed has to be topped up.
-// Changing the recipe instead would end the downloads that are under way.
-func topUpInstead(tx *catalog.Tx, repo catalog.RepoID, f File) {
-	if !tx.AnyDown() {
-		return
-	}
-	uploaded := make(map[xet.Hash]bool, len(f.Bundles))
-	for _, hash := range f.Bundles {
-		uploaded[hash] = true
-	}
-	for _, hash := range BundlesOf(tx.View, repo, f.SHA256) {
-		if !uploaded[hash] {
-			storage.DemandTopUp(tx, hash)
-		}
-	}
 }
 
 // maxHealed bounds the other repositories that one upload looks at.
@@ -260,10 +244,10 @@ func recordFile(tx *catalog.Tx, repo catalog.RepoID, user catalog.UserID, f File
 	}
 	if exists {
 		f.NewBytes = max(f.NewBytes, row.NewBytes)
-		unindexFile(tx, repo, File{row.FileInfo, old})
+		unindexFile(tx, repo, File{FileInfo: row.FileInfo, Recipe: old})
 	}
 	unprepare(tx, &row, old)
-	row.FileInfo = f.FileInfo
+	row.FileInfo, row.Sent = f.FileInfo, nil
 	fileRows.Put(tx, k, row)
 	recipes.Put(tx, k, f.Recipe)
 

@@ -112,7 +112,7 @@ func (f *Finder) offer(repo catalog.RepoID, sum catalog.SHA256) (Located, bool) 
 	// This extra charge bounds the answer, which is larger than the rows that are read for it and must
 	// fit in a gateway's memory.
 	f.v.Charge(2*catalog.ReadPrice*len(recipe.Bundles) + catalog.GlancePrice*len(recipe.Terms))
-	l := Located{File: File{info, recipe}, Repo: repo, Refs: make([]bundle.Ref, len(recipe.Bundles))}
+	l := Located{File: File{FileInfo: info, Recipe: recipe}, Repo: repo, Refs: make([]bundle.Ref, len(recipe.Bundles))}
 	for i, hash := range recipe.Bundles {
 		b, known := f.bundles[hash]
 		if !known {

@@ -24,6 +24,8 @@ type preparation struct {
 	Judged     int            // how many bundles, from the first, have had their health checked
 	Losses     uint64         // Meta.Losses when the first of them was checked
 	Worst      storage.Health // that of an unreadable bundle, or else of one that was not durable, or else full health
+	// Down is the file's downDigest, if that was the same at each step, and otherwise zero.
+	Down uint64 `cbor:",omitzero" since:"5"`
 }
 
 // vouches reports whether the preparation shows that all the bundles are safe enough for a file of this origin.
@@ -75,6 +77,9 @@ func (c PrepareFiles) Apply(tx *catalog.Tx) (out Stepped, _ error) {
 		}
 		if p.Judged == 0 || !c.Resume || out.Done > 0 {
 			p.Judged, p.Losses, p.Worst = 0, tx.Meta().Losses, storage.Health{Shards: storage.Shards}
+			p.Down = row.downDigest(tx.View)
+		} else if p.Down != row.downDigest(tx.View) {
+			p.Down = 0
 		}
 		next := recipe.Bundles[p.Judged:min(p.Judged+room, len(recipe.Bundles))]
 		room -= len(next)
@@ -86,7 +91,7 @@ func (c PrepareFiles) Apply(tx *catalog.Tx) (out Stepped, _ error) {
 			if g.Ref.Gen == 0 {
 				return out, errCleanedUp(row.SHA256)
 			}
-			if h := storage.UsableHealth(tx.View, g); !h.Durable() && p.Worst.Readable() {
+			if h := row.healthOf(tx.View, p.Judged+i, g); !h.Durable() && p.Worst.Readable() {
 				p.Worst = h
 			}
 		}

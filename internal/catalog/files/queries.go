@@ -27,7 +27,7 @@ type Located struct {
 // locate adds the recipe and its generations to a file. It fails if cleanup has taken one of an uncommitted file's bundles.
 func locate(v *catalog.View, repo catalog.RepoID, info FileInfo) (Located, bool) {
 	recipe, _ := recipes.Get(v, Key(repo, info.SHA256))
-	l := Located{File: File{info, recipe}, Repo: repo, Refs: make([]bundle.Ref, len(recipe.Bundles))}
+	l := Located{File: File{FileInfo: info, Recipe: recipe}, Repo: repo, Refs: make([]bundle.Ref, len(recipe.Bundles))}
 	for i, hash := range recipe.Bundles {
 		l.Refs[i] = storage.CurrentGeneration(v, hash).Ref
 		if l.Refs[i].Gen == 0 {
@@ -102,7 +102,7 @@ func (q KnownFiles) Run(v *catalog.View) ([]catalog.SHA256, error) {
 	return out, nil
 }
 
-// WeakBundles lists the bundles of these files for which a commit would be refused as NotDurable.
+// WeakBundles lists the bundles of these files for which a commit would be refused as NotDurable. One may be listed twice.
 type WeakBundles struct {
 	Repo    catalog.RepoID
 	SHA256s []catalog.SHA256
@@ -110,16 +110,22 @@ type WeakBundles struct {
 
 // Run implements Query.
 func (q WeakBundles) Run(v *catalog.View) (weak []storage.Bundle, _ error) {
-	seen := map[xet.Hash]bool{}
+	seen := map[xet.Hash]bool{} // true if it was judged as a sent bundle
 	for sum := range distinct(q.SHA256s) {
 		recipe, _ := recipes.Get(v, Key(q.Repo, sum))
+		var row fileRow
+		if v.AnyDown() {
+			row, _ = fileRows.Get(v, Key(q.Repo, sum))
+		}
 		v.Charge(catalog.GlancePrice * len(recipe.Bundles))
-		for _, hash := range recipe.Bundles {
-			if !seen[hash] {
-				seen[hash] = true
-				if b := storage.BundleByHash(v, hash); b.Ref.Gen != 0 && !b.Usable() {
-					weak = append(weak, b)
-				}
+		for i, hash := range recipe.Bundles {
+			sent := row.Sent.Has(i)
+			if asSent, known := seen[hash]; known && (asSent || !sent) {
+				continue
+			}
+			seen[hash] = sent
+			if b := storage.BundleByHash(v, hash); b.Ref.Gen != 0 && (!b.Usable() || sent && b.Reach.Exposed) {
+				weak = append(weak, b)
 			}
 		}
 	}

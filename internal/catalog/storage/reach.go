@@ -2,7 +2,7 @@ package storage
 
 // A piece on a node that is down still counts, since most nodes return. This file has the limits to that:
 //
-//   - Bytes that a client has sent are not dropped in favour of an exposed bundle.
+//   - Bytes that a client has sent are not dropped in favour of an exposed bundle, nor committed on one.
 //   - No commit rests on a bundle that is out of reach, and none is offered for reuse.
 //   - No commit counts a piece on a stager that is down. A host that is down is one of the 20 that may be lost.
 //   - Nothing on a stager is freed in favour of a shard on a host that is down.
@@ -111,15 +111,23 @@ func leaderIsCutOff(v *catalog.View) bool {
 	return LooksCutOff(silent, hosts)
 }
 
-// DemandTopUp keeps a commit from resting on an exposed bundle until its pieces that are down have been written again.
-// It leaves alone a bundle that is out of reach, from which nothing could be rebuilt.
-func DemandTopUp(tx *catalog.Tx, hash xet.Hash) {
-	old := CurrentGeneration(tx.View, hash)
-	if reach := ReachOf(tx.View, old); reach.Exposed && !reach.OutOfReach {
-		g := old.cloned()
-		for _, p := range g.Pieces() {
-			p.markAbsentIfDown(tx.View)
+func init() { catalog.RegisterCommand(catalog.V5, "DemandTopUps", DemandTopUps{}) }
+
+// DemandTopUps stops counting the pieces of exposed bundles that are on nodes that are down, so that a top-up writes them
+// again. It leaves alone a bundle that is out of reach, from which nothing could be rebuilt.
+type DemandTopUps struct{ Hashes []xet.Hash }
+
+// Apply implements Command.
+func (c DemandTopUps) Apply(tx *catalog.Tx) (struct{}, error) {
+	for _, hash := range c.Hashes {
+		old := CurrentGeneration(tx.View, hash)
+		if reach := ReachOf(tx.View, old); reach.Exposed && !reach.OutOfReach {
+			g := old.cloned()
+			for _, p := range g.Pieces() {
+				p.markAbsentIfDown(tx.View)
+			}
+			changeGeneration(tx, old, g)
 		}
-		changeGeneration(tx, old, g)
 	}
+	return struct{}{}, nil
 }

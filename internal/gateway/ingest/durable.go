@@ -61,7 +61,28 @@ func (s *Store) strengthenFiles(ctx context.Context, to upload.Target, sums []ca
 		}
 		short = append(short, found...)
 	}
+	if err := s.giveUpDownShards(ctx, short); err != nil {
+		return err
+	}
 	return s.strengthen(ctx, to, short, t)
+}
+
+// giveUpDownShards has the catalog stop counting the bundles' shards on hosts that are down. It does so for those
+// that are weak for no other reason, for which a top-up would otherwise find nothing to do.
+func (s *Store) giveUpDownShards(ctx context.Context, short []storage.Bundle) error {
+	const perCommand = 128
+	var exposed []xet.Hash
+	for _, b := range short {
+		if b.Reach.Exposed && b.Usable() {
+			exposed = append(exposed, b.Ref.Hash)
+		}
+	}
+	for batch := range slices.Chunk(exposed, perCommand) {
+		if _, err := remote.Do(remote.InAnyOrder(ctx), s.cluster, storage.DemandTopUps{Hashes: batch}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // strengthen returns once the bundles have enough pieces for a commit. It first asks the leader to have their

@@ -240,6 +240,7 @@ func (s *Store) checkFile(ctx context.Context, f xet.File, bundles map[xet.Hash]
 		d.Size += int64(t.Size)
 		if t.Listed {
 			d.NewBytes += int64(t.Size)
+			d.Sent.Add(int(index))
 		}
 	}
 	stored := fileread.Layout{Refs: d.Refs, Terms: d.Terms}

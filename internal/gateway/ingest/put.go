@@ -65,6 +65,9 @@ func (s *Store) put(ctx context.Context, to upload.Target, inputs []Input, fill 
 	infos := make([]files.FileInfo, len(fileList))
 	for i, d := range fileList {
 		d.Bundles, d.Terms = runs[i].terms(nil)
+		for b := range d.Bundles {
+			d.Sent.Add(b) // the client has sent every byte, also of the chunks that were reused
+		}
 		infos[i] = d.FileInfo
 	}
 	if err = s.record(ctx, to, fileList); catalog.CodeOf(err) == files.BundleMissing {

@@ -21,6 +21,9 @@ func (s *Store) record(ctx context.Context, to upload.Target, checked []*files.L
 	fileList := make([]files.File, len(checked))
 	for i, d := range checked {
 		fileList[i] = d.File
+		if !s.cluster.Has(catalog.SentBytesAwaitTheirCommit) {
+			fileList[i].Sent = nil
+		}
 		if len(d.Terms) > files.MaxInlineTerms {
 			if err := s.storeTermList(ctx, to, &fileList[i].Recipe); err != nil {
 				return err

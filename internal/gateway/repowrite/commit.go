@@ -48,10 +48,7 @@ func (w Writer) ReadCommit(kind repos.RepoType, head revisions.Commit, newPull b
 // afterwards, both in small steps, so that the command itself does not hold up other users' commands.
 func (w Writer) Commit(cmd committing.MakeCommit) (committing.Committed, error) {
 	large := sumsOf(cmd.Changes, isWorthPreparing)
-	if err := ingest.Prepare(w.Request.Context(), w.Cluster, w.Target(), large); err != nil {
-		return committing.Committed{}, err
-	}
-	made, err := commitFiles(w, cmd, sumsOf(cmd.Changes, isInBundles))
+	made, err := commitFiles(w, cmd, sumsOf(cmd.Changes, isInBundles), large)
 	if catalog.CodeOf(err) == files.FileMissing {
 		return made, api.Invalid("%v (the file changed during upload, or was never uploaded)", err)
 	} else if err != nil || made.Confirm != 0 {

@@ -6,7 +6,6 @@ import (
 	"granary/internal/catalog/repos/discussions"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/ingest"
 )
 
 // Merge merges a pull request, and returns the commit that this makes. It fills in the command's user and repository.
@@ -25,9 +24,6 @@ func (w Writer) Merge(cmd discussions.Merge) (gitobj.Oid, error) {
 			sums = append(sums, d.New.SHA256)
 		}
 	}
-	if err := ingest.Prepare(w.Request.Context(), w.Cluster, w.Target(), large); err != nil {
-		return gitobj.Oid{}, err
-	}
 	cmd.AddRules = w.addsRules()
-	return commitFiles(w, cmd, sums)
+	return commitFiles(w, cmd, sums, large)
 }

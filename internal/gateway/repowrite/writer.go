@@ -13,6 +13,7 @@ import (
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/storage"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/reporead"
 	"granary/internal/gateway/upload"
 )
@@ -48,10 +49,13 @@ const commitTries = 4
 
 // commitFiles runs a command that commits the files in sums, and tries again after two kinds of refusal. If bundles are
 // short of pieces, it has those pieces written again. If files are missing, it copies in those that the user can read
-// in other repositories.
-func commitFiles[R any](w Writer, cmd catalog.Command[R], sums []catalog.SHA256) (out R, err error) {
+// in other repositories. The large files are prepared before each try.
+func commitFiles[R any](w Writer, cmd catalog.Command[R], sums, large []catalog.SHA256) (out R, err error) {
 	ctx := w.Request.Context()
 	for try, searched := 1, false; ; try++ {
+		if err := ingest.Prepare(ctx, w.Cluster, w.Target(), large); err != nil {
+			return out, err
+		}
 		out, err = api.Do(w.Lookup, cmd)
 		var failure error
 		switch code := catalog.CodeOf(err); {

@@ -1,0 +1,91 @@
+package files
+
+// This file keeps the bytes that a push has sent from resting on hosts that went down between their upload and their
+// commit. A file's record notes which of its bundles are sent ones. Until the file's next commit, those are judged
+// without the nodes that are down. The other bundles are only reused, and may count absent hosts: see storage/reach.go.
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
+	"granary/internal/format/xet"
+)
+
+// BundleSet is a set of indexes into Recipe.Bundles. It has a bit for each.
+type BundleSet []byte
+
+// Add adds an index.
+func (s *BundleSet) Add(i int) {
+	*s = append(*s, make([]byte, max(i/8+1-len(*s), 0))...)
+	(*s)[i/8] |= 1 << (i % 8)
+}
+
+// Has reports whether the set has an index.
+func (s BundleSet) Has(i int) bool { return i/8 < len(s) && s[i/8]>>(i%8)&1 != 0 }
+
+// recordUpload is recordFile for an upload, and also notes which bundles of the recipe that results are sent ones:
+//
+//   - Those that the upload says it has sent, and those that no commit has saved yet.
+//   - Those that an earlier upload of the file has sent, unless a commit has followed.
+//   - Those that the upload does not have. The repository has then committed the file with another recipe, which stays
+//     so that downloads can go on, and its bundles take the place of the upload's.
+func recordUpload(tx *catalog.Tx, repo catalog.RepoID, user catalog.UserID, f File) {
+	if !tx.Has(catalog.SentBytesAwaitTheirCommit) {
+		recordFile(tx, repo, user, f)
+		return
+	}
+	k := Key(repo, f.SHA256)
+	isSent := make(map[xet.Hash]bool, len(f.Bundles))
+	for i, hash := range f.Bundles {
+		isSent[hash] = f.Sent.Has(i) || !storage.IsReferenced(tx.View, hash)
+	}
+	if earlier, _ := fileRows.Get(tx.View, k); len(earlier.Sent) > 0 {
+		for i, hash := range BundlesOf(tx.View, repo, f.SHA256) {
+			if earlier.Sent.Has(i) {
+				isSent[hash] = true
+			}
+		}
+	}
+	recordFile(tx, repo, user, f)
+
+	row, _ := fileRows.Get(tx.View, k)
+	kept := f.Bundles
+	if row.Committed {
+		kept = BundlesOf(tx.View, repo, f.SHA256)
+	}
+	var sent BundleSet
+	for i, hash := range kept {
+		if is, uploaded := isSent[hash]; is || !uploaded {
+			sent.Add(i)
+		}
+	}
+	if !slices.Equal(sent, row.Sent) {
+		row.Sent, row.Prepared.Judged = sent, 0
+		fileRows.Put(tx, k, row)
+	}
+}
+
+// healthOf is the health by which a commit judges g, which is the file's i-th bundle.
+func (r fileRow) healthOf(v *catalog.View, i int, g storage.Generation) storage.Health {
+	if v.AnyDown() && r.Sent.Has(i) {
+		return storage.HealthInReach(v, g)
+	}
+	return storage.UsableHealth(v, g)
+}
+
+// downDigest tells one set of nodes that are down from another, as far as that matters to the file's sent bundles. It is
+// zero if it does not, and otherwise odd.
+func (r fileRow) downDigest(v *catalog.View) uint64 {
+	if !v.AnyDown() || len(r.Sent) == 0 {
+		return 0
+	}
+	var ids []byte
+	for _, id := range v.Down() {
+		ids = binary.AppendUvarint(ids, uint64(id))
+	}
+	return xxhash.Sum64(ids) | 1
+}
