@@ -13,7 +13,7 @@ down was known only in the leader's memory, so no command could use it.
    - A Xet bundle with the same bytes adds three copies to the stored generation. The step that records them marks the shards that are down as absent, by [the rule for freeing copies](copies-freed-for-dead-shards.md).
    - One that is encoded differently becomes a new generation.
    - When the hub cuts the chunks (LFS, or a file inside a commit), its index leaves out exposed bundles.
-   - If the repository has committed the file with other bundles, the upload's recipe is dropped. The exposed ones among those bundles are then topped up before the commit.
+   - If the repository has committed the file with other bundles, the upload's recipe is dropped. The exposed ones among those bundles are then [topped up before the commit](commit-rested-on-hosts-that-went-down.md).
 2. No commit rests on a bundle that is *out of reach*: see [the case with hosts](sent-bytes-dropped-for-dead-hosts.md).
 
 **What would not have worked.**

@@ -8,6 +8,8 @@
 
 **Fix.** The timer stops while the body is read, also when it is read only to be discarded.
 
+**Left.** Trying it with the stock client at 47 kB/s showed that it gives a bundle up after 5 minutes by itself, unless `HF_XET_CLIENT_READ_TIMEOUT` is raised.
+
 ## Cost
 
 A very slow client keeps its buffer, and its room on three stagers, for as long as it keeps sending. [Its share of buffers](one-user-took-all-upload-buffers.md) bounds that.
