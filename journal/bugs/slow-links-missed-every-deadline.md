@@ -2,7 +2,7 @@
 
 **Found by** the session that wrote [Reading when every host is slow](../a-slow-fleet.md), which is a model.
 
-**How it showed.** With every host at 6 kB/s and four of them dead, a bundle of 4 MiB stayed degraded.
+**How it showed.** With every host at 6 kB/s and four of them dead, a bundle of 4 MiB stayed degraded, and `fsck --deep` called its file lost.
 
 **Cause.** The limits on a check, a job and a salvage assumed 100 kB/s for each host, and that on a write 10 kB/s. Work that was cut off began again from nothing.
 
