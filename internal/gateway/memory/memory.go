@@ -210,7 +210,8 @@ func (a *Account) reserve(ctx context.Context, total, room int64) error {
 		return nil
 	}
 	patience := growWithin
-	if a.reserved == 0 || a.growing {
+	// A request in the small pool has not had its wait for the large one yet, and holds up no upload while it waits.
+	if a.reserved == 0 || a.growing || a.pool == a.budget.small {
 		patience = a.patience
 	} else if a.repeatable {
 		patience = 0

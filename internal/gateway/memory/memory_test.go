@@ -227,3 +227,20 @@ func TestSmallChangesGoOnWhileUploadsHoldEverything(t *testing.T) {
 		}
 	})
 }
+
+// An LFS batch does this: it decodes a small body, and then makes room for the catalog's answer.
+func TestAChangeThatOutgrowsTheSmallPoolWaitsAsLongAsANewOne(t *testing.T) {
+	for _, need := range []int64{12 * mib, 32 * mib} {
+		synctest.Test(t, func(t *testing.T) {
+			budget := NewBudget(240 * mib)
+			uploading, upload := open(t, budget, 1)
+			must.Do(Use(uploading, 115*mib))
+			time.AfterFunc(2*growWithin, upload.Close)
+			ctx, a := open(t, budget, 1)
+			a.Small = true
+			if err := errors.Join(Begin(ctx, mib), Expect(ctx, need)); err != nil {
+				t.Errorf("a change that needs %d MiB got: %v", need/mib, err)
+			}
+		})
+	}
+}
