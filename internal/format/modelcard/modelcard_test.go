@@ -65,7 +65,7 @@ func TestEscapesOfJSONAreReadOnlyInDoubleQuotes(t *testing.T) {
 }
 
 func TestASourceThatIsNoMappingNeverReachesAClient(t *testing.T) {
-	for _, source := range []string{"", "text", "[]"} {
+	for _, source := range []string{"", "text", "[]", "{name: n}", "{name: n, url: null}"} {
 		card := "model-index: [{name: m, results: [{task: {type: t}, dataset: {type: d, name: D}, metrics: [], source: " + source + "}]}]"
 		if _, data, err := Parse(card, Model); err != nil || strings.Contains(string(data), "source") || Validate(card, Model) == nil {
 			t.Errorf("%q gave %s, %v, or was found valid", source, data, err)

@@ -26,20 +26,18 @@ func checkResult(at string, value any) error {
 	if err := needKeys(at+".dataset", result["dataset"], "type", "name"); err != nil {
 		return err
 	}
-	if source, _ := result["source"].(object); hasOddSource(result) || source["name"] != nil {
-		if err := needKeys(at+".source", result["source"], "url"); err != nil {
-			return err
-		}
+	if hasOddSource(result) {
+		return needKeys(at+".source", result["source"], "url")
 	}
 	return eachItem(at+".metrics", result["metrics"], func(at string, metric any) error { return needKeys(at, metric, "type", "value") })
 }
 
-// hasOddSource reports whether a result has a source that is no mapping. It is the one fault in a model-index that the
-// stock client does not pass over when it looks up a repository.
+// hasOddSource reports whether a result has a source that is no mapping, or has a name and no URL. Those are the faults in
+// a model-index that the stock client does not pass over when it looks up a repository.
 func hasOddSource(result object) bool {
 	source, present := result["source"]
-	_, isMapping := source.(object)
-	return present && !isMapping
+	fields, isMapping := source.(object)
+	return present && (!isMapping || fields["name"] != nil && fields["url"] == nil)
 }
 
 func dropOddSources(index any) {

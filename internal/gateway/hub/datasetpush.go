@@ -34,9 +34,15 @@ func (c *call) asToldToPush(repo repos.Repo) repos.Repo {
 }
 
 // askWhatPushWants refuses the repo_info with which a push to a public dataset begins. It lets through a caller who may not
-// write and a former name, for which creating the repository would fail or make another.
-func (c *call) askWhatPushWants() error {
+// write and a former name, for which creating the repository would fail or make another. A push to a private dataset will never
+// say what it wants, so one that a restore has withheld is kept private, as the push's commit would keep it anyway.
+func (c *call) askWhatPushWants() (err error) {
 	begins := c.pushesDataset(c.repo) && c.Request.PathValue("rev") == "" && c.name != oppositeCase(c.repo.Name)
+	if begins && c.caller.MayChange() == nil {
+		if c.repo, err = c.keepPrivate(c.repo); err != nil {
+			return err
+		}
+	}
 	mayCreate := strings.EqualFold(c.name, c.repo.Name) && c.caller.MayChange() == nil && repos.AccessOf(c.caller.Identity, c.repo) >= accounts.Write
 	// Below that version the creation may reach a gateway of an older release, which would give the name as it is.
 	if c.repo.Private || !begins || !mayCreate || !c.Cluster.Has(catalog.DatasetPushesAreAsked) {

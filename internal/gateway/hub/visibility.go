@@ -79,18 +79,28 @@ func (c *call) refusePublic(v visibility, repo repos.Repo, refusal error) error 
 	if asked, _ := v.private(false); !asked {
 		return refusal
 	}
-	if repo.Private {
-		atRisk, err := api.Read(c.Lookup, repos.MayBePublished{Repo: repo.ID})
-		if atRisk {
-			repo, err = api.Do(c.Lookup, repos.KeepPrivate{User: c.caller.ID, Repo: repo.ID})
-		}
-		if err != nil && catalog.CodeOf(err) != catalog.Upgrading {
-			return err
-		}
+	repo, err := c.keepPrivate(repo)
+	if err != nil {
+		return err
 	}
 	if !repo.Private {
 		return api.Invalid("you asked for a private repository, but %s exists and this repository is public: "+
 			"make it private first, choose another name, or do not ask for a private one", repo.Name)
 	}
 	return refusal
+}
+
+// keepPrivate sees to it that `granary republish` does not publish a private repository to which the caller is about to upload.
+// It returns the repository, which may have been published already.
+func (c *call) keepPrivate(repo repos.Repo) (repos.Repo, error) {
+	if !repo.Private {
+		return repo, nil
+	}
+	atRisk, err := api.Read(c.Lookup, repos.MayBePublished{Repo: repo.ID})
+	if atRisk {
+		return api.Do(c.Lookup, repos.KeepPrivate{User: c.caller.ID, Repo: repo.ID})
+	} else if catalog.CodeOf(err) == catalog.Upgrading {
+		return repo, nil
+	}
+	return repo, err
 }

@@ -17,18 +17,28 @@ var shownElements = strings.Fields(`a abbr acronym area article aside b bdi bdo 
 
 // isWord reports whether a tag is to be shown as it was typed. People write words such as <unk> in angle brackets, which the
 // cleaner would drop, and for some all that follows. In a file, a tag that HTML knows is taken to be markup for another site.
-func (d document) isWord(name []byte) bool {
+// So is any tag in a drawing or a formula, which have names of their own.
+func (d document) isWord(name []byte, inDrawing bool) bool {
 	isComment := d.locate == nil
-	return !slices.Contains(shownElements, string(name)) && (isComment || atom.Lookup(name) == 0)
+	return !slices.Contains(shownElements, string(name)) && (isComment || !inDrawing && atom.Lookup(name) == 0)
 }
 
 // spellOutTags escapes the tags in HTML that are words.
 func (d document) spellOutTags(in io.Reader) io.Reader {
 	var out bytes.Buffer
+	drawings := 0 // how many svg and math elements are open
 	for tokens := html.NewTokenizer(in); ; {
 		kind := tokens.Next()
 		raw := string(tokens.Raw()) // TagName changes its case
-		if name, _ := tokens.TagName(); name != nil && d.isWord(name) {
+		name, _ := tokens.TagName()
+		if element := atom.Lookup(name); element == atom.Svg || element == atom.Math {
+			if kind == html.StartTagToken {
+				drawings++
+			} else if kind == html.EndTagToken && drawings > 0 {
+				drawings--
+			}
+		}
+		if name != nil && d.isWord(name, drawings > 0) {
 			raw = html.EscapeString(raw)
 			tokens.NextIsNotRawText()
 		}

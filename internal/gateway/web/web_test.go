@@ -130,6 +130,14 @@ func TestSessionsAndTokens(t *testing.T) {
 	b.visit(401, reader, "/settings/tokens", "")
 }
 
+func TestACardsDrawingsAndFormulasAreNoWords(t *testing.T) {
+	card := document{locate: func(_, path string) string { return path }}
+	got := string(card.render(`<svg/><s1> <svg><svg><g></g></svg><path d="M0"/></svg><math><mrow>x</mrow></math></svg> <unk>`))
+	if want := "<p>&lt;s1&gt; x &lt;unk&gt;</p>\n"; got != want {
+		t.Errorf("it became %q", got)
+	}
+}
+
 func TestCardsAreCleanedAndLinked(t *testing.T) {
 	card := (&webPage{Repo: repos.Repo{Name: "a/b"}, Rev: "v/1"}).document("README.md")
 	for source, want := range map[string]string{
