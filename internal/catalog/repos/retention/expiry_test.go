@@ -119,6 +119,7 @@ func TestWhatARuleTakes(t *testing.T) {
 		"two tags on one checkpoint":           {last(2), "a=1a, b=1b, a=2a, b=2b, !t, s:s, !u", ""},
 		"files that were cut short":            {last(2), "a=first-weights, a=later-weights, a=third-weights, a=fourth, a=fif, a=six", "first-weights"},
 		"three tags, with pictures between":    {last(3), "a=weights-number-1, a=weights-number-2, a=weights-number-3, !t, p=x, !u, q=y, !v", ""},
+		"three tags, with exports between":     {last(3), "a=1, a=2, a=3, !t, onnx=x, !u, gguf=y, !v", ""},
 		"tags on a picture that changes":       {last(3), "a=weights-number-1, a=weights-number-2, a=weights-number-3, p=x, !t, p=y, !u, p=z, !v", ""},
 		"tags on an adapter of frozen weights": {last(2), "w=frozen-weights-of-the-base, a=1, b=x, a=2, b=y, !t, a=3, b=z, !u", "1 x"},
 		"a tag ends the doubt":                 {last(1), "a=1a, b=1b, a=2a b=2b, !t, a=3a b=3b, a=4a b=4b", "1a 1b 3a 3b"},

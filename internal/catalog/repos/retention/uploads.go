@@ -57,6 +57,9 @@ type history struct {
 	tree     treeSize
 	sealed   bool  // the branch has shrunk since the last upload
 	mostLost int64 // the size of the largest file that has left the branch
+	// asTagged says that the branch still has all the large files of the last tagged upload. A further tag then holds the same
+	// checkpoint with something added, such as an export, and does not count again.
+	asTagged bool
 }
 
 type presence struct {
@@ -96,11 +99,11 @@ func (h *history) add(c revisions.Commit, changes []trees.Difference, tagged boo
 		h.extend(c, fresh, written)
 	}
 	h.root = c.Root
-	if !tagged {
+	if !tagged || h.asTagged {
 		return
 	}
 	if i := h.lastOfWeights(); i >= 0 {
-		h.uploads[i].tagged = true
+		h.uploads[i].tagged, h.asTagged = true, true
 	}
 }
 
@@ -126,7 +129,7 @@ func (h *history) applyRemovals(changes []trees.Difference) {
 		} else {
 			delete(h.large, d.Old.SHA256)
 			h.uploads[p.upload].lost += max(d.Old.Size, 1)
-			h.sealed, h.mostLost = true, max(h.mostLost, d.Old.Size)
+			h.sealed, h.asTagged, h.mostLost = true, false, max(h.mostLost, d.Old.Size)
 		}
 	}
 	h.sealed = h.sealed || h.tree.files < before.files
@@ -197,6 +200,7 @@ func (h *history) extend(c revisions.Commit, fresh []trees.Difference, written i
 	for _, d := range fresh {
 		brought[d.New.SHA256] = true
 		h.large[d.New.SHA256] = presence{h.large[d.New.SHA256].paths, i, d.New.Size}
+		h.asTagged = h.asTagged && !u.tagged
 		u.overwrote, u.tagged = u.overwrote || d.Old.Kind == trees.Large, false
 	}
 	u.fresh += len(brought)
