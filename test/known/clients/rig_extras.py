@@ -1,13 +1,14 @@
-"""Shared by some scripts in this folder: the Rust client, and a proxy that can delay a request or lose an answer."""
+"""Shared by some scripts in this folder: the Rust client, upload_large_folder, and a proxy that can delay a request or lose an answer."""
 
 import http.client
 import http.server
 import os
+import signal
 import socket
 import subprocess
 import threading
 
-from rig import ROOT
+from rig import ROOT, RigError
 
 
 def rust(c, *args, timeout=110, **env):
@@ -15,6 +16,34 @@ def rust(c, *args, timeout=110, **env):
     return subprocess.run(
         [os.path.join(ROOT, ".venv/rust/bin/rust-client"), *args], env=c.env(**env), capture_output=True, text=True, timeout=timeout, check=False
     )
+
+
+def large_folder(c, repo, folder, release, only=None, kill=None, endpoint=None):
+    """Runs upload_large_folder, and returns its exit code. kill ends its process "before" its first commit reaches the hub, or "after"
+    that has landed and before the answer arrives."""
+    pid_file = os.path.join(c.tmp, "large_folder.pid")
+
+    def kill_job():
+        os.kill(int(open(pid_file).read()), signal.SIGKILL)
+
+    def before(_, path):
+        if kill == "before" and "/commit/" in path:
+            kill_job()
+            raise ConnectionError
+
+    def after(_, path):
+        if kill == "after" and "/commit/" in path:
+            kill_job()
+        return True
+
+    code = f"""
+        with open({pid_file!r}, "w") as f:
+            f.write(str(os.getpid()))
+        api.upload_large_folder({repo!r}, {folder!r}, repo_type="model", allow_patterns={only!r}, num_workers=1, print_report=False)"""
+    r = c.python(code, release=release, endpoint=proxy(c.endpoint, before, after) if kill else endpoint)
+    if kill and r.returncode != -signal.SIGKILL:
+        raise RigError("the upload was not killed: " + r.stderr[-300:])
+    return r.returncode
 
 
 def proxy(upstream, before=lambda method, path: None, after=lambda method, path: True, seen=lambda path, body: None):
