@@ -1,4 +1,4 @@
-"""Shared by some scripts in this folder: the Rust client, upload_large_folder, and a proxy that can delay a request or lose an answer."""
+"""Shared by some scripts in this folder: ways to run clients, and a proxy that can delay a request or lose an answer."""
 
 import http.client
 import http.server
@@ -44,6 +44,20 @@ def large_folder(c, repo, folder, release, only=None, kill=None, endpoint=None):
     if kill and r.returncode != -signal.SIGKILL:
         raise RigError("the upload was not killed: " + r.stderr[-300:])
     return r.returncode
+
+
+def node(c, code, *args, **env):
+    """Runs code in a new process of the JavaScript client, where `hub` is its module and `repo` the options for admin/m. Returns its output."""
+    head = """
+import * as hub from "@huggingface/hub";
+import fs from "node:fs";
+const repo = { repo: { type: "model", name: "admin/m" }, hubUrl: process.env.HF_ENDPOINT, accessToken: process.env.HF_TOKEN };
+"""
+    command = ["node", "--input-type=module", "-e", head + code, *args]
+    r = subprocess.run(command, cwd=os.path.join(ROOT, ".venv/js"), env=c.env(**env), capture_output=True, text=True, timeout=110, check=False)
+    if r.returncode:
+        raise RigError("the JavaScript program failed: " + r.stderr[-1500:])
+    return r.stdout
 
 
 def proxy(upstream, before=lambda method, path: None, after=lambda method, path: True, seen=lambda path, body: None):
