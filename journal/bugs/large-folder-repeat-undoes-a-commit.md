@@ -19,7 +19,7 @@ within a day with no preupload is left out if its path has changed, and the othe
 The first build sent the new command without the user's token, which a real cluster refuses and the gateway's test rig does not. The test with the real client shows that.
 
 **Cost.** One more query for each preupload, and a command if it names such a path. A row for each file, which expires after a day and is deleted by the user's later commits of this kind.
-If two of these calls of one user overlap on a path, and the second brings a content that the path had that day, it counts as having landed before the first.
+If two of these calls of one user overlap on a path, and the second brings a content that the path had that day, it counted as having landed before the first, [which was a bug](resumed-large-folder-was-dropped.md).
 
 **Left.** A repeat lands while the same user has an unfinished upload of that path, since it is then the very request of a fresh upload.
 

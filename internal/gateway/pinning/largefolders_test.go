@@ -78,3 +78,37 @@ func TestAnAbandonedPreuploadLetsNoRepeatThrough(t *testing.T) {
 	r.group(writing("A", "w"))
 	u.has("B", "w")
 }
+
+func TestAFileThatWasLeftOutCanBeSentOnPurpose(t *testing.T) {
+	r := newRig(t)
+	u := r.newUploader()
+	r.group(writing("A", "w"))
+	r.CommitLines(writing("B", "w"))
+	r.group(writing("A", "w", "new"))
+	u.has("B", "w")
+	u.begin("w", "new")
+	r.group(writing("A", "w", "new"))
+	u.has("A", "w")
+}
+
+func TestAResumedLargeFolderLandsAfterAnotherOne(t *testing.T) {
+	r := newRig(t)
+	u := r.newUploader()
+	r.group(writing("A", "w"))
+	u.begin("w") // This upload is interrupted.
+	r.newUploader().begin("w")
+	r.group(writing("B", "w"))
+	r.group(writing("A", "w"))
+	u.has("A", "w")
+	r.group(writing("B", "w")) // This one has landed already.
+	u.has("A", "w")
+}
+
+func TestADeletionIsNoLargeFoldersRepeat(t *testing.T) {
+	r := newRig(t)
+	for range 2 {
+		r.CommitLines(writing("A", "w"))
+		r.group(deletion("w"))
+		r.Want(404, "ann", "GET /ann/model/resolve/main/w", "")
+	}
+}

@@ -106,7 +106,11 @@ func (c MakeCommit) Apply(tx *catalog.Tx) (out Committed, _ error) {
 	}
 
 	if !v.doubted {
-		c.Changes = c.settleSentFiles(tx, ref.Name, head)
+		if kept := c.settleSentFiles(tx, ref.Name, head); len(kept) < len(c.Changes) {
+			// The commit must not pass for the whole request, which its user may yet send on purpose.
+			c.Changes = kept
+			next.Request = c.digest(repo)
+		}
 	}
 	if v.afterIdle {
 		// This is its upload's first commit. Retention would take a later part for more of the upload before.

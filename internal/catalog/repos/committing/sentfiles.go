@@ -34,9 +34,24 @@ const (
 
 // sentFile records what upload_large_folder has committed at one path of a ref. It counts for doubtFor.
 type sentFile struct {
-	Contents []uint64  // as in hashedChange, the newest last
-	Time     time.Time // of the newest
-	Asked    int       // the user's preuploads of the path since then that have led to no commit yet
+	Contents []sentContent // the newest last
+	Time     time.Time     // of the newest
+}
+
+// sentContent is one version of a sentFile. Each has its own count, so that the commit of one upload does not make a repeat
+// of another that has asked and has yet to commit.
+type sentContent struct {
+	Hash  uint64 // as in hashedChange
+	Asked int    // the user's preuploads of the path since this was committed that have led to no commit yet
+}
+
+// count adds to every count, down to zero.
+func (f sentFile) count(preuploads int) sentFile {
+	f.Contents = slices.Clone(f.Contents)
+	for i := range f.Contents {
+		f.Contents[i].Asked = max(f.Contents[i].Asked+preuploads, 0)
+	}
+	return f
 }
 
 var sentFiles = catalog.NewTable[sentFile](0xd3).AddedIn(catalog.V5).ByRepo() // repository, user, hash of the ref and path
@@ -84,10 +99,15 @@ func (c AskAgainAbout) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 	keys, err := Preupload(c).sentFileKeys(tx.View)
 	for _, key := range keys {
 		f, _ := sentFiles.Get(tx.View, key)
-		f.Asked++
-		sentFiles.Put(tx, key, f)
+		sentFiles.Put(tx, key, f.count(1))
 	}
 	return none, err
+}
+
+// mayBeLargeFolder reports whether upload_large_folder could have sent the request. It names no parent, and neither deletes nor copies.
+func (c MakeCommit) mayBeLargeFolder() bool {
+	return c.Summary == LargeFolderSummary && c.Parent == "" && len(c.Changes) <= mostAsked &&
+		!slices.ContainsFunc(c.Changes, func(change trees.Change) bool { return change.Kind == trees.NoEntry || change.Size < 0 })
 }
 
 // settleSentFiles updates the rows of the request's paths, and returns its changes without those that have landed already.
@@ -95,24 +115,24 @@ func (c MakeCommit) settleSentFiles(tx *catalog.Tx, ref string, head revisions.C
 	switch {
 	case c.Sender == nil || c.Sender.Shared || !tx.Has(catalog.LargeFoldersLandOnce):
 		return c.Changes
-	case c.Summary != LargeFolderSummary || c.Parent != "" || len(c.Changes) > mostAsked:
+	case !c.mayBeLargeFolder():
 		c.spendPreuploads(tx, ref)
 		return c.Changes
 	}
 	c.dropOldSentFiles(tx, ref)
 	forest := trees.NewForest(tx.View, c.Repo)
 	return slices.DeleteFunc(slices.Clone(c.Changes), func(change trees.Change) bool {
-		key, content := sentFileKey(c.Repo, c.User, ref, change.Path), contentHash(change)
+		key, content := sentFileKey(c.Repo, c.User, ref, change.Path), sentContent{Hash: contentHash(change)}
 		f, found := sentFiles.Get(tx.View, key)
 		if !found || tx.Age(f.Time, tx.Now) >= doubtFor {
 			f = sentFile{}
 		}
-		if f.Asked == 0 && slices.Contains(f.Contents, content) {
+		if slices.Contains(f.Contents, content) { // It has been committed, and not asked about since.
 			return forest.File(head.Root, change.Path).SHA256 != change.ContentSum()
 		}
-		// The count starts again, or a preupload that was abandoned would let a repeat through. An upload that loses its count so
-		// is still running, and leaving its file out is as if that had landed just before this one.
-		others := slices.DeleteFunc(f.Contents, func(other uint64) bool { return other == content })
+		// This content's count starts again, or a preupload that was abandoned would let a repeat through. If another upload of
+		// the same content loses its count so, leaving its file out is as if that had landed together with this one.
+		others := slices.DeleteFunc(f.count(-1).Contents, func(other sentContent) bool { return other.Hash == content.Hash })
 		sentFiles.Put(tx, key, sentFile{Contents: append(others[max(len(others)+1-contentsKept, 0):], content), Time: tx.Now})
 		return false
 	})
@@ -126,9 +146,8 @@ func (c MakeCommit) spendPreuploads(tx *catalog.Tx, ref string) {
 	limit := tx.WorkDone() + sentCommitWork
 	for _, path := range c.WrittenPaths() {
 		key := sentFileKey(c.Repo, c.User, ref, path)
-		if f, _ := sentFiles.Get(tx.View, key); f.Asked > 0 {
-			f.Asked--
-			sentFiles.Put(tx, key, f)
+		if f, _ := sentFiles.Get(tx.View, key); slices.ContainsFunc(f.Contents, func(c sentContent) bool { return c.Asked > 0 }) {
+			sentFiles.Put(tx, key, f.count(-1))
 		}
 		if tx.WorkDone() > limit {
 			return
