@@ -23,8 +23,8 @@ const (
 	// folderPrefix starts the cookies of listings of one folder, and treePrefix those of listings of
 	// everything at or below a path.
 	folderPrefix, treePrefix, maxListed = "gr_folder_", "gr_tree_", 32
-	// askedPrefix starts the cookies of repositories that a process has asked about. Such a cookie has no note until the
-	// next listing, and then has that listing's note and the name of a cookie for all of its revision.
+	// askedPrefix starts the cookies of repositories that a process has asked about. The next listing replaces such a cookie
+	// with one for its revision, which has that listing's note.
 	askedPrefix, maxAsked = "gr_asked_", 8
 )
 
@@ -53,12 +53,11 @@ func (p Process) NoteListed(at revisions.Commit, path string, recursive bool) {
 	if !p.mayBeBrowsing() {
 		return
 	}
-	asked, whole := p.noteIn(p.askedCookie()), p.fileKey(treePrefix, "")
-	first := p.hasCookie(p.askedCookie()) && asked == ""
+	first, firstListing, whole := p.hasCookie(p.askedCookie()), p.cookieName(askedPrefix, p.rev()), p.fileKey(treePrefix, "")
 	if recursive && path == "" && !first {
 		// This may come from list_repo_files, from which no HfFileSystem learns anything. So it counts only as being as new
 		// as the first listing.
-		if note, ok := strings.CutSuffix(asked, whole); ok && parseListing(note).isNewerThan(parseListing(p.noteIn(whole))) {
+		if note := p.noteIn(firstListing); parseListing(note).isNewerThan(parseListing(p.noteIn(whole))) {
 			p.remember(treePrefix, maxListed, whole, note)
 		}
 		return
@@ -66,7 +65,8 @@ func (p Process) NoteListed(at revisions.Commit, path string, recursive bool) {
 	p.noteFirst(at)
 	note := sightingNote(p.sighting(at)) + "." + p.noteIn(p.refusedCookie())
 	if first {
-		p.remember(askedPrefix, maxAsked, p.askedCookie(), note+whole)
+		p.deleteCookies(p.askedCookie())
+		p.remember(askedPrefix, maxAsked, firstListing, note)
 		if err := p.recordListing(at); err != nil {
 			// A read must not fail because a write did. Forked children are then judged by the token's earlier listing.
 			slog.Warn("a listing was not recorded", "request", api.RequestID(p.W), "err", err)

@@ -37,7 +37,11 @@ type reading struct {
 
 // slots returns the starts of the names of the file's two cookies, and the start of their values.
 func (v *version) slots() (names [2]string, file string) {
-	sum := sha256.Sum256([]byte(v.fileKey("", v.Request.PathValue("path"))))
+	key := v.fileKey("", v.Request.PathValue("path"))
+	if parts, rev := v.pathParts(); parts[rev-1] == "raw" {
+		key += " raw" // one who has read a file's pointer has not begun to read the file
+	}
+	sum := sha256.Sum256([]byte(key))
 	first := binary.BigEndian.Uint32(sum[:]) % readSlots
 	second := (first + 1 + binary.BigEndian.Uint32(sum[4:])%(readSlots-1)) % readSlots
 	return [2]string{fmt.Sprintf("%s%x.", slotPrefix, first), fmt.Sprintf("%s%x.", slotPrefix, second)}, fmt.Sprintf("%x.", sum[8:12])

@@ -1,6 +1,7 @@
 package pinning_test
 
 import (
+	"net/http"
 	"net/url"
 	"testing"
 	"time"
@@ -24,6 +25,26 @@ func TestAPartOfARawFileIsJudgedAsAnyOther(t *testing.T) {
 	r.Want(206, "ann", "GET"+raw, "", "Range", "bytes=100-199")
 	r.setLarge(1, "weights")
 	r.Want(412, "ann", "GET"+raw, "", "Range", "bytes=100-")
+}
+
+func TestAPointerSaysNothingAboutAReadOfItsFile(t *testing.T) {
+	const pointer = "/ann/model/raw/main/weights"
+	r := newOldRig(t)
+	readPointer := func(p process) { // ask would miss the cookies that come with the redirect
+		request := must.Get(http.NewRequest(http.MethodGet, r.URL+pointer, nil))
+		request.Header.Set("Authorization", "Bearer ann")
+		must.Get((&http.Client{Jar: p.jar}).Do(request)).Body.Close()
+	}
+	r.setLarge(1, "weights")
+	early, late := r.process(), r.process()
+	readPointer(early)
+	r.setLarge(2, "weights")
+	readPointer(late)
+	late.ask(412, "GET"+weights, nil, "Range", "bytes=100-")
+	early.ask(200, "HEAD "+pointer, nil)
+	early.ask(412, "GET "+pointer, nil, "Range", "bytes=100-119")
+	early.ask(200, "HEAD"+weights, nil)
+	early.ask(206, "GET"+weights, nil, "Range", "bytes=100-199")
 }
 
 func TestTheRustCratesGetIsRefusedIfItsFileHasTurnedLarge(t *testing.T) {
@@ -105,6 +126,26 @@ func TestALaterListingOfEverythingIsAsNewAsTheFileSystemsFirst(t *testing.T) {
 	read(412)
 	p.open().listRepoFiles()
 	read(206)
+}
+
+func TestEachRevisionHasItsOwnFirstListing(t *testing.T) {
+	r := newRig(t)
+	r.Want(200, "ann", "POST "+hubtest.Model+"/branch/dev", "{}")
+	p := r.process()
+	globAndRead := func(status int) {
+		t.Helper()
+		p.ask(200, "GET "+hubtest.Model+"/revision/dev", hubtest.Reading)
+		p.ask(200, "GET "+hubtest.Model+"/tree/dev", hubtest.Reading)
+		p.listRepoFiles()
+		p.ask(status, "GET /ann/model/resolve/main/a/shard", hubtest.Reading, "Range", "bytes=100-199")
+	}
+	r.setLarge(1, "a/shard")
+	r.setLarge(2, "a/shard")
+	p.open()
+	globAndRead(206)
+	p = r.process().open()
+	r.setLarge(3, "a/shard")
+	globAndRead(412)
 }
 
 func TestALongHeaderIsServedAfterOtherFilesHaveTakenItsCookies(t *testing.T) {
