@@ -7,6 +7,6 @@ request, which may be a squash too, and the search's own limit each count as an 
 
 ## Cost
 
-`curl -C -` cannot resume any file of a squashed branch or any that a pull request changes, nor one that was added after 1,000 commits. It can by commit id.
+`curl -C -` cannot resume any file of a squashed branch or any that a pull request changes, nor one that was added after 1,000 commits. It can by commit id. The rule for pull requests was [replaced later](squashed-pull-request-hid-a-change.md).
 
 Tests: `TestAPartIsRefusedWhereTheHistoryCannotShowThatTheFileReplacedNone` and `TestSquashingAPullRequestDoesNotHideAReplacement` in `internal/gateway/pinning`.

@@ -45,33 +45,29 @@ func (s *Server) listing(key string, build func() any) ([]byte, error) {
 	return s.listings.Get(key, func() ([]byte, error) { return marshalList(build()) })
 }
 
-// entries answers with some of a revision's entries, and if expand is set, with the commit that
+// entries returns the JSON of some of a revision's entries, and if expand is set, with the commit that
 // last changed each. selection says how the entries were chosen, and is part of the answer's key in the cache.
-func (c *call) entries(at revisions.Commit, selection string, entries []trees.TreeEntry, expand bool) (err error) {
+func (c *call) entries(at revisions.Commit, selection string, entries []trees.TreeEntry, expand bool) (body []byte, err error) {
 	var commits map[uint64]revisions.Commit
 	if expand {
 		if commits, err = c.reader().LastCommits(at, entries); err != nil {
-			return err
+			return nil, err
 		}
 		if err := useSummaries(c.Request.Context(), entries, commits); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	entries, changes, err := c.rehashed(entries...)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	entries, removed, err := c.withoutRemovedHashes(entries)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	sums := c.flag("sha256")
 	key := fmt.Sprintf("entries %d %x %d %t %t %q %s", c.repo.ID, at.Root, at.FirstSeq, expand, sums, changes+removed, selection)
-	body, err := c.listing(key, func() any { return entriesJSON(entries, commits, sums) })
-	if err != nil {
-		return err
-	}
-	return c.replyParts(body)
+	return c.listing(key, func() any { return entriesJSON(entries, commits, sums) })
 }
 
 func entriesJSON(entries []trees.TreeEntry, commits map[uint64]revisions.Commit, sums bool) []entryJSON {
@@ -120,7 +116,11 @@ func (c *call) tree() error {
 		c.linkNext(c.repo.APIPath()+"/tree/"+at.ID.String()+"/"+url.PathEscape(q.Path), list.Next)
 	}
 	c.process().NoteListed(at, q.Path, q.Recursive)
-	return c.entries(at, fmt.Sprintf("%q %q %t %d", q.Path, q.After, q.Recursive, q.Limit), list.Entries, c.flag("expand"))
+	body, err := c.entries(at, fmt.Sprintf("%q %q %t %d", q.Path, q.After, q.Recursive, q.Limit), list.Entries, c.flag("expand"))
+	if err != nil {
+		return err
+	}
+	return c.replyParts(body)
 }
 
 // pathsInfo describes the given paths. The Python client sends them as a form, and the JavaScript client as JSON.
@@ -155,6 +155,11 @@ func (c *call) pathsInfo() error {
 			found = append(found, info.Entry)
 		}
 	}
+	// The answer is made first, since NoteDescribed may wait, and a squash may remove the commit meanwhile.
+	body, err := c.entries(at, fmt.Sprintf("paths %q", req.Paths), found, req.Expand)
+	if err != nil {
+		return err
+	}
 	if len(found) == 1 && found[0].IsFile() { // This is how HfFileSystem looks up one file.
 		c.process().NoteListed(at, found[0].Name, true)
 		if req.Expand && len(req.Paths) == 1 {
@@ -163,5 +168,5 @@ func (c *call) pathsInfo() error {
 			}
 		}
 	}
-	return c.entries(at, fmt.Sprintf("paths %q", req.Paths), found, req.Expand)
+	return c.replyParts(body)
 }

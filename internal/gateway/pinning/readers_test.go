@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"granary/internal/catalog/repos/freshness"
+	"granary/internal/catalog/repos/purging"
 	"granary/internal/gateway/hub/hubtest"
+	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/pinning"
 	"granary/internal/must"
 )
@@ -87,6 +89,26 @@ func TestAnotherJavaScriptDownloadDoesNotStandInForAFetchThatIsDue(t *testing.T)
 	r.describeToJavaScript()
 	if time.Since(began) < freshness.Settling {
 		t.Error("the next version was described before the fetch had time to be refused")
+	}
+}
+
+func TestADescriptionThatWaitsOutlastsASquash(t *testing.T) {
+	r := newRig(t)
+	lastCommand := func() uint64 { return ingesttest.Get(r.Rig, purging.ListHeads{Repo: r.Ann.Repo}).LastCommand }
+	r.resize(1000)
+	r.describeToJavaScript()
+	r.resize(2000)
+	before, answer := lastCommand(), make(chan hubtest.Answer, 1)
+	go func() {
+		answer <- must.Get(r.Send("ann", "POST "+hubtest.Model+"/paths-info/main", `{"paths":["weights"],"expand":true}`,
+			"User-Agent", "node", "Content-Type", "application/json"))
+	}()
+	for lastCommand() == before && len(answer) == 0 { // until it has tried to record the description
+		time.Sleep(time.Millisecond)
+	}
+	r.squash()
+	if a := <-answer; a.StatusCode != 200 {
+		t.Errorf("status %d: %s", a.StatusCode, a.Body)
 	}
 }
 
