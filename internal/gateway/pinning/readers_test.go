@@ -1,12 +1,15 @@
 package pinning_test
 
 import (
+	"net/http"
 	"net/url"
 	"testing"
 	"time"
 
 	"granary/internal/catalog/repos/freshness"
+	"granary/internal/catalog/repos/purging"
 	"granary/internal/gateway/hub/hubtest"
+	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/pinning"
 	"granary/internal/must"
 )
@@ -24,6 +27,26 @@ func TestAPartOfARawFileIsJudgedAsAnyOther(t *testing.T) {
 	r.Want(206, "ann", "GET"+raw, "", "Range", "bytes=100-199")
 	r.setLarge(1, "weights")
 	r.Want(412, "ann", "GET"+raw, "", "Range", "bytes=100-")
+}
+
+func TestAPointerSaysNothingAboutAReadOfItsFile(t *testing.T) {
+	const pointer = "/ann/model/raw/main/weights"
+	r := newOldRig(t)
+	readPointer := func(p process) { // ask would miss the cookies that come with the redirect
+		request := must.Get(http.NewRequest(http.MethodGet, r.URL+pointer, nil))
+		request.Header.Set("Authorization", "Bearer ann")
+		must.Get((&http.Client{Jar: p.jar}).Do(request)).Body.Close()
+	}
+	r.setLarge(1, "weights")
+	early, late := r.process(), r.process()
+	readPointer(early)
+	r.setLarge(2, "weights")
+	readPointer(late)
+	late.ask(412, "GET"+weights, nil, "Range", "bytes=100-")
+	early.ask(200, "HEAD "+pointer, nil)
+	early.ask(412, "GET "+pointer, nil, "Range", "bytes=100-119")
+	early.ask(200, "HEAD"+weights, nil)
+	early.ask(206, "GET"+weights, nil, "Range", "bytes=100-199")
 }
 
 func TestTheRustCratesGetIsRefusedIfItsFileHasTurnedLarge(t *testing.T) {
@@ -69,6 +92,26 @@ func TestAnotherJavaScriptDownloadDoesNotStandInForAFetchThatIsDue(t *testing.T)
 	}
 }
 
+func TestADescriptionThatWaitsOutlastsASquash(t *testing.T) {
+	r := newRig(t)
+	lastCommand := func() uint64 { return ingesttest.Get(r.Rig, purging.ListHeads{Repo: r.Ann.Repo}).LastCommand }
+	r.resize(1000)
+	r.describeToJavaScript()
+	r.resize(2000)
+	before, answer := lastCommand(), make(chan hubtest.Answer, 1)
+	go func() {
+		answer <- must.Get(r.Send("ann", "POST "+hubtest.Model+"/paths-info/main", `{"paths":["weights"],"expand":true}`,
+			"User-Agent", "node", "Content-Type", "application/json"))
+	}()
+	for lastCommand() == before && len(answer) == 0 { // until it has tried to record the description
+		time.Sleep(time.Millisecond)
+	}
+	r.squash()
+	if a := <-answer; a.StatusCode != 200 {
+		t.Errorf("status %d: %s", a.StatusCode, a.Body)
+	}
+}
+
 func TestASquashDoesNotHideFromAForkedWorkerThatItsFileWasJustReplaced(t *testing.T) {
 	remove := hubtest.Line("deletedFile", map[string]any{"path": "weights"})
 	for name, replace := range map[string]func(*rig){
@@ -105,6 +148,26 @@ func TestALaterListingOfEverythingIsAsNewAsTheFileSystemsFirst(t *testing.T) {
 	read(412)
 	p.open().listRepoFiles()
 	read(206)
+}
+
+func TestEachRevisionHasItsOwnFirstListing(t *testing.T) {
+	r := newRig(t)
+	r.Want(200, "ann", "POST "+hubtest.Model+"/branch/dev", "{}")
+	p := r.process()
+	globAndRead := func(status int) {
+		t.Helper()
+		p.ask(200, "GET "+hubtest.Model+"/revision/dev", hubtest.Reading)
+		p.ask(200, "GET "+hubtest.Model+"/tree/dev", hubtest.Reading)
+		p.listRepoFiles()
+		p.ask(status, "GET /ann/model/resolve/main/a/shard", hubtest.Reading, "Range", "bytes=100-199")
+	}
+	r.setLarge(1, "a/shard")
+	r.setLarge(2, "a/shard")
+	p.open()
+	globAndRead(206)
+	p = r.process().open()
+	r.setLarge(3, "a/shard")
+	globAndRead(412)
 }
 
 func TestALongHeaderIsServedAfterOtherFilesHaveTakenItsCookies(t *testing.T) {
