@@ -217,6 +217,26 @@ func TestHAProxySoonStopsUsingAGatewayThatAnswersNoCheck(t *testing.T) {
 	}
 }
 
+// A new process, as after a reload, counts every gateway as up until it has checked it.
+func TestANewHAProxyLosesNoPushToAFrozenGateway(t *testing.T) {
+	binary, s := needProgram(t, "haproxy"), newSite(t)
+	s.startUnreliable().handshake.Store(int64(15 * time.Second))
+	p := s.startHAProxy(binary, "first", "", "gateway-0", "unreliable")
+	time.Sleep(600 * time.Millisecond) // the slow check has begun by then, and the quick one has not ended
+	var pushes sync.WaitGroup
+	for range 10 {
+		pushes.Go(func() {
+			resp, err := (&http.Client{Transport: p.hub.Transport}).Post(p.hub.Endpoint+"/api/whoami-v2", "", nil)
+			if err != nil {
+				t.Error(err)
+			} else if resp.Body.Close() != nil || resp.Header.Get("X-Request-Id") == "" {
+				t.Errorf("no gateway answered: %s", resp.Status)
+			}
+		})
+	}
+	pushes.Wait()
+}
+
 func TestHAProxyHasTheCompletionOfAnUploadRepeated(t *testing.T) {
 	binary, s := needProgram(t, "haproxy"), newSite(t)
 	gateway := s.startUnreliable()

@@ -1,4 +1,4 @@
-"""A gateway is frozen, and HAProxy has stopped using it. A reload then sends new pushes to it again, and they fail.
+"""HAProxy has stopped using a frozen gateway, which it reaches without TLS. A reload then sends new pushes to it again, and they fail.
 --control leaves out the reload."""
 
 import os
