@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -94,5 +95,30 @@ func TestCloseEndsWhatWaits(t *testing.T) {
 		started.Wait()
 		c.Close()
 		waiting.Wait()
+	}
+}
+
+// cutting takes half of its first write and fails it, as when a deadline passes. It takes all of any other.
+type cutting struct {
+	net.Conn
+	writes int
+}
+
+func (c *cutting) Write(p []byte) (int, error) {
+	c.writes++
+	if c.writes == 1 {
+		return len(p) / 2, os.ErrDeadlineExceeded
+	}
+	return len(p), nil
+}
+
+func TestNothingIsWrittenAfterACutRecord(t *testing.T) {
+	wire := new(cutting)
+	conn := &Conn{Conn: wire, ready: func() error { return nil }}
+	conn.out.set(make([]byte, 32))
+	for range 2 {
+		if n, err := conn.Write([]byte("data")); n != 0 || !errors.Is(err, os.ErrDeadlineExceeded) || wire.writes != 1 {
+			t.Fatalf("it sent %d bytes with %v, and the wire has had %d writes", n, err, wire.writes)
+		}
 	}
 }

@@ -2,9 +2,12 @@ package erasure
 
 import (
 	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
 	"errors"
 	"io"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -93,5 +96,20 @@ func TestStalledWritersTieUpBoundedMemory(t *testing.T) {
 	}
 	if s.expectOnlyRightBlocks(t, e, nil) != Shards || e.waiting.Load() != 0 {
 		t.Error("the writers that came later failed, or left blocks behind")
+	}
+}
+
+// A key whose tables have changed in memory seals blocks that nobody can open, and their fingerprints are right.
+func TestNoShardIsFinishedWithADamagedKey(t *testing.T) {
+	s := encode(t, StripeLen, 2000)
+	e := must.Get(s.NewEncoder(s.stored, allIndexes(), GenerationKey))
+	key := reflect.ValueOf(e.sealer.key).Elem()
+	if key.FieldByName("vector").IsNil() {
+		t.Skip("on this processor a key has only one table")
+	}
+	other := must.Get(cipher.NewGCM(must.Get(aes.NewCipher(make([]byte, 32)))))
+	*(*cipher.AEAD)(key.FieldByName("standard").Addr().UnsafePointer()) = other
+	if err := e.WriteShard(io.Discard, 0); !errors.Is(err, ErrMemory) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -256,6 +256,25 @@ func TestLineSharesRoomByUser(t *testing.T) {
 	}
 }
 
+func TestABufferIsNotReusedWhileItIsRead(t *testing.T) {
+	r, reading, done := newRig(t, 1<<30), make(chan []byte, 1), make(chan struct{})
+	defer close(done)
+	body, hash := randomBundle(1, 2)
+	must.Get(r.Put(t.Context(), Upload{Hash: hash, Len: int64(len(body)), Body: bytes.NewReader(body),
+		Checked: func(_ context.Context, b Verified) {
+			reading <- b.Body
+			<-done
+		}}))
+	held := <-reading
+	for seed := range uint64(3) {
+		other, hash := randomBundle(2+seed, 2)
+		must.Get(r.put(Flow{}, other, hash))
+		if !bytes.Equal(held, body) {
+			t.Fatal("a later upload changed the bytes under their reader")
+		}
+	}
+}
+
 func TestOneFlowLeavesMemoryForOthers(t *testing.T) {
 	m := newMemory(9 * 32 << 20)
 	gone, cancel := context.WithCancel(t.Context())
