@@ -156,6 +156,9 @@ func (x *Inventory) Take(ctx context.Context, role storage.Role, nodes []storage
 
 // takeOne compares a node with the catalog, one window at a time. If its strays cannot be dealt with, as on a disk that
 // has become read-only, it still marks all that the node lacks, and fails only afterwards.
+//
+// A host that was given up returns with all its shards as strays, and settling those can take hours. So it counts again as
+// soon as what it lacks is marked, and is then compared a second time for its strays.
 func (x *Inventory) takeOne(ctx context.Context, n storage.Node, windows iter.Seq2[window, error]) (all Findings, _ error) {
 	if err := x.folders.check(ctx, n); err != nil {
 		return all, err
@@ -185,6 +188,15 @@ func (x *Inventory) takeOne(ctx context.Context, n storage.Node, windows iter.Se
 	if unswept != nil {
 		return all, unswept
 	}
+	if isReturningHost(n) && all.Spared > 0 {
+		if err := x.health.Refresh(); err != nil {
+			return all, err
+		}
+		n.Verified = true
+		swept, err := x.takeOne(ctx, n, windows)
+		swept.Missing += all.Missing
+		return swept, err
+	}
 	// A folder of the first release gets its stamp only once nothing in it is in doubt.
 	if all.Spared == 0 && x.health.LastAnswer(n).WantsStamp {
 		if err := x.disks.Call(ctx, n, func(ctx context.Context) error { return x.tenure.Stores.Stamp(ctx, n.Peer(), n.BootID) }); err != nil {
@@ -194,6 +206,8 @@ func (x *Inventory) takeOne(ctx context.Context, n storage.Node, windows iter.Se
 	x.strays.noteSpared(n.ID, all)
 	return all, nil
 }
+
+func isReturningHost(n storage.Node) bool { return n.Role == storage.Host && !n.Verified }
 
 func (x *Inventory) recordVerified(ctx context.Context, n storage.Node) error {
 	_, err := remote.Do(ctx, x.tenure.Cluster, storage.NodesVerified{NodeStarts: map[catalog.NodeID]uint32{n.ID: n.Starts}})

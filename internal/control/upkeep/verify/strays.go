@@ -106,6 +106,8 @@ type straySweep struct {
 	*Strays
 	node   storage.Node
 	doubts []disks.Sighting // condemned pieces that could help to rebuild their generations
+	// onlyLooks makes the sweep delete nothing, and spare what it would otherwise delete or ask about.
+	onlyLooks bool
 
 	deleted, spared int
 	unclaimed       int // see Findings
@@ -124,6 +126,8 @@ func (s *straySweep) add(ctx context.Context, unlisted []piece.Info) error {
 			switch seen, g := disks.Identify(v, s.node.ID, have); {
 			case !storage.IsCondemned(v, seen.At):
 				s.orphans.Note(v, seen.At)
+			case s.onlyLooks:
+				s.spared++
 			case !seen.Stored && seen.At.Attempt <= storage.NodeByID(v, s.node.ID).Unexplained:
 				s.spared++ // another cluster may need it
 			case storage.MustStay(v, seen.At):

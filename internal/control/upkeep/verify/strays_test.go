@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,6 +32,30 @@ func TestStrayOutlivesListedShardsThatAreNotThere(t *testing.T) {
 			if got := r.OnDisk(g); got != want {
 				t.Fatalf("with %d displaced, %d good shards are left, want %d", displaced, got, want)
 			}
+		}
+	})
+}
+
+func TestAReturningHostCountsBeforeItsStraysAreSettled(t *testing.T) {
+	upkeeptest.AtEachVersion(t, func(t *testing.T, r *upkeeptest.Rig) {
+		g := r.Seal()
+		r.Displace(g, 1)
+		host := g.Shards[0].Node
+		var early, late atomic.Int64
+		for _, witness := range upkeeptest.HostsOf(g)[1:] {
+			r.Intercept(t, witness, func(http.ResponseWriter, *http.Request) bool {
+				if r.Picture().Node(host).Verified {
+					late.Add(1)
+				} else {
+					early.Add(1)
+				}
+				return false
+			})
+		}
+		r.TakeStock(host)
+		if early.Load() > 0 || late.Load() == 0 || r.PiecesOn(host) > 0 {
+			t.Errorf("others were asked %d times before the host counted, and %d times after, and %d strays are left",
+				early.Load(), late.Load(), r.PiecesOn(host))
 		}
 	})
 }

@@ -47,11 +47,11 @@ func (x *Inventory) stagedWindows() (func(context.Context, storage.Node) iter.Se
 }
 
 // compare lists one window of a node: it marks what the node lacks, and deletes its strays. A failure over the strays
-// goes into unswept, and once that is set they are left alone.
+// goes into unswept, and once that is set they are left alone. So are those of a host that does not count yet.
 func (x *Inventory) compare(ctx context.Context, n storage.Node, w window, unswept *error) (found Findings, err error) {
 	want := w.pieces
 	var absent, back []storage.Location
-	strays := &straySweep{Strays: x.strays, node: n}
+	strays := &straySweep{Strays: x.strays, node: n, onlyLooks: isReturningHost(n)}
 	defer func() { found.Strays, found.Spared, found.Unclaimed = strays.deleted, strays.spared, strays.unclaimed }()
 	listing, cancel := context.WithTimeout(ctx, disks.ListTime)
 	defer cancel()
