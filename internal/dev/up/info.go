@@ -12,8 +12,13 @@ package up
 
 import (
 	"encoding/json"
+	"errors"
+	"net"
 	"os"
 	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
 )
 
 // Info is the content of cluster.json.
@@ -37,10 +42,24 @@ type Node struct {
 	Domain  string `json:"domain,omitempty"`
 }
 
-// ReadInfo reads the cluster.json of the cluster running in dir.
+// ReadInfo reads the cluster.json in dir. An `up` that was killed leaves that file behind.
 func ReadInfo(dir string) (info Info, err error) {
 	err = readJSON(filepath.Join(dir, "cluster.json"), &info)
 	return info, err
+}
+
+// isLeftOver reports whether the `up` that wrote the file has ended without removing it. The file of a cluster that
+// was started in another way names no supervisor.
+func (info Info) isLeftOver() bool {
+	address, ok := strings.CutPrefix(info.Supervisor, "http://")
+	if !ok {
+		return false
+	}
+	conn, err := net.DialTimeout("tcp", address, time.Second)
+	if err == nil {
+		conn.Close()
+	}
+	return errors.Is(err, syscall.ECONNREFUSED)
 }
 
 func readJSON(path string, v any) error {

@@ -30,7 +30,7 @@ type Sim struct {
 // OpenSim finds the cluster that runs in dir.
 func OpenSim(dir string) (*Sim, error) {
 	info, err := ReadInfo(dir)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && info.isLeftOver() {
 		return nil, fmt.Errorf("no cluster is running in %s: start one with `granary up --dir %[1]s`", dir)
 	} else if err != nil {
 		return nil, err

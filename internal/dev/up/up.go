@@ -146,9 +146,12 @@ func (s *supervisor) boot(ctx context.Context) (err error) {
 		if l.Token, err = node.AdminToken(ctx, client); err != nil {
 			return err
 		}
-		if err := l.save(s.Dir); err != nil {
-			return err
-		}
+	}
+	for _, m := range l.role("host") {
+		m.Added = true
+	}
+	if err := l.save(s.Dir); err != nil {
+		return err
 	}
 	start := time.Now()
 	if err := s.await(ctx, func(ctx context.Context) error { return checkUpgraded(ctx, client, time.Since(start)) }); err != nil {
@@ -166,6 +169,11 @@ func checkUpgraded(ctx context.Context, client *remote.Client, waited time.Durat
 	return client.Version().Allows(catalog.Latest)
 }
 
+func (m *member) isAmong(nodes []storage.Node) bool {
+	return slices.ContainsFunc(nodes, func(n storage.Node) bool { return n.Name == m.Name })
+}
+
+// addHosts adds the hosts that are new in the layout.
 func (s *supervisor) addHosts(ctx context.Context, client *remote.Client) error {
 	known, err := remote.Read(ctx, client, storage.ListNodes{})
 	if err != nil {
@@ -173,7 +181,7 @@ func (s *supervisor) addHosts(ctx context.Context, client *remote.Client) error 
 	}
 	var add storage.AddNodes
 	for _, m := range s.layout.role("host") {
-		if !slices.ContainsFunc(known, func(n storage.Node) bool { return n.Name == m.Name }) {
+		if !m.Added && !m.isAmong(known) {
 			add.Nodes = append(add.Nodes, storage.Node{Name: m.Name, Role: storage.Host, URL: s.layout.peer(m).URL, Domain: m.Domain})
 		}
 	}
@@ -226,12 +234,17 @@ func (s *supervisor) checkMembersUp(ctx context.Context, client *remote.Client, 
 	if err != nil {
 		return err
 	}
+	known, err := remote.Read(ctx, client, storage.ListNodes{})
+	if err != nil {
+		return err
+	}
 	states := map[string]leaderapi.NodeState{}
 	for _, n := range st.Nodes {
 		states[n.Name] = n.State
 	}
 	for _, m := range s.layout.Members {
 		switch state := states[m.Name]; {
+		case m.Role == "host" && !m.isAmong(known): // it was removed
 		case m.Role == "control", state == leaderapi.Up, state == leaderapi.Sick, state == leaderapi.Unwritable:
 		case (state == leaderapi.Verifying || state == leaderapi.Unknown || state == leaderapi.WrongFolder) && waited > 10*time.Second:
 		default:

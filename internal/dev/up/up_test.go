@@ -5,11 +5,17 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/remote/remotetest"
+	"granary/internal/catalog/storage"
 	"granary/internal/must"
+	"granary/internal/node"
+	"granary/internal/rpc"
 )
 
 func TestReservedPortActsDeadButIsNotFree(t *testing.T) {
@@ -85,5 +91,32 @@ func TestControlNodesGetTheRepairFlags(t *testing.T) {
 		if flags["host-lost-after"] != c.lost || flags["repair-bandwidth"] != c.bandwidth {
 			t.Errorf("want %s and %s in %v", c.lost, c.bandwidth, flags)
 		}
+	}
+}
+
+func TestTheFileOfAKilledUpIsNoRunningCluster(t *testing.T) {
+	var port int
+	reserved := must.Get(Reserve([]*int{&port}))
+	defer reserved.Release()
+	dir := t.TempDir()
+	must.Do(writeJSON(filepath.Join(dir, keyFile), node.ClusterKey(rpc.NewSecret(), node.Peers{{Name: "control-0", URL: loopbackURL(port)}}), 0))
+	must.Do(writeJSON(filepath.Join(dir, "cluster.json"), Info{Supervisor: loopbackURL(port)}, 0))
+	if _, err := OpenSim(dir); err == nil || !strings.Contains(err.Error(), "no cluster is running") {
+		t.Errorf("with no supervisor, got %v", err)
+	}
+	l := must.Get(net.Listen("tcp", loopback(port)))
+	defer l.Close()
+	if _, err := OpenSim(dir); err != nil {
+		t.Errorf("with a supervisor, got %v", err)
+	}
+}
+
+func TestARemovedHostIsNotAddedAgain(t *testing.T) {
+	client := remotetest.New(t).Client(t, "control-0")
+	s := &supervisor{layout: &layout{Members: []*member{
+		{Name: "removed", Role: "host", Port: 1, Added: true}, {Name: "new", Role: "host", Port: 2}}}}
+	must.Do(s.addHosts(t.Context(), client))
+	if got := must.Get(remote.Read(t.Context(), client, storage.ListNodes{})); len(got) != 1 || got[0].Name != "new" {
+		t.Errorf("the catalog has %v", got)
 	}
 }
