@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"granary/internal/catalog/storage"
 	"granary/internal/client/admincall"
 	"granary/internal/control/leaderapi"
 	"granary/internal/gateway/admin"
@@ -67,6 +68,9 @@ func (c *drainCmd) await(ctx context.Context, left *atomic.Int64) error {
 			progress = time.Now()
 		}
 		switch still := time.Since(progress); {
+		case sum > 0 && stuck == sum && still > stuckFor && !slices.ContainsFunc(busy, isNoLiveStager):
+			return fmt.Errorf("%s cannot move, because a running stager hands its pieces only to hosts, and too few can take them; "+
+				"the drain goes on if that changes. Bring hosts back or add some", count(stuck, "piece"))
 		case sum > 0 && stuck == sum && still > stuckFor:
 			return fmt.Errorf("%s cannot move, because their bundles or backups are lost or no other host may take them; the drain goes on if that changes. "+
 				"Bring hosts back or add some, or upload again the files that 'granary fsck' names. "+
@@ -76,4 +80,8 @@ func (c *drainCmd) await(ctx context.Context, left *atomic.Int64) error {
 			fmt.Fprintf(os.Stderr, "Still %s left after another %v. 'granary status' says what is slow or failing.\n", count(sum, "piece"), remindEvery)
 		}
 	}
+}
+
+func isNoLiveStager(n leaderapi.NodeStatus) bool {
+	return n.Role != storage.Stager || n.State != leaderapi.Up
 }
