@@ -239,6 +239,9 @@ func (s *Store) checkFile(ctx context.Context, f xet.File, bundles map[xet.Hash]
 		}
 		d.Terms[i] = files.Term{Bundle: index, Start: t.Start, End: t.End, Size: t.Size}
 		d.Size += int64(t.Size)
+		if t.Listed {
+			d.Sent.Add(int(index))
+		}
 		if from := max(t.Start, counted[index]); t.Listed && from < t.End {
 			d.NewBytes += int64(t.Size) * int64(t.End-from) / int64(t.End-t.Start)
 			counted[index] = t.End
