@@ -183,8 +183,10 @@ func TestALeaderRefusesAFolderOfAnotherCluster(t *testing.T) {
 		for i := range 3 {
 			c.boot(i, true, c.peers)
 		}
-		for range 2 + 30*i { // the second makes the first one's result durable
-			c.set("founded", fmt.Sprint(1+i))
+		c.set("founded", fmt.Sprint(1+i))
+		c.settle()
+		for round := range 1 + 30*i { // A change that a node has synced makes the result of the one before durable.
+			c.set("round", fmt.Sprint(round))
 			c.settle()
 		}
 		c.kill(0)

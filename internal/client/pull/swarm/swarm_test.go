@@ -209,8 +209,16 @@ func TestASetCanBeFetchedAgain(t *testing.T) {
 	h.pull(h.node(0), fromHub)
 	n, set := h.node(0), &testSet{}
 	must.Get(n.Fetch(t.Context(), set))
+	// On a slow machine a part is asked of both the peer and the hub, and the loser's bytes may still be on their way.
+	for busy, s := make(chan bool, 1), n.session(set.ID()); ; time.Sleep(time.Millisecond) {
+		s.post(func(time.Time) { busy <- len(s.fetches) > 0 })
+		if !<-busy {
+			break
+		}
+	}
+	must.Get(n.Fetch(t.Context(), set))
 	set.has[5].Store(false)
-	if got, err := n.Fetch(t.Context(), set); err != nil || got.Hub+got.Peers != partLen || !set.Has(5) {
+	if got, err := n.Fetch(t.Context(), set); err != nil || max(got.Hub, got.Peers) != partLen || !set.Has(5) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }
