@@ -17,13 +17,32 @@ The fixes were timed together, so the causes below are inferred. Every run is gi
 A rough push's median is about 9% longer, and the rest is within the spread. On that fleet some host is always down, so pushes meet
 [the rules on down nodes](bugs/sent-bytes-dropped-for-dead-hosts.md).
 
+With the later fixes, at 7dc4d906, every figure's runs overlap:
+
+| | Fourth release | Fixed |
+|---|---|---|
+| Calm, median push | 0.91, 0.99, 1.11 | 0.97, 1.00, 0.92 |
+| Calm, slowest | 1.42, 1.40, 1.62 | 1.52, 1.71, 1.38 |
+| Rough, median | 0.92, 1.01, 0.91 | 0.83, 0.99, 0.97 |
+| Rough, slowest | 1.96, 1.96, 2.17 | 1.73, 1.90, 1.52 |
+
+The same runs then timed single operations by release 2.9 of the stock client, on a cluster from `granary up`:
+
+| | Fourth release | Fixed |
+|---|---|---|
+| 200 commits of under 1 kB from one process | 3.70, 3.74, 3.76 | 3.67, 4.47, 4.25 |
+| `hf upload` of a new GiB | 4.45, 4.47, 4.47 | 4.27, 4.63, 4.78 |
+| `hf download` of it | 1.62, 1.53, 1.73 | 1.43, 1.67, 1.70 |
+| `granary pull --local-dir` of it | 3.08, 3.08, 3.08 | 3.08, 3.09, 3.09 |
+| 500 reads of 64 KiB by branch with `HfFileSystem` | 1.67, 1.48, 1.67 | 1.45, 1.78, 1.61 |
+
 An earlier series, at d91f7c10 with `--parts rough --pushes 32 --seed 7`, was worse. Its medians were 1.12, 0.97 and 0.96 before, and 1.35, 1.34 and 1.31 after.
 Its slowest pushes took 1.93, 1.44 and 1.95 before, and 2.01, 2.13 and 2.35 after. In each run of the fixed code the machine's cores waited about 200 s in all for
 their host, against 9 to 38 s in the others. That did not recur, and is not explained.
 
 ## Single operations
 
-These ran in that earlier series, so its waits may have lengthened the second column. They used a cluster from `granary up` and release 2.9 of the stock client.
+These ran in the series at d91f7c10, so its waits may have lengthened the second column. They used a cluster from `granary up` and release 2.9 of the stock client.
 
 | | Fourth release | Fixed | Why |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Changes that held memory and waited for more stood still for 15 s
 
-**Found by** the session that wrote [the budget](../budgets.md), which is a model.
+**Found by** the model that wrote [the budget](../budgets.md).
 
 **How it showed.** In a test: two changes of one user each held 45 MiB and asked for 50 more. Neither moved until one timed out, and their user's new requests waited behind them.
 

@@ -1,6 +1,6 @@
 # On very slow links, audits and repairs missed their deadlines every time
 
-**Found by** the session that wrote [Reading when every host is slow](../a-slow-fleet.md), which is a model.
+**Found by** the model that wrote [Reading when every host is slow](../a-slow-fleet.md).
 
 **How it showed.** With every host at 6 kB/s and four of them dead, a bundle of 4 MiB stayed degraded, and `fsck --deep` called its file lost.
 
