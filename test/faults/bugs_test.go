@@ -74,7 +74,7 @@ var plantedBugs = []struct {
 		{"if s.sent && Damaged(s.err) {", "if false {"}}},
 	{name: "a plain download follows the branch as it moves", breaks: RightBytes, edits: []edit{
 		{"stock && (e.Kind != trees.Large || !p.offerXet(", "stock && false && (e.Kind != trees.Large || !p.offerXet("},
-		{"CheckGet(at revisions.Commit, e trees.TreeEntry) error {\n\tif !p.revCanMove() {", "CheckGet(at revisions.Commit, e trees.TreeEntry) error {\nif true {"}}},
+		{"CheckGet(at revisions.Commit, e trees.TreeEntry) error {\n\tif !p.revCanMove()", "CheckGet(at revisions.Commit, e trees.TreeEntry) error {\nif true"}}},
 	{name: "an outage lets the stock client use its old copy", breaks: NeverOlder, edits: []edit{
 		{"case e.temporary():\n\t\tlookup.", "case false:\n\t\tlookup."}}},
 	{name: "a commit goes on after its client has hung up", breaks: NeverOlder, edits: []edit{
