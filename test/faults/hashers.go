@@ -137,7 +137,7 @@ func (r *run) failDuringCheck(ctx context.Context, c *claimant, f hasherFault, m
 	if err := errors.Join(err, undo()); err != nil {
 		return false, err
 	}
-	r.await(ctx, "every node is ready", r.ready)
+	r.await(context.WithoutCancel(ctx), "every node is ready", r.ready) // the pushes may have used up this try's minute
 	return after > before, speedUp()
 }
 

@@ -84,11 +84,19 @@ func (w *watcher) resolveNew(ctx context.Context, files map[savedFile]bool) erro
 	return nil
 }
 
-// resolveAll makes the next checkDurable cover every saved file, and not only those that it can resolve soon.
-func (w *watcher) resolveAll(ctx context.Context) error {
+// resolveAll makes the next checkDurable cover all of these files that are still saved, and not only those that it can resolve soon.
+func (w *watcher) resolveAll(ctx context.Context, files map[savedFile]bool) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.resolveNew(ctx, w.saved())
+	return w.resolveStillSaved(ctx, files)
+}
+
+// resolveStillSaved drops from files those that are no longer saved, and resolves the others. A caller that tries again with
+// the same files therefore comes to an end, however fast the workload adds and deletes others.
+func (w *watcher) resolveStillSaved(ctx context.Context, files map[savedFile]bool) error {
+	still := w.saved()
+	maps.DeleteFunc(files, func(f savedFile, _ bool) bool { return !still[f] })
+	return w.resolveNew(ctx, files)
 }
 
 // checkDurable looks once for a saved file with neither 3 copies nor 30 shards,
@@ -137,9 +145,7 @@ func (w *watcher) checkDurable(ctx context.Context) []Violation {
 func (w *watcher) checkWhole(ctx context.Context, files map[savedFile]bool) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	still := w.saved()
-	maps.DeleteFunc(files, func(f savedFile, _ bool) bool { return !still[f] })
-	if err := w.resolveNew(ctx, files); err != nil {
+	if err := w.resolveStillSaved(ctx, files); err != nil {
 		return err
 	}
 	found, whole := w.disks.list(false, census{}), map[uint64]bool{}
