@@ -72,7 +72,7 @@ test-units:
 # These would take too long under the race detector.
 test-simulations: test-orders test-largest test-plans
 test-orders:
-	$(NICE) go test ./internal/catalog/interleave -run RandomOrders -orders 3000
+	$(NICE) go test -timeout 20m ./internal/catalog/interleave -run RandomOrders -orders 3000
 test-largest:
 	$(NICE) go test ./internal/catalog -run "LargestFile|LargeHonest"
 test-plans:
