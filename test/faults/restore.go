@@ -86,8 +86,10 @@ func (r *run) backUp(ctx context.Context) error {
 func (r *run) savedGenerations(ctx context.Context) []uint64 {
 	w := r.watcher
 	w.forget()
-	files := w.saved()
-	r.await(ctx, "the catalog knows every saved file", func(ctx context.Context) error { return w.resolveAll(ctx, files) })
+	for range 2 { // the second pass takes the files that were saved during the first
+		files := w.saved()
+		r.await(ctx, "the catalog knows every saved file", func(ctx context.Context) error { return w.resolveAll(ctx, files) })
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Values(w.gens))...))))

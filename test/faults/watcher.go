@@ -88,7 +88,7 @@ func (w *watcher) resolveNew(ctx context.Context, files map[savedFile]bool) erro
 func (w *watcher) resolveAll(ctx context.Context, files map[savedFile]bool) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.resolveStillSaved(ctx, files)
+	return w.resolveStillSaved(ctx, maps.Clone(files)) // a deletion that is under way may yet be refused
 }
 
 // resolveStillSaved drops from files those that are no longer saved, and resolves the others. A caller that tries again with
