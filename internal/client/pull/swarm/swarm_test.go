@@ -205,22 +205,16 @@ func TestAFullDiskEndsTheFetch(t *testing.T) {
 }
 
 func TestASetCanBeFetchedAgain(t *testing.T) {
-	h := newHub(t)
-	h.pull(h.node(0), fromHub)
-	n, set := h.node(0), &testSet{}
-	must.Get(n.Fetch(t.Context(), set))
-	// On a slow machine a part is asked of both the peer and the hub, and the loser's bytes may still be on their way.
-	for busy, s := make(chan bool, 1), n.session(set.ID()); ; time.Sleep(time.Millisecond) {
-		s.post(func(time.Time) { busy <- len(s.fetches) > 0 })
-		if !<-busy {
-			break
+	synctest.Test(t, func(t *testing.T) { // On this clock no peer is late, so no part is asked for twice.
+		h := newHub(t)
+		h.pull(h.node(0), fromHub)
+		n, set := h.node(0), &testSet{}
+		must.Get(n.Fetch(t.Context(), set))
+		set.has[5].Store(false)
+		if got, err := n.Fetch(t.Context(), set); err != nil || got.Hub+got.Peers != partLen || !set.Has(5) {
+			t.Errorf("got %+v, %v", got, err)
 		}
-	}
-	must.Get(n.Fetch(t.Context(), set))
-	set.has[5].Store(false)
-	if got, err := n.Fetch(t.Context(), set); err != nil || max(got.Hub, got.Peers) != partLen || !set.Has(5) {
-		t.Errorf("got %+v, %v", got, err)
-	}
+	})
 }
 
 func TestLingeringEndsWithTheNeedOrTheLimit(t *testing.T) {
