@@ -5,7 +5,7 @@ package retention
 // The hub is not told where a checkpoint ends, and a job that keeps dying can leave the very commits of a healthy one. So only two
 // things count as a later checkpoint:
 //
-//   - A commit that a tag holds. The user has said that it is whole.
+//   - A commit that a tag holds. The user has said that it is whole. See taggedSeries for when two tags are two checkpoints.
 //   - One upload that writes the same files as the earlier checkpoint can have written, in however many pieces. If that checkpoint
 //     was whole, so is this one, unless the job now has more files and sends them separately. So such uploads no longer count once
 //     the branch has had a checkpoint in pieces. They count again after the next tag.
@@ -161,12 +161,15 @@ type checkpoint struct {
 // isAsLarge compares the sizes of two checkpoints. That of a pickle or of a compressed file varies a little.
 func isAsLarge(bytes, other int64) bool { return bytes >= other-other/100 }
 
+// isMostOf reports whether some bytes are at least nine tenths of others.
+func isMostOf(bytes, other int64) bool { return bytes >= other-other/10 }
+
 // replaces reports whether a checkpoint takes the place of an earlier one that has the same roles.
 func (c checkpoint) replaces(earlier checkpoint, hasSteps bool) bool {
 	if hasSteps && earlier.step != nil {
 		return slices.Compare(c.step, earlier.step) > 0 && isAsLarge(c.bytes, earlier.bytes)
 	}
-	if c.bytes < earlier.bytes-earlier.bytes/10 { // the job may have sent files that a full disk had cut short
+	if !isMostOf(c.bytes, earlier.bytes) { // the job may have sent files that a full disk had cut short
 		return false
 	}
 	// A checkpoint also has the files that it did not need to write, and a deletion may have taken those.
@@ -177,7 +180,6 @@ func (c checkpoint) replaces(earlier checkpoint, hasSteps bool) bool {
 type successors struct {
 	last     int
 	hasSteps bool // the branch's uploads are named after more than one step
-	tagged   map[catalog.SHA256]bool
 	uploaded map[catalog.SHA256]bool
 	byRoles  map[catalog.SHA256]*series
 	roles    []catalog.SHA256 // its keys
@@ -242,17 +244,23 @@ func (s *successors) replace(earlier checkpoint) bool {
 // judge goes back through a branch's uploads, and keeps those that N later checkpoints have not replaced. Only those that stay count
 // against earlier ones, so the answer is the same after the others have been purged.
 func (w lastWalk) judge(branch string, h *history) {
-	later := successors{w.last, h.hasSteps(), map[catalog.SHA256]bool{}, map[catalog.SHA256]bool{}, map[catalog.SHA256]*series{}, nil}
+	later := successors{w.last, h.hasSteps(), map[catalog.SHA256]bool{}, map[catalog.SHA256]*series{}, nil}
+	tags := taggedSeries{last: w.last, seen: map[catalog.SHA256]bool{}}
 	inPieces, doubt, newer := h.inPieces(), Doubt{Branch: branch}, 0
 	first := slices.IndexFunc(h.uploads, func(u upload) bool { return u.fresh > 0 })
+	var mostLost int64
+	for _, u := range h.uploads {
+		mostLost = max(mostLost, u.lost)
+	}
 	for i, u := range slices.Backward(h.uploads) {
-		if len(later.tagged) >= w.last || w.ctx.Err() != nil {
+		if tags.replace(mostLost) || w.ctx.Err() != nil {
 			break
 		}
+		isReplaced := tags.replace(u.lost)
 		if u.tagged {
-			later.tagged[w.shapeOf(u.own).contents] = true
+			tags.add(u, w.shapeOf(u.own).contents)
 		}
-		if !u.endless && len(later.byRoles) > 0 && later.replace(checkpoint{w.shapeOf(u.pieces), u.tree}) {
+		if isReplaced || !u.endless && len(later.byRoles) > 0 && later.replace(checkpoint{w.shapeOf(u.pieces), u.tree}) {
 			continue
 		}
 		w.keep(u.own.to)

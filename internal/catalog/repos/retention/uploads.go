@@ -28,6 +28,7 @@ type upload struct {
 	lost      int64 // the size of those that have left the branch since
 	overwrote bool  // one of them took the place of another
 	tagged    bool  // a tag holds one of the commits from its last until the next upload of weights
+	replaced  int64 // if so, the size of the large files that the tag before had and this one lacks
 
 	// If it is the last piece of a checkpoint, pieces has all that this checkpoint can have written. endless says that it may be more.
 	pieces  span
@@ -60,6 +61,9 @@ type history struct {
 	// asTagged says that the branch still has all the large files of the last tagged upload. A further tag then holds the same
 	// checkpoint with something added, such as an export, and does not count again.
 	asTagged bool
+	// The branch had atTag uploads when it was last tagged. lostSinceTag is the size of the files of those that have left it since.
+	atTag        int
+	lostSinceTag int64
 }
 
 type presence struct {
@@ -103,7 +107,9 @@ func (h *history) add(c revisions.Commit, changes []trees.Difference, tagged boo
 		return
 	}
 	if i := h.lastOfWeights(); i >= 0 {
-		h.uploads[i].tagged, h.asTagged = true, true
+		u := &h.uploads[i]
+		u.tagged, u.replaced = true, u.replaced+h.lostSinceTag
+		h.asTagged, h.atTag, h.lostSinceTag = true, len(h.uploads), 0
 	}
 }
 
@@ -129,6 +135,9 @@ func (h *history) applyRemovals(changes []trees.Difference) {
 		} else {
 			delete(h.large, d.Old.SHA256)
 			h.uploads[p.upload].lost += max(d.Old.Size, 1)
+			if p.upload < h.atTag {
+				h.lostSinceTag += max(d.Old.Size, 1)
+			}
 			h.sealed, h.asTagged, h.mostLost = true, false, max(h.mostLost, d.Old.Size)
 		}
 	}
