@@ -6,7 +6,7 @@
 
 **Cause.** Any file of a tenth the size of the weights passed for a new checkpoint. So would an export in another format.
 
-**Fix.** A further tag counts only once a large file has left the branch. A picture of that size which is replaced between the tags still counts.
+**Fix.** A further tag counts only once a large file has left the branch. A picture of that size which was replaced between the tags [still counted](a-changing-picture-counted-as-checkpoints.md).
 
 ## Cost
 

@@ -122,6 +122,7 @@ func TestDisksThatWereAwayCountAgainWithoutRepair(t *testing.T) {
 	c := start(t)
 	cp, _ := placed(t, c)
 	hosts := c.Names("host")
+	must(t, c.Sim("drop-caches")) // or a kept copy would save the file
 	// The stagers cannot reach the hosts, so no shard can be read or rebuilt.
 	must(t, c.Partition(c.Names("stager"), hosts, false))
 	must(t, c.Kill(hosts...))

@@ -7,11 +7,13 @@ import (
 	"path/filepath"
 	"testing"
 
+	"granary/internal/control/leaderapi"
 	"granary/test/cluster"
 )
 
 func loseEveryShard(t *testing.T, c *cluster.Cluster) {
 	t.Helper()
+	must(t, c.Sim("drop-caches")) // or a kept copy would save the file
 	must(t, c.Wipe(c.Names("host")...))
 	must(t, c.Revive("host"))
 	await(t, c, func(s cluster.Status) bool { return s.Bundles.Lost > 0 })
@@ -48,6 +50,18 @@ func TestUploadingLostTextFilesAgainHealsEveryRepository(t *testing.T) {
 		granary(t, c, "fsck")
 		loseEveryShard(t, c)
 	}
+}
+
+func TestAKeptCopySavesABundleThatHasLostEveryShard(t *testing.T) {
+	c := start(t)
+	w := pushWeights(t, c, "model")
+	await(t, c, cluster.Whole)
+	must(t, c.Wipe(c.Names("host")...))
+	must(t, c.Revive("host"))
+	awaitStatus(t, c, func(s leaderapi.Status) bool {
+		return s.Repair.ShardsRebuilt >= 20 && s.Bundles.Lost+s.Bundles.Degraded == 0
+	})
+	w.pull()
 }
 
 func TestOperatorGivesUpHostsThatLookLikeACutInTheNetwork(t *testing.T) {

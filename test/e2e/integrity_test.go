@@ -170,6 +170,7 @@ func TestDrainOfAHostWithAShardOfALostBundle(t *testing.T) {
 	w := pushWeights(t, c, "model")
 	await(t, c, cluster.Whole)
 	hosts := w.bundle().Hosts
+	must(t, c.Sim("drop-caches")) // or a kept copy would save the file
 	must(t, c.Kill(hosts[:21]...))
 	await(t, c, func(s cluster.Status) bool { return s.Bundles.Lost > 0 })
 

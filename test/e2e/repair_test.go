@@ -201,6 +201,7 @@ func TestAuditsFindRottingAndLyingHosts(t *testing.T) {
 func TestFsckNamesLostFilesAndTheyReturnWithTheirHosts(t *testing.T) {
 	c := start(t)
 	cp, _ := placed(t, c)
+	must(t, c.Sim("drop-caches")) // or a kept copy would save the file
 	must(t, c.Sim("set", "host", "--corrupt", "1"))
 	granary(t, c, "fsck") // they still list their shards
 	_, err := c.Granary("fsck", "--deep")
@@ -362,6 +363,7 @@ func TestUploadingALostFileAgainHealsIt(t *testing.T) {
 	c := start(t)
 	cp, _ := placed(t, c)
 	hosts := c.Names("host")
+	must(t, c.Sim("drop-caches")) // or a kept copy would save the file
 	must(t, c.Wipe(hosts...))
 	must(t, c.Revive(hosts...))
 	await(t, c, func(s cluster.Status) bool { return s.Bundles.Lost == s.Bundles.Placed })

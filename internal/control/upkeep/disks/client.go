@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"granary/internal/control/upkeep/fleet"
 	"granary/internal/control/upkeep/tenure"
 	"granary/internal/format/bundle"
+	"granary/internal/kept"
 	"granary/internal/piece"
 	"granary/internal/shardio"
 )
@@ -38,11 +40,12 @@ var ErrUnlisted = errors.New("the node does not list its pieces")
 type Client struct {
 	tenure  *tenure.Tenure
 	picture func() *fleet.Picture
+	kept    *kept.Client
 }
 
 // NewClient returns a Client that learns from the latest picture which nodes are up.
 func NewClient(t *tenure.Tenure, picture func() *fleet.Picture) *Client {
-	return &Client{tenure: t, picture: picture}
+	return &Client{tenure: t, picture: picture, kept: kept.NewClient(t.Cluster.RPC, func() *remote.Roster { return picture().Roster })}
 }
 
 // Call tries a call to a node a few times, and gives up as soon as probes find the node down.
@@ -110,4 +113,13 @@ func (c *Client) ReadCopy(ctx context.Context, ref bundle.Ref, at storage.Locati
 	defer body.Close()
 	stored := make([]byte, ref.Len())
 	return stored, bundle.ReadStored(ref, body, stored)
+}
+
+// ReadKept reads a whole kept copy, and checks it against its chunk table.
+func (c *Client) ReadKept(ctx context.Context, ref bundle.Ref) (stored []byte, err error) {
+	err = c.kept.Read(ctx, ref, 0, int(ref.Len()), func(body io.Reader) error {
+		stored = make([]byte, ref.Len())
+		return bundle.ReadStored(ref, body, stored)
+	})
+	return stored, err
 }

@@ -37,10 +37,10 @@ type Strays interface {
 	SparedCount() int64
 }
 
-// Rescuer brings back lost bundles from pieces that repair has replaced.
+// Rescuer brings back lost bundles from their kept copies, or from pieces that repair has replaced.
 //
-// Such a piece is condemned, and can never be listed again, because an order to delete it may be on its way. But
-// inventories spare it while its bundle is weak, and it can be read. A rescue reads a lost bundle from such pieces, and
+// A replaced piece is condemned, and can never be listed again, because an order to delete it may be on its way. But
+// inventories spare it while its bundle is weak, and it can be read. A rescue reads the lost bundle, and
 // writes enough shards under a new attempt for repair to do the rest.
 type Rescuer struct {
 	tenure   *tenure.Tenure
@@ -102,7 +102,7 @@ func (r *Rescuer) rescueAll(ctx context.Context, gens []uint64) error {
 	defer r.rescuing.Release(1)
 	nodes, witnesses := r.mayHaveStrays(), r.disks.Witnesses()
 	for _, gen := range gens {
-		if len(nodes) == 0 || ctx.Err() != nil {
+		if ctx.Err() != nil {
 			break
 		}
 		r.tenure.LogFailure("rescuing a lost bundle", r.rescue(ctx, gen, nodes, witnesses))
@@ -118,7 +118,7 @@ func (r *Rescuer) mayHaveStrays() []storage.Node {
 	})
 }
 
-// rescue asks the nodes for unlisted pieces of one generation, and rewrites it from them if they are enough.
+// rescue rewrites one generation, if it is lost and can be read. nodes are those to ask for unlisted pieces.
 func (r *Rescuer) rescue(ctx context.Context, gen uint64, nodes []storage.Node, witnesses *disks.Witnesses) error {
 	ctx, cancel := context.WithTimeout(ctx, rescueTime)
 	defer cancel()
@@ -134,7 +134,7 @@ func (r *Rescuer) rescue(ctx context.Context, gen uint64, nodes []storage.Node, 
 				}
 			}
 		}
-	}); err != nil || len(strays) == 0 {
+	}); err != nil || g.Ref.Gen == 0 {
 		return err
 	}
 	p := r.surveyor.picture()
@@ -143,9 +143,11 @@ func (r *Rescuer) rescue(ctx context.Context, gen uint64, nodes []storage.Node, 
 		return nil
 	}
 	hosts := r.disks.Shards()
-	stored, err := r.readWithStrays(ctx, hosts, g, strays)
-	if stored == nil {
-		return err
+	stored, err := r.disks.ReadKept(ctx, g.Ref)
+	if err != nil {
+		if stored, err = r.readWithStrays(ctx, hosts, g, strays); stored == nil {
+			return err
+		}
 	}
 	return r.writeAnew(ctx, hosts, g, stored, write[:min(len(write), storage.ShardsNeeded)])
 }
@@ -213,7 +215,7 @@ func (r *Rescuer) writeAnew(ctx context.Context, hosts *shardio.Fleet, g storage
 	_, err = remote.Do(ctx, r.tenure.Cluster, storage.RecordPieces{Outcomes: []storage.Outcome{{Attempt: attempt, Gen: g.Ref.Gen, Receipts: placed.Receipts}}})
 	r.surveyor.changes.NoteChange()
 	if cmp.Or(failure, err) == nil {
-		slog.Info("rescued a lost bundle from pieces that repair had replaced", "generation", g.Ref.Gen)
+		slog.Info("rescued a lost bundle", "generation", g.Ref.Gen)
 	}
 	return errors.Join(failure, err)
 }
