@@ -10,7 +10,7 @@
 
 ## Cost
 
-After an `<svg>` or `<math>` that never closes, words in angle brackets are dropped again.
+After an `<svg>` or `<math>` that has attributes and never closes, words in angle brackets are dropped again.
 
 ## Tests
 

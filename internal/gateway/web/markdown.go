@@ -91,7 +91,7 @@ func (d document) render(source string) template.HTML {
 	if doc := parseIfAffordable(src); doc != nil && linkBytes(doc) <= most/maxEscaping {
 		var out bytes.Buffer
 		_ = markdown.Renderer().Render(&out, src, doc) // writing to a Buffer cannot fail
-		if fitted, whole := d.fit(cleaner.SanitizeReader(d.spellOutTags(&out)), most); whole {
+		if fitted, whole := d.fit(cleaner.SanitizeReader(d.spellOutTags(out.Bytes())), most); whole {
 			return template.HTML(fitted)
 		}
 	}

@@ -3,6 +3,7 @@ package web
 import (
 	"bytes"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -16,31 +17,44 @@ var shownElements = strings.Fields(`a abbr acronym area article aside b bdi bdo 
 	strong sub summary sup table tbody td tfoot th thead time tr tt u ul var wbr`)
 
 // isWord reports whether a tag is to be shown as it was typed. People write words such as <unk> in angle brackets, which the
-// cleaner would drop, and for some all that follows. In a file, a tag that HTML knows is taken to be markup for another site.
-// So is any tag in a drawing or a formula, which have names of their own.
-func (d document) isWord(name []byte, inDrawing bool) bool {
+// cleaner would drop, and for some all that follows. In a file, a tag that HTML knows is taken to be markup for another site,
+// unless it stands alone. So is any tag in a drawing or a formula, which have names of their own.
+func (d document) isWord(name []byte, inDrawing, alone bool) bool {
 	isComment := d.locate == nil
-	return !slices.Contains(shownElements, string(name)) && (isComment || !inDrawing && atom.Lookup(name) == 0)
+	return !slices.Contains(shownElements, string(name)) && (isComment || !inDrawing && (alone || atom.Lookup(name) == 0))
+}
+
+var endTag = regexp.MustCompile(`</[a-zA-Z0-9]+`)
+
+// closedIn returns the known names that have an end tag in some HTML.
+func closedIn(text []byte) map[atom.Atom]bool {
+	closed := map[atom.Atom]bool{}
+	for at := endTag.FindIndex(text); at != nil; at = endTag.FindIndex(text) {
+		closed[atom.Lookup(bytes.ToLower(text[at[0]+2:at[1]]))], text = true, text[at[1]:]
+	}
+	return closed
 }
 
 // spellOutTags escapes the tags in HTML that are words.
-func (d document) spellOutTags(in io.Reader) io.Reader {
+func (d document) spellOutTags(in []byte) io.Reader {
 	var out bytes.Buffer
+	closed := closedIn(in)
 	drawings := 0 // how many svg and math elements are open
-	for tokens := html.NewTokenizer(in); ; {
+	for tokens := html.NewTokenizer(bytes.NewReader(in)); ; {
 		kind := tokens.Next()
 		raw := string(tokens.Raw()) // TagName changes its case
-		name, _ := tokens.TagName()
-		if element := atom.Lookup(name); element == atom.Svg || element == atom.Math {
+		name, hasAttributes := tokens.TagName()
+		element := atom.Lookup(name)
+		alone := kind == html.StartTagToken && !hasAttributes && !closed[element]
+		if name != nil && d.isWord(name, drawings > 0, alone) {
+			raw = html.EscapeString(raw)
+			tokens.NextIsNotRawText()
+		} else if element == atom.Svg || element == atom.Math {
 			if kind == html.StartTagToken {
 				drawings++
 			} else if kind == html.EndTagToken && drawings > 0 {
 				drawings--
 			}
-		}
-		if name != nil && d.isWord(name, drawings > 0) {
-			raw = html.EscapeString(raw)
-			tokens.NextIsNotRawText()
 		}
 		out.WriteString(raw)
 		if kind == html.ErrorToken {

@@ -141,13 +141,15 @@ func TestACardsDrawingsAndFormulasAreNoWords(t *testing.T) {
 func TestCardsAreCleanedAndLinked(t *testing.T) {
 	card := (&webPage{Repo: repos.Repo{Name: "a/b"}, Rev: "v/1"}).document("README.md")
 	for source, want := range map[string]string{
-		"[x](docs/a%20b.md#top)":              `href="/a/b/blob/v%2F1/docs/a%20b.md#top"`,
-		"![x](./plot.png)":                    `src="/a/b/resolve/v%2F1/plot.png"`,
-		`<img src="../../../logout" alt="x">`: `src="/a/b/resolve/v%2F1/logout"`,
-		"[x](https://example.com/a)":          `href="https://example.com/a"`,
-		"|a|\n|-:|\n|1|":                      `<td align="right">1</td>`,
-		"<details><summary>x</summary>":       "<details><summary>",
-		"<center>an <unk></center>":           "an &lt;unk&gt;",
+		"[x](docs/a%20b.md#top)":                   `href="/a/b/blob/v%2F1/docs/a%20b.md#top"`,
+		"![x](./plot.png)":                         `src="/a/b/resolve/v%2F1/plot.png"`,
+		`<img src="../../../logout" alt="x">`:      `src="/a/b/resolve/v%2F1/logout"`,
+		"[x](https://example.com/a)":               `href="https://example.com/a"`,
+		"|a|\n|-:|\n|1|":                           `<td align="right">1</td>`,
+		"<details><summary>x</summary>":            "<details><summary>",
+		"<center>an <unk></center>":                "an &lt;unk&gt;",
+		"a <name>, <title> or <svg> <s1> **ends**": "a &lt;name&gt;, &lt;title&gt; or &lt;svg&gt; &lt;s1&gt; <strong>ends</strong>",
+		"a<STYLE>p{}</Style>b<font size=2>c":       "<p>abc</p>",
 	} {
 		if got := string(card.render(source)); !strings.Contains(got, want) {
 			t.Errorf("%q became %s", source, got)

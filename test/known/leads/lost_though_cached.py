@@ -1,10 +1,9 @@
-"""A bundle that has lost 21 shards is not rebuilt from a stager's kept copy or a gateway's cache, which have it whole.
+"""A bundle that has lost 21 shards is not rebuilt from a gateway's cache, which has it whole.
 
 This is beyond the 20 hosts that are promised. Right: while the hub can still give the whole file, it saves it, so that the file
 outlasts the caches. --control destroys 20 hosts.
 """
 
-import glob
 import time
 
 import rig
@@ -14,6 +13,7 @@ def scenario(c):
     c.setup()
     c.push("admin/m", "model.bin", size=3 << 20)
     c.placed()
+    c.drop_caches()
     if c.unreadable():
         raise rig.RigError("unreadable at the start")
     gone = c.bundles("admin/m", "model.bin")[0]["hosts"][: 20 if rig.CONTROL else 21]
@@ -22,9 +22,8 @@ def scenario(c):
     time.sleep(30)
     checked = c.run("fsck", "--deep", check=False)
     time.sleep(10)
-    kept = [f for n in c.names("stager") for f in glob.glob(c.dir(n) + "/kept/**/*", recursive=True)]
     served = not c.unreadable()
-    rig.say(checked.out, "\nkept:", len(kept), "served:", served)
+    rig.say(checked.out, "\nserved:", served)
     c.drop_caches()
     if bad := c.unreadable(timeout=70):
         return (
