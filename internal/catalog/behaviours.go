@@ -165,6 +165,8 @@ const (
 	AgendasAreStored = V5
 	// DeletedTagsHoldForTheGrace keeps a squash from releasing the commits of deleted tags, and has cleanup go through those in steps.
 	DeletedTagsHoldForTheGrace = V5
+	// SquashesReportApart has gateways give each squash a request, so that it reports only what it frees: see trash/reports.go.
+	SquashesReportApart = V5
 	// NewIDsSpareRefs keeps a new commit id, or an imported one, from starting with the name of a branch or tag.
 	NewIDsSpareRefs = V5
 	// ProposalsStayApart keeps outsiders' bytes apart from the owner's through an undelete, a move, and the closing of one of

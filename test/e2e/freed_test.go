@@ -31,6 +31,20 @@ for copy in copies:
     assert (freed["freedFiles"], freed["freedBytes"]) == (count, count * 16), freed`)
 }
 
+func TestSquashesAtOnceReportTheirOwnFiles(t *testing.T) {
+	c := start(t)
+	hubCall(t, c.Client(cluster.Current), manyFilesScript+`
+from concurrent.futures import ThreadPoolExecutor
+from huggingface_hub.utils import build_hf_headers
+api.create_branch(repo, branch="side", revision=api.list_repo_commits(repo)[-1].commit_id)
+api.create_commit(repo, [CommitOperationAdd(f"old/{i}.bin", os.urandom(16)) for i in range(500)], commit_message="Add", revision="side")
+api.delete_folder("old", repo, revision="side")
+def squash(branch):
+    return get_session().post(f"{api.endpoint}/api/models/{repo}/super-squash/{branch}", headers=build_hf_headers(), json={}, timeout=120).json()["freedFiles"]
+freed = list(ThreadPoolExecutor(2).map(squash, ["main", "side"]))
+assert freed == [count, 500], freed`)
+}
+
 func TestGCFailsIfRetentionGivesUp(t *testing.T) {
 	c := start(t)
 	hubCall(t, c.Client(cluster.Current), manyFilesScript)

@@ -3,9 +3,11 @@ package hub
 import (
 	"cmp"
 	"html"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/repos/branching"
 	"granary/internal/catalog/repos/browsing"
 	"granary/internal/catalog/repos/largefiles"
@@ -103,13 +105,30 @@ func (c *call) commits() error {
 // squash replaces a branch's history by one commit, and then frees, step by step, the files that only the old commits
 // had.
 func (c *call) squash(req struct{ Message string }) error {
-	id, err := api.Do(c.Lookup, branching.Squash{User: c.caller.ID, Repo: c.repo.ID, Branch: c.rev(), Summary: cmp.Or(req.Message, "Squash "+c.rev())})
-	var freed largefiles.Freed
-	for step := (trash.Reclaimed{More: true}); err == nil && step.More; freed.Add(step.Freed) {
-		step, err = api.Do(c.Lookup, trash.Reclaim{User: c.caller.ID, Repo: c.repo.ID})
+	cmd := branching.Squash{User: c.caller.ID, Repo: c.repo.ID, Branch: c.rev(), Summary: cmp.Or(req.Message, "Squash "+c.rev())}
+	if c.Cluster.Has(catalog.SquashesReportApart) {
+		cmd.Request = rand.Uint64() | 1
+		// Earlier changes are finished first. Otherwise a branch that was just deleted could be the last to let go of
+		// history that it shared with this one, and the squash would not count those files.
+		if _, err := c.reclaim(cmd.Request); err != nil {
+			return err
+		}
 	}
+	id, err := api.Do(c.Lookup, cmd)
+	if err != nil {
+		return err
+	}
+	freed, err := c.reclaim(cmd.Request)
 	if err != nil {
 		return err
 	}
 	return c.reportFreed(freed, object{"commitId": id.String()})
+}
+
+// reclaim removes all that the repository's refs no longer reach, and returns how much of it the request's squash has freed.
+func (c *call) reclaim(request uint64) (freed largefiles.Freed, err error) {
+	for step := (trash.Reclaimed{More: true}); err == nil && step.More; freed.Add(step.Freed) {
+		step, err = api.Do(c.Lookup, trash.Reclaim{User: c.caller.ID, Repo: c.repo.ID, Request: request})
+	}
+	return freed, err
 }

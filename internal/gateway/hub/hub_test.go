@@ -316,3 +316,19 @@ func TestPurgedFileIsGoneFromOldRevisions(t *testing.T) {
 		t.Error("a client would skip uploading the file again")
 	}
 }
+
+// Which of two waiting commits is removed first depends on their ids, so there are many rounds.
+func TestASquashCountsHistoryThatADeletedBranchShared(t *testing.T) {
+	r := hubtest.New(t)
+	for round := range 12 {
+		r.PutLarge("main", "old.bin", r.Upload(fmt.Sprint("shared ", round)))
+		r.Want(200, "ann", "POST "+hubtest.Model+"/branch/side", "{}")
+		r.PutLarge("side", "side.bin", r.Upload(fmt.Sprint("side ", round)))
+		r.CommitLines(hubtest.Line("deletedFile", map[string]any{"path": "old.bin"}))
+		r.Want(200, "ann", "DELETE "+hubtest.Model+"/branch/side", "")
+		freed := r.Want(200, "ann", "POST "+hubtest.Model+"/super-squash/main", "{}")
+		if got := hubtest.Decode[struct{ FreedFiles, FreedBytes int }](freed); got.FreedFiles != 1 || got.FreedBytes != len(fmt.Sprint("shared ", round)) {
+			t.Fatalf("in round %d it reports %s", round, freed.Body)
+		}
+	}
+}

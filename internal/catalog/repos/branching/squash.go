@@ -26,15 +26,27 @@ type Squash struct {
 	Repo    catalog.RepoID
 	Branch  string
 	Summary string
+	// Request is a random number, by which trash.Reclaim tells what this squash frees from what other changes do.
+	Request uint64 `cbor:",omitzero" since:"5"`
 }
 
 // Apply implements Command.
 func (c Squash) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
+	id, err := c.squash(tx)
+	if err == nil && c.Request != 0 {
+		trash.StartReport(tx, c.Repo, c.Request)
+	}
+	return id, err
+}
+
+func (c Squash) squash(tx *catalog.Tx) (gitobj.Oid, error) {
 	repo, ref, err := committing.Target(tx.View, c.User, c.Repo, c.Branch, false)
 	if err != nil {
 		return gitobj.Oid{}, err
 	}
-	trash.StartReport(tx, c.Repo)
+	if c.Request == 0 {
+		trash.StartSharedReport(tx, c.Repo)
+	}
 	if strings.HasPrefix(ref.Name, refname.PullPrefix) && tx.Has(catalog.PullsOwnTheirCommits) {
 		if tx.Has(catalog.OpeningsAreRecorded) {
 			freshness.NoteRefReassigned(tx, c.Repo, ref.Name) // its history will not show that any commit is missing

@@ -9,14 +9,15 @@ import (
 
 // ReleaseStep removes queued objects until the step is spent, and reports whether any are left. remove deletes an
 // object's contents and returns the objects that it referred to. Those are removed in turn if nothing else refers to them.
-func ReleaseStep(tx *catalog.Tx, repo catalog.RepoID, remove func(Object) (children []Object)) (more bool) {
+// remove is also told the request to which the object is attributed, or zero.
+func ReleaseStep(tx *catalog.Tx, repo catalog.RepoID, remove func(o Object, request uint64) (children []Object)) (more bool) {
 	d := newDescent(tx, repo, unreferenced)
 	d.notesLeft = tx.Has(catalog.ReleasesNoteWhatStays)
 	return d.run(func(o Object) bool {
 		if k := catalog.IDKey(repo).Bytes(o); left.Has(tx.View, k) {
 			left.Delete(tx, k)
 		}
-		for _, child := range remove(o) {
+		for _, child := range remove(o, d.origin.Request) {
 			if d.add(child, -1) == 0 {
 				d.stack = append(d.stack, child)
 			}
@@ -28,7 +29,7 @@ func ReleaseStep(tx *catalog.Tx, repo catalog.RepoID, remove func(Object) (child
 // QueueForCopy adds a reference to an object that a duplicate does not have yet, and queues the object for CopyStep.
 func QueueForCopy(tx *catalog.Tx, duplicate catalog.RepoID, o Object) {
 	Retain(tx, duplicate, o)
-	uncopied.Put(tx, catalog.IDKey(duplicate).Bytes(o), struct{}{})
+	uncopied.Put(tx, catalog.IDKey(duplicate).Bytes(o), queued{})
 }
 
 // CopyStep copies queued objects until the step is spent, and reports whether any are left. store copies an object's
@@ -57,8 +58,9 @@ func CopyStep(tx *catalog.Tx, duplicate catalog.RepoID, store func(Object) (chil
 type descent struct {
 	tx      *catalog.Tx
 	repo    catalog.RepoID
-	waiting catalog.Table[struct{}]
+	waiting catalog.Table[queued]
 	stack   []Object
+	origin  queued           // the row of the waiting object from which everything on the stack descends
 	counts  map[string]int64 // by object
 	staying int              // how many of those are above zero
 	visits  int
@@ -69,7 +71,7 @@ type descent struct {
 // descentVisits is the most objects that one step visits.
 const descentVisits = 1024
 
-func newDescent(tx *catalog.Tx, repo catalog.RepoID, waiting catalog.Table[struct{}]) *descent {
+func newDescent(tx *catalog.Tx, repo catalog.RepoID, waiting catalog.Table[queued]) *descent {
 	return &descent{tx: tx, repo: repo, waiting: waiting, counts: map[string]int64{}}
 }
 
@@ -105,12 +107,13 @@ func (d *descent) add(o Object, delta int64) int64 {
 // It reports whether any objects are still waiting.
 func (d *descent) run(visit func(Object) (again bool)) (more bool) {
 	var later []Object
-	for k := range d.waiting.Scan(d.tx.View, catalog.IDKey(d.repo), nil) {
+	for k, row := range d.waiting.Scan(d.tx.View, catalog.IDKey(d.repo), nil) {
 		if d.spent() {
 			more = true
 			break
 		}
 		d.waiting.Delete(d.tx, k)
+		d.origin = row
 		for d.stack = append(d.stack, Object(k[8:])); len(d.stack) > 0 && !d.spent(); d.visits++ {
 			o := d.stack[len(d.stack)-1]
 			d.stack = d.stack[:len(d.stack)-1]
@@ -119,9 +122,11 @@ func (d *descent) run(visit func(Object) (again bool)) (more bool) {
 			}
 		}
 	}
-	later = append(later, d.stack...)
 	for _, o := range later {
-		d.waiting.Put(d.tx, catalog.IDKey(d.repo).Bytes(o), struct{}{})
+		d.waiting.Put(d.tx, catalog.IDKey(d.repo).Bytes(o), queued{})
+	}
+	for _, o := range d.stack {
+		d.waiting.Put(d.tx, catalog.IDKey(d.repo).Bytes(o), d.origin)
 	}
 	for _, o := range slices.Sorted(maps.Keys(d.counts)) {
 		t, k := Object(o).counter(d.repo)
@@ -134,5 +139,5 @@ func (d *descent) run(visit func(Object) (again bool)) (more bool) {
 			left.Put(d.tx, catalog.IDKey(d.repo).Str(o), d.tx.Now)
 		}
 	}
-	return more || len(later) > 0
+	return more || len(later)+len(d.stack) > 0
 }

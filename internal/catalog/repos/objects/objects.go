@@ -50,11 +50,16 @@ func (o Object) Kind() byte { return o[0] }
 // ID is the commit's id, the page's id, or the SHA-256 of the blob or file.
 func (o Object) ID() []byte { return o[1:] }
 
+// queued is the row of an object that waits for a step.
+type queued struct {
+	Request uint64 `cbor:",omitzero" since:"5"` // see Attribute
+}
+
 var (
-	objectCounts = catalog.NewTable[int64](0x51)    // repository, object other than a file
-	fileCounts   = catalog.NewTable[int64](0x1e)    // repository, SHA-256: how many tree entries name the file
-	unreferenced = catalog.NewTable[struct{}](0x52) // repository, object that waits for ReleaseStep
-	uncopied     = catalog.NewTable[struct{}](0x57) // repository, object that waits for CopyStep
+	objectCounts = catalog.NewTable[int64](0x51)  // repository, object other than a file
+	fileCounts   = catalog.NewTable[int64](0x1e)  // repository, SHA-256: how many tree entries name the file
+	unreferenced = catalog.NewTable[queued](0x52) // repository, object that waits for ReleaseStep
+	uncopied     = catalog.NewTable[queued](0x57) // repository, object that waits for CopyStep
 )
 
 // left has a row for each commit, page and file that has outlived an object which referred to it.
@@ -84,8 +89,8 @@ func (o Object) counter(repo catalog.RepoID) (catalog.Table[int64], catalog.Key)
 func Retain(tx *catalog.Tx, repo catalog.RepoID, o Object) {
 	t, k := o.counter(repo)
 	n, _ := t.Get(tx.View, k)
-	if queued := catalog.IDKey(repo).Bytes(o); n == 0 && unreferenced.Has(tx.View, queued) {
-		unreferenced.Delete(tx, queued)
+	if place := catalog.IDKey(repo).Bytes(o); n == 0 && unreferenced.Has(tx.View, place) {
+		unreferenced.Delete(tx, place)
 	}
 	t.Put(tx, k, n+1)
 }
@@ -98,15 +103,23 @@ func Release(tx *catalog.Tx, repo catalog.RepoID, o Object) {
 		panic("catalog: released an object that nothing refers to")
 	case 1:
 		t.Delete(tx, k)
-		unreferenced.Put(tx, catalog.IDKey(repo).Bytes(o), struct{}{})
+		unreferenced.Put(tx, catalog.IDKey(repo).Bytes(o), queued{})
 	default:
 		t.Put(tx, k, n-1)
 	}
 }
 
+// Attribute records which request has released an object, if the object is waiting to be removed.
+// ReleaseStep passes the request on to everything that it removes as a result.
+func Attribute(tx *catalog.Tx, repo catalog.RepoID, o Object, request uint64) {
+	if k := catalog.IDKey(repo).Bytes(o); unreferenced.Has(tx.View, k) {
+		unreferenced.Put(tx, k, queued{Request: request})
+	}
+}
+
 // QueueForRelease queues an object that has just been stored and that nothing refers to yet.
 func QueueForRelease(tx *catalog.Tx, repo catalog.RepoID, o Object) {
-	unreferenced.Put(tx, catalog.IDKey(repo).Bytes(o), struct{}{})
+	unreferenced.Put(tx, catalog.IDKey(repo).Bytes(o), queued{})
 }
 
 // IsReferenced reports whether anything refers to the object.

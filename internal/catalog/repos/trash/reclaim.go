@@ -1,6 +1,9 @@
 package trash
 
 import (
+	"maps"
+	"slices"
+
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
@@ -21,18 +24,11 @@ func init() { catalog.RegisterCommand(catalog.V1, "Reclaim", Reclaim{}) }
 type Reclaim struct {
 	User catalog.UserID
 	Repo catalog.RepoID
+	// Request is that of the squash to report on. Nothing is reported if there has been no such squash.
+	Request uint64 `cbor:",omitzero" since:"5"`
 }
 
-// unreported has a row from a squash until the last Reclaim that follows it. Background steps remove objects meanwhile too,
-// so every step adds what it frees to the row, and each Reclaim reports and empties it.
-var unreported = catalog.NewTable[largefiles.Freed](0xa7).AddedIn(catalog.V4) // repository
-
-// StartReport makes the Reclaim steps that follow report all that the repository frees from now on.
-func StartReport(tx *catalog.Tx, repo catalog.RepoID) {
-	unreported.Put(tx, catalog.IDKey(repo), largefiles.Freed{})
-}
-
-// Reclaimed is what one step did, and what background steps have freed since the one before.
+// Reclaimed is what a squash has freed since the last Reclaim, whichever steps removed the files.
 type Reclaimed struct {
 	largefiles.Freed
 	More bool
@@ -47,11 +43,15 @@ func (c Reclaim) Apply(tx *catalog.Tx) (Reclaimed, error) {
 		return Reclaimed{More: true}, nil
 	}
 	out, k := ReclaimStep(tx, c.Repo), catalog.IDKey(c.Repo)
+	if c.Request != 0 {
+		out.Freed = takeReport(tx, c.Repo, c.Request, out.More)
+		return out, nil
+	}
 	if all, reporting := unreported.Get(tx.View, k); reporting {
 		out.Freed = all
 	}
 	if out.More {
-		StartReport(tx, c.Repo)
+		StartSharedReport(tx, c.Repo)
 	} else {
 		unreported.Delete(tx, k)
 	}
@@ -91,9 +91,17 @@ func reclaim(tx *catalog.Tx, id catalog.RepoID) (out Reclaimed) {
 	if HelpPurges(tx, id) {
 		return Reclaimed{More: true}
 	}
-	out.More = objects.ReleaseStep(tx, id, func(o objects.Object) []objects.Object {
-		return removeObject(tx, id, o, &out.Freed)
+	byRequest := map[uint64]largefiles.Freed{}
+	out.More = objects.ReleaseStep(tx, id, func(o objects.Object, request uint64) []objects.Object {
+		freed := byRequest[request]
+		children := removeObject(tx, id, o, &freed)
+		byRequest[request] = freed
+		return children
 	})
+	for _, request := range slices.Sorted(maps.Keys(byRequest)) {
+		out.Add(byRequest[request])
+		addToReport(tx, id, request, byRequest[request])
+	}
 	if all, reporting := unreported.Get(tx.View, catalog.IDKey(id)); reporting {
 		all.Add(out.Freed)
 		unreported.Put(tx, catalog.IDKey(id), all)

@@ -21,7 +21,7 @@ func Discard(tx *catalog.Tx, repo catalog.RepoID) {
 
 // Erase deletes this package's rows of a repository that is gone for good. It returns true if the step was spent first.
 func Erase(tx *catalog.Tx, repo catalog.RepoID) (more bool) {
-	return doomed.EraseRepo(tx, repo) || finishedUndos.EraseRepo(tx, repo)
+	return doomed.EraseRepo(tx, repo) || finishedUndos.EraseRepo(tx, repo) || reports.EraseRepo(tx, repo)
 }
 
 // Tidy is the background work of this package, apart from ReclaimAll. It reports whether it stopped because the step was spent.
