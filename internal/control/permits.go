@@ -26,7 +26,7 @@ var permits = map[rpc.Role][]string{
 		ListLargeFiles GetLargeFiles ContinuePurge HelpPurges FinishedUndo ListDiscussions GetDiscussion
 		ReadTrail ListUndoable AbandonUndo ListProtections HistoryRoots GetRule GetQuota ListQuotas GetRemovals FindUndo FirstRemoved FilterGone GetLastCleanup
 
-		GetAccount ListAccounts RevokeSecrets ListTokens Identify KnownTokens ClaimDevice DeviceAnswered NameScopes ListGroups SignIn IsPrivateName CheckNaming MayBePublished`)),
+		GetAccount ListAccounts RevokeSecrets ListTokens Identify KnownTokens ClaimDevice DeviceAnswered ApprovalSerial NameScopes ListGroups SignIn IsPrivateName CheckNaming MayBePublished`)),
 }
 
 // These commands of a gateway also need a user's token: see users.go.

@@ -24,6 +24,8 @@ type approval struct {
 	Expires  time.Time
 	Lifetime time.Duration // how long the token lasts, counted from the approval
 
+	// Serial tells this answer from earlier ones to the same code. It goes into the token, so a revoked one never comes back.
+	Serial uint64 `cbor:",omitzero" since:"5"`
 	// GivenWith is the id of the token that the user answered with. The approval ends with that token.
 	GivenWith uint64 `cbor:",omitzero" since:"5"`
 	// Collected says that the device has asked since, and Token is the id of the token that it was given, if any. The
@@ -48,6 +50,7 @@ func init() {
 	catalog.RegisterCommand(catalog.V1, "ApproveDevice", ApproveDevice{})
 	catalog.RegisterCommand(catalog.V1, "ClaimDevice", ClaimDevice{})
 	catalog.RegisterQuery(catalog.V1, "DeviceAnswered", DeviceAnswered{})
+	catalog.RegisterQuery(catalog.V5, "ApprovalSerial", ApprovalSerial{})
 }
 
 // UserCode is what a person confirms for the device with this secret.
@@ -101,7 +104,7 @@ func (c ApproveDevice) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 	}
 	a := approval{User: c.User, ReadOnly: c.ReadOnly, Denied: c.Deny, Expires: tx.Now.Add(DeviceWindow), Lifetime: lifetime}
 	if tx.Has(catalog.ApprovalsAreFollowed) {
-		a.GivenWith = tx.Bearer().Token
+		a.Serial, a.GivenWith = tx.Meta().LastCommand, tx.Bearer().Token
 	}
 	approvals.Put(tx, code, a)
 	return none, nil
@@ -174,6 +177,15 @@ func (q DeviceAnswered) Run(v *catalog.View) (bool, error) {
 	return ok && (!q.Waiting || !a.Collected), nil
 }
 
+// ApprovalSerial gives a number that differs for each answer to a code. It is zero for an answer from before version 5, or for none.
+type ApprovalSerial struct{ Code string }
+
+// Run implements Query.
+func (q ApprovalSerial) Run(v *catalog.View) (uint64, error) {
+	a, _ := approvals.Get(v, catalog.Key(q.Code))
+	return a.Serial, nil
+}
+
 // ClaimDevice exchanges an approval for one token. It may come again with the same Hash, since an answer can be lost.
 type ClaimDevice struct {
 	Code string
@@ -181,6 +193,8 @@ type ClaimDevice struct {
 	// Secret is the device's secret, from which Code is derived. The code alone must not be enough, since it is
 	// shown on screens and in URLs.
 	Secret string `cbor:",omitzero" since:"3"`
+	// Serial is the ApprovalSerial that went into the token, if any did. The claim is refused with Expired if the code has been answered again since.
+	Serial uint64 `cbor:",omitzero" since:"5"`
 }
 
 // Apply reports whether Hash is now a token.
@@ -192,6 +206,9 @@ func (c ClaimDevice) Apply(tx *catalog.Tx) (bool, error) {
 	if !ok || tx.Now.After(a.Expires) {
 		approvals.Delete(tx, catalog.Key(c.Code))
 		return false, nil
+	}
+	if c.Serial != 0 && c.Serial != a.Serial {
+		return false, catalog.Refuse(catalog.Expired, "this code has been answered again")
 	}
 	if a.Collected {
 		t, live := tokens.Get(tx.View, c.Hash[:])

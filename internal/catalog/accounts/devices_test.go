@@ -24,7 +24,7 @@ func TestOneUserCannotUseUpDeviceLogins(t *testing.T) {
 		t.Errorf("one user has %d approvals waiting", accepted)
 	}
 	// Both a claim and an expiry give the user room again.
-	catalogtest.Do(r, accounts.ClaimDevice{accounts.UserCode("0"), accounts.HashToken("device"), "0"})
+	catalogtest.Do(r, accounts.ClaimDevice{Code: accounts.UserCode("0"), Hash: accounts.HashToken("device"), Secret: "0"})
 	catalogtest.Do(r, accounts.ApproveDevice{User: greedy, Code: accounts.UserCode("next")})
 	catalogtest.Refuses(r, catalog.Invalid, accounts.ApproveDevice{User: greedy, Code: accounts.UserCode("later")})
 	r.Now = r.Now.Add(accounts.DeviceWindow + time.Second)
@@ -38,9 +38,9 @@ func TestTheCodeAloneCollectsNoToken(t *testing.T) {
 	r, code := catalogtest.New(t), accounts.UserCode("laptop")
 	catalogtest.Do(r, accounts.ApproveDevice{User: r.Admin, Code: code})
 	for _, secret := range []string{"", code, "phone"} {
-		catalogtest.Refuses(r, catalog.Forbidden, accounts.ClaimDevice{code, accounts.HashToken("other"), secret})
+		catalogtest.Refuses(r, catalog.Forbidden, accounts.ClaimDevice{Code: code, Hash: accounts.HashToken("other"), Secret: secret})
 	}
-	if !catalogtest.Do(r, accounts.ClaimDevice{code, accounts.HashToken("device"), "laptop"}) {
+	if !catalogtest.Do(r, accounts.ClaimDevice{Code: code, Hash: accounts.HashToken("device"), Secret: "laptop"}) {
 		t.Error("the device got no token")
 	}
 }
@@ -84,4 +84,12 @@ func TestADeviceThatLostItsAnswerGetsTheSameToken(t *testing.T) {
 	if h.claim("token") {
 		t.Error("the device's secret outlived its approval")
 	}
+}
+
+func TestALateClaimCannotUseANewApproval(t *testing.T) {
+	r, code := catalogtest.New(t), accounts.UserCode("laptop")
+	catalogtest.Do(r, accounts.ApproveDevice{User: r.Admin, Code: code})
+	late := accounts.ClaimDevice{Code: code, Hash: accounts.HashToken("first"), Secret: "laptop", Serial: catalogtest.Ask(r, accounts.ApprovalSerial{Code: code})}
+	catalogtest.Do(r, accounts.ApproveDevice{User: r.Admin, Code: code})
+	catalogtest.Refuses(r, catalog.Expired, late)
 }

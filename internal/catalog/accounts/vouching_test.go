@@ -139,7 +139,7 @@ func TestTheCatalogItselfBoundsWhatATokenMakes(t *testing.T) {
 	approve := accounts.ApproveDevice{User: session.User, Code: accounts.UserCode("device")}
 	must.Do(create("ann", "laptop", 0))
 	must.Get(send(h, "ann", approve))
-	must.Get(send(h, "", accounts.ClaimDevice{approve.Code, accounts.HashToken("device"), "device"}))
+	must.Get(send(h, "", accounts.ClaimDevice{Code: approve.Code, Hash: accounts.HashToken("device"), Secret: "device"}))
 	h.wait(time.Hour)
 	must.Do(create("laptop", "job", 3650*day))
 	for _, token := range []string{"laptop", "device", "job"} {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/gateway/api"
 )
@@ -14,17 +15,21 @@ import (
 // Its user_code parameter holds the code.
 const DevicePage = "/login/device"
 
-// derive makes a login's token from the device's code, so that every poll gets the same one, in whatever order they arrive.
-// The catalog's log has only the secret, from which the token cannot be found.
-func derive(deviceCode string) (secret, token string) {
-	return fmt.Sprintf("%x", sha256.Sum256([]byte("secret "+deviceCode))), api.TokenFrom("token " + deviceCode)
+// deviceSecret is what the catalog's log has of a device's code. The token cannot be found from it.
+func deviceSecret(deviceCode string) string {
+	return fmt.Sprintf("%x", sha256.Sum256([]byte("secret "+deviceCode)))
+}
+
+// deviceToken makes a login's token from the device's code and the approval's serial. So every poll of one approval
+// gets the same token, in whatever order they arrive, and a new approval gives a new one.
+func deviceToken(deviceCode string, serial uint64) string {
+	return api.TokenFrom(fmt.Sprintf("token %d %s", serial, deviceCode))
 }
 
 // startDeviceLogin gives a device its own code, and the shorter one and the page that it should show to the person.
 func startDeviceLogin(w http.ResponseWriter, r *http.Request) error {
 	deviceCode := rand.Text() + rand.Text()
-	secret, _ := derive(deviceCode)
-	code, page := accounts.UserCode(secret), api.BaseURL(r)+DevicePage
+	code, page := accounts.UserCode(deviceSecret(deviceCode)), api.BaseURL(r)+DevicePage
 	w.Header().Set("Cache-Control", "no-store")
 	return api.JSON(w, http.StatusOK, object{
 		"device_code": deviceCode, "user_code": code, "interval": 1, "expires_in": int(accounts.DeviceWindow.Seconds()),
@@ -40,15 +45,23 @@ func (s server) finishDeviceLogin(w http.ResponseWriter, r *http.Request) error 
 	if r.PostFormValue("grant_type") != "urn:ietf:params:oauth:grant-type:device_code" {
 		return api.Invalid("unsupported_grant_type")
 	}
-	secret, token := derive(r.PostFormValue("device_code"))
+	deviceCode := r.PostFormValue("device_code")
+	secret := deviceSecret(deviceCode)
 	l, code := s.lookup(r), accounts.UserCode(secret)
 	if answered, err := api.Fresh(l, accounts.DeviceAnswered{Code: code}); err != nil {
 		return err
 	} else if !answered {
 		return api.Invalid("authorization_pending")
 	}
-	claim := accounts.ClaimDevice{Code: code, Hash: accounts.HashToken(token), Secret: secret}
-	if granted, err := api.Do(l, claim); err != nil {
+	serial, err := api.Fresh(l, accounts.ApprovalSerial{Code: code})
+	if err != nil && catalog.CodeOf(err) != catalog.Upgrading {
+		return err
+	}
+	token := deviceToken(deviceCode, serial)
+	claim := accounts.ClaimDevice{Code: code, Hash: accounts.HashToken(token), Secret: secret, Serial: serial}
+	if granted, err := api.Do(l, claim); catalog.CodeOf(err) == catalog.Expired {
+		return api.Invalid("authorization_pending")
+	} else if err != nil {
 		return err
 	} else if !granted {
 		return api.Invalid("access_denied")

@@ -37,5 +37,10 @@ func TestDeviceLogin(t *testing.T) {
 		r.Want(403, token, "GET "+hubtest.Model+"/auth-check/write", "")
 		r.Want(200, "", "POST /api/credentials/revoke", `{"credentials": ["`+token+`"]}`)
 		poll(400, "error", "access_denied")
+
+		// A new approval of the same code gives a new token, and the revoked one stays revoked.
+		ingesttest.Do(r.Rig, accounts.ApproveDevice{User: r.Ann.User, Code: codes["user_code"].(string)})
+		r.Want(200, poll(200, "access_token", "hf_"), "GET /api/whoami-v2", "")
+		r.Want(401, token, "GET /api/whoami-v2", "")
 	}
 }
