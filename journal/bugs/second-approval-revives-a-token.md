@@ -16,4 +16,4 @@ Version 5: two fields and a query, which a device's last poll makes.
 
 ## Tests
 
-`TestDeviceLogin` and `TestALateClaimCannotUseANewApproval`.
+`TestDeviceLogin`, `TestDeviceLoginDuringAnUpgrade` and `TestALateClaimCannotUseANewApproval`.

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/gateway/hub/hubtest"
 	"granary/internal/gateway/ingest/ingesttest"
@@ -42,5 +43,17 @@ func TestDeviceLogin(t *testing.T) {
 		ingesttest.Do(r.Rig, accounts.ApproveDevice{User: r.Ann.User, Code: codes["user_code"].(string)})
 		r.Want(200, poll(200, "access_token", "hf_"), "GET /api/whoami-v2", "")
 		r.Want(401, token, "GET /api/whoami-v2", "")
+	}
+}
+
+func TestDeviceLoginDuringAnUpgrade(t *testing.T) {
+	for _, raised := range []catalog.Version{catalog.V4, catalog.V5} {
+		r := hubtest.Serve(ingesttest.NewAt(t, catalog.V4))
+		codes := hubtest.Decode[map[string]any](r.Want(200, "", "POST /oauth/device", ""))
+		ingesttest.Do(r.Rig, accounts.ApproveDevice{User: r.User("ann").User, Code: codes["user_code"].(string)})
+		ingesttest.Do(r.Rig, catalog.RaiseVersion{To: raised})
+		answer := r.Want(200, "", "POST /oauth/token", fmt.Sprint("grant_type=urn:ietf:params:oauth:grant-type:device_code&device_code=", codes["device_code"]),
+			"Content-Type", "application/x-www-form-urlencoded")
+		r.Want(200, hubtest.Decode[map[string]string](answer)["access_token"], "GET /api/whoami-v2", "")
 	}
 }
