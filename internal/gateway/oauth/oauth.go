@@ -18,7 +18,7 @@ type server struct{ cluster *remote.Client }
 // Register adds the routes to mux.
 func Register(mux api.Router, cluster *remote.Client) {
 	s := server{cluster}
-	mux.Handle("POST /oauth/device", api.Handler(startDeviceLogin))
+	mux.Handle("POST /oauth/device", api.Handler(s.startDeviceLogin))
 	mux.Handle("POST /oauth/token", api.Handler(s.finishDeviceLogin))
 	mux.Handle("POST /oauth/revoke", api.Handler(s.revokeOne))
 	mux.Handle("POST /api/credentials/revoke", api.Handler(s.revokeMany))
