@@ -11,20 +11,24 @@ import (
 	"golang.org/x/net/html/atom"
 )
 
-// shownElements are those that the cleaner lets through.
+// shownElements are those that the cleaner lets through, apart from input: only a checkbox is shown.
 var shownElements = strings.Fields(`a abbr acronym area article aside b bdi bdo blockquote br caption cite code col colgroup dd del details dfn div dl dt
-	em figcaption figure h1 h2 h3 h4 h5 h6 hgroup hr i img input ins li map mark meter ol p pre progress q rp rt ruby s samp section small span strike
+	em figcaption figure h1 h2 h3 h4 h5 h6 hgroup hr i img ins li map mark meter ol p pre progress q rp rt ruby s samp section small span strike
 	strong sub summary sup table tbody td tfoot th thead time tr tt u ul var wbr`)
 
 // isWord reports whether a tag is to be shown as it was typed. People write words such as <unk> in angle brackets, which the
 // cleaner would drop, and for some all that follows. In a file, a tag that HTML knows is taken to be markup for another site,
-// unless it stands alone. So is any tag in a drawing or a formula, which have names of their own.
+// unless it stands alone, with no end tag and no attribute that has a value. So is any tag in a drawing or a formula,
+// which have names of their own.
 func (d document) isWord(name []byte, inDrawing, alone bool) bool {
+	if string(name) == "input" {
+		return alone
+	}
 	isComment := d.locate == nil
 	return !slices.Contains(shownElements, string(name)) && (isComment || !inDrawing && (alone || atom.Lookup(name) == 0))
 }
 
-var endTag = regexp.MustCompile(`</[a-zA-Z0-9]+`)
+var endTag = regexp.MustCompile(`</[^\s/<>]+`)
 
 // closedIn returns the known names that have an end tag in some HTML.
 func closedIn(text []byte) map[atom.Atom]bool {
@@ -43,9 +47,9 @@ func (d document) spellOutTags(in []byte) io.Reader {
 	for tokens := html.NewTokenizer(bytes.NewReader(in)); ; {
 		kind := tokens.Next()
 		raw := string(tokens.Raw()) // TagName changes its case
-		name, hasAttributes := tokens.TagName()
+		name, _ := tokens.TagName()
 		element := atom.Lookup(name)
-		alone := kind == html.StartTagToken && !hasAttributes && !closed[element]
+		alone := kind == html.StartTagToken && !strings.Contains(raw, "=") && !closed[element]
 		if name != nil && d.isWord(name, drawings > 0, alone) {
 			raw = html.EscapeString(raw)
 			tokens.NextIsNotRawText()

@@ -149,6 +149,7 @@ func TestCardsAreCleanedAndLinked(t *testing.T) {
 		"<details><summary>x</summary>":            "<details><summary>",
 		"<center>an <unk></center>":                "an &lt;unk&gt;",
 		"a <name>, <title> or <svg> <s1> **ends**": "a &lt;name&gt;, &lt;title&gt; or &lt;svg&gt; &lt;s1&gt; <strong>ends</strong>",
+		"a <title of it>, <input> </title_end> b":  "a &lt;title of it&gt;, &lt;input&gt; &lt;/title_end&gt; b",
 		"a<STYLE>p{}</Style>b<font size=2>c":       "<p>abc</p>",
 	} {
 		if got := string(card.render(source)); !strings.Contains(got, want) {
