@@ -127,6 +127,9 @@ func (n *Node) reconfigure(ctx context.Context, change Change) (none struct{}, e
 		}
 		n.declare(change)
 		n.replacements.add(change, ss)
+		if err := n.saveNotes(); err != nil {
+			return none, refuse("%s has taken the change, but cannot save it and would forget it at a restart: %v", n.cfg.Self, err)
+		}
 		return none, nil
 	}
 	committed, first := n.awaitVoters(ctx), true
@@ -240,7 +243,7 @@ func refuse(format string, args ...any) error {
 // declare records the operator's change for the next roll call.
 func (n *Node) declare(change Change) {
 	old := n.declarations.Load()
-	next := declarations{map[string]rpc.Peer{}, old.acceptLoss || change.AcceptLoss}
+	next := declarations{gone: map[string]rpc.Peer{}, acceptLoss: old.acceptLoss || change.AcceptLoss, term: max(old.term, n.heardTerm.Load())}
 	maps.Copy(next.gone, old.gone)
 	seat := change.Old
 	for name, replacement := range old.gone {

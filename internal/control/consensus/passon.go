@@ -28,6 +28,10 @@ func (r *replacements) add(change Change, ss seats) {
 		return
 	}
 	change.OnlyAsLeader, change.OnlyAt = true, ss[old].Peer.URL
+	r.keep(change)
+}
+
+func (r *replacements) keep(change Change) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.changes = append(r.changes, change)
@@ -53,7 +57,7 @@ func (r *replacements) remove(change Change) {
 }
 
 // passOn gives the leader the replacements that this node took while there was none, until ctx ends. A roll call makes them
-// itself, but an ordinary election does not.
+// itself, but an ordinary election does not. It also clears the file of notes of those that are done.
 func (n *Node) passOn(ctx context.Context) {
 	refusals := map[Change]int{}
 	for clock.Sleep(ctx, silence) == nil {
@@ -74,5 +78,6 @@ func (n *Node) passOn(ctx context.Context) {
 				delete(refusals, change)
 			}
 		}
+		_ = n.saveNotes() // the next round tries again
 	}
 }
