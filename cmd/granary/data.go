@@ -97,6 +97,7 @@ func (c *fsckCmd) Run(ctx context.Context) error {
 	stop := waiting(func() string { return "Checking" })
 	r, err := admincall.Call(ctx, c.Client, admin.FsckRoute, leaderapi.FsckRequest{Deep: c.Deep})
 	stop()
+	r = r.ForOperator()
 	err = c.print(r, err, func(t *table) {
 		if len(r.Problems) > 0 {
 			t.row("STATE", "SHARDS", "COPIES", "REPOSITORY", "FILE")
@@ -105,6 +106,8 @@ func (c *fsckCmd) Run(ctx context.Context) error {
 			state := "at risk"
 			if p.Lost {
 				state = "LOST"
+			} else if p.Unanswered {
+				state = "NO ANSWER"
 			}
 			t.row(state, p.Shards, p.Copies, p.Repo, cmp.Or(p.Path, "sha256:"+p.SHA256))
 		}
@@ -117,11 +120,17 @@ func (c *fsckCmd) Run(ctx context.Context) error {
 		for _, warning := range leaderapi.BackupWarnings(r.Backups) {
 			t.row(warning)
 		}
-		t.row(fmt.Sprintf("Checked %s in %s: %d lost, %d short of pieces; %s newly found.",
-			count(r.Files, "file"), count(r.Bundles, "bundle"), r.Lost, r.AtRisk, count(r.BadPieces, "bad piece")))
+		unanswered := ""
+		if r.Unanswered > 0 {
+			unanswered = fmt.Sprintf(" %d with no answer,", r.Unanswered)
+		}
+		t.row(fmt.Sprintf("Checked %s in %s: %d lost,%s %d short of pieces; %s newly found.",
+			count(r.Files, "file"), count(r.Bundles, "bundle"), r.Lost, unanswered, r.AtRisk, count(r.BadPieces, "bad piece")))
 	})
 	if err == nil && r.Lost > 0 {
 		return fmt.Errorf("%s cannot be rebuilt", count(r.Lost, "file"))
+	} else if err == nil && r.Unanswered > 0 {
+		return fmt.Errorf("%s could not be read, because too few nodes gave an answer: mend those nodes and run fsck again", count(r.Unanswered, "file"))
 	}
 	return err
 }

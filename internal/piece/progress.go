@@ -3,6 +3,7 @@ package piece
 import (
 	"context"
 	"io"
+	"time"
 )
 
 type progressKey struct{}
@@ -16,6 +17,17 @@ func WithProgress(ctx context.Context, watch func(n int)) context.Context {
 		watch(n)
 		ReportProgress(ctx, n)
 	})
+}
+
+// UntilSilent returns a context that ends when no Get under it has brought a byte for the given time. Its cause is then
+// context.DeadlineExceeded.
+func UntilSilent(ctx context.Context, limit time.Duration) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(limit, func() { cancel(context.DeadlineExceeded) })
+	return WithProgress(ctx, func(int) { timer.Reset(limit) }), func() {
+		timer.Stop()
+		cancel(nil)
+	}
 }
 
 // ReportProgress tells the watchers of ctx that n more bytes have arrived.

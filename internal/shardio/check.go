@@ -2,6 +2,7 @@ package shardio
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -107,7 +108,13 @@ func (f *Fleet) withHost(ctx context.Context, g storage.Generation, index int, s
 	}
 	ctx, cancel := context.WithTimeout(ctx, f.timeToRead(size))
 	defer cancel()
-	return call(ctx, host.Peer())
+	ctx, stop := piece.UntilSilent(ctx, cmp.Or(f.silence, longestSilence))
+	defer stop()
+	err := call(ctx, host.Peer())
+	if errors.Is(err, context.Canceled) {
+		return fmt.Errorf("%s: %w", host.Name, cmp.Or(context.Cause(ctx), err))
+	}
+	return err
 }
 
 // SpotCheck reads and authenticates a shard's last block. That is usually only a few kilobytes, and a host that has

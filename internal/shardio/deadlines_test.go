@@ -2,6 +2,7 @@ package shardio
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -41,6 +42,19 @@ func TestWorkThatSlowLinksCutOffGetsLongEnoughNextTime(t *testing.T) {
 			}
 			return nil
 		}))
+	}
+}
+
+func TestAStretchedCheckStillGivesUpAHostThatStalls(t *testing.T) {
+	r := newRig(t, 30)
+	g, _ := r.placeNew(1 << 20)
+	for i, h := range r.hosts {
+		h.Set(sim.Change{Stall: new(1.0)})
+		r.gets.paces.note(fmt.Sprint(i), 1, 15)
+	}
+	r.silence = 10 * time.Millisecond
+	if _, err := r.Check(r.ctx, g, 0); !errors.Is(err, context.DeadlineExceeded) || r.ctx.Err() != nil {
+		t.Errorf("the check ended with %v", err)
 	}
 }
 

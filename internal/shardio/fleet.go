@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
@@ -32,6 +33,7 @@ type Fleet struct {
 	roster     func() *remote.Roster
 	puts, gets *direction
 	widenings  *hedge.Budget // the extra blocks that short reads may fetch to avoid slow hosts; see mayWiden
+	silence    time.Duration // if set, it replaces longestSilence
 	choosing   sync.Mutex    // locked while a placement chooses its first hosts, so that the next sees their load
 }
 

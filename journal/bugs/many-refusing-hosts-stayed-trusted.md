@@ -14,7 +14,7 @@ whatever the count. A read that fails while the roster says that it should work 
 The tester suggested marking whatever two stagers are refused. That was not built: if all stagers lose a route, or their links are too slow for an audit's deadline, it would mark
 every shard of every bundle that is audited, and put all hosts on trial.
 
-**What it does not cover.** Eleven or more hosts that give the first byte and then stall are still not marked. And until some read, audit or `fsck --deep` has met the refusals, an
+**What it does not cover.** Eleven or more hosts that give the first byte and then stall were [found out only later](hosts-that-stall-part-way-stayed-trusted.md). Until some read, audit or `fsck --deep` has met the refusals, an
 upload of the same bytes trusts those shards, as it does any damage that is not known yet.
 
 ## Cost

@@ -92,6 +92,8 @@ type Result struct {
 	Good   []storage.Location
 	Bad    []storage.Location // absent or corrupt on every try
 	Silent []storage.Location // their nodes gave no answer
+	// Refused lists those among the Bad that were never read, and whose hosts the leader has blamed for that. Only the leader sets it.
+	Refused []storage.Location `cbor:"-"`
 
 	// Right and Wrong are the outcome of a Rebuild. The Right shards are also in Good, and the Wrong ones are not.
 	Right, Wrong []storage.Location

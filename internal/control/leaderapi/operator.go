@@ -6,6 +6,7 @@ package leaderapi
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -232,6 +233,9 @@ type FsckReport struct {
 	BadPieces int64 `json:"bad_pieces"` // newly found absent or corrupt
 	AtRisk    int64 `json:"at_risk"`    // files that can be rebuilt, but are short of pieces
 	Lost      int64 `json:"lost"`       // files that cannot be rebuilt; the check succeeds if there are none
+	// Unanswered is how many of the Lost may be sound, since they lack only pieces that got no answer. They count as Lost
+	// between nodes so that a gateway or a command of an earlier release, which drops this field, still fails.
+	Unanswered int64 `json:"unanswered"`
 	// Problems names up to 1,000 of those files, the worst first.
 	Problems  []FileProblem `json:"problems"`
 	Unreached []string      `json:"unreached"`
@@ -241,13 +245,23 @@ type FsckReport struct {
 	BackupError string `json:"backup_error,omitempty"`
 }
 
+// ForOperator returns the report with the files that got no answer taken out of the lost ones.
+func (r FsckReport) ForOperator() FsckReport {
+	r.Lost, r.Problems = r.Lost-r.Unanswered, slices.Clone(r.Problems)
+	for i, p := range r.Problems {
+		r.Problems[i].Lost = p.Lost && !p.Unanswered
+	}
+	return r
+}
+
 // FileProblem is a file and its weakest bundle.
 type FileProblem struct {
-	Repo   string `json:"repo"`
-	Path   string `json:"path"` // the path under which the file was first committed
-	SHA256 string `json:"sha256"`
-	Lost   bool   `json:"lost"`
-	Bundle string `json:"bundle"`
-	Shards int    `json:"shards"`
-	Copies int    `json:"copies"`
+	Repo       string `json:"repo"`
+	Path       string `json:"path"` // the path under which the file was first committed
+	SHA256     string `json:"sha256"`
+	Lost       bool   `json:"lost"`
+	Unanswered bool   `json:"unanswered"` // see FsckReport.Unanswered
+	Bundle     string `json:"bundle"`
+	Shards     int    `json:"shards"`
+	Copies     int    `json:"copies"`
 }

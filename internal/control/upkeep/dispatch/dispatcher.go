@@ -25,9 +25,9 @@ const gatherPollsFor = 2 * tenure.Tick
 type Recorder interface {
 	// RecordFindings puts a result into the catalog. starts has each checked node's Starts as of the job's beginning.
 	RecordFindings(ctx context.Context, r leaderapi.Result, starts map[catalog.NodeID]uint32) error
-	// RecordRefusals judges the pieces that jobs, begun at the given time, could not read. proven says that the jobs' word is
-	// enough. It returns the pieces that it has marked, and whether any of the others is still in doubt.
-	RecordRefusals(ctx context.Context, silent []storage.Location, began time.Time, proven bool) (marked []storage.Location, open bool, err error)
+	// RecordRefusals judges the pieces that jobs, begun at the given time, could not read. It returns the pieces that it has
+	// marked, and whether any of the others is still in doubt.
+	RecordRefusals(ctx context.Context, silent []storage.Location, began time.Time, by Evidence) (marked []storage.Location, open bool, err error)
 	// NoteChange says that pieces may have changed in a way that the last census does not know.
 	NoteChange()
 }

@@ -28,6 +28,7 @@ func (h *hearing) add(r leaderapi.Result) bool {
 		r.Silent = slices.DeleteFunc(slices.Clone(r.Silent), func(at storage.Location) bool { return !slices.Contains(h.Silent, at) })
 		r.Good, r.Bad, r.Broken = union(h.Good, r.Good), union(h.Bad, r.Bad), h.Broken || r.Broken
 	}
+	r.Refused = h.Refused
 	h.Result = r
 	if slices.Contains(h.witnesses, r.Stager) {
 		return false
@@ -46,9 +47,24 @@ func (h *hearing) settled(at storage.Location) bool {
 	return slices.Contains(h.Bad, at) || h.Error == "" && slices.Contains(h.Good, at)
 }
 
-// blamesHosts reports whether the stagers' word is enough: several have tried, and most of the bundle's hosts did answer.
-func (h *hearing) blamesHosts() bool {
-	return len(h.witnesses) > 1 && len(h.Good) >= storage.Shards-storage.ShardsNeeded
+// Evidence is what the stagers' failure to read some pieces shows.
+type Evidence uint8
+
+// The kinds of evidence.
+const (
+	Partial      Evidence = iota // another stager is still to try
+	Inconclusive                 // no other will, but the fault may lie in their own routes
+	Conclusive                   // several have tried, and most of the bundle's hosts did answer
+)
+
+func (h *hearing) evidence(again bool) Evidence {
+	switch {
+	case again:
+		return Partial
+	case len(h.witnesses) > 1 && len(h.Good) >= storage.Shards-storage.ShardsNeeded:
+		return Conclusive
+	}
+	return Inconclusive
 }
 
 // hasNewWitness reports whether a stager that has not tried the task could run it.
@@ -73,12 +89,12 @@ func (d *Dispatcher) hear(t *Task, r leaderapi.Result, sentAt time.Time) {
 	again = again && d.queue.hasNewWitness(t, d.limits(time.Now()))
 	d.mu.Unlock()
 
-	marked, open, err := d.recorder.RecordRefusals(d.tenure.Context(), h.Silent, h.began, !again && h.blamesHosts())
+	marked, open, err := d.recorder.RecordRefusals(d.tenure.Context(), h.Silent, h.began, h.evidence(again))
 	if d.tenure.Context().Err() != nil {
 		return
 	}
 	d.tenure.LogFailure("recording the shards that hosts refuse", err)
-	h.Bad = union(h.Bad, marked)
+	h.Bad, h.Refused = union(h.Bad, marked), union(h.Refused, marked)
 	h.Silent = slices.DeleteFunc(slices.Clone(h.Silent), func(at storage.Location) bool { return slices.Contains(marked, at) })
 	next, err := d.planNext(t)
 	d.tenure.LogFailure("planning after a check", err)

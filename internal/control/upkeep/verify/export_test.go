@@ -5,7 +5,10 @@ import (
 	"time"
 
 	"granary/internal/catalog/storage"
+	"granary/internal/control/leaderapi"
 	"granary/internal/control/upkeep/disks"
+	"granary/internal/control/upkeep/dispatch"
+	"granary/internal/control/upkeep/fleet"
 	"granary/internal/piece"
 )
 
@@ -18,6 +21,13 @@ func (a *Auditor) SpotCheck(now time.Time) error { return a.spotCheck(now) }
 func (x *Inventory) HostWindow(ctx context.Context, n storage.Node, part piece.Range) ([]disks.Expected, *piece.ListPage, error) {
 	w, err := x.hosts.hostWindow(ctx, n, part)
 	return w.pieces, w.listing, err
+}
+
+// Judge returns what a deep fsck makes of a bundle after an audit with this result.
+func Judge(p *fleet.Picture, g *storage.Generation, r leaderapi.Result) (readable, lost bool) {
+	c := checkup{deep: true, silent: map[storage.Location]bool{}, broken: map[uint64]bool{}}
+	c.note(&dispatch.Task{Ticket: leaderapi.Ticket{Gen: g.Ref.Gen}}, r)
+	return c.health(p, g).Readable(), c.isLost(p, g)
 }
 
 func (x *Inventory) SetLeastGrace(d time.Duration) { x.leastGrace = d }

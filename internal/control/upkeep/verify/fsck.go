@@ -3,6 +3,7 @@ package verify
 import (
 	"context"
 	"net/http"
+	"slices"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
@@ -47,6 +48,7 @@ func NewFsck(x *Inventory, a *Auditor, backups Backups, rescuer Rescuer) *Fsck {
 
 // checkup is what one fsck has learnt, beyond what the catalog says.
 type checkup struct {
+	deep      bool
 	unreached map[catalog.NodeID]bool   // nodes that did not answer
 	silent    map[storage.Location]bool // pieces that a deep check could not read
 	broken    map[uint64]bool           // generations whose shards do not make the bundle
@@ -59,7 +61,7 @@ func (k *Fsck) Run(ctx context.Context, req leaderapi.FsckRequest) (r leaderapi.
 		return r, err
 	}
 	markedBefore := k.inventory.marker.Marked()
-	c := checkup{silent: map[storage.Location]bool{}, broken: map[uint64]bool{}}
+	c := checkup{deep: req.Deep, silent: map[storage.Location]bool{}, broken: map[uint64]bool{}}
 	if _, c.unreached, err = k.inventory.TakeAll(ctx); err != nil {
 		return r, err
 	}
@@ -134,7 +136,7 @@ func (k *Fsck) auditDeeply(ctx context.Context, tasks []*dispatch.Task, c checku
 
 // note takes the result of one audit.
 func (c checkup) note(t *dispatch.Task, r leaderapi.Result) {
-	for _, at := range r.Silent {
+	for _, at := range slices.Concat(r.Silent, r.Refused) {
 		if len(c.silent) < maxSilent {
 			c.silent[at] = true
 		} else {
@@ -144,6 +146,19 @@ func (c checkup) note(t *dispatch.Task, r leaderapi.Result) {
 	if r.Broken {
 		c.broken[t.Gen] = true
 	}
+}
+
+// isLost reports whether g could not be rebuilt even if every piece that gave no answer were good. The catalog marks a shard
+// that its host refuses as it does a damaged one, so to a deep check a mark on such a piece shows no loss.
+func (c checkup) isLost(p *fleet.Picture, g *storage.Generation) bool {
+	return !g.HealthBy(func(piece storage.Piece, index uint8) bool {
+		at := storage.Location{Node: piece.Node, Gen: g.Ref.Gen, Attempt: piece.Attempt, Index: index}
+		remains := p.Remains(piece)
+		if n := p.Node(at.Node); c.silent[at] || c.unreached[at.Node] && (c.deep || !piece.Missing) {
+			remains = n.ID != 0 && !n.Gone && !piece.Wrong
+		}
+		return remains && (index == storage.CopyIndex || !c.broken[at.Gen])
+	}).Readable()
 }
 
 // health counts the pieces of g that are within reach and that this fsck has no reason to doubt.

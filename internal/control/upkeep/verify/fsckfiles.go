@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -21,6 +22,17 @@ func slack(shards, copies int) int {
 		return shards - storage.ShardsNeeded
 	}
 	return copies + max(shards-storage.ShardsNeeded, -1)
+}
+
+// worseFirst orders by slack, except that a certain loss comes before all else.
+func worseFirst(a, b leaderapi.FileProblem) int {
+	rank := func(f leaderapi.FileProblem) int {
+		if f.Lost && !f.Unanswered {
+			return 0
+		}
+		return 1
+	}
+	return cmp.Or(rank(a)-rank(b), slack(a.Shards, a.Copies)-slack(b.Shards, b.Copies))
 }
 
 // weakFile is a committed file, and what is wrong with it, if anything.
@@ -55,11 +67,14 @@ func (k *Fsck) judgeFiles(ctx context.Context, c checkup, r *leaderapi.FsckRepor
 			r.Files++
 			if f.Lost {
 				weak, r.Lost = append(weak, f), r.Lost+1
+				if f.Unanswered {
+					r.Unanswered++
+				}
 			} else if f.Bundle != "" {
 				weak, r.AtRisk = append(weak, f), r.AtRisk+1
 			}
 		}
-		slices.SortStableFunc(weak, func(a, b weakFile) int { return slack(a.Shards, a.Copies) - slack(b.Shards, b.Copies) })
+		slices.SortStableFunc(weak, func(a, b weakFile) int { return worseFirst(a.FileProblem, b.FileProblem) })
 		weak = weak[:min(len(weak), maxProblems)]
 	}
 	return k.tenure.Read(func(v *catalog.View) {
@@ -90,8 +105,14 @@ func committedFrom(v *catalog.View, from weakFile) (batch []weakFile, next *weak
 func (c checkup) weakest(p *fleet.Picture, v *catalog.View, repo catalog.RepoID, sum catalog.SHA256) (worst leaderapi.FileProblem) {
 	found := false
 	for hash, g := range files.Generations(v, repo, sum) {
-		if h := c.health(p, &g); !h.Durable() && (!found || slack(h.AllShards(), h.Copies) < slack(worst.Shards, worst.Copies)) {
-			worst, found = leaderapi.FileProblem{SHA256: sum.String(), Lost: !h.Readable(), Bundle: hash.String(), Shards: h.AllShards(), Copies: h.Copies}, true
+		h := c.health(p, &g)
+		if h.Durable() {
+			continue
+		}
+		problem := leaderapi.FileProblem{SHA256: sum.String(), Lost: !h.Readable(), Unanswered: !h.Readable() && !c.isLost(p, &g),
+			Bundle: hash.String(), Shards: h.AllShards(), Copies: h.Copies}
+		if !found || worseFirst(problem, worst) < 0 {
+			worst, found = problem, true
 		}
 	}
 	return worst

@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
@@ -46,12 +47,15 @@ type Marker struct {
 	changes atomic.Int64
 	marked  atomic.Int64
 
+	wholeReads *semaphore.Weighted // see stopPartWay
+
 	agendas agendas // what it leaves for the Auditor and the Inventory to follow up
 }
 
 // NewMarker returns a Marker that tells health of each loss before it marks the piece.
 func NewMarker(t *tenure.Tenure, health Blamer) *Marker {
-	return &Marker{tenure: t, health: health, agendas: agendas{hosts: map[catalog.NodeID]*agenda{}}}
+	return &Marker{tenure: t, health: health, wholeReads: semaphore.NewWeighted(wholeReadsAtOnce),
+		agendas: agendas{hosts: map[catalog.NodeID]*agenda{}}}
 }
 
 // NoteChange says that pieces have been marked, cleared or written, so that the last census is out of date.

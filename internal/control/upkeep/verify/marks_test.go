@@ -11,6 +11,7 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
+	"granary/internal/control/upkeep/dispatch"
 	"granary/internal/control/upkeep/upkeeptest"
 	"granary/internal/must"
 	"granary/internal/rpc"
@@ -56,7 +57,7 @@ func TestOnlyAHostThatAnsweredThroughoutIsBlamedForAShardThatItDidNotGive(t *tes
 			must.Do(r.Health.ProbeAll(r.Ctx))
 			began := time.Now()
 			test.duringTheJob(t, r)
-			_, _, err := r.Marker.RecordRefusals(r.Ctx, shards[:1], began, true)
+			_, _, err := r.Marker.RecordRefusals(r.Ctx, shards[:1], began, dispatch.Conclusive)
 			must.Do(err)
 			status, _ := r.Health.NodeStatus(r.Picture().Node(host), time.Now())
 			if slices.Contains(r.Missing(), shards[0]) != test.blamed || (status.BadPieces > 0) != test.blamed {

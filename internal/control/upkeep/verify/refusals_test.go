@@ -2,8 +2,10 @@ package verify_test
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -64,10 +66,24 @@ func auditBy(t *testing.T, r *upkeeptest.Rig, shards []storage.Location, silent 
 	return found
 }
 
+// stopAfterOneByte answers a read of a piece with its first byte, and drops the connection if more was asked for.
+func stopAfterOneByte(w http.ResponseWriter, req *http.Request) bool {
+	var first, last int
+	if _, err := fmt.Sscanf(req.Header.Get("Range"), "bytes=%d-%d", &first, &last); err != nil || req.Method != http.MethodGet || first == last {
+		return false
+	}
+	w.Header().Set("Content-Length", strconv.Itoa(last-first+1))
+	w.WriteHeader(http.StatusPartialContent)
+	_, _ = w.Write([]byte{0})
+	_ = http.NewResponseController(w).Flush()
+	panic(http.ErrAbortHandler)
+}
+
 func TestWhoIsBlamedForShardsThatAnAuditCannotRead(t *testing.T) {
 	for name, c := range map[string]struct {
 		silent          [3]int // by stager
 		refusing        int    // how many hosts refuse the leader too
+		stopping        int    // how many give it only the first byte
 		marked, unknown int
 	}{
 		"one stager lacks a few hosts":         {silent: [3]int{8, 0, 0}},
@@ -77,6 +93,9 @@ func TestWhoIsBlamedForShardsThatAnAuditCannotRead(t *testing.T) {
 		"a host gives only the start":          {silent: [3]int{1, 1, 1}, marked: 1},
 		"many hosts refuse":                    {silent: [3]int{11, 11, 11}, refusing: 11, marked: 11},
 		"most hosts refuse":                    {silent: [3]int{21, 21, 21}, refusing: 21, marked: 21},
+		"many hosts give only the start":       {silent: [3]int{11, 11, 11}, stopping: 11, marked: 11},
+		"most hosts give only the start":       {silent: [3]int{23, 23, 23}, stopping: 21, marked: 21, unknown: 2},
+		"the leader gets no whole shard":       {silent: [3]int{23, 23, 23}, stopping: 30, unknown: 23},
 		"some refuse, and a stager lacks more": {silent: [3]int{23, 11, 11}, refusing: 11, marked: 11},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -92,12 +111,15 @@ func TestWhoIsBlamedForShardsThatAnAuditCannotRead(t *testing.T) {
 					return refuses
 				})
 			}
+			for _, at := range shards[:c.stopping] {
+				r.Intercept(t, at.Node, stopAfterOneByte)
+			}
 			must.Do(r.Health.ProbeAll(r.Ctx))
 			found := auditBy(t, r, shards, c.silent)
 			if missing := r.Missing(); !slices.Equal(missing, shards[:c.marked]) {
 				t.Errorf("%d shards are marked, want %d", len(missing), c.marked)
 			}
-			if len(found.Bad) != c.marked || len(found.Silent) != c.unknown || len(found.Good) != storage.Shards-c.marked-c.unknown {
+			if len(found.Bad) != c.marked || len(found.Refused) != c.marked || len(found.Silent) != c.unknown || len(found.Good) != storage.Shards-c.marked-c.unknown {
 				t.Errorf("the audit found %d good, %d bad and %d silent", len(found.Good), len(found.Bad), len(found.Silent))
 			}
 		})
