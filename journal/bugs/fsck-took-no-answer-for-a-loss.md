@@ -1,6 +1,6 @@
 # `fsck` called files lost whose hosts had only not answered
 
-**Found by** a tester, which is a model.
+**Found by** a model, which listed it among the known issues.
 
 **How it showed.** While 25 of 30 hosts failed most requests, `fsck --deep` printed LOST for a sound file. Ten seconds after they recovered it found nothing wrong.
 
