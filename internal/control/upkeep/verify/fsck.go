@@ -153,8 +153,8 @@ func (c checkup) note(t *dispatch.Task, r leaderapi.Result) {
 func (c checkup) isLost(p *fleet.Picture, g *storage.Generation) bool {
 	return !g.HealthBy(func(piece storage.Piece, index uint8) bool {
 		at := storage.Location{Node: piece.Node, Gen: g.Ref.Gen, Attempt: piece.Attempt, Index: index}
-		remains := p.Remains(piece)
-		if n := p.Node(at.Node); c.silent[at] || c.unreached[at.Node] && (c.deep || !piece.Missing) {
+		n, remains := p.Node(at.Node), p.Remains(piece)
+		if c.silent[at] || c.unreached[at.Node] && (c.deep || !piece.Missing) {
 			remains = n.ID != 0 && !n.Gone && !piece.Wrong
 		}
 		return remains && (index == storage.CopyIndex || !c.broken[at.Gen])
