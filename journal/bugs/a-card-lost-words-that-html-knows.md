@@ -4,7 +4,12 @@
 
 **Cause.** In a card, every name that HTML knows was taken for markup, and the cleaner dropped it. That list has the names of attributes too.
 
-**Fix.** A tag with no attributes, whose name has no end tag anywhere in the card, is a word. Checked by rendering only, and not in a browser.
+**Fix.** A tag is a word if no attribute has a value, and its name has no end tag anywhere in the card. Checked on a cluster's pages, but not in a browser.
+
+The first fix allowed no attributes at all. A second tester, also a model, showed that `<title of paper>` still took the rest of the card, that `</title_end>` passed for the end of `<title>`,
+and that `<input>` was dropped.
+
+**Left.** A word is still taken for markup if the card also has that element, as with `<style>` beside a style sheet.
 
 ## Cost
 

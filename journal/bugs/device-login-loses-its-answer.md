@@ -14,8 +14,7 @@ the device had signed in with the next. The late one then ended the token that t
 
 ## Cost
 
-Version 5: three fields. The device's code is now as secret as its token. While gateways of two releases run, only those of the release that began a login can finish it.
-So it can take a few more polls, or has to be begun again.
+Version 5: three fields. The device's code is now as secret as its token. A login that begins [before the version rises](device-login-across-releases.md) can still lose its answer.
 
 ## Tests
 

@@ -256,7 +256,7 @@ func (w lastWalk) judge(branch string, h *history) {
 		if tags.replace(mostLost) || w.ctx.Err() != nil {
 			break
 		}
-		isReplaced := tags.replace(u.lost)
+		isReplaced := tags.replace(h.mostLostOfPieces(i))
 		if u.tagged {
 			tags.add(u, w.shapeOf(u.own).contents)
 		}

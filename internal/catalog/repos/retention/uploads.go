@@ -33,6 +33,7 @@ type upload struct {
 	// If it is the last piece of a checkpoint, pieces has all that this checkpoint can have written. endless says that it may be more.
 	pieces  span
 	endless bool
+	earlier int // how many uploads before it those pieces have
 	// sibling is the nearest upload of a like size among those pieces, or -1. siblingLost is its lost as of this upload.
 	sibling     int
 	siblingLost int64
@@ -231,7 +232,7 @@ const mostPieces = 8
 // one if its weights have left the branch, or are named after an earlier step.
 func (h *history) findPieces(i int) {
 	u := &h.uploads[i]
-	u.pieces, u.endless, u.sibling = u.own, false, -1
+	u.pieces, u.endless, u.earlier, u.sibling = u.own, false, 0, -1
 	largest, step := u.largest, u.step
 	for j, before := range slices.Backward(h.uploads[:i]) {
 		if isSubstantial(before.lost, max(largest, before.largest)) || before.step != nil && slices.Compare(before.step, step) < 0 {
@@ -247,8 +248,17 @@ func (h *history) findPieces(i int) {
 		if largest == 0 {
 			step = before.step
 		}
-		u.pieces.from, largest = before.own.from, max(largest, before.largest)
+		u.pieces.from, u.earlier, largest = before.own.from, i-j, max(largest, before.largest)
 	}
+}
+
+// mostLostOfPieces returns the most bytes that an upload or one of its earlier pieces has lost.
+// A small last piece is needed as long as the large ones are.
+func (h *history) mostLostOfPieces(i int) (most int64) {
+	for _, piece := range h.uploads[i-h.uploads[i].earlier : i+1] {
+		most = max(most, piece.lost)
+	}
+	return most
 }
 
 // showsPieces reports whether an upload and its sibling were in the branch side by side, and the job changes the files of both.
