@@ -147,6 +147,8 @@ const (
 	UndosMarkRegularFiles = V5
 	// PurgesIgnoreOtherUndos keeps a purge one change while another change to its repository is being undone.
 	PurgesIgnoreOtherUndos = V5
+	// RerunsCompletePurges has a purge also delete from branches those of its files that were purged before.
+	RerunsCompletePurges = V5
 	// AddingAMemberKeepsTheirRole leaves a role from a group as it is when its holder is added as a member again.
 	AddingAMemberKeepsTheirRole = V5
 	// OrganisationsKeepAnAdmin keeps an organisation's last admin from stepping down.

@@ -19,7 +19,7 @@ From version 5 one command, `BeginPurge`, confirms the check, makes the commits,
 | Lock the repository's refs while a purge runs | A dead gateway would hold the lock, and protections are set for whole owners |
 
 Paths beyond the 25,000 of one commit, and branches beyond a sixteenth of the command's budget, are left to commands that follow. If the gateway dies just then,
-those paths stay on their branches, as with `rewrite_history=False`.
+those paths stay on their branches, as with `rewrite_history=False`, until [the purge is run again](a-rerun-left-a-purges-paths.md).
 
 A second tester found three gaps in the first version:
 

@@ -12,7 +12,7 @@ That refused too much, and missed a file that the squash leaves as the base has 
 
 ## Cost
 
-After such a squash `curl -C -` can resume no file by that ref, even one that the pull request never touched. A squash from before version 5 has no record, so a resume across it is served.
+After such a squash `curl -C -` can resume no file by that ref, even one that the pull request never touched. A squash from before version 5 has no record, and [needed another fix](earlier-squash-hid-a-change.md).
 
 ## Tests
 

@@ -3,11 +3,14 @@ package pinning_test
 import (
 	"fmt"
 	"net/url"
+	"strings"
 	"testing"
 	"time"
 
+	"granary/internal/catalog"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/hub/hubtest"
+	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/pinning"
 	"granary/internal/must"
 )
@@ -159,6 +162,62 @@ func TestSquashingAPullRequestDoesNotHideAChangeThatWasTakenBack(t *testing.T) {
 	r.Want(200, "ann", "POST "+hubtest.Model+"/super-squash/refs%2Fpr%2F1", `{"message":"squash"}`)
 	r.process().ask(412, "GET /ann/model/resolve/refs%2Fpr%2F1/weights", nil, "Range", "bytes=100-")
 	r.process().ask(206, "GET"+weights, nil, "Range", "bytes=100-")
+}
+
+func TestSquashingAPullRequestBeforeVersion5HidesNoChange(t *testing.T) {
+	const pull = "refs%2Fpr%2F1"
+	for name, test := range map[string]struct {
+		sizes []int // of the file in main, where zero is none, and then in each commit of the pull request
+		then  string
+	}{
+		"replaced":              {[]int{0, 1000, 2000}, "squash"},
+		"replaced and added to": {[]int{0, 1000, 2000}, "squash commit comment"},
+		"taken back":            {[]int{2000, 1000, 2000}, "squash"},
+		"not squashed":          {[]int{0, 2000}, "comment commit comment"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			base := ingesttest.NewAt(t, catalog.V4)
+			base.Control.Behind.Store(int64(24 * time.Hour))
+			r := serve(base)
+			r.Ann = r.User("ann")
+			commit := func(to, path string, size int) {
+				r.Want(200, "ann", "POST "+hubtest.Model+"/commit/"+to, hubtest.Header+hubtest.File(path, make([]byte, size)))
+			}
+			list := func() process {
+				p := r.process()
+				p.ask(200, "GET "+hubtest.Model+"/tree/"+pull, hubtest.Reading)
+				return p
+			}
+			if test.sizes[0] != 0 {
+				commit("main", "weights", test.sizes[0])
+			}
+			commit("main?create_pr=1", "weights", test.sizes[1])
+			listed := list()
+			for _, size := range test.sizes[2:] {
+				commit(pull, "weights", size)
+			}
+			want := 206
+			for step := range strings.FieldsSeq(test.then) {
+				switch step {
+				case "squash":
+					r.Want(200, "ann", "POST "+hubtest.Model+"/super-squash/"+pull, `{"message":"squash"}`)
+					want = 412
+				case "commit":
+					commit(pull, "other", 10)
+				case "comment":
+					r.Want(200, "ann", "POST "+hubtest.Model+"/discussions/1/comment", `{"comment":"Good."}`)
+				}
+			}
+			const get = "GET /ann/model/resolve/" + pull + "/weights"
+			for _, version := range []catalog.Version{catalog.V4, catalog.V5} {
+				ingesttest.Do(r.Rig, catalog.RaiseVersion{To: version})
+				r.process().ask(want, get, nil, "Range", "bytes=100-")
+				r.process().ask(200, get, nil)
+				list().ask(206, get, hubtest.Reading, "Range", "bytes=0-999")
+			}
+			listed.ask(want, get, hubtest.Reading, "Range", "bytes=0-999")
+		})
+	}
 }
 
 func TestAFileThatAPullRequestAddsHasReplacedNone(t *testing.T) {

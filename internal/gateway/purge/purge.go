@@ -43,6 +43,7 @@ type job struct {
 	rewrite bool
 	id      uint64           // ties the job's commands together; see purging.DropFiles
 	left    []catalog.SHA256 // the files that are not purged yet
+	gone    []catalog.SHA256 // the files that were found purged already, or unknown
 	freed   largefiles.Freed
 }
 
@@ -50,6 +51,7 @@ type job struct {
 //
 // It never changes the id of an existing commit. With rewrite, it instead adds a commit to each branch that has the
 // files, which deletes them there, so that the newest commit of every branch can still be downloaded.
+// That goes for files that were purged before too, so a rerun completes a purge that was interrupted.
 func Files(repo reporead.Reader, user catalog.UserID, sums []catalog.SHA256, rewrite bool) (largefiles.Freed, error) {
 	j := job{Reader: repo, user: user, rewrite: rewrite, id: rand.Uint64()}
 	seen := map[catalog.SHA256]bool{}
@@ -59,6 +61,9 @@ func Files(repo reporead.Reader, user catalog.UserID, sums []catalog.SHA256, rew
 		}
 	}
 	err := untilCurrent(j.try)
+	if err == nil && rewrite && len(j.gone) > 0 && j.Cluster.Has(catalog.RerunsCompletePurges) {
+		err = untilCurrent(j.dropGone)
+	}
 	return j.freed, err
 }
 
@@ -70,7 +75,7 @@ func (j *job) try() error {
 	}
 	var drops []purging.Drop
 	if j.rewrite {
-		if drops, err = j.findPaths(branches); err != nil {
+		if drops, err = j.findPaths(branches, j.left); err != nil {
 			return staleIfRemoved(err)
 		}
 	}
@@ -146,6 +151,11 @@ func (j *job) check() (branches []string, checked uint64, _ error) {
 	if err != nil {
 		return nil, 0, err
 	}
+	for _, sum := range j.left {
+		if !slices.ContainsFunc(files, func(f largefiles.LargeFile) bool { return f.SHA256 == sum }) {
+			j.gone = append(j.gone, sum)
+		}
+	}
 	j.left = nil
 	for i, use := range found.Uses {
 		if use.Protector != "" {
@@ -157,11 +167,11 @@ func (j *job) check() (branches []string, checked uint64, _ error) {
 	return slices.Compact(branches), found.asOf, nil
 }
 
-// findPaths lists where the branches have the job's files. If somebody commits one of them again meanwhile, the
+// findPaths lists where the branches have the files. If somebody commits one of them again meanwhile, the
 // purge that follows is refused, and everything is checked again.
-func (j *job) findPaths(branches []string) (drops []purging.Drop, _ error) {
+func (j *job) findPaths(branches []string, sums []catalog.SHA256) (drops []purging.Drop, _ error) {
 	toPurge := map[catalog.SHA256]bool{}
-	for _, sum := range j.left {
+	for _, sum := range sums {
 		toPurge[sum] = true
 	}
 	for _, branch := range branches {

@@ -70,5 +70,8 @@ func (q LastReassigned) Run(v *catalog.View) (last Reassigned, _ error) {
 			last = r
 		}
 	}
+	if r := unrecordedUntil(v); r.Command > last.Command && mayBeSquashed(v, q.Repo, ref) {
+		last = r
+	}
 	return last, nil
 }

@@ -17,6 +17,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/largefiles"
@@ -160,6 +161,10 @@ type DropFiles struct {
 	Request uint64
 	// Checked, if set, is as in BeginPurge. A file that has been committed again since then stays.
 	Checked uint64 `cbor:",omitzero" since:"5"`
+	// Gone says that an earlier purge has taken the files and left these paths. A file that can be read again stays.
+	// Undo is that purge's change, as trash.FindUndo gives it, which the paths join in place of Request's.
+	Gone bool   `cbor:",omitzero" since:"5"`
+	Undo uint64 `cbor:",omitzero" since:"5"`
 }
 
 // Apply implements Command.
@@ -177,12 +182,18 @@ func (c DropFiles) Apply(tx *catalog.Tx) (committing.Committed, error) {
 			commit.Changes, dropped = append(commit.Changes, trees.Change{Path: file.Path}), append(dropped, file)
 		}
 	}
-	trash.RememberDropped(tx, c.User, c.Repo, c.Request, ref.Name, dropped)
+	if c.Gone {
+		trash.RememberDroppedLater(tx, c.Undo, ref.Name, dropped)
+	} else {
+		trash.RememberDropped(tx, c.User, c.Repo, c.Request, ref.Name, dropped)
+	}
 	return commit.Apply(tx)
 }
 
 func (c DropFiles) spares(v *catalog.View, sum catalog.SHA256) bool {
-	if c.Checked == 0 {
+	if c.Gone {
+		return files.IsCommitted(v, c.Repo, sum)
+	} else if c.Checked == 0 {
 		return false
 	}
 	f, _ := largefiles.Get(v, c.Repo, sum)

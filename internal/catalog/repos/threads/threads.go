@@ -134,6 +134,23 @@ func AddPush(tx *catalog.Tx, repo catalog.RepoID, d *Discussion, author, summary
 	return err
 }
 
+// MayHaveMorePushes reports whether over n commits have been made in a pull request, or its thread is too full to tell.
+func MayHaveMorePushes(v *catalog.View, repo catalog.RepoID, d Discussion, n int) bool {
+	if d.Events >= maxEvents {
+		return true
+	}
+	others := d.Events - n // the answer is no once this many events are found not to be commits
+	for _, e := range eventRows.Scan(v, discussionKey(repo, d.Num), nil) {
+		if e.Type != Pushed {
+			others--
+		}
+		if others <= 0 {
+			return false
+		}
+	}
+	return others > 0
+}
+
 // growThread counts a change in the size of a discussion's comments. The caller stores the discussion.
 func growThread(tx *catalog.Tx, d *Discussion, bytes int) error {
 	if !tx.Has(catalog.ThreadSizeIsLimited) {

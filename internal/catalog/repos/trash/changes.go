@@ -212,8 +212,18 @@ func RememberDropped(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, r
 	if len(dropped) == 0 {
 		return
 	}
-	c := purgeOf(tx, user, repo, request)
+	notePaths(tx, purgeOf(tx, user, repo, request).ID, branch, dropped)
+}
+
+// RememberDroppedLater is RememberDropped for a purge that is over. It does nothing if that can no longer be undone.
+func RememberDroppedLater(tx *catalog.Tx, change uint64, branch string, dropped []trees.Change) {
+	if _, open := OpenChange(tx.View, change); open {
+		notePaths(tx, change, branch, dropped)
+	}
+}
+
+func notePaths(tx *catalog.Tx, change uint64, branch string, dropped []trees.Change) {
 	for _, f := range dropped {
-		save(tx, noteKey(c.ID, pathNote).Str(branch+"\x00"+f.Path), savedRow{File: f.SHA256, Branch: branch, Path: f.Path})
+		save(tx, noteKey(change, pathNote).Str(branch+"\x00"+f.Path), savedRow{File: f.SHA256, Branch: branch, Path: f.Path})
 	}
 }
