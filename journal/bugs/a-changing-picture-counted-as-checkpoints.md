@@ -3,6 +3,7 @@
 **Found by** a tester, which is a model, as the limit of [an earlier fix](tags-between-exports-counted-thrice.md).
 
 **How it showed.** With `retain --last 3`, three tags on one 3 MB adapter took all the earlier ones, if a picture of 400 kB was replaced between the tags.
+A second tester got the same with a tiny plot that was replaced beside each export.
 
 **Cause.** Whether a tag was a new checkpoint was decided once for the whole branch, by a tenth of the size of its weights.
 
@@ -17,4 +18,4 @@ A job that moves to smaller files, and only tags, keeps its larger checkpoints. 
 
 ## Tests
 
-The cases "the same with a larger picture" and "tags once only an adapter changes" in `TestWhatARuleTakes`.
+The cases "the same with a larger picture", "tags on exports beside a new plot" and "tags once only an adapter changes" in `TestWhatARuleTakes`.

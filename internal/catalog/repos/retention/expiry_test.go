@@ -118,6 +118,8 @@ func TestWhatARuleTakes(t *testing.T) {
 		"tags say what is whole":               {last(2), "a=1a, b=1b, !t, a=2a, b=2b, a=3a, b=3b, !u, a=4a, b=4b, !v, a=5a", "2a 2b"},
 		"two tags on one checkpoint":           {last(2), "a=1a, b=1b, a=2a, b=2b, !t, s:s, !u", ""},
 		"files that were cut short":            {last(2), "a=first-weights, a=later-weights, a=third-weights, a=fourth, a=fif, a=six", "first-weights"},
+		"one file of many that was cut short":  {last(2), "a=weights-of-the-first-step b=1bb, a=weights-of-the-later-step b=2bb, a=weights-of-the-third-step b=3, a=weights-of-the-final-step b=4", ""},
+		"tags on exports beside a new plot":    {last(3), "p=x, a=weights-number-1, a=weights-number-2, a=weights-number-3, !t, o=weights-exported p=y, !u, g=weights-quantise p=z, !v", ""},
 		"three tags, with pictures between":    {last(3), "a=weights-number-1, a=weights-number-2, a=weights-number-3, !t, p=x, !u, q=y, !v", ""},
 		"three tags, with exports between":     {last(3), "a=1, a=2, a=3, !t, onnx=x, !u, gguf=y, !v", ""},
 		"tags on a picture that changes":       {last(3), "a=weights-number-1, a=weights-number-2, a=weights-number-3, p=x, !t, p=y, !u, p=z, !v", ""},

@@ -122,8 +122,9 @@ type shape struct {
 	roles    catalog.SHA256 // equal for two checkpoints of the same files
 	contents catalog.SHA256 // equal if their large files are
 	files    int
-	bytes    int64 // of the large files
-	step     []int // that its weights are named after
+	bytes    int64   // of the large files
+	step     []int   // that its weights are named after
+	sizes    []int64 // see sizesOf
 }
 
 func (w lastWalk) shapeOf(s span) shape {
@@ -148,8 +149,29 @@ func (w lastWalk) shapeOf(s span) shape {
 	out.files = len(roles)
 	out.roles, out.contents = sha256.Sum256(catalog.Marshal(roles)), catalog.SHA256(contents.Sum(nil))
 	_, out.step = largestOf(large)
+	out.sizes = sizesOf(large)
 	w.shapes[s] = out
 	return out
+}
+
+// sizesOf lists the sizes of some large files, the largest first. It leaves out those under a hundredth of that one, such as
+// plots, whose sizes vary.
+func sizesOf(large []trees.Difference) (sizes []int64) {
+	largest, _ := largestOf(large)
+	for _, d := range large {
+		if d.New.Size >= largest/100 {
+			sizes = append(sizes, d.New.Size)
+		}
+	}
+	slices.Sort(sizes)
+	slices.Reverse(sizes)
+	return sizes
+}
+
+// isCutShort reports whether a shape lacks a tenth of an earlier one, or of one of its files. A full disk can do that.
+func (s shape) isCutShort(earlier shape) bool {
+	n := len(earlier.sizes)
+	return !isMostOf(s.bytes, earlier.bytes) || len(s.sizes) < n || !slices.EqualFunc(s.sizes[:n], earlier.sizes, isMostOf)
 }
 
 // checkpoint is the files of a shape, and the size of the branch once it had them.
@@ -166,11 +188,11 @@ func isMostOf(bytes, other int64) bool { return bytes >= other-other/10 }
 
 // replaces reports whether a checkpoint takes the place of an earlier one that has the same roles.
 func (c checkpoint) replaces(earlier checkpoint, hasSteps bool) bool {
+	if c.isCutShort(earlier.shape) {
+		return false
+	}
 	if hasSteps && earlier.step != nil {
 		return slices.Compare(c.step, earlier.step) > 0 && isAsLarge(c.bytes, earlier.bytes)
-	}
-	if !isMostOf(c.bytes, earlier.bytes) { // the job may have sent files that a full disk had cut short
-		return false
 	}
 	// A checkpoint also has the files that it did not need to write, and a deletion may have taken those.
 	return c.tree.deletions == earlier.tree.deletions || c.tree.files >= earlier.tree.files && isAsLarge(c.tree.bytes, earlier.tree.bytes)
