@@ -1,0 +1,34 @@
+"""HfFileSystem opens a file with cache_type="none". Another process replaces it with a larger one, and the reader writes a log to the
+repository and then copies the open file. It must get one whole version or a 412. --control opens it with the default cache."""
+
+import os
+
+from rig import CONTROL, Cluster, RigError, main
+
+
+def test():
+    with Cluster() as c:
+        for name, size in (("old", 300_000), ("new", 800_000)):
+            with open(os.path.join(c.tmp, name), "wb") as f:
+                f.write(os.urandom(size))
+        c.hf("upload", "admin/m", os.path.join(c.tmp, "old"), "w.bin", check=True)
+        code = f"""
+            import io, shutil, subprocess
+            os.chdir({c.tmp!r})
+            fs, copy = HfFileSystem(), io.BytesIO()
+            f = fs.open("admin/m/w.bin", cache_type={"readahead" if CONTROL else "none"!r})
+            subprocess.run([os.path.dirname(sys.executable) + "/hf", "upload", "admin/m", "new", "w.bin"], check=True, capture_output=True)
+            fs.write_text("admin/m/log.txt", "started")
+            shutil.copyfileobj(f, copy)
+            print(copy.tell(), copy.getvalue() in (open("old", "rb").read(), open("new", "rb").read()))"""
+        r = c.python(code)
+        if "412 Precondition Failed" in r.stderr:
+            return True, "the read was refused"
+        if r.returncode:
+            raise RigError(r.stderr[-500:])
+        size, whole = r.stdout.split()
+        return whole == "True", f"the copy has {size} bytes, and the versions have 300000 and 800000"
+
+
+if __name__ == "__main__":
+    main(test)
