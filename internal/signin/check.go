@@ -1,7 +1,6 @@
 package signin
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -9,6 +8,7 @@ import (
 	"regexp"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"golang.org/x/oauth2"
@@ -73,7 +73,7 @@ func (p *Provider) check(ctx context.Context, asked accounts.SignIn) (none accou
 	}
 	life := min(asked.TokenLife, p.TokenLife)
 	return accounts.SignIn{
-		Login: accounts.Login{Issuer: p.Issuer, Subject: id.Subject}, Name: nameIn(claims), Groups: texts(claims[p.GroupsClaim]),
+		Login: accounts.Login{Issuer: p.Issuer, Subject: id.Subject}, Name: nameIn(claims, id.Subject), Groups: texts(claimAt(claims, p.GroupsClaim)),
 		LinkTo: asked.LinkTo, Began: asked.Began, Hash: asked.Hash, Lifetime: accounts.SessionLife, TokenLife: life,
 		Checked: accounts.CheckedProof{Digest: sha256.Sum256(fmt.Appendf(nil, "%+q%+q", id.Subject, id.Nonce)), Issued: id.IssuedAt.UTC()},
 	}, nil
@@ -116,16 +116,40 @@ func (p *Provider) claims(ctx context.Context, id *oidc.IDToken, accessToken str
 // above 200 groups. A claim that is simply absent means no groups, because many providers never send an empty list.
 func (p *Provider) leavesGroupsOut(claims map[string]any) bool {
 	elsewhere, _ := claims["_claim_names"].(map[string]any)
-	return claims[p.GroupsClaim] == nil && (elsewhere[p.GroupsClaim] != nil || p.GroupsClaim == "groups" && claims["hasgroups"] == true)
+	outer, _, _ := strings.Cut(p.GroupsClaim, ".")
+	noted := elsewhere[p.GroupsClaim] != nil || elsewhere[outer] != nil || p.GroupsClaim == "groups" && claims["hasgroups"] == true
+	return noted && claimAt(claims, p.GroupsClaim) == nil
 }
 
-var notInNames = regexp.MustCompile(`[^\w.]+`)
+// claimAt returns the claim of that name. If there is none, a dot leads into an object, as in realm_access.roles.
+func claimAt(claims map[string]any, name string) any {
+	outer, rest, dotted := strings.Cut(name, ".")
+	if claim, found := claims[name]; found || !dotted {
+		return claim
+	}
+	inner, _ := claims[outer].(map[string]any)
+	return claimAt(inner, rest)
+}
 
-func nameIn(claims map[string]any) string {
-	preferred, _ := claims["preferred_username"].(string)
-	email, _ := claims["email"].(string)
-	name, _, _ := strings.Cut(cmp.Or(preferred, email), "@")
-	return strings.Trim(notInNames.ReplaceAllString(name, "-"), "-.")
+var (
+	notInNames  = regexp.MustCompile(`[^\w.]+`)
+	latinLetter = regexp.MustCompile(`[A-Za-z]`)
+)
+
+// nameIn chooses the name of a new account. It passes over a name whose letters would all be dropped, and makes one from
+// the subject if that leaves none. A provider that gives no name at all gets none, since its scopes are then likely wrong.
+func nameIn(claims map[string]any, subject string) (fallback string) {
+	for _, claim := range []string{"preferred_username", "email"} {
+		given, _ := claims[claim].(string)
+		name, _, _ := strings.Cut(given, "@")
+		switch {
+		case strings.ContainsFunc(name, unicode.IsLetter) && !latinLetter.MatchString(name):
+			fallback = fmt.Sprintf("user-%.5x", sha256.Sum256([]byte(subject)))
+		case given != "":
+			return strings.Trim(notInNames.ReplaceAllString(name, "-"), "-.")
+		}
+	}
+	return fallback
 }
 
 // texts reads a claim that is a string or a list of them.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/must"
 	"granary/internal/signin/signintest"
@@ -69,5 +70,49 @@ func TestTheProviderIsAskedOnceHoweverOftenASignInIsTried(t *testing.T) {
 		if got := must.Get(p.Check(t.Context(), asked)); got.Login.Subject != "ann" || got.Began != 7 || calls.Load() != 1 {
 			t.Fatalf("got %+v after %d calls", got, calls.Load())
 		}
+	}
+}
+
+// signInOf checks the sign-in of a person with these claims, at a hub that reads their groups from groupsClaim.
+func signInOf(t *testing.T, groupsClaim string, person signintest.Claims) (accounts.SignIn, error) {
+	provider := signintest.New(t)
+	p := must.Get(New(Config{Trust: Trust{Issuer: provider.Issuer, ClientID: signintest.ClientID, GroupsClaim: groupsClaim, TokenLife: time.Hour}}))
+	token := provider.Sign(person)
+	return p.Check(t.Context(), accounts.SignIn{Proof: accounts.Proof{IDToken: token, AccessToken: token, GroupsClaim: groupsClaim}})
+}
+
+func TestGroupsAreFoundInANestedClaim(t *testing.T) {
+	type object = signintest.Claims
+	person := object{"sub": "ann", "groups": "top", "realm": object{"roles": []string{"nested"}, "hub.example": "dotted"},
+		"apps": object{"hub": object{"roles": "deep"}}, "both.ways": []string{}, "both": object{"ways": "shadowed"}, "https://lab.example/groups": "url"}
+	for claim, want := range map[string][]string{
+		"realm.roles": {"nested"}, "apps.hub.roles": {"deep"}, "realm.hub.example": {"dotted"}, "https://lab.example/groups": {"url"},
+		"both.ways": nil, "realm": nil, "roles": nil, "absent.groups": nil, "groups.top": nil, "apps.wiki.roles": nil,
+	} {
+		if got := must.Get(signInOf(t, claim, person)).Groups; !slices.Equal(got, want) {
+			t.Errorf("%s gave %q", claim, got)
+		}
+	}
+	elsewhere := object{"sub": "ann", "_claim_names": object{"realm": "src1"}, "_claim_sources": object{"src1": object{}}}
+	if got, err := signInOf(t, "realm.roles", elsewhere); catalog.CodeOf(err) != catalog.Forbidden {
+		t.Errorf("an object that is elsewhere gave %+v (%v)", got, err)
+	}
+}
+
+func TestANameWithNoLatinLettersIsPassedOver(t *testing.T) {
+	nameOf := func(subject, preferred, email string) string {
+		return must.Get(signInOf(t, "groups", signintest.Claims{"sub": subject, "preferred_username": preferred, "email": email})).Name
+	}
+	for _, c := range [][3]string{
+		{"张伟", "wei@lab.example", "wei"}, {"иван_петров1", "ivan@lab.example", "ivan"},
+		{"Ann Lee", "al@lab.example", "Ann-Lee"}, {"10452", "al@lab.example", "10452"}, {"", "", ""},
+	} {
+		if got := nameOf("s", c[0], c[1]); got != c[2] {
+			t.Errorf("%q gave %q", c, got)
+		}
+	}
+	first, second := nameOf("1", "张伟", ""), nameOf("2", "张伟", "张伟@lab.example")
+	if accounts.CheckName(first) != nil || accounts.CheckName(second) != nil || first == second {
+		t.Errorf("two people of one name gave %q and %q", first, second)
 	}
 }
