@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 
 	"granary/internal/client/hubapi"
 	"granary/internal/client/hubcall"
@@ -28,33 +29,38 @@ type difference struct {
 	deleted bool
 }
 
+// isRules reports whether the change is to the rules for git-lfs.
+func (d difference) isRules() bool { return path.Base(d.Path) == ".gitattributes" }
+
 // differences returns the changes that turn the files that are present into those that are wanted. Deletions come
 // first, so that a file can take the place of a folder even if the changes need several commits. The rules for git-lfs
 // come next, since git cannot clone a history in which a large file arrives before its rule. Nor may one outlast its
-// rule, so a large file that turns into a regular one is among the deletions.
+// rule, so a large file that turns into a regular one is among the deletions, and rules are the last to be deleted.
 func differences(present, wanted []hubapi.File) (changes []difference) {
 	successors := map[string]hubapi.File{}
 	for _, f := range wanted {
 		successors[f.Path] = f
 	}
+	var rules, others []difference
+	add := func(d difference, to *[]difference) {
+		if d.isRules() {
+			to = &rules
+		}
+		*to = append(*to, d)
+	}
 	presentETags := map[string]string{}
 	for _, f := range present {
 		presentETags[f.Path] = f.ETag()
 		if next, ok := successors[f.Path]; !ok || f.Large && !next.Large {
-			changes = append(changes, difference{File: f, deleted: true})
+			add(difference{File: f, deleted: true}, &changes)
 		}
 	}
-	var others []difference
 	for _, f := range wanted {
-		switch {
-		case presentETags[f.Path] == f.ETag():
-		case path.Base(f.Path) == ".gitattributes":
-			changes = append(changes, difference{File: f})
-		default:
-			others = append(others, difference{File: f})
+		if presentETags[f.Path] != f.ETag() {
+			add(difference{File: f}, &others)
 		}
 	}
-	return append(changes, others...)
+	return slices.Concat(changes, rules, others)
 }
 
 // commitAll makes as many commits on the work branch as the changes need, starting from parent, and returns the last.
@@ -70,12 +76,16 @@ func (j *Job) commitAll(ctx context.Context, source, parent string, changes []di
 	return parent, nil
 }
 
-// fitInOneCommit returns how many of the first changes the next commit takes.
+// fitInOneCommit returns how many of the first changes the next commit takes. The rules change in one commit if they
+// fit in one, since a file's rule may be moving from one .gitattributes to another.
 func fitInOneCommit(changes []difference) (n int) {
 	for inline := int64(0); n < min(len(changes), maxCommitChanges) && inline < maxCommitBytes; n++ {
 		if c := changes[n]; !c.deleted && !c.Large {
 			inline += c.Size
 		}
+	}
+	if first := slices.IndexFunc(changes[:n], difference.isRules); first > 0 && n < len(changes) && changes[n].isRules() {
+		return first
 	}
 	return n
 }
