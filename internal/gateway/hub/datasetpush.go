@@ -5,7 +5,7 @@ package hub
 // that a public repository is missing. The library then asks to create it, which fails for private=True, and otherwise goes on.
 //
 // Later in the push it calls repo_info again in the same way, and must then find the repository. By then it uses the name that it
-// was last given. Names are the same in any case, so the hub gives it the name in the opposite case, and knows the later calls by that.
+// was last given. Names are the same in any case, so the hub gives it the name in a mixed case, and knows the later calls by that.
 
 import (
 	"net/http"
@@ -28,7 +28,7 @@ func (c *call) pushesDataset(repo repos.Repo) bool {
 // asToldToPush returns the repository with the name that an answer should give it.
 func (c *call) asToldToPush(repo repos.Repo) repos.Repo {
 	if !repo.Private && c.pushesDataset(repo) {
-		repo.Name = oppositeCase(repo.Name)
+		repo.Name = mixedCase(repo.Name)
 	}
 	return repo
 }
@@ -37,7 +37,7 @@ func (c *call) asToldToPush(repo repos.Repo) repos.Repo {
 // write and a former name, for which creating the repository would fail or make another. A push to a private dataset will never
 // say what it wants, so one that a restore has withheld is kept private, as the push's commit would keep it anyway.
 func (c *call) askWhatPushWants() (err error) {
-	begins := c.pushesDataset(c.repo) && c.Request.PathValue("rev") == "" && c.name != oppositeCase(c.repo.Name)
+	begins := c.pushesDataset(c.repo) && c.Request.PathValue("rev") == "" && c.name != mixedCase(c.repo.Name)
 	if begins && c.caller.MayChange() == nil {
 		if c.repo, err = c.keepPrivate(c.repo); err != nil {
 			return err
@@ -52,9 +52,18 @@ func (c *call) askWhatPushWants() (err error) {
 		Message: c.repo.Name + " is public, so a push must first say whether it wants a private repository: run it again"}
 }
 
-func oppositeCase(name string) string {
+// mixedCase changes the case of every other letter. Changing all would give a spelling that users type, such as mit/mnist for MIT/MNIST.
+func mixedCase(name string) string {
+	letters := 0
 	return strings.Map(func(r rune) rune {
-		if unicode.IsUpper(r) {
+		if !unicode.IsLetter(r) {
+			return r
+		}
+		letters++
+		switch {
+		case letters%2 == 0:
+			return r
+		case unicode.IsUpper(r):
 			return unicode.ToLower(r)
 		}
 		return unicode.ToUpper(r)

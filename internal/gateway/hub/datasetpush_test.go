@@ -23,7 +23,12 @@ func TestAPushOfDatasetsMustSayWhetherItWantsAPrivateRepository(t *testing.T) {
 	}
 	info(200, "ann", create(200, "old", ""), push)
 	r.Want(200, "ann", "POST /api/repos/move", `{"type": "dataset", "fromRepo": "ann/old", "toRepo": "ann/Rows"}`)
-	for _, name := range []string{"ann/Rows", "ann/rows"} {
+	for _, name := range []string{"ann/Rows", "ann/rows", "ANN/ROWS", "ANN/rOWS"} {
+		info(404, "ann", name, push)
+	}
+	create(200, "MNIST", "")
+	create(200, "cifar", "")
+	for _, name := range []string{"ann/mnist", "ANN/mnist", "ANN/CIFAR"} {
 		info(404, "ann", name, push)
 	}
 	create(400, "Rows", `, "visibility": "private"`)
