@@ -20,6 +20,7 @@ type candidate struct {
 	taken   bool    // it has, or is being sent, a shard
 	slot    int     // the only shard that it may take, because the catalog lists that one as missing from it; or -1 for any
 	tries   int     // how many sends to it have failed or been overtaken
+	failed  bool    // one of them has failed, or it has had its lastChance
 	retryAt time.Time
 }
 
@@ -86,6 +87,17 @@ func (f *Fleet) price(c *candidate, size int64, now time.Time) {
 	if c.foreign {
 		c.cost *= 1.6 // this ranks it after an idle host of this stager's share, and before a busy one
 	}
+}
+
+// lastChance gives one more try to the hosts that have used theirs up without ever failing, and reports whether there are any.
+// Bad hosts can overtake a sound one again and again, and fail only afterwards.
+func lastChance(hosts []*candidate) (given bool) {
+	for _, c := range hosts {
+		if !c.taken && c.tries == maxHostTries && !c.failed {
+			c.tries, c.failed, given = c.tries-1, true, true
+		}
+	}
+	return given
 }
 
 // cheapest returns the best host that has no shard yet and that allowed accepts, or nil. Hosts that have failed

@@ -105,11 +105,15 @@ type put struct {
 	err      error
 }
 
+func (f *Fleet) newPlacing(g storage.Generation, attempt uint64, indexes []int, write func(io.Writer, int) error) *placing {
+	return &placing{Fleet: f, gen: g, coder: erasure.NewCoder(g.Ref, g.Key), attempt: attempt, size: erasure.ShardLen(g.Ref), write: write,
+		open: slices.Clone(indexes), results: make(chan *put), lastTick: time.Now()}
+}
+
 // place puts the shards that write produces on hosts. It chooses among the hosts that are up when it starts.
 func (f *Fleet) place(ctx context.Context, g storage.Generation, attempt uint64, indexes []int, write func(io.Writer, int) error) (Placement, error) {
-	roster := f.roster()
-	p := &placing{Fleet: f, gen: g, coder: erasure.NewCoder(g.Ref, g.Key), attempt: attempt, size: erasure.ShardLen(g.Ref), write: write,
-		domainCap: roster.DomainCap, open: slices.Clone(indexes), results: make(chan *put), lastTick: time.Now()}
+	p, roster := f.newPlacing(g, attempt, indexes, write), f.roster()
+	p.domainCap = roster.DomainCap
 	f.puts.budget.Earn(len(indexes))
 	f.choosing.Lock()
 	p.hosts, p.staying = f.candidates(roster, g, indexes, p.size)
@@ -170,6 +174,9 @@ func (p *placing) Plan(ctx context.Context) error {
 		}
 	}
 	if p.running == 0 && !pending {
+		if lastChance(p.hosts) {
+			return p.Plan(ctx)
+		}
 		return ErrTooFewHosts
 	}
 	return nil
@@ -293,13 +300,13 @@ func (p *placing) settle(s *put) {
 		p.Unkept = append(p.Unkept, p.location(s))
 	}
 	if failed {
-		p.lastErr = s.err
+		p.lastErr, s.to.failed = s.err, true
 	}
 	p.sends = slices.DeleteFunc(p.sends, func(o *put) bool { return o == s })
 	s.to.taken, s.to.tries, s.to.retryAt = false, s.to.tries+1, time.Now().Add(5*tick<<s.to.tries)
 	p.price(s.to, p.size, time.Now())
 	if errors.Is(s.err, piece.ErrFull) || errors.Is(s.err, errOtherBoot) || Damaged(s.err) {
-		s.to.tries = maxHostTries
+		s.to.tries, s.to.failed = maxHostTries, true
 	}
 }
 

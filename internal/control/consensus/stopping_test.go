@@ -23,28 +23,18 @@ func TestStoppingWithABacklogSkipsNoEntry(t *testing.T) {
 	for i := range 5 {
 		c.boot(i, true, c.peers)
 	}
-	for round := range 12 {
+	for try, rounds := 0, 0; rounds < 12; try++ {
+		if try == 100 {
+			t.Fatalf("only %d of %d tries had a backlog", rounds, try)
+		}
 		c.settle()
 		follower := (c.leader() + 1) % 5
-		node, gate := c.node(follower), make(chan struct{})
-		g := node.group.Load()
-		c.members[follower].gate.Store(&gate)
-		commit := func(key string) {
-			c.set(key, "set")
-			index := c.node(c.leader()).Status().Applied
-			c.eventually("the follower to learn of the commit", func() bool { return g.lastCommitted() >= index })
+		node := c.node(follower)
+		g, key := node.group.Load(), fmt.Sprint("in try ", try)
+		if !stopWithBacklog(c, follower, g, key) {
+			continue
 		}
-
-		commit("gate")
-		c.eventually("the follower to reach the gate", func() bool { return g.applies.len() == 0 })
-		key := fmt.Sprint("in round ", round)
-		commit("gate")
-		commit(key)
-		gate <- struct{}{}
-		c.eventually("the follower to take its next batch", func() bool { return g.applies.len() == 0 })
-		commit("queued")
-		g.stop()
-		close(gate)
+		rounds++
 
 		c.eventually("the follower to vote again", func() bool { return node.group.Load() != g && node.Status().Voting })
 		var got string
@@ -55,6 +45,39 @@ func TestStoppingWithABacklogSkipsNoEntry(t *testing.T) {
 			t.Fatalf("the follower never applied the command for %q", key)
 		}
 	}
+}
+
+// stopWithBacklog stops a follower's group in the middle of a batch that sets key, while another is queued. It gives up if an
+// election or a repeated proposal has queued an entry too early, since the follower then never empties its queue.
+func stopWithBacklog(c *testCluster, follower int, g *group, key string) (stopped bool) {
+	gate := make(chan struct{})
+	defer close(gate)
+	c.members[follower].gate.Store(&gate)
+	commit := func(key string) {
+		c.set(key, "set")
+		index := c.node(c.leader()).Status().Applied
+		c.eventually("the follower to learn of the commit", func() bool { return g.lastCommitted() >= index })
+	}
+	empties := func() bool {
+		for deadline := time.Now().Add(2 * time.Second); g.applies.len() > 0 && time.Now().Before(deadline); {
+			time.Sleep(5 * time.Millisecond)
+		}
+		return g.applies.len() == 0
+	}
+
+	commit("gate")
+	if !empties() { // the follower has reached the gate
+		return false
+	}
+	commit("gate")
+	commit(key)
+	gate <- struct{}{}
+	if !empties() { // it has taken its next batch
+		return false
+	}
+	commit("queued")
+	g.stop()
+	return true
 }
 
 // groupWithLog returns a group that does not run, on a store with three entries of term 1.
