@@ -335,6 +335,28 @@ func TestACommitThatWaitsForAThirdStagerEndsOnceItsBundleIsPlaced(t *testing.T) 
 	}
 }
 
+func TestACommitWaitsWhileOnlyTheLeaderCannotReachTheStagers(t *testing.T) {
+	r := New(t)
+	ann := r.User("ann")
+	sums := []catalog.SHA256{must.Get(r.PutBytes(t.Context(), ann, Noise(1, 1000)))[0].SHA256}
+	var all []catalog.NodeID
+	for _, s := range r.Stagers {
+		all = append(all, s.ID)
+	}
+	r.Control.SetDown(all...)
+	must.Do(r.Cluster.Refresh(t.Context()))
+	done := make(chan error, 1)
+	go func() { done <- r.MakeDurable(t.Context(), ann, sums) }()
+	select {
+	case err := <-done:
+		t.Fatalf("it ended while no copy counted: %v", err)
+	case <-time.After(2 * time.Second):
+	}
+	r.Control.SetDown()
+	must.Do(<-done)
+	must.Do(r.Commit(ann, sums...))
+}
+
 func TestAnotherUsersUploadLeavesAFileThatIsOnlyOutOfReachAsItIs(t *testing.T) {
 	r := New(t)
 	ann, data := r.User("ann"), Noise(1, 1<<20)

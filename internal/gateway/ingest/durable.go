@@ -156,10 +156,29 @@ func (s *Store) restage(ctx context.Context, to upload.Target, b storage.Bundle)
 			}
 		}
 	}()
-	if err := s.stageAgain(ctx, to, b); err != nil && !errors.Is(context.Cause(ctx), errMended) {
-		return err
+	err := s.stageAgain(ctx, to, b)
+	if err == nil {
+		err = s.awaitStagers(ctx, b.Ref.Hash)
 	}
-	return nil
+	if errors.Is(context.Cause(ctx), errMended) {
+		return nil
+	}
+	return err
+}
+
+// awaitStagers waits if a bundle's new copies do not count, because the leader cannot reach their stagers although this
+// gateway can. It ends once that has changed, or three stagers are up to take other copies.
+func (s *Store) awaitStagers(ctx context.Context, hash xet.Hash) error {
+	for try := range clock.Tries(ctx, int(upload.MaxWait/time.Second), clock.Steady(time.Second)) {
+		if now, err := s.getBundles(ctx, []xet.Hash{hash}); err != nil || !now[hash].Reach.Understaged {
+			return err
+		}
+		up := slices.DeleteFunc(s.cluster.Roster().WithRole(storage.Stager), func(m remote.Member) bool { return !m.Up || m.Draining })
+		if try > 0 && len(up) >= storage.Copies { // at first the roster may be older than the leader's view
+			break
+		}
+	}
+	return ctx.Err()
 }
 
 var errMended = errors.New("the bundle no longer needs staging")
