@@ -112,6 +112,23 @@ func (s *claims) locate(x index, segment int) storage.Generation {
 	return g
 }
 
+// asWritten is locate, except that each shard lies on the host that first took it, if that host still claims it. The
+// index is sealed, so no other host's false claim can displace that one.
+func (s *claims) asWritten(x index, segment int) storage.Generation {
+	g, names := s.locate(x, segment), map[catalog.NodeID]string{}
+	for _, n := range x.Hosts {
+		names[n.ID] = n.Name
+	}
+	for i, first := range x.Segments[segment].Shards {
+		for _, h := range s.pieces[shardName(x.ID, segment, i)] {
+			if h.host.Name == names[first.Node] {
+				g.Shards[i] = storage.Piece{Node: h.host.ID, Attempt: segmentAttempt(segment), NodeStarts: h.host.Starts}
+			}
+		}
+	}
+	return g
+}
+
 // disbelieve forgets that hosts claim the shards which a read has found damaged.
 func (s *claims) disbelieve(damaged []storage.Location) {
 	for _, at := range damaged {

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"crypto/sha256"
+	"fmt"
 	"testing"
 
 	"granary/internal/catalog"
@@ -41,5 +42,35 @@ func TestReadPassesOverFalseClaimsAndChecksTheSegment(t *testing.T) {
 	}
 	if _, err := s.read(t.Context(), liars{"gold"}, x, 0, make([]byte, 4)); err == nil {
 		t.Fatal("wrong bytes were accepted")
+	}
+}
+
+// refusers stands for hosts of which only those numbered up to 10 answer, each for the one shard that it has.
+type refusers struct{}
+
+func (refusers) Read(_ context.Context, g storage.Generation, _ int64, _ []byte, _ func(int)) ([]storage.Location, error) {
+	for i, p := range g.Shards[:storage.ShardsNeeded] {
+		if p.Node != catalog.NodeID(1+i) {
+			return nil, shardio.ErrUnreadable
+		}
+	}
+	return nil, nil
+}
+
+func TestHostsThatClaimEveryShardAndGiveNoneDisplaceNoHonestHost(t *testing.T) {
+	x := index{Backup: storage.Backup{ID: 1}, Segments: []storage.Generation{{Ref: bundle.Ref{Gen: Reserved | 1}}}}
+	s := newClaims(piece.Client{}, nil)
+	for own := range storage.Shards {
+		host := storage.Node{ID: catalog.NodeID(1 + own), Name: fmt.Sprint("host-", own)}
+		written := storage.Node{ID: 100 + host.ID, Name: host.Name} // a restore numbers the hosts anew
+		x.Hosts, x.Segments[0].Shards = append(x.Hosts, written), append(x.Segments[0].Shards, storage.Piece{Node: written.ID})
+		for shard := range storage.Shards {
+			if name := shardName(1, 0, shard); shard == own || own >= storage.ShardsNeeded {
+				s.pieces[name] = append(s.pieces[name], claim{host: host})
+			}
+		}
+	}
+	if _, err := s.read(t.Context(), refusers{}, x, 0, nil); err != nil {
+		t.Fatal(err)
 	}
 }

@@ -54,12 +54,14 @@ type segmentReader interface {
 }
 
 // read returns a segment's checked bytes in buf. While reads find damaged shards, it tries again with other
-// hosts.
+// hosts. Every other try takes any claimants, in case the hosts that first took the shards are the ones that fail.
 func (s *claims) read(ctx context.Context, hosts segmentReader, x index, segment int, buf []byte) ([]byte, error) {
 	data := buf[:x.Segments[segment].Ref.BodyLen]
+	locate, other := s.locate, s.asWritten
 	return data, persist(ctx, func() error {
+		locate, other = other, locate
 		for {
-			damaged, err := hosts.Read(ctx, s.locate(x, segment), 0, data, nil)
+			damaged, err := hosts.Read(ctx, locate(x, segment), 0, data, nil)
 			if err == nil && segment < len(x.Sums) && sha256.Sum256(data) != x.Sums[segment] {
 				err = errors.New("the shards do not make what was backed up")
 			}
