@@ -110,6 +110,12 @@ func (r *Reader) Stored(ctx context.Context, ref bundle.Ref, dst []byte) error {
 	return r.Read(ctx, ref, table, 0, [][]byte{dst[:ref.BodyLen]}, nil)
 }
 
+type checkKey struct{}
+
+// ForCheck returns a context under which a read that fails does not have all its shards checked. A check reads under it,
+// since it would otherwise ask for another of itself each time.
+func ForCheck(ctx context.Context) context.Context { return context.WithValue(ctx, checkKey{}, true) }
+
 // read fills t. It first tries the pieces that the generation had when it was last looked up. If that fails, it
 // asks the catalog and tries again, for as long as the answer keeps changing.
 func (r *Reader) read(ctx context.Context, ref bundle.Ref, t *target) error {
@@ -137,7 +143,7 @@ func (r *Reader) read(ctx context.Context, ref bundle.Ref, t *target) error {
 		tried = g
 	}
 	slog.Warn("cannot read a bundle", "generation", ref.Gen, "error", failure)
-	if ctx.Err() == nil && r.seemsReadable(tried) {
+	if ctx.Err() == nil && ctx.Value(checkKey{}) == nil && r.seemsReadable(tried) {
 		r.report(shardio.Locations(tried)) // their hosts may be refusing them, which no probe shows
 	}
 	if errors.Is(failure, shardio.ErrWrongBytes) {

@@ -94,3 +94,21 @@ func TestAFailedReadReportsHostsThatRefuse(t *testing.T) {
 		}
 	}
 }
+
+func TestAFailedReadForACheckAsksForNoOtherCheck(t *testing.T) {
+	r := newRig(t, storage.Shards)
+	r.placeWrongly(0, 0, storage.Shards)
+	shards := shardio.Locations(r.generation())
+	for _, at := range shards[:storage.Shards-storage.ShardsNeeded+1] {
+		must.Do(r.holders[at.Node].Set(sim.Change{Error: new(1.0)}))
+	}
+	if err := r.Stored(ForCheck(r.ctx), r.ref, make([]byte, r.ref.Len())); !errors.Is(err, ErrUnreadable) {
+		t.Fatalf("the read gave %v", err)
+	}
+	for range cap(r.telling) { // this waits for the reports that are under way
+		r.telling <- struct{}{}
+	}
+	if _, told := r.suspects.Load(shards[0]); told {
+		t.Fatal("the leader was asked for a check")
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"granary/internal/bundleread"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
@@ -81,7 +82,7 @@ func (s *Stager) expect(ctx context.Context, job leaderapi.Job, stored []byte, r
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.patience(job))
 	defer cancel()
-	if err := s.bundles.Stored(ctx, g.Ref, stored); err != nil {
+	if err := s.bundles.Stored(bundleread.ForCheck(ctx), g.Ref, stored); err != nil {
 		return want, err
 	}
 	return coder.Expect(stored)
