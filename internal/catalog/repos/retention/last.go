@@ -5,7 +5,7 @@ package retention
 // The hub is not told where a checkpoint ends, and a job that keeps dying can leave the very commits of a healthy one. So only two
 // things count as a later checkpoint:
 //
-//   - A commit that a tag holds. The user has said that it is whole.
+//   - A commit that a tag holds. The user has said that it is whole. See taggedSeries for when two tags are two checkpoints.
 //   - One upload that writes the same files as the earlier checkpoint can have written, in however many pieces. If that checkpoint
 //     was whole, so is this one, unless the job now has more files and sends them separately. So such uploads no longer count once
 //     the branch has had a checkpoint in pieces. They count again after the next tag.
@@ -122,8 +122,9 @@ type shape struct {
 	roles    catalog.SHA256 // equal for two checkpoints of the same files
 	contents catalog.SHA256 // equal if their large files are
 	files    int
-	bytes    int64 // of the large files
-	step     []int // that its weights are named after
+	bytes    int64   // of the large files
+	step     []int   // that its weights are named after
+	sizes    []int64 // see sizesOf
 }
 
 func (w lastWalk) shapeOf(s span) shape {
@@ -148,8 +149,29 @@ func (w lastWalk) shapeOf(s span) shape {
 	out.files = len(roles)
 	out.roles, out.contents = sha256.Sum256(catalog.Marshal(roles)), catalog.SHA256(contents.Sum(nil))
 	_, out.step = largestOf(large)
+	out.sizes = sizesOf(large)
 	w.shapes[s] = out
 	return out
+}
+
+// sizesOf lists the sizes of some large files, the largest first. It leaves out those under a hundredth of that one, such as
+// plots, whose sizes vary.
+func sizesOf(large []trees.Difference) (sizes []int64) {
+	largest, _ := largestOf(large)
+	for _, d := range large {
+		if d.New.Size >= largest/100 {
+			sizes = append(sizes, d.New.Size)
+		}
+	}
+	slices.Sort(sizes)
+	slices.Reverse(sizes)
+	return sizes
+}
+
+// isCutShort reports whether a shape lacks a tenth of an earlier one, or of one of its files. A full disk can do that.
+func (s shape) isCutShort(earlier shape) bool {
+	n := len(earlier.sizes)
+	return !isMostOf(s.bytes, earlier.bytes) || len(s.sizes) < n || !slices.EqualFunc(s.sizes[:n], earlier.sizes, isMostOf)
 }
 
 // checkpoint is the files of a shape, and the size of the branch once it had them.
@@ -161,13 +183,16 @@ type checkpoint struct {
 // isAsLarge compares the sizes of two checkpoints. That of a pickle or of a compressed file varies a little.
 func isAsLarge(bytes, other int64) bool { return bytes >= other-other/100 }
 
+// isMostOf reports whether some bytes are at least nine tenths of others.
+func isMostOf(bytes, other int64) bool { return bytes >= other-other/10 }
+
 // replaces reports whether a checkpoint takes the place of an earlier one that has the same roles.
 func (c checkpoint) replaces(earlier checkpoint, hasSteps bool) bool {
+	if c.isCutShort(earlier.shape) {
+		return false
+	}
 	if hasSteps && earlier.step != nil {
 		return slices.Compare(c.step, earlier.step) > 0 && isAsLarge(c.bytes, earlier.bytes)
-	}
-	if c.bytes < earlier.bytes-earlier.bytes/10 { // the job may have sent files that a full disk had cut short
-		return false
 	}
 	// A checkpoint also has the files that it did not need to write, and a deletion may have taken those.
 	return c.tree.deletions == earlier.tree.deletions || c.tree.files >= earlier.tree.files && isAsLarge(c.tree.bytes, earlier.tree.bytes)
@@ -177,7 +202,6 @@ func (c checkpoint) replaces(earlier checkpoint, hasSteps bool) bool {
 type successors struct {
 	last     int
 	hasSteps bool // the branch's uploads are named after more than one step
-	tagged   map[catalog.SHA256]bool
 	uploaded map[catalog.SHA256]bool
 	byRoles  map[catalog.SHA256]*series
 	roles    []catalog.SHA256 // its keys
@@ -242,17 +266,23 @@ func (s *successors) replace(earlier checkpoint) bool {
 // judge goes back through a branch's uploads, and keeps those that N later checkpoints have not replaced. Only those that stay count
 // against earlier ones, so the answer is the same after the others have been purged.
 func (w lastWalk) judge(branch string, h *history) {
-	later := successors{w.last, h.hasSteps(), map[catalog.SHA256]bool{}, map[catalog.SHA256]bool{}, map[catalog.SHA256]*series{}, nil}
+	later := successors{w.last, h.hasSteps(), map[catalog.SHA256]bool{}, map[catalog.SHA256]*series{}, nil}
+	tags := taggedSeries{last: w.last, seen: map[catalog.SHA256]bool{}}
 	inPieces, doubt, newer := h.inPieces(), Doubt{Branch: branch}, 0
 	first := slices.IndexFunc(h.uploads, func(u upload) bool { return u.fresh > 0 })
+	var mostLost int64
+	for _, u := range h.uploads {
+		mostLost = max(mostLost, u.lost)
+	}
 	for i, u := range slices.Backward(h.uploads) {
-		if len(later.tagged) >= w.last || w.ctx.Err() != nil {
+		if tags.replace(mostLost) || w.ctx.Err() != nil {
 			break
 		}
+		isReplaced := tags.replace(u.lost)
 		if u.tagged {
-			later.tagged[w.shapeOf(u.own).contents] = true
+			tags.add(u, w.shapeOf(u.own).contents)
 		}
-		if !u.endless && len(later.byRoles) > 0 && later.replace(checkpoint{w.shapeOf(u.pieces), u.tree}) {
+		if isReplaced || !u.endless && len(later.byRoles) > 0 && later.replace(checkpoint{w.shapeOf(u.pieces), u.tree}) {
 			continue
 		}
 		w.keep(u.own.to)
