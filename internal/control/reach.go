@@ -9,6 +9,7 @@ package control
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -65,7 +66,7 @@ func (r reach) raiseTo(other reach) {
 // standings sums up several comparisons, and gives the leader the benefit of the doubt. The zero value has none.
 type standings struct {
 	rounds       int
-	atWorst      map[string]reachReport // of each node that has answered every time
+	atWorst      map[string]reachReport // of each node that has answered in every round
 	leaderAtBest reach
 }
 
@@ -78,7 +79,6 @@ func (s *standings) add(reports map[string]reachReport, leader string) {
 	for name, worst := range s.atWorst {
 		report, answered := reports[name]
 		if !answered {
-			delete(s.atWorst, name)
 			continue
 		}
 		for role, count := range worst.Reach {
@@ -114,9 +114,13 @@ func (s *standings) round(leader string, compare func() map[string]reachReport) 
 	if s.rounds == 0 {
 		times = 1
 	}
+	answers := map[string]reachReport{}
 	for _, reports := range rpc.Each(make([]struct{}, times), func(struct{}) map[string]reachReport { return compare() }) {
+		maps.Copy(answers, reports)
 		s.add(reports, leader)
 	}
+	// One answer in a round is enough, or a node that fails some calls could never hand over or take over.
+	maps.DeleteFunc(s.atWorst, func(name string, _ reachReport) bool { return answers[name].Reach == nil })
 	s.rounds++
 	heirs := s.betterPlaced(leader)
 	if len(heirs) > 0 && s.rounds < cutRounds {

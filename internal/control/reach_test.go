@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -55,6 +56,28 @@ func TestNodesThatFailCallsAtRandomNeitherMoveTheLeadNorHoldIt(t *testing.T) {
 		}
 		if verdicts(10*cutRounds, 0, chance[0], chance[1]) == 0 {
 			t.Errorf("with chances of %v a leader that no gateway reaches stayed", chance)
+		}
+	}
+}
+
+func TestAMissedComparisonDoesNotHoldTheLeadButAMissedRoundDoes(t *testing.T) {
+	for _, silent := range []string{"leader", "other"} {
+		for missed, moves := range map[int]bool{comparisonsInRound - 1: true, comparisonsInRound: false} {
+			var s standings
+			var heirs []string
+			for round := range cutRounds {
+				var calls atomic.Int64
+				heirs = s.round("leader", func() map[string]reachReport {
+					reports := map[string]reachReport{"leader": reaching(0, 3, 32), "other": reaching(2, 3, 32)}
+					if round == cutRounds-1 && int(calls.Add(1)) <= missed {
+						delete(reports, silent)
+					}
+					return reports
+				})
+			}
+			if slices.Contains(heirs, "other") != moves {
+				t.Errorf("the %s missed %d comparisons, and the heirs are %v", silent, missed, heirs)
+			}
 		}
 	}
 }
