@@ -55,7 +55,11 @@ func (p Process) reader(path string, more ...any) catalog.SHA256 {
 
 // readerOn is the reader of this version on one machine, or on any if that is "". What it has opened never changes.
 func (v *version) readerOn(machine string) catalog.SHA256 {
-	return v.reader(v.e.Name, v.Repo.ID, v.e.Seq, v.e.SHA256, v.names().Command, machine)
+	opened := []any{v.Repo.ID, v.e.Seq, v.e.SHA256, v.names().Command, machine}
+	if parts, rev := v.pathParts(); parts[rev-1] == "raw" && v.e.Kind == trees.Large {
+		opened = append(opened, "pointer") // one who has opened a file's pointer has not opened the file
+	}
+	return v.reader(v.e.Name, opened...)
 }
 
 // machine is the caller's address while the file has just been replaced, and later "", since not every caller keeps one

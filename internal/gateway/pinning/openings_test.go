@@ -52,6 +52,16 @@ func TestARangeWithNoCookiesNeedsAnOpeningOfItsVersion(t *testing.T) {
 	}
 }
 
+func TestALookAtAPointerDoesNotOpenItsFile(t *testing.T) {
+	r := newOldRig(t)
+	r.setLarge(1, "weights")
+	r.setLarge(2, "weights")
+	r.Want(200, "ann", "HEAD /ann/model/raw/main/weights", "")
+	r.alone(412, "GET", "bytes=100-199")
+	r.alone(200, "HEAD", "")
+	r.alone(206, "GET", "bytes=100-199")
+}
+
 func TestAnEarlierRustCrateDownloadsAFileThatWasJustReplaced(t *testing.T) {
 	r, elsewhere := newRig(t), append([]string{"X-Forwarded-For", "10.0.0.2"}, rustBefore...)
 	r.setLarge(1, "weights")
