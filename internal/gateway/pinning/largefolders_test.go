@@ -104,6 +104,16 @@ func TestAResumedLargeFolderLandsAfterAnotherOne(t *testing.T) {
 	u.has("A", "w")
 }
 
+func TestAResumedLargeFolderLandsAfterACopy(t *testing.T) {
+	r := newRig(t)
+	u, source := r.newUploader(), r.setLarge(1, "source")
+	r.group(writing("A", "w"))
+	u.begin("w") // This upload is interrupted.
+	r.newUploader().post(200, "/commit/main", hubtest.Header+hubtest.Line("lfsFile", map[string]any{"path": "w", "oid": source.SHA256.String(), "algo": "sha256"}))
+	r.group(writing("A", "w"))
+	u.has("A", "w")
+}
+
 func TestADeletionIsNoLargeFoldersRepeat(t *testing.T) {
 	r := newRig(t)
 	for range 2 {

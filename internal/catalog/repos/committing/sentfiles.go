@@ -107,7 +107,12 @@ func (c AskAgainAbout) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 // mayBeLargeFolder reports whether upload_large_folder could have sent the request. It names no parent, and neither deletes nor copies.
 func (c MakeCommit) mayBeLargeFolder() bool {
 	return c.Summary == LargeFolderSummary && c.Parent == "" && len(c.Changes) <= mostAsked &&
-		!slices.ContainsFunc(c.Changes, func(change trees.Change) bool { return change.Kind == trees.NoEntry || change.Size < 0 })
+		!slices.ContainsFunc(c.Changes, func(change trees.Change) bool { return !followsPreupload(change) })
+}
+
+// followsPreupload is false for a deletion, and for a copy of a large file. A copy of a small one looks like an upload.
+func followsPreupload(change trees.Change) bool {
+	return change.Kind != trees.NoEntry && change.Size >= 0
 }
 
 // settleSentFiles updates the rows of the request's paths, and returns its changes without those that have landed already.
@@ -144,8 +149,11 @@ func (c MakeCommit) spendPreuploads(tx *catalog.Tx, ref string) {
 		return
 	}
 	limit := tx.WorkDone() + sentCommitWork
-	for _, path := range c.WrittenPaths() {
-		key := sentFileKey(c.Repo, c.User, ref, path)
+	for _, change := range c.Changes {
+		if !followsPreupload(change) {
+			continue
+		}
+		key := sentFileKey(c.Repo, c.User, ref, change.Path)
 		if f, _ := sentFiles.Get(tx.View, key); slices.ContainsFunc(f.Contents, func(c sentContent) bool { return c.Asked > 0 }) {
 			sentFiles.Put(tx, key, f.count(-1))
 		}
