@@ -50,7 +50,8 @@ func (v *version) slots() (names [2]string, file string) {
 func (v *version) key() string { return versionKey(v.e)[:10] }
 
 // readSoFar returns what the request's cookies say about its URL.
-func (v *version) readSoFar() (r reading) {
+func (v *version) readSoFar() reading {
+	r := v.readByOldCookies()
 	slots, file := v.slots()
 	first, second := v.cookiesStarting(slots[0]), v.cookiesStarting(slots[1])
 	r.overwritten = len(first) > 0 && len(second) > 0
@@ -91,4 +92,5 @@ func (v *version) noteRead(r reading) {
 			}
 		}
 	}
+	v.noteInOldCookies(r)
 }
