@@ -108,6 +108,16 @@ func TestAPurgeThatHasBegunTakesEffectAsAWhole(t *testing.T) {
 			repostest.Finish(h.Rig, repostest.UndoOfNewest(h.Rig))
 			h.wantReadable(len(h.all))
 		},
+		"it is run again, and undone": func(h halfPurged) {
+			again := purging.BeginPurge{User: h.Admin, Repo: h.repo, SHA256s: []catalog.SHA256{h.last.SHA256}, Checked: h.View().Meta().LastCommand, Request: 8}
+			if begun := catalogtest.Do(h.Rig, again); begun.Files != 0 {
+				h.T.Errorf("the second run counts %d files as its own", begun.Files)
+			}
+			h.finish()
+			h.wantReadable(0)
+			repostest.Finish(h.Rig, repostest.UndoOfNewest(h.Rig))
+			h.wantReadable(len(h.all))
+		},
 		"it is undone at once": func(h halfPurged) {
 			repostest.Finish(h.Rig, repostest.UndoOfNewest(h.Rig))
 			h.wantReadable(len(h.all))

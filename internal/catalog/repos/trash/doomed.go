@@ -37,10 +37,11 @@ var doomed = catalog.NewTable[doom](0x8e).AddedIn(catalog.V5).ByRepo() // reposi
 const purgeIdle = 10 * time.Second
 
 // Doom marks those of the files that a purge can take, and returns their number and size.
+// A file that is doomed already stays with its purge, so that one undo brings back what a purge and its rerun have taken.
 func Doom(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, request uint64, sums []catalog.SHA256) (out largefiles.Freed) {
 	for _, sum := range sums {
 		_, large := largefiles.Get(tx.View, repo, sum)
-		if info, committed := files.Committed(tx.View, repo, sum); large && committed {
+		if info, committed := files.Committed(tx.View, repo, sum); large && committed && !isDoomed(tx.View, repo, sum) {
 			doomed.Put(tx, files.Key(repo, sum), doom{user, request, tx.Meta().LastCommand, tx.Now})
 			out.Add(largefiles.Freed{Files: 1, Bytes: info.Size})
 		}
