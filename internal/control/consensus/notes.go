@@ -1,7 +1,8 @@
 package consensus
 
-// A replacement that is made with no leader cannot go into the log. So each node that takes one keeps it in a file until a
-// leader has it. Accepting a loss is not kept: a folder that came back much later would then give up other commits unasked.
+// A replacement that is made with no leader cannot go into the log. So each node that takes one keeps it in a file until
+// there is a leader. The file counts only in a roll call, since a later leader may have been told otherwise meanwhile.
+// Accepting a loss is not kept: a folder that came back much later would then give up other commits unasked.
 
 import (
 	"bytes"
@@ -13,7 +14,6 @@ import (
 	"log/slog"
 	"maps"
 	"os"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/fxamacker/cbor/v2"
@@ -26,9 +26,8 @@ const notesName = "replacements"
 
 // notes is what the file holds, after its checksum.
 type notes struct {
-	Gone    map[string]rpc.Peer
-	Term    uint64
-	Changes []Change
+	Gone map[string]rpc.Peer
+	Term uint64
 }
 
 // saveNotes brings the file up to date, and removes it when nothing is left to keep.
@@ -36,9 +35,7 @@ func (n *Node) saveNotes() error {
 	n.saving.Lock()
 	defer n.saving.Unlock()
 	d := n.declarations.Load()
-	n.replacements.mu.Lock()
-	now := notes{d.gone, d.term, slices.Clone(n.replacements.changes)}
-	n.replacements.mu.Unlock()
+	now := notes{d.gone, d.term}
 	if now.equal(n.saved) {
 		return nil
 	}
@@ -57,7 +54,7 @@ func (n *Node) saveNotes() error {
 }
 
 func (a notes) equal(b notes) bool {
-	return maps.Equal(a.Gone, b.Gone) && a.Term == b.Term && slices.Equal(a.Changes, b.Changes)
+	return maps.Equal(a.Gone, b.Gone) && a.Term == b.Term
 }
 
 func withChecksum(body []byte) []byte {
@@ -88,10 +85,7 @@ func (n *Node) loadNotes() {
 	n.saving.Lock()
 	defer n.saving.Unlock()
 	n.saved = saved
-	n.declarations.Store(&declarations{gone: saved.Gone, term: saved.Term, loaded: true})
-	for _, change := range saved.Changes {
-		n.replacements.keep(change)
-	}
+	n.declarations.Store(&declarations{gone: saved.Gone, term: saved.Term, ofThisRun: &declarations{}})
 }
 
 func readNotes(fs vfs.FS, dir string) (saved notes, _ error) {
@@ -115,7 +109,7 @@ func readNotes(fs vfs.FS, dir string) (saved notes, _ error) {
 // It reports whether it did.
 func (n *Node) dropOutdated(c rollCall) bool {
 	d := n.declarations.Load()
-	return d.loaded && c.newestTerm() > d.term && n.declarations.CompareAndSwap(d, &declarations{})
+	return d.ofThisRun != nil && c.newestTerm() > d.term && n.declarations.CompareAndSwap(d, d.ofThisRun)
 }
 
 // newestTerm is the highest term in the logs of the nodes that wait for a seat.

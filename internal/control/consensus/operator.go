@@ -18,6 +18,8 @@ const (
 	reconfigure rpc.Method[Change, struct{}] = "/v1/raft/reconfigure"
 
 	maxMembers = 9
+	// saveTimeout is how long a node whose disk hangs can hold up a change that is made with no leader.
+	saveTimeout = 30 * time.Second
 )
 
 // Change is an operator's change to the set of control nodes.
@@ -91,13 +93,12 @@ func declareToWaiting(ctx context.Context, c *rpc.Client, peers []rpc.Peer, stat
 		}
 	}
 	err := errors.New("the control nodes are still starting, or their leader does not answer; try again")
-	told := false
-	for _, p := range targets {
-		_, err = reconfigure.Call(ctx, c, p, change)
-		told = told || err == nil
-	}
-	if told {
-		return nil
+	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
+	defer cancel()
+	for _, err = range rpc.Each(targets, func(p rpc.Peer) error { _, err := reconfigure.Call(ctx, c, p, change); return err }) {
+		if err == nil {
+			break
+		}
 	}
 	return err
 }
@@ -242,15 +243,22 @@ func refuse(format string, args ...any) error {
 
 // declare records the operator's change for the next roll call.
 func (n *Node) declare(change Change) {
-	old := n.declarations.Load()
-	next := declarations{gone: map[string]rpc.Peer{}, acceptLoss: old.acceptLoss || change.AcceptLoss, term: max(old.term, n.heardTerm.Load())}
-	maps.Copy(next.gone, old.gone)
+	n.declarations.Store(n.declarations.Load().with(change, n.heardTerm.Load()))
+}
+
+// with adds a change that is made at the given term. That does not renew the declarations of an earlier run.
+func (d *declarations) with(change Change, term uint64) *declarations {
+	next := declarations{gone: map[string]rpc.Peer{}, acceptLoss: d.acceptLoss || change.AcceptLoss, term: max(d.term, term)}
+	if d.ofThisRun != nil {
+		next.term, next.ofThisRun = d.term, d.ofThisRun.with(change, term)
+	}
+	maps.Copy(next.gone, d.gone)
 	seat := change.Old
-	for name, replacement := range old.gone {
+	for name, replacement := range d.gone {
 		if replacement.Name == change.Old { // the roster still has this seat under its former name
 			seat = name
 		}
 	}
-	next.gone[seat] = cmp.Or(change.New, old.gone[seat]) // naming a node again does not undo its new address
-	n.declarations.Store(&next)
+	next.gone[seat] = cmp.Or(change.New, d.gone[seat]) // naming a node again does not undo its new address
+	return &next
 }

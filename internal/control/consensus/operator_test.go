@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -164,6 +165,60 @@ func TestAnOldFoldersDeclarationsDoNotCountInALaterElection(t *testing.T) {
 	}
 	c.start(1, 2, 3)
 	c.expectWait(0, "no answer from control-4.")
+}
+
+func TestANewDeclarationDoesNotRenewAnOldFoldersOwn(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5)
+	c.kill(0, 1, 2, 3, 4)
+	c.start(0)
+	c.expectWait(0, "must hear from all 5")
+	must.Get(c.node(0).reconfigure(t.Context(), Change{Old: "control-4"}))
+	old := c.copyDisk(0)
+	c.start(1, 2, 3, 4)
+	c.set("k", "earlier")
+	c.settle()
+	c.kill(1, 2)
+	c.set("k", "v")
+	c.kill(0, 3, 4)
+	c.members[0].fs = old
+	c.start(0)
+	c.expectWait(0, "must hear from all 5")
+	must.Get(c.node(0).reconfigure(t.Context(), Change{Old: "control-3"}))
+	c.start(1, 2)
+	c.expectWait(0, "no answer from control-4.")
+	c.start(4)
+	c.expect("k", "v")
+}
+
+func TestAReplacementIsNotPassedOnAfterARestart(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.kill(0, 1, 2)
+	c.start(0)
+	c.expectWait(0, "must hear from all 3")
+	must.Get(c.node(0).reconfigure(t.Context(), Change{Old: "control-2", New: c.addMachine()}))
+	c.kill(0)
+	c.start(0)
+	if due := c.node(0).replacements.due(); len(due) > 0 {
+		t.Errorf("any later leader would be given %+v", due)
+	}
+}
+
+func TestAHungDiskDoesNotKeepAReplacementFromTheOthers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5)
+	c.kill(0, 1, 2, 3, 4)
+	c.start(0, 1, 2)
+	for i := range 3 {
+		c.expectWait(i, "no answer from control-3, control-4.")
+	}
+	c.members[0].hung.Store(true)
+	var command sync.WaitGroup
+	defer command.Wait()
+	defer c.members[0].hung.Store(false)
+	command.Go(func() { _ = c.reconfigure(Change{Old: "control-4"}) })
+	c.expectWait(2, "no answer from control-3.")
 }
 
 func TestACorrectedReplacementCounts(t *testing.T) {

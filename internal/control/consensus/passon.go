@@ -28,10 +28,6 @@ func (r *replacements) add(change Change, ss seats) {
 		return
 	}
 	change.OnlyAsLeader, change.OnlyAt = true, ss[old].Peer.URL
-	r.keep(change)
-}
-
-func (r *replacements) keep(change Change) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.changes = append(r.changes, change)
@@ -57,7 +53,7 @@ func (r *replacements) remove(change Change) {
 }
 
 // passOn gives the leader the replacements that this node took while there was none, until ctx ends. A roll call makes them
-// itself, but an ordinary election does not. It also clears the file of notes of those that are done.
+// itself, but an ordinary election does not. It also removes the file of notes once that is outdated.
 func (n *Node) passOn(ctx context.Context) {
 	refusals := map[Change]int{}
 	for clock.Sleep(ctx, silence) == nil {
