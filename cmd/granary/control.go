@@ -155,11 +155,7 @@ func (k keyHolder) reconfigure(ctx context.Context, change consensus.Change, suc
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
 	askControls(ctx, client, controls)
-	advice := afterChange(change)
-	if change.AcceptLoss {
-		advice += " The loss is accepted only until the control nodes restart: if they do before they elect a leader, they ask again."
-	}
-	return confirm(consensus.Reconfigure(ctx, client, controls, change), "%s", advice)
+	return confirm(consensus.Reconfigure(ctx, client, controls, change), "%s", afterChange(change))
 }
 
 // afterChange says what the operator has left to do once a change of the control nodes is accepted.

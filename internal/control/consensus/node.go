@@ -100,7 +100,6 @@ type Node struct {
 	waiting      atomic.Pointer[report] // while it has no seat
 	declarations atomic.Pointer[declarations]
 	replacements replacements
-	heardTerm    atomic.Uint64 // the highest term that it has heard of in any log
 	leaderless   atomic.Pointer[Status]
 	restEnds     atomic.Pointer[time.Time]
 
@@ -109,9 +108,6 @@ type Node struct {
 
 	digest    atomic.Pointer[digest] // the last that this node computed
 	comparing sync.Mutex             // lets one comparison run at a time
-
-	saving sync.Mutex
-	saved  notes // what the file of notes holds
 }
 
 // Open opens the node's folder. Run closes it.
@@ -146,7 +142,6 @@ func (n *Node) open() (err error) {
 	if err := n.openStore(); err != nil {
 		return errors.Join(err, n.lock.Close())
 	}
-	n.loadNotes()
 	return nil
 }
 

@@ -18,8 +18,6 @@ const (
 	reconfigure rpc.Method[Change, struct{}] = "/v1/raft/reconfigure"
 
 	maxMembers = 9
-	// saveTimeout is how long a node whose disk hangs can hold up a change that is made with no leader.
-	saveTimeout = 30 * time.Second
 )
 
 // Change is an operator's change to the set of control nodes.
@@ -93,12 +91,13 @@ func declareToWaiting(ctx context.Context, c *rpc.Client, peers []rpc.Peer, stat
 		}
 	}
 	err := errors.New("the control nodes are still starting, or their leader does not answer; try again")
-	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
-	defer cancel()
-	for _, err = range rpc.Each(targets, func(p rpc.Peer) error { _, err := reconfigure.Call(ctx, c, p, change); return err }) {
-		if err == nil {
-			break
-		}
+	told := false
+	for _, p := range targets {
+		_, err = reconfigure.Call(ctx, c, p, change)
+		told = told || err == nil
+	}
+	if told {
+		return nil
 	}
 	return err
 }
@@ -128,9 +127,6 @@ func (n *Node) reconfigure(ctx context.Context, change Change) (none struct{}, e
 		}
 		n.declare(change)
 		n.replacements.add(change, ss)
-		if err := n.saveNotes(); err != nil {
-			return none, refuse("%s has taken the change, but cannot save it and would forget it at a restart: %v", n.cfg.Self, err)
-		}
 		return none, nil
 	}
 	committed, first := n.awaitVoters(ctx), true
@@ -243,22 +239,15 @@ func refuse(format string, args ...any) error {
 
 // declare records the operator's change for the next roll call.
 func (n *Node) declare(change Change) {
-	n.declarations.Store(n.declarations.Load().with(change, n.heardTerm.Load()))
-}
-
-// with adds a change that is made at the given term. That does not renew the declarations of an earlier run.
-func (d *declarations) with(change Change, term uint64) *declarations {
-	next := declarations{gone: map[string]rpc.Peer{}, acceptLoss: d.acceptLoss || change.AcceptLoss, term: max(d.term, term)}
-	if d.ofThisRun != nil {
-		next.term, next.ofThisRun = d.term, d.ofThisRun.with(change, term)
-	}
-	maps.Copy(next.gone, d.gone)
+	old := n.declarations.Load()
+	next := declarations{map[string]rpc.Peer{}, old.acceptLoss || change.AcceptLoss}
+	maps.Copy(next.gone, old.gone)
 	seat := change.Old
-	for name, replacement := range d.gone {
+	for name, replacement := range old.gone {
 		if replacement.Name == change.Old { // the roster still has this seat under its former name
 			seat = name
 		}
 	}
-	next.gone[seat] = cmp.Or(change.New, d.gone[seat]) // naming a node again does not undo its new address
-	return &next
+	next.gone[seat] = cmp.Or(change.New, old.gone[seat]) // naming a node again does not undo its new address
+	n.declarations.Store(&next)
 }

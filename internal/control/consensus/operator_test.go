@@ -2,15 +2,10 @@ package consensus
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"granary/internal/must"
 	"granary/internal/rpc"
@@ -123,110 +118,12 @@ func TestAReplacementOutlivesAnOrdinaryElection(t *testing.T) {
 	c.settle()
 }
 
-func TestAReplacementOutlivesARestart(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 5)
-	c.set("k", "v")
-	c.kill(0, 1, 2, 3, 4)
-	c.start(0, 1, 2)
-	for i := range 3 {
-		c.expectWait(i, "no answer from control-3, control-4.")
-	}
-	spare := c.addMachine()
-	must.Get(c.node(0).reconfigure(t.Context(), Change{Old: "control-4", New: spare}))
-	c.kill(0, 1, 2)
-	c.start(0, 1, 2, 3)
-	c.expect("k", "v")
-	c.boot(5, false, append(c.peers[:4:4], spare))
-	c.settle()
-	c.eventually("the file to go", func() bool {
-		_, err := readNotes(c.node(0).disk.FS, "/node")
-		return errors.Is(err, os.ErrNotExist)
-	})
-}
-
-func TestAnOldFoldersDeclarationsDoNotCountInALaterElection(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 5)
-	c.set("k", "v")
-	c.kill(0, 1, 2, 3, 4)
-	c.start(0, 1, 2)
-	c.expectWait(0, "no answer from control-3, control-4.")
-	must.Get(c.node(0).reconfigure(t.Context(), Change{Old: "control-4", AcceptLoss: true}))
-	old := c.copyDisk(0)
-	c.start(3, 4)
-	c.set("k", "later")
-	c.settle()
-	c.kill(0, 1, 2, 3, 4)
-	c.members[0].fs = old
-	c.start(0)
-	if d := c.node(0).declarations.Load(); d.acceptLoss {
-		t.Error("a loss is still accepted after a restart")
-	}
-	c.start(1, 2, 3)
-	c.expectWait(0, "no answer from control-4.")
-}
-
-func TestANewDeclarationDoesNotRenewAnOldFoldersOwn(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 5)
-	c.kill(0, 1, 2, 3, 4)
-	c.start(0)
-	c.expectWait(0, "must hear from all 5")
-	must.Get(c.node(0).reconfigure(t.Context(), Change{Old: "control-4"}))
-	old := c.copyDisk(0)
-	c.start(1, 2, 3, 4)
-	c.set("k", "earlier")
-	c.settle()
-	c.kill(1, 2)
-	c.set("k", "v")
-	c.kill(0, 3, 4)
-	c.members[0].fs = old
-	c.start(0)
-	c.expectWait(0, "must hear from all 5")
-	must.Get(c.node(0).reconfigure(t.Context(), Change{Old: "control-3"}))
-	c.start(1, 2)
-	c.expectWait(0, "no answer from control-4.")
-	c.start(4)
-	c.expect("k", "v")
-}
-
-func TestAReplacementIsNotPassedOnAfterARestart(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3)
-	c.kill(0, 1, 2)
-	c.start(0)
-	c.expectWait(0, "must hear from all 3")
-	must.Get(c.node(0).reconfigure(t.Context(), Change{Old: "control-2", New: c.addMachine()}))
-	c.kill(0)
-	c.start(0)
-	if due := c.node(0).replacements.due(); len(due) > 0 {
-		t.Errorf("any later leader would be given %+v", due)
-	}
-}
-
-func TestAHungDiskDoesNotKeepAReplacementFromTheOthers(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 5)
-	c.kill(0, 1, 2, 3, 4)
-	c.start(0, 1, 2)
-	for i := range 3 {
-		c.expectWait(i, "no answer from control-3, control-4.")
-	}
-	c.members[0].hung.Store(true)
-	var command sync.WaitGroup
-	defer command.Wait()
-	defer c.members[0].hung.Store(false)
-	command.Go(func() { _ = c.reconfigure(Change{Old: "control-4"}) })
-	c.expectWait(2, "no answer from control-3.")
-}
-
 func TestACorrectedReplacementCounts(t *testing.T) {
 	t.Parallel()
 	typo, right := rpc.Peer{Name: "control-5", URL: "https://typo:1"}, rpc.Peer{Name: "control-5", URL: "https://right:1"}
 	roster, n := []rpc.Peer{{Name: "control-0", URL: "https://old:1"}}, &Node{}
 	n.store.Store(unopenedStore())
-	n.disk = &patientFS{FS: vfs.NewMem()}
+	n.disk = &patientFS{}
 	n.declarations.Store(&declarations{})
 	members := func() []rpc.Peer { return rollCall{roster: roster, declarations: *n.declarations.Load()}.members() }
 	for _, change := range []Change{{Old: "control-0", New: typo}, {Old: typo.Name, New: right}} {

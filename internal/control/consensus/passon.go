@@ -53,7 +53,7 @@ func (r *replacements) remove(change Change) {
 }
 
 // passOn gives the leader the replacements that this node took while there was none, until ctx ends. A roll call makes them
-// itself, but an ordinary election does not. It also removes the file of notes once that is outdated.
+// itself, but an ordinary election does not.
 func (n *Node) passOn(ctx context.Context) {
 	refusals := map[Change]int{}
 	for clock.Sleep(ctx, silence) == nil {
@@ -74,6 +74,5 @@ func (n *Node) passOn(ctx context.Context) {
 				delete(refusals, change)
 			}
 		}
-		_ = n.saveNotes() // the next round tries again
 	}
 }

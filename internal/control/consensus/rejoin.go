@@ -54,13 +54,13 @@ func (g *group) leader() uint64 {
 
 // askForReports asks the roster and any others for reports, and stops early at one that is enough. It asks even for this
 // node's own at the member's address, since this may be a machine that was replaced under its name.
-func (n *Node) askForReports(parent context.Context, roster, others []rpc.Peer, enough func(rpc.Peer, report) bool) (rollCall, *report) {
+func (n *Node) askForReports(ctx context.Context, roster, others []rpc.Peer, enough func(rpc.Peer, report) bool) (rollCall, *report) {
 	c := rollCall{roster, map[rpc.Peer]report{}, *n.declarations.Load()}
 	peers := map[rpc.Peer]bool{}
 	for _, p := range slices.Concat(c.members(), others) {
 		peers[p] = true
 	}
-	ctx, cancel := context.WithTimeout(parent, askTimeout)
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	type answer struct {
 		peer   rpc.Peer
@@ -81,11 +81,6 @@ func (n *Node) askForReports(parent context.Context, roster, others []rpc.Peer, 
 				return c, &a.report
 			}
 		}
-	}
-	_, _, last := n.store.Load().progress()
-	n.heardTerm.Store(max(n.heardTerm.Load(), last.Term, c.newestTerm()))
-	if n.dropOutdated(c) {
-		return n.askForReports(parent, roster, others, enough)
 	}
 	return c, nil
 }

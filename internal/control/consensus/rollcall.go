@@ -38,9 +38,6 @@ func (r report) isFromSeatAt(p rpc.Peer) bool {
 type declarations struct {
 	gone       map[string]rpc.Peer // maps the name of each node that is gone to its replacement, or to the zero Peer
 	acceptLoss bool
-	term       uint64 // the highest that the node knew to be in any log at the time
-	// ofThisRun is set if some are from an earlier run, so that the node may have missed an election. It holds the rest.
-	ofThisRun *declarations
 }
 
 // rollCall is the reports of all members. It decides whether they may elect a leader although too few voters are
