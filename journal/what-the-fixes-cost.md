@@ -26,7 +26,16 @@ With the later fixes, at 7dc4d906, every figure's runs overlap:
 | Rough, median | 0.92, 1.01, 0.91 | 0.83, 0.99, 0.97 |
 | Rough, slowest | 1.96, 1.96, 2.17 | 1.73, 1.90, 1.52 |
 
-The same runs then timed single operations by release 2.9 of the stock client, on a cluster from `granary up`:
+So they do with the fixes up to 2c8f84cd:
+
+| | Fourth release | Fixed |
+|---|---|---|
+| Calm, median push | 0.95, 0.80, 0.95 | 0.91, 0.82, 0.94 |
+| Calm, slowest | 1.33, 1.36, 1.48 | 1.33, 1.36, 1.40 |
+| Rough, median | 0.88, 0.81, 0.85 | 0.86, 0.93, 0.82 |
+| Rough, slowest | 1.94, 1.28, 1.92 | 1.74, 2.08, 1.89 |
+
+The runs at 7dc4d906 also timed single operations by release 2.9 of the stock client, on a cluster from `granary up`:
 
 | | Fourth release | Fixed |
 |---|---|---|

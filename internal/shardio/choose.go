@@ -20,7 +20,7 @@ type candidate struct {
 	taken   bool    // it has, or is being sent, a shard
 	slot    int     // the only shard that it may take, because the catalog lists that one as missing from it; or -1 for any
 	tries   int     // how many sends to it have failed or been overtaken
-	failed  bool    // one of them has failed, or it has had its lastChance
+	failed  bool    // one of those has failed
 	retryAt time.Time
 }
 
@@ -89,23 +89,30 @@ func (f *Fleet) price(c *candidate, size int64, now time.Time) {
 	}
 }
 
-// lastChance gives one more try to the hosts that have used theirs up without ever failing, and reports whether there are any.
-// Bad hosts can overtake a sound one again and again, and fail only afterwards.
-func lastChance(hosts []*candidate) (given bool) {
+// noteFailure marks a host as having failed, and sees to it that each host which never has is left a try. A bad host can
+// overtake a sound one again and again, and fail only afterwards.
+func noteFailure(hosts []*candidate, failed *candidate) {
+	failed.failed = true
 	for _, c := range hosts {
-		if !c.taken && c.tries == maxHostTries && !c.failed {
-			c.tries, c.failed, given = c.tries-1, true, true
+		if !c.failed {
+			c.tries = min(c.tries, maxHostTries-1)
 		}
 	}
-	return given
 }
 
-// cheapest returns the best host that has no shard yet and that allowed accepts, or nil. Hosts that have failed
-// less often come first. pending reports that some host was skipped only because it is still pausing after a
-// failure.
+// isBetter puts a host that has never failed first, and then one that has been tried less often.
+func (c *candidate) isBetter(other *candidate) bool {
+	if c.failed != other.failed {
+		return other.failed
+	}
+	return c.tries < other.tries || c.tries == other.tries && c.cost < other.cost
+}
+
+// cheapest returns the best host that has no shard yet and that allowed accepts, or nil. pending reports that some host
+// was skipped only because it is still pausing after a failure.
 func cheapest(hosts []*candidate, now time.Time, allowed func(*candidate) bool) (best *candidate, pending bool) {
 	for _, c := range hosts {
-		better := best == nil || c.tries < best.tries || c.tries == best.tries && c.cost < best.cost
+		better := best == nil || c.isBetter(best)
 		switch {
 		case c.taken || c.tries >= maxHostTries || !better || !allowed(c):
 		case now.Before(c.retryAt):

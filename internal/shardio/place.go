@@ -105,15 +105,11 @@ type put struct {
 	err      error
 }
 
-func (f *Fleet) newPlacing(g storage.Generation, attempt uint64, indexes []int, write func(io.Writer, int) error) *placing {
-	return &placing{Fleet: f, gen: g, coder: erasure.NewCoder(g.Ref, g.Key), attempt: attempt, size: erasure.ShardLen(g.Ref), write: write,
-		open: slices.Clone(indexes), results: make(chan *put), lastTick: time.Now()}
-}
-
 // place puts the shards that write produces on hosts. It chooses among the hosts that are up when it starts.
 func (f *Fleet) place(ctx context.Context, g storage.Generation, attempt uint64, indexes []int, write func(io.Writer, int) error) (Placement, error) {
-	p, roster := f.newPlacing(g, attempt, indexes, write), f.roster()
-	p.domainCap = roster.DomainCap
+	roster := f.roster()
+	p := &placing{Fleet: f, gen: g, coder: erasure.NewCoder(g.Ref, g.Key), attempt: attempt, size: erasure.ShardLen(g.Ref), write: write,
+		domainCap: roster.DomainCap, open: slices.Clone(indexes), results: make(chan *put), lastTick: time.Now()}
 	f.puts.budget.Earn(len(indexes))
 	f.choosing.Lock()
 	p.hosts, p.staying = f.candidates(roster, g, indexes, p.size)
@@ -174,9 +170,6 @@ func (p *placing) Plan(ctx context.Context) error {
 		}
 	}
 	if p.running == 0 && !pending {
-		if lastChance(p.hosts) {
-			return p.Plan(ctx)
-		}
 		return ErrTooFewHosts
 	}
 	return nil
@@ -300,7 +293,8 @@ func (p *placing) settle(s *put) {
 		p.Unkept = append(p.Unkept, p.location(s))
 	}
 	if failed {
-		p.lastErr, s.to.failed = s.err, true
+		p.lastErr = s.err
+		noteFailure(p.hosts, s.to)
 	}
 	p.sends = slices.DeleteFunc(p.sends, func(o *put) bool { return o == s })
 	s.to.taken, s.to.tries, s.to.retryAt = false, s.to.tries+1, time.Now().Add(5*tick<<s.to.tries)

@@ -79,20 +79,23 @@ func TestPlaceOnTwentyNineHostsFailsAndCanBeFinished(t *testing.T) {
 	r.record(g, must.Get(r.Place(r.ctx, g, r.lastID, stored, []int{slices.Index(g.Shards, storage.Piece{})})))
 }
 
-func TestAHostThatWasOnlyOvertakenGetsALastTry(t *testing.T) {
-	r := newRig(t, 30)
-	g, stored := r.newBundle(100)
-	encoder := must.Get(erasure.NewCoder(g.Ref, g.Key).NewEncoder(erasure.Checked(stored), []int{0}, sealingKey(g, r.lastID)))
-	for _, failed := range []bool{true, false} {
-		p := r.newPlacing(g, r.lastID, []int{0}, encoder.WriteShard)
-		p.hosts = []*candidate{{Member: r.members[0], slot: -1, tries: maxHostTries, failed: failed}}
-		err := p.Plan(r.ctx)
-		if err == nil {
-			p.settle(<-p.results)
-		}
-		if p.Done() == failed || errors.Is(err, ErrTooFewHosts) != failed {
-			t.Errorf("with failed = %v, the receipts are %v and the error is %v", failed, p.Receipts, err)
-		}
+func TestAHostThatWasOnlyOvertakenComesBeforeOneThatHasFailed(t *testing.T) {
+	overtaken, bad := &candidate{tries: maxHostTries}, &candidate{tries: 1}
+	hosts := []*candidate{bad, overtaken}
+	next := func() *candidate {
+		c, _ := cheapest(hosts, time.Now(), func(*candidate) bool { return true })
+		return c
+	}
+	if next() != bad {
+		t.Fatal("a host that has used up its tries is chosen")
+	}
+	noteFailure(hosts, bad)
+	if next() != overtaken {
+		t.Fatal("the host that has failed is chosen again")
+	}
+	overtaken.tries++
+	if next() != bad {
+		t.Fatal("one failure has given more than one try")
 	}
 }
 

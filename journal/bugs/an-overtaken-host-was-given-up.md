@@ -6,12 +6,14 @@
 
 **Cause.** A send that a spare overtakes uses up one of its host's four tries. A sound host lost four races, and was then left out although it had never failed.
 
-**Fix.** When no other host is left, those that never failed get one more try. Not counting such sends at all would let four stalled hosts take turns for ever.
+**Fix.** Each real failure leaves one more try to the hosts that have never failed, and those come first. Not counting overtaken sends at all would let four stalled hosts take turns for ever.
+
+The first fix gave that try only when no other host was left. Three stalled hosts then used up twelve timeouts before it, and 3 of about 300 starved runs passed the test's three minutes.
 
 ## Cost
 
-A placement that is going to fail can take one more timeout.
+A placement that is going to fail can take a few more timeouts.
 
 ## Tests
 
-`TestAHostThatWasOnlyOvertakenGetsALastTry`.
+`TestAHostThatWasOnlyOvertakenComesBeforeOneThatHasFailed`.
