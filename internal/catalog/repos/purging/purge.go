@@ -159,7 +159,7 @@ type DropFiles struct {
 	Files  []trees.Change // only Path and SHA256 count
 	// Request is the same in all the steps of one purge, so that they are undone together.
 	Request uint64
-	// Checked, if set, is as in BeginPurge. A file that has been committed again since then stays.
+	// Checked, if set, is as in BeginPurge. A file that has been committed again since then, or that an undo has brought back, stays.
 	Checked uint64 `cbor:",omitzero" since:"5"`
 	// Gone says that an earlier purge has taken the files and left these paths. A file that can be read again stays.
 	// Undo is that purge's change, as trash.FindUndo gives it, which the paths join in place of Request's.
@@ -177,8 +177,12 @@ func (c DropFiles) Apply(tx *catalog.Tx) (committing.Committed, error) {
 	commit := committing.MakeCommit{User: c.User, Repo: c.Repo, Rev: c.Branch, Summary: "Permanently delete large files", AddRules: head.Covered}
 	f := trees.NewForest(tx.View, c.Repo)
 	var dropped []trees.Change
+	spared := map[catalog.SHA256]bool{}
 	for _, file := range c.Files {
-		if e := f.File(head.Root, file.Path); e.Kind == trees.Large && e.SHA256 == file.SHA256 && !c.spares(tx.View, file.SHA256) {
+		if _, known := spared[file.SHA256]; !known {
+			spared[file.SHA256] = c.spares(tx.View, file.SHA256)
+		}
+		if e := f.File(head.Root, file.Path); e.Kind == trees.Large && e.SHA256 == file.SHA256 && !spared[file.SHA256] {
 			commit.Changes, dropped = append(commit.Changes, trees.Change{Path: file.Path}), append(dropped, file)
 		}
 	}
@@ -197,7 +201,7 @@ func (c DropFiles) spares(v *catalog.View, sum catalog.SHA256) bool {
 		return false
 	}
 	f, _ := largefiles.Get(v, c.Repo, sum)
-	return f.LastAdded > c.Checked
+	return f.LastAdded > c.Checked || files.IsCommitted(v, c.Repo, sum) && !trash.IsDoomed(v, c.Repo, sum)
 }
 
 // Audit implements catalog.Audited.

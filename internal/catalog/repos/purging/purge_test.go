@@ -78,6 +78,26 @@ func (h halfPurged) finish() {
 	}
 }
 
+// branchOff makes a branch that still lists all the files, and returns the deletion of the first and the last.
+func (h halfPurged) branchOff() purging.Drop {
+	catalogtest.Do(h.Rig, branching.CreateRef{User: h.Admin, Repo: h.repo, Name: "side", From: h.commit})
+	return purging.Drop{Branch: "refs/heads/side", Files: []trees.Change{h.all[0], h.last}}
+}
+
+func (h halfPurged) wantPathsOnSide(want int) {
+	h.T.Helper()
+	head, got := catalogtest.Ask(h.Rig, revisions.Resolve{Repo: h.repo, Rev: "side"}), 0
+	forest := trees.NewForest(h.View(), h.repo)
+	for _, f := range h.all {
+		if forest.File(head.Root, f.Path).SHA256 == f.SHA256 {
+			got++
+		}
+	}
+	if got != want {
+		h.T.Fatalf("the branch lists %d files, want %d", got, want)
+	}
+}
+
 func TestAPurgeThatHasBegunTakesEffectAsAWhole(t *testing.T) {
 	for name, test := range map[string]func(halfPurged){
 		"a tag waits for it": func(h halfPurged) {
@@ -117,6 +137,15 @@ func TestAPurgeThatHasBegunTakesEffectAsAWhole(t *testing.T) {
 			h.wantReadable(0)
 			repostest.Finish(h.Rig, repostest.UndoOfNewest(h.Rig))
 			h.wantReadable(len(h.all))
+		},
+		"a rerun deletes the paths of a doomed file and of a purged one": func(h halfPurged) {
+			again := purging.BeginPurge{User: h.Admin, Repo: h.repo, Drops: []purging.Drop{h.branchOff()}, Request: 8}
+			again.SHA256s, again.Checked = []catalog.SHA256{h.all[0].SHA256, h.last.SHA256}, h.View().Meta().LastCommand
+			catalogtest.Do(h.Rig, again)
+			h.wantPathsOnSide(len(h.all) - 2)
+			repostest.Finish(h.Rig, repostest.UndoOfNewest(h.Rig))
+			h.wantReadable(len(h.all))
+			h.wantPathsOnSide(len(h.all))
 		},
 		"it is undone at once": func(h halfPurged) {
 			repostest.Finish(h.Rig, repostest.UndoOfNewest(h.Rig))
@@ -178,6 +207,21 @@ func TestAPurgeLeavesTheCommitsThatDoNotFitToLaterCommands(t *testing.T) {
 		if stayed := catalogtest.Do(r, late).ID == head; stayed != again {
 			t.Errorf("the file was committed again: %t, and stayed: %t", again, stayed)
 		}
+	}
+}
+
+func TestAPurgesLateCommitSparesWhatAnUndoBroughtBack(t *testing.T) {
+	r := catalogtest.New(t)
+	repo := r.NewRepo("admin/model")
+	file := r.Put(repo, "w.bin", trees.Large, "weights")
+	head := r.Commit(repo, file)
+	cmd, _ := prepared(r, repo, file)
+	cmd.Drops = nil
+	catalogtest.Do(r, cmd)
+	repostest.Finish(r, repostest.UndoOfNewest(r))
+	late := purging.DropFiles{User: r.Admin, Repo: repo, Branch: "main", Files: []trees.Change{file}, Request: cmd.Request, Checked: cmd.Checked}
+	if catalogtest.Do(r, late).ID != head {
+		t.Error("the path was deleted after the undo")
 	}
 }
 

@@ -207,22 +207,44 @@ func rememberPurged(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, re
 	}
 }
 
-// RememberDropped adds the paths that a purge has deleted from a branch to the change for that purge.
+// RememberDropped adds the paths that a purge has deleted from a branch to the change for that purge. But if another
+// purge has doomed or taken a file, as before a rerun, its paths join that one, so that one undo brings back both.
 func RememberDropped(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, request uint64, branch string, dropped []trees.Change) {
-	if len(dropped) == 0 {
-		return
+	byPurge := map[doom]uint64{}
+	changeOf := func(sum catalog.SHA256) uint64 {
+		purge := doom{User: user, Request: request}
+		switch {
+		case !tx.Has(catalog.RerunsCompletePurges):
+		case IsDoomed(tx.View, repo, sum):
+			d, _ := doomed.Get(tx.View, files.Key(repo, sum))
+			purge = doom{User: d.User, Request: d.Request}
+		case !files.IsCommitted(tx.View, repo, sum):
+			if id, _ := (FindUndo{repo, sum}).Run(tx.View); id != 0 {
+				return id
+			}
+		}
+		if byPurge[purge] == 0 {
+			byPurge[purge] = purgeOf(tx, purge.User, repo, purge.Request).ID
+		}
+		return byPurge[purge]
 	}
-	notePaths(tx, purgeOf(tx, user, repo, request).ID, branch, dropped)
+	byFile := map[catalog.SHA256]uint64{}
+	for _, f := range dropped {
+		if byFile[f.SHA256] == 0 {
+			byFile[f.SHA256] = changeOf(f.SHA256)
+		}
+		notePaths(tx, byFile[f.SHA256], branch, f)
+	}
 }
 
 // RememberDroppedLater is RememberDropped for a purge that is over. It does nothing if that can no longer be undone.
 func RememberDroppedLater(tx *catalog.Tx, change uint64, branch string, dropped []trees.Change) {
 	if _, open := OpenChange(tx.View, change); open {
-		notePaths(tx, change, branch, dropped)
+		notePaths(tx, change, branch, dropped...)
 	}
 }
 
-func notePaths(tx *catalog.Tx, change uint64, branch string, dropped []trees.Change) {
+func notePaths(tx *catalog.Tx, change uint64, branch string, dropped ...trees.Change) {
 	for _, f := range dropped {
 		save(tx, noteKey(change, pathNote).Str(branch+"\x00"+f.Path), savedRow{File: f.SHA256, Branch: branch, Path: f.Path})
 	}

@@ -41,7 +41,7 @@ const purgeIdle = 10 * time.Second
 func Doom(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, request uint64, sums []catalog.SHA256) (out largefiles.Freed) {
 	for _, sum := range sums {
 		_, large := largefiles.Get(tx.View, repo, sum)
-		if info, committed := files.Committed(tx.View, repo, sum); large && committed && !isDoomed(tx.View, repo, sum) {
+		if info, committed := files.Committed(tx.View, repo, sum); large && committed && !IsDoomed(tx.View, repo, sum) {
 			doomed.Put(tx, files.Key(repo, sum), doom{user, request, tx.Meta().LastCommand, tx.Now})
 			out.Add(largefiles.Freed{Files: 1, Bytes: info.Size})
 		}
@@ -49,8 +49,8 @@ func Doom(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, request uint
 	return out
 }
 
-// isDoomed reports whether a purge has yet to take the file, and will.
-func isDoomed(v *catalog.View, repo catalog.RepoID, sum catalog.SHA256) bool {
+// IsDoomed reports whether a purge has yet to take the file, and will.
+func IsDoomed(v *catalog.View, repo catalog.RepoID, sum catalog.SHA256) bool {
 	d, marked := doomed.Get(v, files.Key(repo, sum))
 	if !marked {
 		return false
@@ -74,7 +74,7 @@ func PurgeDoomed(tx *catalog.Tx, repo repos.Repo, sums iter.Seq[catalog.SHA256])
 		}
 		done++
 		d, _ := doomed.Get(tx.View, files.Key(repo.ID, sum))
-		if isDoomed(tx.View, repo.ID, sum) {
+		if IsDoomed(tx.View, repo.ID, sum) {
 			gone := largefiles.Purge(tx, repo.ID, sum, largefiles.Removal{By: accounts.ByID(tx.View, d.User).Name})
 			if gone.Files > 0 {
 				rememberPurged(tx, d.User, repo.ID, d.Request, slices.Values([]catalog.SHA256{sum}))

@@ -92,7 +92,7 @@ func (s savedRow) wasPurged(v *catalog.View, repo catalog.RepoID, sum catalog.SH
 // IsPurged reports whether a file has been purged or doomed, and is named by commits that exist or that an undo could bring back.
 func IsPurged(v *catalog.View, repo catalog.RepoID, sum catalog.SHA256) bool {
 	if files.IsCommitted(v, repo, sum) {
-		return isDoomed(v, repo, sum)
+		return IsDoomed(v, repo, sum)
 	}
 	file := objects.OfFile(sum)
 	saved, _ := savedRows.Get(v, catalog.IDKey(repo).Bytes(file))
