@@ -336,6 +336,15 @@ func TestACommitThatWaitsForAThirdStagerEndsOnceItsBundleIsPlaced(t *testing.T) 
 }
 
 func TestACommitWaitsWhileOnlyTheLeaderCannotReachTheStagers(t *testing.T) {
+	checkWaitsForStagers(t, func(r *Rig) { must.Do(r.Cluster.Refresh(t.Context())) })
+}
+
+func TestACommitWaitsWhileTheRosterShowsNoStagerDown(t *testing.T) {
+	checkWaitsForStagers(t, func(*Rig) {})
+}
+
+// checkWaitsForStagers has the leader find every stager down, calls then, and expects a commit to wait for their return.
+func checkWaitsForStagers(t *testing.T, then func(*Rig)) {
 	r := New(t)
 	ann := r.User("ann")
 	sums := []catalog.SHA256{must.Get(r.PutBytes(t.Context(), ann, Noise(1, 1000)))[0].SHA256}
@@ -344,7 +353,7 @@ func TestACommitWaitsWhileOnlyTheLeaderCannotReachTheStagers(t *testing.T) {
 		all = append(all, s.ID)
 	}
 	r.Control.SetDown(all...)
-	must.Do(r.Cluster.Refresh(t.Context()))
+	then(r)
 	done := make(chan error, 1)
 	go func() { done <- r.MakeDurable(t.Context(), ann, sums) }()
 	select {

@@ -173,12 +173,25 @@ func (s *Store) awaitStagers(ctx context.Context, hash xet.Hash) error {
 		if now, err := s.getBundles(ctx, []xet.Hash{hash}); err != nil || !now[hash].Reach.Understaged {
 			return err
 		}
-		up := slices.DeleteFunc(s.cluster.Roster().WithRole(storage.Stager), func(m remote.Member) bool { return !m.Up || m.Draining })
-		if try > 0 && len(up) >= storage.Copies { // at first the roster may be older than the leader's view
+		if try > 0 && canAvoidDownStagers(s.cluster.Roster()) { // at first the roster may be older than the leader's view
 			break
 		}
 	}
 	return ctx.Err()
+}
+
+// canAvoidDownStagers reports whether new copies would go to stagers that count. A roster that shows none down is behind, and
+// would lead to the same ones. That lasts for seconds under a new leader, which counts no stager that it has yet to hear from.
+func canAvoidDownStagers(r *remote.Roster) bool {
+	up, down := 0, 0
+	for _, m := range r.WithRole(storage.Stager) {
+		if m.Up && !m.Draining {
+			up++
+		} else if !m.Up && !m.Lost {
+			down++
+		}
+	}
+	return up >= storage.Copies && down > 0
 }
 
 var errMended = errors.New("the bundle no longer needs staging")
