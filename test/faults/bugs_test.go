@@ -58,7 +58,7 @@ var plantedBugs = []struct {
 	{name: "retention keeps one push too few", breaks: KeepsUsed, edits: []edit{
 		{"p.keepLast(p.x.Rule.Last, ", "p.keepLast(p.x.Rule.Last-1, "}}},
 	{name: "retention counts an upload that died half way", breaks: KeepsUsed, edits: []edit{
-		{"if !u.endless && len(later.byRoles) > 0 && later.replace(checkpoint{w.shapeOf(u.pieces), u.tree}) {", "if newer >= w.last {"}}},
+		{"if isReplaced || !u.endless && len(later.byRoles) > 0 && later.replace(checkpoint{w.shapeOf(u.pieces), u.tree}) {", "if isReplaced || newer >= w.last {"}}},
 	{name: "retention takes a file that a tag holds", breaks: KeepsUsed, edits: []edit{
 		{"if strings.HasPrefix(ref.Name, refname.PullPrefix) {\n\t\t\tif d, _ := threads.ByRef(v, repo.ID,", "if !strings.HasPrefix(ref.Name, refname.BranchPrefix) {\nif d, _ := threads.ByRef(v, repo.ID,"}}},
 	{name: "retention takes the files of a tag's earlier commits", breaks: KeepsUsed, edits: []edit{
