@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"granary/internal/clock"
 	"granary/test/cluster"
 )
 
@@ -38,6 +39,9 @@ func run(ctx context.Context, binary string) (err error) {
 	defer func() {
 		if d.cluster != nil {
 			err = errors.Join(err, d.cluster.Close())
+		}
+		if err != nil {
+			clock.Sleep(ctx, time.Second) // Ctrl-C reaches the other processes too, and may end one before it is seen here
 		}
 		if ctx.Err() != nil {
 			err = errors.New("it was interrupted") // which explains whatever else failed

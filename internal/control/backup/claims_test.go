@@ -65,7 +65,8 @@ func TestHostsThatClaimEveryShardAndGiveNoneDisplaceNoHonestHost(t *testing.T) {
 		written := storage.Node{ID: 100 + host.ID, Name: host.Name} // a restore numbers the hosts anew
 		x.Hosts, x.Segments[0].Shards = append(x.Hosts, written), append(x.Segments[0].Shards, storage.Piece{Node: written.ID})
 		for shard := range storage.Shards {
-			if name := shardName(1, 0, shard); shard == own || own >= storage.ShardsNeeded {
+			name := shardName(1, 0, shard)
+			if shard == own || own >= storage.ShardsNeeded {
 				s.pieces[name] = append(s.pieces[name], claim{host: host})
 			}
 		}
