@@ -128,8 +128,10 @@ func (c *tally) add(v *catalog.View, g *storage.Generation) {
 func (c *tally) countDraining(v *catalog.View, g *storage.Generation) (found bool) {
 	p := c.p
 	for at, piece := range g.Pieces() {
-		// A missing piece need not move. The wrong shards of a lost bundle must, since they still give most of its chunks.
-		if !p.Node(at.Node).Draining || piece.Missing && (!piece.Wrong || fleet.Count(g, p.MayCount).Readable()) {
+		// A missing piece need not move, unless the bundle is lost without it and its node may still have it. One that was
+		// only refused may be good, and a wrong one still gives most of its chunks.
+		mayBeThere := piece.Wrong || !piece.OnlyAbsent()
+		if !p.Node(at.Node).Draining || piece.Missing && (!mayBeThere || fleet.Count(g, p.MayCount).Readable()) {
 			continue
 		}
 		if !p.Reaches(*piece) && isRemnant(v, g) {
