@@ -145,6 +145,9 @@ func readKey(path string) (key Key, err error) {
 	if json.Unmarshal(b, &key) != nil || key.Version != keyVersion {
 		return key, fmt.Errorf("%s is not a key file of format %d", path, keyVersion)
 	}
+	if !isIntact(b) {
+		return key, fmt.Errorf("%s is damaged, since it does not match its checksum: copy it again, and edit only the field `controls`", path)
+	}
 	return key, nil
 }
 
