@@ -194,14 +194,15 @@ func TestACloneIsRefusedExactlyIfItWouldBeWrongOrDirty(t *testing.T) {
 
 func TestClonesThatAreRefusedForOtherReasons(t *testing.T) {
 	pointer := string(gitobj.Pointer([32]byte{1}, 5))
-	for why, change := range map[string]func(*rig) string{
-		"is itself a pointer": func(r *rig) string { return r.large("copied.bin", pointer) },
-		".lfsconfig":          func(*rig) string { return hubtest.File(".lfsconfig", []byte("[lfs]\n\tfetchExclude = *.bin\n")) },
-		"is a large file":     func(r *rig) string { return r.large("sub/.gitattributes", "# rules\n") },
+	for why, commit := range map[string]func(*rig){
+		"is itself a pointer": func(r *rig) { r.CommitLines(r.large("copied.bin", pointer)) },
+		".lfsconfig":          func(r *rig) { r.CommitLines(hubtest.File(".lfsconfig", []byte("[lfs]\n\tfetchExclude = *.bin\n"))) },
+		"is a large file":     func(r *rig) { r.commitVerbatim(r.large("sub/.gitattributes", "# rules\n")) },
 	} {
 		t.Run(why, func(t *testing.T) {
 			c := newCloner(newRig(t))
-			c.CommitLines(c.large("w.bin", "weights"), change(c.rig))
+			c.CommitLines(c.large("w.bin", "weights"))
+			commit(c.rig)
 			if _, err := c.clone(); err == nil || !strings.Contains(err.Error(), why) {
 				t.Errorf("the clone gave %v", err)
 			}

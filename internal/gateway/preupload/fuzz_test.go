@@ -11,6 +11,7 @@ import (
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitrules"
 	"granary/internal/gateway/gittest"
+	"granary/internal/gateway/repowrite"
 	"granary/internal/must"
 )
 
@@ -46,11 +47,11 @@ func FuzzGitignoreAgreesWithGit(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text, lines string) {
 		text, paths := spell(text, ruleWords...), pathsOf(lines)
 		rules, err := parseGitignore(t.Context(), text)
-		if err != nil || gitsDisagree.MatchString(text) || strings.Contains(strings.Join(paths, ""), gitignorePath) {
+		if err != nil || gitsDisagree.MatchString(text) || strings.Contains(strings.Join(paths, ""), repowrite.GitignorePath) {
 			return
 		}
 		dir, git := gittest.NewRepo(t)
-		must.Do(os.WriteFile(filepath.Join(dir, gitignorePath), []byte(text), 0o600))
+		must.Do(os.WriteFile(filepath.Join(dir, repowrite.GitignorePath), []byte(text), 0o600))
 		ignored := strings.Split(git(strings.Join(paths, "\x00"), "check-ignore", "-z", "--stdin"), "\x00")
 		for _, path := range paths {
 			if want := slices.Contains(ignored, path); must.Get(rules.ignores(t.Context(), path)) != want {

@@ -6,12 +6,10 @@ import (
 
 	"granary/internal/format/gitrules"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/repowrite"
 )
 
-const (
-	gitignorePath = ".gitignore"
-	maxRule       = 2 << 10 // bytes
-)
+const maxRule = 2 << 10 // bytes
 
 // gitignore is the rules of a repository's root .gitignore.
 type gitignore struct{ rules *gitrules.Set }
@@ -20,7 +18,7 @@ type gitignore struct{ rules *gitrules.Set }
 // escaped.
 func parseGitignore(ctx context.Context, text string) (gitignore, error) {
 	if len(text) > gitrules.MaxFile {
-		return gitignore{}, api.Invalid("%s can have at most %d bytes", gitignorePath, gitrules.MaxFile)
+		return gitignore{}, api.Invalid("%s can have at most %d bytes", repowrite.GitignorePath, gitrules.MaxFile)
 	}
 	var rules []gitrules.Rule
 	for line := range strings.Lines(gitrules.WithoutBOM(text)) {
@@ -34,7 +32,7 @@ func parseGitignore(ctx context.Context, text string) (gitignore, error) {
 			continue
 		}
 		if len(rules) == maxRules || len(trimmed) > maxRule {
-			return gitignore{}, api.Invalid("%s can have at most %d rules, of %d bytes each", gitignorePath, maxRules, maxRule)
+			return gitignore{}, api.Invalid("%s can have at most %d rules, of %d bytes each", repowrite.GitignorePath, maxRules, maxRule)
 		}
 		glob, negated := strings.CutPrefix(trimmed, "!")
 		rules = append(rules, gitrules.Rule{Glob: glob, Negated: negated})

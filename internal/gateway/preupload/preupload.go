@@ -10,12 +10,10 @@ package preupload
 import (
 	"bytes"
 	"context"
-	"path"
 	"slices"
 	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/browsing"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
@@ -28,15 +26,9 @@ import (
 // maxText is the largest text file that clients are told to send inside the commit.
 const maxText = 1 << 20
 
-// isRegularByName reports whether the hub or git must be able to read the file's own content, and not just a pointer to
-// it.
-func isRegularByName(name string) bool {
-	return name == repos.CardPath || name == gitignorePath || path.Base(name) == trees.AttributesPath
-}
-
 // isLarge reports whether a file should be uploaded beforehand. byRule says that .gitattributes gives it to git-lfs.
 func (f File) isLarge(byRule bool) bool {
-	if f.Size == 0 || f.Size <= repowrite.MaxRegular && isRegularByName(f.Path) {
+	if f.Size == 0 || repowrite.MustBeRegular(f.Path, f.Size) {
 		return false
 	}
 	return byRule || f.Size > maxText || bytes.IndexByte(f.Sample, 0) >= 0
@@ -63,7 +55,7 @@ func Advise(repo reporead.Reader, rev string, head revisions.Commit, list []File
 		return nil, err
 	}
 	if gitignore == nil {
-		committed, err := repo.StartOfPath(head, gitignorePath, gitrules.MaxFile+1)
+		committed, err := repo.StartOfPath(head, repowrite.GitignorePath, gitrules.MaxFile+1)
 		if err != nil {
 			return nil, err
 		}
@@ -92,7 +84,7 @@ func Advise(repo reporead.Reader, rev string, head revisions.Commit, list []File
 		// As in git, .gitignore does not apply to a file that is already committed.
 		if e := existing[i].Entry; !e.IsFile() {
 			if out[i].Ignored, err = ignore.ignores(matching, f.Path); err != nil {
-				return nil, slowRules(gitignorePath)
+				return nil, slowRules(repowrite.GitignorePath)
 			}
 		} else if !existing[i].Purged {
 			out[i].Replaces = e.SHA256

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"path"
 	"regexp"
 	"strings"
 	"unicode/utf8"
@@ -202,6 +203,15 @@ func InvalidCard(why error) *api.Error {
 
 var errRegularSize = api.Errorf(http.StatusRequestEntityTooLarge, "a file inside a commit can have at most %d bytes: upload it by Xet or LFS", MaxRegular)
 
+// GitignorePath is the file whose rules say what clients leave out of an upload.
+const GitignorePath = ".gitignore"
+
+// MustBeRegular reports whether the hub or git must be able to read a file's own content, and not just a pointer to it,
+// and the file is not known to be too large for that.
+func MustBeRegular(name string, size int64) bool {
+	return size <= MaxRegular && (name == repos.CardPath || name == GitignorePath || path.Base(name) == trees.AttributesPath)
+}
+
 // change adds the change that one line asks for.
 func (b *commitBody) change(line commitLine) (err error) {
 	if len(b.cmd.Changes) == trees.MaxChanges {
@@ -231,6 +241,9 @@ func (b *commitBody) change(line commitLine) (err error) {
 			if c.Size < 0 {
 				return api.Invalid("%.1024q has a negative size", path)
 			}
+		}
+		if !b.verbatim && MustBeRegular(path, c.Size) {
+			return api.Invalid("%.1024q must be a regular file, and cannot be a copy of a large one: download that, and upload it", path)
 		}
 		c.SHA256, err = api.ParseSHA256(v.Oid)
 		if path == repos.CardPath {

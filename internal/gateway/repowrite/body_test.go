@@ -36,3 +36,22 @@ func FuzzCommitBody(f *testing.F) {
 		}
 	})
 }
+
+func TestALargeFileCannotBeCopiedToWhereOneMustBeRegular(t *testing.T) {
+	for fields, refused := range map[string]bool{
+		`"path":"README.md"`:                 true,
+		`"path":".gitignore","size":2000000`: true,
+		`"path":"a/.gitattributes"`:          true,
+		`"path":"a/README.md"`:               false,
+		`"path":"README.md","size":20000000`: false,
+	} {
+		for _, verbatim := range []bool{false, true} {
+			body := commitBody{verbatim: verbatim}
+			err := body.read(strings.NewReader(`{"key":"header","value":{"summary":"copy"}}
+{"key":"lfsFile","value":{"oid":"` + strings.Repeat("ab", 32) + `",` + fields + `}}`))
+			if (err != nil) != (refused && !verbatim) {
+				t.Errorf("%s, verbatim: %v, gave %v", fields, verbatim, err)
+			}
+		}
+	}
+}
