@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -190,12 +192,39 @@ func (c *cache) Publish(ctx context.Context, rev Revision, targets []Target) (*P
 // setWrongBlobsAside keeps the blobs that were here with wrong bytes. An edit of a file in a snapshot lands in its blob.
 func (c *cache) setWrongBlobsAside(ctx context.Context, targets []Target) error {
 	wrong := map[string]string{}
-	for _, t := range targets {
-		if _, isFile := c.sizeAndTimeAt(t.final); isFile && !t.InPlace && t.found != (sizeAndTime{}) {
-			wrong[t.Path] = t.final
+	for i, t := range targets {
+		if t.InPlace || t.found == (sizeAndTime{}) {
+			continue
 		}
+		name := t.final
+		if _, isFile := c.sizeAndTimeAt(name); !isFile {
+			// Newer clients link to a blob that repositories share, and prune it once nothing does. It may be another user's.
+			name = c.scratch(fmt.Sprint("shared blob ", i))
+			defer func() { _ = c.root.Remove(name) }() // The next pull would, too.
+			if err := c.copyIn(t.Final, name); errors.Is(err, fs.ErrNotExist) {
+				continue
+			} else if err != nil {
+				return err
+			}
+		}
+		wrong[t.Path] = name
 	}
 	return c.setAside(ctx, wrong)
+}
+
+// copyIn copies a file that may lie outside the repository's folder.
+func (c *cache) copyIn(fullPath, name string) error {
+	from, err := os.Open(fullPath)
+	if err != nil {
+		return err
+	}
+	defer from.Close()
+	to, err := c.root.Create(name)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(to, from)
+	return errors.Join(err, syncFile(to), to.Close())
 }
 
 // publishReadOnly is Publish for a read-only cache. It succeeds only if the cache has the revision already.

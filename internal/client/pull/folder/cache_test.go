@@ -86,3 +86,19 @@ func TestASharedPinNeedsNoNewFolder(t *testing.T) {
 		t.Errorf("the other repository has %v, and the refs %v", top, refs)
 	}
 }
+
+func TestAnEditOfASharedBlobIsSetAside(t *testing.T) {
+	dir, rev := t.TempDir(), named("main", commitOf("1", single))
+	snapshot := must.Get(pullWith(t, InCache(dir, "model", "a/b"), rev, single, nil)).Dir
+	own, shared := must.Get(filepath.EvalSymlinks(filepath.Join(snapshot, "config.json"))), filepath.Join(dir, "shared")
+	must.Do(os.Rename(own, shared))
+	must.Do(os.Symlink("../../shared", own))
+	write(snapshot, files{"config.json": "mine"})
+
+	must.Get(pullWith(t, InCache(dir, "model", "a/b"), rev, single, nil))
+	must.Do(os.Remove(shared))
+	got, _ := readable(snapshot)
+	if kept := setAsideIn(filepath.Join(dir, "models--a--b", cacheWork)); !maps.Equal(got, single) || !maps.Equal(kept, files{"config.json": "mine"}) {
+		t.Errorf("the snapshot holds %v, and %v is set aside", got, kept)
+	}
+}
