@@ -142,3 +142,36 @@ func TestRoomForACopyOfAnImagesFileIsFoundBeforeTheFetch(t *testing.T) {
 		t.Error("the pull would fetch, and then fill the disk")
 	}
 }
+
+// Each look at a path fails in turn, from then on until the pull ends.
+func TestASwitchOnAFailingDiskLeavesOneRevision(t *testing.T) {
+	heal := func() { readLink, lstat = (*os.Root).Readlink, (*os.Root).Lstat }
+	defer heal()
+	for first, looks := 1, 1; looks >= first-1; first++ {
+		dir := t.TempDir()
+		pullInto(t, dir, 1, sharded)
+		looks = 0
+		fails := func() bool { looks++; return looks >= first }
+		readLink = func(root *os.Root, name string) (string, error) {
+			if fails() {
+				return "", syscall.EIO
+			}
+			return root.Readlink(name)
+		}
+		lstat = func(root *os.Root, name string) (os.FileInfo, error) {
+			if fails() {
+				return nil, syscall.EIO
+			}
+			return root.Lstat(name)
+		}
+		_, err := pullWith(t, Local(dir, theRepo), commitOf("2", single), single, nil)
+		heal()
+		if got, _ := readable(dir); !maps.Equal(got, single) && (err == nil || !maps.Equal(got, sharded)) {
+			t.Fatalf("with failures from look %d on, the pull gave %v and left %v", first, err, got)
+		}
+		pullInto(t, dir, 2, single)
+		if got, links := readable(dir); !maps.Equal(got, single) || links > 0 {
+			t.Fatalf("after failures from look %d on, the next pull left %v and %d links", first, got, links)
+		}
+	}
+}

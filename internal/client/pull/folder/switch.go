@@ -25,12 +25,24 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 )
 
 const oldSide, newSide, currentSide = "old", "new", "current"
 
-// linkFile is a variable so that a test can be a file system without links.
-var linkFile = (*os.Root).Link
+// These are variables so that a test can be a file system that has no links, or that fails.
+var (
+	linkFile = (*os.Root).Link
+	readLink = (*os.Root).Readlink
+	lstat    = (*os.Root).Lstat
+)
+
+// cannotTell reports whether a look at a path failed without showing what is there, as on a failing disk. A switch must
+// then stop, since it deletes whatever it has not seen to be needed.
+func cannotTell(err error) bool {
+	var errno syscall.Errno
+	return errors.As(err, &errno) && !slices.Contains([]syscall.Errno{syscall.ENOENT, syscall.ENOTDIR, syscall.ELOOP, syscall.EINVAL}, errno)
+}
 
 // side returns the path of a file under old/, new/ or "current". With two empty arguments it returns the folder that
 // has all three.
@@ -90,7 +102,9 @@ func (l *local) linkSides(ctx context.Context, targets []Target, names []string)
 		}
 	}
 	for _, name := range names {
-		if _, err := l.root.Lstat(name); err == nil {
+		if _, err := lstat(l.root, name); cannotTell(err) {
+			return err
+		} else if err == nil {
 			// Two of the names may be one to a file system that ignores case.
 			if err := link(name, l.side(oldSide, name)); err != nil && !errors.Is(err, fs.ErrExist) {
 				return err
@@ -108,8 +122,10 @@ func (l *local) linkSides(ctx context.Context, targets []Target, names []string)
 
 // hardLink gives a file a second name. If from is a symbolic link, to leads to the same place.
 func (l *local) hardLink(from, to string) error {
-	leadsTo, err := l.root.Readlink(from)
-	if err != nil {
+	leadsTo, err := readLink(l.root, from)
+	if cannotTell(err) {
+		return err
+	} else if err != nil {
 		return linkFile(l.root, from, to)
 	}
 	if !filepath.IsAbs(leadsTo) {
@@ -161,7 +177,9 @@ func (l *local) finishSwitch(ctx context.Context) error {
 	}
 	var gone []string
 	for _, name := range names {
-		if at, _ := l.root.Readlink(name); at != l.linkTarget(name) {
+		if at, err := readLink(l.root, name); cannotTell(err) {
+			return err
+		} else if at != l.linkTarget(name) {
 			continue
 		}
 		if _, err := l.root.Lstat(l.side(current, name)); errors.Is(err, fs.ErrNotExist) {

@@ -39,7 +39,10 @@ func (l *local) setWrittenAside(ctx context.Context, names []string) error {
 	for _, side := range []string{oldSide, newSide} {
 		written := map[string]string{}
 		for _, name := range names {
-			info, err := l.root.Lstat(l.side(side, name))
+			info, err := lstat(l.root, l.side(side, name))
+			if cannotTell(err) {
+				return err
+			}
 			if err != nil || !info.Mode().IsRegular() || slices.Contains(states[fold(name)], sizeAndTimeOf(info)) {
 				continue
 			}
