@@ -8,7 +8,7 @@ import (
 )
 
 func init() {
-	addCommand(operating, "republish", "After a restore, make public again what was public in the backup.", &republishCmd{})
+	addCommand(operating, "republish", "After a restore or an accepted loss, make public again what was public.", &republishCmd{})
 }
 
 type republishCmd struct {

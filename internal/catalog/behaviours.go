@@ -163,6 +163,8 @@ const (
 	DatasetPushesAreAsked = V5
 	// OwnBackupsAreKeptApart leaves adopted backups out when it counts which backups are the newest, and thins the others.
 	OwnBackupsAreKeptApart = V5
+	// LossesWithhold has the leader make everything private after an accepted loss: see repos/withheld.go.
+	LossesWithhold = V5
 	// AgendasAreStored keeps the checks that each host is due in the catalog, for the next leader: see storage/agenda.go.
 	AgendasAreStored = V5
 	// DeletedTagsHoldForTheGrace keeps a squash from releasing the commits of deleted tags, and has cleanup go through those in steps.

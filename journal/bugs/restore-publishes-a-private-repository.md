@@ -22,8 +22,8 @@ that has had a commit, a discussion or a new name since. It also leaves former n
 | **Make everything private** | Chosen. It had been rejected because every owner would have to publish every repository, which one command now does |
 
 **What is left.** An operator who publishes all before the owners have repeated their changes gets the old result. A purged file is back for
-the repository's own readers, and tokens and members that were removed are back too. `--accept-loss` and a rollback of three disks
-also lose changes, and withhold nothing: a rollback cannot be seen, and an accepted loss may have lost no change at all.
+the repository's own readers, and tokens and members that were removed are back too. A rollback of three disks
+also loses changes, and withholds nothing, since it cannot be seen. For `--accept-loss`, see [its own entry](accept-loss-published-a-private-repository.md).
 
 ## Cost
 

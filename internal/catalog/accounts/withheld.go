@@ -1,7 +1,7 @@
 package accounts
 
 // A restore loses the private repositories that were created after its backup, and a job that uploads to one
-// creates it anew. So the restore makes new repositories private by default, for every account.
+// creates it anew. So the restore makes new repositories private by default, for every account. So does an accepted loss.
 
 import (
 	"granary/internal/catalog"
@@ -15,14 +15,29 @@ func init() {
 	catalog.RegisterCommand(catalog.V5, "ReleaseDefaults", ReleaseDefaults{})
 }
 
-// WithholdDefaults is one step of making every account private by default.
-type WithholdDefaults struct{ From catalog.UserID }
+// WithheldInStep is how many accounts or repositories one command of a withholding looks at.
+const WithheldInStep = 256
 
-// Apply returns the From of the next step, or zero after the last.
-func (c WithholdDefaults) Apply(tx *catalog.Tx) (catalog.UserID, error) {
+// Withholding returns the commands that make every account private by default.
+func Withholding(v *catalog.View) (steps []catalog.Command[struct{}]) {
+	var from catalog.UserID
+	rows := 0
+	for _, a := range accountRows.Scan(v, nil, nil) {
+		if rows++; rows%WithheldInStep == 0 {
+			steps, from = append(steps, WithholdDefaults{from, a.ID}), a.ID
+		}
+	}
+	return append(steps, WithholdDefaults{From: from})
+}
+
+// WithholdDefaults makes the accounts in a range private by default. If Before is zero, the range has no end.
+type WithholdDefaults struct{ From, Before catalog.UserID }
+
+// Apply implements Command.
+func (c WithholdDefaults) Apply(tx *catalog.Tx) (struct{}, error) {
 	for k, a := range accountRows.Scan(tx.View, nil, catalog.IDKey(c.From)) {
-		if tx.Spent() {
-			return a.ID, nil
+		if c.Before != 0 && a.ID >= c.Before {
+			break
 		}
 		if !a.PrivateByDefault {
 			withheldDefaults.Put(tx, k, struct{}{})
@@ -30,11 +45,11 @@ func (c WithholdDefaults) Apply(tx *catalog.Tx) (catalog.UserID, error) {
 			accountRows.Put(tx, k, a)
 		}
 	}
-	return 0, nil
+	return struct{}{}, nil
 }
 
 // Audit implements catalog.Audited.
-func (WithholdDefaults) Audit(tx *catalog.Tx, _ catalog.UserID) { auditDefaults(tx, 0) }
+func (WithholdDefaults) Audit(tx *catalog.Tx, _ struct{}) { auditDefaults(tx, 0) }
 
 // ManagedOrAll finds an owner whose settings the user may change. An empty name means every
 // owner, which is for operators, and gives the id zero.

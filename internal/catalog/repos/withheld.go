@@ -1,7 +1,8 @@
 package repos
 
-// A restored catalog cannot know what was made private after its backup. So the restore withholds everything: each
-// public repository becomes private, and so does each account's default. Somebody who knows better then publishes them again.
+// A catalog that has lost commands cannot know what they made private. So a restore withholds everything: each public repository
+// becomes private, and so does each account's default. Somebody who knows better then publishes them again.
+// An accepted loss does the same, and counts as a restore in this file.
 
 import (
 	"granary/internal/catalog"
@@ -35,14 +36,26 @@ func init() {
 	catalog.RegisterCommand(catalog.V5, "Republish", Republish{})
 }
 
-// Withhold is one step of making every public repository private.
-type Withhold struct{ From catalog.RepoID }
+// Withholding returns the commands that withhold everything. No other command may come between the view and the last of them.
+func Withholding(v *catalog.View) (steps []catalog.Command[struct{}]) {
+	var from catalog.RepoID
+	rows := 0
+	for _, repo := range repoRows.Scan(v, nil, nil) {
+		if rows++; rows%accounts.WithheldInStep == 0 {
+			steps, from = append(steps, Withhold{from, repo.ID}), repo.ID
+		}
+	}
+	return append(append(steps, Withhold{From: from}), accounts.Withholding(v)...)
+}
 
-// Apply returns the From of the next step, or zero after the last.
-func (c Withhold) Apply(tx *catalog.Tx) (catalog.RepoID, error) {
+// Withhold makes the public repositories in a range private. If Before is zero, the range has no end.
+type Withhold struct{ From, Before catalog.RepoID }
+
+// Apply implements Command.
+func (c Withhold) Apply(tx *catalog.Tx) (struct{}, error) {
 	for k, repo := range repoRows.Scan(tx.View, nil, catalog.IDKey(c.From)) {
-		if tx.Spent() {
-			return repo.ID, nil
+		if c.Before != 0 && repo.ID >= c.Before {
+			break
 		}
 		if !repo.Private {
 			withheldRepos.Put(tx, k, repo.asRestored())
@@ -51,7 +64,7 @@ func (c Withhold) Apply(tx *catalog.Tx) (catalog.RepoID, error) {
 		}
 	}
 	lastWithholding.Put(tx, nil, tx.Meta().LastCommand)
-	return 0, nil
+	return struct{}{}, nil
 }
 
 // RestoredSince reports whether the hub has been restored since a command. What was public then may have been made private later.
@@ -61,9 +74,9 @@ func RestoredSince(v *catalog.View, command uint64) bool {
 }
 
 // Audit implements catalog.Audited.
-func (Withhold) Audit(tx *catalog.Tx, _ catalog.RepoID) {
+func (Withhold) Audit(tx *catalog.Tx, _ struct{}) {
 	for _, w := range repoRows.Written(tx) {
-		tx.Record(w.Now.Act(0, "repo.withhold", "private, because the hub was restored"))
+		tx.Record(w.Now.Act(0, "repo.withhold", "private, because the hub has lost its latest changes"))
 	}
 }
 
@@ -155,6 +168,6 @@ func (c Republish) Apply(tx *catalog.Tx) (out Republished, _ error) {
 // Audit implements catalog.Audited.
 func (c Republish) Audit(tx *catalog.Tx, _ Republished) {
 	for _, w := range repoRows.Written(tx) {
-		tx.Record(w.Now.Act(c.By, "repo.republish", "public, as before the restore"))
+		tx.Record(w.Now.Act(c.By, "repo.republish", "public, as before the hub lost changes"))
 	}
 }

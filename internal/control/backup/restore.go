@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/accounts"
 	_ "granary/internal/catalog/complete" // the machine needs every operation
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
@@ -78,32 +77,16 @@ func (r Restore) amend(db *pebble.DB, b storage.Backup, hosts []storage.Node, fl
 	if _, err := Apply(db, files.ForgetCleanup{}); err != nil {
 		return err
 	}
-	if err := withhold(db); err != nil {
-		return err
+	for _, step := range repos.Withholding(catalog.NewView(db)) {
+		if _, err := Apply(db, step); err != nil {
+			return err
+		}
 	}
 	var add storage.AddNodes
 	for _, n := range hosts {
 		add.Nodes = append(add.Nodes, storage.Node{Name: n.Name, Role: storage.Host, URL: n.URL, Domain: n.Domain})
 	}
 	_, err := Apply(db, add)
-	return err
-}
-
-// withhold makes every repository private, and every account's new ones.
-func withhold(db *pebble.DB) error {
-	return errors.Join(
-		inSteps(func(from catalog.RepoID) (catalog.RepoID, error) { return Apply(db, repos.Withhold{From: from}) }),
-		inSteps(func(from catalog.UserID) (catalog.UserID, error) {
-			return Apply(db, accounts.WithholdDefaults{From: from})
-		}))
-}
-
-// inSteps calls step with zero, and then with each of its results until that is zero again.
-func inSteps[ID ~uint64](step func(from ID) (ID, error)) error {
-	next, err := step(0)
-	for next != 0 && err == nil {
-		next, err = step(next)
-	}
 	return err
 }
 
