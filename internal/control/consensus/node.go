@@ -117,7 +117,7 @@ func Open(cfg Config) (*Node, error) {
 	}
 	cfg.fs, cfg.keepLog = cmp.Or(cfg.fs, vfs.Default), cmp.Or(cfg.keepLog, 64<<20)
 	cfg.compareEvery, cfg.unreadableFor = cmp.Or(cfg.compareEvery, compareEvery), cmp.Or(cfg.unreadableFor, unreadableFor)
-	n := &Node{cfg: cfg, disk: &patientFS{FS: cfg.fs}, opened: make(chan error, 1), founding: cfg.Bootstrap}
+	n := &Node{cfg: cfg, disk: &patientFS{FS: withDescriptors(cfg.fs)}, opened: make(chan error, 1), founding: cfg.Bootstrap}
 	n.cfg.fs = timedFS{n.disk, &n.lag}
 	n.store.Store(unopenedStore())
 	n.declarations.Store(&declarations{})
