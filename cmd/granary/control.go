@@ -117,7 +117,7 @@ type controlReplace struct {
 	keyHolder
 	Old        string `arg:"" help:"The node that is gone."`
 	New        string `arg:"" optional:"" help:"NAME=ADDR of its successor (default: the same name and address)."`
-	AcceptLoss bool   `help:"Go on although most of the disks are empty or gone, which can lose the latest commits."`
+	AcceptLoss bool   `help:"Go on although most of the disks are empty or gone, which can lose the latest commits. That makes everything private until 'granary republish'."`
 }
 
 func (c *controlReplace) Run(ctx context.Context) error {
@@ -142,6 +142,9 @@ func (c *controlRemove) Run(ctx context.Context) error {
 	return c.reconfigure(ctx, consensus.Change{Old: c.Name, Remove: true}, "")
 }
 
+// electionPatience is how long a change that finds no leader waits for one. The nodes may take 10 s to begin a roll call.
+const electionPatience = 20 * time.Second
+
 func (k keyHolder) reconfigure(ctx context.Context, change consensus.Change, successor string) error {
 	client, controls, err := k.connect()
 	if err != nil {
@@ -155,11 +158,15 @@ func (k keyHolder) reconfigure(ctx context.Context, change consensus.Change, suc
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
 	askControls(ctx, client, controls)
-	return confirm(consensus.Reconfigure(ctx, client, controls, change), "%s", afterChange(change))
+	return confirm(consensus.Reconfigure(ctx, client, controls, change, electionPatience), "%s", afterChange(change))
 }
 
 // afterChange says what the operator has left to do once a change of the control nodes is accepted.
 func afterChange(change consensus.Change) string {
+	if change.AcceptLoss {
+		change.AcceptLoss = false
+		return afterChange(change) + "\nIf commits were given up, every repository is now private. Repeat the latest changes of access and purges, and then see 'granary republish'."
+	}
 	if change.New.Name == "" && !change.Remove {
 		return fmt.Sprintf("Done. Start %s on an empty folder, unless it is running. 'granary control status' says whether the nodes still wait for anything.", change.Old)
 	}

@@ -1,6 +1,6 @@
-# A replacement that is made with no leader is forgotten at a restart (open)
+# A replacement that is made with no leader is forgotten at a restart
 
-**Found by** a tester, which is a model. `control replace` exits 0, and the nodes hold the change only in memory. If they all restart before they elect a leader, the operator must run it again. Nothing is lost.
+**Found by** a tester, which is a model. `control replace` exited 0, and the nodes held the change only in memory. If they all restarted before they elected a leader, it was gone, and nothing had said so. No data is lost.
 
 ## A fix that was undone
 
@@ -15,6 +15,18 @@ in exchange for sparing the operator one command. We undid both changes.
 
 The trouble is that "this node is gone" is true only at a time, and a folder that comes back cannot tell how old it is. A fix must bind the file to one outage by something that an old copy lacks.
 
+## The fix
+
+The wrong answer was the exit 0. The nodes still keep the change only in memory. The command now waits up to 20 s for an election and gives the change to the leader, which
+answers once the list of members is committed. Otherwise it fails, and says what the nodes still wait for and that they forget the change at a restart.
+
+Two such commands at once could also overwrite each other's note on a node. They no longer can.
+
+## Cost
+
+If an election needs several replacements, as when all five nodes have moved, each command but the last takes 20 s and exits 1. The notes count all the same.
+Two tests that took exit 0 for "noted" now accept that failure too, and check the same outcome.
+
 ## Tests
 
-`test/known/storage/replacement_is_forgotten.py`, which is expected to fail.
+`TestAReplacementSucceedsOnlyOnceItIsCommitted`.

@@ -372,10 +372,21 @@ func (c *testCluster) expectWait(i int, words string) {
 	}
 }
 
-func (c *testCluster) reconfigure(change Change) error {
+func (c *testCluster) reconfigure(change Change) error { return c.reconfigureWithin(change, patience) }
+
+// declare has the nodes take note of a change, and does not wait for their election.
+func (c *testCluster) declare(change Change) {
+	c.t.Helper()
+	c.eventually("the change to be noted", func() bool {
+		err := c.reconfigureWithin(change, 0)
+		return err == nil || errors.Is(err, ErrNotInForce)
+	})
+}
+
+func (c *testCluster) reconfigureWithin(change Change, patience time.Duration) error {
 	client := rpc.NewClient(c.secret, "operator")
 	defer client.Close()
-	return Reconfigure(c.t.Context(), client, c.peers, change)
+	return Reconfigure(c.t.Context(), client, c.peers, change, patience)
 }
 
 func (m *testMember) delay(op errorfs.Op) error {

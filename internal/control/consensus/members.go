@@ -109,9 +109,19 @@ func (n *Node) changeSeats(ctx context.Context, edit func(*group, seats) (seats,
 	}
 }
 
+// takesChange reports whether no change of the members is under way.
+func (g *group) takesChange() bool { return !g.tenure.changing && len(g.conf.Outgoing) == 0 }
+
+// hasStored reports whether the applied list of members is that of the seats.
+func (g *group) hasStored(ss seats) bool {
+	g.store.mu.RLock()
+	defer g.store.mu.RUnlock()
+	return slices.Equal(g.store.roster, ss.roster())
+}
+
 // proposeSeats does nothing while another change is under way, as next would not include it.
 func (g *group) proposeSeats(next seats) {
-	if !g.tenure.changing && len(g.conf.Outgoing) == 0 {
+	if g.takesChange() {
 		g.tenure.changing = g.raft.ProposeConfChange(g.conf.Seats.changeTo(next)) == nil
 	}
 }
@@ -139,10 +149,7 @@ func (g *group) tendMembers() {
 		}
 	}
 	ten.age++
-	g.store.mu.RLock()
-	stored := g.store.roster
-	g.store.mu.RUnlock()
-	if !slices.Equal(next, g.conf.Seats) || !slices.Equal(stored, next.roster()) {
+	if !slices.Equal(next, g.conf.Seats) || !g.hasStored(next) {
 		g.proposeSeats(next)
 	}
 }

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"granary/internal/clock"
@@ -18,6 +20,9 @@ const (
 	reconfigure rpc.Method[Change, struct{}] = "/v1/raft/reconfigure"
 
 	maxMembers = 9
+
+	// notAMember follows the name in a refusal. Reconfigure knows it from leaders of every release.
+	notAMember = " is not a control node"
 )
 
 // Change is an operator's change to the set of control nodes.
@@ -40,10 +45,17 @@ type Change struct {
 
 var errAskAgain = rpc.Errorf(http.StatusMisdirectedRequest, "%v", ErrNotLeader)
 
-// Reconfigure makes a change through the leader, or through the next one if that stops leading. If there
-// is none, a node can still be declared gone: every node that answers then stops waiting for it.
-func Reconfigure(ctx context.Context, c *rpc.Client, peers []rpc.Peer, change Change) error {
+// ErrNotInForce means that the control nodes have taken note of a change, and have elected no leader that could commit it.
+var ErrNotInForce = errors.New("the change is not in force yet")
+
+// Reconfigure makes a change through the leader, or through the next one if that stops leading. It succeeds only once the change is committed.
+//
+// If there is no leader, a node can still be declared gone: every node that answers then stops waiting for it. They keep that
+// only in memory, since a folder could come back with it when it is no longer true. So Reconfigure waits for the election
+// that follows, for as long as patience says.
+func Reconfigure(ctx context.Context, c *rpc.Client, peers []rpc.Peer, change Change, patience time.Duration) error {
 	var statuses []Status
+	mayBeMade := false
 	for try := range clock.Tries(ctx, 50, clock.Steady(200*time.Millisecond)) {
 		statuses = ReadStatuses(ctx, c, peers)
 		leader, members := leaderIn(statuses)
@@ -52,17 +64,55 @@ func Reconfigure(ctx context.Context, c *rpc.Client, peers []rpc.Peer, change Ch
 		} else if members == nil {
 			continue
 		}
-		if try > 0 && change.Remove && !slices.ContainsFunc(members, func(m Member) bool { return m.Name == change.Old }) {
+		err := change.sendTo(ctx, c, leader)
+		if status := rpc.Status(err); err != nil && (status == 0 || status == http.StatusMisdirectedRequest) {
+			mayBeMade = mayBeMade || hasMember(members, change.Old) || change.Old == ""
+			continue
+		}
+		if err != nil && mayBeMade && change.Remove && strings.HasSuffix(err.Error(), change.Old+notAMember) {
 			return nil // an earlier try made it
 		}
-		forLeader := change
-		forLeader.OnlyAsLeader = true
-		_, err := reconfigure.Call(ctx, c, leader, forLeader)
-		if status := rpc.Status(err); err == nil || status != 0 && status != http.StatusMisdirectedRequest {
-			return err
+		return err
+	}
+	if err := declareToWaiting(ctx, c, peers, statuses, change); err != nil && mayBeMade {
+		return fmt.Errorf("a leader did not answer, and may have made the change, so see `granary control status`: %w", err)
+	} else if err != nil {
+		return err
+	}
+	return awaitElection(ctx, c, peers, change, patience)
+}
+
+func (c Change) sendTo(ctx context.Context, client *rpc.Client, leader rpc.Peer) error {
+	c.OnlyAsLeader = true
+	_, err := reconfigure.Call(ctx, client, leader, c)
+	return err
+}
+
+func hasMember(members []Member, name string) bool {
+	return slices.ContainsFunc(members, func(m Member) bool { return m.Name == name })
+}
+
+// awaitElection gives a declared change to the leader, once there is one. A refusal is not final, since a new leader refuses until
+// it has heard from enough voters.
+func awaitElection(ctx context.Context, c *rpc.Client, peers []rpc.Peer, change Change, patience time.Duration) error {
+	deadline, why := time.Now().Add(patience), "There is no leader."
+	for range clock.Tries(ctx, clock.Forever, clock.Steady(200*time.Millisecond)) {
+		statuses := ReadStatuses(ctx, c, peers)
+		if leader, members := leaderIn(statuses); members != nil {
+			err := change.sendTo(ctx, c, leader)
+			if err == nil {
+				return nil
+			}
+			why = "The leader says: " + err.Error()
+		} else if i := slices.IndexFunc(statuses, func(st Status) bool { return len(st.Members) > 0 }); i >= 0 {
+			why = statuses[i].Self + " says: " + statuses[i].Waiting
+		}
+		if time.Now().After(deadline) {
+			break
 		}
 	}
-	return declareToWaiting(ctx, c, peers, statuses, change)
+	return fmt.Errorf("%w. The running control nodes have noted it for their election, but forget it if they restart. "+
+		"Give them what they still wait for, such as the next replacement, and then run this command again.\n%s", ErrNotInForce, why)
 }
 
 // leaderIn returns a leader that some node names, and the members as that node has them.
@@ -129,7 +179,7 @@ func (n *Node) reconfigure(ctx context.Context, change Change) (none struct{}, e
 		n.replacements.add(change, ss)
 		return none, nil
 	}
-	committed, first := n.awaitVoters(ctx), true
+	committed, first, proposed := n.awaitVoters(ctx), true, false
 	_, err = n.changeSeats(ctx, func(g *group, ss seats) (seats, error) {
 		old := ss.named(change.Old)
 		if !first && change.Remove && old < 0 || change.OnlyAt != "" && (old < 0 || ss[old].Peer.URL != change.OnlyAt) {
@@ -137,15 +187,39 @@ func (n *Node) reconfigure(ctx context.Context, change Change) (none struct{}, e
 		}
 		first = false
 		next, err := change.edit(slices.Clone(ss))
-		if err != nil || slices.Equal(next, ss) {
+		if err != nil || slices.Equal(next, ss) || proposed && g.tenure.changing { // it is too late to refuse what is in the log
 			return next, err
 		}
+		proposed = g.takesChange()
 		return next, g.allow(change, next, committed)
 	})
+	if err == nil {
+		err = n.awaitRoster(ctx)
+	}
+	if err == nil && change.AcceptLoss {
+		err = n.awaitOpening(ctx)
+	}
 	if errors.Is(err, ErrNotLeader) {
 		err = errAskAgain
 	}
 	return none, err
+}
+
+// awaitRoster returns once the list of members is committed. That of a roll call is at first only in memory.
+func (n *Node) awaitRoster(ctx context.Context) error {
+	for {
+		applied, done := n.Applied(), false
+		ten, err := n.asLeader(func(g *group, _ *tenure) error {
+			done = g.hasStored(g.conf.Seats)
+			return nil
+		})
+		if err != nil || done {
+			return err
+		}
+		if _, err := await(ctx, ten, applied); err != nil {
+			return err
+		}
+	}
 }
 
 // edit returns the seats after the change. Making a replacement or addition twice is harmless.
@@ -159,7 +233,7 @@ func (c Change) edit(ss seats) (seats, error) {
 	switch {
 	case old < 0 && taken >= 0 && ss[taken].Peer == c.New:
 	case c.Old != "" && old < 0:
-		return nil, refuse("%s is not a control node", c.Old)
+		return nil, refuse("%s", c.Old+notAMember)
 	case taken >= 0 && taken != old:
 		return nil, refuse("%s is already a control node", c.New.Name)
 	case c.Remove:
@@ -239,15 +313,22 @@ func refuse(format string, args ...any) error {
 
 // declare records the operator's change for the next roll call.
 func (n *Node) declare(change Change) {
-	old := n.declarations.Load()
-	next := declarations{map[string]rpc.Peer{}, old.acceptLoss || change.AcceptLoss}
-	maps.Copy(next.gone, old.gone)
+	for {
+		if old := n.declarations.Load(); n.declarations.CompareAndSwap(old, old.with(change)) {
+			return
+		}
+	}
+}
+
+func (d *declarations) with(change Change) *declarations {
+	next := declarations{map[string]rpc.Peer{}, d.acceptLoss || change.AcceptLoss}
+	maps.Copy(next.gone, d.gone)
 	seat := change.Old
-	for name, replacement := range old.gone {
+	for name, replacement := range d.gone {
 		if replacement.Name == change.Old { // the roster still has this seat under its former name
 			seat = name
 		}
 	}
-	next.gone[seat] = cmp.Or(change.New, old.gone[seat]) // naming a node again does not undo its new address
-	n.declarations.Store(&next)
+	next.gone[seat] = cmp.Or(change.New, d.gone[seat]) // naming a node again does not undo its new address
+	return &next
 }

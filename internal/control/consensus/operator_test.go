@@ -2,10 +2,16 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"granary/internal/must"
 	"granary/internal/rpc"
@@ -154,9 +160,112 @@ func TestEveryNodeMovesAtOnce(t *testing.T) {
 	c.start(3, 4, 5)
 	for i, p := range c.peers {
 		c.expectWait(3+i, fmt.Sprintf("granary control replace %s %[1]s=ADDR", p.Name))
-		c.eventually("the new address to be taken", func() bool { return c.reconfigure(Change{Old: p.Name, New: p}) == nil })
+		c.declare(Change{Old: p.Name, New: p})
 	}
 	c.expect("k", "v")
 	c.expect("loss", "")
 	c.settle()
+}
+
+func TestAReplacementSucceedsOnlyOnceItIsCommitted(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5)
+	c.kill(0, 1, 2, 3, 4)
+	c.start(0, 1, 2)
+	change := Change{Old: "control-4", New: c.addMachine()}
+	c.eventually("the change to be noted", func() bool {
+		err := c.reconfigureWithin(change, 0)
+		if err == nil {
+			t.Fatal("it succeeded while the election waits for control-3")
+		}
+		return errors.Is(err, ErrNotInForce) && strings.Contains(err.Error(), "no answer from control-3.")
+	})
+
+	c.kill(0, 1, 2)
+	c.start(0, 1, 2, 3)
+	c.eventually("the change to be made", func() bool { return c.reconfigure(change) == nil })
+	c.kill(0, 1, 2, 3)
+	c.start(0, 1, 2, 3)
+	c.expectWait(0, "no answer from control-5.")
+}
+
+// The leader has lost the lead during a first try. The list of members, which is a follower's, is from before that.
+func TestARemovalThatAnEarlierTryMadeSucceeds(t *testing.T) {
+	t.Parallel()
+	secret, mux := rpc.NewSecret(), http.NewServeMux()
+	server := httptest.NewServer(secret.Identity("control-0").Guard(mux))
+	defer server.Close()
+	client, self := rpc.NewClient(secret, "operator"), rpc.Peer{Name: "control-0", URL: server.URL}
+	defer client.Close()
+	ReadStatus.Handle(mux, func(context.Context, struct{}) (Status, error) {
+		return Status{Self: self.Name, Members: []Member{{self, StateLeader}, {rpc.Peer{Name: "control-1"}, StateVoter}}}, nil
+	})
+	var tries atomic.Int64
+	reconfigure.Handle(mux, func(_ context.Context, change Change) (none struct{}, err error) {
+		if tries.Add(1)%2 == 1 {
+			return none, errAskAgain
+		}
+		_, err = change.edit(seats{{Peer: self}})
+		return none, err
+	})
+	for name, member := range map[string]bool{"control-1": true, "control-7": false} {
+		if err := Reconfigure(t.Context(), client, []rpc.Peer{self}, Change{Old: name, Remove: true}, 0); (err == nil) != member {
+			t.Errorf("removing %s gave %v", name, err)
+		}
+	}
+}
+
+// The removal waits in the log behind two slow commands, and meanwhile the other voters' disks fill up.
+func TestAProposedRemovalIsNotRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5)
+	leader, gate := c.leader(), make(chan struct{})
+	n := c.node(leader)
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	open := sync.OnceFunc(func() { close(gate) })
+	defer open()
+	outcome := make(chan error, 3)
+	awaitLeader := func(what string, ok func(*group, *tenure) bool) {
+		c.eventually(what, func() (done bool) {
+			if _, err := n.asLeader(func(g *group, ten *tenure) error { done = ok(g, ten); return nil }); err != nil || len(outcome) > 0 {
+				t.Skip("a busy machine has moved the lead, or silenced voters, before " + what)
+			}
+			return done
+		})
+	}
+
+	c.members[leader].gate.Store(&gate)
+	for range 2 {
+		calls.Go(func() {
+			if _, err := n.Propose(t.Context(), []byte("gate=1")); err != nil {
+				outcome <- err
+			}
+		})
+	}
+	awaitLeader("the slow commands", func(_ *group, ten *tenure) bool { return len(ten.proposals) == 2 })
+	calls.Go(func() {
+		_, err := n.reconfigure(t.Context(), Change{Old: c.peers[(leader+1)%5].Name, Remove: true})
+		outcome <- err
+	})
+	awaitLeader("the removal", func(_ *group, ten *tenure) bool { return ten.changing })
+	for i, m := range c.members {
+		if i != leader {
+			m.used.Store(diskSize - 400<<20) // full, with room for what is under way
+		}
+	}
+	awaitLeader("the full disks", func(g *group, _ *tenure) bool { return g.outOfRoom() })
+	c.eventually("the first slow command", func() bool {
+		select {
+		case gate <- struct{}{}:
+			return true
+		default:
+			return len(outcome) > 0
+		}
+	})
+	time.Sleep(silence) // for the leader to look at the change again
+	open()
+	if err := <-outcome; rpc.Status(err) == http.StatusConflict {
+		t.Errorf("the removal is in the log, and the answer is %v", err)
+	}
 }

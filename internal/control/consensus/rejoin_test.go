@@ -89,7 +89,7 @@ func TestReplaceWithoutALeader(t *testing.T) {
 	c.expectWait(0, "control-3, control-4")
 	spare := c.addMachine()
 	for _, change := range []Change{{Old: "control-3"}, {Old: "control-4", New: spare}} {
-		c.eventually("the verdict to be taken", func() bool { return c.reconfigure(change) == nil })
+		c.declare(change)
 	}
 	c.expect("k", "v")
 	c.boot(5, false, append(c.peers[:4:4], spare))

@@ -83,6 +83,15 @@ func (g *group) proposeAfterRollCall() {
 	}
 }
 
+// awaitOpening returns once the commands from Config.AfterRollCall have been applied.
+func (n *Node) awaitOpening(ctx context.Context) error {
+	ten, err := n.asLeader(func(*group, *tenure) error { return nil })
+	if err == nil {
+		_, err = await(ctx, ten, ten.opened)
+	}
+	return err
+}
+
 func (g *group) endTenure() {
 	if g.tenure != nil {
 		g.tenure.end()
