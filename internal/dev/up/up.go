@@ -212,15 +212,23 @@ func (s *supervisor) await(ctx context.Context, check func(context.Context) erro
 	}
 }
 
-// checkControlsVote succeeds once every control node votes. A majority is not enough, since a script may kill two as
-// soon as the cluster is ready.
+// checkControlsVote succeeds once every control node that has a seat votes. A majority is not enough, since a script may kill
+// two as soon as the cluster is ready.
 func (s *supervisor) checkControlsVote(ctx context.Context) error {
+	statuses := map[string]consensus.Status{}
+	var seated []consensus.Member
 	for _, peer := range s.controls() {
 		st, err := consensus.ReadStatus.Call(ctx, s.rpc, peer, struct{}{})
 		if err != nil {
 			return err
 		}
-		if !st.Voting {
+		if statuses[peer.Name] = st; st.Voting && st.Leader == st.Self {
+			seated = st.Members
+		}
+	}
+	for _, peer := range s.controls() {
+		removed := seated != nil && !slices.ContainsFunc(seated, func(m consensus.Member) bool { return m.Peer == peer })
+		if st := statuses[peer.Name]; !st.Voting && !removed {
 			return fmt.Errorf("%s does not vote yet. %s", peer.Name, st.Waiting)
 		}
 	}

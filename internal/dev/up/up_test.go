@@ -1,8 +1,11 @@
 package up
 
 import (
+	"context"
 	"errors"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,6 +16,7 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/remote/remotetest"
 	"granary/internal/catalog/storage"
+	"granary/internal/control/consensus"
 	"granary/internal/must"
 	"granary/internal/node"
 	"granary/internal/rpc"
@@ -118,5 +122,33 @@ func TestARemovedHostIsNotAddedAgain(t *testing.T) {
 	must.Do(s.addHosts(t.Context(), client))
 	if got := must.Get(remote.Read(t.Context(), client, storage.ListNodes{})); len(got) != 1 || got[0].Name != "new" {
 		t.Errorf("the catalog has %v", got)
+	}
+}
+
+func TestOnlyControlNodesWithASeatMustVote(t *testing.T) {
+	for seats, ready := range map[int]bool{1: true, 2: false} {
+		secret := rpc.NewSecret()
+		s := &supervisor{layout: &layout{}, rpc: rpc.NewClient(secret, supervisorName)}
+		defer s.rpc.Close()
+		for _, name := range []string{"control-0", "control-1"} {
+			mux := http.NewServeMux()
+			consensus.ReadStatus.Handle(mux, func(context.Context, struct{}) (consensus.Status, error) {
+				st := consensus.Status{Self: name}
+				if name == "control-0" {
+					st.Leader, st.Voting = name, true
+					for _, p := range s.controls()[:seats] {
+						st.Members = append(st.Members, consensus.Member{Peer: p})
+					}
+				}
+				return st, nil
+			})
+			server := httptest.NewUnstartedServer(secret.Identity(name).Guard(mux))
+			s.layout.Members = append(s.layout.Members, &member{Name: name, Role: "control", Port: server.Listener.Addr().(*net.TCPAddr).Port})
+			server.Start()
+			defer server.Close()
+		}
+		if err := s.checkControlsVote(t.Context()); (err == nil) != ready {
+			t.Errorf("with %d seats and one voter, got %v", seats, err)
+		}
 	}
 }
