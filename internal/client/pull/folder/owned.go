@@ -48,6 +48,8 @@ type ownedFile struct {
 	Written    sizeAndTime
 	Line       string `json:",omitempty"` // the Revision.Line that it was brought for, or otherLine; earlier releases wrote none
 	Found      bool   `json:",omitempty"` // no download of this repository is known to have brought it
+	// Commit is one that has the file. It stands in for the note, which is absent during a switch and after a kill there.
+	Commit string `json:",omitempty"`
 }
 
 // knownFile is a file of the revision or of another commit, or was until somebody wrote to it.
@@ -56,7 +58,8 @@ type knownFile struct {
 	written    sizeAndTime
 	found      bool // as in ownedFile
 	ofThisLine bool
-	pulled     bool // a pull brought it, for whichever line
+	pulled     bool   // a pull brought it, for whichever line
+	commit     string // as in ownedFile
 	// sparedBy, if set, is a commit whose copy of the file makes this one spare, for as long as the hub serves that.
 	sparedBy string
 }
@@ -115,6 +118,9 @@ func (l *local) identify(ctx context.Context, rev Revision) (err error) {
 				k.sparedBy = n.commit
 			}
 			return err
+		}
+		if _, noted := l.notes[name]; !noted && k.pulled && !k.found && !k.ofThisLine {
+			k.sparedBy = k.commit
 		}
 		return nil
 	})
@@ -184,7 +190,11 @@ func (l *local) identifyFile(name string, want hubapi.File, rev Revision, record
 	for _, exact := range []bool{true, false} {
 		for _, p := range records {
 			if (p.Written == now) == exact && holds(p.ETag) {
-				return as(p.ETag, p.Found, p.Line == rev.Line && p.Line != NoLine, p.Line != otherLine)
+				k, err := as(p.ETag, p.Found, p.Line == rev.Line && p.Line != NoLine, p.Line != otherLine)
+				if exact && p.Path == name {
+					k.commit = p.Commit
+				}
+				return k, err
 			}
 		}
 	}
@@ -281,7 +291,7 @@ func (l *local) record(ctx context.Context, rev Revision, targets []Target) erro
 	next := map[ownedFile]bool{}
 	for name, k := range l.known {
 		if rev.Filter.Takes(name) && !k.isAltered() {
-			p := ownedFile{Path: name, ETag: k.etag, Written: k.written, Line: otherLine, Found: k.found}
+			p := ownedFile{Path: name, ETag: k.etag, Written: k.written, Line: otherLine, Found: k.found, Commit: cmp.Or(k.sparedBy, k.commit)}
 			if k.ofThisLine {
 				p.Line = rev.Line
 			} else if k.pulled && !k.found {
@@ -298,7 +308,7 @@ func (l *local) record(ctx context.Context, rev Revision, targets []Target) erro
 		if err != nil {
 			return err
 		}
-		next[ownedFile{Path: t.final, ETag: t.ETag(), Written: sizeAndTimeOf(info), Line: rev.Line}] = true
+		next[ownedFile{Path: t.final, ETag: t.ETag(), Written: sizeAndTimeOf(info), Line: rev.Line, Commit: rev.Commit}] = true
 	}
 	missing := maps.Clone(next)
 	for _, p := range l.owned {

@@ -136,3 +136,17 @@ func TestAFileThatTheHubLosesDuringTheFetchIsSetAside(t *testing.T) {
 		t.Errorf("%v is set aside", kept)
 	}
 }
+
+// A pull that is killed during a switch leaves no notes.
+func TestAnotherTagsFilesNeedNoNoteToBeDeleted(t *testing.T) {
+	for commit, want := range map[string]files{"3": adapter, "4": {}} { // purged, and served
+		dir, old, release := t.TempDir(), commitOf(commit, adapter), commitOf("2", single)
+		old.Line, release.Line = NoLine, NoLine
+		must.Get(pullWith(t, Local(dir, theRepo), old, adapter, nil))
+		must.Do(os.RemoveAll(filepath.Join(dir, notesDir)))
+		must.Get(pullWith(t, Local(dir, theRepo), release, single, nil))
+		if kept := setAsideIn(filepath.Join(dir, localWork)); !maps.Equal(kept, want) {
+			t.Errorf("of commit %s, %v is set aside", commit, kept)
+		}
+	}
+}
