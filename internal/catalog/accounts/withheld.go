@@ -23,7 +23,8 @@ func Withholding(v *catalog.View) (steps []catalog.Command[struct{}]) {
 	var from catalog.UserID
 	rows := 0
 	for _, a := range accountRows.Scan(v, nil, nil) {
-		if rows++; rows%WithheldInStep == 0 {
+		rows++
+		if rows%WithheldInStep == 0 {
 			steps, from = append(steps, WithholdDefaults{from, a.ID}), a.ID
 		}
 	}

@@ -41,7 +41,8 @@ func Withholding(v *catalog.View) (steps []catalog.Command[struct{}]) {
 	var from catalog.RepoID
 	rows := 0
 	for _, repo := range repoRows.Scan(v, nil, nil) {
-		if rows++; rows%accounts.WithheldInStep == 0 {
+		rows++
+		if rows%accounts.WithheldInStep == 0 {
 			steps, from = append(steps, Withhold{from, repo.ID}), repo.ID
 		}
 	}

@@ -58,7 +58,8 @@ func TestANewLogWaitsForADescriptor(t *testing.T) {
 		must.Do(errors.Join(s.commit(b), s.sync(), s.db.Flush()))
 	}
 	var got int
-	if must.Do(get(s.db, keyMachine, &got)); got != flushes-1 || fs.struck.Load() != flushes {
+	must.Do(get(s.db, keyMachine, &got))
+	if got != flushes-1 || fs.struck.Load() != flushes {
 		t.Errorf("the store has write %d, after %d failures", got, fs.struck.Load())
 	}
 }

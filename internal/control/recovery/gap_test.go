@@ -52,7 +52,8 @@ func TestAnAcceptedLossMakesEverythingPrivateOnce(t *testing.T) {
 	}
 
 	for next := (repos.Republish{By: r.Admin}); ; {
-		if next.From = catalogtest.Do(r, next).Next; next.From == 0 {
+		next.From = catalogtest.Do(r, next).Next
+		if next.From == 0 {
 			break
 		}
 	}

@@ -222,7 +222,8 @@ func (s *supervisor) checkControlsVote(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if statuses[peer.Name] = st; st.Voting && st.Leader == st.Self {
+		statuses[peer.Name] = st
+		if st.Voting && st.Leader == st.Self {
 			seated = st.Members
 		}
 	}
