@@ -14,6 +14,9 @@ node rests twice as long after each turn. Handing over for any one node that a f
 
 **Tests.** `internal/control/reach_test.go` and `TestALeaderThatIsCutFromARoleHandsOver`.
 
+The second failed once under load, and its output was not kept. No cause was found: it passed 20 runs with `-race -cpu 1`, 14 of them on one core. So did 20 runs
+of variants with nodes paused at random, with a push before the hand-over, and with every stager given up first.
+
 ## Cost
 
 No calls while most of each role answers. Otherwise each control node probes the stagers and 32 hosts every 1 to 3 s. A leader that is cut from half of the gateways or fewer
