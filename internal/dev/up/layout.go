@@ -33,7 +33,7 @@ type member struct {
 	Port   int    `json:"port"`
 	Ops    int    `json:"ops"`
 	Public int    `json:"public,omitempty"`
-	// Added says that the catalog has had this host. If it lacks the host now, the operator has removed it.
+	// Added says that the catalog has had this node. If it lacks the node now, the operator has removed it.
 	Added bool `json:"added,omitempty"`
 }
 

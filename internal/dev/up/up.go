@@ -147,17 +147,24 @@ func (s *supervisor) boot(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	for _, m := range l.role("host") {
-		m.Added = true
-	}
-	if err := l.save(s.Dir); err != nil {
+	if err := s.noteAdded(l.role("host")); err != nil {
 		return err
 	}
 	start := time.Now()
 	if err := s.await(ctx, func(ctx context.Context) error { return checkUpgraded(ctx, client, time.Since(start)) }); err != nil {
 		return err
 	}
-	return s.await(ctx, func(ctx context.Context) error { return s.checkMembersUp(ctx, client, time.Since(start)) })
+	if err := s.await(ctx, func(ctx context.Context) error { return s.checkMembersUp(ctx, client, time.Since(start)) }); err != nil {
+		return err
+	}
+	return s.noteAdded(slices.Concat(l.role("stager"), l.role("gateway")))
+}
+
+func (s *supervisor) noteAdded(members []*member) error {
+	for _, m := range members {
+		m.Added = true
+	}
+	return s.layout.save(s.Dir)
 }
 
 // checkUpgraded succeeds once the cluster is at this release's version. It also succeeds after a while without that,
@@ -171,6 +178,11 @@ func checkUpgraded(ctx context.Context, client *remote.Client, waited time.Durat
 
 func (m *member) isAmong(nodes []storage.Node) bool {
 	return slices.ContainsFunc(nodes, func(n storage.Node) bool { return n.Name == m.Name })
+}
+
+// present lists the members that the operator has not removed from the catalog's nodes.
+func (l *layout) present(nodes []storage.Node) []*member {
+	return slices.DeleteFunc(slices.Clone(l.Members), func(m *member) bool { return m.Added && !m.isAmong(nodes) })
 }
 
 // addHosts adds the hosts that are new in the layout.
@@ -251,16 +263,19 @@ func (s *supervisor) checkMembersUp(ctx context.Context, client *remote.Client, 
 	for _, n := range st.Nodes {
 		states[n.Name] = n.State
 	}
-	for _, m := range s.layout.Members {
+	present := s.layout.present(known)
+	for _, m := range present {
 		switch state := states[m.Name]; {
-		case m.Role == "host" && !m.isAmong(known): // it was removed
 		case m.Role == "control", state == leaderapi.Up, state == leaderapi.Sick, state == leaderapi.Unwritable:
 		case (state == leaderapi.Verifying || state == leaderapi.Unknown || state == leaderapi.WrongFolder) && waited > 10*time.Second:
 		default:
 			return fmt.Errorf("%s is not up yet", m.Name)
 		}
 	}
-	for _, m := range slices.Concat(s.layout.role("stager"), s.layout.role("gateway")) {
+	for _, m := range present {
+		if m.Role != "stager" && m.Role != "gateway" {
+			continue
+		}
 		if _, err := node.Refresh.Call(ctx, s.rpc, s.layout.peer(m), struct{}{}); err != nil {
 			return err
 		}

@@ -152,3 +152,14 @@ func TestOnlyControlNodesWithASeatMustVote(t *testing.T) {
 		}
 	}
 }
+
+func TestNoRemovedNodeIsWaitedFor(t *testing.T) {
+	s := &supervisor{layout: &layout{Members: []*member{{Name: "stager-0", Role: "stager"}, {Name: "stager-1", Role: "stager"}}}}
+	s.Dir = t.TempDir()
+	must.Do(s.noteAdded(s.layout.role("stager")))
+	s.layout.Members = append(s.layout.Members, &member{Name: "stager-2", Role: "stager"})
+	got := s.layout.present([]storage.Node{{Name: "stager-1"}})
+	if len(got) != 2 || got[0].Name != "stager-1" || got[1].Name != "stager-2" {
+		t.Errorf("want the stager that stayed and the new one, got %v", got)
+	}
+}

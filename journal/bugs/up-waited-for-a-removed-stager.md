@@ -1,0 +1,11 @@
+# `granary up` waited for ever for a removed stager after a key rotation
+
+**Found by** a tester, which is a model.
+
+**Cause.** A rotation writes no key for a removed node, so it could not register again. `up` knew that a node may have been removed only for hosts.
+
+**Fix.** `up` notes each stager and gateway that has been in the cluster, as it does hosts, and waits for none that has left it.
+
+**Cost.** None.
+
+**Test.** `TestNoRemovedNodeIsWaitedFor` covers the rule. The tester's script, which failed before, showed the fix on a cluster.
