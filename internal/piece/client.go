@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sync/semaphore"
@@ -117,9 +118,19 @@ func (c Client) Probe(ctx context.Context, peer rpc.Peer) (rpc.Health, error) {
 // pingMethod does nothing, and so costs the node's disk nothing.
 const pingMethod rpc.Method[struct{}, struct{}] = "/v1/ping"
 
+// A ping and its reply each carry padding in this header, so that they fail on a route that loses full packets, as one with a
+// wrong MTU does. The padding must outlast the first TLS record of a connection, which is kept small.
+const paddingHeader = "Granary-Padding"
+
+var padding = strings.Repeat("x", 4<<10)
+
 // Answers reports whether a node can be reached. A refusal counts, since that is how an earlier release answers.
 func (c Client) Answers(ctx context.Context, peer rpc.Peer) bool {
-	_, err := call(ctx, c, peer, pingMethod, struct{}{}, maxSmallReply)
+	req, err := pingMethod.Request(ctx, peer, struct{}{})
+	if err == nil {
+		req.Header.Set(paddingHeader, padding)
+		err = c.exchange(peer, req, &struct{}{}, maxSmallReply)
+	}
 	return err == nil || rpc.Status(err) != 0
 }
 

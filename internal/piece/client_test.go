@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -167,5 +168,58 @@ func TestEveryWatcherHearsOfArrivingBytes(t *testing.T) {
 	must.Get(io.ReadFull(body, data[:10]))
 	if outer != 10 || inner != 10 {
 		t.Errorf("after 10 bytes, the watchers have heard of %d and %d", outer, inner)
+	}
+}
+
+// shortPackets stands for a route that loses long packets in one direction.
+type shortPackets struct {
+	net.Conn
+	inward bool
+}
+
+var errLongPacket = errors.New("the packet is too long for the route")
+
+func (c shortPackets) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if c.inward && n > 1500 {
+		c.Close()
+		return 0, errLongPacket
+	}
+	return n, err
+}
+
+func (c shortPackets) Write(p []byte) (int, error) {
+	if !c.inward && len(p) > 1500 {
+		c.Close()
+		return 0, errLongPacket
+	}
+	return c.Conn.Write(p)
+}
+
+type shortRoute struct {
+	net.Listener
+	inward bool
+}
+
+func (l shortRoute) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return shortPackets{conn, l.inward}, err
+}
+
+func TestAPingFailsOnARouteThatLosesLongPackets(t *testing.T) {
+	s, c, peer := serveStore(t, 0)
+	if !c.Answers(t.Context(), peer) {
+		t.Error("no answer on a sound route")
+	}
+	mux := http.NewServeMux()
+	s.Register(mux)
+	for _, inward := range []bool{true, false} {
+		server := httptest.NewUnstartedServer(mux)
+		server.Listener = shortRoute{server.Listener, inward}
+		server.Start()
+		if c.Answers(t.Context(), rpc.Peer{Name: "host-1", URL: server.URL}) {
+			t.Errorf("an answer, with long packets lost on the way in: %v", inward)
+		}
+		server.Close()
 	}
 }

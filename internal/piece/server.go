@@ -39,7 +39,10 @@ func (s *Store) Register(mux *http.ServeMux) {
 		return struct{}{}, s.Delete(names...)
 	})
 	stampMethod.Handle(mux, func(_ context.Context, boot uint64) (struct{}, error) { return struct{}{}, s.Stamp(boot) })
-	pingMethod.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) { return none, nil })
+	mux.HandleFunc("POST "+string(pingMethod), func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(paddingHeader, padding)
+		_ = cbor.NewEncoder(w).Encode(struct{}{}) // a cut reply fails to decode at the caller
+	})
 	rpc.Probe.Handle(mux, func(ctx context.Context, _ struct{}) (rpc.Health, error) { return s.Probe(ctx) })
 }
 
