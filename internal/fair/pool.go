@@ -46,6 +46,7 @@ type queue struct {
 
 type waiter struct {
 	amount int64
+	leave  int64 // see AcquireLeaving
 	held   Holding
 	ended  chan error // gets nil if the amount is granted
 }
@@ -66,7 +67,12 @@ func (p *Pool) Share() int64 { return p.size / 2 }
 
 // Acquire waits until the owner can have the amount, or ctx ends.
 func (p *Pool) Acquire(ctx context.Context, owner uint64, amount int64) error {
-	return p.acquire(ctx, owner, amount, Holding{}, false)
+	return p.AcquireLeaving(ctx, owner, amount, 0)
+}
+
+// AcquireLeaving is Acquire that also waits until leave would stay free afterwards.
+func (p *Pool) AcquireLeaving(ctx context.Context, owner uint64, amount, leave int64) error {
+	return p.acquire(ctx, owner, &waiter{amount: amount, leave: leave}, false)
 }
 
 // TryAcquire is Acquire that never waits. It reports whether the owner got the amount.
@@ -86,11 +92,11 @@ func (p *Pool) Extend(ctx context.Context, owner uint64, amount int64, held Hold
 	if ctx.Err() != nil {
 		held = Holding{} // it will not wait, so nobody must be refused for its sake
 	}
-	return p.acquire(ctx, owner, amount, held, true)
+	return p.acquire(ctx, owner, &waiter{amount: amount, held: held}, true)
 }
 
-func (p *Pool) acquire(ctx context.Context, owner uint64, amount int64, held Holding, isExtension bool) error {
-	w := &waiter{amount, held, make(chan error, 1)}
+func (p *Pool) acquire(ctx context.Context, owner uint64, w *waiter, isExtension bool) error {
+	w.ended = make(chan error, 1)
 	q, err := p.join(owner, w, isExtension)
 	if err != nil {
 		return err
@@ -203,7 +209,7 @@ func (p *Pool) firstThatFits(q *queue, least int64) int {
 			room = min(room, p.size/16-inUse)
 		}
 	}
-	return slices.IndexFunc(candidates, func(w *waiter) bool { return w.amount <= room })
+	return slices.IndexFunc(candidates, func(w *waiter) bool { return w.amount <= room && w.amount+w.leave <= p.free })
 }
 
 func (p *Pool) remove(q *queue, i int) {

@@ -42,6 +42,9 @@ func (s *Store) Put(ctx context.Context, to upload.Target, inputs ...Input) ([]f
 // put is Put, except that fill supplies each file's chunks. No bundle gets more than total bytes, which bounds the
 // memory.
 func (s *Store) put(ctx context.Context, to upload.Target, inputs []Input, fill filler, total int64) ([]files.FileInfo, error) {
+	if !memory.CouldRunTwo(ctx, PutMemory(total)) {
+		total = min(total, xet.MaxBundleLen/2) // or one slow upload would hold up all the others on a small gateway
+	}
 	err := memory.Use(ctx, PutMemory(total))
 	if err != nil {
 		return nil, err

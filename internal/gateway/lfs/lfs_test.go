@@ -18,6 +18,7 @@ import (
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest/ingesttest"
+	"granary/internal/gateway/memory"
 	"granary/internal/gateway/upload"
 	"granary/internal/gateway/xetapi/xetapitest"
 	"granary/internal/must"
@@ -163,3 +164,39 @@ func TestEqualObjectsOfABatchAreAskedForOnce(t *testing.T) {
 		t.Errorf("%s", reply)
 	}
 }
+
+// Uploads keep their memory while staging is full. Here they keep it because their bodies have not arrived.
+func TestUploadsLeaveMemoryForACommit(t *testing.T) {
+	const size, budgetSize, commitNeeds = 60 << 20, 240 << 20, 70 << 20
+	r, budget, mux := newRig(t), memory.NewBudget(budgetSize), http.NewServeMux()
+	r.server.Register(mux)
+	href := r.batch("basic", catalog.SHA256{1}, size).Actions["upload"].Href
+	// begins reports whether an upload gets its memory while others have this much, which it then keeps.
+	begins := func(others int64) bool {
+		must.Do(budget.Acquire(t.Context(), 99, others))
+		defer budget.Release(99, others)
+		ctx, account := memory.Open(t.Context(), budget, 0)
+		defer account.Close()
+		began := false
+		body := readerFunc(func([]byte) (int, error) {
+			began = true
+			if budget.TryAcquire(100, commitNeeds) {
+				budget.Release(100, commitNeeds)
+			} else {
+				t.Errorf("beside %d MiB of others, an upload leaves no room for a commit", others>>20)
+			}
+			return 0, io.ErrUnexpectedEOF
+		})
+		mux.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPut, href, body))
+		return began
+	}
+	for others := int64(10 << 20); others < budgetSize; others += 10 << 20 {
+		if began := begins(others); !began && others <= budgetSize/3 {
+			t.Errorf("beside %d MiB of others, which one upload may have, a second does not begin", others>>20)
+		}
+	}
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }

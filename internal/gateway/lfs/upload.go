@@ -9,6 +9,7 @@ import (
 	"granary/internal/clock"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest"
+	"granary/internal/gateway/memory"
 )
 
 // uploadPath is the path of every upload URL. The ticket is in the query, because queries are not logged.
@@ -58,6 +59,7 @@ func (s *Server) signedURL(serve func(http.ResponseWriter, *http.Request, ticket
 		if _, err := t.Caller.Check(r, s.cluster); err != nil {
 			return err
 		}
+		memory.MarkBulk(r.Context())
 		return serve(w, r, t)
 	})
 }

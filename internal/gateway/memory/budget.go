@@ -39,13 +39,14 @@ type claim struct {
 	user   uint64
 	amount int64
 	held   *fair.Holding // set if the request has a reservation already, in any pool
+	leave  int64         // what a first reservation must leave free
 }
 
 func (c claim) acquire(ctx context.Context) error {
 	if c.held != nil {
 		return c.pool.Extend(ctx, c.user, c.amount, *c.held)
 	}
-	return c.pool.Acquire(ctx, c.user, c.amount)
+	return c.pool.AcquireLeaving(ctx, c.user, c.amount, c.leave)
 }
 
 // either acquires whichever claim has room first, and returns it. If both have room now, that is the first.

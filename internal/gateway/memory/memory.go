@@ -36,6 +36,8 @@ const (
 	// RoomToGrow is what must be free beside the first reservation of a request that may need more.
 	RoomToGrow = 32 << 20
 	growWithin = 15 * time.Second
+	// commitRoom is what bulk uploads leave free. It covers a commit that stores a full batch of files of up to 1 MiB.
+	commitRoom = 72 << 20
 )
 
 var (
@@ -63,6 +65,7 @@ type Account struct {
 	used, reserved int64
 	pool           *fair.Pool // the pool that the reservation came from
 	growing        bool       // it may need more than it has reserved; see Budget.mayReserveOnly
+	bulk           bool       // see MarkBulk
 	closed         bool
 	repeatable     bool
 	outgrown       int64 // what a repeatable request needed and could not have at once
@@ -110,6 +113,26 @@ func Identify[ID ~uint64](ctx context.Context, user ID) {
 		}
 		return nil
 	})
+}
+
+// MarkBulk says that the request may keep its reservation for as long as staging is full. Such requests leave room for a
+// commit, whose files staging would still take.
+func MarkBulk(ctx context.Context) {
+	_ = with(ctx, func(a *Account) error { a.bulk = true; return nil })
+}
+
+// CouldRunTwo reports whether two requests like this one could each have n bytes at once.
+func CouldRunTwo(ctx context.Context, n int64) bool {
+	a, ok := ctx.Value(accountKey{}).(*Account)
+	return !ok || n+a.leaves(a.budget.Pool)/2 <= a.budget.Share()
+}
+
+// leaves is how much of a pool the request's first reservation must leave free.
+func (a *Account) leaves(pool *fair.Pool) int64 {
+	if !a.bulk || pool != a.budget.Pool {
+		return 0
+	}
+	return min(commitRoom, pool.Share())
 }
 
 // Use records that the request is about to allocate n more bytes, and waits until they are reserved.
@@ -266,12 +289,13 @@ func (a *Account) acquire(ctx context.Context, total, room int64) (claim, error)
 func (a *Account) claim(pool *fair.Pool, total int64) claim {
 	switch {
 	case a.reserved == 0:
-		return claim{pool, a.user, total, nil}
+		return claim{pool: pool, user: a.user, amount: total, leave: a.leaves(pool)}
 	case pool != a.pool:
-		return claim{pool, a.user, total, &fair.Holding{}}
+		return claim{pool: pool, user: a.user, amount: total, held: &fair.Holding{}}
 	}
 	// A small change that is stuck in its own pool can move to the large one, so it need not be refused there.
-	return claim{pool, a.user, total - a.reserved, &fair.Holding{Amount: a.reserved, Firm: a.growing || pool == a.budget.small}}
+	held := fair.Holding{Amount: a.reserved, Firm: a.growing || pool == a.budget.small}
+	return claim{pool: pool, user: a.user, amount: total - a.reserved, held: &held}
 }
 
 func (a *Account) shrink(total int64) {
