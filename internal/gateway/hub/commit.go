@@ -1,7 +1,9 @@
 package hub
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 
@@ -118,12 +120,30 @@ func (c *call) preupload() error {
 	return c.reply(object{"files": out, "commitOid": head.ID.String()})
 }
 
+// commit sends the stock client back to the load balancer if this gateway has lost the stagers. That client repeats no commit
+// after an error, but follows a redirect. Nothing has been committed by then.
 func (c *call) commit() error {
+	body := http.MaxBytesReader(c.w, c.Request.Body, repowrite.MaxCommitBody)
+	refusal := c.commitFrom(body)
+	if _, stock := api.Stock(c.Request); !stock || !errors.Is(refusal, upload.ErrCutOff) {
+		return refusal
+	}
+	if _, err := io.Copy(io.Discard, body); err != nil { // it reads no answer until it has sent everything
+		return refusal
+	}
+	h := c.w.Header()
+	h.Set("Location", c.Request.URL.RequestURI())
+	h.Set("Connection", "close") // for a balancer that passes whole connections
+	h.Set("X-Hf-Warning", "granary-refusal; "+upload.ErrCutOff.Error())
+	c.w.WriteHeader(http.StatusTemporaryRedirect)
+	return nil
+}
+
+func (c *call) commitFrom(body io.Reader) error {
 	head, err := c.mayCommit(c.flag("create_pr"))
 	if err != nil {
 		return err
 	}
-	body := http.MaxBytesReader(c.w, c.Request.Body, repowrite.MaxCommitBody)
 	cmd, err := c.writer().ReadCommit(c.repo.Type, head, c.flag("create_pr"), body)
 	if err != nil {
 		return err

@@ -8,10 +8,12 @@ package repowrite
 
 import (
 	"context"
+	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/storage"
+	"granary/internal/clock"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/reporead"
@@ -47,6 +49,10 @@ func (w Writer) addsRules() bool { return !api.Flag(w.Request.URL.Query().Get("v
 // commitTries bounds how often a command is sent whose refusal the writer tries to cure.
 const commitTries = 4
 
+// lateTries is how many more times, a second apart, a commit is sent whose bundles are still short of pieces. The gateway learns
+// which stagers the leader counts some seconds late, and until then may write each new copy to the wrong ones.
+const lateTries = 10
+
 // commitFiles runs a command that commits the files in sums, and tries again after two kinds of refusal. If bundles are
 // short of pieces, it has those pieces written again. If files are missing, it copies in those that the user can read
 // in other repositories. The large files are prepared before each try.
@@ -59,9 +65,10 @@ func commitFiles[R any](w Writer, cmd catalog.Command[R], sums, large []catalog.
 		out, err = api.Do(w.Lookup, cmd)
 		var failure error
 		switch code := catalog.CodeOf(err); {
-		case try == commitTries:
-			return out, err
-		case code == storage.NotDurable:
+		case code == storage.NotDurable && try < commitTries+lateTries:
+			if try >= commitTries && clock.Sleep(ctx, time.Second) != nil {
+				return out, err
+			}
 			failure = w.Store.MakeDurable(ctx, w.Target(), sums)
 		case code == files.FileMissing && !searched:
 			searched = true
