@@ -29,6 +29,8 @@ type unreliable struct {
 	handshake atomic.Int64 // the delay of each
 	silent    atomic.Bool  // health checks get a handshake, but no answer
 	others    atomic.Int64 // how many other requests have come
+	failed    atomic.Bool  // HAProxy has given up a check
+	early     atomic.Int64 // how many of the others came before that
 
 	mu   sync.Mutex
 	lose *regexp.Regexp // requests, as "METHOD PATH", whose first answer is lost
@@ -43,8 +45,12 @@ func (s *site) startUnreliable() *unreliable {
 	server := &http.Server{ErrorLog: gateway.ErrorLog, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != "/readyz" && r.URL.Path != "/healthz" {
 			u.others.Add(1)
-		} else if u.silent.Load() {
+			if !u.failed.Load() {
+				u.early.Add(1)
+			}
+		} else if u.silent.Load() && !r.ProtoAtLeast(1, 1) { // as HAProxy's checks are not
 			<-r.Context().Done()
+			u.failed.Store(true)
 			return
 		}
 		if u.loses(r.Method + " " + r.URL.Path) {
@@ -235,6 +241,29 @@ func TestANewHAProxyLosesNoPushToAFrozenGateway(t *testing.T) {
 		})
 	}
 	pushes.Wait()
+}
+
+// Without TLS, a frozen gateway's kernel takes a push at once, so none may go there before the first check has failed.
+func TestANewHAProxyGivesNoPushToAGatewayThatAnswersNoCheck(t *testing.T) {
+	binary, s := needProgram(t, "haproxy"), newSite(t)
+	gateway := s.startUnreliable()
+	gateway.silent.Store(true)
+	p := s.startHAProxy(binary, "first", "", "gateway-0", "unreliable")
+	var pushes sync.WaitGroup
+	for range 10 {
+		pushes.Go(func() {
+			body := strings.NewReader(strings.Repeat(" ", 100<<10)) // more than HAProxy's buffer
+			if resp, err := (&http.Client{Transport: p.hub.Transport}).Post(p.hub.Endpoint+"/api/whoami-v2", "", body); err != nil {
+				t.Error(err)
+			} else if resp.Body.Close() != nil || resp.Header.Get("X-Request-Id") == "" {
+				t.Errorf("no gateway answered: %s", resp.Status)
+			}
+		})
+	}
+	pushes.Wait()
+	if got := gateway.early.Load(); got > 0 {
+		t.Errorf("it got %d pushes before any check had ended", got)
+	}
 }
 
 func TestHAProxyHasTheCompletionOfAnUploadRepeated(t *testing.T) {
