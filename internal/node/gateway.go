@@ -74,8 +74,8 @@ func (f *Gateway) build(keys *Keyring) (service, error) {
 	}
 	s := m.service(f.Common, g.Register, g.Run)
 	s.ready = func(ctx context.Context) error {
-		if cut := m.client.CutFrom(); cut != 0 {
-			return fmt.Errorf("this gateway cannot reach %v, but another can", cut)
+		if self := m.client.Listed(); !self.TakesClients() {
+			return fmt.Errorf("this gateway cannot reach %v, but another can", self.CutFrom)
 		}
 		return m.ready(ctx)
 	}

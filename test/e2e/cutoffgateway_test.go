@@ -3,6 +3,8 @@ package e2e
 import (
 	"net/http"
 	"testing"
+
+	"granary/test/cluster"
 )
 
 func TestAGatewayThatIsCutOffStepsAsideUnlessAllAre(t *testing.T) {
@@ -20,4 +22,18 @@ func TestAGatewayThatIsCutOffStepsAsideUnlessAllAre(t *testing.T) {
 		eventually(t, "all are ready, since none is better", func() bool { return ready(0) && ready(1) })
 		must(t, c.Heal())
 	}
+}
+
+func TestGatewaysThatEachLackARoleShareTheWork(t *testing.T) {
+	c := start(t)
+	names := c.Names("gateway")
+	must(t, c.Partition(names[:1], c.Names("host"), false))
+	must(t, c.Partition(names[1:], c.Names("stager"), false))
+	awaitWarning(t, c, names[0]+" cannot reach the hosts")
+	awaitWarning(t, c, names[1]+" cannot reach the stagers")
+	ready := func(i int) bool { return answers(http.DefaultClient, c.Nodes("gateway")[i].Ops+"/readyz") }
+	eventually(t, "only the gateway that has the stagers is ready", func() bool { return ready(0) && !ready(1) })
+	cp := newCheckpoint(t, 4*mib, 2)
+	push(t, c, repo, cp)
+	must(t, download(c.Client(cluster.Current), repo, cp))
 }

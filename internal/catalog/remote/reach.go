@@ -36,8 +36,20 @@ type Reach struct {
 // and some gateway is always unbeaten.
 func (r Reach) Beats(other Reach) bool { return r.Doubts != other.Lacks && r.Doubts&^other.Lacks == 0 }
 
-// CutFrom is this gateway's Member.CutFrom, by the latest roster.
-func (c *Client) CutFrom() Stores {
+// Complements reports whether each of two gateways lacks one role, and is sure of the one that the other lacks.
+func (r Reach) Complements(other Reach) bool {
+	return r.Lacks != 0 && other.Lacks != 0 && r.Doubts&other.Doubts == 0
+}
+
+// TakesClients reports whether a gateway is to be ready. That takes the stagers, since a gateway can borrow what it
+// downloads from another, but cannot pass on an upload.
+func (m Member) TakesClients() bool { return m.CutFrom == 0 || m.Covers == Stagers }
+
+// Fetches reports whether a gateway is to read bundles for the others.
+func (m Member) Fetches() bool { return m.CutFrom == 0 || m.Covers == Hosts }
+
+// Listed is this node as the latest roster has it, or the zero value.
+func (c *Client) Listed() Member {
 	self, _ := c.Roster().Member(c.Self().ID)
-	return self.CutFrom
+	return self
 }

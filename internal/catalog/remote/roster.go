@@ -24,9 +24,12 @@ type Member struct {
 	// Avoided means that a node is sick or unwritable. It is to get no new pieces, and its shards are read last.
 	// It is still asked which pieces it has.
 	Avoided bool `cbor:",omitzero"`
-	// CutFrom is what a gateway cannot reach, if another gateway is better placed. Such a gateway steps aside: it is not
+	// CutFrom is what a gateway cannot reach, if another gateway can. Such a gateway steps aside: it is not
 	// ready, and fetches nothing for the others.
 	CutFrom Stores `cbor:",omitzero"`
+	// Covers is set when no gateway reaches both roles, and is the one that this gateway does reach. It then steps aside
+	// only in part: see TakesClients and Fetches.
+	Covers Stores `cbor:",omitzero"`
 }
 
 // Roster lists the stagers, gateways and hosts. It guides choices and may be

@@ -62,11 +62,11 @@ type view struct {
 type gateway struct {
 	rpc.Peer
 	seed   uint64
-	cutOff bool // it has stepped aside; see remote.Member.CutFrom
+	cutOff bool // it has stepped aside; see remote.Member.Fetches
 }
 
 func gatewayOf(m remote.Member) gateway {
-	return gateway{m.Peer(), xxhash.Sum64String(m.Name), m.CutFrom != 0}
+	return gateway{m.Peer(), xxhash.Sum64String(m.Name), !m.Fetches()}
 }
 
 // score is the gateway's rank for a share. One that is cut off ranks last, and so borrows everything.
@@ -91,7 +91,7 @@ func (p *peers) current() *view {
 		switch {
 		case m.Name == v.self.Name:
 			v.self = gatewayOf(m)
-		case m.Up && !m.Draining && m.CutFrom == 0:
+		case m.Up && !m.Draining && m.Fetches():
 			v.others = append(v.others, gatewayOf(m))
 		default:
 			v.absent = append(v.absent, gatewayOf(m))

@@ -21,7 +21,7 @@ func (w *Writer) untilCutOff(ctx context.Context) (_ context.Context, stop func(
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
 		for clock.Sleep(ctx, cutOffPatience) == nil {
-			if w.cluster.CutFrom()&remote.Stagers != 0 {
+			if w.cluster.Listed().CutFrom&remote.Stagers != 0 {
 				cancel(ErrCutOff)
 			}
 		}

@@ -8,17 +8,22 @@ import (
 )
 
 // cutFrom returns what a gateway cannot reach, if another gateway is better placed to do its work. So gateways that all
-// have the same trouble go on serving what they can.
-func (l *Liveness) cutFrom(gateway *vitals) remote.Stores {
+// have the same trouble go on serving what they can. If the best other one lacks the other role, they share the work, and
+// covers is this one's part.
+func (l *Liveness) cutFrom(gateway *vitals) (cut, covers remote.Stores) {
 	if gateway.reach == nil || gateway.reach.Lacks == 0 {
-		return 0
+		return 0, 0
 	}
 	for _, other := range l.nodes {
-		if other.reach != nil && other.up() && !other.Draining && other.reach.Beats(*gateway.reach) {
-			return gateway.reach.Lacks
+		switch {
+		case other.reach == nil || !other.up() || other.Draining:
+		case other.reach.Beats(*gateway.reach):
+			return gateway.reach.Lacks, 0
+		case other.reach.Complements(*gateway.reach):
+			cut, covers = gateway.reach.Lacks, other.reach.Lacks
 		}
 	}
-	return 0
+	return cut, covers
 }
 
 // GatewayWarnings names the gateways that have stepped aside.

@@ -54,7 +54,8 @@ func (l *Liveness) draw(records []storage.Node, meta catalog.Meta, now time.Time
 		n := l.nodes[r.ID]
 		judged := fleet.Node{Node: r, Up: n.up(), Sick: n.Trial.Running(), Gone: r.Lost || l.overdue(n, now), Awaited: l.awaited(n, now),
 			Unwritable: n.answer.Unwritable != "", DiskNow: n.answer.Disk, Site: n.site, WrongFolder: n.wrongFolder}
-		m := remote.Member{Node: r, Used: n.answer.Used, Capacity: n.answer.Capacity, CutFrom: l.cutFrom(n)}
+		m := remote.Member{Node: r, Used: n.answer.Used, Capacity: n.answer.Capacity}
+		m.CutFrom, m.Covers = l.cutFrom(n)
 		if n.answer.Boot == 0 {
 			m.Capacity = 1 << 40 // it is not known yet, and zero would make the node look full
 		}
