@@ -13,7 +13,7 @@ is sure of more. A marked gateway ranks last for every page, fills nothing for o
 The tester suggested reading from the origin beside any owner that makes no progress. That was not built. In a stampede, a healthy owner's fills queue with no progress, and every other
 gateway would then go to the hosts too. It would also have left the cut gateway ready.
 
-**What it does not cover.** A route that passes pings and loses bulk data. Two gateways of which one lacks the hosts and the other the stagers: neither is better, so both stay.
+**What it did not cover.** [A route that loses long packets](a-wrong-mtu-kept-a-gateway-ready.md), and [two gateways that each lack one role](two-half-gateways-both-stayed-ready.md).
 
 ## Cost
 

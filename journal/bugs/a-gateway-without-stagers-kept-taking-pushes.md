@@ -12,7 +12,7 @@ that clients retry, so they move to another gateway. If no gateway is better pla
 ## Cost
 
 A client that knows only the cut gateway now fails once its retries are spent, where it would have waited out a cut of up to 20 minutes. Each try is held for 5 s to soften that.
-A commit that had files of its own to stage when the cut began gets a 503.
+A commit that had files of its own to stage when the cut began got a 503, and [is now redirected](a-commit-failed-as-its-gateway-stepped-aside.md).
 
 ## Tests
 

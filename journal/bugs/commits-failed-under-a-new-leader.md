@@ -9,7 +9,7 @@ A wrong guess was that the gateway ranked a stager that was down before a slow o
 
 **Fix.** The commit goes on waiting while the roster shows no stager down.
 
-**Left.** Before the fix, one push in 1,166 failed in this way with no pause of the leader. It was not traced. The fix does not help if the roster already shows some other stager as down.
+**Left.** Before the fix, one push in 1,166 failed in this way with no pause of the leader. It was not traced. The fix does not help if the roster already shows some other stager as down. [More tries](a-commit-spent-its-tries-on-an-old-roster.md) cover that.
 
 ## Cost
 

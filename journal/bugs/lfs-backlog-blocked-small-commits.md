@@ -14,7 +14,7 @@ because a gateway of 1 GiB would then run one LFS upload at a time, and one slow
 ## Cost
 
 The pool comes out of the heap's room for garbage. An input of under 8 MiB looks for reusable chunks in up to 16 times less of each earlier file.
-A commit of over 1 MiB, or one that states no length, still waits when uploads hold the whole budget. So does one with over about 500 kB of files on a gateway of 1 GiB.
+A commit of over 1 MiB still waited, which [a later fix](a-commit-waited-behind-lfs-uploads.md) ended.
 
 ## Tests
 
