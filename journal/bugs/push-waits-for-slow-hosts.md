@@ -14,7 +14,7 @@
 | An edit of a file that 750 earlier edits had fragmented | 20 kB/s, stalling, 5 s late |
 | A file that the repository has in other bundles, with 2 further hosts down. With 40 hosts that led to top-ups, and with 30 to staging again | 20 kB/s, stalling, 5 s late |
 
-Each took a few seconds, as a push with no bad host did. Reads go round a slow host, and a top-up writes to stagers. So we changed nothing.
+Each took a few seconds, as a push with no bad host did. A later run with 2 hosts of 30 at 20 kB/s or stalling read a whole file of 96 MiB from the hosts, and its push took under 2 s. Reads go round a slow host, and a top-up writes to stagers. So we changed nothing.
 
 **The push of 48 s** in [Checking the relay](../checking-the-relay.md) had every host at 50 kB/s. We did not have its logs, but repeated the setting. With kept copies the hosts sent nothing. Without them they sent the file's
 48 MiB at the 1 MB/s that 20 such links allow, which takes about that long. So one bundle with no kept copy explains it, and that run had damaged 360 of them.
