@@ -3,6 +3,7 @@ package piece
 import (
 	"context"
 	"io"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,12 +20,22 @@ func WithProgress(ctx context.Context, watch func(n int)) context.Context {
 	})
 }
 
-// UntilSilent returns a context that ends when no Get under it has brought a byte for the given time. Its cause is then
-// context.DeadlineExceeded.
-func UntilSilent(ctx context.Context, limit time.Duration) (_ context.Context, stop func()) {
+// trickle is the rate, in bytes a second, below which transfers count as stopped. A full shard would take over four hours.
+const trickle = 400
+
+// UntilStalled returns a context that ends when the transfers under it have together moved no more than a trickle for the given
+// time. Its cause is then context.DeadlineExceeded.
+func UntilStalled(ctx context.Context, limit time.Duration) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(limit, func() { cancel(context.DeadlineExceeded) })
-	return WithProgress(ctx, func(int) { timer.Reset(limit) }), func() {
+	var moved atomic.Int64 // since the timer was last set
+	watch := func(n int) {
+		if float64(moved.Add(int64(n))) >= trickle*limit.Seconds() {
+			moved.Store(0)
+			timer.Reset(limit)
+		}
+	}
+	return WithProgress(ctx, watch), func() {
 		timer.Stop()
 		cancel(nil)
 	}

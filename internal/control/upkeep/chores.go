@@ -116,6 +116,7 @@ func (c *Chores) run(cfg Config) {
 	t.Every(time.Second, "starting listings", func() error { return c.Inventory.StartListings(4 * cfg.HostLostAfter) })
 	t.Every(time.Second, "auditing", c.Auditor.AuditNext)
 	t.Every(time.Second, "auditing sick hosts", c.Auditor.FollowUp)
+	t.Every(cfg.withDefaults().HostLostAfter/12, "reading unread shards again", c.Auditor.RetryUnread)
 	t.Every(time.Second, "storing the checks that are due", c.Marker.StoreAgendas)
 
 	// Cleanup.

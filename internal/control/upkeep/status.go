@@ -191,6 +191,8 @@ func warnings(p *fleet.Picture, c *repair.Census) (all []string) {
 	warn(c.Exposed > 0, "%d staged bundles have fewer than %d copies within reach.", c.Exposed, storage.Copies)
 	warn(p.CutOff, "More than two thirds of the hosts are silent, so the hub may be cut off. Repair waits, and no host is declared lost. "+
 		"If they are gone for good, `granary remove --force` each and upload their files again.")
+	warn(len(c.Unread) > 0, "Some hosts answer probes, but neither the stagers nor the leader could read their shards: %s. Those count as out of reach "+
+		"until they are read. Check these hosts and the hub's own link, and then run `granary fsck --deep`.", leaderapi.Few(p.Names(c.Unread)))
 	var unwritable, full []string
 	for _, n := range p.Nodes {
 		if n.State() == leaderapi.Unwritable {

@@ -34,6 +34,8 @@ type Census struct {
 	Unmovable map[catalog.NodeID]int64 // how many of those no job can move now
 	Vital     map[string]bool          // the failure domains that some bundle cannot do without
 
+	Unread map[catalog.NodeID]bool // the hosts that are up, and whose shards are out of reach only because nobody could read them
+
 	began      time.Time // when its figures were last known to be right
 	spoilt     int64     // bundles that cannot be rebuilt, and that no committed file uses
 	unreadable []uint64  // generations with too few pieces that count, for the Rescuer
@@ -59,10 +61,13 @@ type tally struct {
 	p        *fleet.Picture
 	repairs  []*dispatch.Task
 	rechecks []*dispatch.Task
+
+	unreadShards map[uint64][]storage.Location // see Changes.Unread
 }
 
 func newTally(p *fleet.Picture) *tally {
-	c := &Census{By: p, Draining: map[catalog.NodeID]int64{}, Unmovable: map[catalog.NodeID]int64{}, Vital: map[string]bool{}}
+	c := &Census{By: p, Draining: map[catalog.NodeID]int64{}, Unmovable: map[catalog.NodeID]int64{}, Vital: map[string]bool{},
+		Unread: map[catalog.NodeID]bool{}}
 	for _, n := range p.Nodes {
 		if n.Draining {
 			c.Draining[n.ID] = 0
@@ -81,6 +86,9 @@ func (c *tally) add(v *catalog.View, g *storage.Generation) {
 	near := fleet.Count(g, p.Reaches)
 	if domain := p.VitalDomain(g, near, moving); domain != "" {
 		c.Vital[domain] = true
+	}
+	if unread := c.unreadShards[g.Ref.Gen]; len(unread) > 0 {
+		near = c.countWithout(g, unread)
 	}
 	if near.Shards == storage.Shards && !moving {
 		return
@@ -122,6 +130,18 @@ func (c *tally) add(v *catalog.View, g *storage.Generation) {
 	} else if p.Room(g) == 0 {
 		c.Stuck++
 	}
+}
+
+// countWithout counts g's pieces within reach, less some that could not be read. It notes the hosts of those.
+func (c *tally) countWithout(g *storage.Generation, unread []storage.Location) storage.Health {
+	return g.HealthBy(func(piece storage.Piece, index uint8) bool {
+		at := storage.Location{Node: piece.Node, Gen: g.Ref.Gen, Attempt: piece.Attempt, Index: index}
+		if c.p.Reaches(piece) && slices.Contains(unread, at) {
+			c.Unread[at.Node] = true
+			return false
+		}
+		return c.p.Reaches(piece)
+	})
 }
 
 // countDraining counts g's pieces on draining nodes, and reports whether there are any.

@@ -51,6 +51,7 @@ func (s *Surveyor) survey(ctx context.Context, p *fleet.Picture) (*tally, error)
 		s.domains = domains
 	}
 	found := newSurvey(p)
+	found.unreadShards = s.changes.Unread()
 	for _, first := range s.index.Buckets() {
 		if outageEased(p, s.picture()) {
 			return nil, errOutageEased
@@ -160,6 +161,11 @@ func (s *survey) addUpLacks(b *shardindex.Bucket) (found bool) {
 		oldest, newest := s.lackOf(storage.Piece{Node: id, NodeStarts: h.LeastStarts}), s.lackOf(storage.Piece{Node: id, NodeStarts: h.MostStarts})
 		oldest.unread = oldest != newest
 		add(h.Sound, oldest)
+	}
+	for gen := range s.unreadShards {
+		if gen >= b.First && gen-b.First < uint64(len(s.lacks)) {
+			add([]uint16{uint16(gen - b.First)}, lack{unread: true})
+		}
 	}
 	return found
 }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/control/upkeep/dispatch"
 	"granary/internal/control/upkeep/fleet"
@@ -35,6 +36,8 @@ type Changes interface {
 	// ChangeCount grows with each call of NoteChange.
 	ChangeCount() int64
 	NoteChange()
+	// Unread returns, by generation, the shards that are not marked and yet could not be read at their last check.
+	Unread() map[uint64][]storage.Location
 }
 
 // Surveyor surveys the generations whenever that could find something new, and queues the repairs that they need.

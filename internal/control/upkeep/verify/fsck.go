@@ -50,7 +50,7 @@ func NewFsck(x *Inventory, a *Auditor, backups Backups, rescuer Rescuer) *Fsck {
 type checkup struct {
 	deep      bool
 	unreached map[catalog.NodeID]bool   // nodes that did not answer
-	silent    map[storage.Location]bool // pieces that a deep check could not read
+	silent    map[storage.Location]bool // pieces that this check, or else their last one, could not read
 	broken    map[uint64]bool           // generations whose shards do not make the bundle
 }
 
@@ -73,6 +73,12 @@ func (k *Fsck) Run(ctx context.Context, req leaderapi.FsckRequest) (r leaderapi.
 	if req.Deep {
 		if err := k.auditEverything(ctx, c); err != nil {
 			return r, err
+		}
+	} else {
+		for _, shards := range k.inventory.marker.Unread() {
+			for _, at := range shards {
+				c.silent[at] = true
+			}
 		}
 	}
 	if err := k.health.Confirm(ctx); err != nil {

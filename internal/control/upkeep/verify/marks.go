@@ -48,6 +48,7 @@ type Marker struct {
 	marked  atomic.Int64
 
 	wholeReads *semaphore.Weighted // see stopPartWay
+	unread     unreadShards
 
 	agendas agendas // what it leaves for the Auditor and the Inventory to follow up
 }
@@ -55,7 +56,7 @@ type Marker struct {
 // NewMarker returns a Marker that tells health of each loss before it marks the piece.
 func NewMarker(t *tenure.Tenure, health Blamer) *Marker {
 	return &Marker{tenure: t, health: health, wholeReads: semaphore.NewWeighted(wholeReadsAtOnce),
-		agendas: agendas{hosts: map[catalog.NodeID]*agenda{}}}
+		unread: unreadShards{byGen: map[uint64][]storage.Location{}}, agendas: agendas{hosts: map[catalog.NodeID]*agenda{}}}
 }
 
 // NoteChange says that pieces have been marked, cleared or written, so that the last census is out of date.
@@ -71,6 +72,7 @@ func (m *Marker) Marked() int64 { return m.marked.Load() }
 // the beginning of the job.
 func (m *Marker) RecordFindings(ctx context.Context, r leaderapi.Result, starts map[catalog.NodeID]uint32) error {
 	m.agendas.noteWrites(r.Written, clock.Now())
+	m.forgetUnread(r.Good)
 	if err := m.blame(ctx, r.Unkept); err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	stoppedAfter     = 2 * fleet.HostPatience // with no byte for this long, a host has stopped sending
+	stoppedAfter     = 2 * fleet.HostPatience // with only a trickle for this long, a host has stopped sending
 	wholeReadTime    = 3 * stoppedAfter       // a host that still sends after this long is only slow
 	wholeReadsAtOnce = 4                      // how many bundles' shards may cross the leader's link at once
 	soundHostTries   = 3
@@ -34,6 +34,8 @@ var errStillSending = errors.New("the host is still sending")
 // While other stagers are still to try, the leader reads only one byte. A host that stalls further on would give that, so after
 // the last stager it reads the whole shard, unless their word is enough.
 //
+// The shards that the leader cannot read either, and for which it can blame nobody, become Unread.
+//
 // open says whether some of the pieces still count, and are on nodes that are up.
 func (m *Marker) RecordRefusals(ctx context.Context, silent []storage.Location, began time.Time, by dispatch.Evidence) (marked []storage.Location, open bool, err error) {
 	p := m.health.Picture()
@@ -45,15 +47,16 @@ func (m *Marker) RecordRefusals(ctx context.Context, silent []storage.Location, 
 	marked, begun := divide(onHosts, func(at storage.Location) bool {
 		return by == dispatch.Conclusive || m.isRefused(ctx, p.Node(at.Node).Peer(), at)
 	})
+	var unread []storage.Location
 	if by == dispatch.Inconclusive && len(begun) > 0 {
-		stopped, err := m.stopPartWay(ctx, p, begun, silent)
-		if err != nil {
+		var stopped []storage.Location
+		if stopped, unread, err = m.stopPartWay(ctx, p, begun, silent); err != nil {
 			return nil, true, err
 		}
 		marked = append(marked, stopped...)
 	}
 	var hosts []catalog.NodeID
-	for _, at := range marked {
+	for _, at := range slices.Concat(marked, unread) {
 		hosts = append(hosts, at.Node)
 	}
 	if len(hosts) == 0 {
@@ -61,7 +64,9 @@ func (m *Marker) RecordRefusals(ctx context.Context, silent []storage.Location, 
 	}
 	steady, err := m.health.SteadySince(ctx, hosts, began)
 	if err == nil {
-		marked = slices.DeleteFunc(marked, func(at storage.Location) bool { return !slices.Contains(steady, at.Node) })
+		wasAway := func(at storage.Location) bool { return !slices.Contains(steady, at.Node) }
+		m.noteUnread(slices.DeleteFunc(unread, wasAway))
+		marked = slices.DeleteFunc(marked, wasAway)
 		_, err = m.markMissing(ctx, marked)
 	}
 	if err != nil {
@@ -84,29 +89,38 @@ func divide(pieces []storage.Location, test func(storage.Location) bool) (met, r
 
 // stopPartWay returns those of one bundle's shards that their hosts twice stop sending to the leader. A host that is only slow
 // goes on sending. Probes are small, and do not show that the leader's own link carries a shard. So nobody is blamed unless
-// another host then sends it one, which must not be among the silent.
-func (m *Marker) stopPartWay(ctx context.Context, p *fleet.Picture, shards, silent []storage.Location) ([]storage.Location, error) {
+// another host then sends it one, which must not be among the silent. unread has the other shards that did not arrive whole.
+func (m *Marker) stopPartWay(ctx context.Context, p *fleet.Picture, shards, silent []storage.Location) (blamed, unread []storage.Location, _ error) {
 	if err := m.wholeReads.Acquire(ctx, 1); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer m.wholeReads.Release(1)
 	var g storage.Generation
 	if err := m.tenure.Read(func(v *catalog.View) { g, _ = storage.GenerationByID(v, shards[0].Gen) }); err != nil || g.Ref.Gen == 0 {
-		return nil, err
+		return nil, nil, err
 	}
 	read := func(at storage.Location) error {
 		return m.readWhole(ctx, p.Node(at.Node).Peer(), at, disks.PieceLen(g.Ref, at))
 	}
-	stopped, _ := divide(shards, func(at storage.Location) bool {
-		for range 2 {
-			if err := read(at); err == nil || errors.Is(err, errStillSending) {
-				return false
-			}
+	readTwice := func(at storage.Location) error {
+		if err := read(at); err == nil || errors.Is(err, errStillSending) {
+			return err
 		}
-		return true
-	})
+		return read(at)
+	}
+	var stopped, slow []storage.Location
+	for i, err := range rpc.Each(shards, readTwice) {
+		switch {
+		case err == nil:
+			m.forgetUnread(shards[i : i+1])
+		case errors.Is(err, errStillSending):
+			slow = append(slow, shards[i])
+		default:
+			stopped = append(stopped, shards[i])
+		}
+	}
 	if len(stopped) == 0 {
-		return nil, nil
+		return nil, slow, nil
 	}
 	var others []storage.Location
 	for at, listed := range g.Pieces() {
@@ -116,16 +130,16 @@ func (m *Marker) stopPartWay(ctx context.Context, p *fleet.Picture, shards, sile
 	}
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	if !slices.ContainsFunc(others[:min(len(others), soundHostTries)], func(at storage.Location) bool { return read(at) == nil }) {
-		return nil, nil
+		return nil, slices.Concat(stopped, slow), nil
 	}
-	return stopped, nil
+	return stopped, slow, nil
 }
 
-// readWhole reads a shard and throws it away. It gives up when nothing has come for stoppedAfter, or with errStillSending.
+// readWhole reads a shard and throws it away. It gives up when only a trickle has come for stoppedAfter, or with errStillSending.
 func (m *Marker) readWhole(ctx context.Context, host rpc.Peer, at storage.Location, size int64) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, wholeReadTime, errStillSending)
 	defer cancel()
-	ctx, stop := piece.UntilSilent(ctx, stoppedAfter)
+	ctx, stop := piece.UntilStalled(ctx, stoppedAfter)
 	defer stop()
 	body, err := m.tenure.Stores.Get(ctx, host, piece.NameAt(at), 0, size)
 	if err == nil {

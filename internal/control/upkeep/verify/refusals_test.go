@@ -15,6 +15,7 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/control/upkeep/dispatch"
+	"granary/internal/control/upkeep/repair"
 	"granary/internal/control/upkeep/upkeeptest"
 	"granary/internal/must"
 	"granary/internal/piece"
@@ -85,6 +86,7 @@ func TestWhoIsBlamedForShardsThatAnAuditCannotRead(t *testing.T) {
 		refusing        int    // how many hosts refuse the leader too
 		stopping        int    // how many give it only the first byte
 		marked, unknown int
+		unread          int // how many more the census leaves out
 	}{
 		"one stager lacks a few hosts":         {silent: [3]int{8, 0, 0}},
 		"two stagers lack them":                {silent: [3]int{8, 8, 0}},
@@ -95,7 +97,7 @@ func TestWhoIsBlamedForShardsThatAnAuditCannotRead(t *testing.T) {
 		"most hosts refuse":                    {silent: [3]int{21, 21, 21}, refusing: 21, marked: 21},
 		"many hosts give only the start":       {silent: [3]int{11, 11, 11}, stopping: 11, marked: 11},
 		"most hosts give only the start":       {silent: [3]int{23, 23, 23}, stopping: 21, marked: 21, unknown: 2},
-		"the leader gets no whole shard":       {silent: [3]int{23, 23, 23}, stopping: 30, unknown: 23},
+		"the leader gets no whole shard":       {silent: [3]int{23, 23, 23}, stopping: 30, unknown: 23, unread: 23},
 		"some refuse, and a stager lacks more": {silent: [3]int{23, 11, 11}, refusing: 11, marked: 11},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -122,6 +124,36 @@ func TestWhoIsBlamedForShardsThatAnAuditCannotRead(t *testing.T) {
 			if len(found.Bad) != c.marked || len(found.Refused) != c.marked || len(found.Silent) != c.unknown || len(found.Good) != storage.Shards-c.marked-c.unknown {
 				t.Errorf("the audit found %d good, %d bad and %d silent", len(found.Good), len(found.Bad), len(found.Silent))
 			}
+			if within := withinReach(r); within != storage.Shards-c.marked-c.unread {
+				t.Errorf("the census has %d shards within reach", within)
+			}
 		})
+	}
+}
+
+// withinReach is how many shards the status counts for the rig's one bundle.
+func withinReach(r *upkeeptest.Rig) int {
+	r.Surveyor = repair.NewSurveyor(r.Tenure, r.Picture, r.Index, r.Dispatcher, r.Marker) // the last one may be resting
+	must.Get(r.Surveyor.Recount(r.Ctx))
+	st := must.Get(r.Reporter.Describe())
+	return slices.Index(st.ShardsLeft[:], 1)
+}
+
+func TestShardsThatNobodyCanReadAreOutOfReachUntilTheyAreRead(t *testing.T) {
+	r := upkeeptest.NewRig(t, 30, 30)
+	shards := r.Place(upkeeptest.InOrder)
+	for _, at := range shards {
+		r.Intercept(t, at.Node, stopAfterOneByte)
+	}
+	must.Do(r.Health.ProbeAll(r.Ctx))
+	auditBy(t, r, shards, [3]int{30, 30, 30})
+	if within, marked := withinReach(r), len(r.Missing()); within != 0 || marked != 0 {
+		t.Fatalf("%d shards are within reach, and %d are marked", within, marked)
+	}
+	stop := r.RunStager(t, func(storage.Location) bool { return false })
+	must.Do(r.Auditor.RetryUnread())
+	stop()
+	if within := withinReach(r); within != storage.Shards {
+		t.Fatalf("once they have been read, %d shards are within reach", within)
 	}
 }

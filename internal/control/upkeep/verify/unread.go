@@ -1,0 +1,95 @@
+package verify
+
+// If neither the stagers nor the leader can read some shards, the fault may lie with their hosts or with the hub's own link.
+// When nothing shows which, no shard is marked, since that would write off sound shards and put their hosts on trial. But the
+// shards are not within reach either. So the leader remembers them, leaves them out of its census, and has them read again.
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
+	"granary/internal/control/leaderapi"
+	"granary/internal/control/upkeep/dispatch"
+)
+
+// maxUnread is the most generations whose unread shards are remembered.
+const maxUnread = 1 << 14
+
+// unreadShards has, by generation, the shards that could not be read at their last check and are not marked.
+type unreadShards struct {
+	mu    sync.Mutex
+	byGen map[uint64][]storage.Location // a list is replaced, and never modified
+}
+
+// Unread returns, by generation, the shards that nobody could read at their last check, although their hosts answer probes.
+// The catalog may have marked or replaced some since. The caller must not change the lists.
+func (m *Marker) Unread() map[uint64][]storage.Location {
+	m.unread.mu.Lock()
+	defer m.unread.mu.Unlock()
+	return maps.Clone(m.unread.byGen)
+}
+
+func (m *Marker) noteUnread(shards []storage.Location) {
+	m.unread.mu.Lock()
+	defer m.unread.mu.Unlock()
+	for _, at := range shards {
+		known := m.unread.byGen[at.Gen]
+		if !slices.Contains(known, at) && (len(known) > 0 || len(m.unread.byGen) < maxUnread) {
+			m.unread.byGen[at.Gen] = append(slices.Clip(known), at)
+			m.NoteChange()
+		}
+	}
+}
+
+func (m *Marker) forgetUnread(shards []storage.Location) {
+	m.unread.mu.Lock()
+	defer m.unread.mu.Unlock()
+	for _, at := range shards {
+		known := m.unread.byGen[at.Gen]
+		i := slices.Index(known, at)
+		if i < 0 {
+			continue
+		}
+		if len(known) == 1 {
+			delete(m.unread.byGen, at.Gen)
+		} else {
+			m.unread.byGen[at.Gen] = slices.Concat(known[:i], known[i+1:])
+		}
+		m.NoteChange()
+	}
+}
+
+// RetryUnread has stagers read the Marker's Unread shards again, and waits for that. It forgets those that the catalog has
+// marked or no longer lists.
+func (a *Auditor) RetryUnread() error {
+	var tasks []*dispatch.Task
+	var settled []storage.Location
+	p, unread := a.picture(), a.marker.Unread()
+	if len(unread) == 0 {
+		return nil
+	}
+	if err := a.tenure.Read(func(v *catalog.View) {
+		for gen, shards := range unread {
+			var due []storage.Location
+			for _, at := range shards {
+				if piece, listed := storage.PieceAt(v, at); !listed || piece.Missing {
+					settled = append(settled, at)
+				} else if p.Reaches(piece) {
+					due = append(due, at)
+				}
+			}
+			if len(due) > 0 {
+				g, _ := storage.GenerationByID(v, gen)
+				tasks = append(tasks, dispatch.NewCheck(p, &g, leaderapi.Audit, due, dispatch.WholePiece))
+			}
+		}
+	}); err != nil {
+		return err
+	}
+	a.marker.forgetUnread(settled)
+	a.dispatcher.RunAll(a.tenure.Context(), tasks, forRoutine, func(*dispatch.Task, leaderapi.Result) {})
+	return nil
+}
