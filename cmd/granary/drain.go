@@ -69,8 +69,8 @@ func (c *drainCmd) await(ctx context.Context, left *atomic.Int64) error {
 		}
 		switch still := time.Since(progress); {
 		case sum > 0 && stuck == sum && still > stuckFor && !slices.ContainsFunc(busy, isNoLiveStager):
-			return fmt.Errorf("%s cannot move, because a running stager hands its pieces only to hosts, and too few can take them; "+
-				"the drain goes on if that changes. Bring hosts back or add some", count(stuck, "piece"))
+			return fmt.Errorf("%s cannot move, because too few hosts can take them, and no other stager can; "+
+				"the drain goes on if that changes. Bring hosts or stagers back, or add some", count(stuck, "piece"))
 		case sum > 0 && stuck == sum && still > stuckFor:
 			return fmt.Errorf("%s cannot move, because their bundles or backups are lost or no other host may take them; the drain goes on if that changes. "+
 				"Bring hosts back or add some, or upload again the files that 'granary fsck' names. "+

@@ -9,7 +9,8 @@ import (
 
 type progressKey struct{}
 
-// WithProgress returns a context under which every Get calls watch with the number of bytes that have just arrived.
+// WithProgress returns a context under which every Get calls watch with the number of bytes that have just arrived. So does
+// the placing of a shard, with those that its host has taken.
 // Any watchers that ctx had already are still called too. It lets whoever limits the time of a read tell a slow
 // read from one that has stopped, long before any of its bytes can be checked. Several goroutines may call watch at
 // once, and it must not block.

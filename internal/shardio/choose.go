@@ -1,6 +1,8 @@
 package shardio
 
 import (
+	"cmp"
+	"errors"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -20,7 +22,8 @@ type candidate struct {
 	taken   bool    // it has, or is being sent, a shard
 	slot    int     // the only shard that it may take, because the catalog lists that one as missing from it; or -1 for any
 	tries   int     // how many sends to it have failed or been overtaken
-	failed  bool    // one of those has failed
+	broke   bool    // one of those has failed
+	failed  bool    // it has stalled until a send's time was up, or more than one has failed
 	retryAt time.Time
 }
 
@@ -89,10 +92,13 @@ func (f *Fleet) price(c *candidate, size int64, now time.Time) {
 	}
 }
 
-// noteFailure marks a host as having failed, and sees to it that each host which never has is left a try. A bad host can
+// noteFailure counts a failed send against a host, and sees to it that each host which has not failed is left a try. A bad host can
 // overtake a sound one again and again, and fail only afterwards.
-func noteFailure(hosts []*candidate, failed *candidate) {
-	failed.failed = true
+//
+// One send that breaks off is forgiven. Trying that host again costs little, and otherwise it would come after all the
+// hosts that stall, since those are overtaken before they can fail.
+func noteFailure(hosts []*candidate, host *candidate, err error) {
+	host.failed, host.broke = host.failed || host.broke || errors.Is(err, errStalled), true
 	for _, c := range hosts {
 		if !c.failed {
 			c.tries = min(c.tries, maxHostTries-1)
@@ -100,12 +106,20 @@ func noteFailure(hosts []*candidate, failed *candidate) {
 	}
 }
 
-// isBetter puts a host that has never failed first, and then one that has been tried less often.
+// isBetter puts a host that has not failed first, and then one that has been tried less often.
 func (c *candidate) isBetter(other *candidate) bool {
 	if c.failed != other.failed {
 		return other.failed
 	}
-	return c.tries < other.tries || c.tries == other.tries && c.cost < other.cost
+	return cmp.Or(cmp.Compare(c.unforgiven(), other.unforgiven()), cmp.Compare(c.cost, other.cost)) < 0
+}
+
+// unforgiven is the host's tries, less the one that noteFailure has forgiven.
+func (c *candidate) unforgiven() int {
+	if c.broke && !c.failed {
+		return c.tries - 1
+	}
+	return c.tries
 }
 
 // cheapest returns the best host that has no shard yet and that allowed accepts, or nil. pending reports that some host

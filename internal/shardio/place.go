@@ -206,7 +206,7 @@ func (p *placing) send(ctx context.Context, index int, host *candidate) {
 				s.spoilt = err
 			}
 			return err
-		}, t.reach)
+		}, func(done int64) { piece.ReportProgress(ctx, int(t.reach(done))) })
 		if err == nil && receipt.Boot != host.BootID {
 			// The catalog counts a receipt only if it has the boot id that the catalog knows for the host.
 			err = fmt.Errorf("%s: %w", host.Name, errOtherBoot)
@@ -214,6 +214,9 @@ func (p *placing) send(ctx context.Context, index int, host *candidate) {
 		if err == nil {
 			t.acknowledge()
 			err = p.readLastBlock(ctx, p.coder, host.Peer(), request.Name)
+		}
+		if err != nil && errors.Is(context.Cause(ctx), errStalled) && !errors.Is(err, errStalled) {
+			err = fmt.Errorf("%w: %w", errStalled, err)
 		}
 		s.err = err
 		if err == nil {
@@ -294,7 +297,7 @@ func (p *placing) settle(s *put) {
 	}
 	if failed {
 		p.lastErr = s.err
-		noteFailure(p.hosts, s.to)
+		noteFailure(p.hosts, s.to, s.err)
 	}
 	p.sends = slices.DeleteFunc(p.sends, func(o *put) bool { return o == s })
 	s.to.taken, s.to.tries, s.to.retryAt = false, s.to.tries+1, time.Now().Add(5*tick<<s.to.tries)

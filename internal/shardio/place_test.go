@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"granary/internal/dev/sim"
 	"granary/internal/format/erasure"
 	"granary/internal/must"
+	"granary/internal/piece"
 )
 
 const testBody = 2*erasure.StripeLen + 1234
@@ -89,7 +91,7 @@ func TestAHostThatWasOnlyOvertakenComesBeforeOneThatHasFailed(t *testing.T) {
 	if next() != bad {
 		t.Fatal("a host that has used up its tries is chosen")
 	}
-	noteFailure(hosts, bad)
+	noteFailure(hosts, bad, errStalled)
 	if next() != overtaken {
 		t.Fatal("the host that has failed is chosen again")
 	}
@@ -195,5 +197,37 @@ func TestPlacementsThatStartTogetherChooseDifferentHosts(t *testing.T) {
 		}
 		cancel()
 		placing.Wait()
+	}
+}
+
+func TestAPlacementReportsItsProgress(t *testing.T) {
+	r := newRig(t, 30)
+	g, stored := r.newBundle(8 << 20)
+	for _, h := range r.hosts {
+		h.Set(sim.Change{Bandwidth: new(int64(1 << 20))})
+	}
+	var moved atomic.Int64
+	must.Get(r.Place(piece.WithProgress(r.ctx, func(n int) { moved.Add(int64(n)) }), g, 9, stored, nil))
+	if moved.Load() < g.Ref.Len()/10 { // far more than reading the last blocks back brings
+		t.Errorf("only %d bytes were reported", moved.Load())
+	}
+}
+
+func TestAHostThatBrokeOneWriteComesBeforeOneThatIsKnownToBeSlow(t *testing.T) {
+	for failure, wantFirst := range map[error]bool{io.ErrUnexpectedEOF: true, errStalled: false} {
+		stalling, once := &candidate{cost: 8}, &candidate{tries: 1, cost: 1}
+		hosts := []*candidate{stalling, once}
+		isNext := func() bool {
+			c, _ := cheapest(hosts, time.Now(), func(*candidate) bool { return true })
+			return c == once
+		}
+		noteFailure(hosts, once, failure)
+		if isNext() != wantFirst {
+			t.Errorf("after %v, it comes first: %v", failure, !wantFirst)
+		}
+		noteFailure(hosts, once, failure)
+		if isNext() {
+			t.Errorf("after %v twice, it still comes first", failure)
+		}
 	}
 }

@@ -68,8 +68,8 @@ func (t *transfer) drop() {
 	t.cancel(nil)
 }
 
-// reach notes that the host has answered, and that done bytes have moved.
-func (t *transfer) reach(done int64) {
+// reach notes that the host has answered, and that done bytes have moved. It returns how many of those are new.
+func (t *transfer) reach(done int64) (more int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.first.IsZero() {
@@ -77,8 +77,9 @@ func (t *transfer) reach(done int64) {
 		t.last = t.first
 	}
 	if done > t.done {
-		t.done, t.last = done, time.Now()
+		more, t.done, t.last = done-t.done, done, time.Now()
 	}
+	return more
 }
 
 // acknowledge notes that the host has confirmed a put, which is now being read back.

@@ -11,7 +11,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -69,7 +68,7 @@ type Stager struct {
 
 	mu      sync.Mutex
 	reached time.Time // when a host last answered
-	running map[uint64]leaderapi.Ticket
+	running map[uint64]*runningJob
 }
 
 // New opens the stager's folder.
@@ -80,7 +79,7 @@ func New(cfg Config) (*Stager, error) {
 	}
 	f, room := shardio.New(cfg.Cluster), max(cmp.Or(cfg.Memory, 2<<30)/2, 1)
 	s := &Stager{Config: cfg, store: st, stores: piece.Client{RPC: cfg.Cluster.RPC}, fleet: f, bundles: bundleread.New(cfg.Cluster, f),
-		room: semaphore.NewWeighted(room), roomSize: room, running: map[uint64]leaderapi.Ticket{}}
+		room: semaphore.NewWeighted(room), roomSize: room, running: map[uint64]*runningJob{}}
 	s.shelf = kept.NewShelf(st, s.keeps)
 	s.hasher = hashrelay.NewWorker(s.bundles, s.shelf, cfg.Cluster.Roster, cfg.HashMemory)
 	return s, nil
@@ -180,7 +179,10 @@ func (s *Stager) watchHosts(ctx context.Context) {
 func (s *Stager) poll(ctx context.Context) error {
 	self := s.Cluster.Self().ID
 	s.mu.Lock()
-	poll := leaderapi.Poll{Stager: self, Memory: s.roomSize, CutOff: time.Since(s.reached) > cutOffAfter, Running: slices.Collect(maps.Values(s.running))}
+	poll := leaderapi.Poll{Stager: self, Memory: s.roomSize, CutOff: time.Since(s.reached) > cutOffAfter}
+	for _, running := range s.running {
+		running.addTo(&poll)
+	}
 	s.mu.Unlock()
 	jobs, err := remote.CallHeld(ctx, s.Cluster, leaderapi.PollMethod, poll, leaderapi.PollWait)
 	if err != nil {
@@ -189,11 +191,12 @@ func (s *Stager) poll(ctx context.Context) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, job := range jobs {
-		s.running[job.ID] = job.Ticket
+		running := &runningJob{Ticket: job.Ticket}
+		s.running[job.ID] = running
 		s.work.Go(func() {
 			began := time.Now()
 			result := leaderapi.Result{Stager: self, ID: job.ID}
-			if err := s.run(ctx, job, &result); err != nil {
+			if err := s.run(running.watch(ctx), job, running, &result); err != nil {
 				result.Error = err.Error()
 			}
 			jobSeconds.WithLabelValues(job.Kind.String()).Observe(time.Since(began).Seconds())

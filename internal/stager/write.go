@@ -34,14 +34,14 @@ func (s *Stager) patience(job leaderapi.Job) time.Duration {
 }
 
 // run does one job, and fills in what it finds even if it fails.
-func (s *Stager) run(ctx context.Context, job leaderapi.Job, result *leaderapi.Result) error {
+func (s *Stager) run(ctx context.Context, job leaderapi.Job, running *runningJob, result *leaderapi.Result) error {
 	memory := min(job.Memory, s.roomSize)
 	if err := s.room.Acquire(ctx, memory); err != nil {
 		return err
 	}
 	defer s.room.Release(memory)
 	if job.Compaction != nil {
-		return s.compact(ctx, job, result)
+		return s.compact(ctx, job, running, result)
 	}
 	if !job.Kind.Writes() {
 		return s.check(ctx, job, result)
@@ -52,6 +52,7 @@ func (s *Stager) run(ctx context.Context, job leaderapi.Job, result *leaderapi.R
 		return err
 	}
 	attempt, g := opened[0].Attempt, opened[0].Generation
+	running.attempt.Store(attempt)
 	writing, cancel := context.WithTimeout(ctx, s.patience(job))
 	wrote, failure := s.write(writing, job, g, attempt, result)
 	cancel()

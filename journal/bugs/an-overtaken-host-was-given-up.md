@@ -13,7 +13,7 @@ The first fix gave that try only when no other host was left. Three stalled host
 ## Cost
 
 A placement that is going to fail can take a few more timeouts. A stalled host that was only overtaken also counts as never having failed. So with no sound host to spare, one broken
-write delayed a placement by 14 to 25 s, against at most 9 s before. A tester found that, and it is a known issue.
+write delayed a placement by 14 to 25 s, against at most 9 s before. A tester found that, and it was [fixed later](one-broken-write-ranked-after-stalled-hosts.md).
 
 ## Tests
 

@@ -14,7 +14,7 @@ A salvage's limit now also grows with its size.
 - Ending work only when no bytes move, or doubling the limit at each failure. One host that trickles could then hold a stager's room for hours.
 - Using the hosts' scores. They divide by the transfers that share a link, move 2% at a time, and learn nothing from checks.
 
-**Left.** An attempt is closed after 30 minutes, whatever its job's limit. A rescue has 5 minutes and no memory of earlier paces.
+**Left.** A rescue has no memory of earlier paces. The fixed limits on an attempt and on a rescue were [removed later](slow-work-was-cut-off-by-age.md).
 
 ## Cost
 

@@ -79,6 +79,8 @@ type Poll struct {
 	Memory  int64
 	CutOff  bool     // no host has answered it lately
 	Running []Ticket // every job whose Result the leader has not yet taken
+	// Moving lists the attempts of those jobs that have sent or received bytes since the last poll.
+	Moving []uint64 `cbor:",omitempty"`
 }
 
 // Result ends a job.

@@ -120,7 +120,7 @@ func (c *Chores) run(cfg Config) {
 	t.Every(time.Second, "storing the checks that are due", c.Marker.StoreAgendas)
 
 	// Cleanup.
-	t.Every(time.Second, "closing stale attempts", func() error { return cleanup.CloseStaleAttempts(t) })
+	t.Every(time.Second, "closing stale attempts", func() error { return cleanup.CloseStaleAttempts(t, c.Dispatcher) })
 	t.Every(time.Second, "releasing references", cleanup.Releaser(t))
 	t.Every(time.Second, "cleaning up", c.Cleaner.PassIfDue)
 

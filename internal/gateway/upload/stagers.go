@@ -24,7 +24,7 @@ type stagers struct {
 	shunned map[catalog.NodeID]time.Time
 }
 
-// shunFor is how long a stager is ranked last after it has failed, or has been overtaken by a spare.
+// shunFor is how long a stager is ranked after the others that are up, once it has failed or a spare has overtaken it.
 const shunFor = 5 * time.Second
 
 func newStagers(c *remote.Client) *stagers {
@@ -46,9 +46,12 @@ func (s *stagers) ranked(gen uint64) []remote.Member {
 		// The roster's figure for fullness is up to a second old, so a full disk weighs only as much as four copies
 		// under way.
 		cost := s.sending[m.ID] + int64(float64(m.Used)/float64(max(m.Capacity, 1))*4)*largestBuffer
-		if !m.Up || m.Avoided || now.Before(s.shunned[m.ID]) {
+		switch {
+		case !m.Up || m.Avoided:
+			cost += 2 << 50
+		case now.Before(s.shunned[m.ID]): // it may only have been late
 			cost += 1 << 50
-		} else if m.ID == keeper.ID {
+		case m.ID == keeper.ID:
 			return -1
 		}
 		return cost

@@ -49,6 +49,8 @@ type Dispatcher struct {
 	recorder  Recorder
 	bandwidth int64
 
+	movements movements
+
 	mu      sync.Mutex
 	queue   *queue
 	rebuilt int64 // shards that repairs have written
@@ -56,7 +58,8 @@ type Dispatcher struct {
 
 // New returns a Dispatcher with an empty queue.
 func New(t *tenure.Tenure, cfg Config) *Dispatcher {
-	return &Dispatcher{tenure: t, picture: cfg.Picture, recorder: cfg.Recorder, bandwidth: cfg.Bandwidth, queue: newQueue(cfg.MaxBackoff)}
+	return &Dispatcher{tenure: t, picture: cfg.Picture, recorder: cfg.Recorder, bandwidth: cfg.Bandwidth, queue: newQueue(cfg.MaxBackoff),
+		movements: movements{last: map[uint64]time.Time{}}}
 }
 
 // Assign gives stagers all the tasks that the limits allow. Offers, polls and results call it. It must also be called

@@ -24,12 +24,12 @@ type limits struct {
 
 // limitsFor keeps about seven shards in flight to each host. That covers a round trip and a slow tail, and is not so
 // many that every shard looks late. Repair gets half as much, and less again if it has to yield to users.
-// Hosts that are full count for checks and for the rate, since their shards must still be read.
+// Hosts that take no shards count for checks and for the rate, since their shards must still be read.
 // bandwidth is the operator's cap on the rate, or zero.
 func limitsFor(p *fleet.Picture, bandwidth int64, yield bool) limits {
 	hosts := int64(p.TargetHosts)
 	place := max(hosts/4, 8) * fullBundle
-	readable := hosts + int64(p.FullHosts)
+	readable := hosts + int64(p.ReadOnlyHosts)
 	repair, check, rate := place/2, max(readable/4, 8)*fullBundle/2, cmp.Or(bandwidth, max(readable, 1)*hostBudget)
 	if yield {
 		repair, check, rate = repair*busyThirds/3, check*busyThirds/3, rate*busyThirds/3

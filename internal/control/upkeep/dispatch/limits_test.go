@@ -53,3 +53,14 @@ func TestAFullFleetIsAuditedAsFastAsAnEmptyOne(t *testing.T) {
 		t.Errorf("the limits are %+v when full, and %+v when empty", full, empty)
 	}
 }
+
+func TestASickFleetIsAuditedAsFastAsASoundOne(t *testing.T) {
+	limitsWith := func(host fleet.Node) limits {
+		host.Role = storage.Host
+		return limitsFor(fleet.NewPicture(slices.Repeat([]fleet.Node{host}, 600), storage.Shards), 0, false)
+	}
+	sound, sick, down := limitsWith(fleet.Node{Up: true, Target: true}), limitsWith(fleet.Node{Up: true, Sick: true}), limitsWith(fleet.Node{Sick: true})
+	if sick.rate != sound.rate || sick.memory[leaderapi.Audit] != sound.memory[leaderapi.Audit] || down.rate >= sound.rate {
+		t.Errorf("the limits are %+v when sick, %+v when down, and %+v when sound", sick, down, sound)
+	}
+}

@@ -25,6 +25,9 @@ func (d *Dispatcher) Poll(ctx context.Context, p leaderapi.Poll) ([]leaderapi.Jo
 	if p.Stager == 0 || p.Memory <= 0 {
 		return nil, rpc.Errorf(http.StatusBadRequest, "a poll must name its stager and its memory")
 	}
+	for _, attempt := range p.Moving {
+		d.NoteMoving(attempt)
+	}
 	d.mu.Lock()
 	w := d.queue.arrive(p, time.Now())
 	wake := w.wake

@@ -68,7 +68,7 @@ type Picture struct {
 
 	TargetHosts     int              // how many hosts can take a new shard
 	TargetsByDomain map[string]int   // the same hosts, counted by failure domain
-	FullHosts       int              // how many more are up, but have no room
+	ReadOnlyHosts   int              // how many more are up, such as those that are full, sick or draining
 	TargetStagers   []catalog.NodeID // the stagers that can take a new copy
 
 	// Tight has the figures of the target hosts that lack the room for some shards. They do not count for the Version.
@@ -85,8 +85,8 @@ func NewPicture(nodes []Node, domainCap int) *Picture {
 		case n.Target && n.Role == storage.Host:
 			p.TargetHosts++
 			p.TargetsByDomain[n.Domain]++
-		case n.LacksRoom && n.Up && !n.Lost:
-			p.FullHosts++
+		case n.Role == storage.Host && n.Up && !n.Lost && !n.Gone:
+			p.ReadOnlyHosts++
 		case n.Target && n.Role == storage.Stager:
 			p.TargetStagers = append(p.TargetStagers, n.ID)
 		}

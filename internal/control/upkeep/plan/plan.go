@@ -20,7 +20,7 @@ func Job(p *fleet.Picture, g *storage.Generation, kind leaderapi.Kind) (job lead
 	case g.Ref.Gen == 0:
 	case kind == leaderapi.Copy:
 		job.Move = thinlyHeld(p, g)
-		needed := len(job.Move) > 0 || len(g.Copies) > 0 && !counted.Durable() && near.Readable()
+		needed := len(job.Move) > 0 || len(g.Copies) > 0 && near.Readable() && (!counted.Durable() || holdsUpDrain(p, g))
 		ok = needed && slices.ContainsFunc(p.TargetStagers, func(id catalog.NodeID) bool { return !slices.Contains(Sources(p, job), id) })
 	case kind == leaderapi.Place && staged && fleet.Count(g, p.Proves).Shards == storage.Shards:
 		// No shard needs writing. But the job's report frees the staged copies, once every shard is within reach.
@@ -44,6 +44,17 @@ func Job(p *fleet.Picture, g *storage.Generation, kind leaderapi.Kind) (job lead
 		job.Rebuild, ok = true, len(job.Check) > 0
 	}
 	return job, ok
+}
+
+// holdsUpDrain reports whether g needs one more staged copy before that of a draining stager can go. While placement can go on,
+// it does not, since placement frees all the copies.
+func holdsUpDrain(p *fleet.Picture, g *storage.Generation) bool {
+	leaves := func(piece storage.Piece) bool { return p.Node(piece.Node).Draining }
+	if !slices.ContainsFunc(g.Copies, leaves) {
+		return false
+	}
+	_, placing := Job(p, g, leaderapi.Place)
+	return !placing && fleet.Count(g, func(piece storage.Piece) bool { return p.MayCount(piece) && !leaves(piece) }).Copies < storage.Copies
 }
 
 // Shortfall lists the shards of g that must be coded and written anew, and those that only have to move to another

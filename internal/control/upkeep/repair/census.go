@@ -159,7 +159,8 @@ func (c *tally) countDraining(v *catalog.View, g *storage.Generation) (found boo
 		c.Draining[at.Node]++
 		_, placing := plan.Job(p, g, leaderapi.Place)
 		_, repairing := plan.Job(p, g, leaderapi.Repair)
-		if !placing && !repairing {
+		_, copying := plan.Job(p, g, leaderapi.Copy)
+		if !placing && !repairing && !(copying && at.Index == storage.CopyIndex) {
 			c.Unmovable[at.Node]++
 		}
 	}

@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	rescueTime  = 5 * time.Minute // for one bundle
+	rescueStall = 5 * time.Minute // how long the rescue of one bundle may stand still
 	rescueReads = 3               // how many different choices of shards are tried
 )
 
@@ -120,7 +120,7 @@ func (r *Rescuer) mayHaveStrays() []storage.Node {
 
 // rescue rewrites one generation, if it is lost and can be read. nodes are those to ask for unlisted pieces.
 func (r *Rescuer) rescue(ctx context.Context, gen uint64, nodes []storage.Node, witnesses *disks.Witnesses) error {
-	ctx, cancel := context.WithTimeout(ctx, rescueTime)
+	ctx, cancel := piece.UntilStalled(ctx, rescueStall)
 	defer cancel()
 	listings := rpc.Each(nodes, func(n storage.Node) []piece.Info { return witnesses.PiecesOf(ctx, n.ID, gen) })
 	var g storage.Generation
@@ -163,7 +163,10 @@ func (r *Rescuer) readWithStrays(ctx context.Context, hosts *shardio.Fleet, g st
 			failure = err
 		}
 	}
-	for range rescueReads {
+	for try := range rescueReads {
+		if try == 1 {
+			strays = soundestStrays(ctx, hosts, g, strays)
+		}
 		sources := withStrays(r.surveyor.picture(), g, strays)
 		if len(shardio.Locations(sources)) < storage.ShardsNeeded {
 			break
@@ -180,6 +183,30 @@ func (r *Rescuer) readWithStrays(ctx context.Context, hosts *shardio.Fleet, g st
 		failure, strays = err, slices.DeleteFunc(strays, func(at storage.Location) bool { return slices.Contains(damaged, at) })
 	}
 	return nil, failure
+}
+
+// soundestStrays leaves out each shard that fails a check while another for its slot passes. A choice at random would seldom
+// hit a good one in every slot. A slot with no good one keeps all, since each may have some good blocks.
+func soundestStrays(ctx context.Context, hosts *shardio.Fleet, g storage.Generation, strays []storage.Location) []storage.Location {
+	slots := make([][]storage.Location, storage.Shards)
+	for _, at := range strays {
+		if at.Index < storage.Shards {
+			slots[at.Index] = append(slots[at.Index], at)
+		}
+	}
+	return slices.Concat(rpc.Each(slots, func(rivals []storage.Location) []storage.Location {
+		if len(rivals) < 2 {
+			return rivals
+		}
+		sound := slices.DeleteFunc(slices.Clone(rivals), func(at storage.Location) bool {
+			_, err := hosts.Check(ctx, g.WithOnly(at), int(at.Index))
+			return err != nil
+		})
+		if len(sound) == 0 {
+			return rivals
+		}
+		return sound
+	})...)
 }
 
 // withStrays returns g with the shards that are within reach, and a stray in each other slot that has one.
@@ -211,7 +238,8 @@ func (r *Rescuer) writeAnew(ctx context.Context, hosts *shardio.Fleet, g storage
 		indexes = append(indexes, int(i))
 	}
 	attempt := opened[0].Attempt
-	placed, failure := hosts.Place(ctx, g, attempt, stored, indexes)
+	writing := piece.WithProgress(ctx, func(int) { r.surveyor.dispatcher.NoteMoving(attempt) })
+	placed, failure := hosts.Place(writing, g, attempt, stored, indexes)
 	_, err = remote.Do(ctx, r.tenure.Cluster, storage.RecordPieces{Outcomes: []storage.Outcome{{Attempt: attempt, Gen: g.Ref.Gen, Receipts: placed.Receipts}}})
 	r.surveyor.changes.NoteChange()
 	if cmp.Or(failure, err) == nil {

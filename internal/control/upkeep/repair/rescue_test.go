@@ -11,6 +11,7 @@ import (
 	"granary/internal/control/leaderapi"
 	"granary/internal/control/upkeep/upkeeptest"
 	"granary/internal/format/bundle"
+	"granary/internal/format/erasure"
 	"granary/internal/format/erasure/erasuretest"
 	"granary/internal/format/xet"
 	"granary/internal/must"
@@ -60,4 +61,34 @@ func TestLostBundleIsRescuedFromDisplacedShards(t *testing.T) {
 			}
 		}
 	})
+}
+
+// lostBundle places a bundle on the first 30 hosts, and leaves only its first ten shards on the disks, as strays.
+func lostBundle(r *upkeeptest.Rig) storage.Generation {
+	frame := []byte(rand.Text())
+	table := bundle.Table(nil).Append(xet.ChunkHash(frame), frame, frame)
+	thirty := remote.NewRoster(r.Picture().Roster.WithRole(storage.Host)[:storage.Shards], 0)
+	g := r.SealOn(thirty, table.Ref(0, xet.ChunkHash(frame)), append(frame, table...))
+	r.Displace(g, storage.Shards)
+	for _, at := range shardio.Locations(g)[storage.ShardsNeeded:] {
+		must.Do(r.Stores[at.Node].Delete(piece.NameAt(at)))
+	}
+	return g
+}
+
+func TestRescueFindsTheGoodStrayInEachSlot(t *testing.T) {
+	r := upkeeptest.NewRig(t, 40, 40)
+	g := lostBundle(r)
+	for range 3 {
+		attempt := must.Get(remote.Do(r.Ctx, r.Cluster, storage.OpenAttempts{Gens: []uint64{g.Ref.Gen}}))[0].Attempt
+		must.Get(remote.Do(r.Ctx, r.Cluster, storage.CloseAttempts{IDs: []uint64{attempt}}))
+		for _, at := range shardio.Locations(g)[:storage.ShardsNeeded] {
+			at.Attempt = attempt
+			r.Put(at, erasure.ShardLen(g.Ref))
+		}
+	}
+	must.Get(r.Fsck.Run(r.Ctx, leaderapi.FsckRequest{}))
+	if got := r.Counting(g.Ref.Gen); got < storage.ShardsNeeded {
+		t.Fatalf("%d shards count", got)
+	}
 }

@@ -29,6 +29,9 @@ type unreadShards struct {
 func (m *Marker) Unread() map[uint64][]storage.Location {
 	m.unread.mu.Lock()
 	defer m.unread.mu.Unlock()
+	if len(m.unread.byGen) == 0 {
+		return nil
+	}
 	return maps.Clone(m.unread.byGen)
 }
 
