@@ -6,8 +6,12 @@ import (
 	"time"
 )
 
-// stillAfter is how long an attempt may move no bytes and still count as moving. It covers a host's longest pause, and a few lost polls.
-const stillAfter = 5 * time.Minute
+const (
+	// stillAfter is how long an attempt may move no bytes and still count as moving. It covers a host's longest pause, and a few lost polls.
+	stillAfter = 5 * time.Minute
+	// hearStagersFor is how long a new leader needs to learn which of the stagers' attempts are moving.
+	hearStagersFor = time.Minute
+)
 
 // movements has when each attempt last moved bytes. It has its own lock, since transfers report to it.
 type movements struct {
@@ -22,10 +26,10 @@ func (d *Dispatcher) NoteMoving(attempt uint64) {
 	d.movements.last[attempt] = time.Now()
 }
 
-// MovingAttempts returns the attempts that have lately moved bytes, and when.
-func (d *Dispatcher) MovingAttempts() map[uint64]time.Time {
+// MovingAttempts returns the attempts that have lately moved bytes, and when. heard is false while this leader is too new to know all the stagers'.
+func (d *Dispatcher) MovingAttempts() (moving map[uint64]time.Time, heard bool) {
 	d.movements.mu.Lock()
 	defer d.movements.mu.Unlock()
 	maps.DeleteFunc(d.movements.last, func(_ uint64, at time.Time) bool { return time.Since(at) > stillAfter })
-	return maps.Clone(d.movements.last)
+	return maps.Clone(d.movements.last), time.Since(d.tenure.Began) >= hearStagersFor
 }
