@@ -26,6 +26,7 @@ var ownClock = []string{
 	"internal/client/stockmimic/session.go",       // renews a token by this machine's clock, as the stock client does
 	"internal/control/consensus/fulldisk.go",      // paces a log line
 	"internal/control/upkeep/cleanup/freeable.go", // other nodes only show the time
+	"internal/control/upkeep/dispatch/moving.go",  // the length of this tenure, within the process
 	"internal/gateway/memory/memory.go",           // a deadline within the process
 }
 
