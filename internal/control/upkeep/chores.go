@@ -116,10 +116,11 @@ func (c *Chores) run(cfg Config) {
 	t.Every(time.Second, "starting listings", func() error { return c.Inventory.StartListings(4 * cfg.HostLostAfter) })
 	t.Every(time.Second, "auditing", c.Auditor.AuditNext)
 	t.Every(time.Second, "auditing sick hosts", c.Auditor.FollowUp)
+	t.Every(cfg.withDefaults().HostLostAfter/12, "reading unread shards again", c.Auditor.RetryUnread)
 	t.Every(time.Second, "storing the checks that are due", c.Marker.StoreAgendas)
 
 	// Cleanup.
-	t.Every(time.Second, "closing stale attempts", func() error { return cleanup.CloseStaleAttempts(t) })
+	t.Every(time.Second, "closing stale attempts", func() error { return cleanup.CloseStaleAttempts(t, c.Dispatcher) })
 	t.Every(time.Second, "releasing references", cleanup.Releaser(t))
 	t.Every(time.Second, "cleaning up", c.Cleaner.PassIfDue)
 
