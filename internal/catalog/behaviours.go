@@ -165,6 +165,8 @@ const (
 	OwnBackupsAreKeptApart = V5
 	// LossesWithhold has the leader make everything private after an accepted loss: see repos/withheld.go.
 	LossesWithhold = V5
+	// CopiesLeaveDrainingStagers frees a draining stager's staged copy once three other stagers have one.
+	CopiesLeaveDrainingStagers = V5
 	// AgendasAreStored keeps the checks that each host is due in the catalog, for the next leader: see storage/agenda.go.
 	AgendasAreStored = V5
 	// DeletedTagsHoldForTheGrace keeps a squash from releasing the commits of deleted tags, and has cleanup go through those in steps.

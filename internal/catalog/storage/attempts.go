@@ -35,9 +35,6 @@ type Receipt struct {
 // AttemptClosed refuses a result that came too late.
 const AttemptClosed catalog.Code = "AttemptClosed"
 
-// copiesLeaveDrainingStagers frees a draining stager's staged copy once three other stagers have one.
-const copiesLeaveDrainingStagers = catalog.V5
-
 var attempts = catalog.NewTable[Attempt](0x17) // id; open ones only
 
 func init() {
@@ -219,7 +216,7 @@ func mergeOutcome(v *catalog.View, g Generation, o Outcome) Generation {
 		g.Copies = slices.DeleteFunc(g.Copies, func(p Piece) bool { return !pieceProves(v, p) })
 		leaves := func(p Piece) bool { return NodeByID(v, p.Node).Draining }
 		staying := g.HealthBy(func(p Piece, index uint8) bool { return shown(p, index) && !leaves(p) })
-		if v.Has(copiesLeaveDrainingStagers) && staying.Copies >= Copies {
+		if v.Has(catalog.CopiesLeaveDrainingStagers) && staying.Copies >= Copies {
 			g.Copies = slices.DeleteFunc(g.Copies, leaves)
 		}
 	}
