@@ -27,6 +27,7 @@ type call struct {
 	repo   repos.Repo     // set by inRepo
 	name   string         // the name in the URL, which may be a former one; set by inRepo
 	asText bool           // a file is to be served as plain text; set by raw
+	reread bool           // the revision is to be asked of the leader; set by retries
 }
 
 // route authenticates a request, and then serves it.
@@ -111,7 +112,11 @@ func (c *call) process() pinning.Process {
 
 // revision is the commit that the URL names.
 func (c *call) revision() (revisions.Commit, error) {
-	return api.Fresh(c.Lookup, revisions.Resolve{Repo: c.repo.ID, Rev: c.rev()})
+	q := revisions.Resolve{Repo: c.repo.ID, Rev: c.rev()}
+	if c.reread {
+		return api.Read(c.Lookup, q)
+	}
+	return api.Fresh(c.Lookup, q)
 }
 
 // idOf is the commit id to tell the client for the URL's revision. An imported commit can be asked for by the id that

@@ -33,8 +33,21 @@ func (c *call) entry() (at revisions.Commit, e trees.TreeEntry, err error) {
 	}
 	if e, err = c.reader().Stat(at, c.Request.PathValue("path")); err == nil {
 		c.w.Header().Set("X-Repo-Commit", c.idOf(at))
+	} else if c.retries(err) {
+		return c.entry()
 	}
 	return at, e, err
+}
+
+// retries reports whether a failure to read from a commit calls for starting again, which it does only once. The commit may have been
+// released since it was looked up. The answer then depends on what the revision names now, if anything.
+func (c *call) retries(err error) bool {
+	if err == nil || c.reread || catalog.CodeOf(err) != trees.RevisionNotFound && api.Explain(err).Status != http.StatusGone {
+		return false
+	}
+	c.reread = true
+	c.w.Header().Del("X-Repo-Commit")
+	return true
 }
 
 // resolve answers the HEAD or the GET of a file's download URL.
@@ -61,7 +74,9 @@ func (c *call) resolve() error {
 	}
 	var send reporead.Content
 	if !head || c.repo.Purges > 0 {
-		send, err = c.reader().Open(e)
+		if send, err = c.reader().Open(e); c.retries(err) {
+			return c.resolve()
+		}
 		// If its HEAD is refused, the stock client returns the older version that it has cached. So the HEAD of a
 		// purged file succeeds, and the GET that follows is refused.
 		purged = err != nil && api.Explain(err).Status == http.StatusGone && head && stock && client.MayBeDownloading()
