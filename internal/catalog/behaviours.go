@@ -174,6 +174,10 @@ const (
 	// ProposalsStayApart keeps outsiders' bytes apart from the owner's through an undelete, a move, and the closing of one of
 	// several pull requests that have them.
 	ProposalsStayApart = V5
+	// ProposalsFollowTheirFiles stops counting a proposed file once it is purged or released, and counts it again if that is undone.
+	ProposalsFollowTheirFiles = V5
+	// SquashesDropClosedPulls keeps an outsider's closed pull request from holding the history that a squash gives up.
+	SquashesDropClosedPulls = V5
 	// QuotasAreNotToldToOutsiders leaves the owner's quota out of the refusal of an outsider's commit.
 	QuotasAreNotToldToOutsiders = V5
 	// OpeningsAreRecorded keeps which version of a file a reader with no cookies has opened, and lets a gateway ask for all

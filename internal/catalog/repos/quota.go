@@ -60,3 +60,9 @@ func (c SetQuota) Audit(tx *catalog.Tx, q quotas.Quota) {
 		RecordForRepoOrOwner(tx, c.By, 0, owner.ID, "quota.set", fmt.Sprintf("bytes %d", q.Limit))
 	}
 }
+
+// OwnerOf is the account that a repository counts against, or zero if the repository does not exist.
+func OwnerOf(v *catalog.View, id catalog.RepoID) catalog.UserID {
+	repo, _ := ByID(v, id)
+	return repo.Owner
+}

@@ -6,13 +6,15 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos/branching"
 	"granary/internal/catalog/repos/browsing"
-	"granary/internal/catalog/repos/largefiles"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trash"
+	"granary/internal/clock"
 	"granary/internal/format/gitobj"
 	"granary/internal/format/refname"
 	"granary/internal/gateway/api"
@@ -106,11 +108,12 @@ func (c *call) commits() error {
 // had.
 func (c *call) squash(req struct{ Message string }) error {
 	cmd := branching.Squash{User: c.caller.ID, Repo: c.repo.ID, Branch: c.rev(), Summary: cmp.Or(req.Message, "Squash "+c.rev())}
+	patience := undoPatience
 	if c.Cluster.Has(catalog.SquashesReportApart) {
 		cmd.Request = rand.Uint64() | 1
 		// Earlier changes are finished first. Otherwise a branch that was just deleted could be the last to let go of
 		// history that it shared with this one, and the squash would not count those files.
-		if _, err := c.reclaim(cmd.Request); err != nil {
+		if _, err := c.reclaim(cmd.Request, &patience); err != nil {
 			return err
 		}
 	}
@@ -118,17 +121,43 @@ func (c *call) squash(req struct{ Message string }) error {
 	if err != nil {
 		return err
 	}
-	freed, err := c.reclaim(cmd.Request)
+	all, err := c.reclaim(cmd.Request, &patience)
 	if err != nil {
 		return err
 	}
-	return c.reportFreed(freed, object{"commitId": id.String()})
+	out := object{"commitId": id.String()}
+	if all.Held {
+		out["freedPending"] = true
+		c.w.Header().Set("X-HF-Warning", "freed-"+api.RequestID(c.w)+
+			"; The squash is done. Its files are freed once an undo in this repository has ended: see `granary space` then.")
+		return c.reply(out)
+	}
+	return c.reportFreed(all.Freed, out)
 }
 
+// Nothing is freed while a change to the repository is being undone. A squash waits this long in all for undos to end, which
+// outlasts one whose gateway has died.
+const (
+	undoPatience = 2 * files.WindowExtension
+	undoPoll     = 250 * time.Millisecond
+)
+
 // reclaim removes all that the repository's refs no longer reach, and returns how much of it the request's squash has freed.
-func (c *call) reclaim(request uint64) (freed largefiles.Freed, err error) {
-	for step := (trash.Reclaimed{More: true}); err == nil && step.More; freed.Add(step.Freed) {
-		step, err = api.Do(c.Lookup, trash.Reclaim{User: c.caller.ID, Repo: c.repo.ID, Request: request})
+// It takes the time that it waits for an undo out of patience. The answer is Held if that runs out.
+func (c *call) reclaim(request uint64, patience *time.Duration) (all trash.Reclaimed, _ error) {
+	for {
+		step, err := api.Do(c.Lookup, trash.Reclaim{User: c.caller.ID, Repo: c.repo.ID, Request: request})
+		all.Add(step.Freed)
+		all.Held = step.Held
+		if err != nil || !step.More || step.Held && *patience <= 0 {
+			return all, err
+		}
+		if !step.Held {
+			continue
+		}
+		*patience -= undoPoll
+		if err := clock.Sleep(c.Request.Context(), undoPoll); err != nil {
+			return all, err
+		}
 	}
-	return freed, err
 }

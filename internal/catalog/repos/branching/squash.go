@@ -19,7 +19,7 @@ import (
 func init() { catalog.RegisterCommand(catalog.V1, "Squash", Squash{}) }
 
 // Squash replaces a branch's history with one commit. It also deletes the refs of the pull requests that were merged into the
-// branch, since those would keep the old history. Send trash.Reclaim afterwards to learn what was freed.
+// branch, and of outsiders' closed ones, since those would keep the old history. Send trash.Reclaim afterwards to learn what was freed.
 // Branch may also name an open pull request: see discussions.SquashPull.
 type Squash struct {
 	User    catalog.UserID
@@ -60,6 +60,9 @@ func (c Squash) squash(tx *catalog.Tx) (gitobj.Oid, error) {
 		if d, _ := threads.ByRef(tx.View, repo.ID, pull.Name); d.Status == threads.Merged && d.Target == ref.Name {
 			revisions.DropRef(tx, &repo, pull)
 		}
+	}
+	if tx.Has(catalog.SquashesDropClosedPulls) {
+		discussions.DropClosed(tx, &repo, ref.Name)
 	}
 	head, _ := revisions.CommitByID(tx.View, repo.ID, ref.Commit)
 	next := committing.Append(tx, &repo, c.User, ref.Name, head.WithSameFiles(c.Summary))

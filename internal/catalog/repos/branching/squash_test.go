@@ -11,6 +11,7 @@ import (
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/largefiles"
 	"granary/internal/catalog/repos/lifecycle"
+	"granary/internal/catalog/repos/repostest"
 	"granary/internal/catalog/repos/trash"
 	"granary/internal/catalog/repos/trees"
 )
@@ -82,4 +83,31 @@ func TestALaterSquashDropsAnAbandonedReport(t *testing.T) {
 			t.Errorf("after %v the report has %+v", wait, got)
 		}
 	}
+}
+
+func TestASquashIsHeldByAnUndoOnlyUntilThatIsIdle(t *testing.T) {
+	r := catalogtest.New(t)
+	repo := r.NewRepo("admin/model")
+	fill(r, repo, "a", 3)
+	fill(r, repo, "b", 1000)
+	catalogtest.Do(r, branching.DeleteRef{User: r.Admin, Repo: repo, Name: "b"})
+	repostest.ReleaseAll(r)
+	catalogtest.Do(r, repostest.UndoOfNewest(r))
+	catalogtest.Do(r, branching.Squash{User: r.Admin, Repo: repo, Branch: "a", Summary: "squash", Request: 1})
+	reclaim := trash.Reclaim{User: r.Admin, Repo: repo, Request: 1}
+	step := catalogtest.Do(r, reclaim)
+	if !step.Held || !step.More {
+		t.Fatalf("during the undo it answers %+v", step)
+	}
+	r.Now = r.Now.Add(2 * time.Minute)
+	var freed largefiles.Freed
+	for ; step.More; freed.Add(step.Freed) {
+		if step = catalogtest.Do(r, reclaim); step.Held {
+			t.Fatal("an undo that nobody is finishing holds it")
+		}
+	}
+	if freed.Files != 3 {
+		t.Errorf("it reports %+v", freed)
+	}
+	repostest.Recount(r, repo)
 }

@@ -7,7 +7,9 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/policies"
+	"granary/internal/catalog/repos/quotas"
 )
 
 // Removal says why a file that commits still list cannot be read. It is zero for a file that the first release purged.
@@ -18,6 +20,8 @@ type Removal struct {
 	Rule policies.Rule
 	// Command is the number of the command that purged the file. It is zero for a purge before version 5.
 	Command uint64 `cbor:",omitzero" since:"5"`
+	// Origin is set if the file counted as an outsider's.
+	Origin quotas.Origin `cbor:",omitzero" since:"5"`
 	// Undo is the id of the change whose undo would bring the file back, or zero. It is not stored: see trash.FindUndo.
 	Undo uint64 `cbor:"-"`
 }
@@ -84,6 +88,9 @@ func Purge(tx *catalog.Tx, repo catalog.RepoID, sum catalog.SHA256, why Removal)
 		why.Time, why.Path = tx.Now, f.Path
 		if tx.Has(catalog.PurgesOutlastOtherChanges) {
 			why.Command = tx.Meta().LastCommand
+		}
+		if tx.Has(catalog.ProposalsFollowTheirFiles) {
+			why.Origin = quotas.Withdraw(tx, repo, sum, freed.Bytes, repos.OwnerOf)
 		}
 		removals.Put(tx, files.Key(repo, sum), why)
 	}

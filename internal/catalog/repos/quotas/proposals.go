@@ -8,9 +8,7 @@ package quotas
 // A file is counted for the pull request that brought it. If that is closed while another outsider's has the file too, the
 // bytes stay proposed until the other is closed or accepted.
 //
-// The count is kept for each pull request and not for each file, so it stays too high if a file is purged or squashed away.
-// Since proposed bytes do not count against the owner's own changes, that error gives the owner extra room, though never more
-// than the quota again. It ends when the pull request is merged or closed.
+// A file that is purged or released leaves the count. An undo that gives it back to a pull request counts it again: see origins.go.
 
 import (
 	"slices"
@@ -22,7 +20,7 @@ import (
 	"granary/internal/catalog/repos/threads"
 )
 
-// The rows have five kinds of key, which the functions below make. Repositories and
+// The rows have seven kinds of key, which the functions named after them make. Repositories and
 // accounts draw their ids from one counter, so keys that start with either cannot collide.
 var proposals = catalog.NewTable[int64](0xd7).AddedIn(catalog.V3)
 
@@ -37,13 +35,18 @@ func proposedKey(repo catalog.RepoID) catalog.Key { return catalog.IDKey(repo) }
 // closedKey is for the part of those that is in closed pull requests, and has not been released.
 func closedKey(repo catalog.RepoID) catalog.Key { return catalog.IDKey(repo).Str("c") }
 
-// broughtKey is for the number of the pull request that brought a file.
+// broughtKey is for a file's Origin.
 func broughtKey(repo catalog.RepoID, sum catalog.SHA256) catalog.Key {
 	return catalog.IDKey(repo).Str("f").Bytes(sum[:])
 }
 
 // borrowersKey starts the keys that mark the outsiders' open pull requests which have files or commits of another.
 func borrowersKey(repo catalog.RepoID) catalog.Key { return catalog.IDKey(repo).Str("b") }
+
+// revivedKey marks a pull request whose closing has been undone. It has its own count again, even before it is reopened.
+func revivedKey(repo catalog.RepoID, pull int) catalog.Key {
+	return catalog.IDKey(repo).Str("r").U64(uint64(pull))
+}
 
 func addBytes(tx *catalog.Tx, k catalog.Key, bytes int64) {
 	had, _ := proposals.Get(tx.View, k)
@@ -59,6 +62,13 @@ func takeBytes(tx *catalog.Tx, k catalog.Key) int64 {
 	bytes, _ := proposals.Get(tx.View, k)
 	addBytes(tx, k, -bytes)
 	return bytes
+}
+
+// takeUpTo lowers a count, though not below zero, and returns by how much.
+func takeUpTo(tx *catalog.Tx, k catalog.Key, bytes int64) int64 {
+	left, _ := proposals.Get(tx.View, k)
+	addBytes(tx, k, -min(bytes, left))
+	return min(bytes, left)
 }
 
 // proposedIn is how many of a repository's bytes outsiders have proposed.
@@ -84,7 +94,7 @@ func CheckMove(v *catalog.View, to Repo, bytes int64) error {
 		return err
 	}
 	q, _ := quotaRows.Get(v, catalog.IDKey(to.Owner))
-	if proposed := proposedIn(v, to.ID); q.Limit != 0 && proposed > 0 && q.Proposed+proposed > q.Limit {
+	if proposed := proposedIn(v, to.ID); !q.HasRoomForProposed(proposed) {
 		return q.refuseProposed(proposed)
 	}
 	return nil
@@ -149,18 +159,15 @@ func takeFiles(tx *catalog.Tx, c Commit) (taken int64) {
 		return 0
 	}
 	for _, f := range c.Files {
-		pull, brought := proposals.Get(tx.View, broughtKey(repo, f.SHA256))
-		if !brought || int(pull) == c.Pull {
+		pull := originOf(tx.View, repo, f.SHA256).pull(tx.View, repo)
+		if pull == 0 || pull == c.Pull {
 			continue
 		}
-		ForgetFile(tx, repo, f.SHA256)
+		forgetFile(tx, repo, f.SHA256)
 		if f.IsNew {
 			continue // the pull request's file was purged, so this commit brings the bytes anew
 		}
-		k := countOf(tx.View, repo, int(pull))
-		left, _ := proposals.Get(tx.View, k)
-		addBytes(tx, k, -min(f.Size, left))
-		taken += min(f.Size, left)
+		taken += takeUpTo(tx, countOf(tx.View, repo, pull), f.Size)
 	}
 	return taken
 }
@@ -168,7 +175,7 @@ func takeFiles(tx *catalog.Tx, c Commit) (taken int64) {
 // countOf is the key of the count that has the bytes which a pull request brought.
 func countOf(v *catalog.View, repo catalog.RepoID, pull int) catalog.Key {
 	d, _ := threads.ByNum(v, repo, pull)
-	if d.Status == threads.Closed && v.Has(catalog.ProposalsStayApart) {
+	if d.Status == threads.Closed && v.Has(catalog.ProposalsStayApart) && !proposals.Has(v, revivedKey(repo, pull)) {
 		return closedKey(repo)
 	}
 	author, _ := accounts.ByName(v, d.Author)
@@ -178,7 +185,7 @@ func countOf(v *catalog.View, repo catalog.RepoID, pull int) catalog.Key {
 // borrows reports whether a commit in a pull request starts from another one, or names a file that another has brought.
 func (c Commit) borrows(v *catalog.View) bool {
 	return c.ParentPull != 0 && c.ParentPull != c.Pull || slices.ContainsFunc(c.Files, func(f File) bool {
-		pull := BroughtBy(v, c.Repo.ID, f.SHA256)
+		pull := originOf(v, c.Repo.ID, f.SHA256).pull(v, c.Repo.ID)
 		return pull != 0 && pull != c.Pull && !f.IsNew
 	})
 }
@@ -221,9 +228,10 @@ func AdmitProposed(tx *catalog.Tx, user catalog.UserID, c Commit, exists func(*c
 	}
 	addBytes(tx, proposalKey(author, c.Repo.ID, c.Pull), c.Bytes)
 	addProposed(tx, c.Repo, c.Bytes)
+	origin := nextOrigin(tx.View, c.Repo.ID, c.Pull)
 	for _, f := range c.Files {
 		if f.IsNew {
-			proposals.Put(tx, broughtKey(c.Repo.ID, f.SHA256), int64(c.Pull))
+			proposals.Put(tx, broughtKey(c.Repo.ID, f.SHA256), int64(origin))
 		}
 	}
 	return nil
@@ -261,17 +269,36 @@ func AcceptCommits(tx *catalog.Tx, repo Repo, d threads.Discussion) error {
 		author, _ := accounts.ByName(tx.View, d.Author)
 		addBytes(tx, proposalKey(author.ID, repo.ID, d.Num), takeBytes(tx, closedKey(repo.ID)))
 	}
+	endOrigin(tx, repo.ID, d)
 	return Accept(tx, repo, d)
 }
 
-// Close notes that a pull request is being closed, and returns its author and the bytes that it had proposed.
-// They go on counting as proposed until SettleClosed. Otherwise they would block the owner while they are being released.
-func Close(tx *catalog.Tx, repo catalog.RepoID, d threads.Discussion) (author catalog.UserID, bytes int64) {
+// Proposal is what was counted for a pull request when it was closed.
+type Proposal struct {
+	Bytes   int64
+	Borrows bool // it had files or commits of another
+}
+
+// Close notes that a pull request is being closed, and returns its author and what it had proposed.
+// The bytes go on counting as proposed until SettleClosed. Otherwise they would block the owner while they are being released.
+func Close(tx *catalog.Tx, repo catalog.RepoID, d threads.Discussion) (author catalog.UserID, had Proposal) {
 	account, _ := accounts.ByName(tx.View, d.Author)
-	bytes = takeBytes(tx, proposalKey(account.ID, repo, d.Num))
-	addBytes(tx, closedKey(repo), bytes)
-	stopBorrowing(tx, repo, d.Num)
-	return account.ID, bytes
+	had.Bytes = takeBytes(tx, proposalKey(account.ID, repo, d.Num))
+	addBytes(tx, closedKey(repo), had.Bytes)
+	had.Borrows = stopBorrowing(tx, repo, d.Num)
+	if tx.Has(catalog.ProposalsFollowTheirFiles) {
+		takeBytes(tx, revivedKey(repo, d.Num))
+	}
+	return account.ID, had
+}
+
+// UndoClose is the reverse of Close. Call it once the pull request has its files and its ref again.
+func UndoClose(tx *catalog.Tx, repo catalog.RepoID, pull int, had Proposal) {
+	proposals.Put(tx, revivedKey(repo, pull), 1)
+	addBytes(tx, countOf(tx.View, repo, pull), takeUpTo(tx, closedKey(repo), had.Bytes))
+	if had.Borrows {
+		proposals.Put(tx, borrowersKey(repo).U64(uint64(pull)), 1)
+	}
 }
 
 // SettleClosed stops counting the bytes of closed pull requests, unless an outsider's open one may have them.
@@ -279,26 +306,6 @@ func Close(tx *catalog.Tx, repo catalog.RepoID, d threads.Discussion) (author ca
 func SettleClosed(tx *catalog.Tx, repo Repo) {
 	if !hasBorrowers(tx.View, repo.ID) {
 		addProposed(tx, repo, -takeBytes(tx, closedKey(repo.ID)))
-	}
-}
-
-// BroughtBy is the number of the outsider's pull request that brought a file, or zero.
-func BroughtBy(v *catalog.View, repo catalog.RepoID, sum catalog.SHA256) int {
-	pull, _ := proposals.Get(v, broughtKey(repo, sum))
-	return int(pull)
-}
-
-// NoteReleased stops counting bytes of a closed pull request that no commit names any more.
-func NoteReleased(tx *catalog.Tx, repo Repo, bytes int64) {
-	left, _ := proposals.Get(tx.View, closedKey(repo.ID))
-	addBytes(tx, closedKey(repo.ID), -min(bytes, left))
-	addProposed(tx, repo, -min(bytes, left))
-}
-
-// ForgetFile forgets which pull request brought a file, if any did.
-func ForgetFile(tx *catalog.Tx, repo catalog.RepoID, sum catalog.SHA256) {
-	if k := broughtKey(repo, sum); proposals.Has(tx.View, k) {
-		proposals.Delete(tx, k)
 	}
 }
 

@@ -128,6 +128,11 @@ func AddEvent(tx *catalog.Tx, repo catalog.RepoID, d *Discussion, e Event) (Even
 	return e, nil
 }
 
+// Put stores a discussion's row.
+func Put(tx *catalog.Tx, repo catalog.RepoID, d Discussion) {
+	discussionRows.Put(tx, discussionKey(repo, d.Num), d)
+}
+
 // AddPush appends the event for a commit that was made in a pull request.
 func AddPush(tx *catalog.Tx, repo catalog.RepoID, d *Discussion, author, summary string, commit gitobj.Oid) error {
 	_, err := AddEvent(tx, repo, d, Event{Type: Pushed, Author: author, Text: summary[:min(len(summary), maxTitle)], Commit: commit})

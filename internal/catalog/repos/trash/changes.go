@@ -25,6 +25,7 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/largefiles"
 	"granary/internal/catalog/repos/policies"
+	"granary/internal/catalog/repos/quotas"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
@@ -45,6 +46,8 @@ type Change struct {
 	Ref    revisions.Ref `cbor:",omitzero"` // the ref as it was before
 	Left   gitobj.Oid    `cbor:",omitzero"` // the commit to which the change moved it, or zero if it was deleted
 	Purges int           `cbor:",omitzero"` // Repo.Purges at the time
+
+	Proposal quotas.Proposal `cbor:",omitzero" since:"5"` // of a pull request that was closed
 
 	Request uint64 `cbor:",omitzero"` // tells the steps of one purge from those of another
 	Files   int    `cbor:",omitzero"` // how many the purge has taken
@@ -156,7 +159,7 @@ func SettleRefs(tx *catalog.Tx, user catalog.UserID, id catalog.RepoID, moved st
 			revisions.NoteLeft(tx, id, w.Old.Commit)
 		}
 	}
-	// A squash also deletes the refs of merged pull requests. They come back with the branch.
+	// A squash also deletes the refs of some pull requests. They come back with the branch.
 	for _, pull := range pulls {
 		save(tx, noteKey(made.ID, pullNote).Str(pull.Name), savedRow{Ref: pull})
 	}
@@ -164,8 +167,12 @@ func SettleRefs(tx *catalog.Tx, user catalog.UserID, id catalog.RepoID, moved st
 }
 
 // RememberClosedPull remembers the ref of a pull request that has given up its commits on being closed.
-func RememberClosedPull(tx *catalog.Tx, user catalog.UserID, repo repos.Repo, ref revisions.Ref) {
-	remember(tx, Change{User: user, Action: "pull.close", Repo: repo.ID, Ref: ref, Purges: repo.Purges})
+func RememberClosedPull(tx *catalog.Tx, user catalog.UserID, repo repos.Repo, ref revisions.Ref, had quotas.Proposal) {
+	c := Change{User: user, Action: "pull.close", Repo: repo.ID, Ref: ref, Purges: repo.Purges}
+	if tx.Has(catalog.ProposalsFollowTheirFiles) {
+		c.Proposal = had
+	}
+	remember(tx, c)
 }
 
 // purgeOf finds the change that earlier steps of the same purge have made, or else makes one.

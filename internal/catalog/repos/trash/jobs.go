@@ -40,6 +40,16 @@ func isBeingUndone(v *catalog.View, repo catalog.RepoID) bool {
 	return undoJobs.Has(v, catalog.IDKey(repo))
 }
 
+// awaitsUndo is isBeingUndone, but first gives up an undo that nobody is finishing.
+func awaitsUndo(tx *catalog.Tx, repo catalog.RepoID) bool {
+	job, busy := undoJobs.Get(tx.View, catalog.IDKey(repo))
+	if busy && job.isIdle(tx) {
+		dropJob(tx, repo)
+		return false
+	}
+	return busy
+}
+
 // dropJob gives up an undo. What it has restored has no references, and so is released again.
 // A repository that is still deleted must also give up again the files that were revived.
 func dropJob(tx *catalog.Tx, repo catalog.RepoID) {

@@ -11,10 +11,8 @@ import (
 	"granary/internal/catalog/repos/objects"
 	"granary/internal/catalog/repos/quotas"
 	"granary/internal/catalog/repos/revisions"
-	"granary/internal/catalog/repos/threads"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
-	"granary/internal/format/refname"
 )
 
 func init() { catalog.RegisterCommand(catalog.V1, "Reclaim", Reclaim{}) }
@@ -32,6 +30,9 @@ type Reclaim struct {
 type Reclaimed struct {
 	largefiles.Freed
 	More bool
+	// Held says that no step can be taken until an undo in the repository has ended. More is then set too.
+	// Only a Reclaim that has a Request is told.
+	Held bool `cbor:",omitzero" since:"5"`
 }
 
 // Apply implements Command.
@@ -41,6 +42,9 @@ func (c Reclaim) Apply(tx *catalog.Tx) (Reclaimed, error) {
 	}
 	if !tx.Has(catalog.DeletedTagsHoldForTheGrace) && letGoOfTags(tx, c.Repo, timeToMoveATag) {
 		return Reclaimed{More: true}, nil
+	}
+	if c.Request != 0 && awaitsUndo(tx, c.Repo) {
+		return Reclaimed{Freed: takeReport(tx, c.Repo, c.Request, true), More: true, Held: true}, nil
 	}
 	out, k := ReclaimStep(tx, c.Repo), catalog.IDKey(c.Repo)
 	if c.Request != 0 {
@@ -119,7 +123,7 @@ func reclaim(tx *catalog.Tx, id catalog.RepoID) (out Reclaimed) {
 
 // removeObject saves a copy of an object that nothing refers to, deletes it, and returns the objects that it referred to.
 func removeObject(tx *catalog.Tx, repo catalog.RepoID, o objects.Object, freed *largefiles.Freed) (children []objects.Object) {
-	saveObject(tx, repo, o)
+	saved := saveObject(tx, repo, o)
 	switch o.Kind() {
 	case objects.Commit:
 		return revisions.DeleteCommit(tx, repo, gitobj.Oid(o.ID())).Children()
@@ -130,23 +134,11 @@ func removeObject(tx *catalog.Tx, repo catalog.RepoID, o objects.Object, freed *
 	case objects.File:
 		sum := catalog.SHA256(o.ID())
 		gone := largefiles.Delete(tx, repo, sum)
-		if tx.Has(catalog.ProposalsStayApart) && isOfClosedPull(tx.View, repo, sum) {
-			row, _ := repos.ByID(tx.View, repo)
-			quotas.NoteReleased(tx, quotas.Repo{ID: repo, Owner: row.Owner}, gone.Bytes)
+		saved.Origin = quotas.Withdraw(tx, repo, sum, gone.Bytes, repos.OwnerOf)
+		if saved.Origin != 0 {
+			save(tx, catalog.IDKey(repo).Bytes(o), saved)
 		}
-		quotas.ForgetFile(tx, repo, sum)
 		freed.Add(gone)
 	}
 	return nil
-}
-
-// isOfClosedPull reports whether a file was brought by a pull request that has given up its commits on being closed.
-// It goes by the ref, since the command that closes a pull request stores its status last.
-func isOfClosedPull(v *catalog.View, repo catalog.RepoID, sum catalog.SHA256) bool {
-	pull := quotas.BroughtBy(v, repo, sum)
-	if pull == 0 || revisions.HasRef(v, repo, refname.PullRef(pull)) {
-		return false
-	}
-	d, _ := threads.ByNum(v, repo, pull)
-	return d.Status != threads.Merged
 }

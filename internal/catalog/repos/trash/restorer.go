@@ -22,7 +22,11 @@ type Restorer struct {
 	Undoing Change
 	// Row is the repository's row as the step has changed it so far. The caller stores it.
 	Row repos.Repo
-	tx  *catalog.Tx
+	// ForPull is set by the caller if the files go back to a pull request. Those that counted as an outsider's then do so again.
+	ForPull bool
+	// Proposed is how many of the bytes that the step has brought back are such. The caller passes it to quotas.AdmitRestored.
+	Proposed int64
+	tx       *catalog.Tx
 }
 
 // Resume begins a step of undoing a change. It refuses while another change to the repository is being undone.
@@ -56,6 +60,17 @@ func (r *Restorer) Revive(sum catalog.SHA256) error {
 	before := r.tx.Meta().LogicalBytes
 	err := files.Revive(r.tx, r.Undoing.ID, r.Undoing.Repo, sum, r.Undoing.Command)
 	r.Row.Bytes += r.tx.Meta().LogicalBytes - before
+	return err
+}
+
+// reviveFrom is Revive for a file that may have counted as an outsider's.
+func (r *Restorer) reviveFrom(origin quotas.Origin, sum catalog.SHA256) error {
+	before := r.Row.Bytes
+	err := r.Revive(sum)
+	size := r.Row.Bytes - before
+	if r.ForPull && quotas.Repropose(r.tx, r.Undoing.Repo, quotas.File{SHA256: sum, Size: size, IsNew: size > 0}, origin) {
+		r.Proposed += size
+	}
 	return err
 }
 
@@ -145,7 +160,7 @@ func (r *Restorer) putBack(o objects.Object, s savedRow) error {
 		sum := catalog.SHA256(o.ID())
 		largefiles.Restore(tx, repo, sum, s.Large, s.Removal)
 		if !s.wasPurged(tx.View, repo, sum) {
-			return r.Revive(sum)
+			return r.reviveFrom(s.Origin, sum)
 		}
 	}
 	return nil
@@ -178,7 +193,7 @@ func (r *Restorer) eachNote(kind byte, visit func(savedRow) (done bool, _ error)
 	return true, nil
 }
 
-// RestorePulls brings back the refs of the merged pull requests that a squash deleted, with their commits.
+// RestorePulls brings back the refs of the pull requests that a squash deleted, with their commits.
 func (r *Restorer) RestorePulls() (done bool, _ error) {
 	return r.eachNote(pullNote, func(s savedRow) (done bool, err error) {
 		done, err = r.Restore(objects.OfCommit(s.Ref.Commit))
@@ -221,9 +236,27 @@ func (r *Restorer) checkRoom() (done bool, _ error) {
 // that other change makes it readable too.
 func (r *Restorer) RestoreFile(sum catalog.SHA256) (done bool, err error) {
 	if done, err = r.Restore(objects.OfFile(sum)); done {
-		err = r.Revive(sum)
+		err = r.reviveFrom(r.originOfPurged(sum), sum)
 	}
 	return done, err
+}
+
+// originOfPurged is zero, which makes the file the owner's, if pull requests have no room for it any more. The owner was
+// found to have room for all, and an outsider must not be able to stop the undo half way.
+func (r *Restorer) originOfPurged(sum catalog.SHA256) quotas.Origin {
+	v, repo := r.tx.View, r.Undoing.Repo
+	if !v.Has(catalog.ProposalsFollowTheirFiles) {
+		return 0
+	}
+	origin := largefiles.RemovalOf(v, repo, sum).Origin
+	if origin == 0 {
+		return 0
+	}
+	q, _ := quotas.GetQuota{Owner: r.Row.Owner}.Run(v)
+	if !q.HasRoomForProposed(r.Proposed + files.Revivable(v, repo, sum, r.Undoing.Command)) {
+		return 0
+	}
+	return origin
 }
 
 // EachDropped visits the paths that a purge deleted from branches, one branch after another,

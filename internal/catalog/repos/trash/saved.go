@@ -7,6 +7,7 @@ import (
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos/largefiles"
 	"granary/internal/catalog/repos/objects"
+	"granary/internal/catalog/repos/quotas"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
@@ -23,6 +24,7 @@ type savedRow struct {
 	Blob    []byte              `cbor:",omitzero"`
 	Large   *largefiles.Row     `cbor:",omitzero"`
 	Removal *largefiles.Removal `cbor:",omitzero"`
+	Origin  quotas.Origin       `cbor:",omitzero" since:"5"`
 
 	// These are for notes.
 	Object       objects.Object `cbor:",omitzero"`
@@ -52,9 +54,8 @@ func save(tx *catalog.Tx, k catalog.Key, s savedRow) {
 	savedOrder.Put(tx, catalog.IDKey(s.LastID).Bytes(k), struct{}{})
 }
 
-// saveObject saves a copy of an object that is about to be removed.
-func saveObject(tx *catalog.Tx, repo catalog.RepoID, o objects.Object) {
-	var s savedRow
+// saveObject saves a copy of an object that is about to be removed, and returns it.
+func saveObject(tx *catalog.Tx, repo catalog.RepoID, o objects.Object) (s savedRow) {
 	switch o.Kind() {
 	case objects.Commit:
 		if c, ok := revisions.CommitByID(tx.View, repo, gitobj.Oid(o.ID())); ok {
@@ -70,6 +71,7 @@ func saveObject(tx *catalog.Tx, repo catalog.RepoID, o objects.Object) {
 		s.Large, s.Removal = largefiles.Rows(tx.View, repo, catalog.SHA256(o.ID()))
 	}
 	save(tx, catalog.IDKey(repo).Bytes(o), s)
+	return s
 }
 
 // children lists the objects that the saved object refers to.

@@ -16,6 +16,7 @@ func (u *step) unpurge() (done bool, err error) {
 	if u.As != "" {
 		return false, catalog.Refuse(catalog.Invalid, "purged files come back under their own names")
 	}
+	u.ForPull = true
 	if done, err = u.RestorePurged(); !done || err != nil {
 		return false, err
 	}

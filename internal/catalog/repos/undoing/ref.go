@@ -9,6 +9,7 @@ import (
 	"granary/internal/catalog/repos/freshness"
 	"granary/internal/catalog/repos/objects"
 	"granary/internal/catalog/repos/policies"
+	"granary/internal/catalog/repos/quotas"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/threads"
 	"granary/internal/catalog/repos/trash"
@@ -44,6 +45,11 @@ func (u *step) undoRef() (done bool, err error) {
 			return false, err
 		}
 	}
+	reopens := kind == "pull" && u.Undoing.Proposal != quotas.Proposal{}
+	if kind == "pull" && tx.Has(catalog.ProposalsFollowTheirFiles) {
+		d, _ := threads.ByRef(tx.View, u.Repo, ref.Name)
+		u.ForPull = reopens || d.Status == threads.Open
+	}
 	if done, err = u.Restore(objects.OfCommit(ref.Commit)); !done || err != nil {
 		return false, err
 	}
@@ -63,6 +69,9 @@ func (u *step) undoRef() (done bool, err error) {
 		revisions.SetRef(tx, u.Repo, ref)
 	} else if err := revisions.AddRef(tx, &u.Row, ref); err != nil {
 		return false, err
+	}
+	if reopens {
+		quotas.UndoClose(tx, u.Repo, refname.PullNumber(ref.Name), u.Undoing.Proposal)
 	}
 	revisions.NoteMoved(tx, &u.Row, ref.Name, head)
 	freshness.NoteRefReassigned(tx, u.Repo, ref.Name)

@@ -84,7 +84,7 @@ func (c Undo) Apply(tx *catalog.Tx) (Undone, error) {
 	}
 	if ch.Deleted == nil || done { // a deleted repository has no row until the last step
 		stored, _ := repos.ByID(tx.View, c.Repo)
-		if err := quotas.Check(tx.View, repo.Owner, u.Row.Bytes-stored.Bytes); err != nil {
+		if err := quotas.AdmitRestored(tx, repo.ForQuota(), u.Row.Bytes-stored.Bytes, u.Proposed); err != nil {
 			return Undone{}, err
 		}
 		repos.NoteRefsChanged(tx, &u.Row)
