@@ -22,4 +22,18 @@ A second attempt looked for work that the budget does not count, and found none.
 reference counts of the entries in rewritten pages, which are charged as rows. The queries and the gateway's walks of the tree, which every request repeats, alone take ten times as much as the whole small purge.
 So listing files in order of path, which would keep each commit to a few folders, would not be enough. The check would also need an index from files to the refs that use them, which is a new format.
 
+## The third attempt
+
+It measured what others feel. Two thirds of the command's time went to reading the counts of the entries in rewritten pages, one by one and in no order.
+From version 5 a commit collects them, sorts them and prefetches them. They are charged as before, and a commit that cannot afford them stops as early.
+
+| Purging 10,000 of 100,000 files | Before | After |
+|---|---|---|
+| Longest wait of another user's commit | 1.2 s | 0.8 s |
+| The whole purge | 21 s | 14 s |
+| An ordinary commit of 10,000 files, for comparison | 2.2 s | 2.2 s |
+
+These are from one run of two clusters side by side, each with one control node, on a busy machine. No test shows the gain, since only time does.
+The processor time fell by a fifth, so the script still fails. The wait is bounded by the pages of 1,000 files and the hashing of their folders, but the whole still grows with both the files and the tree.
+
 No result is wrong. To avoid the cost, delete the files in one commit first, and then purge them.

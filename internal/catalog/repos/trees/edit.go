@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/repos/objects"
 	"granary/internal/format/gitobj"
 )
 
@@ -59,6 +60,10 @@ type Edited struct {
 func (f *Forest) Apply(tx *catalog.Tx, edit Edit) (Edited, error) {
 	e := &editor{Forest: f, Edit: edit, tx: tx}
 	root, err := e.apply()
+	if err == nil {
+		objects.RetainAll(tx, f.repo, f.unretained)
+	}
+	f.unretained = nil
 	return Edited{root, e.coverage}, err
 }
 
