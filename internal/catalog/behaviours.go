@@ -128,6 +128,8 @@ const (
 	AllCommitsHaveReceipts = V5
 	// EscapingIsCharged has a commit pay for each path that it turns into a pattern of .gitattributes.
 	EscapingIsCharged = V5
+	// PagesRetainTogether has a commit count the references of all its new pages in one pass: see objects.RetainAll.
+	PagesRetainTogether = V5
 	// MergesKeepBothSidesRules keeps the lines of .gitattributes that look as if a commit had added them, whichever side has them.
 	MergesKeepBothSidesRules = V5
 	// FilesConflictWithFolders counts it as a conflict if a pull request has a file where its target has a folder, or the reverse.
@@ -178,6 +180,10 @@ const (
 	// ProposalsStayApart keeps outsiders' bytes apart from the owner's through an undelete, a move, and the closing of one of
 	// several pull requests that have them.
 	ProposalsStayApart = V5
+	// ProposalsFollowTheirFiles stops counting a proposed file once it is purged or released, and counts it again if that is undone.
+	ProposalsFollowTheirFiles = V5
+	// SquashesDropClosedPulls keeps an outsider's closed pull request from holding the history that a squash gives up.
+	SquashesDropClosedPulls = V5
 	// QuotasAreNotToldToOutsiders leaves the owner's quota out of the refusal of an outsider's commit.
 	QuotasAreNotToldToOutsiders = V5
 	// OpeningsAreRecorded keeps which version of a file a reader with no cookies has opened, and lets a gateway ask for all
