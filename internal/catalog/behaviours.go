@@ -128,8 +128,6 @@ const (
 	AllCommitsHaveReceipts = V5
 	// EscapingIsCharged has a commit pay for each path that it turns into a pattern of .gitattributes.
 	EscapingIsCharged = V5
-	// PagesRetainTogether has a commit count the references of all its new pages in one pass: see objects.RetainAll.
-	PagesRetainTogether = V5
 	// MergesKeepBothSidesRules keeps the lines of .gitattributes that look as if a commit had added them, whichever side has them.
 	MergesKeepBothSidesRules = V5
 	// FilesConflictWithFolders counts it as a conflict if a pull request has a file where its target has a folder, or the reverse.

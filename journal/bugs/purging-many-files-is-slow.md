@@ -25,7 +25,7 @@ So listing files in order of path, which would keep each commit to a few folders
 ## The third attempt
 
 It measured what others feel. Two thirds of the command's time went to reading the counts of the entries in rewritten pages, one by one and in no order.
-From version 5 a commit collects them, sorts them and prefetches them. They are charged as before, and a commit that cannot afford them stops as early.
+We had a commit collect them, sort them and prefetch them (`2d4423fb`).
 
 | Purging 10,000 of 100,000 files | Before | After |
 |---|---|---|
@@ -34,6 +34,7 @@ From version 5 a commit collects them, sorts them and prefetches them. They are 
 | An ordinary commit of 10,000 files, for comparison | 2.2 s | 2.2 s |
 
 These are from one run of two clusters side by side, each with one control node, on a busy machine. No test shows the gain, since only time does.
-The processor time fell by a fifth, so the script still fails. The wait is bounded by the pages of 1,000 files and the hashing of their folders, but the whole still grows with both the files and the tree.
+The processor time fell by a fifth, so the script still fails. So the change was undone: it touched the reference counts of every commit, and did not end the bug.
+Another user's wait is bounded by the pages of 1,000 files and the hashing of their folders, but the whole still grows with both the files and the tree.
 
 No result is wrong. To avoid the cost, delete the files in one commit first, and then purge them.

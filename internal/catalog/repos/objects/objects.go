@@ -12,7 +12,6 @@ package objects
 
 import (
 	"iter"
-	"slices"
 	"time"
 
 	"granary/internal/catalog"
@@ -94,22 +93,6 @@ func Retain(tx *catalog.Tx, repo catalog.RepoID, o Object) {
 		unreferenced.Delete(tx, place)
 	}
 	t.Put(tx, k, n+1)
-}
-
-// RetainWork is the least that Retain costs: a read and a write.
-const RetainWork = 3
-
-// RetainAll is Retain for many objects, and sorts them. Their counts lie all over the disk, and reading those
-// one by one in a page's order would hold up every other command for several times as long.
-func RetainAll(tx *catalog.Tx, repo catalog.RepoID, all []Object) {
-	slices.SortFunc(all, slices.Compare)
-	rowKeys := func(o Object) [][]byte {
-		t, k := o.counter(repo)
-		return [][]byte{t.RowKey(k)}
-	}
-	for o := range catalog.Prefetching(tx, all, rowKeys) {
-		Retain(tx, repo, o)
-	}
 }
 
 // Release drops a reference to an object. If that was the last, it queues the object for ReleaseStep.

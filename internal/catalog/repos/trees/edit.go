@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/repos/objects"
 	"granary/internal/format/gitobj"
 )
 
@@ -60,10 +59,6 @@ type Edited struct {
 func (f *Forest) Apply(tx *catalog.Tx, edit Edit) (Edited, error) {
 	e := &editor{Forest: f, Edit: edit, tx: tx}
 	root, err := e.apply()
-	if err == nil {
-		objects.RetainAll(tx, f.repo, f.unretained)
-	}
-	f.unretained = nil
 	return Edited{root, e.coverage}, err
 }
 

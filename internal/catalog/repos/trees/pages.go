@@ -54,13 +54,11 @@ type Forest struct {
 	v    *catalog.View
 	repo catalog.RepoID
 	seen map[PageID]Page
-	// unretained is what the pages that Apply has stored so far refer to.
-	unretained []objects.Object
 }
 
 // NewForest returns a Forest that has loaded nothing yet.
 func NewForest(v *catalog.View, repo catalog.RepoID) *Forest {
-	return &Forest{v: v, repo: repo, seen: map[PageID]Page{{}: {}}}
+	return &Forest{v, repo, map[PageID]Page{{}: {}}}
 }
 
 // Page loads a page. It panics if there is none, so the id must come from a commit or a page that exists.
@@ -268,24 +266,14 @@ func (f *Forest) store(tx *catalog.Tx, run Page) (links []TreeEntry) {
 		}
 		if k := pageKey(f.repo, l.Page); !pages.Has(f.v, k) {
 			pages.Put(tx, k, p)
-			f.retain(tx, p.Children())
+			for _, o := range p.Children() {
+				objects.Retain(tx, f.repo, o)
+			}
 		}
 		f.seen[l.Page] = p
 		links = append(links, l)
 	}
 	return links
-}
-
-// retain adds a reference to each of the objects, by the end of Apply.
-func (f *Forest) retain(tx *catalog.Tx, children []objects.Object) {
-	if tx.Has(catalog.PagesRetainTogether) {
-		f.unretained = append(f.unretained, children...)
-		tx.Expect(objects.RetainWork * len(f.unretained))
-		return
-	}
-	for _, o := range children {
-		objects.Retain(tx, f.repo, o)
-	}
 }
 
 // cutsAfter reports whether a page may end at this name. It uses different bits at each level, so that the levels cut independently.
