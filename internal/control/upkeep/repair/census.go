@@ -148,10 +148,10 @@ func (c *tally) countWithout(g *storage.Generation, unread []storage.Location) s
 func (c *tally) countDraining(v *catalog.View, g *storage.Generation) (found bool) {
 	p := c.p
 	for at, piece := range g.Pieces() {
-		// A missing piece need not move, unless the bundle is lost without it and its node may still have it. One that was
+		// A missing piece need not move, unless the bundle cannot be read now and its node may still have it. One that was
 		// only refused may be good, and a wrong one still gives most of its chunks.
 		mayBeThere := piece.Wrong || !piece.OnlyAbsent()
-		if !p.Node(at.Node).Draining || piece.Missing && (!mayBeThere || fleet.Count(g, p.MayCount).Readable()) {
+		if !p.Node(at.Node).Draining || piece.Missing && (!mayBeThere || fleet.Count(g, p.Reaches).Readable()) {
 			continue
 		}
 		if !p.Reaches(*piece) && isRemnant(v, g) {
