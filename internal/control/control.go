@@ -46,6 +46,7 @@ type Node struct {
 	elected  atomic.Pointer[time.Time] // when this node began to lead; nil unless it leads and the version can still rise
 
 	handedOver atomic.Pointer[handOvers]
+	unanswered sync.Map // a caller's name to its latest remote.ClaimRequest.Unanswered
 }
 
 // Open opens the node's folder.
@@ -102,7 +103,8 @@ func (n *Node) view(f func(*catalog.View) error) error {
 }
 
 // claim tells a node that is looking for the leader whether this one leads, and which control nodes there are.
-func (n *Node) claim(context.Context, struct{}) (remote.Claim, error) {
+func (n *Node) claim(ctx context.Context, request remote.ClaimRequest) (remote.Claim, error) {
+	n.unanswered.Store(ctx.Value(callerKey{}), request.Unanswered)
 	s := n.Raft.Status()
 	claim := remote.Claim{Leading: s.Leader == s.Self, Term: s.Term}
 	for _, m := range s.Members {

@@ -27,6 +27,9 @@ const (
 
 	// callsEveryControlWithin is twice the time between a stager's or gateway's calls of each control node.
 	callsEveryControlWithin = 4 * time.Second
+	// leaderUnansweredFor is how long a node's calls to the leader must have failed before it counts as out of touch. For any other
+	// control node one failed call is enough, so that a gateway that loses answers from them all seldom moves the lead.
+	leaderUnansweredFor = 3 * time.Second
 	// hostSample is the most hosts that are probed to tell whether the hosts can be reached.
 	hostSample = 32
 	// cutRounds is how many rounds of comparisons in a row must go against a leader.
@@ -157,12 +160,17 @@ func (n *Node) witnesses() (nodes []storage.Node, _ error) {
 	return nodes, err
 }
 
-// hasCalled reports whether a node has called this one lately, or is a host, which never calls.
-func (n *Node) hasCalled(node storage.Node) bool {
-	return node.Role == storage.Host || time.Since(n.lastCallOf(node.Name).at) < callsEveryControlWithin
+// serves reports whether a node has called this one lately and gets its answers, or is a host, which never calls.
+func (n *Node) serves(node storage.Node, leading bool) bool {
+	if node.Role == storage.Host {
+		return true
+	}
+	said, _ := n.unanswered.Load(node.Name)
+	unanswered, _ := said.(time.Duration)
+	return time.Since(n.lastCallOf(node.Name).at) < callsEveryControlWithin && (unanswered == 0 || leading && unanswered < leaderUnansweredFor)
 }
 
-// reportReach serves reachMethod. A leader needs calls from gateways and stagers, and answers from stagers and hosts.
+// reportReach serves reachMethod. A leader needs to serve gateways and stagers, and to get answers from stagers and hosts.
 func (n *Node) reportReach(ctx context.Context, _ struct{}) (reachReport, error) {
 	nodes, err := n.witnesses()
 	if err != nil {
@@ -170,10 +178,11 @@ func (n *Node) reportReach(ctx context.Context, _ struct{}) (reachReport, error)
 	}
 	ctx, cancel := context.WithTimeout(ctx, fleet.HubPatience)
 	defer cancel()
-	report := reachReport{Reach: reach{}, Resting: n.handedOver.Load().resting(time.Now()) || !n.Raft.Status().Voting}
+	status := n.Raft.Status()
+	report := reachReport{Reach: reach{}, Resting: n.handedOver.Load().resting(time.Now()) || !status.Voting}
 	for i, inTouch := range rpc.Each(nodes, func(node storage.Node) bool {
-		if called := n.hasCalled(node); !called || node.Role == storage.Gateway {
-			return called
+		if served := n.serves(node, status.Leader == status.Self); !served || node.Role == storage.Gateway {
+			return served
 		}
 		_, err := piece.Client{RPC: n.client.RPC}.Probe(ctx, node.Peer())
 		return err == nil
@@ -192,7 +201,7 @@ func (n *Node) mayBeCutOff() bool {
 	all, present := reach{}, reach{}
 	for _, node := range nodes {
 		all[node.Role]++
-		if n.hasCalled(node) && (node.Role == storage.Gateway || !node.Lost && !slices.Contains(down, node.ID)) {
+		if n.serves(node, true) && (node.Role == storage.Gateway || !node.Lost && !slices.Contains(down, node.ID)) {
 			present[node.Role]++
 		}
 	}

@@ -132,3 +132,15 @@ func TestANodeThatKeepsHandingOverRestsLonger(t *testing.T) {
 		t.Errorf("it took the lead %d times in an hour, or never forgets that", turns)
 	}
 }
+
+func TestAGatewayThatGetsNoAnswersIsNotReached(t *testing.T) {
+	gateway := storage.Node{Name: "gateway-0", Role: storage.Gateway}
+	for unanswered, want := range map[time.Duration][2]bool{0: {true, true}, time.Second: {true, false}, time.Minute: {false, false}} {
+		var n Node
+		n.callers.Store(gateway.Name, lastCall{at: time.Now().Add(time.Hour)})
+		n.unanswered.Store(gateway.Name, unanswered)
+		if got := [2]bool{n.serves(gateway, true), n.serves(gateway, false)}; got != want {
+			t.Errorf("after %v without an answer, a leader and a follower count it as reached: %v", unanswered, got)
+		}
+	}
+}

@@ -21,6 +21,9 @@ type lastCall struct {
 	at       time.Time
 }
 
+// callerKey finds the caller's name in the context of a remote.ClaimMethod call.
+type callerKey struct{}
+
 const (
 	// heardWithin is a time within which a leader hears from every running control node, stager and gateway.
 	heardWithin = 3 * time.Second
@@ -38,6 +41,9 @@ func (n *Node) checkCallers(next http.Handler) http.Handler {
 		if version := n.Raft.Version(); supports < version && r.URL.Path != string(remote.ClaimMethod) {
 			http.Error(w, fmt.Sprintf("the cluster is at version %d, and this release supports only %d: install a newer one", version, supports), http.StatusUpgradeRequired)
 			return
+		}
+		if r.URL.Path == string(remote.ClaimMethod) {
+			r = r.WithContext(context.WithValue(r.Context(), callerKey{}, rpc.Caller(r)))
 		}
 		next.ServeHTTP(w, r)
 	})

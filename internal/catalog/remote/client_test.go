@@ -174,7 +174,7 @@ func TestRosterStaysWholeWhenHostsAreLeftOut(t *testing.T) {
 func TestNewLeaderIsFoundThroughAFollower(t *testing.T) {
 	control := remotetest.New(t)
 	leader, mux := control.Serve(t, "control-5", control.Mux), http.NewServeMux()
-	remote.ClaimMethod.Handle(mux, func(context.Context, struct{}) (remote.Claim, error) {
+	remote.ClaimMethod.Handle(mux, func(context.Context, remote.ClaimRequest) (remote.Claim, error) {
 		return remote.Claim{Controls: []rpc.Peer{leader}}, nil
 	})
 	c := through(t, control, mux.ServeHTTP)

@@ -21,8 +21,15 @@ type Claim struct {
 	Controls []rpc.Peer
 }
 
+// ClaimRequest tells a control node what it cannot see for itself: whether its answers arrive.
+type ClaimRequest struct {
+	// Unanswered is how long the sender's calls to this node have been failing. It is zero if the last one was answered,
+	// and from a release that does not say.
+	Unanswered time.Duration `cbor:",omitzero"`
+}
+
 // ClaimMethod is served by every control node.
-const ClaimMethod rpc.Method[struct{}, Claim] = "/v1/catalog/claim"
+const ClaimMethod rpc.Method[ClaimRequest, Claim] = "/v1/catalog/claim"
 
 // ErrUnavailable wraps the error of a call that found no leader in time.
 var ErrUnavailable = errors.New("the control nodes are not answering")
@@ -47,11 +54,12 @@ type leaders struct {
 	changed  chan struct{} // closed when leader changes
 	searched time.Time
 	asking   map[rpc.Peer]bool
+	silent   map[rpc.Peer]time.Time // when a node first failed to give its Claim, if it has answered no call since
 }
 
 func newLeaders(client *rpc.Client, controls []rpc.Peer) *leaders {
 	return &leaders{rpc: client, known: slices.Clone(controls), members: controls,
-		changed: make(chan struct{}), asking: map[rpc.Peer]bool{}}
+		changed: make(chan struct{}), asking: map[rpc.Peer]bool{}, silent: map[rpc.Peer]time.Time{}}
 }
 
 func (l *leaders) heard() { l.lastHeard.Store(new(time.Now())) }
@@ -78,18 +86,37 @@ func (l *leaders) search() {
 	for _, peer := range l.known {
 		if !l.asking[peer] {
 			l.asking[peer] = true
-			go l.ask(peer)
+			go l.ask(peer, l.request(peer))
 		}
 	}
 }
 
-func (l *leaders) ask(peer rpc.Peer) {
+// request needs l.mu.
+func (l *leaders) request(peer rpc.Peer) ClaimRequest {
+	if since, silent := l.silent[peer]; silent {
+		return ClaimRequest{Unanswered: time.Since(since)}
+	}
+	return ClaimRequest{}
+}
+
+func (l *leaders) answeredBy(peer rpc.Peer) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.silent, peer)
+}
+
+func (l *leaders) ask(peer rpc.Peer, request ClaimRequest) {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
-	claim, err := ClaimMethod.Call(ctx, l.rpc, peer, struct{}{})
+	claim, err := ClaimMethod.Call(ctx, l.rpc, peer, request)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	delete(l.asking, peer)
+	if err == nil {
+		delete(l.silent, peer)
+	} else if _, silent := l.silent[peer]; !silent {
+		l.silent[peer] = time.Now()
+	}
 	if peer == l.leader {
 		l.term = 0
 	}
@@ -152,6 +179,9 @@ func call[Req, Resp any](ctx context.Context, c *Client, m rpc.Method[Req, Resp]
 				limit *= 2
 			}
 			stop()
+			if err == nil {
+				c.leaders.answeredBy(leader)
+			}
 			if s := rpc.Status(err); err == nil || s != 0 && s != http.StatusMisdirectedRequest && s != http.StatusServiceUnavailable {
 				return out, err
 			}

@@ -61,7 +61,7 @@ func NewAt(t testing.TB, version catalog.Version) *Control {
 	}
 	remote.QueryMethod.Handle(c.Mux, query)
 	remote.PeekMethod.Handle(c.Mux, query)
-	remote.ClaimMethod.Handle(c.Mux, func(context.Context, struct{}) (remote.Claim, error) {
+	remote.ClaimMethod.Handle(c.Mux, func(context.Context, remote.ClaimRequest) (remote.Claim, error) {
 		return remote.Claim{Leading: true}, nil
 	})
 	remote.HeartbeatMethod.Handle(c.Mux, func(_ context.Context, beat remote.Heartbeat) (r remote.Roster, err error) {
