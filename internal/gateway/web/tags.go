@@ -16,6 +16,18 @@ var shownElements = strings.Fields(`a abbr acronym area article aside b bdi bdo 
 	em figcaption figure h1 h2 h3 h4 h5 h6 hgroup hr i img ins li map mark meter ol p pre progress q rp rt ruby s samp section small span strike
 	strong sub summary sup table tbody td tfoot th thead time tr tt u ul var wbr`)
 
+// swallowingElements take all that follows them, up to their end tag, out of the page or out of the markup.
+var swallowingElements = strings.Fields("frame frameset iframe noembed noframes noscript object plaintext script style textarea title xmp")
+
+// cannotBeMarkup reports whether an opening tag is a word whatever else holds: it would swallow the rest of the text, or it is
+// a link or an image with words in place of an address, such as <a person>.
+func cannotBeMarkup(name []byte, hasWords, closed bool) bool {
+	if string(name) == "a" || string(name) == "img" {
+		return hasWords
+	}
+	return !closed && slices.Contains(swallowingElements, string(name))
+}
+
 // isWord reports whether a tag is to be shown as it was typed. People write words such as <unk> in angle brackets, which the
 // cleaner would drop, and for some all that follows. In a file, a tag that HTML knows is taken to be markup for another site,
 // unless it stands alone, with no end tag and no attribute that has a value. So is any tag in a drawing or a formula,
@@ -47,10 +59,11 @@ func (d document) spellOutTags(in []byte) io.Reader {
 	for tokens := html.NewTokenizer(bytes.NewReader(in)); ; {
 		kind := tokens.Next()
 		raw := string(tokens.Raw()) // TagName changes its case
-		name, _ := tokens.TagName()
+		name, hasAttributes := tokens.TagName()
 		element := atom.Lookup(name)
-		alone := kind == html.StartTagToken && !strings.Contains(raw, "=") && !closed[element]
-		if name != nil && d.isWord(name, drawings > 0, alone) {
+		opens, hasValue := kind == html.StartTagToken || kind == html.SelfClosingTagToken, strings.Contains(raw, "=")
+		alone := kind == html.StartTagToken && !hasValue && !closed[element]
+		if opens && cannotBeMarkup(name, hasAttributes && !hasValue, closed[element]) || name != nil && d.isWord(name, drawings > 0, alone) {
 			raw = html.EscapeString(raw)
 			tokens.NextIsNotRawText()
 		} else if element == atom.Svg || element == atom.Math {

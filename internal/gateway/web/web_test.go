@@ -150,6 +150,10 @@ func TestCardsAreCleanedAndLinked(t *testing.T) {
 		"<center>an <unk></center>":                "an &lt;unk&gt;",
 		"a <name>, <title> or <svg> <s1> **ends**": "a &lt;name&gt;, &lt;title&gt; or &lt;svg&gt; &lt;s1&gt; <strong>ends</strong>",
 		"a <title of it>, <input> </title_end> b":  "a &lt;title of it&gt;, &lt;input&gt; &lt;/title_end&gt; b",
+		"a <title of paper = X> **b**":             "a &lt;title of paper = X&gt; <strong>b</strong>",
+		"a <script lang=python> <iframe/> **b**":   "a &lt;script lang=python&gt; &lt;iframe/&gt; <strong>b</strong>",
+		"a <script x='><img src=y>'> b":            "a &lt;script x=&#39;&gt;&lt;img src=y&gt;&#39;&gt; b",
+		"[x](y) by <a person>, <img of it>":        "</a> by &lt;a person&gt;, &lt;img of it&gt;",
 		"a<STYLE>p{}</Style>b<font size=2>c":       "<p>abc</p>",
 	} {
 		if got := string(card.render(source)); !strings.Contains(got, want) {
