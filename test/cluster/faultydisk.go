@@ -30,6 +30,8 @@ const (
 type DiskFault struct {
 	Of    Requests
 	Error syscall.Errno // they fail with this, or hang until the fault ends if it is zero
+	// Delay, if set, is the longest that each of them hangs.
+	Delay time.Duration
 	// Beyond, if set, narrows a fault of reads to those that go beyond this offset, as if the rest of each file lay on bad sectors.
 	Beyond uint64
 }
@@ -132,7 +134,14 @@ func (d *faultyDisk) serve(kind Requests, end uint64, do func() fuse.Status) fus
 	if fault.Error != 0 {
 		return fuse.Status(fault.Error)
 	}
-	<-ended
+	var late <-chan time.Time
+	if fault.Delay > 0 {
+		late = time.After(fault.Delay)
+	}
+	select {
+	case <-ended:
+	case <-late:
+	}
 	return do()
 }
 

@@ -39,14 +39,17 @@ func (c *Cluster) GiveOwnDisk(name string) error {
 }
 
 // FillDisk shrinks a node's own disk to what it holds. The node may be running.
-func (c *Cluster) FillDisk(name string) (err error) {
+func (c *Cluster) FillDisk(name string) error { return c.ShrinkDisk(name, 0) }
+
+// ShrinkDisk is FillDisk, but leaves room for so many more bytes.
+func (c *Cluster) ShrinkDisk(name string, room int64) (err error) {
 	const tries = 1000 // the kernel refuses a size that the node has passed meanwhile
 	for range tries {
 		var disk unix.Statfs_t
 		if err := unix.Statfs(c.NodeDir(name), &disk); err != nil {
 			return err
 		}
-		size := max(int64(disk.Blocks-disk.Bfree)*disk.Bsize, 1) // zero would mean no limit
+		size := max(int64(disk.Blocks-disk.Bfree)*disk.Bsize+room, 1) // zero would mean no limit
 		if err = c.resizeDisk(name, fmt.Sprint("size=", size)); !errors.Is(err, unix.EINVAL) {
 			break
 		}

@@ -7,7 +7,8 @@ var noChunkCheck = edit{"t.table.Scan(off, part, edge); err != nil {", "t.table.
 var plantedBugs = []struct {
 	name    string
 	breaks  Promise
-	restore bool // only a run with a restore can show it
+	restore bool   // only a run with a restore can show it
+	ailment string // only this one of allAilments can show it
 	edits   []edit
 }{
 	{name: "staging is freed at 29 shards", breaks: Survives, edits: []edit{
@@ -108,4 +109,12 @@ var plantedBugs = []struct {
 			}
 		}
 		commit, err := p.Hub.Resolve(ctx, p.Revision)`}}},
+	{name: "a leader that is cut off never hands over", breaks: Serves, ailment: "cut the leader from the gateways", edits: []edit{
+		{"if !n.mayBeCutOff() {", "if true {"}}},
+	{name: "a leader whose disk hangs never hands over", breaks: Serves, ailment: "hang the leader's disk", edits: []edit{
+		{"present < slowDisk || st.RaftState", "true || st.RaftState"}}},
+	{name: "a gateway never steps aside", breaks: Serves, ailment: "cut a gateway from the stagers", edits: []edit{
+		{"CutFrom: l.cutFrom(n)}", "CutFrom: 0}"}}},
+	{name: "a gateway waits for a cache disk that hangs", breaks: Serves, ailment: "hang a gateway's cache disk", edits: []edit{
+		{"time.AfterFunc(c.reading.patience, ", "time.AfterFunc(time.Hour, "}}},
 }

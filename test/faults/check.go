@@ -10,7 +10,7 @@ import (
 	"granary/internal/shardio"
 )
 
-// Promise is one of the hub's five, by its number, or Recovers or Private.
+// Promise is one of the hub's five, by its number, or Recovers, Private or Serves.
 type Promise int
 
 // The promises.
@@ -22,6 +22,7 @@ const (
 	AllOrNone                 // an upload is never half visible
 	KeepsUsed                 // cleanup deletes nothing that a committed file uses
 	Private                   // a private repository is open to its members, and to nobody else
+	Serves                    // while nodes half work, no client waits longer than longestWait
 )
 
 // Violation is a broken promise, with the evidence.
@@ -40,6 +41,8 @@ func (v Violation) String() string {
 		return "recovery: " + v.Text
 	case Private:
 		return "access: " + v.Text
+	case Serves:
+		return "service: " + v.Text
 	}
 	return fmt.Sprintf("promise %d: %s", v.Promise, v.Text)
 }

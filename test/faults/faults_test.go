@@ -14,7 +14,7 @@ import (
 var (
 	soakStorms   = flag.Int("storms", 0, "storms that TestSoak gives each cluster")
 	soakClusters = flag.Int("clusters", 5, "clusters that TestSoak runs side by side")
-	soakSeed     = flag.Uint64("seed", 0, "the seed of TestSoak's first cluster (default: random), or another for the storms of failing disks")
+	soakSeed     = flag.Uint64("seed", 0, "the seed of TestSoak's first cluster (default: random), or another for the storms of failing disks and of half-working nodes")
 	only         = flag.String("only", "", "narrow the runs to these parts, separated by commas: see Plan.Only")
 )
 
@@ -33,6 +33,31 @@ func TestSoakOfFailingDisks(t *testing.T) {
 	}
 	t.Parallel()
 	survive(t, Plan{Seed: cmp.Or(*soakSeed, 3), Storms: len(diskMishaps) / mishapsInStorm, FaultyDisks: true})
+}
+
+func TestNoClientWaitsLongWhileNodesHalfWork(t *testing.T) {
+	t.Parallel()
+	survive(t, halfWorking(cmp.Or(*soakSeed, 4), 1))
+}
+
+func TestSoakOfHalfWorkingNodes(t *testing.T) {
+	if *soakStorms == 0 {
+		t.Skip("run `make soak`")
+	}
+	t.Parallel()
+	seed := cmp.Or(*soakSeed, rand.Uint64N(1e6))
+	t.Log("seed", seed)
+	survive(t, halfWorking(seed, 2))
+}
+
+// halfWorking has so few failure domains that the other three cannot take a bundle under the usual cap.
+// It leaves out the clients that cost the most, since it runs beside the other storms.
+func halfWorking(seed uint64, storms int) Plan {
+	plan := Plan{Seed: seed, Storms: storms, Domains: 4, HalfWorking: true, Only: []string{"releases", "guests"}}
+	for _, a := range allAilments {
+		plan.Only = append(plan.Only, a.name)
+	}
+	return plan
 }
 
 func TestRestoreBringsBackWhatTheBackupHeld(t *testing.T) {
@@ -66,7 +91,9 @@ func TestSoak(t *testing.T) {
 }
 
 func survive(t *testing.T, plan Plan) {
-	plan.Only = parts()
+	if *only != "" {
+		plan.Only = parts()
+	}
 	result, err := Run(t.Context(), cluster.New(t, plan.Options()), plan, t.Logf)
 	for _, v := range result.Violations[:min(len(result.Violations), 10)] {
 		t.Error(v)
@@ -76,6 +103,9 @@ func survive(t *testing.T, plan Plan) {
 	t.Logf("servers %v", result.Pulls)
 	t.Logf("%d checks of the disks, %d cleanup passes, %d compactions, %d expired files, longest recovery %v, fullest stager %d MiB, all folders %d MiB",
 		result.DiskChecks, result.Cleanups, result.Compacted, result.Expired, result.Recovery, result.Staged>>20, result.Space>>20)
+	if plan.HalfWorking {
+		t.Logf("longest waits %v", result.Waits)
+	}
 	cluster.Must(t, err)
 	if result.Events["commit_ok"] == 0 || result.Events["fetch_ok"] == 0 || result.DiskChecks == 0 || result.Cleanups == 0 {
 		t.Error("the run did too little to show anything")

@@ -65,6 +65,17 @@ func (n *nemesis) makeReadOnly(nodes []string) (func() error, error) {
 // breakDisks restarts nodes on faulty disks unless they have such, and begins the fault once they are at work. It lasts
 // for at least the given time, and after it the nodes must go on without another restart.
 func (n *nemesis) breakDisks(nodes []string, fault cluster.DiskFault, least time.Duration) (end func() error, err error) {
+	err = n.giveFaultyDisks(nodes)
+	n.logf("the disks' fault is %+v", fault)
+	over := time.After(least)
+	return func() error {
+		<-over
+		return n.cluster.SetDiskFault(cluster.DiskFault{}, nodes...)
+	}, errors.Join(err, n.cluster.SetDiskFault(fault, nodes...))
+}
+
+// giveFaultyDisks restarts nodes on faulty disks, unless they have such.
+func (n *nemesis) giveFaultyDisks(nodes []string) (err error) {
 	if moved := slices.DeleteFunc(slices.Clone(nodes), n.cluster.HasFaultyDisk); len(moved) > 0 {
 		n.outages.begin(moved)
 		err = errors.Join(n.cluster.Kill(moved...), n.disks.move(func() (err error) {
@@ -76,10 +87,5 @@ func (n *nemesis) breakDisks(nodes []string, fault cluster.DiskFault, least time
 		n.outages.end(moved)
 		time.Sleep(toTakeEffect)
 	}
-	n.logf("the disks' fault is %+v", fault)
-	over := time.After(least)
-	return func() error {
-		<-over
-		return n.cluster.SetDiskFault(cluster.DiskFault{}, nodes...)
-	}, errors.Join(err, n.cluster.SetDiskFault(fault, nodes...))
+	return err
 }

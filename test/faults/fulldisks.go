@@ -12,22 +12,14 @@ import (
 // Whatever a node frees is taken too, as by another program. When there is room again,
 // the nodes must go on without another restart.
 func (n *nemesis) fillDisk(nodes []string) (func() error, error) {
-	each := func(do func(node string) error) (err error) {
-		for _, node := range nodes {
-			err = errors.Join(err, do(node))
-		}
-		return err
-	}
-	n.outages.begin(nodes)
-	err := errors.Join(n.cluster.Kill(nodes...), n.disks.move(func() error { return each(n.cluster.GiveOwnDisk) }), n.cluster.Revive(nodes...))
-	n.outages.end(nodes)
+	err := n.giveOwnDisks(nodes)
 	time.Sleep(toTakeEffect)
 	stop := repeat(func() error {
 		defer time.Sleep(20 * time.Millisecond)
-		return each(n.cluster.FillDisk)
+		return each(nodes, n.cluster.FillDisk)
 	})
 	time.Sleep(2 * toTakeEffect)
-	free := func() error { return errors.Join(stop(), each(n.cluster.FreeDisk)) }
+	free := func() error { return errors.Join(stop(), each(nodes, n.cluster.FreeDisk)) }
 	if n.rng.IntN(3) == 0 {
 		return free, err
 	}
@@ -49,6 +41,20 @@ func (n *nemesis) fillDisk(nodes []string) (func() error, error) {
 		err = errors.Join(err, fmt.Errorf("%s neither listens nor ends on a full disk", last[0]), free())
 	}
 	return func() error { return errors.Join(free(), restart()) }, err
+}
+
+// giveOwnDisks restarts nodes on disks that can be filled.
+func (n *nemesis) giveOwnDisks(nodes []string) error {
+	n.outages.begin(nodes)
+	defer n.outages.end(nodes)
+	return errors.Join(n.cluster.Kill(nodes...), n.disks.move(func() error { return each(nodes, n.cluster.GiveOwnDisk) }), n.cluster.Revive(nodes...))
+}
+
+func each(nodes []string, do func(node string) error) (err error) {
+	for _, node := range nodes {
+		err = errors.Join(err, do(node))
+	}
+	return err
 }
 
 func (n *nemesis) refuseWrites(nodes []string) (func() error, error) {

@@ -33,6 +33,7 @@ type nemesis struct {
 	harmed  map[string]bool // since the last repair
 	saved   map[string]bool // nodes with an old copy of their folder
 	spoiled bool            // pieces were damaged in a way that only reading them finds
+	deposed string          // the last leader that an ailment hit
 	counts  map[string]int
 }
 

@@ -30,7 +30,9 @@ type Plan struct {
 	Restore bool
 	// FaultyDisks gives the storms diskMishaps in place of the other mishaps.
 	FaultyDisks bool
-	// Only, if set, narrows a run to these mishaps and trials, and to these of "drawn faults",
+	// HalfWorking makes each storm one of every ailment, in place of all other faults and the trials.
+	HalfWorking bool
+	// Only, if set, narrows a run to these mishaps, ailments and trials, and to these of "drawn faults",
 	// "stock clients", "servers", "releases", "undos", "pruning", "retention", "claims" and "guests".
 	// It is for finding the cause of a violation.
 	Only []string
@@ -43,8 +45,12 @@ func (p Plan) has(part string) bool { return len(p.Only) == 0 || slices.Contains
 
 // Options is the cluster that Run expects: small staging and caches, and cleanup with almost no grace.
 func (p Plan) Options() cluster.Options {
-	return cluster.Options{Gateways: 3, Args: []string{fmt.Sprint("--domains=", p.Domains), fmt.Sprint("--gc-grace=", leastGrace),
+	opts := cluster.Options{Gateways: 3, Args: []string{fmt.Sprint("--domains=", p.Domains), fmt.Sprint("--gc-grace=", leastGrace),
 		fmt.Sprint("--staging-size=", stagingCap), "--cache-size=64MiB", "--host-latency=20ms"}}
+	if p.HalfWorking {
+		opts.Hosts = 12 * p.Domains
+	}
+	return opts
 }
 
 func (p Plan) workload(c *cluster.Cluster, h *History) *Workload {
@@ -73,6 +79,8 @@ type Result struct {
 	Space      int64 // the most bytes seen in the cluster's folder
 	// Recovery is the longest time from the end of a storm until everything was repaired.
 	Recovery time.Duration
+	// Waits is, for each ailment, the longest that a push and its downloads took.
+	Waits map[string]time.Duration
 }
 
 // Injected is the number of faults.

@@ -37,6 +37,10 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			if bug.restore {
 				plan.Restore, plan.Storms = true, 1
 			}
+			if bug.ailment != "" {
+				plan = halfWorking(plan.Seed, 3)
+				plan.Only, plan.Seeks = []string{bug.ailment}, &bug.breaks
+			}
 			opts := plan.Options()
 			opts.Binary = filepath.Join(t.TempDir(), "granary")
 			newOverlay(t, bug.edits).build(t, opts.Binary, "./cmd/granary")

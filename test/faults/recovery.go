@@ -130,10 +130,13 @@ func (r *run) ready(ctx context.Context) error {
 		if !r.cluster.Alive(n.Name) {
 			r.found(violated(Recovers, "%s ended by itself", n.Name))
 		}
-		probe := stockmimic.Request{Step: stockmimic.Step(n.Name), Method: http.MethodGet, URL: n.Ops + "/readyz"}
-		if err := (&stockmimic.Client{}).Do(ctx, probe, nil); err != nil {
+		if err := askReady(ctx, n); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func askReady(ctx context.Context, n cluster.Node) error {
+	return (&stockmimic.Client{}).Do(ctx, stockmimic.Request{Step: stockmimic.Step(n.Name), Method: http.MethodGet, URL: n.Ops + "/readyz"}, nil)
 }

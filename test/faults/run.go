@@ -32,6 +32,7 @@ const (
 	ancestorStream
 	claimantStream
 	rollbackStream
+	visitorStream
 )
 
 type run struct {
@@ -78,6 +79,9 @@ func Run(ctx context.Context, c *cluster.Cluster, plan Plan, logf func(string, .
 	r.fleet = newFleet(r)
 
 	stages := []func(context.Context) error{r.setUp, r.underLoad(r.rounds), r.settle, r.badDay, r.deleteAll}
+	if plan.HalfWorking {
+		stages[1] = r.underLoad(r.ailAll)
+	}
 	if plan.Restore {
 		stages = []func(context.Context) error{r.setUp, r.underLoad(r.backUpAndGoOn), r.restore, r.settle, r.badDay}
 	}
@@ -143,8 +147,10 @@ func (r *run) underLoad(script func(context.Context) error) func(context.Context
 		if r.broken() {
 			return nil
 		}
-		if err := r.nemesis.saveFolders(); err != nil {
-			return err
+		if !r.plan.HalfWorking { // no ailment puts back an old folder
+			if err := r.nemesis.saveFolders(); err != nil {
+				return err
+			}
 		}
 		return script(ctx)
 	}
