@@ -252,3 +252,17 @@ It adds trainers under retention, pulls beside the stock cache commands, hosts t
 
 Three of the longest recoveries on `6f8c345` were traced. In two, of 85 and 100 s, the harness's own `fsck --deep` took 54 and 74 s after a long absence of hosts, where it usually takes 4.
 In the third, of 70 s, 640 bundles stayed degraded for over 30 s on the cluster with failure domains. Hosts on trial are the likely cause, which was not confirmed.
+
+## Half-working nodes
+
+The storms end each fault within seconds, and judge only what clients are told. So a hub that stalled until a fault ended passed them, and testers found a dozen such stalls.
+A storm of its own now keeps each of 13 ailments going until the hub has worked around it, and gives each push with its downloads 90 s.
+
+- **A visitor keeps to one gateway while that says it is ready.** With a choice for each request, a retry would often reach a good gateway, and hide one that never steps aside.
+- **Its last push must be placed while the ailment lasts.** Small pushes would not fill staging for a long time, so the bound alone misses a hub that places nothing.
+- **It leaves out the stock clients, the servers and most of cleanup's clients.** Our first version had them, and waited for repair after each ailment. At a load average over 100, it took over two minutes to reach the first.
+
+At that load the longest visit took 16 s. Four planted bugs were each caught by the bound: three in the first ailment, and the wait for a hung cache disk in the second.
+
+It has no user who hogs uploads, and no leader whose reads alone hang, since so small a catalog is read from memory.
+It does not check whom the hub blames while a stager is cut from the hosts.

@@ -38,7 +38,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				plan.Restore, plan.Storms = true, 1
 			}
 			if bug.ailment != "" {
-				plan = halfWorking(plan.Seed, 3)
+				plan = halfWorking(plan.Seed, 6)
 				plan.Only, plan.Seeks = []string{bug.ailment}, &bug.breaks
 			}
 			opts := plan.Options()
