@@ -170,7 +170,8 @@ func (r *run) ailLeader(ctx context.Context, begin func(leader []string) (end fu
 			return nil
 		}
 	}
-	if r.await(ctx, "there is a leader", anotherLeads("")); victim == "" {
+	r.await(ctx, "there is a leader", anotherLeads(""))
+	if victim == "" {
 		return illness{}, errors.New("there is no leader")
 	}
 	r.nemesis.deposed = victim

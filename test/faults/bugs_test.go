@@ -114,7 +114,7 @@ var plantedBugs = []struct {
 	{name: "a leader whose disk hangs never hands over", breaks: Serves, ailment: "hang the leader's disk", edits: []edit{
 		{"present < slowDisk || st.RaftState", "true || st.RaftState"}}},
 	{name: "a gateway never steps aside", breaks: Serves, ailment: "cut a gateway from the stagers", edits: []edit{
-		{"CutFrom: l.cutFrom(n)}", "CutFrom: 0}"}}},
+		{"if gateway.reach == nil || gateway.reach.Lacks == 0 {", "if true {"}}},
 	{name: "a gateway waits for a cache disk that hangs", breaks: Serves, ailment: "hang a gateway's cache disk", edits: []edit{
 		{"time.AfterFunc(c.reading.patience, ", "time.AfterFunc(time.Hour, "}}},
 }
