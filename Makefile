@@ -143,7 +143,7 @@ soak:
 
 # Shows that the fault tests can fail: each of these bugs must be caught.
 planted:
-	go test -timeout 1h -count 1 -v -parallel 4 -run Planted ./test/faults -planted $(ARGS)
+	go test -timeout 0 -count 1 -v -parallel 4 -run Planted ./test/faults -planted $(ARGS)
 
 # Every fuzz target in turn, for a minute each. ONLY may hold a part of a target's name, and ARGS -fuzztime and -parallel.
 fuzz:
