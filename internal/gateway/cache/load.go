@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync"
 	"time"
 
 	"granary/internal/format/bundle"
@@ -95,8 +96,11 @@ func (c *Cache) loadFile(inUse context.Context, ref bundle.Ref, p *page, f file)
 	if wanted && !errors.Is(err, fs.ErrNotExist) {
 		diskFailed(fmt.Errorf("%s: %w", f.name(), err))
 	}
-	c.failed(p, errRetry)
+	// The file goes before the readers look again, or the page could be saved anew first. But they wait for no disk that hangs.
+	retry := sync.OnceFunc(func() { c.failed(p, errRetry) })
+	defer retry()
 	if wanted {
+		defer time.AfterFunc(c.reading.patience, retry).Stop()
 		c.disk.remove(f)
 	}
 }
