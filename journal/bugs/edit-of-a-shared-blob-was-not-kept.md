@@ -8,6 +8,8 @@
 
 **Fix.** The file is copied to `altered/`. A hard link would take no room, but Linux refuses one to another user's read-only file.
 
+That fix failed every pull if the shared file had a bad sector, as a second tester, also a model, showed. A file that cannot be read is now left where it is, and only the link is replaced.
+
 **Cost.** Repairing such a file needs room for that copy.
 
-**Test.** `TestAnEditOfASharedBlobIsSetAside`, and the tester's script with the stock client.
+**Test.** `TestAnEditOfASharedBlobIsSetAside`, `TestASharedBlobThatCannotBeReadIsReplaced`, and the testers' scripts with the stock client.

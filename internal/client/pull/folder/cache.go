@@ -201,10 +201,10 @@ func (c *cache) setWrongBlobsAside(ctx context.Context, targets []Target) error 
 			// Newer clients link to a blob that repositories share, and prune it once nothing does. It may be another user's.
 			name = c.scratch(fmt.Sprint("shared blob ", i))
 			defer func() { _ = c.root.Remove(name) }() // The next pull would, too.
-			if err := c.copyIn(t.Final, name); errors.Is(err, fs.ErrNotExist) {
-				continue
-			} else if err != nil {
+			if readable, err := c.copyIn(t.Final, name); err != nil {
 				return err
+			} else if !readable {
+				continue
 			}
 		}
 		wrong[t.Path] = name
@@ -212,19 +212,24 @@ func (c *cache) setWrongBlobsAside(ctx context.Context, targets []Target) error 
 	return c.setAside(ctx, wrong)
 }
 
-// copyIn copies a file that may lie outside the repository's folder.
-func (c *cache) copyIn(fullPath, name string) error {
+// copyIn copies a file that may lie outside the repository's folder, if it can be read to its end.
+func (c *cache) copyIn(fullPath, name string) (readable bool, _ error) {
 	from, err := os.Open(fullPath)
 	if err != nil {
-		return err
+		return false, nil
 	}
 	defer from.Close()
 	to, err := c.root.Create(name)
 	if err != nil {
-		return err
+		return false, err
 	}
-	_, err = io.Copy(to, from)
-	return errors.Join(err, syncFile(to), to.Close())
+	defer to.Close()
+	// The bare Reader keeps the kernel from copying in one call, whose error would not say which file failed.
+	_, err = io.Copy(to, struct{ io.Reader }{from})
+	if failed := new(fs.PathError); errors.As(err, &failed) && failed.Op == "read" {
+		return false, nil
+	}
+	return true, cmp.Or(err, syncFile(to))
 }
 
 // publishReadOnly is Publish for a read-only cache. It succeeds only if the cache has the revision already.

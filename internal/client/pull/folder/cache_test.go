@@ -102,3 +102,19 @@ func TestAnEditOfASharedBlobIsSetAside(t *testing.T) {
 		t.Errorf("the snapshot holds %v, and %v is set aside", got, kept)
 	}
 }
+
+func TestASharedBlobThatCannotBeReadIsReplaced(t *testing.T) {
+	dir, rev := t.TempDir(), named("main", commitOf("1", single))
+	snapshot := must.Get(pullWith(t, InCache(dir, "model", "a/b"), rev, single, nil)).Dir
+	own, shared := must.Get(filepath.EvalSymlinks(filepath.Join(snapshot, "config.json"))), filepath.Join(dir, "shared")
+	write(dir, files{"shared": "damaged"})
+	must.Do(os.Remove(own))
+	must.Do(os.Symlink("../../shared", own))
+	_, err := pullWith(t, InCache(dir, "model", "a/b"), rev, single, func() {
+		must.Do(os.Remove(shared))
+		must.Do(os.Mkdir(shared, 0o700)) // this can be opened, and not read
+	})
+	if got, _ := readable(snapshot); err != nil || !maps.Equal(got, single) {
+		t.Errorf("the pull gave %v, and the snapshot holds %v", err, got)
+	}
+}
