@@ -155,6 +155,8 @@ const (
 	OrganisationsKeepAnAdmin = V5
 	// SignInsAreOrdered refuses a sign-in that would change the roles which a later one may have set.
 	SignInsAreOrdered = V5
+	// PushesOutlastHistory lets a writer commit a file that was given up during their push: see files/holders.go.
+	PushesOutlastHistory = V5
 	// LinksNeedALastingToken refuses an operator's link that is asked for with a token that expires.
 	LinksNeedALastingToken = V5
 	// ApprovalsAreFollowed ties a device's approval to the token that gave it, and keeps it after it is collected.

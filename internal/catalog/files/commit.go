@@ -80,6 +80,9 @@ func setCommitted(tx *catalog.Tx, k catalog.Key, row fileRow, recipe Recipe, ind
 	row.Purged, row.Sent, row.Prepared.Down = 0, nil, 0
 	storage.RefBundles(tx, recipe.Bundles[row.Prepared.Referenced:], +1)
 	indexSamples(tx, repo, sum, indexNow)
+	for _, user := range row.Uploaders {
+		row.addHolder(tx.View, user)
+	}
 	row.Committed, row.Uploaders, row.Prepared.Referenced, row.Unindexed = true, nil, 0, len(recipe.Samples)-len(indexNow)
 	fileRows.Put(tx, k, row)
 	idleFiles.Delete(tx, k)

@@ -85,10 +85,11 @@ type fileRow struct {
 	FileInfo
 	Committed bool
 	Uploaders []catalog.UserID
-	Prepared  preparation `cbor:",omitzero" since:"2"`
-	Unindexed int         `cbor:",omitzero" since:"2"` // the first this many samples wait for IndexFiles
-	Purged    uint64      `cbor:",omitzero" since:"2"` // the command that purged it, unless it has been committed since
-	Sent      BundleSet   `cbor:",omitzero" since:"5"` // the bundles that uploads have sent since its last commit
+	Prepared  preparation      `cbor:",omitzero" since:"2"`
+	Unindexed int              `cbor:",omitzero" since:"2"` // the first this many samples wait for IndexFiles
+	Purged    uint64           `cbor:",omitzero" since:"2"` // the command that purged it, unless it has been committed since
+	Sent      BundleSet        `cbor:",omitzero" since:"5"` // the bundles that uploads have sent since its last commit
+	Holders   []catalog.UserID `cbor:",omitzero" since:"5"` // see holders.go
 }
 
 const maxUploaders = 64
@@ -231,6 +232,9 @@ func recordFile(tx *catalog.Tx, repo catalog.RepoID, user catalog.UserID, f File
 	row, exists := fileRows.Get(tx.View, k)
 	old, _ := recipes.Get(tx.View, k)
 	if row.Committed {
+		if row.addHolder(tx.View, user) {
+			fileRows.Put(tx, k, row)
+		}
 		// The first recipe stays, unless the new one can heal the file.
 		if f.Hash != row.Hash || slices.Equal(f.Bundles, old.Bundles) || storage.AllBundles(tx.View, old.Bundles, storage.Health.Readable) || !storage.AllBundles(tx.View, f.Bundles, storage.Health.Durable) {
 			return
@@ -239,8 +243,7 @@ func recordFile(tx *catalog.Tx, repo catalog.RepoID, user catalog.UserID, f File
 		storage.RefBundles(tx, old.Bundles, -1)
 	} else {
 		idleFiles.Put(tx, k, storage.Idle{})
-		others := slices.DeleteFunc(row.Uploaders, func(u catalog.UserID) bool { return u == user })
-		row.Uploaders = append(others[max(len(others)+1-maxUploaders, 0):], user)
+		row.Uploaders = withUser(row.Uploaders, user)
 	}
 	if exists {
 		f.NewBytes = max(f.NewBytes, row.NewBytes)

@@ -88,6 +88,12 @@ func (f *Finder) IsCopy(repo catalog.RepoID, sum catalog.SHA256) bool {
 	return false
 }
 
+// LacksHold reports whether a file is committed, and the user has yet to be recorded as one of its holders.
+func (f *Finder) LacksHold(repo catalog.RepoID, sum catalog.SHA256) bool {
+	row, _ := fileRows.Get(f.v, Key(repo, sum))
+	return row.Committed && row.lacksHolder(f.v, f.user)
+}
+
 // visible finds a file that the user can read, or has uploaded and cleanup has not retired.
 func (f *Finder) visible(repo catalog.RepoID, sum catalog.SHA256) (FileInfo, bool) {
 	k := Key(repo, sum)

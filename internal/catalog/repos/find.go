@@ -35,8 +35,11 @@ type FindFiles struct {
 func (q FindFiles) Run(v *catalog.View) ([]files.Located, error) {
 	out, f := make([]files.Located, len(q.SHA256s)), FinderFor(v, q.User)
 	f.WithRetired = q.Retired
+	repo, exists := ByID(v, q.Repo)
+	writes := exists && MayWrite(v, q.User, repo)
 	for i, sum := range q.SHA256s {
 		out[i], _ = f.BySHA256(q.Repo, sum)
+		out[i].Unheld = writes && out[i].Repo == q.Repo && f.LacksHold(q.Repo, sum)
 	}
 	return out, nil
 }

@@ -13,7 +13,7 @@ import (
 
 // Find tells which of these files the user can commit to the repository without uploading them. It returns one
 // FileInfo for each sum, which is zero if the file must be uploaded. A file that the user can read in another
-// repository is copied into this one.
+// repository is copied into this one. One that is here already is recorded once for each writer: see files/holders.go.
 func (s *Store) Find(ctx context.Context, to upload.Target, sums []catalog.SHA256) ([]files.FileInfo, error) {
 	infos := make([]files.FileInfo, 0, len(sums))
 	for batch := range slices.Chunk(sums, dedup.SumsPerQuery) {
@@ -21,8 +21,8 @@ func (s *Store) Find(ctx context.Context, to upload.Target, sums []catalog.SHA25
 			for _, f := range found {
 				infos = append(infos, f.FileInfo)
 			}
-			elsewhere := slices.DeleteFunc(found, func(f files.Located) bool { return f.Repo == 0 || f.Repo == to.Repo })
-			return s.Copy(ctx, to, elsewhere...)
+			unrecorded := slices.DeleteFunc(found, func(f files.Located) bool { return f.Repo == 0 || f.Repo == to.Repo && !f.Unheld })
+			return s.Copy(ctx, to, unrecorded...)
 		})
 		if err != nil {
 			return nil, err
@@ -31,7 +31,7 @@ func (s *Store) Find(ctx context.Context, to upload.Target, sums []catalog.SHA25
 	return infos, nil
 }
 
-// Copy records files of other repositories in this one. No bytes move. The caller must have checked that the user
+// Copy records files that the hub has in this repository. No bytes move. The caller must have checked that the user
 // can read them.
 func (s *Store) Copy(ctx context.Context, to upload.Target, from ...files.Located) error {
 	files := make([]files.File, len(from))

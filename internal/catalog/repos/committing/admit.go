@@ -77,10 +77,24 @@ func (a *admitter) commitFile(c claim) (files.FileInfo, error) {
 	}
 	before := tx.Meta().LogicalBytes
 	info, err := files.Commit(tx, user, a.repo, c.sum, origin)
+	if catalog.CodeOf(err) == files.FileMissing && a.readmit(c) {
+		info, err = files.Commit(tx, user, a.repo, c.sum, origin)
+	}
 	if err != nil {
 		return info, err
 	}
 	a.known[c] = info
 	a.files = append(a.files, quotas.File{SHA256: info.SHA256, Size: info.Size, IsNew: tx.Meta().LogicalBytes > before})
 	return info, nil
+}
+
+// readmit lets a writer's push have a file that the repository has given up since its upload, and reports whether it has.
+// A copy is no push: it names a file of some old commit, which stays removed.
+func (a *admitter) readmit(c claim) bool {
+	tx, user := a.tx, a.draft.User
+	if !tx.Has(catalog.PushesOutlastHistory) || c.copied {
+		return false
+	}
+	repo, exists := repos.ByID(tx.View, a.repo)
+	return exists && repos.MayWrite(tx.View, user, repo) && files.Readmit(tx, user, a.repo, c.sum)
 }

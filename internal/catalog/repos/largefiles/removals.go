@@ -85,6 +85,9 @@ func Purge(tx *catalog.Tx, repo catalog.RepoID, sum catalog.SHA256, why Removal)
 	}
 	freed := purgeFile(tx, repo, sum)
 	if freed.Files > 0 {
+		if tx.Has(catalog.PushesOutlastHistory) && why.Rule == (policies.Rule{}) {
+			files.ForgetHolders(tx, repo, sum)
+		}
 		why.Time, why.Path = tx.Now, f.Path
 		if tx.Has(catalog.PurgesOutlastOtherChanges) {
 			why.Command = tx.Meta().LastCommand
