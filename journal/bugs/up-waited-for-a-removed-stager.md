@@ -5,6 +5,7 @@
 **Cause.** A rotation writes no key for a removed node, so it could not register again. `up` knew that a node may have been removed only for hosts.
 
 **Fix.** `up` notes each stager and gateway that has been in the cluster, as it does hosts, and waits for none that has left it.
+A second tester, also a model, then got a removed gateway's address as the endpoint. It is now the first gateway that is left.
 
 **Cost.** None.
 

@@ -36,6 +36,8 @@ type supervisor struct {
 	rpc    *rpc.Client
 	binary string
 
+	endpoint string // the address of the first gateway that has not been removed; set by boot
+
 	starting sync.Mutex // one start at a time, so that no node starts twice
 
 	mu             sync.Mutex
@@ -205,7 +207,7 @@ func (s *supervisor) publish() error {
 }
 
 func (s *supervisor) info() Info {
-	info := Info{Endpoint: loopbackURL(s.layout.role("gateway")[0].Public), User: node.Admin,
+	info := Info{Endpoint: s.endpoint, User: node.Admin,
 		Token: s.layout.Token, Supervisor: loopbackURL(s.layout.Supervisor)}
 	for _, m := range s.layout.Members {
 		n := Node{Name: m.Name, Role: m.Role, URL: s.layout.peer(m).URL, PeerURL: s.layout.peer(m).URL, Ops: loopbackURL(m.Ops),

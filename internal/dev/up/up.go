@@ -77,7 +77,7 @@ func (o *Options) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Fprintf(os.Stderr, "Ready. Logs are in %s, and Ctrl-C stops every node. To point hf at it:\n", filepath.Join(o.Dir, "logs"))
-	fmt.Printf("export HF_ENDPOINT=%s\nexport HF_TOKEN=%s\n", loopbackURL(s.layout.role("gateway")[0].Public), s.layout.Token)
+	fmt.Printf("export HF_ENDPOINT=%s\nexport HF_TOKEN=%s\n", s.endpoint, s.layout.Token)
 	<-ctx.Done()
 	return nil
 }
@@ -272,6 +272,11 @@ func (s *supervisor) checkMembersUp(ctx context.Context, client *remote.Client, 
 			return fmt.Errorf("%s is not up yet", m.Name)
 		}
 	}
+	gateway := slices.IndexFunc(present, func(m *member) bool { return m.Role == "gateway" })
+	if gateway < 0 {
+		return errors.New("every gateway has been removed, and none has come back")
+	}
+	s.endpoint = loopbackURL(present[gateway].Public)
 	for _, m := range present {
 		if m.Role != "stager" && m.Role != "gateway" {
 			continue
