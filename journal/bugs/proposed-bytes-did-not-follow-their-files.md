@@ -14,6 +14,10 @@ Two things broke the first design:
 - A writer who branches from a pull request makes its files the owner's, but their rows still named it. Releasing one would have lowered the count of later files. So an origin also says how often the commits had been taken.
 - An outsider who filled the room for pull requests could have stopped the undo of a purge half way. Such a file now becomes the owner's, whose room is checked first.
 
+A second tester, also a model, tried two undos in a row. Undoing a closing and then a squash charged the owner, since the pull request was still closed. That is fixed.
+
+**Left.** Undoing a purge before the later closing still charges the owner. `test/known/catalog/two_undos_charge_the_owner.py` shows it.
+
 **Cost.** Fields in three rows, two kinds of key, and one more read for each purged file. Undoing a closing or a squash needs room among pull requests, and no longer the owner's.
 Undoing a purge asks the owner's room even for an outsider's files. What was given up before version 5 is counted as it was.
 

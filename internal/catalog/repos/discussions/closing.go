@@ -55,7 +55,7 @@ func closeProposal(tx *catalog.Tx, repo repos.Repo, user catalog.UserID, d threa
 const workForClosed = catalog.CommandBudget / 8
 
 // DropClosed deletes the refs that outsiders' pull requests to a branch kept on being closed, because they had only tiny files.
-// They would keep the history that a squash of the branch gives up. The caller stores the repository's row.
+// They would keep the history that a squash of the branch gives up, and so may those to a branch that is gone. The caller stores the repository's row.
 func DropClosed(tx *catalog.Tx, repo *repos.Repo, branch string) {
 	limit := min(tx.WorkDone()+workForClosed, catalog.CommandBudget/2)
 	tooLong := func() bool { return tx.WorkDone() > limit }
@@ -64,7 +64,7 @@ func DropClosed(tx *catalog.Tx, repo *repos.Repo, branch string) {
 			return
 		}
 		d, _ := threads.ByRef(tx.View, repo.ID, pull.Name)
-		if d.Status != threads.Closed || d.Target != branch {
+		if d.Status != threads.Closed || d.Target != branch && revisions.HasRef(tx.View, repo.ID, d.Target) {
 			continue
 		}
 		author, _ := accounts.ByName(tx.View, d.Author)

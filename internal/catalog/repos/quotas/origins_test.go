@@ -158,3 +158,35 @@ func TestASquashDropsOnlyOutsidersClosedPullRequests(t *testing.T) {
 	catalogtest.Do(r, discussions.Merge{User: r.Admin, Repo: l.repo, Num: closed})
 	repostest.Recount(r, l.repo)
 }
+
+func TestASquashDropsAClosedPullRequestToADeletedBranch(t *testing.T) {
+	r := catalogtest.New(t)
+	l := newOpenLab(r)
+	first := l.upload(r.Admin, "main", 45)
+	catalogtest.Do(r, first)
+	l.replace(first, "main", 40)
+	catalogtest.Do(r, branching.CreateRef{User: r.Admin, Repo: l.repo, Name: "dev", From: "main"})
+	changes := []trees.Change{r.Put(l.repo, "f", trees.Inline, "typo")}
+	pull := catalogtest.Do(r, committing.MakeCommit{User: l.eve, Repo: l.repo, Rev: "dev", NewPull: true, Summary: "s", Changes: changes}).Pull
+	catalogtest.Do(r, l.status(pull, threads.Closed))
+	l.squash("main")
+	catalogtest.Ask(r, revisions.Resolve{Repo: l.repo, Rev: refname.PullRef(pull)})
+	catalogtest.Do(r, branching.DeleteRef{User: r.Admin, Repo: l.repo, Name: "dev"})
+	l.squash("main")
+	l.wantProposed(40, 0)
+}
+
+func TestUndoingASquashOfARevivedPullRequestCountsForIt(t *testing.T) {
+	r := catalogtest.New(t)
+	l := newOpenLab(r)
+	first := l.upload(l.eve, "", 80)
+	pull := catalogtest.Do(r, first).Pull
+	l.replace(first, refname.PullRef(pull), 1)
+	l.squash(refname.PullRef(pull))
+	undoSquash := repostest.UndoOfNewest(r)
+	catalogtest.Do(r, l.status(pull, threads.Closed))
+	repostest.Finish(r, repostest.UndoOfNewest(r))
+	repostest.Finish(r, undoSquash)
+	repostest.ReleaseAll(r)
+	l.wantProposed(81, 81)
+}

@@ -48,6 +48,11 @@ func revivedKey(repo catalog.RepoID, pull int) catalog.Key {
 	return catalog.IDKey(repo).Str("r").U64(uint64(pull))
 }
 
+// IsRevived reports whether a pull request's latest closing has been undone.
+func IsRevived(v *catalog.View, repo catalog.RepoID, pull int) bool {
+	return proposals.Has(v, revivedKey(repo, pull))
+}
+
 func addBytes(tx *catalog.Tx, k catalog.Key, bytes int64) {
 	had, _ := proposals.Get(tx.View, k)
 	if had+bytes != 0 {
@@ -175,7 +180,7 @@ func takeFiles(tx *catalog.Tx, c Commit) (taken int64) {
 // countOf is the key of the count that has the bytes which a pull request brought.
 func countOf(v *catalog.View, repo catalog.RepoID, pull int) catalog.Key {
 	d, _ := threads.ByNum(v, repo, pull)
-	if d.Status == threads.Closed && v.Has(catalog.ProposalsStayApart) && !proposals.Has(v, revivedKey(repo, pull)) {
+	if d.Status == threads.Closed && v.Has(catalog.ProposalsStayApart) && !IsRevived(v, repo, pull) {
 		return closedKey(repo)
 	}
 	author, _ := accounts.ByName(v, d.Author)

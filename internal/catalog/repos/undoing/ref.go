@@ -48,7 +48,7 @@ func (u *step) undoRef() (done bool, err error) {
 	reopens := kind == "pull" && u.Undoing.Proposal != quotas.Proposal{}
 	if kind == "pull" && tx.Has(catalog.ProposalsFollowTheirFiles) {
 		d, _ := threads.ByRef(tx.View, u.Repo, ref.Name)
-		u.ForPull = reopens || d.Status == threads.Open
+		u.ForPull = reopens || d.Status == threads.Open || quotas.IsRevived(tx.View, u.Repo, d.Num)
 	}
 	if done, err = u.Restore(objects.OfCommit(ref.Commit)); !done || err != nil {
 		return false, err
