@@ -117,7 +117,7 @@ type controlReplace struct {
 	keyHolder
 	Old        string `arg:"" help:"The node that is gone."`
 	New        string `arg:"" optional:"" help:"NAME=ADDR of its successor (default: the same name and address)."`
-	AcceptLoss bool   `help:"Go on although most of the disks are empty or gone, which can lose the latest commits. That makes everything private until 'granary republish'."`
+	AcceptLoss bool   `help:"Go on although most of the disks are empty or gone, which can lose the latest commits. If the catalog that is left is at version 5 or later, that makes everything private until 'granary republish'."`
 }
 
 func (c *controlReplace) Run(ctx context.Context) error {
@@ -158,15 +158,29 @@ func (k keyHolder) reconfigure(ctx context.Context, change consensus.Change, suc
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
 	askControls(ctx, client, controls)
-	return confirm(consensus.Reconfigure(ctx, client, controls, change, electionPatience), "%s", afterChange(change))
+	err = consensus.Reconfigure(ctx, client, controls, change, electionPatience)
+	advice := afterChange(change)
+	if err == nil && change.AcceptLoss {
+		advice += "\n" + afterLoss(consensus.ReadLoss(ctx, client, controls))
+	}
+	return confirm(err, "%s", advice)
+}
+
+// afterLoss says what an accepted loss has done. It goes by the version at the loss, since the cluster's may have risen since.
+func afterLoss(loss consensus.Loss) string {
+	const repeat = "Repeat the latest changes of access and purges"
+	switch {
+	case loss.Era == 0:
+		return "If commits were given up, 'granary audit' shows hub.accept-loss. " + repeat + " in that case, and see 'granary republish'."
+	case loss.Version < int(catalog.LossesWithhold):
+		return "The catalog that was left was below version 5, where a loss makes nothing private. " +
+			"A repository that the lost commits made private is public again. " + repeat + " now."
+	}
+	return "If commits were given up, every repository is now private. " + repeat + ", and then see 'granary republish'."
 }
 
 // afterChange says what the operator has left to do once a change of the control nodes is accepted.
 func afterChange(change consensus.Change) string {
-	if change.AcceptLoss {
-		change.AcceptLoss = false
-		return afterChange(change) + "\nIf commits were given up, every repository is now private. Repeat the latest changes of access and purges, and then see 'granary republish'."
-	}
 	if change.New.Name == "" && !change.Remove {
 		return fmt.Sprintf("Done. Start %s on an empty folder, unless it is running. 'granary control status' says whether the nodes still wait for anything.", change.Old)
 	}

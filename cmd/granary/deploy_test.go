@@ -45,3 +45,11 @@ func TestKeyFilesNeedEditingOnlyWhenTheListOfControlNodesChanges(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALossAtVersion5IsSaidToMakeEverythingPrivate(t *testing.T) {
+	for loss, want := range map[consensus.Loss]bool{{}: false, {Era: 1}: false, {Era: 1, Version: 4}: false, {Era: 1, Version: 5}: true} {
+		if advice := afterLoss(loss); strings.Contains(advice, "is now private") != want {
+			t.Errorf("after %+v: %s", loss, advice)
+		}
+	}
+}

@@ -23,6 +23,7 @@ type Keyring struct {
 	path, name string
 	cluster    string // as in the folder's stamp
 	loaded     atomic.Pointer[loaded]
+	onChange   func(Key) // may be set before Follow starts
 }
 
 // loaded is the content of the key file as it was last accepted.
@@ -100,6 +101,9 @@ func (r *Keyring) load() (changed bool, _ error) {
 		r.Signing.Set(signing...)
 	}
 	r.loaded.Store(&loaded{key, state})
+	if r.onChange != nil {
+		r.onChange(key)
+	}
 	return true, nil
 }
 

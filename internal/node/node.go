@@ -91,6 +91,13 @@ func (m Member) link(c Common, role storage.Role, keys *Keyring) (member, error)
 		return member{}, fmt.Errorf("--advertise: %w", err)
 	}
 	client := remote.New(&keys.Client, controls)
+	keys.onChange = func(key Key) { // if every control node has moved, nobody is left to give the new addresses
+		if controls, err := m.controls(key); err != nil {
+			slog.Error("ignoring the key file's controls", "err", err)
+		} else {
+			client.AlsoAsk(controls)
+		}
+	}
 	return member{client, storage.Node{Name: c.Name, Role: role, URL: url}}, nil
 }
 

@@ -25,7 +25,7 @@ Two such commands at once could also overwrite each other's note on a node. They
 ## Cost
 
 If an election needs several replacements, as when all five nodes have moved, each command but the last takes 20 s and exits 1. The notes count all the same.
-Two tests that took exit 0 for "noted" now accept that failure too, and check the same outcome.
+Two tests that took exit 0 for "noted" accept that failure for every change but the last, which must succeed.
 
 ## Tests
 

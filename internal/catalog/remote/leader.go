@@ -120,11 +120,7 @@ func (l *leaders) ask(peer rpc.Peer, request ClaimRequest) {
 	if peer == l.leader {
 		l.term = 0
 	}
-	for _, p := range claim.Controls { // a new leader may be known to us only through a follower
-		if !slices.Contains(l.known, p) {
-			l.known = append(l.known, p)
-		}
-	}
+	l.learn(claim.Controls) // a new leader may be known to us only through a follower
 	if err != nil || !claim.Leading || claim.Term < l.term {
 		return
 	}
@@ -134,6 +130,22 @@ func (l *leaders) ask(peer rpc.Peer, request ClaimRequest) {
 		close(l.changed)
 		l.changed = make(chan struct{})
 	}
+}
+
+// learn needs l.mu.
+func (l *leaders) learn(controls []rpc.Peer) {
+	for _, p := range controls {
+		if !slices.Contains(l.known, p) {
+			l.known = append(l.known, p)
+		}
+	}
+}
+
+// AlsoAsk adds control nodes to those among which the client looks for the leader.
+func (c *Client) AlsoAsk(controls []rpc.Peer) {
+	c.leaders.mu.Lock()
+	defer c.leaders.mu.Unlock()
+	c.leaders.learn(controls)
 }
 
 // Leader is the control node that was last seen to lead.

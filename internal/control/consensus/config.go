@@ -64,6 +64,7 @@ type config struct {
 	Term      uint64   // the highest term that the roll call saw, or far more if it began a new history
 	NewestLog position `cbor:"Floor"` // the end of the newest log that the roll call saw; no vote goes to an older log
 	Lossy     bool     // the operator accepted that the log may lack commits
+	Loss      Loss     `cbor:",omitzero"` // read it with config.loss
 	Index     uint64   // membership changes up to this index are in Seats, or belong to an earlier era
 	Seats     seats    // replaced, never edited
 	Outgoing  []uint64 // the old voters, during a joint change

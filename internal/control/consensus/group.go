@@ -71,6 +71,9 @@ type contact struct {
 }
 
 func startGroup(n *Node, s *store, id uint64, conf config) (*group, error) {
+	if err := s.keepLoss(conf.loss()); err != nil {
+		return nil, err
+	}
 	g := &group{node: n, store: s, id: id, era: conf.Era, conf: conf, appends: newMailbox(), applies: newMailbox(),
 		contacts: map[uint64]contact{}, clocks: map[string]clock.Reading{}, links: map[rpc.Peer]*link{}}
 	_, applied, _ := s.progress()

@@ -57,8 +57,8 @@ func (r registers) Apply(b *pebble.Batch, _ uint64, cmd []byte) []byte {
 	return []byte(old)
 }
 
-func noteLoss(_ uint64, lossy bool, _ pebble.Reader) [][]byte {
-	return map[bool][][]byte{true: {[]byte("loss=accepted")}}[lossy]
+func noteLoss(_ uint64, loss Loss, _ pebble.Reader) [][]byte {
+	return map[bool][][]byte{true: {[]byte("loss=accepted")}}[loss.Era != 0]
 }
 
 // founding gives a lineage to a state in which the key "founded" has a number.

@@ -63,8 +63,8 @@ type Config struct {
 	CacheSize int64
 	// AfterRollCall, if set, may return commands that each leader of an era proposes before all others. Commits may
 	// be missing after any roll call but a new cluster's first, since an old disk cannot be told from a current one.
-	// lossy says that the operator has accepted a loss.
-	AfterRollCall func(era uint64, lossy bool, state pebble.Reader) [][]byte
+	// loss is zero unless the operator has accepted one, in this era or an earlier one.
+	AfterRollCall func(era uint64, loss Loss, state pebble.Reader) [][]byte
 	// Lineage, if set, describes a state's past. It returns nil for a state that does not record that.
 	Lineage func(state pebble.Reader) *Lineage
 

@@ -160,7 +160,12 @@ func TestEveryNodeMovesAtOnce(t *testing.T) {
 	c.start(3, 4, 5)
 	for i, p := range c.peers {
 		c.expectWait(3+i, fmt.Sprintf("granary control replace %s %[1]s=ADDR", p.Name))
-		c.declare(Change{Old: p.Name, New: p})
+		change := Change{Old: p.Name, New: p}
+		if i < len(c.peers)-1 {
+			c.declare(change)
+		} else if err := c.reconfigure(change); err != nil {
+			t.Fatal(err)
+		}
 	}
 	c.expect("k", "v")
 	c.expect("loss", "")

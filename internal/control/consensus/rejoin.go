@@ -100,9 +100,13 @@ func (n *Node) findSeat(ctx context.Context, s *store) (uint64, config, error) {
 	if err != nil {
 		return 0, config{}, err
 	}
+	loss, err := s.loss()
+	if err != nil {
+		return 0, config{}, err
+	}
 	term, applied, last := s.progress()
 	n.founding = n.founding && last.Index == 0
-	self := report{ID: newID(), Term: term, Last: last, Roster: roster, Lineage: lineage, Founding: n.founding || last.Index > 0 && roster == nil}
+	self := report{ID: newID(), Term: term, Last: last, Roster: roster, Lineage: lineage, Loss: loss, Founding: n.founding || last.Index > 0 && roster == nil}
 	n.waiting.Store(&self)
 	defer n.waiting.Store(nil)
 	if roster == nil {

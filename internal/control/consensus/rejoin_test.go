@@ -88,8 +88,9 @@ func TestReplaceWithoutALeader(t *testing.T) {
 	c.start(0, 1, 2)
 	c.expectWait(0, "control-3, control-4")
 	spare := c.addMachine()
-	for _, change := range []Change{{Old: "control-3"}, {Old: "control-4", New: spare}} {
-		c.declare(change)
+	c.declare(Change{Old: "control-3"})
+	if err := c.reconfigure(Change{Old: "control-4", New: spare}); err != nil {
+		t.Fatal(err)
 	}
 	c.expect("k", "v")
 	c.boot(5, false, append(c.peers[:4:4], spare))

@@ -22,6 +22,7 @@ type report struct {
 	Last     position
 	Roster   []rpc.Peer
 	Lineage  *Lineage `cbor:",omitempty"` // nil before version 5's release
+	Loss     Loss     `cbor:",omitzero"`
 	Founding bool     // the cluster is new or just restored, so empty nodes have lost nothing
 }
 
@@ -147,6 +148,7 @@ func (c rollCall) decide() (conf config, wait string) {
 	hash := fnv.New64a()
 	hash.Write(encode(conf))
 	conf.Era = hash.Sum64()
+	conf.Loss = c.loss(conf) // not in the hash, so that earlier releases name the same era
 	return conf, ""
 }
 

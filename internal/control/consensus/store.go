@@ -27,6 +27,7 @@ var (
 	keyFirst    = []byte{0x00, 0x01} // set by a store's first write, unless an earlier release made that write
 	keyHadFirst = []byte{0x00, 0x02} // says whether the store had keyFirst when keyVersion was last written
 	keyTerm     = []byte{0x01}
+	keyLoss     = []byte{0x01, 0x01}
 	keyApplied  = []byte{0x02}
 	keyBase     = []byte{0x03} // the entry before the first one in the log
 	keyRoster   = []byte{0x04}

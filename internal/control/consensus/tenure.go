@@ -71,7 +71,7 @@ func (g *group) proposeAfterRollCall() {
 	ten := g.tenure
 	ten.opened = make(chan struct{})
 	if after := g.node.cfg.AfterRollCall; after != nil && g.conf.NewestLog.Index > 0 {
-		for _, cmd := range after(g.era, g.conf.Lossy, g.store.db) {
+		for _, cmd := range after(g.era, g.conf.loss(), g.store.db) {
 			ten.tickets++
 			if g.raft.Propose(append(binary.BigEndian.AppendUint64(nil, ten.tickets), cmd...)) == nil {
 				ten.proposals[ten.tickets], ten.opening = make(chan []byte, 1), ten.tickets
