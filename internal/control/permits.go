@@ -33,7 +33,7 @@ var permits = map[rpc.Role][]string{
 var (
 	forUsers = strings.Fields(`
 		CreateRepo DeleteRepo MoveRepo SetPrivate KeepPrivate BeginDuplicate ContinueDuplicate
-		CreateRef DeleteRef SetBranch AskAgainAbout MakeCommit Squash Reclaim Merge Purge DropFiles PurgeChecked BeginPurge ForgetTags OpenDiscussion Discuss EditComment
+		CreateRef DeleteRef SetBranch AskAgainAbout MakeCommit Squash Reclaim Merge Purge DropFiles PurgeChecked BeginPurge ForgetHolders ForgetTags OpenDiscussion Discuss EditComment
 		Undo Protect SetRule SetQuota
 		AddAccount SetMember CreateToken CreateScopedToken RevokeToken ApproveDevice
 		SetDisabled SetOperator SetPrivateByDefault SetLogin SetGroup HandOver Republish ReleaseDefaults`)

@@ -61,6 +61,9 @@ func Files(repo reporead.Reader, user catalog.UserID, sums []catalog.SHA256, rew
 		}
 	}
 	err := untilCurrent(j.try)
+	if err == nil && len(j.gone) > 0 && j.Cluster.Has(catalog.PushesOutlastHistory) {
+		_, err = api.Do(j.Lookup, purging.ForgetHolders{User: j.user, Repo: j.Repo, SHA256s: j.gone})
+	}
 	if err == nil && rewrite && len(j.gone) > 0 && j.Cluster.Has(catalog.RerunsCompletePurges) {
 		err = untilCurrent(j.dropGone)
 	}

@@ -76,3 +76,19 @@ func TestARerunLeavesAFileThatComesBackMeanwhile(t *testing.T) {
 	r.Want(200, "ann", purgeRequest, deletions(true, sum))
 	r.Want(200, "ann", "GET /ann/model/resolve/main/w.bin", "")
 }
+
+func TestAPurgeOfAFileThatWasGivenUpStopsALateCommit(t *testing.T) {
+	r := newRig(t)
+	r.Want(200, "ann", "POST "+hubtest.Model+"/branch/try", "")
+	for content, want := range map[string]int{"only squashed": 200, "purged too": 400} {
+		sum := r.Upload(content)
+		r.PutLarge("try", "w.bin", sum)
+		r.Want(200, "ann", "POST "+hubtest.Model+"/commit/try", hubtest.Header+hubtest.Line("deletedFile", map[string]any{"path": "w.bin"}))
+		r.Want(200, "ann", "POST "+hubtest.Model+"/super-squash/try", "{}")
+		if content == "purged too" {
+			r.Want(200, "ann", purgeRequest, deletions(false, sum))
+		}
+		late := hubtest.Line("lfsFile", map[string]any{"path": "late.bin", "oid": sum.String(), "size": len(content)})
+		r.Want(want, "ann", "POST "+hubtest.Model+"/commit/main", hubtest.Header+late)
+	}
+}
