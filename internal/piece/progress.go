@@ -21,17 +21,27 @@ func WithProgress(ctx context.Context, watch func(n int)) context.Context {
 	})
 }
 
+// UntilSilent returns a context that ends when no Get under it has brought a byte for the given time. Its cause is then
+// context.DeadlineExceeded.
+func UntilSilent(ctx context.Context, limit time.Duration) (_ context.Context, stop func()) {
+	return untilUnder(ctx, 1, limit)
+}
+
 // trickle is the rate, in bytes a second, below which transfers count as stopped. A full shard would take over four hours.
 const trickle = 400
 
 // UntilStalled returns a context that ends when the transfers under it have together moved no more than a trickle for the given
-// time. Its cause is then context.DeadlineExceeded.
+// time. Its cause is then context.DeadlineExceeded. That says nothing of any one host, whose link may be shared with many other transfers.
 func UntilStalled(ctx context.Context, limit time.Duration) (_ context.Context, stop func()) {
+	return untilUnder(ctx, int64(trickle*limit.Seconds()), limit)
+}
+
+func untilUnder(ctx context.Context, bytes int64, limit time.Duration) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(limit, func() { cancel(context.DeadlineExceeded) })
 	var moved atomic.Int64 // since the timer was last set
 	watch := func(n int) {
-		if float64(moved.Add(int64(n))) >= trickle*limit.Seconds() {
+		if moved.Add(int64(n)) >= bytes {
 			moved.Store(0)
 			timer.Reset(limit)
 		}

@@ -108,7 +108,7 @@ func (f *Fleet) withHost(ctx context.Context, g storage.Generation, index int, s
 	}
 	ctx, cancel := context.WithTimeout(ctx, f.timeToRead(size))
 	defer cancel()
-	ctx, stop := piece.UntilStalled(ctx, cmp.Or(f.silence, longestSilence))
+	ctx, stop := piece.UntilSilent(ctx, cmp.Or(f.silence, longestSilence))
 	defer stop()
 	err := call(ctx, host.Peer())
 	if errors.Is(err, context.Canceled) {

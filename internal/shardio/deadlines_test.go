@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"granary/internal/dev/sim"
 	"granary/internal/format/erasure"
 	"granary/internal/must"
+	"granary/internal/piece"
 	"granary/internal/rpc"
 )
 
@@ -56,6 +58,24 @@ func TestAStretchedCheckStillGivesUpAHostThatStalls(t *testing.T) {
 	if _, err := r.Check(r.ctx, g, 0); !errors.Is(err, context.DeadlineExceeded) || r.ctx.Err() != nil {
 		t.Errorf("the check ended with %v", err)
 	}
+}
+
+// 32 checks at once share a link of 5 kB a second.
+func TestACheckGoesOnWithASmallShareOfASlowLink(t *testing.T) {
+	r := newRig(t, 30)
+	g, _ := r.placeNew(1000)
+	r.silence = time.Second
+	synctest.Test(t, func(t *testing.T) {
+		if err := r.withHost(t.Context(), g, 0, 1000, func(ctx context.Context, _ rpc.Peer) error {
+			for range 50 {
+				time.Sleep(100 * time.Millisecond)
+				piece.ReportProgress(ctx, 15)
+			}
+			return ctx.Err()
+		}); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func TestOnlyAFleetThatIsMostlySlowStretchesDeadlines(t *testing.T) {

@@ -9,8 +9,10 @@
 **Fix.** If placement can get no further, such a bundle gets one more copy. From version 5, the catalog frees a draining stager's copy when it records an outcome and three other stagers have one.
 Those must be proven, not down and not draining.
 
-**Left.** The drain still fails for a shard that the stager holds in place of a host. It also fails if the fourth copy was recorded before version 5, or while one of the others was down.
-Nothing frees the draining copy then until placement goes on.
+A tester, also a model, found two gaps in that. If the fourth copy was older than the drain, no job ran, so nothing freed the draining one. A placement that writes nothing is now planned for it.
+And while the hub looked cut off, a placement was always planned and always failed, so the drain neither moved nor failed. Such a placement no longer counts as progress.
+
+**Left.** The drain still fails for a shard that the stager holds in place of a host. By the code, it waits without end while hosts answer probes and break every write.
 
 ## Cost
 
@@ -18,4 +20,4 @@ Each such bundle is copied once more between stagers.
 
 ## Tests
 
-`TestAStagedCopyLeavesADrainingStagerOnceThreeOthersHaveOne`.
+`TestAStagedCopyLeavesADrainingStagerOnceThreeOthersHaveOne` and `TestADrainingStagersCopyIsReplacedWhileTheHubLooksCutOff`.

@@ -9,7 +9,15 @@ exited 0, `remove` needed no `--force`, and the file was lost.
 
 **Fix.** While a bundle cannot be read, a marked piece counts as left unless its node's listing lacks it. Wrong shards had that rule already.
 The first fix counted hosts that were down as readable. A second tester, also a model, lost a file with 20 dead hosts and one that refused. Only shards within reach count now.
+Shards that nobody could read do not count either.
 
-**Cost.** A host with a corrupt shard of a bundle that really is lost now needs `remove --force`, or a new upload or a purge of the file.
+A third tester found two faults in the rule for [remnants](drain-fails-after-restore.md). It took refused shards for gone, so a deleted file was lost before `undelete` brought it back.
+And it took shards on removed hosts for ones that may return, so a new upload did not end the wait. Now a removed host's shards are gone, and those that a read has marked are gone
+only once a newer generation has all of the bundle. Never counting them as gone would not have worked: a corrupt shard has the same mark as a refused one, and would hold up the drain after a new upload.
 
-**Test.** `TestADrainWaitsForARefusedShardThatAFileMayNeed`, and the tester's script on a cluster.
+**Left.** After such an upload the drain gives up the marked shards of the old generation, which an earlier backup may name.
+
+**Cost.** A host with a corrupt shard of a bundle that really is lost now needs `remove --force`, or a new upload of the file. After a purge the drain waits until cleanup has deleted the bundle.
+So it does for a restored catalog's remnant that a read marked before a listing did.
+
+**Tests.** `TestADrainWaitsForARefusedShardThatAFileMayNeed`, `TestADrainLetsAMarkedShardGoOnlyIfNothingCanNeedIt`, and the testers' scripts on a cluster.

@@ -12,7 +12,7 @@ breaks off or sends nothing for 20 s, but only if another host of the bundle the
 
 **What would not have worked.** Reading more than one byte under a deadline would blame a slow fleet. Without the sound host, a leader and stagers behind a link that loses large packets would put every host on trial.
 
-**Left.** If no host of the bundle sends a whole shard, none is marked. Nor were eleven or more that keep trickling. Both were [fixed later](shards-that-nobody-could-read-counted-as-safe.md).
+**Left.** If no host of the bundle sends a whole shard, none is marked. Nor are eleven or more that keep trickling. Both now [count as out of reach](shards-that-nobody-could-read-counted-as-safe.md).
 
 ## Cost
 

@@ -104,7 +104,7 @@ func (c *Client) Shards() *shardio.Fleet {
 
 // ReadCopy reads a staged copy, listed or not, and checks it against its chunk table.
 func (c *Client) ReadCopy(ctx context.Context, ref bundle.Ref, at storage.Location) ([]byte, error) {
-	ctx, cancel := piece.UntilStalled(ctx, 2*time.Minute)
+	ctx, cancel := piece.UntilSilent(ctx, 2*time.Minute)
 	defer cancel()
 	body, err := c.tenure.Stores.Get(ctx, c.picture().Node(at.Node).Peer(), piece.NameAt(at), 0, ref.Len())
 	if err != nil {

@@ -43,18 +43,30 @@ func Job(p *fleet.Picture, g *storage.Generation, kind leaderapi.Kind) (job lead
 		}
 		job.Rebuild, ok = true, len(job.Check) > 0
 	}
-	return job, ok
+	// The report of a placement that writes nothing also frees the copy on a draining stager, once enough others have one.
+	return job, ok || kind == leaderapi.Place && p.Format >= catalog.CopiesLeaveDrainingStagers && hasDrainingCopy(p, g) && stayingCopies(p, g, p.Reaches) >= storage.Copies
+}
+
+// Placing reports whether g's placement can go on. While the hub looks cut off, a job is planned for the silent hosts too, and
+// so shows nothing.
+func Placing(p *fleet.Picture, g *storage.Generation) bool {
+	_, ok := Job(p, g, leaderapi.Place)
+	return ok && !p.CutOff
 }
 
 // holdsUpDrain reports whether g needs one more staged copy before that of a draining stager can go. While placement can go on,
 // it does not, since placement frees all the copies.
 func holdsUpDrain(p *fleet.Picture, g *storage.Generation) bool {
-	leaves := func(piece storage.Piece) bool { return p.Node(piece.Node).Draining }
-	if !slices.ContainsFunc(g.Copies, leaves) {
-		return false
-	}
-	_, placing := Job(p, g, leaderapi.Place)
-	return !placing && fleet.Count(g, func(piece storage.Piece) bool { return p.MayCount(piece) && !leaves(piece) }).Copies < storage.Copies
+	return hasDrainingCopy(p, g) && stayingCopies(p, g, p.MayCount) < storage.Copies && !Placing(p, g)
+}
+
+func hasDrainingCopy(p *fleet.Picture, g *storage.Generation) bool {
+	return slices.ContainsFunc(g.Copies, func(piece storage.Piece) bool { return p.Node(piece.Node).Draining })
+}
+
+// stayingCopies counts g's staged copies that pass a test, on stagers that are not draining.
+func stayingCopies(p *fleet.Picture, g *storage.Generation, test func(storage.Piece) bool) int {
+	return fleet.Count(g, func(piece storage.Piece) bool { return test(piece) && !p.Node(piece.Node).Draining }).Copies
 }
 
 // Shortfall lists the shards of g that must be coded and written anew, and those that only have to move to another

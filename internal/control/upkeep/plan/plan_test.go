@@ -111,3 +111,14 @@ func TestRepairReplacesWhatCommitsRefuse(t *testing.T) {
 		}
 	}
 }
+
+func TestADrainingStagersCopyIsReplacedWhileTheHubLooksCutOff(t *testing.T) {
+	w := upkeeptest.NewWatch(40, 0)
+	w.Records[40].Draining = true
+	w.Silence(1, 30, true)
+	w.Run(30)
+	p, g := w.Picture(), upkeeptest.StagedOn(41, 42, 43)
+	if _, copying := plan.Job(p, g, leaderapi.Copy); !p.CutOff || !copying || plan.Placing(p, g) {
+		t.Errorf("cut off is %v, copying %v and placing %v", p.CutOff, copying, plan.Placing(p, g))
+	}
+}

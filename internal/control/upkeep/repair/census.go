@@ -151,7 +151,7 @@ func (c *tally) countDraining(v *catalog.View, g *storage.Generation) (found boo
 		// A missing piece need not move, unless the bundle cannot be read now and its node may still have it. One that was
 		// only refused may be good, and a wrong one still gives most of its chunks.
 		mayBeThere := piece.Wrong || !piece.OnlyAbsent()
-		if !p.Node(at.Node).Draining || piece.Missing && (!mayBeThere || fleet.Count(g, p.Reaches).Readable()) {
+		if !p.Node(at.Node).Draining || piece.Missing && (!mayBeThere || c.countWithout(g, c.unreadShards[g.Ref.Gen]).Readable()) {
 			continue
 		}
 		if !p.Reaches(*piece) && isRemnant(v, g) {
@@ -159,10 +159,9 @@ func (c *tally) countDraining(v *catalog.View, g *storage.Generation) (found boo
 		}
 		found = true
 		c.Draining[at.Node]++
-		_, placing := plan.Job(p, g, leaderapi.Place)
 		_, repairing := plan.Job(p, g, leaderapi.Repair)
 		_, copying := plan.Job(p, g, leaderapi.Copy)
-		if !placing && !repairing && !(copying && at.Index == storage.CopyIndex) {
+		if !plan.Placing(p, g) && !repairing && !(copying && at.Index == storage.CopyIndex) {
 			c.Unmovable[at.Node]++
 		}
 	}
@@ -172,11 +171,16 @@ func (c *tally) countDraining(v *catalog.View, g *storage.Generation) (found boo
 // isRemnant reports whether no file needs g, and so many of its pieces are gone that it could not be rebuilt even if every node
 // came back. A restored catalog lists such generations if lost commands deleted them. A dead node cannot show that it lacks their
 // pieces too.
+//
+// A piece that a read has marked may only have been refused, and a deletion can be undone. So such a piece is taken for gone only
+// once all of the bundle can be read from a newer generation.
 func isRemnant(v *catalog.View, g *storage.Generation) bool {
-	if fleet.Count(g, func(p storage.Piece) bool { return !p.Missing || p.Wrong }).Readable() {
-		return false
+	replaced := storage.HealthOf(v, storage.CurrentGeneration(v, g.Ref.Hash)).Readable()
+	whole := replaced && len(storage.ChunksOf(v, g.Ref.Hash).Dropped) == 0
+	mayReturn := func(p storage.Piece) bool {
+		return storage.NodeByID(v, p.Node).ID != 0 && (!p.Missing || p.Wrong || !whole && !p.OnlyAbsent())
 	}
-	return !storage.IsReferenced(v, g.Ref.Hash) || storage.HealthOf(v, storage.CurrentGeneration(v, g.Ref.Hash)).Readable()
+	return !fleet.Count(g, mayReturn).Readable() && (replaced || !storage.IsReferenced(v, g.Ref.Hash))
 }
 
 func (c *tally) addRepair(job leaderapi.Job) {

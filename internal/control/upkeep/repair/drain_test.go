@@ -83,5 +83,18 @@ func TestAStagedCopyLeavesADrainingStagerOnceThreeOthersHaveOne(t *testing.T) {
 		if tally, copying := record(copyOn(4)); copying || tally.Draining[1] != left || tally.Exposed != 0 {
 			t.Errorf("V%d, with three other copies: copying is %v, %d are left and %d exposed", version, copying, tally.Draining[1], tally.Exposed)
 		}
+
+		// The fourth copy may be older than the drain.
+		must.Get(remote.Do(r.Ctx, r.Cluster, storage.DrainNode{Name: "node-1"}))
+		record(copyOn(1))
+		must.Get(remote.Do(r.Ctx, r.Cluster, storage.DrainNode{Name: "node-1", Draining: true}))
+		must.Do(r.Health.Refresh())
+		var placing bool
+		must.Do(r.Tenure.ReadGenerations(r.Ctx, []uint64{ref.Gen}, func(_ *catalog.View, g *storage.Generation) {
+			_, placing = plan.Job(r.Picture(), g, leaderapi.Place)
+		}))
+		if tally, _ := record(); placing != (left == 0) || tally.Draining[1] != left {
+			t.Errorf("V%d, with four copies already: placing is %v, and %d are left after it", version, placing, tally.Draining[1])
+		}
 	}
 }

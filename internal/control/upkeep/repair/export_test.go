@@ -20,6 +20,10 @@ func (c *tally) Add(v *catalog.View, g *storage.Generation) { c.add(v, g) }
 func (c *tally) Trim()                                      { c.trim() }
 func (c *tally) Repairs() []*dispatch.Task                  { return c.repairs }
 
+func (c *tally) SetUnread(gen uint64, shards []storage.Location) {
+	c.unreadShards = map[uint64][]storage.Location{gen: shards}
+}
+
 func (s *survey) Count(b *shardindex.Bucket) []uint64 { return s.count(b) }
 func (s *survey) Weakest(shards int) []uint64         { return s.weakest[shards] }
 

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	stoppedAfter     = 2 * fleet.HostPatience // with only a trickle for this long, a host has stopped sending
+	stoppedAfter     = 2 * fleet.HostPatience // with no byte for this long, a host has stopped sending
 	wholeReadTime    = 3 * stoppedAfter       // a host that still sends after this long is only slow
 	wholeReadsAtOnce = 4                      // how many bundles' shards may cross the leader's link at once
 	soundHostTries   = 3
@@ -135,11 +135,11 @@ func (m *Marker) stopPartWay(ctx context.Context, p *fleet.Picture, shards, sile
 	return stopped, slow, nil
 }
 
-// readWhole reads a shard and throws it away. It gives up when only a trickle has come for stoppedAfter, or with errStillSending.
+// readWhole reads a shard and throws it away. It gives up when no byte has come for stoppedAfter, or with errStillSending.
 func (m *Marker) readWhole(ctx context.Context, host rpc.Peer, at storage.Location, size int64) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, wholeReadTime, errStillSending)
 	defer cancel()
-	ctx, stop := piece.UntilStalled(ctx, stoppedAfter)
+	ctx, stop := piece.UntilSilent(ctx, stoppedAfter)
 	defer stop()
 	body, err := m.tenure.Stores.Get(ctx, host, piece.NameAt(at), 0, size)
 	if err == nil {
