@@ -116,5 +116,5 @@ var plantedBugs = []struct {
 	{name: "a gateway never steps aside", breaks: Serves, ailment: "cut a gateway from the stagers", edits: []edit{
 		{"if gateway.reach == nil || gateway.reach.Lacks == 0 {", "if true {"}}},
 	{name: "a gateway waits for a cache disk that hangs", breaks: Serves, ailment: "hang a gateway's cache disk", edits: []edit{
-		{"time.AfterFunc(c.reading.patience, ", "time.AfterFunc(time.Hour, "}}},
+		{"late := time.AfterFunc(c.reading.patience, ", "late := time.AfterFunc(time.Hour, "}}},
 }
