@@ -35,6 +35,15 @@ So they do with the fixes up to 2c8f84cd:
 | Rough, median | 0.88, 0.81, 0.85 | 0.86, 0.93, 0.82 |
 | Rough, slowest | 1.94, 1.28, 1.92 | 1.74, 2.08, 1.89 |
 
+And up to aacbaabd, though the slowest calm push is on the whole a little longer:
+
+| | Fourth release | Fixed |
+|---|---|---|
+| Calm, median push | 1.09, 0.88, 0.97 | 1.01, 0.90, 0.97 |
+| Calm, slowest | 1.61, 1.33, 1.44 | 1.51, 1.48, 1.52 |
+| Rough, median | 0.94, 0.89, 1.01 | 0.98, 0.89, 0.89 |
+| Rough, slowest | 2.16, 1.87, 2.97 | 1.95, 1.82, 1.74 |
+
 The runs at 7dc4d906 also timed single operations by release 2.9 of the stock client, on a cluster from `granary up`:
 
 | | Fourth release | Fixed |

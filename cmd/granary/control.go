@@ -174,7 +174,7 @@ func afterLoss(loss consensus.Loss) string {
 		return "If commits were given up, 'granary audit' shows hub.accept-loss. " + repeat + " in that case, and see 'granary republish'."
 	case loss.Version < int(catalog.LossesWithhold):
 		return "The catalog that was left was below version 5, where a loss makes nothing private. " +
-			"A repository that the lost commits made private is public again. " + repeat + " now."
+			"If commits were given up, a repository that they made private is public again. " + repeat + " now."
 	}
 	return "If commits were given up, every repository is now private. " + repeat + ", and then see 'granary republish'."
 }

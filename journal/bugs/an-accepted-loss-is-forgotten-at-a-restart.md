@@ -23,3 +23,9 @@ everything is made private although nothing was lost.
 ## Tests
 
 `TestALossOutlivesItsEraAndAllowsNoElection`, `TestARollCallInheritsTheLatestLoss` and `TestAnAcceptedLossMakesEverythingPrivateOnce`.
+
+## What a second tester found
+
+It is a model too. If a loss never took effect, a folder from that time can bring its record back at a much later roll call, and everything turns private.
+That is milder than the old bug, so the fix stays. `test/known/leads/unused_loss_returns.py` shows it.
+The message for a loss below version 5 also lacked its "if", and has it now.

@@ -21,3 +21,6 @@ only once a newer generation has all of the bundle. Never counting them as gone 
 So it does for a restored catalog's remnant that a read marked before a listing did.
 
 **Tests.** `TestADrainWaitsForARefusedShardThatAFileMayNeed`, `TestADrainLetsAMarkedShardGoOnlyIfNothingCanNeedIt`, and the testers' scripts on a cluster.
+
+**Left.** A later listing does not tell a marked shard that is really gone from one that was refused. So such a shard of a lost and deleted bundle holds up a drain while a backup lists it,
+as a fourth tester, also a model, showed with `test/known/leads/drain_waits_for_a_shard_that_is_gone.py`. That errs on the safe side.

@@ -39,3 +39,15 @@ urllib.request.urlopen(urllib.request.Request(f"{api.endpoint}/api/models/{repo}
 api.permanently_delete_lfs_files(repo, [file])
 assert api.list_repo_files(repo) == [".gitattributes"]`)
 }
+
+func TestOnePurgeTakesALiveFileAndOneThatIsGone(t *testing.T) {
+	hubCall(t, start(t).Client(cluster.Current), `
+import os
+repo = api.create_repo("model").repo_id
+for name in "a.bin", "b.bin":
+    api.upload_file(repo_id=repo, path_in_repo=name, path_or_fileobj=os.urandom(9000))
+files = list(api.list_lfs_files(repo))
+api.permanently_delete_lfs_files(repo, files[:1], rewrite_history=False)
+api.permanently_delete_lfs_files(repo, files)
+assert api.list_repo_files(repo) == [".gitattributes"]`)
+}

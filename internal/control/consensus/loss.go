@@ -11,7 +11,7 @@ import (
 //
 // Its era may end before a leader has acted on it, and the next roll call may find too few empty folders to see it. So each
 // node stores it before it takes part in the era, and every later era inherits it. Only the Machine's state says whether
-// a leader has acted on it, so a folder that brings it back late does no harm. It never allows an election.
+// a leader has acted on it, so a folder that brings a settled one back late does no harm. It never allows an election.
 type Loss struct {
 	Era     uint64 // of the roll call that accepted it
 	Term    uint64 // the Term of that era's config

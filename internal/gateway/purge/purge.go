@@ -97,6 +97,7 @@ func (j *job) try() error {
 	// Its commits are still the user's, and need their token.
 	j.Request = j.Request.WithContext(remote.ForClient(context.WithoutCancel(j.Request.Context()), func() bool { return false }))
 	err = j.drop(drops[begun.Dropped:], checked)
+	defer func(withToken *http.Request) { j.Request = withToken }(j.Request) // for the files that were gone already
 	j.Request = j.Request.WithContext(remote.InAnyOrder(j.Request.Context()))
 	return cmp.Or(err, j.finish())
 }
