@@ -4,6 +4,7 @@
 Right: the drain ends. --control has no download, so a listing finds the loss first.
 """
 
+import contextlib
 import os
 import time
 
@@ -20,8 +21,9 @@ def scenario(c):
     for host in hosts[:21]:
         for folder, _, names in os.walk(c.dir(host)):
             for path in (os.path.join(folder, name) for name in names):
-                if os.path.getsize(path) > 150_000:
-                    os.remove(path)
+                with contextlib.suppress(FileNotFoundError):  # the host is running
+                    if os.path.getsize(path) > 150_000:
+                        os.remove(path)
     if not rig.CONTROL:
         c.get("admin/m", "w.bin")
         time.sleep(2)

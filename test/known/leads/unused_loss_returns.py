@@ -4,6 +4,7 @@ Three folders are missing, `--accept-loss` runs, and the power fails before anyb
 At a later power cut, a node is back on its folder from that time. With --control the power fails before the command.
 """
 
+import contextlib
 import glob
 import json
 import os
@@ -36,7 +37,8 @@ def scenario(c):
         return private
 
     def log_times():
-        return [os.stat(path).st_mtime_ns for path in glob.glob(c.dir(late) + "/db/*.log")]
+        with contextlib.suppress(FileNotFoundError):  # the node has just removed a log, which is a change too
+            return [os.stat(path).st_mtime_ns for path in glob.glob(c.dir(late) + "/db/*.log")]
 
     c.push("admin/m", "notes.txt", b"hello")
     time.sleep(1)
@@ -62,7 +64,8 @@ def scenario(c):
     try:
         private = is_private_after_a_start()
     except rig.RigError:
-        if "history" not in c.run("control", "status", check=False).out:
+        said = c.run("control", "status", check=False).out
+        if "that this cluster does not have" not in said and "different catalogs" not in said:
             raise
         return True, "the race was missed: the folder had begun another history"
     return not private, f"with the old folder back, the repository is {'private' if private else 'public'}"
