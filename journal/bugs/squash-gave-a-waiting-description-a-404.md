@@ -6,7 +6,7 @@
 
 **Cause.** The description of a new version [can wait for 2 s](javascript-fetch-was-counted-for-another.md). After that it looked for the file's last commit in the history that it had found before, which a squash had removed.
 
-**Fix.** The answer is made before the wait. A squash between two steps of any request by branch can still give this 404, but those are moments apart.
+**Fix.** The answer is made before the wait. A squash between two other steps of a request is [another bug](a-squash-gave-a-listing-a-404.md).
 
 ## Cost
 

@@ -2,6 +2,7 @@ package hub
 
 import (
 	"io"
+	"maps"
 	"net/http"
 	"strconv"
 	"strings"
@@ -117,6 +118,25 @@ func (c *call) revision() (revisions.Commit, error) {
 		return api.Read(c.Lookup, q)
 	}
 	return api.Fresh(c.Lookup, q)
+}
+
+// atRevision wraps a route that reads from the commit that the URL names. If that is released meanwhile, the route starts
+// again, without the cookies and other headers that it had set. It must not have begun its answer by then.
+func atRevision(serve func(*call, revisions.Commit) error) func(*call) error {
+	return func(c *call) error {
+		header := c.w.Header().Clone()
+		for {
+			at, err := c.revision()
+			if err != nil {
+				return err
+			}
+			if err := serve(c, at); !c.retries(err) {
+				return err
+			}
+			clear(c.w.Header())
+			maps.Copy(c.w.Header(), header)
+		}
+	}
 }
 
 // idOf is the commit id to tell the client for the URL's revision. An imported commit can be asked for by the id that

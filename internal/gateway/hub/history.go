@@ -77,11 +77,7 @@ func (c *call) deleteTag() error {
 
 // commits lists a revision's history. The link to the next page names the next commit as its
 // revision.
-func (c *call) commits() error {
-	at, err := c.revision()
-	if err != nil {
-		return err
-	}
+func (c *call) commits(at revisions.Commit) error {
 	page, err := api.Forever(c.Lookup, browsing.History{Repo: c.repo.ID, From: at.ID, Limit: c.limit(browsing.MaxCommitPage)})
 	if err != nil {
 		return err

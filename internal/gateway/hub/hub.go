@@ -84,17 +84,17 @@ func (s *Server) routeRepos(t repos.RepoType, pages api.Mux, prefix string) {
 	s.fixed.Handle("GET "+list, s.route(t, (*call).search))
 	s.fixed.Handle(list+"/{owner}", s.route(t, inRepo(read, (*call).unsupported)))
 	for _, r := range []route{
-		{"GET", "", read, (*call).info},
-		{"GET", "/revision/{rev...}", read, (*call).info},
-		{"GET", "/tree/{rev}", read, (*call).tree},
-		{"GET", "/tree/{rev}/{path...}", read, (*call).tree},
+		{"GET", "", read, atRevision((*call).info)},
+		{"GET", "/revision/{rev...}", read, atRevision((*call).info)},
+		{"GET", "/tree/{rev}", read, atRevision((*call).tree)},
+		{"GET", "/tree/{rev}/{path...}", read, atRevision((*call).tree)},
 		{"POST", "/paths-info/{rev...}", read, (*call).pathsInfo},
 		{"GET", "/xet-read-token/{rev...}", read, (*call).readToken},
 		{"GET", "/xet-write-token/{rev...}", read, changing((*call).writeToken)},
 		{"POST", "/preupload/{rev...}", read, changing((*call).preupload)},
 		{"POST", "/commit/{rev...}", read, changing((*call).commit)},
 		{"GET", "/refs", read, (*call).refs},
-		{"GET", "/commits/{rev...}", read, (*call).commits},
+		{"GET", "/commits/{rev...}", read, atRevision((*call).commits)},
 		{"POST", "/branch/{rev...}", write, withBody((*call).createBranch)},
 		{"POST", "/branch-again/{rev...}", write, (*call).createBranchAgain},
 		{"DELETE", "/branch/{rev...}", write, (*call).deleteBranch},

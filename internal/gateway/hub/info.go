@@ -106,11 +106,7 @@ func (c *call) listsByPages() bool {
 	return client.Downloading
 }
 
-func (c *call) info() error {
-	at, err := c.revision()
-	if err != nil {
-		return err
-	}
+func (c *call) info(at revisions.Commit) error {
 	if err := c.askWhatPushWants(); err != nil {
 		return err
 	}

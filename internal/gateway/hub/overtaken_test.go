@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -65,6 +66,30 @@ func TestADownloadWhoseCommitIsReleasedGoesByTheRevision(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestAListingWhoseCommitIsReleasedGoesByTheRevision(t *testing.T) {
+	for _, c := range []struct{ op, request, body, want string }{
+		{"ListTree", "GET /tree/main", "", `"a"`},
+		{"GetPaths", "POST /paths-info/main", "paths=a", `"a"`},
+		{"History", "GET /commits/main", "", "Squash main"},
+		{"ListTree", "GET /revision/main", "", `"a"`},
+	} {
+		t.Run(c.request, func(t *testing.T) {
+			r := hubtest.New(t)
+			r.CommitLines(hubtest.File("b", []byte("old")))
+			slow := pausing(r, c.op, func(n int32) {
+				if n == 1 {
+					r.CommitLines(hubtest.File("a", []byte("new")))
+					r.Want(200, "ann", "POST "+hubtest.Model+"/super-squash/main", "{}")
+				}
+			})
+			got := must.Get(slow.Send("ann", strings.Replace(c.request, " ", " "+hubtest.Model, 1), c.body))
+			if got.StatusCode != 200 || !strings.Contains(got.Body, c.want) {
+				t.Errorf("it got %d: %s", got.StatusCode, got.Body)
+			}
+		})
 	}
 }
 

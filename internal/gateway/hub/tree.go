@@ -96,11 +96,7 @@ func entriesJSON(entries []trees.TreeEntry, commits map[uint64]revisions.Commit,
 }
 
 // tree lists one page of a folder. The link to the next page names the commit, so all pages are of the same one.
-func (c *call) tree() error {
-	at, err := c.revision()
-	if err != nil {
-		return err
-	}
+func (c *call) tree(at revisions.Commit) error {
 	q := browsing.ListTree{
 		Repo: c.repo.ID, Root: at.Root, Path: strings.Trim(c.Request.PathValue("path"), "/"),
 		Recursive: c.flag("recursive"), After: c.Request.URL.Query().Get("cursor"), Limit: c.limit(browsing.MaxTreePage),
@@ -140,11 +136,11 @@ func (c *call) pathsInfo() error {
 		}
 		req.Paths, req.Expand = form["paths"], api.Flag(form.Get("expand"))
 	}
-	at, err := c.revision()
-	if err != nil {
-		return err
-	}
-	infos, err := api.Fresh(c.Lookup, browsing.GetPaths{Repo: c.repo.ID, Rev: at.ID.String(), Paths: req.Paths})
+	return atRevision(func(c *call, at revisions.Commit) error { return c.describePaths(at, req.Paths, req.Expand) })(c)
+}
+
+func (c *call) describePaths(at revisions.Commit, paths []string, expand bool) error {
+	infos, err := api.Fresh(c.Lookup, browsing.GetPaths{Repo: c.repo.ID, Rev: at.ID.String(), Paths: paths})
 	if err != nil {
 		return err
 	}
@@ -156,13 +152,13 @@ func (c *call) pathsInfo() error {
 		}
 	}
 	// The answer is made first, since NoteDescribed may wait, and a squash may remove the commit meanwhile.
-	body, err := c.entries(at, fmt.Sprintf("paths %q", req.Paths), found, req.Expand)
+	body, err := c.entries(at, fmt.Sprintf("paths %q", paths), found, expand)
 	if err != nil {
 		return err
 	}
 	if len(found) == 1 && found[0].IsFile() { // This is how HfFileSystem looks up one file.
 		c.process().NoteListed(at, found[0].Name, true)
-		if req.Expand && len(req.Paths) == 1 {
+		if expand && len(paths) == 1 {
 			if err := c.process().NoteDescribed(found[0]); err != nil {
 				return err
 			}

@@ -2,7 +2,9 @@ package web
 
 import (
 	"cmp"
+	"net/http"
 	"strings"
+	"sync"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
@@ -29,16 +31,28 @@ func inRepo(t repos.RepoType, show func(*webPage) error) func(*webPage) error {
 		if p.Repo, err = p.auth.Enter(r, &p.Caller, t, p.askedName(), accounts.Read); err != nil {
 			return err
 		}
-		if err := p.findRevision(); err != nil {
-			p.Rev = "main"
-			return err
+		begin := sync.OnceValue(func() error { return memory.Begin(r.Context(), pageMemory) })
+		try := func(resolve resolver) error {
+			if err := p.findRevision(resolve); err != nil {
+				p.Rev = "main"
+				return err
+			}
+			if err := begin(); err != nil {
+				return err
+			}
+			return show(p)
 		}
-		if err := memory.Begin(r.Context(), pageMemory); err != nil {
-			return err
+		err = try(api.Fresh)
+		if r.Method != http.MethodPost && p.At.ID != (gitobj.Oid{}) && catalog.CodeOf(err) == trees.RevisionNotFound {
+			// The commit has been released since it was looked up. The page then depends on what the revision names now.
+			return try(api.Read)
 		}
-		return show(p)
+		return err
 	}
 }
+
+// resolver looks a revision up.
+type resolver func(api.Lookup, catalog.Query[revisions.Commit]) (revisions.Commit, error)
 
 // askedName is the repository's name in the URL, which may be a former one.
 func (p *webPage) askedName() string {
@@ -51,13 +65,13 @@ const maxRevisionSlashes = 8
 // findRevision splits the rest of the URL into a revision and a path. People write the slash in a branch such as
 // exp/lora without escaping it. So if the first part is not a revision that has the path, the next part is tried as
 // more of the revision's name.
-func (p *webPage) findRevision() error {
+func (p *webPage) findRevision(resolve resolver) error {
 	r := p.Request
 	rev, rest := cmp.Or(r.PathValue("rev"), r.URL.Query().Get("revision"), "main"), r.PathValue("path")
 	var firstErr error
 	p.Rev = ""
 	for range maxRevisionSlashes + 1 {
-		at, err := api.Fresh(p.Lookup, revisions.Resolve{Repo: p.Repo.ID, Rev: rev})
+		at, err := resolve(p.Lookup, revisions.Resolve{Repo: p.Repo.ID, Rev: rev})
 		if err != nil && catalog.CodeOf(err) != trees.RevisionNotFound {
 			return err
 		}
