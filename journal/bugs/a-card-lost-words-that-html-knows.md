@@ -9,7 +9,7 @@
 The first fix allowed no attributes at all. A second tester, also a model, showed that `<title of paper>` still took the rest of the card, that `</title_end>` passed for the end of `<title>`,
 and that `<input>` was dropped.
 
-**Left.** A word is still taken for markup if the card also has that element, as with `<style>` beside a style sheet.
+A word was still taken for markup if the card also had that element, which is [fixed too](a-card-lost-a-word-beside-its-element.md).
 
 ## Cost
 

@@ -51,10 +51,32 @@ func closedIn(text []byte) map[atom.Atom]bool {
 	return closed
 }
 
+// leftOpen returns, by name and in order, the offsets of the opening tags for which no end tag is left. Each end tag belongs
+// to the nearest opening tag before it that has none yet.
+func leftOpen(text []byte) map[atom.Atom][]int {
+	open, offset := map[atom.Atom][]int{}, -1
+	for part := range bytes.SplitSeq(text, []byte("<")) {
+		tag, _, _ := bytes.Cut(part, []byte(">"))
+		name, ends := bytes.CutPrefix(tag, []byte("/"))
+		if i := bytes.IndexAny(name, " \t\n\f\r/"); i >= 0 {
+			name = name[:i]
+		}
+		switch element := atom.Lookup(bytes.ToLower(name)); {
+		case element == 0 || offset < 0:
+		case ends:
+			open[element] = open[element][:max(len(open[element])-1, 0)]
+		case !bytes.HasSuffix(tag, []byte("/")):
+			open[element] = append(open[element], offset)
+		}
+		offset += len(part) + 1
+	}
+	return open
+}
+
 // spellOutTags escapes the tags in HTML that are words.
 func (d document) spellOutTags(in []byte) io.Reader {
 	var out bytes.Buffer
-	closed := closedIn(in)
+	hasEnd, open, offset := closedIn(in), leftOpen(in), 0
 	drawings := 0 // how many svg and math elements are open
 	for tokens := html.NewTokenizer(bytes.NewReader(in)); ; {
 		kind := tokens.Next()
@@ -62,8 +84,11 @@ func (d document) spellOutTags(in []byte) io.Reader {
 		name, hasAttributes := tokens.TagName()
 		element := atom.Lookup(name)
 		opens, hasValue := kind == html.StartTagToken || kind == html.SelfClosingTagToken, strings.Contains(raw, "=")
-		alone := kind == html.StartTagToken && !hasValue && !closed[element]
-		if opens && cannotBeMarkup(name, hasAttributes && !hasValue, closed[element]) || name != nil && d.isWord(name, drawings > 0, alone) {
+		_, unpaired := slices.BinarySearch(open[element], offset)
+		closed := hasEnd[element] && (hasValue || !unpaired)
+		offset += len(raw)
+		alone := kind == html.StartTagToken && !hasValue && !closed
+		if opens && cannotBeMarkup(name, hasAttributes && !hasValue, closed) || name != nil && d.isWord(name, drawings > 0, alone) {
 			raw = html.EscapeString(raw)
 			tokens.NextIsNotRawText()
 		} else if element == atom.Svg || element == atom.Math {

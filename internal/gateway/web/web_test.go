@@ -154,6 +154,10 @@ func TestCardsAreCleanedAndLinked(t *testing.T) {
 		"a <script lang=python> <iframe/> **b**":   "a &lt;script lang=python&gt; &lt;iframe/&gt; <strong>b</strong>",
 		"a <script x='><img src=y>'> b":            "a &lt;script x=&#39;&gt;&lt;img src=y&gt;&#39;&gt; b",
 		"[x](y) by <a person>, <img of it>":        "</a> by &lt;a person&gt;, &lt;img of it&gt;",
+		"a <style> b <style>p{}</style>c":          "<p>a &lt;style&gt; b c</p>",
+		"a<style>p{}</style> <style> **b**":        "<p>a &lt;style&gt; <strong>b</strong></p>",
+		"a <font size=2>b</font> <font> c":         "<p>a b &lt;font&gt; c</p>",
+		"a <big><big>b</big></big> <big/>c":        "<p>a b c</p>",
 		"a<STYLE>p{}</Style>b<font size=2>c":       "<p>abc</p>",
 	} {
 		if got := string(card.render(source)); !strings.Contains(got, want) {
