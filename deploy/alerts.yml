@@ -33,11 +33,14 @@ groups:
         annotations:
           summary: The control nodes hold different catalogs, and have not healed. granary control compare names them.
       - alert: GranaryTooFewStagers
-        expr: sum(granary_nodes{role="stager",state=~"up|unknown|verifying"}) < 4
+        # A leader of an earlier release has no granary_draining_nodes.
+        expr: >
+          sum(granary_nodes{role="stager",state=~"up|unknown|verifying"})
+          - (sum(granary_draining_nodes{role="stager",state=~"up|unknown|verifying"}) or vector(0)) < 4
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "Only {{ $value }} stagers answer, and uploads need 3."
+          summary: "Only {{ $value }} stagers answer and are not draining, and uploads need 3."
       - alert: GranaryRequestsFail
         expr: >
           sum(rate(granary_gateway_request_seconds_count{status=~"0|50[0234]"}[5m]))

@@ -15,6 +15,7 @@ var (
 	bundlesGauge = gauge("granary_bundles", "Bundles by state.", "state")
 	shardsGauge  = gauge("granary_bundles_by_shards_left", "Placed bundles by the shards within reach.", "shards")
 	nodesGauge   = gauge("granary_nodes", "Nodes by role and state.", "role", "state")
+	drainsGauge  = gauge("granary_draining_nodes", "Those of granary_nodes that are draining.", "role", "state")
 	bytesGauge   = gauge("granary_hub_bytes", "Sizes over the whole hub.", "of")
 	backlogGauge = gauge("granary_backlog_age_seconds", "How long the oldest staged bundle has waited.")
 	auditGauge   = gauge("granary_unaudited_age_seconds", "The longest that a bundle may have gone without an audit.")
@@ -39,12 +40,15 @@ func (r *Reporter) PublishMetrics() error {
 		shardsGauge.WithLabelValues(strconv.Itoa(shards)).Set(float64(n))
 	}
 	var used, capacity int64
-	nodes := map[[2]string]float64{}
+	nodes, draining := map[[2]string]float64{}, map[[2]string]float64{}
 	for _, n := range st.Nodes {
 		for _, state := range leaderapi.NodeStates {
 			nodes[[2]string{string(n.Role), string(state)}] += 0
 		}
 		nodes[[2]string{string(n.Role), string(n.State)}]++
+		if n.Draining {
+			draining[[2]string{string(n.Role), string(n.State)}]++
+		}
 		if n.Role == storage.Host && n.State != leaderapi.Lost {
 			used, capacity = used+n.Used, capacity+n.Capacity
 		}
@@ -56,6 +60,7 @@ func (r *Reporter) PublishMetrics() error {
 	}
 	for labels, n := range nodes {
 		nodesGauge.WithLabelValues(labels[:]...).Set(n)
+		drainsGauge.WithLabelValues(labels[:]...).Set(draining[labels])
 	}
 	backlogGauge.WithLabelValues().Set(st.Staging.BacklogAgeSeconds)
 	auditGauge.WithLabelValues().Set(st.UnauditedAgeSeconds)
@@ -65,7 +70,7 @@ func (r *Reporter) PublishMetrics() error {
 
 // clearMetrics removes the values when this node stops leading.
 func clearMetrics() {
-	for _, g := range []*prometheus.GaugeVec{bundlesGauge, shardsGauge, nodesGauge, bytesGauge, backlogGauge, auditGauge, cleanupGauge} {
+	for _, g := range []*prometheus.GaugeVec{bundlesGauge, shardsGauge, nodesGauge, drainsGauge, bytesGauge, backlogGauge, auditGauge, cleanupGauge} {
 		g.Reset()
 	}
 }
