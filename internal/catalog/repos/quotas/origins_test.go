@@ -1,6 +1,7 @@
 package quotas_test
 
 import (
+	"strings"
 	"testing"
 
 	"granary/internal/catalog"
@@ -189,4 +190,19 @@ func TestUndoingASquashOfARevivedPullRequestCountsForIt(t *testing.T) {
 	repostest.Finish(r, undoSquash)
 	repostest.ReleaseAll(r)
 	l.wantProposed(81, 81)
+}
+
+func TestAnUndoThatAnOutsiderBlocksAdvisesAnotherName(t *testing.T) {
+	r := catalogtest.New(t)
+	l := newOpenLab(r)
+	catalogtest.Do(r, l.status(catalogtest.Do(r, l.upload(l.eve, "", 10)).Pull, threads.Closed))
+	repostest.ReleaseAll(r)
+	undo := repostest.UndoOfNewest(r)
+	catalogtest.Do(r, l.upload(l.eve, "", 95))
+	if _, err := catalogtest.Try(r, undo); catalog.CodeOf(err) != quotas.OverQuota || !strings.Contains(err.Error(), "--as") {
+		t.Fatalf("got %v", err)
+	}
+	undo.As = "saved"
+	repostest.Finish(r, undo)
+	l.wantProposed(105, 95)
 }

@@ -84,7 +84,12 @@ func (c Undo) Apply(tx *catalog.Tx) (Undone, error) {
 	}
 	if ch.Deleted == nil || done { // a deleted repository has no row until the last step
 		stored, _ := repos.ByID(tx.View, c.Repo)
+		quota, _ := quotas.GetQuota{Owner: repo.Owner}.Run(tx.View)
+		roomForProposed := quota.HasRoomForProposed(u.Proposed)
 		if err := quotas.AdmitRestored(tx, repo.ForQuota(), u.Row.Bytes-stored.Bytes, u.Proposed); err != nil {
+			if !roomForProposed && ch.Action != trash.PurgeAction {
+				err = catalog.Refuse(quotas.OverQuota, "%v. Or bring it back as a branch, which counts as the owner's, with --as", err)
+			}
 			return Undone{}, err
 		}
 		repos.NoteRefsChanged(tx, &u.Row)
