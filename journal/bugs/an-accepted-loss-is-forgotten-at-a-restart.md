@@ -29,3 +29,5 @@ everything is made private although nothing was lost.
 It is a model too. If a loss never took effect, a folder from that time can bring its record back at a much later roll call, and everything turns private.
 That is milder than the old bug, so the fix stays. `test/known/leads/unused_loss_returns.py` shows it.
 The message for a loss below version 5 also lacked its "if", and has it now.
+
+No fix was tried. A roll call would have to prove that a stored loss never took effect, from folders of which any may be old. A wrong proof would publish a private repository.

@@ -24,3 +24,4 @@ So it does for a restored catalog's remnant that a read marked before a listing 
 
 **Left.** A later listing does not tell a marked shard that is really gone from one that was refused. So such a shard of a lost and deleted bundle holds up a drain while a backup lists it,
 as a fourth tester, also a model, showed with `test/known/leads/drain_waits_for_a_shard_that_is_gone.py`. That errs on the safe side.
+No fix was tried. If a listing could turn a read's mark into that of an absent shard, a host whose disk was away would pass for empty, and the next listing would count a corrupt shard again.

@@ -22,3 +22,5 @@ A second tester, also a model, tried two undos in a row. Undoing a closing and t
 Undoing a purge asks the owner's room even for an outsider's files. What was given up before version 5 is counted as it was.
 
 **Tests.** `origins_test.go` in `internal/catalog/repos/quotas`.
+
+No fix was tried for the two undos that are left. Between them the file belongs to no open pull request, and its bytes may already have been settled. To move them back, the undo of a closing would have to count its files anew.

@@ -21,3 +21,8 @@ Rescues run one at a time, and `fsck` waits for them, so a slow one now holds up
 
 `TestAnOldAttemptStaysOpenWhileItMovesBytes`, `TestAPollNamesAnAttemptOnlyIfItHasMovedBytesSinceTheLast` and `TestAPlacementReportsItsProgress`.
 The rescue's limit is that of `TestATrickleIsAStallAndASlowLinkIsNot`. No test runs a rescue for 5 minutes.
+
+## Left
+
+`test/known/catalog/slow_rescue_holds_up_others.py` shows the cost. No fix was tried: each rescue holds a whole bundle in the leader's memory, so running several needs a budget.
+And an `fsck` that did not wait would call a file lost that is on its way back.

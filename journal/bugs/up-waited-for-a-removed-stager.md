@@ -10,3 +10,6 @@ A second tester, also a model, then got a removed gateway's address as the endpo
 **Cost.** None.
 
 **Test.** `TestNoRemovedNodeIsWaitedFor` covers the rule. The tester's script, which failed before, showed the fix on a cluster.
+
+**Left.** Without a rotation, `up` starts a removed stager or gateway, which registers again. `test/known/catalog/up_brings_back_a_removed_node.py` shows it.
+No fix was tried. `up` would have to read the catalog before it starts them, so a new leader would find them all absent. It also could not tell a removed one from one that a restored catalog lacks.
