@@ -154,7 +154,7 @@ func (o *Orphans) Search(inventory Inventory, role storage.Role) error {
 }
 
 // WantedOn counts a node's orphans that are about to be adopted, or have just been. A draining node must keep those.
-// known is false until the node has been searched. A silent node is taken to have none.
+// known is false until the node has been searched. None of a silent node's can be adopted.
 func (o *Orphans) WantedOn(v *catalog.View, n *fleet.Node) (wanted int64, known bool) {
 	if !n.Up || n.WrongFolder != "" || n.Role == storage.Gateway || storage.IsSearched(v, n.ID) {
 		return 0, true

@@ -50,7 +50,7 @@ func (r *Reporter) PublishMetrics() error {
 			draining[[2]string{string(n.Role), string(n.State)}]++
 		}
 		if n.Role == storage.Host && n.State != leaderapi.Lost {
-			used, capacity = used+n.Used, capacity+n.Capacity
+			used, capacity = used+n.Used, capacity+roomOf(n)
 		}
 	}
 	for of, n := range map[string]int64{"logical": st.LogicalBytes, "unique": st.UniqueBytes, "dead": st.DeadBytes, "staging_used": st.Staging.Used,

@@ -153,28 +153,44 @@ func (r *Reporter) describeNodes(p *fleet.Picture, census *repair.Census, drains
 		}
 		if n.Role == storage.Stager && !n.Lost {
 			out.Staging.Used += node.Used
-			out.Staging.Capacity += node.Capacity
+			out.Staging.Capacity += roomOf(node)
 		}
 		out.Nodes = append(out.Nodes, node)
 	}
 }
 
+// roomOf is what a node adds to the hub's capacity. A draining one adds none, since its pieces must fit on the others.
+func roomOf(n leaderapi.NodeStatus) int64 {
+	if n.Draining {
+		return 0
+	}
+	return n.Capacity
+}
+
 // drains says what each draining node still has that may be needed: listed pieces, shards of backups, and orphans
 // that wait to be adopted. It leaves out a node for which one of these is not known yet.
+//
+// A silent node that has not been searched for orphans may have a piece of each lost bundle. Which bundles are lost is
+// known only once the nodes that answer have been listed.
 func (r *Reporter) drains(v *catalog.View, p *fleet.Picture, census *repair.Census) map[catalog.NodeID]backup.Drain {
 	drains, state := map[catalog.NodeID]backup.Drain{}, storage.ReadBackups(v)
 	inheriting := recovery.Inheriting(state, func(id uint64) (int, bool) {
 		return r.cfg.Backups.Report().Shards(id, func(host storage.Node) bool { return !p.Node(host.ID).Lost })
 	})
+	listing := slices.ContainsFunc(census.By.Nodes, func(n fleet.Node) bool { return n.Awaited && !storage.IsSearched(v, n.ID) })
 	for id, listed := range census.Draining {
 		orphans, known := r.chores.Orphans.WantedOn(v, p.Node(id))
+		var unseen int64
+		if !p.Node(id).Up && !storage.IsSearched(v, id) {
+			unseen, known = census.Lost, !listing
+		}
 		var ofBackups backup.Drain
 		if known && p.Node(id).Role == storage.Host {
 			ofBackups, known = r.cfg.Backups.Drain(id, state)
 			known = known && !inheriting
 		}
 		if known {
-			drains[id] = backup.Drain{Left: ofBackups.Left + listed + orphans, Stuck: ofBackups.Stuck + census.Unmovable[id]}
+			drains[id] = backup.Drain{Left: ofBackups.Left + listed + orphans + unseen, Stuck: ofBackups.Stuck + census.Unmovable[id] + unseen}
 		}
 	}
 	return drains

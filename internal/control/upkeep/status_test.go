@@ -27,3 +27,13 @@ func TestStatusOutlivesAHostThatAnswersWithNoise(t *testing.T) {
 		t.Fatalf("got %+v, %v", st.Nodes, err)
 	}
 }
+
+func TestADrainingStagerAddsNoCapacity(t *testing.T) {
+	r := upkeeptest.NewRig(t, 30, 1)
+	must.Get(remote.Do(r.Ctx, r.Cluster, storage.DrainNode{Name: "node-1", Draining: true}))
+	must.Do(r.Health.Refresh())
+	r.Hear(0)
+	if st := must.Get(r.Reporter.Describe()); st.Staging.Capacity == 0 || st.Staging.Capacity != 2*st.Nodes[1].Capacity {
+		t.Errorf("staging has %d bytes, and each of three stagers %d", st.Staging.Capacity, st.Nodes[1].Capacity)
+	}
+}

@@ -98,3 +98,37 @@ func TestAStagedCopyLeavesADrainingStagerOnceThreeOthersHaveOne(t *testing.T) {
 		}
 	}
 }
+
+// Lost commands may have put the shards that a bundle lacks on the last host, which lists none and is silent.
+func TestASilentHostThatWasNeverSearchedIsNotEmptyWhileABundleIsLost(t *testing.T) {
+	for name, c := range map[string]struct {
+		missing           int
+		searched, awaited bool
+		left, stuck       int64
+	}{
+		"nothing is lost":              {missing: 20},
+		"a bundle is lost":             {missing: 21, left: 1, stuck: 1},
+		"the host has been searched":   {missing: 21, searched: true},
+		"others have yet to be listed": {awaited: true, left: -1},
+	} {
+		r := upkeeptest.NewRig(t, storage.Shards+1, 1)
+		gen, silent := r.Place(upkeeptest.InOrder)[0].Gen, r.Picture().Node(upkeeptest.InOrder(storage.Shards))
+		must.Get(remote.Do(r.Ctx, r.Cluster, storage.LeaveGap{Era: 1, Lossy: c.awaited}))
+		var g storage.Generation
+		var gap uint64
+		r.Control.View(func(v *catalog.View) { g, _ = storage.GenerationByID(v, gen); gap = storage.SearchRound(v) })
+		must.Get(remote.Do(r.Ctx, r.Cluster, storage.AdoptBackups{Gap: gap}))
+		must.Get(remote.Do(r.Ctx, r.Cluster, useBundle{g.Ref.Hash}))
+		must.Get(remote.Do(r.Ctx, r.Cluster, storage.RecordListing{Absent: shardio.Locations(g)[:c.missing]}))
+		if c.searched {
+			must.Get(remote.Do(r.Ctx, r.Cluster, storage.NodesSearched{Gap: gap, IDs: []catalog.NodeID{silent.ID}}))
+		}
+		must.Get(remote.Do(r.Ctx, r.Cluster, storage.DrainNode{Name: silent.Name, Draining: true}))
+		must.Do(r.Health.Refresh())
+		r.Hear(1)
+		must.Get(r.Surveyor.Recount(r.Ctx))
+		if n := must.Get(r.Reporter.Describe()).Nodes[silent.ID-1]; n.Name != silent.Name || n.PiecesLeft != c.left || n.PiecesStuck != c.stuck {
+			t.Errorf("%s: %s has %d pieces left and %d stuck, want %d and %d", name, n.Name, n.PiecesLeft, n.PiecesStuck, c.left, c.stuck)
+		}
+	}
+}
