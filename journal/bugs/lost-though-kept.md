@@ -9,7 +9,7 @@
 **Fix.** The rescue of lost bundles, which already read replaced pieces, now asks the keeper first. It checks the copy against the chunk table and writes ten shards, and repair does the rest.
 The tester suggested a new job that stages the bundle again. That would have changed what stagers are sent, for the same result.
 
-**Left.** A gateway's cache is not asked. The leader knows neither which gateways have a bundle nor whether they have all of it.
+The gateways' caches are [asked too](lost-though-cached.md).
 
 ## Cost
 

@@ -64,6 +64,19 @@ func TestAKeptCopySavesABundleThatHasLostEveryShard(t *testing.T) {
 	w.pull()
 }
 
+func TestAGatewaysCacheSavesABundleThatHasLostEveryShard(t *testing.T) {
+	c := start(t)
+	w := pushWeights(t, c, "model")
+	await(t, c, cluster.Whole)
+	w.pull() // which drops the kept copies, and fills a gateway's cache
+	must(t, c.Wipe(c.Names("host")...))
+	must(t, c.Revive("host"))
+	awaitStatus(t, c, func(s leaderapi.Status) bool {
+		return s.Repair.ShardsRebuilt >= 20 && s.Bundles.Lost+s.Bundles.Degraded == 0
+	})
+	w.pull()
+}
+
 func TestOperatorGivesUpHostsThatLookLikeACutInTheNetwork(t *testing.T) {
 	c := start(t, "--placement-wait=100ms")
 	cp, hosts := placed(t, c)

@@ -129,6 +129,7 @@ func TestShardsThatWereSealedWronglyAreFoundAndHealed(t *testing.T) {
 	sound(t, c)
 
 	// With all 30 wrong the file is lost. Every command says so, under the next leader too.
+	must(t, c.Sim("drop-caches")) // or a gateway's cache would save the file
 	w.sealWrongly(0, 30)
 	_, err := c.Granary("fsck", "--deep")
 	refused(t, err, w.name)

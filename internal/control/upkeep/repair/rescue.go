@@ -37,7 +37,7 @@ type Strays interface {
 	SparedCount() int64
 }
 
-// Rescuer brings back lost bundles from their kept copies, or from pieces that repair has replaced.
+// Rescuer brings back lost bundles from their kept copies, from pieces that repair has replaced, or from the gateways' caches.
 //
 // A replaced piece is condemned, and can never be listed again, because an order to delete it may be on its way. But
 // inventories spare it while its bundle is weak, and it can be read. A rescue reads the lost bundle, and
@@ -100,12 +100,12 @@ func (r *Rescuer) rescueAll(ctx context.Context, gens []uint64) error {
 		return err
 	}
 	defer r.rescuing.Release(1)
-	nodes, witnesses := r.mayHaveStrays(), r.disks.Witnesses()
+	nodes, witnesses, caches := r.mayHaveStrays(), r.disks.Witnesses(), r.disks.Caches()
 	for _, gen := range gens {
 		if ctx.Err() != nil {
 			break
 		}
-		r.tenure.LogFailure("rescuing a lost bundle", r.rescue(ctx, gen, nodes, witnesses))
+		r.tenure.LogFailure("rescuing a lost bundle", r.rescue(ctx, gen, nodes, witnesses, caches))
 	}
 	return ctx.Err()
 }
@@ -119,7 +119,7 @@ func (r *Rescuer) mayHaveStrays() []storage.Node {
 }
 
 // rescue rewrites one generation, if it is lost and can be read. nodes are those to ask for unlisted pieces.
-func (r *Rescuer) rescue(ctx context.Context, gen uint64, nodes []storage.Node, witnesses *disks.Witnesses) error {
+func (r *Rescuer) rescue(ctx context.Context, gen uint64, nodes []storage.Node, witnesses *disks.Witnesses, caches *disks.Caches) error {
 	ctx, cancel := piece.UntilStalled(ctx, rescueStall)
 	defer cancel()
 	listings := rpc.Each(nodes, func(n storage.Node) []piece.Info { return witnesses.PiecesOf(ctx, n.ID, gen) })
@@ -145,8 +145,12 @@ func (r *Rescuer) rescue(ctx context.Context, gen uint64, nodes []storage.Node, 
 	hosts := r.disks.Shards()
 	stored, err := r.disks.ReadKept(ctx, g.Ref)
 	if err != nil {
-		if stored, err = r.readWithStrays(ctx, hosts, g, strays); stored == nil {
-			return err
+		stored, err = r.readWithStrays(ctx, hosts, g, strays)
+	}
+	if stored == nil {
+		failure := err
+		if stored, err = caches.Read(ctx, g.Ref); stored == nil {
+			return errors.Join(failure, err)
 		}
 	}
 	return r.writeAnew(ctx, hosts, g, stored, write[:min(len(write), storage.ShardsNeeded)])
