@@ -20,3 +20,12 @@ several times a second, even on another branch, and the client gave up after 21 
 **Left.** The [Rust client](rust-repeat-undoes-a-colleagues-commit.md) is judged too. Others keep no cookies and may not follow a redirect, so their commits are neither judged nor counted as newer.
 
 **Tests.** `TestACommitWhoseClientHasGoneDoesNotLandOverItsSuccessor`, `TestOverlappingUploadsOfOneUserAllLand`, `TestASlowCommitLandsBesideAWriterThatOvertakesEachTry`, and `TestAHeldCommitLandsOnlyIfItsClientStillWaits` with the real clients.
+
+## The second request: tried and not fixed
+
+`test/known/clients/confirmed_commit_comes_late.py` shows it. The attempt above, to judge the second request too, was built again to check that it still fails. The script then passed.
+But with 2.9, an `upload_file` whose every try was overtaken sent 21 commits, raised `TooManyRedirects` and never landed. On the unchanged hub it landed with its second.
+`TestASlowCommitLandsBesideAWriterThatOvertakesEachTry` failed too. The change was not kept.
+
+A job that is killed while its second request is held, and one that goes on waiting, were also recorded through a proxy. The nine requests of each history were equal but for names, ids and the values of cookies.
+So only another round trip tells them apart, and with any limit on those the last request can be held in turn.

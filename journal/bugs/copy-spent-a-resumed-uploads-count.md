@@ -18,3 +18,13 @@ None.
 ## Tests
 
 `TestAResumedLargeFolderLandsAfterACopy` in `internal/gateway/pinning`.
+
+## The copy of a small file: tried and not fixed
+
+The process that copies has looked up paths, and has no cookie of a preupload of the path. So `spendPreuploads` was made to take nothing for such a commit. The script then passed, and so did the tests of `internal/gateway/pinning`.
+
+But a process whose worker has made the preupload has the same cookies, and its count was then never spent. With the real clients, `upload_large_folder` of 1.32 missed an answer. Meanwhile a forked worker
+called `preupload_lfs_files` for that path, and its parent called `get_paths_info` and committed. The repeat then undid that commit, and exited 0. The unchanged hub kept the newer file.
+
+That trades a missing file, which its folder still has, for the undoing of a confirmed commit, so the change was not kept. This is no proof that no fix exists:
+the copier also downloads the source, and a rule that went by that was not built.

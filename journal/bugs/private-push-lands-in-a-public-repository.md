@@ -40,3 +40,18 @@ A program that calls `repo_info` with that library's name as its own would be to
 
 `TestAPushOfDatasetsMustSayWhetherItWantsAPrivateRepository`, and `test/extra/rows.py` with the real library. Datasets, dictionaries and iterables were also pushed by hand,
 to branches, as pull requests and in 60 shards. `test/known/known/private_push_lands_in_a_public_repository.py` shows the second way, and with `former` the former name.
+
+## Checked again with the real clients
+
+**The wrong `--repo-type` has no fix.** `hf upload` of 2.9 was recorded through a proxy, once with the flag forgotten and once with `--repo-type model`, each beside a private dataset of the model's name.
+The four requests of each had the same methods, URLs, headers and bodies, but for names, ids and the values of cookies.
+
+**The rest of `datasets` was tried and not fixed.** A build gave the 404 in the three cases that `datasets` 5.2 can show. Each was then tried with an ordinary push, without `private=True`, which lands on the unchanged hub.
+
+| Push | With the 404 |
+|---|---|
+| To a former name | Exited 0, but made a new repository of that name. The dataset did not get the rows |
+| To `42/2027` | Raised `RepositoryNotFoundError`, and the dataset did not get the rows |
+| An outsider's pull request | Raised `HfHubHTTPError` |
+
+The change was not kept. Releases of `datasets` other than 5 were not tried.

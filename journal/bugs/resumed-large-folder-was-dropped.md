@@ -19,3 +19,5 @@ A number for each of the up to eight contents in a row.
 ## Tests
 
 `TestAResumedLargeFolderLandsAfterAnotherOne`.
+
+[What is left has a page](resume-after-a-twin-upload.md), with the requests and an attempt.
