@@ -7,7 +7,7 @@ With the fix none did. A first try showed nothing, because the gateway had every
 
 **Cause.** A request looks the branch up, and then reads from that commit, which a squash may have released. Only downloads started again.
 
-**Fix.** Listings, descriptions, histories and pages start again too, once, from the leader's word on the revision. A listing first drops the cookies that it had set for the old commit. A form is never repeated.
+**Fix.** Listings, descriptions, histories and pages start again too, once, with [a new check of access](a-read-that-started-again-kept-its-access.md). A listing first drops the cookies that it had set for the old commit. A form is never repeated.
 
 **Left.** A request that is overtaken twice still gets the 404. So does a later page of a listing, whose link names the commit so that pages of two are never joined.
 

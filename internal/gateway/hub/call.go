@@ -28,7 +28,7 @@ type call struct {
 	repo   repos.Repo     // set by inRepo
 	name   string         // the name in the URL, which may be a former one; set by inRepo
 	asText bool           // a file is to be served as plain text; set by raw
-	reread bool           // the revision is to be asked of the leader; set by retries
+	reread bool           // the read has started again; set by retries
 }
 
 // route authenticates a request, and then serves it.
@@ -111,13 +111,17 @@ func (c *call) process() pinning.Process {
 	return pinning.Process{Lookup: c.Lookup, W: c.w, Caller: c.caller, Repo: c.repo}
 }
 
-// revision is the commit that the URL names.
-func (c *call) revision() (revisions.Commit, error) {
-	q := revisions.Resolve{Repo: c.repo.ID, Rev: c.rev()}
+// revision is the commit that the URL names. A read that starts again will see later commits, so its access is checked again first.
+func (c *call) revision() (none revisions.Commit, err error) {
 	if c.reread {
-		return api.Read(c.Lookup, q)
+		if c.Request, c.caller, err = c.Auth.Authenticate(c.Request); err != nil {
+			return none, err
+		}
+		if c.repo, err = c.Auth.Enter(c.Request, &c.caller, c.kind, c.name, accounts.Read); err != nil {
+			return none, err
+		}
 	}
-	return api.Fresh(c.Lookup, q)
+	return api.Fresh(c.Lookup, revisions.Resolve{Repo: c.repo.ID, Rev: c.rev()})
 }
 
 // atRevision wraps a route that reads from the commit that the URL names. If that is released meanwhile, the route starts

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote/remotetest"
 	"granary/internal/catalog/repos/trash"
 	"granary/internal/catalog/repos/undoing"
@@ -122,5 +123,30 @@ func TestASquashWaitsForAnUndoAndReportsItsFiles(t *testing.T) {
 	freed := slow.Want(200, "ann", "POST "+hubtest.Model+"/super-squash/main", "{}")
 	if got := hubtest.Decode[struct{ FreedFiles, FreedBytes int }](freed); got.FreedFiles != 1 || got.FreedBytes != len("first") {
 		t.Errorf("it reports %s", freed.Body)
+	}
+}
+
+func TestAReadThatStartsAgainIsRefusedIfItsAccessHasEnded(t *testing.T) {
+	for op, request := range map[string]string{
+		"Stat":     "GET " + hubtest.Model[len("/api/models"):] + "/resolve/main/a",
+		"GetBlob":  "GET " + hubtest.Model[len("/api/models"):] + "/resolve/main/a",
+		"ListTree": "GET " + hubtest.Model + "/tree/main",
+	} {
+		t.Run(op, func(t *testing.T) {
+			r := hubtest.New(t)
+			r.CommitLines(hubtest.File("a", []byte("old")))
+			token := accounts.HashToken("reader")
+			ingesttest.Do(r.Rig, accounts.CreateToken{By: r.Ann.User, User: "ann", Name: "reader", Hash: token})
+			slow := pausing(r, op, func(n int32) {
+				if n == 1 {
+					ingesttest.Do(r.Rig, accounts.RevokeSecrets{Hashes: []accounts.TokenHash{token}})
+					r.CommitLines(hubtest.File("a", []byte("secret")))
+					r.Want(200, "ann", "POST "+hubtest.Model+"/super-squash/main", "{}")
+				}
+			})
+			if got := must.Get(slow.Send("reader", request, "")); got.StatusCode != 401 {
+				t.Errorf("it got %d: %s", got.StatusCode, got.Body)
+			}
+		})
 	}
 }

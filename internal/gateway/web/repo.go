@@ -27,13 +27,12 @@ const pageMemory = 16 << 20
 // inRepo finds the repository and revision that the URL names.
 func inRepo(t repos.RepoType, show func(*webPage) error) func(*webPage) error {
 	return func(p *webPage) (err error) {
-		r := p.Request
-		if p.Repo, err = p.auth.Enter(r, &p.Caller, t, p.askedName(), accounts.Read); err != nil {
-			return err
-		}
-		begin := sync.OnceValue(func() error { return memory.Begin(r.Context(), pageMemory) })
-		try := func(resolve resolver) error {
-			if err := p.findRevision(resolve); err != nil {
+		begin := sync.OnceValue(func() error { return memory.Begin(p.Request.Context(), pageMemory) })
+		try := func() (err error) {
+			if p.Repo, err = p.auth.Enter(p.Request, &p.Caller, t, p.askedName(), accounts.Read); err != nil {
+				return err
+			}
+			if err := p.findRevision(); err != nil {
 				p.Rev = "main"
 				return err
 			}
@@ -42,17 +41,17 @@ func inRepo(t repos.RepoType, show func(*webPage) error) func(*webPage) error {
 			}
 			return show(p)
 		}
-		err = try(api.Fresh)
-		if r.Method != http.MethodPost && p.At.ID != (gitobj.Oid{}) && catalog.CodeOf(err) == trees.RevisionNotFound {
-			// The commit has been released since it was looked up. The page then depends on what the revision names now.
-			return try(api.Read)
+		err = try()
+		if p.Request.Method == http.MethodPost || p.At.ID == (gitobj.Oid{}) || catalog.CodeOf(err) != trees.RevisionNotFound {
+			return err
 		}
-		return err
+		// The commit has been released since it was looked up. The page then depends on what the caller may read now.
+		if p.Request, p.Caller, err = p.auth.Authenticate(p.Request); err != nil {
+			return err
+		}
+		return try()
 	}
 }
-
-// resolver looks a revision up.
-type resolver func(api.Lookup, catalog.Query[revisions.Commit]) (revisions.Commit, error)
 
 // askedName is the repository's name in the URL, which may be a former one.
 func (p *webPage) askedName() string {
@@ -65,13 +64,13 @@ const maxRevisionSlashes = 8
 // findRevision splits the rest of the URL into a revision and a path. People write the slash in a branch such as
 // exp/lora without escaping it. So if the first part is not a revision that has the path, the next part is tried as
 // more of the revision's name.
-func (p *webPage) findRevision(resolve resolver) error {
+func (p *webPage) findRevision() error {
 	r := p.Request
 	rev, rest := cmp.Or(r.PathValue("rev"), r.URL.Query().Get("revision"), "main"), r.PathValue("path")
 	var firstErr error
 	p.Rev = ""
 	for range maxRevisionSlashes + 1 {
-		at, err := resolve(p.Lookup, revisions.Resolve{Repo: p.Repo.ID, Rev: rev})
+		at, err := api.Fresh(p.Lookup, revisions.Resolve{Repo: p.Repo.ID, Rev: rev})
 		if err != nil && catalog.CodeOf(err) != trees.RevisionNotFound {
 			return err
 		}

@@ -87,7 +87,7 @@ func (d document) spellOutTags(in []byte) io.Reader {
 		_, unpaired := slices.BinarySearch(open[element], offset)
 		closed := hasEnd[element] && (hasValue || !unpaired)
 		offset += len(raw)
-		alone := kind == html.StartTagToken && !hasValue && !closed
+		alone := kind == html.StartTagToken && !hasValue && !hasEnd[element]
 		if opens && cannotBeMarkup(name, hasAttributes && !hasValue, closed) || name != nil && d.isWord(name, drawings > 0, alone) {
 			raw = html.EscapeString(raw)
 			tokens.NextIsNotRawText()

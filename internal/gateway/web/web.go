@@ -142,16 +142,16 @@ func (s *site) route(show func(*webPage) error) http.HandlerFunc { return s.rout
 func (s *site) routeWithin(formBytes int64, show func(*webPage) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		r.Body = http.MaxBytesReader(w, r.Body, formBytes)
-		r, caller, err := s.auth.Authenticate(r)
-		p := &webPage{site: s, Lookup: api.Lookup{Request: r, Cluster: s.auth.Cluster}, w: w, Caller: caller}
-		if err != nil && api.Explain(err).Status == http.StatusUnauthorized {
-			p.setSession("")
-			err = nil
-		}
-		if err == nil {
-			err = api.Serve(r, func() error { return show(p) })
-		}
-		if err != nil {
+		p := &webPage{site: s, Lookup: api.Lookup{Request: r, Cluster: s.auth.Cluster}, w: w}
+		if err := api.Serve(r, func() (err error) { // A run that is repeated may come a minute later, so each checks the token.
+			if p.Request, p.Caller, err = s.auth.Authenticate(r); err != nil {
+				if api.Explain(err).Status != http.StatusUnauthorized {
+					return err
+				}
+				p.setSession("")
+			}
+			return show(p)
+		}); err != nil {
 			p.fail(err)
 		}
 	}

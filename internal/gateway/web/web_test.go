@@ -156,7 +156,7 @@ func TestCardsAreCleanedAndLinked(t *testing.T) {
 		"[x](y) by <a person>, <img of it>":        "</a> by &lt;a person&gt;, &lt;img of it&gt;",
 		"a <style> b <style>p{}</style>c":          "<p>a &lt;style&gt; b c</p>",
 		"a<style>p{}</style> <style> **b**":        "<p>a &lt;style&gt; <strong>b</strong></p>",
-		"a <font size=2>b</font> <font> c":         "<p>a b &lt;font&gt; c</p>",
+		"<center>a<center> <center>b</center>":     "a b",
 		"a <big><big>b</big></big> <big/>c":        "<p>a b c</p>",
 		"a<STYLE>p{}</Style>b<font size=2>c":       "<p>abc</p>",
 	} {
