@@ -10,6 +10,8 @@ exited 0 in 2 s, and `remove` said that their folders could be deleted. With the
 **Fix.** A silent node that has not been searched since the last gap counts as holding one piece of each lost bundle, which cannot move. With nothing lost it drains as before.
 The tester's suggestion stopped there. But just after a restore nothing counts as lost, since the stagers have not yet shown that their copies are gone. So the node's count is unknown until the first listings are over, which is a bounded wait.
 
+**What failed.** At first that wait also covered silent hosts. A second tester showed that it then never ended while over two thirds of the hosts were away. It now covers only nodes that answer.
+
 **Tests.** `TestASilentHostThatWasNeverSearchedIsNotEmptyWhileABundleIsLost` fails without either half. In the tester's script the drain now fails, and the file comes back with its hosts.
 
 ## Cost

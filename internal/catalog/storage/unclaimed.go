@@ -37,7 +37,13 @@ func IsUnclaimed(v *catalog.View, id uint64) bool {
 // when commands were certainly lost, since they may have recorded it. After a mere power cut that would keep every cut-off upload.
 func IsUnclaimedGeneration(v *catalog.View, gen uint64) bool {
 	loss, _ := lastLoss.Get(v, nil)
-	return IsUnclaimed(v, gen) || gen < loss && loss > ReadBackups(v).GivenUp && cutAttempts.Has(v, catalog.IDKey(gen))
+	return IsUnclaimed(v, gen) || gen < loss && LossAwaitsOperator(v) && cutAttempts.Has(v, catalog.IDKey(gen))
+}
+
+// LossAwaitsOperator reports whether commands were certainly lost, and the operator has not given them up.
+func LossAwaitsOperator(v *catalog.View) bool {
+	loss, _ := lastLoss.Get(v, nil)
+	return loss > ReadBackups(v).GivenUp
 }
 
 // GapAround returns the gap that a number is in.

@@ -72,7 +72,7 @@ func inheritFrom(t *tenure.Tenure, backups BackupReader, id uint64) error {
 }
 
 // Inheriting reports whether some generations are yet to be inherited, so that nobody can tell yet which pieces a
-// draining host must keep. A backup with too few shards left will give none. shardsLeft says how many it has, if that
+// draining node must keep. A backup with too few shards left will give none. shardsLeft says how many it has, if that
 // is known.
 func Inheriting(state storage.Backups, shardsLeft func(id uint64) (shards int, known bool)) bool {
 	return slices.ContainsFunc(state.Kept, func(b storage.Backup) bool {

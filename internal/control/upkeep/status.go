@@ -177,7 +177,7 @@ func (r *Reporter) drains(v *catalog.View, p *fleet.Picture, census *repair.Cens
 	inheriting := recovery.Inheriting(state, func(id uint64) (int, bool) {
 		return r.cfg.Backups.Report().Shards(id, func(host storage.Node) bool { return !p.Node(host.ID).Lost })
 	})
-	listing := slices.ContainsFunc(census.By.Nodes, func(n fleet.Node) bool { return n.Awaited && !storage.IsSearched(v, n.ID) })
+	listing := slices.ContainsFunc(census.By.Nodes, func(n fleet.Node) bool { return n.Up && n.Awaited && !storage.IsSearched(v, n.ID) })
 	for id, listed := range census.Draining {
 		orphans, known := r.chores.Orphans.WantedOn(v, p.Node(id))
 		var unseen int64
@@ -187,9 +187,10 @@ func (r *Reporter) drains(v *catalog.View, p *fleet.Picture, census *repair.Cens
 		var ofBackups backup.Drain
 		if known && p.Node(id).Role == storage.Host {
 			ofBackups, known = r.cfg.Backups.Drain(id, state)
-			known = known && !inheriting
+		} else if state.Unsearched != 0 && storage.LossAwaitsOperator(v) {
+			known = false // a backup that is yet to be found may need a stager's copies
 		}
-		if known {
+		if known && !inheriting {
 			drains[id] = backup.Drain{Left: ofBackups.Left + listed + orphans + unseen, Stuck: ofBackups.Stuck + census.Unmovable[id] + unseen}
 		}
 	}

@@ -132,3 +132,31 @@ func TestASilentHostThatWasNeverSearchedIsNotEmptyWhileABundleIsLost(t *testing.
 		}
 	}
 }
+
+// A backup that lost commands took may need copies that this catalog knows nothing of.
+func TestAfterALossAStagerIsNotEmptyUntilTheHostsHaveNamedTheirBackups(t *testing.T) {
+	for name, c := range map[string]struct {
+		lossy, searched bool
+		left            int64
+	}{
+		"a power cut":  {},
+		"a loss":       {lossy: true, left: -1},
+		"and a search": {lossy: true, searched: true},
+	} {
+		r := upkeeptest.NewRig(t, storage.Shards, 1)
+		must.Get(remote.Do(r.Ctx, r.Cluster, storage.LeaveGap{Era: 1, Lossy: c.lossy}))
+		var gap uint64
+		r.Control.View(func(v *catalog.View) { gap = storage.SearchRound(v) })
+		must.Get(remote.Do(r.Ctx, r.Cluster, storage.NodesSearched{Gap: gap, IDs: []catalog.NodeID{1}}))
+		if c.searched {
+			must.Get(remote.Do(r.Ctx, r.Cluster, storage.AdoptBackups{Gap: gap}))
+		}
+		must.Get(remote.Do(r.Ctx, r.Cluster, storage.DrainNode{Name: "node-1", Draining: true}))
+		must.Do(r.Health.Refresh())
+		r.Hear(0)
+		must.Get(r.Surveyor.Recount(r.Ctx))
+		if left := must.Get(r.Reporter.Describe()).Nodes[0].PiecesLeft; left != c.left {
+			t.Errorf("%s: %d pieces are left, want %d", name, left, c.left)
+		}
+	}
+}
