@@ -1,0 +1,35 @@
+"""Copying a file has its bundle topped up, and three stagers hold the missing shard. The only host that could take it is then lost, which
+leaves 29. Draining one of those stagers fails, although a fourth has room.
+
+Right: the drain ends with 0. --control keeps that host.
+"""
+
+import rig
+
+
+@rig.may_miss
+def scenario(c):
+    stalled = []
+    c.faults["host"] = lambda name, request, *_: rig.LOSE if stalled and request.startswith(b"PUT ") else None
+    c.setup()
+    c.push("admin/m", "a.bin")
+    hosts = c.holders("admin/m", "a.bin")
+
+    def lose(*names):
+        c.kill(*names)
+        for name in names:
+            c.run("remove", "--force", name)
+
+    stalled.append(True)
+    lose(hosts[0])
+    c.python("api.create_commit('admin/m', [CommitOperationCopy('a.bin', 'b.bin')], commit_message='copy')")
+    holders = c.bundles("admin/m", "b.bin")[0].get("held_on")
+    if not holders:
+        return True, "the race was missed: no stager holds a shard"
+    lose(*(h for h in c.names("host") if h not in hosts and not rig.CONTROL))
+    stalled.clear()
+    drain = c.run("drain", holders[0], check=False, timeout=60)
+    return drain.returncode == 0, f"drain exited {drain.returncode}: {drain.out}"
+
+
+rig.main(scenario, hosts=31, stagers=4)
