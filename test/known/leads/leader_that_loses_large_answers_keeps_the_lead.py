@@ -16,13 +16,11 @@ def scenario(c):
     c.python("""
 api.create_repo("admin/m")
 api.create_commit("admin/m", [CommitOperationAdd(f"{i}.txt", b"%d" % i) for i in range(500)], commit_message="many")""")
-    listing = lambda: rig.http(c.endpoint() + "/api/models/admin/m/tree/main", c.token, timeout=15)[0]
-    rig.until("a listing", lambda: listing() == 200)
     faulty.append(rig.until("a leader", c.leader))
     status, end = 0, time.time() + 45
     while status != 200 and time.time() < end:
         time.sleep(1)
-        status = listing()
+        status = rig.http(c.endpoint() + "/api/models/admin/m/tree/main", c.token, timeout=15)[0]
     return status == 200, f"the listing got {status or 'no answer'}; the leader was {faulty[0]}, and is {c.leader()}"
 
 
