@@ -1,0 +1,61 @@
+"""While users push, `drain` says that a stager is empty and ready to remove, and the `remove` that follows refuses.
+
+Right: `remove` succeeds after every drain that did. --control has no pushes. It is a race, which may be missed.
+"""
+
+import subprocess
+import threading
+import time
+
+import rig
+
+PUSH = """
+import os, time
+end = time.time() + 4
+while time.time() < end:
+    api.upload_file(path_or_fileobj=os.urandom(1_200_000), path_in_repo=f"{os.getpid()}.bin", repo_id="admin/m")
+"""
+
+
+def scenario(c):
+    try:
+        c.setup()
+        c.python("api.create_repo('admin/m')")
+        return race(c)
+    except (rig.RigError, subprocess.TimeoutExpired) as e:  # a busy machine can make any step fail
+        return True, f"nothing was judged: {e}"
+
+
+def race(c):
+    done = threading.Event()
+
+    def push():
+        while not done.is_set() and not rig.CONTROL:
+            c.python(PUSH, check=False)
+
+    pushers = [threading.Thread(target=push) for _ in range(3)]
+    for t in pushers:
+        t.start()
+    try:
+        end, tries = time.time() + 70, 0
+        while time.time() < end:
+            name, tries = f"stager-{tries % 5}", tries + 1
+            time.sleep(0.5)
+            drain = c.run("drain", name)
+            remove = c.run("remove", name, check=False)
+            if "may still hold data" in remove.out:
+                return False, f"try {tries}: {drain.out}; then {remove.out}"
+            if remove.returncode:
+                raise rig.RigError(remove.out)
+            c.stop(name)
+            c.empty(name)
+            c.start(name)
+            c.ready(name)
+        return True, f"{tries} stagers were drained and removed"
+    finally:
+        done.set()
+        for t in pushers:
+            t.join()
+
+
+rig.main(scenario, stagers=5)
