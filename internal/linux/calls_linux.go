@@ -25,6 +25,15 @@ func TotalMemory() int64 {
 	return int64(info.Totalram) * int64(info.Unit)
 }
 
+// BytesReceived is how many bytes have reached a TCP socket, whether or not they have been read.
+func BytesReceived(fd int) (uint64, error) {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0, err
+	}
+	return info.Bytes_received, nil
+}
+
 // MemoryFile opens a new file that exists only in memory.
 func MemoryFile(name string) (fd int, _ error) { return unix.MemfdCreate(name, unix.MFD_CLOEXEC) }
 

@@ -13,6 +13,7 @@ import (
 const PollPeerClosed, CloseOnExec, SocketPriority, HugePages, NoHugePages, PopulateWrite = 0, 0, 0, 0, 0, 0
 
 func TotalMemory() int64                   { panic(Require()) }
+func BytesReceived(int) (uint64, error)    { return 0, Require() }
 func MemoryFile(string) (int, error)       { return -1, Require() }
 func PunchHole(int, int64, int64) error    { return Require() }
 func Allocate(int, int64) error            { return Require() }

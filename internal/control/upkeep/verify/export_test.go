@@ -10,6 +10,7 @@ import (
 	"granary/internal/control/upkeep/dispatch"
 	"granary/internal/control/upkeep/fleet"
 	"granary/internal/piece"
+	"granary/internal/rpc"
 )
 
 // These give the tests in package verify_test access to internals. Those tests need package upkeeptest, which imports this one.
@@ -31,3 +32,7 @@ func Judge(p *fleet.Picture, g *storage.Generation, r leaderapi.Result) (readabl
 }
 
 func (x *Inventory) SetLeastGrace(d time.Duration) { x.leastGrace = d }
+
+func (m *Marker) ReadWhole(ctx context.Context, host rpc.Peer, at storage.Location, size int64) error {
+	return m.readWhole(ctx, host, at, size)
+}

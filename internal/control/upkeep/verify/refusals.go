@@ -141,6 +141,8 @@ func (m *Marker) readWhole(ctx context.Context, host rpc.Peer, at storage.Locati
 	defer cancel()
 	ctx, stop := piece.UntilSilent(ctx, stoppedAfter)
 	defer stop()
+	ctx, unwatch := piece.WatchSocket(ctx)
+	defer unwatch()
 	body, err := m.tenure.Stores.Get(ctx, host, piece.NameAt(at), 0, size)
 	if err == nil {
 		defer body.Close()

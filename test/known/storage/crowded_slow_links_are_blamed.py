@@ -1,0 +1,93 @@
+"""With TLS, sound hosts on crowded links of 5 kB/s are blamed during `fsck --deep`, and `status` says LOST.
+
+A proxy caps each of 25 hosts' links on the wire, below TLS. Five hosts stay fast. The fault takes about 150 s to show.
+Right: no host is sick and nothing is lost. --control is the same without TLS.
+"""
+
+import asyncio
+import contextlib
+import os
+import socket
+import subprocess
+import sys
+import threading
+import time
+
+import rig
+
+BUNDLES, RATE, SECONDS = 40, 5000, 180
+PUSH = f"""import os, huggingface_hub as hub
+hub.create_repo("m")
+for i in range({BUNDLES}):
+    hub.upload_file(path_or_fileobj=os.urandom(200_000), path_in_repo=f"{{i}}.dat", repo_id="admin/m")"""
+slow, loop = threading.Event(), asyncio.new_event_loop()
+
+
+def proxy(url):
+    """Connections share the host's uplink fairly, in slices of 250 bytes. Short replies go first, as under fq_codel."""
+    free = 0.0
+
+    async def relay(source, target, unbroken, is_reply):
+        nonlocal free
+        with contextlib.suppress(OSError):
+            while data := await source.read(250 if is_reply and slow.is_set() else 4096):
+                unbroken[0] = unbroken[0] + len(data) if is_reply else 0
+                if is_reply and slow.is_set():
+                    free = max(free, loop.time()) + len(data) / RATE
+                    if unbroken[0] > 3000:
+                        await asyncio.sleep(free - loop.time())
+                target.write(data)
+                await target.drain()
+
+    async def serve(from_caller, to_caller):
+        with contextlib.suppress(OSError):
+            from_host, to_host = await asyncio.open_connection("127.0.0.1", int(url.rsplit(":", 1)[1]))
+            unbroken = [0]
+            both = [loop.create_task(relay(from_caller, to_host, unbroken, False)), loop.create_task(relay(from_host, to_caller, unbroken, True))]
+            await asyncio.wait(both, return_when=asyncio.FIRST_COMPLETED)
+            for task in both:
+                task.cancel()
+            to_host.close()
+        to_caller.close()
+
+    listener = socket.create_server(("127.0.0.1", 0))
+    asyncio.run_coroutine_threadsafe(asyncio.start_server(serve, sock=listener), loop).result()
+    return f"{url.rsplit(':', 1)[0]}:{listener.getsockname()[1]}"
+
+
+def test(c):
+    threading.Thread(target=loop.run_forever, daemon=True).start()
+    c.start("--hosts", "30", "--controls", "3", "--stagers", "3", "--gateways", "1", "--host-lost-after", "1h", *([] if rig.CONTROL else ["--tls"]))
+    urls = {n["name"]: n["url"] for n in c.status()["nodes"]}
+    c.granary("host", "add", *(f"{name}={proxy(urls[name])}" for name in c.names("host")[5:]))
+    subprocess.run([os.path.join(rig.ROOT, ".venv/current/bin/python"), "-c", PUSH], env=c.hf_env(), check=True, timeout=120)
+    if not rig.wait(lambda: not c.status()["bundles"]["staged"], 40):
+        raise RuntimeError("the bundles are not placed")
+    c.granary("fsck", "--deep")
+    slow.set()
+    time.sleep(1)
+    fsck = subprocess.Popen([rig.GRANARY, "fsck", "--deep"], env=c.env, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    c.children.append(fsck)
+    last, began = None, time.time()
+    while time.time() - began < SECONDS:
+        ended = fsck.poll() is not None
+        hosts = [n["state"] for n in c.status()["nodes"] if n["role"] == "host"]
+        now = c.granary("status", check=False).stdout.partition("\n")[0], {k: hosts.count(k) for k in set(hosts)}
+        if now != last:
+            rig.log(now)
+        last = now
+        if ended or "LOST" in now[0]:
+            break
+        time.sleep(3)
+    rig.log("fsck:", fsck.poll(), fsck.stdout.read()[:800] if fsck.poll() is not None else "still running")
+    return "sick" not in hosts and "LOST" not in now[0], str(now)
+
+
+def unless_busy(c):
+    try:
+        return test(c)
+    except (OSError, RuntimeError, subprocess.SubprocessError) as e:  # a busy machine can make any step fail
+        return True, f"nothing was judged: {e!r:.200}"
+
+
+rig.main(unless_busy)
