@@ -4,7 +4,6 @@ One is squashed and closed, and the squash is undone first. With --control the c
 """
 
 import os
-import subprocess
 import time
 
 import rig
@@ -48,11 +47,4 @@ def test(c):
     return "the owner's push fitted"
 
 
-def unless_busy(c):
-    try:
-        return test(c)
-    except (OSError, RuntimeError, subprocess.TimeoutExpired) as e:  # a busy machine can make any step fail
-        return f"nothing was judged: {e!r:.200}"
-
-
-rig.run(unless_busy)
+rig.run(test)

@@ -3,7 +3,6 @@
 Right: `remove` succeeds after every drain that did. --control has no pushes. It is a race, which may be missed.
 """
 
-import subprocess
 import threading
 import time
 
@@ -17,16 +16,10 @@ while time.time() < end:
 """
 
 
+@rig.may_miss
 def scenario(c):
-    try:
-        c.setup()
-        c.python("api.create_repo('admin/m')")
-        return race(c)
-    except (rig.RigError, subprocess.TimeoutExpired) as e:  # a busy machine can make any step fail
-        return True, f"nothing was judged: {e}"
-
-
-def race(c):
+    c.setup()
+    c.python("api.create_repo('admin/m')")
     done = threading.Event()
 
     def push():

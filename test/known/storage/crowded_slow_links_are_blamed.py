@@ -61,7 +61,7 @@ def test(c):
     c.granary("host", "add", *(f"{name}={proxy(urls[name])}" for name in c.names("host")[5:]))
     subprocess.run([os.path.join(rig.ROOT, ".venv/current/bin/python"), "-c", PUSH], env=c.hf_env(), check=True, timeout=120)
     if not rig.wait(lambda: not c.status()["bundles"]["staged"], 40):
-        raise RuntimeError("the bundles are not placed")
+        return True, "the race was missed: the bundles were not placed in time"
     c.granary("fsck", "--deep")
     slow.set()
     time.sleep(1)
@@ -85,8 +85,8 @@ def test(c):
 def unless_busy(c):
     try:
         return test(c)
-    except (OSError, RuntimeError, subprocess.SubprocessError) as e:  # a busy machine can make any step fail
-        return True, f"nothing was judged: {e!r:.200}"
+    except subprocess.TimeoutExpired as e:
+        return True, f"the race was missed: {e!r:.200}"
 
 
 rig.main(unless_busy)
