@@ -1,0 +1,23 @@
+"""The catalog is restored while most hosts are off. The drain of one of those then neither ends nor fails.
+
+Right: it fails, and says that too few hosts answer. --control has all but that one host on, and its drain ends.
+"""
+
+import rig
+
+
+@rig.may_miss
+def scenario(c):
+    c.setup()
+    controls, hosts = c.names("control"), c.names("host")
+    c.backup()
+    c.kill(*controls, *hosts[31 if rig.CONTROL else 15 :])
+    c.empty(*controls)
+    c.run("control", "restore", "--dir", c.dir("control-0"), "--hosts", c.peer(hosts[0]))
+    c.start(*controls)
+    c.ready(*controls)
+    drain = c.run("drain", hosts[-1], check=False, timeout=45)
+    return drain.returncode != 124, "drain: " + drain.out
+
+
+rig.main(scenario, hosts=32)
