@@ -1,6 +1,6 @@
-# After a restore, a drain waits without saying why while most hosts are away
+# After a restore, a drain neither ends nor fails while most hosts are away
 
-**Found by** a tester, which is a model. **It is still open,** and no fix was tried. Nothing is lost.
+**Found by** a tester, which is a model. **It is still open,** though `status` now says why. Nothing is lost.
 
 **How it showed.** After a restore, 19 of 61 hosts answered. The drain of silent hosts was still waiting after 60 s.
 

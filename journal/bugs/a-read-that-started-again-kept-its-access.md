@@ -11,6 +11,9 @@ Those two were shown only in tests: on a cluster the tester could not make them 
 
 **Tests.** `TestAReadThatStartsAgainIsRefusedIfItsAccessHasEnded`, `TestAPageThatStartsAgainIsRefusedIfItsAccessHasEnded` and `TestAPageThatIsRunAgainForMemoryChecksItsTokenAgain` each fail without it. The tester's script passes.
 
+**Left.** A second tester, also a model, showed that a read which only waits can list branches, discussions and comments that were made during the wait: `test/known/leads/waiting_read_outlasts_its_access.py`.
+No file's bytes were shown, since the commit is looked up first. No fix was tried: it would put a new check into every lookup that may wait, too late to test it.
+
 ## Cost
 
 One more round trip to the leader for a request that starts again. Others do what they did.

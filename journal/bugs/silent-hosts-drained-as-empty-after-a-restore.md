@@ -11,6 +11,7 @@ exited 0 in 2 s, and `remove` said that their folders could be deleted. With the
 The tester's suggestion stopped there. But just after a restore nothing counts as lost, since the stagers have not yet shown that their copies are gone. So the node's count is unknown until the first listings are over, which is a bounded wait.
 
 **What failed.** At first that wait also covered silent hosts. A second tester showed that it then never ended while over two thirds of the hosts were away. It now covers only nodes that answer.
+That tester's drain still waits, but [for the search for backups](a-drain-waits-after-a-restore.md), which the next fix added for stagers.
 
 **Tests.** `TestASilentHostThatWasNeverSearchedIsNotEmptyWhileABundleIsLost` fails without either half. In the tester's script the drain now fails, and the file comes back with its hosts.
 

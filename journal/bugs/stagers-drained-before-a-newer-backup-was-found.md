@@ -10,8 +10,11 @@
 
 **Tests.** `TestAfterALossAStagerIsNotEmptyUntilTheHostsHaveNamedTheirBackups` covers the search. The wait for inheriting has no test of its own for stagers. In the tester's script the drain now waits.
 
-**Not tried.** Pieces of lost commits that no backup lists hold up no drain, though the original control folders would need them.
+**Left.** A second tester, also a model, took the newer backup while 30 of 60 hosts were off, and restored while the other 30 were. The search then misses it, and the stagers still drain as empty:
+`test/known/leads/drain_after_a_missed_backup.py`. Pieces of lost commits that no known backup lists hold up no drain. No fix was tried. To count them would hold up every stager's drain
+until `give-up`, and a new leader does not have that count until its next listing.
 
 ## Cost
 
-After a restore, a stager cannot be drained until half of the hosts, or 30, have answered. `granary control give-up` ends that wait.
+After a restore, a stager cannot be drained until half of the hosts, or 30, have answered, or `granary control give-up` has been run. Nor can it while a newer backup is known but unread, which `give-up` does not change.
+`status` names [these waits](a-drain-waits-after-a-restore.md).

@@ -67,7 +67,11 @@ func (r *Reporter) Describe() (leaderapi.Status, error) {
 		describeCatalog(v, census, &out)
 		out.Backups = r.cfg.Backups.Health(v, p.AnswersWithSameDisk)
 		out.Warnings = append(out.Warnings, recovery.Warnings(v, p, census.Lost > 0)...)
-		drains = r.drains(v, p, census)
+		var awaitBackups bool
+		if drains, awaitBackups = r.drains(v, p, census); awaitBackups {
+			out.Warnings = append(out.Warnings, "Some drains wait until half of the hosts, or 30, have said which backups they have, "+
+				"and any backup that this catalog had lost has been read. If hosts are away, bring them back.")
+		}
 	}); err != nil {
 		return out, err
 	}
@@ -168,11 +172,11 @@ func roomOf(n leaderapi.NodeStatus) int64 {
 }
 
 // drains says what each draining node still has that may be needed: listed pieces, shards of backups, and orphans
-// that wait to be adopted. It leaves out a node for which one of these is not known yet.
+// that wait to be adopted. It leaves out a node for which one of these is not known yet, and says whether backups are why.
 //
 // A silent node that has not been searched for orphans may have a piece of each lost bundle. Which bundles are lost is
 // known only once the nodes that answer have been listed.
-func (r *Reporter) drains(v *catalog.View, p *fleet.Picture, census *repair.Census) map[catalog.NodeID]backup.Drain {
+func (r *Reporter) drains(v *catalog.View, p *fleet.Picture, census *repair.Census) (_ map[catalog.NodeID]backup.Drain, awaitBackups bool) {
 	drains, state := map[catalog.NodeID]backup.Drain{}, storage.ReadBackups(v)
 	inheriting := recovery.Inheriting(state, func(id uint64) (int, bool) {
 		return r.cfg.Backups.Report().Shards(id, func(host storage.Node) bool { return !p.Node(host.ID).Lost })
@@ -194,7 +198,7 @@ func (r *Reporter) drains(v *catalog.View, p *fleet.Picture, census *repair.Cens
 			drains[id] = backup.Drain{Left: ofBackups.Left + listed + orphans + unseen, Stuck: ofBackups.Stuck + census.Unmovable[id] + unseen}
 		}
 	}
-	return drains
+	return drains, len(drains) < len(census.Draining) && (state.Unsearched != 0 || inheriting)
 }
 
 // warnings says what puts bundles at risk, and what keeps placement or repair from going on.

@@ -1,6 +1,6 @@
 """The catalog is restored while most hosts are off. The drain of one of those then neither ends nor fails.
 
-Right: it fails, and says that too few hosts answer. --control has all but that one host on, and its drain ends.
+Right: the command fails, and says that too few hosts answer. --control has all but that one host on, and its drain ends.
 """
 
 import rig

@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"strings"
 	"testing"
 
 	"granary/internal/catalog"
@@ -155,8 +156,9 @@ func TestAfterALossAStagerIsNotEmptyUntilTheHostsHaveNamedTheirBackups(t *testin
 		must.Do(r.Health.Refresh())
 		r.Hear(0)
 		must.Get(r.Surveyor.Recount(r.Ctx))
-		if left := must.Get(r.Reporter.Describe()).Nodes[0].PiecesLeft; left != c.left {
-			t.Errorf("%s: %d pieces are left, want %d", name, left, c.left)
+		st := must.Get(r.Reporter.Describe())
+		if explained := strings.Contains(strings.Join(st.Warnings, " "), "drains wait"); st.Nodes[0].PiecesLeft != c.left || explained != (c.left < 0) {
+			t.Errorf("%s: %d pieces are left, want %d; the warnings are %q", name, st.Nodes[0].PiecesLeft, c.left, st.Warnings)
 		}
 	}
 }
