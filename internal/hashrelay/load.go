@@ -152,20 +152,22 @@ func (l *loading) loadTables(ctx context.Context) ([]bundle.Table, error) {
 // isLent reports whether the job is to read a bundle from this node's memory.
 func (l *loading) isLent(ref bundle.Ref) bool { return l.job.OnlyIfLent && ref == l.job.Refs[0] }
 
-func (w *Worker) table(ctx context.Context, ref bundle.Ref) (t bundle.Table, err error) {
-	t, ok := w.tables.Get(ref)
+func (l *loading) table(ctx context.Context, ref bundle.Ref) (t bundle.Table, err error) {
+	t, ok := l.tables.Get(ref)
 	if ok {
 		return t, nil
 	}
-	if w.shelf != nil {
-		t = w.shelf.Table(ref)
+	if l.shelf != nil {
+		t = l.shelf.Table(ref)
 	}
 	if t == nil {
-		if t, err = w.bundles.Table(ctx, ref); err != nil {
+		ctx, end := l.reads.watch(ctx, l.job)
+		defer end()
+		if t, err = l.bundles.Table(ctx, ref); err != nil {
 			return nil, err
 		}
 	}
-	w.tables.Add(ref, t)
+	l.tables.Add(ref, t)
 	return t, nil
 }
 
@@ -244,6 +246,8 @@ func (l *loading) fetchAll(ctx context.Context) error {
 		return err
 	}
 	defer l.fleet.Release(l.owner, shares)
+	ctx, end := l.reads.watch(ctx, l.job)
+	defer end()
 	return parallel.For(ctx, len(far), maxLegBundles, func(ctx context.Context, i int) error {
 		f := far[i]
 		if err := l.bundles.Read(ctx, f.ref, f.table, f.off, [][]byte{f.data}, nil); err != nil {

@@ -32,6 +32,9 @@ const (
 	beatEvery = 200 * time.Millisecond
 	// It also beats for this long while it is loading the leg, since another node would wait for the same leader and hosts.
 	loadPatience = 5 * time.Second
+	// A leg that waits for stalled reads gets at most one beat in this time. That is rare enough for the gateway to start a
+	// spare, and often enough for it not to give the leg up.
+	stalledBeatEvery = giveUpAfter / 3
 )
 
 type reply struct {
@@ -68,11 +71,13 @@ func (w *Worker) serveLeg(rw http.ResponseWriter, r *http.Request) {
 
 	tick := time.NewTicker(beatEvery)
 	defer tick.Stop()
-	for beaten, began := w.progress.Load(), time.Now(); ; {
+	for beaten, beatenAt, began := w.progress.Load(), time.Now(), time.Now(); ; {
 		select {
 		case <-tick.C:
-			if now := w.progress.Load(); now-beaten >= beatBytes || !j.loaded.Load() && time.Since(began) < loadPatience {
-				beaten = now
+			now := w.progress.Load()
+			busy := now-beaten >= beatBytes && (time.Since(beatenAt) >= stalledBeatEvery || !w.reads.holdUp(j))
+			if busy || !j.loaded.Load() && time.Since(began) < loadPatience {
+				beaten, beatenAt = now, time.Now()
 				_ = out.Encode(reply{}) // a caller who has left ends the request's context
 				_ = http.NewResponseController(rw).Flush()
 			}

@@ -26,6 +26,7 @@ type Worker struct {
 	roster  func() *remote.Roster
 	loans   loans
 	claims  claims
+	reads   reads
 
 	tables              *lru.Cache[bundle.Ref, bundle.Table]
 	tableRoom, bodyRoom allowance
