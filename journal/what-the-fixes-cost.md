@@ -44,6 +44,15 @@ And up to aacbaabd, though the slowest calm push is on the whole a little longer
 | Rough, median | 0.94, 0.89, 1.01 | 0.98, 0.89, 0.89 |
 | Rough, slowest | 2.16, 1.87, 2.97 | 1.95, 1.82, 1.74 |
 
+And with all of them, at 8273da28. In the first three of these six runs, the machine's cores waited about two minutes in all for their host:
+
+| | Fourth release | Fixed |
+|---|---|---|
+| Calm, median push | 0.94, 0.90, 0.85 | 0.97, 0.77, 0.81 |
+| Calm, slowest | 1.51, 1.55, 1.34 | 1.55, 1.22, 1.27 |
+| Rough, median | 0.98, 0.96, 0.84 | 1.02, 0.80, 0.80 |
+| Rough, slowest | 1.84, 1.82, 1.85 | 2.20, 1.89, 1.81 |
+
 The runs at 7dc4d906 also timed single operations by release 2.9 of the stock client, on a cluster from `granary up`:
 
 | | Fourth release | Fixed |
