@@ -286,6 +286,9 @@ func (w lastWalk) judge(branch string, h *history) {
 			continue
 		}
 		w.keep(u.own.to)
+		for _, root := range u.copies {
+			w.keep(root)
+		}
 		if u.fresh == 0 {
 			continue
 		}

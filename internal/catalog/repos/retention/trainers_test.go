@@ -180,3 +180,22 @@ func TestSteadyTrainersGiveTheirSpaceBack(t *testing.T) {
 		})
 	}
 }
+
+// The last piece has only a shard that the branch has already, so it brings no new file, like the commit after it.
+func TestACheckpointThatEndsWithAFrozenShardKeepsItsLog(t *testing.T) {
+	w := newTrained(t, 1)
+	file := func(path string, seed uint64) trainer.File { return trainer.File{Path: path, Seed: seed, Size: 1000} }
+	log := file("events.out.tfevents.0", 1)
+	for _, files := range [][]trainer.File{
+		{file("a_0.pt", 2), file("frozen_0.pt", 3)},
+		{file("a_100.pt", 4)},
+		{log},
+		{file("frozen_100.pt", 3)},
+		{file(log.Path, 5), file("index.json", 6)},
+	} {
+		w.commit("main", trainer.Commit{Summary: "Upload", Add: files})
+	}
+	if w.isRemoved(log) {
+		t.Error("the commit that completed the last checkpoint cannot be downloaded")
+	}
+}

@@ -39,6 +39,9 @@ type upload struct {
 	siblingLost int64
 
 	tree treeSize // after it
+	// copies has its trees after commits that wrote large files but no new one. Such a commit may complete a checkpoint, with a
+	// shard that never changes, and still be followed by more of the same upload.
+	copies []trees.PageID
 }
 
 // treeSize measures a branch, apart from the files that are aside.
@@ -75,6 +78,9 @@ type presence struct {
 func (h *history) clone() *history {
 	c := *h
 	c.uploads, c.large = slices.Clone(h.uploads), maps.Clone(h.large)
+	for i, u := range c.uploads {
+		c.uploads[i].copies = slices.Clip(u.copies)
+	}
 	return &c
 }
 
@@ -102,6 +108,10 @@ func (h *history) add(c revisions.Commit, changes []trees.Difference, tagged boo
 	if written > 0 {
 		h.continueOrBegin(c.Summary, fresh, len(copied))
 		h.extend(c, fresh, written)
+		if len(fresh) == 0 && slices.ContainsFunc(changes, func(d trees.Difference) bool { return d.New.Kind == trees.Large }) {
+			u := &h.uploads[len(h.uploads)-1]
+			u.copies = append(u.copies, c.Root)
+		}
 	}
 	h.root = c.Root
 	if !tagged || h.asTagged {
