@@ -62,6 +62,8 @@ type try struct {
 	heard  atomic.Bool // a beat has come since the last tick
 	silent time.Duration
 	late   bool // it has been given a spare
+	// standsIn says that it is this gateway's own try in place of a slow keeper. It may be waiting for hosts that the keeper would not need.
+	standsIn bool
 
 	state State
 	err   error
@@ -127,7 +129,7 @@ func (r *race) start(ctx context.Context, node remote.Member, o order) {
 		r.asked = append(r.asked, node)
 	}
 	own, cancel := context.WithCancel(ctx)
-	t := &try{node: node, began: time.Now(), cancel: cancel}
+	t := &try{node: node, began: time.Now(), cancel: cancel, standsIn: r.isSelf(node) && o.KeeperIsSlow}
 	r.running = append(r.running, t)
 	r.trying.Go(func() {
 		defer cancel()
@@ -175,6 +177,8 @@ func (r *race) Judge() error {
 		case t.silent > giveUpAfter:
 			t.cancel()
 		case t.late:
+		case t.standsIn && r.from.isKnown() && time.Since(t.began) > leastShun:
+			t.late = true
 		case t.silent > silentFor:
 			t.late = true
 			r.shun(t.node, true)

@@ -29,8 +29,13 @@ All other legs beat as before. The messages have not changed.
 | All stagers and the gateway cut off from the hosts, and one edit with no kept copy: other pushes, which have kept copies | no pause | one pause of about 6 s |
 
 **Cost.** A busy stager whose read stalls is now shunned, as an idle one always was. Its other legs go to stand-ins for 5 s or more, and those read from the hosts.
-If no node can reach the hosts, pushes that have kept copies wait until they come back to their keeper, as in the last row. By the code, a leg that finds every stager shunned
-at once goes to the gateway's own worker, and waits for the hosts. We did not see that happen.
+If no node can reach the hosts, pushes that have kept copies wait until they come back to their keeper, as in the last row.
+
+**What failed.** A leg that finds every stager shunned goes to the gateway's own worker, which skips the kept copy and was never given a spare. We had not seen that happen, but a second tester, also a model, did.
+While all hosts were frozen, 11 of 26 jobs with kept copies waited until they were back, against 3 before the fix. Such a try now gets a spare after 5 s, when the keeper may be asked again.
+None of 21 jobs then waited, and the slowest push took 8 s. An outage now starts about 36 spares in place of 17.
+
+**Left.** [A read of the stager's own disk](a-hung-kept-copy-holds-up-a-push.md) is not watched.
 
 **Test.** `TestABusyWorkerGetsASpareOnlyForLegsThatAwaitStalledReads` in `internal/hashrelay`, on a simulated clock. It registers its reads itself, so only the runs above
-show that `load.go` registers the real ones.
+show that `load.go` registers the real ones. `TestAGatewayThatStandsInForASlowKeeperGetsASpareOnceThatMayBeAskedAgain` covers the second rule.
