@@ -39,7 +39,7 @@ def test(c):
     def is_kept_by_stager_0(repo):
         rig.wait(lambda: not c.status()["bundles"]["staged"], 30)
         time.sleep(1)
-        return os.path.exists(os.path.join(c.folder("stager-0"), "kept", "%016x" % c.inspect("admin/" + repo, "m.bin")[0]["generation"]))
+        return os.path.exists(os.path.join(c.folder("stager-0"), "kept", "{:016x}".format(c.inspect("admin/" + repo, "m.bin")[0]["generation"])))
 
     def find_seed(name, first, size):
         for seed in range(first, first + 15):
@@ -51,7 +51,7 @@ def test(c):
     warm = find_seed(lambda _: "busy", 100, 20 << 20)
     if None in (cold, warm):
         return True, "the race was missed: stager-0 keeps none of the files"
-    disk, bad = c.disks["stager-0"], "kept/%016x" % c.inspect(f"admin/cold{cold}", "m.bin")[0]["generation"]
+    disk, bad = c.disks["stager-0"], "kept/{:016x}".format(c.inspect(f"admin/cold{cold}", "m.bin")[0]["generation"])
     disk.before_read = lambda path: path.endswith(bad) and disk.ended.wait()
     if not rig.CONTROL:
         c.children.append(subprocess.Popen([os.path.join(rig.ROOT, ".venv/current/bin/python"), "-c", BUSY, str(warm)], env=c.hf_env()))
