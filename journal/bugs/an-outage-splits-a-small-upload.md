@@ -8,7 +8,7 @@
 
 **Tests.** None. The tester's script needs over 5 minutes, and did not run to its end. The evidence is that record and the client's source.
 
-**Not tried.** Whether retention takes such a first part for a whole checkpoint.
+Another tester paused an `hf upload` for 302 s, so that it committed one file, and killed it before the second part. Under `--last 1` the last whole checkpoint stayed.
 
 ## Cost
 

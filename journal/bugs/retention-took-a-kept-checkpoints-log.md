@@ -11,10 +11,12 @@ A run of such commits is one upload, and only the tree at its end was kept.
 
 **Fix.** An upload that is kept also keeps its tree after each commit that wrote a large file but no new one. What counts as a checkpoint has not changed, so the rule can only keep more.
 
-**Left.** If a checkpoint's last commit has only regular files, and the next has a log beside another regular file, the earlier log can still go. To keep every such tree could keep every version of a log for good.
+**Left.** A tester, which is a model, showed the bug and the fix with the stock client, and two cases that stay open. If a checkpoint's last commit has only regular files, and the next has a log beside another regular file,
+the earlier log still goes. So it does if the next commit copies the weights and has a newer log, which looks like Trainer's second commit. `test/known/leads/retention_takes_a_log_*.py` show them.
+No fix was tried. To keep the tree of every commit could keep every version of a log for good.
 
 **Tests.** `TestACheckpointThatEndsWithAFrozenShardKeepsItsLog` fails without it. The soak's job then lost nothing when played back, nor did 2,500 other made-up jobs, checked for every file of their last checkpoints' commits.
 
 ## Cost
 
-A few more versions of a log stay, for as long as their checkpoints do.
+One more version of a log stays for each commit that copies a large file, for as long as its upload does. If an upload's first part has only an unchanged shard, one more version of the weights stays.
