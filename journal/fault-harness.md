@@ -266,3 +266,22 @@ At that load the longest visit took 16 s. Four planted bugs were each caught by 
 
 It has no user who hogs uploads, and no leader whose reads alone hang, since so small a catalog is read from memory.
 It does not check whom the hub blames while a stager is cut from the hosts.
+
+## The last runs of version 5
+
+All shared one machine with testers, at load averages of up to 650.
+
+| Commit | Run | Result |
+|---|---|---|
+| `853ba681` | Soak 722546 to 722550 | **Stopped after 68 minutes, with 50 of 125 storms done.** Five runs with a restore had passed, and three clusters had no violation so far. On 722550, [retention took a log](bugs/retention-took-a-kept-checkpoints-log.md). That seed was not run again. An earlier start was stopped after 8 minutes, because it saturated the disk |
+| `1c8feb92` | The soaks of failing disks and of half-working nodes | Passed, with 57 and 26 faults. The longest wait was 52 s, with a stager cut from the hosts |
+| `8dcecd63` | `make planted` | **Failed, with 31 of 34.** The other three follow |
+| `3e757619` | The old copy in an outage | Caught after 16 faults, once its edit was mended. A later fix had turned the old edit into a refusal, which was reported, but as promise 2 |
+| `3e757619` | The wait for a hung cache disk | Caught in its third ailment. In the whole run it had been missed in six, so catching it is a matter of chance |
+| `3e757619` | A confirmation that is reused for 20 ms | **Failed again.** The bug gives a stale 404 to an upload while the run is being set up. That ends the run with an error, but the checker does not judge uploads, so it names no promise |
+
+A tester, which is a model, also recorded 91,751 requests on `3e757619`, beside 364 steps of faults that included failing disks and power cuts. Its own checker found no loss and no wrong bytes.
+The stock client twice kept its old copy while nothing answered, which is a known issue. That checker would miss a file that retention took too early from an old commit.
+
+Of the 137 scripts that showed bugs in the fourth release, 130 passed on `8920712d`. Five show known issues, and the setup of `outsider_undoes_purge` is now refused.
+`retention_memory` measured 1.6 against its limit of 1.5. Run alone, it measured 1.3, as it did on `853ba681`.
