@@ -55,8 +55,10 @@ const (
 	V3 Version = 3
 	// V4 is the version of the fourth release.
 	V4 Version = 4
-	// V5 has not been released yet.
+	// V5 is the version of the fifth release.
 	V5 Version = 5
+	// V6 has not been released yet.
+	V6 Version = 6
 
 	// Floor is the lowest version at which this release serves users and does background work.
 	Floor Version = rpc.Floor
