@@ -109,7 +109,7 @@ func (d dataFlags) checkpoint(rng *rand.Rand) *checkpoint.Checkpoint {
 type versionFlags struct {
 	Data    dataFlags         `embed:""`
 	Version int               `help:"How many changes to apply to the first version."`
-	Change  checkpoint.Change `default:"tensors" enum:"tensors,rows,layout,everything,fork,trained" help:"The kind of each change: ${enum}."`
+	Change  checkpoint.Change `default:"tensors" enum:"tensors,rows,layout,everything,fork,small-step,step,trained,tuned,dense" help:"The kind of each change: ${enum}."`
 }
 
 func (v versionFlags) checkpoint(out *figures) *checkpoint.Checkpoint {

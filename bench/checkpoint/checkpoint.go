@@ -22,11 +22,17 @@ const (
 	Layout     Change = "layout"     // the same tensors are dealt into the files differently
 	Everything Change = "everything" // no byte of weights stays
 	Fork       Change = "fork"       // as Tensors, and every file's header changes too
-	Trained    Change = "trained"    // every weight takes five steps of training, which change few bytes but every chunk
+
+	// Training moves every weight, and so changes every chunk, but rounding hides most of the moves.
+	SmallStep Change = "small-step" // 1.2% of the weights change, as in a step of reinforcement learning
+	Step      Change = "step"       // 2%, likewise
+	Trained   Change = "trained"    // 5%, as in five steps of fine-tuning
+	Tuned     Change = "tuned"      // 22%, as in a hundred
+	Dense     Change = "dense"      // 72%, as in pre-training
 )
 
 // Changes lists the kinds of change.
-var Changes = []Change{Tensors, Rows, Layout, Everything, Fork, Trained}
+var Changes = []Change{Tensors, Rows, Layout, Everything, Fork, SmallStep, Step, Trained, Tuned, Dense}
 
 const (
 	maxTensor = 8 << 20 // mean tensor size, where files are large enough for 20 of them
@@ -50,7 +56,7 @@ type tensor struct {
 	name         string
 	rows, rowLen int64
 	key          uint64
-	steps        int              // of training, since the weights were drawn
+	walk         walk             // since the weights were drawn
 	edits        map[int64]uint64 // rows that have a key of their own
 }
 
@@ -108,10 +114,10 @@ func (c *Checkpoint) Next(change Change) *Checkpoint {
 	}
 	n := len(c.tensors)
 	switch change {
-	case Trained:
+	case SmallStep, Step, Trained, Tuned, Dense:
 		for i, old := range c.tensors {
 			t := *old
-			t.steps += stepsApart
+			t.walk = t.walk.after(trainings[change])
 			next.tensors[i] = &t
 			next.Changed += t.size()
 		}
@@ -166,7 +172,7 @@ func (c *Checkpoint) Weights() (n int64) {
 func (c *Checkpoint) replace(rng *rand.Rand, which []int) {
 	for _, i := range which {
 		t := *c.tensors[i]
-		t.key, t.steps, t.edits = rng.Uint64(), 0, nil
+		t.key, t.walk, t.edits = rng.Uint64(), walk{}, nil
 		c.tensors[i] = &t
 		c.Changed += t.size()
 	}

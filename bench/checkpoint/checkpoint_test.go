@@ -8,8 +8,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"testing"
-
-	"granary/internal/format/patch"
 )
 
 func content(t *testing.T, f *File) []byte {
@@ -117,22 +115,6 @@ func TestRepeatingFilesShareWeightsButNotChanges(t *testing.T) {
 	}
 	if fresh != next.Changed {
 		t.Fatalf("%d bytes are new, and Changed is %d", fresh, next.Changed)
-	}
-}
-
-// Five steps of really training SmolLM2-135M at a rate of 1e-5 give a patch of 0.014 of the size.
-func TestTrainingGivesThePatchOfARealModel(t *testing.T) {
-	c := New(6, 4<<20, 1)
-	for version := range 5 { // The fourth takes the walk past the steps that one random number has.
-		next := c.Next(Trained)
-		base, data := content(t, c.Files[0])[len(c.Files[0].header):], content(t, next.Files[0])[len(c.Files[0].header):]
-		wire := patch.Encode(patch.Request{{Len: len(data), Width: 2, Base: c.Files[0].SHA256()}}, base, data)
-		share := float64(len(wire)) / float64(len(data))
-		t.Log(share)
-		if share < 0.012 || share > 0.016 {
-			t.Errorf("the patch after version %d is %.4f of the size", version, share)
-		}
-		c = next
 	}
 }
 

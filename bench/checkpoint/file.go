@@ -72,7 +72,7 @@ func (f *File) ReadAt(p []byte, off int64) (n int, err error) {
 			key = t.key
 		}
 		m := min(len(p)-n, int(t.rowLen-at%t.rowLen))
-		fill(p[n:n+m], key, t.steps, at)
+		fill(p[n:n+m], key, t.walk.legs, at)
 		n += m
 	}
 	return n, nil

@@ -7,14 +7,7 @@ import (
 	"sync"
 )
 
-const (
-	// stepsApart is the number of training steps between two versions.
-	stepsApart = 5
-	// stepSize is how far a weight moves up or down in one step. It makes a patch as large as that of a real model.
-	stepSize = 5.3e-7
-
-	golden = 0x9e3779b97f4a7c15
-)
+const golden = 0x9e3779b97f4a7c15
 
 // distribution holds the 65,536 quantiles of N(0, 0.02), so that 16 random bits make one weight and the bytes compress
 // as trained weights do.
@@ -34,43 +27,39 @@ var quantiles = sync.OnceValue(func() *distribution {
 
 func bf16(x float32) uint16 { return uint16((math.Float32bits(x) + 0x8000) >> 16) }
 
-// fill writes the bytes from offset at of the endless stream of weights that key names, after that many training steps.
-func fill(p []byte, key uint64, steps int, at int64) {
+// fill writes the bytes from offset at of the endless stream of weights that key names, after those legs of a walk.
+func fill(p []byte, key uint64, legs []float32, at int64) {
 	q, x := quantiles(), key+uint64(at/8)*golden
 	var edge [8]byte
 	if at%8 != 0 {
-		binary.LittleEndian.PutUint64(edge[:], q.fourTrained(x, steps))
+		binary.LittleEndian.PutUint64(edge[:], q.fourTrained(x, legs))
 		p, x = p[copy(p, edge[at%8:]):], x+golden
 	}
-	for ; steps == 0 && len(p) >= 8; p, x = p[8:], x+golden {
+	for ; len(legs) == 0 && len(p) >= 8; p, x = p[8:], x+golden {
 		r := random(x) // This gives what fourTrained does, in a fraction of the time.
 		binary.LittleEndian.PutUint64(p, uint64(q.rounded[uint16(r)])|uint64(q.rounded[uint16(r>>16)])<<16|
 			uint64(q.rounded[uint16(r>>32)])<<32|uint64(q.rounded[r>>48])<<48)
 	}
 	for ; len(p) >= 8; p, x = p[8:], x+golden {
-		binary.LittleEndian.PutUint64(p, q.fourTrained(x, steps))
+		binary.LittleEndian.PutUint64(p, q.fourTrained(x, legs))
 	}
-	binary.LittleEndian.PutUint64(edge[:], q.fourTrained(x, steps))
+	binary.LittleEndian.PutUint64(edge[:], q.fourTrained(x, legs))
 	copy(p, edge[:])
 }
 
-// fourTrained returns four weights as bf16. Each walks in fp32, and one random bit for each step says which way.
-func (q *distribution) fourTrained(x uint64, steps int) (four uint64) {
-	const lanes = 0x0001_0001_0001_0001 // each weight has 16 bits of a number
+// fourTrained returns four weights as bf16. Each walks in fp32, at a random speed of its own on each leg.
+func (q *distribution) fourTrained(x uint64, legs []float32) uint64 {
 	start := random(x)
-	var ups uint64
-	for done := 0; done < steps; done += 16 {
-		ways := random(start+uint64(done+1)*golden) & (lanes * (1<<min(steps-done, 16) - 1))
-		for shift := 0; shift < 64; shift += 16 {
-			ups += uint64(bits.OnesCount16(uint16(ways>>shift))) << shift
-		}
+	a, b, c, d := q.exact[uint16(start)], q.exact[uint16(start>>16)], q.exact[uint16(start>>32)], q.exact[start>>48]
+	for i, length := range legs {
+		r := random(start + uint64(i+1)*golden)
+		// The conversions keep the compiler from fusing the two operations, which only some processors would do.
+		a += float32(length * q.exact[uint16(r)])
+		b += float32(length * q.exact[uint16(r>>16)])
+		c += float32(length * q.exact[uint16(r>>32)])
+		d += float32(length * q.exact[r>>48])
 	}
-	for shift := 0; shift < 64; shift += 16 {
-		// The conversion keeps the compiler from fusing the two operations, which only some processors would do.
-		moved := float32(stepSize * float32(2*int(uint16(ups>>shift))-steps))
-		four |= uint64(bf16(q.exact[uint16(start>>shift)]+moved)) << shift
-	}
-	return four
+	return uint64(bf16(a)) | uint64(bf16(b))<<16 | uint64(bf16(c))<<32 | uint64(bf16(d))<<48
 }
 
 func random(x uint64) uint64 {
