@@ -20,7 +20,11 @@ func scriptAt(t *testing.T, version catalog.Version) *world {
 }
 
 func atEachVersion(t *testing.T, test func(*testing.T, catalog.Version)) {
-	for version := catalog.V1; version <= catalog.Latest; version++ {
+	atEachVersionFrom(t, catalog.V1, test)
+}
+
+func atEachVersionFrom(t *testing.T, first catalog.Version, test func(*testing.T, catalog.Version)) {
+	for version := first; version <= catalog.Latest; version++ {
 		t.Run(fmt.Sprint("V", version), func(t *testing.T) { test(t, version) })
 	}
 }

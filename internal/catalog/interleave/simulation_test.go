@@ -67,7 +67,8 @@ type activity struct {
 // died unwinds an activity that is cut short.
 type died struct{}
 
-func TestRandomOrders(t *testing.T) { atEachVersion(t, wholeBundles.randomOrders) }
+// Random orders run at the versions that serve. Earlier versions only replay old logs, and keep their scripted cases.
+func TestRandomOrders(t *testing.T) { atEachVersionFrom(t, catalog.V5, wholeBundles.randomOrders) }
 
 func (sc scenario) randomOrders(t *testing.T, version catalog.Version) {
 	db, workers := newCatalog(t), runtime.GOMAXPROCS(0)
