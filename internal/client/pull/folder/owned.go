@@ -32,6 +32,7 @@ import (
 	"sync"
 
 	"granary/internal/client/hubapi"
+	"granary/internal/format/checkpoint"
 	"granary/internal/format/gitobj"
 	"granary/internal/must"
 	"granary/internal/parallel"
@@ -84,7 +85,7 @@ func (l *local) identify(ctx context.Context, rev Revision) (err error) {
 	names := append(pathsOf(rev.All), slices.Collect(maps.Keys(l.notes))...)
 	guard, listed := guardOf(rev), byPath(rev.All)
 	for _, p := range l.owned {
-		if p.Line == "" && guard.families[familyOf(p.Path)] { // It is taken for an older version of a file that the revision has.
+		if p.Line == "" && guard.families[checkpoint.Family(p.Path)] { // It is taken for an older version of a file that the revision has.
 			p.Line = rev.Line
 		}
 		records[fold(p.Path)] = append(records[fold(p.Path)], p)

@@ -13,6 +13,7 @@ import (
 	"path"
 
 	"granary/internal/client/hubapi"
+	"granary/internal/format/checkpoint"
 	"granary/internal/format/gitobj"
 )
 
@@ -74,24 +75,23 @@ func lostWeights(had, all []string, willHave map[string]bool) string {
 	// groupsOf returns the groups of weights in which a file's successor may be, from the narrowest to the widest.
 	groupsOf := func(name string) []string {
 		dir := path.Dir(name) + "/"
-		return []string{familyOf(name), dir + weightsSuffix + weightsFormat(name), dir, ""}
+		return []string{checkpoint.Family(name), dir + "\x00" + checkpoint.Format(name), dir, ""}
 	}
 	// A file is of no use without the other shards of its set.
-	shardsOf := func(name string) string { return shardNumber.ReplaceAllString(name, "-of-") }
 	incomplete := map[string]bool{}
 	for _, name := range all {
-		incomplete[shardsOf(name)] = incomplete[shardsOf(name)] || !willHave[name]
+		incomplete[checkpoint.ShardSet(name)] = incomplete[checkpoint.ShardSet(name)] || !willHave[name]
 	}
 	brought := map[string]bool{} // has each group in which the new commit has weights
 	for _, name := range all {
-		if isWeights(name) {
+		if checkpoint.IsWeights(name) {
 			for _, group := range groupsOf(name) {
-				brought[group] = brought[group] || !incomplete[shardsOf(name)]
+				brought[group] = brought[group] || !incomplete[checkpoint.ShardSet(name)]
 			}
 		}
 	}
 	for _, name := range had {
-		if willHave[name] || !isWeights(name) {
+		if willHave[name] || !checkpoint.IsWeights(name) {
 			continue
 		}
 		for _, group := range groupsOf(name) {

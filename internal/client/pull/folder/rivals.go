@@ -5,7 +5,7 @@ package folder
 // and other loaders read every file that matches a pattern. A leftover file can thus make a loader open the wrong
 // model.
 //
-// A file that is in one of the revision's families (see familyOf), but is not the revision's own, is called a rival. So
+// A file that is in one of the revision's families (see checkpoint.Family), but is not the revision's own, is called a rival. So
 // are some weights of any name beside a model's config.json. A pull fails if it would leave a rival in the folder.
 
 import (
@@ -17,6 +17,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"granary/internal/format/checkpoint"
 )
 
 // guard says where a revision allows no rival.
@@ -38,21 +40,21 @@ func guardOf(rev Revision) guard {
 		configured[path.Dir(e.Path)] = configured[path.Dir(e.Path)] || path.Ext(e.Path) == ".json"
 	}
 	for _, e := range rev.All {
-		format, dir := weightsFormat(e.Path), path.Dir(e.Path)
+		format, dir := checkpoint.Format(e.Path), path.Dir(e.Path)
 		// A dataset's .npz, .h5 or .bin files are its rows, and a pull may update just some of those.
 		counts := format != "" && (!rev.Dataset || path.Ext(e.Path) == ".safetensors")
 		// A file such as a GGUF quantization stands by itself, unless the pull brings settings that go with it.
-		if format != usualFormat && !configured[dir] && !configured["."] {
+		if format != checkpoint.UsualFormat && !configured[dir] && !configured["."] {
 			counts = false
 		}
 		if counts || rev.Filter.Takes(e.Path) {
-			g.families[familyOf(e.Path)] = true
+			g.families[checkpoint.Family(e.Path)] = true
 		}
 		if _, ok := listed[path.Join(dir, "config.json")]; ok && counts {
 			g.models[dir] = true
 			// A loader tries the usual name first, whatever the revision calls its weights.
-			g.families[familyOf(path.Join(dir, "model.safetensors"))] = true
-			if format == usualFormat {
+			g.families[checkpoint.Family(path.Join(dir, "model.safetensors"))] = true
+			if format == checkpoint.UsualFormat {
 				g.globbed[globOf(e.Path)], g.globbed[path.Join(dir, "*.safetensors")] = true, true
 			}
 		}
@@ -62,14 +64,14 @@ func guardOf(rev Revision) guard {
 
 // covers reports whether a file of this name is a rival unless it is the revision's own, wherever it came from.
 func (g guard) covers(name string) bool {
-	return g.families[familyOf(name)] || g.globbed[globOf(name)] && g.coversOld(name)
+	return g.families[checkpoint.Family(name)] || g.globbed[globOf(name)] && g.coversOld(name)
 }
 
 func globOf(name string) string { return path.Join(path.Dir(name), "*"+path.Ext(name)) }
 
 // coversOld reports whether a file of this name is a rival if it came from another commit of the repository.
 func (g guard) coversOld(name string) bool {
-	return g.models[path.Dir(name)] && isWeights(name) && !isAdapter(name)
+	return g.models[path.Dir(name)] && checkpoint.IsWeights(name) && !checkpoint.IsAdapter(name)
 }
 
 // rivalsIn returns the full paths of the rivals under the folder top. Chosen files are not rivals, nor are those for
@@ -83,7 +85,7 @@ func rivalsIn(top string, rev Revision, old map[string]bool, harmless func(name 
 	}
 	hasWeights := map[string]bool{}
 	for _, e := range rev.All {
-		if dir := path.Dir(e.Path); g.models[dir] && isWeights(e.Path) {
+		if dir := path.Dir(e.Path); g.models[dir] && checkpoint.IsWeights(e.Path) {
 			_, err := os.Stat(filepath.Join(top, e.Path))
 			hasWeights[dir] = hasWeights[dir] || err == nil || rev.Filter.Takes(e.Path)
 		}
@@ -93,7 +95,7 @@ func rivalsIn(top string, rev Revision, old map[string]bool, harmless func(name 
 		for _, e := range entries {
 			name := path.Join(dir, e.Name())
 			isSpared := rev.Filter.keeps(name) || !rev.Filter.Takes(name) && !g.covers(name)
-			if !g.families[familyOf(name)] && isSpared && hasWeights[dir] {
+			if !g.families[checkpoint.Family(name)] && isSpared && hasWeights[dir] {
 				continue
 			}
 			if _, ok := chosen[name]; !ok && !e.IsDir() && (g.covers(name) || old[name]) && !harmless(name) {

@@ -1,6 +1,6 @@
-package folder
+package checkpoint
 
-// This file says which files are a model's weights. Both kinds of Folder go by it.
+// This file says which files are a model's weights.
 
 import (
 	"path"
@@ -9,7 +9,7 @@ import (
 )
 
 var (
-	shardNumber = regexp.MustCompile(`-\d+-of-\d+`)
+	shardNumber = regexp.MustCompile(`-(\d+)-of-(\d+)`)
 	// Both patterns capture the name of some weights, and the variant that the name of their index may have.
 	safetensorsName = regexp.MustCompile(`^(.+)\.safetensors(?:\.index(\.\w+)?\.json)?$`)
 	pickleName      = regexp.MustCompile(`^(?:pytorch_)?(.*(?:model|weights|adapter|lora|learned_embeds).*)\.bin(?:\.index(\.\w+)?\.json)?$`)
@@ -26,10 +26,10 @@ var (
 // never that of another family.
 const weightsSuffix = "\x00"
 
-// familyOf returns the name of a file's family: the names that a loader takes for the same thing. A file and its numbered
+// Family returns the name of a file's family: the names that a loader takes for the same thing. A file and its numbered
 // forms, such as model-00001-of-00002.safetensors, are one family. So are weights in the two usual formats, safetensors
 // and PyTorch's .bin, and their index.
-func familyOf(name string) string {
+func Family(name string) string {
 	dir, base := path.Split(name)
 	base = shardNumber.ReplaceAllString(base, "")
 	for _, pattern := range []*regexp.Regexp{safetensorsName, pickleName} {
@@ -40,20 +40,25 @@ func familyOf(name string) string {
 	return dir + base
 }
 
-const usualFormat = "safetensors or bin"
+// UsualFormat is the Format of the weights that a loader opens unless it is asked for others.
+const UsualFormat = "safetensors or bin"
 
-// weightsFormat returns the format of a file of weights, or "" for any other file, an index included.
-func weightsFormat(name string) string {
+// Format returns the format of a file of weights, or "" for any other file, an index included.
+func Format(name string) string {
 	switch {
 	case path.Ext(name) == ".json" || trainingStateName.MatchString(name):
 		return ""
-	case strings.HasSuffix(familyOf(name), weightsSuffix):
-		return usualFormat
+	case strings.HasSuffix(Family(name), weightsSuffix):
+		return UsualFormat
 	}
 	return otherWeightsName.FindString(name)
 }
 
-func isWeights(name string) bool { return weightsFormat(name) != "" }
+// IsWeights reports whether a file is by its name the weights of a model or an adapter, or a shard of them.
+func IsWeights(name string) bool { return Format(name) != "" }
 
-// isAdapter reports whether weights are by their name an addition to a model, and not a model.
-func isAdapter(name string) bool { return adapterName.MatchString(path.Base(name)) }
+// IsAdapter reports whether weights are by their name an addition to a model, and not a model.
+func IsAdapter(name string) bool { return adapterName.MatchString(path.Base(name)) }
+
+// ShardSet returns what the names of a file's shards have in common, which is all but their numbers.
+func ShardSet(name string) string { return shardNumber.ReplaceAllString(name, "-of-") }

@@ -1,4 +1,4 @@
-package folder
+package checkpoint
 
 import (
 	"strings"
@@ -12,7 +12,7 @@ func TestATrainersStateIsToldFromWeightsByItsWholeName(t *testing.T) {
 			"recipe_state.pt optimizer/rank0.pt zero_pp_rank_0_mp_rank_00_optim_states.pt training_args.bin val/embeds.bin",
 	} {
 		for name := range strings.FieldsSeq(names) {
-			if isWeights(name) != want {
+			if IsWeights(name) != want {
 				t.Errorf("%s is weights: %t", name, !want)
 			}
 		}
