@@ -20,7 +20,8 @@ import (
 )
 
 var cli struct {
-	Ship     shipCmd     `cmd:"" default:"withargs" help:"The main job: push checkpoints with the stock client, on a calm fleet and on a rough one."`
+	Step     stepCmd     `cmd:"" default:"withargs" help:"The main job: ship trained steps from a trainer to servers, in turn with the rival."`
+	Ship     shipCmd     `cmd:"" help:"Push checkpoints with the stock client, on a calm fleet and on a rough one."`
 	Stages   stagesCmd   `cmd:"" help:"Push with the stock client in turn with the yardstick, calm or rough, and report time, processor time and bytes moved."`
 	Roofline rooflineCmd `cmd:"" help:"Time each pass over bytes, derive the floors of the paths, run the paths, and compare."`
 	Outage   outageCmd   `cmd:"" help:"Push with the stock client while each kind of node is killed or frozen, and while it comes back."`

@@ -97,6 +97,11 @@ func (t *target) download(ctx context.Context, gateway int, repo string, want ma
 	if seconds, err = r.hf(ctx, gateway, "download", repo, "--local-dir", dir); err != nil {
 		return 0, err
 	}
+	return seconds, checkFolder(dir, want)
+}
+
+// checkFolder compares every file with its SHA-256 in want.
+func checkFolder(dir string, want map[string]string) error {
 	var g errgroup.Group
 	g.SetLimit(16)
 	for name, sum := range want {
@@ -111,12 +116,12 @@ func (t *target) download(ctx context.Context, gateway int, repo string, want ma
 				return err
 			}
 			if hex.EncodeToString(h.Sum(nil)) != sum {
-				return fmt.Errorf("hf download gave wrong bytes for %s of %s", name, repo)
+				return fmt.Errorf("%s has the wrong bytes", f.Name())
 			}
 			return nil
 		})
 	}
-	return seconds, g.Wait()
+	return g.Wait()
 }
 
 // digests computes each file's SHA-256, by name.

@@ -2,9 +2,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -81,6 +84,22 @@ func (t *target) countProcesses(u *usage) {
 			u.hubWritten += float64(io.WriteBytes)
 		}
 	}
+}
+
+// bytesOnHosts adds up the files in all hosts' folders, so it includes hosts that are restarting or lost.
+func (t *target) bytesOnHosts() (total int64, err error) {
+	for _, host := range t.cluster.Nodes("host") {
+		err = errors.Join(err, filepath.Walk(host.Dir+"/", func(_ string, info fs.FileInfo, err error) error {
+			if errors.Is(err, fs.ErrNotExist) {
+				return nil // it has just been deleted or renamed
+			}
+			if err == nil && info.Mode().IsRegular() {
+				total += info.Size()
+			}
+			return err
+		}))
+	}
+	return total, err
 }
 
 // hostCounts adds up the bytes of pieces that hosts have moved, although each host counts from 0 when it restarts.
