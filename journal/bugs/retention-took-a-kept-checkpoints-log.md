@@ -9,14 +9,16 @@ A run of such commits is one upload, and only the tree at its end was kept.
 
 **Wrong guess.** Played back against the catalog alone, the job's commits lost nothing, which pointed to a race. But the storms add a regular file to each commit. With that, it failed every time.
 
-**Fix.** An upload that is kept also keeps its tree after each commit that wrote a large file but no new one. What counts as a checkpoint has not changed, so the rule can only keep more.
+**First fix.** A kept upload also kept its tree after each commit that wrote a large file but no new one. A tester, which is a model, then showed two more cases with the stock client:
+a checkpoint that ends with a regular file, and one whose next commit copies the weights beside a newer log, which looks like Trainer's second commit.
 
-**Left.** A tester, which is a model, showed the bug and the fix with the stock client, and two cases that stay open. If a checkpoint's last commit has only regular files, and the next has a log beside another regular file,
-the earlier log still goes. So it does if the next commit copies the weights and has a newer log, which looks like Trainer's second commit. `test/known/leads/retention_takes_a_log_*.py` show them.
-No fix was tried. To keep the tree of every commit could keep every version of a log for good.
+**Fix.** The hub cannot know which commit the job calls its checkpoint. So a kept upload keeps every tree from its last new large file until the next upload, and every log that its earlier commits had.
+That replaces the first fix. What counts as a checkpoint has not changed.
 
-**Tests.** `TestACheckpointThatEndsWithAFrozenShardKeepsItsLog` fails without it. The soak's job then lost nothing when played back, nor did 2,500 other made-up jobs, checked for every file of their last checkpoints' commits.
+To keep the earlier commits' whole trees too would keep N + 1 checkpoints of every upload in parts, since a first part still has the rest of the checkpoint before.
+
+**Tests.** `TestACheckpointThatStaysDownloadsWhole` and `TestACheckpointThatEndsWithAFrozenShardKeepsItsLog`.
 
 ## Cost
 
-One more version of a log stays for each commit that copies a large file, for as long as its upload does. If an upload's first part has only an unchanged shard, one more version of the weights stays.
+Every version of a log stays for as long as the upload before it does. A job that copies its weights to `best/` in a commit of its own keeps one more version of them.

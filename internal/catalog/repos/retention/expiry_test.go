@@ -60,6 +60,21 @@ func history(r *catalogtest.Rig, repo catalog.RepoID, commits []string) (content
 	return contents
 }
 
+// takenAfter lists the contents of the files that a rule takes from a history.
+func takenAfter(t *testing.T, x retention.Expiry, commits []string) string {
+	r := catalogtest.New(t)
+	id := r.NewRepo("admin/run")
+	contents := history(r, id, commits)
+	repo, _ := repos.ByID(r.View(), id)
+	x.Now = r.Now
+	var taken []string
+	for _, f := range must.Get(x.Plan(t.Context(), r.View(), repo)) {
+		taken = append(taken, contents[f.SHA256])
+	}
+	slices.Sort(taken)
+	return strings.Join(taken, " ")
+}
+
 func TestWhatARuleTakes(t *testing.T) {
 	last := func(n int) retention.Expiry { return retention.Expiry{Rule: policies.Rule{Last: n}} }
 	for name, c := range map[string]struct {
@@ -134,17 +149,7 @@ func TestWhatARuleTakes(t *testing.T) {
 		"either part of a rule keeps a file":   {retention.Expiry{Rule: policies.Rule{Last: 3, Within: time.Hour}}, "a=1, a=2, a=3, a=4", "1"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := catalogtest.New(t)
-			id := r.NewRepo("admin/run")
-			contents := history(r, id, strings.Split(c.commits, ","))
-			repo, _ := repos.ByID(r.View(), id)
-			c.x.Now = r.Now
-			var taken []string
-			for _, f := range must.Get(c.x.Plan(t.Context(), r.View(), repo)) {
-				taken = append(taken, contents[f.SHA256])
-			}
-			slices.Sort(taken)
-			if strings.Join(taken, " ") != c.takes {
+			if taken := takenAfter(t, c.x, strings.Split(c.commits, ",")); taken != c.takes {
 				t.Errorf("it takes %q, want %q", taken, c.takes)
 			}
 		})
@@ -312,6 +317,25 @@ func TestAMoveMakesNoRuleTakeMore(t *testing.T) {
 			doomed := must.Get(retention.Expiry{Rule: got.Rule, Now: r.Now}.Plan(t.Context(), r.View(), moved))
 			if got != c.want || len(doomed) != c.takes {
 				t.Errorf("the rule is %+v, and takes %d files", got, len(doomed))
+			}
+		})
+	}
+}
+
+func TestACheckpointThatStaysDownloadsWhole(t *testing.T) {
+	for name, c := range map[string]struct{ step, takes string }{
+		"a regular file ends it":      {"a=N, x.log=logN, s:sN, x.log=lateN m:mN", ""},
+		"its weights are then copied": {"a=N x.log=logN, best/a=N x.log=lateN", "1 late1 late2 log1 log2"},
+		"a log ends it":               {"a=N, x.log=logN, x.log=lateN", "1 2 late1 log1 log2"},
+		"Trainer's two commits":       {"a=N x.log=logN, last/a=N last/o=oN x.log=lateN", "1 2 late1 late2 log1 log2 o1 o2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var commits []string
+			for _, n := range []string{"1", "2", "3", "4"} {
+				commits = append(commits, strings.Split(strings.ReplaceAll(c.step, "N", n), ",")...)
+			}
+			if taken := takenAfter(t, retention.Expiry{Rule: policies.Rule{Last: 2}}, commits); taken != c.takes {
+				t.Errorf("it takes %q, want %q", taken, c.takes)
 			}
 		})
 	}

@@ -74,23 +74,25 @@ func (w lastWalk) fork(after gitobj.Oid, h *history) {
 				return
 			}
 			c, _ := revisions.CommitByID(w.v, w.repo.ID, id)
-			changes := w.changes(span{own.root, c.Root})
+			changes, oldLogs := w.changes(span{own.root, c.Root})
 			w.noteOverwrites(changes)
-			own.add(c, changes, w.tagged[id])
+			own.add(c, changes, oldLogs, w.tagged[id])
 			w.fork(id, own)
 		}
 		w.judge(s.branch, own)
 	}
 }
 
-// changes lists the differences of a span, except in files that are aside.
-func (w lastWalk) changes(s span) (out []trees.Difference) {
+// changes lists the differences of a span, except in files that are aside. Of those, it lists the large ones that the span replaces or deletes.
+func (w lastWalk) changes(s span) (out []trees.Difference, oldLogs []catalog.SHA256) {
 	for d := range trees.NewForest(w.v, w.repo.ID).Differences(s.from, s.to) {
 		if !isAside(d.Path) {
 			out = append(out, d)
+		} else if d.Old.Kind == trees.Large {
+			oldLogs = append(oldLogs, d.Old.SHA256)
 		}
 	}
-	return out
+	return out, oldLogs
 }
 
 func (w lastWalk) noteOverwrites(changes []trees.Difference) {
@@ -135,7 +137,8 @@ func (w lastWalk) shapeOf(s span) shape {
 	var roles []string
 	var large []trees.Difference
 	contents := sha256.New()
-	for _, d := range w.changes(s) {
+	changes, _ := w.changes(s)
+	for _, d := range changes {
 		if !d.New.IsFile() {
 			continue
 		}
@@ -285,9 +288,11 @@ func (w lastWalk) judge(branch string, h *history) {
 		if isReplaced || !u.endless && len(later.byRoles) > 0 && later.replace(checkpoint{w.shapeOf(u.pieces), u.tree}) {
 			continue
 		}
-		w.keep(u.own.to)
-		for _, root := range u.copies {
+		for _, root := range u.roots {
 			w.keep(root)
+		}
+		for _, log := range u.logs {
+			w.kept[log] = true
 		}
 		if u.fresh == 0 {
 			continue
@@ -313,7 +318,8 @@ func (w lastWalk) judge(branch string, h *history) {
 func (w lastWalk) hasPurged(s span) bool {
 	purged, known := w.purged[s]
 	if !known {
-		purged = slices.ContainsFunc(w.changes(s), func(d trees.Difference) bool {
+		changes, _ := w.changes(s)
+		purged = slices.ContainsFunc(changes, func(d trees.Difference) bool {
 			return d.New.Kind == trees.Large && !files.IsCommitted(w.v, w.repo.ID, d.New.SHA256)
 		})
 		w.purged[s] = purged

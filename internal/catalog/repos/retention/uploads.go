@@ -39,9 +39,10 @@ type upload struct {
 	siblingLost int64
 
 	tree treeSize // after it
-	// copies has its trees after commits that wrote large files but no new one. Such a commit may complete a checkpoint, with a
-	// shard that never changes, and still be followed by more of the same upload.
-	copies []trees.PageID
+	// roots has the branch's trees from the last of its commits that brought a new large file until the next upload.
+	// Any of them may be the one that the job knows as its checkpoint, so they all stay with it.
+	roots []trees.PageID
+	logs  []catalog.SHA256 // the files that are aside, and that one of its commits had and the next lacks
 }
 
 // treeSize measures a branch, apart from the files that are aside.
@@ -79,13 +80,13 @@ func (h *history) clone() *history {
 	c := *h
 	c.uploads, c.large = slices.Clone(h.uploads), maps.Clone(h.large)
 	for i, u := range c.uploads {
-		c.uploads[i].copies = slices.Clip(u.copies)
+		c.uploads[i].roots, c.uploads[i].logs = slices.Clip(u.roots), slices.Clip(u.logs)
 	}
 	return &c
 }
 
-// add takes the next commit, and what it did to the files that are not aside.
-func (h *history) add(c revisions.Commit, changes []trees.Difference, tagged bool) {
+// add takes the next commit, what it did to the files that are not aside, and the large ones among the others that it replaced or deleted.
+func (h *history) add(c revisions.Commit, changes []trees.Difference, oldLogs []catalog.SHA256, tagged bool) {
 	var fresh []trees.Difference
 	copied := map[catalog.SHA256]bool{} // from the last upload
 	written := 0
@@ -108,10 +109,9 @@ func (h *history) add(c revisions.Commit, changes []trees.Difference, tagged boo
 	if written > 0 {
 		h.continueOrBegin(c.Summary, fresh, len(copied))
 		h.extend(c, fresh, written)
-		if len(fresh) == 0 && slices.ContainsFunc(changes, func(d trees.Difference) bool { return d.New.Kind == trees.Large }) {
-			u := &h.uploads[len(h.uploads)-1]
-			u.copies = append(u.copies, c.Root)
-		}
+	}
+	if n := len(h.uploads); n > 0 {
+		h.uploads[n-1].noteTree(c.Root, len(fresh) > 0, oldLogs)
 	}
 	h.root = c.Root
 	if !tagged || h.asTagged {
@@ -122,6 +122,17 @@ func (h *history) add(c revisions.Commit, changes []trees.Difference, tagged boo
 		u.tagged, u.replaced = true, u.replaced+h.lostSinceTag
 		h.asTagged, h.atTag, h.lostSinceTag = true, len(h.uploads), 0
 	}
+}
+
+// noteTree takes the tree of a commit that belongs to the upload, or that follows it and begins no other.
+func (u *upload) noteTree(root trees.PageID, hasFresh bool, oldLogs []catalog.SHA256) {
+	if len(u.roots) > 0 {
+		u.logs = append(u.logs, oldLogs...)
+	}
+	if hasFresh {
+		u.roots = nil
+	}
+	u.roots = append(u.roots, root)
 }
 
 // applyRemovals notes the files that leave the branch, and its new size.
@@ -181,6 +192,7 @@ func (h *history) continueOrBegin(summary string, fresh []trees.Difference, copi
 		case isPartOf(*last), last.fresh > 0 && copied == last.fresh:
 			return
 		case last.fresh == 0 && n > 1 && isPartOf(h.uploads[n-2]): // another commit came between two parts
+			h.uploads[n-2].logs = append(h.uploads[n-2].logs, last.logs...)
 			h.uploads = h.uploads[:n-1]
 			return
 		case last.fresh == 0 && len(fresh) == 0 && !h.sealed:
