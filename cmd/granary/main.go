@@ -57,7 +57,7 @@ func newParser(ctx context.Context) *kong.Kong {
 // The headings of the list of commands.
 const (
 	oneMachine = "A whole cluster on one machine"
-	pulling    = "Pulling on a server"
+	pulling    = "Pushing from a trainer, and pulling on a server"
 	deploying  = "Deploying on separate machines"
 	operating  = "Operating (these read HF_ENDPOINT and HF_TOKEN)"
 )

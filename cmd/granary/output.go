@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -14,6 +15,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"granary/internal/client/admincall"
+	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
 )
 
@@ -129,6 +131,20 @@ func waiting(what func() string) (stop func()) {
 		done <- struct{}{}
 		fmt.Fprint(os.Stderr, clearLine)
 	}
+}
+
+// showProgress shows how far a command has got: on one line of a terminal, or else as a new line now and then.
+func showProgress(what func() string) (stop func()) {
+	if onTerminal() {
+		return waiting(what)
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	go func() {
+		for clock.Sleep(ctx, 10*time.Second) == nil {
+			fmt.Fprintln(os.Stderr, what())
+		}
+	}()
+	return stop
 }
 
 func size(n int64) string { return humanize.Bytes(uint64(max(n, 0))) }

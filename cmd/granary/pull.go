@@ -7,11 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"time"
 
 	"granary/internal/client/hubcall"
 	"granary/internal/client/pull"
-	"granary/internal/clock"
 )
 
 func init() {
@@ -82,20 +80,9 @@ func (c *pullCmd) print(r pull.Result) error {
 	return confirm(nil, "%s", r.Path)
 }
 
-// watchPull shows a pull's progress: on one line of a terminal, or else as a new line now and then.
 func watchPull(p *pull.Progress) (stop func()) {
-	what := func() string {
+	return showProgress(func() string {
 		done, total := p.Done.Load(), p.Total.Load()
 		return fmt.Sprintf("Pulling: %s of %s%s", size(done), size(total), share(done, total, ", %.0f%%"))
-	}
-	if onTerminal() {
-		return waiting(what)
-	}
-	ctx, stop := context.WithCancel(context.Background())
-	go func() {
-		for clock.Sleep(ctx, 10*time.Second) == nil {
-			fmt.Fprintln(os.Stderr, what())
-		}
-	}()
-	return stop
+	})
 }

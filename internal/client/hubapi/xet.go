@@ -18,8 +18,8 @@ type Grant struct {
 func ManifestResult(resp *http.Response) error {
 	for dec := json.NewDecoder(resp.Body); ; {
 		var event struct {
-			Type, Message string
-			Retryable     bool
+			Type, Code, Message string
+			Retryable           bool
 		}
 		switch err := dec.Decode(&event); {
 		case err != nil:
@@ -29,7 +29,7 @@ func ManifestResult(resp *http.Response) error {
 		case event.Type == "error" && event.Retryable:
 			return &Error{Status: http.StatusServiceUnavailable, Message: event.Message}
 		case event.Type == "error":
-			return &Error{Status: http.StatusBadRequest, Message: event.Message}
+			return &Error{Status: http.StatusBadRequest, Code: event.Code, Message: event.Message}
 		}
 	}
 }

@@ -1,4 +1,4 @@
-// Package hubcall is how Granary's own commands, such as pull and import, call a hub.
+// Package hubcall is how Granary's own commands, such as pull, push and import, call a hub.
 //
 // It has a method for each route that they use, and checks the form of what the hub answers. It repeats a request
 // through transient failures, such as an election or a gateway's restart, so every request must be safe to send twice.
@@ -54,7 +54,7 @@ type Client struct {
 	// which misleads if this client takes its token from somewhere else.
 	TokenAdvice string
 
-	received atomic.Int64
+	sent, received atomic.Int64
 }
 
 // About returns a client of the same hub for another repository.
@@ -64,6 +64,9 @@ func (c *Client) About(repoType, repo string) *Client {
 
 // Received returns the number of body bytes that have arrived so far, including those of failed tries.
 func (c *Client) Received() int64 { return c.received.Load() }
+
+// Sent returns the number of body bytes that have left so far, including those of failed tries.
+func (c *Client) Sent() int64 { return c.sent.Load() }
 
 // PagePath returns the path of the repository's web page.
 func (c *Client) PagePath() string { return c.repo().PagePath() }
@@ -87,6 +90,9 @@ type request struct {
 	byteRange    string
 	contentType  string
 	body         []byte
+	stream       func() io.ReadCloser // these two are as in hubapi.Request
+	streamLen    int64
+	upload       *Upload       // if set, path is one of the Xet API, whose address and token this gives
 	extraSilence time.Duration // how much longer than stallLimit the hub may take to answer
 }
 
@@ -127,13 +133,24 @@ func (c *Client) send(ctx context.Context, patience time.Duration, r request, re
 func (c *Client) try(ctx context.Context, r request, read func(*http.Response) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	sendingTime := time.Duration(len(r.body)/slowestUpload) * time.Second
-	stall := time.AfterFunc(stallLimit+r.extraSilence+sendingTime, func() { cancel(errStalled) })
-	defer stall.Stop()
-
-	req := hubapi.Request{Method: r.method, URL: r.signedURL, UserAgent: "granary-pull", Range: r.byteRange, ContentType: r.contentType, Body: r.body}
-	if r.signedURL == "" {
+	req := hubapi.Request{Method: r.method, URL: r.signedURL, UserAgent: "granary-pull", Range: r.byteRange, ContentType: r.contentType,
+		Body: r.body, Stream: r.stream, StreamLen: r.streamLen}
+	if r.upload != nil {
+		token, err := r.upload.currentToken(ctx)
+		if err != nil {
+			return err
+		}
+		req.URL, req.Token, req.Session = r.upload.address+r.path, token, r.upload.session
+	} else if r.signedURL == "" {
 		req.URL, req.Token = c.Endpoint+r.path, c.Token()
+	}
+
+	silence := stallLimit + r.extraSilence + time.Duration(len(r.body)/slowestUpload)*time.Second
+	stall := time.AfterFunc(silence, func() { cancel(errStalled) })
+	defer stall.Stop()
+	req.Sent = func(n int) {
+		c.sent.Add(int64(n))
+		stall.Reset(silence)
 	}
 	req.Received = func(n int) {
 		c.received.Add(int64(n))

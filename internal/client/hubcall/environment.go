@@ -26,11 +26,15 @@ func FromEnvironment(repoType, repo string) (hub *Client, cacheDir string, _ err
 	if err != nil {
 		return nil, "", fmt.Errorf("SSL_CERT_FILE: %w", err)
 	}
-	userCache := pathFrom("~/.cache", "XDG_CACHE_HOME")
-	home := pathFrom(filepath.Join(userCache, "huggingface"), "HF_HOME")
+	home := Home()
 	tokenPath := pathFrom(filepath.Join(home, "token"), "HF_TOKEN_PATH")
 	cacheDir = pathFrom(filepath.Join(home, "hub"), "HF_HUB_CACHE", "HUGGINGFACE_HUB_CACHE")
 	return &Client{Endpoint: endpoint, Type: repoType, Repo: repo, HTTP: connections, Token: tokenSource(tokenPath)}, cacheDir, nil
+}
+
+// Home returns the folder in which the stock client keeps its login and its caches.
+func Home() string {
+	return pathFrom(filepath.Join(pathFrom("~/.cache", "XDG_CACHE_HOME"), "huggingface"), "HF_HOME")
 }
 
 // pathFrom returns the path in the first of the variables that is set, or else fallback. Within that path it expands

@@ -68,6 +68,13 @@ func (c *Client) Describe(ctx context.Context, revision string) (d Description, 
 	return d, nil
 }
 
+// User returns the name of the account that the token belongs to.
+func (c *Client) User(ctx context.Context) (string, error) {
+	var me struct{ Name string }
+	err := c.Call(ctx, Brief, "/api/whoami-v2", nil, readJSON(&me))
+	return me.Name, err
+}
+
 // Refs maps the names of a repository's branches and tags to the ids of their commits.
 type Refs struct{ Branches, Tags map[string]string }
 

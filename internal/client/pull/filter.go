@@ -1,75 +1,21 @@
 package pull
 
 import (
-	"fmt"
-	"regexp"
 	"slices"
-	"strings"
 
 	"granary/internal/client/hubapi"
 	"granary/internal/client/pull/folder"
+	"granary/internal/format/fnmatch"
 )
 
 // newFilter returns a filter that takes a path if it matches no pattern of exclude, and matches one of include or
 // include is empty.
 func newFilter(include, exclude []string) folder.Filter {
-	included, excluded := matcher(include), matcher(exclude)
+	included, excluded := fnmatch.Any(include), fnmatch.Any(exclude)
 	return folder.Filter{Excludes: func(path string) bool { return len(include) > 0 && !included(path) || excluded(path) }, Keeps: excluded}
 }
 
 // choose returns the entries that the filter takes.
 func choose(all []hubapi.File, filter folder.Filter) []hubapi.File {
 	return slices.DeleteFunc(slices.Clone(all), func(e hubapi.File) bool { return !filter.Takes(e.Path) })
-}
-
-// globToken matches the next token of a glob: a set of characters in brackets, or any one character.
-var globToken = regexp.MustCompile(`(?s)\[!\][^\]]*\]|\[![^\]]+\]|\[[^!][^\]]*\]|.`)
-
-// matcher returns a function that reports whether a path matches any of the globs. It follows the stock client, which
-// uses Python's fnmatch: * also matches a slash, and a pattern that ends in a slash matches all of a folder.
-func matcher(globs []string) func(path string) bool {
-	var patterns []*regexp.Regexp
-	for _, glob := range globs {
-		glob = strings.ReplaceAll(glob, `\`, "/")
-		if strings.HasSuffix(glob, "/") {
-			glob += "*"
-		}
-		// What does not compile, such as a pattern that is not UTF-8, matches nothing.
-		if re, err := regexp.Compile(`(?s)^` + globToken.ReplaceAllStringFunc(glob, translate) + `$`); err == nil {
-			patterns = append(patterns, re)
-		}
-	}
-	return func(path string) bool {
-		path = strings.ReplaceAll(path, `\`, "/")
-		return slices.ContainsFunc(patterns, func(re *regexp.Regexp) bool { return re.MatchString(path) })
-	}
-}
-
-func translate(token string) string {
-	switch {
-	case token == "*":
-		return ".*"
-	case token == "?":
-		return "."
-	case strings.HasPrefix(token, "[!"):
-		return "[^" + translateSet(token[2:len(token)-1]) + "]"
-	case len(token) > 2 && token[0] == '[':
-		return "[" + translateSet(token[1:len(token)-1]) + "]"
-	}
-	return regexp.QuoteMeta(token)
-}
-
-var setMember = regexp.MustCompile(`(?s).-.|.`)
-
-// translateSet translates what is between the brackets of a set. A range such as z-a matches nothing, which could leave
-// the set empty, and regexp refuses an empty set. So each set also gets a backslash, which matcher has removed from
-// every path.
-func translateSet(set string) string {
-	return `\\` + setMember.ReplaceAllStringFunc(set, func(m string) string {
-		ends := []rune(m)
-		if from, to := ends[0], ends[len(ends)-1]; from <= to {
-			return fmt.Sprintf(`\x{%x}-\x{%x}`, from, to)
-		}
-		return ""
-	})
 }

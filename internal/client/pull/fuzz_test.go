@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"granary/internal/must"
+
+	"granary/internal/format/fnmatch"
 )
 
 // misread matches sets such as [z-a!b], which Python negates by accident once it has dropped the empty range.
@@ -31,7 +33,7 @@ func FuzzGlobsAgreeWithPython(f *testing.F) {
 		var want bool
 		must.Do(json.NewEncoder(in).Encode([]string{path, glob}))
 		must.Do(out.Decode(&want))
-		if matcher([]string{glob})(path) != want {
+		if fnmatch.Any([]string{glob})(path) != want {
 			t.Fatalf("Python says %t of %q for %q", want, path, glob)
 		}
 	})

@@ -105,8 +105,10 @@ type Request struct {
 	ContentType string
 	Body        []byte
 
-	retry   policy               // nil for one try
-	prepare func(*Request) error // runs before each try; its failure is final
+	stream    func() io.ReadCloser // these two are as in hubapi.Request
+	streamLen int64
+	retry     policy               // nil for one try
+	prepare   func(*Request) error // runs before each try; its failure is final
 }
 
 // Do sends r, and hands an answer whose status is under 300 to read, which may be nil. An error from read is retried
@@ -136,7 +138,7 @@ func (c *Client) Do(ctx context.Context, r Request, read func(*http.Response) er
 func (c *Client) try(ctx context.Context, r Request, read func(*http.Response) error) error {
 	start := time.Now()
 	var received int64
-	req := hubapi.Request{Method: r.Method, URL: r.URL, Token: r.Token, Range: r.Range, ContentType: r.ContentType, Body: r.Body}
+	req := hubapi.Request{Method: r.Method, URL: r.URL, Token: r.Token, Range: r.Range, ContentType: r.ContentType, Body: r.Body, Stream: r.stream, StreamLen: r.streamLen}
 	req.Received = func(n int) { received += int64(n) }
 	err := req.Send(ctx, &http.Client{Transport: cmp.Or(c.Transport, sharedTransport)}, func(resp *http.Response) error {
 		if read != nil {
@@ -148,7 +150,7 @@ func (c *Client) try(ctx context.Context, r Request, read func(*http.Response) e
 		return nil
 	})
 	if c.Observe != nil {
-		c.Observe(Try{Step: r.Step, Took: time.Since(start), Sent: int64(len(r.Body)), Received: received, Err: err})
+		c.Observe(Try{Step: r.Step, Took: time.Since(start), Sent: int64(len(r.Body)) + r.streamLen, Received: received, Err: err})
 	}
 	return err
 }

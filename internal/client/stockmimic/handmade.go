@@ -44,7 +44,7 @@ func (c *Client) SendBundle(ctx context.Context, repo string, b Bundle, scheme x
 	for _, chunk := range b {
 		body = encoder.Append(body, chunk, scheme)
 	}
-	return c.writeSession(repo).SendBundle(ctx, b.Hash(), body)
+	return c.writeSession(repo).SendBundle(ctx, b.Hash(), [][]byte{body})
 }
 
 // CommitFile sends a manifest of one file, and commits that under the path.

@@ -77,8 +77,9 @@ func (s *session) FindChunk(ctx context.Context, chunk xet.Hash, read func(io.Re
 	return s.do(ctx, r, func(resp *http.Response) error { return read(resp.Body) })
 }
 
-func (s *session) SendBundle(ctx context.Context, bundle xet.Hash, body []byte) error {
-	r := Request{Step: StepBundle, Method: http.MethodPost, URL: "/v1/xorbs/default/" + bundle.String(), Body: body}
+func (s *session) SendBundle(ctx context.Context, bundle xet.Hash, body [][]byte) error {
+	r := Request{Step: StepBundle, Method: http.MethodPost, URL: "/v1/xorbs/default/" + bundle.String()}
+	r.stream, r.streamLen = hubapi.Joined(body)
 	return s.do(ctx, r, JSON(&struct{}{}))
 }
 

@@ -12,12 +12,6 @@ import (
 	"granary/internal/client/xetupload"
 )
 
-// The stock client asks about preuploadBatch files at a time, and shows the hub the first sampleLen bytes of each.
-const (
-	preuploadBatch = 256
-	sampleLen      = 512
-)
-
 // Source is a file to upload. Data is read once.
 type Source struct {
 	Path string
@@ -65,7 +59,7 @@ func (c *Client) Upload(ctx context.Context, repo string, sources []Source) ([]h
 // every file for that, so it returns sources to use in place of the ones that it was given.
 func (c *Client) preupload(ctx context.Context, repo string, sources []Source) (ready []Source, added []hubapi.Added, _ error) {
 	ready = slices.Clone(sources)
-	for batch := range slices.Chunk(ready, preuploadBatch) {
+	for batch := range slices.Chunk(ready, hubapi.PreuploadBatch) {
 		more, err := c.preuploadSome(ctx, repo, batch)
 		if err != nil {
 			return nil, nil, err
@@ -77,25 +71,23 @@ func (c *Client) preupload(ctx context.Context, repo string, sources []Source) (
 
 // preuploadSome is preupload for one request. It replaces each source's Data with a reader that starts from the beginning again.
 func (c *Client) preuploadSome(ctx context.Context, repo string, batch []Source) ([]hubapi.Added, error) {
-	var files []object
+	var files []hubapi.Announced
 	for i, s := range batch {
-		sample := make([]byte, min(s.Size, sampleLen))
+		sample := make([]byte, min(s.Size, hubapi.SampleLen))
 		if _, err := io.ReadFull(s.Data, sample); err != nil {
 			return nil, err
 		}
 		batch[i].Data = io.MultiReader(bytes.NewReader(sample), s.Data)
-		files = append(files, object{"path": s.Path, "size": s.Size, "sample": sample})
+		files = append(files, hubapi.Announced{Path: s.Path, Size: s.Size, Sample: sample})
 	}
-	var out struct {
-		Files []struct{ Path, UploadMode string }
-	}
+	var out struct{ Files []hubapi.Advice }
 	r := c.API(StepPreupload, http.MethodPost, model(repo).RevisionPath("preupload", "main"), object{"files": files})
 	if err := c.Do(ctx, r.with(python), JSON(&out)); err != nil {
 		return nil, err
 	}
 	inline := map[string]bool{}
 	for _, f := range out.Files {
-		inline[f.Path] = f.UploadMode == "regular"
+		inline[f.Path] = f.Inline()
 	}
 	added := make([]hubapi.Added, len(batch))
 	for i, s := range batch {

@@ -1,21 +1,50 @@
 package xetupload
 
 import (
-	"slices"
+	"sync"
 
 	"granary/internal/format/xet"
 	"granary/internal/pool"
 )
 
-// bodies has the memory of bundles that have been sent, for reuse.
-var bodies pool.Of[[]byte]
+// run is some chunks that follow each other both in a block of a file and in a new bundle. Runs are encoded side by side,
+// and a bundle's body is their encodings in order.
+type run struct {
+	data   []byte // lies in the block, so it is valid only until the run is encoded
+	chunks []xet.Chunk
+
+	encoded sync.WaitGroup // is done once the fields below are set
+	body    []byte
+	release func() // gives back the memory of body
+}
+
+var encoders pool.Of[xet.Encoder]
+
+// encode compresses each chunk into a frame.
+func (r *run) encode() {
+	defer r.encoded.Done()
+	if most := len(r.data) + len(r.chunks)*xet.FrameHeaderLen; most < xet.MaxChunkLen {
+		r.body, r.release = make([]byte, most), func() {} // the pool's smallest buffer could be many times too large
+	} else {
+		r.body, r.release = pool.Bytes(int64(most))
+	}
+	encoder := encoders.Get()
+	defer encoders.Put(encoder)
+	r.body = r.body[:0]
+	for _, c := range r.chunks {
+		r.body = encoder.Append(r.body, r.data[:c.Size], xet.ChooseScheme(r.data[:c.Size]))
+		r.data = r.data[c.Size:]
+	}
+	r.data = nil
+}
 
 // builder is a bundle that is being filled. Its zero value is empty.
 type builder struct {
 	hash    *xet.Hash // see place
-	body    []byte
+	runs    []*run
 	chunks  []xet.Chunk
-	decoded int // the chunks' bytes before compression
+	numbers map[xet.Hash]uint32 // of the chunks that add has appended
+	decoded int                 // the chunks' bytes before compression
 }
 
 // fits reports whether the bundle has room for that many more chunks, with that many bytes before compression.
@@ -23,47 +52,78 @@ func (b *builder) fits(chunks, decoded int) bool {
 	return len(b.chunks)+chunks <= xet.MaxBundleChunks && b.decoded+decoded <= xet.MaxBundleDecoded
 }
 
-// add appends a chunk and returns its place. unread is how much of the chunk's file is still to come. For a bundle's
-// first chunk, add allocates that much at once, up to a full bundle.
-func (b *builder) add(encoder *xet.Encoder, c xet.Chunk, data []byte, unread int64) place {
+// add appends a chunk and returns its place. The caller puts its bytes in one of the runs.
+func (b *builder) add(c xet.Chunk) place {
 	if b.hash == nil {
-		b.hash = new(xet.Hash)
-		b.body = slices.Grow((*bodies.Get())[:0], int(min(max(unread, 0), xet.MaxBundleLen)))
+		b.hash, b.numbers = new(xet.Hash), map[xet.Hash]uint32{}
 	}
-	b.body = encoder.Append(b.body, data, xet.ChooseScheme(data))
-	b.chunks = append(b.chunks, c)
-	b.decoded += len(data)
-	return place{b.hash, uint32(len(b.chunks) - 1)}
+	at := place{b.hash, uint32(len(b.chunks))}
+	b.chunks, b.numbers[c.Hash] = append(b.chunks, c), at.chunk
+	b.decoded += int(c.Size)
+	return at
+}
+
+func (b *builder) find(chunk xet.Hash) (place, bool) {
+	n, ok := b.numbers[chunk]
+	return place{b.hash, n}, ok
 }
 
 // absorb appends all the chunks of another bundle, which must not be used afterwards.
 func (b *builder) absorb(other *builder) {
-	b.body = append(b.body, other.body...)
+	b.runs = append(b.runs, other.runs...)
 	b.chunks = append(b.chunks, other.chunks...)
 	b.decoded += other.decoded
-	bodies.Put(&other.body)
 }
 
 // seal computes the bundle's hash, and so completes the places of its chunks.
 func (b *builder) seal() xet.Listing {
+	*b.hash = bundleHash(b.chunks)
+	return xet.Listing{Bundle: *b.hash, Chunks: b.chunks}
+}
+
+func bundleHash(chunks []xet.Chunk) xet.Hash {
 	var tree xet.Tree
-	for _, c := range b.chunks {
+	for _, c := range chunks {
 		tree.Add(c.Hash, int(c.Size))
 	}
-	*b.hash = tree.BundleHash()
-	return xet.Listing{Bundle: *b.hash, Chunks: b.chunks}
+	return tree.BundleHash()
 }
 
 // draft is a file's description while some of its bundles have no hash yet.
 type draft struct {
 	xet.File
-	bundles  []*xet.Hash // the bundle of each term
-	lastTerm []xet.Hash  // the chunks of the last term, which may still grow
+	bundles       []*xet.Hash // the bundle of each term
+	lastTerm      []xet.Hash  // the chunks of the last term, which may still grow
+	chunks, jumps int         // see jumpsTo
+}
+
+// continues reports whether the place follows that of the file's last chunk in the same bundle.
+func (d *draft) continues(p place) bool {
+	last := len(d.Terms) - 1
+	return last >= 0 && d.bundles[last] == p.bundle && d.Terms[last].End == p.chunk
+}
+
+// jumpsTo reports whether a chunk at p would cost a download another request. One that repeats the chunk before, as in a
+// stretch of zeros, does not.
+func (d *draft) jumpsTo(p place) bool {
+	return !d.continues(p) && !d.continues(place{p.bundle, p.chunk + 1})
+}
+
+// Beyond its first freeJumps, a file may have one jump for each chunksPerJump chunks. The stock client aims at the same mean.
+const freeJumps, chunksPerJump = 128, 8
+
+// wouldFragment reports whether a chunk that is stored at p had better be sent again, to keep downloads quick.
+func (d *draft) wouldFragment(p place) bool {
+	return d.jumps >= freeJumps+d.chunks/chunksPerJump && d.jumpsTo(p)
 }
 
 // add appends a chunk to the file. It starts a new term unless the chunk follows the previous one in the same bundle.
 func (d *draft) add(p place, c xet.Chunk) {
-	if last := len(d.Terms) - 1; last < 0 || d.bundles[last] != p.bundle || d.Terms[last].End != p.chunk {
+	d.chunks++
+	if d.jumpsTo(p) {
+		d.jumps++
+	}
+	if !d.continues(p) {
 		d.closeTerm()
 		d.Terms = append(d.Terms, xet.Term{Start: p.chunk, End: p.chunk})
 		d.bundles = append(d.bundles, p.bundle)

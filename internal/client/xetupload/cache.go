@@ -47,6 +47,8 @@ type index struct {
 	mu     sync.RWMutex
 	sets   []chunkSet
 	chunks int
+	// limit, if set, bounds the memory. The oldest chunks are forgotten once there are more than this.
+	limit int
 }
 
 // chunkSet has the chunks that were listed under one key. The hub's answers give each chunk's hash only after hashing it
@@ -81,21 +83,31 @@ func (x *index) find(chunk xet.Hash) (place, bool) {
 func (x *index) add(key xet.Hash, listings ...xet.Listing) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	i := slices.IndexFunc(x.sets, func(s chunkSet) bool { return s.key == key })
-	if i < 0 {
-		i = len(x.sets)
-		x.sets = append(x.sets, chunkSet{key: key, places: map[xet.Hash]place{}})
-		if key != (xet.Hash{}) {
-			x.sets[i].keyed = xet.NewKeyed(key)
-		}
-	}
-	places := x.sets[i].places
-	x.chunks -= len(places)
 	for _, l := range listings {
-		bundle := new(l.Bundle)
+		places, bundle := x.setFor(key), new(l.Bundle)
+		x.chunks -= len(places)
 		for n, c := range l.Chunks {
 			places[c.Hash] = place{bundle, uint32(n)}
 		}
+		x.chunks += len(places)
+		for x.limit > 0 && x.chunks > x.limit {
+			x.chunks -= len(x.sets[0].places)
+			x.sets = slices.Delete(x.sets, 0, 1)
+		}
 	}
-	x.chunks += len(places)
+}
+
+// setFor returns the places of a set with that key. A set takes only a quarter of the limit, since each is forgotten whole.
+func (x *index) setFor(key xet.Hash) map[xet.Hash]place {
+	for _, s := range x.sets {
+		if s.key == key && (x.limit == 0 || len(s.places) < x.limit/4) {
+			return s.places
+		}
+	}
+	s := chunkSet{key: key, places: map[xet.Hash]place{}}
+	if key != (xet.Hash{}) {
+		s.keyed = xet.NewKeyed(key)
+	}
+	x.sets = append(x.sets, s)
+	return s.places
 }

@@ -2,12 +2,11 @@
 // sends the rest in bundles, and then sends the manifest that says which chunks make up each file.
 //
 // It cuts and hashes as the stock client does, so either can build on the other's upload. It leaves tokens and retries to its Hub.
+// Upload orders its requests as the stock client does too. Push is for Granary's own client.
 package xetupload
 
 import (
-	"bufio"
 	"context"
-	"crypto/sha256"
 	"io"
 	"sync"
 
@@ -28,7 +27,8 @@ type Hub interface {
 	Address() string
 	// FindChunk asks which bundles have a chunk, and calls read with the answer. If read fails, it may try again.
 	FindChunk(ctx context.Context, chunk xet.Hash, read func(io.Reader) error) error
-	SendBundle(ctx context.Context, bundle xet.Hash, body []byte) error
+	// SendBundle sends the pieces of body as one.
+	SendBundle(ctx context.Context, bundle xet.Hash, body [][]byte) error
 	SendManifest(ctx context.Context, manifest []byte) error
 }
 
@@ -43,83 +43,69 @@ type Content struct {
 func Upload(ctx context.Context, hub Hub, cache *Cache, contents []Content) ([]xet.File, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	u := &upload{hub: hub, known: cache.open(hub.Address()), fail: cancel}
-	u.sending.SetLimit(bundlesAtOnce)
-	var reading errgroup.Group
-	reading.SetLimit(filesAtOnce)
+	var mu sync.Mutex
+	var sent []xet.Listing
+	u := &upload{hub: hub, known: cache.open(hub.Address()), fail: cancel, onStored: func(l xet.Listing) {
+		mu.Lock()
+		defer mu.Unlock()
+		sent = append(sent, l)
+	}}
 	drafts := make([]*draft, len(contents))
-	for i, content := range contents {
-		reading.Go(func() (err error) {
-			if drafts[i], err = u.read(ctx, content); err != nil {
-				u.fail(err)
-			}
-			return nil
-		})
-	}
-	// Neither group returns an error. The first failure in either becomes the context's cause.
-	_ = reading.Wait()
-	u.send(ctx, &u.tails)
-	_ = u.sending.Wait()
+	u.readAll(ctx, contents, filesAtOnce, func(i int, f *file) {
+		drafts[i] = f.draft
+		u.joinTail(ctx, f)
+	})
 	if err := context.Cause(ctx); err != nil {
 		return nil, err
 	}
-
 	files := make([]xet.File, len(drafts))
 	for i, d := range drafts {
 		files[i] = d.finish()
 	}
-	return files, hub.SendManifest(ctx, xet.AppendManifest(nil, files, u.sent))
+	return files, hub.SendManifest(ctx, xet.AppendManifest(nil, files, sent))
 }
 
-// upload is the state of one call of Upload.
+// upload is the state of one call of Upload or Push.
 type upload struct {
-	hub     Hub
-	known   *index
-	sending errgroup.Group
+	hub        Hub
+	known      *index
+	journal    *Journal          // may be nil
+	defragment bool              // see draft.wouldFragment
+	onStored   func(xet.Listing) // is told of each bundle that the hub has stored
+	// fail makes the first failure the cause of the upload's context. No goroutine returns an error.
 	fail    context.CancelCauseFunc
+	sending errgroup.Group
 
 	tailsMu sync.Mutex
-	tails   builder // collects each file's last bundle, which is not full
-
-	sentMu sync.Mutex
-	sent   []xet.Listing
+	tails   builder // collects files' last bundles, which are not full
 }
 
-// read cuts one file into chunks, and sends the bundles that its new chunks fill.
-func (u *upload) read(ctx context.Context, content Content) (*draft, error) {
-	var (
-		file    draft
-		bundle  builder
-		tree    xet.Tree
-		encoder xet.Encoder
-		sum     = sha256.New()
-		unread  = content.Size
-	)
-	chunks := bufio.NewScanner(io.TeeReader(content.Data, sum))
-	chunks.Buffer(make([]byte, min(content.Size+1, 8*xet.MaxChunkLen)), 8*xet.MaxChunkLen)
-	chunks.Split(xet.ScanChunks)
-	for ctx.Err() == nil && chunks.Scan() {
-		data := chunks.Bytes()
-		chunk := xet.Chunk{Hash: xet.ChunkHash(data), Size: uint32(len(data))}
-		tree.Add(chunk.Hash, len(data))
-		at, stored := u.locate(ctx, chunk.Hash, len(file.Terms) == 0)
-		if !stored {
-			if !bundle.fits(1, len(data)) {
-				u.send(ctx, &bundle)
+// readAll reads so many of the contents at once, and hands each to done, which must see to its last bundle. It returns
+// once the hub has stored every bundle, or the upload has failed.
+func (u *upload) readAll(ctx context.Context, contents []Content, atOnce int, done func(i int, f *file)) {
+	u.sending.SetLimit(bundlesAtOnce)
+	var reading errgroup.Group
+	reading.SetLimit(atOnce)
+	for i := 0; i < len(contents) && ctx.Err() == nil; i++ {
+		reading.Go(func() error {
+			if f := u.read(ctx, contents[i]); f != nil {
+				done(i, f)
 			}
-			at = bundle.add(&encoder, chunk, data, unread)
-		}
-		file.add(at, chunk)
-		unread -= int64(len(data))
+			return nil
+		})
 	}
-	file.Hash, file.SHA256 = tree.FileHash(), [32]byte(sum.Sum(nil))
-	u.joinTail(ctx, &file, &bundle)
-	return &file, chunks.Err()
+	_ = reading.Wait()
+	u.send(ctx, &u.tails, new(sync.WaitGroup))
+	_ = u.sending.Wait()
 }
 
 // locate finds a chunk that the hub has already. Like the stock client, it asks the hub only about the first chunk of
 // a file and about sampled ones. Each answer lists whole bundles, so it finds the chunks around those too.
 func (u *upload) locate(ctx context.Context, chunk xet.Hash, firstOfFile bool) (_ place, stored bool) {
+	if l, ok := u.journal.take(chunk); ok {
+		u.known.add(xet.Hash{}, l)
+		u.onStored(l)
+	}
 	if at, ok := u.known.find(chunk); ok || !firstOfFile && !chunk.Sampled() {
 		return at, ok
 	}
@@ -139,40 +125,50 @@ func (u *upload) locate(ctx context.Context, chunk xet.Hash, firstOfFile bool) (
 }
 
 // joinTail moves the chunks of a file's last bundle to the end of u.tails, so that small files share bundles.
-func (u *upload) joinTail(ctx context.Context, file *draft, tail *builder) {
+func (u *upload) joinTail(ctx context.Context, f *file) {
+	tail := &f.open
 	if len(tail.chunks) == 0 {
 		return
 	}
 	u.tailsMu.Lock()
 	defer u.tailsMu.Unlock()
 	if !u.tails.fits(len(tail.chunks), tail.decoded) {
-		u.send(ctx, &u.tails)
+		u.send(ctx, &u.tails, new(sync.WaitGroup))
 	}
 	if len(u.tails.chunks) == 0 {
 		u.tails = *tail
 		return
 	}
-	file.moveTerms(tail.hash, place{u.tails.hash, uint32(len(u.tails.chunks))})
+	f.moveTerms(tail.hash, place{u.tails.hash, uint32(len(u.tails.chunks))})
 	u.tails.absorb(tail)
 }
 
 // send starts to upload b's bundle, and leaves b empty. It waits while bundlesAtOnce others are being sent.
-func (u *upload) send(ctx context.Context, b *builder) {
+// The bundle counts in underWay until the hub has stored it, or the upload has failed.
+func (u *upload) send(ctx context.Context, b *builder, underWay *sync.WaitGroup) {
 	if len(b.chunks) == 0 {
 		return
 	}
-	listing, body := b.seal(), b.body
+	listing, runs := b.seal(), b.runs
 	*b = builder{}
+	underWay.Add(1)
 	u.sending.Go(func() error {
+		defer underWay.Done()
+		body := make([][]byte, len(runs))
+		for i, r := range runs {
+			r.encoded.Wait()
+			body[i] = r.body
+		}
 		if err := u.hub.SendBundle(ctx, listing.Bundle, body); err != nil {
 			u.fail(err)
 			return nil // The body is not reused, since the transport may still be reading it.
 		}
-		bodies.Put(&body)
+		for _, r := range runs {
+			r.release()
+		}
+		u.journal.add(listing)
+		u.onStored(listing)
 		u.known.add(xet.Hash{}, listing)
-		u.sentMu.Lock()
-		defer u.sentMu.Unlock()
-		u.sent = append(u.sent, listing)
 		return nil
 	})
 }

@@ -118,7 +118,7 @@ func (s *Server) putManifestV2(w http.ResponseWriter, r *http.Request, g grant) 
 	if e.Status >= 500 && r.Context().Err() == nil {
 		slog.Warn("manifest failed", "request", api.RequestID(w), "err", err)
 	}
-	api.AppendJSON(w, object{"type": "error", "message": e.Message, "retryable": e.Status >= 500})
+	api.AppendJSON(w, object{"type": "error", "code": catalog.CodeOf(err), "message": e.Message, "retryable": e.Status >= 500})
 	return nil
 }
 

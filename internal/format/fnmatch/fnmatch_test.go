@@ -1,4 +1,4 @@
-package pull
+package fnmatch
 
 import (
 	"strings"
@@ -16,7 +16,7 @@ func TestGlobsMatchAsInPython(t *testing.T) {
 		{"[]]", "]", true}, {"[!]]", "a", true}, {"[^a]", "^", true}, {"[^a]", "b", false}, {"[", "[", true}, {"[]", "[]", true},
 		{"[!]", "[!]", true}, {"[z-a]", "m", false}, {"{a,b}", "a", false}, {`a\b`, "a/b", true},
 	} {
-		if got := matcher([]string{c.glob})(c.path); got != c.want {
+		if got := Any([]string{c.glob})(c.path); got != c.want {
 			t.Errorf("%q matches %q: %t", c.glob, c.path, got)
 		}
 	}
@@ -26,7 +26,7 @@ func FuzzMatcher(f *testing.F) {
 	f.Add("a(b)+.[c")
 	f.Fuzz(func(t *testing.T, name string) {
 		plain := utf8.ValidString(name) && !strings.ContainsAny(name, "[") && len(name) < 500
-		if !matcher([]string{name})(name) && plain {
+		if !Any([]string{name})(name) && plain {
 			t.Fatalf("%q does not match itself", name)
 		}
 	})

@@ -1,0 +1,128 @@
+package push
+
+// This file does what comes before any file is uploaded, so that a push which cannot succeed fails at once.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"granary/internal/client/hubapi"
+	"granary/internal/client/hubcall"
+	"granary/internal/format/gitrules"
+	"granary/internal/format/modelcard"
+	"granary/internal/parallel"
+)
+
+// These follow from the hub's limits on one commit: see docs/limits.md.
+const (
+	maxFiles       = 25_000
+	maxInlineBytes = 1500e6
+)
+
+const preuploadsAtOnce = 4
+
+// prepare makes sure of the repository and the branch. It returns the files that .gitignore lets through, marked with how
+// each is to be sent.
+func (p *Pusher) prepare(ctx context.Context, files []*file) ([]*file, *hubcall.Upload, error) {
+	if err := p.checkCard(files); err != nil {
+		return nil, nil, err
+	}
+	if !strings.Contains(p.Hub.Repo, "/") {
+		user, err := p.Hub.User(ctx)
+		if err != nil {
+			return nil, nil, err
+		}
+		p.Hub.Repo = user + "/" + p.Hub.Repo
+	}
+	if err := p.Hub.CreateRepo(ctx, false); err != nil && hubapi.Status(err) != http.StatusConflict {
+		return nil, nil, fmt.Errorf("cannot push to %s: %w", p.Hub.Repo, err)
+	}
+
+	var upload *hubcall.Upload
+	var uploadErr error
+	var beside sync.WaitGroup // saves a round trip
+	beside.Go(func() { upload, uploadErr = p.Hub.BeginUpload(ctx, p.Branch) })
+	wanted, err := p.announce(ctx, files)
+	if hasCode(err, "RevisionNotFound") {
+		if err = p.Hub.SetBranch(ctx, p.Branch, "", ""); err == nil || hubapi.Status(err) == http.StatusConflict {
+			wanted, err = p.announce(ctx, files)
+		}
+	}
+	beside.Wait()
+	if !slices.ContainsFunc(wanted, func(f *file) bool { return !f.inline }) {
+		uploadErr = nil // a full quota refuses an upload, but not a push that needs none
+	}
+	return wanted, upload, cmp.Or(err, uploadErr, checkLimits(wanted))
+}
+
+// startOf returns the first n bytes of the file at a path, or nil if there is none.
+func startOf(files []*file, path string, n int64) (*string, error) {
+	i := slices.IndexFunc(files, func(f *file) bool { return f.path == path })
+	if i < 0 {
+		return nil, nil
+	}
+	text, err := files[i].start(n)
+	return new(string(text)), err
+}
+
+func (p *Pusher) checkCard(files []*file) error {
+	card, err := startOf(files, "README.md", 2*modelcard.MaxMetadata)
+	if card == nil || err != nil {
+		return err
+	}
+	if _, _, err := modelcard.Parse(modelcard.Metadata(*card), modelcard.Kind(p.Hub.Type)); err != nil {
+		return fmt.Errorf("invalid metadata in README.md: %w", err)
+	}
+	return nil
+}
+
+// announce asks the hub how to send each file, and returns those that it does not say to ignore.
+func (p *Pusher) announce(ctx context.Context, files []*file) ([]*file, error) {
+	gitignore, err := startOf(files, ".gitignore", gitrules.MaxFile+1)
+	if err != nil {
+		return nil, err
+	}
+	batches := slices.Collect(slices.Chunk(files, hubapi.PreuploadBatch))
+	if len(files) == 0 {
+		batches = append(batches, nil) // the hub still checks the branch
+	}
+	wanted := make([][]*file, len(batches))
+	err = parallel.For(ctx, len(batches), preuploadsAtOnce, func(ctx context.Context, b int) error {
+		announced := make([]hubapi.Announced, len(batches[b]))
+		for i, f := range batches[b] {
+			sample, err := f.start(hubapi.SampleLen)
+			if err != nil {
+				return err
+			}
+			announced[i] = hubapi.Announced{Path: f.path, Size: f.size(), Sample: sample}
+		}
+		advice, err := p.Hub.Preupload(ctx, p.Branch, announced, gitignore)
+		for i, a := range advice {
+			batches[b][i].inline = a.Inline()
+			if !a.ShouldIgnore {
+				wanted[b] = append(wanted[b], batches[b][i])
+			}
+		}
+		return err
+	})
+	return slices.Concat(wanted...), err
+}
+
+func checkLimits(files []*file) error {
+	var inline int64
+	for _, f := range files {
+		if f.inline {
+			inline += f.size()
+		}
+	}
+	if len(files) > maxFiles || inline > maxInlineBytes {
+		return fmt.Errorf("one commit can have %d files, and %d bytes in small text files, but this has %d and %d: push some at a time with --include",
+			maxFiles, int64(maxInlineBytes), len(files), inline)
+	}
+	return nil
+}

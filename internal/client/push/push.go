@@ -1,0 +1,96 @@
+// Package push is `granary push`. It makes one commit of the files in a folder that `hf upload` would have committed.
+package push
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync/atomic"
+
+	"granary/internal/client/hubapi"
+	"granary/internal/client/hubcall"
+)
+
+// Pusher pushes one folder. Set its fields, and call Push once.
+type Pusher struct {
+	Hub                     *hubcall.Client
+	Folder, Branch, Message string
+	// Include and Exclude choose among the folder's files. Delete chooses the branch's files that go, unless the push has them.
+	Include, Exclude, Delete []string
+	// StateDir is where a push leaves what the next one needs.
+	StateDir string
+	// Say tells the user something that is no failure.
+	Say func(message string)
+
+	Progress Progress
+}
+
+// Progress is how far a push has got. It may be read at any time.
+type Progress struct{ Read, Total atomic.Int64 }
+
+// Result describes a push that has been committed.
+type Result struct {
+	Commit string `json:"commit"`
+	Bytes  struct {
+		Size int64 `json:"size"` // of the files
+		Sent int64 `json:"sent"` // in the bodies of all requests
+	} `json:"bytes"`
+}
+
+// mostUploads bounds how often the files are uploaded, if the hub drops some of their chunks before they are committed.
+const mostUploads = 3
+
+// Push returns once the branch has a commit with the files as they were when it began.
+func (p *Pusher) Push(ctx context.Context) (r Result, _ error) {
+	root, err := realPath(p.Folder)
+	if err != nil {
+		return r, err
+	}
+	files, err := p.list(root)
+	if err != nil {
+		return r, err
+	}
+	if len(files) == 0 && len(p.Delete) == 0 {
+		return r, fmt.Errorf("%s has no files to push", p.Folder)
+	}
+	files, upload, err := p.prepare(ctx, files)
+	if err != nil {
+		return r, err
+	}
+	for try := 1; ; try++ {
+		journal := p.openJournal(upload, root)
+		if err = p.upload(ctx, upload, journal, files); err == nil {
+			r.Commit, err = p.commit(ctx, files)
+		}
+		journal.Close(err != nil && !isDropped(err))
+		if !isDropped(err) || try == mostUploads {
+			break
+		}
+		p.Say("The hub no longer has some of the chunks that it had, so they are sent again.")
+		if upload, err = p.Hub.BeginUpload(ctx, p.Branch); err != nil {
+			break
+		}
+	}
+	for _, f := range files {
+		r.Bytes.Size += f.size()
+	}
+	r.Bytes.Sent = p.Hub.Sent()
+	return r, err
+}
+
+func realPath(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(path)
+}
+
+// isDropped reports whether the hub has refused a request because it lacks something that it once had.
+func isDropped(err error) bool { return hasCode(err, "BundleMissing") || hasCode(err, "FileMissing") }
+
+func hasCode(err error, code string) bool {
+	refusal, ok := errors.AsType[*hubapi.Error](err)
+	return ok && refusal.Code == code
+}

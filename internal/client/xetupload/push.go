@@ -1,0 +1,85 @@
+package xetupload
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"granary/internal/format/xet"
+)
+
+const (
+	// ownBundlesFrom is the size from which a file shares no bundle with others, and has a manifest to itself.
+	ownBundlesFrom = xet.MaxBundleDecoded / 2
+	// mostFilesAtOnce bounds the memory on a machine with very many cores. A file keeps two to six of them busy.
+	mostFilesAtOnce = 32
+	// manifestsAtOnce bounds the files that the hub is asked to check at one time.
+	manifestsAtOnce = 32
+	// filesPerManifest keeps a manifest of small files within xet.MaxManifestLen, however many terms they have.
+	filesPerManifest = 2000
+	// rememberedChunks is about 130 GB of files, in 200 MB of memory.
+	rememberedChunks = 2 << 20
+)
+
+// Push sends the contents, and returns the SHA-256 of each. They can then be committed.
+//
+// Unlike Upload, it has the hub check each large file as soon as that has been sent, and then forgets the file. So the hub's
+// SHA-256 runs beside the rest of the push, and the memory does not grow with its size. The journal may be nil.
+func Push(ctx context.Context, hub Hub, journal *Journal, contents []Content) ([][32]byte, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var sent sync.Map // has the hash of each bundle
+	u := &upload{hub: hub, known: &index{limit: rememberedChunks}, journal: journal, defragment: true, fail: cancel,
+		onStored: func(l xet.Listing) { sent.Store(l.Bundle, true) }}
+	var checking errgroup.Group
+	checking.SetLimit(manifestsAtOnce)
+	check := func(underWay *sync.WaitGroup, drafts ...*draft) {
+		checking.Go(func() error {
+			underWay.Wait()
+			if ctx.Err() != nil {
+				return nil
+			}
+			if err := hub.SendManifest(ctx, shortManifest(drafts, &sent)); err != nil {
+				u.fail(err)
+			}
+			return nil
+		})
+	}
+
+	sums, small := make([][32]byte, len(contents)), make([]*draft, len(contents))
+	u.readAll(ctx, contents, min(max(filesAtOnce, runtime.GOMAXPROCS(0)/2), mostFilesAtOnce), func(i int, f *file) {
+		sums[i] = f.SHA256
+		if contents[i].Size < ownBundlesFrom {
+			small[i] = f.draft
+			u.joinTail(ctx, f)
+			return
+		}
+		u.send(ctx, &f.open, &f.underWay)
+		check(&f.underWay, f.draft)
+	})
+	for some := range slices.Chunk(slices.DeleteFunc(small, func(d *draft) bool { return d == nil }), filesPerManifest) {
+		check(new(sync.WaitGroup), some...)
+	}
+	_ = checking.Wait()
+	return sums, context.Cause(ctx)
+}
+
+// shortManifest describes files whose bundles are all sealed. It names those of the bundles that are in sent, which tells the
+// hub that they are new, but leaves out their chunks, which the hub has from the bundles themselves.
+func shortManifest(drafts []*draft, sent *sync.Map) []byte {
+	var files []xet.File
+	var listings []xet.Listing
+	listed := map[xet.Hash]bool{}
+	for _, d := range drafts {
+		files = append(files, d.finish())
+		for _, t := range d.Terms {
+			if _, isNew := sent.Load(t.Bundle); isNew && !listed[t.Bundle] {
+				listed[t.Bundle], listings = true, append(listings, xet.Listing{Bundle: t.Bundle})
+			}
+		}
+	}
+	return xet.AppendManifest(nil, files, listings)
+}
