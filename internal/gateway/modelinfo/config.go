@@ -33,9 +33,18 @@ const (
 	maxDepth  = 64        // of a value that is taken
 )
 
-// pythonNumbers matches the NaN and Infinity that Python writes as values, although JSON lacks
-// them.
-var pythonNumbers = regexp.MustCompile(`(?m)^(\s*(?:"\w+": )?)(?:-?Infinity|NaN)(,?)$`)
+// stringOrPythonNumber matches a JSON string, or the NaN and Infinity that Python writes as values although JSON lacks them.
+var stringOrPythonNumber = regexp.MustCompile(`"(?:[^"\\]|\\.)*"?|-?Infinity|NaN`)
+
+// asJSON replaces those numbers with null.
+func asJSON(text []byte) []byte {
+	return stringOrPythonNumber.ReplaceAllFunc(text, func(match []byte) []byte {
+		if match[0] == '"' {
+			return match
+		}
+		return []byte("null")
+	})
+}
 
 // Config collects the main settings from a revision's configuration files, and returns the Hub API's field `config`.
 func (c *Cache) Config(repo reporead.Reader, at revisions.Commit) (json.RawMessage, error) {
@@ -67,7 +76,7 @@ func (c *Cache) Config(repo reporead.Reader, at revisions.Commit) (json.RawMessa
 // pickMembers returns the wanted members of a JSON object that Python wrote.
 func pickMembers(text []byte, wanted []string) (map[string]json.RawMessage, error) {
 	members, size := map[string]json.RawMessage{}, 0
-	return members, jsonobj.EachMember(pythonNumbers.ReplaceAll(text, []byte("${1}null$2")), func(name string, value []byte) error {
+	return members, jsonobj.EachMember(asJSON(text), func(name string, value []byte) error {
 		if !slices.Contains(wanted, name) {
 			return nil
 		}

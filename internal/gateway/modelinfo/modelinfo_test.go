@@ -84,3 +84,11 @@ func TestAConfigThatAClientCannotDecodeIsLeftOutOfListings(t *testing.T) {
 		}
 	}
 }
+
+func TestPythonsNumbersAreReadAnywhereOutsideStrings(t *testing.T) {
+	r := hubtest.New(t)
+	r.CommitLines(hubtest.File("config.json", []byte(`{"a-b": [0.0, Infinity], "auto_map": [NaN,-Infinity, "\\", "\" NaN"], "model_type": "Infinity"}`)))
+	if got, want := field(r, "config"), `{"auto_map":[null,null,"\\","\" NaN"],"model_type":"Infinity"}`; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
