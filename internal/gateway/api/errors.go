@@ -81,6 +81,8 @@ func Explain(err error) *Error {
 		}
 		if out.Status == http.StatusNotFound && e.Code != catalog.NotFound {
 			out.Code = string(e.Code)
+		} else if e.Code == quotas.OverQuota {
+			out.Code = "StorageLimitReached" // for which the stock client raises StorageLimitError
 		}
 		return out
 	}

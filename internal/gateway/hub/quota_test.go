@@ -23,6 +23,8 @@ func TestARefusalTellsTheQuotaOnlyToWriters(t *testing.T) {
 		for user, told := range map[string]bool{"ann": true, "eve": false} {
 			if a := r.Want(413, user, request, body); strings.Contains(a.Body, "777 B") != told {
 				t.Errorf("%s answers %s with %s", request, user, a.Body)
+			} else if code := a.Header.Get("X-Error-Code"); code != "StorageLimitReached" {
+				t.Errorf("%s answers %s with the code %q", request, user, code)
 			}
 		}
 	}
