@@ -65,7 +65,7 @@ func (p *webPage) showThread(status int, data fields) error {
 	data["Ref"], data["Target"] = refname.PullRef(p.num()), strings.TrimPrefix(t.Discussion.Target, refname.BranchPrefix)
 	data["Head"], data["Conflicts"], data["Earlier"] = head.ID, t.Conflicts, from > 0
 	data["MayComment"], data["MayMerge"], data["MayClose"] = p.Caller.MayChange() == nil, writer, writer || p.Caller.Name == t.Discussion.Author
-	data["HasFiles"], data["OwnWork"] = head.ID != gitobj.Oid{}, writer && p.Caller.Name == t.Discussion.Author
+	data["HasFiles"] = head.ID != gitobj.Oid{}
 	if err := p.changes(data, t.Changes); err != nil {
 		return err
 	}

@@ -263,3 +263,15 @@ func TestThePageSaysThatClosingDropsAnOutsidersFiles(t *testing.T) {
 	b.says(closed, "Its files were dropped")
 	b.omits(closed, "Reopen")
 }
+
+func TestThePageWarnsOfClosingAfterTheAuthorHasBecomeAWriter(t *testing.T) {
+	b, ann, bob := proposal(t)
+	b.write(bob, "refs/pr/1", "long.txt", strings.Repeat("a", 10_000))
+	admin := ingesttest.Get(b.Rig, accounts.GetAccount{Name: "admin"}).ID
+	ingesttest.Do(b.Rig, accounts.AddAccount{By: admin, Name: "lab", Kind: accounts.Organisation})
+	for _, user := range []string{"ann", "bob"} {
+		ingesttest.Do(b.Rig, accounts.SetMember{By: admin, Org: "lab", User: user, Access: accounts.Admin})
+	}
+	ingesttest.Do(b.Rig, lifecycle.MoveRepo{User: ann.User, Repo: ann.Repo, To: "lab/model"})
+	b.says(b.visit(200, "bob", "/lab/model/discussions/1", ""), "or could not at the time, closing can drop")
+}
