@@ -8,7 +8,7 @@ import os, sys, tempfile
 import huggingface_hub as h
 
 repo = sys.argv[1]
-h.create_repo(repo)
+h.create_repo(repo, private=True)
 h.upload_file(repo_id=repo, path_in_repo="w.txt", path_or_fileobj=b"old")
 folder = tempfile.mkdtemp()
 downloads = {
@@ -21,7 +21,9 @@ for download in downloads.values():
     download()
 h.upload_file(repo_id=repo, path_in_repo="w.txt", path_or_fileobj=b"new")
 del os.environ["HF_TOKEN"]
-for name, call in {**downloads, "repo_exists": lambda: h.repo_exists(repo)}.items():
+if "anonymous" not in sys.argv:
+    downloads["repo_exists"] = lambda: h.repo_exists(repo)
+for name, call in downloads.items():
     try:
         got = call()
     except h.errors.HfHubHTTPError as e:
@@ -41,11 +43,13 @@ func TestAJobThatHasLostItsTokenDoesNotUseItsOldCopy(t *testing.T) {
 	})
 }
 
-func TestWithAnonymousReadsAHiddenRepositoryIsNotFound(t *testing.T) {
+func TestWithAnonymousReadsAHiddenRepositoryIsNotFoundAndNoOldCopyIsUsed(t *testing.T) {
 	c := start(t, "--hosts=30", "--anonymous-read")
 	contents{"a.txt": nil}.publish(t, c, repo, "--private")
 	forEachClient(t, func(t *testing.T, version string) {
 		client := c.Client(version)
+		client.Env = append(client.Env, "TMPDIR="+t.TempDir())
+		must(t, errOf(client.Python(loseTheToken, "admin/m-"+version, "anonymous")))
 		client.Token = ""
 		must(t, errOf(client.Python(`
 import sys, unittest, huggingface_hub as h

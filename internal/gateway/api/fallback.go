@@ -80,11 +80,11 @@ func preventFallback(w http.ResponseWriter, r *http.Request, e *Error) *Error {
 }
 
 // mustEndDownload reports whether a refusal has to be reworded so that a download fails. Every refusal of a download's
-// lookup must be, except those that say what was not found, since programs catch them. RepoNotFound too is reworded if the caller
-// could read the repository until lately, or if it went away in the middle of a snapshot_download, which by then asks by commit id.
+// lookup must be, except those that say what was not found, since programs catch them. RepoNotFound too is reworded if the caller sent no
+// token or could read the repository until lately, or if it went away in the middle of a snapshot_download, which by then asks by commit id.
 func (l stockLookup) mustEndDownload(r *http.Request, e *Error) bool {
 	switch {
-	case e == errBadToken || e == errTokenNeeded || e == errLost || e == errLostWithoutToken:
+	case e == errBadToken || e == errTokenNeeded || e == errLost || e == errHidden:
 		return l.mayBeginDownload()
 	case e.Code == string(repos.RepoNotFound):
 		return l.MayBeDownloading() && gitobj.IsOid(l.revision)

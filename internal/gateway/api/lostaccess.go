@@ -8,19 +8,13 @@ import (
 	"granary/internal/clock"
 )
 
-// These replace the usual refusals for a caller who could read the repository lately. They do not say what became of it.
-var (
-	errLost = &Error{
-		Status: http.StatusNotFound, Code: string(repos.RepoNotFound),
-		Message: "you can no longer read this repository: it was deleted, moved or made private, or your access was removed",
-	}
-	errLostWithoutToken = &Error{
-		Status: http.StatusUnauthorized, Code: string(repos.RepoNotFound),
-		Message: "this repository can no longer be read without a token: set HF_TOKEN or run `hf auth login`",
-	}
-)
+// errLost replaces the usual refusal for a caller who could read the repository lately. It does not say what became of it.
+var errLost = &Error{
+	Status: http.StatusNotFound, Code: string(repos.RepoNotFound),
+	Message: "you can no longer read this repository: it was deleted, moved or made private, or your access was removed",
+}
 
-// checkNotLost is for a caller who cannot read the repository. If they could until lately, they may have an old copy,
+// checkNotLost is for a user who cannot read the repository. If they could until lately, they may have an old copy,
 // which the stock client would use after an ordinary refusal. So if the request may be part of a download, checkNotLost
 // returns a refusal that makes it fail.
 func (a *Auth) checkNotLost(r *http.Request, c Caller, t repos.RepoType, name string) error {
@@ -28,11 +22,7 @@ func (a *Auth) checkNotLost(r *http.Request, c Caller, t repos.RepoType, name st
 	if !ok || !lookup.mayBeginDownload() {
 		return nil
 	}
-	refusal := errLostWithoutToken
-	var readers []catalog.UserID
-	if c.ID != 0 {
-		refusal, readers = errLost, append(readers, c.ID)
-	}
+	readers := []catalog.UserID{c.ID}
 	if a.AnonymousRead {
 		readers = append(readers, 0)
 	}
@@ -42,7 +32,7 @@ func (a *Auth) checkNotLost(r *http.Request, c Caller, t repos.RepoType, name st
 			return err
 		}
 		if clock.Now().Sub(last) < catalog.PastKept {
-			return refusal
+			return errLost
 		}
 	}
 	return nil

@@ -94,7 +94,8 @@ func TestPublicMeansSignedIn(t *testing.T) {
 	open.Want(200, "", "GET "+hubtest.Model+"/xet-read-token/main", "")
 	for _, hidden := range []string{"ann/m0", "ann/missing"} {
 		open.wantCode(repos.RepoNotFound, 401, "", "GET /api/models/"+hidden, nil)
-		open.wantCode(repos.RepoNotFound, 401, "", "HEAD /"+hidden+"/resolve/main/f", hubtest.Downloading)
+		open.wantCode(repos.RepoNotFound, 401, "", "HEAD /"+hidden+"/resolve/main/f", hubtest.Reading)
+		open.wantCode(trees.RevisionNotFound, 401, "", "HEAD /"+hidden+"/resolve/main/f", hubtest.Downloading)
 	}
 	open.Want(401, "", "POST "+hubtest.Model+"/commit/main?create_pr=1", hubtest.Header)
 	if found := hubtest.Decode[[]struct{ ID string }](open.Want(200, "", "GET /api/models", "")); len(found) != 1 {

@@ -45,7 +45,7 @@ func TestOnlyTheDownloadsOfFormerReadersAreEnded(t *testing.T) {
 	open.Auth.AnonymousRead = true
 	open.wantCode(trees.RevisionNotFound, 401, "", "HEAD"+weights, hubtest.Downloading)
 	open.wantCode(trees.RevisionNotFound, 404, "scoped", "HEAD"+weights, hubtest.Downloading)
-	open.wantCode(repos.RepoNotFound, 401, "", "HEAD /bob/model/resolve/main/weights", hubtest.Downloading)
+	open.wantCode(trees.RevisionNotFound, 401, "", "HEAD /bob/model/resolve/main/weights", hubtest.Downloading)
 }
 
 func TestALossIsForgottenInTheEnd(t *testing.T) {
