@@ -11,8 +11,7 @@ Those two were shown only in tests: on a cluster the tester could not make them 
 
 **Tests.** `TestAReadThatStartsAgainIsRefusedIfItsAccessHasEnded`, `TestAPageThatStartsAgainIsRefusedIfItsAccessHasEnded` and `TestAPageThatIsRunAgainForMemoryChecksItsTokenAgain` each fail without it. The tester's script passes.
 
-**Left.** A second tester, also a model, showed that a read which only waits can list branches, discussions and comments that were made during the wait: `test/known/leads/waiting_read_outlasts_its_access.py`.
-No file's bytes were shown, since the commit is looked up first. No fix was tried: it would put a new check into every lookup that may wait, too late to test it.
+A read that only waits had [a like bug](a-waiting-read-outlasted-its-access.md).
 
 ## Cost
 

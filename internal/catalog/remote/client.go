@@ -42,6 +42,7 @@ type Client struct {
 	version        atomic.Int64  // the cluster's version, as last heard
 	barrier        barrier
 	changes        changes
+	withdrawals    withdrawals
 	answers        *answers
 	closed         chan struct{}
 	close          func()
@@ -144,6 +145,7 @@ func (c *Client) ask(ctx context.Context, req catalog.Request) (catalog.Reply, e
 // saw notes what a reply says about the cluster.
 func (c *Client) saw(reply catalog.Reply) {
 	c.leaders.heard()
+	c.withdrawals.hear(reply.Versions.Withdrawn)
 	c.version.Store(int64(reply.Version))
 	c.latestCommand.Store(reply.Versions.LastCommand)
 	for old := c.highestCommand.Load(); old < reply.Versions.LastCommand && !c.highestCommand.CompareAndSwap(old, reply.Versions.LastCommand); {

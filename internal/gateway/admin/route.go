@@ -46,13 +46,13 @@ func (rt Route[Req, Resp]) handle(s *Server, may api.Guard, serve func(*http.Req
 // handleSlow is handle with no time limit. The work ends if the caller leaves.
 func (rt Route[Req, Resp]) handleSlow(s *Server, may api.Guard, serve func(*http.Request, api.Caller, Req) (Resp, error)) {
 	s.mux.Handle("POST "+Prefix+string(rt), api.Handler(func(w http.ResponseWriter, r *http.Request) error {
-		r, caller, err := s.authenticate(r)
-		if err == nil {
-			err = may(caller)
-		}
+		r, caller, err := s.admit(r, may)
 		var in Req
 		if err == nil {
 			err = api.ReadJSON(w, r, maxRequest, &in)
+		}
+		if err == nil { // The caller may have lost access while the body was on its way.
+			r, caller, err = s.admit(r, may)
 		}
 		if err != nil {
 			return err

@@ -49,11 +49,16 @@ func (s *Server) lookup(r *http.Request) api.Lookup {
 	return api.Lookup{Request: r, Cluster: s.cluster}
 }
 
-func (s *Server) authenticate(r *http.Request) (*http.Request, api.Caller, error) {
+// admit identifies the caller, and refuses one whom the guard does not accept.
+func (s *Server) admit(r *http.Request, may api.Guard) (*http.Request, api.Caller, error) {
 	if err := s.AwaitLeader(r.Context(), leaderWait); err != nil {
 		return r, api.Caller{}, err
 	}
-	return s.auth.Authenticate(r)
+	r, caller, err := s.auth.Authenticate(r)
+	if err == nil {
+		err = may(caller)
+	}
+	return r, caller, err
 }
 
 // AwaitLeader returns once the catalog answers, or after the wait says why it does not.

@@ -4,7 +4,7 @@
 //     once its client has hung up, and cuts it off if its body or its answer stops moving
 //     (accept.go, pace.go). Behind a proxy that serves the hub under a path, it also adds that
 //     path to the answer (prefix.go).
-//  2. Auth or an Admission says who sent it and what they may do (auth.go, admission.go).
+//  2. Auth or an Admission says who sent it and what they may do (auth.go, admission.go, rights.go).
 //  3. Its body is decoded once there is memory for that (decode.go).
 //  4. It reaches the catalog through a Lookup, which reserves memory for large answers, and waits
 //     for the control nodes no longer than LimitWait allows (lookup.go, answermemory.go).

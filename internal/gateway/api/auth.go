@@ -102,6 +102,8 @@ func (a *Auth) Authenticate(r *http.Request) (*http.Request, Caller, error) {
 // AuthenticateToken is Authenticate for a token that came some other way.
 func (a *Auth) AuthenticateToken(r *http.Request, token string) (*http.Request, Caller, error) {
 	var c Caller
+	heard := a.Cluster.Withdrawals()
+	held := &rights{given: heard, checked: heard}
 	if token != "" {
 		r = r.WithContext(remote.WithToken(r.Context(), accounts.HashToken(token)))
 	}
@@ -111,10 +113,11 @@ func (a *Auth) AuthenticateToken(r *http.Request, token string) (*http.Request, 
 		}
 		if c.ID != 0 {
 			noteUser(ctx, c.ID)
+			held.hash, held.token = accounts.HashToken(token), c.Token
 		}
 		return err
 	})
-	return r, c, err
+	return r.WithContext(context.WithValue(r.Context(), rightsKey{}, held)), c, err
 }
 
 // SessionCookie carries the token that a browser signed in with.
@@ -184,7 +187,7 @@ func (a *Auth) MayBrowse(c Caller) error {
 }
 
 // errHidden answers a caller with no token on a hub that allows anonymous reads, whether the repository is private or
-// missing. Over plain HTTP the stock client recognises the 401 only by this code.
+// missing. Over plain HTTP the stock client recognises the 401 only by this code. A download is given another: see preventFallback.
 var errHidden = &Error{
 	Status: http.StatusUnauthorized, Code: string(repos.RepoNotFound),
 	Message: "Repository not found, or it needs a token: set HF_TOKEN or run `hf auth login`",
@@ -213,6 +216,7 @@ func (a *Auth) Repo(r *http.Request, c Caller, t repos.RepoType, name string, ne
 	if err != nil {
 		return repos.Repo{}, err
 	}
+	rightsOf(r).add(Admission{User: c.ID, Repo: repo.ID})
 	return repo, nil
 }
 
@@ -229,7 +233,7 @@ func (a *Auth) Enter(r *http.Request, c *Caller, t repos.RepoType, name string, 
 			return open, openErr
 		}
 	}
-	if missing || errors.Is(err, errHidden) {
+	if missing {
 		err = cmp.Or(a.checkNotLost(r, *c, t, name), err)
 	}
 	return repo, err

@@ -33,7 +33,7 @@ func LimitWait(r *http.Request) (context.Context, context.CancelFunc) {
 
 // Lookup is a request's way to the catalog. Do, Read, Fresh, Stable and Forever call the functions of the same names in
 // package remote, which explains how they differ. They wait no longer than LimitWait allows, and charge the answer to
-// the request's memory.
+// the request's memory. A query is refused if the request's access has ended: see rights.go.
 type Lookup struct {
 	Request *http.Request
 	Cluster *remote.Client
@@ -51,14 +51,31 @@ func callCatalog[Op, R any](l Lookup, via func(context.Context, *remote.Client, 
 	return out, memory.Use(l.Request.Context(), answerMemory(out))
 }
 
-func Do[R any](l Lookup, cmd catalog.Command[R]) (R, error) { return callCatalog(l, remote.Do[R], cmd) }
-func Read[R any](l Lookup, q catalog.Query[R]) (R, error)   { return callCatalog(l, remote.Read[R], q) }
-func Fresh[R any](l Lookup, q catalog.Query[R]) (R, error)  { return callCatalog(l, remote.Fresh[R], q) }
+func query[R any](l Lookup, via func(context.Context, *remote.Client, catalog.Query[R]) (R, error), q catalog.Query[R]) (R, error) {
+	return callCatalog(l, func(ctx context.Context, c *remote.Client, q catalog.Query[R]) (none R, _ error) {
+		out, err := via(ctx, c, q)
+		if lost := rightsOf(l.Request).hold(ctx, c); lost != nil {
+			return none, lost
+		}
+		return out, err
+	}, q)
+}
+
+func Do[R any](l Lookup, cmd catalog.Command[R]) (R, error) {
+	out, err := callCatalog(l, remote.Do[R], cmd)
+	if err == nil && !onlyReads(l.Request) {
+		rightsOf(l.Request).waive()
+	}
+	return out, err
+}
+
+func Read[R any](l Lookup, q catalog.Query[R]) (R, error)  { return query(l, remote.Read[R], q) }
+func Fresh[R any](l Lookup, q catalog.Query[R]) (R, error) { return query(l, remote.Fresh[R], q) }
 func Stable[R any](l Lookup, q catalog.Query[R]) (R, error) {
-	return callCatalog(l, remote.Stable[R], q)
+	return query(l, remote.Stable[R], q)
 }
 func Forever[R any](l Lookup, q catalog.Query[R]) (R, error) {
-	return callCatalog(l, remote.Forever[R], q)
+	return query(l, remote.Forever[R], q)
 }
 
 // Abandon sends the command that gives up a failed job, even if the client has left or its token has ended.

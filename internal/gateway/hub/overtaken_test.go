@@ -150,3 +150,40 @@ func TestAReadThatStartsAgainIsRefusedIfItsAccessHasEnded(t *testing.T) {
 		})
 	}
 }
+
+func TestAReadShowsNothingThatWasMadeAfterItsAccessEnded(t *testing.T) {
+	for loss, lose := range map[string]func(*hubtest.Hub){
+		"revoked": func(r *hubtest.Hub) {
+			ingesttest.Do(r.Rig, accounts.RevokeSecrets{Hashes: []accounts.TokenHash{accounts.HashToken("eve")}})
+		},
+		"made private": func(r *hubtest.Hub) { r.Want(200, "ann", "PUT "+hubtest.Model+"/settings", `{"private":true}`) },
+		"another's":    func(r *hubtest.Hub) { r.Want(200, "eve", "DELETE /api/repos/delete", `{"name":"model"}`) },
+	} {
+		for _, c := range []struct{ op, request, body string }{
+			{"ListRefs", "GET " + hubtest.Model + "/refs", ""},
+			{"ListDiscussions", "GET " + hubtest.Model + "/discussions", ""},
+			{"Resolve", "POST " + hubtest.Model + "/paths-info/main", "paths=secret"},
+			{"Resolve", "GET /api/models?author=ann&full=1", ""},
+		} {
+			t.Run(loss+" "+c.request, func(t *testing.T) {
+				r := hubtest.New(t)
+				r.User("eve")
+				r.Want(200, "ann", "PUT "+hubtest.Model+"/settings", `{"private":false}`)
+				slow := pausing(r, c.op, func(n int32) {
+					if n == 1 {
+						lose(r)
+						r.CommitLines(hubtest.File("secret", nil))
+						r.Want(200, "ann", "POST "+hubtest.Model+"/branch/secret", "{}")
+						r.Want(200, "ann", "POST "+hubtest.Model+"/discussions", `{"title":"secret"}`)
+					}
+				})
+				got := must.Get(slow.Send("eve", c.request, c.body))
+				// A search describes each repository as it was when it was found.
+				want := loss == "another's" && !strings.Contains(c.request, "author=")
+				if strings.Contains(got.Body, "secret") != want || got.StatusCode >= 500 {
+					t.Errorf("it got %d: %s", got.StatusCode, got.Body)
+				}
+			})
+		}
+	}
+}

@@ -102,7 +102,11 @@ func (c *call) search() error {
 	for i, repo := range found {
 		head := revisions.Commit{ID: repo.Head, Time: repo.Modified, Card: repo.Card}
 		if files || c.wantsConfig() || c.expanded("safetensors") {
-			head, err = api.Fresh(c.Lookup, revisions.Resolve{Repo: repo.ID})
+			// A later head may have been made after the caller lost access.
+			var whole revisions.Commit
+			if whole, err = api.Fresh(c.Lookup, revisions.Resolve{Repo: repo.ID, Rev: repo.Head.String()}); err == nil {
+				head = whole
+			}
 		}
 		out[i] = describe(*repo, head)
 		if err == nil {
