@@ -11,26 +11,26 @@ LINTER  ?= .tools/golangci-lint
 SCRIPTS  = $(shell find bench test -name '*.py')
 # The binary must build for these too. Nodes run only on Linux; the operator's commands run on all.
 ALSO_FOR = linux/arm64 darwin/arm64 darwin/amd64
-# How many tests that start a cluster run at once, in each package.
-CLUSTERS ?= $(shell [ $$(nproc) -lt 16 ] && echo 3 || echo 8)
-# How many stages of `make test` run at once. With 1 they take turns.
-STAGES ?= $(shell [ $$(nproc) -lt 32 ] && echo 1 || echo 6)
-# A stage that only computes runs at a low priority beside others, so that it delays no test that measures time.
-NICE = $(if $(filter 1,$(STAGES)),,nice)
-# The catalog's state machine. Its tests are slow under the race detector, and none depends on the real clock.
-CATALOG = $(shell go list ./internal/catalog/... | grep -v /remote$$)
+# The stages of `make test`, which test/README.md describes. ALSO adds to them.
+STAGES  ?= catalog simulations units faults e2e races upgrade
+# `make check` looks at the Go packages that have changed since this branch left BASE.
+BASE    ?= main
+CHANGED  = $(sort $(dir $(wildcard $(addsuffix *.go,$(addprefix ./,$(dir $(shell git diff --name-only --merge-base $(BASE); git ls-files --others --exclude-standard)))))))
+# The end-to-end tests of the main job: pushing a changed checkpoint, and pulling it as patches.
+MAIN_JOB = TestChangedCheckpointCostsOnlyItsChanges|TestAFineTuneArrivesAsPatches
+# Makes the virtual environment that holds the rule's target, from the list of packages after its "|".
+INSTALL_VENV = $(PYTHON) -m venv $(dir $(@D)) && $(@D)/pip install --quiet --no-cache-dir --disable-pip-version-check -r $| || { rm -f $@; exit 1; }
 
 MAKEFLAGS += --no-print-directory
 
 .PHONY: build demo up clients extra-clients history lint bench soak planted fuzz install dist clean
-.PHONY: test test-all-but-catalog test-builds test-units test-catalog test-simulations test-orders test-largest test-plans
-.PHONY: test-e2e test-faults test-extra test-known
+.PHONY: test test-setup test-builds test-extra test-known test-times check check-units check-main-job vet golangci-lint ruff mypy
 
 build:
-	CGO_ENABLED=0 go build -ldflags '-X main.version=$(VERSION)' -o bin/granary ./cmd/granary
+	CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/granary ./cmd/granary
 
 demo: build $(GRANARY_VENVS)/current/bin/hf
-	@CGO_ENABLED=0 go build -o bin/demo ./demo
+	@CGO_ENABLED=0 go build -trimpath -o bin/demo ./demo
 	@exec bin/demo
 
 up: build
@@ -44,63 +44,39 @@ $(JS_CLIENT): test/clients/package-lock.json
 	cd $(GRANARY_VENVS)/js && npm ci --ignore-scripts --no-audit --no-fund --no-update-notifier --loglevel error
 
 $(GRANARY_VENVS)/%/bin/hf: | test/clients/%.txt
-	$(PYTHON) -m venv $(GRANARY_VENVS)/$*
-	$(GRANARY_VENVS)/$*/bin/pip install --quiet --disable-pip-version-check -r test/clients/$*.txt
+	$(INSTALL_VENV)
 
 # The upgrade tests build earlier releases from the history.
 history:
 	@[ "$$(git rev-parse --is-shallow-repository)" = false ] || git fetch --unshallow
 
 test:
-	@PYTHON='$(PYTHON)' test/needs.sh
-	@$(MAKE) -j4 history clients
-	@$(MAKE) -j$(STAGES) test-catalog test-all-but-catalog
-	@echo "All tests passed."
+	@PYTHON='$(PYTHON)' test/needs.sh $(if $(filter extra known,$(STAGES) $(ALSO)),extra)
+	@$(MAKE) -j8 test-setup
+	@go run ./test/schedule $(sort $(STAGES) $(ALSO))
 
-# Each line can keep every core busy, and tests that start clusters need slack, so the lines take turns.
-test-all-but-catalog:
-	@$(MAKE) test-units test-simulations test-builds
-	@$(MAKE) test-faults
-	@$(MAKE) test-e2e
+test-setup: history clients build test-builds
 
-test-catalog:
-	$(NICE) go test -race -timeout 20m $(CATALOG)
-
-test-units:
-	go test -race -timeout 20m $(filter-out granary/test/% $(CATALOG),$(shell go list ./...))
-
-# These would take too long under the race detector.
-test-simulations: test-orders test-largest test-plans
-test-orders:
-	$(NICE) go test -timeout 20m ./internal/catalog/interleave -run RandomOrders -orders 3000
-test-largest:
-	$(NICE) go test ./internal/catalog -run "LargestFile|LargeHonest"
-test-plans:
-	$(NICE) go test ./internal/client/pull/swarm/plan
-
-# This fills Go's cache, so that little is compiled while clusters run. The upgrade tests build with -trimpath.
+# This fills Go's cache, so that the many jobs do not each compile the same packages. They report what does not compile.
 test-builds:
-	CGO_ENABLED=0 $(NICE) go build -o /dev/null ./cmd/granary
-	CGO_ENABLED=0 $(NICE) go build -o /dev/null -trimpath ./cmd/granary
+	-go build -race ./...
 
-# Every package under test/ but the storms, one at a time.
-test-e2e: history clients
-	go test -race -timeout 30m -count 1 -p 1 -parallel $(CLUSTERS) $(filter-out granary/test/faults,$(shell go list ./test/...))
+test-extra test-known:
+	@$(MAKE) test STAGES=$(@:test-%=%)
 
-test-faults: clients
-	go test -race -timeout 30m -count 1 -parallel $(CLUSTERS) ./test/faults
+# Records how long each job of the last run took, so that the longest start first. Use it after .ci/run.
+test-times:
+	cp bin/test/times.txt test/schedule/times.txt
 
-# transformers, datasets, the Rust client and the pages in a browser. It installs 7 GB.
-test-extra:
-	@PYTHON='$(PYTHON)' test/needs.sh extra
-	@$(MAKE) clients extra-clients
-	go test -tags extra -timeout 20m -count 1 -parallel $(CLUSTERS) ./test/extra
+check:
+	@$(MAKE) --keep-going golangci-lint ruff mypy check-units check-main-job PACKAGES='$(sort $(CHANGED) ./test/layers/)'
 
-# The known bugs, each of which is expected to show. Their scripts mostly wait, and some need root for their disks.
-test-known:
-	@PYTHON='$(PYTHON)' test/needs.sh extra
-	@$(MAKE) build clients extra-clients
-	go test -tags extra -v -timeout 1h -count 1 -parallel $$((2 * $(CLUSTERS))) -exec "$$([ $$(id -u) = 0 ] || echo sudo) env PATH=$$PATH" ./test/known
+# The race detector would make these several times slower, so it is left to `make test`.
+check-units:
+	go test $(filter-out $(patsubst %,./test/%/,e2e faults upgrade extra known),$(PACKAGES))
+
+check-main-job: clients
+	go test -count 1 -parallel 2 ./test/e2e -run '$(MAIN_JOB)'
 
 extra-clients: $(patsubst test/extra/%.txt,$(GRANARY_VENVS)/%/bin/pip,$(wildcard test/extra/*.txt)) $(GRANARY_VENVS)/rust/bin/rust-client
 
@@ -115,27 +91,35 @@ $(GRANARY_VENVS)/provider/node_modules/.package-lock.json: test/extra/provider/p
 	cd $(GRANARY_VENVS)/provider && npm ci --ignore-scripts --no-audit --no-fund --no-update-notifier --loglevel error
 
 $(GRANARY_VENVS)/%/bin/pip: | test/extra/%.txt
-	$(PYTHON) -m venv $(GRANARY_VENVS)/$*
-	$@ install --quiet --disable-pip-version-check -r test/extra/$*.txt || { rm $@; exit 1; }
+	$(INSTALL_VENV)
 
-lint: $(LINTER) .tools/python/bin/mypy clients
+lint: vet golangci-lint ruff mypy
+
+vet:
 	go vet ./...
 	for target in $(ALSO_FOR); do GOOS=$${target%/*} GOARCH=$${target#*/} CGO_ENABLED=0 go vet ./cmd/granary || exit; done
-	$(LINTER) run --build-tags extra
+
+golangci-lint: $(LINTER)
+	$(LINTER) run --build-tags extra $(PACKAGES)
+
+ruff: .tools/python/bin/mypy
 	.tools/python/bin/ruff check --no-cache $(SCRIPTS)
+
+mypy: .tools/python/bin/mypy clients
 	.tools/python/bin/mypy --cache-dir .tools/mypy --ignore-missing-imports --check-untyped-defs \
 		--python-executable $(GRANARY_VENVS)/current/bin/python $(filter-out test/known/%,$(SCRIPTS))
 
-.tools/python/bin/mypy:
-	$(PYTHON) -m venv .tools/python
-	.tools/python/bin/pip install --quiet --disable-pip-version-check -r test/lint.txt
+.tools/python/bin/mypy: | test/lint.txt
+	$(INSTALL_VENV)
 
 .tools/golangci-lint:
 	GOBIN=$(CURDIR)/.tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 
-# ARGS='--preset at-size' pushes checkpoints of 4 GB, and needs a large machine: see bench/README.md.
-bench: build clients
+bench: build clients $(GRANARY_VENVS)/rival/bin/pip
 	go run ./bench $(ARGS)
+
+$(GRANARY_VENVS)/rival/bin/pip: | bench/rival/requirements.txt
+	$(INSTALL_VENV)
 
 # Five clusters side by side. ARGS may hold -storms (for each), -clusters, -seed and -only.
 soak:

@@ -226,29 +226,6 @@ func (c *Cluster) JSON(v any, args ...string) error {
 	return json.Unmarshal([]byte(out), v)
 }
 
-// Binary returns $GRANARY_BIN, or else builds the checkout's binary, once.
-var Binary = sync.OnceValues(func() (string, error) {
-	if path := os.Getenv("GRANARY_BIN"); path != "" {
-		return filepath.Abs(path)
-	}
-	root, err := Root()
-	if err != nil {
-		return "", err
-	}
-	// Test binaries run side by side, and must not write the file at once.
-	lock, err := os.Open(filepath.Join(root, "cmd", "granary"))
-	if err != nil {
-		return "", err
-	}
-	defer lock.Close()
-	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
-		return "", err
-	}
-	path := filepath.Join(root, "bin", "test", "granary")
-	_, err = run("go", []string{"build", "-C", root, "-buildvcs=false", "-o", path, "./cmd/granary"}, append(os.Environ(), "CGO_ENABLED=0"))
-	return path, err
-})
-
 // Root is the folder of the checkout that holds the working directory.
 var Root = sync.OnceValues(func() (string, error) {
 	mod, err := run("go", []string{"env", "GOMOD"}, nil)

@@ -98,7 +98,9 @@ func survive(t *testing.T, plan Plan) {
 	for _, v := range result.Violations[:min(len(result.Violations), 10)] {
 		t.Error(v)
 	}
-	t.Logf("%d faults: %v", result.Injected(), result.Faults)
+	t.Logf("the storms made %d faults and %d calls, with %d commits and %d downloads that succeeded",
+		result.Injected(), total(result.Events), result.Events["commit_ok"], result.Events["fetch_ok"])
+	t.Logf("faults %v", result.Faults)
 	t.Logf("calls %v", result.Events)
 	t.Logf("servers %v", result.Pulls)
 	t.Logf("%d checks of the disks, %d cleanup passes, %d compactions, %d expired files, longest recovery %v, fullest stager %d MiB, all folders %d MiB",

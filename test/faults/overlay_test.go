@@ -64,7 +64,7 @@ func newOverlay(t *testing.T, edits []edit) overlay {
 }
 
 func (o overlay) build(t *testing.T, output string, packages ...string) {
-	args := []string{"build", "-C", must.Get(cluster.Root()), "-buildvcs=false", "-overlay", o.file, "-o", output}
+	args := []string{"build", "-C", must.Get(cluster.Root()), "-buildvcs=false", "-trimpath", "-overlay", o.file, "-o", output}
 	build := exec.Command("go", append(args, packages...)...)
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if out, err := build.CombinedOutput(); err != nil {

@@ -84,8 +84,10 @@ type Result struct {
 }
 
 // Injected is the number of faults.
-func (r Result) Injected() (n int) {
-	for _, count := range r.Faults {
+func (r Result) Injected() int { return total(r.Faults) }
+
+func total(counts map[string]int) (n int) {
+	for _, count := range counts {
 		n += count
 	}
 	return n

@@ -1,9 +1,5 @@
 //go:build extra
 
-// Package known runs a script for each bug that docs/known-issues.md lists. Each is expected to fail.
-//
-// A script starts a cluster of its own, from the root of the checkout. It exits with 1 if it saw the bug, with 0 if the hub
-// behaved rightly, and with 2 if it could not do its work. Most take --control, which leaves the trigger out.
 package known
 
 import (
@@ -11,10 +7,8 @@ import (
 	"errors"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -22,20 +16,10 @@ import (
 	"granary/test/cluster"
 )
 
-// scripts lists the scripts as FOLDER/NAME. A rig is what the scripts of one folder share.
-func scripts() (names []string) {
-	for _, path := range must.Get(filepath.Glob("*/*.py")) {
-		if !strings.HasPrefix(filepath.Base(path), "rig") {
-			names = append(names, strings.TrimSuffix(path, ".py"))
-		}
-	}
-	return names
-}
-
 // A script that finds no fault does not fail the test, since some depend on a race.
 func TestExpectedToFail(t *testing.T) {
 	root := must.Get(cluster.Root())
-	for _, name := range scripts() {
+	for _, name := range Scripts() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
@@ -62,8 +46,8 @@ func TestTheListOfKnownIssuesNamesEveryScriptAndNoOther(t *testing.T) {
 	for _, link := range regexp.MustCompile(`\.\./test/known/(\w+/\w+)\.py`).FindAllStringSubmatch(string(must.Get(os.ReadFile("../../docs/known-issues.md"))), -1) {
 		listed = append(listed, link[1])
 	}
-	for _, name := range slices.Concat(listed, scripts()) {
-		if !slices.Contains(listed, name) || !slices.Contains(scripts(), name) {
+	for _, name := range slices.Concat(listed, Scripts()) {
+		if !slices.Contains(listed, name) || !slices.Contains(Scripts(), name) {
 			t.Errorf("%s must be both a script and on the list", name)
 		}
 	}

@@ -1,11 +1,6 @@
 package upgrade
 
 import (
-	"fmt"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"sync"
 	"testing"
 
 	"granary/internal/catalog"
@@ -39,25 +34,5 @@ func forEach(t *testing.T, test func(*testing.T, release), releases ...release) 
 
 // buildOnce returns a function that builds the commit from the checkout's history, and returns the binary's path.
 func buildOnce(commit string) func() (string, error) {
-	return sync.OnceValues(func() (string, error) {
-		root, err := cluster.Root()
-		if err != nil {
-			return "", err
-		}
-		if exec.Command("git", "-C", root, "cat-file", "-e", commit+"^{commit}").Run() != nil {
-			return "", fmt.Errorf("this test builds the released commit %.8s, which the checkout lacks: run `git fetch --depth=1 origin %[1]s`, or `make test`", commit)
-		}
-		source, err := os.MkdirTemp("", "granary-released-")
-		if err != nil {
-			return "", err
-		}
-		defer os.RemoveAll(source)
-		binary := filepath.Join(root, "bin", "test", "granary-"+commit)
-		build := exec.Command("sh", "-ec", `git -C "$1" archive "$2" | tar -x; CGO_ENABLED=0 go build -trimpath -o "$3" ./cmd/granary`, "sh", root, commit, binary)
-		build.Dir = source
-		if out, err := build.CombinedOutput(); err != nil {
-			return "", fmt.Errorf("building the released commit %.8s: %w\n%s", commit, err, out)
-		}
-		return binary, nil
-	})
+	return func() (string, error) { return cluster.Released(commit) }
 }

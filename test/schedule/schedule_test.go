@@ -1,0 +1,72 @@
+package main
+
+import (
+	"errors"
+	"maps"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestThePoolStartsTheLongestJobThatWaitsWhenItFits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := &pool{costs: map[string]cost{"too large": {10, 9}, "short": {1, 1}, "wide": {20, 2}, "long": {60, 2}}}
+		p.give(make([]string, 4))
+		began := time.Now()
+		var running sync.WaitGroup
+		for _, j := range []struct {
+			name          string
+			starts, takes int
+		}{{"too large", 0, 10}, {"short", 70, 1}, {"wide", 70, 20}, {"new", 10, 5}, {"long", 10, 60}} {
+			running.Go(func() {
+				p.run(j.name, func([]string) result {
+					if at := time.Since(began); at != time.Duration(j.starts)*time.Second {
+						t.Errorf("%s started after %v, want %d s", j.name, at, j.starts)
+					}
+					time.Sleep(time.Duration(j.takes) * time.Second)
+					return result{}
+				})
+			})
+			synctest.Wait()
+		}
+		running.Wait()
+	})
+}
+
+func TestFailuresHideNothingAndAreNamedAtTheEnd(t *testing.T) {
+	t.Chdir(t.TempDir())
+	shell := func(script string) func() ([]job, error) {
+		return func() ([]job, error) { return []job{{name: "job", command: []string{"sh", "-c", script}}}, nil }
+	}
+	var out strings.Builder
+	r := &report{out: &out, began: time.Now()}
+	runAll(map[place][]stage{
+		ownCores: {{name: "faults", prepare: shell("echo '--- FAIL: TestStorm (1s)'; exit 1")}},
+		inPool: {
+			{name: "extra", prepare: func() ([]job, error) { return nil, errors.New("no compiler") }},
+			{name: "units", prepare: shell("true")},
+		},
+	}, nil, r)
+	out.Reset()
+	if r.summarize() {
+		t.Error("the run passed")
+	}
+	for _, want := range []string{"FAIL\tfaults/job\n\t\tTestStorm\n", "FAIL\textra/preparing\n", "\nunits ", "1 passed, 2 failed"} {
+		if !strings.Contains(out.String(), want) {
+			t.Errorf("the summary lacks %q:\n%s", want, &out)
+		}
+	}
+}
+
+func TestMeasuredCostsReadBack(t *testing.T) {
+	got, err := parseCosts(formatCosts([]result{
+		{job: job{stage: "e2e", name: "Busy"}, took: 10 * time.Second, cpu: 29 * time.Second},
+		{job: job{stage: "e2e", name: "Quick"}, took: time.Millisecond},
+		{job: job{stage: "e2e", name: "Failed"}, took: time.Hour, err: errors.New("timed out")},
+	}))
+	if want := (map[string]cost{"e2e/Busy": {10, 3}, "e2e/Quick": {1, 1}}); err != nil || !maps.Equal(got, want) {
+		t.Errorf("got %v, %v, want %v", got, err, want)
+	}
+}
