@@ -59,7 +59,7 @@ const (
 	ApprovalsAreLimitedPerUser = V2
 )
 
-// What version 3 changed. That version is the Floor, so these too are only for a command's Apply.
+// What version 3 changed.
 const (
 	// PurgesAreFencedByRepo orders a purge against the other changes to its repository, which it names in an embedded struct.
 	PurgesAreFencedByRepo = V3
@@ -116,7 +116,7 @@ const (
 	RemovalsNameTheirUndo = V4
 )
 
-// What version 5 changed.
+// What version 5 changed. That version is the Floor, so these too are only for a command's Apply.
 const (
 	// FileDeletionsSpareFolders keeps the deletion of a file from dropping what the same commit writes into a folder of that name.
 	FileDeletionsSpareFolders = V5

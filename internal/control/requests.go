@@ -24,7 +24,6 @@ var requestSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{Name: "gr
 
 // propose checks that the caller may send a command, puts it in the log, and returns its result.
 func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Reply, _ error) {
-	var knowsDown bool
 	if err := n.view(func(v *catalog.View) (err error) {
 		if err := checkFloor(v, e.Op); err != nil {
 			return err
@@ -32,7 +31,6 @@ func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Repl
 		if err = e.Admit(v.Version()); err == nil {
 			e.Request, err = n.permit(v, rpc.From(ctx), e.Request)
 		}
-		knowsDown = v.Has(catalog.DownNodesAreKnown)
 		if rpc.Status(err) == http.StatusForbidden {
 			err = catalog.Refuse(catalog.Forbidden, "%v", err)
 		}
@@ -67,12 +65,9 @@ func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Repl
 		// order, a guessed time could be logged as an agreed one.
 		e.TimeGuessed = n.Raft.TimeGuessed()
 		e.Time, e.Allowance = clock.Now().UTC().Truncate(time.Millisecond), allowance
-		e.Down = nil
-		if knowsDown {
-			var known bool
-			if e.Down, known = n.upkeep.Down(); !known {
-				return reply, consensus.ErrNotLeader
-			}
+		var known bool
+		if e.Down, known = n.upkeep.Down(); !known {
+			return reply, consensus.ErrNotLeader
 		}
 		raw, err := n.Raft.Propose(ctx, catalog.Marshal(e))
 		if err == nil {

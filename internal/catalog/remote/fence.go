@@ -56,9 +56,7 @@ func (c *Client) proposeForClient(ctx context.Context, entry catalog.Entry, hung
 	entry.Fence = catalog.Fence{Arrived: arrived.LastCommand, Connected: arrived.LastCommand}
 	entry.Token, _ = ctx.Value(tokenKey{}).(accounts.TokenHash)
 	entry.Needs = max(entry.Needs, catalog.Floor) // below the floor, a leader of an older release must refuse it too
-	if naming, ok := ctx.Value(namingKey{}).(catalog.Naming); ok && c.Has(catalog.PrivateNamesTakeNoChanges) {
-		entry.Naming, entry.Needs = naming, max(entry.Needs, catalog.PrivateNamesTakeNoChanges)
-	}
+	entry.Naming, _ = ctx.Value(namingKey{}).(catalog.Naming)
 	fence := &entry.Fence
 	for overtaken := 0; ; {
 		// The number is read before the connection is checked, so the client was still connected at that command.

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"slices"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/parallel"
@@ -73,10 +72,8 @@ func (w *Writer) noteDamage(ctx context.Context, s *claims, layouts []layout, kn
 	if slices.Equal(left, known) {
 		return nil
 	}
-	if _, err := remote.Do(ctx, w.cfg.Cluster, storage.NoteBackupDamage{Shards: left}); catalog.CodeOf(err) != catalog.Upgrading {
-		return err
-	}
-	return nil
+	_, err := remote.Do(ctx, w.cfg.Cluster, storage.NoteBackupDamage{Shards: left})
+	return err
 }
 
 // check reads one piece. Both results are false if the host does not answer, or if the piece belongs to no opened backup.

@@ -129,7 +129,7 @@ func (s *Server) undo(r *http.Request, c api.Caller, in Undo) (string, error) {
 	}
 	// Another run of the same undo may have taken its last step.
 	result, failure := api.Read(l, trash.FinishedUndo{Repo: cmd.Repo, ID: cmd.ID})
-	if result != "" || failure != nil && catalog.CodeOf(failure) != catalog.Upgrading {
+	if result != "" || failure != nil {
 		return result, failure
 	} else if partly {
 		return "", api.Errorf(http.StatusConflict, "only some of the files came back: the change can no longer be undone, or no longer by you")

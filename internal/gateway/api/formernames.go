@@ -12,7 +12,7 @@ import (
 
 // CheckName refuses with lifecycle.PrivateName if the repository takes no changes under the name that has led to it.
 func (a *Auth) CheckName(r *http.Request, repo repos.Repo, name string) error {
-	if strings.EqualFold(name, repo.Name) || !a.Cluster.Has(catalog.PrivateNamesTakeNoChanges) {
+	if strings.EqualFold(name, repo.Name) {
 		return nil
 	}
 	_, err := Fresh(Lookup{Request: r, Cluster: a.Cluster}, lifecycle.CheckNaming{Repo: repo.ID, Name: name})

@@ -26,7 +26,7 @@ func Removed(l Lookup, repo catalog.RepoID, sum catalog.SHA256, name string) err
 func WhyRemoved(l Lookup, repo catalog.RepoID, sum catalog.SHA256) (largefiles.Removal, error) {
 	found, err := Fresh(l, largefiles.GetRemovals{Repo: repo, SHA256s: []catalog.SHA256{sum}})
 	why := found[sum]
-	if why.Path != "" && l.Cluster.Has(catalog.RemovalsNameTheirUndo) {
+	if why.Path != "" {
 		why.Undo, err = Fresh(l, trash.FindUndo{Repo: repo, SHA256: sum})
 	}
 	return why, err

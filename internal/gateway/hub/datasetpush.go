@@ -12,7 +12,6 @@ import (
 	"strings"
 	"unicode"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
@@ -44,8 +43,7 @@ func (c *call) askWhatPushWants() (err error) {
 		}
 	}
 	mayCreate := strings.EqualFold(c.name, c.repo.Name) && c.caller.MayChange() == nil && repos.AccessOf(c.caller.Identity, c.repo) >= accounts.Write
-	// Below that version the creation may reach a gateway of an older release, which would give the name as it is.
-	if c.repo.Private || !begins || !mayCreate || !c.Cluster.Has(catalog.DatasetPushesAreAsked) {
+	if c.repo.Private || !begins || !mayCreate {
 		return nil
 	}
 	return &api.Error{Status: http.StatusNotFound, Code: string(repos.RepoNotFound),

@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"time"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos/branching"
 	"granary/internal/catalog/repos/browsing"
@@ -105,13 +104,11 @@ func (c *call) commits(at revisions.Commit) error {
 func (c *call) squash(req struct{ Message string }) error {
 	cmd := branching.Squash{User: c.caller.ID, Repo: c.repo.ID, Branch: c.rev(), Summary: cmp.Or(req.Message, "Squash "+c.rev())}
 	patience := undoPatience
-	if c.Cluster.Has(catalog.SquashesReportApart) {
-		cmd.Request = rand.Uint64() | 1
-		// Earlier changes are finished first. Otherwise a branch that was just deleted could be the last to let go of
-		// history that it shared with this one, and the squash would not count those files.
-		if _, err := c.reclaim(cmd.Request, &patience); err != nil {
-			return err
-		}
+	cmd.Request = rand.Uint64() | 1
+	// Earlier changes are finished first. Otherwise a branch that was just deleted could be the last to let go of
+	// history that it shared with this one, and the squash would not count those files.
+	if _, err := c.reclaim(cmd.Request, &patience); err != nil {
+		return err
 	}
 	id, err := api.Do(c.Lookup, cmd)
 	if err != nil {

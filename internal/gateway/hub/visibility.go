@@ -99,8 +99,6 @@ func (c *call) keepPrivate(repo repos.Repo) (repos.Repo, error) {
 	atRisk, err := api.Read(c.Lookup, repos.MayBePublished{Repo: repo.ID})
 	if atRisk {
 		return api.Do(c.Lookup, repos.KeepPrivate{User: c.caller.ID, Repo: repo.ID})
-	} else if catalog.CodeOf(err) == catalog.Upgrading {
-		return repo, nil
 	}
 	return repo, err
 }

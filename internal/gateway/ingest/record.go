@@ -24,9 +24,6 @@ func (s *Store) record(ctx context.Context, to upload.Target, checked []*files.L
 	fileList := make([]files.File, len(checked))
 	for i, d := range checked {
 		fileList[i] = d.File
-		if !s.cluster.Has(catalog.SentBytesAwaitTheirCommit) {
-			fileList[i].Sent = nil
-		}
 		if len(d.Terms) > files.MaxInlineTerms {
 			if !memory.CouldHave(ctx, fileread.DescriptionMemory(len(d.Terms), len(d.Bundles), d.Size)) {
 				return fmt.Errorf("%w: file %s is stored in %d pieces, which are too many to describe to a download. Split the file, or have --memory raised",

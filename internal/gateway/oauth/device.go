@@ -15,34 +15,21 @@ import (
 // Its user_code parameter holds the code.
 const DevicePage = "/login/device"
 
-// isShort reports whether a device's code is of the kind that is given out before version 5, which gateways of earlier releases
-// understand too. Such a code goes into the catalog's log, so its token is random and can be collected only once.
-func isShort(deviceCode string) bool { return len(deviceCode) <= 26 }
-
 // deviceSecret is what the catalog's log has of a device's code. The token cannot be found from it.
 func deviceSecret(deviceCode string) string {
-	if isShort(deviceCode) {
-		return deviceCode
-	}
 	return fmt.Sprintf("%x", sha256.Sum256([]byte("secret "+deviceCode)))
 }
 
 // deviceToken makes a login's token from the device's code and the approval's serial. So every poll of one approval
 // gets the same token, in whatever order they arrive, and a new approval gives a new one.
 func deviceToken(l api.Lookup, deviceCode, userCode string) (token string, serial uint64, err error) {
-	if isShort(deviceCode) {
-		return api.NewToken(), 0, nil
-	}
 	serial, err = api.Fresh(l, accounts.ApprovalSerial{Code: userCode})
 	return api.TokenFrom(fmt.Sprintf("token %d %s", serial, deviceCode)), serial, err
 }
 
 // startDeviceLogin gives a device its own code, and the shorter one and the page that it should show to the person.
 func (s server) startDeviceLogin(w http.ResponseWriter, r *http.Request) error {
-	deviceCode := rand.Text()
-	if s.cluster.Has(catalog.ApprovalsAreFollowed) {
-		deviceCode += rand.Text()
-	}
+	deviceCode := rand.Text() + rand.Text()
 	code, page := accounts.UserCode(deviceSecret(deviceCode)), api.BaseURL(r)+DevicePage
 	w.Header().Set("Cache-Control", "no-store")
 	return api.JSON(w, http.StatusOK, object{

@@ -1,12 +1,10 @@
 package oauth_test
 
 import (
-	"crypto/rand"
 	"fmt"
 	"strings"
 	"testing"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/gateway/hub/hubtest"
 	"granary/internal/gateway/ingest/ingesttest"
@@ -44,41 +42,5 @@ func TestDeviceLogin(t *testing.T) {
 		ingesttest.Do(r.Rig, accounts.ApproveDevice{User: r.Ann.User, Code: codes["user_code"].(string)})
 		r.Want(200, poll(200, "access_token", "hf_"), "GET /api/whoami-v2", "")
 		r.Want(401, token, "GET /api/whoami-v2", "")
-	}
-}
-
-func TestDeviceLoginDuringAnUpgrade(t *testing.T) {
-	for _, raised := range []catalog.Version{catalog.V4, catalog.V5} {
-		r := hubtest.Serve(ingesttest.NewAt(t, catalog.V4))
-		codes := hubtest.Decode[map[string]any](r.Want(200, "", "POST /oauth/device", ""))
-		ingesttest.Do(r.Rig, accounts.ApproveDevice{User: r.User("ann").User, Code: codes["user_code"].(string)})
-		ingesttest.Do(r.Rig, catalog.RaiseVersion{To: raised})
-		answer := r.Want(200, "", "POST /oauth/token", fmt.Sprint("grant_type=urn:ietf:params:oauth:grant-type:device_code&device_code=", codes["device_code"]),
-			"Content-Type", "application/x-www-form-urlencoded")
-		r.Want(200, hubtest.Decode[map[string]string](answer)["access_token"], "GET /api/whoami-v2", "")
-	}
-}
-
-func TestDeviceLoginBesideGatewaysOfVersion4(t *testing.T) {
-	r := hubtest.Serve(ingesttest.NewAt(t, catalog.V4))
-	ann := r.User("ann").User
-	// Those gateways take the device's code for the secret.
-	codes := hubtest.Decode[map[string]any](r.Want(200, "", "POST /oauth/device", ""))
-	if want := accounts.UserCode(codes["device_code"].(string)); codes["user_code"] != want {
-		t.Errorf("the user's code is %s, but they would look for %s", codes["user_code"], want)
-	}
-	theirs := rand.Text()
-	login := func() string {
-		ingesttest.Do(r.Rig, accounts.ApproveDevice{User: ann, Code: accounts.UserCode(theirs)})
-		answer := r.Want(200, "", "POST /oauth/token", "grant_type=urn:ietf:params:oauth:grant-type:device_code&device_code="+theirs,
-			"Content-Type", "application/x-www-form-urlencoded")
-		return hubtest.Decode[map[string]string](answer)["access_token"]
-	}
-	for _, version := range []catalog.Version{catalog.V4, catalog.V5} {
-		ingesttest.Do(r.Rig, catalog.RaiseVersion{To: version})
-		revoked := login()
-		r.Want(200, "", "POST /api/credentials/revoke", `{"credentials": ["`+revoked+`"]}`)
-		r.Want(200, login(), "GET /api/whoami-v2", "")
-		r.Want(401, revoked, "GET /api/whoami-v2", "")
 	}
 }

@@ -62,19 +62,6 @@ func TestARepositoryThatIsMadeAgainTakesTheSameCommitsAgain(t *testing.T) {
 	}
 }
 
-func TestARepeatUndoesNothingDuringAnUpgrade(t *testing.T) {
-	t.Parallel()
-	r := &rig{Hub: hubtest.Serve(ingesttest.NewAt(t, catalog.V3))}
-	r.Ann = r.User("ann")
-	u := r.newUploader()
-	u.overtaken("w")
-	u.move("model", "new")
-	u.send(200, "A", "w")
-	ingesttest.Do(r.Rig, catalog.RaiseVersion{To: catalog.V4})
-	u.send(412, "A", "w") // its cookies are of the older form, and so count as lost
-	u.has("B", "w")
-}
-
 func TestReceiptsOfVersion4StillCount(t *testing.T) {
 	t.Parallel()
 	r := &rig{Hub: hubtest.Serve(ingesttest.NewAt(t, catalog.V4))}

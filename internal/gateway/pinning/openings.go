@@ -45,7 +45,7 @@ const (
 // Releases before 1.0 always send a range.
 func (v *version) filesByETag() bool {
 	earlier := strings.Contains(v.Request.UserAgent(), "; hf-hub/") && v.Request.Header.Get("Range") != ""
-	return v.hasOpenings() && (api.IsRust(v.Request) || earlier)
+	return api.IsRust(v.Request) || earlier
 }
 
 // reader is the hash by which the catalog knows the caller's program when it reads a path of the URL's revision.
@@ -96,7 +96,7 @@ func (v *version) hasOpened(part string) bool {
 
 // open records that the caller has opened this version, unless the URL never meant another and so needs no record.
 func (v *version) open() {
-	if !v.hasOpenings() || !v.changedSince(ever) || !v.hasSettled() {
+	if !v.changedSince(ever) || !v.hasSettled() {
 		return
 	}
 	machines := []string{""}
@@ -127,8 +127,6 @@ func (v *version) mayRead(part string) bool {
 	case part == lengthProbe && !v.mayBeBrowsing() || part == safetensorsProbe || atAnEnd && !recent:
 		v.open()
 		return true
-	case !v.hasOpenings():
-		return !recent
 	}
 	return v.hasOpened(part)
 }
@@ -149,7 +147,7 @@ func (p Process) NoteHead(at revisions.Commit, e trees.TreeEntry) error {
 // NoteDescribed records that a caller has had the file e described with its last commit, as the JavaScript client does
 // before it fetches a file into its cache.
 func (p Process) NoteDescribed(e trees.TreeEntry) error {
-	if _, stock := api.Stock(p.Request); stock || api.IsRust(p.Request) || !p.revCanMove() || !p.hasOpenings() {
+	if _, stock := api.Stock(p.Request); stock || api.IsRust(p.Request) || !p.revCanMove() {
 		return nil
 	}
 	ctx, cancel := api.LimitWait(p.Request)
@@ -183,9 +181,6 @@ func (p Process) CheckRedirect(at revisions.Commit, e trees.TreeEntry) error {
 // A download with no cache sends the same request, and so can be counted in place of a fetch that is still on its way.
 // The count is therefore trusted only once every fetch has had its time.
 func (p Process) checkFetch(e trees.TreeEntry) error {
-	if !p.hasOpenings() {
-		return nil
-	}
 	told, err := api.Read(p.Lookup, freshness.GetOpening{Reader: p.reader(e.Name)})
 	if catalog.CodeOf(err) == freshness.NotOpened {
 		return nil

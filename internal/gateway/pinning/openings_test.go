@@ -5,10 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/repos/freshness"
 	"granary/internal/gateway/hub/hubtest"
-	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/pinning"
 	"granary/internal/must"
 )
@@ -124,22 +122,6 @@ func TestTheJavaScriptClientFetchesTheVersionThatWasDescribedToIt(t *testing.T) 
 		t.Error("the next version was described before another process had time to be refused")
 	}
 	fetch(206)
-}
-
-func TestDuringAnUpgradeOnlyAFileThatWasJustReplacedIsRefused(t *testing.T) {
-	t.Parallel()
-	base := ingesttest.NewAt(t, catalog.V4)
-	base.Control.Behind.Store(int64(time.Hour))
-	r := serve(base)
-	r.Ann = r.User("ann")
-	r.resize(1000, 2000)
-	r.alone(200, "HEAD", "")
-	r.alone(206, "GET", "bytes=100-199")
-	r.alone(412, "GET", "bytes=100-")
-	base.Control.Behind.Store(0)
-	r.resize(3000)
-	r.alone(412, "GET", "bytes=100-199")
-	r.alone(200, "GET", "", rustOne...)
 }
 
 // Its caller takes the answer for the version that its next request will fetch, and another may have opened a newer one by then.

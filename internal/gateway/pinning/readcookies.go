@@ -51,7 +51,7 @@ func (v *version) key() string { return versionKey(v.e)[:10] }
 
 // readSoFar returns what the request's cookies say about its URL.
 func (v *version) readSoFar() reading {
-	r := v.readByOldCookies()
+	var r reading
 	slots, file := v.slots()
 	first, second := v.cookiesStarting(slots[0]), v.cookiesStarting(slots[1])
 	r.overwritten = len(first) > 0 && len(second) > 0
@@ -92,5 +92,4 @@ func (v *version) noteRead(r reading) {
 			}
 		}
 	}
-	v.noteInOldCookies(r)
 }

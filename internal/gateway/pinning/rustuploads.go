@@ -9,15 +9,12 @@ import (
 	"fmt"
 	"slices"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/freshness"
 	"granary/internal/gateway/api"
 )
 
-func (p Process) isRust() bool {
-	return api.IsRust(p.Request) && p.Cluster.Has(catalog.CommitsLandOnce)
-}
+func (p Process) isRust() bool { return api.IsRust(p.Request) }
 
 // asker stands for the token when it asks about these paths of the URL's revision. No revision has a space in its name.
 func (p Process) asker(paths []string) freshness.Lister {
@@ -33,7 +30,7 @@ func (p Process) noteRustUpload(paths []string) error {
 
 // rustSender describes a process of the crate, by the last preupload of the commit's paths that its token has made.
 func (p Process) rustSender(cmd committing.MakeCommit) (*committing.Sender, error) {
-	sender := &committing.Sender{Name: p.repoName(), Shared: true}
+	sender := &committing.Sender{Name: p.askedName(), Shared: true}
 	sender.Seen, sender.Confirmed = p.confirmed()
 	asked, err := api.Read(p.Lookup, freshness.LastListing{By: p.asker(cmd.WrittenPaths())})
 	if asked.Command != 0 && cmd.LastWritten() != "" {

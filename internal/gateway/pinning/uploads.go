@@ -85,7 +85,7 @@ func (p Process) mayResend() bool {
 // keepsSteps reports whether the process gets cookies for its steps.
 func (p Process) keepsSteps() bool {
 	_, stock := api.Stock(p.Request)
-	return p.mayResend() || stock && p.Cluster.Has(catalog.CommitsLandOnce)
+	return stock
 }
 
 // steps lists the request's steps, the newest first.
@@ -122,14 +122,6 @@ func (p Process) addStep(command, id uint64, value string) string {
 	return name
 }
 
-// repoName is the name by which the process knows the repository, or "" if the catalog cannot use that yet.
-func (p Process) repoName() string {
-	if !p.Cluster.Has(catalog.RepeatsAreKnownByName) {
-		return ""
-	}
-	return p.askedName()
-}
-
 // branchKey identifies the user and the branch. All pull requests share one key, because an upload to a new pull
 // request asks about main and then commits to a ref of its own.
 func (p Process) branchKey() string {
@@ -137,10 +129,7 @@ func (p Process) branchKey() string {
 	if p.opensPull() || strings.HasPrefix(rev, refname.PullPrefix) {
 		rev = refname.PullPrefix
 	}
-	var repo any = p.Repo.ID
-	if name := p.repoName(); name != "" {
-		repo = repos.NameKey(p.Repo.Type, name) // a repeat goes to the same name, whichever repository has it by then
-	}
+	repo := repos.NameKey(p.Repo.Type, p.askedName()) // a repeat goes to the same name, whichever repository has it by then
 	sum := sha256.Sum256(fmt.Append(nil, p.Caller.ID, repo, " ", rev))
 	return base64.RawURLEncoding.EncodeToString(sum[:6])
 }
@@ -176,7 +165,7 @@ func (p Process) NoteUpload(paths []string) error {
 
 // countPreupload tells the catalog of a preupload, if upload_large_folder has committed any of its paths before.
 func (p Process) countPreupload(paths []string) error {
-	if !p.Cluster.Has(catalog.LargeFoldersLandOnce) || p.opensPull() {
+	if p.opensPull() {
 		return nil
 	}
 	asked := committing.Preupload{User: p.Caller.ID, Repo: p.Repo.ID, Rev: p.rev(), Paths: paths}
@@ -229,7 +218,7 @@ func (p Process) Sender(cmd committing.MakeCommit) (*committing.Sender, error) {
 	} else if p.isRust() {
 		return p.rustSender(cmd)
 	}
-	sender := &committing.Sender{Name: p.repoName()}
+	sender := &committing.Sender{Name: p.askedName()}
 	for _, s := range p.steps() {
 		if s.Value == heardValue {
 			sender.Heard = append(sender.Heard, committing.ShortID(s.id))
@@ -241,9 +230,7 @@ func (p Process) Sender(cmd committing.MakeCommit) (*committing.Sender, error) {
 		}
 		sender.Uploads = append(sender.Uploads, committing.Upload{ID: s.id, Began: s.command, Has: has})
 	}
-	if p.Cluster.Has(catalog.CommitsLandOnce) {
-		p.describeRequest(sender, cmd)
-	}
+	p.describeRequest(sender, cmd)
 	return sender, nil
 }
 
@@ -318,7 +305,7 @@ func (p Process) NoteCommitted(cmd committing.MakeCommit, made committing.Commit
 		p.addStep(now, uint64(cmd.Mark()), toldValue)
 	} else if refusal == nil && made.Confirm == 0 {
 		p.addStep(now, uint64(cmp.Or(made.Receipt, committing.ShortIDOf(made.ID))), heardValue)
-	} else if catalog.CodeOf(refusal) == committing.StaleParent && p.Cluster.Has(catalog.CommitsLandOnce) {
+	} else if catalog.CodeOf(refusal) == committing.StaleParent {
 		p.noteLost(cmd.LastWritten())
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/repos/freshness"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
@@ -46,17 +45,12 @@ func (v *version) names() (names freshness.Reassigned) {
 
 // replaced describes the other files that the path has had in the revision's history.
 func (v *version) replaced() (r freshness.Replaced) {
-	q := freshness.GetReplaced{Repo: v.Repo.ID, FirstSeq: v.at.FirstSeq, Path: v.e.Name, Seq: v.e.Seq, SHA256: v.e.SHA256, All: v.hasOpenings()}
+	q := freshness.GetReplaced{Repo: v.Repo.ID, FirstSeq: v.at.FirstSeq, Path: v.e.Name, Seq: v.e.Seq, SHA256: v.e.SHA256, All: true}
 	if v.err == nil {
 		r, v.err = api.Forever(v.Lookup, q)
 	}
-	if !q.All && (!r.Time.IsZero() || q.Seq < q.FirstSeq) {
-		r.Earlier = []freshness.Earlier{{Size: r.Size, Until: q.Seq, Time: r.Time}}
-	}
 	return r
 }
-
-func (p Process) hasOpenings() bool { return p.Cluster.Has(catalog.OpeningsAreRecorded) }
 
 // isIn reports whether the sighting was of this version.
 func (v *version) isIn(seen freshness.Sighting) bool { return seen.Includes(v.e.Seq, v.names()) }

@@ -2,10 +2,8 @@ package pullapi
 
 import (
 	"encoding/hex"
-	"net/http"
 	"strconv"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
@@ -19,10 +17,7 @@ func (c *call) had() error {
 		return api.Invalid("a commit id has 40 hexadecimal digits")
 	}
 	had, err := api.Fresh(c.Lookup, revisions.HasHad{Repo: c.repo.ID, Commit: gitobj.Oid(must.Get(hex.DecodeString(id)))})
-	if catalog.CodeOf(err) == catalog.Upgrading {
-		// A gateway that has not been upgraded gives the same status, and a pull does not wait for the upgrade.
-		return api.Errorf(http.StatusNotImplemented, "%v", err)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	return c.reply(strconv.AppendBool(nil, had))

@@ -61,10 +61,10 @@ func Files(repo reporead.Reader, user catalog.UserID, sums []catalog.SHA256, rew
 		}
 	}
 	err := untilCurrent(j.try)
-	if err == nil && len(j.gone) > 0 && j.Cluster.Has(catalog.PushesOutlastHistory) {
+	if err == nil && len(j.gone) > 0 {
 		_, err = api.Do(j.Lookup, purging.ForgetHolders{User: j.user, Repo: j.Repo, SHA256s: j.gone})
 	}
-	if err == nil && rewrite && len(j.gone) > 0 && j.Cluster.Has(catalog.RerunsCompletePurges) {
+	if err == nil && rewrite && len(j.gone) > 0 {
 		err = untilCurrent(j.dropGone)
 	}
 	return j.freed, err
@@ -87,9 +87,7 @@ func (j *job) try() error {
 	for begun.Again && err == nil {
 		begun, err = api.Do(j.Lookup, purging.BeginPurge{User: j.user, Repo: j.Repo, SHA256s: j.left, Drops: first, Checked: checked, Request: j.id})
 	}
-	if catalog.CodeOf(err) == catalog.Upgrading {
-		return j.purgeInCheckedSteps(drops, checked)
-	} else if err != nil {
+	if err != nil {
 		return staleIfRemoved(err)
 	}
 	j.freed, j.left = begun.Freed, j.left[begun.Done:]
@@ -125,23 +123,6 @@ func fitInOneCommand(drops []purging.Drop) int {
 		}
 	}
 	return len(drops)
-}
-
-// purgeInCheckedSteps is the way to purge until the cluster is at version 5.
-func (j *job) purgeInCheckedSteps(drops []purging.Drop, checked uint64) error {
-	if err := j.drop(drops, 0); err != nil {
-		return err
-	}
-	for len(j.left) > 0 {
-		cmd := purging.Purge{User: j.user, Repo: j.Repo, SHA256s: j.left}
-		step, err := api.Do(j.Lookup, purging.PurgeChecked{Purge: cmd, Checked: checked, Request: j.id})
-		if err != nil {
-			return err
-		}
-		j.freed.Add(step.Freed)
-		j.left = j.left[step.Done:]
-	}
-	return nil
 }
 
 // check refuses if a file must be spared, and drops from the job the files that are gone already. It returns the

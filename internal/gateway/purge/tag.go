@@ -55,9 +55,6 @@ func awaitPurges(repo reporead.Reader) (err error) {
 	for more := true; more && err == nil; {
 		more, err = api.Do(repo.Lookup, purging.HelpPurges{Repo: repo.Repo})
 	}
-	if catalog.CodeOf(err) == catalog.Upgrading {
-		return nil
-	}
 	return err
 }
 

@@ -32,11 +32,9 @@ func (w Writer) ReadCommit(kind repos.RepoType, head revisions.Commit, newPull b
 	if err := w.CheckNewPaths(b.cmd.WrittenPaths()); err != nil {
 		return committing.MakeCommit{}, err
 	}
-	if w.Cluster.Has(catalog.CommitsLandOnce) {
-		b.cmd.RequestID = w.Request.URL.Query().Get("requestId")
-		if len(b.cmd.RequestID) > maxRequestID {
-			return committing.MakeCommit{}, api.Invalid("requestId can have at most %d bytes", maxRequestID)
-		}
+	b.cmd.RequestID = w.Request.URL.Query().Get("requestId")
+	if len(b.cmd.RequestID) > maxRequestID {
+		return committing.MakeCommit{}, api.Invalid("requestId can have at most %d bytes", maxRequestID)
 	}
 	if b.cmd.AddRules {
 		b.cmd.StoredAttributes = w.storedAttributes(head)

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/browsing"
@@ -31,7 +30,7 @@ func (w Writer) shedUnchanged(cmd *committing.MakeCommit, head revisions.Commit,
 		return nil
 	}
 	if cmd.Parent == "" {
-		cmd.Compared = w.Cluster.Has(catalog.CommitsLandOnce)
+		cmd.Compared = true
 	}
 	cmd.Parent = head.ID.String()
 	// The command does more with these two files than store them.

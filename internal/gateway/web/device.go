@@ -5,7 +5,6 @@ import (
 	"net/url"
 	"slices"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/clock"
 	"granary/internal/gateway/api"
@@ -77,7 +76,7 @@ func (p *webPage) deviceResult() error {
 	}
 	// A device that collects the answer gets its token in the same step. The answer is read first and the token second,
 	// so if the device collects in between, the page still sees the token.
-	waiting, err := api.Read(p.Lookup, accounts.DeviceAnswered{Code: code, Waiting: p.Cluster.Has(catalog.ApprovalsAreFollowed)})
+	waiting, err := api.Read(p.Lookup, accounts.DeviceAnswered{Code: code, Waiting: true})
 	if err != nil {
 		return err
 	}

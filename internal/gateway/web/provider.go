@@ -7,7 +7,6 @@ import (
 	"net/url"
 	"strconv"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
 	"granary/internal/gateway/api"
@@ -128,9 +127,7 @@ func (p *webPage) finishSignIn() error {
 func (p *webPage) startSession(proof accounts.Proof, form url.Values) (string, error) {
 	l, token := p.Lookup, api.NewToken()
 	cmd := accounts.SignIn{Proof: proof, Hash: accounts.HashToken(token), TokenLife: p.auth.Provider.TokenLife}
-	if p.Cluster.Has(catalog.SignInsAreOrdered) {
-		cmd.Began, _ = strconv.ParseUint(form.Get("began"), 10, 64)
-	}
+	cmd.Began, _ = strconv.ParseUint(form.Get("began"), 10, 64)
 	if form.Get("link") != "" {
 		cmd.LinkTo = p.Caller.ID
 	} else { // A sign-in must not fail because a token that the browser had before has ended.

@@ -151,7 +151,7 @@ func refsChangedSince(tx *catalog.Tx, repo repos.Repo, checked uint64) bool {
 
 // DropFiles commits the deletion of large files that are about to be purged. It skips a path that has
 // another file by now, so that other commits to the branch cannot make it fail.
-// It is sent by itself for the paths that do not fit into BeginPurge, and before version 5.
+// It is sent by itself for the paths that do not fit into BeginPurge.
 type DropFiles struct {
 	User   catalog.UserID
 	Repo   catalog.RepoID

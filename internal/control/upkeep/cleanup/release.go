@@ -48,8 +48,5 @@ func letGoOfTags(ctx context.Context, cluster *remote.Client, grace time.Duratio
 	for more := true; more && err == nil; {
 		more, err = remote.Do(ctx, cluster, trash.LetGoOfTags{Age: grace})
 	}
-	if catalog.CodeOf(err) == catalog.Upgrading {
-		return nil // tags hold nothing yet
-	}
 	return err
 }

@@ -66,8 +66,6 @@ type Picture struct {
 	Bundles   int64          // how many bundles the catalog had
 	Version   int            // differs from the previous picture's if any Node or the DomainCap does
 
-	Format catalog.Version // the catalog's version
-
 	TargetHosts     int              // how many hosts can take a new shard
 	TargetsByDomain map[string]int   // the same hosts, counted by failure domain
 	ReadOnlyHosts   int              // how many more are up, such as those that are full, sick or draining

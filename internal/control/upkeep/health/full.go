@@ -30,10 +30,9 @@ func (m *Monitor) RecordFullHosts() error {
 	m.mu.Lock()
 	changes := m.live.FullChanges()
 	m.mu.Unlock()
-	meta, err := m.tenure.Meta()
-	if err != nil || len(changes) == 0 || meta.Version < catalog.FullHostsAreKnown {
-		return err
+	if len(changes) == 0 {
+		return nil
 	}
-	_, err = remote.Do(m.tenure.Context(), m.tenure.Cluster, storage.NoteFullHosts{Full: changes})
+	_, err := remote.Do(m.tenure.Context(), m.tenure.Cluster, storage.NoteFullHosts{Full: changes})
 	return err
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
@@ -22,35 +21,30 @@ func withRoom(room int64) rpc.Health {
 }
 
 func TestFullHostsLoosenTheCapOrAreNamed(t *testing.T) {
-	for _, version := range []catalog.Version{catalog.V4, catalog.Latest} {
-		r := upkeeptest.NewRigAt(t, version, 48, 0)
-		hosts := r.Picture().Reachable(storage.Host)
-		for i := range hosts {
-			hosts[i].Domain = fmt.Sprint(i / 12)
+	r := upkeeptest.NewRig(t, 48, 0)
+	hosts := r.Picture().Reachable(storage.Host)
+	for i := range hosts {
+		hosts[i].Domain = fmt.Sprint(i / 12)
+	}
+	must.Get(remote.Do(r.Ctx, r.Cluster, storage.AddNodes{Nodes: hosts}))
+	for step, c := range []struct {
+		hosts     int
+		room      int64
+		domainCap int
+	}{{0, 0, 9}, {12, 1 << 20, 12}, {12, 20 << 20, 12}, {12, 1 << 30, 9}, {48, 1 << 20, 9}} {
+		for i, n := range hosts {
+			h := withRoom(1 << 30)
+			if i < c.hosts {
+				h = withRoom(c.room)
+			}
+			r.Health.Observe(n, h, nil, time.Now(), time.Now())
 		}
-		must.Get(remote.Do(r.Ctx, r.Cluster, storage.AddNodes{Nodes: hosts}))
-		for step, c := range []struct {
-			hosts     int
-			room      int64
-			domainCap int
-		}{{0, 0, 9}, {12, 1 << 20, 12}, {12, 20 << 20, 12}, {12, 1 << 30, 9}, {48, 1 << 20, 9}} {
-			for i, n := range hosts {
-				h := withRoom(1 << 30)
-				if i < c.hosts {
-					h = withRoom(c.room)
-				}
-				r.Health.Observe(n, h, nil, time.Now(), time.Now())
-			}
-			must.Do(r.Health.RecordFullHosts())
-			must.Do(r.Health.Refresh())
-			stuck := c.hosts == 48
-			if version < catalog.FullHostsAreKnown {
-				c.domainCap, stuck = 9, c.room == 1<<20
-			}
-			warnings := fmt.Sprint(must.Get(r.Reporter.Describe()).Warnings)
-			if p := r.Picture(); p.DomainCap != c.domainCap || strings.Contains(warnings, "hosts are full: node-4") != stuck {
-				t.Errorf("version %d, step %d: the cap is %d, and the warnings are %s", version, step, p.DomainCap, warnings)
-			}
+		must.Do(r.Health.RecordFullHosts())
+		must.Do(r.Health.Refresh())
+		stuck := c.hosts == 48
+		warnings := fmt.Sprint(must.Get(r.Reporter.Describe()).Warnings)
+		if p := r.Picture(); p.DomainCap != c.domainCap || strings.Contains(warnings, "hosts are full: node-4") != stuck {
+			t.Errorf("step %d: the cap is %d, and the warnings are %s", step, p.DomainCap, warnings)
 		}
 	}
 }

@@ -42,7 +42,6 @@ func (l *Liveness) Look(records []storage.Node, meta catalog.Meta, now time.Time
 		p, members = l.draw(records, meta, now, func(n fleet.Node) bool { return n.Trial.Bars() })
 	}
 	p.Roster, p.CutOff, p.Bundles = remote.Summed(members, p.DomainCap), l.cutOff, meta.Bundles
-	p.Format = meta.Version
 	return p
 }
 

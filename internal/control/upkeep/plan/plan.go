@@ -44,7 +44,7 @@ func Job(p *fleet.Picture, g *storage.Generation, kind leaderapi.Kind) (job lead
 		job.Rebuild, ok = true, len(job.Check) > 0
 	}
 	// The report of a placement that writes nothing also frees the copy on a draining stager, once enough others have one.
-	return job, ok || kind == leaderapi.Place && p.Format >= catalog.CopiesLeaveDrainingStagers && hasDrainingCopy(p, g) && stayingCopies(p, g, p.Reaches) >= storage.Copies
+	return job, ok || kind == leaderapi.Place && hasDrainingCopy(p, g) && stayingCopies(p, g, p.Reaches) >= storage.Copies
 }
 
 // Placing reports whether g's placement can go on. While the hub looks cut off, a job is planned for the silent hosts too, and

@@ -56,47 +56,45 @@ func TestADrainWaitsOnlyForShardsThatMayStillBeOfUse(t *testing.T) {
 }
 
 func TestAStagedCopyLeavesADrainingStagerOnceThreeOthersHaveOne(t *testing.T) {
-	for version, left := range map[catalog.Version]int64{catalog.V4: 1, catalog.V5: 0} {
-		r := upkeeptest.NewRigAt(t, version, 0, 0)
-		must.Get(remote.Do(r.Ctx, r.Cluster, storage.AddNodes{Nodes: []storage.Node{{Name: "spare", Role: storage.Stager, URL: "http://127.0.0.1:1", BootID: 1}}}))
-		copyOn := func(id catalog.NodeID) storage.Receipt {
-			return storage.Receipt{Node: id, BootID: 1, Index: storage.CopyIndex}
-		}
-		ref := bundle.Ref{Hash: xet.Hash{1}, BodyLen: 100, TableLen: 48}
-		ref.Gen = must.Get(remote.Do(r.Ctx, r.Cluster, storage.OpenUpload{Hash: ref.Hash})).Gen
-		must.Get(remote.Do(r.Ctx, r.Cluster, storage.RecordUpload{Ref: ref, Receipts: []storage.Receipt{copyOn(1), copyOn(2), copyOn(3)}}))
-		must.Get(remote.Do(r.Ctx, r.Cluster, storage.DrainNode{Name: "node-1", Draining: true}))
-		must.Do(r.Health.Refresh())
-		r.Hear(0)
-		record := func(receipts ...storage.Receipt) (tally *repair.Tally, copying bool) {
-			attempt := must.Get(remote.Do(r.Ctx, r.Cluster, storage.OpenAttempts{Gens: []uint64{ref.Gen}}))[0].Attempt
-			must.Get(remote.Do(r.Ctx, r.Cluster, storage.RecordPieces{Outcomes: []storage.Outcome{{Attempt: attempt, Gen: ref.Gen, Receipts: receipts}}}))
-			tally = repair.NewTally(r.Picture())
-			must.Do(r.Tenure.ReadGenerations(r.Ctx, []uint64{ref.Gen}, func(v *catalog.View, g *storage.Generation) {
-				tally.Add(v, g)
-				_, copying = plan.Job(r.Picture(), g, leaderapi.Copy)
-			}))
-			return tally, copying
-		}
-		if tally, copying := record(); !copying || tally.Draining[1] != 1 || tally.Unmovable[1] != 0 {
-			t.Errorf("V%d, with two other copies: copying is %v, %d are left and %d stuck", version, copying, tally.Draining[1], tally.Unmovable[1])
-		}
-		if tally, copying := record(copyOn(4)); copying || tally.Draining[1] != left || tally.Exposed != 0 {
-			t.Errorf("V%d, with three other copies: copying is %v, %d are left and %d exposed", version, copying, tally.Draining[1], tally.Exposed)
-		}
-
-		// The fourth copy may be older than the drain.
-		must.Get(remote.Do(r.Ctx, r.Cluster, storage.DrainNode{Name: "node-1"}))
-		record(copyOn(1))
-		must.Get(remote.Do(r.Ctx, r.Cluster, storage.DrainNode{Name: "node-1", Draining: true}))
-		must.Do(r.Health.Refresh())
-		var placing bool
-		must.Do(r.Tenure.ReadGenerations(r.Ctx, []uint64{ref.Gen}, func(_ *catalog.View, g *storage.Generation) {
-			_, placing = plan.Job(r.Picture(), g, leaderapi.Place)
+	r := upkeeptest.NewRig(t, 0, 0)
+	must.Get(remote.Do(r.Ctx, r.Cluster, storage.AddNodes{Nodes: []storage.Node{{Name: "spare", Role: storage.Stager, URL: "http://127.0.0.1:1", BootID: 1}}}))
+	copyOn := func(id catalog.NodeID) storage.Receipt {
+		return storage.Receipt{Node: id, BootID: 1, Index: storage.CopyIndex}
+	}
+	ref := bundle.Ref{Hash: xet.Hash{1}, BodyLen: 100, TableLen: 48}
+	ref.Gen = must.Get(remote.Do(r.Ctx, r.Cluster, storage.OpenUpload{Hash: ref.Hash})).Gen
+	must.Get(remote.Do(r.Ctx, r.Cluster, storage.RecordUpload{Ref: ref, Receipts: []storage.Receipt{copyOn(1), copyOn(2), copyOn(3)}}))
+	must.Get(remote.Do(r.Ctx, r.Cluster, storage.DrainNode{Name: "node-1", Draining: true}))
+	must.Do(r.Health.Refresh())
+	r.Hear(0)
+	record := func(receipts ...storage.Receipt) (tally *repair.Tally, copying bool) {
+		attempt := must.Get(remote.Do(r.Ctx, r.Cluster, storage.OpenAttempts{Gens: []uint64{ref.Gen}}))[0].Attempt
+		must.Get(remote.Do(r.Ctx, r.Cluster, storage.RecordPieces{Outcomes: []storage.Outcome{{Attempt: attempt, Gen: ref.Gen, Receipts: receipts}}}))
+		tally = repair.NewTally(r.Picture())
+		must.Do(r.Tenure.ReadGenerations(r.Ctx, []uint64{ref.Gen}, func(v *catalog.View, g *storage.Generation) {
+			tally.Add(v, g)
+			_, copying = plan.Job(r.Picture(), g, leaderapi.Copy)
 		}))
-		if tally, _ := record(); placing != (left == 0) || tally.Draining[1] != left {
-			t.Errorf("V%d, with four copies already: placing is %v, and %d are left after it", version, placing, tally.Draining[1])
-		}
+		return tally, copying
+	}
+	if tally, copying := record(); !copying || tally.Draining[1] != 1 || tally.Unmovable[1] != 0 {
+		t.Errorf("with two other copies: copying is %v, %d are left and %d stuck", copying, tally.Draining[1], tally.Unmovable[1])
+	}
+	if tally, copying := record(copyOn(4)); copying || tally.Draining[1] != 0 || tally.Exposed != 0 {
+		t.Errorf("with three other copies: copying is %v, %d are left and %d exposed", copying, tally.Draining[1], tally.Exposed)
+	}
+
+	// The fourth copy may be older than the drain.
+	must.Get(remote.Do(r.Ctx, r.Cluster, storage.DrainNode{Name: "node-1"}))
+	record(copyOn(1))
+	must.Get(remote.Do(r.Ctx, r.Cluster, storage.DrainNode{Name: "node-1", Draining: true}))
+	must.Do(r.Health.Refresh())
+	var placing bool
+	must.Do(r.Tenure.ReadGenerations(r.Ctx, []uint64{ref.Gen}, func(_ *catalog.View, g *storage.Generation) {
+		_, placing = plan.Job(r.Picture(), g, leaderapi.Place)
+	}))
+	if tally, _ := record(); !placing || tally.Draining[1] != 0 {
+		t.Errorf("with four copies already: placing is %v, and %d are left after it", placing, tally.Draining[1])
 	}
 }
 

@@ -91,9 +91,8 @@ func (m *Marker) StoreAgendas() error {
 			changed[id] = a.Agenda
 		}
 	})
-	meta, err := m.tenure.Meta()
-	if err != nil || len(changed) == 0 || meta.Version < catalog.AgendasAreStored {
-		return err
+	if len(changed) == 0 {
+		return nil
 	}
 	if _, err := remote.Do(m.tenure.Context(), m.tenure.Cluster, storage.NoteAgendas{Hosts: changed}); err != nil {
 		return err
