@@ -218,7 +218,7 @@ func TestWorkDoesNotDependOnWhatIsCached(t *testing.T) {
 	cold := cost(r, cmd)
 	must.Do(r.DB.Flush())
 	warm, _ := catalog.DryRun(r.DB, r.Now, cmd, func(tx *catalog.Tx) {
-		storage.AllBundles(tx.View, hashes, func(storage.Health) bool { return true })
+		storage.AllStand(tx.View, hashes, storage.Gone)
 		clear(catalog.Memo[catalog.NodeID, storage.Node](tx.View))
 	})
 	if cold != warm || cold < 500*4 {

@@ -36,10 +36,16 @@ const (
 	Restored
 )
 
-// accepts reports whether a file of this origin may rest on a bundle.
-func (o Origin) accepts(v *catalog.View, h storage.Health) bool {
-	lenient := o == Restored || o == Copied && !v.Has(catalog.CopiesAreToppedUp)
-	return h.Durable() || lenient && v.Has(catalog.CopiesNeedOnlyBeReadable) && h.Readable()
+// needs is the least standing of a bundle on which a file of this origin may rest. sent says that an upload has sent
+// the bundle since the file's last commit: see sent.go.
+func (o Origin) needs(v *catalog.View, sent bool) storage.Standing {
+	switch lenient := o == Restored || o == Copied && !v.Has(catalog.CopiesAreToppedUp); {
+	case lenient && v.Has(catalog.CopiesNeedOnlyBeReadable):
+		return storage.ToRead
+	case sent:
+		return storage.ToKeepSent
+	}
+	return storage.ToReuse
 }
 
 // Commit makes a file readable and takes references on its bundles. It refuses unless the file is verified,
@@ -97,7 +103,7 @@ func judge(tx *catalog.Tx, row fileRow, r Recipe, origin Origin) error {
 	for i, hash := range r.Bundles {
 		if g := generation(i); g.Ref.Gen == 0 {
 			return errCleanedUp(row.SHA256)
-		} else if !origin.accepts(tx.View, row.healthOf(tx.View, i, g)) {
+		} else if storage.Assess(tx.View, g).Standing() < origin.needs(tx.View, row.Sent.Has(i)) {
 			return catalog.Refuse(storage.NotDurable, "bundle %s of file %s is short of copies", hash, row.SHA256)
 		}
 	}
@@ -144,7 +150,7 @@ func Copy(tx *catalog.Tx, user catalog.UserID, from, to catalog.RepoID, sum cata
 		return false, nil
 	}
 	recipe, _ := recipes.Get(tx.View, Key(from, sum))
-	if !storage.AllBundles(tx.View, recipe.Bundles, func(h storage.Health) bool { return Copied.accepts(tx.View, h) }) {
+	if !storage.AllStand(tx.View, recipe.Bundles, Copied.needs(tx.View, false)) {
 		return false, catalog.Refuse(storage.NotDurable, "file %s is short of copies", sum)
 	}
 	info.NewBytes = 0

@@ -207,9 +207,7 @@ func healElsewhere(tx *catalog.Tx, except catalog.RepoID, f File) {
 // onlyAway reports whether a file needs no healing although some nodes are down, since it lacks nothing that they do
 // not have. A new recipe would end its downloads, which are waiting for those nodes.
 func onlyAway(tx *catalog.Tx, repo catalog.RepoID, sum catalog.SHA256) bool {
-	return tx.AnyDown() && !slices.ContainsFunc(BundlesOf(tx.View, repo, sum), func(hash xet.Hash) bool {
-		return !storage.HealthOf(tx.View, storage.CurrentGeneration(tx.View, hash)).Readable()
-	})
+	return tx.AnyDown() && storage.AllStand(tx.View, BundlesOf(tx.View, repo, sum), storage.OutOfReach)
 }
 
 // affordsHealing reports whether healing the file in one more repository leaves the upload enough of its budget.
@@ -236,7 +234,7 @@ func recordFile(tx *catalog.Tx, repo catalog.RepoID, user catalog.UserID, f File
 			fileRows.Put(tx, k, row)
 		}
 		// The first recipe stays, unless the new one can heal the file.
-		if f.Hash != row.Hash || slices.Equal(f.Bundles, old.Bundles) || storage.AllBundles(tx.View, old.Bundles, storage.Health.Readable) || !storage.AllBundles(tx.View, f.Bundles, storage.Health.Durable) {
+		if f.Hash != row.Hash || slices.Equal(f.Bundles, old.Bundles) || storage.AllStand(tx.View, old.Bundles, storage.ToRead) || !storage.AllStand(tx.View, f.Bundles, storage.ToReuse) {
 			return
 		}
 		storage.RefBundles(tx, f.Bundles, +1)

@@ -126,7 +126,7 @@ func (f *Finder) offer(repo catalog.RepoID, sum catalog.SHA256) (Located, bool) 
 			f.bundles[hash] = b
 		}
 		l.Refs[i] = b.Ref
-		if (b.Retired || b.Reach.OutOfReach) && !f.WithRetired || !b.Health.Readable() {
+		if s := b.Standing(); s <= storage.Lost || (b.Retired || s < storage.ToRead) && !f.WithRetired {
 			return Located{}, false
 		}
 	}

@@ -30,7 +30,8 @@ type preparation struct {
 
 // vouches reports whether the preparation shows that all the bundles are safe enough for a file of this origin.
 func (p preparation) vouches(v *catalog.View, r Recipe, origin Origin) bool {
-	return p.Judged > 0 && p.Judged == len(r.Bundles) && p.Losses == v.Meta().Losses && origin.accepts(v, p.Worst)
+	safeEnough := p.Worst.Durable() || p.Worst.Readable() && origin.needs(v, false) == storage.ToRead
+	return p.Judged > 0 && p.Judged == len(r.Bundles) && p.Losses == v.Meta().Losses && safeEnough
 }
 
 // PrepareFrom is the size from which a file is prepared before each of its commits. A smaller one has too few bundles to
@@ -91,7 +92,8 @@ func (c PrepareFiles) Apply(tx *catalog.Tx) (out Stepped, _ error) {
 			if g.Ref.Gen == 0 {
 				return out, errCleanedUp(row.SHA256)
 			}
-			if h := row.healthOf(tx.View, p.Judged+i, g); !h.Durable() && p.Worst.Readable() {
+			needed := Uploaded.needs(tx.View, row.Sent.Has(p.Judged+i))
+			if h := storage.HealthForCommit(tx.View, g, needed); !h.Durable() && p.Worst.Readable() {
 				p.Worst = h
 			}
 		}

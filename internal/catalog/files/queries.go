@@ -126,7 +126,7 @@ func (q WeakBundles) Run(v *catalog.View) (weak []storage.Bundle, _ error) {
 				continue
 			}
 			seen[hash] = sent
-			if b := storage.BundleByHash(v, hash); b.Ref.Gen != 0 && (!b.Usable() || sent && b.Reach.Exposed) {
+			if b := storage.BundleByHash(v, hash); b.Ref.Gen != 0 && b.Standing() < Uploaded.needs(v, sent) {
 				weak = append(weak, b)
 			}
 		}
@@ -157,7 +157,7 @@ type LostFiles struct {
 func (q LostFiles) Run(v *catalog.View) (map[catalog.SHA256]bool, error) {
 	lost := map[catalog.SHA256]bool{}
 	for sum := range distinct(q.SHA256s) {
-		if recipe, _ := recipes.Get(v, Key(q.Repo, sum)); !storage.AllBundles(v, recipe.Bundles, storage.Health.Readable) {
+		if recipe, _ := recipes.Get(v, Key(q.Repo, sum)); !storage.AllStand(v, recipe.Bundles, storage.ToRead) {
 			lost[sum] = true
 		}
 	}

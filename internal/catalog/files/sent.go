@@ -69,14 +69,6 @@ func recordUpload(tx *catalog.Tx, repo catalog.RepoID, user catalog.UserID, f Fi
 	}
 }
 
-// healthOf is the health by which a commit judges g, which is the file's i-th bundle.
-func (r fileRow) healthOf(v *catalog.View, i int, g storage.Generation) storage.Health {
-	if v.AnyDown() && r.Sent.Has(i) {
-		return storage.HealthInReach(v, g)
-	}
-	return storage.UsableHealth(v, g)
-}
-
 // downDigest tells one set of nodes that are down from another, as far as that matters to the file's sent bundles. It is
 // zero if it does not, and otherwise odd.
 func (r fileRow) downDigest(v *catalog.View) uint64 {

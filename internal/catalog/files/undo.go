@@ -142,7 +142,7 @@ func Revive(tx *catalog.Tx, window uint64, repo catalog.RepoID, sum catalog.SHA2
 		if generation(i).Ref.Gen == 0 {
 			return catalog.Refuse(FileMissing, "part of file %s is gone, though it should have been kept", sum)
 		}
-		if doubtful && !storage.HealthOf(tx.View, generation(i)).Readable() {
+		if doubtful && storage.Assess(tx.View, generation(i)).Standing() <= storage.Lost {
 			return catalog.Refuse(FileMissing, "the hosts have not shown that they still have file %s, which cleanup may have deleted "+
 				"before the control nodes were restored. If the restore was only minutes ago, try again later", sum)
 		}

@@ -68,7 +68,7 @@ type activity struct {
 type died struct{}
 
 // Random orders run at the versions that serve. Earlier versions only replay old logs, and keep their scripted cases.
-func TestRandomOrders(t *testing.T) { atEachVersionFrom(t, catalog.V5, wholeBundles.randomOrders) }
+func TestRandomOrders(t *testing.T) { atEachVersionFrom(t, catalog.Floor, wholeBundles.randomOrders) }
 
 func (sc scenario) randomOrders(t *testing.T, version catalog.Version) {
 	db, workers := newCatalog(t), runtime.GOMAXPROCS(0)

@@ -10,8 +10,6 @@
 package storage
 
 import (
-	"slices"
-
 	"granary/internal/catalog"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
@@ -53,11 +51,6 @@ func CurrentWithDropped(v *catalog.View, hash xet.Hash) (Generation, bundle.Chun
 	b, _ := bundles.Get(v, hash[:])
 	g, _ := GenerationByID(v, b.Gen)
 	return g, b.Chunks.Dropped
-}
-
-// AllBundles reports whether the UsableHealth of every bundle satisfies a condition.
-func AllBundles(v *catalog.View, hashes []xet.Hash, is func(Health) bool) bool {
-	return !slices.ContainsFunc(hashes, func(h xet.Hash) bool { return !is(UsableHealth(v, CurrentGeneration(v, h))) })
 }
 
 // IsReferenced reports whether a committed file, or one whose commit is prepared, uses the bundle.
@@ -112,28 +105,6 @@ func RefBundles(tx *catalog.Tx, hashes []xet.Hash, delta int64) {
 		}
 		bundles.Put(tx, hash[:], b)
 	}
-}
-
-// Bundle is a hash's current generation. Ref.Gen is zero if there is none.
-type Bundle struct {
-	Ref     bundle.Ref
-	Retired bool // cleanup is about to delete it, so it must stay out of dedup answers
-	// Health, Placed and Reach change without advancing any version: ignore them in a cached answer.
-	Health Health
-	Placed bool
-	Reach  Reach `cbor:",omitzero" since:"5"`
-}
-
-// Usable reports whether a commit may rest on the bundle.
-func (b Bundle) Usable() bool {
-	return b.Health.Durable() && !b.Reach.OutOfReach && !b.Reach.Understaged
-}
-
-// BundleByHash looks a hash up.
-func BundleByHash(v *catalog.View, hash xet.Hash) Bundle {
-	g := CurrentGeneration(v, hash)
-	row, _ := IdleBundles.Get(v, hash[:])
-	return Bundle{g.Ref, row.IsRetired(), HealthOf(v, g), g.Placed, ReachOf(v, g)}
 }
 
 // GetBundles looks hashes up.

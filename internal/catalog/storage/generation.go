@@ -156,7 +156,7 @@ type Health struct {
 	SafelyHeld int `cbor:",omitzero" since:"2"`
 }
 
-// Durable reports whether a commit may rest on the bundle.
+// Durable reports whether the pieces are as many as the durability promise needs.
 func (h Health) Durable() bool { return h.Copies >= Copies || h.Shards+h.SafelyHeld == Shards }
 
 // AllShards is how many different shards there are, on hosts or held.

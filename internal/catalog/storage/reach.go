@@ -29,12 +29,12 @@ func HealthInReach(v *catalog.View, g Generation) Health {
 	return g.HealthBy(func(p Piece, _ uint8) bool { return pieceCounts(v, p) && !v.IsDown(p.Node) })
 }
 
-// ReachOf judges a generation by the nodes that are down.
-func ReachOf(v *catalog.View, g Generation) Reach {
+// reachOf compares all, which is the generation's HealthOf, with its health in reach.
+func reachOf(v *catalog.View, g Generation, all Health) Reach {
 	if !v.AnyDown() {
 		return Reach{}
 	}
-	near, all := HealthInReach(v, g), HealthOf(v, g)
+	near := HealthInReach(v, g)
 	if near.Durable() || near == all {
 		return Reach{}
 	}
@@ -53,16 +53,19 @@ func AnyStagerDown(v *catalog.View) bool {
 	return slices.ContainsFunc(v.Down(), func(id catalog.NodeID) bool { return NodeByID(v, id).Role == Stager })
 }
 
-// UsableHealth is the health by which a commit judges a generation. That is HealthOf without the stagers that are down,
-// or none at all if it is out of reach.
-func UsableHealth(v *catalog.View, g Generation) Health {
-	switch reach := ReachOf(v, g); {
-	case reach.OutOfReach:
+// HealthForCommit counts only the pieces of g that a commit which needs a Standing may count. So it is durable if
+// g has that standing, and readable if g has ToRead. A prepared commit stores its judgement in this form.
+func HealthForCommit(v *catalog.View, g Generation, needed Standing) Health {
+	switch b := Assess(v, g); {
+	case needed == ToKeepSent:
+		return HealthInReach(v, g)
+	case b.Reach.OutOfReach:
 		return Health{}
-	case reach.Understaged:
+	case b.Reach.Understaged:
 		return healthWithoutDownStagers(v, g)
+	default:
+		return b.Health
 	}
-	return HealthOf(v, g)
 }
 
 // markAbsentIfDown stops counting a piece whose node is down, so that it is written again elsewhere. It stays listed until
@@ -121,7 +124,7 @@ type DemandTopUps struct{ Hashes []xet.Hash }
 func (c DemandTopUps) Apply(tx *catalog.Tx) (struct{}, error) {
 	for _, hash := range c.Hashes {
 		old := CurrentGeneration(tx.View, hash)
-		if reach := ReachOf(tx.View, old); reach.Exposed && !reach.OutOfReach {
+		if reach := Assess(tx.View, old).Reach; reach.Exposed && !reach.OutOfReach {
 			g := old.cloned()
 			for _, p := range g.Pieces() {
 				p.markAbsentIfDown(tx.View)

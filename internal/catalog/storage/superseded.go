@@ -101,5 +101,5 @@ func SweepSuperseded(tx *catalog.Tx, from catalog.Key, grace time.Duration) (con
 
 // isLostInUse reports whether files use a bundle that cannot be read.
 func isLostInUse(v *catalog.View, hash xet.Hash) bool {
-	return IsReferenced(v, hash) && !HealthOf(v, CurrentGeneration(v, hash)).Readable()
+	return IsReferenced(v, hash) && StandingOf(v, hash) <= Lost
 }

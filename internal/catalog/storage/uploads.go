@@ -32,12 +32,12 @@ func (c OpenUpload) Apply(tx *catalog.Tx) (Upload, error) {
 	id := tx.NewID()
 	openAttempt(tx, id, id, c.Owner)
 	g, dropped := CurrentWithDropped(tx.View, c.Hash)
-	health := HealthOf(tx.View, g)
+	standing := Assess(tx.View, g).Standing()
 	if len(dropped) > 0 {
 		return Upload{Gen: id}, nil // a compacted generation cannot stand in for the upload
 	}
-	out := Upload{Gen: id, Stored: HealthInReach(tx.View, g).Durable()}
-	if tx.Has(catalog.UploadsMendWeakBundles) && health.Readable() && !out.Stored {
+	out := Upload{Gen: id, Stored: standing >= ToKeepSent}
+	if tx.Has(catalog.UploadsMendWeakBundles) && standing > Lost && !out.Stored {
 		out.Weak = &g.Ref
 	}
 	return out, nil
@@ -73,7 +73,7 @@ func (c RecordUpload) Apply(tx *catalog.Tx) (out Uploaded, _ error) {
 		bundles.Put(tx, hash[:], b)
 	}
 	winner := CurrentGeneration(tx.View, hash)
-	if health := HealthInReach(tx.View, winner); compacted || !health.Readable() || tx.Has(catalog.UploadsMendWeakBundles) && !health.Durable() {
+	if standing := Assess(tx.View, winner).Standing(); compacted || standing < ToRead || tx.Has(catalog.UploadsMendWeakBundles) && standing < ToKeepSent {
 		fresh := mergeOutcome(tx.View, Generation{Ref: c.Ref, Key: c.Key}, o)
 		if !HealthOf(tx.View, fresh).Durable() {
 			return out, catalog.Refuse(NotDurable, "bundle %s has fewer than %d staged copies", hash, Copies)

@@ -69,13 +69,10 @@ func refsOf(bundles map[xet.Hash]storage.Bundle) (refs []bundle.Ref) {
 // still be read. The lost ones cannot, at least while some nodes are down.
 func lostAndWeak(bundles map[xet.Hash]storage.Bundle) (lost, weak []storage.Bundle) {
 	for _, b := range bundles {
-		switch {
-		case b.Reach.OutOfReach:
-			lost = append(lost, b)
-		case b.Ref.Gen == 0 || b.Health.Durable():
-		case b.Health.Readable():
+		switch s := b.Standing(); {
+		case s == storage.Short:
 			weak = append(weak, b)
-		default:
+		case s != storage.Gone && s < storage.ToRead:
 			lost = append(lost, b)
 		}
 	}

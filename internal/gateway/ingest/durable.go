@@ -73,7 +73,7 @@ func (s *Store) giveUpDownShards(ctx context.Context, short []storage.Bundle) er
 	const perCommand = 128
 	var exposed []xet.Hash
 	for _, b := range short {
-		if b.Reach.Exposed && b.Usable() {
+		if b.Standing() == storage.Exposed {
 			exposed = append(exposed, b.Ref.Hash)
 		}
 	}
@@ -151,7 +151,7 @@ func (s *Store) restage(ctx context.Context, to upload.Target, b storage.Bundle)
 	defer stop(nil)
 	go func() {
 		for clock.Sleep(ctx, time.Second) == nil {
-			if now, err := s.getBundles(ctx, []xet.Hash{b.Ref.Hash}); err == nil && now[b.Ref.Hash].Usable() {
+			if now, err := s.getBundles(ctx, []xet.Hash{b.Ref.Hash}); err == nil && now[b.Ref.Hash].Standing() >= storage.ToReuse {
 				stop(errMended)
 			}
 		}

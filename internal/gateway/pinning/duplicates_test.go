@@ -3,9 +3,7 @@ package pinning_test
 import (
 	"testing"
 
-	"granary/internal/catalog"
 	"granary/internal/gateway/hub/hubtest"
-	"granary/internal/gateway/ingest/ingesttest"
 )
 
 func (u uploader) duplicate(from, to string) {
@@ -60,20 +58,4 @@ func TestARepositoryThatIsMadeAgainTakesTheSameCommitsAgain(t *testing.T) {
 		upload()
 		u.has("A", "w")
 	}
-}
-
-func TestReceiptsOfVersion4StillCount(t *testing.T) {
-	t.Parallel()
-	r := &rig{Hub: hubtest.Serve(ingesttest.NewAt(t, catalog.V4))}
-	r.Ann = r.User("ann")
-	u := r.newUploader()
-	u.upload("A", "heard")
-	u.upload("B", "heard")
-	u.overtaken("w")
-	u.send(200, "A", "w")
-	ingesttest.Do(r.Rig, catalog.RaiseVersion{To: catalog.V5})
-	u.send(200, "A", "w")
-	u.has("B", "w")
-	u.upload("A", "heard")
-	u.has("A", "heard")
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/repos/branching"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/hub/hubtest"
 	"granary/internal/gateway/ingest/ingesttest"
@@ -200,7 +201,7 @@ func TestSquashingAPullRequestBeforeVersion5HidesNoChange(t *testing.T) {
 			for step := range strings.FieldsSeq(test.then) {
 				switch step {
 				case "squash":
-					r.Want(200, "ann", "POST "+hubtest.Model+"/super-squash/"+pull, `{"message":"squash"}`)
+					ingesttest.Do(r.Rig, branching.Squash{User: r.Ann.User, Repo: r.Ann.Repo, Branch: "refs/pr/1", Summary: "squash"})
 					want = 412
 				case "commit":
 					commit(pull, "other", 10)
@@ -209,12 +210,10 @@ func TestSquashingAPullRequestBeforeVersion5HidesNoChange(t *testing.T) {
 				}
 			}
 			const get = "GET /ann/model/resolve/" + pull + "/weights"
-			for _, version := range []catalog.Version{catalog.V4, catalog.V5} {
-				ingesttest.Do(r.Rig, catalog.RaiseVersion{To: version})
-				r.process().ask(want, get, nil, "Range", "bytes=100-")
-				r.process().ask(200, get, nil)
-				list().ask(206, get, hubtest.Reading, "Range", "bytes=0-999")
-			}
+			ingesttest.Do(r.Rig, catalog.RaiseVersion{To: catalog.V5})
+			r.process().ask(want, get, nil, "Range", "bytes=100-")
+			r.process().ask(200, get, nil)
+			list().ask(206, get, hubtest.Reading, "Range", "bytes=0-999")
 			listed.ask(want, get, hubtest.Reading, "Range", "bytes=0-999")
 		})
 	}

@@ -17,9 +17,10 @@ def build_fourth(c):
 
 
 def upgrade(c, *names):
-    """Restarts the nodes on this release, one at a time."""
+    """Restarts the nodes on this release, which serves only once they all run it."""
     c.binary = rig.BIN
     for name in names:
         c.stop(name)
         c.start(name)
+    for name in names:
         c.ready(name)
