@@ -1,6 +1,6 @@
 package upgrade
 
-// These tests start below the floor: with the data of the first or second release, at cluster version 1 or 2.
+// These tests start below the floor: with the data of the first four releases.
 
 import (
 	"crypto/rand"
@@ -97,7 +97,8 @@ func TestAStuckClusterNamesItsOldNodeAndServesOnceThatIsUpgraded(t *testing.T) {
 	for _, c := range []struct {
 		from, to release
 		old      string
-	}{{firstRelease, secondRelease, "stager-1"}, {firstRelease, secondRelease, "gateway-1"}, {secondRelease, thirdRelease, "gateway-1"}} {
+	}{{firstRelease, secondRelease, "stager-1"}, {firstRelease, secondRelease, "gateway-1"}, {secondRelease, thirdRelease, "gateway-1"},
+		{fourthRelease, fifthRelease, "gateway-1"}} {
 		t.Run(c.old+" of the "+c.from.name, func(t *testing.T) {
 			in, old := startHalfUpgraded(t, c.from, c.to, c.old), c.old
 			record, reader := filepath.Join(t.TempDir(), "record"), in.Client(cluster.Current)
@@ -142,14 +143,14 @@ func TestAStuckClusterNamesItsOldNodeAndServesOnceThatIsUpgraded(t *testing.T) {
 }
 
 func TestAStuckClusterIsUpgradedNodeByNodeOnceItsOldNodeIsGone(t *testing.T) {
-	in := startHalfUpgraded(t, secondRelease, thirdRelease, "gateway-1")
+	in := startHalfUpgraded(t, fourthRelease, fifthRelease, "gateway-1")
 	in.push("admin/model", in.randomFile())
 	must(t, in.Kill("gateway-1"))
 	in.install(cluster.Binary)
 	for _, n := range in.Nodes("control") {
 		in.restart(n)
 	}
-	in.awaitVersion(int(catalog.Floor)) // the stagers and gateway-0 still run the third release
+	in.awaitVersion(int(catalog.Floor)) // the stagers and gateway-0 still run the fifth release
 	in.tour(in.Token, "make", filepath.Join(t.TempDir(), "record"))
 	for _, n := range append(in.Nodes("stager"), in.Nodes("gateway")[0]) {
 		in.restart(n)
@@ -191,11 +192,11 @@ func TestAGatewaySaysWhyItDoesNotJoinAnOldCluster(t *testing.T) {
 			log, _ := os.ReadFile(in.Log("gateway-0"))
 			return strings.Contains(string(log), fmt.Sprintf("and it is at %d. Start every control node", from.version))
 		})
-	}, firstRelease, secondRelease)
+	}, firstRelease, secondRelease, fourthRelease)
 }
 
 func TestALeftoverHostIsNamedAndUnusedUntilItIsUpgraded(t *testing.T) {
-	forEach(t, leaveAHostBehind, firstRelease, secondRelease)
+	forEach(t, leaveAHostBehind, firstRelease, secondRelease, fourthRelease)
 }
 
 func leaveAHostBehind(t *testing.T, from release) {

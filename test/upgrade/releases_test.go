@@ -22,6 +22,7 @@ var (
 	secondRelease = release{"second release", 2, buildOnce("258acbebc9d6df34d69b243a2a76b79658920baf")}
 	thirdRelease  = release{"third release", 3, buildOnce("47086b575c0edda756f3b3ad6f7c55239ca8cac0")}
 	fourthRelease = release{"fourth release", 4, buildOnce("e2f398feaf148676cd70de0f7877639819eb917d")}
+	fifthRelease  = release{"fifth release", 5, buildOnce("d8ac3a65baaa93b678be1adb3b3328899fd14faf")}
 )
 
 // forEach runs the test on each of the releases.

@@ -143,12 +143,8 @@ func (in installation) upgradeAllButOneGateway() (old cluster.Node) {
 func TestRollingUpgradeUnderLoad(t *testing.T) {
 	t.Parallel()
 	for _, roles := range [][]string{{"control", "stager", "gateway", "host"}, {"host", "gateway", "stager", "control"}} {
-		t.Run(roles[0]+"s first", func(t *testing.T) { upgradeInOrder(t, fourthRelease, roles) })
+		t.Run(roles[0]+"s first", func(t *testing.T) { upgradeInOrder(t, fifthRelease, roles) })
 	}
-}
-
-func TestRollingUpgradeFromTheFloor(t *testing.T) {
-	upgradeInOrder(t, thirdRelease, []string{"control", "stager", "gateway", "host"})
 }
 
 func upgradeInOrder(t *testing.T, from release, roles []string) {

@@ -83,7 +83,7 @@ func (l lab) undoAndCheck() {
 }
 
 func TestMistakesUnderAnEarlierReleaseAreUndoneAfterTheUpgrade(t *testing.T) {
-	forEach(t, undoAfterTheUpgrade, secondRelease, thirdRelease)
+	forEach(t, undoAfterTheUpgrade, secondRelease, thirdRelease, fifthRelease)
 }
 
 func undoAfterTheUpgrade(t *testing.T, from release) {

@@ -24,7 +24,7 @@ for i in range(6):
         h.create_tag("admin/model", tag="prod")`
 
 func TestATagMovedByAnEarlierReleaseCanBeRolledBack(t *testing.T) {
-	forEach(t, rollBackAfterTheUpgrade, secondRelease, thirdRelease)
+	forEach(t, rollBackAfterTheUpgrade, secondRelease, thirdRelease, fifthRelease)
 }
 
 func rollBackAfterTheUpgrade(t *testing.T, from release) {
