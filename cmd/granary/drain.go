@@ -68,12 +68,17 @@ func (c *drainCmd) await(ctx context.Context, left *atomic.Int64) error {
 			progress = time.Now()
 		}
 		switch still := time.Since(progress); {
+		case sum > 0 && stuck == sum && still > stuckFor && slices.ContainsFunc(busy, awaitsGiveUp):
+			return errors.New("these nodes may hold pieces that lost commits wrote, which a backup that has not been found may need; " +
+				"the drain goes on if that changes. Bring back any hosts that are away. " +
+				"To go on without those commits, run 'granary control give-up' and then 'granary gc'")
 		case sum > 0 && stuck == sum && still > stuckFor && !slices.ContainsFunc(busy, isNoLiveStager):
 			return fmt.Errorf("%s cannot move, because too few hosts can take them, and no other stager can; "+
 				"the drain goes on if that changes. Bring hosts or stagers back, or add some", count(stuck, "piece"))
 		case sum > 0 && stuck == sum && still > stuckFor:
 			return fmt.Errorf("%s cannot move, because their bundles or backups are lost or no other host may take them; the drain goes on if that changes. "+
 				"Bring hosts back or add some, or upload again the files that 'granary fsck' names. "+
+				"A deleted file's pieces count for as long as an undo or a backup may need them. "+
 				"'granary remove --force' gives the pieces up", count(stuck, "piece"))
 		case still > remindEvery:
 			progress = time.Now()
@@ -85,3 +90,5 @@ func (c *drainCmd) await(ctx context.Context, left *atomic.Int64) error {
 func isNoLiveStager(n leaderapi.NodeStatus) bool {
 	return n.Role != storage.Stager || n.State != leaderapi.Up
 }
+
+func awaitsGiveUp(n leaderapi.NodeStatus) bool { return n.AwaitsGiveUp }

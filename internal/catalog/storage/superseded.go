@@ -81,10 +81,8 @@ func SweepSuperseded(tx *catalog.Tx, from catalog.Key, grace time.Duration) (con
 			return condemned, forBackups, k
 		}
 		switch g, _ := GenerationByID(tx.View, k.U64At(0)); {
-		case s.isInherited() && isLostInUse(tx.View, g.Ref.Hash):
-			// Lost commands may have stored the bundle anew, and then deleted the generation that this catalog's files use.
-			// This inherited one may be all that is left, so it stays, and so do the backups that know it.
-			setKeepAdopted(tx, thisPass)
+		case s.mayBeAllThatIsLeft(tx.View, g.Ref.Hash):
+			setKeepAdopted(tx, thisPass) // the backups that know it stay too
 			fallthrough
 		case kept.need(g.Ref.Gen, s.LastUse):
 			forBackups += int64(g.Ref.BodyLen)
@@ -97,6 +95,19 @@ func SweepSuperseded(tx *catalog.Tx, from catalog.Key, grace time.Duration) (con
 		setKeepAdopted(tx, 0)
 	}
 	return condemned, forBackups, nil
+}
+
+// IsNeeded reports whether cleanup keeps a generation for a file, an undo or a backup. A current generation is needed until cleanup
+// has deleted its bundle, since till then an upload may be committed or a deletion undone.
+func IsNeeded(v *catalog.View, g *Generation) bool {
+	s, isSuperseded := superseded.Get(v, catalog.IDKey(g.Ref.Gen))
+	return !isSuperseded || s.mayBeAllThatIsLeft(v, g.Ref.Hash) || ReadBackups(v).need(g.Ref.Gen, s.LastUse)
+}
+
+// mayBeAllThatIsLeft reports whether the generation is inherited, and may be the only way to a bundle that files use. Lost commands
+// may have stored the bundle anew, and then deleted the generation that this catalog's files use.
+func (s supersession) mayBeAllThatIsLeft(v *catalog.View, hash xet.Hash) bool {
+	return s.isInherited() && isLostInUse(v, hash)
 }
 
 // isLostInUse reports whether files use a bundle that cannot be read.

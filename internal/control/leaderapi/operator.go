@@ -161,6 +161,8 @@ type NodeStatus struct {
 	// PiecesLeft is how many pieces a draining node still has, or -1 until they
 	// have been counted. At zero it can be removed.
 	PiecesLeft int64 `json:"pieces_left"`
+	// AwaitsGiveUp says that lost commands may have written some of those, which stay until the operator gives them up.
+	AwaitsGiveUp bool `json:"awaits_give_up,omitempty"`
 	// PiecesStuck is how many of those cannot move: their bundle cannot be read, or no host may take them.
 	PiecesStuck   int64   `json:"pieces_stuck,omitempty"`
 	Used          int64   `json:"used_bytes"`

@@ -11,7 +11,6 @@ import (
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
-	"granary/internal/control/backup"
 	"granary/internal/control/consensus"
 	"granary/internal/control/leaderapi"
 	"granary/internal/control/recovery"
@@ -62,16 +61,14 @@ func (r *Reporter) Describe() (leaderapi.Status, error) {
 	} else {
 		out.CensusAgeSeconds = census.Age(now).Seconds()
 	}
-	var drains map[catalog.NodeID]backup.Drain
+	var drains map[catalog.NodeID]drain
 	if err := c.Tenure.Read(func(v *catalog.View) {
 		describeCatalog(v, census, &out)
 		out.Backups = r.cfg.Backups.Health(v, p.AnswersWithSameDisk)
 		out.Warnings = append(out.Warnings, recovery.Warnings(v, p, census.Lost > 0)...)
-		var awaitBackups bool
-		if drains, awaitBackups = r.drains(v, p, census); awaitBackups {
-			out.Warnings = append(out.Warnings, "Some drains wait until half of the hosts, or 30, have said which backups they have, "+
-				"and any backup that this catalog had lost has been read. If hosts are away, bring them back.")
-		}
+		var waits []string
+		drains, waits = r.drains(v, p, census)
+		out.Warnings = append(out.Warnings, waits...)
 	}); err != nil {
 		return out, err
 	}
@@ -129,7 +126,7 @@ func backlogAge(v *catalog.View) (oldest time.Duration) {
 }
 
 // describeNodes fills in the list of nodes, and the totals over them.
-func (r *Reporter) describeNodes(p *fleet.Picture, census *repair.Census, drains map[catalog.NodeID]backup.Drain, now time.Time, out *leaderapi.Status) {
+func (r *Reporter) describeNodes(p *fleet.Picture, census *repair.Census, drains map[catalog.NodeID]drain, now time.Time, out *leaderapi.Status) {
 	inReach := func(s leaderapi.NodeState) bool {
 		return s == leaderapi.Up || s == leaderapi.Sick || s == leaderapi.Unwritable
 	}
@@ -151,7 +148,7 @@ func (r *Reporter) describeNodes(p *fleet.Picture, census *repair.Census, drains
 			}
 		}
 		if d, counted := drains[n.ID]; counted {
-			node.PiecesLeft, node.PiecesStuck = d.Left, d.Stuck
+			node.PiecesLeft, node.PiecesStuck, node.AwaitsGiveUp = d.left, d.stuck, d.awaitsGiveUp
 		} else if n.Draining {
 			node.PiecesLeft = -1
 		}
@@ -169,36 +166,6 @@ func roomOf(n leaderapi.NodeStatus) int64 {
 		return 0
 	}
 	return n.Capacity
-}
-
-// drains says what each draining node still has that may be needed: listed pieces, shards of backups, and orphans
-// that wait to be adopted. It leaves out a node for which one of these is not known yet, and says whether backups are why.
-//
-// A silent node that has not been searched for orphans may have a piece of each lost bundle. Which bundles are lost is
-// known only once the nodes that answer have been listed.
-func (r *Reporter) drains(v *catalog.View, p *fleet.Picture, census *repair.Census) (_ map[catalog.NodeID]backup.Drain, awaitBackups bool) {
-	drains, state := map[catalog.NodeID]backup.Drain{}, storage.ReadBackups(v)
-	inheriting := recovery.Inheriting(state, func(id uint64) (int, bool) {
-		return r.cfg.Backups.Report().Shards(id, func(host storage.Node) bool { return !p.Node(host.ID).Lost })
-	})
-	listing := slices.ContainsFunc(census.By.Nodes, func(n fleet.Node) bool { return n.Up && n.Awaited && !storage.IsSearched(v, n.ID) })
-	for id, listed := range census.Draining {
-		orphans, known := r.chores.Orphans.WantedOn(v, p.Node(id))
-		var unseen int64
-		if !p.Node(id).Up && !storage.IsSearched(v, id) {
-			unseen, known = census.Lost, !listing
-		}
-		var ofBackups backup.Drain
-		if known && p.Node(id).Role == storage.Host {
-			ofBackups, known = r.cfg.Backups.Drain(id, state)
-		} else if state.Unsearched != 0 && storage.LossAwaitsOperator(v) {
-			known = false // a backup that is yet to be found may need a stager's copies
-		}
-		if known && !inheriting {
-			drains[id] = backup.Drain{Left: ofBackups.Left + listed + orphans + unseen, Stuck: ofBackups.Stuck + census.Unmovable[id] + unseen}
-		}
-	}
-	return drains, len(drains) < len(census.Draining) && (state.Unsearched != 0 || inheriting)
 }
 
 // warnings says what puts bundles at risk, and what keeps placement or repair from going on.

@@ -27,6 +27,7 @@ type Node struct {
 	Gone    bool // it is lost, or has been silent for long enough to be, even if that silence is excused
 	Target  bool // it can take a new piece
 	Awaited bool // an inventory will soon say which of its pieces count, so repair waits for that
+	Listed  bool // it has given this leader a whole listing, and has not been down since
 
 	LacksRoom  bool // it is a host, and is full by its last probe: see shardio.IsFull
 	Unwritable bool // its disk fails or hangs on writes

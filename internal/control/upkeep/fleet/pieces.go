@@ -36,6 +36,14 @@ func (p *Picture) Reaches(piece storage.Piece) bool {
 	return n.Up && n.Proves(piece)
 }
 
+// IsGone reports whether a piece is known not to be on its node. A piece that failed a read may only have been refused, and a wrong
+// one still gives most of its chunks. The catalog also marks a piece as absent merely because its node is down, so that mark is
+// believed only of a node that is Listed.
+func (p *Picture) IsGone(piece storage.Piece) bool {
+	n := p.Node(piece.Node)
+	return n.ID == 0 || n.Listed && piece.OnlyAbsent() && !piece.Wrong
+}
+
 // Keeps reports whether one of g's shards can stay as it is. While g has staged copies, uploads may be waiting for
 // their room, so any shard that would not let the catalog free them is replaced.
 func (p *Picture) Keeps(g *storage.Generation, shard storage.Piece) bool {

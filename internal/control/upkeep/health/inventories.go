@@ -17,10 +17,14 @@ import (
 func (m *Monitor) StartInventories() (due []storage.Node) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	now := time.Now()
+	now, draining := time.Now(), false
+	for _, n := range m.live.nodes {
+		draining = draining || n.Draining
+	}
 	for _, n := range m.live.nodes {
 		// A node that asks for a stamp gets at most one inventory for that reason each time it starts.
 		owes := !n.Verified || n.answer.WantsStamp && n.inventoriedStarts != n.Starts || n.owesInventory || !n.refusingSince.IsZero()
+		owes = owes || draining && !n.listed && n.Role == storage.Host // a drain must know which shards are gone
 		ready := !n.Lost && n.up() && n.BootID != 0 && n.answer.Boot == n.BootID
 		if owes && ready && !n.inInventory && !now.Before(n.inventoryAt) {
 			n.inInventory, n.owesInventory = true, false
@@ -73,8 +77,13 @@ func (m *Monitor) NoteListing(id catalog.NodeID, given bool) {
 // first failure that comes a whole delay later. So a listing that is merely slow does not count against it.
 // FailsToList is for the other nodes.
 func (l *Liveness) NoteListing(id catalog.NodeID, given bool, now time.Time) {
-	switch n := l.nodes[id]; {
-	case n == nil || !n.Verified:
+	n := l.nodes[id]
+	if n == nil {
+		return
+	}
+	n.listed = n.listed || given
+	switch {
+	case !n.Verified:
 	case given:
 		n.refusingSince, n.unlistedSince = time.Time{}, time.Time{}
 	case n.refusingSince.IsZero():

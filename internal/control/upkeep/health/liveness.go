@@ -97,7 +97,9 @@ func (l *Liveness) Observe(id catalog.NodeID, h rpc.Health, err error, starts ui
 	n.probed, n.took = true, now.Sub(began)
 	n.probeAt = now.Add(l.probeEvery(n))
 	if err == nil {
-		n.owesInventory = n.owesInventory || !n.up()
+		if !n.up() {
+			n.owesInventory, n.listed = true, false
+		}
 		if n.failures > 0 || h.Boot != n.answer.Boot {
 			n.steady = now
 		}

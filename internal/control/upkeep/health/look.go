@@ -53,7 +53,7 @@ func (l *Liveness) draw(records []storage.Node, meta catalog.Meta, now time.Time
 	for _, r := range records {
 		n := l.nodes[r.ID]
 		judged := fleet.Node{Node: r, Up: n.up(), Sick: n.Trial.Running(), Gone: r.Lost || l.overdue(n, now), Awaited: l.awaited(n, now),
-			Unwritable: n.answer.Unwritable != "", DiskNow: n.answer.Disk, Site: n.site, WrongFolder: n.wrongFolder}
+			Listed: n.listed && n.up(), Unwritable: n.answer.Unwritable != "", DiskNow: n.answer.Disk, Site: n.site, WrongFolder: n.wrongFolder}
 		m := remote.Member{Node: r, Used: n.answer.Used, Capacity: n.answer.Capacity}
 		m.CutFrom, m.Covers = l.cutFrom(n)
 		if n.answer.Boot == 0 {

@@ -48,6 +48,7 @@ type vitals struct {
 	inInventory       bool      // one that is for this node alone is under way
 	inventoryAt       time.Time // the earliest time for the next
 	inventoriedStarts uint32    // its Starts at the last one that succeeded
+	listed            bool      // it has given a whole listing since it last came back
 	owesInventory     bool      // it was away and may have missed deletes, or it is on trial
 	unlistedSince     time.Time // when it began to answer probes while failing its inventory
 	refusingSince     time.Time // when it first failed to give a listing although it is verified, if it has given none since

@@ -33,6 +33,9 @@ type Census struct {
 	Draining  map[catalog.NodeID]int64 // the pieces that are left on each draining node
 	Unmovable map[catalog.NodeID]int64 // how many of those no job can move now
 	Vital     map[string]bool          // the failure domains that some bundle cannot do without
+	// Sought counts, by role, the needed bundles that cannot be read now, and of which a node that has not been searched
+	// for orphans may have a piece. It is counted only while some node is draining.
+	Sought map[storage.Role]int64
 
 	Unread map[catalog.NodeID]bool // the hosts that are up, and whose shards are out of reach only because nobody could read them
 
@@ -63,11 +66,12 @@ type tally struct {
 	rechecks []*dispatch.Task
 
 	unreadShards map[uint64][]storage.Location // see Changes.Unread
+	unsearched   map[catalog.NodeID]bool       // the result of UnsearchedHosts, once it has been needed
 }
 
 func newTally(p *fleet.Picture) *tally {
 	c := &Census{By: p, Draining: map[catalog.NodeID]int64{}, Unmovable: map[catalog.NodeID]int64{}, Vital: map[string]bool{},
-		Unread: map[catalog.NodeID]bool{}}
+		Sought: map[storage.Role]int64{}, Unread: map[catalog.NodeID]bool{}}
 	for _, n := range p.Nodes {
 		if n.Draining {
 			c.Draining[n.ID] = 0
@@ -142,45 +146,6 @@ func (c *tally) countWithout(g *storage.Generation, unread []storage.Location) s
 		}
 		return c.p.Reaches(piece)
 	})
-}
-
-// countDraining counts g's pieces on draining nodes, and reports whether there are any.
-func (c *tally) countDraining(v *catalog.View, g *storage.Generation) (found bool) {
-	p := c.p
-	for at, piece := range g.Pieces() {
-		// A missing piece need not move, unless the bundle cannot be read now and its node may still have it. One that was
-		// only refused may be good, and a wrong one still gives most of its chunks.
-		mayBeThere := piece.Wrong || !piece.OnlyAbsent()
-		if !p.Node(at.Node).Draining || piece.Missing && (!mayBeThere || c.countWithout(g, c.unreadShards[g.Ref.Gen]).Readable()) {
-			continue
-		}
-		if !p.Reaches(*piece) && isRemnant(v, g) {
-			continue
-		}
-		found = true
-		c.Draining[at.Node]++
-		_, repairing := plan.Job(p, g, leaderapi.Repair)
-		_, copying := plan.Job(p, g, leaderapi.Copy)
-		if !plan.Placing(p, g) && !repairing && !(copying && at.Index == storage.CopyIndex) {
-			c.Unmovable[at.Node]++
-		}
-	}
-	return found
-}
-
-// isRemnant reports whether no file needs g, and so many of its pieces are gone that it could not be rebuilt even if every node
-// came back. A restored catalog lists such generations if lost commands deleted them. A dead node cannot show that it lacks their
-// pieces too.
-//
-// A piece that a read has marked may only have been refused, and a deletion can be undone. So such a piece is taken for gone only
-// once all of the bundle can be read from a newer generation.
-func isRemnant(v *catalog.View, g *storage.Generation) bool {
-	replaced := storage.HealthOf(v, storage.CurrentGeneration(v, g.Ref.Hash)).Readable()
-	whole := replaced && len(storage.ChunksOf(v, g.Ref.Hash).Dropped) == 0
-	mayReturn := func(p storage.Piece) bool {
-		return storage.NodeByID(v, p.Node).ID != 0 && (!p.Missing || p.Wrong || !whole && !p.OnlyAbsent())
-	}
-	return !fleet.Count(g, mayReturn).Readable() && (replaced || !storage.IsReferenced(v, g.Ref.Hash))
 }
 
 func (c *tally) addRepair(job leaderapi.Job) {

@@ -26,7 +26,7 @@ func (c useBundle) Apply(tx *catalog.Tx) (struct{}, error) {
 	return struct{}{}, nil
 }
 
-// The last 10 hosts are silent, so the bundle cannot be repaired in any of the cases.
+// The last 9 hosts are silent, so the bundle cannot be repaired in any of the cases.
 func TestADrainWaitsOnlyForShardsThatMayStillBeOfUse(t *testing.T) {
 	for name, c := range map[string]struct {
 		missing int
@@ -46,7 +46,7 @@ func TestADrainWaitsOnlyForShardsThatMayStillBeOfUse(t *testing.T) {
 		}
 		must.Get(remote.Do(r.Ctx, r.Cluster, storage.RecordListing{Absent: shardio.Locations(g)[:c.missing]}))
 		must.Get(remote.Do(r.Ctx, r.Cluster, storage.DrainNode{Name: last.Name, Draining: true}))
-		r.Hear(10)
+		hearAndList(r, 9)
 		tally := repair.NewTally(r.Picture())
 		must.Do(r.Tenure.ReadGenerations(r.Ctx, []uint64{gen}, tally.Add))
 		if left := tally.Draining[last.ID]; left != c.left {
@@ -153,6 +153,7 @@ func TestAfterALossAStagerIsNotEmptyUntilTheHostsHaveNamedTheirBackups(t *testin
 		must.Get(remote.Do(r.Ctx, r.Cluster, storage.DrainNode{Name: "node-1", Draining: true}))
 		must.Do(r.Health.Refresh())
 		r.Hear(0)
+		listStager(t, r)
 		must.Get(r.Surveyor.Recount(r.Ctx))
 		st := must.Get(r.Reporter.Describe())
 		if explained := strings.Contains(strings.Join(st.Warnings, " "), "drains wait"); st.Nodes[0].PiecesLeft != c.left || explained != (c.left < 0) {

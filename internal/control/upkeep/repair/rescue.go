@@ -37,7 +37,8 @@ type Strays interface {
 	SparedCount() int64
 }
 
-// Rescuer brings back lost bundles from their kept copies, from pieces that repair has replaced, or from the gateways' caches.
+// Rescuer brings back lost bundles from their kept copies, from pieces that repair has replaced, from a later upload of the
+// same bytes, or from the gateways' caches.
 //
 // A replaced piece is condemned, and can never be listed again, because an order to delete it may be on its way. But
 // inventories spare it while its bundle is weak, and it can be read. A rescue reads the lost bundle, and
@@ -57,8 +58,8 @@ type Rescuer struct {
 
 // circumstances has the counters of everything that could make a failed rescue succeed.
 type circumstances struct {
-	pictureVersion  int
-	changes, spared int64
+	pictureVersion          int
+	changes, spared, spoilt int64 // a lost bundle becomes a spoilt one when it is uploaded again
 }
 
 // NewRescuer returns a Rescuer for the bundles that a Surveyor finds unreadable. While nothing changes, it tries again
@@ -74,7 +75,7 @@ func (r *Rescuer) RescueIfDue() error {
 	if c == nil {
 		return nil
 	}
-	now := circumstances{c.By.Version, c.changes, r.strays.SparedCount()}
+	now := circumstances{c.By.Version, c.changes, r.strays.SparedCount(), c.spoilt}
 	if now == r.tried && time.Since(r.triedAt) < r.retry {
 		return nil
 	}
@@ -123,10 +124,11 @@ func (r *Rescuer) rescue(ctx context.Context, gen uint64, nodes []storage.Node, 
 	ctx, cancel := piece.UntilStalled(ctx, rescueStall)
 	defer cancel()
 	listings := rpc.Each(nodes, func(n storage.Node) []piece.Info { return witnesses.PiecesOf(ctx, n.ID, gen) })
-	var g storage.Generation
+	var g, twin storage.Generation
 	var strays []storage.Location
 	if err := r.tenure.Read(func(v *catalog.View) {
 		g, _ = storage.GenerationByID(v, gen)
+		twin = twinOf(v, &g)
 		for i, n := range nodes {
 			for _, have := range listings[i][:min(len(listings[i]), storage.Shards)] { // a host may claim any number
 				if seen, _ := disks.Identify(v, n.ID, have); seen.At.Gen == gen && seen.Fits && storage.IsCondemned(v, seen.At) {
@@ -147,6 +149,10 @@ func (r *Rescuer) rescue(ctx context.Context, gen uint64, nodes []storage.Node, 
 	if err != nil {
 		stored, err = r.readWithStrays(ctx, hosts, g, strays)
 	}
+	if stored == nil && twin.Ref.Gen != 0 {
+		copies := slices.DeleteFunc(p.Readable(&twin, 0), func(at storage.Location) bool { return at.Index != storage.CopyIndex })
+		stored, err = r.readWithStrays(ctx, hosts, twin, copies)
+	}
 	if stored == nil {
 		failure := err
 		if stored, err = caches.Read(ctx, g.Ref); stored == nil {
@@ -154,6 +160,17 @@ func (r *Rescuer) rescue(ctx context.Context, gen uint64, nodes []storage.Node, 
 		}
 	}
 	return r.writeAnew(ctx, hosts, g, stored, write[:min(len(write), storage.ShardsNeeded)])
+}
+
+// twinOf returns the generation that has replaced g, if it has the very same bytes and a backup still needs g. Otherwise it returns
+// the zero Generation.
+func twinOf(v *catalog.View, g *storage.Generation) storage.Generation {
+	twin, same := storage.CurrentGeneration(v, g.Ref.Hash), g.Ref
+	same.Gen = twin.Ref.Gen
+	if twin.Ref == g.Ref || twin.Ref != same || !storage.IsNeeded(v, g) {
+		return storage.Generation{}
+	}
+	return twin
 }
 
 // readWithStrays returns g's checked bytes, or nil. There is no error if the pieces are simply too few.

@@ -77,7 +77,7 @@ type Inventory struct {
 	hosts    *hostDigests
 	strays   *Strays
 	listings *semaphore.Weighted // bounds the regular listings under way
-	listed   sync.Map            // has the id of each node that has been compared in full during this tenure
+	listed   sync.Map            // has the latest Findings of each node that has been compared in full during this tenure, by id
 }
 
 // NewInventory returns an Inventory that has compared no node yet.
@@ -98,6 +98,15 @@ func (x *Inventory) Listed(id catalog.NodeID) bool {
 	return listed
 }
 
+// OfLostCommands returns Findings.OfLostCommands for a node's latest whole comparison. known is false until it is Listed.
+func (x *Inventory) OfLostCommands(id catalog.NodeID) (pieces int, known bool) {
+	found, known := x.listed.Load(id)
+	if !known {
+		return 0, false
+	}
+	return found.(Findings).OfLostCommands, true
+}
+
 // Findings count what an inventory did.
 type Findings struct {
 	Missing int // pieces that it marked
@@ -105,10 +114,13 @@ type Findings struct {
 	Spared  int // unlisted pieces that it left alone
 	// Unclaimed is how many of those stay only until the operator gives up the lost commands that wrote them.
 	Unclaimed int
+	// OfLostCommands counts all the pieces of unclaimed generations, including those that stay for another reason too.
+	OfLostCommands int
 }
 
 func (f *Findings) add(more Findings) {
-	*f = Findings{f.Missing + more.Missing, f.Strays + more.Strays, f.Spared + more.Spared, f.Unclaimed + more.Unclaimed}
+	*f = Findings{f.Missing + more.Missing, f.Strays + more.Strays, f.Spared + more.Spared, f.Unclaimed + more.Unclaimed,
+		f.OfLostCommands + more.OfLostCommands}
 }
 
 // Outcome is the result of the inventories of several nodes.
@@ -175,7 +187,7 @@ func (x *Inventory) takeOne(ctx context.Context, n storage.Node, windows iter.Se
 			return all, err
 		}
 	}
-	x.listed.Store(n.ID, true)
+	x.listed.Store(n.ID, all)
 	if n.Role == storage.Host {
 		x.marker.agendas.edit(n.ID, func(a *agenda) { a.Listed = began.UnixMilli() })
 	}

@@ -66,6 +66,11 @@ func (x *Inventory) compare(ctx context.Context, n storage.Node, w window, unswe
 		var d disks.Difference
 		want, d = disks.ComparePage(want, page)
 		absent, back = append(absent, disks.Locate(n.ID, d.Lacks...)...), append(back, disks.Locate(n.ID, d.Back...)...)
+		ofLostCommands, err := x.countOfLostCommands(listing, n.ID, d.Extra)
+		if err != nil {
+			return found, err
+		}
+		found.OfLostCommands += ofLostCommands
 		if *unswept == nil {
 			*unswept = strays.add(listing, d.Extra)
 		}
@@ -80,6 +85,21 @@ func (x *Inventory) compare(ctx context.Context, n storage.Node, w window, unswe
 		*unswept = strays.finish(ctx)
 	}
 	return found, nil
+}
+
+// countOfLostCommands counts those of a node's unlisted pieces whose generations are unclaimed.
+func (x *Inventory) countOfLostCommands(ctx context.Context, node catalog.NodeID, unlisted []piece.Info) (count int, err error) {
+	if len(unlisted) == 0 {
+		return 0, nil
+	}
+	err = x.tenure.ReadInTurn(ctx, len(unlisted), func(v *catalog.View) {
+		for _, have := range unlisted {
+			if seen, _ := disks.Identify(v, node, have); !seen.Stored && storage.IsUnclaimedGeneration(v, seen.At.Gen) {
+				count++
+			}
+		}
+	})
+	return count, err
 }
 
 // welcomeBack takes pieces that are marked as missing and are in the node's listing again. Those that were only absent
