@@ -3,8 +3,14 @@ package bundleread
 import (
 	"context"
 	"io"
+	"slices"
+	"sync"
+	"time"
 
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/kept"
+	"granary/internal/piece"
 )
 
 type slowKeeperKey struct{}
@@ -14,22 +20,70 @@ func WithoutKeeper(ctx context.Context, gen uint64) context.Context {
 	return context.WithValue(ctx, slowKeeperKey{}, gen)
 }
 
-// fromKept fills the rest of the target from the generation's kept copy. It stops at the first frame that is wrong.
+// fromKept fills the rest of the target from the keeper's copy, or from another that a read has found lately.
 func (r *Reader) fromKept(ctx context.Context, t *target) error {
-	if ctx.Value(slowKeeperKey{}) == t.ref.Gen {
-		return kept.ErrMiss
-	}
-	return r.Kept.Read(ctx, t.ref, int(t.checked), int(t.end()-t.checked), func(stream io.Reader) error {
-		filled := t.checked
-		for _, part := range t.between(t.checked, t.end()) {
-			if _, err := io.ReadFull(stream, part); err != nil {
-				return err
-			}
-			filled += int64(len(part))
-			if err := t.checkUpTo(filled); err != nil {
-				return err
-			}
-		}
+	if ctx.Value(slowKeeperKey{}) != t.ref.Gen && r.Kept.Read(ctx, t.ref, int(t.checked), int(t.end()-t.checked), t.fillFrom) == nil {
 		return nil
+	}
+	if holder, ok := r.formerKeepers.Get(t.ref.Gen); ok {
+		return r.fromFormerKeeper(ctx, holder, t)
+	}
+	return kept.ErrMiss
+}
+
+func (r *Reader) fromFormerKeeper(ctx context.Context, holder remote.Member, t *target) error {
+	err := r.Kept.ReadFrom(ctx, holder, t.ref, int(t.checked), int(t.end()-t.checked), t.fillFrom)
+	if err == nil {
+		r.formerKeepers.Add(t.ref.Gen, holder)
+	}
+	return err
+}
+
+// searchAfter is how long the hosts may send nothing before every stager is asked for a kept copy.
+const searchAfter = 500 * time.Millisecond
+
+// fromHostsOrAnyStager fills the rest of the target from the hosts. If they fail or fall silent, it looks for a copy on the stagers
+// that are not the keeper. That takes a call to each, which is too much for every read of a bundle that has no kept copy.
+func (r *Reader) fromHostsOrAnyStager(ctx context.Context, g storage.Generation, t *target) error {
+	off, end := int(t.checked), int(t.end())
+	search := sync.OnceValue(func() []remote.Member {
+		keeper, _ := kept.Keeper(r.cluster.Roster(), g.Ref.Gen)
+		return slices.DeleteFunc(r.Kept.Holders(ctx, g.Ref, off, end), func(m remote.Member) bool { return m.ID == keeper.ID })
 	})
+	untilFound, found := context.WithCancel(ctx)
+	defer found()
+	silence := time.AfterFunc(searchAfter, func() {
+		if len(search()) > 0 {
+			found()
+		}
+	})
+	defer silence.Stop()
+	err := r.fromHosts(piece.WithProgress(untilFound, func(int) { silence.Reset(searchAfter) }), g, t)
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	for _, holder := range search() {
+		if r.fromFormerKeeper(ctx, holder, t) == nil {
+			return nil
+		}
+	}
+	if untilFound.Err() != nil { // the hosts were given up for a copy that has failed
+		return r.fromHosts(ctx, g, t)
+	}
+	return err
+}
+
+// fillFrom fills the rest of the target from a stream of those bytes. It stops at the first frame that is wrong.
+func (t *target) fillFrom(stream io.Reader) error {
+	filled := t.checked
+	for _, part := range t.between(t.checked, t.end()) {
+		if _, err := io.ReadFull(stream, part); err != nil {
+			return err
+		}
+		filled += int64(len(part))
+		if err := t.checkUpTo(filled); err != nil {
+			return err
+		}
+	}
+	return nil
 }

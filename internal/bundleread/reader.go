@@ -44,6 +44,8 @@ type Reader struct {
 	telling chan struct{} // limits how many reports of damaged pieces are under way
 	records recent[uint64, storage.Generation]
 	tables  recent[bundle.Ref, bundle.Table]
+
+	formerKeepers recent[uint64, remote.Member] // by generation, a stager that is not its keeper and has given a kept copy
 }
 
 const (
@@ -61,6 +63,8 @@ func New(c *remote.Client, f *shardio.Fleet) *Reader {
 		cluster: c, store: piece.Client{RPC: c.RPC}, fleet: f, telling: make(chan struct{}, 8),
 		records: newRecent[uint64, storage.Generation](recordsKept),
 		tables:  newRecent[bundle.Ref, bundle.Table](tablesKept),
+
+		formerKeepers: newRecent[uint64, remote.Member](recordsKept),
 	}
 }
 
@@ -190,6 +194,11 @@ func (r *Reader) try(ctx context.Context, g storage.Generation, t *target, stall
 	if r.fromKept(ctx, t) == nil {
 		return nil
 	}
+	return r.fromHostsOrAnyStager(ctx, g, t)
+}
+
+// fromHosts fills the rest of t from the shards that g lists.
+func (r *Reader) fromHosts(ctx context.Context, g storage.Generation, t *target) error {
 	// If most hosts have gone, the read needs the held shards. Any one of the stagers that hold them may be the
 	// only one that answers, so try each.
 	for _, stager := range r.holdersOf(g) {

@@ -23,6 +23,7 @@ import (
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/upload"
+	"granary/internal/kept"
 	"granary/internal/must"
 	"granary/internal/piece"
 	"granary/internal/shardio"
@@ -31,6 +32,7 @@ import (
 type holder struct {
 	*sim.Node
 	store *piece.Store
+	shelf *kept.Shelf
 	dir   string
 }
 
@@ -66,6 +68,10 @@ func newRig(t *testing.T, hosts int) *rig {
 		h, mux := holder{Node: sim.New(node.Name, sim.Faults{}, nil), dir: t.TempDir()}, http.NewServeMux()
 		h.store = must.Get(piece.Open(h.dir, 0))
 		h.store.Register(mux)
+		if node.Role == storage.Stager {
+			h.shelf = kept.NewShelf(h.store, func(uint64) bool { return false })
+			h.shelf.Register(mux)
+		}
 		node.URL, node.BootID = control.Serve(t, node.Name, h.Wrap(mux)).URL, must.Get(h.store.Health()).Boot
 		t.Cleanup(h.Reset)
 		r.holders[must.Get(remote.Do(ctx, c, storage.AddNodes{Nodes: []storage.Node{node}}))[0].ID] = h

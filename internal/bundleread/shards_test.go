@@ -35,7 +35,11 @@ func (r *rig) placeWrongly(off, wrong, kept int) {
 			must.Do(disk.Delete(nameOf(at)))
 		}
 	}
+	staged := r.copies()
 	must.Get(remote.Do(r.ctx, r.cluster, storage.RecordPieces{Outcomes: []storage.Outcome{outcome}}))
+	for _, at := range staged {
+		must.Do(r.holders[at.Node].store.Delete(nameOf(at)))
+	}
 	r.Drop()
 }
 

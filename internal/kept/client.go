@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/format/bundle"
 	"granary/internal/rpc"
@@ -102,6 +103,11 @@ func (c *Client) keeperOf(gen uint64) *keeper {
 	if !ok {
 		return nil
 	}
+	return c.ifWell(m)
+}
+
+// ifWell returns what the client has seen of a stager, or nil if that is not to be asked.
+func (c *Client) ifWell(m remote.Member) *keeper {
 	known, _ := c.keepers.LoadOrStore(m.Peer(), &keeper{Peer: m.Peer()})
 	k := known.(*keeper)
 	k.awaitVerdict()
@@ -146,7 +152,28 @@ func (c *Client) settle(ctx context.Context, k *keeper, err error) {
 
 // PagesOf returns the pages of ref's body that its keeper has.
 func (c *Client) PagesOf(ctx context.Context, ref bundle.Ref) Pages {
-	k := c.keeperOf(ref.Gen)
+	return c.pagesOn(ctx, c.keeperOf(ref.Gen), ref)
+}
+
+// Holders asks every stager that is up, and returns those that have the stored bytes of ref from off to end. A copy stays where
+// it is when the generation gets another keeper, as it may when a stager is added, drained or avoided.
+func (c *Client) Holders(ctx context.Context, ref bundle.Ref, off, end int) (holders []remote.Member) {
+	wanted, stagers := Pages{}.With(off, min(end, int(ref.BodyLen))), c.roster().WithRole(storage.Stager)
+	for i, has := range rpc.Each(stagers, func(m remote.Member) bool {
+		if !m.Up {
+			return false
+		}
+		pages := c.pagesOn(ctx, c.ifWell(m), ref)
+		return pages.Count() > 0 && wanted.Minus(pages).Count() == 0
+	}) {
+		if has {
+			holders = append(holders, stagers[i])
+		}
+	}
+	return holders
+}
+
+func (c *Client) pagesOn(ctx context.Context, k *keeper, ref bundle.Ref) Pages {
 	if k == nil {
 		return Pages{}
 	}
@@ -157,10 +184,19 @@ func (c *Client) PagesOf(ctx context.Context, ref bundle.Ref) Pages {
 	return pages
 }
 
-// Read calls consume with a stream of n stored bytes of ref, from off on. consume must check them, and return an
-// error that wraps bundle.ErrCorrupt if they are wrong.
+// Read calls consume with a stream of n stored bytes of ref, from off on, which its keeper sends. consume must check them, and
+// return an error that wraps bundle.ErrCorrupt if they are wrong.
 func (c *Client) Read(ctx context.Context, ref bundle.Ref, off, n int, consume func(io.Reader) error) error {
-	k, result := c.keeperOf(ref.Gen), "failed"
+	return c.read(ctx, c.keeperOf(ref.Gen), ref, off, n, consume)
+}
+
+// ReadFrom is Read from one of the Holders.
+func (c *Client) ReadFrom(ctx context.Context, holder remote.Member, ref bundle.Ref, off, n int, consume func(io.Reader) error) error {
+	return c.read(ctx, c.ifWell(holder), ref, off, n, consume)
+}
+
+func (c *Client) read(ctx context.Context, k *keeper, ref bundle.Ref, off, n int, consume func(io.Reader) error) error {
+	result := "failed"
 	defer func() { readBytes.WithLabelValues(result).Add(float64(n)) }()
 	if k == nil {
 		return ErrMiss

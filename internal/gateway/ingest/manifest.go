@@ -154,7 +154,7 @@ func changed(claim, got catalog.SHA256) error {
 // errForgotten is the one refusal for every term that fails its check. The sender must not learn whether the term's
 // bundle has been deleted, was never here, or belongs to someone else.
 var errForgotten error = &catalog.Error{Code: files.BundleMissing,
-	Message: "the client's cache names chunks that the hub no longer has: run the same command again"}
+	Message: "the client's cache names chunks that the hub no longer has or cannot reach: run the same command again"}
 
 // lookUp finds every bundle that the manifest names. One that is unknown gets the zero value.
 func (s *Store) lookUp(ctx context.Context, manifest []xet.File) (map[xet.Hash]storage.Bundle, error) {

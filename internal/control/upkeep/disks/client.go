@@ -115,11 +115,15 @@ func (c *Client) ReadCopy(ctx context.Context, ref bundle.Ref, at storage.Locati
 	return stored, bundle.ReadStored(ref, body, stored)
 }
 
-// ReadKept reads a whole kept copy, and checks it against its chunk table.
-func (c *Client) ReadKept(ctx context.Context, ref bundle.Ref) (stored []byte, err error) {
-	err = c.kept.Read(ctx, ref, 0, int(ref.Len()), func(body io.Reader) error {
-		stored = make([]byte, ref.Len())
-		return bundle.ReadStored(ref, body, stored)
-	})
-	return stored, err
+// ReadKept reads a whole kept copy from any stager that has one, and checks it against its chunk table.
+func (c *Client) ReadKept(ctx context.Context, ref bundle.Ref) ([]byte, error) {
+	failure := kept.ErrMiss
+	for _, holder := range c.kept.Holders(ctx, ref, 0, int(ref.Len())) {
+		stored := make([]byte, ref.Len())
+		failure = c.kept.ReadFrom(ctx, holder, ref, 0, len(stored), func(body io.Reader) error { return bundle.ReadStored(ref, body, stored) })
+		if failure == nil {
+			return stored, nil
+		}
+	}
+	return nil, failure
 }
