@@ -17,6 +17,7 @@ import (
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/kept"
+	"granary/internal/piece"
 	"granary/internal/pool"
 )
 
@@ -151,6 +152,7 @@ func (w *Worker) read(ctx context.Context, s stretch, use func(start, end int, f
 		if err != nil {
 			return blame(fmt.Errorf("generation %d: %w", s.ref.Gen, err))
 		}
+		piece.ReportProgress(ctx, len(frames))
 		if err := use(start, end, frames); err != nil {
 			return err
 		}

@@ -86,7 +86,7 @@ func (l *loading) load(ctx context.Context, distrusted []bundle.Ref) error {
 	if err != nil {
 		return err
 	}
-	if err := l.survey(tables, distrusted); err != nil || len(l.fetches) == 0 {
+	if err := l.survey(ctx, tables, distrusted); err != nil || len(l.fetches) == 0 {
 		return err
 	}
 	if err := l.reserve(ctx, l.bodyRoom, l.fetchSize()); err != nil {
@@ -99,7 +99,7 @@ func (l *loading) load(ctx context.Context, distrusted []bundle.Ref) error {
 		}
 		defer l.afterKeeping(end)
 		// Other jobs may have brought some of the bytes meanwhile.
-		if err := l.survey(tables, distrusted); err != nil {
+		if err := l.survey(ctx, tables, distrusted); err != nil {
 			return err
 		}
 	}
@@ -113,7 +113,9 @@ func (l *loading) keeps() bool {
 }
 
 // survey works out from the shelf as it is now which stretches are here, and which must be fetched.
-func (l *loading) survey(tables []bundle.Table, distrusted []bundle.Ref) error {
+func (l *loading) survey(ctx context.Context, tables []bundle.Table, distrusted []bundle.Ref) error {
+	_, end := l.reads.watch(ctx, l.job)
+	defer end()
 	copies := make([]*kept.Copy, len(l.job.Refs))
 	for i, ref := range l.job.Refs {
 		if l.shelf != nil && !slices.Contains(distrusted, ref) {
@@ -157,12 +159,12 @@ func (l *loading) table(ctx context.Context, ref bundle.Ref) (t bundle.Table, er
 	if ok {
 		return t, nil
 	}
+	ctx, end := l.reads.watch(ctx, l.job)
+	defer end()
 	if l.shelf != nil {
 		t = l.shelf.Table(ref)
 	}
 	if t == nil {
-		ctx, end := l.reads.watch(ctx, l.job)
-		defer end()
 		if t, err = l.bundles.Table(ctx, ref); err != nil {
 			return nil, err
 		}

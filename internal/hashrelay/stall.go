@@ -9,7 +9,7 @@ import (
 	"granary/internal/piece"
 )
 
-// reads are a worker's reads from other nodes that are under way.
+// reads are a worker's reads that are under way, from other nodes or from its own disk.
 type reads struct {
 	mu  sync.Mutex
 	all map[*read]struct{}
@@ -39,7 +39,8 @@ func (rs *reads) watch(ctx context.Context, j *job) (_ context.Context, end func
 }
 
 // holdUp reports whether a job waits for reads that have brought no byte for loadPatience. Those are its own, or those
-// of its repository while it is still loading, since they have the memory, shares and claims that it queues for.
+// of its repository that have what it queues for. Any read has memory, shares or claims, which a job needs to load. The read of a
+// job that is loaded also has a turn, which a job needs to hash.
 func (rs *reads) holdUp(j *job) (stalled bool) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
@@ -48,7 +49,7 @@ func (rs *reads) holdUp(j *job) (stalled bool) {
 		if r.job == j && !silent {
 			return false
 		}
-		stalled = stalled || silent && (r.job == j || r.job.Repo == j.Repo && !j.loaded.Load())
+		stalled = stalled || silent && (r.job == j || r.job.Repo == j.Repo && (!j.loaded.Load() || r.job.loaded.Load()))
 	}
 	return stalled
 }

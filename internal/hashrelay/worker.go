@@ -184,5 +184,7 @@ func (w *Worker) try(ctx context.Context, j *job, distrusted []bundle.Ref) (Stat
 		return "", err
 	}
 	defer w.turns.Release(l.owner, 1)
+	ctx, end := w.reads.watch(ctx, j)
+	defer end()
 	return w.hash(ctx, j.from.state, l.stretches, j.awaited.Load())
 }
