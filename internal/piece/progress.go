@@ -2,7 +2,9 @@ package piece
 
 import (
 	"context"
+	"errors"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -34,6 +36,33 @@ const trickle = 400
 // time. Its cause is then context.DeadlineExceeded. That says nothing of any one host, whose link may be shared with many other transfers.
 func UntilStalled(ctx context.Context, limit time.Duration) (_ context.Context, stop func()) {
 	return untilUnder(ctx, int64(trickle*limit.Seconds()), limit)
+}
+
+// ErrTooSlow means that a transfer was given up although bytes were still coming.
+var ErrTooSlow = errors.New("the host sends too slowly")
+
+// paceOver is the least time over which UntilSlowerThan measures a rate.
+const paceOver = 5 * time.Second
+
+// UntilSlowerThan returns a context that ends with ErrTooSlow when bytes keep coming at under the given number a second. The rate
+// is measured when bytes arrive, and must be too low twice in a row. So neither one pause nor a silence ends the context.
+func UntilSlowerThan(ctx context.Context, rate float64) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var mu sync.Mutex
+	since, moved, wasSlow := time.Now(), 0, false
+	watch := func(n int) {
+		mu.Lock()
+		defer mu.Unlock()
+		moved += n
+		if took := time.Since(since); took >= paceOver {
+			isSlow := float64(moved) < rate*took.Seconds()
+			if isSlow && wasSlow {
+				cancel(ErrTooSlow)
+			}
+			since, moved, wasSlow = time.Now(), 0, isSlow
+		}
+	}
+	return WithProgress(ctx, watch), func() { cancel(nil) }
 }
 
 func untilUnder(ctx context.Context, bytes int64, limit time.Duration) (_ context.Context, stop func()) {

@@ -13,7 +13,7 @@ import (
 
 // WatchSocket returns a context for one Get. If that uses TLS, the watchers of ctx also hear, once a second, of the bytes that
 // have reached its socket. TLS passes on nothing until a whole record of 16 KiB has come, so a slow link would look silent.
-// Bytes are then reported twice, which suits UntilSilent but no watcher of a rate.
+// Bytes are then reported twice, so a watcher may see up to double the true rate.
 func WatchSocket(ctx context.Context) (_ context.Context, stop func()) {
 	var (
 		mu     sync.Mutex

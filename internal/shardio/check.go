@@ -110,6 +110,10 @@ func (f *Fleet) withHost(ctx context.Context, g storage.Generation, index int, s
 	defer cancel()
 	ctx, stop := piece.UntilSilent(ctx, cmp.Or(f.silence, longestSilence))
 	defer stop()
+	ctx, stopPacing := piece.UntilSlowerThan(ctx, LeastRate(size))
+	defer stopPacing()
+	ctx, unwatch := piece.WatchSocket(ctx)
+	defer unwatch()
 	err := call(ctx, host.Peer())
 	if errors.Is(err, context.Canceled) {
 		return fmt.Errorf("%s: %w", host.Name, cmp.Or(context.Cause(ctx), err))

@@ -65,6 +65,14 @@ func (f *Fleet) Stretch(limit time.Duration) time.Duration {
 func (f *Fleet) stretch() float64 { return max(f.puts.paces.stretch(), f.gets.paces.stretch()) }
 
 // timeToRead is how long one host may take to send this many bytes.
-func (f *Fleet) timeToRead(size int64) time.Duration {
-	return f.Stretch(15*time.Second + time.Duration(size/slowestUsual)*time.Second)
+func (f *Fleet) timeToRead(size int64) time.Duration { return f.Stretch(usualTimeToRead(size)) }
+
+func usualTimeToRead(size int64) time.Duration {
+	return 15*time.Second + time.Duration(size/slowestUsual)*time.Second
+}
+
+// LeastRate is the rate, in bytes a second, below which a read of this size would miss even the longest deadline. Such a read is given
+// up at once. Hosts that trickle would otherwise stretch the deadline by themselves, and count as safe for the hours until it.
+func LeastRate(size int64) float64 {
+	return float64(size) / (mostStretch * usualTimeToRead(size).Seconds())
 }

@@ -78,6 +78,38 @@ func TestACheckGoesOnWithASmallShareOfASlowLink(t *testing.T) {
 	})
 }
 
+func TestAStretchedCheckGivesUpAtOnceOnlyAHostThatCouldNeverFinish(t *testing.T) {
+	const size = 420_000
+	r := newRig(t, 30)
+	g, _ := r.placeNew(1000)
+	for i := range pacesKept {
+		r.gets.paces.note(fmt.Sprint(i), 1, 15)
+	}
+	for name, c := range map[string]struct {
+		sends func(second int) int
+		want  error
+	}{
+		"it trickles after a good start": {func(s int) int { return max(10, 30_000*(1-s)) }, piece.ErrTooSlow},
+		"32 checks share its slow link":  {func(int) int { return 5000 / 32 }, nil},
+		"it pauses now and then":         {func(s int) int { return max(s%30-20, 0) * max(s%30-20, 0) * 100 }, nil},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			err := r.withHost(t.Context(), g, 0, size, func(ctx context.Context, _ rpc.Peer) error {
+				for second, sent := 0, 0; sent < size && ctx.Err() == nil; second++ {
+					time.Sleep(time.Second)
+					piece.ReportProgress(ctx, c.sends(second))
+					sent += c.sends(second)
+				}
+				return ctx.Err()
+			})
+			if !errors.Is(err, c.want) || err != nil && time.Since(began) > 20*time.Second {
+				t.Errorf("%s: after %v the check ended with %v", name, time.Since(began), err)
+			}
+		})
+	}
+}
+
 func TestOnlyAFleetThatIsMostlySlowStretchesDeadlines(t *testing.T) {
 	var p paces
 	for range 100 {

@@ -116,7 +116,7 @@ var errStaysUnreadable = errors.New("the piece stays unreadable")
 const diskPause = 500 * time.Millisecond
 
 // judge reads a piece until it is good, has been bad twice, or has had four tries, and returns the outcome of the last
-// read. It stops sooner if the node is down or keeps timing out. A bad piece is read again because a byte may have
+// read. It stops sooner if the node is down, trickles or keeps timing out. A bad piece is read again because a byte may have
 // flipped on the way.
 func (s *Stager) judge(ctx context.Context, job leaderapi.Job, at storage.Location, stored []byte) (got erasure.Fingerprints, err error) {
 	const tries = 4
@@ -127,7 +127,8 @@ func (s *Stager) judge(ctx context.Context, job leaderapi.Job, at storage.Locati
 			if bad == 2 {
 				return got, err
 			}
-		} else if m, _ := s.Cluster.Roster().Member(at.Node); err == nil || !m.Up || try > 0 && errors.Is(err, context.DeadlineExceeded) {
+		} else if m, _ := s.Cluster.Roster().Member(at.Node); err == nil || !m.Up || errors.Is(err, piece.ErrTooSlow) ||
+			try > 0 && errors.Is(err, context.DeadlineExceeded) {
 			return got, err
 		} else if errors.Is(err, piece.ErrUnreadable) {
 			unreadable++

@@ -16,6 +16,7 @@ import (
 	"granary/internal/control/upkeep/fleet"
 	"granary/internal/piece"
 	"granary/internal/rpc"
+	"granary/internal/shardio"
 )
 
 const (
@@ -24,8 +25,6 @@ const (
 	wholeReadsAtOnce = 4                      // how many bundles' shards may cross the leader's link at once
 	soundHostTries   = 3
 )
-
-var errStillSending = errors.New("the host is still sending")
 
 // RecordRefusals takes the pieces that stagers could not read, and marks the shards for which the host is to blame. That
 // host must have answered probes ever since the first of those jobs began, because one that was only away or restarting
@@ -103,7 +102,7 @@ func (m *Marker) stopPartWay(ctx context.Context, p *fleet.Picture, shards, sile
 		return m.readWhole(ctx, p.Node(at.Node).Peer(), at, disks.PieceLen(g.Ref, at))
 	}
 	readTwice := func(at storage.Location) error {
-		if err := read(at); err == nil || errors.Is(err, errStillSending) {
+		if err := read(at); err == nil || errors.Is(err, piece.ErrTooSlow) {
 			return err
 		}
 		return read(at)
@@ -113,7 +112,7 @@ func (m *Marker) stopPartWay(ctx context.Context, p *fleet.Picture, shards, sile
 		switch {
 		case err == nil:
 			m.forgetUnread(shards[i : i+1])
-		case errors.Is(err, errStillSending):
+		case errors.Is(err, piece.ErrTooSlow):
 			slow = append(slow, shards[i])
 		default:
 			stopped = append(stopped, shards[i])
@@ -135,12 +134,14 @@ func (m *Marker) stopPartWay(ctx context.Context, p *fleet.Picture, shards, sile
 	return stopped, slow, nil
 }
 
-// readWhole reads a shard and throws it away. It gives up when no byte has come for stoppedAfter, or with errStillSending.
+// readWhole reads a shard and throws it away. It gives up when no byte has come for stoppedAfter, or with piece.ErrTooSlow.
 func (m *Marker) readWhole(ctx context.Context, host rpc.Peer, at storage.Location, size int64) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, wholeReadTime, errStillSending)
+	ctx, cancel := context.WithTimeoutCause(ctx, wholeReadTime, piece.ErrTooSlow)
 	defer cancel()
 	ctx, stop := piece.UntilSilent(ctx, stoppedAfter)
 	defer stop()
+	ctx, stopPacing := piece.UntilSlowerThan(ctx, shardio.LeastRate(size))
+	defer stopPacing()
 	ctx, unwatch := piece.WatchSocket(ctx)
 	defer unwatch()
 	body, err := m.tenure.Stores.Get(ctx, host, piece.NameAt(at), 0, size)
