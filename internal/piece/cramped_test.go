@@ -21,13 +21,18 @@ func creating(op errorfs.Op) bool {
 }
 
 func TestStoreStartsOnADiskThatTakesNoWrites(t *testing.T) {
-	for _, refusal := range []error{syscall.ENOSPC, syscall.EROFS} {
+	for _, c := range []struct {
+		refusal error
+		full    bool
+	}{{syscall.ENOSPC, true}, {syscall.ENOSPC, false}, {syscall.EROFS, false}} {
+		refusal := c.refusal
 		for pieces := range 2 {
 			first, dir := stocked(t, hostA)
 			if pieces == 0 {
 				must.Do(first.Delete(Name{Gen: 1}))
 			}
 			var disk faultyDisk
+			disk.full.Store(c.full)
 			disk.set(failing(func(op errorfs.Op) bool {
 				return creating(op) || errors.Is(refusal, syscall.EROFS) && op.Kind == errorfs.OpRemoveAll
 			}, refusal))
@@ -36,11 +41,12 @@ func TestStoreStartsOnADiskThatTakesNoWrites(t *testing.T) {
 				t.Fatalf("%v, with %d pieces: %v", refusal, pieces, err)
 			}
 			h := must.Get(s.Health())
-			if (h.Disk == first.disk) != (pieces > 0) || h.WantsStamp || (h.Unwritable != "") != errors.Is(refusal, syscall.EROFS) ||
+			if (h.Disk == first.disk) != (pieces > 0) || h.WantsStamp || (h.Unwritable == "") != c.full ||
 				len(must.Get(s.List(everything)).Pieces) != pieces || !errors.Is(put(s, Name{Gen: 2}), ErrFull) || must.Get(s.Health()) != h {
 				t.Fatalf("%v, with %d pieces: the store is %+v", refusal, pieces, h)
 			}
 			disk.set(nil)
+			disk.full.Store(false)
 			if err := put(s, Name{Gen: 2}); err != nil || must.Get(s.Health()).Boot == h.Boot || must.Get(s.Health()).Disk == 0 {
 				t.Fatalf("%v, with %d pieces: once the disk writes, a put gives %v", refusal, pieces, err)
 			}

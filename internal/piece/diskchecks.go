@@ -29,9 +29,14 @@ const (
 	piecesTried = 3
 	// maxReason keeps the answer to a probe within maxSmallReply.
 	maxReason = 200
+	// nearlyFull is the number of free bytes below which a file system may refuse a small write for lack of them.
+	nearlyFull = 1 << 20
 )
 
-var errHung = fmt.Errorf("a request has had no answer for %d seconds", hungAfter)
+var (
+	errHung        = fmt.Errorf("a request has had no answer for %d seconds", hungAfter)
+	errRoomRefused = errors.New("the disk has free bytes but takes no new file: it may be out of inodes, or over a quota")
+)
 
 // WatchDisk checks that the disk reads and that it writes, until ctx ends. It does so at about the given interval, soon
 // after any request has failed, and every second while a check fails. Probe reports the outcome.
@@ -40,7 +45,9 @@ var errHung = fmt.Errorf("a request has had no answer for %d seconds", hungAfter
 func (s *Store) WatchDisk(ctx context.Context, every time.Duration) {
 	var checks sync.WaitGroup
 	checks.Go(func() { s.reading.repeat(ctx, every, s.tryReading) })
-	checks.Go(func() { s.writing.repeat(ctx, every, s.tryWriting) })
+	checks.Go(func() {
+		s.writing.repeat(ctx, every, func(answered func()) error { return s.explainFull(s.tryWriting(answered)) })
+	})
 	checks.Wait()
 }
 
@@ -75,10 +82,27 @@ func (s *Store) diskFailure() error {
 func (s *Store) noteFailure(err error) {
 	var onPath *fs.PathError
 	var onRename *os.LinkError
-	if (errors.As(err, &onPath) || errors.As(err, &onRename)) && blamesDisk(err) {
+	if (errors.As(err, &onPath) || errors.As(err, &onRename)) && (blamesDisk(err) || saysFull(err)) {
 		s.reading.wanted.Store(true)
 		s.writing.wanted.Store(true)
 	}
+}
+
+func saysFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// explainFull takes the error of a small write. If that says the disk is full although the disk reports free bytes, it returns
+// an error that blames the disk. The store's figures would otherwise go on offering room that no piece can get.
+func (s *Store) explainFull(err error) error {
+	if !saysFull(err) {
+		return err
+	}
+	disk, unknown := s.fs.GetDiskUsage(s.root)
+	if unknown != nil || disk.AvailBytes < nearlyFull {
+		return err
+	}
+	return errRoomRefused
 }
 
 // blamesDisk reports whether the error of a call on a file shows a fault of the disk. It does not if the file is gone,
@@ -139,7 +163,15 @@ func (s *Store) tryWriting(answered func()) error {
 	block := bytes.Repeat([]byte{byte(rand.Uint32())}, diskBlock)
 	remove := func() error { return s.fs.Remove(path) }
 	write := func() error { _, err := f.Write(bytes.Clone(block)); return err } // a vfs.File may change what it is given
-	for _, step := range []func() error{remove, write, f.Sync} {
+	takeSecondInode := func() error {                                           // a piece may need one for its bucket too
+		second, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		answered()
+		return second.Close()
+	}
+	for _, step := range []func() error{remove, takeSecondInode, remove, write, f.Sync} {
 		answered()
 		if err := step(); err != nil {
 			return err

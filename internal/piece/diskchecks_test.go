@@ -24,19 +24,34 @@ import (
 type fault func(errorfs.Op) error
 
 // faultyDisk passes requests on to a real disk, until it is given a fault.
-type faultyDisk struct{ fault atomic.Pointer[fault] }
+type faultyDisk struct {
+	fault atomic.Pointer[fault]
+	full  atomic.Bool // it reports no free bytes
+}
+
+type fillableFS struct {
+	roomyFS
+	full *atomic.Bool
+}
+
+func (f fillableFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if f.full.Load() {
+		return vfs.DiskUsage{}, nil
+	}
+	return f.roomyFS.GetDiskUsage(path)
+}
 
 func (d *faultyDisk) set(f fault) { d.fault.Store(&f) }
 
 func (d *faultyDisk) over(real vfs.FS) vfs.FS {
-	return roomyFS{errorfs.Wrap(real, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	return fillableFS{roomyFS{errorfs.Wrap(real, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if f := d.fault.Load(); f != nil && *f != nil {
 			if err := (*f)(op); err != nil {
 				return &fs.PathError{Op: "request", Path: op.Path, Err: err}
 			}
 		}
 		return nil
-	}))}
+	}))}, &d.full}
 }
 
 func anyRequest(errorfs.Op) bool   { return true }
@@ -83,6 +98,7 @@ func TestProbeSaysWhatTheDiskCanDo(t *testing.T) {
 		which func(errorfs.Op) bool
 		err   error
 		delay time.Duration
+		full  bool
 		want  string
 	}{
 		"shut down":           {which: anyRequest, err: syscall.EIO, want: "down"},
@@ -93,14 +109,17 @@ func TestProbeSaysWhatTheDiskCanDo(t *testing.T) {
 		"syncs fail":          {which: syncing, err: syscall.EIO, want: "unwritable"},
 		"writes hang":         {which: anyWrite, delay: hangs, want: "unwritable"},
 		"bad sectors":         {which: piecesRead, err: syscall.EIO, want: "up"},
-		"full":                {which: anyWrite, err: syscall.ENOSPC, want: "up"},
-		"over its quota":      {which: anyWrite, err: syscall.EDQUOT, want: "up"},
+		"full":                {which: anyWrite, err: syscall.ENOSPC, full: true, want: "up"},
+		"out of inodes":       {which: anyWrite, err: syscall.ENOSPC, want: "unwritable"},
+		"over its quota":      {which: anyWrite, err: syscall.EDQUOT, full: true, want: "up"},
+		"over a hidden quota": {which: anyWrite, err: syscall.EDQUOT, want: "unwritable"},
 		"too many open files": {which: func(op errorfs.Op) bool { return op.Kind != errorfs.OpStat }, err: syscall.EMFILE, want: "up"},
 		"busy":                {which: func(op errorfs.Op) bool { return op.Kind != errorfs.OpStat }, delay: slow, want: "up"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s, disk := watchedStore(t, 5*time.Second)
+				disk.full.Store(c.full)
 				healed := make(chan struct{})
 				disk.set(func(op errorfs.Op) error {
 					if !c.which(op) {

@@ -88,7 +88,7 @@ func (s *Store) begin(stamped uint64, stored int64, buckets map[uint64]bool) (er
 }
 
 func refusesWrites(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EROFS)
+	return saysFull(err) || errors.Is(err, syscall.EROFS)
 }
 
 // Recount counts the pieces on disk again, and so frees the room of any that the disk has lost or cut short.

@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -113,8 +112,8 @@ func (s *Store) health() (rpc.Health, error) {
 		Disk: s.disk, WantsStamp: s.folder != nil && s.disk == 0 && s.cramped == nil, Supports: rpc.Supported}
 	if s.cramped != nil {
 		h.Capacity = h.Used
-		if blamesDisk(s.cramped) {
-			h.Unwritable = fmt.Sprintf("%.*s", maxReason, s.cramped)
+		if why := s.explainFull(s.cramped); blamesDisk(why) {
+			h.Unwritable = fmt.Sprintf("%.*s", maxReason, why)
 		}
 	}
 	return h, nil
@@ -174,7 +173,7 @@ func (s *Store) Put(p Put, body io.Reader) (Receipt, error) {
 	} else {
 		err = fsync.Dir(s.fs, s.bucket(p.Name.Gen>>bucketBits))
 	}
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	if saysFull(err) {
 		err = fmt.Errorf("%w: %w", ErrFull, err)
 	}
 	if err != nil {
