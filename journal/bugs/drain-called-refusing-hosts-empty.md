@@ -15,8 +15,7 @@ A third tester found two faults in the rule for [remnants](drain-fails-after-res
 And it took shards on removed hosts for ones that may return, so a new upload did not end the wait. Now a removed host's shards are gone, and those that a read has marked are gone
 only once a newer generation has all of the bundle. Never counting them as gone would not have worked: a corrupt shard has the same mark as a refused one, and would hold up the drain after a new upload.
 
-**Left.** After such an upload the drain gives up the marked shards of the old generation, which an earlier backup may name. `test/known/leads/drain_gives_up_an_old_copy.py` loses a file of that backup so, with 21 hosts that refuse.
-No fix was tried: waiting for those shards would bring back the third tester's wait, for as long as the backup is kept.
+That still gave up shards that an earlier backup named, until [a later fix](a-drain-had-its-own-idea-of-needed.md).
 
 **Cost.** A host with a corrupt shard of a bundle that really is lost now needs `remove --force`, or a new upload of the file. After a purge the drain waits until cleanup has deleted the bundle.
 So it does for a restored catalog's remnant that a read marked before a listing did.

@@ -35,7 +35,7 @@ If no node can reach the hosts, pushes that have kept copies wait until they com
 While all hosts were frozen, 11 of 26 jobs with kept copies waited until they were back, against 3 before the fix. Such a try now gets a spare after 5 s, when the keeper may be asked again.
 None of 21 jobs then waited, and the slowest push took 8 s. An outage now starts about 36 spares in place of 17.
 
-**Left.** [A read of the stager's own disk](a-hung-kept-copy-holds-up-a-push.md) is not watched.
+**Left.** [A read of the stager's own disk](a-hung-kept-copy-holds-up-a-push.md) was not watched until later.
 
 **Test.** `TestABusyWorkerGetsASpareOnlyForLegsThatAwaitStalledReads` in `internal/hashrelay`, on a simulated clock. It registers its reads itself, so only the runs above
 show that `load.go` registers the real ones. `TestAGatewayThatStandsInForASlowKeeperGetsASpareOnceThatMayBeAskedAgain` covers the second rule.

@@ -19,7 +19,7 @@ for checks and for the leader's reads. Only a rescue as a whole keeps the floor,
 
 **Left.** The memory is the leader's own, and holds 16,384 bundles. The next leader counts such shards until a read or an audit meets them again.
 Eleven or more hosts that keep sending but are too slow for a check count as out of reach, and are not replaced until they are drained.
-That is only once the checks have run out of time. With eleven hosts at ten bytes a second, `fsck --deep` had not ended after 230 s, and `status` still said "Safe" (`many_hosts_trickle`).
+At first that [took hours](hosts-that-trickle-counted-as-safe.md).
 
 ## Cost
 

@@ -10,9 +10,7 @@
 
 **Tests.** `TestAfterALossAStagerIsNotEmptyUntilTheHostsHaveNamedTheirBackups` covers the search. The wait for inheriting has no test of its own for stagers. In the tester's script the drain now waits.
 
-**Left.** A second tester, also a model, took the newer backup while 30 of 60 hosts were off, and restored while the other 30 were. The search then misses it, and the stagers still drain as empty:
-`test/known/leads/drain_after_a_missed_backup.py`. Pieces of lost commits that no known backup lists hold up no drain. No fix was tried. To count them would hold up every stager's drain
-until `give-up`, and a new leader does not have that count until its next listing.
+A search can still miss the newer backup, which [a later fix](a-drain-had-its-own-idea-of-needed.md) covers.
 
 ## Cost
 
