@@ -3,7 +3,7 @@ package consensus
 // Replicas that applied the same log must hold the same state. A bug, or a flipped
 // bit in memory, can break that without any checksum failing. So the leader
 // regularly logs an order to hash one range of keys. Every replica does that at the
-// same point in the log, and one that differs from a quorum starts again empty.
+// same point in the log, and one that differs from a quorum is mended: see mend.go.
 
 import (
 	"context"
@@ -27,8 +27,7 @@ const (
 	// CompareRange is served by the leader. It compares the range that starts at the given key, or at the first.
 	CompareRange rpc.Method[[]byte, Comparison] = "/v1/raft/compare"
 
-	fetchDigest rpc.Method[uint64, digest]   = "/v1/raft/digest"
-	discard     rpc.Method[uint64, struct{}] = "/v1/raft/discard"
+	fetchDigest rpc.Method[uint64, digest] = "/v1/raft/digest"
 
 	digestBytes  = 16 << 20 // of keys and values in one range
 	compareEvery = 10 * time.Second
@@ -36,8 +35,6 @@ const (
 	// compareSince is the first version at which every replica knows directives.
 	compareSince = 2
 )
-
-var errDiffers = errors.New("its state differs from that of most control nodes")
 
 type digestOrder struct {
 	Round uint64 // random
@@ -54,7 +51,7 @@ type digest struct {
 type Comparison struct {
 	Next []byte // where the next range starts, or nil after the last
 	// Differ have another state than the largest group that agrees. If that group is a
-	// quorum, the first of them has been told to discard its state.
+	// quorum, one of them has been told to take that group's state.
 	Agree, Differ, Silent []string
 }
 
@@ -113,14 +110,6 @@ func (n *Node) awaitDigest(ctx context.Context, round uint64) (digest, error) {
 	}
 }
 
-// discardState treats the store as damaged, unless the order is about an earlier round.
-func (n *Node) discardState(_ context.Context, round uint64) (struct{}, error) {
-	if d := n.digest.Load(); d != nil && d.Round == round && n.digest.CompareAndSwap(d, nil) {
-		n.store.Load().damaged(errDiffers)
-	}
-	return struct{}{}, nil
-}
-
 func (n *Node) compareRange(ctx context.Context, from []byte) (Comparison, error) {
 	n.comparing.Lock()
 	defer n.comparing.Unlock()
@@ -156,8 +145,14 @@ func (n *Node) compareRange(ctx context.Context, from []byte) (Comparison, error
 	}
 	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), askTimeout)
 	defer cancel()
-	odd := members[slices.IndexFunc(members, func(p rpc.Peer) bool { return p.Name == c.Differ[0] })]
-	_, err := discard.Call(ctx, n.cfg.RPC, odd, order.Round)
+	// A leader that differs gives wrong answers, so it comes first. The others are drawn, so that none can hold up the rest.
+	name := c.Differ[rand.IntN(len(c.Differ))]
+	if slices.Contains(c.Differ, n.cfg.Self) {
+		name = n.cfg.Self
+	}
+	odd := members[slices.IndexFunc(members, func(p rpc.Peer) bool { return p.Name == name })]
+	donors := slices.DeleteFunc(members, func(p rpc.Peer) bool { return !slices.Contains(c.Agree, p.Name) })
+	_, err := mendFrom.Call(ctx, n.cfg.RPC, odd, donors)
 	return c, err
 }
 

@@ -36,7 +36,7 @@ func TestMain(m *testing.M) {
 
 // registers is a Machine whose command "key=value" sets a key and returns its old value.
 type registers struct {
-	broken *atomic.Bool                   // makes it panic at the key "poison"
+	broken *atomic.Bool                   // makes it panic at the key "poison", and store a wrong value for the key "odd"
 	gate   *atomic.Pointer[chan struct{}] // if set, a command for the key "gate" waits for a value from it
 }
 
@@ -48,6 +48,9 @@ func (r registers) Apply(b *pebble.Batch, _ uint64, cmd []byte) []byte {
 	key, value, _ := strings.Cut(string(cmd), "=")
 	if gate := r.gate.Load(); key == "gate" && gate != nil {
 		<-*gate
+	}
+	if key == "odd" && r.broken.Load() {
+		value = "wrong"
 	}
 	old := lookup(b, key)
 	_ = b.Set([]byte("\x10"+key), []byte(value), nil)

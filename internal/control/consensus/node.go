@@ -11,8 +11,9 @@
 // were old or empty. A log of another history takes no part in it (histories.go).
 //
 // Each node checks its own files (scrub.go), and the leader compares the replicas (compare.go). A node that is
-// damaged or differs sets its store aside (damage.go), starts empty and catches up. One whose disk fails a read waits
-// to see whether that passes (unreadable.go). A leader whose disk is full or lags hands over (handover.go).
+// damaged sets its store aside (damage.go), starts empty and catches up. One that differs keeps its log, and takes
+// another's state (mend.go). One whose disk fails a read waits to see whether that passes (unreadable.go).
+// A leader whose disk is full or lags hands over (handover.go).
 package consensus
 
 import (
@@ -106,8 +107,9 @@ type Node struct {
 	applied, elected signal
 	timeKnown        atomic.Bool // clock.Now comes from an agreed time
 
-	digest    atomic.Pointer[digest] // the last that this node computed
-	comparing sync.Mutex             // lets one comparison run at a time
+	digest    atomic.Pointer[digest]     // the last that this node computed
+	comparing sync.Mutex                 // lets one comparison run at a time
+	donors    atomic.Pointer[[]rpc.Peer] // the nodes whose state this one must take, while it has that order
 }
 
 // Open opens the node's folder. Run closes it.
@@ -195,9 +197,10 @@ func (n *Node) Register(mux *http.ServeMux) {
 	Skip.Handle(mux, n.orderSkip)
 	CompareRange.Handle(mux, n.compareRange)
 	fetchDigest.Handle(mux, n.awaitDigest)
-	discard.Handle(mux, n.discardState)
+	mendFrom.Handle(mux, n.orderMending)
 	ReadStatus.Handle(mux, func(context.Context, struct{}) (Status, error) { return n.Status(), nil })
 	mux.HandleFunc("POST "+snapshotPath, n.receiveSnapshot)
+	mux.HandleFunc("GET "+statePath, n.donateState)
 }
 
 // Run takes part in the group until ctx ends. A leader then hands over, which
@@ -275,6 +278,7 @@ func (n *Node) runOn(ctx context.Context, s *store) error {
 		g.resign()
 		n.group.Store(nil)
 		g.close()
+		n.mendIfOrdered(ctx, s)
 	}
 	return context.Cause(s.ctx)
 }

@@ -163,7 +163,7 @@ func (n *Node) startEra(ctx context.Context, c rollCall, id uint64) (config, boo
 // a seat again.
 func (n *Node) watch(ctx context.Context, g *group) {
 	allHeard, tidied := time.Now(), false
-	for ; ctx.Err() == nil && g.ctx.Err() == nil; clock.Sleep(ctx, tick) {
+	for ; ctx.Err() == nil && g.ctx.Err() == nil && n.donors.Load() == nil; clock.Sleep(ctx, tick) {
 		full, spent := g.store.room()
 		g.full.Store(full)
 		g.spent.Store(spent)

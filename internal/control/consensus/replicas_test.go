@@ -41,7 +41,51 @@ func TestReplicaThatDiffersIsReplacedByItself(t *testing.T) {
 	c.expect("extra", "")
 }
 
-func TestNobodyIsDiscardedWithoutAQuorumThatAgrees(t *testing.T) {
+func TestReplicasThatApplyAnEntryDifferentlyEndUpEqual(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	c.compareEvery, c.keepLog = 4*tick, 64<<20
+	for i := range 5 {
+		c.boot(i, true, c.peers)
+	}
+	c.settle()
+	leader := c.leader()
+	c.members[leader].broken.Store(true)
+	c.members[(leader+1)%5].broken.Store(true)
+	c.set("odd", "v")
+	c.settle()
+	c.expect("odd", "v")
+}
+
+// The last commit is on three disks. Two of them are lost, and the third is mended from nodes that lack the commit.
+func TestTwoDisksMayBeLostWhileAReplicaIsMended(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	c.compareEvery = time.Hour
+	for i := range 5 {
+		c.boot(i, true, c.peers)
+	}
+	c.members[0].broken.Store(true)
+	c.settle()
+	c.set("odd", "v")
+	for _, i := range []int{3, 4} {
+		c.eventually("the entry to be applied", func() bool { return lookup(c.node(i).store.Load().db, "odd") == "v" })
+		must.Do(c.node(i).store.Load().sync())
+	}
+	c.kill(3, 4)
+	c.set("last", "v")
+	c.wipe(1, 2)
+	c.start(3, 4)
+	must.Get(c.node(0).orderMending(t.Context(), c.peers[1:]))
+	c.eventually("the mending", func() bool { return c.node(0).donors.Load() == nil })
+	c.kill(0)
+	c.start(0, 1, 2)
+	c.settle()
+	c.expect("odd", "v")
+	c.expect("last", "v")
+}
+
+func TestNobodyIsMendedWithoutAQuorumThatAgrees(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5)
 	c.compareEvery = time.Hour

@@ -98,14 +98,19 @@ func (g *group) writeSnapshot(w io.Writer, m *pb.Message, abandon func()) error 
 		if ten != nil {
 			defer context.AfterFunc(ten.ctx, abandon)()
 		}
-		if err := errors.Join(get(r, keyApplied, &h.At), get(r, keyRoster, &h.Roster)); err != nil {
-			return err
-		}
-		if err := writeFrame(w, encode(h)); err != nil {
-			return err
-		}
-		return WriteState(w, r)
+		return writeHeaderAndState(w, h, r)
 	})
+}
+
+// writeHeaderAndState completes the header with what the state itself says.
+func writeHeaderAndState(w io.Writer, h snapshotHeader, r pebble.Reader) error {
+	if err := errors.Join(get(r, keyApplied, &h.At), get(r, keyRoster, &h.Roster)); err != nil {
+		return err
+	}
+	if err := writeFrame(w, encode(h)); err != nil {
+		return err
+	}
+	return WriteState(w, r)
 }
 
 func (n *Node) receiveSnapshot(w http.ResponseWriter, r *http.Request) {
@@ -181,8 +186,8 @@ func (g *group) install() error {
 	return nil
 }
 
-// replace swaps in the tables, and an empty log that ends at the given entry, in one atomic step.
-func (s *store) replace(t *tables, at position, roster []rpc.Peer) error {
+// replace swaps in the tables, and a log with only the tail that follows the given entry, in one atomic step.
+func (s *store) replace(t *tables, at position, roster []rpc.Peer, tail ...*pb.Entry) error {
 	if err := s.raiseVersion(t.version); err != nil {
 		return err
 	}
@@ -192,8 +197,11 @@ func (s *store) replace(t *tables, at position, roster []rpc.Peer) error {
 	defer s.writing.Unlock()
 	s.marker++
 	err := errors.Join(t.add(keyApplied, encode(at)), t.add(keyBase, encode(at)), t.add(keyRoster, encode(roster)),
-		t.add(numbered(prefixMarker, s.marker), nil), t.finish())
-	if err != nil {
+		t.add(numbered(prefixMarker, s.marker), nil))
+	for _, e := range tail {
+		err = errors.Join(err, t.add(numbered(prefixLog, e.GetIndex()), marshal(e)))
+	}
+	if err := errors.Join(err, t.finish()); err != nil {
 		return err
 	}
 	everything := pebble.KeyRange{Start: keyApplied, End: bytes.Repeat([]byte{0xff}, 64)}
@@ -203,6 +211,9 @@ func (s *store) replace(t *tables, at position, roster []rpc.Peer) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.applied, s.base, s.entries, s.roster = at, at, nil, roster
+	for _, e := range tail {
+		s.note(e)
+	}
 	return nil
 }
 

@@ -1,0 +1,126 @@
+package consensus
+
+// A replica that differs from a quorum takes the state of one of them, which is its donor. Replaying the log would not do,
+// since the replica might come to the same wrong result again.
+//
+// It gives up its seat first, so that it answers nothing from the wrong state. It keeps its store until the copy is whole,
+// and then keeps the entries that follow the copy. So at every moment its disk holds all that it has acknowledged,
+// and the others see only a restart: mending uses up none of the disks that the cluster may lose.
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"log/slog"
+	"math"
+	"net/http"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/fxamacker/cbor/v2"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"granary/internal/rpc"
+)
+
+const (
+	mendFrom rpc.Method[[]rpc.Peer, struct{}] = "/v1/raft/mend"
+
+	statePath = "/v1/raft/state"
+)
+
+// orderMending has this node take the state of one of the donors.
+func (n *Node) orderMending(_ context.Context, donors []rpc.Peer) (struct{}, error) {
+	n.donors.Store(&donors)
+	return struct{}{}, nil
+}
+
+// donateState streams this node's state. It needs no leader, so a mending can finish after the others have lost their quorum.
+func (n *Node) donateState(w http.ResponseWriter, _ *http.Request) {
+	s := n.store.Load()
+	out := writerFunc(func(p []byte) (int, error) {
+		if err := s.ctx.Err(); err != nil {
+			return 0, err
+		}
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(snapshotIdle))
+		return w.Write(p)
+	})
+	if err := s.view(func(r pebble.Reader) error { return writeHeaderAndState(out, snapshotHeader{}, r) }); err != nil {
+		slog.Warn("sending the catalog failed", "err", err) // the receiver finds that the last frame is missing
+	}
+}
+
+// mendIfOrdered runs while the node has no seat. If no donor gives its state, the next comparison brings another order.
+func (n *Node) mendIfOrdered(ctx context.Context, s *store) {
+	donors := n.donors.Load()
+	if donors == nil {
+		return
+	}
+	defer n.donors.Store(nil)
+	slog.Error("this node's catalog differs from that of most control nodes; taking theirs")
+	n.leaderless.Store(&Status{Waiting: "This node's catalog differs from the others'. It votes again once it has copied theirs."})
+	for _, donor := range *donors {
+		err := n.takeState(ctx, s, donor)
+		if err == nil || ctx.Err() != nil {
+			return
+		}
+		slog.Warn("copying the catalog failed", "from", donor.Name, "err", err)
+	}
+}
+
+func (n *Node) takeState(ctx context.Context, s *store, donor rpc.Peer) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	idle := time.AfterFunc(snapshotIdle, cancel)
+	defer idle.Stop()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, donor.URL+statePath, nil)
+	if err != nil {
+		return err
+	}
+	resp, err := n.cfg.RPC.Do(donor, req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	body := bufio.NewReader(readerFunc(func(p []byte) (int, error) {
+		if full, _ := s.room(); full {
+			return 0, ErrDiskFull
+		}
+		idle.Reset(snapshotIdle)
+		return resp.Body.Read(p)
+	}))
+	frame, err := readFrame(body, nil)
+	if err != nil {
+		return err
+	}
+	var h snapshotHeader
+	if err := cbor.Unmarshal(frame, &h); err != nil {
+		return err
+	}
+	tail, err := s.tailAfter(h.At)
+	if err != nil {
+		return err
+	}
+	t := s.newTables()
+	defer t.discard()
+	if err := t.fill(ReadState(body)); err != nil {
+		return err
+	}
+	if err = s.replace(t, h.At, h.Roster, tail...); err != nil {
+		s.fail(s.check(err))
+	}
+	return err
+}
+
+// tailAfter returns the stored entries that follow a committed one. A log that lacks that entry has nothing committed after it.
+func (s *store) tailAfter(at position) ([]*pb.Entry, error) {
+	first, _ := s.FirstIndex()
+	_, applied, last := s.progress()
+	if at.Index == 0 || at.Index+1 < first || !termsAreNear(at.Term, applied.Term) {
+		return nil, errors.New("its catalog is too old, or is of another history")
+	}
+	if term, _ := s.Term(at.Index); term != at.Term {
+		return nil, nil
+	}
+	return s.Entries(at.Index+1, last.Index+1, math.MaxUint64)
+}
