@@ -192,3 +192,9 @@ const (
 	// ReleasesNoteWhatStays records when a removed commit or page last shared an object that stays: see objects.Left.
 	ReleasesNoteWhatStays = V5
 )
+
+// What version 6 changed.
+const (
+	// NoResultDependsOnTheBuild finds the host in a node's address without package url, and sorts found backups stably.
+	NoResultDependsOnTheBuild = V6
+)

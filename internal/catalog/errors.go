@@ -2,7 +2,8 @@ package catalog
 
 import (
 	"errors"
-	"fmt"
+
+	"granary/internal/frozen"
 )
 
 // Code says why the catalog refused a request.
@@ -25,9 +26,9 @@ type Error struct {
 
 func (e *Error) Error() string { return e.Message }
 
-// Refuse makes an Error.
+// Refuse makes an Error. A command's refusal is stored, so its words are the same in every build.
 func Refuse(code Code, format string, args ...any) error {
-	return &Error{code, fmt.Sprintf(format, args...)}
+	return &Error{code, frozen.Sprintf(format, args...)}
 }
 
 // CodeOf is the code of the refusal inside err, or "" if there is none.

@@ -13,6 +13,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"granary/internal/frozen"
 )
 
 // Audited is a command whose changes go in the audit trail. Audit runs in the same step, once Apply has
@@ -66,7 +68,7 @@ func (s Subject) Key(number uint64) Key { return Key(s).U64(^number) }
 func OfUser(id UserID) Subject { return Subject(Key{'u'}.U64(uint64(id))) }
 func OfRepo(id RepoID) Subject { return Subject(Key{'r'}.U64(uint64(id))) }
 func OfRepoName(name string) Subject {
-	sum := sha256.Sum256([]byte(strings.ToLower(name)))
+	sum := sha256.Sum256([]byte(frozen.ToLower(name)))
 	return Subject(Key{'n'}.Bytes(sum[:16]))
 }
 

@@ -31,7 +31,8 @@ import (
 //  4. If existing rows must be converted, do so in OnReaching(VN).
 //
 // wire_test.go checks the first two rules against what was released. test/upgrade runs two releases
-// on one log and compares their replicas.
+// on one log and compares their replicas. test/layers refuses whatever another version of Go or of a library
+// could change, such as Unicode's tables: see package frozen.
 //
 // # Adding a version
 //

@@ -3,20 +3,11 @@ package layers
 import (
 	"fmt"
 	"go/ast"
-	"go/build"
-	"go/importer"
-	"go/parser"
 	"go/token"
 	"go/types"
-	"io"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-
-	"granary/internal/must"
 )
 
 // anyOrder names the functions whose results do not depend on the order in which they go through a map.
@@ -25,33 +16,21 @@ var anyOrder = []string{"catalog.publish", "catalog.Operations", "files.Run", "c
 // Each replica would go through a map in another order, and could then write other rows.
 func TestTheStateMachineGoesThroughNoMapUnsorted(t *testing.T) {
 	t.Chdir("../..")
-	exports := map[string]string{}
-	for line := range strings.Lines(string(must.Get(exec.Command("go", "list", "-deps", "-export", "-f", "{{.ImportPath}} {{.Export}}", "./internal/catalog/...").Output()))) {
-		path, file, _ := strings.Cut(strings.TrimSpace(line), " ")
-		exports[path] = file
-	}
-	positions := token.NewFileSet()
-	checker := types.Config{Importer: importer.ForCompiler(positions, "gc", func(path string) (io.ReadCloser, error) { return os.Open(exports[path]) })}
+	code := loadProgram("./internal/catalog/...")
 	var excused []string
-	for path := range exports {
+	for _, pkg := range code.packages {
+		path := pkg.path
 		if !strings.HasPrefix(path, "granary/internal/catalog") || strings.HasPrefix(path, "granary/internal/catalog/remote") || strings.HasSuffix(path, "test") {
 			continue
 		}
-		pkg := must.Get(build.ImportDir(strings.TrimPrefix(path, "granary/"), 0))
-		var files []*ast.File
-		for _, name := range pkg.GoFiles {
-			files = append(files, must.Get(parser.ParseFile(positions, filepath.Join(pkg.Dir, name), nil, 0)))
-		}
-		info := &types.Info{Types: map[ast.Expr]types.TypeAndValue{}}
-		must.Get(checker.Check(path, positions, files, info))
-		for _, file := range files {
+		for _, file := range pkg.files {
 			for _, declared := range file.Decls {
 				f, isFunc := declared.(*ast.FuncDecl)
-				for _, at := range unsortedWalks(declared, info) {
-					if isFunc && slices.Contains(anyOrder, fmt.Sprint(pkg.Name, ".", f.Name)) {
+				for _, at := range unsortedWalks(declared, pkg.info) {
+					if isFunc && slices.Contains(anyOrder, fmt.Sprint(pkg.name, ".", f.Name)) {
 						excused = append(excused, f.Name.Name)
 					} else {
-						t.Errorf("%s goes through a map in random order", positions.Position(at))
+						t.Errorf("%s goes through a map in random order", code.positions.Position(at))
 					}
 				}
 			}

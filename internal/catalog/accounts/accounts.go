@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/frozen"
 )
 
 // AccountKind says what an account is. All kinds share one namespace.
@@ -67,7 +68,7 @@ var namePattern = regexp.MustCompile(`^\w([\w.-]{0,94}\w)?$`)
 
 // CheckName refuses a name that the stock client would not accept as either half of owner/name.
 func CheckName(name string) error {
-	if !namePattern.MatchString(name) || strings.Contains(name, "--") || strings.Contains(name, "..") || strings.HasSuffix(strings.ToLower(name), ".git") {
+	if !namePattern.MatchString(name) || strings.Contains(name, "--") || strings.Contains(name, "..") || strings.HasSuffix(frozen.ToLower(name), ".git") {
 		return catalog.Refuse(catalog.Invalid, "%.100q is not a valid name: use 1 to 96 letters, digits, '_', '-' and '.', "+
 			"with no '-' or '.' at either end, no '--' or '..', and no '.git' at the end", name)
 	}
@@ -88,7 +89,7 @@ var clientWords = []string{
 
 // ByName finds an account by its name in any case, or refuses with NotFound.
 func ByName(v *catalog.View, name string) (Account, error) {
-	id, ok := accountNames.Get(v, catalog.Key(strings.ToLower(name)))
+	id, ok := accountNames.Get(v, catalog.Key(frozen.ToLower(name)))
 	if !ok {
 		return Account{}, catalog.Refuse(catalog.NotFound, "there is no user or organisation named %.100q", name)
 	}
@@ -102,7 +103,7 @@ func ByID(v *catalog.View, id catalog.UserID) Account {
 }
 
 func addAccount(tx *catalog.Tx, name string, kind AccountKind, operator bool) (Account, error) {
-	lower := strings.ToLower(name)
+	lower := frozen.ToLower(name)
 	if err := CheckName(name); err != nil {
 		return Account{}, err
 	}
@@ -292,7 +293,7 @@ type ListAccounts struct{ After string }
 
 // Run implements Query.
 func (q ListAccounts) Run(v *catalog.View) (out []Account, _ error) {
-	for _, id := range accountNames.Scan(v, nil, catalog.Key(strings.ToLower(q.After)+"\x00")) {
+	for _, id := range accountNames.Scan(v, nil, catalog.Key(frozen.ToLower(q.After)+"\x00")) {
 		if out = append(out, ByID(v, id)); len(out) == MaxAccountPage {
 			break
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/frozen"
 )
 
 // DeviceWindow is how long an approval waits for its device.
@@ -64,7 +65,7 @@ var userCodePattern = regexp.MustCompile(`^([A-Z2-7]{4})[- ]?([A-Z2-7]{4})[- ]?(
 
 // ParseUserCode turns a code as a person typed it into the form that UserCode gives.
 func ParseUserCode(typed string) (code string, ok bool) {
-	parts := userCodePattern.FindStringSubmatch(strings.ToUpper(strings.TrimSpace(typed)))
+	parts := userCodePattern.FindStringSubmatch(frozen.ToUpper(frozen.TrimSpace(typed)))
 	if parts == nil {
 		return "", false
 	}

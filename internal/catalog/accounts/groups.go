@@ -1,10 +1,10 @@
 package accounts
 
 import (
-	"fmt"
 	"slices"
 
 	"granary/internal/catalog"
+	"granary/internal/frozen"
 )
 
 // Everyone is the name of a group that includes every person whom the provider signs in.
@@ -133,7 +133,7 @@ func (c SetGroup) Apply(tx *catalog.Tx) (org Account, err error) {
 
 // Audit implements catalog.Audited.
 func (c SetGroup) Audit(tx *catalog.Tx, org Account) {
-	tx.Record(catalog.Act{User: c.By, Action: "group.set", Owner: org.ID, Detail: fmt.Sprintf("%s for %q in %s", c.Access, c.Group, org.Name)})
+	tx.Record(catalog.Act{User: c.By, Action: "group.set", Owner: org.ID, Detail: frozen.Sprintf("%s for %q in %s", c.Access, c.Group, org.Name)})
 	auditMembers(tx, c.By, ", by their groups")
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/frozen"
 )
 
 // Login identifies a person at an OpenID Connect provider. An account is found only by these two fields,
@@ -205,6 +206,6 @@ func auditLogins(tx *catalog.Tx, by catalog.UserID) {
 		if w.Now == nil {
 			action = "user.unlink"
 		}
-		tx.Record(catalog.Act{User: by, Action: action, Owner: user.ID, Detail: fmt.Sprintf("%s: %q at %s", user.Name, l.Subject, l.Issuer)})
+		tx.Record(catalog.Act{User: by, Action: action, Owner: user.ID, Detail: frozen.Sprintf("%s: %q at %s", user.Name, l.Subject, l.Issuer)})
 	}
 }

@@ -122,7 +122,7 @@ func RevivableBundles(v *catalog.View, repo catalog.RepoID, since uint64) (hashe
 			hashes = append(hashes, BundlesOf(v, repo, catalog.SHA256(k[8:]))...)
 		}
 	}
-	slices.SortFunc(hashes, func(a, b xet.Hash) int { return bytes.Compare(a[:], b[:]) })
+	slices.SortStableFunc(hashes, func(a, b xet.Hash) int { return bytes.Compare(a[:], b[:]) })
 	return slices.Compact(hashes)
 }
 

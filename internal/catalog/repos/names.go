@@ -5,6 +5,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
+	"granary/internal/frozen"
 )
 
 var repoNames = catalog.NewNamesTable[catalog.RepoID](0x49) // NameKey
@@ -17,7 +18,7 @@ func init() { catalog.RegisterQuery(catalog.V1, "GetRepo", GetRepo{}) }
 
 // NameKey is the form in which a repository's name is used in keys. Names that differ only in case have the same key.
 func NameKey(t RepoType, name string) catalog.Key {
-	return catalog.Key(string(t) + "/" + strings.ToLower(name))
+	return catalog.Key(string(t) + "/" + frozen.ToLower(name))
 }
 
 // IDByName finds the repository that a present or former name leads to.
@@ -36,7 +37,7 @@ func AssignName(v *catalog.View, user catalog.UserID, repo *Repo, full string) e
 		return catalog.Refuse(catalog.Forbidden, "you may not create repositories under %.100q", ownerName)
 	}
 	other, err := GetRepo{repo.Type, full}.Run(v)
-	if err == nil && other.ID != repo.ID && strings.EqualFold(other.Name, full) {
+	if err == nil && other.ID != repo.ID && frozen.EqualFold(other.Name, full) {
 		return catalog.Refuse(catalog.Exists, "the %s repository %s already exists", repo.Type, other.Name)
 	}
 	repo.Owner, repo.Name = owner.ID, owner.Name+"/"+name

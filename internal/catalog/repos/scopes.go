@@ -6,6 +6,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
+	"granary/internal/frozen"
 )
 
 func init() {
@@ -38,7 +39,7 @@ func (c CreateScopedToken) Apply(tx *catalog.Tx) (accounts.Token, error) {
 			}
 			kind, name := SplitPath(path)
 			repo, err := GetRepo{kind, name}.Run(tx.View)
-			if err != nil || !strings.EqualFold(repo.Name, name) || AccessOf(holder, repo) == accounts.NoAccess {
+			if err != nil || !frozen.EqualFold(repo.Name, name) || AccessOf(holder, repo) == accounts.NoAccess {
 				return scope, catalog.Refuse(catalog.NotFound, "there is no %s %.200q that %s can read. "+
 					"A scope names a repository that exists, and a dataset as datasets/OWNER/NAME", kind, name, holder.Name)
 			}

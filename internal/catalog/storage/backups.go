@@ -177,7 +177,7 @@ func (c AdoptBackups) Apply(tx *catalog.Tx) (Backups, error) {
 	skipPastBackups(tx, c.Found)
 	b = ReadBackups(tx.View)
 	own := slices.DeleteFunc(slices.Clone(c.Found), func(k Backup) bool { return k.EarlierIDs != tx.Meta().EarlierIDs })
-	found := Backups{Kept: slices.SortedFunc(slices.Values(own), func(a, b Backup) int { return cmp.Compare(a.ID, b.ID) })}
+	found := Backups{Kept: slices.SortedStableFunc(slices.Values(own), func(a, b Backup) int { return cmp.Compare(a.ID, b.ID) })}
 	for _, k := range found.Kept {
 		found.Latest = k.ID
 		if k.ID > b.Latest || k.ID == b.Latest && b.Unfinished() {

@@ -51,7 +51,11 @@ func (b Backups) isForeign(id uint64) bool {
 // catalog's, whose range overlaps this one's by chance. That catalog's numbers are then also noted in Backups.Foreign.
 func skipPastBackups(tx *catalog.Tx, found []Backup) {
 	m := tx.Meta()
-	for _, k := range slices.SortedFunc(slices.Values(found), func(a, b Backup) int { return cmp.Compare(a.EarlierIDs, b.EarlierIDs) }) {
+	sorted := slices.SortedStableFunc[Backup]
+	if !tx.Has(catalog.NoResultDependsOnTheBuild) {
+		sorted = slices.SortedFunc[Backup]
+	}
+	for _, k := range sorted(slices.Values(found), func(a, b Backup) int { return cmp.Compare(a.EarlierIDs, b.EarlierIDs) }) {
 		last := max(k.ID, k.LastID)
 		used := span{k.EarlierIDs, last + shortGap} // that catalog may have issued more numbers after the backup
 		if used.After >= m.LastID || used.Last <= m.EarlierIDs {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/url"
+	"regexp"
 
 	"granary/internal/catalog"
 
@@ -18,13 +19,18 @@ func (DrainNode) Audit(tx *catalog.Tx, _ Node)         { auditNodes(tx) }
 func (RemoveNode) Audit(tx *catalog.Tx, _ struct{})    { auditNodes(tx) }
 func (RenameDomains) Audit(tx *catalog.Tx, _ struct{}) { auditNodes(tx) }
 
+// hostInURL matches any text. It leaves out the scheme, any password, and the path.
+var hostInURL = regexp.MustCompile(`(?s)^(?:https?://)?(?:.*@)?([^/?#]*)`)
+
 // auditNodes records what the command has done to nodes. A restart on the same disk leaves no entry.
 func auditNodes(tx *catalog.Tx) {
 	for _, w := range nodes.Written(tx) {
 		n := cmp.Or(w.Now, w.Old)
 		act := catalog.Act{Detail: fmt.Sprintf("%s %s", n.Role, n.Name)}
-		if u, err := url.Parse(n.URL); err == nil {
-			act.Detail += " at " + u.Host // without any password
+		if tx.Has(catalog.NoResultDependsOnTheBuild) {
+			act.Detail += " at " + hostInURL.FindStringSubmatch(n.URL)[1]
+		} else if u, err := url.Parse(n.URL); err == nil {
+			act.Detail += " at " + u.Host
 		}
 		if n.Domain != "" {
 			act.Detail += " in " + n.Domain

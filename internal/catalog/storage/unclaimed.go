@@ -93,7 +93,7 @@ func (c AdoptLateBackups) Apply(tx *catalog.Tx) (struct{}, error) {
 		b := ReadBackups(tx.View)
 		k.Adopted = true
 		b.Kept = append(b.Kept, k)
-		slices.SortFunc(b.Kept, func(x, y Backup) int { return cmp.Compare(x.ID, y.ID) })
+		slices.SortStableFunc(b.Kept, func(x, y Backup) int { return cmp.Compare(x.ID, y.ID) })
 		if k.ID > b.Latest {
 			b.Latest, b.Abandoned = k.ID, false
 		}

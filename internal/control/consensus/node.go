@@ -230,6 +230,7 @@ func (n *Node) run(ctx context.Context) error {
 		if err == nil {
 			err = n.runOn(ctx, s)
 		}
+		s.fail(nil) // ends any copy of the state that is being sent
 		s.close()
 		if failed, ok := errors.AsType[*readError](err); ok {
 			err = n.outlast(ctx, failed)

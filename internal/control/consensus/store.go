@@ -188,7 +188,6 @@ func (s *store) raiseVersion(version int) error {
 }
 
 func (s *store) close() {
-	s.fail(nil) // ends any copy of the state that is being sent
 	s.readers.Lock()
 	defer s.readers.Unlock()
 	if s.closed {

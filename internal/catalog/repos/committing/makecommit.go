@@ -19,6 +19,7 @@ import (
 	"granary/internal/format/gitobj"
 	"granary/internal/format/refname"
 	"granary/internal/format/xet"
+	"granary/internal/frozen"
 )
 
 // StaleParent refuses a commit whose branch has moved past the parent it names.
@@ -75,7 +76,7 @@ func (c MakeCommit) Apply(tx *catalog.Tx) (out Committed, _ error) {
 		return out, err
 	}
 	next := revisions.Commit{Summary: c.Summary, Description: c.Description, Request: c.digest(repo)}
-	movedOn := !strings.HasPrefix(head.ID.String(), strings.ToLower(c.Parent))
+	movedOn := !strings.HasPrefix(head.ID.String(), frozen.ToLower(c.Parent))
 	v, err := c.judge(tx, target{repo, ref.Name, head, next.Request, movedOn})
 	if err != nil || v.answer != (Committed{}) {
 		return v.answer, err
@@ -152,7 +153,7 @@ func (c MakeCommit) write(tx *catalog.Tx, repo *repos.Repo, d Draft, applied boo
 
 // CheckMessage refuses a commit's message if it has no summary, is too long, or is one that git could not store.
 func CheckMessage(summary, description string) error {
-	if text := summary + description; strings.TrimSpace(summary) == "" || len(text) > revisions.MaxMessage || strings.Contains(text, "\x00") {
+	if text := summary + description; frozen.TrimSpace(summary) == "" || len(text) > revisions.MaxMessage || strings.Contains(text, "\x00") {
 		return catalog.Refuse(catalog.Invalid, "a commit needs a summary, and its message can have at most %d bytes and no NUL", revisions.MaxMessage)
 	}
 	return nil

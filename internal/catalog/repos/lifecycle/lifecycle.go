@@ -5,7 +5,6 @@ package lifecycle
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
@@ -18,6 +17,7 @@ import (
 	"granary/internal/catalog/repos/trash"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/refname"
+	"granary/internal/frozen"
 )
 
 func init() {
@@ -142,7 +142,7 @@ func move(tx *catalog.Tx, user catalog.UserID, repo repos.Repo, to string) (repo
 		repos.NoteRefsChanged(tx, &repo) // the new owner may protect other refs
 		policies.KeepHistoryOnMove(tx, repo, owner)
 	}
-	repo.Former = slices.DeleteFunc(former, func(name string) bool { return strings.EqualFold(name, repo.Name) })
+	repo.Former = slices.DeleteFunc(former, func(name string) bool { return frozen.EqualFold(name, repo.Name) })
 	if len(repo.Former) > maxFormerNames {
 		forgetName(tx, repo, repo.Former[0])
 		repo.Former = repo.Former[1:]
@@ -187,7 +187,7 @@ func forgetName(tx *catalog.Tx, repo repos.Repo, name string) {
 // It also gives back those of its former names that are still free, and that it may have.
 func Republish(tx *catalog.Tx, repo *repos.Repo) {
 	repo.Former = slices.DeleteFunc(repo.Former, func(name string) bool {
-		if strings.EqualFold(name, repo.Name) {
+		if frozen.EqualFold(name, repo.Name) {
 			return true
 		}
 		_, taken := repos.IDByName(tx.View, repo.Type, name)

@@ -15,6 +15,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/trash"
+	"granary/internal/frozen"
 )
 
 // PrivateName refuses a change that has come to a public repository through a private name.
@@ -52,7 +53,7 @@ func (q IsPrivateName) Run(v *catalog.View) (bool, error) {
 // judgeName says whether a name is private among the repositories of one type, and whether it is the present name of one.
 func judgeName(v *catalog.View, t repos.RepoType, name string) (private, inUse bool) {
 	repo, err := repos.GetRepo{Type: t, Name: name}.Run(v)
-	inUse = err == nil && strings.EqualFold(repo.Name, name)
+	inUse = err == nil && frozen.EqualFold(repo.Name, name)
 	if repo.Private || inUse {
 		return repo.Private, inUse
 	}

@@ -13,11 +13,10 @@ package quotas
 import (
 	"slices"
 
-	"github.com/dustin/go-humanize"
-
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos/threads"
+	"granary/internal/frozen"
 )
 
 // The rows have seven kinds of key, which the functions named after them make. Repositories and
@@ -108,7 +107,7 @@ func CheckMove(v *catalog.View, to Repo, bytes int64) error {
 // refuseProposed does not say what the quota is, since an outsider may get the refusal.
 func (q Quota) refuseProposed(more int64) error {
 	return catalog.Refuse(OverQuota, "%s's quota has no room for %s more in pull requests: close some, or ask one of its members to",
-		q.Owner, humanize.Bytes(uint64(more)))
+		q.Owner, frozen.Bytes(uint64(more)))
 }
 
 // AdmitFromOutsider is Admit with a refusal that an outsider may see.
@@ -223,13 +222,13 @@ func AdmitProposed(tx *catalog.Tx, user catalog.UserID, c Commit, exists func(*c
 			return owners.refuseProposed(c.Bytes)
 		}
 		return catalog.Refuse(OverQuota, "%s's quota of %s has no room for %s more in pull requests: close some, or ask one of its members to",
-			owners.Owner, humanize.Bytes(uint64(owners.Limit)), humanize.Bytes(uint64(c.Bytes)))
+			owners.Owner, frozen.Bytes(uint64(owners.Limit)), frozen.Bytes(uint64(c.Bytes)))
 	}
 	author := accounts.Holder(tx.View, user)
 	own, _ := quotaRows.Get(tx.View, catalog.IDKey(author))
 	if own.Limit != 0 && proposedBy(tx.View, author, exists)+c.Bytes > own.Limit {
 		return catalog.Refuse(OverQuota, "your open pull requests can hold only as much as your quota of %s, and have no room for %s more: close some",
-			humanize.Bytes(uint64(own.Limit)), humanize.Bytes(uint64(c.Bytes)))
+			frozen.Bytes(uint64(own.Limit)), frozen.Bytes(uint64(c.Bytes)))
 	}
 	addBytes(tx, proposalKey(author, c.Repo.ID, c.Pull), c.Bytes)
 	addProposed(tx, c.Repo, c.Bytes)

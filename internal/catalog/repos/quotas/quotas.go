@@ -5,10 +5,9 @@ package quotas
 import (
 	"iter"
 
-	"github.com/dustin/go-humanize"
-
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
+	"granary/internal/frozen"
 )
 
 // Quota limits the total size of an owner's repositories. That total is kept only for
@@ -42,7 +41,7 @@ func (q Quota) Admit(more int64) error {
 	}
 	return catalog.Refuse(OverQuota, "%s's quota of %s has no room for %s more: free some by purging old files, squashing history or "+
 		"deleting repositories (see `granary space` and `granary retain`), or ask an operator to raise it",
-		q.Owner, humanize.Bytes(uint64(q.Limit)), humanize.Bytes(uint64(more)))
+		q.Owner, frozen.Bytes(uint64(q.Limit)), frozen.Bytes(uint64(more)))
 }
 
 // Check refuses unless the owner has room for more bytes.

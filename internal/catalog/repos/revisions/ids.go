@@ -23,6 +23,7 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/format/gitobj"
 	"granary/internal/format/refname"
+	"granary/internal/frozen"
 )
 
 // contents identifies the files that an id means. Git's id of a tree is the same whether it has a large file or the text of
@@ -178,7 +179,7 @@ func idsStartingWith(v *catalog.View, repo catalog.RepoID, digits string) iter.S
 	return func(yield func(gitobj.Oid, knownID) bool) {
 		for k, known := range repoIDs.Scan(v, catalog.IDKey(repo).Bytes(prefix), nil) {
 			id := gitobj.Oid(k[8:])
-			if strings.HasPrefix(id.String(), strings.ToLower(digits)) && !yield(id, known) {
+			if strings.HasPrefix(id.String(), frozen.ToLower(digits)) && !yield(id, known) {
 				return
 			}
 		}
@@ -215,7 +216,7 @@ func refsStarting(v *catalog.View, repo catalog.RepoID, id gitobj.Oid) (found []
 			return
 		}
 		next := digits[n : n+1]
-		for _, digit := range slices.Compact([]string{next, strings.ToUpper(next)}) {
+		for _, digit := range slices.Compact([]string{next, frozen.ToUpper(next)}) {
 			follow(start+digit, n+1)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
 	"granary/internal/format/gitobj"
+	"granary/internal/frozen"
 )
 
 // A predecessor is an earlier repository, as it was when it gave up a name or was copied.
@@ -36,7 +37,7 @@ var (
 // NoteNameGivenUp makes the repository a predecessor of whichever has the name next. It ignores a
 // name under an earlier owner, since the repository was recorded for that name when it was moved away.
 func NoteNameGivenUp(tx *catalog.Tx, repo repos.Repo, name string) {
-	if strings.EqualFold(repos.OwnerName(name), repos.OwnerName(repo.Name)) {
+	if frozen.EqualFold(repos.OwnerName(name), repos.OwnerName(repo.Name)) {
 		addPredecessor(tx, namePredecessors, repos.NameKey(repo.Type, name), repo)
 	}
 }
@@ -57,7 +58,7 @@ func addPredecessor(tx *catalog.Tx, t catalog.Table[[]predecessor], k catalog.Ke
 	all := slices.Concat(had, sources, []predecessor{added})
 
 	// The newest repositories come first, and of one that is listed twice the later state is kept.
-	slices.SortFunc(all, func(a, b predecessor) int {
+	slices.SortStableFunc(all, func(a, b predecessor) int {
 		return cmp.Or(cmp.Compare(b.Repo, a.Repo), cmp.Compare(b.OnlyFor, a.OnlyFor), cmp.Compare(b.Until, a.Until))
 	})
 	all = slices.CompactFunc(all, func(a, b predecessor) bool { return a.Repo == b.Repo && a.OnlyFor == b.OnlyFor })
@@ -91,7 +92,7 @@ func meantOtherFilesBefore(v *catalog.View, id catalog.RepoID, rev string, c Com
 	if !v.Has(catalog.IDsKeepTheirFiles) || len(rev) < gitsShortID || gitobj.IsOid(rev) || !hexPattern.MatchString(rev) {
 		return false
 	}
-	if !strings.HasPrefix(c.ID.String(), strings.ToLower(rev)) {
+	if !strings.HasPrefix(c.ID.String(), frozen.ToLower(rev)) {
 		// Here rev is a ref's name, which a writer chooses freely. If more than its start were compared, they could try names
 		// and learn a whole id from the refusals, digit by digit.
 		rev = rev[:gitsShortID]

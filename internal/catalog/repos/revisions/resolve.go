@@ -10,6 +10,7 @@ import (
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 	"granary/internal/format/refname"
+	"granary/internal/frozen"
 )
 
 func init() { catalog.RegisterQuery(catalog.V1, "Resolve", Resolve{}) }
@@ -62,7 +63,7 @@ const gitsShortID = 7
 
 // IsShortID reports whether a revision is the start of an id, with enough digits that it can never mean other files.
 func IsShortID(rev string, id gitobj.Oid) bool {
-	return len(rev) >= gitsShortID && strings.HasPrefix(id.String(), strings.ToLower(rev))
+	return len(rev) >= gitsShortID && strings.HasPrefix(id.String(), frozen.ToLower(rev))
 }
 
 // FindCommit finds the commit that a revision names: a ref, a commit id that may be shortened, or an imported id.
@@ -79,7 +80,7 @@ func FindCommit(v *catalog.View, repo catalog.RepoID, rev string) (found Commit,
 		prefix, _ := hex.DecodeString(rev[:len(rev)&^1])
 		for _, c := range commits.Scan(v, catalog.IDKey(repo).Bytes(prefix), nil) {
 			switch {
-			case !strings.HasPrefix(c.ID.String(), strings.ToLower(rev)) || c.ID == found.ID:
+			case !strings.HasPrefix(c.ID.String(), frozen.ToLower(rev)) || c.ID == found.ID:
 			case isRef:
 				return found, catalog.Refuse(trees.RevisionNotFound, "%s starts the id of one commit, and names another: use %s or %s", rev, c.ID, ref.Name)
 			case found.Seq != 0:

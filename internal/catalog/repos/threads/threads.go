@@ -11,6 +11,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/format/gitobj"
 	"granary/internal/format/refname"
+	"granary/internal/frozen"
 )
 
 // DiscussionStatus is open, closed or merged.
@@ -100,7 +101,7 @@ func ByRef(v *catalog.View, repo catalog.RepoID, ref string) (Discussion, error)
 
 // CheckTitle refuses a title that is blank, is too long, or could not go in a commit's message.
 func CheckTitle(title string) error {
-	if strings.TrimSpace(title) == "" || len(title) > maxTitle || strings.Contains(title, "\x00") {
+	if frozen.TrimSpace(title) == "" || len(title) > maxTitle || strings.Contains(title, "\x00") {
 		return catalog.Refuse(catalog.Invalid, "a title must have 1 to %d bytes and no NUL", maxTitle)
 	}
 	return nil
@@ -237,7 +238,7 @@ func (q ListDiscussions) Run(v *catalog.View) (out Discussions, _ error) {
 	var all []Discussion
 	for _, d := range discussionRows.Scan(v, catalog.IDKey(q.Repo), nil) {
 		pull := d.Target != ""
-		if (q.Author == "" || strings.EqualFold(q.Author, d.Author)) && !(q.NoPulls && pull) && !(q.Pulls && !pull) &&
+		if (q.Author == "" || frozen.EqualFold(q.Author, d.Author)) && !(q.NoPulls && pull) && !(q.Pulls && !pull) &&
 			(q.Status == "" || q.Status == d.Status || q.Status == Closed && d.Status == Merged) {
 			all = append(all, d)
 		}

@@ -3,11 +3,11 @@ package trees
 import (
 	"slices"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 
 	"granary/internal/catalog"
 	"granary/internal/format/gitrules"
+	"granary/internal/frozen"
 )
 
 // The limits of a tree, and of one commit's changes to it.
@@ -30,7 +30,7 @@ func CheckPath(path string) error {
 	if len(path) > MaxPath || strings.Count(path, "/") >= maxDepth {
 		return catalog.Refuse(catalog.Invalid, "path %.100q is too long: the limits are %d bytes and %d levels", path, MaxPath, maxDepth)
 	}
-	if !utf8.ValidString(path) || strings.ContainsFunc(path, unicode.IsControl) {
+	if !utf8.ValidString(path) || strings.ContainsFunc(path, frozen.IsControl) {
 		return catalog.Refuse(catalog.Invalid, "path %q must be UTF-8 with no control characters", path)
 	}
 	for part := range strings.SplitSeq(path, "/") {
@@ -39,7 +39,7 @@ func CheckPath(path string) error {
 		}
 		// A backslash is an ordinary character here, but a separator on Windows.
 		for sub := range strings.SplitSeq(part, `\`) {
-			if sub == ".." || strings.EqualFold(sub, ".git") {
+			if sub == ".." || frozen.EqualFold(sub, ".git") {
 				return catalog.Refuse(catalog.Invalid, "path %q may not contain %q", path, sub)
 			}
 		}

@@ -3,19 +3,19 @@ package undoing
 import (
 	"cmp"
 	"fmt"
-	"strings"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/catalog/repos/quotas"
+	"granary/internal/frozen"
 )
 
 // undelete brings a repository back with the owner, creator and visibility that it had. One that was deleted before a restore
 // comes back private, since the lost commits may have brought it back and hidden it.
 func (u *step) undelete() (done bool, _ error) {
 	tx, name := u.tx, cmp.Or(u.As, u.Row.Name)
-	if !strings.EqualFold(repos.OwnerName(name), repos.OwnerName(u.Row.Name)) {
+	if !frozen.EqualFold(repos.OwnerName(name), repos.OwnerName(u.Row.Name)) {
 		return false, catalog.Refuse(catalog.Invalid, "the new name must start with %s/. Move the repository afterwards", repos.OwnerName(u.Row.Name))
 	}
 	// The name is checked with the owner's rights, since the user may be an operator who cannot create repositories there.
