@@ -94,7 +94,7 @@ func (c *patchesCmd) ask(ctx context.Context, callers []*hubcall.Client, file *c
 	for i := range c.Users * c.AtOnce {
 		g.Go(func() error {
 			for {
-				_, err := callers[i%len(callers)].Patch(ctx, sum, patch.Request{{Offset: somewhere(), Len: int(length), Width: 2, Base: sum, BaseOffset: somewhere()}})
+				_, err := callers[i%len(callers)].Patch(ctx, sum, patch.Request{{Offset: somewhere(), Len: int(length), Kind: patch.BFloat16, Base: sum, BaseOffset: somewhere()}})
 				if ctx.Err() != nil {
 					return nil
 				} else if err != nil {

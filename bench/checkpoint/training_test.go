@@ -14,7 +14,7 @@ func compare(t *testing.T, old, next *Checkpoint) (changed, patched float64) {
 			changed += 2
 		}
 	}
-	wire := patch.Encode(patch.Request{{Len: len(data), Width: 2, Base: old.Files[0].SHA256()}}, base, data)
+	wire := patch.Encode(nil, patch.Request{{Len: len(data), Kind: patch.BFloat16, Base: old.Files[0].SHA256()}}, base, data)
 	return changed / float64(len(data)), float64(len(wire)) / float64(len(data))
 }
 

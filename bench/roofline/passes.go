@@ -159,11 +159,11 @@ func (takingTurns) Write(b []byte) (int, error) {
 }
 
 func (s *sample) patchPasses() []timedPass {
-	n := min(len(s.data), patch.MaxLen) &^ 1
-	request := patch.Request{{Len: n, Width: 2, Base: "the version before"}}
-	wire, decoded := patch.Encode(request, s.data[:n], s.trained[:n]), make([]byte, n)
+	n := min(len(s.data), patch.BlockLen) &^ 1
+	request := patch.Request{{Len: n, Kind: patch.BFloat16, Base: "the version before"}}
+	wire, decoded := patch.Encode(nil, request, s.data[:n], s.trained[:n]), make([]byte, n)
 	return []timedPass{
-		{PatchEncode, n, func() error { patch.Encode(request, s.data[:n], s.trained[:n]); return nil }},
-		{PatchDecode, n, func() error { return patch.Decode(request, s.data[:n], decoded, wire) }},
+		{PatchEncode, n, func() error { patch.Encode(nil, request, s.data[:n], s.trained[:n]); return nil }},
+		{PatchDecode, n, func() error { return patch.Decode(decoded, s.data[:n], wire) }},
 	}
 }

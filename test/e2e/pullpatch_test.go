@@ -179,8 +179,8 @@ func TestAPatchNeedsBothFiles(t *testing.T) {
 	sumOf := func(files contents) string { return fmt.Sprintf("%x", sha256.Sum256(files[onlyShard])) }
 	expect := func(status int, u tenant, repo string, file, base contents, offset int64) {
 		t.Helper()
-		req := patch.Request{{Len: mib, Width: 2, Base: sumOf(base), BaseOffset: offset}}
-		_, err := u.send(u.API("", http.MethodGet, "/api/pull/model/"+repo+"/patch/"+sumOf(file)+"?"+req.Query(), nil))
+		req := patch.Request{{Len: mib, Kind: patch.BFloat16, Base: sumOf(base), BaseOffset: offset}}
+		_, err := u.send(u.API("", http.MethodGet, "/api/pull/model/"+repo+"/patch/1/"+sumOf(file)+"?"+req.Query(), nil))
 		if hubapi.Status(err) != status || status == 0 && err != nil {
 			t.Errorf("got %v, want status %d", err, status)
 		}

@@ -176,7 +176,7 @@ func TestAScopedTokenReachesNothingElse(t *testing.T) {
 		if (object.Actions["upload"].Href == "") != found {
 			t.Errorf("in %s, the user's uncommitted upload is found: %v", who.repo, !found)
 		}
-		_, err = who.call(http.MethodGet, fmt.Sprintf("/api/pull/model/lab/own/patch/%s?%s", own.LFS.OID, patch.Request{{Len: 1000, Width: 1, Base: secrets[0].LFS.OID}}.Query()), nil)
+		_, err = who.call(http.MethodGet, fmt.Sprintf("/api/pull/model/lab/own/patch/1/%s?%s", own.LFS.OID, patch.Request{{Len: 1000, Kind: patch.Bytes, Base: secrets[0].LFS.OID}}.Query()), nil)
 		if (err == nil) != found || !found && hubapi.Status(err) != http.StatusGone {
 			t.Errorf("in %s, a patch from another repository's file: %v", who.repo, err)
 		}

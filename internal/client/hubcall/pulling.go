@@ -121,9 +121,18 @@ func (c *Client) Fingerprints(ctx context.Context, s Span) (prints []recipe.Fing
 }
 
 // Patch returns a patch for the file with this SHA-256. It gives up soon, since a pull can fetch the plain bytes instead.
-func (c *Client) Patch(ctx context.Context, file string, req patch.Request) (wire []byte, _ error) {
+func (c *Client) Patch(ctx context.Context, file string, req patch.Request) ([]byte, error) {
+	return c.patch(ctx, file, req, "")
+}
+
+// PatchFrom is like Patch, but returns an empty patch if the hub's bytes of the bases are not these.
+func (c *Client) PatchFrom(ctx context.Context, file string, req patch.Request, base []byte) ([]byte, error) {
+	return c.patch(ctx, file, req, "&expect="+patch.BaseSum(base))
+}
+
+func (c *Client) patch(ctx context.Context, file string, req patch.Request, more string) (wire []byte, _ error) {
 	limit := int64(patch.MaxWireLen(req.Len()))
-	err := c.Call(ctx, Brief, c.PullPath("/patch/"+file+"?"+req.Query()), nil, readUpTo(limit, &wire))
+	err := c.Call(ctx, Brief, c.PullPath("/patch/1/"+file+"?"+req.Query()+more), nil, readUpTo(limit, &wire))
 	return wire, err
 }
 

@@ -92,18 +92,37 @@ func ReadStored(ref Ref, r io.Reader, stored []byte) error {
 // Append returns t with one more chunk. frame is the chunk as it is stored, and chunk is its decoded bytes. A nil
 // Table is empty.
 func (t Table) Append(hash xet.Hash, frame, chunk []byte) Table {
+	e := Entry{Hash: hash, FrameLen: len(frame), Len: len(chunk), Checksum: Checksum(frame)}
+	copy(e.Lead[:], chunk)
+	return t.AppendEntry(e)
+}
+
+// Entry is what a table says of one chunk. That of a dropped chunk has only Len.
+type Entry struct {
+	Hash          xet.Hash
+	FrameLen, Len int
+	Checksum      uint32
+	Lead          [leadLen]byte
+}
+
+// Entry returns the entry of chunk i.
+func (t Table) Entry(i int) Entry {
+	lead := [leadLen]byte(t.entry(i)[entryLen-leadLen:])
+	return Entry{t.Hash(i), t.Offset(i+1) - t.Offset(i), t.DecodedOffset(i+1) - t.DecodedOffset(i), t.frameSum(i), lead}
+}
+
+// AppendEntry is like Append, for a chunk whose entry is known.
+func (t Table) AppendEntry(e Entry) Table {
 	if len(t) == 0 {
 		t = le.AppendUint32(t, tableVersion)
 	}
 	n := t.Chunks()
-	stored, decoded := t.Offset(n)+len(frame), t.DecodedOffset(n)+len(chunk)
-	t = append(t, hash[:]...)
+	stored, decoded := t.Offset(n)+e.FrameLen, t.DecodedOffset(n)+e.Len
+	t = append(t, e.Hash[:]...)
 	t = le.AppendUint32(t, uint32(stored))
 	t = le.AppendUint32(t, uint32(decoded))
-	t = le.AppendUint32(t, Checksum(frame))
-	var lead [leadLen]byte
-	copy(lead[:], chunk)
-	return append(t, lead[:]...)
+	t = le.AppendUint32(t, e.Checksum)
+	return append(t, e.Lead[:]...)
 }
 
 // Ref describes the bundle with this table, stored as generation gen.

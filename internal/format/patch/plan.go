@@ -1,54 +1,61 @@
 package patch
 
-import (
-	"cmp"
-	"sort"
+import "sort"
 
-	"granary/internal/format/safetensors"
-)
-
-// BaseTensor is a tensor that the receiver already has, in the file whose SHA-256 is Base.
-type BaseTensor struct {
-	Base string
-	safetensors.Tensor
-}
-
-// Plan says what each byte of a file is compared with. Its segments cover the file in order.
+// Plan says what the bytes of a file or a bundle are compared with. Its segments are in order, and do not overlap.
+// Bytes that none covers have no base.
 type Plan []Segment
 
-var floatWidths = map[string]int{"BF16": 2, "F16": 2, "F32": 4}
-
-// NewPlan compares each of a file's tensors with the base tensor of the same identity and length. A tensor that has
-// none, and any bytes outside the tensors, are compared with zeros.
-func NewPlan(tensors []safetensors.Tensor, size int64, bases map[safetensors.Identity]BaseTensor) (p Plan) {
+// Valid reports whether a plan from elsewhere keeps the rules.
+func (p Plan) Valid() bool {
 	var at int64
-	extend := func(to int64, s Segment) {
-		s.Offset, s.Len, at = at, int(to-at), to
-		if n := len(p) - 1; n >= 0 && p[n].Clip(s.Offset, to) == s {
-			p[n].Len += s.Len
-		} else if s.Len > 0 {
-			p = append(p, s)
+	for _, s := range p {
+		if !s.valid() || s.Offset < at {
+			return false
 		}
+		at = s.End()
 	}
-	for _, t := range tensors {
-		extend(t.From, Segment{Width: 1})
-		s := Segment{Width: cmp.Or(floatWidths[t.Dtype], 1)}
-		if old := bases[t.Identity]; old.To-old.From == t.To-t.From {
-			s.Base, s.BaseOffset = old.Base, old.From
-		}
-		extend(t.To, s)
+	return true
+}
+
+// Append returns the plan with s after its last segment, as part of that if s continues it.
+func (p Plan) Append(s Segment) Plan {
+	if last := len(p) - 1; last >= 0 && p[last].End() == s.Offset && p[last].Clip(s.Offset, s.End()) == s {
+		p[last].Len += s.Len
+	} else if s.Len > 0 {
+		p = append(p, s)
 	}
-	extend(size, Segment{Width: 1})
 	return p
 }
 
-// Within returns the request for the file's bytes [from, to).
-func (p Plan) Within(from, to int64) (r Request) {
+// Within returns the request for all of the bytes [from, to).
+func (p Plan) Within(from, to int64) Request {
+	var r Plan
 	for _, s := range p[sort.Search(len(p), func(i int) bool { return p[i].End() > from }):] {
 		if s.Offset >= to {
 			break
 		}
-		r = append(r, s.Clip(max(from, s.Offset), min(to, s.End())))
+		s = s.Clip(max(from, s.Offset), min(to, s.End()))
+		r, from = r.Append(Segment{Offset: from, Len: int(s.Offset - from)}).Append(s), s.End()
 	}
-	return r
+	return Request(r.Append(Segment{Offset: from, Len: int(to - from)}))
+}
+
+// Through returns the plan with each base that is a key of plans replaced by whatever that base's own plan compares it
+// with. So a version that was matched with a patched one comes to lean on that one's bases.
+func (p Plan) Through(plans map[string]Plan) (through Plan) {
+	for _, s := range p {
+		inner, ok := plans[s.Base]
+		if !ok {
+			through = through.Append(s)
+			continue
+		}
+		shift := s.Offset - s.BaseOffset
+		for _, in := range inner.Within(s.BaseOffset, s.BaseOffset+int64(s.Len)) {
+			part := s.Clip(in.Offset+shift, in.End()+shift)
+			part.Base, part.BaseOffset = in.Base, in.BaseOffset
+			through = through.Append(part)
+		}
+	}
+	return through
 }

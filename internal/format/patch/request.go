@@ -1,9 +1,9 @@
-// Package patch sends some of a file's bytes as a difference against bytes that the receiver already has, which are
-// called the base.
+// Package patch codes bytes as their difference from other bytes, which are called the base. One coder serves storing,
+// pushing and pulling.
 //
-// The receiver matches the new file's tensors with its own (plan.go) and says what to compare with what (request.go).
-// The sender only subtracts and compresses (code.go), so it parses no file and keeps no plan. A patch covers at most a
-// few MiB, and can be decoded without any other patch.
+// A Matcher says which bytes to compare with which, as a Plan, and Choose tests that by a sample. Encode then turns up
+// to a few MiB of the plan, a Request, into a block. A block can be decoded without any other. It does not name its
+// base, so the same block can be sent with its base named by file, and stored with its base named by bundle.
 package patch
 
 import (
@@ -12,6 +12,8 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"granary/internal/format/recipe"
 )
@@ -34,14 +36,19 @@ func malformed(format string, args ...any) error {
 type Segment struct {
 	Offset     int64
 	Len        int
-	Width      int    // 2 or 4 for floats of that many bytes, and 1 for anything else
-	Lead       int    // how many bytes come before the first whole float
-	Base       string // a SHA-256, or empty to compare with zeros
+	Kind       Kind
+	Lead       int    // how many bytes come before the first whole element
+	Base       string // a file's SHA-256 or a bundle's hash, or empty to compare with zeros
 	BaseOffset int64
 }
 
 // End is the offset after the segment.
 func (s Segment) End() int64 { return s.Offset + int64(s.Len) }
+
+func (s Segment) valid() bool {
+	const huge = 1 << 60
+	return s.Len > 0 && max(uint64(s.Len), uint64(s.Offset), uint64(s.BaseOffset)) < huge && s.Kind < numKinds && uint(s.Lead) < uint(s.Kind.Width())
+}
 
 // Clip returns the stretch [from, to) of the file, which must lie within the segment.
 func (s Segment) Clip(from, to int64) Segment {
@@ -49,7 +56,7 @@ func (s Segment) Clip(from, to int64) Segment {
 	if s.Base != "" {
 		s.BaseOffset += skipped
 	}
-	s.Offset, s.Len, s.Lead = from, int(to-from), int((int64(s.Lead)-skipped)&int64(s.Width-1))
+	s.Offset, s.Len, s.Lead = from, int(to-from), int((int64(s.Lead)-skipped)&int64(s.Kind.Width()-1))
 	return s
 }
 
@@ -89,10 +96,13 @@ func (r Request) Query() string {
 	}
 	segments := make([]string, len(r))
 	for i, s := range r {
-		segments[i] = fmt.Sprintf("%d-%d-%d-%d-%d-%d", s.Offset, s.Len, s.Width, s.Lead, number[s.Base], s.BaseOffset)
+		segments[i] = fmt.Sprintf("%d-%d-%d-%d-%d-%d", s.Offset, s.Len, s.Kind, s.Lead, number[s.Base], s.BaseOffset)
 	}
 	return "bases=" + strings.Join(bases, ",") + "&segments=" + strings.Join(segments, ",")
 }
+
+// BaseSum is a checksum of a request's base bytes, by which a sender can tell that the receiver has other ones.
+func BaseSum(base []byte) string { return strconv.FormatUint(xxhash.Sum64(base), 16) }
 
 // ParseRequest undoes Query.
 func ParseRequest(query url.Values) (r Request, _ error) {
@@ -106,11 +116,13 @@ func ParseRequest(query url.Values) (r Request, _ error) {
 				return nil, malformed("a segment is six numbers")
 			}
 		}
-		length, width, lead, base := n[1], n[2], n[3], n[4]
-		if length == 0 || length > MaxLen || width != 1 && width != 2 && width != 4 || lead >= width || base >= uint64(len(bases)) {
-			return nil, malformed("a segment's length, width, lead or base is out of range")
+		kind, base := Kind(min(n[2], uint64(numKinds))), n[4]
+		s := Segment{Offset: int64(n[0]), Len: int(n[1]), Kind: kind, Lead: int(n[3]), BaseOffset: int64(n[5])}
+		if !s.valid() || s.Len > MaxLen || base >= uint64(len(bases)) {
+			return nil, malformed("a segment's length, kind, lead or base is out of range")
 		}
-		r = append(r, Segment{int64(n[0]), int(length), int(width), int(lead), bases[base], int64(n[5])})
+		s.Base = bases[base]
+		r = append(r, s)
 	}
 	if !r.Fits() {
 		return nil, malformed("it can have at most %d bytes, %d segments and %d bases", MaxLen, MaxSegments, MaxBases)

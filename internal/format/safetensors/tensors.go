@@ -9,8 +9,9 @@ import (
 	"slices"
 )
 
-// maxListedHeader is the longest header that ReadTensors accepts, since it keeps every tensor in memory.
-const maxListedHeader = 4 << 20
+// maxListedHeader is the longest header that ReadTensors accepts, since it keeps every tensor in memory. That is
+// about 300,000 tensors.
+const maxListedHeader = 32 << 20
 
 // Identity is what makes a tensor in one file a version of a tensor in another.
 type Identity struct{ Name, Dtype, Shape string }

@@ -131,11 +131,18 @@ func (e *Encoder) Append(dst, chunk []byte, scheme Scheme) []byte {
 	case Uncompressed:
 	}
 	if n == 0 {
-		scheme, n = Uncompressed, copy(payload, chunk)
+		return AppendUncompressed(dst[:start], chunk)
 	}
-	le.PutUint32(dst[start:], uint32(n)<<8)
-	le.PutUint32(dst[start+4:], uint32(len(chunk))<<8|uint32(scheme))
-	return dst[:start+FrameHeaderLen+n]
+	return appendFrameHeader(dst[:start], scheme, n, len(chunk))[:start+FrameHeaderLen+n]
+}
+
+// AppendUncompressed appends an uncompressed frame of chunk to dst.
+func AppendUncompressed(dst, chunk []byte) []byte {
+	return append(appendFrameHeader(dst, Uncompressed, len(chunk), len(chunk)), chunk...)
+}
+
+func appendFrameHeader(dst []byte, scheme Scheme, payloadLen, chunkLen int) []byte {
+	return le.AppendUint32(le.AppendUint32(dst, uint32(payloadLen)<<8), uint32(chunkLen)<<8|uint32(scheme))
 }
 
 // ChooseScheme guesses the better compression for chunk. In arrays of numbers

@@ -45,7 +45,7 @@ func newPatcher(reader *fileread.Reader, cacheSize int) *patcher {
 }
 
 // patch sends a patch. It checks access to the file and to every base before it looks in the cache, so a cached patch
-// is refused as soon as one of its files is.
+// is refused as soon as one of its files is. The answer is empty if the caller expects other bytes of the bases.
 func (c *call) patch() error {
 	req, err := patch.ParseRequest(c.Request.URL.Query())
 	if err != nil {
@@ -86,8 +86,9 @@ func (c *call) patch() error {
 			return api.Invalid("a segment lies outside the file with SHA-256 %s", r.file.SHA256)
 		}
 	}
-	key := sha256.Sum256([]byte(sum.String() + req.Query()))
-	wire, err := c.patches.get(c.Request.Context(), uint64(c.caller.ID.Share()), string(key[:]), req, ranges)
+	expect := c.Request.URL.Query().Get("expect")
+	key := sha256.Sum256([]byte(sum.String() + req.Query() + "&" + expect))
+	wire, err := c.patches.get(c.Request.Context(), uint64(c.caller.ID.Share()), string(key[:]), req, expect, ranges)
 	if err != nil {
 		return err
 	}
@@ -116,11 +117,11 @@ type fileRange struct {
 
 // get returns a patch from the cache, or makes it. The memory and the core are charged to the user whose request makes
 // it.
-func (p *patcher) get(ctx context.Context, user uint64, key string, req patch.Request, ranges []fileRange) ([]byte, error) {
+func (p *patcher) get(ctx context.Context, user uint64, key string, req patch.Request, expect string, ranges []fileRange) ([]byte, error) {
 	wire, err := p.cached.Get(key, func() ([]byte, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patchTime)
 		defer cancel()
-		wire, err := p.build(ctx, user, req, ranges)
+		wire, err := p.build(ctx, user, req, expect, ranges)
 		if err != nil && ctx.Err() != nil || errors.Is(err, fair.ErrCrowded) {
 			err = errPatchBusy
 		}
@@ -134,7 +135,7 @@ func (p *patcher) get(ctx context.Context, user uint64, key string, req patch.Re
 
 // build first waits for the hosts to supply the data, then for a core, and only then reserves memory. Requests that are
 // queued therefore take none of the memory that their user's pushes and downloads need.
-func (p *patcher) build(ctx context.Context, user uint64, req patch.Request, ranges []fileRange) ([]byte, error) {
+func (p *patcher) build(ctx context.Context, user uint64, req patch.Request, expect string, ranges []fileRange) ([]byte, error) {
 	if err := parallel.For(ctx, len(ranges), filesAtOnce, func(ctx context.Context, i int) error {
 		r := ranges[i]
 		return p.reader.EachPart(ctx, r.file, r.from, r.to, func(part fileread.Layout, offset int64) error {
@@ -158,6 +159,9 @@ func (p *patcher) build(ctx context.Context, user uint64, req patch.Request, ran
 			return nil, err
 		}
 	}
+	if expect != "" && expect != patch.BaseSum(both[:req.Len()]) {
+		return []byte{}, nil
+	}
 	patchesMade.Inc()
-	return bytes.Clone(patch.Encode(req, both[:req.Len()], both[req.Len():])), nil
+	return bytes.Clone(patch.Encode(nil, req, both[:req.Len()], both[req.Len():])), nil
 }

@@ -1,8 +1,8 @@
-// Package patching fetches parts of safetensors files as differences from tensors that this machine has already.
+// Package patching fetches parts of weight files as differences from files that this machine has already, which are
+// called bases.
 //
-// It matches tensors by name, dtype and shape, whichever files they are in. A local file with matching tensors is
-// called a base. For each new file it fetches a small sample of patches, and asks for the rest only if the sample shows
-// that they save enough. Whatever is still missing afterwards, for any reason, is fetched as plain parts.
+// For each new file it fetches a small sample of patches, and asks for the rest only if the sample shows that they save
+// enough. Whatever is still missing afterwards, for any reason, is fetched as plain parts.
 package patching
 
 import (
@@ -10,26 +10,19 @@ import (
 	"context"
 	"crypto/sha256"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
-	"granary/internal/client/hubapi"
 	"granary/internal/client/pull/assemble"
 	"granary/internal/client/pull/folder"
 	"granary/internal/client/pull/parts"
 	"granary/internal/format/patch"
-	"granary/internal/format/safetensors"
 	"granary/internal/parallel"
 )
 
 const (
 	// minLacking is how many bytes of a file must be missing to make it worth fetching a sample.
 	minLacking = 1 << 20
-	// A sample is sampleSlices slices of sliceLen bytes, spread over a file's missing parts. It is small because every
-	// server fetches its own from the hub.
-	sampleSlices, sliceLen = 16, 32
 	// maxFiles bounds the new files that are patched, and the local files that are considered as bases.
 	maxFiles    = 512
 	filesAtOnce = 8
@@ -38,6 +31,7 @@ const (
 // Hub is what a Fetcher needs of a hubcall.Client.
 type Hub interface {
 	Patch(ctx context.Context, file string, req patch.Request) ([]byte, error)
+	PatchFrom(ctx context.Context, file string, req patch.Request, base []byte) ([]byte, error)
 }
 
 // Fetcher is a parts.Fetcher for the set Plain, whose parts are the files' own bytes and not patches. It uses Next
@@ -82,7 +76,6 @@ func (f *Fetcher) Fetch(ctx context.Context, plain parts.Set) (parts.Received, e
 type target struct {
 	*assemble.File
 	parts         []int
-	tensors       []safetensors.Tensor
 	plan          patch.Plan
 	lacking       []*partPatch
 	worthPatching bool
@@ -101,7 +94,7 @@ func (f *Fetcher) plan(ctx context.Context) (*set, error) {
 	revealed := map[string]bool{} // the files whose bytes the patches reveal, by SHA-256
 	patchOf := map[int]int{}      // for a part of the plain set, its index in s.patches
 	plainID := f.Plain.ID()
-	id.Write(append([]byte("patches"), plainID[:]...))
+	id.Write(append([]byte("patches 1"), plainID[:]...))
 	for _, t := range targets {
 		for _, part := range t.parts {
 			b := &partPatch{part: part, file: t.File}
@@ -146,130 +139,16 @@ func (f *Fetcher) plan(ctx context.Context) (*set, error) {
 	return s, nil
 }
 
-// worthPatching fetches a patch for a sample of what the file lacks. It reports whether that patch applies to the local
-// bytes, and suggests that patches will be at most half the size of the plain parts.
+// worthPatching judges by a sample of what the file lacks, which may have changed more than the rest of it.
 func (f *Fetcher) worthPatching(ctx context.Context, t *target) (bool, error) {
-	var lacking, sample patch.Request
+	var lacking patch.Plan
 	for _, b := range t.lacking {
 		lacking = append(lacking, b.request...)
 	}
-	if lacking.Len() < minLacking {
+	if patch.Request(lacking).Len() < minLacking {
 		return false, nil
 	}
-	step := int64(lacking.Len() / sampleSlices)
-	at := step / 2
-	for _, s := range lacking {
-		for ; at < int64(s.Len); at += step {
-			if more := append(sample, s.Clip(s.Offset+at, min(s.Offset+at+sliceLen, s.End()))); more.Fits() {
-				sample = more
-			}
-		}
-		at -= int64(s.Len)
-	}
-	wire, err := f.Hub.Patch(ctx, t.SHA256, sample)
-	base, data := make([]byte, sample.Len()), make([]byte, sample.Len())
-	fits := err == nil && f.readBase(sample, base) == nil && patch.Decode(sample, base, data, wire) == nil
-	return fits && patch.Estimate(sample, base, data) <= 0.5, err
-}
-
-// targets lists the safetensors files that are being put together. It returns none unless at least one of them lacks
-// minLacking bytes.
-func (f *Fetcher) targets() (targets []*target) {
-	lacking, most := map[*assemble.File]int{}, 0
-	for part := range f.Plain.Len() {
-		file, _ := f.Plain.Data(part)
-		if !strings.HasSuffix(file.Name, ".safetensors") || file.InPlace.Load() {
-			continue
-		}
-		if len(targets) == 0 || targets[len(targets)-1].File != file {
-			targets = append(targets, &target{File: file})
-		}
-		t := targets[len(targets)-1]
-		t.parts = append(t.parts, part)
-		if !f.Plain.Has(part) {
-			lacking[file] += f.Plain.Lacks(part)
-			most = max(most, lacking[file])
-		}
-	}
-	if most < minLacking {
-		return nil
-	}
-	return targets[:min(len(targets), maxFiles)]
-}
-
-// match returns the targets, each with a plan that pairs its tensors with local ones. It asks the hub nothing unless
-// this machine has a safetensors file.
-func (f *Fetcher) match(ctx context.Context) ([]*target, error) {
-	targets := f.targets()
-	if len(targets) == 0 {
-		return nil, nil
-	}
-	var bases []folder.Base
-	for _, b := range f.Bases() {
-		if len(bases) < maxFiles && hubapi.IsHash(b.ETag) && b.Size >= folder.MinBaseSize && len(localTensors(b)) > 0 {
-			bases = append(bases, b)
-		}
-	}
-	bases, err := f.Readable(ctx, bases)
-	if err != nil || len(bases) == 0 {
-		return nil, err
-	}
-	if err := parallel.For(ctx, len(targets), filesAtOnce, func(ctx context.Context, i int) error {
-		src := &hubFile{ctx: ctx, hub: f.Hub, sum: targets[i].SHA256}
-		targets[i].tensors, _ = safetensors.ReadTensors(src, targets[i].Size) // a malformed file gets no patches
-		return src.err
-	}); err != nil {
-		return nil, err
-	}
-	local := map[safetensors.Identity]patch.BaseTensor{}
-	for _, t := range targets {
-		for _, tensor := range t.tensors {
-			local[tensor.Identity] = patch.BaseTensor{}
-		}
-	}
-	f.paths = map[string]string{}
-	for _, b := range bases {
-		f.paths[b.ETag] = b.Path
-		for _, tensor := range localTensors(b) {
-			if h, needed := local[tensor.Identity]; needed && h.Base == "" {
-				local[tensor.Identity] = patch.BaseTensor{Base: b.ETag, Tensor: tensor}
-			}
-		}
-	}
-	for _, t := range targets {
-		t.plan = patch.NewPlan(t.tensors, t.Size, local)
-	}
-	return targets, nil
-}
-
-// localTensors returns nothing for a file that cannot be read as safetensors.
-func localTensors(b folder.Base) []safetensors.Tensor {
-	src, err := os.Open(b.Path)
-	if err != nil {
-		return nil
-	}
-	defer src.Close()
-	tensors, _ := safetensors.ReadTensors(src, b.Size)
-	return tensors
-}
-
-// hubFile reads ranges of a file on the hub, by asking for patches that have no base.
-type hubFile struct {
-	ctx context.Context
-	hub Hub
-	sum string
-	err error // the first failure
-}
-
-func (h *hubFile) ReadAt(p []byte, offset int64) (int, error) {
-	req := patch.Request{{Offset: offset, Len: len(p), Width: 1}}
-	wire, err := h.hub.Patch(h.ctx, h.sum, req)
-	if err == nil {
-		err = patch.Decode(req, make([]byte, len(p)), p, wire)
-	}
-	h.err = cmp.Or(h.err, err)
-	if err != nil {
-		return 0, err
-	}
-	return len(p), nil
+	slices.SortFunc(lacking, func(a, b patch.Segment) int { return cmp.Compare(a.Offset, b.Offset) })
+	chosen, err := f.choose(ctx, t, []patch.Plan{lacking})
+	return chosen != nil, err
 }

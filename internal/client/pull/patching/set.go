@@ -21,7 +21,7 @@ const maxFailures = 16
 var (
 	errNotHere = errors.New("this server does not have the patch")
 	errUseless = errors.New("too many patches do not fit the local files")
-	buffers    pool.Of[[2][patch.MaxLen]byte]
+	buffers    pool.Of[[patch.MaxLen]byte]
 )
 
 // partPatch is the patch for one part of the plain set.
@@ -122,8 +122,8 @@ func (s *set) fromHub(ctx context.Context, b *partPatch) (received int64, works 
 func (s *set) apply(b *partPatch, wire []byte) error {
 	room := buffers.Get()
 	defer buffers.Put(room)
-	base, data := room[0][:b.request.Len()], room[1][:b.request.Len()]
-	if s.readBase(b.request, base) != nil || patch.Decode(b.request, base, data, wire) != nil {
+	data := room[:b.request.Len()]
+	if s.readBase(b.request, data) != nil || patch.Decode(data, data, wire) != nil {
 		return parts.ErrWrong
 	}
 	if err := s.Plain.PutData(b.part, data); err != nil {

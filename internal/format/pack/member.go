@@ -1,0 +1,194 @@
+package pack
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"granary/internal/format/bundle"
+	"granary/internal/format/patch"
+	"granary/internal/format/xet"
+)
+
+// Limits of one bundle's plan.
+const (
+	MaxBases    = 64
+	MaxSegments = 1 << 13
+)
+
+// Chunk describes a chunk of a bundle. One that compaction has dropped has the zero hash.
+type Chunk struct {
+	Hash xet.Hash
+	Len  int
+}
+
+func (c Chunk) dropped() bool { return c.Hash == xet.Hash{} }
+
+func chunksOf(t bundle.Table) []Chunk {
+	chunks := make([]Chunk, t.Chunks())
+	for i := range chunks {
+		chunks[i] = Chunk{t.Hash(i), t.Entry(i).Len}
+	}
+	return chunks
+}
+
+// Block is the result of patch.Encode for a number of whole chunks. Dropped chunks have blocks of their own, which are
+// empty.
+type Block struct {
+	Chunks int
+	Coded  []byte
+}
+
+// Member is the patch of one bundle, ready for a pack. Its bytes have been decoded, and have matched every chunk's hash.
+type Member struct {
+	packed Stored
+	index  *Index
+	ref    bundle.Ref
+}
+
+// Ref describes the bundle as it is served, as generation gen.
+func (m *Member) Ref(gen uint64) bundle.Ref {
+	ref := m.ref
+	ref.Gen = gen
+	return ref
+}
+
+// Table is the chunk table of the bundle as it is served.
+func (m *Member) Table() bundle.Table { return m.index.Table }
+
+// Bases lists the chunks of other bundles that the patch needs.
+func (m *Member) Bases() []Base { return m.index.Bases }
+
+// Len is how many bytes the member adds to a stored pack.
+func (m *Member) Len() int { return len(m.packed.Body) + len(m.packed.Table) - bundle.TableLen(0) }
+
+// Code makes the patch of a bundle that src has. It uses one core.
+func Code(src Source, hash xet.Hash, plan patch.Plan) (*Member, error) {
+	table, err := src.Table(hash)
+	if err != nil {
+		return nil, err
+	}
+	chunks := chunksOf(table)
+	blocks, err := encode(src, hash, chunks, plan)
+	if err != nil {
+		return nil, err
+	}
+	return newMember(src, hash, chunks, plan, blocks)
+}
+
+func encode(src Source, hash xet.Hash, chunks []Chunk, plan patch.Plan) (blocks []Block, err error) {
+	if plan, err = fitted(hash, plan, chunks); err != nil {
+		return nil, err
+	}
+	r := newReader(src)
+	defer r.close()
+	for from, to := 0, 0; len(chunks) > 0; from = to {
+		var b Block
+		for ; b.Chunks < len(chunks) && to-from < patch.BlockLen && chunks[b.Chunks].dropped() == chunks[0].dropped(); b.Chunks++ {
+			to += chunks[b.Chunks].Len
+		}
+		if !chunks[0].dropped() {
+			request := plan.Within(int64(from), int64(to))
+			if r.base, err = r.appendBase(r.base[:0], request); err != nil {
+				return nil, err
+			}
+			if r.data, err = r.appendStretch(r.data[:0], Stretch{hash, from, to}); err != nil {
+				return nil, err
+			}
+			r.coded = patch.Encode(r.coded[:0], request, r.base, r.data)
+			b.Coded = slices.Clone(r.coded)
+		}
+		blocks, chunks = append(blocks, b), chunks[b.Chunks:]
+	}
+	return blocks, nil
+}
+
+// fitted checks a bundle's plan, and returns it with segments for exactly the chunks that have not been dropped.
+func fitted(hash xet.Hash, plan patch.Plan, chunks []Chunk) (fit patch.Plan, _ error) {
+	if bases := patch.Request(plan).Bases(); len(plan) > MaxSegments || len(bases) > MaxBases || slices.Contains(bases, hash.String()) {
+		return nil, fmt.Errorf("a bundle's plan can have %d segments and %d bases, and cannot name the bundle", MaxSegments, MaxBases)
+	} else if !plan.Valid() {
+		return nil, errors.New("the segments of a bundle's plan are out of order or out of range")
+	}
+	var from, to int64
+	for i, c := range chunks {
+		to += int64(c.Len)
+		if c.dropped() {
+			from = to
+		} else if i+1 == len(chunks) || chunks[i+1].dropped() {
+			fit = append(fit, plan.Within(from, to)...)
+		}
+	}
+	return fit, nil
+}
+
+// Adopt makes a bundle's patch from blocks that were coded elsewhere by this plan, and keeps them as they are. Nothing
+// that it is given is trusted. The bundle must be whole, since only then do its chunks prove its hash.
+func Adopt(src Source, hash xet.Hash, chunks []Chunk, plan patch.Plan, blocks []Block) (*Member, error) {
+	if hashOf(chunks) != hash || slices.ContainsFunc(chunks, Chunk.dropped) {
+		return nil, corrupt("the chunks are not those of bundle %s", hash)
+	}
+	return newMember(src, hash, chunks, plan, blocks)
+}
+
+// newMember packs the blocks and their layout first. Then it parses and decodes those packed bytes as a reader would,
+// against a fresh read of the bases, so a bit that flipped anywhere before cannot hide. The served table and its
+// checksums come from the very bytes that match the chunks' hashes.
+func newMember(src Source, hash xet.Hash, chunks []Chunk, plan patch.Plan, blocks []Block) (*Member, error) {
+	plan, err := fitted(hash, plan, chunks)
+	if err != nil {
+		return nil, err
+	}
+	bases, err := addBases(nil, src, plan)
+	if err != nil {
+		return nil, err
+	}
+	m := &Member{}
+	coded := make([][]byte, len(blocks))
+	for i, b := range blocks {
+		coded[i] = b.Coded
+	}
+	m.packed.write(slices.Concat(coded...))
+	place := Place{Index: uint16(m.packed.Table.Chunks())}
+	m.packed.write(appendLayout(nil, chunks, blocks, bases, plan))
+	place.End = uint16(m.packed.Table.Chunks())
+
+	src = withMember{src, m}
+	draft, _, err := openLayout(src, unpacked, place)
+	if err != nil {
+		return nil, err
+	}
+	table, err := draft.tableOf(src, chunks)
+	if err != nil {
+		return nil, err
+	}
+	m.ref = table.Ref(0, hash)
+	m.packed.write(appendSums(nil, table))
+	place.End = uint16(m.packed.Table.Chunks())
+	if m.index, err = Open(src, m.ref, unpacked, place); err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+// unpacked stands for the hash of the pack while a member is in none.
+var unpacked xet.Hash
+
+// withMember is a Source that also has a member's bytes, as the bundle unpacked.
+type withMember struct {
+	Source
+	member *Member
+}
+
+func (w withMember) holder(hash xet.Hash) Source {
+	if hash == unpacked {
+		return Memory{unpacked: w.member.packed}
+	}
+	return w.Source
+}
+
+func (w withMember) Table(hash xet.Hash) (bundle.Table, error) { return w.holder(hash).Table(hash) }
+
+func (w withMember) Frames(hash xet.Hash, from, to int) ([]byte, error) {
+	return w.holder(hash).Frames(hash, from, to)
+}

@@ -1,0 +1,149 @@
+package pack
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sort"
+
+	"granary/internal/format/bundle"
+	"granary/internal/format/patch"
+	"granary/internal/format/xet"
+)
+
+// covering returns the blocks that have any of the chunks [from, to).
+func (x *Index) covering(from, to int) []block {
+	if from >= to {
+		return nil
+	}
+	blocks := x.blocks[sort.Search(len(x.blocks), func(i int) bool { return x.blocks[i].end > from }):]
+	return blocks[:sort.Search(len(blocks), func(i int) bool { return blocks[i].first >= to })]
+}
+
+// Widen extends the chunks [from, to) to whole blocks, which cost hardly more to rebuild.
+func (x *Index) Widen(from, to int) (first, end int) {
+	if blocks := x.covering(from, to); len(blocks) > 0 {
+		return blocks[0].first, blocks[len(blocks)-1].end
+	}
+	return from, to
+}
+
+// Needs lists the chunks that Rebuild reads for the chunks [from, to): those of the pack, and then those of the bases.
+// It reads only tables.
+func (x *Index) Needs(src Source, from, to int) ([]Base, error) {
+	blocks := x.covering(from, to)
+	if len(blocks) == 0 {
+		return nil, nil
+	}
+	last := blocks[len(blocks)-1]
+	all := block{blocks[0].first, last.end, blocks[0].from, last.to}
+	if all.from == all.to {
+		return nil, nil
+	}
+	_, first, end, err := locate(src, Stretch{x.pack, all.from, all.to})
+	if err != nil {
+		return nil, err
+	}
+	return addBases([]Base{{x.pack, bundle.Chunks(first, end)}}, src, x.request(all))
+}
+
+func (x *Index) request(b block) patch.Request {
+	return x.Plan.Within(int64(x.Table.DecodedOffset(b.first)), int64(x.Table.DecodedOffset(b.end)))
+}
+
+// eachChunk rebuilds those of the chunks [from, to) that have not been dropped. It does not check them.
+func (x *Index) eachChunk(src Source, from, to int, visit func(i int, chunk []byte) error) error {
+	r := newReader(src)
+	defer r.close()
+	for _, b := range x.covering(from, to) {
+		if b.from == b.to {
+			continue
+		}
+		data, err := x.decode(r, b)
+		if err != nil {
+			return err
+		}
+		start := x.Table.DecodedOffset(b.first)
+		for i := max(from, b.first); i < min(to, b.end); i++ {
+			if err := visit(i, data[x.Table.DecodedOffset(i)-start:x.Table.DecodedOffset(i+1)-start]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// decode returns the chunks of a block, in r's memory.
+func (x *Index) decode(r *reader, b block) (_ []byte, err error) {
+	if r.base, err = r.appendBase(r.base[:0], x.request(b)); err != nil {
+		return nil, err
+	}
+	if r.coded, err = r.appendStretch(r.coded[:0], Stretch{x.pack, b.from, b.to}); err != nil {
+		return nil, err
+	}
+	if err := patch.Decode(r.base, r.base, r.coded); err != nil {
+		return nil, fmt.Errorf("chunks %d to %d: %w: %w", b.first, b.end, err, bundle.ErrCorrupt)
+	}
+	return r.base, nil
+}
+
+// Rebuild fills dst with the frames of the chunks [from, to), and checks them against the table.
+func (x *Index) Rebuild(src Source, from, to int, dst []byte) error {
+	start := x.Table.Offset(from)
+	if want := x.Table.Offset(to) - start; len(dst) != want {
+		return fmt.Errorf("chunks %d to %d take %d bytes, not %d", from, to, want, len(dst))
+	}
+	return x.eachChunk(src, from, to, func(i int, chunk []byte) error {
+		at := x.Table.Offset(i) - start
+		return x.Table.Check(i, i+1, xet.AppendUncompressed(dst[at:at], chunk))
+	})
+}
+
+// Verify rebuilds the whole bundle, and checks it against every hash and checksum in the table.
+func (x *Index) Verify(src Source) error {
+	table, err := x.tableOf(src, chunksOf(x.Table))
+	if err == nil && !bytes.Equal(table, x.Table) {
+		return corrupt("the chunks do not give their table")
+	}
+	return err
+}
+
+// tableOf rebuilds the whole bundle, checks it against chunks, and returns its table.
+func (x *Index) tableOf(src Source, chunks []Chunk) (bundle.Table, error) {
+	// The catalog keeps the chunks that Bases lists, so those must be the ones that are read.
+	read, err := addBases(nil, src, x.Plan)
+	if err != nil {
+		return nil, err
+	} else if !slices.EqualFunc(read, x.Bases, func(a, b Base) bool { return a.Hash == b.Hash && bytes.Equal(a.Chunks, b.Chunks) }) {
+		return nil, corrupt("the index lists the wrong chunks of its bases")
+	}
+	// Each chunk goes into one table before it is hashed, and into another afterwards. If the two agree in the end, no
+	// bit has flipped in a chunk or in its entry.
+	before, after := make(bundle.Table, 0, len(x.Table)), make(bundle.Table, 0, len(x.Table))
+	skipDropped := func(to int) {
+		for _, c := range chunks[before.Chunks():to] {
+			before, after = before.AppendEntry(bundle.Entry{Len: c.Len}), after.AppendEntry(bundle.Entry{Len: c.Len})
+		}
+	}
+	frame := make([]byte, 0, xet.MaxFrameLen)
+	if err := x.eachChunk(src, 0, len(chunks), func(i int, chunk []byte) error {
+		skipDropped(i)
+		frame = xet.AppendUncompressed(frame[:0], chunk)
+		chunk = frame[xet.FrameHeaderLen:]
+		before = before.Append(chunks[i].Hash, frame, chunk)
+		hash := xet.ChunkHash(chunk)
+		header, _ := xet.ParseFrameHeader(frame)
+		if hash != chunks[i].Hash || header != (xet.FrameHeader{Len: len(frame), Size: len(chunk)}) {
+			return corrupt("chunk %d does not have its hash", i)
+		}
+		after = after.Append(hash, frame, chunk)
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	skipDropped(len(chunks))
+	if !bytes.Equal(before, after) || !slices.Equal(chunksOf(after), chunks) {
+		return nil, corrupt("the blocks do not give all the chunks")
+	}
+	return after, nil
+}

@@ -1,0 +1,112 @@
+//go:build !purego
+
+package patch
+
+import (
+	"math/bits"
+
+	"golang.org/x/sys/cpu"
+)
+
+func vectorKernels() []kernels {
+	if !cpu.X86.HasAVX2 || !cpu.X86.HasPOPCNT {
+		return nil
+	}
+	avx2 := kernels{
+		name:       "AVX2",
+		subtract8:  movesThenRest(1, subtract8AVX2, subtract8),
+		add8:       movesThenRest(1, add8AVX2, add8),
+		subtract16: movesThenRest(2, subtract16AVX2, subtract16),
+		add16:      movesThenRest(2, add16AVX2, add16),
+		classes8:   classesThenRest(1, classes8AVX2, classes8),
+		classes16:  classesThenRest(2, classes16AVX2, classes16),
+		count:      count, scatter: scatter, gather: gather,
+		sift: siftAVX2, unsift: unsiftAVX2, halve: halve, double: double,
+	}
+	if !cpu.X86.HasAVX512BW || !cpu.X86.HasAVX512VBMI2 {
+		return []kernels{avx2}
+	}
+	avx512 := avx2
+	avx512.name, avx512.sift, avx512.unsift = "AVX-512", siftAVX512, unsiftAVX512
+	avx512.scatter = func(sorted []byte, at cursors, classes, codes []byte) {
+		n := wholeGroups(classes)
+		scatterAVX512(sorted, &at, classes[:n], codes[:n])
+		scatter(sorted, at, classes[n:], codes[n:])
+	}
+	avx512.gather = func(sorted []byte, at cursors, classes, codes []byte) {
+		n := wholeGroups(classes)
+		gatherAVX512(sorted, &at, classes[:n], codes[:n])
+		gather(sorted, at, classes[n:], codes[n:])
+	}
+	return []kernels{avx512, avx2}
+}
+
+// The assembly takes only whole groups of elements, and leaves the rest to Go.
+func wholeGroups(elements []byte) int { return len(elements) &^ (group - 1) }
+
+func movesThenRest(width int, vector, rest func(codes, base, data []byte)) func(codes, base, data []byte) {
+	return func(codes, base, data []byte) {
+		n := wholeGroups(codes)
+		vector(codes[:n], base[:n*width], data[:n*width])
+		rest(codes[n:], base[n*width:], data[n*width:])
+	}
+}
+
+func classesThenRest(width int, vector, rest func(classes, base []byte, shift uint)) func(classes, base []byte, shift uint) {
+	return func(classes, base []byte, shift uint) {
+		n := wholeGroups(classes)
+		vector(classes[:n], base[:n*width], shift)
+		rest(classes[n:], base[n*width:], shift)
+	}
+}
+
+// For each byte of a bitmap, these have the shuffle that packs the marked ones of eight bytes together, and the shuffle
+// that spreads them out again among zeros.
+var packing, spreading = func() (packing, spreading [256][8]byte) { //nolint:unused // the assembly reads them
+	for mask := range 256 {
+		for i := range 8 {
+			spreading[mask][i] = 0x80
+			n := bits.OnesCount(uint(mask & (1<<i - 1)))
+			if mask>>i&1 != 0 {
+				packing[mask][n], spreading[mask][i] = byte(i), byte(n)
+			}
+		}
+	}
+	return packing, spreading
+}()
+
+//go:noescape
+func subtract8AVX2(codes, base, data []byte)
+
+//go:noescape
+func add8AVX2(codes, base, data []byte)
+
+//go:noescape
+func subtract16AVX2(codes, base, data []byte)
+
+//go:noescape
+func add16AVX2(codes, base, data []byte)
+
+//go:noescape
+func classes8AVX2(classes, base []byte, shift uint)
+
+//go:noescape
+func classes16AVX2(classes, base []byte, shift uint)
+
+//go:noescape
+func siftAVX2(stream, bitmap []byte)
+
+//go:noescape
+func unsiftAVX2(stream, bitmap []byte, values int)
+
+//go:noescape
+func scatterAVX512(sorted []byte, at *cursors, classes, codes []byte)
+
+//go:noescape
+func gatherAVX512(sorted []byte, at *cursors, classes, codes []byte)
+
+//go:noescape
+func siftAVX512(stream, bitmap []byte)
+
+//go:noescape
+func unsiftAVX512(stream, bitmap []byte, values int)

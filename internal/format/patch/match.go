@@ -1,0 +1,126 @@
+package patch
+
+import (
+	"cmp"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"granary/internal/format/safetensors"
+)
+
+// maxCandidates is how many bases are tried by their offsets for one file.
+const maxCandidates = 3
+
+// File is a file of a checkpoint.
+type File struct {
+	ID      string // what segments call the file when it is their base
+	Path    string // in its repository, or empty if that is unknown
+	Size    int64
+	Tensors []safetensors.Tensor // none unless the file is safetensors
+}
+
+// HoldsTensors reports whether a path has the extension of a format in which trainers save tensors.
+func HoldsTensors(name string) bool {
+	return slices.Contains([]string{".safetensors", ".bin", ".pt", ".pth", ".ckpt", ".distcp", ".gguf"}, strings.ToLower(path.Ext(name)))
+}
+
+// Matcher finds what the files of a new version can be compared with. It is safe for concurrent use.
+type Matcher struct {
+	bases   []File
+	words   [][]string // of each base's path
+	tensors map[safetensors.Identity][]baseTensor
+}
+
+type baseTensor struct {
+	file     int // an index into bases
+	from, to int64
+}
+
+// NewMatcher returns a Matcher for these bases. Of bases that fit equally well, it prefers the earlier.
+func NewMatcher(bases []File) *Matcher {
+	m := &Matcher{bases: bases, tensors: map[safetensors.Identity][]baseTensor{}}
+	for i, b := range bases {
+		m.words = append(m.words, wordsOf(b.Path))
+		for _, t := range b.Tensors {
+			m.tensors[t.Identity] = append(m.tensors[t.Identity], baseTensor{i, t.From, t.To})
+		}
+	}
+	return m
+}
+
+// Plans returns the plans that are worth a sample (see Choose), the likeliest first. Each covers the whole file.
+//
+// A tensor is compared with one of the same name, dtype and shape, whichever file that is in. A file that has no such
+// tensor is compared with the same offsets of a base of about its size. If the sizes differ, what changed may be a
+// header, so the ends of the two are lined up as well.
+func (m *Matcher) Plans(f File) (plans []Plan) {
+	likeness, order := make([]int, len(m.bases)), make([]int, len(m.bases))
+	words := wordsOf(f.Path)
+	for i, b := range m.bases {
+		likeness[i], order[i] = 2*pathLikeness(words, m.words[i]), i
+		if b.Size == f.Size {
+			likeness[i]++
+		}
+	}
+	if p := m.byTensor(f, make([]int, len(m.bases))); len(Request(p).Bases()) > 0 {
+		// An optimizer's moments can have the same names as the weights, and then only the paths tell them apart.
+		return slices.CompactFunc([]Plan{p, m.byTensor(f, likeness)}, slices.Equal)
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(likeness[b], likeness[a]) })
+	order = slices.DeleteFunc(order, func(i int) bool {
+		return max(f.Size, m.bases[i].Size)-min(f.Size, m.bases[i].Size) >= f.Size/16
+	})
+	for _, i := range order[:min(len(order), maxCandidates)] {
+		plans = append(plans, byOffset(f, m.bases[i], 0))
+		if shift := m.bases[i].Size - f.Size; shift != 0 {
+			plans = append(plans, byOffset(f, m.bases[i], shift))
+		}
+	}
+	return plans
+}
+
+// byTensor takes each tensor from the base that has it and has the highest likeness.
+func (m *Matcher) byTensor(f File, likeness []int) Plan {
+	var p Plan
+	for i, t := range f.Tensors {
+		s, best := Segment{Offset: t.From, Len: int(t.To - t.From), Kind: KindOf(t.Dtype)}, -1
+		for _, old := range m.tensors[t.Identity] {
+			if old.to-old.from == t.To-t.From && likeness[old.file] > best {
+				s.Base, s.BaseOffset, best = m.bases[old.file].ID, old.from, likeness[old.file]
+			}
+		}
+		if i == 0 && s.BaseOffset == s.Offset { // The headers are equally long, and probably the same.
+			p = p.Append(Segment{Len: int(s.Offset), Kind: Bytes, Base: s.Base})
+		}
+		p = p.Append(s)
+	}
+	return Plan(p.Within(0, f.Size))
+}
+
+// byOffset compares each byte of f with the byte that is shift further on in base.
+func byOffset(f, base File, shift int64) Plan {
+	from, to := max(0, -shift), min(f.Size, base.Size-shift)
+	return Plan(Plan{{Offset: from, Len: int(to - from), Base: base.ID, BaseOffset: from + shift}}.Within(0, f.Size))
+}
+
+var wordPattern = regexp.MustCompile(`[0-9]+|/|[^0-9/]+`)
+
+// wordsOf cuts a path into numbers, slashes and the text between them, and returns the last first.
+func wordsOf(name string) []string {
+	words := wordPattern.FindAllString(name, -1)
+	slices.Reverse(words)
+	return words
+}
+
+// pathLikeness counts the words that two paths have in the same place, from their ends. So a file is most like the one
+// that differs from it only in the number of the step, whether that is in its folder or in its name.
+func pathLikeness(a, b []string) (n int) {
+	for i := range min(len(a), len(b)) {
+		if a[i] == b[i] {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,166 @@
+package patch
+
+import (
+	"errors"
+	"math/bits"
+	"slices"
+)
+
+// This file judges bytes by small samples. Nothing here is part of the format.
+
+const (
+	// A plan's sample is sampleSlices slices of sliceLen bytes. It is small because every server of a release fetches
+	// its own from the hub.
+	sampleSlices, sliceLen = 16, 48
+	// worthShare is the share of its data above which a patch is not worth having. It admits fp32 weights, at about
+	// 0.45, and not an optimizer's moments, at 0.7 or more.
+	worthShare = 0.55
+)
+
+// ErrOtherBase tells Choose that the base of a plan is not what the plan says, so that it goes on to the next.
+var ErrOtherBase = errors.New("the base has other bytes")
+
+// Choose returns the plan whose sample promises the smallest patch, or nil if no patch is worth having. It calls read
+// to fill base and data for the sample of each plan, which is under 1 KiB. base is all zeros to begin with.
+func Choose(plans []Plan, read func(sample Request, base, data []byte) error) (best Plan, _ error) {
+	least := worthShare
+	for _, p := range plans {
+		sample := p.sample()
+		if len(sample.Bases()) == 0 {
+			continue
+		}
+		base, data := make([]byte, sample.Len()), make([]byte, sample.Len())
+		if err := read(sample, base, data); errors.Is(err, ErrOtherBase) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		// A sample cannot tell near versions apart, so an earlier plan gives way only to a clearly better one.
+		if share := Estimate(sample, base, data); share <= least {
+			best, least = p, share-0.1
+		}
+		if least < 0 {
+			break
+		}
+	}
+	return best, nil
+}
+
+// sample returns slices that are spread evenly over the plan's segments.
+func (p Plan) sample() (sample Request) {
+	step := int64(max(Request(p).Len()/sampleSlices, sliceLen))
+	at := (step - sliceLen) / 2
+	for _, s := range p {
+		for ; at < int64(s.Len); at += step {
+			if more := append(sample, s.Clip(s.Offset+at, min(s.Offset+at+sliceLen, s.End()))); more.Fits() {
+				sample = more
+			}
+		}
+		at -= int64(s.Len)
+	}
+	return sample
+}
+
+// Estimate predicts the size of a patch as a share of its data, for data that differs from its base as this sample
+// does. A few hundred elements are enough. Encode cannot serve for this, since it does not shrink so small a sample.
+// Bytes that have no base count in full.
+func Estimate(r Request, base, sample []byte) float64 {
+	at, total := 0, 0.0
+	for _, s := range r {
+		share := 1.0
+		try := func(k Kind, lead int) {
+			from := at + min(lead, s.Len)
+			share = min(share, movesShare(k, base[from:at+s.Len], sample[from:at+s.Len]))
+		}
+		if s.Base != "" && s.Kind != Unknown {
+			try(s.Kind, s.Lead)
+		} else if s.Base != "" {
+			for _, k := range [...]Kind{Bytes, BFloat16, Float32} {
+				for lead := range k.Width() {
+					try(k, lead)
+				}
+			}
+		}
+		at, total = at+s.Len, total+share*float64(s.Len)
+	}
+	return total / float64(at)
+}
+
+// movesShare estimates what share of their size the moves of the whole elements in data take. A move costs about as
+// many bits as its code has, and one or two more to say how many that is.
+func movesShare(k Kind, base, data []byte) float64 {
+	width, total := k.Width(), 0
+	n := len(data) / width * width
+	if n == 0 {
+		return 1
+	}
+	for i := 0; i < n; i += width {
+		switch width {
+		case 1:
+			total += bits.Len(4 * uint(byte(codes8(uint64(base[i]), uint64(data[i])))))
+		case 2:
+			if code := code16(le.Uint16(base[i:]), le.Uint16(data[i:])); code == far {
+				total += 16
+			} else {
+				total += bits.Len(2 * uint(code))
+			}
+		case 4:
+			codes := codes32(le.Uint32(base[i:]), le.Uint32(data[i:]))
+			if uint16(codes) == 0 {
+				codes >>= 16
+			}
+			total += bits.Len64(2 * uint64(codes))
+		}
+	}
+	return float64(total) / float64(8*n)
+}
+
+// betterAlone reports whether these whole elements would take less room without their base.
+func betterAlone(k Kind, base, data []byte) bool {
+	const places = 4
+	share := 0.0
+	for i := range places {
+		from := i * len(data) / places &^ 3
+		to := min(from+sliceLen, len(data))
+		share += movesShare(k, base[from:to], data[from:to]) / places
+	}
+	return share > kinds[k].aloneShare
+}
+
+// guess finds the kind of the elements in data, and how many bytes come before the first whole one.
+//
+// The byte with a float's sign is the only one whose next bits, the top of the exponent, hardly vary. So its offsets
+// modulo 4 give the width and the alignment. The rest of that byte is exponent in bf16, but mantissa in fp16.
+func guess(data []byte) (_ Kind, lead int) {
+	const places, words = 8, 16
+	const pairs = places * words * (places*words - 1) / 2
+	if len(data) < places*words*4 {
+		return Bytes, 0
+	}
+	// For each offset, these count the pairs of bytes that agree in the three bits after the sign, and in all seven.
+	var top, whole [4]int
+	var tops [4][8]uint8
+	var wholes [4][128]uint8
+	for place := range places {
+		for i, b := range data[place*len(data)/places&^3:][:4*words] {
+			t, w := &tops[i%4][b>>4%8], &wholes[i%4][b%128]
+			if b != 0 { // Zeros fill pruned weights and the low bytes of rounded ones.
+				top[i%4], whole[i%4] = top[i%4]+int(*t), whole[i%4]+int(*w)
+				*t, *w = *t+1, *w+1
+			}
+		}
+	}
+	last := slices.Index(top[:], slices.Max(top[:]))
+	alike := func(after int) bool { return 5*top[(last+after)%4] > 3*top[last] }
+	switch {
+	case top[last] == 0 || alike(1) && top[last] < pairs/6:
+		return Bytes, 0
+	case alike(1):
+		return Float8, 0
+	case !alike(2):
+		return Float32, (last + 1) % 4
+	case 5*whole[last] > top[last]:
+		return BFloat16, (last + 1) % 2
+	}
+	return Float16, (last + 1) % 2
+}

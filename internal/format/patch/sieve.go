@@ -1,0 +1,137 @@
+package patch
+
+import (
+	"bytes"
+	"math/bits"
+
+	"granary/internal/format/fields"
+)
+
+// sieve codes streams of bytes, sparse and dense alike. A stream with many zeros is sifted into a bitmap and the
+// remaining values, and each of those is treated the same way. So Huffman's code sees few symbols, and none so likely
+// that a whole bit is too much for it.
+//
+// It works in place: put destroys its stream, and both put and get may spoil the slack bytes that follow it.
+type sieve struct {
+	*kernels
+	huffman
+	gaps
+	bitmaps [maxDepth][]byte
+	// allocate returns at least n bytes. Tests put them just before memory that cannot be touched.
+	allocate func(n int) []byte
+}
+
+const (
+	maxDepth = 6
+	// group is how many bytes of a stream one word of its bitmap stands for.
+	group = 64
+	// slack covers the padding to a whole group at every depth, and a vector's load or store after that.
+	slack = group * (maxDepth + 3)
+)
+
+// content is what the bytes of a stream mean.
+type content int
+
+const (
+	signed     content = iota // moves, numbered 0, -1, 1, -2 and so on
+	magnitudes                // moves without their signs
+	symbols                   // anything else
+)
+
+// How a stream is written. These numbers are stored.
+const (
+	allZero = iota
+	direct
+	siftedToBitmap
+	siftedToGaps
+)
+
+// resize makes a buffer n bytes long, with slack bytes of capacity after them. Its content is arbitrary.
+func (s *sieve) resize(buffer *[]byte, n int) []byte {
+	if cap(*buffer) < n+slack {
+		*buffer = s.allocate(n + slack)
+	}
+	*buffer = (*buffer)[:n]
+	return *buffer
+}
+
+// padded extends b to a whole number of groups.
+func padded(b []byte) []byte { return b[:(len(b)+group-1)&^(group-1)] }
+
+func (s *sieve) put(dst, stream []byte, is content, depth int) []byte {
+	n, zeros := len(stream), bytes.Count(stream, []byte{0})
+	// Sifting saves bytes where most are zero. In a long stream of moves it saves time much sooner.
+	pays := n > group && zeros > n/2 || is != symbols && n > 16<<10 && zeros > n/6
+	switch {
+	case n == 0:
+		return dst
+	case zeros == n:
+		return append(dst, allZero)
+	case !pays || depth == maxDepth:
+		return s.putHuffman(append(dst, direct), stream)
+	}
+	clear(padded(stream)[n:])
+	bitmap := s.resize(&s.bitmaps[depth], len(padded(stream))/8)
+	s.sift(padded(stream), bitmap)
+	values := stream[:n-zeros]
+	if len(values) < 1024 && len(values) < n/4 {
+		dst = s.putGaps(fields.Append(append(dst, siftedToGaps), len(values)), bitmap)
+	} else {
+		dst = s.put(fields.Append(append(dst, siftedToBitmap), len(values)), bitmap[:(n+7)/8], symbols, depth+1)
+	}
+	if is == signed {
+		clear(padded(values)[len(values):])
+		s.halve(padded(values), bitmap)
+		dst, is = append(dst, bitmap[:(len(values)+7)/8]...), magnitudes
+	}
+	return s.put(dst, values, is, depth+1)
+}
+
+func (s *sieve) get(r *fields.Reader, stream []byte, is content, depth int) {
+	n := len(stream)
+	if n == 0 {
+		return
+	}
+	how := r.Number(siftedToGaps)
+	switch {
+	case how == allZero:
+		clear(stream)
+		return
+	case how == direct:
+		s.getHuffman(r, stream)
+		return
+	case depth == maxDepth:
+		r.Fail()
+		return
+	}
+	// The values go at the end of the stream, from where they are spread towards its start.
+	stream = padded(stream)
+	values := stream[len(stream)-r.Number(n):]
+	bitmap := s.resize(&s.bitmaps[depth], len(stream)/4)
+	bitmap, signs := bitmap[:len(stream)/8], bitmap[len(stream)/8:]
+	if how == siftedToGaps {
+		s.getGaps(r, bitmap, len(values))
+	} else {
+		s.get(r, bitmap[:(n+7)/8], symbols, depth+1)
+		clear(bitmap[(n+7)/8:])
+	}
+	if is == signed {
+		copy(signs, r.Take((len(values)+7)/8))
+		s.get(r, values, magnitudes, depth+1)
+		s.double(padded(values), signs)
+	} else {
+		s.get(r, values, is, depth+1)
+	}
+	if countOnes(bitmap) != len(values) { // unsift would read past the values
+		r.Fail()
+		return
+	}
+	s.unsift(stream, bitmap, len(values))
+}
+
+func countOnes(bitmap []byte) (n int) {
+	for ; len(bitmap) >= 8; bitmap = bitmap[8:] {
+		n += bits.OnesCount64(le.Uint64(bitmap))
+	}
+	return n
+}
