@@ -66,7 +66,7 @@ func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Repl
 		e.TimeGuessed = n.Raft.TimeGuessed()
 		e.Time, e.Allowance = clock.Now().UTC().Truncate(time.Millisecond), allowance
 		var known bool
-		if e.Down, known = n.upkeep.Down(); !known {
+		if e.Down, known = n.upkeep.Down(); !known && n.atFloor() { // below the floor nobody looks
 			return reply, consensus.ErrNotLeader
 		}
 		raw, err := n.Raft.Propose(ctx, catalog.Marshal(e))
