@@ -122,6 +122,92 @@ TEXT ·classes16AVX2(SB), NOSPLIT, $0-56
 	STORE_BYTES
 	NEXT_32
 
+#define MARK(i, sum) VPSHUFB (32*(i))(SI), Y13, Y0; VPADDB Y0, sum, sum
+#define MARK3(i) MARK(i, Y1); MARK(i+1, Y2); MARK(i+2, Y3)
+
+// Adds the low halves of the bytes of y to the four numbers in total.
+#define ADD_HALVES(y, total) VPAND Y14, y, y; VPSADBW Y15, y, y; VPADDQ y, total, total
+#define SUM(y, x) VEXTRACTI128 $1, y, X0; VPADDQ X0, x, x; VPSRLDQ $8, x, X0; VPADDQ X0, x, x; VMOVQ x, AX
+
+TEXT ·countPairAVX2(SB), NOSPLIT, $0-48
+	MOVQ classes_base+0(FP), SI
+	MOVQ classes_len+8(FP), CX
+	MOVQ marks+24(FP), AX
+	VBROADCASTI128 (AX), Y13
+	FILL(0x0f0f0f0f, X14, Y14)
+	VPXOR Y15, Y15, Y15
+	VPXOR Y4, Y4, Y4
+	VPXOR Y5, Y5, Y5
+	JMP test
+
+loop:
+	VPSHUFB (SI), Y13, Y1
+	VPSHUFB 32(SI), Y13, Y2
+	VPSHUFB 64(SI), Y13, Y3
+	MARK3(3)
+	MARK3(6)
+	MARK3(9)
+	MARK3(12)
+	VPADDB Y2, Y1, Y1
+	VPADDB Y3, Y1, Y1
+	VPSRLW $4, Y1, Y2
+	ADD_HALVES(Y1, Y4)
+	ADD_HALVES(Y2, Y5)
+	ADDQ $480, SI
+
+test:
+	SUBQ $480, CX
+	JGE loop
+	SUM(Y4, X4)
+	MOVQ AX, first+32(FP)
+	SUM(Y5, X5)
+	MOVQ AX, second+40(FP)
+	VZEROUPPER
+	RET
+
+TEXT ·halveAVX2(SB), NOSPLIT, $0-48
+	MOVQ values_base+0(FP), SI
+	MOVQ values_len+8(FP), CX
+	MOVQ bitmap_base+24(FP), BX
+	FILL(0x7f7f7f7f, X14, Y14)
+	EACH_32
+	VMOVDQU (SI)(AX*1), Y0
+	VPSLLW $7, Y0, Y1
+	VPMOVMSKB Y1, DX
+	MOVL DX, (BX)
+	VPSRLW $1, Y0, Y0
+	VPAND Y14, Y0, Y0
+	VMOVDQU Y0, (SI)(AX*1)
+	ADDQ $4, BX
+	NEXT_32
+
+// For each of 32 values, this has the byte of the bitmap that holds its bit.
+DATA byteOf<>+0(SB)/8, $0x0000000000000000
+DATA byteOf<>+8(SB)/8, $0x0101010101010101
+DATA byteOf<>+16(SB)/8, $0x0202020202020202
+DATA byteOf<>+24(SB)/8, $0x0303030303030303
+GLOBL byteOf<>(SB), RODATA|NOPTR, $32
+
+TEXT ·doubleAVX2(SB), NOSPLIT, $0-48
+	MOVQ values_base+0(FP), SI
+	MOVQ values_len+8(FP), CX
+	MOVQ bitmap_base+24(FP), BX
+	VMOVDQU byteOf<>(SB), Y13
+	MOVQ $0x8040201008040201, AX
+	VMOVQ AX, X14
+	VPBROADCASTQ X14, Y14
+	EACH_32
+	VPBROADCASTD (BX), Y1
+	VPSHUFB Y13, Y1, Y1
+	VPAND Y14, Y1, Y1
+	VPCMPEQB Y14, Y1, Y1
+	VMOVDQU (SI)(AX*1), Y0
+	VPADDB Y0, Y0, Y0
+	VPSUBB Y1, Y0, Y0
+	VMOVDQU Y0, (SI)(AX*1)
+	ADDQ $4, BX
+	NEXT_32
+
 // The loops over streams keep the stream in SI, its end in CX, the bitmap in BX, the next value in DI, and the table of
 // shuffles in R8. Y14 has -1 in each byte.
 

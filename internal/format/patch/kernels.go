@@ -15,9 +15,9 @@ type kernels struct {
 	// These write the four bits of each element that start at bit shift.
 	classes8, classes16 func(classes, base []byte, shift uint)
 	count               func(classes []byte) cursors
-	// scatter appends each code to the stream of its class, and gather undoes that. Each stream starts in sorted where
-	// at says, and is followed by at least a group of bytes that they may read and spoil.
-	scatter, gather func(sorted []byte, at cursors, classes, codes []byte)
+	// scatter appends each code to the stream of its class, and gather undoes that. Each stream lies in sorted between
+	// its cursors, and is followed by at least a group of bytes that they may read and spoil.
+	scatter, gather func(sorted []byte, starts, ends cursors, classes, codes []byte)
 
 	// The rest take whole groups, and may read a group past the end.
 
@@ -144,19 +144,23 @@ func count(classes []byte) (counts cursors) {
 	return counts
 }
 
-func scatter(sorted []byte, at cursors, classes, codes []byte) {
-	for i, code := range codes[:len(classes)] {
-		k := classes[i] % numClasses
-		place := at[k]
-		sorted[place], at[k] = code, place+1
+// A code must wait for the cursor that the last one of its class has moved. So scatter and gather work from both ends at
+// once, which gives the processor two chains to follow.
+func scatter(sorted []byte, starts, ends cursors, classes, codes []byte) {
+	codes = codes[:len(classes)]
+	for i, j := 0, len(classes)-1; i <= j; i, j = i+1, j-1 {
+		a, b := classes[i]%numClasses, classes[j]%numClasses
+		first, last := starts[a], ends[b]-1
+		sorted[first], sorted[last], starts[a], ends[b] = codes[i], codes[j], first+1, last
 	}
 }
 
-func gather(sorted []byte, at cursors, classes, codes []byte) {
+func gather(sorted []byte, starts, ends cursors, classes, codes []byte) {
 	codes = codes[:len(classes)]
-	for i, k := range classes {
-		place := at[k%numClasses]
-		codes[i], at[k%numClasses] = sorted[place], place+1
+	for i, j := 0, len(classes)-1; i <= j; i, j = i+1, j-1 {
+		a, b := classes[i]%numClasses, classes[j]%numClasses
+		first, last := starts[a], ends[b]-1
+		codes[i], codes[j], starts[a], ends[b] = sorted[first], sorted[last], first+1, last
 	}
 }
 

@@ -4,6 +4,7 @@ package patch
 
 import (
 	"math/bits"
+	"slices"
 
 	"golang.org/x/sys/cpu"
 )
@@ -20,23 +21,23 @@ func vectorKernels() []kernels {
 		add16:      movesThenRest(2, add16AVX2, add16),
 		classes8:   classesThenRest(1, classes8AVX2, classes8),
 		classes16:  classesThenRest(2, classes16AVX2, classes16),
-		count:      count, scatter: scatter, gather: gather,
-		sift: siftAVX2, unsift: unsiftAVX2, halve: halve, double: double,
+		count:      countAVX2, scatter: scatter, gather: gather,
+		sift: siftAVX2, unsift: unsiftAVX2, halve: halveAVX2, double: doubleAVX2,
 	}
 	if !cpu.X86.HasAVX512BW || !cpu.X86.HasAVX512VBMI2 {
 		return []kernels{avx2}
 	}
 	avx512 := avx2
 	avx512.name, avx512.sift, avx512.unsift = "AVX-512", siftAVX512, unsiftAVX512
-	avx512.scatter = func(sorted []byte, at cursors, classes, codes []byte) {
+	avx512.scatter = func(sorted []byte, at, ends cursors, classes, codes []byte) {
 		n := wholeGroups(classes)
 		scatterAVX512(sorted, &at, classes[:n], codes[:n])
-		scatter(sorted, at, classes[n:], codes[n:])
+		scatter(sorted, at, ends, classes[n:], codes[n:])
 	}
-	avx512.gather = func(sorted []byte, at cursors, classes, codes []byte) {
+	avx512.gather = func(sorted []byte, at, ends cursors, classes, codes []byte) {
 		n := wholeGroups(classes)
 		gatherAVX512(sorted, &at, classes[:n], codes[:n])
-		gather(sorted, at, classes[n:], codes[n:])
+		gather(sorted, at, ends, classes[n:], codes[n:])
 	}
 	return []kernels{avx512, avx2}
 }
@@ -59,6 +60,28 @@ func classesThenRest(width int, vector, rest func(classes, base []byte, shift ui
 		rest(classes[n:], base[n*width:], shift)
 	}
 }
+
+func countAVX2(classes []byte) cursors {
+	const step = 15 * 32
+	n := len(classes) / step * step
+	counts := count(classes[n:])
+	for tile := range slices.Chunk(classes[:n], 32*step) {
+		for k := 0; k < numClasses; k += 2 {
+			first, second := countPairAVX2(tile, (*[numClasses]byte)(pairMarks[numClasses-k:]))
+			counts[k] += uint32(first)
+			counts[k+1] += uint32(second)
+		}
+	}
+	return counts
+}
+
+var pairMarks = [2 * numClasses]byte{numClasses: 0x01, numClasses + 1: 0x10}
+
+// countPairAVX2 counts the classes that marks turns into 0x01 and 0x10. It adds up 15 vectors at a time, which cannot
+// overflow half a byte.
+//
+//go:noescape
+func countPairAVX2(classes []byte, marks *[numClasses]byte) (first, second int)
 
 // For each byte of a bitmap, these have the shuffle that packs the marked ones of eight bytes together, and the shuffle
 // that spreads them out again among zeros.
@@ -92,6 +115,12 @@ func classes8AVX2(classes, base []byte, shift uint)
 
 //go:noescape
 func classes16AVX2(classes, base []byte, shift uint)
+
+//go:noescape
+func halveAVX2(values, bitmap []byte)
+
+//go:noescape
+func doubleAVX2(values, bitmap []byte)
 
 //go:noescape
 func siftAVX2(stream, bitmap []byte)

@@ -37,7 +37,7 @@ func (c *coder) putMoves(dst []byte, f form, n int, base, data []byte) []byte {
 	}
 	starts, ends := c.classify(f, n, base)
 	for p := range numPlanes(width) {
-		c.scatter(c.sorted, starts, c.classes, codes[p*n:][:n])
+		c.scatter(c.sorted, starts, ends, c.classes, codes[p*n:][:n])
 		for k := range numClasses {
 			dst = c.put(dst, c.sorted[starts[k]:ends[k]], signed, 0)
 		}
@@ -59,7 +59,7 @@ func (c *coder) getMoves(r *fields.Reader, f form, n int, base, data []byte) {
 			for k := range numClasses {
 				c.get(r, c.sorted[starts[k]:ends[k]], signed, 0)
 			}
-			c.gather(c.sorted, starts, c.classes, codes[p*n:][:n])
+			c.gather(c.sorted, starts, ends, c.classes, codes[p*n:][:n])
 		}
 	}
 	if r.Failed {
