@@ -1,7 +1,6 @@
 package patch
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/klauspost/compress/huff0"
@@ -11,7 +10,10 @@ import (
 
 // huffman codes a stream in pieces, each as Zstandard codes its literals. A piece is one byte if all of its bytes are
 // equal, and is itself if it does not shrink.
-type huffman struct{ encoder, decoder huff0.Scratch }
+type huffman struct {
+	encoder huffmanEncoder
+	decoder huff0.Scratch
+}
 
 const (
 	pieceLen = 192 << 10
@@ -21,26 +23,12 @@ const (
 
 func (h *huffman) putHuffman(dst, stream []byte) []byte {
 	for piece := range slices.Chunk(stream, pieceLen) {
-		piece = h.shrink(piece)
+		if len(piece) >= 12 { // For a shorter one, a table would take more than it saves.
+			piece = h.encoder.shrink(piece)
+		}
 		dst = append(fields.Append(dst, len(piece)), piece...)
 	}
 	return dst
-}
-
-func (h *huffman) shrink(piece []byte) []byte {
-	h.encoder.Reuse = huff0.ReusePolicyNone
-	compress := huff0.Compress4X
-	if len(piece) < 12 { // A table would take more than it saves.
-		return piece
-	} else if len(piece) < interleavedLen {
-		compress = huff0.Compress1X
-	}
-	if coded, _, err := compress(piece, &h.encoder); err == nil && len(coded) < len(piece) {
-		return coded
-	} else if errors.Is(err, huff0.ErrUseRLE) {
-		return piece[:1]
-	}
-	return piece
 }
 
 func (h *huffman) getHuffman(r *fields.Reader, stream []byte) {

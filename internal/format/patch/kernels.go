@@ -10,8 +10,8 @@ import (
 // assembly give the same results.
 type kernels struct {
 	name string
-	// These write the code of each element, and apply it. add16 leaves the elements whose code is far arbitrary.
-	subtract8, add8, subtract16, add16 func(codes, base, data []byte)
+	// These write the codes of each element, and apply it. add16 leaves the elements whose code is far arbitrary.
+	subtract8, add8, subtract16, add16, subtract32, add32 func(codes, base, data []byte)
 	// These write the four bits of each element that start at bit shift.
 	classes8, classes16 func(classes, base []byte, shift uint)
 	count               func(classes []byte) cursors
@@ -31,7 +31,7 @@ type kernels struct {
 
 // available lists the sets of kernels that this processor runs, the fastest first.
 var available = append(vectorKernels(), kernels{
-	"Go", subtract8, add8, subtract16, add16, classes8, classes16, count, scatter, gather, sift, unsift, halve, double,
+	"Go", subtract8, add8, subtract16, add16, subtract32, add32, classes8, classes16, count, scatter, gather, sift, unsift, halve, double,
 })
 
 // Constants for treating a word as eight bytes.
@@ -103,17 +103,16 @@ func add16(codes, base, data []byte) {
 	}
 }
 
-func subtract32(p [4][]byte, base, data []byte) {
-	for i := range p[0] {
-		w := codes32(le.Uint32(base[4*i:4*i+4]), le.Uint32(data[4*i:4*i+4]))
-		p[0][i], p[1][i], p[2][i], p[3][i] = byte(w), byte(w>>8), byte(w>>16), byte(w>>24)
+func subtract32(codes, base, data []byte) {
+	for i := 0; i < len(codes); i += 4 {
+		le.PutUint32(codes[i:i+4], codes32(le.Uint32(base[i:i+4]), le.Uint32(data[i:i+4])))
 	}
 }
 
-func add32(p [4][]byte, base, data []byte) {
-	for i := range p[0] {
-		w := uint32(unfold(uint64(p[0][i]) | uint64(p[1][i])<<8 | uint64(p[2][i])<<16 | uint64(p[3][i])<<24))
-		le.PutUint32(data[4*i:4*i+4], rank32(rank32(le.Uint32(base[4*i:4*i+4]))+(w^0x80808080)-0x80808080))
+func add32(codes, base, data []byte) {
+	for i := 0; i < len(codes); i += 4 {
+		digits := uint32(unfold(uint64(le.Uint32(codes[i : i+4]))))
+		le.PutUint32(data[i:i+4], rank32(rank32(le.Uint32(base[i:i+4]))+(digits^0x80808080)-0x80808080))
 	}
 }
 

@@ -19,6 +19,8 @@ func vectorKernels() []kernels {
 		add8:       movesThenRest(1, add8AVX2, add8),
 		subtract16: movesThenRest(2, subtract16AVX2, subtract16),
 		add16:      movesThenRest(2, add16AVX2, add16),
+		subtract32: movesThenRest(1, subtract32AVX2, subtract32),
+		add32:      movesThenRest(1, add32AVX2, add32),
 		classes8:   classesThenRest(1, classes8AVX2, classes8),
 		classes16:  classesThenRest(2, classes16AVX2, classes16),
 		count:      countAVX2, scatter: scatter, gather: gather,
@@ -109,6 +111,12 @@ func subtract16AVX2(codes, base, data []byte)
 
 //go:noescape
 func add16AVX2(codes, base, data []byte)
+
+//go:noescape
+func subtract32AVX2(codes, base, data []byte)
+
+//go:noescape
+func add32AVX2(codes, base, data []byte)
 
 //go:noescape
 func classes8AVX2(classes, base []byte, shift uint)

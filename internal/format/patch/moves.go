@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"granary/internal/format/fields"
+	"granary/internal/format/xet"
 )
 
 // This file codes elements against their base. An element's code says how many representable values it lies above or
@@ -29,11 +30,13 @@ func (c *coder) putMoves(dst []byte, f form, n int, base, data []byte) []byte {
 		case 2:
 			c.subtract16(codes[i:j], base, data)
 		case 4:
-			subtract32(planesOf(codes, i, j), base, data)
+			c.subtract32(c.resize(&c.sorted, 4*n)[4*i:4*j], base, data)
 		}
 	})
 	if f.kind() == Bytes {
 		return c.put(dst, codes, signed, 0)
+	} else if width == 4 {
+		xet.Group(codes, c.sorted)
 	}
 	starts, ends := c.classify(f, n, base)
 	for p := range numPlanes(width) {
@@ -64,6 +67,8 @@ func (c *coder) getMoves(r *fields.Reader, f form, n int, base, data []byte) {
 	}
 	if r.Failed {
 		return // The codes are left over from another call.
+	} else if width == 4 {
+		xet.Ungroup(c.resize(&c.sorted, 4*n), codes)
 	}
 	c.eachRun(f, func(r run, i, j int) {
 		switch base, data := base[r.from:r.to], data[r.from:r.to]; width {
@@ -72,7 +77,7 @@ func (c *coder) getMoves(r *fields.Reader, f form, n int, base, data []byte) {
 		case 2:
 			c.add16(codes[i:j], base, data)
 		case 4:
-			add32(planesOf(codes, i, j), base, data)
+			c.add32(c.sorted[4*i:4*j], base, data)
 		}
 	})
 	if width == 2 {
@@ -86,14 +91,6 @@ func numPlanes(width int) int {
 		return 4
 	}
 	return 1
-}
-
-// planesOf returns the elements [i, j) of each of the four planes that codes consists of.
-func planesOf(codes []byte, i, j int) (planes [4][]byte) {
-	for p := range planes {
-		planes[p] = codes[p*len(codes)/4:][i:j]
-	}
-	return planes
 }
 
 // classify finds the class of each of the n elements, and makes room in c.sorted for each class's stream. The offsets

@@ -206,8 +206,8 @@ func benchmarkCode(b *testing.B, k Kind, base, data []byte) {
 				blocks = c.encode(blocks, Request{{Len: end - at, Kind: k}}, base[at:end], data[at:end])
 			}
 		}, func() { must.Do(c.decode(out, base, blocks)) }} {
+			pass()
 			b.Run(fmt.Sprint(c.name, "/", []string{"encode", "decode"}[i]), func(b *testing.B) {
-				pass()
 				start := cpuTime()
 				for b.Loop() {
 					pass()
