@@ -13,11 +13,12 @@ const maxCodeLen = 11
 // huffmanEncoder writes what huff0 reads. huff0's own encoder took most of the time of a block, which has dozens of
 // short streams. journal/patch-coder.md has the figures.
 type huffmanEncoder struct {
-	counts  [256]uint32
-	lengths [256]uint8
-	codes   [256]uint16
-	weights fse.Scratch
-	out     [256 + pieceLen*maxCodeLen/8]byte
+	counts   [256]uint32
+	lengths  [256]uint8
+	codes    [256]uint16
+	ofLength [maxCodeLen + 1]uint16 // how many codes have each length
+	weights  fse.Scratch
+	out      [256 + pieceLen*maxCodeLen/8]byte
 }
 
 // shrink returns the stored form of a piece, which lasts until the next call.
@@ -125,7 +126,8 @@ func (e *huffmanEncoder) chooseLengths() (longest int) {
 	for i := root - 1; i >= firstInner; i-- {
 		depths[i] = depths[parents[i]] + 1
 	}
-	var ofLength [maxCodeLen + 1]int
+	ofLength := &e.ofLength
+	clear(ofLength[:])
 	excess := -1 << maxCodeLen
 	for _, parent := range parents[:n] {
 		length := min(depths[parent]+1, maxCodeLen)
@@ -154,16 +156,15 @@ func (e *huffmanEncoder) chooseLengths() (longest int) {
 // assignCodes numbers the codes from the longest to the shortest, and by symbol within one length.
 func (e *huffmanEncoder) assignCodes(longest int) {
 	var next [16]uint16
-	for _, length := range &e.lengths {
-		next[length%16]++
-	}
 	var first uint16
 	for length := longest; length > 0; length-- {
-		next[length], first = first, (first+next[length])/2
+		next[length], first = first, (first+e.ofLength[length])/2
 	}
 	for symbol, length := range &e.lengths {
-		e.codes[symbol] = next[length%16]
-		next[length%16]++
+		if length > 0 {
+			e.codes[symbol] = next[length%16]
+			next[length%16]++
+		}
 	}
 }
 

@@ -123,6 +123,9 @@ func betterAlone(k Kind, base, data []byte) bool {
 		from := i * len(data) / places &^ 3
 		to := min(from+sliceLen, len(data))
 		share += movesShare(k, base[from:to], data[from:to]) / places
+		if share < 0.3/places { // That settles it, and each further place would be a miss in the cache.
+			return false
+		}
 	}
 	return share > kinds[k].aloneShare
 }
