@@ -1,4 +1,4 @@
-// Package checkpoint makes seeded bf16 safetensors checkpoints and later
+// Package checkpoint makes seeded safetensors checkpoints and later
 // versions of them. A checkpoint is only a description: any range of any file
 // is computed on demand, so its size is not limited by disk or memory, and
 // machines that share a seed share the bytes.
@@ -29,10 +29,14 @@ const (
 	Trained   Change = "trained"    // 5%, as in five steps of fine-tuning
 	Tuned     Change = "tuned"      // 22%, as in a hundred
 	Dense     Change = "dense"      // 72%, as in pre-training
+
+	// State is for a checkpoint in FP32. As with an optimizer's two moments, half of the tensors keep nothing of their
+	// values, and the others keep a few bits.
+	State Change = "state"
 )
 
 // Changes lists the kinds of change.
-var Changes = []Change{Tensors, Rows, Layout, Everything, Fork, SmallStep, Step, Trained, Tuned, Dense}
+var Changes = []Change{Tensors, Rows, Layout, Everything, Fork, SmallStep, Step, Trained, Tuned, Dense, State}
 
 const (
 	maxTensor = 8 << 20 // mean tensor size, where files are large enough for 20 of them
@@ -54,6 +58,7 @@ type Checkpoint struct {
 
 type tensor struct {
 	name         string
+	dtype        Dtype
 	rows, rowLen int64
 	key          uint64
 	walk         walk             // since the weights were drawn
@@ -62,7 +67,7 @@ type tensor struct {
 
 func (t *tensor) size() int64 { return t.rows * t.rowLen }
 
-// New returns a first version of about size bytes in the given number of files.
+// New returns a first version of about size bytes of bf16 in the given number of files.
 func New(seed uint64, size int64, files int) *Checkpoint {
 	return NewRepeating(seed, size, files, files)
 }
@@ -80,7 +85,7 @@ func NewRepeating(seed uint64, size int64, files, distinct int) *Checkpoint {
 	for i := range drawn {
 		for left := max(perFile/rowLen, 1); left > 0; {
 			rows := min(left, mean/rowLen/2+rng.Int64N(mean/rowLen+1))
-			drawn[i] = append(drawn[i], tensor{rows: rows, rowLen: rowLen, key: rng.Uint64()})
+			drawn[i] = append(drawn[i], tensor{dtype: BF16, rows: rows, rowLen: rowLen, key: rng.Uint64()})
 			left -= rows
 		}
 	}
@@ -114,10 +119,13 @@ func (c *Checkpoint) Next(change Change) *Checkpoint {
 	}
 	n := len(c.tensors)
 	switch change {
-	case SmallStep, Step, Trained, Tuned, Dense:
+	case SmallStep, Step, Trained, Tuned, Dense, State:
 		for i, old := range c.tensors {
 			t := *old
 			t.walk = t.walk.after(trainings[change])
+			if change == State && i%2 == 0 {
+				t.key, t.walk, t.edits = rng.Uint64(), walk{}, nil
+			}
 			next.tensors[i] = &t
 			next.Changed += t.size()
 		}

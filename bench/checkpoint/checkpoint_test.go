@@ -64,14 +64,17 @@ func TestChangedCountsTheBytesThatDiffer(t *testing.T) {
 
 func TestAnyRangeMatchesTheStream(t *testing.T) {
 	rng := rand.New(rand.NewPCG(2, 0))
-	for _, size := range []int64{1, 100, 5000, 3 << 20} {
-		f := New(2, size, 2).Next(Trained).Next(Tensors).Next(Rows).Next(Layout).Files[1]
-		whole := content(t, New(2, size, 2).Next(Trained).Next(Tensors).Next(Rows).Next(Layout).Files[1])
+	for _, c := range []struct {
+		size  int64
+		dtype Dtype
+	}{{1, BF16}, {100, BF16}, {5000, BF16}, {3 << 20, BF16}, {5000, FP8}, {5000, FP32}} {
+		f := New(2, c.size, 2).In(c.dtype).Next(Trained).Next(Tensors).Next(Rows).Next(Layout).Files[1]
+		whole := content(t, New(2, c.size, 2).In(c.dtype).Next(Trained).Next(Tensors).Next(Rows).Next(Layout).Files[1])
 		for range 200 {
 			at := rng.IntN(len(whole))
 			p := make([]byte, rng.IntN(min(len(whole)-at, 50_000)+1))
 			if _, err := f.ReadAt(p, int64(at)); err != nil || !bytes.Equal(p, whole[at:at+len(p)]) {
-				t.Fatalf("size %d: %d bytes at %d differ: %v", size, len(p), at, err)
+				t.Fatalf("size %d: %d bytes at %d differ: %v", c.size, len(p), at, err)
 			}
 		}
 	}

@@ -29,7 +29,7 @@ func newFile(name, metadata string, tensors []*tensor) *File {
 	h := fmt.Appendf(make([]byte, 8), `{"__metadata__":{%s}`, metadata)
 	var at int64
 	for _, t := range tensors {
-		h = fmt.Appendf(h, `,%q:{"dtype":"BF16","shape":[%d,%d],"data_offsets":[%d,%d]}`, t.name, t.rows, t.rowLen/2, at, at+t.size())
+		h = fmt.Appendf(h, `,%q:{"dtype":%q,"shape":[%d,%d],"data_offsets":[%d,%d]}`, t.name, t.dtype, t.rows, t.rowLen/widths[t.dtype], at, at+t.size())
 		at += t.size()
 		f.ends = append(f.ends, at)
 	}
@@ -72,7 +72,7 @@ func (f *File) ReadAt(p []byte, off int64) (n int, err error) {
 			key = t.key
 		}
 		m := min(len(p)-n, int(t.rowLen-at%t.rowLen))
-		fill(p[n:n+m], key, t.walk.legs, at)
+		fillAs(t.dtype, p[n:n+m], key, t.walk.legs, at)
 		n += m
 	}
 	return n, nil

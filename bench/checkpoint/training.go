@@ -19,6 +19,7 @@ var trainings = map[Change]training{
 	Trained:   {5, 1.62e-5},
 	Tuned:     {legSteps, 3.6e-5},
 	Dense:     {legSteps, 3.5e-4},
+	State:     {1, 0.1},
 }
 
 // walk is how far the weights of a tensor have moved.

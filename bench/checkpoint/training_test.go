@@ -14,7 +14,7 @@ func compare(t *testing.T, old, next *Checkpoint) (changed, patched float64) {
 			changed += 2
 		}
 	}
-	wire := patch.Encode(nil, patch.Request{{Len: len(data), Kind: patch.BFloat16, Base: old.Files[0].SHA256()}}, base, data)
+	wire := patch.Encode(nil, patch.Request{{Len: len(data), Kind: patch.KindOf(string(old.tensors[0].dtype)), Base: old.Files[0].SHA256()}}, base, data)
 	return changed / float64(len(data)), float64(len(wire)) / float64(len(data))
 }
 
@@ -38,6 +38,20 @@ func TestTrainingGivesThePatchesOfARealModel(t *testing.T) {
 		near := func(got, want float64) bool { return got > 0.85*want && got < 1.15*want }
 		if !near(changed, want.changed) || !near(patched, want.patch) || !near(mean, want.meanOfNine) {
 			t.Errorf("%s: want %+v", change, want)
+		}
+	}
+}
+
+// The figures are from the same model: its weights rounded to fp8, its master weights, and the mean of both moments.
+func TestOtherDtypesGiveThePatchesOfARealModel(t *testing.T) {
+	for _, c := range []struct {
+		dtype  Dtype
+		change Change
+		want   float64
+	}{{FP8, Tuned, 0.023}, {FP32, Trained, 0.40}, {FP32, State, 0.78}} {
+		first := New(6, 2<<20, 1).In(c.dtype).Next(c.change)
+		if _, got := compare(t, first, first.Next(c.change)); got < 0.85*c.want || got > 1.15*c.want {
+			t.Errorf("%s in %s takes %.4f, want %.4f", c.change, c.dtype, got, c.want)
 		}
 	}
 }

@@ -47,10 +47,16 @@ func fill(p []byte, key uint64, legs []float32, at int64) {
 	copy(p, edge[:])
 }
 
-// fourTrained returns four weights as bf16. Each walks in fp32, at a random speed of its own on each leg.
+// fourTrained returns four weights as bf16.
 func (q *distribution) fourTrained(x uint64, legs []float32) uint64 {
+	a, b, c, d := q.fourExact(x, legs)
+	return uint64(bf16(a)) | uint64(bf16(b))<<16 | uint64(bf16(c))<<32 | uint64(bf16(d))<<48
+}
+
+// fourExact returns four weights. Each walks at a random speed of its own on each leg.
+func (q *distribution) fourExact(x uint64, legs []float32) (a, b, c, d float32) {
 	start := random(x)
-	a, b, c, d := q.exact[uint16(start)], q.exact[uint16(start>>16)], q.exact[uint16(start>>32)], q.exact[start>>48]
+	a, b, c, d = q.exact[uint16(start)], q.exact[uint16(start>>16)], q.exact[uint16(start>>32)], q.exact[start>>48]
 	for i, length := range legs {
 		r := random(start + uint64(i+1)*golden)
 		// The conversions keep the compiler from fusing the two operations, which only some processors would do.
@@ -59,7 +65,7 @@ func (q *distribution) fourTrained(x uint64, legs []float32) uint64 {
 		c += float32(length * q.exact[uint16(r>>32)])
 		d += float32(length * q.exact[r>>48])
 	}
-	return uint64(bf16(a)) | uint64(bf16(b))<<16 | uint64(bf16(c))<<32 | uint64(bf16(d))<<48
+	return a, b, c, d
 }
 
 func random(x uint64) uint64 {
