@@ -197,4 +197,6 @@ const (
 const (
 	// NoResultDependsOnTheBuild finds the host in a node's address without package url, and sorts found backups stably.
 	NoResultDependsOnTheBuild = V6
+	// BundlesMayBePatched lets a bundle be stored as a patch, and records when each is first used: see storage/patched.go.
+	BundlesMayBePatched = V6
 )

@@ -39,6 +39,11 @@ type Meta struct {
 	UniqueBytes  int64 // bundles' size as uploaded, or as compacted
 	LogicalBytes int64 // size of the committed files, counting each once in each repository
 
+	// Patched bundles are left out of the counters of bundles above, which count their packs.
+	Patched      int64 `cbor:",omitzero" since:"6"`
+	PatchedBytes int64 `cbor:",omitzero" since:"6"` // their size as they are served
+	PatchBytes   int64 `cbor:",omitzero" since:"6"` // the size of their patches, which is part of UniqueBytes
+
 	// DeadBytes is the part of UniqueBytes that no file wanted after the last cleanup pass.
 	DeadBytes int64 `cbor:",omitzero" since:"2"`
 

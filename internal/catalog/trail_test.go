@@ -30,7 +30,7 @@ var unaudited = map[string][]string{
 	"it moves, checks or repairs pieces, and changes no file": {
 		"OpenAttempts", "CloseAttempts", "RecordPieces", "MarkPieces", "RestorePieces", "RecordListing", "JudgeShards", "NoteAudit",
 		"AdoptPieces", "InheritGenerations", "NodesDoubted", "NodesVerified", "NodesSearched", "KeepUnexplained", "NoteSilences",
-		"OpenTrials", "AdvanceTrial", "NoteFullHosts", "NoteAgendas", "NoteBackupDamage"},
+		"OpenTrials", "AdvanceTrial", "NoteFullHosts", "NoteAgendas", "NoteBackupDamage", "RecordPack", "MarkForsaken"},
 	"it is the hub's own bookkeeping": {
 		"RaiseVersion", "PromiseTerms", "DescribeFile", "SkipIDs", "BeginBackup", "FinishBackup", "AbandonBackup", "AdoptBackups", "AdoptLateBackups"},
 }

@@ -31,10 +31,13 @@ func leftOutWhenZero(field reflect.StructField) bool {
 	return len(Marshal(reflect.Zero(alone).Interface())) == 1
 }
 
-// describe adds a line for each value that a type encodes, with the version that brought it.
-func describe(t *testing.T, lines map[string]Version, path string, typ reflect.Type, added Version) {
+// describe adds a line for each value that a type encodes, with the version that brought it. outer has the
+// structs that the value lies in.
+func describe(t *testing.T, lines map[string]Version, path string, typ reflect.Type, added Version, outer ...reflect.Type) {
 	kind := typ.Kind()
 	switch {
+	case slices.Contains(outer, typ):
+		lines[path+" recursive"] = added
 	case typ == reflect.TypeFor[time.Time]():
 		lines[path+" time"] = added
 	case typ.Implements(reflect.TypeFor[encoding.BinaryMarshaler]()):
@@ -65,16 +68,16 @@ func describe(t *testing.T, lines map[string]Version, path string, typ reflect.T
 			if since(field) == 0 && strings.Contains(options, "omit") {
 				inner += "?"
 			}
-			describe(t, lines, inner, field.Type, max(added, since(field)))
+			describe(t, lines, inner, field.Type, max(added, since(field)), append(outer, typ)...)
 		}
 	case kind == reflect.Array && typ.Elem().Kind() == reflect.Uint8:
 		lines[fmt.Sprintf("%s [%d]byte", path, typ.Len())] = added
 	case kind == reflect.Slice || kind == reflect.Array:
-		describe(t, lines, path+"[]", typ.Elem(), added)
+		describe(t, lines, path+"[]", typ.Elem(), added, outer...)
 	case kind == reflect.Map:
-		describe(t, lines, path+"["+typ.Key().Kind().String()+"]", typ.Elem(), added)
+		describe(t, lines, path+"["+typ.Key().Kind().String()+"]", typ.Elem(), added, outer...)
 	case kind == reflect.Pointer:
-		describe(t, lines, path, typ.Elem(), added)
+		describe(t, lines, path, typ.Elem(), added, outer...)
 	default:
 		lines[path+" "+kind.String()] = added
 	}

@@ -13,7 +13,8 @@ import (
 // Every other one needs the cluster's key.
 var permits = map[rpc.Role][]string{
 	rpc.Stager: strings.Fields(`AddNodes ListNodes ListChanges GetMeta GetGenerations
-		OpenUpload OpenAttempts CloseAttempts RecordPieces RecordCompaction FilterCondemned`),
+		OpenUpload OpenAttempts CloseAttempts RecordPieces RecordCompaction FilterCondemned
+		RecordPack GetBundles DemandTopUps`),
 	rpc.Gateway: slices.Concat(forUsers, forOperators, strings.Fields(`
 		ListNodes ListChanges GetMeta
 		OpenUpload RecordUpload OpenAttempts CloseAttempts RecordPieces FilterCondemned GetBundles GetGenerations

@@ -35,6 +35,11 @@
 //   - An upload of the whole bundle replaces a compacted generation, and ends any retirement.
 //   - A file whose term list lies in bundles has its chunks in Recipe.Listed. Until that is filled in, it has them all.
 //
+// # Patched bundles
+//
+// A patched bundle counts as a recorded file that has chunks of its carriers, and storage.RecordPack keeps those just as RecordFiles
+// does. So the proof covers it. Compacting a patched bundle makes it plain, and may drop no chunk at all: see bases.go.
+//
 // Whatever is to be restorable must therefore keep its file's record, or else come back through RecordFiles.
 package compaction
 
@@ -49,6 +54,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
 )
 
 const (
@@ -74,6 +80,10 @@ type Due struct {
 type Plan struct {
 	Retire []storage.Unwanted
 	Due    []Due // the overdue first, and then by yield
+	// Forsaken has the changes to the bases that only patches want. Rebase has the patched bundles that should be recoded against
+	// other bases, before they are due to be made plain.
+	Forsaken []storage.ForsakenBase
+	Rebase   []bundle.Ref
 	// Forget has the users who may remember a bundle that is due, or will be soon, each with the epoch that they must leave.
 	Forget map[catalog.UserID]uint64
 	// DeadBytes is the part of the bundles that no file wants. The catalog does not know
@@ -83,39 +93,75 @@ type Plan struct {
 
 // MakePlan decides what a cleanup pass retires and compacts. It reads every file's record and every generation,
 // so v must be one snapshot, and have no budget.
-func MakePlan(ctx context.Context, v *catalog.View, now time.Time, grace time.Duration) (p Plan, _ error) {
-	gap := storage.LastGap(v).To
-	p.Forget = map[catalog.UserID]uint64{}
-	err := eachPartlyUsed(ctx, v, mostRuns(v.Meta().Bundles), func(ref bundle.Ref, wanted, recorded bundle.ChunkSet) {
-		state := storage.ChunksOf(v, ref.Hash)
-		stored := bundle.Chunks(0, ref.Chunks()).Minus(state.Dropped)
-		dead, retired := stored.Minus(wanted), state.Retired
-		p.DeadBytes += int64(ref.BodyLen) * int64(dead.Len()) / int64(max(stored.Len(), 1))
-		if !stored.Meets(wanted) || !storage.IsReferenced(v, ref.Hash) {
-			return // cleanup deletes it whole
-		}
-		drop, age := retired.Chunks.Minus(recorded), v.Age(retired.Since, now)
-		due := Due{storage.Compaction{Hash: ref.Hash, Gen: ref.Gen, Drop: drop, Retirement: retired.ID, Gap: gap},
-			ref, float64(drop.Len()) / float64(stored.Len()), age >= overdueGraces*grace}
-		wait := grace
-		if due.Yield < worthwhile {
-			wait *= overdueGraces
-		}
-		if len(drop) > 0 && storage.IsTimeToForget(age, wait) {
-			maps.Insert(p.Forget, storage.WhoRemembers(v, ref.Gen, now))
-		}
-		switch {
-		case len(drop) > 0 && age >= wait:
-			p.Due = append(p.Due, due)
-			if len(p.Due) == 2*mostPerPass {
-				p.keepBest()
-			}
-		case !bytes.Equal(dead, retired.Chunks) && len(p.Retire) < mostPerPass:
-			p.Retire = append(p.Retire, storage.Unwanted{Hash: ref.Hash, Gen: ref.Gen, Chunks: dead})
-		}
-	})
+func MakePlan(ctx context.Context, v *catalog.View, now time.Time, grace time.Duration) (Plan, error) {
+	p := planner{Plan: Plan{Forget: map[catalog.UserID]uint64{}}, v: v, now: now, grace: grace, gap: storage.LastGap(v).To,
+		vacating: map[xet.Hash]vacating{}}
+	err := eachPartlyUsed(ctx, v, mostRuns(v.Meta()), p.planBundle)
+	if err == nil {
+		err = p.planDependants(ctx)
+	}
 	p.keepBest()
-	return p, err
+	return p.Plan, err
+}
+
+// planner is a Plan that is being made.
+type planner struct {
+	Plan
+	v        *catalog.View
+	now      time.Time
+	grace    time.Duration
+	gap      uint64
+	vacating map[xet.Hash]vacating
+}
+
+func (p *planner) planBundle(ref bundle.Ref, u usage) {
+	state := storage.ChunksOf(p.v, ref.Hash)
+	stored := bundle.Chunks(0, ref.Chunks()).Minus(state.Dropped)
+	dead, retired := stored.Minus(u.wanted), state.Retired
+	drop := retired.Chunks.Minus(u.recorded)
+	var forsakenFor time.Duration
+	if len(u.leanedOn)+len(drop) > 0 {
+		forsakenFor = p.planBase(ref, dead, drop, u)
+	}
+	if patchOf(p.v, ref.Hash) == nil { // a patch is counted in its pack
+		p.DeadBytes += int64(ref.BodyLen) * int64(stored.Minus(u.live).Len()) / int64(max(stored.Len(), 1))
+	}
+	if !storage.IsReferenced(p.v, ref.Hash) {
+		return // cleanup deletes it whole
+	}
+	age := max(p.v.Age(retired.Since, p.now), forsakenFor)
+	due := Due{storage.Compaction{Hash: ref.Hash, Gen: ref.Gen, Drop: drop, Retirement: retired.ID, Gap: p.gap},
+		ref, float64(drop.Len()) / float64(stored.Len()), age >= overdueGraces*p.grace}
+	// A carrier of which nothing is to stay is deleted whole too, once its dependants have gone. That takes up to two
+	// graces, for which chunks that were retired earlier cannot wait.
+	stays, wait := stored.Meets(u.wanted), p.grace
+	if due.Yield < worthwhile || !stays {
+		wait *= overdueGraces
+	}
+	if len(drop) > 0 && storage.IsTimeToForget(age, wait) {
+		maps.Insert(p.Forget, storage.WhoRemembers(p.v, ref.Gen, p.now))
+	}
+	switch {
+	case len(drop) > 0 && age >= wait:
+		p.addDue(due)
+	case stays && !bytes.Equal(dead, retired.Chunks) && len(p.Retire) < mostPerPass:
+		p.Retire = append(p.Retire, storage.Unwanted{Hash: ref.Hash, Gen: ref.Gen, Chunks: dead})
+	}
+}
+
+// patchOf is storage.PatchOf, and reads nothing in a hub that has no patches.
+func patchOf(v *catalog.View, hash xet.Hash) *storage.Patch {
+	if v.Meta().Patched == 0 {
+		return nil
+	}
+	return storage.PatchOf(v, hash)
+}
+
+func (p *Plan) addDue(due Due) {
+	p.Due = append(p.Due, due)
+	if len(p.Due) == 2*mostPerPass {
+		p.keepBest()
+	}
 }
 
 func (p *Plan) keepBest() {

@@ -31,6 +31,7 @@ type Freed struct {
 //
 // A bundle that only one holder uses counts in full. Of a shared bundle, a holder frees the chunks that no other holder
 // has. The catalog does not know chunks' sizes, so each is taken to have the mean size of its bundle's.
+// Whoever has a patched bundle has what that needs of its carriers.
 func Freeable(ctx context.Context, v *catalog.View, holderOf func(catalog.RepoID, catalog.SHA256) uint32, holders map[uint32]Holder) (Freed, error) {
 	freed := Freed{map[uint32]int64{}, map[uint32]int64{}}
 	ownerOf := func(holder uint32) uint32 { return holders[holder].Owner }
@@ -38,13 +39,50 @@ func Freeable(ctx context.Context, v *catalog.View, holderOf func(catalog.RepoID
 		addFreed(to, v, ref, runs, itself)
 		addFreed(to, v, ref, runs, ownerOf)
 	}
-	err := eachGeneration(ctx, storage.CurrentRefs(v), mostRuns(v.Meta().Bundles), files.CommittedRecipes(v, holderOf), func(ref bundle.Ref, runs []run) {
+	parts := storedParts(v, files.CommittedRecipes(v, holderOf), func(holder uint32, repo catalog.RepoID) bool {
+		other := holders[holderOf(repo, catalog.SHA256{})]
+		return other.Public || other.Owner == ownerOf(holder)
+	})
+	err := eachGeneration(ctx, storage.CurrentRefs(v), mostRuns(v.Meta()), parts, func(ref bundle.Ref, runs []run) {
+		known := revealUnseen(runs)
 		add(freed.Exact, ref, runs)
-		for seen := range seenByOwners(ref.Chunks(), runs, holders) {
+		for seen := range seenByOwners(ref.Chunks(), runs[:known], holders) {
 			add(freed.Discreet, ref, seen)
 		}
 	})
 	return freed, err
+}
+
+// unseen is added to the holder of a carrier's chunks if that holder must not learn of the patch.
+const unseen = 1 << 31
+
+// storedParts yields the files' parts of plain bundles. For a patched bundle it yields the parts of its carriers.
+func storedParts(v *catalog.View, recipes iter.Seq2[files.Recipe, uint32], canRead func(holder uint32, _ catalog.RepoID) bool) iter.Seq[part] {
+	return func(yield func(part) bool) {
+		yieldStored := func(p part) bool {
+			patch := patchOf(v, p.bundle)
+			if patch == nil {
+				return yield(p)
+			}
+			if !patch.VisibleTo(func(repo catalog.RepoID) bool { return canRead(p.holder, repo) }) {
+				p.holder += unseen
+			}
+			return !slices.ContainsFunc(patch.Carriers, func(c storage.Carrier) bool { return !yield(part{c.Hash, c.Chunks, p.holder}) })
+		}
+		for recipe, holder := range recipes {
+			if !yieldParts(recipe, holder, yieldStored) {
+				return
+			}
+		}
+	}
+}
+
+// revealUnseen gives the sorted runs their true holders, in place, and returns how many, from the first, had those already.
+func revealUnseen(runs []run) (known int) {
+	for known = len(runs); known > 0 && runs[known-1].holder >= unseen; known-- {
+		runs[known-1].holder -= unseen
+	}
+	return known
 }
 
 // seenByOwners yields, for each owner of some of a bundle's runs, those runs and what other owners have in public. The latter
@@ -112,25 +150,36 @@ func FreeableFiles(ctx context.Context, v *catalog.View, going []File, hidden fu
 		}
 	}
 	freed := map[uint32]int64{}
-	err := eachGeneration(ctx, generations, mostRuns(v.Meta().Bundles), recipes, func(ref bundle.Ref, runs []run) { addFreed(freed, v, ref, runs, itself) })
+	parts := storedParts(v, recipes, func(_ uint32, repo catalog.RepoID) bool { return !hidden(repo) })
+	err := eachGeneration(ctx, generations, mostRuns(v.Meta()), parts, func(ref bundle.Ref, runs []run) { addFreed(freed, v, ref, runs, itself) })
 	return freed[leaving], err
 }
 
-// bundlesOf returns the generations of the files' bundles, and a test for those bundles. If they are very many, it returns all.
+// bundlesOf returns the plain generations on which the files rest, and a test for the bundles that rest on those. If they are
+// very many, it returns all.
 func bundlesOf(v *catalog.View, some []File) (iter.Seq[bundle.Ref], func(xet.Hash) bool) {
 	theirs := map[xet.Hash]bool{}
 	var generations []bundle.Ref
 	for _, f := range some {
 		for _, hash := range files.BundlesOf(v, f.Repo, f.SHA256) {
-			if !theirs[hash] {
-				theirs[hash], generations = true, append(generations, storage.CurrentGeneration(v, hash).Ref)
+			if theirs[hash] {
+				continue
 			}
+			for _, g := range storage.Carriers(v, hash) {
+				if !theirs[g.Ref.Hash] {
+					theirs[g.Ref.Hash], generations = true, append(generations, g.Ref)
+				}
+			}
+			theirs[hash] = true
 		}
 		if len(theirs) > mostSingledOut {
 			return storage.CurrentRefs(v), func(xet.Hash) bool { return true }
 		}
 	}
-	return slices.Values(generations), func(hash xet.Hash) bool { return theirs[hash] }
+	return slices.Values(generations), func(hash xet.Hash) bool {
+		patch := patchOf(v, hash)
+		return theirs[hash] || patch != nil && slices.ContainsFunc(patch.Carriers, func(c storage.Carrier) bool { return theirs[c.Hash] })
+	}
 }
 
 func itself(holder uint32) uint32 { return holder }

@@ -18,9 +18,9 @@ import (
 // which is a third of what the leader's index of shards takes. If there are more runs, the catalog is read several times, each
 // time for one window of bundles. The limit grows with the catalog because otherwise the number of windows would, and the time
 // would grow with the square of its size.
-func mostRuns(bundles int64) int { return max(1<<24, int(bundles)*3/2) }
+func mostRuns(m *catalog.Meta) int { return max(1<<24, int(m.Bundles+m.Patched)*3/2) }
 
-// run is chunks [from, to) of a bundle, which some recorded file has.
+// run is chunks [from, to) of a bundle, which some recorded file or patch has.
 type run struct {
 	bundle   uint64 // the start of its hash; a collision only keeps more chunks
 	from, to uint16
@@ -37,43 +37,100 @@ type window struct {
 
 func (w *window) covers(bundle uint64) bool { return w.first <= bundle && bundle <= w.last }
 
-// labelledRecipes yields recipes, each with the number of its holder (see Freeable). It may be run several times.
-type labelledRecipes = iter.Seq2[files.Recipe, uint32]
+// part is some chunks of a bundle, and a number for who has them.
+type part struct {
+	bundle xet.Hash
+	chunks bundle.ChunkSet
+	holder uint32
+}
 
-// eachPartlyUsed visits each current generation that has a chunk which no wanted file uses. It gives visit the chunks that
-// wanted files use, and those that any recorded file uses. The argument most bounds the runs that are in memory at once.
-func eachPartlyUsed(ctx context.Context, v *catalog.View, most int, visit func(ref bundle.Ref, wanted, recorded bundle.ChunkSet)) error {
-	const staying, leaving = 0, 1
-	recipes := func(yield func(files.Recipe, uint32) bool) {
+// yieldParts yields a file's part of each of its bundles, and reports whether to go on.
+func yieldParts(recipe files.Recipe, holder uint32, yield func(part) bool) bool {
+	for i, chunks := range recipe.Chunks() {
+		if !yield(part{recipe.Bundles[i], chunks, holder}) {
+			return false
+		}
+	}
+	return true
+}
+
+// These are the holders that a plan tells apart.
+const (
+	staying        uint32 = iota // a wanted file, or the patch of a wanted bundle
+	leaving                      // a file or patch that is recorded, and not wanted
+	purgedFile                   // a leaving file that a user has purged
+	patchToReplace               // the patch of a wanted bundle that is to be compacted, or must leave a base
+	baseOfWanted                 // a wanted bundle that leans on the chunks
+	baseOfUnwanted               // any other bundle that does
+)
+
+// usage says which of a bundle's chunks are used in each way.
+type usage struct {
+	wanted   bundle.ChunkSet // are to stay
+	live     bundle.ChunkSet // are needed to read some wanted file, though some may be on their way out
+	recorded bundle.ChunkSet // must not be dropped, since some file or patch has them
+	leanedOn bundle.ChunkSet // are the base of some patch
+	purged   bundle.ChunkSet
+}
+
+func usageOf(runs []run) (u usage) {
+	for _, r := range runs {
+		from, to := int(r.from), int(r.to)
+		u.recorded.Add(from, to)
+		switch r.holder {
+		case staying:
+			u.wanted.Add(from, to)
+		case purgedFile:
+			u.purged.Add(from, to)
+		case baseOfWanted, baseOfUnwanted:
+			u.leanedOn.Add(from, to)
+		}
+		if r.holder == staying || r.holder == patchToReplace || r.holder == baseOfWanted {
+			u.live.Add(from, to)
+		}
+	}
+	return u
+}
+
+// eachPartlyUsed visits each current generation, plain or patched, that has a chunk which is not wanted.
+// The argument most bounds the runs that are in memory at once.
+func eachPartlyUsed(ctx context.Context, v *catalog.View, most int, visit func(bundle.Ref, usage)) error {
+	parts := func(yield func(part) bool) {
 		for recipe, wanted := range files.Recorded(v) {
-			holder := uint32(leaving)
+			holder := leaving
 			if wanted {
 				holder = staying
 			}
-			if !yield(recipe, holder) {
+			if !yieldParts(recipe, holder, yield) {
 				return
 			}
 		}
+		patchParts(v)(yield)
 	}
-	return eachGeneration(ctx, storage.CurrentRefs(v), most, recipes, func(ref bundle.Ref, runs []run) {
-		if len(runs) == 0 || runs[0].holder != staying || runs[0].from > 0 || int(runs[0].to) < ref.Chunks() {
-			var wanted, recorded bundle.ChunkSet
-			for _, r := range runs {
-				recorded.Add(int(r.from), int(r.to))
-				if r.holder == staying {
-					wanted.Add(int(r.from), int(r.to))
-				}
+	generations := func(yield func(bundle.Ref) bool) {
+		for g := range storage.PatchedGenerations(v) {
+			if !yield(g.Ref) {
+				return
 			}
-			visit(ref, wanted, recorded)
+		}
+		storage.CurrentRefs(v)(yield)
+	}
+	return eachGeneration(ctx, generations, most, parts, func(ref bundle.Ref, runs []run) {
+		if len(runs) == 0 || runs[0].holder != staying || runs[0].from > 0 || int(runs[0].to) < ref.Chunks() || isBase(runs) {
+			visit(ref, usageOf(runs))
 		}
 	})
 }
 
-// eachGeneration visits each of the generations with the runs that the recipes have of its bundle, sorted by
-// holder and then by position.
-func eachGeneration(ctx context.Context, generations iter.Seq[bundle.Ref], most int, recipes labelledRecipes, visit func(bundle.Ref, []run)) error {
+// isBase reports whether some of a bundle's sorted runs are leaned on. A base is visited even if it is wanted whole, since it may be
+// marked as forsaken from before an undo.
+func isBase(runs []run) bool { return runs[len(runs)-1].holder >= baseOfWanted }
+
+// eachGeneration visits each of the generations with the runs of its bundle, sorted by
+// holder and then by position. It may read the parts several times.
+func eachGeneration(ctx context.Context, generations iter.Seq[bundle.Ref], most int, parts iter.Seq[part], visit func(bundle.Ref, []run)) error {
 	for w := (window{}); ; w.first = w.last + 1 {
-		if err := w.fill(ctx, recipes, most); err != nil {
+		if err := w.fill(ctx, parts, most); err != nil {
 			return err
 		}
 		for ref := range generations {
@@ -92,25 +149,23 @@ func eachGeneration(ctx context.Context, generations iter.Seq[bundle.Ref], most 
 	}
 }
 
-// fill reads every recipe, and makes the window as wide as its memory allows.
-func (w *window) fill(ctx context.Context, recipes labelledRecipes, most int) error {
+// fill reads every part, and makes the window as wide as its memory allows.
+func (w *window) fill(ctx context.Context, parts iter.Seq[part], most int) error {
 	w.last, w.runs = math.MaxUint64, w.runs[:0]
-	for recipe, holder := range recipes {
+	for p := range parts {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		for i, chunks := range recipe.Chunks() {
-			r := run{bundle: shortHash(recipe.Bundles[i]), holder: holder}
-			if !w.covers(r.bundle) {
-				continue
-			}
-			for from, to := range chunks.Runs() {
-				r.from, r.to = uint16(from), uint16(to)
-				w.runs = append(w.runs, r)
-			}
-			if len(w.runs) >= most {
-				w.shrinkTo(most * 3 / 4)
-			}
+		r := run{bundle: shortHash(p.bundle), holder: p.holder}
+		if !w.covers(r.bundle) {
+			continue
+		}
+		for from, to := range p.chunks.Runs() {
+			r.from, r.to = uint16(from), uint16(to)
+			w.runs = append(w.runs, r)
+		}
+		if len(w.runs) >= most {
+			w.shrinkTo(most * 3 / 4)
 		}
 	}
 	w.merge()

@@ -90,6 +90,19 @@ func Recorded(v *catalog.View) iter.Seq2[Recipe, bool] {
 	}
 }
 
+// GivenUp yields the recipes of the files that were committed, are only recorded now, and pass a test.
+func GivenUp(v *catalog.View, test func(catalog.RepoID, catalog.SHA256) bool) iter.Seq[Recipe] {
+	return func(yield func(Recipe) bool) {
+		for k := range idleFiles.Raw().Scan(v, nil, nil) {
+			if row, _ := fileRows.Get(v, k); row.Purged != 0 && test(splitFileKey(k)) {
+				if recipe, _ := recipes.Get(v, k); !yield(recipe) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // CommittedRecipes yields the recipe of every committed file, with the number that label gives the file.
 func CommittedRecipes(v *catalog.View, label func(catalog.RepoID, catalog.SHA256) uint32) iter.Seq2[Recipe, uint32] {
 	return func(yield func(Recipe, uint32) bool) {

@@ -133,7 +133,12 @@ func Purge(tx *catalog.Tx, repo catalog.RepoID, sum catalog.SHA256) (freed int64
 	storage.RefBundles(tx, recipe.Bundles, -1)
 	for _, hash := range recipe.Bundles {
 		if storage.IdleBundles.Has(tx.View, hash[:]) {
-			freed += int64(storage.CurrentGeneration(tx.View, hash).Ref.BodyLen)
+			switch g := storage.CurrentGeneration(tx.View, hash); {
+			case g.Patch == nil:
+				freed += int64(g.Ref.BodyLen)
+			case g.Patch.Pack().Repo == repo: // the size of another's patch would tell of its base
+				freed += int64(g.Patch.Len)
+			}
 		}
 	}
 	tx.Meta().LogicalBytes -= row.Size

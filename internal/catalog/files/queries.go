@@ -104,7 +104,8 @@ func (q KnownFiles) Run(v *catalog.View) ([]catalog.SHA256, error) {
 	return out, nil
 }
 
-// WeakBundles lists the bundles of these files for which a commit would be refused as NotDurable. One may be listed twice.
+// WeakBundles lists the bundles of these files for which a commit would be refused as NotDurable. For a patched one
+// it lists the weak carriers. A bundle may be listed twice.
 type WeakBundles struct {
 	Repo    catalog.RepoID
 	SHA256s []catalog.SHA256
@@ -126,8 +127,10 @@ func (q WeakBundles) Run(v *catalog.View) (weak []storage.Bundle, _ error) {
 				continue
 			}
 			seen[hash] = sent
-			if b := storage.BundleByHash(v, hash); b.Ref.Gen != 0 && b.Standing() < Uploaded.needs(v, sent) {
-				weak = append(weak, b)
+			for _, b := range storage.BundleByHash(v, hash).Plain() {
+				if b.Ref.Gen != 0 && b.Standing() < Uploaded.needs(v, sent) {
+					weak = append(weak, b)
+				}
 			}
 		}
 	}

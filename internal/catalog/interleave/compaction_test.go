@@ -32,7 +32,12 @@ func (w *world) plan() compaction.Plan {
 	return plan
 }
 
-func (w *world) retire(plan compaction.Plan) { must(w, storage.RetireChunks{Bundles: plan.Retire}) }
+func (w *world) retire(plan compaction.Plan) {
+	must(w, storage.RetireChunks{Bundles: plan.Retire})
+	if len(plan.Forsaken) > 0 {
+		must(w, storage.MarkForsaken{Bases: plan.Forsaken})
+	}
+}
 
 // rewrite does a stager's work up to the swap, with up to limit shards.
 func (w *world) rewrite(d compaction.Due, limit int) storage.RecordCompaction {
@@ -247,7 +252,7 @@ func TestAPoorYieldWaitsButNotForEver(t *testing.T) {
 // The worst case is a neighbour's compaction just before the purged file is forgotten, which starts its wait again.
 func TestAPurgedChunkLeavesTheHostsWithinFourGracesAndFourPasses(t *testing.T) {
 	t.Parallel()
-	const chunks, day = 10, grace/7 - time.Second // so a grace just misses the seventh pass
+	const chunks, day = 10, passEvery
 	const promised = 4*grace + 4*day
 	db, longest := newCatalog(t), time.Duration(0)
 	for seed := range uint64(40) {
@@ -354,6 +359,8 @@ func (s *simulation) compact(pause func()) {
 		pause()
 		err := s.swap(swap)
 		s.note("swap "+string(catalog.CodeOf(err)), true)
+		s.note("made plain", err == nil && s.codedFrom[d.Gen] != nil)
+		s.note("carrier compacted", err == nil && storage.BaseOf(s.view, d.Hash).Dependants > 0)
 		s.note("compacted again", err == nil && len(s.dropped[d.Gen]) > 0)
 	}
 }

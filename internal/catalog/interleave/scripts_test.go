@@ -9,6 +9,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/storage"
+	"granary/internal/format/xet"
 )
 
 func script(t *testing.T) *world { return scriptAt(t, catalog.Latest) }
@@ -31,8 +32,13 @@ func atEachVersionFrom(t *testing.T, first catalog.Version, test func(*testing.T
 
 func (w *world) has(letter rune, copies, shards int) {
 	w.t.Helper()
-	g, want := w.generation(letter), storage.Health{Copies: copies, Shards: shards}
-	w.expect(w.onDisk(g) == want && storage.HealthOf(w.view, g) == want, "bundle %c has %+v and counts %+v, want %+v", letter, w.onDisk(g), storage.HealthOf(w.view, g), want)
+	w.bundleHas(hashOf(letter), copies, shards)
+}
+
+func (w *world) bundleHas(hash xet.Hash, copies, shards int) {
+	w.t.Helper()
+	g, want := storage.CurrentGeneration(w.view, hash), storage.Health{Copies: copies, Shards: shards}
+	w.expect(w.onDisk(g) == want && storage.HealthOf(w.view, g) == want, "bundle %c has %+v and counts %+v, want %+v", hash[0], w.onDisk(g), storage.HealthOf(w.view, g), want)
 }
 
 func (w *world) holds(pieces int) {

@@ -211,7 +211,11 @@ func (s *simulation) later(orders []location) {
 
 // job places, repairs, drains or stages again.
 func (s *simulation) job(pause func()) {
-	o := s.open(s.generation(pick(s, []rune(letters))).Ref.Gen)
+	s.jobFor(s.generation(pick(s, []rune(letters))).Ref.Gen, pause)
+}
+
+func (s *simulation) jobFor(gen uint64, pause func()) {
+	o := s.open(gen)
 	pause()
 	g := o.Generation
 	if !s.onDisk(g).Readable() {
@@ -360,13 +364,12 @@ func (s *simulation) settle() {
 	}
 	s.collect()
 	s.collect()
+	s.outlastPatches()
 	kept := 0
-	for _, letter := range letters {
-		if gen := s.generation(letter).Ref.Gen; gen != 0 {
-			s.mend(gen)
-			s.has(letter, 0, 30)
-			kept++
-		}
+	for _, ref := range slices.Collect(storage.CurrentRefs(s.view)) {
+		s.mend(ref.Gen)
+		s.bundleHas(ref.Hash, 0, 30)
+		kept++
 	}
 	s.sweepStrays()
 	s.holds(30 * kept)
@@ -376,6 +379,7 @@ func (s *simulation) settle() {
 	}
 	s.collect()
 	s.collect()
+	s.outlastPatches()
 	s.holds(0)
 	m := s.view.Meta()
 	s.expect(m.Bundles == 0 && m.LogicalBytes == 0, "an empty hub counts %+v", m)

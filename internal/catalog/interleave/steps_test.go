@@ -78,8 +78,10 @@ func (w *world) add(i int, f file, size int64, safe func(storage.Health) bool) e
 	if err == nil {
 		w.saved[i][f] = true
 		for _, letter := range f.letters() {
-			h := storage.HealthOf(w.view, w.generation(letter))
-			w.expect(safe(h), "file %q was committed on %+v", f, h)
+			for _, g := range w.restsOn(w.generation(letter).Ref) {
+				h := storage.HealthOf(w.view, g)
+				w.expect(safe(h), "file %q was committed on %+v", f, h)
+			}
 		}
 	}
 	return err

@@ -74,7 +74,8 @@ type world struct {
 	now      time.Time
 	guessing bool // now is only a guess
 	trace    []any
-	luck     uint64 // is part of each entry's id, so worlds that differ in it draw different numbers
+	down     []nodeID // the nodes that the leader finds down, in order
+	luck     uint64   // is part of each entry's id, so worlds that differ in it draw different numbers
 
 	version catalog.Version
 	// counted holds the pieces that counted before the last command, each with the disk that the catalog then knew.
@@ -90,6 +91,10 @@ type world struct {
 	condemned map[location]bool // every piece that the catalog has ever said may go
 
 	dropped map[uint64]bundle.ChunkSet // by generation: what was really left out of it
+
+	packs     int                          // how many have been made
+	codedFrom map[uint64][]storage.Carrier // by patched generation: the chunks that it was really coded from
+	backedUp  map[uint64][]uint64          // by backup: the plain generations that it needs
 }
 
 // newCatalog returns a store with an account and the nodes, from which many worlds can start.
@@ -119,7 +124,7 @@ func newCatalog(t *testing.T) *pebble.DB {
 
 func newWorld(t *testing.T, db *pebble.DB, version catalog.Version) *world {
 	w := &world{t: t, version: version, batch: db.NewIndexedBatch(), now: time.Unix(1e9, 0), condemned: map[location]bool{},
-		dropped: map[uint64]bundle.ChunkSet{}}
+		dropped: map[uint64]bundle.ChunkSet{}, codedFrom: map[uint64][]storage.Carrier{}, backedUp: map[uint64][]uint64{}}
 	w.view = catalog.NewView(w.batch)
 	if version > catalog.V1 {
 		must(w, catalog.RaiseVersion{To: version})
@@ -154,14 +159,14 @@ func (w *world) expect(ok bool, format string, args ...any) {
 // do applies one command as a log entry.
 func do[R any](w *world, cmd catalog.Command[R]) (R, error) {
 	step := w.view.Meta().LastCommand
-	e := catalog.Entry{Request: catalog.NewRequest(cmd), After: step, Time: w.now, TimeGuessed: w.guessing}
+	e := catalog.Entry{Request: catalog.NewRequest(cmd), After: step, Time: w.now, TimeGuessed: w.guessing, Down: w.down}
 	binary.BigEndian.PutUint64(e.ID[:], step)
 	binary.BigEndian.PutUint64(e.ID[8:], w.luck)
 	w.trace = append(w.trace, cmd)
 	var reply catalog.Reply
 	err := catalog.Unmarshal(catalog.Machine{}.Apply(w.batch, 0, catalog.Marshal(e)), &reply)
 	w.expect(err == nil, "%v", err)
-	w.view = catalog.NewView(w.batch)
+	w.view = catalog.NewView(w.batch).Knowing(w.down)
 	w.checkStep(cmd)
 	return catalog.Result[R](reply)
 }
@@ -183,8 +188,7 @@ func (w *world) deleteRepo(i int) {
 }
 
 func (w *world) generation(letter rune) storage.Generation {
-	g, _ := storage.GenerationByID(w.view, storage.BundleByHash(w.view, hashOf(letter)).Ref.Gen)
-	return g
+	return storage.CurrentGeneration(w.view, hashOf(letter))
 }
 
 // put writes a piece to a node's disk.
@@ -339,12 +343,17 @@ func (w *world) check() {
 		"the counters say %+v, but the rows %+v", m, sum)
 
 	w.checkChunks()
+	if w.packs > 0 {
+		w.checkPatches()
+	}
 	for i, fileList := range w.saved {
 		for f := range fileList {
 			found, err := files.GetFile{Repo: w.repos[i], SHA256: f.sum()}.Run(w.view)
 			w.expect(err == nil, "saved file %q is gone: %v", f, err)
 			for _, ref := range found.Refs {
-				w.expect(w.onDisk(gens[ref.Gen]).Readable(), "saved file %q cannot be rebuilt: generation %d has %+v", f, ref.Gen, w.onDisk(gens[ref.Gen]))
+				for _, g := range w.restsOn(ref) {
+					w.expect(w.onDisk(g).Readable(), "saved file %q cannot be rebuilt: generation %d has %+v", f, g.Ref.Gen, w.onDisk(g))
+				}
 			}
 		}
 	}

@@ -2,7 +2,7 @@
 // bundles, the pieces of each, and which backups the hosts keep.
 //
 // A bundle's hash stands for one Generation, which lists its staged copies and its
-// shards. Three rules keep them safe, and each is explained in one place:
+// shards, or else is a patch that other bundles carry (patched.go). Three rules keep them safe, and each is explained in one place:
 //
 //   - Node.Counts says which pieces add to a bundle's durability.
 //   - Attempt says when a piece may be deleted.
@@ -13,15 +13,43 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
+	"math"
 )
 
 // bundleRow ties a hash to its current generation.
 type bundleRow struct {
 	Gen    uint64 `cbor:"1,keyasint"`
-	Refs   int64  `cbor:"2,keyasint"`           // committed or prepared files that use it
+	Refs   int64  `cbor:"2,keyasint"`           // committed or prepared files that use it, and patched bundles that it carries
 	Single bool   `cbor:"3,keyasint,omitempty"` // it has one chunk
 
 	Chunks ChunkState `cbor:"4,keyasint,omitzero" since:"2"`
+
+	Patched bool      `cbor:"5,keyasint,omitzero" since:"6"` // Gen is in the table of patched generations
+	Pack    bool      `cbor:"6,keyasint,omitzero" since:"6"` // it has patches, and no file may name it
+	Base    BaseState `cbor:"7,keyasint,omitzero" since:"6"`
+	// FirstUse is notYet until the bundle gets a reference, and then at most what Meta.LastID was. It tells which backups
+	// cannot have seen the bundle in use.
+	FirstUse uint64 `cbor:"8,keyasint,omitzero" since:"6"`
+}
+
+const notYet = math.MaxUint64
+
+// generation reads the bundle's current generation, which is the zero Generation for the zero row.
+func (b bundleRow) generation(v *catalog.View) Generation {
+	if b.Patched {
+		return PatchedByID(v, b.Gen)
+	}
+	g, _ := GenerationByID(v, b.Gen)
+	return g
+}
+
+// putNewBundle stores the row of a hash that had none. The caller goes on to give it a generation.
+func putNewBundle(tx *catalog.Tx, hash xet.Hash, b bundleRow) {
+	if tx.Has(catalog.BundlesMayBePatched) {
+		b.FirstUse = notYet
+	}
+	IdleBundles.Put(tx, hash[:], Idle{})
+	bundles.Put(tx, hash[:], b)
 }
 
 // NotDurable refuses a step that would rest on too few pieces. The step can succeed once the
@@ -49,13 +77,23 @@ func CurrentGeneration(v *catalog.View, hash xet.Hash) Generation {
 // CurrentWithDropped also returns the chunks that compaction has taken out of that generation.
 func CurrentWithDropped(v *catalog.View, hash xet.Hash) (Generation, bundle.ChunkSet) {
 	b, _ := bundles.Get(v, hash[:])
-	g, _ := GenerationByID(v, b.Gen)
-	return g, b.Chunks.Dropped
+	return b.generation(v), b.Chunks.Dropped
 }
 
-// IsReferenced reports whether a committed file, or one whose commit is prepared, uses the bundle.
+// IsReferenced reports whether a committed file, or one whose commit is prepared, uses the bundle,
+// or a patched bundle does.
 func IsReferenced(v *catalog.View, hash xet.Hash) bool {
 	b, _ := bundles.Get(v, hash[:])
+	return b.Refs > 0
+}
+
+// IsWanted reports whether the bundle is referenced, or is a new one whose commit may still come.
+func IsWanted(v *catalog.View, hash xet.Hash) bool {
+	b, _ := bundles.Get(v, hash[:])
+	if b.FirstUse == notYet {
+		idle, _ := IdleBundles.Get(v, hash[:])
+		return !idle.IsRetired()
+	}
 	return b.Refs > 0
 }
 
@@ -70,10 +108,11 @@ func UploadedSingle(v *catalog.View, hash xet.Hash, user catalog.UserID) bool {
 	return singleUploaders.Has(v, catalog.Key(hash[:]).U64(uint64(user)))
 }
 
-// KeepBundle reports whether the bundle is stored and still has these chunks. If cleanup
+// KeepBundle reports whether the bundle is stored, is no pack, and still has these chunks. If cleanup
 // has retired the bundle or the chunks, that is undone, since a file is about to use them.
 func KeepBundle(tx *catalog.Tx, hash xet.Hash, chunks bundle.ChunkSet) bool {
 	b, ok := bundles.Get(tx.View, hash[:])
+	ok = ok && !b.Pack
 	if ok && b.Refs == 0 {
 		reviveBundle(tx, hash)
 	}
@@ -98,7 +137,9 @@ func RefBundles(tx *catalog.Tx, hashes []xet.Hash, delta int64) {
 		if b.Refs == 0 {
 			reviveBundle(tx, hash)
 			IdleBundles.Delete(tx, hash[:])
+			b.Base.Forsaken = Forsaken{} // no cleanup pass would lift that from a bundle without dependants
 		}
+		b.FirstUse = min(b.FirstUse, tx.Meta().LastID)
 		b.Refs += delta
 		if b.Refs == 0 {
 			IdleBundles.Put(tx, hash[:], Idle{})
@@ -124,7 +165,11 @@ func PrefetchGenerations(tx *catalog.Tx, hashes []xet.Hash) {
 	tx.Expect(2 * len(hashes))
 	keys := make([][]byte, len(hashes))
 	for i, hash := range hashes {
-		keys[i] = generations.RowKey(catalog.IDKey(bundles.Peek(tx, hash[:]).Gen))
+		if b := bundles.Peek(tx, hash[:]); b.Patched {
+			keys[i] = patched.RowKey(catalog.IDKey(b.Gen))
+		} else {
+			keys[i] = generations.RowKey(catalog.IDKey(b.Gen))
+		}
 	}
 	tx.Prefetch(keys)
 }

@@ -83,7 +83,8 @@ func (c RetireChunks) Apply(tx *catalog.Tx) (struct{}, error) {
 }
 
 // Compaction is a decision to drop chunks. It was made from one state of the catalog, in
-// which they were all retired and no recorded file had any of them.
+// which they were all retired and no recorded file had any of them. The new generation is always plain, so
+// a Compaction that drops nothing is the way back for a patched bundle.
 type Compaction struct {
 	Hash       xet.Hash
 	Gen        uint64
@@ -95,6 +96,9 @@ type Compaction struct {
 // StillValid reports whether the chunks have stayed retired since the decision, which proves that no file has any of them.
 func (c Compaction) StillValid(v *catalog.View) bool {
 	b, _ := bundles.Get(v, c.Hash[:])
+	if b.Patched && b.Gen == c.Gen && len(c.Drop) == 0 {
+		return true
+	}
 	retired := b.Chunks.Retired
 	return c.Gap == LastGap(v).To && b.Gen == c.Gen && retired.ID != 0 && retired.ID == c.Retirement && len(c.Drop.Minus(retired.Chunks)) == 0
 }
@@ -130,7 +134,16 @@ func (c RecordCompaction) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 		return none, catalog.Refuse(NotDurable, "the compacted bundle %s has fewer than %d shards", hash, Shards)
 	}
 	old := CurrentGeneration(tx.View, hash)
-	b.Chunks = ChunkState{Dropped: c.Dropped}
+	// Chunks that are waiting for a patch to be replaced stay retired, so that their time does not start again.
+	waiting := b.Chunks.Retired
+	waiting.Chunks = waiting.Chunks.Minus(c.Dropped)
+	if len(waiting.Chunks) == 0 || !b.Patched && b.Base.Dependants == 0 {
+		waiting = Retirement{}
+	}
+	if len(b.Base.Forsaken.Chunks.Minus(c.Dropped)) == 0 {
+		b.Base.Forsaken = Forsaken{}
+	}
+	b.Chunks = ChunkState{Retired: waiting, Dropped: c.Dropped}
 	bundles.Put(tx, hash[:], b)
 	replaceGeneration(tx, old, fresh)
 	return none, nil

@@ -89,6 +89,11 @@ type Generation struct {
 	Shards Pieces      `cbor:"4,keyasint"`                    // empty, or 30 slots by index, on different hosts
 	Placed bool        `cbor:"5,keyasint"`                    // it has had all 30 at once
 	Held   []HeldShard `cbor:"6,keyasint,omitzero" since:"2"` // only if it is placed
+
+	// Patch is set if the generation is a patched one, which has no key and no pieces.
+	Patch *Patch `cbor:"7,keyasint,omitzero" since:"6"`
+	// CarrierRefs has the current generation of each of Patch.Carriers. Only GetGenerations sets it.
+	CarrierRefs []bundle.Ref `cbor:"8,keyasint,omitzero" since:"6"`
 }
 
 // Location names one piece on one node.
@@ -208,13 +213,13 @@ func init() {
 	catalog.RegisterQuery(catalog.V2, "FilterGone", FilterGone{})
 }
 
-// GenerationByID reads one generation. Once it is gone it never returns.
+// GenerationByID reads one plain generation. Once it is gone it never returns.
 func GenerationByID(v *catalog.View, gen uint64) (Generation, bool) {
 	g, ok := generations.Get(v, catalog.IDKey(gen))
 	return Generation(g), ok
 }
 
-// Generations yields the generations from the given one up.
+// Generations yields the plain generations from the given one up.
 func Generations(v *catalog.View, from uint64) iter.Seq[Generation] {
 	return func(yield func(Generation) bool) {
 		for _, g := range generations.Scan(v, nil, catalog.IDKey(from)) {
@@ -225,7 +230,7 @@ func Generations(v *catalog.View, from uint64) iter.Seq[Generation] {
 	}
 }
 
-// CurrentRefs yields the Ref of every generation that is not superseded.
+// CurrentRefs yields the Ref of every plain generation that is not superseded.
 func CurrentRefs(v *catalog.View) iter.Seq[bundle.Ref] {
 	return func(yield func(bundle.Ref) bool) {
 		// Both tables are in order. Looking each generation up would take longer than all the rest.
@@ -282,6 +287,7 @@ func changeGeneration(tx *catalog.Tx, old, now Generation) (condemned []Location
 		p.Missing = p.Missing || p.Wrong
 	}
 	noteGenerationChange(tx, old, now)
+	forgetCarriers(tx.View)
 	tally(tx, old, -1)
 	tally(tx, now, +1)
 	k := catalog.IDKey(max(old.Ref.Gen, now.Ref.Gen))
@@ -329,7 +335,16 @@ type GetGenerations struct{ Gens []uint64 }
 func (q GetGenerations) Run(v *catalog.View) ([]Generation, error) {
 	out := make([]Generation, len(q.Gens))
 	for i, gen := range q.Gens {
-		out[i], _ = GenerationByID(v, gen)
+		g, plain := GenerationByID(v, gen)
+		if !plain {
+			g = PatchedByID(v, gen)
+		}
+		if g.Patch != nil {
+			for _, carrier := range Assess(v, g).Carriers {
+				g.CarrierRefs = append(g.CarrierRefs, carrier.Ref)
+			}
+		}
+		out[i] = g
 	}
 	return out, nil
 }
@@ -341,7 +356,7 @@ type FilterGone struct{ Gens []uint64 }
 // Run implements Query.
 func (q FilterGone) Run(v *catalog.View) (gone []uint64, _ error) {
 	for _, gen := range q.Gens {
-		if k := catalog.IDKey(gen); gen <= v.Meta().LastID && !generations.Has(v, k) && !attempts.Has(v, k) {
+		if k := catalog.IDKey(gen); gen <= v.Meta().LastID && !generations.Has(v, k) && !patched.Has(v, k) && !attempts.Has(v, k) {
 			gone = append(gone, gen)
 		}
 	}

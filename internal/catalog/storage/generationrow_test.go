@@ -13,11 +13,11 @@ import (
 )
 
 func TestGenerationRowKeepsEveryField(t *testing.T) {
-	if reflect.TypeFor[Generation]().NumField() != 6 || reflect.TypeFor[bundle.Ref]().NumField() != 6 {
+	if reflect.TypeFor[Generation]().NumField() != 8 || reflect.TypeFor[bundle.Ref]().NumField() != 6 { // two of the eight are only for patched generations
 		t.Fatal("a field was added: store it in generationRow")
 	}
 	same := func(gen uint64, hash, key [32]byte, body, table uint32, sum [16]byte, copies, shards Pieces, placed bool, held []HeldShard) bool {
-		in := Generation{bundle.Ref{Gen: gen, Hash: hash, BodyLen: body, TableLen: table, TableSum: sum}, key, copies, shards, placed, append([]HeldShard(nil), held...)}
+		in := Generation{bundle.Ref{Gen: gen, Hash: hash, BodyLen: body, TableLen: table, TableSum: sum}, key, copies, shards, placed, append([]HeldShard(nil), held...), nil, nil}
 		in.Copies, in.Shards = append(Pieces(nil), copies...), append(Pieces(nil), shards...)
 		var out generationRow
 		return catalog.Unmarshal(catalog.Marshal(generationRow(in)), &out) == nil && reflect.DeepEqual(Generation(out), in)

@@ -32,9 +32,14 @@ func DeleteBundle(tx *catalog.Tx, hash xet.Hash, lastUse uint64) (size int64, co
 		panic("catalog: referenced bundle " + hash.String() + " is marked idle")
 	}
 	g := CurrentGeneration(tx.View, hash)
-	if tx.Has(catalog.GenerationsStayForBackups) && ReadBackups(tx.View).need(g.Ref.Gen, lastUse) {
+	size = int64(g.Ref.BodyLen)
+	switch {
+	case g.Patch != nil:
+		dropPatched(tx, g)
+		size = 0 // its bytes are counted when they leave its pack
+	case tx.Has(catalog.GenerationsStayForBackups) && ReadBackups(tx.View).need(g.Ref.Gen, lastUse):
 		supersede(tx, g, supersession{LastUse: lastUse})
-	} else {
+	default:
 		condemned = dropGeneration(tx, g)
 	}
 	bundles.Delete(tx, hash[:])
@@ -43,5 +48,5 @@ func DeleteBundle(tx *catalog.Tx, hash xet.Hash, lastUse uint64) (size int64, co
 	for k := range singleUploaders.Scan(tx.View, hash[:], nil) {
 		singleUploaders.Delete(tx, k)
 	}
-	return int64(g.Ref.BodyLen), condemned
+	return size, condemned
 }

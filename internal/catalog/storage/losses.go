@@ -29,6 +29,7 @@ func (n Node) countsFrom() uint32 {
 
 // noteNodeChange counts a loss if some piece on the node may have stopped counting.
 func noteNodeChange(tx *catalog.Tx, old, now Node) {
+	forgetCarriers(tx.View)
 	if old.Role != Gateway && now.countsFrom() > old.countsFrom() {
 		countLoss(tx)
 	}

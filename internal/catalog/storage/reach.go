@@ -57,6 +57,8 @@ func AnyStagerDown(v *catalog.View) bool {
 // g has that standing, and readable if g has ToRead. A prepared commit stores its judgement in this form.
 func HealthForCommit(v *catalog.View, g Generation, needed Standing) Health {
 	switch b := Assess(v, g); {
+	case g.Patch != nil:
+		return HealthForCommit(v, CurrentGeneration(v, b.weakest().Ref.Hash), needed)
 	case needed == ToKeepSent:
 		return HealthInReach(v, g)
 	case b.Reach.OutOfReach:
@@ -123,13 +125,14 @@ type DemandTopUps struct{ Hashes []xet.Hash }
 // Apply implements Command.
 func (c DemandTopUps) Apply(tx *catalog.Tx) (struct{}, error) {
 	for _, hash := range c.Hashes {
-		old := CurrentGeneration(tx.View, hash)
-		if reach := Assess(tx.View, old).Reach; reach.Exposed && !reach.OutOfReach {
-			g := old.cloned()
-			for _, p := range g.Pieces() {
-				p.markAbsentIfDown(tx.View)
+		for _, old := range Carriers(tx.View, hash) {
+			if reach := Assess(tx.View, old).Reach; reach.Exposed && !reach.OutOfReach {
+				g := old.cloned()
+				for _, p := range g.Pieces() {
+					p.markAbsentIfDown(tx.View)
+				}
+				changeGeneration(tx, old, g)
 			}
-			changeGeneration(tx, old, g)
 		}
 	}
 	return struct{}{}, nil

@@ -3,9 +3,11 @@ package storage
 // This file has the one judgement of how safe a bundle's bytes are. Commands, queries and gateways all go by it.
 
 import (
+	"cmp"
 	"granary/internal/catalog"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
+	"slices"
 )
 
 // Standing says how safe a bundle's bytes are. A higher one is safer.
@@ -42,10 +44,25 @@ const (
 type Bundle struct {
 	Ref     bundle.Ref
 	Retired bool // cleanup is about to delete it, so it must stay out of dedup answers
-	// Health, Placed and Reach change without advancing any version: ignore them in a cached answer.
+	// Health, Placed, Reach and Base change without advancing any version: ignore them in a cached answer.
+	// A patched bundle has the Health and Reach of its weakest carrier, and is Placed once all its carriers are.
 	Health Health
 	Placed bool
 	Reach  Reach `cbor:",omitzero" since:"5"`
+
+	Carriers []Bundle `cbor:",omitzero" since:"6"` // nil unless it is patched; they are as Assess gives them
+	// PartlyRetired means that compaction is going to drop some of its chunks.
+	PartlyRetired bool      `cbor:",omitzero" since:"6"`
+	Pack          bool      `cbor:",omitzero" since:"6"`
+	Base          BaseState `cbor:",omitzero" since:"6"`
+}
+
+// Plain returns the bundles that must be topped up or staged again to make this one safer: its carriers, or else itself.
+func (b Bundle) Plain() []Bundle {
+	if b.Carriers != nil {
+		return b.Carriers
+	}
+	return []Bundle{b}
 }
 
 // Standing judges the bundle.
@@ -67,11 +84,44 @@ func (b Bundle) Standing() Standing {
 	return Safe
 }
 
-// Assess counts the pieces on which a generation's bytes rest. It leaves Retired unset.
+// Assess counts the pieces on which a generation's bytes rest. The other fields are left to BundleByHash.
 func Assess(v *catalog.View, g Generation) Bundle {
-	health := HealthOf(v, g)
-	return Bundle{Ref: g.Ref, Health: health, Placed: g.Placed, Reach: reachOf(v, g, health)}
+	if g.Patch == nil {
+		health := HealthOf(v, g)
+		return Bundle{Ref: g.Ref, Health: health, Placed: g.Placed, Reach: reachOf(v, g, health)}
+	}
+	b := Bundle{Ref: g.Ref, Placed: true}
+	for _, c := range g.Patch.Carriers {
+		carrier := assessCarrier(v, c.Hash)
+		b.Carriers, b.Placed = append(b.Carriers, carrier), b.Placed && carrier.Placed
+	}
+	weakest := b.weakest()
+	b.Health, b.Reach = weakest.Health, weakest.Reach
+	return b
 }
+
+func (b Bundle) weakest() Bundle {
+	return slices.MinFunc(b.Plain(), func(x, y Bundle) int { return cmp.Compare(x.Standing(), y.Standing()) })
+}
+
+// assessCarrier remembers its answers in the view. A file's bundles share their carriers, and reading
+// those again for each would take the largest files over a command's budget.
+func assessCarrier(v *catalog.View, hash xet.Hash) Bundle {
+	const mostRemembered = 1 << 14
+	known := catalog.Memo[xet.Hash, Bundle](v)
+	b, ok := known[hash]
+	if !ok {
+		if len(known) == mostRemembered {
+			clear(known)
+		}
+		b = Assess(v, CurrentGeneration(v, hash))
+		known[hash] = b
+	}
+	return b
+}
+
+// forgetCarriers must be called with every write to a node or a plain generation.
+func forgetCarriers(v *catalog.View) { clear(catalog.Memo[xet.Hash, Bundle](v)) }
 
 // StandingOf is the Standing of the bundle that has a hash.
 func StandingOf(v *catalog.View, hash xet.Hash) Standing {
@@ -90,8 +140,10 @@ func AllStand(v *catalog.View, hashes []xet.Hash, least Standing) bool {
 
 // BundleByHash looks a hash up.
 func BundleByHash(v *catalog.View, hash xet.Hash) Bundle {
-	b := Assess(v, CurrentGeneration(v, hash))
-	row, _ := IdleBundles.Get(v, hash[:])
-	b.Retired = row.IsRetired()
+	row, _ := bundles.Get(v, hash[:])
+	b := Assess(v, row.generation(v))
+	idle, _ := IdleBundles.Get(v, hash[:])
+	b.Retired, b.Pack, b.Base = idle.IsRetired(), row.Pack, row.Base
+	b.PartlyRetired = row.Chunks.Retired.ID != 0 && v.Has(catalog.BundlesMayBePatched)
 	return b
 }

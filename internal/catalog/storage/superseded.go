@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 )
 
@@ -28,10 +29,14 @@ var superseded = catalog.NewTable[supersession](0x37).AddedIn(catalog.V2).Follow
 func IsSuperseded(v *catalog.View, gen uint64) bool { return superseded.Has(v, catalog.IDKey(gen)) }
 
 // replaceGeneration makes fresh the generation of its hash in place of old, which may be the zero Generation.
-// It returns the pieces that this condemns, and there are none from version 2 on.
+// It returns the pieces that this condemns.
 func replaceGeneration(tx *catalog.Tx, old, fresh Generation) (condemned []Location) {
 	switch {
 	case old.Ref.Gen == 0:
+	case old.Patch != nil:
+		dropPatched(tx, old)
+	case fresh.Patch != nil && !old.Placed && !backupsMayUse(tx.View, old.Ref):
+		condemned = dropGeneration(tx, old) // so that the hosts are never sent the plain bytes
 	case tx.Has(catalog.GenerationsStayForBackups):
 		supersede(tx, old, supersession{tx.Meta().LastID, tx.Now})
 	default:
@@ -39,11 +44,23 @@ func replaceGeneration(tx *catalog.Tx, old, fresh Generation) (condemned []Locat
 	}
 	hash := fresh.Ref.Hash
 	b, _ := bundles.Get(tx.View, hash[:])
-	b.Gen = fresh.Ref.Gen
+	b.Gen, b.Patched = fresh.Ref.Gen, fresh.Patch != nil
 	bundles.Put(tx, hash[:], b)
-	changeGeneration(tx, Generation{}, fresh)
+	if b.Patched {
+		putPatched(tx, fresh)
+	} else {
+		changeGeneration(tx, Generation{}, fresh)
+	}
 	moveSenders(tx, old.Ref.Gen, fresh.Ref.Gen)
 	return condemned
+}
+
+// backupsMayUse reports whether some backup may have a bundle's current generation, from a time when the bundle had been referenced.
+func backupsMayUse(v *catalog.View, current bundle.Ref) bool {
+	b, _ := bundles.Get(v, current.Hash[:])
+	kept := ReadBackups(v)
+	byLostCommands := kept.need(current.Gen, 0) // of whose references this catalog knows nothing
+	return byLostCommands || b.FirstUse != notYet && kept.need(max(current.Gen, b.FirstUse), v.Meta().LastID)
 }
 
 func supersede(tx *catalog.Tx, g Generation, s supersession) {

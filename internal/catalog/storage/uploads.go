@@ -22,7 +22,7 @@ type Upload struct {
 	Gen uint64
 	// Stored means that the bundle is durable already, on nodes that are up: the body needs checking but no staging.
 	Stored bool
-	// Weak is the bundle's generation if that is readable, but exposed or not durable. An
+	// Weak is the bundle's generation if that is plain and readable, but exposed or not durable. An
 	// upload of the very same bytes should add its copies to that one.
 	Weak *bundle.Ref `cbor:",omitzero" since:"2"`
 }
@@ -37,7 +37,7 @@ func (c OpenUpload) Apply(tx *catalog.Tx) (Upload, error) {
 		return Upload{Gen: id}, nil // a compacted generation cannot stand in for the upload
 	}
 	out := Upload{Gen: id, Stored: standing >= ToKeepSent}
-	if tx.Has(catalog.UploadsMendWeakBundles) && standing > Lost && !out.Stored {
+	if tx.Has(catalog.UploadsMendWeakBundles) && standing > Lost && !out.Stored && g.Patch == nil {
 		out.Weak = &g.Ref
 	}
 	return out, nil
@@ -68,29 +68,41 @@ func (c RecordUpload) Apply(tx *catalog.Tx) (out Uploaded, _ error) {
 	}
 	b, exists := bundles.Get(tx.View, hash[:])
 	compacted := len(b.Chunks.Dropped) > 0
-	if compacted || b.Chunks.Retired.ID != 0 {
-		b.Chunks = ChunkState{} // the manifest that follows may name any chunk
-		bundles.Put(tx, hash[:], b)
-	}
+	b.wantEveryChunk(tx, hash)
 	winner := CurrentGeneration(tx.View, hash)
 	if standing := Assess(tx.View, winner).Standing(); compacted || standing < ToRead || tx.Has(catalog.UploadsMendWeakBundles) && standing < ToKeepSent {
 		fresh := mergeOutcome(tx.View, Generation{Ref: c.Ref, Key: c.Key}, o)
 		if !HealthOf(tx.View, fresh).Durable() {
 			return out, catalog.Refuse(NotDurable, "bundle %s has fewer than %d staged copies", hash, Copies)
 		}
-		if !exists {
-			IdleBundles.Put(tx, hash[:], Idle{})
-		}
 		b.Single = c.Single
-		bundles.Put(tx, hash[:], b)
+		if exists {
+			bundles.Put(tx, hash[:], b)
+		} else {
+			putNewBundle(tx, hash, b)
+		}
 		out.Condemned, winner = replaceGeneration(tx, winner, fresh), fresh
 	}
-	reviveBundle(tx, hash)
-	noteSender(tx, winner.Ref, c.User)
-	if c.Single {
-		singleUploaders.Put(tx, catalog.Key(hash[:]).U64(uint64(c.User)), struct{}{})
-	}
+	noteUpload(tx, winner.Ref, c.User, c.Single)
 	return Uploaded{winner.Ref, append(out.Condemned, unusedPieces(tx.View, o)...)}, nil
+}
+
+// wantEveryChunk forgets which of an uploaded bundle's chunks were to go or had gone, since the manifest that follows may name
+// any. The caller must replace a compacted generation.
+func (b *bundleRow) wantEveryChunk(tx *catalog.Tx, hash xet.Hash) {
+	if len(b.Chunks.Dropped) > 0 || b.Chunks.Retired.ID != 0 || len(b.Base.Forsaken.Chunks) > 0 {
+		b.Chunks, b.Base.Forsaken = ChunkState{}, Forsaken{}
+		bundles.Put(tx, hash[:], *b)
+	}
+}
+
+// noteUpload records that a user has sent the bundle whose generation this now is.
+func noteUpload(tx *catalog.Tx, ref bundle.Ref, user catalog.UserID, single bool) {
+	reviveBundle(tx, ref.Hash)
+	noteSender(tx, ref, user)
+	if single {
+		singleUploaders.Put(tx, catalog.Key(ref.Hash[:]).U64(uint64(user)), struct{}{})
+	}
 }
 
 // closeUpload takes the result of the attempt that OpenUpload opened, if it is still open.

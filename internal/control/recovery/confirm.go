@@ -151,10 +151,10 @@ func (c *Confirmer) doubtfulPieces(v *catalog.View, hashes []xet.Hash) map[catal
 	gap, unlisted := storage.LastGap(v).To, map[catalog.NodeID]bool{}
 	var gens []storage.Generation
 	for _, hash := range hashes {
-		if g := storage.CurrentGeneration(v, hash); g.Ref.Gen != 0 {
-			gens = append(gens, g)
-		}
+		gens = append(gens, storage.Carriers(v, hash)...)
 	}
+	slices.SortFunc(gens, func(a, b storage.Generation) int { return cmp.Compare(a.Ref.Gen, b.Ref.Gen) })
+	gens = slices.CompactFunc(gens, func(a, b storage.Generation) bool { return a.Ref.Gen == b.Ref.Gen })
 	if len(gens) == 0 { // as for every new upload
 		return nil
 	}

@@ -66,14 +66,16 @@ func refsOf(bundles map[xet.Hash]storage.Bundle) (refs []bundle.Ref) {
 }
 
 // lostAndWeak picks out the stored bundles that have too few pieces for a commit to use them. The weak ones can
-// still be read. The lost ones cannot, at least while some nodes are down.
+// still be read, and are plain. The lost ones cannot, at least while some nodes are down.
 func lostAndWeak(bundles map[xet.Hash]storage.Bundle) (lost, weak []storage.Bundle) {
 	for _, b := range bundles {
-		switch s := b.Standing(); {
-		case s == storage.Short:
-			weak = append(weak, b)
-		case s != storage.Gone && s < storage.ToRead:
+		if s := b.Standing(); s != storage.Gone && s < storage.ToRead {
 			lost = append(lost, b)
+		}
+		for _, plain := range b.Plain() {
+			if plain.Standing() == storage.Short {
+				weak = append(weak, plain)
+			}
 		}
 	}
 	return lost, weak

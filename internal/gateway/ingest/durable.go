@@ -139,9 +139,19 @@ func (s *Store) topUp(ctx context.Context, user catalog.UserID, gens []uint64, s
 	return append(stuck, gens...), nil
 }
 
+// restageAll stages the bundles again. For a patched one, it stages those of its carriers that cannot be read.
 func (s *Store) restageAll(ctx context.Context, to upload.Target, bundles []storage.Bundle) error {
 	const atOnce = 8
-	return parallel.For(ctx, len(bundles), atOnce, func(ctx context.Context, i int) error { return s.restage(ctx, to, bundles[i]) })
+	var plain []storage.Bundle
+	listed := map[uint64]bool{}
+	for _, b := range bundles {
+		for _, p := range b.Plain() {
+			if !listed[p.Ref.Gen] && (b.Carriers == nil || p.Standing() < storage.ToRead) {
+				listed[p.Ref.Gen], plain = true, append(plain, p)
+			}
+		}
+	}
+	return parallel.For(ctx, len(plain), atOnce, func(ctx context.Context, i int) error { return s.restage(ctx, to, plain[i]) })
 }
 
 // restage gives a bundle three staged copies again. That may wait long for room or for a third stager, so it stops if

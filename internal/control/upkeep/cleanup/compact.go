@@ -91,6 +91,11 @@ func (c *compactor) compact(ctx context.Context, r *leaderapi.GCReport) (dead in
 			return 0, err
 		}
 	}
+	for some := range slices.Chunk(found.Forsaken, storage.SweepDeletes) {
+		if _, err := remote.Do(ctx, c.tenure.Cluster, storage.MarkForsaken{Bases: some}); err != nil {
+			return 0, err
+		}
+	}
 	for until := time.Now().Add(c.longestWait); c.makesProgress(run) && time.Now().Before(until); {
 		if err := clock.Sleep(ctx, tenure.Tick/4); err != nil {
 			return 0, err

@@ -1,0 +1,151 @@
+package compaction
+
+// This file decides when a base goes that only patches still want.
+//
+// Retention takes a run's oldest file first, which is the base of all the others. Starting a new base then would store a whole
+// version every few pushes. Keeping the old one for ever would keep deleted bytes. So it goes in stages, which are timed
+// from the pass that finds it forsaken:
+//
+//  1. After half a grace it is closed to new patches. Under retention, most of its dependants then expire by themselves.
+//  2. After one grace, those that files still use are offered for recoding against another base.
+//  3. After two graces, all that are left are made plain. Cleanup or compaction then takes the chunks, as it does any others.
+//
+// A user's purge brings the first two stages at once, and the third with the next pass.
+
+import (
+	"bytes"
+	"context"
+	"iter"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos/largefiles"
+	"granary/internal/catalog/storage"
+	"granary/internal/format/bundle"
+)
+
+// patchParts yields what patched bundles need of their carriers, and what users have purged.
+func patchParts(v *catalog.View) iter.Seq[part] {
+	return func(yield func(part) bool) {
+		if v.Meta().Patched == 0 {
+			return
+		}
+		for g := range storage.PatchedGenerations(v) {
+			ofBases, ofPack := holdersOf(v, g)
+			if !yield(part{g.Patch.Pack().Hash, g.Patch.Pack().Chunks, ofPack}) {
+				return
+			}
+			for _, base := range g.Patch.Bases() {
+				if !yield(part{base.Hash, base.Chunks, ofBases}) {
+					return
+				}
+			}
+		}
+		byUser := func(repo catalog.RepoID, sum catalog.SHA256) bool { return largefiles.RemovalOf(v, repo, sum).By != "" }
+		for recipe := range files.GivenUp(v, byUser) {
+			if !yieldParts(recipe, purgedFile, yield) {
+				return
+			}
+		}
+	}
+}
+
+// holdersOf says in which way a patched generation has its bases' chunks, and its pack's.
+//
+// A patch has traces of its bundle's dead chunks, and of its forsaken bases. Its place in the pack is therefore retired along with
+// those. If that began only once the patch had been replaced, the traces would stay for twice as long.
+func holdersOf(v *catalog.View, g storage.Generation) (ofBases, ofPack uint32) {
+	if !storage.IsWanted(v, g.Ref.Hash) {
+		return baseOfUnwanted, leaving
+	}
+	if storage.ChunksOf(v, g.Ref.Hash).Retired.ID != 0 {
+		return baseOfWanted, patchToReplace
+	}
+	for _, base := range g.Patch.Bases() {
+		if storage.BaseOf(v, base.Hash).Forsaken.Chunks.Meets(base.Chunks) {
+			return baseOfWanted, patchToReplace
+		}
+	}
+	return baseOfWanted, staying
+}
+
+// stage is what is to become of the patches that lean on forsaken chunks.
+type stage uint8
+
+const (
+	leftAlone stage = iota
+	recodeWanted
+	plainWanted // the others are not worth it yet, since cleanup deletes them within a grace
+	plainAll
+)
+
+// vacating is a base whose dependants must leave some of its chunks.
+type vacating struct {
+	chunks bundle.ChunkSet
+	stage  stage
+}
+
+// planBase plans for the forsaken chunks of a bundle, whose dead chunks are given. It returns how long some of
+// those that are to be dropped have been forsaken, or zero.
+func (p *planner) planBase(ref bundle.Ref, dead, drop bundle.ChunkSet, u usage) (dropForsakenFor time.Duration) {
+	was := storage.BaseOf(p.v, ref.Hash).Forsaken
+	// Chunks stay forsaken after their last dependant has gone, so that compaction does not start to count anew.
+	now := storage.ForsakenBase{Hash: ref.Hash, Chunks: dead.Minus(dead.Minus(u.leanedOn).Minus(was.Chunks))}
+	var age time.Duration
+	if len(was.Chunks) > 0 {
+		age = p.v.Age(was.Since, p.now)
+	}
+	purged := now.Chunks.Meets(u.purged)
+	now.Closed = len(now.Chunks) > 0 && (was.Closed || purged || age >= p.grace/2)
+	if (now.Closed != was.Closed || !bytes.Equal(now.Chunks, was.Chunks)) && len(p.Forsaken) < mostPerPass {
+		p.Forsaken = append(p.Forsaken, now)
+	}
+
+	reached := leftAlone
+	switch {
+	case was.Closed && age >= overdueGraces*p.grace:
+		reached = plainAll
+	case was.Closed && purged:
+		reached = plainWanted
+	case purged || age >= p.grace:
+		reached = recodeWanted
+	}
+	if reached != leftAlone && now.Chunks.Meets(u.leanedOn) && len(p.vacating) < mostPerPass {
+		p.vacating[ref.Hash] = vacating{now.Chunks, reached}
+	}
+	if !drop.Meets(was.Chunks) {
+		return 0
+	}
+	return age
+}
+
+// planDependants finds the patched bundles that lean on the bases which planBase found to be vacated.
+func (p *planner) planDependants(ctx context.Context) error {
+	if len(p.vacating) == 0 {
+		return nil
+	}
+	compacted := map[uint64]bool{} // which makes them plain too
+	for _, d := range p.Due {
+		compacted[d.Gen] = true
+	}
+	for g := range storage.PatchedGenerations(p.v) {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		reached := leftAlone
+		for _, base := range g.Patch.Bases() {
+			if going := p.vacating[base.Hash]; going.chunks.Meets(base.Chunks) {
+				reached = max(reached, going.stage)
+			}
+		}
+		switch {
+		case reached == leftAlone || compacted[g.Ref.Gen] || reached < plainAll && !storage.IsWanted(p.v, g.Ref.Hash):
+		case reached >= plainWanted:
+			p.addDue(Due{Compaction: storage.Compaction{Hash: g.Ref.Hash, Gen: g.Ref.Gen}, Ref: g.Ref, Overdue: true})
+		case len(p.Rebase) < mostPerPass:
+			p.Rebase = append(p.Rebase, g.Ref)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,177 @@
+package interleave
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/repos/policies"
+	"granary/internal/catalog/repos/purging"
+	"granary/internal/catalog/storage"
+	"granary/internal/format/bundle"
+)
+
+// passEvery stands for a day.
+const passEvery = grace/7 - time.Second // so a grace just misses the seventh pass
+
+// expire gives a file up as retention does.
+func (w *world) expire(f file) {
+	rule := policies.Rule{Last: 1}
+	must(w, policies.SetRule{User: w.user, Repo: w.repos[0], Rule: &rule})
+	must(w, purging.Expire{Repo: w.repos[0], Rule: rule, Checked: w.view.Meta().LastCommand, SHA256s: []catalog.SHA256{f.sum()}})
+	delete(w.saved[0], f)
+}
+
+func (w *world) mayCarry(letter rune) bool {
+	return storage.BundleByHash(w.view, hashOf(letter)).MayCarry(bundle.Chunks(0, chunksInBundle))
+}
+
+func TestRetentionStartsNoNewBaseForHalfAGraceAndRewritesNothing(t *testing.T) {
+	w := withBase(t)
+	last, pushes := file("a"), 0
+	for letter := 'b'; w.mayCarry('a'); letter++ {
+		w.patch(w.pushed(letter, "a"))
+		w.save(0, file(letter))
+		w.expire(last)
+		last, pushes = file(letter), pushes+1
+		w.now = w.now.Add(grace / 20)
+		w.dailyPass()
+		w.expect(pushes <= 11, "each patch gives the base more time")
+	}
+	w.expect(pushes == 11, "the base was closed after %d pushes", pushes)
+	w.expire(last)
+	for range 3 * 8 {
+		w.now = w.now.Add(passEvery)
+		w.erase(w.pass(func() {}))
+		plan := w.plan()
+		w.expect(len(plan.Due)+len(plan.Rebase) == 0, "the plan is %+v", plan)
+		w.dailyPass()
+	}
+	w.holds(0)
+}
+
+func TestTheDependantsOfAForsakenBaseAreRecodedOrElseMadePlain(t *testing.T) {
+	for name, c := range map[string]struct {
+		giveUp          func(*world)
+		rebase, plainAt int // the days of the first passes that ask for each
+	}{
+		"expired": {func(w *world) { w.expire("a") }, 9, 16},
+		"purged":  {func(w *world) { w.purge(0, "a") }, 1, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, _ := withPatch(t)
+			w.patch(w.pushed('c', "a"))
+			w.save(0, "c")
+			w.upload('d')
+			w.save(0, "d")
+			c.giveUp(w)
+			for today := 1; today <= c.plainAt; today++ {
+				w.now = w.now.Add(passEvery)
+				plan := w.plan()
+				w.expect((len(plan.Rebase) > 0) == (today >= c.rebase && today < c.plainAt) && w.isPatched('b'), "on day %d the plan is %+v", today, plan)
+				w.dailyPass()
+				if today == c.rebase {
+					w.patch(w.member('c', "d"))
+				}
+			}
+			w.expect(!w.isPatched('b') && w.isPatched('c') && !storage.IsReferenced(w.view, hashOf('a')), "the base still carries a patch")
+		})
+	}
+}
+
+func TestPurgingAWholeRunRewritesNothing(t *testing.T) {
+	w, _ := withPatch(t)
+	w.purge(0, "a")
+	w.purge(0, "b")
+	for range 3 * 8 {
+		w.now = w.now.Add(passEvery)
+		w.dailyPass()
+		w.expect(w.stored() <= 60, "a purged bundle was made plain")
+	}
+	w.holds(0)
+}
+
+func TestUndoOnEitherSideOfASwap(t *testing.T) {
+	forEachMistake(t, func(t *testing.T, mistake func(*world)) {
+		for _, swapFirst := range []bool{false, true} {
+			swap := func(w *world) { w.patch(w.member('b', "a")) }
+			w, undo := afterMistake(t, func(w *world) {
+				if swapFirst {
+					swap(w)
+				}
+				mistake(w)
+			})
+			if !swapFirst {
+				swap(w)
+			}
+			for range 6 {
+				w.now = w.now.Add(passEvery)
+				w.dailyPass()
+			}
+			w.expect(!w.mayCarry('a'), "the base is still open")
+			w.refused(w.undo(undo), "")
+			w.passes(4)
+			w.expect(w.isPatched('b') && w.mayCarry('a') && w.plan().DeadBytes == 0, "the undo left %+v", storage.BundleByHash(w.view, hashOf('a')))
+		}
+	})
+}
+
+// Three bundles lean on one base from one pack, and each chunk of all four is a file. One file after another is given up.
+// A chunk has left only once its generations have, and the patches that were coded from it or against it.
+func TestAChunkAndItsPatchesLeaveTheHostsWithinFourGracesAndFourPasses(t *testing.T) {
+	t.Parallel()
+	const promised = 4*grace + 4*passEvery
+	db, longest := newCatalog(t), time.Duration(0)
+	for seed := range uint64(*orders * 3 / 5) {
+		w, rng := newWorld(t, db, catalog.Latest), rand.New(rand.NewPCG(seed, 0))
+		w.upload('a')
+		basesOf := []file{"a:01", "a:12", "a:2"}
+		pack := w.patch(w.pushed('b', basesOf[0]), w.pushed('c', basesOf[1]), w.pushed('d', basesOf[2]))
+		var left []file
+		for i := range 4 * chunksInBundle {
+			left = append(left, file(fmt.Sprintf("%c:%d", 'a'+i/chunksInBundle, i%chunksInBundle)))
+			w.save(0, left[i])
+		}
+		rng.Shuffle(len(left), func(i, j int) { left[i], left[j] = left[j], left[i] })
+		hasTrace := func(f file) bool {
+			letter, chunk := rune(f[0]), f.chunks()[0]
+			for g := range storage.Generations(w.view, 0) {
+				dropped := w.dropped[g.Ref.Gen]
+				for i, bases := range basesOf {
+					coded := letter == 'b'+rune(i) || letter == 'a' && slices.Contains(bases.chunks(), chunk)
+					if g.Ref.Hash == hashOf(letter) && !dropped.Has(int(chunk)) || g.Ref.Hash == pack.Hash && coded && !dropped.Has(1+2*i) {
+						return true
+					}
+				}
+			}
+			return false
+		}
+		left, rarity := left[rng.IntN(len(left)):], 1+rng.IntN(15)
+		for gone := make(map[file]time.Time); len(left)+len(gone) > 0; {
+			if len(left) > 0 && rng.IntN(rarity) == 0 {
+				if rng.IntN(2) == 0 {
+					w.expire(left[0])
+				} else {
+					w.purge(0, left[0])
+				}
+				gone[left[0]], left = w.now, left[1:]
+			}
+			w.now = w.now.Add(passEvery)
+			w.dailyPass()
+			for f, since := range gone {
+				took := w.now.Sub(since)
+				w.expect(took <= promised, "seed %d: file %s stayed for %.1f days", seed, f, float64(took)/float64(passEvery))
+				longest = max(longest, took)
+				if !hasTrace(f) {
+					delete(gone, f)
+				}
+			}
+		}
+		w.check()
+		w.batch.Close()
+	}
+	t.Logf("the longest stay was %.1f days", float64(longest)/float64(passEvery))
+}

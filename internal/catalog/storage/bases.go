@@ -1,0 +1,104 @@
+package storage
+
+// This file has what the catalog knows of a plain bundle as the carrier of patched ones.
+
+import (
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
+)
+
+func init() { catalog.RegisterCommand(catalog.V6, "MarkForsaken", MarkForsaken{}) }
+
+// BaseState is zero for a bundle that has never been a carrier.
+type BaseState struct {
+	Dependants int64 `cbor:"1,keyasint,omitzero"` // the patched bundles that it carries
+	// Served and Stored are its share of the bytes of all the bundles that have ever leaned on it, and of their patches.
+	Served   int64    `cbor:"2,keyasint,omitzero"`
+	Stored   int64    `cbor:"3,keyasint,omitzero"`
+	Forsaken Forsaken `cbor:"4,keyasint,omitzero"`
+}
+
+// Forsaken is the chunks of a base that only patches have been keeping, since no file wants them. Package compaction says
+// how they go. A Retirement cannot time that, because each new patch takes its chunks out of the retired ones.
+type Forsaken struct {
+	Chunks bundle.ChunkSet
+	Since  time.Time // when a cleanup pass found the first of them
+	Closed bool      // no new patch may lean on them
+}
+
+// BaseOf reads a bundle's BaseState.
+func BaseOf(v *catalog.View, hash xet.Hash) BaseState {
+	b, _ := bundles.Get(v, hash[:])
+	return b.Base
+}
+
+// changeBase edits a bundle's BaseState, if the bundle exists.
+func changeBase(tx *catalog.Tx, hash xet.Hash, edit func(*BaseState)) {
+	if b, ok := bundles.Get(tx.View, hash[:]); ok {
+		edit(&b.Base)
+		bundles.Put(tx, hash[:], b)
+	}
+}
+
+// addToCosts divides a new patched generation's bytes among its bases, by how many chunks it needs of each.
+func addToCosts(tx *catalog.Tx, g Generation) {
+	var all int64
+	for _, c := range g.Patch.Bases() {
+		all += int64(c.Chunks.Len())
+	}
+	for _, c := range g.Patch.Bases() {
+		changeBase(tx, c.Hash, func(s *BaseState) {
+			s.Served += int64(g.Ref.BodyLen) * int64(c.Chunks.Len()) / all
+			s.Stored += int64(g.Patch.Len) * int64(c.Chunks.Len()) / all
+		})
+	}
+}
+
+// MeanCost is the bytes stored for each byte served, over the bundle and all that have ever leaned on it. Patches grow as
+// training moves away from their base. Once one costs more than this, a new base is cheaper.
+func (b Bundle) MeanCost() float64 {
+	own := max(int64(b.Ref.BodyLen), 1)
+	return float64(own+b.Base.Stored) / float64(own+b.Base.Served)
+}
+
+// MayCarry reports whether a new patch may lean on these chunks of the bundle, provided that it has them and is Safe.
+func (b Bundle) MayCarry(chunks bundle.ChunkSet) bool {
+	closed := b.Base.Forsaken.Closed && b.Base.Forsaken.Chunks.Meets(chunks)
+	return b.Ref.Gen != 0 && b.Carriers == nil && !b.Pack && !closed
+}
+
+// MayBePatched reports whether a stored bundle's generation may be replaced with a patched one. Retired bytes must not get
+// into a new pack, where they would stay for longer.
+func (b Bundle) MayBePatched() bool {
+	return b.Ref.Gen != 0 && !b.Pack && b.Base.Dependants == 0 && !b.Retired && !b.PartlyRetired
+}
+
+// ForsakenBase is what a cleanup pass has found of one base. The chunks are empty if files want them again.
+type ForsakenBase struct {
+	Hash   xet.Hash
+	Chunks bundle.ChunkSet
+	Closed bool
+}
+
+// MarkForsaken replaces the Forsaken of at most SweepDeletes bases. It drops nothing, so it is harmless if it is wrong or late.
+type MarkForsaken struct{ Bases []ForsakenBase }
+
+// Apply implements Command.
+func (c MarkForsaken) Apply(tx *catalog.Tx) (struct{}, error) {
+	for _, f := range c.Bases {
+		changeBase(tx, f.Hash, func(s *BaseState) {
+			switch {
+			case len(f.Chunks) == 0:
+				s.Forsaken = Forsaken{}
+			case len(s.Forsaken.Chunks) == 0:
+				s.Forsaken = Forsaken{f.Chunks, tx.Now, f.Closed}
+			default:
+				s.Forsaken.Chunks, s.Forsaken.Closed = f.Chunks, f.Closed
+			}
+		})
+	}
+	return struct{}{}, nil
+}
