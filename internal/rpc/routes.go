@@ -24,7 +24,7 @@ var permits = []permit{
 		"/v1/files/uses", "/v1/hash/leg", "/v1/hash/furthest", "/v2/files/expect", "/v2/files/arrived", "/v1/gateway/announce", "/v1/gateway/pulls"}},
 	{Gateway, Host, []string{"/v1/ping", "GET /v1/pieces/"}},
 
-	{Stager, Control, slices.Concat(membership, []string{"/v1/keeper/poll", "/v1/keeper/done"})},
+	{Stager, Control, slices.Concat(membership, []string{"/v1/keeper/poll", "/v1/keeper/done", "/v2/keeper/top-up"})},
 	{Stager, Stager, []string{"/v1/node/process", "GET /v1/pieces/", "PUT /v1/pieces/", "GET /v1/kept/", "PUT /v1/kept/", "/v1/kept-advice", "/v1/kept-pages"}},
 	{Stager, Host, []string{"/v1/health", "GET /v1/pieces/", "PUT /v1/pieces/"}},
 }

@@ -61,28 +61,10 @@ func (s *Store) strengthenFiles(ctx context.Context, to upload.Target, sums []ca
 		}
 		short = append(short, found...)
 	}
-	if err := s.giveUpDownShards(ctx, short); err != nil {
+	if err := leaderapi.GiveUpDownShards(ctx, s.cluster, short); err != nil {
 		return err
 	}
 	return s.strengthen(ctx, to, short, t)
-}
-
-// giveUpDownShards has the catalog stop counting the bundles' shards on hosts that are down. It does so for those
-// that are weak for no other reason, for which a top-up would otherwise find nothing to do.
-func (s *Store) giveUpDownShards(ctx context.Context, short []storage.Bundle) error {
-	const perCommand = 128
-	var exposed []xet.Hash
-	for _, b := range short {
-		if b.Standing() == storage.Exposed {
-			exposed = append(exposed, b.Ref.Hash)
-		}
-	}
-	for batch := range slices.Chunk(exposed, perCommand) {
-		if _, err := remote.Do(remote.InAnyOrder(ctx), s.cluster, storage.DemandTopUps{Hashes: batch}); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // strengthen returns once the bundles have enough pieces for a commit. It first asks the leader to have their
@@ -105,7 +87,7 @@ func (s *Store) strengthen(ctx context.Context, to upload.Target, short []storag
 		}
 	}
 	for batch := range slices.Chunk(gens, leaderapi.MaxTopUp) {
-		stuck, err := s.topUp(ctx, to.User, batch, t.stall)
+		stuck, err := leaderapi.AwaitTopUps(ctx, s.cluster, to.User, batch, t.stall)
 		if err != nil {
 			return err
 		}
@@ -120,23 +102,6 @@ func (s *Store) strengthen(ctx context.Context, to upload.Target, short []storag
 		return err
 	}
 	return s.restageAll(ctx, to, left)
-}
-
-// topUp asks the leader to rebuild the generations' missing shards, and waits for that. It returns the generations
-// that will not get their shards soon.
-func (s *Store) topUp(ctx context.Context, user catalog.UserID, gens []uint64, stall int) (stuck []uint64, _ error) {
-	for stalled := 0; len(gens) > 0 && stalled < stall; {
-		left, err := remote.Call(ctx, s.cluster, leaderapi.TopUpMethod, leaderapi.TopUp{User: user, Gens: gens, Wait: true})
-		if err != nil {
-			return nil, err
-		}
-		stalled++
-		if len(left.Pending) < len(gens) {
-			stalled = 0
-		}
-		gens, stuck = left.Pending, append(stuck, left.Stuck...)
-	}
-	return append(stuck, gens...), nil
 }
 
 // restageAll stages the bundles again. For a patched one, it stages those of its carriers that cannot be read.

@@ -1,0 +1,124 @@
+// Package recode stores bundles as patches, on a stager. A Coder makes the patches of stored bundles from plans, and a
+// Packer puts patches into a pack, stages it, and has the catalog swap the bundles.
+package recode
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
+	"granary/internal/clock"
+	"granary/internal/dev/sim/flip"
+	"granary/internal/format/bundle"
+	"granary/internal/format/pack"
+	"granary/internal/format/xet"
+	"granary/internal/gateway/upload"
+)
+
+var packedBytes = promauto.NewCounterVec(prometheus.CounterOpts{Name: "granary_packed_bytes_total",
+	Help: "Size of the bundles that this stager has stored as patches, and of their patches."}, []string{"of"})
+
+// packTries is how often a pack is staged before its patches are given up. A node can fail between any check and the swap.
+const packTries = 4
+
+// Patch is a checked patch of one bundle.
+type Patch struct {
+	*pack.Member
+	// Replaces is the generation that was coded, or zero if the bundle has just been sent as a patch.
+	Replaces uint64
+	// Foreign has the repository of each base that was not taken from the pack's own.
+	Foreign map[xet.Hash]catalog.RepoID
+}
+
+// Packer records packs. It is safe for concurrent use.
+type Packer struct {
+	cluster *remote.Client
+	staging *upload.Writer
+}
+
+// NewPacker returns a Packer.
+func NewPacker(c *remote.Client) *Packer { return &Packer{c, upload.New(c, 0)} }
+
+// Fits reports whether one pack can hold the patches.
+func Fits(patches []Patch) bool {
+	return len(patches) <= storage.MaxMembers && pack.Fits(membersOf(patches))
+}
+
+func membersOf(patches []Patch) (members []*pack.Member) {
+	for _, p := range patches {
+		members = append(members, p.Member)
+	}
+	return members
+}
+
+// Record stores patches that fit one pack, for the flow's repository. It first has the bases topped up that lack shards.
+// It takes as much memory again as the patches do, and waits for room in staging until ctx ends.
+//
+// It returns each bundle's generation, as in storage.Packed. That is also zero if one of the bundle's bases cannot carry a
+// patch now. After an error, the pack may or may not have been recorded.
+func (p *Packer) Record(ctx context.Context, flow upload.Flow, patches []Patch) (refs []bundle.Ref, _ error) {
+	err := clock.Retry(ctx, packTries, clock.Rising(250*time.Millisecond), func() (err error) {
+		refs, err = p.recordOnce(ctx, flow, patches)
+		return err
+	})
+	return refs, err
+}
+
+func (p *Packer) recordOnce(ctx context.Context, flow upload.Flow, patches []Patch) ([]bundle.Ref, error) {
+	bases, err := p.strengthenBases(ctx, flow.User, patches)
+	if err != nil {
+		return nil, err
+	}
+	refs := make([]bundle.Ref, len(patches))
+	var carried []Patch
+	var positions []int
+	for i, patch := range patches {
+		if !slices.ContainsFunc(patch.Bases(), func(b pack.Base) bool {
+			return !bases[b.Hash].MayCarry(b.Chunks) || bases[b.Hash].Standing() < storage.ToKeepSent
+		}) {
+			carried, positions = append(carried, patch), append(positions, i)
+		}
+	}
+	if len(carried) == 0 {
+		return refs, nil
+	}
+	made, err := pack.Assemble(membersOf(carried))
+	if err != nil {
+		return nil, err
+	}
+	flip.Draw(flip.Checked).At(flip.Checked, made.Body)
+	return refs, p.staging.StageOwn(ctx, flow, made.Hash, made.Body, made.Table, func(ref bundle.Ref, receipts []storage.Receipt) ([]storage.Location, error) {
+		swap := storage.RecordPack{Ref: ref, Receipts: receipts, Repo: flow.Repo, User: flow.User}
+		_, _ = rand.Read(swap.Key[:]) // it never fails
+		for i, patch := range carried {
+			swap.Members = append(swap.Members, patch.at(made.Places[i], flow.Repo))
+		}
+		packed, err := remote.Do(ctx, p.cluster, swap)
+		for i, ref := range packed.Refs {
+			refs[positions[i]] = ref
+			if ref.Gen != 0 {
+				packedBytes.WithLabelValues("bundles").Add(float64(ref.BodyLen))
+				packedBytes.WithLabelValues("patches").Add(float64(carried[i].Len()))
+			}
+		}
+		return packed.Condemned, err
+	})
+}
+
+// at describes the patch to the catalog, as it lies in a pack of the repository.
+func (p Patch) at(place pack.Place, repo catalog.RepoID) storage.Member {
+	m := storage.Member{Ref: p.Ref(0), Replaces: p.Replaces, Dropped: p.Table().Dropped(), Len: uint32(p.Len()),
+		Place: storage.Place{First: place.First, Index: place.Index, End: place.End}}
+	for _, b := range p.Bases() {
+		m.Bases = append(m.Bases, storage.Carrier{Hash: b.Hash, Chunks: b.Chunks, Repo: cmp.Or(p.Foreign[b.Hash], repo)})
+	}
+	return m
+}
