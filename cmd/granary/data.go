@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 
 	"granary/internal/catalog/repos"
 	"granary/internal/client/admincall"
@@ -115,7 +116,7 @@ func (c *fsckCmd) Run(ctx context.Context) error {
 			t.row("Not counted, as they did not answer: " + some(r.Unreached))
 		}
 		if r.BackupError != "" {
-			t.row("The backups are not fully checked and mended: " + r.BackupError)
+			t.row("The backups are not fully checked and mended: " + strings.ReplaceAll(r.BackupError, "\n", "; "))
 		}
 		for _, warning := range leaderapi.BackupWarnings(r.Backups) {
 			t.row(warning)

@@ -40,6 +40,18 @@ func TestDeepCheckMendsARottingBackup(t *testing.T) {
 	run("token", "create", "ann")
 }
 
+// flipFirstBit never shortens the file. The leader would see that in a listing, and mend the backup while the test was still spoiling it.
+func flipFirstBit(t *testing.T, path string) {
+	t.Helper()
+	data, err := os.ReadFile(path)
+	must(t, err)
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	must(t, err)
+	defer f.Close()
+	_, err = f.Write([]byte{data[0] ^ 1})
+	must(t, err)
+}
+
 func TestABackupBeyondRepairShowsAsSuchToEveryLeaderUntilItReadsWell(t *testing.T) {
 	t.Parallel()
 	c := cluster.New(t, cluster.Options{Hosts: 30})
@@ -50,10 +62,7 @@ func TestABackupBeyondRepairShowsAsSuchToEveryLeaderUntilItReadsWell(t *testing.
 	}
 	flip := func() {
 		for _, path := range shards[:21] {
-			data, err := os.ReadFile(path)
-			must(t, err)
-			data[0] ^= 1
-			must(t, os.WriteFile(path, data, 0o600))
+			flipFirstBit(t, path)
 		}
 	}
 	expect := func(lost bool, command ...string) {
@@ -65,6 +74,10 @@ func TestABackupBeyondRepairShowsAsSuchToEveryLeaderUntilItReadsWell(t *testing.
 	flip()
 	expect(true, "fsck", "--deep")
 	expect(true, "fsck")
+	// A rotten shard must not count again because its host is too slow to list it.
+	must(t, c.Sim("set", filepath.Base(filepath.Join(shards[0], "../../..")), "--latency", "1500ms"))
+	expect(true, "fsck")
+	must(t, c.Sim("reset", "host"))
 	must(t, c.Kill(c.Names("control")...))
 	must(t, c.Revive(c.Names("control")...))
 	await(t, c, cluster.Whole)
@@ -104,10 +117,9 @@ func TestABackupsShardThatWasRebuiltElsewhereDoesNotCountWhereItRotted(t *testin
 	}
 	hostOf := func(path string) string { return filepath.Base(filepath.Dir(filepath.Dir(filepath.Dir(path)))) }
 	rotten := copies("8*-8000000000000001-*")[0]
+	flipFirstBit(t, rotten)
 	data, err := os.ReadFile(rotten)
 	must(t, err)
-	data[0] ^= 1
-	must(t, os.WriteFile(rotten, data, 0o600))
 	elsewhere := func() []string {
 		return slices.DeleteFunc(copies(filepath.Base(rotten)), func(path string) bool { return path == rotten })
 	}

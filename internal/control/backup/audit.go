@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 
@@ -38,14 +39,19 @@ func (w *Writer) audit(ctx context.Context, s *claims, known []storage.Location)
 		}
 		return nil
 	})
-	judged := map[storage.Location]bool{}
+	judged, unread := map[storage.Location]bool{}, 0
 	for _, c := range all {
 		at := c.name.On(c.host.ID)
 		judged[at] = c.damaged || c.good
 		if c.damaged {
 			slog.Warn("a piece of a backup is damaged", "on", c.host.Name, "piece", c.name.String())
 			damaged = append(damaged, at)
+		} else if s.segmentOf(c.name) >= 0 && !c.good {
+			unread++
 		}
+	}
+	if err == nil && unread > 0 {
+		err = fmt.Errorf("%d of their shards could not be read", unread)
 	}
 	return append(damaged, slices.DeleteFunc(slices.Clone(known), func(at storage.Location) bool { return judged[at] })...), err
 }
@@ -76,6 +82,14 @@ func (w *Writer) noteDamage(ctx context.Context, s *claims, layouts []layout, kn
 	return err
 }
 
+// segmentOf returns the segment of which a piece is a shard, or -1 if it is no shard of an opened backup.
+func (s *claims) segmentOf(name piece.Name) int {
+	if name.Index >= storage.Shards {
+		return -1
+	}
+	return slices.IndexFunc(s.indexes[name.Gen&^Reserved].Segments, func(g storage.Generation) bool { return g.Shards[0].Attempt == name.Attempt })
+}
+
 // check reads one piece. Both results are false if the host does not answer, or if the piece belongs to no opened backup.
 func (w *Writer) check(ctx context.Context, s *claims, name piece.Name, h claim) (damaged, good bool) {
 	x, opened := s.indexes[name.Gen&^Reserved]
@@ -83,8 +97,8 @@ func (w *Writer) check(ctx context.Context, s *claims, name piece.Name, h claim)
 		_, err := s.fetchIndex(ctx, name, h)
 		return errors.Is(err, errBadIndex), err == nil
 	}
-	segment := slices.IndexFunc(x.Segments, func(g storage.Generation) bool { return g.Shards[0].Attempt == name.Attempt })
-	if segment < 0 || name.Index >= storage.Shards {
+	segment := s.segmentOf(name)
+	if segment < 0 {
 		return false, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)

@@ -20,9 +20,10 @@ type claims struct {
 
 	asked   map[string]bool // by name; true if it answered
 	pieces  map[piece.Name][]claim
-	indexes map[uint64]index // those opened so far
-	unread  []unreadIndex    // those that the last openIndexes could not open
-	lastErr error            // the last reason why a host gave no answer or no index
+	indexes map[uint64]index          // those opened so far
+	unread  []unreadIndex             // those that the last openIndexes could not open
+	damaged map[storage.Location]bool // see disbelieve
+	lastErr error                     // the last reason why a host gave no answer or no index
 }
 
 // claim is one host's claim to have a piece.
@@ -32,7 +33,8 @@ type claim struct {
 }
 
 func newClaims(c piece.Client, keys Keys) *claims {
-	return &claims{store: c, keys: keys, asked: map[string]bool{}, pieces: map[piece.Name][]claim{}, indexes: map[uint64]index{}}
+	return &claims{store: c, keys: keys, asked: map[string]bool{}, pieces: map[piece.Name][]claim{}, indexes: map[uint64]index{},
+		damaged: map[storage.Location]bool{}}
 }
 
 // ask adds what these hosts claim, and returns how many answered.
@@ -132,6 +134,7 @@ func (s *claims) asWritten(x index, segment int) storage.Generation {
 // disbelieve forgets that hosts claim the shards which a read has found damaged.
 func (s *claims) disbelieve(damaged []storage.Location) {
 	for _, at := range damaged {
+		s.damaged[at] = true
 		name := piece.NameAt(at)
 		s.pieces[name] = slices.DeleteFunc(s.pieces[name], func(h claim) bool { return h.host.ID == at.Node })
 	}

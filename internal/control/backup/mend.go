@@ -176,7 +176,7 @@ func (w *Writer) answering(s *claims) *shardio.Fleet {
 }
 
 // shortfall returns a segment as it lies now, and the shards to write. Like a
-// bundle's, a shard is not rebuilt while the host that first took it is only absent.
+// bundle's, a shard is not rebuilt while the host that first took it is only absent, unless it is known to be damaged.
 func (w *Writer) shortfall(s *claims, x index, segment int) (g storage.Generation, wanted []int) {
 	size := erasure.ShardLen(x.Segments[segment].Ref)
 	for i := range storage.Shards {
@@ -188,7 +188,7 @@ func (w *Writer) shortfall(s *claims, x index, segment int) (g storage.Generatio
 	for i, p := range g.Shards {
 		if p.Node == 0 {
 			first := x.Segments[segment].Shards[i]
-			if host, known := roster.Member(first.Node); known && !host.Lost && !s.asked[host.Name] {
+			if host, known := roster.Member(first.Node); known && !host.Lost && !s.asked[host.Name] && !s.damaged[shardName(x.ID, segment, i).On(first.Node)] {
 				g.Shards[i] = first
 			}
 		}
