@@ -37,7 +37,7 @@ const (
 )
 
 // needs is the least standing of a bundle on which a file of this origin may rest. sent says that an upload has sent
-// the bundle since the file's last commit: see sent.go.
+// the bundle, and has yet to commit it: see sent.go.
 func (o Origin) needs(v *catalog.View, sent bool) storage.Standing {
 	switch lenient := o == Restored || o == Copied && !v.Has(catalog.CopiesAreToppedUp); {
 	case lenient && v.Has(catalog.CopiesNeedOnlyBeReadable):
@@ -57,6 +57,8 @@ func Commit(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, sum catalo
 		return FileInfo{}, catalog.Refuse(FileMissing, "no uploaded file has SHA-256 %s", sum)
 	}
 	recipe, _ := recipes.Get(tx.View, k)
+	wasSent := len(row.Sent) > 0
+	row.expireSent(tx.View, tx.Now)
 	// The preparation of a smaller file is left from an earlier commit, so it knows nothing of the nodes that are down now.
 	// A larger file's is this commit's, but a stager or a sent bundle's host may have gone down since.
 	current := !tx.AnyDown() || row.Size >= PrepareFrom && !storage.AnyStagerDown(tx.View) && row.Prepared.Down == row.downDigest(tx.View)
@@ -70,10 +72,10 @@ func Commit(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, sum catalo
 			return FileInfo{}, err
 		}
 	}
+	row.noteCommit(user, origin)
 	if !row.Committed {
 		setCommitted(tx, k, row, recipe, now)
-	} else if len(row.Sent) > 0 && origin != Restored {
-		row.Sent, row.Prepared.Down = nil, 0
+	} else if wasSent && len(row.Sent) == 0 && origin != Restored {
 		fileRows.Put(tx, k, row)
 	}
 	return row.FileInfo, nil
@@ -83,7 +85,7 @@ func Commit(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, sum catalo
 // all the recipe's samples, which it then indexes, or nil, which leaves them to IndexFiles.
 func setCommitted(tx *catalog.Tx, k catalog.Key, row fileRow, recipe Recipe, indexNow []uint64) {
 	repo, sum := splitFileKey(k)
-	row.Purged, row.Sent, row.Prepared.Down = 0, nil, 0
+	row.Purged = 0
 	storage.RefBundles(tx, recipe.Bundles[row.Prepared.Referenced:], +1)
 	indexSamples(tx, repo, sum, indexNow)
 	for _, user := range row.Uploaders {

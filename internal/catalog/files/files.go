@@ -88,7 +88,8 @@ type fileRow struct {
 	Prepared  preparation      `cbor:",omitzero" since:"2"`
 	Unindexed int              `cbor:",omitzero" since:"2"` // the first this many samples wait for IndexFiles
 	Purged    uint64           `cbor:",omitzero" since:"2"` // the command that purged it, unless it has been committed since
-	Sent      BundleSet        `cbor:",omitzero" since:"5"` // the bundles that uploads have sent since its last commit
+	Sent      BundleSet        `cbor:",omitzero" since:"5"` // the bundles that uploads have sent, and may yet commit
+	Awaited   awaited          `cbor:",omitzero" since:"6"` // those uploads
 	Holders   []catalog.UserID `cbor:",omitzero" since:"5"` // see holders.go
 }
 

@@ -84,3 +84,32 @@ func TestANewFileMayReuseABundleOnAbsentHosts(t *testing.T) {
 	}
 	must.Do(r.Commit(ann, sum))
 }
+
+func TestAnotherPushsCommitDoesNotVouchForSentBytes(t *testing.T) {
+	for name, c := range map[string]struct{ sameUser, bothSend bool }{
+		"a colleague has sent the file too": {bothSend: true},
+		"the user has sent it twice":        {sameUser: true, bothSend: true},
+		"a colleague reuses it":             {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := New(t)
+			ann, data := r.User("ann"), Noise(1, 1000)
+			late := ann
+			if !c.sameUser {
+				late.User = r.User("bob").User
+			}
+			if c.bothSend {
+				must.Get(r.PutBytes(t.Context(), ann, data))
+			} else {
+				r.Push(ann, data)
+			}
+			sum := must.Get(r.PutBytes(t.Context(), late, data))[0].SHA256
+			must.Do(r.Commit(ann, sum, sum))
+			takeDown(r, place(r, Get(r, files.GetFile{Repo: ann.Repo, SHA256: sum}).Bundles[0]).Shards[0])
+			if len(Get(r, files.WeakBundles{Repo: ann.Repo, SHA256s: []catalog.SHA256{sum}})) == 0 {
+				t.Error("the other push would commit with no top-up")
+			}
+			wantError(t, r.Commit(ann, sum, sum, sum), storage.NotDurable, "")
+		})
+	}
+}
