@@ -191,6 +191,10 @@ const (
 	OpeningsAreRecorded = V5
 	// ReleasesNoteWhatStays records when a removed commit or page last shared an object that stays: see objects.Left.
 	ReleasesNoteWhatStays = V5
+	// UploadsEndVisibly has gateways say which commits are in the middle of an upload: see committing.Stage.
+	UploadsEndVisibly = V6
+	// TagsAreReleased lets a tag move in one step, and be protected for releases: see package releasing.
+	TagsAreReleased = V6
 )
 
 // What version 6 changed.

@@ -97,6 +97,7 @@ type Gateway struct {
 	worker  *hashrelay.Worker
 	tracker *tracker.Tracker
 	board   *rollout.Board
+	watcher *rollout.Watcher
 
 	joined     context.Context // done once the gateway has joined
 	markJoined func()
@@ -105,7 +106,7 @@ type Gateway struct {
 // New opens the gateway's folder.
 func New(cfg Config) (g *Gateway, err error) {
 	cfg.Self.BootID = rand.Uint64() | 1
-	g = &Gateway{cfg: cfg, board: rollout.New()}
+	g = &Gateway{cfg: cfg, board: rollout.New(), watcher: rollout.NewWatcher(rollout.CatalogOf(cfg.Cluster))}
 	g.joined, g.markJoined = context.WithCancel(context.Background())
 	cacheMemory, uploadMemory, heap := SplitMemory(cfg.Memory, cfg.CacheSize)
 	cfg.Cluster.LimitCache(int(heap / 12))
@@ -138,8 +139,10 @@ func New(cfg Config) (g *Gateway, err error) {
 	g.tracker = tracker.New(cfg.Cluster, cfg.Secret, cfg.TrustedProxies)
 	pulls.Track(mux, g.tracker)
 	pulls.Watch(mux, g.board)
+	pulls.Follow(mux, g.watcher)
+	pulls.Release(mux, g.board)
 	operators := admin.New(auth)
-	operators.Releases = g.board.Releases
+	operators.Releases, operators.Tags = g.board.Releases, g.board.Tags
 	operators.ServeWarm(g.reader)
 	mux.Handle(admin.Prefix, operators)
 	oauth.Register(mux, cfg.Cluster)
@@ -166,6 +169,9 @@ func (g *Gateway) onceJoined(next http.Handler) http.Handler {
 		next.ServeHTTP(w, r)
 	})
 }
+
+// Stopping answers the requests that only wait for news, since the gateway is about to stop.
+func (g *Gateway) Stopping() { g.watcher.Stop() }
 
 // Register adds the routes that other nodes call.
 func (g *Gateway) Register(mux *http.ServeMux) {
@@ -196,6 +202,8 @@ func (g *Gateway) Run(ctx context.Context) error {
 	group.Go(func() error { return g.cache.Run(ctx) })
 	group.Go(func() error { return reach.New(g.cfg.Cluster).Run(ctx) })
 	group.Go(func() error { return g.board.Run(ctx, g.cfg.Cluster) })
+	group.Go(func() error { return g.board.Measure(ctx, g.cfg.Cluster) })
+	group.Go(func() error { return g.watcher.Run(ctx) })
 	group.Go(func() error { return g.cache.FollowCleanup(ctx, g.cfg.Cluster) })
 	return group.Wait()
 }

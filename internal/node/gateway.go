@@ -79,6 +79,7 @@ func (f *Gateway) build(keys *Keyring) (service, error) {
 		}
 		return m.ready(ctx)
 	}
+	s.stopping = g.Stopping
 	s.public = &public{listen: addr, handler: g, tls: clientTLS, notice: f.StopNotice, wait: f.StopWait}
 	return s, nil
 }

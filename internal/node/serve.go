@@ -34,10 +34,11 @@ const closeTime = 2 * time.Second
 
 // service is the routes and the background work of one role.
 type service struct {
-	routes http.Handler                // for other nodes
-	work   func(context.Context) error // in the background, until the node stops; may be nil
-	ready  func(context.Context) error // nil if listening is enough
-	public *public                     // only on a gateway
+	routes   http.Handler                // for other nodes
+	work     func(context.Context) error // in the background, until the node stops; may be nil
+	ready    func(context.Context) error // nil if listening is enough
+	stopping func()                      // called when the node is told to stop; may be nil
+	public   *public                     // only on a gateway
 }
 
 // public is what a gateway serves to clients.
@@ -159,6 +160,9 @@ func (c Common) serve(ctx context.Context, s service, keys *Keyring) error {
 	case <-ctx.Done():
 		slog.Info("stopping")
 		stopping.Store(true)
+		if s.stopping != nil {
+			s.stopping()
+		}
 		if clients != nil {
 			s.public.stop(clients)
 		}

@@ -21,6 +21,7 @@ import (
 	_ "granary/internal/catalog/repos/policies"
 	_ "granary/internal/catalog/repos/purging"
 	_ "granary/internal/catalog/repos/quotas"
+	_ "granary/internal/catalog/repos/releasing"
 	_ "granary/internal/catalog/repos/revisions"
 	_ "granary/internal/catalog/repos/threads"
 	_ "granary/internal/catalog/repos/trash"

@@ -1,4 +1,5 @@
-// Package progress is what a server tells the hub about its pull, so that an operator can watch a release.
+// Package progress is what a server tells the hub about its pull, so that an operator can watch a release, and what the hub
+// tells the servers that follow one.
 package progress
 
 import (
@@ -46,11 +47,16 @@ type Report struct {
 	Follows  bool   `json:"follows,omitempty"` // it will pull again when the revision moves
 	Stopped  bool   `json:"stopped,omitempty"` // it follows, but has been told to exit
 	Commit   string `json:"commit"`
+	Prepares bool   `json:"prepares,omitempty"` // this is about a commit that it holds ready, and not the live one
+	// Serial is that of the last Head in which the server saw the commit. An older `granary pull` leaves out KnowsSerials.
+	Serial       uint64 `json:"serial,omitempty"`
+	KnowsSerials bool   `json:"knows_serials,omitempty"`
 
-	Try    uint64 `json:"try"`    // a random id of this attempt
-	Millis int64  `json:"millis"` // since the attempt began
-	State  State  `json:"state"`
-	Error  string `json:"error,omitempty"`
+	Try       uint64 `json:"try"`    // a random id of this attempt
+	Millis    int64  `json:"millis"` // since the attempt began
+	State     State  `json:"state"`
+	Error     string `json:"error,omitempty"`
+	Reloading bool   `json:"reloading,omitempty"` // the files are in place, and the command of --exec has not succeeded yet
 
 	Done  int64 `json:"done"` // of the files' Total bytes, how many are on the disk
 	Total int64 `json:"total"`

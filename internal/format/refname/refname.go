@@ -28,6 +28,9 @@ func PullNumber(ref string) int {
 // A repository that has this tag resolves the other hub's commit id to the tagged commit.
 func ImportedTag(id string) string { return "imported/" + id }
 
+// PreparedTag returns the name of the tag that holds the revision which another tag's followers are preparing.
+func PreparedTag(tag string) string { return "prepared/" + tag }
+
 // Full gives the full name of a branch or tag. twin is the full name that a ref of the other kind would have.
 func Full(name string, tag bool) (own, twin string) {
 	if tag {

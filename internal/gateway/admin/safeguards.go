@@ -67,9 +67,10 @@ type Scope struct {
 // Protect sets or lifts a protection.
 type Protect struct {
 	Scope
-	Tag     bool   `json:"tag"`
-	Pattern string `json:"pattern"`
-	Lift    bool   `json:"lift"`
+	Tag      bool   `json:"tag"`
+	Pattern  string `json:"pattern"`
+	Lift     bool   `json:"lift"`
+	Releases bool   `json:"releases"` // admins may still release to the tags
 }
 
 // Protection is a pattern that is in force.
@@ -77,6 +78,7 @@ type Protection struct {
 	Kind      string `json:"kind"` // branch or tag
 	Pattern   string `json:"pattern"`
 	OwnerWide bool   `json:"owner_wide"`
+	Releases  bool   `json:"releases"`
 }
 
 func (s *Server) registerSafeguards() {
@@ -143,7 +145,7 @@ func (s *Server) protect(r *http.Request, c api.Caller, in Protect) (none struct
 	if err != nil {
 		return none, err
 	}
-	return remote.Do(l.Request.Context(), s.cluster, policies.Protect{User: c.ID, Repo: repo, Owner: owner, Tag: in.Tag, Pattern: in.Pattern, Lift: in.Lift})
+	return remote.Do(l.Request.Context(), s.cluster, policies.Protect{User: c.ID, Repo: repo, Owner: owner, Tag: in.Tag, Pattern: in.Pattern, Lift: in.Lift, Releases: in.Releases})
 }
 
 func (s *Server) listProtections(r *http.Request, c api.Caller, in Scope) ([]Protection, error) {
@@ -155,7 +157,7 @@ func (s *Server) listProtections(r *http.Request, c api.Caller, in Scope) ([]Pro
 	out := []Protection{}
 	for _, p := range all {
 		kind, pattern := p.Split()
-		out = append(out, Protection{kind, pattern, p.Owner != 0})
+		out = append(out, Protection{kind, pattern, p.Owner != 0, p.Releases})
 	}
 	return out, err
 }

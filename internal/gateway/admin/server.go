@@ -21,6 +21,7 @@ const leaderWait = 15 * time.Second
 type Server struct {
 	// Releases, if set, reports how far servers have come with their pulls. The status includes its answer.
 	Releases func(context.Context, *remote.Client) ([]rollout.Release, error)
+	Tags     func(context.Context, *remote.Client) ([]rollout.TagStatus, error)
 
 	auth    *api.Auth
 	cluster *remote.Client

@@ -33,10 +33,11 @@ const slowAt = 4
 type Status struct {
 	leaderapi.Status
 	remote.Upgrade
-	Controls  []consensus.Member `json:"controls"`
-	Cache     cache.Stats        `json:"cache"`      // summed over the live gateways
-	SlowHosts []SlowHost         `json:"slow_hosts"` // the worst first
-	Releases  []rollout.Release  `json:"releases"`
+	Controls  []consensus.Member  `json:"controls"`
+	Cache     cache.Stats         `json:"cache"`      // summed over the live gateways
+	SlowHosts []SlowHost          `json:"slow_hosts"` // the worst first
+	Releases  []rollout.Release   `json:"releases"`
+	Tags      []rollout.TagStatus `json:"tags"` // those that have followers
 }
 
 // SlowHost is a host that stagers or gateways avoid, as measured by the node that finds it
@@ -65,6 +66,9 @@ func (s *Server) Status(ctx context.Context) (st Status, err error) {
 	st.addReports()
 	if s.Releases != nil && err == nil {
 		st.Releases, err = s.Releases(ctx, s.cluster)
+	}
+	if s.Tags != nil && err == nil {
+		st.Tags, err = s.Tags(ctx, s.cluster)
 	}
 	return st, err
 }

@@ -114,7 +114,7 @@ func (c *call) preupload() error {
 		return err
 	}
 	c.Hasher.Expect(c.writer().Target(), large)
-	if err := c.process().NoteUpload(paths); err != nil {
+	if err := c.process().NoteUpload(paths, func(i int) bool { return advice[i].Ignored }); err != nil {
 		return err
 	}
 	return c.reply(object{"files": out, "commitOid": head.ID.String()})
@@ -151,6 +151,7 @@ func (c *call) commitFrom(body io.Reader) error {
 	if cmd.Sender, err = c.process().Sender(cmd); err != nil {
 		return err
 	}
+	cmd.Stage = c.process().Stage(cmd)
 	made, err := c.writer().Commit(cmd)
 	c.process().NoteCommitted(cmd, made, err)
 	if err != nil {

@@ -142,8 +142,8 @@ func hashPaths(paths ...string) (list []byte) {
 	return list
 }
 
-// NoteUpload records that the process has begun to upload these paths.
-func (p Process) NoteUpload(paths []string) error {
+// NoteUpload records that the process has begun to upload these paths. It will leave out those for whose index ignored is true.
+func (p Process) NoteUpload(paths []string, ignored func(i int) bool) error {
 	if p.isRust() {
 		return p.noteRustUpload(paths)
 	} else if !p.keepsSteps() {
@@ -152,7 +152,13 @@ func (p Process) NoteUpload(paths []string) error {
 	if err := p.countPreupload(paths); err != nil {
 		return err
 	}
-	list, value := base64.RawURLEncoding.EncodeToString(hashPaths(paths...)), p.branchKey()+"."
+	listed := slices.Clone(paths)
+	for i := range listed {
+		if ignored(i) {
+			listed[i] = "" // It keeps its place, since the length of a list shows whether another may follow.
+		}
+	}
+	list, value := base64.RawURLEncoding.EncodeToString(hashPaths(listed...)), p.branchKey()+"."
 	if len(paths) <= shortList {
 		value += list
 	}
@@ -239,15 +245,21 @@ func (p Process) uploads(path string) iter.Seq2[step, committing.Match] {
 	return func(yield func(step, committing.Match) bool) {
 		lists, ours := p.longLists(), p.branchKey()
 		for _, s := range p.steps() {
-			branch, list, _ := strings.Cut(strings.TrimSuffix(s.Value, lostSuffix), ".")
-			if long := lists[s.Name]; long != nil {
-				_, list, _ = strings.Cut(long.Value, ".")
-			}
+			branch, list := s.branchAndList(lists)
 			if branch == ours && !yield(s, listHas(list, path)) {
 				return
 			}
 		}
 	}
+}
+
+// branchAndList returns an upload's branchKey and its encoded list of paths. lists is the process's longLists.
+func (s step) branchAndList(lists map[string]*http.Cookie) (branch, list string) {
+	branch, list, _ = strings.Cut(strings.TrimSuffix(s.Value, lostSuffix), ".")
+	if long := lists[s.Name]; long != nil {
+		_, list, _ = strings.Cut(long.Value, ".")
+	}
+	return branch, list
 }
 
 // confirmed returns the command that AskAgain has put in the request's URL, if it has.

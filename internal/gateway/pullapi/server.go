@@ -1,5 +1,5 @@
 // Package pullapi serves the routes of `granary pull`: files' recipes, the chunks that recipes name, and patches. It
-// also checks access for the routes of packages tracker and rollout.
+// also serves `granary release`, and checks access for the routes of packages tracker and rollout.
 //
 // Every request carries the caller's own token and is checked by itself, so revoking access takes effect at once, and
 // any gateway can answer. A recipe depends on one file alone. It is therefore made once for all callers and revisions,
@@ -62,7 +62,9 @@ type call struct {
 	repo   repos.Repo
 }
 
-func (s *Server) route(serve func(*call) error) api.Handler {
+func (s *Server) route(serve func(*call) error) api.Handler { return s.routeFor(accounts.Read, serve) }
+
+func (s *Server) routeFor(need accounts.Access, serve func(*call) error) api.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		r, caller, err := s.auth.Authenticate(r)
 		if err != nil {
@@ -72,7 +74,7 @@ func (s *Server) route(serve func(*call) error) api.Handler {
 		if kind != repos.Model && kind != repos.Dataset {
 			return api.Invalid("a repository's type is model or dataset")
 		}
-		repo, err := s.auth.Enter(r, &caller, kind, r.PathValue("owner")+"/"+r.PathValue("name"), accounts.Read)
+		repo, err := s.auth.Enter(r, &caller, kind, r.PathValue("owner")+"/"+r.PathValue("name"), need)
 		if err != nil {
 			return err
 		}

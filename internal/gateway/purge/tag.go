@@ -15,17 +15,26 @@ import (
 )
 
 // TagIfWhole runs a command that creates a tag in repo, unless the revision has a file that has been purged.
+func TagIfWhole(reader reporead.Reader, repo repos.Repo, tag branching.CreateRef) error {
+	return IfWhole(reader, repo, tag.From, func(checked string, purges int) error {
+		tag.From, tag.Purges = checked, purges
+		_, err := api.Do(reader.Lookup, tag)
+		return err
+	})
+}
+
+// IfWhole is TagIfWhole for any command that puts a tag on a revision. send gets the revision as it was checked, and
+// Repo.Purges at that time.
 //
 // Each step of a retention pass makes the check stale. A pass ends, so this goes on trying for as long as files are being purged.
-func TagIfWhole(reader reporead.Reader, repo repos.Repo, tag branching.CreateRef) error {
+func IfWhole(reader reporead.Reader, repo repos.Repo, rev string, send func(checked string, purges int) error) error {
 	try := func() (err error) {
-		cmd := tag
+		checked := rev
 		if repo.Purges > 0 {
-			cmd.Purges = repo.Purges
-			cmd.From, err = wholeRevision(reader, tag.From)
+			checked, err = wholeRevision(reader, rev)
 		}
 		if err == nil {
-			_, err = api.Do(reader.Lookup, cmd)
+			err = send(checked, repo.Purges)
 		}
 		if catalog.CodeOf(err) != repos.StaleCheck {
 			return err

@@ -1,6 +1,6 @@
 // Package rollout collects what servers report about their pulls, and sums it up for the operator.
 //
-// Any gateway accepts a report, and every gateway has a copy of them all, in memory only. Once a second, each gateway
+// Any gateway accepts a report, and every gateway has a copy of them all, in memory only. Four times a second, each gateway
 // exchanges its changes with the gateway whose name comes first among those that answer. If that is not the same one as
 // last time, the two exchange everything. So the reports survive for as long as any gateway does, including those of
 // servers that have finished and exited.
@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"granary/internal/catalog"
@@ -26,8 +27,11 @@ import (
 )
 
 const (
-	exchangeEvery = time.Second
+	exchangeEvery = 250 * time.Millisecond
+	expireEvery   = 4 // exchanges
 	exchangeTime  = 2 * time.Second
+	// fillTime is how long a gateway that has just started needs to hear of every follower, from it or from another gateway.
+	fillTime = 5 * time.Second
 )
 
 const exchangeMethod rpc.Method[changes, changes] = "/v1/gateway/pulls"
@@ -52,7 +56,8 @@ type link struct {
 
 // Board is one gateway's copy of the reports.
 type Board struct {
-	id uint64 // random, so that a gateway that has restarted counts as another board
+	id     uint64      // random, so that a gateway that has restarted counts as another board
+	filled atomic.Bool // it has run for fillTime
 
 	mu    sync.Mutex
 	table table
@@ -70,12 +75,13 @@ func (b *Board) Record(user, repo string, id catalog.RepoID, r progress.Report) 
 
 // Releases sums up the reports.
 func (b *Board) Releases(ctx context.Context, cluster *remote.Client) ([]Release, error) {
-	b.mu.Lock()
-	followed := b.table.followed()
-	b.mu.Unlock()
-	current, err := readHeads(ctx, cluster, followed)
+	read, err := b.readHeads(ctx, cluster)
 	if err != nil {
 		return nil, err
+	}
+	current := heads{}
+	for rev, head := range read {
+		current[rev] = head.Commit
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -90,10 +96,13 @@ func (b *Board) Register(mux *http.ServeMux) {
 // Run exchanges changes and forgets old reports, until ctx ends.
 func (b *Board) Run(ctx context.Context, cluster *remote.Client) error {
 	var l link
-	for clock.Sleep(ctx, exchangeEvery) == nil {
-		b.mu.Lock()
-		b.table.expire(clock.Now())
-		b.mu.Unlock()
+	for round := 0; clock.Sleep(ctx, exchangeEvery) == nil; round++ {
+		b.filled.Store(time.Duration(round)*exchangeEvery >= fillTime)
+		if round%expireEvery == 0 {
+			b.mu.Lock()
+			b.table.expire(clock.Now())
+			b.mu.Unlock()
+		}
 		b.exchangeWithFirst(ctx, cluster, &l)
 	}
 	return nil

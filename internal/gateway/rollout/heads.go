@@ -10,9 +10,11 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/releasing"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
+	"granary/internal/format/progress"
 	"granary/internal/parallel"
 )
 
@@ -40,26 +42,46 @@ func (t *table) followed() (all []inRepo) {
 	return all
 }
 
-// readHeads leaves out the revisions that do not exist, such as a tag that has been deleted to be made again.
-func readHeads(ctx context.Context, cluster *remote.Client, revs []inRepo) (heads, error) {
+// headIn is the head of a revision, with the id of its repository.
+type headIn struct {
+	progress.Head
+	repo catalog.RepoID
+}
+
+// readHeads looks up the followed revisions. It leaves out those that do not exist, such as a tag that has been deleted.
+func (b *Board) readHeads(ctx context.Context, cluster *remote.Client) (map[inRepo]headIn, error) {
 	const atOnce = 8
-	commits := make([]revisions.Commit, len(revs))
+	b.mu.Lock()
+	revs := b.table.followed()
+	b.mu.Unlock()
+	read := make([]headIn, len(revs))
 	err := parallel.For(ctx, len(revs), atOnce, func(ctx context.Context, i int) error {
-		kind, name := repos.SplitPath(revs[i].repo)
-		repo, err := remote.Fresh(ctx, cluster, repos.GetRepo{Type: kind, Name: name})
-		if err == nil {
-			commits[i], err = remote.Fresh(ctx, cluster, revisions.Resolve{Repo: repo.ID, Rev: revs[i].name})
-		}
+		head, err := readHead(ctx, cluster, revs[i])
 		if code := catalog.CodeOf(err); code == repos.RepoNotFound || code == trees.RevisionNotFound {
-			commits[i], err = revisions.Commit{}, nil
+			return nil
 		}
+		read[i] = head
 		return err
 	})
-	found := heads{}
-	for i, c := range commits {
-		if c.ID != (gitobj.Oid{}) {
-			found[revs[i]] = c.ID.String()
+	found := map[inRepo]headIn{}
+	for i, head := range read {
+		if head.Commit != "" {
+			found[revs[i]] = head
 		}
 	}
 	return found, err
+}
+
+func readHead(ctx context.Context, cluster *remote.Client, rev inRepo) (headIn, error) {
+	kind, name := repos.SplitPath(rev.repo)
+	repo, err := remote.Fresh(ctx, cluster, repos.GetRepo{Type: kind, Name: name})
+	if err != nil {
+		return headIn{}, err
+	}
+	if !cluster.Has(catalog.TagsAreReleased) {
+		at, err := remote.Fresh(ctx, cluster, revisions.Resolve{Repo: repo.ID, Rev: rev.name})
+		return headIn{progress.Head{Commit: IDOrNone(at.ID)}, repo.ID}, err
+	}
+	head, err := CatalogOf(cluster).Head(ctx, releasing.GetHead{Repo: repo.ID, Rev: rev.name})
+	return headIn{head, repo.ID}, err
 }

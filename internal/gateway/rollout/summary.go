@@ -51,8 +51,10 @@ type Release struct {
 type Straggler struct {
 	Name          string         `json:"name"`
 	Rack          string         `json:"rack"`
+	User          string         `json:"user"`
 	State         progress.State `json:"state"`
-	Stopped       bool           `json:"stopped,omitempty"` // it is a follower that was told to exit
+	Stopped       bool           `json:"stopped,omitempty"`   // it is a follower that was told to exit
+	Reloading     bool           `json:"reloading,omitempty"` // it has the files, and its --exec has not succeeded
 	Error         string         `json:"error,omitempty"`
 	Commit        string         `json:"commit"` // the commit of its last report
 	DoneBytes     int64          `json:"done_bytes"`
@@ -99,7 +101,7 @@ func (a *account) summary(now int64, current heads) []*Release {
 	}
 	lastBegan := map[serverOf]int64{}
 	for _, rel := range a.releases {
-		for _, r := range rel.servers {
+		for r := range rel.pulls {
 			if r.RepoID != 0 {
 				key := serverOf{r.RepoID, r.Report.Server}
 				lastBegan[key] = max(lastBegan[key], r.began())
@@ -117,7 +119,7 @@ func (a *account) summary(now int64, current heads) []*Release {
 		return sums[key]
 	}
 	for _, rel := range a.releases {
-		for _, r := range rel.servers {
+		for r := range rel.pulls {
 			revision := inRepo{r.Repo, r.Report.Revision}
 			head := cmp.Or(current[revision], ofRevision[revision].Report.Commit)
 			isCurrent := head == r.Report.Commit // the revision still names this commit
@@ -153,12 +155,16 @@ func (a *account) summary(now int64, current heads) []*Release {
 }
 
 func (s *Release) addStraggler(r *row, state progress.State, now int64) {
+	s.Stragglers = append(s.Stragglers, r.straggler(state, now))
+}
+
+func (r *row) straggler(state progress.State, now int64) Straggler {
 	p := r.Report
-	s.Stragglers = append(s.Stragglers, Straggler{
-		Name: p.Name, Rack: p.Rack, State: state, Stopped: p.Stopped, Error: p.Error, Commit: p.Commit,
+	return Straggler{
+		Name: p.Name, Rack: p.Rack, User: r.User, State: state, Stopped: p.Stopped, Reloading: p.Reloading, Error: p.Error, Commit: p.Commit,
 		DoneBytes: p.Done, TotalBytes: p.Total,
 		Seconds: float64(p.Millis) / 1000, SilentSeconds: float64(max(now-r.Heard, 0)) / 1000,
-	})
+	}
 }
 
 func (r *row) state(now int64) progress.State {
@@ -211,6 +217,9 @@ func (s Straggler) share() float64 {
 	return float64(min(s.DoneBytes, s.TotalBytes)) / float64(max(s.TotalBytes, 1))
 }
 
+// Servers returns how many servers should come to have the release.
+func (s Release) Servers() int64 { return s.Begun + s.Behind }
+
 // Counts says how far the release has come.
 func (s Release) Counts() string {
 	if s.Begun == 0 {
@@ -233,11 +242,19 @@ func (s Straggler) Note() string {
 		return fmt.Sprintf("failed at %d%%: %s", percent, s.Error)
 	case Silent:
 		return fmt.Sprintf("silent for %v, at %d%%", silence, percent)
+	case Gone:
+		if s.Stopped {
+			return fmt.Sprintf("was stopped %v ago", silence)
+		}
+		return fmt.Sprintf("last heard %v ago", silence)
 	case Behind:
 		if s.Stopped {
 			return fmt.Sprintf("has not begun; was stopped %v ago, on commit %.7s", silence, s.Commit)
 		}
 		return fmt.Sprintf("has not begun; last heard %v ago, on commit %.7s", silence, s.Commit)
+	}
+	if s.Reloading {
+		return "has the files, and is running its --exec"
 	}
 	return fmt.Sprintf("at %d%% after %v", percent, time.Duration(s.Seconds)*time.Second)
 }

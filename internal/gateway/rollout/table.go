@@ -45,12 +45,29 @@ func (r *row) replaces(old *row) bool {
 	return r.Heard > old.Heard
 }
 
+// rowKey keeps a server's preparation of a commit apart from its switch to it.
+type rowKey struct {
+	server   string
+	prepares bool
+}
+
+func (r *row) key() rowKey { return rowKey{r.Report.Server, r.Report.Prepares} }
+
 type releaseKey struct{ repo, commit string }
 
 type release struct {
-	servers map[string]*row
+	servers map[rowKey]*row
 	heard   int64  // the latest Heard of its rows
 	change  uint64 // the latest change of its rows
+}
+
+// pulls yields the rows that are not of preparations.
+func (rel *release) pulls(yield func(*row) bool) {
+	for key, r := range rel.servers {
+		if !key.prepares && !yield(r) {
+			return
+		}
+	}
 }
 
 // account has one user's rows. Reports cannot be verified, so one user's false reports must not affect another's
@@ -79,10 +96,10 @@ func (t *table) put(r row, from uint64) {
 		if len(a.releases) == maxReleases {
 			t.drop(a, a.stalest())
 		}
-		a.releases[key] = &release{servers: map[string]*row{}, heard: r.Heard}
+		a.releases[key] = &release{servers: map[rowKey]*row{}, heard: r.Heard}
 	}
 	rel := a.releases[key]
-	if old := rel.servers[r.Report.Server]; old == nil {
+	if old := rel.servers[r.key()]; old == nil {
 		if !t.makeRoom(rel) {
 			return
 		}
@@ -97,7 +114,7 @@ func (t *table) put(r row, from uint64) {
 	}
 	t.changes++
 	r.change, r.from = t.changes, from
-	rel.servers[r.Report.Server] = &r
+	rel.servers[r.key()] = &r
 	rel.heard = max(rel.heard, r.Heard)
 	rel.change = r.change
 }
@@ -153,11 +170,11 @@ func (t *table) expire(now time.Time) {
 
 // isFollowersLast reports whether a row is a follower's, and is the last that was heard from it.
 func (a *account) isFollowersLast(r *row) bool {
-	if !r.Report.Follows {
+	if !r.Report.Follows || r.Report.Prepares {
 		return false
 	}
 	for key, rel := range a.releases {
-		if other := rel.servers[r.Report.Server]; key.repo == r.Repo && other != nil && other.Heard > r.Heard {
+		if other := rel.servers[r.key()]; key.repo == r.Repo && other != nil && other.Heard > r.Heard {
 			return false
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/freshness"
+	"granary/internal/catalog/repos/policies"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trash"
 	"granary/internal/format/gitobj"
@@ -35,6 +36,15 @@ type CreateRef struct {
 
 // Apply implements Command.
 func (c CreateRef) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
+	id, err := c.Create(tx)
+	if err == nil && c.Tag && tx.Has(catalog.TagsAreReleased) {
+		err = policies.CheckNewTag(tx.View, c.Repo, refname.TagPrefix+c.Name)
+	}
+	return id, err
+}
+
+// Create is Apply for a release, which may also make a tag that is protected for releases.
+func (c CreateRef) Create(tx *catalog.Tx) (gitobj.Oid, error) {
 	repo, err := repos.OpenAs(tx.View, c.User, c.Repo, accounts.Write)
 	if err != nil {
 		return gitobj.Oid{}, err
@@ -112,14 +122,22 @@ func (c SetBranch) set(tx *catalog.Tx) (gitobj.Oid, error) {
 	if err != nil || c.From == "" {
 		return head.ID, err
 	}
-	if err := committing.AcceptHistory(tx, repo, head); err != nil {
-		return head.ID, err
+	return head.ID, MoveRef(tx, repo, ref, head)
+}
+
+// MoveRef moves a branch or a tag to any commit of the repository, and stores the repository's row. A tag loses its message,
+// which was about the commit that it leaves. The caller enforces the protections.
+func MoveRef(tx *catalog.Tx, repo repos.Repo, name string, to revisions.Commit) error {
+	if err := committing.AcceptHistory(tx, repo, to); err != nil {
+		return err
 	}
-	revisions.SetRef(tx, c.Repo, revisions.Ref{Name: ref, Commit: head.ID})
-	revisions.NoteMoved(tx, &repo, ref, head)
+	if err := revisions.MoveRef(tx, repo, revisions.Ref{Name: name, Commit: to.ID}); err != nil {
+		return err
+	}
+	revisions.NoteMoved(tx, &repo, name, to)
 	repo.RefsChanged = tx.Meta().LastCommand
 	repos.Put(tx, repo)
-	return head.ID, nil
+	return nil
 }
 
 func (c SetBranch) checkExpected(v *catalog.View) error {

@@ -30,6 +30,7 @@ type Draft struct {
 	CardData         []byte
 	AddRules         bool
 	StoredAttributes []byte
+	Stage            Stage
 }
 
 // Write makes the commit, moves the ref to it, and stores the repository's row. If the
@@ -56,6 +57,7 @@ func (d Draft) Write(tx *catalog.Tx, repo *repos.Repo) (revisions.Commit, error)
 	root := tree.Root
 	if root.Page == head.Root {
 		repos.Put(tx, *repo)
+		d.markStage(tx, repo.ID, head.ID)
 		return head, nil
 	}
 	if !f.HasFile(root.Page, repos.CardPath) {
@@ -67,7 +69,9 @@ func (d Draft) Write(tx *catalog.Tx, repo *repos.Repo) (revisions.Commit, error)
 	next.Tree, next.Root, next.Size, next.Count = root.Oid, root.Page, root.Size, root.Count
 	next.Parent, next.FirstSeq, next.Depth = head.ID, head.FirstSeq, head.Depth
 	next.Covered, next.Excepted = tree.Covered, tree.Excepted
-	return Append(tx, repo, d.User, d.Ref, next), nil
+	next = Append(tx, repo, d.User, d.Ref, next)
+	d.markStage(tx, repo.ID, next.ID)
+	return next, nil
 }
 
 // isOutsiders reports whether the commit is to a pull request, by someone who may not write to the repository.

@@ -50,7 +50,8 @@ type MakeCommit struct {
 	// RequestID is a name that another client has given to this one request. Sent again, it gets its first answer although its parent is stale.
 	RequestID string `cbor:",omitzero" since:"5"`
 	// Compared says that the sender named no Parent. The gateway has left out files that this parent has, and named it for that reason.
-	Compared bool `cbor:",omitzero" since:"5"`
+	Compared bool  `cbor:",omitzero" since:"5"`
+	Stage    Stage `cbor:",omitzero" since:"6"`
 }
 
 // Committed is the result of a commit.
@@ -136,7 +137,7 @@ func (c MakeCommit) Apply(tx *catalog.Tx) (out Committed, _ error) {
 // write adds the request's changes and its card to the draft, and writes that. If the parent has the changes already, it only
 // checks that their files are safely stored.
 func (c MakeCommit) write(tx *catalog.Tx, repo *repos.Repo, d Draft, applied bool) (revisions.Commit, error) {
-	d.Next.Card = d.Parent.Card
+	d.Next.Card, d.Stage = d.Parent.Card, c.Stage
 	if applied {
 		d.Changes = c.filesIn(tx.View, d.Parent)
 		return d.Write(tx, repo)
@@ -162,7 +163,7 @@ func CheckMessage(summary, description string) error {
 // digest identifies the request, so that it is recognised if it is sent again. The digest changes
 // with each purge, after which the same request has work to do again.
 func (c MakeCommit) digest(repo repos.Repo) catalog.SHA256 {
-	c.StoredAttributes, c.Sender = nil, nil // these may differ when the same request is sent again
+	c.StoredAttributes, c.Sender, c.Stage = nil, nil, 0 // these may differ when the same request is sent again
 	return sha256.Sum256(catalog.IDKey(uint64(repo.Purges)).Bytes(catalog.Marshal(c)))
 }
 

@@ -3,13 +3,14 @@
 //
 // A protection covers the branches or tags that match a pattern. A protected ref can be created, and a protected branch
 // can take commits or be fast-forwarded. Nobody can delete, squash or otherwise move it, or purge a file that it needs,
-// until the protection is lifted.
+// until the protection is lifted. A tag can instead be protected for releases: then only an admin makes or moves it, by a release.
 //
 // A retention rule says which large files of the history stay. Package retention works out which those are.
 package policies
 
 import (
 	"path"
+	"slices"
 	"strings"
 
 	"granary/internal/catalog"
@@ -24,9 +25,10 @@ type Protection struct {
 	Pattern string // such as refs/tags/v*
 	By      catalog.UserID
 	// ByOwner means that an admin of the owner set it, so a writer who created the repository cannot lift it.
-	ByOwner bool
-	Command uint64         // the number of the command that set it
-	Owner   catalog.UserID `cbor:",omitzero"` // set if it is for all of this owner's repositories
+	ByOwner  bool
+	Command  uint64         // the number of the command that set it
+	Owner    catalog.UserID `cbor:",omitzero"`           // set if it is for all of this owner's repositories
+	Releases bool           `cbor:",omitzero" since:"6"` // it is for releases
 }
 
 // maxProtections is the most that one repository may have, and the most that one owner may.
@@ -106,6 +108,36 @@ func CheckRefChange(tx *catalog.Tx, repo repos.Repo, old revisions.Ref, now *rev
 	return nil
 }
 
+// CheckRelease refuses unless the protections let the user make or move the tag of this full name by a release.
+func CheckRelease(v *catalog.View, user catalog.UserID, repo repos.Repo, tag string) error {
+	all := ProtectionsOf(v, repo)
+	if all.only(true).Covers(tag) && repos.AccessOf(accounts.IdentityOf(v, user), repo) < accounts.Admin {
+		return refuseAllButReleases(tag)
+	}
+	if !revisions.HasRef(v, repo.ID, tag) {
+		return nil
+	}
+	return all.only(false).RefuseIfCovered(tag)
+}
+
+// CheckNewTag refuses to make a tag other than by a release, if it is protected for releases.
+func CheckNewTag(v *catalog.View, id catalog.RepoID, tag string) error {
+	if repo, _ := repos.ByID(v, id); ProtectionsOf(v, repo).only(true).Covers(tag) {
+		return refuseAllButReleases(tag)
+	}
+	return nil
+}
+
+// only returns the protections that are for releases, or those that are not.
+func (all Protections) only(releases bool) Protections {
+	return slices.DeleteFunc(slices.Clone(all), func(p Protection) bool { return p.Releases != releases })
+}
+
+func refuseAllButReleases(tag string) error {
+	_, name := refname.Split(tag)
+	return catalog.Refuse(catalog.Forbidden, "the tag %s is protected: only an admin of the repository may set it, with `granary release`", name)
+}
+
 // isFastForward reports whether a branch has moved to a descendant of its old head. It answers no if the step is
 // spent before it can tell.
 func isFastForward(tx *catalog.Tx, repo catalog.RepoID, old revisions.Ref, now *revisions.Ref) bool {
@@ -138,17 +170,18 @@ func MayRemove(v *catalog.View, user catalog.UserID, repo repos.Repo) error {
 
 // Protect sets or lifts a protection of a repository or, if Repo is zero, of all of Owner's repositories.
 type Protect struct {
-	User    catalog.UserID
-	Repo    catalog.RepoID
-	Owner   catalog.UserID
-	Tag     bool
-	Pattern string
-	Lift    bool
+	User     catalog.UserID
+	Repo     catalog.RepoID
+	Owner    catalog.UserID
+	Tag      bool
+	Pattern  string
+	Lift     bool
+	Releases bool `cbor:",omitzero" since:"6"`
 }
 
 // Apply implements Command.
 func (c Protect) Apply(tx *catalog.Tx) (none struct{}, err error) {
-	p := Protection{By: c.User, Command: tx.Meta().LastCommand}
+	p := Protection{By: c.User, Command: tx.Meta().LastCommand, Releases: c.Releases}
 	p.Pattern, _ = refname.Full(c.Pattern, c.Tag)
 	repo, scope := repos.Repo{Owner: c.Owner}, catalog.IDKey(c.Repo)
 	if c.Repo == 0 {
@@ -165,6 +198,8 @@ func (c Protect) Apply(tx *catalog.Tx) (none struct{}, err error) {
 		return none, catalog.Refuse(catalog.Forbidden, "only an admin of %s may change this protection", accounts.ByID(tx.View, repo.Owner).Name)
 	case malformed != nil || !refname.IsValid(example):
 		return none, catalog.Refuse(catalog.Invalid, "%.255q is not a pattern for names: use a name, or one with *, ? or [0-9] in it", c.Pattern)
+	case c.Releases && !c.Tag:
+		return none, catalog.Refuse(catalog.Invalid, "only tags can be protected for releases")
 	case c.Lift && !exists:
 		return none, catalog.Refuse(catalog.NotFound, "%q is not one of the patterns that were set here: see `granary protect list`", c.Pattern)
 	case c.Lift:
@@ -186,6 +221,9 @@ func (c Protect) Audit(tx *catalog.Tx, _ struct{}) {
 	}
 	if c.Tag {
 		detail = "tag " + c.Pattern
+	}
+	if c.Releases {
+		detail += ", for releases"
 	}
 	repos.RecordForRepoOrOwner(tx, c.User, c.Repo, c.Owner, action, detail)
 }

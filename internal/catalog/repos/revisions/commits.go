@@ -108,6 +108,7 @@ func AddCommit(tx *catalog.Tx, repo catalog.RepoID, c Commit) {
 	}
 	putCommit(tx, repo, c.ID, c)
 	rememberOwn(tx, repo, c)
+	InheritUnfinished(tx, repo, c.Parent, c.ID)
 }
 
 // RestoreCommit stores a commit that was deleted. The caller retains its children.
@@ -131,6 +132,7 @@ func putCommit(tx *catalog.Tx, repo catalog.RepoID, id gitobj.Oid, c Commit) {
 func DeleteCommit(tx *catalog.Tx, repo catalog.RepoID, id gitobj.Oid) Commit {
 	c, _ := CommitByID(tx.View, repo, id)
 	commits.Delete(tx, idKey(repo, id))
+	MarkFinished(tx, repo, id)
 	commitSeqs.Delete(tx, catalog.IDKey(repo).U64(c.Seq))
 	return c
 }
@@ -146,5 +148,5 @@ func NoteLeft(tx *catalog.Tx, repo catalog.RepoID, id gitobj.Oid) {
 // What its ids meant is kept, for the sake of later repositories.
 func Erase(tx *catalog.Tx, repo catalog.RepoID) (more bool) {
 	return refs.EraseRepo(tx, repo) || commits.EraseRepo(tx, repo) || commitSeqs.EraseRepo(tx, repo) || copyPredecessors.EraseRepo(tx, repo) ||
-		deletedTags.EraseRepo(tx, repo) || tagHistories.EraseRepo(tx, repo) || tagMessageBytes.EraseRepo(tx, repo)
+		deletedTags.EraseRepo(tx, repo) || tagHistories.EraseRepo(tx, repo) || tagMessageBytes.EraseRepo(tx, repo) || unfinished.EraseRepo(tx, repo)
 }

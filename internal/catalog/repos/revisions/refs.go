@@ -91,6 +91,15 @@ func AddRef(tx *catalog.Tx, repo *repos.Repo, ref Ref) error {
 	return cmp.Or(admitMessage(tx.View, repo.ID, ref), admitName(tx, *repo, ref))
 }
 
+// MoveRef is SetRef for a ref that exists. It refuses to move a tag so that the start of a commit id would mean other files.
+func MoveRef(tx *catalog.Tx, repo repos.Repo, ref Ref) error {
+	SetRef(tx, repo.ID, ref)
+	if !strings.HasPrefix(ref.Name, refname.TagPrefix) {
+		return nil
+	}
+	return admitName(tx, repo, ref)
+}
+
 // DropRef deletes a ref, and releases its commit. The caller must then store the repository's row.
 func DropRef(tx *catalog.Tx, repo *repos.Repo, ref Ref) {
 	repo.Refs--

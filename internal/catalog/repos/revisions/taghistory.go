@@ -45,6 +45,14 @@ func EarlierCommits(v *catalog.View, repo catalog.RepoID, tag string) []gitobj.O
 	return nil
 }
 
+// ForgetEarlier lets a tag go of one of the commits that it has left.
+func ForgetEarlier(tx *catalog.Tx, repo catalog.RepoID, tag string, id gitobj.Oid) {
+	earlier := EarlierCommits(tx.View, repo, tag)
+	if i := slices.Index(earlier, id); i >= 0 {
+		putHistory(tx, repo, tag, slices.Delete(earlier, i, i+1), true)
+	}
+}
+
 // DeletedTag is a tag that has been deleted, and still holds its commits.
 type DeletedTag struct {
 	Repo    catalog.RepoID

@@ -166,6 +166,12 @@ func SettleRefs(tx *catalog.Tx, user catalog.UserID, id catalog.RepoID, moved st
 	return nil
 }
 
+// RememberRelease stands in for SettleRefs after a release has moved a tag, which has checked the protections itself.
+func RememberRelease(tx *catalog.Tx, user catalog.UserID, id catalog.RepoID, old revisions.Ref, to gitobj.Oid) {
+	repo, _ := repos.ByID(tx.View, id)
+	remember(tx, Change{User: user, Action: "tag.move", Repo: id, Ref: old, Left: to, Purges: repo.Purges})
+}
+
 // RememberClosedPull remembers the ref of a pull request that has given up its commits on being closed.
 func RememberClosedPull(tx *catalog.Tx, user catalog.UserID, repo repos.Repo, ref revisions.Ref, had quotas.Proposal) {
 	c := Change{User: user, Action: "pull.close", Repo: repo.ID, Ref: ref, Purges: repo.Purges}

@@ -1,0 +1,131 @@
+package pullapi
+
+// This file has the routes of `granary release`.
+
+import (
+	"encoding/hex"
+	"net/http"
+
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/releasing"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
+	"granary/internal/format/checkpoint"
+	"granary/internal/format/gitobj"
+	"granary/internal/format/progress"
+	"granary/internal/format/refname"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/memory"
+	"granary/internal/gateway/purge"
+	"granary/internal/gateway/reporead"
+	"granary/internal/gateway/rollout"
+	"granary/internal/must"
+)
+
+const (
+	releasePattern = "/api/release/{type}/{owner}/{name}"
+	maxRelease     = 8 << 10
+)
+
+// Release adds the routes that release a revision, and that show how far a tag's followers have come. Both are for writers.
+func (s *Server) Release(mux api.Router, board *rollout.Board) {
+	mux.Handle("POST "+releasePattern, s.routeFor(accounts.Write, (*call).release))
+	mux.Handle("GET "+releasePattern, s.routeFor(accounts.Write, func(c *call) error {
+		name := c.Request.URL.Query().Get("tag")
+		tag, err := c.tag(name)
+		if err != nil {
+			return err
+		}
+		head := progress.Head{Commit: rollout.IDOrNone(tag.Commit), Prepared: rollout.IDOrNone(tag.Prepared), Serial: tag.Serial}
+		return api.JSON(c.w, http.StatusOK, board.Tag(c.repo.DisplayName(), c.repo.ID, name, head))
+	}))
+}
+
+func (c *call) tag(name string) (releasing.Tag, error) {
+	if !refname.IsValid(name) {
+		return releasing.Tag{}, revisions.RefuseName(name)
+	}
+	return api.Fresh(c.Lookup, releasing.GetTag{Repo: c.repo.ID, Name: name})
+}
+
+func (c *call) release() error {
+	var req progress.Release
+	if err := api.ReadJSON(c.w, c.Request, maxRelease, &req); err != nil {
+		return err
+	}
+	if req.Back == (req.Revision != "") || req.Back && req.Prepare {
+		return api.Invalid("a release needs either a revision or back, and only a revision can be prepared")
+	}
+	tag, err := c.tag(req.Tag)
+	if err != nil {
+		return err
+	}
+	done, repeated := tag.AnswerTo(req.Request)
+	if !repeated {
+		if done, err = c.releaseOnce(req, tag); err != nil {
+			return err
+		}
+	}
+	return api.JSON(c.w, http.StatusOK, progress.Released{Commit: done.Commit.String(), Was: rollout.IDOrNone(done.Was)})
+}
+
+func (c *call) releaseOnce(req progress.Release, tag releasing.Tag) (done releasing.Released, _ error) {
+	cmd := releasing.ReleaseTag{User: c.caller.ID, Repo: c.repo.ID, Tag: req.Tag, Back: req.Back, Prepare: req.Prepare,
+		SeenSerial: req.SeenSerial, Request: req.Request}
+	if req.SeenCommit != "" {
+		if !gitobj.IsOid(req.SeenCommit) {
+			return done, api.Invalid("a commit id has 40 hexadecimal digits")
+		}
+		cmd.SeenCommit = gitobj.Oid(must.Get(hex.DecodeString(req.SeenCommit)))
+	}
+	if req.Back {
+		if req.SeenSerial != tag.Serial {
+			return done, releasing.Overtaken(req.Tag)
+		} else if req.Revision = rollout.IDOrNone(tag.Before); req.Revision == "" {
+			return done, api.Invalid("the tag %s holds no earlier release to go back to: name a revision instead", req.Tag)
+		}
+	}
+	at, err := api.Fresh(c.Lookup, revisions.Resolve{Repo: c.repo.ID, Rev: req.Revision})
+	if err != nil {
+		return done, err
+	}
+	reader := reporead.Reader{Lookup: c.Lookup, Source: c.reader, Repo: c.repo.ID}
+	// A rollback must not wait for hosts to give an index. Its commit has been released before, and followers check it again.
+	if !req.Back && c.repo.Type == repos.Model {
+		if err := checkNoShardIsMissing(reader, at); err != nil {
+			return done, err
+		}
+	}
+	err = purge.IfWhole(reader, c.repo, at.ID.String(), func(_ string, purges int) (err error) {
+		cmd.Commit, cmd.Purges = at.ID, purges
+		done, err = api.Do(c.Lookup, cmd)
+		return err
+	})
+	return done, err
+}
+
+func checkNoShardIsMissing(reader reporead.Reader, at revisions.Commit) error {
+	entries, err := reader.AllFiles(at, reporead.EntryMemory)
+	if err != nil {
+		return err
+	}
+	sizes, byPath := map[string]int64{}, map[string]*trees.TreeEntry{}
+	for e := range entries {
+		sizes[e.Name], byPath[e.Name] = e.Size, e
+	}
+	flaws, err := checkpoint.Check(sizes, func(path string) ([]byte, error) {
+		const copies = 3 // of the text, while it is read and converted
+		ctx := reader.Request.Context()
+		if err := memory.Use(ctx, copies*sizes[path]); err != nil {
+			return nil, err
+		}
+		defer memory.Done(ctx, copies*sizes[path])
+		text, err := reader.Start(*byPath[path], checkpoint.MaxIndexSize)
+		return []byte(text), err
+	})
+	if gap, found := checkpoint.FirstGap(flaws); found {
+		return api.Invalid("%s is not a whole checkpoint, so it cannot be released: %s", at.ID, gap.Text)
+	}
+	return err
+}

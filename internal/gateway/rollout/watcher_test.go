@@ -1,0 +1,71 @@
+package rollout
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"granary/internal/catalog/repos/releasing"
+	"granary/internal/format/progress"
+)
+
+func TestWaitingFollowersShareEachLookAtTheCatalog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var serial, looks, answered atomic.Uint64
+		w := NewWatcher(Catalog{
+			Confirm: func(ctx context.Context) (context.Context, error) { return ctx, nil },
+			Head: func(context.Context, releasing.GetHead) (progress.Head, error) {
+				looks.Add(1)
+				return progress.Head{Serial: serial.Load()}, nil
+			},
+		})
+		go func() { _ = w.Run(t.Context()) }()
+		// wait returns how long the followers took to be answered, counted from when the event happened.
+		wait := func(event func()) time.Duration {
+			var all sync.WaitGroup
+			known, before := progress.Head{Serial: serial.Load()}.Digest(), answered.Load()
+			for range 1000 {
+				all.Go(func() {
+					w.Await(t.Context(), releasing.GetHead{Rev: "prod"}, known)
+					answered.Add(1)
+				})
+			}
+			if time.Sleep(time.Second); answered.Load() != before {
+				t.Error("a follower was answered although nothing had changed")
+			}
+			event()
+			began := time.Now()
+			all.Wait()
+			return time.Since(began)
+		}
+		if took := wait(func() { serial.Add(1) }); took > beat || looks.Load() > 21 {
+			t.Errorf("a change was told after %v, and took %d looks", took, looks.Load())
+		}
+		if took := wait(func() {}); took > progress.Hold {
+			t.Errorf("with no change, requests were held for %v", took)
+		}
+		if took := wait(w.Stop); took > 0 || len(w.watched) > 0 {
+			t.Errorf("a stopping gateway held requests for %v, and still watches %v", took, w.watched)
+		}
+	})
+}
+
+func TestAReportFromBeforeARollbackDoesNotCountForIt(t *testing.T) {
+	var reports table
+	report := func(server, commit string, serial uint64, heard time.Duration) {
+		reports.put(row{User: "fleet", Repo: "lab/chat", RepoID: 1, Heard: heard.Milliseconds(), Report: progress.Report{Server: server, Name: server,
+			Revision: "prod", Follows: true, Commit: commit, Serial: serial, KnowsSerials: serial != 0, Try: uint64(heard), State: progress.Finished}}, 1)
+	}
+	report("dead", "good", 1, 0)
+	report("unheard", "good", 1, time.Hour)
+	report("older program", "good", 0, time.Hour)
+	report("overtaken", "good", 3, time.Hour)
+	report("overtaken", "bad", 2, time.Hour+time.Second)
+	got := reports.tagStatus(1, "prod", progress.Head{Commit: "good", Serial: 3}, (time.Hour + time.Second).Milliseconds()).Live
+	if got.Counts() != "2 of 3 finished, 1 not begun, 1 more gone" || got.Stragglers[0].Name != "unheard" {
+		t.Errorf("%s: %+v", got.Counts(), got.Stragglers)
+	}
+}
