@@ -1,4 +1,4 @@
-# Keeps a tag of one model in /var/lib/granary-pull on every node. See docs/pull.md.
+# Keeps a tag of one model in /var/lib/granary-pull on every node. See docs/releases.md.
 # First: kubectl create secret generic granary-pull --from-literal=token=hf_...
 # Only root and group 7411 can open that folder, so give your model's pods supplementalGroups: [7411].
 apiVersion: apps/v1
@@ -27,7 +27,7 @@ spec:
         # This pulls once, so that a pod is ready only when its node has the model.
         - name: first
           image: &image registry.example.com/granary:latest # any image with the binary and CA certificates
-          command: [/usr/local/bin/granary, pull, admin/model, --revision=prod, --json, "--name=$(NODE)"]
+          command: [/usr/local/bin/granary, pull, admin/model, --revision=prod, --keep=3, --json, "--name=$(NODE)"]
           env: &env
             - {name: HF_ENDPOINT, value: "https://hub.example.com"}
             - {name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
@@ -42,7 +42,7 @@ spec:
       containers:
         - name: follow
           image: *image
-          command: [/usr/local/bin/granary, pull, admin/model, --revision=prod, --json, "--name=$(NODE)", --follow]
+          command: [/usr/local/bin/granary, pull, admin/model, --revision=prod, --keep=3, --json, "--name=$(NODE)", --follow]
           env: *env
           volumeMounts: *mounts
           securityContext: *security

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"granary/internal/client/hubcall"
 	"granary/internal/client/pull"
@@ -18,18 +19,30 @@ func init() {
 
 type pullCmd struct {
 	revision
-	LocalDir string    `placeholder:"DIR" help:"Fill this folder and not the cache."`
-	Include  []string  `placeholder:"GLOB" sep:"none" help:"Take only the files that match. May be repeated."`
-	Exclude  []string  `placeholder:"GLOB" sep:"none" help:"Leave out the files that match. May be repeated."`
-	Peers    peerFlags `embed:""`
-	Name     string    `placeholder:"NAME" help:"What 'granary status' calls this server (default: its host name)."`
-	Follow   bool      `help:"Keep running, and pull again whenever the revision moves."`
-	JSON     bool      `help:"Print a line of JSON for each pull."`
+	LocalDir    string        `placeholder:"DIR" help:"Fill this folder and not the cache."`
+	Include     []string      `placeholder:"GLOB" sep:"none" help:"Take only the files that match. May be repeated."`
+	Exclude     []string      `placeholder:"GLOB" sep:"none" help:"Leave out the files that match. May be repeated."`
+	Peers       peerFlags     `embed:""`
+	Name        string        `placeholder:"NAME" help:"What 'granary status' calls this server (default: its host name)."`
+	Follow      bool          `help:"Keep running, and pull again whenever the revision moves."`
+	Keep        *int          `placeholder:"N" help:"Leave in the cache the last N revisions that this has pulled. Without it, a follower removes the oldest only to make room."`
+	Exec        string        `placeholder:"COMMAND" help:"Run this shell command after each switch, with GRANARY_COMMIT and GRANARY_PATH set. If it fails, this server counts as failed."`
+	ExecTimeout time.Duration `default:"15m" placeholder:"TIME" help:"How long that command may take (default: 15m)."`
+	JSON        bool          `help:"Print a line of JSON for each pull."`
 }
 
 func (*pullCmd) Help() string {
 	return "It finds the hub, the token and the cache as hf does. It succeeds only once every file has the SHA-256 " +
 		"that one commit lists, and then prints their folder. If it is interrupted, run it again: it keeps what it has fetched."
+}
+
+func (c *pullCmd) Validate() error {
+	if c.Keep != nil && *c.Keep < 1 {
+		return errors.New("--keep must be at least 1, since the live revision always stays")
+	} else if c.Keep != nil && *c.Keep > 1 && c.LocalDir != "" {
+		return errors.New("--keep is for the cache: a --local-dir has only one revision")
+	}
+	return nil
 }
 
 func (c *pullCmd) Run(ctx context.Context) error {
@@ -40,6 +53,12 @@ func (c *pullCmd) Run(ctx context.Context) error {
 	}
 	p := &pull.Puller{Hub: hub, Revision: c.Revision, CacheDir: cacheDir, LocalDir: c.LocalDir, Include: c.Include, Exclude: c.Exclude,
 		Say: func(message string) { fmt.Fprintln(os.Stderr, printable(message)) }, Watch: watchPull}
+	if c.Keep != nil {
+		p.Keep = *c.Keep
+	}
+	if c.Exec != "" {
+		p.Reload = pull.ShellCommand(c.Exec, c.ExecTimeout)
+	}
 	release := func() (wait func(context.Context)) { return func(context.Context) {} }
 	host, _ := os.Hostname() // the name is only for reports, so it may be empty
 	server := pull.Server{Name: cmp.Or(c.Name, host), Rack: c.Peers.Rack, Follows: c.Follow}
@@ -52,24 +71,31 @@ func (c *pullCmd) Run(ctx context.Context) error {
 		release, server.FromPeers = node.Release, node.Received
 	}
 	defer p.Report(server)()
+	if c.Follow {
+		p.Fetched = func() { release() }
+		return onOneLine(p.Follow(ctx, c.print))
+	}
 	result, err := p.Pull(ctx)
-	if err != nil && c.Follow && ctx.Err() != nil {
-		return nil // Being stopped is how a follower ends.
-	} else if err != nil {
-		return errors.New(printable(err.Error()))
+	if err != nil {
+		return onOneLine(err)
 	}
 	if err := c.print(result); err != nil {
 		return err
 	}
 	linger := release()
-	if !c.Follow {
-		linger(ctx)
+	if err := p.ReloadAfter(ctx, result); err != nil {
+		return err
+	}
+	linger(ctx)
+	return nil
+}
+
+// onOneLine keeps a file's name or the hub's words from passing for a line of the pull's own.
+func onOneLine(err error) error {
+	if err == nil {
 		return nil
 	}
-	return p.Follow(ctx, result.Commit, func(r pull.Result) error {
-		release()
-		return c.print(r)
-	})
+	return errors.New(printable(err.Error()))
 }
 
 func (c *pullCmd) print(r pull.Result) error {

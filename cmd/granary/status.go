@@ -35,6 +35,7 @@ func (c *statusCmd) Run(ctx context.Context) error {
 		t.row()
 		printData(t, st)
 		printNodes(t, st)
+		printTags(t, st.Tags)
 		printReleases(t, st.Releases)
 	})
 }
@@ -138,6 +139,16 @@ func printNodes(t *table, st admin.Status) {
 	}
 	if len(notes) > mostNotes {
 		t.row(fmt.Sprintf("and %d more: see 'granary nodes'", len(notes)-mostNotes))
+	}
+}
+
+func printTags(t *table, tags []rollout.TagStatus) {
+	for i, tag := range tags[:min(len(tags), mostNotes)] {
+		if i == 0 {
+			t.row()
+		}
+		tag.Live.Stragglers, tag.Prepared.Stragglers = nil, nil // `granary release` names them all.
+		printTag(t, tag)
 	}
 }
 

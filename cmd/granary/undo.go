@@ -109,12 +109,13 @@ func (s scope) named() admin.Scope {
 type protectAdd struct {
 	admincall.Client
 	scope
-	Tag    string `xor:"kind" required:"" placeholder:"PATTERN" help:"Tags, such as 'v*'. A pattern may have *, ? and [0-9]."`
-	Branch string `xor:"kind" required:"" placeholder:"PATTERN" help:"Branches, such as main. They still take commits, and keep every file of their history."`
+	Tag      string `xor:"kind" required:"" placeholder:"PATTERN" help:"Tags, such as 'v*'. A pattern may have *, ? and [0-9]."`
+	Branch   string `xor:"kind" required:"" placeholder:"PATTERN" help:"Branches, such as main. They still take commits, and keep every file of their history."`
+	Releases bool   `help:"Let the repository's admins make and move these tags with 'granary release', and nobody in any other way."`
 }
 
 func (c *protectAdd) set(ctx context.Context, lift bool) error {
-	_, err := admincall.Call(ctx, c.Client, admin.ProtectRoute, admin.Protect{Scope: c.named(), Tag: c.Tag != "", Pattern: cmp.Or(c.Tag, c.Branch), Lift: lift})
+	_, err := admincall.Call(ctx, c.Client, admin.ProtectRoute, admin.Protect{Scope: c.named(), Tag: c.Tag != "", Pattern: cmp.Or(c.Tag, c.Branch), Lift: lift, Releases: c.Releases})
 	return err
 }
 
@@ -136,9 +137,9 @@ type protectList struct {
 func (c *protectList) Run(ctx context.Context) error {
 	all, err := admincall.Call(ctx, c.Client, admin.ListProtectionsRoute, c.named())
 	return c.print(all, err, func(t *table) {
-		t.row("KIND", "PATTERN", "FOR ALL THE OWNER'S")
+		t.row("KIND", "PATTERN", "FOR ALL THE OWNER'S", "ADMINS RELEASE")
 		for _, p := range all {
-			t.row(p.Kind, p.Pattern, yesNo(p.OwnerWide))
+			t.row(p.Kind, p.Pattern, yesNo(p.OwnerWide), yesNo(p.Releases))
 		}
 	})
 }

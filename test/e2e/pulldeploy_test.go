@@ -136,7 +136,7 @@ func TestTheDeployedCommandLinesRollOutATag(t *testing.T) {
 	initial.has(first)
 	must(t, initial.cmd.Wait())
 	followers := map[string]peer{"models": pod[len(pod)-1].start(t, c, root),
-		"var/lib/granary-pull": unitService(t, "HF_ENDPOINT="+c.Endpoint, "HF_TOKEN="+token, "REPO="+repo, "REVISION=prod").start(t, c, root)}
+		"var/lib/granary-pull": unitService(t, "HF_ENDPOINT="+c.Endpoint, "HF_TOKEN="+token, "REPO="+repo).start(t, c, root)}
 	for _, f := range followers {
 		f.has(first)
 	}

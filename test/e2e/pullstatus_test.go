@@ -95,6 +95,9 @@ func TestStatusShowsAReleaseAndItsStragglers(t *testing.T) {
 		page, err = io.ReadAll(resp.Body)
 		return err
 	}))
+	if bar := `<meter value="3" max="7">`; !strings.Contains(string(page), bar) {
+		t.Errorf("the bar must count the server that has not begun, but there is no %s in:\n%s", bar, page)
+	}
 	text := granary(t, c, "status")
 	t.Log(text)
 	for shown, unsafe := range map[string]string{text: "\x1b", string(page): "<script>x"} {

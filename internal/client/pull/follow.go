@@ -1,69 +1,266 @@
 package pull
 
+// This file keeps a server on whatever its revision names.
+
 import (
 	"context"
+	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"granary/internal/clock"
+	"granary/internal/format/progress"
 )
 
-// pollEvery is the mean time between two checks of which commit the revision names. At that rate 2,500 servers make
-// 1,250 requests a second, which gateways answer from their caches.
-const pollEvery = 2 * time.Second
+// checkEvery is how often a follower looks whether its files have been changed, or a failed pull is due again.
+const checkEvery = 2 * time.Second
 
-// Follow keeps the files up to date after a successful Pull, which gave commit. It pulls again whenever the revision
-// moves, or a pulled file is deleted or changed, and then calls pulled. It returns when ctx ends or pulled fails. A
-// pull that fails leaves the earlier files in place, and is tried again later.
-func (p *Puller) Follow(ctx context.Context, commit string, pulled func(Result) error) error {
-	var lastComplaint, failedCommit string
-	complain := func(err error) {
-		if ctx.Err() == nil && err.Error() != lastComplaint {
-			lastComplaint = err.Error()
-			p.Say("The last pull was of commit " + commit + ". Will try again: " + lastComplaint)
-		}
+// errNotWanted ends a pull or a preparation of a commit that the hub no longer asks for.
+var errNotWanted = errors.New("the revision has moved")
+
+// follower is the state of Follow.
+type follower struct {
+	*Puller
+	watch  *watch
+	pulled func(Result) error
+
+	live, prepared *checkedRevision // nil if there is none
+	result         Result           // of the pull that brought live
+	reload         *reload          // the latest, or nil
+	reloadErr      error
+	// reportIsOld says that the hub was last told of something other than the present state of live.
+	reportIsOld bool
+
+	pullRetry, prepareRetry retry
+	lastComplaint           string
+}
+
+// Follow pulls the revision, and again whenever it moves or a pulled file is deleted or changed. It calls pulled after each
+// switch. In between it holds ready the commit that has been prepared for its tag.
+//
+// It takes only whole checkpoints, and waits for the next if the revision is not one. If the first pull fails in another way,
+// Follow returns the error. A later failure leaves the earlier files in place, and is tried again. Otherwise it returns when
+// ctx ends or pulled fails.
+func (p *Puller) Follow(ctx context.Context, pulled func(Result) error) error {
+	if err := p.follow(ctx, pulled); ctx.Err() == nil {
+		return err
 	}
-	// A failed pull may have fetched a lot, so it is repeated more and more slowly.
-	pause := clock.Doubling(pollEvery, 5*time.Minute)
-	var failures int
-	var retryAt time.Time
-	for clock.Sleep(ctx, pollEvery/2+rand.N(pollEvery)) == nil {
-		latest, err := p.commit(ctx)
-		damage := p.published.Check()
-		if err != nil {
-			if damage != nil {
-				p.reporter.damaged(damage)
-				err = fmt.Errorf("%w, and %w", damage, err)
-			}
-			complain(err)
-			continue
-		}
-		if latest == commit && damage == nil {
-			if failedCommit != "" { // The revision has moved back to the commit that is here, so the failure no longer matters.
-				p.reporter.finishedAlready(commit)
-			}
-			lastComplaint, failedCommit = "", ""
-			continue
-		}
-		if latest == failedCommit && time.Now().Before(retryAt) {
-			continue
-		}
-		if latest == commit {
-			p.Say("Pulling again: " + damage.Error())
-		}
-		result, err := p.Pull(ctx)
-		if err != nil {
-			complain(err)
-			failures++
-			failedCommit, retryAt = latest, time.Now().Add(pause(failures))
-			continue
-		}
-		commit = result.Commit
-		lastComplaint, failedCommit, failures = "", "", 0
-		if err := pulled(result); err != nil {
+	return nil // Being stopped is how a follower ends.
+}
+
+func (p *Puller) follow(ctx context.Context, pulled func(Result) error) error {
+	if err := p.checkNames(); err != nil {
+		return err
+	}
+	first, err := p.head(ctx)
+	if err != nil {
+		return err
+	}
+	f := &follower{Puller: p, watch: p.startWatch(ctx, first), pulled: pulled}
+	defer f.watch.stop()
+	defer func() { f.reload.stop() }()
+	for ctx.Err() == nil {
+		news := f.watch.latest()
+		if err := f.step(ctx, news); err != nil {
 			return err
+		}
+		select {
+		case <-ctx.Done():
+		case <-news.outdated:
+		case <-time.After(checkEvery):
+		case <-f.reload.ended():
+			f.reloadErr, f.reload, f.reportIsOld = f.reload.err, nil, true
+			if f.reloadErr != nil && ctx.Err() == nil {
+				f.Say(fmt.Sprintf("Commit %s is in place, but %v", f.live.Commit, f.reloadErr))
+			}
 		}
 	}
 	return nil
+}
+
+// step does what the news asks for. It fails only if the follower must end.
+func (f *follower) step(ctx context.Context, news *news) error {
+	head, damage := news.head, f.live.check()
+	trouble := news.err
+	if trouble == nil && head.Unfinished != "" {
+		trouble = fmt.Errorf("commit %.12s has only a part of the upload that wrote %q. If that upload has failed, run it again", head.Commit, head.Unfinished)
+	}
+	switch {
+	case trouble != nil:
+		if damage != nil {
+			f.reporter.damaged(damage)
+			trouble = fmt.Errorf("%w, and %w", damage, trouble)
+		}
+		f.complain(ctx, trouble)
+		return nil
+	case !f.live.is(head.Commit) || damage != nil:
+		if f.pullRetry.isDue(head.Commit, head.Serial) {
+			if f.live.is(head.Commit) {
+				f.Say("Pulling again: " + damage.Error())
+			}
+			if err := f.switchTo(ctx, head); err != nil {
+				return err
+			}
+		}
+	case f.reportIsOld:
+		f.reporter.settle(head, f.result.Bytes, f.reload != nil, f.reloadErr)
+		f.reportIsOld, f.pullRetry = false, retry{}
+	}
+	// A preparation comes after any switch that is due, and after the reload, with which it would compete for the disk.
+	head = f.watch.latest().head
+	if f.live != nil && f.reload == nil && (f.live.is(head.Commit) || !f.pullRetry.isDue(head.Commit, head.Serial)) {
+		f.keepPrepared(ctx, head)
+	}
+	return nil
+}
+
+func (f *follower) switchTo(ctx context.Context, seen progress.Head) error {
+	if f.prepared.is(seen.Commit) {
+		f.forgetPrepared()
+	}
+	stillWanted := func(pulling, now progress.Head) bool { return !now.Withdraws(pulling) }
+	result, brought, err := f.run(ctx, job{commit: seen.Commit, serial: seen.Serial, reporter: f.reporter}, stillWanted, func(now progress.Head) string {
+		if now.Unfinished != "" || f.live.is(now.Commit) && f.live.check() == nil {
+			return ""
+		}
+		return now.Commit
+	})
+	if err != nil {
+		if _, waits := errors.AsType[notWhole](err); f.live == nil && !waits && !errors.Is(err, errNotWanted) {
+			return err
+		}
+		f.reportIsOld = true
+		f.failed(ctx, &f.pullRetry, seen.Commit, seen.Serial, err)
+		return nil
+	}
+	f.live.release()
+	f.live, f.result, f.reloadErr = brought, result, nil
+	f.reportIsOld, f.pullRetry, f.lastComplaint = false, retry{}, ""
+	if err := f.pulled(result); err != nil {
+		return err
+	}
+	f.reload = f.startReload(ctx, result, brought.head)
+	return nil
+}
+
+// keepPrepared fetches and checks the commit that the head says to prepare, unless that is ready.
+func (f *follower) keepPrepared(ctx context.Context, seen progress.Head) {
+	if f.prepared.is(seen.Prepared) && f.prepared.check() == nil {
+		return
+	}
+	if f.prepared != nil || seen.Prepared == "" {
+		f.forgetPrepared()
+	}
+	if seen.Prepared == "" || !f.prepareRetry.isDue(seen.Prepared, seen.Serial) {
+		return
+	}
+	// A release of the same commit lets the preparation go on. Any other, such as a rollback, must not wait behind it.
+	stillWanted := func(began, now progress.Head) bool {
+		return now.Commit == began.Prepared || now.Commit == began.Commit && now.Prepared == began.Prepared
+	}
+	_, ready, err := f.run(ctx, job{commit: seen.Prepared, serial: seen.Serial, prepares: true, reporter: f.preparations}, stillWanted, func(now progress.Head) string {
+		if now.Commit != seen.Commit {
+			return ""
+		}
+		return now.Prepared
+	})
+	if err != nil {
+		f.failed(ctx, &f.prepareRetry, seen.Prepared, seen.Serial, fmt.Errorf("cannot prepare commit %.12s: %w", seen.Prepared, err))
+		return
+	}
+	f.prepared, f.prepareRetry = ready, retry{}
+	f.Say("Commit " + ready.Commit + " is prepared.")
+}
+
+func (f *follower) forgetPrepared() {
+	f.prepared.release()
+	f.prepared = nil
+	f.preparations.silence()
+}
+
+// run does a follower's job. choose names its commit from the head as it is once the folder is locked, or returns "" if there
+// is nothing to do after all. The job ends early if stillWanted refuses a later head.
+func (f *follower) run(ctx context.Context, j job, stillWanted func(began, now progress.Head) bool, choose func(progress.Head) string) (Result, *checkedRevision, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer f.watch.notify(nil)
+	j.follows = true
+	j.resolve = func(ctx context.Context) (progress.Head, error) {
+		began, err := f.head(ctx)
+		if err != nil {
+			return began, err
+		}
+		f.watch.notify(func(now progress.Head) {
+			if !stillWanted(began, now) {
+				cancel(errNotWanted)
+			}
+		})
+		chosen := began
+		if chosen.Commit = choose(began); chosen.Commit == "" {
+			return chosen, errNotWanted
+		}
+		return chosen, nil
+	}
+	j.beforeSwitch = f.confirm
+	return f.do(ctx, j)
+}
+
+// confirm is the last step before a switch. It asks the hub once more, since the watch may have been cut off from it.
+//
+// The reload of the live commit may still be running. It is waited for, unless that commit has been withdrawn: a command
+// that hangs on a bad release must not hold up the rollback.
+func (f *follower) confirm(ctx context.Context, pulled progress.Head) error {
+	if f.reload != nil && !pulled.Withdraws(f.reload.head) {
+		select {
+		case <-f.reload.ended():
+		case <-ctx.Done():
+		}
+	}
+	now, err := f.head(ctx)
+	if err != nil {
+		return err
+	} else if now.Withdraws(pulled) {
+		return errNotWanted
+	}
+	f.reporter.note(now.Commit, now.Serial)
+	f.reload.stop()
+	return nil
+}
+
+func (f *follower) failed(ctx context.Context, r *retry, commit string, serial uint64, err error) {
+	if !errors.Is(err, errNotWanted) {
+		f.complain(ctx, err)
+		r.postpone(commit, serial)
+	}
+}
+
+// complain tells the user of a failure, unless it was also the last one.
+func (f *follower) complain(ctx context.Context, err error) {
+	if ctx.Err() != nil || err.Error() == f.lastComplaint {
+		return
+	}
+	f.lastComplaint = err.Error()
+	if f.live == nil {
+		f.Say("Will try again: " + f.lastComplaint)
+	} else {
+		f.Say("The last pull was of commit " + f.live.Commit + ". Will try again: " + f.lastComplaint)
+	}
+}
+
+// retry spaces out the tries at one commit more and more, since a failed one may have fetched a lot.
+type retry struct {
+	commit   string
+	serial   uint64
+	failures int
+	due      time.Time
+}
+
+func (r *retry) isDue(commit string, serial uint64) bool {
+	return commit != r.commit || serial != r.serial || !time.Now().Before(r.due)
+}
+
+func (r *retry) postpone(commit string, serial uint64) {
+	r.commit, r.serial = commit, serial
+	r.failures++
+	r.due = time.Now().Add(clock.Doubling(checkEvery, 5*time.Minute)(r.failures))
 }

@@ -8,6 +8,7 @@ package pull
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"regexp"
@@ -17,6 +18,7 @@ import (
 	"granary/internal/client/hubcall"
 	"granary/internal/client/pull/folder"
 	"granary/internal/client/pull/parts"
+	"granary/internal/format/progress"
 	"granary/internal/format/refname"
 )
 
@@ -35,9 +37,16 @@ type Puller struct {
 	// Watch, if set, is called with the counters of each try when that begins. The function that it returns is
 	// called when the try ends.
 	Watch func(*Progress) (stop func())
+	// Fetched, if set, is called when a follower's pull or preparation needs its Fetcher no more.
+	Fetched func()
+	// Reload, if set, makes the model's server load a pull's files. The pull is reported as finished only once it has succeeded.
+	Reload func(context.Context, Result) error
+	// Keep, if set, is how many of the snapshots that such pulls of this revision have made stay in the cache.
+	Keep int
 
-	reporter  *reporter         // nil unless Report was called
-	published *folder.Published // what the last successful pull put in place
+	reporter, preparations *reporter          // nil unless Report was called
+	last                   *checkedRevision   // what the last successful Pull put in place
+	checked                []*checkedRevision // see remember
 }
 
 // Progress counts the bytes of the files that are being pulled.
@@ -64,58 +73,112 @@ var isURL = regexp.MustCompile(`^[a-z][a-z0-9+]+:/`)
 
 // Pull resolves the revision to one commit. It returns once each of that commit's files is in place, is synced to the
 // disk, and has the SHA-256 that the commit lists.
-func (p *Puller) Pull(ctx context.Context) (out Result, err error) {
+func (p *Puller) Pull(ctx context.Context) (Result, error) {
+	if err := p.checkNames(); err != nil {
+		return Result{}, err
+	}
+	resolve := func(ctx context.Context) (progress.Head, error) {
+		commit, err := p.Hub.Resolve(ctx, p.Revision)
+		return progress.Head{Commit: commit}, p.unconfirmed(err)
+	}
+	// The hub is asked before the folder is created, so that a wrong name or token leaves nothing on the disk.
+	head, err := resolve(ctx)
+	if err != nil {
+		return Result{}, err
+	}
+	result, brought, err := p.do(ctx, job{commit: head.Commit, resolve: resolve, reporter: p.reporter})
+	if err == nil {
+		p.last.release()
+		p.last = brought
+	}
+	return result, err
+}
+
+func (p *Puller) checkNames() error {
 	if !repoName.MatchString(p.Hub.Repo) {
-		return out, fmt.Errorf("%q is not a repository's name, such as admin/model", p.Hub.Repo)
+		return fmt.Errorf("%q is not a repository's name, such as admin/model", p.Hub.Repo)
 	}
 	if folder.CheckPath(p.Revision) != nil {
-		return out, fmt.Errorf("%q is not the name of a revision", p.Revision)
+		return fmt.Errorf("%q is not the name of a revision", p.Revision)
 	}
 	if dir := cmp.Or(p.LocalDir, p.CacheDir); isURL.MatchString(dir) {
-		return out, fmt.Errorf("%q is a URL, and a pull needs a folder on this machine", dir)
+		return fmt.Errorf("%q is a URL, and a pull needs a folder on this machine", dir)
 	}
+	return nil
+}
+
+// job is one pull, or one preparation.
+type job struct {
+	// The job is expected to bring this commit, for the release or preparation with this serial.
+	commit string
+	serial uint64
+	// resolve names the commit to bring, once the folder is locked.
+	resolve func(context.Context) (progress.Head, error)
+	// beforeSwitch, if set, is given resolve's result once every file has been checked, and can call the switch off.
+	beforeSwitch      func(context.Context, progress.Head) error
+	follows, prepares bool
+	reporter          *reporter
+}
+
+// do carries out a job, and reports it.
+func (p *Puller) do(ctx context.Context, j job) (out Result, done *checkedRevision, err error) {
 	before := p.Hub.Received()
-	// The hub is asked before the folder is created, so that a wrong name or token leaves nothing on the disk.
-	commit, err := p.commit(ctx)
-	if err != nil {
-		return out, err
-	}
-	// The pull starts again if the hub stores a file in other bundles meanwhile, or if another program changes the
-	// folder.
+	// The pull starts again if the hub stores a file in other bundles meanwhile, if another program changes the
+	// folder, or if it has had to make room. That always removes a snapshot, so it needs no limit.
 	const tries = 3
-	for range tries {
-		out, err = p.tryOnce(ctx, before)
-		if !hubcall.RecipeChanged(err) && !folder.Disturbed(err) {
+	for failures := 0; failures < tries; {
+		out, done, err = p.tryOnce(ctx, j, before)
+		if hubcall.RecipeChanged(err) || folder.Disturbed(err) {
+			failures++
+		} else if !errors.Is(err, errMadeRoom) {
 			break
 		}
 	}
-	out.Bytes.Hub = p.Hub.Received() - before
-	if out.Commit == "" { // The try failed before it could report that it had begun.
-		p.reporter.begin(commit, &Progress{}, before)
+	if j.follows && p.Fetched != nil {
+		p.Fetched()
 	}
-	p.reporter.end(out.Bytes, err)
-	return out, err
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	out.Bytes.Hub = p.Hub.Received() - before
+	if out.Commit == "" { // The try ended before it could report that it had begun.
+		if errors.Is(err, errNotWanted) {
+			return out, nil, err
+		}
+		j.reporter.begin(progress.Head{Commit: j.commit, Serial: j.serial}, &Progress{}, before)
+	}
+	j.reporter.end(out.Bytes, p.Reload != nil && !j.prepares, err)
+	return out, done, err
 }
 
-func (p *Puller) commit(ctx context.Context) (string, error) {
-	commit, err := p.Hub.Resolve(ctx, p.Revision)
-	if err != nil {
-		return "", fmt.Errorf("cannot confirm revision %s of %s: %w", p.Revision, p.Hub.Repo, err)
+func (p *Puller) head(ctx context.Context) (progress.Head, error) {
+	head, err := p.Hub.Head(ctx, p.Revision)
+	return head, p.unconfirmed(err)
+}
+
+// unconfirmed explains the failure of a lookup of the revision. It returns nil for nil.
+func (p *Puller) unconfirmed(err error) error {
+	if err == nil {
+		return nil
 	}
-	return commit, nil
+	return fmt.Errorf("cannot confirm revision %s of %s: %w", p.Revision, p.Hub.Repo, err)
 }
 
 // line returns the folder.Revision.Line of a pull of the commit into a local folder. Each branch is a line. A tag or commit id
 // that names the head of main counts as main, or a server that takes each release so would keep a copy at every squash.
-func (p *Puller) line(ctx context.Context, commit string) (string, error) {
+// A tag that is being followed is a line of its own.
+func (p *Puller) line(ctx context.Context, at progress.Head) (string, error) {
 	if p.LocalDir == "" || strings.HasPrefix(p.Revision, refname.PullPrefix) {
 		return p.Revision, nil
+	}
+	if at.Tag {
+		return refname.TagPrefix + strings.TrimPrefix(p.Revision, refname.TagPrefix), nil
 	}
 	branch := strings.TrimPrefix(p.Revision, refname.BranchPrefix)
 	if head, err := p.Hub.FindRef(ctx, refname.BranchPrefix+branch); err != nil || head != "" {
 		return branch, err
 	}
-	if head, err := p.Hub.FindRef(ctx, refname.BranchPrefix+"main"); err != nil || head == commit {
+	if head, err := p.Hub.FindRef(ctx, refname.BranchPrefix+"main"); err != nil || head == at.Commit {
 		return "main", err
 	}
 	return folder.NoLine, nil

@@ -42,19 +42,18 @@ func (p *Puller) Report(s Server) (stop func()) {
 	folder, _ := filepath.Abs(cmp.Or(p.LocalDir, p.CacheDir)) // if this fails, so does the pull, which reports it
 	id := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q %q", s.Name, folder, p.Revision, p.Include, p.Exclude))
 	clip := func(text string) string { return progress.Clip(text, progress.MaxName) }
-	r := &reporter{puller: p, fromPeers: s.FromPeers, changed: make(chan struct{}, 1),
-		report: progress.Report{Server: fmt.Sprintf("%x", id[:8]), Name: clip(s.Name), Rack: clip(s.Rack), Revision: clip(p.Revision), Follows: s.Follows}}
-	if r.fromPeers == nil {
-		r.fromPeers = func() int64 { return 0 }
+	report := progress.Report{Server: fmt.Sprintf("%x", id[:8]), Name: clip(s.Name), Rack: clip(s.Rack), Revision: clip(p.Revision),
+		Follows: s.Follows, KnowsSerials: true}
+	if s.FromPeers == nil {
+		s.FromPeers = func() int64 { return 0 }
 	}
-	p.reporter = r
-	ctx, cancel := context.WithCancel(context.Background())
-	var running sync.WaitGroup
-	running.Go(func() { r.run(ctx) })
-	return func() {
-		cancel()
-		running.Wait()
-	}
+	p.reporter = &reporter{puller: p, fromPeers: s.FromPeers, changed: make(chan struct{}, 1), report: report}
+	report.Prepares = true
+	p.preparations = &reporter{puller: p, fromPeers: s.FromPeers, changed: make(chan struct{}, 1), report: report}
+	return inBackground(context.Background(), func(ctx context.Context) {
+		defer inBackground(ctx, p.preparations.run)()
+		p.reporter.run(ctx)
+	})
 }
 
 // update changes the report. A nil reporter does nothing.
@@ -71,20 +70,24 @@ func (r *reporter) update(change func()) {
 	}
 }
 
-// begin reports that a try at pulling the commit has started.
-func (r *reporter) begin(commit string, files *Progress, hubBefore int64) {
+// begin reports that a try at pulling the head's commit has started.
+func (r *reporter) begin(head progress.Head, files *Progress, hubBefore int64) {
 	r.update(func() {
 		r.began, r.files = time.Now(), files
 		r.hubBefore, r.peersBefore = hubBefore, r.fromPeers()
-		r.report.Commit, r.report.Try, r.report.Millis = commit, rand.Uint64(), 0
-		r.report.State, r.report.Error = progress.Pulling, ""
+		r.report.Commit, r.report.Try, r.report.Millis = head.Commit, rand.Uint64(), 0
+		r.report.State, r.report.Error, r.report.Reloading, r.report.Serial = progress.Pulling, "", false, head.Serial
 	})
 }
 
-func (r *reporter) end(bytes Bytes, err error) {
+// end reports how a pull has ended. If it has succeeded and a reload follows, the server is not finished yet.
+func (r *reporter) end(bytes Bytes, reloads bool, err error) {
 	r.update(func() {
 		r.report.State, r.report.Hub, r.report.Peers = progress.Finished, bytes.Hub, bytes.Peers
-		if err != nil {
+		r.report.Error, r.report.Reloading = "", reloads && err == nil
+		if r.report.Reloading {
+			r.report.State = progress.Pulling
+		} else if err != nil {
 			r.report.State, r.report.Error = progress.Failed, progress.Clip(err.Error(), progress.MaxError)
 		}
 	})
@@ -100,11 +103,35 @@ func (r *reporter) damaged(damage error) {
 	}
 }
 
-// finishedAlready reports a finished pull of a commit that is here already.
-func (r *reporter) finishedAlready(commit string) {
-	r.begin(commit, &Progress{}, 0)
-	r.end(Bytes{}, nil)
+// settle reports the state of a commit that is here already.
+func (r *reporter) settle(head progress.Head, bytes Bytes, reloads bool, err error) {
+	if r != nil && r.current().Commit != head.Commit {
+		r.begin(head, &Progress{}, 0)
+	}
+	r.end(bytes, reloads, err)
 }
+
+// note takes the serial of a head that names the commit, if the report is about that commit.
+func (r *reporter) note(commit string, serial uint64) {
+	if r == nil {
+		return
+	}
+	r.mu.Lock()
+	isNews := r.report.Commit == commit && r.report.Serial != serial
+	if isNews {
+		r.report.Serial = serial
+	}
+	r.mu.Unlock()
+	if isNews {
+		r.repeat()
+	}
+}
+
+// repeat sends the report again at once.
+func (r *reporter) repeat() { r.update(func() {}) }
+
+// silence ends the reports until the next begin.
+func (r *reporter) silence() { r.update(func() { r.report.State = "" }) }
 
 // current returns the report as of now. Its Millis is greater than that of every earlier report of the pull, because
 // the hub orders them by it.
@@ -116,7 +143,7 @@ func (r *reporter) current() progress.Report {
 	}
 	r.report.Millis = max(r.report.Millis+1, time.Since(r.began).Milliseconds())
 	r.report.Done, r.report.Total = r.files.Done.Load(), r.files.Total.Load()
-	if r.report.State == progress.Pulling {
+	if r.report.State == progress.Pulling && !r.report.Reloading {
 		r.report.Hub, r.report.Peers = r.puller.Hub.Received()-r.hubBefore, r.fromPeers()-r.peersBefore
 	}
 	return r.report

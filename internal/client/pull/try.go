@@ -3,6 +3,7 @@ package pull
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"granary/internal/client/pull/assemble"
 	"granary/internal/client/pull/folder"
 	"granary/internal/client/pull/parts"
+	"granary/internal/format/progress"
 	"granary/internal/format/recipe"
 	"granary/internal/parallel"
 )
@@ -19,6 +21,8 @@ import (
 // pullTry is the state of one try at pulling one commit.
 type pullTry struct {
 	*Puller
+	job      job
+	head     progress.Head // as the job has resolved it
 	folder   folder.Folder
 	rev      folder.Revision
 	targets  []folder.Target
@@ -30,62 +34,110 @@ type pullTry struct {
 	local    atomic.Int64
 }
 
+// errMadeRoom ends a try that has removed old snapshots from a full disk. It may have meant to copy from them.
+var errMadeRoom = errors.New("room has been made")
+
 // tryOnce tries the pull once. before is what Hub.Received returned when the pull began.
-func (p *Puller) tryOnce(ctx context.Context, before int64) (out Result, err error) {
-	try := &pullTry{Puller: p, rev: folder.Revision{Name: p.Revision, Dataset: p.Hub.Type == "dataset", Filter: newFilter(p.Include, p.Exclude)}, recipes: map[string]recipe.Recipe{}}
+func (p *Puller) tryOnce(ctx context.Context, j job, before int64) (out Result, _ *checkedRevision, err error) {
+	try := &pullTry{Puller: p, job: j, rev: folder.Revision{Name: p.Revision, Dataset: p.Hub.Type == "dataset", Filter: newFilter(p.Include, p.Exclude)}, recipes: map[string]recipe.Recipe{}}
+	if j.follows || p.Keep > 0 {
+		id := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", p.Revision, p.Include, p.Exclude))
+		try.rev.Follower = fmt.Sprintf("%x", id[:8])
+	}
 	if try.folder, err = p.destination(); err != nil {
-		return out, err
+		return out, nil, err
 	}
 	defer try.folder.Close()
 	if err := try.folder.Lock(ctx, p.Say); err != nil {
-		return out, err
+		return out, nil, err
 	}
 	if p.Watch != nil {
 		defer p.Watch(&try.progress)()
 	}
 	// The revision is resolved again under the lock. Otherwise a pull that had waited could replace the commit that
 	// another pull has just put here with an older one.
-	if try.rev.Commit, err = try.commit(ctx); err != nil {
-		return out, err
+	if try.head, err = j.resolve(ctx); err != nil {
+		return out, nil, err
 	}
-	p.reporter.begin(try.rev.Commit, &try.progress, before)
+	try.rev.Commit = try.head.Commit
+	j.reporter.begin(try.head, &try.progress, before)
 	published, err := try.run(ctx)
 	out = Result{Commit: try.rev.Commit, Bytes: Bytes{Peers: try.peers, Local: try.local.Load()}}
-	if assemble.DiskFull(err) {
+	if lacking := folder.Shortfall(err); lacking > 0 && try.folder.MakeRoom(ctx, try.rev, lacking) {
+		return out, nil, errMadeRoom
+	} else if assemble.DiskFull(err) {
 		try.folder.RecordFullDisk(try.rev, try.targets)
-		return out, fmt.Errorf("the disk is too full for this revision, so what was fetched of it has been removed: %w", err)
+		return out, nil, fmt.Errorf("the disk is too full for this revision, so what was fetched of it has been removed: %w", err)
 	} else if err != nil {
-		return out, err
+		return out, nil, err
 	}
-	p.published.Release()
-	p.published = published
-	out.Path = published.Dir
-	return out, nil
+	if p.Keep > 0 {
+		try.folder.Trim(ctx, try.rev, p.Keep)
+	}
+	out.Path, try.rev.Checked = published.Dir, published
+	done := &checkedRevision{try.rev, try.head}
+	p.remember(j, done)
+	return out, done, nil
 }
 
 func (try *pullTry) run(ctx context.Context) (_ *folder.Published, err error) {
-	if try.rev.All, err = try.Hub.FilesWithSHA256(ctx, try.rev.Commit); err != nil {
+	if known := try.recall(try.rev.Commit); known != nil {
+		try.rev.All, try.rev.Checked = known.All, known.Checked
+	} else if try.rev.All, err = try.Hub.FilesWithSHA256(ctx, try.rev.Commit); err != nil {
 		return nil, err
 	}
 	try.rev.Chosen = choose(try.rev.All, try.rev.Filter)
 	if len(try.rev.Chosen) == 0 && len(try.rev.All) > 0 {
 		return nil, errors.New("--include and --exclude leave none of the revision's files")
 	}
-	if try.rev.Line, err = try.line(ctx, try.rev.Commit); err != nil {
+	if try.rev.Line, err = try.line(ctx, try.head); err != nil {
 		return nil, err
 	}
 	if try.targets, err = try.folder.Plan(ctx, try.rev); err != nil {
 		return nil, err
 	}
-	err = try.makeFiles(ctx)
+	if err := try.ensureFiles(ctx); err != nil {
+		return nil, err
+	}
+	if try.job.prepares {
+		return try.folder.Prepare(ctx, try.rev, try.targets)
+	}
+	if try.job.beforeSwitch != nil {
+		// A local folder hashes the files that it deletes. That takes long, so it must come before the last look at the hub.
+		if try.LocalDir != "" && try.rev.Checked == nil {
+			if try.rev.Checked, err = try.folder.Prepare(ctx, try.rev, try.targets); err != nil {
+				return nil, err
+			}
+		}
+		if err := try.job.beforeSwitch(ctx, try.head); err != nil {
+			return nil, err
+		}
+	}
+	return try.folder.Publish(ctx, try.rev, try.targets)
+}
+
+// ensureFiles fetches and checks the targets, unless all of them are still as this process has checked them before.
+func (try *pullTry) ensureFiles(ctx context.Context) error {
+	if try.rev.Checked.Covers(try.targets) {
+		for _, t := range try.targets {
+			try.local.Add(t.Size)
+		}
+		try.progress.Total.Store(try.local.Load())
+		try.progress.Done.Store(try.local.Load())
+		return nil
+	}
+	try.rev.Checked = nil
+	if err := try.checkWhole(ctx); err != nil {
+		return err
+	}
+	err := try.makeFiles(ctx)
 	for i, f := range try.files {
 		try.targets[i].InPlace = f.InPlace.Load()
 	}
-	if err != nil {
-		return nil, err
+	if err == nil {
+		try.saveRecipes()
 	}
-	try.saveRecipes()
-	return try.folder.Publish(ctx, try.rev, try.targets)
+	return err
 }
 
 // makeFiles makes sure that each target exists with the right SHA-256, either at its draft path or at its final one.

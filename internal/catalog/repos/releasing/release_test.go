@@ -102,7 +102,8 @@ func TestTwoReleasesAtOnceHaveOneWinner(t *testing.T) {
 func TestOnlyAnAdminsReleaseSetsATagThatIsProtectedForReleases(t *testing.T) {
 	r := newRig(t)
 	writer := r.NewUser("writer")
-	ORG
+	catalogtest.Do(r.Rig, accounts.AddAccount{By: r.Admin, Name: "lab", Kind: accounts.Organisation})
+	catalogtest.Do(r.Rig, accounts.SetMember{By: r.Admin, Org: "lab", User: "writer", Access: accounts.Write})
 	r.repo = r.NewRepo("lab/model")
 	catalogtest.Do(r.Rig, policies.Protect{User: r.Admin, Repo: r.repo, Tag: true, Pattern: "prod", Releases: true})
 	catalogtest.Refuses(r.Rig, catalog.Forbidden, branching.CreateRef{User: r.Admin, Repo: r.repo, Tag: true, Name: "prod"})

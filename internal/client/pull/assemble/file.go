@@ -39,7 +39,11 @@ func (f *File) DraftPath() string { return filepath.Join(f.Root.Name(), f.Draft)
 // open opens the file wherever it is now. Peers are still served after the pull has closed Root.
 func (f *File) open() (*os.File, error) {
 	if !f.InPlace.Load() {
-		if draft, err := f.Root.Open(f.Draft); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrClosed) {
+		draft, err := f.Root.Open(f.Draft)
+		if errors.Is(err, fs.ErrClosed) { // It is still a draft if it was only prepared.
+			draft, err = os.Open(f.DraftPath())
+		}
+		if !errors.Is(err, fs.ErrNotExist) {
 			return draft, err
 		}
 	}

@@ -73,9 +73,9 @@ func (l *local) leaving(targets []Target) []string {
 // filesToSetAside returns, as setAside takes them, those of the files that the pull will replace or remove which it may
 // not destroy. The hub is asked only now, since it may have lost a file while the pull was fetching.
 //
-// The others are hashed first. A write can leave size and time as they were, as one through a memory map does on
+// The others are hashed first, unless Prepare has done so. A write can leave size and time as they were, as one through a memory map does on
 // tmpfs. A change may also be damage and not the user's work, but the pull cannot tell which.
-func (l *local) filesToSetAside(ctx context.Context, targets []Target) (map[string]string, error) {
+func (l *local) filesToSetAside(ctx context.Context, prepared *Published, targets []Target) (map[string]string, error) {
 	leaving := l.leaving(targets)
 	disposable := make([]bool, len(leaving))
 	// Each question to a hub that cannot answer is a long wait, so after the first the other files are set aside unasked.
@@ -96,7 +96,8 @@ func (l *local) filesToSetAside(ctx context.Context, targets []Target) (map[stri
 	}
 	err := parallel.For(ctx, len(leaving), hashesAtOnce, func(_ context.Context, i int) error {
 		name, k := leaving[i], l.known[leaving[i]]
-		disposable[i] = (k.ofThisLine || isServed(name, k) || l.isKept(name, k)) && l.etagOf(name, len(k.etag)) == k.etag
+		disposable[i] = (k.ofThisLine || isServed(name, k) || l.isKept(name, k)) &&
+			(prepared.vouchesFor(k.etag, k.written) || l.etagOf(name, len(k.etag)) == k.etag)
 		return nil
 	})
 	files := map[string]string{}

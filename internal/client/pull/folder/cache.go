@@ -28,8 +28,10 @@ const cacheWork = ".granary"
 // whose comes last.
 type cache struct {
 	workspace
-	pinning bool          // this pull has pinned the snapshots
-	carried []hubapi.File // the files that go into the new snapshot although they are not chosen: see refmove.go
+	preparing bool          // the revision is not to become the live one
+	ready     bool          // its snapshot is as Revision.Checked left it, so that only the ref has to be written
+	pinning   bool          // this pull has pinned the snapshots
+	carried   []hubapi.File // the files that go into the new snapshot although they are not chosen: see refmove.go
 	// carriedStates has the state in which each of them was hashed.
 	carriedStates map[checkedFile]bool
 	// wrong has the snapshot's files that are not links and have other bytes than the commit's, as setAside takes them.
@@ -60,8 +62,10 @@ func (c *cache) Plan(_ context.Context, rev Revision) ([]Target, error) {
 	if err := cmp.Or(c.checkSnapshot(rev), c.planRefMove(rev)); err != nil {
 		return nil, err
 	}
-	if err := c.pinSnapshots(); err != nil {
-		return nil, err
+	if c.ready = len(c.carried)+len(c.wrong) == 0 && rev.Checked.isUntouched(); !c.ready {
+		if err := c.pinSnapshots(); err != nil {
+			return nil, err
+		}
 	}
 	targets := c.targets(rev.Chosen, blob)
 	c.takePlainFiles(rev, targets)
@@ -157,20 +161,12 @@ func (c *cache) Publish(ctx context.Context, rev Revision, targets []Target) (*P
 	if c.readOnly != nil {
 		return c.publishReadOnly(rev, targets, ref, checked)
 	}
-	if err := c.replace(ctx, "trees/"+rev.Commit+".json", treeJSON(rev.All)); err != nil {
-		return nil, err
-	}
-	if err := cmp.Or(c.setAside(ctx, c.wrong), c.setWrongBlobsAside(ctx, targets)); err != nil {
-		return nil, err
-	}
-	if err := c.moveIn(ctx, targets, func(string) error { return nil }); err != nil {
-		return nil, err
-	}
 	linked := slices.Concat(rev.Chosen, c.carried)
-	if err := c.link(ctx, rev.Commit, linked); err != nil {
-		return nil, err
+	if !c.ready || rev.Checked == nil {
+		if err := c.makeSnapshot(ctx, rev, targets, linked, checked); err != nil {
+			return nil, err
+		}
 	}
-	c.forgetRecipes()
 	// `hf cache rm` takes no lock, and may have deleted a blob since it was checked. Or somebody may have written to one.
 	published, err := c.newPublished(snapshotOf(rev.Commit), linked, checked)
 	if err != nil {
@@ -184,9 +180,34 @@ func (c *cache) Publish(ctx context.Context, rev Revision, targets []Target) (*P
 		return nil, err
 	}
 	published.pin = c.lockPin(rev)
+	if !c.preparing {
+		c.noteLive(rev)
+	}
 	c.dropIdlePins()
 	c.sharePins()
 	return published, nil
+}
+
+// makeSnapshot moves the targets into the cache, and gives the commit's snapshot a link for each of the linked files.
+func (c *cache) makeSnapshot(ctx context.Context, rev Revision, targets []Target, linked []hubapi.File, checked map[checkedFile]bool) error {
+	c.pinning = true
+	if err := c.claim(ctx, rev, linked, checked); err != nil {
+		return err
+	}
+	if err := c.replace(ctx, "trees/"+rev.Commit+".json", treeJSON(rev.All)); err != nil {
+		return err
+	}
+	if err := cmp.Or(c.setAside(ctx, c.wrong), c.setWrongBlobsAside(ctx, targets)); err != nil {
+		return err
+	}
+	if err := c.moveIn(ctx, targets, func(string) error { return nil }); err != nil {
+		return err
+	}
+	if err := c.link(ctx, rev.Commit, linked); err != nil {
+		return err
+	}
+	c.forgetRecipes()
+	return nil
 }
 
 // setWrongBlobsAside keeps the blobs that were here with wrong bytes. An edit of a file in a snapshot lands in its blob.

@@ -37,6 +37,12 @@ type Folder interface {
 	RecordFullDisk(rev Revision, targets []Target)
 	// Publish makes the revision visible. Each target has a synced draft, or else is in place already.
 	Publish(ctx context.Context, rev Revision, targets []Target) (*Published, error)
+	// Prepare is like Publish, but leaves the revision where no loader looks: see prepared.go.
+	Prepare(ctx context.Context, rev Revision, targets []Target) (*Published, error)
+	// Trim removes the follower's own snapshots, apart from the keep that were live last: see trim.go.
+	Trim(ctx context.Context, rev Revision, keep int)
+	// MakeRoom removes as many of them as free so many bytes, the oldest first. It removes none, and returns false, if all would not do.
+	MakeRoom(ctx context.Context, rev Revision, bytes int64) bool
 	// SaveRecipe stores a file's recipe, so that a later pull can copy from the file.
 	SaveRecipe(etag string, recipe []byte)
 	Close()
@@ -51,6 +57,10 @@ type Revision struct {
 	// Line is the branch whose head the commit is, or NoLine. What a pull of a branch brings is an older version to the next,
 	// even after a rollback or a squash.
 	Line string
+	// Follower, if set, is a name that stays the same for the pulls which may remove each other's snapshots.
+	Follower string
+	// Checked, if set, is the result of an earlier Publish or Prepare of the same files by this process.
+	Checked *Published
 }
 
 // NoLine is the Line of a tag or commit that may be on any branch. No branch's name has a space.

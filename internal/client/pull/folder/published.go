@@ -35,7 +35,8 @@ type Published struct {
 	files       []publishedFile
 	ref, commit string   // the path of the cache's ref, if there is one, and the commit that it must name
 	pin         *os.File // see lockPin
-	next        int      // the file to check next
+	checked     map[checkedFile]bool
+	next        int // the file to check next
 	damage      error
 }
 
@@ -49,13 +50,23 @@ type publishedFile struct {
 func checkedStates(targets []Target) map[checkedFile]bool {
 	checked := map[checkedFile]bool{}
 	for _, t := range targets {
-		if t.InPlace {
-			checked[checkedFile{t.ETag(), t.found}] = true
-		} else if info, err := t.Root.Stat(t.Draft); err == nil {
-			checked[checkedFile{t.ETag(), sizeAndTimeOf(info)}] = true
+		if state, exists := t.state(); exists {
+			checked[checkedFile{t.ETag(), state}] = true
 		}
 	}
 	return checked
+}
+
+// state returns the size and time that Plan found if the target is in place, and otherwise those of its draft.
+func (t Target) state() (_ sizeAndTime, exists bool) {
+	if t.InPlace {
+		return t.found, true
+	}
+	info, err := t.Root.Stat(t.Draft)
+	if err != nil {
+		return sizeAndTime{}, false
+	}
+	return sizeAndTimeOf(info), true
 }
 
 // checkedFile is the state in which a file was found to have an ETag.
@@ -68,7 +79,7 @@ type checkedFile struct {
 // missing or wrong. A file that is not in a checked state is hashed again, since another download may have replaced it
 // by the same bytes.
 func (w *workspace) newPublished(dir string, entries []hubapi.File, checked map[checkedFile]bool) (*Published, error) {
-	p := &Published{Dir: w.fullPath(dir)}
+	p := &Published{Dir: w.fullPath(dir), checked: checked}
 	for _, e := range entries {
 		name := path.Join(dir, e.Path)
 		info, err := os.Stat(w.fullPath(name))
@@ -93,7 +104,7 @@ func (p *Published) Check() error {
 	return p.damage
 }
 
-func (p *Published) check(files int) error {
+func (p *Published) checkFiles(files int) error {
 	for range files {
 		f := p.files[p.next]
 		p.next = (p.next + 1) % len(p.files)
@@ -101,8 +112,12 @@ func (p *Published) check(files int) error {
 			return disturbed(f.path)
 		}
 	}
-	if p.ref == "" {
-		return nil
+	return nil
+}
+
+func (p *Published) check(files int) error {
+	if err := p.checkFiles(files); err != nil || p.ref == "" {
+		return err
 	}
 	if commit, _ := os.ReadFile(p.ref); string(commit) != p.commit {
 		return disturbed(p.ref)

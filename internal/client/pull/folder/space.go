@@ -9,6 +9,7 @@ package folder
 // much.
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"math"
@@ -29,6 +30,22 @@ const (
 	// A file's recipe is unlikely to take more than the file's size divided by recipeShare.
 	recipeShare = 1000
 )
+
+// tooFull is CheckRoom's refusal.
+type tooFull struct {
+	shortfall int64
+	error
+}
+
+// Shortfall returns how many more bytes of the disk a pull needs at least, after it has failed with err. It returns 0 if the
+// pull has not failed for lack of room.
+func Shortfall(err error) int64 {
+	if assemble.DiskFull(err) {
+		return 1
+	}
+	refusal, _ := errors.AsType[tooFull](err)
+	return refusal.shortfall
+}
 
 func (w *workspace) fullDiskRecord() string { return path.Join(w.work, "ran-out") }
 
@@ -54,18 +71,18 @@ func roomFor(targets []Target) (need, taken int64) {
 	return need, taken
 }
 
-// CheckRoom first gives a second name to each large file that will leave, as the switch must. That takes no room, except
+// CheckRoom first gives a second name to each file that will leave, as the switch must. That takes no room, except
 // in a container: overlayfs copies a file of the image when it is linked. So the room is counted again afterwards.
+// This also finds a file that is a mount, and so cannot be replaced.
 func (l *local) CheckRoom(rev Revision, targets []Target, shareable int64) (spare int64, _ error) {
 	if _, err := l.workspace.CheckRoom(rev, targets, shareable); err != nil || l.readOnly != nil {
 		return 0, err
 	}
 	for _, name := range l.leaving(targets) {
-		if l.known[name].written.Size < MinBaseSize {
-			continue
-		}
 		if err := linkFile(l.root, name, l.scratch("second name")); assemble.DiskFull(err) {
 			return 0, fmt.Errorf("the disk is too full for this revision: %q must be copied before it can be replaced (%s)", l.fullPath(name), err.Error())
+		} else if errors.Is(err, syscall.EXDEV) {
+			return 0, fmt.Errorf("%q is a mount, so it cannot be replaced: mount its folder instead, or leave it out with --exclude. Nothing has been changed", l.fullPath(name))
 		}
 		_ = l.root.Remove(l.scratch("second name"))
 	}
@@ -88,14 +105,14 @@ func (w *workspace) CheckRoom(rev Revision, targets []Target, shareable int64) (
 		if kept, _ := fs.ReadDir(w.root.FS(), w.alteredDir()); len(kept) > 0 {
 			hint = fmt.Sprintf(". Earlier pulls have set files aside in %q, which you may no longer need", w.fullPath(w.alteredDir()))
 		}
-		return 0, fmt.Errorf("the disk is too full for this revision: it needs %s more under %q, which has %s free%s",
-			humanize.Bytes(uint64(need)), w.dir, humanize.Bytes(uint64(free)), hint)
+		return 0, tooFull{need - free, fmt.Errorf("the disk is too full for this revision: it needs %s more under %q, which has %s free%s",
+			humanize.Bytes(uint64(need)), w.dir, humanize.Bytes(uint64(free)), hint)}
 	}
 	if before == 0 {
 		return free - need, nil
 	}
 	if err := w.tryTaking(need); err != nil {
-		return 0, fmt.Errorf("the disk is too full for this revision: it needs %s more under %q (%s)", humanize.Bytes(uint64(need)), w.dir, err.Error())
+		return 0, tooFull{1, fmt.Errorf("the disk is too full for this revision: it needs %s more under %q (%s)", humanize.Bytes(uint64(need)), w.dir, err.Error())}
 	}
 	return 0, nil
 }

@@ -26,6 +26,8 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+
+	"granary/internal/client/pull/assemble"
 )
 
 const oldSide, newSide, currentSide = "old", "new", "current"
@@ -202,9 +204,11 @@ func (l *local) finishSwitch(ctx context.Context) error {
 }
 
 // putBack replaces the symbolic link at name with a hard link to the file that it leads to. The file keeps its other
-// name too, for any reader that is just following the symbolic link.
+// name too, for any reader that is just following the symbolic link, unless there is no room for two names.
 func (l *local) putBack(file, name string) error {
-	if err := l.hardLink(file, l.scratch("file")); err != nil {
+	if err := l.hardLink(file, l.scratch("file")); assemble.DiskFull(err) {
+		return l.root.Rename(file, name)
+	} else if err != nil {
 		return err
 	}
 	return l.root.Rename(l.scratch("file"), name)

@@ -1,0 +1,169 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"granary/internal/client/hubcall"
+	"granary/internal/clock"
+	"granary/internal/format/progress"
+	"granary/internal/gateway/rollout"
+)
+
+func init() {
+	addCommand(pulling, "release", "Move a tag in one step, and wait for the servers that follow it.", &releaseCmd{})
+}
+
+const (
+	// beginWithin is how long --wait gives a follower to begin. One whose gateway has frozen needs half of that to notice.
+	beginWithin = 30 * time.Second
+	askEvery    = 100 * time.Millisecond
+)
+
+type releaseCmd struct {
+	Repo     string `arg:"" help:"Such as admin/model."`
+	Tag      string `arg:"" help:"Such as prod."`
+	Revision string `arg:"" optional:"" help:"The branch, tag or commit id to release. Without it or --back, this shows how far the tag's followers are."`
+	repoType
+	Back    bool          `xor:"kind" help:"Withdraw the present release, and return to the one before it."`
+	Prepare bool          `xor:"kind" help:"Leave the tag, and have its followers fetch and check the revision beside the live one."`
+	Wait    bool          `help:"Return once every follower has switched or prepared. Fail, naming them, if some do not."`
+	Timeout time.Duration `default:"1h" placeholder:"TIME" help:"The longest to --wait for followers that are still at work (default: 1h)."`
+	JSON    bool          `help:"Print the state of the tag and its followers as JSON."`
+}
+
+func (*releaseCmd) Help() string {
+	return "It finds the hub and the token as hf does. It refuses a revision that lacks a shard or has only part of an upload."
+}
+
+func (c *releaseCmd) Validate() error {
+	if c.Back && c.Revision != "" {
+		return errors.New("give either a revision or --back")
+	} else if c.Prepare && c.Revision == "" {
+		return errors.New("--prepare needs a revision")
+	}
+	return nil
+}
+
+func (c *releaseCmd) Run(ctx context.Context) error {
+	kind, name := c.split(c.Repo)
+	hub, _, err := hubcall.FromEnvironment(string(kind), name)
+	if err != nil {
+		return err
+	}
+	status, err := c.status(ctx, hub)
+	if err != nil {
+		return err
+	}
+	commit, onlyLooks := status.Live.Commit, c.Revision == "" && !c.Back
+	if onlyLooks && commit == "" {
+		return fmt.Errorf("%s has no tag %s: name a revision to make its first release", name, c.Tag)
+	} else if !onlyLooks {
+		if commit, err = c.release(ctx, hub, status); err != nil {
+			return err
+		}
+	}
+	if c.Wait {
+		status, err = c.await(ctx, hub, commit)
+	} else if c.JSON {
+		status, err = c.status(ctx, hub)
+	}
+	if err != nil {
+		return err
+	}
+	if c.JSON || c.Wait || onlyLooks {
+		err = report{JSON: c.JSON}.print(status, nil, func(t *table) { printTag(t, status) })
+	}
+	if fleet, _ := c.fleetOf(status, commit); c.Wait && fleet.Finished() < fleet.Followers {
+		return fmt.Errorf("%s did not finish: %s", count(fleet.Followers-fleet.Finished(), "follower"), namesOfLaggards(fleet))
+	}
+	return err
+}
+
+func (c *releaseCmd) status(ctx context.Context, hub *hubcall.Client) (status rollout.TagStatus, err error) {
+	err = hub.TagStatus(ctx, c.Tag, &status)
+	return status, err
+}
+
+// release changes the tag unless somebody else has since it was seen, and returns the commit that was released or prepared.
+func (c *releaseCmd) release(ctx context.Context, hub *hubcall.Client, seen rollout.TagStatus) (string, error) {
+	done, err := hub.Release(ctx, progress.Release{Tag: c.Tag, Revision: c.Revision, Back: c.Back, Prepare: c.Prepare,
+		SeenCommit: seen.Live.Commit, SeenSerial: seen.Serial, Request: rand.Uint64() | 1})
+	switch {
+	case err != nil || c.JSON:
+	case done.Commit == done.Was:
+		err = confirm(nil, "%s is at %s already.", c.Tag, done.Commit)
+	case c.Prepare:
+		err = confirm(nil, "The followers of %s are to prepare %s.", c.Tag, done.Commit)
+	case done.Was == "":
+		err = confirm(nil, "Created %s at %s.", c.Tag, done.Commit)
+	default:
+		err = confirm(nil, "Moved %s from %.12s to %s.", c.Tag, done.Was, done.Commit)
+	}
+	return done.Commit, err
+}
+
+// fleetOf returns the progress with the commit, or false if the followers are no longer asked for it.
+func (c *releaseCmd) fleetOf(status rollout.TagStatus, commit string) (rollout.Fleet, bool) {
+	if c.Prepare && status.Prepared.Commit == commit {
+		return status.Prepared, true
+	}
+	return status.Live, status.Live.Commit == commit
+}
+
+// await returns the tag's status once no more followers can be expected to finish with the commit.
+func (c *releaseCmd) await(ctx context.Context, hub *hubcall.Client, commit string) (rollout.TagStatus, error) {
+	var counts atomic.Value
+	counts.Store("")
+	defer waiting(func() string { return fmt.Sprint("Waiting: ", counts.Load()) })()
+	// A follower that has just ended other work has not begun either, so the time to begin counts from when any was last at work.
+	for began, lastBusy := time.Now(), time.Now(); ; {
+		status, err := c.status(ctx, hub)
+		fleet, wanted := c.fleetOf(status, commit)
+		if err != nil {
+			return status, fmt.Errorf("cannot tell how far the followers are: %w", err)
+		} else if !wanted {
+			return status, fmt.Errorf("somebody else has changed %s meanwhile, so its followers no longer take %.12s", c.Tag, commit)
+		}
+		counts.Store(fleet.Counts())
+		isBusy := fleet.States[progress.Pulling] > 0 || status.Partial
+		if isBusy {
+			lastBusy = time.Now()
+		}
+		mayBegin := fleet.States[rollout.Behind] > 0 && time.Since(lastBusy) < beginWithin
+		if !isBusy && !mayBegin || time.Since(began) > c.Timeout && !status.Partial {
+			return status, nil
+		}
+		if err := clock.Sleep(ctx, min(askEvery+time.Since(began)/100, time.Second)); err != nil {
+			return status, err
+		}
+	}
+}
+
+func namesOfLaggards(fleet rollout.Fleet) string {
+	var names []string
+	for _, s := range fleet.Stragglers {
+		if s.State != rollout.Gone {
+			names = append(names, s.Name)
+		}
+	}
+	return strings.Join(names, ", ")
+}
+
+func printTag(t *table, status rollout.TagStatus) {
+	for i, fleet := range []rollout.Fleet{status.Live, status.Prepared} {
+		if fleet.Commit == "" {
+			continue
+		}
+		t.row(fmt.Sprintf("Followers of %s in %s, %s %.7s: %s", status.Tag, status.Repo, []string{"at", "preparing"}[i], fleet.Commit, fleet.Counts()))
+		for _, s := range fleet.Stragglers {
+			t.row("  "+s.Name, cmp.Or(s.Rack, "-"), cmp.Or(s.User, "-"), s.Note())
+		}
+	}
+}

@@ -1,0 +1,63 @@
+package hubcall
+
+// This file has the routes of followers, and of `granary release`.
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"granary/internal/client/hubapi"
+	"granary/internal/format/gitobj"
+	"granary/internal/format/progress"
+	"granary/internal/format/refname"
+)
+
+func (c *Client) headPath(revision string) string {
+	return c.PullPath("/revision/" + url.PathEscape(revision))
+}
+
+// Head returns what a revision names now.
+func (c *Client) Head(ctx context.Context, revision string) (head progress.Head, _ error) {
+	err := c.Call(ctx, Brief, c.headPath(revision), nil, readJSON(&head))
+	return c.checkHead(ctx, revision, head, err)
+}
+
+// NextHead is like Head, but the hub answers only once the head differs from the known one, or after progress.Hold. A hub that
+// is too old for that answers at once. It is tried only once, and gives up soon on a gateway that has frozen.
+func (c *Client) NextHead(ctx context.Context, revision string, known progress.Head) (head progress.Head, _ error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, progress.Hold+5*time.Second, errStalled)
+	defer cancel()
+	err := c.try(ctx, request{method: http.MethodGet, path: c.headPath(revision) + "?known=" + known.Digest()}, readJSON(&head))
+	return c.checkHead(ctx, revision, head, err)
+}
+
+// checkHead takes the outcome of a request for a head. Below cluster version 6, it makes do with what the Hub API tells.
+func (c *Client) checkHead(ctx context.Context, revision string, head progress.Head, err error) (progress.Head, error) {
+	if hubapi.Status(err) == http.StatusNotImplemented {
+		if head.Commit, err = c.Resolve(ctx, revision); err == nil {
+			head.Course, err = c.FindRef(ctx, refname.TagPrefix+strings.TrimPrefix(revision, refname.TagPrefix))
+			head.Tag = head.Course != ""
+		}
+	}
+	if err == nil && (!gitobj.IsOid(head.Commit) || head.Prepared != "" && !gitobj.IsOid(head.Prepared)) {
+		err = fmt.Errorf("%s did not answer with a commit id", c.Endpoint)
+	}
+	return head, err
+}
+
+func (c *Client) releasePath() string { return "/api/release/" + c.Type + "/" + c.Repo }
+
+// TagStatus reads a rollout.TagStatus into status.
+func (c *Client) TagStatus(ctx context.Context, tag string, status any) error {
+	return c.Call(ctx, Brief, c.releasePath()+"?tag="+url.QueryEscape(tag), nil, readJSON(status))
+}
+
+// Release moves a tag, or has a revision prepared for it.
+func (c *Client) Release(ctx context.Context, r progress.Release) (done progress.Released, err error) {
+	err = c.send(ctx, Brief, jsonRequest(http.MethodPost, c.releasePath(), r), readJSON(&done))
+	return done, err
+}
