@@ -195,6 +195,8 @@ const (
 	UploadsEndVisibly = V6
 	// TagsAreReleased lets a tag move in one step, and be protected for releases: see package releasing.
 	TagsAreReleased = V6
+	// PullsOutlastHistory lets a pull go on reading files that a squash or retention has given up: see files/givenup.go.
+	PullsOutlastHistory = V6
 )
 
 // What version 6 changed.

@@ -135,6 +135,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	xet.Register(mux)
 	large.Register(mux)
 	pulls := pullapi.New(auth, g.cache, g.reader, g.finder, int(heap/32))
+	pulls.GivePasses(cfg.Secret)
 	pulls.Register(mux)
 	g.tracker = tracker.New(cfg.Cluster, cfg.Secret, cfg.TrustedProxies)
 	pulls.Track(mux, g.tracker)

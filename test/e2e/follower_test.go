@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,9 @@ import (
 	"testing"
 	"time"
 
+	"granary/bench/checkpoint"
+	"granary/internal/client/hubapi"
+	"granary/internal/client/hubcall"
 	client "granary/internal/client/pull"
 	"granary/test/cluster"
 )
@@ -211,7 +215,8 @@ func TestAFollowerDoesNotSwitchToAReleaseThatWasWithdrawnMeanwhile(t *testing.T)
 	server := newPuller(t, c, cluster.Current).through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
 		if r.URL.Query().Has("known") {
 			answer := httptest.NewRecorder()
-			if hub.ServeHTTP(answer, r); deaf.Load() {
+			hub.ServeHTTP(answer, r)
+			if deaf.Load() {
 				answer.Code = http.StatusServiceUnavailable
 			}
 			w.WriteHeader(answer.Code)
@@ -335,4 +340,49 @@ func TestAPullLeavesPlainFilesIfOneIsAMountOrInodesRunOut(t *testing.T) {
 		}
 	}
 	next.areIn(t, disk)
+}
+
+func TestAFollowerKeepsUpWithATrainerThatSquashes(t *testing.T) {
+	c := start(t)
+	python := func(code string) {
+		_, err := c.Client(cluster.Current).Python("import sys, huggingface_hub as h; repo = sys.argv[1]; "+code, repo)
+		must(t, err)
+	}
+	cp := newCheckpoint(t, 8*mib, 1)
+	step := func() contents {
+		cp = cp.Next(checkpoint.Step)
+		files := contentsOf(t, cp)
+		files.publish(t, c, repo)
+		return files
+	}
+	first := step()
+	var parts turnstile
+	var lastPart atomic.Value
+	parts.shut.Store(true)
+	server := newPuller(t, c, cluster.Current).through(parts.before(func(r *http.Request) bool {
+		if isPart(r) {
+			lastPart.Store(r.URL.RequestURI())
+		}
+		return isPart(r)
+	})).follow("--no-peers")
+	server.await("the pull to begin", parts.isHolding)
+	second := step()
+	python("h.super_squash_history(repo)")
+	parts.shut.Store(false)
+	server.next(first)
+	if got := server.next(second).Bytes.Hub; got > second.size()/4 {
+		t.Errorf("a step of %d bytes took %d, so it was no patch", second.size(), got)
+	}
+
+	status := func(token, path string) int {
+		hub := &hubcall.Client{Endpoint: c.Gateways()[1], Token: func() string { return token }, HTTP: &http.Client{}}
+		return hubapi.Status(hub.Call(t.Context(), hubcall.Brief, path, nil, nil))
+	}
+	withPass := lastPart.Load().(string)
+	without, _, _ := strings.Cut(withPass, "&passes=")
+	got := []int{status(c.Token, withPass), status(c.Token, without), status(granary(t, c, "token", "create", c.User), withPass)}
+	python("h.permanently_delete_lfs_files(repo, h.list_lfs_files(repo))")
+	if got = append(got, status(c.Token, withPass)); !slices.Equal(got, []int{0, http.StatusGone, http.StatusGone, http.StatusGone}) {
+		t.Errorf("the squashed file's refusals with its pass, without, to another token, and after a purge: %v", got)
+	}
 }

@@ -44,8 +44,9 @@ func Readmit(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, sum catal
 	return true
 }
 
-// ForgetHolders sees to it that only a new upload or an undo brings a purged file back.
+// ForgetHolders sees to it that only a new upload or an undo brings back a file that a user has purged.
 func ForgetHolders(tx *catalog.Tx, repo catalog.RepoID, sum catalog.SHA256) {
+	noteUserPurge(tx, repo)
 	k := Key(repo, sum)
 	if row, _ := fileRows.Get(tx.View, k); len(row.Holders) > 0 {
 		row.Holders = nil

@@ -55,6 +55,7 @@ type Client struct {
 	TokenAdvice string
 
 	sent, received atomic.Int64
+	passes         passes
 }
 
 // About returns a client of the same hub for another repository.

@@ -82,7 +82,10 @@ func (c *Client) Recipes(ctx context.Context, req recipe.Request) ([]recipe.Reci
 		patience = Brief // Without the recipes of its local files, a pull only fetches more.
 	}
 	var body []byte
-	err := c.Call(ctx, patience, c.PullPath("/recipes?"+req.Query()), nil, readUpTo(maxAnswer, &body))
+	err := c.Call(ctx, patience, c.PullPath("/recipes?"+req.Query()+c.passes.query(req.Files...)), nil, func(resp *http.Response) error {
+		c.passes.keep(resp)
+		return readUpTo(maxAnswer, &body)(resp)
+	})
 	recipes := make([]recipe.Recipe, len(req.Files))
 	for i := 0; i < len(recipes) && err == nil; i++ {
 		recipes[i], body, err = recipe.Parse(body)
@@ -93,6 +96,12 @@ func (c *Client) Recipes(ctx context.Context, req recipe.Request) ([]recipe.Reci
 // RecipeChanged reports whether err means that the hub has stored a file in other bundles since its recipe was fetched.
 func RecipeChanged(err error) bool { return hubapi.Status(err) == http.StatusConflict }
 
+// Removed reports whether err means that the hub no longer has a commit or a file, as after a squash.
+func Removed(err error) bool {
+	refusal, ok := errors.AsType[*hubapi.Error](err)
+	return ok && (refusal.Status == http.StatusGone || refusal.Code == "RevisionNotFound")
+}
+
 // Span names some ranges of a bundle, together with a file that uses them and so gives the right to read them.
 type Span struct {
 	File   string // its SHA-256
@@ -101,7 +110,7 @@ type Span struct {
 }
 
 func (c *Client) spanPath(route string, s Span) string {
-	return c.PullPath(fmt.Sprintf("/%s/%s/%x?runs=%v", route, s.File, s.Bundle[:], s.Runs))
+	return c.PullPath(fmt.Sprintf("/%s/%s/%x?runs=%v", route, s.File, s.Bundle[:], s.Runs) + c.passes.query(s.File))
 }
 
 // Frames calls read with the span's chunks as they are stored, which is as Xet frames. If read fails, it is called
@@ -132,6 +141,7 @@ func (c *Client) PatchFrom(ctx context.Context, file string, req patch.Request, 
 
 func (c *Client) patch(ctx context.Context, file string, req patch.Request, more string) (wire []byte, _ error) {
 	limit := int64(patch.MaxWireLen(req.Len()))
+	more += c.passes.query(append(req.Bases(), file)...)
 	err := c.Call(ctx, Brief, c.PullPath("/patch/1/"+file+"?"+req.Query()+more), nil, readUpTo(limit, &wire))
 	return wire, err
 }
@@ -141,7 +151,7 @@ func (c *Client) Announce(ctx context.Context, a peering.Announce) (answer peeri
 	// This is long enough to reach another gateway if one has died. A server that gets no answer fetches from the hub.
 	const patience = 2 * time.Second
 	const maxLen = 64 << 10
-	err := c.send(ctx, patience, jsonRequest(http.MethodPost, c.PullPath("/announce"), a), func(resp *http.Response) error {
+	err := c.send(ctx, patience, jsonRequest(http.MethodPost, c.PullPath("/announce?"+c.passes.query(a.Files...)), a), func(resp *http.Response) error {
 		answer = peering.Answer{} // An earlier try may have filled some of it.
 		body, err := io.ReadAll(io.LimitReader(resp.Body, maxLen))
 		if err != nil {

@@ -42,10 +42,11 @@ type follower struct {
 // Follow returns the error. A later failure leaves the earlier files in place, and is tried again. Otherwise it returns when
 // ctx ends or pulled fails.
 func (p *Puller) Follow(ctx context.Context, pulled func(Result) error) error {
-	if err := p.follow(ctx, pulled); ctx.Err() == nil {
-		return err
+	err := p.follow(ctx, pulled)
+	if ctx.Err() != nil {
+		return nil // Being stopped is how a follower ends.
 	}
-	return nil // Being stopped is how a follower ends.
+	return err
 }
 
 func (p *Puller) follow(ctx context.Context, pulled func(Result) error) error {
@@ -196,7 +197,8 @@ func (f *follower) run(ctx context.Context, j job, stillWanted func(began, now p
 			}
 		})
 		chosen := began
-		if chosen.Commit = choose(began); chosen.Commit == "" {
+		chosen.Commit = choose(began)
+		if chosen.Commit == "" {
 			return chosen, errNotWanted
 		}
 		return chosen, nil

@@ -123,12 +123,12 @@ type job struct {
 // do carries out a job, and reports it.
 func (p *Puller) do(ctx context.Context, j job) (out Result, done *checkedRevision, err error) {
 	before := p.Hub.Received()
-	// The pull starts again if the hub stores a file in other bundles meanwhile, if another program changes the
+	// The pull starts again if the hub stores a file in other bundles or removes the commit meanwhile, if another program changes the
 	// folder, or if it has had to make room. That always removes a snapshot, so it needs no limit.
 	const tries = 3
 	for failures := 0; failures < tries; {
 		out, done, err = p.tryOnce(ctx, j, before)
-		if hubcall.RecipeChanged(err) || folder.Disturbed(err) {
+		if hubcall.RecipeChanged(err) || out.Commit != "" && hubcall.Removed(err) || folder.Disturbed(err) {
 			failures++
 		} else if !errors.Is(err, errMadeRoom) {
 			break

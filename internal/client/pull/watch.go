@@ -72,7 +72,8 @@ func (w *watch) run(ctx context.Context, p *Puller) {
 		}
 		head, err := p.Hub.NextHead(ctx, p.Revision, ask)
 		if err != nil && hubapi.Transient(err) {
-			if failures++; time.Since(answered) > hubcall.Brief {
+			failures++
+			if time.Since(answered) > hubcall.Brief {
 				w.tell(known, p.unconfirmed(err))
 			}
 			_ = clock.Sleep(ctx, rand.N(longestPause(failures)))

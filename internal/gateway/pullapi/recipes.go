@@ -65,6 +65,9 @@ func (c *call) recipes() error {
 	}); err != nil {
 		return err
 	}
+	for _, name := range req.Files {
+		c.givePass(name)
+	}
 	return c.reply(bodies...)
 }
 

@@ -80,9 +80,10 @@ func (c *call) releaseOnce(req progress.Release, tag releasing.Tag) (done releas
 		cmd.SeenCommit = gitobj.Oid(must.Get(hex.DecodeString(req.SeenCommit)))
 	}
 	if req.Back {
+		req.Revision = rollout.IDOrNone(tag.Before)
 		if req.SeenSerial != tag.Serial {
 			return done, releasing.Overtaken(req.Tag)
-		} else if req.Revision = rollout.IDOrNone(tag.Before); req.Revision == "" {
+		} else if req.Revision == "" {
 			return done, api.Invalid("the tag %s holds no earlier release to go back to: name a revision instead", req.Tag)
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"granary/internal/gateway/cache"
 	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/fileread"
+	"granary/internal/gateway/signed"
 )
 
 // Prefix starts the pattern of every route.
@@ -36,11 +37,12 @@ type Server struct {
 	dedup   *dedup.Finder
 	cached  *answers.Cache // recipes
 	patches *patcher
+	passes  *signed.Codec[pass] // nil unless GivePasses was called
 }
 
 // New returns a Server, which caches up to patchCacheSize bytes of the patches that it has made.
 func New(auth *api.Auth, c *cache.Cache, reader *fileread.Reader, finder *dedup.Finder, patchCacheSize int) *Server {
-	return &Server{auth, c, reader, finder, answers.New(recipeCacheSize), newPatcher(reader, patchCacheSize)}
+	return &Server{auth, c, reader, finder, answers.New(recipeCacheSize), newPatcher(reader, patchCacheSize), nil}
 }
 
 // Register adds the API to a gateway's public routes.
@@ -85,6 +87,9 @@ func (s *Server) routeFor(need accounts.Access, serve func(*call) error) api.Han
 // file finds a file that a repository has committed.
 func (c *call) file(repo catalog.RepoID, sum catalog.SHA256) (files.Located, error) {
 	f, err := api.Stable(c.Lookup, files.GetFile{Repo: repo, SHA256: sum})
+	if catalog.CodeOf(err) == catalog.NotFound && repo == c.repo.ID {
+		f, err = c.givenUpFile(sum)
+	}
 	if catalog.CodeOf(err) == catalog.NotFound {
 		err = api.Removed(c.Lookup, repo, sum, "")
 	}

@@ -123,26 +123,26 @@ func (t *table) followersOf(repo catalog.RepoID, tag string, serial uint64) map[
 }
 
 // add counts a follower by one of its reports, which may be nil.
-func (fleet *Fleet) add(f *follower, r *row, serial uint64, now int64) {
+func (f *Fleet) add(server *follower, r *row, serial uint64, now int64) {
 	// A report from before the last release says nothing, even if it is of the same commit: the server may have left that since.
 	// An older `granary pull` gives no serial.
-	isCurrent := r != nil && r.Report.Commit == fleet.Commit && (r.Report.Serial == serial || r.Report.Serial == 0 && !r.Report.KnowsSerials)
+	isCurrent := r != nil && r.Report.Commit == f.Commit && (r.Report.Serial == serial || r.Report.Serial == 0 && !r.Report.KnowsSerials)
 	if !isCurrent {
-		r = f.live
+		r = server.live
 	}
 	state := r.state(now)
 	isStraggler := !isCurrent || state != progress.Finished
 	switch {
-	case f.live.Report.Stopped || now-f.heard > goneAfter.Milliseconds():
+	case server.live.Report.Stopped || now-server.heard > goneAfter.Milliseconds():
 		state = Gone
 	case !isCurrent && state != progress.Pulling:
 		state = Behind
 	}
-	fleet.States[state]++
+	f.States[state]++
 	if state != Gone {
-		fleet.Followers++
+		f.Followers++
 	}
 	if isStraggler {
-		fleet.Stragglers = append(fleet.Stragglers, r.straggler(state, now))
+		f.Stragglers = append(f.Stragglers, r.straggler(state, now))
 	}
 }

@@ -85,7 +85,8 @@ func (w *Watcher) join(rev releasing.GetHead, known string) (changed <-chan stru
 	return group.changed.Done(), func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		if group.count--; group.count == 0 && w.watched[rev][known] == group {
+		group.count--
+		if group.count == 0 && w.watched[rev][known] == group {
 			delete(w.watched[rev], known)
 		}
 		if len(w.watched[rev]) == 0 {

@@ -33,7 +33,8 @@ func TestWaitingFollowersShareEachLookAtTheCatalog(t *testing.T) {
 					answered.Add(1)
 				})
 			}
-			if time.Sleep(time.Second); answered.Load() != before {
+			time.Sleep(time.Second)
+			if answered.Load() != before {
 				t.Error("a follower was answered although nothing had changed")
 			}
 			event()

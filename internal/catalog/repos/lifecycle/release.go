@@ -34,7 +34,7 @@ func (Release) Apply(tx *catalog.Tx) (more bool, _ error) {
 // all replicas must write the same rows. So the erasers that an earlier release has must stay in its order.
 var erasers = []func(*catalog.Tx, catalog.RepoID) (more bool){
 	eraseFiles, revisions.Erase, trees.Erase, objects.EraseCounts, largefiles.EraseRows, threads.Erase,
-	objects.EraseCopyQueue, largefiles.EraseRemovals, policies.Erase, releasing.Erase, committing.EraseSentCommits, quotas.Erase,
+	objects.EraseCopyQueue, largefiles.EraseRemovals, policies.Erase, releasing.Erase, files.EraseUserPurges, committing.EraseSentCommits, quotas.Erase,
 	largefiles.EraseSearch, trash.Erase, committing.EraseSentFiles,
 }
 

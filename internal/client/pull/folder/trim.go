@@ -156,7 +156,8 @@ func (c *cache) planRemovals(rev Revision, records []fs.FileInfo) (removals []re
 		if r.commit == rev.Commit || named[r.commit] {
 			continue
 		}
-		if text, _ := c.root.ReadFile(r.record); len(c.recordsOf(r.commit)) == 1 {
+		text, _ := c.root.ReadFile(r.record)
+		if len(c.recordsOf(r.commit)) == 1 {
 			_ = json.Unmarshal(text, &r.links) // If the record is damaged, only it is removed.
 		}
 		for name, link := range r.links {
