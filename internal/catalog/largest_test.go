@@ -22,6 +22,7 @@ import (
 	"granary/internal/catalog/repos/undoing"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/xet"
+	"granary/internal/must"
 )
 
 // Every step that handles a file whole must fit the largest, or cleanup would stop at it for good.
@@ -107,5 +108,54 @@ func TestLargeHonestCommitsFit(t *testing.T) {
 	cleanUp(r)
 	if r.View().Meta().Bundles != 0 {
 		t.Errorf("cleanup left %+v", r.View().Meta())
+	}
+}
+
+// The file has a terabyte in full bundles, which is the most that a gateway takes, and each leans on two of another file's.
+func TestLargestPatchedFileFitsEveryStep(t *testing.T) {
+	t.Parallel()
+	const count, perPack = 1 << 14, 16
+	r := catalogtest.New(t)
+	repo, bases, hashes := r.NewRepo("admin/model"), storeBundles(r, count+1), storeBundles(r, count)
+	catalog.WriteRows(r.DB, r.Now, func(tx *catalog.Tx) {
+		for first := 0; first < count; first += perPack {
+			var members [][]xet.Hash
+			for i := first; i < first+perPack; i++ {
+				members = append(members, []xet.Hash{hashes[i], bases[i], bases[i+1]})
+			}
+			must.Get(catalogtest.Pack(tx.View, must.Get(storage.OpenUpload{}.Apply(tx)).Gen, repo, members...).Apply(tx))
+		}
+	})
+	change := record(r, repo, "weights", hashes)
+	cost(r, committing.MakeCommit{User: r.Admin, Repo: repo, Summary: "weights", Changes: []trees.Change{change}})
+	r.Commit(repo, change)
+	catalogtest.Ask(r, repos.FindFiles{User: r.Admin, Repo: repo, SHA256s: []catalog.SHA256{change.SHA256}})
+	catalogtest.Ask(r, files.WeakBundles{Repo: repo, SHA256s: []catalog.SHA256{change.SHA256}})
+	if patched := r.View().Meta().Patched; patched != count {
+		t.Errorf("%d bundles are patched", patched)
+	}
+
+	var usual [][]xet.Hash
+	for i := range perPack {
+		usual = append(usual, []xet.Hash{hashes[i], bases[i], bases[i+1]})
+	}
+	if work := cost(r, catalogtest.Pack(r.View(), catalogtest.Do(r, storage.OpenUpload{}).Gen, repo, usual...)); work > catalog.StepWork/8 {
+		t.Errorf("recoding a usual pack costs %d, which holds up commits for longer than a step of cleanup", work)
+	}
+
+	// The largest pack has the most members, each with the most bases.
+	var members [][]xet.Hash
+	for i := range storage.MaxMembers {
+		members = append(members, append([]xet.Hash{hashes[i]}, bases[i*storage.MaxBases:][:storage.MaxBases]...))
+	}
+	cost(r, catalogtest.Pack(r.View(), catalogtest.Do(r, storage.OpenUpload{}).Gen, repo, members...))
+
+	for _, id := range []catalog.RepoID{duplicate(r, repo, "admin/copy"), repo} {
+		catalogtest.Do(r, lifecycle.DeleteRepo{User: r.Admin, Repo: id})
+	}
+	cleanUp(r)
+	cleanUp(r) // for the carriers
+	if m := r.View().Meta(); m.Bundles != 0 || m.Patched != 0 {
+		t.Errorf("cleanup left %+v", m)
 	}
 }

@@ -39,7 +39,7 @@ func storeBundles(r *catalogtest.Rig, n int) []xet.Hash {
 		for i := range hashes {
 			hashes[i] = sha256.Sum256(catalog.IDKey(tx.Meta().LastID))
 			gen := must.Get(storage.OpenUpload{Hash: hashes[i]}.Apply(tx)).Gen
-			must.Get(storage.RecordUpload{Ref: bundle.Ref{Gen: gen, Hash: hashes[i], BodyLen: 1}, Receipts: receipts}.Apply(tx))
+			must.Get(storage.RecordUpload{Ref: bundle.Ref{Gen: gen, Hash: hashes[i], BodyLen: 1, TableLen: uint32(bundle.TableLen(1))}, Receipts: receipts}.Apply(tx))
 		}
 	})
 	return hashes

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/catalogtest"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/discussions"
@@ -14,9 +15,11 @@ import (
 	"granary/internal/control/recovery"
 	"granary/internal/control/upkeep/fleet"
 	"granary/internal/control/upkeep/upkeeptest"
+	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/must"
 	"granary/internal/piece"
+	"granary/internal/shardio"
 )
 
 var _ = []recovery.Resting{storage.OpenUpload{}, storage.RecordUpload{}, committing.MakeCommit{}, discussions.Merge{}, lifecycle.BeginDuplicate{}, lifecycle.ContinueDuplicate{}}
@@ -65,6 +68,42 @@ func TestUploadAfterAGapWaitsUntilEnoughHostsAnswer(t *testing.T) {
 		must.Do(r.Tenure.Read(func(v *catalog.View) { g, _ := storage.GenerationByID(v, shards[0].Gen); cmd.Hash = g.Ref.Hash }))
 		if err := confirmer.Confirm(r.Ctx, cmd); !errors.Is(err, want) {
 			t.Errorf("with %d hosts answering: %v", answering, err)
+		}
+	}
+}
+
+func TestAfterAGapAPatchRestsOnlyOnCarriersThatAreThere(t *testing.T) {
+	for _, swapFirst := range []bool{false, true} {
+		r := upkeeptest.NewRig(t, 30, 30)
+		place := func(id byte) storage.Generation {
+			ref := bundle.Ref{Hash: xet.Hash{id}, BodyLen: 100, TableLen: uint32(bundle.TableLen(1))}
+			return r.SealOn(r.Picture().Roster, ref, make([]byte, ref.Len()))
+		}
+		member, base := place(1), place(2)
+		opened := must.Get(remote.Do(r.Ctx, r.Cluster, storage.OpenUpload{}))
+		var swap storage.RecordPack
+		must.Do(r.Tenure.Read(func(v *catalog.View) {
+			swap = catalogtest.Pack(v, opened.Gen, 1, []xet.Hash{member.Ref.Hash, base.Ref.Hash})
+		}))
+		if swapFirst {
+			must.Get(remote.Do(r.Ctx, r.Cluster, swap))
+		}
+		must.Get(remote.Do(r.Ctx, r.Cluster, storage.LeaveGap{Era: 1}))
+		deleted := shardio.Location(base, 7)
+		must.Do(r.Stores[deleted.Node].Delete(piece.NameAt(deleted)))
+
+		if swapFirst {
+			upload := storage.OpenUpload{Hash: swap.Members[0].Ref.Hash}
+			must.Do(r.Confirmer.Confirm(r.Ctx, upload))
+			if must.Get(remote.Do(r.Ctx, r.Cluster, upload)).Stored {
+				t.Error("an upload is dropped for a patch whose base lacks a shard")
+			}
+			continue
+		}
+		swap.Ref.Gen = must.Get(remote.Do(r.Ctx, r.Cluster, storage.OpenUpload{})).Gen
+		must.Do(r.Confirmer.Confirm(r.Ctx, swap))
+		if _, err := remote.Do(r.Ctx, r.Cluster, swap); catalog.CodeOf(err) != storage.NotDurable {
+			t.Errorf("a swap onto a base that lacks a shard gave %v", err)
 		}
 	}
 }

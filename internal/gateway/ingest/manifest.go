@@ -156,7 +156,7 @@ func changed(claim, got catalog.SHA256) error {
 var errForgotten error = &catalog.Error{Code: files.BundleMissing,
 	Message: "the client's cache names chunks that the hub no longer has or cannot reach: run the same command again"}
 
-// lookUp finds every bundle that the manifest names. One that is unknown gets the zero value.
+// lookUp finds every bundle that the manifest names. One that is unknown, or is a pack of patches, gets the zero value.
 func (s *Store) lookUp(ctx context.Context, manifest []xet.File) (map[xet.Hash]storage.Bundle, error) {
 	seen := map[xet.Hash]bool{}
 	var hashes []xet.Hash
@@ -177,7 +177,13 @@ func (s *Store) lookUp(ctx context.Context, manifest []xet.File) (map[xet.Hash]s
 			return nil, invalid("a file may have at most %d bytes, and a manifest's files %d together", upload.MaxFileSize, maxManifestBytes)
 		}
 	}
-	return s.getBundles(ctx, hashes)
+	bundles, err := s.getBundles(ctx, hashes)
+	for hash, b := range bundles {
+		if b.Pack {
+			bundles[hash] = storage.Bundle{}
+		}
+	}
+	return bundles, err
 }
 
 // checkManifest makes sure that the user really has every chunk of every file, and does not merely know a bundle's
