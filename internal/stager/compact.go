@@ -16,7 +16,7 @@ import (
 	"granary/internal/shardio"
 )
 
-// compact stores the job's bundle as a new generation without its dead chunks, and has the catalog replace the old
+// compact stores the job's bundle as a new, plain generation without its dead chunks, and has the catalog replace the old
 // generation with it. See package compaction.
 func (s *Stager) compact(ctx context.Context, job leaderapi.Job, running *runningJob, result *leaderapi.Result) error {
 	open, err := remote.Do(ctx, s.Cluster, storage.OpenUpload{Hash: job.Generation.Ref.Hash, Owner: s.Cluster.Self().ID})
@@ -44,7 +44,9 @@ func (s *Stager) compact(ctx context.Context, job leaderapi.Job, running *runnin
 	}
 	if err == nil {
 		result.Stored, result.Written = len(shards), shards
-		result.Freed = int64(job.Generation.Ref.BodyLen) - int64(fresh.Ref.BodyLen)
+		if job.Generation.Patch == nil { // a patch is counted when it leaves its pack
+			result.Freed = int64(job.Generation.Ref.BodyLen) - int64(fresh.Ref.BodyLen)
+		}
 		s.bundles.Kept.Replace(ctx, job.Generation.Ref, fresh.Ref)
 	} else {
 		// The catalog may have accepted the new generation although its answer was lost, so it must be asked which

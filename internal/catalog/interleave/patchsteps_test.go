@@ -155,7 +155,13 @@ var patchedBundles = scenario{
 		s.upload('b')
 		s.save(0, "a:01")
 		s.save(1, "b")
-		s.patch(s.member('b', "a"), s.pushed('c', "a:0"))
+		if s.rng.IntN(2) == 0 {
+			s.patch(s.member('b', "a"), s.pushed('c', "a:0"))
+		} else {
+			s.patch(s.member('b', "a"))
+			s.upload('c')
+			s.save(0, "c")
+		}
 		s.retire(s.plan())
 		s.now = s.now.Add(grace * time.Duration(s.rng.IntN(3)))
 	},

@@ -2,6 +2,7 @@ package recovery_test
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"testing"
 
@@ -19,7 +20,6 @@ import (
 	"granary/internal/format/xet"
 	"granary/internal/must"
 	"granary/internal/piece"
-	"granary/internal/shardio"
 )
 
 var _ = []recovery.Resting{storage.OpenUpload{}, storage.RecordUpload{}, committing.MakeCommit{}, discussions.Merge{}, lifecycle.BeginDuplicate{}, lifecycle.ContinueDuplicate{}}
@@ -72,38 +72,33 @@ func TestUploadAfterAGapWaitsUntilEnoughHostsAnswer(t *testing.T) {
 	}
 }
 
-func TestAfterAGapAPatchRestsOnlyOnCarriersThatAreThere(t *testing.T) {
-	for _, swapFirst := range []bool{false, true} {
-		r := upkeeptest.NewRig(t, 30, 30)
-		place := func(id byte) storage.Generation {
-			ref := bundle.Ref{Hash: xet.Hash{id}, BodyLen: 100, TableLen: uint32(bundle.TableLen(1))}
-			return r.SealOn(r.Picture().Roster, ref, make([]byte, ref.Len()))
-		}
-		member, base := place(1), place(2)
-		opened := must.Get(remote.Do(r.Ctx, r.Cluster, storage.OpenUpload{}))
-		var swap storage.RecordPack
-		must.Do(r.Tenure.Read(func(v *catalog.View) {
-			swap = catalogtest.Pack(v, opened.Gen, 1, []xet.Hash{member.Ref.Hash, base.Ref.Hash})
-		}))
-		if swapFirst {
-			must.Get(remote.Do(r.Ctx, r.Cluster, swap))
-		}
-		must.Get(remote.Do(r.Ctx, r.Cluster, storage.LeaveGap{Era: 1}))
-		deleted := shardio.Location(base, 7)
-		must.Do(r.Stores[deleted.Node].Delete(piece.NameAt(deleted)))
+func TestAfterAGapTheCarriersOfAPatchAreConfirmed(t *testing.T) {
+	r := upkeeptest.NewRig(t, 30, 30)
+	place := func(chunk ...byte) bundle.Ref {
+		hash, frame := xet.ChunkHash(chunk), new(xet.Encoder).Append(nil, chunk, xet.Uncompressed)
+		table := bundle.Table(nil).Append(hash, frame, chunk)
+		return r.SealOn(r.Picture().Roster, table.Ref(0, hash), append(frame, table...)).Ref
+	}
+	member, base := place(1), place(2)
+	pack := must.Get(remote.Do(r.Ctx, r.Cluster, storage.OpenUpload{})).Gen
+	var swap storage.RecordPack
+	must.Do(r.Tenure.Read(func(v *catalog.View) { swap = catalogtest.Pack(v, pack, 1, []xet.Hash{member.Hash, base.Hash}) }))
+	must.Get(remote.Do(r.Ctx, r.Cluster, swap))
+	must.Get(remote.Do(r.Ctx, r.Cluster, storage.LeaveGap{Era: 1}))
 
-		if swapFirst {
-			upload := storage.OpenUpload{Hash: swap.Members[0].Ref.Hash}
-			must.Do(r.Confirmer.Confirm(r.Ctx, upload))
-			if must.Get(remote.Do(r.Ctx, r.Cluster, upload)).Stored {
-				t.Error("an upload is dropped for a patch whose base lacks a shard")
+	wantAsked := func(cmd recovery.Resting, want map[uint64]int) {
+		got := map[uint64]int{}
+		must.Do(r.Tenure.Read(func(v *catalog.View) {
+			for _, pieces := range r.Confirmer.DoubtfulPieces(v, cmd) {
+				for _, p := range pieces {
+					got[p.Name.Gen]++
+				}
 			}
-			continue
-		}
-		swap.Ref.Gen = must.Get(remote.Do(r.Ctx, r.Cluster, storage.OpenUpload{})).Gen
-		must.Do(r.Confirmer.Confirm(r.Ctx, swap))
-		if _, err := remote.Do(r.Ctx, r.Cluster, swap); catalog.CodeOf(err) != storage.NotDurable {
-			t.Errorf("a swap onto a base that lacks a shard gave %v", err)
+		}))
+		if !maps.Equal(got, want) {
+			t.Errorf("%T asks for this many pieces of each generation: %v, want %v", cmd, got, want)
 		}
 	}
+	wantAsked(swap, map[uint64]int{base.Gen: storage.Shards})
+	wantAsked(storage.OpenUpload{Hash: member.Hash}, map[uint64]int{base.Gen: storage.Shards, pack: storage.Copies})
 }

@@ -133,8 +133,10 @@ func (run *compactions) note(t *dispatch.Task, r leaderapi.Result) {
 	run.left--
 	run.active = time.Now()
 	if r.Stored > 0 {
-		due := t.Compaction()
 		run.compacted++
+	}
+	if r.Freed > 0 { // which it is not for a patched bundle
+		due := t.Compaction()
 		run.freed += r.Freed
 		run.estimated += int64(float64(due.Ref.BodyLen) * due.Yield)
 	}

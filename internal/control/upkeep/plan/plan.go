@@ -127,6 +127,7 @@ func Sources(p *fleet.Picture, job leaderapi.Job) (ids []catalog.NodeID) {
 
 // Compaction returns the job for a compaction, if it could succeed now.
 func Compaction(p *fleet.Picture, v *catalog.View, g *storage.Generation, c *storage.Compaction) (leaderapi.Job, bool) {
-	ok := c.StillValid(v) && !p.CutOff && fleet.Count(g, p.Reaches).Readable() && p.Room(&storage.Generation{Ref: g.Ref}) >= storage.Shards
+	readable := !slices.ContainsFunc(storage.Carriers(v, c.Hash), func(plain storage.Generation) bool { return !fleet.Count(&plain, p.Reaches).Readable() })
+	ok := c.StillValid(v) && !p.CutOff && readable && p.Room(&storage.Generation{Ref: g.Ref}) >= storage.Shards
 	return leaderapi.Job{Generation: *g, Compaction: c}, ok
 }
