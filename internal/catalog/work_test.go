@@ -313,3 +313,11 @@ func TestPayer(t *testing.T) {
 		}
 	}
 }
+
+// A replica of the fifth release reads no node's row then, and all replicas must run out of an allowance together.
+func TestDemandingTopUpsReadsNoNodeWhileNoneIsDown(t *testing.T) {
+	r := catalogtest.NewAt(t, catalog.V5)
+	if work := cost(r, storage.DemandTopUps{Hashes: storeBundles(r, 1)}); work != 2 {
+		t.Errorf("it cost %d, and not one unit each for the bundle and its generation", work)
+	}
+}

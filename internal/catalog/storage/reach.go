@@ -126,6 +126,9 @@ type DemandTopUps struct{ Hashes []xet.Hash }
 func (c DemandTopUps) Apply(tx *catalog.Tx) (struct{}, error) {
 	for _, hash := range c.Hashes {
 		for _, old := range Carriers(tx.View, hash) {
+			if !tx.AnyDown() {
+				continue // version 5 has read the generation by now, and reads no node
+			}
 			if reach := Assess(tx.View, old).Reach; reach.Exposed && !reach.OutOfReach {
 				g := old.cloned()
 				for _, p := range g.Pieces() {
