@@ -2,7 +2,7 @@
 // It runs them all whatever fails, and ends with each stage's time and the names of the failed tests.
 //
 // The storms' clients take every core that is free, and other tests fail if they are starved. So on a large
-// machine the storms get half of the cores, and the other tests that depend on real time share the rest in
+// machine the storms get most of the cores, and the other tests that depend on real time share the rest in
 // one pool. Work that only computes runs wherever a core is idle. On a small machine the storms
 // run first, and then all else in the pool.
 // journal/ci-time.md has the schedules that were tried.
@@ -21,8 +21,12 @@ import (
 	"granary/internal/must"
 )
 
-// largeMachine is the number of cores from which the storms run beside the other tests.
-const largeMachine = 32
+const (
+	// largeMachine is the number of cores from which the storms run beside the other tests.
+	largeMachine = 32
+	// stormCores of those are the storms'. With fewer than 11 for each, a storm's clients make fewer calls.
+	stormCores = 22
+)
 
 func main() {
 	log.SetFlags(0)
@@ -49,7 +53,16 @@ func main() {
 
 func runAll(chosen map[place][]stage, costs map[string]cost, r *report) {
 	all, p := allowedCores(), &pool{costs: costs}
-	storms := func(cores []string) { runStages(chosen[ownCores], r, func(j job) result { return j.runOn(cores) }) }
+	var turn sync.Mutex
+	storms := func(cores []string) {
+		runStages(chosen[ownCores], r, func(j job) result {
+			if j.name != longestStorm {
+				turn.Lock()
+				defer turn.Unlock()
+			}
+			return j.runOn(cores)
+		})
+	}
 	pooled := func() { runStages(chosen[inPool], r, func(j job) result { return p.run(j.String(), j.runOn) }) }
 	if len(all) < largeMachine {
 		storms(all)
@@ -59,11 +72,11 @@ func runAll(chosen map[place][]stage, costs map[string]cost, r *report) {
 		return
 	}
 	var running sync.WaitGroup
-	half := len(all) / 2
-	p.give(all[half:])
+	split := len(all) * stormCores / largeMachine
+	p.give(all[split:])
 	running.Go(pooled)
 	running.Go(func() { runStages(chosen[idleCores], r, job.runWhenIdle) })
-	storms(all[:half])
+	storms(all[:split])
 	p.give(all)
 	running.Wait()
 }

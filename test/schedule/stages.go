@@ -19,7 +19,7 @@ type place int
 
 const (
 	inPool    place = iota
-	ownCores        // all at once, on the storms' half of the cores
+	ownCores        // on the storms' cores
 	idleCores       // all at once, yielding to everything else, so they must not depend on real time
 )
 
@@ -51,8 +51,10 @@ var racedTests = "^(" + strings.Join([]string{
 	"TestKilledHostsAreReplacedEvenIfTheLeaderDiesToo",
 	"TestACompactedBundleIsRepairedToppedUpAndAudited",
 	"TestRestoreAfterLosingEveryControlNode",
-	"TestRollingRestartFailsNoRequest",
 }, "|") + ")$"
+
+// longestStorm takes about as long as the other fault tests together, so those take turns beside it.
+const longestStorm = "TestPromisesHoldUnderFaults"
 
 // plantedBuilds is among the fault tests, but only compiles.
 const plantedBuilds = "TestPlantedBugsStillBuild"
