@@ -1,12 +1,18 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
 
+	"granary/internal/catalog/repos/parts"
 	"granary/internal/client/hubcall"
 	"granary/internal/client/push"
 )
@@ -16,15 +22,45 @@ func init() {
 }
 
 type pushCmd struct {
-	Repo     string   `arg:"" help:"Such as admin/model, or datasets/admin/corpus. It is created if it does not exist."`
-	Folder   string   `arg:"" type:"path" help:"Its files go to the top of the repository."`
-	Revision string   `default:"main" placeholder:"BRANCH" help:"The branch, which is created if it does not exist (default: main)."`
-	Message  string   `default:"Push a folder" placeholder:"TEXT" help:"The commit's message."`
-	Include  []string `placeholder:"GLOB" sep:"none" help:"Push only the files that match. May be repeated."`
-	Exclude  []string `placeholder:"GLOB" sep:"none" help:"Leave out the files that match. May be repeated."`
-	Delete   []string `placeholder:"GLOB" sep:"none" help:"In the same commit, delete the branch's other files that match. May be repeated."`
-	JSON     bool     `help:"Print a line of JSON."`
+	Repo     string        `arg:"" help:"Such as admin/model, or datasets/admin/corpus. It is created if it does not exist."`
+	Folder   string        `arg:"" type:"path" help:"Its files go to the top of the repository."`
+	Revision string        `default:"main" placeholder:"BRANCH" help:"The branch, which is created if it does not exist (default: main)."`
+	Message  string        `default:"Push a folder" placeholder:"TEXT" help:"The commit's message."`
+	Include  []string      `placeholder:"GLOB" sep:"none" help:"Push only the files that match. May be repeated."`
+	Exclude  []string      `placeholder:"GLOB" sep:"none" help:"Leave out the files that match. May be repeated."`
+	Delete   []string      `placeholder:"GLOB" sep:"none" help:"In the same commit, delete the branch's other files that match. May be repeated."`
+	Part     partFlag      `placeholder:"I/N" and:"part" help:"This folder is part I, counted from 0, of N that make one commit."`
+	Step     string        `placeholder:"NAME" and:"part" help:"Names the commit that the parts are for. It must differ between a job's attempts."`
+	Timeout  time.Duration `default:"30m" placeholder:"TIME" help:"How long a part that has been sent waits for the others (default: 30m)."`
+	JSON     bool          `help:"Print a line of JSON."`
 	repoType
+}
+
+// partFlag is the value of --part.
+type partFlag struct{ number, of int }
+
+func (p *partFlag) UnmarshalText(text []byte) error {
+	number, of, _ := strings.Cut(string(text), "/")
+	i, badNumber := strconv.Atoi(number)
+	n, badCount := strconv.Atoi(of)
+	if badNumber != nil || badCount != nil || i < 0 || i >= n || n > parts.MaxParts {
+		return fmt.Errorf("write it as I/N, where N is at most %d and I is from 0 to N-1", parts.MaxParts)
+	}
+	*p = partFlag{i, n}
+	return nil
+}
+
+func (c *pushCmd) Validate() error {
+	switch {
+	case c.Part.of > 0 && c.Step == "":
+		return errors.New("--part needs a --step")
+	case c.Timeout <= 0 || c.Timeout > parts.MaxWait:
+		return fmt.Errorf("--timeout must be more than zero, and at most %v", parts.MaxWait)
+	}
+	// The hub would refuse these only after the upload.
+	trial := parts.Send{Parts: 1, Delete: c.Delete, Contents: parts.Contents{Summary: c.Message}}
+	trial.Name, trial.ID = cmp.Or(c.Step, "any"), parts.SenderID{1}
+	return trial.Check()
 }
 
 func (*pushCmd) Help() string {
@@ -39,8 +75,12 @@ func (c *pushCmd) Run(ctx context.Context) error {
 		return err
 	}
 	p := &push.Pusher{Hub: hub, Folder: c.Folder, Branch: c.Revision, Message: c.Message, Include: c.Include, Exclude: c.Exclude, Delete: c.Delete,
+		Part:     push.Part{Number: c.Part.number, Of: c.Part.of, Step: c.Step, Timeout: c.Timeout},
 		StateDir: filepath.Join(hubcall.Home(), "granary", "push"), Say: func(message string) { fmt.Fprintln(os.Stderr, printable(message)) }}
 	stop := showProgress(func() string {
+		if awaited := p.Progress.Waiting.Load(); awaited != nil {
+			return "Waiting: " + *awaited
+		}
 		read, total := p.Progress.Read.Load(), p.Progress.Total.Load()
 		return fmt.Sprintf("Pushing: read %s of %s%s, and sent %s", size(read), size(total), share(read, total, ", %.0f%%"), size(hub.Sent()))
 	})

@@ -21,7 +21,8 @@ import (
 // unaudited gives the reasons why commands leave no audit entry.
 var unaudited = map[string][]string{
 	"it is part of an upload or a copy, which changes nothing that anyone sees until an audited command ends it": {
-		"OpenUpload", "RecordUpload", "RecordFiles", "PrepareFiles", "DemandTopUps", "IndexFiles", "ForgetBundles", "NewUserEpoch", "AbandonDuplicate"},
+		"OpenUpload", "RecordUpload", "RecordFiles", "PrepareFiles", "DemandTopUps", "IndexFiles", "ForgetBundles", "NewUserEpoch", "AbandonDuplicate",
+		"SendPart", "ConfirmPart", "WithdrawPart", "FailParts"},
 	"it writes no row, and records its own entry":            {"NoteControls"},
 	"it notes a read, and changes nothing that anyone sees":  {"NoteListing", "NoteOpening", "NoteFetch", "AskAgainAbout"},
 	"it gives no access until ClaimDevice, which is audited": {"ApproveDevice"},

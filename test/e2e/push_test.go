@@ -96,7 +96,7 @@ func (files contents) inFolder(t *testing.T) string {
 
 func sendsBundle(r *http.Request) bool   { return strings.Contains(r.URL.Path, "/xorbs/") }
 func sendsManifest(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "/shards") }
-func sendsCommit(r *http.Request) bool   { return strings.Contains(r.URL.Path, "/commit/") }
+func sendsCommit(r *http.Request) bool   { return strings.Contains(r.URL.Path, "/part/") }
 
 // oddFolder has files of the sizes, contents and names at which two clients could part ways.
 func oddFolder(rng *rand.Rand) contents {

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/storage"
 	"granary/internal/rpc"
 )
@@ -76,6 +77,7 @@ func Do[R any](ctx context.Context, c *Client, cmd catalog.Command[R]) (out R, e
 	if hungUp, _ := ctx.Value(hungUpKey{}).(func() bool); hungUp != nil {
 		reply, err = c.proposeForClient(ctx, entry, hungUp)
 	} else {
+		entry.Token, _ = ctx.Value(unorderedTokenKey{}).(accounts.TokenHash)
 		reply, err = c.propose(ctx, entry)
 	}
 	if err != nil {

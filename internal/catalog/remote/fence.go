@@ -41,6 +41,13 @@ func WithNaming(ctx context.Context, naming catalog.Naming) context.Context {
 // those that clear up after a request.
 func InAnyOrder(ctx context.Context) context.Context { return ForClient(ctx, nil) }
 
+type unorderedTokenKey struct{}
+
+// InAnyOrderAsUser is InAnyOrder for commands that still need the token of WithToken.
+func InAnyOrderAsUser(ctx context.Context) context.Context {
+	return context.WithValue(InAnyOrder(ctx), unorderedTokenKey{}, ctx.Value(tokenKey{}))
+}
+
 const (
 	// A reservation makes other requests wait, so a command asks for one only after it has been overtaken this often.
 	overtakenBeforeReserving = 3

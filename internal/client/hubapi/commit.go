@@ -1,7 +1,6 @@
 package hubapi
 
 import (
-	"bytes"
 	"encoding/json"
 
 	"granary/internal/must"
@@ -27,24 +26,28 @@ type object = map[string]any
 // CommitBody returns the body of a request to commit. If parent is not empty, the hub refuses the commit with 412
 // unless the branch is at that commit. Deletions come first, so that a file can take the place of a folder.
 func CommitBody(summary, parent string, deleted []string, added []Added) []byte {
-	var body bytes.Buffer
-	writeLine := func(key string, value object) {
-		must.Do(json.NewEncoder(&body).Encode(object{"key": key, "value": value}))
-	}
 	header := object{"summary": summary, "description": ""}
 	if parent != "" {
 		header["parentCommit"] = parent
 	}
-	writeLine("header", header)
+	body := commitLine("header", header)
 	for _, path := range deleted {
-		writeLine("deletedFile", object{"path": path})
+		body = append(body, commitLine("deletedFile", object{"path": path})...)
 	}
 	for _, a := range added {
-		if a.Inline {
-			writeLine("file", object{"path": a.Path, "content": a.Content, "encoding": "base64"})
-		} else {
-			writeLine("lfsFile", object{"path": a.Path, "algo": "sha256", "oid": a.SHA256, "size": a.Size})
-		}
+		body = append(body, a.Line()...)
 	}
-	return body.Bytes()
+	return body
+}
+
+// Line returns the file's line in the body of a commit.
+func (a Added) Line() []byte {
+	if a.Inline {
+		return commitLine("file", object{"path": a.Path, "content": a.Content, "encoding": "base64"})
+	}
+	return commitLine("lfsFile", object{"path": a.Path, "algo": "sha256", "oid": a.SHA256, "size": a.Size})
+}
+
+func commitLine(key string, value object) []byte {
+	return append(must.Get(json.Marshal(object{"key": key, "value": value})), '\n')
 }

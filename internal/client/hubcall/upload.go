@@ -17,17 +17,20 @@ import (
 )
 
 // Preupload asks how each of the files is to be sent for a commit to the branch. If gitignore is not nil, it takes the
-// place of the repository's .gitignore.
-func (c *Client) Preupload(ctx context.Context, branch string, files []hubapi.Announced, gitignore *string) ([]hubapi.Advice, error) {
-	var answer struct{ Files []hubapi.Advice }
+// place of the repository's .gitignore. It also returns the branch's head.
+func (c *Client) Preupload(ctx context.Context, branch string, files []hubapi.Announced, gitignore *string) (_ []hubapi.Advice, head string, _ error) {
+	var answer struct {
+		Files     []hubapi.Advice
+		CommitOid string
+	}
 	ask := jsonRequest(http.MethodPost, c.repo().RevisionPath("preupload", branch), object{"files": files, "gitIgnore": gitignore})
 	if err := c.send(ctx, Long, ask, readJSON(&answer)); err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	if len(answer.Files) != len(files) {
-		return nil, fmt.Errorf("the hub was asked about %d files, and answered about %d", len(files), len(answer.Files))
+		return nil, "", fmt.Errorf("the hub was asked about %d files, and answered about %d", len(files), len(answer.Files))
 	}
-	return answer.Files, nil
+	return answer.Files, answer.CommitOid, nil
 }
 
 // renewAfter is how long a token for the Xet API is used. The hub says that each lasts a minute.

@@ -43,20 +43,11 @@ func (c *Client) DeleteBranch(ctx context.Context, name string) error {
 // CommitVerbatim commits to a branch that is at parent, and returns the id of the new commit. Because the request names
 // the parent and itself, a second try gets the answer of the first. The hub stores exactly these files, and adds no rules to .gitattributes.
 func (c *Client) CommitVerbatim(ctx context.Context, branch, parent, summary string, deleted []string, added []hubapi.Added) (string, error) {
-	return c.commit(ctx, branch, "verbatim=1&", hubapi.CommitBody(summary, parent, deleted, added))
-}
-
-// Commit is CommitVerbatim, but lets the hub add rules to .gitattributes.
-func (c *Client) Commit(ctx context.Context, branch, parent, summary string, deleted []string, added []hubapi.Added) (string, error) {
-	return c.commit(ctx, branch, "", hubapi.CommitBody(summary, parent, deleted, added))
-}
-
-func (c *Client) commit(ctx context.Context, branch, query string, body []byte) (string, error) {
 	commit := request{
 		method:      http.MethodPost,
-		path:        c.repo().RevisionPath("commit", branch) + "?" + query + "requestId=" + rand.Text(),
+		path:        c.repo().RevisionPath("commit", branch) + "?verbatim=1&requestId=" + rand.Text(),
 		contentType: hubapi.CommitContentType,
-		body:        body,
+		body:        hubapi.CommitBody(summary, parent, deleted, added),
 	}
 	var made hubapi.Committed
 	err := c.send(ctx, uploadPatience, commit, readJSON(&made))

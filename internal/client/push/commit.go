@@ -1,43 +1,106 @@
 package push
 
+// This file commits files that have been uploaded, alone or as one part of a step.
+
 import (
 	"context"
-	"net/http"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
 
 	"granary/internal/client/hubapi"
-	"granary/internal/format/fnmatch"
+	"granary/internal/format/checkpoint"
 )
 
-// commit commits files that have been uploaded. Its request names the head as the parent, so that it cannot land twice
-// or late. It is made again for as long as other commits get in first.
-func (p *Pusher) commit(ctx context.Context, files []*file) (_ string, err error) {
-	added, pushed := make([]hubapi.Added, len(files)), map[string]bool{".gitattributes": true}
-	for i, f := range files {
-		added[i], pushed[f.path] = hubapi.Added{Path: f.path, Size: f.size(), SHA256: f.sha256, Inline: f.inline}, true
-		if f.inline {
-			if added[i].Content, err = f.start(f.size()); err != nil {
-				return "", err
-			}
-		}
+// Part is a folder's place among those of the processes that make one commit together.
+type Part struct {
+	Number, Of int
+	Step       string
+	// Timeout is how long the part waits for the others, once it has been sent.
+	Timeout time.Duration
+}
+
+// withdrawWithin bounds the last request of a push that has been told to stop.
+const withdrawWithin = 5 * time.Second
+
+func (p *Pusher) commit(ctx context.Context, files []*file) (string, error) {
+	header := hubapi.PartHeader{Parts: max(p.Part.Of, 1), Delete: p.Delete, Head: p.head, Indexes: map[string][]string{}}
+	header.Sender = hubapi.Sender{Step: p.Part.Step, Part: p.Part.Number, ID: make([]byte, 16)}
+	rand.Read(header.ID)
+	if p.Part.Of == 0 {
+		header.Step = rand.Text()
 	}
-	doomed := fnmatch.Any(p.Delete)
-	for {
-		head, err := p.Hub.FindRef(ctx, p.Branch)
-		var present []hubapi.File
-		if head != "" && len(p.Delete) > 0 {
-			present, err = p.Hub.Files(ctx, head)
-		}
+	content := func(i int) ([]byte, error) { return files[i].start(files[i].size()) }
+	added := make([]hubapi.Added, len(files))
+	for i, f := range files {
+		added[i] = hubapi.Added{Path: f.path, Size: f.size(), SHA256: f.sha256, Inline: f.inline}
+		shards, err := checkpoint.ShardsOf(f.path, f.size(), func() ([]byte, error) { return content(i) })
 		if err != nil {
 			return "", err
-		}
-		var deleted []string
-		for _, f := range present {
-			if !pushed[f.Path] && doomed(f.Path) {
-				deleted = append(deleted, f.Path)
-			}
-		}
-		if id, err := p.Hub.Commit(ctx, p.Branch, head, p.Message, deleted, added); hubapi.Status(err) != http.StatusPreconditionFailed {
-			return id, err
+		} else if shards != nil {
+			header.Indexes[f.path] = shards
 		}
 	}
+	state, err := p.Hub.SendPart(ctx, p.Branch, header, p.Message, added, content)
+	if err == nil {
+		state, err = p.await(ctx, header.Sender, state)
+	}
+	if state.Gap != "" {
+		p.Say(fmt.Sprintf("This push does not count as a whole checkpoint, since among its files %s.", state.Gap))
+	}
+	return state.Commit, err
+}
+
+// await answers the hub's roll calls until the step is committed. If it gives up first, it withdraws the part, so that
+// no commit can follow a failure.
+func (p *Pusher) await(ctx context.Context, sender hubapi.Sender, state hubapi.PartState) (_ hubapi.PartState, err error) {
+	waiting, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if p.Part.Of > 1 {
+		defer time.AfterFunc(p.Part.Timeout, cancel).Stop()
+	}
+	defer p.Progress.Waiting.Store(nil)
+	for state.Commit == "" && err == nil {
+		p.Progress.Waiting.Store(new(awaited(state)))
+		state, err = p.Hub.AwaitPart(waiting, p.Branch, hubapi.PartWait{Sender: sender, Confirm: state.Call})
+	}
+	if err == nil || waiting.Err() == nil {
+		return state, err
+	}
+
+	why := fmt.Sprintf("after %v", p.Part.Timeout)
+	if ctx.Err() != nil {
+		why = "when the push was stopped"
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), withdrawWithin)
+		defer cancel()
+	}
+	if state, err = p.Hub.WithdrawPart(ctx, p.Branch, sender); err != nil && hubapi.Transient(err) {
+		return state, errors.Join(errors.New("the hub did not say whether the step was committed"), err)
+	} else if err != nil || state.Commit != "" {
+		return state, err
+	}
+	return state, fmt.Errorf("nothing was committed: %s, %s", why, awaited(state))
+}
+
+// awaited says which parts a step waits for.
+func awaited(s hubapi.PartState) string {
+	const mostNamed = 32
+	var clauses []string
+	add := func(parts []int, what string) {
+		numbers := strings.ReplaceAll(strings.Trim(fmt.Sprint(parts[:min(len(parts), mostNamed)]), "[]"), " ", ", ")
+		switch {
+		case len(parts) > mostNamed:
+			clauses = append(clauses, fmt.Sprintf("parts %s and %d more have %s", numbers, len(parts)-mostNamed, what))
+		case len(parts) > 1:
+			clauses = append(clauses, fmt.Sprintf("parts %s have %s", numbers, what))
+		case len(parts) == 1:
+			clauses = append(clauses, fmt.Sprintf("part %s has %s", numbers, what))
+		}
+	}
+	add(s.Missing, "not come")
+	add(s.Unconfirmed, "come but not answered since")
+	add(s.Withdrawn, "given up")
+	return strings.Join(clauses, "; ")
 }

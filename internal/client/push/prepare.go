@@ -101,7 +101,10 @@ func (p *Pusher) announce(ctx context.Context, files []*file) ([]*file, error) {
 			}
 			announced[i] = hubapi.Announced{Path: f.path, Size: f.size(), Sample: sample}
 		}
-		advice, err := p.Hub.Preupload(ctx, p.Branch, announced, gitignore)
+		advice, head, err := p.Hub.Preupload(ctx, p.Branch, announced, gitignore)
+		if b == 0 {
+			p.head = head
+		}
 		for i, a := range advice {
 			batches[b][i].inline = a.Inline()
 			if !a.ShouldIgnore {

@@ -18,16 +18,24 @@ type Pusher struct {
 	Folder, Branch, Message string
 	// Include and Exclude choose among the folder's files. Delete chooses the branch's files that go, unless the push has them.
 	Include, Exclude, Delete []string
+	// Part, if its Of is set, makes the folder one of several that are committed together.
+	Part Part
 	// StateDir is where a push leaves what the next one needs.
 	StateDir string
 	// Say tells the user something that is no failure.
 	Say func(message string)
 
 	Progress Progress
+
+	head string // of the branch, when the push began
 }
 
 // Progress is how far a push has got. It may be read at any time.
-type Progress struct{ Read, Total atomic.Int64 }
+type Progress struct {
+	Read, Total atomic.Int64
+	// Waiting says which other parts the commit waits for, once it does.
+	Waiting atomic.Pointer[string]
+}
 
 // Result describes a push that has been committed.
 type Result struct {
@@ -51,7 +59,7 @@ func (p *Pusher) Push(ctx context.Context) (r Result, _ error) {
 	if err != nil {
 		return r, err
 	}
-	if len(files) == 0 && len(p.Delete) == 0 {
+	if len(files) == 0 && len(p.Delete) == 0 && p.Part.Of < 2 {
 		return r, fmt.Errorf("%s has no files to push", p.Folder)
 	}
 	files, upload, err := p.prepare(ctx, files)

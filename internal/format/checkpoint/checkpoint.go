@@ -5,14 +5,11 @@
 package checkpoint
 
 import (
-	"bytes"
 	"fmt"
 	"path"
 	"slices"
 	"strconv"
 	"strings"
-
-	"granary/internal/format/safetensors"
 )
 
 // MaxIndexSize is the size of the largest index that Check reads.
@@ -29,35 +26,41 @@ type Flaw struct {
 
 // Check returns the flaws of the checkpoints among some files, in any of their folders. sizes has each file's size by its
 // path. Check calls read for each index, and fails only if that does. Files with no weights among them have no flaw.
-func Check(sizes map[string]int64, read func(path string) ([]byte, error)) (flaws []Flaw, _ error) {
-	weights, indexes := map[string][]string{}, map[string][]string{} // by family
+func Check(sizes map[string]int64, read func(path string) ([]byte, error)) ([]Flaw, error) {
+	indexes := map[string][]string{}
 	for name, size := range sizes {
+		shards, err := ShardsOf(name, size, func() ([]byte, error) { return read(name) })
+		if err != nil {
+			return nil, err
+		} else if shards != nil {
+			indexes[name] = shards
+		}
+	}
+	return flawsOf(sizes, indexes), nil
+}
+
+// flawsOf is Check for a caller that knows which shards each index names.
+func flawsOf(sizes map[string]int64, shardsOf map[string][]string) (flaws []Flaw) {
+	weights, indexes := map[string][]string{}, map[string][]string{} // by family
+	for name := range sizes {
 		if IsWeights(name) {
 			weights[Family(name)] = append(weights[Family(name)], name)
-		} else if isIndex(name) && size <= MaxIndexSize {
+		} else if len(shardsOf[name]) > 0 {
 			indexes[Family(name)] = append(indexes[Family(name)], name)
 		}
 	}
 	for family, names := range indexes {
 		members := slices.Sorted(slices.Values(weights[family]))
 		for _, index := range names {
-			text, err := read(index)
-			if err != nil {
-				return nil, err
-			}
-			// A file that only has the name of an index says nothing, and the shards' numbers decide.
-			shards, err := safetensors.ParseIndex(bytes.TrimPrefix(text, []byte("\ufeff")), func(string) error { return nil })
-			if err == nil {
-				flaws = append(flaws, checkIndex(index, shards, members, sizes)...)
-				delete(weights, family)
-			}
+			flaws = append(flaws, checkIndex(index, shardsOf[index], members, sizes)...)
 		}
+		delete(weights, family)
 	}
 	for _, members := range weights {
 		flaws = append(flaws, checkNumbers(members)...)
 	}
 	slices.SortFunc(flaws, func(a, b Flaw) int { return strings.Compare(a.Text, b.Text) })
-	return flaws, nil
+	return flaws
 }
 
 // FirstGap returns the first of the flaws that keeps a checkpoint from being whole, if there is one.

@@ -12,6 +12,8 @@ import (
 	"net/http"
 	"strings"
 
+	"golang.org/x/sync/singleflight"
+
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
 	"granary/internal/gateway/answers"
@@ -44,11 +46,12 @@ type Server struct {
 	fixed, datasets, models api.Mux
 	listings                *answers.Cache // lists of files, as JSON
 	modelInfo               *modelinfo.Cache
+	stepPolls               *singleflight.Group // see awaitCall
 }
 
 // New returns a Server.
 func New(cfg Config) *Server {
-	s := &Server{cfg, api.NewMux(), api.NewMux(), api.NewMux(), answers.New(listingCacheSize), modelinfo.NewCache()}
+	s := &Server{cfg, api.NewMux(), api.NewMux(), api.NewMux(), answers.New(listingCacheSize), modelinfo.NewCache(), &singleflight.Group{}}
 	for pattern, h := range map[string]func(*call) error{
 		"GET /api/whoami-v2":                                     signedIn((*call).whoami),
 		"GET /api/users/{account}/overview":                      signedIn((*call).overview),
@@ -93,6 +96,9 @@ func (s *Server) routeRepos(t repos.RepoType, pages api.Mux, prefix string) {
 		{"GET", "/xet-write-token/{rev...}", read, changing((*call).writeToken)},
 		{"POST", "/preupload/{rev...}", read, changing((*call).preupload)},
 		{"POST", "/commit/{rev...}", read, changing((*call).commit)},
+		{"POST", "/part/{rev...}", write, (*call).sendPart},
+		{"POST", "/part-wait/{rev...}", write, withBody((*call).awaitPart)},
+		{"POST", "/part-withdraw/{rev...}", write, withBody((*call).withdrawPart)},
 		{"GET", "/refs", read, (*call).refs},
 		{"GET", "/commits/{rev...}", read, atRevision((*call).commits)},
 		{"POST", "/branch/{rev...}", write, withBody((*call).createBranch)},

@@ -6,6 +6,7 @@ import (
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/largefiles"
 	"granary/internal/catalog/repos/objects"
+	"granary/internal/catalog/repos/parts"
 	"granary/internal/catalog/repos/policies"
 	"granary/internal/catalog/repos/quotas"
 	"granary/internal/catalog/repos/releasing"
@@ -27,7 +28,7 @@ func (Release) Apply(tx *catalog.Tx) (more bool, _ error) {
 		return true, nil
 	}
 	abandonCopies(tx)
-	return trash.Tidy(tx, eraseRepo) || trash.ReclaimAll(tx), nil
+	return trash.Tidy(tx, eraseRepo) || trash.ReclaimAll(tx) || parts.Expire(tx), nil
 }
 
 // erasers each delete one package's rows of a repository. Their order decides which rows a step reaches before it is spent, and
@@ -35,7 +36,7 @@ func (Release) Apply(tx *catalog.Tx) (more bool, _ error) {
 var erasers = []func(*catalog.Tx, catalog.RepoID) (more bool){
 	eraseFiles, revisions.Erase, trees.Erase, objects.EraseCounts, largefiles.EraseRows, threads.Erase,
 	objects.EraseCopyQueue, largefiles.EraseRemovals, policies.Erase, releasing.Erase, files.EraseUserPurges, committing.EraseSentCommits, quotas.Erase,
-	largefiles.EraseSearch, trash.Erase, committing.EraseSentFiles,
+	largefiles.EraseSearch, trash.Erase, committing.EraseSentFiles, parts.Erase,
 }
 
 // eraseRepo deletes the rows of a repository that is gone for good until the step is spent, and reports whether any may be left.

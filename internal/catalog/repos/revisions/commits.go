@@ -30,6 +30,8 @@ type Commit struct {
 	Depth       int    // how many commits its history has
 	Card        repos.Card
 	Request     catalog.SHA256 // a digest of the request that made it, for recognising that request if it comes again
+	// Whole says that `granary push` made it, and brought every shard of all the weights that it has written.
+	Whole bool `cbor:",omitzero" since:"6"`
 	// Left is when a branch or a tag last left this commit other than by a new commit: it was moved, squashed or deleted.
 	// A retention rule that goes by age counts from then.
 	Left time.Time `cbor:",omitzero" since:"2"`
@@ -135,6 +137,13 @@ func DeleteCommit(tx *catalog.Tx, repo catalog.RepoID, id gitobj.Oid) Commit {
 	MarkFinished(tx, repo, id)
 	commitSeqs.Delete(tx, catalog.IDKey(repo).U64(c.Seq))
 	return c
+}
+
+// MarkWhole sets Whole on a commit that the running command has made.
+func MarkWhole(tx *catalog.Tx, repo catalog.RepoID, id gitobj.Oid) {
+	c, _ := CommitByID(tx.View, repo, id)
+	c.Whole = true
+	commits.Put(tx, idKey(repo, id), c)
 }
 
 // NoteLeft sets a commit's Left to now.

@@ -1,0 +1,62 @@
+package parts
+
+// This file deletes what a sender has left behind, once it can no longer be waiting.
+
+import (
+	"time"
+
+	"granary/internal/catalog"
+)
+
+const (
+	// MaxWait is the longest that a sender may wait for the other parts.
+	MaxWait = 24 * time.Hour
+	// life leaves time for a request to be repeated at the end of that wait.
+	life = MaxWait + time.Hour
+)
+
+// arrival records that a sender has come.
+type arrival struct {
+	Time    time.Time
+	StepKey catalog.Key
+	Sender  Sender // its Step has only the user and the repository
+}
+
+var arrivals = catalog.NewTable[arrival](0x74).AddedIn(catalog.V6) // the command's number
+
+// noteSender has the sender's rows expire, and stores the step.
+func (s *step) noteSender(tx *catalog.Tx, sender Sender) {
+	s.LastSend, sender.Step = tx.Meta().LastCommand, Step{User: sender.User, Repo: sender.Repo}
+	arrivals.Put(tx, catalog.IDKey(s.LastSend), arrival{tx.Now, s.key, sender})
+	steps.Put(tx, s.key, s.stepRow)
+}
+
+// Expire deletes the rows of senders and steps that are too old. It returns true if it stopped because the command's work was spent.
+// Parts hold no references, so the files that they name go as those of any upload that is never committed.
+func Expire(tx *catalog.Tx) (more bool) {
+	for key, a := range arrivals.Scan(tx.View, nil, nil) {
+		if tx.Age(a.Time, tx.Now) < life {
+			break
+		} else if tx.Spent() {
+			return true
+		}
+		arrivals.Delete(tx, key)
+		outcomes.Delete(tx, a.Sender.outcomeKey())
+		row, found := steps.Get(tx.View, a.StepKey)
+		if !found {
+			continue // its repository is being erased
+		}
+		s := &step{row, a.StepKey}
+		s.remove(tx, a.Sender)
+		if s.LastSend == key.U64At(0) {
+			s.end(tx, a.Sender, outcome{})
+			steps.Delete(tx, s.key)
+		}
+	}
+	return false
+}
+
+// Erase deletes the rows of a repository that is gone for good. It returns true if the command's work was spent first.
+func Erase(tx *catalog.Tx, repo catalog.RepoID) (more bool) {
+	return steps.EraseRepo(tx, repo) || partRows.EraseRepo(tx, repo) || contents.EraseRepo(tx, repo) || outcomes.EraseRepo(tx, repo)
+}

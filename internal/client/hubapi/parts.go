@@ -1,0 +1,41 @@
+package hubapi
+
+// This file has the bodies of the routes by which `granary push` commits. Package catalog/repos/parts explains the exchange.
+
+// Sender names one process's try at one part of a step.
+type Sender struct {
+	Step string `json:"step"`
+	Part int    `json:"part"`
+	ID   []byte `json:"sender"` // 16 random bytes
+}
+
+// PartHeader is the first line of a part, whose length is in the parameter `header`. The body of a commit that only adds
+// files follows it.
+type PartHeader struct {
+	Sender
+	Parts  int      `json:"parts"`
+	Delete []string `json:"delete,omitempty"`
+	// Indexes has the names of the shards that each of the part's indexes of weights lists, by the index's path.
+	Indexes map[string][]string `json:"indexes,omitempty"`
+	// Head is where the sender has seen the branch. If it is still there, the only part of a step is committed at once.
+	Head string `json:"head,omitempty"`
+}
+
+// PartWait waits some seconds for news of a step. If Confirm is set, it first answers that roll call.
+type PartWait struct {
+	Sender
+	Confirm []byte `json:"confirm,omitempty"`
+}
+
+// PartState is the hub's answer to each request about a part.
+type PartState struct {
+	Commit string `json:"commit,omitempty"`
+	// Gap tells the one sender that has made the commit why its weights are no whole checkpoint.
+	Gap string `json:"gap,omitempty"`
+	// Call is set once every part has come, and is then to be confirmed.
+	Call []byte `json:"call,omitempty"`
+	// These list the parts that the step waits for.
+	Missing     []int `json:"missing,omitempty"`
+	Withdrawn   []int `json:"withdrawn,omitempty"`
+	Unconfirmed []int `json:"unconfirmed,omitempty"`
+}

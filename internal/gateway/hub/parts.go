@@ -1,0 +1,132 @@
+package hub
+
+// This file has the routes by which `granary push` commits. Package catalog/repos/parts explains the exchange.
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos/parts"
+	"granary/internal/client/hubapi"
+	"granary/internal/clock"
+	"granary/internal/format/gitobj"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/repowrite"
+)
+
+const (
+	// partWait is the longest that a request waits for news of its step.
+	partWait = 10 * time.Second
+	// stepPoll is how often a gateway asks the leader about a step, however many of its senders are waiting there.
+	stepPoll = 20 * time.Millisecond
+)
+
+func (c *call) sender(s hubapi.Sender) (out parts.Sender) {
+	out.Step, out.Part = parts.Step{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev(), Name: s.Step}, s.Part
+	copy(out.ID[:], s.ID)
+	return out
+}
+
+// inAnyOrder runs a command that moves no branch, so that a thousand ranks need not take turns: see catalog.Fence.
+func (c *call) inAnyOrder(cmd catalog.Command[parts.State]) (parts.State, error) {
+	return api.Do(api.Lookup{Request: c.Request.WithContext(remote.InAnyOrderAsUser(c.Request.Context())), Cluster: c.Cluster}, cmd)
+}
+
+func (c *call) sendPart() error {
+	head, err := c.mayCommit(false)
+	if err != nil {
+		return err
+	}
+	body := http.MaxBytesReader(c.w, c.Request.Body, repowrite.MaxCommitBody)
+	header, err := c.readPartHeader(body)
+	if err != nil {
+		return err
+	}
+	send := parts.Send{Sender: c.sender(header.Sender), Parts: header.Parts, Delete: header.Delete}
+	if send.Contents, err = c.writer().ReadPart(c.repo.Type, head, header.Parts, body); err != nil {
+		return err
+	}
+	send.Contents.Indexes = header.Indexes
+	if err := send.Check(); err != nil {
+		return err
+	}
+	state, err := c.inAnyOrder(send)
+	// A roll call would show that the request has not come late. But while the branch has not moved, a late one undoes nothing.
+	if only := (parts.Confirm{Sender: send.Sender, Call: state.Call}); header.Parts == 1 && header.Head == head.ID.String() && only.IsLast(state) {
+		return c.replyPart(c.writer().CommitParts(only))
+	}
+	return c.replyPart(state, "", err)
+}
+
+// readPartHeader reads as many bytes of a body as the parameter `header` says.
+func (c *call) readPartHeader(body io.Reader) (header hubapi.PartHeader, _ error) {
+	length, err := strconv.ParseUint(c.Request.URL.Query().Get("header"), 10, 32)
+	if err != nil {
+		return header, api.Invalid("a part needs the length of its header")
+	}
+	start := *c.Request
+	start.Body, start.ContentLength = io.NopCloser(io.LimitReader(body, int64(length))), int64(length)
+	err = api.ReadJSON(c.w, &start, maxJSON, &header)
+	return header, err
+}
+
+func (c *call) awaitPart(req hubapi.PartWait) error {
+	answer := parts.Confirm{Sender: c.sender(req.Sender)}
+	copy(answer.Call[:], req.Confirm)
+	state, err := api.Read(c.Lookup, parts.GetState{Sender: answer.Sender})
+	if answer.IsAwaited(state) && !answer.IsLast(state) {
+		state, err = c.inAnyOrder(answer)
+	}
+	switch isOver := state.Call == (parts.Call{}); {
+	case answer.IsLast(state):
+		return c.replyPart(c.writer().CommitParts(answer))
+	case !isOver && !state.Asks(answer.Part):
+		c.awaitCall(answer.Step, state.Call)
+		state, err = api.Read(c.Lookup, parts.GetState{Sender: answer.Sender})
+	}
+	return c.replyPart(state, "", err)
+}
+
+// awaitCall returns once the step has ended or calls the roll anew, or after partWait.
+func (c *call) awaitCall(step parts.Step, seen parts.Call) {
+	ctx, cancel := context.WithTimeout(c.Request.Context(), partWait)
+	defer cancel()
+	for ctx.Err() == nil {
+		now, err, _ := c.stepPolls.Do(fmt.Sprintf("%#v", step), func() (any, error) {
+			ctx, cancel := context.WithTimeout(context.Background(), partWait)
+			defer cancel()
+			clock.Sleep(ctx, stepPoll)
+			return remote.Peek(ctx, c.Cluster, parts.GetCall{Step: step})
+		})
+		if err != nil || now != (parts.Call{}) && now != seen {
+			return
+		}
+	}
+}
+
+func (c *call) withdrawPart(req hubapi.Sender) error {
+	state, err := c.inAnyOrder(parts.Withdraw{Sender: c.sender(req)})
+	return c.replyPart(state, "", err)
+}
+
+func (c *call) replyPart(s parts.State, gap string, err error) error {
+	switch {
+	case err != nil:
+		return err
+	case s.Refusal != nil:
+		refusal := api.Explain(s.Refusal)
+		refusal.Code = string(s.Refusal.Code)
+		return refusal
+	case s.Commit != gitobj.Oid{}:
+		return c.reply(hubapi.PartState{Commit: s.Commit.String(), Gap: gap})
+	case s.IsCalling():
+		return c.reply(hubapi.PartState{Call: s.Call[:], Unconfirmed: s.Unconfirmed})
+	}
+	return c.reply(hubapi.PartState{Missing: s.Missing, Withdrawn: s.Withdrawn, Unconfirmed: s.Unconfirmed})
+}

@@ -1,0 +1,123 @@
+package repowrite
+
+// This file reads the parts of a step of `granary push`, and commits them.
+
+import (
+	"io"
+	"net/http"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/parts"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
+	"granary/internal/format/checkpoint"
+	"granary/internal/format/fnmatch"
+	"granary/internal/format/gitobj"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/ingest"
+	"granary/internal/gateway/memory"
+	"granary/internal/gateway/reporead"
+)
+
+// ReadPart is ReadCommit for one of so many parts. They share the room that one commit has for tiny files.
+func (w Writer) ReadPart(kind repos.RepoType, head revisions.Commit, of int, body io.Reader) (parts.Contents, error) {
+	cmd, err := w.ReadCommit(kind, head, false, body)
+	if err != nil {
+		return parts.Contents{}, err
+	}
+	var excess []*trees.Change
+	var batch [][]byte
+	room := parts.InlineShare(of)
+	for i, c := range cmd.Changes {
+		if c.Path == trees.AttributesPath {
+			continue
+		} else if len(c.Content) <= room {
+			room -= len(c.Content)
+		} else {
+			excess, batch = append(excess, &cmd.Changes[i]), append(batch, c.Content)
+		}
+	}
+	if len(batch) > 0 {
+		if err := memory.Use(w.Request.Context(), ingest.PutMemory(int64(len(batch))*trees.MaxInline)); err != nil {
+			return parts.Contents{}, err
+		}
+		stored, err := w.Store.PutBytes(w.Request.Context(), w.Target(), batch...)
+		if err != nil {
+			return parts.Contents{}, err
+		}
+		for i, c := range excess {
+			*c = trees.Change{Path: c.Path, Kind: trees.Stored, Oid: gitobj.BlobOid(c.Content), SHA256: stored[i].SHA256}
+		}
+	}
+	return parts.Contents{Summary: cmd.Summary, Description: cmd.Description, Changes: cmd.Changes, Card: cmd.Card, CardData: cmd.CardData}, nil
+}
+
+// CommitParts gives the last answer to a step's roll call. If the commit is refused for good, so are all the step's senders.
+// gap says why the step's weights are no whole checkpoint, if it has weights and they are not.
+func (w Writer) CommitParts(last parts.Confirm) (_ parts.State, gap string, _ error) {
+	var state parts.State
+	step, err := api.Read(w.Lookup, parts.GetJoined{Step: last.Step})
+	if err == nil {
+		cmd := parts.Commit{Confirm: last}
+		cmd.Whole, gap = checkpoint.IsWhole(committing.MakeCommit{Changes: step.Changes}.WrittenPaths(), step.Indexes)
+		state, err = w.commitJoined(cmd, step)
+	}
+	if code := catalog.CodeOf(err); code != "" && code != accounts.TokenEnded && api.Explain(err).Status < http.StatusInternalServerError {
+		state, err = api.Do(w.Lookup, parts.Fail{Confirm: last, Refusal: catalog.Error{Code: code, Message: api.Explain(err).Message}})
+	}
+	return state, gap, err
+}
+
+func (w Writer) commitJoined(cmd parts.Commit, step parts.Joined) (none parts.State, _ error) {
+	if err := memory.Use(w.Request.Context(), changesMemory(len(step.Changes), 0)); err != nil {
+		return none, err
+	}
+	large := sumsOf(step.Changes, isWorthPreparing)
+	for {
+		head, err := api.Read(w.Lookup, committing.MayCommit{User: w.User, Repo: w.Repo, Rev: w.Rev})
+		if err != nil {
+			return none, err
+		}
+		cmd.StoredAttributes = w.storedAttributes(head)
+		if len(step.Delete) > 0 {
+			cmd.Parent = head.ID.String()
+			if cmd.Deleted, err = w.deletedBy(step, head); err != nil {
+				return none, err
+			}
+		}
+		state, err := commitFiles(w, cmd, sumsOf(step.Changes, isInBundles), large)
+		if state.Commit != (gitobj.Oid{}) {
+			ingest.Index(w.Cluster, w.Repo, large)
+		}
+		if catalog.CodeOf(err) != committing.StaleParent {
+			return state, err
+		}
+	}
+}
+
+// deletedBy lists the files of head that the step's patterns match, and that it does not write. Like the stock client, it spares .gitattributes.
+func (w Writer) deletedBy(step parts.Joined, head revisions.Commit) (deleted []string, _ error) {
+	present, err := w.AllFiles(head, reporead.PathOnlyMemory)
+	if err != nil {
+		return nil, err
+	}
+	matches, spared := fnmatch.Any(step.Delete), map[string]bool{trees.AttributesPath: true}
+	for _, c := range step.Changes {
+		spared[c.Path] = true
+	}
+	for e := range present {
+		if err := w.Request.Context().Err(); err != nil {
+			return nil, err
+		} else if spared[e.Name] || !matches(e.Name) {
+			continue
+		}
+		deleted = append(deleted, e.Name)
+		if len(deleted) > trees.MaxChanges {
+			break // the command refuses so many
+		}
+	}
+	return deleted, nil
+}

@@ -1,0 +1,188 @@
+package e2e
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+
+	"granary/test/cluster"
+)
+
+// rankFiles is what one of so many ranks saves at a step.
+func rankFiles(step, rank, of int) contents {
+	return contents{
+		fmt.Sprintf("model-%05d-of-%05d.safetensors", rank+1, of): append(noise(byte(step), 100<<10), fmt.Sprint(rank)...),
+		fmt.Sprintf("rank-%d.json", rank):                         fmt.Appendf(nil, "%4000d", step),
+		"config.json":                                             []byte("{}"),
+	}
+}
+
+func stepFiles(step, of int) contents {
+	all := contents{}
+	for rank := range of {
+		all = all.with(rankFiles(step, rank, of))
+	}
+	return all
+}
+
+func (p pusher) partArgs(name string, files contents, rank, of int, flags ...string) []string {
+	return append([]string{repo, files.inFolder(p.t), "--step", name, "--part", fmt.Sprint(rank, "/", of), "--delete", "*"}, flags...)
+}
+
+// together runs a push for each list of arguments, all at once.
+func (p pusher) together(ranks ...[]string) (commits []string, errs []error) {
+	commits, errs = make([]string, len(ranks)), make([]error, len(ranks))
+	var running sync.WaitGroup
+	for i, args := range ranks {
+		running.Go(func() {
+			r, err := p.try(args...)
+			commits[i], errs[i] = r.Commit, err
+		})
+	}
+	running.Wait()
+	return commits, errs
+}
+
+// killAt runs a push until it makes a request whose path has the text. It kills the push then, and returns a function that
+// delivers that request. If the push ends first, the function does nothing.
+func (p pusher) killAt(route string, args []string) (deliver func()) {
+	started, held := make(chan *exec.Cmd, 1), make(chan func(), 1)
+	var once sync.Once
+	cmd := p.through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
+		if !strings.Contains(r.URL.Path, route) {
+			hub.ServeHTTP(w, r)
+			return
+		}
+		once.Do(func() {
+			body, _ := io.ReadAll(r.Body)
+			late := r.Clone(p.t.Context())
+			late.Body = io.NopCloser(bytes.NewReader(body))
+			held <- func() { hub.ServeHTTP(httptest.NewRecorder(), late) }
+			(<-started).Process.Kill()
+		})
+	}).command(args...)
+	must(p.t, cmd.Start())
+	started <- cmd
+	cmd.Wait()
+	select {
+	case deliver = <-held:
+		return deliver
+	default:
+		return func() {}
+	}
+}
+
+func TestRanksThatAreKilledRepeatedAndDelayedMakeOneCommitForEachStep(t *testing.T) {
+	const steps, of = 6, 4
+	c := start(t)
+	rng, routes := rand.New(rand.NewPCG(1, 1)), []string{"/create", "/preupload/", "/xorbs/", "/shards", "/part/", "/part/", "/part-wait/", "/part-wait/", "nowhere"}
+	p := newPusher(t, c)
+	p.push(anyAmount, repo, contents{"model.safetensors": noise(0, 1000)}.inFolder(t))
+	for step := 1; step <= steps; step++ {
+		var commits [of]string
+		var running sync.WaitGroup
+		for rank := range of {
+			p, route, early := newPusher(t, c), routes[rng.IntN(len(routes))], rng.IntN(2) == 0
+			p.Endpoint = c.Gateways()[rank%2]
+			args := p.partArgs(fmt.Sprint(step), rankFiles(step, rank, of), rank, of)
+			running.Go(func() {
+				deliver := p.killAt(route, args)
+				if early {
+					go deliver()
+				} else {
+					defer deliver()
+				}
+				commits[rank] = p.push(anyAmount, args...).Commit
+			})
+		}
+		running.Wait()
+		if id := commits[0]; commits != [of]string{id, id, id, id} {
+			t.Fatalf("the ranks of step %d printed %q", step, commits)
+		}
+		p.serves(repo, stepFiles(step, of), "--revision", commits[0])
+	}
+	p.hasMade(repo, 1+steps)
+}
+
+func TestAStepThatLacksARankOrHasRanksAtOddsIsNotCommitted(t *testing.T) {
+	p := newPusher(t, start(t))
+	rank := func(name string, step, rank int, flags ...string) []string {
+		return p.partArgs(name, rankFiles(step, rank, 3), rank, 3, flags...)
+	}
+	allFail := func(why string, ranks ...[]string) {
+		t.Helper()
+		_, errs := p.together(ranks...)
+		for _, err := range errs {
+			refused(t, err, why)
+		}
+	}
+	allFail("parts 1, 2 have not come", rank("a", 1, 0, "--timeout=1s"))
+	allFail("disagree", rank("b", 1, 0), p.partArgs("b", contents{}, 1, 2))
+	allFail("disagree", rank("c", 1, 0), rank("c", 1, 1, "--delete=*.bin"))
+	allFail("config.json, with different bytes", rank("d", 1, 0), rank("d", 1, 1), p.partArgs("d", contents{"config.json": []byte("[]")}, 2, 3))
+
+	// A rank dies with its part in the hub, and its job starts again under the same name.
+	p.killAt("/part-wait/", p.partArgs("e", rankFiles(3, 1, 2), 1, 2))
+	allFail("come but not answered", p.partArgs("e", rankFiles(4, 0, 2), 0, 2, "--timeout=2s"))
+	p.hasMade(repo, 0)
+	_, errs := p.together(p.partArgs("e", rankFiles(4, 0, 2), 0, 2), p.partArgs("e", rankFiles(4, 1, 2), 1, 2))
+	must(t, errors.Join(errs...))
+	p.serves(repo, stepFiles(4, 2))
+}
+
+func TestTheRequestOfAKilledPushDoesNotUndoALaterOne(t *testing.T) {
+	p := newPusher(t, start(t))
+	deliver := p.killAt("/part/", []string{repo, stepFiles(1, 1).inFolder(t)})
+	p.push(anyAmount, repo, stepFiles(2, 1).inFolder(t))
+	deliver()
+	p.serves(repo, stepFiles(2, 1))
+}
+
+// Together these have more tiny files than one commit can keep in the catalog. GRANARY_RANKS=1024 tries the limit.
+func TestManyRanksWithManyTinyFilesMakeOneCommit(t *testing.T) {
+	p, want := newPusher(t, start(t)), contents{}
+	of, _ := strconv.Atoi(cmp.Or(os.Getenv("GRANARY_RANKS"), "16"))
+	var ranks [][]string
+	for rank := range of {
+		files := rankFiles(1, rank, of)
+		for i := rank; i < 1200; i += of {
+			files[fmt.Sprint("notes/", i, ".txt")] = fmt.Appendf(nil, "%4000d", i)
+		}
+		ranks = append(ranks, p.partArgs("1", files, rank, of))
+		maps.Copy(want, files)
+	}
+	commits, errs := p.together(ranks...)
+	must(t, errors.Join(errs...))
+	if len(slices.Compact(commits)) != 1 {
+		t.Errorf("the ranks printed %q", commits)
+	}
+	p.hasMade(repo, 1)
+	puller(p).pull(want, anyAmount, repo)
+}
+
+func TestAPartWhoseFilesCleanupHasTakenIsSentAgain(t *testing.T) {
+	c := start(t, "--gc-grace=5s")
+	p, first := newPusher(t, c), make(chan error)
+	go func() {
+		_, err := p.try(p.partArgs("1", rankFiles(1, 0, 2), 0, 2)...)
+		first <- err
+	}()
+	await(t, c, func(s cluster.Status) bool { return s.UniqueBytes > 0 })
+	await(t, c, func(s cluster.Status) bool { granary(t, c, "gc"); return s.UniqueBytes == 0 })
+	p.push(anyAmount, p.partArgs("1", rankFiles(1, 1, 2), 1, 2)...)
+	must(t, <-first)
+	p.serves(repo, stepFiles(1, 2))
+}
