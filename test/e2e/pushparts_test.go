@@ -186,3 +186,25 @@ func TestAPartWhoseFilesCleanupHasTakenIsSentAgain(t *testing.T) {
 	must(t, <-first)
 	p.serves(repo, stepFiles(1, 2))
 }
+
+func TestRetentionKeepsExactlyTheLastWholePushes(t *testing.T) {
+	c := start(t)
+	p, index := newPusher(t, c), []byte(`{"weight_map": {"a": "a.safetensors", "b": "b.safetensors"}}`)
+	var commits []string
+	var versions []contents
+	for step := range byte(4) {
+		files := contents{"model.safetensors.index.json": index, "tokenizer.model": noise(9, 9000), "a.safetensors": noise(10+step, 9000), "b.safetensors": noise(20+step, 9000)}
+		commits, versions = append(commits, p.push(anyAmount, repo, files.inFolder(t)).Commit), append(versions, files)
+	}
+	for step := range byte(3) {
+		p.push(anyAmount, repo, contents{"model.safetensors.index.json": index, "a.safetensors": noise(30+step, 9000)}.inFolder(t))
+		p.push(anyAmount, repo, contents{"adapter_model.safetensors": noise(40+step, 9000)}.inFolder(t))
+	}
+	granary(t, c, "retain", repo, "--last", "2")
+	granary(t, c, "gc")
+	for i := range 2 {
+		_, err := p.Pull(repo, "--revision", commits[i])
+		refused(t, err, "the retention rule")
+		puller(p).pull(versions[2+i], anyAmount, repo, "--revision", commits[2+i])
+	}
+}

@@ -146,7 +146,9 @@ func TestACommitHasOnlyPartsWhoseSendersOutlivedEveryArrival(t *testing.T) {
 			members := slices.DeleteFunc(slices.Clone(j.ranks), func(r *rank) bool { return j.state(r).Commit != head.ID })
 			lastArrival := arrived[slices.MaxFunc(members, func(a, b *rank) int { return arrived[a] - arrived[b] })]
 			for part := range of {
-				if !slices.ContainsFunc(members, func(r *rank) bool { return r.Part == part && r.Name == head.Summary && (left[r] == 0 || left[r] > lastArrival) }) {
+				if !slices.ContainsFunc(members, func(r *rank) bool {
+					return r.Part == part && r.Name == head.Summary && (left[r] == 0 || left[r] > lastArrival)
+				}) {
 					t.Fatalf("seed %d: part %d of a commit had no sender left when the last part came", seed, part)
 				}
 			}

@@ -2,8 +2,8 @@ package retention
 
 // This file decides what `--last N` keeps: the branch as it stood after each upload, until N later checkpoints are known to be whole.
 //
-// The hub is not told where a checkpoint ends, and a job that keeps dying can leave the very commits of a healthy one. So only two
-// things count as a later checkpoint:
+// `granary push` says which commits are whole, and whole.go has the rule for those. Other clients do not say where a checkpoint
+// ends, and a job that keeps dying can leave the very commits of a healthy one. So for them only two things count as a later checkpoint:
 //
 //   - A commit that a tag holds. The user has said that it is whole. See taggedSeries for when two tags are two checkpoints.
 //   - One upload that writes the same files as the earlier checkpoint can have written, in however many pieces. If that checkpoint
@@ -62,7 +62,7 @@ func (p *Planner) keepLast(last int, branches []revisions.Ref, tagged map[gitobj
 		slices.Reverse(s.commits)
 		w.forks[id] = append(w.forks[id], s)
 	}
-	w.fork(gitobj.Oid{}, &history{large: map[catalog.SHA256]presence{}})
+	w.fork(gitobj.Oid{}, &history{large: map[catalog.SHA256]presence{}, weights: map[string]weightsSet{}, overwritten: map[string]bool{}})
 }
 
 // fork goes through the stretches that follow a commit, whose history is h.
@@ -273,6 +273,7 @@ func (w lastWalk) judge(branch string, h *history) {
 	tags := taggedSeries{last: w.last, seen: map[catalog.SHA256]bool{}}
 	inPieces, doubt, newer := h.inPieces(), Doubt{Branch: branch}, 0
 	first := slices.IndexFunc(h.uploads, func(u upload) bool { return u.fresh > 0 })
+	wholes := w.wholeWalk(h)
 	var mostLost int64
 	for _, u := range h.uploads {
 		mostLost = max(mostLost, u.lost)
@@ -285,11 +286,18 @@ func (w lastWalk) judge(branch string, h *history) {
 		if u.tagged {
 			tags.add(u, w.shapeOf(u.own).contents)
 		}
-		if isReplaced || !u.endless && len(later.byRoles) > 0 && later.replace(checkpoint{w.shapeOf(u.pieces), u.tree}) {
+		keep := wholes.keepUnreplaced
+		if u.whole != nil && !isReplaced {
+			if stays, entirely := wholes.take(u); !stays {
+				continue
+			} else if entirely {
+				keep = w.keep
+			}
+		} else if isReplaced || !u.endless && len(later.byRoles) > 0 && later.replace(checkpoint{w.shapeOf(u.pieces), u.tree}) {
 			continue
 		}
 		for _, root := range u.roots {
-			w.keep(root)
+			keep(root)
 		}
 		for _, log := range u.logs {
 			w.kept[log] = true

@@ -53,6 +53,10 @@ func (w *trained) commit(branch string, c trainer.Commit) {
 	if c.Whole != nil {
 		w.wholes[branch] = append(w.wholes[branch], c.Whole)
 	}
+	w.expire()
+}
+
+func (w *trained) expire() {
 	repo, _ := repos.ByID(w.View(), w.repo)
 	step := purging.Expire{Repo: w.repo, Rule: w.rule, Checked: w.View().Meta().LastCommand}
 	for _, f := range must.Get(retention.Expiry{Rule: w.rule, Now: w.Now}.Plan(w.T.Context(), w.View(), repo)) {

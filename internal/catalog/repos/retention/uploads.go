@@ -23,6 +23,10 @@ type upload struct {
 	open  bool   // more of it may have been meant to follow
 	step  []int  // that its weights are named after
 
+	// whole is set if its first commit is a whole checkpoint, whose tree is wholeRoot. It has the weights that this wrote, the largest first.
+	whole     []weightsSet
+	wholeRoot trees.PageID
+
 	fresh     int   // how many large files it brought that the branch did not have
 	largest   int64 // of those
 	lost      int64 // the size of those that have left the branch since
@@ -57,12 +61,14 @@ func isSubstantial(bytes, largest int64) bool { return bytes > 0 && 10*bytes >= 
 
 // history is a branch's uploads, the oldest first.
 type history struct {
-	uploads  []upload
-	large    map[catalog.SHA256]presence // the branch's large files now
-	root     trees.PageID
-	tree     treeSize
-	sealed   bool  // the branch has shrunk since the last upload
-	mostLost int64 // the size of the largest file that has left the branch
+	uploads     []upload
+	large       map[catalog.SHA256]presence // the branch's large files now
+	weights     map[string]weightsSet       // its sets of weights now
+	overwritten map[string]bool             // the sets in which a file has taken the place of another
+	root        trees.PageID
+	tree        treeSize
+	sealed      bool  // the branch has shrunk since the last upload
+	mostLost    int64 // the size of the largest file that has left the branch
 	// asTagged says that the branch still has all the large files of the last tagged upload. A further tag then holds the same
 	// checkpoint with something added, such as an export, and does not count again.
 	asTagged bool
@@ -79,6 +85,7 @@ type presence struct {
 func (h *history) clone() *history {
 	c := *h
 	c.uploads, c.large = slices.Clone(h.uploads), maps.Clone(h.large)
+	c.weights, c.overwritten = maps.Clone(h.weights), maps.Clone(h.overwritten)
 	for i, u := range c.uploads {
 		c.uploads[i].roots, c.uploads[i].logs = slices.Clip(u.roots), slices.Clip(u.logs)
 	}
@@ -106,7 +113,10 @@ func (h *history) add(c revisions.Commit, changes []trees.Difference, oldLogs []
 		h.large[d.New.SHA256] = presence{p.paths + 1, p.upload, d.New.Size}
 	}
 	h.applyRemovals(changes)
-	if written > 0 {
+	if sets := h.noteWeights(changes); c.Whole && h.standAlone(sets, fresh) {
+		h.uploads = append(h.uploads, upload{own: span{from: h.root}, whole: sets, wholeRoot: c.Root})
+		h.extend(c, fresh, written)
+	} else if written > 0 {
 		h.continueOrBegin(c.Summary, fresh, len(copied))
 		h.extend(c, fresh, written)
 	}

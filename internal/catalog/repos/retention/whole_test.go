@@ -1,0 +1,89 @@
+package retention_test
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"testing"
+
+	"granary/internal/catalog/catalogtest"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/parts"
+	"granary/internal/catalog/repos/trees"
+	"granary/internal/format/checkpoint"
+)
+
+// A push is written as the paths of its files. A path after - is deleted, and one before =N has the bytes that it had in push N.
+// One that starts with hf is made by the stock client. kept has a + for each push whose first file must stay, and else a -.
+func TestEachSeriesOfWeightsKeepsExactlyItsLastWholePushes(t *testing.T) {
+	const (
+		model, adapter = "model.safetensors", "adapter_model.safetensors"
+		one, two       = "model-1-of-2.safetensors", "model-2-of-2.safetensors"
+		both, dcp      = one + " " + two, "__0_0.distcp __1_0.distcp .metadata"
+	)
+	for name, c := range map[string]struct {
+		kept   string
+		pushes []string
+	}{
+		"a frozen file":          {"--++", []string{model + " tokenizer.model vae.safetensors", model, model, model}},
+		"a frozen shard":         {"--++", []string{both, both + "=0", both + "=0", both + "=0"}},
+		"the optimizer goes too": {"-+++", []string{"optimizer.pt " + model, "optimizer.pt " + model, model, model}},
+		"results":                {"-+++-++", []string{model, model, model, "plot.png", "eval.npz", "eval.npz", "eval.npz"}},
+		"an old result":          {"-+-++", []string{model, "eval.parquet", model, model, model}},
+		"later adapters":         {"-++-++", []string{model, model, model, adapter, adapter, adapter}},
+		"earlier adapters":       {"-++-++", []string{model, adapter, adapter, model, model, model}},
+		"an adapter on a base":   {"++-++", []string{"hf " + model, "hf " + model, adapter, adapter, adapter}},
+		"after the stock client": {"--++", []string{"hf " + model, "hf " + model, model, model}},
+		"half a model":           {"++-++", []string{both, both, one, one, one}},
+		"resharding":             {"--++", []string{model, model, both + " -" + model, both}},
+		"two models":             {"-++-++", []string{"a/" + model, "a/" + model, "a/" + model, "b/" + model, "b/" + model, "b/" + model}},
+		"a folder for each step": {"-++", []string{"step-1/" + model, "step-2/" + model + " -step-1", "step-3/" + model + " -step-2"}},
+		"a renamed model":        {"--++", []string{"a.pt", "a.pt", "b.pt -a.pt", "b.pt"}},
+		"a new name each time":   {"-++", []string{"a.pt", "b.pt -a.pt", "c.pt -b.pt"}},
+		"a run that went back":   {"-+++", []string{model, model, model, model + "=1"}},
+		"torch.distributed":      {"-++", []string{dcp, dcp, dcp}},
+		"one rank by itself":     {"++-++", []string{"rank0.pt rank1.pt", "rank0.pt rank1.pt", "rank0.pt", "rank0.pt", "rank0.pt"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newTrained(t, 2)
+			var firsts []trees.Change
+			for i, push := range c.pushes {
+				firsts = append(firsts, w.push(i, push))
+				w.expire()
+			}
+			kept := ""
+			for _, f := range firsts {
+				kept += map[bool]string{true: "+", false: "-"}[files.IsCommitted(w.View(), w.repo, f.SHA256)]
+			}
+			if kept != c.kept {
+				t.Errorf("of %q it kept %s, want %s", c.pushes, kept, c.kept)
+			}
+		})
+	}
+}
+
+// push makes the nth commit, and returns its first file.
+func (w *trained) push(n int, text string) trees.Change {
+	text, stock := strings.CutPrefix(text, "hf ")
+	var commit parts.Commit
+	var added []trees.Change
+	for _, word := range strings.Fields(text) {
+		path, version, _ := strings.Cut(word, "=")
+		if deleted, ok := strings.CutPrefix(path, "-"); ok {
+			commit.Deleted = append(commit.Deleted, deleted)
+		} else {
+			added = append(added, w.Put(w.repo, path, trees.Large, fmt.Sprintf("%100s", path+cmp.Or(version, fmt.Sprint(n)))))
+		}
+	}
+	asStock := committing.MakeCommit{User: w.Admin, Repo: w.repo, Rev: "main", Summary: "Upload", Changes: added}
+	if stock {
+		catalogtest.Do(w.Rig, asStock)
+		return added[0]
+	}
+	commit.Sender = parts.Sender{Step: parts.Step{User: w.Admin, Repo: w.repo, Rev: "main", Name: fmt.Sprint(n)}, ID: parts.SenderID{1, byte(n)}}
+	commit.Call = catalogtest.Do(w.Rig, parts.Send{Sender: commit.Sender, Parts: 1, Contents: parts.Contents{Summary: "Push", Changes: added}}).Call
+	commit.Whole, _ = checkpoint.IsWhole(asStock.WrittenPaths(), nil)
+	catalogtest.Do(w.Rig, commit)
+	return added[0]
+}
