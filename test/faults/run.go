@@ -33,6 +33,7 @@ const (
 	claimantStream
 	rollbackStream
 	visitorStream
+	ranksStream
 )
 
 type run struct {
@@ -49,6 +50,7 @@ type run struct {
 
 	compacted atomic.Int64 // bundles
 	expired   atomic.Int64 // files
+	steps     atomic.Int64 // that ranks have pushed
 
 	stuck atomic.Bool // a wait has run out of patience
 
@@ -188,6 +190,11 @@ func (r *run) startClients(ctx context.Context, background *sync.WaitGroup) {
 				(&pruner{user: w.newUser(prunerStream + uint64(i)), catalog: r.watcher.catalog, name: i}).run(ctx)
 			})
 		}
+	}
+	if r.plan.has("ranks") {
+		job := &rankedJob{user: w.newUser(ranksStream), run: r}
+		background.Go(func() { job.train(ctx) })
+		defer r.awaitMore(ctx, "the ranks have pushed a step", &r.steps, 0)
 	}
 	if r.plan.has("servers") {
 		background.Go(func() { r.fleet.run(ctx) })
