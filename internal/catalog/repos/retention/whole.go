@@ -73,8 +73,8 @@ func (h *history) standAlone(written []weightsSet, fresh []trees.Difference) boo
 	for _, s := range written {
 		peers[s.peers] = true
 	}
-	for _, s := range h.weights {
-		if peers[s.peers] {
+	for _, name := range slices.Sorted(maps.Keys(h.weights)) {
+		if peers[h.weights[name].peers] {
 			inBranch++
 		}
 	}
@@ -102,7 +102,7 @@ type wholeWalk struct {
 
 func (w lastWalk) wholeWalk(h *history) *wholeWalk {
 	live := map[string]bool{}
-	for name := range h.weights {
+	for _, name := range slices.Sorted(maps.Keys(h.weights)) {
 		live[h.seriesOf(name)] = true
 	}
 	return &wholeWalk{lastWalk: w, h: h, live: live, versions: map[string][]uint64{}, full: map[string]bool{}}
@@ -131,7 +131,8 @@ func (w *wholeWalk) take(u upload) (stays, entirely bool) {
 		sums[name] = append(sums[name], sum)
 	}
 	isPurged := func(sum catalog.SHA256) bool { return !files.IsCommitted(w.v, w.repo.ID, sum) }
-	for name, s := range wanted {
+	for _, name := range slices.Sorted(maps.Keys(wanted)) {
+		s := wanted[name]
 		if slices.Contains(w.versions[name], s.version) || slices.ContainsFunc(sums[name], isPurged) {
 			continue
 		}
