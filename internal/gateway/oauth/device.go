@@ -29,6 +29,15 @@ func deviceToken(l api.Lookup, deviceCode, userCode string) (token string, seria
 
 // startDeviceLogin gives a device its own code, and the shorter one and the page that it should show to the person.
 func (s server) startDeviceLogin(w http.ResponseWriter, r *http.Request) error {
+	r.Body = http.MaxBytesReader(w, r.Body, maxForm)
+	if err := r.ParseForm(); err != nil {
+		return api.BadBody(err)
+	}
+	// `hf auth login --agent` names its agent so. An approval would give it the approver's own rights instead.
+	if r.Form.Has("login_hint") {
+		return api.Errorf(http.StatusNotImplemented, "this hub cannot log in as an agent: ask an operator to run "+
+			"`granary user add --service NAME` and `granary token create NAME`, and log in with that token")
+	}
 	deviceCode := rand.Text() + rand.Text()
 	code, page := accounts.UserCode(deviceSecret(deviceCode)), api.BaseURL(r)+DevicePage
 	w.Header().Set("Cache-Control", "no-store")
