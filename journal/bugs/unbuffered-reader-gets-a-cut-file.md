@@ -1,6 +1,6 @@
 # An unbuffered `HfFileSystem` reader gets a cut file
 
-**Open: tried and not fixed.** The script is `test/known/clients/unbuffered_reader_gets_a_cut_file.py`.
+**Fixed for reads of up to 5 MiB, and open for longer ones.** The script is `test/known/clients/unbuffered_reader_gets_a_cut_file.py`.
 
 **How it shows.** A file of 300,000 bytes is opened with `cache_type="none"`, and replaced by one of 800,000. The process empties its cache of listings, and copies the open file. It gets the first 327,680 bytes of the new version.
 
@@ -15,8 +15,15 @@ They were then tried on a process that overwrites a file with a larger one, call
 
 | Refuses | Fresh, no cache | Fresh, blocks of 1 MiB | Fresh, default cache | Old file, no cache, reads of 8 MiB |
 |---|---|---|---|---|
-| Nothing more, as now | Right | Right | Right | Cut |
+| Nothing more | Right | Right | Right | Cut |
 | Any such block | 412 | 412 | 412 | 412 |
 | Such a block under 5 MiB, the default cache's size | 412 | 412 | Right | Cut |
 
-The first gave no cut file, but fails a plain program that reads back a file which has grown. The second fails fewer, and still gives cut files. Neither was kept.
+The first gave no cut file, but fails a plain program that reads back a file which has grown. The second fails fewer, and still gives cut files. Neither was kept at first.
+
+**The second is now in,** under the rule that a refusal which a rerun clears is better than a wrong answer, unless it refuses plain use with default settings. The default cache adds 5 MiB to every read,
+so a shorter block that stops before the file's end never comes from it. `TestOnlyTheDefaultCacheMayReadAcrossASizeThatItsProcessHasListed` covers it.
+
+**Longer reads stay open,** and the script now makes those. An unbuffered read of 8 MiB is the same request as a default one of 3 MiB, so refusing it refuses plain use.
+One other answer tells them apart, by the client's source: given the whole file with a 200, 2.10 compares its length with the size that it knows. But a plain reader would then hold a whole shard in memory
+for one block, and 1.32 and 0.36 have no such check. It was not built.

@@ -68,3 +68,15 @@ func TestAReadMayEndWhereAFileDidThatWasReplacedAWhileAgo(t *testing.T) {
 	r.CommitLines(hubtest.File("other", nil))
 	r.process().open().readRange(206, 300, 1000)
 }
+
+func TestOnlyTheDefaultCacheMayReadAcrossASizeThatItsProcessHasListed(t *testing.T) {
+	r := newRig(t)
+	r.resize(1000)
+	unbuffered, buffered := r.process().open(), r.process().open()
+	r.PutLarge("main", "weights", r.Upload(string(make([]byte, 6<<20))))
+	buffered.open().readRange(206, 0, 1+5<<20)
+	r.process().open().readRange(206, 0, 1200)
+	unbuffered.open().readRange(206, 0, 600)
+	unbuffered.readRange(412, 600, 1200)
+	unbuffered.open().readRange(206, 600, 1200)
+}

@@ -32,6 +32,9 @@ const (
 	// before it. A second request, which starts with safetensorsRest, fetches a long header.
 	safetensorsProbe, safetensorsRest = "bytes=0-100000", "bytes=8-"
 
+	// defaultReadAhead is what HfFileSystem adds to each read by default, as far as the file goes.
+	defaultReadAhead = 5 << 20
+
 	readAgain = "read it again from its start"
 	openAgain = "send a HEAD for it and " + readAgain
 	reopen    = "close the repository's files, call invalidate_cache() on the HfFileSystem and open it again"
@@ -158,12 +161,13 @@ func (v *version) judgeUnlisted(part string, listed freshness.Sighting, r readin
 
 // hasOldSize reports whether the reader may take the file to have the size of an older version. HfFileSystem has that
 // size from a listing, which a newer one need not have replaced, and would stop there as at the end of the file. Its
-// ranges show the size, since none goes past it.
+// ranges show the size, since none goes past it. Only with no cache does the last one cross it. So a block that crosses a size
+// which the process may have listed counts too, unless it is long enough to come from a file that was opened with default settings.
 //
 // The listing may be any since the process's first, or since its last refusal. A forked child may also have inherited
 // one, so a first block is compared with the sizes that were just replaced too.
 func (v *version) hasOldSize(part string, first bool, listing listingNote) bool {
-	_, end, _ := api.ParseRange(strings.TrimPrefix(part, "bytes="), math.MaxInt64)
+	from, end, _ := api.ParseRange(strings.TrimPrefix(part, "bytes="), math.MaxInt64)
 	since := slices.MaxFunc([]freshness.Sighting{v.firstSeen(), listing.refused},
 		func(a, b freshness.Sighting) int { return cmp.Compare(a.Command, b.Command) })
 	inherits := first && isRecent(v.at.Time)
@@ -174,6 +178,7 @@ func (v *version) hasOldSize(part string, first bool, listing listingNote) bool 
 		if old.Size == freshness.AnySize {
 			return first && old.Until > since.Seq
 		}
-		return old.Size == end && (old.Until > since.Seq || inherits && isRecent(old.Time))
+		crosses := from < old.Size && old.Size < end && end < v.e.Size && end-from <= defaultReadAhead
+		return crosses && old.Until > since.Seq || old.Size == end && (old.Until > since.Seq || inherits && isRecent(old.Time))
 	})
 }

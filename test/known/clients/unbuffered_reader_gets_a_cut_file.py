@@ -1,5 +1,5 @@
 """HfFileSystem opens a file with cache_type="none". Another process replaces it with a larger one, and the reader writes a log to the
-repository and then copies the open file. It must get one whole version or a 412. --control opens it with the default cache."""
+repository and then copies the open file, 8 MiB at a time. It must get one whole version or a 412. --control opens it with the default cache."""
 
 import os
 
@@ -8,7 +8,7 @@ from rig import CONTROL, Cluster, RigError, main
 
 def test():
     with Cluster() as c:
-        for name, size in (("old", 300_000), ("new", 800_000)):
+        for name, size in (("old", 300_000), ("new", 12_000_000)):
             with open(os.path.join(c.tmp, name), "wb") as f:
                 f.write(os.urandom(size))
         c.hf("upload", "admin/m", os.path.join(c.tmp, "old"), "w.bin", check=True)
@@ -19,7 +19,7 @@ def test():
             f = fs.open("admin/m/w.bin", cache_type={"readahead" if CONTROL else "none"!r})
             subprocess.run([os.path.dirname(sys.executable) + "/hf", "upload", "admin/m", "new", "w.bin"], check=True, capture_output=True)
             fs.write_text("admin/m/log.txt", "started")
-            shutil.copyfileobj(f, copy)
+            shutil.copyfileobj(f, copy, 8 << 20)
             print(copy.tell(), copy.getvalue() in (open("old", "rb").read(), open("new", "rb").read()))"""
         r = c.python(code)
         if "412 Precondition Failed" in r.stderr:
@@ -27,7 +27,7 @@ def test():
         if r.returncode:
             raise RigError(r.stderr[-500:])
         size, whole = r.stdout.split()
-        return whole == "True", f"the copy has {size} bytes, and the versions have 300000 and 800000"
+        return whole == "True", f"the copy has {size} bytes, and the versions have 300000 and 12000000"
 
 
 if __name__ == "__main__":
