@@ -197,6 +197,12 @@ const (
 	TagsAreReleased = V6
 	// PullsOutlastHistory lets a pull go on reading files that a squash or retention has given up: see files/givenup.go.
 	PullsOutlastHistory = V6
+	// EveryTryIsJudged asks for a commit again whenever it has been overtaken, and not only once: see committing/repeats.go.
+	EveryTryIsJudged = V6
+	// SmallCopiesAreKnown has gateways say which small files of a commit are copies: see committing.Sender.
+	SmallCopiesAreKnown = V6
+	// AllDatasetPushesAreAsked has outsiders, and pushes to a former name, say whether they want a private dataset.
+	AllDatasetPushesAreAsked = V6
 )
 
 // What version 6 changed.

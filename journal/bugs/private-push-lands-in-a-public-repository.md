@@ -39,7 +39,7 @@ A program that calls `repo_info` with that library's name as its own would be to
 ## Tests
 
 `TestAPushOfDatasetsMustSayWhetherItWantsAPrivateRepository`, and `test/extra/rows.py` with the real library. Datasets, dictionaries and iterables were also pushed by hand,
-to branches, as pull requests and in 60 shards. `test/known/known/private_push_lands_in_a_public_repository.py` shows the second way, and with `former` the former name.
+to branches, as pull requests and in 60 shards. `test/known/known/private_push_lands_in_a_public_repository.py` shows the second way.
 
 ## Checked again with the real clients
 
@@ -55,3 +55,17 @@ The four requests of each had the same methods, URLs, headers and bodies, but fo
 | An outsider's pull request | Raised `HfHubHTTPError` |
 
 The change was not kept. Releases of `datasets` other than 5 were not tried.
+
+## A third attempt
+
+**Former names and outsiders' pull requests are fixed.** The attempt above changed only the 404, and it was the `create_repo` after it that went wrong. That call has the library's user agent too.
+It now gets the 409, or for `private=True` the 400, for any dataset that its name leads to and its caller can read. This starts at version 6, since an older gateway would make a new repository.
+With `datasets` 5.2, an ordinary push of each kind landed, and a private one was refused. A push to a public dataset that is renamed meanwhile now fails, and works when it is run again.
+
+The rest was weighed under the rule that a refusal which a rerun clears is better than a wrong answer, unless it refuses plain use with default settings.
+
+| Still lands | Why |
+|---|---|
+| The wrong `--repo-type` | Its requests are those of a plain `hf upload` to the public model, so even one refusal is a refusal of plain use |
+| `datasets` 4 | In the source of 4.8.5, the push makes its `HfApi` with no library name. Its `repo_info` is then anybody's, and a 404 would hide public datasets from all |
+| An owner and a name with no letter | The hub has no second spelling by which to know the later `repo_info`, and refusing both stops every plain push. A cookie could mark that call, but one that a failed push leaves would let the process's next push through. That would narrow the case, and was not built |

@@ -3,6 +3,7 @@
 import sys
 
 import datasets
+from huggingface_hub import move_repo
 from huggingface_hub.errors import HfHubHTTPError
 
 # By default, datasets also calls a dataset viewer and a download counter, neither of which is the hub.
@@ -18,14 +19,19 @@ if sys.argv[1] == "push":
 
     for private in None, None, False:
         splits["test"].push_to_hub("admin/open", private=private)
-    try:
-        splits["train"].push_to_hub("admin/open", private=True)
-    except HfHubHTTPError as refusal:
-        assert "this repository is public" in str(refusal), refusal
-    else:
-        sys.exit("a private push landed in a public repository")
+    splits["train"].push_to_hub("admin/former")
+    move_repo("admin/former", "admin/moved", repo_type="dataset")
+    splits["test"].push_to_hub("admin/former")
+    for name in "admin/open", "admin/former":
+        try:
+            splits["train"].push_to_hub(name, private=True)
+        except HfHubHTTPError as refusal:
+            assert "this repository is public" in str(refusal), refusal
+        else:
+            sys.exit(f"a private push to {name} landed in a public repository")
 else:
     assert datasets.load_dataset("admin/rows", split="train").to_dict() == rows
     assert len(datasets.load_dataset("admin/rows", "small", split="train")) == 5
     assert [row["label"] for row in datasets.load_dataset("admin/rows", split="test", streaming=True)] == list(range(5))
     assert len(datasets.load_dataset("admin/open", split="train")) == 5
+    assert len(datasets.load_dataset("admin/moved", split="train")) == 5

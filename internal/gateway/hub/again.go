@@ -4,7 +4,6 @@ import (
 	"net/http"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
@@ -21,7 +20,7 @@ func (c *call) createRepoAgain() error {
 	if err != nil {
 		return err
 	}
-	repo, err := c.exactly(t, name, accounts.Write)
+	repo, err := c.existing(t, name)
 	if catalog.CodeOf(err) == repos.RepoNotFound {
 		return notFoundAfterLoss(name)
 	} else if err != nil {

@@ -157,8 +157,7 @@ func (c *call) commitFrom(body io.Reader) error {
 	if err != nil {
 		return err
 	} else if made.Confirm != 0 {
-		c.process().AskAgain(made.Confirm)
-		return nil
+		return c.process().AskAgain(made.Confirm)
 	}
 	out := object{"success": true, "commitOid": made.ID.String(), "commitUrl": c.pageOfCommit(made.ID)}
 	if made.Pull != 0 {

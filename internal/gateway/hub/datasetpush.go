@@ -12,6 +12,7 @@ import (
 	"strings"
 	"unicode"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
@@ -32,22 +33,36 @@ func (c *call) asToldToPush(repo repos.Repo) repos.Repo {
 	return repo
 }
 
-// askWhatPushWants refuses the repo_info with which a push to a public dataset begins. It lets through a caller who may not
-// write and a former name, for which creating the repository would fail or make another. A push to a private dataset will never
+// askWhatPushWants refuses the repo_info with which a push to a public dataset begins. A push to a private dataset will never
 // say what it wants, so one that a restore has withheld is kept private, as the push's commit would keep it anyway.
 func (c *call) askWhatPushWants() (err error) {
 	begins := c.pushesDataset(c.repo) && c.Request.PathValue("rev") == "" && c.name != mixedCase(c.repo.Name)
-	if begins && c.caller.MayChange() == nil {
-		if c.repo, err = c.keepPrivate(c.repo); err != nil {
-			return err
-		}
+	if !begins || c.caller.MayChange() != nil {
+		return nil
 	}
-	mayCreate := strings.EqualFold(c.name, c.repo.Name) && c.caller.MayChange() == nil && repos.AccessOf(c.caller.Identity, c.repo) >= accounts.Write
-	if c.repo.Private || !begins || !mayCreate {
+	if c.repo, err = c.keepPrivate(c.repo); err != nil || c.repo.Private {
+		return err
+	}
+	// A gateway of an earlier release would refuse the others' requests to create the repository, or would make another.
+	mayCreate := strings.EqualFold(c.name, c.repo.Name) && !c.isReader()
+	if !mayCreate && !c.Cluster.Has(catalog.AllDatasetPushesAreAsked) {
 		return nil
 	}
 	return &api.Error{Status: http.StatusNotFound, Code: string(repos.RepoNotFound),
 		Message: c.repo.Name + " is public, so a push must first say whether it wants a private repository: run it again"}
+}
+
+// existing finds the repository that a request to create one should go on to use. A push may have been told that its dataset
+// is missing, so for it that can be one which it may only read, or which has since been given another name.
+func (c *call) existing(t repos.RepoType, name string) (repos.Repo, error) {
+	if c.pushesDataset(repos.Repo{Type: t}) {
+		repo, err := c.Auth.Repo(c.Request, c.caller, t, name, accounts.Read)
+		if err == nil {
+			err = c.Auth.CheckName(c.Request, repo, name)
+		}
+		return repo, err
+	}
+	return c.exactly(t, name, accounts.Write)
 }
 
 // mixedCase changes the case of every other letter. Changing all would give a spelling that users type, such as mit/mnist for MIT/MNIST.

@@ -107,15 +107,16 @@ func (c *call) listsByPages() bool {
 }
 
 func (c *call) info(at revisions.Commit) error {
-	if err := c.askWhatPushWants(); err != nil {
-		return err
-	}
-	repo := c.asToldToPush(c.repo)
+	repo := c.repo
 	if err := c.Auth.CheckName(c.Request, c.repo, c.name); catalog.CodeOf(err) == lifecycle.PrivateName {
 		// push_to_hub of the datasets library uploads to the name in this answer, which must not lead it into public.
 		repo.Name = c.name
 	} else if err != nil {
 		return err
+	} else if err := c.askWhatPushWants(); err != nil {
+		return err
+	} else {
+		repo = c.asToldToPush(c.repo)
 	}
 	all, out := len(c.expandFields()) == 0, describe(repo, at)
 	out.SHA = c.idOf(at)

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"strings"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/format/gitrules"
@@ -85,8 +87,10 @@ func (c *call) createRepo() error {
 	}
 	// Every upload starts by creating its repository, which usually exists. Checking first keeps that
 	// out of the catalog's log.
-	if repo, err := c.exactly(t, name, accounts.Write); err == nil {
+	if repo, err := c.existing(t, name); err == nil {
 		return c.exists(req, repo, catalog.Refuse(catalog.Exists, "the repository %s already exists", repo.Name))
+	} else if errors.Is(err, remote.ErrUnavailable) {
+		return err
 	}
 	private, err := c.newPrivate(req.visibility, t, name, false)
 	if err != nil {

@@ -144,13 +144,13 @@ func (c *call) describePaths(at revisions.Commit, paths []string, expand bool) e
 	if err != nil {
 		return err
 	}
-	c.process().NoteLookedUp()
 	var found []trees.TreeEntry
 	for _, info := range infos {
 		if info.Entry.Kind != trees.NoEntry {
 			found = append(found, info.Entry)
 		}
 	}
+	c.process().NoteLookedUp(found)
 	// The answer is made first, since NoteDescribed may wait, and a squash may remove the commit meanwhile.
 	body, err := c.entries(at, fmt.Sprintf("paths %q", paths), found, expand)
 	if err != nil {

@@ -1,6 +1,7 @@
 package pinning_test
 
 import (
+	"strings"
 	"testing"
 
 	"granary/internal/catalog/repos/committing"
@@ -120,5 +121,40 @@ func TestADeletionIsNoLargeFoldersRepeat(t *testing.T) {
 		r.CommitLines(writing("A", "w"))
 		r.group(deletion("w"))
 		r.Want(404, "ann", "GET /ann/model/resolve/main/w", "")
+	}
+}
+
+func (u uploader) lookUp(path string) { u.hear(u.post(200, "/paths-info/main", "paths="+path)) }
+
+func TestAResumedLargeFolderLandsAfterACopyOfASmallFile(t *testing.T) {
+	r := newRig(t)
+	for path, content := range map[string]string{"tiny": "B", "stored": strings.Repeat("B", 10_000)} {
+		copier := r.newUploader()
+		copier.upload("earlier", path)
+		r.CommitLines(writing(content, "source"))
+		r.group(writing("A", path))
+		r.newUploader().begin(path) // This upload is interrupted.
+		copier.lookUp("source")
+		copier.lookUp(path)
+		copier.send(200, content, path)
+		r.group(writing("A", path))
+		copier.has("A", path)
+	}
+}
+
+func TestAnUploadAfterALookUpIsNoCopy(t *testing.T) {
+	for name, prepare := range map[string]func(u uploader){
+		"a worker has asked about it": func(u uploader) { u.newUploader().begin("w"); u.lookUp("w") },
+		"another path has its bytes":  func(u uploader) { u.lookUp("source"); u.begin("w") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			u := newRig(t).newUploader()
+			u.CommitLines(writing("B", "source"))
+			u.group(writing("A", "w"))
+			prepare(u)
+			u.send(200, "B", "w")
+			u.group(writing("A", "w"))
+			u.has("B", "w")
+		})
 	}
 }

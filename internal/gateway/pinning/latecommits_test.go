@@ -11,8 +11,10 @@ import (
 	"strings"
 	"testing"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/hub/hubtest"
+	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/must"
 )
 
@@ -301,21 +303,60 @@ func TestOverlappingUploadsOfOneUserAllLand(t *testing.T) {
 	}
 }
 
-func TestASlowCommitLandsBesideAWriterThatOvertakesEachTry(t *testing.T) {
-	r := newRig(t)
-	slow := r.newUploader()
-	slow.begin("w")
-	hub, tries := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(r.URL))), 0
-	commit := must.Get(url.Parse(hubtest.Model + "/commit/main"))
-	for status := http.StatusTemporaryRedirect; status == http.StatusTemporaryRedirect && tries < 5; tries++ {
-		r.newUploader().upload(fmt.Sprint("fast ", tries), "w")
+// race sends a commit of w and follows its redirects. It calls before ahead of each try.
+func (u uploader) race(before func(try int)) (status, tries int) {
+	u.begin("w")
+	hub, commit := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(u.URL))), must.Get(url.Parse(hubtest.Model+"/commit/main"))
+	for status = http.StatusTemporaryRedirect; status == http.StatusTemporaryRedirect && tries <= 20; tries++ {
+		before(tries)
 		req := httptest.NewRequest(http.MethodPost, commit.String(), strings.NewReader(hubtest.Header+writing("slow", "w")))
-		req.Header = http.Header{"Authorization": {"Bearer ann"}, "User-Agent": {"hf_hub/2.9.0"}, "Cookie": {slow.cookies()}}
+		req.Header = http.Header{"Authorization": {"Bearer ann"}, "User-Agent": {"hf_hub/2.9.0"}, "Cookie": {u.cookies()}}
 		answer := httptest.NewRecorder()
 		hub.ServeHTTP(answer, req)
 		status, commit = answer.Code, must.Get(commit.Parse(answer.Header().Get("Location")))
 	}
-	if tries != 2 {
+	return status, tries
+}
+
+func TestNoTryOfACommitLandsOverANewerUpload(t *testing.T) {
+	r := newRig(t)
+	slow := r.newUploader()
+	status, tries := slow.race(func(try int) { r.newUploader().upload(fmt.Sprint("fast ", try), "w") })
+	if status != http.StatusPreconditionFailed {
+		t.Errorf("it ended with %d after %d tries", status, tries)
+	}
+	slow.has(fmt.Sprint("fast ", tries-1), "w")
+
+	status, tries = slow.race(func(try int) {
+		if try < 3 {
+			r.newUploader().upload(fmt.Sprint("again ", try), "w")
+		}
+	})
+	if status != http.StatusOK || tries != 4 {
+		t.Errorf("the rerun ended with %d after %d tries", status, tries)
+	}
+	slow.has("slow", "w")
+}
+
+func TestASlowCommitLandsBesideAWriterOnAnotherBranch(t *testing.T) {
+	r := newRig(t)
+	r.Want(200, "ann", "POST "+hubtest.Model+"/branch/side", "{}")
+	slow := r.newUploader()
+	if _, tries := slow.race(func(try int) {
+		r.Want(200, "ann", "POST "+hubtest.Model+"/commit/side", hubtest.Header+writing(fmt.Sprint(try), "w"))
+		r.newUploader().upload(fmt.Sprint(try), "log")
+	}); tries != 2 {
+		t.Errorf("it was sent %d times", tries)
+	}
+	slow.has("slow", "w")
+}
+
+func TestASlowCommitIsAskedForOnceBelowVersion6(t *testing.T) {
+	t.Parallel()
+	r := serve(ingesttest.NewAt(t, catalog.V5))
+	r.Ann = r.User("ann")
+	slow := r.newUploader()
+	if _, tries := slow.race(func(try int) { r.newUploader().upload(fmt.Sprint("fast ", try), "w") }); tries != 2 {
 		t.Errorf("it was sent %d times", tries)
 	}
 	slow.has("slow", "w")

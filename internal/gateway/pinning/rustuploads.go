@@ -31,7 +31,7 @@ func (p Process) noteRustUpload(paths []string) error {
 // rustSender describes a process of the crate, by the last preupload of the commit's paths that its token has made.
 func (p Process) rustSender(cmd committing.MakeCommit) (*committing.Sender, error) {
 	sender := &committing.Sender{Name: p.askedName(), Shared: true}
-	sender.Seen, sender.Confirmed = p.confirmed()
+	p.describeTry(sender)
 	asked, err := api.Read(p.Lookup, freshness.LastListing{By: p.asker(cmd.WrittenPaths())})
 	if asked.Command != 0 && cmd.LastWritten() != "" {
 		sender.Uploads = []committing.Upload{{ID: asked.Command, Began: asked.Command, Has: committing.Yes}}

@@ -40,10 +40,6 @@ const (
 	stepPrefix, heardValue, toldValue, lostSuffix = "gr_up_", "heard", "told", ".lost"
 	// forgotCookie has the command of the first step that was deleted.
 	forgotCookie = "gr_forgot"
-	// lookedUpCookie marks a process that has looked up paths, as the client does before it copies a file.
-	lookedUpCookie = "gr_looked"
-	// seenParameter carries a committing.Committed's Confirm in the URL to which the client is sent back.
-	seenParameter = "seen"
 	// folderSummary is what the client calls a commit of upload_folder.
 	folderSummary = "Upload folder using huggingface_hub"
 	// stepBytes is the room for all steps' cookies, and stepDeletions the most of them that one answer deletes.
@@ -184,13 +180,6 @@ func (p Process) countPreupload(paths []string) error {
 
 func (p Process) opensPull() bool { return api.Flag(p.Request.URL.Query().Get("create_pr")) }
 
-// NoteLookedUp records that the process has looked up paths.
-func (p Process) NoteLookedUp() {
-	if p.mayResend() && !p.hasCookie(lookedUpCookie) {
-		p.setUploadCookie(lookedUpCookie, "1", 0)
-	}
-}
-
 // longLists returns the cookies that carry long lists, each under the name of its upload's cookie.
 func (p Process) longLists() map[string]*http.Cookie {
 	lists := map[string]*http.Cookie{}
@@ -262,15 +251,10 @@ func (s step) branchAndList(lists map[string]*http.Cookie) (branch, list string)
 	return branch, list
 }
 
-// confirmed returns the command that AskAgain has put in the request's URL, if it has.
-func (p Process) confirmed() (seen uint64, ok bool) {
-	seen, err := strconv.ParseUint(p.Request.URL.Query().Get(seenParameter), 10, 64)
-	return seen, err == nil
-}
-
 // describeRequest fills in when the process was last seen, what it has been told, and which of the client's calls it may be in.
 func (p Process) describeRequest(sender *committing.Sender, cmd committing.MakeCommit) {
-	sender.Seen, sender.Confirmed = p.confirmed()
+	p.describeTry(sender)
+	sender.Copies = p.smallCopies(cmd.Changes)
 	if cookie, err := p.Request.Cookie(forgotCookie); err == nil {
 		sender.Forgot, _ = strconv.ParseUint(cookie.Value, 10, 64)
 	}
@@ -330,13 +314,4 @@ func (p Process) noteLost(path string) {
 			return
 		}
 	}
-}
-
-// AskAgain answers a commit with a redirect to itself, which only a client that still waits will follow. seen is the
-// command that the client then shows to have run before its request.
-func (p Process) AskAgain(seen uint64) {
-	query := p.Request.URL.Query()
-	query.Set(seenParameter, strconv.FormatUint(seen, 10))
-	p.W.Header().Set("Location", "?"+query.Encode()) // relative, so that it holds behind any proxy
-	p.W.WriteHeader(http.StatusTemporaryRedirect)
 }

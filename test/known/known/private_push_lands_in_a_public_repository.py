@@ -1,7 +1,7 @@
 """An upload that is meant for a private repository must not land in a public one.
 
-`hf upload` without --repo-type goes to a name that is a private dataset and also a public model. With `former`, `push_to_hub(private=True)`
-of `datasets` goes to a former name of a public dataset, and with `digits` to a name with no letter. Both need `make extra-clients`.
+`hf upload` without --repo-type goes to a name that is a private dataset and also a public model. With `digits`, `push_to_hub(private=True)`
+of `datasets` goes to a public dataset whose name has no letter. That needs `make extra-clients`.
 With --control the public one is private."""
 
 import os
@@ -14,12 +14,7 @@ PUSH = "import datasets; datasets.Dataset.from_dict({'patient': ['Ann', 'Bo']}).
 
 def test(c):
     outsider = c.user("eve")
-    if "former" in sys.argv:
-        c.api.create_repo("old", repo_type="dataset", private=CONTROL)
-        c.api.move_repo("admin/old", "admin/rows", repo_type="dataset")
-        code, _ = finish(c.start([os.path.abspath(".venv/ml/bin/python"), "-c", PUSH % "admin/old"]), 100)
-        leaked = c.get("datasets/admin/rows", "main", "data/train-00000-of-00001.parquet", token=outsider)[0] == 200
-    elif "digits" in sys.argv:
+    if "digits" in sys.argv:
         c.granary("org", "add", "42")
         c.api.create_repo("42/2027", repo_type="dataset", private=CONTROL)
         code, _ = finish(c.start([os.path.abspath(".venv/ml/bin/python"), "-c", PUSH % "42/2027"]), 100)

@@ -9,8 +9,8 @@ package committing
 //
 // A proxy may also deliver a request long after its client has given up and made a newer commit. So if the same user has
 // committed one of its paths in an upload that began after its process was last seen, the hub asks for the request again.
-// A client that still waits sends it, and one that has gone does not. The hub asks only once, or a writer that
-// commits more often than the request takes to send would keep it out for ever.
+// A client that still waits sends it, and one that has gone does not. Any try can be held, so each is judged.
+// The gateway refuses a request that has been overtaken too often.
 //
 // A request whose sender names the head as its parent needs neither check, since it has seen everything that it replaces.
 // sentfiles.go has the rule for upload_large_folder, which repeats files and not requests.
@@ -222,7 +222,13 @@ func (s *search) note(r sentCommit) {
 	if !s.heardPart && r.Topic == s.request.Topic && s.heard(r) {
 		s.heardPart, s.afterIdle = true, r.Idle
 	}
-	s.overtaken = s.overtaken || !s.Confirmed && r.Seen >= s.Seen && s.meets(r)
+	s.overtaken = s.overtaken || r.Seen >= s.Seen && s.mayBeOvertakenBy(r) && s.meets(r)
+}
+
+// mayBeOvertakenBy is true of any receipt at a request's first try, since a branch may have been moved to another's commit.
+// Later tries leave out other branches, so that a busy writer there cannot keep the request from landing.
+func (s *search) mayBeOvertakenBy(r sentCommit) bool {
+	return !s.Confirmed || s.FirstAsked != 0 && (r.Branch == 0 || r.Branch == s.request.Branch)
 }
 
 // meets reports whether the receipt and the request may have changed the same file.

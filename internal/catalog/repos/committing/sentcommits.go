@@ -14,6 +14,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"granary/internal/catalog"
@@ -22,6 +23,7 @@ import (
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
+	"granary/internal/format/refname"
 )
 
 // Sender is what a commit's cookies say about the process that sent it.
@@ -44,6 +46,10 @@ type Sender struct {
 	Folder bool `cbor:",omitzero" since:"5"`
 	// Shared says that the client keeps no cookies, so Uploads has the last preupload of the paths by any process with its token.
 	Shared bool `cbor:",omitzero" since:"5"`
+	// FirstAsked is the command that first asked for this request again. A confirmed request without it is not asked for any more.
+	FirstAsked uint64 `cbor:",omitzero" since:"6"`
+	// Copies has the indexes, in order, of the changes that are copies of small files. The client sends those just like uploads.
+	Copies []int `cbor:",omitzero" since:"6"`
 }
 
 // Upload is one preupload request.
@@ -87,6 +93,8 @@ type sentCommit struct {
 	Idle   bool    `cbor:",omitzero" since:"5"` // neither it nor an earlier part of its upload changed anything
 	// Contested says that it named a parent, and that another of its process's uploads may send an equal request.
 	Contested bool `cbor:",omitzero" since:"5"`
+	// Branch is a hash of its branch. It is zero for a pull request, whose changes may reach a branch later.
+	Branch uint64 `cbor:",omitzero" since:"6"`
 }
 
 // hashedChange is a short hash of a path, and one of the content that a commit left there.
@@ -187,6 +195,12 @@ func (c MakeCommit) sentCommit(tx *catalog.Tx, ref string) sentCommit {
 	}
 	if from.Has != No && !c.Sender.Shared || c.Sender.Confirmed { // otherwise its cookies may be far older than the request
 		r.Seen = min(r.Seen, c.Sender.Seen)
+	}
+	if c.Sender.FirstAsked != 0 { // Otherwise commits that are asked for together would keep overtaking each other.
+		r.Seen = min(r.Seen, c.Sender.FirstAsked)
+	}
+	if tx.Has(catalog.EveryTryIsJudged) && strings.HasPrefix(ref, refname.BranchPrefix) {
+		r.Branch = shortHash([]byte(ref))
 	}
 	return r
 }

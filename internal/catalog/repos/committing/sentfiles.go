@@ -110,7 +110,7 @@ func (c MakeCommit) mayBeLargeFolder() bool {
 		!slices.ContainsFunc(c.Changes, func(change trees.Change) bool { return !followsPreupload(change) })
 }
 
-// followsPreupload is false for a deletion, and for a copy of a large file. A copy of a small one looks like an upload.
+// followsPreupload is false for a deletion, and for a copy of a large file. A copy of a small one looks like an upload: see Sender.Copies.
 func followsPreupload(change trees.Change) bool {
 	return change.Kind != trees.NoEntry && change.Size >= 0
 }
@@ -149,8 +149,8 @@ func (c MakeCommit) spendPreuploads(tx *catalog.Tx, ref string) {
 		return
 	}
 	limit := tx.WorkDone() + sentCommitWork
-	for _, change := range c.Changes {
-		if !followsPreupload(change) {
+	for i, change := range c.Changes {
+		if _, copied := slices.BinarySearch(c.Sender.Copies, i); copied || !followsPreupload(change) {
 			continue
 		}
 		key := sentFileKey(c.Repo, c.User, ref, change.Path)
