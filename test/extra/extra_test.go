@@ -46,7 +46,7 @@ func TestTransformersAndDatasets(t *testing.T) {
 func TestFromPretrainedAfterAPull(t *testing.T) {
 	t.Parallel()
 	c := cluster.New(t, cluster.Options{})
-	for version, venv := range map[string]string{"2.9": "ml", "1.32": "ml-1.32", "0.36": "ml-0.36"} {
+	for version, venv := range map[string]string{"2.10": "ml", "1.32": "ml-1.32", "0.36": "ml-0.36"} {
 		t.Run(version, func(t *testing.T) {
 			packages, err := c.Client(venv).Python("import site; print(site.getsitepackages()[0])")
 			cluster.Must(t, err)

@@ -1,6 +1,6 @@
 """An open HfFileSystem file must give one version, or an error.
 
-A parent reads the start of a file, which is then replaced. The parent empties its cache of listings, as any write of 2.9 also does,
+A parent reads the start of a file, which is then replaced. The parent empties its cache of listings, as any write of 2.10 also does,
 and a forked worker reads on. With --control the cache is not emptied."""
 
 import os
