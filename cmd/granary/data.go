@@ -46,9 +46,22 @@ func (c *inspectCmd) Run(ctx context.Context) error {
 		}
 		t.row("BUNDLE", "SIZE", "STATE", "WITHIN REACH", "STAGERS", "HOSTS")
 		for _, b := range f.Bundles {
-			t.row(b.Hash[:16], size(b.Size), b.State, withinReach(b), cmp.Or(some(b.Stagers), "-"), cmp.Or(some(b.Hosts), "-"))
+			printBundle(t, "", b)
 		}
 	})
+}
+
+// printBundle prints a bundle's row. Under that of a patched one come those of its pack and its bases.
+func printBundle(t *table, label string, b leaderapi.BundleInfo) {
+	if b.Patch == nil {
+		t.row(label+b.Hash[:16], size(b.Size), b.State, withinReach(b), cmp.Or(some(b.Stagers), "-"), cmp.Or(some(b.Hosts), "-"))
+		return
+	}
+	t.row(b.Hash[:16], size(b.Size)+" as a patch of "+size(b.Patch.Size), b.State, withinReach(b), "-", "-")
+	printBundle(t, "  pack ", b.Patch.Carriers[0])
+	for _, base := range b.Patch.Carriers[1:] {
+		printBundle(t, "  base ", base)
+	}
 }
 
 type gcCmd struct{ report }

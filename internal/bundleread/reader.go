@@ -1,5 +1,6 @@
 // Package bundleread reads a generation from wherever it is stored: a staged copy, a kept copy, or any ten shards.
-// Every byte that it returns has been checked against the chunk table.
+// It rebuilds a patched generation from its pack and its bases. Every byte that it returns has been checked against the
+// chunk table.
 //
 // A read is widened to whole frames, since only those can be checked. If a frame comes out of its shards wrong, it
 // is rebuilt from other sets of ten. Damaged pieces are reported to the leader. A read that fails looks the
@@ -19,6 +20,7 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
+	"granary/internal/format/pack"
 	"granary/internal/kept"
 	"granary/internal/piece"
 	"granary/internal/shardio"
@@ -37,8 +39,11 @@ type Reader struct {
 	// Kept is the Reader's client for kept copies. Other code in the process should use it too, so that they all
 	// learn which keepers have failed.
 	Kept *kept.Client
+	// Shelf is set on a stager, before the first read. Only a Source uses it.
+	Shelf *kept.Shelf
+	*Follower
+	rebuilding
 
-	cluster *remote.Client
 	store   piece.Client
 	fleet   *shardio.Fleet
 	telling chan struct{} // limits how many reports of damaged pieces are under way
@@ -58,19 +63,24 @@ const (
 
 // New returns a Reader.
 func New(c *remote.Client, f *shardio.Fleet) *Reader {
-	return &Reader{
-		Kept:    kept.NewClient(c.RPC, c.Roster),
-		cluster: c, store: piece.Client{RPC: c.RPC}, fleet: f, telling: make(chan struct{}, 8),
+	r := &Reader{
+		Kept:     kept.NewClient(c.RPC, c.Roster),
+		Follower: NewFollower(c), store: piece.Client{RPC: c.RPC}, fleet: f, telling: make(chan struct{}, 8),
 		records: newRecent[uint64, storage.Generation](recordsKept),
 		tables:  newRecent[bundle.Ref, bundle.Table](tablesKept),
 
 		formerKeepers: newRecent[uint64, remote.Member](recordsKept),
 	}
+	r.indexes, r.blocks = newRecent[bundle.Ref, *pack.Index](tablesKept), newRecent[blockID, *step](blocksShared)
+	r.LimitMemory(leastMemory)
+	return r
 }
 
-// Drop empties the Reader's caches of chunk tables, and of the catalog's records of where pieces lie.
+// Drop empties the Reader's caches.
 func (r *Reader) Drop() {
 	r.tables.Purge()
+	r.indexes.Purge()
+	r.blocks.Purge()
 	r.records.Purge()
 }
 
@@ -138,7 +148,8 @@ func (r *Reader) read(ctx context.Context, ref bundle.Ref, t *target) error {
 		if err != nil {
 			return err
 		}
-		if i > 0 && slices.Equal(g.Copies, tried.Copies) && slices.Equal(g.Shards, tried.Shards) && slices.Equal(g.Held, tried.Held) {
+		if i > 0 && slices.Equal(g.Copies, tried.Copies) && slices.Equal(g.Shards, tried.Shards) && slices.Equal(g.Held, tried.Held) &&
+			slices.Equal(g.CarrierRefs, tried.CarrierRefs) {
 			break
 		}
 		if failure = r.try(ctx, g, t, stallAlone); failure == nil {
@@ -150,7 +161,9 @@ func (r *Reader) read(ctx context.Context, ref bundle.Ref, t *target) error {
 	if ctx.Err() == nil && ctx.Value(checkKey{}) == nil && r.seemsReadable(tried) {
 		r.report(shardio.Locations(tried)) // their hosts may be refusing them, which no probe shows
 	}
-	if errors.Is(failure, shardio.ErrWrongBytes) {
+	if tried.Patch != nil { // The failure may name a base, of which the caller must learn nothing.
+		return fmt.Errorf("generation %d: %w", ref.Gen, ErrUnreadable)
+	} else if errors.Is(failure, shardio.ErrWrongBytes) {
 		return fmt.Errorf("%w: %w", ErrUnreadable, failure)
 	}
 	return fmt.Errorf("generation %d: %w: %v", ref.Gen, ErrUnreadable, failure.Error())
@@ -181,6 +194,9 @@ func (r *Reader) lookUp(ctx context.Context, ref bundle.Ref) (storage.Generation
 func (r *Reader) try(ctx context.Context, g storage.Generation, t *target, stall time.Duration) error {
 	if t.end() == t.checked {
 		return nil
+	}
+	if g.Patch != nil {
+		return r.fromCarriers(ctx, g, t)
 	}
 	err := errors.New("it has no pieces")
 	if len(g.Copies) > 0 {

@@ -111,6 +111,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	cacheMemory, uploadMemory, heap := SplitMemory(cfg.Memory, cfg.CacheSize)
 	cfg.Cluster.LimitCache(int(heap / 12))
 	bundles := bundleread.New(cfg.Cluster, shardio.New(cfg.Cluster))
+	bundles.LimitMemory(cfg.Memory / 32)
 	g.cache, err = cache.New(cache.Config{Dir: cfg.Dir, Size: cfg.CacheSize, Memory: cacheMemory, Heap: (heap - leastHeap) / 4,
 		Index: cfg.Memory / 16, Cluster: cfg.Cluster, Origin: bundles})
 	if err != nil {

@@ -1,6 +1,7 @@
 package hashrelay
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"granary/internal/bundleread"
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
@@ -58,6 +60,7 @@ func NewClient(cluster *remote.Client, own *Worker) *Client {
 // that come after it. The state may be wrong: see the package's comment.
 func (c *Client) Resume(ctx context.Context, legs []Leg) (State, []Leg) {
 	if SizeOf(legs) >= resumeFrom {
+		c.locate(ctx, legs)
 		if made := c.furthest(ctx, legs); made.Marks > 0 {
 			return made.State, legs[made.Marks:]
 		}
@@ -87,6 +90,7 @@ func SizeOf(legs []Leg) (n int64) {
 
 // relay runs the legs in order, and announces each some legs ahead. votes is how many nodes must give the same result.
 func (c *Client) relay(ctx context.Context, from State, legs []Leg, votes int, progress func(int64)) (State, error) {
+	c.locate(ctx, legs)
 	c.files.Add(1)
 	defer c.files.Add(-1)
 	races, ctx := errgroup.WithContext(ctx)
@@ -118,6 +122,29 @@ func (c *Client) relay(ctx context.Context, from State, legs []Leg, votes int, p
 	}
 	err := races.Wait()
 	return last.state, err
+}
+
+// locate sends the legs of patched bundles to the keepers of their bases. That only saves time, so it does not wait long
+// for the leader.
+func (c *Client) locate(ctx context.Context, legs []Leg) {
+	const perQuery = 256
+	near := map[uint64]uint64{}
+	for _, leg := range legs {
+		if leg.near == 0 && leg.Size() >= shortTerm {
+			near[leg.Refs[0].Gen] = leg.Refs[0].Gen
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, silentFor)
+	defer cancel()
+	for gens := range slices.Chunk(slices.Collect(maps.Keys(near)), perQuery) {
+		found, _ := remote.Peek(ctx, c.cluster, storage.GetGenerations{Gens: gens})
+		for _, g := range found {
+			near[g.Ref.Gen] = bundleread.Nearest(g)
+		}
+	}
+	for i, leg := range legs {
+		legs[i].near = cmp.Or(leg.near, near[leg.Refs[0].Gen])
+	}
 }
 
 // furthest asks the workers that would run the legs for the furthest state that they have saved.
@@ -168,7 +195,7 @@ const stagersFirst = 3
 // come last. It also reports whether the keeper was shunned for being slow.
 func (c *Client) rank(leg Leg) (nodes []remote.Member, keeperIsSlow bool) {
 	roster := c.cluster.Roster()
-	nodes = kept.Successors(roster, leg.Refs[0].Gen)
+	nodes = kept.Successors(roster, cmp.Or(leg.near, leg.Refs[0].Gen))
 	keeperIsSlow = len(nodes) > 0 && c.shunning(nodes[0]).slow
 	nodes = append(nodes, slices.DeleteFunc(roster.WithRole(storage.Gateway), func(m remote.Member) bool { return !m.Up || m.CutFrom != 0 || c.isSelf(m) })...)
 	var well, shunned []remote.Member

@@ -47,6 +47,10 @@ type Leg struct {
 	Lender catalog.NodeID
 	// Awaited says that a client is waiting for the result, which is not so for a guess.
 	Awaited bool
+
+	// near is the generation whose keeper should run the leg. It is zero until a Client has looked up a bundle that may be
+	// patched.
+	near uint64
 }
 
 // Size is the number of the file's bytes in the leg.

@@ -256,7 +256,7 @@ func (l *loading) fetchAll(ctx context.Context) error {
 			return err
 		}
 		readBytes.WithLabelValues("elsewhere").Add(float64(len(f.data)))
-		if l.keeps() {
+		if l.keeps() && l.bundles.WasPlain(f.ref) {
 			l.keeping.Go(func() { _ = l.shelf.Fill(f.ref, f.table, f.off, f.data) }) // it is only a cache
 		}
 		return nil

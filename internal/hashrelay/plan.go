@@ -52,6 +52,10 @@ func (p *Plan) Add(ref bundle.Ref, table bundle.Table, start, end int) {
 		p.cut()
 		index = -1
 	}
+	// A patched bundle has only uncompressed frames.
+	if n := table.Chunks(); len(p.open.Refs) == 0 && table.Offset(n) != table.DecodedOffset(n)+n*xet.FrameHeaderLen {
+		p.open.near = ref.Gen
+	}
 	if index < 0 {
 		index, p.open.Refs = len(p.open.Refs), append(p.open.Refs, ref)
 	}

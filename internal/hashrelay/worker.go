@@ -15,6 +15,7 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/fair"
 	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
 	"granary/internal/kept"
 	"granary/internal/must"
 )
@@ -150,13 +151,18 @@ func (w *Worker) join(o order) (_ *job, leave func()) {
 }
 
 // run hashes a job's leg. If this node's copy of a bundle turns out to be bad, it starts again and fetches that bundle.
+// If a generation is gone, it starts again with the current ones.
 func (w *Worker) run(ctx context.Context, j *job) (State, error) {
 	if state, ok := w.saved.Get(j.End); ok {
 		return state, nil
 	}
 	var distrusted []bundle.Ref
-	for {
+	for followed := 0; ; {
 		state, err := w.try(ctx, j, distrusted)
+		if errors.Is(err, bundleread.ErrGone) && followed < bundleread.MaxReplacements && w.follow(ctx, j) {
+			followed++
+			continue
+		}
 		if bad, ok := errors.AsType[badCopy](err); ok {
 			distrusted = append(distrusted, bad.ref)
 			continue
@@ -166,6 +172,20 @@ func (w *Worker) run(ctx context.Context, j *job) (State, error) {
 		}
 		return state, err
 	}
+}
+
+// follow gives a job the current generations of its bundles, and reports whether any is new.
+func (w *Worker) follow(ctx context.Context, j *job) bool {
+	hashes := make([]xet.Hash, len(j.Refs))
+	for i, ref := range j.Refs {
+		hashes[i] = ref.Hash
+	}
+	now, err := w.bundles.Current(ctx, hashes...)
+	if err != nil || slices.Equal(now, j.Refs) {
+		return false
+	}
+	j.Refs = now
+	return true
 }
 
 func (w *Worker) try(ctx context.Context, j *job, distrusted []bundle.Ref) (State, error) {

@@ -21,8 +21,16 @@ import (
 )
 
 // check reads the pieces that a job names, and reports which are good. If the job says Rebuild, it also compares
-// each shard with what coding the bundle gives, which finds shards that are authentic but wrong.
+// each shard with what coding the bundle gives, which finds shards that are authentic but wrong. A patched
+// generation has no pieces, and is rebuilt and hashed instead.
 func (s *Stager) check(ctx context.Context, job leaderapi.Job, result *leaderapi.Result) error {
+	if job.Generation.Patch != nil {
+		ctx, cancel := context.WithTimeout(bundleread.ForCheck(ctx), 2*s.patience(job))
+		defer cancel()
+		err := s.bundles.Verify(ctx, job.Generation.Ref)
+		result.Broken = errors.Is(err, shardio.ErrWrongBytes)
+		return err
+	}
 	var mu sync.Mutex
 	var reads sync.WaitGroup
 	shards := map[storage.Location]erasure.Fingerprints{} // the fingerprints of the shards that are authentic

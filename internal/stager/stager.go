@@ -81,6 +81,8 @@ func New(cfg Config) (*Stager, error) {
 	s := &Stager{Config: cfg, store: st, stores: piece.Client{RPC: cfg.Cluster.RPC}, fleet: f, bundles: bundleread.New(cfg.Cluster, f),
 		room: semaphore.NewWeighted(room), roomSize: room, running: map[uint64]*runningJob{}}
 	s.shelf = kept.NewShelf(st, s.keeps)
+	s.bundles.Shelf = s.shelf
+	s.bundles.LimitMemory(room / 8)
 	s.hasher = hashrelay.NewWorker(s.bundles, s.shelf, cfg.Cluster.Roster, cfg.HashMemory)
 	return s, nil
 }

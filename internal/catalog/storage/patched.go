@@ -77,9 +77,12 @@ func PatchOf(v *catalog.View, hash xet.Hash) *Patch {
 }
 
 // PatchedGenerations yields all of them.
-func PatchedGenerations(v *catalog.View) iter.Seq[Generation] {
+func PatchedGenerations(v *catalog.View) iter.Seq[Generation] { return PatchedFrom(v, 0) }
+
+// PatchedFrom yields those whose number is not below from.
+func PatchedFrom(v *catalog.View, from uint64) iter.Seq[Generation] {
 	return func(yield func(Generation) bool) {
-		for k, row := range patched.Scan(v, nil, nil) {
+		for k, row := range patched.Scan(v, nil, catalog.IDKey(from)) {
 			if !yield(row.generation(k.U64At(0))) {
 				return
 			}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/xet"
 	"granary/internal/rpc"
@@ -178,14 +179,23 @@ type NodeStatus struct {
 
 // BundleInfo says where one bundle lies. It lists only pieces that are not known to be lost.
 type BundleInfo struct {
-	Hash       string   `json:"hash"`
-	State      string   `json:"state"` // staged, placed, degraded or lost
-	Generation uint64   `json:"generation"`
-	Size       int64    `json:"size"`
-	Stagers    []string `json:"stagers"`
-	Hosts      []string `json:"hosts"`
-	Held       []string `json:"held_on,omitempty"`      // a stager's name for each missing shard that it holds
-	Reach      *Reach   `json:"within_reach,omitempty"` // nil if the leader's release does not report it
+	Hash       string     `json:"hash"`
+	State      string     `json:"state"` // staged, placed, degraded or lost
+	Generation uint64     `json:"generation"`
+	Size       int64      `json:"size"`
+	Stagers    []string   `json:"stagers"`
+	Hosts      []string   `json:"hosts"`
+	Held       []string   `json:"held_on,omitempty"`      // a stager's name for each missing shard that it holds
+	Reach      *Reach     `json:"within_reach,omitempty"` // nil if the leader's release does not report it
+	Patch      *PatchInfo `json:"patch,omitempty"`        // nil if the bundle is plain, or the caller may not read its bases
+}
+
+// PatchInfo says what a patched bundle is rebuilt from.
+type PatchInfo struct {
+	Size     int64        `json:"size"`
+	Carriers []BundleInfo `json:"carriers"` // its pack, and then its bases
+	// Repos are those that a caller must be able to read. The gateway takes them out.
+	Repos []catalog.RepoID `json:"repos,omitempty"`
 }
 
 // Reach counts the pieces of a bundle that could be read now.

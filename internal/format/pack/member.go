@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"granary/internal/format/bundle"
+	"granary/internal/format/erasure"
 	"granary/internal/format/patch"
 	"granary/internal/format/xet"
 )
@@ -76,16 +77,41 @@ func Code(src Source, hash xet.Hash, plan patch.Plan) (*Member, error) {
 	return newMember(src, hash, chunks, plan, blocks)
 }
 
+// ShareLen is the length of the parts of a served body that different gateways rebuild.
+const ShareLen = 16 * erasure.StripeLen
+
+// Cut returns the number of chunks for each block of a bundle. A chunk in which one share ends and another begins is a
+// block by itself, so two gateways have only that chunk to rebuild twice. Any other cut can be read too.
+func Cut(chunks []Chunk) (blocks []int) {
+	served, room := 0, 0
+	for i, c := range chunks {
+		start := served
+		if !c.dropped() {
+			served += xet.FrameHeaderLen + c.Len
+		}
+		switch {
+		case start/ShareLen != served/ShareLen:
+			blocks, room = append(blocks, 0), 0
+		case room <= 0 || c.dropped() != chunks[i-1].dropped():
+			blocks, room = append(blocks, 0), patch.BlockLen
+		}
+		blocks[len(blocks)-1]++
+		room -= c.Len
+	}
+	return blocks
+}
+
 func encode(src Source, hash xet.Hash, chunks []Chunk, plan patch.Plan) (blocks []Block, err error) {
 	if plan, err = fitted(hash, plan, chunks); err != nil {
 		return nil, err
 	}
 	r := newReader(src)
 	defer r.close()
-	for from, to := 0, 0; len(chunks) > 0; from = to {
-		var b Block
-		for ; b.Chunks < len(chunks) && to-from < patch.BlockLen && chunks[b.Chunks].dropped() == chunks[0].dropped(); b.Chunks++ {
-			to += chunks[b.Chunks].Len
+	from := 0
+	for _, n := range Cut(chunks) {
+		b, to := Block{Chunks: n}, from
+		for _, c := range chunks[:n] {
+			to += c.Len
 		}
 		if !chunks[0].dropped() {
 			request := plan.Within(int64(from), int64(to))
@@ -98,7 +124,7 @@ func encode(src Source, hash xet.Hash, chunks []Chunk, plan patch.Plan) (blocks 
 			r.coded = patch.Encode(r.coded[:0], request, r.base, r.data)
 			b.Coded = slices.Clone(r.coded)
 		}
-		blocks, chunks = append(blocks, b), chunks[b.Chunks:]
+		blocks, chunks, from = append(blocks, b), chunks[n:], to
 	}
 	return blocks, nil
 }

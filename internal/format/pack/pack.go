@@ -19,10 +19,7 @@ import (
 )
 
 // Place says which chunks of a pack are one member's: its blocks are [First, Index), and its index is [Index, End).
-type Place struct {
-	_                 struct{} `cbor:",toarray"`
-	First, Index, End uint16
-}
+type Place struct{ First, Index, End uint16 }
 
 // Base is a bundle, and the chunks of it that are needed.
 type Base struct {

@@ -60,6 +60,9 @@ func (p *Planner) Plan(hash xet.Hash) (plan patch.Plan) {
 	return plan
 }
 
+// BasesOf lists the chunks that a bundle's plan leans on. It reads only tables.
+func BasesOf(src Source, plan patch.Plan) ([]Base, error) { return addBases(nil, src, plan) }
+
 // Worth reports whether a sample of a bundle shows that its patch is worth having. It reads about 16 chunks of the
 // bundle, and as many of its bases.
 func Worth(src Source, hash xet.Hash, plan patch.Plan) (bool, error) {

@@ -24,8 +24,8 @@ type Stored struct {
 	Body  []byte
 }
 
-// packChunkLen is the length of a pack's chunks. A read is widened to whole chunks, and a host reads this much anyway.
-const packChunkLen = 64 << 10
+// packChunkLen is the length of a pack's chunks. A read is widened to whole chunks, and each costs 60 bytes.
+const packChunkLen = 16 << 10
 
 // write appends data as new chunks.
 func (s *Stored) write(data []byte) {

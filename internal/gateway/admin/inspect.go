@@ -59,21 +59,22 @@ func (s *Server) inspect(r *http.Request, c api.Caller, in Inspection) (File, er
 	case found[0].Purged:
 		return File{}, api.Removed(s.lookup(r), repo.ID, found[0].Entry.SHA256, in.Path)
 	}
-	return s.Inspect(ctx, repo.ID, found[0].Entry)
+	return s.Inspect(ctx, api.NewAdmission(r, c, repo), c.Operator, found[0].Entry)
 }
 
-// Inspect locates a committed file. The caller checks access.
-func (s *Server) Inspect(ctx context.Context, repo catalog.RepoID, e trees.TreeEntry) (File, error) {
+// Inspect locates a committed file. The caller checks access to it. A patch is shown only to an operator, or to somebody
+// who may read its bases.
+func (s *Server) Inspect(ctx context.Context, who api.Admission, operator bool, e trees.TreeEntry) (File, error) {
 	out := File{SHA256: e.SHA256.String(), Size: e.Size, NewBytes: e.Size, Bundles: []leaderapi.BundleInfo{}}
 	if e.Xet == (xet.Hash{}) {
 		return out, nil
 	}
-	file, err := remote.Read(ctx, s.cluster, files.GetFile{Repo: repo, SHA256: e.SHA256})
+	file, err := remote.Read(ctx, s.cluster, files.GetFile{Repo: who.Repo, SHA256: e.SHA256})
 	if err != nil {
 		return out, err
 	}
 	out.NewBytes = file.NewBytes
-	first, err := remote.Read(ctx, s.cluster, largefiles.GetLargeFiles{Repo: repo, SHA256s: []catalog.SHA256{e.SHA256}})
+	first, err := remote.Read(ctx, s.cluster, largefiles.GetLargeFiles{Repo: who.Repo, SHA256s: []catalog.SHA256{e.SHA256}})
 	if err != nil {
 		return out, err
 	}
@@ -86,6 +87,21 @@ func (s *Server) Inspect(ctx context.Context, repo catalog.RepoID, e trees.TreeE
 			return out, err
 		}
 		out.Bundles = append(out.Bundles, bundles...)
+	}
+	readable := map[catalog.RepoID]bool{who.Repo: true}
+	hidden := func(repo catalog.RepoID) bool {
+		if _, known := readable[repo]; !known {
+			who.Repo = repo
+			readable[repo] = operator || who.Holds(ctx, s.cluster) == nil
+		}
+		return !readable[repo]
+	}
+	for i, b := range out.Bundles {
+		if b.Patch == nil || slices.ContainsFunc(b.Patch.Repos, hidden) {
+			out.Bundles[i].Patch = nil
+		} else {
+			b.Patch.Repos = nil
+		}
 	}
 	return out, nil
 }

@@ -25,6 +25,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"granary/internal/bundleread"
 	"granary/internal/catalog/remote"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
@@ -59,6 +60,9 @@ type Config struct {
 // Cache is one gateway's part of the shared cache. Its reads fail with
 // bundleread.ErrGone, bundleread.ErrUnreadable or the context's error.
 type Cache struct {
+	// Follower is for callers. The cache itself reads only the generation that it is given.
+	*bundleread.Follower
+
 	origin Origin
 	peers  *peers
 	disk   disk
@@ -86,6 +90,7 @@ type Cache struct {
 func New(cfg Config) (*Cache, error) {
 	c, err := newCache(cfg, cfg.Cluster.RPC, cfg.Cluster)
 	if err == nil {
+		c.Follower = bundleread.NewFollower(cfg.Cluster)
 		cfg.Cluster.Report(leaderapi.LoadReport, func() any { return c.reads.Load() })
 	}
 	return c, err

@@ -14,6 +14,7 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/format/bundle"
+	"granary/internal/format/pack"
 	"granary/internal/rendezvous"
 	"granary/internal/rpc"
 )
@@ -30,7 +31,7 @@ type share struct {
 	number int
 }
 
-const pagesPerShare = 16
+const pagesPerShare = pack.ShareLen / PageLen
 
 // shareOf returns the share of a page. The table belongs to the first share.
 func shareOf(ref bundle.Ref, page int) share { return share{ref.Gen, max(page, 0) / pagesPerShare} }

@@ -76,7 +76,9 @@ func (j *joiner) join(b []byte, fn func(frames []byte) error) error {
 	return fn(b[:n])
 }
 
-// hasIn reports whether this gateway has cached bytes [off, end) of the body, or is fetching them.
+// Has reports whether this gateway has cached bytes [off, end) of ref's body as stripes, or is fetching them.
+func (c *Cache) Has(ref bundle.Ref, off, end int) bool { return c.hasIn(grid{ref: ref}, off, end) }
+
 func (c *Cache) hasIn(g grid, off, end int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"granary/internal/bundleread"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/clock"
@@ -123,7 +124,7 @@ func (s *Server) reconstruct(ctx context.Context, caller api.Admission, file fil
 	g.SetLimit(tablesInFlight)
 	for b, chunks := range wanted {
 		g.Go(func() error {
-			table, err := s.cache.Table(ctx, file.Refs[b])
+			ref, table, err := s.reader.Table(ctx, file.Refs[b])
 			if err != nil {
 				return err
 			}
@@ -136,9 +137,15 @@ func (s *Server) reconstruct(ctx context.Context, caller api.Admission, file fil
 					trimming.Unlock()
 				}
 			}
+			chunks = merged(chunks)
+			for _, c := range chunks {
+				if err := bundleread.HasChunks(table, c.Start, c.End); err != nil {
+					return err
+				}
+			}
 			scattered := isScattered(table, used[b])
-			for group := range slices.Chunk(merged(chunks), rangesPerURL) {
-				c := urlClaims{Expires: expires, Caller: caller, File: file.SHA256, Ref: file.Refs[b], Spans: spansOf(table, group), Scattered: scattered}
+			for group := range slices.Chunk(chunks, rangesPerURL) {
+				c := urlClaims{Expires: expires, Caller: caller, File: file.SHA256, Ref: ref, Spans: spansOf(table, group), Scattered: scattered}
 				if soon[b] && out.fetches[b] == nil {
 					s.expect(ctx, c, -1)
 				}

@@ -25,7 +25,10 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) error {
 	if !ok {
 		return api.Errorf(http.StatusUnauthorized, "the URL is wrong")
 	}
-	if err := s.stillAllowed(r, c); err != nil {
+	ctx, cancel := api.LimitWait(r)
+	defer cancel()
+	confirmed, err := s.stillAllowed(ctx, c)
+	if err != nil {
 		return err
 	}
 	ranges, err := c.requested(r.Header.Get("Range"))
@@ -36,7 +39,7 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) error {
 		w.WriteHeader(http.StatusNoContent)
 		return nil
 	}
-	if c.redirected {
+	if c.redirected || s.wouldBreakOff(confirmed, c) {
 		return s.sendFromSuccessor(w, r, c, ranges, bundleread.ErrUnreadable)
 	}
 	s.expect(r.Context(), c, c.inBundle(ranges[0])[0].From)

@@ -1,6 +1,7 @@
 package download
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"strings"
@@ -93,23 +94,21 @@ func (s *Server) openURL(r *http.Request) (urlClaims, bool) {
 
 // stillAllowed refuses a URL that has expired, or whose token, access or file is gone. It costs one confirmation
 // from the leader, which concurrent requests share. The answers to its queries are cached until some right is
-// withdrawn.
-func (s *Server) stillAllowed(r *http.Request, c urlClaims) error {
+// withdrawn. It returns a context that has the confirmation.
+func (s *Server) stillAllowed(ctx context.Context, c urlClaims) (context.Context, error) {
 	if clock.Now().Unix() > c.Expires {
-		return api.Errorf(http.StatusGone, "the URL has expired: run the download again")
+		return nil, api.Errorf(http.StatusGone, "the URL has expired: run the download again")
 	}
-	ctx, cancel := api.LimitWait(r)
-	defer cancel()
 	ctx, err := s.cluster.Confirm(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if c.Caller.User == 0 && !s.anonymousRead {
-		return ErrNoAnonymous
+		return nil, ErrNoAnonymous
 	}
 	if err := c.Caller.Holds(ctx, s.cluster); err != nil {
-		return err
+		return nil, err
 	}
 	_, err = remote.Granted(ctx, s.cluster, files.GetFile{Repo: c.Caller.Repo, SHA256: c.File})
-	return err
+	return ctx, err
 }

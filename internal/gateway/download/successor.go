@@ -1,16 +1,29 @@
 package download
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"strings"
 
 	"granary/internal/catalog/files"
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
 	"granary/internal/gateway/api"
 )
 
 var errStoredAnew = api.Errorf(http.StatusGone, "the file has been stored anew since this download began: run it again")
+
+// wouldBreakOff reports whether the URL's generation is gone, and this gateway has cached only some of the bytes. An answer
+// would then start well and break off, and so would each of the client's retries.
+func (s *Server) wouldBreakOff(ctx context.Context, c urlClaims) bool {
+	if !slices.ContainsFunc(c.Spans, func(r chunkRange) bool { return !s.cache.Has(c.Ref, int(r.From), int(r.To)) }) {
+		return false
+	}
+	gone, _ := remote.Stable(ctx, s.cluster, storage.FilterGone{Gens: []uint64{c.Ref.Gen}}) // without an answer, the read finds out
+	return len(gone) > 0
+}
 
 // sendFromSuccessor is for a URL whose generation cannot be read. It sends the same chunks from the generation that
 // has replaced it, or returns failure if none has. The chunks may be compressed differently there, and so have

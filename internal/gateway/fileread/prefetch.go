@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"granary/internal/catalog/files"
+	"granary/internal/format/bundle"
 	"granary/internal/parallel"
 )
 
@@ -11,12 +12,10 @@ import (
 func (r *Reader) Prefetch(ctx context.Context, l Layout, from, to int64) error {
 	cover := l.Cover(from, to)
 	for i, t := range cover.Terms {
-		table, err := r.cache.Table(ctx, l.Refs[t.Bundle])
-		if err != nil {
-			return err
-		}
-		t, _ = cover.Trim(i, table)
-		if err := r.cache.Prefetch(ctx, l.Refs[t.Bundle], int(t.Start), int(t.End)); err != nil {
+		if err := r.withTable(ctx, l.Refs[t.Bundle], func(ref bundle.Ref, table bundle.Table) error {
+			t, _ := cover.Trim(i, table)
+			return r.cache.Prefetch(ctx, ref, int(t.Start), int(t.End))
+		}); err != nil {
 			return err
 		}
 	}
@@ -39,10 +38,8 @@ func (r *Reader) warm(ctx context.Context, l Layout, from, to int64) error {
 	}
 	return parallel.For(ctx, len(terms), 8, func(ctx context.Context, i int) error {
 		t := terms[i]
-		table, err := r.cache.Table(ctx, l.Refs[t.Bundle])
-		if err != nil {
-			return err
-		}
-		return r.cache.Warm(ctx, l.Refs[t.Bundle], table.Offset(int(t.Start)), table.Offset(int(t.End)))
+		return r.withTable(ctx, l.Refs[t.Bundle], func(ref bundle.Ref, table bundle.Table) error {
+			return r.cache.Warm(ctx, ref, table.Offset(int(t.Start)), table.Offset(int(t.End)))
+		})
 	})
 }

@@ -96,7 +96,7 @@ func (r *Reader) copyWith(ctx context.Context, w io.Writer, l Layout, from, to i
 	terms := slices.Clone(cover.Terms) // the first and last are cut down to the chunks that the range touches
 	for i, t := range cover.Terms {
 		if cover.overhangs(i) {
-			table, err := r.cache.Table(ctx, l.Refs[t.Bundle])
+			_, table, err := r.Table(ctx, l.Refs[t.Bundle])
 			if err != nil {
 				return err
 			}
@@ -197,7 +197,7 @@ func (r *Reader) frames(ctx context.Context, l Layout, fn func(frames []byte) er
 	defer stop()
 	consumed := r.readAhead(ahead, l)
 	for _, t := range l.Terms {
-		if err := r.cache.Read(ctx, l.Refs[t.Bundle], int(t.Start), int(t.End), fn); err != nil {
+		if err := r.readTerm(ctx, l.Refs[t.Bundle], t, fn); err != nil {
 			return err
 		}
 		consumed()
@@ -223,7 +223,7 @@ func (r *Reader) readAhead(ctx context.Context, l Layout) (consumed func()) {
 			}
 			if i > 0 {
 				// If this fails, the reader gets the same error when it reaches the term.
-				go func() { _ = r.cache.Prefetch(ctx, l.Refs[t.Bundle], int(t.Start), int(t.End)) }()
+				go func() { _ = r.Prefetch(ctx, Layout{l.Refs, l.Terms[i : i+1]}, 0, int64(t.Size)) }()
 			}
 		}
 	}()

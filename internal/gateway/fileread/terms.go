@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"granary/internal/bundleread"
 	"granary/internal/catalog/files"
 	"granary/internal/format/bundle"
 	"granary/internal/gateway/memory"
@@ -13,17 +14,22 @@ import (
 // tablesAtOnce is the most chunk tables that EachTerm has in memory at one time.
 const tablesAtOnce = 128
 
-// EachTerm visits the terms in order, each with its index and its bundle's chunk table.
+// EachTerm visits the terms in order, each with its index and its bundle's chunk table. The table is that of a later
+// generation if the layout's is gone.
 func (r *Reader) EachTerm(ctx context.Context, l Layout, visit func(i int, table bundle.Table) error) error {
+	type found struct {
+		ref   bundle.Ref
+		table bundle.Table
+	}
 	for from := 0; from < len(l.Terms); {
-		tables, to := map[uint32]*bundle.Table{}, from
+		tables, to := map[uint32]*found{}, from
 		g, loading := errgroup.WithContext(ctx)
 		for ; to < len(l.Terms) && len(tables) < tablesAtOnce; to++ {
 			if b := l.Terms[to].Bundle; tables[b] == nil {
-				table := new(bundle.Table)
-				tables[b] = table
+				f := new(found)
+				tables[b] = f
 				g.Go(func() (err error) {
-					*table, err = r.cache.Table(loading, l.Refs[b])
+					f.ref, f.table, err = r.Table(loading, l.Refs[b])
 					return err
 				})
 			}
@@ -35,7 +41,13 @@ func (r *Reader) EachTerm(ctx context.Context, l Layout, visit func(i int, table
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			if err := visit(from, *tables[l.Terms[from].Bundle]); err != nil {
+			t, f := l.Terms[from], tables[l.Terms[from].Bundle]
+			if f.ref != l.Refs[t.Bundle] {
+				if err := bundleread.HasChunks(f.table, int(t.Start), int(t.End)); err != nil {
+					return err
+				}
+			}
+			if err := visit(from, f.table); err != nil {
 				return err
 			}
 		}

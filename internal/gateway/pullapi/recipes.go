@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"granary/internal/bundleread"
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
@@ -157,13 +158,16 @@ func (s *Server) build(ctx context.Context, f files.Located) (r recipe.Recipe, _
 		if len(users[b]) == 0 {
 			return nil // This bundle has only the file's list of terms, and none of its content.
 		}
-		table, err := s.cache.Table(ctx, l.Refs[b])
+		_, table, err := s.reader.Table(ctx, l.Refs[b])
 		if err != nil {
 			return err
 		}
 		var used []recipe.Run
 		for _, i := range users[b] {
 			t := l.Terms[i]
+			if err := bundleread.HasChunks(table, int(t.Start), int(t.End)); err != nil {
+				return err
+			}
 			r.Terms[i] = recipe.Term{Bundle: t.Bundle, From: uint32(table.DecodedOffset(int(t.Start))), Len: t.Size}
 			used = append(used, recipe.Run{From: int(t.Start), To: int(t.End)})
 		}

@@ -89,7 +89,7 @@ func (p *webPage) file(e trees.TreeEntry) error {
 	data := fields{"Entry": e, "Last": last[e.Seq], "Image": reporead.ImageType(e.Name) != ""}
 	ctx, cancel := api.LimitWait(p.Request)
 	defer cancel()
-	stored, err := p.operators.Inspect(ctx, p.Repo.ID, e)
+	stored, err := p.operators.Inspect(ctx, api.NewAdmission(p.Request, p.Caller, p.Repo), p.Caller.Operator, e)
 	if catalog.CodeOf(err) == catalog.NotFound {
 		data["Purged"] = api.Explain(api.Removed(p.Lookup, p.Repo.ID, e.SHA256, e.Name)).Message
 		return p.show("file", e.Name, data)

@@ -46,7 +46,11 @@ func conditionOf(b leaderapi.BundleInfo) int {
 func describeStorage(bundles []leaderapi.BundleInfo) (lines []storageLine, readable bool) {
 	var counts [conditions]int
 	fewest := storage.Shards // the fewest shards that a degraded bundle has within reach
+	var patched, whole, stored int64
 	for _, b := range bundles {
+		if b.Patch != nil {
+			patched, whole, stored = patched+1, whole+b.Size, stored+b.Patch.Size
+		}
 		condition := conditionOf(b)
 		counts[condition]++
 		if condition == degraded {
@@ -68,6 +72,10 @@ func describeStorage(bundles []leaderapi.BundleInfo) (lines []storageLine, reada
 			line.Text = fmt.Sprintf("%d of %d bundles, %s", counts[condition], len(bundles), line.Text)
 			lines = append(lines, line)
 		}
+	}
+	if patched > 0 {
+		lines = append(lines, storageLine{"patched", "", fmt.Sprintf("%d of %d bundles, stored as their differences from another version, in %.1f%% of their size",
+			patched, len(bundles), 100*float64(stored)/float64(whole))})
 	}
 	return lines, counts[lost]+counts[unreadable] == 0
 }

@@ -158,12 +158,17 @@ func (t *Task) lane() leaderapi.Kind {
 
 // job plans the task from the catalog as it is now. It reports false if there is nothing left to do.
 func (t *Task) job(v *catalog.View, p *fleet.Picture) (job leaderapi.Job, ok bool) {
-	g, _ := storage.GenerationByID(v, t.Gen)
+	g, plain := storage.GenerationByID(v, t.Gen)
+	if !plain && (t.due != nil || t.depth == Rebuilt) {
+		g = storage.PatchedByID(v, t.Gen)
+	}
 	switch {
 	case t.topUp:
 		job, ok = plan.TopUp(p, &g)
 	case t.due != nil:
 		job, ok = plan.Compaction(p, v, &g, &t.due.Compaction)
+	case g.Patch != nil:
+		job.Generation, ok = g, true
 	default:
 		job, ok = plan.Job(p, &g, t.Kind)
 	}

@@ -18,6 +18,7 @@ const (
 	maxProblems = 1000    // the most files that a report names
 	maxSilent   = 1 << 20 // the most unread pieces that are remembered; beyond that, their whole node counts as unreached
 	walkFiles   = 1 << 10 // the most files that are read from one snapshot
+	auditTries  = 4       // how often a deep check asks for one bundle's verdict
 )
 
 // Backups is what an fsck needs of the catalog's backups. It is implemented by backup.Writer.
@@ -116,14 +117,13 @@ func (k *Fsck) auditEverything(ctx context.Context, c checkup) (err error) {
 			return err
 		}
 	}
-	return nil
+	return k.auditPatches(ctx, c)
 }
 
 // auditDeeply runs the audits. It repeats each one whose stager could read enough shards and still gave no verdict.
 func (k *Fsck) auditDeeply(ctx context.Context, tasks []*dispatch.Task, c checkup) error {
-	const tries = 4
 	var failure string
-	for range tries {
+	for range auditTries {
 		var again []*dispatch.Task
 		k.auditor.runAll(ctx, tasks, forOperator, func(t *dispatch.Task, r leaderapi.Result) {
 			c.note(t, r)

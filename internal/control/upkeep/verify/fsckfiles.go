@@ -101,18 +101,24 @@ func committedFrom(v *catalog.View, from weakFile) (batch []weakFile, next *weak
 	return batch, nil
 }
 
-// weakest finds the file's weakest bundle. It returns the zero FileProblem if none is short of pieces.
+// weakest finds the file's weakest bundle. It returns the zero FileProblem if none is short of pieces. A patched bundle is
+// as weak as its weakest carrier, and is lost if its patch is broken.
 func (c checkup) weakest(p *fleet.Picture, v *catalog.View, repo catalog.RepoID, sum catalog.SHA256) (worst leaderapi.FileProblem) {
-	found := false
-	for hash, g := range files.Generations(v, repo, sum) {
-		h := c.health(p, &g)
-		if h.Durable() {
-			continue
+	for hash, own := range files.Generations(v, repo, sum) {
+		judged := []storage.Generation{own}
+		if own.Patch != nil && !c.broken[own.Ref.Gen] {
+			judged = storage.Carriers(v, hash)
 		}
-		problem := leaderapi.FileProblem{SHA256: sum.String(), Lost: !h.Readable(), Unanswered: !h.Readable() && !c.isLost(p, &g),
-			Bundle: hash.String(), Shards: h.AllShards(), Copies: h.Copies}
-		if !found || worseFirst(problem, worst) < 0 {
-			worst, found = problem, true
+		for _, g := range judged {
+			h := c.health(p, &g)
+			if h.Durable() {
+				continue
+			}
+			problem := leaderapi.FileProblem{SHA256: sum.String(), Lost: !h.Readable(), Unanswered: !h.Readable() && !c.isLost(p, &g),
+				Bundle: hash.String(), Shards: h.AllShards(), Copies: h.Copies}
+			if worst.Bundle == "" || worseFirst(problem, worst) < 0 {
+				worst = problem
+			}
 		}
 	}
 	return worst

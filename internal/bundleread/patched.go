@@ -1,0 +1,127 @@
+package bundleread
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"granary/internal/catalog/storage"
+	"granary/internal/format/bundle"
+	"granary/internal/format/pack"
+	"granary/internal/shardio"
+)
+
+const (
+	blocksShared = 16
+	leastMemory  = 24 << 20
+)
+
+// rebuilding is what a Reader's reads of patched generations share.
+type rebuilding struct {
+	memory     *semaphore.Weighted
+	memorySize int64
+	stepsDone  atomic.Int64
+	indexes    recent[bundle.Ref, *pack.Index]
+
+	mu     sync.Mutex // makes looking for a block and adding it one step
+	blocks recent[blockID, *step]
+}
+
+type blockID struct {
+	ref   bundle.Ref
+	first int
+}
+
+// LimitMemory sets how many bytes of carriers the Reader's reads of patched generations may hold together. Call it before
+// the first read.
+func (r *Reader) LimitMemory(n int64) {
+	r.memorySize = max(n, leastMemory)
+	r.memory = semaphore.NewWeighted(r.memorySize)
+}
+
+// WasPlain reports whether a generation that the Reader has just read has pieces of its own, and is not patched.
+func (r *Reader) WasPlain(ref bundle.Ref) bool {
+	record, ok := r.records.Peek(ref.Gen)
+	return ok && record.value.Patch == nil
+}
+
+// Nearest returns the generation whose keeper is best placed to read g. That is g's own, unless it is patched, and then it
+// is that of the base of which it needs most.
+func Nearest(g storage.Generation) uint64 {
+	gen, most := g.Ref.Gen, 0
+	for i, ref := range g.CarrierRefs {
+		if n := g.Patch.Carriers[i].Chunks.Len(); i > 0 && n > most {
+			gen, most = ref.Gen, n
+		}
+	}
+	return gen
+}
+
+// Index returns the index of a patched generation, and nil for a plain one.
+func (r *Reader) Index(ctx context.Context, ref bundle.Ref) (*pack.Index, error) {
+	if x, ok := r.indexes.Get(ref); ok {
+		return x, nil
+	}
+	g, err := r.lookUp(ctx, ref)
+	if err != nil || g.Patch == nil {
+		return nil, err
+	}
+	return r.indexOf(r.Source(ctx, g.CarrierRefs...), g)
+}
+
+func (r *Reader) indexOf(src *Source, g storage.Generation) (*pack.Index, error) {
+	x, ok := r.indexes.Get(g.Ref)
+	if !ok {
+		var err error
+		if x, err = pack.Open(src, g.Ref, g.Patch.Pack().Hash, pack.Place(g.Patch.Place)); err != nil {
+			return nil, blamePatch(err)
+		}
+	}
+	r.indexes.Add(g.Ref, x)
+	return x, nil
+}
+
+// blamePatch marks the error of a patch that gives wrong bytes, although its carriers' bytes have passed their checks.
+func blamePatch(err error) error {
+	if errors.Is(err, bundle.ErrCorrupt) {
+		return fmt.Errorf("%w: its patch does not give its chunks", shardio.ErrWrongBytes)
+	}
+	return err
+}
+
+// Verify rebuilds a patched generation from a fresh read of its carriers, and checks every chunk against its hash. If the
+// patch is at fault, the error wraps shardio.ErrWrongBytes. It takes about twice the generation's length in memory.
+func (r *Reader) Verify(ctx context.Context, ref bundle.Ref) error {
+	g, err := r.lookUp(ctx, ref)
+	if err != nil {
+		return err
+	}
+	src := r.Source(ctx, g.CarrierRefs...)
+	defer src.Close()
+	r.indexes.Remove(ref)
+	x, err := r.indexOf(src, g)
+	if err != nil {
+		return err
+	}
+	needs, size, err := needsOf(src, x, 0, ref.Chunks())
+	if err == nil && size <= 2*ref.Len() {
+		err = src.Load(needs)
+	}
+	if err != nil {
+		return err
+	}
+	return blamePatch(x.Verify(src))
+}
+
+func needsOf(src *Source, x *pack.Index, from, to int) ([]pack.Base, int64, error) {
+	needs, err := x.Needs(src, from, to)
+	if err != nil {
+		return nil, 0, err
+	}
+	size, err := src.Size(needs)
+	return needs, size, err
+}

@@ -1,0 +1,236 @@
+package bundleread
+
+// This file rebuilds a patched generation from its carriers, which are read like any other bundles.
+//
+// A read is cut into steps of whole blocks. The carriers' bytes for a few steps are fetched ahead, within the Reader's
+// memory, while the earlier steps are rebuilt in order. A block of which the read wants only a part is a step of its own.
+// It is shared with other reads for a few seconds, since the neighbouring range usually wants the rest.
+//
+// Steps take their memory in order, and a block is shared only once it has its memory. So no read that holds memory
+// ever waits for a step that lacks it.
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"granary/internal/catalog/storage"
+	"granary/internal/format/pack"
+	"granary/internal/piece"
+	"granary/internal/pool"
+)
+
+const (
+	// stepLen is how many bytes a step rebuilds. Hosts send a little extra at both ends of each.
+	stepLen    = 12 << 20
+	stepsAhead = 3
+)
+
+var rebuiltBytes = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_patched_rebuilt_bytes_total",
+	Help: "Bytes of patched bundles that this node has rebuilt from their packs and bases."})
+
+// step is the chunks [from, to) of a patched generation, which are whole blocks.
+type step struct {
+	from, to int
+	shared   bool
+
+	ready  chan struct{} // closed once the fields below are set
+	err    error
+	frames []byte  // for a shared step
+	src    *Source // for any other; it has the carriers' bytes until free is called
+	free   func()
+}
+
+// rebuild is one read of a patched generation.
+type rebuild struct {
+	*Reader
+	index  *pack.Index
+	src    *Source
+	target *target
+	work   sync.WaitGroup
+}
+
+// fromCarriers fills the rest of the target from a patched generation.
+func (r *Reader) fromCarriers(ctx context.Context, g storage.Generation, t *target) error {
+	if ctx.Value(slowKeeperKey{}) == g.Ref.Gen {
+		ctx = WithoutKeeper(ctx, Nearest(g))
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	src := r.Source(ctx, g.CarrierRefs...)
+	x, err := r.indexOf(src, g)
+	if err != nil {
+		return err
+	} else if t.table == nil {
+		return t.put(int64(g.Ref.BodyLen), x.Table)
+	}
+	b, started := &rebuild{Reader: r, index: x, src: src, target: t}, make(chan *step, stepsAhead)
+	defer b.work.Wait()
+	steps := b.steps()
+	go func() {
+		defer close(started)
+		for i := 0; i < len(steps) && ctx.Err() == nil; i++ {
+			started <- b.start(ctx, steps[i])
+		}
+	}()
+	for s := range started {
+		if failure := b.finish(ctx, s); failure != nil && err == nil {
+			err = failure
+			cancel()
+		}
+	}
+	if err == nil && t.checked < t.end() {
+		return ctx.Err()
+	}
+	return blamePatch(err)
+}
+
+// steps cuts up what the target still lacks.
+func (b *rebuild) steps() (steps []*step) {
+	table := b.index.Table
+	from, to := table.ChunkAt(int(b.target.checked)), table.ChunkAt(int(b.target.end())-1)+1
+	for at := from; at < to; at = steps[len(steps)-1].to {
+		first, end := b.index.Widen(at, at+1)
+		shared := first < from || end > to
+		if last := len(steps) - 1; last >= 0 && !shared && !steps[last].shared && table.Offset(end)-table.Offset(steps[last].from) <= min(stepLen, int(b.memorySize/4)) {
+			steps[last].to = end
+		} else {
+			steps = append(steps, &step{from: first, to: end, shared: shared, ready: make(chan struct{})})
+		}
+	}
+	return steps
+}
+
+// start waits for a step's memory, and begins to fetch its bytes. It returns another read's step if that is the same.
+func (b *rebuild) start(ctx context.Context, s *step) *step {
+	id := blockID{b.target.ref, s.from}
+	if other, ok := b.blocks.Get(id); ok && s.shared {
+		return other
+	}
+	src := b.src.Fork()
+	needs, size, err := needsOf(src, b.index, s.from, s.to)
+	if size > b.memorySize/2 { // The step leans on little pieces of many chunks. They are read one by one.
+		needs, size = nil, 0
+	}
+	if err == nil {
+		err = b.reserve(ctx, size)
+	}
+	if err != nil {
+		s.err, s.shared, s.free = err, false, func() {}
+		close(s.ready)
+		return s
+	}
+	free := func() {
+		src.Close()
+		b.stepsDone.Add(1)
+		b.memory.Release(size)
+	}
+	if other := b.share(id, s); other != s {
+		free()
+		return other
+	}
+	b.work.Go(func() {
+		defer close(s.ready)
+		s.err = src.Load(needs)
+		if !s.shared {
+			s.src, s.free = src, free
+			return
+		}
+		defer free()
+		if s.err == nil {
+			s.frames, s.err = b.frames(src, s.from, s.to, nil)
+		}
+		if s.err != nil {
+			b.blocks.Remove(id)
+		}
+	})
+	return s
+}
+
+// share offers a shared step to other reads, or else returns the one that another read has offered meanwhile.
+func (b *rebuild) share(id blockID, s *step) *step {
+	if !s.shared {
+		return s
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if other, ok := b.blocks.Get(id); ok {
+		return other
+	}
+	b.blocks.Add(id, s)
+	return s
+}
+
+// reserve waits for memory. As long as other steps end, it reports progress, since the queue is then moving.
+func (r *rebuilding) reserve(ctx context.Context, size int64) error {
+	if r.memory.TryAcquire(size) {
+		return nil
+	}
+	const progress = 64 << 10
+	acquired := make(chan error)
+	go func() { acquired <- r.memory.Acquire(ctx, size) }()
+	for tick := time.Tick(time.Second); ; {
+		before := r.stepsDone.Load()
+		select {
+		case err := <-acquired:
+			return err
+		case <-tick:
+			if r.stepsDone.Load() > before {
+				piece.ReportProgress(ctx, progress)
+			}
+		}
+	}
+}
+
+var blockBuffers pool.Of[[]byte]
+
+// finish waits for a step, and puts its frames into the target.
+func (b *rebuild) finish(ctx context.Context, s *step) error {
+	if s.shared {
+		select {
+		case <-s.ready:
+		case <-ctx.Done():
+		}
+		if ctx.Err() != nil || s.err == nil && b.put(s.from, s.frames) == nil {
+			return ctx.Err()
+		}
+		// The read that began it may have been cancelled, or a bit may have flipped since.
+		b.blocks.Remove(blockID{b.target.ref, s.from})
+		return b.putBlocks(b.src.Fork(), s)
+	}
+	<-s.ready
+	defer s.free()
+	if s.err != nil {
+		return s.err
+	}
+	return b.putBlocks(s.src, s)
+}
+
+func (b *rebuild) putBlocks(src *Source, s *step) (err error) {
+	buffer := blockBuffers.Get()
+	defer blockBuffers.Put(buffer)
+	for from := s.from; from < s.to && err == nil; {
+		_, to := b.index.Widen(from, from+1)
+		if *buffer, err = b.frames(src, from, to, *buffer); err == nil && len(*buffer) > 0 {
+			err = b.put(from, *buffer)
+		}
+		from = to
+	}
+	return err
+}
+
+func (b *rebuild) put(from int, frames []byte) error {
+	return b.target.put(int64(b.index.Table.Offset(from)), frames)
+}
+
+// frames rebuilds the chunks [from, to) in buffer, which it makes longer if need be.
+func (b *rebuild) frames(src *Source, from, to int, buffer []byte) ([]byte, error) {
+	n := b.index.Table.Offset(to) - b.index.Table.Offset(from)
+	buffer = slices.Grow(buffer[:0], n)[:n]
+	rebuiltBytes.Add(float64(n))
+	return buffer, b.index.Rebuild(src, from, to, buffer)
+}

@@ -1,0 +1,195 @@
+package bundleread
+
+import (
+	"context"
+	"io"
+	"slices"
+	"sync"
+
+	"granary/internal/dev/sim/disk"
+	"granary/internal/format/bundle"
+	"granary/internal/format/pack"
+	"granary/internal/format/xet"
+	"granary/internal/parallel"
+	"granary/internal/piece"
+	"granary/internal/pool"
+)
+
+// runsAtOnce is how many runs of chunks one Load reads at a time.
+const runsAtOnce = 8
+
+// Source is a pack.Source that reads through a Reader. It serves one goroutine, and must be closed.
+//
+// It stays with one generation of each bundle, and fails with ErrGone if that goes. It reads frames when they are asked
+// for, unless Load has brought them. On a stager it reads that stager's own copies from its disk, and keeps there what it
+// had to fetch of the bundles whose keeper the stager is.
+type Source struct {
+	reader  *Reader
+	ctx     context.Context
+	bundles *sync.Map // from xet.Hash to chosen
+	loaded  []run
+	release func()
+	scratch []byte
+}
+
+// chosen is the generation of a bundle that a Source reads. Its table is nil until it is needed.
+type chosen struct {
+	ref   bundle.Ref
+	table bundle.Table
+}
+
+// run is the frames of the chunks [from, to).
+type run struct {
+	chosen
+	from, to int
+	frames   []byte
+}
+
+func (r run) len() int { return r.table.Offset(r.to) - r.table.Offset(r.from) }
+
+// Source returns a Source that reads the given generations, and the current generation of any other bundle.
+func (r *Reader) Source(ctx context.Context, refs ...bundle.Ref) *Source {
+	s := &Source{reader: r, ctx: ctx, bundles: new(sync.Map)}
+	for _, ref := range refs {
+		s.bundles.Store(ref.Hash, chosen{ref: ref})
+	}
+	return s
+}
+
+// Fork returns a Source of the same generations for another goroutine. The two share their tables.
+func (s *Source) Fork() *Source { return &Source{reader: s.reader, ctx: s.ctx, bundles: s.bundles} }
+
+// Close gives back the memory of the last Load. The Source can still be used.
+func (s *Source) Close() {
+	if s.release != nil {
+		s.release()
+	}
+	s.loaded, s.release = nil, nil
+}
+
+func (s *Source) choose(hash xet.Hash) (c chosen, err error) {
+	if known, ok := s.bundles.Load(hash); ok {
+		c = known.(chosen)
+	} else if refs, err := s.reader.Current(s.ctx, hash); err != nil {
+		return c, err
+	} else {
+		known, _ = s.bundles.LoadOrStore(hash, chosen{ref: refs[0]})
+		c = known.(chosen)
+	}
+	if c.table != nil {
+		return c, nil
+	}
+	if s.reader.Shelf != nil {
+		c.table = s.reader.Shelf.Table(c.ref)
+	}
+	if c.table == nil {
+		c.table, err = s.reader.Table(s.ctx, c.ref)
+	}
+	s.bundles.Store(hash, c)
+	return c, err
+}
+
+// Table implements pack.Source.
+func (s *Source) Table(hash xet.Hash) (bundle.Table, error) {
+	c, err := s.choose(hash)
+	return c.table, err
+}
+
+// Frames implements pack.Source.
+func (s *Source) Frames(hash xet.Hash, from, to int) ([]byte, error) {
+	if err := s.ctx.Err(); err != nil {
+		return nil, err
+	}
+	for _, r := range s.loaded {
+		if r.ref.Hash == hash && r.from <= from && to <= r.to {
+			start := r.table.Offset(r.from)
+			return r.frames[r.table.Offset(from)-start : r.table.Offset(to)-start], nil
+		}
+	}
+	r, err := s.run(hash, from, to)
+	if err != nil {
+		return nil, err
+	}
+	s.scratch = slices.Grow(s.scratch[:0], r.len())[:r.len()]
+	r.frames = s.scratch
+	return r.frames, s.reader.readRun(s.ctx, r)
+}
+
+func (s *Source) run(hash xet.Hash, from, to int) (run, error) {
+	c, err := s.choose(hash)
+	if err == nil && to > c.table.Chunks() {
+		err = bundle.ErrCorrupt
+	}
+	return run{chosen: c, from: from, to: to}, err
+}
+
+// runs lists the runs of the chunks, and adds up their lengths.
+func (s *Source) runs(chunks []pack.Base) (runs []run, size int64, _ error) {
+	for _, b := range chunks {
+		for from, to := range b.Chunks.Runs() {
+			r, err := s.run(b.Hash, from, to)
+			if err != nil {
+				return nil, 0, err
+			}
+			runs, size = append(runs, r), size+int64(r.len())
+		}
+	}
+	return runs, size, nil
+}
+
+// Size is the memory that Load takes for these chunks. It reads only tables.
+func (s *Source) Size(chunks []pack.Base) (int64, error) {
+	_, size, err := s.runs(chunks)
+	return size, err
+}
+
+// Load reads chunks into memory side by side, in place of those of the last Load. The caller has reserved their Size.
+func (s *Source) Load(chunks []pack.Base) error {
+	s.Close()
+	runs, size, err := s.runs(chunks)
+	if err != nil {
+		return err
+	}
+	var room []byte
+	room, s.release = pool.Bytes(size)
+	for i, r := range runs {
+		runs[i].frames, room = room[:r.len()], room[r.len():]
+	}
+	err = parallel.For(s.ctx, len(runs), runsAtOnce, func(ctx context.Context, i int) error { return s.reader.readRun(ctx, runs[i]) })
+	if err == nil {
+		s.loaded = runs
+	}
+	return err
+}
+
+// readRun fills a run's frames, and checks them.
+func (r *Reader) readRun(ctx context.Context, wanted run) error {
+	off := wanted.table.Offset(wanted.from)
+	if r.Shelf != nil && r.readOwnCopy(ctx, wanted) == nil {
+		return nil
+	}
+	if err := r.Read(ctx, wanted.ref, wanted.table, off, [][]byte{wanted.frames}, nil); err != nil {
+		return err
+	}
+	if r.Shelf != nil && r.Shelf.Wants(piece.CopyName(wanted.ref.Gen, wanted.ref.Gen)) && r.WasPlain(wanted.ref) {
+		_ = r.Shelf.Fill(wanted.ref, wanted.table, off, wanted.frames) // it is only a cache
+	}
+	return nil
+}
+
+func (r *Reader) readOwnCopy(ctx context.Context, wanted run) error {
+	own, err := r.Shelf.Open(wanted.ref.Gen)
+	if err != nil {
+		return err
+	}
+	defer own.Close()
+	off := wanted.table.Offset(wanted.from)
+	if own.HoleAfter(off) < off+len(wanted.frames) {
+		return io.ErrUnexpectedEOF
+	} else if _, err := own.ReadAt(wanted.frames, int64(off)); err != nil {
+		return err
+	}
+	disk.Read(ctx, len(wanted.frames))
+	piece.ReportProgress(ctx, len(wanted.frames))
+	return wanted.table.Check(wanted.from, wanted.to, wanted.frames)
+}
