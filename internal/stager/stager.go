@@ -1,5 +1,5 @@
 // Package stager is the role that stores new bundles until they are placed on hosts. It is a piece store, and it
-// also runs the leader's jobs: placing, copying, repair, audits and compaction. Its idle room goes to the copies of
+// also runs the leader's jobs: patching, placing, copying, repair, audits and compaction. Its idle room goes to the copies of
 // package kept.
 //
 // A stager polls the leader for jobs. A job that writes opens an attempt, writes pieces under the attempt's number,
@@ -29,6 +29,7 @@ import (
 	"granary/internal/hashrelay"
 	"granary/internal/kept"
 	"granary/internal/piece"
+	"granary/internal/recode"
 	"granary/internal/rpc"
 	"granary/internal/shardio"
 )
@@ -59,6 +60,8 @@ type Stager struct {
 	fleet   *shardio.Fleet
 	bundles *bundleread.Reader
 	hasher  *hashrelay.Worker
+	packer  *recode.Packer
+	coder   *recode.Coder
 
 	// room limits the bytes of bundles that jobs have in memory, even if two leaders are handing out jobs. It is
 	// half of Memory. The other half is for the bundles' parity shards.
@@ -84,6 +87,8 @@ func New(cfg Config) (*Stager, error) {
 	s.bundles.Shelf = s.shelf
 	s.bundles.LimitMemory(room / 8)
 	s.hasher = hashrelay.NewWorker(s.bundles, s.shelf, cfg.Cluster.Roster, cfg.HashMemory)
+	s.packer = recode.NewPacker(cfg.Cluster)
+	s.coder = recode.NewCoder(cfg.Cluster, s.bundles, s.packer)
 	return s, nil
 }
 

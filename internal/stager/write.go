@@ -43,6 +43,9 @@ func (s *Stager) run(ctx context.Context, job leaderapi.Job, running *runningJob
 	if job.Compaction != nil {
 		return s.compact(ctx, job, running, result)
 	}
+	if job.Plans != nil {
+		return s.coder.Run(ctx, *job.Plans)
+	}
 	if !job.Kind.Writes() {
 		return s.check(ctx, job, result)
 	}

@@ -24,7 +24,7 @@ func Patience(bundleLen int64) time.Duration {
 	return 30*time.Second + time.Duration(bundleLen/slowest)*time.Second
 }
 
-// Kind is what a job does. The kinds are in the order in which they get a stager's room.
+// Kind is what a job does.
 type Kind uint8
 
 // The kinds of job.
@@ -35,10 +35,12 @@ const (
 	Recheck             // read pieces that are in doubt
 	Audit               // read pieces to look for damage
 	Compact             // store a bundle anew without its dead chunks
+	Patch               // store staged bundles as patches
+	Recode              // do the same for bundles that have been placed
 )
 
 func (k Kind) String() string {
-	return [...]string{"copy", "place", "repair", "recheck", "audit", "compact"}[k]
+	return [...]string{"copy", "place", "repair", "recheck", "audit", "compact", "patch", "recode"}[k]
 }
 
 // Writes reports whether the job writes pieces of the generation that it names.
@@ -52,7 +54,7 @@ type Ticket struct {
 	Memory int64 // what it may use on the stager
 }
 
-// Job is work on one generation. Running one twice, or late, is harmless.
+// Job is work on one generation, or on those of its Plans. Running one twice, or late, is harmless.
 type Job struct {
 	Ticket
 	Generation storage.Generation
@@ -71,6 +73,7 @@ type Job struct {
 	Spot bool
 
 	Compaction *storage.Compaction `cbor:",omitzero"`
+	Plans      *Plans              `cbor:",omitzero"` // for Patch and Recode
 }
 
 // Poll asks for jobs, and shows that the stager is alive.

@@ -10,6 +10,7 @@ import (
 	"granary/internal/control/upkeep/disks"
 	"granary/internal/control/upkeep/dispatch"
 	"granary/internal/control/upkeep/health"
+	"granary/internal/control/upkeep/patching"
 	"granary/internal/control/upkeep/repair"
 	"granary/internal/control/upkeep/shardindex"
 	"granary/internal/control/upkeep/tenure"
@@ -33,6 +34,8 @@ type Chores struct {
 	Surveyor *repair.Surveyor
 	TopUps   *repair.TopUps
 	Rescuer  *repair.Rescuer
+
+	Patching *patching.Scheduler
 
 	Marker    *verify.Marker
 	Inventory *verify.Inventory
@@ -76,6 +79,8 @@ func NewChores(ctx context.Context, cfg Config) *Chores {
 	c.TopUps = repair.NewTopUps(t, picture, c.Dispatcher, c.Marker)
 	c.Rescuer = repair.NewRescuer(t, c.Surveyor, c.Disks, c.Inventory.Strays(), soon)
 
+	c.Patching = patching.New(t, picture, c.Dispatcher.Offer)
+
 	c.Auditor = verify.NewAuditor(t, verify.AuditConfig{Picture: picture, Index: c.Index, Dispatcher: c.Dispatcher,
 		Marker: c.Marker, Every: settings.AuditEvery, SpotCheckAfter: soon})
 	c.Fsck = verify.NewFsck(c.Inventory, c.Auditor, cfg.Backups, c.Rescuer)
@@ -105,10 +110,14 @@ func (c *Chores) run(cfg Config) {
 	t.Go(func() { c.Examiner.Run(ctx) })
 
 	// Repair.
-	t.Go(func() { repair.WatchStaged(t, c.Health.Picture, c.Dispatcher, cfg.Applied) })
+	t.Go(func() { repair.WatchStaged(t, c.Health.Picture, c.Dispatcher, c.Patching.Holds, cfg.Applied) })
 	t.Every(5*tick, "counting bundles", func() error { _, err := c.Surveyor.Recount(ctx); return err })
 	t.Every(time.Second, "repairing pushed bundles", tenure.Paced(c.TopUps.RepairPushed))
 	t.Every(5*tick, "rescuing lost bundles", tenure.Paced(c.Rescuer.RescueIfDue))
+
+	// Patching.
+	t.Every(tick, "starting to patch", c.Patching.StartJobs)
+	t.Every(10*time.Second, "forgetting abandoned uploads", func() error { c.Patching.Sweep(); return nil })
 
 	// Verifying.
 	t.Every(tick, "starting inventories", func() error { c.Inventory.StartDue(); return nil })

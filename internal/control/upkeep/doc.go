@@ -6,7 +6,8 @@
 //   - repair surveys the generations, and finds those that are short of pieces.
 //   - verify finds the pieces that nodes have lost or damaged, with inventories and audits, and marks them.
 //   - cleanup gives back the space of what nothing refers to.
-//   - dispatch hands the jobs of those three to stagers, and plan decides what is in each job.
+//   - patching has new versions of weights stored as patches.
+//   - dispatch hands the jobs of those four to stagers, and plan decides what is in each job.
 //   - control/recovery deals with what lost commands have left behind.
 //
 // They share three packages: tenure for loops and reads of the catalog, disks for calls to the nodes, and shardindex for

@@ -15,6 +15,7 @@ import (
 	"granary/internal/control/upkeep/cleanup"
 	"granary/internal/control/upkeep/dispatch"
 	"granary/internal/control/upkeep/health"
+	"granary/internal/control/upkeep/patching"
 	"granary/internal/control/upkeep/repair"
 	"granary/internal/control/upkeep/tenure"
 	"granary/internal/control/upkeep/verify"
@@ -95,6 +96,7 @@ func (s *Service) Register(mux *http.ServeMux) {
 	monitor := func(c *Chores) *health.Monitor { return c.Health }
 	dispatcher := func(c *Chores) *dispatch.Dispatcher { return c.Dispatcher }
 	topUps := func(c *Chores) *repair.TopUps { return c.TopUps }
+	scheduler := func(c *Chores) *patching.Scheduler { return c.Patching }
 	auditor := func(c *Chores) *verify.Auditor { return c.Auditor }
 	fsck := func(c *Chores) *verify.Fsck { return c.Fsck }
 	cleaner := func(c *Chores) *cleanup.Cleaner { return c.Cleaner }
@@ -105,6 +107,9 @@ func (s *Service) Register(mux *http.ServeMux) {
 	handle(s, mux, leaderapi.PollMethod, dispatcher, (*dispatch.Dispatcher).Poll)
 	handle(s, mux, leaderapi.DoneMethod, dispatcher, (*dispatch.Dispatcher).Done)
 	handle(s, mux, leaderapi.TopUpMethod, topUps, (*repair.TopUps).Serve)
+	handle(s, mux, leaderapi.ExpectMethod, scheduler, (*patching.Scheduler).Expect)
+	handle(s, mux, leaderapi.ExpectedMethod, scheduler, (*patching.Scheduler).Expected)
+	handle(s, mux, leaderapi.PlansMethod, scheduler, (*patching.Scheduler).TakePlans)
 	handle(s, mux, leaderapi.SuspectMethod, auditor, (*verify.Auditor).Suspect)
 	handle(s, mux, leaderapi.FsckMethod, fsck, (*verify.Fsck).Run)
 	handle(s, mux, leaderapi.DiscardMethod, cleaner, (*cleanup.Cleaner).Discard)

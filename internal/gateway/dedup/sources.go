@@ -85,6 +85,14 @@ func (d *Finder) sources(ctx context.Context, to upload.Target) []use {
 	return latest(slices.DeleteFunc(append(uses, d.usesHere(to.User)...), func(u use) bool { return u.Repo == to.Repo }), maxSources)
 }
 
+// Sources lists the repositories that an upload may be a fork of, the likeliest first. The user may not be able to read them.
+func (d *Finder) Sources(ctx context.Context, to upload.Target) (repos []catalog.RepoID) {
+	for _, u := range d.sources(ctx, to) {
+		repos = append(repos, u.Repo)
+	}
+	return repos
+}
+
 // preferSource looks for the chunk in the target's sources, the most recently used first, and returns the file that
 // it finds. If there is none it returns found. A fork of a fork has more in common with its direct source than with
 // the original, which is the one that the catalog's search finds first.

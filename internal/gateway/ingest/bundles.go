@@ -17,7 +17,10 @@ import (
 // PutBundle checks a bundle that a client has sent, and writes it to three stagers. If received is not nil, it is called
 // once the body has been read; see upload.Upload. The errors are those of upload.Writer.Put.
 func (s *Store) PutBundle(ctx context.Context, to upload.Target, hash xet.Hash, size int64, body io.Reader, received func()) error {
+	arriving, arrived := context.WithCancel(ctx)
+	defer arrived()
 	_, err := s.staging.Put(remote.InAnyOrder(ctx), upload.Upload{Flow: to.Flow(), Hash: hash, Len: size, Body: body, Received: received,
+		Announced: s.patches.Announce(arriving, to, hash, size),
 		Checked: func(ctx context.Context, b upload.Verified) {
 			s.cache.AddTable(b.Ref, b.Table)
 			s.hasher.Announce(ctx, to, b)

@@ -17,6 +17,7 @@ import (
 	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/filehash"
 	"granary/internal/gateway/fileread"
+	"granary/internal/gateway/patchplan"
 	"granary/internal/gateway/upload"
 	"granary/internal/must"
 )
@@ -39,6 +40,7 @@ type Config struct {
 	Reader  *fileread.Reader
 	Dedup   *dedup.Finder
 	Hasher  *filehash.Hasher
+	Patches *patchplan.Planner // may be nil
 	// PlacementWait is the longest that a manifest waits for its bundles to reach the hosts.
 	PlacementWait time.Duration
 }
@@ -51,6 +53,7 @@ type Store struct {
 	reader        *fileread.Reader
 	finder        *dedup.Finder
 	hasher        *filehash.Hasher
+	patches       *patchplan.Planner
 	placementWait time.Duration
 	returnWait    time.Duration
 	cacheWait     time.Duration
@@ -63,7 +66,7 @@ type Store struct {
 func New(cfg Config) *Store {
 	return &Store{
 		cluster: cfg.Cluster, staging: cfg.Staging, cache: cfg.Cache, reader: cfg.Reader, finder: cfg.Dedup, hasher: cfg.Hasher,
-		placementWait: cfg.PlacementWait, returnWait: returnWait, cacheWait: cacheWait, restageShare: restageShare,
+		patches: cfg.Patches, placementWait: cfg.PlacementWait, returnWait: returnWait, cacheWait: cacheWait, restageShare: restageShare,
 		prefixes: must.Get(lru.New[prefixID, prefix](maxPrefixes)),
 	}
 }

@@ -2,6 +2,7 @@ package repowrite
 
 import (
 	"io"
+	"slices"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
@@ -53,6 +54,9 @@ func (w Writer) Commit(cmd committing.MakeCommit) (committing.Committed, error) 
 		return made, err
 	}
 	ingest.Index(w.Cluster, w.Repo, large)
+	if slices.ContainsFunc(cmd.Changes, isInBundles) {
+		w.Store.Committed(w.Target(), made.ID)
+	}
 	return made, nil
 }
 

@@ -14,6 +14,7 @@ import (
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
+	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/reporead"
@@ -25,6 +26,7 @@ type Store interface {
 	PutBytes(ctx context.Context, to upload.Target, contents ...[]byte) ([]files.FileInfo, error)
 	Find(ctx context.Context, to upload.Target, sums []catalog.SHA256) ([]files.FileInfo, error)
 	Copy(ctx context.Context, to upload.Target, from ...files.Located) error
+	Committed(to upload.Target, commit gitobj.Oid)
 	MakeDurable(ctx context.Context, to upload.Target, sums []catalog.SHA256) error
 	MakePartDurable(ctx context.Context, to upload.Target, sums []catalog.SHA256) error
 }

@@ -97,6 +97,8 @@ type Upload struct {
 	// also called when a stored generation is sent again. Put does not wait for it, and ends the context when it
 	// returns.
 	Checked func(context.Context, Verified)
+	// Announced, if set, is closed soon. The bundle is recorded only after that.
+	Announced <-chan struct{}
 }
 
 // Put stores a bundle, and returns once the catalog lists a durable generation of it. If the bundle was stored
@@ -192,6 +194,9 @@ func (w *Writer) record(ctx context.Context, u Upload, in *incoming) (bundle.Ref
 				}
 			})
 			o.Receipts, err = w.stage(ctx, u.Flow, o, in)
+		}
+		if err == nil && u.Announced != nil {
+			<-u.Announced
 		}
 		if err == nil {
 			cmd := storage.RecordUpload{Ref: in.table.Ref(o.Gen, u.Hash), Single: in.table.Chunks() == 1, User: u.User, Receipts: o.Receipts}

@@ -17,7 +17,7 @@ const (
 	checkShare = 0.4
 )
 
-// budget paces the jobs that can wait: repairs, rechecks, audits and compactions. It is two token buckets, in bytes. A
+// budget paces the jobs that can wait: repairs, rechecks, audits, compactions and recoding. It is two token buckets, in bytes. A
 // job is paid for when it starts, which may leave a debt. Every such job is charged to credit, even a check that starts
 // on the reserve, so the other jobs then wait longer.
 type budget struct {
@@ -34,11 +34,11 @@ func (b *budget) earn(rate int64, now time.Time) {
 }
 
 func (b *budget) allows(kind leaderapi.Kind) bool {
-	return kind <= leaderapi.Place || b.credit >= 0 || isCheck(kind) && b.reserve >= 0
+	return !canWait(kind) || b.credit >= 0 || isCheck(kind) && b.reserve >= 0
 }
 
 func (b *budget) spend(kind leaderapi.Kind, bytes int64) {
-	if kind > leaderapi.Place {
+	if canWait(kind) {
 		b.credit -= float64(bytes)
 	}
 	if isCheck(kind) && b.reserve >= 0 {
@@ -47,3 +47,5 @@ func (b *budget) spend(kind leaderapi.Kind, bytes int64) {
 }
 
 func isCheck(kind leaderapi.Kind) bool { return kind == leaderapi.Recheck || kind == leaderapi.Audit }
+
+func canWait(kind leaderapi.Kind) bool { return kind > leaderapi.Place && kind != leaderapi.Patch }

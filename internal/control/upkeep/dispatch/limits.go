@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"granary/internal/catalog"
@@ -24,6 +25,7 @@ type limits struct {
 
 // limitsFor keeps about seven shards in flight to each host. That covers a round trip and a slow tail, and is not so
 // many that every shard looks late. Repair gets half as much, and less again if it has to yield to users.
+// Patching spares the hosts, so only the stagers' memory limits it.
 // Hosts that take no shards count for checks and for the rate, since their shards must still be read.
 // bandwidth is the operator's cap on the rate, or zero.
 func limitsFor(p *fleet.Picture, bandwidth int64, yield bool) limits {
@@ -36,7 +38,8 @@ func limitsFor(p *fleet.Picture, bandwidth int64, yield bool) limits {
 	}
 	return limits{
 		memory: [kinds]int64{leaderapi.Copy: place, leaderapi.Place: place, leaderapi.Repair: repair,
-			leaderapi.Recheck: check / 2, leaderapi.Audit: check, leaderapi.Compact: repair / 2},
+			leaderapi.Recheck: check / 2, leaderapi.Audit: check, leaderapi.Compact: repair / 2,
+			leaderapi.Patch: math.MaxInt64, leaderapi.Recode: repair},
 		rate: rate,
 		// The catalog accepts no work from a lost stager, and no copy from one that is not a target.
 		suits: func(stager catalog.NodeID, kind leaderapi.Kind) bool {

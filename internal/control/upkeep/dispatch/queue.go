@@ -28,7 +28,7 @@ const (
 )
 
 // kinds is the number of kinds of job.
-const kinds = leaderapi.Compact + 1
+const kinds = leaderapi.Recode + 1
 
 // Tasks wait in lanes. Each kind of job has one, and top-ups have another.
 const (
@@ -37,7 +37,8 @@ const (
 )
 
 // laneOrder is the order in which lanes get a stager's room.
-var laneOrder = [lanes]leaderapi.Kind{leaderapi.Copy, topUps, leaderapi.Place, leaderapi.Repair, leaderapi.Recheck, leaderapi.Audit, leaderapi.Compact}
+var laneOrder = [lanes]leaderapi.Kind{leaderapi.Copy, topUps, leaderapi.Patch, leaderapi.Place, leaderapi.Repair,
+	leaderapi.Recheck, leaderapi.Audit, leaderapi.Compact, leaderapi.Recode}
 
 type taskKey struct {
 	kind leaderapi.Kind
@@ -289,7 +290,7 @@ func (q *queue) assignLane(lane leaderapi.Kind, lim limits, now time.Time) (star
 	if lane == topUps {
 		kind = leaderapi.Place // top-ups have the limits of placement, and so spend no credit
 	}
-	if lane == leaderapi.Compact && q.repairsWait(now) {
+	if (lane == leaderapi.Compact || lane == leaderapi.Recode) && q.repairsWait(now) {
 		return false
 	}
 	passed := 0 // the tasks that wait for a stager which has their bytes
@@ -323,7 +324,7 @@ func (q *queue) urgent() bool {
 	return len(q.waiting[leaderapi.Repair]) > 0 && q.waiting[leaderapi.Repair][0].Rank <= urgentRank
 }
 
-// repairsWait reports whether a repair could start but for the limits. No compaction starts then.
+// repairsWait reports whether a repair could start but for the limits. No compaction or recoding starts then.
 func (q *queue) repairsWait(now time.Time) bool {
 	ready := func(t *Task) bool { return !now.Before(t.notBefore) }
 	return slices.ContainsFunc(q.waiting[leaderapi.Repair], ready) || slices.ContainsFunc(q.waiting[topUps], ready)

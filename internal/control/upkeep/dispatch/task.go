@@ -44,8 +44,10 @@ type Task struct {
 
 	check   []storage.Location // for a check of given pieces, those pieces
 	depth   Depth
-	hearing *hearing        // set while a check that has left pieces unread goes from stager to stager
-	due     *compaction.Due // for a compaction, what to drop
+	hearing *hearing         // set while a check that has left pieces unread goes from stager to stager
+	due     *compaction.Due  // for a compaction, what to drop
+	plans   *leaderapi.Plans // for patching
+	runs    int              // how often patching has been handed out
 
 	report func(leaderapi.Result) // called with the Dispatcher locked, so it must not block
 
@@ -158,6 +160,9 @@ func (t *Task) lane() leaderapi.Kind {
 
 // job plans the task from the catalog as it is now. It reports false if there is nothing left to do.
 func (t *Task) job(v *catalog.View, p *fleet.Picture) (job leaderapi.Job, ok bool) {
+	if t.plans != nil {
+		return t.patchingJob(v)
+	}
 	g, plain := storage.GenerationByID(v, t.Gen)
 	if !plain && (t.due != nil || t.depth == Rebuilt) {
 		g = storage.PatchedByID(v, t.Gen)

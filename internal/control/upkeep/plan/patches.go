@@ -1,0 +1,50 @@
+package plan
+
+import (
+	"maps"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/storage"
+	"granary/internal/control/leaderapi"
+	"granary/internal/format/xet"
+)
+
+// Patches returns the job that codes those of the planned bundles that may still be patched.
+func Patches(v *catalog.View, planned *leaderapi.Plans) (leaderapi.Job, bool) {
+	left := &leaderapi.Plans{User: planned.User, Repo: planned.Repo}
+	for _, b := range planned.Bundles {
+		if stored := storage.BundleByHash(v, b.Hash); !stored.MayBePatched() || stored.Carriers != nil {
+			continue
+		}
+		var allowed bool
+		if b.Foreign, allowed = originsOfBases(v, planned.User, b); allowed {
+			left.Bundles = append(left.Bundles, b)
+		}
+	}
+	return leaderapi.Job{Plans: left}, len(left.Bundles) > 0
+}
+
+// originsOfBases completes b.Foreign with the bases of the patched bundles that b names, since its patch will lean on those.
+// It reports false unless the user may read them all. Anybody can come to have a patched bundle, by uploading the same bytes.
+func originsOfBases(v *catalog.View, user catalog.UserID, b leaderapi.BundlePlan) (map[xet.Hash]catalog.RepoID, bool) {
+	canRead := func(repo catalog.RepoID) bool {
+		_, err := repos.OpenAs(v, user, repo, accounts.Read)
+		return err == nil
+	}
+	origins := map[xet.Hash]catalog.RepoID{}
+	for hash := range b.Named() {
+		previous := storage.PatchOf(v, hash)
+		if previous == nil {
+			continue
+		} else if !previous.VisibleTo(canRead) {
+			return nil, false
+		}
+		for _, base := range previous.Bases() {
+			origins[base.Hash] = base.Repo
+		}
+	}
+	maps.Copy(origins, b.Foreign)
+	return origins, true
+}

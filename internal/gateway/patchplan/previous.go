@@ -1,0 +1,127 @@
+package patchplan
+
+// This file finds the files of which an upload may be a new version.
+
+import (
+	"cmp"
+	"context"
+	"path"
+	"slices"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
+	"granary/internal/format/gitobj"
+	"granary/internal/format/patch"
+	"granary/internal/gateway/upload"
+)
+
+// commitsBack is how far back a branch's weights are looked for. A job may delete its old checkpoint before it sends the new one.
+const commitsBack = 4
+
+// nearlyEmpty is more than the settings and tokenizer of a model, which may be committed before its weights.
+const nearlyEmpty = 64 << 20
+
+// effort bounds a search for weights.
+type effort struct{ files, listings int }
+
+var (
+	glance   = effort{files: 1, listings: 32}
+	thorough = effort{files: 4096, listings: 1024}
+)
+
+func isWeights(e trees.TreeEntry) bool {
+	return e.Kind.InBundles() && e.Size >= leastSize && patch.HoldsTensors(e.Name)
+}
+
+// hasPrevious reports whether the target's revision has weights, or is all but empty and may become a fork of a repository that has.
+func (p *Planner) hasPrevious(ctx context.Context, to upload.Target) bool {
+	head, err := p.head(ctx, to)
+	if err != nil {
+		return false
+	}
+	found, _ := p.weightsUpTo(ctx, to.Repo, head.ID, glance)
+	if len(found) == 0 && head.Size < nearlyEmpty {
+		found = p.weightsOfSources(ctx, to, glance)
+	}
+	return len(found) > 0
+}
+
+// head resolves the target's revision, or main if that is still to be made.
+func (p *Planner) head(ctx context.Context, to upload.Target) (revisions.Commit, error) {
+	head, err := remote.Fresh(ctx, p.Cluster, revisions.Resolve{Repo: to.Repo, Rev: to.Rev})
+	if catalog.CodeOf(err) == trees.RevisionNotFound {
+		return remote.Fresh(ctx, p.Cluster, revisions.Resolve{Repo: to.Repo})
+	}
+	return head, err
+}
+
+// weightsOfSources lists the weights of which the target may be a fork: those on main, if it is another branch, and those of the
+// repositories that its user has pulled or pushed last, and can still read.
+func (p *Planner) weightsOfSources(ctx context.Context, to upload.Target, most effort) (found []*file) {
+	sources := p.Dedup.Sources(ctx, to)
+	if to.Rev != "" && to.Rev != "main" {
+		sources = slices.Insert(sources, 0, to.Repo)
+	}
+	for _, repo := range sources {
+		if access, _ := remote.Fresh(ctx, p.Cluster, repos.GetAccess{User: to.User, Repo: repo}); access < accounts.Read {
+			continue
+		}
+		if head, err := p.head(ctx, upload.Target{Repo: repo}); err == nil {
+			weights, _ := p.weightsUpTo(ctx, repo, head.ID, most) // a source that cannot be listed is not tried
+			found = append(found, weights...)
+		}
+	}
+	return found
+}
+
+// weightsUpTo lists the weights of a commit, or else of its nearest ancestor that has any.
+func (p *Planner) weightsUpTo(ctx context.Context, repo catalog.RepoID, commit gitobj.Oid, most effort) (found []*file, _ error) {
+	history, err := remote.Forever(ctx, p.Cluster, browsing.History{Repo: repo, From: commit, Limit: commitsBack})
+	var searched int64 // an ancestor that is no larger than a tree without weights is taken to have none either
+	for _, c := range history {
+		if len(found) == 0 && err == nil && c.Size >= searched+leastSize {
+			found, err = p.weightsIn(ctx, repo, c.Root, most)
+			searched = c.Size
+		}
+	}
+	return found, err
+}
+
+// weightsIn lists a tree's weights, the newest first. It goes into the folders that changed last, so it finds the latest of any
+// number of steps.
+func (p *Planner) weightsIn(ctx context.Context, repo catalog.RepoID, root trees.PageID, most effort) (found []*file, _ error) {
+	for queue := []trees.TreeEntry{{Kind: trees.Folder, Page: root}}; len(queue) > 0 && len(found) < most.files; {
+		next := queue[0]
+		queue = queue[1:]
+		if next.Kind != trees.Folder {
+			found = append(found, newFile(repo, next))
+			continue
+		}
+		// A folder is named by its own page, so the listings of earlier steps stay cached from one commit to the next.
+		for q := (browsing.ListTree{Repo: repo, Root: next.Page}); most.listings > 0; {
+			most.listings--
+			listing, err := remote.Forever(ctx, p.Cluster, q)
+			if err != nil {
+				return found, err
+			}
+			for _, e := range listing.Entries {
+				e.Name = path.Join(next.Name, e.Name)
+				if isWeights(e) || e.Kind == trees.Folder && e.Size >= leastSize {
+					queue = append(queue, e)
+				}
+			}
+			slices.SortStableFunc(queue, func(a, b trees.TreeEntry) int { return cmp.Compare(b.Seq, a.Seq) })
+			queue = queue[:min(len(queue), thorough.files)]
+			q.After = listing.Next
+			if q.After == "" {
+				break
+			}
+		}
+	}
+	return found, nil
+}

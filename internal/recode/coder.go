@@ -1,0 +1,139 @@
+package recode
+
+import (
+	"context"
+	"errors"
+	"runtime"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+
+	"granary/internal/bundleread"
+	"granary/internal/catalog/remote"
+	"granary/internal/control/leaderapi"
+	"granary/internal/format/pack"
+	"granary/internal/format/xet"
+	"granary/internal/gateway/upload"
+	"granary/internal/kept"
+)
+
+var leftPlain = promauto.NewCounterVec(prometheus.CounterOpts{Name: "granary_bundles_left_plain_total",
+	Help: "Bundles that had a plan and stay plain: they gain little, they are to be a new base, or something failed."}, []string{"why"})
+
+// fullPack is the size at which a Coder records a pack and begins another.
+const fullPack = xet.MaxBundleLen / 2
+
+// These say why a bundle is better left plain.
+var (
+	errLittleGain = errors.New("little_gain")
+	errNewBase    = errors.New("new_base")
+)
+
+// Coder stores bundles as patches, by plans that compare them with the previous version. It is safe for concurrent use.
+type Coder struct {
+	cluster *remote.Client
+	bundles *bundleread.Reader
+	packer  *Packer
+	cores   *semaphore.Weighted
+}
+
+// NewCoder returns a Coder that leaves half of the cores to uploads.
+func NewCoder(c *remote.Client, bundles *bundleread.Reader, packer *Packer) *Coder {
+	return &Coder{c, bundles, packer, semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1)))}
+}
+
+// Run codes the bundles one after another, and records their patches in as few packs as it can. A bundle whose patch fails
+// or is not worth having stays as it is.
+func (c *Coder) Run(ctx context.Context, plans leaderapi.Plans) (failure error) {
+	var patches []Patch
+	size := 0
+	record := func(upTo int) {
+		failure = errors.Join(failure, c.record(ctx, upload.Flow{User: plans.User, Repo: plans.Repo}, patches[:upTo]))
+		patches, size = append([]Patch(nil), patches[upTo:]...), 0
+	}
+	for _, b := range plans.Bundles {
+		p, err := c.code(ctx, b)
+		if errors.Is(err, errLittleGain) || errors.Is(err, errNewBase) {
+			leftPlain.WithLabelValues(err.Error()).Inc()
+			continue
+		} else if err != nil {
+			leftPlain.WithLabelValues("failed").Inc()
+			failure = errors.Join(failure, err)
+			continue
+		}
+		if patches = append(patches, p); size >= fullPack || !Fits(patches) {
+			record(len(patches) - 1)
+		}
+		size += p.Len()
+	}
+	if len(patches) > 0 {
+		record(len(patches))
+	}
+	return failure
+}
+
+func (c *Coder) record(ctx context.Context, flow upload.Flow, patches []Patch) error {
+	ctx, cancel := context.WithTimeout(ctx, leaderapi.HoldFor)
+	defer cancel()
+	refs, err := c.packer.Record(ctx, flow, patches)
+	for i := range patches {
+		if err != nil || refs[i].Gen == 0 {
+			leftPlain.WithLabelValues("failed").Inc()
+		}
+	}
+	return err
+}
+
+// code makes the patch of one bundle.
+func (c *Coder) code(ctx context.Context, b leaderapi.BundlePlan) (none Patch, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, leaderapi.Patience(xet.MaxBundleLen))
+	defer cancel()
+	own, err := c.bundles.Current(ctx, b.Hash)
+	if err != nil {
+		return none, err
+	}
+	src := c.bundles.Source(ctx, own...)
+	defer src.Close()
+	leaning, err := c.Lean(ctx, src, b.Plan)
+	if err != nil {
+		return none, err
+	} else if leaning.HasLostMuch() {
+		return none, errNewBase
+	}
+	if worth, err := pack.Worth(src, b.Hash, leaning.Plan); err != nil {
+		return none, err
+	} else if !worth {
+		return none, errLittleGain
+	}
+	c.KeepBases(ctx, leaning)
+	// Bases that are scattered over many more chunks than the bundle has are read as they are needed.
+	if size, err := src.Size(leaning.Needs); err == nil && size <= 3*own[0].Len()/2 {
+		if err := src.Load(leaning.Needs); err != nil {
+			return none, err
+		}
+	}
+	if err := c.cores.Acquire(ctx, 1); err != nil {
+		return none, err
+	}
+	defer c.cores.Release(1)
+	member, err := pack.Code(src, b.Hash, leaning.Plan)
+	switch {
+	case err != nil:
+		return none, err
+	case int64(member.Len()) > 3*own[0].Len()/4: // the sample was misleading
+		return none, errLittleGain
+	case leaning.NeedsNewBase(member):
+		return none, errNewBase
+	}
+	return Patch{Member: member, Replaces: own[0].Gen, Foreign: b.Foreign}, nil
+}
+
+// KeepBases tells the keepers of the bases that the next push will read them too.
+func (c *Coder) KeepBases(ctx context.Context, l Leaning) {
+	var advice []kept.Advice
+	for _, need := range l.Needs {
+		advice = append(advice, kept.Advice{Gen: l.bases[need.Hash].Ref.Gen, Wanted: kept.AllPages})
+	}
+	c.bundles.Kept.Advise(ctx, advice)
+}
