@@ -44,6 +44,9 @@ func printData(t *table, st admin.Status) {
 	line := func(label, format string, args ...any) { t.row(label, fmt.Sprintf(format, args...)) }
 	line("Data", "%s of files, stored as %s before coding%s", size(st.LogicalBytes), size(st.UniqueBytes),
 		share(st.LogicalBytes-st.UniqueBytes, st.LogicalBytes, " (%.0f%% saved)"))
+	if p := st.Patches; p.Bundles > 0 {
+		line("Patches", "%s of weights are stored as patches of %s", size(p.LogicalBytes), size(p.StoredBytes))
+	}
 	if st.DeadBytes > 0 {
 		line("Dead", "about %s of what is stored, which cleanup will free", size(st.DeadBytes))
 	}
@@ -66,6 +69,9 @@ func printData(t *table, st admin.Status) {
 	backlog := "no backlog"
 	if st.Staging.BacklogBytes > 0 {
 		backlog = fmt.Sprintf("%s to place, the oldest for %v", size(st.Staging.BacklogBytes), seconds(st.Staging.BacklogAgeSeconds))
+	}
+	if n := st.Staging.AwaitingPatches; n > 0 {
+		backlog += fmt.Sprintf("; %s held to be patched", count(int64(n), "bundle"))
 	}
 	line("Staging", "%s of %s used; %s", size(st.Staging.Used), size(st.Staging.Capacity), backlog)
 	repair := cmp.Or(st.RepairPause(), "idle")

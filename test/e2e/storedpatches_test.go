@@ -1,10 +1,19 @@
 package e2e
 
 import (
+	"encoding/binary"
 	"fmt"
+	"io/fs"
+	"math"
+	"math/rand/v2"
+	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"granary/bench/checkpoint"
+	"granary/internal/control/leaderapi"
+	"granary/internal/piece"
 	"granary/test/cluster"
 )
 
@@ -56,9 +65,216 @@ func TestTrainedVersionsReachTheHostsAsPatchesAndOutliveThem(t *testing.T) {
 		versions = append(versions, versions[n-1].Next(checkpoint.Trained))
 		c.sendsAtMost(0.05, versions[n].Size(), "a trained version", func() { c.pushTagged(n, versions[n]) })
 	}
+	if text := granary(t, c.Cluster, "status"); !strings.Contains(text, "are stored as patches of") {
+		t.Errorf("the status does not speak of patches:\n%s", text)
+	}
+	if st := status(t, c.Cluster); st.UniqueBytes > versions[0].Size() {
+		t.Errorf("three versions are said to take %d bytes", st.UniqueBytes)
+	}
 	must(t, c.Wipe(append(c.Names("host")[:20], c.Names("stager")[:2]...)...))
 	must(t, c.Sim("drop-caches"))
 	for n, cp := range versions {
 		pull(t, c.Cluster, repo, cp, "--revision", fmt.Sprint("v", n))
 	}
+}
+
+// isPatched publishes the files, and checks that they reach the hosts as patches and can be read.
+func (c storing) isPatched(what string, files contents, repo string, flags ...string) {
+	c.t.Helper()
+	c.sendsAtMost(0.3, files.size(), what, func() { files.publish(c.t, c.Cluster, repo, flags...) })
+	c.serves(files, repo, flags...)
+}
+
+func (c storing) serves(files contents, repo string, flags ...string) {
+	c.t.Helper()
+	dir := c.t.TempDir()
+	_, err := c.Client(cluster.Current).HF(append([]string{"download", repo, "--local-dir", dir}, flags...)...)
+	must(c.t, err)
+	files.areIn(c.t, dir)
+}
+
+func (c storing) leaderStatus() (st leaderapi.Status) {
+	c.t.Helper()
+	must(c.t, c.JSON(&st, "status", "--json"))
+	return st
+}
+
+func (files contents) under(folder string) contents {
+	moved := contents{}
+	for name, data := range files {
+		moved[folder+"/"+name] = data
+	}
+	return moved
+}
+
+// dumped saves each tensor as bf16 after a header, in a file whose name has its number.
+func (w master) dumped(name, header string) contents {
+	files := contents{}
+	for i, tensor := range w {
+		data := []byte(header)
+		for _, x := range tensor {
+			data = binary.LittleEndian.AppendUint16(data, uint16(math.Float32bits(x)>>16))
+		}
+		files[fmt.Sprintf(name, i)] = data
+	}
+	return files
+}
+
+func TestThePreviousVersionIsFoundWhereverItIs(t *testing.T) {
+	c, w := startStoring(t), newMaster(1, 6)
+	first, second := w.saved(t, 2).under("step-1"), w.tuned(2).saved(t, 2).under("step-2")
+	c.sent(func() { first.publish(t, c.Cluster, repo) })
+	c.sendsAtMost(0.3, second.size(), "a folder beside the last", func() { first.with(second).publish(t, c.Cluster, repo) })
+	c.isPatched("resharded files", w.tuned(3).saved(t, 3), repo)
+	c.isPatched("a branch", w.tuned(4).saved(t, 3), repo, "--revision", "trial")
+	c.isPatched("a fork", w.tuned(5).saved(t, 1), "admin/fork")
+
+	c.call(`api.delete_files(repo, "*.safetensors")`)
+	c.isPatched("a version whose predecessor was deleted first", w.tuned(6).saved(t, 1), repo)
+
+	byLFS, files := c.Client(cluster.Current), w.tuned(7).saved(t, 1)
+	byLFS.Env = []string{"HF_HUB_DISABLE_XET=1"}
+	c.sendsAtMost(0.3, files.size(), "an upload by LFS", func() {
+		_, err := byLFS.HF("upload", repo, files.inFolder(t), ".")
+		must(t, err)
+	})
+	c.serves(files, repo)
+}
+
+func TestWeightsOfAnyFormatAreStoredAsPatches(t *testing.T) {
+	c := startStoring(t)
+	for i, name := range []string{"__%d_0.distcp", "rank-%d/model.bin", "model-%d.gguf"} {
+		run, w := fmt.Sprint("admin/run-", i), newMaster(uint64(i), 6)
+		header := map[bool]string{false: "step 2", true: "a longer header, of odd length."}[strings.HasSuffix(name, ".gguf")]
+		c.sent(func() { w.dumped(name, "step 1").under("1").publish(t, c.Cluster, run) })
+		c.isPatched(name, w.tuned(9).dumped(name, header).under("2"), run)
+	}
+
+	// Bytes that gain nothing are not coded, and do not wait for the deadline.
+	c.sent(func() {
+		newMaster(7, 6).dumped("__%d_0.distcp", "step 3").under("3").publish(t, c.Cluster, "admin/run-0")
+	})
+	if n := metric(t, c.Nodes("stager"), `granary_bundles_left_plain_total{why="little_gain"}`); n == 0 {
+		t.Error("no bundle was found to gain little")
+	}
+	if n := metric(t, c.Nodes("control"), `granary_holds_given_up_total{for="time"}`); n > 0 {
+		t.Errorf("%v bundles waited until their deadline", n)
+	}
+}
+
+func TestRetentionStartsNoNewBase(t *testing.T) {
+	c, w := startStoring(t), newMaster(1, 4)
+	files := w.saved(t, 1)
+	c.sent(func() { files.publish(t, c.Cluster, repo) })
+	granary(t, c.Cluster, "retain", repo, "--last", "3")
+	for step := range uint64(7) {
+		files = w.moved(step+2, 2e-6).saved(t, 1)
+		c.sendsAtMost(0.1, files.size(), "a step", func() { files.publish(t, c.Cluster, repo) })
+		granary(t, c.Cluster, "gc")
+	}
+	if kept := c.call(`print(len(list(api.list_lfs_files(repo))))`); kept != "3" {
+		t.Fatalf("retention has kept %s versions", kept)
+	}
+	must(t, c.Sim("drop-caches"))
+	c.serves(files, repo)
+}
+
+func TestAPurgedBaseLeavesTheHosts(t *testing.T) {
+	c, w := startStoring(t, "--gc-grace="+grace.String()), newMaster(1, 4)
+	c.sent(func() { w.saved(t, 1).publish(t, c.Cluster, repo) })
+	base, err := c.Inspect(repo, onlyShard)
+	must(t, err)
+	files := w.tuned(2).saved(t, 1)
+	files.publish(t, c.Cluster, repo)
+	await(t, c.Cluster, cluster.Drained)
+	if c.leaderStatus().Patches.Bundles == 0 || len(shardsOnDisk(c.Cluster, base.Bundles[0].Generation)) == 0 {
+		t.Fatal("the second version is no patch of the first")
+	}
+	c.call(fmt.Sprintf(
+		`api.permanently_delete_lfs_files(repo, [f for f in api.list_lfs_files(repo) if f.file_oid == %q], rewrite_history=False)`, base.SHA256))
+	for passes := 0; len(shardsOnDisk(c.Cluster, base.Bundles[0].Generation)) > 0; passes++ {
+		if passes == 8 {
+			t.Fatal("the purged base is still on the hosts")
+		}
+		time.Sleep(grace)
+		granary(t, c.Cluster, "gc")
+	}
+	must(t, c.Sim("drop-caches"))
+	c.serves(files, repo)
+}
+
+func shardsOnDisk(c *cluster.Cluster, gen uint64) (paths []string) {
+	prefix := piece.Name{Gen: gen}.String()[:16]
+	for _, host := range c.Names("host") {
+		_ = filepath.WalkDir(c.NodeDir(host), func(path string, _ fs.DirEntry, _ error) error {
+			if strings.HasPrefix(filepath.Base(path), prefix) {
+				paths = append(paths, path)
+			}
+			return nil
+		})
+	}
+	return paths
+}
+
+func TestNoPatchLeansOnABaseThatItsUploaderCannotRead(t *testing.T) {
+	c, w := startStoring(t), newMaster(1, 4)
+	c.sent(func() { w.saved(t, 1).publish(t, c.Cluster, repo, "--private") })
+	shared := w.tuned(2).saved(t, 1)
+	c.isPatched("the owner's second version", shared, repo)
+	before := c.leaderStatus().Patches
+
+	granary(t, c.Cluster, "user", "add", "bob")
+	bob := c.Client(cluster.Current)
+	bob.Token = granary(t, c.Cluster, "token", "create", "bob")
+	for _, files := range []contents{shared, w.tuned(3).saved(t, 1)} {
+		_, err := bob.HF("upload", "bob/model", files.inFolder(t), ".")
+		must(t, err)
+		await(t, c.Cluster, cluster.Drained)
+	}
+	if after := c.leaderStatus().Patches; after != before {
+		t.Errorf("the patches went from %+v to %+v", before, after)
+	}
+}
+
+func TestAVersionLargerThanStagingGetsThroughAndIsRecodedLater(t *testing.T) {
+	t.Parallel()
+	c := storing{cluster.New(t, cluster.Options{Stagers: 3, Args: []string{"--store-patches", "--staging-size=96MiB"}}), t}
+	cp := newCheckpoint(t, 140*mib, 1)
+	push(t, c.Cluster, repo, cp)
+	cp = cp.Next(checkpoint.Trained)
+	push(t, c.Cluster, repo, cp)
+	if n := metric(t, c.Nodes("control"), `granary_holds_given_up_total{for="time"}`); n > 0 {
+		t.Errorf("%v bundles took room until their deadline", n)
+	}
+	await(t, c.Cluster, func(st cluster.Status) bool { return cluster.Drained(st) && st.UniqueBytes < cp.Size() })
+	pull(t, c.Cluster, repo, cp)
+}
+
+// Slow stagers make the planning and the job last long enough for a crash to fall inside them.
+func TestACrashWhileAVersionIsBeingPatchedLosesNothing(t *testing.T) {
+	t.Parallel()
+	c := storing{cluster.New(t, cluster.Options{Controls: 3, Args: []string{"--store-patches"}}), t}
+	w, versions := newMaster(1, 3), contents{}
+	for step, role := range []string{"", "stager", "control", "stager", "control"} {
+		files := w.tuned(uint64(step+2)).saved(t, 1).under(fmt.Sprint(step))
+		versions = versions.with(files)
+		must(t, c.Sim("set", "stager", "--latency=50ms"))
+		_, err := c.Client(cluster.Current).HF("upload", repo, files.inFolder(t), ".")
+		must(t, err)
+		if role != "" {
+			time.Sleep(rand.N(time.Second))
+			must(t, c.Kill(c.Names(role)...))
+			must(t, c.Revive(c.Names(role)...))
+		}
+		await(t, c.Cluster, cluster.Drained)
+	}
+	must(t, c.Sim("drop-caches"))
+	c.serves(versions, repo)
+	granary(t, c.Cluster, "fsck", "--deep")
+}
+
+// call runs Python that has the hub as api, and the repository's name as repo.
+func (c storing) call(script string) string {
+	c.t.Helper()
+	return hubCall(c.t, c.Client(cluster.Current), fmt.Sprintf("repo = %q\n%s", repo, script))
 }

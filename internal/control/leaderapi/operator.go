@@ -46,7 +46,8 @@ type Status struct {
 	LogicalBytes int64         `json:"logical_bytes"`
 	UniqueBytes  int64         `json:"unique_bytes"`
 	// DeadBytes estimates the part of UniqueBytes that no file uses. In a large catalog it is as old as LastCleanup.
-	DeadBytes int64 `json:"dead_bytes"`
+	DeadBytes int64   `json:"dead_bytes"`
+	Patches   Patches `json:"patches"`
 	// ShardsLeft counts placed bundles by how many of their shards are within reach, on hosts or held.
 	ShardsLeft [storage.Shards + 1]int64 `json:"shards_left"`
 	// CensusAgeSeconds is the age of Degraded, Lost and ShardsLeft, which take a while to count in a large catalog.
@@ -66,6 +67,13 @@ type Status struct {
 	// Warnings say, in sentences, what puts data at risk, or keeps placement or repair from going on.
 	Warnings []string     `json:"warnings"`
 	Nodes    []NodeStatus `json:"nodes"`
+}
+
+// Patches sums up the bundles that are stored as patches. They have no shards of their own, so BundleCounts has only their packs.
+type Patches struct {
+	Bundles      int64 `json:"bundles"`
+	LogicalBytes int64 `json:"logical_bytes"`
+	StoredBytes  int64 `json:"stored_bytes"` // a part of Status.UniqueBytes
 }
 
 // BackupHealth is one kept backup of the catalog.
@@ -117,6 +125,7 @@ type StagingStatus struct {
 	BacklogBytes      int64   `json:"backlog_bytes"` // counts each staged bundle once
 	BacklogAgeSeconds float64 `json:"backlog_age_seconds"`
 	Placing           int     `json:"placing"`
+	AwaitingPatches   int     `json:"awaiting_patches"` // bundles that are kept back from the hosts
 }
 
 // RepairStatus is the progress of repair. Its totals start when the leader does.

@@ -33,7 +33,7 @@ func (r *Reporter) PublishMetrics() error {
 		return err
 	}
 	for state, n := range map[string]int64{"staged": st.Bundles.Staged, "placed": st.Bundles.Placed, "degraded": st.Bundles.Degraded,
-		"exposed": st.Bundles.Exposed, "lost": st.Bundles.Lost} {
+		"exposed": st.Bundles.Exposed, "lost": st.Bundles.Lost, "patched": st.Patches.Bundles, "awaiting_patch": int64(st.Staging.AwaitingPatches)} {
 		bundlesGauge.WithLabelValues(state).Set(float64(n))
 	}
 	for shards, n := range st.ShardsLeft {
@@ -55,7 +55,7 @@ func (r *Reporter) PublishMetrics() error {
 	}
 	for of, n := range map[string]int64{"logical": st.LogicalBytes, "unique": st.UniqueBytes, "dead": st.DeadBytes, "staging_used": st.Staging.Used,
 		"staging_capacity": st.Staging.Capacity, "backlog": st.Staging.BacklogBytes, "awaiting_repair": st.Repair.WaitingBytes,
-		"hosts_used": used, "hosts_capacity": capacity} {
+		"hosts_used": used, "hosts_capacity": capacity, "patched": st.Patches.LogicalBytes, "patches": st.Patches.StoredBytes} {
 		bytesGauge.WithLabelValues(of).Set(float64(n))
 	}
 	for labels, n := range nodes {

@@ -75,7 +75,7 @@ func (r *Reporter) Describe() (leaderapi.Status, error) {
 	out.VitalDomains = slices.Sorted(maps.Keys(census.Vital))
 
 	load := c.Dispatcher.Load()
-	out.Staging.Placing = load.Running[leaderapi.Place]
+	out.Staging.Placing, out.Staging.AwaitingPatches = load.Running[leaderapi.Place], c.Patching.Held()
 	out.Repair = leaderapi.RepairStatus{Waiting: census.Waiting, WaitingBytes: census.WaitingBytes,
 		Running: load.Running[leaderapi.Repair], Checking: load.Running[leaderapi.Recheck] + load.Running[leaderapi.Audit],
 		ShardsRebuilt: load.ShardsRebuilt, BundlesAudited: c.Auditor.Audited(), BadPieces: c.Marker.Marked(), BytesPerSecond: load.BytesPerSecond}
@@ -101,6 +101,7 @@ func describeCatalog(v *catalog.View, census *repair.Census, out *leaderapi.Stat
 	out.ShardsLeft = census.Short
 	out.ShardsLeft[storage.Shards] += out.Bundles.Placed - out.Bundles.Degraded
 	out.LogicalBytes, out.UniqueBytes, out.DeadBytes = m.LogicalBytes, m.UniqueBytes, min(m.DeadBytes, m.UniqueBytes)
+	out.Patches = leaderapi.Patches{Bundles: m.Patched, LogicalBytes: m.PatchedBytes, StoredBytes: m.PatchBytes}
 	out.Staging.BacklogBytes, out.Staging.BacklogAgeSeconds = m.StagedBytes, backlogAge(v).Seconds()
 	out.LastCleanup = files.LastCleanup(v)
 	out.UnauditedAgeSeconds = verify.UnauditedAge(v, clock.Now()).Seconds()
