@@ -91,6 +91,7 @@ func (w Writer) commitJoined(cmd parts.Commit, step parts.Joined) (none parts.St
 		state, err := commitFiles(w, cmd, sumsOf(step.Changes, isInBundles), large)
 		if state.Commit != (gitobj.Oid{}) {
 			ingest.Index(w.Cluster, w.Repo, large)
+			w.Store.Committed(w.Target(), state.Commit)
 		}
 		if catalog.CodeOf(err) != committing.StaleParent {
 			return state, err
