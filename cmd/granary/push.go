@@ -24,6 +24,8 @@ func init() {
 type pushCmd struct {
 	Repo     string        `arg:"" help:"Such as admin/model, or datasets/admin/corpus. It is created if it does not exist."`
 	Folder   string        `arg:"" type:"path" help:"Its files go to the top of the repository."`
+	Base     string        `type:"path" placeholder:"DIR" help:"An earlier version that the hub has, to send patches against (default: the folder that was pushed last)."`
+	KeepBase bool          `help:"Keep a copy of the weights for the next push, if this folder will be overwritten or deleted."`
 	Revision string        `default:"main" placeholder:"BRANCH" help:"The branch, which is created if it does not exist (default: main)."`
 	Message  string        `default:"Push a folder" placeholder:"TEXT" help:"The commit's message."`
 	Include  []string      `placeholder:"GLOB" sep:"none" help:"Push only the files that match. May be repeated."`
@@ -75,7 +77,8 @@ func (c *pushCmd) Run(ctx context.Context) error {
 		return err
 	}
 	p := &push.Pusher{Hub: hub, Folder: c.Folder, Branch: c.Revision, Message: c.Message, Include: c.Include, Exclude: c.Exclude, Delete: c.Delete,
-		Part:     push.Part{Number: c.Part.number, Of: c.Part.of, Step: c.Step, Timeout: c.Timeout},
+		Part: push.Part{Number: c.Part.number, Of: c.Part.of, Step: c.Step, Timeout: c.Timeout},
+		Base: c.Base, KeepBase: c.KeepBase,
 		StateDir: filepath.Join(hubcall.Home(), "granary", "push"), Say: func(message string) { fmt.Fprintln(os.Stderr, printable(message)) }}
 	stop := showProgress(func() string {
 		if awaited := p.Progress.Waiting.Load(); awaited != nil {
@@ -89,6 +92,7 @@ func (c *pushCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	defer p.Finish(ctx)
 	if c.JSON {
 		return json.NewEncoder(os.Stdout).Encode(r)
 	}

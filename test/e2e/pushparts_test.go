@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -18,6 +19,8 @@ import (
 	"sync"
 	"testing"
 
+	pushing "granary/internal/client/push"
+	"granary/internal/parallel"
 	"granary/test/cluster"
 )
 
@@ -43,17 +46,14 @@ func (p pusher) partArgs(name string, files contents, rank, of int, flags ...str
 }
 
 // together runs a push for each list of arguments, all at once.
-func (p pusher) together(ranks ...[]string) (commits []string, errs []error) {
-	commits, errs = make([]string, len(ranks)), make([]error, len(ranks))
+func (p pusher) together(ranks ...[]string) []error {
+	errs := make([]error, len(ranks))
 	var running sync.WaitGroup
 	for i, args := range ranks {
-		running.Go(func() {
-			r, err := p.try(args...)
-			commits[i], errs[i] = r.Commit, err
-		})
+		running.Go(func() { _, errs[i] = p.try(args...) })
 	}
 	running.Wait()
-	return commits, errs
+	return errs
 }
 
 // killAt runs a push until it makes a request whose path has the text. It kills the push then, and returns a function that
@@ -124,7 +124,7 @@ func TestAStepThatLacksARankOrHasRanksAtOddsIsNotCommitted(t *testing.T) {
 	}
 	allFail := func(why string, ranks ...[]string) {
 		t.Helper()
-		_, errs := p.together(ranks...)
+		errs := p.together(ranks...)
 		for _, err := range errs {
 			refused(t, err, why)
 		}
@@ -138,7 +138,7 @@ func TestAStepThatLacksARankOrHasRanksAtOddsIsNotCommitted(t *testing.T) {
 	p.killAt("/part-wait/", p.partArgs("e", rankFiles(3, 1, 2), 1, 2))
 	allFail("come but not answered", p.partArgs("e", rankFiles(4, 0, 2), 0, 2, "--timeout=2s"))
 	p.hasMade(repo, 0)
-	_, errs := p.together(p.partArgs("e", rankFiles(4, 0, 2), 0, 2), p.partArgs("e", rankFiles(4, 1, 2), 1, 2))
+	errs := p.together(p.partArgs("e", rankFiles(4, 0, 2), 0, 2), p.partArgs("e", rankFiles(4, 1, 2), 1, 2))
 	must(t, errors.Join(errs...))
 	p.serves(repo, stepFiles(4, 2))
 }
@@ -151,21 +151,27 @@ func TestTheRequestOfAKilledPushDoesNotUndoALaterOne(t *testing.T) {
 	p.serves(repo, stepFiles(2, 1))
 }
 
-// Together these have more tiny files than one commit can keep in the catalog. GRANARY_RANKS=1024 tries the limit.
+// Together these have more tiny files than one commit can keep in the catalog. They share one process, so that
+// GRANARY_RANKS=1024 can try the limit.
 func TestManyRanksWithManyTinyFilesMakeOneCommit(t *testing.T) {
 	p, want := newPusher(t, start(t)), contents{}
 	of, _ := strconv.Atoi(cmp.Or(os.Getenv("GRANARY_RANKS"), "16"))
-	var ranks [][]string
+	var ranks []*pushing.Pusher
 	for rank := range of {
 		files := rankFiles(1, rank, of)
 		for i := rank; i < 1200; i += of {
 			files[fmt.Sprint("notes/", i, ".txt")] = fmt.Appendf(nil, "%4000d", i)
 		}
-		ranks = append(ranks, p.partArgs("1", files, rank, of))
+		ranks = append(ranks, &pushing.Pusher{Hub: p.hub(repo), Folder: files.inFolder(t), Branch: "main", Message: "Step 1", StateDir: p.Home,
+			Say: func(text string) { t.Error(text) }, Part: pushing.Part{Number: rank, Of: of, Step: "1", Timeout: cluster.Patience}})
 		maps.Copy(want, files)
 	}
-	commits, errs := p.together(ranks...)
-	must(t, errors.Join(errs...))
+	commits := make([]string, of)
+	must(t, parallel.For(t.Context(), of, of, func(ctx context.Context, rank int) error {
+		r, err := ranks[rank].Push(ctx)
+		commits[rank] = r.Commit
+		return err
+	}))
 	if len(slices.Compact(commits)) != 1 {
 		t.Errorf("the ranks printed %q", commits)
 	}

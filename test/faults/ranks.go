@@ -93,7 +93,7 @@ func (j *rankedJob) pushStep(ctx context.Context, e *Event, clients []*cluster.C
 		running.Go(func() {
 			for printed[rank] == "" && ctx.Err() == nil {
 				users[rank].think(50 * time.Millisecond)
-				printed[rank] = j.runRank(ctx, users[rank], c, e.Repo, savedBy(c), "--part", fmt.Sprint(rank, "/", ranks), "--step", e.Marker, "--timeout=10s")
+				printed[rank] = j.runRank(ctx, users[rank], c, e.Repo, savedBy(c), "--part", fmt.Sprint(rank, "/", ranks), "--step", e.Marker, "--timeout=10s", "--keep-base")
 			}
 		})
 	}

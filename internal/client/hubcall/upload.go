@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -82,7 +83,17 @@ func (u *Upload) FindChunk(ctx context.Context, chunk xet.Hash, read func(io.Rea
 
 // SendBundle implements xetupload.Hub.
 func (u *Upload) SendBundle(ctx context.Context, bundle xet.Hash, body [][]byte) error {
-	r := request{method: http.MethodPost, upload: u, path: "/v1/xorbs/default/" + bundle.String()}
+	return u.sendBundle(ctx, "/v1/xorbs/default/"+bundle.String(), body)
+}
+
+// SendPatched implements xetupload.PatchHub.
+func (u *Upload) SendPatched(ctx context.Context, bundle xet.Hash, body [][]byte) (refused bool, _ error) {
+	err := u.sendBundle(ctx, "/v1/patched/"+bundle.String(), body)
+	return slices.Contains([]int{http.StatusBadRequest, http.StatusNotFound, http.StatusRequestEntityTooLarge}, hubapi.Status(err)), err
+}
+
+func (u *Upload) sendBundle(ctx context.Context, path string, body [][]byte) error {
+	r := request{method: http.MethodPost, upload: u, path: path}
 	r.stream, r.streamLen = hubapi.Joined(body)
 	// A hub that had to wait for room sends its status early. It asks for the bundle again by ending without any JSON.
 	return u.client.send(ctx, uploadPatience, r, func(resp *http.Response) error {

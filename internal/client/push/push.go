@@ -12,7 +12,7 @@ import (
 	"granary/internal/client/hubcall"
 )
 
-// Pusher pushes one folder. Set its fields, and call Push once.
+// Pusher pushes one folder. Set its fields, call Push once, and then Finish.
 type Pusher struct {
 	Hub                     *hubcall.Client
 	Folder, Branch, Message string
@@ -20,6 +20,10 @@ type Pusher struct {
 	Include, Exclude, Delete []string
 	// Part, if its Of is set, makes the folder one of several that are committed together.
 	Part Part
+	// Base is a folder with an earlier version to send patches against. If it is empty, the last push's is used.
+	Base string
+	// KeepBase has Finish copy the weights, for a folder that will not last until the next push.
+	KeepBase bool
 	// StateDir is where a push leaves what the next one needs.
 	StateDir string
 	// Say tells the user something that is no failure.
@@ -27,7 +31,9 @@ type Pusher struct {
 
 	Progress Progress
 
-	head string // of the branch, when the push began
+	head   string // of the branch, when the push began
+	bases  *bases
+	pushed []*file
 }
 
 // Progress is how far a push has got. It may be read at any time.
@@ -66,6 +72,7 @@ func (p *Pusher) Push(ctx context.Context) (r Result, _ error) {
 	if err != nil {
 		return r, err
 	}
+	p.pushed, p.bases = files, p.findBases(files)
 	for try := 1; ; try++ {
 		journal := p.openJournal(upload, root)
 		if err = p.upload(ctx, upload, journal, files); err == nil {

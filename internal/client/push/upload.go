@@ -3,7 +3,6 @@ package push
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"os"
@@ -24,18 +23,19 @@ func (p *Pusher) upload(ctx context.Context, to *hubcall.Upload, journal *xetupl
 	for i, f := range large {
 		data := &reader{file: f, left: f.size(), count: &p.Progress.Read}
 		defer data.close()
-		contents[i], total = xetupload.Content{Size: f.size(), Data: data}, total+f.size()
+		contents[i], total = xetupload.Content{Size: f.size(), Data: data, Base: func() *xetupload.Base { return p.bases.baseOf(f) }}, total+f.size()
 	}
 	p.Progress.Read.Store(0)
 	p.Progress.Total.Store(total)
 	sums, err := xetupload.Push(ctx, to, journal, contents)
-	if err != nil {
+	// A file that has changed also explains why the hub refused a bundle that was read again.
+	if err := cmp.Or(checkUnchanged(files), err); err != nil {
 		return err
 	}
 	for i, f := range large {
 		f.sha256 = hex.EncodeToString(sums[i][:])
 	}
-	return checkUnchanged(files)
+	return nil
 }
 
 // journalLife is how long the journal of a push that was never run again is kept.
@@ -51,8 +51,7 @@ func (p *Pusher) openJournal(to *hubcall.Upload, root string) *xetupload.Journal
 			os.Remove(filepath.Join(dir, entry.Name()))
 		}
 	}
-	name := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", to.Address(), p.Hub.PagePath(), root, p.Include))
-	journal, err := xetupload.OpenJournal(filepath.Join(dir, hex.EncodeToString(name[:16])))
+	journal, err := xetupload.OpenJournal(filepath.Join(dir, nameFor(to.Address(), p.Hub.PagePath(), root, p.Part.Number)))
 	if err != nil {
 		p.Say(fmt.Sprintf("If this push is interrupted, it will have to start again: %v.", err))
 	}

@@ -3,6 +3,7 @@ package xetupload
 import (
 	"sync"
 
+	"granary/internal/format/patch"
 	"granary/internal/format/xet"
 	"granary/internal/pool"
 )
@@ -12,17 +13,35 @@ import (
 type run struct {
 	data   []byte // lies in the block, so it is valid only until the run is encoded
 	chunks []xet.Chunk
+	origin
 
 	encoded sync.WaitGroup // is done once the fields below are set
 	body    []byte
-	release func() // gives back the memory of body
+	release func()        // gives back the memory of body
+	request patch.Request // what body is a patch for, if it is one
+}
+
+// origin is a place in a file that is being uploaded.
+type origin struct {
+	fileID uint64 // see pushed.Block
+	offset int64
+	base   *Base // nil unless the file is sent as patches
 }
 
 var encoders pool.Of[xet.Encoder]
 
-// encode compresses each chunk into a frame.
 func (r *run) encode() {
-	defer r.encoded.Done()
+	if r.base != nil {
+		r.encodePatch()
+	} else {
+		r.encodeFrames()
+	}
+	r.data = nil
+	r.encoded.Done()
+}
+
+// encodeFrames compresses each chunk into a frame.
+func (r *run) encodeFrames() {
 	if most := len(r.data) + len(r.chunks)*xet.FrameHeaderLen; most < xet.MaxChunkLen {
 		r.body, r.release = make([]byte, most), func() {} // the pool's smallest buffer could be many times too large
 	} else {
@@ -35,7 +54,6 @@ func (r *run) encode() {
 		r.body = encoder.Append(r.body, r.data[:c.Size], xet.ChooseScheme(r.data[:c.Size]))
 		r.data = r.data[c.Size:]
 	}
-	r.data = nil
 }
 
 // builder is a bundle that is being filled. Its zero value is empty.

@@ -28,12 +28,13 @@ const (
 //
 // Unlike Upload, it has the hub check each large file as soon as that has been sent, and then forgets the file. So the hub's
 // SHA-256 runs beside the rest of the push, and the memory does not grow with its size. The journal may be nil.
-func Push(ctx context.Context, hub Hub, journal *Journal, contents []Content) ([][32]byte, error) {
+func Push(ctx context.Context, hub PatchHub, journal *Journal, contents []Content) ([][32]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var sent sync.Map // has the hash of each bundle
 	u := &upload{hub: hub, known: &index{limit: rememberedChunks}, journal: journal, defragment: true, fail: cancel,
 		onStored: func(l xet.Listing) { sent.Store(l.Bundle, true) }}
+	u.patches.hub = hub
 	var checking errgroup.Group
 	checking.SetLimit(manifestsAtOnce)
 	check := func(underWay *sync.WaitGroup, drafts ...*draft) {

@@ -24,10 +24,11 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // fakeHub stores bundles, and rebuilds the files of each manifest. It finds no chunks.
 type fakeHub struct {
-	mu      sync.Mutex
-	bundles map[xet.Hash][][]byte
-	files   map[[32]byte]xet.File // by the SHA-256 of what was rebuilt
-	stored  int
+	PatchHub // is nil, since no file here has a base
+	mu       sync.Mutex
+	bundles  map[xet.Hash][][]byte
+	files    map[[32]byte]xet.File // by the SHA-256 of what was rebuilt
+	stored   int
 }
 
 func newFakeHub() *fakeHub {

@@ -10,6 +10,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"io"
+	"math/rand/v2"
 	"sync"
 
 	"granary/internal/format/xet"
@@ -35,6 +36,11 @@ type block struct {
 // file is a file that is being uploaded.
 type file struct {
 	*draft
+	origin          // of its next chunk
+	first  xet.Hash // its first chunk
+	// asking says that the hub is asked about its chunks. A file with a base starts to ask only once it has met a stretch
+	// that has not changed. After a step of training there is none, and each question would be a wait for nothing.
+	asking   bool
 	tree     xet.Tree
 	open     builder        // takes its new chunks
 	underWay sync.WaitGroup // its bundles that are being sent
@@ -42,7 +48,10 @@ type file struct {
 
 // read cuts one file into chunks, and sends the bundles that its new chunks fill. It returns nil if the upload has failed.
 func (u *upload) read(ctx context.Context, content Content) *file {
-	f := &file{draft: &draft{}}
+	f := &file{draft: &draft{}, origin: origin{fileID: rand.Uint64()}}
+	if content.Base != nil && u.patches.hub != nil {
+		f.base = content.Base()
+	}
 	inMemory := make(chan struct{}, blocksAtOnce)
 	toSum, toPlace := make(chan block, blocksAtOnce), make(chan block, blocksAtOnce)
 	go func() {
@@ -114,8 +123,16 @@ func (u *upload) place(ctx context.Context, f *file, b block) (runs []*run) {
 	for i := range b.chunks {
 		c := &b.chunks[i]
 		data := b.data[offset:][:c.Size]
-		offset += len(data)
+		from := f.origin
+		offset, f.offset = offset+len(data), f.offset+int64(len(data))
 		c.Hash = xet.ChunkHash(data)
+		if from.offset == 0 {
+			f.first = c.Hash
+		}
+		if i == 0 && !f.asking && (f.base == nil || f.base.endsAsBase(b.data, from.offset)) {
+			f.asking = true
+			u.locate(ctx, f.first, true)
+		}
 		f.tree.Add(c.Hash, len(data))
 		if at, ok := u.reusable(ctx, f, c.Hash); ok {
 			f.add(at, *c)
@@ -129,7 +146,7 @@ func (u *upload) place(ctx context.Context, f *file, b block) (runs []*run) {
 			u.send(ctx, &f.open, &f.underWay)
 		}
 		if growing == nil {
-			growing = &run{data: data[:0], chunks: b.chunks[i:i]}
+			growing = &run{data: data[:0], chunks: b.chunks[i:i], origin: from}
 			growing.encoded.Add(1)
 			runs, f.open.runs = append(runs, growing), append(f.open.runs, growing)
 		}
@@ -147,7 +164,7 @@ func encodeAll(runs []*run) {
 
 // reusable finds a place that has the file's next chunk already, if that is worth using.
 func (u *upload) reusable(ctx context.Context, f *file, chunk xet.Hash) (place, bool) {
-	at, ok := u.locate(ctx, chunk, f.chunks == 0)
+	at, ok := u.locate(ctx, chunk, f.asking && f.chunks > 0 && chunk.Sampled())
 	if !ok {
 		at, ok = f.open.find(chunk)
 	}

@@ -36,6 +36,8 @@ type Hub interface {
 type Content struct {
 	Size int64
 	Data io.Reader
+	// Base, if set, is called by Push before it reads the file. If that finds a base, the file is sent as patches.
+	Base func() *Base
 }
 
 // Upload sends the contents, and returns the description of each, with its SHA-256. They can then be committed.
@@ -75,9 +77,11 @@ type upload struct {
 	// fail makes the first failure the cause of the upload's context. No goroutine returns an error.
 	fail    context.CancelCauseFunc
 	sending errgroup.Group
+	patches patching
 
 	tailsMu sync.Mutex
-	tails   builder // collects files' last bundles, which are not full
+	// These collect files' last bundles, which are not full. A bundle is sent either all plain or all as patches.
+	tails, patchedTails builder
 }
 
 // readAll reads so many of the contents at once, and hands each to done, which must see to its last bundle. It returns
@@ -96,17 +100,18 @@ func (u *upload) readAll(ctx context.Context, contents []Content, atOnce int, do
 	}
 	_ = reading.Wait()
 	u.send(ctx, &u.tails, new(sync.WaitGroup))
+	u.send(ctx, &u.patchedTails, new(sync.WaitGroup))
 	_ = u.sending.Wait()
 }
 
-// locate finds a chunk that the hub has already. Like the stock client, it asks the hub only about the first chunk of
-// a file and about sampled ones. Each answer lists whole bundles, so it finds the chunks around those too.
-func (u *upload) locate(ctx context.Context, chunk xet.Hash, firstOfFile bool) (_ place, stored bool) {
+// locate finds a chunk that the hub has already. Like the stock client, an upload may ask the hub only about the first chunk
+// of a file and about sampled ones. Each answer lists whole bundles, so it finds the chunks around those too.
+func (u *upload) locate(ctx context.Context, chunk xet.Hash, mayAsk bool) (_ place, stored bool) {
 	if l, ok := u.journal.take(chunk); ok {
 		u.known.add(xet.Hash{}, l)
 		u.onStored(l)
 	}
-	if at, ok := u.known.find(chunk); ok || !firstOfFile && !chunk.Sampled() {
+	if at, ok := u.known.find(chunk); ok || !mayAsk {
 		return at, ok
 	}
 	// An error is ignored. At worst, a chunk that the hub has already is uploaded again.
@@ -132,15 +137,19 @@ func (u *upload) joinTail(ctx context.Context, f *file) {
 	}
 	u.tailsMu.Lock()
 	defer u.tailsMu.Unlock()
-	if !u.tails.fits(len(tail.chunks), tail.decoded) {
-		u.send(ctx, &u.tails, new(sync.WaitGroup))
+	tails := &u.tails
+	if f.base != nil {
+		tails = &u.patchedTails
 	}
-	if len(u.tails.chunks) == 0 {
-		u.tails = *tail
+	if !tails.fits(len(tail.chunks), tail.decoded) || f.base != nil && len(tails.runs)+len(tail.runs) > maxSharedRuns {
+		u.send(ctx, tails, new(sync.WaitGroup))
+	}
+	if len(tails.chunks) == 0 {
+		*tails = *tail
 		return
 	}
-	f.moveTerms(tail.hash, place{u.tails.hash, uint32(len(u.tails.chunks))})
-	u.tails.absorb(tail)
+	f.moveTerms(tail.hash, place{tails.hash, uint32(len(tails.chunks))})
+	tails.absorb(tail)
 }
 
 // send starts to upload b's bundle, and leaves b empty. It waits while bundlesAtOnce others are being sent.
@@ -154,21 +163,34 @@ func (u *upload) send(ctx context.Context, b *builder, underWay *sync.WaitGroup)
 	underWay.Add(1)
 	u.sending.Go(func() error {
 		defer underWay.Done()
-		body := make([][]byte, len(runs))
-		for i, r := range runs {
-			r.encoded.Wait()
-			body[i] = r.body
-		}
-		if err := u.hub.SendBundle(ctx, listing.Bundle, body); err != nil {
-			u.fail(err)
-			return nil // The body is not reused, since the transport may still be reading it.
-		}
 		for _, r := range runs {
-			r.release()
+			r.encoded.Wait()
+		}
+		transmit := u.sendFrames
+		if runs[0].base != nil {
+			transmit = u.sendPatched
+		}
+		if err := transmit(ctx, listing.Bundle, runs); err != nil {
+			u.fail(err)
+			return nil
 		}
 		u.journal.add(listing)
 		u.onStored(listing)
 		u.known.add(xet.Hash{}, listing)
 		return nil
 	})
+}
+
+func (u *upload) sendFrames(ctx context.Context, hash xet.Hash, runs []*run) error {
+	body := make([][]byte, len(runs))
+	for i, r := range runs {
+		body[i] = r.body
+	}
+	if err := u.hub.SendBundle(ctx, hash, body); err != nil {
+		return err // The body is not reused, since the transport may still be reading it.
+	}
+	for _, r := range runs {
+		r.release()
+	}
+	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/clock"
+	"granary/internal/format/patch"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/filehash"
@@ -36,17 +37,30 @@ type object = map[string]any
 // putBundle stores a bundle. It always answers that the bundle is new, so that the caller does not
 // learn whether someone else has it.
 func (s *Server) putBundle(w http.ResponseWriter, r *http.Request, g grant) error {
-	hash, err := pathHash(r)
+	hash, err := bundleHash(r, upload.MaxBody)
 	if err != nil {
 		return err
 	}
-	if r.ContentLength < 0 {
-		return api.Errorf(http.StatusLengthRequired, "a bundle needs a Content-Length")
-	} else if r.ContentLength > upload.MaxBody {
-		return tooLong("bundle", upload.MaxBody)
+	return s.answerBundle(w, r, func(received func()) error {
+		return s.uploads.PutBundle(r.Context(), g.target(), hash, r.ContentLength, r.Body, received)
+	})
+}
+
+// bundleHash returns the hash of the bundle that a request brings, and checks the length of its body.
+func bundleHash(r *http.Request, limit int64) (xet.Hash, error) {
+	hash, err := pathHash(r)
+	if err == nil && r.ContentLength < 0 {
+		err = api.Errorf(http.StatusLengthRequired, "a bundle needs a Content-Length")
+	} else if err == nil && r.ContentLength > limit {
+		err = tooLong("bundle", limit)
 	}
+	return hash, err
+}
+
+// answerBundle runs put, and keeps the client waiting from when that calls received.
+func (s *Server) answerBundle(w http.ResponseWriter, r *http.Request, put func(received func()) error) error {
 	var stop func() bool
-	err = s.uploads.PutBundle(r.Context(), g.target(), hash, r.ContentLength, r.Body, func() {
+	err := put(func() {
 		// The JavaScript client, whose fetch always sends this header, looks only at the status. The others ignore a 102.
 		if r.Header.Get("Sec-Fetch-Mode") != "" {
 			stop = api.KeepUndecided(w, s.keepAliveEvery)
@@ -74,7 +88,7 @@ func tooLong(what string, limit int64) error {
 }
 
 func explain(err error) *api.Error {
-	if errors.Is(err, xet.ErrMalformed) {
+	if errors.Is(err, xet.ErrMalformed) || errors.Is(err, patch.ErrMalformed) {
 		return api.Invalid("%v", err)
 	}
 	return api.Explain(err)

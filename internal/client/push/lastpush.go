@@ -1,0 +1,136 @@
+package push
+
+// This file keeps a note of the last push to each repository, branch and part, so that the next has a base and need not hash it.
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"golang.org/x/sys/unix"
+
+	"granary/internal/must"
+	"granary/internal/parallel"
+)
+
+// stamp tells one version of a local file from others. It stays the same if the file is renamed.
+type stamp struct {
+	Inode          uint64
+	Size, Modified int64
+}
+
+func (f *file) stamp() stamp { return stamp{f.listed.Ino, f.size(), f.listed.Mtim.Nano()} }
+
+// note lists the weights that a push has committed, or the copies of them.
+type note []notedFile
+
+type notedFile struct {
+	Path, Local, SHA256 string
+	Stamp               stamp
+}
+
+const noteName = "last.json"
+
+// nameFor makes a file's name that stands for some values.
+func nameFor(values ...any) string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%#v", values))
+	return hex.EncodeToString(sum[:16])
+}
+
+// baseDir has the note, and the copies if there are any. It is the same through whichever gateway the hub is reached.
+func (p *Pusher) baseDir() string {
+	return filepath.Join(p.StateDir, "bases", nameFor(p.Hub.PagePath(), p.Branch, p.Part.Number))
+}
+
+// lastPush is empty if the note is missing or damaged.
+func (p *Pusher) lastPush() (last note) {
+	text, _ := os.ReadFile(filepath.Join(p.baseDir(), noteName))
+	if json.Unmarshal(text, &last) != nil {
+		return nil
+	}
+	return last
+}
+
+// files returns what is now at the note's local paths.
+func (n note) files() (files []*file) {
+	for _, noted := range n {
+		if f := (&file{path: noted.Path, local: noted.Local}); unix.Stat(f.local, &f.listed) == nil {
+			files = append(files, f)
+		}
+	}
+	return files
+}
+
+// Finish follows a Push that has succeeded, and makes its weights the base of the next. The commit stands whatever happens here.
+func (p *Pusher) Finish(ctx context.Context) {
+	if err := p.remember(ctx, patchable(p.pushed)); err != nil {
+		p.Say(fmt.Sprintf("The next push will have no base: %v.", err))
+		os.RemoveAll(p.baseDir())
+	}
+	if p.bases == nil {
+		p.adviseBase(ctx)
+	}
+}
+
+func (p *Pusher) remember(ctx context.Context, weights []*file) error {
+	if len(weights) == 0 {
+		return nil // A push of results leaves the model's base alone.
+	}
+	dir, last, next := p.baseDir(), map[string]notedFile{}, make(note, len(weights))
+	for _, f := range p.lastPush() {
+		last[f.Local] = f
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	wanted := map[string]bool{noteName: true}
+	for _, f := range weights {
+		wanted[nameFor(f.path)] = p.KeepBase
+	}
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		if !wanted[entry.Name()] {
+			os.Remove(filepath.Join(dir, entry.Name()))
+		}
+	}
+	err := parallel.For(ctx, len(weights), runtime.GOMAXPROCS(0), func(_ context.Context, i int) (err error) {
+		f := *weights[i]
+		if p.KeepBase {
+			f.local = filepath.Join(dir, nameFor(f.path))
+			if unix.Stat(f.local, &f.listed) != nil || last[f.local] != f.noted() {
+				err = errors.Join(copyOver(f.local, weights[i].local), unix.Stat(f.local, &f.listed))
+			}
+		}
+		next[i] = f.noted()
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, noteName), must.Get(json.Marshal(next)), 0o600)
+}
+
+func (f *file) noted() notedFile { return notedFile{f.path, f.local, f.sha256, f.stamp()} }
+
+// copyOver writes into the pages that an earlier copy has, which costs less than new ones. The kernel shares the blocks
+// where the file system can.
+func copyOver(to, from string) error {
+	src, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer src.Close()
+	dst, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	n, err := io.Copy(dst, src)
+	return errors.Join(err, dst.Truncate(n), dst.Close())
+}

@@ -1,0 +1,111 @@
+package xetupload
+
+// This file sends a file's new chunks as patches against an earlier version. Its chunks and bundles stay what they would have been.
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"granary/internal/format/patch"
+	"granary/internal/format/pushed"
+	"granary/internal/format/xet"
+	"granary/internal/pool"
+)
+
+// Base is what a file is compared with.
+type Base struct {
+	// Plan names each base in any way that the functions below understand.
+	Plan patch.Plan
+	Read pushed.BaseReader
+	// SHA256 returns the name by which the hub knows a base, in hexadecimal.
+	SHA256 func(base string) (string, error)
+	// ReadAgain reads the file itself, for a bundle whose patches the hub has refused.
+	ReadAgain func(into []byte, offset int64) error
+	// Refused is told why a bundle is sent plain after all.
+	Refused func(why error)
+}
+
+// PatchHub is a Hub that also takes a bundle as patches.
+type PatchHub interface {
+	Hub
+	// SendPatched sends the pieces of a pushed.Bundle. refused says that the bundle may still be sent plain.
+	SendPatched(ctx context.Context, bundle xet.Hash, body [][]byte) (refused bool, _ error)
+}
+
+// patching is what an upload needs to send patches.
+type patching struct {
+	hub      PatchHub
+	refusals atomic.Int64 // of bundles, since the last that the hub took as patches
+}
+
+// mostRefusals in a row end the sending of patches, since each may have taken the hub a long wait.
+const mostRefusals = bundlesAtOnce
+
+// maxSharedRuns keeps a bundle of small files within pushed.MaxBases.
+const maxSharedRuns = pushed.MaxBases / patch.MaxBases
+
+// encodePatch codes a run against its base. If that cannot be read, it codes the run against nothing.
+func (r *run) encodePatch() {
+	buffer := blockBuffers.Get()
+	defer blockBuffers.Put(buffer)
+	base, end := buffer[:len(r.data)], r.offset+int64(len(r.data))
+	r.request = r.base.Plan.Within(r.offset, end)
+	if !r.request.Fits() || r.base.Read.Fill(base, r.request) != nil {
+		r.request = patch.Plan{}.Within(r.offset, end)
+		clear(base)
+	}
+	room, release := pool.Bytes(int64(patch.MaxWireLen(len(base))))
+	defer release()
+	r.body, r.release = slices.Clone(patch.Encode(room[:0], r.request, base, r.data)), func() {}
+}
+
+// endsAsBase reports whether the last bytes of a block, which starts at the offset, are those of the base.
+func (b *Base) endsAsBase(block []byte, offset int64) bool {
+	var room [xet.MinChunkLen]byte
+	base, end := room[:min(len(room), len(block))], offset+int64(len(block))
+	return b.Read.Fill(base, b.Plan.Within(end-int64(len(base)), end)) == nil && bytes.HasSuffix(block, base)
+}
+
+// sendPatched sends a bundle whose runs are patches. If the hub cannot use them, it sends the bundle plain.
+func (u *upload) sendPatched(ctx context.Context, hash xet.Hash, runs []*run) error {
+	if u.patches.refusals.Load() < mostRefusals {
+		refused := true
+		patched, err := asPatched(runs)
+		if err == nil {
+			refused, err = u.patches.hub.SendPatched(ctx, hash, patched.Pieces())
+		}
+		if !refused {
+			u.patches.refusals.Store(0)
+			return err
+		}
+		u.patches.refusals.Add(1)
+		runs[0].base.Refused(err)
+	}
+	buffer := blockBuffers.Get()
+	defer blockBuffers.Put(buffer)
+	for _, r := range runs {
+		r.data = buffer[:r.request.Len()]
+		if err := r.base.ReadAgain(r.data, r.offset); err != nil {
+			return err
+		}
+		r.encodeFrames()
+	}
+	return u.sendFrames(ctx, hash, runs)
+}
+
+func asPatched(runs []*run) (patched pushed.Bundle, err error) {
+	for _, r := range runs {
+		request := slices.Clone(r.request)
+		for i, s := range request {
+			if s.Base == "" {
+				continue
+			} else if request[i].Base, err = r.base.SHA256(s.Base); err != nil {
+				return nil, err
+			}
+		}
+		patched = append(patched, pushed.Block{File: r.fileID, Request: request, Chunks: r.chunks, Coded: r.body})
+	}
+	return patched, nil
+}

@@ -1,0 +1,85 @@
+package ingest
+
+// This file takes a bundle that `granary push` has sent as patches. It rebuilds the bytes, and stages them as those of any bundle.
+// So they are checked against the bundle's hash, and count in full wherever room is shared.
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos"
+	"granary/internal/format/patch"
+	"granary/internal/format/pushed"
+	"granary/internal/format/xet"
+	"granary/internal/gateway/fileread"
+	"granary/internal/gateway/upload"
+	"granary/internal/parallel"
+)
+
+// basesWithin bounds the time that one bundle spends on reading its bases. The client then sends it plain, so that
+// no push depends on the hosts.
+const basesWithin = 15 * time.Second
+
+// PutPatched is PutBundle for patches. A refusal with the code catalog.Invalid means that a base cannot be used.
+func (s *Store) PutPatched(ctx context.Context, to upload.Target, hash xet.Hash, b pushed.Bundle, received func()) error {
+	bases, err := s.findBases(ctx, to, b.Bases())
+	if err != nil {
+		return err
+	}
+	fetching, stop := context.WithCancel(ctx)
+	defer stop()
+	go s.prefetch(fetching, b.Plan(), bases)
+
+	timeLeft := basesWithin
+	frames, length := b.Frames(func(base string, into []byte, offset int64) error {
+		ctx, cancel := context.WithTimeout(ctx, timeLeft)
+		defer cancel()
+		began := time.Now()
+		if err := s.reader.Read(ctx, bytes.NewBuffer(into[:0]), bases[base], offset, int64(len(into))); err != nil {
+			return invalid("the base with SHA-256 %s cannot be read now: %v", base, err)
+		}
+		timeLeft -= time.Since(began)
+		return nil
+	})
+	return s.PutBundle(ctx, to, hash, length, frames, received)
+}
+
+// findBases finds files that the user can read or has uploaded, by their SHA-256 in hexadecimal. It refuses any other in
+// the same way, whether or not the hub has it.
+func (s *Store) findBases(ctx context.Context, to upload.Target, names []string) (map[string]files.Located, error) {
+	q := repos.FindFiles{User: to.User, Repo: to.Repo}
+	for _, name := range names {
+		sum, err := hex.DecodeString(name)
+		if err != nil || len(sum) != len(catalog.SHA256{}) {
+			return nil, invalid("a base must be named by its SHA-256")
+		}
+		q.SHA256s = append(q.SHA256s, catalog.SHA256(sum))
+	}
+	found, err := s.finder.FindAll(ctx, q)
+	bases := map[string]files.Located{}
+	for i, f := range found {
+		if f.Size == 0 {
+			return nil, invalid("no repository that you can read has the base with SHA-256 %s", names[i])
+		}
+		bases[names[i]] = f
+	}
+	return bases, err
+}
+
+// prefetch loads all that a plan compares with into the cache, so that its blocks do not wait for the hosts one by one.
+// Whatever fails here fails again when it is read.
+func (s *Store) prefetch(ctx context.Context, plan patch.Plan, bases map[string]files.Located) {
+	_ = parallel.For(ctx, len(plan), filesAtOnce, func(ctx context.Context, i int) error {
+		base, from, to := bases[plan[i].Base], plan[i].BaseOffset, plan[i].BaseOffset+int64(plan[i].Len)
+		if to > base.Size {
+			return nil
+		}
+		return s.reader.EachPart(ctx, base, from, to, func(part fileread.Layout, offset int64) error {
+			return s.reader.Prefetch(ctx, part, from-offset, to-offset)
+		})
+	})
+}

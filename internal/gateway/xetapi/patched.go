@@ -1,0 +1,33 @@
+package xetapi
+
+import (
+	"io"
+	"net/http"
+
+	"granary/internal/format/pushed"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/memory"
+)
+
+// putPatched is putBundle for a bundle that comes as patches. After any refusal but a temporary one, the client sends it plain.
+func (s *Server) putPatched(w http.ResponseWriter, r *http.Request, g grant) error {
+	hash, err := bundleHash(r, pushed.MaxLen)
+	if err != nil {
+		return err
+	}
+	memory.MarkBulk(r.Context())
+	if err := memory.Begin(r.Context(), pushed.Memory(r.ContentLength)); err != nil {
+		return err
+	}
+	body := make([]byte, r.ContentLength)
+	if _, err := io.ReadFull(r.Body, body); err != nil {
+		return api.BadBody(err)
+	}
+	patched, err := pushed.Parse(body, hash)
+	if err != nil {
+		return explain(err)
+	}
+	return s.answerBundle(w, r, func(received func()) error {
+		return s.uploads.PutPatched(r.Context(), g.target(), hash, patched, received)
+	})
+}

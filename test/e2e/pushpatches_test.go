@@ -1,0 +1,108 @@
+package e2e
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"granary/bench/checkpoint"
+	"granary/internal/format/patch"
+	"granary/internal/format/pushed"
+	"granary/internal/format/xet"
+	"granary/test/cluster"
+)
+
+func TestAPushSendsAStepAsPatchesAgainstAnyKindOfBase(t *testing.T) {
+	const size, patched = 8 * mib, 8 * mib / 50
+	c := start(t)
+	p, weights := newPusher(t, c), newCheckpoint(t, size, 2)
+	var files contents
+	step := func() contents {
+		weights = weights.Next(checkpoint.Step)
+		files = contentsOf(t, weights)
+		return files
+	}
+	says := func(text string, args ...string) {
+		t.Helper()
+		out, err := p.command(args...).CombinedOutput()
+		if err != nil || !strings.Contains(string(out), text) {
+			t.Errorf("push %v printed %s and ended with %v, want %q", args, out, err, text)
+		}
+		p.serves(repo, files)
+	}
+	p.push(anyAmount, repo, step().inFolder(t))
+	p.push(anyAmount, repo, contents{"results.json": []byte("{}")}.inFolder(t))
+	dir := step().inFolder(t)
+	p.push(patched, repo, dir, "--delete=*")
+	p.serves(repo, files)
+
+	// The trainer overwrites its folder.
+	step().write(t, dir)
+	says("had no base", repo, dir, "--keep-base")
+	for range 2 {
+		step().write(t, dir)
+		p.push(patched, repo, dir, "--keep-base")
+	}
+
+	// Another machine has a version that is no longer the newest.
+	p.push(patched, repo, step().inFolder(t))
+	newPusher(t, c).push(2*patched, repo, step().inFolder(t), "--base", dir)
+	p.serves(repo, files)
+
+	dir = step().inFolder(t)
+	p.push(anyAmount, repo, dir)
+	flipByte(t, filepath.Join(dir, weights.Files[0].Name), mib)
+	says("sent in full", repo, step().inFolder(t))
+	unpushed := step().inFolder(t)
+	says("sent in full", repo, step().inFolder(t), "--base", unpushed)
+	must(t, os.RemoveAll(unpushed))
+	says("base cannot be used", repo, step().inFolder(t), "--base", unpushed)
+}
+
+func TestAPushWithABaseStillReusesChunksAndNeedsNoHosts(t *testing.T) {
+	c := start(t)
+	p, weights := newPusher(t, c), noise(1, 40*mib)
+	files := contents{"model.bin": weights}
+	p.push(anyAmount, repo, files.inFolder(t))
+	before := status(t, c).UniqueBytes
+	for i := 0; i < 4*mib; i += 100 {
+		weights[i]++
+	}
+	p.push(mib/2, repo, files.inFolder(t))
+	if grown := await(t, c, cluster.Drained).UniqueBytes - before; grown > 5*mib {
+		t.Errorf("a change to 4 MiB stored %d bytes", grown)
+	}
+	must(t, c.Kill(c.Names("host")...))
+	must(t, c.Sim("drop-caches"))
+	for i := 0; i < len(weights); i += 100 {
+		weights[i]++
+	}
+	p.push(anyAmount, repo, files.inFolder(t))
+	p.serves(repo, files)
+}
+
+func TestAPatchCannotCopyAFileThatItsSenderMayNotRead(t *testing.T) {
+	c := start(t)
+	owner, other, secret := newPusher(t, c), newPusher(t, c), noise(1, 5000)
+	granary(t, c, "user", "add", "bob")
+	must(t, owner.hub(repo).CreateRepo(t.Context(), true))
+	owner.push(anyAmount, repo, contents{"model.bin": secret}.inFolder(t))
+	request, hash := patch.Request{{Len: len(secret), Base: fmt.Sprintf("%x", sha256.Sum256(secret))}}, xet.ChunkHash(secret)
+	unchanged := pushed.Bundle{{Request: request, Chunks: []xet.Chunk{{Hash: hash, Size: 5000}}, Coded: patch.Encode(nil, request, secret, secret)}}
+	send := func(p pusher, to string) error {
+		upload, err := p.hub(to).BeginUpload(t.Context(), "main")
+		must(t, err)
+		_, err = upload.SendPatched(t.Context(), hash, unchanged.Pieces())
+		return err
+	}
+	must(t, owner.hub("admin/copy").CreateRepo(t.Context(), true))
+	must(t, send(owner, "admin/copy"))
+	other.Token = granary(t, c, "token", "create", "admin", "--scope", "admin/copy")
+	refused(t, send(other, "admin/copy"), "no repository that you can read")
+	other.Token = granary(t, c, "token", "create", "bob")
+	must(t, other.hub("bob/copy").CreateRepo(t.Context(), true))
+	refused(t, send(other, "bob/copy"), "no repository that you can read")
+}
