@@ -68,6 +68,7 @@ func (f *fleet) run(ctx context.Context) {
 		all.Go(func() { s.run(ctx) })
 	}
 	all.Go(func() { (&housekept{server: f.newServer(servers)}).run(ctx) })
+	all.Go(func() { f.newRollouts().run(ctx) })
 	all.Wait()
 }
 
@@ -91,10 +92,10 @@ func (f *fleet) summary() map[string]int {
 	return counts
 }
 
-// worked returns nil once every way of fetching has been used, a lie has been told, and every chore has run beside a pull.
+// worked returns nil once every way of fetching has been used, a lie has been told, every chore has run beside a pull, and a release has been rolled back.
 func (f *fleet) worked(context.Context) error {
 	counts := f.summary()
-	for _, what := range []string{"into a cache", "into a folder", "from peers", "patched", "lies", "beside prune", "beside rm", "beside download", "beside verify"} {
+	for _, what := range []string{"into a cache", "into a folder", "from peers", "patched", "lies", "beside prune", "beside rm", "beside download", "beside verify", "prepared", "rolled back"} {
 		if counts[what] == 0 {
 			return fmt.Errorf("nothing counts as %q in %v", what, counts)
 		}
