@@ -37,6 +37,7 @@ func run(ctx context.Context, binary string) (err error) {
 		return err
 	}
 	defer func() {
+		d.stopFollowers()
 		if d.cluster != nil {
 			err = errors.Join(err, d.cluster.Close())
 		}

@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os/exec"
 	"strings"
 
 	"granary/bench/checkpoint"
 	"granary/internal/client/pull"
-	"granary/internal/parallel"
 	"granary/test/cluster"
 )
 
@@ -33,7 +33,8 @@ var steps = []struct {
 	{"Change one tensor in 20, and push again", (*demo).pushSecond},
 	{fmt.Sprintf("Destroy %d of the %d hosts", destroyed, hosts), (*demo).destroy},
 	{fmt.Sprintf("Pull the first version to %d servers at once", servers), (*demo).pullFirst},
-	{"Release the second version to them", (*demo).pullSecond},
+	{"Release the second version to them", (*demo).releaseSecond},
+	{"Roll it back", (*demo).rollBack},
 	{"For comparison, update one more server with the stock client", (*demo).download},
 }
 
@@ -42,6 +43,8 @@ type demo struct {
 	cluster     *cluster.Cluster
 	researcher  *cluster.Client
 	fleet       []*cluster.Client
+	followers   []*exec.Cmd
+	lines       []*json.Decoder // what each follower prints
 
 	versions          [2]version
 	stored, stockSent int64
@@ -126,7 +129,7 @@ func (d *demo) pullFirst(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := d.pull(ctx, &d.versions[0], "--revision", d.versions[0].commit[:12]); err != nil {
+	if err := d.pull(ctx, &d.versions[0]); err != nil {
 		return err
 	}
 	after, alive, err := d.cluster.Stats()
@@ -134,22 +137,13 @@ func (d *demo) pullFirst(ctx context.Context) error {
 	return err
 }
 
-func (d *demo) pullSecond(ctx context.Context) error { return d.pull(ctx, &d.versions[1]) }
-
-func (d *demo) pull(ctx context.Context, v *version, flags ...string) (err error) {
-	args, results := append([]string{repo}, flags...), make([]pull.Result, servers)
-	say("$ granary pull %s", strings.Join(args, " "))
-	if v.pulled, err = d.counted("sent", func() error {
-		return parallel.For(ctx, servers, servers, func(ctx context.Context, i int) error {
-			out, err := cluster.Output(d.fleet[i].PullCommand(ctx, append([]string{"--json", "--listen=127.0.0.1:0"}, args...)...))
-			if err != nil {
-				return err
-			}
-			if err := json.Unmarshal([]byte(out), &results[i]); err != nil {
-				return err
-			}
-			return v.Check(results[i].Path)
-		})
+func (d *demo) pull(ctx context.Context, v *version) (err error) {
+	var results []pull.Result
+	if v.pulled, err = d.counted("sent", func() (err error) {
+		if err = d.follow(ctx); err == nil {
+			results, err = d.switched(v)
+		}
+		return err
 	}); err != nil {
 		return err
 	}
