@@ -47,6 +47,7 @@ var cli struct {
 	Generate generateCmd `cmd:"" help:"Write a checkpoint into a folder."`
 
 	Fleet      fleetCmd      `cmd:"" help:"Release a checkpoint with granary pull to one server, then to many, over capped links."`
+	Switch     switchCmd     `cmd:"" help:"Time releases and rollbacks to thousands of prepared followers."`
 	Patches    patchesCmd    `cmd:"" help:"Time stock pushes while other users ask for patches."`
 	FleetCrowd fleetCrowdCmd `cmd:"" hidden:""`
 	FleetLiar  fleetLiarCmd  `cmd:"" hidden:""`
