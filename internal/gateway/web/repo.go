@@ -3,6 +3,7 @@ package web
 import (
 	"cmp"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 
@@ -18,6 +19,7 @@ import (
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/reporead"
+	"granary/internal/gateway/rollout"
 )
 
 // pageMemory is the memory that a page takes apart from the catalog's large answers. It covers a folder with the
@@ -150,7 +152,23 @@ func (p *webPage) refs() error {
 			branches[i].Name = full
 		}
 	}
-	return p.show("refs", "Branches and tags", fields{"Branches": branches, "Tags": reporead.RefsUnder(refs, refname.TagPrefix)})
+	followed, err := p.followedTags()
+	if err != nil {
+		return err
+	}
+	byKind := fields{"Branches": branches, "Tags": reporead.RefsUnder(refs, refname.TagPrefix)}
+	return p.show("refs", "Branches and tags", fields{"Refs": byKind, "Followed": followed})
+}
+
+// followedTags says how far the followers of the repository's tags are, if the caller may release.
+func (p *webPage) followedTags() ([]rollout.TagStatus, error) {
+	if p.operators.Tags == nil || repos.AccessOf(p.Caller.Bearer.Identity, p.Repo) < accounts.Write {
+		return nil, nil
+	}
+	ctx, cancel := api.LimitWait(p.Request)
+	defer cancel()
+	all, err := p.operators.Tags(ctx, p.Cluster)
+	return slices.DeleteFunc(all, func(t rollout.TagStatus) bool { return t.Repo != p.Repo.DisplayName() }), err
 }
 
 func (p *webPage) history() error {
