@@ -21,6 +21,8 @@ import (
 	"testing"
 	"time"
 
+	"granary/internal/client/hubcall"
+	"granary/internal/format/progress"
 	"granary/test/cluster"
 )
 
@@ -290,6 +292,13 @@ func TestHAProxyLetsAPushThroughACrowd(t *testing.T) {
 	for i, version := range []string{cluster.Current, cluster.V036} {
 		must(t, upload(p.stockClient(version), fmt.Sprint("admin/crowded-", i), newCheckpoint(t, mib, 1)))
 	}
+	hub := &hubcall.Client{Endpoint: p.hub.Endpoint, Token: func() string { return p.token }, Type: "model", Repo: "admin/crowded-0",
+		HTTP: &http.Client{Transport: p.hub.Transport}}
+	_, err := hub.Release(t.Context(), progress.Release{Tag: "prod", Revision: "main"})
+	must(t, err)
+	must(t, hub.TagStatus(t.Context(), "prod", new(any)))
+	_, err = hub.Head(t.Context(), "prod")
+	must(t, err)
 	must(t, p.connect(t.Context(), http.StatusServiceUnavailable)())
 }
 

@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -120,6 +121,20 @@ func TestPreparedServersSwitchWithoutFetching(t *testing.T) {
 		t.Fatalf("after the preparation the cache names %s, and the status is %+v", named, prepared)
 	}
 	first.areIn(t, folder)
+	granary(t, c, "user", "add", "reader")
+	for token, mayRelease := range map[string]bool{c.Token: true, granary(t, c, "token", "create", "reader"): false} {
+		hub := &hubcall.Client{Endpoint: c.Endpoint, Token: func() string { return token }, HTTP: &http.Client{}}
+		must(t, hub.Call(t.Context(), hubcall.Brief, "/"+repo+"/refs", nil, func(resp *http.Response) error {
+			page, err := io.ReadAll(resp.Body)
+			if strings.Contains(string(page), "preparing "+prepared.Prepared.Commit[:7]) != mayRelease {
+				t.Errorf("someone who may release (%t) is shown:\n%s", mayRelease, page)
+			}
+			return err
+		}))
+		if mayRelease {
+			must(t, hub.Call(t.Context(), hubcall.Brief, "/status", nil, nil))
+		}
+	}
 	inCache.await("the metric", func() bool {
 		return metric(t, c.Nodes("gateway")[1:], `granary_gateway_followers{commit="prepared",repo="admin/model",state="finished"`) == 2
 	})
@@ -194,4 +209,28 @@ func TestAReleaseWaitsForReloadsAndNamesTheServersThatFail(t *testing.T) {
 	}
 	_, err = newPuller(t, c, cluster.Current).try(repo, "--no-peers", "--exec", judge)
 	refused(t, err, "exit status 1")
+}
+
+func TestAFollowerThatIsSlowerThanTheReleasesStillAdvances(t *testing.T) {
+	c := start(t)
+	var versions []contents
+	var commits []string
+	for i := range byte(4) {
+		versions = append(versions, contents{"a.bin": noise(i, mib)})
+		versions[i].publish(t, c, repo)
+		commits = append(commits, releaseProd(t, c, "main").Live.Commit)
+	}
+	releaseProd(t, c, commits[0])
+	var parts turnstile
+	server := newPuller(t, c, cluster.Current).through(parts.before(isPart)).follow("--revision=prod", "--no-peers")
+	server.next(versions[0])
+	parts.shut.Store(true)
+	for i, commit := range commits[1:3] {
+		releaseProd(t, c, commit)
+		server.await("its next pull", func() bool { return parts.held.Load() > int64(i) })
+	}
+	releaseProd(t, c, commits[3])
+	parts.shut.Store(false)
+	server.next(versions[2])
+	server.next(versions[3])
 }

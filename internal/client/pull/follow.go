@@ -30,6 +30,8 @@ type follower struct {
 	reloadErr      error
 	// reportIsOld says that the hub was last told of something other than the present state of live.
 	reportIsOld bool
+	// isOvertaken says that the last pull was given up for a later release.
+	isOvertaken bool
 
 	pullRetry, prepareRetry retry
 	lastComplaint           string
@@ -105,7 +107,7 @@ func (f *follower) step(ctx context.Context, news *news) error {
 		}
 	case f.reportIsOld:
 		f.reporter.settle(head, f.result.Bytes, f.reload != nil, f.reloadErr)
-		f.reportIsOld, f.pullRetry = false, retry{}
+		f.reportIsOld, f.isOvertaken, f.pullRetry = false, false, retry{}
 	}
 	// A preparation comes after any switch that is due, and after the reload, with which it would compete for the disk.
 	head = f.watch.latest().head
@@ -119,13 +121,21 @@ func (f *follower) switchTo(ctx context.Context, seen progress.Head) error {
 	if f.prepared.is(seen.Commit) {
 		f.forgetPrepared()
 	}
-	stillWanted := func(pulling, now progress.Head) bool { return !now.Withdraws(pulling) }
-	result, brought, err := f.run(ctx, job{commit: seen.Commit, serial: seen.Serial, reporter: f.reporter}, stillWanted, func(now progress.Head) string {
+	// A pull is given up for a later release, but not twice in a row, or a slow server would never get any.
+	mustFinish := f.isOvertaken
+	stillWanted := func(pulling, now progress.Head) bool {
+		return !now.Withdraws(pulling) && (now.Commit == pulling.Commit || !now.Tag || mustFinish)
+	}
+	confirm := func(ctx context.Context, pulled progress.Head) error { return f.confirm(ctx, pulled, stillWanted) }
+	result, brought, err := f.run(ctx, job{commit: seen.Commit, serial: seen.Serial, reporter: f.reporter, beforeSwitch: confirm}, stillWanted, func(now progress.Head) string {
 		if now.Unfinished != "" || f.live.is(now.Commit) && f.live.check() == nil {
 			return ""
 		}
 		return now.Commit
 	})
+	if result.Commit != "" {
+		f.isOvertaken = errors.Is(err, errNotWanted)
+	}
 	if err != nil {
 		if _, waits := errors.AsType[notWhole](err); f.live == nil && !waits && !errors.Is(err, errNotWanted) {
 			return err
@@ -203,16 +213,15 @@ func (f *follower) run(ctx context.Context, j job, stillWanted func(began, now p
 		}
 		return chosen, nil
 	}
-	j.beforeSwitch = f.confirm
 	return f.do(ctx, j)
 }
 
 // confirm is the last step before a switch. It asks the hub once more, since the watch may have been cut off from it.
 //
-// The reload of the live commit may still be running. It is waited for, unless that commit has been withdrawn: a command
-// that hangs on a bad release must not hold up the rollback.
-func (f *follower) confirm(ctx context.Context, pulled progress.Head) error {
-	if f.reload != nil && !pulled.Withdraws(f.reload.head) {
+// The reload of the live commit may still be running. It is waited for only on a branch that has advanced: a command
+// that hangs on a bad release must not hold up the one that mends it.
+func (f *follower) confirm(ctx context.Context, pulled progress.Head, stillWanted func(pulled, now progress.Head) bool) error {
+	if f.reload != nil && !pulled.Tag && !pulled.Withdraws(f.reload.head) {
 		select {
 		case <-f.reload.ended():
 		case <-ctx.Done():
@@ -221,7 +230,7 @@ func (f *follower) confirm(ctx context.Context, pulled progress.Head) error {
 	now, err := f.head(ctx)
 	if err != nil {
 		return err
-	} else if now.Withdraws(pulled) {
+	} else if !stillWanted(pulled, now) {
 		return errNotWanted
 	}
 	f.reporter.note(now.Commit, now.Serial)

@@ -16,8 +16,8 @@ type Head struct {
 	Commit string `json:"commit"`
 	// Unfinished is set if the commit has only part of an upload. It is the path of a file that this upload wrote.
 	Unfinished string `json:"unfinished,omitempty"`
-	// Course changes whenever the commits that the revision named before are withdrawn. For a tag that is at every move. A
-	// branch keeps its course through commits and squashes.
+	// Course changes whenever the commits that the revision named before are withdrawn. A branch keeps its course through
+	// commits and squashes, and a tag through releases of newer commits.
 	Course   string `json:"course"`
 	Tag      bool   `json:"tag,omitempty"`      // the revision is a tag
 	Prepared string `json:"prepared,omitempty"` // the commit that its followers are to hold ready

@@ -30,12 +30,8 @@ func CatalogOf(cluster *remote.Client) Catalog {
 
 // HeadOf returns a head of the repository as followers get it.
 func HeadOf(repo catalog.RepoID, h releasing.Head) progress.Head {
-	out := progress.Head{Commit: IDOrNone(h.Commit), Unfinished: h.Unfinished, Course: fmt.Sprintf("%d.%d", repo, h.Reassigned),
+	return progress.Head{Commit: IDOrNone(h.Commit), Unfinished: h.Unfinished, Course: fmt.Sprintf("%d.%d", repo, h.Course),
 		Tag: h.IsTag, Prepared: IDOrNone(h.Prepared), Serial: h.Serial}
-	if h.IsTag {
-		out.Course = out.Commit
-	}
-	return out
 }
 
 // IDOrNone returns a commit's id as text, which is empty for the zero id.

@@ -71,6 +71,7 @@ func (c ReleaseTag) Apply(tx *catalog.Tx) (out Released, _ error) {
 		return out, catalog.Refuse(catalog.Invalid, "there is no tag %s, so it has no followers: make its first release without --prepare", c.Tag)
 	}
 	if !c.Prepare {
+		c.noteIfAdvancing(tx, &tag)
 		if err := c.moveTag(tx, tag.Commit); err != nil {
 			return out, err
 		}
@@ -113,6 +114,16 @@ func (c ReleaseTag) changesNothing(tag Tag) bool {
 		return c.Commit == cmp.Or(tag.Prepared, tag.Commit)
 	}
 	return c.Commit == tag.Commit && !c.Back
+}
+
+// noteIfAdvancing lets the tag keep its course through the release of a newer commit. Any other move withdraws what it names now.
+func (c ReleaseTag) noteIfAdvancing(tx *catalog.Tx, tag *Tag) {
+	from, exists := revisions.CommitByID(tx.View, c.Repo, tag.Commit)
+	to, _ := revisions.CommitByID(tx.View, c.Repo, c.Commit)
+	if exists && !c.Back && to.Seq > from.Seq {
+		head, _ := GetHead{Repo: c.Repo, Rev: refname.TagPrefix + c.Tag}.Run(tx.View)
+		tag.Advanced, tag.Course = tx.Meta().LastCommand, head.Course
+	}
 }
 
 // point creates or moves a tag.

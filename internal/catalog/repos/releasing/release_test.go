@@ -68,6 +68,7 @@ func TestATagKeepsExactlyWhatItsReleasesNeed(t *testing.T) {
 		if prepared == held[0] {
 			prepared = gitobj.Oid{}
 		}
+		before := catalogtest.Ask(r.Rig, releasing.GetHead{Repo: r.repo, Rev: "prod"})
 		if first := catalogtest.Do(r.Rig, cmd); catalogtest.Do(r.Rig, cmd) != first {
 			t.Fatalf("a repeat of %+v got another answer", cmd)
 		}
@@ -77,6 +78,10 @@ func TestATagKeepsExactlyWhatItsReleasesNeed(t *testing.T) {
 		repostest.ReleaseAll(r.Rig)
 		if tag := r.tag(); tag.Commit != held[0] || tag.Prepared != prepared {
 			t.Fatalf("after %+v the tag is %+v", cmd, tag)
+		}
+		after := catalogtest.Ask(r.Rig, releasing.GetHead{Repo: r.repo, Rev: "prod"})
+		if withdraws := cmd.Back || slices.Index(all, after.Commit) < slices.Index(all, before.Commit); withdraws != (after.Course != before.Course) {
+			t.Fatalf("%+v took the head from %+v to %+v", cmd, before, after)
 		}
 		for _, id := range all {
 			if needed := id == prepared || slices.Contains(held, id); revisions.HasCommit(r.View(), r.repo, id) != needed {

@@ -21,7 +21,9 @@ var none gitobj.Oid
 type Record struct {
 	Serial   uint64     // the last command that released or prepared something
 	Prepared gitobj.Oid // zero if nothing is being prepared
-	Answers  []Released // the newest first
+	// Advanced is the last command that released a newer commit than the tag had. Course is the tag's Head.Course as of then.
+	Advanced, Course uint64
+	Answers          []Released // the newest first
 }
 
 var records = catalog.NewNamesTable[Record](0xaa).AddedIn(catalog.V6).ByRepo() // repository, short name
@@ -90,10 +92,11 @@ type GetHead struct {
 type Head struct {
 	Commit     gitobj.Oid
 	Unfinished string // the Path of a revisions.Unfinished, if the commit has one
-	Reassigned uint64 // for a branch, the last command that moved it other than by a commit or a squash
-	IsTag      bool
-	Prepared   gitobj.Oid // these two are as in Record
-	Serial     uint64
+	// Course is the last command that moved the ref other than by a commit, a squash, or the release of a newer commit.
+	Course   uint64
+	IsTag    bool
+	Prepared gitobj.Oid // these two are as in Record
+	Serial   uint64
 }
 
 // Run implements Query.
@@ -105,12 +108,15 @@ func (q GetHead) Run(v *catalog.View) (h Head, _ error) {
 	upload, _ := revisions.UnfinishedAt(v, q.Repo, at.ID)
 	h.Commit, h.Unfinished = at.ID, upload.Path
 	ref, _ := revisions.FindRef(v, q.Repo, q.Rev)
+	var tag Tag
 	if name, isTag := strings.CutPrefix(ref.Name, refname.TagPrefix); isTag {
-		tag := readTag(v, q.Repo, name)
+		tag = readTag(v, q.Repo, name)
 		h.IsTag, h.Prepared, h.Serial = true, tag.Prepared, tag.Serial
-		return h, nil
 	}
 	last, err := freshness.LastReassigned{Repo: q.Repo, Rev: q.Rev}.Run(v)
-	h.Reassigned = last.Command
+	h.Course = last.Command
+	if last.Command == tag.Advanced {
+		h.Course = tag.Course
+	}
 	return h, err
 }
