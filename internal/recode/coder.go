@@ -98,6 +98,8 @@ func (c *Coder) code(ctx context.Context, b leaderapi.BundlePlan) (none Patch, _
 	leaning, err := c.Lean(ctx, src, b.Plan)
 	if err != nil {
 		return none, err
+	} else if !leaning.isAllowedBy(b) {
+		return none, errors.New("the previous version has been patched since the job began")
 	} else if leaning.HasLostMuch() {
 		return none, errNewBase
 	}

@@ -69,6 +69,12 @@ func bytesWithBase(plan patch.Plan) (n int) {
 	return n
 }
 
+// isAllowedBy reports whether the leader knew of every base when it checked what the plan's user may read.
+func (l Leaning) isAllowedBy(b leaderapi.BundlePlan) bool {
+	named := b.Named()
+	return !slices.ContainsFunc(l.Needs, func(need pack.Base) bool { return named[need.Hash] == 0 && b.Foreign[need.Hash] == 0 })
+}
+
 // HasLostMuch reports whether over a sixteenth of the bytes that the previous version matches have no base. Every later version
 // would pay for those again.
 func (l Leaning) HasLostMuch() bool { return bytesWithBase(l.Plan) < l.matched-l.matched/16 }

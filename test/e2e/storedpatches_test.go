@@ -278,3 +278,32 @@ func (c storing) call(script string) string {
 	c.t.Helper()
 	return hubCall(c.t, c.Client(cluster.Current), fmt.Sprintf("repo = %q\n%s", repo, script))
 }
+
+func TestABaseThatLacksShardsIsToppedUpForAPatch(t *testing.T) {
+	c, w := startStoring(t, "--host-lost-after=1h"), newMaster(1, 6)
+	c.sent(func() { w.saved(t, 1).publish(t, c.Cluster, repo) })
+	base, err := c.Inspect(repo, onlyShard)
+	must(t, err)
+	must(t, c.Kill(base.Bundles[0].Hosts[:2]...))
+	await(t, c.Cluster, func(st cluster.Status) bool { return st.Bundles.Degraded > 0 })
+	c.isPatched("a version whose base is short", w.tuned(2).saved(t, 1), repo)
+	await(t, c.Cluster, cluster.Whole)
+}
+
+func TestARunThatHasMovedFarFromItsBaseGetsANewOne(t *testing.T) {
+	c, w := startStoring(t), newMaster(1, 2)
+	client := c.Client(cluster.Current)
+	send := func(w master) {
+		_, err := client.HF("upload", repo, w.saved(t, 1).inFolder(t), ".")
+		must(t, err)
+	}
+	for step := range uint64(4) {
+		c.sent(func() { send(w.moved(step+2, 2e-6)) })
+	}
+	far := w.moved(9, 6e-4)
+	c.sent(func() { send(far) })
+	if n := metric(t, c.Nodes("stager"), `granary_bundles_left_plain_total{why="new_base"}`); n != 1 {
+		t.Fatalf("%v bundles have become new bases", n)
+	}
+	c.sendsAtMost(0.1, far.saved(t, 1).size(), "a step from the new base", func() { send(far.moved(10, 2e-6)) })
+}

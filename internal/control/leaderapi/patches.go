@@ -20,11 +20,16 @@ const (
 // HoldFor is how long a repository's bundles wait in staging for their patches after the last sign of progress.
 const HoldFor = time.Minute
 
+// PlanWithin is how long a committed bundle waits for its plan, unless a gateway says that it is working on that.
+const PlanWithin = 10 * time.Second
+
 // Expect says that an upload to a repository is under way.
 type Expect struct {
 	Repo catalog.RepoID
 	// Hash, unless it is zero, is a bundle that is about to be recorded, and for which a plan will follow.
 	Hash xet.Hash
+	// Planning, unless it is zero, is how long the sender has been planning a commit.
+	Planning time.Duration
 }
 
 // Plans says how to store some bundles that a user has committed to a repository.
@@ -38,7 +43,8 @@ type Plans struct {
 type BundlePlan struct {
 	Hash xet.Hash
 	Plan patch.Plan // as pack.Planner gives it, or empty if the bundle is to stay plain
-	// Foreign has the repository of each bundle that the patch may lean on, if that is another one.
+	// Foreign has the repository of each bundle that the patch may lean on, if that is another one. In a job it also
+	// has every base of the bundles that the plan names.
 	Foreign map[xet.Hash]catalog.RepoID
 }
 

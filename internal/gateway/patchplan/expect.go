@@ -45,6 +45,14 @@ func (p *Planner) KeepHolding(ctx context.Context, to upload.Target) (stop func(
 	return cancel
 }
 
+// keepPlanning tells the leader that a commit's plans are coming, until ctx ends.
+func (p *Planner) keepPlanning(ctx context.Context, repo catalog.RepoID, began time.Time) {
+	for ctx.Err() == nil {
+		p.expect(ctx, leaderapi.Expect{Repo: repo, Planning: time.Since(began)})
+		clock.Sleep(ctx, leaderapi.PlanWithin/4)
+	}
+}
+
 // IsHolding reports whether some of the repository's bundles await their plans.
 func (p *Planner) IsHolding(ctx context.Context, to upload.Target) bool {
 	if p.isOff() {

@@ -75,11 +75,12 @@ func (p *Planner) Committed(to upload.Target, commit gitobj.Oid) {
 }
 
 func (p *Planner) plan(ctx context.Context, to upload.Target, commit gitobj.Oid) error {
+	began := time.Now()
 	expected, err := remote.Call(ctx, p.Cluster, leaderapi.ExpectedMethod, to.Repo)
 	if err != nil || len(expected) == 0 {
 		return err
 	}
-	defer p.KeepHolding(ctx, to)()
+	go p.keepPlanning(ctx, to.Repo, began)
 	user := to.User.Share()
 	if err := p.turns.Acquire(ctx, uint64(user), 1); err != nil {
 		return err

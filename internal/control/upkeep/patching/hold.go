@@ -22,8 +22,8 @@ var releasedEarly = promauto.NewCounterVec(prometheus.CounterOpts{Name: "granary
 const (
 	// longestHold bounds the wait of an abandoned bundle in a repository that others keep pushing to.
 	longestHold = 10 * time.Minute
-	// passage is the room that held bundles leave to uploads even on the smallest stager: two bundles, and their headroom.
-	passage = 5 * xet.MaxBundleLen / 2
+	// passage is the room that held bundles leave to uploads even on the smallest stager: one bundle, with its table and headroom.
+	passage = xet.MaxBundleLen + 18<<20
 )
 
 // hold is the room that a bundle takes while it is kept back from placement.
@@ -31,6 +31,8 @@ type hold struct {
 	stagers  []catalog.NodeID // nil unless it is held
 	size     int64
 	released bool // it is never held again
+	// committed is when a commit was first seen to have the bundle, and planDue is when its plan is given up.
+	committed, planDue time.Time
 }
 
 // Holds reports whether a staged generation's placement is to wait.
@@ -40,6 +42,9 @@ func (s *Scheduler) Holds(v *catalog.View, p *fleet.Picture, g *storage.Generati
 	c := s.bundles[g.Ref.Hash]
 	if c == nil || c.released || len(g.Shards) > 0 || storage.IsSuperseded(v, g.Ref.Gen) {
 		return false
+	}
+	if c.committed.IsZero() && storage.IsReferenced(v, c.Hash) {
+		c.committed, c.planDue = time.Now(), time.Now().Add(leaderapi.PlanWithin)
 	}
 	if lack := s.lackOf(c, p, g); lack != "" {
 		releasedEarly.WithLabelValues(lack).Inc()
@@ -75,7 +80,26 @@ func (s *Scheduler) lackOf(c *candidate, p *fleet.Picture, g *storage.Generation
 }
 
 func (s *Scheduler) isOverdue(c *candidate) bool {
-	return time.Since(s.uploads[c.repo].progress) > leaderapi.HoldFor || time.Since(c.announced) > longestHold
+	planIsLate := c.plannedAt.IsZero() && !c.committed.IsZero() && time.Now().After(c.planDue)
+	return planIsLate || time.Since(s.uploads[c.repo].progress) > leaderapi.HoldFor || time.Since(c.announced) > longestHold
+}
+
+// notePlanning gives more time to the bundles that may be of a commit which a gateway has been planning for a while. Those of
+// earlier commits get none, since their gateway may have died. The caller has locked s.mu.
+func (s *Scheduler) notePlanning(repo catalog.RepoID, while time.Duration) {
+	if u := s.uploads[repo]; u != nil {
+		for _, c := range u.bundles {
+			if !c.committed.IsZero() && time.Since(c.committed) < while+leaderapi.PlanWithin {
+				c.planDue = time.Now().Add(leaderapi.PlanWithin)
+			}
+		}
+	}
+}
+
+// mayBecomePatch reports whether a bundle is held or has a plan. The caller has locked s.mu.
+func (s *Scheduler) mayBecomePatch(hash xet.Hash) bool {
+	c := s.bundles[hash]
+	return c != nil && (c.stagers != nil || c.Plan != nil)
 }
 
 // release lets a bundle be placed. The caller has locked s.mu.

@@ -69,8 +69,7 @@ func (s *Scheduler) takeReady() (ready []*candidate) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.planned = slices.DeleteFunc(s.planned, func(c *candidate) bool {
-		unsettled := func(hash xet.Hash) bool { return s.bundles[hash] != nil }
-		if slices.ContainsFunc(c.previous, unsettled) && time.Since(c.plannedAt) < previousWithin {
+		if slices.ContainsFunc(c.previous, s.mayBecomePatch) && time.Since(c.plannedAt) < previousWithin {
 			return false
 		}
 		ready = append(ready, c)

@@ -88,6 +88,9 @@ func (s *Scheduler) Expect(_ context.Context, e leaderapi.Expect) (none struct{}
 		s.bundles[e.Hash], s.uploads[e.Repo].bundles[e.Hash] = c, c
 	}
 	s.noteProgress(e.Repo)
+	if e.Planning > 0 {
+		s.notePlanning(e.Repo, e.Planning)
+	}
 	return none, err
 }
 
