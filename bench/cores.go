@@ -3,8 +3,11 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"runtime"
+	"strconv"
+	"strings"
 	"syscall"
 )
 
@@ -26,8 +29,28 @@ func (c cores) pin(pid int) error {
 // run makes a command that has not started run on these cores.
 func (c cores) run(cmd *exec.Cmd) *exec.Cmd {
 	from, to := c.span()
-	pinned := exec.Command("taskset", append([]string{"-c", fmt.Sprintf("%d-%d", from, to-1), cmd.Path}, cmd.Args[1:]...)...)
+	pinned := exec.Command("taskset", append([]string{"-c", coreList(from, to), cmd.Path}, cmd.Args[1:]...)...)
 	cmd.Path, cmd.Args, cmd.Err = pinned.Path, pinned.Args, errors.Join(cmd.Err, pinned.Err)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return cmd
+}
+
+// allowedCores are the numbers of the cores that the benchmark was started on.
+var allowedCores = func() (numbers []string) {
+	status, _ := os.ReadFile("/proc/self/status") // Without it the list is empty, which taskset refuses.
+	_, list, _ := strings.Cut(string(status), "Cpus_allowed_list:")
+	list, _, _ = strings.Cut(list, "\n")
+	for span := range strings.SplitSeq(list, ",") {
+		var first, last int
+		n, _ := fmt.Sscanf(span, "%d-%d", &first, &last)
+		for core := first; n > 0 && core <= max(first, last); core++ {
+			numbers = append(numbers, strconv.Itoa(core))
+		}
+	}
+	return numbers
+}()
+
+// coreList names the allowed cores [from, to) for taskset.
+func coreList(from, to int) string {
+	return strings.Join(allowedCores[min(from, len(allowedCores)):min(to, len(allowedCores))], ",")
 }

@@ -98,7 +98,7 @@ func (c *serveCmd) Run(ctx context.Context, out *figures) error {
 // pin keeps a process on cores [from, to). Threads may end while taskset walks them, so it tries again.
 func pin(pid, from, to int) (err error) {
 	for range 5 {
-		if err = exec.Command("taskset", "-a", "-p", "-c", fmt.Sprintf("%d-%d", from, to-1), strconv.Itoa(pid)).Run(); err == nil {
+		if err = exec.Command("taskset", "-a", "-p", "-c", coreList(from, to), strconv.Itoa(pid)).Run(); err == nil {
 			break
 		}
 	}
