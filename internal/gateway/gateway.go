@@ -147,6 +147,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	pulls := pullapi.New(auth, g.cache, g.reader, g.finder, int(heap/32))
 	pulls.GivePasses(cfg.Secret)
 	pulls.Register(mux)
+	pulls.ServePatches(mux, cfg.Secret)
 	g.tracker = tracker.New(cfg.Cluster, cfg.Secret, cfg.TrustedProxies)
 	pulls.Track(mux, g.tracker)
 	pulls.Watch(mux, g.board)

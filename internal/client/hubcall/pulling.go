@@ -18,6 +18,7 @@ import (
 	"granary/internal/format/patch"
 	"granary/internal/format/peering"
 	"granary/internal/format/progress"
+	"granary/internal/format/pullpatch"
 	"granary/internal/format/recipe"
 )
 
@@ -129,20 +130,24 @@ func (c *Client) Fingerprints(ctx context.Context, s Span) (prints []recipe.Fing
 	return prints, err
 }
 
-// Patch returns a patch for the file with this SHA-256. It gives up soon, since a pull can fetch the plain bytes instead.
-func (c *Client) Patch(ctx context.Context, file string, req patch.Request) ([]byte, error) {
-	return c.patch(ctx, file, req, "")
+// Plans returns the hub's plans for patching the wanted files, which have these sizes. Like Patch it gives up soon, since a
+// pull can fetch the plain bytes instead.
+func (c *Client) Plans(ctx context.Context, ask pullpatch.Ask, sizes []int64) (pullpatch.Answer, error) {
+	var sums []string
+	for _, f := range slices.Concat(ask.Held, ask.Wanted) {
+		sums = append(sums, f.SHA256)
+	}
+	var wire []byte
+	if err := c.send(ctx, Brief, jsonRequest(http.MethodPost, c.PullPath("/plans?"+c.passes.query(sums...)), ask), readUpTo(maxAnswer, &wire)); err != nil {
+		return pullpatch.Answer{}, err
+	}
+	return pullpatch.ParseAnswer(wire, sizes)
 }
 
-// PatchFrom is like Patch, but returns an empty patch if the hub's bytes of the bases are not these.
-func (c *Client) PatchFrom(ctx context.Context, file string, req patch.Request, base []byte) ([]byte, error) {
-	return c.patch(ctx, file, req, "&expect="+patch.BaseSum(base))
-}
-
-func (c *Client) patch(ctx context.Context, file string, req patch.Request, more string) (wire []byte, _ error) {
-	limit := int64(patch.MaxWireLen(req.Len()))
-	more += c.passes.query(append(req.Bases(), file)...)
-	err := c.Call(ctx, Brief, c.PullPath("/patch/1/"+file+"?"+req.Query()+more), nil, readUpTo(limit, &wire))
+// Patch returns a piece of a patch for the file with this SHA-256, in its wire form.
+func (c *Client) Patch(ctx context.Context, file string, req patch.Request) (wire []byte, _ error) {
+	path := c.PullPath("/patch/1/" + file + "?" + req.Query() + c.passes.query(append(req.Bases(), file)...))
+	err := c.Call(ctx, Brief, path, nil, readUpTo(int64(pullpatch.MaxWireLen(req.Len())), &wire))
 	return wire, err
 }
 

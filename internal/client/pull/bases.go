@@ -28,9 +28,9 @@ func (try *pullTry) offerBases(ctx context.Context, set *assemble.Set) error {
 		if !known {
 			// A saved recipe may be out of date. If the hub has since deleted the file, later uploads have put the same
 			// chunks into other bundles. So the hub is asked again about a file of this repository that seems to share
-			// nothing with the new ones.
+			// nothing with the new ones, unless patches are on their way.
 			r, known = savedRecipe(b)
-			if b.Near && len(r.Bundles) > 0 && !set.Needs(r) && len(ask) < maxLocalFilesAsked {
+			if b.Near && len(r.Bundles) > 0 && !set.Needs(r) && len(ask) < maxLocalFilesAsked && !try.plans.CoverAll() {
 				known = false
 			}
 		}

@@ -127,7 +127,7 @@ func (f *follower) switchTo(ctx context.Context, seen progress.Head) error {
 		return !now.Withdraws(pulling) && (now.Commit == pulling.Commit || !now.Tag || mustFinish)
 	}
 	confirm := func(ctx context.Context, pulled progress.Head) error { return f.confirm(ctx, pulled, stillWanted) }
-	result, brought, err := f.run(ctx, job{commit: seen.Commit, serial: seen.Serial, reporter: f.reporter, beforeSwitch: confirm}, stillWanted, func(now progress.Head) string {
+	result, brought, err := f.run(ctx, job{commit: seen.Commit, serial: seen.Serial, tag: seen.Tag, reporter: f.reporter, beforeSwitch: confirm}, stillWanted, func(now progress.Head) string {
 		if now.Unfinished != "" || f.live.is(now.Commit) && f.live.check() == nil {
 			return ""
 		}
@@ -169,7 +169,7 @@ func (f *follower) keepPrepared(ctx context.Context, seen progress.Head) {
 	stillWanted := func(began, now progress.Head) bool {
 		return now.Commit == began.Prepared || now.Commit == began.Commit && now.Prepared == began.Prepared
 	}
-	_, ready, err := f.run(ctx, job{commit: seen.Prepared, serial: seen.Serial, prepares: true, reporter: f.preparations}, stillWanted, func(now progress.Head) string {
+	_, ready, err := f.run(ctx, job{commit: seen.Prepared, serial: seen.Serial, tag: seen.Tag, prepares: true, reporter: f.preparations}, stillWanted, func(now progress.Head) string {
 		if now.Commit != seen.Commit {
 			return ""
 		}

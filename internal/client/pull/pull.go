@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 
 	"granary/internal/client/hubcall"
+	"granary/internal/client/pull/assemble"
 	"granary/internal/client/pull/folder"
 	"granary/internal/client/pull/parts"
 	"granary/internal/format/progress"
@@ -47,6 +48,7 @@ type Puller struct {
 	reporter, preparations *reporter          // nil unless Report was called
 	last                   *checkedRevision   // what the last successful Pull put in place
 	checked                []*checkedRevision // see remember
+	hashed                 assemble.Hashed
 }
 
 // Progress counts the bytes of the files that are being pulled.
@@ -112,6 +114,7 @@ type job struct {
 	// The job is expected to bring this commit, for the release or preparation with this serial.
 	commit string
 	serial uint64
+	tag    bool // as in progress.Head
 	// resolve names the commit to bring, once the folder is locked.
 	resolve func(context.Context) (progress.Head, error)
 	// beforeSwitch, if set, is given resolve's result once every file has been checked, and can call the switch off.
@@ -184,10 +187,10 @@ func (p *Puller) line(ctx context.Context, at progress.Head) (string, error) {
 	return folder.NoLine, nil
 }
 
-func (p *Puller) destination() (folder.Folder, error) {
+func (p *Puller) destination(repo folder.Repository) (folder.Folder, error) {
 	if p.LocalDir != "" {
 		dir, err := filepath.Abs(p.LocalDir)
-		return folder.Local(dir, p.Hub), err
+		return folder.Local(dir, repo), err
 	}
 	dir, err := filepath.Abs(p.CacheDir)
 	return folder.InCache(dir, p.Hub.Type, p.Hub.Repo), err

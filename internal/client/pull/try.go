@@ -7,12 +7,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"granary/internal/client/hubapi"
 	"granary/internal/client/pull/assemble"
 	"granary/internal/client/pull/folder"
 	"granary/internal/client/pull/parts"
+	"granary/internal/client/pull/patching"
 	"granary/internal/format/progress"
 	"granary/internal/format/recipe"
 	"granary/internal/parallel"
@@ -29,6 +33,8 @@ type pullTry struct {
 	files    []*assemble.File         // one for each target
 	recipes  map[string]recipe.Recipe // by ETag
 	chunked  []folder.Base            // the local files that were cut into chunks
+	lookups  lookups
+	plans    *patching.Plans
 	progress Progress
 	peers    int64
 	local    atomic.Int64
@@ -40,11 +46,14 @@ var errMadeRoom = errors.New("room has been made")
 // tryOnce tries the pull once. before is what Hub.Received returned when the pull began.
 func (p *Puller) tryOnce(ctx context.Context, j job, before int64) (out Result, _ *checkedRevision, err error) {
 	try := &pullTry{Puller: p, job: j, rev: folder.Revision{Name: p.Revision, Dataset: p.Hub.Type == "dataset", Filter: newFilter(p.Include, p.Exclude)}, recipes: map[string]recipe.Recipe{}}
+	try.rev.Hashed = &p.hashed
+	ctx, cancel := context.WithCancel(ctx) // This ends the requests whose answers turn out not to be needed.
+	defer cancel()
 	if j.follows || p.Keep > 0 {
 		id := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", p.Revision, p.Include, p.Exclude))
 		try.rev.Follower = fmt.Sprintf("%x", id[:8])
 	}
-	if try.folder, err = p.destination(); err != nil {
+	if try.folder, err = p.destination(lookedUp{p.Hub, &try.lookups}); err != nil {
 		return out, nil, err
 	}
 	defer try.folder.Close()
@@ -55,10 +64,12 @@ func (p *Puller) tryOnce(ctx context.Context, j job, before int64) (out Result, 
 		defer p.Watch(&try.progress)()
 	}
 	// The revision is resolved again under the lock. Otherwise a pull that had waited could replace the commit that
-	// another pull has just put here with an older one.
+	// another pull has just put here with an older one. It nearly always names the expected commit.
+	try.lookUp(ctx, progress.Head{Commit: j.commit, Tag: j.tag})
 	if try.head, err = j.resolve(ctx); err != nil {
 		return out, nil, err
 	}
+	try.lookUp(ctx, try.head)
 	try.rev.Commit = try.head.Commit
 	j.reporter.begin(try.head, &try.progress, before)
 	published, err := try.run(ctx)
@@ -83,14 +94,14 @@ func (p *Puller) tryOnce(ctx context.Context, j job, before int64) (out Result, 
 func (try *pullTry) run(ctx context.Context) (_ *folder.Published, err error) {
 	if known := try.recall(try.rev.Commit); known != nil {
 		try.rev.All, try.rev.Checked = known.All, known.Checked
-	} else if try.rev.All, err = try.Hub.FilesWithSHA256(ctx, try.rev.Commit); err != nil {
+	} else if try.rev.All, err = try.lookups.files(); err != nil {
 		return nil, err
 	}
 	try.rev.Chosen = choose(try.rev.All, try.rev.Filter)
 	if len(try.rev.Chosen) == 0 && len(try.rev.All) > 0 {
 		return nil, errors.New("--include and --exclude leave none of the revision's files")
 	}
-	if try.rev.Line, err = try.line(ctx, try.head); err != nil {
+	if try.rev.Line, err = try.lookups.line(); err != nil {
 		return nil, err
 	}
 	if try.targets, err = try.folder.Plan(ctx, try.rev); err != nil {
@@ -147,7 +158,7 @@ func (try *pullTry) makeFiles(ctx context.Context) error {
 	var inParts, tiny, duplicates []int
 	first := map[string]*assemble.File{}
 	for i, t := range try.targets {
-		f := &assemble.File{Name: t.Path, SHA256: t.SHA256, Size: t.Size, Final: t.Final, Root: t.Root, Draft: t.Draft}
+		f := &assemble.File{Name: t.Path, SHA256: t.SHA256, Size: t.Size, Final: t.Final, Root: t.Root, Draft: t.Draft, Hashed: &try.hashed}
 		f.InPlace.Store(t.InPlace)
 		try.files = append(try.files, f)
 		try.progress.Total.Add(t.Size)
@@ -170,13 +181,15 @@ func (try *pullTry) makeFiles(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := try.makeWhole(ctx, tiny, func(ctx context.Context, e hubapi.File) (io.ReadCloser, error) {
-		content, err := try.Hub.ReadFile(ctx, try.rev.Commit, e)
-		return io.NopCloser(bytes.NewReader(content)), err
-	}); err != nil {
-		return err
-	}
-	if err := try.fill(ctx, set, spare); err != nil {
+	both, bothCtx := errgroup.WithContext(ctx)
+	both.Go(func() error { return try.fill(bothCtx, set, spare) })
+	both.Go(func() error {
+		return try.makeWhole(bothCtx, tiny, func(ctx context.Context, e hubapi.File) (io.ReadCloser, error) {
+			content, err := try.Hub.ReadFile(ctx, try.rev.Commit, e)
+			return io.NopCloser(bytes.NewReader(content)), err
+		})
+	})
+	if err := both.Wait(); err != nil {
 		return err
 	}
 	return try.makeWhole(ctx, duplicates, func(_ context.Context, e hubapi.File) (io.ReadCloser, error) { return first[e.SHA256].Open() })
@@ -204,6 +217,8 @@ func (try *pullTry) planParts(ctx context.Context, indexes []int) (*assemble.Set
 		files[n] = try.files[i]
 		sums[n] = folder.Base{ETag: try.files[i].SHA256, Size: try.files[i].Size}
 	}
+	localDir, _ := filepath.Abs(try.LocalDir) // If this could fail, the pull would have ended already.
+	try.plans = patching.Ask(ctx, try.Hub, files, try.bases, localDir)
 	recipes, err := try.fetchRecipes(ctx, recipe.Request{}, sums)
 	if err != nil {
 		return nil, err
@@ -224,7 +239,7 @@ func (try *pullTry) fill(ctx context.Context, set *assemble.Set, spare int64) er
 	if try.Fetcher != nil {
 		fetcher = try.Fetcher(try.rev.Commit)
 	}
-	received, err := set.Fill(ctx, try.withPatches(set, fetcher, spare))
+	received, err := set.Fill(ctx, &patching.Fetcher{Plans: try.plans, Plain: set, Next: fetcher, Shared: try.Fetcher != nil, Spare: spare, Say: try.Say})
 	try.peers = received.Peers
 	try.local.Add(set.Local())
 	return err

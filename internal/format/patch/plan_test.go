@@ -21,7 +21,7 @@ func FuzzRequest(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if !r.Fits() || slices.ContainsFunc(r, func(s Segment) bool { return s.Offset < 0 || s.End() <= s.Offset || s.BaseOffset < 0 }) {
+		if !r.FitsPiece() || slices.ContainsFunc(r, func(s Segment) bool { return s.Offset < 0 || s.End() <= s.Offset || s.BaseOffset < 0 }) {
 			t.Fatalf("%v was accepted", r)
 		}
 		if r.Len() < 1<<12 {

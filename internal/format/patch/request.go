@@ -21,6 +21,7 @@ import (
 // Limits of one Request. They keep its URL under 12 KiB.
 const (
 	MaxLen      = recipe.MaxPartLen
+	MaxPieceLen = 16 << 20 // in place of MaxLen, for a request that is answered with several blocks
 	MaxSegments = 256
 	MaxBases    = 8
 )
@@ -83,9 +84,26 @@ func (r Request) Bases() (bases []string) {
 	return bases
 }
 
-// Fits reports whether the request is within the limits.
-func (r Request) Fits() bool {
-	return len(r) <= MaxSegments && r.Len() <= MaxLen && len(r.Bases()) <= MaxBases
+// Fits reports whether the request is within the limits of one block.
+func (r Request) Fits() bool { return r.FitsPiece() && r.Len() <= MaxLen }
+
+// FitsPiece is Fits for a request that may take several blocks.
+func (r Request) FitsPiece() bool {
+	return len(r) <= MaxSegments && r.Len() <= MaxPieceLen && len(r.Bases()) <= MaxBases
+}
+
+// Split returns the requests for the first n bytes of the data, or all if there are fewer, and for the rest.
+func (r Request) Split(n int) (first, rest Request) {
+	for i, s := range r {
+		if n == 0 {
+			return r[:i:i], r[i:]
+		} else if n < s.Len {
+			cut := s.Offset + int64(n)
+			return append(r[:i:i], s.Clip(s.Offset, cut)), append(Request{s.Clip(cut, s.End())}, r[i+1:]...)
+		}
+		n -= s.Len
+	}
+	return r, nil
 }
 
 // Query is the request as a URL's query.
@@ -118,14 +136,14 @@ func ParseRequest(query url.Values) (r Request, _ error) {
 		}
 		kind, base := Kind(min(n[2], uint64(numKinds))), n[4]
 		s := Segment{Offset: int64(n[0]), Len: int(n[1]), Kind: kind, Lead: int(n[3]), BaseOffset: int64(n[5])}
-		if !s.valid() || s.Len > MaxLen || base >= uint64(len(bases)) {
+		if !s.valid() || s.Len > MaxPieceLen || base >= uint64(len(bases)) {
 			return nil, malformed("a segment's length, kind, lead or base is out of range")
 		}
 		s.Base = bases[base]
 		r = append(r, s)
 	}
-	if !r.Fits() {
-		return nil, malformed("it can have at most %d bytes, %d segments and %d bases", MaxLen, MaxSegments, MaxBases)
+	if !r.FitsPiece() {
+		return nil, malformed("it can have at most %d bytes, %d segments and %d bases", MaxPieceLen, MaxSegments, MaxBases)
 	}
 	return r, nil
 }

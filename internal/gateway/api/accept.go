@@ -16,6 +16,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"strings"
 	"time"
 
 	"granary/internal/catalog"
@@ -50,7 +51,7 @@ func Accept(budget *memory.Budget, next http.Handler) http.Handler {
 		arrived, wait, terms := time.Now(), changesWait, memory.Terms{Small: r.ContentLength >= 0 && r.ContentLength <= smallChange}
 		// paths-info only reads, although it is a POST. It counts as a read only if its body is small, since otherwise
 		// it could need more than the memory that is set aside for reads, and a POST cannot be run again with more.
-		if onlyReads(r) || r.ContentLength >= 0 && r.ContentLength <= smallBody && listingPath.MatchString(r.URL.EscapedPath()) {
+		if onlyReads(r) || asksForPlans(r) || r.ContentLength >= 0 && r.ContentLength <= smallBody && listingPath.MatchString(r.URL.EscapedPath()) {
 			wait, terms.Reads = readsWait, true
 		}
 		if _, ok := asLookup(r); ok {
@@ -73,6 +74,12 @@ func Accept(budget *memory.Budget, next http.Handler) http.Handler {
 
 func onlyReads(r *http.Request) bool {
 	return r.Method == http.MethodGet || r.Method == http.MethodHead
+}
+
+// asksForPlans reports whether the request is a pull's for the plans of patches. That is a POST which only reads, and whose
+// route repeats its own work if it needs more memory.
+func asksForPlans(r *http.Request) bool {
+	return strings.HasPrefix(r.URL.Path, "/api/pull/") && strings.HasSuffix(r.URL.Path, "/plans")
 }
 
 // Serve runs a route that returns its refusal before it has written anything. One

@@ -1,51 +1,139 @@
 package pullapi
 
+// This file has the two routes of patches. They check access, cache and sign. What they send is made in coding.go.
+
 import (
-	"bytes"
 	"context"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"net/http"
 	"runtime"
+	"slices"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
+	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/fair"
 	"granary/internal/format/patch"
+	"granary/internal/format/pullpatch"
 	"granary/internal/gateway/answers"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
 	"granary/internal/parallel"
+	"granary/internal/rpc"
 )
 
-// patchTime bounds the time to make a patch. The work goes on if the caller who started it leaves, since others may be
-// waiting for the same patch.
-const patchTime = 30 * time.Second
-
-var (
-	errPatchBusy = &api.Error{Status: http.StatusServiceUnavailable, RetryAfter: time.Second, Message: "the gateway cannot make this patch now"}
-	patchesMade  = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_gateway_patches_made_total",
-		Help: "Patches that were computed for granary pull, and not found in the cache."})
+const (
+	// patchTime bounds the time to make one plan or piece. The work goes on if the caller who started it leaves, since
+	// others may be waiting for the same.
+	patchTime = 30 * time.Second
+	maxAskLen = 1 << 20
+	// signingPurpose names the keys that sign pieces.
+	signingPurpose = "pieces of patches"
 )
 
-// patcher makes patches on at most half of the cores. One user gets at most half of those.
+var errPatchBusy = &api.Error{Status: http.StatusServiceUnavailable, RetryAfter: time.Second, Message: "the gateway cannot make this patch now"}
+
+// patcher makes plans and pieces, and caches them.
 type patcher struct {
-	reader *fileread.Reader
-	cores  *fair.Pool
-	cached *answers.Cache
+	reader  *fileread.Reader
+	cores   *fair.Pool
+	cached  *answers.Cache
+	signing *rpc.Signing
 }
 
 func newPatcher(reader *fileread.Reader, cacheSize int) *patcher {
-	return &patcher{reader, fair.NewPool(int64(max(runtime.GOMAXPROCS(0)/2, 2))), answers.New(cacheSize)}
+	// One user can have half of a pool, which is three quarters of the cores.
+	return &patcher{reader: reader, cores: fair.NewPool(int64(max(3*runtime.GOMAXPROCS(0)/2, 2))), cached: answers.New(cacheSize)}
 }
 
-// patch sends a patch. It checks access to the file and to every base before it looks in the cache, so a cached patch
-// is refused as soon as one of its files is. The answer is empty if the caller expects other bytes of the bases.
+// ServePatches adds the routes of patches.
+func (s *Server) ServePatches(mux api.Router, secret *rpc.Signing) {
+	s.patches.signing = secret
+	mux.Handle("POST "+Prefix+"/plans", s.route((*call).plans))
+	mux.Handle("GET "+Prefix+"/patch/1/{file}", s.route((*call).patch))
+}
+
+// namedFile is a file that the caller has named and may read.
+type namedFile struct {
+	files.Located
+	path, layout string
+}
+
+// plans answers a pullpatch.Ask. A held file that the caller may not read is treated like one that the hub lacks.
+func (c *call) plans() error {
+	var ask pullpatch.Ask
+	if err := api.ReadJSON(c.w, c.Request, maxAskLen, &ask); err != nil {
+		return err
+	}
+	if max(len(ask.Wanted), len(ask.Held)) > pullpatch.MaxFiles {
+		return api.Invalid("a request can name at most %d wanted files, and as many held ones", pullpatch.MaxFiles)
+	}
+	return memory.Repeatable(c.Request.Context(), func() error { return c.answer(ask) })
+}
+
+func (c *call) answer(ask pullpatch.Ask) error {
+	wanted, err := c.findAll(ask.Wanted, func(sum catalog.SHA256) (files.Located, error) { return c.file(c.repo.ID, sum) })
+	if err != nil {
+		return err
+	}
+	found, err := c.findAll(ask.Held, c.findAnywhere)
+	if err != nil {
+		return err
+	}
+	held, heldID := &heldFiles{user: uint64(c.caller.ID.Share())}, sha256.New()
+	held.all = slices.DeleteFunc(found, func(f namedFile) bool { return f.Size == 0 })
+	for _, f := range held.all {
+		fmt.Fprintf(heldID, "%s %q %q\n", f.SHA256, f.path, f.layout)
+	}
+	var signers []ed25519.PublicKey
+	for _, seed := range c.patches.signing.Keys(signingPurpose) {
+		signers = append(signers, ed25519.NewKeyFromSeed(seed[:]).Public().(ed25519.PublicKey))
+	}
+	bodies, heldSum := make([][]byte, 1+len(wanted)), heldID.Sum(nil)
+	bodies[0] = pullpatch.AppendSigners(nil, signers)
+	if err := parallel.For(c.Request.Context(), len(wanted), 2*filesAtOnce, func(ctx context.Context, i int) (err error) {
+		key := fmt.Sprintf("plan %s %q %x", wanted[i].SHA256, wanted[i].path, heldSum)
+		bodies[1+i], err = c.patches.get(ctx, key, func(ctx context.Context) ([]byte, error) {
+			plan, err := c.patches.planFile(ctx, wanted[i], held)
+			return plan.Marshal(), err
+		})
+		return err
+	}); err != nil {
+		return err
+	}
+	return c.reply(bodies...)
+}
+
+func (c *call) findAll(names []pullpatch.File, find func(catalog.SHA256) (files.Located, error)) ([]namedFile, error) {
+	found := make([]namedFile, len(names))
+	return found, parallel.For(c.Request.Context(), len(names), filesAtOnce, func(ctx context.Context, i int) error {
+		sum, err := api.ParseSHA256(names[i].SHA256)
+		if err != nil {
+			return err
+		}
+		f, err := find(sum)
+		if err != nil {
+			return err
+		}
+		found[i] = namedFile{f, names[i].Path, names[i].Layout}
+		return memory.Use(ctx, dedup.RecordMemory(f))
+	})
+}
+
+// piece is a request for a patch, with the files that it names.
+type piece struct {
+	request patch.Request
+	target  files.Located
+	bases   map[string]files.Located // by SHA-256
+}
+
+// patch sends a piece. It checks access to the file and to every base before it looks in the cache, so a cached piece
+// is refused as soon as one of its files is.
 func (c *call) patch() error {
 	req, err := patch.ParseRequest(c.Request.URL.Query())
 	if err != nil {
@@ -55,44 +143,33 @@ func (c *call) patch() error {
 	if err != nil {
 		return err
 	}
-	target, err := c.file(c.repo.ID, sum)
-	if err != nil {
+	p := piece{request: req, bases: map[string]files.Located{}}
+	if p.target, err = c.file(c.repo.ID, sum); err != nil {
 		return err
 	}
-	bases := map[string]files.Located{}
+	records := dedup.RecordMemory(p.target)
 	for _, name := range req.Bases() {
-		if bases[name], err = c.readable(name); err != nil {
+		if p.bases[name], err = c.readable(name); err != nil {
 			return err
 		}
-	}
-	records := dedup.RecordMemory(target)
-	for _, base := range bases {
-		records += dedup.RecordMemory(base)
+		records += dedup.RecordMemory(p.bases[name])
 	}
 	if err := memory.Use(c.Request.Context(), records); err != nil {
 		return err
 	}
-	var ranges []fileRange
-	at := 0
-	for _, s := range req {
-		ranges = append(ranges, fileRange{target, s.Offset, s.End(), req.Len() + at})
-		if s.Base != "" {
-			ranges = append(ranges, fileRange{bases[s.Base], s.BaseOffset, s.BaseOffset + int64(s.Len), at})
-		}
-		at += s.Len
-	}
-	for _, r := range ranges {
+	for _, r := range p.ranges(req) {
 		if r.to > r.file.Size {
 			return api.Invalid("a segment lies outside the file with SHA-256 %s", r.file.SHA256)
 		}
 	}
-	expect := c.Request.URL.Query().Get("expect")
-	key := sha256.Sum256([]byte(sum.String() + req.Query() + "&" + expect))
-	wire, err := c.patches.get(c.Request.Context(), uint64(c.caller.ID.Share()), string(key[:]), req, expect, ranges)
+	blocks, err := c.patches.get(c.Request.Context(), "piece "+sum.String()+req.Query(), func(ctx context.Context) ([]byte, error) {
+		return c.patches.blocks(ctx, uint64(c.caller.ID.Share()), p)
+	})
 	if err != nil {
 		return err
 	}
-	return c.reply(wire)
+	seed := c.patches.signing.Keys(signingPurpose)[0]
+	return c.reply(blocks, pullpatch.Sign(ed25519.NewKeyFromSeed(seed[:]), sum.String(), req, blocks))
 }
 
 // readable is like findAnywhere, but fails if there is no such file.
@@ -107,61 +184,20 @@ func (c *call) readable(name string) (f files.Located, _ error) {
 	return f, err
 }
 
-// fileRange is the bytes [from, to) of a file. They are read to offset at of a buffer that has all of a patch's base
-// bytes, followed by all its new bytes.
-type fileRange struct {
-	file     files.Located
-	from, to int64
-	at       int
-}
-
-// get returns a patch from the cache, or makes it. The memory and the core are charged to the user whose request makes
-// it.
-func (p *patcher) get(ctx context.Context, user uint64, key string, req patch.Request, expect string, ranges []fileRange) ([]byte, error) {
-	wire, err := p.cached.Get(key, func() ([]byte, error) {
+// get returns a plan or a piece from the cache, or builds it. The memory is charged to the request that does so.
+func (p *patcher) get(ctx context.Context, key string, build func(context.Context) ([]byte, error)) ([]byte, error) {
+	short := sha256.Sum256([]byte(key))
+	wire, err := p.cached.Get(string(short[:]), func() ([]byte, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patchTime)
 		defer cancel()
-		wire, err := p.build(ctx, user, req, expect, ranges)
+		wire, err := build(ctx)
 		if err != nil && ctx.Err() != nil || errors.Is(err, fair.ErrCrowded) {
 			err = errPatchBusy
 		}
-		return wire, err
+		return slices.Clone(wire), err
 	})
 	if err != nil {
 		return nil, err
 	}
 	return wire, memory.Use(ctx, int64(len(wire)))
-}
-
-// build first waits for the hosts to supply the data, then for a core, and only then reserves memory. Requests that are
-// queued therefore take none of the memory that their user's pushes and downloads need.
-func (p *patcher) build(ctx context.Context, user uint64, req patch.Request, expect string, ranges []fileRange) ([]byte, error) {
-	if err := parallel.For(ctx, len(ranges), filesAtOnce, func(ctx context.Context, i int) error {
-		r := ranges[i]
-		return p.reader.EachPart(ctx, r.file, r.from, r.to, func(part fileread.Layout, offset int64) error {
-			return p.reader.Prefetch(ctx, part, r.from-offset, r.to-offset)
-		})
-	}); err != nil {
-		return nil, err
-	}
-	if err := p.cores.Acquire(ctx, user, 1); err != nil {
-		return nil, err
-	}
-	defer p.cores.Release(user, 1)
-	need := int64(2*req.Len() + patch.WorkMemory(req.Len()))
-	if err := memory.Use(ctx, need); err != nil {
-		return nil, err
-	}
-	defer memory.Done(ctx, need)
-	both := make([]byte, 2*req.Len())
-	for _, r := range ranges {
-		if err := p.reader.Read(ctx, bytes.NewBuffer(both[r.at:r.at]), r.file, r.from, r.to-r.from); err != nil {
-			return nil, err
-		}
-	}
-	if expect != "" && expect != patch.BaseSum(both[:req.Len()]) {
-		return []byte{}, nil
-	}
-	patchesMade.Inc()
-	return bytes.Clone(patch.Encode(nil, req, both[:req.Len()], both[req.Len():])), nil
 }

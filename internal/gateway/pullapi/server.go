@@ -50,7 +50,6 @@ func (s *Server) Register(mux api.Router) {
 	mux.Handle("GET "+Prefix+"/recipes", s.route((*call).recipes))
 	mux.Handle("GET "+Prefix+"/frames/{file}/{bundle}", s.route((*call).frames))
 	mux.Handle("GET "+Prefix+"/marks/{file}/{bundle}", s.route((*call).fingerprints))
-	mux.Handle("GET "+Prefix+"/patch/1/{file}", s.route((*call).patch))
 	mux.Handle("GET "+Prefix+"/had/{commit}", s.route((*call).had))
 	mux.Handle("GET "+Prefix+"/lost/{file}", s.route((*call).lost))
 }

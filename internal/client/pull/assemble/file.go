@@ -3,8 +3,6 @@ package assemble
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -13,9 +11,6 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"syscall"
-
-	"granary/internal/linux"
-	"granary/internal/pool"
 )
 
 // File is a file that the pull must produce.
@@ -31,6 +26,8 @@ type File struct {
 	Draft string
 	// InPlace says that Final may hold the file already. It is cleared if that turns out to be wrong.
 	InPlace atomic.Bool
+	// Hashed, if set, is told of the file once it is checked, and may spare hashing one that is in place.
+	Hashed *Hashed
 }
 
 // DraftPath returns where the draft was when the pull began. Nothing may be written there, since the folder can move.
@@ -50,41 +47,25 @@ func (f *File) open() (*os.File, error) {
 	return os.Open(f.Final)
 }
 
-var hashBuffers pool.Of[[256 << 10]byte]
-
 // syncFile is a variable so that a test can be a disk that fails.
 var syncFile = (*os.File).Sync
 
-// verify reports whether the file has its SHA-256, and if so syncs it. If await is not nil, the file is still being
-// written, and each call of await waits for more of it and returns the offset up to which it is complete.
-func (f *File) verify(ctx context.Context, await func() (end int64, _ error)) (bool, error) {
+// verify reports whether the file has its SHA-256, and if so syncs it. hash must give the digest all of the file.
+func (f *File) verify(ctx context.Context, hash func(context.Context, *digest) error) (bool, error) {
 	src, err := f.open()
 	if err != nil {
 		return false, f.ignoreIfInPlace(err)
 	}
 	defer src.Close()
-	const writeEvery = 16 << 20
-	sum, buf := sha256.New(), hashBuffers.Get()
-	defer hashBuffers.Put(buf)
-	for at, written := int64(0), int64(0); at < f.Size; {
-		end := min(at+writeEvery, f.Size)
-		if await != nil {
-			end, err = await()
+	if !f.InPlace.Load() || !f.Hashed.Unchanged(src, f.SHA256) {
+		d := newDigest(src)
+		err := hash(ctx, d)
+		sum, crc := d.finish()
+		info, errStat := src.Stat()
+		if err := cmp.Or(err, errStat); err != nil || info.Size() != f.Size || sum != f.SHA256 {
+			return false, cmp.Or(context.Cause(ctx), f.ignoreIfInPlace(err))
 		}
-		if err := cmp.Or(err, ctx.Err()); err != nil {
-			return false, err
-		}
-		if _, err := io.CopyBuffer(sum, io.NewSectionReader(src, at, end-at), buf[:]); err != nil {
-			return false, f.ignoreIfInPlace(err)
-		}
-		at = end
-		if at-written >= writeEvery {
-			_ = linux.StartWriting(int(src.Fd()), written, at-written) // This only shortens the final sync, so a failure does not matter.
-			written = at
-		}
-	}
-	if info, err := src.Stat(); err != nil || info.Size() != f.Size || hex.EncodeToString(sum.Sum(nil)) != f.SHA256 {
-		return false, f.ignoreIfInPlace(err)
+		f.Hashed.note(keyOf(sum, info), crc)
 	}
 	// A file system that can never be written, such as SquashFS, may refuse to sync.
 	if err := syncFile(src); err != nil && !errors.Is(err, syscall.EINVAL) {
@@ -98,6 +79,9 @@ func (f *File) verify(ctx context.Context, await func() (end int64, _ error)) (b
 	}
 	return true, nil
 }
+
+// hashWhole hashes a file that is not being written.
+func (f *File) hashWhole(ctx context.Context, d *digest) error { return d.readTo(ctx, f.Size) }
 
 // ignoreIfInPlace returns nil for an error about the file that was at Final before the pull. If that cannot be read, it
 // is simply replaced.
@@ -116,7 +100,7 @@ func (f *File) wrong() error {
 // and otherwise writes what source gives to the draft. It reports whether it needed source.
 func (f *File) EnsureWhole(ctx context.Context, source func() (io.ReadCloser, error)) (needed bool, _ error) {
 	if _, err := f.Root.Stat(f.Draft); err == nil || f.InPlace.Load() {
-		if ok, err := f.verify(ctx, nil); ok || err != nil {
+		if ok, err := f.verify(ctx, f.hashWhole); ok || err != nil {
 			return false, err
 		}
 	}
@@ -129,7 +113,7 @@ func (f *File) EnsureWhole(ctx context.Context, source func() (io.ReadCloser, er
 	if err := f.copyToDraft(src); err != nil {
 		return true, err
 	}
-	if ok, err := f.verify(ctx, nil); ok || err != nil {
+	if ok, err := f.verify(ctx, f.hashWhole); ok || err != nil {
 		return true, err
 	}
 	return true, f.wrong()

@@ -28,6 +28,9 @@ type part struct {
 	present atomic.Bool          // the part has been written to the file, though perhaps not checked
 	slot    atomic.Pointer[slot] // where recent last saved its wire form
 
+	promised  atomic.Bool  // patches will give it: see stretch.go
+	unwritten atomic.Int64 // how many of its bytes in the file they have yet to give
+
 	mu      sync.Mutex    // locked while the part is written
 	arrived chan struct{} // closed when present is set
 	copies  []localCopy   // what can be copied from local files
@@ -70,18 +73,36 @@ func (p *part) setMissing() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.copies, p.lacks, p.sizes, p.local = nil, p.span.Runs, nil, 0
+	p.promised.Store(false)
 	if p.present.Swap(false) {
 		p.file.set.done.Add(-int64(p.fileBytes()))
 		p.arrived = make(chan struct{})
 	}
 }
 
-func (p *part) await(ctx context.Context) error {
+// lacking returns how many of the part's bytes are neither present nor in local files.
+func (p *part) lacking() int {
+	if p.present.Load() {
+		return 0
+	}
 	p.mu.Lock()
-	arrived := p.arrived
-	p.mu.Unlock()
+	defer p.mu.Unlock()
+	if p.present.Load() {
+		return 0
+	}
+	return p.lacks.Len()
+}
+
+// arrival returns a channel that is closed once the part is present.
+func (p *part) arrival() <-chan struct{} {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.arrived
+}
+
+func (p *part) await(ctx context.Context) error {
 	select {
-	case <-arrived:
+	case <-p.arrival():
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)
@@ -202,7 +223,10 @@ func (p *part) checkDraft() (bool, error) {
 	}
 	sizes, local := p.sizes, p.local
 	if sizes == nil {
-		sizes, local = p.chunkSizes(data), p.fileBytes()
+		sizes = p.chunkSizes(data)
+	}
+	if !p.present.Load() {
+		local = p.fileBytes()
 	}
 	if p.check(data, sizes) != nil {
 		return false, nil

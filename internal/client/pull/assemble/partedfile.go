@@ -22,6 +22,9 @@ type file struct {
 	// writing lets one goroutine write to the file at a time. The kernel allows no more either, but would make the
 	// others spin and not sleep.
 	writing sync.Mutex
+
+	expecting chan struct{} // closed once Expect has filled stretches
+	stretches []*Stretch
 }
 
 func newFile(s *Set, target *File, r recipe.Recipe) (*file, error) {
@@ -29,7 +32,7 @@ func newFile(s *Set, target *File, r recipe.Recipe) (*file, error) {
 	if err != nil || r.Size() != target.Size {
 		return nil, fmt.Errorf("%q: %w", target.Name, cmp.Or(err, recipe.ErrMalformed))
 	}
-	f := &file{File: target, set: s, places: places}
+	f := &file{File: target, set: s, places: places, expecting: make(chan struct{})}
 	for _, p := range r.Parts {
 		f.parts = append(f.parts, &part{Part: p, file: f, arrived: make(chan struct{}),
 			span: hubcall.Span{File: f.SHA256, Bundle: r.Bundles[p.Bundle]}})
@@ -88,19 +91,27 @@ func (f *file) checkDraft(ctx context.Context) error {
 	})
 }
 
-// verifyAsPartsArrive computes the file's SHA-256 as verify does, and waits for each part that has not arrived yet.
-func (f *file) verifyAsPartsArrive(ctx context.Context) (bool, error) {
-	places := f.places
-	return f.verify(ctx, func() (int64, error) {
-		place := places[0]
-		places = places[1:]
-		return place.Offset + int64(place.Len()), f.parts[place.Part].await(ctx)
-	})
+// hashAsPartsArrive hashes the file, and waits for each part that has not arrived yet.
+func (f *file) hashAsPartsArrive(ctx context.Context, d *digest) error {
+	for _, place := range f.places {
+		select {
+		case <-f.parts[place.Part].arrival():
+		case <-f.expecting:
+			return f.hashWithPatches(ctx, d)
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		if err := d.readTo(ctx, endOf(place)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // repair prepares another round for a file whose SHA-256 was wrong. It copies a file that was in place to the draft
 // path, and finds out which parts must be fetched again.
 func (f *file) repair(ctx context.Context) error {
+	f.expecting, f.stretches = nil, nil
 	if f.InPlace.Load() {
 		if old, err := os.Open(f.Final); err == nil {
 			err = f.copyToDraft(old)

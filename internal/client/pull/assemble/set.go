@@ -2,7 +2,7 @@
 // it is called a draft.
 //
 // Copying, fetching and hashing run side by side. A fetched part is checked before it is written.
-// Local bytes are copied unchecked, because the file's SHA-256 is read from the finished file anyway.
+// Local bytes are copied or patched unchecked, because the file's SHA-256 is computed anyway.
 // Only if that is wrong are its parts checked one by one, and the wrong ones fetched.
 package assemble
 
@@ -12,6 +12,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,7 +30,11 @@ import (
 const (
 	filesAtOnce  = 8
 	copiesAtOnce = 4
+	// MostFilesAtOnce is how many files are hashed at a time on a machine with many cores.
+	MostFilesAtOnce = 32
 )
+
+func hashedAtOnce() int { return min(max(runtime.GOMAXPROCS(0), filesAtOnce), MostFilesAtOnce) }
 
 // Hub is what a Set needs of a hubcall.Client.
 type Hub interface {
@@ -56,7 +61,7 @@ type Set struct {
 func New(ctx context.Context, hub Hub, files []*File, recipes []recipe.Recipe, done *atomic.Int64) (*Set, error) {
 	s := &Set{hub: hub, offers: map[recipe.BundleID][]extent{}, done: done}
 	id := sha256.New()
-	// Files are hashed in groups of filesAtOnce, so parts are ordered by their file's group and then by their offset.
+	// At least filesAtOnce files are hashed at a time, so parts are ordered by their file's group and then by their offset.
 	var groups []int
 	for i, target := range files {
 		f, err := newFile(s, target, recipes[i])
@@ -129,8 +134,8 @@ func (s *Set) round(ctx context.Context, fetcher parts.Fetcher, files []*file) (
 	})
 	var mu sync.Mutex
 	g.Go(func() error {
-		return parallel.For(ctx, len(files), filesAtOnce, func(ctx context.Context, i int) error {
-			ok, err := files[i].verifyAsPartsArrive(ctx)
+		return parallel.For(ctx, len(files), hashedAtOnce(), func(ctx context.Context, i int) error {
+			ok, err := files[i].verify(ctx, files[i].hashAsPartsArrive)
 			mu.Lock()
 			if !ok {
 				wrong = append(wrong, files[i])
@@ -170,12 +175,8 @@ func (s *Set) Size(i int) int {
 
 func (s *Set) Wanted() (wanted []int) {
 	for _, i := range s.order {
-		if p := s.parts[i]; !p.present.Load() {
-			p.mu.Lock()
-			if len(p.lacks) > 0 && !p.present.Load() {
-				wanted = append(wanted, i)
-			}
-			p.mu.Unlock()
+		if p := s.parts[i]; !p.promised.Load() && p.lacking() > 0 {
+			wanted = append(wanted, i)
 		}
 	}
 	return wanted

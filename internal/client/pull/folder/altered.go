@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"granary/internal/client/hubapi"
+	"granary/internal/client/pull/assemble"
 	"granary/internal/clock"
 	"granary/internal/parallel"
 )
@@ -59,6 +60,16 @@ func (l *local) isKept(name string, k knownFile) bool {
 	})
 }
 
+// stillHas reads a file, and reports whether it has the ETag.
+func (l *local) stillHas(name, etag string, hashed *assemble.Hashed) bool {
+	f, err := l.root.Open(name)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	return hashed.Unchanged(f, etag) || l.etagOf(name, len(etag)) == etag
+}
+
 // leaving lists the files that the pull will replace or remove.
 func (l *local) leaving(targets []Target) []string {
 	names := slices.Collect(maps.Keys(l.stale))
@@ -75,7 +86,7 @@ func (l *local) leaving(targets []Target) []string {
 //
 // The others are hashed first, unless Prepare has done so. A write can leave size and time as they were, as one through a memory map does on
 // tmpfs. A change may also be damage and not the user's work, but the pull cannot tell which.
-func (l *local) filesToSetAside(ctx context.Context, prepared *Published, targets []Target) (map[string]string, error) {
+func (l *local) filesToSetAside(ctx context.Context, rev Revision, targets []Target) (map[string]string, error) {
 	leaving := l.leaving(targets)
 	disposable := make([]bool, len(leaving))
 	// Each question to a hub that cannot answer is a long wait, so after the first the other files are set aside unasked.
@@ -97,7 +108,7 @@ func (l *local) filesToSetAside(ctx context.Context, prepared *Published, target
 	err := parallel.For(ctx, len(leaving), hashesAtOnce, func(_ context.Context, i int) error {
 		name, k := leaving[i], l.known[leaving[i]]
 		disposable[i] = (k.ofThisLine || isServed(name, k) || l.isKept(name, k)) &&
-			(prepared.vouchesFor(k.etag, k.written) || l.etagOf(name, len(k.etag)) == k.etag)
+			(rev.Checked.vouchesFor(k.etag, k.written) || l.stillHas(name, k.etag, rev.Hashed))
 		return nil
 	})
 	files := map[string]string{}

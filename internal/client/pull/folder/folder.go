@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"granary/internal/client/hubapi"
+	"granary/internal/client/pull/assemble"
 	"granary/internal/format/gitobj"
 	"granary/internal/must"
 )
@@ -61,6 +62,8 @@ type Revision struct {
 	Follower string
 	// Checked, if set, is the result of an earlier Publish or Prepare of the same files by this process.
 	Checked *Published
+	// Hashed, if set, knows the files that this process has hashed for any revision.
+	Hashed *assemble.Hashed
 }
 
 // NoLine is the Line of a tag or commit that may be on any branch. No branch's name has a space.

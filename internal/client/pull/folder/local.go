@@ -162,7 +162,7 @@ func (l *local) Publish(ctx context.Context, rev Revision, targets []Target) (*P
 // cannot stop it half way. It removes a file's note before it replaces the file, so the stock client never takes one
 // version for another.
 func (l *local) replaceFiles(ctx context.Context, rev Revision, targets []Target) error {
-	kept, err := l.filesToSetAside(ctx, rev.Checked, targets)
+	kept, err := l.filesToSetAside(ctx, rev, targets)
 	if err != nil {
 		return err
 	}

@@ -18,7 +18,7 @@ func (c *cache) Prepare(ctx context.Context, rev Revision, targets []Target) (*P
 }
 
 // Prepare leaves the drafts where they are. It hashes the files that the switch will delete, as the switch otherwise must.
-func (l *local) Prepare(ctx context.Context, _ Revision, targets []Target) (*Published, error) {
+func (l *local) Prepare(ctx context.Context, rev Revision, targets []Target) (*Published, error) {
 	p := &Published{Dir: l.dir, checked: checkedStates(targets)}
 	for _, t := range targets {
 		name := t.Final
@@ -34,7 +34,7 @@ func (l *local) Prepare(ctx context.Context, _ Revision, targets []Target) (*Pub
 	var mu sync.Mutex
 	leaving := l.leaving(targets)
 	return p, parallel.For(ctx, len(leaving), hashesAtOnce, func(_ context.Context, i int) error {
-		if k := l.known[leaving[i]]; !k.isAltered() && l.etagOf(leaving[i], len(k.etag)) == k.etag {
+		if k := l.known[leaving[i]]; !k.isAltered() && l.stillHas(leaving[i], k.etag, rev.Hashed) {
 			mu.Lock()
 			defer mu.Unlock()
 			p.checked[checkedFile{k.etag, k.written}] = true

@@ -28,6 +28,7 @@ import (
 	"syscall"
 
 	"granary/internal/client/pull/assemble"
+	"granary/internal/parallel"
 )
 
 const oldSide, newSide, currentSide = "old", "new", "current"
@@ -200,6 +201,8 @@ func (l *local) finishSwitch(ctx context.Context) error {
 	if err := l.root.Remove(l.side(currentSide, "")); err != nil {
 		return err
 	}
+	// Freeing a large file takes long, so several go at once. RemoveAll reports any failure.
+	_ = parallel.For(ctx, len(names), hashesAtOnce, func(_ context.Context, i int) error { return l.root.RemoveAll(l.side(oldSide, names[i])) })
 	return l.root.RemoveAll(l.side("", ""))
 }
 

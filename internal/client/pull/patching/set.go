@@ -1,55 +1,53 @@
 package patching
 
 import (
+	"bytes"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"io"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"granary/internal/client/pull/assemble"
 	"granary/internal/client/pull/parts"
 	"granary/internal/format/patch"
-	"granary/internal/pool"
+	"granary/internal/format/pullpatch"
 )
 
-// maxFailures is how many of the hub's patches may fail to apply before a pull stops asking for patches.
-const maxFailures = 16
+// mostInMemory bounds the bytes of the pieces that wait in memory for their turn.
+const mostInMemory = 128 << 20
 
-var (
-	errNotHere = errors.New("this server does not have the patch")
-	errUseless = errors.New("too many patches do not fit the local files")
-	buffers    pool.Of[[patch.MaxLen]byte]
-)
+var errNotHere = errors.New("this server does not have the patch")
 
-// partPatch is the patch for one part of the plain set.
-type partPatch struct {
-	part    int
-	file    *assemble.File
+// piece is the patch for one range of a file.
+type piece struct {
+	file    string // its SHA-256
 	request patch.Request
+	group   int               // files of one group are put together at the same time
+	stretch *assemble.Stretch // nil if this server does not need the piece
 
-	done      atomic.Bool             // the patch has been applied, or has failed and left the part to be fetched plain
-	spooledAt atomic.Pointer[section] // where the patch is in the spool, if it was saved
+	mu        sync.Mutex // locked while it is handed over
+	done      atomic.Bool
+	spooledAt atomic.Pointer[section] // where it is in the spool, if it was saved
 }
 
 type section struct{ offset, length int64 }
 
-// set is the patches from some bases to the files of a plain set. It implements parts.Set.
+// set is the pieces of the patches from some bases to the files of a plain set. It implements parts.Set.
 //
-// A patch is checked by applying it: the result must have the hub's hash for the part. Until then nothing is written to
-// the file or served to peers.
+// A piece is checked by the hub's signature, so it can go on to peers at once. It is applied when the hashing of its file
+// reaches it, and until then waits in the spool or in memory. If neither has room, it is applied as it arrives.
 type set struct {
 	*Fetcher
 	id       [32]byte
 	files    []string
-	patches  []*partPatch
-	wanted   []int
-	ctx      context.Context // of the fetch
-	failures atomic.Int64
+	signers  []ed25519.PublicKey
+	pieces   []*piece
+	inMemory atomic.Int64
 
-	// spool returns the file in which patches are saved for peers. The file has no name, so its space is freed when the
+	// spool returns the file in which pieces are saved for peers. The file has no name, so its space is freed when the
 	// set is garbage collected or the process ends.
 	spool   func() (*os.File, error)
 	spooled atomic.Int64
@@ -69,102 +67,93 @@ func (s *set) ID() [32]byte { return s.id }
 
 // Files lists the new files and the bases, all of which a peer's caller must be able to read.
 func (s *set) Files() []string { return s.files }
-func (s *set) Len() int        { return len(s.patches) }
-func (s *set) Size(i int) int  { return patch.MaxWireLen(s.patches[i].request.Len()) }
-func (s *set) Has(i int) bool  { return s.patches[i].done.Load() }
-func (s *set) Wanted() []int   { return slices.DeleteFunc(slices.Clone(s.wanted), s.Has) }
+func (s *set) Len() int        { return len(s.pieces) }
+func (s *set) Size(i int) int  { return pullpatch.MaxWireLen(s.pieces[i].request.Len()) }
+func (s *set) Has(i int) bool  { return s.pieces[i].spooledAt.Load() != nil }
+
+func (s *set) Wanted() (wanted []int) {
+	for i, p := range s.pieces {
+		if p.stretch != nil && !p.done.Load() {
+			wanted = append(wanted, i)
+		}
+	}
+	return wanted
+}
 
 func (s *set) Read(i int, w io.Writer) error {
-	spooledAt := s.patches[i].spooledAt.Load()
-	if spooledAt == nil {
-		return errNotHere
+	wire, err := s.readSpooled(s.pieces[i])
+	if err == nil {
+		_, err = w.Write(wire)
 	}
-	spool, _ := s.spool() // it was written to, so it is open
-	_, err := io.Copy(w, io.NewSectionReader(spool, spooledAt.offset, spooledAt.length))
 	return err
 }
 
-// Put applies a peer's patch. If that fails, the local base may be at fault and not the peer. So Put tries the hub's
-// patch, and returns ErrWrong only if that one works.
+func (s *set) readSpooled(p *piece) ([]byte, error) {
+	at := p.spooledAt.Load()
+	if at == nil {
+		return nil, errNotHere
+	}
+	spool, _ := s.spool() // it was written to, so it is open
+	wire := make([]byte, at.length)
+	_, err := spool.ReadAt(wire, at.offset)
+	return wire, err
+}
+
 func (s *set) Put(i int, wire []byte) error {
-	if err := s.apply(s.patches[i], wire); !errors.Is(err, parts.ErrWrong) {
-		return err
+	p := s.pieces[i]
+	if !pullpatch.Verify(s.signers, p.file, p.request, wire) {
+		return parts.ErrWrong
 	}
-	if _, works, err := s.fromHub(s.ctx, s.patches[i]); err != nil || !works {
-		return err
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.done.Load() {
+		return nil
 	}
-	return parts.ErrWrong
+	err := s.handOver(p, wire)
+	p.done.Store(err == nil)
+	return err
 }
 
 func (s *set) FromHub(ctx context.Context, i int) (int64, error) {
-	received, _, err := s.fromHub(ctx, s.patches[i])
-	return received, err
-}
-
-// fromHub fetches and applies a patch. If it does not apply, as when the base has been changed, the part is left to be
-// fetched plain.
-func (s *set) fromHub(ctx context.Context, b *partPatch) (received int64, works bool, _ error) {
-	wire, err := s.Hub.Patch(ctx, b.file.SHA256, b.request)
+	wire, err := s.Plans.hub.Patch(ctx, s.pieces[i].file, s.pieces[i].request)
 	if err != nil {
-		return 0, false, err
+		return 0, err
 	}
-	if err = s.apply(b, wire); !errors.Is(err, parts.ErrWrong) {
-		return int64(len(wire)), err == nil, err
-	}
-	b.done.Store(true)
-	if s.failures.Add(1) > maxFailures {
-		return int64(len(wire)), false, errUseless
-	}
-	return int64(len(wire)), false, nil
+	return int64(len(wire)), s.Put(i, wire)
 }
 
-// apply returns ErrWrong if the patch and the local bytes do not give the part.
-func (s *set) apply(b *partPatch, wire []byte) error {
-	room := buffers.Get()
-	defer buffers.Put(room)
-	data := room[:b.request.Len()]
-	if s.readBase(b.request, data) != nil || patch.Decode(data, data, wire) != nil {
-		return parts.ErrWrong
+// handOver gives a checked piece to its file.
+func (s *set) handOver(p *piece, wire []byte) error {
+	bases, n := s.Plans.bases, int64(len(wire))
+	if s.Shared && s.saveForPeers(p, wire) {
+		p.stretch.Hold(bases.decoder(p.request, func() []byte {
+			saved, _ := s.readSpooled(p) // A failure shows in the file's SHA-256.
+			return saved
+		}))
+		return nil
 	}
-	if err := s.Plain.PutData(b.part, data); err != nil {
-		return err
+	if s.inMemory.Add(n) > mostInMemory {
+		s.inMemory.Add(-n)
+		return p.stretch.Write(bases.decoder(p.request, func() []byte { return wire }))
 	}
-	if s.Shared {
-		s.saveForPeers(b, wire)
-	}
-	b.done.Store(true)
+	kept := bytes.Clone(wire)
+	p.stretch.Hold(bases.decoder(p.request, func() []byte {
+		s.inMemory.Add(-n)
+		return kept
+	}))
 	return nil
 }
 
-// saveForPeers writes a patch to the spool. If that fails or there is no room, peers get the patch from somebody else.
-func (s *set) saveForPeers(b *partPatch, wire []byte) {
+// saveForPeers writes a piece to the spool. If that fails or there is no room, peers get it from somebody else.
+func (s *set) saveForPeers(p *piece, wire []byte) bool {
 	n := int64(len(wire))
 	at := s.spooled.Add(n) - n
 	spool, err := s.spool()
 	if err != nil || at+n > s.Spare {
-		return
+		return false
 	}
-	if _, err := spool.WriteAt(wire, at); err == nil {
-		b.spooledAt.Store(&section{at, n})
+	if _, err = spool.WriteAt(wire, at); err == nil {
+		p.spooledAt.Store(&section{at, n})
 	}
-}
-
-func (f *Fetcher) readBase(r patch.Request, into []byte) error {
-	for _, s := range r {
-		if s.Base == "" {
-			clear(into[:s.Len])
-		} else {
-			src, err := os.Open(f.paths[s.Base])
-			if err != nil {
-				return err
-			}
-			_, err = src.ReadAt(into[:s.Len], s.BaseOffset)
-			src.Close()
-			if err != nil {
-				return err
-			}
-		}
-		into = into[s.Len:]
-	}
-	return nil
+	return err == nil
 }

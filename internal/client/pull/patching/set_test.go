@@ -7,9 +7,9 @@ import (
 )
 
 func TestPatchesForPeersTakeOnlyTheRoomThatIsSpare(t *testing.T) {
-	s := &set{Fetcher: &Fetcher{Spare: 150}, spool: spoolIn(t.TempDir()), patches: []*partPatch{{}, {}}}
+	s := &set{Fetcher: &Fetcher{Spare: 150}, spool: spoolIn(t.TempDir()), pieces: []*piece{{}, {}}}
 	for i, want := range []error{nil, errNotHere} {
-		s.saveForPeers(s.patches[i], make([]byte, 100))
+		s.saveForPeers(s.pieces[i], make([]byte, 100))
 		if err := s.Read(i, io.Discard); !errors.Is(err, want) {
 			t.Errorf("reading patch %d gave %v, want %v", i, err, want)
 		}

@@ -99,7 +99,6 @@ func (l *link) part(ctx context.Context, i int, into *bytes.Buffer) error {
 	}
 	defer body.Close()
 	size := l.session.set.Size(i)
-	into.Grow(size + 2*bytes.MinRead)
 	_, err = into.ReadFrom(io.LimitReader(body, int64(size)+1))
 	return err
 }

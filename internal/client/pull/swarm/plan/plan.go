@@ -115,6 +115,7 @@ func New(n int, seed uint64) *Plan {
 func (p *Plan) Want(now time.Time, parts []int) {
 	if p.left == 0 {
 		p.lastBusy, p.lastPart, p.due = now, now, now
+		p.duties = nil // A server that was done has no sources, so it waits for the tracker to name some.
 	}
 	for _, i := range parts {
 		if !p.wanted.has(i) {
@@ -140,6 +141,9 @@ func (p *Plan) Ordered(now time.Time, o peering.Orders) {
 		p.due = now
 	}
 	if p.Done() {
+		return
+	} else if p.saidDone { // More parts have been wanted since, and this answer names no sources for them.
+		p.duties = nil
 		return
 	}
 	// A source that the tracker no longer names is dropped only when another replaces it. The tracker may have just

@@ -1,0 +1,79 @@
+package assemble
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"hash/crc32"
+	"io"
+	"os"
+	"sync"
+
+	"granary/internal/format/recipe"
+	"granary/internal/linux"
+	"granary/internal/pool"
+	"granary/internal/sha256pair"
+)
+
+const (
+	readLen    = 512 << 10
+	writeEvery = 16 << 20
+)
+
+var blockBuffers pool.Of[[recipe.MaxPartLen]byte]
+
+// digest hashes a file from its start. It hashes one block while its caller makes the next.
+type digest struct {
+	src         *os.File
+	at, written int64 // how much has been added, and how much of that the disk has been told to write
+	rooms       [2]*[recipe.MaxPartLen]byte
+	hashing     sync.WaitGroup
+	sum         *sha256pair.Hash
+	crc         uint32
+}
+
+func newDigest(src *os.File) *digest {
+	return &digest{src: src, rooms: [2]*[recipe.MaxPartLen]byte{blockBuffers.Get(), blockBuffers.Get()}, sum: sha256pair.New()}
+}
+
+// room returns memory for the next block.
+func (d *digest) room() []byte { return d.rooms[0][:] }
+
+// add appends a block that lies in room. The caller may go on reading it until it adds the next.
+func (d *digest) add(block []byte) {
+	if d.at-d.written >= writeEvery {
+		_ = linux.StartWriting(int(d.src.Fd()), d.written, d.at-d.written) // This only shortens the final sync, so a failure does not matter.
+		d.written = d.at
+	}
+	d.hashing.Wait()
+	d.hashing.Go(func() {
+		d.sum.Add(block)
+		d.crc = crc32.Update(d.crc, crc32.IEEETable, block)
+	})
+	d.at += int64(len(block))
+	d.rooms[0], d.rooms[1] = d.rooms[1], d.rooms[0]
+}
+
+// readTo adds the file's bytes up to an offset, or to its end if that comes first.
+func (d *digest) readTo(ctx context.Context, end int64) error {
+	for d.at < end && ctx.Err() == nil {
+		block := d.room()[:min(end-d.at, readLen)]
+		if _, err := d.src.ReadAt(block, d.at); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return err
+		}
+		d.add(block)
+	}
+	return context.Cause(ctx)
+}
+
+// finish returns the SHA-256 and the CRC-32. The digest cannot be used afterwards.
+func (d *digest) finish() (sum string, crc uint32) {
+	d.hashing.Wait()
+	for _, room := range d.rooms {
+		blockBuffers.Put(room)
+	}
+	whole := d.sum.Finish()
+	return hex.EncodeToString(whole[:]), d.crc
+}

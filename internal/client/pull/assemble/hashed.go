@@ -1,0 +1,65 @@
+package assemble
+
+import (
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"os"
+	"sync"
+)
+
+// hashedKept is how many files Hashed remembers at least. It is enough for a few revisions of the largest checkpoints.
+const hashedKept = 16 << 10
+
+// Hashed remembers the files whose SHA-256 this process has checked, so that it can later tell at a fraction of the cost
+// that one is unchanged. Size and time alone do not show that: a write through a memory map on tmpfs changes neither.
+// So the file is read again, and compared by its CRC-32.
+//
+// The zero value is ready, and nil remembers nothing.
+type Hashed struct {
+	mu           sync.Mutex
+	newer, older map[hashedFile]uint32
+}
+
+type hashedFile struct {
+	sum            string
+	size, modified int64
+}
+
+func keyOf(sum string, info fs.FileInfo) hashedFile {
+	return hashedFile{sum, info.Size(), info.ModTime().UnixNano()}
+}
+
+func (h *Hashed) note(key hashedFile, crc uint32) {
+	if h == nil {
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.newer == nil || len(h.newer) >= hashedKept {
+		h.newer, h.older = map[hashedFile]uint32{}, h.newer
+	}
+	h.newer[key] = crc
+}
+
+// Unchanged reports whether a file is still as it was when it was found to have this SHA-256.
+func (h *Hashed) Unchanged(f *os.File, sum string) bool {
+	info, err := f.Stat()
+	if h == nil || err != nil {
+		return false
+	}
+	key := keyOf(sum, info)
+	h.mu.Lock()
+	want, known := h.newer[key]
+	if !known {
+		want, known = h.older[key]
+	}
+	h.mu.Unlock()
+	if !known {
+		return false
+	}
+	crc, room := crc32.NewIEEE(), blockBuffers.Get()
+	defer blockBuffers.Put(room)
+	n, err := io.CopyBuffer(crc, io.NewSectionReader(f, 0, key.size), room[:256<<10])
+	return err == nil && n == key.size && crc.Sum32() == want
+}

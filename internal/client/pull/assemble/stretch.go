@@ -1,0 +1,260 @@
+package assemble
+
+// This file takes a file's bytes from patches.
+//
+// A patch gives a stretch of the file, whose ends have nothing to do with those of parts. A missing part that stretches
+// cover wholly is *promised*: nobody fetches it, and it is present once all its bytes have been written. Like local
+// copies, those are unchecked until the file's SHA-256 is known.
+//
+// A stretch is normally applied by the goroutine that hashes the file, so that each block is decoded, hashed and written
+// while it is in the processor's cache. One that is applied out of turn is read back for the hash.
+
+import (
+	"cmp"
+	"context"
+	"os"
+	"slices"
+	"sort"
+	"time"
+
+	"granary/internal/format/recipe"
+)
+
+const (
+	// minPatched is the length of the smallest part for whose sake a stretch is fetched.
+	minPatched = 256 << 10
+	// longestTurn is how long later stretches of a file wait for one that has not come. They are then applied out of turn,
+	// so that one slow peer leaves no cores idle, and a kill loses little.
+	longestTurn = 500 * time.Millisecond
+)
+
+// Range is the bytes [From, To) of a file.
+type Range struct{ From, To int64 }
+
+// Blocks returns the next bytes of a stretch at the start of room, which has recipe.MaxPartLen bytes. It returns none at
+// the end.
+type Blocks func(room []byte) []byte
+
+// Stretch is a range of a file that a patch will give. Its owner must call Hold or Abandon, or Write with success, once.
+type Stretch struct {
+	Range
+	file    *file
+	settled chan struct{} // closed by that call
+	held    Blocks
+}
+
+// Expect says that patches can give these ranges of a file, which are in order. It returns a Stretch for each that is
+// needed, and nil for the others. It may be called once for a file, by Fill's fetcher before that fetches any part.
+func (s *Set) Expect(target *File, ranges []Range) []*Stretch {
+	f := s.files[slices.IndexFunc(s.files, func(f *file) bool { return f.File == target })]
+	stretches, covered := make([]*Stretch, len(ranges)), map[*part]int64{}
+	for i, r := range ranges {
+		// If most of a part can be copied from local files, it costs the hub less to send the rest as it is.
+		if !slices.ContainsFunc(f.placesIn(r), func(place recipe.Place) bool {
+			p := f.parts[place.Part]
+			return 2*p.lacking() > max(p.span.Runs.Len(), minPatched)
+		}) {
+			continue
+		}
+		stretches[i] = &Stretch{Range: r, file: f, settled: make(chan struct{})}
+		f.stretches = append(f.stretches, stretches[i])
+		for _, place := range f.placesIn(r) {
+			both := r.overlap(place)
+			covered[f.parts[place.Part]] += both.To - both.From
+		}
+	}
+	for p, n := range covered {
+		if n == int64(p.fileBytes()) && p.lacking() > 0 {
+			p.unwritten.Store(n)
+			p.promised.Store(true)
+		}
+	}
+	close(f.expecting)
+	return stretches
+}
+
+// Hold leaves the stretch to be applied in its turn.
+func (s *Stretch) Hold(next Blocks) {
+	s.held = next
+	close(s.settled)
+}
+
+// Write applies the stretch now.
+func (s *Stretch) Write(next Blocks) error {
+	err := s.applyOutOfTurn(next)
+	if err == nil {
+		close(s.settled)
+	}
+	return err
+}
+
+// Abandon says that the patch will not come. The set then wants the stretch's parts again.
+func (s *Stretch) Abandon() {
+	s.file.writing.Lock()
+	defer s.file.writing.Unlock()
+	for _, place := range s.file.placesIn(s.Range) {
+		s.file.parts[place.Part].promised.Store(false)
+	}
+	close(s.settled)
+}
+
+func endOf(place recipe.Place) int64 { return place.Offset + int64(place.Len()) }
+
+func (r Range) overlap(place recipe.Place) Range {
+	return Range{max(r.From, place.Offset), min(r.To, endOf(place))}
+}
+
+// placesIn returns the places that overlap a range.
+func (f *file) placesIn(r Range) []recipe.Place {
+	places := f.places[sort.Search(len(f.places), func(i int) bool { return endOf(f.places[i]) > r.From }):]
+	return places[:sort.Search(len(places), func(i int) bool { return places[i].Offset >= r.To })]
+}
+
+// hashWithPatches hashes the rest of a file for which Expect has been called.
+func (f *file) hashWithPatches(ctx context.Context, d *digest) error {
+	for i, s := range f.stretches {
+		if err := f.hashWritten(ctx, d, s.From); err != nil {
+			return err
+		}
+		if err := s.await(ctx, f.stretches[i+1:]); err != nil {
+			return err
+		}
+		if err := s.applyInTurn(ctx, d); err != nil {
+			return err
+		}
+	}
+	return f.hashWritten(ctx, d, f.Size)
+}
+
+// hashWritten hashes the draft up to an offset, before which every stretch has been applied or abandoned.
+func (f *file) hashWritten(ctx context.Context, d *digest, end int64) error {
+	if d.at >= end {
+		return nil
+	}
+	for _, place := range f.placesIn(Range{d.at, end}) {
+		if p := f.parts[place.Part]; !p.promised.Load() {
+			if err := p.await(ctx); err != nil {
+				return err
+			}
+		}
+		if err := d.readTo(ctx, min(end, endOf(place))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Stretch) isSettled() bool {
+	select {
+	case <-s.settled:
+		return true
+	default:
+		return false
+	}
+}
+
+// await waits until the stretch is settled, and applies later ones if that takes long.
+func (s *Stretch) await(ctx context.Context, later []*Stretch) error {
+	for {
+		select {
+		case <-s.settled:
+			return nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(longestTurn):
+		}
+		for _, other := range later {
+			if ctx.Err() == nil && !s.isSettled() && other.isSettled() && other.held != nil {
+				if err := other.applyOutOfTurn(other.take()); err != nil {
+					return err
+				}
+			}
+		}
+	}
+}
+
+func (s *Stretch) take() (next Blocks) {
+	next, s.held = s.held, nil
+	return next
+}
+
+func (s *Stretch) applyOutOfTurn(next Blocks) error {
+	room := blockBuffers.Get()
+	defer blockBuffers.Put(room)
+	return s.apply(func(int64) ([]byte, error) { return next(room[:]), nil })
+}
+
+// applyInTurn applies the stretch if it is held, and hashes each block on the way.
+func (s *Stretch) applyInTurn(ctx context.Context, d *digest) error {
+	next := s.take()
+	if next == nil {
+		return nil
+	} else if d.at > s.From { // It begins with parts that were present before the plans came.
+		return s.applyOutOfTurn(next)
+	}
+	return s.apply(func(at int64) ([]byte, error) {
+		data := next(d.room())
+		// The hash must be of what the draft has, so the bytes of parts that come another way are read from there.
+		block := Range{at, at + int64(len(data))}
+		for _, place := range s.file.placesIn(block) {
+			if p, r := s.file.parts[place.Part], block.overlap(place); !p.promised.Load() {
+				if err := p.await(ctx); err != nil {
+					return nil, err
+				}
+				if _, err := d.src.ReadAt(data[r.From-at:r.To-at], r.From); err != nil {
+					return nil, err
+				}
+			}
+		}
+		d.add(data)
+		return data, context.Cause(ctx)
+	})
+}
+
+// apply writes the blocks that next gives, which is told where each begins.
+func (s *Stretch) apply(next func(at int64) ([]byte, error)) (err error) {
+	draft, err := s.file.Root.OpenFile(s.file.Draft, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer func() { err = cmp.Or(err, draft.Close()) }()
+	for at := s.From; at < s.To; {
+		data, err := next(at)
+		if err != nil || len(data) == 0 {
+			return err
+		}
+		completed, err := s.file.writePromised(draft, at, data)
+		if err != nil {
+			return err
+		}
+		for _, p := range completed {
+			p.mu.Lock()
+			p.setPresent(nil, 0)
+			p.mu.Unlock()
+		}
+		at += int64(len(data))
+	}
+	return nil
+}
+
+// writePromised writes those bytes of a block that belong to promised parts, and returns the parts that this completes.
+func (f *file) writePromised(draft *os.File, at int64, data []byte) (completed []*part, _ error) {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	var runs []recipe.Run
+	block := Range{at, at + int64(len(data))}
+	for _, place := range f.placesIn(block) {
+		if p, r := f.parts[place.Part], block.overlap(place); p.promised.Load() {
+			runs = append(runs, recipe.Run{From: int(r.From - at), To: int(r.To - at)})
+			if p.unwritten.Add(r.From-r.To) == 0 {
+				completed = append(completed, p)
+			}
+		}
+	}
+	for _, r := range recipe.Merge(runs) {
+		if _, err := draft.WriteAt(data[r.From:r.To], at+int64(r.From)); err != nil {
+			return nil, err
+		}
+	}
+	return completed, nil
+}

@@ -1,0 +1,105 @@
+package assemble
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"granary/internal/client/pull/parts"
+	"granary/internal/format/recipe"
+	"granary/internal/must"
+)
+
+// withPatches calls patch before its first fetch from the hub.
+type withPatches struct{ patch func() }
+
+func (w *withPatches) Fetch(ctx context.Context, s parts.Set) (parts.Received, error) {
+	w.patch()
+	w.patch = func() {}
+	return parts.HubOnly{}.Fetch(ctx, s)
+}
+
+func blocksOf(data []byte, blockLen int) Blocks {
+	return func(room []byte) []byte {
+		n := copy(room[:blockLen], data)
+		data = data[n:]
+		return room[:n]
+	}
+}
+
+// Stretches come in any order and at any time, beside local copies. For odd seeds some are wrong, short or abandoned.
+func TestAnyStretchesGiveTheFile(t *testing.T) {
+	hub := newBundle(10 << 20)
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				rng, faulty := rand.New(rand.NewPCG(seed, 1)), seed%2 == 1
+				want, r := hub.file(append(hub.someRuns(rng)[:1], recipe.Run{To: hub.table.Chunks()})...)
+				hub.sent.Store(0)
+				s, f := setFor(t, hub, want, r)
+				if seed >= 4 {
+					local, localRecipe := hub.file(recipe.Run{To: 1 + rng.IntN(hub.table.Chunks())})
+					base := filepath.Join(t.TempDir(), "base")
+					must.Do(os.WriteFile(base, local, 0o600))
+					s.Offer(base, localRecipe)
+				}
+				var ranges []Range
+				for at := int64(0); at < f.Size; at = ranges[len(ranges)-1].To {
+					ranges = append(ranges, Range{at, min(at+1+rng.Int64N(3<<20), f.Size)})
+				}
+				must.Get(s.Fill(t.Context(), &withPatches{func() {
+					time.Sleep(time.Duration(rng.IntN(2)))
+					stretches := s.Expect(f, ranges)
+					for _, i := range rng.Perm(len(ranges)) {
+						time.Sleep(time.Duration(rng.Int64N(int64(longestTurn))))
+						data, blockLen := want[ranges[i].From:ranges[i].To], 8<<10+rng.IntN(1<<20)
+						switch stretch, way := stretches[i], rng.IntN(8); {
+						case stretch == nil:
+						case faulty && way == 0:
+							stretch.Abandon()
+						case faulty && way == 1:
+							stretch.Hold(blocksOf(make([]byte, len(data)), blockLen))
+						case faulty && way == 2:
+							stretch.Hold(blocksOf(data[:len(data)/2], blockLen))
+						case way == 3:
+							must.Do(stretch.Write(blocksOf(data, blockLen)))
+						default:
+							stretch.Hold(blocksOf(data, blockLen))
+						}
+					}
+				}}))
+				if !bytes.Equal(must.Get(os.ReadFile(f.DraftPath())), want) || s.done.Load() != f.Size {
+					t.Errorf("wrong bytes, or only %d of %d are counted", s.done.Load(), f.Size)
+				}
+				if seed < 4 && !faulty && hub.sent.Load() > 0 {
+					t.Errorf("%d plain bytes were fetched although patches gave them all", hub.sent.Load())
+				}
+			})
+		})
+	}
+}
+
+func TestAHashedFileIsUnchangedOnlyWhileItHasItsBytes(t *testing.T) {
+	hub := newBundle(1 << 20)
+	want, r := hub.file(recipe.Run{To: hub.table.Chunks()})
+	s, f := setFor(t, hub, want, r)
+	f.Hashed = new(Hashed)
+	must.Get(s.Fill(t.Context(), parts.HubOnly{}))
+	draft := must.Get(os.OpenFile(f.DraftPath(), os.O_RDWR, 0))
+	defer draft.Close()
+	if !f.Hashed.Unchanged(draft, f.SHA256) || f.Hashed.Unchanged(draft, "another") {
+		t.Error("the file is not remembered under its SHA-256 alone")
+	}
+	modified := must.Get(draft.Stat()).ModTime()
+	must.Get(draft.WriteAt([]byte{^want[999]}, 999))
+	must.Do(os.Chtimes(draft.Name(), modified, modified))
+	if f.Hashed.Unchanged(draft, f.SHA256) {
+		t.Error("a write that kept the size and time went unnoticed")
+	}
+}

@@ -1,0 +1,63 @@
+package patching
+
+import (
+	"os"
+
+	"granary/internal/client/pull/assemble"
+	"granary/internal/format/patch"
+	"granary/internal/format/pullpatch"
+)
+
+// bases has the paths of local files, by SHA-256.
+type bases map[string]string
+
+// read fills into with the base bytes of a request.
+func (b bases) read(r patch.Request, into []byte) (err error) {
+	var src *os.File
+	defer func() { src.Close() }()
+	opened := ""
+	for _, s := range r {
+		if s.Base != "" && s.Base != opened {
+			src.Close()
+			if src, err = os.Open(b[s.Base]); err != nil {
+				return err
+			}
+			opened = s.Base
+		}
+		if s.Base == "" {
+			clear(into[:s.Len])
+		} else if _, err := src.ReadAt(into[:s.Len], s.BaseOffset); err != nil {
+			return err
+		}
+		into = into[s.Len:]
+	}
+	return nil
+}
+
+// fit reports whether the local files have the bytes of the plan's sample.
+func (b bases) fit(plan pullpatch.Plan) bool {
+	sample := make([]byte, plan.Sample.Len())
+	return len(sample) == 0 || b.read(plan.Sample, sample) == nil && patch.BaseSum(sample) == plan.SampleSum
+}
+
+// decoder returns the data of a piece, whose wire form load gives when it is first needed.
+//
+// Failures are ignored. A base that was altered may give wrong bytes without any, so it is the file's SHA-256 that
+// reveals all of them, and then only the wrong parts are fetched.
+func (b bases) decoder(r patch.Request, load func() []byte) assemble.Blocks {
+	var blocks []byte
+	return func(room []byte) []byte {
+		if load != nil {
+			blocks, load = pullpatch.Blocks(load()), nil
+		}
+		n, coded, rest := pullpatch.NextBlock(blocks)
+		var block patch.Request
+		block, r = r.Split(n)
+		data := room[:block.Len()]
+		blocks = rest
+		if b.read(block, data) == nil {
+			_ = patch.Decode(data, data, coded)
+		}
+		return data
+	}
+}
