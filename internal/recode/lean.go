@@ -17,8 +17,9 @@ type Leaning struct {
 	Plan  patch.Plan
 	Needs []pack.Base
 
-	bases   map[xet.Hash]storage.Bundle
-	matched int // how many of the bundle's bytes the previous version has a match for
+	bases    map[xet.Hash]storage.Bundle
+	previous map[xet.Hash]*pack.Index // of the previous version's bundles that are patched
+	matched  int                      // how many of the bundle's bytes the previous version has a match for
 }
 
 // Lean turns a plan that compares a bundle with the previous version into one that a patch may have. Where that version is
@@ -29,6 +30,7 @@ func (c *Coder) Lean(ctx context.Context, src pack.Source, plan patch.Plan) (l L
 	if err != nil {
 		return l, err
 	}
+	l.previous = map[xet.Hash]*pack.Index{}
 	inner := map[string]patch.Plan{}
 	for hash, b := range previous {
 		if b.Carriers != nil {
@@ -36,7 +38,7 @@ func (c *Coder) Lean(ctx context.Context, src pack.Source, plan patch.Plan) (l L
 			if err != nil {
 				return l, err
 			}
-			inner[hash.String()] = index.Plan
+			l.previous[hash], inner[hash.String()] = index, index.Plan
 		}
 	}
 	plan = plan.Through(inner)

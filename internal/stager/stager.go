@@ -54,14 +54,15 @@ type Config struct {
 // Stager serves the staged copies in one folder, and works for the leader.
 type Stager struct {
 	Config
-	store   *piece.Store
-	shelf   *kept.Shelf
-	stores  piece.Client
-	fleet   *shardio.Fleet
-	bundles *bundleread.Reader
-	hasher  *hashrelay.Worker
-	packer  *recode.Packer
-	coder   *recode.Coder
+	store    *piece.Store
+	shelf    *kept.Shelf
+	stores   piece.Client
+	fleet    *shardio.Fleet
+	bundles  *bundleread.Reader
+	hasher   *hashrelay.Worker
+	packer   *recode.Packer
+	coder    *recode.Coder
+	receiver *recode.Receiver
 
 	// room limits the bytes of bundles that jobs have in memory, even if two leaders are handing out jobs. It is
 	// half of Memory. The other half is for the bundles' parity shards.
@@ -89,14 +90,16 @@ func New(cfg Config) (*Stager, error) {
 	s.hasher = hashrelay.NewWorker(s.bundles, s.shelf, cfg.Cluster.Roster, cfg.HashMemory)
 	s.packer = recode.NewPacker(cfg.Cluster)
 	s.coder = recode.NewCoder(cfg.Cluster, s.bundles, s.packer)
+	s.receiver = recode.NewReceiver(s.coder, room/4)
 	return s, nil
 }
 
-// Register adds the routes of the store, the shelf and SHA-256 checks.
+// Register adds the routes of the store, the shelf, SHA-256 checks and pushed patches.
 func (s *Stager) Register(mux *http.ServeMux) {
 	s.store.Register(mux)
 	s.shelf.Register(mux)
 	s.hasher.Register(mux)
+	recode.ReceiveMethod.Handle(mux, s.receiver.Receive)
 	DropCache.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) {
 		s.hasher.Drop()
 		return none, s.shelf.Drop()

@@ -106,3 +106,40 @@ func TestAPatchCannotCopyAFileThatItsSenderMayNotRead(t *testing.T) {
 	must(t, other.hub("bob/copy").CreateRepo(t.Context(), true))
 	refused(t, send(other, "bob/copy"), "no repository that you can read")
 }
+
+func TestAPushedStepIsStagedOnlyAsItsPatch(t *testing.T) {
+	const size = 72 * mib // One file has two bundles, and the others share a third.
+	c := startStoring(t)
+	p := newPusher(t, c.Cluster)
+	large, small := newCheckpoint(t, size-4*mib, 1), newCheckpoint(t, 4*mib, 8)
+	versions := map[string]contents{}
+	step := func(most int64) (dir string) {
+		large, small = large.Next(checkpoint.Step), small.Next(checkpoint.Step)
+		files := contentsOf(t, large).with(contentsOf(t, small).under("small"))
+		dir = files.inFolder(t)
+		versions[p.push(most, repo, dir).Commit] = files
+		return dir
+	}
+	stagedPlain := func() float64 { return metric(t, c.Nodes("gateway"), "granary_staging_answer_seconds_count") }
+	c.sent(func() { step(anyAmount) })
+	before := stagedPlain()
+	for range 2 {
+		c.sendsAtMost(0.04, size, "a step", func() { step(size / 50) })
+	}
+	must(t, c.Kill(c.Names("stager")[:2]...))
+	must(t, c.Sim("drop-caches"))
+	dir := step(size / 50)
+	if plain := stagedPlain() - before; plain > 0 {
+		t.Errorf("the gateways staged %v bundles of the steps", plain)
+	}
+
+	flipByte(t, filepath.Join(dir, large.Files[0].Name), 66*mib)
+	step(size / 10)
+	must(t, c.Revive(c.Names("stager")[:2]...))
+	await(t, c.Cluster, cluster.Drained)
+	must(t, c.Wipe(append(c.Names("host")[:20], c.Names("stager")[2:4]...)...))
+	must(t, c.Sim("drop-caches"))
+	for commit, files := range versions {
+		p.serves(repo, files, "--revision", commit)
+	}
+}

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"granary/internal/format/patch"
 	"granary/internal/format/pushed"
 	"granary/internal/format/xet"
@@ -36,8 +38,9 @@ type PatchHub interface {
 
 // patching is what an upload needs to send patches.
 type patching struct {
-	hub      PatchHub
-	refusals atomic.Int64 // of bundles, since the last that the hub took as patches
+	hub        PatchHub
+	plainTurns *semaphore.Weighted // bounds the bundles that are sent plain after all
+	refusals   atomic.Int64        // of bundles, since the last that the hub took as patches
 }
 
 // mostRefusals in a row end the sending of patches, since each may have taken the hub a long wait.
@@ -45,6 +48,18 @@ const mostRefusals = bundlesAtOnce
 
 // maxSharedRuns keeps a bundle of small files within pushed.MaxBases.
 const maxSharedRuns = pushed.MaxBases / patch.MaxBases
+
+// A bundle takes a wholeTurn of upload.turns. Its patches take a share by their size, and at least a quarter. They wait
+// mostly for the hub's work, which each of its stagers can take a part of.
+const wholeTurn = xet.MaxBundleDecoded
+
+func turnFor(patches []*run) (size int64) {
+	for _, r := range patches {
+		r.encoded.Wait()
+		size += int64(len(r.body))
+	}
+	return min(max(size, wholeTurn/4), wholeTurn)
+}
 
 // encodePatch codes a run against its base. If that cannot be read, it codes the run against nothing.
 func (r *run) encodePatch() {
@@ -83,6 +98,10 @@ func (u *upload) sendPatched(ctx context.Context, hash xet.Hash, runs []*run) er
 		u.patches.refusals.Add(1)
 		runs[0].base.Refused(err)
 	}
+	if err := u.patches.plainTurns.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer u.patches.plainTurns.Release(1)
 	buffer := blockBuffers.Get()
 	defer blockBuffers.Put(buffer)
 	for _, r := range runs {

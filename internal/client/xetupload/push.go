@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"granary/internal/format/xet"
 )
@@ -34,7 +35,7 @@ func Push(ctx context.Context, hub PatchHub, journal *Journal, contents []Conten
 	var sent sync.Map // has the hash of each bundle
 	u := &upload{hub: hub, known: &index{limit: rememberedChunks}, journal: journal, defragment: true, fail: cancel,
 		onStored: func(l xet.Listing) { sent.Store(l.Bundle, true) }}
-	u.patches.hub = hub
+	u.patches.hub, u.patches.plainTurns = hub, semaphore.NewWeighted(bundlesAtOnce)
 	var checking errgroup.Group
 	checking.SetLimit(manifestsAtOnce)
 	check := func(underWay *sync.WaitGroup, drafts ...*draft) {

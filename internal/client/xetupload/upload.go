@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"granary/internal/format/xet"
 )
@@ -76,7 +77,9 @@ type upload struct {
 	onStored   func(xet.Listing) // is told of each bundle that the hub has stored
 	// fail makes the first failure the cause of the upload's context. No goroutine returns an error.
 	fail    context.CancelCauseFunc
-	sending errgroup.Group
+	sending sync.WaitGroup
+	// turns has a turn for each of the bundlesAtOnce. A small patch takes only a part of one.
+	turns   *semaphore.Weighted
 	patches patching
 
 	tailsMu sync.Mutex
@@ -87,7 +90,7 @@ type upload struct {
 // readAll reads so many of the contents at once, and hands each to done, which must see to its last bundle. It returns
 // once the hub has stored every bundle, or the upload has failed.
 func (u *upload) readAll(ctx context.Context, contents []Content, atOnce int, done func(i int, f *file)) {
-	u.sending.SetLimit(bundlesAtOnce)
+	u.turns = semaphore.NewWeighted(bundlesAtOnce * wholeTurn)
 	var reading errgroup.Group
 	reading.SetLimit(atOnce)
 	for i := 0; i < len(contents) && ctx.Err() == nil; i++ {
@@ -101,7 +104,7 @@ func (u *upload) readAll(ctx context.Context, contents []Content, atOnce int, do
 	_ = reading.Wait()
 	u.send(ctx, &u.tails, new(sync.WaitGroup))
 	u.send(ctx, &u.patchedTails, new(sync.WaitGroup))
-	_ = u.sending.Wait()
+	u.sending.Wait()
 }
 
 // locate finds a chunk that the hub has already. Like the stock client, an upload may ask the hub only about the first chunk
@@ -160,24 +163,27 @@ func (u *upload) send(ctx context.Context, b *builder, underWay *sync.WaitGroup)
 	}
 	listing, runs := b.seal(), b.runs
 	*b = builder{}
+	transmit, turn := u.sendFrames, int64(wholeTurn)
+	if runs[0].base != nil {
+		transmit, turn = u.sendPatched, turnFor(runs)
+	}
+	if u.turns.Acquire(ctx, turn) != nil {
+		return
+	}
 	underWay.Add(1)
-	u.sending.Go(func() error {
+	u.sending.Go(func() {
 		defer underWay.Done()
+		defer u.turns.Release(turn)
 		for _, r := range runs {
 			r.encoded.Wait()
 		}
-		transmit := u.sendFrames
-		if runs[0].base != nil {
-			transmit = u.sendPatched
-		}
 		if err := transmit(ctx, listing.Bundle, runs); err != nil {
 			u.fail(err)
-			return nil
+			return
 		}
 		u.journal.add(listing)
 		u.onStored(listing)
 		u.known.add(xet.Hash{}, listing)
-		return nil
 	})
 }
 

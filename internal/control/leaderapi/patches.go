@@ -58,3 +58,14 @@ func (b BundlePlan) Named() map[xet.Hash]int {
 	}
 	return named
 }
+
+// MostNamed returns the bundle with which the plan compares the most bytes.
+func (b BundlePlan) MostNamed() (main xet.Hash) {
+	named := b.Named()
+	for hash, n := range named {
+		if n > named[main] {
+			main = hash
+		}
+	}
+	return main
+}

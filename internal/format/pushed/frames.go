@@ -34,6 +34,15 @@ func (b Bundle) Frames(read BaseReader) (_ io.Reader, length int64) {
 	return &frames{left: b, read: read}, length
 }
 
+// FramesMemory is what reading Frames takes.
+func (b Bundle) FramesMemory() int64 {
+	longest := patch.BlockLen
+	for _, block := range b {
+		longest = max(longest, block.Request.Len())
+	}
+	return int64(longest + patch.WorkMemory(longest))
+}
+
 type frames struct {
 	left Bundle
 	read BaseReader

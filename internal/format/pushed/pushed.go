@@ -114,9 +114,12 @@ func malformed(format string, args ...any) error {
 // headMode bounds the lists of a head. A list of nulls can still take 40 times its length in memory.
 var headMode = must.Get(cbor.DecOptions{MaxArrayElements: xet.MaxBundleChunks}.DecMode())
 
-// Memory is the most that it takes to hold a body of this length, to parse it and to read its Frames.
-func Memory(length int64) int64 {
-	return length + 40*min(length, maxHead) + int64(patch.MaxLen+patch.WorkMemory(patch.MaxLen))
+// ParseMemory is the most that Parse takes for a body.
+func ParseMemory(body []byte) int64 {
+	if len(body) < 4 {
+		return 0
+	}
+	return 40 * int64(min(binary.LittleEndian.Uint32(body), maxHead))
 }
 
 // Parse reads a body, which need not be trusted, and checks that its chunks are those of the bundle with this hash.

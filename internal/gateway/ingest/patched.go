@@ -1,7 +1,7 @@
 package ingest
 
-// This file takes a bundle that `granary push` has sent as patches. It rebuilds the bytes, and stages them as those of any bundle.
-// So they are checked against the bundle's hash, and count in full wherever room is shared.
+// This file takes a bundle that `granary push` has sent as patches. Unless a stager stores it as a patch, the gateway rebuilds the
+// bytes, and stages them as those of any bundle. So they are checked against the bundle's hash, and count in full wherever room is shared.
 
 import (
 	"bytes"
@@ -16,6 +16,7 @@ import (
 	"granary/internal/format/pushed"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/fileread"
+	"granary/internal/gateway/memory"
 	"granary/internal/gateway/upload"
 	"granary/internal/parallel"
 )
@@ -27,7 +28,10 @@ const basesWithin = 15 * time.Second
 // PutPatched is PutBundle for patches. A refusal with the code catalog.Invalid means that a base cannot be used.
 func (s *Store) PutPatched(ctx context.Context, to upload.Target, hash xet.Hash, b pushed.Bundle, received func()) error {
 	bases, err := s.findBases(ctx, to, b.Bases())
-	if err != nil {
+	if err != nil || s.patches.Forward(ctx, to, hash, b, bases) {
+		return err
+	}
+	if err := memory.Use(ctx, b.FramesMemory()); err != nil {
 		return err
 	}
 	fetching, stop := context.WithCancel(ctx)

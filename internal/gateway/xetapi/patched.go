@@ -16,12 +16,16 @@ func (s *Server) putPatched(w http.ResponseWriter, r *http.Request, g grant) err
 		return err
 	}
 	memory.MarkBulk(r.Context())
-	if err := memory.Begin(r.Context(), pushed.Memory(r.ContentLength)); err != nil {
+	const copies = 3 // the body, and the two that are made to pass it on to a stager
+	if err := memory.Begin(r.Context(), copies*r.ContentLength); err != nil {
 		return err
 	}
 	body := make([]byte, r.ContentLength)
 	if _, err := io.ReadFull(r.Body, body); err != nil {
 		return api.BadBody(err)
+	}
+	if err := memory.Use(r.Context(), pushed.ParseMemory(body)); err != nil {
+		return err
 	}
 	patched, err := pushed.Parse(body, hash)
 	if err != nil {

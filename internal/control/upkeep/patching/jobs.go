@@ -80,13 +80,7 @@ func (s *Scheduler) takeReady() (ready []*candidate) {
 
 // mainBase returns the generation of the plain bundle on which a patch will lean most.
 func mainBase(v *catalog.View, b leaderapi.BundlePlan) uint64 {
-	var main xet.Hash
-	named := b.Named()
-	for hash, n := range named {
-		if n > named[main] {
-			main = hash
-		}
-	}
+	main := b.MostNamed()
 	if p := storage.PatchOf(v, main); p != nil && len(p.Bases()) > 0 {
 		main = slices.MaxFunc(p.Bases(), func(a, b storage.Carrier) int { return a.Chunks.Len() - b.Chunks.Len() }).Hash
 	}

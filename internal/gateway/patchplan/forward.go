@@ -1,0 +1,135 @@
+package patchplan
+
+// This file takes a bundle that `granary push` has sent as patches to the stager that keeps its base. It reads no file's bytes.
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"time"
+
+	"granary/internal/bundleread"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
+	"granary/internal/clock"
+	"granary/internal/control/leaderapi"
+	"granary/internal/format/bundle"
+	"granary/internal/format/patch"
+	"granary/internal/format/pushed"
+	"granary/internal/format/xet"
+	"granary/internal/gateway/fileread"
+	"granary/internal/gateway/memory"
+	"granary/internal/gateway/upload"
+	"granary/internal/kept"
+	"granary/internal/recode"
+)
+
+const (
+	// forwardWithin leaves time to stage the bundle plain before its client gives up.
+	forwardWithin = 30 * time.Second
+	// leastForwarded is the size of the smallest bundle that is worth a pack.
+	leastForwarded = 256 << 10
+	// stagersTried is the base's keeper, and the stager that would take its place.
+	stagersTried = 2
+)
+
+// Forward reports whether it has had the bundle stored as a patch. If not, the caller stages it plain. bases has the
+// record of each file that the patches name, which the user may read.
+func (p *Planner) Forward(ctx context.Context, to upload.Target, hash xet.Hash, b pushed.Bundle, bases map[string]files.Located) bool {
+	plan := b.Plan()
+	if p.isOff() || patch.Request(plan).Len() < leastForwarded {
+		return false
+	}
+	for _, base := range bases {
+		if base.Repo != to.Repo {
+			return false // Whether a fork may lean on its source is decided after the commit.
+		}
+	}
+	limited, cancel := context.WithTimeout(ctx, forwardWithin)
+	defer cancel()
+	var ref bundle.Ref
+	plan, err := p.byBundle(limited, plan, bases)
+	if err == nil {
+		ref, err = p.sendToKeeper(limited, recode.Sent{Flow: to.Flow(), BundlePlan: leaderapi.BundlePlan{Hash: hash, Plan: plan}, Body: bytes.Join(b.Pieces(), nil)})
+	}
+	if err != nil && ctx.Err() == nil {
+		slog.Warn("a bundle that came as patches is staged plain", "bundle", hash.String(), "error", err)
+	}
+	return err == nil && ref.Gen != 0
+}
+
+// byBundle turns a plan whose bases are files into one whose bases are those files' bundles.
+func (p *Planner) byBundle(ctx context.Context, plan patch.Plan, bases map[string]files.Located) (out patch.Plan, _ error) {
+	for _, s := range plan {
+		if s.Base == "" {
+			out = out.Append(s)
+			continue
+		}
+		var layout patch.Plan
+		from, to := s.BaseOffset, s.BaseOffset+int64(s.Len)
+		err := p.Files.EachPart(ctx, bases[s.Base], from, to, func(part fileread.Layout, at int64) error {
+			for len(part.Terms) > 0 && at+int64(part.Terms[0].Size) <= from {
+				at, part.Terms = at+int64(part.Terms[0].Size), part.Terms[1:]
+			}
+			part = part.Cover(0, to-at).Layout
+			if err := memory.Use(ctx, memoryPerTerm*int64(len(part.Terms))); err != nil {
+				return err
+			}
+			return p.Files.EachTerm(ctx, part, func(i int, table bundle.Table) error {
+				t := part.Terms[i]
+				layout = layout.Append(patch.Segment{Offset: at, Len: int(t.Size), Base: part.Refs[t.Bundle].Hash.String(), BaseOffset: int64(table.DecodedOffset(int(t.Start)))})
+				at += int64(t.Size)
+				return nil
+			})
+		})
+		if err != nil {
+			return nil, err
+		}
+		out = append(out, patch.Plan{s}.Through(map[string]patch.Plan{s.Base: layout})...)
+	}
+	return out, nil
+}
+
+func (p *Planner) sendToKeeper(ctx context.Context, sent recode.Sent) (ref bundle.Ref, _ error) {
+	gen, err := p.mainBase(ctx, sent.BundlePlan)
+	if err != nil || gen == 0 {
+		return ref, err
+	}
+	stagers := kept.Successors(p.Cluster.Roster(), gen)
+	for _, stager := range stagers[:min(len(stagers), stagersTried)] {
+		if ref, err = p.callWhileUp(ctx, stager, sent); err == nil {
+			break
+		}
+	}
+	return ref, err
+}
+
+// mainBase returns the generation of the plain bundle on which the patch will lean most, or zero if there is none.
+func (p *Planner) mainBase(ctx context.Context, plan leaderapi.BundlePlan) (uint64, error) {
+	previous, err := remote.Peek(ctx, p.Cluster, storage.GetBundles{Hashes: []xet.Hash{plan.MostNamed()}})
+	if err != nil {
+		return 0, err
+	} else if previous[0].Carriers == nil {
+		return previous[0].Ref.Gen, nil
+	}
+	found, err := remote.Peek(ctx, p.Cluster, storage.GetGenerations{Gens: []uint64{previous[0].Ref.Gen}})
+	if len(found) == 0 {
+		return 0, err
+	}
+	return bundleread.Nearest(found[0]), nil
+}
+
+// callWhileUp gives up on a stager that the leader finds down. One that is frozen would never fail by itself.
+func (p *Planner) callWhileUp(ctx context.Context, stager remote.Member, sent recode.Sent) (bundle.Ref, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for clock.Sleep(ctx, 100*time.Millisecond) == nil {
+			if now, _ := p.Cluster.Roster().Member(stager.ID); !now.Up {
+				cancel()
+			}
+		}
+	}()
+	return recode.ReceiveMethod.Call(ctx, p.Cluster.RPC, stager.Peer(), sent)
+}

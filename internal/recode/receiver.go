@@ -1,0 +1,160 @@
+package recode
+
+// This file stores a bundle that `granary push` has sent as patches, without its bytes ever being written or sent.
+//
+// The trainer has compared the bundle with the previous version, which is usually patched itself. A stored patch must lean on
+// plain bundles. So each block is rebuilt in memory, from the previous version's base and two patches, and is coded again
+// against that base. The gateway sends the bundle to the stager that keeps the base, which then reads only its own disk.
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+
+	"granary/internal/bundleread"
+	"granary/internal/control/leaderapi"
+	"granary/internal/fair"
+	"granary/internal/format/bundle"
+	"granary/internal/format/pack"
+	"granary/internal/format/patch"
+	"granary/internal/format/pushed"
+	"granary/internal/format/xet"
+	"granary/internal/gateway/upload"
+	"granary/internal/rpc"
+)
+
+// ReceiveMethod is served by stagers. It is safe to repeat. It returns the zero Ref if the bundle is to be staged plain.
+const ReceiveMethod rpc.Method[Sent, bundle.Ref] = "/v6/patched"
+
+// Sent is a bundle that a user has sent as patches. The gateway has checked that they may read its bases.
+type Sent struct {
+	upload.Flow
+	leaderapi.BundlePlan        // what Body compares with, by bundle and not by file
+	Body                 []byte // as pushed.Parse takes it
+}
+
+// blockMemory covers the buffers for rebuilding and coding one block.
+const blockMemory = 12 << 20
+
+// Receiver serves ReceiveMethod. It is safe for concurrent use.
+type Receiver struct {
+	coder   *Coder
+	memory  *fair.Pool // is not the jobs' memory, so that no push waits for a placement on slow hosts
+	batches batches
+}
+
+// NewReceiver returns a Receiver that works within so many bytes of memory, beside the requests themselves.
+func NewReceiver(coder *Coder, memory int64) *Receiver {
+	return &Receiver{coder: coder, memory: fair.NewPool(max(memory, 2*blockMemory)),
+		batches: batches{record: coder.packer.Record, coding: map[upload.Flow]int{}, open: map[upload.Flow]*batch{}}}
+}
+
+// Receive returns once the catalog has the bundle, and the pack with its patch is on three stagers.
+func (r *Receiver) Receive(ctx context.Context, sent Sent) (bundle.Ref, error) {
+	ref, err := r.store(ctx, sent)
+	if errors.Is(err, errLittleGain) || errors.Is(err, errNewBase) {
+		return ref, nil
+	} else if err != nil && ctx.Err() == nil {
+		slog.Warn("cannot store a bundle as the patch that it came as", "bundle", sent.Hash.String(), "error", err)
+		return bundle.Ref{}, nil
+	}
+	return ref, err
+}
+
+func (r *Receiver) store(ctx context.Context, sent Sent) (none bundle.Ref, _ error) {
+	user, memory := uint64(sent.User.Share()), min(blockMemory+4*int64(len(sent.Body)), r.memory.Share())
+	if err := r.memory.Acquire(ctx, user, memory); err != nil {
+		return none, err
+	}
+	defer r.memory.Release(user, memory)
+	return r.batches.add(ctx, sent.Flow, func() (Patch, error) {
+		member, err := r.code(ctx, sent)
+		return Patch{Member: member}, err
+	})
+}
+
+// code makes the patch to store, and checks it against the bundle's hashes.
+func (r *Receiver) code(ctx context.Context, sent Sent) (*pack.Member, error) {
+	patched, err := pushed.Parse(sent.Body, sent.Hash)
+	if err != nil {
+		return nil, err
+	} else if !sent.Plan.Valid() {
+		return nil, errors.New("the plan is not valid")
+	}
+	src := r.coder.bundles.Source(ctx)
+	defer src.Close()
+	leaning, err := r.coder.Lean(ctx, src, sent.Plan)
+	if err != nil {
+		return nil, err
+	} else if len(leaning.Needs) == 0 || leaning.HasLostMuch() {
+		return nil, errNewBase
+	}
+	r.coder.KeepBases(ctx, leaning)
+	if err := r.fetchUnkept(src, uint64(sent.User.Share()), leaning); err != nil {
+		return nil, err
+	}
+	chunks, blocks, err := restate(src, patched, sent.Plan, leaning)
+	if err != nil {
+		return nil, err
+	}
+	member, err := pack.Adopt(src, sent.Hash, chunks, leaning.Plan, blocks)
+	if err == nil && leaning.NeedsNewBase(member) {
+		return nil, errNewBase
+	}
+	return member, err
+}
+
+// fetchUnkept brings the bases that this stager should keep, and has no copy of, to its disk. Otherwise each block would wait
+// for the hosts by itself, as it still does if there is no memory to spare.
+func (r *Receiver) fetchUnkept(src *bundleread.Source, user uint64, leaning Leaning) error {
+	for _, need := range leaning.Needs {
+		size, err := src.Size([]pack.Base{need})
+		if err != nil {
+			return err
+		}
+		if r.coder.bundles.Shelf.Table(leaning.bases[need.Hash].Ref) != nil || !r.memory.TryAcquire(user, size) {
+			continue
+		}
+		err = src.Load([]pack.Base{need})
+		src.Close()
+		r.memory.Release(user, size)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// restate turns blocks that were coded by one plan into blocks for the leaning's. Where the two plans agree, the block stays as it came.
+func restate(src pack.Source, patched pushed.Bundle, plan patch.Plan, leaning Leaning) (chunks []pack.Chunk, blocks []pack.Block, err error) {
+	previous, bases := pack.NewDecoded(src, leaning.previous), pack.NewDecoded(src, nil)
+	defer previous.Close()
+	defer bases.Close()
+	var data, base, coded []byte
+	var at, size int64
+	for _, b := range patched {
+		end, block := at+int64(b.Request.Len()), pack.Block{Chunks: len(b.Chunks), Coded: b.Coded}
+		if was, now := plan.Within(at, end), leaning.Plan.Within(at, end); !slices.Equal(was, now) {
+			if data, err = previous.AppendBase(data[:0], was); err != nil {
+				return nil, nil, err
+			}
+			if err = patch.Decode(data, data, b.Coded); err != nil {
+				return nil, nil, err
+			}
+			if base, err = bases.AppendBase(base[:0], now); err != nil {
+				return nil, nil, err
+			}
+			coded = patch.Encode(coded[:0], now, base, data)
+			block.Coded = slices.Clone(coded)
+		}
+		for _, c := range b.Chunks {
+			chunks = append(chunks, pack.Chunk{Hash: c.Hash, Len: int(c.Size)})
+		}
+		blocks, at, size = append(blocks, block), end, size+int64(len(block.Coded))
+	}
+	if size > min(3*at/4, xet.MaxBundleDecoded/2) {
+		return nil, nil, errLittleGain
+	}
+	return chunks, blocks, nil
+}
