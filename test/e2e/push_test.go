@@ -142,7 +142,15 @@ func TestAPushAndTheStockClientBuildOnEachOther(t *testing.T) {
 	p, weights := newPusher(t, c), noise(1, 70*mib)
 	files := contents{"model.bin": weights, "config.json": []byte("{}")}
 	dir := files.inFolder(t)
-	first := p.push(71*mib, repo, dir)
+	// The manifest waits until the hub has begun to hash the file.
+	first := p.through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
+		if sendsManifest(r) {
+			await(t, c, func(cluster.Status) bool {
+				return metric(t, append(c.Nodes("stager"), c.Nodes("gateway")...), "granary_check_read_bytes_total") > 60*mib
+			})
+		}
+		hub.ServeHTTP(w, r)
+	}).push(71*mib, repo, dir)
 	if again := p.push(onlyLists, repo, dir); again.Commit != first.Commit || again.Bytes.Size != files.size() {
 		t.Errorf("the same push gave %+v and then %+v", first, again)
 	}

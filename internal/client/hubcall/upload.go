@@ -86,7 +86,7 @@ func (u *Upload) SendBundle(ctx context.Context, bundle xet.Hash, body [][]byte)
 	return u.sendBundle(ctx, "/v1/xorbs/default/"+bundle.String(), body)
 }
 
-// SendPatched implements xetupload.PatchHub.
+// SendPatched implements xetupload.OwnHub.
 func (u *Upload) SendPatched(ctx context.Context, bundle xet.Hash, body [][]byte) (refused bool, _ error) {
 	err := u.sendBundle(ctx, "/v1/patched/"+bundle.String(), body)
 	return slices.Contains([]int{http.StatusBadRequest, http.StatusNotFound, http.StatusRequestEntityTooLarge}, hubapi.Status(err)), err
@@ -107,4 +107,9 @@ func (u *Upload) sendBundle(ctx context.Context, path string, body [][]byte) err
 // SendManifest implements xetupload.Hub.
 func (u *Upload) SendManifest(ctx context.Context, manifest []byte) error {
 	return u.client.send(ctx, uploadPatience, request{method: http.MethodPost, upload: u, path: "/v2/shards", body: manifest}, hubapi.ManifestResult)
+}
+
+// SendStart implements xetupload.OwnHub. It hardly tries again, since it only saves time.
+func (u *Upload) SendStart(ctx context.Context, manifest []byte) error {
+	return u.client.send(ctx, 0, request{method: http.MethodPost, upload: u, path: "/v1/starts", body: manifest}, nil)
 }

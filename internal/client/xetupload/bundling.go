@@ -1,6 +1,7 @@
 package xetupload
 
 import (
+	"slices"
 	"sync"
 
 	"granary/internal/format/patch"
@@ -172,9 +173,16 @@ func (d *draft) moveTerms(from *xet.Hash, to place) {
 
 // finish completes the file's description. Every one of its bundles must have been sealed.
 func (d *draft) finish() xet.File {
-	d.closeTerm()
-	for i, hash := range d.bundles {
-		d.Terms[i].Bundle = *hash
-	}
+	d.completeFrom(0)
 	return d.File
+}
+
+// completeFrom completes the terms from the given one on, and returns a copy of them. Their bundles must have been sealed,
+// and the last must not grow afterwards.
+func (d *draft) completeFrom(first int) []xet.Term {
+	d.closeTerm()
+	for i := first; i < len(d.Terms); i++ {
+		d.Terms[i].Bundle = *d.bundles[i]
+	}
+	return slices.Clone(d.Terms[first:])
 }

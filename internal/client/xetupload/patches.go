@@ -29,16 +29,8 @@ type Base struct {
 	Refused func(why error)
 }
 
-// PatchHub is a Hub that also takes a bundle as patches.
-type PatchHub interface {
-	Hub
-	// SendPatched sends the pieces of a pushed.Bundle. refused says that the bundle may still be sent plain.
-	SendPatched(ctx context.Context, bundle xet.Hash, body [][]byte) (refused bool, _ error)
-}
-
 // patching is what an upload needs to send patches.
 type patching struct {
-	hub        PatchHub
 	plainTurns *semaphore.Weighted // bounds the bundles that are sent plain after all
 	refusals   atomic.Int64        // of bundles, since the last that the hub took as patches
 }
@@ -89,7 +81,7 @@ func (u *upload) sendPatched(ctx context.Context, hash xet.Hash, runs []*run) er
 		refused := true
 		patched, err := asPatched(runs)
 		if err == nil {
-			refused, err = u.patches.hub.SendPatched(ctx, hash, patched.Pieces())
+			refused, err = u.own.SendPatched(ctx, hash, patched.Pieces())
 		}
 		if !refused {
 			u.patches.refusals.Store(0)

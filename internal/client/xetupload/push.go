@@ -25,17 +25,26 @@ const (
 	rememberedChunks = 2 << 20
 )
 
+// OwnHub is a Hub with the routes that only Granary has.
+type OwnHub interface {
+	Hub
+	// SendPatched sends the pieces of a pushed.Bundle. refused says that the bundle may still be sent plain.
+	SendPatched(ctx context.Context, bundle xet.Hash, body [][]byte) (refused bool, _ error)
+	// SendStart sends a manifest of the start of one file: see ahead.go.
+	SendStart(ctx context.Context, manifest []byte) error
+}
+
 // Push sends the contents, and returns the SHA-256 of each. They can then be committed.
 //
 // Unlike Upload, it has the hub check each large file as soon as that has been sent, and then forgets the file. So the hub's
 // SHA-256 runs beside the rest of the push, and the memory does not grow with its size. The journal may be nil.
-func Push(ctx context.Context, hub PatchHub, journal *Journal, contents []Content) ([][32]byte, error) {
+func Push(ctx context.Context, hub OwnHub, journal *Journal, contents []Content) ([][32]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var sent sync.Map // has the hash of each bundle
-	u := &upload{hub: hub, known: &index{limit: rememberedChunks}, journal: journal, defragment: true, fail: cancel,
+	u := &upload{hub: hub, own: hub, known: &index{limit: rememberedChunks}, journal: journal, fail: cancel,
 		onStored: func(l xet.Listing) { sent.Store(l.Bundle, true) }}
-	u.patches.hub, u.patches.plainTurns = hub, semaphore.NewWeighted(bundlesAtOnce)
+	u.patches.plainTurns = semaphore.NewWeighted(bundlesAtOnce)
 	var checking errgroup.Group
 	checking.SetLimit(manifestsAtOnce)
 	check := func(underWay *sync.WaitGroup, drafts ...*draft) {

@@ -24,11 +24,11 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // fakeHub stores bundles, and rebuilds the files of each manifest. It finds no chunks.
 type fakeHub struct {
-	PatchHub // is nil, since no file here has a base
-	mu       sync.Mutex
-	bundles  map[xet.Hash][][]byte
-	files    map[[32]byte]xet.File // by the SHA-256 of what was rebuilt
-	stored   int
+	OwnHub  // is nil, since no file here has a base
+	mu      sync.Mutex
+	bundles map[xet.Hash][][]byte
+	files   map[[32]byte]xet.File // by the SHA-256 of what was rebuilt
+	stored  int
 }
 
 func newFakeHub() *fakeHub {
@@ -37,6 +37,8 @@ func newFakeHub() *fakeHub {
 
 func (*fakeHub) Address() string                                                  { return "fake" }
 func (*fakeHub) FindChunk(context.Context, xet.Hash, func(io.Reader) error) error { return nil }
+
+func (*fakeHub) SendStart(context.Context, []byte) error { return nil }
 
 func (h *fakeHub) SendBundle(_ context.Context, hash xet.Hash, pieces [][]byte) error {
 	h.mu.Lock()

@@ -42,15 +42,22 @@ type file struct {
 	// that has not changed. After a step of training there is none, and each question would be a wait for nothing.
 	asking   bool
 	tree     xet.Tree
-	open     builder        // takes its new chunks
-	underWay sync.WaitGroup // its bundles that are being sent
+	open     builder          // takes its new chunks
+	underWay sync.WaitGroup   // its bundles that are being sent
+	starts   chan storedTerms // nil unless the hub is told how it starts
+	noted    int              // how many of its terms have gone there
 }
 
 // read cuts one file into chunks, and sends the bundles that its new chunks fill. It returns nil if the upload has failed.
 func (u *upload) read(ctx context.Context, content Content) *file {
 	f := &file{draft: &draft{}, origin: origin{fileID: rand.Uint64()}}
-	if content.Base != nil && u.patches.hub != nil {
+	if content.Base != nil && u.own != nil {
 		f.base = content.Base()
+	}
+	if bundles := content.Size / xet.MaxBundleDecoded; bundles > 0 && u.own != nil {
+		f.starts = make(chan storedTerms, bundles)
+		defer close(f.starts)
+		go u.tellStarts(ctx, f.starts)
 	}
 	inMemory := make(chan struct{}, blocksAtOnce)
 	toSum, toPlace := make(chan block, blocksAtOnce), make(chan block, blocksAtOnce)
@@ -143,7 +150,7 @@ func (u *upload) place(ctx context.Context, f *file, b block) (runs []*run) {
 			// Sending may wait for a turn, and the bundles that have one must not be waiting for this block.
 			encodeAll(runs)
 			runs, growing = nil, nil
-			u.send(ctx, &f.open, &f.underWay)
+			f.noteSent(u.send(ctx, &f.open, &f.underWay))
 		}
 		if growing == nil {
 			growing = &run{data: data[:0], chunks: b.chunks[i:i], origin: from}
@@ -168,5 +175,5 @@ func (u *upload) reusable(ctx context.Context, f *file, chunk xet.Hash) (place, 
 	if !ok {
 		at, ok = f.open.find(chunk)
 	}
-	return at, ok && !(u.defragment && f.wouldFragment(at))
+	return at, ok && !(u.own != nil && f.wouldFragment(at))
 }

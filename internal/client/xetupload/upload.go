@@ -70,11 +70,11 @@ func Upload(ctx context.Context, hub Hub, cache *Cache, contents []Content) ([]x
 
 // upload is the state of one call of Upload or Push.
 type upload struct {
-	hub        Hub
-	known      *index
-	journal    *Journal          // may be nil
-	defragment bool              // see draft.wouldFragment
-	onStored   func(xet.Listing) // is told of each bundle that the hub has stored
+	hub      Hub
+	known    *index
+	journal  *Journal          // may be nil
+	own      OwnHub            // is nil if the upload behaves as the stock client's
+	onStored func(xet.Listing) // is told of each bundle that the hub has stored
 	// fail makes the first failure the cause of the upload's context. No goroutine returns an error.
 	fail    context.CancelCauseFunc
 	sending sync.WaitGroup
@@ -156,10 +156,11 @@ func (u *upload) joinTail(ctx context.Context, f *file) {
 }
 
 // send starts to upload b's bundle, and leaves b empty. It waits while bundlesAtOnce others are being sent.
-// The bundle counts in underWay until the hub has stored it, or the upload has failed.
-func (u *upload) send(ctx context.Context, b *builder, underWay *sync.WaitGroup) {
+// The bundle counts in underWay until the hub has stored it, or the upload has failed. The channel is closed only
+// if the hub stores it.
+func (u *upload) send(ctx context.Context, b *builder, underWay *sync.WaitGroup) <-chan struct{} {
 	if len(b.chunks) == 0 {
-		return
+		return nil
 	}
 	listing, runs := b.seal(), b.runs
 	*b = builder{}
@@ -168,8 +169,9 @@ func (u *upload) send(ctx context.Context, b *builder, underWay *sync.WaitGroup)
 		transmit, turn = u.sendPatched, turnFor(runs)
 	}
 	if u.turns.Acquire(ctx, turn) != nil {
-		return
+		return nil
 	}
+	stored := make(chan struct{})
 	underWay.Add(1)
 	u.sending.Go(func() {
 		defer underWay.Done()
@@ -184,7 +186,9 @@ func (u *upload) send(ctx context.Context, b *builder, underWay *sync.WaitGroup)
 		u.journal.add(listing)
 		u.onStored(listing)
 		u.known.add(xet.Hash{}, listing)
+		close(stored)
 	})
+	return stored
 }
 
 func (u *upload) sendFrames(ctx context.Context, hash xet.Hash, runs []*run) error {

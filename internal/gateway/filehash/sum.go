@@ -111,3 +111,15 @@ func (s *Hasher) sum(ctx context.Context, f File, progress *Progress) (catalog.S
 	}
 	return state.Sum(), nil
 }
+
+// HashAhead hashes the first legs of a file in the background, so that the workers have their states when Sum asks.
+func (s *Hasher) HashAhead(to upload.Target, plan func(context.Context) ([]hashrelay.Leg, error)) {
+	s.inBackground(to.User, func(ctx context.Context) error {
+		legs, err := plan(ctx)
+		if err == nil {
+			state, left := s.Relay.Resume(ctx, legs)
+			_, err = s.Relay.Hash(ctx, state, left, func(int64) {}) // calls overlap, so their bytes are not counted
+		}
+		return err
+	})
+}

@@ -35,3 +35,16 @@ func (s *Server) putPatched(w http.ResponseWriter, r *http.Request, g grant) err
 		return s.uploads.PutPatched(r.Context(), g.target(), hash, patched, received)
 	})
 }
+
+// putStart takes a manifest whose one file is the start of a file that is still being sent.
+func (s *Server) putStart(w http.ResponseWriter, r *http.Request, g grant) error {
+	manifest, err := readManifest(r)
+	if err != nil {
+		return err
+	} else if len(manifest) != 1 {
+		return api.Invalid("a start is that of one file")
+	}
+	s.uploads.HashStart(g.target(), manifest[0])
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}

@@ -77,6 +77,7 @@ func (s *Server) Register(mux api.Router) {
 	const base = Prefix + "{era}"
 	mux.Handle("POST "+base+"/v1/xorbs/{prefix}/{hash}", s.needs(accounts.Write, s.senders.during(s.putBundle)))
 	mux.Handle("POST "+base+"/v1/patched/{hash}", s.needs(accounts.Write, s.senders.during(s.putPatched)))
+	mux.Handle("POST "+base+"/v1/starts", s.needs(accounts.Write, s.putStart))
 	mux.Handle("POST "+base+"/v1/shards", s.needs(accounts.Write, s.putManifestV1))
 	mux.Handle("POST "+base+"/v2/shards", s.needs(accounts.Write, s.putManifestV2))
 	mux.Handle("GET "+base+"/v1/chunks/{prefix}/{hash}", s.signedFor(accounts.Read, s.dedup))
