@@ -24,7 +24,7 @@ import (
 const (
 	ranks       = 3
 	stepsInRepo = 12
-	stepSize    = 600 << 10
+	stepSize    = 1200 << 10 // enough for each shard to be stored as a patch
 )
 
 // rankedJob is a training job whose ranks run `granary push --part`, each through another gateway. They are killed and frozen,
