@@ -14,11 +14,11 @@ import (
 	"granary/test/cluster"
 )
 
-// Scripts lists the scripts as FOLDER/NAME. A rig is what scripts share.
+// Scripts lists the scripts as FOLDER/NAME. The folder rig holds what they share.
 func Scripts() (names []string) {
 	here := os.DirFS(filepath.Join(must.Get(cluster.Root()), "test", "known"))
 	for _, path := range must.Get(fs.Glob(here, "*/*.py")) {
-		if !strings.HasPrefix(filepath.Base(path), "rig") {
+		if !strings.HasPrefix(path, "rig/") {
 			names = append(names, strings.TrimSuffix(path, ".py"))
 		}
 	}

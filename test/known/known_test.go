@@ -18,13 +18,14 @@ import (
 
 // A script that finds no fault does not fail the test, since some depend on a race.
 func TestExpectedToFail(t *testing.T) {
-	root := must.Get(cluster.Root())
+	root, binary := must.Get(cluster.Root()), must.Get(cluster.Binary())
 	for _, name := range Scripts() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 			defer cancel()
-			script := exec.CommandContext(ctx, ".venv/current/bin/python", "-B", "test/known/"+name+".py")
+			script := (&cluster.Client{Version: cluster.Current}).Command(ctx, "python", "-B", "test/known/"+name+".py")
+			script.Env = append(script.Env, "PYTHONPATH="+root+"/test/known", "GRANARY_BIN="+binary)
 			script.Dir, script.WaitDelay = root, 30*time.Second
 			script.Cancel = func() error { return script.Process.Signal(os.Interrupt) } // it then stops its cluster
 			out, err := script.CombinedOutput()

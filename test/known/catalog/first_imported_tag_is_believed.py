@@ -11,7 +11,7 @@ import os
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-import rig
+from rig import CONTROL, Cluster, RigError, main
 
 
 def git_id(kind, body):
@@ -51,25 +51,25 @@ def serve(commit, config):
 
 
 def tag_is_believed(c, writer):
-    admin = c.api(c.admin)
+    admin = c.api()
     admin.create_repo("admin/source")
     known = admin.upload_file(repo_id="admin/source", path_in_repo="model.bin", path_or_fileobj=os.urandom(100_000)).oid
-    commit = known if rig.CONTROL else "607a30d783dfa663caf39e06633721c8d4cfcd7e"
+    commit = known if CONTROL else "607a30d783dfa663caf39e06633721c8d4cfcd7e"
     writer.create_repo("lab/model")
     other = os.urandom(100_000)
     writer.upload_file(repo_id="lab/model", path_in_repo="model.bin", path_or_fileobj=other)
-    c.http("POST", "/api/models/lab/model/tag/main", writer.token, {"tag": "imported/" + commit})
-    return c.get("lab/model", commit, "model.bin", c.admin).body == other
+    c.http("POST", "/api/models/lab/model/tag/main", {"tag": "imported/" + commit}, token=writer.token)
+    return c.get("lab/model", "model.bin", commit)[1] == other
 
 
 def source_is_believed(c, writer):
     real, other = b'{"layers": 12}', b'{"layers": 24}'
     commit = commit_of(real)
-    done = c.granary("import", "lab/copy", "--from", serve(commit, real if rig.CONTROL else other), token=writer.token, check=False)
-    got = c.get("lab/copy", commit, "config.json", c.admin)
-    if rig.CONTROL and got.body != real:
-        raise rig.Fault(f"a writer's honest import does not answer for its id: {got} {done.stderr}")
-    return got.body == other
+    done = c.granary("import", "lab/copy", "--from", serve(commit, real if CONTROL else other), token=writer.token, check=False)
+    got = c.get("lab/copy", "config.json", commit)
+    if CONTROL and got[1] != real:
+        raise RigError(f"a writer's honest import does not answer for its id: {got} {done.stderr}")
+    return got[1] == other
 
 
 def test(c):
@@ -77,8 +77,8 @@ def test(c):
     writer = c.api(c.user("bob", "lab", "write"))
     ways = [way for way, believed in (("a tag", tag_is_believed), ("an import", source_is_believed)) if believed(c, writer)]
     if ways:
-        raise rig.Fault(f"after {' and after '.join(ways)}, an id gives files that a writer chose, and that its commit never had")
-    return "each id gives no files but its own"
+        return False, f"after {' and after '.join(ways)}, an id gives files that a writer chose, and that its commit never had"
+    return True, "each id gives no files but its own"
 
 
-rig.run(test)
+main(test, Cluster("--stagers=3"))

@@ -4,16 +4,16 @@ A file is purged from one, it is closed, and both are undone, oldest first. With
 """
 
 import hashlib
+import json
 import os
 import time
 
-import rig
+from rig import CONTROL, Cluster, RigError, main
 
 
 def test(c):
+    owner, outsider, repo = c.api(), c.api(c.user("guest")), "admin/model"
     from huggingface_hub.errors import HfHubHTTPError
-
-    owner, outsider, repo = c.api(c.admin), c.api(c.user("guest")), "admin/model"
 
     def push(api, size, **where):
         content = b"\0" + os.urandom(size)
@@ -21,17 +21,18 @@ def test(c):
         return hashlib.sha256(content).hexdigest()
 
     def newest_change():
-        return max(int(change["id"]) for change in c.op("undo/list", {"type": "model", "repo": repo}).must().json()["changes"])
+        return max(int(change["id"]) for change in json.loads(c.http("/api/granary/undo/list", {"type": "model", "repo": repo})[1])["changes"])
 
     owner.create_repo(repo)
     c.granary("quota", "admin", "1MB")
     large = push(outsider, 800_000, create_pr=True)
     push(outsider, 10_000, revision="refs/pr/1")
-    c.http("POST", f"/api/models/{repo}/lfs-files/batch", c.admin, {"deletions": {"sha": [large]}}).must()
+    if not 200 <= c.http(f"/api/models/{repo}/lfs-files/batch", {"deletions": {"sha": [large]}})[0] < 300:
+        raise RigError("the purge failed")
     changes = [newest_change()]
     owner.change_discussion_status(repo, 1, "closed")
     changes.append(newest_change())
-    for change in reversed(changes) if rig.CONTROL else changes:
+    for change in reversed(changes) if CONTROL else changes:
         c.granary("undo", change)
         time.sleep(1)
     owner.change_discussion_status(repo, 1, "open")
@@ -41,8 +42,8 @@ def test(c):
     except HfHubHTTPError as e:
         if e.response.status_code != 413:
             raise
-        raise rig.Fault("with a quota of 1 MB and nothing of their own, the owner could not push 600 kB") from e
-    return "the owner's push fitted"
+        return False, "with a quota of 1 MB and nothing of their own, the owner could not push 600 kB"
+    return True, "the owner's push fitted"
 
 
-rig.run(test)
+main(test, Cluster("--stagers=3"))

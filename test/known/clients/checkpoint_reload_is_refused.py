@@ -16,15 +16,13 @@ for folder in sys.argv[1:]:
 """
 
 
-def test():
-    with Cluster() as c:
-        r = c.python(PROGRAM, "latest", "next" if CONTROL else "latest")
-        if "412 Precondition Failed" in r.stderr:
-            return False, "the second load got a 412"
-        if r.returncode:
-            raise RigError(r.stderr[-500:])
-        return True, "both loads gave what was saved"
+def test(c):
+    r = c.python(PROGRAM, "latest", "next" if CONTROL else "latest", check=False)
+    if "412 Precondition Failed" in r.stderr:
+        return False, "the second load got a 412"
+    if r.returncode:
+        raise RigError(r.stderr[-500:])
+    return True, "both loads gave what was saved"
 
 
-if __name__ == "__main__":
-    main(test)
+main(test, Cluster())

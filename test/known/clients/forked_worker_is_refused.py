@@ -22,11 +22,10 @@ else:
 """
 
 
-def test():
-    with Cluster(*SMALL) as c:
-        c.python(WRITER, *([] if CONTROL else ["old"]), "new", check=True)
-        got = c.python(READER, check=True).stdout.strip()
-        return got == "b'new'", "the worker's read gave " + got
+def test(c):
+    c.python(WRITER, *([] if CONTROL else ["old"]), "new")
+    got = c.python(READER).stdout.strip()
+    return got == "b'new'", "the worker's read gave " + got
 
 
-main(test)
+main(test, Cluster(*SMALL))

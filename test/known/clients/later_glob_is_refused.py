@@ -22,10 +22,9 @@ except OSError as e:
 """
 
 
-def test():
-    with Cluster() as c:
-        got = c.python(PROGRAM, "before" if CONTROL else "after", check=True).stdout.strip()
-        return got == "b'new'", "the read gave " + got
+def test(c):
+    got = c.python(PROGRAM, "before" if CONTROL else "after").stdout.strip()
+    return got == "b'new'", "the read gave " + got
 
 
-main(test)
+main(test, Cluster())

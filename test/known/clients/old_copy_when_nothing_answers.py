@@ -10,20 +10,19 @@ from rig import CONTROL, SMALL, Cluster, main
 DOWNLOAD = "print(open(hf_hub_download('admin/m', 'a.txt')).read())"
 
 
-def test():
-    with Cluster(*SMALL) as c:
-        put = "api.upload_file(path_or_fileobj=sys.argv[1].encode(), path_in_repo='a.txt', repo_id='admin/m')\n"
-        c.python("api.create_repo('m')\n" + put + DOWNLOAD, "old", home="reader", check=True, HF_HUB_ETAG_TIMEOUT="100")
-        c.python(put, "new", check=True)
-        gateway = c.pid("gateway-0")
-        if not CONTROL:
-            os.kill(gateway, signal.SIGSTOP)
-        try:
-            r = c.python(DOWNLOAD, home="reader", timeout=300)
-        finally:
-            os.kill(gateway, signal.SIGCONT)
-        got = r.stdout.strip()
-        return r.returncode != 0 or got == "new", f"main has 'new', and the download exited {r.returncode} with {got!r}"
+def test(c):
+    put = "api.upload_file(path_or_fileobj=sys.argv[1].encode(), path_in_repo='a.txt', repo_id='admin/m')\n"
+    c.python("api.create_repo('m')\n" + put + DOWNLOAD, "old", home="reader", HF_HUB_ETAG_TIMEOUT="100")
+    c.python(put, "new")
+    gateway = c.pid("gateway-0")
+    if not CONTROL:
+        os.kill(gateway, signal.SIGSTOP)
+    try:
+        r = c.python(DOWNLOAD, home="reader", timeout=300, check=False)
+    finally:
+        os.kill(gateway, signal.SIGCONT)
+    got = r.stdout.strip()
+    return r.returncode != 0 or got == "new", f"main has 'new', and the download exited {r.returncode} with {got!r}"
 
 
-main(test)
+main(test, Cluster(*SMALL))

@@ -3,12 +3,11 @@ had are then never closed, and hang. --control leaves out the reload: they are c
 
 import os
 import re
-import shutil
 import signal
-import subprocess
 import time
 
-from rig import CONTROL, ROOT, Cluster, RigError, main
+from rig import CONTROL, Cluster, RigError, main, python
+from rig.proxies import HAPROXY, haproxy
 
 JOB = """
 import sys, time
@@ -25,44 +24,39 @@ while True:
 """
 
 
-def test():
-    with Cluster() as c:
-        endpoint = c.haproxy()
-        old, marks = c.others[-1], [os.path.join(c.tmp, f"mark{i}") for i in range(4)]
-        for i, mark in enumerate(marks):
-            c.others.append(
-                subprocess.Popen([os.path.join(ROOT, ".venv/current/bin/python"), "-c", JOB, f"m{i}", mark], env=c.env(endpoint=endpoint))
-            )
-        for _ in range(300):
-            if all(map(os.path.exists, marks)):
-                break
-            time.sleep(0.1)
-        else:
-            raise RigError("the pushes did not begin")
+def test(c):
+    endpoint = haproxy(c)
+    old, marks = c.children[-1], [c.path(f"mark{i}") for i in range(4)]
+    for i, mark in enumerate(marks):
+        c.spawn(python(JOB, f"m{i}", mark), endpoint=endpoint)
+    for _ in range(300):
+        if all(map(os.path.exists, marks)):
+            break
+        time.sleep(0.1)
+    else:
+        raise RigError("the pushes did not begin")
 
-        def waiting(seconds):
-            return sum(time.time() - os.path.getmtime(mark) > seconds for mark in marks)
+    def waiting(seconds):
+        return sum(time.time() - os.path.getmtime(mark) > seconds for mark in marks)
 
-        frozen = c.pid("gateway-0")
-        os.kill(frozen, signal.SIGSTOP)
-        try:
-            time.sleep(3)
-            if not CONTROL:
-                config = os.path.join(c.tmp, "haproxy.cfg")
-                text = re.sub(r" *server gateway-0 .*\n", "", open(config).read())
-                open(config, "w").write(text)
-                haproxy = shutil.which("haproxy") or "/usr/sbin/haproxy"
-                c.others.append(subprocess.Popen([haproxy, "-db", "-f", config, "-sf", str(old.pid)], stderr=subprocess.DEVNULL))
-            time.sleep(7)
-            caught = waiting(8)
-            if not caught or c.others[-1].poll() is not None:
-                raise RigError("no push was on the frozen gateway, or the reload failed")
-            time.sleep(80)
-            hung = waiting(85)
-        finally:
-            os.kill(frozen, signal.SIGCONT)
-        return not hung, f"{caught} of 4 pushes were on the frozen gateway, and {hung} still hang after 90 s"
+    frozen = c.pid("gateway-0")
+    os.kill(frozen, signal.SIGSTOP)
+    try:
+        time.sleep(3)
+        if not CONTROL:
+            config = c.path("haproxy.cfg")
+            text = re.sub(r" *server gateway-0 .*\n", "", open(config).read())
+            open(config, "w").write(text)
+            c.spawn([HAPROXY, "-db", "-f", config, "-sf", str(old.pid)])
+        time.sleep(7)
+        caught = waiting(8)
+        if not caught or c.children[-1].poll() is not None:
+            raise RigError("no push was on the frozen gateway, or the reload failed")
+        time.sleep(80)
+        hung = waiting(85)
+    finally:
+        os.kill(frozen, signal.SIGCONT)
+    return not hung, f"{caught} of 4 pushes were on the frozen gateway, and {hung} still hang after 90 s"
 
 
-if __name__ == "__main__":
-    main(test)
+main(test, Cluster())

@@ -16,20 +16,19 @@ api.upload_file(path_or_fileobj=b"my own edit", path_in_repo="config.json", repo
 """
 
 
-def test():
-    with Cluster(*SMALL) as c:
-        folder = os.path.join(c.tmp, "model")
-        c.python(SETUP, check=True)
+def test(c):
+    folder = c.path("model")
+    c.python(SETUP)
+    c.granary("pull", "admin/m", "--no-peers", "--local-dir", folder)
+    for _ in range(3):
+        if CONTROL:
+            c.hf("download", "admin/m", "config.json", "--revision", "other", "--local-dir", folder)
+        else:
+            with open(os.path.join(folder, "config.json"), "wb") as f:
+                f.write(b"my own edit")
         c.granary("pull", "admin/m", "--no-peers", "--local-dir", folder)
-        for _ in range(3):
-            if CONTROL:
-                c.hf("download", "admin/m", "config.json", "--revision", "other", "--local-dir", folder, check=True)
-            else:
-                with open(os.path.join(folder, "config.json"), "wb") as f:
-                    f.write(b"my own edit")
-            c.granary("pull", "admin/m", "--no-peers", "--local-dir", folder)
-        kept = [open(p, "rb").read() for p in glob.glob(folder + "/.cache/huggingface/granary/altered/*/config.json")]
-        return kept == [b"my own edit"], f"altered/ has {kept}"
+    kept = [open(p, "rb").read() for p in glob.glob(folder + "/.cache/huggingface/granary/altered/*/config.json")]
+    return kept == [b"my own edit"], f"altered/ has {kept}"
 
 
-main(test)
+main(test, Cluster(*SMALL))

@@ -1,11 +1,10 @@
 """Threads that write "busy", "idle" and "busy" to one path must all succeed. The last is refused if all have one message of their own,
 and the first has yet to get its answer. A proxy holds that answer back. --control gives each commit its own message."""
 
-import os
 import threading
 
 from rig import CONTROL, SMALL, Cluster, main
-from rig_extras import proxy
+from rig.proxies import client_proxy
 
 PROGRAM = """
 import threading, time
@@ -25,22 +24,21 @@ first.join()
 """
 
 
-def test():
-    with Cluster(*SMALL) as c:
-        landed, commits, third = os.path.join(c.tmp, "landed"), [], threading.Event()
+def test(c):
+    landed, commits, third = c.path("landed"), [], threading.Event()
 
-        def after(_, path):
-            if "/commit/" in path:
-                commits.append(path)
-                if len(commits) == 1:
-                    open(landed, "w").close()
-                    third.wait(60)
-                elif len(commits) == 3:
-                    third.set()
-            return True
+    def after(_, path):
+        if "/commit/" in path:
+            commits.append(path)
+            if len(commits) == 1:
+                open(landed, "w").close()
+                third.wait(60)
+            elif len(commits) == 3:
+                third.set()
+        return True
 
-        r = c.python(PROGRAM, landed, "state {}" if CONTROL else "state", endpoint=proxy(c.endpoint, after=after), check=True)
-        return "412" not in r.stdout, r.stdout.strip() or "all three commits landed"
+    r = c.python(PROGRAM, landed, "state {}" if CONTROL else "state", endpoint=client_proxy(c.endpoint, after=after))
+    return "412" not in r.stdout, r.stdout.strip() or "all three commits landed"
 
 
-main(test)
+main(test, Cluster(*SMALL))

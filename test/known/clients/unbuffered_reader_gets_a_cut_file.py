@@ -6,29 +6,27 @@ import os
 from rig import CONTROL, Cluster, RigError, main
 
 
-def test():
-    with Cluster() as c:
-        for name, size in (("old", 300_000), ("new", 12_000_000)):
-            with open(os.path.join(c.tmp, name), "wb") as f:
-                f.write(os.urandom(size))
-        c.hf("upload", "admin/m", os.path.join(c.tmp, "old"), "w.bin", check=True)
-        code = f"""
-            import io, shutil, subprocess
-            os.chdir({c.tmp!r})
-            fs, copy = HfFileSystem(), io.BytesIO()
-            f = fs.open("admin/m/w.bin", cache_type={"readahead" if CONTROL else "none"!r})
-            subprocess.run([os.path.dirname(sys.executable) + "/hf", "upload", "admin/m", "new", "w.bin"], check=True, capture_output=True)
-            fs.write_text("admin/m/log.txt", "started")
-            shutil.copyfileobj(f, copy, 8 << 20)
-            print(copy.tell(), copy.getvalue() in (open("old", "rb").read(), open("new", "rb").read()))"""
-        r = c.python(code)
-        if "412 Precondition Failed" in r.stderr:
-            return True, "the read was refused"
-        if r.returncode:
-            raise RigError(r.stderr[-500:])
-        size, whole = r.stdout.split()
-        return whole == "True", f"the copy has {size} bytes, and the versions have 300000 and 12000000"
+def test(c):
+    for name, size in (("old", 300_000), ("new", 12_000_000)):
+        with open(c.path(name), "wb") as f:
+            f.write(os.urandom(size))
+    c.hf("upload", "admin/m", c.path("old"), "w.bin")
+    code = f"""
+        import io, shutil, subprocess
+        os.chdir({c.tmp!r})
+        fs, copy = HfFileSystem(), io.BytesIO()
+        f = fs.open("admin/m/w.bin", cache_type={"readahead" if CONTROL else "none"!r})
+        subprocess.run([os.path.dirname(sys.executable) + "/hf", "upload", "admin/m", "new", "w.bin"], check=True, capture_output=True)
+        fs.write_text("admin/m/log.txt", "started")
+        shutil.copyfileobj(f, copy, 8 << 20)
+        print(copy.tell(), copy.getvalue() in (open("old", "rb").read(), open("new", "rb").read()))"""
+    r = c.python(code, check=False)
+    if "412 Precondition Failed" in r.stderr:
+        return True, "the read was refused"
+    if r.returncode:
+        raise RigError(r.stderr[-500:])
+    size, whole = r.stdout.split()
+    return whole == "True", f"the copy has {size} bytes, and the versions have 300000 and 12000000"
 
 
-if __name__ == "__main__":
-    main(test)
+main(test, Cluster())

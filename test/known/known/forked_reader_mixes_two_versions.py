@@ -3,9 +3,10 @@
 A parent reads the start of a file, which is then replaced. The parent empties its cache of listings, as any write of 2.10 also does,
 and a forked worker reads on. With --control the cache is not emptied."""
 
+import hashlib
 import os
 
-from rig import CONTROL, finish, run, sha, until
+from rig import CONTROL, Cluster, finish, main, python, until
 
 READER = """
 import hashlib
@@ -33,20 +34,20 @@ os.wait()
 def test(c):
     faults = []
     for n, (release, how) in enumerate([("current", "invalidate"), ("current", "write"), ("1.32", "invalidate")]):
-        repo, sign, old, new = c.api.create_repo(f"rows{n}").repo_id, f"{c.tmp}/{n}", os.urandom(60_000), os.urandom(60_000)
-        c.put(repo, {"data/shard.bin": old})
-        reader = c.python(READER, repo, sign, "nothing" if CONTROL else how, release=release)
-        until("the reader has begun", lambda: os.path.exists(sign + ".read"))
-        c.put(repo, {"data/shard.bin": new})
+        repo, sign, old, new = c.api().create_repo(f"rows{n}").repo_id, f"{c.tmp}/{n}", os.urandom(60_000), os.urandom(60_000)
+        c.commit(repo, {"data/shard.bin": old})
+        reader = c.spawn(python(READER, repo, sign, "nothing" if CONTROL else how, release=release))
+        until("the reader to begin", lambda: os.path.exists(sign + ".read"))
+        c.commit(repo, {"data/shard.bin": new})
         open(sign + ".replaced", "w").close()
         code, out = finish(reader)
         if code != 0:
             raise RuntimeError(out)
         got = out.splitlines()[-1]
         print(release, how, got)
-        if not got.startswith("refused") and got not in (sha(old), sha(new)):
+        if not got.startswith("refused") and got not in (hashlib.sha256(version).hexdigest() for version in (old, new)):
             faults.append(f"client {release}, after {how}: the worker read bytes of neither version, with no error")
-    return faults, "each worker got one version or an error"
+    return not faults, "; ".join(faults) or "each worker got one version or an error"
 
 
-run(test)
+main(test, Cluster("--stagers=3"))

@@ -4,10 +4,9 @@
 of `datasets` goes to a public dataset whose name has no letter. That needs `make extra-clients`.
 With --control the public one is private."""
 
-import os
 import sys
 
-from rig import CONTROL, finish, run
+from rig import CONTROL, Cluster, main
 
 PUSH = "import datasets; datasets.Dataset.from_dict({'patient': ['Ann', 'Bo']}).push_to_hub('%s', private=True)"
 
@@ -16,16 +15,15 @@ def test(c):
     outsider = c.user("eve")
     if "digits" in sys.argv:
         c.granary("org", "add", "42")
-        c.api.create_repo("42/2027", repo_type="dataset", private=CONTROL)
-        code, _ = finish(c.start([os.path.abspath(".venv/ml/bin/python"), "-c", PUSH % "42/2027"]), 100)
-        leaked = c.get("datasets/42/2027", "main", "data/train-00000-of-00001.parquet", token=outsider)[0] == 200
+        c.api().create_repo("42/2027", repo_type="dataset", private=CONTROL)
+        code = c.python(PUSH % "42/2027", release="ml", check=False).returncode
+        leaked = c.get("datasets/42/2027", "data/train-00000-of-00001.parquet", token=outsider)[0] == 200
     else:
-        c.api.create_repo("rows", private=CONTROL)
-        c.api.create_repo("rows", repo_type="dataset", private=True)
-        code, _ = finish(c.hf("upload", "admin/rows", c.folder("rows", {"rows.csv": b"Ann\nBo\n"}), "."))
-        leaked = c.get("admin/rows", "main", "rows.csv", token=outsider)[0] == 200
-    faults = [f"the upload exited {code}, and an outsider can read its rows"] if leaked else []
-    return faults, f"the upload exited {code}, and an outsider cannot read its rows"
+        c.api().create_repo("rows", private=CONTROL)
+        c.api().create_repo("rows", repo_type="dataset", private=True)
+        code = c.hf("upload", "admin/rows", c.folder("rows", {"rows.csv": b"Ann\nBo\n"}), ".", check=False).returncode
+        leaked = c.get("admin/rows", "rows.csv", token=outsider)[0] == 200
+    return not leaked, f"the upload exited {code}, and an outsider {'can' if leaked else 'cannot'} read its rows"
 
 
-run(test)
+main(test, Cluster("--stagers=3"))

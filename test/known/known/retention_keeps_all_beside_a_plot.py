@@ -4,20 +4,20 @@ Nothing is lost, and `gc` names the branch. --control leaves the picture out."""
 
 import os
 
-from rig import CONTROL, run
+from rig import CONTROL, Cluster, main
 
 
 def test(c):
-    repo = c.api.create_repo("run").repo_id
+    repo = c.api().create_repo("run").repo_id
     c.granary("retain", repo, "--last", "3")
     commits = []
     for _ in range(8):
         weights = os.urandom(400_000)
-        c.put(repo, {"model.safetensors": weights} | ({} if CONTROL else {"plot.png": bytes(1) + os.urandom(10_000)}))
-        commits.append(c.put(repo, {"last-checkpoint/model.safetensors": weights, "last-checkpoint/optimizer.pt": os.urandom(800_000)}).oid)
+        c.commit(repo, {"model.safetensors": weights} | ({} if CONTROL else {"plot.png": bytes(1) + os.urandom(10_000)}))
+        commits.append(c.commit(repo, {"last-checkpoint/model.safetensors": weights, "last-checkpoint/optimizer.pt": os.urandom(800_000)}).oid)
     c.granary("gc")
-    left = sum(c.get(repo, commit, "last-checkpoint/optimizer.pt")[0] == 200 for commit in commits)
-    return [f"{left} of 8 checkpoints are left"] if left > 4 else [], f"{left} of 8 checkpoints are left"
+    left = sum(c.get(repo, "last-checkpoint/optimizer.pt", commit)[0] == 200 for commit in commits)
+    return left <= 4, f"{left} of 8 checkpoints are left"
 
 
-run(test)
+main(test, Cluster("--stagers=3"))

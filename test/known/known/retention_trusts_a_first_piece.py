@@ -5,7 +5,7 @@ after the first. With --control the first commit has only one of the old shards,
 
 import os
 
-from rig import CONTROL, run
+from rig import CONTROL, Cluster, main
 
 
 def shards(ranks):
@@ -13,17 +13,17 @@ def shards(ranks):
 
 
 def test(c):
-    repo = c.api.create_repo("run").repo_id
+    repo = c.api().create_repo("run").repo_id
     c.granary("retain", repo, "--last", "2")
     for _ in range(3):
         whole = shards("ab")
-        commit = c.put(repo, whole).oid
+        commit = c.commit(repo, whole).oid
     for _ in range(3):
-        c.put(repo, shards("a" if CONTROL else "ab"))
+        c.commit(repo, shards("a" if CONTROL else "ab"))
     c.granary("gc")
-    answers = {path: c.get(repo, commit, path) for path in whole}
+    answers = {path: c.get(repo, path, commit) for path in whole}
     faults = [f"{path} of the last whole checkpoint answers {status}" for path, (status, body) in answers.items() if body != whole[path]]
-    return faults, "the job still has its last whole checkpoint"
+    return not faults, "; ".join(faults) or "the job still has its last whole checkpoint"
 
 
-run(test)
+main(test, Cluster("--stagers=3"))

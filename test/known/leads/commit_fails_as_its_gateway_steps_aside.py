@@ -7,21 +7,22 @@ import base64
 import json
 import os
 
-import rig
+from rig import CONTROL, Deployment, main, may_miss
+from rig.proxies import LOSE
 
 
-@rig.may_miss
-def scenario(c):
+@may_miss
+def test(c):
     cut = []
-    c.faults["stager"] = lambda name, request, *_: rig.LOSE if cut and b"gateway-0" in request else None
+    c.faults["stager"] = lambda name, request, *_: LOSE if cut and b"gateway-0" in request else None
     c.setup()
     c.python("api.create_repo('admin/m')")
     file = {"path": "a.txt", "encoding": "base64", "content": base64.b64encode(os.urandom(50_000).hex().encode()).decode()}
     body = "\n".join(map(json.dumps, [{"key": "header", "value": {"summary": "add"}}, {"key": "file", "value": file}])).encode()
-    headers = {"Content-Type": "application/x-ndjson", "User-Agent": "hf_hub/1.0.0" if rig.CONTROL else "node"}
+    headers = {"Content-Type": "application/x-ndjson", "User-Agent": "hf_hub/1.0.0" if CONTROL else "node"}
     cut.append(True)
-    status, answer = rig.http(c.endpoint() + "/api/models/admin/m/commit/main", c.token, body, timeout=60, headers=headers)
+    status, answer = c.http("/api/models/admin/m/commit/main", body, timeout=60, headers=headers)
     return status != 503, f"the commit got {status} {answer[:200].decode(errors='replace')}"
 
 
-rig.main(scenario, hosts=1, gateways=2)
+main(test, Deployment(hosts=1, gateways=2))

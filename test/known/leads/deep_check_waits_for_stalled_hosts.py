@@ -5,20 +5,21 @@ Right: it ends within a minute. --control has no fault.
 
 import time
 
-import rig
+from rig import CONTROL, Deployment, main, may_miss
+from rig.proxies import LOSE
 
 
-@rig.may_miss
-def scenario(c):
+@may_miss
+def test(c):
     stalling = []
-    c.faults["host"] = lambda name, request, sent, answered: rig.LOSE if name in stalling and answered > 100_000 else None
+    c.faults["host"] = lambda name, request, sent, answered: LOSE if name in stalling and answered > 100_000 else None
     c.setup()
     c.push("admin/m", "w.bin", size=4 << 20)
     c.holders("admin/m", "w.bin")
-    stalling += c.names("host")[: 0 if rig.CONTROL else 11]
+    stalling += c.names("host")[: 0 if CONTROL else 11]
     began = time.time()
-    fsck = c.run("fsck", "--deep", check=False, timeout=60)
+    fsck = c.granary("fsck", "--deep", check=False, timeout=60)
     return fsck.returncode != 124, f"fsck --deep after {time.time() - began:.0f} s: {fsck.out[-200:]}"
 
 
-rig.main(scenario, hosts=30)
+main(test, Deployment(hosts=30))

@@ -3,21 +3,21 @@
 Right: the command fails, and says that too few hosts answer. --control has all but that one host on, and its drain ends.
 """
 
-import rig
+from rig import CONTROL, Deployment, main, may_miss
 
 
-@rig.may_miss
-def scenario(c):
+@may_miss
+def test(c):
     c.setup()
     controls, hosts = c.names("control"), c.names("host")
     c.backup()
-    c.kill(*controls, *hosts[31 if rig.CONTROL else 15 :])
+    c.kill(*controls, *hosts[31 if CONTROL else 15 :])
     c.empty(*controls)
-    c.run("control", "restore", "--dir", c.dir("control-0"), "--hosts", c.peer(hosts[0]))
+    c.granary("control", "restore", "--dir", c.dir("control-0"), "--hosts", c.peer(hosts[0]))
     c.start(*controls)
     c.ready(*controls)
-    drain = c.run("drain", hosts[-1], check=False, timeout=45)
+    drain = c.granary("drain", hosts[-1], check=False, timeout=45)
     return drain.returncode != 124, "drain: " + drain.out
 
 
-rig.main(scenario, hosts=32)
+main(test, Deployment(hosts=32))

@@ -8,15 +8,15 @@ import contextlib
 import os
 import time
 
-import rig
+from rig import CONTROL, Deployment, main
 
 
-def scenario(c):
+def test(c):
     c.setup()
     c.push("admin/m", "w.bin")
     c.placed()
     hosts = c.bundles("admin/m", "w.bin")[0]["hosts"]
-    rig.until("a backup", lambda: c.run("control", "backup", check=False).returncode == 0, 60, 1)
+    c.backup()
     c.drop_caches()
     for host in hosts[:21]:
         for folder, _, names in os.walk(c.dir(host)):
@@ -24,17 +24,17 @@ def scenario(c):
                 with contextlib.suppress(FileNotFoundError):  # the host is running
                     if os.path.getsize(path) > 150_000:
                         os.remove(path)
-    if not rig.CONTROL:
+    if not CONTROL:
         c.get("admin/m", "w.bin")
         time.sleep(2)
-    c.run("fsck", check=False)
+    c.granary("fsck", check=False)
     c.python("api.delete_repo('admin/m')")
     for _ in range(3):
         time.sleep(2)
-        c.run("gc")
-    c.run("fsck")
-    drain = c.run("drain", hosts[0], check=False, timeout=40)
+        c.granary("gc")
+    c.granary("fsck")
+    drain = c.granary("drain", hosts[0], check=False, timeout=40)
     return drain.returncode == 0, "fsck is clean; drain: " + drain.out
 
 
-rig.main(scenario, hosts=33, control_config={"gc-grace": "1s"})
+main(test, Deployment(hosts=33, config={"control": {"gc-grace": "1s"}}))

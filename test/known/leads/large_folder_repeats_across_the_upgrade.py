@@ -9,9 +9,9 @@ import socket
 import subprocess
 import threading
 
-import rig
-import rig_release
+from rig import BIN, CONTROL, Deployment, RigError, main, python, until
 
+FOURTH = "e2f398feaf148676cd70de0f7877639819eb917d"
 REPO = "admin/m"
 JOB = "import sys\nfrom huggingface_hub import HfApi\nHfApi().upload_large_folder(sys.argv[1], sys.argv[2], repo_type='model', num_workers=1)"
 
@@ -20,7 +20,7 @@ class Proxy:
     """Holds the answer to the first commit until `drop` is set, and then ends that connection."""
 
     def __init__(self, c):
-        self.hub = ("127.0.0.1", int(c.endpoint().rsplit(":", 1)[1]))
+        self.hub = ("127.0.0.1", int(c.endpoint.rsplit(":", 1)[1]))
         self.landed, self.drop = threading.Event(), threading.Event()
         self.listener = socket.create_server(("127.0.0.1", 0))
         self.url = f"http://127.0.0.1:{self.listener.getsockname()[1]}"
@@ -50,27 +50,36 @@ class Proxy:
                 caller.shutdown(socket.SHUT_RDWR)
 
 
-def scenario(c):
-    c.binary = rig.BIN if rig.CONTROL else rig_release.build_fourth(c)
+def build_fourth(c):
+    source, binary = c.path("source"), c.path("granary-fourth")
+    os.mkdir(source)
+    script = 'git -C "$1" archive "$2" | tar -x; CGO_ENABLED=0 go build -trimpath -o "$3" ./cmd/granary'
+    subprocess.run(["sh", "-ec", script, "sh", os.getcwd(), FOURTH, binary], cwd=source, check=True)
+    return binary
+
+
+def test(c):
+    c.binary = BIN if CONTROL else build_fourth(c)
     c.setup()
     os.mkdir(c.path("folder"))
     with open(c.path("folder", "theirs.txt"), "wb") as f:
         f.write(b"old")
     proxy = Proxy(c)
-    with open(c.path("log", "job.log"), "w") as log:
-        job = c.procs["job"] = subprocess.Popen(
-            [".venv/1.32/bin/python", "-c", JOB, REPO, c.path("folder")], env=dict(c.env(), HF_ENDPOINT=proxy.url), stdout=log, stderr=log
-        )
-    rig.until("the commit", proxy.landed.is_set, 120)
-    rig_release.upgrade(c, *c.conf)
-    rig.until("version 5", lambda: c.status()["version"] >= 5)
+    job = c.spawn(python(JOB, REPO, c.path("folder"), release="1.32"), endpoint=proxy.url)
+    until("the commit", proxy.landed.is_set, 120)
+    c.binary = BIN
+    for name in c.conf:
+        c.stop(name)
+        c.start(name)
+    c.ready(*c.conf)
+    until("version 5", lambda: c.status()["version"] >= 5)
     c.push(REPO, "theirs.txt", b"new")
     proxy.drop.set()
     code = job.wait(180)
     status, got = c.get(REPO, "theirs.txt")
     if status != 200:
-        raise rig.RigError(f"the download got {status}")
+        raise RigError(f"the download got {status}")
     return got == b"new", f"the upload exited with {code}, and the colleague's file holds {got}"
 
 
-rig.main(scenario, hosts=1)
+main(test, Deployment(hosts=1))

@@ -5,23 +5,24 @@ Right: within 45 s the listing works, since the other control nodes have no such
 
 import time
 
-import rig
+from rig import CONTROL, Deployment, main, may_miss, until
+from rig.proxies import LOSE
 
 
-@rig.may_miss
-def scenario(c):
-    faulty, limit = [], 0 if rig.CONTROL else 16_000
-    c.faults["control"] = lambda name, request, _, answered: rig.LOSE if name in faulty and answered > limit and b"gateway-0" in request else None
+@may_miss
+def test(c):
+    faulty, limit = [], 0 if CONTROL else 16_000
+    c.faults["control"] = lambda name, request, _, answered: LOSE if name in faulty and answered > limit and b"gateway-0" in request else None
     c.setup()
     c.python("""
 api.create_repo("admin/m")
 api.create_commit("admin/m", [CommitOperationAdd(f"{i}.txt", b"%d" % i) for i in range(500)], commit_message="many")""")
-    faulty.append(rig.until("a leader", c.leader))
+    faulty.append(until("a leader", c.leader))
     status, end = 0, time.time() + 45
     while status != 200 and time.time() < end:
         time.sleep(1)
-        status = rig.http(c.endpoint() + "/api/models/admin/m/tree/main", c.token, timeout=15)[0]
+        status = c.http("/api/models/admin/m/tree/main", timeout=15)[0]
     return status == 200, f"the listing got {status or 'no answer'}; the leader was {faulty[0]}, and is {c.leader()}"
 
 
-rig.main(scenario, hosts=1)
+main(test, Deployment(hosts=1))

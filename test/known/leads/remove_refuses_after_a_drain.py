@@ -6,7 +6,7 @@ Right: `remove` succeeds after every drain that did. --control has no pushes. It
 import threading
 import time
 
-import rig
+from rig import CONTROL, Deployment, RigError, main, may_miss
 
 PUSH = """
 import os, time
@@ -16,14 +16,14 @@ while time.time() < end:
 """
 
 
-@rig.may_miss
-def scenario(c):
+@may_miss
+def test(c):
     c.setup()
     c.python("api.create_repo('admin/m')")
     done = threading.Event()
 
     def push():
-        while not done.is_set() and not rig.CONTROL:
+        while not done.is_set() and not CONTROL:
             c.python(PUSH, check=False)
 
     pushers = [threading.Thread(target=push) for _ in range(3)]
@@ -34,12 +34,12 @@ def scenario(c):
         while time.time() < end:
             name, tries = f"stager-{tries % 5}", tries + 1
             time.sleep(0.5)
-            drain = c.run("drain", name)
-            remove = c.run("remove", name, check=False)
+            drain = c.granary("drain", name)
+            remove = c.granary("remove", name, check=False)
             if "may still hold data" in remove.out:
                 return False, f"try {tries}: {drain.out}; then {remove.out}"
             if remove.returncode:
-                raise rig.RigError(remove.out)
+                raise RigError(remove.out)
             c.stop(name)
             c.empty(name)
             c.start(name)
@@ -51,4 +51,4 @@ def scenario(c):
             t.join()
 
 
-rig.main(scenario, stagers=5)
+main(test, Deployment(stagers=5))

@@ -3,42 +3,39 @@
 --control takes the backup after those changes.
 """
 
-import rig
+from rig import CONTROL, Deployment, RigError, main
 
 
-def scenario(c):
+def test(c):
     c.setup()
     for line in ("org add lab", "user add bob", "org add-member lab bob --role read"):
-        c.run(*line.split())
-    bob = c.run("token", "create", "bob").stdout.strip()
+        c.granary(*line.split())
+    bob = c.granary("token", "create", "bob").stdout.strip()
     c.python("""
 api.create_repo("lab/m", private=True)
 api.create_commit("lab/m", [CommitOperationAdd("mistake.bin", b"secret"), CommitOperationAdd("a.txt", b"a")], commit_message="first")""")
     c.placed(200)
 
-    def backup():
-        rig.until("a backup", lambda: c.run("control", "backup", check=False).returncode == 0, 200, 1)
-
     def readable():
         tries = {"the purged file is served": ("mistake.bin", c.token), "the removed member reads": ("a.txt", bob)}
         return [what for what, (path, token) in tries.items() if c.get("lab/m", path, token=token, timeout=100)[0] == 200]
 
-    if not rig.CONTROL:
-        backup()
+    if not CONTROL:
+        c.backup(200)
     c.python("api.permanently_delete_lfs_files('lab/m', api.list_lfs_files('lab/m'))")
-    c.run("org", "remove-member", "lab", "bob")
-    if rig.CONTROL:
-        backup()
+    c.granary("org", "remove-member", "lab", "bob")
+    if CONTROL:
+        c.backup(200)
     if readable():
-        raise rig.RigError(f"before the restore, {readable()}")
+        raise RigError(f"before the restore, {readable()}")
     controls, members = c.names("control"), c.names("stager") + c.names("gateway")
     c.kill(*controls, *members)
     c.empty(*controls)
-    c.run("control", "restore", "--dir", c.dir("control-0"), "--hosts", ",".join(map(c.peer, c.names("host")[:3])), timeout=200)
+    c.granary("control", "restore", "--dir", c.dir("control-0"), "--hosts", ",".join(map(c.peer, c.names("host")[:3])), timeout=200)
     c.start(*controls, *members)
     c.ready(*controls, *members, seconds=200)
     back = readable()
     return not back, "after the restore, " + (" and ".join(back) or "both changes hold")
 
 
-rig.main(scenario)
+main(test, Deployment())

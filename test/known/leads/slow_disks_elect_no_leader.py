@@ -6,23 +6,24 @@ Right: within 45 s a change is made. --control leaves the leader alive, which go
 import json
 import time
 
-import rig
+from rig import CONTROL, Deployment, main, may_miss, until
+from rig.disks import own_mounts
 
 
-@rig.may_miss
-def scenario(c):
+@may_miss
+def test(c):
     c.setup()
-    views = lambda: json.loads(c.run("control", "status", "--json", check=False).stdout or "[]")
+    views = lambda: json.loads(c.granary("control", "status", "--json", check=False).stdout or "[]")
     term = lambda: max((view["term"] for view in views()), default=0)
-    leader, before = rig.until("a leader", c.leader), rig.until("the term", term)
+    leader, before = until("a leader", c.leader), until("the term", term)
     for disk in c.disks.values():
         disk.before_sync = lambda path: time.sleep(3)
-    if not rig.CONTROL:
+    if not CONTROL:
         c.kill(leader)
-    status, _ = rig.http(c.endpoint() + "/api/repos/create", c.token, {"name": "m"}, timeout=45)
+    status, _ = c.http("/api/repos/create", {"name": "m"}, timeout=45)
     elections = term() - before
     return status == 200 or elections < 4, f"the change got {status or 'no answer'} after {elections} elections"
 
 
-rig.own_mounts()
-rig.main(scenario, hosts=1, disks={"control": "fuse"})
+own_mounts()
+main(test, Deployment(hosts=1, fuse=["control"]))

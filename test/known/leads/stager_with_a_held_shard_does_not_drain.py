@@ -4,13 +4,14 @@ leaves 29. Draining one of those stagers fails, although a fourth has room.
 Right: the drain ends with 0. --control keeps that host.
 """
 
-import rig
+from rig import CONTROL, Deployment, main, may_miss
+from rig.proxies import LOSE
 
 
-@rig.may_miss
-def scenario(c):
+@may_miss
+def test(c):
     stalled = []
-    c.faults["host"] = lambda name, request, *_: rig.LOSE if stalled and request.startswith(b"PUT ") else None
+    c.faults["host"] = lambda name, request, *_: LOSE if stalled and request.startswith(b"PUT ") else None
     c.setup()
     c.push("admin/m", "a.bin")
     hosts = c.holders("admin/m", "a.bin")
@@ -18,7 +19,7 @@ def scenario(c):
     def lose(*names):
         c.kill(*names)
         for name in names:
-            c.run("remove", "--force", name)
+            c.granary("remove", "--force", name)
 
     stalled.append(True)
     lose(hosts[0])
@@ -26,10 +27,10 @@ def scenario(c):
     holders = c.bundles("admin/m", "b.bin")[0].get("held_on")
     if not holders:
         return True, "the race was missed: no stager holds a shard"
-    lose(*(h for h in c.names("host") if h not in hosts and not rig.CONTROL))
+    lose(*(h for h in c.names("host") if h not in hosts and not CONTROL))
     stalled.clear()
-    drain = c.run("drain", holders[0], check=False, timeout=60)
+    drain = c.granary("drain", holders[0], check=False, timeout=60)
     return drain.returncode == 0, f"drain exited {drain.returncode}: {drain.out}"
 
 
-rig.main(scenario, hosts=31, stagers=4)
+main(test, Deployment(hosts=31, stagers=4))

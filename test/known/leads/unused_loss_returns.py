@@ -12,10 +12,10 @@ import shutil
 import threading
 import time
 
-import rig
+from rig import CONTROL, Deployment, RigError, main, until
 
 
-def scenario(c):
+def test(c):
     c.setup()
     controls = c.names("control")
     late = controls[4]
@@ -31,8 +31,8 @@ def scenario(c):
     def is_private_after_a_start():
         c.start(*controls)
         c.ready(*controls, "gateway-0")
-        rig.until("a commit", lambda: rig.http(c.endpoint() + "/api/repos/create", c.token, {"name": f"r{time.time_ns()}"})[0] == 200)
-        private = json.loads(rig.http(c.endpoint() + "/api/models/admin/m", c.token)[1])["private"]
+        until("a commit", lambda: c.http("/api/repos/create", {"name": f"r{time.time_ns()}"}, timeout=20)[0] == 200)
+        private = json.loads(c.http("/api/models/admin/m")[1])["private"]
         c.kill(*controls)
         return private
 
@@ -46,8 +46,8 @@ def scenario(c):
     for name in controls[:3]:
         take_away(name)
     c.start(*controls)
-    rig.until("the wait", lambda: "--accept-loss" in c.run("control", "status", check=False).out, 60)
-    command = threading.Thread(target=lambda: rig.CONTROL or c.run("control", "replace", controls[0], "--accept-loss", check=False))
+    until("the wait", lambda: "--accept-loss" in c.granary("control", "status", check=False).out, 60)
+    command = threading.Thread(target=lambda: CONTROL or c.granary("control", "replace", controls[0], "--accept-loss", check=False))
     before = log_times()
     command.start()
     while command.is_alive() and log_times() == before:
@@ -63,12 +63,12 @@ def scenario(c):
     bring_back(late)
     try:
         private = is_private_after_a_start()
-    except rig.RigError:
-        said = c.run("control", "status", check=False).out
+    except RigError:
+        said = c.granary("control", "status", check=False).out
         if "that this cluster does not have" not in said and "different catalogs" not in said:
             raise
         return True, "the race was missed: the folder had begun another history"
     return not private, f"with the old folder back, the repository is {'private' if private else 'public'}"
 
 
-rig.main(scenario, hosts=1)
+main(test, Deployment(hosts=1))

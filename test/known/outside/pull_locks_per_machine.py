@@ -2,26 +2,21 @@
 
 import os
 import random
-import shutil
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import BIN, VENVS, Hub, verdict
+from rig import BIN, CONTROL, Cluster, hf, main
 
-if not shutil.which("strace"):
-    print("RIG: this needs strace")
-    sys.exit(2)
-wrap = ["strace", "-f", "--seccomp-bpf", "-qq", "-o", "/dev/null", "-e", "trace=flock"] + (
-    [] if "--control" in sys.argv else ["-e", "inject=flock:retval=0"]
-)
-with Hub("--hosts", "30") as h:
+wrap = ["strace", "-f", "--seccomp-bpf", "-qq", "-o", "/dev/null", "-e", "trace=flock"] + ([] if CONTROL else ["-e", "inject=flock:retval=0"])
+
+
+def test(c):
     files = {"model.bin": os.urandom(8 << 20), **{f"d{i % 5}/{i}.json": b"%d" % i for i in range(60)}}
-    h.push("admin/m", files)
+    c.hf("upload", "admin/m", c.folder("model", files), ".")
 
     def one(home, *command):
         time.sleep(random.random() * 0.3)
-        r = h.run(*wrap, *command, "admin/m", must=False, home=home)
+        r = c.run([*wrap, *command, "admin/m"], timeout=240, check=False, home=home)
         if r.returncode:
             return r.stderr.strip()[-110:]
         try:
@@ -33,7 +28,9 @@ with Hub("--hosts", "30") as h:
         with ThreadPoolExecutor(4) as pool:
             return [e for i in range(n) for e in pool.map(lambda _: one(f"{name}{i}", *command), range(4)) if e]
 
-    stock = rounds(2, "stock", f"{VENVS}/current/bin/hf", "download", "--quiet")
+    stock = rounds(2, "stock", *hf("download", "--quiet"))
     failed = rounds(4, "pull", BIN, "pull", "--no-peers")
-print("expected: four pulls into one cache all succeed, in each of four rounds")
-verdict(not failed, f"{len(failed)} of 16 pulls failed (and {len(stock)} of 8 runs of hf download): {sorted(set(failed))[:3]}")
+    return not failed, f"{len(failed)} of 16 pulls failed (and {len(stock)} of 8 runs of hf download): {sorted(set(failed))[:3]}"
+
+
+main(test, Cluster())

@@ -2,20 +2,23 @@
 
 --control has it answer."""
 
-from rig import CONTROL, Browser, Fault, run
+from rig import CONTROL, SMALL, Cluster, main
+from rig.signin import Browser, Provider
+
+provider = Provider()
 
 
 def test(c):
     c.granary("org", "add", "lab")
     c.granary("org", "add-group", "lab", "research", "--role", "write")
-    c.provider.people["a"] = {"preferred_username": "alice", "groups": ["research"]}
+    provider.people["a"] = {"preferred_username": "alice", "groups": ["research"]}
     if not CONTROL:
-        c.provider.before = lambda path: (401, {"error": "invalid_token"}) if path == "/userinfo" else None
-    browser = Browser(c, "a")
+        provider.before = lambda path: (401, {"error": "invalid_token"}) if path == "/userinfo" else None
+    browser = Browser(c, provider, "a")
     page = browser.sign_in()
     if not browser.token:
-        raise Fault(f"the sign-in gave {page}")
-    return "alice has signed in"
+        return False, f"the sign-in gave {page}"
+    return True, "alice has signed in"
 
 
-run(test)
+main(test, Cluster(*SMALL, "--hosts=0", "--oidc-issuer", provider.url, "--oidc-client-id=hub"))

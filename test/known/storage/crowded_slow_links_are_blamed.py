@@ -6,13 +6,11 @@ Right: no host is sick and nothing is lost. --control is the same without TLS.
 
 import asyncio
 import contextlib
-import os
 import socket
-import subprocess
 import threading
 import time
 
-import rig
+from rig import BIN, CONTROL, SMALL, Cluster, RigError, finish, main, say, wait
 
 BUNDLES, RATE, SECONDS = 40, 5000, 180
 PUSH = f"""import os, huggingface_hub as hub
@@ -56,37 +54,30 @@ def proxy(url):
 
 def test(c):
     threading.Thread(target=loop.run_forever, daemon=True).start()
-    c.start("--hosts", "30", "--controls", "3", "--stagers", "3", "--gateways", "1", "--host-lost-after", "1h", *([] if rig.CONTROL else ["--tls"]))
     urls = {n["name"]: n["url"] for n in c.status()["nodes"]}
     c.granary("host", "add", *(f"{name}={proxy(urls[name])}" for name in c.names("host")[5:]))
-    subprocess.run([os.path.join(rig.ROOT, ".venv/current/bin/python"), "-c", PUSH], env=c.hf_env(), check=True, timeout=120)
-    if not rig.wait(lambda: not c.status()["bundles"]["staged"], 40):
+    push = c.python(PUSH, check=False)
+    if push.returncode not in (0, 124):
+        raise RigError(push.out)
+    if push.returncode or not wait(lambda: not c.status()["bundles"]["staged"], 40):
         return True, "the race was missed: the bundles were not placed in time"
     c.granary("fsck", "--deep")
     slow.set()
     time.sleep(1)
-    fsck = subprocess.Popen([rig.GRANARY, "fsck", "--deep"], env=c.env, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-    c.children.append(fsck)
+    fsck = c.spawn([BIN, "fsck", "--deep"])
     last, began = None, time.time()
     while time.time() - began < SECONDS:
         ended = fsck.poll() is not None
         hosts = [n["state"] for n in c.status()["nodes"] if n["role"] == "host"]
         now = c.granary("status", check=False).stdout.partition("\n")[0], {k: hosts.count(k) for k in set(hosts)}
         if now != last:
-            rig.log(now)
+            say(now)
         last = now
         if ended or "LOST" in now[0]:
             break
         time.sleep(3)
-    rig.log("fsck:", fsck.poll(), fsck.stdout.read()[:800] if fsck.poll() is not None else "still running")
+    say("fsck:", fsck.poll(), finish(fsck)[1][:800] if fsck.poll() is not None else "still running")
     return "sick" not in hosts and "LOST" not in now[0], str(now)
 
 
-def unless_busy(c):
-    try:
-        return test(c)
-    except subprocess.TimeoutExpired as e:
-        return True, f"the race was missed: {e!r:.200}"
-
-
-rig.main(unless_busy)
+main(test, Cluster(*SMALL, "--controls=3", "--host-lost-after=1h", *([] if CONTROL else ["--tls"])))

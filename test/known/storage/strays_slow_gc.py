@@ -3,11 +3,9 @@
 --control brings the hosts back before they are given up.
 """
 
-import os
-import subprocess
 import time
 
-import rig
+from rig import CONTROL, SMALL, Cluster, main, wait
 
 PUSH = """import os, huggingface_hub as hub
 hub.create_repo("m")
@@ -16,32 +14,31 @@ for i in range(60):
 
 
 def test(c):
-    c.start("--hosts", "35", "--stagers", "3", "--gateways", "1", "--host-lost-after", "10m" if rig.CONTROL else "5s")
-    subprocess.run([os.path.join(rig.ROOT, ".venv/current/bin/python"), "-c", PUSH], env=c.hf_env(), check=True)
+    c.python(PUSH, timeout=400)
 
     def settled(state, count):
         s = c.status()
-        return [n["state"] for n in s["nodes"]].count(state) == count and not s["bundles"]["staged"] and (rig.CONTROL or not s["bundles"]["degraded"])
+        return [n["state"] for n in s["nodes"]].count(state) == count and not s["bundles"]["staged"] and (CONTROL or not s["bundles"]["degraded"])
 
     def gc():
         began = time.time()
-        c.granary("gc", check=False)
+        c.granary("gc", check=False, timeout=60)
         return time.time() - began
 
     five = c.names("host")[:5]
-    rig.wait(lambda: settled("up", len(c.nodes) - 5), 30)
+    wait(lambda: settled("up", len(c.nodes()) - 5), 30)
     c.kill(*five)
-    rig.wait(lambda: settled("down" if rig.CONTROL else "lost", 5), 40)
+    wait(lambda: settled("down" if CONTROL else "lost", 5), 40)
     time.sleep(2)
-    rig.wait(lambda: settled("down" if rig.CONTROL else "lost", 5), 40)
+    wait(lambda: settled("down" if CONTROL else "lost", 5), 40)
     c.sim("set", *c.names("host")[5:], "--latency", "300ms")
     before = gc()
     c.sim("start", *five, timeout=200)
-    rig.wait(lambda: settled("up", len(c.nodes) - 5), 30, 0.1)
+    wait(lambda: settled("up", len(c.nodes()) - 5), 30, 0.1)
     after = gc()
     time.sleep(2)
     after = max(after, gc())
     return after < before + 5, f"gc took {before:.0f} s before five hosts returned, and {after:.0f} s after"
 
 
-rig.main(test)
+main(test, Cluster(*SMALL, "--hosts=35", "--host-lost-after", "10m" if CONTROL else "5s"))
