@@ -1,4 +1,6 @@
-# CI in 20 minutes: missed
+# The time that CI takes
+
+## In 20 minutes: missed
 
 `.ci/run` took about 40 minutes cold on 32 cores, with every stage in turn. The goal was 20, with no test weakened.
 
@@ -20,3 +22,29 @@ what is free. With both kinds of cluster running, the load average stood at 100 
 | **Units, simulations, lint and installs together; then the storms; then end to end and the upgrades.** Only the catalog's race tests run on beside them | Chosen. It passed in 28 minutes, with Go's build cache warm |
 
 Twenty minutes needs cheaper tests, and not another schedule. Each end-to-end test starts a cluster of its own, with about 50 processes.
+
+## Cores of their own for the storms
+
+By version 5, `.ci/run` took up to 62 minutes, and often failed under load. The goal became 30. `test/schedule` now pins the storms to some of the cores, and runs
+the other tests that depend on real time in one pool on the rest, one process for each, longest first. Work that only computes gets idle cores, and an hour, so being starved no longer fails it.
+
+A storm's faults are fixed by its plan, but its calls are not. We counted the lines of each storm's history over a fixed time from its start. The machine had 32 cores and ran nothing else,
+and each schedule ran three times, in turn with the old one. The pool and the idle work ran beside the new ones.
+
+| Schedule | Time | Calls by a storm on 40 hosts | Calls by the storm of half-working nodes |
+|---|---|---|---|
+| Old: three storms alone on 32 cores | 180 s | 12,400 to 18,300 | 8,900 to 9,700 |
+| Three on 16 cores | 180 s | 9,500 to 13,100 | 6,500 to 7,600 |
+| Old | 100 s | 6,500 to 11,100 | 4,600 to 6,100 |
+| **Two at a time on 22 cores** | 100 s | 9,500 to 12,300 | 7,800 to 8,500 |
+
+We had guessed from the first table that the storms need 14 cores. They keep 25 busy, and on 16 they made 71% of their calls. The two short storms now take turns beside the long one.
+These counts cover only the start. Under the old schedule the long storm had the whole machine once the others had ended. Each run now prints every storm's totals.
+
+Six end-to-end tests run again on nodes built with the race detector, for about 950 CPU seconds. They found no race. Nor did a rolling restart, which is left out since it costs 300 more.
+
+| Not done | Why |
+|---|---|
+| Test programs without the race detector | They take only 20% of a storm's CPU time, and 25% of the longest end-to-end test's. The nodes take 70% |
+| A cheaper idle hub | Its 52 processes took 0.30 cores on a loaded machine: 0.15 for the control nodes, 0.08 for 40 hosts, 0.05 for stagers and 0.02 for gateways. Half of that is Go's scheduler waking and sleeping, and much of the rest is HTTP for probes and Raft. Polling the key file takes 3%, and the folder 2%. A real gain needs slower timers, which would find faults later |
+| More unit tests under `synctest` | The ones that we looked at call their nodes over sockets, and its clock stands still while they wait for one. They first need a network in memory under `rpc` and `remotetest` |
