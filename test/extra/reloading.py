@@ -6,15 +6,17 @@ import transformers
 
 
 class Handler(http.server.BaseHTTPRequestHandler):
+    model: "transformers.PreTrainedModel"
+
     def do_POST(self):
         folder = self.rfile.read(int(self.headers["Content-Length"])).decode()
-        self.server.model = transformers.AutoModelForCausalLM.from_pretrained(folder)
+        Handler.model = transformers.AutoModelForCausalLM.from_pretrained(folder)
         self.do_GET()
 
     def do_GET(self):
         self.send_response(200)
         self.end_headers()
-        self.wfile.write(b"%d" % int(self.server.model.transformer.ln_f.bias[0]))
+        self.wfile.write(b"%d" % int(Handler.model.transformer.ln_f.bias[0]))
 
 
 server = http.server.HTTPServer(("127.0.0.1", 0), Handler)
