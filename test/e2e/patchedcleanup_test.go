@@ -1,0 +1,139 @@
+package e2e
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
+	"granary/internal/format/xet"
+	"granary/test/cluster"
+)
+
+// bundle looks up the file's first bundle.
+func (p stagedPatch) bundle() storage.Bundle {
+	found, err := remote.Read(p.Context(), p.catalog, storage.GetBundles{Hashes: []xet.Hash{p.record.Members[0].Ref.Hash}})
+	must(p.T, err)
+	return found[0]
+}
+
+// allPlaced is cluster.Whole, but lets staging hold a pack that the catalog does not know.
+func allPlaced(s cluster.Status) bool { return s.Bundles.Staged+s.Bundles.Degraded+s.Bundles.Lost == 0 }
+
+// wantWhole reads the file from the hosts, and checks every piece.
+func (p stagedPatch) wantWhole() {
+	p.Helper()
+	await(p.T, p.cluster, allPlaced)
+	must(p.T, p.cluster.Sim("drop-caches"))
+	must(p.T, p.download(p.cluster.Client(cluster.Current)))
+	granary(p.T, p.cluster, "fsck", "--deep")
+}
+
+func TestAPurgedBaseLeavesTheHostsAndItsDependantsStay(t *testing.T) {
+	c := start(t, "--gc-grace="+grace.String())
+	p := stagePatch(t, c, 8*mib)
+	p.swap()
+	p.wantWhole()
+	must(t, errOf(c.Client(cluster.Current).Python(`import sys, huggingface_hub
+api = huggingface_hub.HfApi()
+api.permanently_delete_lfs_files(sys.argv[1], api.list_lfs_files(sys.argv[1]))`, p.repo+"-base")))
+
+	carriers := p.bundle().Carriers
+	for range 4 { // the promise is four graces and four passes
+		time.Sleep(grace)
+		granary(t, c, "gc")
+	}
+	for i, carrier := range carriers {
+		if n := p.shardsOf(carrier.Ref.Gen); n > 0 {
+			t.Errorf("the hosts still have %d shards of carrier %d", n, i)
+		}
+	}
+	if len(carriers) != 2 || p.bundle().Carriers != nil {
+		t.Errorf("the bundle had %d carriers, and is now %+v", len(carriers), p.bundle())
+	}
+	p.wantWhole()
+}
+
+func TestRestoreOnEitherSideOfASwap(t *testing.T) {
+	c := start(t)
+	p := stagePatch(t, c, 8*mib)
+	await(t, c, allPlaced)
+	takeBackup(t, c)
+	p.swap()
+	restoreCatalog(t, c, c.Nodes("host")[0])
+	p.wantWhole()
+
+	p = stagePatch(t, c, 8*mib)
+	p.swap()
+	await(t, c, allPlaced)
+	takeBackup(t, c)
+	restoreCatalog(t, c, c.Nodes("host")[0])
+	p.wantWhole()
+	if p.bundle().Carriers == nil {
+		t.Error("the bundle came back plain")
+	}
+}
+
+// The disks list the file as staged, and the swap that they have lost freed its copies. So only a later backup has the file.
+func TestControlDisksFromBeforeASwapDeleteNoPackAndNameTheFile(t *testing.T) {
+	c := start(t, "--gc-grace="+grace.String())
+	controls, seed := c.Names("control"), c.Nodes("host")[0]
+	must(t, c.Partition(c.Names("stager"), c.Names("host"), false)) // so that nothing is placed
+	p := stagePatch(t, c, 8*mib)
+	must(t, c.Kill(controls...))
+	for _, name := range controls {
+		must(t, c.Snapshot(name))
+	}
+	must(t, c.Revive(controls...))
+	await(t, c, func(cluster.Status) bool { // until the hosts have been asked, a backup is taken to need the plain bytes
+		backups, err := remote.Read(t.Context(), p.catalog, storage.GetBackups{})
+		return err == nil && backups.Unsearched == 0
+	})
+	p.swap()
+	must(t, c.Heal())
+	await(t, c, allPlaced)
+	if n := p.shardsOf(p.record.Members[0].Replaces); n > 0 {
+		t.Fatalf("the hosts have %d shards of the plain bytes", n)
+	}
+	must(t, c.Sim("drop-caches")) // from which the bundle would be rescued
+	good := takeBackup(t, c)
+
+	must(t, c.Kill(controls...))
+	for _, name := range controls {
+		must(t, c.Rollback(name))
+	}
+	must(t, c.Revive(controls...))
+	awaitWarning(t, c, "--backup "+good)
+	for range 2 {
+		takeBackup(t, c)
+		granary(t, c, "gc")
+		time.Sleep(grace)
+	}
+	if n := p.shardsOf(p.record.Ref.Gen); n != storage.Shards {
+		t.Errorf("the hosts have %d shards of the pack", n)
+	}
+	out, err := c.Granary("fsck")
+	if err == nil {
+		t.Fatalf("fsck finds nothing wrong: %s", out)
+	}
+	mentions(t, out+err.Error(), p.repo)
+	_, err = c.Granary("control", "give-up", keyFlag(c))
+	refused(t, err, "1 files cannot be read")
+
+	must(t, c.Wipe(controls...))
+	granary(t, c, "control", "restore", keyFlag(c), "--dir", c.NodeDir(controls[0]), "--hosts", seed.Name+"="+seed.PeerURL, "--backup", good)
+	must(t, c.Revive(controls...))
+	restartStagersAndGateways(t, c)
+	p.wantWhole()
+}
+
+// shardsOf counts a generation's shards on the hosts' disks.
+func (p stagedPatch) shardsOf(gen uint64) (n int) {
+	for _, path := range filesIn(p.T, p.cluster, "pieces-v1/????????????/*", p.cluster.Names("host")...) {
+		if g, ok := generationOf(filepath.Base(path)); ok && g == gen {
+			n++
+		}
+	}
+	return n
+}
