@@ -65,6 +65,17 @@ The first plan still missed the promise. It skipped a pack of which nothing was 
 member had been dead for nearly two graces. A test that gives up 16 files at random found a stay of over 32 days at its 59th seed.
 With that fixed, the longest in 500 seeds is 26 days.
 
+## Earlier commits
+
+Data of earlier releases, and pushes whose plan or job failed, are recoded by `upkeep/patching/history.go` after each cleanup pass.
+Only a gateway can read tensors' headers, so the leader hands out commits and gateways answer with plans.
+
+- It takes one commit at a time, oldest first. In any other order a middle version becomes a base, and can then never be a patch.
+- Its place in each repository is in the catalog. Kept in memory, each new leader would sample every optimizer's state again.
+- A closed base sets that place back to zero. The first version that then finds no base is made plain, and the later ones lean on it.
+  That new base keeps the uncompressed frames in which it was served, and so was 1.16 times the size of an uploaded one in the end-to-end test.
+- It compares only with an ancestor in the same repository. So it misses forks, and steps that a squash has put into one commit.
+
 ## Do the tests notice?
 
 Eight bugs were planted, one at a time, and `internal/catalog/interleave` failed for each: no `KeepBundle` in the swap, patching a base, a patched base,

@@ -31,7 +31,7 @@ var unaudited = map[string][]string{
 	"it moves, checks or repairs pieces, and changes no file": {
 		"OpenAttempts", "CloseAttempts", "RecordPieces", "MarkPieces", "RestorePieces", "RecordListing", "JudgeShards", "NoteAudit",
 		"AdoptPieces", "InheritGenerations", "NodesDoubted", "NodesVerified", "NodesSearched", "KeepUnexplained", "NoteSilences",
-		"OpenTrials", "AdvanceTrial", "NoteFullHosts", "NoteAgendas", "NoteBackupDamage", "RecordPack", "MarkForsaken"},
+		"OpenTrials", "AdvanceTrial", "NoteFullHosts", "NoteAgendas", "NoteBackupDamage", "RecordPack", "MarkForsaken", "NoteRecoded"},
 	"it is the hub's own bookkeeping": {
 		"RaiseVersion", "PromiseTerms", "DescribeFile", "SkipIDs", "BeginBackup", "FinishBackup", "AbandonBackup", "AdoptBackups", "AdoptLateBackups"},
 }

@@ -99,6 +99,7 @@ type Gateway struct {
 	reader  *fileread.Reader
 	finder  *dedup.Finder
 	hasher  *filehash.Hasher
+	patches *patchplan.Planner
 	worker  *hashrelay.Worker
 	tracker *tracker.Tracker
 	board   *rollout.Board
@@ -129,12 +130,11 @@ func New(cfg Config) (g *Gateway, err error) {
 	g.worker = hashrelay.NewWorker(bundles, nil, cfg.Cluster.Roster, cfg.Memory/16)
 	g.hasher = filehash.New(filehash.Config{Cluster: cfg.Cluster, Cache: g.cache, Files: g.reader, Dedup: g.finder, Kept: bundles.Kept,
 		Relay: hashrelay.NewClient(cfg.Cluster, g.worker), Worker: g.worker, Memory: cfg.Memory / 16})
-	var patches *patchplan.Planner
 	if cfg.StorePatches {
-		patches = patchplan.New(patchplan.Config{Cluster: cfg.Cluster, Files: g.reader, Dedup: g.finder, Memory: cfg.Memory / 16})
+		g.patches = patchplan.New(patchplan.Config{Cluster: cfg.Cluster, Files: g.reader, Dedup: g.finder, Memory: cfg.Memory / 16})
 	}
 	uploads := ingest.New(ingest.Config{Cluster: cfg.Cluster, Staging: upload.New(cfg.Cluster, uploadMemory), Cache: g.cache,
-		Reader: g.reader, Dedup: g.finder, Hasher: g.hasher, Patches: patches, PlacementWait: cfg.PlacementWait})
+		Reader: g.reader, Dedup: g.finder, Hasher: g.hasher, Patches: g.patches, PlacementWait: cfg.PlacementWait})
 	downloads := download.New(download.Config{Cluster: cfg.Cluster, Secret: cfg.Secret, Cache: g.cache, Reader: g.reader,
 		AnonymousRead: cfg.AnonymousRead})
 	xet := xetapi.New(xetapi.Config{Cluster: cfg.Cluster, Secret: cfg.Secret, Uploads: uploads, Dedup: g.finder, Downloads: downloads,
@@ -216,6 +216,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	group.Go(func() error { return g.board.Run(ctx, g.cfg.Cluster) })
 	group.Go(func() error { return g.board.Measure(ctx, g.cfg.Cluster) })
 	group.Go(func() error { return g.watcher.Run(ctx) })
+	group.Go(func() error { return g.patches.Run(ctx) })
 	group.Go(func() error { return g.cache.FollowCleanup(ctx, g.cfg.Cluster) })
 	return group.Wait()
 }

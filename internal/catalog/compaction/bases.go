@@ -120,6 +120,11 @@ func (p *planner) planBase(ref bundle.Ref, dead, drop bundle.ChunkSet, u usage) 
 	return age
 }
 
+// WayBack is the compaction that only makes a patched generation plain.
+func WayBack(patched bundle.Ref) Due {
+	return Due{Compaction: storage.Compaction{Hash: patched.Hash, Gen: patched.Gen}, Ref: patched, Overdue: true}
+}
+
 // planDependants finds the patched bundles that lean on the bases which planBase found to be vacated.
 func (p *planner) planDependants(ctx context.Context) error {
 	if len(p.vacating) == 0 {
@@ -142,9 +147,9 @@ func (p *planner) planDependants(ctx context.Context) error {
 		switch {
 		case reached == leftAlone || compacted[g.Ref.Gen] || reached < plainAll && !storage.IsWanted(p.v, g.Ref.Hash):
 		case reached >= plainWanted:
-			p.addDue(Due{Compaction: storage.Compaction{Hash: g.Ref.Hash, Gen: g.Ref.Gen}, Ref: g.Ref, Overdue: true})
-		case len(p.Rebase) < mostPerPass:
-			p.Rebase = append(p.Rebase, g.Ref)
+			p.addDue(WayBack(g.Ref))
+		default:
+			p.Rebase[g.Patch.Pack().Repo] = true
 		}
 	}
 	return nil

@@ -80,10 +80,10 @@ type Due struct {
 type Plan struct {
 	Retire []storage.Unwanted
 	Due    []Due // the overdue first, and then by yield
-	// Forsaken has the changes to the bases that only patches want. Rebase has the patched bundles that should be recoded against
-	// other bases, before they are due to be made plain.
+	// Forsaken has the changes to the bases that only patches want. Rebase has the repositories whose patches should be recoded
+	// against other bases, before they are due to be made plain.
 	Forsaken []storage.ForsakenBase
-	Rebase   []bundle.Ref
+	Rebase   map[catalog.RepoID]bool
 	// Forget has the users who may remember a bundle that is due, or will be soon, each with the epoch that they must leave.
 	Forget map[catalog.UserID]uint64
 	// DeadBytes is the part of the bundles that no file wants. The catalog does not know
@@ -94,8 +94,8 @@ type Plan struct {
 // MakePlan decides what a cleanup pass retires and compacts. It reads every file's record and every generation,
 // so v must be one snapshot, and have no budget.
 func MakePlan(ctx context.Context, v *catalog.View, now time.Time, grace time.Duration) (Plan, error) {
-	p := planner{Plan: Plan{Forget: map[catalog.UserID]uint64{}}, v: v, now: now, grace: grace, gap: storage.LastGap(v).To,
-		vacating: map[xet.Hash]vacating{}}
+	p := planner{Plan: Plan{Forget: map[catalog.UserID]uint64{}, Rebase: map[catalog.RepoID]bool{}},
+		v: v, now: now, grace: grace, gap: storage.LastGap(v).To, vacating: map[xet.Hash]vacating{}}
 	err := eachPartlyUsed(ctx, v, mostRuns(v.Meta()), p.planBundle)
 	if err == nil {
 		err = p.planDependants(ctx)

@@ -321,8 +321,7 @@ func TestABundleThatArrivesAsAPatch(t *testing.T) {
 
 func TestTheWayBack(t *testing.T) {
 	w, _ := withPatch(t)
-	patched := w.generation('b').Ref
-	back := compaction.Due{Compaction: storage.Compaction{Hash: patched.Hash, Gen: patched.Gen}, Ref: patched}
+	back := compaction.WayBack(w.generation('b').Ref)
 	w.refused(w.swap(w.rewrite(back, 29)), storage.NotDurable)
 	w.finishBackup(w.snapshot(w.beginBackup()))
 	w.refused(w.swap(w.rewrite(back, 30)), "")

@@ -3,6 +3,7 @@ package storage
 // This file has what the catalog knows of a plain bundle as the carrier of patched ones.
 
 import (
+	"slices"
 	"time"
 
 	"granary/internal/catalog"
@@ -27,6 +28,14 @@ type Forsaken struct {
 	Chunks bundle.ChunkSet
 	Since  time.Time // when a cleanup pass found the first of them
 	Closed bool      // no new patch may lean on them
+}
+
+func (f Forsaken) closes(chunks bundle.ChunkSet) bool { return f.Closed && f.Chunks.Meets(chunks) }
+
+// IsStranded reports whether a bundle is patched, and leans on chunks that are closed.
+func IsStranded(v *catalog.View, hash xet.Hash) bool {
+	p := PatchOf(v, hash)
+	return p != nil && slices.ContainsFunc(p.Bases(), func(c Carrier) bool { return BaseOf(v, c.Hash).Forsaken.closes(c.Chunks) })
 }
 
 // BaseOf reads a bundle's BaseState.
@@ -66,8 +75,7 @@ func (b Bundle) MeanCost() float64 {
 
 // MayCarry reports whether a new patch may lean on these chunks of the bundle, provided that it has them and is Safe.
 func (b Bundle) MayCarry(chunks bundle.ChunkSet) bool {
-	closed := b.Base.Forsaken.Closed && b.Base.Forsaken.Chunks.Meets(chunks)
-	return b.Ref.Gen != 0 && b.Carriers == nil && !b.Pack && !closed
+	return b.Ref.Gen != 0 && b.Carriers == nil && !b.Pack && !b.Base.Forsaken.closes(chunks)
 }
 
 // MayBePatched reports whether a stored bundle's generation may be replaced with a patched one. Retired bytes must not get

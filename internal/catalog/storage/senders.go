@@ -47,6 +47,15 @@ func moveSenders(tx *catalog.Tx, from, to uint64) {
 	}
 }
 
+// SendersOf lists the latest users to have sent a generation's bundle. None is known of a bundle from before version 4.
+func SendersOf(v *catalog.View, gen uint64) (users []catalog.UserID) {
+	all, _ := senders.Get(v, catalog.IDKey(gen))
+	for _, s := range all {
+		users = append(users, s.User)
+	}
+	return users
+}
+
 // WhoRemembers yields each user whose clients may have a record of a generation's bundle, and that user's epoch.
 func WhoRemembers(v *catalog.View, gen uint64, now time.Time) iter.Seq2[catalog.UserID, uint64] {
 	return func(yield func(catalog.UserID, uint64) bool) {

@@ -34,7 +34,7 @@ type Expect struct {
 
 // Plans says how to store some bundles that a user has committed to a repository.
 type Plans struct {
-	User    catalog.UserID
+	User    catalog.UserID // zero if the hub recodes an earlier commit by itself
 	Repo    catalog.RepoID
 	Bundles []BundlePlan
 }

@@ -36,6 +36,7 @@ type Chores struct {
 	Rescuer  *repair.Rescuer
 
 	Patching *patching.Scheduler
+	History  *patching.History
 
 	Marker    *verify.Marker
 	Inventory *verify.Inventory
@@ -80,6 +81,7 @@ func NewChores(ctx context.Context, cfg Config) *Chores {
 	c.Rescuer = repair.NewRescuer(t, c.Surveyor, c.Disks, c.Inventory.Strays(), soon)
 
 	c.Patching = patching.New(t, picture, c.Dispatcher.Offer)
+	c.History = patching.NewHistory(c.Patching, c.Dispatcher)
 
 	c.Auditor = verify.NewAuditor(t, verify.AuditConfig{Picture: picture, Index: c.Index, Dispatcher: c.Dispatcher,
 		Marker: c.Marker, Every: settings.AuditEvery, SpotCheckAfter: soon})
@@ -117,6 +119,7 @@ func (c *Chores) run(cfg Config) {
 
 	// Patching.
 	t.Every(tick, "starting to patch", c.Patching.StartJobs)
+	t.Every(time.Second, "recoding earlier commits", c.History.RecodeIfDue)
 	t.Every(10*time.Second, "forgetting abandoned uploads", func() error { c.Patching.Sweep(); return nil })
 
 	// Verifying.

@@ -97,6 +97,7 @@ func (s *Service) Register(mux *http.ServeMux) {
 	dispatcher := func(c *Chores) *dispatch.Dispatcher { return c.Dispatcher }
 	topUps := func(c *Chores) *repair.TopUps { return c.TopUps }
 	scheduler := func(c *Chores) *patching.Scheduler { return c.Patching }
+	history := func(c *Chores) *patching.History { return c.History }
 	auditor := func(c *Chores) *verify.Auditor { return c.Auditor }
 	fsck := func(c *Chores) *verify.Fsck { return c.Fsck }
 	cleaner := func(c *Chores) *cleanup.Cleaner { return c.Cleaner }
@@ -110,6 +111,8 @@ func (s *Service) Register(mux *http.ServeMux) {
 	handle(s, mux, leaderapi.ExpectMethod, scheduler, (*patching.Scheduler).Expect)
 	handle(s, mux, leaderapi.ExpectedMethod, scheduler, (*patching.Scheduler).Expected)
 	handle(s, mux, leaderapi.PlansMethod, scheduler, (*patching.Scheduler).TakePlans)
+	handle(s, mux, leaderapi.OldCommitMethod, history, (*patching.History).NextCommit)
+	handle(s, mux, leaderapi.OldPlansMethod, history, (*patching.History).TakePlans)
 	handle(s, mux, leaderapi.SuspectMethod, auditor, (*verify.Auditor).Suspect)
 	handle(s, mux, leaderapi.FsckMethod, fsck, (*verify.Fsck).Run)
 	handle(s, mux, leaderapi.DiscardMethod, cleaner, (*cleanup.Cleaner).Discard)

@@ -45,6 +45,9 @@ func (f *file) isSafetensors() bool {
 
 // lookUp finds the records of those of the files that the user may read, and returns those files.
 func (p *Planner) lookUp(ctx context.Context, user catalog.UserID, all []*file) (readable []*file, _ error) {
+	if user == theHub {
+		return p.lookUpCommitted(ctx, all)
+	}
 	for len(all) > 0 {
 		q := repos.FindFiles{User: user, Repo: all[0].repo}
 		for i := 0; i < len(all) && all[i].repo == q.Repo; i++ {

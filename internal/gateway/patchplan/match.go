@@ -39,7 +39,12 @@ func (m *matching) match(ctx context.Context, added []*file) error {
 	if err != nil {
 		return err
 	}
-	previous, err := m.weightsUpTo(ctx, m.to.Repo, own[0].Parent, thorough)
+	return m.matchWith(ctx, added, own[0].Parent)
+}
+
+// matchWith is match, with the version before them taken from a given commit.
+func (m *matching) matchWith(ctx context.Context, added []*file, earlier gitobj.Oid) error {
+	previous, err := m.weightsUpTo(ctx, m.to.Repo, earlier, thorough)
 	if err != nil {
 		return err
 	}
@@ -51,7 +56,7 @@ func (m *matching) match(ctx context.Context, added []*file) error {
 		return err
 	}
 	// A file that shares no tensor's name with the previous version may only happen to have the size of one of its files.
-	if unsure := slices.DeleteFunc(slices.Clone(added), func(f *file) bool { return slices.ContainsFunc(candidates[f], isByTensor) }); len(unsure) > 0 {
+	if unsure := slices.DeleteFunc(slices.Clone(added), func(f *file) bool { return slices.ContainsFunc(candidates[f], isByTensor) }); len(unsure) > 0 && m.to.User != theHub {
 		if err := m.addCandidates(ctx, candidates, unsure, m.weightsOfSources(ctx, m.to, thorough)); err != nil {
 			return err
 		}

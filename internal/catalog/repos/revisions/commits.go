@@ -157,5 +157,6 @@ func NoteLeft(tx *catalog.Tx, repo catalog.RepoID, id gitobj.Oid) {
 // What its ids meant is kept, for the sake of later repositories.
 func Erase(tx *catalog.Tx, repo catalog.RepoID) (more bool) {
 	return refs.EraseRepo(tx, repo) || commits.EraseRepo(tx, repo) || commitSeqs.EraseRepo(tx, repo) || copyPredecessors.EraseRepo(tx, repo) ||
-		deletedTags.EraseRepo(tx, repo) || tagHistories.EraseRepo(tx, repo) || tagMessageBytes.EraseRepo(tx, repo) || unfinished.EraseRepo(tx, repo)
+		deletedTags.EraseRepo(tx, repo) || tagHistories.EraseRepo(tx, repo) || tagMessageBytes.EraseRepo(tx, repo) || unfinished.EraseRepo(tx, repo) ||
+		recoded.EraseRepo(tx, repo)
 }

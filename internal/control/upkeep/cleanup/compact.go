@@ -10,6 +10,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/compaction"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
@@ -93,6 +94,11 @@ func (c *compactor) compact(ctx context.Context, r *leaderapi.GCReport) (dead in
 	}
 	for some := range slices.Chunk(found.Forsaken, storage.SweepDeletes) {
 		if _, err := remote.Do(ctx, c.tenure.Cluster, storage.MarkForsaken{Bases: some}); err != nil {
+			return 0, err
+		}
+	}
+	for repo := range found.Rebase {
+		if _, err := remote.Do(ctx, c.tenure.Cluster, revisions.NoteRecoded{Of: repo}); err != nil {
 			return 0, err
 		}
 	}

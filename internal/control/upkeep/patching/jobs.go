@@ -46,7 +46,7 @@ func (s *Scheduler) StartJobs() error {
 	err := s.tenure.Read(func(v *catalog.View) {
 		for _, c := range ready {
 			g, of := storage.CurrentGeneration(v, c.Hash), push{c.user, c.repo, leaderapi.Patch}
-			if g.Placed {
+			if g.Placed || g.Patch != nil {
 				of.kind = leaderapi.Recode
 			}
 			keeper, _ := kept.Keeper(roster, mainBase(v, c.BundlePlan))

@@ -5,6 +5,7 @@
 //
 // All of that is kept only in memory, and safety rests on none of it. If a plan does not come, a job fails or the leader
 // changes, the bundles are placed as they are. One that was placed before its plan came is recoded within the budget for repair.
+// So are the bundles of earlier commits (history.go).
 package patching
 
 import (
@@ -80,18 +81,26 @@ func (s *Scheduler) Expect(_ context.Context, e leaderapi.Expect) (none struct{}
 	})
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if isNew && s.bundles[e.Hash] == nil && len(s.bundles) < maxBundles {
-		if s.uploads[e.Repo] == nil {
-			s.uploads[e.Repo] = &uploads{bundles: map[xet.Hash]*candidate{}}
-		}
-		c := &candidate{BundlePlan: leaderapi.BundlePlan{Hash: e.Hash}, repo: e.Repo, announced: time.Now()}
-		s.bundles[e.Hash], s.uploads[e.Repo].bundles[e.Hash] = c, c
+	if isNew {
+		s.add(e.Repo, e.Hash)
 	}
 	s.noteProgress(e.Repo)
 	if e.Planning > 0 {
 		s.notePlanning(e.Repo, e.Planning)
 	}
 	return none, err
+}
+
+// add begins to follow a bundle, unless it is followed already or there is no room. The caller has locked s.mu.
+func (s *Scheduler) add(repo catalog.RepoID, hash xet.Hash) {
+	if s.bundles[hash] != nil || len(s.bundles) >= maxBundles {
+		return
+	}
+	if s.uploads[repo] == nil {
+		s.uploads[repo] = &uploads{bundles: map[xet.Hash]*candidate{}}
+	}
+	c := &candidate{BundlePlan: leaderapi.BundlePlan{Hash: hash}, repo: repo, announced: time.Now()}
+	s.bundles[hash], s.uploads[repo].bundles[hash] = c, c
 }
 
 // Expected serves leaderapi.ExpectedMethod.

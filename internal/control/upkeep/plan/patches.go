@@ -15,11 +15,11 @@ import (
 func Patches(v *catalog.View, planned *leaderapi.Plans) (leaderapi.Job, bool) {
 	left := &leaderapi.Plans{User: planned.User, Repo: planned.Repo}
 	for _, b := range planned.Bundles {
-		if stored := storage.BundleByHash(v, b.Hash); !stored.MayBePatched() || stored.Carriers != nil {
+		if stored := storage.BundleByHash(v, b.Hash); !stored.MayBePatched() || stored.Carriers != nil && !storage.IsStranded(v, b.Hash) {
 			continue
 		}
 		var allowed bool
-		if b.Foreign, allowed = originsOfBases(v, planned.User, b); allowed {
+		if b.Foreign, allowed = originsOfBases(v, planned, b); allowed {
 			left.Bundles = append(left.Bundles, b)
 		}
 	}
@@ -28,9 +28,12 @@ func Patches(v *catalog.View, planned *leaderapi.Plans) (leaderapi.Job, bool) {
 
 // originsOfBases completes b.Foreign with the bases of the patched bundles that b names, since its patch will lean on those.
 // It reports false unless the user may read them all. Anybody can come to have a patched bundle, by uploading the same bytes.
-func originsOfBases(v *catalog.View, user catalog.UserID, b leaderapi.BundlePlan) (map[xet.Hash]catalog.RepoID, bool) {
+func originsOfBases(v *catalog.View, planned *leaderapi.Plans, b leaderapi.BundlePlan) (map[xet.Hash]catalog.RepoID, bool) {
 	canRead := func(repo catalog.RepoID) bool {
-		_, err := repos.OpenAs(v, user, repo, accounts.Read)
+		if planned.User == 0 {
+			return repo == planned.Repo
+		}
+		_, err := repos.OpenAs(v, planned.User, repo, accounts.Read)
 		return err == nil
 	}
 	origins := map[xet.Hash]catalog.RepoID{}

@@ -1,0 +1,85 @@
+package patchplan
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/remote"
+	"granary/internal/clock"
+	"granary/internal/control/leaderapi"
+	"granary/internal/format/xet"
+	"granary/internal/gateway/memory"
+	"granary/internal/gateway/upload"
+)
+
+// theHub stands for the user when the hub plans an earlier commit. It takes bases only from the commit's own repository.
+const theHub catalog.UserID = 0
+
+// Run plans the earlier commits that the leader hands out, until ctx ends.
+func (p *Planner) Run(ctx context.Context) error {
+	const shortestPause, longestPause = 50 * time.Millisecond, 5 * time.Second
+	for pause := shortestPause; clock.Sleep(ctx, pause) == nil; pause = min(2*pause, longestPause) {
+		if p.isOff() {
+			continue
+		}
+		old, err := remote.Call(ctx, p.Cluster, leaderapi.OldCommitMethod, struct{}{})
+		if err != nil || old.ID == 0 {
+			continue
+		}
+		plans, err := p.planOld(ctx, old)
+		if err != nil {
+			slog.Warn("cannot plan an earlier commit's patches", "repo", old.Repo, "error", err)
+		}
+		// The leader asks again if this is lost.
+		_, _ = remote.Call(ctx, p.Cluster, leaderapi.OldPlansMethod, leaderapi.OldPlans{ID: old.ID, Bundles: plans, Failed: err != nil})
+		pause = shortestPause
+	}
+	return nil
+}
+
+func (p *Planner) planOld(ctx context.Context, old leaderapi.OldCommit) (plans []leaderapi.BundlePlan, err error) {
+	ctx, cancel := context.WithTimeout(ctx, leaderapi.OldPlansWithin)
+	defer cancel()
+	ctx, account := memory.Open(ctx, p.budget, leaderapi.OldPlansWithin)
+	defer account.Close()
+	err = memory.Repeatable(ctx, func() error {
+		var added []*file
+		for _, e := range old.Added {
+			added = append(added, newFile(old.Repo, e))
+		}
+		added, err := p.lookUpCommitted(ctx, added)
+		if err != nil {
+			return err
+		}
+		m := newMatching(p, upload.Target{User: theHub, Repo: old.Repo}, old.Previous)
+		if err := m.matchWith(ctx, added, old.Previous); err != nil {
+			return err
+		}
+		shared := map[xet.Hash]bool{} // a bundle that the previous version has too is no new version of anything
+		for _, base := range m.bases {
+			for _, hash := range base.record.Bundles {
+				shared[hash] = true
+			}
+		}
+		plans = m.plansFor(slices.DeleteFunc(slices.Clone(old.Bundles), func(hash xet.Hash) bool { return shared[hash] }))
+		return nil
+	})
+	return plans, err
+}
+
+// lookUpCommitted is lookUp for theHub.
+func (p *Planner) lookUpCommitted(ctx context.Context, all []*file) (committed []*file, _ error) {
+	for _, f := range all {
+		record, err := remote.Read(ctx, p.Cluster, files.GetFile{Repo: f.repo, SHA256: f.sum})
+		if err == nil {
+			f.record, committed = &record, append(committed, f)
+		} else if catalog.CodeOf(err) != catalog.NotFound {
+			return nil, err
+		}
+	}
+	return committed, nil
+}

@@ -1,0 +1,61 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"granary/test/cluster"
+)
+
+// pushPlain commits a version that is stored plain, as an earlier release would have. It uploads the file under a
+// name that is not one of weights, and then renames it.
+func (c storing) pushPlain(w master) contents {
+	files := w.saved(c.t, 1)
+	for name, data := range files {
+		contents{"unnamed": data}.publish(c.t, c.Cluster, repo)
+		c.call(fmt.Sprintf(`from huggingface_hub import CommitOperationCopy, CommitOperationDelete
+api.create_commit(repo, [CommitOperationCopy("unnamed", %q), CommitOperationDelete("unnamed")], commit_message="rename")`, name))
+	}
+	return files
+}
+
+func TestEarlierVersionsAreRecodedAndOutliveTheirBase(t *testing.T) {
+	c, w := startStoring(t, "--gc-grace="+grace.String()), newMaster(1, 4)
+	var versions []contents
+	var commits []string
+	for n := range 4 {
+		versions = append(versions, c.pushPlain(w.moved(uint64(n+2), 2e-6)))
+		commits = append(commits, c.call(`print(api.repo_info(repo).sha)`))
+	}
+	plain := await(t, c.Cluster, cluster.Whole).UniqueBytes
+	// awaitStored waits until at most so many versions' worth is stored, and reads those from the first given one on.
+	awaitStored := func(worth float64, first int) {
+		t.Helper()
+		await(t, c.Cluster, func(s cluster.Status) bool {
+			return cluster.Whole(s) && float64(s.UniqueBytes) <= worth*float64(plain)/4
+		})
+		must(t, c.Sim("drop-caches"))
+		for n := first; n < len(versions); n++ {
+			c.serves(versions[n], repo, "--revision", commits[n])
+		}
+	}
+	if plain < 3*versions[0].size() {
+		t.Fatalf("four plain versions take only %d bytes", plain)
+	}
+	granary(t, c.Cluster, "gc")
+	awaitStored(1.3, 0)
+
+	// The second version becomes the base of the others, and the first stays for the grace.
+	c.call(fmt.Sprintf(`first = {f.lfs.sha256 for f in api.list_repo_tree(repo, revision=%q) if f.lfs}
+api.permanently_delete_lfs_files(repo, [f for f in api.list_lfs_files(repo) if f.file_oid in first])`, commits[0]))
+	granary(t, c.Cluster, "gc")
+	const bundlesAndPacks = 2 + 3 + 2
+	await(t, c.Cluster, func(s cluster.Status) bool { return s.Bundles.Placed == bundlesAndPacks })
+	for range 2 {
+		granary(t, c.Cluster, "gc")
+		time.Sleep(grace)
+	}
+	granary(t, c.Cluster, "gc")
+	awaitStored(1.5, 1) // the new base is stored as it was served, without compression
+}
