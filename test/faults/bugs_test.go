@@ -91,6 +91,11 @@ var plantedBugs = []struct {
 	{name: "compaction does not keep the old generation for a backup", breaks: KeepsUsed, restore: true, edits: []edit{
 		{"Dropped: c.Dropped}\n\tbundles.Put(tx, hash[:], b)\n", "Dropped: c.Dropped}\n\tbundles.Put(tx, hash[:], b)\n" +
 			"defer superseded.Put(tx, catalog.IDKey(old.Ref.Gen), supersession{old.Ref.Gen, tx.Now})\n"}}},
+	{name: "a patch keeps no reference on its bases", breaks: KeepsUsed, edits: []edit{
+		{"RefBundles(tx, []xet.Hash{c.Hash}, sign)", "RefBundles(tx, []xet.Hash{g.Patch.Pack().Hash}, sign)"}}},
+	{name: "a swap rests on one copy of its pack", breaks: Survives, edits: []edit{
+		{"Generation{Ref: c.Ref, Key: c.Key}, o))\n", "Generation{Ref: c.Ref, Key: c.Key}, Outcome{o.Attempt, o.Gen, o.Receipts[:1]}))\n"},
+		{"for _, carrier := range carriers {\n\t\t// A piece", "for _, carrier := range carriers[1:] {\n// A piece"}}},
 	{name: "any user may read a private repository", breaks: Private, edits: []edit{
 		{"case !repo.Private && inScope:", "case !repo.Private && inScope || i.ID != 0:"}}},
 	{name: "granary pull believes its peers", breaks: RightBytes, edits: []edit{

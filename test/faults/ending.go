@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"granary/internal/catalog"
+	controls "granary/internal/catalog/remote"
 	"granary/test/cluster"
 )
 
@@ -31,6 +33,7 @@ func (r *run) settle(ctx context.Context) error {
 
 // badDay destroys all that the first promise allows at once, and reads everything while those nodes are gone.
 func (r *run) badDay(ctx context.Context) error {
+	r.countPatchedFiles(ctx)
 	var nodes []string
 	for _, role := range []string{"control", "stager", "host"} {
 		nodes = append(nodes, r.nemesis.shuffled(role)[:mayLose[role]]...)
@@ -75,6 +78,13 @@ func (r *run) deleteAll(ctx context.Context) error {
 	})
 	r.awaitStatus(ctx, "the counters are zero", func(s cluster.Status) bool {
 		return cluster.Whole(s) && s.LogicalBytes == 0 && s.UniqueBytes == 0 && s.Bundles.Placed == 0
+	})
+	r.await(ctx, "no patched bundle is left", func(ctx context.Context) error {
+		m, err := controls.Read(ctx, r.watcher.catalog, catalog.GetMeta{})
+		if m.Patched != 0 || m.PatchedBytes != 0 || m.PatchBytes != 0 {
+			return fmt.Errorf("%d bundles of %d bytes have patches of %d", m.Patched, m.PatchedBytes, m.PatchBytes)
+		}
+		return err
 	})
 	r.logf("nothing is left")
 	return nil

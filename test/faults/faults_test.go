@@ -53,7 +53,7 @@ func TestSoakOfHalfWorkingNodes(t *testing.T) {
 // halfWorking has so few failure domains that the other three cannot take a bundle under the usual cap.
 // It leaves out the clients that cost the most, since it runs beside the other storms.
 func halfWorking(seed uint64, storms int) Plan {
-	plan := Plan{Seed: seed, Storms: storms, Domains: 4, HalfWorking: true, Only: []string{"releases", "guests"}}
+	plan := Plan{Seed: seed, Storms: storms, Domains: 4, HalfWorking: true, Only: []string{"releases", "guests", "tuning"}}
 	for _, a := range allAilments {
 		plan.Only = append(plan.Only, a.name)
 	}
@@ -105,12 +105,16 @@ func survive(t *testing.T, plan Plan) {
 	t.Logf("servers %v", result.Pulls)
 	t.Logf("%d checks of the disks, %d cleanup passes, %d compactions, %d expired files, longest recovery %v, fullest stager %d MiB, all folders %d MiB",
 		result.DiskChecks, result.Cleanups, result.Compacted, result.Expired, result.Recovery, result.Staged>>20, result.Space>>20)
+	t.Logf("%d versions were patched, and %d patched files met the bad day", result.Patched, result.PatchedAtEnd)
 	if plan.HalfWorking {
 		t.Logf("longest waits %v", result.Waits)
 	}
 	cluster.Must(t, err)
 	if result.Events["commit_ok"] == 0 || result.Events["fetch_ok"] == 0 || result.DiskChecks == 0 || result.Cleanups == 0 {
 		t.Error("the run did too little to show anything")
+	}
+	if plan.has("tuning") && (result.Patched == 0 || result.PatchedAtEnd == 0) {
+		t.Error("the run patched nothing or kept no patch to its end, so it shows too little about patches")
 	}
 	if plan.has("pruning") && result.Compacted == 0 || plan.has("retention") && result.Expired == 0 {
 		t.Error("the run gave no space back, so it shows nothing about compaction or retention")

@@ -33,7 +33,7 @@ type Plan struct {
 	// HalfWorking makes each storm one of every ailment, in place of all other faults and the trials.
 	HalfWorking bool
 	// Only, if set, narrows a run to these mishaps, ailments and trials, and to these of "drawn faults",
-	// "stock clients", "servers", "ranks", "releases", "undos", "pruning", "retention", "claims" and "guests".
+	// "stock clients", "servers", "ranks", "releases", "undos", "pruning", "retention", "claims", "tuning" and "guests".
 	// It is for finding the cause of a violation.
 	Only []string
 	// Seeks, if set, keeps the run going until this promise is broken or the hub is stuck. One bug often
@@ -46,7 +46,7 @@ func (p Plan) has(part string) bool { return len(p.Only) == 0 || slices.Contains
 // Options is the cluster that Run expects: small staging and caches, and cleanup with almost no grace.
 func (p Plan) Options() cluster.Options {
 	opts := cluster.Options{Gateways: 3, Args: []string{fmt.Sprint("--domains=", p.Domains), fmt.Sprint("--gc-grace=", leastGrace),
-		fmt.Sprint("--staging-size=", stagingCap), "--cache-size=64MiB", "--host-latency=20ms"}}
+		fmt.Sprint("--staging-size=", stagingCap), "--cache-size=64MiB", "--host-latency=20ms", "--store-patches"}}
 	if p.HalfWorking {
 		opts.Hosts = 12 * p.Domains
 	}
@@ -77,6 +77,8 @@ type Result struct {
 	Expired    int64 // files that a retention rule took
 	Staged     int64 // the most bytes seen on one stager
 	Space      int64 // the most bytes seen in the cluster's folder
+	// Patched counts the tuners' versions that were seen stored as patches, and PatchedAtEnd their files that were so on the bad day.
+	Patched, PatchedAtEnd int64
 	// Recovery is the longest time from the end of a storm until everything was repaired.
 	Recovery time.Duration
 	// Waits is, for each ailment, the longest that a push and its downloads took.

@@ -35,6 +35,8 @@ type stockRequest struct {
 	Repo string
 	Push map[string]string // local paths, by name
 	File string
+
+	Parent string // if set, the head that the commit insists on
 }
 
 // call returns the id of the commit, or the path of the download.

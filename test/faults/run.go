@@ -34,6 +34,7 @@ const (
 	rollbackStream
 	visitorStream
 	ranksStream
+	tunerStream
 )
 
 type run struct {
@@ -43,6 +44,7 @@ type run struct {
 	nemesis  *nemesis
 	watcher  *watcher
 	fleet    *fleet
+	tuners   []*tuner
 	logf     func(format string, args ...any)
 
 	cold   atomic.Bool // while set, caches are dropped, so that most reads go to stagers and hosts
@@ -96,7 +98,7 @@ func Run(ctx context.Context, c *cluster.Cluster, plan Plan, logf func(string, .
 	}
 	r.result.Faults, r.result.Events, r.result.DiskChecks = r.nemesis.counts, r.workload.History.Summary(), r.watcher.checks
 	r.result.Pulls = r.fleet.summary()
-	r.result.Compacted, r.result.Expired = r.compacted.Load(), r.expired.Load()
+	r.result.Compacted, r.result.Expired, r.result.Patched = r.compacted.Load(), r.expired.Load(), r.patchedVersions()
 	return r.result, err
 }
 
@@ -125,6 +127,9 @@ func (r *run) broken() bool {
 func (r *run) setUp(ctx context.Context) error {
 	w := r.workload
 	err := w.addOwners(ctx)
+	if err == nil && r.plan.has("tuning") {
+		err = r.addTuners()
+	}
 	repos := []string{w.releasesRepo(), w.retainedRepo()}
 	for i := range w.Endpoints {
 		repos = append(repos, w.markerRepo(i))
@@ -190,6 +195,10 @@ func (r *run) startClients(ctx context.Context, background *sync.WaitGroup) {
 				(&pruner{user: w.newUser(prunerStream + uint64(i)), catalog: r.watcher.catalog, name: i}).run(ctx)
 			})
 		}
+	}
+	for _, t := range r.tuners {
+		background.Go(func() { t.run(ctx) })
+		defer r.awaitMore(ctx, "a version of "+t.owner+" is stored as patches", &t.patched, 0)
 	}
 	if r.plan.has("ranks") {
 		job := &rankedJob{user: w.newUser(ranksStream), run: r}
@@ -295,15 +304,17 @@ func (r *run) storm(ctx context.Context, i int) error {
 	}
 	r.cold.Store(i%2 == 0)
 	defer r.cold.Store(false)
-	compacted, expired := r.compacted.Load(), r.expired.Load()
+	compacted, expired, patched := r.compacted.Load(), r.expired.Load(), r.patchedVersions()
 	if err := storm(drawn, mishaps); err != nil {
 		return err
 	}
-	r.logf("%d bundles were compacted during the storm, and %d files expired", r.compacted.Load()-compacted, r.expired.Load()-expired)
+	r.logf("%d bundles were compacted during the storm, %d files expired and %d versions were patched",
+		r.compacted.Load()-compacted, r.expired.Load()-expired, r.patchedVersions()-patched)
 	r.result.Space = max(r.result.Space, r.nemesis.disks.space())
 	r.check()
 	r.recover(ctx)
 	r.awaitSpaceBack(ctx, compacted, expired)
+	r.awaitPatches(ctx, patched)
 	return nil
 }
 

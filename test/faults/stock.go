@@ -24,7 +24,7 @@ type stockUser struct {
 	name    string
 	python  python
 	gateway cluster.Node
-	mover   *mover
+	mover   *mover // nil if it has repositories of its own
 	outages *outages
 }
 
@@ -63,27 +63,27 @@ func (s *stockUser) run(ctx context.Context) {
 		}
 		calls++
 		if calls%8 == 2 {
-			s.push(ctx, last)
+			s.push(ctx, last, modelOf(s.newMarker()))
 		} else {
 			s.download(ctx, last, []string{"", markerPath, weightsPath, weightsPath}[s.rng.IntN(4)])
 		}
 	}
 }
 
-func (s *stockUser) record(e Event, call func(*Event) error) {
+func (s *stockUser) record(e Event, call func(*Event) error) Event {
 	e.Client = s.name
-	s.History.record(&stockmimic.Client{Endpoint: s.gateway.URL}, e, call)
+	return s.History.record(&stockmimic.Client{Endpoint: s.gateway.URL}, e, call)
 }
 
-func (s *stockUser) push(ctx context.Context, repo string) {
-	m, paths := modelOf(s.newMarker()), map[string]string{}
-	s.record(m.commitEvent(mainOf(repo)), func(e *Event) (err error) {
+func (s *stockUser) push(ctx context.Context, repo string, m model) Event {
+	paths := map[string]string{}
+	return s.record(m.commitEvent(mainOf(repo)), func(e *Event) (err error) {
 		for name, content := range m.files() {
 			paths[name] = filepath.Join(s.python.client.Home, name)
 			err = errors.Join(err, os.MkdirAll(s.python.client.Home, 0o700), os.WriteFile(paths[name], content, 0o600))
 		}
 		if err == nil {
-			e.Commit, err = s.python.call(ctx, stockRequest{Repo: repo, Push: paths})
+			e.Commit, err = s.python.call(ctx, stockRequest{Repo: repo, Push: paths, Parent: m.parent})
 		}
 		return err
 	})
@@ -92,21 +92,25 @@ func (s *stockUser) push(ctx context.Context, repo string) {
 // download fetches one file of main, or for "" all of them.
 func (s *stockUser) download(ctx context.Context, repo, file string) {
 	s.record(mainOf(repo).event(Download), func(e *Event) error {
-		snapshot, err := s.python.call(ctx, stockRequest{Repo: repo, File: file})
-		if err != nil {
-			return err
-		}
-		names := []string{markerPath, weightsPath}
-		if file != "" {
-			snapshot, names = filepath.Dir(snapshot), []string{file}
-		}
-		e.Commit, e.Outage = filepath.Base(snapshot), s.outages.since(s.gateway.Name, e.Call)
-		e.Marker, err = markerOnDisk(snapshot, names, modelOf)
-		if errors.Is(err, fs.ErrNotExist) && !e.Outage && s.mover.isCurrent(repo) {
-			return fmt.Errorf("%w: the download succeeded, but %w", stockmimic.ErrWrongBytes, err)
-		}
-		return err
+		return s.fetch(ctx, e, file, []string{markerPath, weightsPath}, modelOf)
 	})
+}
+
+// fetch makes the call of a Download, and fills in what has landed on the disk. names are all the files of main.
+func (s *stockUser) fetch(ctx context.Context, e *Event, file string, names []string, modelOf func(marker []byte) model) error {
+	snapshot, err := s.python.call(ctx, stockRequest{Repo: e.Repo, File: file})
+	if err != nil {
+		return err
+	}
+	if file != "" {
+		snapshot, names = filepath.Dir(snapshot), []string{file}
+	}
+	e.Commit, e.Outage = filepath.Base(snapshot), s.outages.since(s.gateway.Name, e.Call)
+	e.Marker, err = markerOnDisk(snapshot, names, modelOf)
+	if errors.Is(err, fs.ErrNotExist) && !e.Outage && (s.mover == nil || s.mover.isCurrent(e.Repo)) {
+		return fmt.Errorf("%w: the download succeeded, but %w", stockmimic.ErrWrongBytes, err)
+	}
+	return err
 }
 
 // markerOnDisk returns the id of the marker of the one model that these files must all be of.

@@ -22,7 +22,8 @@ def call(request: dict) -> str:
     repo = request["Repo"]
     if request["Push"]:
         files = [CommitOperationAdd(name, path) for name, path in request["Push"].items()]
-        return HfApi().create_commit(repo, files, commit_message="Push").oid
+        parent = request["Parent"] or None
+        return HfApi().create_commit(repo, files, commit_message="Push", parent_commit=parent).oid
     if request["File"]:
         return str(hf_hub_download(repo, request["File"]))
     return str(snapshot_download(repo))

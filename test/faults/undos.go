@@ -57,19 +57,34 @@ func (u user) undoMistake(ctx context.Context, repo string) bool {
 	case 1:
 		mistake = h.squash(ctx, c, repo)
 	default:
-		mistake = h.record(c, Event{Kind: Forget, Repo: repo, Loses: pushes[0].Commit}, func(*Event) error {
-			body := object{"deletions": object{"sha": []string{pushes[0].Files[weightsPath]}}}
-			return c.Do(ctx, c.API(stockmimic.StepRepo, http.MethodPost, "/api/models/"+repo+"/lfs-files/batch", body), nil)
-		})
+		mistake = h.forget(ctx, c, pushes[0], weightsPath)
 		h.pull(ctx, u.anyGateway(repo), main, pushes[1].Commit, false, nil)
 	}
-	if mistake.Outcome != OK {
+	if mistake.Outcome != OK || !u.undoAsGraceEnds(ctx, mistake, pushes[1]) {
 		return false
 	}
+	h.head(ctx, u.anyGateway(repo), main, u.rng.IntN(3))
+	for _, push := range pushes {
+		h.pull(ctx, u.anyGateway(repo), main, push.Commit, u.rng.IntN(2) == 0, nil)
+	}
+	return true
+}
+
+// forget purges one file of a commit.
+func (h *History) forget(ctx context.Context, c *stockmimic.Client, commit Event, path string) Event {
+	return h.record(c, Event{Kind: Forget, Repo: commit.Repo, Loses: commit.Commit}, func(*Event) error {
+		body := object{"deletions": object{"sha": []string{commit.Files[path]}}}
+		return c.Do(ctx, c.API(stockmimic.StepRepo, http.MethodPost, "/api/models/"+commit.Repo+"/lfs-files/batch", body), nil)
+	})
+}
+
+// undoAsGraceEnds waits for about a grace, and reports whether the mistake could then be undone. head is the last commit before it.
+func (u user) undoAsGraceEnds(ctx context.Context, mistake, head Event) bool {
+	h, repo, main := u.History, mistake.Repo, mistake.ref()
 	h.head(ctx, u.anyGateway(repo), main, 2) // so that a gateway has the mistake in its cache
 	u.think(leastGrace)
 
-	c = u.anyGateway(repo)
+	c := u.anyGateway(repo)
 	var listed struct{ Changes []struct{ ID uint64 } }
 	if c.Do(ctx, c.API(stockmimic.StepRepo, http.MethodPost, admin.Prefix+string(admin.ListUndoableRoute), object{"type": "model", "repo": repo}), stockmimic.JSON(&listed)) != nil {
 		return false
@@ -79,17 +94,10 @@ func (u user) undoMistake(ctx context.Context, repo string) bool {
 		undo.ID = listed.Changes[0].ID
 	}
 	e := main.event(Undo)
-	e.Commit, e.Marker, e.Files = pushes[1].Commit, pushes[1].Marker, pushes[1].Files
+	e.Commit, e.Marker, e.Files = head.Commit, head.Marker, head.Files
 	e = h.record(c, e, func(e *Event) error {
 		defer func() { e.InTime = now()-mistake.Call < int64(leastGrace) }()
 		return c.Do(ctx, c.API(stockmimic.StepRepo, http.MethodPost, admin.Prefix+string(admin.UndoRoute), undo), nil)
 	})
-	if e.Outcome != OK {
-		return false
-	}
-	h.head(ctx, u.anyGateway(repo), main, u.rng.IntN(3))
-	for _, push := range pushes {
-		h.pull(ctx, u.anyGateway(repo), main, push.Commit, u.rng.IntN(2) == 0, nil)
-	}
-	return true
+	return e.Outcome == OK
 }

@@ -15,8 +15,10 @@ import (
 	"granary/internal/catalog/files"
 	controls "granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/storage"
 	"granary/internal/gateway"
 	"granary/internal/node"
+	"granary/internal/parallel"
 	"granary/internal/rpc"
 	"granary/internal/stager"
 	"granary/test/cluster"
@@ -54,34 +56,65 @@ func (w *watcher) saved() map[savedFile]bool {
 	return files
 }
 
-// resolve asks what a file is made of now.
-func (w *watcher) resolve(ctx context.Context, f savedFile) error {
+// lookUp asks on which generations' pieces a file rests now, and whether any of its bundles is patched. Such a bundle rests
+// on its pack and all its bases. One of those that the catalog has lost counts as generation 0, which has no pieces.
+func (w *watcher) lookUp(ctx context.Context, f savedFile) (gens []uint64, patched bool, _ error) {
 	repo, err := controls.Read(ctx, w.catalog, repos.GetRepo{Type: repos.Model, Name: f.repo})
 	if err != nil {
-		return err
+		return nil, false, err
 	}
 	sum, _ := hex.DecodeString(f.sha256) // the client computed it
 	file, err := controls.Read(ctx, w.catalog, files.GetFile{Repo: repo.ID, SHA256: catalog.SHA256(sum)})
 	if err != nil {
-		return fmt.Errorf("%v: %w", f, err)
+		return nil, false, fmt.Errorf("%v: %w", f, err)
 	}
-	w.gens[f] = nil
-	for _, ref := range file.Refs {
-		w.gens[f] = append(w.gens[f], ref.Gen)
+	bundles, err := controls.Read(ctx, w.catalog, storage.GetBundles{Hashes: file.Bundles})
+	for _, b := range bundles {
+		if len(b.Carriers) == 0 {
+			gens = append(gens, b.Ref.Gen)
+		}
+		for _, carrier := range b.Carriers {
+			gens, patched = append(gens, carrier.Ref.Gen), true
+		}
 	}
-	return nil
+	return gens, patched, err
+}
+
+// resolve notes what a file rests on now.
+func (w *watcher) resolve(ctx context.Context, f savedFile) error {
+	gens, _, err := w.lookUp(ctx, f)
+	if err == nil {
+		w.gens[f] = gens
+	}
+	return err
+}
+
+// isPatched reports whether any of a file's bundles is patched. If so, the file is judged by their carriers from now on,
+// even if the plain generations stay for a backup.
+func (w *watcher) isPatched(ctx context.Context, f savedFile) (bool, error) {
+	gens, patched, err := w.lookUp(ctx, f)
+	if patched {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.gens[f] = gens
+	}
+	return patched, err
 }
 
 // resolveNew stops at the first failure, which an outage explains.
 func (w *watcher) resolveNew(ctx context.Context, files map[savedFile]bool) error {
-	for f := range files {
-		if w.gens[f] == nil {
-			if err := w.resolve(ctx, f); err != nil {
-				return err
-			}
+	const atOnce = 4
+	fresh := slices.DeleteFunc(slices.Collect(maps.Keys(files)), func(f savedFile) bool { return w.gens[f] != nil })
+	var mu sync.Mutex
+	return parallel.For(ctx, len(fresh), atOnce, func(ctx context.Context, i int) error {
+		gens, _, err := w.lookUp(ctx, fresh[i])
+		if err == nil {
+			mu.Lock()
+			defer mu.Unlock()
+			w.gens[fresh[i]] = gens
 		}
-	}
-	return nil
+		return err
+	})
 }
 
 // resolveAll makes the next checkDurable cover all of these files that are still saved, and not only those that it can resolve soon.
@@ -109,7 +142,7 @@ func (w *watcher) checkDurable(ctx context.Context) []Violation {
 	soon, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
 	defer cancel()
 	_ = w.resolveNew(soon, files) // the others are checked meanwhile
-	found, short := w.disks.list(true, census{}), map[uint64]bool{}
+	found, short, listedAgain := w.disks.list(true, census{}), map[uint64]bool{}, map[uint64]bool{}
 	isShort := func(gen uint64) bool {
 		copies, shards := found.countWithHeld(gen)
 		return copies < wantCopies && shards < wantShards
@@ -124,10 +157,12 @@ func (w *watcher) checkDurable(ctx context.Context) []Violation {
 				continue
 			}
 			// A piece may have been on the move, the generation replaced, or the repository deleted.
-			w.disks.list(true, found)
-			short[gen] = isShort(gen)
+			if !listedAgain[gen] {
+				w.disks.list(true, found)
+				short[gen], listedAgain[gen] = isShort(gen), true
+			}
 			if !short[gen] || w.resolve(ctx, f) != nil || !slices.Contains(w.gens[f], gen) || !w.saved()[f] {
-				return nil
+				break // swaps are too frequent to let one end the check of the other files
 			}
 			copies, shards := found.countWithHeld(gen)
 			promise := Survives
