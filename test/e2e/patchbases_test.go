@@ -1,0 +1,113 @@
+package e2e
+
+// These tests push trained versions while something is wrong with their base, or with the stagers that code them.
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"testing"
+
+	"granary/bench/checkpoint"
+	"granary/internal/client/stockmimic"
+	"granary/test/cluster"
+)
+
+// pushBase pushes a first version, and says where it lies once it is on the hosts.
+func (c storing) pushBase() (*checkpoint.Checkpoint, cluster.File) {
+	cp := newCheckpoint(c.t, racedSize, 1)
+	c.call("api.create_repo(repo, private=True)")
+	c.sent(func() { push(c.t, c.Cluster, repo, cp) })
+	stored, err := c.Inspect(repo, cp.Files[0].Name)
+	must(c.t, err)
+	return cp, stored
+}
+
+// pushPatched pushes the version after cp, and waits until it is stored as a patch.
+func (c storing) pushPatched(cp *checkpoint.Checkpoint) *checkpoint.Checkpoint {
+	next, before := cp.Next(checkpoint.Trained), c.leaderStatus().Patches.Bundles
+	push(c.t, c.Cluster, repo, next)
+	eventually(c.t, "the version is patched", func() bool { return c.leaderStatus().Patches.Bundles > before })
+	await(c.t, c.Cluster, cluster.Drained)
+	return next
+}
+
+func TestABaseThatIsShortOfShardsIsToppedUpBeforeItCarriesAPatch(t *testing.T) {
+	c := startStoring(t, "--host-lost-after=1h")
+	base, stored := c.pushBase()
+	hosts := stored.Bundles[0].Hosts
+	must(t, c.Kill(hosts[:3]...))
+	await(t, c.Cluster, func(s cluster.Status) bool { return s.Bundles.Degraded > 0 })
+	next := c.pushPatched(base)
+	must(t, c.Wipe(hosts[3:23]...))
+	must(t, c.Sim("drop-caches"))
+	pull(t, c.Cluster, repo, next)
+}
+
+func TestALostBaseCarriesNothingNewAndUploadsMendItsDependants(t *testing.T) {
+	c := startStoring(t)
+	base, stored := c.pushBase()
+	second := c.pushPatched(base)
+	c.call(`api.create_tag(repo, tag="second")`)
+	third := c.pushPatched(second)
+	for _, path := range shardsOnDisk(c.Cluster, stored.Bundles[0].Generation) {
+		must(t, os.Remove(path))
+	}
+	must(t, c.Sim("drop-caches"))
+	if out, err := c.Granary("fsck", "--deep", "--json"); err == nil || !strings.Contains(out, third.Files[0].SHA256()) {
+		t.Errorf("fsck does not name a file whose base is lost: %s", out)
+	}
+
+	for _, cp := range []*checkpoint.Checkpoint{third.Next(checkpoint.Trained), third, base} {
+		c.sent(func() { push(t, c.Cluster, repo, cp) })
+		must(t, c.Sim("drop-caches"))
+		pull(t, c.Cluster, repo, cp)
+	}
+	pull(t, c.Cluster, repo, second, "--revision", "second")
+	granary(t, c.Cluster, "fsck", "--deep")
+}
+
+func TestBitsThatFlipInTheCoderCostOnlyBytes(t *testing.T) {
+	c := startStoring(t)
+	u, cp := newTenant(t, c.Cluster, "ann"), newCheckpoint(t, mib, 1)
+	var versions []*stockmimic.Snapshot
+	for _, share := range []float64{0, 0, 1, 0.5, 0.5, 0.5, 0.5, 0.5, 0.5} {
+		coded := func() float64 {
+			return float64(c.leaderStatus().Patches.Bundles) + metric(t, c.Nodes("stager"), "granary_bundles_left_plain_total")
+		}
+		must(t, c.Sim("set", "stager", fmt.Sprint("--flip-memory=", share)))
+		cp = cp.Next(checkpoint.Step)
+		versions = append(versions, u.push(u.repo, stockmimic.Source{Path: cp.Files[0].Name, Size: cp.Size(), Data: cp.Files[0].Reader()}))
+		eventually(t, "the version has been coded", func() bool { return int(coded()) >= len(versions)-1 })
+	}
+	must(t, c.Sim("reset", "stager"))
+	await(t, c.Cluster, cluster.Drained)
+	must(t, c.Sim("drop-caches"))
+	for _, v := range versions {
+		for _, f := range v.Files {
+			must(t, errOf(v.Download(t.Context(), f, io.Discard)))
+		}
+	}
+	granary(t, c.Cluster, "fsck", "--deep")
+}
+
+func TestAUserWhoUploadsAPatchedFileLearnsNothingOfItsBase(t *testing.T) {
+	c := startStoring(t)
+	base, stored := c.pushBase()
+	shared, bob := c.pushPatched(base), c.Client(cluster.Current)
+	bob.Token = newTenant(t, c.Cluster, "bob").Token
+	must(t, upload(bob, "bob/model", shared))
+	must(t, download(bob, "bob/model", shared))
+
+	name, secret := shared.Files[0].Name, stored.Bundles[0].Hash
+	mentions(t, granary(t, c.Cluster, "inspect", "bob/model", name, "--json"), secret)
+	told, err := c.GranaryAs(bob.Token, "inspect", "bob/model", name, "--json")
+	must(t, err)
+	told += pageText(t, c.Cluster, bob.Token, "/bob/model/blob/main/"+name)
+	for _, hint := range []string{secret, repo, "carriers", "differences"} {
+		if strings.Contains(told, hint) {
+			t.Errorf("the user is told %q:\n%s", hint, told)
+		}
+	}
+}
