@@ -24,6 +24,8 @@ const (
 	tuningSize  = 800 << 10 // in two files, each large enough to be patched
 	// One repository in so many meets no mistake and is never deleted, so that its patches meet every later fault.
 	lastingEvery = 8
+	// A tuner goes on asking whether a version has been patched until it has so many newer ones that are not.
+	watchedVersions = 3
 )
 
 // Replaced tensors leave a patched bundle partly used, which gives compaction work.
@@ -38,6 +40,7 @@ type tuner struct {
 	watcher *watcher
 	stock   *stockUser   // nil for a Go client
 	patched atomic.Int64 // versions that it has seen stored as patches
+	plain   []savedFile  // a file of each of the latest others
 
 	weights *checkpoint.Checkpoint
 	repo    string
@@ -174,7 +177,9 @@ func (t *tuner) pushVersions(run context.Context, n int) {
 			}
 			return t.push(ctx, run, files)
 		})
-		attempt(run, func(ctx context.Context) bool { return t.read(ctx, run) })
+		if run.Err() == nil {
+			within(atHome, func(ctx context.Context) { t.read(ctx, run) })
+		}
 	}
 }
 
@@ -208,8 +213,8 @@ func (t *tuner) push(ctx, run context.Context, files map[string][]byte) bool {
 	return true
 }
 
-// read downloads the newest version, at about the time of its swap, and then any version. It reports whether the newest is patched.
-func (t *tuner) read(ctx, run context.Context) bool {
+// read downloads the newest version, at about the time of its swap, and then any version. Then it counts those that have been patched.
+func (t *tuner) read(ctx, run context.Context) {
 	newest := t.held[len(t.held)-1]
 	t.think(50 * time.Millisecond)
 	if t.stock != nil {
@@ -222,11 +227,14 @@ func (t *tuner) read(ctx, run context.Context) bool {
 		t.History.pull(ctx, t.anyGateway(t.repo), e.ref(), e.Commit, t.rng.IntN(2) == 0, nil)
 		t.think(250 * time.Millisecond)
 	}
-	patched, _ := t.watcher.isPatched(ctx, savedFile{t.repo, newest.Commit, newest.Files[t.weights.Files[0].Name]})
-	if patched {
-		t.patched.Add(1)
-	}
-	return patched
+	t.plain = append(t.plain[max(len(t.plain)-watchedVersions, 0):], savedFile{t.repo, newest.Commit, newest.Files[t.weights.Files[0].Name]})
+	t.plain = slices.DeleteFunc(t.plain, func(f savedFile) bool {
+		patched, _ := t.watcher.isPatched(ctx, f)
+		if patched {
+			t.patched.Add(1)
+		}
+		return patched
+	})
 }
 
 // blunder gives up the first version, which is the base of the others. It may then undo that, or push one of the versions

@@ -142,7 +142,7 @@ func (w *watcher) checkDurable(ctx context.Context) []Violation {
 	soon, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
 	defer cancel()
 	_ = w.resolveNew(soon, files) // the others are checked meanwhile
-	found, short, listedAgain := w.disks.list(true, census{}), map[uint64]bool{}, map[uint64]bool{}
+	found, short, listedAgain := w.disks.list(true, census{}), map[uint64]bool{}, false
 	isShort := func(gen uint64) bool {
 		copies, shards := found.countWithHeld(gen)
 		return copies < wantCopies && shards < wantShards
@@ -157,9 +157,9 @@ func (w *watcher) checkDurable(ctx context.Context) []Violation {
 				continue
 			}
 			// A piece may have been on the move, the generation replaced, or the repository deleted.
-			if !listedAgain[gen] {
+			if !listedAgain {
 				w.disks.list(true, found)
-				short[gen], listedAgain[gen] = isShort(gen), true
+				short[gen], listedAgain = isShort(gen), true
 			}
 			if !short[gen] || w.resolve(ctx, f) != nil || !slices.Contains(w.gens[f], gen) || !w.saved()[f] {
 				break // swaps are too frequent to let one end the check of the other files
