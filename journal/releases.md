@@ -29,7 +29,8 @@ The checkpoint had 128 kB. Times count from the start of `granary release`.
 | Rollback | 1.65, 1.85, 1.91 s | 1.96 to 2.17 s | 1.3 ms |
 
 So the goal of 2 s was missed in two releases of three. The followers' own 3 to 5 CPU seconds, which real servers would spend side by side, are about half of the time.
-While they were idle the control nodes answered 62 calls a second in all. Polling made 1,250 requests a second of the gateways.
+One follower with 400 MB on a disk switched in 0.09 s, for 7 ms of CPU. A `--local-dir` was not timed: it also deletes the old files before it prints its line.
+While the 2,500 were idle the control nodes answered 62 calls a second in all. Polling made 1,250 requests a second of the gateways.
 
 **A crowd.** 640 Go connections that each held a download for 3 s, against `deploy/haproxy.cfg` with `MAXCONN` 400, stand for 2,500 stock clients with 64 each against 100,000.
 All of ten stock pushes succeeded, in 0.8 to 2.2 s, so downloads are not queued. But 1,932 of their 2,560 requests got 503, and whether real clients outlast that is not known.
