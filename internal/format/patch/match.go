@@ -53,8 +53,7 @@ func NewMatcher(bases []File) *Matcher {
 // Plans returns the plans that are worth a sample (see Choose), the likeliest first. Each covers the whole file.
 //
 // A tensor is compared with one of the same name, dtype and shape, whichever file that is in. A file that has no such
-// tensor is compared with the same offsets of a base of about its size. If the sizes differ, what changed may be a
-// header, so the ends of the two are lined up as well.
+// tensor is compared with the same offsets of a base of about its size. If the sizes differ, a few shifts are tried too.
 func (m *Matcher) Plans(f File) (plans []Plan) {
 	likeness, order := make([]int, len(m.bases)), make([]int, len(m.bases))
 	words := wordsOf(f.Path)
@@ -72,13 +71,27 @@ func (m *Matcher) Plans(f File) (plans []Plan) {
 	order = slices.DeleteFunc(order, func(i int) bool {
 		return max(f.Size, m.bases[i].Size)-min(f.Size, m.bases[i].Size) >= f.Size/16
 	})
-	for _, i := range order[:min(len(order), maxCandidates)] {
-		plans = append(plans, byOffset(f, m.bases[i], 0))
-		if shift := m.bases[i].Size - f.Size; shift != 0 {
+	for rank, i := range order[:min(len(order), maxCandidates)] {
+		shifts := shiftsFor(m.bases[i].Size - f.Size)
+		if rank > 0 {
+			shifts = shifts[:min(len(shifts), 2)]
+		}
+		for _, shift := range shifts {
 			plans = append(plans, byOffset(f, m.bases[i], shift))
 		}
 	}
 	return plans
+}
+
+// shiftsFor lists how much further on the tensors may lie in a base that is this much longer. If only a header has
+// changed, that is all of the difference. PyTorch's files have a directory at their end too, and align tensors to 64 bytes.
+func shiftsFor(longer int64) []int64 {
+	const mostShifts = 8
+	shifts, step := slices.Compact([]int64{0, longer}), 64*int64(cmp.Compare(longer, 0))
+	for shift := step; max(shift, -shift) < max(longer, -longer) && len(shifts) < mostShifts; shift += step {
+		shifts = append(shifts, shift)
+	}
+	return shifts
 }
 
 // byTensor takes each tensor from the base that has it and has the highest likeness.

@@ -125,6 +125,7 @@ func TestEachFileFindsItsEarlierVersion(t *testing.T) {
 		{"step-10/__4_0.distcp", string(now), []string{"step-9/__0_0.distcp", string(other), "step-9/__1_0.distcp", string(other),
 			"step-9/__2_0.distcp", string(other), "step-9/__3_0.distcp", string(other), "step-9/__4_0.distcp", string(old)}},
 		{"model-10.gguf", "a longer header" + string(now), []string{"model-9.gguf", "a header" + string(old)}},
+		{"log-10.pt", string(noise(1, 130)) + string(now) + "a longer end", []string{"log-9.pt", "12" + string(old) + "an end"}},
 		{"model-10.pt", "1" + string(now) + "a longer end", []string{"model-9.pt", "1" + string(old) + "an end"}},
 	} {
 		want := c.bases[len(c.bases)-2]
