@@ -73,8 +73,15 @@ func (r *Reader) fromCarriers(ctx context.Context, g storage.Generation, t *targ
 	steps := b.steps()
 	go func() {
 		defer close(started)
-		for i := 0; i < len(steps) && ctx.Err() == nil; i++ {
-			started <- b.start(ctx, steps[i])
+		for len(steps) > 0 && ctx.Err() == nil {
+			n := 1 // A shared block is fetched together with the step beside it.
+			for n < len(steps) && (steps[n-1].shared || steps[n].shared) {
+				n++
+			}
+			b.start(ctx, steps[:n])
+			for ; n > 0; n, steps = n-1, steps[1:] {
+				started <- steps[0]
+			}
 		}
 	}()
 	for s := range started {
@@ -93,9 +100,10 @@ func (r *Reader) fromCarriers(ctx context.Context, g storage.Generation, t *targ
 func (b *rebuild) steps() (steps []*step) {
 	table := b.index.Table
 	from, to := table.ChunkAt(int(b.target.checked)), table.ChunkAt(int(b.target.end())-1)+1
+	off, stop := int(b.target.starts[1]), int(b.target.starts[len(b.target.parts)-1]) // what the caller asked for
 	for at := from; at < to; at = steps[len(steps)-1].to {
 		first, end := b.index.Widen(at, at+1)
-		shared := first < from || end > to
+		shared := table.Offset(first) < off || table.Offset(end) > stop
 		if last := len(steps) - 1; last >= 0 && !shared && !steps[last].shared && table.Offset(end)-table.Offset(steps[last].from) <= min(stepLen, int(b.memorySize/4)) {
 			steps[last].to = end
 		} else {
@@ -105,63 +113,83 @@ func (b *rebuild) steps() (steps []*step) {
 	return steps
 }
 
-// start waits for a step's memory, and begins to fetch its bytes. It returns another read's step if that is the same.
-func (b *rebuild) start(ctx context.Context, s *step) *step {
-	id := blockID{b.target.ref, s.from}
-	if other, ok := b.blocks.Get(id); ok && s.shared {
-		return other
-	}
+// start waits for the memory of consecutive steps, of which at most one is not shared, and begins to fetch their bytes. It
+// replaces those that another read has begun with that read's.
+func (b *rebuild) start(ctx context.Context, steps []*step) {
 	src := b.src.Fork()
-	needs, size, err := needsOf(src, b.index, s.from, s.to)
-	if size > b.memorySize/2 { // The step leans on little pieces of many chunks. They are read one by one.
-		needs, size = nil, 0
+	_, size, err := needsOf(src, b.index, steps[0].from, steps[len(steps)-1].to)
+	if size > b.memorySize/2 { // The steps lean on little pieces of many chunks. Those are read one by one.
+		size = 0
 	}
 	if err == nil {
 		err = b.reserve(ctx, size)
 	}
-	if err != nil {
-		s.err, s.shared, s.free = err, false, func() {}
+	var own []*step
+	for i, s := range steps {
+		if err != nil {
+			s.err, s.shared, s.free = err, false, func() {}
+			close(s.ready)
+			continue
+		}
+		steps[i] = b.share(s)
+		if steps[i] == s {
+			own = append(own, s)
+		}
+	}
+	if err == nil {
+		b.work.Go(func() { b.fetch(src, own, size) })
+	}
+}
+
+// fetch loads the bytes of steps for which size bytes have been reserved, and rebuilds those that are shared.
+func (b *rebuild) fetch(src *Source, steps []*step, size int64) {
+	var err error
+	if len(steps) > 0 && size > 0 {
+		var needs []pack.Base
+		if needs, err = b.index.Needs(src, steps[0].from, steps[len(steps)-1].to); err == nil {
+			err = src.Load(needs)
+		}
+	}
+	var unshared *step
+	for _, s := range steps {
+		s.err = err
+		if !s.shared {
+			unshared = s
+			continue
+		} else if err == nil {
+			s.frames, s.err = b.frames(src, s.from, s.to, nil)
+		}
+		if s.err != nil {
+			b.blocks.Remove(b.idOf(s))
+		}
 		close(s.ready)
-		return s
 	}
 	free := func() {
 		src.Close()
 		b.stepsDone.Add(1)
 		b.memory.Release(size)
 	}
-	if other := b.share(id, s); other != s {
+	if unshared == nil {
 		free()
-		return other
+		return
 	}
-	b.work.Go(func() {
-		defer close(s.ready)
-		s.err = src.Load(needs)
-		if !s.shared {
-			s.src, s.free = src, free
-			return
-		}
-		defer free()
-		if s.err == nil {
-			s.frames, s.err = b.frames(src, s.from, s.to, nil)
-		}
-		if s.err != nil {
-			b.blocks.Remove(id)
-		}
-	})
-	return s
+	unshared.src, unshared.free = src, free
+	close(unshared.ready)
 }
 
+func (b *rebuild) idOf(s *step) blockID { return blockID{b.target.ref, s.from} }
+
 // share offers a shared step to other reads, or else returns the one that another read has offered meanwhile.
-func (b *rebuild) share(id blockID, s *step) *step {
+func (b *rebuild) share(s *step) *step {
 	if !s.shared {
 		return s
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if other, ok := b.blocks.Get(id); ok {
+	if other, ok := b.blocks.Get(b.idOf(s)); ok {
 		return other
 	}
-	b.blocks.Add(id, s)
+	b.blocks.Add(b.idOf(s), s)
 	return s
 }
 
@@ -199,7 +227,7 @@ func (b *rebuild) finish(ctx context.Context, s *step) error {
 			return ctx.Err()
 		}
 		// The read that began it may have been cancelled, or a bit may have flipped since.
-		b.blocks.Remove(blockID{b.target.ref, s.from})
+		b.blocks.Remove(b.idOf(s))
 		return b.putBlocks(b.src.Fork(), s)
 	}
 	<-s.ready
