@@ -1,0 +1,55 @@
+# One coder for stored, pushed and pulled patches
+
+## The problem
+
+The coder that pulls used took 3 to 5 CPU s/GB each way, one weight at a time through FSE. Storing checkpoints as patches puts it on every push and every cold read,
+beside floors of 1.2 to 2.4 s/GB for whole paths. The goal was 0.4 with AVX-512 and 0.8 with AVX2, up to 22% changed, within 1.1 times the old bytes.
+A prototype, Sieve, had shown 0.2 to 0.4 for bf16 in whole groups of 64.
+
+## Data and method
+
+SmolLM2-135M was trained with AdamW on Python's documentation and source: one step at 1e-5 with a centred reward, five and a hundred steps at 1e-5, and twenty at 3e-4.
+The last two keep three layers, and the fp32 files one. The fp8 files are the hundred-step pair, rounded to E4M3 with a scale for each tensor.
+
+The machine (Zen 5) had a load of 60 to 250 on 32 cores, and plain benchmarks swung by half. So a time is the sum of each 1 MiB block's best of six passes.
+Even that swung by a tenth or more between runs, and no run was on an idle machine. `go test -bench Code ./internal/format/patch` times generated weights.
+
+## Result
+
+| | Step | 5 steps | 100 steps | Dense | fp32 | First moment | Second | fp8 |
+|---|---|---|---|---|---|---|---|---|
+| Elements changed | 1.25% | 5.3% | 24% | 73% | all | all | all | 2.9% |
+| Old coder, 4 MiB | .00535 | .0183 | .0673 | .200 | .459 | .836 | .722 | |
+| New, 1 MiB | .00564 | .0192 | .0686 | .202 | .400 | .840 | .728 | .0231 |
+| A sample of 768 bytes says | .001 | .006 | .048 | .167 | .389 | .859 | .741 | .010 |
+| AVX-512, s/GB to encode/decode | .33/.27 | .40/.37 | **.51**/.40 | .79/.63 | 1.0/.65 | 1.0/.47 | | .52/.42 |
+| AVX2 | .61/.58 | .68/.65 | **.85/.85** | 1.3/1.0 | 1.6/1.3 | 1.4/.66 | | 1.2/1.1 |
+| Go | 2.0/1.8 | 2.1/2.0 | 2.7/2.3 | 3.3/2.6 | 2.1/1.7 | 1.2/.57 | | 2.2/2.1 |
+
+The bytes meet the goal, and the bold times miss it. With the kinds left to a sample, every share was the same to five places.
+
+## What each change gained
+
+For 100 steps, to encode/decode:
+
+| | AVX-512 | AVX2 |
+|---|---|---|
+| First version | .93/.61 | 1.13/.86 |
+| Counting classes and splitting signs in AVX2, and the scalar sort from both ends | .68/.40 | .98/.74 |
+| Our own Huffman encoder | .47/.36 | .76/.68 |
+| Skipping absent symbols, and ending the sample early | lost in the noise | |
+
+The second row's three changes were timed together. In profiles, counting fell from 13% of the time to 4%. fp32 went from 2.0/1.1 to 1.2/.72 with the new encoder and its own two loops.
+
+## Choices
+
+- **Streams' lengths come from the base.** The prototype sent them, and gave each of 16 streams room for every weight, so that a wrong length could do no harm.
+  That is 36 MiB for a coder, and twice that for fp8. Counting first costs a pass, but leaves no number in a block that moves a pointer of the assembly, except one that is checked against its bitmap.
+- **Separate passes, where the prototype fused them.** Only sorting and sifting then need AVX-512, and they serve every kind. The prototype's .37 for 100 steps suggests that fusing would win back up to .1.
+- **fp32 is one move of four signed digits,** each sorted by exponent. The old coder took the low bytes' differences with no carry and no class, and needed 15% more.
+- **huff0 still decodes,** so the stored bits are Zstandard's, and a second implementation reads everything that we write. Its encoder took .42 of .68 s/GB,
+  a third of that in building tables for dozens of short streams.
+- **Blocks of 1 MiB** cost 0.5 to 2.7% more than blocks of 4 MiB.
+- **A block has no checksum of its base.** Every user checks the result against a hash anyway. Only a pull's sample cannot, so that request carries one.
+- **Kinds are hints.** Leaving them all to the sample would have made plans simpler, but it looks at 64 KiB at a time, and a header knows better for small tensors.
+- **Not built:** fixed Huffman tables for each density, which would save about .1 s/GB but cannot follow rows that never change; and bitmaps by `PEXT`, which ARM and plain Go lack.
