@@ -10,14 +10,17 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"granary/internal/client/hubapi"
+	"granary/internal/client/hubcall"
 	"granary/internal/client/stockmimic"
 	"granary/internal/format/patch"
+	"granary/internal/format/pullpatch"
 	"granary/internal/format/recipe"
 	"granary/test/cluster"
 )
@@ -70,7 +73,7 @@ const onlyShard = "0-of-1.safetensors"
 
 func isPatch(r *http.Request) bool { return strings.Contains(r.URL.Path, "/patch/") }
 
-// isLargePatch tells a part's patch from a header or a sample.
+// isLargePatch leaves out the short piece at a file's end.
 func isLargePatch(r *http.Request) bool {
 	req, _ := patch.ParseRequest(r.URL.Query())
 	return isPatch(r) && req.Len() > mib/4
@@ -111,7 +114,6 @@ func TestAFineTuneArrivesAsPatches(t *testing.T) {
 
 	unrelated := newMaster(3, 12).saved(t, 3)
 	unrelated.publish(t, c, repo)
-	// Headers and samples come from the hub for every server of a release, so they must stay small.
 	var asked atomic.Int64
 	cached.through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
 		if isPatch(r) {
@@ -120,7 +122,7 @@ func TestAFineTuneArrivesAsPatches(t *testing.T) {
 		}
 		hub.ServeHTTP(w, r)
 	}).pull(unrelated, unrelated.size(), repo)
-	if asked.Load() > 4<<10 {
+	if asked.Load() > 0 {
 		t.Errorf("%d bytes were fetched as patches that could not pay", asked.Load())
 	}
 }
@@ -217,6 +219,16 @@ api.permanently_delete_lfs_files(repo, list(api.list_lfs_files(repo)), rewrite_h
 	expect(http.StatusGone, bob, "alice/public", base, tuned, 0)
 	expect(http.StatusBadRequest, alice, "alice/public", tuned, base, base.size()-1)
 
+	for u, planned := range map[tenant]bool{alice: true, bob: false} {
+		hub := &hubcall.Client{Endpoint: c.Endpoint, Token: func() string { return u.Token }, Type: "model", Repo: "alice/public", HTTP: &http.Client{}}
+		answer, err := hub.Plans(t.Context(), pullpatch.Ask{Wanted: []pullpatch.File{{SHA256: sumOf(tuned)}},
+			Held: []pullpatch.File{{SHA256: sumOf(base), Layout: "unknown"}}}, []int64{tuned.size()})
+		must(t, err)
+		if got := answer.Plans[0]; reflect.DeepEqual(got, pullpatch.Plan{}) == planned {
+			t.Errorf("the owner of %s got the plan %v", u.repo, got)
+		}
+	}
+
 	late := holder(alice)
 	purge(alice.repo)
 	expect(http.StatusGone, alice, "alice/public", tuned, base, 0)
@@ -247,4 +259,19 @@ func TestAKilledPullKeepsWhatItHadPatched(t *testing.T) {
 	cmd.Wait()
 	old.areIn(t, first.Path)
 	p.pull(files, (files.size()-24*mib)/5, repo)
+}
+
+func TestAServerThatMissedStepsOrWentBackGetsAPatch(t *testing.T) {
+	c := start(t)
+	w := newMaster(1, 4)
+	first := w.saved(t, 1)
+	first.publish(t, c, repo)
+	p, dir := newPuller(t, c, cluster.Current), "--local-dir="+t.TempDir()
+	commit := p.pull(first, anyAmount, repo, dir, "--no-peers").Commit
+	for step := range uint64(2) {
+		w = append(w[:1:1], w[1:].tuned(2+step)...) // One tensor stays, so every version uses the first one's bundle.
+		w.saved(t, 1).publish(t, c, repo)
+	}
+	p.pull(w.saved(t, 1), first.size()/5, repo, dir, "--no-peers")
+	p.pull(first, first.size()/5, repo, dir, "--no-peers", "--revision", commit)
 }

@@ -46,3 +46,19 @@ func TestPatchesPassBetweenPeers(t *testing.T) {
 	}
 	newPuller(t, c, cluster.Current).stay().hasFromPeers(files)
 }
+
+func TestALyingPeerCostsNoPlainBytes(t *testing.T) {
+	c := start(t)
+	w := newMaster(1, 6)
+	old, files := w.saved(t, 1), w.tuned(2).saved(t, 1)
+	old.publish(t, c, repo)
+	p := newPuller(t, c, cluster.Current)
+	p.pull(old, anyAmount, repo, "--no-peers")
+	pull, lies := newLiar(t, c)
+	pull()
+	files.publish(t, c, repo)
+	pull()
+	if got := p.stay().has(files); lies.Load() == 0 || got.Hub > files.size()/5 {
+		t.Errorf("after %d lies, the server had received %+v", lies.Load(), got)
+	}
+}

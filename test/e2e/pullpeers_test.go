@@ -151,18 +151,27 @@ func TestAPullOutlivesThePeerThatFedIt(t *testing.T) {
 	}
 }
 
-func TestALyingPeerCostsOnlyAFetch(t *testing.T) {
-	c := start(t)
-	files := publishWeights(t, c)
+// newLiar starts a server that sends its peers wrong bytes. It returns a function that makes it pull, and the count of its lies.
+func newLiar(t *testing.T, c *cluster.Cluster) (pull func(), lies *atomic.Int64) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	hub := &hubcall.Client{Endpoint: c.Endpoint, Token: func() string { return c.Token }, Type: "model", Repo: repo, HTTP: &http.Client{}}
 	node := swarm.New(swarm.Config{Hub: hub, Listener: listener, Dial: new(net.Dialer).DialContext, Say: func(string) {}})
-	defer node.Close()
-	var lies atomic.Int64
-	_, err = (&client.Puller{Hub: hub, Revision: "main", CacheDir: t.TempDir(),
-		Fetcher: func(string) parts.Fetcher { return liar.Fetcher{Fetcher: node, Lies: &lies} }}).Pull(t.Context())
-	must(t, err)
+	t.Cleanup(node.Close)
+	lies = new(atomic.Int64)
+	server := &client.Puller{Hub: hub, Revision: "main", CacheDir: t.TempDir(), Say: func(message string) { t.Log(message) },
+		Fetcher: func(string) parts.Fetcher { return liar.Fetcher{Fetcher: node, Lies: lies} }}
+	return func() {
+		_, err := server.Pull(t.Context())
+		must(t, err)
+	}, lies
+}
+
+func TestALyingPeerCostsOnlyAFetch(t *testing.T) {
+	c := start(t)
+	files := publishWeights(t, c)
+	pull, lies := newLiar(t, c)
+	pull()
 
 	newPuller(t, c, cluster.Current).stay().has(files)
 	if lies.Load() == 0 {

@@ -9,8 +9,7 @@ import (
 // This file judges bytes by small samples. Nothing here is part of the format.
 
 const (
-	// A plan's sample is sampleSlices slices of sliceLen bytes. It is small because every server of a release fetches
-	// its own from the hub.
+	// A plan's sample is sampleSlices slices of sliceLen bytes.
 	sampleSlices, sliceLen = 16, 48
 	// worthShare is the share of its data above which a patch is not worth having. It admits fp32 weights, at about
 	// 0.45, and not an optimizer's moments, at 0.7 or more.

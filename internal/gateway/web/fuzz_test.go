@@ -101,7 +101,9 @@ func FuzzRequests(f *testing.F) {
 	hubAPI.Fallback = New(Config{Auth: auth, Files: rig.Store, Reader: rig.Reader, Operators: operators, SearchMemory: searchMemory})
 	mux := api.NewMux()
 	oauth.Register(mux, rig.Cluster)
-	pullapi.New(auth, rig.Cache, rig.Reader, rig.Dedup, 1<<20).Register(mux)
+	pulls := pullapi.New(auth, rig.Cache, rig.Reader, rig.Dedup, 1<<20)
+	pulls.Register(mux)
+	pulls.ServePatches(mux, rig.Secret)
 	mux.Handle(admin.Prefix, operators)
 	mux.Handle("/", hubAPI)
 	f.Fuzz(func(t *testing.T, script string) {
