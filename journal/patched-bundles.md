@@ -70,6 +70,9 @@ With that fixed, the longest in 500 seeds is 26 days.
 Data of earlier releases, and pushes whose plan or job failed, are recoded by `upkeep/patching/history.go` after each cleanup pass.
 Only a gateway can read tensors' headers, so the leader hands out commits and gateways answer with plans.
 
+The fifth release stored three really tuned versions of SmolLM2-135M, pushed with `hf upload`, in 699 MB. Within ten seconds of a restart on this one
+they took 246 MB, of which 13 MB were patches, and all three read back. The plain shards stay for the grace.
+
 - It takes one commit at a time, oldest first. In any other order a middle version becomes a base, and can then never be a patch.
 - Its place in each repository is in the catalog. Kept in memory, each new leader would sample every optimizer's state again.
 - A closed base sets that place back to zero. The first version that then finds no base is made plain, and the later ones lean on it.
