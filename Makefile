@@ -16,8 +16,8 @@ STAGES  ?= catalog simulations units faults e2e races upgrade
 # `make check` looks at the Go packages that have changed since this branch left BASE.
 BASE    ?= main
 CHANGED  = $(sort $(dir $(wildcard $(addsuffix *.go,$(addprefix ./,$(dir $(shell git diff --name-only --merge-base $(BASE); git ls-files --others --exclude-standard)))))))
-# The end-to-end tests of the main job: pushing a changed checkpoint, and pulling it as patches.
-MAIN_JOB = TestChangedCheckpointCostsOnlyItsChanges|TestAFineTuneArrivesAsPatches
+# The end-to-end tests of the main job: a trained step is pushed, stored and pulled as patches.
+MAIN_JOB = TestAPushedStepIsStagedOnlyAsItsPatch|TestAFineTuneArrivesAsPatches
 # Makes the virtual environment that holds the rule's target, from the list of packages after its "|".
 INSTALL_VENV = $(PYTHON) -m venv $(dir $(@D)) && $(@D)/pip install --quiet --no-cache-dir --disable-pip-version-check -r $| || { rm -f $@; exit 1; }
 

@@ -47,6 +47,9 @@ var stages = []stage{
 var racedTests = "^(" + strings.Join([]string{
 	"TestResearchersDay",
 	"TestAFineTuneArrivesAsPatches",
+	"TestAPushSendsAStepAsPatchesAgainstAnyKindOfBase",
+	"TestEveryRouteServesAPatchedFile",
+	"TestPreparedServersSwitchWithoutFetching",
 	"TestServersThatStartTogetherShareParts",
 	"TestKilledHostsAreReplacedEvenIfTheLeaderDiesToo",
 	"TestACompactedBundleIsRepairedToppedUpAndAudited",
