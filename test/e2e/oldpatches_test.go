@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -58,4 +59,25 @@ api.permanently_delete_lfs_files(repo, [f for f in api.list_lfs_files(repo) if f
 	}
 	granary(t, c.Cluster, "gc")
 	awaitStored(1.5, 1) // the new base is stored as it was served, without compression
+}
+
+func TestCommittingAnotherUsersFileDoesNotHaveItRecoded(t *testing.T) {
+	c, w := startStoring(t), newMaster(1, 4)
+	bob := c.Client(cluster.Current)
+	bob.Token = newTenant(t, c.Cluster, "bob").Token
+	_, err := bob.HF("upload", "bob/model", w.tuned(2).saved(t, 1).inFolder(t), ".", "--private")
+	must(t, err)
+	for _, version := range []master{w, w.tuned(2), w.tuned(3)} {
+		c.pushPlain(version)
+	}
+	await(t, c.Cluster, cluster.Whole)
+
+	isPatched := func(repo string) bool {
+		return strings.Contains(granary(t, c.Cluster, "inspect", repo, onlyShard, "--json"), "carriers")
+	}
+	granary(t, c.Cluster, "gc")
+	await(t, c.Cluster, func(cluster.Status) bool { return isPatched(repo) }) // the last commit's turn comes last
+	if isPatched("bob/model") {
+		t.Error("the other user's file now leans on a base that is not theirs")
+	}
 }
