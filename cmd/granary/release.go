@@ -57,6 +57,9 @@ func (c *releaseCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := hub.CheckName(); err != nil {
+		return err
+	}
 	status, err := c.status(ctx, hub)
 	if err != nil {
 		return err

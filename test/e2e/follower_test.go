@@ -308,6 +308,28 @@ func TestAFollowerMakesRoomOnAFullDisk(t *testing.T) {
 	}
 }
 
+func TestARollbackTakesTheRoomOfAPreparedCommit(t *testing.T) {
+	if !inOwnMounts(t) {
+		return
+	}
+	c := cluster.New(t, cluster.Options{})
+	p := newPuller(t, c, cluster.Current)
+	p.Home = smallDisk(t) // It has room for two versions.
+	release := func(i byte, flags ...string) contents {
+		files := contents{"a.bin": noise(i, 9*mib)}
+		files.publish(t, c, repo)
+		releaseProd(t, c, append(flags, "main")...)
+		return files
+	}
+	good, bad := release(1), release(2)
+	server := p.follow("--revision=prod")
+	server.next(bad)
+	release(3, "--prepare")
+	server.says("is prepared")
+	releaseProd(t, c, "--back")
+	server.next(good)
+}
+
 func TestAPullLeavesPlainFilesIfOneIsAMountOrInodesRunOut(t *testing.T) {
 	if !inOwnMounts(t) {
 		return

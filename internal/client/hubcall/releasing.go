@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strings"
 	"time"
 
@@ -15,6 +16,16 @@ import (
 	"granary/internal/format/progress"
 	"granary/internal/format/refname"
 )
+
+var repoName = regexp.MustCompile(`^\w[\w.-]*/\w[\w.-]*$`)
+
+// CheckName fails unless Repo has an owner and a name.
+func (c *Client) CheckName() error {
+	if !repoName.MatchString(c.Repo) {
+		return fmt.Errorf("%q is not a repository's name, such as admin/model", c.Repo)
+	}
+	return nil
+}
 
 func (c *Client) headPath(revision string) string {
 	return c.PullPath("/revision/" + url.PathEscape(revision))
@@ -47,6 +58,16 @@ func (c *Client) checkHead(ctx context.Context, revision string, head progress.H
 		err = fmt.Errorf("%s did not answer with a commit id", c.Endpoint)
 	}
 	return head, err
+}
+
+// CheckTakesPushes fails only if the hub is below cluster version 6, which would refuse SendPart after the whole upload.
+// The route for heads came with the same version.
+func (c *Client) CheckTakesPushes(ctx context.Context) error {
+	err := c.Call(ctx, Brief, c.headPath("main"), nil, readJSON(new(progress.Head)))
+	if hubapi.Status(err) == http.StatusNotImplemented {
+		return fmt.Errorf("%s is not fully upgraded to a release that has `granary push`: use `hf upload` until it is", c.Endpoint)
+	}
+	return nil
 }
 
 func (c *Client) releasePath() string { return "/api/release/" + c.Type + "/" + c.Repo }

@@ -86,7 +86,8 @@ func (f *follower) step(ctx context.Context, news *news) error {
 	head, damage := news.head, f.live.check()
 	trouble := news.err
 	if trouble == nil && head.Unfinished != "" {
-		trouble = fmt.Errorf("commit %.12s has only a part of the upload that wrote %q. If that upload has failed, run it again", head.Commit, head.Unfinished)
+		trouble = fmt.Errorf("commit %.12s has only a part of the upload that wrote %q. If that upload has failed, run it again or delete its files",
+			head.Commit, head.Unfinished)
 	}
 	switch {
 	case trouble != nil:
@@ -127,7 +128,8 @@ func (f *follower) switchTo(ctx context.Context, seen progress.Head) error {
 		return !now.Withdraws(pulling) && (now.Commit == pulling.Commit || !now.Tag || mustFinish)
 	}
 	confirm := func(ctx context.Context, pulled progress.Head) error { return f.confirm(ctx, pulled, stillWanted) }
-	result, brought, err := f.run(ctx, job{commit: seen.Commit, serial: seen.Serial, tag: seen.Tag, reporter: f.reporter, beforeSwitch: confirm}, stillWanted, func(now progress.Head) string {
+	j := job{commit: seen.Commit, serial: seen.Serial, tag: seen.Tag, reporter: f.reporter, beforeSwitch: confirm, giveUpPrepared: f.forgetPrepared}
+	result, brought, err := f.run(ctx, j, stillWanted, func(now progress.Head) string {
 		if now.Unfinished != "" || f.live.is(now.Commit) && f.live.check() == nil {
 			return ""
 		}
@@ -183,10 +185,12 @@ func (f *follower) keepPrepared(ctx context.Context, seen progress.Head) {
 	f.Say("Commit " + ready.Commit + " is prepared.")
 }
 
-func (f *follower) forgetPrepared() {
+func (f *follower) forgetPrepared() (hadOne bool) {
+	hadOne = f.prepared != nil
 	f.prepared.release()
 	f.prepared = nil
 	f.preparations.silence()
+	return hadOne
 }
 
 // run does a follower's job. choose names its commit from the head as it is once the folder is locked, or returns "" if there

@@ -68,8 +68,6 @@ type Bytes struct {
 	Local int64 `json:"local"`
 }
 
-var repoName = regexp.MustCompile(`^\w[\w.-]*/\w[\w.-]*$`)
-
 // isURL matches an address such as s3://bucket, also after it has been cleaned as a path.
 var isURL = regexp.MustCompile(`^[a-z][a-z0-9+]+:/`)
 
@@ -97,8 +95,8 @@ func (p *Puller) Pull(ctx context.Context) (Result, error) {
 }
 
 func (p *Puller) checkNames() error {
-	if !repoName.MatchString(p.Hub.Repo) {
-		return fmt.Errorf("%q is not a repository's name, such as admin/model", p.Hub.Repo)
+	if err := p.Hub.CheckName(); err != nil {
+		return err
 	}
 	if folder.CheckPath(p.Revision) != nil {
 		return fmt.Errorf("%q is not the name of a revision", p.Revision)
@@ -118,7 +116,9 @@ type job struct {
 	// resolve names the commit to bring, once the folder is locked.
 	resolve func(context.Context) (progress.Head, error)
 	// beforeSwitch, if set, is given resolve's result once every file has been checked, and can call the switch off.
-	beforeSwitch      func(context.Context, progress.Head) error
+	beforeSwitch func(context.Context, progress.Head) error
+	// giveUpPrepared, if set, lets the job have the room of a prepared commit. It reports whether there was one.
+	giveUpPrepared    func() bool
 	follows, prepares bool
 	reporter          *reporter
 }
@@ -127,7 +127,7 @@ type job struct {
 func (p *Puller) do(ctx context.Context, j job) (out Result, done *checkedRevision, err error) {
 	before := p.Hub.Received()
 	// The pull starts again if the hub stores a file in other bundles or removes the commit meanwhile, if another program changes the
-	// folder, or if it has had to make room. That always removes a snapshot, so it needs no limit.
+	// folder, or if it has had to make room. That always removes or unpins a snapshot, so it needs no limit.
 	const tries = 3
 	for failures := 0; failures < tries; {
 		out, done, err = p.tryOnce(ctx, j, before)

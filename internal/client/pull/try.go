@@ -74,7 +74,7 @@ func (p *Puller) tryOnce(ctx context.Context, j job, before int64) (out Result, 
 	j.reporter.begin(try.head, &try.progress, before)
 	published, err := try.run(ctx)
 	out = Result{Commit: try.rev.Commit, Bytes: Bytes{Peers: try.peers, Local: try.local.Load()}}
-	if lacking := folder.Shortfall(err); lacking > 0 && try.folder.MakeRoom(ctx, try.rev, lacking) {
+	if lacking := folder.Shortfall(err); lacking > 0 && try.makeRoom(ctx, lacking) {
 		return out, nil, errMadeRoom
 	} else if assemble.DiskFull(err) {
 		try.folder.RecordFullDisk(try.rev, try.targets)
@@ -89,6 +89,11 @@ func (p *Puller) tryOnce(ctx context.Context, j job, before int64) (out Result, 
 	done := &checkedRevision{try.rev, try.head}
 	p.remember(j, done)
 	return out, done, nil
+}
+
+// makeRoom reports whether another try may find more room. A switch, which may be a rollback, matters more than a preparation.
+func (try *pullTry) makeRoom(ctx context.Context, bytes int64) bool {
+	return try.folder.MakeRoom(ctx, try.rev, bytes) || try.job.giveUpPrepared != nil && try.job.giveUpPrepared()
 }
 
 func (try *pullTry) run(ctx context.Context) (_ *folder.Published, err error) {

@@ -66,7 +66,8 @@ func (c ReleaseTag) Apply(tx *catalog.Tx) (out Released, _ error) {
 	case tag.Commit != c.SeenCommit || tag.Serial != c.SeenSerial || c.Back && c.Commit != tag.Before:
 		return out, Overtaken(c.Tag)
 	case unfinished:
-		return out, catalog.Refuse(catalog.Invalid, "%s has only a part of the upload that wrote %+q, so it cannot be released", c.Commit, upload.Path)
+		return out, catalog.Refuse(catalog.Invalid, "%s has only a part of the upload that wrote %+q, so it cannot be released. "+
+			"If that upload has failed, run it again or delete its files", c.Commit, upload.Path)
 	case c.Prepare && tag.Commit == none:
 		return out, catalog.Refuse(catalog.Invalid, "there is no tag %s, so it has no followers: make its first release without --prepare", c.Tag)
 	}
