@@ -129,8 +129,10 @@ func TestAStepThatLacksARankOrHasRanksAtOddsIsNotCommitted(t *testing.T) {
 			refused(t, err, why)
 		}
 	}
+	allFail("no files to push", p.partArgs("a", contents{}, 1, 3, "--timeout=1s"), []string{repo, t.TempDir(), "--delete=*"},
+		[]string{repo, contents{".gitignore": []byte("*")}.inFolder(t), "--delete=*"})
 	allFail("parts 1, 2 have not come", rank("a", 1, 0, "--timeout=1s"))
-	allFail("disagree", rank("b", 1, 0), p.partArgs("b", contents{}, 1, 2))
+	allFail("disagree", rank("b", 1, 0), p.partArgs("b", rankFiles(1, 1, 2), 1, 2))
 	allFail("disagree", rank("c", 1, 0), rank("c", 1, 1, "--delete=*.bin"))
 	allFail("config.json, with different bytes", rank("d", 1, 0), rank("d", 1, 1), p.partArgs("d", contents{"config.json": []byte("[]")}, 2, 3))
 
@@ -213,4 +215,29 @@ func TestRetentionKeepsExactlyTheLastWholePushes(t *testing.T) {
 		refused(t, err, "the retention rule")
 		puller(p).pull(versions[2+i], anyAmount, repo, "--revision", commits[2+i])
 	}
+}
+
+func TestAPushOfResultsCastsNoDoubtOnWholeCheckpoints(t *testing.T) {
+	c := start(t)
+	p := newPusher(t, c)
+	for step, name := range []string{"model.safetensors", "model.safetensors", "model.safetensors", "scores.npy"} {
+		p.push(anyAmount, repo, contents{name: noise(byte(step), 9000)}.inFolder(t))
+	}
+	if said := granary(t, c, "retain", repo, "--last", "2"); strings.Contains(said, "beyond --last") {
+		t.Errorf("exactly two checkpoints stay, but retain says:\n%s", said)
+	}
+}
+
+func TestAPushToAHubThatIsNotUpgradedFailsBeforeItUploads(t *testing.T) {
+	_, err := newPusher(t, start(t)).through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
+		if sendsBundle(r) {
+			t.Error("the push has uploaded a bundle")
+		}
+		if sendsCommit(r) || strings.HasPrefix(r.URL.Path, "/api/pull/") && strings.Contains(r.URL.Path, "/revision/") {
+			w.WriteHeader(http.StatusNotImplemented)
+			return
+		}
+		hub.ServeHTTP(w, r)
+	}).try(repo, contents{"model.bin": noise(1, mib)}.inFolder(t))
+	refused(t, err, "not fully upgraded")
 }

@@ -143,3 +143,21 @@ func TestAPushedStepIsStagedOnlyAsItsPatch(t *testing.T) {
 		p.serves(repo, files, "--revision", commit)
 	}
 }
+
+func TestAPushOfARunsFolderPatchesEachStepAgainstTheLast(t *testing.T) {
+	const size = 4 * mib
+	p, weights, run := newPusher(t, start(t)), newCheckpoint(t, size, 2), t.TempDir()
+	all, most := contents{}, int64(anyAmount)
+	for step := range 4 {
+		weights = weights.Next(checkpoint.Step)
+		files := contents{}
+		for name, data := range contentsOf(t, weights) {
+			name = fmt.Sprintf("checkpoint-%d/%s", step, name)
+			files[name], all[name] = data, data
+		}
+		files.write(t, run)
+		p.push(most, repo, run)
+		most = size / 40
+	}
+	p.serves(repo, all)
+}

@@ -4,6 +4,7 @@ package push
 // them: the hub checks what it rebuilds from its own copies, so a base that is wrong only costs bytes.
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -12,6 +13,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"granary/internal/client/hubapi"
 	"granary/internal/client/hubcall"
@@ -37,6 +39,9 @@ type bases struct {
 	matcher func() *patch.Matcher
 	sha256  map[string]func() (string, error)
 	refused func(why error)
+	known   map[stamp]string // the SHA-256 of each file of the last push
+	// hasEarlier says that there is a base from outside this push, or that one inside it has been of use.
+	hasEarlier atomic.Bool
 }
 
 // findBases returns nil if there is no earlier version of any use.
@@ -56,17 +61,20 @@ func (p *Pusher) findBases(pushing []*file) *bases {
 	for _, f := range pushing {
 		pushed[f.stamp()] = true
 	}
-	earlier = slices.DeleteFunc(patchable(earlier), func(f *file) bool { return pushed[f.stamp()] })
+	// A file of this push can be a base only if the hub has it already, as it has the earlier steps in a run's folder.
+	earlier = slices.DeleteFunc(patchable(earlier), func(f *file) bool { return pushed[f.stamp()] && known[f.stamp()] == "" })
+	slices.SortStableFunc(earlier, func(a, b *file) int { return cmp.Compare(b.stamp().Modified, a.stamp().Modified) }) // the newest is preferred
 	if len(earlier) == 0 {
 		return nil
 	}
 
 	var said sync.Once
-	b := &bases{sha256: map[string]func() (string, error){}, refused: func(why error) {
+	b := &bases{known: known, sha256: map[string]func() (string, error){}, refused: func(why error) {
 		said.Do(func() {
 			p.Say(fmt.Sprintf("Some bytes are sent in full, since the hub could not use their patches (%v).", why))
 		})
 	}}
+	b.hasEarlier.Store(slices.ContainsFunc(earlier, func(f *file) bool { return !pushed[f.stamp()] }))
 	for _, f := range earlier {
 		b.sha256[f.local] = sync.OnceValues(func() (string, error) {
 			if sum, ok := known[f.stamp()]; ok {
@@ -108,7 +116,7 @@ func (f *file) describe() patch.File {
 
 // baseOf returns nil unless a sample shows that patches are worth having for the file.
 func (b *bases) baseOf(f *file) *xetupload.Base {
-	if b == nil || !mayBePatched(f.path, f.size()) {
+	if b == nil || !mayBePatched(f.path, f.size()) || b.known[f.stamp()] != "" {
 		return nil
 	}
 	readAgain := func(into []byte, offset int64) error { return readAt(f.local, into, offset) }
@@ -124,6 +132,7 @@ func (b *bases) baseOf(f *file) *xetupload.Base {
 	if plan == nil {
 		return nil
 	}
+	b.hasEarlier.Store(true)
 	for _, base := range patch.Request(plan).Bases() {
 		go b.sha256[base]() //nolint:errcheck // this only starts the work early
 	}

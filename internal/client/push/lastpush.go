@@ -74,7 +74,7 @@ func (p *Pusher) Finish(ctx context.Context) {
 		p.Say(fmt.Sprintf("The next push will have no base: %v.", err))
 		os.RemoveAll(p.baseDir())
 	}
-	if p.bases == nil {
+	if p.bases == nil || !p.bases.hasEarlier.Load() {
 		p.adviseBase(ctx)
 	}
 }

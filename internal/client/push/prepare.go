@@ -5,6 +5,7 @@ package push
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -29,6 +30,10 @@ const preuploadsAtOnce = 4
 // prepare makes sure of the repository and the branch. It returns the files that .gitignore lets through, marked with how
 // each is to be sent.
 func (p *Pusher) prepare(ctx context.Context, files []*file) ([]*file, *hubcall.Upload, error) {
+	// A push of nothing has the wrong folder or filter, or a rank that has not saved. It would empty the branch, or leave a step without a shard.
+	if len(files) == 0 {
+		return nil, nil, fmt.Errorf("%s has no files to push", p.Folder)
+	}
 	if err := p.checkCard(files); err != nil {
 		return nil, nil, err
 	}
@@ -44,8 +49,9 @@ func (p *Pusher) prepare(ctx context.Context, files []*file) ([]*file, *hubcall.
 	}
 
 	var upload *hubcall.Upload
-	var uploadErr error
-	var beside sync.WaitGroup // saves a round trip
+	var uploadErr, versionErr error
+	var beside sync.WaitGroup // saves round trips
+	beside.Go(func() { versionErr = p.Hub.CheckTakesPushes(ctx) })
 	beside.Go(func() { upload, uploadErr = p.Hub.BeginUpload(ctx, p.Branch) })
 	wanted, err := p.announce(ctx, files)
 	if hasCode(err, "RevisionNotFound") {
@@ -57,7 +63,7 @@ func (p *Pusher) prepare(ctx context.Context, files []*file) ([]*file, *hubcall.
 	if !slices.ContainsFunc(wanted, func(f *file) bool { return !f.inline }) {
 		uploadErr = nil // a full quota refuses an upload, but not a push that needs none
 	}
-	return wanted, upload, cmp.Or(err, uploadErr, checkLimits(wanted))
+	return wanted, upload, cmp.Or(versionErr, err, uploadErr, checkLimits(wanted))
 }
 
 // startOf returns the first n bytes of the file at a path, or nil if there is none.
@@ -88,9 +94,6 @@ func (p *Pusher) announce(ctx context.Context, files []*file) ([]*file, error) {
 		return nil, err
 	}
 	batches := slices.Collect(slices.Chunk(files, hubapi.PreuploadBatch))
-	if len(files) == 0 {
-		batches = append(batches, nil) // the hub still checks the branch
-	}
 	wanted := make([][]*file, len(batches))
 	err = parallel.For(ctx, len(batches), preuploadsAtOnce, func(ctx context.Context, b int) error {
 		announced := make([]hubapi.Announced, len(batches[b]))
@@ -117,6 +120,9 @@ func (p *Pusher) announce(ctx context.Context, files []*file) ([]*file, error) {
 }
 
 func checkLimits(files []*file) error {
+	if len(files) == 0 {
+		return errors.New(".gitignore leaves no files to push")
+	}
 	var inline int64
 	for _, f := range files {
 		if f.inline {

@@ -307,7 +307,7 @@ func (w lastWalk) judge(branch string, h *history) {
 		}
 		// The first upload is not worth a word: it nearly always has a file that never changes.
 		newer++
-		if newer > w.last && u.lost > 0 && !u.tagged && (i > first || inPieces[i]) {
+		if newer > w.last && u.lost > 0 && !u.tagged && u.whole == nil && (i > first || inPieces[i]) {
 			doubt.Uploads++
 			doubt.InPieces = doubt.InPieces || inPieces[i] || u.open
 		}
