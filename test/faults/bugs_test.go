@@ -100,7 +100,7 @@ var plantedBugs = []struct {
 		{"case !repo.Private && inScope:", "case !repo.Private && inScope || i.ID != 0:"}}},
 	{name: "granary pull believes its peers", breaks: RightBytes, edits: []edit{
 		{"if sum.Sum() != p.Hash {", "if false {"},
-		{"hex.EncodeToString(sum.Sum(nil)) != f.SHA256 {", `hex.EncodeToString(sum.Sum(nil)) == "" {`}}},
+		{"|| sum != f.SHA256 {", "{"}}},
 	{name: "granary pull moves the ref before it has the files", breaks: AllOrNone, edits: []edit{
 		{"targets := c.targets(rev.Chosen, blob)", `_ = c.replace(context.Background(), "refs/"+rev.Name, []byte(rev.Commit))
 		targets := c.targets(rev.Chosen, blob)`}}},
@@ -110,7 +110,7 @@ var plantedBugs = []struct {
 		for _, ref := range refs {
 			if info, err := os.Stat(ref); err == nil && time.Since(info.ModTime()) < time.Second {
 				commit, err := os.ReadFile(ref)
-				return string(commit), err
+				return progress.Head{Commit: string(commit)}, err
 			}
 		}
 		commit, err := p.Hub.Resolve(ctx, p.Revision)`}}},
