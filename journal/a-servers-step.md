@@ -69,9 +69,16 @@ It would win, but it is not safe. A write lease and a link count of one show tha
 the single file into a container, or a reader on another NFS client, and those would see another version's bytes under the old name. A local folder would also
 take twice its room between steps.
 
+## Serving the trainer's blocks
+
+A gateway read both versions, and coded again what it had just been sent. Now it keeps each accepted body in memory, and passes it to one other gateway
+that the rest can ask. If such blocks cover most of a file and the server holds their bases, the plan is the trainer's, and only the gaps are coded.
+In the test of two steps through two gateways, nothing is. A server that missed a step, or a restart, falls back on coding.
+
 ## What is left
 
 - New pages and freeing old ones are a quarter of the time on tmpfs. Reading the old file for its CRC could be folded into reading it as the base.
 - In a swarm of 16, a step of 24 MB cost each server 0.16 s, so about 0.1 s does not depend on the size. It shakes hands anew with up to 12 peers.
 - The first server to announce has no peers yet, and takes every piece from the hub. Sixteen servers took 54 pieces for a patch of 16.
-- The gateway still reads both versions and codes each piece when it is first asked for. One user can now have three quarters of its cores for that, up from one quarter.
+- Pushed blocks take at most a sixteenth of a gateway's heap, so those of the largest steps need many gateways. Other patches are coded when first asked for.
+  One user can now have three quarters of the cores for that, up from one quarter.

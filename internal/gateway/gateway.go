@@ -33,6 +33,7 @@ import (
 	"granary/internal/gateway/oauth"
 	"granary/internal/gateway/patchplan"
 	"granary/internal/gateway/pullapi"
+	"granary/internal/gateway/pushedblocks"
 	"granary/internal/gateway/reach"
 	"granary/internal/gateway/rollout"
 	"granary/internal/gateway/tracker"
@@ -101,6 +102,7 @@ type Gateway struct {
 	hasher  *filehash.Hasher
 	patches *patchplan.Planner
 	worker  *hashrelay.Worker
+	pushed  *pushedblocks.Store
 	tracker *tracker.Tracker
 	board   *rollout.Board
 	watcher *rollout.Watcher
@@ -137,8 +139,9 @@ func New(cfg Config) (g *Gateway, err error) {
 		Reader: g.reader, Dedup: g.finder, Hasher: g.hasher, Patches: g.patches, PlacementWait: cfg.PlacementWait})
 	downloads := download.New(download.Config{Cluster: cfg.Cluster, Secret: cfg.Secret, Cache: g.cache, Reader: g.reader,
 		AnonymousRead: cfg.AnonymousRead})
+	g.pushed = pushedblocks.New(cfg.Cluster, g.reader, heap/16)
 	xet := xetapi.New(xetapi.Config{Cluster: cfg.Cluster, Secret: cfg.Secret, Uploads: uploads, Dedup: g.finder, Downloads: downloads,
-		AnonymousRead: cfg.AnonymousRead})
+		Pushed: g.pushed, AnonymousRead: cfg.AnonymousRead})
 	large := lfs.New(lfs.Config{Cluster: cfg.Cluster, Secret: cfg.Secret, Uploads: uploads, Xet: xet})
 
 	mux := api.NewMux()
@@ -147,7 +150,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	pulls := pullapi.New(auth, g.cache, g.reader, g.finder, int(heap/32))
 	pulls.GivePasses(cfg.Secret)
 	pulls.Register(mux)
-	pulls.ServePatches(mux, cfg.Secret)
+	pulls.ServePatches(mux, cfg.Secret, g.pushed)
 	g.tracker = tracker.New(cfg.Cluster, cfg.Secret, cfg.TrustedProxies)
 	pulls.Track(mux, g.tracker)
 	pulls.Watch(mux, g.board)
@@ -189,6 +192,7 @@ func (g *Gateway) Stopping() { g.watcher.Stop() }
 func (g *Gateway) Register(mux *http.ServeMux) {
 	g.cache.Register(mux)
 	g.tracker.Register(mux)
+	g.pushed.Register(mux)
 	g.board.Register(mux)
 	g.hasher.Register(mux)
 	g.worker.Register(mux)

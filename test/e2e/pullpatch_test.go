@@ -275,3 +275,32 @@ func TestAServerThatMissedStepsOrWentBackGetsAPatch(t *testing.T) {
 	p.pull(w.saved(t, 1), first.size()/5, repo, dir, "--no-peers")
 	p.pull(first, first.size()/5, repo, dir, "--no-peers", "--revision", commit)
 }
+
+func TestServersGetTheTrainersOwnPatchFromAnyGateway(t *testing.T) {
+	c := start(t)
+	w, trainer := newMaster(1, 6), newPusher(t, c)
+	push := func(step uint64) contents {
+		w = w.moved(step, 5e-6)
+		files := w.saved(t, 2)
+		trainer.push(anyAmount, repo, files.inFolder(t))
+		return files
+	}
+	files := push(2)
+	var servers []puller
+	for i := range 3 {
+		p := newPuller(t, c, cluster.Current)
+		p.Endpoint = c.Gateways()[i%2]
+		p.pull(files, anyAmount, repo, "--no-peers")
+		servers = append(servers, p)
+	}
+	for step := range uint64(2) {
+		files = push(3 + step)
+		for _, p := range servers[:2] {
+			p.pull(files, files.size()/10, repo, "--no-peers")
+		}
+	}
+	if made := metric(t, c.Nodes("gateway"), "granary_gateway_patches_made_total"); made != 0 {
+		t.Errorf("the gateways coded %v patches that the trainer had sent", made)
+	}
+	servers[2].pull(files, files.size()/5, repo, "--no-peers") // It lacks the trainer's base.
+}

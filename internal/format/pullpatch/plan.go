@@ -62,12 +62,16 @@ type Plan struct {
 	SampleSum string
 }
 
-// Cut returns the ends of pieces of pieceLen bytes, or fewer where a piece would have too many segments or bases.
-func Cut(p patch.Plan, size, pieceLen int64) (ends []int64) {
+// Cut returns the ends of pieces of pieceLen bytes, or fewer where a piece would have too many segments or bases. If
+// blocks exist already, blockEnds has their ends in order, and pieces end there too where they can.
+func Cut(p patch.Plan, size, pieceLen int64, blockEnds ...int64) (ends []int64) {
 	for at := int64(0); at < size; {
 		n := min(pieceLen, size-at)
 		for !p.Within(at, at+n).FitsPiece() {
 			n /= 2
+		}
+		if i, _ := slices.BinarySearch(blockEnds, at+n+1); at+n < size && i > 0 && blockEnds[i-1] > at {
+			n = blockEnds[i-1] - at
 		}
 		at += n
 		ends = append(ends, at)

@@ -1,6 +1,6 @@
 package pullapi
 
-// This file makes plans and pieces from the bytes of the files. planFile and blocks are its two entrances.
+// This file makes plans and pieces from the bytes of the files. planFile and code are its two entrances.
 
 import (
 	"bytes"
@@ -38,6 +38,14 @@ const (
 var patchesMade = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_gateway_patches_made_total",
 	Help: "Pieces of patches that were computed for granary pull, and not found in the cache."})
 
+// pieceLenFor returns the length of the pieces of a patch that is this share of its data.
+func pieceLenFor(share float64) int64 {
+	if share < sparseShare {
+		return patch.MaxPieceLen
+	}
+	return densePieceLen
+}
+
 // heldFiles are the files that a server holds, the likeliest bases first.
 type heldFiles struct {
 	all  []namedFile
@@ -66,10 +74,7 @@ func (p *patcher) planFile(ctx context.Context, target namedFile, held *heldFile
 		ranges, both := sources.ranges(sample), make([]byte, 2*len(base))
 		err := parallel.For(ctx, len(ranges), filesAtOnce, func(ctx context.Context, i int) error { return p.read(ctx, ranges[i], both) })
 		copy(data, both[copy(base, both):])
-		plan.Sample, plan.SampleSum, pieceLen = sample, patch.BaseSum(base), densePieceLen
-		if patch.Estimate(sample, base, data) < sparseShare {
-			pieceLen = patch.MaxPieceLen
-		}
+		plan.Sample, plan.SampleSum, pieceLen = sample, patch.BaseSum(base), pieceLenFor(patch.Estimate(sample, base, data))
 		return err
 	}
 	plan.Segments = candidates[0]
@@ -253,8 +258,8 @@ func (p *patcher) read(ctx context.Context, r fileRange, both []byte) error {
 	return p.reader.Read(ctx, bytes.NewBuffer(both[r.at:r.at]), r.file, r.from, r.to-r.from)
 }
 
-// blocks returns a piece's blocks. It takes a core only once the hosts have supplied the data.
-func (p *patcher) blocks(ctx context.Context, user uint64, of piece) (blocks []byte, _ error) {
+// code makes a piece's blocks. It takes a core only once the hosts have supplied the data.
+func (p *patcher) code(ctx context.Context, user uint64, of piece) (blocks []byte, _ error) {
 	ranges := of.ranges(of.request)
 	if err := parallel.For(ctx, len(ranges), filesAtOnce, func(ctx context.Context, i int) error {
 		r := ranges[i]

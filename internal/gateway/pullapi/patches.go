@@ -1,6 +1,6 @@
 package pullapi
 
-// This file has the two routes of patches. They check access, cache and sign. What they send is made in coding.go.
+// This file has the two routes of patches. They check access, cache and sign. What they send is made in pushed.go and coding.go.
 
 import (
 	"context"
@@ -23,6 +23,7 @@ import (
 	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
+	"granary/internal/gateway/pushedblocks"
 	"granary/internal/parallel"
 	"granary/internal/rpc"
 )
@@ -44,6 +45,7 @@ type patcher struct {
 	cores   *fair.Pool
 	cached  *answers.Cache
 	signing *rpc.Signing
+	pushed  *pushedblocks.Store
 }
 
 func newPatcher(reader *fileread.Reader, cacheSize int) *patcher {
@@ -52,8 +54,8 @@ func newPatcher(reader *fileread.Reader, cacheSize int) *patcher {
 }
 
 // ServePatches adds the routes of patches.
-func (s *Server) ServePatches(mux api.Router, secret *rpc.Signing) {
-	s.patches.signing = secret
+func (s *Server) ServePatches(mux api.Router, secret *rpc.Signing, pushed *pushedblocks.Store) {
+	s.patches.signing, s.patches.pushed = secret, pushed
 	mux.Handle("POST "+Prefix+"/plans", s.route((*call).plans))
 	mux.Handle("GET "+Prefix+"/patch/1/{file}", s.route((*call).patch))
 }
@@ -99,7 +101,7 @@ func (c *call) answer(ask pullpatch.Ask) error {
 	if err := parallel.For(c.Request.Context(), len(wanted), 2*filesAtOnce, func(ctx context.Context, i int) (err error) {
 		key := fmt.Sprintf("plan %s %q %x", wanted[i].SHA256, wanted[i].path, heldSum)
 		bodies[1+i], err = c.patches.get(ctx, key, func(ctx context.Context) ([]byte, error) {
-			plan, err := c.patches.planFile(ctx, wanted[i], held)
+			plan, err := c.patches.plan(ctx, c.repo.ID, wanted[i], held)
 			return plan.Marshal(), err
 		})
 		return err
@@ -163,7 +165,7 @@ func (c *call) patch() error {
 		}
 	}
 	blocks, err := c.patches.get(c.Request.Context(), "piece "+sum.String()+req.Query(), func(ctx context.Context) ([]byte, error) {
-		return c.patches.blocks(ctx, uint64(c.caller.ID.Share()), p)
+		return c.patches.blocks(ctx, c.repo.ID, uint64(c.caller.ID.Share()), p)
 	})
 	if err != nil {
 		return err

@@ -21,6 +21,7 @@ import (
 	"granary/internal/gateway/lfs"
 	"granary/internal/gateway/oauth"
 	"granary/internal/gateway/pullapi"
+	"granary/internal/gateway/pushedblocks"
 	"granary/internal/gateway/xetapi/xetapitest"
 	"granary/internal/must"
 )
@@ -103,7 +104,7 @@ func FuzzRequests(f *testing.F) {
 	oauth.Register(mux, rig.Cluster)
 	pulls := pullapi.New(auth, rig.Cache, rig.Reader, rig.Dedup, 1<<20)
 	pulls.Register(mux)
-	pulls.ServePatches(mux, rig.Secret)
+	pulls.ServePatches(mux, rig.Secret, pushedblocks.New(rig.Cluster, rig.Reader, 1<<20))
 	mux.Handle(admin.Prefix, operators)
 	mux.Handle("/", hubAPI)
 	f.Fuzz(func(t *testing.T, script string) {

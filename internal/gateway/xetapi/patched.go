@@ -32,7 +32,11 @@ func (s *Server) putPatched(w http.ResponseWriter, r *http.Request, g grant) err
 		return explain(err)
 	}
 	return s.answerBundle(w, r, func(received func()) error {
-		return s.uploads.PutPatched(r.Context(), g.target(), hash, patched, received)
+		err := s.uploads.PutPatched(r.Context(), g.target(), hash, patched, received)
+		if err == nil {
+			s.pushed.Keep(g.target().Repo, hash, body)
+		}
+		return err
 	})
 }
 
