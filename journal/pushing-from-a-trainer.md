@@ -43,7 +43,7 @@ So each series of weights is counted by itself, and once it has N versions no ol
 
 ## Moving the patch to the base
 
-At first the gateway rebuilt each bundle and staged it plain, which is still what any failure ends in. Under `--store-patches` it forwards the patch to the base's keeper.
+At first the gateway rebuilt each bundle and staged it plain, which is still what any failure ends in. It now forwards the patch to the base's keeper.
 That restates each block against the stored base, or keeps it as it came if the previous version is that base. The first two steps of 72 MiB then sent the hosts 0.009 and 0.015
 of their size before erasure coding, and no gateway staged a byte.
 

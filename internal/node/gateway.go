@@ -33,7 +33,6 @@ type Gateway struct {
 	CacheSize     Size          `default:"32GiB" help:"The most that the cache may take, in memory and on disk together."`
 	Memory        Size          `default:"8GiB" help:"Memory to stay within: up to half for the cache, a quarter for uploads, and at least 512MiB for the rest."`
 	PlacementWait time.Duration `default:"${placement_wait}" help:"The longest that an upload waits for its bundles to reach the hosts. The wait never adds more than 2% to its time."`
-	StorePatches  bool          `help:"Store new versions of weights as patches against earlier ones. It has yet to be checked under faults."`
 	StopNotice    time.Duration `default:"10s" help:"On SIGTERM, how long /readyz fails before the gateway may stop, for a load balancer to notice."`
 	StopWait      time.Duration `default:"5m" help:"How long requests under way may then go on."`
 
@@ -69,7 +68,7 @@ func (f *Gateway) build(keys *Keyring) (service, error) {
 	}
 	g, err := gateway.New(gateway.Config{Self: m.self, Dir: f.Dir, Secret: &keys.Signing, Cluster: m.client,
 		AnonymousRead: f.AnonymousRead, CacheSize: int64(f.CacheSize), Memory: int64(f.Memory), PlacementWait: f.PlacementWait,
-		StorePatches: f.StorePatches, TrustedProxies: f.TrustedProxy, Provider: provider})
+		TrustedProxies: f.TrustedProxy, Provider: provider})
 	if err != nil {
 		return service{}, err
 	}

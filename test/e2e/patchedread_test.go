@@ -47,7 +47,10 @@ func stagePatch(t *testing.T, c *cluster.Cluster, size int64) stagedPatch {
 	upload := func(name string, cp *checkpoint.Checkpoint, flag string) files.Located {
 		dir := t.TempDir()
 		must(t, cp.Write(dir, nil))
-		must(t, errOf(c.Client(cluster.Current).HF("upload", name, dir, flag)))
+		if cp == base { // The hub would take it for a fork and patch it itself, unless its bytes first come under another name.
+			must(t, errOf(c.Client(cluster.Current).HF("upload", name, filepath.Join(dir, cp.Files[0].Name), "base.h5", flag)))
+		}
+		must(t, errOf(c.Client(cluster.Current).HF("upload", name, dir, ".", flag, "--delete", "*.h5")))
 		repo, err := remote.Read(t.Context(), p.catalog, repos.GetRepo{Type: repos.Model, Name: name})
 		must(t, err)
 		sum, _ := api.ParseSHA256(cp.Files[0].SHA256())

@@ -23,11 +23,6 @@ import (
 
 const racedSize = 2 * mib
 
-// startRacing starts a cluster in which only the test makes patches.
-func startRacing(t *testing.T, flags ...string) *cluster.Cluster {
-	return start(t, append(flags, "--store-patches=false")...)
-}
-
 func (p stagedPatch) baseRepo() string { return p.repo + "-base" }
 
 func (p stagedPatch) owner() tenant {
@@ -82,7 +77,7 @@ func (p stagedPatch) halveBase() []byte {
 }
 
 func TestABaseIsGivenUpOnEitherSideOfASwap(t *testing.T) {
-	c := startRacing(t, "--gc-grace="+grace.String())
+	c := start(t, "--gc-grace="+grace.String())
 	ways := []func(stagedPatch){
 		func(p stagedPatch) { must(t, p.owner().DeleteRepo(t.Context(), p.baseRepo())) },
 		func(p stagedPatch) { p.halveBase() },
@@ -130,7 +125,7 @@ func TestABaseIsGivenUpOnEitherSideOfASwap(t *testing.T) {
 }
 
 func TestAPatchOutlastsItsBaseBeingUploadedAgain(t *testing.T) {
-	c := startRacing(t, "--gc-grace="+grace.String())
+	c := start(t, "--gc-grace="+grace.String())
 	p := stagePatch(t, c, racedSize)
 	coded := p.base().Ref.Gen
 	whole := p.halveBase()
@@ -142,7 +137,7 @@ func TestAPatchOutlastsItsBaseBeingUploadedAgain(t *testing.T) {
 }
 
 func TestAnUndoOnEitherSideOfASwapBringsTheFileBack(t *testing.T) {
-	c := startRacing(t)
+	c := start(t)
 	for _, order := range []string{"swap delete gc undo gc", "delete swap gc undo gc", "delete gc undo swap gc"} {
 		p := stagePatch(t, c, racedSize)
 		for step := range strings.FieldsSeq(order) {
@@ -163,7 +158,7 @@ func TestAnUndoOnEitherSideOfASwapBringsTheFileBack(t *testing.T) {
 }
 
 func TestADrainOnEitherSideOfASwapMovesEveryCarrier(t *testing.T) {
-	c := startRacing(t)
+	c := start(t)
 	before, during := stagePatch(t, c, racedSize), stagePatch(t, c, racedSize)
 	nodes := append(c.Names("host")[:8], c.Names("stager")[:2]...) // the packs are staged on the first three
 	before.swap()
@@ -179,7 +174,7 @@ func TestADrainOnEitherSideOfASwapMovesEveryCarrier(t *testing.T) {
 }
 
 func TestARestoreBringsBackAFileFromEitherSideOfItsSwap(t *testing.T) {
-	c := startRacing(t)
+	c := start(t)
 	key := "--key=" + filepath.Join(c.Dir, "cluster.key")
 	placed := stagePatch(t, c, racedSize)
 	await(t, c, func(s cluster.Status) bool { return s.Bundles.Staged == 0 })
@@ -209,7 +204,7 @@ func TestARestoreBringsBackAFileFromEitherSideOfItsSwap(t *testing.T) {
 
 // The client has been told of the plain bundle, and has sent only the chunk that has its new header.
 func TestAManifestThatASwapOvertakesIsAccepted(t *testing.T) {
-	c := startRacing(t)
+	c := start(t)
 	must(t, c.Sim("set", "host", "--stall", "1"))
 	p := stagePatch(t, c, racedSize)
 	swap := sync.OnceFunc(func() {
@@ -233,7 +228,7 @@ func TestAManifestThatASwapOvertakesIsAccepted(t *testing.T) {
 
 // By the time that the client asks for its bytes, the bundle is plain again, and its base has left the hosts.
 func TestAStockDownloadOutlastsItsBase(t *testing.T) {
-	c := startRacing(t, "--gc-grace="+grace.String())
+	c := start(t, "--gc-grace="+grace.String())
 	p := stagePatch(t, c, racedSize)
 	p.swap()
 	takeBase := sync.OnceFunc(func() {

@@ -24,7 +24,7 @@ type storing struct {
 }
 
 func startStoring(t *testing.T, flags ...string) storing {
-	return storing{start(t, append(flags, "--store-patches")...), t}
+	return storing{start(t, flags...), t}
 }
 
 // sent returns the bytes that the hosts receive during do and until staging is empty, before erasure coding.
@@ -238,7 +238,7 @@ func TestNoPatchLeansOnABaseThatItsUploaderCannotRead(t *testing.T) {
 
 func TestAVersionLargerThanStagingGetsThroughAndIsRecodedLater(t *testing.T) {
 	t.Parallel()
-	c := storing{cluster.New(t, cluster.Options{Stagers: 3, Args: []string{"--store-patches", "--staging-size=96MiB"}}), t}
+	c := storing{cluster.New(t, cluster.Options{Stagers: 3, Args: []string{"--staging-size=96MiB"}}), t}
 	cp := newCheckpoint(t, 140*mib, 1)
 	push(t, c.Cluster, repo, cp)
 	cp = cp.Next(checkpoint.Trained)
@@ -253,7 +253,7 @@ func TestAVersionLargerThanStagingGetsThroughAndIsRecodedLater(t *testing.T) {
 // Slow stagers make the planning and the job last long enough for a crash to fall inside them.
 func TestACrashWhileAVersionIsBeingPatchedLosesNothing(t *testing.T) {
 	t.Parallel()
-	c := storing{cluster.New(t, cluster.Options{Controls: 3, Args: []string{"--store-patches"}}), t}
+	c := storing{cluster.New(t, cluster.Options{Controls: 3}), t}
 	w, versions := newMaster(1, 3), contents{}
 	for step, role := range []string{"", "stager", "control", "stager", "control"} {
 		files := w.tuned(uint64(step+2)).saved(t, 1).under(fmt.Sprint(step))

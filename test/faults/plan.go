@@ -46,7 +46,7 @@ func (p Plan) has(part string) bool { return len(p.Only) == 0 || slices.Contains
 // Options is the cluster that Run expects: small staging and caches, and cleanup with almost no grace.
 func (p Plan) Options() cluster.Options {
 	opts := cluster.Options{Gateways: 3, Args: []string{fmt.Sprint("--domains=", p.Domains), fmt.Sprint("--gc-grace=", leastGrace),
-		fmt.Sprint("--staging-size=", stagingCap), "--cache-size=64MiB", "--host-latency=20ms", "--store-patches"}}
+		fmt.Sprint("--staging-size=", stagingCap), "--cache-size=64MiB", "--host-latency=20ms"}}
 	if p.HalfWorking {
 		opts.Hosts = 12 * p.Domains
 	}

@@ -41,7 +41,6 @@ type Options struct {
 	HostBandwidth node.Size     `placeholder:"SIZE" help:"Bytes a second for each host, each way (default: no cap)."`
 	TLS           bool          `name:"tls" help:"Make nodes call each other over TLS, as in a deployment. Only a new cluster can turn it on, and it then stays on."`
 	AnonymousRead bool          `help:"Let callers with no token read public repositories."`
-	StorePatches  bool          `help:"Store new versions of weights as patches against earlier ones. It has yet to be checked under faults."`
 	LogLevel      string        `default:"info" enum:"debug,info,warn,error" help:"Of the nodes' logs. With debug they show every request."`
 
 	HostLostAfter   time.Duration `placeholder:"15s" help:"How long a host is silent before its shards are rebuilt."`
@@ -109,9 +108,6 @@ func (s *supervisor) writeConfig(m *member) (string, error) {
 		flags["placement-wait"] = s.PlacementWait.String()
 		flags["anonymous-read"] = s.AnonymousRead
 		flags["stop-notice"] = "0s"
-		if s.StorePatches {
-			flags["store-patches"] = true
-		}
 		if len(s.TrustedProxy) > 0 {
 			flags["trusted-proxy"] = s.TrustedProxy
 		}

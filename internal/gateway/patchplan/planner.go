@@ -46,7 +46,7 @@ type Config struct {
 	Memory  int64
 }
 
-// Planner is one gateway's part in storing uploads as patches. A nil Planner does nothing, so that all is stored plain.
+// Planner is one gateway's part in storing uploads as patches. A nil Planner does nothing, which suits tests that have no leader.
 type Planner struct {
 	Config
 	turns  *fair.Pool
