@@ -42,6 +42,7 @@ All on a machine with a load of 100 to 270 on 32 cores, so there are no timings.
 | Ten versions | Stored | Sent to the hosts | Goal |
 |---|---|---|---|
 | `trained` | 0.127 | 0.135 | 0.14 |
+| `tuned` | 0.175 | 0.190 | 0.2 |
 | `dense` | 0.324 | 0.385 | 0.36 |
 | `trained`, with the benchmark's own staging of 6 times the size | 0.867 | 1.05 | |
 
@@ -53,5 +54,5 @@ The stagers took 2.8 to 3.6 s of CPU for each 269 MB, against 2.8 to 3.0 s for t
 
 ## What fell short
 
-- Two runs side by side on overloaded cores did not finish. In them about 4 of 35 small steps, and 2 of 5 `tuned` ones, were placed plain. Their causes were not recorded.
+- Two runs side by side on overloaded cores did not finish. In them about 4 of 35 small steps, and 2 of 5 `tuned` ones, were placed plain. Their causes were not recorded, and `tuned` by itself had none. The 64 steps were never measured.
 - A bundle is judged as a whole. Small fp32 master weights that shared one with an optimizer's moments stayed plain.
