@@ -19,6 +19,7 @@ type Leaning struct {
 
 	bases    map[xet.Hash]storage.Bundle
 	previous map[xet.Hash]*pack.Index // of the previous version's bundles that are patched
+	through  []uint64                 // the generations of those
 	matched  int                      // how many of the bundle's bytes the previous version has a match for
 }
 
@@ -39,6 +40,7 @@ func (c *Coder) Lean(ctx context.Context, src pack.Source, plan patch.Plan) (l L
 				return l, err
 			}
 			l.previous[hash], inner[hash.String()] = index, index.Plan
+			l.through = append(l.through, b.Ref.Gen)
 		}
 	}
 	plan = plan.Through(inner)

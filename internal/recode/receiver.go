@@ -13,6 +13,9 @@ import (
 	"slices"
 
 	"granary/internal/bundleread"
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/fair"
 	"granary/internal/format/bundle"
@@ -53,7 +56,7 @@ func NewReceiver(coder *Coder, memory int64) *Receiver {
 // Receive returns once the catalog has the bundle, and the pack with its patch is on three stagers.
 func (r *Receiver) Receive(ctx context.Context, sent Sent) (bundle.Ref, error) {
 	ref, err := r.store(ctx, sent)
-	if errors.Is(err, errLittleGain) || errors.Is(err, errNewBase) {
+	if errors.Is(err, errLittleGain) || errors.Is(err, errNewBase) || errors.Is(err, errForeignBase) {
 		return ref, nil
 	} else if err != nil && ctx.Err() == nil {
 		slog.Warn("cannot store a bundle as the patch that it came as", "bundle", sent.Hash.String(), "error", err)
@@ -90,6 +93,9 @@ func (r *Receiver) code(ctx context.Context, sent Sent) (*pack.Member, error) {
 	} else if len(leaning.Needs) == 0 || leaning.HasLostMuch() {
 		return nil, errNewBase
 	}
+	if err := r.checkOwnBases(ctx, sent.Repo, leaning); err != nil {
+		return nil, err
+	}
 	r.coder.KeepBases(ctx, leaning)
 	if err := r.fetchUnkept(src, uint64(sent.User.Share()), leaning); err != nil {
 		return nil, err
@@ -103,6 +109,23 @@ func (r *Receiver) code(ctx context.Context, sent Sent) (*pack.Member, error) {
 		return nil, errNewBase
 	}
 	return member, err
+}
+
+var errForeignBase = errors.New("the previous version leans on another repository")
+
+// checkOwnBases fails unless the previous version's patches lean only on the repository's own bundles. Anybody can come to have
+// a patched bundle, by uploading the same bytes. Whether they may read its bases is for the leader to decide, after the commit.
+func (r *Receiver) checkOwnBases(ctx context.Context, repo catalog.RepoID, leaning Leaning) error {
+	if len(leaning.through) == 0 {
+		return nil
+	}
+	previous, err := remote.Read(ctx, r.coder.cluster, storage.GetGenerations{Gens: leaning.through})
+	for _, g := range previous {
+		if g.Patch == nil || !g.Patch.VisibleTo(func(of catalog.RepoID) bool { return of == repo }) {
+			return errForeignBase
+		}
+	}
+	return err
 }
 
 // fetchUnkept brings the bases that this stager should keep, and has no copy of, to its disk. Otherwise each block would wait

@@ -111,3 +111,19 @@ func TestAUserWhoUploadsAPatchedFileLearnsNothingOfItsBase(t *testing.T) {
 		}
 	}
 }
+
+func TestAPushedPatchLeansOnNoBaseThatItsSenderCannotRead(t *testing.T) {
+	c := startStoring(t)
+	base, stored := c.pushBase()
+	shared, bob := c.pushPatched(base), newPusher(t, c.Cluster)
+	bob.Token = newTenant(t, c.Cluster, "bob").Token
+	bob.push(anyAmount, "bob/model", contentsOf(t, shared).inFolder(t))
+	bob.push(racedSize/10, "bob/model", contentsOf(t, shared.Next(checkpoint.Step)).inFolder(t))
+	await(t, c.Cluster, cluster.Drained)
+	for name, token := range map[string]string{"bob": bob.Token, "the operator": c.Token} {
+		told, err := c.GranaryAs(token, "inspect", "bob/model", shared.Files[0].Name, "--json")
+		if err != nil || strings.Contains(told, stored.Bundles[0].Hash) {
+			t.Errorf("%s sees the file lean on another user's private base (%v)", name, err)
+		}
+	}
+}
