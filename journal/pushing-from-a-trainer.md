@@ -15,7 +15,8 @@ A bundle's body is its blocks' encodings, never joined, so a patch is only anoth
 | A step, against the last push | 0.0090 | 3.0 | 131 MiB |
 | A step, against a `--base` that must be hashed | 0.0091 | 3.9 | 131 MiB |
 
-The floor for a step is 1.6. How much of the rest is the load has not been measured. To a hub that discards everything, 2 GB took 616 MiB and 12 GB took 711 MiB.
+The floor for a step is 1.6. Over 3 GB to a hub that discards everything, a profile gave 2.4: SHA-256 0.67, reading 0.37, cutting 0.37, BLAKE3 0.30, and the patch coder most of the rest.
+To that hub, all new, 2 GB took 616 MiB and 12 GB took 711 MiB.
 
 - **Resuming.** The hub finds chunks only in whole files, so the client keeps a journal of the bundles that have arrived. Their hashes alone would be smaller,
   but one chunk that is found elsewhere the second time shifts every later bundle of its file.
@@ -45,7 +46,8 @@ So each series of weights is counted by itself, and once it has N versions no ol
 
 At first the gateway rebuilt each bundle and staged it plain, which is still what any failure ends in. It now forwards the patch to the base's keeper.
 That restates each block against the stored base, or keeps it as it came if the previous version is that base. The first two steps of 72 MiB then sent the hosts 0.009 and 0.015
-of their size before erasure coding, and no gateway staged a byte.
+of their size before erasure coding, and no gateway staged a byte. The second step of 256 MB cost the stagers 7.6 CPU s/GB and the gateways 0.6, against a floor of 2.4.
+The base is read and decoded four times: for the previous version, for coding, for the check and for SHA-256.
 
 - **SHA-256 is a second rebuild.** One pass would need the state from the stager of the bundle before, and so would either run a file's bundles one after another, or hold 64 MiB for each
   that waits. Instead the client tells the hub how the file starts as its bundles arrive, and the usual relay hashes that meanwhile. Lending the rebuilt bytes to the relay is untried.
