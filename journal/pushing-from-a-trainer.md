@@ -34,6 +34,7 @@ Now every push is a step of one or more parts, which `catalog/repos/parts` expla
 - If confirming and committing were two commands, a rank that died between them would leave a step that is stuck with nobody to name.
 - A withdrawal at first voided the confirmations. Only the first rank to give up could then name the silent one.
 - Parts hold no references. If cleanup takes a waiting part's files, the commit is refused and the ranks send again. That needs a wait longer than the grace.
+  At first they gave up after three uploads. A storm, whose grace is a second, used those up, so now they go on for 30 minutes.
 
 1,024 ranks in one process made one commit on a real cluster.
 

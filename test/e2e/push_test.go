@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"granary/internal/client/hubapi"
@@ -262,4 +263,18 @@ func TestAPushThatCannotBeRightCommitsNothing(t *testing.T) {
 	_, err := p.try(repo, files.inFolder(t))
 	refused(t, err, "quota")
 	p.hasMade(repo, 0)
+}
+
+func TestAPushSendsAgainAsOftenAsCleanupTakesItsFiles(t *testing.T) {
+	p, files := newPusher(t, start(t)), contents{"model.bin": noise(1, 1000)}
+	var commits atomic.Int32
+	p.through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
+		if sendsCommit(r) && commits.Add(1) <= 5 {
+			w.Header().Set("X-Error-Code", "FileMissing")
+			w.WriteHeader(http.StatusBadRequest)
+		} else {
+			hub.ServeHTTP(w, r)
+		}
+	}).push(anyAmount, repo, files.inFolder(t))
+	p.hasMade(repo, 1)
 }

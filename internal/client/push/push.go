@@ -2,11 +2,13 @@
 package push
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"granary/internal/client/hubapi"
 	"granary/internal/client/hubcall"
@@ -52,8 +54,9 @@ type Result struct {
 	} `json:"bytes"`
 }
 
-// mostUploads bounds how often the files are uploaded, if the hub drops some of their chunks before they are committed.
-const mostUploads = 3
+// resendFor is how long a push goes on uploading again what cleanup has taken before the commit. That happens when the hub, or
+// another rank, holds the push up for longer than the grace.
+const resendFor = 30 * time.Minute
 
 // Push returns once the branch has a commit with the files as they were when it began.
 func (p *Pusher) Push(ctx context.Context) (r Result, _ error) {
@@ -73,13 +76,15 @@ func (p *Pusher) Push(ctx context.Context) (r Result, _ error) {
 		return r, err
 	}
 	p.pushed, p.bases = files, p.findBases(files)
-	for try := 1; ; try++ {
+	var firstDropped time.Time
+	for {
 		journal := p.openJournal(upload, root)
 		if err = p.upload(ctx, upload, journal, files); err == nil {
 			r.Commit, err = p.commit(ctx, files)
 		}
 		journal.Close(err != nil && !isDropped(err))
-		if !isDropped(err) || try == mostUploads {
+		firstDropped = cmp.Or(firstDropped, time.Now())
+		if !isDropped(err) || time.Since(firstDropped) > resendFor {
 			break
 		}
 		p.Say("The hub no longer has some of the chunks that it had, so they are sent again.")
