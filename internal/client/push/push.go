@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -67,9 +66,6 @@ func (p *Pusher) Push(ctx context.Context) (r Result, _ error) {
 	files, err := p.list(root)
 	if err != nil {
 		return r, err
-	}
-	if len(files) == 0 && len(p.Delete) == 0 && p.Part.Of < 2 {
-		return r, fmt.Errorf("%s has no files to push", p.Folder)
 	}
 	files, upload, err := p.prepare(ctx, files)
 	if err != nil {
