@@ -121,6 +121,9 @@ func TestCorruptKeptCopiesAreReadRoundAndWrittenAgain(t *testing.T) {
 	spoil := func() {
 		for _, path := range r.copies() {
 			data, err := os.ReadFile(path)
+			if os.IsNotExist(err) {
+				continue // its bundle has just become a patch
+			}
 			must(t, err)
 			for at := 12345; at < len(data); at += 3 * mib {
 				data[at] ^= 4
