@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"granary/bench/checkpoint"
+	"granary/test/cluster"
 )
 
 // backup is what the run knows of its backup.
@@ -158,6 +159,8 @@ func (r *run) restore(ctx context.Context) error {
 	c := r.cluster
 	controls, host := c.Names("control"), c.Nodes("host")[0]
 	others := append(c.Names("stager"), c.Names("gateway")...)
+	// The load's last uploads are held for commits that never come. A restore would keep their copies until `control give-up`.
+	r.awaitStatus(ctx, "staging drains", cluster.Drained)
 	r.logf("wipe every control node, and restore")
 	if err := c.Wipe(controls...); err != nil {
 		return err
