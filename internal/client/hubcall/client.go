@@ -53,6 +53,8 @@ type Client struct {
 	// TokenAdvice, if set, is added to the error for a 401. The hub's own message tells the user to set HF_TOKEN,
 	// which misleads if this client takes its token from somewhere else.
 	TokenAdvice string
+	// AnnouncesFor, if set, is the client that does the pull, whose passes Announce then shows.
+	AnnouncesFor *Client
 
 	sent, received atomic.Int64
 	passes         passes

@@ -3,6 +3,7 @@ package hubcall
 // This file has the routes that Granary adds to the Hub API for `granary pull`.
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -156,7 +157,8 @@ func (c *Client) Announce(ctx context.Context, a peering.Announce) (answer peeri
 	// This is long enough to reach another gateway if one has died. A server that gets no answer fetches from the hub.
 	const patience = 2 * time.Second
 	const maxLen = 64 << 10
-	err := c.send(ctx, patience, jsonRequest(http.MethodPost, c.PullPath("/announce?"+c.passes.query(a.Files...)), a), func(resp *http.Response) error {
+	path := c.PullPath("/announce?" + cmp.Or(c.AnnouncesFor, c).passes.query(a.Files...))
+	err := c.send(ctx, patience, jsonRequest(http.MethodPost, path, a), func(resp *http.Response) error {
 		answer = peering.Answer{} // An earlier try may have filled some of it.
 		body, err := io.ReadAll(io.LimitReader(resp.Body, maxLen))
 		if err != nil {

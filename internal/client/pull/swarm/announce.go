@@ -38,6 +38,7 @@ func announcer(hub *hubcall.Client, listening *net.TCPAddr) (_ *hubcall.Client, 
 	transport = transport.Clone()
 	transport.DialContext = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: listening.IP}}).DialContext
 	bound := hub.About(hub.Type, hub.Repo)
+	bound.AnnouncesFor = hub
 	bound.HTTP = &http.Client{Transport: transport, CheckRedirect: hub.HTTP.CheckRedirect}
 	return bound, uint16(listening.Port)
 }
