@@ -46,7 +46,8 @@ type bases struct {
 
 // findBases returns nil if there is no earlier version of any use.
 func (p *Pusher) findBases(pushing []*file) *bases {
-	if len(patchable(pushing)) == 0 {
+	size := sizeOf(patchable(pushing))
+	if size == 0 {
 		return nil
 	}
 	last := p.lastPush()
@@ -74,7 +75,7 @@ func (p *Pusher) findBases(pushing []*file) *bases {
 			p.Say(fmt.Sprintf("Some bytes are sent in full, since the hub could not use their patches (%v).", why))
 		})
 	}}
-	b.hasEarlier.Store(slices.ContainsFunc(earlier, func(f *file) bool { return !pushed[f.stamp()] }))
+	b.hasEarlier.Store(slices.ContainsFunc(earlier, func(f *file) bool { return !pushed[f.stamp()] && !f.dwarfs(size) }))
 	for _, f := range earlier {
 		b.sha256[f.local] = sync.OnceValues(func() (string, error) {
 			if sum, ok := known[f.stamp()]; ok {
@@ -163,10 +164,7 @@ func hashFile(path string) (string, error) {
 
 // adviseBase is for a push that had no base. It says so if the push sent much of its weights, and the branch had weights before.
 func (p *Pusher) adviseBase(ctx context.Context) {
-	var size int64
-	for _, f := range patchable(p.pushed) {
-		size += f.size()
-	}
+	size := sizeOf(patchable(p.pushed))
 	if size == 0 || p.Hub.Sent() < size/4 {
 		return
 	}

@@ -64,6 +64,13 @@ func (p *Pusher) list(root string) (files []*file, _ error) {
 
 func (f *file) size() int64 { return f.listed.Size }
 
+func sizeOf(files []*file) (size int64) {
+	for _, f := range files {
+		size += f.size()
+	}
+	return size
+}
+
 func (f *file) errChanged() error {
 	return fmt.Errorf("%q changed during the push: push again once the folder is complete", f.path)
 }

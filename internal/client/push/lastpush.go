@@ -28,7 +28,7 @@ type stamp struct {
 
 func (f *file) stamp() stamp { return stamp{f.listed.Ino, f.size(), f.listed.Mtim.Nano()} }
 
-// note lists the weights that a push has committed, or the copies of them.
+// note lists the weights that a push has committed, or the copies of them, and any earlier ones that dwarf them.
 type note []notedFile
 
 type notedFile struct {
@@ -84,7 +84,8 @@ func (p *Pusher) remember(ctx context.Context, weights []*file) error {
 		return nil // A push of results leaves the model's base alone.
 	}
 	dir, last, next := p.baseDir(), map[string]notedFile{}, make(note, len(weights))
-	for _, f := range p.lastPush() {
+	earlier := p.lastPush()
+	for _, f := range earlier {
 		last[f.Local] = f
 	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
@@ -93,6 +94,12 @@ func (p *Pusher) remember(ctx context.Context, weights []*file) error {
 	wanted := map[string]bool{noteName: true}
 	for _, f := range weights {
 		wanted[nameFor(f.path)] = p.KeepBase
+	}
+	size := sizeOf(weights)
+	for _, f := range earlier.files() {
+		if _, replaced := wanted[nameFor(f.path)]; !replaced && f.dwarfs(size) && f.stamp() == last[f.local].Stamp {
+			next, wanted[nameFor(f.path)] = append(next, last[f.local]), true
+		}
 	}
 	entries, _ := os.ReadDir(dir)
 	for _, entry := range entries {
@@ -116,6 +123,9 @@ func (p *Pusher) remember(ctx context.Context, weights []*file) error {
 	}
 	return os.WriteFile(filepath.Join(dir, noteName), must.Get(json.Marshal(next)), 0o600)
 }
+
+// dwarfs reports whether an earlier file is too large to be a version of weights with this size in all, as a model's is beside an adapter.
+func (f *file) dwarfs(size int64) bool { return f.size() > 2*size }
 
 func (f *file) noted() notedFile { return notedFile{f.path, f.local, f.sha256, f.stamp()} }
 

@@ -88,10 +88,7 @@ func (p *Pusher) Push(ctx context.Context) (r Result, _ error) {
 			break
 		}
 	}
-	for _, f := range files {
-		r.Bytes.Size += f.size()
-	}
-	r.Bytes.Sent = p.Hub.Sent()
+	r.Bytes.Size, r.Bytes.Sent = sizeOf(files), p.Hub.Sent()
 	return r, err
 }
 
