@@ -25,15 +25,16 @@ import (
 	"granary/internal/format/bundle"
 )
 
-// patchParts yields what patched bundles need of their carriers, and what users have purged.
+// patchParts yields what patched bundles need of their carriers, their retired chunks, and what users have purged.
 func patchParts(v *catalog.View) iter.Seq[part] {
 	return func(yield func(part) bool) {
 		if v.Meta().Patched == 0 {
 			return
 		}
 		for g := range storage.PatchedGenerations(v) {
-			ofBases, ofPack := holdersOf(v, g)
-			if !yield(part{g.Patch.Pack().Hash, g.Patch.Pack().Chunks, ofPack}) {
+			retired := storage.ChunksOf(v, g.Ref.Hash).Retired
+			ofBases, ofPack := holdersOf(v, g, retired)
+			if !yield(part{g.Patch.Pack().Hash, g.Patch.Pack().Chunks, ofPack}) || !yield(part{g.Ref.Hash, retired.Chunks, retiredOfPatched}) {
 				return
 			}
 			for _, base := range g.Patch.Bases() {
@@ -55,11 +56,11 @@ func patchParts(v *catalog.View) iter.Seq[part] {
 //
 // A patch has traces of its bundle's dead chunks, and of its forsaken bases. Its place in the pack is therefore retired along with
 // those. If that began only once the patch had been replaced, the traces would stay for twice as long.
-func holdersOf(v *catalog.View, g storage.Generation) (ofBases, ofPack uint32) {
+func holdersOf(v *catalog.View, g storage.Generation, retired storage.Retirement) (ofBases, ofPack uint32) {
 	if !storage.IsWanted(v, g.Ref.Hash) {
 		return baseOfUnwanted, leaving
 	}
-	if storage.ChunksOf(v, g.Ref.Hash).Retired.ID != 0 {
+	if retired.ID != 0 {
 		return baseOfWanted, patchToReplace
 	}
 	for _, base := range g.Patch.Bases() {

@@ -56,12 +56,13 @@ func yieldParts(recipe files.Recipe, holder uint32, yield func(part) bool) bool 
 
 // These are the holders that a plan tells apart.
 const (
-	staying        uint32 = iota // a wanted file, or the patch of a wanted bundle
-	leaving                      // a file or patch that is recorded, and not wanted
-	purgedFile                   // a leaving file that a user has purged
-	patchToReplace               // the patch of a wanted bundle that is to be compacted, or must leave a base
-	baseOfWanted                 // a wanted bundle that leans on the chunks
-	baseOfUnwanted               // any other bundle that does
+	staying          uint32 = iota // a wanted file, or the patch of a wanted bundle
+	leaving                        // a file or patch that is recorded, and not wanted
+	purgedFile                     // a leaving file that a user has purged
+	patchToReplace                 // the patch of a wanted bundle that is to be compacted, or must leave a base
+	baseOfWanted                   // a wanted bundle that leans on the chunks
+	baseOfUnwanted                 // any other bundle that does
+	retiredOfPatched               // nobody: they are the retired chunks of a patched bundle
 )
 
 // usage says which of a bundle's chunks are used in each way.
@@ -75,6 +76,9 @@ type usage struct {
 
 func usageOf(runs []run) (u usage) {
 	for _, r := range runs {
+		if r.holder == retiredOfPatched {
+			continue
+		}
 		from, to := int(r.from), int(r.to)
 		u.recorded.Add(from, to)
 		switch r.holder {
@@ -116,15 +120,15 @@ func eachPartlyUsed(ctx context.Context, v *catalog.View, most int, visit func(b
 		storage.CurrentRefs(v)(yield)
 	}
 	return eachGeneration(ctx, generations, most, parts, func(ref bundle.Ref, runs []run) {
-		if len(runs) == 0 || runs[0].holder != staying || runs[0].from > 0 || int(runs[0].to) < ref.Chunks() || isBase(runs) {
+		if len(runs) == 0 || runs[0].holder != staying || runs[0].from > 0 || int(runs[0].to) < ref.Chunks() || mayBeMarked(runs) {
 			visit(ref, usageOf(runs))
 		}
 	})
 }
 
-// isBase reports whether some of a bundle's sorted runs are leaned on. A base is visited even if it is wanted whole, since it may be
-// marked as forsaken from before an undo.
-func isBase(runs []run) bool { return runs[len(runs)-1].holder >= baseOfWanted }
+// mayBeMarked reports whether a bundle's sorted runs are those of a base, or of a patched bundle with retired chunks. These are visited
+// even if they are wanted whole, since an undo leaves chunks forsaken or retired, and either keeps a pack from being compacted.
+func mayBeMarked(runs []run) bool { return runs[len(runs)-1].holder >= baseOfWanted }
 
 // eachGeneration visits each of the generations with the runs of its bundle, sorted by
 // holder and then by position. It may read the parts several times.

@@ -119,6 +119,24 @@ func TestUndoOnEitherSideOfASwap(t *testing.T) {
 	})
 }
 
+func TestAnUndoDoesNotKeepTheOtherPatchesOfAPack(t *testing.T) {
+	w := withBase(t)
+	pack := w.patch(w.pushed('b', "a"), w.pushed('c', "a"))
+	for _, f := range []file{"b:01", "b:23", "c"} {
+		w.save(0, f)
+	}
+	w.purge(0, "b:23")
+	w.dailyPass()
+	must(w, w.undoNewest())
+	w.purge(0, "c")
+	for range 4 * 8 {
+		w.now = w.now.Add(passEvery)
+		w.dailyPass()
+	}
+	dropped := storage.ChunksOf(w.view, pack.Hash).Dropped
+	w.expect(w.isPatched('b') && slices.Equal(dropped, bundle.Chunks(3, 5)), "the pack has dropped %08b", dropped)
+}
+
 // Three bundles lean on one base from one pack, and each chunk of all four is a file. One file after another is given up.
 // A chunk has left only once its generations have, and the patches that were coded from it or against it.
 func TestAChunkAndItsPatchesLeaveTheHostsWithinFourGracesAndFourPasses(t *testing.T) {
