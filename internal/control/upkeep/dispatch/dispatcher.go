@@ -82,8 +82,8 @@ func (d *Dispatcher) Offer(tasks ...*Task) {
 	d.Assign()
 }
 
-// Replace makes these the waiting tasks of their kind, except that waiting repairs of recently pushed bundles stay too.
-// It does not touch the tasks that are running, and starts none.
+// Replace makes these the waiting tasks of their kind, except that waiting repairs of recently pushed bundles stay too, as do
+// the tasks for which RunAll still waits. It does not touch the tasks that are running, and starts none.
 func (d *Dispatcher) Replace(kind leaderapi.Kind, tasks []*Task) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -105,6 +105,7 @@ func (d *Dispatcher) RunAll(ctx context.Context, tasks []*Task, rank int, each f
 		if len(tasks) > 0 && running < RunsAtOnce {
 			t := tasks[0]
 			t.Rank, t.report = rank, func(r leaderapi.Result) { done <- outcome{t, r} }
+			t.isAwaited = func() bool { return ctx.Err() == nil }
 			tasks, running = tasks[1:], running+1
 			d.Offer(t)
 			continue

@@ -115,14 +115,14 @@ func (q *queue) offer(t *Task) bool {
 func (q *queue) isEarly(t *Task) bool { return t.Kind == leaderapi.Repair && q.pushed.Contains(t.Gen) }
 
 // replace makes these the waiting tasks of their kind, so that urgent ones displace the rest. Repairs of recently
-// pushed bundles stay.
+// pushed bundles stay, and so do tasks whose results are awaited.
 func (q *queue) replace(kind leaderapi.Kind, tasks []*Task) {
 	keep := make(map[uint64]bool, len(tasks))
 	for _, t := range tasks {
 		keep[t.Gen] = true
 	}
 	q.waiting[kind] = slices.DeleteFunc(q.waiting[kind], func(t *Task) bool {
-		drop := !keep[t.Gen] && !q.isEarly(t)
+		drop := !keep[t.Gen] && !q.isEarly(t) && (t.isAwaited == nil || !t.isAwaited())
 		if drop {
 			delete(q.unique, taskKey{kind, t.Gen})
 		}

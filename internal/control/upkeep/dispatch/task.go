@@ -49,7 +49,8 @@ type Task struct {
 	plans   *leaderapi.Plans // for patching
 	runs    int              // how often patching has been handed out
 
-	report func(leaderapi.Result) // called with the Dispatcher locked, so it must not block
+	report    func(leaderapi.Result) // called with the Dispatcher locked, so it must not block
+	isAwaited func() bool            // set by RunAll, and true until that gives up
 
 	notBefore time.Time
 	passedAt  time.Time // when it first let a stager with room go by, to wait for one of its sources

@@ -187,9 +187,6 @@ func (h *History) makeNewBases(ctx context.Context, hashes []xet.Hash) error {
 			}
 		}
 	})
-	// A cleanup pass drops the compactions that are waiting, and those then never end.
-	ctx, cancel := context.WithTimeout(ctx, time.Hour)
-	defer cancel()
 	h.dispatcher.RunAll(ctx, tasks, 0, func(*dispatch.Task, leaderapi.Result) {})
 	return err
 }
