@@ -29,7 +29,7 @@ func (in installation) signIn(gateway string) string {
 }
 
 func TestSigningInAndPrivateNamesAcrossTheUpgrade(t *testing.T) {
-	forEach(t, signInAcrossTheUpgrade, secondRelease, fifthRelease)
+	forEach(t, signInAcrossTheUpgrade, secondRelease, thirdRelease, fifthRelease)
 }
 
 func signInAcrossTheUpgrade(t *testing.T, from release) {
@@ -58,11 +58,15 @@ for name, private in {"lab/secret": True, "lab/open": False}.items():
 		in.awaitVersion(latest)
 	} else {
 		expectPage("Access tokens")
-		// The second release's `granary up` gives the control nodes no provider, like an operator who skips that step.
 		in.stopAndReplaceAllBut()
 		in.awaitVersion(latest)
 		in.awaitReady(in.Nodes("gateway")...)
-		expectPage("gives the control nodes --oidc-issuer")
+		if from.version == secondRelease.version {
+			// The second release's `granary up` gives the control nodes no provider, like an operator who skips that step.
+			expectPage("gives the control nodes --oidc-issuer")
+		} else {
+			expectPage("Access tokens")
+		}
 	}
 	if members := in.granary("org", "members", "lab"); !strings.Contains(members, "ann") {
 		t.Errorf("the upgrade took her role:\n%s", members)
