@@ -1,5 +1,5 @@
-// Command demo shows Granary's main job on this machine: two pushes with the stock client, the loss of
-// 20 hosts, and a release to a small fleet. Every figure is read from the nodes' own counters.
+// Command demo shows Granary's main job on this machine: a trained step is pushed, stored and released to a small fleet
+// as patches, although 20 hosts are lost on the way. Every figure is read from the processes' own counters.
 package main
 
 import (

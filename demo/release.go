@@ -59,31 +59,33 @@ func (d *demo) switched(v *version) ([]pull.Result, error) {
 	return results, nil
 }
 
-func (d *demo) releaseSecond(ctx context.Context) (err error) {
+func (d *demo) releaseSecond(ctx context.Context) error {
 	for status := (rollout.TagStatus{}); status.Live.Finished() < servers; {
 		if err := errors.Join(d.cluster.JSON(&status, "release", repo, "prod", "--json"), clock.Sleep(ctx, 100*time.Millisecond)); err != nil {
 			return err
 		}
 	}
 	v := &d.versions[1]
-	if v.pulled, err = d.counted("sent", func() error { return d.release("main", "--prepare", "--wait") }); err != nil {
-		return err
+	results, err := d.switchTo(v, "main")
+	if err == nil {
+		v.showSources(results)
 	}
-	say("The hub sent %s to put %s beside the live models.", size(v.pulled), size(servers*v.Size()))
-	return d.timeSwitch(v, "main")
+	return err
 }
 
-func (d *demo) rollBack(context.Context) error { return d.timeSwitch(&d.versions[0], "--back") }
+func (d *demo) rollBack(context.Context) error {
+	v := &d.versions[0]
+	_, err := d.switchTo(v, "--back")
+	if err == nil {
+		say("All %d servers are back on step 1, and their files are exact. For that the hub sent %s.", servers, size(v.pulled))
+	}
+	return err
+}
 
-func (d *demo) timeSwitch(to *version, arg string) error {
-	began := time.Now()
-	if err := d.release(arg, "--wait"); err != nil {
-		return err
+// switchTo moves the tag as arg says, and waits until every server has the version.
+func (d *demo) switchTo(v *version, arg string) (_ []pull.Result, err error) {
+	if v.pulled, err = d.counted("sent", func() error { return d.release(arg, "--wait") }); err != nil {
+		return nil, err
 	}
-	took := time.Since(began)
-	if _, err := d.switched(to); err != nil {
-		return err
-	}
-	say("All %d servers had switched after %.1f s, and their files are exact.", servers, took.Seconds())
-	return nil
+	return d.switched(v)
 }

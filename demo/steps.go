@@ -30,10 +30,10 @@ var steps = []struct {
 }{
 	{"Start a cluster", (*demo).start},
 	{"Push a checkpoint with the stock Hugging Face client", (*demo).pushFirst},
-	{"Change one tensor in 20, and push again", (*demo).pushSecond},
+	{"Push the next step of its training", (*demo).pushSecond},
 	{fmt.Sprintf("Destroy %d of the %d hosts", destroyed, hosts), (*demo).destroy},
-	{fmt.Sprintf("Pull the first version to %d servers at once", servers), (*demo).pullFirst},
-	{"Release the second version to them", (*demo).releaseSecond},
+	{fmt.Sprintf("Release step 1 to %d servers at once", servers), (*demo).pullFirst},
+	{"Release step 2 to them", (*demo).releaseSecond},
 	{"Roll it back", (*demo).rollBack},
 	{"For comparison, update one more server with the stock client", (*demo).download},
 }
@@ -46,15 +46,15 @@ type demo struct {
 	followers   []*exec.Cmd
 	lines       []*json.Decoder // what each follower prints
 
-	versions          [2]version
-	stored, stockSent int64
+	versions  [2]version
+	stockSent int64
 }
 
 // version is a checkpoint, and the bytes that it took to move.
 type version struct {
 	*checkpoint.Checkpoint
-	commit           string
-	uploaded, pulled int64
+	commit                   string
+	uploaded, placed, pulled int64
 }
 
 func (d *demo) start(context.Context) (err error) {
@@ -76,35 +76,46 @@ func (d *demo) pushFirst(ctx context.Context) error {
 	v := &d.versions[0]
 	v.Checkpoint = checkpoint.New(rand.Uint64(), checkpointSize, 4)
 	say("It is %s of generated bf16 weights, in %d safetensors files.", size(v.Size()), len(v.Files))
-	return d.push(ctx, v)
+	say("$ hf upload %s ./step-1", repo)
+	return d.push(ctx, v, d.path("step-1"), func(dir string) error {
+		url, err := cluster.Output(d.researcher.Command(ctx, "hf", "upload", repo, dir, "--quiet"))
+		v.commit = url[strings.LastIndexByte(url, '/')+1:]
+		return err
+	})
 }
 
 func (d *demo) pushSecond(ctx context.Context) error {
 	v := &d.versions[1]
-	v.Checkpoint = d.versions[0].Next(checkpoint.Tensors)
-	say("%s of the weights are new.", size(v.Changed))
-	return d.push(ctx, v)
+	v.Checkpoint = d.versions[0].Next(checkpoint.Step)
+	say("The simulated step changes about 2%% of the weights, spread over every chunk of every file.")
+	say("$ granary push %s ./step-2 --base ./step-1", repo)
+	return d.push(ctx, v, d.path("step-2"), func(dir string) error {
+		cmd := d.researcher.PushCommand(ctx, repo, dir, "--base", d.path("step-1"))
+		var notes strings.Builder // The push says here how it went, and why if it had to send whole files.
+		cmd.Stderr = &notes
+		err := cmd.Run()
+		for line := range strings.Lines(notes.String()) {
+			say("%s", strings.TrimSpace(line))
+		}
+		return err
+	})
 }
 
-func (d *demo) push(ctx context.Context, v *version) (err error) {
-	dir := d.path("checkpoint")
-	if err := v.Write(dir, nil); err != nil {
+// push writes a version to dir, and measures what send moves to the hub and from there to the hosts.
+func (d *demo) push(ctx context.Context, v *version, dir string, send func(dir string) error) error {
+	before, _, err := d.cluster.Stats()
+	if err := errors.Join(err, v.Write(dir, nil)); err != nil {
 		return err
 	}
-	say("$ hf upload %s ./checkpoint", repo)
-	if v.uploaded, err = d.counted("received", func() error {
-		url, err := cluster.Output(d.researcher.Command(ctx, "hf", "upload", repo, dir, "--quiet"))
-		v.commit = url[strings.LastIndexByte(url, '/')+1:]
-		return err
-	}); err != nil {
+	if v.uploaded, err = d.counted("received", func() error { return send(dir) }); err != nil {
 		return err
 	}
 	if _, err := d.cluster.AwaitWithin(ctx, cluster.Drained); err != nil {
 		return err
 	}
-	onHosts, _, err := d.cluster.Stats()
-	say("It sent %s, which the hosts keep as %s of encrypted shards. Any 10 of 30 rebuild it.", size(v.uploaded), size(onHosts.StoredBytes-d.stored))
-	d.stored = onHosts.StoredBytes
+	after, _, err := d.cluster.Stats()
+	v.placed = after.BytesIn - before.BytesIn
+	say("The hub received %s, and the hosts %s of encrypted shards. Any 10 of 30 rebuild it.", size(v.uploaded), size(v.placed))
 	return err
 }
 
@@ -147,13 +158,18 @@ func (d *demo) pull(ctx context.Context, v *version) (err error) {
 	}); err != nil {
 		return err
 	}
-	const columns = "%-10s%12s%12s%14s   %s"
-	say(columns, "", "from hub", "from peers", "already here", "files")
+	v.showSources(results)
+	return nil
+}
+
+// showSources says from where each server took the version.
+func (v *version) showSources(results []pull.Result) {
+	const columns = "%-10s%12s%12s   %s"
+	say(columns, "", "from hub", "from peers", "files")
 	for i, r := range results {
-		say(columns, fmt.Sprint("server ", i+1), size(r.Bytes.Hub), size(r.Bytes.Peers), size(r.Bytes.Local), "exact")
+		say(columns, fmt.Sprint("server ", i+1), size(r.Bytes.Hub), size(r.Bytes.Peers), "exact")
 	}
 	say("The hub sent %s to put %s in place.", size(v.pulled), size(servers*v.Size()))
-	return nil
 }
 
 // download updates one server with the stock client. Like the fleet, that server starts with the first version.
@@ -170,18 +186,20 @@ func (d *demo) download(ctx context.Context) (err error) {
 		}
 		return d.versions[1].Check(dir)
 	}); err == nil {
-		say("It is exact too. It had the first version, but takes each changed file whole: %s.", size(d.stockSent))
+		say("It is exact too. It had step 1, but takes each changed file whole: %s.", size(d.stockSent))
 	}
 	return err
 }
 
 func (d *demo) summary(w io.Writer) {
 	first, second := d.versions[0], d.versions[1]
-	chart(w, "Storing both versions",
-		bar{"their files", first.Size() + second.Size()},
-		bar{"uploaded", first.uploaded + second.uploaded},
-		bar{fmt.Sprintf("on the hosts, fit to lose any %d", destroyed), d.stored})
-	chart(w, fmt.Sprintf("Releasing a change of %s: what the hub sent", size(second.Changed)),
+	chart(w, fmt.Sprintf("Pushing %s: what the trainer sent", size(second.Size())),
+		bar{"step 1, by hf upload", first.uploaded},
+		bar{"step 2, by granary push", second.uploaded})
+	chart(w, fmt.Sprintf("Storing it, fit to lose any %d hosts: what they received", destroyed),
+		bar{"for step 1", first.placed},
+		bar{"for step 2", second.placed})
+	chart(w, "Releasing step 2: what the hub sent",
 		bar{"hf download, to one server", d.stockSent},
 		bar{fmt.Sprintf("granary pull, to all %d servers", servers), second.pulled})
 }

@@ -57,15 +57,24 @@ func TestTheDemo(t *testing.T) {
 		must(t, err)
 		return n
 	}
-	changed, uploaded, stored := megabytes("a change of"), megabytes("uploaded"), megabytes("fit to lose any 20")
-	if uploaded < 80 || uploaded > 100+changed || stored < 2.9*uploaded || stored > 3.1*uploaded {
-		t.Errorf("%v MB were uploaded, and %v MB stored", uploaded, stored)
+	uploaded, placed := megabytes("by hf upload"), megabytes("for step 1")
+	if uploaded < 80 || placed < 3*80 {
+		t.Errorf("step 1 sent the hub %v MB, and the hosts %v MB", uploaded, placed)
 	}
-	if left, read := megabytes("10 hosts and"), megabytes("rebuilt the files from"); left > 0.34*stored || read < 80 {
+	// An overloaded hub may store a step plain, so what the hosts receive has no upper bound here.
+	pushed, added, fleet := megabytes("by granary push"), megabytes("for step 2"), megabytes("to all 6 servers")
+	inFull := strings.Contains(printed, "Some bytes are sent in full") // The hub could not read the base in time.
+	if pushed < 0.5 || added < 3*0.5 || fleet < 0.5 || !inFull && (pushed > 10 || fleet > 50) {
+		t.Errorf("step 2 sent the hub %v MB, the hosts %v MB, and the fleet %v MB", pushed, added, fleet)
+	}
+	if left, read := megabytes("10 hosts and"), megabytes("rebuilt the files from"); left > 0.34*(placed+added) || read < 80 {
 		t.Errorf("%v MB were left on the hosts, which sent %v MB", left, read)
 	}
-	if fleet, stock := megabytes("to all 6 servers"), megabytes("to one server"); fleet < changed/2 || fleet > 6*changed || stock < 20 {
-		t.Errorf("a change of %v MB took %v MB for the fleet, and %v MB for the stock client", changed, fleet, stock)
+	if back, stock := megabytes("back on step 1.* sent"), megabytes("to one server"); !inFull && back > 10 || stock < 80 {
+		t.Errorf("the rollback took %v MB, and the stock client's update %v MB", back, stock)
+	}
+	if rows := strings.Count(printed, "MB   exact"); rows != 2*6 {
+		t.Errorf("two releases to six servers show %d pulls", rows)
 	}
 
 	for _, at := range []string{"Start a cluster", "$ hf upload", "$ granary pull"} {
