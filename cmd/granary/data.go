@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"granary/internal/catalog/repos"
@@ -48,6 +49,10 @@ func (c *inspectCmd) Run(ctx context.Context) error {
 		for _, b := range f.Bundles {
 			printBundle(t, "", b)
 		}
+		if slices.ContainsFunc(f.Bundles, func(b leaderapi.BundleInfo) bool { return b.Patch != nil }) {
+			t.row()
+			t.row("A patch is kept in a pack, and says how its bundle differs from the bases. Reading needs the pack and every base.")
+		}
 	})
 }
 
@@ -57,7 +62,7 @@ func printBundle(t *table, label string, b leaderapi.BundleInfo) {
 		t.row(label+b.Hash[:16], size(b.Size), b.State, withinReach(b), cmp.Or(some(b.Stagers), "-"), cmp.Or(some(b.Hosts), "-"))
 		return
 	}
-	t.row(b.Hash[:16], size(b.Size)+" as a patch of "+size(b.Patch.Size), b.State, withinReach(b), "-", "-")
+	t.row(b.Hash[:16], size(b.Size)+", stored as a "+size(b.Patch.Size)+" patch", b.State, withinReach(b), "-", "-")
 	printBundle(t, "  pack ", b.Patch.Carriers[0])
 	for _, base := range b.Patch.Carriers[1:] {
 		printBundle(t, "  base ", base)

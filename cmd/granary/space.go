@@ -52,6 +52,7 @@ func (c *spaceCmd) Run(ctx context.Context) error {
 			t.row("What deleting frees is still being counted. Ask again in a few minutes.")
 		} else {
 			t.row("What deleting frees is as of " + when(s.Counted) + ", before erasure coding.")
+			t.row("It leaves out whatever other repositories share, or need as the base of a patch.")
 		}
 	})
 }

@@ -45,7 +45,7 @@ func printData(t *table, st admin.Status) {
 	line("Data", "%s of files, stored as %s before coding%s", size(st.LogicalBytes), size(st.UniqueBytes),
 		share(st.LogicalBytes-st.UniqueBytes, st.LogicalBytes, " (%.0f%% saved)"))
 	if p := st.Patches; p.Bundles > 0 {
-		line("Patches", "%s of weights are stored as patches of %s", size(p.LogicalBytes), size(p.StoredBytes))
+		line("Patches", "%s of weights are stored as %s of patches", size(p.LogicalBytes), size(p.StoredBytes))
 	}
 	if st.DeadBytes > 0 {
 		line("Dead", "about %s of what is stored, which cleanup will free", size(st.DeadBytes))

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -73,8 +74,12 @@ func (p stagedPatch) download(client *cluster.Client) error {
 }
 
 func (p stagedPatch) readRange(gateway string, from, n int64) {
+	p.readRangeOf(gateway+"/"+p.repo+"/resolve/main/"+p.tuned.Files[0].Name, from, n)
+}
+
+func (p stagedPatch) readRangeOf(url string, from, n int64) {
 	f := p.tuned.Files[0]
-	req, _ := http.NewRequestWithContext(p.Context(), http.MethodGet, gateway+"/"+p.repo+"/resolve/main/"+f.Name, nil)
+	req, _ := http.NewRequestWithContext(p.Context(), http.MethodGet, url, nil)
 	req.Header = http.Header{"Authorization": {"Bearer " + p.cluster.Token}, "Range": {fmt.Sprintf("bytes=%d-%d", from, from+n-1)}}
 	resp, err := http.DefaultClient.Do(req)
 	must(p.T, err)
@@ -164,6 +169,49 @@ func TestEveryRouteServesAPatchedFile(t *testing.T) {
 	must(t, c.Wipe(append(c.Names("host")[:20], c.Names("stager")[:2]...)...))
 	_ = c.Sim("drop-caches") // the wiped nodes may not answer yet
 	must(t, p.download(c.Client(cluster.Current)))
+}
+
+func TestAPatchedFileIsClonedAndDescribed(t *testing.T) {
+	c := start(t)
+	p := stagePatch(t, c, 12*mib)
+	await(t, c, func(s cluster.Status) bool { return s.Bundles.Staged == 0 })
+	p.swap()
+	await(t, c, cluster.Drained)
+	f, g := p.tuned.Files[0], newGitUser(t, c.Token)
+
+	for name, read := range map[string]func(){
+		"a clone": func() {
+			g.run(".", "clone", c.Endpoint+"/"+p.repo, "copy")
+			must(t, p.tuned.Check(filepath.Join(g.home, "copy")))
+		},
+		"part of an LFS object": func() { p.readRangeOf(c.Endpoint+"/"+p.repo+".git/info/lfs/objects/"+f.SHA256(), 3*mib+1, 2*mib) },
+	} {
+		if _, rebuilt := p.cold(read); rebuilt == 0 {
+			t.Errorf("%s was not served from the patch", name)
+		}
+	}
+
+	// The file has 13 MB, and its patch less than 1 MB.
+	inspect, page := []string{"inspect", p.repo, f.Name}, "/"+p.repo+"/blob/main/"+f.Name
+	await(t, c, func(cluster.Status) bool { return !strings.Contains(granary(t, c, "space"), "still being counted") })
+	for text, want := range map[string]string{
+		granary(t, c, inspect...):     `13 MB, stored as a \d+ kB patch .*\n  pack .*\n(  base .*\n)+\nA patch is kept in a pack`,
+		granary(t, c, "space"):        `13 MB +\d+ kB\n(?s:.*)the base of a patch`,
+		granary(t, c, "status"):       `13 MB of weights are stored as \d+ kB of patches`,
+		pageText(t, c, c.Token, page): `differences from another version, in \d\.\d% of their size`,
+	} {
+		if !regexp.MustCompile(want).MatchString(text) {
+			t.Errorf("%#q does not match:\n%s", want, text)
+		}
+	}
+	bob := newTenant(t, c, "bob").Token
+	told, err := c.GranaryAs(bob, inspect...)
+	must(t, err)
+	for _, text := range []string{told, pageText(t, c, bob, page)} {
+		if !strings.Contains(text, f.SHA256()) || strings.Contains(text, "patch") {
+			t.Errorf("somebody who may not read the base is told:\n%s", text)
+		}
+	}
 }
 
 // The plain generation is only staged, so it goes at the swap. By then the client has its URLs, and the gateway its start.

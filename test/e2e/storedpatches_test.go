@@ -65,7 +65,7 @@ func TestTrainedVersionsReachTheHostsAsPatchesAndOutliveThem(t *testing.T) {
 		versions = append(versions, versions[n-1].Next(checkpoint.Trained))
 		c.sendsAtMost(0.05, versions[n].Size(), "a trained version", func() { c.pushTagged(n, versions[n]) })
 	}
-	if text := granary(t, c.Cluster, "status"); !strings.Contains(text, "are stored as patches of") {
+	if text := granary(t, c.Cluster, "status"); !strings.Contains(text, "B of patches") {
 		t.Errorf("the status does not speak of patches:\n%s", text)
 	}
 	if st := status(t, c.Cluster); st.UniqueBytes > versions[0].Size() {
