@@ -149,3 +149,22 @@ func TestAnUploadThatDiedIsOverOnceItsFilesAreReplacedOrDeleted(t *testing.T) {
 	commit(committing.MoreFollows, put("run/a", "4"), true)
 	commit(0, trees.Change{Path: "run/"}, false)
 }
+
+func TestHalfAnUploadStaysUnfinishedInADuplicateAndAfterAnUndo(t *testing.T) {
+	r := newRig(t)
+	half := catalogtest.Do(r.Rig, committing.MakeCommit{User: r.Admin, Repo: r.repo, Summary: "upload", Stage: committing.MoreFollows,
+		Changes: []trees.Change{r.Put(r.repo, "shard", trees.Large, "new")}}).ID
+	duplicate := repostest.Duplicate(r.Rig, r.Admin, r.repo, "admin/copy")
+
+	catalogtest.Do(r.Rig, branching.Squash{User: r.Admin, Repo: r.repo, Branch: "main", Summary: "squash"})
+	repostest.ReleaseAll(r.Rig)
+	repostest.Finish(r.Rig, repostest.UndoOfNewest(r.Rig))
+
+	for when, repo := range map[string]catalog.RepoID{"in the duplicate": duplicate, "after the undo": r.repo} {
+		if head := catalogtest.Ask(r.Rig, releasing.GetHead{Repo: repo}); head.Commit != half || head.Unfinished != "shard" {
+			t.Errorf("%s, followers are told %+v", when, head)
+			continue
+		}
+		catalogtest.Refuses(r.Rig, catalog.Invalid, releasing.ReleaseTag{User: r.Admin, Repo: repo, Tag: "prod", Commit: half})
+	}
+}

@@ -122,6 +122,9 @@ func CopyCommit(tx *catalog.Tx, source, duplicate catalog.RepoID, id gitobj.Oid)
 	c, found := CommitByID(tx.View, source, id)
 	putCommit(tx, duplicate, id, c)
 	rememberOwn(tx, duplicate, c)
+	if upload, ok := UnfinishedAt(tx.View, source, id); ok {
+		MarkUnfinished(tx, duplicate, id, upload)
+	}
 	return c, found
 }
 

@@ -149,6 +149,9 @@ func (r *Restorer) putBack(o objects.Object, s savedRow) error {
 	switch o.Kind() {
 	case objects.Commit:
 		revisions.RestoreCommit(tx, repo, *s.Commit)
+		if s.Unfinished != nil {
+			revisions.MarkUnfinished(tx, repo, s.Commit.ID, *s.Unfinished)
+		}
 	case objects.Page:
 		trees.PutPage(tx, repo, trees.PageID(o.ID()), *s.Page)
 		if tx.Has(catalog.UndosMarkRegularFiles) {

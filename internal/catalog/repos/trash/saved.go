@@ -25,6 +25,8 @@ type savedRow struct {
 	Large   *largefiles.Row     `cbor:",omitzero"`
 	Removal *largefiles.Removal `cbor:",omitzero"`
 	Origin  quotas.Origin       `cbor:",omitzero" since:"5"`
+	// Unfinished is set if the Commit has only a part of an upload.
+	Unfinished *revisions.Unfinished `cbor:",omitzero" since:"6"`
 
 	// These are for notes.
 	Object       objects.Object `cbor:",omitzero"`
@@ -60,6 +62,9 @@ func saveObject(tx *catalog.Tx, repo catalog.RepoID, o objects.Object) (s savedR
 	case objects.Commit:
 		if c, ok := revisions.CommitByID(tx.View, repo, gitobj.Oid(o.ID())); ok {
 			s.Commit = &c
+		}
+		if upload, ok := revisions.UnfinishedAt(tx.View, repo, gitobj.Oid(o.ID())); ok {
+			s.Unfinished = &upload
 		}
 	case objects.Page:
 		if p, ok := trees.ReadPage(tx.View, repo, trees.PageID(o.ID())); ok {
