@@ -136,7 +136,11 @@ func (w *wholeWalk) take(u upload) (stays, entirely bool) {
 		if slices.Contains(w.versions[name], s.version) || slices.ContainsFunc(sums[name], isPurged) {
 			continue
 		}
-		for _, sum := range sums[name] {
+		needed := sums[name]
+		if len(w.versions[name]) > 0 { // The branch has the files around the newest version, but only this tree may have this one's.
+			needed = slices.Concat(needed, sums[""])
+		}
+		for _, sum := range needed {
 			w.kept[sum] = true
 		}
 		w.versions[name] = append(w.versions[name], s.version)

@@ -38,6 +38,8 @@ func TestEachSeriesOfWeightsKeepsExactlyItsLastWholePushes(t *testing.T) {
 		"half a model":           {"++-++", []string{both, both, one, one, one}},
 		"resharding":             {"--++", []string{model, model, both + " -" + model, both}},
 		"two models":             {"-++-++", []string{"a/" + model, "a/" + model, "a/" + model, "b/" + model, "b/" + model, "b/" + model}},
+		"another's tokenizer":    {"++++", []string{"b/tokenizer.model a/" + model + " b/" + model, "b/tokenizer.model b/" + model, "a/" + model, "a/" + model}},
+		"beside a frozen model":  {"-++", []string{"tokenizer.model " + model + " vae.safetensors", "tokenizer.model " + model, "tokenizer.model " + model}},
 		"a folder for each step": {"-++", []string{"step-1/" + model, "step-2/" + model + " -step-1", "step-3/" + model + " -step-2"}},
 		"a renamed model":        {"--++", []string{"a.pt", "a.pt", "b.pt -a.pt", "b.pt"}},
 		"a new name each time":   {"-++", []string{"a.pt", "b.pt -a.pt", "c.pt -b.pt"}},
