@@ -141,6 +141,7 @@ func TestAPullFallsBackFromPatches(t *testing.T) {
 	refused, _ := holder()
 	garbled, _ := holder()
 	files.publish(t, c, repo)
+	oneCopy := files.size() + onlyLists // A version that is stored as patches is served uncompressed.
 
 	flipByte(t, flippedBase, 9*mib)
 	flipped.pull(files, files.size()/5+recipe.MaxPartLen, repo)
@@ -148,7 +149,7 @@ func TestAPullFallsBackFromPatches(t *testing.T) {
 	must(t, os.Chmod(overwrittenBase, 0o644))
 	must(t, os.WriteFile(overwrittenBase, w.tuned(3).saved(t, 1)[onlyShard], 0))
 	p, patches := overwritten.counting(isLargePatch)
-	p.pull(files, files.size(), repo)
+	p.pull(files, oneCopy, repo)
 	if patches.Load() != 0 {
 		t.Errorf("%d patches were fetched for a base that is not there", patches.Load())
 	}
@@ -163,7 +164,7 @@ func TestAPullFallsBackFromPatches(t *testing.T) {
 			spoiled.Add(1)
 			w.WriteHeader(status)
 			w.Write(noise(1, 1000))
-		}).pull(files, files.size(), repo)
+		}).pull(files, oneCopy, repo)
 		if spoiled.Load() == 0 {
 			t.Error("no patch was asked for")
 		}
@@ -196,7 +197,7 @@ func TestAPatchNeedsBothFiles(t *testing.T) {
 	}
 	plainly := func(p puller) {
 		t.Helper()
-		if r := p.pull(tuned, tuned.size(), "alice/public"); r.Bytes.Hub < tuned.size()/2 {
+		if r := p.pull(tuned, tuned.size()+onlyLists, "alice/public"); r.Bytes.Hub < tuned.size()/2 {
 			t.Errorf("only %d bytes were received", r.Bytes.Hub)
 		}
 	}
