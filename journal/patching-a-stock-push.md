@@ -19,7 +19,7 @@ The price is that the swap always follows the commit. A backup that begins in be
 The leader does, in memory. A gateway announces each bundle while its body is arriving, if the branch has weights. A mark in the catalog would outlive an election,
 but the plans would not, so it would only make bundles wait for nothing.
 
-Three things were wrong at first. A helper who wrote none of the code found them by reading it.
+Three things were wrong at first. Somebody who wrote none of the code found them by reading it.
 
 - The deadline went by the repository's last activity. If a gateway died after a commit, its bundles waited ten minutes in a busy repository. A committed bundle now waits 10 s, unless a gateway is planning that commit.
 - Holds left room for two bundles on each stager, so the storms' stagers of 128 MiB held nothing. They now leave room for one.

@@ -50,7 +50,7 @@ type Version int
 const (
 	// V1 is the version of the first release, and of any node that does not state one.
 	V1 Version = 1
-	// V2 is the version of the second release. docs/formats.md says what each version adds.
+	// V2 is the version of the second release. behaviours.go says what each version adds.
 	V2 Version = 2
 	// V3 is the version of the third release.
 	V3 Version = 3
