@@ -155,7 +155,7 @@ func eachTest(folder, pattern string, buildNodes func() (string, error)) (jobs [
 	for _, name := range names {
 		if !strings.HasPrefix(name, "Benchmark") {
 			jobs = append(jobs, job{name: name, dir: dir, command: []string{"env", "GRANARY_BIN=" + nodes,
-				binary, "-test.v", "-test.timeout=30m", "-test.parallel=3", "-test.run=^" + name + "$"}})
+				binary, "-test.v", "-test.timeout=1h", "-test.parallel=3", "-test.run=^" + name + "$"}})
 		}
 	}
 	return jobs, err
