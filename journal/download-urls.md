@@ -29,8 +29,8 @@ the bundle goes from uncompressed to LZ4, and all three clients finish with the 
 bundle's hash and chunk numbers needs nothing more. Part of a range is refused if the encoding differs, since it could
 be joined to old bytes.
 
-If the file no longer uses the bundle and the bundle cannot be read, the download fails. Serving the chunks from the
-file's new terms would need each range's places in the file, and it takes a lost or purged file to get there.
+If the file no longer used the bundle and the bundle could not be read, the download failed. We thought that it took a lost or purged file to get there,
+[which was wrong](bugs/healing-ended-a-download.md).
 
 ## A token that outlives its repository
 

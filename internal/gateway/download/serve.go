@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"granary/internal/bundleread"
+	"granary/internal/format/bundle"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/bulksend"
 )
@@ -64,10 +65,16 @@ func (c urlClaims) requested(header string) ([]byteRange, error) {
 
 // send answers with ranges of the URL. It returns an error only if it has written nothing.
 func (s *Server) send(w http.ResponseWriter, r *http.Request, c urlClaims, ranges []byteRange) error {
-	readBody := s.cache.Send
 	if c.Scattered {
-		readBody = s.cache.SendFrames
+		return sendBody(w, r, c, ranges, s.cache.SendFrames)
 	}
+	return sendBody(w, r, c, ranges, s.cache.Send)
+}
+
+// A bodyReader calls send with bytes [off, end) of a generation's body.
+type bodyReader func(ctx context.Context, ref bundle.Ref, off, end int, send func([]byte, bulksend.Extent) error) error
+
+func sendBody(w http.ResponseWriter, r *http.Request, c urlClaims, ranges []byteRange, readBody bodyReader) error {
 	read := func(wanted byteRange, send func([]byte, bulksend.Extent) error) error {
 		for _, part := range c.inBundle(wanted) {
 			if err := readBody(r.Context(), c.Ref, int(part.From), int(part.To), send); err != nil {

@@ -35,7 +35,7 @@ func (s *Server) sendFromSuccessor(w http.ResponseWriter, r *http.Request, c url
 	}
 	i := slices.Index(file.Bundles, c.Ref.Hash)
 	if i < 0 {
-		return errStoredAnew
+		return s.sendFromOtherBundles(w, r, c, ranges, file)
 	}
 	ref := file.Refs[i]
 	if ref == c.Ref {

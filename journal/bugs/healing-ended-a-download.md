@@ -1,0 +1,17 @@
+# An upload of the same file ended a download with 410
+
+**Found by** the restore's storm, once, while all but six hosts were cut off. Its history was not kept, so the cause is from reading the code.
+
+**Cause.** An upload of a file whose bundles are out of reach gives it new ones. A download that was waiting for the old bundles was then refused for good,
+just when the file had become readable. The fifth release does the same.
+
+**Fix.** The old bundle's table has the hashes of the URL's chunks, so the gateway finds them in the file's new bundles. It redirects to a path that names that encoding, as for any new generation.
+
+| Option | Why not |
+|---|---|
+| Answer 503 until the old bundle is deleted | The download would wait for hosts that it no longer needs |
+| Put each range's place in the file into the URL | Gateways of two releases read one another's URLs, and a range can have many places |
+
+**Left.** It is still a 410 once cleanup has deleted the old bundle, a grace later, or if the chunks lie past the file's first 256 bundles.
+
+**Test.** `TestADownloadFinishesFromTheBundlesThatHaveHealedItsFile`.
