@@ -56,3 +56,8 @@ The stagers took 2.8 to 3.6 s of CPU for each 269 MB, against 2.8 to 3.0 s for t
 
 - Two runs side by side on overloaded cores did not finish. In them about 4 of 35 small steps, and 2 of 5 `tuned` ones, were placed plain. Their causes were not recorded, and `tuned` by itself had none. The 64 steps were never measured.
 - A bundle is judged as a whole. Small fp32 master weights that shared one with an optimizer's moments stayed plain.
+
+## Edited rows
+
+Chunks with a few edited rows now become patches too, which nobody had planned. Fifty versions of 32 MiB took 1.31 times one version on the hosts, where they had taken about ten times.
+It has a cost: such a push with nothing cached read 1.40 times the checkpoint from the hosts, against at most 1.3. Both are single runs on a loaded machine.

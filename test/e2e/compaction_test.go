@@ -60,6 +60,9 @@ func TestKeepingTheLastOfFiftyVersionsFreesTheRest(t *testing.T) {
 		t.Run(string(change), func(t *testing.T) {
 			c := start(t, "--gc-grace="+grace.String())
 			client, cp := c.Client(cluster.Current), newCheckpoint(t, 32*mib, 2)
+			if change == checkpoint.Rows {
+				cp = cp.Unpatched() // or there would be little to free
+			}
 			must(t, upload(client, repo, cp))
 			live := hostsHold(t, c) // every version takes as much
 			for range 49 {
@@ -83,6 +86,22 @@ func TestKeepingTheLastOfFiftyVersionsFreesTheRest(t *testing.T) {
 			pull(t, c, repo, cp)
 		})
 	}
+}
+
+func TestEditedRowsThatAreStoredAsPatchesSurviveASquashAndCompaction(t *testing.T) {
+	c, cp := start(t, "--gc-grace="+grace.String()), newCheckpoint(t, 32*mib, 2)
+	for range 12 {
+		cp = cp.Next(checkpoint.Rows)
+		push(t, c, repo, cp)
+		await(t, c, cluster.Drained)
+	}
+	if patches := (storing{c, t}).leaderStatus().Patches; patches.Bundles == 0 {
+		t.Fatal("nothing was stored as a patch")
+	}
+	squash(t, c, repo)
+	compact(t, c)
+	must(t, c.Sim("drop-caches"))
+	pull(t, c, repo, cp)
 }
 
 // generationOf reads the name of a piece's file. It passes over a backup, whose number has the top bit set.

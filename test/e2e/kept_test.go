@@ -19,7 +19,11 @@ type training struct {
 }
 
 func newTraining(t *testing.T, flags ...string) *training {
-	r := &training{t, start(t, append([]string{"--cache-size", "32MiB"}, flags...)...), newCheckpoint(t, 160*mib, 2)}
+	return startTraining(t, newCheckpoint(t, 160*mib, 2), flags...)
+}
+
+func startTraining(t *testing.T, first *checkpoint.Checkpoint, flags ...string) *training {
+	r := &training{t, start(t, append([]string{"--cache-size", "32MiB"}, flags...)...), first}
 	push(t, r.c, repo, r.cp)
 	await(t, r.c, cluster.Drained)
 	return r
@@ -64,7 +68,7 @@ func (r *training) until(what string, ok func() bool) {
 }
 
 func TestNextPushIsCheckedFromIdleStaging(t *testing.T) {
-	r := newTraining(t, "--gc-grace", "0s")
+	r := startTraining(t, newCheckpoint(t, 160*mib, 2).Unpatched(), "--gc-grace", "0s") // Making patches would add its reads to the check's.
 	c := r.c
 	if st := status(t, c); st.Staging.Used != 0 {
 		t.Errorf("status counts %d bytes of kept copies as staging in use", st.Staging.Used)
