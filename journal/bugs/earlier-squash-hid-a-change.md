@@ -24,4 +24,4 @@ An `HfFileSystem` that listed a squashed pull request before the rise must list 
 ## Tests
 
 `TestSquashingAPullRequestBeforeVersion5HidesNoChange` in `internal/gateway/pinning`. On a real cluster that was upgraded from the fourth release, the resume is now refused.
-`test/known/leads/squash_hides_a_change_before_version_5.py` shows what is left.
+What was left needed a cluster below version 5, which no longer serves.
