@@ -71,6 +71,8 @@ var exceptions = map[string]struct {
 	"POST /api/xet/{era}/v1/telemetry": {outcome: harmless},
 
 	"POST /api/xet/{era}/v1/xorbs/{prefix}/{hash}": {outcome: signedBy},
+	"POST /api/xet/{era}/v1/patched/{hash}":        {outcome: signedBy},
+	"POST /api/xet/{era}/v1/starts":                {outcome: signedBy},
 	"POST /api/xet/{era}/v1/shards":                {outcome: signedBy},
 	"POST /api/xet/{era}/v2/shards":                {outcome: signedBy},
 	"GET /api/xet/{era}/v1/chunks/{prefix}/{hash}": {outcome: signedBy},
