@@ -59,5 +59,5 @@ The stagers took 2.8 to 3.6 s of CPU for each 269 MB, against 2.8 to 3.0 s for t
 
 ## Edited rows
 
-Chunks with a few edited rows now become patches too, which nobody had planned. Fifty versions of 32 MiB took 1.31 times one version on the hosts, where they had taken about ten times.
+Chunks with a few edited rows now become patches too, which nobody had planned. Fifty versions of 32 MiB took 1.31 times one version on the hosts, against 3.7 to 3.8 without patches.
 It has a cost: such a push with nothing cached read 1.40 times the checkpoint from the hosts, against at most 1.3. Both are single runs on a loaded machine.
