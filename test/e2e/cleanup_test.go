@@ -34,8 +34,12 @@ func TestDeletingARepositoryFreesOnlyWhatNoOtherUses(t *testing.T) {
 	push(t, c, "admin/other", newCheckpoint(t, 16*mib, 2))
 	await(t, c, cluster.Whole)
 
+	hasPack := storing{c, t}.leaderStatus().Patches.Bundles > 0 // The chunks around small tensors can make a patch pay.
 	deleteRepo(t, c, "admin/twin")
 	deleteRepo(t, c, "admin/other")
+	if hasPack {
+		collect(t, c) // A pack's grace begins when its last patch is deleted.
+	}
 	if r := collect(t, c); r.DeletedBundles == 0 || status(t, c).UniqueBytes != before {
 		t.Fatalf("the pass did %+v, and left %d bytes of %d", r, status(t, c).UniqueBytes, before)
 	}
