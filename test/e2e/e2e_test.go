@@ -2,11 +2,15 @@
 package e2e
 
 import (
+	"flag"
+	"hash/crc32"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"granary/bench/checkpoint"
@@ -26,9 +30,15 @@ func start(t *testing.T, flags ...string) *cluster.Cluster {
 	return cluster.New(t, cluster.Options{Args: flags})
 }
 
-// newCheckpoint returns weights that no earlier run has seen.
+var (
+	weightsSeed     = flag.Uint64("weights", 0, "Give every test other generated weights.")
+	checkpointsMade sync.Map // from a *testing.T to an *atomic.Uint64
+)
+
+// newCheckpoint returns new weights, which are the same in every run. The weights decide what the hub stores as a patch.
 func newCheckpoint(t *testing.T, size int64, files int) *checkpoint.Checkpoint {
-	seed := rand.Uint64()
+	made, _ := checkpointsMade.LoadOrStore(t, new(atomic.Uint64))
+	seed := rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(t.Name())))<<32|made.(*atomic.Uint64).Add(1), *weightsSeed).Uint64()
 	t.Logf("checkpoint seed %d", seed)
 	return checkpoint.New(seed, size, files)
 }
