@@ -41,7 +41,14 @@ and each schedule ran three times, in turn with the old one. The pool and the id
 We had guessed from the first table that the storms need 14 cores. They keep 25 busy, and on 16 they made 71% of their calls. The two short storms now take turns beside the long one.
 These counts cover only the start. Under the old schedule the long storm had the whole machine once the others had ended. Each run now prints every storm's totals.
 
-Six end-to-end tests run again on nodes built with the race detector, for about 950 CPU seconds. They found no race. Nor did a rolling restart, which is left out since it costs 300 more.
+With the tests of patches, pushes and releases, `.ci/run` took 31.5 minutes once everything was installed, so the goal is just missed. Installing adds about two.
+Its 530 jobs took 48,000 CPU seconds: 20,000 for the storms, 10,500 end to end and 5,800 for the catalog. The longest storm took 23 minutes, for 95 faults and 172,000 calls,
+and the pool has only ten cores until it ends. Of the catalog's time, over half is the tests of retention under the race detector.
+
+That run had two failures, which the same weights repeated: the tests drew new ones each time, and the weights now decide what becomes a patch. Each test's weights
+now follow from its name. `go test ./test/e2e -weights N` tries others.
+
+At first six end-to-end tests ran again on nodes built with the race detector, for about 950 CPU seconds. They found no race. Nor did a rolling restart, which is left out since it costs 300 more.
 
 | Not done | Why |
 |---|---|
