@@ -12,6 +12,7 @@ just when the file had become readable. The fifth release does the same.
 | Answer 503 until the old bundle is deleted | The download would wait for hosts that it no longer needs |
 | Put each range's place in the file into the URL | Gateways of two releases read one another's URLs, and a range can have many places |
 
-**Left.** It is still a 410 once cleanup has deleted the old bundle, a grace later, or if the chunks lie past the file's first 256 bundles.
+**Left.** It is still a 410 once cleanup has deleted the old bundle, a grace later, if the chunks lie past the file's first 256 bundles, or for part of a range.
+The download also needs the old bundle's table, so it still fails if no cache has that.
 
 **Test.** `TestADownloadFinishesFromTheBundlesThatHaveHealedItsFile`.
