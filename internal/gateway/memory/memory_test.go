@@ -145,11 +145,13 @@ func TestChangesThatWaitOnlyForEachOtherDoNotWaitOutTheirTime(t *testing.T) {
 			budget, began := NewBudget(240*mib), time.Now()
 			var refused atomic.Int32
 			var wg sync.WaitGroup
+			allHoldSome := make(chan struct{})
 			for _, user := range users {
 				ctx, a := open(t, budget, user)
 				must.Do(Use(ctx, 45*mib))
 				wg.Go(func() {
 					defer a.Close()
+					<-allHoldSome
 					if err := Use(ctx, 50*mib); errors.Is(err, ErrBusy) {
 						refused.Add(1)
 					} else if err != nil {
@@ -157,6 +159,7 @@ func TestChangesThatWaitOnlyForEachOtherDoNotWaitOutTheirTime(t *testing.T) {
 					}
 				})
 			}
+			close(allHoldSome)
 			wg.Wait()
 			if took := time.Since(began); took > 0 || refused.Load() != 1 {
 				t.Errorf("%s: %d were refused, after %v", name, refused.Load(), took)
