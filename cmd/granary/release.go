@@ -23,7 +23,9 @@ func init() {
 const (
 	// beginWithin is how long --wait gives a follower to begin. One whose gateway has frozen needs half of that to notice.
 	beginWithin = 30 * time.Second
-	askEvery    = 100 * time.Millisecond
+	// appearWithin is how long --wait gives a tag's first follower to report, since it may have just been started.
+	appearWithin = 5 * time.Second
+	askEvery     = 100 * time.Millisecond
 )
 
 type releaseCmd struct {
@@ -33,7 +35,7 @@ type releaseCmd struct {
 	repoType
 	Back    bool          `xor:"kind" help:"Withdraw the present release, and return to the one before it."`
 	Prepare bool          `xor:"kind" help:"Leave the tag, and have its followers fetch and check the revision beside the live one."`
-	Wait    bool          `help:"Return once every follower has switched or prepared. Fail, naming them, if some do not."`
+	Wait    bool          `help:"Return once every follower has switched or prepared. Fail if some do not, naming them, or if there is none."`
 	Timeout time.Duration `default:"1h" placeholder:"TIME" help:"The longest to --wait for followers that are still at work (default: 1h)."`
 	JSON    bool          `help:"Print the state of the tag and its followers as JSON."`
 }
@@ -65,7 +67,8 @@ func (c *releaseCmd) Run(ctx context.Context) error {
 		return err
 	}
 	commit, onlyLooks := status.Live.Commit, c.Revision == "" && !c.Back
-	if onlyLooks && commit == "" {
+	isNew := commit == "" // Nobody can be following a tag that does not exist yet.
+	if onlyLooks && isNew {
 		return fmt.Errorf("%s has no tag %s: name a revision to make its first release", name, c.Tag)
 	} else if !onlyLooks {
 		if commit, err = c.release(ctx, hub, status); err != nil {
@@ -73,7 +76,7 @@ func (c *releaseCmd) Run(ctx context.Context) error {
 		}
 	}
 	if c.Wait {
-		status, err = c.await(ctx, hub, commit)
+		status, err = c.await(ctx, hub, commit, isNew)
 	} else if c.JSON {
 		status, err = c.status(ctx, hub)
 	}
@@ -85,6 +88,8 @@ func (c *releaseCmd) Run(ctx context.Context) error {
 	}
 	if fleet, _ := c.fleetOf(status, commit); c.Wait && fleet.Finished() < fleet.Followers {
 		return fmt.Errorf("%s did not finish: %s", count(fleet.Followers-fleet.Finished(), "follower"), namesOfLaggards(fleet))
+	} else if c.Wait && fleet.Followers == 0 && !isNew {
+		return fmt.Errorf("no server follows %s, so none has taken %.12s: start `granary pull %s --revision %[1]s --follow`, or leave out --wait", c.Tag, commit, c.Repo)
 	}
 	return err
 }
@@ -121,7 +126,7 @@ func (c *releaseCmd) fleetOf(status rollout.TagStatus, commit string) (rollout.F
 }
 
 // await returns the tag's status once no more followers can be expected to finish with the commit.
-func (c *releaseCmd) await(ctx context.Context, hub *hubcall.Client, commit string) (rollout.TagStatus, error) {
+func (c *releaseCmd) await(ctx context.Context, hub *hubcall.Client, commit string, isNew bool) (rollout.TagStatus, error) {
 	var counts atomic.Value
 	counts.Store("")
 	defer waiting(func() string { return fmt.Sprint("Waiting: ", counts.Load()) })()
@@ -139,7 +144,8 @@ func (c *releaseCmd) await(ctx context.Context, hub *hubcall.Client, commit stri
 		if isBusy {
 			lastBusy = time.Now()
 		}
-		mayBegin := fleet.States[rollout.Behind] > 0 && time.Since(lastBusy) < beginWithin
+		mayBegin := fleet.States[rollout.Behind] > 0 && time.Since(lastBusy) < beginWithin ||
+			fleet.Followers == 0 && !isNew && time.Since(began) < appearWithin
 		if !isBusy && !mayBegin || time.Since(began) > c.Timeout && !status.Partial {
 			return status, nil
 		}

@@ -234,3 +234,35 @@ func TestAFollowerThatIsSlowerThanTheReleasesStillAdvances(t *testing.T) {
 	server.next(versions[2])
 	server.next(versions[3])
 }
+
+func TestAReleaseThatWaitsForNobodyFails(t *testing.T) {
+	c := start(t)
+	shardedStep(1, 1).publish(t, c, repo)
+	releaseProd(t, c, "main", "--wait")
+	_, err := c.Granary("release", repo, "prod", "main", "--wait")
+	refused(t, err, "no server follows prod")
+}
+
+func TestAFollowerKeepsWhatIsServedUntilAnotherRevisionIsLoaded(t *testing.T) {
+	c := start(t)
+	p := newPuller(t, c, cluster.Current)
+	version := func(verdict string) contents {
+		files := contents{"verdict": []byte(verdict)}
+		files.publish(t, c, repo)
+		return files
+	}
+	args := []string{"--no-peers", "--keep=1", "--exec", `sh "$GRANARY_PATH/verdict"`}
+	first := version("true")
+	served := p.pull(first, anyAmount, append(args, repo)...).Path
+	bad := version("false")
+	server := p.follow(args...)
+	server.next(bad)
+	server.says("exit status 1")
+	first.areIn(t, served)
+
+	server.next(version("true again"))
+	server.await("the old snapshots to go", func() bool {
+		snapshots, _ := os.ReadDir(filepath.Dir(served))
+		return len(snapshots) == 1
+	})
+}

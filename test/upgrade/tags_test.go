@@ -35,6 +35,11 @@ func rollBackAfterTheUpgrade(t *testing.T, from release) {
 	commits := strings.Fields(out)
 	pull := func() { in.granary("pull", repo, "--revision=prod", "--local-dir", server) }
 	pull()
+	in.install(cluster.Binary) // The nodes keep their release.
+	_, err = in.Granary("release", repo, "prod", "main")
+	if err == nil || !strings.Contains(err.Error(), "not fully upgraded") {
+		t.Errorf("a release on the old hub gave %v", err)
+	}
 
 	in.stopAndReplace()
 	in.granary("retain", repo, "--last", "1")

@@ -74,7 +74,11 @@ func (c *Client) releasePath() string { return "/api/release/" + c.Type + "/" + 
 
 // TagStatus reads a rollout.TagStatus into status.
 func (c *Client) TagStatus(ctx context.Context, tag string, status any) error {
-	return c.Call(ctx, Brief, c.releasePath()+"?tag="+url.QueryEscape(tag), nil, readJSON(status))
+	err := c.Call(ctx, Brief, c.releasePath()+"?tag="+url.QueryEscape(tag), nil, readJSON(status))
+	if hubapi.Status(err) == http.StatusNotImplemented {
+		return fmt.Errorf("%s is not fully upgraded to a release that has `granary release`: until it is, delete and create the tag with `hf repos tag`", c.Endpoint)
+	}
+	return err
 }
 
 // Release moves a tag, or has a revision prepared for it.

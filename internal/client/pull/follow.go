@@ -109,6 +109,7 @@ func (f *follower) step(ctx context.Context, news *news) error {
 	case f.reportIsOld:
 		f.reporter.settle(head, f.result.Bytes, f.reload != nil, f.reloadErr)
 		f.reportIsOld, f.isOvertaken, f.pullRetry = false, false, retry{}
+		f.trimAfterReload(ctx, f.live)
 	}
 	// A preparation comes after any switch that is due, and after the reload, with which it would compete for the disk.
 	head = f.watch.latest().head

@@ -49,6 +49,7 @@ type Puller struct {
 	last                   *checkedRevision   // what the last successful Pull put in place
 	checked                []*checkedRevision // see remember
 	hashed                 assemble.Hashed
+	loaded                 atomic.Value // see lastLoaded
 }
 
 // Progress counts the bytes of the files that are being pulled.

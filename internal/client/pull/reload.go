@@ -55,7 +55,7 @@ func (p *Puller) startReload(ctx context.Context, result Result, head progress.H
 	r := &reload{head: head, done: make(chan struct{})}
 	r.cancel = inBackground(ctx, func(ctx context.Context) {
 		defer close(r.done)
-		r.err = p.Reload(ctx, result)
+		r.err = p.reloadNow(ctx, result)
 	})
 	return r
 }
@@ -79,7 +79,35 @@ func (p *Puller) ReloadAfter(ctx context.Context, result Result) error {
 	if p.Reload == nil {
 		return nil
 	}
-	err := p.Reload(ctx, result)
+	err := p.reloadNow(ctx, result)
 	p.reporter.end(result.Bytes, false, err)
+	p.trimAfterReload(ctx, p.last)
 	return err
+}
+
+func (p *Puller) reloadNow(ctx context.Context, result Result) error {
+	p.loaded.Store("")
+	err := p.Reload(ctx, result)
+	if err == nil {
+		p.loaded.Store(result.Commit)
+	}
+	return err
+}
+
+// lastLoaded returns the commit of the latest call of Reload, if that has succeeded.
+func (p *Puller) lastLoaded() string {
+	commit, _ := p.loaded.Load().(string)
+	return commit
+}
+
+// trimAfterReload removes the snapshots that had to stay until the live one was loaded, if it now is.
+func (p *Puller) trimAfterReload(ctx context.Context, live *checkedRevision) {
+	if p.LocalDir != "" || !live.is(p.lastLoaded()) {
+		return
+	}
+	cache, err := p.destination(nil)
+	defer cache.Close()
+	if err == nil && cache.Lock(ctx, p.Say) == nil { // Otherwise the next pull removes them.
+		cache.Trim(ctx, live.Revision, p.Keep)
+	}
 }

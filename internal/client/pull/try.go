@@ -47,6 +47,9 @@ var errMadeRoom = errors.New("room has been made")
 func (p *Puller) tryOnce(ctx context.Context, j job, before int64) (out Result, _ *checkedRevision, err error) {
 	try := &pullTry{Puller: p, job: j, rev: folder.Revision{Name: p.Revision, Dataset: p.Hub.Type == "dataset", Filter: newFilter(p.Include, p.Exclude)}, recipes: map[string]recipe.Recipe{}}
 	try.rev.Hashed = &p.hashed
+	if p.Reload != nil {
+		try.rev.Loaded = p.lastLoaded
+	}
 	ctx, cancel := context.WithCancel(ctx) // This ends the requests whose answers turn out not to be needed.
 	defer cancel()
 	if j.follows || p.Keep > 0 {
@@ -82,9 +85,7 @@ func (p *Puller) tryOnce(ctx context.Context, j job, before int64) (out Result, 
 	} else if err != nil {
 		return out, nil, err
 	}
-	if p.Keep > 0 {
-		try.folder.Trim(ctx, try.rev, p.Keep)
-	}
+	try.folder.Trim(ctx, try.rev, p.Keep)
 	out.Path, try.rev.Checked = published.Dir, published
 	done := &checkedRevision{try.rev, try.head}
 	p.remember(j, done)

@@ -40,7 +40,7 @@ type Folder interface {
 	Publish(ctx context.Context, rev Revision, targets []Target) (*Published, error)
 	// Prepare is like Publish, but leaves the revision where no loader looks: see prepared.go.
 	Prepare(ctx context.Context, rev Revision, targets []Target) (*Published, error)
-	// Trim removes the follower's own snapshots, apart from the keep that were live last: see trim.go.
+	// Trim removes the follower's own snapshots, apart from the keep that were live last, or none if keep is 0: see trim.go.
 	Trim(ctx context.Context, rev Revision, keep int)
 	// MakeRoom removes as many of them as free so many bytes, the oldest first. It removes none, and returns false, if all would not do.
 	MakeRoom(ctx context.Context, rev Revision, bytes int64) bool
@@ -60,6 +60,9 @@ type Revision struct {
 	Line string
 	// Follower, if set, is a name that stays the same for the pulls which may remove each other's snapshots.
 	Follower string
+	// Loaded is set if the follower has a model's server load each revision. It returns the commit of this process's latest
+	// reload, if that has succeeded.
+	Loaded func() string
 	// Checked, if set, is the result of an earlier Publish or Prepare of the same files by this process.
 	Checked *Published
 	// Hashed, if set, knows the files that this process has hashed for any revision.

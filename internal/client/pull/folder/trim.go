@@ -5,6 +5,9 @@ package folder
 // It records each snapshot that it makes in the work folder, as followed/FOLLOWER/COMMIT. The record has the snapshot's links,
 // and its time says when the commit last became the live one. A snapshot that was there before gets no record, unless another
 // follower has one. A snapshot goes with its last record, and never while a ref names it.
+//
+// A model's server goes on using a snapshot until it has loaded another. So followed/FOLLOWER/loaded names the last commit
+// that it is known to have loaded, and that one stays too.
 
 import (
 	"cmp"
@@ -41,19 +44,41 @@ func (c *cache) recordsOf(commit string) []string {
 	return records
 }
 
+// linksIn returns a record's links by their paths. A record that is damaged has none, so only it is removed.
+func (c *cache) linksIn(record string) map[string]ownLink {
+	var links map[string]ownLink
+	if text, _ := c.root.ReadFile(record); json.Unmarshal(text, &links) != nil || links == nil {
+		return map[string]ownLink{}
+	}
+	return links
+}
+
+// loaded returns the last commit that the model's server is known to have loaded, and saves it for the next process.
+func (c *cache) loaded(ctx context.Context, rev Revision) string {
+	if rev.Loaded == nil || rev.Follower == "" || c.readOnly != nil {
+		return ""
+	}
+	name, commit := c.recordOf(rev.Follower, "loaded"), rev.Loaded()
+	saved, _ := c.root.ReadFile(name)
+	if commit != "" && commit != string(saved) {
+		_ = c.replace(ctx, name, []byte(commit)) // The next call tries again.
+	}
+	return cmp.Or(commit, string(saved))
+}
+
 // claim writes the follower's record of a snapshot that it is about to make.
 func (c *cache) claim(ctx context.Context, rev Revision, linked []hubapi.File, checked map[checkedFile]bool) error {
 	if _, err := c.root.Stat(snapshotOf(rev.Commit)); rev.Follower == "" || err == nil && len(c.recordsOf(rev.Commit)) == 0 {
 		return nil
 	}
-	states, links := map[string]sizeAndTime{}, map[string]ownLink{}
+	record, lastLive := c.recordOf(rev.Follower, rev.Commit), neverLive
+	states, links := map[string]sizeAndTime{}, c.linksIn(record)
 	for f := range checked {
 		states[f.etag] = f.written
 	}
 	for _, e := range linked {
 		links[e.Path] = ownLink{e.ETag(), states[e.ETag()]}
 	}
-	record, lastLive := c.recordOf(rev.Follower, rev.Commit), neverLive
 	if info, err := c.root.Stat(record); err == nil {
 		lastLive = info.ModTime()
 	}
@@ -91,11 +116,16 @@ func (*local) Trim(context.Context, Revision, int)            {}
 func (*local) MakeRoom(context.Context, Revision, int64) bool { return false }
 
 func (c *cache) Trim(ctx context.Context, rev Revision, keep int) {
+	loaded := c.loaded(ctx, rev)
+	// A reload that failed or was stopped may still have taken effect, so nobody knows which snapshot is in use.
+	if keep == 0 || rev.Loaded != nil && rev.Loaded() == "" {
+		return
+	}
 	all := c.ownSnapshots(rev)
 	// Freeing a large file's blocks takes seconds, and happens when its last descriptor is closed. So that is left until later.
 	const mostHeld = 256
 	var held []*os.File
-	for _, r := range c.planRemovals(rev, all[:max(len(all)-keep, 0)]) {
+	for _, r := range c.planRemovals(rev, loaded, all[:max(len(all)-keep, 0)]) {
 		for _, link := range r.blobs {
 			if link.Written.Size >= MinBaseSize && len(held) < mostHeld {
 				f, _ := c.root.Open("blobs/" + link.ETag)
@@ -117,7 +147,7 @@ func (c *cache) MakeRoom(ctx context.Context, rev Revision, bytes int64) (remove
 		return false
 	}
 	c.dropIdlePins()
-	removals, enough := c.planRemovals(rev, all), 0
+	removals, enough := c.planRemovals(rev, c.loaded(ctx, rev), all), 0
 	for ; bytes > 0; enough++ {
 		if enough == len(removals) {
 			return false // It would cost the rollbacks their snapshots for nothing.
@@ -133,14 +163,16 @@ func (c *cache) MakeRoom(ctx context.Context, rev Revision, bytes int64) (remove
 	return removed
 }
 
-// removal is what goes with one record. Both maps are by the file's path, and are empty if another follower has the snapshot too.
+// removal is what goes with one record. Both maps are by the file's path.
 type removal struct {
 	commit, record string
-	links, blobs   map[string]ownLink // blobs has those that nothing uses once this removal and the earlier ones are done
+	isLast         bool               // no other follower has the snapshot
+	links          map[string]ownLink // those that no other follower's record has
+	blobs          map[string]ownLink // those that nothing uses once this removal and the earlier ones are done
 }
 
-// planRemovals leaves out the records of the revision's own commit, and of those that a ref names.
-func (c *cache) planRemovals(rev Revision, records []fs.FileInfo) (removals []removal) {
+// planRemovals leaves out the records of the revision's own commit, of the loaded one, and of those that a ref names.
+func (c *cache) planRemovals(rev Revision, loaded string, records []fs.FileInfo) (removals []removal) {
 	if len(records) == 0 {
 		return nil
 	}
@@ -153,12 +185,17 @@ func (c *cache) planRemovals(rev Revision, records []fs.FileInfo) (removals []re
 	}
 	for _, record := range records {
 		r := removal{commit: record.Name(), record: c.recordOf(rev.Follower, record.Name()), blobs: map[string]ownLink{}}
-		if r.commit == rev.Commit || named[r.commit] {
+		if r.commit == rev.Commit || r.commit == loaded || named[r.commit] {
 			continue
 		}
-		text, _ := c.root.ReadFile(r.record)
-		if len(c.recordsOf(r.commit)) == 1 {
-			_ = json.Unmarshal(text, &r.links) // If the record is damaged, only it is removed.
+		r.links, r.isLast = c.linksIn(r.record), true
+		for _, other := range c.recordsOf(r.commit) {
+			if other != r.record {
+				r.isLast = false
+				for name := range c.linksIn(other) {
+					delete(r.links, name)
+				}
+			}
 		}
 		for name, link := range r.links {
 			if c.blobOfLink(path.Join(snapshotOf(r.commit), name)) == link.ETag {
@@ -224,7 +261,7 @@ func (c *cache) removeSnapshot(ctx context.Context, r removal) bool {
 	for _, dir := range slices.Backward(foldersOf(slices.Collect(maps.Keys(r.links)))) {
 		doomed = append(doomed, path.Join(snapshot, dir))
 	}
-	if len(r.links) > 0 {
+	if r.isLast && len(r.links) > 0 {
 		doomed = append(doomed, path.Join(pullPinsDir, r.commit), sharedPinPrefix+r.commit, snapshot, "trees/"+r.commit+".json")
 	}
 	for _, link := range r.blobs {
