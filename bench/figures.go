@@ -62,6 +62,15 @@ func (s *samples) quantile(name string, q float64) float64 {
 
 func (s *samples) median(name string) float64 { return s.quantile(name, 0.5) }
 
+func (s *samples) mean(name string) (sum float64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, x := range s.byName[name] {
+		sum += x
+	}
+	return sum / float64(len(s.byName[name]))
+}
+
 // print writes a table of every series. Nothing may be added meanwhile.
 func (s *samples) print() {
 	fmt.Printf("%-34s %7s %9s %9s %9s %9s\n", "", "n", "min", "p50", "p99", "max")

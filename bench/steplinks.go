@@ -42,6 +42,14 @@ func (l *stepLinks) share(counted int64, size float64) float64 {
 	return float64(counted) / size
 }
 
+// hops is how often a byte between a client and the hub crosses loopback.
+func (l *stepLinks) hops() float64 {
+	if l.cancel == nil {
+		return 1
+	}
+	return 2
+}
+
 // sharedLink is a TCP proxy whose connections share one rate each way, and take the endpoints in turn. A new connection
 // costs a round trip. TCP's slow start is not simulated.
 type sharedLink struct {

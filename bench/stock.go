@@ -26,8 +26,10 @@ type folder struct {
 }
 
 // folder writes a checkpoint into a new folder.
-func (t *target) folder(c *checkpoint.Checkpoint) (*folder, error) {
-	dir, err := os.MkdirTemp(t.work, "checkpoint-")
+func (t *target) folder(c *checkpoint.Checkpoint) (*folder, error) { return newFolder(t.work, c) }
+
+func newFolder(under string, c *checkpoint.Checkpoint) (*folder, error) {
+	dir, err := os.MkdirTemp(under, "checkpoint-")
 	if err != nil {
 		return nil, err
 	}

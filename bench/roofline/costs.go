@@ -33,8 +33,8 @@ type Machine struct {
 
 // Measure runs each pass over one bundle of generated weights, with its files under dir, and keeps the best times. It
 // goes through the passes in rounds, so that a busy moment cannot spoil all the runs of one. Nothing else in this
-// process may work meanwhile.
-func Measure(seed uint64, dir string, rounds int) (m Machine, err error) {
+// process may work meanwhile. If any passes are named, it runs only those.
+func Measure(seed uint64, dir string, rounds int, only ...Pass) (m Machine, err error) {
 	if dir, err = os.MkdirTemp(dir, "granary-roofline-"); err != nil {
 		return m, err
 	}
@@ -51,13 +51,14 @@ func Measure(seed uint64, dir string, rounds int) (m Machine, err error) {
 
 	first := checkpoint.New(seed, xet.MaxBundleDecoded-1<<20, 1)
 	content := func(c *checkpoint.Checkpoint) []byte { return must.Get(io.ReadAll(c.Files[0].Reader())) }
-	s := newSample(content(first), content(first.Next(checkpoint.Trained)))
+	s := newSample(content(first), content(first.Next(checkpoint.Step)))
 	m = Machine{Compression: float64(len(s.body)) / float64(len(s.data)), InMemory: fs.Type == unix.TMPFS_MAGIC}
 	hops, err := s.hopPasses(dir)
 	if err != nil {
 		return m, err
 	}
 	passes := slices.Concat(s.computingPasses(), s.filePasses(dir, aligned), hops, s.patchPasses())
+	passes = slices.DeleteFunc(passes, func(p timedPass) bool { return only != nil && !slices.Contains(only, p.Pass) })
 	for _, p := range passes {
 		m.Costs = append(m.Costs, Cost{p.Pass, math.Inf(1), math.Inf(1)})
 	}

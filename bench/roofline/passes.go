@@ -7,6 +7,7 @@ import (
 	"io"
 	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/reedsolomon"
 	"golang.org/x/sync/errgroup"
@@ -17,6 +18,7 @@ import (
 	"granary/internal/format/patch"
 	"granary/internal/format/xet"
 	"granary/internal/must"
+	"granary/internal/sha256pair"
 )
 
 // Pass is one kind of work on bytes.
@@ -31,6 +33,7 @@ const (
 	ChunkHashes Pass = "BLAKE3 of chunks"
 	Boundaries  Pass = "finding boundaries"
 	SHA256      Pass = "SHA-256"
+	SHA256Many  Pass = "SHA-256 of 16 files at once"
 	Decode      Pass = "LZ4 with grouping, decode"
 	Encode      Pass = "LZ4 with grouping, encode"
 	Check       Pass = "read, CRC, decode and SHA-256"
@@ -74,6 +77,33 @@ func newSample(data, trained []byte) *sample {
 	return s
 }
 
+// inCache returns a pass over the first few parts, again and again. Passes can follow each other while bytes are in the
+// processor's cache, so only the one that reads them need wait for memory. sized has the same parts, as the cost counts them.
+func inCache(pass Pass, parts, sized [][]byte, do func(part []byte)) timedPass {
+	const few, times = 8, 32
+	return timedPass{pass, times * len(slices.Concat(sized[:few]...)), each(slices.Repeat(parts[:few], times), do)}
+}
+
+// hashTogether gives each of so many streams the block a few times.
+func hashTogether(streams int, block []byte) timedPass {
+	const times = 8
+	return timedPass{SHA256Many, streams * times * len(block), func() error {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // Waking other cores is no part of a floor.
+		var all sync.WaitGroup
+		for range streams {
+			sum := sha256pair.New()
+			all.Go(func() {
+				for range times {
+					sum.Add(block)
+				}
+				sum.Finish()
+			})
+		}
+		all.Wait()
+		return nil
+	}}
+}
+
 // each returns a pass's run, which gives every part to do.
 func each(parts [][]byte, do func(part []byte)) func() error {
 	return func() error {
@@ -99,16 +129,12 @@ func (s *sample) computingPasses() []timedPass {
 	)
 	return []timedPass{
 		{Copy, len(s.data), func() error { copy(room, s.data); return nil }},
-		{CRC, len(s.body), each(s.frames, func(frame []byte) { bundle.Checksum(frame) })},
-		{ChunkHashes, len(s.data), each(s.chunks, func(chunk []byte) { xet.ChunkHash(chunk) })},
-		{Boundaries, len(s.data), func() error {
-			for rest := s.data; len(rest) > 0; {
-				rest = rest[xet.Cut(rest):]
-			}
-			return nil
-		}},
-		{SHA256, len(s.data), each(s.chunks, func(chunk []byte) { sum.Write(chunk) })},
-		{Decode, len(s.data), each(s.frames, func(frame []byte) { must.Get(decoder.Decode(frame)) })},
+		inCache(CRC, s.frames, s.frames, func(frame []byte) { bundle.Checksum(frame) }),
+		inCache(ChunkHashes, s.chunks, s.chunks, func(chunk []byte) { xet.ChunkHash(chunk) }),
+		inCache(Boundaries, s.chunks, s.chunks, func(chunk []byte) { xet.Cut(chunk[:xet.MaxChunkLen]) }),
+		inCache(SHA256, s.chunks, s.chunks, func(chunk []byte) { sum.Write(chunk) }),
+		hashTogether(16, s.data[:512<<10]),
+		inCache(Decode, s.frames, s.chunks, func(frame []byte) { must.Get(decoder.Decode(frame)) }),
 		{Encode, len(s.data), each(s.chunks, func(chunk []byte) { encoder.Append(room[:0], chunk, xet.GroupedLZ4) })},
 		{Code, len(s.body) / erasure.StripeLen * erasure.StripeLen, s.code()},
 		{Seal, len(s.body), each(s.blocks(), func(b []byte) { sealer.Seal(room[:0], aesgcm.Nonce{}, nil, b) })},
@@ -159,11 +185,12 @@ func (takingTurns) Write(b []byte) (int, error) {
 }
 
 func (s *sample) patchPasses() []timedPass {
-	n := min(len(s.data), patch.BlockLen) &^ 1
+	n := min(len(s.data), patch.BlockLen/4) &^ 1 // both versions fit in the processor's cache
 	request := patch.Request{{Len: n, Kind: patch.BFloat16, Base: "the version before"}}
 	wire, decoded := patch.Encode(nil, request, s.data[:n], s.trained[:n]), make([]byte, n)
+	room := make([]byte, 0, patch.MaxWireLen(n))
 	return []timedPass{
-		{PatchEncode, n, func() error { patch.Encode(nil, request, s.data[:n], s.trained[:n]); return nil }},
+		{PatchEncode, n, func() error { patch.Encode(room, request, s.data[:n], s.trained[:n]); return nil }},
 		{PatchDecode, n, func() error { return patch.Decode(decoded, s.data[:n], wire) }},
 	}
 }

@@ -1,12 +1,33 @@
 package roofline
 
+import "fmt"
+
+// StepRoles are those who work on a step.
+var StepRoles = []string{"trainer", "hub", "server"}
+
+// MeasureStep returns the floor of each of the StepRoles, in processor seconds for a gigabyte. It prints the cost of each pass.
+func MeasureStep(seed uint64, dir string) (map[string]float64, error) {
+	m, err := Measure(seed, dir, 4, Overwrite, Read, Boundaries, ChunkHashes, SHA256, SHA256Many, CRC, Decode, PatchEncode, PatchDecode, NewFile, DirectWrite)
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range m.Costs {
+		fmt.Printf("%.3f CPU s/GB: %s\n", c.CPU, c.Pass)
+	}
+	return map[string]float64{"trainer": m.CPU(m.TrainerStep().Uses...), "hub": m.CPU(m.HubStep().Uses...), "server": m.CPU(m.ServerStep().Uses...)}, nil
+}
+
+func (m Machine) cheapestSHA256() Pass {
+	return m.cheapest([]Use{{Pass: SHA256, Bytes: 1}}, []Use{{Pass: SHA256Many, Bytes: 1}})[0].Pass
+}
+
 // TrainerStep is the trainer's floor for a step that it sends as a patch.
 func (m Machine) TrainerStep() Floor {
 	return Floor{Uses: []Use{
 		{Read, 2, "reading both versions"},
 		{Boundaries, 1, "cutting chunks"},
 		{ChunkHashes, 1, "hashing them"},
-		{SHA256, 1, "hashing the files"},
+		{m.cheapestSHA256(), 1, "hashing the files"},
 		{PatchEncode, 1, "coding the patch"},
 	}}
 }
@@ -19,7 +40,7 @@ func (m Machine) HubStep() Floor {
 		{Decode, 1, "decoding the base"},
 		{PatchDecode, 3, "the previous version's patch; the trainer's; checking the one that is stored"},
 		{ChunkHashes, 1, "checking the new chunks"},
-		{SHA256, 1, "hashing the files"},
+		{m.cheapestSHA256(), 1, "hashing the files"},
 		{PatchEncode, 1, "coding against the base"},
 	}}
 }
@@ -30,6 +51,6 @@ func (m Machine) ServerStep() Floor {
 	return Floor{Uses: append([]Use{
 		{Read, 1, "reading the previous version"},
 		{PatchDecode, 1, "applying the patch"},
-		{SHA256, 1, "checking the files"},
+		{m.cheapestSHA256(), 1, "checking the files"},
 	}, m.cheapest(writing(NewFile), writing(Overwrite), writing(DirectWrite))...)}
 }

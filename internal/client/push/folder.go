@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 	"unicode/utf8"
 
 	"golang.org/x/sys/unix"
@@ -100,7 +99,7 @@ func checkUnchanged(files []*file) error {
 type reader struct {
 	*file
 	left   int64
-	count  *atomic.Int64 // has the bytes added as they are read
+	count  func(n int) // is told of the bytes as they are read
 	opened *os.File
 }
 
@@ -114,7 +113,7 @@ func (r *reader) Read(into []byte) (n int, err error) {
 	}
 	n, err = r.opened.Read(into[:min(int64(len(into)), r.left)])
 	r.left -= int64(n)
-	r.count.Add(int64(n))
+	r.count(n)
 	if err == nil && r.left > 0 {
 		return n, nil
 	}
@@ -137,5 +136,5 @@ func (r *reader) close() { r.opened.Close() }
 
 // start returns the file's first n bytes, or all if it has fewer.
 func (f *file) start(n int64) ([]byte, error) {
-	return io.ReadAll(&reader{file: f, left: min(n, f.size()), count: new(atomic.Int64)})
+	return io.ReadAll(&reader{file: f, left: min(n, f.size()), count: func(int) {}})
 }

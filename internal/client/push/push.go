@@ -35,6 +35,7 @@ type Pusher struct {
 	head   string // of the branch, when the push began
 	bases  *bases
 	pushed []*file
+	times  *timeline
 }
 
 // Progress is how far a push has got. It may be read at any time.
@@ -51,6 +52,8 @@ type Result struct {
 		Size int64 `json:"size"` // of the files
 		Sent int64 `json:"sent"` // in the bodies of all requests
 	} `json:"bytes"`
+	// Seconds says when each stage ended, counted from the start: see docs/push.md.
+	Seconds map[string]float64 `json:"seconds"`
 }
 
 // resendFor is how long a push goes on uploading again what cleanup has taken before the commit. That happens when the hub, or
@@ -59,6 +62,7 @@ const resendFor = 30 * time.Minute
 
 // Push returns once the branch has a commit with the files as they were when it began.
 func (p *Pusher) Push(ctx context.Context) (r Result, _ error) {
+	p.times = newTimeline()
 	root, err := realPath(p.Folder)
 	if err != nil {
 		return r, err
@@ -88,7 +92,8 @@ func (p *Pusher) Push(ctx context.Context) (r Result, _ error) {
 			break
 		}
 	}
-	r.Bytes.Size, r.Bytes.Sent = sizeOf(files), p.Hub.Sent()
+	p.times.reach("committed")
+	r.Bytes.Size, r.Bytes.Sent, r.Seconds = sizeOf(files), p.Hub.Sent(), p.times.seconds
 	return r, err
 }
 

@@ -21,13 +21,14 @@ func (p *Pusher) upload(ctx context.Context, to *hubcall.Upload, journal *xetupl
 	slices.SortStableFunc(large, func(a, b *file) int { return cmp.Compare(b.size(), a.size()) })
 	contents, total := make([]xetupload.Content, len(large)), int64(0)
 	for i, f := range large {
-		data := &reader{file: f, left: f.size(), count: &p.Progress.Read}
+		data := &reader{file: f, left: f.size(), count: p.countRead}
 		defer data.close()
 		contents[i], total = xetupload.Content{Size: f.size(), Data: data, Base: func() *xetupload.Base { return p.bases.baseOf(f) }}, total+f.size()
 	}
 	p.Progress.Read.Store(0)
 	p.Progress.Total.Store(total)
-	sums, err := xetupload.Push(ctx, to, journal, contents)
+	sums, err := xetupload.Push(ctx, timedHub{to, p.times}, journal, contents)
+	p.times.reach("checked")
 	// A file that has changed also explains why the hub refused a bundle that was read again.
 	if err := cmp.Or(checkUnchanged(files), err); err != nil {
 		return err
@@ -36,6 +37,12 @@ func (p *Pusher) upload(ctx context.Context, to *hubcall.Upload, journal *xetupl
 		f.sha256 = hex.EncodeToString(sums[i][:])
 	}
 	return nil
+}
+
+func (p *Pusher) countRead(n int) {
+	if p.Progress.Read.Add(int64(n)) == p.Progress.Total.Load() {
+		p.times.reach("read")
+	}
 }
 
 // journalLife is how long the journal of a push that was never run again is kept.
