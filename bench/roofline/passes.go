@@ -18,7 +18,7 @@ import (
 	"granary/internal/format/patch"
 	"granary/internal/format/xet"
 	"granary/internal/must"
-	"granary/internal/sha256pair"
+	"granary/internal/sha256lanes"
 )
 
 // Pass is one kind of work on bytes.
@@ -91,12 +91,12 @@ func hashTogether(streams int, block []byte) timedPass {
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // Waking other cores is no part of a floor.
 		var all sync.WaitGroup
 		for range streams {
-			sum := sha256pair.New()
+			sum := sha256lanes.New()
 			all.Go(func() {
 				for range times {
 					sum.Add(block)
 				}
-				sum.Finish()
+				sum.Sum()
 			})
 		}
 		all.Wait()

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"os"
 	"syscall"
+	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -23,6 +25,22 @@ func TotalMemory() int64 {
 	var info unix.Sysinfo_t
 	_ = unix.Sysinfo(&info) // it fails only on a bad pointer
 	return int64(info.Totalram) * int64(info.Unit)
+}
+
+// IdleTime is how long the cores on which this process may run have been idle, all together.
+func IdleTime() (idle time.Duration, _ error) {
+	var allowed unix.CPUSet
+	proc, err := procfs.NewDefaultFS()
+	if err := errors.Join(err, unix.SchedGetaffinity(0, &allowed)); err != nil {
+		return 0, err
+	}
+	stat, err := proc.Stat()
+	for core, times := range stat.CPU {
+		if allowed.IsSet(int(core)) {
+			idle += time.Duration((times.Idle + times.Iowait) * float64(time.Second))
+		}
+	}
+	return idle, err
 }
 
 // BytesReceived is how many bytes have reached a TCP socket, whether or not they have been read.

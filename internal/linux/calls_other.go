@@ -4,6 +4,7 @@ package linux
 
 import (
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,6 +14,7 @@ import (
 const PollPeerClosed, CloseOnExec, SocketPriority, HugePages, NoHugePages, PopulateWrite = 0, 0, 0, 0, 0, 0
 
 func TotalMemory() int64                   { panic(Require()) }
+func IdleTime() (time.Duration, error)     { return 0, Require() }
 func BytesReceived(int) (uint64, error)    { return 0, Require() }
 func MemoryFile(string) (int, error)       { return -1, Require() }
 func PunchHole(int, int64, int64) error    { return Require() }

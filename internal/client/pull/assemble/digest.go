@@ -7,12 +7,11 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
-	"sync"
 
 	"granary/internal/format/recipe"
 	"granary/internal/linux"
 	"granary/internal/pool"
-	"granary/internal/sha256pair"
+	"granary/internal/sha256lanes"
 )
 
 const (
@@ -27,17 +26,19 @@ type digest struct {
 	src         *os.File
 	at, written int64 // how much has been added, and how much of that the disk has been told to write
 	rooms       [2]*[recipe.MaxPartLen]byte
-	hashing     sync.WaitGroup
-	sum         *sha256pair.Hash
+	sum         *sha256lanes.Hash
 	crc         uint32
 }
 
 func newDigest(src *os.File) *digest {
-	return &digest{src: src, rooms: [2]*[recipe.MaxPartLen]byte{blockBuffers.Get(), blockBuffers.Get()}, sum: sha256pair.New()}
+	return &digest{src: src, rooms: [2]*[recipe.MaxPartLen]byte{blockBuffers.Get(), blockBuffers.Get()}, sum: sha256lanes.New()}
 }
 
 // room returns memory for the next block.
-func (d *digest) room() []byte { return d.rooms[0][:] }
+func (d *digest) room() []byte {
+	d.sum.Wait(1)
+	return d.rooms[0][:]
+}
 
 // add appends a block that lies in room. The caller may go on reading it until it adds the next.
 func (d *digest) add(block []byte) {
@@ -45,11 +46,8 @@ func (d *digest) add(block []byte) {
 		_ = linux.StartWriting(int(d.src.Fd()), d.written, d.at-d.written) // This only shortens the final sync, so a failure does not matter.
 		d.written = d.at
 	}
-	d.hashing.Wait()
-	d.hashing.Go(func() {
-		d.sum.Add(block)
-		d.crc = crc32.Update(d.crc, crc32.IEEETable, block)
-	})
+	d.sum.Add(block)
+	d.crc = crc32.Update(d.crc, crc32.IEEETable, block)
 	d.at += int64(len(block))
 	d.rooms[0], d.rooms[1] = d.rooms[1], d.rooms[0]
 }
@@ -70,10 +68,9 @@ func (d *digest) readTo(ctx context.Context, end int64) error {
 
 // finish returns the SHA-256 and the CRC-32. The digest cannot be used afterwards.
 func (d *digest) finish() (sum string, crc uint32) {
-	d.hashing.Wait()
+	whole := d.sum.Sum()
 	for _, room := range d.rooms {
 		blockBuffers.Put(room)
 	}
-	whole := d.sum.Finish()
 	return hex.EncodeToString(whole[:]), d.crc
 }

@@ -25,6 +25,7 @@ import (
 	"granary/internal/format/recipe"
 	"granary/internal/parallel"
 	"granary/internal/pool"
+	"granary/internal/sha256lanes"
 )
 
 const (
@@ -34,7 +35,9 @@ const (
 	MostFilesAtOnce = 32
 )
 
-func hashedAtOnce() int { return min(max(runtime.GOMAXPROCS(0), filesAtOnce), MostFilesAtOnce) }
+func hashedAtOnce() int {
+	return min(max(runtime.GOMAXPROCS(0), sha256lanes.MostLanes), MostFilesAtOnce)
+}
 
 // Hub is what a Set needs of a hubcall.Client.
 type Hub interface {

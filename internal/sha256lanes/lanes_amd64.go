@@ -1,0 +1,83 @@
+//go:build !purego
+
+package sha256lanes
+
+import (
+	"math"
+	"slices"
+
+	"github.com/klauspost/cpuid/v2"
+)
+
+var hasSixteen = cpuid.CPU.Supports(cpuid.AVX512F, cpuid.AVX512BW)
+
+// narrowLanes is how many streams can be hashed together without AVX-512.
+var narrowLanes = func() int {
+	if cpuid.CPU.Supports(cpuid.SHA, cpuid.AVX) {
+		return 2
+	}
+	return 1
+}()
+
+// roundConstants are the first 32 bits of the fractions of the cube roots of the first 64 primes.
+var roundConstants = func() (k [64]uint32) {
+	var primes []int
+	for n := 2; len(primes) < len(k); n++ {
+		if !slices.ContainsFunc(primes, func(p int) bool { return n%p == 0 }) {
+			k[len(primes)] = uint32(uint64(math.Cbrt(float64(n)) * (1 << 32)))
+			primes = append(primes, n)
+		}
+	}
+	return k
+}()
+
+// hashTogether advances up to MostLanes lanes, whose data have one length, which is not zero.
+func hashTogether(lanes []lane) {
+	switch {
+	case len(lanes) == 2 && narrowLanes == 2:
+		hashTwo(lanes[0], lanes[1])
+	case len(lanes) > 2 && hasSixteen:
+		hashSixteen(lanes)
+	default:
+		hashEach(lanes)
+	}
+}
+
+// pairOrder is the order in which the SHA instructions take the words of a state.
+var pairOrder = [8]int{5, 4, 1, 0, 7, 6, 3, 2}
+
+func hashTwo(a, b lane) {
+	var first, second state
+	for i, word := range pairOrder {
+		first[i], second[i] = a.state[word], b.state[word]
+	}
+	twoStreams(&first, &second, &a.data[0], &b.data[:len(a.data)][0], len(a.data), &roundConstants)
+	for i, word := range pairOrder {
+		a.state[word], b.state[word] = first[i], second[i]
+	}
+}
+
+func hashSixteen(lanes []lane) {
+	var words [8][MostLanes]uint32
+	var data [MostLanes]*byte
+	n := len(lanes[0].data)
+	for i := range data {
+		l := lanes[i%len(lanes)] // A lane that is not needed repeats another.
+		data[i] = &l.data[:n][0]
+		for w, word := range l.state {
+			words[w][i] = word
+		}
+	}
+	sixteenStreams(&words, &data, n, &roundConstants)
+	for i, l := range lanes {
+		for w := range l.state {
+			l.state[w] = words[w][i]
+		}
+	}
+}
+
+//go:noescape
+func twoStreams(a, b *state, dataA, dataB *byte, n int, k *[64]uint32)
+
+//go:noescape
+func sixteenStreams(words *[8][MostLanes]uint32, data *[MostLanes]*byte, n int, k *[64]uint32)
