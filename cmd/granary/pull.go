@@ -61,9 +61,9 @@ func (c *pullCmd) Run(ctx context.Context) error {
 	}
 	release := func() (wait func(context.Context)) { return func(context.Context) {} }
 	host, _ := os.Hostname() // the name is only for reports, so it may be empty
-	server := pull.Server{Name: cmp.Or(c.Name, host), Rack: c.Peers.Rack, Follows: c.Follow}
+	server := pull.Server{Name: cmp.Or(c.Name, host), Rack: c.Peers.place(), Follows: c.Follow}
 	if !c.Peers.NoPeers {
-		node, err := c.Peers.join(p)
+		node, err := c.Peers.join(p, c.Follow)
 		if err != nil {
 			return err
 		}
@@ -72,7 +72,6 @@ func (c *pullCmd) Run(ctx context.Context) error {
 	}
 	defer p.Report(server)()
 	if c.Follow {
-		p.Fetched = func() { release() }
 		return onOneLine(p.Follow(ctx, c.print))
 	}
 	result, err := p.Pull(ctx)

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	client "granary/internal/client/pull"
 	"granary/internal/format/recipe"
 	"granary/test/cluster"
 )
@@ -60,5 +61,29 @@ func TestALyingPeerCostsNoPlainBytes(t *testing.T) {
 	pull()
 	if got := p.stay().has(files); lies.Load() == 0 || got.Hub > files.size()/5 {
 		t.Errorf("after %d lies, the server had received %+v", lies.Load(), got)
+	}
+}
+
+func TestAServerThatJoinsBetweenStepsIsServedByItsSite(t *testing.T) {
+	c := start(t)
+	w := newMaster(1, 4)
+	old, files := w.saved(t, 1), w.tuned(2).saved(t, 1)
+	old.publish(t, c, repo)
+	releaseProd(t, c, "main")
+	follower := newPuller(t, c, cluster.Current).follow("--revision=prod", "--site=east", "--linger=0")
+	follower.next(old)
+	join := func(want contents, site string) client.Bytes {
+		// Its one session and its fleet are left.
+		follower.await("the step to end", func() bool { return metric(t, c.Nodes("gateway"), "granary_gateway_tracked_servers") == 2 })
+		return newPuller(t, c, cluster.Current).pull(want, anyAmount, repo, "--linger=0", "--site", site).Bytes
+	}
+	files.publish(t, c, repo)
+	releaseProd(t, c, "main")
+	follower.next(files)
+	if got := join(files, "east"); got.Hub > files.size()/10 {
+		t.Errorf("a server of the follower's site received %+v", got)
+	}
+	if got := join(files, "west"); got.Peers > 0 {
+		t.Errorf("a server of another site received %+v", got)
 	}
 }

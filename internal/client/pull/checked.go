@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"granary/internal/client/pull/folder"
+	"granary/internal/client/pull/parts"
 	"granary/internal/format/progress"
 )
 
@@ -15,7 +16,8 @@ const checkedKept = 4
 // checkedRevision is a revision that this process has put in place or prepared. Its Checked is always set.
 type checkedRevision struct {
 	folder.Revision
-	head progress.Head // that named it
+	head  progress.Head // that named it
+	parts parts.Set     // of its large files, which can be served to peers
 }
 
 // These three also work on nil, which is no revision.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"time"
 
+	"granary/internal/client/pull/parts"
 	"granary/internal/clock"
 	"granary/internal/format/progress"
 )
@@ -67,6 +68,7 @@ func (p *Puller) follow(ctx context.Context, pulled func(Result) error) error {
 		if err := f.step(ctx, news); err != nil {
 			return err
 		}
+		f.hold()
 		select {
 		case <-ctx.Done():
 		case <-news.outdated:
@@ -79,6 +81,19 @@ func (p *Puller) follow(ctx context.Context, pulled func(Result) error) error {
 		}
 	}
 	return nil
+}
+
+// hold says what this server has for its peers.
+func (f *follower) hold() {
+	var sets []parts.Set
+	for _, held := range []*checkedRevision{f.live, f.prepared} {
+		if held != nil {
+			sets = append(sets, held.parts)
+		}
+	}
+	if f.Hold != nil {
+		f.Hold(sets, f.live != nil && f.pullRetry.failures == 0)
+	}
 }
 
 // step does what the news asks for. It fails only if the follower must end.

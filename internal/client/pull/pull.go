@@ -38,8 +38,9 @@ type Puller struct {
 	// Watch, if set, is called with the counters of each try when that begins. The function that it returns is
 	// called when the try ends.
 	Watch func(*Progress) (stop func())
-	// Fetched, if set, is called when a follower's pull or preparation needs its Fetcher no more.
-	Fetched func()
+	// Hold, if set, is called between a follower's pulls, with the parts of its live and its prepared revision. keepsUp is false
+	// while its pulls fail.
+	Hold func(sets []parts.Set, keepsUp bool)
 	// Reload, if set, makes the model's server load a pull's files. The pull is reported as finished only once it has succeeded.
 	Reload func(context.Context, Result) error
 	// Keep, if set, is how many of the snapshots that such pulls of this revision have made stay in the cache.
@@ -137,9 +138,6 @@ func (p *Puller) do(ctx context.Context, j job) (out Result, done *checkedRevisi
 		} else if !errors.Is(err, errMadeRoom) {
 			break
 		}
-	}
-	if j.follows && p.Fetched != nil {
-		p.Fetched()
 	}
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)

@@ -35,6 +35,7 @@ type pullTry struct {
 	chunked  []folder.Base            // the local files that were cut into chunks
 	lookups  lookups
 	plans    *patching.Plans
+	parts    parts.Set
 	progress Progress
 	peers    int64
 	local    atomic.Int64
@@ -87,7 +88,7 @@ func (p *Puller) tryOnce(ctx context.Context, j job, before int64) (out Result, 
 	}
 	try.folder.Trim(ctx, try.rev, p.Keep)
 	out.Path, try.rev.Checked = published.Dir, published
-	done := &checkedRevision{try.rev, try.head}
+	done := &checkedRevision{try.rev, try.head, try.parts}
 	p.remember(j, done)
 	return out, done, nil
 }
@@ -99,7 +100,7 @@ func (try *pullTry) makeRoom(ctx context.Context, bytes int64) bool {
 
 func (try *pullTry) run(ctx context.Context) (_ *folder.Published, err error) {
 	if known := try.recall(try.rev.Commit); known != nil {
-		try.rev.All, try.rev.Checked = known.All, known.Checked
+		try.rev.All, try.rev.Checked, try.parts = known.All, known.Checked, known.parts
 	} else if try.rev.All, err = try.lookups.files(); err != nil {
 		return nil, err
 	}
@@ -246,7 +247,7 @@ func (try *pullTry) fill(ctx context.Context, set *assemble.Set, spare int64) er
 		fetcher = try.Fetcher(try.rev.Commit)
 	}
 	received, err := set.Fill(ctx, &patching.Fetcher{Plans: try.plans, Plain: set, Next: fetcher, Shared: try.Fetcher != nil, Spare: spare, Say: try.Say})
-	try.peers = received.Peers
+	try.parts, try.peers = set, received.Peers
 	try.local.Add(set.Local())
 	return err
 }

@@ -4,11 +4,15 @@
 // Servers that pull the same parts are a swarm. The parts are divided into stripes by their numbers. For each stripe,
 // one server in each rack is the importer: it alone fetches those parts from other racks, and the rest of its rack get
 // them from within the rack. One of a stripe's importers may also fetch it from the hub. So each part leaves the hub
-// about once, and enters each rack about once.
+// about once, and enters each rack about once. Each site has swarms of its own, so the same holds for its link to the hub.
+//
+// The servers that follow one revision are also a fleet, which the tracker treats as a swarm that never finishes. Its orders
+// tell each of them in advance what to do about the next commit.
 package peering
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/base64"
 	"errors"
 	"net/netip"
@@ -53,13 +57,21 @@ func (k *Key) UnmarshalText(text []byte) error {
 type Announce struct {
 	Key   Key    `json:"key"`
 	Proof []byte `json:"proof"` // the key's signature of ProofText; peers never see it, so they cannot announce in this server's name
-	Set   []byte `json:"set"`   // the id of the set of parts
+	Set   []byte `json:"set"`   // the id of the set of parts, as InSite gives it
 	// Files are the SHA-256s of the files that the parts reveal. They are sent only to get a ticket.
 	Files  []string `json:"files,omitempty"`
 	Ticket string   `json:"ticket,omitempty"` // the ticket that the server has, if Files is left out
 	Port   uint16   `json:"port,omitempty"`   // where it listens. The hub decides the rest of its address.
 	Rack   string   `json:"rack,omitempty"`
 	Report
+}
+
+// InSite returns the id under which the servers of a site announce a set of parts. Those that name no site use the set's own.
+func InSite(set [32]byte, site string) [32]byte {
+	if site == "" {
+		return set
+	}
+	return sha256.Sum256(append(set[:], site...))
 }
 
 // ProofText is what a server signs to show the hub that a key is its own.
@@ -76,6 +88,10 @@ type Report struct {
 	Duties  *Duties `json:"duties,omitempty"`
 	Done    bool    `json:"done,omitempty"`
 	Leaving bool    `json:"leaving,omitempty"`
+	// Inherited says that this is its first announce, and that Duties are those which it has in its fleet.
+	Inherited bool `json:"inherited,omitempty"`
+	// Idle says that it is fetching nothing and does not wait to exit, so that it need not announce often.
+	Idle bool `json:"idle,omitempty"`
 }
 
 // Duties are the stripes that a server is responsible for.
@@ -94,10 +110,11 @@ type Source struct {
 // Orders are the tracker's answer to a Report.
 type Orders struct {
 	Duties
-	Sources  []Source      `json:"sources,omitempty"`
-	Needy    int           `json:"needy,omitempty"`    // how many servers of the swarm are not done
-	Expected bool          `json:"expected,omitempty"` // more servers are likely to join
-	Again    time.Duration `json:"again"`              // when to announce next
+	Sources   []Source      `json:"sources,omitempty"`
+	Needy     int           `json:"needy,omitempty"`     // how many servers of the swarm are not done
+	Expected  bool          `json:"expected,omitempty"`  // more servers are likely to join
+	Gathering bool          `json:"gathering,omitempty"` // servers that have duties are still arriving, so Sources will soon be out of date
+	Again     time.Duration `json:"again"`               // when to announce next
 }
 
 // Answer is the hub's answer to an Announce.

@@ -19,6 +19,9 @@ const (
 	// handover is how long a tracker that has taken a swarm over reserves each stripe for the server that had it
 	// before.
 	handover = 2 * importerGap
+	// A fleet's members arrive in a new swarm with their stripes too. Those are reserved only until none has come for
+	// gatherGap, since everybody waits for the stripe of one that stays away.
+	gatherGap = 300 * time.Millisecond
 )
 
 // assignments says who is responsible for each stripe. Within a rack that is the member that imports the stripe. Within

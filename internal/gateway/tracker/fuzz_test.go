@@ -54,7 +54,7 @@ func FuzzAnnounces(f *testing.F) {
 			}
 		}
 		table.sweep(epoch.Add(at + time.Hour))
-		if table.members != 0 || len(table.swarms)+len(table.byUser) != 0 {
+		if table.members != 0 || table.entries != 0 || len(table.swarms)+len(table.byUser) != 0 {
 			t.Fatalf("an hour later the table is %+v", table)
 		}
 	})

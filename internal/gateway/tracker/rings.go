@@ -38,9 +38,13 @@ func (rs *rings[T]) add(name []byte, item T, count int) {
 	}
 }
 
-func (rs rings[T]) remove(item T) {
+func (rs rings[T]) remove(name []byte, item T) {
 	for n, ring := range rs {
-		ring = slices.DeleteFunc(ring, func(p place[T]) bool { return p.item == item })
+		i := search(ring, position(name, n))
+		for ring[i].item != item { // Two names may have one position.
+			i++
+		}
+		ring = slices.Delete(ring, i, i+1)
 		if cap(ring) > 4*len(ring) {
 			ring = slices.Clone(ring)
 		}

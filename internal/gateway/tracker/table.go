@@ -12,20 +12,24 @@ import (
 )
 
 const (
-	// These bound the table's memory. A member takes about 1 KB, and up to 3 KB if it is alone in its swarm.
-	maxMembers = 16_000
-	maxPerUser = 12_000
+	// A table's entries are its members, racks and swarms. Each takes about entrySize bytes.
+	entrySize    = 1 << 10
+	leastEntries = 48_000
 
 	// A member is told to announce again after half the time that it has been a member, since a swarm changes fastest
 	// at its start. That gap is kept between shortestGap and longestGap, and is at most importerGap for an importer.
 	shortestGap = 400 * time.Millisecond
 	longestGap  = 10 * time.Second
 	importerGap = time.Second
+	// An idle member's gap grows with its swarm, so that a few servers soon hear of each other and many cost little.
+	shortestIdleGap  = 2 * time.Second
+	idleGapPerMember = 30 * time.Millisecond
+	longestIdleGap   = 30 * time.Second
 	// lateBy is how long after its announce was due a member is forgotten.
 	lateBy = 5 * time.Second
 )
 
-// ErrFull refuses a new member, which then fetches from the hub.
+// ErrFull refuses a new member, which then goes to another gateway's table, or else fetches from the hub.
 var ErrFull = rpc.Errorf(http.StatusConflict, "the hub is tracking too many servers")
 
 // Visit is an announce that a gateway has checked.
@@ -42,15 +46,21 @@ type Visit struct {
 // Table is a tracker's state. It has no clock and no lock. If it is lost, one round of announces rebuilds all of it
 // except the arrivals. The zero value is ready.
 type Table struct {
+	// Spare is how many bytes it may take beyond those of leastEntries. One user can have three quarters of it all.
+	Spare int64
+
 	swarms   map[peering.SwarmID]*swarm
-	byUser   map[catalog.UserID]int
+	entries  int
+	byUser   map[catalog.UserID]int // the entries that each user has caused
 	members  int
 	swept    time.Time
 	arrivals arrivals
 }
 
 type swarm struct {
-	handoverEnds time.Time // until then, a member may take only the stripes that it had under the previous tracker
+	founder      catalog.UserID
+	began        time.Time
+	handoverEnds time.Time // until then, a member may take only the stripes that it had in its fleet or under the previous tracker
 	members      map[peering.Key]*member
 	racks        map[string]*rack
 	ring         rings[*rack]
@@ -61,6 +71,7 @@ type swarm struct {
 // rack has those of a rack's members that peers can call. Members that name no rack form one rack together.
 type rack struct {
 	name      string
+	founder   catalog.UserID
 	ring      rings[*member]
 	importers assignments[*member]
 }
@@ -88,7 +99,7 @@ func (t *Table) Announce(now time.Time, v Visit) (peering.Orders, error) {
 		return peering.Orders{}, nil
 	}
 	if s == nil || s.members[v.Key] == nil {
-		if t.members >= maxMembers || t.byUser[v.User] >= maxPerUser {
+		if most := leastEntries + int(t.Spare/entrySize); t.entries >= most || t.byUser[v.User] >= most*3/4 {
 			return peering.Orders{}, ErrFull
 		}
 		s = t.add(now, v)
@@ -99,23 +110,33 @@ func (t *Table) Announce(now time.Time, v Visit) (peering.Orders, error) {
 	m := s.members[v.Key]
 	s.setDone(m, v.Report.Done)
 	s.vote(m, v.Report.Using, v.Report.Avoid)
-	orders := peering.Orders{Needy: s.needy, Expected: t.arrivals.expected(now, v.Swarm),
-		Again: min(max(now.Sub(m.joined)/2, shortestGap), longestGap)}
+	orders := peering.Orders{Needy: s.needy, Expected: t.arrivals.expected(now, v.Swarm), Gathering: now.Before(s.handoverEnds)}
 	if m.addr.IsValid() {
 		orders.Duties = s.duties(now, m, v.Report)
 	}
 	if !m.done {
 		orders.Sources = s.sources(m, orders.Import, v.Local)
 	}
-	// An importer must learn soon if its stripes have moved. A member that has finished must learn soon when it may
-	// leave.
-	if orders.Import != 0 {
-		orders.Again = min(orders.Again, importerGap)
-	} else if m.done {
-		orders.Again = min(orders.Again, shortestGap+time.Duration(len(s.members))*2*time.Millisecond)
-	}
+	orders.Again = s.gap(now, m, v.Report.Idle, orders.Import != 0)
 	m.expires = now.Add(orders.Again + lateBy)
 	return orders, nil
+}
+
+// gap returns how soon a member is to announce again.
+func (s *swarm) gap(now time.Time, m *member, isIdle, imports bool) time.Duration {
+	byAge, members := max(now.Sub(m.joined)/2, shortestGap), time.Duration(len(s.members))
+	idleGap := min(shortestIdleGap+members*idleGapPerMember, longestIdleGap)
+	switch {
+	case isIdle && m.done:
+		return idleGap
+	case isIdle:
+		return min(max(byAge, idleGap/5), idleGap)
+	case imports: // It must learn soon if its stripes have moved.
+		return min(byAge, importerGap)
+	case m.done: // It must learn soon when it may leave.
+		return min(byAge, longestGap, shortestGap+members*2*time.Millisecond)
+	}
+	return min(byAge, longestGap)
 }
 
 func (t *Table) add(now time.Time, v Visit) *swarm {
@@ -124,20 +145,25 @@ func (t *Table) add(now time.Time, v Visit) *swarm {
 	}
 	s := t.swarms[v.Swarm]
 	if s == nil {
-		s = &swarm{members: map[peering.Key]*member{}, racks: map[string]*rack{}}
+		s = &swarm{founder: v.User, began: now, members: map[peering.Key]*member{}, racks: map[string]*rack{}}
 		t.swarms[v.Swarm] = s
 		if v.Report.Duties != nil {
 			s.handoverEnds = now.Add(handover)
 		}
+		t.charge(s.founder, 1)
+	}
+	if v.Report.Inherited && now.Before(s.handoverEnds) {
+		s.handoverEnds = now.Add(min(gatherGap, handover-now.Sub(s.began)))
 	}
 	m := &member{key: v.Key, user: v.User, addr: v.Addr, rack: v.Rack, joined: now}
 	s.members[m.key] = m
 	s.needy++
 	t.members++
-	t.byUser[m.user]++
+	t.charge(m.user, 1)
 	if m.addr.IsValid() {
 		if s.racks[m.rack] == nil {
-			s.racks[m.rack] = &rack{name: m.rack}
+			s.racks[m.rack] = &rack{name: m.rack, founder: m.user}
+			t.charge(m.user, 1)
 			s.ring.add([]byte(m.rack), s.racks[m.rack], outsideSources)
 		}
 		s.racks[m.rack].ring.add(m.key[:], m, insideSources)
@@ -152,21 +178,28 @@ func (t *Table) remove(id peering.SwarmID, m *member) {
 	if m.addr.IsValid() {
 		r := s.racks[m.rack]
 		r.importers.vacate(m)
-		r.ring.remove(m)
+		r.ring.remove(m.key[:], m)
 		if r.ring.empty() {
 			s.hubFetchers.vacate(r)
-			s.ring.remove(r)
+			s.ring.remove([]byte(r.name), r)
+			t.charge(r.founder, -1)
 			delete(s.racks, r.name)
 		}
 	}
 	delete(s.members, m.key)
 	if len(s.members) == 0 {
 		delete(t.swarms, id)
+		t.charge(s.founder, -1)
 	}
 	t.members--
-	t.byUser[m.user]--
-	if t.byUser[m.user] == 0 {
-		delete(t.byUser, m.user)
+	t.charge(m.user, -1)
+}
+
+func (t *Table) charge(user catalog.UserID, entries int) {
+	t.entries += entries
+	t.byUser[user] += entries
+	if t.byUser[user] == 0 {
+		delete(t.byUser, user)
 	}
 }
 

@@ -3,6 +3,7 @@ package tracker
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/format/peering"
+	"granary/internal/rpc"
 )
 
 var epoch = time.Unix(1e9, 0)
@@ -123,6 +125,8 @@ func TestOneServerHasOneVote(t *testing.T) {
 }
 
 func TestStateIsBoundedAndExpires(t *testing.T) {
+	const maxMembers = leastEntries * 10 / 12 // Every ten have a swarm and a rack.
+	const maxPerUser = maxMembers * 3 / 4
 	var table Table
 	join := func(i int, user catalog.UserID) error {
 		v := visit(i)
@@ -169,5 +173,45 @@ func TestServersStayForAReleaseThatIsSpreadOverTime(t *testing.T) {
 	}
 	if asked(time.Hour, 4) {
 		t.Error("a server was asked to stay an hour after the release")
+	}
+}
+
+func TestAFleetsStripesAreReservedOnlyWhileItIsArriving(t *testing.T) {
+	var table Table
+	member := func(i int) Visit {
+		v := visit(i)
+		v.Report = peering.Report{Duties: &peering.Duties{Import: 1 << i, Hub: 1 << i}, Inherited: true}
+		return v
+	}
+	const pause = gatherGap * 2 / 3
+	for i := range 3 {
+		if got := announce(t, &table, time.Duration(i)*pause, member(i)); !got.Gathering || got.Duties != *member(i).Report.Duties {
+			t.Errorf("server %d got %+v", i, got)
+		}
+	}
+	if got := announce(t, &table, 2*pause+gatherGap, member(0)); got.Gathering || got.Hub != peering.AllStripes&^0b110 {
+		t.Errorf("once nobody else comes, a server gets %+v", got)
+	}
+}
+
+func TestServersThatOneGatewayHasNoRoomForFindPeersOnTheNext(t *testing.T) {
+	tables, alone := map[string]*Table{"a": {}, "b": {}}, 0
+	for i := range leastEntries {
+		v := visit(i)
+		v.Rack = fmt.Sprint(i / 40)
+		orders, err := firstWithRoom(t.Context(), []rpc.Peer{{Name: "dead"}, {Name: "a"}, {Name: "b"}}, func(g rpc.Peer) (peering.Orders, error) {
+			if tables[g.Name] == nil {
+				return peering.Orders{}, errSkipped
+			}
+			return tables[g.Name].Announce(epoch, v)
+		})
+		if err != nil {
+			t.Fatalf("server %d: %v", i, err)
+		} else if len(orders.Sources) == 0 {
+			alone++
+		}
+	}
+	if alone != len(tables) {
+		t.Errorf("%d servers got no source, and only the first on each gateway should", alone)
 	}
 }

@@ -3,6 +3,7 @@ package assemble
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // recentParts is about how many parts one server of a swarm is ahead of another. For bf16 weights, that many take 180
@@ -14,6 +15,9 @@ const recentParts = 64
 type recent struct {
 	slots [recentParts]slot
 	turn  atomic.Uint64
+
+	mu     sync.Mutex
+	unused *time.Timer
 }
 
 type slot struct {
@@ -24,12 +28,33 @@ type slot struct {
 
 // keep saves a copy of a wire form that has been checked, in place of the oldest.
 func (r *recent) keep(p *part, wire []byte) {
+	r.freeLater()
 	s := &r.slots[r.turn.Add(1)%recentParts]
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.part = p
 	s.wire = append(s.wire[:0], wire...)
 	p.slot.Store(s)
+}
+
+// freeLater has the ring's memory freed once nothing has been added for a while, since a follower keeps its sets.
+func (r *recent) freeLater() {
+	const unusedFor = 10 * time.Second
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.unused == nil {
+		r.unused = time.AfterFunc(unusedFor, r.free)
+	}
+	r.unused.Reset(unusedFor)
+}
+
+func (r *recent) free() {
+	for i := range r.slots {
+		s := &r.slots[i]
+		s.mu.Lock()
+		s.part, s.wire = nil, nil
+		s.mu.Unlock()
+	}
 }
 
 // appendRecent appends the part's wire form, if the ring still has it. It copies the bytes so that a slow peer does not

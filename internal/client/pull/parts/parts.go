@@ -44,6 +44,13 @@ type Set interface {
 	FromHub(ctx context.Context, i int) (received int64, err error)
 }
 
+// Patches is a Set whose parts are pieces of patches. Those are mostly far smaller than their Size, so it takes many
+// requests at once to fill a link.
+type Patches interface {
+	Set
+	ArePatches()
+}
+
 // Received counts the bytes that arrived, by their source.
 type Received struct{ Hub, Peers int64 }
 

@@ -64,6 +64,7 @@ func spoolIn(dir string) func() (*os.File, error) {
 }
 
 func (s *set) ID() [32]byte { return s.id }
+func (*set) ArePatches()    {}
 
 // Files lists the new files and the bases, all of which a peer's caller must be able to read.
 func (s *set) Files() []string { return s.files }

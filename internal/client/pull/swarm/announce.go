@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"granary/internal/client/hubcall"
@@ -54,17 +55,38 @@ type grant struct {
 // machine's clock may be wrong.
 func (g *grant) hubTime() time.Time { return time.UnixMilli(g.own.Issued).Add(time.Since(g.received)) }
 
-// announce tells the hub how the session is doing, and returns the hub's orders. It asks for a new ticket once the old
+// check returns the ticket that a caller shows, and how much longer it is valid. That is zero unless the hub gave it to that caller.
+func (g *grant) check(r *http.Request) (peering.Ticket, time.Duration) {
+	caller, ok := keyOf(r.TLS)
+	if g == nil || !ok {
+		return peering.Ticket{}, 0
+	}
+	ticket, ok := peering.OpenTicket(r.Header.Get(ticketHeader), append([]peering.Key{g.Signer}, g.Others...)...)
+	if !ok || ticket.Holder != caller {
+		return peering.Ticket{}, 0
+	}
+	return ticket, ticket.Left(g.hubTime())
+}
+
+// membership is a node's dealings with the tracker about one swarm.
+type membership struct {
+	node  *Node
+	id    [32]byte // these two are as in parts.Set
+	files []string
+	grant atomic.Pointer[grant]
+}
+
+// announce tells the hub how the server is doing, and returns the hub's orders. It asks for a new ticket once the old
 // one has less than half its life left.
-func (s *session) announce(ctx context.Context, report peering.Report) (peering.Orders, error) {
+func (m *membership) announce(ctx context.Context, report peering.Report) (peering.Orders, error) {
 	ctx, cancel := context.WithTimeout(ctx, announceTime)
 	defer cancel()
-	n, id := s.node, s.set.ID()
+	n, id := m.node, peering.InSite(m.id, m.node.cfg.Site)
 	a := peering.Announce{Key: n.key, Proof: ed25519.Sign(n.private, peering.ProofText(id[:])), Set: id[:], Port: n.port, Rack: n.cfg.Rack, Report: report}
-	if old := s.grant.Load(); old != nil && old.own.Left(old.hubTime()) > peering.TicketLife/2 {
+	if old := m.grant.Load(); old != nil && old.own.Left(old.hubTime()) > peering.TicketLife/2 {
 		a.Ticket = old.Ticket
 	} else {
-		a.Files = s.set.Files()
+		a.Files = m.files
 	}
 	answer, err := n.hub.Announce(ctx, a)
 	if err != nil || a.Ticket != "" {
@@ -72,7 +94,7 @@ func (s *session) announce(ctx context.Context, report peering.Report) (peering.
 	}
 	if answer.Grant != nil {
 		if own, ok := peering.OpenTicket(answer.Grant.Ticket, answer.Grant.Signer); ok {
-			s.grant.Store(&grant{*answer.Grant, own, time.Now()})
+			m.grant.Store(&grant{*answer.Grant, own, time.Now()})
 			return answer.Orders, nil
 		}
 	}
@@ -80,10 +102,10 @@ func (s *session) announce(ctx context.Context, report peering.Report) (peering.
 }
 
 // leave tells the hub that this server is going, so that other servers need not wait for the hub to notice.
-func (s *session) leave() {
-	if s.grant.Load() != nil {
+func (m *membership) leave() {
+	if m.grant.Load() != nil {
 		ctx, cancel := context.WithTimeout(context.Background(), leaveTime)
 		defer cancel()
-		_, _ = s.announce(ctx, peering.Report{Leaving: true})
+		_, _ = m.announce(ctx, peering.Report{Leaving: true})
 	}
 }

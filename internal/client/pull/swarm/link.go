@@ -4,11 +4,9 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"time"
 
@@ -17,14 +15,8 @@ import (
 	"granary/internal/pool"
 )
 
-const (
-	// dialTime bounds the time to connect, which is how long a firewall that drops packets delays a pull. It is long
-	// enough for one lost packet to be sent again.
-	dialTime = 2 * time.Second
-	// greetingTime is how long a source may take to begin its list of offers.
-	greetingTime = 10 * time.Second
-	idleTime     = time.Minute
-)
+// greetingTime is how long a source may take to begin its list of offers.
+const greetingTime = 10 * time.Second
 
 var errLacking = errors.New("the peer does not have the part")
 
@@ -32,42 +24,24 @@ var partBuffers pool.Of[bytes.Buffer]
 
 // link makes requests to one source, which is a peer that this server fetches from.
 type link struct {
-	session   *session
-	base      string
-	transport *http.Transport
-	ctx       context.Context
-	stop      context.CancelFunc
+	session *session
+	base    string
+	ctx     context.Context
+	stop    context.CancelFunc
 }
 
 func newLink(s *session, source peering.Source) *link {
-	l := &link{session: s, base: fmt.Sprintf("https://%s/%x", source.Addr, s.set.ID())}
+	l := &link{session: s, base: fmt.Sprintf("%s/%x", urlOf(source), s.id)}
 	l.ctx, l.stop = context.WithCancel(s.ctx)
-	l.transport = &http.Transport{
-		DialContext: func(_ context.Context, network, addr string) (net.Conn, error) {
-			ctx, cancel := context.WithTimeout(l.ctx, dialTime)
-			defer cancel()
-			return s.node.cfg.Dial(ctx, network, addr)
-		},
-		TLSClientConfig: &tls.Config{
-			Certificates: []tls.Certificate{s.node.cert}, MinVersion: tls.VersionTLS13,
-			// No authority signs a peer's certificate. VerifyConnection checks its key instead, before any request is
-			// sent.
-			InsecureSkipVerify: true,
-			VerifyConnection: func(state tls.ConnectionState) error {
-				if key, ok := keyOf(&state); !ok || key != source.Key {
-					return errors.New("the peer does not have the key that the hub named")
-				}
-				return nil
-			},
-		},
-		TLSHandshakeTimeout: greetingTime, IdleConnTimeout: idleTime, MaxIdleConnsPerHost: 16,
-		MaxResponseHeaderBytes: 4 << 10, DisableCompression: true,
-	}
 	return l
 }
 
 // get makes a request with the session's ticket. It follows no redirect.
-func (l *link) get(ctx context.Context, path string) (io.ReadCloser, error) {
+func (l *link) get(ctx context.Context, over *http.Transport, path string) (io.ReadCloser, error) {
+	select {
+	case <-l.session.answered: // An inherited source is known before the ticket is.
+	case <-ctx.Done():
+	}
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, l.base+path, nil)
 	if err != nil {
 		return nil, err
@@ -75,7 +49,7 @@ func (l *link) get(ctx context.Context, path string) (io.ReadCloser, error) {
 	if g := l.session.grant.Load(); g != nil {
 		req.Header.Set(ticketHeader, g.Ticket)
 	}
-	resp, err := l.transport.RoundTrip(req)
+	resp, err := over.RoundTrip(req)
 	if err != nil {
 		return nil, err
 	}
@@ -93,7 +67,7 @@ func (l *link) get(ctx context.Context, path string) (io.ReadCloser, error) {
 // check to fail.
 func (l *link) part(ctx context.Context, i int, into *bytes.Buffer) error {
 	into.Reset()
-	body, err := l.get(ctx, fmt.Sprint("/parts/", i))
+	body, err := l.get(ctx, l.session.node.connections.forParts, fmt.Sprint("/parts/", i))
 	if err != nil {
 		return err
 	}
@@ -116,7 +90,7 @@ func (l *link) readOffers(offered func([]int)) error {
 	defer cancel()
 	silent := time.AfterFunc(greetingTime, cancel)
 	defer silent.Stop()
-	body, err := l.get(ctx, "/offers")
+	body, err := l.get(ctx, l.session.node.connections.forOffers, "/offers")
 	if err != nil {
 		return fmt.Errorf("asking for offers: %v", err) //nolint:errorlint // io.EOF here is no clean end
 	}

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"granary/internal/clock"
 	"granary/internal/format/peering"
 )
 
@@ -16,12 +17,15 @@ const (
 	// maxUploads bounds how many parts are being sent at once, each of which takes memory.
 	maxUploads = 48
 	writeTime  = time.Minute
+	// offersGap is how long the offer of a part waits for others to go with it.
+	offersGap = 2 * time.Millisecond
 )
 
 func (n *Node) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /{set}/offers", n.guard((*session).serveOffers))
 	mux.Handle("GET /{set}/parts/{part}", n.guard((*session).servePart))
+	mux.HandleFunc("HEAD "+helloPath, func(http.ResponseWriter, *http.Request) {})
 	return mux
 }
 
@@ -45,11 +49,16 @@ func (n *Node) guard(serve func(*session, http.ResponseWriter, *http.Request)) h
 // caller is refused.
 func (n *Node) admit(r *http.Request) (*session, time.Duration) {
 	id, _ := hex.DecodeString(r.PathValue("set"))
-	caller, ok := keyOf(r.TLS)
-	if !ok || len(id) != 32 {
+	if len(id) != 32 {
 		return nil, 0
 	}
 	s := n.session([32]byte(id))
+	if f := n.fleet.Load(); s == nil && f != nil {
+		// Another follower may have begun on a commit just before this one.
+		if _, left := f.grant.Load().check(r); left > 0 {
+			s = n.awaitSession(r.Context(), [32]byte(id))
+		}
+	}
 	if s == nil || s.ctx.Err() != nil {
 		return nil, 0
 	}
@@ -60,14 +69,11 @@ func (n *Node) admit(r *http.Request) (*session, time.Duration) {
 	case <-s.ctx.Done():
 	}
 	g := s.grant.Load()
-	if g == nil {
+	ticket, left := g.check(r)
+	if left <= 0 || ticket.Swarm != g.own.Swarm {
 		return nil, 0
 	}
-	ticket, ok := peering.OpenTicket(r.Header.Get(ticketHeader), append([]peering.Key{g.Signer}, g.Others...)...)
-	if !ok || ticket.Swarm != g.own.Swarm || ticket.Holder != caller {
-		return nil, 0
-	}
-	return s, ticket.Left(g.hubTime())
+	return s, left
 }
 
 func (s *session) serveOffers(w http.ResponseWriter, r *http.Request) {
@@ -83,6 +89,8 @@ func (s *session) serveOffers(w http.ResponseWriter, r *http.Request) {
 		select {
 		case <-more:
 		case <-r.Context().Done():
+		}
+		if clock.Sleep(r.Context(), offersGap) != nil {
 			return
 		}
 	}

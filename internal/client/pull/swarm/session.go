@@ -20,7 +20,7 @@ const tick = 100 * time.Millisecond
 
 // session is a node's membership of one swarm. The goroutine of run owns the plan, and other goroutines send it events.
 type session struct {
-	node     *Node
+	membership
 	set      parts.Set
 	ctx      context.Context
 	stop     context.CancelCauseFunc
@@ -29,8 +29,7 @@ type session struct {
 	events   chan func(now time.Time)
 	work     sync.WaitGroup
 
-	grant      atomic.Pointer[grant]
-	released   atomic.Pointer[time.Time] // when Node.Release was called, if it has been
+	released   atomic.Pointer[time.Time] // since when it stays only for its peers, if it does
 	hub, peers atomic.Int64              // bytes received since Fetch last returned
 	offers     offers
 	turns      turns
@@ -43,13 +42,16 @@ type session struct {
 	filled          chan struct{} // closed to wake the call of Fetch that is waiting
 	lastNeeded      time.Time     // when othersLackParts was last known to be true
 	othersLackParts bool          // the hub says that some server lacks parts, or that more servers are likely to join
+	hasBegun        bool          // want has been called
 	lastSaid        string        // the last message to the user, which is not repeated
 }
 
 func newSession(n *Node, set parts.Set) *session {
-	s := &session{node: n, set: set, ended: make(chan struct{}), answered: make(chan struct{}), events: make(chan func(time.Time)),
+	s := &session{membership: membership{node: n, id: set.ID(), files: set.Files()}, set: set,
+		ended: make(chan struct{}), answered: make(chan struct{}), events: make(chan func(time.Time)),
 		plan: plan.New(set.Len(), rand.Uint64()), links: map[*plan.Source]*link{}, fetches: map[*plan.Fetch]context.CancelFunc{}}
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
+	_, s.plan.SmallParts = set.(parts.Patches)
 	s.offers.listed = make([]bool, set.Len())
 	return s
 }
@@ -67,19 +69,27 @@ func (s *session) post(event func(now time.Time)) {
 	}
 }
 
-// fetch waits for the wanted parts. A failure ends the session.
-func (s *session) fetch(ctx context.Context) (_ parts.Received, err error) {
-	filled, wanted := make(chan struct{}), s.set.Wanted()
+// want begins to fetch the wanted parts and to offer the others. It returns a channel that is closed once all have come.
+func (s *session) want(wanted []int) <-chan struct{} {
+	filled := make(chan struct{})
 	s.post(func(now time.Time) {
 		s.plan.Want(now, wanted)
-		s.filled, s.awaitingCopy = filled, nil
+		if orders, ok := s.node.fleet.Load().inheritance(); ok && !s.hasBegun {
+			s.plan.Inherit(orders)
+		}
+		s.filled, s.awaitingCopy, s.hasBegun = filled, nil, true
 		for i := range s.set.Len() {
 			s.awaitingCopy = append(s.awaitingCopy, i)
 		}
 		s.offerCopied()
 	})
+	return filled
+}
+
+// fetch waits for the wanted parts. A failure ends the session.
+func (s *session) fetch(ctx context.Context) (_ parts.Received, err error) {
 	select {
-	case <-filled:
+	case <-s.want(s.set.Wanted()):
 	case <-ctx.Done():
 		err = context.Cause(ctx)
 	case <-s.ctx.Done():
@@ -108,7 +118,7 @@ func (s *session) run() {
 	defer s.leave()
 	defer s.work.Wait()
 	defer s.stop(nil)
-	ticker := time.NewTicker(tick)
+	ticker, period := time.NewTicker(tick), tick
 	defer ticker.Stop()
 	for {
 		select {
@@ -122,13 +132,30 @@ func (s *session) run() {
 				return
 			}
 		}
+		if !s.hasBegun {
+			continue
+		}
 		s.do(s.plan.Next(time.Now()))
+		if next := s.period(); next != period {
+			period = next
+			ticker.Reset(period)
+		}
 		if s.filled != nil && s.plan.Done() {
 			close(s.filled)
 			s.filled = nil
 		}
 	}
 }
+
+// period returns how often the session looks at the clock. One that a follower holds may last for months.
+func (s *session) period() time.Duration {
+	if s.isIdle() && len(s.awaitingCopy) == 0 {
+		return 5 * tick
+	}
+	return tick
+}
+
+func (s *session) isIdle() bool { return s.node.cfg.Fleet != "" && s.plan.Done() }
 
 // lingered reports whether a session that has been released may now end.
 func (s *session) lingered(now time.Time) bool {
@@ -157,6 +184,7 @@ func (s *session) do(steps plan.Steps) {
 		delete(s.links, source)
 	}
 	if steps.Announce != nil {
+		steps.Announce.Idle = s.isIdle()
 		s.work.Go(func() {
 			orders, err := s.announce(s.ctx, *steps.Announce)
 			s.post(func(now time.Time) { s.announced(now, orders, err) })
@@ -204,10 +232,8 @@ func (s *session) watch(source *plan.Source) {
 	l := newLink(s, source.Source)
 	s.links[source] = l
 	s.work.Go(func() {
-		defer l.transport.CloseIdleConnections()
 		l.watch(func(offered []int) { s.post(func(time.Time) { s.plan.Offered(source, offered) }) })
 		s.post(func(now time.Time) { s.plan.Lost(now, source) })
-		<-l.ctx.Done()
 	})
 }
 
@@ -222,8 +248,11 @@ func (s *session) start(f *plan.Fetch) {
 			s.stop(err)
 			return
 		}
-		if outcome == plan.Stored {
+		switch outcome {
+		case plan.Stored:
 			s.offers.add(f.Part)
+		case plan.Wrong:
+			s.node.fleet.Load().avoid(f.From.Key, avoidLiar)
 		}
 		s.post(func(now time.Time) {
 			delete(s.fetches, f)

@@ -40,11 +40,12 @@ const (
 type testSet struct {
 	has   [numParts]atomic.Bool
 	fails error // of Put
+	id    byte
 }
 
 func content(i int) []byte { return bytes.Repeat([]byte{byte(i)}, partLen) }
 
-func (*testSet) ID() [32]byte     { return [32]byte{1} }
+func (s *testSet) ID() [32]byte   { return [32]byte{s.id} }
 func (*testSet) Files() []string  { return nil }
 func (*testSet) Len() int         { return numParts }
 func (*testSet) Size(int) int     { return partLen }
@@ -99,8 +100,9 @@ func newHub(t *testing.T) *testHub {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		addr := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), a.Port)
-		orders := must.Get(h.table.Announce(time.Now(), tracker.Visit{Key: a.Key, Addr: addr, Local: true, Report: a.Report}))
-		ticket := peering.Ticket{Holder: a.Key, Issued: time.Now().UnixMilli()}
+		swarm := peering.SwarmID(a.Set)
+		orders := must.Get(h.table.Announce(time.Now(), tracker.Visit{Swarm: swarm, Key: a.Key, Addr: addr, Local: true, Report: a.Report}))
+		ticket := peering.Ticket{Swarm: swarm, Holder: a.Key, Issued: time.Now().UnixMilli()}
 		_ = json.NewEncoder(w).Encode(peering.Answer{Orders: orders,
 			Grant: &peering.Grant{Ticket: ticket.Sign(h.signer), Signer: peering.Key(h.signer.Public().(ed25519.PublicKey))}})
 	}))
@@ -109,8 +111,13 @@ func newHub(t *testing.T) *testHub {
 }
 
 func (h *testHub) node(linger time.Duration) *Node {
+	return h.nodeWith(Config{Dial: new(net.Dialer).DialContext, Linger: linger})
+}
+
+func (h *testHub) nodeWith(cfg Config) *Node {
 	hub := &hubcall.Client{Endpoint: h.URL, Token: func() string { return "" }, Type: "model", Repo: "a/b", HTTP: h.Client()}
-	n := New(Config{Hub: hub, Listener: must.Get(net.Listen("tcp", "127.0.0.1:0")), Dial: new(net.Dialer).DialContext, Linger: linger, Say: func(string) {}})
+	cfg.Hub, cfg.Listener, cfg.Say = hub, must.Get(net.Listen("tcp", "127.0.0.1:0")), func(string) {}
+	n := New(cfg)
 	h.t.Cleanup(n.Close)
 	return n
 }

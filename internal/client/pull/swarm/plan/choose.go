@@ -16,6 +16,8 @@ const SamePartAtOnce = 2
 const (
 	// peersAtOnce is enough requests to fill a link. More would make every hop slower.
 	peersAtOnce = 10
+	// smallPartsAtOnce is how many small parts a server asks of the hub at a time, however few stripes it has.
+	smallPartsAtOnce = 16
 	// window is how many of the next parts that a source has are compared to find the rarest. It is small so that parts
 	// arrive roughly in order, and a file can be hashed while it is still in memory.
 	window = 64
@@ -189,8 +191,7 @@ func (p *Plan) askHub(now time.Time) {
 		return
 	}
 	_, underWay := p.onTime()
-	// It starts with few requests, so that the first parts come soon and can be served to peers.
-	room := max(min(2+p.fromHub, bits.OnesCount16(uint16(stripes))), 2) - underWay
+	room := p.hubAtOnce(stripes) - underWay
 	for w := 0; w < len(p.open) && room > 0; w++ {
 		for word := p.open[w] & wordOf(stripes); word != 0 && room > 0; word &= word - 1 {
 			if i := w*64 + bits.TrailingZeros64(word); p.despairs || !p.availableFromPeer(i) {
@@ -199,6 +200,18 @@ func (p *Plan) askHub(now time.Time) {
 			}
 		}
 	}
+}
+
+// hubAtOnce returns how many requests to the hub may be under way. It starts with few, so that the first parts come soon
+// and can be served to peers, and since servers that are about to join will take over some of the stripes.
+func (p *Plan) hubAtOnce(stripes peering.Stripes) int {
+	switch {
+	case !p.SmallParts:
+		return max(min(2+p.fromHub, bits.OnesCount16(uint16(stripes))), 2)
+	case p.inherited:
+		return smallPartsAtOnce
+	}
+	return min(2+p.fromHub, smallPartsAtOnce)
 }
 
 // availableFromPeer reports whether some source has the part, may be asked for it, and is not late with another

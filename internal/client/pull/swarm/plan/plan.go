@@ -6,6 +6,8 @@
 // few requests under way, for the rarest of the next parts, to the sources that have been quickest. It asks the hub
 // only for parts that no source has and that are in the stripes which the tracker gave it, unless it has no source at
 // all, can reach none, or has long been given nothing.
+//
+// A follower need not wait for the tracker: it inherits its first sources and stripes from its fleet.
 package plan
 
 import (
@@ -37,7 +39,7 @@ const (
 type Source struct {
 	peering.Source
 	has         bitset
-	since       time.Time // when it became a source
+	since       time.Time // when the tracker named it, or zero if it was inherited
 	up          bool      // it has said what it has
 	dropped     bool
 	underWay    int           // requests to it that have not ended
@@ -79,6 +81,9 @@ type avoided struct {
 
 // Plan is one server's state.
 type Plan struct {
+	// SmallParts says that a part takes the hub less time to send than a request takes to reach it.
+	SmallParts bool
+
 	rng     *rand.Rand
 	wanted  bitset
 	open    bitset  // the wanted parts that have no request under way, or only late ones
@@ -96,7 +101,8 @@ type Plan struct {
 	despairs bool      // see despairAfter
 	lastPart time.Time // when a part last arrived
 
-	duties        *peering.Duties // nil until the tracker has answered
+	duties        *peering.Duties // nil until the tracker has answered, unless they are inherited
+	inherited     bool            // Inherit was called
 	trackerSilent bool            // the last announce failed
 	announcing    bool            // an announce is under way
 	saidDone      bool            // the last announce said that every part is here
@@ -126,6 +132,25 @@ func (p *Plan) Want(now time.Time, parts []int) {
 	}
 }
 
+// Inherit starts the plan on the orders that the server has in its fleet. It comes after the first Want, and before Next.
+func (p *Plan) Inherit(o peering.Orders) {
+	p.duties, p.inherited = &o.Duties, true
+	if !p.Done() {
+		p.addSources(time.Time{}, o.Sources)
+	}
+}
+
+func (p *Plan) addSources(since time.Time, list []peering.Source) {
+	for _, named := range list[:min(len(list), peering.MaxListed)] {
+		if !slices.ContainsFunc(p.sources, func(s *Source) bool { return s.Key == named.Key }) &&
+			!slices.ContainsFunc(p.avoided, func(a avoided) bool { return a.key == named.Key }) {
+			s := &Source{Source: named, has: newBitset(len(p.nearby)), since: since}
+			p.sources = append(p.sources, s)
+			p.steps.Watch = append(p.steps.Watch, s)
+		}
+	}
+}
+
 // Wants reports whether a part is still to be fetched.
 func (p *Plan) Wants(part int) bool { return p.wanted.has(part) }
 
@@ -145,22 +170,18 @@ func (p *Plan) Ordered(now time.Time, o peering.Orders) {
 	} else if p.saidDone { // More parts have been wanted since, and this answer names no sources for them.
 		p.duties = nil
 		return
+	} else if o.Gathering && p.inherited && len(p.sources) > 0 { // The tracker will name the same ones once all have come.
+		return
 	}
 	// A source that the tracker no longer names is dropped only when another replaces it. The tracker may have just
 	// taken over from one that died, and know few servers yet.
 	before := len(p.sources)
-	for _, named := range o.Sources[:min(len(o.Sources), peering.MaxListed)] {
-		if !slices.ContainsFunc(p.sources, func(s *Source) bool { return s.Key == named.Key }) &&
-			!slices.ContainsFunc(p.avoided, func(a avoided) bool { return a.key == named.Key }) {
-			s := &Source{Source: named, has: newBitset(len(p.nearby)), since: now}
-			p.sources = append(p.sources, s)
-			p.steps.Watch = append(p.steps.Watch, s)
-		}
-	}
+	p.addSources(now, o.Sources)
 	enough := max(len(o.Sources), min(before, peersAtOnce))
 	for _, s := range slices.Clone(p.sources) {
 		mayDrop := s.underWay == 0 || len(p.sources) > 2*peering.MaxListed
-		if len(p.sources) > enough && mayDrop && !slices.Contains(o.Sources, s.Source) {
+		neverCame := s.since.IsZero() && !s.up
+		if (len(p.sources) > enough && mayDrop || neverCame) && !slices.Contains(o.Sources, s.Source) {
 			p.drop(s)
 		}
 	}
@@ -344,8 +365,8 @@ func (p *Plan) Next(now time.Time) Steps {
 	}
 	if !p.announcing && !now.Before(p.due) {
 		p.announcing = true
-		p.announced, p.saidDone = now, p.Done()
 		p.steps.Announce = p.report(now)
+		p.announced, p.saidDone = now, p.Done()
 	}
 	steps := p.steps
 	p.steps = Steps{}
@@ -353,7 +374,7 @@ func (p *Plan) Next(now time.Time) Steps {
 }
 
 func (p *Plan) report(now time.Time) *peering.Report {
-	r := &peering.Report{Duties: p.duties, Done: p.Done()}
+	r := &peering.Report{Duties: p.duties, Done: p.Done(), Inherited: p.inherited && p.announced.IsZero()}
 	if r.Done {
 		return r
 	}

@@ -19,23 +19,29 @@ func TestSwarmsMeetTheGoals(t *testing.T) {
 		scenario
 		hubCopies, last float64
 	}{
-		"alone":            {scenario{servers: 1}, 1.001, 1.01},
-		"two":              {scenario{servers: 2}, 1.2, 1.1},
-		"eight":            {scenario{servers: 8}, 1.5, 1.2},
-		"slow links":       {scenario{servers: 200, speed: .25}, 3, 1.5},
-		"racks":            {scenario{servers: 400, rackSize: 40}, 3, 1.5},
-		"racks of one":     {scenario{servers: 100, rackSize: 1}, 3, 1.5},
-		"old versions":     {scenario{servers: 300, holds: []float64{0, .5, .95}}, 1, 1.5},
-		"spread out":       {scenario{servers: 150, spread: 10 * time.Minute, stay: time.Minute}, 3, 1.5},
-		"leaving at once":  {scenario{servers: 300, stay: step}, 3, 1.5},
-		"slow":             {scenario{servers: 500, flaws: []flaw{slow}}, 3, disturbed},
-		"killed":           {scenario{servers: 500, flaws: []flaw{killed}}, 3, disturbed},
-		"frozen":           {scenario{servers: 500, flaws: []flaw{frozen}}, 3, disturbed},
-		"lying":            {scenario{servers: 500, flaws: []flaw{lying}}, 3, disturbed},
-		"behind firewalls": {scenario{servers: 500, flaws: []flaw{walled}}, 3, disturbed},
-		"four cut off":     {scenario{servers: 20, flaws: []flaw{cutOff}}, 3 + 4, 1.5},
-		"offering nothing": {scenario{servers: 500, flaws: []flaw{hoarder}}, 3, 3}, // only starving shows them
-		"a slow hub":       {scenario{servers: 50, parts: 64, hubSpeed: .02}, 3, 3 / (gateways * .02)},
+		"alone":             {scenario{servers: 1}, 1.001, 1.01},
+		"two":               {scenario{servers: 2}, 1.2, 1.1},
+		"eight":             {scenario{servers: 8}, 1.5, 1.2},
+		"slow links":        {scenario{servers: 200, speed: .25}, 3, 1.5},
+		"racks":             {scenario{servers: 400, rackSize: 40}, 3, 1.5},
+		"racks of one":      {scenario{servers: 100, rackSize: 1}, 3, 1.5},
+		"old versions":      {scenario{servers: 300, holds: []float64{0, .5, .95}}, 1, 1.5},
+		"spread out":        {scenario{servers: 150, spread: 10 * time.Minute, stay: time.Minute}, 3, 1.5},
+		"leaving at once":   {scenario{servers: 300, stay: step}, 3, 1.5},
+		"slow":              {scenario{servers: 500, flaws: []flaw{slow}}, 3, disturbed},
+		"killed":            {scenario{servers: 500, flaws: []flaw{killed}}, 3, disturbed},
+		"frozen":            {scenario{servers: 500, flaws: []flaw{frozen}}, 3, disturbed},
+		"lying":             {scenario{servers: 500, flaws: []flaw{lying}}, 3, disturbed},
+		"behind firewalls":  {scenario{servers: 500, flaws: []flaw{walled}}, 3, disturbed},
+		"four cut off":      {scenario{servers: 20, flaws: []flaw{cutOff}}, 3 + 4, 1.5},
+		"offering nothing":  {scenario{servers: 500, flaws: []flaw{hoarder}}, 3, 3}, // only starving shows them
+		"a fleet":           {scenario{servers: 16, parts: 64, follow: true, spread: 200 * time.Millisecond}, 1.001, 1.5},
+		"a fleet in racks":  {scenario{servers: 400, rackSize: 40, follow: true}, 1.05, 1.5},
+		"a fleet with gaps": {scenario{servers: 16, follow: true, flaws: []flaw{absent}}, 1.2, 1.5},
+		"a disturbed fleet": {scenario{servers: 200, rackSize: 40, follow: true, flaws: []flaw{absent, slow, killed, lying, walled}}, 1.5, disturbed},
+		"a slow site":       {scenario{servers: 100, rackSize: 20, follow: true, hubSpeed: .05}, 1.5, 1.5 / (gateways * .05)},
+		"a slow new site":   {scenario{servers: 100, rackSize: 20, hubSpeed: .05}, 1.5, 1.5 / (gateways * .05)},
+		"a slow hub":        {scenario{servers: 50, parts: 64, hubSpeed: .02}, 3, 3 / (gateways * .02)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

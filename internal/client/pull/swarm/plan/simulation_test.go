@@ -15,6 +15,7 @@ import (
 	"granary/internal/client/pull/swarm/plan"
 	"granary/internal/format/peering"
 	"granary/internal/gateway/tracker"
+	"granary/internal/must"
 )
 
 // The simulation runs the real plans and the real tracker's table over links that are shared
@@ -37,6 +38,7 @@ const (
 	walled       // accepts no connection
 	cutOff       // accepts and makes none
 	hoarder      // accepts connections, and offers nothing
+	absent       // has died since its fleet last heard from it
 )
 
 type scenario struct {
@@ -44,6 +46,7 @@ type scenario struct {
 	spread         time.Duration // over which they start
 	stay           time.Duration // after they are done, or 0 for ever
 	rackSize       int
+	follow         bool          // they are a fleet, from which they inherit their first orders
 	flaws          []flaw        // of a fifth of the servers
 	holds          []float64     // the shares of the parts that different servers start with
 	gatewayDies    time.Duration // the one with the tracker
@@ -68,6 +71,7 @@ type server struct {
 	start, ends time.Duration
 	took        time.Duration
 	received    float64
+	standing    peering.Orders // in its fleet
 	started     bool
 	gone, woken bool
 }
@@ -136,6 +140,9 @@ func (w *world) addServer(i int) {
 	switch s.flaw {
 	case slow:
 		s.up.speed /= 10
+	case absent:
+		s.gone = true
+		w.unfilled--
 	case killed, frozen:
 		s.ends = s.start + time.Duration(w.rng.Int64N(int64(w.parts)*int64(partTime)/2)) + 1
 	}
@@ -158,6 +165,9 @@ func simulate(sc scenario, seed uint64) result {
 	}
 	for i := range sc.servers {
 		w.addServer(i)
+	}
+	if sc.follow {
+		w.formFleet()
 	}
 	for ; w.unfilled > 0; w.now += step {
 		if w.now > sc.spread+30*time.Minute {
@@ -190,6 +200,15 @@ func simulate(sc scenario, seed uint64) result {
 	return w.result
 }
 
+func (w *world) formFleet() {
+	var fleet tracker.Table
+	for range 4 {
+		for _, s := range w.servers {
+			s.standing = must.Get(fleet.Announce(w.time(), tracker.Visit{Key: s.Key, Addr: s.Addr, Rack: s.rack, Report: peering.Report{Idle: true}}))
+		}
+	}
+}
+
 func (w *world) run(s *server, tick bool) {
 	switch {
 	case s.gone || w.now < s.start:
@@ -197,6 +216,9 @@ func (w *world) run(s *server, tick bool) {
 	case !s.started:
 		s.started = true
 		s.plan.Want(w.time(), s.wanted)
+		if w.follow {
+			s.plan.Inherit(s.standing)
+		}
 	case s.ends > 0 && w.now >= s.ends:
 		w.end(s)
 		return
