@@ -14,7 +14,7 @@ const (
 	firstProtection = time.Second
 	maxDoublings    = 3
 	// excusedProtection applies instead if the assignee says that it is itself waiting for the hub. It is limited, since
-	// that may be a lie.
+	// that may be a lie. It does not run while most stripes are being waited for, as they are behind a slow link.
 	excusedProtection = 30 * time.Second
 	// handover is how long a tracker that has taken a swarm over reserves each stripe for the server that had it
 	// before.
@@ -62,6 +62,7 @@ type candidacy[T comparable] struct {
 	open      peering.Stripes // the only stripes that it may take
 	starved   peering.Stripes // those that it has been waiting for in vain
 	fit       bool            // it may take stripes just to even out the load
+	hubSlowAt time.Time       // as in swarm
 	// replaces reports whether the candidate is so much better than an assignee that it takes over at once.
 	replaces func(assignee T) bool
 	// excused reports whether an assignee says that it is waiting for the stripe too, and so may not be at fault.
@@ -82,7 +83,7 @@ func (as *assignments[T]) claim(now time.Time, c candidacy[T]) peering.Stripes {
 		count, assignedFor := as.count(c.candidate), now.Sub(a.since)
 		protection := firstProtection << a.takeovers
 		if a.assignee != nobody && c.excused(a.assignee, bit) {
-			protection = excusedProtection
+			protection, assignedFor = excusedProtection, min(assignedFor, now.Sub(c.hubSlowAt))
 		}
 		// In a small group everybody may have a full share already, and then nobody could take over from a bad
 		// assignee. So each announce may take one stripe beyond the share. In a large group that is allowed only once
@@ -116,17 +117,30 @@ func (s *swarm) duties(now time.Time, m *member, report peering.Report) (d peeri
 	// from the hub. If any other member is starved, that shows only that the importer is not sending it on.
 	starvedRack := report.Starved & r.importers.of(m)
 	m.waiting = report.Waiting
+	if s.awaitedStripes() > peering.NumStripes/2 {
+		s.hubSlowAt = now
+	}
 	d.Import = r.importers.claim(now, candidacy[*member]{
-		candidate: m, rivals: len(r.ring[0]) - 1, open: open.Import, starved: report.Starved, fit: m.votes >= 0,
+		candidate: m, rivals: len(r.ring[0]) - 1, open: open.Import, starved: report.Starved, fit: m.votes >= 0, hubSlowAt: s.hubSlowAt,
 		replaces: func(assignee *member) bool { return assignee.votes < 0 && m.votes > 0 },
 		excused:  func(assignee *member, stripe peering.Stripes) bool { return assignee.waiting&stripe != 0 },
 	})
 	d.Hub = d.Import & s.hubFetchers.claim(now, candidacy[*rack]{
-		candidate: r, rivals: len(s.racks) - 1, open: open.Hub & d.Import, starved: starvedRack, fit: true,
+		candidate: r, rivals: len(s.racks) - 1, open: open.Hub & d.Import, starved: starvedRack, fit: true, hubSlowAt: s.hubSlowAt,
 		replaces: func(*rack) bool { return false },
 		excused:  (*rack).waiting,
 	})
 	return d
+}
+
+// awaitedStripes counts the stripes whose fetcher is waiting for the hub.
+func (s *swarm) awaitedStripes() (n int) {
+	for stripe, a := range s.hubFetchers {
+		if a.assignee != nil && a.assignee.waiting(peering.StripeOf(stripe)) {
+			n++
+		}
+	}
+	return n
 }
 
 // waiting reports whether the rack's importer of a stripe is waiting for the hub to send it.

@@ -65,6 +65,7 @@ type swarm struct {
 	racks        map[string]*rack
 	ring         rings[*rack]
 	hubFetchers  assignments[*rack] // for each stripe, the rack whose importer may fetch it from the hub
+	hubSlowAt    time.Time          // when the fetchers of most stripes were last waiting for the hub
 	needy        int                // how many members still lack parts
 }
 
