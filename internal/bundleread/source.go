@@ -29,7 +29,7 @@ type Source struct {
 	bundles *sync.Map // from xet.Hash to chosen
 	loaded  []run
 	release func()
-	scratch []byte
+	scratch *[]byte
 }
 
 // chosen is the generation of a bundle that a Source reads. Its table is nil until it is needed.
@@ -59,12 +59,15 @@ func (r *Reader) Source(ctx context.Context, refs ...bundle.Ref) *Source {
 // Fork returns a Source of the same generations for another goroutine. The two share their tables.
 func (s *Source) Fork() *Source { return &Source{reader: s.reader, ctx: s.ctx, bundles: s.bundles} }
 
-// Close gives back the memory of the last Load. The Source can still be used.
+// Close gives back the memory of the last Load and Frames. The Source can still be used.
 func (s *Source) Close() {
 	if s.release != nil {
 		s.release()
 	}
-	s.loaded, s.release = nil, nil
+	if s.scratch != nil {
+		blockBuffers.Put(s.scratch)
+	}
+	s.loaded, s.release, s.scratch = nil, nil, nil
 }
 
 func (s *Source) choose(hash xet.Hash) (c chosen, err error) {
@@ -110,8 +113,11 @@ func (s *Source) Frames(hash xet.Hash, from, to int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.scratch = slices.Grow(s.scratch[:0], r.len())[:r.len()]
-	r.frames = s.scratch
+	if s.scratch == nil {
+		s.scratch = blockBuffers.Get()
+	}
+	*s.scratch = slices.Grow((*s.scratch)[:0], r.len())[:r.len()]
+	r.frames = *s.scratch
 	return r.frames, s.reader.readRun(s.ctx, r)
 }
 

@@ -64,14 +64,31 @@ func (w *Worker) hash(ctx context.Context, from State, stretches []stretch, awai
 		return "", err
 	}
 	defer w.hashing.Add(-1)
-	if 2*w.hashing.Add(1) <= int64(runtime.GOMAXPROCS(0)) && awaited {
-		err = w.hashBesideDecoding(ctx, sha, stretches)
-	} else {
-		block := blocks.Get()
-		defer blocks.Put(block)
-		err = w.decode(ctx, stretches, func() []byte { return block[:0] }, func(b []byte) { sha.Write(b) })
+	twoCores := 2*w.hashing.Add(1) <= int64(runtime.GOMAXPROCS(0)) && awaited
+	block := blocks.Get()
+	defer blocks.Put(block)
+	for len(stretches) > 0 && err == nil {
+		framed := 0
+		for framed < len(stretches) && stretches[framed].decoded == nil {
+			framed++
+		}
+		switch {
+		case framed == 0:
+			w.hashDecoded(sha, stretches[0].decoded)
+		case twoCores:
+			err = w.hashBesideDecoding(ctx, sha, stretches[:framed])
+		default:
+			err = w.decode(ctx, stretches[:framed], func() []byte { return block[:0] }, func(b []byte) { sha.Write(b) })
+		}
+		stretches = stretches[max(framed, 1):]
 	}
 	return stateOf(sha), err
+}
+
+func (w *Worker) hashDecoded(sha hash.Hash, decoded []byte) {
+	sha.Write(decoded)
+	w.progress.Add(int64(len(decoded)))
+	readBytes.WithLabelValues("rebuilt").Add(float64(len(decoded)))
 }
 
 func (w *Worker) hashBesideDecoding(ctx context.Context, sha hash.Hash, stretches []stretch) (err error) {

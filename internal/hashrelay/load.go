@@ -13,6 +13,7 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/fair"
 	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
 	"granary/internal/kept"
 	"granary/internal/parallel"
 	"granary/internal/piece"
@@ -20,7 +21,7 @@ import (
 )
 
 var readBytes = promauto.NewCounterVec(prometheus.CounterOpts{Name: "granary_check_read_bytes_total",
-	Help: "Stored bytes read for SHA-256 checks: from this node's own staged or kept copies, or from elsewhere."}, []string{"source"})
+	Help: "Stored bytes read for SHA-256 checks: from this node's own staged or kept copies, from patches that it has just rebuilt, or from elsewhere."}, []string{"source"})
 
 const (
 	// perHost limits the bytes that all stagers together have asked for and not yet received, to this much for each host
@@ -36,7 +37,8 @@ type stretch struct {
 	ref        bundle.Ref
 	table      bundle.Table
 	start, end int
-	fetch      *fetch // nil if they are on the shelf
+	fetch      *fetch // nil if they are on the shelf, or are not needed
+	decoded    []byte // the chunks themselves, if this node has just rebuilt them
 }
 
 // fetch is bytes [off, end) of a bundle's body, which come from other nodes in one read.
@@ -52,6 +54,7 @@ type loading struct {
 	*Worker
 	job       *job
 	owner     uint64
+	borrowed  map[xet.Hash]*Rebuilt
 	stretches []stretch
 	fetches   []*fetch
 	keeping   sync.WaitGroup // the writes of fetched bytes to the shelf
@@ -82,6 +85,7 @@ func (l *loading) load(ctx context.Context, distrusted []bundle.Ref) error {
 	if l.job.KeeperIsSlow {
 		ctx = bundleread.WithoutKeeper(ctx, l.job.Refs[0].Gen)
 	}
+	l.borrow()
 	tables, err := l.loadTables(ctx)
 	if err != nil {
 		return err
@@ -139,7 +143,10 @@ func (l *loading) loadTables(ctx context.Context) ([]bundle.Table, error) {
 	}
 	tables := make([]bundle.Table, len(l.job.Refs))
 	return tables, parallel.For(ctx, len(tables), len(tables), func(ctx context.Context, i int) (err error) {
-		if !l.isLent(l.job.Refs[i]) {
+		if b := l.borrowed[l.job.Refs[i].Hash]; b != nil {
+			tables[i] = b.table
+			return nil
+		} else if !l.isLent(l.job.Refs[i]) {
 			tables[i], err = l.table(ctx, l.job.Refs[i])
 			return err
 		}
@@ -180,6 +187,11 @@ func (l *loading) locate(tables []bundle.Table, copies []*kept.Copy) error {
 		s := stretch{ref: l.job.Refs[t.Bundle], table: tables[t.Bundle], start: int(t.Start), end: int(t.End)}
 		if s.start >= s.end || s.end > s.table.Chunks() || s.table.Lacks(s.start, s.end) {
 			return fmt.Errorf("generation %d has no chunks %d to %d", s.ref.Gen, s.start, s.end)
+		}
+		if b := l.borrowed[s.ref.Hash]; b != nil {
+			s.decoded = b.Bytes[s.table.DecodedOffset(s.start):s.table.DecodedOffset(s.end)]
+			l.stretches = append(l.stretches, s)
+			continue
 		}
 		if c := copies[t.Bundle]; c != nil {
 			here, off := s, s.table.Offset(s.start)

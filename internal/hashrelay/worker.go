@@ -26,6 +26,7 @@ type Worker struct {
 	shelf   *kept.Shelf // nil on a gateway
 	roster  func() *remote.Roster
 	loans   loans
+	rebuilt rebuiltBundles
 	claims  claims
 	reads   reads
 
@@ -60,9 +61,10 @@ func NewWorker(bundles *bundleread.Reader, shelf *kept.Shelf, roster func() *rem
 	}
 }
 
-// Drop forgets the saved states and chunk tables.
+// Drop forgets the saved states, rebuilt bundles and chunk tables.
 func (w *Worker) Drop() {
 	w.saved.Purge()
+	w.rebuilt.dropAll()
 	w.tables.Purge()
 	w.bundles.Drop()
 }

@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 
 	"granary/internal/bundleread"
 	"granary/internal/catalog"
@@ -20,10 +19,9 @@ import (
 	"granary/internal/fair"
 	"granary/internal/format/bundle"
 	"granary/internal/format/pack"
-	"granary/internal/format/patch"
 	"granary/internal/format/pushed"
-	"granary/internal/format/xet"
 	"granary/internal/gateway/upload"
+	"granary/internal/hashrelay"
 	"granary/internal/rpc"
 )
 
@@ -37,19 +35,20 @@ type Sent struct {
 	Body                 []byte // as pushed.Parse takes it
 }
 
-// blockMemory covers the buffers for rebuilding and coding one block.
-const blockMemory = 12 << 20
-
 // Receiver serves ReceiveMethod. It is safe for concurrent use.
 type Receiver struct {
 	coder   *Coder
-	memory  *fair.Pool // is not the jobs' memory, so that no push waits for a placement on slow hosts
+	hasher  *hashrelay.Worker
 	batches batches
+	// These are not the jobs' memory, so that no push waits for a placement on slow hosts. patches is for the patches that are
+	// being made or staged, and working for the cores that make them.
+	patches, working *fair.Pool
 }
 
-// NewReceiver returns a Receiver that works within so many bytes of memory, beside the requests themselves.
-func NewReceiver(coder *Coder, memory int64) *Receiver {
-	return &Receiver{coder: coder, memory: fair.NewPool(max(memory, 2*blockMemory)),
+// NewReceiver returns a Receiver that works within so many bytes of memory, beside the requests themselves, or within what one
+// bundle needs if that is more. It lends the bytes that it has rebuilt to the hasher.
+func NewReceiver(coder *Coder, hasher *hashrelay.Worker, memory int64) *Receiver {
+	return &Receiver{coder: coder, hasher: hasher, patches: fair.NewPool(memory * 2 / 5), working: fair.NewPool(memory * 3 / 5),
 		batches: batches{record: coder.packer.Record, coding: map[upload.Flow]int{}, open: map[upload.Flow]*batch{}}}
 }
 
@@ -66,25 +65,22 @@ func (r *Receiver) Receive(ctx context.Context, sent Sent) (bundle.Ref, error) {
 }
 
 func (r *Receiver) store(ctx context.Context, sent Sent) (none bundle.Ref, _ error) {
-	user, memory := uint64(sent.User.Share()), min(blockMemory+4*int64(len(sent.Body)), r.memory.Share())
-	if err := r.memory.Acquire(ctx, user, memory); err != nil {
+	patched, err := pushed.Parse(sent.Body, sent.Hash)
+	if err != nil {
 		return none, err
+	} else if !sent.Plan.Valid() {
+		return none, errors.New("the plan is not valid")
 	}
-	defer r.memory.Release(user, memory)
+	room := r.roomFor(sent.Flow)
+	defer room.shrinkTo(0)
 	return r.batches.add(ctx, sent.Flow, func() (Patch, error) {
-		member, err := r.code(ctx, sent)
+		member, err := r.code(ctx, sent, patched, room)
 		return Patch{Member: member}, err
 	})
 }
 
 // code makes the patch to store, and checks it against the bundle's hashes.
-func (r *Receiver) code(ctx context.Context, sent Sent) (*pack.Member, error) {
-	patched, err := pushed.Parse(sent.Body, sent.Hash)
-	if err != nil {
-		return nil, err
-	} else if !sent.Plan.Valid() {
-		return nil, errors.New("the plan is not valid")
-	}
+func (r *Receiver) code(ctx context.Context, sent Sent, patched pushed.Bundle, room *reservation) (*pack.Member, error) {
 	src := r.coder.bundles.Source(ctx)
 	defer src.Close()
 	leaning, err := r.coder.Lean(ctx, src, sent.Plan)
@@ -100,11 +96,16 @@ func (r *Receiver) code(ctx context.Context, sent Sent) (*pack.Member, error) {
 	if err := r.fetchUnkept(src, uint64(sent.User.Share()), leaning); err != nil {
 		return nil, err
 	}
-	chunks, blocks, err := restate(src, patched, sent.Plan, leaning)
-	if err != nil {
-		return nil, err
+	blocks, size := pack.Sent{Plan: sent.Plan}, 0
+	for _, b := range patched {
+		for _, c := range b.Chunks {
+			blocks.Chunks = append(blocks.Chunks, pack.Chunk{Hash: c.Hash, Len: int(c.Size)})
+		}
+		blocks.Blocks, size = append(blocks.Blocks, pack.Block{Chunks: len(b.Chunks), Coded: b.Coded}), size+b.Request.Len()
 	}
-	member, err := pack.Adopt(src, sent.Hash, chunks, leaning.Plan, blocks)
+	member, err := r.make(ctx, src, size, room, func(m pack.Maker) (*pack.Member, error) {
+		return m.Adopt(sent.Hash, blocks, leaning.previous, leaning.Plan)
+	})
 	if err == nil && leaning.NeedsNewBase(member) {
 		return nil, errNewBase
 	}
@@ -136,48 +137,15 @@ func (r *Receiver) fetchUnkept(src *bundleread.Source, user uint64, leaning Lean
 		if err != nil {
 			return err
 		}
-		if r.coder.bundles.Shelf.Table(leaning.bases[need.Hash].Ref) != nil || !r.memory.TryAcquire(user, size) {
+		if r.coder.bundles.Shelf.Table(leaning.bases[need.Hash].Ref) != nil || !r.working.TryAcquire(user, size) {
 			continue
 		}
 		err = src.Load([]pack.Base{need})
 		src.Close()
-		r.memory.Release(user, size)
+		r.working.Release(user, size)
 		if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// restate turns blocks that were coded by one plan into blocks for the leaning's. Where the two plans agree, the block stays as it came.
-func restate(src pack.Source, patched pushed.Bundle, plan patch.Plan, leaning Leaning) (chunks []pack.Chunk, blocks []pack.Block, err error) {
-	previous, bases := pack.NewDecoded(src, leaning.previous), pack.NewDecoded(src, nil)
-	defer previous.Close()
-	defer bases.Close()
-	var data, base, coded []byte
-	var at, size int64
-	for _, b := range patched {
-		end, block := at+int64(b.Request.Len()), pack.Block{Chunks: len(b.Chunks), Coded: b.Coded}
-		if was, now := plan.Within(at, end), leaning.Plan.Within(at, end); !slices.Equal(was, now) {
-			if data, err = previous.AppendBase(data[:0], was); err != nil {
-				return nil, nil, err
-			}
-			if err = patch.Decode(data, data, b.Coded); err != nil {
-				return nil, nil, err
-			}
-			if base, err = bases.AppendBase(base[:0], now); err != nil {
-				return nil, nil, err
-			}
-			coded = patch.Encode(coded[:0], now, base, data)
-			block.Coded = slices.Clone(coded)
-		}
-		for _, c := range b.Chunks {
-			chunks = append(chunks, pack.Chunk{Hash: c.Hash, Len: int(c.Size)})
-		}
-		blocks, at, size = append(blocks, block), end, size+int64(len(block.Coded))
-	}
-	if size > min(3*at/4, xet.MaxBundleDecoded/2) {
-		return nil, nil, errLittleGain
-	}
-	return chunks, blocks, nil
 }

@@ -90,7 +90,7 @@ func New(cfg Config) (*Stager, error) {
 	s.hasher = hashrelay.NewWorker(s.bundles, s.shelf, cfg.Cluster.Roster, cfg.HashMemory)
 	s.packer = recode.NewPacker(cfg.Cluster)
 	s.coder = recode.NewCoder(cfg.Cluster, s.bundles, s.packer)
-	s.receiver = recode.NewReceiver(s.coder, room/4)
+	s.receiver = recode.NewReceiver(s.coder, s.hasher, room/4)
 	return s, nil
 }
 

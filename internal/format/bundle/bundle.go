@@ -105,6 +105,14 @@ type Entry struct {
 	Lead          [leadLen]byte
 }
 
+// UncompressedEntry returns the entry of a chunk whose frame is uncompressed.
+func UncompressedEntry(hash xet.Hash, chunk []byte) Entry {
+	header := xet.AppendUncompressedHeader(make([]byte, 0, xet.FrameHeaderLen), len(chunk))
+	e := Entry{Hash: hash, FrameLen: len(header) + len(chunk), Len: len(chunk), Checksum: crc32.Update(Checksum(header), castagnoli, chunk)}
+	copy(e.Lead[:], chunk)
+	return e
+}
+
 // Entry returns the entry of chunk i.
 func (t Table) Entry(i int) Entry {
 	lead := [leadLen]byte(t.entry(i)[entryLen-leadLen:])

@@ -83,18 +83,23 @@ func appendLayout(dst []byte, chunks []Chunk, blocks []Block, bases []Base, plan
 		dst = append(fields.Append(append(dst, b.Hash[:]...), plainBase, len(b.Chunks)), b.Chunks...)
 		number[b.Hash.String()] = i
 	}
-	var leaning patch.Plan
+	leaning := asIndexed(plan)
+	dst = fields.Append(dst, len(leaning))
+	for _, s := range leaning {
+		dst = fields.Append(dst, int(s.Offset), s.Len, number[s.Base], int(s.BaseOffset))
+	}
+	return dst
+}
+
+// asIndexed returns what an index keeps of a plan.
+func asIndexed(plan patch.Plan) (leaning patch.Plan) {
 	for _, s := range plan {
 		s.Kind, s.Lead = patch.Unknown, 0
 		if s.Base != "" {
 			leaning = leaning.Append(s)
 		}
 	}
-	dst = fields.Append(dst, len(leaning))
-	for _, s := range leaning {
-		dst = fields.Append(dst, int(s.Offset), s.Len, number[s.Base], int(s.BaseOffset))
-	}
-	return dst
+	return leaning
 }
 
 // openLayout returns an index whose table has only lengths, and a reader of what follows the layout.

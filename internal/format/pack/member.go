@@ -63,20 +63,6 @@ func (m *Member) Bases() []Base { return m.index.Bases }
 // Len is how many bytes the member adds to a stored pack.
 func (m *Member) Len() int { return len(m.packed.Body) + len(m.packed.Table) - bundle.TableLen(0) }
 
-// Code makes the patch of a bundle that src has. It uses one core.
-func Code(src Source, hash xet.Hash, plan patch.Plan) (*Member, error) {
-	table, err := src.Table(hash)
-	if err != nil {
-		return nil, err
-	}
-	chunks := chunksOf(table)
-	blocks, err := encode(src, hash, chunks, plan)
-	if err != nil {
-		return nil, err
-	}
-	return newMember(src, hash, chunks, plan, blocks)
-}
-
 // ShareLen is the length of the parts of a served body that different gateways rebuild.
 const ShareLen = 16 * erasure.StripeLen
 
@@ -101,34 +87,6 @@ func Cut(chunks []Chunk) (blocks []int) {
 	return blocks
 }
 
-func encode(src Source, hash xet.Hash, chunks []Chunk, plan patch.Plan) (blocks []Block, err error) {
-	if plan, err = fitted(hash, plan, chunks); err != nil {
-		return nil, err
-	}
-	r := newReader(src)
-	defer r.close()
-	from := 0
-	for _, n := range Cut(chunks) {
-		b, to := Block{Chunks: n}, from
-		for _, c := range chunks[:n] {
-			to += c.Len
-		}
-		if !chunks[0].dropped() {
-			request := plan.Within(int64(from), int64(to))
-			if r.base, err = r.appendBase(r.base[:0], request); err != nil {
-				return nil, err
-			}
-			if r.data, err = r.appendStretch(r.data[:0], Stretch{hash, from, to}); err != nil {
-				return nil, err
-			}
-			r.coded = patch.Encode(r.coded[:0], request, r.base, r.data)
-			b.Coded = slices.Clone(r.coded)
-		}
-		blocks, chunks, from = append(blocks, b), chunks[n:], to
-	}
-	return blocks, nil
-}
-
 // fitted checks a bundle's plan, and returns it with segments for exactly the chunks that have not been dropped.
 func fitted(hash xet.Hash, plan patch.Plan, chunks []Chunk) (fit patch.Plan, _ error) {
 	if bases := patch.Request(plan).Bases(); len(plan) > MaxSegments || len(bases) > MaxBases || slices.Contains(bases, hash.String()) {
@@ -148,43 +106,33 @@ func fitted(hash xet.Hash, plan patch.Plan, chunks []Chunk) (fit patch.Plan, _ e
 	return fit, nil
 }
 
-// Adopt makes a bundle's patch from blocks that were coded elsewhere by this plan, and keeps them as they are. Nothing
-// that it is given is trusted. The bundle must be whole, since only then do its chunks prove its hash.
-func Adopt(src Source, hash xet.Hash, chunks []Chunk, plan patch.Plan, blocks []Block) (*Member, error) {
-	if hashOf(chunks) != hash || slices.ContainsFunc(chunks, Chunk.dropped) {
-		return nil, corrupt("the chunks are not those of bundle %s", hash)
-	}
-	return newMember(src, hash, chunks, plan, blocks)
-}
-
-// newMember packs the blocks and their layout first. Then it parses and decodes those packed bytes as a reader would,
-// against a fresh read of the bases, so a bit that flipped anywhere before cannot hide. The served table and its
-// checksums come from the very bytes that match the chunks' hashes.
-func newMember(src Source, hash xet.Hash, chunks []Chunk, plan patch.Plan, blocks []Block) (*Member, error) {
-	plan, err := fitted(hash, plan, chunks)
-	if err != nil {
-		return nil, err
-	}
+// newMember packs blocks that have been checked. Then it parses those packed bytes as a reader would, and compares them with
+// what the check was given, so a bit that has flipped since cannot hide.
+func newMember(src Source, hash xet.Hash, chunks []Chunk, plan patch.Plan, blocks []Block, checked *proof) (*Member, error) {
 	bases, err := addBases(nil, src, plan)
 	if err != nil {
 		return nil, err
 	}
-	m := &Member{}
 	coded := make([][]byte, len(blocks))
 	for i, b := range blocks {
 		coded[i] = b.Coded
 	}
-	m.packed.write(slices.Concat(coded...))
+	m, all, layout := &Member{}, slices.Concat(coded...), appendLayout(nil, chunks, blocks, bases, plan)
+	size := len(all) + len(layout) + bundle.TableLen(len(chunks))
+	m.packed.Body = make([]byte, 0, size+(size/packChunkLen+3)*xet.FrameHeaderLen)
+	m.packed.write(all)
 	place := Place{Index: uint16(m.packed.Table.Chunks())}
-	m.packed.write(appendLayout(nil, chunks, blocks, bases, plan))
+	m.packed.write(layout)
 	place.End = uint16(m.packed.Table.Chunks())
 
 	src = withMember{src, m}
 	draft, _, err := openLayout(src, unpacked, place)
 	if err != nil {
 		return nil, err
+	} else if err := checked.covers(src, draft); err != nil {
+		return nil, err
 	}
-	table, err := draft.tableOf(src, chunks)
+	table, err := checked.table(chunks)
 	if err != nil {
 		return nil, err
 	}

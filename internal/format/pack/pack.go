@@ -6,7 +6,7 @@
 // chunks, and then an index. Everything is named by hash, chunk number or decoded offset. A bundle's hash fixes those,
 // so a pack and its bases can be compacted or uploaded again.
 //
-// Code or Adopt makes a Member, Assemble puts members into a Pack, and Open returns the Index that rebuilds one.
+// A Maker makes a Member, Assemble puts members into a Pack, and Open returns the Index that rebuilds one.
 package pack
 
 import (

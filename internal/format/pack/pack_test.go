@@ -173,9 +173,9 @@ func TestBlocksAreAdoptedOnlyIfTheyGiveTheBundle(t *testing.T) {
 		"a negative length": func(o *offer) { o.chunks[0].Len = -1 },
 	} {
 		o := offer{chunks: chunksOf(v.Memory[hash].Table), plan: v.Plan(hash)}
-		o.blocks = must.Get(encode(v, hash, o.chunks, o.plan))
+		o.blocks = v.send(hash, o.plan).Blocks
 		spoil(&o)
-		m, err := Adopt(v, hash, o.chunks, o.plan, o.blocks)
+		m, err := Maker{Source: v}.Adopt(hash, Sent{o.chunks, o.plan, o.blocks}, nil, o.plan)
 		if (err == nil) != (name == "") || err == nil && !bytes.Contains(m.packed.Body, o.blocks[0].Coded) {
 			t.Errorf("%q: %v", name, err)
 		}

@@ -101,49 +101,26 @@ func (x *Index) Rebuild(src Source, from, to int, dst []byte) error {
 
 // Verify rebuilds the whole bundle, and checks it against every hash and checksum in the table.
 func (x *Index) Verify(src Source) error {
-	table, err := x.tableOf(src, chunksOf(x.Table))
+	if err := x.checkBases(src); err != nil {
+		return err
+	}
+	chunks := chunksOf(x.Table)
+	found := newEntries(chunks)
+	if err := x.eachChunk(src, 0, len(chunks), func(i int, chunk []byte) error { return found.check(i, chunks[i].Hash, chunk) }); err != nil {
+		return err
+	}
+	table, err := found.table(chunks)
 	if err == nil && !bytes.Equal(table, x.Table) {
 		return corrupt("the chunks do not give their table")
 	}
 	return err
 }
 
-// tableOf rebuilds the whole bundle, checks it against chunks, and returns its table.
-func (x *Index) tableOf(src Source, chunks []Chunk) (bundle.Table, error) {
-	// The catalog keeps the chunks that Bases lists, so those must be the ones that are read.
+// checkBases fails unless Bases lists the chunks that are read, since those are the ones that the catalog keeps.
+func (x *Index) checkBases(src Source) error {
 	read, err := addBases(nil, src, x.Plan)
-	if err != nil {
-		return nil, err
-	} else if !slices.EqualFunc(read, x.Bases, func(a, b Base) bool { return a.Hash == b.Hash && bytes.Equal(a.Chunks, b.Chunks) }) {
-		return nil, corrupt("the index lists the wrong chunks of its bases")
+	if err == nil && !slices.EqualFunc(read, x.Bases, func(a, b Base) bool { return a.Hash == b.Hash && bytes.Equal(a.Chunks, b.Chunks) }) {
+		return corrupt("the index lists the wrong chunks of its bases")
 	}
-	// Each chunk goes into one table before it is hashed, and into another afterwards. If the two agree in the end, no
-	// bit has flipped in a chunk or in its entry.
-	before, after := make(bundle.Table, 0, len(x.Table)), make(bundle.Table, 0, len(x.Table))
-	skipDropped := func(to int) {
-		for _, c := range chunks[before.Chunks():to] {
-			before, after = before.AppendEntry(bundle.Entry{Len: c.Len}), after.AppendEntry(bundle.Entry{Len: c.Len})
-		}
-	}
-	frame := make([]byte, 0, xet.MaxFrameLen)
-	if err := x.eachChunk(src, 0, len(chunks), func(i int, chunk []byte) error {
-		skipDropped(i)
-		frame = xet.AppendUncompressed(frame[:0], chunk)
-		chunk = frame[xet.FrameHeaderLen:]
-		before = before.Append(chunks[i].Hash, frame, chunk)
-		hash := xet.ChunkHash(chunk)
-		header, _ := xet.ParseFrameHeader(frame)
-		if hash != chunks[i].Hash || header != (xet.FrameHeader{Len: len(frame), Size: len(chunk)}) {
-			return corrupt("chunk %d does not have its hash", i)
-		}
-		after = after.Append(hash, frame, chunk)
-		return nil
-	}); err != nil {
-		return nil, err
-	}
-	skipDropped(len(chunks))
-	if !bytes.Equal(before, after) || !slices.Equal(chunksOf(after), chunks) {
-		return nil, corrupt("the blocks do not give all the chunks")
-	}
-	return after, nil
+	return err
 }

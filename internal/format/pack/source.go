@@ -113,7 +113,8 @@ type reader struct {
 	src                 Source
 	decoder             xet.Decoder
 	baseEdge, otherEdge edge
-	base, data, coded   []byte
+	base, coded         []byte
+	window              *window // if it is not nil, bases are read through it
 }
 
 // edge is the last chunk of which only a part was wanted. The next stretch usually starts in it.
@@ -131,7 +132,7 @@ func newReader(src Source) *reader {
 }
 
 func (r *reader) close() {
-	r.src = nil
+	r.src, r.window = nil, nil
 	readers.Put(r)
 }
 
@@ -149,11 +150,9 @@ func (r *reader) appendAfter(e *edge, dst []byte, s Stretch) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	frames, err := r.src.Frames(s.Bundle, from, to)
+	frames, err := r.frames(s.Bundle, t, from, to)
 	if err != nil {
 		return nil, err
-	} else if len(frames) != t.Offset(to)-t.Offset(from) {
-		return nil, corrupt("the frames of bundle %s do not fit its table", s.Bundle)
 	}
 	for i := from; i < to; i++ {
 		frame := frames[t.Offset(i)-t.Offset(from) : t.Offset(i+1)-t.Offset(from)]
@@ -170,6 +169,15 @@ func (r *reader) appendAfter(e *edge, dst []byte, s Stretch) ([]byte, error) {
 		}
 	}
 	return dst, nil
+}
+
+// frames reads the frames of the chunks [from, to) of a bundle, whose table is t.
+func (r *reader) frames(hash xet.Hash, t bundle.Table, from, to int) ([]byte, error) {
+	frames, err := r.src.Frames(hash, from, to)
+	if err == nil && len(frames) != t.Offset(to)-t.Offset(from) {
+		return nil, corrupt("the frames of bundle %s do not fit its table", hash)
+	}
+	return frames, err
 }
 
 // take moves as much of the start of s to dst as the edge has.
@@ -192,7 +200,12 @@ func (r *reader) appendBase(dst []byte, request patch.Request) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if dst, err = r.appendAfter(&r.baseEdge, dst, stretch); err != nil {
+		if r.window != nil {
+			dst, err = r.window.append(r, dst, stretch)
+		} else {
+			dst, err = r.appendAfter(&r.baseEdge, dst, stretch)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -138,7 +138,12 @@ func (e *Encoder) Append(dst, chunk []byte, scheme Scheme) []byte {
 
 // AppendUncompressed appends an uncompressed frame of chunk to dst.
 func AppendUncompressed(dst, chunk []byte) []byte {
-	return append(appendFrameHeader(dst, Uncompressed, len(chunk), len(chunk)), chunk...)
+	return append(AppendUncompressedHeader(dst, len(chunk)), chunk...)
+}
+
+// AppendUncompressedHeader appends the header of an uncompressed frame for a chunk of n bytes to dst.
+func AppendUncompressedHeader(dst []byte, n int) []byte {
+	return appendFrameHeader(dst, Uncompressed, n, n)
 }
 
 func appendFrameHeader(dst []byte, scheme Scheme, payloadLen, chunkLen int) []byte {

@@ -1,0 +1,229 @@
+package pack
+
+// This file makes a bundle's patch in one pass. Each block is coded, decoded again and checked while its bytes are in the
+// processor's caches. Runs of blocks, called spans, need nothing of each other, so several cores can share one bundle.
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"granary/internal/format/patch"
+	"granary/internal/format/xet"
+	"granary/internal/pool"
+)
+
+// ErrTooLong means that a patch's blocks would take more than Maker.MaxLen.
+var ErrTooLong = errors.New("the patch is too long")
+
+// spanLen is the length of a span. Each rebuilds up to one block of the previous version that its neighbour does too.
+const spanLen = 8 << 20
+
+// Maker makes the patch of one bundle. Only its Source must be set.
+type Maker struct {
+	Source Source
+	// Spread, if it is set, calls do for each i below n, side by side and each with a Source of its own. It returns once all
+	// calls have. Each takes so many bytes of memory.
+	Spread func(n int, memory int64, do func(src Source, i int) error) error
+	// MaxLen, if it is set, limits the bytes of the coded blocks. Making a patch takes three times those in memory.
+	MaxLen int
+	// Decoded, if it is set, is filled with the bundle's decoded bytes, and must have their length.
+	Decoded []byte
+}
+
+// Code makes the patch of a bundle that src has. It uses one core.
+func Code(src Source, hash xet.Hash, plan patch.Plan) (*Member, error) {
+	return Maker{Source: src}.Code(hash, plan)
+}
+
+// Code makes the patch of a bundle that the Source has.
+func (m Maker) Code(hash xet.Hash, plan patch.Plan) (*Member, error) {
+	table, err := m.Source.Table(hash)
+	if err != nil {
+		return nil, err
+	}
+	j := &making{Maker: m, hash: hash, chunks: chunksOf(table)}
+	for _, n := range Cut(j.chunks) {
+		j.blocks = append(j.blocks, Block{Chunks: n})
+	}
+	j.code = func(w *workbench, b extent) (_ []byte, err error) {
+		if w.data, err = w.reader.appendStretch(w.data[:0], Stretch{hash, b.from, b.to}); err != nil {
+			return nil, err
+		}
+		return w.encode(b.of(j.plan))
+	}
+	return j.run(plan)
+}
+
+// Sent is a whole bundle as blocks that were coded elsewhere. None of it is trusted.
+type Sent struct {
+	Chunks []Chunk
+	Plan   patch.Plan
+	Blocks []Block
+}
+
+// Adopt makes the patch of a bundle that was sent. It keeps a block as it came where the two plans agree, and codes the others
+// again by plan. previous has the index of each bundle that the sent plan names and that is patched.
+func (m Maker) Adopt(hash xet.Hash, sent Sent, previous map[xet.Hash]*Index, plan patch.Plan) (*Member, error) {
+	if hashOf(sent.Chunks) != hash || slices.ContainsFunc(sent.Chunks, Chunk.dropped) || !sent.Plan.Valid() {
+		return nil, corrupt("the chunks are not those of bundle %s, or their plan is not valid", hash)
+	}
+	j := &making{Maker: m, hash: hash, chunks: sent.Chunks, blocks: slices.Clone(sent.Blocks), previous: previous}
+	j.code = func(w *workbench, b extent) (_ []byte, err error) {
+		was, now, coded := b.of(sent.Plan), b.of(j.plan), sent.Blocks[b.number].Coded
+		if slices.Equal(was, now) {
+			return coded, nil
+		} else if w.data, err = w.AppendBase(w.data[:0], was); err != nil {
+			return nil, err
+		} else if err := patch.Decode(w.data, w.data, coded); err != nil {
+			return nil, err
+		}
+		return w.encode(now)
+	}
+	return j.run(plan)
+}
+
+// making is the work on one patch.
+type making struct {
+	Maker
+	hash     xet.Hash
+	chunks   []Chunk
+	blocks   []Block
+	previous map[xet.Hash]*Index
+	code     func(*workbench, extent) (coded []byte, _ error)
+
+	plan     patch.Plan
+	proof    proof
+	codedLen atomic.Int64
+}
+
+// extent places a block: it has the chunks [first, end), which are the decoded bytes [from, to).
+type extent struct{ number, first, end, from, to int }
+
+func (b extent) of(plan patch.Plan) patch.Request { return plan.Within(int64(b.from), int64(b.to)) }
+
+func (j *making) run(plan patch.Plan) (*Member, error) {
+	spans, longest, err := j.cut()
+	if err != nil {
+		return nil, err
+	} else if j.plan, err = fitted(j.hash, plan, j.chunks); err != nil {
+		return nil, err
+	}
+	j.proof = proof{newEntries(j.chunks), asIndexed(j.plan), make([]provenBlock, len(j.blocks))}
+	if j.Spread == nil {
+		err = j.makeSpan(j.Source, slices.Concat(spans...))
+	} else {
+		for _, x := range j.previous {
+			longest = max(longest, x.longestBlock())
+		}
+		err = j.Spread(len(spans), spanMemory(longest), func(src Source, i int) error { return j.makeSpan(src, spans[i]) })
+	}
+	if err != nil {
+		return nil, err
+	}
+	return newMember(j.Source, j.hash, j.chunks, j.plan, j.blocks, &j.proof)
+}
+
+// cut places the blocks and puts them into spans. It also returns the length of the longest block.
+func (j *making) cut() (spans [][]extent, longest int, _ error) {
+	errCut := corrupt("the blocks of bundle %s do not fit its chunks", j.hash)
+	var b extent
+	for i, block := range j.blocks {
+		if block.Chunks <= 0 || block.Chunks > len(j.chunks)-b.end {
+			return nil, 0, errCut
+		}
+		b = extent{i, b.end, b.end + block.Chunks, b.to, b.to}
+		for _, c := range j.chunks[b.first:b.end] {
+			if c.Len <= 0 || c.Len > xet.MaxChunkLen {
+				return nil, 0, errCut
+			}
+			b.to += c.Len
+		}
+		if b.from >= len(spans)*spanLen {
+			spans = append(spans, nil)
+		}
+		spans[len(spans)-1], longest = append(spans[len(spans)-1], b), max(longest, b.to-b.from)
+	}
+	if b.end == 0 || b.end < len(j.chunks) || longest > patch.MaxLen || b.to > xet.MaxBundleDecoded {
+		return nil, 0, errCut
+	}
+	return spans, longest, nil
+}
+
+func (x *Index) longestBlock() (n int) {
+	for _, b := range x.blocks {
+		n = max(n, x.Table.DecodedOffset(b.end)-x.Table.DecodedOffset(b.first))
+	}
+	return n
+}
+
+// workbench is the working memory of one span.
+type workbench struct {
+	*Decoded
+	window            window
+	data, base, coded []byte
+}
+
+var workbenches pool.Of[workbench]
+
+// spanMemory covers the window, the coder, and a block each for frames, the previous version, the new one and the base.
+func spanMemory(longestBlock int) int64 {
+	return int64(windowLen + patch.WorkMemory(longestBlock) + 4*longestBlock)
+}
+
+// encode codes w.data.
+func (w *workbench) encode(request patch.Request) (_ []byte, err error) {
+	if w.base, err = w.reader.appendBase(w.base[:0], request); err != nil {
+		return nil, err
+	}
+	w.coded = patch.Encode(w.coded[:0], request, w.base, w.data)
+	return slices.Clone(w.coded), nil
+}
+
+func (j *making) makeSpan(src Source, span []extent) (err error) {
+	w := workbenches.Get()
+	defer workbenches.Put(w)
+	w.Decoded = NewDecoded(src, j.previous)
+	defer w.Close()
+	w.window.held, w.reader.window = nil, &w.window
+	for _, b := range span {
+		var coded []byte
+		dropped := j.chunks[b.first].dropped()
+		if !dropped {
+			if coded, err = j.code(w, b); err != nil {
+				return err
+			}
+		}
+		if j.codedLen.Add(int64(len(coded))) > int64(cmp.Or(j.MaxLen, xet.MaxBundleLen)) {
+			return ErrTooLong
+		}
+		j.blocks[b.number].Coded, j.proof.blocks[b.number] = coded, provenBlock{b.first, b.end, xet.ChunkHash(coded)}
+		if !dropped {
+			if err := j.check(w, b, coded); err != nil {
+				return err
+			}
+		}
+	}
+	return w.window.empty()
+}
+
+// check decodes a block against a fresh copy of its base, and compares its chunks with their hashes.
+func (j *making) check(w *workbench, b extent, coded []byte) error {
+	w.data = slices.Grow(w.data[:0], b.to-b.from)
+	data := w.data
+	if j.Decoded != nil {
+		data = j.Decoded[b.from:b.from:b.to]
+	}
+	data, err := w.reader.appendBase(data, b.of(j.proof.plan))
+	if err != nil {
+		return err
+	} else if err := patch.Decode(data, data, coded); err != nil {
+		return corrupt("chunks %d to %d: %v", b.first, b.end, err)
+	}
+	for i := b.first; i < b.end && err == nil; i++ {
+		c := j.chunks[i]
+		data, err = data[c.Len:], j.proof.check(i, c.Hash, data[:c.Len])
+	}
+	return err
+}

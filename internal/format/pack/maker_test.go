@@ -1,0 +1,122 @@
+package pack
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"testing"
+
+	"granary/internal/format/bundle"
+	"granary/internal/format/patch"
+	"granary/internal/format/xet"
+	"granary/internal/must"
+	"granary/internal/parallel"
+)
+
+// send codes a bundle as a trainer would.
+func (m Memory) send(hash xet.Hash, plan patch.Plan) Sent {
+	r, t := newReader(m), m[hash].Table
+	sent, first := Sent{Chunks: chunksOf(t), Plan: plan}, 0
+	for _, n := range Cut(sent.Chunks) {
+		from, to := t.DecodedOffset(first), t.DecodedOffset(first+n)
+		request := plan.Within(int64(from), int64(to))
+		coded := patch.Encode(nil, request, must.Get(r.appendBase(nil, request)), must.Get(r.appendStretch(nil, Stretch{hash, from, to})))
+		sent.Blocks, first = append(sent.Blocks, Block{n, coded}), first+n
+	}
+	return sent
+}
+
+// thirdStep is a bundle that was sent as a patch against a version which is stored as a patch itself.
+type thirdStep struct {
+	stored     Memory
+	base, hash xet.Hash
+	data       []byte
+	sent       Sent
+	previous   map[xet.Hash]*Index
+	plan       patch.Plan
+}
+
+func newThirdStep(n int) thirdStep {
+	first, second := weights(n)
+	third := bytes.Clone(second)
+	for rng, i := rand.NewPCG(2, 2), 0; i < n; i += 2 * int(1+rng.Uint64()%100) {
+		third[i] ^= 2
+	}
+	against := func(hash xet.Hash) patch.Plan { return patch.Plan{{Len: n, Kind: patch.BFloat16, Base: hash.String()}} }
+	all := Memory{}
+	base, previous, hash := all.store(first).Bundle, all.store(second).Bundle, all.store(third).Bundle
+	member := must.Get(Code(all, previous, against(base)))
+	p := must.Get(Assemble([]*Member{member}))
+	stored := Memory{base: all[base], p.Hash: p.Stored}
+	index := must.Get(Open(stored, member.Ref(1), p.Hash, p.Places[0]))
+	return thirdStep{stored, base, hash, third, all.send(hash, against(previous)), map[xet.Hash]*Index{previous: index}, against(base)}
+}
+
+func (s thirdStep) adopt(m Maker) (*Member, error) {
+	return m.Adopt(s.hash, s.sent, s.previous, s.plan)
+}
+
+func TestAStepIsCodedAgainAndCheckedFromOneReadOfItsBase(t *testing.T) {
+	s, read := newThirdStep(spanLen+2<<20), 0
+	alone := must.Get(s.adopt(Maker{Source: watched{s.stored, func(hash xet.Hash, _, _ int, frames []byte) []byte {
+		if hash == s.base {
+			read += len(frames)
+		}
+		return frames
+	}}}))
+	if want := len(s.stored[s.base].Body); read != want {
+		t.Errorf("it read %d bytes of a base of %d", read, want)
+	}
+
+	decoded, spans := make([]byte, len(s.data)), 0
+	shared := must.Get(s.adopt(Maker{Source: s.stored, Decoded: decoded, Spread: func(n int, _ int64, do func(Source, int) error) error {
+		spans = n
+		return parallel.For(t.Context(), n, n, func(_ context.Context, i int) error { return do(s.stored, i) })
+	}}))
+	if spans != 2 || !bytes.Equal(shared.packed.Body, alone.packed.Body) || !bytes.Equal(decoded, s.data) {
+		t.Errorf("%d spans give another patch, or other bytes", spans)
+	}
+	p := must.Get(Assemble([]*Member{shared}))
+	left := Memory{s.base: s.stored[s.base], p.Hash: p.Stored}
+	must.Do(must.Get(Open(left, shared.Ref(1), p.Hash, p.Places[0])).Verify(left))
+
+	if _, err := s.adopt(Maker{Source: s.stored, MaxLen: 1000}); !errors.Is(err, ErrTooLong) {
+		t.Errorf("past its limit, it ended with %v", err)
+	}
+}
+
+// In each case the block passes its own check, and yet a reader could not rebuild the bundle from it.
+func TestABitThatFlipsWhileAPatchIsMadeGivesNoMember(t *testing.T) {
+	s := newThirdStep(windowLen + 1<<20)
+	last := len(s.sent.Blocks) - 1
+	inWindow := func(w *workbench, b extent) {
+		must.Get(w.reader.appendBase(nil, b.of(s.plan)))
+		w.window.held[len(w.window.held)-2].bytes[0] ^= 4
+	}
+	for _, c := range []struct {
+		name  string
+		block int
+		flip  func(*making, *workbench, extent)
+	}{
+		{"a base's chunk that later ones push out", 0, func(_ *making, w *workbench, b extent) { inWindow(w, b) }},
+		{"a base's chunk that stays to the end", last, func(_ *making, w *workbench, b extent) { inWindow(w, b) }},
+		{"a base that is read for the first time", 0, func(_ *making, w *workbench, b extent) { provenSums.Purge(); inWindow(w, b) }},
+		{"a block that has been checked", last, func(j *making, _ *workbench, _ extent) { j.blocks[0].Coded[100] ^= 1 }},
+		{"the plan that is stored", last, func(j *making, _ *workbench, _ extent) { j.plan[0].Len -= 2 }},
+		{"an entry of the table", last, func(j *making, _ *workbench, _ extent) { j.proof.after[0].Checksum ^= 1 }},
+		{"nothing", -1, nil},
+	} {
+		j := &making{Maker: Maker{Source: s.stored}, hash: s.hash, chunks: s.sent.Chunks, blocks: s.sent.Blocks}
+		j.code = func(w *workbench, b extent) ([]byte, error) {
+			if b.number == c.block {
+				c.flip(j, w, b)
+			}
+			w.data = append(w.data[:0], s.data[b.from:b.to]...)
+			return w.encode(b.of(s.plan))
+		}
+		if _, err := j.run(s.plan); errors.Is(err, bundle.ErrCorrupt) != (c.flip != nil) {
+			t.Errorf("after a flip in %s: %v", c.name, err)
+		}
+	}
+}
