@@ -51,12 +51,12 @@ func (c *inspectCmd) Run(ctx context.Context) error {
 		}
 		if slices.ContainsFunc(f.Bundles, func(b leaderapi.BundleInfo) bool { return b.Patch != nil }) {
 			t.row()
-			t.row("A patch is kept in a pack, and says how its bundle differs from the bases. Reading needs the pack and every base.")
+			t.row("A patch is kept in a pack, and says how its bundle differs from the bases. Reading needs every pack and base that is listed.")
 		}
 	})
 }
 
-// printBundle prints a bundle's row. Under that of a patched one come those of its pack and its bases.
+// printBundle prints a bundle's row. Under that of a patched one come those of its packs and its bases.
 func printBundle(t *table, label string, b leaderapi.BundleInfo) {
 	if b.Patch == nil {
 		t.row(label+b.Hash[:16], size(b.Size), b.State, withinReach(b), cmp.Or(some(b.Stagers), "-"), cmp.Or(some(b.Hosts), "-"))
@@ -64,8 +64,12 @@ func printBundle(t *table, label string, b leaderapi.BundleInfo) {
 	}
 	t.row(b.Hash[:16], size(b.Size)+", stored as a "+size(b.Patch.Size)+" patch", b.State, withinReach(b), "-", "-")
 	printBundle(t, "  pack ", b.Patch.Carriers[0])
-	for _, base := range b.Patch.Carriers[1:] {
-		printBundle(t, "  base ", base)
+	for _, carrier := range b.Patch.Carriers[1:] {
+		if slices.Contains(b.Patch.Packs, carrier.Hash) {
+			printBundle(t, "  pack ", carrier)
+		} else {
+			printBundle(t, "  base ", carrier)
+		}
 	}
 }
 

@@ -52,13 +52,10 @@ func (r *Reader) WasPlain(ref bundle.Ref) bool {
 // Nearest returns the generation whose keeper is best placed to read g. That is g's own, unless it is patched, and then it
 // is that of the base of which it needs most.
 func Nearest(g storage.Generation) uint64 {
-	gen, most := g.Ref.Gen, 0
-	for i, ref := range g.CarrierRefs {
-		if n := g.Patch.Carriers[i].Chunks.Len(); i > 0 && n > most {
-			gen, most = ref.Gen, n
-		}
+	if g.CarrierRefs == nil {
+		return g.Ref.Gen
 	}
-	return gen
+	return g.CarrierRefs[g.Patch.MainBase()].Gen
 }
 
 // Index returns the index of a patched generation, and nil for a plain one.

@@ -11,6 +11,9 @@ package compaction
 //  3. After two graces, all that are left are made plain. Cleanup or compaction then takes the chunks, as it does any others.
 //
 // A user's purge brings the first two stages at once, and the third with the next pass.
+//
+// The patch of an intermediate goes in the same way. It is wanted for as long as its own bundle is, and to the patches that lean on it,
+// it is some chunks of a base that happens to be a pack.
 
 import (
 	"bytes"
@@ -44,8 +47,12 @@ func patchParts(v *catalog.View) iter.Seq[part] {
 			}
 		}
 		byUser := func(repo catalog.RepoID, sum catalog.SHA256) bool { return largefiles.RemovalOf(v, repo, sum).By != "" }
+		withItsPatch := func(p part) bool {
+			patch := storage.PatchOf(v, p.bundle)
+			return yield(p) && (patch == nil || yield(part{patch.Pack().Hash, patch.Pack().Chunks, p.holder}))
+		}
 		for recipe := range files.GivenUp(v, byUser) {
-			if !yieldParts(recipe, purgedFile, yield) {
+			if !yieldParts(recipe, purgedFile, withItsPatch) {
 				return
 			}
 		}

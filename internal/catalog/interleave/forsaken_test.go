@@ -12,6 +12,7 @@ import (
 	"granary/internal/catalog/repos/purging"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
 )
 
 // passEvery stands for a day.
@@ -138,58 +139,86 @@ func TestAnUndoDoesNotKeepTheOtherPatchesOfAPack(t *testing.T) {
 }
 
 // Three bundles lean on one base from one pack, and each chunk of all four is a file. One file after another is given up.
-// A chunk has left only once its generations have, and the patches that were coded from it or against it.
 func TestAChunkAndItsPatchesLeaveTheHostsWithinFourGracesAndFourPasses(t *testing.T) {
 	t.Parallel()
-	const promised = 4*grace + 4*passEvery
 	db, longest := newCatalog(t), time.Duration(0)
 	for seed := range uint64(*orders * 3 / 5) {
 		w, rng := newWorld(t, db, catalog.Latest), rand.New(rand.NewPCG(seed, 0))
 		w.upload('a')
-		basesOf := []file{"a:01", "a:12", "a:2"}
-		pack := w.patch(w.pushed('b', basesOf[0]), w.pushed('c', basesOf[1]), w.pushed('d', basesOf[2]))
-		var left []file
-		for i := range 4 * chunksInBundle {
-			left = append(left, file(fmt.Sprintf("%c:%d", 'a'+i/chunksInBundle, i%chunksInBundle)))
-			w.save(0, left[i])
-		}
-		rng.Shuffle(len(left), func(i, j int) { left[i], left[j] = left[j], left[i] })
-		hasTrace := func(f file) bool {
-			letter, chunk := rune(f[0]), f.chunks()[0]
-			for g := range storage.Generations(w.view, 0) {
-				dropped := w.dropped[g.Ref.Gen]
-				for i, bases := range basesOf {
-					coded := letter == 'b'+rune(i) || letter == 'a' && slices.Contains(bases.chunks(), chunk)
-					if g.Ref.Hash == hashOf(letter) && !dropped.Has(int(chunk)) || g.Ref.Hash == pack.Hash && coded && !dropped.Has(1+2*i) {
-						return true
-					}
-				}
-			}
-			return false
-		}
-		left, rarity := left[rng.IntN(len(left)):], 1+rng.IntN(15)
-		for gone := make(map[file]time.Time); len(left)+len(gone) > 0; {
-			if len(left) > 0 && rng.IntN(rarity) == 0 {
-				if rng.IntN(2) == 0 {
-					w.expire(left[0])
-				} else {
-					w.purge(0, left[0])
-				}
-				gone[left[0]], left = w.now, left[1:]
-			}
-			w.now = w.now.Add(passEvery)
-			w.dailyPass()
-			for f, since := range gone {
-				took := w.now.Sub(since)
-				w.expect(took <= promised, "seed %d: file %s stayed for %.1f days", seed, f, float64(took)/float64(passEvery))
-				longest = max(longest, took)
-				if !hasTrace(f) {
-					delete(gone, f)
-				}
-			}
-		}
-		w.check()
+		pack := w.patch(w.pushed('b', "a:01"), w.pushed('c', "a:12"), w.pushed('d', "a:2")).Hash
+		l := leaving{world: w, patches: []tracedPatch{{pack, 1, []file{"b", "a:01"}}, {pack, 3, []file{"c", "a:12"}}, {pack, 5, []file{"d", "a:2"}}}}
+		l.saveChunksOf("abcd")
+		longest = max(longest, l.giveUp(rng, fmt.Sprint("seed ", seed), func(int) {}))
 		w.batch.Close()
 	}
 	t.Logf("the longest stay was %.1f days", float64(longest)/float64(passEvery))
+}
+
+// leaving times how long chunks stay once they have been given up. A chunk has left only once its generations have, and the
+// patches that were coded from it or against it.
+type leaving struct {
+	*world
+	patches []tracedPatch
+	left    []file
+}
+
+// tracedPatch is a chunk of a pack, and the chunks of which it has traces.
+type tracedPatch struct {
+	pack   xet.Hash
+	chunk  int
+	traces []file
+}
+
+func (l *leaving) saveChunksOf(letters string) {
+	for _, letter := range letters {
+		for chunk := range chunksInBundle {
+			l.left = append(l.left, file(fmt.Sprintf("%c:%d", letter, chunk)))
+			l.save(0, l.left[len(l.left)-1])
+		}
+	}
+}
+
+func (l *leaving) hasTrace(f file) bool {
+	chunk := f.chunks()[0]
+	isOfIt := func(trace file) bool { return trace[0] == f[0] && slices.Contains(trace.chunks(), chunk) }
+	for g := range storage.Generations(l.view, 0) {
+		dropped := l.dropped[g.Ref.Gen]
+		if g.Ref.Hash == hashOf(rune(f[0])) && !dropped.Has(int(chunk)) || slices.ContainsFunc(l.patches, func(p tracedPatch) bool {
+			return g.Ref.Hash == p.pack && !dropped.Has(p.chunk) && slices.ContainsFunc(p.traces, isOfIt)
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+// giveUp gives up some of the files, on random days, and runs a pass each day until they have left. It returns the longest stay.
+func (l *leaving) giveUp(rng *rand.Rand, name string, eachDay func(today int)) (longest time.Duration) {
+	const promised = 4*grace + 4*passEvery
+	left := l.left
+	rng.Shuffle(len(left), func(i, j int) { left[i], left[j] = left[j], left[i] })
+	left, rarity := left[rng.IntN(len(left)):], 1+rng.IntN(15)
+	for today, gone := 0, make(map[file]time.Time); len(left)+len(gone) > 0; today++ {
+		if len(left) > 0 && rng.IntN(rarity) == 0 {
+			if rng.IntN(2) == 0 {
+				l.expire(left[0])
+			} else {
+				l.purge(0, left[0])
+			}
+			gone[left[0]], left = l.now, left[1:]
+		}
+		eachDay(today)
+		l.now = l.now.Add(passEvery)
+		l.dailyPass()
+		for f, since := range gone {
+			took := l.now.Sub(since)
+			l.expect(took <= promised, "%s: file %s stayed for %.1f days", name, f, float64(took)/float64(passEvery))
+			longest = max(longest, took)
+			if !l.hasTrace(f) {
+				delete(gone, f)
+			}
+		}
+	}
+	l.check()
+	return longest
 }

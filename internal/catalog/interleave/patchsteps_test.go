@@ -57,6 +57,9 @@ func (w *world) recordPack(c storage.RecordPack) (storage.Packed, error) {
 		if ref.Gen > before && w.codedFrom[ref.Gen] == nil { // a pack may have one bundle twice
 			w.dropped[ref.Gen] = m.Dropped
 			w.codedFrom[ref.Gen] = append([]storage.Carrier{{Hash: c.Ref.Hash, Chunks: bundle.Chunks(int(m.Place.First), int(m.Place.End))}}, m.Bases...)
+			for _, i := range m.Intermediates {
+				w.codedFrom[ref.Gen] = append(w.codedFrom[ref.Gen], w.carriersAt(i.Site)...)
+			}
 			for _, g := range w.restsOn(ref) {
 				h := storage.HealthInReach(w.view, g)
 				w.expect(h.Copies >= 3 || h.Shards == 30, "generation %d was swapped in on a carrier with %+v", ref.Gen, h)
@@ -87,7 +90,9 @@ func (w *world) restsOn(ref bundle.Ref) (plain []storage.Generation) {
 		g, isPlain := storage.GenerationByID(w.view, storage.CurrentGeneration(w.view, c.Hash).Ref.Gen)
 		w.expect(isPlain, "carrier %q of generation %d is gone or patched", c.Hash[:2], ref.Gen)
 		w.expect(!w.dropped[g.Ref.Gen].Meets(c.Chunks), "carrier %q lacks a chunk that generation %d needs", c.Hash[:2], ref.Gen)
-		plain = append(plain, g)
+		if !slices.ContainsFunc(plain, func(listed storage.Generation) bool { return listed.Ref == g.Ref }) {
+			plain = append(plain, g)
+		}
 	}
 	return plain
 }
@@ -166,7 +171,7 @@ var patchedBundles = scenario{
 		s.now = s.now.Add(grace * time.Duration(s.rng.IntN(3)))
 	},
 	reaches: []string{"committed", "commit NotDurable", "pack ", "pack NotDurable", "pack BadBase", "pack AttemptClosed", "member left", "member pushed",
-		"member recoded", "plain freed", "plain kept", "made plain", "carrier compacted", "collected"},
+		"member recoded", "member deep", "plain freed", "plain kept", "made plain", "carrier compacted", "collected"},
 }
 
 func TestRandomOrdersWithPatches(t *testing.T) { patchedBundles.randomOrders(t, catalog.Latest) }
@@ -176,7 +181,12 @@ func (s *simulation) recode(pause func()) {
 	var members []storage.Member
 	for range 1 + s.rng.IntN(2) {
 		code := pick(s, []func(rune, file) storage.Member{s.member, s.member, s.pushed})
-		members = append(members, code(pick(s, []rune(letters)), pick(s, []file{"a", "a:01", "a:01", "a:3", "b", "c:12", "ab:0"})))
+		letter := pick(s, []rune(letters))
+		if s.rng.IntN(3) == 0 {
+			members = append(members, s.through(code(letter, pick(s, []file{"", "", "a:3"})), pick(s, []string{"b", "b", "c"})))
+		} else {
+			members = append(members, code(letter, pick(s, []file{"a", "a:01", "a:01", "a:3", "b", "c:12", "ab:0"})))
+		}
 	}
 	pause()
 	c := s.stagePack(members...)
@@ -186,6 +196,7 @@ func (s *simulation) recode(pause func()) {
 	for i, ref := range out.Refs {
 		old := members[i].Replaces
 		_, kept := storage.GenerationByID(s.view, old)
+		s.note("member deep", old != 0 && ref.Gen != 0 && len(members[i].Intermediates) > 0)
 		switch {
 		case ref.Gen == 0:
 			s.note("member left", true)

@@ -13,7 +13,7 @@ import (
 
 func init() { catalog.RegisterCommand(catalog.V6, "MarkForsaken", MarkForsaken{}) }
 
-// BaseState is zero for a bundle that has never been a carrier.
+// BaseState is zero for a bundle that has never been a carrier or an intermediate.
 type BaseState struct {
 	Dependants int64 `cbor:"1,keyasint,omitzero"` // the patched bundles that it carries
 	// Served and Stored are its share of the bytes of all the bundles that have ever leaned on it, and of their patches.
@@ -35,7 +35,11 @@ func (f Forsaken) closes(chunks bundle.ChunkSet) bool { return f.Closed && f.Chu
 // IsStranded reports whether a bundle is patched, and leans on chunks that are closed.
 func IsStranded(v *catalog.View, hash xet.Hash) bool {
 	p := PatchOf(v, hash)
-	return p != nil && slices.ContainsFunc(p.Bases(), func(c Carrier) bool { return BaseOf(v, c.Hash).Forsaken.closes(c.Chunks) })
+	return p != nil && anyClosed(v, p.Bases())
+}
+
+func anyClosed(v *catalog.View, carriers []Carrier) bool {
+	return slices.ContainsFunc(carriers, func(c Carrier) bool { return BaseOf(v, c.Hash).Forsaken.closes(c.Chunks) })
 }
 
 // BaseOf reads a bundle's BaseState.
@@ -52,17 +56,19 @@ func changeBase(tx *catalog.Tx, hash xet.Hash, edit func(*BaseState)) {
 	}
 }
 
-// addToCosts divides a new patched generation's bytes among its bases, by how many chunks it needs of each.
-func addToCosts(tx *catalog.Tx, g Generation) {
-	var all int64
-	for _, c := range g.Patch.Bases() {
-		all += int64(c.Chunks.Len())
-	}
-	for _, c := range g.Patch.Bases() {
-		changeBase(tx, c.Hash, func(s *BaseState) {
-			s.Served += int64(g.Ref.BodyLen) * int64(c.Chunks.Len()) / all
-			s.Stored += int64(g.Patch.Len) * int64(c.Chunks.Len()) / all
+// addToCosts divides a new patched generation's bytes among its bases, and once more among its intermediates.
+func addToCosts(tx *catalog.Tx, m Member, supports []support) {
+	add := func(hash xet.Hash, share int64) {
+		changeBase(tx, hash, func(s *BaseState) {
+			s.Served += int64(m.Ref.BodyLen) * share / whole
+			s.Stored += int64(m.Len) * share / whole
 		})
+	}
+	for _, s := range supports {
+		add(s.Hash, s.share)
+	}
+	for _, i := range m.Intermediates {
+		add(i.Hash, m.shareOf(i.Chunks))
 	}
 }
 

@@ -13,8 +13,10 @@ func init() { catalog.RegisterCommand(catalog.V6, "RecordPack", RecordPack{}) }
 const (
 	// MaxMembers is the most patches in one pack.
 	MaxMembers = 64
-	// MaxBases is the most bases of one patch.
+	// MaxBases is the most carriers of one patch, beside its own pack.
 	MaxBases = 256
+	// MaxIntermediates is the most patched bundles on which one patch leans.
+	MaxIntermediates = 8
 )
 
 // BadBase refuses a patch whose base is gone, is patched, is a pack, lacks a chunk, or is closed to new patches.
@@ -29,7 +31,9 @@ type Member struct {
 	Dropped  bundle.ChunkSet // all that its table lacks
 	Place    Place
 	Len      uint32
-	Bases    []Carrier // each bundle at most once
+	Bases    []Carrier // the plain ones, each at most once
+
+	Intermediates []Intermediate
 }
 
 // RecordPack stores a pack, and makes its members patched bundles. The sender has opened the pack's generation with
@@ -46,8 +50,8 @@ type RecordPack struct {
 
 // Packed is the result of RecordPack.
 type Packed struct {
-	// Refs has each member's new generation. It is zero for a member that was left as it is, because it has another generation
-	// by now or may not be patched. For one that was sent as a patch, zero means that it must be uploaded plain, and if the
+	// Refs has each member's new generation. It is zero for a member that was left as it is, because it or one of its intermediates has
+	// another generation by now, or it may not be patched. For one that was sent as a patch, zero means that it must be uploaded plain, and if the
 	// hub had it safely already, the Ref is of the stored generation.
 	Refs      []bundle.Ref
 	Condemned []Location // the pieces that are not needed any more; the caller should delete them
@@ -78,7 +82,7 @@ func (c RecordPack) Apply(tx *catalog.Tx) (out Packed, _ error) {
 	return out, nil
 }
 
-// RestsOn implements recovery.Resting. It names the bases, and the members for which a stored generation may stand in.
+// RestsOn implements recovery.Resting. It names the bases, the intermediates, and the members for which a stored generation may stand in.
 func (c RecordPack) RestsOn(*catalog.View) (hashes []xet.Hash) {
 	for _, m := range c.Members {
 		if m.Replaces == 0 {
@@ -87,6 +91,9 @@ func (c RecordPack) RestsOn(*catalog.View) (hashes []xet.Hash) {
 		for _, base := range m.Bases {
 			hashes = append(hashes, base.Hash)
 		}
+		for _, i := range m.Intermediates {
+			hashes = append(hashes, i.Hash)
+		}
 	}
 	return hashes
 }
@@ -94,10 +101,15 @@ func (c RecordPack) RestsOn(*catalog.View) (hashes []xet.Hash) {
 func (c RecordPack) isMalformed(m Member) bool {
 	seen := map[xet.Hash]bool{}
 	for _, base := range m.Bases {
-		if seen[base.Hash] || base.Chunks.Len() == 0 {
+		if seen[base.Hash] || base.Chunks.Len() == 0 || len(base.Chunks) > xet.MaxBundleChunks/8 || base.Pack {
 			return true
 		}
 		seen[base.Hash] = true
+	}
+	if len(m.Intermediates) > MaxIntermediates || slices.ContainsFunc(m.Intermediates, func(i Intermediate) bool {
+		return i.Chunks <= 0 || i.Chunks > xet.MaxBundleChunks || seen[i.Site.Pack] || i.Site.Pack == c.Ref.Hash
+	}) {
+		return true
 	}
 	inPack := m.Place.First <= m.Place.Index && m.Place.Index < m.Place.End && int(m.Place.End) <= c.Ref.Chunks()
 	return !inPack || len(m.Bases) > MaxBases || m.Replaces == 0 && (c.User == 0 || len(m.Dropped) > 0)
@@ -107,15 +119,15 @@ func (c RecordPack) isMalformed(m Member) bool {
 func (c RecordPack) take(tx *catalog.Tx, m Member) (ref bundle.Ref, condemned []Location, err error) {
 	hash := m.Ref.Hash
 	b, dropped := BundleByHash(tx.View, hash), ChunksOf(tx.View, hash).Dropped
-	leansOnItself := slices.ContainsFunc(m.Bases, func(base Carrier) bool { return base.Hash == hash })
+	supports, mayLean := m.supports(tx.View)
 	if m.Replaces != 0 {
-		if m.Replaces != b.Ref.Gen || !b.MayBePatched() || leansOnItself {
+		if m.Replaces != b.Ref.Gen || !b.MayBePatched() || !mayLean {
 			return ref, nil, nil
 		}
 		if m.Ref.Chunks() != b.Ref.Chunks() || !slices.Equal(m.Dropped, dropped) {
 			return ref, nil, catalog.Refuse(catalog.Invalid, "the patch of bundle %s has other chunks than generation %d", hash, m.Replaces)
 		}
-		return c.swap(tx, m)
+		return c.swap(tx, m, supports)
 	}
 
 	// The rest does what RecordUpload does.
@@ -124,11 +136,11 @@ func (c RecordPack) take(tx *catalog.Tx, m Member) (ref bundle.Ref, condemned []
 	case b.Pack:
 	case b.Standing() >= ToKeepSent && len(dropped) == 0:
 		ref = b.Ref
-	case b.Base.Dependants == 0 && !leansOnItself:
+	case b.Base.Dependants == 0 && mayLean:
 		if b.Ref.Gen == 0 {
 			putNewBundle(tx, hash, bundleRow{Single: single})
 		}
-		ref, condemned, err = c.swap(tx, m)
+		ref, condemned, err = c.swap(tx, m, supports)
 	}
 	if ref.Gen != 0 {
 		row, _ := bundles.Get(tx.View, hash[:])
@@ -139,15 +151,14 @@ func (c RecordPack) take(tx *catalog.Tx, m Member) (ref bundle.Ref, condemned []
 }
 
 // swap checks a member's carriers, and makes its hash stand for a patched generation.
-func (c RecordPack) swap(tx *catalog.Tx, m Member) (none bundle.Ref, condemned []Location, _ error) {
-	for _, base := range m.Bases {
-		b := BundleByHash(tx.View, base.Hash)
-		beyondEnd := base.Chunks.Minus(bundle.Chunks(0, b.Ref.Chunks()))
-		if !b.MayCarry(base.Chunks) || len(beyondEnd) > 0 || !KeepBundle(tx, base.Hash, base.Chunks) {
-			return none, nil, catalog.Refuse(BadBase, "a patch cannot lean on bundle %s", base.Hash)
+func (c RecordPack) swap(tx *catalog.Tx, m Member, supports []support) (none bundle.Ref, condemned []Location, _ error) {
+	carriers := []Carrier{{c.Ref.Hash, m.Place.chunks(), c.Repo, true}}
+	for _, s := range supports {
+		if !keepCarrier(tx, s.Carrier) {
+			return none, nil, catalog.Refuse(BadBase, "a patch cannot lean on bundle %s", s.Hash)
 		}
+		carriers = append(carriers, s.Carrier)
 	}
-	carriers := append([]Carrier{{c.Ref.Hash, m.Place.chunks(), c.Repo}}, m.Bases...)
 	for _, carrier := range carriers {
 		// A piece that only counts may be on a disk that was rolled back. Enough to read must be proven, since pieces are given up.
 		g := CurrentGeneration(tx.View, carrier.Hash)
@@ -157,5 +168,17 @@ func (c RecordPack) swap(tx *catalog.Tx, m Member) (none bundle.Ref, condemned [
 	}
 	fresh := Generation{Ref: m.Ref, Patch: &Patch{m.Place, m.Len, carriers}}
 	fresh.Ref.Gen = tx.NewID()
+	addToCosts(tx, m, supports)
 	return fresh.Ref, replaceGeneration(tx, CurrentGeneration(tx.View, m.Ref.Hash), fresh), nil
+}
+
+// keepCarrier takes the chunks that a new patch needs out of the retired ones. It reports false if no patch may lean on them.
+func keepCarrier(tx *catalog.Tx, c Carrier) bool {
+	if c.Pack { // An intermediate has these chunks, and supports has found them open.
+		row, _ := bundles.Get(tx.View, c.Hash[:])
+		return keepChunks(tx, c.Hash, row, c.Chunks)
+	}
+	b := BundleByHash(tx.View, c.Hash)
+	beyondEnd := c.Chunks.Minus(bundle.Chunks(0, b.Ref.Chunks()))
+	return b.MayCarry(c.Chunks) && len(beyondEnd) == 0 && KeepBundle(tx, c.Hash, c.Chunks)
 }

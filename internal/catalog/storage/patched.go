@@ -1,7 +1,8 @@
 package storage
 
 // A patched bundle keeps its hash and its chunks' numbers, and has no pieces. Its bytes are rebuilt from its carriers, which
-// are a pack that has its patch and the bases on which the patch leans. These invariants keep it as safe as a plain bundle:
+// are a pack that has its patch and the bases on which the patch leans. If it leans on a patched bundle, that one's carriers are
+// its own too: see intermediates.go. These invariants keep it as safe as a plain bundle:
 //
 //   - Every carrier is plain. RecordPack refuses a patched base, and leaves a bundle with dependants as it is.
 //   - A patched generation has a reference on each carrier, so cleanup deletes none. It also keeps the chunks that it needs of
@@ -37,20 +38,29 @@ type Carrier struct {
 	Hash   xet.Hash
 	Chunks bundle.ChunkSet
 	Repo   catalog.RepoID // the one for which the pack was made, or from whose file the base was taken
+	Pack   bool
 }
 
 // Patch says what a patched generation is rebuilt from.
 type Patch struct {
 	Place    Place
 	Len      uint32    // its bytes in the pack
-	Carriers []Carrier // the pack, and then the bases
+	Carriers []Carrier // its own pack, and then the others, with the one that it leans on most first
 }
 
 // Pack is the carrier that has the patch.
 func (p *Patch) Pack() Carrier { return p.Carriers[0] }
 
-// Bases are the other carriers.
+// Bases are the other carriers. An intermediate's pack is among them, since it is kept and given up as a base is.
 func (p *Patch) Bases() []Carrier { return p.Carriers[1:] }
+
+// MainBase returns the position in Carriers of the bundle on which the patch leans most, or of its pack if it leans on none.
+func (p *Patch) MainBase() int { return min(1, len(p.Bases())) }
+
+// IsDeep reports whether the patch leans on an intermediate.
+func (p *Patch) IsDeep() bool {
+	return slices.ContainsFunc(p.Bases(), func(c Carrier) bool { return c.Pack })
+}
 
 // VisibleTo reports whether somebody may learn of the patch's carriers and size. Others can come to use the same bundle,
 // by uploading the same bytes, and must learn nothing of its bases.
@@ -108,7 +118,6 @@ func Carriers(v *catalog.View, hash xet.Hash) (plain []Generation) {
 func putPatched(tx *catalog.Tx, g Generation) {
 	patched.Put(tx, catalog.IDKey(g.Ref.Gen), rowOfPatched(g))
 	countPatched(tx, g, +1)
-	addToCosts(tx, g)
 }
 
 // dropPatched deletes a patched generation, and lets go of its carriers.

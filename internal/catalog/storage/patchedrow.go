@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"slices"
+
 	"granary/internal/catalog"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
@@ -18,10 +20,10 @@ type patchedRow struct {
 	First, Index, End uint16
 	Len               uint32
 	Others            []carrierRow
+	Packs             []uint16 // the positions in Others of the intermediates' packs
 }
 
-// carrierRow is a Carrier other than the patch's own pack. Nothing in it says that it is a base, so a patch on a patch
-// can list the earlier one's pack here.
+// carrierRow is a Carrier other than the patch's own pack.
 type carrierRow struct {
 	_    struct{} `cbor:",toarray"`
 	Hash xet.Hash
@@ -33,7 +35,10 @@ func rowOfPatched(g Generation) patchedRow {
 	p, pack := g.Patch, g.Patch.Pack()
 	row := patchedRow{Hash: g.Ref.Hash, BodyLen: g.Ref.BodyLen, TableLen: g.Ref.TableLen, TableSum: g.Ref.TableSum,
 		Repo: pack.Repo, Pack: pack.Hash, First: p.Place.First, Index: p.Place.Index, End: p.Place.End, Len: p.Len}
-	for _, c := range p.Bases() {
+	for i, c := range p.Bases() {
+		if c.Pack {
+			row.Packs = append(row.Packs, uint16(i))
+		}
 		other := carrierRow{Hash: c.Hash, Repo: c.Repo ^ pack.Repo}
 		for from, to := range c.Chunks.Runs() {
 			other.Runs = append(other.Runs, [2]uint16{uint16(from), uint16(to)})
@@ -45,9 +50,9 @@ func rowOfPatched(g Generation) patchedRow {
 
 func (r patchedRow) generation(gen uint64) Generation {
 	p := &Patch{Place: Place{r.First, r.Index, r.End}, Len: r.Len}
-	p.Carriers = append(p.Carriers, Carrier{r.Pack, p.Place.chunks(), r.Repo})
-	for _, other := range r.Others {
-		c := Carrier{Hash: other.Hash, Repo: other.Repo ^ r.Repo}
+	p.Carriers = append(p.Carriers, Carrier{r.Pack, p.Place.chunks(), r.Repo, true})
+	for i, other := range r.Others {
+		c := Carrier{Hash: other.Hash, Repo: other.Repo ^ r.Repo, Pack: slices.Contains(r.Packs, uint16(i))}
 		for _, run := range other.Runs {
 			c.Chunks.Add(int(run[0]), int(run[1]))
 		}

@@ -202,7 +202,9 @@ type BundleInfo struct {
 // PatchInfo says what a patched bundle is rebuilt from.
 type PatchInfo struct {
 	Size     int64        `json:"size"`
-	Carriers []BundleInfo `json:"carriers"` // its pack, and then its bases
+	Carriers []BundleInfo `json:"carriers"` // its pack, and then the others
+	// Packs has the hashes of those others that are packs of earlier versions, and not bases.
+	Packs []string `json:"packs,omitempty"`
 	// Repos are those that a caller must be able to read. The gateway takes them out.
 	Repos []catalog.RepoID `json:"repos,omitempty"`
 }

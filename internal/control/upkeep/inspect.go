@@ -35,6 +35,9 @@ func describePatched(p *fleet.Picture, g storage.Generation, carriers []storage.
 	patch := &leaderapi.PatchInfo{Size: int64(g.Patch.Len)}
 	for i, c := range g.Patch.Carriers {
 		patch.Carriers, patch.Repos = append(patch.Carriers, describe(p, c.Hash, carriers[i])), append(patch.Repos, c.Repo)
+		if c.Pack && i > 0 {
+			patch.Packs = append(patch.Packs, c.Hash.String())
+		}
 	}
 	rank := func(b leaderapi.BundleInfo) int {
 		h := storage.Health(*b.Reach)

@@ -26,7 +26,7 @@ func Patches(v *catalog.View, planned *leaderapi.Plans) (leaderapi.Job, bool) {
 	return leaderapi.Job{Plans: left}, len(left.Bundles) > 0
 }
 
-// originsOfBases completes b.Foreign with the bases of the patched bundles that b names, since its patch will lean on those.
+// originsOfBases completes b.Foreign with the carriers of the patched bundles that b names, since its patch will lean on those.
 // It reports false unless the user may read them all. Anybody can come to have a patched bundle, by uploading the same bytes.
 func originsOfBases(v *catalog.View, planned *leaderapi.Plans, b leaderapi.BundlePlan) (map[xet.Hash]catalog.RepoID, bool) {
 	canRead := func(repo catalog.RepoID) bool {
@@ -44,7 +44,7 @@ func originsOfBases(v *catalog.View, planned *leaderapi.Plans, b leaderapi.Bundl
 		} else if !previous.VisibleTo(canRead) {
 			return nil, false
 		}
-		for _, base := range previous.Bases() {
+		for _, base := range previous.Carriers {
 			origins[base.Hash] = base.Repo
 		}
 	}

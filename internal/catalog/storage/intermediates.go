@@ -1,0 +1,135 @@
+package storage
+
+// A patch may lean on a patched bundle whose own bases are all plain. That bundle is called an intermediate.
+//
+// The new patch takes on all the carriers of the intermediate, its pack included, and its index says where in that pack the
+// intermediate's patch lies. So it has no need of the intermediate's row, which may be deleted or replaced as any other. Its
+// carriers are still plain bundles, and every rule for them holds as it is.
+//
+// It takes on even the chunks that it never reads. The intermediate's patch has traces of all those, so whoever keeps that
+// patch must move when any of them has to go.
+
+import (
+	"slices"
+
+	"granary/internal/catalog"
+	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
+)
+
+func init() { catalog.RegisterQuery(catalog.V6, "GetIntermediates", GetIntermediates{}) }
+
+// Site names one patch for ever, since no two packs have the same hash.
+type Site struct {
+	Pack  xet.Hash
+	Place Place
+}
+
+// Site says where the patch lies.
+func (p *Patch) Site() Site { return Site{p.Pack().Hash, p.Place} }
+
+// Intermediate is a patched bundle on which a new patch leans.
+type Intermediate struct {
+	Hash   xet.Hash
+	Site   Site // of the patch through which it was read
+	Chunks int  // how many of its chunks the new patch needs
+}
+
+// openPatch returns a bundle's patch if another may lean on it, and otherwise nil.
+func openPatch(v *catalog.View, hash xet.Hash) *Patch {
+	if p := PatchOf(v, hash); p != nil && !p.IsDeep() && !anyClosed(v, p.Carriers) {
+		return p
+	}
+	return nil
+}
+
+// support is a carrier other than a patch's own pack, and the share of the patch that leans on it. A pack's share is zero.
+type support struct {
+	Carrier
+	share int64 // of whole
+}
+
+const whole = 1 << 20
+
+// shareOf is the part of the member's bases and intermediates that so many chunks are.
+func (m Member) shareOf(chunks int) int64 {
+	all := chunksIn(m.Bases)
+	for _, i := range m.Intermediates {
+		all += i.Chunks
+	}
+	return whole * int64(chunks) / int64(all)
+}
+
+func chunksIn(carriers []Carrier) (n int) {
+	for _, c := range carriers {
+		n += c.Chunks.Len()
+	}
+	return n
+}
+
+// supports joins a member's bases with the carriers of its intermediates, and puts the one with the largest share first.
+// It reports false if an intermediate has another patch by now or a closed carrier, or if the member would lean on itself or on too many.
+func (m Member) supports(v *catalog.View) (all []support, ok bool) {
+	position := map[xet.Hash]int{}
+	add := func(c Carrier, share int64) {
+		i, known := position[c.Hash]
+		if !known {
+			i, position[c.Hash] = len(all), len(all)
+			all = append(all, support{Carrier: Carrier{Hash: c.Hash, Repo: c.Repo, Pack: c.Pack}})
+		}
+		all[i].share += share
+		for from, to := range c.Chunks.Runs() {
+			all[i].Chunks.Add(from, to)
+		}
+	}
+	for _, i := range m.Intermediates {
+		p := openPatch(v, i.Hash)
+		if p == nil || p.Site() != i.Site || i.Hash == m.Ref.Hash {
+			return nil, false
+		}
+		pack := p.Pack()
+		pack.Chunks = bundle.Chunks(int(p.Place.First), int(p.Place.End)) // not the label, which would strand all who share the pack together
+		add(pack, 0)
+		share, chunks := m.shareOf(i.Chunks), int64(chunksIn(p.Bases()))
+		for _, base := range p.Bases() {
+			add(base, share*int64(base.Chunks.Len())/chunks)
+		}
+	}
+	if chunks := chunksIn(m.Bases); chunks > 0 {
+		share := m.shareOf(chunks)
+		for _, base := range m.Bases {
+			add(base, share*int64(base.Chunks.Len())/int64(chunks))
+		}
+	}
+	slices.SortStableFunc(all, func(a, b support) int { return int(b.share - a.share) })
+	_, onItself := position[m.Ref.Hash]
+	return all, !onItself && len(all) <= MaxBases
+}
+
+// Candidate describes a bundle that could serve as an intermediate. It is zero for one that could not.
+type Candidate struct {
+	Site  Site
+	Bases int
+	// Cost is the size of its patch over its own. MeanCost is the same over it and all the bundles that have leaned on it.
+	Cost, MeanCost float64
+}
+
+// GetIntermediates looks hashes up. It offers no bundle that is retired, in whole or in part, since a patch on it would keep its
+// bytes for longer.
+type GetIntermediates struct{ Hashes []xet.Hash }
+
+// Run answers in order.
+func (q GetIntermediates) Run(v *catalog.View) ([]Candidate, error) {
+	out := make([]Candidate, len(q.Hashes))
+	for i, hash := range q.Hashes {
+		p := openPatch(v, hash)
+		if p == nil {
+			continue
+		}
+		if b := BundleByHash(v, hash); !b.Retired && !b.PartlyRetired && b.Standing() >= ToRead {
+			stored, served := float64(p.Len), float64(b.Ref.BodyLen)
+			out[i] = Candidate{p.Site(), len(p.Bases()), stored / served, (stored + float64(b.Base.Stored)) / (served + float64(b.Base.Served))}
+		}
+	}
+	return out, nil
+}
