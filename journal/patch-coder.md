@@ -53,3 +53,28 @@ The second row's three changes were timed together. In profiles, counting fell f
 - **A block has no checksum of its base.** Every user checks the result against a hash anyway. Only a pull's sample cannot, so that request carries one.
 - **Kinds are hints.** Leaving them all to the sample would have made plans simpler, but it looks at 64 KiB at a time, and a header knows better for small tensors.
 - **Not built:** fixed Huffman tables for each density, which would save about .1 s/GB but cannot follow rows that never change; and bitmaps by `PEXT`, which ARM and plain Go lack.
+
+## One pass, and eight classes
+
+On an Ice Lake Xeon the coder cost nearly three times what it had on Zen 5, and was over half of the hub's floor for a step. A block with its codes, classes and
+sorted codes takes 2.5 MiB, twice that processor's second cache, and each of six passes fetched it again. Sorting took three instructions of one port for each of 16 classes.
+So two of the choices above were reversed, which changed the unreleased format:
+
+- A block gives its streams' lengths, and is decoded in tiles of 3,840 elements. A wrong length is noticed after each tile, so one tile of spare bytes makes it harmless.
+- The passes for 16 bits are fused with AVX-512.
+- A class is two octaves. That halves the sorting and the Huffman tables.
+
+These are generated weights, 24 MiB from memory, decoded in place. A time is the sum of each block's best of twelve, with the two coders in turn on a loaded machine.
+The three changes were timed only together. fp8 and fp32 have no fused loop, so they show what the other two gain.
+
+| | 1.2% | 2% | 5% | 22% | Dense | fp8 | fp32 |
+|---|---|---|---|---|---|---|---|
+| Share, before | .00534 | .00849 | .01837 | .0629 | .197 | .00192 | .405 |
+| after | .00542 | .00850 | .01850 | .0650 | .203 | .00189 | .409 |
+| s/GB to encode/decode, before | .81/.69 | .90/.71 | .86/.69 | .97/.75 | 1.94/1.26 | 1.47/1.13 | 2.63/1.82 |
+| after | .45/.29 | .48/.28 | .47/.31 | .53/.37 | 1.18/.67 | .70/.52 | 1.61/1.04 |
+
+With streams twice as long, more of them passed the 1,024 values up to which gaps are coded, and the first column was .00558. That limit is now 2,048.
+The last three columns are from before that. What is left of encoding is mostly the wait for two streams from memory.
+
+Finding each changed element by its rank in its class would skip the sorting. By a count of instructions it wins only below about 2% changed, so it was not built.

@@ -44,9 +44,11 @@ type run struct {
 // coder is the working memory of one call.
 type coder struct {
 	sieve
-	runs []run
-	// Each of these has a byte for each element of the runs of one form. codes has several such planes.
-	codes, classes, sorted []byte
+	runs                   []run
+	codes, classes, digits []byte // of one tile
+	sorted                 []byte
+	written, read          [4]streams // read lies in sorted
+	low, high              []byte     // the bytes of the far elements
 }
 
 var coders pool.Of[coder]
@@ -91,7 +93,7 @@ func (c *coder) encode(dst []byte, r Request, base, data []byte) []byte {
 		if f := form(f); n > 0 && f&alone != 0 {
 			dst = c.putAlone(dst, f, n, data)
 		} else if n > 0 {
-			dst = c.putMoves(dst, f, n, base, data)
+			dst = c.putMoves(dst, f, base, data)
 		}
 	}
 	if len(dst)-start > len(data) {

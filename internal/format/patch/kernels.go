@@ -3,7 +3,6 @@ package patch
 import (
 	"bytes"
 	"math/bits"
-	"slices"
 )
 
 // kernels are the passes over every element. This file has them in Go, which defines what they do. The sets in
@@ -12,15 +11,16 @@ type kernels struct {
 	name string
 	// These write the codes of each element, and apply it. add16 leaves the elements whose code is far arbitrary.
 	subtract8, add8, subtract16, add16, subtract32, add32 func(codes, base, data []byte)
-	// These write the four bits of each element that start at bit shift.
+	// These write the three bits of each element that start at bit shift.
 	classes8, classes16 func(classes, base []byte, shift uint)
-	count               func(classes []byte) cursors
-	// scatter appends each code to the stream of its class, and gather undoes that. Each stream lies in sorted between
-	// its cursors, and is followed by at least a group of bytes that they may read and spoil.
-	scatter, gather func(sorted []byte, starts, ends cursors, classes, codes []byte)
+	// scatter appends each code to the stream of its class, and gather undoes that. Each stream must have the capacity for all
+	// the codes, and for a group of bytes more that they may read, and scatter may spoil.
+	scatter, gather func(s *streams, classes, codes []byte)
 
 	// The rest take whole groups, and may read a group past the end.
 
+	// sort16 is subtract16, classes16 and scatter in one loop, and apply16 is classes16, gather and add16. They may be nil.
+	sort16, apply16 func(s *streams, codes, base, data []byte, shift uint)
 	// sift marks the bytes that are not zero in the bitmap, and moves them, each less one, to the start of the stream.
 	sift func(stream, bitmap []byte)
 	// unsift undoes sift, but takes the values from the end of the stream. The bitmap must have that many ones.
@@ -31,7 +31,8 @@ type kernels struct {
 
 // available lists the sets of kernels that this processor runs, the fastest first.
 var available = append(vectorKernels(), kernels{
-	"Go", subtract8, add8, subtract16, add16, subtract32, add32, classes8, classes16, count, scatter, gather, sift, unsift, halve, double,
+	"Go", subtract8, add8, subtract16, add16, subtract32, add32, classes8, classes16, counter(count).scatter, counter(count).gather, nil, nil,
+	sift, unsift, halve, double,
 })
 
 // Constants for treating a word as eight bytes.
@@ -134,32 +135,47 @@ func classes32(classes, base []byte, shift uint) {
 	}
 }
 
+// cursors has a number for each class.
+type cursors [numClasses]uint32
+
+// counter counts the elements of each class.
+type counter func(classes []byte) cursors
+
 func count(classes []byte) (counts cursors) {
-	for tile := range slices.Chunk(classes, 16<<10) { // A tile stays in the first cache.
-		for k := range counts {
-			counts[k] += uint32(bytes.Count(tile, []byte{byte(k)}))
-		}
+	for k := range counts {
+		counts[k] = uint32(bytes.Count(classes, []byte{byte(k)}))
 	}
 	return counts
 }
 
+// extend makes each stream longer by the elements of its class, and returns the bounds of what is new.
+func (count counter) extend(s *streams, classes []byte) (starts, ends cursors) {
+	for k, n := range count(classes) {
+		starts[k], ends[k] = uint32(len(s[k])), uint32(len(s[k]))+n
+		s[k] = s[k][:ends[k]]
+	}
+	return starts, ends
+}
+
 // A code must wait for the cursor that the last one of its class has moved. So scatter and gather work from both ends at
 // once, which gives the processor two chains to follow.
-func scatter(sorted []byte, starts, ends cursors, classes, codes []byte) {
+func (count counter) scatter(s *streams, classes, codes []byte) {
+	starts, ends := count.extend(s, classes)
 	codes = codes[:len(classes)]
 	for i, j := 0, len(classes)-1; i <= j; i, j = i+1, j-1 {
 		a, b := classes[i]%numClasses, classes[j]%numClasses
 		first, last := starts[a], ends[b]-1
-		sorted[first], sorted[last], starts[a], ends[b] = codes[i], codes[j], first+1, last
+		s[a][first], s[b][last], starts[a], ends[b] = codes[i], codes[j], first+1, last
 	}
 }
 
-func gather(sorted []byte, starts, ends cursors, classes, codes []byte) {
+func (count counter) gather(s *streams, classes, codes []byte) {
+	starts, ends := count.extend(s, classes)
 	codes = codes[:len(classes)]
 	for i, j := 0, len(classes)-1; i <= j; i, j = i+1, j-1 {
 		a, b := classes[i]%numClasses, classes[j]%numClasses
 		first, last := starts[a], ends[b]-1
-		codes[i], codes[j], starts[a], ends[b] = sorted[first], sorted[last], first+1, last
+		codes[i], codes[j], starts[a], ends[b] = s[a][first], s[b][last], first+1, last
 	}
 }
 

@@ -4,7 +4,6 @@ package patch
 
 import (
 	"math/bits"
-	"slices"
 
 	"golang.org/x/sys/cpu"
 )
@@ -23,24 +22,16 @@ func vectorKernels() []kernels {
 		add32:      movesThenRest(1, add32AVX2, add32),
 		classes8:   classesThenRest(1, classes8AVX2, classes8),
 		classes16:  classesThenRest(2, classes16AVX2, classes16),
-		count:      countAVX2, scatter: scatter, gather: gather,
+		scatter:    counter(countAVX2).scatter, gather: counter(countAVX2).gather,
 		sift: siftAVX2, unsift: unsiftAVX2, halve: halveAVX2, double: doubleAVX2,
 	}
-	if !cpu.X86.HasAVX512BW || !cpu.X86.HasAVX512VBMI2 {
+	if !cpu.X86.HasAVX512BW || !cpu.X86.HasAVX512VBMI || !cpu.X86.HasAVX512VBMI2 || !cpu.X86.HasAVX512GFNI {
 		return []kernels{avx2}
 	}
 	avx512 := avx2
 	avx512.name, avx512.sift, avx512.unsift = "AVX-512", siftAVX512, unsiftAVX512
-	avx512.scatter = func(sorted []byte, at, ends cursors, classes, codes []byte) {
-		n := wholeGroups(classes)
-		scatterAVX512(sorted, &at, classes[:n], codes[:n])
-		scatter(sorted, at, ends, classes[n:], codes[n:])
-	}
-	avx512.gather = func(sorted []byte, at, ends cursors, classes, codes []byte) {
-		n := wholeGroups(classes)
-		gatherAVX512(sorted, &at, classes[:n], codes[:n])
-		gather(sorted, at, ends, classes[n:], codes[n:])
-	}
+	avx512.scatter, avx512.gather = sortsThenRest(scatterAVX512, avx2.scatter), sortsThenRest(gatherAVX512, avx2.gather)
+	avx512.sort16, avx512.apply16 = sort16AVX512, apply16AVX512
 	return []kernels{avx512, avx2}
 }
 
@@ -63,27 +54,35 @@ func classesThenRest(width int, vector, rest func(classes, base []byte, shift ui
 	}
 }
 
+func sortsThenRest(vector, rest func(s *streams, classes, codes []byte)) func(s *streams, classes, codes []byte) {
+	return func(s *streams, classes, codes []byte) {
+		n := wholeGroups(classes)
+		vector(s, classes[:n], codes[:n])
+		if n < len(classes) {
+			rest(s, classes[n:], codes[n:])
+		}
+	}
+}
+
 func countAVX2(classes []byte) cursors {
 	const step = 15 * 32
 	n := len(classes) / step * step
 	counts := count(classes[n:])
-	for tile := range slices.Chunk(classes[:n], 32*step) {
-		for k := 0; k < numClasses; k += 2 {
-			first, second := countPairAVX2(tile, (*[numClasses]byte)(pairMarks[numClasses-k:]))
-			counts[k] += uint32(first)
-			counts[k+1] += uint32(second)
-		}
+	for k := 0; k < numClasses; k += 2 {
+		first, second := countPairAVX2(classes[:n], (*[16]byte)(pairMarks[numClasses-k:]))
+		counts[k] += uint32(first)
+		counts[k+1] += uint32(second)
 	}
 	return counts
 }
 
-var pairMarks = [2 * numClasses]byte{numClasses: 0x01, numClasses + 1: 0x10}
+var pairMarks = [numClasses + 16]byte{numClasses: 0x01, numClasses + 1: 0x10}
 
 // countPairAVX2 counts the classes that marks turns into 0x01 and 0x10. It adds up 15 vectors at a time, which cannot
 // overflow half a byte.
 //
 //go:noescape
-func countPairAVX2(classes []byte, marks *[numClasses]byte) (first, second int)
+func countPairAVX2(classes []byte, marks *[16]byte) (first, second int)
 
 // For each byte of a bitmap, these have the shuffle that packs the marked ones of eight bytes together, and the shuffle
 // that spreads them out again among zeros.
@@ -137,10 +136,24 @@ func siftAVX2(stream, bitmap []byte)
 func unsiftAVX2(stream, bitmap []byte, values int)
 
 //go:noescape
-func scatterAVX512(sorted []byte, at *cursors, classes, codes []byte)
+func scatterAVX512(s *streams, classes, codes []byte)
 
 //go:noescape
-func gatherAVX512(sorted []byte, at *cursors, classes, codes []byte)
+func gatherAVX512(s *streams, classes, codes []byte)
+
+//go:noescape
+func sort16AVX512(s *streams, codes, base, data []byte, shift uint)
+
+//go:noescape
+func apply16AVX512(s *streams, codes, base, data []byte, shift uint)
+
+// evenBytes is the permutation that picks the low bytes of the words in two vectors.
+var evenBytes = func() (even [group]byte) { //nolint:unused // the assembly reads it
+	for i := range even {
+		even[i] = byte(2 * i)
+	}
+	return even
+}()
 
 //go:noescape
 func siftAVX512(stream, bitmap []byte)

@@ -16,17 +16,17 @@ const (
 
 var kinds = [numKinds]struct {
 	width int
-	// classAt is the lowest of the four bits of the exponent that are an element's class.
+	// classAt is the lowest of the three bits of the exponent that are an element's class.
 	classAt uint
 	// aloneShare is about what weights of this kind shrink to with no base.
 	aloneShare float64
 }{
 	Unknown:  {1, 0, 0.9},
 	Bytes:    {1, 0, 0.9},
-	Float8:   {1, 3, 0.83},
-	BFloat16: {2, 7, 0.67},
-	Float16:  {2, 10, 0.85},
-	Float32:  {4, 23, 0.83},
+	Float8:   {1, 4, 0.83},
+	BFloat16: {2, 8, 0.67},
+	Float16:  {2, 11, 0.85},
+	Float32:  {4, 24, 0.83},
 }
 
 // Width is the length of an element in bytes.

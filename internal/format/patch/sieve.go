@@ -74,7 +74,7 @@ func (s *sieve) put(dst, stream []byte, is content, depth int) []byte {
 	bitmap := s.resize(&s.bitmaps[depth], len(padded(stream))/8)
 	s.sift(padded(stream), bitmap)
 	values := stream[:n-zeros]
-	if len(values) < 1024 && len(values) < n/4 {
+	if len(values) < 2048 && len(values) < n/4 {
 		dst = s.putGaps(fields.Append(append(dst, siftedToGaps), len(values)), bitmap)
 	} else {
 		dst = s.put(fields.Append(append(dst, siftedToBitmap), len(values)), bitmap[:(n+7)/8], symbols, depth+1)
