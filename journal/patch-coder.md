@@ -78,3 +78,14 @@ With streams twice as long, more of them passed the 1,024 values up to which gap
 The last three columns are from before that. What is left of encoding is mostly the wait for two streams from memory.
 
 Finding each changed element by its rank in its class would skip the sorting. By a count of instructions it wins only below about 2% changed, so it was not built.
+
+## Sorting with AVX2
+
+On an EPYC without AVX-512, the scalar sort alone took 0.96 of the 1.39 s/GB of encoding. Decoding now counts each element's place among those of its class in 16 bytes,
+and picks the codes by one shuffle for each class. Encoding clears the streams, and stores only the codes that are not zero. Timed as above with AVX-512 turned off,
+and together with the tiles and the eight classes:
+
+| | 2% | 5% | 22% | Dense | fp8 | fp32 |
+|---|---|---|---|---|---|---|
+| s/GB to encode/decode, before | 1.25/.95 | 1.20/.92 | 1.66/1.22 | 1.73/1.26 | 2.07/1.55 | 3.62/2.72 |
+| after | .57/.50 | .57/.50 | .97/.70 | 1.25/.78 | .70/.71 | 2.99/1.56 |

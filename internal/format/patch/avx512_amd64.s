@@ -3,11 +3,7 @@
 // kernels.go says what each of these does.
 
 #include "textflag.h"
-
-// Each class has a vector that is filled with its number, and a register that points to the end of its stream.
-#define EACH_CLASS(DO) \
-	DO(0, Z16, R8); DO(1, Z17, R9); DO(2, Z18, R10); DO(3, Z19, R11); \
-	DO(4, Z20, R12); DO(5, Z21, R13); DO(6, Z22, R14); DO(7, Z23, DX)
+#include "streams_amd64.h"
 
 #define FILL(value, z) MOVL $value, AX; VPBROADCASTB AX, z
 
@@ -16,16 +12,14 @@
 #define END_GROUP ADDQ $64, SI; test: SUBQ $64, CX; JGE loop; VZEROUPPER
 #define NEXT_GROUP END_GROUP; RET
 
-// These take the address of the streams in AX. NUMBER shifts the class's number left by CX.
-#define OPEN(class, z, end) MOVQ (24*class)(AX), end; ADDQ (24*class+8)(AX), end
-#define CLOSE(class, z, end) SUBQ (24*class)(AX), end; MOVQ end, (24*class+8)(AX)
-#define NUMBER(class, z, end) MOVL $class, AX; SHLL CX, AX; VPBROADCASTB AX, z
+// Fills a class's vector with its number, shifted left by CX.
+#define NUMBER(class, y, z, end) MOVL $class, AX; SHLL CX, AX; VPBROADCASTB AX, z
 
 // Z6 has the classes of a group, and Z4 its codes. These move the codes of one class to its stream, and back.
 // Some processors wait for the old value of VPCOMPRESSB's destination, so it is given one that is ready.
 #define ADVANCE(end) KMOVQ K1, AX; POPCNTQ AX, AX; ADDQ AX, end
-#define PUT(class, z, end) VPCMPEQB z, Z6, K1; VMOVDQA64 Z4, Z8; VPCOMPRESSB Z4, K1, Z8; VMOVDQU64 Z8, (end); ADVANCE(end)
-#define GET(class, z, end) VPCMPEQB z, Z6, K1; VMOVDQU64 (end), Z8; VPEXPANDB Z8, K1, Z4; ADVANCE(end)
+#define PUT(class, y, z, end) VPCMPEQB z, Z6, K1; VMOVDQA64 Z4, Z8; VPCOMPRESSB Z4, K1, Z8; VMOVDQU64 Z8, (end); ADVANCE(end)
+#define GET(class, y, z, end) VPCMPEQB z, Z6, K1; VMOVDQU64 (end), Z8; VPEXPANDB Z8, K1, Z4; ADVANCE(end)
 
 TEXT ·scatterAVX512(SB), NOSPLIT, $0-56
 	XORL CX, CX

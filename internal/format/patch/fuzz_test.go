@@ -85,6 +85,22 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
+func TestStreamsWhoseLengthsDoNotFitTheBaseAreRefused(t *testing.T) {
+	const n = 16 * tileLen
+	for _, k := range floats {
+		base, data := trained(k, n, 1e-3)
+		block := Encode(nil, Request{{Len: n, Kind: k}}, base, data)
+		for class := range byte(numClasses) {
+			other := bytes.Repeat([]byte{class << (kinds[k].classAt % 8)}, n) // All of its codes would come from one stream.
+			for set := range available {
+				if err := fencedCoder(t, set).decode(fenced(t, data), fenced(t, other), block); !errors.Is(err, ErrMalformed) {
+					t.Errorf("%s, kind %d, class %d: %v", available[set].name, k, class, err)
+				}
+			}
+		}
+	}
+}
+
 // FuzzHuffman takes each byte of its input as the logarithm of one symbol's count, which reaches the deepest trees.
 func FuzzHuffman(f *testing.F) {
 	f.Add(noise(1, 256))

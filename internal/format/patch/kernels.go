@@ -31,7 +31,7 @@ type kernels struct {
 
 // available lists the sets of kernels that this processor runs, the fastest first.
 var available = append(vectorKernels(), kernels{
-	"Go", subtract8, add8, subtract16, add16, subtract32, add32, classes8, classes16, counter(count).scatter, counter(count).gather, nil, nil,
+	"Go", subtract8, add8, subtract16, add16, subtract32, add32, classes8, classes16, scatter, gather, nil, nil,
 	sift, unsift, halve, double,
 })
 
@@ -138,9 +138,6 @@ func classes32(classes, base []byte, shift uint) {
 // cursors has a number for each class.
 type cursors [numClasses]uint32
 
-// counter counts the elements of each class.
-type counter func(classes []byte) cursors
-
 func count(classes []byte) (counts cursors) {
 	for k := range counts {
 		counts[k] = uint32(bytes.Count(classes, []byte{byte(k)}))
@@ -148,9 +145,9 @@ func count(classes []byte) (counts cursors) {
 	return counts
 }
 
-// extend makes each stream longer by the elements of its class, and returns the bounds of what is new.
-func (count counter) extend(s *streams, classes []byte) (starts, ends cursors) {
-	for k, n := range count(classes) {
+// extend makes each stream longer by its count, and returns the bounds of what is new.
+func (s *streams) extend(counts cursors) (starts, ends cursors) {
+	for k, n := range counts {
 		starts[k], ends[k] = uint32(len(s[k])), uint32(len(s[k]))+n
 		s[k] = s[k][:ends[k]]
 	}
@@ -159,8 +156,8 @@ func (count counter) extend(s *streams, classes []byte) (starts, ends cursors) {
 
 // A code must wait for the cursor that the last one of its class has moved. So scatter and gather work from both ends at
 // once, which gives the processor two chains to follow.
-func (count counter) scatter(s *streams, classes, codes []byte) {
-	starts, ends := count.extend(s, classes)
+func scatter(s *streams, classes, codes []byte) {
+	starts, ends := s.extend(count(classes))
 	codes = codes[:len(classes)]
 	for i, j := 0, len(classes)-1; i <= j; i, j = i+1, j-1 {
 		a, b := classes[i]%numClasses, classes[j]%numClasses
@@ -169,8 +166,8 @@ func (count counter) scatter(s *streams, classes, codes []byte) {
 	}
 }
 
-func (count counter) gather(s *streams, classes, codes []byte) {
-	starts, ends := count.extend(s, classes)
+func gather(s *streams, classes, codes []byte) {
+	starts, ends := s.extend(count(classes))
 	codes = codes[:len(classes)]
 	for i, j := 0, len(classes)-1; i <= j; i, j = i+1, j-1 {
 		a, b := classes[i]%numClasses, classes[j]%numClasses

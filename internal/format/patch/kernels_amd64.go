@@ -9,7 +9,7 @@ import (
 )
 
 func vectorKernels() []kernels {
-	if !cpu.X86.HasAVX2 || !cpu.X86.HasPOPCNT {
+	if !cpu.X86.HasAVX2 || !cpu.X86.HasPOPCNT || !cpu.X86.HasBMI1 || !cpu.X86.HasBMI2 {
 		return nil
 	}
 	avx2 := kernels{
@@ -22,7 +22,7 @@ func vectorKernels() []kernels {
 		add32:      movesThenRest(1, add32AVX2, add32),
 		classes8:   classesThenRest(1, classes8AVX2, classes8),
 		classes16:  classesThenRest(2, classes16AVX2, classes16),
-		scatter:    counter(countAVX2).scatter, gather: counter(countAVX2).gather,
+		scatter:    sortsThenRest(scatterAVX2, scatter), gather: sortsThenRest(gatherAVX2, gather),
 		sift: siftAVX2, unsift: unsiftAVX2, halve: halveAVX2, double: doubleAVX2,
 	}
 	if !cpu.X86.HasAVX512BW || !cpu.X86.HasAVX512VBMI || !cpu.X86.HasAVX512VBMI2 || !cpu.X86.HasAVX512GFNI {
@@ -30,7 +30,7 @@ func vectorKernels() []kernels {
 	}
 	avx512 := avx2
 	avx512.name, avx512.sift, avx512.unsift = "AVX-512", siftAVX512, unsiftAVX512
-	avx512.scatter, avx512.gather = sortsThenRest(scatterAVX512, avx2.scatter), sortsThenRest(gatherAVX512, avx2.gather)
+	avx512.scatter, avx512.gather = sortsThenRest(scatterAVX512, scatter), sortsThenRest(gatherAVX512, gather)
 	avx512.sort16, avx512.apply16 = sort16AVX512, apply16AVX512
 	return []kernels{avx512, avx2}
 }
@@ -63,6 +63,20 @@ func sortsThenRest(vector, rest func(s *streams, classes, codes []byte)) func(s 
 		}
 	}
 }
+
+// scatterAVX2 clears the new part of each stream, and then stores only the codes that are not zero.
+func scatterAVX2(s *streams, classes, codes []byte) {
+	for k, n := range countAVX2(classes) {
+		clear(s[k][len(s[k]):][:n])
+	}
+	scatterNonzeroAVX2(s, classes, codes)
+}
+
+//go:noescape
+func scatterNonzeroAVX2(s *streams, classes, codes []byte)
+
+//go:noescape
+func gatherAVX2(s *streams, classes, codes []byte)
 
 func countAVX2(classes []byte) cursors {
 	const step = 15 * 32
