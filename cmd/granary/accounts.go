@@ -201,7 +201,7 @@ type tokenCreate struct {
 	admincall.Client
 	User     string        `arg:"" name:"name" help:"The user or service account that the token stands for."`
 	ReadOnly bool          `help:"The token can change nothing."`
-	Scope    []string      `placeholder:"OWNER[/NAME]" sep:"none" help:"Open only this owner's repositories, or this one. Write a dataset as datasets/OWNER/NAME. Repeat it for more."`
+	Scope    []string      `placeholder:"OWNER[/NAME]" sep:"none" help:"Open only this owner's repositories, or this one. Write a dataset as datasets/OWNER/NAME, and a bucket as buckets/OWNER/NAME. Repeat it for more."`
 	Expires  time.Duration `placeholder:"TIME" help:"How long the token lasts, such as 720h (default: for ever)."`
 	Label    string        `default:"cli" help:"What the token is for."`
 }

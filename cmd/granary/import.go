@@ -77,6 +77,8 @@ func (c *importCmd) jobs(ctx context.Context) (jobs []*importer.Job, _ error) {
 	owner, name, single := strings.Cut(source, "/")
 	newOwner, newName, renamed := strings.Cut(cmp.Or(strings.TrimPrefix(c.To, "datasets/"), owner), "/")
 	switch {
+	case kind == repos.Bucket:
+		return nil, errors.New("a bucket has no history to import: copy it with `hf sync`")
 	case c.From.Host == "" || c.From.Scheme != "http" && c.From.Scheme != "https" || c.From.User != nil:
 		return nil, errors.New("--from needs a hub's address, such as https://old-hub.example.com, with no password in it")
 	case !single && (renamed || len(c.Revision) > 0):

@@ -13,7 +13,7 @@ type repoType struct {
 }
 
 func (r repoType) split(path string) (repos.RepoType, string) {
-	if kind, name := repos.SplitPath(path); kind == repos.Dataset {
+	if kind, name := repos.SplitPath(path); kind != repos.Model {
 		return kind, name
 	}
 	if r.RepoType == nil {

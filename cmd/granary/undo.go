@@ -90,7 +90,8 @@ type undoApply struct {
 }
 
 func (c *undoApply) Run(ctx context.Context) error {
-	return undo(ctx, c.Client, admin.Undo{ID: c.ID, As: strings.TrimPrefix(c.As, "datasets/"), Force: c.Force})
+	_, as := repos.SplitPath(c.As)
+	return undo(ctx, c.Client, admin.Undo{ID: c.ID, As: as, Force: c.Force})
 }
 
 // scope is embedded by commands that apply to a repository or to all of an owner's.

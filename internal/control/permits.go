@@ -24,6 +24,7 @@ var permits = map[rpc.Role][]string{
 		NoteListing LastListing NoteOpening NoteFetch GetOpening LastReadable HasSentFiles
 		GetRepo ListRepos GetAccess AbandonDuplicate ListRefs Resolve GetHead GetTag MayCommit GetReplaced LastReassigned Diff
 		Stat GetPaths ListTree GetBlob HeadFiles History LastCommits ListHeads ReadPages AddedFiles FindFiles FindChunk MayUseSingles HasHad
+		GetBuckets ListBucket GetBucketPaths GetEarlierInBucket RecentInBucket FindByHash
 		ListLargeFiles GetLargeFiles ContinuePurge HelpPurges FinishedUndo ListDiscussions GetDiscussion
 		ReadTrail ListUndoable AbandonUndo ListProtections HistoryRoots GetRule GetQuota ListQuotas GetRemovals FindUndo FirstRemoved FilterGone GetLastCleanup
 
@@ -35,6 +36,7 @@ var (
 	forUsers = strings.Fields(`
 		CreateRepo DeleteRepo MoveRepo SetPrivate KeepPrivate BeginDuplicate ContinueDuplicate
 		CreateRef DeleteRef SetBranch ReleaseTag AskAgainAbout MakeCommit Squash Reclaim Merge Purge DropFiles PurgeChecked BeginPurge ForgetHolders ForgetTags OpenDiscussion Discuss EditComment
+		CreateBucket DescribeBucket BucketBatch EndHolds
 		Undo Protect SetRule SetQuota
 		AddAccount SetMember CreateToken CreateScopedToken RevokeToken ApproveDevice
 		SendPart ConfirmPart WithdrawPart CommitParts FailParts

@@ -31,9 +31,10 @@ var exceptions = map[string]struct {
 	outcome
 	query, body string
 }{
-	"GET /api/models":                {outcome: omits},
-	"GET /api/datasets":              {outcome: omits},
-	"GET /api/settings/repositories": {outcome: omits},
+	"GET /api/models":                                        {outcome: omits},
+	"GET /api/datasets":                                      {outcome: omits},
+	"GET /api/buckets/{owner}":                               {outcome: omits},
+	"GET /api/settings/repositories":                         {outcome: omits},
 	"GET /api/organizations/{account}/settings/repositories": {outcome: omits},
 	"GET /{$}":                    {outcome: omits},
 	"GET /{owner}":                {outcome: omits},
@@ -86,7 +87,7 @@ var exceptions = map[string]struct {
 const usualBody = `{"type":"model","repo":"lab/outside","name":"lab/outside","fromRepo":"lab/outside","toRepo":"lab/outside",
 	"org":"lab","user":"admin","role":"admin","target":{"name":"lab/outside"},"revision":"main","path":"README.md"}`
 
-// routesOf lists the patterns that a gateway has logged, with the one that deletes a repository last.
+// routesOf lists the patterns that a gateway has logged, with those that delete a repository or a bucket last.
 func routesOf(t *testing.T, c *cluster.Cluster) (patterns []string) {
 	log, err := os.ReadFile(c.Log("gateway-0"))
 	must(t, err)
@@ -94,8 +95,8 @@ func routesOf(t *testing.T, c *cluster.Cluster) (patterns []string) {
 		patterns = append(patterns, string(m[1]))
 	}
 	slices.Sort(patterns)
-	const last = "DELETE /api/repos/delete"
-	patterns = append(slices.DeleteFunc(patterns, func(p string) bool { return p == last }), last)
+	last := []string{"DELETE /api/repos/delete", "DELETE /api/buckets/{owner}/{name}"}
+	patterns = append(slices.DeleteFunc(patterns, func(p string) bool { return slices.Contains(last, p) }), last...)
 	for pattern := range exceptions {
 		if !slices.Contains(patterns, pattern) {
 			t.Errorf("the gateway has no route %s", pattern)
@@ -126,7 +127,9 @@ func TestScopesAndDisablingBindOnEveryRoute(t *testing.T) {
 for kind in "model", "dataset":
     create_repo("lab/outside", repo_type=kind)
     upload_file(repo_id="lab/outside", repo_type=kind, path_in_repo="README.md", path_or_fileobj=b"Hello")
-    create_discussion("lab/outside", "A question", repo_type=kind)`)
+    create_discussion("lab/outside", "A question", repo_type=kind)
+create_bucket("lab/outside")
+batch_bucket_files("lab/outside", add=[(b"Hello", "README.md")])`)
 	must(t, err)
 	narrow, gone := scoped(t, c, "", "admin/own"), newTenant(t, c, "gone")
 	granary(t, c, "user", "operator", "gone")
@@ -166,7 +169,7 @@ for kind in "model", "dataset":
 	tells := func(a answer) bool { return a.status < 400 && strings.Contains(a.body, "/outside") }
 	for _, pattern := range routes {
 		want := exceptions[pattern].outcome
-		if strings.HasSuffix(pattern, "/") && !strings.Contains(pattern, " ") || pattern == "/api/models/{owner}" || pattern == "/api/datasets/{owner}" {
+		if strings.HasSuffix(pattern, "/") && !strings.Contains(pattern, " ") || slices.Contains([]string{"/api/models/{owner}", "/api/datasets/{owner}", "/api/buckets/{owner}"}, pattern) {
 			want = harmless // it takes what no other route does
 		}
 		if a := ask(pattern, gone.Token); want < harmless && a.status != http.StatusUnauthorized {

@@ -12,6 +12,7 @@ import (
 	_ "granary/internal/catalog/repos/auditlog"
 	_ "granary/internal/catalog/repos/branching"
 	_ "granary/internal/catalog/repos/browsing"
+	_ "granary/internal/catalog/repos/buckets"
 	_ "granary/internal/catalog/repos/committing"
 	_ "granary/internal/catalog/repos/discussions"
 	_ "granary/internal/catalog/repos/freshness"

@@ -230,6 +230,9 @@ func recordFile(tx *catalog.Tx, repo catalog.RepoID, user catalog.UserID, f File
 	k := Key(repo, f.SHA256)
 	row, exists := fileRows.Get(tx.View, k)
 	old, _ := recipes.Get(tx.View, k)
+	if exists && user != 0 {
+		noteOtherHash(tx, repo, row.FileInfo, f.FileInfo)
+	}
 	if row.Committed {
 		if row.addHolder(tx.View, user) {
 			fileRows.Put(tx, k, row)

@@ -36,8 +36,23 @@ func Require(i accounts.Identity, repo Repo, need accounts.Access) error {
 	return nil
 }
 
-// OpenAs returns a repository, and refuses unless the user has the needed role in it.
+// OpenAs returns a model or a dataset, and refuses unless the user has the needed role in it. It refuses a bucket, so no
+// command that is meant for commits, refs or discussions can run in one.
 func OpenAs(v *catalog.View, user catalog.UserID, id catalog.RepoID, need accounts.Access) (Repo, error) {
+	repo, err := OpenAnyAs(v, user, id, need)
+	if err == nil && repo.Type == Bucket {
+		err = repo.HasNoHistory()
+	}
+	return repo, err
+}
+
+// HasNoHistory is the refusal, for a bucket, of something that only models and datasets have.
+func (r Repo) HasNoHistory() error {
+	return catalog.Refuse(catalog.Invalid, "%s is a bucket, which has no commits, branches or tags", r.Name)
+}
+
+// OpenAnyAs is OpenAs for a repository of any type.
+func OpenAnyAs(v *catalog.View, user catalog.UserID, id catalog.RepoID, need accounts.Access) (Repo, error) {
 	repo, ok := ByID(v, id)
 	if !ok {
 		return repo, ErrNoRepo

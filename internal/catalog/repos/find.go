@@ -16,7 +16,7 @@ func init() {
 // FinderFor returns a finder that looks only among the files that the user can read or has uploaded.
 func FinderFor(v *catalog.View, user catalog.UserID) *files.Finder {
 	return files.NewFinder(v, user, func(repo catalog.RepoID) bool {
-		_, err := OpenAs(v, user, repo, accounts.Read)
+		_, err := OpenAnyAs(v, user, repo, accounts.Read)
 		return err == nil
 	})
 }

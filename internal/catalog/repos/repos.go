@@ -10,6 +10,7 @@
 //	revisions    commits and refs, whose names follow package refname
 //	policies     protections and retention rules
 //	largefiles   where each large file came from, and why it was purged
+//	buckets      the paths of buckets
 //	trash        what was given up and can still be brought back
 //
 // Those of the second group have the commands and queries that join several of these: browsing, freshness, committing,
@@ -31,13 +32,15 @@ import (
 	"granary/internal/format/gitobj"
 )
 
-// RepoType is "model" or "dataset".
+// RepoType is "model", "dataset" or "bucket".
 type RepoType string
 
 // The types of repository.
 const (
 	Model   RepoType = "model"
 	Dataset RepoType = "dataset"
+	// Bucket has no commits, refs or discussions: see package buckets.
+	Bucket RepoType = "bucket"
 )
 
 // Repo is a repository's settings, and all that a listing shows of it.
@@ -78,8 +81,8 @@ const MaxCardData = 1 << 20
 
 // Path is how the URLs of the repository's pages and files start.
 func (r Repo) Path() string {
-	if r.Type == Dataset {
-		return "/datasets/" + r.Name
+	if r.Type == Dataset || r.Type == Bucket {
+		return "/" + string(r.Type) + "s/" + r.Name
 	}
 	return "/" + r.Name
 }
@@ -94,6 +97,10 @@ func (r Repo) DisplayName() string { return r.Path()[1:] }
 func SplitPath(path string) (RepoType, string) {
 	if name, ok := strings.CutPrefix(path, "datasets/"); ok {
 		return Dataset, name
+	}
+	// The first release allowed an account named buckets, so a path with one slash is still that of its model.
+	if name, ok := strings.CutPrefix(path, "buckets/"); ok && strings.Contains(name, "/") {
+		return Bucket, name
 	}
 	return Model, path
 }
@@ -176,7 +183,7 @@ type SetPrivate struct {
 
 // Apply implements Command.
 func (c SetPrivate) Apply(tx *catalog.Tx) (none struct{}, _ error) {
-	repo, err := OpenAs(tx.View, c.User, c.Repo, accounts.Admin)
+	repo, err := OpenAnyAs(tx.View, c.User, c.Repo, accounts.Admin)
 	if err != nil {
 		return none, err
 	}

@@ -18,7 +18,7 @@ func init() {
 // The names are looked up now, and the token goes on meaning the same ones if they are renamed.
 type CreateScopedToken struct {
 	Token accounts.CreateToken
-	Scope []string // OWNER, OWNER/NAME or datasets/OWNER/NAME
+	Scope []string // OWNER, OWNER/NAME, datasets/OWNER/NAME or buckets/OWNER/NAME
 }
 
 // Apply implements Command.
@@ -38,6 +38,9 @@ func (c CreateScopedToken) Apply(tx *catalog.Tx) (accounts.Token, error) {
 				continue
 			}
 			kind, name := SplitPath(path)
+			if kind == Bucket && !tx.Has(catalog.BucketsExist) {
+				kind, name = Model, path
+			}
 			repo, err := GetRepo{kind, name}.Run(tx.View)
 			if err != nil || !frozen.EqualFold(repo.Name, name) || AccessOf(holder, repo) == accounts.NoAccess {
 				return scope, catalog.Refuse(catalog.NotFound, "there is no %s %.200q that %s can read. "+

@@ -108,7 +108,7 @@ type KeepPrivate struct {
 
 // Apply returns the repository, which may have been published already.
 func (c KeepPrivate) Apply(tx *catalog.Tx) (Repo, error) {
-	repo, err := OpenAs(tx.View, c.User, c.Repo, accounts.Read)
+	repo, err := OpenAnyAs(tx.View, c.User, c.Repo, accounts.Read)
 	if err == nil {
 		NoteUsedInPrivate(tx, c.Repo)
 	}

@@ -12,6 +12,7 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/buckets"
 	"granary/internal/catalog/repos/largefiles"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/control/leaderapi"
@@ -50,6 +51,9 @@ func (s *Server) inspect(r *http.Request, c api.Caller, in Inspection) (File, er
 		return File{}, err
 	}
 	rev := cmp.Or(in.Revision, "main")
+	if repo.Type == repos.Bucket && rev == "main" {
+		return s.inspectInBucket(r, c, repo, in.Path)
+	}
 	found, err := remote.Read(ctx, s.cluster, browsing.GetPaths{Repo: repo.ID, Rev: rev, Paths: []string{in.Path}})
 	switch {
 	case err != nil:
@@ -60,6 +64,16 @@ func (s *Server) inspect(r *http.Request, c api.Caller, in Inspection) (File, er
 		return File{}, api.Removed(s.lookup(r), repo.ID, found[0].Entry.SHA256, in.Path)
 	}
 	return s.Inspect(ctx, api.NewAdmission(r, c, repo), c.Operator, found[0].Entry)
+}
+
+func (s *Server) inspectInBucket(r *http.Request, c api.Caller, bucket repos.Repo, path string) (File, error) {
+	found, err := remote.Read(r.Context(), s.cluster, buckets.GetPaths{Repo: bucket.ID, Paths: []string{path}})
+	if err != nil {
+		return File{}, err
+	} else if len(found.Entries) == 0 {
+		return File{}, api.Errorf(http.StatusNotFound, "%s has no file %.200q", bucket.DisplayName(), path)
+	}
+	return s.Inspect(r.Context(), api.NewAdmission(r, c, bucket), c.Operator, found.Entries[0].InTree())
 }
 
 // Inspect locates a committed file. The caller checks access to it. A patch is shown only to an operator, or to somebody

@@ -8,10 +8,9 @@ import (
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/largefiles"
+	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/dedup"
-	"granary/internal/gateway/memory"
-	"granary/internal/gateway/upload"
+	"granary/internal/gateway/repowrite"
 )
 
 type duplicateRequest struct {
@@ -53,25 +52,27 @@ func (c *call) copyFiles(req copyFilesRequest) error {
 	if len(req.Files) > largefiles.MaxLargeFiles {
 		return api.Invalid("copy at most %d files at a time", largefiles.MaxLargeFiles)
 	}
-	found, failed := []files.Located{}, []object{}
-	for _, f := range req.Files {
-		sum, err := api.ParseSHA256(f.SHA256)
+	wanted := make([]files.GetFile, len(req.Files))
+	for i, f := range req.Files {
+		wanted[i].Repo = c.repo.ID
+		if f.SHA256 != "" || f.XetHash == "" {
+			wanted[i].SHA256, err = api.ParseSHA256(f.SHA256)
+		} else if wanted[i].Hash, err = xet.ParseHash(f.XetHash); err != nil { // a bucket's client knows no SHA-256
+			err = api.Invalid("%.80q is not a Xet hash", f.XetHash)
+		}
 		if err != nil {
 			return err
 		}
-		file, err := api.Stable(c.Lookup, files.GetFile{Repo: c.repo.ID, SHA256: sum})
-		if catalog.CodeOf(err) == catalog.NotFound {
-			failed = append(failed, object{"xetHash": f.XetHash, "sha256": f.SHA256, "error": err.Error()})
-		} else if err != nil {
-			return err
-		} else if err := memory.Use(c.Request.Context(), dedup.RecordMemory(file)); err != nil {
-			return err
-		} else {
-			found = append(found, file)
-		}
 	}
-	if err := c.Files.Copy(c.Request.Context(), upload.Target{User: c.caller.ID, Repo: to.ID}, found...); err != nil {
+	found, err := repowrite.Writer{Reader: c.readerOf(to.ID), Store: c.Files, User: c.caller.ID}.CopyIn(wanted)
+	if err != nil {
 		return err
 	}
-	return c.reply(object{"success": len(failed) == 0, "processed": len(req.Files), "succeeded": len(found), "failed": failed})
+	failed := []object{}
+	for i, f := range req.Files {
+		if found[i].SHA256 == (catalog.SHA256{}) {
+			failed = append(failed, object{"xetHash": f.XetHash, "sha256": f.SHA256, "error": "the repository has no such file"})
+		}
+	}
+	return c.reply(object{"success": len(failed) == 0, "processed": len(req.Files), "succeeded": len(req.Files) - len(failed), "failed": failed})
 }

@@ -22,6 +22,7 @@ type expansions struct {
 	WidgetData  json.RawMessage `json:"widgetData,omitempty"`
 	PaperID     json.RawMessage `json:"paperswithcode_id,omitempty"`
 	MainSize    *int64          `json:"mainSize,omitempty"`
+	Storage     int             `json:"storageVersion,omitempty"`
 	Spaces      []string        `json:"spaces,omitzero"`
 	Providers   []string        `json:"inferenceProviderMapping,omitzero"`
 }
@@ -30,7 +31,7 @@ type expansions struct {
 // inference or a resource group, so for those the answer is "none".
 var expandable = strings.Fields(`author cardData config createdAt disabled downloads gated inference inferenceProviderMapping
 	lastModified library_name likes mainSize model-index paperswithcode_id pipeline_tag private resourceGroup safetensors
-	sha siblings spaces tags usedStorage widgetData xetEnabled`)
+	sha siblings spaces storageVersion tags usedStorage widgetData xetEnabled`)
 
 // cardFields lists the optional fields that come from the card.
 var cardFields = []string{"model-index", "widgetData", "paperswithcode_id"}
@@ -63,6 +64,12 @@ func (c *call) wantsConfig() bool { return c.flag("config") || c.expanded("confi
 func (c *call) expand(out *expansions, repo catalog.RepoID, at revisions.Commit) (err error) {
 	if err := c.checkExpand(); err != nil {
 		return err
+	}
+	if c.expanded("storageVersion") {
+		out.Storage = 1
+		if c.Cluster.Has(catalog.BucketsExist) {
+			out.Storage = 2 // which tells the stock client that a commit may name a file by its Xet hash
+		}
 	}
 	if c.expanded("spaces") {
 		out.Spaces = []string{}

@@ -1,4 +1,4 @@
-// Package hub serves the routes of the Hugging Face Hub's HTTP API for models and datasets, and the URLs from which
+// Package hub serves the routes of the Hugging Face Hub's HTTP API for models, datasets and buckets, and the URLs from which
 // files are downloaded and cloned. A route checks access, decodes its request, and words its answer as the clients
 // expect it. The larger jobs behind the routes have packages of their own, such as reporead, repowrite, purge and
 // pinning.
@@ -43,15 +43,15 @@ type Server struct {
 	Config
 	// A model's URLs start with its owner's name, so on one mux their patterns would overlap all the others. ServeHTTP
 	// chooses a mux by the first part of the path.
-	fixed, datasets, models api.Mux
-	listings                *answers.Cache // lists of files, as JSON
-	modelInfo               *modelinfo.Cache
-	stepPolls               *singleflight.Group // see awaitCall
+	fixed, datasets, buckets, models api.Mux
+	listings                         *answers.Cache // lists of files, as JSON
+	modelInfo                        *modelinfo.Cache
+	stepPolls                        *singleflight.Group // see awaitCall
 }
 
 // New returns a Server.
 func New(cfg Config) *Server {
-	s := &Server{cfg, api.NewMux(), api.NewMux(), api.NewMux(), answers.New(listingCacheSize), modelinfo.NewCache(), &singleflight.Group{}}
+	s := &Server{cfg, api.NewMux(), api.NewMux(), api.NewMux(), api.NewMux(), answers.New(listingCacheSize), modelinfo.NewCache(), &singleflight.Group{}}
 	for pattern, h := range map[string]func(*call) error{
 		"GET /api/whoami-v2":                                     signedIn((*call).whoami),
 		"GET /api/users/{account}/overview":                      signedIn((*call).overview),
@@ -71,22 +71,31 @@ func New(cfg Config) *Server {
 	s.fixed.Handle("/", api.Handler(s.notAPI))
 	s.routeRepos(repos.Model, s.models, "")
 	s.routeRepos(repos.Dataset, s.datasets, "/datasets")
+	s.routeBuckets()
 	return s
 }
 
-// routeRepos adds the routes for one type of repository. Those outside /api, such as downloads, are added to the mux
+// repoRoute is a route whose path starts with a repository's APIPath.
+type repoRoute struct {
+	method, path string
+	need         accounts.Access
+	serve        func(*call) error
+}
+
+func (s *Server) routeInside(t repos.RepoType, routes []repoRoute) {
+	for _, r := range routes {
+		s.fixed.Handle(strings.TrimSpace(r.method+" /api/"+string(t)+"s/{owner}/{name}"+r.path), s.route(t, inRepo(r.need, r.serve)))
+	}
+}
+
+// routeRepos adds the routes of models, or of datasets. Those outside /api, such as downloads, are added to the mux
 // pages, and their paths start with prefix.
 func (s *Server) routeRepos(t repos.RepoType, pages api.Mux, prefix string) {
-	type route struct {
-		method, path string
-		need         accounts.Access
-		serve        func(*call) error
-	}
 	const read, write, admin = accounts.Read, accounts.Write, accounts.Admin
 	list := "/api/" + string(t) + "s"
 	s.fixed.Handle("GET "+list, s.route(t, (*call).search))
 	s.fixed.Handle(list+"/{owner}", s.route(t, inRepo(read, (*call).unsupported)))
-	for _, r := range []route{
+	s.routeInside(t, []repoRoute{
 		{"GET", "", read, atRevision((*call).info)},
 		{"GET", "/revision/{rev...}", read, atRevision((*call).info)},
 		{"GET", "/tree/{rev}", read, atRevision((*call).tree)},
@@ -124,9 +133,7 @@ func (s *Server) routeRepos(t repos.RepoType, pages api.Mux, prefix string) {
 		{"POST", "/discussions/{num}/status", read, changing((*call).setStatus)},
 		{"POST", "/discussions/{num}/merge", write, withBody((*call).merge)},
 		{"", "/{rest...}", read, (*call).unsupported},
-	} {
-		s.fixed.Handle(strings.TrimSpace(r.method+" "+list+"/{owner}/{name}"+r.path), s.route(t, inRepo(r.need, r.serve)))
-	}
+	})
 	prefix += "/{owner}/{name}"
 	pages.Handle("GET "+prefix+"/resolve/{rev}/{path...}", s.downloadRoute(t, (*call).resolve))
 	pages.Handle("GET "+prefix+"/raw/{rev}/{path...}", s.downloadRoute(t, (*call).raw))
@@ -144,6 +151,8 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		s.fixed.ServeHTTP(w, r)
 	case "datasets":
 		s.datasets.ServeHTTP(w, r)
+	case "buckets":
+		s.buckets.ServeHTTP(w, r)
 	default:
 		s.models.ServeHTTP(w, r)
 	}

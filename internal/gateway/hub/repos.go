@@ -21,7 +21,9 @@ func repoType(s string) (repos.RepoType, error) {
 	switch t := repos.RepoType(cmp.Or(s, "model")); t {
 	case repos.Model, repos.Dataset:
 		return t, nil
-	case "space", "kernel", "bucket":
+	case repos.Bucket:
+		return "", api.Invalid("this route is for models and datasets: those of buckets start with /api/buckets")
+	case "space", "kernel":
 		return "", notImplemented(features[s+"s"])
 	}
 	return "", api.Invalid("unknown repository type %.20q", s)
@@ -65,17 +67,25 @@ func (c *call) exists(req repoRequest, repo repos.Repo, conflict error) error {
 	return c.created(repo, c.refusePublic(req.visibility, repo, conflict))
 }
 
+// refusePlacement refuses to create anything in a resource group or a region.
+func refusePlacement(resourceGroup, region string) error {
+	switch {
+	case resourceGroup != "":
+		return notImplemented("resource groups")
+	case region != "":
+		return notImplemented("storage regions")
+	}
+	return nil
+}
+
 func (c *call) createRepo() error {
 	req, t, name, err := c.named()
 	if err != nil {
 		return err
 	}
-	switch {
-	case req.ResourceGroupID != "":
-		return notImplemented("resource groups")
-	case req.Region != "":
-		return notImplemented("storage regions")
-	case req.Template != "":
+	if err := refusePlacement(req.ResourceGroupID, req.Region); err != nil {
+		return err
+	} else if req.Template != "" {
 		return notImplemented("templates: duplicate a repository instead")
 	}
 	if _, err := req.private(false); err != nil {
@@ -121,6 +131,10 @@ func (c *call) deleteRepo() error {
 	if err != nil {
 		return err
 	}
+	return c.deleteNamed(t, name)
+}
+
+func (c *call) deleteNamed(t repos.RepoType, name string) error {
 	repo, err := c.exactly(t, name, accounts.Admin)
 	if err != nil {
 		return err
@@ -134,10 +148,15 @@ func (c *call) moveRepo() error {
 		return err
 	}
 	t, err := repoType(req.Type)
-	if err != nil {
+	if req.Type == string(repos.Bucket) {
+		t = repos.Bucket
+	} else if err != nil {
 		return err
 	}
 	repo, err := c.exactly(t, req.FromRepo, accounts.Admin)
+	if err == nil && t == repos.Bucket && !strings.EqualFold(repos.OwnerName(req.ToRepo), repos.OwnerName(repo.Name)) {
+		err = c.endHolds(repo)
+	}
 	if err != nil {
 		return err
 	}

@@ -123,6 +123,11 @@ func (c *call) redirectToCommit(view string, at revisions.Commit, e trees.TreeEn
 
 // fileHeader is the header of an answer that has, or describes, a file's bytes.
 func (c *call) fileHeader(at revisions.Commit, e trees.TreeEntry) http.Header {
+	return c.fileHeaderFor(e, "/xet-read-token/"+at.ID.String())
+}
+
+// fileHeaderFor is fileHeader, given the end of the path at which the client gets its Xet token.
+func (c *call) fileHeaderFor(e trees.TreeEntry, tokenRoute string) http.Header {
 	h := http.Header{}
 	h.Set("ETag", `"`+reporead.ETag(e)+`"`)
 	// aria2c checks the finished file against this, also if an earlier run left some of its parts.
@@ -138,7 +143,7 @@ func (c *call) fileHeader(at revisions.Commit, e trees.TreeEntry) http.Header {
 		h.Set("X-Linked-Etag", h.Get("ETag"))
 		h.Set("X-Linked-Size", strconv.FormatInt(e.Size, 10))
 		h.Set("X-Xet-Hash", e.Xet.String())
-		h.Set("Link", "<"+c.url(c.repo.APIPath())+"/xet-read-token/"+at.ID.String()+`>; rel="xet-auth"`)
+		h.Set("Link", "<"+c.url(c.repo.APIPath())+tokenRoute+`>; rel="xet-auth"`)
 	}
 	c.allowViewing(h)
 	return h

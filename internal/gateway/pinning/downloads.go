@@ -57,7 +57,7 @@ func (p Process) PinByLocation(h http.Header, at revisions.Commit) {
 // pathParts splits the escaped path of a file's URL, and says which part is the revision.
 func (p Process) pathParts() (parts []string, rev int) {
 	rev = 4 // in /OWNER/NAME/resolve/REV/PATH
-	if p.Repo.Type == repos.Dataset {
+	if p.Repo.Type == repos.Dataset || p.Repo.Type == repos.Bucket {
 		rev++
 	}
 	return strings.Split(p.Request.URL.EscapedPath(), "/"), rev
@@ -110,8 +110,10 @@ func (p Process) CheckGet(at revisions.Commit, e trees.TreeEntry) error {
 
 // changed is the refusal of a read that could mix two versions.
 func (p Process) changed(remedy string) error {
-	return api.Errorf(http.StatusPreconditionFailed, "%.1024q may have changed since this read began: %s, or ask for a commit id",
-		p.Request.PathValue("path"), remedy)
+	if p.Repo.Type != repos.Bucket {
+		remedy += ", or ask for a commit id"
+	}
+	return api.Errorf(http.StatusPreconditionFailed, "%.1024q may have changed since this read began: %s", p.Request.PathValue("path"), remedy)
 }
 
 // NoteXetUser is for a request for a Xet token, which shows that the process really downloads by Xet. It then needs no

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/freshness"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
@@ -46,7 +47,9 @@ func (v *version) names() (names freshness.Reassigned) {
 // replaced describes the other files that the path has had in the revision's history.
 func (v *version) replaced() (r freshness.Replaced) {
 	q := freshness.GetReplaced{Repo: v.Repo.ID, FirstSeq: v.at.FirstSeq, Path: v.e.Name, Seq: v.e.Seq, SHA256: v.e.SHA256, All: true}
-	if v.err == nil {
+	if v.err == nil && v.Repo.Type == repos.Bucket {
+		r, v.err = v.replacedInBucket()
+	} else if v.err == nil {
 		r, v.err = api.Forever(v.Lookup, q)
 	}
 	return r

@@ -23,6 +23,7 @@ import (
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 	"granary/internal/format/modelcard"
+	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/memory"
@@ -65,6 +66,7 @@ type commitBody struct {
 	cmd   committing.MakeCommit
 	kind  repos.RepoType
 	store func(contents [][]byte) ([]files.FileInfo, error)
+	find  func([]xet.Hash) ([]files.FileInfo, error)
 	// shed, if set, takes the changes from the given one on that would change nothing out of cmd.
 	shed func(from int) error
 	// verbatim is set for an import, which must copy even a card that cannot be read. That gives no metadata.
@@ -76,6 +78,7 @@ type commitBody struct {
 	batch         [][]byte // the contents of the files that are not stored yet
 	batchChanges  []int    // for each of those, the index of its change
 	batchBytes    int
+	byHash        []byHash // the changes whose files are not found yet
 
 	mostMemory      int64 // from commitMemory, or zero if the caller has reserved the memory already
 	reserved        int64
@@ -232,8 +235,8 @@ func (b *commitBody) change(line commitLine) (err error) {
 			c.Path = path + "/"
 		}
 	case "lfsFile":
-		if v.Algo != "" && v.Algo != "sha256" {
-			return api.Invalid("%.1024q: a large file must be named by its sha256", path)
+		if v.Algo != "" && v.Algo != "sha256" && v.Algo != "xet" {
+			return api.Invalid("%.1024q: a large file must be named by its sha256 or its xet hash", path)
 		}
 		c.Kind, c.Size = trees.Large, -1
 		if v.Size != nil {
@@ -245,7 +248,13 @@ func (b *commitBody) change(line commitLine) (err error) {
 		if !b.verbatim && MustBeRegular(path, c.Size) {
 			return api.Invalid("%.1024q must be a regular file, and cannot be a copy of a large one: download that, and upload it", path)
 		}
-		c.SHA256, err = api.ParseSHA256(v.Oid)
+		if v.Algo != "xet" {
+			c.SHA256, err = api.ParseSHA256(v.Oid)
+		} else if hash, malformed := xet.ParseHash(v.Oid); malformed != nil {
+			err = api.Invalid("%.80q is not a Xet hash", v.Oid)
+		} else {
+			b.byHash = append(b.byHash, byHash{len(b.cmd.Changes), hash})
+		}
 		if path == repos.CardPath {
 			b.metadata = ""
 		}
@@ -324,10 +333,10 @@ func (b *commitBody) regular(c *trees.Change, text, encoding string) (err error)
 	return nil
 }
 
-// flush stores the batch, and completes its files' changes.
+// flush stores the batch, and completes all the changes so far.
 func (b *commitBody) flush() error {
-	if len(b.batch) == 0 {
-		return nil
+	if err := b.findByHash(); err != nil || len(b.batch) == 0 {
+		return err
 	}
 	if err := b.reserve(ingest.PutMemory(int64(b.batchBytes))); err != nil {
 		return err

@@ -47,7 +47,7 @@ func (w Writer) ReadCommit(kind repos.RepoType, head revisions.Commit, newPull b
 // afterwards, both in small steps, so that the command itself does not hold up other users' commands.
 func (w Writer) Commit(cmd committing.MakeCommit) (committing.Committed, error) {
 	large := sumsOf(cmd.Changes, isWorthPreparing)
-	made, err := commitFiles(w, cmd, sumsOf(cmd.Changes, isInBundles), large)
+	made, err := CommitFiles(w, cmd, sumsOf(cmd.Changes, isInBundles), large)
 	if catalog.CodeOf(err) == files.FileMissing {
 		return made, api.Invalid("%v (the file changed during upload, or was never uploaded)", err)
 	} else if err != nil || made.Confirm != 0 {
@@ -64,7 +64,7 @@ func (w Writer) Commit(cmd committing.MakeCommit) (committing.Committed, error) 
 func (w Writer) newCommitBody(kind repos.RepoType) *commitBody {
 	ctx := w.Request.Context()
 	return &commitBody{
-		ctx: ctx, kind: kind, verbatim: !w.addsRules(),
+		ctx: ctx, kind: kind, verbatim: !w.addsRules(), find: w.FindByHash,
 		cmd: committing.MakeCommit{User: w.User, Repo: w.Repo, Rev: w.Rev, AddRules: w.addsRules()},
 		store: func(contents [][]byte) ([]files.FileInfo, error) {
 			return w.Store.PutBytes(ctx, w.Target(), contents...)

@@ -25,5 +25,5 @@ func (w Writer) Merge(cmd discussions.Merge) (gitobj.Oid, error) {
 		}
 	}
 	cmd.AddRules = w.addsRules()
-	return commitFiles(w, cmd, sums, large)
+	return CommitFiles(w, cmd, sums, large)
 }

@@ -88,7 +88,7 @@ func (w Writer) commitJoined(cmd parts.Commit, step parts.Joined) (none parts.St
 				return none, err
 			}
 		}
-		state, err := commitFiles(w, cmd, sumsOf(step.Changes, isInBundles), large)
+		state, err := CommitFiles(w, cmd, sumsOf(step.Changes, isInBundles), large)
 		if state.Commit != (gitobj.Oid{}) {
 			ingest.Index(w.Cluster, w.Repo, large)
 			w.Store.Committed(w.Target(), state.Commit)

@@ -34,12 +34,26 @@ func pathProblem(path string) string {
 		return "huggingface_hub cannot download a file with so long a name into a folder"
 	case path == ".cache" || strings.HasPrefix(path+"/", ".cache/huggingface/"):
 		return "huggingface_hub keeps its own files there"
-	case strings.ContainsAny(path, `\:`) && windowsRoot.MatchString(path):
-		return "huggingface_hub takes a name that starts with a backslash, or with one character and a colon, for a Windows drive"
+	case hasDrive(path):
+		return driveProblem
 	case isGitsOwn(path):
 		return "git keeps that name for itself"
 	}
 	return ""
+}
+
+const driveProblem = "huggingface_hub takes a name that starts with a backslash, or with one character and a colon, for a Windows drive"
+
+func hasDrive(path string) bool {
+	return strings.ContainsAny(path, `\:`) && windowsRoot.MatchString(path)
+}
+
+// RefuseDrive refuses a path that has the one of these problems which matters in a bucket too.
+func RefuseDrive(path string) error {
+	if hasDrive(path) {
+		return api.Invalid("rename %q, since %s", path, driveProblem)
+	}
+	return nil
 }
 
 // isGitsOwn reports whether git refuses to check out a path because some file system could take it for one of git's

@@ -55,10 +55,10 @@ const commitTries = 4
 // which stagers the leader counts some seconds late, and until then may write each new copy to the wrong ones.
 const lateTries = 10
 
-// commitFiles runs a command that commits the files in sums, and tries again after two kinds of refusal. If bundles are
+// CommitFiles runs a command that commits the files in sums, and tries again after two kinds of refusal. If bundles are
 // short of pieces, it has those pieces written again. If files are missing, it copies in those that the user can read
 // in other repositories. The large files are prepared before each try.
-func commitFiles[R any](w Writer, cmd catalog.Command[R], sums, large []catalog.SHA256) (out R, err error) {
+func CommitFiles[R any](w Writer, cmd catalog.Command[R], sums, large []catalog.SHA256) (out R, err error) {
 	ctx := w.Request.Context()
 	for try, searched := 1, false; ; try++ {
 		if err := ingest.Prepare(ctx, w.Cluster, w.Target(), large); err != nil {

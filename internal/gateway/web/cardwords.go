@@ -56,7 +56,7 @@ type cardEntry struct {
 }
 
 func (e cardEntry) describes(repo *repos.Repo) bool {
-	return e.head == repo.Head && e.purges == repo.Purges
+	return repo.Type == repos.Bucket || e.head == repo.Head && e.purges == repo.Purges // a bucket has no card
 }
 
 // lookUp returns the words of each repository's card. Those that could not be read in time are missing.

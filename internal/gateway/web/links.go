@@ -26,7 +26,7 @@ func (p *webPage) Return() string {
 	case strings.Contains(r.Pattern, "/resolve/"):
 		repo, _, _ := strings.Cut(strings.TrimPrefix(r.Pattern, "GET "), "{")
 		return repo + url.PathEscape(r.PathValue("owner")) + "/" + url.PathEscape(r.PathValue("name")) +
-			"/blob/" + url.PathEscape(r.PathValue("rev")) + "/" + api.EscapePath(r.PathValue("path")) + "?download=1"
+			viewPath("blob", r.PathValue("rev"), r.PathValue("path")) + "?download=1"
 	default:
 		return r.URL.RequestURI()
 	}
@@ -46,7 +46,15 @@ func (p *webPage) Link(view, path string) string { return p.LinkAt(view, p.Rev, 
 
 // LinkAt is Link for another revision.
 func (p *webPage) LinkAt(view, rev, path string) string {
-	return strings.TrimSuffix(p.Repo.Path()+"/"+view+"/"+url.PathEscape(rev)+"/"+api.EscapePath(path), "/")
+	return strings.TrimSuffix(p.Repo.Path()+viewPath(view, rev, path), "/")
+}
+
+// viewPath is what follows the repository in such a URL. A bucket has no revision.
+func viewPath(view, rev, path string) string {
+	if rev != "" {
+		view += "/" + url.PathEscape(rev)
+	}
+	return "/" + view + "/" + api.EscapePath(path)
 }
 
 // Keep links to a page whose path names no revision, such as the card, and keeps the current

@@ -43,6 +43,8 @@ func (p *webPage) search() error {
 		f.Type, title = repos.Model, "Models"
 	case "datasets":
 		f.Type, title = repos.Dataset, "Datasets"
+	case "buckets":
+		f.Type, title = repos.Bucket, "Buckets"
 	default:
 		owner, err := api.Fresh(p.Lookup, accounts.GetAccount{Name: p.Tab})
 		if err != nil {

@@ -111,6 +111,9 @@ func New(cfg Config) http.Handler {
 	}
 	models.Handle("POST /{owner}/{name}/discussions/{num}", s.routeWithin(maxCommentForm, inRepo(repos.Model, (*webPage).discuss)))
 	fixed.Handle("POST /datasets/{owner}/{name}/discussions/{num}", s.routeWithin(maxCommentForm, inRepo(repos.Dataset, (*webPage).discuss)))
+	for _, pattern := range []string{"", "/tree", "/tree/{path...}", "/blob/{path...}", "/resolve/{path...}"} {
+		fixed.Handle("GET /buckets/{owner}/{name}"+pattern, s.route((*webPage).bucket))
+	}
 	fixed.Handle("/", models)
 	models.Handle("/", s.route(func(*webPage) error { return api.Errorf(http.StatusNotFound, "There is no such page.") }))
 	return http.NewCrossOriginProtection().Handler(api.WithSession(withoutFinalSlash(fixed)))

@@ -10,6 +10,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/buckets"
 	"granary/internal/catalog/repos/largefiles"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
@@ -167,6 +168,25 @@ type HeadFiles struct {
 
 // Run answers with the newest first, and among those of one commit with the largest first.
 func (q HeadFiles) Run(v *catalog.View) (out []catalog.SHA256, _ error) {
+	entries, err := q.entries(v)
+	slices.SortStableFunc(entries, func(a, b trees.TreeEntry) int {
+		return cmp.Or(cmp.Compare(b.Seq, a.Seq), cmp.Compare(b.Size, a.Size))
+	})
+	seen := map[catalog.SHA256]bool{}
+	for _, e := range entries {
+		if e.Kind == trees.Large && !seen[e.SHA256] && len(out) < pageLimit(q.Limit, MaxTreePage) {
+			seen[e.SHA256] = true
+			out = append(out, e.SHA256)
+		}
+	}
+	return out, err
+}
+
+// entries lists those that Run chooses from. A bucket has no revisions, and gives the files that it has gained last.
+func (q HeadFiles) entries(v *catalog.View) (trees.TreeEntries, error) {
+	if repo, _ := repos.ByID(v, q.Repo); repo.Type == repos.Bucket {
+		return buckets.Recent{Repo: q.Repo}.Run(v)
+	}
 	c, err := revisions.Resolve{Repo: q.Repo, Rev: q.Rev}.Run(v)
 	if catalog.CodeOf(err) == trees.RevisionNotFound {
 		c, err = revisions.FindCommit(v, q.Repo, refname.MainRef)
@@ -175,17 +195,7 @@ func (q HeadFiles) Run(v *catalog.View) (out []catalog.SHA256, _ error) {
 		return nil, err
 	}
 	list, err := ListTree{Repo: q.Repo, Root: c.Root, Recursive: true}.Run(v)
-	slices.SortStableFunc(list.Entries, func(a, b trees.TreeEntry) int {
-		return cmp.Or(cmp.Compare(b.Seq, a.Seq), cmp.Compare(b.Size, a.Size))
-	})
-	seen := map[catalog.SHA256]bool{}
-	for _, e := range list.Entries {
-		if e.Kind == trees.Large && !seen[e.SHA256] && len(out) < pageLimit(q.Limit, MaxTreePage) {
-			seen[e.SHA256] = true
-			out = append(out, e.SHA256)
-		}
-	}
-	return out, err
+	return list.Entries, err
 }
 
 // FirstRemoved looks for a purged file among a revision's first MaxTreePage entries. It may be cached by Versions.Names.

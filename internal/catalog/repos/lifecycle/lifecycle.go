@@ -79,7 +79,7 @@ func (DeleteRepo) ChangesRepoNames() {}
 
 // Apply implements Command.
 func (c DeleteRepo) Apply(tx *catalog.Tx) (none struct{}, _ error) {
-	repo, err := repos.OpenAs(tx.View, c.User, c.Repo, accounts.Admin)
+	repo, err := repos.OpenAnyAs(tx.View, c.User, c.Repo, accounts.Admin)
 	if err = cmp.Or(err, policies.MayRemove(tx.View, c.User, repo)); err != nil {
 		return none, err
 	}
@@ -94,7 +94,11 @@ func (c DeleteRepo) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 // Audit implements catalog.Audited.
 func (c DeleteRepo) Audit(tx *catalog.Tx, _ struct{}) {
 	repo := repos.BeforeCommand(tx)
-	tx.Record(repo.Act(c.User, "repo.delete", "main was at "+repo.Head.String()))
+	detail := "main was at " + repo.Head.String()
+	if repo.Type == repos.Bucket {
+		detail = frozen.Sprintf("bytes %d", repo.Bytes)
+	}
+	tx.Record(repo.Act(c.User, "repo.delete", detail))
 }
 
 // MoveRepo renames a repository, perhaps to another owner.
@@ -109,7 +113,7 @@ func (MoveRepo) ChangesRepoNames() {}
 
 // Apply implements Command.
 func (c MoveRepo) Apply(tx *catalog.Tx) (repos.Repo, error) {
-	repo, err := repos.OpenAs(tx.View, c.User, c.Repo, accounts.Admin)
+	repo, err := repos.OpenAnyAs(tx.View, c.User, c.Repo, accounts.Admin)
 	if err = cmp.Or(err, policies.MayRemove(tx.View, c.User, repo)); err != nil {
 		return repo, err
 	}

@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos/buckets"
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/largefiles"
 	"granary/internal/catalog/repos/objects"
@@ -36,7 +37,7 @@ func (Release) Apply(tx *catalog.Tx) (more bool, _ error) {
 var erasers = []func(*catalog.Tx, catalog.RepoID) (more bool){
 	eraseFiles, revisions.Erase, trees.Erase, objects.EraseCounts, largefiles.EraseRows, threads.Erase,
 	objects.EraseCopyQueue, largefiles.EraseRemovals, policies.Erase, releasing.Erase, files.EraseUserPurges, committing.EraseSentCommits, quotas.Erase,
-	largefiles.EraseSearch, trash.Erase, committing.EraseSentFiles, parts.Erase,
+	largefiles.EraseSearch, trash.Erase, committing.EraseSentFiles, parts.Erase, buckets.Erase, files.EraseOtherHashes,
 }
 
 // eraseRepo deletes the rows of a repository that is gone for good until the step is spent, and reports whether any may be left.

@@ -1,7 +1,7 @@
 // Package objects counts the references to a repository's commits, tree pages, blobs and files.
 //
 // A ref refers to a commit. A commit refers to its parent, its root page and its card. A page refers to the pages,
-// blobs and files that it names. Nothing refers to an object of another repository.
+// blobs and files that it names. A bucket's path refers to its file. Nothing refers to an object of another repository.
 //
 // An object whose count falls to zero is not deleted at once, only queued. It keeps its own references until
 // ReleaseStep removes it, and a new reference takes it off the queue. So everything below an existing object exists
@@ -97,16 +97,30 @@ func Retain(tx *catalog.Tx, repo catalog.RepoID, o Object) {
 
 // Release drops a reference to an object. If that was the last, it queues the object for ReleaseStep.
 func Release(tx *catalog.Tx, repo catalog.RepoID, o Object) {
+	if Drop(tx, repo, o) {
+		QueueForRelease(tx, repo, o)
+	}
+}
+
+// Drop drops a reference to an object, and reports whether that was the last. The caller must then see to the object's removal.
+func Drop(tx *catalog.Tx, repo catalog.RepoID, o Object) (last bool) {
 	t, k := o.counter(repo)
-	switch n, _ := t.Get(tx.View, k); n {
+	n, _ := t.Get(tx.View, k)
+	switch n {
 	case 0:
 		panic("catalog: released an object that nothing refers to")
 	case 1:
 		t.Delete(tx, k)
-		unreferenced.Put(tx, catalog.IDKey(repo).Bytes(o), queued{})
 	default:
 		t.Put(tx, k, n-1)
 	}
+	return n == 1
+}
+
+// CountKey is the key of an object's count in the database, for prefetching.
+func CountKey(repo catalog.RepoID, o Object) []byte {
+	t, k := o.counter(repo)
+	return t.RowKey(k)
 }
 
 // Attribute records which request has released an object, if the object is waiting to be removed.
@@ -117,7 +131,7 @@ func Attribute(tx *catalog.Tx, repo catalog.RepoID, o Object, request uint64) {
 	}
 }
 
-// QueueForRelease queues an object that has just been stored and that nothing refers to yet.
+// QueueForRelease queues an object that nothing refers to.
 func QueueForRelease(tx *catalog.Tx, repo catalog.RepoID, o Object) {
 	unreferenced.Put(tx, catalog.IDKey(repo).Bytes(o), queued{})
 }

@@ -44,8 +44,11 @@ func init() {
 	catalog.RegisterQuery(catalog.V2, "GetRule", GetRule{})
 }
 
-// RuleOf returns the rule in force for a repository. own is false if that is its owner's default.
+// RuleOf returns the rule in force for a repository. own is false if that is its owner's default. No rule covers a bucket.
 func RuleOf(v *catalog.View, repo repos.Repo) (_ Rule, own bool) {
+	if repo.Type == repos.Bucket {
+		return Rule{}, true
+	}
 	rule, own := rules.Get(v, catalog.IDKey(repo.ID))
 	if !own {
 		rule, _ = rules.Get(v, catalog.IDKey(repo.Owner))

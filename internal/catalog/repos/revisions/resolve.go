@@ -23,8 +23,11 @@ type Resolve struct {
 
 // Run implements Query.
 func (q Resolve) Run(v *catalog.View) (Commit, error) {
-	if !repos.Exists(v, q.Repo) {
+	switch repo, exists := repos.ByID(v, q.Repo); {
+	case !exists:
 		return Commit{}, repos.ErrNoRepo
+	case repo.Type == repos.Bucket:
+		return Commit{}, repo.HasNoHistory()
 	}
 	return FindCommit(v, q.Repo, q.Rev)
 }

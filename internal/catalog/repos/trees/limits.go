@@ -26,7 +26,12 @@ const (
 const EntryNotFound catalog.Code = "EntryNotFound"
 
 // CheckPath refuses a path that git or a client's disk could not store safely.
-func CheckPath(path string) error {
+func CheckPath(path string) error { return checkPath(path, true) }
+
+// CheckPlainPath is CheckPath for a file that git will never see.
+func CheckPlainPath(path string) error { return checkPath(path, false) }
+
+func checkPath(path string, forGit bool) error {
 	if len(path) > MaxPath || strings.Count(path, "/") >= maxDepth {
 		return catalog.Refuse(catalog.Invalid, "path %.100q is too long: the limits are %d bytes and %d levels", path, MaxPath, maxDepth)
 	}
@@ -39,7 +44,7 @@ func CheckPath(path string) error {
 		}
 		// A backslash is an ordinary character here, but a separator on Windows.
 		for sub := range strings.SplitSeq(part, `\`) {
-			if sub == ".." || frozen.EqualFold(sub, ".git") {
+			if sub == ".." || forGit && frozen.EqualFold(sub, ".git") {
 				return catalog.Refuse(catalog.Invalid, "path %q may not contain %q", path, sub)
 			}
 		}

@@ -101,6 +101,9 @@ func (c *Cleaner) pass(ctx context.Context, renewBackups bool) (r leaderapi.GCRe
 	if err := letGoOfTags(ctx, c.tenure.Cluster, c.grace); err != nil {
 		return r, err
 	}
+	if err := endOldHolds(ctx, c.tenure.Cluster, c.grace); err != nil {
+		return r, err
+	}
 	if err := release(ctx, c.tenure.Cluster); err != nil {
 		return r, err
 	}

@@ -6,6 +6,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos/buckets"
 	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/catalog/repos/trash"
 	"granary/internal/clock"
@@ -47,6 +48,15 @@ func release(ctx context.Context, cluster *remote.Client) (err error) {
 func letGoOfTags(ctx context.Context, cluster *remote.Client, grace time.Duration) (err error) {
 	for more := true; more && err == nil; {
 		more, err = remote.Do(ctx, cluster, trash.LetGoOfTags{Age: grace})
+	}
+	return err
+}
+
+// endOldHolds gives up the files that buckets have held for long enough.
+func endOldHolds(ctx context.Context, cluster *remote.Client, grace time.Duration) (err error) {
+	step := buckets.EndOldHolds{Age: min(grace, buckets.HoldFor)}
+	for more := cluster.Has(catalog.BucketsExist); more; more = err == nil && len(step.From) > 0 {
+		step.From, err = remote.Do(ctx, cluster, step)
 	}
 	return err
 }

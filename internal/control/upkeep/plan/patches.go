@@ -33,7 +33,7 @@ func originsOfBases(v *catalog.View, planned *leaderapi.Plans, b leaderapi.Bundl
 		if planned.User == 0 {
 			return repo == planned.Repo
 		}
-		_, err := repos.OpenAs(v, planned.User, repo, accounts.Read)
+		_, err := repos.OpenAnyAs(v, planned.User, repo, accounts.Read)
 		return err == nil
 	}
 	origins := map[xet.Hash]catalog.RepoID{}

@@ -8,7 +8,9 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/buckets"
 	"granary/internal/catalog/repos/largefiles"
+	"granary/internal/catalog/repos/objects"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/control/upkeep/fleet"
@@ -78,11 +80,28 @@ func (k *Fsck) judgeFiles(ctx context.Context, c checkup, r *leaderapi.FsckRepor
 		weak = weak[:min(len(weak), maxProblems)]
 	}
 	return k.tenure.Read(func(v *catalog.View) {
+		inBuckets := pathsInBuckets(v, weak)
 		for _, f := range weak {
 			f.Repo, f.Path = largefiles.NameFile(v, f.repo, f.sum)
+			f.Path = cmp.Or(f.Path, inBuckets[f.repo][f.sum])
 			r.Problems = append(r.Problems, f.FileProblem)
 		}
 	})
+}
+
+// pathsInBuckets finds a path for each of the files that is in a bucket.
+func pathsInBuckets(v *catalog.View, weak []weakFile) map[catalog.RepoID]map[catalog.SHA256]string {
+	found := map[catalog.RepoID]map[catalog.SHA256]string{}
+	for _, f := range weak {
+		if found[f.repo] == nil {
+			found[f.repo] = map[catalog.SHA256]string{}
+		}
+		found[f.repo][f.sum] = ""
+	}
+	for repo, wanted := range found {
+		buckets.FindPaths(v, repo, wanted)
+	}
+	return found
 }
 
 // committedFrom lists a batch of committed files, from the given one on. next is nil at the end.
@@ -94,7 +113,8 @@ func committedFrom(v *catalog.View, from weakFile) (batch []weakFile, next *weak
 		if rows > walkFiles {
 			return batch, &f
 		}
-		if _, exists := repos.ByID(v, id); exists { // otherwise it is deleted, and not yet released
+		// A deleted repository's file may not have been released yet, and a bucket holds a deleted file for a while.
+		if repo, exists := repos.ByID(v, id); exists && (repo.Type != repos.Bucket || objects.IsReferenced(v, id, objects.OfFile(f.sum))) {
 			batch = append(batch, f)
 		}
 	}

@@ -1,0 +1,105 @@
+package bucketapi
+
+import (
+	"io"
+	"slices"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/buckets"
+	"granary/internal/format/xet"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/ingest"
+	"granary/internal/gateway/repowrite"
+)
+
+// Writer changes one bucket for one request.
+type Writer struct {
+	repowrite.Writer
+	// OpenSource finds a repository that is to be copied from, and refuses unless the caller may read it.
+	OpenSource func(repos.RepoType, string) (repos.Repo, error)
+}
+
+// Apply applies the batch in a request's body, which the caller limits to MaxBody, and returns how many operations it had.
+//
+// If any of them fails, none is applied, and the error is the whole request's. The API would allow an answer that lists the
+// failures. But after that `hf sync --delete` goes on, and deletes the old checkpoint although the new one is not there.
+func (w Writer) Apply(body io.Reader) (operations int, _ error) {
+	all, err := readBatch(w.Request.Context(), body, w.Request.ContentLength)
+	if err != nil {
+		return 0, err
+	}
+	large, err := w.findFiles(all)
+	if err != nil {
+		return 0, err
+	}
+	cmd := buckets.Batch{User: w.User, Repo: w.Repo, Changes: make([]buckets.Change, len(all))}
+	for i, op := range all {
+		cmd.Changes[i] = op.change
+	}
+	if _, err := repowrite.CommitFiles(w.Writer, cmd, cmd.Sums(), large); err != nil {
+		return 0, err
+	}
+	ingest.Index(w.Cluster, w.Repo, large)
+	return len(all), nil
+}
+
+// findFiles gives each operation the SHA-256 of the file that it names. It returns the files that are worth preparing.
+func (w Writer) findFiles(all []operation) (large []catalog.SHA256, _ error) {
+	var sources []source
+	bySource := map[source][]*operation{}
+	for i := range all {
+		if op := &all[i]; op.hash != (xet.Hash{}) {
+			if bySource[op.from] == nil {
+				sources = append(sources, op.from)
+			}
+			bySource[op.from] = append(bySource[op.from], op)
+		}
+	}
+	for _, from := range sources {
+		hashes := make([]xet.Hash, len(bySource[from]))
+		for i, op := range bySource[from] {
+			hashes[i] = op.hash
+		}
+		found, err := w.bringFrom(from, hashes)
+		if err != nil {
+			return nil, err
+		}
+		for i, op := range bySource[from] {
+			op.change.SHA256 = found[i].SHA256
+			if op.change.SHA256 == (catalog.SHA256{}) {
+				return nil, op.missing()
+			} else if found[i].Size >= files.PrepareFrom && !slices.Contains(large, found[i].SHA256) {
+				large = append(large, found[i].SHA256)
+			}
+		}
+	}
+	return large, nil
+}
+
+// bringFrom finds files in their source, and makes them the user's to put in the bucket. One that is not there is left zero.
+func (w Writer) bringFrom(from source, hashes []xet.Hash) ([]files.FileInfo, error) {
+	if from == (source{}) {
+		return w.FindByHash(hashes)
+	}
+	repo, err := w.OpenSource(from.kind, from.name)
+	if catalog.CodeOf(err) == repos.RepoNotFound { // with that code, the client would say that this bucket is missing
+		return nil, catalog.Refuse(catalog.NotFound, "there is no %.20s %.200q to copy from, and nothing was changed", from.kind, from.name)
+	} else if err != nil {
+		return nil, err
+	}
+	wanted := make([]files.GetFile, len(hashes))
+	for i, hash := range hashes {
+		wanted[i] = files.GetFile{Repo: repo.ID, Hash: hash}
+	}
+	return w.CopyIn(wanted)
+}
+
+// missing is the refusal of a hash that leads to no file. It is the same whether or not somebody else has that file.
+func (op operation) missing() error {
+	if op.from == (source{}) {
+		return api.Invalid("%q: you have not uploaded a file with the Xet hash %s to this bucket, and nothing was changed", op.change.Path, op.hash)
+	}
+	return api.Invalid("%q: %s has no file with the Xet hash %s, and nothing was changed", op.change.Path, op.from.name, op.hash)
+}
