@@ -3,6 +3,7 @@ package linux
 import (
 	"errors"
 	"os"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -17,6 +18,7 @@ const (
 	SocketPriority = unix.SO_PRIORITY
 	HugePages      = unix.MADV_HUGEPAGE
 	NoHugePages    = unix.MADV_NOHUGEPAGE
+	PopulateRead   = unix.MADV_POPULATE_READ
 	PopulateWrite  = unix.MADV_POPULATE_WRITE
 )
 
@@ -54,6 +56,16 @@ func BytesReceived(fd int) (uint64, error) {
 
 // MemoryFile opens a new file that exists only in memory.
 func MemoryFile(name string) (fd int, _ error) { return unix.MemfdCreate(name, unix.MFD_CLOEXEC) }
+
+// CreateNameless opens a new file of a folder's file system, which has no name and so goes when it is closed.
+func CreateNameless(dir string) (*os.File, error) {
+	return os.OpenFile(dir, os.O_RDWR|unix.O_TMPFILE, 0o666)
+}
+
+// GiveName puts such a file into a folder.
+func GiveName(f, dir *os.File, name string) error {
+	return unix.Linkat(unix.AT_FDCWD, "/proc/self/fd/"+strconv.Itoa(int(f.Fd())), int(dir.Fd()), name, unix.AT_SYMLINK_FOLLOW)
+}
 
 // PunchHole frees a range of a file, which then reads as zeros.
 func PunchHole(fd int, off, n int64) error {

@@ -3,6 +3,7 @@
 package linux
 
 import (
+	"os"
 	"syscall"
 	"time"
 
@@ -11,18 +12,23 @@ import (
 
 // These constants and functions only let the binary build. The functions return Require's error, or panic with it if
 // they cannot return one.
-const PollPeerClosed, CloseOnExec, SocketPriority, HugePages, NoHugePages, PopulateWrite = 0, 0, 0, 0, 0, 0
+const PollPeerClosed, CloseOnExec, SocketPriority, HugePages, NoHugePages, PopulateRead, PopulateWrite = 0, 0, 0, 0, 0, 0, 0
 
-func TotalMemory() int64                   { panic(Require()) }
-func IdleTime() (time.Duration, error)     { return 0, Require() }
-func BytesReceived(int) (uint64, error)    { return 0, Require() }
-func MemoryFile(string) (int, error)       { return -1, Require() }
-func PunchHole(int, int64, int64) error    { return Require() }
-func Allocate(int, int64) error            { return Require() }
-func ShareBlocks(int, int) error           { return Require() }
-func StartReading(int, int64, int64) error { return Require() }
-func FinishReading(int, int64) error       { return Require() }
-func StartWriting(int, int64, int64) error { return Require() }
-func BypassCache(int, bool) error          { return Require() }
-func Dependent() *syscall.SysProcAttr      { panic(Require()) }
-func FreeBytes(*unix.Statfs_t) int64       { panic(Require()) }
+func TotalMemory() int64                      { panic(Require()) }
+func IdleTime() (time.Duration, error)        { return 0, Require() }
+func BytesReceived(int) (uint64, error)       { return 0, Require() }
+func MemoryFile(string) (int, error)          { return -1, Require() }
+func CreateNameless(string) (*os.File, error) { return nil, Require() }
+func GiveName(_, _ *os.File, _ string) error  { return Require() }
+func PunchHole(int, int64, int64) error       { return Require() }
+func Allocate(int, int64) error               { return Require() }
+func ShareBlocks(int, int) error              { return Require() }
+func StartReading(int, int64, int64) error    { return Require() }
+func FinishReading(int, int64) error          { return Require() }
+func StartWriting(int, int64, int64) error    { return Require() }
+func BypassCache(int, bool) error             { return Require() }
+func Dependent() *syscall.SysProcAttr         { panic(Require()) }
+func FreeBytes(*unix.Statfs_t) int64          { panic(Require()) }
+
+// RoomInMemory finds none.
+func RoomInMemory(string) int64 { return 0 }

@@ -11,6 +11,9 @@ import (
 
 var hasSixteen = cpuid.CPU.Supports(cpuid.AVX512F, cpuid.AVX512BW)
 
+// pairsAreSlower is false on AMD's processors, which hash two streams in the time of one. Intel's take half as long again.
+var pairsAreSlower = cpuid.CPU.VendorID != cpuid.AMD
+
 // narrowLanes is how many streams can be hashed together without AVX-512.
 var narrowLanes = func() int {
 	if cpuid.CPU.Supports(cpuid.SHA, cpuid.AVX) {

@@ -2,6 +2,6 @@
 
 package sha256lanes
 
-const hasSixteen, narrowLanes = false, 1
+const hasSixteen, pairsAreSlower, narrowLanes = false, false, 1
 
 func hashTogether(lanes []lane) { hashEach(lanes) }

@@ -101,7 +101,7 @@ func TestSixteenLanesAreOnlyForFewCores(t *testing.T) {
 		t.Skip("this processor lacks AVX-512 or the SHA instructions")
 	}
 	for _, c := range []struct{ streams, cores, workers, lanes int }{
-		{16, 1, 1, 16}, {32, 4, 2, 16}, {16, 16, 8, 2}, {4, 1, 2, 2}, {16, 64, 32, 2},
+		{16, 1, 1, 16}, {32, 4, 2, 16}, {16, 16, 8, 2}, {4, 1, 2, 2},
 	} {
 		if workers, lanes := arrangement(c.streams, c.cores); workers != c.workers || lanes != c.lanes {
 			t.Errorf("%+v: got %d workers with %d lanes", c, workers, lanes)

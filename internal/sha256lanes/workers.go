@@ -39,8 +39,11 @@ func arrangement(streams, cores int) (workers, lanes int) {
 	if hasSixteen && streams >= max(fewestLanes, streamsPerCore*cores) {
 		return (streams + MostLanes - 1) / MostLanes, MostLanes
 	}
-	// Half of the cores are left to the callers, who make the blocks.
-	return max(cores/2, (streams+narrowLanes-1)/narrowLanes), narrowLanes
+	workers = (streams + narrowLanes - 1) / narrowLanes
+	if pairsAreSlower {
+		workers = max(workers, cores/2) // The other cores are left to the callers, who make the blocks.
+	}
+	return workers, narrowLanes
 }
 
 func (p *pool) add(h *Hash, more []queued) {

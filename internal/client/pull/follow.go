@@ -36,6 +36,7 @@ type follower struct {
 
 	pullRetry, prepareRetry retry
 	lastComplaint           string
+	endChores               func() // nil unless they are running
 }
 
 // Follow pulls the revision, and again whenever it moves or a pulled file is deleted or changed. It calls pulled after each
@@ -61,6 +62,7 @@ func (p *Puller) follow(ctx context.Context, pulled func(Result) error) error {
 		return err
 	}
 	f := &follower{Puller: p, watch: p.startWatch(ctx, first), pulled: pulled}
+	defer f.finishChores(ctx)
 	defer f.watch.stop()
 	defer func() { f.reload.stop() }()
 	for ctx.Err() == nil {
@@ -69,6 +71,7 @@ func (p *Puller) follow(ctx context.Context, pulled func(Result) error) error {
 			return err
 		}
 		f.hold()
+		f.startChores(ctx)
 		select {
 		case <-ctx.Done():
 		case <-news.outdated:
@@ -215,6 +218,7 @@ func (f *follower) run(ctx context.Context, j job, stillWanted func(began, now p
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer f.watch.notify(nil)
+	f.stopChores()
 	j.follows = true
 	j.resolve = func(ctx context.Context) (progress.Head, error) {
 		began, err := f.head(ctx)

@@ -19,6 +19,7 @@ import (
 	"granary/internal/client/pull/assemble"
 	"granary/internal/client/pull/folder"
 	"granary/internal/client/pull/parts"
+	"granary/internal/client/pull/spare"
 	"granary/internal/format/progress"
 	"granary/internal/format/refname"
 )
@@ -50,6 +51,7 @@ type Puller struct {
 	last                   *checkedRevision   // what the last successful Pull put in place
 	checked                []*checkedRevision // see remember
 	hashed                 assemble.Hashed
+	spares                 spare.Stock
 	loaded                 atomic.Value // see lastLoaded
 }
 

@@ -68,6 +68,15 @@ func (r *reload) ended() <-chan struct{} {
 	return r.done
 }
 
+func (r *reload) isRunning() bool {
+	select {
+	case <-r.ended():
+		return false
+	default:
+		return r != nil
+	}
+}
+
 func (r *reload) stop() {
 	if r != nil {
 		r.cancel()

@@ -47,7 +47,7 @@ var errMadeRoom = errors.New("room has been made")
 // tryOnce tries the pull once. before is what Hub.Received returned when the pull began.
 func (p *Puller) tryOnce(ctx context.Context, j job, before int64) (out Result, _ *checkedRevision, err error) {
 	try := &pullTry{Puller: p, job: j, rev: folder.Revision{Name: p.Revision, Dataset: p.Hub.Type == "dataset", Filter: newFilter(p.Include, p.Exclude)}, recipes: map[string]recipe.Recipe{}}
-	try.rev.Hashed = &p.hashed
+	try.rev.Hashed, try.rev.Retires = &p.hashed, j.follows
 	if p.Reload != nil {
 		try.rev.Loaded = p.lastLoaded
 	}
@@ -90,12 +90,15 @@ func (p *Puller) tryOnce(ctx context.Context, j job, before int64) (out Result, 
 	out.Path, try.rev.Checked = published.Dir, published
 	done := &checkedRevision{try.rev, try.head, try.parts}
 	p.remember(j, done)
+	if j.follows && !j.prepares {
+		try.orderSpares()
+	}
 	return out, done, nil
 }
 
 // makeRoom reports whether another try may find more room. A switch, which may be a rollback, matters more than a preparation.
 func (try *pullTry) makeRoom(ctx context.Context, bytes int64) bool {
-	return try.folder.MakeRoom(ctx, try.rev, bytes) || try.job.giveUpPrepared != nil && try.job.giveUpPrepared()
+	return try.spares.GiveUp() || try.folder.MakeRoom(ctx, try.rev, bytes) || try.job.giveUpPrepared != nil && try.job.giveUpPrepared()
 }
 
 func (try *pullTry) run(ctx context.Context) (_ *folder.Published, err error) {
@@ -233,6 +236,7 @@ func (try *pullTry) planParts(ctx context.Context, indexes []int) (*assemble.Set
 	for n, i := range indexes {
 		try.recipes[try.targets[i].ETag()] = recipes[n]
 	}
+	try.takeSpares(files)
 	set, err := assemble.New(ctx, try.Hub, files, recipes, &try.progress.Done)
 	if err != nil {
 		return nil, err

@@ -50,7 +50,12 @@ func (p *part) copyLocal() error {
 	if err != nil {
 		return err
 	}
-	err = eachSource(p.copies, func(src *os.File, c localCopy) error { return copyRange(dst, src, c) })
+	err = eachSource(p.copies, func(src *os.File, c localCopy) error {
+		if s := p.file.Spare; s.Memory(c.target, c.target+int64(c.Len())) != nil && s.Path == c.path && c.offset == c.target {
+			return nil // The spare has these bytes already.
+		}
+		return copyRange(dst, src, c)
+	})
 	if !DiskFull(err) {
 		err = nil
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 
+	"granary/internal/client/pull/spare"
 	"granary/internal/format/recipe"
 	"granary/internal/linux"
 	"granary/internal/pool"
@@ -17,6 +18,8 @@ import (
 const (
 	readLen    = 512 << 10
 	writeEvery = 16 << 20
+	// mostAhead is how many blocks of a spare may wait to be hashed. The more files have some, the more lanes are filled.
+	mostAhead = 64
 )
 
 var blockBuffers pool.Of[[recipe.MaxPartLen]byte]
@@ -24,30 +27,39 @@ var blockBuffers pool.Of[[recipe.MaxPartLen]byte]
 // digest hashes a file from its start. It hashes one block while its caller makes the next.
 type digest struct {
 	src         *os.File
-	at, written int64 // how much has been added, and how much of that the disk has been told to write
+	spare       *spare.File // nil unless src is one
+	at, written int64       // how much has been added, and how much of that the disk has been told to write
 	rooms       [2]*[recipe.MaxPartLen]byte
 	sum         *sha256lanes.Hash
 	crc         uint32
 }
 
-func newDigest(src *os.File) *digest {
-	return &digest{src: src, rooms: [2]*[recipe.MaxPartLen]byte{blockBuffers.Get(), blockBuffers.Get()}, sum: sha256lanes.New()}
+func newDigest(src *os.File, s *spare.File) *digest {
+	d := &digest{src: src, sum: sha256lanes.New()}
+	if s.Is(src) { // Another program may have deleted the draft, which has then been made anew.
+		d.spare = s
+	}
+	return d
 }
 
-// room returns memory for the next block.
+// room returns a buffer for the next block. It is the one that the block before the last has had.
 func (d *digest) room() []byte {
 	d.sum.Wait(1)
+	if d.rooms[0] == nil {
+		d.rooms[0] = blockBuffers.Get()
+	}
 	return d.rooms[0][:]
 }
 
-// add appends a block that lies in room. The caller may go on reading it until it adds the next.
+// add appends a block that lies in room or in the spare. The caller may go on reading it until it adds the next.
 func (d *digest) add(block []byte) {
 	if d.at-d.written >= writeEvery {
 		_ = linux.StartWriting(int(d.src.Fd()), d.written, d.at-d.written) // This only shortens the final sync, so a failure does not matter.
 		d.written = d.at
 	}
-	d.sum.Add(block)
 	d.crc = crc32.Update(d.crc, crc32.IEEETable, block)
+	d.sum.Add(block)
+	d.sum.Wait(mostAhead)
 	d.at += int64(len(block))
 	d.rooms[0], d.rooms[1] = d.rooms[1], d.rooms[0]
 }
@@ -55,11 +67,15 @@ func (d *digest) add(block []byte) {
 // readTo adds the file's bytes up to an offset, or to its end if that comes first.
 func (d *digest) readTo(ctx context.Context, end int64) error {
 	for d.at < end && ctx.Err() == nil {
-		block := d.room()[:min(end-d.at, readLen)]
-		if _, err := d.src.ReadAt(block, d.at); errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return err
+		n := min(end-d.at, readLen)
+		block := d.spare.Memory(d.at, d.at+n)
+		if block == nil {
+			block = d.room()[:n]
+			if _, err := d.src.ReadAt(block, d.at); errors.Is(err, io.EOF) {
+				break
+			} else if err != nil {
+				return err
+			}
 		}
 		d.add(block)
 	}
@@ -70,7 +86,9 @@ func (d *digest) readTo(ctx context.Context, end int64) error {
 func (d *digest) finish() (sum string, crc uint32) {
 	whole := d.sum.Sum()
 	for _, room := range d.rooms {
-		blockBuffers.Put(room)
+		if room != nil {
+			blockBuffers.Put(room)
+		}
 	}
 	return hex.EncodeToString(whole[:]), d.crc
 }

@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"syscall"
+
+	"granary/internal/client/pull/spare"
 )
 
 // File is a file that the pull must produce.
@@ -28,6 +30,8 @@ type File struct {
 	InPlace atomic.Bool
 	// Hashed, if set, is told of the file once it is checked, and may spare hashing one that is in place.
 	Hashed *Hashed
+	// Spare, if set, has just been made the draft. Its bytes are patched and hashed where they lie.
+	Spare *spare.File
 }
 
 // DraftPath returns where the draft was when the pull began. Nothing may be written there, since the folder can move.
@@ -58,7 +62,7 @@ func (f *File) verify(ctx context.Context, hash func(context.Context, *digest) e
 	}
 	defer src.Close()
 	if !f.InPlace.Load() || !f.Hashed.Unchanged(src, f.SHA256) {
-		d := newDigest(src)
+		d := newDigest(src, f.Spare)
 		err := hash(ctx, d)
 		sum, crc := d.finish()
 		info, errStat := src.Stat()

@@ -63,7 +63,7 @@ func (f *file) begin(ctx context.Context) error {
 		return nil
 	}
 	earlier, err := f.createDraft()
-	if err != nil || !earlier {
+	if err != nil || !earlier || f.Spare != nil {
 		return err
 	}
 	return f.checkDraft(ctx)

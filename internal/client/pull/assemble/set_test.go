@@ -77,9 +77,12 @@ func (b *oneBundle) someRuns(rng *rand.Rand) (chunks []recipe.Run) {
 	return chunks
 }
 
-func setFor(t testing.TB, hub Hub, data []byte, r recipe.Recipe) (*Set, *File) {
+func setFor(t testing.TB, hub Hub, data []byte, r recipe.Recipe, prepare ...func(*File)) (*Set, *File) {
 	dir := t.TempDir()
 	f := &File{Name: "f", SHA256: fmt.Sprintf("%x", sha256.Sum256(data)), Size: int64(len(data)), Final: filepath.Join(dir, "final"), Root: must.Get(os.OpenRoot(dir)), Draft: "draft"}
+	for _, do := range prepare {
+		do(f)
+	}
 	return must.Get(New(t.Context(), hub, []*File{f}, []recipe.Recipe{r}, new(atomic.Int64))), f
 }
 

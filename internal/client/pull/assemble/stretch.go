@@ -7,11 +7,13 @@ package assemble
 // copies, those are unchecked until the file's SHA-256 is known.
 //
 // A stretch is normally applied by the goroutine that hashes the file, so that each block is decoded, hashed and written
-// while it is in the processor's cache. One that is applied out of turn is read back for the hash.
+// while it is in the processor's cache. One that is applied out of turn is read back for the hash. A draft that was a
+// spare has the old bytes already, so its blocks are neither read nor written, but patched where they lie.
 
 import (
 	"cmp"
 	"context"
+	"errors"
 	"os"
 	"slices"
 	"sort"
@@ -31,9 +33,12 @@ const (
 // Range is the bytes [From, To) of a file.
 type Range struct{ From, To int64 }
 
-// Blocks returns the next bytes of a stretch at the start of room, which has recipe.MaxPartLen bytes. It returns none at
-// the end.
-type Blocks func(room []byte) []byte
+// Blocks returns the length of a stretch's next block, which is at most recipe.MaxPartLen, and the way to make it. The length
+// is zero at the end.
+type Blocks func() (n int, fill Fill)
+
+// Fill puts a block's bytes into data. If holds is set, data has already what the file with that SHA-256 has at the block's offset.
+type Fill func(data []byte, holds string)
 
 // Stretch is a range of a file that a patch will give. Its owner must call Hold or Abandon, or Write with success, once.
 type Stretch struct {
@@ -181,7 +186,11 @@ func (s *Stretch) take() (next Blocks) {
 func (s *Stretch) applyOutOfTurn(next Blocks) error {
 	room := blockBuffers.Get()
 	defer blockBuffers.Put(room)
-	return s.apply(func(int64) ([]byte, error) { return next(room[:]), nil })
+	return s.eachBlock(next, func(draft *os.File, block Range, fill Fill) error {
+		data := room[:block.To-block.From]
+		fill(data, "")
+		return s.file.writePromised(draft, block, data)
+	})
 }
 
 // applyInTurn applies the stretch if it is held, and hashes each block on the way.
@@ -192,69 +201,94 @@ func (s *Stretch) applyInTurn(ctx context.Context, d *digest) error {
 	} else if d.at > s.From { // It begins with parts that were present before the plans came.
 		return s.applyOutOfTurn(next)
 	}
-	return s.apply(func(at int64) ([]byte, error) {
-		data := next(d.room())
+	return s.eachBlock(next, func(draft *os.File, block Range, fill Fill) error {
+		if data := d.spare.Memory(block.From, block.To); data != nil && s.file.patchInPlace(block, func() { fill(data, d.spare.SHA256) }) {
+			d.add(data)
+			return context.Cause(ctx)
+		}
+		data := d.room()[:block.To-block.From]
+		fill(data, "")
 		// The hash must be of what the draft has, so the bytes of parts that come another way are read from there.
-		block := Range{at, at + int64(len(data))}
 		for _, place := range s.file.placesIn(block) {
 			if p, r := s.file.parts[place.Part], block.overlap(place); !p.promised.Load() {
 				if err := p.await(ctx); err != nil {
-					return nil, err
+					return err
 				}
-				if _, err := d.src.ReadAt(data[r.From-at:r.To-at], r.From); err != nil {
-					return nil, err
+				if _, err := d.src.ReadAt(data[r.From-block.From:r.To-block.From], r.From); err != nil {
+					return err
 				}
 			}
 		}
 		d.add(data)
-		return data, context.Cause(ctx)
+		return cmp.Or(context.Cause(ctx), s.file.writePromised(draft, block, data))
 	})
 }
 
-// apply writes the blocks that next gives, which is told where each begins.
-func (s *Stretch) apply(next func(at int64) ([]byte, error)) (err error) {
+// eachBlock calls apply for each block that next gives, with the draft open for writing.
+func (s *Stretch) eachBlock(next Blocks, apply func(draft *os.File, block Range, fill Fill) error) error {
 	draft, err := s.file.Root.OpenFile(s.file.Draft, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
-	defer func() { err = cmp.Or(err, draft.Close()) }()
-	for at := s.From; at < s.To; {
-		data, err := next(at)
-		if err != nil || len(data) == 0 {
-			return err
+	for at := s.From; at < s.To && err == nil; {
+		n, fill := next()
+		if n == 0 {
+			break
 		}
-		completed, err := s.file.writePromised(draft, at, data)
-		if err != nil {
-			return err
+		err = apply(draft, Range{at, at + int64(n)}, fill)
+		at += int64(n)
+	}
+	return cmp.Or(err, draft.Close())
+}
+
+var errNotAllPromised = errors.New("some of the block comes another way")
+
+// patchInPlace calls patch, unless some of the block belongs to a part that comes another way. That may have replaced the
+// old bytes, and must not be overwritten.
+func (f *file) patchInPlace(block Range, patch func()) bool {
+	return f.keepPromise(block, func(runs recipe.Runs) error {
+		if int64(runs.Len()) < block.To-block.From {
+			return errNotAllPromised
 		}
-		for _, p := range completed {
+		patch()
+		return nil
+	}) == nil
+}
+
+// writePromised writes those bytes of a block that belong to promised parts.
+func (f *file) writePromised(draft *os.File, block Range, data []byte) error {
+	return f.keepPromise(block, func(runs recipe.Runs) (err error) {
+		for i := 0; i < len(runs) && err == nil; i++ {
+			_, err = draft.WriteAt(data[runs[i].From:runs[i].To], block.From+int64(runs[i].From))
+		}
+		return err
+	})
+}
+
+// keepPromise calls write with the runs of a block that belong to promised parts, counted from its start. If that succeeds,
+// the parts that they complete are present.
+func (f *file) keepPromise(block Range, write func(recipe.Runs) error) error {
+	var runs []recipe.Run
+	var promised []recipe.Place
+	f.writing.Lock()
+	for _, place := range f.placesIn(block) {
+		if f.parts[place.Part].promised.Load() {
+			r := block.overlap(place)
+			runs, promised = append(runs, recipe.Run{From: int(r.From - block.From), To: int(r.To - block.From)}), append(promised, place)
+		}
+	}
+	err := write(recipe.Merge(runs))
+	f.writing.Unlock()
+	if err != nil {
+		return err
+	}
+	for _, place := range promised {
+		p, r := f.parts[place.Part], block.overlap(place)
+		if p.unwritten.Add(r.From-r.To) == 0 {
 			p.mu.Lock()
 			p.setPresent(nil, 0)
 			p.mu.Unlock()
 		}
-		at += int64(len(data))
 	}
 	return nil
-}
-
-// writePromised writes those bytes of a block that belong to promised parts, and returns the parts that this completes.
-func (f *file) writePromised(draft *os.File, at int64, data []byte) (completed []*part, _ error) {
-	f.writing.Lock()
-	defer f.writing.Unlock()
-	var runs []recipe.Run
-	block := Range{at, at + int64(len(data))}
-	for _, place := range f.placesIn(block) {
-		if p, r := f.parts[place.Part], block.overlap(place); p.promised.Load() {
-			runs = append(runs, recipe.Run{From: int(r.From - at), To: int(r.To - at)})
-			if p.unwritten.Add(r.From-r.To) == 0 {
-				completed = append(completed, p)
-			}
-		}
-	}
-	for _, r := range recipe.Merge(runs) {
-		if _, err := draft.WriteAt(data[r.From:r.To], at+int64(r.From)); err != nil {
-			return nil, err
-		}
-	}
-	return completed, nil
 }

@@ -3,6 +3,7 @@ package assemble
 import (
 	"bytes"
 	"context"
+	"crypto/subtle"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"granary/internal/client/pull/parts"
+	"granary/internal/client/pull/spare"
 	"granary/internal/format/recipe"
 	"granary/internal/must"
 )
@@ -25,25 +27,57 @@ func (w *withPatches) Fetch(ctx context.Context, s parts.Set) (parts.Received, e
 	return parts.HubOnly{}.Fetch(ctx, s)
 }
 
+// inverted is the SHA-256 that tests give a spare, which has the inverse of each of the file's bytes.
+const inverted = "inverted"
+
+func invert(data []byte) []byte {
+	subtle.XORBytes(data, data, bytes.Repeat([]byte{0xff}, len(data)))
+	return data
+}
+
+func giveSpare(t *testing.T, f *File, want []byte) {
+	old := spare.Original{Name: f.Name, SHA256: inverted, Size: f.Size, Path: filepath.Join(t.TempDir(), "old")}
+	must.Do(os.WriteFile(old.Path, invert(bytes.Clone(want)), 0o600))
+	stock := spare.Stock{RoomIn: func(string) int64 { return 1 << 40 }}
+	t.Cleanup(func() { stock.GiveUp() })
+	stock.Follow(f.Root.Name(), []spare.Original{old})
+	stock.Tend(t.Context())
+	f.Spare = stock.Give([]spare.Draft{{Name: f.Name, Size: f.Size, Root: f.Root, Path: f.Draft}})[0]
+	if f.Spare == nil {
+		t.Skip("this file system has no nameless files")
+	}
+}
+
 func blocksOf(data []byte, blockLen int) Blocks {
-	return func(room []byte) []byte {
-		n := copy(room[:blockLen], data)
-		data = data[n:]
-		return room[:n]
+	return func() (int, Fill) {
+		block := data[:min(blockLen, len(data))]
+		data = data[len(block):]
+		return len(block), func(room []byte, holds string) {
+			if holds == inverted {
+				invert(room)
+			} else {
+				copy(room, block)
+			}
+		}
 	}
 }
 
 // Stretches come in any order and at any time, beside local copies. For odd seeds some are wrong, short or abandoned.
+// From seed 12 on, the draft is a spare.
 func TestAnyStretchesGiveTheFile(t *testing.T) {
 	hub := newBundle(10 << 20)
-	for seed := range uint64(12) {
+	for seed := range uint64(20) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				rng, faulty := rand.New(rand.NewPCG(seed, 1)), seed%2 == 1
 				want, r := hub.file(append(hub.someRuns(rng)[:1], recipe.Run{To: hub.table.Chunks()})...)
 				hub.sent.Store(0)
-				s, f := setFor(t, hub, want, r)
-				if seed >= 4 {
+				s, f := setFor(t, hub, want, r, func(f *File) {
+					if seed >= 12 {
+						giveSpare(t, f, want)
+					}
+				})
+				if seed%12 >= 4 {
 					local, localRecipe := hub.file(recipe.Run{To: 1 + rng.IntN(hub.table.Chunks())})
 					base := filepath.Join(t.TempDir(), "base")
 					must.Do(os.WriteFile(base, local, 0o600))
@@ -77,7 +111,7 @@ func TestAnyStretchesGiveTheFile(t *testing.T) {
 				if !bytes.Equal(must.Get(os.ReadFile(f.DraftPath())), want) || s.done.Load() != f.Size {
 					t.Errorf("wrong bytes, or only %d of %d are counted", s.done.Load(), f.Size)
 				}
-				if seed < 4 && !faulty && hub.sent.Load() > 0 {
+				if seed%12 < 4 && !faulty && hub.sent.Load() > 0 {
 					t.Errorf("%d plain bytes were fetched although patches gave them all", hub.sent.Load())
 				}
 			})

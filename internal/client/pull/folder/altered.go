@@ -84,11 +84,11 @@ func (l *local) leaving(targets []Target) []string {
 // filesToSetAside returns, as setAside takes them, those of the files that the pull will replace or remove which it may
 // not destroy. The hub is asked only now, since it may have lost a file while the pull was fetching.
 //
-// The others are hashed first, unless Prepare has done so. A write can leave size and time as they were, as one through a memory map does on
-// tmpfs. A change may also be damage and not the user's work, but the pull cannot tell which.
+// The others are hashed first, unless they are retired or Prepare has done so. A write can leave size and time as they were, as one
+// through a memory map does on tmpfs. A change may also be damage and not the user's work, but the pull cannot tell which.
 func (l *local) filesToSetAside(ctx context.Context, rev Revision, targets []Target) (map[string]string, error) {
 	leaving := l.leaving(targets)
-	disposable := make([]bool, len(leaving))
+	disposable, retired := make([]bool, len(leaving)), make([]bool, len(leaving))
 	// Each question to a hub that cannot answer is a long wait, so after the first the other files are set aside unasked.
 	var unanswered atomic.Bool
 	isServed := func(name string, k knownFile) bool {
@@ -107,15 +107,23 @@ func (l *local) filesToSetAside(ctx context.Context, rev Revision, targets []Tar
 	}
 	err := parallel.For(ctx, len(leaving), hashesAtOnce, func(_ context.Context, i int) error {
 		name, k := leaving[i], l.known[leaving[i]]
-		disposable[i] = (k.ofThisLine || isServed(name, k) || l.isKept(name, k)) &&
-			(rev.Checked.vouchesFor(k.etag, k.written) || l.stillHas(name, k.etag, rev.Hashed))
+		if k.ofThisLine || isServed(name, k) || l.isKept(name, k) {
+			retired[i] = l.retire(rev, name)
+			disposable[i] = retired[i] || rev.Checked.vouchesFor(k.etag, k.written) || l.stillHas(name, k.etag, rev.Hashed)
+		}
 		return nil
 	})
 	files := map[string]string{}
+	var secondNames []string
 	for i, name := range leaving {
 		if !disposable[i] {
 			files[name] = name
+		} else if retired[i] {
+			secondNames = append(secondNames, l.retiredPath(name))
 		}
+	}
+	if err == nil && len(secondNames) > 0 {
+		err = l.syncAbove(ctx, secondNames...)
 	}
 	return files, err
 }

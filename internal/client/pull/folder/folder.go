@@ -63,6 +63,8 @@ type Revision struct {
 	// Loaded is set if the follower has a model's server load each revision. It returns the commit of this process's latest
 	// reload, if that has succeeded.
 	Loaded func() string
+	// Retires lets a local folder put off hashing and freeing the files that leave. The caller must call ClearRetired later.
+	Retires bool
 	// Checked, if set, is the result of an earlier Publish or Prepare of the same files by this process.
 	Checked *Published
 	// Hashed, if set, knows the files that this process has hashed for any revision.

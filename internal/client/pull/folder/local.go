@@ -46,7 +46,9 @@ type Repository interface {
 }
 
 // Local returns the local folder dir, for a pull of repo.
-func Local(dir string, repo Repository) Folder {
+func Local(dir string, repo Repository) Folder { return newLocal(dir, repo) }
+
+func newLocal(dir string, repo Repository) *local {
 	return &local{workspace: workspace{dir: dir, work: bookkeeping + "/granary"}, repo: repo}
 }
 
@@ -61,6 +63,9 @@ func (l *local) Lock(ctx context.Context, say func(string)) error {
 func (l *local) Plan(ctx context.Context, rev Revision) ([]Target, error) {
 	if err := l.checkPaths(rev); err != nil {
 		return nil, err
+	}
+	if l.readOnly == nil {
+		l.clearRetired(ctx, rev.Hashed)
 	}
 	l.readNotes()
 	if err := l.identify(ctx, rev); err != nil {

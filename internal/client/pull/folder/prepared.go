@@ -17,7 +17,7 @@ func (c *cache) Prepare(ctx context.Context, rev Revision, targets []Target) (*P
 	return c.Publish(ctx, rev, targets)
 }
 
-// Prepare leaves the drafts where they are. It hashes the files that the switch will delete, as the switch otherwise must.
+// Prepare leaves the drafts where they are. It hashes the files that the switch will delete and cannot retire, as the switch otherwise must.
 func (l *local) Prepare(ctx context.Context, rev Revision, targets []Target) (*Published, error) {
 	p := &Published{Dir: l.dir, checked: checkedStates(targets)}
 	for _, t := range targets {
@@ -34,7 +34,7 @@ func (l *local) Prepare(ctx context.Context, rev Revision, targets []Target) (*P
 	var mu sync.Mutex
 	leaving := l.leaving(targets)
 	return p, parallel.For(ctx, len(leaving), hashesAtOnce, func(_ context.Context, i int) error {
-		if k := l.known[leaving[i]]; !k.isAltered() && l.stillHas(leaving[i], k.etag, rev.Hashed) {
+		if k := l.known[leaving[i]]; !k.isAltered() && !l.retire(rev, leaving[i]) && l.stillHas(leaving[i], k.etag, rev.Hashed) {
 			mu.Lock()
 			defer mu.Unlock()
 			p.checked[checkedFile{k.etag, k.written}] = true

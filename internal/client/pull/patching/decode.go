@@ -11,12 +11,16 @@ import (
 // bases has the paths of local files, by SHA-256.
 type bases map[string]string
 
-// read fills into with the base bytes of a request.
-func (b bases) read(r patch.Request, into []byte) (err error) {
+// read fills into with the base bytes of a request. holds is as in assemble.Fill.
+func (b bases) read(r patch.Request, into []byte, holds string) (err error) {
 	var src *os.File
 	defer func() { src.Close() }()
 	opened := ""
 	for _, s := range r {
+		if holds != "" && s.Base == holds && s.BaseOffset == s.Offset {
+			into = into[s.Len:]
+			continue
+		}
 		if s.Base != "" && s.Base != opened {
 			src.Close()
 			if src, err = os.Open(b[s.Base]); err != nil {
@@ -37,7 +41,7 @@ func (b bases) read(r patch.Request, into []byte) (err error) {
 // fit reports whether the local files have the bytes of the plan's sample.
 func (b bases) fit(plan pullpatch.Plan) bool {
 	sample := make([]byte, plan.Sample.Len())
-	return len(sample) == 0 || b.read(plan.Sample, sample) == nil && patch.BaseSum(sample) == plan.SampleSum
+	return len(sample) == 0 || b.read(plan.Sample, sample, "") == nil && patch.BaseSum(sample) == plan.SampleSum
 }
 
 // decoder returns the data of a piece, whose wire form load gives when it is first needed.
@@ -46,18 +50,18 @@ func (b bases) fit(plan pullpatch.Plan) bool {
 // reveals all of them, and then only the wrong parts are fetched.
 func (b bases) decoder(r patch.Request, load func() []byte) assemble.Blocks {
 	var blocks []byte
-	return func(room []byte) []byte {
+	return func() (int, assemble.Fill) {
 		if load != nil {
 			blocks, load = pullpatch.Blocks(load()), nil
 		}
 		n, coded, rest := pullpatch.NextBlock(blocks)
 		var block patch.Request
 		block, r = r.Split(n)
-		data := room[:block.Len()]
 		blocks = rest
-		if b.read(block, data) == nil {
-			_ = patch.Decode(data, data, coded)
+		return block.Len(), func(data []byte, holds string) {
+			if b.read(block, data, holds) == nil {
+				_ = patch.Decode(data, data, coded)
+			}
 		}
-		return data
 	}
 }

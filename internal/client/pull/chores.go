@@ -1,0 +1,87 @@
+package pull
+
+// This file has what a follower does between two steps, so that a step does not wait for it.
+
+import (
+	"context"
+	"path/filepath"
+	"time"
+
+	"granary/internal/client/pull/assemble"
+	"granary/internal/client/pull/folder"
+	"granary/internal/client/pull/spare"
+	"granary/internal/clock"
+	"granary/internal/format/patch"
+	"granary/internal/linux"
+)
+
+// choresAfter is how long after a switch the cores are left to the model's server, and to peers that are still pulling.
+const choresAfter = 500 * time.Millisecond
+
+// startChores does nothing if they are running.
+func (f *follower) startChores(ctx context.Context) {
+	if f.endChores != nil {
+		return
+	}
+	reload := f.reload
+	f.spares.RoomIn = linux.RoomInMemory
+	f.endChores = inBackground(ctx, func(ctx context.Context) {
+		for pause := choresAfter; clock.Sleep(ctx, pause) == nil; pause = checkEvery {
+			f.clearRetired(ctx)
+			if !reload.isRunning() { // It may need the memory.
+				f.spares.Tend(ctx)
+			}
+		}
+	})
+}
+
+func (f *follower) stopChores() {
+	if f.endChores != nil {
+		f.endChores()
+		f.endChores = nil
+	}
+}
+
+// finishChores leaves nothing behind that only takes room.
+func (f *follower) finishChores(ctx context.Context) {
+	f.stopChores()
+	f.spares.GiveUp()
+	f.clearRetired(context.WithoutCancel(ctx))
+}
+
+func (f *follower) clearRetired(ctx context.Context) {
+	if f.LocalDir != "" {
+		folder.ClearRetired(ctx, f.LocalDir, &f.hashed, f.Say)
+	}
+}
+
+func deservesSpare(name string, size int64) bool {
+	return size >= spare.MinSize && patch.HoldsTensors(name)
+}
+
+// takeSpares makes the spares into the drafts of those files that they fit.
+func (try *pullTry) takeSpares(files []*assemble.File) {
+	var drafts []spare.Draft
+	var takers []*assemble.File
+	for _, f := range files {
+		if !f.InPlace.Load() && deservesSpare(f.Name, f.Size) {
+			drafts, takers = append(drafts, spare.Draft{Name: f.Name, Size: f.Size, Root: f.Root, Path: f.Draft}), append(takers, f)
+		}
+	}
+	for i, given := range try.spares.Give(drafts) {
+		takers[i].Spare = given
+	}
+}
+
+// orderSpares says that the targets are live, and should have spares.
+func (try *pullTry) orderSpares() {
+	var live []spare.Original
+	var draftsDir string
+	for _, t := range try.targets {
+		if deservesSpare(t.Path, t.Size) {
+			live = append(live, spare.Original{Name: t.Path, SHA256: t.SHA256, Size: t.Size, Path: t.Final})
+			draftsDir = filepath.Join(t.Root.Name(), filepath.Dir(t.Draft))
+		}
+	}
+	try.spares.Follow(draftsDir, live)
+}
