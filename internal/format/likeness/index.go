@@ -1,0 +1,136 @@
+// Package likeness finds where a bundle's bytes lay in the previous version of some weights. It needs no name, no manifest and
+// no byte of that version, only its chunk tables. It does no I/O.
+//
+// A table has each chunk's first eight bytes, its lead. So the tables sample a version about every 64 KiB, at known offsets.
+// Training moves most boundaries between chunks, but hardly changes the high bits of a weight. The search therefore looks
+// for the high bits of the old leads at every offset of a short stretch of the new bytes. Each hit proposes a shift, which
+// holds if the neighbouring leads are near the new bytes at the same distances. Following those leads shows how far it holds,
+// and about how large the patch will be.
+//
+// A result is only a hint: a wrong one makes a patch longer, but never wrong.
+package likeness
+
+import (
+	"math/bits"
+	"sort"
+
+	"granary/internal/format/bundle"
+	"granary/internal/format/patch"
+)
+
+// These are the most memory that an Index takes for each chunk that it has room for, and for each term.
+const (
+	MemoryPerChunk = 20
+	memoryPerTerm  = 5 * MemoryPerChunk
+)
+
+// Index has the leads of some files' chunks, in the files' order. Once all are added it is safe for concurrent use.
+type Index struct {
+	chunks []chunk // the last one only marks the end
+	terms  []term
+	slots  []slot
+}
+
+type chunk struct {
+	lead uint64
+	// at is its offset among all the bytes added. That wraps around, which does no harm, since only short distances are taken.
+	at     uint32
+	before int32 // one more than the number of the chunk before it in its slot
+}
+
+// slot lists the chunks whose keys have some range of hashes.
+type slot struct {
+	last  int32  // one more than the number of its last chunk
+	marks uint32 // has a bit for each of their keys, so that few searches need look at the chunks
+}
+
+// term is consecutive chunks of one bundle.
+type term struct {
+	first  int
+	bundle string
+	offset int // where they start in the bundle
+}
+
+// NewIndex returns an Index with room for about so many chunks.
+func NewIndex(chunks int) *Index {
+	return &Index{chunks: make([]chunk, 1, 1+chunks), slots: make([]slot, 1+chunks/2)}
+}
+
+// Add appends the chunks [start, end) of a bundle, as far as there is room. Where several files resemble some bytes, the one
+// that was added first is preferred.
+func (x *Index) Add(ref bundle.Ref, table bundle.Table, start, end int) {
+	end = min(end, start+cap(x.chunks)-len(x.chunks)-len(x.terms)*memoryPerTerm/MemoryPerChunk)
+	if start < end {
+		x.terms = append(x.terms, term{len(x.chunks) - 1, ref.Hash.String(), table.DecodedOffset(start)})
+	}
+	for i := start; i < end; i++ {
+		c := &x.chunks[len(x.chunks)-1]
+		mark := x.markOf(keyOf(table.Lead(i)))
+		s := &x.slots[mark/marksPerSlot]
+		c.lead, c.before = table.Lead(i), s.last
+		s.last, s.marks = int32(len(x.chunks)), s.marks|1<<(mark%marksPerSlot)
+		x.chunks = append(x.chunks, chunk{at: c.at + uint32(table.DecodedOffset(i+1)-table.DecodedOffset(i))})
+	}
+}
+
+const marksPerSlot = 32
+
+// markOf returns the number of a key's bit, among the marks of all the slots.
+func (x *Index) markOf(key uint64) uint32 {
+	high, low := bits.Mul64(key, 0x9e3779b97f4a7c15)
+	mark, _ := bits.Mul64(high^low, marksPerSlot*uint64(len(x.slots)))
+	return uint32(mark)
+}
+
+// keyOf returns those bits of eight bytes that training is unlikely to change. It recognises floats, and how they are aligned,
+// by the top bits of their exponents, which are the same in nearly all weights.
+func keyOf(word uint64) uint64 {
+	const (
+		each16, each32 = 0x0001_0001_0001_0001, 0x0000_0001_0000_0001
+		each8          = 0x0101 * each16
+	)
+	unusual := (word ^ 0x30*each8) & (0x70 * each8) // is zero in the top byte of a bf16 or fp32 from 2^-31 to 2
+	switch {
+	case unusual&(0xff00*each16) == 0:
+		return word & (0xfff0 * each16)
+	case unusual&(0x00ff*each16) == 0:
+		return word & (0xf0ff * each16)
+	case unusual&(0xff000000*each32) == 0:
+		return word & (0xffff0000 * each32)
+	case unusual&(0x00ff0000*each32) == 0:
+		return word & (0x00ffff00 * each32)
+	case unusual&(0x0000ff00*each32) == 0:
+		return word & (0x0000ffff * each32)
+	case unusual&(0x000000ff*each32) == 0:
+		return word & (0xff0000ff * each32)
+	case word&(0x4000*each16) == 0: // fp16 below 2
+		return word & (0xff80 * each16)
+	case word&(0x0040*each16) == 0:
+		return word & (0x80ff * each16)
+	}
+	return word & (0xfe * each8)
+}
+
+// appendRun appends to a plan the segments for a run's bytes.
+func (x *Index) appendRun(plan patch.Plan, r run) patch.Plan {
+	i := sort.Search(len(x.terms), func(i int) bool { return x.terms[i].first > r.first }) - 1
+	for from := r.from; from < r.to; i++ {
+		t, to := x.terms[i], r.to
+		if i+1 < len(x.terms) {
+			to = min(to, x.offsetOf(x.terms[i+1].first, r.hit))
+		}
+		if from < to {
+			plan = plan.Append(patch.Segment{Offset: int64(from), Len: to - from, Base: t.bundle, BaseOffset: int64(t.offset + from - x.offsetOf(t.first, r.hit))})
+			from = to
+		}
+	}
+	return plan
+}
+
+// hit says that an old chunk starts at an offset of the new bytes.
+type hit struct{ chunk, offset int }
+
+// offsetOf returns where a chunk near a hit would start in the new bytes.
+func (x *Index) offsetOf(chunk int, h hit) int {
+	return h.offset + int(int32(x.chunks[chunk].at-x.chunks[h.chunk].at))
+}
