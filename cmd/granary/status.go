@@ -70,9 +70,6 @@ func printData(t *table, st admin.Status) {
 	if st.Staging.BacklogBytes > 0 {
 		backlog = fmt.Sprintf("%s to place, the oldest for %v", size(st.Staging.BacklogBytes), seconds(st.Staging.BacklogAgeSeconds))
 	}
-	if n := st.Staging.AwaitingPatches; n > 0 {
-		backlog += fmt.Sprintf("; %s held to be patched", count(int64(n), "bundle"))
-	}
 	line("Staging", "%s of %s used; %s", size(st.Staging.Used), size(st.Staging.Capacity), backlog)
 	repair := cmp.Or(st.RepairPause(), "idle")
 	if r := st.Repair; r.Waiting > 0 || r.Running > 0 {

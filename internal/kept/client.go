@@ -1,7 +1,6 @@
 package kept
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -269,40 +268,11 @@ func (c *Client) Fill(ctx context.Context, ref bundle.Ref, table bundle.Table, o
 func (c *Client) put(ctx context.Context, k *keeper, t transfer, part, table []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, patience(t.n))
 	defer cancel()
-	body := &lentBody{from: io.MultiReader(bytes.NewReader(part), bytes.NewReader(table))}
-	defer body.Close()
-	req, err := http.NewRequestWithContext(ctx, http.MethodPut, t.url(k.Peer), body)
-	if err != nil {
-		return err
-	}
-	req.ContentLength = int64(len(part) + len(table))
-	resp, err := c.rpc.Do(k.Peer, req)
+	resp, err := c.rpc.Lend(ctx, k.Peer, http.MethodPut, t.url(k.Peer), part, table)
 	if err != nil {
 		return err
 	}
 	return resp.Body.Close()
-}
-
-// lentBody is a request body that cannot be read after Close. net/http may go on reading a body after a failure.
-type lentBody struct {
-	mu   sync.Mutex
-	from io.Reader
-}
-
-func (b *lentBody) Read(p []byte) (int, error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.from == nil {
-		return 0, io.ErrClosedPipe
-	}
-	return b.from.Read(p)
-}
-
-func (b *lentBody) Close() error {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.from = nil
-	return nil
 }
 
 // Replace tells the keepers that compaction has replaced generation old with fresh. No push will read old again,

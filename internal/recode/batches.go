@@ -90,7 +90,7 @@ func (bs *batches) close(flow upload.Flow, b *batch) {
 	delete(bs.open, flow)
 	go func() {
 		defer close(b.done)
-		ctx, cancel := context.WithTimeout(context.Background(), leaderapi.HoldFor)
+		ctx, cancel := context.WithTimeout(context.Background(), leaderapi.PackWithin)
 		defer cancel()
 		b.refs, b.err = bs.record(ctx, flow, b.patches)
 	}()

@@ -74,7 +74,7 @@ func (c *Coder) Run(ctx context.Context, plans leaderapi.Plans) (failure error) 
 }
 
 func (c *Coder) record(ctx context.Context, flow upload.Flow, patches []Patch) error {
-	ctx, cancel := context.WithTimeout(ctx, leaderapi.HoldFor)
+	ctx, cancel := context.WithTimeout(ctx, leaderapi.PackWithin)
 	defer cancel()
 	refs, err := c.packer.Record(ctx, flow, patches)
 	for i := range patches {

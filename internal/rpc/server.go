@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"io"
 	"net/http"
 
 	"github.com/fxamacker/cbor/v2"
@@ -12,18 +13,22 @@ import (
 // Handle serves the method on mux.
 func (m Method[Req, Resp]) Handle(mux *http.ServeMux, serve func(context.Context, Req) (Resp, error)) {
 	mux.HandleFunc("POST "+string(m), func(w http.ResponseWriter, r *http.Request) {
-		var in Req
-		if err := decode(r.Body, &in); err != nil {
-			http.Error(w, err.Error(), http.StatusBadRequest)
-			return
-		}
-		out, err := serve(r.Context(), in)
-		if err != nil {
-			WriteError(w, err)
-			return
-		}
-		_ = cbor.NewEncoder(w).Encode(out) // a cut reply fails to decode at the caller
+		answer(w, r.Body, func(in Req) (Resp, error) { return serve(r.Context(), in) })
 	})
+}
+
+func answer[Req, Resp any](w http.ResponseWriter, request io.Reader, serve func(Req) (Resp, error)) {
+	var in Req
+	if err := decode(request, &in); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	out, err := serve(in)
+	if err != nil {
+		WriteError(w, err)
+		return
+	}
+	_ = cbor.NewEncoder(w).Encode(out) // a cut reply fails to decode at the caller
 }
 
 // WriteError answers with err's status, or 500 if it has none.

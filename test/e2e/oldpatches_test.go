@@ -9,26 +9,23 @@ import (
 	"granary/test/cluster"
 )
 
-// pushPlain commits a version that is stored plain, as an earlier release would have. It uploads the file under a
-// name that is not one of weights, and then renames it.
-func (c storing) pushPlain(w master) contents {
-	files := w.saved(c.t, 1)
-	for name, data := range files {
-		contents{"unnamed": data}.publish(c.t, c.Cluster, repo)
-		c.call(fmt.Sprintf(`from huggingface_hub import CommitOperationCopy, CommitOperationDelete
-api.create_commit(repo, [CommitOperationCopy("unnamed", %q), CommitOperationDelete("unnamed")], commit_message="rename")`, name))
+// pushPlain commits versions that are stored plain, as an earlier release would have. It uploads them under a name that is not
+// one of weights, and then renames one after another.
+func (c storing) pushPlain(all ...master) (versions []contents, commits []string) {
+	for i, w := range all {
+		versions = append(versions, w.saved(c.t, 1))
+		contents{"unnamed": versions[i][onlyShard]}.publish(c.t, c.Cluster, repo)
 	}
-	return files
+	return versions, strings.Fields(c.call(fmt.Sprintf(`from huggingface_hub import CommitOperationCopy
+uploads = api.list_repo_commits(repo)[:%d]
+api.delete_file("unnamed", repo)
+for upload in reversed(uploads):
+    print(api.create_commit(repo, [CommitOperationCopy("unnamed", %q, upload.commit_id)], commit_message="rename").oid)`, len(all), onlyShard)))
 }
 
 func TestEarlierVersionsAreRecodedAndOutliveTheirBase(t *testing.T) {
 	c, w := startStoring(t, "--gc-grace="+grace.String()), newMaster(1, 4)
-	var versions []contents
-	var commits []string
-	for n := range 4 {
-		versions = append(versions, c.pushPlain(w.moved(uint64(n+2), 2e-6)))
-		commits = append(commits, c.call(`print(api.repo_info(repo).sha)`))
-	}
+	versions, commits := c.pushPlain(w.moved(2, 2e-6), w.moved(3, 2e-6), w.moved(4, 2e-6), w.moved(5, 2e-6))
 	plain := await(t, c.Cluster, cluster.Whole).UniqueBytes
 	// awaitStored waits until at most so many versions' worth is stored, and reads those from the first given one on.
 	awaitStored := func(worth float64, first int) {
@@ -67,9 +64,7 @@ func TestCommittingAnotherUsersFileDoesNotHaveItRecoded(t *testing.T) {
 	bob.Token = newTenant(t, c.Cluster, "bob").Token
 	_, err := bob.HF("upload", "bob/model", w.tuned(2).saved(t, 1).inFolder(t), ".", "--private")
 	must(t, err)
-	for _, version := range []master{w, w.tuned(2), w.tuned(3)} {
-		c.pushPlain(version)
-	}
+	c.pushPlain(w, w.tuned(2), w.tuned(3))
 	await(t, c.Cluster, cluster.Whole)
 
 	isPatched := func(repo string) bool {

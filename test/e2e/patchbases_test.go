@@ -73,13 +73,12 @@ func TestBitsThatFlipInTheCoderCostOnlyBytes(t *testing.T) {
 	u, cp := newTenant(t, c.Cluster, "ann"), newCheckpoint(t, mib, 1)
 	var versions []*stockmimic.Snapshot
 	for _, share := range []float64{0, 0, 1, 0.5, 0.5, 0.5, 0.5, 0.5, 0.5} {
-		coded := func() float64 {
-			return float64(c.leaderStatus().Patches.Bundles) + metric(t, c.Nodes("stager"), "granary_bundles_left_plain_total")
-		}
 		must(t, c.Sim("set", "stager", fmt.Sprint("--flip-memory=", share)))
 		cp = cp.Next(checkpoint.Step)
 		versions = append(versions, u.push(u.repo, stockmimic.Source{Path: cp.Files[0].Name, Size: cp.Size(), Data: cp.Files[0].Reader()}))
-		eventually(t, "the version has been coded", func() bool { return int(coded()) >= len(versions)-1 })
+	}
+	if coded := c.compared("patched") + c.compared("failed"); int(coded) < len(versions)-1 {
+		t.Errorf("only %v versions were coded", coded)
 	}
 	must(t, c.Sim("reset", "stager"))
 	await(t, c.Cluster, cluster.Drained)

@@ -48,10 +48,11 @@ func stagePatch(t *testing.T, c *cluster.Cluster, size int64) stagedPatch {
 	upload := func(name string, cp *checkpoint.Checkpoint, flag string) files.Located {
 		dir := t.TempDir()
 		must(t, cp.Write(dir, nil))
-		if cp == base { // The hub would take it for a fork and patch it itself, unless its bytes first come under another name.
-			must(t, errOf(c.Client(cluster.Current).HF("upload", name, filepath.Join(dir, cp.Files[0].Name), "base.h5", flag)))
+		if cp == base { // The hub would take it for a fork and patch it itself, unless the repository has other weights.
+			other := contents{"other.bin": contentsOf(t, newCheckpoint(t, mib/2, 1))[cp.Files[0].Name]}
+			must(t, errOf(c.Client(cluster.Current).HF("upload", name, other.inFolder(t), ".", flag)))
 		}
-		must(t, errOf(c.Client(cluster.Current).HF("upload", name, dir, ".", flag, "--delete", "*.h5")))
+		must(t, errOf(c.Client(cluster.Current).HF("upload", name, dir, ".", flag, "--delete", "other.bin")))
 		repo, err := remote.Read(t.Context(), p.catalog, repos.GetRepo{Type: repos.Model, Name: name})
 		must(t, err)
 		sum, _ := api.ParseSHA256(cp.Files[0].SHA256())

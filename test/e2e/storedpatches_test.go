@@ -5,9 +5,10 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
-	"math/rand/v2"
+	"net/http"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -150,16 +151,17 @@ func TestWeightsOfAnyFormatAreStoredAsPatches(t *testing.T) {
 		c.isPatched(name, w.tuned(9).dumped(name, header).under("2"), run)
 	}
 
-	// Bytes that gain nothing are not coded, and do not wait for the deadline.
+	// Bytes that gain nothing are not even offered to a stager's coder.
 	c.sent(func() {
 		newMaster(7, 6).dumped("__%d_0.distcp", "step 3").under("3").publish(t, c.Cluster, "admin/run-0")
 	})
-	if n := metric(t, c.Nodes("stager"), `granary_bundles_left_plain_total{why="little_gain"}`); n == 0 {
-		t.Error("no bundle was found to gain little")
+	if c.compared("unlike") == 0 || c.compared("declined")+c.compared("failed") > 0 {
+		t.Error("the gateways have not told new weights from the old")
 	}
-	if n := metric(t, c.Nodes("control"), `granary_holds_given_up_total{for="time"}`); n > 0 {
-		t.Errorf("%v bundles waited until their deadline", n)
-	}
+}
+
+func (c storing) compared(result string) float64 {
+	return metric(c.t, c.Nodes("gateway"), fmt.Sprintf(`granary_bundles_compared_total{result=%q}`, result))
 }
 
 func TestRetentionStartsNoNewBase(t *testing.T) {
@@ -236,21 +238,17 @@ func TestNoPatchLeansOnABaseThatItsUploaderCannotRead(t *testing.T) {
 	}
 }
 
-func TestAVersionLargerThanStagingGetsThroughAndIsRecodedLater(t *testing.T) {
+func TestAVersionLargerThanStagingReachesTheHostsAsPatches(t *testing.T) {
 	t.Parallel()
 	c := storing{cluster.New(t, cluster.Options{Stagers: 3, Args: []string{"--staging-size=96MiB"}}), t}
 	cp := newCheckpoint(t, 140*mib, 1)
-	push(t, c.Cluster, repo, cp)
+	c.sent(func() { push(t, c.Cluster, repo, cp) })
 	cp = cp.Next(checkpoint.Trained)
-	push(t, c.Cluster, repo, cp)
-	if n := metric(t, c.Nodes("control"), `granary_holds_given_up_total{for="time"}`); n > 0 {
-		t.Errorf("%v bundles took room until their deadline", n)
-	}
-	await(t, c.Cluster, func(st cluster.Status) bool { return cluster.Drained(st) && st.UniqueBytes < cp.Size() })
+	c.sendsAtMost(0.05, cp.Size(), "the second version", func() { push(t, c.Cluster, repo, cp) })
 	pull(t, c.Cluster, repo, cp)
 }
 
-// Slow stagers make the planning and the job last long enough for a crash to fall inside them.
+// Slow stagers make the coding last long enough for a crash to fall inside them.
 func TestACrashWhileAVersionIsBeingPatchedLosesNothing(t *testing.T) {
 	t.Parallel()
 	c := storing{cluster.New(t, cluster.Options{Controls: 3}), t}
@@ -259,13 +257,25 @@ func TestACrashWhileAVersionIsBeingPatchedLosesNothing(t *testing.T) {
 		files := w.tuned(uint64(step+2)).saved(t, 1).under(fmt.Sprint(step))
 		versions = versions.with(files)
 		must(t, c.Sim("set", "stager", "--latency=50ms"))
-		_, err := c.Client(cluster.Current).HF("upload", repo, files.inFolder(t), ".")
-		must(t, err)
+		dir, sending, uploaded := files.inFolder(t), make(chan struct{}), make(chan error, 1)
+		noteSending := sync.OnceFunc(func() { close(sending) })
+		client := newPuller(t, c.Cluster, cluster.Current).through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
+			if strings.Contains(r.URL.Path, "/xorbs/") {
+				noteSending()
+			}
+			hub.ServeHTTP(w, r)
+		})
+		go func() {
+			defer noteSending()
+			uploaded <- errOf(client.HF("upload", repo, dir, "."))
+		}()
+		<-sending
 		if role != "" {
-			time.Sleep(rand.N(time.Second))
+			time.Sleep(time.Duration(step) * 70 * time.Millisecond)
 			must(t, c.Kill(c.Names(role)...))
 			must(t, c.Revive(c.Names(role)...))
 		}
+		must(t, <-uploaded)
 		await(t, c.Cluster, cluster.Drained)
 	}
 	must(t, c.Sim("drop-caches"))

@@ -35,12 +35,11 @@ const (
 	Recheck             // read pieces that are in doubt
 	Audit               // read pieces to look for damage
 	Compact             // store a bundle anew without its dead chunks
-	Patch               // store staged bundles as patches
-	Recode              // do the same for bundles that have been placed
+	Recode              // store placed bundles as patches
 )
 
 func (k Kind) String() string {
-	return [...]string{"copy", "place", "repair", "recheck", "audit", "compact", "patch", "recode"}[k]
+	return [...]string{"copy", "place", "repair", "recheck", "audit", "compact", "recode"}[k]
 }
 
 // Writes reports whether the job writes pieces of the generation that it names.

@@ -22,11 +22,15 @@ const OldPlansWithin = 5 * time.Minute
 
 // OldCommit asks for the plans of some bundles that a commit has added.
 type OldCommit struct {
-	ID       uint64 // of this request
-	Repo     catalog.RepoID
-	Added    []trees.TreeEntry // the files that have the bundles, named by their paths
-	Bundles  []xet.Hash
-	Previous gitobj.Oid // the commit with whose files they are to be compared
+	ID      uint64 // of this request
+	Repo    catalog.RepoID
+	User    catalog.UserID    // who sent the bundles, or zero if that is not known or they can no longer write there
+	Added   []trees.TreeEntry // the files that have the bundles, named by their paths
+	Bundles []xet.Hash
+	// The files are to be compared with those of the step before, if the same commit has added it, and with those of the
+	// previous commit. If there is neither, they may be a fork.
+	StepBefore []trees.TreeEntry
+	Previous   gitobj.Oid
 }
 
 // OldPlans answers an OldCommit.

@@ -125,7 +125,6 @@ type StagingStatus struct {
 	BacklogBytes      int64   `json:"backlog_bytes"` // counts each staged bundle once
 	BacklogAgeSeconds float64 `json:"backlog_age_seconds"`
 	Placing           int     `json:"placing"`
-	AwaitingPatches   int     `json:"awaiting_patches"` // bundles that are kept back from the hosts
 }
 
 // RepairStatus is the progress of repair. Its totals start when the leader does.

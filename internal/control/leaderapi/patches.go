@@ -9,32 +9,28 @@ import (
 	"granary/internal/rpc"
 )
 
-// The routes by which gateways have new bundles stored as patches. All are only hints, and are safe to repeat.
-const (
-	ExpectMethod rpc.Method[Expect, struct{}] = "/v6/keeper/expect"
-	// ExpectedMethod lists the bundles of a repository whose plans have not come yet.
-	ExpectedMethod rpc.Method[catalog.RepoID, []xet.Hash] = "/v6/keeper/expected"
-	PlansMethod    rpc.Method[Plans, struct{}]            = "/v6/keeper/plans"
-)
+// ApproveMethod checks that a user may read all that the patch of a new bundle would lean on. It changes nothing.
+const ApproveMethod rpc.Method[Proposal, Approval] = "/v6/keeper/approve"
 
-// HoldFor is how long a repository's bundles wait in staging for their patches after the last sign of progress.
-const HoldFor = time.Minute
+// PackWithin is how long a pack may wait for room in staging, and for its bases' shards.
+const PackWithin = time.Minute
 
-// PlanWithin is how long a committed bundle waits for its plan, unless a gateway says that it is working on that.
-const PlanWithin = 10 * time.Second
-
-// Expect says that an upload to a repository is under way.
-type Expect struct {
+// Proposal is the plan for a bundle that a user is sending to a repository.
+type Proposal struct {
+	User catalog.UserID
 	Repo catalog.RepoID
-	// Hash, unless it is zero, is a bundle that is about to be recorded, and for which a plan will follow.
-	Hash xet.Hash
-	// Planning, unless it is zero, is how long the sender has been planning a commit.
-	Planning time.Duration
+	BundlePlan
+}
+
+// Approval answers a Proposal. It is zero if the bundle is not to be patched.
+type Approval struct {
+	BundlePlan
+	MainBase uint64 // the generation on which the patch will lean most
 }
 
 // Plans says how to store some bundles that a user has committed to a repository.
 type Plans struct {
-	User    catalog.UserID // zero if the hub recodes an earlier commit by itself
+	User    catalog.UserID // as in OldCommit
 	Repo    catalog.RepoID
 	Bundles []BundlePlan
 }
@@ -43,8 +39,8 @@ type Plans struct {
 type BundlePlan struct {
 	Hash xet.Hash
 	Plan patch.Plan // as pack.Planner gives it, or empty if the bundle is to stay plain
-	// Foreign has the repository of each bundle that the patch may lean on, if that is another one. In a job it also
-	// has every base of the bundles that the plan names.
+	// Foreign has the repository of each bundle that the patch may lean on, if that is another one. In a job or an
+	// Approval it also has every base of the bundles that the plan names.
 	Foreign map[xet.Hash]catalog.RepoID
 }
 

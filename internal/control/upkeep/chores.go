@@ -35,8 +35,7 @@ type Chores struct {
 	TopUps   *repair.TopUps
 	Rescuer  *repair.Rescuer
 
-	Patching *patching.Scheduler
-	History  *patching.History
+	History *patching.History
 
 	Marker    *verify.Marker
 	Inventory *verify.Inventory
@@ -80,8 +79,7 @@ func NewChores(ctx context.Context, cfg Config) *Chores {
 	c.TopUps = repair.NewTopUps(t, picture, c.Dispatcher, c.Marker)
 	c.Rescuer = repair.NewRescuer(t, c.Surveyor, c.Disks, c.Inventory.Strays(), soon)
 
-	c.Patching = patching.New(t, picture, c.Dispatcher.Offer)
-	c.History = patching.NewHistory(c.Patching, c.Dispatcher)
+	c.History = patching.NewHistory(t, picture, c.Dispatcher)
 
 	c.Auditor = verify.NewAuditor(t, verify.AuditConfig{Picture: picture, Index: c.Index, Dispatcher: c.Dispatcher,
 		Marker: c.Marker, Every: settings.AuditEvery, SpotCheckAfter: soon})
@@ -112,15 +110,13 @@ func (c *Chores) run(cfg Config) {
 	t.Go(func() { c.Examiner.Run(ctx) })
 
 	// Repair.
-	t.Go(func() { repair.WatchStaged(t, c.Health.Picture, c.Dispatcher, c.Patching.Holds, cfg.Applied) })
+	t.Go(func() { repair.WatchStaged(t, c.Health.Picture, c.Dispatcher, cfg.Applied) })
 	t.Every(5*tick, "counting bundles", func() error { _, err := c.Surveyor.Recount(ctx); return err })
 	t.Every(time.Second, "repairing pushed bundles", tenure.Paced(c.TopUps.RepairPushed))
 	t.Every(5*tick, "rescuing lost bundles", tenure.Paced(c.Rescuer.RescueIfDue))
 
 	// Patching.
-	t.Every(tick, "starting to patch", c.Patching.StartJobs)
 	t.Every(time.Second, "recoding earlier commits", c.History.RecodeIfDue)
-	t.Every(10*time.Second, "forgetting abandoned uploads", func() error { c.Patching.Sweep(); return nil })
 
 	// Verifying.
 	t.Every(tick, "starting inventories", func() error { c.Inventory.StartDue(); return nil })

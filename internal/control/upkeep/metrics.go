@@ -33,7 +33,7 @@ func (r *Reporter) PublishMetrics() error {
 		return err
 	}
 	for state, n := range map[string]int64{"staged": st.Bundles.Staged, "placed": st.Bundles.Placed, "degraded": st.Bundles.Degraded,
-		"exposed": st.Bundles.Exposed, "lost": st.Bundles.Lost, "patched": st.Patches.Bundles, "awaiting_patch": int64(st.Staging.AwaitingPatches)} {
+		"exposed": st.Bundles.Exposed, "lost": st.Bundles.Lost, "patched": st.Patches.Bundles} {
 		bundlesGauge.WithLabelValues(state).Set(float64(n))
 	}
 	for shards, n := range st.ShardsLeft {

@@ -75,7 +75,7 @@ func (r *Reporter) Describe() (leaderapi.Status, error) {
 	out.VitalDomains = slices.Sorted(maps.Keys(census.Vital))
 
 	load := c.Dispatcher.Load()
-	out.Staging.Placing, out.Staging.AwaitingPatches = load.Running[leaderapi.Place], c.Patching.Held()
+	out.Staging.Placing = load.Running[leaderapi.Place]
 	out.Repair = leaderapi.RepairStatus{Waiting: census.Waiting, WaitingBytes: census.WaitingBytes,
 		Running: load.Running[leaderapi.Repair], Checking: load.Running[leaderapi.Recheck] + load.Running[leaderapi.Audit],
 		ShardsRebuilt: load.ShardsRebuilt, BundlesAudited: c.Auditor.Audited(), BadPieces: c.Marker.Marked(), BytesPerSecond: load.BytesPerSecond}

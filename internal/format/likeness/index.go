@@ -41,7 +41,7 @@ type chunk struct {
 // slot lists the chunks whose keys have some range of hashes.
 type slot struct {
 	last  int32  // one more than the number of its last chunk
-	marks uint32 // has a bit for each of their keys, so that few searches need look at the chunks
+	marks uint32 // has two bits for each of their keys, so that few searches need look at the chunks
 }
 
 // term is consecutive chunks of one bundle.
@@ -65,21 +65,18 @@ func (x *Index) Add(ref bundle.Ref, table bundle.Table, start, end int) {
 	}
 	for i := start; i < end; i++ {
 		c := &x.chunks[len(x.chunks)-1]
-		mark := x.markOf(keyOf(table.Lead(i)))
-		s := &x.slots[mark/marksPerSlot]
+		s, marks := x.slotOf(keyOf(table.Lead(i)))
 		c.lead, c.before = table.Lead(i), s.last
-		s.last, s.marks = int32(len(x.chunks)), s.marks|1<<(mark%marksPerSlot)
+		s.last, s.marks = int32(len(x.chunks)), s.marks|marks
 		x.chunks = append(x.chunks, chunk{at: c.at + uint32(table.DecodedOffset(i+1)-table.DecodedOffset(i))})
 	}
 }
 
-const marksPerSlot = 32
-
-// markOf returns the number of a key's bit, among the marks of all the slots.
-func (x *Index) markOf(key uint64) uint32 {
+// slotOf returns a key's slot, and its bits among that slot's marks.
+func (x *Index) slotOf(key uint64) (_ *slot, marks uint32) {
 	high, low := bits.Mul64(key, 0x9e3779b97f4a7c15)
-	mark, _ := bits.Mul64(high^low, marksPerSlot*uint64(len(x.slots)))
-	return uint32(mark)
+	i, rest := bits.Mul64(high^low, uint64(len(x.slots)))
+	return &x.slots[i], 1<<(rest>>59) | 1<<(rest>>54%32)
 }
 
 // keyOf returns those bits of eight bytes that training is unlikely to change. It recognises floats, and how they are aligned,

@@ -28,7 +28,7 @@ const (
 
 	// Work is counted in offsets searched. Bytes can be made so that a search would take hours, so it
 	// ends after one unit for each of the bundle's bytes.
-	workPerLead = 32
+	workPerLead = 64
 	// mostTwins is how many chunks of one slot are tried.
 	mostTwins = 16
 )
@@ -54,7 +54,7 @@ type search struct {
 	size     int
 	workLeft int
 	window   []byte
-	marks    [windowLen]uint32
+	keys     [windowLen]uint64
 	decoder  xet.Decoder
 	decoded  [32]struct {
 		number int
@@ -112,8 +112,8 @@ func (s *search) bestHit(from, to int) (best hit, found bool) {
 	}
 	for _, i := range s.marked(s.window[:min(len(s.window), to-from+7)]) {
 		key := keyOf(binary.LittleEndian.Uint64(s.window[i:]))
-		c := int(s.slots[s.markOf(key)/marksPerSlot].last) - 1
-		for twins := 0; c >= 0 && key != 0 && twins < mostTwins && s.workLeft > 0; c, twins = int(s.chunks[c].before)-1, twins+1 {
+		slot, _ := s.slotOf(key)
+		for c, twins := int(slot.last)-1, 0; c >= 0 && key != 0 && twins < mostTwins && s.workLeft > 0; c, twins = int(s.chunks[c].before)-1, twins+1 {
 			s.workLeft -= workPerLead
 			if h := (hit{c, from + int(i)}); (!found || c < best.chunk) && keyOf(s.chunks[c].lead) == key && s.isCertain(h) {
 				best, found = h, true
@@ -125,15 +125,16 @@ func (s *search) bestHit(from, to int) (best hit, found bool) {
 
 // marked lists the offsets in data at which a lead's key may start. Its second loop has no branch, so that the processor
 // can wait for many slots at once.
-func (s *search) marked(data []byte) []uint32 {
-	marks := s.marks[:max(len(data)-7, 0)]
-	for i := range marks {
-		marks[i] = s.markOf(keyOf(binary.LittleEndian.Uint64(data[i:])))
+func (s *search) marked(data []byte) []uint64 {
+	keys := s.keys[:max(len(data)-7, 0)]
+	for i := range keys {
+		keys[i] = keyOf(binary.LittleEndian.Uint64(data[i:]))
 	}
-	offsets, n, slots := marks, uint32(0), s.slots
-	for i, mark := range marks {
-		offsets[n] = uint32(i)
-		n += slots[mark/marksPerSlot].marks >> (mark % marksPerSlot) & 1
+	offsets, n := keys, uint64(0)
+	for i, key := range keys {
+		slot, marks := s.slotOf(key)
+		offsets[n] = uint64(i)
+		n += (uint64(marks&^slot.marks) - 1) >> 63
 	}
 	return offsets[:n]
 }

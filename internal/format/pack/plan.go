@@ -42,8 +42,11 @@ func (p *Planner) Add(plan patch.Plan, file []Stretch, bases map[string][]Stretc
 }
 
 // Plan returns the plan for a bundle, within this package's limits. Bytes that several files have follow one of them.
-func (p *Planner) Plan(hash xet.Hash) (plan patch.Plan) {
-	segments, own := slices.Clone(p.segments[hash]), hash.String()
+func (p *Planner) Plan(hash xet.Hash) patch.Plan { return PlanOf(hash, p.segments[hash]) }
+
+// PlanOf makes a plan within this package's limits from a bundle's segments, which may overlap.
+func PlanOf(hash xet.Hash, segments []patch.Segment) (plan patch.Plan) {
+	segments, own := slices.Clone(segments), hash.String()
 	slices.SortStableFunc(segments, func(a, b patch.Segment) int { return cmp.Compare(a.Offset, b.Offset) })
 	named := map[string]bool{"": true}
 	var at int64

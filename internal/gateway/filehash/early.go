@@ -48,7 +48,7 @@ type arrival struct {
 	Ref      bundle.Ref
 	Table    bundle.Table
 	Openings []uint64
-	Lender   catalog.NodeID // the gateway that has it in memory
+	Lender   catalog.NodeID // the gateway that has it in memory, unless it is stored already
 }
 
 // tablesSize is the memory of a bundle's table and openings.
@@ -93,6 +93,17 @@ func (s *Hasher) Announce(ctx context.Context, to upload.Target, b upload.Verifi
 		return nil
 	})
 	<-ctx.Done()
+}
+
+// AnnouncePatched says that an upload has sent a bundle, which has been stored as a patch.
+func (s *Hasher) AnnouncePatched(to upload.Target, ref bundle.Ref, openings []uint64) {
+	s.inBackground(to.User, func(job context.Context) error {
+		table, err := s.Cache.Table(job, ref)
+		if err == nil {
+			tell(job, s, to.Flow(), arrivedMethod, s.arrivedHere, arrival{Flow: to.Flow(), Ref: ref, Table: table, Openings: openings})
+		}
+		return err
+	})
 }
 
 // earlyHash hashes what a guesser makes of one upload's bundles, while the upload goes on. Its results are only the
@@ -213,7 +224,7 @@ func (s *Hasher) hashEarly(ctx context.Context, h *earlyHash) error {
 			close(u.staged)
 			delete(staging, a.Ref)
 		}
-		if a.Lender == 0 {
+		if len(a.Table) == 0 {
 			continue
 		}
 		table, err := bundle.ParseTable(a.Ref, a.Table)
@@ -221,7 +232,9 @@ func (s *Hasher) hashEarly(ctx context.Context, h *earlyHash) error {
 			return err
 		}
 		s.Cache.AddTable(a.Ref, table) // nobody else can give it yet
-		staging[a.Ref] = &unstaged{a.Lender, make(chan struct{})}
+		if a.Lender != 0 {
+			staging[a.Ref] = &unstaged{a.Lender, make(chan struct{})}
+		}
 		before := g.waitingSize() + tablesSize(a.Table, a.Openings)
 		grown := g.add(a.Ref, table, a.Openings)
 		s.early.release(h, before-g.waitingSize())

@@ -114,6 +114,7 @@ func (c *call) preupload() error {
 		return err
 	}
 	c.Hasher.Expect(c.writer().Target(), large)
+	c.Files.Expect(c.writer().Target(), toUpload)
 	if err := c.process().NoteUpload(paths, func(i int) bool { return advice[i].Ignored }); err != nil {
 		return err
 	}

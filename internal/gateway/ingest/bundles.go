@@ -14,13 +14,14 @@ import (
 	"granary/internal/gateway/upload"
 )
 
-// PutBundle checks a bundle that a client has sent, and writes it to three stagers. If received is not nil, it is called
+// PutBundle checks a bundle that a client has sent, and stages it or its patch. If received is not nil, it is called
 // once the body has been read; see upload.Upload. The errors are those of upload.Writer.Put.
 func (s *Store) PutBundle(ctx context.Context, to upload.Target, hash xet.Hash, size int64, body io.Reader, received func()) error {
 	arriving, arrived := context.WithCancel(ctx)
 	defer arrived()
 	_, err := s.staging.Put(remote.InAnyOrder(ctx), upload.Upload{Flow: to.Flow(), Hash: hash, Len: size, Body: body, Received: received,
-		Announced: s.patches.Announce(arriving, to, hash, size),
+		Patcher: s.patches.PatcherFor(arriving, to, hash, size),
+		Patched: func(ref bundle.Ref, openings []uint64) { s.hasher.AnnouncePatched(to, ref, openings) },
 		Checked: func(ctx context.Context, b upload.Verified) {
 			s.cache.AddTable(b.Ref, b.Table)
 			s.hasher.Announce(ctx, to, b)
@@ -30,6 +31,9 @@ func (s *Store) PutBundle(ctx context.Context, to upload.Target, hash xet.Hash, 
 		}})
 	return err
 }
+
+// Expect prepares for an upload of so many bytes.
+func (s *Store) Expect(to upload.Target, size int64) { s.patches.Expect(to, size) }
 
 // AwaitRoom returns once staging can take more of the target's uploads, or when it has had no room for upload.MaxWait.
 func (s *Store) AwaitRoom(ctx context.Context, to upload.Target) { s.staging.AwaitRoom(ctx, to.Flow()) }

@@ -50,7 +50,6 @@ func ReadManifest(ctx context.Context, body io.Reader) ([]xet.File, error) {
 // their SHA-256 and records them, ready for a commit. A refusal with the code
 // files.BundleMissing means that the client must forget the bundles it knows.
 func (s *Store) AddManifest(ctx context.Context, to upload.Target, manifest []xet.File, progress *filehash.Progress) error {
-	defer s.patches.KeepHolding(ctx, to)()
 	since := time.Now()
 	stageDone := func(stage string) {
 		stageSeconds.WithLabelValues(stage).Observe(time.Since(since).Seconds())

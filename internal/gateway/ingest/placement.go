@@ -8,10 +8,8 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
-	"granary/internal/format/gitobj"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/dedup"
-	"granary/internal/gateway/upload"
 )
 
 // placementShare limits the wait for the hosts to this fraction of the time that the upload has taken.
@@ -23,8 +21,8 @@ const leastPlacementWait = 150 * time.Millisecond
 // AwaitPlacement waits briefly for the new bundles of an added manifest to reach the hosts. They are safe in
 // staging either way, so the wait is kept too short to notice. It ends Config.PlacementWait after the manifest
 // arrived, so time spent on the SHA-256 check counts towards it. It also takes no more than placementShare of the
-// upload's time. It does not wait for bundles that are held for their patches, since those follow the commit.
-func (s *Store) AwaitPlacement(ctx context.Context, to upload.Target, manifest []xet.File, uploadBegan, manifestArrived time.Time) {
+// upload's time.
+func (s *Store) AwaitPlacement(ctx context.Context, manifest []xet.File, uploadBegan, manifestArrived time.Time) {
 	const pollEvery = 25 * time.Millisecond
 	began := time.Now()
 	defer func() { stageSeconds.WithLabelValues("placement").Observe(time.Since(began).Seconds()) }()
@@ -34,9 +32,6 @@ func (s *Store) AwaitPlacement(ctx context.Context, to upload.Target, manifest [
 	}
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	if s.patches.IsHolding(ctx, to) {
-		return
-	}
 	for hashes := newBundles(manifest); len(hashes) > 0 && ctx.Err() == nil; {
 		batch := hashes[:min(len(hashes), dedup.SumsPerQuery)]
 		found, err := remote.Peek(ctx, s.cluster, storage.GetBundles{Hashes: batch})
@@ -47,9 +42,6 @@ func (s *Store) AwaitPlacement(ctx context.Context, to upload.Target, manifest [
 		}
 	}
 }
-
-// Committed must follow each commit of uploaded files. Their bundles are then stored as patches, or placed as they are.
-func (s *Store) Committed(to upload.Target, commit gitobj.Oid) { s.patches.Committed(to, commit) }
 
 // newBundles lists the bundles that were sent with a manifest, once each.
 func newBundles(manifest []xet.File) (hashes []xet.Hash) {

@@ -10,12 +10,15 @@ import (
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/trees"
+	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
 	"granary/internal/format/pack"
 	"granary/internal/format/patch"
 	"granary/internal/format/safetensors"
+	"granary/internal/format/xet"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
+	"granary/internal/gateway/upload"
 	"granary/internal/parallel"
 )
 
@@ -41,6 +44,27 @@ func newFile(repo catalog.RepoID, e trees.TreeEntry) *file {
 
 func (f *file) isSafetensors() bool {
 	return strings.HasSuffix(strings.ToLower(f.Path), ".safetensors")
+}
+
+// origins has the repository of each bundle of those bases that are not in the upload's own.
+type origins map[xet.Hash]catalog.RepoID
+
+func (o origins) note(base *file, to upload.Target) {
+	if base.repo != to.Repo {
+		for _, hash := range base.record.Bundles {
+			o[hash] = base.repo
+		}
+	}
+}
+
+func (o origins) describe(hash xet.Hash, plan patch.Plan) leaderapi.BundlePlan {
+	b := leaderapi.BundlePlan{Hash: hash, Plan: plan, Foreign: map[xet.Hash]catalog.RepoID{}}
+	for base := range b.Named() {
+		if repo, ok := o[base]; ok {
+			b.Foreign[base] = repo
+		}
+	}
+	return b
 }
 
 // lookUp finds the records of those of the files that the user may read, and returns those files.

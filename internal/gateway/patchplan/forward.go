@@ -23,6 +23,7 @@ import (
 	"granary/internal/gateway/upload"
 	"granary/internal/kept"
 	"granary/internal/recode"
+	"granary/internal/rpc"
 )
 
 const (
@@ -96,9 +97,19 @@ func (p *Planner) sendToKeeper(ctx context.Context, sent recode.Sent) (ref bundl
 	if err != nil || gen == 0 {
 		return ref, err
 	}
+	return p.onKeeper(ctx, gen, func(ctx context.Context, stager rpc.Peer) (bundle.Ref, error) {
+		return recode.ReceiveMethod.Call(ctx, p.Cluster.RPC, stager, sent)
+	})
+}
+
+// storing has a stager store a bundle as a patch.
+type storing func(context.Context, rpc.Peer) (bundle.Ref, error)
+
+// onKeeper tries the keeper of a generation, and then the stager that would take its place.
+func (p *Planner) onKeeper(ctx context.Context, gen uint64, store storing) (ref bundle.Ref, err error) {
 	stagers := kept.Successors(p.Cluster.Roster(), gen)
 	for _, stager := range stagers[:min(len(stagers), stagersTried)] {
-		if ref, err = p.callWhileUp(ctx, stager, sent); err == nil {
+		if ref, err = p.callWhileUp(ctx, stager, store); err == nil {
 			break
 		}
 	}
@@ -121,7 +132,7 @@ func (p *Planner) mainBase(ctx context.Context, plan leaderapi.BundlePlan) (uint
 }
 
 // callWhileUp gives up on a stager that the leader finds down. One that is frozen would never fail by itself.
-func (p *Planner) callWhileUp(ctx context.Context, stager remote.Member, sent recode.Sent) (bundle.Ref, error) {
+func (p *Planner) callWhileUp(ctx context.Context, stager remote.Member, store storing) (bundle.Ref, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
@@ -131,5 +142,5 @@ func (p *Planner) callWhileUp(ctx context.Context, stager remote.Member, sent re
 			}
 		}
 	}()
-	return recode.ReceiveMethod.Call(ctx, p.Cluster.RPC, stager.Peer(), sent)
+	return store(ctx, stager.Peer())
 }

@@ -9,14 +9,16 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
+	"granary/internal/format/gitobj"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/upload"
 )
 
-// theHub stands for the user when the hub plans an earlier commit. It takes bases only from the commit's own repository.
+// theHub stands for the user of an earlier commit whose sender is not known. It takes bases only from the commit's own repository.
 const theHub catalog.UserID = 0
 
 // Run plans the earlier commits that the leader hands out, until ctx ends.
@@ -47,16 +49,15 @@ func (p *Planner) planOld(ctx context.Context, old leaderapi.OldCommit) (plans [
 	ctx, account := memory.Open(ctx, p.budget, leaderapi.OldPlansWithin)
 	defer account.Close()
 	err = memory.Repeatable(ctx, func() error {
-		var added []*file
-		for _, e := range old.Added {
-			added = append(added, newFile(old.Repo, e))
-		}
-		added, err := p.lookUpCommitted(ctx, added)
+		m := &matching{Planner: p, to: upload.Target{User: old.User, Repo: old.Repo}, bases: map[string]*file{}, origins: origins{}}
+		added, err := p.lookUpCommitted(ctx, filesOf(old.Repo, old.Added))
 		if err != nil {
 			return err
 		}
-		m := newMatching(p, upload.Target{User: theHub, Repo: old.Repo}, old.Previous)
-		if err := m.matchWith(ctx, added, old.Previous); err != nil {
+		previous, err := p.before(ctx, m.to, old)
+		if err != nil {
+			return err
+		} else if err := m.match(ctx, added, previous); err != nil {
 			return err
 		}
 		shared := map[xet.Hash]bool{} // a bundle that the previous version has too is no new version of anything
@@ -69,6 +70,26 @@ func (p *Planner) planOld(ctx context.Context, old leaderapi.OldCommit) (plans [
 		return nil
 	})
 	return plans, err
+}
+
+// before lists the weights of which an earlier commit's may be a new version.
+func (p *Planner) before(ctx context.Context, to upload.Target, old leaderapi.OldCommit) ([]*file, error) {
+	stepBefore := filesOf(old.Repo, old.StepBefore)
+	if old.Previous != (gitobj.Oid{}) {
+		earlier, err := p.weightsUpTo(ctx, old.Repo, old.Previous, thorough)
+		return append(stepBefore, earlier...), err
+	} else if len(stepBefore) > 0 {
+		return stepBefore, nil
+	}
+	// By now the user may have made forks of this repository, and those have higher ids.
+	return slices.DeleteFunc(p.weightsOfSources(ctx, to), func(f *file) bool { return f.repo > old.Repo }), nil
+}
+
+func filesOf(repo catalog.RepoID, entries []trees.TreeEntry) (all []*file) {
+	for _, e := range entries {
+		all = append(all, newFile(repo, e))
+	}
+	return all
 }
 
 // lookUpCommitted is lookUp for theHub.

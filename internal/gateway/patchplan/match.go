@@ -5,10 +5,7 @@ import (
 	"slices"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/remote"
-	"granary/internal/catalog/repos/browsing"
 	"granary/internal/control/leaderapi"
-	"granary/internal/format/gitobj"
 	"granary/internal/format/pack"
 	"granary/internal/format/patch"
 	"granary/internal/format/xet"
@@ -20,50 +17,26 @@ import (
 type matching struct {
 	*Planner
 	to      upload.Target
-	commit  gitobj.Oid
 	bases   map[string]*file // by ID
 	bundles pack.Planner
-	foreign map[xet.Hash]catalog.RepoID // the bundles of the bases that are in other repositories
+	origins origins
 }
 
-func newMatching(p *Planner, to upload.Target, commit gitobj.Oid) *matching {
-	return &matching{Planner: p, to: to, commit: commit, bases: map[string]*file{}, foreign: map[xet.Hash]catalog.RepoID{}}
-}
-
-// match plans each of a commit's files against the version before it, or failing that against the sources of a fork.
-func (m *matching) match(ctx context.Context, added []*file) error {
-	if len(added) == 0 {
+// match plans each of a commit's files against the previous version's.
+func (m *matching) match(ctx context.Context, added, previous []*file) error {
+	if len(added) == 0 || len(previous) == 0 {
 		return nil
-	}
-	own, err := remote.Forever(ctx, m.Cluster, browsing.History{Repo: m.to.Repo, From: m.commit, Limit: 1})
-	if err != nil {
-		return err
-	}
-	return m.matchWith(ctx, added, own[0].Parent)
-}
-
-// matchWith is match, with the version before them taken from a given commit.
-func (m *matching) matchWith(ctx context.Context, added []*file, earlier gitobj.Oid) error {
-	previous, err := m.weightsUpTo(ctx, m.to.Repo, earlier, thorough)
-	if err != nil {
-		return err
 	}
 	if err := m.readTensors(ctx, added); err != nil {
 		return err
 	}
-	candidates := map[*file][]patch.Plan{}
-	if err := m.addCandidates(ctx, candidates, added, previous); err != nil {
+	matcher, err := m.matcherFor(ctx, added, previous)
+	if err != nil {
 		return err
-	}
-	// A file that shares no tensor's name with the previous version may only happen to have the size of one of its files.
-	if unsure := slices.DeleteFunc(slices.Clone(added), func(f *file) bool { return slices.ContainsFunc(candidates[f], isByTensor) }); len(unsure) > 0 && m.to.User != theHub {
-		if err := m.addCandidates(ctx, candidates, unsure, m.weightsOfSources(ctx, m.to, thorough)); err != nil {
-			return err
-		}
 	}
 	chosen := make([]patch.Plan, len(added))
 	err = parallel.For(ctx, len(added), readsAtOnce/4, func(ctx context.Context, i int) error {
-		chosen[i] = m.choose(ctx, added[i], candidates[added[i]])
+		chosen[i] = m.choose(ctx, added[i], matcher.Plans(added[i].File))
 		return nil
 	})
 	for i := 0; i < len(added) && err == nil; i++ {
@@ -72,29 +45,16 @@ func (m *matching) matchWith(ctx context.Context, added []*file, earlier gitobj.
 	return err
 }
 
-func isByTensor(plan patch.Plan) bool {
-	return slices.ContainsFunc(plan, func(s patch.Segment) bool { return s.Kind != patch.Unknown })
-}
-
-// addCandidates adds the plans that compare the new files with some old ones.
-func (m *matching) addCandidates(ctx context.Context, candidates map[*file][]patch.Plan, added, old []*file) error {
+// matcherFor opens those of the old files that the new ones may be versions of.
+func (m *matching) matcherFor(ctx context.Context, added, old []*file) (*patch.Matcher, error) {
 	old, err := m.lookUp(ctx, m.to.User, shortlist(added, old))
-	if err != nil {
-		return err
-	}
-	if slices.ContainsFunc(added, (*file).isSafetensors) {
-		if err := m.readTensors(ctx, old); err != nil {
-			return err
-		}
+	if err == nil && slices.ContainsFunc(added, (*file).isSafetensors) {
+		err = m.readTensors(ctx, old)
 	}
 	for _, f := range old {
 		m.bases[f.ID] = f
 	}
-	matcher := matcherOf(old)
-	for _, f := range added {
-		candidates[f] = append(candidates[f], matcher.Plans(f.File)...)
-	}
-	return nil
+	return matcherOf(old), err
 }
 
 // shortlist picks the old files that are worth opening: those whose path and size are most like a new file's, and the newest
@@ -170,11 +130,7 @@ func (m *matching) adopt(ctx context.Context, f *file, plan patch.Plan) error {
 			return err
 		}
 		layouts[id] = base.stretches
-		if base.repo != m.to.Repo {
-			for _, hash := range base.record.Bundles {
-				m.foreign[hash] = base.repo
-			}
-		}
+		m.origins.note(base, m.to)
 	}
 	if err := m.locate(ctx, f); err != nil {
 		return err
@@ -183,20 +139,12 @@ func (m *matching) adopt(ctx context.Context, f *file, plan patch.Plan) error {
 	return nil
 }
 
-// plansFor returns the bundles' plans. That of a bundle for which no base was found is empty.
+// plansFor returns the plans of those of the bundles for which a base was found.
 func (m *matching) plansFor(hashes []xet.Hash) (plans []leaderapi.BundlePlan) {
 	for _, hash := range hashes {
-		b := leaderapi.BundlePlan{Hash: hash, Plan: m.bundles.Plan(hash), Foreign: map[xet.Hash]catalog.RepoID{}}
-		named := b.Named()
-		if len(named) == 0 {
-			b.Plan = nil
+		if b := m.origins.describe(hash, m.bundles.Plan(hash)); len(b.Named()) > 0 {
+			plans = append(plans, b)
 		}
-		for base := range named {
-			if repo, ok := m.foreign[base]; ok {
-				b.Foreign[base] = repo
-			}
-		}
-		plans = append(plans, b)
 	}
 	return plans
 }

@@ -15,6 +15,7 @@ import (
 	"granary/internal/catalog/repos/browsing"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
+	"granary/internal/format/checkpoint"
 	"granary/internal/format/gitobj"
 	"granary/internal/format/patch"
 	"granary/internal/gateway/upload"
@@ -27,10 +28,14 @@ const commitsBack = 4
 const nearlyEmpty = 64 << 20
 
 // effort bounds a search for weights.
-type effort struct{ files, listings int }
+type effort struct {
+	files, listings int
+	skipsOldSteps   bool
+}
 
 var (
 	glance   = effort{files: 1, listings: 32}
+	latest   = effort{files: 4096, listings: 1024, skipsOldSteps: true}
 	thorough = effort{files: 4096, listings: 1024}
 )
 
@@ -38,17 +43,26 @@ func isWeights(e trees.TreeEntry) bool {
 	return e.Kind.InBundles() && e.Size >= leastSize && patch.HoldsTensors(e.Name)
 }
 
-// hasPrevious reports whether the target's revision has weights, or is all but empty and may become a fork of a repository that has.
-func (p *Planner) hasPrevious(ctx context.Context, to upload.Target) bool {
+// previous lists the latest weights of the target's revision, the newest first. If that is all but empty, it may become a fork.
+func (p *Planner) previous(ctx context.Context, to upload.Target) []*file {
 	head, err := p.head(ctx, to)
 	if err != nil {
-		return false
+		return nil
 	}
-	found, _ := p.weightsUpTo(ctx, to.Repo, head.ID, glance)
+	found := p.latestWeights(ctx, to.Repo, head.ID)
 	if len(found) == 0 && head.Size < nearlyEmpty {
-		found = p.weightsOfSources(ctx, to, glance)
+		return p.weightsOfSources(ctx, to)
 	}
-	return len(found) > 0
+	return found
+}
+
+// latestWeights is weightsUpTo for as much as can be listed. A large tree with no weights in sight is not searched further.
+func (p *Planner) latestWeights(ctx context.Context, repo catalog.RepoID, commit gitobj.Oid) []*file {
+	found, _ := p.weightsUpTo(ctx, repo, commit, glance)
+	if len(found) > 0 {
+		found, _ = p.weightsUpTo(ctx, repo, commit, latest)
+	}
+	return found
 }
 
 // head resolves the target's revision, or main if that is still to be made.
@@ -62,7 +76,7 @@ func (p *Planner) head(ctx context.Context, to upload.Target) (revisions.Commit,
 
 // weightsOfSources lists the weights of which the target may be a fork: those on main, if it is another branch, and those of the
 // repositories that its user has pulled or pushed last, and can still read.
-func (p *Planner) weightsOfSources(ctx context.Context, to upload.Target, most effort) (found []*file) {
+func (p *Planner) weightsOfSources(ctx context.Context, to upload.Target) (found []*file) {
 	sources := p.Dedup.Sources(ctx, to)
 	if to.Rev != "" && to.Rev != "main" {
 		sources = slices.Insert(sources, 0, to.Repo)
@@ -72,8 +86,7 @@ func (p *Planner) weightsOfSources(ctx context.Context, to upload.Target, most e
 			continue
 		}
 		if head, err := p.head(ctx, upload.Target{Repo: repo}); err == nil {
-			weights, _ := p.weightsUpTo(ctx, repo, head.ID, most) // a source that cannot be listed is not tried
-			found = append(found, weights...)
+			found = append(found, p.latestWeights(ctx, repo, head.ID)...)
 		}
 	}
 	return found
@@ -95,10 +108,13 @@ func (p *Planner) weightsUpTo(ctx context.Context, repo catalog.RepoID, commit g
 // weightsIn lists a tree's weights, the newest first. It goes into the folders that changed last, so it finds the latest of any
 // number of steps.
 func (p *Planner) weightsIn(ctx context.Context, repo catalog.RepoID, root trees.PageID, most effort) (found []*file, _ error) {
+	seen := steps{}
 	for queue := []trees.TreeEntry{{Kind: trees.Folder, Page: root}}; len(queue) > 0 && len(found) < most.files; {
 		next := queue[0]
 		queue = queue[1:]
-		if next.Kind != trees.Folder {
+		if most.skipsOldSteps && seen.isOld(next) {
+			continue
+		} else if next.Kind != trees.Folder {
 			found = append(found, newFile(repo, next))
 			continue
 		}
@@ -124,4 +140,21 @@ func (p *Planner) weightsIn(ctx context.Context, repo catalog.RepoID, root trees
 		}
 	}
 	return found, nil
+}
+
+// steps has, for each path without its training step, the commits of the entries that have been taken.
+type steps map[string][]uint64
+
+// isOld is given entries from the newest on. It takes the last step of a file, and the last three of a folder, since ranks may
+// still be filling those.
+func (s steps) isOld(e trees.TreeEntry) bool {
+	name, most := e.Name, 1
+	if e.Kind == trees.Folder {
+		name, most = name+"/", 3
+	}
+	_, rest := checkpoint.SplitStep(name)
+	if len(s[rest]) < most && !slices.Contains(s[rest], e.Seq) {
+		s[rest] = append(s[rest], e.Seq)
+	}
+	return !slices.Contains(s[rest], e.Seq)
 }

@@ -2,7 +2,6 @@ package repowrite
 
 import (
 	"io"
-	"slices"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
@@ -54,9 +53,6 @@ func (w Writer) Commit(cmd committing.MakeCommit) (committing.Committed, error) 
 		return made, err
 	}
 	ingest.Index(w.Cluster, w.Repo, large)
-	if slices.ContainsFunc(cmd.Changes, isInBundles) {
-		w.Store.Committed(w.Target(), made.ID)
-	}
 	return made, nil
 }
 

@@ -91,7 +91,6 @@ func (w Writer) commitJoined(cmd parts.Commit, step parts.Joined) (none parts.St
 		state, err := CommitFiles(w, cmd, sumsOf(step.Changes, isInBundles), large)
 		if state.Commit != (gitobj.Oid{}) {
 			ingest.Index(w.Cluster, w.Repo, large)
-			w.Store.Committed(w.Target(), state.Commit)
 		}
 		if catalog.CodeOf(err) != committing.StaleParent {
 			return state, err

@@ -14,7 +14,6 @@ import (
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
-	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/reporead"
@@ -23,10 +22,10 @@ import (
 
 // Store is the part of an ingest.Store that puts files into a repository.
 type Store interface {
+	Expect(to upload.Target, size int64)
 	PutBytes(ctx context.Context, to upload.Target, contents ...[]byte) ([]files.FileInfo, error)
 	Find(ctx context.Context, to upload.Target, sums []catalog.SHA256) ([]files.FileInfo, error)
 	Copy(ctx context.Context, to upload.Target, from ...files.Located) error
-	Committed(to upload.Target, commit gitobj.Oid)
 	MakeDurable(ctx context.Context, to upload.Target, sums []catalog.SHA256) error
 	MakePartDurable(ctx context.Context, to upload.Target, sums []catalog.SHA256) error
 }

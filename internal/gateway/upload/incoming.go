@@ -20,8 +20,9 @@ import (
 // exists only once the body has matched its hash, and a stager discards a copy that is cut off.
 type incoming struct {
 	buf      []byte
-	readers  sync.WaitGroup // the goroutines that may still read buf after the upload has been answered
-	openings []uint64       // complete once whole is closed
+	readers  sync.WaitGroup    // the goroutines that may still read buf after the upload has been answered
+	openings []uint64          // complete once whole is closed
+	start    chan bundle.Table // gets the table of the first startLen bytes, or of a shorter body
 
 	mu      sync.Mutex
 	checked int
@@ -33,11 +34,14 @@ type incoming struct {
 // step is how many bytes are read from the socket before the checker is told.
 const step = 1 << 20
 
+// startLen is how much of a body shows whether it is likely to become a patch.
+const startLen = 2 << 20
+
 // footer starts the metadata that some clients append to a bundle. It is not stored.
 var footer = []byte("XETBLOB")
 
 func newIncoming(buf []byte) *incoming {
-	return &incoming{buf: buf, moved: make(chan struct{}), whole: make(chan struct{})}
+	return &incoming{buf: buf, moved: make(chan struct{}), whole: make(chan struct{}), start: make(chan bundle.Table, 1)}
 }
 
 func alreadyChecked(body []byte, table bundle.Table) *incoming {
@@ -114,7 +118,7 @@ func (in *incoming) check(filled <-chan int, want xet.Hash) error {
 	defer xet.Decoders.Put(decoder)
 	var tree xet.Tree
 	var table bundle.Table
-	at, end := 0, 0
+	at, end, started := 0, 0, false
 	for end = range filled {
 		for end-at >= xet.FrameHeaderLen && !bytes.HasPrefix(in.buf[at:end], footer) {
 			h, err := xet.ParseFrameHeader(in.buf[at:end])
@@ -138,6 +142,10 @@ func (in *incoming) check(filled <-chan int, want xet.Hash) error {
 			at += h.Len
 		}
 		in.advance(at, nil)
+		if !started && end >= min(startLen, len(in.buf)) {
+			in.start <- table
+			started = true
+		}
 	}
 	if at == 0 || end < len(in.buf) || at < end && !bytes.HasPrefix(in.buf[at:], footer) {
 		return fmt.Errorf("%w: the bundle ends inside a chunk", xet.ErrMalformed)

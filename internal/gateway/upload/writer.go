@@ -1,5 +1,5 @@
 // Package upload gets one uploaded bundle safely into staging. It checks the bundle as it arrives, syncs it on
-// three stagers, and has the catalog record it.
+// three stagers, and has the catalog record it. One that can be stored as a patch is not staged itself (patched.go).
 //
 // When memory or staging is short, uploads wait their turn instead of failing. A bundle waits first for a buffer
 // (memory.go), and then in a fair line for room on three stagers (line.go). No byte is sent until all three have
@@ -97,8 +97,9 @@ type Upload struct {
 	// also called when a stored generation is sent again. Put does not wait for it, and ends the context when it
 	// returns.
 	Checked func(context.Context, Verified)
-	// Announced, if set, is closed soon. The bundle is recorded only after that.
-	Announced <-chan struct{}
+	// Patcher, if set, may have the bundle stored as a patch. Patched is then called, with the Opening of each chunk.
+	Patcher Patcher
+	Patched func(ref bundle.Ref, openings []uint64)
 }
 
 // Put stores a bundle, and returns once the catalog lists a durable generation of it. If the bundle was stored
@@ -125,7 +126,7 @@ func (w *Writer) Put(ctx context.Context, u Upload) (bundle.Ref, error) {
 	staged := make(chan error, 1)
 	go func() {
 		var err error
-		ref, err = w.record(ctx, u, in)
+		ref, err = w.patchOrRecord(ctx, u, in)
 		staged <- err
 	}()
 	if err := waited.excluding(func() error { return in.receive(u.Body, u.Hash) }); err != nil {
@@ -174,9 +175,9 @@ func (w *Writer) admit(ctx context.Context, u Upload, waited *patience) ([]byte,
 	return nil, ErrResend
 }
 
-// record opens a generation, stages it and records it. If that fails because a stager has restarted or the wait was
+// record opens a generation, stages it and records it unless mayRecord fails. If a stager has restarted or the wait was
 // too long, it starts over with a new generation.
-func (w *Writer) record(ctx context.Context, u Upload, in *incoming) (bundle.Ref, error) {
+func (w *Writer) record(ctx context.Context, u Upload, in *incoming, mayRecord func() error) (bundle.Ref, error) {
 	for try := 0; ; try++ {
 		open, err := remote.Do(ctx, w.cluster, storage.OpenUpload{Hash: u.Hash, Owner: w.cluster.Self().ID})
 		if err != nil {
@@ -195,8 +196,8 @@ func (w *Writer) record(ctx context.Context, u Upload, in *incoming) (bundle.Ref
 			})
 			o.Receipts, err = w.stage(ctx, u.Flow, o, in)
 		}
-		if err == nil && u.Announced != nil {
-			<-u.Announced
+		if err == nil {
+			err = mayRecord()
 		}
 		if err == nil {
 			cmd := storage.RecordUpload{Ref: in.table.Ref(o.Gen, u.Hash), Single: in.table.Chunks() == 1, User: u.User, Receipts: o.Receipts}

@@ -10,6 +10,7 @@ import (
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
+	weights "granary/internal/format/checkpoint"
 )
 
 // span stands for the files that differ between two trees, as they are in the second.
@@ -222,7 +223,7 @@ func largestOf(fresh []trees.Difference) (size int64, step []int) {
 		if !isSubstantial(d.New.Size, size) {
 			continue
 		}
-		own, _ := splitStep(d.Path)
+		own, _ := weights.SplitStep(d.Path)
 		if own == nil || step != nil && !slices.Equal(own, step) {
 			return size, nil
 		}

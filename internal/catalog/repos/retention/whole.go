@@ -40,7 +40,7 @@ func (h *history) noteWeights(changes []trees.Difference) (written []weightsSet)
 		}
 		s, known := h.weights[name]
 		if !known {
-			step, rest := splitStep(name)
+			step, rest := weights.SplitStep(name)
 			s = weightsSet{name: name, adapter: weights.IsAdapter(d.Path), peers: fmt.Sprint(step, number.ReplaceAllString(rest, ""))}
 		}
 		s.version += binary.BigEndian.Uint64(d.New.SHA256[:]) - binary.BigEndian.Uint64(d.Old.SHA256[:])

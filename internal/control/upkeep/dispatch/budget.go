@@ -48,4 +48,4 @@ func (b *budget) spend(kind leaderapi.Kind, bytes int64) {
 
 func isCheck(kind leaderapi.Kind) bool { return kind == leaderapi.Recheck || kind == leaderapi.Audit }
 
-func canWait(kind leaderapi.Kind) bool { return kind > leaderapi.Place && kind != leaderapi.Patch }
+func canWait(kind leaderapi.Kind) bool { return kind > leaderapi.Place }

@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"cmp"
-	"math"
 	"time"
 
 	"granary/internal/catalog"
@@ -39,7 +38,7 @@ func limitsFor(p *fleet.Picture, bandwidth int64, yield bool) limits {
 	return limits{
 		memory: [kinds]int64{leaderapi.Copy: place, leaderapi.Place: place, leaderapi.Repair: repair,
 			leaderapi.Recheck: check / 2, leaderapi.Audit: check, leaderapi.Compact: repair / 2,
-			leaderapi.Patch: math.MaxInt64, leaderapi.Recode: repair},
+			leaderapi.Recode: repair},
 		rate: rate,
 		// The catalog accepts no work from a lost stager, and no copy from one that is not a target.
 		suits: func(stager catalog.NodeID, kind leaderapi.Kind) bool {

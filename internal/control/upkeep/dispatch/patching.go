@@ -9,13 +9,12 @@ import (
 // patchingRuns is how many stagers may vanish over one task before its bundles are left plain.
 const patchingRuns = 3
 
-// NewPatching returns a task of the kind Patch or Recode. Its bundles have size bytes together, and the first is generation gen.
-// ended is called when it is over, however it went, and must not block.
-func NewPatching(kind leaderapi.Kind, gen uint64, plans *leaderapi.Plans, size int64, ended func()) *Task {
+// NewRecoding returns a task that stores bundles as patches. They have size bytes together, and the first is generation gen.
+func NewRecoding(gen uint64, plans *leaderapi.Plans, size int64) *Task {
 	// A stager has one bundle's bases, its patch and a pack in memory. At worst it reads each bundle and its bases from the
 	// hosts, and writes the shards of a patch of a third of the size.
-	return &Task{Ticket: leaderapi.Ticket{Kind: kind, Gen: gen, Memory: max(3*min(size, fullBundle), leastMemory)},
-		traffic: 3 * size, plans: plans, report: func(leaderapi.Result) { ended() }}
+	return &Task{Ticket: leaderapi.Ticket{Kind: leaderapi.Recode, Gen: gen, Memory: max(3*min(size, fullBundle), leastMemory)},
+		traffic: 3 * size, plans: plans}
 }
 
 func (t *Task) patchingJob(v *catalog.View) (leaderapi.Job, bool) {

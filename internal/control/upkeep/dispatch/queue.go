@@ -37,7 +37,7 @@ const (
 )
 
 // laneOrder is the order in which lanes get a stager's room.
-var laneOrder = [lanes]leaderapi.Kind{leaderapi.Copy, topUps, leaderapi.Patch, leaderapi.Place, leaderapi.Repair,
+var laneOrder = [lanes]leaderapi.Kind{leaderapi.Copy, topUps, leaderapi.Place, leaderapi.Repair,
 	leaderapi.Recheck, leaderapi.Audit, leaderapi.Compact, leaderapi.Recode}
 
 type taskKey struct {

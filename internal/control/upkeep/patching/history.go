@@ -2,6 +2,7 @@ package patching
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -13,40 +14,53 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/storage"
-	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
 	"granary/internal/control/upkeep/dispatch"
+	"granary/internal/control/upkeep/fleet"
 	"granary/internal/control/upkeep/tenure"
 	"granary/internal/format/gitobj"
+	"granary/internal/format/pack"
 	"granary/internal/format/xet"
 )
 
 const (
 	// bundlesPerRequest bounds what a gateway plans at once.
 	bundlesPerRequest = 4096
-	// planTries is how often gateways are asked before a commit's bundles are left as they are.
-	planTries = 3
+	// roundEvery is the longest time between two rounds. A version that stays plain until the next is pushed becomes its base.
+	roundEvery = 5 * time.Minute
+	// commitTries is how often a commit may fail before its bundles are left as they are. The waits double, to a day and a half in all.
+	commitTries = 10
 )
 
-// History stores the weights of earlier commits as patches: those of earlier releases, those whose plan or job failed, and
-// those whose base is about to go.
+// History stores the weights of earlier commits as patches: all that are plain, for whatever reason, and those whose base
+// is about to go.
 //
-// After each cleanup pass it goes through the commits that it has not seen, one at a time and oldest first, since each version
-// finds its base through the one before. A gateway makes the plans, and the Scheduler has them coded within the budget for repair.
+// In each round it goes through the commits that it has not seen, one at a time and oldest first, since each version finds
+// its base through the one before. A gateway makes the plans, and stagers code them.
 type History struct {
-	scheduler  *Scheduler
 	tenure     *tenure.Tenure
+	picture    func() *fleet.Picture
 	dispatcher *dispatch.Dispatcher
 
 	requests chan leaderapi.OldCommit
 	answers  chan leaderapi.OldPlans
 
-	lastPass *time.Time // the end of the cleanup pass that the last round followed, or nil before the first round
+	lastRound time.Time
+	lastPass  time.Time // the end of the cleanup pass before that
+	setbacks  map[catalog.RepoID]setback
+}
+
+// setback is the failures of the commit at which a repository has stopped.
+type setback struct {
+	tries   int
+	retryAt time.Time // unless a cleanup pass ends sooner
 }
 
 // NewHistory returns a History, which works only while RecodeIfDue runs.
-func NewHistory(s *Scheduler, d *dispatch.Dispatcher) *History {
-	return &History{scheduler: s, tenure: s.tenure, dispatcher: d, requests: make(chan leaderapi.OldCommit), answers: make(chan leaderapi.OldPlans, planTries)}
+func NewHistory(t *tenure.Tenure, picture func() *fleet.Picture, d *dispatch.Dispatcher) *History {
+	const lateAnswers = 3
+	return &History{tenure: t, picture: picture, dispatcher: d, setbacks: map[catalog.RepoID]setback{},
+		requests: make(chan leaderapi.OldCommit), answers: make(chan leaderapi.OldPlans, lateAnswers)}
 }
 
 // NextCommit serves leaderapi.OldCommitMethod.
@@ -67,19 +81,20 @@ func (h *History) TakePlans(_ context.Context, plans leaderapi.OldPlans) (struct
 	return struct{}{}, nil
 }
 
-// RecodeIfDue goes through every repository, unless it has done so since the last cleanup pass. That can take days.
+// RecodeIfDue goes through every repository, if a cleanup pass has ended or roundEvery is over. That can take days.
 func (h *History) RecodeIfDue() error {
 	var pass time.Time
 	var behind []catalog.RepoID
 	due := false
 	err := h.tenure.Read(func(v *catalog.View) {
 		pass = files.LastCleanup(v)
-		due = v.Has(catalog.BundlesMayBePatched) && (h.lastPass == nil || !pass.Equal(*h.lastPass))
+		afterPass := !pass.Equal(h.lastPass)
+		due = v.Has(catalog.BundlesMayBePatched) && (afterPass || time.Since(h.lastRound) >= roundEvery)
 		if !due {
 			return
 		}
 		for repo := range repos.All(v) {
-			if revisions.RecodedThrough(v, repo.ID) < repo.Commits {
+			if revisions.RecodedThrough(v, repo.ID) < repo.Commits && (afterPass || time.Until(h.setbacks[repo.ID].retryAt) <= 0) {
 				behind = append(behind, repo.ID)
 			}
 		}
@@ -88,38 +103,33 @@ func (h *History) RecodeIfDue() error {
 		err = h.recodeRepo(h.tenure.Context(), behind[i])
 	}
 	if due && err == nil {
-		h.lastPass = &pass
+		h.lastRound, h.lastPass = time.Now(), pass
 	}
 	return err
 }
 
-// recodeRepo goes on through a repository's commits, up to the first that is not ready.
+// recodeRepo goes on through a repository's commits, up to the first that is not ready or fails.
 func (h *History) recodeRepo(ctx context.Context, repo catalog.RepoID) error {
 	var noted, seq uint64
 	for {
 		var next revisions.Commit
-		var old leaderapi.OldCommit
+		var steps []leaderapi.OldCommit
 		ready := false
 		if err := h.tenure.Read(func(v *catalog.View) {
 			if now := revisions.RecodedThrough(v, repo); now != noted { // at the start, or because cleanup has set it back
 				noted, seq = now, now
 			}
 			if next, ready = revisions.CommitAfter(v, repo, seq); ready {
-				old, ready = toRecode(v, repo, next)
+				steps, ready = toRecode(v, repo, next)
 			}
 			ready = ready && repos.Exists(v, repo)
 		}); err != nil {
 			return err
 		}
-		if ready && !h.scheduler.picture().CutOff && !h.scheduler.hasPlanForAny(old.Bundles) {
-			if err := h.recodeCommit(ctx, old); err != nil {
-				return err
-			}
+		if ready = ready && !h.picture().CutOff && h.isOver(repo, h.recodeSteps(ctx, steps)); ready {
 			seq = next.Seq
-		} else {
-			ready = false
 		}
-		if seq != noted && (!ready || len(old.Bundles) > 0) {
+		if seq != noted && (!ready || len(steps) > 0) {
 			if _, err := remote.Do(ctx, h.tenure.Cluster, revisions.NoteRecoded{Of: repo, Through: seq}); err != nil {
 				return err
 			}
@@ -131,35 +141,51 @@ func (h *History) recodeRepo(ctx context.Context, repo catalog.RepoID) error {
 	}
 }
 
-// recodeCommit returns once a commit's bundles are stored as they will stay.
-func (h *History) recodeCommit(ctx context.Context, old leaderapi.OldCommit) error {
-	for some := range slices.Chunk(old.Bundles, bundlesPerRequest) {
-		if old.Previous != (gitobj.Oid{}) {
-			old.Bundles = some
-			if err := h.scheduler.recode(ctx, old.Repo, h.plansFor(ctx, old)); err != nil {
+// isOver takes the result of a repository's next commit, and reports whether that needs no further try.
+func (h *History) isOver(repo catalog.RepoID, result error) bool {
+	h.tenure.LogFailure("recoding an earlier commit", result)
+	failed := h.setbacks[repo].tries
+	if result == nil || failed+1 == commitTries {
+		delete(h.setbacks, repo)
+		return true
+	}
+	h.setbacks[repo] = setback{failed + 1, time.Now().Add(roundEvery << failed)}
+	return false
+}
+
+// recodeSteps returns once a commit's bundles are stored as they will stay, or some have failed.
+func (h *History) recodeSteps(ctx context.Context, steps []leaderapi.OldCommit) error {
+	for _, old := range steps {
+		for old.Bundles = range slices.Chunk(old.Bundles, bundlesPerRequest) {
+			plans, err := h.plansFor(ctx, old)
+			if err == nil {
+				err = h.runJobs(ctx, leaderapi.Plans{User: old.User, Repo: old.Repo, Bundles: plans})
+			}
+			if err := errors.Join(err, h.makeNewBases(ctx, old.Bundles), ctx.Err()); err != nil {
 				return err
 			}
 		}
-		if err := h.makeNewBases(ctx, some); err != nil {
-			return err
-		}
 	}
-	return ctx.Err()
+	return nil
 }
 
 // plansFor waits for a gateway to take the request, however long, and then for its answer.
-func (h *History) plansFor(ctx context.Context, old leaderapi.OldCommit) []leaderapi.BundlePlan {
-	for range clock.Tries(ctx, planTries, clock.Steady(10*time.Second)) {
-		old.ID = rand.Uint64() | 1
-		select {
-		case h.requests <- old:
-		case <-ctx.Done():
-		}
-		if plans := h.awaitAnswer(ctx, old.ID); !plans.Failed {
-			return slices.DeleteFunc(plans.Bundles, func(b leaderapi.BundlePlan) bool { return !slices.Contains(old.Bundles, b.Hash) })
-		}
+func (h *History) plansFor(ctx context.Context, old leaderapi.OldCommit) ([]leaderapi.BundlePlan, error) {
+	if old.Previous == (gitobj.Oid{}) && len(old.StepBefore) == 0 && old.User == 0 {
+		return nil, nil
 	}
-	return nil
+	old.ID = rand.Uint64() | 1
+	select {
+	case h.requests <- old:
+	case <-ctx.Done():
+	}
+	plans := h.awaitAnswer(ctx, old.ID)
+	if plans.Failed {
+		return nil, errors.New("no gateway has planned it")
+	}
+	return slices.DeleteFunc(plans.Bundles, func(b leaderapi.BundlePlan) bool {
+		return !slices.Contains(old.Bundles, b.Hash) || len(b.Plan) > pack.MaxSegments || len(b.Foreign) > pack.MaxBases || !b.Plan.Valid()
+	}), nil
 }
 
 func (h *History) awaitAnswer(ctx context.Context, id uint64) leaderapi.OldPlans {
@@ -189,30 +215,4 @@ func (h *History) makeNewBases(ctx context.Context, hashes []xet.Hash) error {
 	})
 	h.dispatcher.RunAll(ctx, tasks, 0, func(*dispatch.Task, leaderapi.Result) {})
 	return err
-}
-
-// recode has stored bundles coded by their plans, and waits until those jobs are over.
-func (s *Scheduler) recode(ctx context.Context, repo catalog.RepoID, plans []leaderapi.BundlePlan) error {
-	var hashes []xet.Hash
-	s.mu.Lock()
-	for _, b := range plans {
-		s.add(repo, b.Hash)
-		hashes = append(hashes, b.Hash)
-	}
-	s.mu.Unlock()
-	_, err := s.TakePlans(ctx, leaderapi.Plans{Repo: repo, Bundles: plans})
-	s.tenure.LogFailure("recoding an earlier commit", err) // which must not hold up the others
-	for s.hasPlanForAny(hashes) {
-		if err := clock.Sleep(ctx, tenure.Tick); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// hasPlanForAny reports whether a job is still to code one of the bundles.
-func (s *Scheduler) hasPlanForAny(hashes []xet.Hash) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.ContainsFunc(hashes, func(hash xet.Hash) bool { return s.bundles[hash] != nil && s.bundles[hash].Plan != nil })
 }

@@ -1,8 +1,8 @@
 package patching
 
 import (
-	"slices"
-	"time"
+	"context"
+	"errors"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
@@ -18,73 +18,40 @@ const (
 	jobBytes = 16 * xet.MaxBundleLen
 	// smallPush is the most that one stager codes alone. A larger push is divided among the keepers of its bases.
 	smallPush = 4 * xet.MaxBundleLen
-	// previousWithin is how long a plan waits for the version before it to be stored.
-	previousWithin = leaderapi.HoldFor / 2
 )
-
-// push names the bundles that may share a pack.
-type push struct {
-	user catalog.UserID
-	repo catalog.RepoID
-	kind leaderapi.Kind
-}
 
 // member is a bundle of a job.
 type member struct {
-	*candidate
+	leaderapi.BundlePlan
 	ref    bundle.Ref
 	keeper catalog.NodeID // of the base on which it will lean most
 }
 
-// StartJobs queues jobs for the plans that need wait no longer.
-func (s *Scheduler) StartJobs() error {
-	ready := s.takeReady()
-	if len(ready) == 0 {
-		return nil
-	}
-	roster, pushes := s.picture().Roster, map[push][]member{}
-	err := s.tenure.Read(func(v *catalog.View) {
-		for _, c := range ready {
-			g, of := storage.CurrentGeneration(v, c.Hash), push{c.user, c.repo, leaderapi.Patch}
-			if g.Placed || g.Patch != nil {
-				of.kind = leaderapi.Recode
-			}
-			keeper, _ := kept.Keeper(roster, mainBase(v, c.BundlePlan))
-			pushes[of] = append(pushes[of], member{c, g.Ref, keeper.ID})
+// runJobs has stored bundles coded by their plans, within the budget for repair, and waits until that is over.
+func (h *History) runJobs(ctx context.Context, plans leaderapi.Plans) error {
+	var members []member
+	failure := h.tenure.Read(func(v *catalog.View) {
+		for _, b := range plans.Bundles {
+			keeper, _ := kept.Keeper(h.picture().Roster, mainBase(v, b))
+			members = append(members, member{b, storage.CurrentGeneration(v, b.Hash).Ref, keeper.ID})
 		}
 	})
 	var tasks []*dispatch.Task
-	for of, members := range pushes {
-		for _, job := range divide(members) {
-			tasks = append(tasks, s.newTask(of, job))
+	for _, job := range divide(members) {
+		own := &leaderapi.Plans{User: plans.User, Repo: plans.Repo}
+		for _, m := range job {
+			own.Bundles = append(own.Bundles, m.BundlePlan)
 		}
+		t := dispatch.NewRecoding(job[0].ref.Gen, own, sizeOf(job))
+		t.Prefer(job[0].keeper)
+		tasks = append(tasks, t)
 	}
-	s.offer(tasks...)
-	return err
-}
-
-// takeReady takes the plans whose previous versions are stored as they will stay. A plan that ran sooner would make the
-// previous version a base, which could then never be a patch.
-func (s *Scheduler) takeReady() (ready []*candidate) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.planned = slices.DeleteFunc(s.planned, func(c *candidate) bool {
-		if slices.ContainsFunc(c.previous, s.mayBecomePatch) && time.Since(c.plannedAt) < previousWithin {
-			return false
+	h.dispatcher.RunAll(ctx, tasks, 0, func(_ *dispatch.Task, r leaderapi.Result) {
+		if r.Error != "" {
+			failure = errors.New(r.Error)
 		}
-		ready = append(ready, c)
-		return true
 	})
-	return ready
-}
-
-// mainBase returns the generation of the plain bundle on which a patch will lean most.
-func mainBase(v *catalog.View, b leaderapi.BundlePlan) uint64 {
-	main := b.MostNamed()
-	if p := storage.PatchOf(v, main); p != nil && len(p.Bases()) > 0 {
-		main = slices.MaxFunc(p.Bases(), func(a, b storage.Carrier) int { return a.Chunks.Len() - b.Chunks.Len() }).Hash
-	}
-	return storage.CurrentGeneration(v, main).Ref.Gen
+	return failure
 }
 
 // divide cuts a push into jobs.
@@ -111,21 +78,4 @@ func sizeOf(members []member) (n int64) {
 		n += m.ref.Len()
 	}
 	return n
-}
-
-func (s *Scheduler) newTask(of push, members []member) *dispatch.Task {
-	plans := &leaderapi.Plans{User: of.user, Repo: of.repo}
-	for _, m := range members {
-		plans.Bundles = append(plans.Bundles, m.BundlePlan)
-	}
-	t := dispatch.NewPatching(of.kind, members[0].ref.Gen, plans, sizeOf(members), func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.noteProgress(of.repo)
-		for _, m := range members {
-			s.forget(m.candidate)
-		}
-	})
-	t.Prefer(members[0].keeper)
-	return t
 }

@@ -4,6 +4,7 @@ package patching
 
 import (
 	"slices"
+	"sync"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
@@ -14,6 +15,7 @@ import (
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
+	"granary/internal/format/checkpoint"
 	"granary/internal/format/gitobj"
 	"granary/internal/format/patch"
 	"granary/internal/format/xet"
@@ -22,12 +24,45 @@ import (
 // ancestorsSearched bounds the search for the previous version. Retention may have taken all the versions in between.
 const ancestorsSearched = 1024
 
-// toRecode describes the bundles of a commit that might be stored as patches, or as other patches than they are.
-// ready is false if some of them should be looked at later.
-func toRecode(v *catalog.View, repo catalog.RepoID, c revisions.Commit) (old leaderapi.OldCommit, ready bool) {
+// toRecode describes the bundles of a commit that might be stored as patches, or as other patches than they are. It has
+// an entry for each training step that has any. ready is false if some of them should be looked at later.
+func toRecode(v *catalog.View, repo catalog.RepoID, c revisions.Commit) (steps []leaderapi.OldCommit, ready bool) {
+	var before []trees.TreeEntry
+	previous := sync.OnceValue(func() gitobj.Oid { return previousVersion(v, repo, c) })
+	for _, added := range bySteps(addedWeights(v, repo, c.ID)) {
+		old, ready := stepToRecode(v, repo, c, added)
+		if !ready {
+			return nil, false
+		} else if len(old.Bundles) > 0 {
+			old.User, old.StepBefore, old.Previous = senderOf(v, repo, old.Bundles), before, previous()
+			steps = append(steps, old)
+		}
+		before = added
+	}
+	return steps, true
+}
+
+// bySteps groups files by the training steps in their paths, in order. A squash puts many into one commit, and so does an
+// upload of a whole run's folder.
+func bySteps(added []trees.TreeEntry) (groups [][]trees.TreeEntry) {
+	steps := map[string][]int{}
+	for _, e := range added {
+		steps[e.Name], _ = checkpoint.SplitStep(e.Name)
+	}
+	slices.SortStableFunc(added, func(a, b trees.TreeEntry) int { return slices.Compare(steps[a.Name], steps[b.Name]) })
+	for i, e := range added {
+		if i == 0 || !slices.Equal(steps[e.Name], steps[added[i-1].Name]) {
+			groups = append(groups, nil)
+		}
+		groups[len(groups)-1] = append(groups[len(groups)-1], e)
+	}
+	return groups
+}
+
+func stepToRecode(v *catalog.View, repo catalog.RepoID, c revisions.Commit, added []trees.TreeEntry) (old leaderapi.OldCommit, ready bool) {
 	old.Repo = repo
 	chosen := map[xet.Hash]bool{}
-	for _, e := range addedWeights(v, repo, c.ID) {
+	for _, e := range added {
 		if info, _ := files.Committed(v, repo, e.SHA256); info.NewBytes == 0 {
 			continue // it is a copy
 		}
@@ -46,10 +81,21 @@ func toRecode(v *catalog.View, repo catalog.RepoID, c revisions.Commit) (old lea
 			old.Added = append(old.Added, e)
 		}
 	}
-	if len(old.Bundles) > 0 {
-		old.Previous = previousVersion(v, repo, c)
-	}
 	return old, true
+}
+
+// senderOf returns a writer of the repository who has sent all the bundles, or zero.
+func senderOf(v *catalog.View, repo catalog.RepoID, hashes []xet.Hash) catalog.UserID {
+	senders := func(hash xet.Hash) []catalog.UserID {
+		return storage.SendersOf(v, storage.CurrentGeneration(v, hash).Ref.Gen)
+	}
+	for _, id := range senders(hashes[0]) {
+		if _, err := repos.OpenAs(v, id, repo, accounts.Write); err == nil &&
+			!slices.ContainsFunc(hashes, func(hash xet.Hash) bool { return !slices.Contains(senders(hash), id) }) {
+			return id
+		}
+	}
+	return 0
 }
 
 // isOwn reports whether only the commit's author and the repository's writers have sent a bundle. Nobody may have

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"maps"
 
 	"granary/internal/catalog"
@@ -18,36 +19,38 @@ func Patches(v *catalog.View, planned *leaderapi.Plans) (leaderapi.Job, bool) {
 		if stored := storage.BundleByHash(v, b.Hash); !stored.MayBePatched() || stored.Carriers != nil && !storage.IsStranded(v, b.Hash) {
 			continue
 		}
-		var allowed bool
-		if b.Foreign, allowed = originsOfBases(v, planned, b); allowed {
+		if b, allowed := WithOrigins(v, planned.User, planned.Repo, b); allowed {
 			left.Bundles = append(left.Bundles, b)
 		}
 	}
 	return leaderapi.Job{Plans: left}, len(left.Bundles) > 0
 }
 
-// originsOfBases completes b.Foreign with the carriers of the patched bundles that b names, since its patch will lean on those.
+// WithOrigins completes b.Foreign with the carriers of the patched bundles that b names, since its patch will lean on those.
 // It reports false unless the user may read them all. Anybody can come to have a patched bundle, by uploading the same bytes.
-func originsOfBases(v *catalog.View, planned *leaderapi.Plans, b leaderapi.BundlePlan) (map[xet.Hash]catalog.RepoID, bool) {
+func WithOrigins(v *catalog.View, user catalog.UserID, own catalog.RepoID, b leaderapi.BundlePlan) (_ leaderapi.BundlePlan, allowed bool) {
 	canRead := func(repo catalog.RepoID) bool {
-		if planned.User == 0 {
-			return repo == planned.Repo
+		if user == 0 {
+			return repo == own
 		}
-		_, err := repos.OpenAnyAs(v, planned.User, repo, accounts.Read)
+		_, err := repos.OpenAnyAs(v, user, repo, accounts.Read)
 		return err == nil
 	}
 	origins := map[xet.Hash]catalog.RepoID{}
 	for hash := range b.Named() {
 		previous := storage.PatchOf(v, hash)
-		if previous == nil {
+		if !canRead(cmp.Or(b.Foreign[hash], own)) {
+			return b, false
+		} else if previous == nil {
 			continue
 		} else if !previous.VisibleTo(canRead) {
-			return nil, false
+			return b, false
 		}
 		for _, base := range previous.Carriers {
 			origins[base.Hash] = base.Repo
 		}
 	}
 	maps.Copy(origins, b.Foreign)
-	return origins, true
+	b.Foreign = origins
+	return b, true
 }

@@ -13,14 +13,11 @@ import (
 	"granary/internal/control/upkeep/tenure"
 )
 
-// Holds reports whether a staged generation's placement is to wait.
-type Holds func(*catalog.View, *fleet.Picture, *storage.Generation) bool
-
-// WatchStaged queues the placement of each bundle as soon as it is staged and not held, and a new copy if it has lost one. It looks
+// WatchStaged queues the placement of each bundle as soon as it is staged, and a new copy if it has lost one. It looks
 // at all staged bundles again every second, and returns when the tenure ends. It needs neither the index nor a census.
 //
 // applied returns a channel that is closed once the local catalog has applied a further entry.
-func WatchStaged(t *tenure.Tenure, picture func() *fleet.Picture, d *dispatch.Dispatcher, holds Holds, applied func() <-chan struct{}) {
+func WatchStaged(t *tenure.Tenure, picture func() *fleet.Picture, d *dispatch.Dispatcher, applied func() <-chan struct{}) {
 	var seen map[uint64]bool
 	var renew time.Time
 	for {
@@ -31,7 +28,7 @@ func WatchStaged(t *tenure.Tenure, picture func() *fleet.Picture, d *dispatch.Di
 		}
 		p := picture()
 		var found staged
-		t.LogFailure("reading the staged bundles", t.Read(func(v *catalog.View) { found = planStaged(v, p, holds, seen, all) }))
+		t.LogFailure("reading the staged bundles", t.Read(func(v *catalog.View) { found = planStaged(v, p, seen, all) }))
 		seen = found.gens
 		if found.fresh {
 			t.Activity.Note(time.Now())
@@ -61,7 +58,7 @@ type staged struct {
 
 // planStaged plans for the staged bundles that have not been seen before, or for all of them.
 // It stops once it has enough tasks to fill the queue.
-func planStaged(v *catalog.View, p *fleet.Picture, holds Holds, seen map[uint64]bool, all bool) staged {
+func planStaged(v *catalog.View, p *fleet.Picture, seen map[uint64]bool, all bool) staged {
 	found := staged{gens: make(map[uint64]bool, len(seen))}
 	for gen := range storage.StagedSince(v, 0) {
 		found.gens[gen] = true
@@ -71,7 +68,7 @@ func planStaged(v *catalog.View, p *fleet.Picture, holds Holds, seen map[uint64]
 		found.fresh = found.fresh || !seen[gen]
 		g, _ := storage.GenerationByID(v, gen)
 		for _, kind := range []leaderapi.Kind{leaderapi.Copy, leaderapi.Place} {
-			if job, ok := plan.Job(p, &g, kind); ok && (kind == leaderapi.Copy || !holds(v, p, &g)) {
+			if job, ok := plan.Job(p, &g, kind); ok {
 				found.tasks = append(found.tasks, dispatch.NewTask(p, job))
 			}
 		}

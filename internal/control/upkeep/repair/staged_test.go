@@ -25,7 +25,7 @@ func TestPlacementGoesOnSoonAfterTheLeaderWasFrozen(t *testing.T) {
 			}
 			return nil
 		})
-		go WatchStaged(leading, func() *fleet.Picture { return nil }, nil, nil, func() <-chan struct{} { return nil })
+		go WatchStaged(leading, func() *fleet.Picture { return nil }, nil, func() <-chan struct{} { return nil })
 		time.Sleep(frozen + 5*time.Second)
 		if looks.Load() < 2 {
 			t.Error("the leader has not looked for staged bundles again")

@@ -32,7 +32,7 @@ func TestLeaderPlacesWhileItsIndexIsBuilt(t *testing.T) {
 	r.Index.NeverFinishBuilding()
 	r.Tenure.Began = time.Time{}
 	r.Tenure.Go(func() {
-		repair.WatchStaged(r.Tenure, r.Picture, r.Dispatcher, r.Patching.Holds, func() <-chan struct{} { return nil })
+		repair.WatchStaged(r.Tenure, r.Picture, r.Dispatcher, func() <-chan struct{} { return nil })
 	})
 	if jobs := must.Get(r.Dispatcher.Poll(r.Ctx, leaderapi.Poll{Stager: 1, Memory: 1 << 30})); len(jobs) != 1 || jobs[0].Kind != leaderapi.Place {
 		t.Fatalf("the jobs are %+v", jobs)

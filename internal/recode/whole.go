@@ -1,0 +1,126 @@
+package recode
+
+// This file stores as a patch a bundle that a client has sent whole. The gateway sends it to the stager that keeps its base,
+// which codes each block as it arrives. So the bundle crosses one link in place of three, and is never written or held whole.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"granary/internal/control/leaderapi"
+	"granary/internal/format/bundle"
+	"granary/internal/format/pack"
+	"granary/internal/format/patch"
+	"granary/internal/format/xet"
+	"granary/internal/gateway/upload"
+	"granary/internal/piece"
+	"granary/internal/rpc"
+)
+
+// WholeMethod is like ReceiveMethod. The bundle's frames follow the request.
+const WholeMethod rpc.BulkMethod[Whole, bundle.Ref] = "/v6/whole"
+
+// Whole describes a bundle that a user has just sent.
+type Whole struct {
+	upload.Flow
+	leaderapi.BundlePlan // as the leader has approved it
+	Table                bundle.Table
+	PatchLen             int // an estimate
+}
+
+// ReceiveWhole serves WholeMethod.
+func (r *Receiver) ReceiveWhole(ctx context.Context, whole Whole, frames io.Reader) (none bundle.Ref, _ error) {
+	room := r.roomFor(whole.Flow)
+	defer room.shrinkTo(0)
+	ref, err := r.batches.add(ctx, whole.Flow, func() (Patch, error) {
+		member, err := r.codeWhole(ctx, whole, frames, room)
+		return Patch{Member: member, Foreign: whole.Foreign}, err
+	})
+	if errors.Is(err, errLittleGain) || errors.Is(err, errNewBase) {
+		leftPlain.WithLabelValues(err.Error()).Inc()
+		return none, nil
+	}
+	return ref, err
+}
+
+func (r *Receiver) codeWhole(ctx context.Context, whole Whole, frames io.Reader, room *reservation) (*pack.Member, error) {
+	if !whole.Plan.Valid() {
+		return nil, errors.New("the plan is not valid")
+	}
+	ctx = piece.ForUser(ctx)
+	src := r.coder.bundles.Source(ctx)
+	defer src.Close()
+	leaning, err := r.coder.Lean(ctx, src, whole.Plan)
+	if err != nil {
+		return nil, err
+	} else if !leaning.isAllowedBy(whole.BundlePlan) {
+		return nil, errors.New("the previous version has been patched since the plan was approved")
+	} else if len(leaning.Needs) == 0 || leaning.HasLostMuch() {
+		return nil, errNewBase
+	}
+	r.coder.KeepBases(ctx, leaning)
+	if err := r.fetchUnkept(src, uint64(whole.User.Share()), leaning); err != nil {
+		return nil, err
+	}
+	member, err := r.makeInOrder(ctx, &arriving{Source: src, whole: &whole, frames: frames}, leaning.Plan, room)
+	if errors.Is(err, pack.ErrTooLong) {
+		return nil, errLittleGain
+	} else if err == nil && leaning.NeedsNewBase(member) {
+		return nil, errNewBase
+	}
+	return member, err
+}
+
+// makeInOrder is like make, on one core and in one try.
+func (r *Receiver) makeInOrder(ctx context.Context, src *arriving, plan patch.Plan, room *reservation) (*pack.Member, error) {
+	const spanMemory = 16 << 20
+	table := src.whole.Table
+	size := table.DecodedOffset(table.Chunks())
+	turn := reservation{pool: r.working, user: room.user}
+	if err := room.renew(ctx, int64(4*max(src.whole.PatchLen, 0)+size/8)); err != nil {
+		return nil, err
+	} else if err := turn.renew(ctx, spanMemory); err != nil {
+		return nil, err
+	}
+	defer turn.shrinkTo(0)
+	rebuilt := r.hasher.RoomForRebuilt(size)
+	defer rebuilt.Close()
+	member, err := pack.Maker{Source: src, MaxLen: table.Offset(table.Chunks()) / 8 * 7, Decoded: rebuilt.Bytes}.Code(src.whole.Hash, plan)
+	if err == nil {
+		rebuilt.Offer(src.whole.Hash, member.Table())
+		room.shrinkTo(2 * int64(member.Len()))
+	}
+	return member, err
+}
+
+// arriving is a pack.Source that also has a bundle whose frames can be read once, in order.
+type arriving struct {
+	pack.Source
+	whole  *Whole
+	frames io.Reader
+	next   int
+	read   []byte
+}
+
+func (a *arriving) Table(hash xet.Hash) (bundle.Table, error) {
+	if hash != a.whole.Hash {
+		return a.Source.Table(hash)
+	}
+	return a.whole.Table, nil
+}
+
+func (a *arriving) Frames(hash xet.Hash, from, to int) ([]byte, error) {
+	if hash != a.whole.Hash {
+		return a.Source.Frames(hash, from, to)
+	}
+	n := a.whole.Table.Offset(to) - a.whole.Table.Offset(from)
+	if from != a.next || n < 0 || n > (to-from)*xet.MaxFrameLen {
+		return nil, fmt.Errorf("chunks %d to %d of bundle %s are not the next to arrive", from, to, hash)
+	}
+	a.next, a.read = to, slices.Grow(a.read[:0], n)[:n]
+	_, err := io.ReadFull(a.frames, a.read)
+	return a.read, err
+}
