@@ -38,7 +38,7 @@ type pushed struct {
 
 func (p pushed) timeline() string {
 	s := p.Seconds
-	return fmt.Sprintf("%.2f %.2f %.2f %.2f %.2f %.2f", s["first_sent"], s["read"], s["last_sent"], s["stored"], s["checked"], s["committed"])
+	return fmt.Sprintf("%.2f %.2f %.2f %.2f %.2f %.2f %.2f", s["prepared"], s["first_sent"], s["read"], s["last_sent"], s["stored"], s["checked"], s["committed"])
 }
 
 func (t *stepTrainer) push(ctx context.Context, f *folder) (pushed, error) {

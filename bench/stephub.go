@@ -115,7 +115,7 @@ func (r *stepRun) ship(ctx context.Context, version int) (s shipped, err error) 
 // shipSteps charges each step with all that is spent until the next begins, and the last with all until staging has drained.
 func (r *stepRun) shipSteps(ctx context.Context) error {
 	idle, size := r.idleRate(ctx), float64(r.versions[0].Size())
-	fmt.Println("In brackets: the first bundle left, the files were read, the last bundle left, it was stored, the files were checked, the commit.")
+	fmt.Println("In brackets: reading began, the first bundle left, the files were read, the last bundle left, it was stored, the files were checked, the commit.")
 	for version := 1; version <= r.Steps; version++ {
 		var s shipped
 		sent, served := r.links.trainer.up.Load(), r.links.servers.down.Load()

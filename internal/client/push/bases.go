@@ -121,14 +121,16 @@ func (b *bases) baseOf(f *file) *xetupload.Base {
 		return nil
 	}
 	readAgain := func(into []byte, offset int64) error { return readAt(f.local, into, offset) }
+	sampled := openFiles{}
+	defer sampled.close()
 	plan, _ := patch.Choose(b.matcher().Plans(f.describe()), func(sample patch.Request, base, data []byte) error {
 		for _, s := range sample {
-			if err := readAgain(data[:s.Len], s.Offset); err != nil {
+			if err := sampled.readAt(f.local, data[:s.Len], s.Offset); err != nil {
 				return err
 			}
 			data = data[s.Len:]
 		}
-		return pushed.BaseReader(readAt).Fill(base, sample)
+		return pushed.BaseReader(sampled.readAt).Fill(base, sample)
 	})
 	if plan == nil {
 		return nil
@@ -141,14 +143,29 @@ func (b *bases) baseOf(f *file) *xetupload.Base {
 		SHA256: func(base string) (string, error) { return b.sha256[base]() }}
 }
 
-func readAt(path string, into []byte, offset int64) error {
-	f, err := os.Open(path)
-	if err != nil {
-		return err
+// openFiles has the files that one goroutine has read from, by their paths.
+type openFiles map[string]*os.File
+
+func (o openFiles) readAt(path string, into []byte, offset int64) (err error) {
+	if o[path] == nil {
+		if o[path], err = os.Open(path); err != nil {
+			return err
+		}
 	}
-	defer f.Close()
-	_, err = f.ReadAt(into, offset)
+	_, err = o[path].ReadAt(into, offset)
 	return err
+}
+
+func (o openFiles) close() {
+	for _, f := range o {
+		f.Close()
+	}
+}
+
+func readAt(path string, into []byte, offset int64) error {
+	once := openFiles{}
+	defer once.close()
+	return once.readAt(path, into, offset)
 }
 
 func hashFile(path string) (string, error) {

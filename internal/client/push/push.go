@@ -75,6 +75,7 @@ func (p *Pusher) Push(ctx context.Context) (r Result, _ error) {
 	if err != nil {
 		return r, err
 	}
+	p.times.reach("prepared")
 	p.pushed, p.bases = files, p.findBases(files)
 	var firstDropped time.Time
 	for {

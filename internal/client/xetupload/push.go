@@ -15,7 +15,7 @@ import (
 const (
 	// ownBundlesFrom is the size from which a file shares no bundle with others, and has a manifest to itself.
 	ownBundlesFrom = xet.MaxBundleDecoded / 2
-	// mostFilesAtOnce bounds the memory on a machine with very many cores. A file keeps two to six of them busy.
+	// mostFilesAtOnce bounds the memory on a machine with very many cores. A file keeps two to four of them busy.
 	mostFilesAtOnce = 32
 	// manifestsAtOnce bounds the files that the hub is asked to check at one time.
 	manifestsAtOnce = 32
@@ -48,32 +48,31 @@ func Push(ctx context.Context, hub OwnHub, journal *Journal, contents []Content)
 	var checking errgroup.Group
 	checking.SetLimit(manifestsAtOnce)
 	check := func(underWay *sync.WaitGroup, drafts ...*draft) {
-		checking.Go(func() error {
-			underWay.Wait()
-			if ctx.Err() != nil {
+		for some := range slices.Chunk(drafts, filesPerManifest) {
+			checking.Go(func() error {
+				underWay.Wait()
+				if ctx.Err() != nil {
+					return nil
+				}
+				if err := hub.SendManifest(ctx, shortManifest(some, &sent)); err != nil {
+					u.fail(err)
+				}
 				return nil
-			}
-			if err := hub.SendManifest(ctx, shortManifest(drafts, &sent)); err != nil {
-				u.fail(err)
-			}
-			return nil
-		})
+			})
+		}
 	}
+	u.onShared = check
 
-	sums, small := make([][32]byte, len(contents)), make([]*draft, len(contents))
-	u.readAll(ctx, contents, min(max(filesAtOnce, runtime.GOMAXPROCS(0)/2), mostFilesAtOnce), func(i int, f *file) {
+	sums := make([][32]byte, len(contents))
+	u.readAll(ctx, contents, min(max(filesAtOnce, runtime.GOMAXPROCS(0)), mostFilesAtOnce), func(i int, f *file) {
 		sums[i] = f.SHA256
 		if contents[i].Size < ownBundlesFrom {
-			small[i] = f.draft
 			u.joinTail(ctx, f)
 			return
 		}
 		u.send(ctx, &f.open, &f.underWay)
 		check(&f.underWay, f.draft)
 	})
-	for some := range slices.Chunk(slices.DeleteFunc(small, func(d *draft) bool { return d == nil }), filesPerManifest) {
-		check(new(sync.WaitGroup), some...)
-	}
 	_ = checking.Wait()
 	return sums, context.Cause(ctx)
 }

@@ -1,36 +1,39 @@
 package xetupload
 
-// This file reads one file, once, in blocks that are small enough to stay in the processor's cache.
+// This file reads one file, once, in blocks.
 //
-// Three passes must each see the blocks in order: cutting them into chunks, SHA-256, and finding each chunk a place. Each has
-// a goroutine, and hands its blocks to the next. Encoding costs more than all three, and needs no order, so it has a goroutine
-// for each block. One large file therefore goes as fast as SHA-256 alone.
+// One goroutine reads a little at a time, cuts and hashes that while it is in the processor's cache, and finds each chunk a
+// place. SHA-256 follows on another core. Encoding needs no order, so it has a goroutine for each block. One large file
+// therefore goes about as fast as SHA-256 alone.
 
 import (
 	"context"
-	"crypto/sha256"
 	"io"
 	"math/rand/v2"
 	"sync"
 
 	"granary/internal/format/xet"
 	"granary/internal/pool"
+	"granary/internal/sha256lanes"
 )
 
 const (
 	// blockLen leaves room for the frames' headers, so that an encoded block fits in a buffer of 1 MiB.
 	blockLen = 1<<20 - 4<<10
+	// readLen stays in the cache of one core.
+	readLen = 256 << 10
 	// blocksAtOnce bounds the blocks of one file that are in memory.
-	blocksAtOnce = 12
+	blocksAtOnce = 6
 )
 
 var blockBuffers pool.Of[[blockLen]byte]
 
 // block is some whole chunks of a file.
 type block struct {
-	buffer *[blockLen]byte
-	data   []byte
-	chunks []xet.Chunk // cut gives them their sizes, and place their hashes
+	buffer   *[blockLen]byte
+	data     []byte
+	chunks   []xet.Chunk
+	encoding sync.WaitGroup
 }
 
 // file is a file that is being uploaded.
@@ -49,82 +52,71 @@ type file struct {
 }
 
 // read cuts one file into chunks, and sends the bundles that its new chunks fill. It returns nil if the upload has failed.
-func (u *upload) read(ctx context.Context, content Content) *file {
-	f := &file{draft: &draft{}, origin: origin{fileID: rand.Uint64()}}
-	if content.Base != nil && u.own != nil {
-		f.base = content.Base()
-	}
+func (u *upload) read(ctx context.Context, content Content, base *Base) *file {
+	f := &file{draft: &draft{}, origin: origin{fileID: rand.Uint64(), base: base}}
 	if bundles := content.Size / xet.MaxBundleDecoded; bundles > 0 && u.own != nil {
 		f.starts = make(chan storedTerms, bundles)
 		defer close(f.starts)
 		go u.tellStarts(ctx, f.starts)
 	}
-	inMemory := make(chan struct{}, blocksAtOnce)
-	toSum, toPlace := make(chan block, blocksAtOnce), make(chan block, blocksAtOnce)
-	go func() {
-		defer close(toSum)
-		err := cut(ctx, content.Data, func(b block) {
-			inMemory <- struct{}{}
-			toSum <- b
-		})
+	var inMemory []*block
+	source, sum := cutter{data: content.Data}, sha256lanes.New()
+	keepLast := func(n int) {
+		for ; len(inMemory) > n; inMemory = inMemory[1:] {
+			sum.Wait(len(inMemory) - 1)
+			inMemory[0].encoding.Wait()
+			blockBuffers.Put(inMemory[0].buffer)
+		}
+	}
+	for !source.ended && ctx.Err() == nil {
+		keepLast(blocksAtOnce - 1)
+		b, err := source.next()
 		if err != nil {
 			u.fail(err)
+			break
 		}
-	}()
-	go func() {
-		defer close(toPlace)
-		sum := sha256.New()
-		for b := range toSum {
-			sum.Write(b.data)
-			toPlace <- b
+		inMemory = append(inMemory, b)
+		sum.Add(b.data)
+		if runs := u.place(ctx, f, b); len(runs) > 0 {
+			b.encoding.Go(func() { encodeAll(runs) })
 		}
-		sum.Sum(f.SHA256[:0])
-	}()
-	var encoding sync.WaitGroup
-	for b := range toPlace {
-		runs := u.place(ctx, f, b)
-		encoding.Go(func() {
-			encodeAll(runs)
-			blockBuffers.Put(b.buffer)
-			<-inMemory
-		})
 	}
-	encoding.Wait()
+	keepLast(0)
 	if ctx.Err() != nil {
 		return nil
 	}
-	f.Hash = f.tree.FileHash()
+	f.Hash, f.SHA256 = f.tree.FileHash(), sum.Sum()
 	return f
 }
 
-// cut reads data to its end, and emits it in blocks.
-func cut(ctx context.Context, data io.Reader, emit func(block)) error {
-	buffer, filled := blockBuffers.Get(), 0
-	defer func() { blockBuffers.Put(buffer) }()
-	for ended := false; !ended && ctx.Err() == nil; {
+// cutter reads a file in blocks.
+type cutter struct {
+	data  io.Reader
+	uncut []byte // lies in the last block's buffer, which must be kept until the next block has been read
+	ended bool
+}
+
+func (c *cutter) next() (*block, error) {
+	b := &block{buffer: blockBuffers.Get(), chunks: make([]xet.Chunk, 0, 24)}
+	cut, filled := 0, copy(b.buffer[:], c.uncut)
+	for filled < blockLen && !c.ended {
 		// io.ReadFull would hide the difference between the end, and a source that fails with io.ErrUnexpectedEOF.
-		for filled < blockLen && !ended {
-			n, err := data.Read(buffer[filled:])
-			filled, ended = filled+n, err == io.EOF
-			if err != nil && !ended {
-				return err
-			}
+		n, err := c.data.Read(b.buffer[filled:min(filled+readLen, blockLen)])
+		if filled, c.ended = filled+n, err == io.EOF; err != nil && !c.ended {
+			return nil, err
 		}
-		b, rest := block{buffer: buffer}, buffer[:filled]
-		for len(rest) >= xet.MaxChunkLen || ended && len(rest) > 0 {
-			n := xet.Cut(rest)
-			b.chunks, rest = append(b.chunks, xet.Chunk{Size: uint32(n)}), rest[n:]
+		for filled-cut >= xet.MaxChunkLen || c.ended && cut < filled {
+			chunk := b.buffer[cut:][:xet.Cut(b.buffer[cut:filled])]
+			b.chunks, cut = append(b.chunks, xet.Chunk{Hash: xet.ChunkHash(chunk), Size: uint32(len(chunk))}), cut+len(chunk)
 		}
-		b.data, buffer = buffer[:filled-len(rest)], blockBuffers.Get()
-		filled = copy(buffer[:], rest)
-		emit(b)
 	}
-	return nil
+	b.data, c.uncut = b.buffer[:cut], b.buffer[cut:filled]
+	return b, nil
 }
 
 // place adds a block's chunks to the file, and those that the hub lacks to its bundles. It returns the runs that
 // have yet to be encoded, which must be done before the block's buffer is reused.
-func (u *upload) place(ctx context.Context, f *file, b block) (runs []*run) {
+func (u *upload) place(ctx context.Context, f *file, b *block) (runs []*run) {
 	var growing *run // has the previous chunk, and may take the next
 	offset := 0
 	for i := range b.chunks {
@@ -132,7 +124,6 @@ func (u *upload) place(ctx context.Context, f *file, b block) (runs []*run) {
 		data := b.data[offset:][:c.Size]
 		from := f.origin
 		offset, f.offset = offset+len(data), f.offset+int64(len(data))
-		c.Hash = xet.ChunkHash(data)
 		if from.offset == 0 {
 			f.first = c.Hash
 		}

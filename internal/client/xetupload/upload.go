@@ -10,7 +10,6 @@ import (
 	"io"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"granary/internal/format/xet"
@@ -84,26 +83,60 @@ type upload struct {
 
 	tailsMu sync.Mutex
 	// These collect files' last bundles, which are not full. A bundle is sent either all plain or all as patches.
-	tails, patchedTails builder
+	tails, patchedTails shared
+	// onShared, if set, is given the files that end in such a bundle, once that is under way.
+	onShared func(underWay *sync.WaitGroup, files ...*draft)
 }
 
-// readAll reads so many of the contents at once, and hands each to done, which must see to its last bundle. It returns
+// shared is a bundle of the ends of several files.
+type shared struct {
+	builder
+	files []*draft
+}
+
+// A file takes a place among those that are read at once. A small one takes only a part, by the memory that it can need, so
+// many of them wait for the hub's answers together, and fill the lanes of SHA-256.
+const wholePlace, leastPlace = blocksAtOnce * blockLen, blockLen / 2
+
+// readAll reads so many large contents at once, and hands each to done, which must see to its last bundle. It returns
 // once the hub has stored every bundle, or the upload has failed.
+//
+// A file with a base counts double. It waits for no answers, so half as many keep the cores busy. Each then ends sooner,
+// and the hub works on its bundles while the next ones are read.
 func (u *upload) readAll(ctx context.Context, contents []Content, atOnce int, done func(i int, f *file)) {
 	u.turns = semaphore.NewWeighted(bundlesAtOnce * wholeTurn)
-	var reading errgroup.Group
-	reading.SetLimit(atOnce)
-	for i := 0; i < len(contents) && ctx.Err() == nil; i++ {
-		reading.Go(func() error {
-			if f := u.read(ctx, contents[i]); f != nil {
+	var reading sync.WaitGroup
+	places := semaphore.NewWeighted(int64(atOnce) * wholePlace)
+	for i, content := range contents {
+		place := int64(wholePlace)
+		if u.own != nil {
+			place = min(max(content.Size, leastPlace), place)
+		}
+		held := place
+		if content.Base != nil {
+			held *= 2
+		}
+		if places.Acquire(ctx, held) != nil {
+			break
+		}
+		reading.Go(func() {
+			var base *Base
+			if content.Base != nil {
+				base = content.Base()
+			}
+			if base == nil {
+				places.Release(held - place)
+				held = place
+			}
+			defer places.Release(held)
+			if f := u.read(ctx, content, base); f != nil {
 				done(i, f)
 			}
-			return nil
 		})
 	}
-	_ = reading.Wait()
-	u.send(ctx, &u.tails, new(sync.WaitGroup))
-	u.send(ctx, &u.patchedTails, new(sync.WaitGroup))
+	reading.Wait()
+	u.sendShared(ctx, &u.tails)
+	u.sendShared(ctx, &u.patchedTails)
 	u.sending.Wait()
 }
 
@@ -135,9 +168,6 @@ func (u *upload) locate(ctx context.Context, chunk xet.Hash, mayAsk bool) (_ pla
 // joinTail moves the chunks of a file's last bundle to the end of u.tails, so that small files share bundles.
 func (u *upload) joinTail(ctx context.Context, f *file) {
 	tail := &f.open
-	if len(tail.chunks) == 0 {
-		return
-	}
 	u.tailsMu.Lock()
 	defer u.tailsMu.Unlock()
 	tails := &u.tails
@@ -145,14 +175,24 @@ func (u *upload) joinTail(ctx context.Context, f *file) {
 		tails = &u.patchedTails
 	}
 	if !tails.fits(len(tail.chunks), tail.decoded) || f.base != nil && len(tails.runs)+len(tail.runs) > maxSharedRuns {
-		u.send(ctx, tails, new(sync.WaitGroup))
+		u.sendShared(ctx, tails)
 	}
+	tails.files = append(tails.files, f.draft)
 	if len(tails.chunks) == 0 {
-		*tails = *tail
-		return
+		tails.builder = *tail
+	} else if len(tail.chunks) > 0 {
+		f.moveTerms(tail.hash, place{tails.hash, uint32(len(tails.chunks))})
+		tails.absorb(tail)
 	}
-	f.moveTerms(tail.hash, place{tails.hash, uint32(len(tails.chunks))})
-	tails.absorb(tail)
+}
+
+func (u *upload) sendShared(ctx context.Context, s *shared) {
+	var underWay sync.WaitGroup
+	u.send(ctx, &s.builder, &underWay)
+	if u.onShared != nil {
+		u.onShared(&underWay, s.files...)
+	}
+	s.files = nil
 }
 
 // send starts to upload b's bundle, and leaves b empty. It waits while bundlesAtOnce others are being sent.

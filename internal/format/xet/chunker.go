@@ -26,23 +26,39 @@ func Cut(data []byte) int {
 	for _, b := range data[MinChunkLen-gearWindow : MinChunkLen-1] {
 		h = h<<1 + gear[b]
 	}
-	// Hash four bytes at a time until one of them is a cut. The last loop then finds which.
-	rest := data[MinChunkLen-1:]
-	for ; len(rest) > 4; rest = rest[4:] {
-		g0, g2 := gear[rest[0]], gear[rest[2]]
-		h2 := h<<2 + (g0<<1 + gear[rest[1]])
-		h4 := h2<<2 + (g2<<1 + gear[rest[3]])
-		if h<<1+g0 < cutBelow || h2 < cutBelow || h2<<1+g2 < cutBelow || h4 < cutBelow {
-			break
-		}
-		h = h4
-	}
+	rest, h := skipUncut(data[MinChunkLen-1:], h)
 	for i, b := range rest {
 		if h = h<<1 + gear[b]; h < cutBelow {
 			return len(data) - len(rest) + i + 1
 		}
 	}
 	return len(data)
+}
+
+// skipUncut rolls the hash over eight bytes at a time, and stops before the first eight that have a cut. It takes two bytes in
+// one step, which halves the chain of operations that wait for each other.
+func skipUncut(data []byte, h uint64) (rest []byte, _ uint64) {
+	table, at := &gear, 0
+	for ; at < len(data)-8; at += 8 {
+		b := (*[8]byte)(data[at : at+8 : at+8])
+		next, cut := rollTwo(h, table[b[0]], table[b[1]])
+		if cut {
+			break
+		} else if next, cut = rollTwo(next, table[b[2]], table[b[3]]); cut {
+			break
+		} else if next, cut = rollTwo(next, table[b[4]], table[b[5]]); cut {
+			break
+		} else if next, cut = rollTwo(next, table[b[6]], table[b[7]]); cut {
+			break
+		}
+		h = next
+	}
+	return data[at:], h
+}
+
+func rollTwo(h, first, second uint64) (next uint64, cut bool) {
+	next = h<<2 + (first<<1 + second)
+	return next, h<<1+first < cutBelow || next < cutBelow
 }
 
 // ScanChunks is a bufio.SplitFunc that yields chunks. The scanner's buffer must exceed MaxChunkLen.

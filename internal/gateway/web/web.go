@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"path"
 	"strings"
+	"sync"
 
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
@@ -28,8 +29,8 @@ import (
 //go:embed static templates
 var assets embed.FS
 
-// pages holds each template joined to the layout, by its file's name.
-var pages = func() map[string]*template.Template {
+// pages holds each template joined to the layout, by its file's name. They are parsed at first use, so that other commands start sooner.
+var pages = sync.OnceValue(func() map[string]*template.Template {
 	layout := template.Must(template.New("layout.html").Funcs(helpers).ParseFS(assets, "templates/layout.html"))
 	names, _ := fs.Glob(assets, "templates/*.html")
 	out := map[string]*template.Template{}
@@ -37,7 +38,7 @@ var pages = func() map[string]*template.Template {
 		out[strings.TrimSuffix(path.Base(name), ".html")] = template.Must(template.Must(layout.Clone()).ParseFS(assets, name))
 	}
 	return out
-}()
+})
 
 // policy lets no inline script run, and lets a model card load nothing from another site.
 const policy = "default-src 'none'; style-src 'self'; script-src 'self'; img-src 'self' data:; " +
@@ -207,7 +208,7 @@ func (p *webPage) show(template, title string, data fields) error {
 func (p *webPage) write(status int, template, title string, data fields) {
 	p.Title, p.Data = title, data
 	var body bytes.Buffer
-	if err := pages[template].Execute(&body, p); err != nil {
+	if err := pages()[template].Execute(&body, p); err != nil {
 		slog.Error("a page failed to render", "page", template, "err", err)
 		http.Error(p.w, "The page failed to render.", http.StatusInternalServerError)
 		return
