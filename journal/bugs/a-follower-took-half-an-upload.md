@@ -16,6 +16,10 @@ and asks for the head again just before it switches. The systemd example follows
 | Take any commit of 250, 400, 600 or 1,000 files for unfinished | An upload of exactly 250 would never be followed, and a batch that was cut after a failure would be |
 | Mark only the part's own commit | A log that is committed between two parts would pass for whole |
 
+The first mark had room for one upload, so the user's next large upload took its place and then ended it, and a merge did not bring a pull request's along. It is now a list of up to 64.
+A first part opens an entry, and a later one belongs to its user's newest. Naming uploads by their cookies was the other way, but the client drops those when a connection is refused,
+and a finished upload would then stay marked.
+
 **Limits.** `upload_large_folder` commits in no order, so its end cannot be seen. If a batch ends exactly at one of the client's questions of 256 paths, the mark depends on its next question being answered first.
 
 **Tests.** `TestAFollowerWaitsForTheEndOfAnUpload`, `TestNobodyTakesACheckpointWithAMissingShardForWhole`, `TestAFollowerDoesNotSwitchToAReleaseThatWasWithdrawnMeanwhile`.

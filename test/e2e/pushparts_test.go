@@ -145,6 +145,35 @@ func TestAStepThatLacksARankOrHasRanksAtOddsIsNotCommitted(t *testing.T) {
 	p.serves(repo, stepFiles(4, 2))
 }
 
+func TestAStepUnderAUsedNameKeepsItsFrozenRank(t *testing.T) {
+	p := newPusher(t, start(t))
+	frozen := p.partArgs("latest", rankFiles(1, 1, 2), 1, 2, "--timeout=1m")
+	must(t, errors.Join(p.together(p.partArgs("latest", rankFiles(1, 0, 2), 0, 2), frozen)...))
+
+	// The frozen rank's part comes while the other's upload is under way.
+	announced, answered := make(chan struct{}), make(chan struct{})
+	inTurn := func(wait chan struct{}, route string, then chan struct{}) pusher {
+		done := sync.OnceFunc(func() { close(then) })
+		return p.through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
+			if sendsCommit(r) {
+				<-wait
+			}
+			if hub.ServeHTTP(w, r); strings.Contains(r.URL.Path, route) {
+				done()
+			}
+		})
+	}
+	first, second := inTurn(announced, "/part/", answered), inTurn(answered, "/part-reuse/", announced)
+	var commits [2]string
+	var running sync.WaitGroup
+	running.Go(func() { commits[0] = first.push(anyAmount, frozen...).Commit })
+	commits[1] = second.push(anyAmount, p.partArgs("latest", rankFiles(2, 0, 2), 0, 2, "--timeout=1m")...).Commit
+	if running.Wait(); commits[0] != commits[1] {
+		t.Errorf("the ranks printed %q", commits)
+	}
+	p.hasMade(repo, 2)
+}
+
 func TestTheRequestOfAKilledPushDoesNotUndoALaterOne(t *testing.T) {
 	p := newPusher(t, start(t))
 	deliver := p.killAt("/part/", []string{repo, stepFiles(1, 1).inFolder(t)})

@@ -30,6 +30,8 @@ type PartWait struct {
 // PartState is the hub's answer to each request about a part.
 type PartState struct {
 	Commit string `json:"commit,omitempty"`
+	// Repeated says that the commit was made before the sender came.
+	Repeated bool `json:"repeated,omitempty"`
 	// Gap tells the one sender that has made the commit why its weights are no whole checkpoint.
 	Gap string `json:"gap,omitempty"`
 	// Call is set once every part has come, and is then to be confirmed.
@@ -38,4 +40,17 @@ type PartState struct {
 	Missing     []int `json:"missing,omitempty"`
 	Withdrawn   []int `json:"withdrawn,omitempty"`
 	Unconfirmed []int `json:"unconfirmed,omitempty"`
+}
+
+// ReuseQuestion asks what goes on under a step's name. If Uploading is set, it first says that this part is on its way.
+type ReuseQuestion struct {
+	Step      string `json:"step"`
+	Uploading *int   `json:"uploading,omitempty"`
+}
+
+// Reuse is the answer, as in parts.Reuse.
+type Reuse struct {
+	Committed     bool `json:"committed"`
+	Uploading     bool `json:"uploading"`
+	Announcements int  `json:"announcements"`
 }

@@ -47,6 +47,13 @@ func (p *Pusher) commit(ctx context.Context, files []*file) (string, error) {
 	if err == nil {
 		state, err = p.await(ctx, header.Sender, state)
 	}
+	if err == nil && state.Repeated && p.Part.Of > 1 {
+		if isNew, err := p.isNewStep(ctx); err != nil {
+			return "", err
+		} else if isNew {
+			return p.commit(ctx, files)
+		}
+	}
 	if state.Gap != "" {
 		p.Say(fmt.Sprintf("This push does not count as a whole checkpoint, since among its files %s.", state.Gap))
 	}

@@ -80,7 +80,9 @@ func (p *Pusher) Push(ctx context.Context) (r Result, _ error) {
 	var firstDropped time.Time
 	for {
 		journal := p.openJournal(upload, root)
-		if err = p.upload(ctx, upload, journal, files); err == nil {
+		stopAnnouncing := p.announceUpload(ctx)
+		err = p.upload(ctx, upload, journal, files)
+		if stopAnnouncing(); err == nil {
 			r.Commit, err = p.commit(ctx, files)
 		}
 		journal.Close(err != nil && !isDropped(err))

@@ -34,7 +34,7 @@ func (c *call) sender(s hubapi.Sender) (out parts.Sender) {
 }
 
 // inAnyOrder runs a command that moves no branch, so that a thousand ranks need not take turns: see catalog.Fence.
-func (c *call) inAnyOrder(cmd catalog.Command[parts.State]) (parts.State, error) {
+func inAnyOrder[T any](c *call, cmd catalog.Command[T]) (T, error) {
 	return api.Do(api.Lookup{Request: c.Request.WithContext(remote.InAnyOrderAsUser(c.Request.Context())), Cluster: c.Cluster}, cmd)
 }
 
@@ -56,7 +56,7 @@ func (c *call) sendPart() error {
 	if err := send.Check(); err != nil {
 		return err
 	}
-	state, err := c.inAnyOrder(send)
+	state, err := inAnyOrder(c, send)
 	// A roll call would show that the request has not come late. But while the branch has not moved, a late one undoes nothing.
 	if only := (parts.Confirm{Sender: send.Sender, Call: state.Call}); header.Parts == 1 && header.Head == head.ID.String() && only.IsLast(state) {
 		return c.replyPart(c.writer().CommitParts(only))
@@ -81,7 +81,7 @@ func (c *call) awaitPart(req hubapi.PartWait) error {
 	copy(answer.Call[:], req.Confirm)
 	state, err := api.Read(c.Lookup, parts.GetState{Sender: answer.Sender})
 	if answer.IsAwaited(state) && !answer.IsLast(state) {
-		state, err = c.inAnyOrder(answer)
+		state, err = inAnyOrder(c, answer)
 	}
 	switch isOver := state.Call == (parts.Call{}); {
 	case answer.IsLast(state):
@@ -111,8 +111,20 @@ func (c *call) awaitCall(step parts.Step, seen parts.Call) {
 }
 
 func (c *call) withdrawPart(req hubapi.Sender) error {
-	state, err := c.inAnyOrder(parts.Withdraw{Sender: c.sender(req)})
+	state, err := inAnyOrder(c, parts.Withdraw{Sender: c.sender(req)})
 	return c.replyPart(state, "", err)
+}
+
+func (c *call) stepReuse(req hubapi.ReuseQuestion) error {
+	step := c.sender(hubapi.Sender{Step: req.Step}).Step
+	reuse, err := api.Read(c.Lookup, parts.GetReuse{Step: step})
+	if reuse.Committed && req.Uploading != nil {
+		reuse, err = inAnyOrder(c, parts.Announce{Step: step, Part: *req.Uploading})
+	}
+	if err != nil {
+		return err
+	}
+	return c.reply(hubapi.Reuse(reuse))
 }
 
 func (c *call) replyPart(s parts.State, gap string, err error) error {
@@ -124,7 +136,7 @@ func (c *call) replyPart(s parts.State, gap string, err error) error {
 		refusal.Code = string(s.Refusal.Code)
 		return refusal
 	case s.Commit != gitobj.Oid{}:
-		return c.reply(hubapi.PartState{Commit: s.Commit.String(), Gap: gap})
+		return c.reply(hubapi.PartState{Commit: s.Commit.String(), Repeated: s.Repeated, Gap: gap})
 	case s.IsCalling():
 		return c.reply(hubapi.PartState{Call: s.Call[:], Unconfirmed: s.Unconfirmed})
 	}

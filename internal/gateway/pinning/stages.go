@@ -33,10 +33,13 @@ func (p Process) Stage(cmd committing.MakeCommit) committing.Stage {
 		}
 	}
 	before, after := p.askedAround(written)
-	switch {
-	case after && !cmd.Compared && (len(written) >= leastBatch || regularBytes >= batchBytes):
+	continues := before || cmd.Summary != committing.WithoutPart(cmd.Summary)
+	switch goesOn := after && !cmd.Compared && (len(written) >= leastBatch || regularBytes >= batchBytes); {
+	case goesOn && continues:
 		return committing.MoreFollows
-	case before || cmd.Summary != committing.WithoutPart(cmd.Summary):
+	case goesOn:
+		return committing.FirstOfSeveral
+	case continues:
 		return committing.LastOfSeveral
 	}
 	return 0

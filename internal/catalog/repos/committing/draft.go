@@ -31,6 +31,10 @@ type Draft struct {
 	AddRules         bool
 	StoredAttributes []byte
 	Stage            Stage
+	// Brings lists the uploads to a pull request of which the changes have only a part.
+	Brings revisions.Unfinished
+
+	applied []trees.Change // those that the request asked for, if the parent has them already
 }
 
 // Write makes the commit, moves the ref to it, and stores the repository's row. If the

@@ -138,8 +138,11 @@ func (c MakeCommit) Apply(tx *catalog.Tx) (out Committed, _ error) {
 // checks that their files are safely stored.
 func (c MakeCommit) write(tx *catalog.Tx, repo *repos.Repo, d Draft, applied bool) (revisions.Commit, error) {
 	d.Next.Card, d.Stage = d.Parent.Card, c.Stage
+	if c.Stage == LastOfSeveral && d.Parent.Request == d.Next.Request {
+		d.Stage = 0 // It has ended its upload already, and must not end another.
+	}
 	if applied {
-		d.Changes = c.filesIn(tx.View, d.Parent)
+		d.Changes, d.applied = c.filesIn(tx.View, d.Parent), c.Changes
 		return d.Write(tx, repo)
 	}
 	d.Changes, d.AddRules, d.StoredAttributes = c.Changes, c.AddRules, c.StoredAttributes

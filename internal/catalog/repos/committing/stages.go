@@ -17,25 +17,51 @@ type Stage int
 
 // The stages of an upload that takes several commits.
 const (
-	MoreFollows Stage = iota + 1
+	FirstOfSeveral Stage = iota + 1
+	MoreFollows
 	LastOfSeveral
 )
 
+// maxUnfinished bounds the uploads that a commit is marked with. One more takes the place of the oldest, or of an idle one.
+const maxUnfinished = 64
+
 // markStage updates the mark of the ref's head, once the draft is written. A new commit has inherited its parent's mark, since
-// a log that is committed between two parts does not make the checkpoint whole. The mark ends with the upload's last part,
-// or with another commit that replaces or deletes what the upload wrote.
+// a log that is committed between two parts does not make the checkpoint whole. An upload ends with its last part, or with
+// another commit that replaces or deletes what it wrote. A later part belongs to the newest upload of its user.
 func (d Draft) markStage(tx *catalog.Tx, repo catalog.RepoID, head gitobj.Oid) {
-	if d.Stage == MoreFollows {
-		if head != d.Parent.ID { // A part that changes nothing leaves the head as whole as it was.
-			revisions.MarkUnfinished(tx, repo, head, revisions.Unfinished{User: d.User, Path: MakeCommit{Changes: d.Changes}.LastWritten()})
-		}
+	uploads, _ := revisions.UnfinishedAt(tx.View, repo, head)
+	if len(uploads) == 0 && len(d.Brings) == 0 && d.Stage == 0 {
 		return
 	}
-	upload, marked := revisions.UnfinishedAt(tx.View, repo, head)
-	supersedes := func(c trees.Change) bool {
-		return strings.HasPrefix(upload.Path+"/", strings.TrimSuffix(c.Path, "/")+"/")
+	asked := slices.Concat(d.Changes, d.applied)
+	own := revisions.Upload{User: d.User, Idle: true}
+	for i, u := range slices.Backward(uploads) {
+		if d.Stage > FirstOfSeveral && u.User == d.User {
+			own, uploads = u, slices.Delete(uploads, i, i+1)
+			break
+		}
 	}
-	if marked && (d.Stage == LastOfSeveral && d.User == upload.User || slices.ContainsFunc(d.Changes, supersedes)) {
+	if own.Idle {
+		own.Path, own.Idle = MakeCommit{Changes: asked}.LastWritten(), head == d.Parent.ID
+	}
+	uploads = slices.DeleteFunc(uploads, func(u revisions.Upload) bool {
+		superseded := slices.ContainsFunc(asked, func(c trees.Change) bool {
+			return strings.HasPrefix(u.Path+"/", strings.TrimSuffix(c.Path, "/")+"/")
+		})
+		own.Idle = own.Idle && (u.Idle || !superseded) // An upload that is run again takes over what the dead one changed.
+		return superseded
+	})
+	uploads = slices.Concat(d.Brings, uploads)
+	if d.Stage == FirstOfSeveral || d.Stage == MoreFollows {
+		uploads = append(uploads, own)
+	}
+	for len(uploads) > maxUnfinished {
+		i := max(slices.IndexFunc(uploads, func(u revisions.Upload) bool { return u.Idle }), 0)
+		uploads = slices.Delete(uploads, i, i+1)
+	}
+	if len(uploads) > 0 {
+		revisions.MarkUnfinished(tx, repo, head, uploads)
+	} else {
 		revisions.MarkFinished(tx, repo, head)
 	}
 }

@@ -24,11 +24,14 @@ type arrival struct {
 
 var arrivals = catalog.NewTable[arrival](0x74).AddedIn(catalog.V6) // the command's number
 
-// noteSender has the sender's rows expire, and stores the step.
-func (s *step) noteSender(tx *catalog.Tx, sender Sender) {
+// noteSender has the sender's rows expire, and stores the step. It fails if the user has no allowance left.
+func (s *step) noteSender(tx *catalog.Tx, sender Sender) error {
 	s.LastSend, sender.Step = tx.Meta().LastCommand, Step{User: sender.User, Repo: sender.Repo}
 	arrivals.Put(tx, catalog.IDKey(s.LastSend), arrival{tx.Now, s.key, sender})
-	steps.Put(tx, s.key, s.stepRow)
+	if s.Senders++; s.store(tx) > MaxUserBytes {
+		return errNoAllowance
+	}
+	return nil
 }
 
 // Expire deletes the rows of senders and steps that are too old. It returns true if it stopped because the command's work was spent.
@@ -43,14 +46,16 @@ func Expire(tx *catalog.Tx) (more bool) {
 		arrivals.Delete(tx, key)
 		outcomes.Delete(tx, a.Sender.outcomeKey())
 		row, found := steps.Get(tx.View, a.StepKey)
-		if !found {
-			continue // its repository is being erased
+		s := &step{row, a.StepKey, a.Sender.User}
+		if !found { // its repository is being erased
+			s.charge(tx, 0)
+			continue
 		}
-		s := &step{row, a.StepKey}
 		s.remove(tx, a.Sender)
 		if s.LastSend == key.U64At(0) {
 			s.end(tx, a.Sender, outcome{})
 			steps.Delete(tx, s.key)
+			s.charge(tx, 0)
 		}
 	}
 	return false

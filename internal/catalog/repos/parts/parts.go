@@ -69,6 +69,10 @@ type stepRow struct {
 	Commit gitobj.Oid // is set from its commit until a part comes that is no repeat
 	// LastSend is the number of the last command that brought a sender. The step expires together with that sender.
 	LastSend uint64
+	Senders  int // how many have come since its last commit
+	// These are as in Reuse.
+	Uploading     []int
+	Announcements int
 }
 
 // partRow is a part of a step that is open, or of one that is committed.
@@ -78,10 +82,15 @@ type partRow struct {
 	Senders []SenderID     // those that wait with these files, the oldest first
 }
 
-// outcome is what has become of a sender. One of its fields is set.
+// outcome is what has become of a sender. Its fields are as in State.
 type outcome struct {
-	Commit  gitobj.Oid     `cbor:",omitzero"`
-	Refusal *catalog.Error `cbor:",omitzero"`
+	Commit   gitobj.Oid     `cbor:",omitzero"`
+	Refusal  *catalog.Error `cbor:",omitzero"`
+	Repeated bool           `cbor:",omitzero"`
+}
+
+func (o outcome) state() State {
+	return State{Commit: o.Commit, Refusal: o.Refusal, Repeated: o.Repeated}
 }
 
 var (
@@ -94,7 +103,8 @@ var (
 // step is a step as one command or query has it.
 type step struct {
 	stepRow
-	key catalog.Key
+	key  catalog.Key
+	user catalog.UserID
 }
 
 // load reads a step, if its user may commit to its branch. One that does not exist has no stages.
@@ -106,7 +116,7 @@ func (s Step) load(v *catalog.View) (*step, error) {
 	name := sha256.Sum256(catalog.IDKey(s.User).Str(ref.Name + "\x00" + s.Name))
 	key := catalog.IDKey(s.Repo).Bytes(name[:])
 	row, _ := steps.Get(v, key)
-	return &step{row, key}, nil
+	return &step{row, key, s.User}, nil
 }
 
 func (s *step) partKey(part int) catalog.Key { return s.key.U64(uint64(part)) }
@@ -125,8 +135,9 @@ func (s *step) partsAt(wanted stage) (parts []int) {
 	return parts
 }
 
-func (s *step) isOpen() bool     { return len(s.Stages) > 0 && slices.Max(s.Stages) >= sent }
-func (s *step) isComplete() bool { return len(s.Stages) > 0 && slices.Min(s.Stages) >= sent }
+func (s *step) isOpen() bool      { return len(s.Stages) > 0 && slices.Max(s.Stages) >= sent }
+func (s *step) isCommitted() bool { return s.Commit != gitobj.Oid{} }
+func (s *step) isComplete() bool  { return len(s.Stages) > 0 && slices.Min(s.Stages) >= sent }
 
 // endCall voids the confirmations so far, because of something that a sender has done, and stores the step.
 func (s *step) endCall(tx *catalog.Tx, by SenderID) {
@@ -135,7 +146,7 @@ func (s *step) endCall(tx *catalog.Tx, by SenderID) {
 	for part, stage := range s.Stages {
 		s.Stages[part] = min(stage, sent)
 	}
-	steps.Put(tx, s.key, s.stepRow)
+	s.store(tx)
 }
 
 // settle gives each of a part's senders the outcome, and takes the part out of the step. The caller ends the call.
@@ -162,7 +173,10 @@ func (s *step) end(tx *catalog.Tx, by Sender, o outcome) {
 	for part := range s.Stages {
 		s.settle(tx, by.Step, part, o)
 	}
-	s.Commit = o.Commit
+	if s.isCommitted() {
+		s.Senders = 0
+	}
+	s.Commit, s.Uploading = o.Commit, nil
 	s.endCall(tx, by.ID)
 }
 
@@ -171,6 +185,8 @@ type State struct {
 	// One of these two is set once its wait is over. A command gives a refusal here if it has changed something.
 	Commit  gitobj.Oid
 	Refusal *catalog.Error
+	// Repeated says that the commit was made before the sender came: see reuse.go.
+	Repeated bool
 	// Call names the roll call. That is under way only while no part is missing or withdrawn.
 	Call Call
 	// These list the parts that have not come, and those whose senders have all given up.
@@ -193,7 +209,7 @@ func (s *step) waits(v *catalog.View, sender Sender) bool {
 
 func (s *step) stateOf(v *catalog.View, sender Sender) State {
 	if o, found := outcomes.Get(v, sender.outcomeKey()); found {
-		return State{Commit: o.Commit, Refusal: o.Refusal}
+		return o.state()
 	} else if !s.waits(v, sender) {
 		return State{Refusal: refusal("the hub no longer has this part: push it again")}
 	}
@@ -211,7 +227,7 @@ func refusal(message string) *catalog.Error {
 // act calls do with the sender's step, unless the sender has its outcome already, and returns the state after that.
 func (s Sender) act(v *catalog.View, do func(*step) error) (State, error) {
 	if o, found := outcomes.Get(v, s.outcomeKey()); found {
-		return State{Commit: o.Commit, Refusal: o.Refusal}, nil
+		return o.state(), nil
 	}
 	loaded, err := s.load(v)
 	if err == nil {

@@ -84,7 +84,7 @@ func (j *job) holds(c revisions.Commit, r *rank) bool {
 
 func (j *job) wantNoRows() {
 	j.T.Helper()
-	rows := must.Get(j.DB.NewIter(&pebble.IterOptions{LowerBound: []byte{0x70}, UpperBound: []byte{0x75}}))
+	rows := must.Get(j.DB.NewIter(&pebble.IterOptions{LowerBound: []byte{0x70}, UpperBound: []byte{0x76}}))
 	defer rows.Close()
 	if rows.First() {
 		j.T.Fatalf("the row %x is left", rows.Key())
@@ -246,6 +246,27 @@ func TestASilentPartIsNamedToAllAndExpires(t *testing.T) {
 		}
 	}
 	j.Now = j.Now.Add(2 * time.Hour)
+	repostest.ReleaseAll(j.Rig)
+	j.wantNoRows()
+}
+
+func TestOneUserCanLeaveOnlySoMuchUncommitted(t *testing.T) {
+	j := newJob(t)
+	large := func(step, of int) *rank {
+		r := j.newRank(fmt.Sprint(step), 0, of, fmt.Sprint(step))
+		r.Contents.Indexes = map[string][]string{"index": {strings.Repeat("x", parts.MaxStepBytes*15/16)}}
+		return r
+	}
+	const fit = parts.MaxUserBytes / parts.MaxStepBytes
+	j.run(large(-1, 1)) // This is committed, so it does not count.
+	for step := range fit {
+		Do(j.Rig, large(step, 2).Send)
+	}
+	oneMore := large(fit, 2)
+	Refuses(j.Rig, catalog.Invalid, oneMore.Send)
+	Do(j.Rig, parts.Withdraw{Sender: j.ranks[1].Sender})
+	Do(j.Rig, oneMore.Send)
+	j.Now = j.Now.Add(2 * parts.MaxWait)
 	repostest.ReleaseAll(j.Rig)
 	j.wantNoRows()
 }

@@ -80,14 +80,14 @@ func (c Send) Apply(tx *catalog.Tx) (State, error) {
 			outcomes.Put(tx, c.outcomeKey(), failed)
 			s.end(tx, c.Sender, failed)
 		case agrees && c.isRepeat(tx.View, s):
-			outcomes.Put(tx, c.outcomeKey(), outcome{Commit: s.Commit})
+			outcomes.Put(tx, c.outcomeKey(), outcome{Commit: s.Commit, Repeated: true})
+			s.Uploading = slices.DeleteFunc(s.Uploading, func(part int) bool { return part == c.Part })
 		default:
 			if err := c.join(tx, s); err != nil {
 				return err
 			}
 		}
-		s.noteSender(tx, c.Sender)
-		return nil
+		return s.noteSender(tx, c.Sender)
 	})
 }
 
@@ -161,11 +161,11 @@ func (c Withdraw) Apply(tx *catalog.Tx) (State, error) {
 		return before, err
 	}
 	_, err = c.act(tx.View, func(s *step) error {
-		if !s.remove(tx, c.Sender) {
-			s.noteSender(tx, c.Sender) // its Send may be on its way
-		}
 		outcomes.Put(tx, c.outcomeKey(), outcome{Refusal: refusal("this part has been withdrawn")})
-		return nil
+		if s.remove(tx, c.Sender) {
+			return nil
+		}
+		return s.noteSender(tx, c.Sender) // its Send may be on its way
 	})
 	return before, err
 }
@@ -186,7 +186,7 @@ func (s *step) remove(tx *catalog.Tx, sender Sender) bool {
 		partRows.Delete(tx, key)
 		contents.Delete(tx, key)
 		s.Stages[sender.Part], s.Bytes = withdrawn, s.Bytes-row.Bytes
-		steps.Put(tx, s.key, s.stepRow) // The confirmations stay, to show who was silent. The part's next sender voids them.
+		s.store(tx) // The confirmations stay, to show who was silent. The part's next sender voids them.
 	}
 	return true
 }

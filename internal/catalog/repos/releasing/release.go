@@ -56,7 +56,7 @@ func (c ReleaseTag) Apply(tx *catalog.Tx) (out Released, _ error) {
 		return first, nil
 	}
 	out = Released{c.Request, c.Commit, tag.Commit}
-	upload, unfinished := revisions.UnfinishedAt(tx.View, c.Repo, c.Commit)
+	unfinished, _ := revisions.UnfinishedAt(tx.View, c.Repo, c.Commit)
 	switch {
 	case !revisions.HasCommit(tx.View, c.Repo, c.Commit):
 		return out, revisions.NoRevision(c.Commit.String())
@@ -65,9 +65,9 @@ func (c ReleaseTag) Apply(tx *catalog.Tx) (out Released, _ error) {
 		return out, nil
 	case tag.Commit != c.SeenCommit || tag.Serial != c.SeenSerial || c.Back && c.Commit != tag.Before:
 		return out, Overtaken(c.Tag)
-	case unfinished:
+	case unfinished.Path() != "":
 		return out, catalog.Refuse(catalog.Invalid, "%s has only a part of the upload that wrote %+q, so it cannot be released. "+
-			"If that upload has failed, run it again or delete its files", c.Commit, upload.Path)
+			"If that upload has failed, run it again or delete its files", c.Commit, unfinished.Path())
 	case c.Prepare && tag.Commit == none:
 		return out, catalog.Refuse(catalog.Invalid, "there is no tag %s, so it has no followers: make its first release without --prepare", c.Tag)
 	}

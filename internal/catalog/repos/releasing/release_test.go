@@ -11,12 +11,14 @@ import (
 	"granary/internal/catalog/catalogtest"
 	"granary/internal/catalog/repos/branching"
 	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/discussions"
 	"granary/internal/catalog/repos/policies"
 	"granary/internal/catalog/repos/releasing"
 	"granary/internal/catalog/repos/repostest"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
+	"granary/internal/format/refname"
 )
 
 type rig struct {
@@ -148,6 +150,31 @@ func TestAnUploadThatDiedIsOverOnceItsFilesAreReplacedOrDeleted(t *testing.T) {
 	commit(committing.LastOfSeveral, put("run/ab", "log"), false) // Nor does this, but it is the end.
 	commit(committing.MoreFollows, put("run/a", "4"), true)
 	commit(0, trees.Change{Path: "run/"}, false)
+
+	// Its user's next uploads do not end it, whether or not they change anything. Running it again does.
+	commit(committing.FirstOfSeveral, put("dead/a", "1"), true)
+	for range 2 {
+		commit(committing.FirstOfSeveral, put("next/a", "1"), true)
+		commit(committing.MoreFollows, put("next/b", "1"), true)
+		commit(committing.LastOfSeveral, put("next/c", "1"), true)
+		commit(committing.LastOfSeveral, put("next/c", "1"), true)
+	}
+	commit(committing.FirstOfSeveral, put("dead/a", "1"), true)
+	commit(committing.LastOfSeveral, put("dead/b", "1"), false)
+}
+
+func TestHalfAnUploadStaysUnfinishedWhenItsPullRequestIsSquashedAndMerged(t *testing.T) {
+	r := newRig(t)
+	commit := committing.MakeCommit{User: r.Admin, Repo: r.repo, Summary: "upload", NewPull: true, Changes: []trees.Change{r.Put(r.repo, "log", trees.Large, "1")}}
+	pull := catalogtest.Do(r.Rig, commit).Pull
+	commit.NewPull, commit.Rev, commit.Stage = false, refname.PullRef(pull), committing.FirstOfSeveral
+	commit.Changes = []trees.Change{r.Put(r.repo, "shard", trees.Large, "new")}
+	catalogtest.Do(r.Rig, commit)
+	catalogtest.Do(r.Rig, branching.Squash{User: r.Admin, Repo: r.repo, Branch: commit.Rev, Summary: "squash"})
+	catalogtest.Do(r.Rig, discussions.Merge{User: r.Admin, Repo: r.repo, Num: pull})
+	if head := catalogtest.Ask(r.Rig, releasing.GetHead{Repo: r.repo}); head.Unfinished != "shard" {
+		t.Errorf("followers are told %+v", head)
+	}
 }
 
 func TestHalfAnUploadStaysUnfinishedInADuplicateAndAfterAnUndo(t *testing.T) {

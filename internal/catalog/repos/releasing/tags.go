@@ -106,7 +106,7 @@ func (q GetHead) Run(v *catalog.View) (h Head, _ error) {
 		return h, err
 	}
 	upload, _ := revisions.UnfinishedAt(v, q.Repo, at.ID)
-	h.Commit, h.Unfinished = at.ID, upload.Path
+	h.Commit, h.Unfinished = at.ID, upload.Path()
 	ref, _ := revisions.FindRef(v, q.Repo, q.Rev)
 	var tag Tag
 	if name, isTag := strings.CutPrefix(ref.Name, refname.TagPrefix); isTag {

@@ -9,15 +9,29 @@ import (
 	"granary/internal/format/gitobj"
 )
 
-// Unfinished describes an upload of which a commit has only a part.
-type Unfinished struct {
+// Unfinished lists the uploads that had begun at a commit and not ended, the oldest first.
+type Unfinished []Upload
+
+// Upload is one of those.
+type Upload struct {
 	User catalog.UserID
 	Path string // one of the files that it has written
+	Idle bool   // it has changed nothing so far, so the commit is as whole as it would be without it
+}
+
+// Path names a file of an upload that has left the commit half changed. It is empty if the commit is whole.
+func (u Unfinished) Path() string {
+	for _, upload := range u {
+		if !upload.Idle {
+			return upload.Path
+		}
+	}
+	return ""
 }
 
 var unfinished = catalog.NewNamesTable[Unfinished](0xa9).AddedIn(catalog.V6).ByRepo() // repository, commit id
 
-// UnfinishedAt returns the upload that had not ended at a commit, and whether there is one.
+// UnfinishedAt returns the uploads that had not ended at a commit, and whether there are any.
 func UnfinishedAt(v *catalog.View, repo catalog.RepoID, id gitobj.Oid) (Unfinished, bool) {
 	return unfinished.Get(v, idKey(repo, id))
 }
