@@ -53,25 +53,34 @@ func turnFor(patches []*run) (size int64) {
 	return min(max(size, wholeTurn/4), wholeTurn)
 }
 
+// workspace is the memory for coding one run.
+type workspace struct {
+	coded []byte
+	_     [64 - 24]byte // starts base at a line of the cache
+	base  [blockLen]byte
+}
+
+var workspaces pool.Of[workspace]
+
 // encodePatch codes a run against its base. If that cannot be read, it codes the run against nothing.
 func (r *run) encodePatch() {
-	buffer := blockBuffers.Get()
-	defer blockBuffers.Put(buffer)
-	base, end := buffer[:len(r.data)], r.offset+int64(len(r.data))
+	w := workspaces.Get()
+	defer workspaces.Put(w)
+	base, end := w.base[:len(r.data)], r.offset+int64(len(r.data))
 	r.request = r.base.Plan.Within(r.offset, end)
 	if !r.request.Fits() || r.base.Read.Fill(base, r.request) != nil {
 		r.request = patch.Plan{}.Within(r.offset, end)
 		clear(base)
 	}
-	room, release := pool.Bytes(int64(patch.MaxWireLen(len(base))))
-	defer release()
-	r.body, r.release = slices.Clone(patch.Encode(room[:0], r.request, base, r.data)), func() {}
+	w.coded = patch.Encode(w.coded[:0], r.request, base, r.data)
+	r.body, r.release = slices.Clone(w.coded), func() {}
 }
 
 // endsAsBase reports whether the last bytes of a block, which starts at the offset, are those of the base.
 func (b *Base) endsAsBase(block []byte, offset int64) bool {
-	var room [xet.MinChunkLen]byte
-	base, end := room[:min(len(room), len(block))], offset+int64(len(block))
+	w := workspaces.Get()
+	defer workspaces.Put(w)
+	base, end := w.base[:min(xet.MinChunkLen, len(block))], offset+int64(len(block))
 	return b.Read.Fill(base, b.Plan.Within(end-int64(len(base)), end)) == nil && bytes.HasSuffix(block, base)
 }
 

@@ -23,7 +23,7 @@ const (
 	// readLen stays in the cache of one core.
 	readLen = 256 << 10
 	// blocksAtOnce bounds the blocks of one file that are in memory.
-	blocksAtOnce = 6
+	blocksAtOnce = 5
 )
 
 var blockBuffers pool.Of[[blockLen]byte]

@@ -22,43 +22,90 @@ func Cut(data []byte) int {
 		return len(data)
 	}
 	data = data[:min(len(data), MaxChunkLen)]
-	var h uint64
-	for _, b := range data[MinChunkLen-gearWindow : MinChunkLen-1] {
-		h = h<<1 + gear[b]
-	}
-	rest, h := skipUncut(data[MinChunkLen-1:], h)
-	for i, b := range rest {
-		if h = h<<1 + gear[b]; h < cutBelow {
-			return len(data) - len(rest) + i + 1
+	at := MinChunkLen - 1 // the first byte that may be the chunk's last
+	for ; at+2*stripeLen <= len(data); at += 2 * stripeLen {
+		if n := cutStripes((*[2 * stripeLen]byte)(data[at:]), hashBefore(data, at), hashBefore(data, at+stripeLen)); n > 0 {
+			return at + n
 		}
+	}
+	if n, _ := roll(hashBefore(data, at), data[at:]); n > 0 {
+		return at + n
 	}
 	return len(data)
 }
 
-// skipUncut rolls the hash over eight bytes at a time, and stops before the first eight that have a cut. It takes two bytes in
-// one step, which halves the chain of operations that wait for each other.
-func skipUncut(data []byte, h uint64) (rest []byte, _ uint64) {
-	table, at := &gear, 0
-	for ; at < len(data)-8; at += 8 {
-		b := (*[8]byte)(data[at : at+8 : at+8])
-		next, cut := rollTwo(h, table[b[0]], table[b[1]])
-		if cut {
-			break
-		} else if next, cut = rollTwo(next, table[b[2]], table[b[3]]); cut {
-			break
-		} else if next, cut = rollTwo(next, table[b[4]], table[b[5]]); cut {
-			break
-		} else if next, cut = rollTwo(next, table[b[6]], table[b[7]]); cut {
-			break
-		}
-		h = next
+// hashBefore returns the rolling hash of the bytes before an offset. Only the last gearWindow of them count.
+func hashBefore(data []byte, at int) (h uint64) {
+	for _, b := range data[at-gearWindow : at] {
+		h = h<<1 + gear[b]
 	}
-	return data[at:], h
+	return h
 }
 
-func rollTwo(h, first, second uint64) (next uint64, cut bool) {
-	next = h<<2 + (first<<1 + second)
-	return next, h<<1+first < cutBelow || next < cutBelow
+// roll returns the hash after all of the data, and the length up to its first cut, which is zero if it has none.
+func roll(h uint64, data []byte) (cut int, _ uint64) {
+	for i, b := range data {
+		if h = h<<1 + gear[b]; h < cutBelow && cut == 0 {
+			cut = i + 1
+		}
+	}
+	return cut, h
+}
+
+// Each step of the hash waits for the one before, so two stripes of this length are searched side by side.
+const stripeLen = 4 << 10
+
+// cutStripes is like roll for two stripes, given the hash before each.
+func cutStripes(data *[2 * stripeLen]byte, first, second uint64) (cut int) {
+	for at := 0; ; at += groupLen {
+		if at, first, second = skipUncut(data, at, first, second, &shiftedGear, mayCutBelow); at == stripeLen {
+			return cut
+		}
+		var n int
+		if n, first = roll(first, data[at:][:groupLen]); n > 0 {
+			return at + n
+		}
+		if n, second = roll(second, data[stripeLen+at:][:groupLen]); n > 0 && cut == 0 {
+			cut = stripeLen + at + n
+		}
+	}
+}
+
+// skipUncut shifts a hash once for a group of bytes, and not once for each. The sums on the way are then the true hashes shifted
+// by up to three bits, so every cut gives one below mayCutBelow.
+const groupLen, mayCutBelow = 4, cutBelow << (groupLen - 1)
+
+// shiftedGear has the table for each byte of a group.
+var shiftedGear = func() (shifted [groupLen][256]uint64) {
+	for i := range shifted {
+		for b, g := range gear {
+			shifted[i][b] = g << (groupLen - 1 - i)
+		}
+	}
+	return shifted
+}()
+
+// skipUncut rolls both stripes' hashes from an offset to the first group that may have a cut in either, or to the end.
+// The table and the bound are arguments, so that they stay in registers.
+func skipUncut(data *[2 * stripeLen]byte, from int, first, second uint64, table *[groupLen][256]uint64, bound uint64) (_ int, _, _ uint64) {
+	at := uint(from)
+	for ; at <= stripeLen-groupLen; at += groupLen {
+		a, b := first<<groupLen, second<<groupLen
+		if a, b = a+table[0][data[at]], b+table[0][data[stripeLen+at]]; a < bound || b < bound {
+			break
+		}
+		if a, b = a+table[1][data[at+1]], b+table[1][data[stripeLen+at+1]]; a < bound || b < bound {
+			break
+		}
+		if a, b = a+table[2][data[at+2]], b+table[2][data[stripeLen+at+2]]; a < bound || b < bound {
+			break
+		}
+		if a, b = a+table[3][data[at+3]], b+table[3][data[stripeLen+at+3]]; a < bound || b < bound {
+			break
+		}
+		first, second = a, b
+	}
+	return int(at), first, second
 }
 
 // ScanChunks is a bufio.SplitFunc that yields chunks. The scanner's buffer must exceed MaxChunkLen.

@@ -95,6 +95,31 @@ func cutSlowly(data []byte) int {
 	return len(data)
 }
 
+func TestTheFirstOfSeveralCutsIsFoundWhereverTheyLie(t *testing.T) {
+	source := noise(3, 1<<20)
+	for cutSlowly(source) == MaxChunkLen {
+		source = source[MaxChunkLen:]
+	}
+	ending := source[:cutSlowly(source)]
+	ending = ending[len(ending)-gearWindow:]
+	var places []int
+	for _, edge := range []int{0, 100, stripeLen, stripeLen + 100, 2 * stripeLen} {
+		for near := range 2*groupLen + 1 {
+			places = append(places, MinChunkLen+edge+near-groupLen)
+		}
+	}
+	for _, first := range places {
+		for _, second := range places {
+			data := make([]byte, MinChunkLen+3*stripeLen)
+			copy(data[first-gearWindow:], ending)
+			copy(data[second-gearWindow:], ending)
+			if got, want := Cut(data), cutSlowly(data); got != want {
+				t.Fatalf("with endings at %d and %d, the cut is at %d, want %d", first, second, got, want)
+			}
+		}
+	}
+}
+
 func TestChunkerFollowsTheSpecification(t *testing.T) {
 	data := append(noise(3, 8<<20), make([]byte, 300_000)...)
 	s := bufio.NewScanner(iotest.HalfReader(bytes.NewReader(data)))
