@@ -19,7 +19,10 @@ import (
 var version = "dev" // set by the Makefile
 
 // Each file of this package adds its commands here.
-var commands = map[string][]kong.Option{} // by heading
+var (
+	commands = map[string][]kong.Option{} // by heading
+	byName   = map[string]kong.Option{}
+)
 
 const description = `A self-hosted hub for models and datasets that speaks the Hugging Face API.
 
@@ -30,11 +33,11 @@ func main() {
 	// A second signal ends the process at once, unless it comes within a second, since some tools send the first one
 	// twice.
 	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, stop) })
-	parser := newParser(ctx)
 	args := os.Args[1:]
 	if len(args) == 0 {
 		args = []string{"--help"}
 	}
+	parser := parserFor(ctx, args[0])
 	command, err := parser.Parse(args)
 	parser.FatalIfErrorf(err)
 	if err := command.Run(); err != nil {
@@ -42,11 +45,23 @@ func main() {
 	}
 }
 
+// parserFor leaves out the other commands if the first argument names one. Describing them all takes half of the time to start.
+func parserFor(ctx context.Context, first string) *kong.Kong {
+	if command, ok := byName[first]; ok {
+		return parserOf(ctx, command)
+	}
+	return newParser(ctx)
+}
+
 func newParser(ctx context.Context) *kong.Kong {
+	return parserOf(ctx, slices.Concat(commands[oneMachine], commands[pulling], commands[operating], commands[deploying])...)
+}
+
+func parserOf(ctx context.Context, commands ...kong.Option) *kong.Kong {
 	var cli struct {
 		Version kong.VersionFlag `help:"Print the version."`
 	}
-	return kong.Must(&cli, append(slices.Concat(commands[oneMachine], commands[pulling], commands[operating], commands[deploying]),
+	return kong.Must(&cli, append(commands,
 		kong.Name("granary"), kong.Description(description),
 		kong.Vars{"version": version, "placement_wait": gateway.DefaultPlacementWait.String(), "role_life": control.DefaultRoleLife.String()},
 		kong.BindTo(ctx, (*context.Context)(nil)), kong.Configuration(loadConfig), kong.PostBuild(refuseURLsAsPaths),
