@@ -158,7 +158,8 @@ func TestAStepUnderAUsedNameKeepsItsFrozenRank(t *testing.T) {
 			if sendsCommit(r) {
 				<-wait
 			}
-			if hub.ServeHTTP(w, r); strings.Contains(r.URL.Path, route) {
+			hub.ServeHTTP(w, r)
+			if strings.Contains(r.URL.Path, route) {
 				done()
 			}
 		})
@@ -168,7 +169,8 @@ func TestAStepUnderAUsedNameKeepsItsFrozenRank(t *testing.T) {
 	var running sync.WaitGroup
 	running.Go(func() { commits[0] = first.push(anyAmount, frozen...).Commit })
 	commits[1] = second.push(anyAmount, p.partArgs("latest", rankFiles(2, 0, 2), 0, 2, "--timeout=1m")...).Commit
-	if running.Wait(); commits[0] != commits[1] {
+	running.Wait()
+	if commits[0] != commits[1] {
 		t.Errorf("the ranks printed %q", commits)
 	}
 	p.hasMade(repo, 2)

@@ -3,6 +3,7 @@ package push
 // This file does what comes before any file is uploaded, so that a push which cannot succeed fails at once.
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -114,6 +115,9 @@ func (p *Pusher) announce(ctx context.Context, files []*file) ([]*file, error) {
 			sample, err := f.start(hubapi.SampleLen)
 			if err != nil {
 				return err
+			}
+			if zero := bytes.IndexByte(sample, 0); zero >= 0 {
+				sample = sample[:zero+1] // That shows the hub that it is no text.
 			}
 			announced[i] = hubapi.Announced{Path: f.path, Size: f.size(), Sample: sample}
 		}

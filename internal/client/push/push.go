@@ -82,7 +82,8 @@ func (p *Pusher) Push(ctx context.Context) (r Result, _ error) {
 		journal := p.openJournal(upload, root)
 		stopAnnouncing := p.announceUpload(ctx)
 		err = p.upload(ctx, upload, journal, files)
-		if stopAnnouncing(); err == nil {
+		stopAnnouncing()
+		if err == nil {
 			r.Commit, err = p.commit(ctx, files)
 		}
 		journal.Close(err != nil && !isDropped(err))

@@ -102,7 +102,8 @@ func (c *cutter) next() (*block, error) {
 	for filled < blockLen && !c.ended {
 		// io.ReadFull would hide the difference between the end, and a source that fails with io.ErrUnexpectedEOF.
 		n, err := c.data.Read(b.buffer[filled:min(filled+readLen, blockLen)])
-		if filled, c.ended = filled+n, err == io.EOF; err != nil && !c.ended {
+		filled, c.ended = filled+n, err == io.EOF
+		if err != nil && !c.ended {
 			return nil, err
 		}
 		for filled-cut >= xet.MaxChunkLen || c.ended && cut < filled {

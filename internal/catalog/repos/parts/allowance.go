@@ -38,7 +38,8 @@ func (s *step) charge(tx *catalog.Tx, bytes int) (total int) {
 			charges.Put(tx, key, n)
 		}
 	}
-	if total += bytes - before; bytes != before {
+	total += bytes - before
+	if bytes != before {
 		set(stepKey, bytes)
 		set(userKey, total)
 	}

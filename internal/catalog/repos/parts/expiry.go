@@ -28,7 +28,8 @@ var arrivals = catalog.NewTable[arrival](0x74).AddedIn(catalog.V6) // the comman
 func (s *step) noteSender(tx *catalog.Tx, sender Sender) error {
 	s.LastSend, sender.Step = tx.Meta().LastCommand, Step{User: sender.User, Repo: sender.Repo}
 	arrivals.Put(tx, catalog.IDKey(s.LastSend), arrival{tx.Now, s.key, sender})
-	if s.Senders++; s.store(tx) > MaxUserBytes {
+	s.Senders++
+	if s.store(tx) > MaxUserBytes {
 		return errNoAllowance
 	}
 	return nil

@@ -47,7 +47,8 @@ type Announce struct {
 func (c Announce) Apply(tx *catalog.Tx) (Reuse, error) {
 	s, err := c.load(tx.View)
 	if err == nil && s.isCommitted() && c.Part >= 0 && c.Part < len(s.Stages) {
-		if s.Announcements++; !slices.Contains(s.Uploading, c.Part) {
+		s.Announcements++
+		if !slices.Contains(s.Uploading, c.Part) {
 			s.Uploading = append(s.Uploading, c.Part)
 		}
 		s.store(tx)
