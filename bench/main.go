@@ -48,6 +48,8 @@ var cli struct {
 
 	Fleet      fleetCmd      `cmd:"" help:"Release a checkpoint with granary pull to one server, then to many, over capped links."`
 	Switch     switchCmd     `cmd:"" help:"Time releases and rollbacks to thousands of prepared followers."`
+	Sites      sitesCmd      `cmd:"" help:"Count the copies that cross each site's link: of a checkpoint, of its steps, after a cut, and for a server that joins."`
+	Throng     throngCmd     `cmd:"" help:"Load the tracker and the status with tens of thousands of scripted followers."`
 	Patches    patchesCmd    `cmd:"" help:"Time stock pushes while other users ask for patches."`
 	FleetCrowd fleetCrowdCmd `cmd:"" hidden:""`
 	FleetLiar  fleetLiarCmd  `cmd:"" hidden:""`

@@ -95,7 +95,7 @@ func (c *releaseCmd) Run(ctx context.Context) error {
 }
 
 func (c *releaseCmd) status(ctx context.Context, hub *hubcall.Client) (status rollout.TagStatus, err error) {
-	err = hub.TagStatus(ctx, c.Tag, &status)
+	err = hub.TagStatus(ctx, c.Tag, false, &status)
 	return status, err
 }
 
@@ -131,8 +131,10 @@ func (c *releaseCmd) await(ctx context.Context, hub *hubcall.Client, commit stri
 	counts.Store("")
 	defer waiting(func() string { return fmt.Sprint("Waiting: ", counts.Load()) })()
 	// A follower that has just ended other work has not begun either, so the time to begin counts from when any was last at work.
-	for began, lastBusy := time.Now(), time.Now(); ; {
-		status, err := c.status(ctx, hub)
+	// Stragglers can take megabytes, so they are asked for only when the wait seems to be over.
+	for began, lastBusy, seemsOver := time.Now(), time.Now(), false; ; {
+		var status rollout.TagStatus
+		err := hub.TagStatus(ctx, c.Tag, !seemsOver, &status)
 		fleet, wanted := c.fleetOf(status, commit)
 		if err != nil {
 			return status, fmt.Errorf("cannot tell how far the followers are: %w", err)
@@ -146,8 +148,13 @@ func (c *releaseCmd) await(ctx context.Context, hub *hubcall.Client, commit stri
 		}
 		mayBegin := fleet.States[rollout.Behind] > 0 && time.Since(lastBusy) < beginWithin ||
 			fleet.Followers == 0 && !isNew && time.Since(began) < appearWithin
-		if !isBusy && !mayBegin || time.Since(began) > c.Timeout && !status.Partial {
+		isOver := !isBusy && !mayBegin || time.Since(began) > c.Timeout && !status.Partial
+		if isOver && seemsOver {
 			return status, nil
+		} else if seemsOver = isOver; isOver {
+			continue
+		} else if time.Since(began) > c.Timeout+beginWithin {
+			return status, errors.New("cannot tell how far the followers are, since too few gateways answer")
 		}
 		if err := clock.Sleep(ctx, min(askEvery+time.Since(began)/100, time.Second)); err != nil {
 			return status, err
@@ -161,6 +168,9 @@ func namesOfLaggards(fleet rollout.Fleet) string {
 		if s.State != rollout.Gone {
 			names = append(names, s.Name)
 		}
+	}
+	if len(fleet.Stragglers) == rollout.MostNamed {
+		names = append(names, "...")
 	}
 	return strings.Join(names, ", ")
 }

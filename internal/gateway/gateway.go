@@ -110,7 +110,7 @@ type Gateway struct {
 // New opens the gateway's folder.
 func New(cfg Config) (g *Gateway, err error) {
 	cfg.Self.BootID = rand.Uint64() | 1
-	g = &Gateway{cfg: cfg, board: rollout.New(), watcher: rollout.NewWatcher(rollout.CatalogOf(cfg.Cluster))}
+	g = &Gateway{cfg: cfg, watcher: rollout.NewWatcher(rollout.CatalogOf(cfg.Cluster))}
 	g.joined, g.markJoined = context.WithCancel(context.Background())
 	cacheMemory, uploadMemory, heap := SplitMemory(cfg.Memory, cfg.CacheSize)
 	cfg.Cluster.LimitCache(int(heap / 12))
@@ -145,8 +145,9 @@ func New(cfg Config) (g *Gateway, err error) {
 	pulls.GivePasses(cfg.Secret)
 	pulls.Register(mux)
 	pulls.ServePatches(mux, cfg.Secret, g.pushed)
-	g.tracker = tracker.New(cfg.Cluster, cfg.Secret, cfg.TrustedProxies, max(heap-leastHeap, 0)/8)
+	g.tracker = tracker.New(cfg.Cluster, cfg.Secret, cfg.TrustedProxies, max(heap-leastHeap, 0)/16)
 	pulls.Track(mux, g.tracker)
+	g.board = rollout.New(cfg.Cluster, cfg.Self.Name, max(heap-leastHeap, 0)/16)
 	pulls.Watch(mux, g.board)
 	pulls.Follow(mux, g.watcher)
 	pulls.Release(mux, g.board)
@@ -211,7 +212,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	group.Go(func() error { return g.cfg.Cluster.Run(ctx) })
 	group.Go(func() error { return g.cache.Run(ctx) })
 	group.Go(func() error { return reach.New(g.cfg.Cluster).Run(ctx) })
-	group.Go(func() error { return g.board.Run(ctx, g.cfg.Cluster) })
+	group.Go(func() error { return g.board.Run(ctx) })
 	group.Go(func() error { return g.board.Measure(ctx, g.cfg.Cluster) })
 	group.Go(func() error { return g.watcher.Run(ctx) })
 	group.Go(func() error { return g.tracker.Run(ctx) })

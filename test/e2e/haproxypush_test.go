@@ -296,7 +296,7 @@ func TestHAProxyLetsAPushThroughACrowd(t *testing.T) {
 		HTTP: &http.Client{Transport: p.hub.Transport}}
 	_, err := hub.Release(t.Context(), progress.Release{Tag: "prod", Revision: "main"})
 	must(t, err)
-	must(t, hub.TagStatus(t.Context(), "prod", new(any)))
+	must(t, hub.TagStatus(t.Context(), "prod", false, new(any)))
 	_, err = hub.Head(t.Context(), "prod")
 	must(t, err)
 	must(t, p.connect(t.Context(), http.StatusServiceUnavailable)())

@@ -136,7 +136,7 @@ func TestPreparedServersSwitchWithoutFetching(t *testing.T) {
 		}
 	}
 	inCache.await("the metric", func() bool {
-		return metric(t, c.Nodes("gateway")[1:], `granary_gateway_followers{commit="prepared",repo="admin/model",state="finished"`) == 2
+		return metric(t, c.Nodes("gateway"), `granary_gateway_followers{commit="prepared",repo="admin/model",state="finished"`) == 2
 	})
 
 	// The prepared revision outlasts its branch's history, and a file that changes on the disk meanwhile is mended.

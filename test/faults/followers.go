@@ -127,7 +127,7 @@ func (r *rollouts) atAnyGateway(ctx context.Context, call func(context.Context) 
 func (r *rollouts) release(ctx context.Context, req progress.Release) error {
 	var tag rollout.TagStatus
 	var done progress.Released
-	if err := r.atAnyGateway(ctx, func(ctx context.Context) error { return r.hub.TagStatus(ctx, followedTag, &tag) }); err != nil {
+	if err := r.atAnyGateway(ctx, func(ctx context.Context) error { return r.hub.TagStatus(ctx, followedTag, false, &tag) }); err != nil {
 		return err
 	}
 	if len(r.released) > 0 && tag.Live.Commit != r.released[0] {

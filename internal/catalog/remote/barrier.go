@@ -21,7 +21,19 @@ type barrier struct {
 // barrierGap is the least time from the start of one confirmation to the next.
 const barrierGap = time.Millisecond
 
-type confirmedKey struct{}
+// Beat is the time between the confirmations of callers that are in no hurry.
+const Beat = 50 * time.Millisecond
+
+var firstBeat = time.Now()
+
+type (
+	confirmedKey struct{}
+	beatKey      struct{}
+)
+
+// OnTheBeat makes confirmations under the returned context wait for the next beat. All such callers share one, so they
+// cost the leader the same however many they are.
+func OnTheBeat(ctx context.Context) context.Context { return context.WithValue(ctx, beatKey{}, true) }
 
 // Confirm makes one confirmation serve all the cached reads of a request: those
 // under the returned context see a state at least as new as this call. Use a
@@ -43,7 +55,15 @@ func (c *Client) Versions(ctx context.Context) (catalog.Versions, error) {
 }
 
 func (c *Client) confirm(ctx context.Context) (catalog.Versions, error) {
-	for b := &c.barrier; ; {
+	if ctx.Value(beatKey{}) != nil {
+		return c.beats.join(ctx, func() time.Duration { return Beat - time.Since(firstBeat)%Beat }, c.confirm)
+	}
+	return c.barrier.join(ctx, func() time.Duration { return 0 }, c.askVersions)
+}
+
+// join returns the result of the next call of ask. delay says how much longer that call waits for others to join.
+func (b *barrier) join(ctx context.Context, delay func() time.Duration, ask func(context.Context) (catalog.Versions, error)) (catalog.Versions, error) {
+	for {
 		b.mu.Lock()
 		if b.next == nil {
 			b.next = &flight{done: make(chan struct{})}
@@ -51,7 +71,7 @@ func (c *Client) confirm(ctx context.Context) (catalog.Versions, error) {
 		f := b.next
 		if !b.running {
 			b.running = true
-			go c.runBarrier()
+			go b.run(delay, ask)
 		}
 		b.mu.Unlock()
 		if err := f.wait(ctx); err != nil {
@@ -63,8 +83,9 @@ func (c *Client) confirm(ctx context.Context) (catalog.Versions, error) {
 	}
 }
 
-func (c *Client) runBarrier() {
-	for b := &c.barrier; ; {
+func (b *barrier) run(delay func() time.Duration, ask func(context.Context) (catalog.Versions, error)) {
+	for {
+		time.Sleep(delay())
 		b.mu.Lock()
 		f := b.next
 		b.next, b.running = nil, f != nil
@@ -74,7 +95,7 @@ func (c *Client) runBarrier() {
 		}
 		began := time.Now()
 		ctx, cancel := context.WithTimeout(context.Background(), sharedFor)
-		f.value, f.err = c.askVersions(ctx)
+		f.value, f.err = ask(ctx)
 		cancel()
 		close(f.done)
 		time.Sleep(barrierGap - time.Since(began))

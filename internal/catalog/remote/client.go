@@ -41,7 +41,7 @@ type Client struct {
 	highestCommand atomic.Uint64 // the highest LastCommand of any reply
 	latestCommand  atomic.Uint64 // that of the latest reply, which is lower if the catalog has lost commands
 	version        atomic.Int64  // the cluster's version, as last heard
-	barrier        barrier
+	barrier, beats barrier
 	changes        changes
 	withdrawals    withdrawals
 	answers        *answers

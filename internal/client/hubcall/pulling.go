@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"time"
 
 	"granary/internal/client/hubapi"
@@ -157,7 +158,7 @@ func (c *Client) Announce(ctx context.Context, a peering.Announce) (answer peeri
 	// This is long enough to reach another gateway if one has died. A server that gets no answer fetches from the hub.
 	const patience = 2 * time.Second
 	const maxLen = 64 << 10
-	path := c.PullPath("/announce?" + cmp.Or(c.AnnouncesFor, c).passes.query(a.Files...))
+	path := c.PullPath("/announce?patient=" + strconv.FormatBool(a.Idle) + cmp.Or(c.AnnouncesFor, c).passes.query(a.Files...))
 	err := c.send(ctx, patience, jsonRequest(http.MethodPost, path, a), func(resp *http.Response) error {
 		answer = peering.Answer{} // An earlier try may have filled some of it.
 		body, err := io.ReadAll(io.LimitReader(resp.Body, maxLen))
@@ -171,5 +172,5 @@ func (c *Client) Announce(ctx context.Context, a peering.Announce) (answer peeri
 
 // ReportProgress tells the hub how far this server's pull has come. The caller bounds the time that it may take, through ctx.
 func (c *Client) ReportProgress(ctx context.Context, report progress.Report) error {
-	return c.send(ctx, Brief, jsonRequest(http.MethodPost, c.PullPath("/progress"), report), nil)
+	return c.send(ctx, Brief, jsonRequest(http.MethodPost, c.PullPath("/progress?patient="+strconv.FormatBool(report.Follows)), report), nil)
 }

@@ -72,9 +72,9 @@ func (c *Client) CheckTakesPushes(ctx context.Context) error {
 
 func (c *Client) releasePath() string { return "/api/release/" + c.Type + "/" + c.Repo }
 
-// TagStatus reads a rollout.TagStatus into status.
-func (c *Client) TagStatus(ctx context.Context, tag string, status any) error {
-	err := c.Call(ctx, Brief, c.releasePath()+"?tag="+url.QueryEscape(tag), nil, readJSON(status))
+// TagStatus reads a rollout.TagStatus into status. With onlyCounts, it names no straggler.
+func (c *Client) TagStatus(ctx context.Context, tag string, onlyCounts bool, status any) error {
+	err := c.Call(ctx, Brief, fmt.Sprintf("%s?tag=%s&counts=%t", c.releasePath(), url.QueryEscape(tag), onlyCounts), nil, readJSON(status))
 	if hubapi.Status(err) == http.StatusNotImplemented {
 		return fmt.Errorf("%s is not fully upgraded to a release that has `granary release`: until it is, delete and create the tag with `hf repos tag`", c.Endpoint)
 	}

@@ -10,7 +10,7 @@ import (
 
 // Track adds the route by which servers find each other.
 func (s *Server) Track(mux api.Router, t *tracker.Tracker) {
-	mux.Handle("POST "+Prefix+"/announce", s.route(func(c *call) error {
+	mux.Handle("POST "+Prefix+"/announce", s.patientRoute(func(c *call) error {
 		return t.Serve(c.w, c.Request, tracker.Reader{User: c.caller.ID.Share(), Repo: c.repo.ID, MayRead: c.mayRead})
 	}))
 }

@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos/releasing"
 	"granary/internal/format/progress"
 	"granary/internal/gateway/api"
@@ -27,17 +28,14 @@ func (s *Server) Follow(mux api.Router, watcher *rollout.Watcher) {
 			return err
 		})
 		known := r.URL.Query().Get("known")
-		if known != "" {
-			_ = rollout.AwaitBeat(r.Context()) // If the caller has left, the lookup fails.
-		}
-		err := lookUp(w, r)
+		err := lookUp(w, onTheBeat(r, known != ""))
 		if err == nil && head.Digest() == known {
 			memory.Restart(r.Context())
-			watcher.Await(r.Context(), rev, known)
+			isNews := watcher.Await(r.Context(), rev, known)
 			if r.Context().Err() != nil {
 				return nil // A follower that stops is no failure of the hub's.
 			}
-			err = lookUp(w, r)
+			err = lookUp(w, onTheBeat(r, !isNews))
 		}
 		if err != nil {
 			return err
@@ -45,4 +43,19 @@ func (s *Server) Follow(mux api.Router, watcher *rollout.Watcher) {
 		w.Header().Set("Cache-Control", "no-store")
 		return api.JSON(w, http.StatusOK, head)
 	}))
+}
+
+// onTheBeat has a request that can wait share its confirmation with all others that can.
+func onTheBeat(r *http.Request, canWait bool) *http.Request {
+	if !canWait {
+		return r
+	}
+	return r.WithContext(remote.OnTheBeat(r.Context()))
+}
+
+// patientRoute is route for requests that may say that they can wait.
+func (s *Server) patientRoute(serve func(*call) error) api.Handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		return s.route(serve)(w, onTheBeat(r, api.Flag(r.URL.Query().Get("patient"))))
+	}
 }

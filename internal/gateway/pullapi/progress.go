@@ -14,7 +14,7 @@ const maxReport = 8 << 10
 
 // Watch adds the route by which servers report their progress.
 func (s *Server) Watch(mux api.Router, board *rollout.Board) {
-	mux.Handle("POST "+Prefix+"/progress", s.route(func(c *call) error {
+	mux.Handle("POST "+Prefix+"/progress", s.patientRoute(func(c *call) error {
 		var report progress.Report
 		if err := api.ReadJSON(c.w, c.Request, maxReport, &report); err != nil {
 			return err

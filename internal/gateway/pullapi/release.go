@@ -38,7 +38,11 @@ func (s *Server) Release(mux api.Router, board *rollout.Board) {
 			return err
 		}
 		head := progress.Head{Commit: rollout.IDOrNone(tag.Commit), Prepared: rollout.IDOrNone(tag.Prepared), Serial: tag.Serial}
-		return api.JSON(c.w, http.StatusOK, board.Tag(c.repo.DisplayName(), c.repo.ID, name, head))
+		named := rollout.MostNamed
+		if api.Flag(c.Request.URL.Query().Get("counts")) {
+			named = 0
+		}
+		return api.JSON(c.w, http.StatusOK, board.Tag(c.Request.Context(), c.repo.DisplayName(), c.repo.ID, name, head, named))
 	}))
 }
 

@@ -1,16 +1,17 @@
 // Package rollout collects what servers report about their pulls, and sums it up for the operator.
 //
-// Any gateway accepts a report, and every gateway has a copy of them all, in memory only. Four times a second, each gateway
-// exchanges its changes with the gateway whose name comes first among those that answer. If that is not the same one as
-// last time, the two exchange everything. So the reports survive for as long as any gateway does, including those of
-// servers that have finished and exited.
+// Any gateway accepts a report, and passes it to the server's keepers, which are the three gateways that rendezvous hashing
+// picks for it. They hold it in memory only. Whenever a gateway comes, goes or restarts, the others pass their reports on
+// again. So the reports survive the loss of any two gateways at once, including those of servers that have finished and exited.
+//
+// For a status, one gateway asks them all. Each sums up the servers for which it comes first among those that answer, so only
+// counts and stragglers travel, and each server counts once.
 //
 // A follower is a server that runs `granary pull --follow`, and so pulls again whenever its revision moves.
 package rollout
 
 import (
 	"context"
-	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -27,139 +28,111 @@ import (
 )
 
 const (
-	exchangeEvery = 250 * time.Millisecond
-	expireEvery   = 4 // exchanges
-	exchangeTime  = 2 * time.Second
-	// fillTime is how long a gateway that has just started needs to hear of every follower, from it or from another gateway.
+	deliverEvery = 100 * time.Millisecond
+	expireEvery  = 100 // rounds of deliveries
+	// callTime bounds a call to another gateway.
+	callTime = 2 * time.Second
+	// fillTime is how long a gateway that has just started needs to hear of its servers, from them or from another gateway.
 	fillTime = 5 * time.Second
 )
 
-const exchangeMethod rpc.Method[changes, changes] = "/v1/gateway/pulls"
+const (
+	deliverMethod rpc.Method[delivery, struct{}] = "/v6/gateway/reports"
+	askMethod     rpc.Method[question, answer]   = "/v6/gateway/sums"
+	// A gateway of the fifth release sends all its reports to one other by this route.
+	oldDeliverMethod rpc.Method[delivery, struct{}] = "/v1/gateway/pulls"
+)
 
-// changes is both the request and the reply of an exchange.
-type changes struct {
-	Board uint64 // the sender's id
-	Rows  []row
-	// In a request, Since is how far the caller has read the other board's changes. In the reply, it is how far Rows
-	// bring the caller.
-	Since cursor
+// network is how a Board reaches the others.
+type network struct {
+	self    string
+	up      func() view // includes this gateway
+	deliver func(context.Context, rpc.Peer, delivery) error
+	ask     func(context.Context, rpc.Peer, question) (answer, error)
 }
 
-// cursor is a position in the numbered changes of one board.
-type cursor struct{ Board, Change uint64 }
-
-// link is how far this board has exchanged changes with another.
-type link struct {
-	read cursor
-	sent uint64
-}
-
-// Board is one gateway's copy of the reports.
+// Board is one gateway's share of the reports.
 type Board struct {
-	id     uint64      // random, so that a gateway that has restarted counts as another board
-	filled atomic.Bool // it has run for fillTime
+	network
+	filled     atomic.Bool // it has run for fillTime
+	refilledBy sync.Map    // has the names of the gateways that have given it its rows
+	failed     sync.Map    // maps a gateway's name to the time when it last failed to answer a question
 
-	mu    sync.Mutex
-	table table
+	mu       sync.Mutex
+	table    table
+	view     view
+	outboxes map[string]*outbox // by the name of each other gateway in view
 }
 
-// New returns an empty Board.
-func New() *Board { return &Board{id: rand.Uint64() | 1} }
+// New returns an empty Board for the gateway with this name. It may take spare bytes of memory beyond those of leastRows.
+func New(cluster *remote.Client, self string, spare int64) *Board {
+	return newBoard(spare, network{
+		self: self,
+		up: func() view {
+			up := view{newGateway(rpc.Peer{Name: self}, 0)}
+			for _, g := range cluster.Roster().WithRole(storage.Gateway) {
+				if g.Up && g.Name != self {
+					up = append(up, newGateway(g.Peer(), g.BootID))
+				}
+			}
+			slices.SortFunc(up, func(a, b gateway) int { return strings.Compare(a.Name, b.Name) })
+			return up
+		},
+		deliver: func(ctx context.Context, to rpc.Peer, d delivery) error {
+			_, err := deliverMethod.Call(ctx, cluster.RPC, to, d)
+			return err
+		},
+		ask: func(ctx context.Context, to rpc.Peer, q question) (answer, error) {
+			return askMethod.Call(ctx, cluster.RPC, to, q)
+		},
+	})
+}
+
+func newBoard(spare int64, n network) *Board {
+	return &Board{network: n, table: table{spareRows: int(spare / largestRow)}, view: view{newGateway(rpc.Peer{Name: n.self}, 0)}}
+}
 
 // Record stores a report. The caller has checked it, and that the user may read the repository.
 func (b *Board) Record(user, repo string, id catalog.RepoID, r progress.Report) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.table.put(row{User: user, Repo: repo, RepoID: id, Heard: clock.Now().UnixMilli(), Report: r}, b.id)
+	b.passOn(&row{User: user, Repo: repo, RepoID: id, Heard: clock.Now().UnixMilli(), Report: r})
 }
 
 // Releases sums up the reports.
 func (b *Board) Releases(ctx context.Context, cluster *remote.Client) ([]Release, error) {
-	read, err := b.readHeads(ctx, cluster)
+	current, err := b.readHeads(ctx, cluster)
 	if err != nil {
 		return nil, err
 	}
-	current := heads{}
-	for rev, head := range read {
-		current[rev] = head.Commit
-	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.table.releases(clock.Now(), current), nil
+	sums, _ := b.gather(ctx, question{Releases: true, Heads: current})
+	return listReleases(sums.Releases, clock.Now()), ctx.Err()
 }
 
-// Register adds the route that other gateways call.
+// Register adds the routes that other gateways call.
 func (b *Board) Register(mux *http.ServeMux) {
-	exchangeMethod.Handle(mux, func(_ context.Context, in changes) (changes, error) { return b.answer(in), nil })
+	take := func(_ context.Context, d delivery) (none struct{}, _ error) {
+		b.take(d)
+		return none, nil
+	}
+	deliverMethod.Handle(mux, take)
+	oldDeliverMethod.Handle(mux, take)
+	askMethod.Handle(mux, func(_ context.Context, q question) (answer, error) { return b.answer(q), nil })
 }
 
-// Run exchanges changes and forgets old reports, until ctx ends.
-func (b *Board) Run(ctx context.Context, cluster *remote.Client) error {
-	var l link
-	for round := 0; clock.Sleep(ctx, exchangeEvery) == nil; round++ {
-		b.filled.Store(time.Duration(round)*exchangeEvery >= fillTime)
+// Run passes reports on and forgets old ones, until ctx ends.
+func (b *Board) Run(ctx context.Context) error {
+	var deliveries sync.WaitGroup
+	defer deliveries.Wait()
+	deliveries.Go(func() { b.refill(ctx) })
+	for round := 0; clock.Sleep(ctx, deliverEvery) == nil; round++ {
+		b.filled.Store(time.Duration(round)*deliverEvery >= fillTime)
 		if round%expireEvery == 0 {
 			b.mu.Lock()
 			b.table.expire(clock.Now())
 			b.mu.Unlock()
 		}
-		b.exchangeWithFirst(ctx, cluster, &l)
+		b.startDeliveries(ctx, &deliveries)
 	}
 	return nil
-}
-
-// exchangeWithFirst exchanges changes with the first gateway, in order of name, that answers. It tries only those that
-// come before this one, so the first gateway that is alive calls nobody, and all the others call it.
-func (b *Board) exchangeWithFirst(ctx context.Context, cluster *remote.Client, l *link) {
-	gateways := cluster.Roster().WithRole(storage.Gateway)
-	slices.SortFunc(gateways, func(a, b remote.Member) int { return strings.Compare(a.Name, b.Name) })
-	for _, g := range gateways {
-		if g.Name >= cluster.Self().Name {
-			return
-		}
-		call := func(out changes) (changes, error) {
-			ctx, cancel := context.WithTimeout(ctx, exchangeTime)
-			defer cancel()
-			return exchangeMethod.Call(ctx, cluster.RPC, g.Peer(), out)
-		}
-		if g.Up && b.exchange(l, call) == nil {
-			return
-		}
-	}
-}
-
-// exchange sends the rows that have changed here since the last exchange, and takes those that have changed there.
-func (b *Board) exchange(l *link, call func(changes) (changes, error)) error {
-	b.mu.Lock()
-	rows, sent := b.table.since(l.sent, l.read.Board)
-	b.mu.Unlock()
-	in, err := call(changes{Board: b.id, Rows: rows, Since: l.read})
-	if err != nil {
-		return err
-	}
-	if in.Board != l.read.Board {
-		sent = 0 // This is another board than last time, so the next exchange sends it everything.
-	}
-	*l = link{in.Since, sent}
-	b.take(in)
-	return nil
-}
-
-func (b *Board) answer(in changes) changes {
-	b.take(in)
-	if in.Since.Board != b.id {
-		in.Since.Change = 0
-	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	rows, last := b.table.since(in.Since.Change, in.Board)
-	return changes{Board: b.id, Rows: rows, Since: cursor{b.id, last}}
-}
-
-func (b *Board) take(in changes) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for _, r := range in.Rows {
-		b.table.put(r, in.Board)
-	}
 }

@@ -15,6 +15,9 @@ import (
 	"granary/internal/format/refname"
 )
 
+// MostNamed bounds the stragglers of one commit that a TagStatus names. A list of tags shares that number.
+const MostNamed = 5000
+
 // goneAfter is how long a follower can be silent before releases no longer wait for it.
 const goneAfter = 10 * progress.IdleEvery
 
@@ -26,7 +29,7 @@ type TagStatus struct {
 	Repo     string `json:"repo"`
 	Tag      string `json:"tag"`
 	Serial   uint64 `json:"serial"`
-	Partial  bool   `json:"partial,omitempty"` // the gateway has just started, and may not know every follower yet
+	Partial  bool   `json:"partial,omitempty"` // followers may be missing, since gateways have just started or do not answer
 	Live     Fleet  `json:"live"`              // its Commit is empty if the tag does not exist
 	Prepared Fleet  `json:"prepared,omitzero"` // zero if nothing is being prepared
 }
@@ -36,7 +39,7 @@ type Fleet struct {
 	Commit    string                 `json:"commit"`
 	Followers int                    `json:"followers"` // apart from those that are Gone
 	States    map[progress.State]int `json:"states"`
-	// Stragglers has every follower that has not finished, and those that are gone without the commit.
+	// Stragglers has the followers that have not finished, and those that are gone without the commit, the worst first.
 	Stragglers []Straggler `json:"stragglers"`
 }
 
@@ -63,12 +66,13 @@ type follower struct {
 	heard           int64 // of any of its reports
 }
 
-func (t *table) tagStatus(repo catalog.RepoID, tag string, head progress.Head, now int64) TagStatus {
-	status := TagStatus{Tag: tag, Serial: head.Serial, Live: newFleet(head.Commit)}
+func (t *table) tagStatus(of revisionHead, named int, now int64) TagStatus {
+	head, tag := of.Head, tagOf(of.Revision.Name)
+	status := TagStatus{Repo: of.Revision.Repo, Tag: tag, Serial: head.Serial, Live: newFleet(head.Commit)}
 	if head.Prepared != "" {
 		status.Prepared = newFleet(head.Prepared)
 	}
-	for _, f := range t.followersOf(repo, tag, head.Serial) {
+	for _, f := range t.followersOf(of.Repo, tag, head.Serial) {
 		if f.live == nil { // The report of its preparation has come first.
 			continue
 		}
@@ -77,12 +81,26 @@ func (t *table) tagStatus(repo catalog.RepoID, tag string, head progress.Head, n
 			status.Prepared.add(f, f.preparing, head.Serial, now)
 		}
 	}
-	for _, named := range [][]Straggler{status.Live.Stragglers, status.Prepared.Stragglers} {
-		slices.SortFunc(named, func(a, b Straggler) int {
+	status.keepWorst(named)
+	return status
+}
+
+func (s *TagStatus) keepWorst(named int) {
+	for _, f := range []*Fleet{&s.Live, &s.Prepared} {
+		slices.SortFunc(f.Stragglers, func(a, b Straggler) int {
 			return cmp.Or(slices.Index(FleetStates, a.State)-slices.Index(FleetStates, b.State), strings.Compare(a.Name, b.Name))
 		})
+		f.Stragglers = f.Stragglers[:min(len(f.Stragglers), named)]
 	}
-	return status
+}
+
+// join adds another gateway's followers.
+func (f *Fleet) join(other Fleet) {
+	f.Followers += other.Followers
+	for state, n := range other.States {
+		f.States[state] += n
+	}
+	f.Stragglers = append(f.Stragglers, other.Stragglers...)
 }
 
 func newFleet(commit string) Fleet {

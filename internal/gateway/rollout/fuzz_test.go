@@ -25,7 +25,7 @@ func FuzzNoReportSpoilsTheStatus(f *testing.F) {
 			err := json.Unmarshal(line, &r.Report)
 			r.Report.Millis += longer
 			if err == nil && r.Report.Check() == nil {
-				tb.put(r, 0)
+				tb.put(&r)
 			}
 			now = now.Add(2 * progress.Every)
 		}

@@ -19,69 +19,83 @@ import (
 )
 
 // inRepo is the name of a revision or a server, with its repository.
-type inRepo struct{ repo, name string }
+type inRepo struct{ Repo, Name string }
 
 // heads has the commit that each revision names now.
 type heads map[inRepo]string
 
-// followed returns the revisions that have followers and can move. Of each user's it returns the maxReleases with the
-// most reports, which bounds the lookups that invented reports can cause.
-func (t *table) followed() (all []inRepo) {
-	for _, a := range t.accounts {
-		reports := map[inRepo]int{}
-		for _, rel := range a.releases {
-			for _, r := range rel.servers {
-				if r.Report.Follows && !gitobj.IsOid(r.Report.Revision) {
-					reports[inRepo{r.Repo, r.Report.Revision}]++
-				}
-			}
+// followedBy is a revision that one user's servers follow.
+type followedBy struct {
+	User     string
+	Revision inRepo
+	Reports  int
+}
+
+// followed returns the revisions that have followers and can move.
+func (t *table) followed() []followedBy {
+	var each []followedBy
+	for r := range t.all {
+		if r.Report.Follows && !gitobj.IsOid(r.Report.Revision) {
+			each = append(each, followedBy{r.User, inRepo{r.Repo, r.Report.Revision}, 1})
 		}
-		own := slices.SortedFunc(maps.Keys(reports), func(x, y inRepo) int { return reports[y] - reports[x] })
-		all = append(all, own[:min(len(own), maxReleases)]...)
+	}
+	return mostFollowed(each)
+}
+
+// mostFollowed adds up the reports of each revision. Of each user's revisions it returns the maxReleases with the most,
+// which bounds the lookups that invented reports can cause.
+func mostFollowed(parts []followedBy) (all []followedBy) {
+	reports := map[followedBy]int{}
+	for _, part := range parts {
+		reports[followedBy{User: part.User, Revision: part.Revision}] += part.Reports
+	}
+	taken := map[string]int{}
+	for _, f := range slices.SortedFunc(maps.Keys(reports), func(x, y followedBy) int { return reports[y] - reports[x] }) {
+		if taken[f.User]++; taken[f.User] <= maxReleases {
+			all = append(all, followedBy{f.User, f.Revision, reports[f]})
+		}
 	}
 	return all
 }
 
-// headIn is the head of a revision, with the id of its repository.
-type headIn struct {
-	progress.Head
-	repo catalog.RepoID
+// revisionHead is what a revision names.
+type revisionHead struct {
+	Revision inRepo
+	Repo     catalog.RepoID
+	Head     progress.Head
 }
 
-// readHeads looks up the followed revisions. It leaves out those that do not exist, such as a tag that has been deleted.
-func (b *Board) readHeads(ctx context.Context, cluster *remote.Client) (map[inRepo]headIn, error) {
+// readHeads looks up the revisions that any gateway knows followers of.
+func (b *Board) readHeads(ctx context.Context, cluster *remote.Client) ([]revisionHead, error) {
+	all, _ := b.gather(ctx, question{Followed: true})
+	return headsOf(ctx, cluster, mostFollowed(all.Followed))
+}
+
+// headsOf leaves out the revisions that do not exist, such as a tag that has been deleted.
+func headsOf(ctx context.Context, cluster *remote.Client, followed []followedBy) ([]revisionHead, error) {
 	const atOnce = 8
-	b.mu.Lock()
-	revs := b.table.followed()
-	b.mu.Unlock()
-	read := make([]headIn, len(revs))
-	err := parallel.For(ctx, len(revs), atOnce, func(ctx context.Context, i int) error {
-		head, err := readHead(ctx, cluster, revs[i])
+	read := make([]revisionHead, len(followed))
+	err := parallel.For(ctx, len(followed), atOnce, func(ctx context.Context, i int) error {
+		head, err := readHead(ctx, cluster, followed[i].Revision)
 		if code := catalog.CodeOf(err); code == repos.RepoNotFound || code == trees.RevisionNotFound {
 			return nil
 		}
 		read[i] = head
 		return err
 	})
-	found := map[inRepo]headIn{}
-	for i, head := range read {
-		if head.Commit != "" {
-			found[revs[i]] = head
-		}
-	}
-	return found, err
+	return slices.DeleteFunc(read, func(h revisionHead) bool { return h.Head.Commit == "" }), err
 }
 
-func readHead(ctx context.Context, cluster *remote.Client, rev inRepo) (headIn, error) {
-	kind, name := repos.SplitPath(rev.repo)
+func readHead(ctx context.Context, cluster *remote.Client, rev inRepo) (revisionHead, error) {
+	kind, name := repos.SplitPath(rev.Repo)
 	repo, err := remote.Fresh(ctx, cluster, repos.GetRepo{Type: kind, Name: name})
 	if err != nil {
-		return headIn{}, err
+		return revisionHead{}, err
 	}
 	if !cluster.Has(catalog.TagsAreReleased) {
-		at, err := remote.Fresh(ctx, cluster, revisions.Resolve{Repo: repo.ID, Rev: rev.name})
-		return headIn{progress.Head{Commit: IDOrNone(at.ID)}, repo.ID}, err
+		at, err := remote.Fresh(ctx, cluster, revisions.Resolve{Repo: repo.ID, Rev: rev.Name})
+		return revisionHead{rev, repo.ID, progress.Head{Commit: IDOrNone(at.ID)}}, err
 	}
-	head, err := CatalogOf(cluster).Head(ctx, releasing.GetHead{Repo: repo.ID, Rev: rev.name})
-	return headIn{head, repo.ID}, err
+	head, err := CatalogOf(cluster).Head(ctx, releasing.GetHead{Repo: repo.ID, Rev: rev.Name})
+	return revisionHead{rev, repo.ID, head}, err
 }

@@ -2,18 +2,13 @@ package rollout
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"reflect"
 	"runtime"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"granary/internal/format/progress"
-	"granary/internal/must"
-	"granary/internal/rpc"
 )
 
 var start = time.UnixMilli(1e12)
@@ -43,7 +38,7 @@ func TestASummaryCountsServersAndNamesStragglers(t *testing.T) {
 		said("retried", 1, 110, progress.Failed, 5), retry, failure,
 		said("killed", 1, 105, progress.Pulling, 20), said("quick", 1, 128, progress.Pulling, 90), said("slow", 1, 128, progress.Pulling, 10),
 	} {
-		tb.put(r, 1)
+		tb.put(new(r))
 	}
 	var got []string
 	for _, r := range tb.releases(start.Add(130*time.Second), nil) {
@@ -92,7 +87,7 @@ func TestAStoppedFollowerIsAStragglerHoursLater(t *testing.T) {
 		following(said("old", 0, 5, progress.Finished, 100)), said("old", 0, 10, progress.Finished, 100), // as the last release stops
 		following(said("awake", 100, 10010, progress.Finished, 100)),
 	} {
-		tb.put(r, 1)
+		tb.put(new(r))
 	}
 	const want = "1 of 1 finished, 2 more not begun; new has not begun; was stopped 2h46m40s ago, on commit 0000000; " +
 		"old has not begun; was stopped 2h46m50s ago, on commit 0000000"
@@ -105,8 +100,8 @@ func TestAFollowerIsNotBehindUnderItsRepositorysOldName(t *testing.T) {
 	var tb table
 	before, after := following(said("a", 0, 5, progress.Finished, 100)), following(said("a", 1, 105, progress.Finished, 100))
 	before.RepoID, after.RepoID, after.Repo = 7, 7, "admin/renamed"
-	tb.put(before, 1)
-	tb.put(after, 1)
+	tb.put(new(before))
+	tb.put(new(after))
 	for _, release := range tb.releases(start.Add(110*time.Second), heads{{before.Repo, "prod"}: commit(1), {after.Repo, "prod"}: commit(1)}) {
 		if release.Behind > 0 {
 			t.Errorf("%s at %s: %s", release.Repo, release.Commit, release.Counts())
@@ -118,13 +113,13 @@ func TestAfterARollbackEachServerCountsOnce(t *testing.T) {
 	var tb table
 	for c := range 2 {
 		for _, server := range []string{"a", "b", "c"} {
-			tb.put(following(said(server, c, 100*c+5, progress.Finished, 100)), 1)
+			tb.put(new(following(said(server, c, 100*c+5, progress.Finished, 100))))
 		}
 	}
 	for i, server := range []string{"a", "b", "c"} {
 		back := following(said(server, 0, 205, progress.Finished, 100))
 		back.Report.Try, back.Report.Millis = 7, 5000
-		tb.put(back, 1)
+		tb.put(new(back))
 		want := []string{"1 of 1 finished, 2 more not begun;", "2 of 2 finished, 1 more not begun; c has", "3 of 3 finished;"}[i]
 		if got := newest(&tb, 210) + ";"; !strings.HasPrefix(got, want) {
 			t.Errorf("got %q, want %q", got, want)
@@ -136,14 +131,14 @@ func TestAFleetThatStoppedHoursAgoIsBehindItsRevision(t *testing.T) {
 	var tb table
 	for c := range 2 {
 		for _, server := range []string{"a", "b", "c"} {
-			tb.put(following(said(server, c, 100*c+5, progress.Finished, 100)), 1)
+			tb.put(new(following(said(server, c, 100*c+5, progress.Finished, 100))))
 		}
 	}
 	now := start.Add(3 * keepFor)
 	tb.expire(now)
 	for head, want := range []string{"3 not begun", "", "3 not begun"} { // rolled back, where it was, and moved on
 		var got string
-		for _, r := range tb.releases(now, heads{tb.followed()[0]: commit(head)}) {
+		for _, r := range tb.releases(now, heads{tb.followed()[0].Revision: commit(head)}) {
 			got += r.Counts()
 			if r.Commit != commit(head) {
 				t.Errorf("with the revision at commit %d, a release of %s is shown", head, r.Commit)
@@ -162,16 +157,16 @@ func TestInventedRevisionsCostFewLookups(t *testing.T) {
 		if i >= 2 {
 			r.Report.Revision = fmt.Sprint(i)
 		}
-		tb.put(r, 1)
+		tb.put(new(r))
 	}
-	if got := tb.followed(); len(got) != maxReleases || got[0].name != "prod" {
-		t.Errorf("%d revisions are looked up, and %q first", len(got), got[0].name)
+	if got := tb.followed(); len(got) != maxReleases || got[0].Revision.Name != "prod" {
+		t.Errorf("%d revisions are looked up, and %q first", len(got), got[0].Revision.Name)
 	}
 }
 
 func fleetOf(n int) (tb table) {
 	for i := range n {
-		tb.put(said(fmt.Sprint("server-", i), 0, 1, progress.Pulling, int64(i%100)), 1)
+		tb.put(new(said(fmt.Sprint("server-", i), 0, 1, progress.Pulling, int64(i%100))))
 	}
 	return tb
 }
@@ -186,17 +181,14 @@ func heap() int64 {
 func TestInventedServersDisplaceOnlyTheirInventors(t *testing.T) {
 	for _, commits := range []int{1, 3, 1e6} {
 		before, tb := heap(), fleetOf(2500)
-		for i := range 3 * maxRows {
+		for i := range 3 * leastRows {
 			r := said(fmt.Sprintf("%0*d", progress.MaxName, i), i%commits, 2, progress.Pulling, 0)
 			r.User, r.Report.Error = fmt.Sprint("inventor-", i%2), strings.Repeat("e", progress.MaxError)
 			r.Report.Name, r.Report.Rack, r.Report.Revision = strings.Clone(r.Report.Server), strings.Clone(r.Report.Server), strings.Clone(r.Report.Server)
-			tb.put(r, 1)
+			tb.put(new(r))
 		}
-		if grown := heap() - before; tb.rows > maxRows || grown > 1200*maxRows {
+		if grown := heap() - before; tb.rows > leastRows || grown > 1200*leastRows {
 			t.Errorf("%d rows take %d bytes", tb.rows, grown)
-		}
-		if rows, _ := tb.since(0, 0); len(must.Get(cbor.Marshal(rows))) > rpc.MaxMessage {
-			t.Error("an exchange is too large to send")
 		}
 		all, found := tb.releases(start, nil), false
 		for _, r := range all {
@@ -208,59 +200,26 @@ func TestInventedServersDisplaceOnlyTheirInventors(t *testing.T) {
 	}
 }
 
-func TestReportsOutliveEveryGatewayInTurn(t *testing.T) {
-	boards, links := []*Board{New(), New(), New()}, make([]link, 3)
-	// settle has the others exchange with one board, and returns how many rows its last round moved.
-	settle := func(first int) (moved int) {
-		for range 8 {
-			moved = 0
-			for i, b := range boards {
-				if i != first {
-					must.Do(b.exchange(&links[i], func(out changes) (changes, error) {
-						in := boards[first].answer(out)
-						moved += len(in.Rows) + len(out.Rows)
-						return in, nil
-					}))
-				}
-			}
-		}
-		return moved
-	}
-	const servers = 2*rowsInExchange + 1
-	for second, state := range []progress.State{progress.Pulling, progress.Finished} {
-		for i := range servers {
-			boards[rand.N(3)].Record("fleet", "admin/model", 1, said(fmt.Sprint(i), 0, second, state, 0).Report)
+func TestAFullTableKeepsTheFollowersThatAreBehind(t *testing.T) {
+	var tb table
+	const servers, steps = leastRows / 3, 6
+	for c := range steps {
+		for i := min(c, 1); i < servers; i++ { // The first server dies after the first step.
+			tb.put(new(following(said(fmt.Sprint(i), c, 100*c+5, progress.Finished, 100))))
 		}
 	}
-	for step, first := range []int{0, 0, 0, 1} {
-		if moved := settle(first); moved != 0 {
-			t.Errorf("%d rows move for ever", moved)
+	shown := tb.releases(start.Add(100*steps*time.Second), nil)
+	if len(shown) < 2 || len(shown) == steps || shown[0].Behind != 1 {
+		t.Errorf("the releases are %+v", shown)
+	}
+	for _, r := range shown {
+		if r.Finished != servers-1 {
+			t.Errorf("commit %s is shown with a part of its servers: %s", r.Commit, r.Counts())
 		}
-		for i, b := range boards {
-			if got := must.Get(b.Releases(t.Context(), nil)); len(got) != 1 || got[0].Begun != servers || got[0].Finished != servers {
-				t.Fatalf("after %d restarts, board %d has %+v", step, i, got)
-			}
-		}
-		boards[step%3], links[step%3] = New(), link{}
 	}
 }
 
-// BenchmarkSecondOf2500Servers is a gateway's work in one second of a release, if it takes every
-// report itself, sends them to three others, and is asked for the status.
-func BenchmarkSecondOf2500Servers(b *testing.B) {
-	tb, second, sent := fleetOf(2500), 1, 0
-	for b.Loop() {
-		second++
-		before := tb.changes
-		for i := range 500 {
-			tb.put(said(fmt.Sprint("server-", second%5*500+i), 0, second, progress.Pulling, int64(i%100)), 1)
-		}
-		for range 3 {
-			rows, _ := tb.since(before, 2)
-			sent = len(must.Get(cbor.Marshal(rows)))
-		}
-		tb.expire(start)
-		tb.releases(start, nil)
-	}
-	b.ReportMetric(float64(sent), "B/gateway")
+// releases is what a gateway lists if it is the only one.
+func (t *table) releases(now time.Time, current heads) []Release {
+	return listReleases(t.tallies(now, current), now)
 }

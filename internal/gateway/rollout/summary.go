@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -42,9 +43,6 @@ type Release struct {
 	HubBytes   int64       `json:"hub_bytes"`
 	PeerBytes  int64       `json:"peer_bytes"`
 	Stragglers []Straggler `json:"stragglers"`
-
-	latest int64 // when its last server began
-	rank   int   // its position among its user's releases, by urgency
 }
 
 // Straggler is a server that lacks a release. Its name, rack and error are whatever it said.
@@ -63,29 +61,90 @@ type Straggler struct {
 	SilentSeconds float64        `json:"silent_seconds"` // since that report
 }
 
-// releases sums up the most urgent releases. It lists one of each user before a second of any, so that no user can
-// crowd out the others.
-func (t *table) releases(now time.Time, current heads) []Release {
-	all := []Release{}
-	for _, a := range t.accounts {
-		own := a.summary(now.UnixMilli(), current)
-		slices.SortFunc(own, byUrgency)
-		for i, r := range own {
-			r.rank = i
-			all = append(all, *r)
+// tally is a Release as far as some of the gateways know it.
+type tally struct {
+	Sum Release // without Started
+	// These are in Unix milliseconds: when its first and its last server began, and when any was last heard of.
+	First, Last, Heard int64
+	Incomplete         bool // as in release
+}
+
+func (t *tally) join(other *tally) {
+	if other.Sum.Begun > 0 && (t.Sum.Begun == 0 || other.First < t.First) {
+		t.First = other.First
+	}
+	t.Last, t.Heard, t.Incomplete = max(t.Last, other.Last), max(t.Heard, other.Heard), t.Incomplete || other.Incomplete
+	s, more := &t.Sum, &other.Sum
+	s.Begun += more.Begun
+	s.Finished += more.Finished
+	s.Failed += more.Failed
+	s.Silent += more.Silent
+	s.Pulling += more.Pulling
+	s.Behind += more.Behind
+	s.HubBytes += more.HubBytes
+	s.PeerBytes += more.PeerBytes
+	s.Stragglers = append(s.Stragglers, more.Stragglers...)
+}
+
+// tallies sums up the releases. It returns far more than are listed, since the gateways rank them a little differently.
+func (t *table) tallies(now time.Time, current heads) (all []*tally) {
+	for user, a := range t.accounts {
+		all = append(all, a.summary(user, now.UnixMilli(), current)...)
+	}
+	return mostUrgent(all, 10*maxReleases)
+}
+
+// listReleases joins the gateways' tallies, and lists the most urgent releases.
+func listReleases(parts []*tally, now time.Time) []Release {
+	joined := map[[3]string]*tally{}
+	for _, part := range parts {
+		if key := [3]string{part.Sum.User, part.Sum.Repo, part.Sum.Commit}; joined[key] == nil {
+			joined[key] = part
+		} else {
+			joined[key].join(part)
 		}
 	}
-	slices.SortFunc(all, func(a, b Release) int { return cmp.Or(a.rank-b.rank, byUrgency(&a, &b)) })
-	return all[:min(len(all), maxListedReleases)]
+	// An old release is over, unless a follower still lacks it. Its rows are still kept only because they are the last
+	// reports of its followers.
+	isOver := func(t *tally) bool {
+		return t.Sum.Behind == 0 && (t.Sum.Begun == 0 || t.Incomplete || now.UnixMilli()-t.Heard > keepFor.Milliseconds())
+	}
+	list := []Release{}
+	for _, t := range mostUrgent(slices.DeleteFunc(slices.Collect(maps.Values(joined)), isOver), maxListedReleases) {
+		if t.Sum.Begun > 0 {
+			t.Sum.Started = time.UnixMilli(t.First)
+		}
+		t.Sum.Stragglers = worstStragglers(t.Sum.Stragglers)
+		list = append(list, t.Sum)
+	}
+	return list
+}
+
+// mostUrgent returns up to n tallies. It takes one of each user before a second of any, so that no user can crowd out the others.
+func mostUrgent(all []*tally, n int) []*tally {
+	slices.SortFunc(all, byUrgency)
+	ranks, counts := map[*tally]int{}, map[string]int{}
+	for _, t := range all {
+		ranks[t] = counts[t.Sum.User]
+		counts[t.Sum.User]++
+	}
+	slices.SortStableFunc(all, func(a, b *tally) int { return ranks[a] - ranks[b] })
+	return all[:min(len(all), n)]
 }
 
 // byUrgency puts first the releases that servers are pulling, and then the newest.
-func byUrgency(a, b *Release) int {
-	return cmp.Or(cmp.Compare(b.Pulling, a.Pulling), cmp.Compare(b.latest, a.latest), strings.Compare(a.Commit, b.Commit))
+func byUrgency(a, b *tally) int {
+	newness := func(t *tally) int64 {
+		if t.Sum.Begun == 0 && t.Sum.Behind > 0 {
+			return math.MaxInt64 // It is newer than every release that has been begun.
+		}
+		return t.Last
+	}
+	return cmp.Or(cmp.Compare(b.Sum.Pulling, a.Sum.Pulling), cmp.Compare(newness(b), newness(a)), strings.Compare(a.Sum.Commit, b.Sum.Commit))
 }
 
 // summary sums up each of one user's releases.
-func (a *account) summary(now int64, current heads) []*Release {
+func (a *account) summary(user string, now int64, current heads) []*tally {
 	// For each server, its latest pull shows which commit it is on. For a revision that is not in current, the latest
 	// pull by any server shows which commit it names.
 	ofServer, ofRevision := map[inRepo]*row{}, map[inRepo]*row{}
@@ -110,15 +169,17 @@ func (a *account) summary(now int64, current heads) []*Release {
 			keepLast(ofRevision, r.Report.Revision, r)
 		}
 	}
-	sums := map[releaseKey]*Release{}
-	sumOf := func(r *row, commit string) *Release {
-		key := releaseKey{r.Repo, commit}
+	sums := map[releaseKey]*tally{}
+	sumOf := func(repo, commit string) *tally {
+		key := releaseKey{repo, commit}
 		if sums[key] == nil {
-			sums[key] = &Release{Repo: key.repo, Commit: key.commit, User: r.User}
+			sums[key] = &tally{Sum: Release{Repo: repo, Commit: commit, User: user}}
 		}
 		return sums[key]
 	}
-	for _, rel := range a.releases {
+	for key, rel := range a.releases {
+		own := sumOf(key.repo, key.commit)
+		own.Heard, own.Incomplete = rel.heard, rel.isIncomplete
 		for r := range rel.pulls {
 			revision := inRepo{r.Repo, r.Report.Revision}
 			head := cmp.Or(current[revision], ofRevision[revision].Report.Commit)
@@ -128,34 +189,26 @@ func (a *account) summary(now int64, current heads) []*Release {
 			// A pull is counted unless the revision has been rolled back to its commit and the server has pulled
 			// another commit since. That server no longer has this release.
 			if isLast || !isCurrent {
-				sumOf(r, r.Report.Commit).count(r, now)
+				own.count(r, now)
 			}
 			switch {
 			case !isLast:
 			case r.Report.Follows && !isCurrent:
-				sumOf(r, head).Behind++
-				sumOf(r, head).addStraggler(r, Behind, now)
+				sumOf(r.Repo, head).Sum.Behind++
+				sumOf(r.Repo, head).addStraggler(r, Behind, now)
 			case r.state(now) != progress.Finished:
-				sumOf(r, r.Report.Commit).addStraggler(r, r.state(now), now)
+				own.addStraggler(r, r.state(now), now)
 			}
 		}
 	}
-	for key, sum := range sums {
-		sum.Stragglers = worstStragglers(sum.Stragglers)
-		if sum.Begun == 0 {
-			sum.latest = now // It is newer than every release that has been begun.
-		}
-		// A release this old is over, unless a follower still lacks it. Its rows are still kept only because they are the
-		// last reports of its followers.
-		if sum.Behind == 0 && now-a.releases[key].heard > keepFor.Milliseconds() {
-			delete(sums, key)
-		}
+	for _, t := range sums {
+		t.Sum.Stragglers = worstStragglers(t.Sum.Stragglers)
 	}
 	return slices.Collect(maps.Values(sums))
 }
 
-func (s *Release) addStraggler(r *row, state progress.State, now int64) {
-	s.Stragglers = append(s.Stragglers, r.straggler(state, now))
+func (t *tally) addStraggler(r *row, state progress.State, now int64) {
+	t.Sum.Stragglers = append(t.Sum.Stragglers, r.straggler(state, now))
 }
 
 func (r *row) straggler(state progress.State, now int64) Straggler {
@@ -174,24 +227,19 @@ func (r *row) state(now int64) progress.State {
 	return r.Report.State
 }
 
-func (s *Release) count(r *row, now int64) {
-	s.Begun++
+func (t *tally) count(r *row, now int64) {
+	one := tally{Sum: Release{Begun: 1, HubBytes: r.Report.Hub, PeerBytes: r.Report.Peers}, First: r.began(), Last: r.began()}
 	switch r.state(now) {
 	case progress.Finished:
-		s.Finished++
+		one.Sum.Finished++
 	case progress.Failed:
-		s.Failed++
+		one.Sum.Failed++
 	case Silent:
-		s.Silent++
+		one.Sum.Silent++
 	default:
-		s.Pulling++
+		one.Sum.Pulling++
 	}
-	s.HubBytes += r.Report.Hub
-	s.PeerBytes += r.Report.Peers
-	s.latest = max(s.latest, r.began())
-	if s.Begun == 1 || r.began() < s.Started.UnixMilli() {
-		s.Started = time.UnixMilli(r.began())
-	}
+	t.join(&one)
 }
 
 // worstStragglers chooses up to maxNamed stragglers in each state: those with the smallest share of the bytes, and

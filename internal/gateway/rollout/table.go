@@ -1,7 +1,6 @@
 package rollout
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -11,27 +10,23 @@ import (
 )
 
 const (
-	// maxRows bounds the table's memory. A row takes about 400 bytes, and 1.2 kB at most.
-	maxRows = 16_000
+	// A table has room for leastRows, and more if the gateway has memory to spare. A row takes about 400 bytes, and largestRow at most.
+	leastRows  = 16_000
+	largestRow = 1200
 	// maxReleases bounds the releases that are kept for each user.
 	maxReleases = 100
-	// rowsInExchange bounds a message between gateways.
-	rowsInExchange = 2000
-	keepFor        = time.Hour
+	keepFor     = time.Hour
 	// A follower's last report is kept for longer than keepFor, because a machine whose follower has stopped or died
 	// still serves the old model.
 	keepFollowerFor = 24 * time.Hour
 )
 
-// row is a server's latest report about one commit.
+// row is a server's latest report about one commit. It never changes.
 type row struct {
 	User, Repo string
 	RepoID     catalog.RepoID // zero if a gateway of an earlier release took the report or passed it on
 	Heard      int64          // Unix milliseconds, at the gateway that took the report
 	Report     progress.Report
-
-	change uint64 // the number of the change that stored it in this table
-	from   uint64 // the board that it came from, to which it is not sent back
 }
 
 func (r *row) began() int64 { return r.Heard - r.Report.Millis }
@@ -56,9 +51,10 @@ func (r *row) key() rowKey { return rowKey{r.Report.Server, r.Report.Prepares} }
 type releaseKey struct{ repo, commit string }
 
 type release struct {
-	servers map[rowKey]*row
-	heard   int64  // the latest Heard of its rows
-	change  uint64 // the latest change of its rows
+	servers      map[rowKey]*row
+	heard        int64 // the latest Heard of its rows
+	isThinned    bool  // see makeRoom
+	isIncomplete bool  // pulls have been removed to make room and none has begun since, so its counts would mislead
 }
 
 // pulls yields the rows that are not of preparations.
@@ -79,12 +75,13 @@ type account struct {
 
 // table has all the reports. It has no clock and no lock. The zero value is ready.
 type table struct {
-	accounts map[string]*account
-	rows     int
-	changes  uint64
+	accounts  map[string]*account
+	rows      int
+	spareRows int // how many it may have beyond leastRows
 }
 
-func (t *table) put(r row, from uint64) {
+// put reports whether it has stored the row.
+func (t *table) put(r *row) bool {
 	if t.accounts == nil {
 		t.accounts = map[string]*account{}
 	}
@@ -94,50 +91,71 @@ func (t *table) put(r row, from uint64) {
 	a, key := t.accounts[r.User], releaseKey{r.Repo, r.Report.Commit}
 	if a.releases[key] == nil {
 		if len(a.releases) == maxReleases {
-			t.drop(a, a.stalest())
+			t.drop(a, a.stalest(func(*release) bool { return true }))
 		}
 		a.releases[key] = &release{servers: map[rowKey]*row{}, heard: r.Heard}
 	}
 	rel := a.releases[key]
 	if old := rel.servers[r.key()]; old == nil {
 		if !t.makeRoom(rel) {
-			return
+			return false
 		}
 		a.rows++
 		t.rows++
+		rel.isIncomplete = rel.isIncomplete && r.Heard < rel.heard
 	} else if !r.replaces(old) {
-		return
+		return false
 	} else if old.Report.Follows && !r.Report.Follows && old.Report.Try == r.Report.Try {
 		// An older `granary pull` does not know the field Stopped. It says that it has stopped by clearing Follows in
 		// its last report.
+		r = new(*r)
 		r.Report.Follows, r.Report.Stopped = true, true
 	}
-	t.changes++
-	r.change, r.from = t.changes, from
-	rel.servers[r.key()] = &r
+	rel.servers[r.key()] = r
 	rel.heard = max(rel.heard, r.Heard)
-	rel.change = r.change
+	return true
 }
 
-// makeRoom frees room for one more row of rel, if the table is full. It drops the stalest release of the user who has
-// the most rows. It drops releases whole, so that the counts of those that stay are right, and returns false if the one
-// to drop would be rel.
+func (t *table) maxRows() int { return leastRows + t.spareRows }
+
+// makeRoom frees room for one more row of rel if the table is full, at the cost of the user who has the most rows. That
+// user's other releases are thinned, the stalest first, until only the last reports of followers are left. Then those that
+// are staler than rel are emptied.
 func (t *table) makeRoom(rel *release) bool {
-	for t.rows >= maxRows {
-		largest := slices.MaxFunc(slices.Collect(maps.Values(t.accounts)), func(a, b *account) int { return a.rows - b.rows })
-		key := largest.stalest()
-		if largest.releases[key] == rel {
-			return false
+	for t.rows >= t.maxRows() {
+		a := slices.MaxFunc(slices.Collect(maps.Values(t.accounts)), func(a, b *account) int { return a.rows - b.rows })
+		stalest := a.releases[a.stalest(func(other *release) bool { return !other.isThinned && other != rel })]
+		if stalest == nil {
+			if stalest = a.releases[a.stalest(func(other *release) bool { return len(other.servers) > 0 })]; stalest == rel {
+				return false
+			}
 		}
-		t.drop(largest, key)
+		for key, r := range stalest.servers {
+			if stalest.isThinned || !a.isFollowersLast(r) {
+				t.remove(a, stalest, key)
+				stalest.isIncomplete = stalest.isIncomplete || !key.prepares
+			}
+		}
+		stalest.isThinned = true
+		stalest.servers = maps.Collect(maps.All(stalest.servers)) // A map never gives its memory back.
 	}
 	return true
 }
 
-func (a *account) stalest() releaseKey {
-	return slices.MinFunc(slices.Collect(maps.Keys(a.releases)), func(x, y releaseKey) int {
-		return cmp.Compare(a.releases[x].heard, a.releases[y].heard)
-	})
+func (t *table) remove(a *account, rel *release, key rowKey) {
+	delete(rel.servers, key)
+	a.rows--
+	t.rows--
+}
+
+// stalest returns the candidate that was last heard of longest ago, or else the zero key.
+func (a *account) stalest(isCandidate func(*release) bool) (found releaseKey) {
+	for key, rel := range a.releases {
+		if old := a.releases[found]; isCandidate(rel) && (old == nil || rel.heard < old.heard) {
+			found = key
+		}
+	}
+	return found
 }
 
 func (t *table) drop(a *account, key releaseKey) {
@@ -153,12 +171,10 @@ func (t *table) expire(now time.Time) {
 		for key, rel := range a.releases {
 			for server, r := range rel.servers {
 				if r.Heard < oldestFollower || r.Heard < oldest && !a.isFollowersLast(r) {
-					delete(rel.servers, server)
-					a.rows--
-					t.rows--
+					t.remove(a, rel, server)
 				}
 			}
-			if len(rel.servers) == 0 {
+			if len(rel.servers) == 0 && rel.heard < oldest {
 				delete(a.releases, key)
 			}
 		}
@@ -181,24 +197,34 @@ func (a *account) isFollowersLast(r *row) bool {
 	return true
 }
 
-// since returns up to rowsInExchange rows that have changed after the given change, and the number of the last change
-// that they cover. It leaves out the rows that came from the given board.
-func (t *table) since(change, board uint64) (rows []row, last uint64) {
+// all yields every row.
+func (t *table) all(yield func(*row) bool) {
 	for _, a := range t.accounts {
 		for _, rel := range a.releases {
-			if rel.change <= change {
-				continue
-			}
 			for _, r := range rel.servers {
-				if r.change > change && r.from != board {
-					rows = append(rows, *r)
+				if !yield(r) {
+					return
 				}
 			}
 		}
 	}
-	if len(rows) <= rowsInExchange {
-		return rows, t.changes
+}
+
+// only returns a table for reading, which has all the releases and some of the rows.
+func (t *table) only(wanted func(*row) bool) *table {
+	some := &table{accounts: map[string]*account{}}
+	for user, a := range t.accounts {
+		some.accounts[user] = &account{releases: map[releaseKey]*release{}}
+		for key, rel := range a.releases {
+			part := *rel
+			part.servers = map[rowKey]*row{}
+			for server, r := range rel.servers {
+				if wanted(r) {
+					part.servers[server] = r
+				}
+			}
+			some.accounts[user].releases[key] = &part
+		}
 	}
-	slices.SortFunc(rows, func(a, b row) int { return cmp.Compare(a.change, b.change) })
-	return rows[:rowsInExchange], rows[rowsInExchange-1].change
+	return some
 }

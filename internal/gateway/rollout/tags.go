@@ -22,7 +22,8 @@ import (
 
 // CatalogOf returns a Watcher's way to a cluster's catalog.
 func CatalogOf(cluster *remote.Client) Catalog {
-	return Catalog{cluster.Confirm, func(ctx context.Context, q releasing.GetHead) (progress.Head, error) {
+	confirm := func(ctx context.Context) (context.Context, error) { return cluster.Confirm(remote.OnTheBeat(ctx)) }
+	return Catalog{confirm, func(ctx context.Context, q releasing.GetHead) (progress.Head, error) {
 		head, err := remote.Fresh(ctx, cluster, q)
 		return HeadOf(q.Repo, head), err
 	}}
@@ -42,46 +43,54 @@ func IDOrNone(id gitobj.Oid) string {
 	return id.String()
 }
 
-// Tag sums up the followers of one tag, which has this head.
-func (b *Board) Tag(repo string, id catalog.RepoID, tag string, head progress.Head) TagStatus {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	status := b.table.tagStatus(id, tag, head, clock.Now().UnixMilli())
-	status.Repo, status.Partial = repo, !b.filled.Load()
-	return status
+// Tag sums up the followers of one tag, which has this head. It names that many stragglers at most.
+func (b *Board) Tag(ctx context.Context, repo string, id catalog.RepoID, tag string, head progress.Head, named int) TagStatus {
+	return b.gatherTags(ctx, []revisionHead{{inRepo{repo, tag}, id, head}}, named)[0]
 }
 
 // Tags sums up each tag that has followers.
 func (b *Board) Tags(ctx context.Context, cluster *remote.Client) ([]TagStatus, error) {
-	all := []TagStatus{}
 	current, err := b.readHeads(ctx, cluster)
-	for rev, head := range current {
-		if head.Tag {
-			all = append(all, b.Tag(rev.repo, head.repo, tagOf(rev.name), head.Head))
-		}
+	if current = onlyTags(current); len(current) == 0 {
+		return []TagStatus{}, err
 	}
-	byName := func(a, b TagStatus) int {
-		return cmp.Or(strings.Compare(a.Repo, b.Repo), strings.Compare(a.Tag, b.Tag))
+	return b.gatherTags(ctx, current, MostNamed/len(current)), err
+}
+
+func (b *Board) gatherTags(ctx context.Context, tags []revisionHead, named int) []TagStatus {
+	all, isPartial := b.gather(ctx, question{Tags: true, Heads: tags, Named: named})
+	for i := range all.Tags {
+		all.Tags[i].Partial = isPartial
+	}
+	return all.Tags
+}
+
+// onlyTags returns each tag once, in order of name.
+func onlyTags(all []revisionHead) []revisionHead {
+	all = slices.DeleteFunc(all, func(h revisionHead) bool { return !h.Head.Tag })
+	// A tag may be followed by its short name and by its full one.
+	byName := func(a, b revisionHead) int {
+		return cmp.Or(strings.Compare(a.Revision.Repo, b.Revision.Repo), strings.Compare(tagOf(a.Revision.Name), tagOf(b.Revision.Name)))
 	}
 	slices.SortFunc(all, byName)
-	// A tag may be followed by its short name and by its full one.
-	return slices.CompactFunc(all, func(a, b TagStatus) bool { return byName(a, b) == 0 }), err
+	return slices.CompactFunc(all, func(a, b revisionHead) bool { return byName(a, b) == 0 })
 }
 
 var followersGauge = promauto.NewGaugeVec(prometheus.GaugeOpts{Name: "granary_gateway_followers",
-	Help: "Followers of a tag, by how far they are with its live or its prepared commit. Every gateway counts them all."},
+	Help: "Followers of a tag, by how far they are with its live or its prepared commit. Each gateway counts a share of them, so add them up."},
 	[]string{"repo", "tag", "commit", "state"})
 
 // Measure keeps the metric up to date, until ctx ends.
 func (b *Board) Measure(ctx context.Context, cluster *remote.Client) error {
 	var shown map[[4]string]int
 	for clock.Sleep(ctx, progress.Every) == nil {
-		tags, err := b.Tags(ctx, cluster)
+		among := b.up().ids()
+		current, err := headsOf(remote.OnTheBeat(ctx), cluster, b.answer(question{Among: among, Followed: true}).Followed)
 		if err != nil {
 			continue
 		}
 		counts := map[[4]string]int{}
-		for _, t := range tags {
+		for _, t := range b.answer(question{Among: among, Tags: true, Heads: onlyTags(current)}).Tags {
 			for _, state := range FleetStates {
 				counts[[4]string{t.Repo, t.Tag, "live", string(state)}] = t.Live.States[state]
 				counts[[4]string{t.Repo, t.Tag, "prepared", string(state)}] = t.Prepared.States[state]

@@ -7,19 +7,17 @@ import (
 	"sync"
 	"time"
 
+	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos/releasing"
 	"granary/internal/clock"
 	"granary/internal/format/progress"
 	"granary/internal/parallel"
 )
 
-// beat is how often a gateway that holds followers' requests asks the leader whether anything has changed.
-const beat = 50 * time.Millisecond
-
 // Watcher holds followers' requests until their revision changes.
 //
-// Those requests begin, end and are checked on the beat. They therefore share their confirmations (see package remote), and the
-// leader gets a few calls from a gateway for each beat, however many followers there are.
+// Those requests begin, end and are checked on the beat (see remote.OnTheBeat). So the leader gets one call from a gateway for
+// each beat, however many followers there are.
 type Watcher struct {
 	catalog  Catalog
 	stopping context.Context
@@ -30,7 +28,7 @@ type Watcher struct {
 	watched map[releasing.GetHead]map[string]*waiters // by the digest of the head that they know
 }
 
-// Catalog is how a Watcher reads heads. Those under one confirmed context share its confirmation.
+// Catalog is how a Watcher reads heads. Confirm waits for the next beat, and the heads under its context share that confirmation.
 type Catalog struct {
 	Confirm func(context.Context) (context.Context, error)
 	Head    func(context.Context, releasing.GetHead) (progress.Head, error)
@@ -49,24 +47,19 @@ func NewWatcher(c Catalog) *Watcher {
 	return w
 }
 
-var firstBeat = time.Now()
-
-// AwaitBeat returns at the next beat.
-func AwaitBeat(ctx context.Context) error { return clock.Sleep(ctx, untilBeat()) }
-
-func untilBeat() time.Duration { return beat - time.Since(firstBeat)%beat }
-
 // Await returns once the revision's head may no longer have the known digest, or after progress.Hold. The caller must then look
 // it up again, and check access again.
-func (w *Watcher) Await(ctx context.Context, rev releasing.GetHead, known string) {
+func (w *Watcher) Await(ctx context.Context, rev releasing.GetHead, known string) (isNews bool) {
 	changed, leave := w.join(rev, known)
 	defer leave()
 	select {
 	case <-changed:
-	case <-time.After(progress.Hold - beat + untilBeat()):
+		return true
+	case <-time.After(progress.Hold - remote.Beat):
 	case <-w.stopping.Done():
 	case <-ctx.Done():
 	}
+	return false
 }
 
 func (w *Watcher) join(rev releasing.GetHead, known string) (changed <-chan struct{}, leave func()) {
@@ -97,18 +90,21 @@ func (w *Watcher) join(rev releasing.GetHead, known string) (changed <-chan stru
 
 // Run checks the watched revisions at each beat, until ctx ends.
 func (w *Watcher) Run(ctx context.Context) error {
-	for AwaitBeat(ctx) == nil {
-		w.mu.Lock()
-		revs := slices.Collect(maps.Keys(w.watched))
-		w.mu.Unlock()
-		if len(revs) > 0 {
-			w.check(ctx, revs)
+	for clock.Sleep(ctx, remote.Beat/5) == nil { // The check itself waits for the beat.
+		if len(w.revisions()) > 0 {
+			w.check(ctx)
 		}
 	}
 	return nil
 }
 
-func (w *Watcher) check(ctx context.Context, revs []releasing.GetHead) {
+func (w *Watcher) revisions() []releasing.GetHead {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.Collect(maps.Keys(w.watched))
+}
+
+func (w *Watcher) check(ctx context.Context) {
 	const atOnce = 16
 	ctx, cancel := context.WithTimeout(ctx, progress.Hold)
 	defer cancel()
@@ -116,6 +112,7 @@ func (w *Watcher) check(ctx context.Context, revs []releasing.GetHead) {
 	if err != nil {
 		return
 	}
+	revs := w.revisions()
 	_ = parallel.For(ctx, len(revs), atOnce, func(ctx context.Context, i int) error {
 		head, _ := w.catalog.Head(ctx, revs[i]) // After a refusal everyone wakes, and gets it for themselves.
 		digest := head.Digest()

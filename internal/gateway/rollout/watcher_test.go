@@ -8,15 +8,20 @@ import (
 	"testing/synctest"
 	"time"
 
+	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos/releasing"
+	"granary/internal/clock"
 	"granary/internal/format/progress"
 )
 
 func TestWaitingFollowersShareEachLookAtTheCatalog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		const beat = remote.Beat
 		var serial, looks, answered atomic.Uint64
 		w := NewWatcher(Catalog{
-			Confirm: func(ctx context.Context) (context.Context, error) { return ctx, nil },
+			Confirm: func(ctx context.Context) (context.Context, error) {
+				return ctx, clock.Sleep(ctx, time.Until(time.Now().Truncate(beat).Add(beat)))
+			},
 			Head: func(context.Context, releasing.GetHead) (progress.Head, error) {
 				looks.Add(1)
 				return progress.Head{Serial: serial.Load()}, nil
@@ -57,15 +62,16 @@ func TestWaitingFollowersShareEachLookAtTheCatalog(t *testing.T) {
 func TestAReportFromBeforeARollbackDoesNotCountForIt(t *testing.T) {
 	var reports table
 	report := func(server, commit string, serial uint64, heard time.Duration) {
-		reports.put(row{User: "fleet", Repo: "lab/chat", RepoID: 1, Heard: heard.Milliseconds(), Report: progress.Report{Server: server, Name: server,
-			Revision: "prod", Follows: true, Commit: commit, Serial: serial, KnowsSerials: serial != 0, Try: uint64(heard), State: progress.Finished}}, 1)
+		reports.put(&row{User: "fleet", Repo: "lab/chat", RepoID: 1, Heard: heard.Milliseconds(), Report: progress.Report{Server: server, Name: server,
+			Revision: "prod", Follows: true, Commit: commit, Serial: serial, KnowsSerials: serial != 0, Try: uint64(heard), State: progress.Finished}})
 	}
 	report("dead", "good", 1, 0)
 	report("unheard", "good", 1, time.Hour)
 	report("older program", "good", 0, time.Hour)
 	report("overtaken", "good", 3, time.Hour)
 	report("overtaken", "bad", 2, time.Hour+time.Second)
-	got := reports.tagStatus(1, "prod", progress.Head{Commit: "good", Serial: 3}, (time.Hour + time.Second).Milliseconds()).Live
+	got := reports.tagStatus(revisionHead{inRepo{"lab/chat", "prod"}, 1, progress.Head{Commit: "good", Serial: 3}}, MostNamed,
+		(time.Hour + time.Second).Milliseconds()).Live
 	if got.Counts() != "2 of 3 finished, 1 not begun, 1 more gone" || got.Stragglers[0].Name != "unheard" {
 		t.Errorf("%s: %+v", got.Counts(), got.Stragglers)
 	}
