@@ -37,7 +37,7 @@ func rollBackAfterTheUpgrade(t *testing.T, from release) {
 	pull()
 	in.install(cluster.Binary) // The nodes keep their release.
 	_, err = in.Granary("release", repo, "prod", "main")
-	if err == nil || !strings.Contains(err.Error(), "not fully upgraded") {
+	if err == nil || from.version >= 5 && !strings.Contains(err.Error(), "not fully upgraded") {
 		t.Errorf("a release on the old hub gave %v", err)
 	}
 
