@@ -83,7 +83,8 @@ func (r *sitesRun) newSite(ctx context.Context, i int, away time.Duration) (_ *s
 		Transport:    &http.Transport{MaxIdleConnsPerHost: 1024},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) },
 		ModifyResponse: func(resp *http.Response) error {
-			if path := resp.Request.URL.Path; s.isCut.Load() {
+			path := resp.Request.URL.Path
+			if s.isCut.Load() {
 				return errors.New("the link is cut")
 			} else if strings.Contains(path, "/patch/") || strings.Contains(path, "/frames/") {
 				s.parts.Add(resp.ContentLength)

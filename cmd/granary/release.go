@@ -151,7 +151,9 @@ func (c *releaseCmd) await(ctx context.Context, hub *hubcall.Client, commit stri
 		isOver := !isBusy && !mayBegin || time.Since(began) > c.Timeout && !status.Partial
 		if isOver && seemsOver {
 			return status, nil
-		} else if seemsOver = isOver; isOver {
+		}
+		seemsOver = isOver
+		if isOver {
 			continue
 		} else if time.Since(began) > c.Timeout+beginWithin {
 			return status, errors.New("cannot tell how far the followers are, since too few gateways answer")

@@ -51,7 +51,8 @@ func mostFollowed(parts []followedBy) (all []followedBy) {
 	}
 	taken := map[string]int{}
 	for _, f := range slices.SortedFunc(maps.Keys(reports), func(x, y followedBy) int { return reports[y] - reports[x] }) {
-		if taken[f.User]++; taken[f.User] <= maxReleases {
+		taken[f.User]++
+		if taken[f.User] <= maxReleases {
 			all = append(all, followedBy{f.User, f.Revision, reports[f]})
 		}
 	}
