@@ -300,6 +300,20 @@ func TestHAProxyLetsAPushThroughACrowd(t *testing.T) {
 	_, err = hub.Head(t.Context(), "prod")
 	must(t, err)
 	must(t, p.connect(t.Context(), http.StatusServiceUnavailable)())
+
+	// A range gets through within the six tries that a stock client gives it.
+	req, err := http.NewRequestWithContext(t.Context(), http.MethodGet, p.hub.Endpoint+"/healthz", nil)
+	must(t, err)
+	req.Header.Set("Range", "bytes=0-")
+	for range 6 {
+		resp, err := (&http.Transport{TLSClientConfig: p.trust, DisableKeepAlives: true}).RoundTrip(req)
+		must(t, err)
+		resp.Body.Close()
+		if resp.StatusCode == http.StatusOK {
+			return
+		}
+	}
+	t.Error("a range was refused six times")
 }
 
 func TestHAProxyPassesPushesOnToItsSuccessor(t *testing.T) {
