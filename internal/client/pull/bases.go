@@ -147,7 +147,7 @@ func (try *pullTry) saveRecipes() {
 // fetchRecipes returns a recipe for each file. It asks in batches that are small enough for the hub to answer soon,
 // even if it must first load the files' chunk tables.
 func (try *pullTry) fetchRecipes(ctx context.Context, req recipe.Request, files []folder.Base) ([]recipe.Recipe, error) {
-	const batchLen, batchesAtOnce = 32 << 30, 4
+	const batchLen, batchesAtOnce = 32 << 30, 8
 	var batches []recipe.Request
 	var room int64
 	for _, f := range files {

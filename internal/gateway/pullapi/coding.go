@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	// minChanged is how many bytes of a file must be in new chunks to make a patch worth planning.
+	// minChanged is how many bytes of a file must be in new chunks to make a patch worth planning, unless half of it is.
 	minChanged = 1 << 20
 	// A patch of less than sparseShare of its file is cut into the longest pieces, so that requests do not cost more than
 	// their bytes. Any other has pieces of densePieceLen, which pass from peer to peer sooner.
@@ -48,8 +48,9 @@ func pieceLenFor(share float64) int64 {
 
 // heldFiles are the files that a server holds, the likeliest bases first.
 type heldFiles struct {
-	all  []namedFile
-	user uint64 // whose cores the matching takes
+	all   []namedFile
+	sizes map[string]int64 // by SHA-256
+	user  uint64           // whose cores the matching takes
 
 	once    sync.Once // for the matcher of them all, which needs their headers
 	matcher func() *patch.Matcher
@@ -59,7 +60,7 @@ type heldFiles struct {
 // planFile returns the plan for a file, which is empty unless a sample shows that a patch pays.
 func (p *patcher) planFile(ctx context.Context, target namedFile, held *heldFiles) (plan pullpatch.Plan, _ error) {
 	changed, err := p.changedRanges(ctx, target.Located, held.all)
-	if err != nil || changed.Len() < minChanged || len(held.all) == 0 {
+	if err != nil || changed.Len() < min(minChanged, int(target.Size/2)+1) || len(held.all) == 0 {
 		return plan, err
 	}
 	candidates, err := p.match(ctx, target, held)

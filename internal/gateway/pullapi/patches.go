@@ -87,9 +87,10 @@ func (c *call) answer(ask pullpatch.Ask) error {
 	if err != nil {
 		return err
 	}
-	held, heldID := &heldFiles{user: uint64(c.caller.ID.Share())}, sha256.New()
+	held, heldID := &heldFiles{sizes: map[string]int64{}, user: uint64(c.caller.ID.Share())}, sha256.New()
 	held.all = slices.DeleteFunc(found, func(f namedFile) bool { return f.Size == 0 })
 	for _, f := range held.all {
+		held.sizes[f.SHA256.String()] = f.Size
 		fmt.Fprintf(heldID, "%s %q %q\n", f.SHA256, f.path, f.layout)
 	}
 	var signers []ed25519.PublicKey

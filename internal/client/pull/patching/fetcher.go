@@ -56,12 +56,23 @@ func (f *Fetcher) Fetch(ctx context.Context, plain parts.Set) (parts.Received, e
 	return parts.Received{Hub: patched.Hub + rest.Hub, Peers: patched.Peers + rest.Peers}, err
 }
 
-func (f *Fetcher) fetchPieces(ctx context.Context) (none parts.Received, _ error) {
-	answer, err := f.Plans.answer()
+func (f *Fetcher) fetchPieces(ctx context.Context) (total parts.Received, _ error) {
+	for _, b := range f.Plans.batches {
+		received, err := f.fetchBatch(ctx, b)
+		total.Hub, total.Peers = total.Hub+received.Hub, total.Peers+received.Peers
+		if err != nil {
+			return total, err
+		}
+	}
+	return total, nil
+}
+
+func (f *Fetcher) fetchBatch(ctx context.Context, b *batch) (none parts.Received, _ error) {
+	answer, err := b.answer()
 	if err != nil {
 		return none, err
 	}
-	s := f.newSet(answer)
+	s := f.newSet(b, answer)
 	if len(s.Wanted()) == 0 {
 		return none, nil
 	}
@@ -74,12 +85,12 @@ func (f *Fetcher) fetchPieces(ctx context.Context) (none parts.Received, _ error
 
 // newSet returns the set of pieces. The pieces and the set's id depend only on the plans, not on which parts are here
 // already. A pull that is resumed therefore joins the same swarm as its peers.
-func (f *Fetcher) newSet(answer pullpatch.Answer) *set {
-	s, id := &set{Fetcher: f, signers: answer.Signers}, sha256.New()
+func (f *Fetcher) newSet(b *batch, answer pullpatch.Answer) *set {
+	s, id := &set{Fetcher: f, bases: b.bases, signers: answer.Signers}, sha256.New()
 	revealed := map[string]bool{} // the files whose bytes the pieces reveal, by SHA-256
 	id.Write([]byte("pieces 1"))
 	for i, plan := range answer.Plans {
-		file := f.Plans.files[i]
+		file := b.files[i]
 		var pieces []*piece
 		var ranges []assemble.Range
 		for _, r := range plan.Pieces() {
@@ -93,7 +104,7 @@ func (f *Fetcher) newSet(answer pullpatch.Answer) *set {
 			pieces = append(pieces, &piece{file: file.SHA256, request: r, group: i / assemble.MostFilesAtOnce})
 			ranges = append(ranges, assemble.Range{From: r[0].Offset, To: r[len(r)-1].End()})
 		}
-		if len(pieces) > 0 && f.Plans.bases.fit(plan) {
+		if len(pieces) > 0 && b.bases.fit(plan) {
 			for n, stretch := range f.Plain.Expect(file, ranges) {
 				pieces[n].stretch = stretch
 			}

@@ -14,62 +14,107 @@ import (
 	"granary/internal/format/patch"
 	"granary/internal/format/pullpatch"
 	"granary/internal/format/safetensors"
+	"granary/internal/parallel"
 )
 
 const (
-	// minSize is the size of the smallest file that is worth asking for a plan.
-	minSize = 1 << 20
+	batchesAtOnce = 4
 	// versionsNamed is how many versions of one path the hub is told of. The newest is not enough, since it may be purged.
 	versionsNamed = 3
 )
 
 // Plans is the hub's plans for patching some files, which may not have arrived yet.
 type Plans struct {
-	hub    Hub
+	hub     Hub
+	batches []*batch
+}
+
+// batch is as many files as one request for plans can name. Their pieces are one set for peers.
+type batch struct {
 	files  []*assemble.File
 	bases  bases // filled once answer has returned
 	answer func() (pullpatch.Answer, error)
+}
+
+// namedBase is a local file, and its path in its repository.
+type namedBase struct {
+	folder.Base
+	name string
 }
 
 // Ask begins to ask the hub how to patch the weight files among these. local lists this machine's files, the likeliest
 // bases first, and localDir is the folder that the pull fills, if it is not the cache. The hub is asked nothing unless
 // this machine has a weight file.
 func Ask(ctx context.Context, hub Hub, files []*assemble.File, local func() []folder.Base, localDir string) *Plans {
-	p := &Plans{hub: hub, bases: bases{}}
-	var ask pullpatch.Ask
-	var sizes []int64
-	for _, f := range files {
-		if patch.HoldsTensors(f.Name) && !f.InPlace.Load() && f.Size >= minSize && len(p.files) < pullpatch.MaxFiles {
-			p.files, sizes = append(p.files, f), append(sizes, f.Size)
-			ask.Wanted = append(ask.Wanted, pullpatch.File{SHA256: f.SHA256, Path: f.Name})
-		}
-	}
-	var candidates []folder.Base
-	if len(p.files) > 0 {
-		candidates = local()
-	}
-	p.answer = sync.OnceValues(func() (pullpatch.Answer, error) {
-		ask.Held = p.weightFiles(candidates, localDir)
-		if len(ask.Held) == 0 {
-			return pullpatch.Answer{}, nil
-		}
-		return hub.Plans(ctx, ask, sizes)
+	p := &Plans{hub: hub}
+	files = slices.DeleteFunc(slices.Clone(files), func(f *assemble.File) bool {
+		return !patch.HoldsTensors(f.Name) || f.InPlace.Load() || f.Size < folder.MinBaseSize
 	})
-	go func() { _, _ = p.answer() }() // Whoever needs the answer gets the error too.
+	if len(files) == 0 {
+		return p
+	}
+	var all []namedBase
+	found := local()
+	for i, name := range folder.Names(found, localDir) {
+		all = append(all, namedBase{found[i], name})
+	}
+	for some := range slices.Chunk(files, pullpatch.MaxFiles) {
+		b, candidates := &batch{files: some, bases: bases{}}, all
+		if len(some) < len(files) {
+			candidates = namesakes(all, some)
+		}
+		b.answer = sync.OnceValues(func() (pullpatch.Answer, error) { return b.ask(ctx, hub, candidates) })
+		p.batches = append(p.batches, b)
+	}
+	go func() {
+		_ = parallel.For(ctx, len(p.batches), batchesAtOnce, func(_ context.Context, i int) error {
+			_, err := p.batches[i].answer() // Whoever needs the answer gets the error too.
+			return err
+		})
+	}()
 	return p
+}
+
+// namesakes returns the local files that have the path of one of these files, or else those that have the name of one in
+// another folder, or else all.
+func namesakes(local []namedBase, files []*assemble.File) []namedBase {
+	for _, keyOf := range []func(string) string{path.Clean, path.Base} {
+		wanted := map[string]bool{}
+		for _, f := range files {
+			wanted[keyOf(f.Name)] = true
+		}
+		if found := slices.DeleteFunc(slices.Clone(local), func(b namedBase) bool { return !wanted[keyOf(b.name)] }); len(found) > 0 {
+			return found
+		}
+	}
+	return local
+}
+
+func (b *batch) ask(ctx context.Context, hub Hub, local []namedBase) (pullpatch.Answer, error) {
+	ask := pullpatch.Ask{Held: weightFiles(local, b.bases)}
+	if len(ask.Held) == 0 {
+		return pullpatch.Answer{}, nil
+	}
+	var sizes []int64
+	for _, f := range b.files {
+		ask.Wanted, sizes = append(ask.Wanted, pullpatch.File{SHA256: f.SHA256, Path: f.Name}), append(sizes, f.Size)
+	}
+	return hub.Plans(ctx, ask, sizes)
 }
 
 // CoverAll waits for the plans, and reports whether there are new weight files and each has a patch.
 func (p *Plans) CoverAll() bool {
-	answer, _ := p.answer() // Fetch reports the failure.
-	return len(answer.Plans) > 0 && !slices.ContainsFunc(answer.Plans, func(plan pullpatch.Plan) bool { return len(plan.Ends) == 0 })
+	return len(p.batches) > 0 && !slices.ContainsFunc(p.batches, func(b *batch) bool {
+		answer, _ := b.answer() // Fetch reports the failure.
+		return len(answer.Plans) == 0 || slices.ContainsFunc(answer.Plans, func(plan pullpatch.Plan) bool { return len(plan.Ends) == 0 })
+	})
 }
 
-// weightFiles chooses the local files to name to the hub, and fills p.bases.
+// weightFiles chooses the local files to name to the hub, and adds them to paths.
 //
 // The files of one version were written in an order that differs from server to server. They are sorted by path here, so
 // that a whole fleet asks the same question and the hub answers it once.
-func (p *Plans) weightFiles(local []folder.Base, localDir string) (held []pullpatch.File) {
+func weightFiles(local []namedBase, paths bases) (held []pullpatch.File) {
 	versions := map[string]int{}
 	sorted, inVersion := 0, map[string]bool{}
 	endVersion := func() {
@@ -77,8 +122,8 @@ func (p *Plans) weightFiles(local []folder.Base, localDir string) (held []pullpa
 		sorted = len(held)
 		clear(inVersion)
 	}
-	for i, name := range folder.Names(local, localDir) {
-		b := local[i]
+	for i, named := range local {
+		b, name := named.Base, named.name
 		if i > 0 && b.Near != local[i-1].Near {
 			endVersion()
 		}
@@ -95,7 +140,7 @@ func (p *Plans) weightFiles(local []folder.Base, localDir string) (held []pullpa
 			endVersion()
 		}
 		versions[place]++
-		held, inVersion[role], p.bases[b.ETag] = append(held, f), true, b.Path
+		held, inVersion[role], paths[b.ETag] = append(held, f), true, b.Path
 	}
 	endVersion()
 	return held

@@ -41,6 +41,7 @@ type section struct{ offset, length int64 }
 // reaches it, and until then waits in the spool or in memory. If neither has room, it is applied as it arrives.
 type set struct {
 	*Fetcher
+	bases    bases
 	id       [32]byte
 	files    []string
 	signers  []ed25519.PublicKey
@@ -125,7 +126,7 @@ func (s *set) FromHub(ctx context.Context, i int) (int64, error) {
 
 // handOver gives a checked piece to its file.
 func (s *set) handOver(p *piece, wire []byte) error {
-	bases, n := s.Plans.bases, int64(len(wire))
+	bases, n := s.bases, int64(len(wire))
 	if s.Shared && s.saveForPeers(p, wire) {
 		p.stretch.Hold(bases.decoder(p.request, func() []byte {
 			saved, _ := s.readSpooled(p) // A failure shows in the file's SHA-256.
