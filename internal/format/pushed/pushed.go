@@ -124,44 +124,61 @@ func ParseMemory(body []byte) int64 {
 
 // Parse reads a body, which need not be trusted, and checks that its chunks are those of the bundle with this hash.
 // The blocks point into body.
-func Parse(body []byte, hash xet.Hash) (b Bundle, _ error) {
-	if len(body) < 4 || int64(binary.LittleEndian.Uint32(body)) > int64(min(len(body)-4, maxHead)) {
-		return nil, malformed("the head is cut short or too long")
+func Parse(body []byte, hash xet.Hash) (Bundle, error) {
+	b, codedLens, err := ParseHead(body, hash)
+	if err != nil {
+		return nil, err
 	}
-	end := 4 + binary.LittleEndian.Uint32(body)
-	var h head
-	if headMode.Unmarshal(body[4:end], &h) != nil || h.Version != version || len(h.Bases) > MaxBases {
-		return nil, malformed("the head must be of version %d, with at most %d bases", version, MaxBases)
+	coded := body[len(Head(body)):]
+	for i, n := range codedLens {
+		if n > int64(len(coded)) {
+			return nil, malformed("block %d is not what its head says", i)
+		}
+		b[i].Coded, coded = coded[:n], coded[n:]
 	}
-	var tree xet.Tree
-	var chunks, segments, decoded int
-	bases, coded := slices.Insert(h.Bases, 0, ""), body[end:]
-	for _, in := range h.Blocks {
-		block, ok := in.parse(bases, coded)
-		if !ok {
-			return nil, malformed("block %d is not what its head says", len(b))
-		}
-		for _, c := range block.Chunks {
-			tree.Add(c.Hash, int(c.Size))
-		}
-		b, coded = append(b, block), coded[in.CodedLen:]
-		chunks, segments, decoded = chunks+len(block.Chunks), segments+len(block.Request), decoded+block.Request.Len()
-		if chunks > xet.MaxBundleChunks || segments > maxSegments || decoded > xet.MaxBundleDecoded {
-			return nil, malformed("a bundle may have %d chunks, %d segments and %d bytes", xet.MaxBundleChunks, maxSegments, xet.MaxBundleDecoded)
-		}
-	}
-	if len(b) == 0 || len(coded) > 0 || tree.BundleHash() != hash {
+	if len(coded) > 0 {
 		return nil, malformed("the blocks are not those of bundle %s", hash)
 	}
 	return b, nil
 }
 
-// parse takes the block's patch from the start of coded.
-func (h blockHead) parse(bases []string, coded []byte) (b Block, ok bool) {
-	if int64(h.CodedLen) > int64(len(coded)) {
-		return b, false
+// Head returns a body that can be parsed, without its coded blocks.
+func Head(body []byte) []byte { return body[:4+binary.LittleEndian.Uint32(body)] }
+
+// ParseHead is like Parse, but needs only the head. In place of each block's Coded, it gives the length of that.
+func ParseHead(body []byte, hash xet.Hash) (b Bundle, codedLens []int64, _ error) {
+	if len(body) < 4 || int64(binary.LittleEndian.Uint32(body)) > int64(min(len(body)-4, maxHead)) {
+		return nil, nil, malformed("the head is cut short or too long")
 	}
-	b = Block{File: h.File, Coded: coded[:h.CodedLen]}
+	var h head
+	if headMode.Unmarshal(Head(body)[4:], &h) != nil || h.Version != version || len(h.Bases) > MaxBases {
+		return nil, nil, malformed("the head must be of version %d, with at most %d bases", version, MaxBases)
+	}
+	var tree xet.Tree
+	var chunks, segments, decoded int
+	bases := slices.Insert(h.Bases, 0, "")
+	for _, in := range h.Blocks {
+		block, ok := in.parse(bases)
+		if !ok {
+			return nil, nil, malformed("block %d is not what its head says", len(b))
+		}
+		for _, c := range block.Chunks {
+			tree.Add(c.Hash, int(c.Size))
+		}
+		b, codedLens = append(b, block), append(codedLens, int64(in.CodedLen))
+		chunks, segments, decoded = chunks+len(block.Chunks), segments+len(block.Request), decoded+block.Request.Len()
+		if chunks > xet.MaxBundleChunks || segments > maxSegments || decoded > xet.MaxBundleDecoded {
+			return nil, nil, malformed("a bundle may have %d chunks, %d segments and %d bytes", xet.MaxBundleChunks, maxSegments, xet.MaxBundleDecoded)
+		}
+	}
+	if len(b) == 0 || tree.BundleHash() != hash {
+		return nil, nil, malformed("the blocks are not those of bundle %s", hash)
+	}
+	return b, codedLens, nil
+}
+
+func (h blockHead) parse(bases []string) (b Block, ok bool) {
+	b = Block{File: h.File}
 	size, at := 0, h.Offset
 	for _, c := range h.Chunks {
 		if c.Size == 0 || c.Size > xet.MaxChunkLen {

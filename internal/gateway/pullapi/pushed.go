@@ -14,12 +14,8 @@ import (
 
 // plan returns the plan of the pushed blocks, if those whose bases are held cover most of the file. It then reads no file's bytes.
 func (p *patcher) plan(ctx context.Context, repo catalog.RepoID, target namedFile, held *heldFiles) (plan pullpatch.Plan, _ error) {
-	sizes := map[string]int64{}
-	for _, f := range held.all {
-		sizes[f.SHA256.String()] = f.Size
-	}
 	isUnusable := func(s patch.Segment) bool {
-		return s.Base != "" && (s.BaseOffset < 0 || s.BaseOffset+int64(s.Len) > sizes[s.Base])
+		return s.Base != "" && (s.BaseOffset < 0 || s.BaseOffset+int64(s.Len) > held.sizes[s.Base])
 	}
 	var at, covered, coded int64
 	// Bytes between blocks were not sent, mostly because they are unchanged. They are compared as their neighbour is.
@@ -29,7 +25,7 @@ func (p *patcher) plan(ctx context.Context, repo catalog.RepoID, target namedFil
 		}
 	}
 	var ends []int64
-	if err := p.pushed.Each(ctx, repo, target.Located, 0, target.Size, func(r patch.Request, block []byte) error {
+	if err := p.pushed.Outline(ctx, repo, target.Located, func(r patch.Request, share float64) error {
 		if slices.ContainsFunc(r, isUnusable) {
 			return nil
 		}
@@ -37,7 +33,7 @@ func (p *patcher) plan(ctx context.Context, repo catalog.RepoID, target namedFil
 		for _, s := range r {
 			plan.Segments, at = plan.Segments.Append(s), s.End()
 		}
-		ends, covered, coded = append(ends, at), covered+int64(r.Len()), coded+int64(len(block))
+		ends, covered, coded = append(ends, at), covered+int64(r.Len()), coded+int64(share*float64(r.Len()))
 		const perSegment = 128
 		return memory.Use(ctx, int64(perSegment*len(r)))
 	}); err != nil {

@@ -1,8 +1,10 @@
 // Package pushedblocks keeps the blocks that `granary push` has sent lately, so that servers can be given the trainer's own
 // patch, and no gateway has to read both versions and code it again.
 //
-// A bundle's blocks are kept in the memory of the gateway that took them, and of one that rendezvous hashing chooses, which
-// the others ask. They may be gone at any time. They are kept for the repository that they were pushed to, so only its
+// A bundle's blocks are kept in the memory of one gateway that rendezvous hashing chooses, and the others borrow them. What a gateway
+// borrows never displaces what it keeps, so the size of a step may grow with the number of gateways.
+//
+// Blocks may be gone at any time. They are kept for the repository that they were pushed to, so only its
 // writers can supply them. A server checks what they give by the file's SHA-256.
 package pushedblocks
 
@@ -37,8 +39,9 @@ const (
 )
 
 type key struct {
-	Repo   catalog.RepoID
-	Bundle xet.Hash
+	Repo     catalog.RepoID
+	Bundle   xet.Hash
+	HeadOnly bool
 }
 
 type entry struct {
@@ -48,27 +51,39 @@ type entry struct {
 
 // Store is one gateway's part in keeping blocks.
 type Store struct {
-	cluster *remote.Client
-	reader  *fileread.Reader
-	bodies  *memory.Cache[key, []byte] // an empty one means that no gateway has it
-	passing chan struct{}
+	cluster  *remote.Client
+	reader   *fileread.Reader
+	kept     *memory.Cache[key, []byte]
+	borrowed *memory.Cache[key, []byte] // an empty body means that no gateway has it
+	passing  chan struct{}
 }
 
 // New returns a Store that keeps up to size bytes.
 func New(cluster *remote.Client, reader *fileread.Reader, size int64) *Store {
-	return &Store{cluster, reader, memory.NewCache(size, func(_ key, body []byte) int64 { return int64(cap(body)) }), make(chan struct{}, passedAtOnce)}
+	sizeOf := func(_ key, body []byte) int64 { return int64(cap(body)) }
+	return &Store{cluster, reader, memory.NewCache(size-size/4, sizeOf), memory.NewCache(size/4, sizeOf), make(chan struct{}, passedAtOnce)}
 }
 
 // Register adds the routes that other gateways call.
 func (s *Store) Register(mux *http.ServeMux) {
 	keepMethod.Handle(mux, func(_ context.Context, e entry) (bool, error) {
-		s.bodies.Keep(e.Key, e.Body)
+		s.kept.Keep(e.Key, e.Body)
 		return true, nil
 	})
-	findMethod.Handle(mux, func(_ context.Context, k key) ([]byte, error) {
-		body, _ := s.bodies.LookUp(k)
-		return body, nil
-	})
+	findMethod.Handle(mux, func(_ context.Context, k key) ([]byte, error) { return s.here(k), nil })
+}
+
+// here returns nothing unless this gateway has the whole body.
+func (s *Store) here(k key) []byte {
+	whole := key{Repo: k.Repo, Bundle: k.Bundle}
+	body, isKept := s.kept.LookUp(whole)
+	if !isKept {
+		body, _ = s.borrowed.LookUp(whole)
+	}
+	if k.HeadOnly && len(body) > 0 {
+		return pushed.Head(body)
+	}
+	return body
 }
 
 // Keep takes a body of package pushed that the hub has accepted. It does not wait, and does nothing if s is nil.
@@ -76,17 +91,19 @@ func (s *Store) Keep(repo catalog.RepoID, bundle xet.Hash, body []byte) {
 	if s == nil || len(body) > maxBodyLen {
 		return
 	}
-	s.bodies.Keep(key{repo, bundle}, body)
+	k := key{Repo: repo, Bundle: bundle}
 	keeper, isOther := s.keeper(bundle)
 	if !isOther {
+		s.kept.Keep(k, body)
 		return
 	}
+	s.borrowed.Keep(k, body)
 	select {
 	case s.passing <- struct{}{}:
 		go func() {
 			ctx, cancel := context.WithTimeout(context.Background(), callTime)
 			defer cancel()
-			_, _ = keepMethod.Call(ctx, s.cluster.RPC, keeper, entry{key{repo, bundle}, body}) // Without them, other gateways code the patch.
+			_, _ = keepMethod.Call(ctx, s.cluster.RPC, keeper, entry{k, body}) // Without them, other gateways code the patch.
 			<-s.passing
 		}()
 	default:
@@ -103,25 +120,41 @@ func (s *Store) keeper(bundle xet.Hash) (keeper rpc.Peer, isOther bool) {
 	return keeper, isOther
 }
 
-// find returns no blocks after any failure.
-func (s *Store) find(ctx context.Context, k key) pushed.Bundle {
-	body, _ := s.bodies.Get(ctx, k, func(ctx context.Context) ([]byte, error) {
-		if keeper, isOther := s.keeper(k.Bundle); isOther {
-			return findMethod.Call(ctx, s.cluster.RPC, keeper, k)
-		}
-		return nil, nil
-	})
-	blocks, _ := pushed.Parse(body, k.Bundle)
-	return blocks
+// find returns a bundle's blocks, and for a head also their coded length over that of their data. It returns none after any failure.
+func (s *Store) find(ctx context.Context, k key) (_ pushed.Bundle, share float64) {
+	body := s.here(k)
+	if keeper, isOther := s.keeper(k.Bundle); isOther && len(body) == 0 {
+		body, _ = s.borrowed.Get(ctx, k, func(ctx context.Context) ([]byte, error) { return findMethod.Call(ctx, s.cluster.RPC, keeper, k) })
+	}
+	if !k.HeadOnly {
+		blocks, _ := pushed.Parse(body, k.Bundle)
+		return blocks, 0
+	}
+	var coded, data int64
+	blocks, codedLens, _ := pushed.ParseHead(body, k.Bundle)
+	for i, b := range blocks {
+		coded, data = coded+codedLens[i], data+int64(b.Request.Len())
+	}
+	return blocks, float64(coded) / float64(data)
 }
 
 // Each visits the kept blocks that lie within bytes [from, to) of a repository's file, in order. The request has the block's
 // offsets in that file, which come from the file's terms and not from the sender. A block is left out unless one term has all
 // its chunks, so it reveals nothing but this file and the request's bases. The caller must check access to those.
 func (s *Store) Each(ctx context.Context, repo catalog.RepoID, f files.Located, from, to int64, visit func(r patch.Request, coded []byte) error) error {
+	return s.each(ctx, key{Repo: repo}, f, from, to, func(b pushed.Block, _ float64) error { return visit(b.Request, b.Coded) })
+}
+
+// Outline is like Each for the whole file, but moves no coded bytes between gateways. share is about what the block has shrunk to.
+func (s *Store) Outline(ctx context.Context, repo catalog.RepoID, f files.Located, visit func(r patch.Request, share float64) error) error {
+	return s.each(ctx, key{Repo: repo, HeadOnly: true}, f, 0, f.Size, func(b pushed.Block, share float64) error { return visit(b.Request, share) })
+}
+
+// each takes a key that lacks its bundle.
+func (s *Store) each(ctx context.Context, k key, f files.Located, from, to int64, visit func(b pushed.Block, share float64) error) error {
 	finding, cancel := context.WithTimeout(ctx, callTime)
 	defer cancel()
-	var last key
+	var share float64
 	var blocks pushed.Bundle
 	return s.reader.EachPart(ctx, f, from, to, func(part fileread.Layout, end int64) error {
 		for _, t := range part.Terms {
@@ -130,14 +163,15 @@ func (s *Store) Each(ctx context.Context, repo catalog.RepoID, f files.Located, 
 			if end <= from || start >= to {
 				continue
 			}
-			if k := (key{repo, f.Bundles[t.Bundle]}); k != last {
-				last, blocks = k, s.find(finding, k)
+			if k.Bundle != f.Bundles[t.Bundle] {
+				k.Bundle = f.Bundles[t.Bundle]
+				blocks, share = s.find(finding, k)
 			}
 			for _, b := range inTerm(blocks, t, start) {
 				if b.Request[0].Offset < from || b.Request[len(b.Request)-1].End() > to {
 					continue
 				}
-				if err := visit(b.Request, b.Coded); err != nil {
+				if err := visit(b, share); err != nil {
 					return err
 				}
 			}
