@@ -22,6 +22,8 @@ const (
 	mostAhead = 64
 )
 
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
 var blockBuffers pool.Of[[recipe.MaxPartLen]byte]
 
 // digest hashes a file from its start. It hashes one block while its caller makes the next.
@@ -57,7 +59,7 @@ func (d *digest) add(block []byte) {
 		_ = linux.StartWriting(int(d.src.Fd()), d.written, d.at-d.written) // This only shortens the final sync, so a failure does not matter.
 		d.written = d.at
 	}
-	d.crc = crc32.Update(d.crc, crc32.IEEETable, block)
+	d.crc = crc32.Update(d.crc, castagnoli, block)
 	d.sum.Add(block)
 	d.sum.Wait(mostAhead)
 	d.at += int64(len(block))

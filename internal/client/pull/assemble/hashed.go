@@ -58,7 +58,7 @@ func (h *Hashed) Unchanged(f *os.File, sum string) bool {
 	if !known {
 		return false
 	}
-	crc, room := crc32.NewIEEE(), blockBuffers.Get()
+	crc, room := crc32.New(castagnoli), blockBuffers.Get()
 	defer blockBuffers.Put(room)
 	n, err := io.CopyBuffer(crc, io.NewSectionReader(f, 0, key.size), room[:256<<10])
 	return err == nil && n == key.size && crc.Sum32() == want

@@ -6,10 +6,17 @@ import (
 	"os"
 	"path"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"granary/internal/linux"
+)
+
+const (
+	hugePage = 2 << 20
+	// collapse is Linux's MADV_COLLAPSE, which gives huge pages however the file system was mounted.
+	collapse = 25
 )
 
 // Original is a live file.
@@ -22,22 +29,44 @@ type Original struct {
 // File is a spare draft. Like any local bytes it is untrusted, since its original may have been altered.
 type File struct {
 	Original
-	file   *os.File
-	mapped []byte
-	copied int64 // Only so much of mapped may be touched. The rest has no pages yet, and there may be no room for them.
+	file     *os.File
+	reserved []byte // the addresses within which mapped lies
+	mapped   []byte
+	copied   int64 // Only so much of mapped may be touched. The rest has no pages yet, and there may be no room for them.
 }
 
-func create(dir string, o Original) (*File, error) {
-	file, err := linux.CreateNameless(dir)
-	if err != nil {
+func create(dir string, o Original) (_ *File, err error) {
+	f := &File{Original: o}
+	if f.file, err = linux.CreateNameless(dir); err != nil {
 		return nil, err
 	}
-	mapped, err := unix.Mmap(int(file.Fd()), 0, int(o.Size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	if err != nil {
-		file.Close()
+	if err := cmp.Or(f.file.Truncate(o.Size), f.mapAligned()); err != nil {
+		f.close()
 		return nil, err
 	}
-	return &File{Original: o, file: file, mapped: mapped}, nil
+	return f, nil
+}
+
+// mapAligned maps the file at the start of a huge page.
+func (f *File) mapAligned() (err error) {
+	if f.reserved, err = unix.Mmap(-1, 0, int(f.Size+hugePage), unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON); err != nil {
+		return err
+	}
+	f.mapped = f.reserved[-uintptr(unsafe.Pointer(&f.reserved[0]))%hugePage:][:f.Size]
+	_, err = unix.MmapPtr(int(f.file.Fd()), 0, unsafe.Pointer(&f.mapped[0]), uintptr(f.Size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_FIXED)
+	return err
+}
+
+// askForHugePages asks for them in a range that has no pages yet. Getting, mapping and freeing small pages costs twice as much
+// as copying into them, and more when several cores do so at once. After a failure the range just gets small ones.
+func (f *File) askForHugePages(from, to int64) {
+	to -= to % hugePage
+	for at := from; at < to; at += hugePage {
+		_, _ = f.file.WriteAt([]byte{0}, at) // The kernel makes a huge page only around a small one.
+	}
+	if from < to {
+		_ = unix.Madvise(f.mapped[from:to], collapse)
+	}
 }
 
 // copyMore copies up to n more bytes of the original, which must be a whole number of pages.

@@ -26,7 +26,7 @@ const (
 	// life is how long a file may stay unchanged before its spare is given up, as the training has probably ended.
 	life = time.Hour
 	// Between two looks at the room, sliceLen bytes are copied of each of filesAtOnce files.
-	sliceLen, filesAtOnce = 16 << 20, 4
+	sliceLen, filesAtOnce = 32 << 20, 4
 )
 
 // Stock is a follower's spares. The zero value is empty. It is for one goroutine at a time.
@@ -167,7 +167,7 @@ func (s *Stock) dropAll() {
 	}
 }
 
-// closeGiven lets go of the last pull's drafts. That takes a twentieth of a step's time, so the pull does not wait for it.
+// closeGiven lets go of the last pull's drafts. With small pages that takes a twentieth of a step's time, so the pull does not wait for it.
 func (s *Stock) closeGiven() {
 	for _, f := range s.given {
 		f.close()

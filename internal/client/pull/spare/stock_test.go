@@ -52,8 +52,8 @@ func (s *server) follow(ctx context.Context, live ...Original) {
 
 func TestASpareBecomesADraftAndLeavesItsOriginalAlone(t *testing.T) {
 	s := newServer(t)
-	other, _ := s.write("other/a.bin", 0, MinSize+1)
-	live, data := s.write("1/a.bin", 1, MinSize+1)
+	other, _ := s.write("other/a.bin", 0, hugePage+1)
+	live, data := s.write("1/a.bin", 1, hugePage+1)
 	s.follow(t.Context(), other, live)
 	if entries := must.Get(os.ReadDir(s.root.Name())); len(entries) != 2 {
 		t.Errorf("spares can be seen: %v", entries)
