@@ -277,6 +277,17 @@ func TestAServerThatMissedStepsOrWentBackGetsAPatch(t *testing.T) {
 	p.pull(first, first.size()/5, repo, dir, "--no-peers", "--revision", commit)
 }
 
+func TestSmallWeightFilesArriveAsPatches(t *testing.T) {
+	c := start(t)
+	w := master(slices.Collect(slices.Chunk(newMaster(1, 1)[0], mib/4)))
+	old, files := w.saved(t, len(w)), w.tuned(2).saved(t, len(w))
+	old.publish(t, c, repo)
+	p := newPuller(t, c, cluster.Current)
+	p.pull(old, anyAmount, repo, "--no-peers")
+	files.publish(t, c, repo)
+	p.pull(files, files.size()/4, repo, "--no-peers")
+}
+
 func TestServersGetTheTrainersOwnPatchFromAnyGateway(t *testing.T) {
 	c := start(t)
 	w, trainer := newMaster(1, 6), newPusher(t, c)

@@ -33,6 +33,8 @@ const (
 	// others may be waiting for the same.
 	patchTime = 30 * time.Second
 	maxAskLen = 1 << 20
+	// lookupsAtOnce is high because a file that is new to this gateway waits for the leader.
+	lookupsAtOnce = 32
 	// signingPurpose names the keys that sign pieces.
 	signingPurpose = "pieces of patches"
 )
@@ -114,7 +116,7 @@ func (c *call) answer(ask pullpatch.Ask) error {
 
 func (c *call) findAll(names []pullpatch.File, find func(catalog.SHA256) (files.Located, error)) ([]namedFile, error) {
 	found := make([]namedFile, len(names))
-	return found, parallel.For(c.Request.Context(), len(names), filesAtOnce, func(ctx context.Context, i int) error {
+	return found, parallel.For(c.Request.Context(), len(names), lookupsAtOnce, func(ctx context.Context, i int) error {
 		sum, err := api.ParseSHA256(names[i].SHA256)
 		if err != nil {
 			return err
