@@ -11,7 +11,6 @@ package bundleread
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -21,7 +20,6 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/format/pack"
 	"granary/internal/piece"
-	"granary/internal/pool"
 )
 
 const (
@@ -157,7 +155,7 @@ func (b *rebuild) fetch(src *Source, steps []*step, size int64) {
 			unshared = s
 			continue
 		} else if err == nil {
-			s.frames, s.err = b.frames(src, s.from, s.to, nil)
+			s.frames, s.err = b.frames(src, s.from, s.to)
 		}
 		if s.err != nil {
 			b.blocks.Remove(b.idOf(s))
@@ -214,8 +212,6 @@ func (r *rebuilding) reserve(ctx context.Context, size int64) error {
 	}
 }
 
-var blockBuffers pool.Of[[]byte]
-
 // finish waits for a step, and puts its frames into the target.
 func (b *rebuild) finish(ctx context.Context, s *step) error {
 	if s.shared {
@@ -238,27 +234,21 @@ func (b *rebuild) finish(ctx context.Context, s *step) error {
 	return b.putBlocks(s.src, s)
 }
 
-func (b *rebuild) putBlocks(src *Source, s *step) (err error) {
-	buffer := blockBuffers.Get()
-	defer blockBuffers.Put(buffer)
-	for from := s.from; from < s.to && err == nil; {
-		_, to := b.index.Widen(from, from+1)
-		if *buffer, err = b.frames(src, from, to, *buffer); err == nil && len(*buffer) > 0 {
-			err = b.put(from, *buffer)
-		}
-		from = to
-	}
-	return err
+// putBlocks rebuilds a step in one go, so that no block of an intermediate is rebuilt twice. The target checks each frame.
+func (b *rebuild) putBlocks(src *Source, s *step) error {
+	return b.index.EachFrame(src, s.from, s.to, func(i int, frame []byte) error {
+		rebuiltBytes.Add(float64(len(frame)))
+		return b.put(i, frame)
+	})
 }
 
 func (b *rebuild) put(from int, frames []byte) error {
 	return b.target.put(int64(b.index.Table.Offset(from)), frames)
 }
 
-// frames rebuilds the chunks [from, to) in buffer, which it makes longer if need be.
-func (b *rebuild) frames(src *Source, from, to int, buffer []byte) ([]byte, error) {
-	n := b.index.Table.Offset(to) - b.index.Table.Offset(from)
-	buffer = slices.Grow(buffer[:0], n)[:n]
-	rebuiltBytes.Add(float64(n))
-	return buffer, b.index.Rebuild(src, from, to, buffer)
+// frames rebuilds the chunks [from, to) in new memory.
+func (b *rebuild) frames(src *Source, from, to int) ([]byte, error) {
+	frames := make([]byte, b.index.Table.Offset(to)-b.index.Table.Offset(from))
+	rebuiltBytes.Add(float64(len(frames)))
+	return frames, b.index.Rebuild(src, from, to, frames)
 }

@@ -27,10 +27,13 @@ type Source struct {
 	reader  *Reader
 	ctx     context.Context
 	bundles *sync.Map // from xet.Hash to chosen
+	indexes map[xet.Hash]*pack.Index
 	loaded  []run
 	release func()
 	scratch *[]byte
 }
+
+var blockBuffers pool.Of[[]byte]
 
 // chosen is the generation of a bundle that a Source reads. Its table is nil until it is needed.
 type chosen struct {
@@ -57,7 +60,9 @@ func (r *Reader) Source(ctx context.Context, refs ...bundle.Ref) *Source {
 }
 
 // Fork returns a Source of the same generations for another goroutine. The two share their tables.
-func (s *Source) Fork() *Source { return &Source{reader: s.reader, ctx: s.ctx, bundles: s.bundles} }
+func (s *Source) Fork() *Source {
+	return &Source{reader: s.reader, ctx: s.ctx, bundles: s.bundles, indexes: s.indexes}
+}
 
 // Close gives back the memory of the last Load and Frames. The Source can still be used.
 func (s *Source) Close() {
@@ -97,6 +102,12 @@ func (s *Source) Table(hash xet.Hash) (bundle.Table, error) {
 	c, err := s.choose(hash)
 	return c.table, err
 }
+
+// LeanOn names the patched bundles that the patches which are coded from this Source, or from its later forks, may have as bases.
+func (s *Source) LeanOn(intermediates map[xet.Hash]*pack.Index) { s.indexes = intermediates }
+
+// Index implements pack.Source.
+func (s *Source) Index(hash xet.Hash) (*pack.Index, error) { return s.indexes[hash], nil }
 
 // Frames implements pack.Source.
 func (s *Source) Frames(hash xet.Hash, from, to int) ([]byte, error) {

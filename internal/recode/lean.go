@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"granary/internal/bundleread"
+	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/pack"
@@ -12,10 +14,10 @@ import (
 	"granary/internal/format/xet"
 )
 
-// Leaning is how a bundle's patch leans on plain bundles.
+// Leaning is how a bundle's patch leans on other bundles.
 type Leaning struct {
-	Plan  patch.Plan
-	Needs []pack.Base
+	Plan  patch.Plan  // it names plain bundles and intermediates
+	Needs []pack.Base // the chunks of plain bundles that it takes to read those
 
 	bases    map[xet.Hash]storage.Bundle
 	previous map[xet.Hash]*pack.Index // of the previous version's bundles that are patched
@@ -24,44 +26,56 @@ type Leaning struct {
 }
 
 // Lean turns a plan that compares a bundle with the previous version into one that a patch may have. Where that version is
-// patched, the new plan names its bases. It leaves out the bases that can carry no more patches.
-func (c *Coder) Lean(ctx context.Context, src pack.Source, plan patch.Plan) (l Leaning, _ error) {
+// patched, the new plan names an intermediate or else the plain bases. It leaves out the bases that can carry no more patches.
+// The patch must be coded from src, which learns of the intermediates.
+func (c *Coder) Lean(ctx context.Context, src *bundleread.Source, plan patch.Plan) (l Leaning, _ error) {
 	l.matched = bytesWithBase(plan)
-	previous, err := c.lookUpNamed(ctx, plan)
+	previous, err := lookUp(ctx, c.cluster, slices.Collect(maps.Keys(leaderapi.BundlePlan{Plan: plan}.Named())))
 	if err != nil {
 		return l, err
 	}
 	l.previous = map[xet.Hash]*pack.Index{}
-	inner := map[string]patch.Plan{}
 	for hash, b := range previous {
 		if b.Carriers != nil {
-			index, err := c.bundles.Index(ctx, b.Ref)
-			if err != nil {
+			if l.previous[hash], err = c.bundles.Index(ctx, b.Ref); err != nil {
 				return l, err
 			}
-			l.previous[hash], inner[hash.String()] = index, index.Plan
 			l.through = append(l.through, b.Ref.Gen)
 		}
 	}
-	plan = plan.Through(inner)
-	if l.bases, err = c.lookUpNamed(ctx, plan); err != nil {
+	plan, intermediates, err := chooseLevel(src, plan, l.previous, func(hashes []xet.Hash) ([]storage.Candidate, error) {
+		return remote.Read(ctx, c.cluster, storage.GetIntermediates{Hashes: hashes})
+	})
+	if err != nil {
 		return l, err
 	}
-	needs, err := pack.BasesOf(src, plan)
+	src.LeanOn(intermediates)
+	err = c.leaveOutClosed(ctx, src, plan, &l)
+	return l, err
+}
+
+// leaveOutClosed gives l the plan without the plain bases that can carry no more patches, and what that needs.
+func (c *Coder) leaveOutClosed(ctx context.Context, src pack.Source, plan patch.Plan, l *Leaning) error {
+	needs, err := pack.NeedsOf(src, plan)
+	if err != nil {
+		return err
+	}
+	hashes := make([]xet.Hash, len(needs))
+	for i, need := range needs {
+		hashes[i] = need.Hash
+	}
+	if l.bases, err = lookUp(ctx, c.cluster, hashes); err != nil {
+		return err
+	}
 	closed := map[string]patch.Plan{}
 	for _, need := range needs {
-		if l.bases[need.Hash].MayCarry(need.Chunks) {
-			l.Needs = append(l.Needs, need)
-		} else {
+		if !l.bases[need.Hash].MayCarry(need.Chunks) {
 			closed[need.Hash.String()] = nil
 		}
 	}
 	l.Plan = plan.Through(closed)
-	return l, err
-}
-
-func (c *Coder) lookUpNamed(ctx context.Context, plan patch.Plan) (map[xet.Hash]storage.Bundle, error) {
-	return lookUp(ctx, c.cluster, slices.Collect(maps.Keys(leaderapi.BundlePlan{Plan: plan}.Named())))
+	l.Needs, err = pack.NeedsOf(src, l.Plan)
+	return err
 }
 
 func bytesWithBase(plan patch.Plan) (n int) {
@@ -73,7 +87,7 @@ func bytesWithBase(plan patch.Plan) (n int) {
 	return n
 }
 
-// isAllowedBy reports whether the leader knew of every base when it checked what the plan's user may read.
+// isAllowedBy reports whether the leader knew of every carrier when it checked what the plan's user may read.
 func (l Leaning) isAllowedBy(b leaderapi.BundlePlan) bool {
 	named := b.Named()
 	return !slices.ContainsFunc(l.Needs, func(need pack.Base) bool { return named[need.Hash] == 0 && b.Foreign[need.Hash] == 0 })
@@ -88,14 +102,18 @@ func (l Leaning) HasLostMuch() bool { return bytesWithBase(l.Plan) < l.matched-l
 const wornOut = 4
 
 // NeedsNewBase reports whether later versions would gain more from having the bundle as their base than its patch saves now.
-// That is so once the patch costs more than the mean version has since the last base, that base included.
+// That is so once the patch costs more than the mean version has since the last base, that base included. But a patch that
+// can serve as an intermediate does as much for them at a fraction of the price.
 func (l Leaning) NeedsNewBase(m *pack.Member) bool {
 	var mean, wear, chunks float64
 	for _, need := range l.Needs {
 		base, n := l.bases[need.Hash], float64(need.Chunks.Len())
+		if base.Pack {
+			continue
+		}
 		mean += n * base.MeanCost()
 		wear += n * float64(base.Base.Stored) / float64(base.Ref.Len())
 		chunks += n
 	}
-	return float64(m.Len())/float64(m.Ref(0).BodyLen) > mean/chunks || wear/chunks > wornOut
+	return float64(m.Len())/float64(m.Ref(0).BodyLen) > max(mean/chunks, dearestIntermediate) || wear/chunks > wornOut
 }

@@ -82,7 +82,8 @@ func (p *Packer) recordOnce(ctx context.Context, flow upload.Flow, patches []Pat
 	var positions []int
 	for i, patch := range patches {
 		if !slices.ContainsFunc(patch.Bases(), func(b pack.Base) bool {
-			return !bases[b.Hash].MayCarry(b.Chunks) || bases[b.Hash].Standing() < storage.ToKeepSent
+			_, isIntermediate := patch.SiteOf(b.Hash) // which the swap judges by itself
+			return !isIntermediate && !bases[b.Hash].MayCarry(b.Chunks) || bases[b.Hash].Standing() < storage.ToKeepSent
 		}) {
 			carried, positions = append(carried, patch), append(positions, i)
 		}
@@ -118,7 +119,11 @@ func (p Patch) at(place pack.Place, repo catalog.RepoID) storage.Member {
 	m := storage.Member{Ref: p.Ref(0), Replaces: p.Replaces, Dropped: p.Table().Dropped(), Len: uint32(p.Len()),
 		Place: storage.Place{First: place.First, Index: place.Index, End: place.End}}
 	for _, b := range p.Bases() {
-		m.Bases = append(m.Bases, storage.Carrier{Hash: b.Hash, Chunks: b.Chunks, Repo: cmp.Or(p.Foreign[b.Hash], repo)})
+		if site, ok := p.SiteOf(b.Hash); ok {
+			m.Intermediates = append(m.Intermediates, storage.Intermediate{Hash: b.Hash, Site: storedSite(site), Chunks: b.Chunks.Len()})
+		} else {
+			m.Bases = append(m.Bases, storage.Carrier{Hash: b.Hash, Chunks: b.Chunks, Repo: cmp.Or(p.Foreign[b.Hash], repo)})
+		}
 	}
 	return m
 }

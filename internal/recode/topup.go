@@ -27,9 +27,11 @@ func (p *Packer) strengthenBases(ctx context.Context, user catalog.UserID, patch
 	bases, err := lookUp(ctx, p.cluster, hashes)
 	var short []storage.Bundle
 	var gens []uint64
-	for _, b := range bases {
-		if s := b.Standing(); s >= storage.ToRead && s < storage.ToKeepSent && b.Carriers == nil {
-			short, gens = append(short, b), append(gens, b.Ref.Gen)
+	for _, base := range bases {
+		for _, b := range base.Plain() {
+			if s := b.Standing(); s >= storage.ToRead && s < storage.ToKeepSent && !slices.Contains(gens, b.Ref.Gen) {
+				short, gens = append(short, b), append(gens, b.Ref.Gen)
+			}
 		}
 	}
 	if len(short) == 0 {

@@ -105,7 +105,7 @@ func survive(t *testing.T, plan Plan) {
 	t.Logf("servers %v", result.Pulls)
 	t.Logf("%d checks of the disks, %d cleanup passes, %d compactions, %d expired files, longest recovery %v, fullest stager %d MiB, all folders %d MiB",
 		result.DiskChecks, result.Cleanups, result.Compacted, result.Expired, result.Recovery, result.Staged>>20, result.Space>>20)
-	t.Logf("%d versions were patched, and %d patched files met the bad day", result.Patched, result.PatchedAtEnd)
+	t.Logf("%d versions were patched, %d of them on a patched one, and %d patched files met the bad day", result.Patched, result.Deep, result.PatchedAtEnd)
 	if plan.HalfWorking {
 		t.Logf("longest waits %v", result.Waits)
 	}

@@ -79,6 +79,8 @@ type Result struct {
 	Space      int64 // the most bytes seen in the cluster's folder
 	// Patched counts the tuners' versions that were seen stored as patches, and PatchedAtEnd their files that were so on the bad day.
 	Patched, PatchedAtEnd int64
+	// Deep counts those versions that leaned on a patched one.
+	Deep int64
 	// Recovery is the longest time from the end of a storm until everything was repaired.
 	Recovery time.Duration
 	// Waits is, for each ailment, the longest that a push and its downloads took.

@@ -98,6 +98,7 @@ func Run(ctx context.Context, c *cluster.Cluster, plan Plan, logf func(string, .
 	}
 	r.result.Faults, r.result.Events, r.result.DiskChecks = r.nemesis.counts, r.workload.History.Summary(), r.watcher.checks
 	r.result.Pulls = r.fleet.summary()
+	r.result.Deep = r.deepVersions()
 	r.result.Compacted, r.result.Expired, r.result.Patched = r.compacted.Load(), r.expired.Load(), r.patchedVersions()
 	return r.result, err
 }
@@ -198,7 +199,7 @@ func (r *run) startClients(ctx context.Context, background *sync.WaitGroup) {
 	}
 	for _, t := range r.tuners {
 		background.Go(func() { t.run(ctx) })
-		defer r.awaitMore(ctx, "a version of "+t.owner+" is stored as patches", &t.patched, 0)
+		defer r.awaitMore(ctx, "a version of "+t.owner+" leans on a patched one", &t.deep, 0)
 	}
 	if r.plan.has("ranks") {
 		job := &rankedJob{user: w.newUser(ranksStream), run: r}

@@ -31,6 +31,9 @@ const (
 // Replaced tensors leave a patched bundle partly used, which gives compaction work.
 var tunings = []checkpoint.Change{checkpoint.Step, checkpoint.Step, checkpoint.Trained, checkpoint.Trained, checkpoint.Dense, checkpoint.Tensors}
 
+// Small steps soon come to lean on a patched version.
+var smallSteps = []checkpoint.Change{checkpoint.Step}
+
 // tuner pushes trained versions of a checkpoint, which the hub stores as patches, and downloads each while that happens.
 // Then it takes their base away, by retention, a purge, a squash or a deletion. It may undo that, and goes on pushing.
 // Half of its repositories are forks of the one before.
@@ -40,6 +43,7 @@ type tuner struct {
 	watcher *watcher
 	stock   *stockUser   // nil for a Go client
 	patched atomic.Int64 // versions that it has seen stored as patches
+	deep    atomic.Int64 // those of them that lean on a patched version
 	plain   []savedFile  // a file of each of the latest others
 
 	weights *checkpoint.Checkpoint
@@ -75,6 +79,14 @@ func (r *run) addTuners() error {
 func (r *run) patchedVersions() (n int64) {
 	for _, t := range r.tuners {
 		n += t.patched.Load()
+	}
+	return n
+}
+
+// deepVersions counts those of them that lean on a patched version.
+func (r *run) deepVersions() (n int64) {
+	for _, t := range r.tuners {
+		n += t.deep.Load()
 	}
 	return n
 }
@@ -117,15 +129,15 @@ func (t *tuner) run(ctx context.Context) {
 			t.weights = checkpoint.New(t.rng.Uint64(), tuningSize, 2).Numbered() // so no two versions share a file
 		}
 		t.begin(ctx, t.Workload.repo(t.owner, i), !lasts && t.rng.IntN(4) == 0)
-		t.pushVersions(ctx, 3)
-		for lasts && t.patched.Load() == 0 && ctx.Err() == nil {
-			t.pushVersions(ctx, 1)
+		for lasts && t.deep.Load() == 0 && ctx.Err() == nil {
+			t.pushVersions(ctx, 1, smallSteps)
 		}
+		t.pushVersions(ctx, 3, tunings)
 		if lasts {
 			continue
 		}
 		if t.retains || attempt(ctx, t.blunder) {
-			t.pushVersions(ctx, 3)
+			t.pushVersions(ctx, 3, tunings)
 		}
 		repo, held := t.repo, t.held
 		leave = append(leave, func() { t.readAndDelete(ctx, repo, held) })
@@ -167,10 +179,10 @@ func (w *Workload) readAndDelete(ctx context.Context, repo string, commits []Eve
 	insist(ctx, func(ctx context.Context) bool { return w.History.delete(ctx, w.client(next(), repo), repo).gone() })
 }
 
-func (t *tuner) pushVersions(run context.Context, n int) {
+func (t *tuner) pushVersions(run context.Context, n int, changes []checkpoint.Change) {
 	for range n {
 		insist(run, func(ctx context.Context) bool {
-			t.weights = t.weights.Next(tunings[t.rng.IntN(len(tunings))])
+			t.weights = t.weights.Next(changes[t.rng.IntN(len(changes))])
 			files := map[string][]byte{}
 			for _, f := range t.weights.Files {
 				files[f.Name] = must.Get(io.ReadAll(f.Reader()))
@@ -233,14 +245,20 @@ func (t *tuner) read(ctx, run context.Context) {
 		if patched {
 			t.patched.Add(1)
 		}
+		if patched && t.watcher.isDeep(ctx, f) {
+			t.deep.Add(1)
+		}
 		return patched
 	})
 }
 
-// blunder gives up the first version, which is the base of the others. It may then undo that, or push one of the versions
-// again. It reports whether the repository is known to be there still.
+// blunder gives up the first version, which is the base of the others, or the second, on which the third may lean. It may then
+// undo that, or push one of the versions again. It reports whether the repository is known to be there still.
 func (t *tuner) blunder(ctx context.Context) bool {
 	c, first, last := t.anyGateway(t.repo), t.held[0], t.held[len(t.held)-1]
+	if len(t.held) > 2 && t.rng.IntN(3) == 0 {
+		first = t.held[1]
+	}
 	var mistake Event
 	switch t.rng.IntN(5) {
 	case 0:

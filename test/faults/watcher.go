@@ -59,16 +59,7 @@ func (w *watcher) saved() map[savedFile]bool {
 // lookUp asks on which generations' pieces a file rests now, and whether any of its bundles is patched. Such a bundle rests
 // on its pack and all its bases. One of those that the catalog has lost counts as generation 0, which has no pieces.
 func (w *watcher) lookUp(ctx context.Context, f savedFile) (gens []uint64, patched bool, _ error) {
-	repo, err := controls.Read(ctx, w.catalog, repos.GetRepo{Type: repos.Model, Name: f.repo})
-	if err != nil {
-		return nil, false, err
-	}
-	sum, _ := hex.DecodeString(f.sha256) // the client computed it
-	file, err := controls.Read(ctx, w.catalog, files.GetFile{Repo: repo.ID, SHA256: catalog.SHA256(sum)})
-	if err != nil {
-		return nil, false, fmt.Errorf("%v: %w", f, err)
-	}
-	bundles, err := controls.Read(ctx, w.catalog, storage.GetBundles{Hashes: file.Bundles})
+	bundles, err := w.bundlesOf(ctx, f)
 	for _, b := range bundles {
 		if len(b.Carriers) == 0 {
 			gens = append(gens, b.Ref.Gen)
@@ -78,6 +69,19 @@ func (w *watcher) lookUp(ctx context.Context, f savedFile) (gens []uint64, patch
 		}
 	}
 	return gens, patched, err
+}
+
+func (w *watcher) bundlesOf(ctx context.Context, f savedFile) ([]storage.Bundle, error) {
+	repo, err := controls.Read(ctx, w.catalog, repos.GetRepo{Type: repos.Model, Name: f.repo})
+	if err != nil {
+		return nil, err
+	}
+	sum, _ := hex.DecodeString(f.sha256) // the client computed it
+	file, err := controls.Read(ctx, w.catalog, files.GetFile{Repo: repo.ID, SHA256: catalog.SHA256(sum)})
+	if err != nil {
+		return nil, fmt.Errorf("%v: %w", f, err)
+	}
+	return controls.Read(ctx, w.catalog, storage.GetBundles{Hashes: file.Bundles})
 }
 
 // resolve notes what a file rests on now.
@@ -99,6 +103,17 @@ func (w *watcher) isPatched(ctx context.Context, f savedFile) (bool, error) {
 		w.gens[f] = gens
 	}
 	return patched, err
+}
+
+// isDeep reports whether any of a file's bundles is known to be a patch on a patched one.
+func (w *watcher) isDeep(ctx context.Context, f savedFile) bool {
+	bundles, _ := w.bundlesOf(ctx, f)
+	var current storage.GetGenerations
+	for _, b := range bundles {
+		current.Gens = append(current.Gens, b.Ref.Gen)
+	}
+	found, _ := controls.Read(ctx, w.catalog, current)
+	return slices.ContainsFunc(found, func(g storage.Generation) bool { return g.Patch != nil && g.Patch.IsDeep() })
 }
 
 // resolveNew stops at the first failure, which an outage explains.

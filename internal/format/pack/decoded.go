@@ -27,8 +27,10 @@ func (d *Decoded) Close() { d.reader.close() }
 // AppendBase appends to dst the bytes that a part of a bundle's plan compares with.
 func (d *Decoded) AppendBase(dst []byte, request patch.Request) (_ []byte, err error) {
 	for i := 0; i < len(request) && err == nil; i++ {
-		if stretch, _ := baseOf(request[i]); d.indexes[stretch.Bundle] != nil {
-			dst, err = d.appendRebuilt(dst, stretch)
+		stretch, _ := baseOf(request[i])
+		// The reader rebuilds an intermediate itself, once for all its uses.
+		if asBase, _ := d.reader.src.Index(stretch.Bundle); asBase == nil && d.indexes[stretch.Bundle] != nil {
+			dst, err = d.indexes[stretch.Bundle].appendRebuilt(d.reader, &d.last, dst, stretch)
 		} else {
 			dst, err = d.reader.appendBase(dst, request[i:i+1])
 		}
@@ -36,20 +38,20 @@ func (d *Decoded) AppendBase(dst []byte, request patch.Request) (_ []byte, err e
 	return dst, err
 }
 
-func (d *Decoded) appendRebuilt(dst []byte, s Stretch) ([]byte, error) {
-	x := d.indexes[s.Bundle]
-	for dst = d.last.take(dst, &s); s.From < s.To; dst = d.last.take(dst, &s) {
+// appendRebuilt appends a stretch of the bundle to dst, and does not check it. last is the block that r has rebuilt last.
+func (x *Index) appendRebuilt(r *reader, last *edge, dst []byte, s Stretch) ([]byte, error) {
+	for dst = last.take(dst, &s); s.From < s.To; dst = last.take(dst, &s) {
 		i := sort.Search(len(x.blocks), func(i int) bool { return x.Table.DecodedOffset(x.blocks[i].end) > s.From })
 		if s.From < 0 || i == len(x.blocks) || x.blocks[i].from == x.blocks[i].to {
 			return nil, fmt.Errorf("bundle %s does not have the bytes %d to %d", s.Bundle, s.From, s.To)
 		}
-		d.last = edge{}
-		data, err := x.decode(d.reader, x.blocks[i])
+		*last = edge{}
+		data, err := x.decode(r, x.blocks[i])
 		if err != nil {
 			return nil, err
 		}
 		start := x.Table.DecodedOffset(x.blocks[i].first)
-		d.last = edge{Stretch{s.Bundle, start, start + len(data)}, data}
+		*last = edge{Stretch{s.Bundle, start, start + len(data)}, data}
 	}
 	return dst, nil
 }

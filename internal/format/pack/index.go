@@ -20,9 +20,16 @@ type Index struct {
 	Bases []Base
 	Plan  patch.Plan // only the segments that have a base, and without their kinds
 
-	pack   xet.Hash
-	place  Place
-	blocks []block
+	pack          xet.Hash
+	place         Place
+	storedLen     int
+	blocks        []block
+	intermediates map[xet.Hash]*intermediate
+}
+
+// Cost is the size of the patch over that of the bundle.
+func (x *Index) Cost() float64 {
+	return float64(x.storedLen) / float64(x.Table.Offset(x.Table.Chunks()))
 }
 
 // block rebuilds the chunks [first, end) from the bytes [from, to) of the pack.
@@ -30,6 +37,16 @@ type block struct{ first, end, from, to int }
 
 // Open reads the index of the patched bundle ref from its place in a pack, and checks the table against ref.
 func Open(src Source, ref bundle.Ref, pack xet.Hash, at Place) (*Index, error) {
+	x, err := open(src, pack, at)
+	if err != nil {
+		return nil, err
+	} else if x.Table, err = bundle.ParseTable(ref, x.Table); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+func open(src Source, pack xet.Hash, at Place) (*Index, error) {
 	x, r, err := openLayout(src, pack, at)
 	if err != nil {
 		return nil, err
@@ -47,11 +64,9 @@ func Open(src Source, ref bundle.Ref, pack xet.Hash, at Place) (*Index, error) {
 		table = table.AppendEntry(e)
 	}
 	if !r.Done() {
-		return nil, corrupt("the index of bundle %s", ref.Hash)
+		return nil, corrupt("the sums of an index in pack %s", pack)
 	}
-	if x.Table, err = bundle.ParseTable(ref, table); err != nil {
-		return nil, err
-	}
+	x.Table = table
 	return x, nil
 }
 
@@ -64,11 +79,10 @@ func appendSums(dst []byte, t bundle.Table) []byte {
 	return dst
 }
 
-// plainBase is the depth of a base that is no patched bundle. It is the only depth so far. A deeper base would be
-// followed by its pack and its place.
-const plainBase = 0
+// These say whether a base is a plain bundle or an intermediate.
+const plainBase, patchedBase = 0, 1
 
-func appendLayout(dst []byte, chunks []Chunk, blocks []Block, bases []Base, plan patch.Plan) []byte {
+func appendLayout(dst []byte, chunks []Chunk, blocks []Block, bases []Base, sites map[xet.Hash]Site, plan patch.Plan) []byte {
 	dst = fields.Append(dst, indexVersion, len(chunks))
 	for _, c := range chunks {
 		dst = fields.Append(dst, c.Len)
@@ -80,7 +94,14 @@ func appendLayout(dst []byte, chunks []Chunk, blocks []Block, bases []Base, plan
 	dst = fields.Append(dst, len(bases))
 	number := map[string]int{}
 	for i, b := range bases {
-		dst = append(fields.Append(append(dst, b.Hash[:]...), plainBase, len(b.Chunks)), b.Chunks...)
+		dst = append(dst, b.Hash[:]...)
+		if at, ok := sites[b.Hash]; ok {
+			dst = append(fields.Append(dst, patchedBase), at.Pack[:]...)
+			dst = fields.Append(dst, int(at.Place.First), int(at.Place.Index), int(at.Place.End))
+		} else {
+			dst = fields.Append(dst, plainBase)
+		}
+		dst = append(fields.Append(dst, len(b.Chunks)), b.Chunks...)
 		number[b.Hash.String()] = i
 	}
 	leaning := asIndexed(plan)
@@ -119,7 +140,7 @@ func openLayout(src Source, pack xet.Hash, at Place) (*Index, *fields.Reader, er
 	} else if raw[0] != indexVersion {
 		return nil, nil, fmt.Errorf("an index in pack %s has version %d, which this release cannot read", pack, raw[0])
 	}
-	x, r := &Index{pack: pack, place: at}, &fields.Reader{Rest: raw[1:]}
+	x, r := &Index{pack: pack, place: at, storedLen: to - t.DecodedOffset(int(at.First))}, &fields.Reader{Rest: raw[1:]}
 	x.readBlocks(r, t.DecodedOffset(int(at.First)), from)
 	x.readBases(r)
 	if r.Failed || !x.Plan.Valid() {
@@ -162,7 +183,9 @@ func (x *Index) readBases(r *fields.Reader) {
 	for i := range x.Bases {
 		b := &x.Bases[i]
 		copy(b.Hash[:], r.Take(len(b.Hash)))
-		r.Number(plainBase)
+		if r.Number(patchedBase) == patchedBase {
+			x.readIntermediate(r, b.Hash)
+		}
 		b.Chunks, names[i] = slices.Clone(r.Take(r.Number(xet.MaxBundleChunks/8))), b.Hash.String()
 	}
 	// Each run of dropped chunks can cut a segment in two.
@@ -173,5 +196,20 @@ func (x *Index) readBases(r *fields.Reader) {
 			return
 		}
 		x.Plan = append(x.Plan, patch.Segment{Offset: int64(offset), Len: n, Base: names[base], BaseOffset: int64(r.Number(xet.MaxBundleDecoded))})
+	}
+}
+
+func (x *Index) readIntermediate(r *fields.Reader, hash xet.Hash) {
+	var at Site
+	copy(at.Pack[:], r.Take(len(at.Pack)))
+	for _, chunk := range []*uint16{&at.Place.First, &at.Place.Index, &at.Place.End} {
+		*chunk = uint16(r.Number(xet.MaxBundleChunks))
+	}
+	if x.intermediates == nil {
+		x.intermediates = map[xet.Hash]*intermediate{}
+	}
+	x.intermediates[hash] = &intermediate{site: at}
+	if len(x.intermediates) > MaxIntermediates {
+		r.Fail()
 	}
 }

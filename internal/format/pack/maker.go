@@ -114,10 +114,7 @@ func (j *making) run(plan patch.Plan) (*Member, error) {
 	if j.Spread == nil {
 		err = j.makeSpan(j.Source, slices.Concat(spans...))
 	} else {
-		for _, x := range j.previous {
-			longest = max(longest, x.longestBlock())
-		}
-		err = j.Spread(len(spans), spanMemory(longest), func(src Source, i int) error { return j.makeSpan(src, spans[i]) })
+		err = j.Spread(len(spans), j.spanMemory(longest), func(src Source, i int) error { return j.makeSpan(src, spans[i]) })
 	}
 	if err != nil {
 		return nil, err
@@ -167,9 +164,13 @@ type workbench struct {
 
 var workbenches pool.Of[workbench]
 
-// spanMemory covers the window, the coder, and a block each for frames, the previous version, the new one and the base.
-func spanMemory(longestBlock int) int64 {
-	return int64(windowLen + patch.WorkMemory(longestBlock) + 4*longestBlock)
+// spanMemory covers the window, the coder, and a block each for frames, the previous version, the new one, the base and any
+// intermediate. It takes the length of the new version's longest block.
+func (j *making) spanMemory(longest int) int64 {
+	for _, x := range j.previous {
+		longest = max(longest, x.longestBlock())
+	}
+	return int64(windowLen + patch.WorkMemory(longest) + 5*longest)
 }
 
 // encode codes w.data.

@@ -60,6 +60,9 @@ func (m *Member) Table() bundle.Table { return m.index.Table }
 // Bases lists the chunks of other bundles that the patch needs.
 func (m *Member) Bases() []Base { return m.index.Bases }
 
+// SiteOf is Index.SiteOf.
+func (m *Member) SiteOf(base xet.Hash) (Site, bool) { return m.index.SiteOf(base) }
+
 // Len is how many bytes the member adds to a stored pack.
 func (m *Member) Len() int { return len(m.packed.Body) + len(m.packed.Table) - bundle.TableLen(0) }
 
@@ -113,11 +116,15 @@ func newMember(src Source, hash xet.Hash, chunks []Chunk, plan patch.Plan, block
 	if err != nil {
 		return nil, err
 	}
+	sites, err := sitesOf(src, bases)
+	if err != nil {
+		return nil, err
+	}
 	coded := make([][]byte, len(blocks))
 	for i, b := range blocks {
 		coded[i] = b.Coded
 	}
-	m, all, layout := &Member{}, slices.Concat(coded...), appendLayout(nil, chunks, blocks, bases, plan)
+	m, all, layout := &Member{}, slices.Concat(coded...), appendLayout(nil, chunks, blocks, bases, sites, plan)
 	size := len(all) + len(layout) + bundle.TableLen(len(chunks))
 	m.packed.Body = make([]byte, 0, size+(size/packChunkLen+3)*xet.FrameHeaderLen)
 	m.packed.write(all)

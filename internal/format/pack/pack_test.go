@@ -191,23 +191,27 @@ func TestABaseThatIsDamagedInMemoryGivesNoMember(t *testing.T) {
 	}
 }
 
-// FuzzMember gives the reader a member whose checksums in the pack are right, whatever its bytes are.
 func FuzzMember(f *testing.F) {
 	v := newVersions(60_000)
 	p, members := v.pack()
+	fuzzMember(f, v.Memory, p, members[0], v.Memory[v.now[0].Bundle])
+}
+
+// fuzzMember gives the reader a pack's first member with the right checksums, whatever its bytes are.
+func fuzzMember(f *testing.F, v Memory, p *Pack, m *Member, plain Stored) {
 	r, at := newReader(v), p.Places[0]
 	part := func(from, to uint16) []byte {
 		return must.Get(r.appendStretch(nil, Stretch{p.Hash, p.Table.DecodedOffset(int(from)), p.Table.DecodedOffset(int(to))}))
 	}
 	f.Add(part(at.First, at.Index), part(at.Index, at.End))
-	ref := members[0].Ref(1)
-	want := uncompressed(v.Memory[ref.Hash], 0, ref.Chunks())
+	ref := m.Ref(1)
+	want := uncompressed(plain, 0, ref.Chunks())
 	f.Fuzz(func(t *testing.T, blocks, index []byte) {
 		var s Stored
 		s.write(blocks)
 		at := Place{Index: uint16(s.Table.Chunks())}
 		s.write(index)
-		at.End, v.Memory[p.Hash] = uint16(s.Table.Chunks()), s
+		at.End, v[p.Hash] = uint16(s.Table.Chunks()), s
 		x, err := Open(v, ref, p.Hash, at)
 		if err != nil {
 			return

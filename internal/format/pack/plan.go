@@ -63,8 +63,8 @@ func PlanOf(hash xet.Hash, segments []patch.Segment) (plan patch.Plan) {
 	return plan
 }
 
-// BasesOf lists the chunks that a bundle's plan leans on. It reads only tables.
-func BasesOf(src Source, plan patch.Plan) ([]Base, error) { return addBases(nil, src, plan) }
+// NeedsOf lists the chunks of plain bundles that it takes to read what a bundle's plan leans on. It reads only tables.
+func NeedsOf(src Source, plan patch.Plan) ([]Base, error) { return addPlain(nil, src, plan) }
 
 // Worth reports whether a sample of a bundle shows that its patch is worth having. It reads about 16 chunks of the
 // bundle, and as many of its bases.

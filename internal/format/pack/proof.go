@@ -72,5 +72,8 @@ func (p *proof) covers(src Source, x *Index) (err error) {
 			return corrupt("packed block %d is not the one that was checked", i)
 		}
 	}
+	if err := x.shareIntermediates(src); err != nil {
+		return err
+	}
 	return x.checkBases(src)
 }

@@ -9,6 +9,7 @@ import (
 	"granary/internal/format/bundle"
 	"granary/internal/format/patch"
 	"granary/internal/format/xet"
+	"granary/internal/pool"
 )
 
 // covering returns the blocks that have any of the chunks [from, to).
@@ -28,23 +29,27 @@ func (x *Index) Widen(from, to int) (first, end int) {
 	return from, to
 }
 
-// Needs lists the chunks that Rebuild reads for the chunks [from, to): those of the pack, and then those of the bases.
-// It reads only tables.
+// Needs lists the chunks of plain bundles that Rebuild reads for the chunks [from, to). It reads only tables and indexes.
 func (x *Index) Needs(src Source, from, to int) ([]Base, error) {
+	return x.addNeeds(nil, src, from, to)
+}
+
+func (x *Index) addNeeds(needs []Base, src Source, from, to int) ([]Base, error) {
 	blocks := x.covering(from, to)
 	if len(blocks) == 0 {
-		return nil, nil
+		return needs, nil
 	}
 	last := blocks[len(blocks)-1]
 	all := block{blocks[0].first, last.end, blocks[0].from, last.to}
 	if all.from == all.to {
-		return nil, nil
+		return needs, nil
 	}
+	src = x.Over(src)
 	_, first, end, err := locate(src, Stretch{x.pack, all.from, all.to})
 	if err != nil {
 		return nil, err
 	}
-	return addBases([]Base{{x.pack, bundle.Chunks(first, end)}}, src, x.request(all))
+	return addPlain(addChunks(needs, x.pack, first, end), src, x.request(all))
 }
 
 func (x *Index) request(b block) patch.Request {
@@ -75,6 +80,8 @@ func (x *Index) eachChunk(src Source, from, to int, visit func(i int, chunk []by
 
 // decode returns the chunks of a block, in r's memory.
 func (x *Index) decode(r *reader, b block) (_ []byte, err error) {
+	defer func(outer Source) { r.src = outer }(r.src)
+	r.src = x.Over(r.src)
 	if r.base, err = r.appendBase(r.base[:0], x.request(b)); err != nil {
 		return nil, err
 	}
@@ -99,6 +106,18 @@ func (x *Index) Rebuild(src Source, from, to int, dst []byte) error {
 	})
 }
 
+// EachFrame rebuilds the frames of the chunks [from, to), and does not check them. Each is valid only during its visit.
+func (x *Index) EachFrame(src Source, from, to int, visit func(i int, frame []byte) error) error {
+	frame := frameBuffers.Get()
+	defer frameBuffers.Put(frame)
+	return x.eachChunk(src, from, to, func(i int, chunk []byte) error {
+		*frame = xet.AppendUncompressed((*frame)[:0], chunk)
+		return visit(i, *frame)
+	})
+}
+
+var frameBuffers pool.Of[[]byte]
+
 // Verify rebuilds the whole bundle, and checks it against every hash and checksum in the table.
 func (x *Index) Verify(src Source) error {
 	if err := x.checkBases(src); err != nil {
@@ -118,7 +137,7 @@ func (x *Index) Verify(src Source) error {
 
 // checkBases fails unless Bases lists the chunks that are read, since those are the ones that the catalog keeps.
 func (x *Index) checkBases(src Source) error {
-	read, err := addBases(nil, src, x.Plan)
+	read, err := addBases(nil, x.Over(src), x.Plan)
 	if err == nil && !slices.EqualFunc(read, x.Bases, func(a, b Base) bool { return a.Hash == b.Hash && bytes.Equal(a.Chunks, b.Chunks) }) {
 		return corrupt("the index lists the wrong chunks of its bases")
 	}

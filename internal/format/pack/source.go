@@ -16,6 +16,8 @@ type Source interface {
 	Table(hash xet.Hash) (bundle.Table, error)
 	// Frames returns the frames of the chunks [from, to). They are only read, and only until the next call.
 	Frames(hash xet.Hash, from, to int) ([]byte, error)
+	// Index returns nil, unless the bundle is to be rebuilt from its carriers wherever it serves as a base.
+	Index(hash xet.Hash) (*Index, error)
 }
 
 // Stored is a whole bundle. It is stored as its body and then its table.
@@ -59,6 +61,9 @@ func (m Memory) Frames(hash xet.Hash, from, to int) ([]byte, error) {
 	return m[hash].Body[t.Offset(from):t.Offset(to)], nil
 }
 
+// Index implements Source.
+func (Memory) Index(xet.Hash) (*Index, error) { return nil, nil }
+
 // Stretch is the decoded bytes [From, To) of a bundle.
 type Stretch struct {
 	Bundle   xet.Hash
@@ -73,7 +78,7 @@ func baseOf(s patch.Segment) (Stretch, error) {
 
 // locate returns the table of a stretch's bundle, and the chunks [from, to) that cover the stretch.
 func locate(src Source, s Stretch) (t bundle.Table, from, to int, err error) {
-	if t, err = src.Table(s.Bundle); err != nil {
+	if t, err = tableOf(src, s.Bundle); err != nil {
 		return nil, 0, 0, err
 	}
 	chunkAt := func(offset int) int {
@@ -99,13 +104,18 @@ func addBases(bases []Base, src Source, segments []patch.Segment) ([]Base, error
 		if err != nil {
 			return nil, err
 		}
-		i := slices.IndexFunc(bases, func(b Base) bool { return b.Hash == stretch.Bundle })
-		if i < 0 {
-			i, bases = len(bases), append(bases, Base{Hash: stretch.Bundle})
-		}
-		bases[i].Chunks.Add(from, to)
+		bases = addChunks(bases, stretch.Bundle, from, to)
 	}
 	return bases, nil
+}
+
+func addChunks(bases []Base, hash xet.Hash, from, to int) []Base {
+	i := slices.IndexFunc(bases, func(b Base) bool { return b.Hash == hash })
+	if i < 0 {
+		i, bases = len(bases), append(bases, Base{Hash: hash})
+	}
+	bases[i].Chunks.Add(from, to)
+	return bases
 }
 
 // reader decodes stretches of a Source's bundles, and is the working memory of one call.
@@ -115,6 +125,9 @@ type reader struct {
 	baseEdge, otherEdge edge
 	base, coded         []byte
 	window              *window // if it is not nil, bases are read through it
+
+	inner   *reader // rebuilds the bases that are patched
+	rebuilt edge    // the block that it rebuilt last, in its memory
 }
 
 // edge is the last chunk of which only a part was wanted. The next stretch usually starts in it.
@@ -132,7 +145,10 @@ func newReader(src Source) *reader {
 }
 
 func (r *reader) close() {
-	r.src, r.window = nil, nil
+	if r.inner != nil {
+		r.inner.close()
+	}
+	r.src, r.window, r.inner, r.rebuilt = nil, nil, nil, edge{}
 	readers.Put(r)
 }
 
@@ -200,9 +216,14 @@ func (r *reader) appendBase(dst []byte, request patch.Request) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if r.window != nil {
-			dst, err = r.window.append(r, dst, stretch)
-		} else {
+		x, err := r.src.Index(stretch.Bundle)
+		switch {
+		case err != nil:
+		case r.window != nil:
+			dst, err = r.window.append(r, dst, x, stretch)
+		case x != nil:
+			dst, err = r.appendIntermediate(dst, x, stretch)
+		default:
 			dst, err = r.appendAfter(&r.baseEdge, dst, stretch)
 		}
 		if err != nil {

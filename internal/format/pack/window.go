@@ -24,9 +24,10 @@ const (
 )
 
 type window struct {
-	ring [windowLen]byte
-	next int         // where in ring the next chunk goes
-	held []heldChunk // the oldest first
+	ring  [windowLen]byte
+	next  int         // where in ring the next chunk goes
+	held  []heldChunk // the oldest first
+	frame []byte      // of the intermediate's chunk that was rebuilt last
 }
 
 type heldChunk struct {
@@ -37,8 +38,9 @@ type heldChunk struct {
 	bytes  []byte
 }
 
-// append appends the bytes of s to dst. They are known to be right only once empty has succeeded.
-func (w *window) append(r *reader, dst []byte, s Stretch) ([]byte, error) {
+// append appends the bytes of s to dst. They are known to be right only once empty has succeeded. x is nil unless the bundle is an
+// intermediate.
+func (w *window) append(r *reader, dst []byte, x *Index, s Stretch) ([]byte, error) {
 	t, from, to, err := locate(r.src, s)
 	if err != nil {
 		return nil, err
@@ -46,7 +48,13 @@ func (w *window) append(r *reader, dst []byte, s Stretch) ([]byte, error) {
 	var frames []byte // of the chunks from i on, once one was missing
 	for i := from; i < to; i++ {
 		chunk, frameLen := w.find(s.Bundle, i), t.Offset(i+1)-t.Offset(i)
-		if chunk == nil && frames == nil {
+		if chunk == nil && x != nil {
+			whole := Stretch{s.Bundle, t.DecodedOffset(i), t.DecodedOffset(i + 1)}
+			if w.frame, err = r.appendIntermediate(xet.AppendUncompressedHeader(w.frame[:0], whole.To-whole.From), x, whole); err != nil {
+				return nil, err
+			}
+			frames = w.frame
+		} else if chunk == nil && frames == nil {
 			if frames, err = r.frames(s.Bundle, t, i, to); err != nil {
 				return nil, err
 			}

@@ -6,7 +6,6 @@ package patching
 
 import (
 	"context"
-	"slices"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
@@ -30,7 +29,7 @@ func Approve(t *tenure.Tenure, _ context.Context, p leaderapi.Proposal) (a leade
 func mainBase(v *catalog.View, b leaderapi.BundlePlan) uint64 {
 	main := b.MostNamed()
 	if p := storage.PatchOf(v, main); p != nil && len(p.Bases()) > 0 {
-		main = slices.MaxFunc(p.Bases(), func(a, b storage.Carrier) int { return a.Chunks.Len() - b.Chunks.Len() }).Hash
+		main = p.Carriers[p.MainBase()].Hash
 	}
 	return storage.CurrentGeneration(v, main).Ref.Gen
 }

@@ -1,0 +1,72 @@
+package e2e
+
+// These tests store versions that lean on a patched one.
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"granary/bench/checkpoint"
+	"granary/internal/control/leaderapi"
+	"granary/internal/gateway/admin"
+	"granary/test/cluster"
+)
+
+// pushThree has `granary push` send a base, an intermediate, and a version that leans on that. It also returns the intermediate's pack.
+func (c storing) pushThree() (versions []*checkpoint.Checkpoint, pack leaderapi.BundleInfo) {
+	trainer, cp := newPusher(c.t, c.Cluster), newCheckpoint(c.t, 3*mib, 1)
+	for range 3 {
+		trainer.push(anyAmount, repo, contentsOf(c.t, cp).inFolder(c.t))
+		await(c.t, c.Cluster, cluster.Drained)
+		versions, cp = append(versions, cp), cp.Next(checkpoint.Step)
+	}
+	patch := c.patchOf(cp)
+	if patch == nil || len(patch.Packs) != 1 || len(patch.Carriers) != 3 {
+		c.t.Fatalf("the third version is stored as %+v", patch)
+	}
+	return versions, patch.Carriers[2]
+}
+
+// patchOf describes the last bundle of the file in the branch's head that is named as the checkpoint's is.
+func (c storing) patchOf(cp *checkpoint.Checkpoint) *leaderapi.PatchInfo {
+	var f admin.File
+	must(c.t, c.JSON(&f, "inspect", repo, cp.Files[0].Name, "--json"))
+	return f.Bundles[len(f.Bundles)-1].Patch
+}
+
+func TestAPurgedIntermediatesPatchLeavesTheHostsAndItsDependantsStay(t *testing.T) {
+	c := startStoring(t, "--gc-grace="+grace.String())
+	versions, pack := c.pushThree()
+	must(t, c.Sim("drop-caches"))
+	pull(t, c.Cluster, repo, versions[2])
+	c.call(fmt.Sprintf(`api.permanently_delete_lfs_files(repo, [f for f in api.list_lfs_files(repo) if f.file_oid == %q], rewrite_history=False)`,
+		versions[1].Files[0].SHA256()))
+	for passes := 0; len(shardsOnDisk(c.Cluster, pack.Generation)) > 0; passes++ {
+		if passes == 8 {
+			t.Fatal("the purged version's patch is still on the hosts")
+		}
+		time.Sleep(grace)
+		granary(t, c.Cluster, "gc")
+	}
+	must(t, c.Sim("drop-caches"))
+	pull(t, c.Cluster, repo, versions[2])
+	granary(t, c.Cluster, "fsck", "--deep")
+}
+
+func TestALostIntermediateStopsNoPushAndUploadsMendItsDependants(t *testing.T) {
+	c := startStoring(t)
+	versions, pack := c.pushThree()
+	for _, path := range shardsOnDisk(c.Cluster, pack.Generation) {
+		must(t, os.Remove(path))
+	}
+	must(t, c.Sim("drop-caches"))
+	out, _ := c.Granary("fsck", "--deep", "--json")
+	mentions(t, out, versions[2].Files[0].SHA256())
+	for _, cp := range []*checkpoint.Checkpoint{versions[2].Next(checkpoint.Step), versions[2]} {
+		c.sent(func() { push(t, c.Cluster, repo, cp) })
+		must(t, c.Sim("drop-caches"))
+		pull(t, c.Cluster, repo, cp)
+	}
+}
