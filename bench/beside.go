@@ -21,7 +21,7 @@ import (
 
 // besideCmd times one user's small pushes while other users keep the hub busy, and while they do not.
 type besideCmd struct {
-	Parts []string  `default:"checks,full" enum:"checks,full" help:"With 'checks', small pushes run beside the top-ups and checks of large ones, on the rough fleet. With 'full', a README of 10 kB is committed while staging is full."`
+	Parts []string  `default:"checks,full,state" enum:"checks,full,state" help:"With 'checks', small pushes run beside the top-ups and checks of large ones, on the rough fleet. With 'full', a README of 10 kB is committed while staging is full. With 'state', steps are pushed beside a state that is larger than staging."`
 	Data  dataFlags `embed:""`
 	Alone int       `default:"7" help:"Small pushes with nothing beside them."`
 
@@ -34,12 +34,13 @@ type besideCmd struct {
 	Readmes  int  `group:"Full" default:"15" help:"Commits to time meanwhile, 3 s apart. The wait depends on the moment, so the worst counts."`
 	Capacity size `group:"Full" default:"1280MiB" help:"All stagers' room together."`
 
+	State  stateFlags  `embed:""`
 	Rough  roughFlags  `embed:""`
 	Target targetFlags `embed:""`
 }
 
 func (c *besideCmd) Validate() error {
-	if c.Target.Yardstick || !c.Target.isNew() && c.Target.Attach == "" || min(c.Alone, c.Large, c.AtOnce, c.Users, c.Readmes) < 1 {
+	if c.Target.Yardstick || !c.Target.isNew() && c.Target.Attach == "" || min(c.Alone, c.Large, c.AtOnce, c.Users, c.Readmes, c.State.Writers) < 1 {
 		return errors.New("this needs a new cluster or --attach, and every count must be at least 1")
 	}
 	return nil
@@ -53,7 +54,16 @@ func (c *besideCmd) Run(ctx context.Context, out *figures) (err error) {
 	if slices.Contains(c.Parts, "full") && err == nil {
 		err = c.whenFull(ctx, rng, s)
 	}
+	if slices.Contains(c.Parts, "state") && err == nil {
+		err = c.besideState(ctx, rng, s)
+	}
 	s.print()
+	if s.count("step_beside_s") > 0 {
+		out.set("state_s", s.median("state_s"))
+		out.set("step_alone_s", s.median("step_alone_s"))
+		out.set("step_x", s.median("step_beside_s")/s.median("step_alone_s"))
+		out.set("step_worst_x", s.quantile("step_beside_s", 1)/s.median("step_alone_s"))
+	}
 	if s.count("readme_full_s") > 0 {
 		out.set("staging_share", s.median("staging_share"))
 		out.set("readme_alone_s", s.median("readme_alone_s"))

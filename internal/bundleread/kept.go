@@ -9,6 +9,7 @@ import (
 
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
+	"granary/internal/format/pack"
 	"granary/internal/kept"
 	"granary/internal/piece"
 )
@@ -86,4 +87,18 @@ func (t *target) fillFrom(stream io.Reader) error {
 		}
 	}
 	return nil
+}
+
+// HasOwnCopy reports whether this stager's disk has the chunks.
+func (s *Source) HasOwnCopy(chunks pack.Base) bool {
+	runs, _, err := s.runs([]pack.Base{chunks})
+	if err != nil || len(runs) == 0 {
+		return false
+	}
+	own, err := s.reader.Shelf.Open(runs[0].ref.Gen)
+	if err != nil {
+		return false
+	}
+	defer own.Close()
+	return !slices.ContainsFunc(runs, func(r run) bool { return own.HoleAfter(r.table.Offset(r.from)) < r.table.Offset(r.to) })
 }

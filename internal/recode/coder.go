@@ -24,6 +24,9 @@ var leftPlain = promauto.NewCounterVec(prometheus.CounterOpts{Name: "granary_bun
 // fullPack is the size at which a Coder records a pack and begins another.
 const fullPack = xet.MaxBundleLen / 2
 
+// longestPatch is the most that the patch of a bundle may take, given its stored length.
+func longestPatch(stored int64) int64 { return stored / 8 * 7 }
+
 // These say why a bundle is better left plain.
 var (
 	errLittleGain = errors.New("little_gain")
@@ -123,7 +126,7 @@ func (c *Coder) code(ctx context.Context, b leaderapi.BundlePlan) (none Patch, _
 	switch {
 	case err != nil:
 		return none, err
-	case int64(member.Len()) > 3*own[0].Len()/4: // the sample was misleading
+	case int64(member.Len()) > longestPatch(own[0].Len()): // the sample was misleading
 		return none, errLittleGain
 	case leaning.NeedsNewBase(member):
 		return none, errNewBase

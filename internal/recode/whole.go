@@ -10,6 +10,8 @@ import (
 	"io"
 	"slices"
 
+	"golang.org/x/sync/semaphore"
+
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
 	"granary/internal/format/pack"
@@ -31,22 +33,32 @@ type Whole struct {
 	PatchLen             int // an estimate
 }
 
-// ReceiveWhole serves WholeMethod.
-func (r *Receiver) ReceiveWhole(ctx context.Context, whole Whole, frames io.Reader) (none bundle.Ref, _ error) {
+// WholeReceiver serves WholeMethod.
+type WholeReceiver struct {
+	*Receiver
+	// Spare is the jobs' memory. What they leave of it holds the bases of which this stager has no copy.
+	Spare *semaphore.Weighted
+}
+
+// Receive gives the patch a pack of its own. The stock client sends few bundles at a time, so waiting for others would slow it.
+func (r WholeReceiver) Receive(ctx context.Context, whole Whole, frames io.Reader) (none bundle.Ref, _ error) {
 	room := r.roomFor(whole.Flow)
 	defer room.shrinkTo(0)
-	ref, err := r.batches.add(ctx, whole.Flow, func() (Patch, error) {
-		member, err := r.codeWhole(ctx, whole, frames, room)
-		return Patch{Member: member, Foreign: whole.Foreign}, err
-	})
+	member, err := r.codeWhole(ctx, whole, frames, room)
 	if errors.Is(err, errLittleGain) || errors.Is(err, errNewBase) {
 		leftPlain.WithLabelValues(err.Error()).Inc()
 		return none, nil
+	} else if err != nil {
+		return none, err
 	}
-	return ref, err
+	refs, err := r.coder.packer.Record(ctx, whole.Flow, []Patch{{Member: member, Foreign: whole.Foreign}})
+	if err != nil {
+		return none, err
+	}
+	return refs[0], nil
 }
 
-func (r *Receiver) codeWhole(ctx context.Context, whole Whole, frames io.Reader, room *reservation) (*pack.Member, error) {
+func (r WholeReceiver) codeWhole(ctx context.Context, whole Whole, frames io.Reader, room *reservation) (*pack.Member, error) {
 	if !whole.Plan.Valid() {
 		return nil, errors.New("the plan is not valid")
 	}
@@ -62,8 +74,13 @@ func (r *Receiver) codeWhole(ctx context.Context, whole Whole, frames io.Reader,
 		return nil, errNewBase
 	}
 	r.coder.KeepBases(ctx, leaning)
-	if err := r.fetchUnkept(src, uint64(whole.User.Share()), leaning); err != nil {
-		return nil, err
+	// Without the memory for these, each block waits for the hosts by itself.
+	unkept := slices.DeleteFunc(slices.Clone(leaning.Needs), src.HasOwnCopy)
+	if size, err := src.Size(unkept); err == nil && size <= 2*xet.MaxBundleLen && r.Spare.TryAcquire(size) {
+		defer r.Spare.Release(size)
+		if err := src.Load(unkept); err != nil {
+			return nil, err
+		}
 	}
 	member, err := r.makeInOrder(ctx, &arriving{Source: src, whole: &whole, frames: frames}, leaning.Plan, room)
 	if errors.Is(err, pack.ErrTooLong) {
@@ -75,7 +92,7 @@ func (r *Receiver) codeWhole(ctx context.Context, whole Whole, frames io.Reader,
 }
 
 // makeInOrder is like make, on one core and in one try.
-func (r *Receiver) makeInOrder(ctx context.Context, src *arriving, plan patch.Plan, room *reservation) (*pack.Member, error) {
+func (r WholeReceiver) makeInOrder(ctx context.Context, src *arriving, plan patch.Plan, room *reservation) (*pack.Member, error) {
 	const spanMemory = 16 << 20
 	table := src.whole.Table
 	size := table.DecodedOffset(table.Chunks())
@@ -88,7 +105,7 @@ func (r *Receiver) makeInOrder(ctx context.Context, src *arriving, plan patch.Pl
 	defer turn.shrinkTo(0)
 	rebuilt := r.hasher.RoomForRebuilt(size)
 	defer rebuilt.Close()
-	member, err := pack.Maker{Source: src, MaxLen: table.Offset(table.Chunks()) / 8 * 7, Decoded: rebuilt.Bytes}.Code(src.whole.Hash, plan)
+	member, err := pack.Maker{Source: src, MaxLen: int(longestPatch(int64(table.Offset(table.Chunks())))), Decoded: rebuilt.Bytes}.Code(src.whole.Hash, plan)
 	if err == nil {
 		rebuilt.Offer(src.whole.Hash, member.Table())
 		room.shrinkTo(2 * int64(member.Len()))

@@ -100,7 +100,7 @@ func (s *Stager) Register(mux *http.ServeMux) {
 	s.shelf.Register(mux)
 	s.hasher.Register(mux)
 	recode.ReceiveMethod.Handle(mux, s.receiver.Receive)
-	recode.WholeMethod.Handle(mux, s.receiver.ReceiveWhole)
+	recode.WholeMethod.Handle(mux, recode.WholeReceiver{Receiver: s.receiver, Spare: s.room}.Receive)
 	DropCache.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) {
 		s.hasher.Drop()
 		return none, s.shelf.Drop()

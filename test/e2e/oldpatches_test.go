@@ -1,7 +1,10 @@
 package e2e
 
 import (
+	"encoding/binary"
 	"fmt"
+	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -75,4 +78,38 @@ func TestCommittingAnotherUsersFileDoesNotHaveItRecoded(t *testing.T) {
 	if isPatched("bob/model") {
 		t.Error("the other user's file now leans on a base that is not theirs")
 	}
+}
+
+// state saves the first tensor as fp32, before two moments that keep nothing of their values.
+func (w master) state(step uint64) contents {
+	var data []byte
+	moments := newMaster(100+step, 2)
+	for _, x := range slices.Concat(w[0], moments[0], moments[1]) {
+		data = binary.LittleEndian.AppendUint32(data, math.Float32bits(x))
+	}
+	return contents{fmt.Sprintf("step-%d/state.pt", step): data}
+}
+
+func TestWeightsBesideMomentsArePatchedWithinACommitAndAsTheyArrive(t *testing.T) {
+	c, w := startStoring(t), newMaster(1, 1)
+	// Two steps come plain, and then get their names in one commit, as after a squash.
+	all := w.state(9).with(w.moved(2, 2e-6).state(10))
+	for _, name := range []string{"step-9/state.pt", "step-10/state.pt"} {
+		contents{"unnamed": all[name]}.publish(t, c.Cluster, repo)
+	}
+	c.call(`from huggingface_hub import CommitOperationCopy as Copy
+last, first = api.list_repo_commits(repo)[:2]
+api.create_commit(repo, [Copy("unnamed", "step-9/state.pt", first.commit_id), Copy("unnamed", "step-10/state.pt", last.commit_id)], commit_message="name")`)
+	await(t, c.Cluster, cluster.Whole)
+	granary(t, c.Cluster, "gc")
+	eventually(t, "the later step is a patch", func() bool {
+		return strings.Contains(granary(t, c.Cluster, "inspect", repo, "step-10/state.pt", "--json"), "carriers")
+	})
+
+	all = all.with(w.moved(3, 2e-6).state(11))
+	all.publish(t, c.Cluster, repo)
+	if n := c.compared("patched"); n != 1 {
+		t.Errorf("%v bundles were patched as they arrived", n)
+	}
+	c.serves(all, repo)
 }

@@ -78,7 +78,7 @@ func Worth(src Source, hash xet.Hash, plan patch.Plan) (bool, error) {
 	}
 	r := newReader(src)
 	defer r.close()
-	chosen, err := patch.Choose([]patch.Plan{plan}, func(sample patch.Request, base, data []byte) (err error) {
+	return plan.PartlyWorth(func(sample patch.Request, base, data []byte) (err error) {
 		data = data[:0]
 		for _, s := range sample {
 			if data, err = r.appendStretch(data, Stretch{hash, int(s.Offset), int(s.End())}); err != nil {
@@ -88,5 +88,4 @@ func Worth(src Source, hash xet.Hash, plan patch.Plan) (bool, error) {
 		_, err = r.appendBase(base[:0], sample)
 		return err
 	})
-	return chosen != nil, err
 }

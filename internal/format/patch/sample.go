@@ -45,6 +45,25 @@ func Choose(plans []Plan, read func(sample Request, base, data []byte) error) (b
 	return best, nil
 }
 
+// PartlyWorth reports whether a quarter of a plan's sample promises a patch worth having. So it admits fp32 weights that lie
+// between the two moments of an optimizer. read is as for Choose.
+func (p Plan) PartlyWorth(read func(sample Request, base, data []byte) error) (bool, error) {
+	sample, worth, at := p.sample(), 0, 0
+	base, data := make([]byte, sample.Len()), make([]byte, sample.Len())
+	if len(sample.Bases()) == 0 {
+		return false, nil
+	} else if err := read(sample, base, data); err != nil {
+		return false, err
+	}
+	for i, s := range sample {
+		if Estimate(sample[i:i+1], base[at:], data[at:]) <= worthShare {
+			worth += s.Len
+		}
+		at += s.Len
+	}
+	return 4*worth >= len(data), nil
+}
+
 // sample returns slices that are spread evenly over the plan's segments.
 func (p Plan) sample() (sample Request) {
 	step := int64(max(Request(p).Len()/sampleSlices, sliceLen))
