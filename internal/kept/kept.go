@@ -104,4 +104,5 @@ type Advice struct {
 	Gen    uint64
 	Wanted Pages // the pushed version uses these, so the next push will probably read them
 	Spare  Pages // only the version that was replaced used these, so they can go
+	Base   bool  `cbor:",omitzero"` // the push leans on the wanted pages, and the next one would wait for the hosts without them
 }

@@ -26,16 +26,18 @@ const staleAfter = 6 * time.Hour
 //  4. Proven copies that have been displaced before, so that a surge which comes and goes always takes the same
 //     ones.
 //  5. The other proven copies, the least recently wanted first.
+//  6. The bases of patches, likewise.
 //
-// Reading a copy does not change its rank, so pulls have no effect. Only an upload can evict the last two kinds. If
+// Reading a copy does not change its rank, so pulls have no effect. Only an upload can evict the last three kinds. If
 // filling another copy could, then training runs that push in turn, and do not all fit, would each evict the next
 // one's checkpoint.
 type policy struct {
 	copies map[uint64]*entry // by generation
 	// These list entries, oldest first. spare has the copies with spare pages. Each copy is also in one of the
-	// other three, of which returned has the proven copies that have been displaced before.
-	spare, unproven, returned, proven list.List
-	displaced                         *simplelru.LRU[uint64, struct{}] // the generations whose copies were last evicted
+	// other four, of which returned has the proven copies that have been displaced before.
+	spare, unproven, returned, proven, bases list.List
+	basesSize                                int64                            // of the copies in bases
+	displaced                                *simplelru.LRU[uint64, struct{}] // the generations whose copies were last evicted
 }
 
 type entry struct {
@@ -45,7 +47,7 @@ type entry struct {
 	spare     Pages
 	used      time.Time
 
-	queue          *list.List // the list that it is in: unproven, returned or proven
+	queue          *list.List // the list that it is in: unproven, returned, proven or bases
 	place, inSpare *list.Element
 }
 
@@ -64,13 +66,36 @@ func (p *policy) add(gen uint64, now time.Time) *entry {
 }
 
 // want notes that a push has built on a copy, which makes it proven.
-func (p *policy) want(e *entry, now time.Time) {
+func (p *policy) want(e *entry, now time.Time, asBase bool) {
+	size := e.size
+	p.resize(e, 0)
 	e.queue.Remove(e.place)
-	e.queue = &p.proven
-	if e.displaced {
+	switch {
+	case asBase || e.queue == &p.bases:
+		e.queue = &p.bases
+	case e.displaced:
 		e.queue = &p.returned
+	default:
+		e.queue = &p.proven
 	}
 	e.used, e.place = now, e.queue.PushBack(e)
+	p.resize(e, size)
+}
+
+func (p *policy) resize(e *entry, size int64) {
+	if e.queue == &p.bases {
+		p.basesSize += size - e.size
+	}
+	e.size = size
+}
+
+// endRuns makes ordinary proven copies of the bases that no push has wanted within staleAfter.
+func (p *policy) endRuns(now time.Time) {
+	for e := oldest(&p.bases); e != nil && now.Sub(e.used) > staleAfter; e = oldest(&p.bases) {
+		p.basesSize -= e.size
+		p.bases.Remove(e.place)
+		e.queue, e.place = &p.proven, p.proven.PushFront(e)
+	}
 }
 
 func (p *policy) setSpare(e *entry, spare Pages) {
@@ -86,6 +111,7 @@ func (p *policy) setSpare(e *entry, spare Pages) {
 
 func (p *policy) remove(e *entry) {
 	p.setSpare(e, Pages{})
+	p.resize(e, 0)
 	e.queue.Remove(e.place)
 	delete(p.copies, e.gen)
 }
@@ -103,7 +129,7 @@ func (p *policy) victim(now time.Time, forUpload, surge bool) (*entry, Pages) {
 		}
 	}
 	if unproven == nil && forUpload {
-		return cmp.Or(returned, proven), AllPages
+		return cmp.Or(returned, proven, oldest(&p.bases)), AllPages
 	}
 	if unproven != nil && surge && now.Sub(unproven.used) <= staleAfter {
 		return p.unproven.Back().Value.(*entry), AllPages

@@ -47,6 +47,7 @@ type Shelf struct {
 	dir   string
 	keeps func(gen uint64) bool
 	size  atomic.Int64  // the room that the files take, with that of a write under way
+	bases atomic.Int64  // the part of that which the bases of patches take
 	fills chan struct{} // bounds the fills that are in memory
 
 	mu     sync.Mutex // locked during every change to the files
@@ -64,6 +65,9 @@ func NewShelf(store *piece.Store, keeps func(gen uint64) bool) *Shelf {
 
 // Size implements piece.Tenant.
 func (s *Shelf) Size() int64 { return s.size.Load() }
+
+// Claim implements piece.Tenant. It is the bases of running jobs, and an eighth more for the patches that are staged on them.
+func (s *Shelf) Claim() int64 { return s.bases.Load() / 8 * 9 }
 
 // GiveWay implements piece.Tenant.
 func (s *Shelf) GiveWay() {
@@ -120,7 +124,7 @@ func (s *Shelf) advise(advice []Advice) error {
 			e := s.policy.add(a.Gen, now)
 			s.policy.setSpare(e, e.spare.Plus(a.Spare).Minus(a.Wanted))
 			if a.Wanted != (Pages{}) {
-				s.policy.want(e, now)
+				s.policy.want(e, now, a.Base)
 				_ = os.Chtimes(s.path(a.Gen), now, now) // this only orders the copies after a restart
 			}
 		}
@@ -173,7 +177,11 @@ func (s *Shelf) fill(gen uint64, off int, body []byte, bodyLen int, table []byte
 func (s *Shelf) change(do func() error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	defer func() { keptBytes.Set(float64(s.Size())) }()
+	defer func() {
+		keptBytes.Set(float64(s.Size()))
+		s.bases.Store(s.policy.basesSize)
+	}()
+	s.policy.endRuns(time.Now())
 	health, err := s.store.Health()
 	if err != nil {
 		return err
@@ -244,8 +252,8 @@ func (s *Shelf) trim(e *entry, pages Pages) error {
 	if err := os.Remove(s.path(e.gen)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	s.policy.remove(e)
 	s.size.Add(-e.size)
+	s.policy.remove(e)
 	return nil
 }
 
@@ -264,7 +272,7 @@ func punch(path string, pages Pages) error {
 func (s *Shelf) measure(e *entry) {
 	if info, err := os.Stat(s.path(e.gen)); err == nil {
 		s.size.Add(onDisk(info) - e.size)
-		e.size = onDisk(info)
+		s.policy.resize(e, onDisk(info))
 	}
 }
 

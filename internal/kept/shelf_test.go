@@ -339,3 +339,30 @@ func TestACopyThatIsEvictedWhileOpenIsMissingAndNotCorrupt(t *testing.T) {
 		t.Errorf("pages that are there: %v; with one that is not: %v", kept, evicted)
 	}
 }
+
+func TestLargeUploadsAreRefusedBeforeTheyEvictABase(t *testing.T) {
+	r := newRig(t)
+	put := func(gen uint64, headroom int64) error {
+		_, err := r.store.Put(piece.Put{Name: piece.CopyName(gen, gen), Len: uploadLen + headroom, Headroom: headroom, AtMost: true}, bytes.NewReader(stored(gen)))
+		return err
+	}
+	for gen := uint64(1); gen <= 2; gen++ {
+		r.stage(gen)
+		r.shelf.Take(piece.CopyName(gen, gen))
+		must.Do(r.shelf.advise([]Advice{{Gen: gen, Wanted: AllPages, Base: gen == 1}}))
+	}
+	must.Do(errors.Join(put(100, 1), put(101, 1)))
+	if err := put(102, 1); !errors.Is(err, piece.ErrFull) {
+		t.Errorf("a third large upload gets %v", err)
+	}
+	must.Do(put(103, 0))
+	if left := r.shelf.Generations(); !slices.Equal(left, []uint64{1}) {
+		t.Errorf("after a small upload, the copies are %v", left)
+	}
+
+	r.shelf.policy.copies[1].used = time.Now().Add(-2 * staleAfter)
+	r.shelf.GiveWay()
+	if claim := r.shelf.Claim(); claim != 0 {
+		t.Errorf("a run that has ended claims %d bytes", claim)
+	}
+}

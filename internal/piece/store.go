@@ -191,7 +191,7 @@ func (s *Store) reserve(p Put) (boot uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	if p.Len < 0 || max(p.Len, 1) > Room(h, p.Repair) {
+	if p.Len < 0 || max(p.Len, 1) > Room(h, p.Repair)-s.leftToTenant(h, p) {
 		return 0, ErrFull
 	}
 	s.reserved += charge(p.Len)

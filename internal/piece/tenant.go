@@ -3,6 +3,8 @@ package piece
 import (
 	"math"
 	"path/filepath"
+
+	"granary/internal/rpc"
 )
 
 // A Tenant keeps files of its own in the room that a store's pieces do not need at the moment. Those files are not
@@ -10,6 +12,8 @@ import (
 type Tenant interface {
 	// Size is the room that its files take. It must not block.
 	Size() int64
+	// Claim is the room that large uploads should leave to it. It must not block.
+	Claim() int64
 	// GiveWay deletes files until Size is within the store's IdleRoom. The store calls it after it has reserved
 	// room for a piece, and before it writes there.
 	GiveWay()
@@ -42,6 +46,15 @@ func (s *Store) IdleRoom() int64 {
 	return max(min(s.capacity-s.stored-s.reserved+s.headroom, free-free/16), 0)
 }
 
+// leftToTenant is the room that a Put must leave free. Large uploads, which are those with Headroom, wait for the hosts before
+// they take what the tenant claims. They still get room for one piece, and half of the rest.
+func (s *Store) leftToTenant(h rpc.Health, p Put) int64 {
+	if p.Headroom == 0 {
+		return 0
+	}
+	return min(s.tenant.Claim(), max(Room(rpc.Health{Capacity: h.Capacity}, false)-p.Len, 0)/2)
+}
+
 // MoveOut turns a piece into a file of the tenant's.
 func (s *Store) MoveOut(n Name, path string) error {
 	return s.release(n, func(from string) error { return s.fs.Rename(from, path) })
@@ -50,6 +63,7 @@ func (s *Store) MoveOut(n Name, path string) error {
 type noTenant struct{}
 
 func (noTenant) Size() int64     { return 0 }
+func (noTenant) Claim() int64    { return 0 }
 func (noTenant) GiveWay()        {}
 func (noTenant) Wants(Name) bool { return true }
 func (noTenant) Take(Name)       {}

@@ -138,7 +138,7 @@ func (c *Coder) code(ctx context.Context, b leaderapi.BundlePlan) (none Patch, _
 func (c *Coder) KeepBases(ctx context.Context, l Leaning) {
 	var advice []kept.Advice
 	for _, need := range l.Needs {
-		advice = append(advice, kept.Advice{Gen: l.bases[need.Hash].Ref.Gen, Wanted: kept.AllPages})
+		advice = append(advice, kept.Advice{Gen: l.bases[need.Hash].Ref.Gen, Wanted: kept.AllPages, Base: true})
 	}
 	c.bundles.Kept.Advise(ctx, advice)
 }

@@ -30,7 +30,7 @@ const (
 	// pollRoom is about how often the bundle at the front of the line asks for room.
 	pollRoom = 40 * time.Millisecond
 
-	// A bundle that is longer than small asks each stager for headroom bytes more than it needs. That much thus
+	// A bundle that is longer than small, and is no pack, asks each stager for headroom bytes more than it needs. That much thus
 	// stays free for small bundles, which could otherwise never get in while staging is full and not draining.
 	small    = 8 << 20
 	headroom = 2 * small
@@ -45,7 +45,7 @@ func (w *Writer) stage(ctx context.Context, flow Flow, o storage.Outcome, in *in
 	ctx, stop := w.untilCutOff(ctx)
 	defer stop()
 	put := piece.Put{Name: piece.CopyName(o.Gen, o.Attempt), Len: in.storedLen(), AtMost: true}
-	if put.Len > small {
+	if put.Len > small && !in.isPack {
 		put.Len, put.Headroom = put.Len+headroom, headroom
 	}
 	if w.line.empty() {

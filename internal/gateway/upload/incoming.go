@@ -20,6 +20,7 @@ import (
 // exists only once the body has matched its hash, and a stager discards a copy that is cut off.
 type incoming struct {
 	buf      []byte
+	isPack   bool
 	readers  sync.WaitGroup    // the goroutines that may still read buf after the upload has been answered
 	openings []uint64          // complete once whole is closed
 	start    chan bundle.Table // gets the table of the first startLen bytes, or of a shorter body

@@ -21,7 +21,9 @@ func (w *Writer) StageOwn(ctx context.Context, flow Flow, hash xet.Hash, body []
 	}
 	ref, o := table.Ref(open.Gen, hash), storage.Outcome{Attempt: open.Gen, Gen: open.Gen}
 	var condemned []storage.Location
-	if o.Receipts, err = w.stage(ctx, flow, o, alreadyChecked(body, table)); err == nil {
+	in := alreadyChecked(body, table)
+	in.isPack = true
+	if o.Receipts, err = w.stage(ctx, flow, o, in); err == nil {
 		_, err = bundle.ParseTable(ref, table) // a bit may have flipped in the table while it was sent
 	}
 	if err == nil {

@@ -131,7 +131,16 @@ func (t *Task) Avoid(stager catalog.NodeID) { t.failedOn = append(t.failedOn, st
 
 // ByUrgency orders tasks of one kind as they are handed out.
 func ByUrgency(a, b *Task) int {
-	return cmp.Or(cmp.Compare(a.turn, b.turn), a.Rank-b.Rank, cmp.Compare(a.Gen, b.Gen))
+	return cmp.Or(cmp.Compare(a.turn, b.turn), a.Rank-b.Rank, a.bulk()-b.bulk(), cmp.Compare(a.Gen, b.Gen))
+}
+
+// bulk is 1 for the placement of a large bundle, and otherwise 0. Small ones, such as packs, pass a backlog. They would
+// otherwise use up the little room that large ones leave them in staging.
+func (t *Task) bulk() int {
+	if t.Kind == leaderapi.Place && t.Memory > fullBundle/4 {
+		return 1
+	}
+	return 0
 }
 
 // overdue reports whether the task has run for twice as long as a stager spends on the network for it. A check or a
