@@ -28,7 +28,7 @@ const (
 	bundlesPerRequest = 4096
 	// roundEvery is the longest time between two rounds. A version that stays plain until the next is pushed becomes its base.
 	roundEvery = 5 * time.Minute
-	// commitTries is how often a commit may fail before its bundles are left as they are. The waits double, to a day and a half in all.
+	// commitTries is how often a commit may fail before its bundles are left as they are. The waits double, to nearly two days in all.
 	commitTries = 10
 )
 
