@@ -77,6 +77,7 @@ func (f *File) copyMore(n int64) error {
 	}
 	defer src.Close()
 	n = min(n, f.Size-f.copied)
+	f.askForHugePages(f.copied, f.copied+n)
 	_, errSeek := src.Seek(f.copied, io.SeekStart)
 	_, err = io.CopyN(f.file, src, n)
 	if err := cmp.Or(errSeek, err); err != nil {
