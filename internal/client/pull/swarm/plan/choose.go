@@ -29,7 +29,9 @@ const (
 	soonestLate    = 250 * time.Millisecond
 	firstGuess     = time.Second // stands in for the median until a few requests have been timed
 	// introductionTime is how long a server waits for a new source to say what it has, before it fetches from the hub.
-	introductionTime = 500 * time.Millisecond
+	// It waits longer for sources that have finished, since they would spare the hub everything.
+	introductionTime     = 500 * time.Millisecond
+	longIntroductionTime = 4 * time.Second
 	// If cutOffAfter sources fail in a row and none is working, the server concludes that it cannot reach its peers.
 	cutOffAfter = 6
 )
@@ -176,10 +178,13 @@ func (p *Plan) hubStripes(now time.Time) peering.Stripes {
 	if len(p.sources) == 0 || !working && p.failures >= cutOffAfter {
 		return peering.AllStripes
 	}
-	if now.Sub(p.lastBusy) > starvedAfter {
+	patience := introductionTime
+	if p.hasJoinedLate {
+		patience = longIntroductionTime
+	} else if now.Sub(p.lastBusy) > starvedAfter {
 		return p.duties.Hub
 	}
-	if !working && slices.ContainsFunc(p.sources, func(s *Source) bool { return now.Sub(s.since) < introductionTime }) {
+	if !working && slices.ContainsFunc(p.sources, func(s *Source) bool { return now.Sub(s.since) < patience }) {
 		return 0
 	}
 	return p.duties.Hub

@@ -29,3 +29,15 @@ func TestAServerThatIsGivenNothingTurnsToTheHub(t *testing.T) {
 		}
 	}
 }
+
+func TestAServerThatJoinsLateGivesFinishedPeersTimeToAnswer(t *testing.T) {
+	began := time.Unix(1, 0)
+	p := New(4, 1)
+	p.Want(began, []int{0, 1, 2, 3})
+	p.Next(began)
+	p.Ordered(began, peering.Orders{Duties: peering.Duties{Import: peering.AllStripes, Hub: peering.AllStripes}, Needy: 1,
+		Sources: []peering.Source{{Key: peering.Key{1}}}})
+	if len(p.Next(began.Add(2*time.Second)).Start) > 0 || len(p.Next(began.Add(longIntroductionTime)).Start) == 0 {
+		t.Error("it must wait for its source, but not for ever")
+	}
+}

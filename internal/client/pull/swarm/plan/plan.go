@@ -103,6 +103,7 @@ type Plan struct {
 
 	duties        *peering.Duties // nil until the tracker has answered, unless they are inherited
 	inherited     bool            // Inherit was called
+	hasJoinedLate bool            // it has fetched nothing yet, and every other server has finished
 	trackerSilent bool            // the last announce failed
 	announcing    bool            // an announce is under way
 	saidDone      bool            // the last announce said that every part is here
@@ -160,6 +161,7 @@ func (p *Plan) Done() bool { return p.left == 0 }
 // Ordered records the tracker's answer to the last announce.
 func (p *Plan) Ordered(now time.Time, o peering.Orders) {
 	p.duties, p.trackerSilent, p.announcing = &o.Duties, false, false
+	p.hasJoinedLate = o.Needy == 1 && p.times.n+p.fromHub == 0
 	p.due = now.Add(o.Again - time.Duration(p.rng.Int64N(int64(max(o.Again, 0))/4+1)))
 	p.avoided = slices.DeleteFunc(p.avoided, func(a avoided) bool { return !a.until.IsZero() && now.After(a.until) })
 	if p.saidDone != p.Done() {
