@@ -59,3 +59,16 @@ That check of one line would have named the fault on its first day.
 Each write replaces a marker, so a hole in the writes leaves two. A hole at the very start leaves one, and was caught only because the key with
 the store's version was missing too. Raising the version writes that key again. So a young store whose first table was dropped, and whose version had risen since, opened with only its later writes.
 The first write now has a key of its own, and each raise records that it was there.
+
+## Whom a replica may copy
+
+A replica that differs copies a donor's whole state. At first any node that agreed on the compared range could be the donor, and the first in the list was always asked first.
+That can lose data although every row is right on most nodes. Let two nodes be wrong in one range, and the donor in another. After two copies the donor's wrong row
+is on three nodes, and the next comparison mends the two that were right. With three control nodes, one wrong row on each of two is enough.
+
+| Rule | Why not |
+|---|---|
+| Draw the donor at random | It only makes the loss less likely |
+| Copy only the range that differs | The copy is of another point in the log than the rest of the state |
+| The replica gives up its seat, and then has the donors compared | Its own vote may be the one that decides another range |
+| The leader compares every range before each copy | Chosen. The wrong replica goes on voting for that time, but it answers nobody: a leader that differs hands over first |

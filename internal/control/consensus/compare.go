@@ -29,7 +29,7 @@ const (
 
 	fetchDigest rpc.Method[uint64, digest] = "/v1/raft/digest"
 
-	digestBytes  = 16 << 20 // of keys and values in one range
+	rangeBytes   = 16 << 20 // of keys and values in one range
 	compareEvery = 10 * time.Second
 	digestWait   = 5 * time.Second
 	// compareSince is the first version at which every replica knows directives.
@@ -45,15 +45,21 @@ type digest struct {
 	Round uint64
 	Sum   [32]byte
 	Next  []byte // where the next range starts, or nil after the last
+	from  []byte
 }
 
 // Comparison is the outcome for one range of keys. It lists control nodes by name.
 type Comparison struct {
 	Next []byte // where the next range starts, or nil after the last
 	// Differ have another state than the largest group that agrees. If that group is a
-	// quorum, one of them has been told to take that group's state.
+	// quorum, the leader goes on to mend them.
 	Agree, Differ, Silent []string
+
+	members []rpc.Peer
 }
+
+// isDecided reports whether those who agree are a quorum.
+func (c Comparison) isDecided() bool { return len(c.Agree) >= quorum(len(c.members)) }
 
 // startDigest takes a snapshot now, and hashes it in the background.
 func (g *group) startDigest(order digestOrder) {
@@ -67,7 +73,7 @@ func (g *group) startDigest(order digestOrder) {
 		var d digest
 		if g.store.view(func(r pebble.Reader) (err error) {
 			release()
-			d, err = hashRange(r, order)
+			d, err = hashRange(r, order, g.node.cfg.rangeBytes)
 			return err
 		}) == nil {
 			g.node.digest.Store(&d)
@@ -76,11 +82,11 @@ func (g *group) startDigest(order digestOrder) {
 	<-taken
 }
 
-func hashRange(r pebble.Reader, order digestOrder) (digest, error) {
-	d, sum, size, full := digest{Round: order.Round}, sha256.New(), 0, errors.New("the range is full")
+func hashRange(r pebble.Reader, order digestOrder, limit int) (digest, error) {
+	d, sum, size, full := digest{Round: order.Round, from: order.From}, sha256.New(), 0, errors.New("the range is full")
 	from := slices.MaxFunc([][]byte{order.From, keyMachine}, slices.Compare)
 	err := scan(r, from, nil, func(key, value []byte) error {
-		if size >= digestBytes {
+		if size >= limit {
 			d.Next = slices.Clone(key)
 			return full
 		}
@@ -135,24 +141,18 @@ func (n *Node) compareRange(ctx context.Context, from []byte) (Comparison, error
 	if len(c.Agree) == 0 {
 		return c, rpc.Errorf(http.StatusServiceUnavailable, "no control node hashed its state in time")
 	}
-	replicasDiffer.Set(float64(len(c.Differ)))
-	if len(c.Differ) == 0 {
-		return c, nil
+	return c, nil
+}
+
+// compareOnRequest serves CompareRange. If it finds a difference, keepComparing turns to that range at once.
+func (n *Node) compareOnRequest(ctx context.Context, from []byte) (Comparison, error) {
+	c, err := n.compareRange(ctx, from)
+	if len(c.Differ) > 0 {
+		select {
+		case n.disputed <- from:
+		default:
+		}
 	}
-	slog.Error("control nodes hold different states", "agree", c.Agree, "differ", c.Differ)
-	if len(c.Agree) < quorum(len(members)) {
-		return c, nil
-	}
-	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), askTimeout)
-	defer cancel()
-	// A leader that differs gives wrong answers, so it comes first. The others are drawn, so that none can hold up the rest.
-	name := c.Differ[rand.IntN(len(c.Differ))]
-	if slices.Contains(c.Differ, n.cfg.Self) {
-		name = n.cfg.Self
-	}
-	odd := members[slices.IndexFunc(members, func(p rpc.Peer) bool { return p.Name == name })]
-	donors := slices.DeleteFunc(members, func(p rpc.Peer) bool { return !slices.Contains(c.Agree, p.Name) })
-	_, err := mendFrom.Call(ctx, n.cfg.RPC, odd, donors)
 	return c, err
 }
 
@@ -178,21 +178,40 @@ func compare(members []rpc.Peer, digests []digest) (c Comparison) {
 			c.Differ = append(c.Differ, p.Name)
 		}
 	}
-	c.Next = most.Next
+	c.Next, c.members = most.Next, members
 	return c
 }
 
-// keepComparing goes round the state, a range at a time, from where the last leader
+// keepComparing goes round the state, a range at a time, from the one that the last leader
 // had got to. It stays on a range until the replicas agree on it.
 func (n *Node) keepComparing(ctx context.Context) {
 	defer replicasDiffer.Set(0)
 	var from []byte
 	if d := n.digest.Load(); d != nil {
-		from = d.Next
+		from = d.from
 	}
-	for clock.Sleep(ctx, n.cfg.compareEvery) == nil {
-		if c, err := n.compareRange(ctx, from); err == nil && len(c.Differ) == 0 {
+	for offeredLead := false; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case from = <-n.disputed:
+		case <-time.After(n.cfg.compareEvery):
+		}
+		c, err := n.compareRange(ctx, from)
+		if err != nil {
+			continue
+		}
+		replicasDiffer.Set(float64(len(c.Differ)))
+		if len(c.Differ) == 0 {
 			from = c.Next
+			continue
+		}
+		slog.Error("control nodes hold different states", "agree", c.Agree, "differ", c.Differ)
+		// A leader that differs gives wrong answers, so it does not wait for donors to be found.
+		if !offeredLead && c.isDecided() && slices.Contains(c.Differ, n.cfg.Self) && n.HandOver(c.Agree) {
+			offeredLead = true
+		} else if err := n.mendOne(ctx, c); err != nil && ctx.Err() == nil {
+			slog.Error("no control node can be mended", "err", err)
 		}
 	}
 }

@@ -91,6 +91,7 @@ type testCluster struct {
 	peers        []rpc.Peer
 	keepLog      int64
 	compareEvery time.Duration
+	rangeBytes   int
 	drops        atomic.Int64 // adding to it drops the requests that cut links hold
 
 	mu      sync.Mutex
@@ -181,7 +182,7 @@ func (c *testCluster) boot(i int, bootstrap bool, peers []rpc.Peer) {
 	m := c.members[i]
 	client := rpc.NewClient(c.secret, m.peer.Name)
 	n, err := Open(Config{Dir: "/node", Self: m.peer.Name, Peers: peers, Bootstrap: bootstrap, RPC: client,
-		Machine: registers{&m.broken, &m.gate}, compareEvery: c.compareEvery, unreadableFor: 100 * time.Millisecond, AfterRollCall: noteLoss, Lineage: founding, fs: limitedFS{errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.delay)), &m.used}, keepLog: c.keepLog})
+		Machine: registers{&m.broken, &m.gate}, compareEvery: c.compareEvery, rangeBytes: c.rangeBytes, unreadableFor: 100 * time.Millisecond, AfterRollCall: noteLoss, Lineage: founding, fs: limitedFS{errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.delay)), &m.used}, keepLog: c.keepLog})
 	if err != nil {
 		c.t.Fatal(err)
 	}

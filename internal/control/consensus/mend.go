@@ -3,7 +3,10 @@ package consensus
 // A replica that differs from a quorum takes the state of one of them, which is its donor. Replaying the log would not do,
 // since the replica might come to the same wrong result again.
 //
-// It gives up its seat first, so that it answers nothing from the wrong state. It keeps its store until the copy is whole,
+// The donor must agree with a quorum on every range. A difference of its own would otherwise spread with each copy, until it
+// outvoted the replicas that are right. For the same reason only one replica is mended after each search for donors.
+//
+// The replica gives up its seat first, so that it answers nothing from the wrong state. It keeps its store until the copy is whole,
 // and then keeps the entries that follow the copy. So at every moment its disk holds all that it has acknowledged,
 // and the others see only a restart: mending uses up none of the disks that the cluster may lose.
 
@@ -11,9 +14,12 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -28,6 +34,48 @@ const (
 
 	statePath = "/v1/raft/state"
 )
+
+// mendOne runs on the leader. It tells one of the replicas that differ to take a donor's state.
+func (n *Node) mendOne(ctx context.Context, c Comparison) error {
+	if !c.isDecided() {
+		return errNoDonor
+	}
+	donors, err := n.findDonors(ctx, peersNamed(c.members, c.Agree...))
+	if err != nil {
+		return err
+	}
+	// A leader that differs comes first. The others are drawn, so that none can hold up the rest.
+	name := c.Differ[rand.IntN(len(c.Differ))]
+	if slices.Contains(c.Differ, n.cfg.Self) {
+		name = n.cfg.Self
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	_, err = mendFrom.Call(ctx, n.cfg.RPC, peersNamed(c.members, name)[0], donors)
+	return err
+}
+
+var errNoDonor = errors.New("no node's whole catalog is confirmed by most of the nodes")
+
+// findDonors compares every range, and returns the candidates that agree with a quorum on them all.
+func (n *Node) findDonors(ctx context.Context, candidates []rpc.Peer) ([]rpc.Peer, error) {
+	for from := []byte(nil); ; {
+		c, err := n.compareRange(ctx, from)
+		if err != nil {
+			return nil, err
+		}
+		candidates, from = peersNamed(candidates, c.Agree...), c.Next
+		if len(candidates) == 0 || !c.isDecided() {
+			return nil, fmt.Errorf("%w: in one part %v agree, %v differ and %v are silent", errNoDonor, c.Agree, c.Differ, c.Silent)
+		} else if from == nil {
+			return candidates, nil
+		}
+	}
+}
+
+func peersNamed(peers []rpc.Peer, names ...string) []rpc.Peer {
+	return slices.DeleteFunc(slices.Clone(peers), func(p rpc.Peer) bool { return !slices.Contains(names, p.Name) })
+}
 
 // orderMending has this node take the state of one of the donors.
 func (n *Node) orderMending(_ context.Context, donors []rpc.Peer) (struct{}, error) {

@@ -70,6 +70,7 @@ type Config struct {
 	Lineage func(state pebble.Reader) *Lineage
 
 	compareEvery  time.Duration
+	rangeBytes    int
 	unreadableFor time.Duration
 	fs            vfs.FS
 	keepLog       int64 // the most bytes of applied log to keep for slow nodes, except while a snapshot is sent
@@ -109,6 +110,7 @@ type Node struct {
 
 	digest    atomic.Pointer[digest]     // the last that this node computed
 	comparing sync.Mutex                 // lets one comparison run at a time
+	disputed  chan []byte                // the start of a range in which the operator's comparison has found a difference
 	donors    atomic.Pointer[[]rpc.Peer] // the nodes whose state this one must take, while it has that order
 }
 
@@ -119,7 +121,8 @@ func Open(cfg Config) (*Node, error) {
 	}
 	cfg.fs, cfg.keepLog = cmp.Or(cfg.fs, vfs.Default), cmp.Or(cfg.keepLog, 64<<20)
 	cfg.compareEvery, cfg.unreadableFor = cmp.Or(cfg.compareEvery, compareEvery), cmp.Or(cfg.unreadableFor, unreadableFor)
-	n := &Node{cfg: cfg, disk: &patientFS{FS: withDescriptors(cfg.fs)}, opened: make(chan error, 1), founding: cfg.Bootstrap}
+	cfg.rangeBytes = cmp.Or(cfg.rangeBytes, rangeBytes)
+	n := &Node{cfg: cfg, disk: &patientFS{FS: withDescriptors(cfg.fs)}, opened: make(chan error, 1), disputed: make(chan []byte, 1), founding: cfg.Bootstrap}
 	n.cfg.fs = timedFS{n.disk, &n.lag}
 	n.store.Store(unopenedStore())
 	n.declarations.Store(&declarations{})
@@ -195,7 +198,7 @@ func (n *Node) Register(mux *http.ServeMux) {
 	join.Handle(mux, n.admit)
 	reconfigure.Handle(mux, n.reconfigure)
 	Skip.Handle(mux, n.orderSkip)
-	CompareRange.Handle(mux, n.compareRange)
+	CompareRange.Handle(mux, n.compareOnRequest)
 	fetchDigest.Handle(mux, n.awaitDigest)
 	mendFrom.Handle(mux, n.orderMending)
 	ReadStatus.Handle(mux, func(context.Context, struct{}) (Status, error) { return n.Status(), nil })

@@ -85,6 +85,31 @@ func TestTwoDisksMayBeLostWhileAReplicaIsMended(t *testing.T) {
 	c.expect("last", "v")
 }
 
+// Most nodes have the right value of each key. If nodes 3 and 4 copied node 0, most would have a wrong one.
+func TestADonorThatDiffersInAnotherRangeIsNotCopied(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	c.compareEvery, c.rangeBytes = time.Hour, 1
+	for i := range 5 {
+		c.boot(i, true, c.peers)
+	}
+	c.set("first", "v")
+	c.set("second", "v")
+	c.settle()
+	c.fork(3, "first", "wrong")
+	c.fork(4, "first", "wrong")
+	c.fork(0, "second", "wrong")
+	for _, key := range []string{"first", "second"} {
+		c.onLeader("all to agree on "+key, func(ctx context.Context, n *Node) error {
+			if found, _ := n.compareOnRequest(ctx, []byte("\x10"+key)); len(found.Agree) < 5 {
+				return errors.New("not yet")
+			}
+			return nil
+		})
+		c.expect(key, "v")
+	}
+}
+
 func TestNobodyIsMendedWithoutAQuorumThatAgrees(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5)
@@ -102,6 +127,8 @@ func TestNobodyIsMendedWithoutAQuorumThatAgrees(t *testing.T) {
 		c.onLeader("a comparison", func(ctx context.Context, n *Node) (err error) {
 			if found, err = n.compareRange(ctx, nil); len(found.Silent) > 0 {
 				return errors.New("some are slow")
+			} else if err == nil && n.mendOne(ctx, found) == nil {
+				t.Fatal("a node was told to copy another")
 			}
 			return err
 		})
@@ -117,7 +144,7 @@ func TestRangesCoverTheWholeState(t *testing.T) {
 	const rows = 40
 	sums := func() (all [][32]byte) {
 		for d := (digest{}); len(all) == 0 || d.Next != nil; all = append(all, d.Sum) {
-			d = must.Get(hashRange(db, digestOrder{From: d.Next}))
+			d = must.Get(hashRange(db, digestOrder{From: d.Next}, rangeBytes))
 		}
 		return all
 	}
