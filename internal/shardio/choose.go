@@ -16,46 +16,52 @@ import (
 
 // candidate is a host that may take a shard of the bundle being placed.
 type candidate struct {
-	remote.Member
-	cost    float64 // lower is better
-	foreign bool    // it is in another stager's share of the hosts; see share
-	taken   bool    // it has, or is being sent, a shard
-	slot    int     // the only shard that it may take, because the catalog lists that one as missing from it; or -1 for any
-	tries   int     // how many sends to it have failed or been overtaken
-	broke   bool    // one of those has failed
-	failed  bool    // it has stalled until a send's time was up, or more than one has failed
-	retryAt time.Time
+	*remote.Member
+	domain   *domain
+	expected float64 // the seconds that a shard should take
+	cost     float64 // lower is better
+	foreign  bool    // it is in another stager's share of the hosts; see share
+	taken    bool    // it has, or is being sent, a shard
+	slot     int     // the only shard that it may take, because the catalog lists that one as missing from it; or -1 for any
+	tries    int     // how many sends to it have failed or been overtaken
+	broke    bool    // one of those has failed
+	failed   bool    // it has stalled until a send's time was up, or more than one has failed
+	retryAt  time.Time
 }
 
 // maxHostTries bounds how often one placement tries the same host when there are no others.
 const maxHostTries = 4
 
-// candidates lists the hosts that may take a shard of g, and counts by failure
-// domain the shards that stay where they are.
-func (f *Fleet) candidates(roster *remote.Roster, g storage.Generation, indexes []int, size int64) (hosts []*candidate, staying map[string]int) {
-	staying = map[string]int{}
+// candidates lists the hosts that may take a shard of g, and the failure domains of those and of g's other hosts.
+func (f *Fleet) candidates(roster *remote.Roster, g storage.Generation, indexes []int, size int64) (hosts []*candidate, all domains) {
 	slots := map[catalog.NodeID]int{}
 	for i, p := range g.Shards {
 		slots[p.Node] = i
-		if m, _ := roster.Member(p.Node); m.Counts(p) && (!slices.Contains(indexes, i) || len(indexes) > 1) {
-			staying[m.Domain]++ // a shard that is moving counts at its old host until the catalog has its new receipt
+		switch m, _ := roster.Member(p.Node); {
+		case !m.Counts(p):
+		case !slices.Contains(indexes, i):
+			all.of(m.Domain).staying++
+		case len(indexes) > 1:
+			all.of(m.Domain).leaving++
 		}
 	}
 	now, ours := time.Now(), f.share(roster)
-	for _, m := range roster.Members {
+	for i := range roster.Members {
+		m := &roster.Members[i]
 		slot, listed := slots[m.ID]
 		if m.Role != storage.Host || !m.Up || m.Avoided || m.Lost || m.Draining || listed && !g.Shards[slot].Missing ||
 			!HasRoom(rpc.Health{Used: m.Used, Capacity: m.Capacity}, &g) {
 			continue
 		}
-		c := &candidate{Member: m, foreign: !ours(m.ID), slot: -1}
+		c := &candidate{Member: m, domain: all.of(m.Domain), foreign: !ours(m.ID), slot: -1}
+		c.domain.candidates++
 		f.price(c, size, now)
 		if listed {
 			c.slot, c.tries = slot, 1 // it has lost a shard of this bundle before, so other hosts come first
 		}
 		hosts = append(hosts, c)
 	}
-	return hosts, staying
+	return hosts, all
 }
 
 // share divides the hosts among the stagers, and returns a function that reports whether a host is in this stager's
@@ -86,7 +92,8 @@ func (f *Fleet) share(roster *remote.Roster) func(catalog.NodeID) bool {
 // best 30. A fuller host costs more, so that hosts of different sizes fill up at about the same time.
 func (f *Fleet) price(c *candidate, size int64, now time.Time) {
 	fullness := float64(c.Used) / float64(c.Capacity)
-	c.cost = (f.puts.expect(c.Name, size, now) + jitter) * (1 + rand.Float64()/2 + fullness/2)
+	c.expected = f.puts.expect(c.Name, size, now)
+	c.cost = (c.expected + jitter) * (1 + rand.Float64()/2 + fullness/2)
 	if c.foreign {
 		c.cost *= 1.6 // this ranks it after an idle host of this stager's share, and before a busy one
 	}

@@ -49,8 +49,8 @@ func (p *Placement) Add(more Placement) {
 	p.Unkept = append(p.Unkept, more.Unkept...)
 }
 
-// Place codes the shards of g at indexes, or all 30 if indexes is empty, and puts each on a different host. No
-// failure domain gets more shards than the roster's cap. A shard that is late is sent to a spare host too. A host's
+// Place codes the shards of g at indexes, or all 30 if indexes is empty, and puts each on a different host,
+// evenly over the failure domains: see domains.go. A shard that is late is sent to a spare host too. A host's
 // receipt counts only once the shard's last block has been read back from it.
 //
 // stored is the body followed by the table, and has been checked. The caller should record the Placement even if there
@@ -83,11 +83,13 @@ type placing struct {
 	size      int64
 	write     func(w io.Writer, index int) error
 	hosts     []*candidate
-	staying   map[string]int // how many other shards of the bundle each failure domain has
-	domainCap int
+	domains   domains
+	evenShare int // see domains.evenShare
+	domainCap int // the most shards that the catalog accepts in one domain
 
-	open     []int  // the indexes that have no receipt yet
-	sends    []*put // the sends that are running or have succeeded
+	open     []int        // the indexes that have no receipt yet
+	sends    []*put       // the sends that are running or have succeeded
+	givenUp  []*candidate // the host of each send that has failed or been overtaken
 	running  int
 	results  chan *put
 	lastTick time.Time
@@ -112,7 +114,8 @@ func (f *Fleet) place(ctx context.Context, g storage.Generation, attempt uint64,
 		domainCap: roster.DomainCap, open: slices.Clone(indexes), results: make(chan *put), lastTick: time.Now()}
 	f.puts.budget.Earn(len(indexes))
 	f.choosing.Lock()
-	p.hosts, p.staying = f.candidates(roster, g, indexes, p.size)
+	p.hosts, p.domains = f.candidates(roster, g, indexes, p.size)
+	p.evenShare = p.domains.evenShare(p.domainCap)
 	err := p.Plan(ctx)
 	f.choosing.Unlock()
 	if err == nil {
@@ -158,9 +161,7 @@ func (p *placing) Plan(ctx context.Context) error {
 		if onTime {
 			continue
 		}
-		host, later := cheapest(p.hosts, now, func(c *candidate) bool {
-			return (c.slot < 0 || c.slot == index) && p.domainHasRoom(c.Domain, index)
-		})
+		host, later := p.hostFor(index, hopeless, now)
 		pending = pending || later
 		if host != nil && (hopeless || p.puts.budget.Spend()) {
 			p.send(ctx, index, host)
@@ -173,23 +174,6 @@ func (p *placing) Plan(ctx context.Context) error {
 		return ErrTooFewHosts
 	}
 	return nil
-}
-
-// domainHasRoom reports whether a failure domain may take this shard. It counts every send that has succeeded or
-// still could.
-func (p *placing) domainHasRoom(domain string, index int) bool {
-	if domain == "" {
-		return true
-	}
-	var counted [erasure.Shards]bool
-	n := p.staying[domain]
-	for _, s := range p.sends {
-		if s.to.Domain == domain && s.index != index && !counted[s.index] {
-			counted[s.index] = true
-			n++
-		}
-	}
-	return n < p.domainCap
 }
 
 func (p *placing) send(ctx context.Context, index int, host *candidate) {
@@ -300,6 +284,9 @@ func (p *placing) settle(s *put) {
 		noteFailure(p.hosts, s.to, s.err)
 	}
 	p.sends = slices.DeleteFunc(p.sends, func(o *put) bool { return o == s })
+	if failed || s.late {
+		p.givenUp = append(p.givenUp, s.to)
+	}
 	s.to.taken, s.to.tries, s.to.retryAt = false, s.to.tries+1, time.Now().Add(5*tick<<s.to.tries)
 	p.price(s.to, p.size, time.Now())
 	if errors.Is(s.err, piece.ErrFull) || errors.Is(s.err, errOtherBoot) || Damaged(s.err) {
