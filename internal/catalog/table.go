@@ -167,6 +167,17 @@ func (t Table[V]) Raw() Table[cbor.RawMessage] {
 	return Table[cbor.RawMessage]{prefix: t.prefix, since: t.since}
 }
 
+// IDsFrom yields the numbers with which the keys start, from the given one up.
+func (t Table[V]) IDsFrom(v *View, from uint64) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for k := range t.Raw().Scan(v, nil, IDKey(from)) {
+			if !yield(k.U64At(0)) {
+				return
+			}
+		}
+	}
+}
+
 // First finds the least key that starts with prefix.
 func (t Table[V]) First(v *View, prefix Key) (Key, bool) {
 	for k := range t.Raw().Scan(v, prefix, nil) {

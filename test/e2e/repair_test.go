@@ -1,13 +1,17 @@
 package e2e
 
 import (
+	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"granary/bench/checkpoint"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/control/upkeep"
 	"granary/test/cluster"
@@ -329,6 +333,31 @@ func TestFailureDomainIsLostAndComesBack(t *testing.T) {
 	must(t, c.Revive(domains["domain-0"]...))
 	awaitBundles(t, c, cp, within(9))
 	sound(t, c)
+}
+
+func TestStatusSaysHowManyDomainsCanBeLost(t *testing.T) {
+	c := start(t, "--domains=15", "--hosts=45", "--host-lost-after=1h")
+	cp, _ := placed(t, c)
+	domainOf := map[string]string{}
+	for _, n := range c.Nodes("host") {
+		domainOf[n.Name] = n.Domain
+	}
+	fewest := storage.Shards
+	for _, b := range whereabouts(t, c, cp) {
+		shares := map[string]int{}
+		for _, host := range b.Hosts {
+			shares[domainOf[host]]++
+		}
+		left, lost := storage.Shards, 0
+		for _, share := range slices.Backward(slices.Sorted(maps.Values(shares))) {
+			if left -= share; left >= storage.ShardsNeeded {
+				lost++
+			}
+		}
+		fewest = min(fewest, lost)
+	}
+	says := fmt.Sprintf("can be lost at once: %d.", fewest)
+	await(t, c, func(cluster.Status) bool { return strings.Contains(granary(t, c, "status"), says) })
 }
 
 func TestDrainCopiesShardsWithoutRebuildingThem(t *testing.T) {

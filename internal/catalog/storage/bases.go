@@ -51,8 +51,9 @@ func BaseOf(v *catalog.View, hash xet.Hash) BaseState {
 // changeBase edits a bundle's BaseState, if the bundle exists.
 func changeBase(tx *catalog.Tx, hash xet.Hash, edit func(*BaseState)) {
 	if b, ok := bundles.Get(tx.View, hash[:]); ok {
+		old := b
 		edit(&b.Base)
-		bundles.Put(tx, hash[:], b)
+		changeBundle(tx, hash[:], old, b)
 	}
 }
 

@@ -25,12 +25,4 @@ func Supersession(c catalog.RowChange) (gen uint64) {
 }
 
 // Superseded yields the superseded generations from the given one up.
-func Superseded(v *catalog.View, from uint64) iter.Seq[uint64] {
-	return func(yield func(uint64) bool) {
-		for k := range superseded.Raw().Scan(v, nil, catalog.IDKey(from)) {
-			if !yield(k.U64At(0)) {
-				return
-			}
-		}
-	}
-}
+func Superseded(v *catalog.View, from uint64) iter.Seq[uint64] { return superseded.IDsFrom(v, from) }

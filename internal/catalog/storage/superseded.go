@@ -44,8 +44,9 @@ func replaceGeneration(tx *catalog.Tx, old, fresh Generation) (condemned []Locat
 	}
 	hash := fresh.Ref.Hash
 	b, _ := bundles.Get(tx.View, hash[:])
+	before := b
 	b.Gen, b.Patched = fresh.Ref.Gen, fresh.Patch != nil
-	bundles.Put(tx, hash[:], b)
+	changeBundle(tx, hash[:], before, b)
 	if b.Patched {
 		putPatched(tx, fresh)
 	} else {

@@ -61,6 +61,9 @@ type Status struct {
 	Backups []BackupHealth `json:"backups,omitempty"`
 	// VitalDomains are the failure domains whose loss alone would lose placed bundles.
 	VitalDomains []string `json:"vital_domains,omitempty"`
+	// DomainMargin is how many whole failure domains can be lost at once, whichever they are, besides the hosts that are
+	// out of reach now. It is nil if no host has a domain, or no bundle is placed.
+	DomainMargin *int `json:"domain_margin,omitempty"`
 	// SickHolders counts the sick hosts whose shards are among those that ShardsLeft counts.
 	SickHolders int  `json:"sick_holders,omitzero"`
 	Keys        Keys `json:"keys"`

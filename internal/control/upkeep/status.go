@@ -73,6 +73,9 @@ func (r *Reporter) Describe() (leaderapi.Status, error) {
 		return out, err
 	}
 	out.VitalDomains = slices.Sorted(maps.Keys(census.Vital))
+	if !out.Pending.Census && census.DomainMargin != fleet.AnyDomains {
+		out.DomainMargin = new(census.DomainMargin)
+	}
 
 	load := c.Dispatcher.Load()
 	out.Staging.Placing = load.Running[leaderapi.Place]

@@ -175,6 +175,8 @@ func (st Status) Safety() (safe bool, why string) {
 	}
 	if len(st.VitalDomains) > 0 {
 		why += fmt.Sprintf(" But losing one failure domain (%s) would lose bundles.", strings.Join(st.VitalDomains, " or "))
+	} else if st.DomainMargin != nil && st.Pending.Hosts == 0 {
+		why += fmt.Sprintf(" Whole failure domains that can be lost at once: %d.", *st.DomainMargin)
 	}
 	if voters := st.Voters(); voters < len(st.Controls) {
 		why += fmt.Sprintf(" Only %d of %d control nodes vote.", voters, len(st.Controls))

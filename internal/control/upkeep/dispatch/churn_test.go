@@ -46,7 +46,7 @@ func TestDefaultsKeepUpWithChurn(t *testing.T) {
 }
 
 func TestDefaultsOutlastTwoProvidersVanishingAtOnce(t *testing.T) {
-	s := scenario{climate: ordinary, disaster: 2, sample: 200, years: 0.4, seed: 1}
+	s := scenario{climate: ordinary, disaster: 2, atRandom: true, sample: 200, years: 0.4, seed: 1}
 	s.vanishes = 0
 	o := s.run()
 	// Two providers hold 6 of a bundle's shards on average, so rebuilding every bundle takes about three weeks.
@@ -55,6 +55,12 @@ func TestDefaultsOutlastTwoProvidersVanishingAtOnce(t *testing.T) {
 	}
 	if o.oldestUnaudited > plan.DefaultAuditEvery {
 		t.Errorf("a bundle waited %v for its audit", o.oldestUnaudited)
+	}
+	// With even shares every bundle loses about 6. So none is spared, and far fewer come nearer to loss than that.
+	s.atRandom = false
+	even := s.run()
+	if deep, before := 1-even.shareWithin(8), 1-o.shareWithin(8); even.losses > 0 || deep > before/2 || even.oldestUnaudited > plan.DefaultAuditEvery {
+		t.Errorf("with even shares %d bundles were lost, %.2g lacked over eight shards against %.2g, and one waited %v for its audit", even.losses, deep, before, even.oldestUnaudited)
 	}
 }
 
@@ -113,6 +119,10 @@ func TestChurnPolicies(t *testing.T) {
 		{"no provider vanishes", 1e-20, func(s *scenario) { s.vanishes = 0 }},
 		{"5 providers", 600, func(s *scenario) { s.providers = 5 }},
 		{"5 providers, batch of 5", 400, func(s *scenario) { s.providers, s.batch = 5, 5 }},
+		{"15 providers", 8e-4, func(s *scenario) { s.providers = 15 }},
+		{"at random", 1, func(s *scenario) { s.atRandom = true }},
+		{"at random, 5 providers", 6000, func(s *scenario) { s.atRandom, s.providers = true, 5 }},
+		{"at random, 15 providers", 1, func(s *scenario) { s.atRandom, s.providers = true, 15 }},
 		{"twice the churn", 3e-2, func(s *scenario) { s.leaves *= 2; s.outages *= 2; s.vanishes *= 2 }},
 		{"ten times the rot", 3e-3, func(s *scenario) { s.rots *= 10 }},
 	} {
@@ -126,6 +136,22 @@ func TestChurnPolicies(t *testing.T) {
 			}
 			if s.RepairBandwidth == 0 && o.oldestUnaudited > cmp.Or(s.AuditEvery, plan.DefaultAuditEvery) {
 				t.Errorf("with the default bandwidth, a bundle waited %v for its audit", o.oldestUnaudited)
+			}
+		})
+	}
+}
+
+// TestChurnWithPatches prints the table in journal/failure-domains.md. A week of steps rests on the carriers, each of its bundles on three.
+func TestChurnWithPatches(t *testing.T) {
+	const patchedBundles, carriersOfEach = 110e6, 3
+	for _, lead := range []int{0, 1, CarrierLead, 9} {
+		t.Run(fmt.Sprint("lead of ", lead), func(t *testing.T) {
+			s, o := longRun(t, 10, func(s *scenario) { s.patched, s.lead = true, lead })
+			plain, carrier := o.estimate(s.climate, o.deepest()), o.carriers.estimate(s.climate, o.carriers.deepest())
+			hub := plain*modelBundles*3/4 + carrier*(modelBundles/4+patchedBundles*carriersOfEach)
+			fmt.Printf("| %d | %.0f%% | %.0f%% | %.0e | %.0e | %.0e |\n", lead, 100*o.shareWithin(0), 100*o.carriers.shareWithin(0), plain, carrier, hub)
+			if safe := o.losses == 0 && hub <= 8e-4; lead == CarrierLead && !safe {
+				t.Errorf("the sample lost %d bundles, and the hub would lose %.0e a year", o.losses, hub)
 			}
 		})
 	}

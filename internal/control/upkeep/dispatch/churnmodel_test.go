@@ -3,6 +3,7 @@ package dispatch
 import (
 	"cmp"
 	"container/heap"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -58,6 +59,9 @@ type scenario struct {
 	batch     int  // a repair waits until this many shards are missing
 	noReserve bool // audits get only what repair leaves
 	disaster  int  // this many providers vanish at once, on the tenth day
+	atRandom  bool // placement heeds only the catalog's cap, and no even share
+	patched   bool // a quarter of the bundles are carriers
+	lead      int  // stands for CarrierLead
 	sample    int
 	years     float64
 	seed      uint64
@@ -67,6 +71,7 @@ type modelBundle struct {
 	storage.Generation
 	rotten  [storage.Shards]bool
 	repair  *Task
+	carrier bool
 	audited time.Duration
 	gone    int           // shards that are destroyed, whether or not the hub knows
 	since   time.Duration // when gone last changed
@@ -124,6 +129,7 @@ func (s scenario) run() outcome {
 	for i := range s.sample {
 		b := &modelBundle{audited: -time.Duration(0.9 * float64(s.AuditEvery) * float64(s.sample-i) / float64(s.sample))}
 		b.Ref, b.Placed, b.Shards = bundle.Ref{Gen: uint64(i + 1), BodyLen: fullBundle}, true, make(storage.Pieces, storage.Shards)
+		b.carrier = s.patched && i%4 == 0
 		w.bundles = append(w.bundles, b)
 		w.renew(b)
 	}
@@ -147,13 +153,21 @@ func (s scenario) run() outcome {
 		}
 		w.now = until
 		w.work()
+		w.noteShares(w.bundles[step%s.sample])
 		w.oldestUnaudited = max(w.oldestUnaudited, w.now-w.bundles[w.nextAudit].audited)
 	}
 	for _, b := range w.bundles {
-		w.yearsAt[b.gone] += years(w.now - b.since)
+		w.levelsOf(b).yearsAt[b.gone] += years(w.now - b.since)
 	}
 	w.seconds = w.now.Seconds()
 	return w.outcome
+}
+
+func (w *world) levelsOf(b *modelBundle) *levels {
+	if b.carrier {
+		return &w.carriers
+	}
+	return &w.levels
 }
 
 func years(d time.Duration) float64 { return float64(d) / float64(year) }
@@ -263,7 +277,7 @@ func (w *world) judge(b *modelBundle) bool {
 		return false
 	}
 	if gone != b.gone {
-		w.yearsAt[b.gone] += years(w.now - b.since)
+		w.levelsOf(b).yearsAt[b.gone] += years(w.now - b.since)
 		b.gone, b.since = gone, w.now
 	}
 	w.changed, b.repair = w.changed || b.repair != nil, nil
@@ -272,6 +286,9 @@ func (w *world) judge(b *modelBundle) bool {
 	}
 	if job, ok := plan.Job(w.p, &b.Generation, leaderapi.Repair); ok {
 		w.changed, b.repair = true, NewTask(w.p, job)
+		if b.carrier {
+			b.repair.Rank -= w.lead
+		}
 	}
 	return true
 }
@@ -283,20 +300,38 @@ func (w *world) renew(b *modelBundle) {
 	w.judge(b)
 }
 
-// write puts a shard on a random host that the rules allow, if it finds one.
-func (w *world) write(b *modelBundle, index int) {
-search:
-	for range 1000 {
-		n, inDomain := w.p.Node(w.present[w.luck.IntN(len(w.present))]), 0
-		for i, shard := range b.Shards {
-			if shard.Node == n.ID {
-				continue search
-			}
-			if i != index && w.p.MayCount(shard) && w.p.Node(shard.Node).Domain == n.Domain {
-				inDomain++
-			}
+// sharesOf counts by domain those of b's shards that pass a test.
+func (w *world) sharesOf(b *modelBundle, test func(index int) bool) map[string]int {
+	shares := map[string]int{}
+	for i, shard := range b.Shards {
+		if test(i) {
+			shares[w.p.Node(shard.Node).Domain]++
 		}
-		if n.Target && inDomain < w.p.DomainCap {
+	}
+	return shares
+}
+
+// noteShares samples how many of a bundle's shards each provider would take with it.
+func (w *world) noteShares(b *modelBundle) {
+	shares, seen := w.sharesOf(b, func(i int) bool { return !w.hosts[b.Shards[i].Node].destroyed }), &w.levelsOf(b).shares
+	for domain, targets := range w.p.TargetsByDomain {
+		if targets > 0 {
+			seen[shares[domain]]++
+		}
+	}
+}
+
+// write puts a shard on a random host that the rules allow, if it finds one. As in package shardio, the host's domain
+// must be short of its even share, or for one shard in twenty not beyond it.
+func (w *world) write(b *modelBundle, index int) {
+	shares, limit := w.sharesOf(b, func(i int) bool { return i != index && w.p.MayCount(b.Shards[i]) }), w.p.DomainCap
+	if !w.atRandom {
+		usable := max(len(slices.DeleteFunc(slices.Collect(maps.Values(w.p.TargetsByDomain)), func(targets int) bool { return targets == 0 })), 1)
+		limit = min(limit, (storage.Shards+usable-1)/usable+w.luck.IntN(20)/19)
+	}
+	for range 1000 {
+		n := w.p.Node(w.present[w.luck.IntN(len(w.present))])
+		if n.Target && shares[n.Domain] < limit && !slices.ContainsFunc(b.Shards, func(shard storage.Piece) bool { return shard.Node == n.ID }) {
 			if old := w.hosts[b.Shards[index].Node]; old != nil {
 				delete(old.bundles, b)
 			}
@@ -378,7 +413,7 @@ func (w *world) rebuild(b *modelBundle) {
 	}
 	w.assess(b)
 	if b.gone < before {
-		w.mended[before]++
+		w.levelsOf(b).mended[before]++
 	}
 }
 

@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"math"
 	"time"
 
 	"granary/internal/catalog/storage"
@@ -16,14 +15,29 @@ type outcome struct {
 	repairBytes, auditBytes float64
 	oldestUnaudited         time.Duration
 	losses                  int
-	yearsAt                 [margin + 1]float64 // bundle-years, by the shards that are gone
-	mended                  [margin + 1]float64 // repairs, by the shards that were gone
+	levels                  // of the plain bundles
+	carriers                levels
+}
+
+// levels is how near to loss some bundles have been.
+type levels struct {
+	yearsAt [margin + 1]float64         // bundle-years, by the shards that are gone
+	mended  [margin + 1]float64         // repairs, by the shards that were gone
+	shares  [storage.Shards + 1]float64 // samples, by the shards that one provider had of one bundle
 }
 
 func (o *outcome) add(other outcome) {
 	o.seconds, o.losses = o.seconds+other.seconds, o.losses+other.losses
 	o.repairBytes, o.auditBytes = o.repairBytes+other.repairBytes, o.auditBytes+other.auditBytes
 	o.oldestUnaudited = max(o.oldestUnaudited, other.oldestUnaudited)
+	o.levels.add(other.levels)
+	o.carriers.add(other.carriers)
+}
+
+func (o *levels) add(other levels) {
+	for n := range o.shares {
+		o.shares[n] += other.shares[n]
+	}
 	for k := range o.yearsAt {
 		o.yearsAt[k] += other.yearsAt[k]
 		o.mended[k] += other.mended[k]
@@ -38,12 +52,12 @@ func sum(values []float64) (total float64) {
 }
 
 // shareWithin is the share of the time for which a bundle lacked at most this many shards.
-func (o *outcome) shareWithin(gone int) float64 { return sum(o.yearsAt[:gone+1]) / sum(o.yearsAt[:]) }
+func (o *levels) shareWithin(gone int) float64 { return sum(o.yearsAt[:gone+1]) / sum(o.yearsAt[:]) }
 
 func (o *outcome) counted() float64 { return float64(o.losses) / sum(o.yearsAt[:]) }
 
 // deepest is the most shards gone at which enough repairs were seen to tell their rate.
-func (o *outcome) deepest() (gone int) {
+func (o *levels) deepest() (gone int) {
 	for k := range o.mended {
 		if o.mended[k] >= 100 {
 			gone = k
@@ -57,11 +71,11 @@ func (o *outcome) deepest() (gone int) {
 // Up to there, the share of time at each level is as observed. Each deeper level is entered by faults at their known
 // rates. It is left by a further fault, or by a repair, which is taken to come no sooner than at the last level seen.
 // Loss is the flow past the last level. This treats faults as independent, except within one provider.
-func (o *outcome) estimate(c climate, seen int) (loss float64) {
+func (o *levels) estimate(c climate, seen int) (loss float64) {
 	var inflow [margin + 1]float64
 	repairs := o.mended[seen] / o.yearsAt[seen]
 	for k := range inflow {
-		faults := c.faults(storage.Shards - k)
+		faults := o.faults(c, storage.Shards-k)
 		share := o.yearsAt[k] / sum(o.yearsAt[:])
 		if k > seen {
 			share = inflow[k] / (repairs + sum(faults[1:]))
@@ -77,14 +91,13 @@ func (o *outcome) estimate(c climate, seen int) (loss float64) {
 	return loss
 }
 
-// faults gives the yearly rate of events that take n of the shards that are left, for each n. Those shards are taken
-// to lie with one provider fewer than there are, since a bundle that lacks many has usually lost one.
-func (c climate) faults(left int) []float64 {
-	rates, p := make([]float64, c.domainCap()+1), 1/float64(c.providers-1)
-	rates[1] = float64(left) * (c.leaves + c.rots)
-	for n, binomial := 0, math.Pow(1-p, float64(left)); n <= left; n++ {
-		rates[min(n, c.domainCap())] += c.vanishes * binomial
-		binomial *= float64(left-n) / float64(n+1) * p / (1 - p)
+// faults gives the yearly rate of events that take n of the shards that are left, for each n. A provider that vanishes
+// takes as many as providers were seen to have.
+func (o *levels) faults(c climate, left int) []float64 {
+	rates := make([]float64, len(o.shares))
+	for n, seen := range o.shares {
+		rates[n] = c.vanishes * seen / sum(o.shares[:])
 	}
+	rates[1] += float64(left) * (c.leaves + c.rots)
 	return rates
 }

@@ -143,7 +143,7 @@ func (d *Dispatcher) planNext(t *Task) (next *Task, _ error) {
 		p := d.picture()
 		g, _ := storage.GenerationByID(v, t.Gen)
 		if job, ok := plan.Job(p, &g, t.Kind); ok {
-			next = NewTask(p, job)
+			next = NewTaskIn(v, p, job)
 		}
 	})
 	return next, err

@@ -101,6 +101,20 @@ func NewTask(p *fleet.Picture, job leaderapi.Job) *Task {
 	return t
 }
 
+// CarrierLead is by how many shards a carrier's repair is put ahead. Losing a base loses every version that leans on it,
+// so it goes before bundles that are about as weak. A plain bundle that is much nearer to loss still goes first:
+// see journal/failure-domains.md.
+const CarrierLead = 3
+
+// NewTaskIn is NewTask, but also looks up whether a repair is a carrier's.
+func NewTaskIn(v *catalog.View, p *fleet.Picture, job leaderapi.Job) *Task {
+	t := NewTask(p, job)
+	if job.Kind == leaderapi.Repair && storage.IsCarrier(v, job.Gen) {
+		t.Rank -= CarrierLead
+	}
+	return t
+}
+
 // NewCheck returns a task that reads the given pieces of g. Its kind is Recheck or Audit.
 func NewCheck(p *fleet.Picture, g *storage.Generation, kind leaderapi.Kind, pieces []storage.Location, depth Depth) *Task {
 	job := leaderapi.Job{Ticket: leaderapi.Ticket{Kind: kind, Gen: g.Ref.Gen}, Generation: *g, Rebuild: depth == Rebuilt}

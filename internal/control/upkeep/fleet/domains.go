@@ -55,9 +55,6 @@ func (p *Picture) Crowded(g *storage.Generation) (excess [storage.Shards]bool, f
 	return excess, found
 }
 
-// Lopsided reports whether a bundle can be placed with too many shards in one failure domain to survive its loss.
-func (p *Picture) Lopsided() bool { return p.largestShare > storage.Shards-storage.ShardsNeeded }
-
 // mostInOneDomain is the most shards of a bundle that placement may give to one failure domain. That can exceed the cap.
 // The first release could store one domain's name in several spellings, and the catalog applies the cap to each.
 func (p *Picture) mostInOneDomain() (most int) {

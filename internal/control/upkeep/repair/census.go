@@ -33,6 +33,8 @@ type Census struct {
 	Draining  map[catalog.NodeID]int64 // the pieces that are left on each draining node
 	Unmovable map[catalog.NodeID]int64 // how many of those no job can move now
 	Vital     map[string]bool          // the failure domains that some bundle cannot do without
+	// DomainMargin is how many whole failure domains every bundle can lose. It is counted only if hosts have domains.
+	DomainMargin int
 	// Sought counts, by role, the needed bundles that cannot be read now, and of which a node that has not been searched
 	// for orphans may have a piece. It is counted only while some node is draining.
 	Sought map[storage.Role]int64
@@ -71,7 +73,7 @@ type tally struct {
 
 func newTally(p *fleet.Picture) *tally {
 	c := &Census{By: p, Draining: map[catalog.NodeID]int64{}, Unmovable: map[catalog.NodeID]int64{}, Vital: map[string]bool{},
-		Sought: map[storage.Role]int64{}, Unread: map[catalog.NodeID]bool{}}
+		Sought: map[storage.Role]int64{}, Unread: map[catalog.NodeID]bool{}, DomainMargin: fleet.AnyDomains}
 	for _, n := range p.Nodes {
 		if n.Draining {
 			c.Draining[n.ID] = 0
@@ -93,6 +95,9 @@ func (c *tally) add(v *catalog.View, g *storage.Generation) {
 	}
 	if unread := c.unreadShards[g.Ref.Gen]; len(unread) > 0 {
 		near = c.countWithout(g, unread)
+	}
+	if p.HasDomains() {
+		c.lowerMargin(v, *g)
 	}
 	if near.Shards == storage.Shards && !moving {
 		return
@@ -120,7 +125,7 @@ func (c *tally) add(v *catalog.View, g *storage.Generation) {
 			c.rechecks = append(c.rechecks, dispatch.NewTask(p, job))
 		}
 		if job, ok := plan.Job(p, g, leaderapi.Repair); ok {
-			c.addRepair(job)
+			c.addRepair(v, job)
 		}
 		return
 	}
@@ -130,9 +135,24 @@ func (c *tally) add(v *catalog.View, g *storage.Generation) {
 	c.Waiting++
 	c.WaitingBytes += g.Ref.Len()
 	if job, ok := plan.Job(p, g, leaderapi.Repair); ok {
-		c.addRepair(job)
+		c.addRepair(v, job)
 	} else if p.Room(g) == 0 {
 		c.Stuck++
+	}
+}
+
+// lowerMargin takes a generation into the DomainMargin, less its shards that could not be read.
+func (c *tally) lowerMargin(v *catalog.View, g storage.Generation) {
+	if unread := c.unreadShards[g.Ref.Gen]; len(unread) > 0 {
+		g.Shards, g.Held = slices.Clone(g.Shards), slices.Clone(g.Held)
+		for at, piece := range g.Pieces() {
+			if at.Index != storage.CopyIndex && slices.Contains(unread, at) {
+				piece.Missing = true
+			}
+		}
+	}
+	if margin := c.p.DomainMargin(&g); margin < c.DomainMargin && !storage.IsSuperseded(v, g.Ref.Gen) {
+		c.DomainMargin = margin
 	}
 }
 
@@ -148,8 +168,8 @@ func (c *tally) countWithout(g *storage.Generation, unread []storage.Location) s
 	})
 }
 
-func (c *tally) addRepair(job leaderapi.Job) {
-	c.repairs = append(c.repairs, dispatch.NewTask(c.p, job))
+func (c *tally) addRepair(v *catalog.View, job leaderapi.Job) {
+	c.repairs = append(c.repairs, dispatch.NewTaskIn(v, c.p, job))
 	if len(c.repairs) == 2*dispatch.MaxWaiting {
 		c.trim()
 	}

@@ -25,7 +25,7 @@ type survey struct {
 	// roomy is set if the targets could take more than 30 shards of one bundle. Every repair then has a host to go to.
 	roomy   bool
 	lacks   []lack                       // for the bucket that is being counted, by offset
-	weakest [storage.Shards + 1][]uint64 // the first plain bundles that can be repaired, by shards within reach
+	weakest [storage.Shards + 1][]uint64 // the first plain bundles that can be repaired, by shards within reach less a carrier's lead
 }
 
 func newSurvey(p *fleet.Picture) *survey {
@@ -50,6 +50,7 @@ func (s *Surveyor) survey(ctx context.Context, p *fleet.Picture) (*tally, error)
 	if domains := shardindex.DomainsOf(p); !s.domains.Equal(domains) {
 		s.domains = domains
 	}
+	s.reach = shardindex.ReachOf(p, s.reach)
 	found := newSurvey(p)
 	found.unreadShards = s.changes.Unread()
 	for _, first := range s.index.Buckets() {
@@ -60,6 +61,9 @@ func (s *Surveyor) survey(ctx context.Context, p *fleet.Picture) (*tally, error)
 		s.index.With(first, func(b *shardindex.Bucket) {
 			b.CountShares(s.domains)
 			unread = found.count(b)
+			if p.HasDomains() {
+				found.DomainMargin = min(found.DomainMargin, b.DomainMargin(s.reach))
+			}
 		})
 		if err := s.tenure.ReadGenerations(ctx, unread, found.add); err != nil {
 			return nil, err
@@ -68,9 +72,9 @@ func (s *Surveyor) survey(ctx context.Context, p *fleet.Picture) (*tally, error)
 	weakest := slices.Concat(found.weakest[:]...)
 	weakest = weakest[:min(len(weakest), dispatch.MaxWaiting)]
 	slices.Sort(weakest)
-	err := s.tenure.ReadGenerations(ctx, weakest, func(_ *catalog.View, g *storage.Generation) {
+	err := s.tenure.ReadGenerations(ctx, weakest, func(v *catalog.View, g *storage.Generation) {
 		if job, ok := plan.Job(p, g, leaderapi.Repair); ok {
-			found.addRepair(job)
+			found.addRepair(v, job)
 		}
 	})
 	found.trim()
@@ -87,17 +91,15 @@ func outageEased(earlier, p *fleet.Picture) bool {
 		if is.Role != storage.Host || is.BootID == 0 || is.Lost && was.Lost {
 			continue
 		}
-		if !inReach(was) {
+		if !was.InReach() {
 			then++
 		}
-		if !inReach(is) {
+		if !is.InReach() {
 			now++
 		}
 	}
 	return then > storage.Shards-storage.ShardsNeeded && 2*now <= then
 }
-
-func inReach(n *fleet.Node) bool { return n.Up && n.Verified && !n.Lost }
 
 // count tallies a bucket's plain bundles, and returns the others, whose rows must be read.
 func (s *survey) count(b *shardindex.Bucket) (unread []uint64) {
@@ -126,6 +128,9 @@ func (s *survey) count(b *shardindex.Bucket) (unread []uint64) {
 		if lacks.waits {
 			s.Waiting++
 			s.WaitingBytes += int64(bundle.Size)
+		}
+		if bundle.Carrier {
+			near -= dispatch.CarrierLead
 		}
 		if lacks.ready && len(s.weakest[near]) < dispatch.MaxWaiting {
 			s.weakest[near] = append(s.weakest[near], gen)

@@ -25,6 +25,7 @@ import (
 	"granary/internal/must"
 	"granary/internal/piece"
 	"granary/internal/rpc"
+	"granary/internal/shardio"
 )
 
 // history makes random changes to a catalog. Some are refused, and must leave no trace.
@@ -77,7 +78,7 @@ func try[R any](h history, cmd catalog.Command[R]) R {
 }
 
 func (h history) step() {
-	switch n := h.host(); h.IntN(22) {
+	switch n := h.host(); h.IntN(25) {
 	case 0:
 		try(h, storage.NodesLost{IDs: []catalog.NodeID{n.ID}})
 	case 1, 2:
@@ -111,6 +112,8 @@ func (h history) step() {
 				try(h, storage.RecordPieces{Outcomes: []storage.Outcome{{Attempt: opened.Attempt, Gen: at.Gen, Receipts: h.receipts(h.Perm(storage.Shards)[:h.IntN(31)])}}})
 			}
 		}
+	case 22, 23, 24:
+		h.patch(xet.ChunkHash(fmt.Append(nil, h.IntN(60))))
 	default:
 		h.upload()
 	}
@@ -119,12 +122,56 @@ func (h history) step() {
 // upload at times takes a bundle that is stored already, or leaves it a shard short.
 func (h history) upload() {
 	hash := xet.ChunkHash(fmt.Append(nil, h.IntN(60)))
-	ref := bundle.Ref{Gen: try(h, storage.OpenUpload{Hash: hash}).Gen, Hash: hash, BodyLen: 100 + h.Uint32N(1000), TableLen: 48}
+	ref := bundle.Ref{Gen: try(h, storage.OpenUpload{Hash: hash}).Gen, Hash: hash, BodyLen: 100 + h.Uint32N(1000), TableLen: uint32(bundle.TableLen(1))}
 	receipts := h.receipts(h.Perm(storage.Shards)[:storage.Shards-h.IntN(6)/5])
 	for id := range catalog.NodeID(3) {
 		receipts = append(receipts, storage.Receipt{Node: id + 1, BootID: 1, Index: storage.CopyIndex})
 	}
 	try(h, storage.RecordUpload{Ref: ref, Receipts: receipts})
+}
+
+// patch records a pack with one new bundle, which leans on the base.
+func (h history) patch(base xet.Hash) {
+	newRef := func() bundle.Ref {
+		return bundle.Ref{Hash: xet.ChunkHash(fmt.Append(nil, h.Uint64())), BodyLen: 100, TableLen: uint32(bundle.TableLen(3))}
+	}
+	member := storage.Member{Ref: newRef(), Place: storage.Place{First: 1, Index: 2, End: 3}, Bases: []storage.Carrier{{Hash: base, Chunks: bundle.Chunks(0, 1)}}}
+	c := storage.RecordPack{Ref: newRef(), Receipts: h.receipts(h.Perm(storage.Shards)), User: 1, Members: []storage.Member{member}}
+	c.Ref.Gen = try(h, storage.OpenUpload{Hash: c.Ref.Hash}).Gen
+	try(h, c)
+}
+
+func TestCarriersAreRepairedBeforeBundlesThatAreAboutAsWeak(t *testing.T) {
+	h := history{Rig: upkeeptest.NewRig(t, 40, 0), Rand: rand.New(rand.NewPCG(1, 0))}
+	must.Do(h.Index.CatchUp(h.Ctx))
+	for range 3 {
+		h.Place(upkeeptest.InOrder)
+	}
+	var all []storage.Generation
+	read := func(v *catalog.View) { all = slices.Collect(storage.Generations(v, 0)) }
+	h.Control.View(read)
+	h.patch(all[2].Ref.Hash)
+	h.Control.View(read)
+	plain, weak, base, pack := all[0], all[1], all[2], all[3]
+	for i, lost := range []int{2, 8, 1, 1} {
+		try(h, storage.MarkPieces{Missing: shardio.Locations(all[i])[:lost]})
+	}
+	for range 2 {
+		h.Hear(0)
+		repairs := must.Get(h.Surveyor.SurveyBy(h.Ctx, h.Picture())).Repairs()
+		slices.SortFunc(repairs, dispatch.ByUrgency)
+		if !slices.EqualFunc(repairs, []storage.Generation{weak, base, pack, plain}, func(t *dispatch.Task, g storage.Generation) bool { return t.Gen == g.Ref.Gen }) {
+			t.Fatalf("the %d repairs are in another order", len(repairs))
+		}
+		s := repair.NewSurvey(h.Picture())
+		for _, first := range h.Index.Buckets() {
+			h.Index.With(first, func(b *shardindex.Bucket) { s.Count(b) })
+		}
+		if got := s.Weakest(storage.Shards - 1 - dispatch.CarrierLead); !slices.Equal(got, []uint64{base.Ref.Gen, pack.Ref.Gen}) {
+			t.Fatalf("the index puts %v ahead", got)
+		}
+		h.Elect()
+	}
 }
 
 // someSilent is a picture with some hosts silent, and some that fail their inventories.
@@ -187,10 +234,14 @@ func checkIndex(t *testing.T, r *upkeeptest.Rig, p *fleet.Picture) {
 		host  catalog.NodeID
 		first uint64
 	}
+	var carriers, indexed []uint64
 	walked, gens, digests := repair.NewTally(p), map[place][]uint64{}, map[place]piece.Digest{}
 	r.Control.View(func(v *catalog.View) {
 		for g := range storage.Generations(v, 0) {
 			walked.Add(v, &g)
+			if b := storage.BundleByHash(v, g.Ref.Hash); b.Ref.Gen == g.Ref.Gen && b.Base.Dependants > 0 {
+				carriers = append(carriers, g.Ref.Gen)
+			}
 			for at, listed := range g.Pieces() {
 				k := place{at.Node, shardindex.FirstInBucket(at.Gen)}
 				if at.Index != storage.CopyIndex {
@@ -210,6 +261,18 @@ func checkIndex(t *testing.T, r *upkeeptest.Rig, p *fleet.Picture) {
 		t.Fatalf("the index gives\n%+v with %d repairs, and a walk\n%+v with %d", surveyed.Census, len(surveyed.Repairs()), walked.Census, len(walked.Repairs()))
 	}
 	firsts := r.Index.Buckets()
+	for _, first := range firsts {
+		r.Index.With(first, func(b *shardindex.Bucket) {
+			for _, s := range b.Bundles {
+				if s.Carrier {
+					indexed = append(indexed, first+uint64(s.Offset))
+				}
+			}
+		})
+	}
+	if !slices.Equal(indexed, carriers) {
+		t.Fatalf("the index has the carriers %v, and a walk %v", indexed, carriers)
+	}
 	for k := range gens {
 		firsts = append(firsts, k.first)
 	}

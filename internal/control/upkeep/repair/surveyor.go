@@ -52,6 +52,7 @@ type Surveyor struct {
 	census    atomic.Pointer[Census]
 	surveying *semaphore.Weighted // lets one survey run at a time
 	domains   *shardindex.Domains // as of the last survey; only a survey uses this field
+	reach     *shardindex.Reach   // likewise
 }
 
 // NewSurveyor returns a Surveyor that has no census yet.
@@ -105,8 +106,8 @@ func (s *Surveyor) Recount(ctx context.Context) (*Census, error) {
 	return c.Census, nil
 }
 
-// stillRight reports whether a new survey would find the same as this census. In a healthy hub that is so even after
-// more commands, because a new bundle has all its shards when it is placed.
+// stillRight reports whether a new survey would find the same as this census. In a healthy hub with no failure domains
+// that is so even after more commands, because a new bundle has all its shards when it is placed.
 func (c *Census) stillRight(p *fleet.Picture, meta catalog.Meta, changes int64) bool {
 	if c.By.Version != p.Version || c.changes != changes {
 		return false
@@ -115,8 +116,6 @@ func (c *Census) stillRight(p *fleet.Picture, meta catalog.Meta, changes int64) 
 	if troubled && !maps.Equal(c.By.Tight, p.Tight) {
 		return false // the hosts may have room for other repairs
 	}
-	// If one failure domain may take too much of a bundle (see Picture.Lopsided), then placing the first bundle can make
-	// that domain vital, and deleting the last one ends that. Neither makes the hub troubled.
-	vitalMayChange := p.Lopsided() && (len(c.Vital) == 0) == (meta.Placed > 0)
-	return c.command == meta.LastCommand || !troubled && !vitalMayChange
+	// Placing or deleting any bundle can change the margin of failure domains, and which of them are vital.
+	return c.command == meta.LastCommand || !troubled && !p.HasDomains()
 }

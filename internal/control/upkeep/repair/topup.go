@@ -101,7 +101,7 @@ func (u *TopUps) RepairPushed() error {
 			for _, gen := range gens {
 				g, _ := storage.GenerationByID(v, gen)
 				if job, ok := plan.Job(p, &g, leaderapi.Repair); ok {
-					tasks = append(tasks, dispatch.NewTask(p, job))
+					tasks = append(tasks, dispatch.NewTaskIn(v, p, job))
 				}
 			}
 		}); err != nil {

@@ -29,6 +29,9 @@ type Bucket struct {
 
 	asOf    uint64   // the last command in the snapshot from which it was read
 	domains *Domains // the map by which the shares were counted
+
+	margin   int    // the result of DomainMargin
+	marginBy *Reach // what that was counted by; nil if the bucket has changed since
 }
 
 // Summary is what a survey needs to know of a generation, besides where its shards lie.
@@ -38,6 +41,7 @@ type Summary struct {
 	Share      uint8  // the most shards that it has in one failure domain; see CountShares
 	Unsettled  bool   // it has staged copies, or some shard has no host
 	Superseded bool   // it was replaced or deleted, and stays only for backups and downloads under way
+	Carrier    bool   // patched bundles rest on it
 }
 
 // HostShards lists the shards of one bucket that the catalog has on one host.
@@ -71,6 +75,12 @@ func (b *Bucket) load(v *catalog.View) {
 		}
 		b.supersede(gen)
 	}
+	for gen := range storage.CarriersFrom(v, b.First) {
+		if gen >= b.end() {
+			break
+		}
+		b.setCarrier(gen, true)
+	}
 	b.Bundles = slices.Clone(b.Bundles) // frees the spare capacity that append left
 	for _, h := range b.Hosts {
 		h.Sound = slices.Clone(h.Sound)
@@ -84,6 +94,12 @@ func (b *Bucket) find(gen uint64) (int, bool) {
 func (b *Bucket) supersede(gen uint64) {
 	if i, ok := b.find(gen); ok {
 		b.Bundles[i].Superseded = true
+	}
+}
+
+func (b *Bucket) setCarrier(gen uint64, carries bool) {
+	if i, ok := b.find(gen); ok {
+		b.Bundles[i].Carrier = carries
 	}
 }
 

@@ -111,7 +111,8 @@ func (x *Index) build() error {
 func (x *Index) apply(c catalog.RowChange) {
 	gen, old, now := storage.GenerationChange(c)
 	superseded := storage.Supersession(c)
-	first := FirstInBucket(max(gen, superseded))
+	carrier, carries := storage.CarrierChange(c)
+	first := FirstInBucket(max(gen, superseded, carrier))
 	b := x.buckets[first]
 	if b == nil {
 		b = newBucket(first, x.asOf)
@@ -121,10 +122,12 @@ func (x *Index) apply(c catalog.RowChange) {
 		return
 	case superseded != 0:
 		b.supersede(superseded)
+	case carrier != 0:
+		b.setCarrier(carrier, carries)
 	case gen != 0:
 		b.change(old, now)
 	}
-	x.buckets[first] = b
+	x.buckets[first], b.marginBy = b, nil
 	if len(b.Bundles) == 0 {
 		b.Hosts = map[catalog.NodeID]*HostShards{} // gives back the memory
 	}

@@ -22,7 +22,7 @@ import (
 // size, but are all zeros.
 func (r *Rig) Place(host func(i int) catalog.NodeID) (shards []storage.Location) {
 	hash := xet.ChunkHash(fmt.Append(nil, rand.Text()))
-	ref := bundle.Ref{Gen: must.Get(remote.Do(r.Ctx, r.Cluster, storage.OpenUpload{Hash: hash})).Gen, Hash: hash, BodyLen: 100, TableLen: 48}
+	ref := bundle.Ref{Gen: must.Get(remote.Do(r.Ctx, r.Cluster, storage.OpenUpload{Hash: hash})).Gen, Hash: hash, BodyLen: 100, TableLen: uint32(bundle.TableLen(1))}
 	var receipts []storage.Receipt
 	for id := range catalog.NodeID(3) {
 		receipts = append(receipts, storage.Receipt{Node: id + 1, BootID: 1, Index: storage.CopyIndex})
