@@ -2,8 +2,6 @@ package consensus
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -125,6 +123,9 @@ func (g *group) do(f func()) {
 		for _, read := range ready.ReadStates {
 			g.confirmed(read)
 		}
+		if len(ready.CommittedEntries) > 0 {
+			g.noteCommit()
+		}
 	}
 }
 
@@ -199,114 +200,6 @@ func (g *group) appendAll(msgs []*pb.Message) error {
 	}
 	g.respond(msgs...)
 	return nil
-}
-
-// applyAll applies entries, and only then drops old ones, because Raft may read any entry until it is told that it is applied.
-func (g *group) applyAll(msgs []*pb.Message) error {
-	if err := g.applyEach(msgs); err != nil {
-		return err
-	}
-	// Replaying a byte of log takes far longer than sending a byte of state, so a small state keeps a short log.
-	most := g.node.cfg.keepLog
-	keep := min(max(g.store.tableBytes.Load()/4, most/16), most)
-	if g.skipped {
-		keep, g.skipped = 1, false
-	} else if g.sending.Load() > 0 {
-		keep = 16 * most // the receiver will need what follows its snapshot
-	}
-	g.applying.Lock()
-	defer g.applying.Unlock()
-	return g.store.compact(keep)
-}
-
-func (g *group) applyEach(msgs []*pb.Message) error {
-	for _, m := range msgs {
-		for _, e := range m.GetEntries() {
-			err := g.apply(e, false)
-			if f, failed := errors.AsType[*failure](err); failed {
-				err = g.awaitSkip(e, f)
-			}
-			if err != nil || g.ctx.Err() != nil {
-				return err
-			}
-		}
-		g.respond(m)
-	}
-	return nil
-}
-
-// apply applies one entry, or with skip only records that its command was refused.
-func (g *group) apply(e *pb.Entry, skip bool) (err error) {
-	g.applying.Lock()
-	defer g.applying.Unlock()
-	s, at := g.store, position{e.GetTerm(), e.GetIndex()}
-	if _, applied, _ := s.progress(); at.Index <= applied.Index {
-		return nil // a snapshot that includes it has been installed meanwhile
-	} else if at.Index != applied.Index+1 {
-		return fmt.Errorf("log entry %d came to be applied straight after entry %d", at.Index, applied.Index)
-	}
-	var (
-		b      = s.db.NewIndexedBatch()
-		change *pb.ConfChangeV2
-		next   seats
-		result []byte
-	)
-	d, directed := directiveIn(e)
-	switch {
-	case e.GetType() == pb.EntryConfChangeV2:
-		if change, next = decodeChange(e); next != nil {
-			put(b, keyRoster, next.roster())
-		}
-	case skip:
-		result = g.node.cfg.Machine.Refuse(b, e.GetData()[ticketSize:])
-		put(b, numbered(prefixSkipped, at.Index), true)
-	case len(e.GetData()) > 0 && !directed:
-		start := time.Now()
-		if result, err = g.run(b, e); err != nil {
-			return errors.Join(err, b.Close())
-		}
-		applySeconds.Observe(time.Since(start).Seconds())
-		if s.version.Load() < rpc.Supported {
-			if err := s.raiseVersion(g.node.cfg.Machine.Version(b)); err != nil {
-				return err
-			}
-		}
-	}
-	put(b, keyApplied, at)
-	if err := s.commit(b); err != nil {
-		return err
-	}
-	s.mu.Lock()
-	s.applied = at
-	if next != nil {
-		s.roster = next.roster()
-	}
-	s.mu.Unlock()
-
-	g.do(func() {
-		if change != nil && at.Index > g.conf.Index {
-			g.conf.Index, g.conf.Outgoing = at.Index, g.raft.ApplyConfChange(change).GetVotersOutgoing()
-			if next != nil {
-				g.conf.Seats = next
-			}
-		}
-		g.noteApplied(at)
-		if !directed {
-			g.answer(e, result)
-		}
-	})
-	g.node.applied.fire()
-	if directed {
-		return g.obey(d)
-	}
-	return nil
-}
-
-func (g *group) noteApplied(at position) {
-	appliedIndex.Set(float64(at.Index))
-	if at.Term > g.conf.Term && at.Index >= g.conf.Index {
-		g.current.Store(g.conf.Seats.votes(g.id))
-	}
 }
 
 func (g *group) keepTime() {

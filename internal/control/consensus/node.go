@@ -72,13 +72,14 @@ type Config struct {
 	compareEvery  time.Duration
 	rangeBytes    int
 	unreadableFor time.Duration
+	youngBatch    time.Duration
 	fs            vfs.FS
 	keepLog       int64 // the most bytes of applied log to keep for slow nodes, except while a snapshot is sent
 }
 
 // Machine is the replicated state. It owns every key whose first byte is from 0x10 to 0xfe.
 type Machine interface {
-	// Apply runs one command against an empty indexed batch. It must be
+	// Apply runs one command against an indexed batch, which may have the writes of earlier ones. It must be
 	// deterministic, and must panic rather than go on after a failed read.
 	Apply(b *pebble.Batch, index uint64, cmd []byte) (result []byte)
 	// Refuse stands in for Apply, for a command that panics on every replica.
@@ -121,7 +122,7 @@ func Open(cfg Config) (*Node, error) {
 	}
 	cfg.fs, cfg.keepLog = cmp.Or(cfg.fs, vfs.Default), cmp.Or(cfg.keepLog, 64<<20)
 	cfg.compareEvery, cfg.unreadableFor = cmp.Or(cfg.compareEvery, compareEvery), cmp.Or(cfg.unreadableFor, unreadableFor)
-	cfg.rangeBytes = cmp.Or(cfg.rangeBytes, rangeBytes)
+	cfg.rangeBytes, cfg.youngBatch = cmp.Or(cfg.rangeBytes, rangeBytes), cmp.Or(cfg.youngBatch, youngBatch)
 	n := &Node{cfg: cfg, disk: &patientFS{FS: withDescriptors(cfg.fs)}, opened: make(chan error, 1), disputed: make(chan []byte, 1), founding: cfg.Bootstrap}
 	n.cfg.fs = timedFS{n.disk, &n.lag}
 	n.store.Store(unopenedStore())

@@ -73,7 +73,8 @@ func (g *group) awaitSkip(e *pb.Entry, f *failure) error {
 			}
 			if d, _ := directiveIn(later); d.Skip == f.index {
 				slog.Warn("skipping a command, as the operator ordered", "index", f.index)
-				return g.apply(e, true)
+				_, err := g.apply([]*pb.Entry{e}, true)
+				return err
 			}
 		}
 		// A member that is past the entry may just have read the order to skip it sooner than this node. So this node

@@ -105,8 +105,8 @@ func TestEntriesAfterASnapshotAreNotStoredWithoutIt(t *testing.T) {
 
 func TestEntryOutOfTurnIsNotApplied(t *testing.T) {
 	g := groupWithLog(t)
-	must.Do(g.apply(emptyEntry(1, 1), false))
-	err := g.apply(emptyEntry(1, 3), false)
+	must.Get(g.apply([]*pb.Entry{emptyEntry(1, 1)}, false))
+	_, err := g.apply([]*pb.Entry{emptyEntry(1, 3)}, false)
 	if _, applied, _ := g.store.progress(); err == nil || applied.Index != 1 {
 		t.Errorf("the store has applied entry %d, with error %v", applied.Index, err)
 	}
