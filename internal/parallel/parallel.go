@@ -1,4 +1,4 @@
-// Package parallel runs the steps of a loop in parallel.
+// Package parallel runs the steps of a loop in parallel, and gathers what parallel callers ask for.
 package parallel
 
 import (

@@ -69,6 +69,7 @@ type Stager struct {
 	room     *semaphore.Weighted
 	roomSize int64
 	work     sync.WaitGroup
+	attempts leaderapi.Attempts
 
 	mu      sync.Mutex
 	reached time.Time // when a host last answered

@@ -50,11 +50,11 @@ func (s *Stager) run(ctx context.Context, job leaderapi.Job, running *runningJob
 		return s.check(ctx, job, result)
 	}
 
-	opened, err := remote.Do(ctx, s.Cluster, storage.OpenAttempts{Owner: s.Cluster.Self().ID, Gens: []uint64{job.Gen}})
-	if err != nil || len(opened) == 0 {
+	opened, err := s.attempts.Open(ctx, s.Cluster, s.Cluster.Self().ID, job.Gen)
+	if err != nil || opened.Attempt == 0 {
 		return err
 	}
-	attempt, g := opened[0].Attempt, opened[0].Generation
+	attempt, g := opened.Attempt, opened.Generation
 	running.attempt.Store(attempt)
 	writing, cancel := context.WithTimeout(ctx, s.patience(job))
 	wrote, failure := s.write(writing, job, g, attempt, result)
@@ -70,13 +70,13 @@ func (s *Stager) run(ctx context.Context, job leaderapi.Job, running *runningJob
 	}
 	result.Unkept = wrote.Unkept
 
-	recorded, err := remote.Do(ctx, s.Cluster, storage.RecordPieces{Outcomes: []storage.Outcome{{Attempt: attempt, Gen: job.Gen, Receipts: wrote.Receipts}}})
+	recorded, err := s.attempts.Record(ctx, s.Cluster, storage.Outcome{Attempt: attempt, Gen: job.Gen, Receipts: wrote.Receipts})
 	if err != nil {
 		return err
 	}
 	stored := map[uint8]bool{}
 	for _, r := range wrote.Receipts {
-		if at := (storage.Location{Node: r.Node, Gen: job.Gen, Attempt: attempt, Index: r.Index}); !slices.Contains(recorded[0].Condemned, at) {
+		if at := (storage.Location{Node: r.Node, Gen: job.Gen, Attempt: attempt, Index: r.Index}); !slices.Contains(recorded.Condemned, at) {
 			stored[at.Index] = true
 			if m, _ := s.Cluster.Roster().Member(at.Node); m.Role == storage.Host {
 				result.Written = append(result.Written, at)
@@ -84,7 +84,7 @@ func (s *Stager) run(ctx context.Context, job leaderapi.Job, running *runningJob
 		}
 	}
 	result.Stored = len(stored)
-	s.delete(ctx, recorded[0].Condemned)
+	s.delete(ctx, recorded.Condemned)
 	s.deleteIfCondemned(ctx, wrote.Strays)
 	if result.Stored < len(wrote.Receipts) || failure != nil {
 		_ = s.Cluster.Refresh(ctx) // the likely cause is an old roster; if this fails, the next heartbeat renews it
