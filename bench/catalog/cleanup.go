@@ -4,9 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"net/http"
-	"net/http/httptest"
-	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -18,11 +15,10 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/erasure"
-	"granary/internal/piece"
 )
 
-// cleanUp deletes a hundredth of the repositories, and runs two cleanup passes. The first retires their bundles and all
-// dead chunks. The second deletes those bundles, and compacts the others until c.Compactions are done.
+// cleanUp deletes a hundredth of the repositories, and runs two cleanup passes. The first applies retention, and retires
+// all dead bundles and chunks. The second deletes those bundles, and compacts the others until c.Compactions are done.
 func (c *runCmd) cleanUp(ctx context.Context, note *notes) error {
 	for i := range c.Repos / 100 {
 		if _, err := remote.Do(ctx, c.catalog, lifecycle.DeleteRepo{User: admin, Repo: catalog.RepoID(100 + i)}); err != nil {
@@ -58,25 +54,12 @@ func (c *runCmd) cleanUp(ctx context.Context, note *notes) error {
 	return err
 }
 
-// addStager registers a stager with an empty folder. It returns a function that stops it.
-func (c *runCmd) addStager(ctx context.Context) (stop func(), _ error) {
-	const name = "stager-0"
-	mux := http.NewServeMux()
-	must(piece.Open(filepath.Join(c.controls.dir, name), 0)).Register(mux)
-	server := httptest.NewServer(c.controls.secret.Identity(name).Guard(mux))
-	added, err := remote.Do(ctx, c.catalog, storage.AddNodes{Nodes: []storage.Node{{Name: name, Role: storage.Stager, URL: server.URL}}})
-	if err == nil {
-		c.stager = added[0].ID
-	}
-	return server.Close, err
-}
-
 // stage takes jobs as a stager would, and makes their changes in the catalog without moving any data. It stops after
 // c.Compactions compactions, and returns the time from the first to the last.
 func (c *runCmd) stage(ctx context.Context) (took time.Duration, _ error) {
 	var first time.Time
 	for done := 0; done < c.Compactions; {
-		jobs, err := remote.Call(ctx, c.catalog, leaderapi.PollMethod, leaderapi.Poll{Stager: c.stager, Memory: 1 << 40})
+		jobs, err := remote.Call(ctx, c.catalog, leaderapi.PollMethod, leaderapi.Poll{Stager: c.fleet.stagers[0].id, Memory: 1 << 40})
 		if err != nil {
 			return took, err
 		}
@@ -85,7 +68,7 @@ func (c *runCmd) stage(ctx context.Context) (took time.Duration, _ error) {
 		var running errgroup.Group
 		for _, job := range jobs {
 			running.Go(func() error {
-				result := leaderapi.Result{Stager: c.stager, ID: job.ID, Good: job.Check}
+				result := leaderapi.Result{Stager: c.fleet.stagers[0].id, ID: job.ID, Good: job.Check}
 				if job.Kind == leaderapi.Compact {
 					if err := c.compact(ctx, job, &result); err != nil {
 						result.Error = err.Error()
@@ -114,14 +97,14 @@ func (c *runCmd) stage(ctx context.Context) (took time.Duration, _ error) {
 
 func (c *runCmd) compact(ctx context.Context, job leaderapi.Job, result *leaderapi.Result) error {
 	old := job.Generation.Ref
-	open, err := remote.Do(ctx, c.catalog, storage.OpenUpload{Hash: old.Hash, Owner: c.stager})
+	open, err := remote.Do(ctx, c.catalog, storage.OpenUpload{Hash: old.Hash, Owner: c.fleet.stagers[0].id})
 	if err != nil {
 		return err
 	}
 	swap := storage.RecordCompaction{Compaction: *job.Compaction, Ref: old, Dropped: job.Compaction.Drop}
 	swap.Ref.Gen, swap.Ref.BodyLen = open.Gen, old.BodyLen/2
 	rand.Read(swap.Key[:])
-	swap.Receipts = c.fleet.place(open.Gen, erasure.ShardLen(swap.Ref))
+	swap.Receipts = c.fleet.place(open.Gen, open.Gen, erasure.ShardLen(swap.Ref))
 	if _, err = remote.Do(ctx, c.catalog, swap); err == nil {
 		result.Stored, result.Freed = storage.Shards, int64(old.BodyLen-swap.Ref.BodyLen)
 	}

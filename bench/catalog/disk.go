@@ -21,7 +21,7 @@ func (s shape) fillDisk(ctx context.Context) error {
 		dir := filepath.Join(s.diskDir(), "pieces-v1", fmt.Sprintf("%012x", bucket))
 		err := os.MkdirAll(dir, 0o700)
 		for gen := from; gen < to && err == nil; gen++ {
-			if shard, ok := shardOn(0, gen); ok {
+			if shard, ok := shardOn(0, gen); ok && s.hasShards(gen-firstGen) {
 				path := filepath.Join(dir, shard.Name.String())
 				err = errors.Join(os.WriteFile(path, nil, 0o600), os.Truncate(path, shard.Size))
 			}
@@ -34,7 +34,7 @@ const bucketBits = 16
 
 // eachBucket calls do with the loaded generations of each bucket, several at once.
 func (s shape) eachBucket(ctx context.Context, do func(bucket, from, to uint64) error) error {
-	end := firstGen + s.bundles()
+	end := firstGen + s.numbers()
 	return parallel.For(ctx, int(end>>bucketBits)+1, 16, func(_ context.Context, i int) error {
 		b := uint64(i)
 		return do(b, max(b<<bucketBits, firstGen), min((b+1)<<bucketBits, end))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
@@ -26,14 +27,16 @@ import (
 // the shards of backups are real. A generation that the load command made is called loaded.
 type fleet struct {
 	hosts   [hosts]*fakeHost
-	deleted []atomic.Uint32 // for each loaded generation, a bit for each shard that has been deleted
-	disk    *piece.Store    // the first host's loaded shards as real files, which are never deleted
+	stagers [storage.Copies]*fakeHost // they are numbered after the hosts, and have only what is added to them
+	deleted []atomic.Uint32           // for each loaded generation, a bit for each shard that has been deleted, or never was
+	disk    *piece.Store              // the first host's loaded shards as real files, which are never deleted
 }
 
 type fakeHost struct {
 	*fleet
 	number  int
-	dir     string // of its backups
+	id      catalog.NodeID // of a stager
+	dir     string         // of its backups
 	server  *httptest.Server
 	down    atomic.Bool
 	process atomic.Pointer[process]
@@ -54,15 +57,25 @@ type process struct {
 var hostLink = sim.Faults{Latency: 50 * time.Millisecond, Bandwidth: 12_500_000}
 
 func startFleet(ctx context.Context, hub shape, secret rpc.Secret, backupsDir string) (*fleet, error) {
-	f := &fleet{deleted: make([]atomic.Uint32, hub.bundles()), disk: must(piece.Open(hub.diskDir(), 0))}
-	for i := range f.hosts {
-		h := &fakeHost{fleet: f, number: i, dir: filepath.Join(backupsDir, hostName(i)),
-			sums: make([]piece.Digest, (firstGen+hub.bundles())>>bucketBits+1)}
+	f := &fleet{deleted: make([]atomic.Uint32, hub.numbers()), disk: must(piece.Open(hub.diskDir(), 0))}
+	start := func(number int, name string) *fakeHost {
+		h := &fakeHost{fleet: f, number: number, dir: filepath.Join(backupsDir, name), sums: make([]piece.Digest, (firstGen+hub.numbers())>>bucketBits+1)}
 		h.restart()
-		h.server, f.hosts[i] = httptest.NewServer(secret.Identity(hostName(i)).Guard(h)), h
+		h.server = httptest.NewServer(secret.Identity(name).Guard(h))
+		return h
+	}
+	for i := range f.hosts {
+		f.hosts[i] = start(i, hostName(i))
+	}
+	for i := range f.stagers {
+		f.stagers[i] = start(hosts+i, stagerName(i))
 	}
 	return f, hub.eachBucket(ctx, func(bucket, from, to uint64) error {
 		for gen := from; gen < to; gen++ {
+			if !hub.hasShards(gen - firstGen) {
+				f.deleted[gen-firstGen].Store(math.MaxUint32)
+				continue
+			}
 			for i := range storage.Shards {
 				if host := hostOf(gen, i); host != 0 { // the first reads its disk
 					f.hosts[host].sums[bucket] += shard(gen, i, shardLen).Digest()
@@ -79,9 +92,15 @@ func (f *fleet) join(ctx context.Context, c *remote.Client) error {
 	for i, h := range f.hosts {
 		add.Nodes[i].URL, add.Nodes[i].BootID, add.Nodes[i].Disk = h.server.URL, h.boot(), h.diskID()
 	}
+	for i, h := range f.stagers {
+		add.Nodes = append(add.Nodes, storage.Node{Name: stagerName(i), Role: storage.Stager, URL: h.server.URL, BootID: h.boot(), Disk: h.diskID()})
+	}
 	nodes, err := remote.Do(ctx, c, add)
 	if err != nil {
 		return err
+	}
+	for _, h := range f.stagers {
+		h.id = nodes[h.number].ID
 	}
 	verified := storage.NodesVerified{NodeStarts: map[catalog.NodeID]uint32{}}
 	for _, n := range nodes {
@@ -92,24 +111,28 @@ func (f *fleet) join(ctx context.Context, c *remote.Client) error {
 }
 
 func (f *fleet) stop() {
-	for _, h := range f.hosts {
+	for _, h := range slices.Concat(f.hosts[:], f.stagers[:]) {
 		h.server.CloseClientConnections()
 		h.server.Close()
 	}
 }
 
 // place gives the hosts the shards of a new generation, and returns their receipts.
-func (f *fleet) place(gen uint64, size int64) []storage.Receipt {
+func (f *fleet) place(gen, attempt uint64, size int64) []storage.Receipt {
 	all := receipts(gen)
 	for i := range all {
-		h := f.hosts[hostOf(gen, i)]
-		h.mu.Lock()
-		at, _ := h.findAdded(gen)
-		h.added = slices.Insert(h.added, at, shard(gen, i, size))
-		h.mu.Unlock()
-		all[i].BootID = h.boot()
+		all[i].BootID = f.hosts[hostOf(gen, i)].add(piece.Info{Name: piece.Name{Gen: gen, Attempt: attempt, Index: uint8(i)}, Size: size})
 	}
 	return all
+}
+
+// add gives the host a piece, and returns the boot id for its receipt.
+func (h *fakeHost) add(p piece.Info) uint64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	at, _ := h.findAdded(p.Name.Gen)
+	h.added = slices.Insert(h.added, at, p)
+	return h.boot()
 }
 
 var shardLen = erasure.ShardLen(ref(0, xet.Hash{}))
@@ -121,7 +144,7 @@ func shard(gen uint64, index int, size int64) piece.Info {
 // shardOn finds a loaded generation's shard on a host.
 func shardOn(host int, gen uint64) (piece.Info, bool) {
 	d := (host - hostOf(gen, 0) + hosts) % hosts
-	return shard(gen, d/stride, shardLen), d%stride == 0 && d/stride < storage.Shards
+	return shard(gen, d/stride, shardLen), host < hosts && d%stride == 0 && d/stride < storage.Shards
 }
 
 func (f *fleet) endOfLoad() uint64 { return firstGen + uint64(len(f.deleted)) }
@@ -220,3 +243,5 @@ func (h *fakeHost) delete(_ context.Context, names []piece.Name) (none struct{},
 }
 
 func hostName(i int) string { return fmt.Sprint("host-", i) }
+
+func stagerName(i int) string { return fmt.Sprint("stager-", i) }

@@ -32,7 +32,8 @@ import (
 // stay on the disk, so an interrupted load can be resumed.
 type loadCmd struct {
 	shape
-	Workers int `default:"16" help:"State machines running at once."`
+	Workers int  `default:"16" help:"State machines running at once."`
+	Expired bool `help:"Apply retention to the runs while loading, and not in the first cleanup pass."`
 }
 
 const reposPerPart = 30
@@ -43,13 +44,19 @@ func (c *loadCmd) Run(ctx context.Context) error {
 	g, loading := errgroup.WithContext(ctx)
 	g.SetLimit(c.Workers)
 	var parts []string
-	for from := 0; from < c.Repos; from += reposPerPart {
-		to := min(from+reposPerPart, c.Repos)
-		dir := filepath.Join(c.Dir, "parts", fmt.Sprint(from, "-", to))
+	addPart := func(name string, fill func(*pebble.DB)) {
+		dir := filepath.Join(c.Dir, "parts", name)
 		parts = append(parts, dir)
 		if _, err := os.Stat(dir); err != nil {
-			g.Go(func() error { return loadPart(loading, dir, from, to) })
+			g.Go(func() error { return loadPart(loading, dir, fill) })
 		}
+	}
+	for from := 0; from < c.Repos; from += reposPerPart {
+		to := min(from+reposPerPart, c.Repos)
+		addPart(fmt.Sprint(from, "-", to), func(db *pebble.DB) { loadRepos(loading, db, from, to) })
+	}
+	for run := range c.Runs {
+		addPart(fmt.Sprint("run-", run), func(db *pebble.DB) { c.loadRun(loading, db, run) })
 	}
 	if err := g.Wait(); err != nil {
 		return err
@@ -58,7 +65,7 @@ func (c *loadCmd) Run(ctx context.Context) error {
 	if err := errors.Join(c.merge(parts, filepath.Join(c.Dir, "seed")), c.fillDisk(ctx)); err != nil {
 		return err
 	}
-	fmt.Printf("bundles=%d load_s=%.0f\n", c.bundles(), time.Since(start).Seconds())
+	fmt.Printf("load_s=%.0f\n", time.Since(start).Seconds())
 	return os.RemoveAll(filepath.Join(c.Dir, "parts"))
 }
 
@@ -69,7 +76,7 @@ func must[R any](r R, err error) R {
 	return r
 }
 
-func loadPart(ctx context.Context, dir string, from, to int) error {
+func loadPart(ctx context.Context, dir string, fill func(*pebble.DB)) error {
 	if err := errors.Join(ctx.Err(), os.RemoveAll(dir+".new")); err != nil {
 		return err
 	}
@@ -79,35 +86,54 @@ func loadPart(ctx context.Context, dir string, from, to int) error {
 	if err != nil {
 		return err
 	}
+	changeMeta(db, func(m *catalog.Meta) { m.Version = catalog.Latest }) // RaiseVersion would give each part other numbers
 	must(backup.Apply(db, accounts.Found{}))
 	must(backup.Apply(db, hostNodes()))
 	must(backup.Apply(db, files.FinishCleanup{}))
-	skipTo := func(id uint64) {
-		meta := *catalog.NewView(db).Meta()
-		meta.LastID = id - 1
-		must(0, db.Set(metaKey, catalog.Marshal(meta), pebble.NoSync))
-	}
-	for i := from; i < to && ctx.Err() == nil; i++ {
-		skipTo(uint64(100 + i))
-		repo := must(backup.Apply(db, lifecycle.CreateRepo{User: admin, Type: repos.Model, Name: repoName(i)}))
-		skipTo(uint64(firstGen + i*bundlesPerRepo))
-		for v := range 3 {
-			hashes := make([]xet.Hash, bundlesPerRepo/3)
-			for j := range hashes {
-				hashes[j] = bundleHash(uint64(i*bundlesPerRepo + v*len(hashes) + j))
-				must(backup.Apply(db, upload(must(backup.Apply(db, storage.OpenUpload{Hash: hashes[j]})).Gen, hashes[j])))
-			}
-			record, commit := checkpoint(repo.ID, uint64(3*i+v), hashes)
-			must(backup.Apply(db, record))
-			must(backup.Apply(db, commit))
-		}
-	}
+	fill(db)
 	// The tables of recent commands' results are dropped, since they would conflict between the parts.
 	err = errors.Join(db.DeleteRange([]byte{0x11}, []byte{0x13}, pebble.NoSync), db.Compact(ctx, []byte{0}, []byte{0xff}, false), db.Close(), ctx.Err())
 	if err != nil {
 		return err
 	}
 	return os.Rename(dir+".new", dir)
+}
+
+func loadRepos(ctx context.Context, db *pebble.DB, from, to int) {
+	for i := from; i < to && ctx.Err() == nil; i++ {
+		skipTo(db, uint64(100+i))
+		repo := must(backup.Apply(db, lifecycle.CreateRepo{User: admin, Type: repos.Model, Name: repoName(i)}))
+		skipTo(db, uint64(firstGen+i*bundlesPerRepo))
+		for v := range 3 {
+			hashes := make([]xet.Hash, bundlesPerRepo/3)
+			for j := range hashes {
+				hashes[j] = bundleHash(uint64(i*bundlesPerRepo + v*len(hashes) + j))
+			}
+			loadPlain(db, hashes)
+			loadCommit(db, repo.ID, uint64(3*i+v), hashes)
+		}
+	}
+}
+
+func loadPlain(db *pebble.DB, hashes []xet.Hash) {
+	for _, hash := range hashes {
+		must(backup.Apply(db, upload(must(backup.Apply(db, storage.OpenUpload{Hash: hash})).Gen, hash)))
+	}
+}
+
+func loadCommit(db *pebble.DB, repo catalog.RepoID, version uint64, hashes []xet.Hash) {
+	record, commit := checkpoint(repo, version, hashes)
+	must(backup.Apply(db, record))
+	must(backup.Apply(db, commit))
+}
+
+// skipTo makes id the next number that the catalog issues.
+func skipTo(db *pebble.DB, id uint64) { changeMeta(db, func(m *catalog.Meta) { m.LastID = id - 1 }) }
+
+func changeMeta(db *pebble.DB, change func(*catalog.Meta)) {
+	meta := catalog.NewView(db).Meta()
+	change(meta)
+	must(0, db.Set(metaKey, catalog.Marshal(meta), pebble.NoSync))
 }
 
 var metaKey = []byte{0x10}
@@ -133,6 +159,10 @@ func (s shape) merge(parts []string, dir string) error {
 		m.Placed += total.Placed
 		m.UniqueBytes += total.UniqueBytes
 		m.LogicalBytes += total.LogicalBytes
+		m.Patched += total.Patched
+		m.PatchedBytes += total.PatchedBytes
+		m.PatchBytes += total.PatchBytes
+		m.LastAct = max(m.LastAct, total.LastAct)
 		total = m
 		it := must(db.NewIter(nil))
 		defer it.Close()
@@ -141,7 +171,8 @@ func (s shape) merge(parts []string, dir string) error {
 	}
 	total.Bundles += int64(s.Bare)
 	total.Placed += int64(s.Bare)
-	total.LastID = max(total.LastID, firstGen+s.bundles())
+	total.LastID = max(total.LastID, firstGen+s.numbers())
+	fmt.Printf("plain=%d patched=%d\n", total.Bundles, total.Patched)
 	beforeBare, _ := storage.RowOfGeneration(storage.Generation{Ref: ref(uint64(firstGen+s.Repos*bundlesPerRepo-1), xet.Hash{})})
 	byKey := func(a, b *pebble.Iterator) int { return bytes.Compare(a.Key(), b.Key()) }
 	rows := func(visit func(key, value []byte) error) error {

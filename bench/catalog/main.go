@@ -49,9 +49,14 @@ type shape struct {
 	Dir   string `required:"" type:"path" help:"Folder of the catalog."`
 	Repos int    `default:"900" help:"Repositories, of 3,000 full bundles each. 9000 is 1.8 PB."`
 	Bare  int    `help:"Further bundles that have only a generation's row. They load in a tenth of the time, and suit the events about hosts."`
+	Runs  int    `help:"Training runs of 140 GB, each in a repository that keeps its last three steps."`
+	Steps int    `default:"100" help:"Steps of each run. 50,000 in all are a week of the larger lab."`
 }
 
 func (s shape) bundles() uint64 { return uint64(s.Repos*bundlesPerRepo + s.Bare) }
+
+// numbers is how many generation numbers the load uses, from firstGen on.
+func (s shape) numbers() uint64 { return s.bundles() + uint64(s.Runs*s.Steps*numbersPerStep) }
 
 func digest(kind byte, n uint64) [32]byte {
 	return sha256.Sum256(binary.BigEndian.AppendUint64([]byte{kind}, n))
@@ -91,11 +96,14 @@ func checkpoint(repo catalog.RepoID, version uint64, bundles []xet.Hash) (files.
 	commit := committing.MakeCommit{User: admin, Repo: repo, Rev: "main", Summary: fmt.Sprint("Checkpoint ", version)}
 	for i := range filesPerCommit {
 		part, n := bundles[i*len(bundles)/filesPerCommit:(i+1)*len(bundles)/filesPerCommit], version*filesPerCommit+uint64(i)
+		if len(part) == 0 {
+			continue
+		}
 		f := files.File{FileInfo: files.FileInfo{SHA256: digest('s', n), Hash: digest('f', n), Size: int64(len(part)) * bundleSize}}
 		f.Bundles = part
 		for j, hash := range part {
 			term := files.Term{Bundle: uint32(j), End: 1024, Size: bundleSize}
-			if hash[31] < 4 { // one bundle in 64 is half dead
+			if hash[31] < 4 { // one bundle in 64 is half dead, but none of a training run
 				term.End /= 2
 			}
 			f.Terms = append(f.Terms, term)

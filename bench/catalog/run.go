@@ -30,8 +30,9 @@ import (
 type runCmd struct {
 	shape
 	Binary      string        `default:"bin/granary" type:"existingfile"`
-	Events      []string      `default:"census,steady,kill,freeze,census,wipe,restart-host,lose-host,cut-off,space,cleanup,backup,restore,fsck" enum:"census,steady,kill,freeze,wipe,restart-host,lose-host,cut-off,space,cleanup,backup,restore,fsck,scatter" help:"Any of ${enum}."`
-	Steady      time.Duration `default:"30s" help:"How long the steady event lasts."`
+	Events      []string      `default:"census,steady,kill,freeze,census,wipe,restart-host,lose-host,cut-off,space,cleanup,backup,restore,fsck" enum:"census,steady,kill,freeze,wipe,restart-host,lose-host,cut-off,space,cleanup,backup,restore,fsck,scatter,small" help:"Any of ${enum}."`
+	Steady      time.Duration `default:"30s" help:"How long the events steady and small last."`
+	Pushers     int           `default:"256" help:"Clients that push at once in the event small."`
 	Compactions int           `default:"50000" help:"How many of the due compactions cleanup runs."`
 	Shards      string        `type:"path" help:"Where the hosts keep backups, which take about four times the catalog's room (default: in --dir)."`
 	Profiles    string        `type:"path" help:"A folder for CPU profiles of the node that leads when each event begins."`
@@ -40,7 +41,6 @@ type runCmd struct {
 	controls *controls
 	catalog  *remote.Client
 	fleet    *fleet
-	stager   catalog.NodeID
 
 	fail        context.CancelCauseFunc // ends the run
 	stopWriters func()
@@ -79,7 +79,7 @@ func (c *runCmd) Run(ctx context.Context) (err error) {
 		fmt.Printf("peak_memory_gb=%.2f\n", float64(c.controls.peak)/1e9)
 	}()
 	c.catalog = remote.New(c.controls.client, c.controls.peers)
-	until(ctx, func() bool { // The loaded catalog is at version 1, so the version is raised first.
+	until(ctx, func() bool {
 		u, err := c.catalog.Upgrade(ctx)
 		return err == nil && u.Version == catalog.Latest
 	})
@@ -87,12 +87,6 @@ func (c *runCmd) Run(ctx context.Context) (err error) {
 		return err
 	}
 	fmt.Printf("start: first_commit_s=%.2f\n", time.Since(start).Seconds())
-
-	stopStager, err := c.addStager(ctx)
-	defer stopStager()
-	if err != nil {
-		return err
-	}
 
 	ctx, c.fail = context.WithCancelCause(ctx)
 	defer c.fail(nil)
@@ -118,10 +112,17 @@ func (c *runCmd) startWriters(ctx context.Context) {
 			}
 		})
 	}
+	if c.Runs > 0 {
+		running.Go(func() {
+			if err := c.train(ctx, writing); err != nil {
+				c.fail(err)
+			}
+		})
+	}
 	c.stopWriters = func() { stop(); running.Wait() }
 }
 
-// write commits a checkpoint that is 95% old bundles to a random repository, and times the commit's step.
+// write commits a checkpoint that is 95% old bundles to a random repository.
 func (c *runCmd) write(ctx context.Context, bundles int) error {
 	i := c.Repos/100 + rand.IntN(c.Repos-c.Repos/100) // the first hundredth is for cleanup
 	repo, err := remote.Read(ctx, c.catalog, repos.GetRepo{Type: repos.Model, Name: repoName(i)})
@@ -138,12 +139,17 @@ func (c *runCmd) write(ctx context.Context, bundles int) error {
 			uploads.Go(func() error { return c.upload(ctx, hashes[j]) })
 		}
 	}
-	err = uploads.Wait()
-	record, commit := checkpoint(repo.ID, 1<<32+rand.Uint64N(1<<50), hashes)
-	to := staging.Target{User: admin, Repo: repo.ID}
-	if err == nil {
-		err = ingest.Record(ctx, c.catalog, to, record.Files)
+	if err := uploads.Wait(); err != nil {
+		return err
 	}
+	return c.commit(ctx, repo.ID, 1<<32+rand.Uint64N(1<<50), hashes)
+}
+
+// commit records and commits a checkpoint of stored bundles, and times the steps.
+func (c *runCmd) commit(ctx context.Context, repo catalog.RepoID, version uint64, hashes []xet.Hash) error {
+	record, commit := checkpoint(repo, version, hashes)
+	to, bundles := staging.Target{User: admin, Repo: repo}, len(hashes)
+	err := ingest.Record(ctx, c.catalog, to, record.Files)
 	var sums []catalog.SHA256
 	for _, f := range record.Files {
 		sums = append(sums, f.SHA256)
@@ -164,7 +170,7 @@ func (c *runCmd) write(ctx context.Context, bundles int) error {
 	if err == nil {
 		c.commits[bundles] = append(c.commits[bundles], time.Since(start))
 		c.preparations[bundles] = append(c.preparations[bundles], start.Sub(began))
-		ingest.Index(c.catalog, repo.ID, sums)
+		ingest.Index(c.catalog, repo, sums)
 	} else {
 		c.commits[0] = append(c.commits[0], 0)
 	}
@@ -176,7 +182,7 @@ func (c *runCmd) upload(ctx context.Context, hash xet.Hash) error {
 	open, err := remote.Do(ctx, c.catalog, storage.OpenUpload{Hash: hash})
 	if err == nil {
 		record := upload(open.Gen, hash)
-		record.Receipts = c.fleet.place(open.Gen, shardLen)
+		record.Receipts = c.fleet.place(open.Gen, open.Gen, shardLen)
 		_, err = remote.Do(ctx, c.catalog, record)
 	}
 	return err
@@ -228,7 +234,7 @@ func (c *runCmd) measure(ctx context.Context, event string) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, bundles := range []int{64, 2200} {
+	for _, bundles := range []int{64, 2200, bundlesPerStep} {
 		line += percentiles(fmt.Sprint("prepare", bundles), c.preparations[bundles]) + percentiles(fmt.Sprint("commit", bundles), c.commits[bundles])
 	}
 	fmt.Printf("%s refused=%d\n", line, len(c.commits[0]))
@@ -259,6 +265,8 @@ func (c *runCmd) cause(ctx context.Context, event string, leader int, note *note
 		c.awaitStatus(ctx, func(st leaderapi.Status) bool { return !st.Pending.Census })
 	case "steady":
 		return clock.Sleep(ctx, c.Steady)
+	case "small":
+		return c.pushSmall(ctx, note)
 	case "kill":
 		return c.failOver(ctx, leader, syscall.SIGKILL, note)
 	case "freeze":
