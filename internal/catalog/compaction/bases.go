@@ -19,6 +19,7 @@ import (
 	"bytes"
 	"context"
 	"iter"
+	"slices"
 	"time"
 
 	"granary/internal/catalog"
@@ -26,17 +27,25 @@ import (
 	"granary/internal/catalog/repos/largefiles"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
 )
 
 // patchParts yields what patched bundles need of their carriers, their retired chunks, and what users have purged.
-func patchParts(v *catalog.View) iter.Seq[part] {
+func patchParts(v *catalog.View, inUse storage.PatchedInUse) iter.Seq[part] {
 	return func(yield func(part) bool) {
 		if v.Meta().Patched == 0 {
 			return
 		}
+		forsaken := forsakenChunks{}
 		for g := range storage.PatchedGenerations(v) {
-			retired := storage.ChunksOf(v, g.Ref.Hash).Retired
-			ofBases, ofPack := holdersOf(v, g, retired)
+			var retired storage.Retirement
+			if listed(inUse.PartlyRetired, g.Ref.Gen) {
+				retired = storage.ChunksOf(v, g.Ref.Hash).Retired
+			}
+			ofBases, ofPack := baseOfUnwanted, leaving
+			if listed(inUse.Wanted, g.Ref.Gen) {
+				ofBases, ofPack = baseOfWanted, holderOfPatch(v, g, retired, forsaken)
+			}
 			if !yield(part{g.Patch.Pack().Hash, g.Patch.Pack().Chunks, ofPack}) || !yield(part{g.Ref.Hash, retired.Chunks, retiredOfPatched}) {
 				return
 			}
@@ -59,23 +68,36 @@ func patchParts(v *catalog.View) iter.Seq[part] {
 	}
 }
 
-// holdersOf says in which way a patched generation has its bases' chunks, and its pack's.
+// holderOfPatch says in which way a wanted patched generation has its pack's chunks.
 //
 // A patch has traces of its bundle's dead chunks, and of its forsaken bases. Its place in the pack is therefore retired along with
 // those. If that began only once the patch had been replaced, the traces would stay for twice as long.
-func holdersOf(v *catalog.View, g storage.Generation, retired storage.Retirement) (ofBases, ofPack uint32) {
-	if !storage.IsWanted(v, g.Ref.Hash) {
-		return baseOfUnwanted, leaving
+func holderOfPatch(v *catalog.View, g storage.Generation, retired storage.Retirement, forsaken forsakenChunks) uint32 {
+	if retired.ID != 0 || slices.ContainsFunc(g.Patch.Bases(), func(base storage.Carrier) bool { return forsaken.of(v, base.Hash).Meets(base.Chunks) }) {
+		return patchToReplace
 	}
-	if retired.ID != 0 {
-		return baseOfWanted, patchToReplace
-	}
-	for _, base := range g.Patch.Bases() {
-		if storage.BaseOf(v, base.Hash).Forsaken.Chunks.Meets(base.Chunks) {
-			return baseOfWanted, patchToReplace
+	return staying
+}
+
+// forsakenChunks remembers those of the bases that were last looked up. Many steps in a row lean on the same bases.
+type forsakenChunks map[xet.Hash]bundle.ChunkSet
+
+func (f forsakenChunks) of(v *catalog.View, base xet.Hash) bundle.ChunkSet {
+	const mostRemembered = 1 << 19
+	chunks, known := f[base]
+	if !known {
+		if len(f) == mostRemembered {
+			clear(f)
 		}
+		chunks = storage.BaseOf(v, base).Forsaken.Chunks
+		f[base] = chunks
 	}
-	return baseOfWanted, staying
+	return chunks
+}
+
+func listed(sorted []uint64, gen uint64) bool {
+	_, found := slices.BinarySearch(sorted, gen)
+	return found
 }
 
 // stage is what is to become of the patches that lean on forsaken chunks.

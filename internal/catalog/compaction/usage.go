@@ -33,6 +33,7 @@ func shortHash(hash xet.Hash) uint64 { return catalog.Key(hash[:]).U64At(0) }
 type window struct {
 	first, last uint64
 	runs        []run
+	latest      []uint32 // by a hash of bundle and holder, where in runs the last such run may be
 }
 
 func (w *window) covers(bundle uint64) bool { return w.first <= bundle && bundle <= w.last }
@@ -96,9 +97,11 @@ func usageOf(runs []run) (u usage) {
 	return u
 }
 
-// eachPartlyUsed visits each current generation, plain or patched, that has a chunk which is not wanted.
+// eachPartlyUsed visits each generation that plannedFor yields, if it has a chunk which is not wanted.
 // The argument most bounds the runs that are in memory at once.
 func eachPartlyUsed(ctx context.Context, v *catalog.View, most int, visit func(bundle.Ref, usage)) error {
+	inUse := storage.FindPatchedInUse(v)
+	generations := plannedFor(v, inUse)
 	parts := func(yield func(part) bool) {
 		for recipe, wanted := range files.Recorded(v) {
 			holder := leaving
@@ -109,21 +112,49 @@ func eachPartlyUsed(ctx context.Context, v *catalog.View, most int, visit func(b
 				return
 			}
 		}
-		patchParts(v)(yield)
+		patchParts(v, inUse)(yield)
 	}
-	generations := func(yield func(bundle.Ref) bool) {
-		for g := range storage.PatchedGenerations(v) {
-			if !yield(g.Ref) {
-				return
-			}
-		}
-		storage.CurrentRefs(v)(yield)
+	if m := v.Meta(); 2*int64(len(inUse.Wanted)) < m.Patched {
+		parts = onlyOf(generations, int(m.Bundles)+len(inUse.Wanted), parts)
 	}
 	return eachGeneration(ctx, generations, most, parts, func(ref bundle.Ref, runs []run) {
 		if len(runs) == 0 || runs[0].holder != staying || runs[0].from > 0 || int(runs[0].to) < ref.Chunks() || mayBeMarked(runs) {
 			visit(ref, usageOf(runs))
 		}
 	})
+}
+
+// plannedFor yields the current generations, less the patched ones that cleanup deletes whole. Those have no bytes of
+// their own and carry nothing, so there is nothing to plan for them.
+func plannedFor(v *catalog.View, inUse storage.PatchedInUse) iter.Seq[bundle.Ref] {
+	return func(yield func(bundle.Ref) bool) {
+		for _, gen := range inUse.Wanted {
+			if !yield(storage.PatchedByID(v, gen).Ref) {
+				return
+			}
+		}
+		storage.CurrentRefs(v)(yield)
+	}
+}
+
+// onlyOf yields every part of the generations' bundles, and about a sixteenth of the others. n is about how many generations there are.
+func onlyOf(generations iter.Seq[bundle.Ref], n int, parts iter.Seq[part]) iter.Seq[part] {
+	bits := make([]uint16, n+1)
+	bitOf := func(hash xet.Hash) (*uint16, uint16) {
+		id := shortHash(hash)
+		return &bits[id/16%uint64(len(bits))], 1 << (id % 16)
+	}
+	for ref := range generations {
+		word, bit := bitOf(ref.Hash)
+		*word |= bit
+	}
+	return func(yield func(part) bool) {
+		for p := range parts {
+			if word, bit := bitOf(p.bundle); *word&bit != 0 && !yield(p) {
+				return
+			}
+		}
+	}
 }
 
 // mayBeMarked reports whether a bundle's sorted runs are those of a base, or of a patched bundle with retired chunks. These are visited
@@ -166,7 +197,7 @@ func (w *window) fill(ctx context.Context, parts iter.Seq[part], most int) error
 		}
 		for from, to := range p.chunks.Runs() {
 			r.from, r.to = uint16(from), uint16(to)
-			w.runs = append(w.runs, r)
+			w.add(r)
 		}
 		if len(w.runs) >= most {
 			w.shrinkTo(most * 3 / 4)
@@ -174,6 +205,23 @@ func (w *window) fill(ctx context.Context, parts iter.Seq[part], most int) error
 	}
 	w.merge()
 	return nil
+}
+
+// add joins a run to the last of its bundle and holder, if that is still known and touches it. All of a base's dependants,
+// or all the patches in a pack, then mostly take one run.
+func (w *window) add(r run) {
+	const mostKnown = 1 << 21
+	if len(w.latest) <= min(len(w.runs), mostKnown/8) {
+		w.latest = make([]uint32, 8*len(w.runs)+1)
+	}
+	at := &w.latest[(r.bundle+uint64(r.holder))%uint64(len(w.latest))]
+	if int(*at) < len(w.runs) {
+		if last := &w.runs[*at]; last.bundle == r.bundle && last.holder == r.holder && r.from <= last.to && last.from <= r.to {
+			last.from, last.to = min(last.from, r.from), max(last.to, r.to)
+			return
+		}
+	}
+	*at, w.runs = uint32(len(w.runs)), append(w.runs, r)
 }
 
 // shrinkTo merges the runs. If more than n remain, it narrows the window to about n, and leaves the rest to a later one.

@@ -90,6 +90,10 @@ func IsReferenced(v *catalog.View, hash xet.Hash) bool {
 // IsWanted reports whether the bundle is referenced, or is a new one whose commit may still come.
 func IsWanted(v *catalog.View, hash xet.Hash) bool {
 	b, _ := bundles.Get(v, hash[:])
+	return b.isWanted(v, hash)
+}
+
+func (b bundleRow) isWanted(v *catalog.View, hash xet.Hash) bool {
 	if b.FirstUse == notYet {
 		idle, _ := IdleBundles.Get(v, hash[:])
 		return !idle.IsRetired()
