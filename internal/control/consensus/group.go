@@ -123,9 +123,6 @@ func (g *group) do(f func()) {
 		for _, read := range ready.ReadStates {
 			g.confirmed(read)
 		}
-		if len(ready.CommittedEntries) > 0 {
-			g.noteCommit()
-		}
 	}
 }
 

@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"log/slog"
 
 	"go.etcd.io/raft/v3"
@@ -22,10 +23,8 @@ type tenure struct {
 	opening uint64        // the ticket of the last command from Config.AfterRollCall, or zero
 	opened  chan struct{} // closed once that is applied
 
-	tickets     uint64
-	proposals   map[uint64]chan []byte
-	gathering   *gathering // the commands that wait to be proposed, if any do
-	sinceCommit int        // how many have been proposed since an entry was last committed
+	tickets   uint64
+	proposals map[uint64]chan []byte
 
 	// One confirmation is in flight at a time. Callers only ever join the next one.
 	inFlight, next *confirmation
@@ -125,6 +124,34 @@ func await[T any](ctx context.Context, ten *tenure, ch <-chan T) (v T, err error
 	case <-ctx.Done():
 		return v, ctx.Err()
 	}
+}
+
+// Propose commits and applies cmd on the leader, and returns its result.
+// Proposals made during one sync of the log share the next.
+func (n *Node) Propose(ctx context.Context, cmd []byte) ([]byte, error) {
+	if len(cmd) > MaxCommand {
+		return nil, fmt.Errorf("a catalog command of %d bytes is over the limit of %d", len(cmd), MaxCommand)
+	}
+	data, result := append(make([]byte, ticketSize, ticketSize+len(cmd)), cmd...), make(chan []byte, 1)
+	ten, err := n.asLeader(func(g *group, ten *tenure) error {
+		if g.raft.BasicStatus().LeadTransferee != raft.None || g.failure.Load() != nil {
+			return ErrNotLeader
+		}
+		if g.outOfRoom() {
+			return ErrDiskFull
+		}
+		ten.tickets++
+		binary.BigEndian.PutUint64(data, ten.tickets)
+		if len(ten.proposals) >= maxProposals || g.raft.Propose(data) != nil {
+			return ErrBusy
+		}
+		ten.proposals[ten.tickets] = result
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return await(ctx, ten, result)
 }
 
 // Confirm returns once the leader's state holds everything committed before the call.
