@@ -92,11 +92,16 @@ func (o *levels) estimate(c climate, seen int) (loss float64) {
 }
 
 // faults gives the yearly rate of events that take n of the shards that are left, for each n. A provider that vanishes
-// takes as many as providers were seen to have.
+// takes as many as providers were seen to have, or none: the fewer shards are left, the fewer providers still have any.
+// That counts one provider fewer than there are, since a bundle that lacks many has usually lost one.
 func (o *levels) faults(c climate, left int) []float64 {
-	rates := make([]float64, len(o.shares))
+	rates, mean := make([]float64, len(o.shares)), 0.0
 	for n, seen := range o.shares {
-		rates[n] = c.vanishes * seen / sum(o.shares[:])
+		rates[n] = seen / sum(o.shares[:])
+		mean += float64(n) * rates[n]
+	}
+	for n := range rates {
+		rates[n] *= c.vanishes * min(float64(left)/mean/float64(c.providers-1), 1)
 	}
 	rates[1] += float64(left) * (c.leaves + c.rots)
 	return rates
