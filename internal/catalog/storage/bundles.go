@@ -167,6 +167,20 @@ func (q GetBundles) Run(v *catalog.View) ([]Bundle, error) {
 // PrefetchGenerations reads ahead the bundles' current generations.
 func PrefetchGenerations(tx *catalog.Tx, hashes []xet.Hash) {
 	tx.Expect(2 * len(hashes))
+	prefetchGenerations(tx, hashes)
+}
+
+// PrefetchToRelease reads ahead the rows that giving up the bundles' references needs.
+func PrefetchToRelease(tx *catalog.Tx, hashes []xet.Hash) {
+	keys := BundleRowKeys(hashes)
+	for _, hash := range hashes {
+		keys = append(keys, IdleBundles.RowKey(hash[:]))
+	}
+	tx.Prefetch(keys)
+	prefetchGenerations(tx, hashes)
+}
+
+func prefetchGenerations(tx *catalog.Tx, hashes []xet.Hash) {
 	keys := make([][]byte, len(hashes))
 	for i, hash := range hashes {
 		if b := bundles.Peek(tx, hash[:]); b.Patched {
