@@ -56,7 +56,8 @@ func (c *runCmd) pushSmall(ctx context.Context, note *notes) error {
 			return err
 		})
 	}
-	if err := all.Wait(); lasting.Err() == nil {
+	err := all.Wait()
+	if lasting.Err() == nil {
 		return err
 	}
 	note.add("pushes_per_s=%.0f%s", float64(min(s.placed.Load(), int64(len(s.times))))/c.Steady.Seconds(), percentiles("push", s.times))

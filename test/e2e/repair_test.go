@@ -350,7 +350,8 @@ func TestStatusSaysHowManyDomainsCanBeLost(t *testing.T) {
 		}
 		left, lost := storage.Shards, 0
 		for _, share := range slices.Backward(slices.Sorted(maps.Values(shares))) {
-			if left -= share; left >= storage.ShardsNeeded {
+			left -= share
+			if left >= storage.ShardsNeeded {
 				lost++
 			}
 		}

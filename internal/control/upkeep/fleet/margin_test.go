@@ -21,7 +21,8 @@ func TestMarginIsWhatLosingTheLargestDomainsLeaves(t *testing.T) {
 		slices.Sort(shares)
 		want := 0
 		for _, share := range slices.Backward(shares) {
-			if left -= share; left >= storage.ShardsNeeded {
+			left -= share
+			if left >= storage.ShardsNeeded {
 				want++
 			}
 		}
