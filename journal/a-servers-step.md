@@ -50,13 +50,19 @@ On ext4, which has large pages in its cache, the same follower took 1.8 to 2.5 b
 
 Trusting size and time alone would save the CRC's read too, about 8%. But a write through a memory map on tmpfs changes neither, and the file is about to be deleted.
 
-## Two streams, not sixteen
+## Two streams or sixteen
 
-By itself, one stream costs 0.68 s/GB and two interleaved cost 0.39, so each file takes only 15% longer. The prototype's 16 lanes cost 0.28, but each file takes
-six times as long. "Only while there are more files than cores" would never apply to 16 followers that share 16 cores, so pairs are always used.
+| CPU s/GB | One stream | Two | Sixteen lanes |
+|---|---|---|---|
+| Zen 5 (the lanes are the prototype's) | 0.68 | 0.39 | 0.28 |
+| An EPYC without AVX-512, quiet | 0.63 | 0.33 | |
+| Ice Lake, busy | 1.2 | 1.0 | 0.38 |
 
-With a fixed wait of 2 ms for a partner, only about a third of the bytes were paired, since making a block takes about as long. The wait now grows with the
-number of open streams, which paired a little over half on the loaded machine.
+Lanes make each file about six times slower, and "only while there are more files than cores" would never apply to 16 followers that share 16 cores.
+So we first used only pairs, and a block waited 2 to 16 ms for a partner. That paired a little over half of the bytes.
+
+Now blocks are queued, and there are fewer workers than streams, so lanes fill with no timer. The cores that count are those that the process uses, plus
+those that are idle. In a profile of three followers on three cores of Ice Lake, 93% of SHA-256's samples were in the sixteen lanes. On the EPYC, 89% were in pairs.
 
 ## Not kept: overwriting a retired version's files
 
@@ -75,10 +81,53 @@ A gateway read both versions, and coded again what it had just been sent. Now it
 that the rest can ask. If such blocks cover most of a file and the server holds their bases, the plan is the trainer's, and only the gaps are coded.
 In the test of two steps through two gateways, nothing is. A server that missed a step, or a restart, falls back on coding.
 
+Every gateway that planned a step fetched all of its bodies, and those displaced the ones that it kept for the others. So more gateways gave no more room.
+A plan now needs only the bodies' heads, and borrowed bodies have a quarter of the room to themselves. No step large enough to fill it was run.
+
+## Between steps
+
+Real steps are minutes apart, so whatever needs no patch now happens in the pause, from half a second after the switch:
+
+- The old files get a second name before the switch, and are hashed and freed after it. Folding their CRC into reading them as bases would have missed a write that came later.
+- On tmpfs, the follower copies the live files into nameless *spares*, and maps them. The next step patches and hashes those where they lie. A disk gets none, as it would write each version twice.
+
+| One pass on tmpfs, Ice Lake | CPU s/GB |
+|---|---|
+| Read; write a new file; overwrite; free | 0.21; 0.53; 0.31; 0.10 to 0.16 |
+| Change one byte in 100 through a mapping that is ready | 0.10 |
+
+So spares that had only pages, and no copy, would still have left a read in the step.
+
+These are single runs of `bench step` on the quiet EPYC, of 1 GB to 16 servers. CPU counts the pause too, and the floor was 0.9 to 1.0.
+The decoder and the swarm also got faster between the first two rows, so that gain is not the spares' alone.
+
+| | Pull | With no pause | CPU s/GB |
+|---|---|---|---|
+| Before, from [a step, end to end](a-step-end-to-end.md) | 3.5 s | | 3.2 |
+| Spares in small pages (a pause of 3 s, under a profiler) | 1.52 to 1.56 s | 1.86 to 1.95 s | 3.0 to 3.5, and 4.1 for the first step |
+| Spares in huge pages (a pause of 2 s) | 1.19 to 1.42 s | 1.20 to 1.41 s | 1.9 to 2.3 |
+| The same as the machine's first run (3 s, under a profiler) | 1.28 to 1.53 s | | 3.8 to 5.1 |
+
+We had guessed that moving the work would leave 1.7 s/GB. But a third of the samples were under the kernel's spinlocks, with sixteen cores getting and freeing small pages at once.
+`MADV_COLLAPSE` gives huge pages on any tmpfs, and cut a spare's whole life from 1.3 to 0.7 s/GB on one core. It has a cost: on a virtual machine that hands free memory
+back to its host, getting them took 2.2 s/GB in place of 0.3. That probably explains the last row too. We kept them, since that cost falls in the pause.
+
+A program that truncated a draft while it was being patched would kill the follower with SIGBUS. Nothing wrong would be published.
+
+## Other shapes
+
+| Pull, in single runs | |
+|---|---|
+| 4 GB to one server with 16 cores and no link, in small pages | 0.41 to 0.51 s |
+| fp8 | 1.42 to 1.48 s |
+| One file of 1 GB, in small pages | 1.75 s, since it has no partner for SHA-256 |
+| 2,000 files of 0.5 MB | 8.0 to 8.3 s: plans 2.0, pieces 3.4, the switch 1.7 |
+
+Those small files used to get no patches at all, and nor did any file after the 512th. Plans are now asked for in batches, and the hub sends 0.027 of their size.
+
 ## What is left
 
-- New pages and freeing old ones are a quarter of the time on tmpfs. Reading the old file for its CRC could be folded into reading it as the base.
-- In a swarm of 16, a step of 24 MB cost each server 0.16 s, so about 0.1 s does not depend on the size. It shakes hands anew with up to 12 peers.
-- The first server to announce has no peers yet, and takes every piece from the hub. Sixteen servers took 54 pieces for a patch of 16.
-- Pushed blocks take at most a sixteenth of a gateway's heap, so those of the largest steps need many gateways. Other patches are coded when first asked for.
-  One user can now have three quarters of the cores for that, up from one quarter.
+- Of a pull of 1.17 s, 0.10 s is two round trips before the first piece is asked for, 1.01 s is pieces, patching and hashing, and 0.06 s is the last look at the hub and the switch.
+  In CPU s/GB, SHA-256 takes 0.39, decoding 0.33 and the CRC under 0.1. Sending the plans with the listing, and taking the last look beside the last hashing, would each save a round trip.
+- A server's CPU is twice its floor, which assumes that pages are overwritten. Half of it is the work between steps.
+- Each small file's patch is a request and a signature of its own, and their batches are fetched one after another.
