@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"runtime"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -19,6 +20,7 @@ import (
 	"granary/internal/kept"
 	"granary/internal/piece"
 	"granary/internal/pool"
+	"granary/internal/sha256lanes"
 )
 
 const (
@@ -55,40 +57,55 @@ func blameCopy(ref bundle.Ref, err error) error {
 	return badCopy{err, ref}
 }
 
-// hash returns the state after the stretches' bytes. SHA-256 takes most of the time and cannot be split. A second core
-// that does the rest saves three tenths of the time, and adds as much to the processor time. So that is only for a leg
-// that a client awaits, and while there are cores to spare.
-func (w *Worker) hash(ctx context.Context, from State, stretches []stretch, awaited bool) (State, error) {
-	sha, err := from.resume()
-	if err != nil {
-		return "", err
-	}
-	defer w.hashing.Add(-1)
-	twoCores := 2*w.hashing.Add(1) <= int64(runtime.GOMAXPROCS(0)) && awaited
-	block := blocks.Get()
-	defer blocks.Put(block)
+// hash returns the state after the stretches' bytes.
+func (w *Worker) hash(ctx context.Context, state State, stretches []stretch, awaited bool) (_ State, err error) {
 	for len(stretches) > 0 && err == nil {
 		framed := 0
 		for framed < len(stretches) && stretches[framed].decoded == nil {
 			framed++
 		}
-		switch {
-		case framed == 0:
-			w.hashDecoded(sha, stretches[0].decoded)
-		case twoCores:
-			err = w.hashBesideDecoding(ctx, sha, stretches[:framed])
-		default:
-			err = w.decode(ctx, stretches[:framed], func() []byte { return block[:0] }, func(b []byte) { sha.Write(b) })
+		if framed == 0 {
+			state, err = w.hashDecoded(state, stretches[0].decoded)
+		} else {
+			state, err = w.hashFrames(ctx, state, stretches[:framed], awaited)
 		}
 		stretches = stretches[max(framed, 1):]
 	}
-	return stateOf(sha), err
+	return state, err
 }
 
-func (w *Worker) hashDecoded(sha hash.Hash, decoded []byte) {
-	sha.Write(decoded)
-	w.progress.Add(int64(len(decoded)))
+// hashDecoded shares a core with other legs if it can, since the bundles of one pack come to be hashed at the same moment.
+func (w *Worker) hashDecoded(from State, decoded []byte) (State, error) {
+	sha, err := sha256lanes.Resume([]byte(from))
+	if err != nil {
+		return "", err
+	}
+	for part := range slices.Chunk(decoded, beatBytes/4) {
+		sha.Add(part)
+		sha.Wait(1)
+		w.progress.Add(int64(len(part)))
+	}
 	readBytes.WithLabelValues("rebuilt").Add(float64(len(decoded)))
+	return State(sha.Save()), nil
+}
+
+// hashFrames reads, checks and decodes the stretches too. SHA-256 takes most of the time and cannot be split. A second core
+// that does the rest saves three tenths of the time, and adds as much to the processor time. So that is only for a leg
+// that a client awaits, and while there are cores to spare.
+func (w *Worker) hashFrames(ctx context.Context, from State, stretches []stretch, awaited bool) (State, error) {
+	sha, err := from.resume()
+	if err != nil {
+		return "", err
+	}
+	defer w.hashing.Add(-1)
+	if 2*w.hashing.Add(1) <= int64(runtime.GOMAXPROCS(0)) && awaited {
+		err = w.hashBesideDecoding(ctx, sha, stretches)
+	} else {
+		block := blocks.Get()
+		defer blocks.Put(block)
+		err = w.decode(ctx, stretches, func() []byte { return block[:0] }, func(b []byte) { sha.Write(b) })
+	}
+	return stateOf(sha), err
 }
 
 func (w *Worker) hashBesideDecoding(ctx context.Context, sha hash.Hash, stretches []stretch) (err error) {
