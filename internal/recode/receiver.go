@@ -40,6 +40,7 @@ type Receiver struct {
 	coder   *Coder
 	hasher  *hashrelay.Worker
 	batches batches
+	bases   newBases
 	// These are not the jobs' memory, so that no push waits for a placement on slow hosts. patches is for the patches that are
 	// being made or staged, and working for the cores that make them.
 	patches, working *fair.Pool
@@ -49,8 +50,12 @@ type Receiver struct {
 // bundle needs if that is more. It lends the bytes that it has rebuilt to the hasher.
 func NewReceiver(coder *Coder, hasher *hashrelay.Worker, memory int64) *Receiver {
 	return &Receiver{coder: coder, hasher: hasher, patches: fair.NewPool(memory * 2 / 5), working: fair.NewPool(memory * 3 / 5),
+		bases:   newBases{makePlain: coder.plainMaker()},
 		batches: batches{record: coder.packer.Record, coding: map[upload.Flow]int{}, open: map[upload.Flow]*batch{}}}
 }
+
+// Run makes new bases until ctx ends. That takes the memory of one more bundle.
+func (r *Receiver) Run(ctx context.Context) { r.bases.run(ctx) }
 
 // Receive returns once the catalog has the bundle, and the pack with its patch is on three stagers.
 func (r *Receiver) Receive(ctx context.Context, sent Sent) (bundle.Ref, error) {
@@ -73,20 +78,26 @@ func (r *Receiver) store(ctx context.Context, sent Sent) (none bundle.Ref, _ err
 	}
 	room := r.roomFor(sent.Flow)
 	defer room.shrinkTo(0)
-	return r.batches.add(ctx, sent.Flow, func() (Patch, error) {
-		member, err := r.code(ctx, sent, patched, room)
+	defer r.bases.holdBack()()
+	var leaning Leaning
+	var member *pack.Member
+	ref, err := r.batches.add(ctx, sent.Flow, func() (_ Patch, err error) {
+		src := r.coder.bundles.Source(ctx)
+		defer src.Close()
+		if leaning, err = r.coder.Lean(ctx, src, sent.Plan); err == nil {
+			member, err = r.code(ctx, src, sent, patched, leaning, room)
+		}
 		return Patch{Member: member}, err
 	})
+	if ref.Gen != 0 && leaning.NeedsNewBase(member) {
+		r.bases.want(sent.Flow, leaning.mainBase(), ref)
+	}
+	return ref, err
 }
 
 // code makes the patch to store, and checks it against the bundle's hashes.
-func (r *Receiver) code(ctx context.Context, sent Sent, patched pushed.Bundle, room *reservation) (*pack.Member, error) {
-	src := r.coder.bundles.Source(ctx)
-	defer src.Close()
-	leaning, err := r.coder.Lean(ctx, src, sent.Plan)
-	if err != nil {
-		return nil, err
-	} else if len(leaning.Needs) == 0 || leaning.HasLostMuch() {
+func (r *Receiver) code(ctx context.Context, src *bundleread.Source, sent Sent, patched pushed.Bundle, leaning Leaning, room *reservation) (*pack.Member, error) {
+	if len(leaning.Needs) == 0 || leaning.HasLostMuch() {
 		return nil, errNewBase
 	}
 	if err := r.checkOwnBases(ctx, sent.Repo, leaning); err != nil {
@@ -103,13 +114,9 @@ func (r *Receiver) code(ctx context.Context, sent Sent, patched pushed.Bundle, r
 		}
 		blocks.Blocks, size = append(blocks.Blocks, pack.Block{Chunks: len(b.Chunks), Coded: b.Coded}), size+b.Request.Len()
 	}
-	member, err := r.make(ctx, src, size, room, func(m pack.Maker) (*pack.Member, error) {
+	return r.make(ctx, src, size, room, func(m pack.Maker) (*pack.Member, error) {
 		return m.Adopt(sent.Hash, blocks, leaning.previous, leaning.Plan)
 	})
-	if err == nil && leaning.NeedsNewBase(member) {
-		return nil, errNewBase
-	}
-	return member, err
 }
 
 var errForeignBase = errors.New("the previous version leans on another repository")

@@ -136,6 +136,7 @@ func (s *Stager) Run(ctx context.Context) error {
 	s.work.Go(func() { s.store.WatchDisk(ctx, checkDiskEvery) })
 	s.work.Go(func() { s.recount(ctx) })
 	s.work.Go(func() { s.watchShelf(ctx) })
+	s.work.Go(func() { s.receiver.Run(ctx) })
 	s.work.Go(func() {
 		for ctx.Err() == nil {
 			if s.Cluster.Displaced() != nil {

@@ -161,3 +161,28 @@ func TestAPushOfARunsFolderPatchesEachStepAgainstTheLast(t *testing.T) {
 	}
 	p.serves(repo, all)
 }
+
+func TestAStepFarFromItsBaseIsCommittedAsAPatchAndThenBecomesTheBase(t *testing.T) {
+	c, w := startStoring(t), newMaster(1, 2)
+	p, versions := newPusher(t, c.Cluster), map[string]contents{}
+	step := func(w master) {
+		files := w.saved(t, 1)
+		versions[p.push(anyAmount, repo, files.inFolder(t)).Commit] = files
+	}
+	stagedPlain := func() float64 { return metric(t, c.Nodes("gateway"), "granary_staging_answer_seconds_count") }
+	for seed := range uint64(4) {
+		step(w.moved(seed+2, 2e-6))
+	}
+	before, far := stagedPlain(), w.moved(9, 6e-4)
+	step(far)
+	if plain := stagedPlain() - before; plain > 0 {
+		t.Errorf("the push waited for %v bundles to be staged plain", plain)
+	}
+	await(t, c.Cluster, func(cluster.Status) bool { return metric(t, c.Nodes("stager"), "granary_new_bases_total") == 1 })
+	await(t, c.Cluster, cluster.Drained)
+	c.sendsAtMost(0.1, far.saved(t, 1).size(), "a step from the new base", func() { step(far.moved(10, 2e-6)) })
+	must(t, c.Sim("drop-caches"))
+	for commit, files := range versions {
+		p.serves(repo, files, "--revision", commit)
+	}
+}

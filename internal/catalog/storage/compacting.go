@@ -107,7 +107,8 @@ func (c Compaction) StillValid(v *catalog.View) bool {
 const StaleCompaction catalog.Code = "Overtaken"
 
 // RecordCompaction replaces a bundle's generation with a compacted one. The sender has opened the new generation with
-// OpenUpload, written its 30 shards and read them back.
+// OpenUpload, written its 30 shards and read them back. To make a patched bundle plain, it may stage three copies instead, as an
+// upload does.
 type RecordCompaction struct {
 	Compaction Compaction
 	Ref        bundle.Ref
@@ -130,7 +131,7 @@ func (c RecordCompaction) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 		return none, catalog.Refuse(catalog.Invalid, "generation %d is not what the compaction of bundle %s gives", c.Ref.Gen, hash)
 	}
 	fresh := mergeOutcome(tx.View, Generation{Ref: c.Ref, Key: c.Key}, o)
-	if !fresh.Placed {
+	if isNewBase := b.Patched && len(c.Compaction.Drop) == 0; !fresh.Placed && (!isNewBase || Assess(tx.View, fresh).Standing() < ToKeepSent) {
 		return none, catalog.Refuse(NotDurable, "the compacted bundle %s has fewer than %d shards", hash, Shards)
 	}
 	old := CurrentGeneration(tx.View, hash)

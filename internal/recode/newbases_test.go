@@ -1,0 +1,48 @@
+package recode
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
+	"granary/internal/gateway/upload"
+)
+
+func TestOnlyTheNewestVersionBecomesABaseAndNotDuringAStep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		made := make(chan uint64, 10)
+		n := &newBases{makePlain: func(_ context.Context, _ upload.Flow, ref bundle.Ref) error {
+			made <- ref.Gen
+			return nil
+		}}
+		go n.run(t.Context())
+		makesWithin := func(wait time.Duration, want ...uint64) {
+			t.Helper()
+			time.Sleep(wait)
+			synctest.Wait()
+			var got []uint64
+			for len(made) > 0 {
+				got = append(got, <-made)
+			}
+			if !slices.Equal(got, want) {
+				t.Errorf("generations %v were made plain, want %v", got, want)
+			}
+		}
+		end := n.holdBack()
+		n.want(upload.Flow{}, xet.Hash{'a'}, bundle.Ref{Gen: 1})
+		n.want(upload.Flow{}, xet.Hash{'b'}, bundle.Ref{Gen: 2})
+		n.want(upload.Flow{}, xet.Hash{'a'}, bundle.Ref{Gen: 3})
+		makesWithin(calmAwaited / 2)
+		end()
+		makesWithin(calmFor / 2)
+		makesWithin(calmFor, 3, 2)
+
+		defer n.holdBack()() // The stager is never calm again.
+		n.want(upload.Flow{}, xet.Hash{'c'}, bundle.Ref{Gen: 4})
+		makesWithin(calmAwaited+calmFor, 4)
+	})
+}
