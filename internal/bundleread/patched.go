@@ -7,9 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
 	"granary/internal/catalog/storage"
+	"granary/internal/fair"
 	"granary/internal/format/bundle"
 	"granary/internal/format/pack"
 	"granary/internal/shardio"
@@ -22,7 +21,7 @@ const (
 
 // rebuilding is what a Reader's reads of patched generations share.
 type rebuilding struct {
-	memory     *semaphore.Weighted
+	memory     *fair.Pool // is shared between the repositories for which the packs were made
 	memorySize int64
 	stepsDone  atomic.Int64
 	indexes    recent[bundle.Ref, *pack.Index]
@@ -40,7 +39,7 @@ type blockID struct {
 // the first read.
 func (r *Reader) LimitMemory(n int64) {
 	r.memorySize = max(n, leastMemory)
-	r.memory = semaphore.NewWeighted(r.memorySize)
+	r.memory = fair.NewPool(r.memorySize)
 }
 
 // WasPlain reports whether a generation that the Reader has just read has pieces of its own, and is not patched.

@@ -46,6 +46,7 @@ type step struct {
 // rebuild is one read of a patched generation.
 type rebuild struct {
 	*Reader
+	owner  uint64 // of its memory
 	index  *pack.Index
 	src    *Source
 	target *target
@@ -66,7 +67,7 @@ func (r *Reader) fromCarriers(ctx context.Context, g storage.Generation, t *targ
 	} else if t.table == nil {
 		return t.put(int64(g.Ref.BodyLen), x.Table)
 	}
-	b, started := &rebuild{Reader: r, index: x, src: src, target: t}, make(chan *step, stepsAhead)
+	b, started := &rebuild{Reader: r, owner: uint64(g.Patch.Pack().Repo), index: x, src: src, target: t}, make(chan *step, stepsAhead)
 	defer b.work.Wait()
 	steps := b.steps()
 	go func() {
@@ -120,7 +121,7 @@ func (b *rebuild) start(ctx context.Context, steps []*step) {
 		size = 0
 	}
 	if err == nil {
-		err = b.reserve(ctx, size)
+		err = b.reserve(ctx, b.owner, size)
 	}
 	var own []*step
 	for i, s := range steps {
@@ -165,7 +166,7 @@ func (b *rebuild) fetch(src *Source, steps []*step, size int64) {
 	free := func() {
 		src.Close()
 		b.stepsDone.Add(1)
-		b.memory.Release(size)
+		b.memory.Release(b.owner, size)
 	}
 	if unshared == nil {
 		free()
@@ -192,13 +193,13 @@ func (b *rebuild) share(s *step) *step {
 }
 
 // reserve waits for memory. As long as other steps end, it reports progress, since the queue is then moving.
-func (r *rebuilding) reserve(ctx context.Context, size int64) error {
-	if r.memory.TryAcquire(size) {
+func (r *rebuilding) reserve(ctx context.Context, owner uint64, size int64) error {
+	if r.memory.TryAcquire(owner, size) {
 		return nil
 	}
 	const progress = 64 << 10
 	acquired := make(chan error)
-	go func() { acquired <- r.memory.Acquire(ctx, size) }()
+	go func() { acquired <- r.memory.Acquire(ctx, owner, size) }()
 	for tick := time.Tick(time.Second); ; {
 		before := r.stepsDone.Load()
 		select {
