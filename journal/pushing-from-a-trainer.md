@@ -54,3 +54,5 @@ The base is read and decoded four times: for the previous version, for coding, f
   that waits. Instead the client tells the hub how the file starts as its bundles arrive, and the usual relay hashes that meanwhile. Lending the rebuilt bytes to the relay is untried.
 - **A new base is made in the foreground.** The keeper declines, and the gateway stages that bundle plain. The trainer still sends only its patch, but waits longer.
 - **Packs are small.** A patch waits at most 200 ms for others of its push on the same stager.
+
+[The hub's step](the-hubs-step.md) has since dealt with the first two.
