@@ -1,7 +1,8 @@
 # Years of churn
 
 With the defaults, a busy hub of 27 million bundles on 600 hosts spends 1.6 GB/s on repair and 0.76 GB/s on audits. The chance
-that it loses any bundle in a year is **estimated** at 1 in 10,000, given ten providers. All of this page is simulated, and was recorded in `720308e`.
+that it loses any bundle in a year is **estimated** at 1 in 10,000, given ten providers. All of this page is simulated, and was recorded in `720308e`,
+before shards were [spread evenly](failure-domains.md), which changed both the placement and the estimate.
 [The budget](background-budget.md) was chosen by it, and [the manual](../docs/sizing.md#repair-and-durability) says how to size it.
 
     go test ./internal/control/upkeep/dispatch -v -timeout 0 -run ChurnPolicies -long-churn
