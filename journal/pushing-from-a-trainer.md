@@ -5,7 +5,7 @@ The stock client sends 0.87 of a trained step, spends 5.3 CPU s/GB on it, and ca
 
 ## Reading a file
 
-Cutting, SHA-256 and placing chunks each need a file's bytes in order, and each has a goroutine. Encoding needs no order, and has one for each block of 1 MiB.
+Cutting, SHA-256 and placing chunks each need a file's bytes in order. Encoding does not, and has a goroutine for each block of 1 MiB. [A later entry](a-push-near-its-floor.md) has today's figures.
 A bundle's body is its blocks' encodings, never joined, so a patch is only another encoding of a block.
 
 | 256 MB in 4 files | Sent, over the size | Client's CPU s/GB | Memory |
@@ -35,6 +35,10 @@ Now every push is a step of one or more parts, which `catalog/repos/parts` expla
 - A withdrawal at first voided the confirmations. Only the first rank to give up could then name the silent one.
 - Parts hold no references. If cleanup takes a waiting part's files, the commit is refused and the ranks send again. That needs a wait longer than the grace.
   At first they gave up after three uploads. A storm, whose grace is a second, used those up, so now they go on for 30 minutes.
+
+- Under a name that had been committed, a rank with a frozen shard looked like a repeat, printed the old id and left, so the others timed out. Counting its old part could mix two steps.
+  Ranks now say that they are uploading, and a repeat stays for them. That costs a true repeat 2 s, and cannot help a rank that starts later than that.
+- A user's uncommitted steps have an allowance. Ending the oldest instead of refusing would avoid a lockout, but one command could then have to end 100,000 parts.
 
 1,024 ranks in one process made one commit on a real cluster.
 

@@ -1,0 +1,47 @@
+# A push near its floor
+
+## Problem
+
+The push of a step of 1 GB took 2.5 s, and 4.1 CPU s/GB in the client. Nothing said whose time that was, so `granary push --json` now gives a timeline, and `bench step` prints it.
+Unless it says otherwise, a figure here is from one run on a quiet AMD EPYC with AVX2 and no AVX-512, with 1 GB in 16 files and eight cores for the trainer.
+
+## The benchmark flattered us
+
+- The floors were timed on bytes outside the cache, with one stream of SHA-256, and on a 5% change. They fell from 2.9, 5.9 and 1.8 to 2.6, 5.7 and 1.7.
+  They are still made of our own passes: the coder then took 1.4 where the prototype takes 0.3, so a floor falls whenever a pass improves.
+- Processor time ended with the step, so work that was put off was free. It now runs to the next step's start, after a stated pause that the rival has too.
+
+## What was changed
+
+| Change | Before | After |
+|---|---|---|
+| Cutting and BLAKE3 follow each read of 256 KiB in one goroutine, and four files with a base are read at once, not eight. With 5% replaced: first bundle; CPU s/GB; push | 0.21 s; 2.6; 1.15 s | 0.12 s; 2.3; 0.95 s |
+| The parser is told only of the named command, and web pages are parsed at first use | A process took 38 ms to start | START |
+| A sample ends at its first zero byte. 2,000 files of 100 kB | 4.5 MB sent, 1.4 MB of it samples | not measured again |
+
+The repository's creation now runs beside the first three questions, so reading begins after one round trip, at 0.01 s. The commit follows the last check by 0.02 s.
+Small files are read up to 80 at once, and are checked as each shared bundle is stored. None of these three was timed by itself.
+
+## Options that lost
+
+| Option | Why |
+|---|---|
+| Mapping the files | On an Intel Xeon, mapping, touching and unmapping cost 0.38 to 0.41 s/GB on tmpfs, against 0.34 to 0.37 for reads of 256 KiB. On its disk's cache it was 0.15 against 0.17. A file that shrinks would also fault in other packages' goroutines |
+| Testing boundaries only near changes | Not built. With 2% of the weights changed, 48% of the windows have a change, and each needs 64 more bytes to start the hash |
+| The gear hash in vectors | Not built. All 64 bits of each entry reach the tested bits, so the lookups alone need about as many cycles as the scalar loop |
+| Patches first, and SHA-256 in sixteen lanes as a second pass | Not built. It reads the files twice, and one core needs 0.4 s for the sixteen |
+| Streaming a bundle's blocks | Not built. The request names the bundle by its hash, and the hub has its first four bundles within a tenth of the push |
+
+## Other shapes
+
+These are from before the coder and the hub were made faster, with no cap on the link.
+
+| Push | Last bundle left | Committed | Over `hf upload` to the yardstick |
+|---|---|---|---|
+| All new | 0.97 s | 2.43 s | 1.48; the goal is 1.0 |
+| 5% replaced | 0.39 s | 0.83 s | 0.88; the goal is 0.5 |
+| A step of one file | 1.32 s | 2.77 s | 0.37, for the first step |
+| A step of 2,000 files | 0.74 s | 4.43 s | 1.02, for the first step |
+| A step in fp8 | 0.67 s | 2.58 s | |
+
+So the hub takes most of each. With 2,000 files the commit alone takes 0.4 s, and a profile of the leader, the gateway and the stagers showed no one cause.
