@@ -16,11 +16,29 @@ Unless it says otherwise, a figure here is from one run on a quiet AMD EPYC with
 | Change | Before | After |
 |---|---|---|
 | Cutting and BLAKE3 follow each read of 256 KiB in one goroutine, and four files with a base are read at once, not eight. With 5% replaced: first bundle; CPU s/GB; push | 0.21 s; 2.6; 1.15 s | 0.12 s; 2.3; 0.95 s |
-| The parser is told only of the named command, and web pages are parsed at first use | A process took 38 ms to start | START |
+| The parser is told only of the named command, and web pages are parsed at first use | A process starts in 55 ms | 50 ms, which one noisy run cannot tell from it |
+| A bundle whose patches are over 0.55 of its size is sent plain. With 5% replaced: push; the hub's CPU s/GB | 0.90 s; 4.2 | 0.70 s; 3.1, for about a fifth more bytes by our estimate |
+| The chunker searches two stripes, with tables that are shifted beforehand: s/GB | 0.35 | 0.31. On an Intel Xeon it went from 0.32 to 0.34 |
 | A sample ends at its first zero byte. 2,000 files of 100 kB | 4.5 MB sent, 1.4 MB of it samples | not measured again |
 
 The repository's creation now runs beside the first three questions, so reading begins after one round trip, at 0.01 s. The commit follows the last check by 0.02 s.
 Small files are read up to 80 at once, and are checked as each shared bundle is stored. None of these three was timed by itself.
+
+## Where it stands
+
+With the faster coder, the floor is 1.6 and a step takes 2.7 to 3.1 CPU s/GB. Its first bundle leaves at 0.14 s and its last at 0.47 s. **The aims were 1.9 and 0.3 s, so both are missed.**
+The machine's host was busy during that run. A profile gave cutting 0.55, coding 0.6, reading 0.43, BLAKE3 0.4 and SHA-256 0.37. Each is above its cost on one core in the cache,
+cutting and reading by most. We guess that the eight cores are four with two threads each.
+
+| To a hub that discards everything, the median of three | First bundle | Last | CPU s/GB |
+|---|---|---|---|
+| Two files at once | 0.12 s | 0.73 s | 3.0 |
+| **Four** | 0.13 s | 0.43 s | 2.9 |
+| Eight | 0.20 s | 0.44 s | 2.9 |
+| Sixteen | 0.37 s | 0.49 s | 3.0 |
+| Eight, each coding its own blocks | 0.21 s | 0.43 s | 2.9 |
+
+Other lengths of read, 3 or 10 blocks for a file, and huge pages changed nothing. Less garbage collection gave 2.3, but so did an unrelated setting just after it, so that may have been a quiet spell.
 
 ## Options that lost
 
@@ -39,7 +57,7 @@ These are from before the coder and the hub were made faster, with no cap on the
 | Push | Last bundle left | Committed | Over `hf upload` to the yardstick |
 |---|---|---|---|
 | All new | 0.97 s | 2.43 s | 1.48; the goal is 1.0 |
-| 5% replaced | 0.39 s | 0.83 s | 0.88; the goal is 0.5 |
+| 5% replaced | 0.39 s | 0.83 s | 0.88, and about 0.53 now; the goal is 0.5 |
 | A step of one file | 1.32 s | 2.77 s | 0.37, for the first step |
 | A step of 2,000 files | 0.74 s | 4.43 s | 1.02, for the first step |
 | A step in fp8 | 0.67 s | 2.58 s | |

@@ -84,9 +84,18 @@ func (b *Base) endsAsBase(block []byte, offset int64) bool {
 	return b.Read.Fill(base, b.Plan.Within(end-int64(len(base)), end)) == nil && bytes.HasSuffix(block, base)
 }
 
-// sendPatched sends a bundle whose runs are patches. If the hub cannot use them, it sends the bundle plain.
+// areWorthSending is false for the patches of tensors that were replaced. The hub would read their base, and then store them plain.
+func areWorthSending(patches []*run) bool {
+	var coded, size int
+	for _, r := range patches {
+		coded, size = coded+len(r.body), size+r.request.Len()
+	}
+	return float64(coded) <= patch.WorthShare*float64(size)
+}
+
+// sendPatched sends a bundle whose runs are patches. If they gain little, or the hub cannot use them, it sends the bundle plain.
 func (u *upload) sendPatched(ctx context.Context, hash xet.Hash, runs []*run) error {
-	if u.patches.refusals.Load() < mostRefusals {
+	if areWorthSending(runs) && u.patches.refusals.Load() < mostRefusals {
 		refused := true
 		patched, err := asPatched(runs)
 		if err == nil {

@@ -16,6 +16,7 @@ import (
 
 	"go.uber.org/goleak"
 
+	"granary/internal/format/patch"
 	"granary/internal/format/xet"
 	"granary/internal/must"
 )
@@ -24,7 +25,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // fakeHub stores bundles, and rebuilds the files of each manifest. It finds no chunks.
 type fakeHub struct {
-	OwnHub  // is nil, since no file here has a base
+	OwnHub  // is nil, so a test that sends a patch fails
 	mu      sync.Mutex
 	bundles map[xet.Hash][][]byte
 	files   map[[32]byte]xet.File // by the SHA-256 of what was rebuilt
@@ -125,6 +126,18 @@ func TestRepeatsAreSentOnceUnlessTheyWouldFragmentTheFile(t *testing.T) {
 	h.push(t, nil, alternating)
 	if terms := len(h.files[sha256.Sum256(alternating)].Terms); terms > 220 {
 		t.Errorf("600 chunks make %d terms", terms)
+	}
+}
+
+func TestBytesThatTheirBaseDoesNotShrinkAreSentPlain(t *testing.T) {
+	h, data := newFakeHub(), noise(2*blockLen)
+	base := &Base{Plan: patch.Plan{{Len: len(data), Kind: patch.BFloat16, Base: "zeros"}},
+		Read:      func(_ string, into []byte, _ int64) error { clear(into); return nil },
+		ReadAgain: func(into []byte, offset int64) error { copy(into, data[offset:]); return nil },
+		SHA256:    func(base string) (string, error) { return base, nil }}
+	must.Get(Push(t.Context(), h, nil, []Content{{Size: int64(len(data)), Data: bytes.NewReader(data), Base: func() *Base { return base }}}))
+	if _, arrived := h.files[sha256.Sum256(data)]; !arrived {
+		t.Error("the file did not arrive")
 	}
 }
 

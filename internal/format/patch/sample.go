@@ -11,9 +11,9 @@ import (
 const (
 	// A plan's sample is sampleSlices slices of sliceLen bytes.
 	sampleSlices, sliceLen = 16, 48
-	// worthShare is the share of its data above which a patch is not worth having. It admits fp32 weights, at about
+	// WorthShare is the share of its data above which a patch is not worth having. It admits fp32 weights, at about
 	// 0.45, and not an optimizer's moments, at 0.7 or more.
-	worthShare = 0.55
+	WorthShare = 0.55
 )
 
 // ErrOtherBase tells Choose that the base of a plan is not what the plan says, so that it goes on to the next.
@@ -22,7 +22,7 @@ var ErrOtherBase = errors.New("the base has other bytes")
 // Choose returns the plan whose sample promises the smallest patch, or nil if no patch is worth having. It calls read
 // to fill base and data for the sample of each plan, which is under 1 KiB. base is all zeros to begin with.
 func Choose(plans []Plan, read func(sample Request, base, data []byte) error) (best Plan, _ error) {
-	least := worthShare
+	least := WorthShare
 	for _, p := range plans {
 		sample := p.sample()
 		if len(sample.Bases()) == 0 {
@@ -56,7 +56,7 @@ func (p Plan) PartlyWorth(read func(sample Request, base, data []byte) error) (b
 		return false, err
 	}
 	for i, s := range sample {
-		if Estimate(sample[i:i+1], base[at:], data[at:]) <= worthShare {
+		if Estimate(sample[i:i+1], base[at:], data[at:]) <= WorthShare {
 			worth += s.Len
 		}
 		at += s.Len
