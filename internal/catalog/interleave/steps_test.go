@@ -72,9 +72,13 @@ func (w *world) copy(i int, f file) error {
 }
 
 // add commits the file under a new message each time, so that the command is never taken for a resent one.
-func (w *world) add(i int, f file, size int64, safe func(storage.Health) bool) error {
-	_, err := do(w, committing.MakeCommit{User: w.user, Repo: w.repos[i], Rev: "main", Summary: fmt.Sprint("add ", len(w.trace)),
-		Changes: []trees.Change{{Path: string(f), Kind: trees.Large, SHA256: f.sum(), Size: size}}})
+func (w *world) add(i int, f file, size int64, safe func(storage.Health) bool) (err error) {
+	if w.isBucket(i) {
+		err = w.setPath(f)
+	} else {
+		_, err = do(w, committing.MakeCommit{User: w.user, Repo: w.repos[i], Rev: "main", Summary: fmt.Sprint("add ", len(w.trace)),
+			Changes: []trees.Change{{Path: string(f), Kind: trees.Large, SHA256: f.sum(), Size: size}}})
+	}
 	if err == nil {
 		w.saved[i][f] = true
 		for _, letter := range f.letters() {
@@ -163,6 +167,10 @@ func (w *world) countProven(pieces storage.Pieces) int {
 
 // pass runs a cleanup pass, calls between after each of its steps, and returns the orders to delete.
 func (w *world) pass(between func()) (orders []location) {
+	if w.bucket != nil {
+		w.endOldHolds()
+		between()
+	}
 	for must(w, lifecycle.Release{}) {
 		between()
 	}

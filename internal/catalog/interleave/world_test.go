@@ -86,6 +86,7 @@ type world struct {
 
 	user      catalog.UserID
 	repos     [2]catalog.RepoID
+	bucket    *bucket // set if the second repository is one
 	disks     [1 + stagers + hosts]disk
 	saved     [2]map[file]bool  // by repository: files whose commit succeeded
 	condemned map[location]bool // every piece that the catalog has ever said may go
@@ -178,6 +179,10 @@ func must[R any](w *world, cmd catalog.Command[R]) R {
 }
 
 func (w *world) createRepo(i int) {
+	if w.isBucket(i) {
+		w.createBucket()
+		return
+	}
 	w.repos[i] = must(w, lifecycle.CreateRepo{User: w.user, Type: repos.Model, Name: fmt.Sprint("admin/repo", i)}).ID
 	w.saved[i] = map[file]bool{}
 }
