@@ -14,7 +14,12 @@ import (
 // This file holds the calls that several kinds of client make, each of which records itself.
 
 func (h *History) create(ctx context.Context, c *stockmimic.Client, repo string) Event {
-	return h.record(c, Event{Kind: Create, Repo: repo}, func(*Event) error { return c.CreateRepo(ctx, repo, true) })
+	return h.record(c, Event{Kind: Create, Repo: repo}, func(*Event) error {
+		if isBucket(repo) {
+			return c.Bucket(repo).Create(ctx)
+		}
+		return c.CreateRepo(ctx, repo, true)
+	})
 }
 
 func (h *History) squash(ctx context.Context, c *stockmimic.Client, repo string) Event {
@@ -22,12 +27,20 @@ func (h *History) squash(ctx context.Context, c *stockmimic.Client, repo string)
 }
 
 func (h *History) delete(ctx context.Context, c *stockmimic.Client, repo string) Event {
-	return h.record(c, Event{Kind: Delete, Repo: repo}, func(*Event) error { return c.DeleteRepo(ctx, repo) })
+	return h.record(c, Event{Kind: Delete, Repo: repo}, func(*Event) error {
+		if isBucket(repo) {
+			return c.Bucket(repo).Delete(ctx)
+		}
+		return c.DeleteRepo(ctx, repo)
+	})
 }
 
-// head looks a ref up by one of three routes: 0 for its commit, 1 for its tree, 2 for a file in it.
+// head looks a ref up by one of three routes: 0 for its commit, 1 for its tree, 2 for a file in it. A bucket is always listed.
 func (h *History) head(ctx context.Context, c *stockmimic.Client, at ref, route int) Event {
 	return h.record(c, at.event(Head), func(e *Event) (err error) {
+		if isBucket(at.repo) {
+			return h.batches.list(ctx, c, e)
+		}
 		switch route {
 		case 0:
 			e.Commit, err = c.Revision(ctx, at.repo, at.revision())
@@ -61,6 +74,9 @@ func (e *Event) saw(files []hubapi.Entry) {
 // pull lists a commit that a ref reaches and downloads its files, except those in
 // done, to which it adds. It returns its last event.
 func (h *History) pull(ctx context.Context, c *stockmimic.Client, from ref, commit string, plain bool, done *sync.Map) Event {
+	if isBucket(from.repo) {
+		return h.fetch(ctx, c, from, commit, h.batches.snapshot(c, from.repo, commit), false, done)
+	}
 	var snapshot *stockmimic.Snapshot
 	e := h.record(c, Event{Kind: List, Repo: from.repo, Ref: from.name, Commit: commit}, func(e *Event) (err error) {
 		if snapshot, err = c.SnapshotAt(ctx, from.repo, commit); err == nil {
@@ -71,6 +87,11 @@ func (h *History) pull(ctx context.Context, c *stockmimic.Client, from ref, comm
 	if e.Outcome != OK {
 		return e
 	}
+	return h.fetch(ctx, c, from, commit, snapshot, plain, done)
+}
+
+// fetch is the second half of pull.
+func (h *History) fetch(ctx context.Context, c *stockmimic.Client, from ref, commit string, snapshot *stockmimic.Snapshot, plain bool, done *sync.Map) Event {
 	done = cmp.Or(done, &sync.Map{})
 	return h.record(c, Event{Kind: Fetch, Repo: from.repo, Ref: from.name, Commit: commit}, func(*Event) (err error) {
 		for _, f := range snapshot.Files {

@@ -140,6 +140,8 @@ type History struct {
 	// Direct says that no proxy stands before the gateways, so they can see a client hang up.
 	Direct bool
 
+	batches batches
+
 	mu       sync.Mutex
 	events   []Event
 	underWay map[*Event]bool // each as it was when its call began

@@ -33,7 +33,7 @@ type Plan struct {
 	// HalfWorking makes each storm one of every ailment, in place of all other faults and the trials.
 	HalfWorking bool
 	// Only, if set, narrows a run to these mishaps, ailments and trials, and to these of "drawn faults",
-	// "stock clients", "servers", "ranks", "releases", "undos", "pruning", "retention", "claims", "tuning" and "guests".
+	// "stock clients", "servers", "ranks", "buckets", "releases", "undos", "pruning", "retention", "claims", "tuning" and "guests".
 	// It is for finding the cause of a violation.
 	Only []string
 	// Seeks, if set, keeps the run going until this promise is broken or the hub is stuck. One bug often

@@ -35,6 +35,7 @@ const (
 	visitorStream
 	ranksStream
 	tunerStream
+	bucketStream
 )
 
 type run struct {
@@ -205,6 +206,11 @@ func (r *run) startClients(ctx context.Context, background *sync.WaitGroup) {
 		job := &rankedJob{user: w.newUser(ranksStream), run: r}
 		background.Go(func() { job.train(ctx) })
 		defer r.awaitMore(ctx, "the ranks have pushed a step", &r.steps, 0)
+	}
+	if r.plan.has("buckets") {
+		s := &syncer{user: w.newUser(bucketStream)}
+		background.Go(func() { s.run(ctx) })
+		defer r.awaitMore(ctx, "a bucket has taken a batch", &s.saved, 0)
 	}
 	if r.plan.has("servers") {
 		background.Go(func() { r.fleet.run(ctx) })

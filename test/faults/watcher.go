@@ -72,7 +72,8 @@ func (w *watcher) lookUp(ctx context.Context, f savedFile) (gens []uint64, patch
 }
 
 func (w *watcher) bundlesOf(ctx context.Context, f savedFile) ([]storage.Bundle, error) {
-	repo, err := controls.Read(ctx, w.catalog, repos.GetRepo{Type: repos.Model, Name: f.repo})
+	kind, name := repos.SplitPath(f.repo)
+	repo, err := controls.Read(ctx, w.catalog, repos.GetRepo{Type: kind, Name: name})
 	if err != nil {
 		return nil, err
 	}

@@ -86,7 +86,7 @@ func (w *Workload) client(gateway int, repo string) *stockmimic.Client {
 }
 
 func (w *Workload) token(repo string) string {
-	owner, _, _ := strings.Cut(repo, "/")
+	owner, _, _ := strings.Cut(strings.TrimPrefix(repo, stockmimic.BucketPrefix), "/")
 	return cmp.Or(w.Tokens[owner], w.Token)
 }
 

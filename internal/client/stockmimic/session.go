@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -18,6 +19,9 @@ const renewBefore = 30
 // Grant asks for a Xet token. Its scope is "read" or "write".
 func (c *Client) Grant(ctx context.Context, repo, scope, rev string) (g hubapi.Grant, err error) {
 	r := c.API(StepToken, http.MethodGet, model(repo).RevisionPath("xet-"+scope+"-token", rev), nil)
+	if strings.HasPrefix(repo, BucketPrefix) {
+		r = c.Bucket(repo).request(StepToken, http.MethodGet, "/xet-"+scope+"-token", nil)
+	}
 	err = c.Do(ctx, r.with(rust), JSON(&g))
 	return g, err
 }
