@@ -41,6 +41,8 @@ var cli struct {
 	Place    placeCmd    `cmd:"" help:"Place and read full bundles on the hosts directly, with and without slow ones."`
 	Repair   repairCmd   `cmd:"" help:"Kill or drain hosts, and time the way back to 30 shards."`
 	Hub      hubCmd      `cmd:"" help:"Time each Hub interface with thousands of repositories and one very large one."`
+	Sync     syncCmd     `cmd:"" help:"Send checkpoints to a bucket with hf sync, in turn with hf upload."`
+	Bucket   bucketCmd   `cmd:"" help:"Time a bucket's batches and pages as it grows to a million files, and others' while it is deleted."`
 	Minio    minioCmd    `cmd:"" help:"Put and get bundle-sized objects on MinIO, with and without a slow node."`
 	Slow     slowCmd     `cmd:"" help:"Keep a changing share of a running cluster's hosts slow."`
 	Deploy   deployCmd   `cmd:"" help:"Run this machine's share of a cluster on several machines, for --attach."`
