@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -71,9 +72,10 @@ func (c *syncCmd) Run(ctx context.Context, out *figures) error {
 }
 
 type bucketCmd struct {
-	Files   []int       `default:"10000,100000,1000000" help:"The sizes at which the bucket is timed, in files that all differ."`
-	Repeats int         `default:"9" help:"Timings at each size."`
-	Target  targetFlags `embed:""`
+	Files    []int       `default:"10000,100000,1000000" help:"The sizes at which the bucket is timed."`
+	Distinct int         `default:"30000" help:"Only this many files are uploaded. The other paths repeat their contents."`
+	Repeats  int         `default:"9" help:"Timings at each size."`
+	Target   targetFlags `embed:""`
 }
 
 // filesInBatch is as many as the stock client sends. Each batch fills a folder.
@@ -84,6 +86,7 @@ type growingBucket struct {
 	stockmimic.Bucket
 	name    string
 	folders int
+	uploads []func() ([]hubapi.Entry, error) // the files of the first folders, which the others repeat
 }
 
 func folderOfBucket(n int) string { return fmt.Sprintf("part-%03d/%06d/", n/100, n) }
@@ -98,13 +101,24 @@ func (b *growingBucket) upload(ctx context.Context, folder, files int) ([]hubapi
 	return b.Upload(ctx, sources)
 }
 
+// filesOf returns the additions that fill a folder.
+func (b *growingBucket) filesOf(folder int) ([]hubapi.Entry, error) {
+	original := folder % len(b.uploads)
+	uploaded, err := b.uploads[original]()
+	added := slices.Clone(uploaded)
+	for i, e := range added {
+		added[i].Path = folderOfBucket(folder) + strings.TrimPrefix(e.Path, folderOfBucket(original))
+	}
+	return added, err
+}
+
 func (b *growingBucket) growTo(ctx context.Context, files int) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(16)
 	for ; b.folders*filesInBatch < files && ctx.Err() == nil; b.folders++ {
 		folder := b.folders
 		g.Go(func() error {
-			added, err := b.upload(ctx, folder, filesInBatch)
+			added, err := b.filesOf(folder)
 			if err != nil {
 				return err
 			}
@@ -149,6 +163,9 @@ func (c *bucketCmd) Run(ctx context.Context, out *figures) error {
 		big, small := open(), open()
 		if err := errors.Join(big.Create(ctx), small.Create(ctx)); err != nil {
 			return err
+		}
+		for folder := range max(c.Distinct/filesInBatch, 1) {
+			big.uploads = append(big.uploads, sync.OnceValues(func() ([]hubapi.Entry, error) { return big.upload(ctx, folder, filesInBatch) }))
 		}
 		for _, files := range c.Files {
 			seconds, err := timed(func() error { return big.growTo(ctx, files) })
