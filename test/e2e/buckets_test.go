@@ -142,3 +142,23 @@ func TestCleanupFreesWhatABucketHasReplaced(t *testing.T) {
 	}
 	syncDown(t, c, bucketURL, next)
 }
+
+func TestCheckpointsInABucketAreStoredAsPatches(t *testing.T) {
+	c, cp := startStoring(t), newCheckpoint(t, 24*mib, 2)
+	client := c.Client(cluster.Current)
+	runHF(t, client, "buckets", "create", bucketURL)
+	c.sent(func() { syncUp(t, c.Cluster, cp, 0, bucketURL+"/latest") })
+	step := 0
+	train := func(what, to string) {
+		t.Helper()
+		cp, step = cp.Next(checkpoint.Trained), step+1
+		c.sendsAtMost(0.1, cp.Size(), what, func() { syncUp(t, c.Cluster, cp, step, to) })
+		syncDown(t, c.Cluster, to, cp)
+	}
+	train("a step that overwrites the last", bucketURL+"/latest")
+	train("a step in a new folder", bucketURL+"/step-2")
+	runHF(t, client, "buckets", "rm", "--recursive", "--yes", bucketURL)
+	train("a step whose predecessor was deleted first", bucketURL+"/step-3")
+	runHF(t, client, "buckets", "create", bucketURL+"-fork")
+	train("a step in a new bucket", bucketURL+"-fork")
+}

@@ -45,15 +45,21 @@ func isWeights(e trees.TreeEntry) bool {
 
 // previous lists the latest weights of the target's revision, the newest first. If that is all but empty, it may become a fork.
 func (p *Planner) previous(ctx context.Context, to upload.Target) []*file {
-	head, err := p.head(ctx, to)
-	if err != nil {
-		return nil
-	}
-	found := p.latestWeights(ctx, to.Repo, head.ID)
-	if len(found) == 0 && head.Size < nearlyEmpty {
+	found, mayFork := p.ownWeights(ctx, to)
+	if len(found) == 0 && mayFork {
 		return p.weightsOfSources(ctx, to)
 	}
 	return found
+}
+
+func (p *Planner) ownWeights(ctx context.Context, of upload.Target) (found []*file, mayFork bool) {
+	head, err := p.head(ctx, of)
+	if isOfBucket(err) {
+		return p.weightsOfBucket(ctx, of.Repo), true
+	} else if err != nil {
+		return nil, false
+	}
+	return p.latestWeights(ctx, of.Repo, head.ID), head.Size < nearlyEmpty
 }
 
 // latestWeights is weightsUpTo for as much as can be listed. A large tree with no weights in sight is not searched further.
@@ -85,9 +91,8 @@ func (p *Planner) weightsOfSources(ctx context.Context, to upload.Target) (found
 		if access, _ := remote.Fresh(ctx, p.Cluster, repos.GetAccess{User: to.User, Repo: repo}); access < accounts.Read {
 			continue
 		}
-		if head, err := p.head(ctx, upload.Target{Repo: repo}); err == nil {
-			found = append(found, p.latestWeights(ctx, repo, head.ID)...)
-		}
+		weights, _ := p.ownWeights(ctx, upload.Target{Repo: repo})
+		found = append(found, weights...)
 	}
 	return found
 }
