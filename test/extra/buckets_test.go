@@ -14,6 +14,6 @@ func TestTorchAndDatasetsUseABucket(t *testing.T) {
 	for i, step := range []string{"save", "load"} {
 		client := c.Client("ml")
 		client.Endpoint = c.Gateways()[i]
-		run(t, client, "buckets.py", step)
+		run(t, client, "bucket_libraries.py", step)
 	}
 }

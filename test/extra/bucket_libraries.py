@@ -5,7 +5,7 @@ import sys
 import torch
 import torch.distributed.checkpoint as dcp
 from datasets import Dataset, load_dataset
-from huggingface_hub import create_bucket
+from huggingface_hub import HfFileSystem, create_bucket
 
 BUCKET = "buckets/admin/training"
 ROWS = {"text": [f"row {i}" for i in range(1000)], "label": list(range(1000))}
@@ -25,9 +25,16 @@ def check(folder: str, seed: int) -> None:
 def save() -> None:
     create_bucket("training")
     dcp.save(state(1), checkpoint_id=f"hf://{BUCKET}/step-1")
-    for seed in 2, 3:
-        dcp.save(state(seed), checkpoint_id=f"hf://{BUCKET}/latest")
-        check("latest", seed)
+    dcp.save(state(2), checkpoint_id=f"hf://{BUCKET}/latest")
+    check("latest", 2)
+    dcp.save(state(3), checkpoint_id=f"hf://{BUCKET}/latest")
+    try:
+        check("latest", 3)
+        sys.exit("a process that may have the old file open was given a part of the new one")
+    except dcp.CheckpointException as refusal:
+        assert "invalidate_cache()" in str(refusal), refusal
+    HfFileSystem().invalidate_cache()
+    check("latest", 3)
     Dataset.from_dict(ROWS).push_to_hub(f"{BUCKET}/rows")
 
 
