@@ -54,8 +54,8 @@ var plantedBugs = []struct {
 		{"retired.Chunks.Meets(chunks) {", "retired.Chunks.Meets(nil) {"}}},
 	{name: "a purge takes a file that a tag holds", breaks: KeepsUsed, edits: []edit{
 		{"if use.Protector != \"\" {\n\t\t\treturn nil, 0,", "if false {\nreturn nil, 0,"}}},
-	{name: "the end of a hold takes a file that its bucket has again", breaks: KeepsUsed, edits: []edit{
-		{"if !objects.IsReferenced(tx.View, repo, objects.OfFile(sum)) {\n\t\t\tfiles.Purge", "if objects.OfFile(sum) != nil {\nfiles.Purge"}}},
+	{name: "a bucket's batch is applied without its deletions", breaks: AllOrNone, edits: []edit{
+		{"e.delete(change.Path)", "continue"}}},
 	{name: "an undo leaves files purged", breaks: KeepsUsed, edits: []edit{
 		{"if row.Committed || row.Purged < since {", "if row.Committed || row.Purged <= since {"}}},
 	{name: "retention keeps one push too few", breaks: KeepsUsed, edits: []edit{
