@@ -1,5 +1,7 @@
 # Storing a stock push as patches
 
+This design was replaced by [coding before staging](coding-before-staging.md).
+
 ## The problem
 
 `hf upload` of a trained checkpoint shares no chunk with the version before, so the hosts stored 0.87 of every version. Recoding after placement would free that

@@ -1,0 +1,57 @@
+# Coding a stock client's bundles before staging
+
+## The problem
+
+Plain bundles [waited for their commit](patching-a-stock-push.md) in a quarter of staging. With staging of 6 times a push, ten trained versions took 0.49 of their size
+and sent the hosts 0.57, against a goal of 0.14. Three plain copies also bound the push by the stagers' links. An arriving bundle has no name or offset, so its base must be found from its bytes.
+
+## Finding the base
+
+| Option | Outcome |
+|---|---|
+| Equal first eight bytes of chunks, in both tables | Counted, and not built: see the table below. It fails for dense training, fp16 and fp32 |
+| Store a sketch of each bundle's sign bits | Not built. It needs a new stored format, and a read of all old data |
+| **Look for the high bits of the old table's leads at every offset of a short window** | It needs no boundary to survive, and no byte of the base. The same leads estimate the patch's size |
+
+SmolLM2-135M was really trained with AdamW, and cut into bundles of 64 MiB.
+
+| Version | Equal leads in a bundle | Bytes given the right base | Estimated patch |
+|---|---|---|---|
+| bf16, 5% changed | 91 to 169 | all | 0.006 |
+| bf16, 80% changed | 0 or 1 | all | 0.16 to 0.24 |
+| fp16, 33% changed | 1 | all | 0.055 |
+| fp32 master weights | 1 | all | 0.34 |
+| Either moment | 1 | no base found, as wanted | 1 |
+
+The estimate is low: such patches take about 0.017 at 5%, and 0.45 for fp32. Of 100 generated files of 260 KiB, all were found at 5% changed and 95 at 72%.
+
+The first guess was that a search costs 2 ns an offset. Against an index of 140 GB it waits for memory. On a loaded machine, `BenchmarkMatch` took 449 ms for a bundle of unrelated bf16.
+A filter with no branch took a related bundle from 78 to 30 ms, and did nothing for that one. Giving up false hits sooner and keeping more decoded chunks took it to 147 ms.
+Unrelated fp32 took 320 ms, because its keys have only about 22 bits. Two bits for each key and longer skips came after those figures, and were not timed.
+
+## The rest
+
+- Staging starts at once unless the first 2 MiB promise a patch, and is called off if the rest does. So new bytes still stream to the stagers.
+- The keeper codes on one core as the bytes arrive, and never holds the plain bundle. Coding on all cores would need a buffer for it, and was not built.
+- Each bundle gets a pack of its own, since the stock client sends few at a time and waits for each. That is as many shards as a plain push makes.
+- A bundle is patched if that saves a sixth, and in the background if a quarter of its sample is worth it. So fp32 weights between two moments qualify.
+- The leader's holds are deleted. "Code a stock client's bundles before staging them" is the commit that removes them. Whatever stays plain is recoded in the background,
+  every five minutes, with ten tries. That finds the steps within one commit, and a fork if a gateway still remembers its source.
+
+One push of 256 MB with 5% changed moved 2.2 times its stored size in all, against 7.1 for new bytes. Gateways and stagers took 3.2 s of CPU, against 4.1.
+
+## What it costs
+
+- A push now waits for its base. With no kept copy it reads that from the hosts, once, and is probably slower than a plain push. Fetching bases ahead is the next step.
+- Scattered edited rows, and a fork into a repository that has other weights, are no longer patched before placement. The background gets only the first.
+- No push was timed on a quiet machine, so the goals of 1.5 times the yardstick and 1.05 times the last release are open.
+
+## Steps beside a state save
+
+`bench beside --parts state` times them. Three changes were made by reasoning, and none has been timed against its absence.
+
+- Large uploads wait before they evict the bases that patches have used within six hours, up to half of staging. So staging may absorb only half as much of an outage of the hosts.
+- A pack of any size may use the room that large uploads leave.
+- Bundles of up to 16 MiB are placed ahead of a backlog.
+
+Nothing yet gives a step priority on links or cores. One small run on four loaded cores had its slowest step at 2.2 times the usual.
