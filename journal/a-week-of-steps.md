@@ -5,7 +5,7 @@ The larger lab makes and expires 110 million patched bundles a week, and each st
     go run ./bench/catalog load --dir DIR --repos 60 --runs 24 --steps 100 --expired
     go run ./bench/catalog run  --dir DIR --repos 60 --runs 24 --steps 100 --events census,steady,kill,census,backup
 
-These are single runs on 32 AMD EPYC threads and tmpfs, with another cluster beside them, before the machine kept [recent rows](small-pushes.md). The last column is **projected** in proportion, and leaves out the lab's 27 million other bundles.
+These are single runs on 32 AMD EPYC threads and tmpfs, with another cluster beside them. The last column is **projected** in proportion, and leaves out the lab's 27 million other bundles.
 
 | What | Measured | At 110 million |
 |---|---|---|

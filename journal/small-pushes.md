@@ -20,7 +20,8 @@ Each figure is one run on an idle machine with 32 AMD EPYC threads, on tmpfs.
 
 - We expected Raft's messages and writes to be the cost. The loop that applies commands was busy all the time, and nine tenths of that was the commands themselves.
   Gathering proposals is in the commit "Propose waiting commands together, and apply small ones in one write", and was removed.
-- Point reads took 44% of the loop, most of it in Pebble's memtables. So the machine now keeps the rows of the latest commands in a map.
+- Point reads took 44% of the loop, most of it in Pebble's memtables. The commit "Keep the rows of the latest commands in memory" put a map in front of them.
+  On a busy machine their share was 32% without it and 37% with it, in single runs on different catalogs. That shows no gain, and a stale row would part the replicas, so it was removed. It was never timed on an idle machine.
 
 ## Should small bundles share a pack?
 

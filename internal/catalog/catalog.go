@@ -123,15 +123,7 @@ func (v *View) ReplyTo(e Entry) (_ Reply, ran bool) { return results.Get(v, e.ID
 // Machine applies log entries. It panics if the disk fails or an entry comes
 // from a newer release: a replica that skipped an entry would differ for ever.
 type Machine struct {
-	Feed   *Feed       // may be nil
-	Recent *RecentRows // may be nil
-}
-
-// Forget must be called if the state has changed other than by the machine's commands, or the batch of one was not written.
-func (m Machine) Forget() {
-	if m.Recent != nil {
-		*m.Recent = RecentRows{}
-	}
+	Feed *Feed // may be nil
 }
 
 // Apply runs one encoded Entry on an indexed batch and returns its encoded Reply.
@@ -146,7 +138,7 @@ func (m Machine) Apply(b *pebble.Batch, _ uint64, raw []byte) []byte {
 	if err == nil && e.Fence != (Fence{}) {
 		scopes = scopesOf(NewView(b), args)
 	}
-	return m.applyOnce(b, e, scopes, func(tx *Tx) (any, error) {
+	return applyOnce(b, e, scopes, func(tx *Tx) (any, error) {
 		if err != nil {
 			return nil, err
 		}
@@ -170,25 +162,19 @@ func (m Machine) Apply(b *pebble.Batch, _ uint64, raw []byte) []byte {
 }
 
 // Refuse records a refusal as the entry's result, so that it does not run if it is sent again.
-func (m Machine) Refuse(b *pebble.Batch, raw []byte) []byte {
+func (Machine) Refuse(b *pebble.Batch, raw []byte) []byte {
 	var e Entry
 	_ = Unmarshal(raw, &e) // the entry may have failed because it cannot be decoded
-	return m.applyOnce(b, e, nil, func(*Tx) (any, error) {
+	return applyOnce(b, e, nil, func(*Tx) (any, error) {
 		return nil, Refuse(Invalid, "this change failed inside the hub, and the operator has skipped it")
 	})
 }
 
 // applyOnce runs a command once, however often its entry is sent, and undoes its writes if it fails.
 // scopes lists the scopes in which its Fence orders it.
-func (m Machine) applyOnce(b *pebble.Batch, e Entry, scopes []uint64, run func(*Tx) (any, error)) []byte {
+func applyOnce(b *pebble.Batch, e Entry, scopes []uint64, run func(*Tx) (any, error)) []byte {
 	tx := newTx(b, e.Time)
-	tx.entry, tx.recent = e.ID, m.Recent
-	reply := tx.runOnce(e, scopes, run)
-	m.Recent.keep(tx.rows) // a command that panics leaves nothing here
-	return reply
-}
-
-func (tx *Tx) runOnce(e Entry, scopes []uint64, run func(*Tx) (any, error)) []byte {
+	tx.entry = e.ID
 	meta := tx.Meta()
 	if first, ok := tx.ReplyTo(e); ok {
 		return Marshal(first)

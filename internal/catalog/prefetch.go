@@ -18,7 +18,7 @@ const (
 // reading them in turn would hold up every other command. It changes no result,
 // and is not charged: the reads that follow are.
 func (tx *Tx) Prefetch(keys [][]byte) {
-	keys = slices.DeleteFunc(keys, func(k []byte) bool { _, ok := tx.remembered(k); return ok })
+	keys = slices.DeleteFunc(keys, func(k []byte) bool { _, ok := tx.rows[string(k)]; return ok })
 	workers := min(prefetchers, len(keys)/prefetchLeast)
 	if workers < 2 {
 		return

@@ -18,7 +18,6 @@ type View struct {
 	scope  Scope             // during a query, what it has read so far
 	memos  []any             // see Memo
 	rows   map[string][]byte // during a command, those read or written so far; nil if absent
-	recent *RecentRows       // during a command, those of earlier ones; it may be nil
 	down   []NodeID          // see Knowing
 }
 
@@ -49,17 +48,9 @@ func (v *View) noteRow(k []byte, valueLen int) {
 	v.Charge(ReadPrice + len(k) + valueLen)
 }
 
-// remembered returns a row that need not be fetched from the database.
-func (v *View) remembered(k []byte) (value []byte, ok bool) {
-	if value, ok = v.rows[string(k)]; ok {
-		return value, true
-	}
-	return v.recent.get(k)
-}
-
 // load fetches a row without charging for it, and without adding it to the query's scope.
 func (v *View) load(k []byte) []byte {
-	if value, ok := v.remembered(k); ok {
+	if value, ok := v.rows[string(k)]; ok {
 		return value
 	}
 	value, closer, err := v.reader.Get(k)

@@ -52,7 +52,7 @@ type Node struct {
 // Open opens the node's folder.
 func Open(cfg Config) (*Node, error) {
 	feed := &catalog.Feed{}
-	cfg.Raft.Machine, cfg.Raft.AfterRollCall, cfg.Raft.Lineage = catalog.Machine{Feed: feed, Recent: &catalog.RecentRows{}}, recovery.LeaveGap, lineage
+	cfg.Raft.Machine, cfg.Raft.AfterRollCall, cfg.Raft.Lineage = catalog.Machine{Feed: feed}, recovery.LeaveGap, lineage
 	raft, err := consensus.Open(cfg.Raft)
 	if err != nil {
 		return nil, err

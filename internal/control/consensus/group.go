@@ -86,7 +86,6 @@ func startGroup(n *Node, s *store, id uint64, conf config) (*group, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.cfg.Machine.Forget() // the store may have been mended, emptied or opened again
 	g.ctx, g.stop = context.WithCancel(s.ctx)
 	g.hurryElection()
 	g.wg.Go(func() { g.serve(&g.appends, g.appendAll) })

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,12 +36,9 @@ func TestMain(m *testing.M) {
 
 // registers is a Machine whose command "key=value" sets a key and returns its old value.
 type registers struct {
-	broken  *atomic.Bool                   // makes it panic at the key "poison", and store a wrong value for the key "odd"
-	gate    *atomic.Pointer[chan struct{}] // if set, a command for the key "gate" waits for a value from it
-	written map[string]string              // what it has stored since Forget, which it takes for the old values
+	broken *atomic.Bool                   // makes it panic at the key "poison", and store a wrong value for the key "odd"
+	gate   *atomic.Pointer[chan struct{}] // if set, a command for the key "gate" waits for a value from it
 }
-
-func (r registers) Forget() { clear(r.written) }
 
 func (registers) Refuse(*pebble.Batch, []byte) []byte { return []byte("refused") }
 
@@ -56,12 +52,11 @@ func (r registers) Apply(b *pebble.Batch, _ uint64, cmd []byte) []byte {
 	if key == "odd" && r.broken.Load() {
 		value = "wrong"
 	}
-	old := cmp.Or(r.written[key], lookup(b, key))
+	old := lookup(b, key)
 	_ = b.Set([]byte("\x10"+key), []byte(value), nil)
 	if key == "poison" && r.broken.Load() {
 		panic("a bug")
 	}
-	r.written[key] = value
 	return []byte(old)
 }
 
@@ -187,7 +182,7 @@ func (c *testCluster) boot(i int, bootstrap bool, peers []rpc.Peer) {
 	m := c.members[i]
 	client := rpc.NewClient(c.secret, m.peer.Name)
 	n, err := Open(Config{Dir: "/node", Self: m.peer.Name, Peers: peers, Bootstrap: bootstrap, RPC: client,
-		Machine: registers{&m.broken, &m.gate, map[string]string{}}, compareEvery: c.compareEvery, rangeBytes: c.rangeBytes, unreadableFor: 100 * time.Millisecond, AfterRollCall: noteLoss, Lineage: founding, fs: limitedFS{errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.delay)), &m.used}, keepLog: c.keepLog})
+		Machine: registers{&m.broken, &m.gate}, compareEvery: c.compareEvery, rangeBytes: c.rangeBytes, unreadableFor: 100 * time.Millisecond, AfterRollCall: noteLoss, Lineage: founding, fs: limitedFS{errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.delay)), &m.used}, keepLog: c.keepLog})
 	if err != nil {
 		c.t.Fatal(err)
 	}

@@ -55,11 +55,6 @@ func TestReplicasThatApplyAnEntryDifferentlyEndUpEqual(t *testing.T) {
 	c.set("odd", "v")
 	c.settle()
 	c.expect("odd", "v")
-	mended := c.node(leader)
-	c.kill(leader)
-	if mended.cfg.Machine.(registers).written["odd"] == "wrong" {
-		t.Error("the mended node's machine remembers the wrong value")
-	}
 }
 
 // The last commit is on three disks. Two of them are lost, and the third is mended from nodes that lack the commit.
