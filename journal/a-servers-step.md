@@ -119,6 +119,7 @@ A program that truncated a draft while it was being patched would kill the follo
 | Pull, in single runs | |
 |---|---|
 | 4 GB to one server with 16 cores and no link, in small pages | 0.41 to 0.51 s |
+| 30 GB to one server on ext4, where `cp --reflink=never` and `sync` took 34.7 and 37.9 s | 29.6, 30.6 and 34.0 s. The fastest went back a step, by a patch of the same size |
 | fp8 | 1.42 to 1.48 s |
 | One file of 1 GB, in small pages | 1.75 s, since it has no partner for SHA-256 |
 | 2,000 files of 0.5 MB | 8.0 to 8.3 s: plans 2.0, pieces 3.4, the switch 1.7 |
