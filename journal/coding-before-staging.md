@@ -38,6 +38,7 @@ Unrelated fp32 took 320 ms, because its keys have only about 22 bits. Two bits f
 - The leader's holds are deleted. "Code a stock client's bundles before staging them" is the commit that removes them. Whatever stays plain is recoded in the background,
   every five minutes, with ten tries. That finds the steps within one commit, and a fork if a gateway still remembers its source.
 
+Ten versions of 256 MB, with staging of 6 times that, took 0.115 and sent the hosts 0.145. That is one run, on 40 rough hosts and a loaded machine.
 One push of 256 MB with 5% changed moved 2.2 times its stored size in all, against 7.1 for new bytes. Gateways and stagers took 3.2 s of CPU, against 4.1.
 
 ## What it costs
