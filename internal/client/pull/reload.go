@@ -115,8 +115,11 @@ func (p *Puller) trimAfterReload(ctx context.Context, live *checkedRevision) {
 		return
 	}
 	cache, err := p.destination(nil)
+	if err != nil {
+		return
+	}
 	defer cache.Close()
-	if err == nil && cache.Lock(ctx, p.Say) == nil { // Otherwise the next pull removes them.
+	if cache.Lock(ctx, p.Say) == nil { // Otherwise the next pull removes them.
 		cache.Trim(ctx, live.Revision, p.Keep)
 	}
 }

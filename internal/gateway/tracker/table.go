@@ -125,8 +125,8 @@ func (t *Table) Announce(now time.Time, v Visit) (peering.Orders, error) {
 
 // gap returns how soon a member is to announce again.
 func (s *swarm) gap(now time.Time, m *member, isIdle, imports bool) time.Duration {
-	byAge, members := max(now.Sub(m.joined)/2, shortestGap), time.Duration(len(s.members))
-	idleGap := min(shortestIdleGap+members*idleGapPerMember, longestIdleGap)
+	byAge, members := max(now.Sub(m.joined)/2, shortestGap), len(s.members)
+	idleGap := min(shortestIdleGap+time.Duration(members)*idleGapPerMember, longestIdleGap)
 	switch {
 	case isIdle && m.done:
 		return idleGap
@@ -135,7 +135,7 @@ func (s *swarm) gap(now time.Time, m *member, isIdle, imports bool) time.Duratio
 	case imports: // It must learn soon if its stripes have moved.
 		return min(byAge, importerGap)
 	case m.done: // It must learn soon when it may leave.
-		return min(byAge, longestGap, shortestGap+members*2*time.Millisecond)
+		return min(byAge, longestGap, shortestGap+time.Duration(members)*2*time.Millisecond)
 	}
 	return min(byAge, longestGap)
 }
