@@ -33,5 +33,9 @@ One follower with 400 MB on a disk switched in 0.09 s, for 7 ms of CPU. A `--loc
 While the 2,500 were idle the control nodes answered 62 calls a second in all. Polling made 1,250 requests a second of the gateways.
 
 **A crowd.** 640 Go connections that each held a download for 3 s, against `deploy/haproxy.cfg` with `MAXCONN` 400, stand for 2,500 stock clients with 64 each against 100,000.
-All of ten stock pushes succeeded, in 0.8 to 2.2 s, so downloads are not queued. But 1,932 of their 2,560 requests got 503, and whether real clients outlast that is not known.
+All of ten stock pushes succeeded, in 0.8 to 2.2 s, so downloads are not queued. But 1,932 of their 2,560 requests got 503.
 A release's status and a follower's request would have been refused with the downloads, so the first now counts as a push, and the second is refused only with lookups.
+
+Real clients did not outlast that. Ten of them downloaded 160 MiB in 80 ranges over one slow link, with `MAXCONN` 400, and four failed, since each gives a range six tries.
+A larger default would need 900,000 open files. Now each refusal of a range raises its limit by 1% of `MAXCONN`, and all ten finished, although 1,749 requests got 503.
+None of about 25 commits was refused in either case. Each is one run.

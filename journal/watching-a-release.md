@@ -35,3 +35,15 @@ latest pull now counts.
 The revision's current commit was taken from the latest report, so with no follower running, a moved tag still read "3 of 3 finished". The status now asks the catalog
 for each followed revision, at most 100 for each user, through the cache that the followers' own polls use. Reports decide only where the catalog has no such revision,
 as between deleting a tag and making it again. A release also stays listed past its hour while a follower lacks it, or a fleet that stopped overnight would show nothing.
+
+## Ten times the servers
+
+With every gateway holding all reports, the status ended at 16,000, and on 64 gateways 10,000 servers cost the relay 26 MB/s. Now three gateways keep each server's reports, so a
+report is sent three times however many gateways there are. A status asks each for the counts and stragglers of the servers for which it comes first. The price is a call
+to every gateway for each status, and that three gateways lost together lose some reports.
+
+At first a restarted gateway only waited for the others to notice it. It could then show a whole status while it held nothing, and a test that restarted two in turn never
+saw its counts again. It now fetches its rows when it starts.
+
+Polls, followers' reports and idle announces share one confirmation in each beat. With 600 followers on six gateways, `bench throng` counted 121 calls a second to the leader, which is
+20 for each gateway. None lacked peers or was missing from the status, and the last heard of a release after 0.16 s. That is one run on four busy cores.
