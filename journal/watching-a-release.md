@@ -47,3 +47,4 @@ saw its counts again. It now fetches its rows when it starts.
 
 Polls, followers' reports and idle announces share one confirmation in each beat. With 600 followers on six gateways, `bench throng` counted 121 calls a second to the leader, which is
 20 for each gateway. None lacked peers or was missing from the status, and the last heard of a release after 0.16 s. That is one run on four busy cores.
+With 25,000 in four sites on eight gateways, again none lacked peers or was missing, no request failed, and the leader got 154 calls a second. Those four cores were then the limit: the last heard after 4.6 s.
