@@ -55,7 +55,7 @@ test:
 	@$(MAKE) -j8 test-setup
 	@go run ./test/schedule $(sort $(STAGES) $(ALSO))
 
-test-setup: history clients build test-builds
+test-setup: history clients build test-builds .tools/versitygw
 
 # This fills Go's cache, so that the many jobs do not each compile the same packages. They report what does not compile.
 test-builds:
@@ -114,6 +114,10 @@ mypy: .tools/python/bin/mypy clients
 
 .tools/golangci-lint:
 	GOBIN=$(CURDIR)/.tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+
+# An S3 server, for the tests of hosts in object storage.
+.tools/versitygw:
+	GOBIN=$(CURDIR)/.tools go install github.com/versity/versitygw/cmd/versitygw@v1.12.0
 
 bench: build clients $(GRANARY_VENVS)/rival/bin/pip
 	go run ./bench $(ARGS)

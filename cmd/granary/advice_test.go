@@ -53,7 +53,7 @@ func TestAdviceNamesOnlyCommandsAndFlagsThatExist(t *testing.T) {
 		}
 		return next(nil)
 	}))
-	flag, command := regexp.MustCompile(`\B--([a-z][a-z-]*)`), regexp.MustCompile("(?:[`']|    )granary ([a-z][a-z -]*)")
+	flag, command := regexp.MustCompile(`\B--([a-z][a-z0-9-]*)`), regexp.MustCompile("(?:[`']|    )granary ([a-z][a-z -]*)")
 	otherProgram := regexp.MustCompile(`\b(systemctl enable --now|useradd --system) `)
 	for path, texts := range advice() {
 		for _, text := range texts {

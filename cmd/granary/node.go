@@ -1,6 +1,9 @@
 package main
 
 import (
+	"context"
+	"fmt"
+
 	"github.com/alecthomas/kong"
 
 	"granary/internal/node"
@@ -15,4 +18,21 @@ type nodeCmd struct {
 	Stager  node.Stager  `cmd:"" help:"Hold new bundles until they are on the hosts, and repair."`
 	Gateway node.Gateway `cmd:"" help:"Serve clients."`
 	Host    node.Host    `cmd:"" help:"Hold encrypted shards."`
+	Hosts   nodeHosts    `cmd:"" help:"Run many hosts in one process, as for object storage."`
+}
+
+type nodeHosts struct {
+	Files []string `arg:"" name:"file" help:"Each host's flags, as for --config. The first also says how to log."`
+}
+
+func (c *nodeHosts) Run(ctx context.Context) error {
+	var hosts []node.Host
+	for _, file := range c.Files {
+		command, err := newParser(ctx).Parse([]string{"node", "--config=" + file, "host"})
+		if err != nil {
+			return fmt.Errorf("%s: %s", file, err.Error()) // kong would show the usage of the wrong command for its own error
+		}
+		hosts = append(hosts, command.Selected().Target.Interface().(node.Host))
+	}
+	return node.RunHosts(ctx, hosts)
 }

@@ -19,7 +19,7 @@ func TestEveryFlagForAFileOrFolderRefusesAURL(t *testing.T) {
 	must.Do(kong.Visit(newParser(t.Context()).Model, func(n kong.Visitable, next kong.Next) error {
 		if f, ok := n.(*kong.Flag); ok && namesPath.MatchString(f.Name) {
 			found++
-			for _, url := range []string{"s3://bucket/x", "GS://bucket", "file:///srv/x"} {
+			for _, url := range []string{"s3a://bucket/x", "GS://bucket", "file:///srv/x"} {
 				err := f.Parse(kong.Scan(url), reflect.New(f.Target.Type()).Elem())
 				if err == nil || !strings.Contains(err.Error(), "is a URL") {
 					t.Errorf("--%s %s (%s) gave %v", f.Name, url, f.Help, err)
@@ -43,7 +43,7 @@ func TestAURLIsRefusedWhereverAFlagIsSet(t *testing.T) {
 		}
 	}
 	refuses(`--local-dir: "s3://bucket/x" is a URL`, "pull", "admin/model", "--local-dir", "s3://bucket/x")
-	refuses(config+`:2: "s3://bucket/x" is a URL`, "node", "--config", config, "host", "--name=host-0", "--key=key")
+	refuses(config+`:2: "s3://bucket/x" is a URL`, "node", "--config", config, "stager", "--name=stager-0", "--key=key")
 	t.Setenv("GRANARY_KEY", "s3://bucket/key")
 	refuses(`"s3://bucket/key" is a URL`, "control", "status")
 }

@@ -5,27 +5,28 @@ package host
 import (
 	"context"
 	"log/slog"
+	"net/http"
 	"time"
 
 	"granary/internal/clock"
-	"granary/internal/piece"
+	"granary/internal/rpc"
 	"granary/internal/shardio"
 )
 
 // checkDiskEvery is small beside the hour after which a host is lost.
 const checkDiskEvery = 30 * time.Second
 
-// Host serves the shards in one folder. Register adds its routes.
-type Host struct{ *piece.Store }
-
-// New opens the host's folder. A capacity of 0 means the whole disk.
-func New(folder piece.Folder, capacity int64) (*Host, error) {
-	s, err := piece.OpenFolder(folder, capacity)
-	if err != nil {
-		return nil, err
-	}
-	return &Host{s}, nil
+// Store is a piece.Store or a piece.ObjectStore.
+type Store interface {
+	Register(*http.ServeMux)
+	Health() (rpc.Health, error)
+	Probe(context.Context) (rpc.Health, error)
+	WatchDisk(ctx context.Context, every time.Duration)
+	Recount() error
 }
+
+// Host serves the shards in one store. Register adds its routes.
+type Host struct{ Store }
 
 // Run watches the disk until ctx ends.
 func (h *Host) Run(ctx context.Context) error {

@@ -89,17 +89,27 @@ func (p *public) stop(srv *http.Server) {
 
 // run builds a role on the locked folder, and serves it until ctx ends.
 func (c Common) run(ctx context.Context, role, keyFile string, heap Size, build func(*Keyring) (service, error)) error {
-	if err := cmp.Or(linux.Require(), CheckName(role, c.Name)); err != nil {
-		return err
-	}
+	c.setUpProcess(heap)
+	return c.runNode(ctx, role, keyFile, build)
+}
+
+func (c Common) setUpProcess(heap Size) {
 	c.setUpLog()
 	signal.Ignore(syscall.SIGHUP) // SIGHUP asks for a reload, which only a gateway with a certificate does
 	debug.SetMemoryLimit(int64(heap))
-	release, err := keepDirLocked(ctx, c.Dir)
-	if err != nil {
+}
+
+func (c Common) runNode(ctx context.Context, role, keyFile string, build func(*Keyring) (service, error)) error {
+	if err := cmp.Or(linux.Require(), CheckName(role, c.Name)); err != nil {
 		return err
 	}
-	defer release()
+	if !c.inObjectStorage() {
+		release, err := keepDirLocked(ctx, c.Dir)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
 	keys, err := OpenKeyring(keyFile, c.Name)
 	if err != nil {
 		return err

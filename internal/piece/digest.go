@@ -41,12 +41,16 @@ const DigestMethod rpc.Method[[]Range, Digests] = "/v1/digests"
 // Digests returns, for each range, the digest of the pieces that a full listing of it would show. It ignores the
 // ranges' limits. It reads the disk every time, because files can vanish under a running store.
 func (s *Store) Digests(ctx context.Context, ranges []Range) (Digests, error) {
+	return digests(ctx, s, ranges)
+}
+
+func digests(ctx context.Context, s backend, ranges []Range) (Digests, error) {
 	type part struct {
 		of     int
 		bucket uint64
 	}
 	sums := make([]atomic.Uint64, len(ranges))
-	boot, err := s.inOneIncarnation(func(buckets []uint64) error {
+	boot, err := s.inOneIncarnation(ctx, func(buckets []uint64) error {
 		var parts []part
 		for i, r := range ranges {
 			at, _ := slices.BinarySearch(buckets, r.FromGen>>bucketBits)
@@ -54,8 +58,8 @@ func (s *Store) Digests(ctx context.Context, ranges []Range) (Digests, error) {
 				parts = append(parts, part{i, buckets[at]})
 			}
 		}
-		return parallel.For(ctx, len(parts), scansAtOnce, func(_ context.Context, i int) error {
-			pieces, err := s.scan(parts[i].bucket, ranges[parts[i].of], math.MaxInt)
+		return parallel.For(ctx, len(parts), scansAtOnce, func(ctx context.Context, i int) error {
+			pieces, err := s.scan(ctx, parts[i].bucket, ranges[parts[i].of], math.MaxInt)
 			sums[parts[i].of].Add(uint64(DigestOf(pieces)))
 			return err
 		})

@@ -63,10 +63,18 @@ func (s *Store) Probe(ctx context.Context) (rpc.Health, error) {
 	}
 	defer s.probing.Release(1)
 	h, err := s.Health()
-	if why := s.writing.failure(); why != nil && err == nil {
+	if err != nil {
+		return h, err
+	}
+	return unwritableIf(s.writing.failure(), h), nil
+}
+
+// unwritableIf takes away a store's room, and says why, unless that is nil.
+func unwritableIf(why error, h rpc.Health) rpc.Health {
+	if why != nil {
 		h.Capacity, h.Unwritable = h.Used, fmt.Sprintf("%.*s", maxReason, why)
 	}
-	return h, err
+	return h
 }
 
 // diskFailure says why the disk as a whole is of no use, if it is. A few pieces that cannot be read do not show that

@@ -1,5 +1,5 @@
-// Package piece stores pieces on the disk of a host or stager, and serves them to other nodes. It also has the
-// client for those routes.
+// Package piece stores pieces on the disk of a host or stager, or in object storage, and serves them to other nodes.
+// It also has the client for those routes.
 //
 // A piece is a shard or a staged copy, and its Name is also the name of its file. The comment on Store explains how
 // a piece is made durable, and that on Folder how a node knows that a folder is its own.

@@ -1,15 +1,14 @@
 package piece
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
 	"math"
-	"math/rand/v2"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -42,8 +41,8 @@ func (s *Store) load() (err error) {
 	group.SetLimit(scansAtOnce)
 	buckets := map[uint64]bool{}
 	for _, entry := range entries {
-		b, err := strconv.ParseUint(entry, 16, 64)
-		if err != nil || filepath.Base(s.bucket(b)) != entry {
+		b, ok := parseBucket(entry)
+		if !ok {
 			continue
 		}
 		buckets[b] = true
@@ -63,7 +62,7 @@ func (s *Store) load() (err error) {
 // begin makes the incarnation's folder for unfinished pieces, which is also its marker. If the disk is full or
 // read-only, the store is cramped: it serves what it has and takes nothing, and the folder's stamp is the marker.
 func (s *Store) begin(stamped uint64, stored int64, buckets map[uint64]bool) (err error) {
-	boot, disk := rand.Uint64N(math.MaxUint64)+1, stamped
+	boot, disk := newID(), stamped
 	// A folder without pieces counts as a new disk even if it has a stamp, so it gets a new stamp at once. One that has
 	// pieces but no disk id waits for Store.Stamp.
 	if s.folder != nil && stored == 0 {
@@ -115,12 +114,9 @@ func (s *Store) Recount() error {
 }
 
 // count returns the room that the pieces in bucket b take.
-func (s *Store) count(b uint64) (room int64, _ error) {
-	pieces, err := s.scan(b, Range{ToGen: math.MaxUint64}, math.MaxInt)
-	for _, p := range pieces {
-		room += charge(p.Size)
-	}
-	return room, err
+func (s *Store) count(b uint64) (int64, error) {
+	pieces, err := s.scan(context.Background(), b, Range{ToGen: math.MaxUint64}, math.MaxInt)
+	return chargeAll(pieces), err
 }
 
 // prepare makes the root folder durable and removes what earlier incarnations left unfinished.
@@ -130,10 +126,8 @@ func (s *Store) prepare() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	for _, entry := range entries {
-		if strings.HasPrefix(entry, formatPrefix) && entry != formatDir {
-			return fmt.Errorf("%s has a format that this release cannot read", entry)
-		}
+	if err := checkFormat(entries); err != nil {
+		return err
 	}
 	if err := s.fs.MkdirAll(s.root, 0o700); err != nil {
 		return err
@@ -154,18 +148,30 @@ func (s *Store) prepare() error {
 	return nil
 }
 
+// checkFormat takes the names in a node's folder.
+func checkFormat(entries []string) error {
+	for _, entry := range entries {
+		if strings.HasPrefix(entry, formatPrefix) && entry != formatDir {
+			return fmt.Errorf("%s has a format that this release cannot read", entry)
+		}
+	}
+	return nil
+}
+
 // List returns the first page of r.
-func (s *Store) List(r Range) (page ListPage, _ error) {
+func (s *Store) List(r Range) (ListPage, error) { return firstPage(context.Background(), s, r) }
+
+func firstPage(ctx context.Context, s backend, r Range) (page ListPage, _ error) {
 	from := r.FromGen
 	if r.After != nil {
 		from = max(from, r.After.Gen)
 	}
-	boot, err := s.inOneIncarnation(func(buckets []uint64) error {
+	boot, err := s.inOneIncarnation(ctx, func(buckets []uint64) error {
 		for _, b := range buckets {
 			if b < from>>bucketBits || b > r.ToGen>>bucketBits {
 				continue
 			}
-			pieces, err := s.scan(b, r, r.limit()+1-len(page.Pieces))
+			pieces, err := s.scan(ctx, b, r, r.limit()+1-len(page.Pieces))
 			if err != nil {
 				return err
 			}
@@ -184,9 +190,7 @@ func (s *Store) List(r Range) (page ListPage, _ error) {
 	return page, nil
 }
 
-// inOneIncarnation calls read with the numbers of all buckets, in order. It fails if the incarnation ends before
-// read has returned, since read may then have seen parts of two folders.
-func (s *Store) inOneIncarnation(read func(buckets []uint64) error) (boot uint64, _ error) {
+func (s *Store) inOneIncarnation(_ context.Context, read func(buckets []uint64) error) (boot uint64, _ error) {
 	s.mu.Lock()
 	h, err := s.health()
 	buckets, marker := slices.Sorted(maps.Keys(s.buckets)), s.marker
@@ -201,8 +205,7 @@ func (s *Store) inOneIncarnation(read func(buckets []uint64) error) (boot uint64
 	return h.Boot, err
 }
 
-// scan returns the first pieces of r in bucket b. It ignores files that are not pieces.
-func (s *Store) scan(b uint64, r Range, limit int) ([]Info, error) {
+func (s *Store) scan(_ context.Context, b uint64, r Range, limit int) ([]Info, error) {
 	entries, err := s.fs.List(s.bucket(b))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err

@@ -29,14 +29,39 @@ const (
 	ReportsApart = 35 * time.Millisecond
 )
 
+// backend is what the routes need of a Store or an ObjectStore.
+type backend interface {
+	Probe(context.Context) (rpc.Health, error)
+	Stamp(boot uint64) error
+	idleLimit() time.Duration
+	receive(context.Context, Put, io.Reader) (Receipt, error)
+	serveGet(http.ResponseWriter, *http.Request, Name) error
+	deleteAll(context.Context, []Name) error
+	// inOneIncarnation calls read with the numbers of all buckets, in order. It fails if the incarnation ends before
+	// read has returned, since read may then have seen parts of two folders.
+	inOneIncarnation(ctx context.Context, read func(buckets []uint64) error) (boot uint64, err error)
+	// scan returns the first pieces of r in a bucket. It ignores files that are not pieces.
+	scan(ctx context.Context, bucket uint64, r Range, limit int) ([]Info, error)
+}
+
 // Register adds the store's routes, and rpc.Probe, to mux.
-func (s *Store) Register(mux *http.ServeMux) {
-	mux.HandleFunc("PUT "+PiecePath+"{name}", route(s.servePut))
+func (s *Store) Register(mux *http.ServeMux) { register(mux, s) }
+
+func (s *Store) idleLimit() time.Duration { return s.idle }
+
+func (s *Store) receive(_ context.Context, p Put, body io.Reader) (Receipt, error) {
+	return s.Put(p, body)
+}
+
+func (s *Store) deleteAll(_ context.Context, names []Name) error { return s.Delete(names...) }
+
+func register(mux *http.ServeMux, s backend) {
+	mux.HandleFunc("PUT "+PiecePath+"{name}", route(func(w http.ResponseWriter, r *http.Request, n Name) error { return servePut(s, w, r, n) }))
 	mux.HandleFunc("GET "+PiecePath+"{name}", route(s.serveGet))
-	listMethod.Handle(mux, func(_ context.Context, r Range) (ListPage, error) { return s.List(r) })
-	DigestMethod.Handle(mux, s.Digests)
-	deleteMethod.Handle(mux, func(_ context.Context, names []Name) (struct{}, error) {
-		return struct{}{}, s.Delete(names...)
+	listMethod.Handle(mux, func(ctx context.Context, r Range) (ListPage, error) { return firstPage(ctx, s, r) })
+	DigestMethod.Handle(mux, func(ctx context.Context, ranges []Range) (Digests, error) { return digests(ctx, s, ranges) })
+	deleteMethod.Handle(mux, func(ctx context.Context, names []Name) (struct{}, error) {
+		return struct{}{}, s.deleteAll(ctx, names)
 	})
 	stampMethod.Handle(mux, func(_ context.Context, boot uint64) (struct{}, error) { return struct{}{}, s.Stamp(boot) })
 	mux.HandleFunc("POST "+string(pingMethod), func(w http.ResponseWriter, _ *http.Request) {
@@ -106,7 +131,7 @@ func rangeOf(r *http.Request) (first, last int64, ok bool) {
 	return first, last, err == nil
 }
 
-func (s *Store) servePut(w http.ResponseWriter, r *http.Request, name Name) error {
+func servePut(s backend, w http.ResponseWriter, r *http.Request, name Name) error {
 	q := r.URL.Query()
 	length, err := strconv.ParseInt(q.Get("len"), 10, 64)
 	if err != nil || length < 0 {
@@ -114,8 +139,8 @@ func (s *Store) servePut(w http.ResponseWriter, r *http.Request, name Name) erro
 	}
 	headroom, _ := strconv.ParseInt(q.Get("headroom"), 10, 64) // it is 0 if the parameter is absent
 	every, _ := time.ParseDuration(q.Get("report"))            // and so is this
-	body := &putBody{w: w, body: r.Body, idle: s.idle, every: min(every, s.idle/8)}
-	receipt, err := s.Put(Put{Name: name, Len: length, AtMost: q.Has("at-most"), Repair: q.Has("repair"),
+	body := &putBody{w: w, body: r.Body, idle: s.idleLimit(), every: min(every, s.idleLimit()/8)}
+	receipt, err := s.receive(r.Context(), Put{Name: name, Len: length, AtMost: q.Has("at-most"), Repair: q.Has("repair"),
 		Headroom: min(max(headroom, 0), length), keepOld: rpc.From(r.Context()).Role != rpc.Control}, body)
 	if err != nil {
 		return err

@@ -20,6 +20,8 @@ const stampPrefix = "stamp_"
 // ErrForeign means that a folder carries the stamp of another node or cluster.
 var ErrForeign = errors.New("wrong folder")
 
+var errChangedSinceListed = errors.New("the folder has changed since it was listed")
+
 // Owner is the node that a folder belongs to.
 type Owner struct{ Cluster, Node string }
 
@@ -41,11 +43,18 @@ func NewFolder(dir string, owner Owner) Folder { return Folder{vfs.Default, dir,
 // no stamp, and also if there are several, as when one folder was copied over another.
 func (f Folder) Disk() (uint64, error) {
 	disks, err := f.stamps()
-	if len(disks) != 1 {
-		return 0, err
-	}
-	return disks[0], nil
+	return onlyDisk(disks), err
 }
+
+func onlyDisk(disks []uint64) uint64 {
+	if len(disks) != 1 {
+		return 0
+	}
+	return disks[0]
+}
+
+// newID returns an id for a disk or an incarnation, which is never zero.
+func newID() uint64 { return rand.Uint64N(math.MaxUint64) + 1 }
 
 // Stamp stamps the folder as its owner's, with a new disk id, and returns that id.
 func (f Folder) Stamp() (uint64, error) {
@@ -53,7 +62,7 @@ func (f Folder) Stamp() (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	disk := rand.Uint64N(math.MaxUint64) + 1
+	disk := newID()
 	file, err := f.fs.Create(f.path(disk), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return 0, err
@@ -65,32 +74,38 @@ func (f Folder) Stamp() (uint64, error) {
 	return disk, errors.Join(err, fsync.Dir(f.fs, f.dir))
 }
 
-// stamps lists the disk ids in the owner's stamps, and fails if another node has stamped the folder.
-func (f Folder) stamps() (disks []uint64, _ error) {
+func (f Folder) stamps() ([]uint64, error) {
 	entries, err := f.fs.List(f.dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	return f.owner.stamps(f.dir, entries)
+}
+
+// stamps finds the disk ids in the owner's stamps among the names in a folder, and fails if another node has stamped it.
+func (o Owner) stamps(dir string, entries []string) (disks []uint64, _ error) {
 	for _, entry := range entries {
 		owner, disk, ok := parseStamp(entry)
 		if !ok {
 			continue
 		}
-		if owner != f.owner {
+		if owner != o {
 			whose := owner.Node
-			if owner.Cluster != f.owner.Cluster {
+			if owner.Cluster != o.Cluster {
 				whose += " of another cluster"
 			}
 			return nil, fmt.Errorf("%w: %s belongs to %s, and this is %s. Nothing in it was changed. Give %[4]s its own folder back, or an empty one",
-				ErrForeign, f.dir, whose, f.owner.Node)
+				ErrForeign, dir, whose, o.Node)
 		}
 		disks = append(disks, disk)
 	}
 	return disks, nil
 }
 
-func (f Folder) path(disk uint64) string {
-	return filepath.Join(f.dir, fmt.Sprintf("%s%s_%s_%016x", stampPrefix, f.owner.Cluster, f.owner.Node, disk))
+func (f Folder) path(disk uint64) string { return filepath.Join(f.dir, f.owner.stamp(disk)) }
+
+func (o Owner) stamp(disk uint64) string {
+	return fmt.Sprintf("%s%s_%s_%016x", stampPrefix, o.Cluster, o.Node, disk)
 }
 
 func parseStamp(name string) (owner Owner, disk uint64, ok bool) {
@@ -114,7 +129,7 @@ func (s *Store) Stamp(boot uint64) error {
 		return err
 	}
 	if h.Boot != boot {
-		return errors.New("the folder has changed since it was listed")
+		return errChangedSinceListed
 	}
 	s.disk, err = s.folder.Stamp()
 	return err

@@ -28,6 +28,8 @@ const (
 	bucketBits    = 16      // a bucket is a folder for the pieces of all generations that differ only in this many low bits
 	diskBlock     = 4 << 10 // a piece's size is rounded up to whole blocks, as on the disk
 	repairReserve = 8       // one part in this many of the capacity is reserved for repair
+
+	putIdle = 30 * time.Second // a PUT that sends nothing for this long loses its reservation
 )
 
 // Store is a folder of pieces that never grows beyond a set capacity.
@@ -50,7 +52,7 @@ type Store struct {
 	folder   *Folder // nil if the store neither checks nor writes a stamp
 	tenant   Tenant
 	capacity int64
-	idle     time.Duration // a PUT that sends nothing for this long loses its reservation
+	idle     time.Duration // putIdle, except in tests
 	priority priority
 	spools   *semaphore.Weighted // counts the pieces that have large blocks
 
@@ -83,7 +85,7 @@ func open(fsys vfs.FS, dir string, capacity int64, folder *Folder) (*Store, erro
 	if capacity <= 0 {
 		capacity = math.MaxInt64
 	}
-	s := &Store{fs: fsys, root: filepath.Join(dir, formatDir), folder: folder, tenant: noTenant{}, capacity: capacity, idle: 30 * time.Second,
+	s := &Store{fs: fsys, root: filepath.Join(dir, formatDir), folder: folder, tenant: noTenant{}, capacity: capacity, idle: putIdle,
 		spools: semaphore.NewWeighted(largeSpools), probing: semaphore.NewWeighted(1)}
 	if err := s.load(); errors.Is(err, ErrForeign) {
 		return nil, err
@@ -212,12 +214,16 @@ func (s *Store) write(path string, p Put, body io.Reader) (size int64, err error
 	// Only a clean end of the body shows that the sender did not give up.
 	extra, err := io.CopyN(io.Discard, body, 1)
 	if extra > 0 || size < p.Len && !p.AtMost {
-		return 0, rpc.Errorf(400, "the piece does not have its declared length of %d bytes", p.Len)
+		return 0, errWrongLength(p.Len)
 	}
 	if !errors.Is(err, io.EOF) {
 		return 0, err
 	}
 	return size, f.Sync()
+}
+
+func errWrongLength(declared int64) error {
+	return rpc.Errorf(400, "the piece does not have its declared length of %d bytes", declared)
 }
 
 // discard gives up the file and the reservation of a Put that has failed.
@@ -321,11 +327,26 @@ func (s *Store) charged(n Name) int64 {
 
 func charge(size int64) int64 { return (max(size, 1) + diskBlock - 1) / diskBlock * diskBlock }
 
+func chargeAll(pieces []Info) (room int64) {
+	for _, p := range pieces {
+		room += charge(p.Size)
+	}
+	return room
+}
+
 // tmp is the folder for one incarnation's unfinished pieces.
 func (s *Store) tmp(boot uint64) string {
 	return filepath.Join(s.root, "tmp", strconv.FormatUint(boot, 16))
 }
 
-func (s *Store) bucket(b uint64) string { return filepath.Join(s.root, fmt.Sprintf("%012x", b)) }
+func (s *Store) bucket(b uint64) string { return filepath.Join(s.root, bucketName(b)) }
+
+func bucketName(b uint64) string { return fmt.Sprintf("%012x", b) }
+
+// parseBucket accepts exactly what bucketName returns.
+func parseBucket(name string) (uint64, bool) {
+	b, err := strconv.ParseUint(name, 16, 64)
+	return b, err == nil && bucketName(b) == name
+}
 
 func (s *Store) path(n Name) string { return filepath.Join(s.bucket(n.Gen>>bucketBits), n.String()) }

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -34,6 +35,8 @@ type Options struct {
 
 	Controls, Stagers, Gateways, Hosts int
 
+	S3Hosts int // how many of the hosts, counted from the last, reach their folders through an S3 server
+
 	Args []string // further flags of `granary up`, such as "--gc-grace=2s"
 }
 
@@ -44,6 +47,7 @@ type Cluster struct {
 	Endpoint string // of gateway-0
 	User     string
 	Token    string // the admin's
+	S3       *S3    // nil without Options.S3Hosts
 
 	opts   Options
 	temp   bool
@@ -68,6 +72,12 @@ func Start(opts Options) (c *Cluster, err error) {
 		if c.Dir, err = os.MkdirTemp("", "granary-"); err != nil {
 			return nil, err
 		}
+	}
+	if opts.S3Hosts > 0 {
+		if c.S3, err = StartS3(c.Dir); err != nil {
+			return nil, errors.Join(err, c.Close())
+		}
+		c.opts.Args = append(slices.Clip(opts.Args), "--s3="+c.S3.Address("nodes"), fmt.Sprint("--s3-hosts=", opts.S3Hosts))
 	}
 	if err := c.Restart(); err != nil {
 		return nil, errors.Join(err, c.Close())
@@ -159,6 +169,9 @@ func (c *Cluster) Crash() {
 func (c *Cluster) Close() error {
 	c.endDiskFaults()
 	err := c.Stop()
+	if c.S3 != nil {
+		c.S3.Close()
+	}
 	c.reserved.Release()
 	c.reserved = nil
 	for name := range c.ownDisks.Range {

@@ -15,6 +15,7 @@ import (
 	"granary/internal/control/upkeep"
 	"granary/internal/linux"
 	"granary/internal/node"
+	"granary/internal/s3"
 	"granary/internal/signin"
 )
 
@@ -30,6 +31,9 @@ type Options struct {
 	Gateways int `placeholder:"2" help:"Gateways."`
 	Hosts    int `placeholder:"40" help:"Hosts."`
 	Domains  int `placeholder:"N" help:"Deal new hosts into this many failure domains (default: each is its own)."`
+
+	S3      string `name:"s3" placeholder:"ADDRESS" and:"s3" help:"Where new hosts in object storage keep their shards: s3://BUCKET/PREFIX?endpoint=URL."`
+	S3Hosts int    `name:"s3-hosts" placeholder:"N" and:"s3" help:"How many of the hosts, counted from the last, are in object storage."`
 
 	StagingSize   node.Size     `default:"16GiB" help:"Cap of each stager."`
 	CacheSize     node.Size     `default:"8GiB" help:"Cap of each gateway's cache, memory and disk together."`
@@ -72,6 +76,9 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("--staging-size must be at least %dMiB, to hold one bundle", minStaging>>20)
 	case min(o.PlacementWait, o.GCGrace, o.HostLatency, o.HostLostAfter) < 0:
 		return fmt.Errorf("a time cannot be negative")
+	}
+	if _, err := s3.Open(o.S3); o.S3Hosts > 0 && err != nil {
+		return fmt.Errorf("--s3: %w", err)
 	}
 	_, err := node.NewProvider(o.OIDC)
 	return err
@@ -120,6 +127,9 @@ func (s *supervisor) writeConfig(m *member) (string, error) {
 	case "host":
 		flags["sim-latency"] = s.HostLatency.String()
 		flags["sim-bandwidth"] = size(s.HostBandwidth)
+		if m.Objects != "" {
+			flags["dir"], flags["capacity"] = m.Objects, "1TB"
+		}
 	}
 	if o := s.OIDC; o.Issuer != "" && (m.Role == "control" || m.Role == "gateway") {
 		maps.Copy(flags, map[string]any{"oidc-issuer": o.Issuer, "oidc-client-id": o.ClientID,

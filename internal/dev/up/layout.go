@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/url"
 	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"granary/internal/fsync"
+	"granary/internal/must"
 	"granary/internal/rpc"
 )
 
@@ -35,6 +37,8 @@ type member struct {
 	Public int    `json:"public,omitempty"`
 	// Added says that the catalog has had this node. If it lacks the node now, the operator has removed it.
 	Added bool `json:"added,omitempty"`
+	// Objects is the address of a host's folder, if that is in object storage.
+	Objects string `json:"objects,omitempty"`
 }
 
 func (l *layout) peer(m *member) rpc.Peer {
@@ -84,10 +88,13 @@ func openLayout(opts Options) (*layout, error) {
 		want, usual int
 	}{{"control", opts.Controls, 5}, {"stager", opts.Stagers, 5}, {"gateway", opts.Gateways, 2}, {"host", opts.Hosts, 40}} {
 		have := len(l.role(r.role))
-		for i := have; i < cmp.Or(r.want, have, r.usual); i++ {
+		for i, all := have, cmp.Or(r.want, have, r.usual); i < all; i++ {
 			m := &member{Name: fmt.Sprintf("%s-%d", r.role, i), Role: r.role}
 			if r.role == "host" && opts.Domains > 0 {
 				m.Domain = fmt.Sprintf("domain-%d", i%opts.Domains)
+			}
+			if r.role == "host" && i >= all-opts.S3Hosts {
+				m.Objects = must.Get(url.JoinPath(opts.S3, m.Name)) // Validate has parsed it
 			}
 			l.Members = append(l.Members, m)
 		}
