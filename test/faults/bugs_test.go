@@ -84,7 +84,7 @@ var plantedBugs = []struct {
 		{"conn := r.Context()\n", "conn := context.WithoutCancel(r.Context())\n"},
 		{"closed = n != 0", "closed = n < 0"}}},
 	{name: "a host sweeps another host's folder", breaks: Survives, edits: []edit{
-		{"if owner != f.owner {", `if owner != f.owner && !strings.HasPrefix(owner.Node, "host") {`},
+		{"if owner != o {", `if owner != o && !strings.HasPrefix(owner.Node, "host") {`},
 		{"case !seen.Fits:\n\t\t\t\tuseless", "case true:\n\t\t\t\tuseless"}}},
 	{name: "bytes that flip before they are sealed are stored", breaks: Recovers, edits: []edit{
 		{"if fingerprint(plain) != e.stripes[s].want[index] {", "if false {"}}},
