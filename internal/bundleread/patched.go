@@ -16,6 +16,7 @@ import (
 
 const (
 	blocksShared = 16
+	endsShared   = 64
 	leastMemory  = 24 << 20
 )
 
@@ -26,8 +27,9 @@ type rebuilding struct {
 	stepsDone  atomic.Int64
 	indexes    recent[bundle.Ref, *pack.Index]
 
-	mu     sync.Mutex // makes looking for a block and adding it one step
+	mu     sync.Mutex // makes looking for a block or an end and adding it one step
 	blocks recent[blockID, *step]
+	ends   recent[*sharedEnd, struct{}]
 }
 
 type blockID struct {
@@ -35,11 +37,12 @@ type blockID struct {
 	first int
 }
 
-// LimitMemory sets how many bytes of carriers the Reader's reads of patched generations may hold together. Call it before
-// the first read.
+// LimitMemory sets how many bytes of carriers the Reader's reads of patched generations may hold together. Shared ends can take
+// half as much again. Call it before the first read.
 func (r *Reader) LimitMemory(n int64) {
 	r.memorySize = max(n, leastMemory)
 	r.memory = fair.NewPool(r.memorySize)
+	r.ends = newRecent[*sharedEnd, struct{}](min(int(r.memorySize/2/endLen), endsShared))
 }
 
 // WasPlain reports whether a generation that the Reader has just read has pieces of its own, and is not patched.

@@ -81,6 +81,7 @@ func (r *Reader) Drop() {
 	r.tables.Purge()
 	r.indexes.Purge()
 	r.blocks.Purge()
+	r.ends.Purge()
 	r.records.Purge()
 }
 

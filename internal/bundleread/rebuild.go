@@ -50,6 +50,7 @@ type rebuild struct {
 	index  *pack.Index
 	src    *Source
 	target *target
+	isDeep bool
 	work   sync.WaitGroup
 }
 
@@ -67,7 +68,8 @@ func (r *Reader) fromCarriers(ctx context.Context, g storage.Generation, t *targ
 	} else if t.table == nil {
 		return t.put(int64(g.Ref.BodyLen), x.Table)
 	}
-	b, started := &rebuild{Reader: r, owner: uint64(g.Patch.Pack().Repo), index: x, src: src, target: t}, make(chan *step, stepsAhead)
+	b := &rebuild{Reader: r, owner: uint64(g.Patch.Pack().Repo), index: x, src: src, target: t, isDeep: g.Patch.IsDeep()}
+	started := make(chan *step, stepsAhead)
 	defer b.work.Wait()
 	steps := b.steps()
 	go func() {
@@ -146,7 +148,7 @@ func (b *rebuild) fetch(src *Source, steps []*step, size int64) {
 	if len(steps) > 0 && size > 0 {
 		var needs []pack.Base
 		if needs, err = b.index.Needs(src, steps[0].from, steps[len(steps)-1].to); err == nil {
-			err = src.Load(needs)
+			err = src.load(needs, b.readCarrier)
 		}
 	}
 	var unshared *step
@@ -174,6 +176,13 @@ func (b *rebuild) fetch(src *Source, steps []*step, size int64) {
 	}
 	unshared.src, unshared.free = src, free
 	close(unshared.ready)
+}
+
+func (b *rebuild) readCarrier(ctx context.Context, wanted run) error {
+	if b.isDeep {
+		return b.readSharingEnds(ctx, wanted, b.readRun)
+	}
+	return b.readRun(ctx, wanted)
 }
 
 func (b *rebuild) idOf(s *step) blockID { return blockID{b.target.ref, s.from} }

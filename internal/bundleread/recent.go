@@ -29,3 +29,9 @@ func (r recent[K, V]) Get(key K) (value V, ok bool) {
 	}
 	return value, false
 }
+
+// Fresh is like Get, but does not count as a use.
+func (r recent[K, V]) Fresh(key K) (V, bool) {
+	entry, ok := r.Peek(key)
+	return entry.value, ok && time.Since(entry.added) <= keptFor
+}

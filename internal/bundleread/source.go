@@ -161,7 +161,9 @@ func (s *Source) Size(chunks []pack.Base) (int64, error) {
 }
 
 // Load reads chunks into memory side by side, in place of those of the last Load. The caller has reserved their Size.
-func (s *Source) Load(chunks []pack.Base) error {
+func (s *Source) Load(chunks []pack.Base) error { return s.load(chunks, s.reader.readRun) }
+
+func (s *Source) load(chunks []pack.Base, read func(context.Context, run) error) error {
 	s.Close()
 	runs, size, err := s.runs(chunks)
 	if err != nil {
@@ -172,7 +174,7 @@ func (s *Source) Load(chunks []pack.Base) error {
 	for i, r := range runs {
 		runs[i].frames, room = room[:r.len()], room[r.len():]
 	}
-	err = parallel.For(s.ctx, len(runs), runsAtOnce, func(ctx context.Context, i int) error { return s.reader.readRun(ctx, runs[i]) })
+	err = parallel.For(s.ctx, len(runs), runsAtOnce, func(ctx context.Context, i int) error { return read(ctx, runs[i]) })
 	if err == nil {
 		s.loaded = runs
 	}

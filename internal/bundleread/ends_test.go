@@ -1,0 +1,48 @@
+package bundleread
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"testing"
+
+	"granary/internal/format/xet"
+)
+
+func TestReadsThatOverlapFetchTheirEndsOnceUnlessThoseAreSpoilt(t *testing.T) {
+	all, random := run{to: 100}, rand.NewChaCha8([32]byte{})
+	for range all.to {
+		chunk, start := make([]byte, 64<<10), len(all.frames)
+		random.Read(chunk)
+		all.frames = xet.AppendUncompressed(all.frames, chunk)
+		all.table = all.table.Append(xet.ChunkHash(chunk), all.frames[start:], chunk)
+	}
+	for name, want := range map[string]int{"sound": 20, "failed": 50, "flipped": 50} {
+		r := new(Reader)
+		r.LimitMemory(0)
+		read := func(from, to int, failure error) (fetched int) {
+			wanted := run{all.chosen, from, to, make([]byte, all.part(from, to).len())}
+			err := r.readSharingEnds(t.Context(), wanted, func(_ context.Context, part run) error {
+				fetched += part.to - part.from
+				copy(part.frames, all.part(part.from, part.to).frames)
+				return failure
+			})
+			if !errors.Is(err, failure) || err == nil && !bytes.Equal(wanted.frames, all.part(from, to).frames) {
+				t.Errorf("%s: chunks %d to %d are wrong (%v)", name, from, to, err)
+			}
+			return fetched
+		}
+		failure := map[string]error{"failed": ErrUnreadable}[name]
+		read(0, 40, failure)
+		read(60, 100, failure)
+		for _, e := range r.ends.Keys() {
+			if name == "flipped" {
+				e.frames[len(e.frames)/2] ^= 1
+			}
+		}
+		if got := read(25, 75, nil); got != want {
+			t.Errorf("between two %s reads, %d chunks were fetched", name, got)
+		}
+	}
+}
