@@ -122,7 +122,8 @@ func (f *File) Memory(from, to int64) []byte {
 
 func (f *File) close() {
 	if f != nil {
-		_ = unix.Munmap(f.mapped) // It fails only for what is not a mapping.
+		_ = unix.Munmap(f.reserved) // It takes only the very slice that Mmap returned, and fails only if there is none.
+		f.reserved, f.mapped, f.copied = nil, nil, 0
 		f.file.Close()
 	}
 }

@@ -121,3 +121,22 @@ func TestAnUnfinishedSpareOffersOnlyWhatWasCopied(t *testing.T) {
 		t.Error("it offers other bytes than the first half")
 	}
 }
+
+// A mapping would keep the pages of a file that has been deleted, so a follower would lose a model's worth of room at each step.
+func TestNoMappingOutlastsItsSpare(t *testing.T) {
+	s := newServer(t)
+	dir := must.Get(filepath.EvalSymlinks(s.root.Name()))
+	isMapped := func() bool { return bytes.Contains(must.Get(os.ReadFile("/proc/self/maps")), []byte(dir)) }
+	live, _ := s.write("a.bin", 0, MinSize+1)
+	for _, drafts := range [][]Draft{nil, {{live.Name, live.Size, s.root, "draft"}}} {
+		s.follow(t.Context(), live)
+		s.Give(drafts)
+		if !isMapped() {
+			t.Fatal("the spare is not mapped")
+		}
+		s.GiveUp()
+		if isMapped() {
+			t.Errorf("a spare is still mapped after it was given to %d drafts, and then given up", len(drafts))
+		}
+	}
+}
