@@ -21,7 +21,7 @@ Unless it says otherwise, a figure here is from one run on a quiet AMD EPYC with
 | The chunker searches two stripes, with tables that are shifted beforehand: s/GB | 0.35 | 0.31. On an Intel Xeon it went from 0.32 to 0.34 |
 | A sample ends at its first zero byte. 2,000 files of 100 kB | 4.5 MB sent, 1.4 MB of it samples | not measured again |
 
-The repository's creation now runs beside the first three questions, so reading begins after one round trip, at 0.01 s. The commit follows the last check by 0.02 s.
+With the repository's creation run beside the first three questions, reading began after one round trip, at 0.01 s. That was undone, since the questions could then reach a moved repository by its former name. The commit follows the last check by 0.02 s.
 Small files are read up to 80 at once, and are checked as each shared bundle is stored. None of these three was timed by itself.
 
 ## Where it stands

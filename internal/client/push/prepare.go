@@ -45,23 +45,11 @@ func (p *Pusher) prepare(ctx context.Context, files []*file) ([]*file, *hubcall.
 		}
 		p.Hub.Repo = user + "/" + p.Hub.Repo
 	}
-	// The repository exists for every push but the first, so the other questions do not wait to hear that.
-	created := make(chan error, 1)
-	go func() { created <- p.Hub.CreateRepo(ctx, false) }()
-	wanted, upload, err := p.begin(ctx, files)
-	if err := <-created; err != nil && hubapi.Status(err) != http.StatusConflict {
+	// This comes before every other request, since until then the name may lead to a repository that has moved.
+	if err := p.Hub.CreateRepo(ctx, false); err != nil && hubapi.Status(err) != http.StatusConflict {
 		return nil, nil, fmt.Errorf("cannot push to %s: %w", p.Hub.Repo, err)
-	} else if err == nil {
-		return p.begin(ctx, files) // Until now the name may have led to a repository that has moved.
 	}
-	if hubapi.Status(err) == http.StatusNotFound {
-		return p.begin(ctx, files) // Another rank has created it meanwhile.
-	}
-	return wanted, upload, err
-}
 
-// begin is prepare for a repository that exists.
-func (p *Pusher) begin(ctx context.Context, files []*file) ([]*file, *hubcall.Upload, error) {
 	var upload *hubcall.Upload
 	var uploadErr, versionErr error
 	var beside sync.WaitGroup // saves round trips
