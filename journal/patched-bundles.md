@@ -4,7 +4,7 @@
 
 Ten really trained versions took 0.87 of their size and shared no chunk. As patches they take 0.12. So the catalog must be able to say
 that a bundle is rebuilt from others, and still keep every promise. `internal/catalog/storage/patched.go` has the invariants.
-The options below were weighed by reasoning, and only the chosen ones were built.
+The options below were weighed by reasoning, and only the chosen ones were built. `second-level.md` adds patches on patched bundles.
 
 ## One judgement first
 
