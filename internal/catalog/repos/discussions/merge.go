@@ -167,11 +167,13 @@ func commitProposed(tx *catalog.Tx, repo *repos.Repo, draft committing.Draft, nu
 		}
 	}
 	draft.Changes = slices.Concat(deletions, additions, draft.Changes)
-	thread, _ := threads.ByNum(tx.View, repo.ID, num)
-	pull, _ := revisions.FindRef(tx.View, repo.ID, refname.PullRef(num))
-	inherited, _ := revisions.UnfinishedAt(tx.View, repo.ID, thread.Base)
-	draft.Brings, _ = revisions.UnfinishedAt(tx.View, repo.ID, pull.Commit)
-	draft.Brings = slices.DeleteFunc(draft.Brings, func(u revisions.Upload) bool { return slices.Contains(inherited, u) })
+	if tx.Has(catalog.UploadsEndVisibly) {
+		thread, _ := threads.ByNum(tx.View, repo.ID, num)
+		pull, _ := revisions.FindRef(tx.View, repo.ID, refname.PullRef(num))
+		inherited, _ := revisions.UnfinishedAt(tx.View, repo.ID, thread.Base)
+		draft.Brings, _ = revisions.UnfinishedAt(tx.View, repo.ID, pull.Commit)
+		draft.Brings = slices.DeleteFunc(draft.Brings, func(u revisions.Upload) bool { return slices.Contains(inherited, u) })
+	}
 	return draft.Write(tx, repo)
 }
 
