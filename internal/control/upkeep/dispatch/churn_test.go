@@ -59,7 +59,10 @@ func TestDefaultsOutlastTwoProvidersVanishingAtOnce(t *testing.T) {
 	// With even shares every bundle loses about 6. So none is spared, and far fewer come nearer to loss than that.
 	s.atRandom = false
 	even := s.run()
-	if deep, before := 1-even.shareWithin(8), 1-o.shareWithin(8); even.losses > 0 || deep > before/2 || even.oldestUnaudited > plan.DefaultAuditEvery {
+	if days := 365 * s.years * (1 - even.shareWithin(3)); days < 1 || days > 16 {
+		t.Errorf("with even shares the average bundle lacked over three shards for %.1f days", days)
+	}
+	if deep, before := 1-even.shareWithin(8), 1-o.shareWithin(8); even.losses > 0 || deep > before/10 || even.oldestUnaudited > plan.DefaultAuditEvery {
 		t.Errorf("with even shares %d bundles were lost, %.2g lacked over eight shards against %.2g, and one waited %v for its audit", even.losses, deep, before, even.oldestUnaudited)
 	}
 }
