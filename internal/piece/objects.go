@@ -2,6 +2,7 @@ package piece
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -106,12 +107,13 @@ func (s *ObjectStore) reserve(p Put) (boot uint64, _ error) {
 // write returns the room that it has taken. It asks whether the name is in use, since not every service has conditional writes.
 func (s *ObjectStore) write(ctx context.Context, p Put, body io.Reader) (added int64, _ error) {
 	whole := &exactBody{body: body, declared: p.Len, left: p.Len}
-	defer whole.detach()
+	defer func() { _ = whole.detach() }() // the paths that need its error ask for it themselves
 	replaced, err := s.charged(ctx, p.Name)
 	if err != nil {
 		return 0, err
 	} else if replaced > 0 && p.keepOld {
-		return 0, s.compare(ctx, p, whole)
+		err := s.compare(ctx, p, whole)
+		return 0, cmp.Or(whole.detach(), err)
 	}
 	if err := s.objects.Put(ctx, objectKey(p.Name), p.Len, whole); err != nil {
 		if fromSender := whole.detach(); fromSender != nil {

@@ -58,7 +58,7 @@ func TestAURLIsNotTakenForAFolder(t *testing.T) {
 	c := start(t)
 	binary, err := cluster.Binary()
 	must(t, err)
-	host := exec.CommandContext(t.Context(), binary, "node", "host", "--name=host-0", "--dir=s3://bucket/x", "--listen=127.0.0.1:0",
+	host := exec.CommandContext(t.Context(), binary, "node", "host", "--name=host-0", "--dir=gs://bucket/x", "--listen=127.0.0.1:0",
 		"--key="+c.Dir+"/config/host-0.key")
 	host.Dir = t.TempDir()
 	var said strings.Builder
@@ -75,5 +75,5 @@ func TestAURLIsNotTakenForAFolder(t *testing.T) {
 	if err := <-ended; err == nil {
 		t.Error("the host's exit status is 0")
 	}
-	mentions(t, said.String(), `--dir: "s3://bucket/x" is a URL`)
+	mentions(t, said.String(), `--dir: "gs://bucket/x" is a URL`)
 }

@@ -20,7 +20,10 @@ def test(c):
         if r.returncode:
             return r.stderr.strip()[-110:]
         try:
-            return "" if all(open(f"{r.stdout.strip()}/{name}", "rb").read() == data for name, data in files.items()) else "EXIT 0 WITH WRONG BYTES"
+            try:
+                return "" if all(open(f"{r.stdout.strip()}/{name}", "rb").read() == data for name, data in files.items()) else "EXIT 0 WITH WRONG BYTES"
+            except OSError as e:
+                return f"EXIT 0 WITH A FILE THAT CANNOT BE READ: {e.strerror}"
         except FileNotFoundError:
             return "EXIT 0 WITH A FILE MISSING"
 
