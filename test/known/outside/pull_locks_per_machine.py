@@ -20,11 +20,8 @@ def test(c):
         if r.returncode:
             return r.stderr.strip()[-110:]
         try:
-            try:
-                return "" if all(open(f"{r.stdout.strip()}/{name}", "rb").read() == data for name, data in files.items()) else "EXIT 0 WITH WRONG BYTES"
-            except OSError as e:
-                return f"EXIT 0 WITH A FILE THAT CANNOT BE READ: {e.strerror}"
-        except FileNotFoundError:
+            return "" if all(open(f"{r.stdout.strip()}/{name}", "rb").read() == data for name, data in files.items()) else "EXIT 0 WITH WRONG BYTES"
+        except OSError:  # a link may lead nowhere, or to itself
             return "EXIT 0 WITH A FILE MISSING"
 
     def rounds(n, name, *command):
