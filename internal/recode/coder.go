@@ -19,7 +19,7 @@ import (
 )
 
 var leftPlain = promauto.NewCounterVec(prometheus.CounterOpts{Name: "granary_bundles_left_plain_total",
-	Help: "Bundles that had a plan and stay plain: they gain little, they are to be a new base, or something failed."}, []string{"why"})
+	Help: "Bundles that had a plan and stay plain: they gain little, they are to be a new base, there was no memory, or something failed."}, []string{"why"})
 
 // fullPack is the size at which a Coder records a pack and begins another.
 const fullPack = xet.MaxBundleLen / 2

@@ -119,8 +119,10 @@ func (c *Coder) plainMaker() func(context.Context, upload.Flow, bundle.Ref) erro
 		}
 		ctx, cancel := context.WithTimeout(ctx, leaderapi.Patience(xet.MaxBundleLen))
 		defer cancel()
-		if index, err := c.bundles.Index(ctx, patched); index == nil {
-			return err // With no error, the hub had the bundle plain before it was sent.
+		if err := c.checkOwnCarriers(ctx, flow.Repo, []uint64{patched.Gen}); errors.Is(err, errForeignBase) {
+			return nil // The hub had the bundle before it was sent, and has kept it as it was.
+		} else if err != nil {
+			return err
 		}
 		stored, release := pool.Bytes(patched.Len())
 		defer release()

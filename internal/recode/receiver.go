@@ -100,7 +100,7 @@ func (r *Receiver) code(ctx context.Context, src *bundleread.Source, sent Sent, 
 	if len(leaning.Needs) == 0 || leaning.HasLostMuch() {
 		return nil, errNewBase
 	}
-	if err := r.checkOwnBases(ctx, sent.Repo, leaning); err != nil {
+	if err := r.coder.checkOwnCarriers(ctx, sent.Repo, leaning.through); err != nil {
 		return nil, err
 	}
 	r.coder.KeepBases(ctx, leaning)
@@ -119,15 +119,15 @@ func (r *Receiver) code(ctx context.Context, src *bundleread.Source, sent Sent, 
 	})
 }
 
-var errForeignBase = errors.New("the previous version leans on another repository")
+var errForeignBase = errors.New("the bundle is plain, or is a patch of another repository")
 
-// checkOwnBases fails unless the previous version's patches lean only on the repository's own bundles. Anybody can come to have
+// checkOwnCarriers fails unless the generations are patched, and only on the repository's own bundles. Anybody can come to have
 // a patched bundle, by uploading the same bytes. Whether they may read its bases is for the leader to decide, after the commit.
-func (r *Receiver) checkOwnBases(ctx context.Context, repo catalog.RepoID, leaning Leaning) error {
-	if len(leaning.through) == 0 {
+func (c *Coder) checkOwnCarriers(ctx context.Context, repo catalog.RepoID, gens []uint64) error {
+	if len(gens) == 0 {
 		return nil
 	}
-	previous, err := remote.Read(ctx, r.coder.cluster, storage.GetGenerations{Gens: leaning.through})
+	previous, err := remote.Read(ctx, c.cluster, storage.GetGenerations{Gens: gens})
 	for _, g := range previous {
 		if g.Patch == nil || !g.Patch.VisibleTo(func(of catalog.RepoID) bool { return of == repo }) {
 			return errForeignBase

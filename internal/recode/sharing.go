@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"sync"
+	"sync/atomic"
 
 	"granary/internal/bundleread"
 	"granary/internal/fair"
@@ -15,10 +17,12 @@ import (
 	"granary/internal/parallel"
 )
 
-// reservation is memory that one goroutine holds for a user.
+// reservation is memory that one request holds for a user.
 type reservation struct {
 	pool *fair.Pool
 	user uint64
+
+	mu   sync.Mutex // for covers, which spans call side by side
 	held int64
 }
 
@@ -38,6 +42,17 @@ func (r *reservation) renew(ctx context.Context, n int64) error {
 	return err
 }
 
+// covers reports whether n bytes, or the whole pool, are held or can be had without waiting.
+func (r *reservation) covers(n int64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	n = min(n, 2*r.pool.Share())
+	if n > r.held && r.pool.TryAcquire(r.user, n-r.held) {
+		r.held = n
+	}
+	return n <= r.held
+}
+
 func (r *reservation) shrinkTo(n int64) {
 	if n < r.held {
 		r.pool.Release(r.user, r.held-n)
@@ -45,31 +60,54 @@ func (r *reservation) shrinkTo(n int64) {
 	}
 }
 
-// make runs code with a Maker that uses every free core, for a bundle of so many decoded bytes. It leaves those with the hasher.
-//
-// A patch's length is not known beforehand. Nearly all are short, so it first reserves room for a short one, and starts again if
-// that runs out.
-func (r *Receiver) make(ctx context.Context, src *bundleread.Source, size int, room *reservation, code func(pack.Maker) (*pack.Member, error)) (*pack.Member, error) {
+// making is the work on one received bundle.
+type making struct {
+	size   int // of its decoded bytes
+	room   *reservation
+	spread func(int, int64, func(pack.Source, int) error) error
+	code   func(pack.Maker) (*pack.Member, error)
+}
+
+// errNoRoom means that a patch has outgrown its memory, and no more was free.
+var errNoRoom = errors.New("no_room")
+
+// try makes a patch of at most longest bytes, and leaves the bundle's decoded bytes with the hasher. A patch's length is not known
+// beforehand, so it waits for the memory of the expected length, and takes more only if that is free.
+func (r *Receiver) try(ctx context.Context, src pack.Source, m making, expected, longest int64) (*pack.Member, error) {
 	const whileMade, whileStaged = 3, 2 // how many copies of a patch there are
-	try := func(most int) (*pack.Member, error) {
-		if err := room.renew(ctx, whileMade*int64(most)); err != nil {
-			return nil, err
-		}
-		rebuilt := r.hasher.RoomForRebuilt(size)
-		defer rebuilt.Close()
-		member, err := code(pack.Maker{Source: src, MaxLen: most, Decoded: rebuilt.Bytes, Spread: r.spreader(ctx, src, room.user)})
-		if err == nil {
-			rebuilt.Offer(member.Ref(0).Hash, member.Table())
-			room.shrinkTo(whileStaged * int64(member.Len()))
-		}
-		return member, err
+	if err := m.room.renew(ctx, whileMade*min(expected, longest)); err != nil {
+		return nil, err
 	}
-	for _, most := range []int{size/10 + 1, min(3*size/4, xet.MaxBundleDecoded/2) + 1} {
-		if member, err := try(most); !errors.Is(err, pack.ErrTooLong) {
-			return member, err
+	rebuilt := r.hasher.RoomForRebuilt(m.size)
+	defer rebuilt.Close()
+	var tooLong atomic.Bool
+	member, err := m.code(pack.Maker{Source: src, Decoded: rebuilt.Bytes, Spread: m.spread, Allows: func(n int64) bool {
+		if n > longest {
+			tooLong.Store(true)
 		}
+		return n <= longest && m.room.covers(whileMade*n)
+	}})
+	switch {
+	case errors.Is(err, pack.ErrTooLong) && tooLong.Load():
+		return nil, errLittleGain
+	case errors.Is(err, pack.ErrTooLong):
+		return nil, errNoRoom
+	case err == nil:
+		rebuilt.Offer(member.Ref(0).Hash, member.Table())
+		m.room.shrinkTo(whileStaged * int64(member.Len()))
 	}
-	return nil, errLittleGain
+	return member, err
+}
+
+// make runs code with a Maker that uses every free core, for a bundle of so many decoded bytes. Nearly all patches are short, so
+// it waits for the memory of a long one only when the first try has run out.
+func (r *Receiver) make(ctx context.Context, src *bundleread.Source, size int, room *reservation, code func(pack.Maker) (*pack.Member, error)) (*pack.Member, error) {
+	m, longest := making{size, room, r.spreader(ctx, src, room.user), code}, int64(min(3*size/4, xet.MaxBundleDecoded/2)+1)
+	member, err := r.try(ctx, src, m, int64(size/10+1), longest)
+	if errors.Is(err, errNoRoom) {
+		return r.try(ctx, src, m, longest, longest)
+	}
+	return member, err
 }
 
 // spreader returns a Maker's Spread. A user runs no more spans than there are cores, in the order in which they came, so the

@@ -1,13 +1,17 @@
 package recode
 
 import (
+	"bytes"
 	"errors"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 
 	"granary/internal/bundleread"
 	"granary/internal/fair"
 	"granary/internal/format/pack"
+	"granary/internal/format/patch"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/upload"
 	"granary/internal/hashrelay"
@@ -21,18 +25,45 @@ func idleReceiver() *Receiver {
 
 // A tiny request can give a large stored patch, if the previous version is far from its base.
 func TestAPatchNeverOutgrowsTheMemoryThatIsReservedForIt(t *testing.T) {
-	r, limits := idleReceiver(), []int{}
+	r, reached := idleReceiver(), []int64{}
 	room := r.roomFor(upload.Flow{User: 1})
 	_, err := r.make(t.Context(), nil, xet.MaxBundleDecoded, room, func(m pack.Maker) (*pack.Member, error) {
-		limits = append(limits, m.MaxLen)
-		if m.MaxLen == 0 || r.patches.TryAcquire(2, poolSize-3*int64(m.MaxLen)+1) {
-			t.Errorf("three copies of a patch of %d bytes are not reserved", m.MaxLen)
+		var n int64
+		for ; m.Allows(n + 1<<20); n += 1 << 20 {
+			if r.patches.TryAcquire(2, poolSize-3*(n+1<<20)+1) {
+				t.Fatalf("three copies of a patch of %d bytes are not reserved", n)
+			}
 		}
+		reached = append(reached, n)
 		return nil, pack.ErrTooLong
 	})
 	room.shrinkTo(0)
-	if !errors.Is(err, errLittleGain) || len(limits) != 2 || limits[1] < xet.MaxBundleDecoded/2 || !r.patches.TryAcquire(2, poolSize) {
-		t.Errorf("it tried the limits %v and ended with %v, or has kept memory", limits, err)
+	if !errors.Is(err, errLittleGain) || len(reached) != 2 || reached[1] < xet.MaxBundleDecoded/2 || !r.patches.TryAcquire(2, poolSize) {
+		t.Errorf("it reached %v and ended with %v, or has kept memory", reached, err)
+	}
+}
+
+// The gateway's estimate comes from a few bytes of each chunk, which the sender chooses.
+func TestAWholeBundleWhosePatchWasUnderestimatedStaysWithinItsMemory(t *testing.T) {
+	const size = 4 << 20
+	var b pack.Stored
+	var tree xet.Tree
+	data := make([]byte, size)
+	rand.NewChaCha8([32]byte{}).Read(data[:size/2])
+	for chunk := range slices.Chunk(data, 64<<10) {
+		start, hash := len(b.Body), xet.ChunkHash(chunk)
+		b.Body = xet.AppendUncompressed(b.Body, chunk)
+		b.Table = b.Table.Append(hash, b.Body[start:], chunk)
+		tree.Add(hash, len(chunk))
+	}
+	for taken, want := range map[int64]error{0: nil, poolSize - size: errNoRoom} {
+		r, whole := WholeReceiver{Receiver: idleReceiver()}, Whole{Table: b.Table}
+		whole.Hash = tree.BundleHash()
+		r.patches.TryAcquire(2, taken)
+		src := &arriving{Source: pack.Memory{}, whole: &whole, frames: bytes.NewReader(b.Body)}
+		if _, err := r.makeInOrder(t.Context(), src, patch.Plan{{Len: size}}, r.roomFor(upload.Flow{User: 1})); !errors.Is(err, want) {
+			t.Errorf("while others hold %d bytes, it ended with %v", taken, err)
+		}
 	}
 }
 

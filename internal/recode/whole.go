@@ -45,7 +45,7 @@ func (r WholeReceiver) Receive(ctx context.Context, whole Whole, frames io.Reade
 	room := r.roomFor(whole.Flow)
 	defer room.shrinkTo(0)
 	member, err := r.codeWhole(ctx, whole, frames, room)
-	if errors.Is(err, errLittleGain) || errors.Is(err, errNewBase) {
+	if errors.Is(err, errLittleGain) || errors.Is(err, errNewBase) || errors.Is(err, errNoRoom) {
 		leftPlain.WithLabelValues(err.Error()).Inc()
 		return none, nil
 	} else if err != nil {
@@ -83,9 +83,7 @@ func (r WholeReceiver) codeWhole(ctx context.Context, whole Whole, frames io.Rea
 		}
 	}
 	member, err := r.makeInOrder(ctx, &arriving{Source: src, whole: &whole, frames: frames}, leaning.Plan, room)
-	if errors.Is(err, pack.ErrTooLong) {
-		return nil, errLittleGain
-	} else if err == nil && leaning.NeedsNewBase(member) {
+	if err == nil && leaning.NeedsNewBase(member) {
 		return nil, errNewBase
 	}
 	return member, err
@@ -93,24 +91,20 @@ func (r WholeReceiver) codeWhole(ctx context.Context, whole Whole, frames io.Rea
 
 // makeInOrder is like make, on one core and in one try.
 func (r WholeReceiver) makeInOrder(ctx context.Context, src *arriving, plan patch.Plan, room *reservation) (*pack.Member, error) {
-	const spanMemory = 16 << 20
 	table := src.whole.Table
-	size := table.DecodedOffset(table.Chunks())
-	turn := reservation{pool: r.working, user: room.user}
-	if err := room.renew(ctx, int64(4*max(src.whole.PatchLen, 0)+size/8)); err != nil {
-		return nil, err
-	} else if err := turn.renew(ctx, spanMemory); err != nil {
-		return nil, err
-	}
-	defer turn.shrinkTo(0)
-	rebuilt := r.hasher.RoomForRebuilt(size)
-	defer rebuilt.Close()
-	member, err := pack.Maker{Source: src, MaxLen: int(longestPatch(int64(table.Offset(table.Chunks())))), Decoded: rebuilt.Bytes}.Code(src.whole.Hash, plan)
-	if err == nil {
-		rebuilt.Offer(src.whole.Hash, member.Table())
-		room.shrinkTo(2 * int64(member.Len()))
-	}
-	return member, err
+	m := making{size: table.DecodedOffset(table.Chunks()), room: room,
+		code: func(m pack.Maker) (*pack.Member, error) { return m.Code(src.whole.Hash, plan) },
+		spread: func(n int, memory int64, do func(pack.Source, int) error) error {
+			turn := reservation{pool: r.working, user: room.user}
+			err := turn.renew(ctx, memory)
+			defer turn.shrinkTo(0)
+			for i := 0; i < n && err == nil; i++ {
+				err = do(src, i)
+			}
+			return err
+		}}
+	// The estimate is low.
+	return r.try(ctx, src, m, int64(max(src.whole.PatchLen, 0)/2*3+m.size/16), longestPatch(int64(table.Offset(table.Chunks()))))
 }
 
 // arriving is a pack.Source that also has a bundle whose frames can be read once, in order.

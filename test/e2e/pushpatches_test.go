@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"granary/bench/checkpoint"
 	"granary/internal/format/patch"
@@ -185,4 +186,23 @@ func TestAStepFarFromItsBaseIsCommittedAsAPatchAndThenBecomesTheBase(t *testing.
 	for commit, files := range versions {
 		p.serves(repo, files, "--revision", commit)
 	}
+}
+
+func TestAStepFarFromItsBaseLeavesAnotherRepositorysPatchOfTheSameBytes(t *testing.T) {
+	c, w := startStoring(t), newMaster(1, 2)
+	p, bob, far := newPusher(t, c.Cluster), newPusher(t, c.Cluster), w.moved(9, 6e-4)
+	granary(t, c.Cluster, "user", "add", "bob")
+	bob.Token = granary(t, c.Cluster, "token", "create", "bob")
+	must(t, bob.hub("bob/run").CreateRepo(t.Context(), true))
+	for _, version := range []master{far.moved(10, 2e-6), far} {
+		bob.push(anyAmount, "bob/run", version.saved(t, 1).inFolder(t))
+	}
+	for _, version := range []master{w.moved(2, 2e-6), w.moved(3, 2e-6), w.moved(4, 2e-6), w.moved(5, 2e-6), far} {
+		p.push(anyAmount, repo, version.saved(t, 1).inFolder(t))
+	}
+	time.Sleep(2 * time.Second) // A new base is begun after a second without patches.
+	if made := metric(t, c.Nodes("stager"), "granary_new_bases_total"); made > 0 {
+		t.Errorf("%v bundles were made plain", made)
+	}
+	p.serves(repo, far.saved(t, 1))
 }

@@ -4,7 +4,6 @@ package pack
 // processor's caches. Runs of blocks, called spans, need nothing of each other, so several cores can share one bundle.
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -14,7 +13,7 @@ import (
 	"granary/internal/pool"
 )
 
-// ErrTooLong means that a patch's blocks would take more than Maker.MaxLen.
+// ErrTooLong means that a patch's blocks would take more than Maker.Allows.
 var ErrTooLong = errors.New("the patch is too long")
 
 // spanLen is the length of a span. Each rebuilds up to one block of the previous version that its neighbour does too.
@@ -26,8 +25,9 @@ type Maker struct {
 	// Spread, if it is set, calls do for each i below n, side by side and each with a Source of its own. It returns once all
 	// calls have. Each takes so many bytes of memory.
 	Spread func(n int, memory int64, do func(src Source, i int) error) error
-	// MaxLen, if it is set, limits the bytes of the coded blocks. Making a patch takes three times those in memory.
-	MaxLen int
+	// Allows, if it is set, is asked whenever the coded blocks grow, with their length so far. Making a patch takes three times
+	// that in memory. Spans call it side by side.
+	Allows func(codedLen int64) bool
 	// Decoded, if it is set, is filled with the bundle's decoded bytes, and must have their length.
 	Decoded []byte
 }
@@ -66,8 +66,8 @@ type Sent struct {
 // Adopt makes the patch of a bundle that was sent. It keeps a block as it came where the two plans agree, and codes the others
 // again by plan. previous has the index of each bundle that the sent plan names and that is patched.
 func (m Maker) Adopt(hash xet.Hash, sent Sent, previous map[xet.Hash]*Index, plan patch.Plan) (*Member, error) {
-	if hashOf(sent.Chunks) != hash || slices.ContainsFunc(sent.Chunks, Chunk.dropped) || !sent.Plan.Valid() {
-		return nil, corrupt("the chunks are not those of bundle %s, or their plan is not valid", hash)
+	if slices.ContainsFunc(sent.Chunks, Chunk.dropped) || !sent.Plan.Valid() {
+		return nil, corrupt("bundle %s lacks a chunk, or its plan is not valid", hash)
 	}
 	j := &making{Maker: m, hash: hash, chunks: sent.Chunks, blocks: slices.Clone(sent.Blocks), previous: previous}
 	j.code = func(w *workbench, b extent) (_ []byte, err error) {
@@ -104,6 +104,10 @@ type extent struct{ number, first, end, from, to int }
 func (b extent) of(plan patch.Plan) patch.Request { return plan.Within(int64(b.from), int64(b.to)) }
 
 func (j *making) run(plan patch.Plan) (*Member, error) {
+	// A dropped chunk has lost its hash. The catalog takes such a patch only for a stored generation, whose table has a checksum.
+	if !slices.ContainsFunc(j.chunks, Chunk.dropped) && hashOf(j.chunks) != j.hash {
+		return nil, corrupt("the chunks are not those of bundle %s", j.hash)
+	}
 	spans, longest, err := j.cut()
 	if err != nil {
 		return nil, err
@@ -196,7 +200,7 @@ func (j *making) makeSpan(src Source, span []extent) (err error) {
 				return err
 			}
 		}
-		if j.codedLen.Add(int64(len(coded))) > int64(cmp.Or(j.MaxLen, xet.MaxBundleLen)) {
+		if n := j.codedLen.Add(int64(len(coded))); n > xet.MaxBundleLen || j.Allows != nil && !j.Allows(n) {
 			return ErrTooLong
 		}
 		j.blocks[b.number].Coded, j.proof.blocks[b.number] = coded, provenBlock{b.first, b.end, xet.ChunkHash(coded)}

@@ -81,8 +81,18 @@ func TestAStepIsCodedAgainAndCheckedFromOneReadOfItsBase(t *testing.T) {
 	left := Memory{s.base: s.stored[s.base], p.Hash: p.Stored}
 	must.Do(must.Get(Open(left, shared.Ref(1), p.Hash, p.Places[0])).Verify(left))
 
-	if _, err := s.adopt(Maker{Source: s.stored, MaxLen: 1000}); !errors.Is(err, ErrTooLong) {
+	if _, err := s.adopt(Maker{Source: s.stored, Allows: func(n int64) bool { return n <= 1000 }}); !errors.Is(err, ErrTooLong) {
 		t.Errorf("past its limit, it ended with %v", err)
+	}
+}
+
+func TestATableThatIsAnotherBundlesGivesNoMember(t *testing.T) {
+	first, second := weights(1 << 18)
+	all := Memory{}
+	base, hash := all.store(first).Bundle, xet.Hash{1}
+	all[hash] = all[all.store(second).Bundle]
+	if _, err := Code(all, hash, patch.Plan{{Len: len(first), Base: base.String()}}); !errors.Is(err, bundle.ErrCorrupt) {
+		t.Errorf("it ended with %v", err)
 	}
 }
 
