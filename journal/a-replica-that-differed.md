@@ -72,3 +72,13 @@ is on three nodes, and the next comparison mends the two that were right. With t
 | Copy only the range that differs | The copy is of another point in the log than the rest of the state |
 | The replica gives up its seat, and then has the donors compared | Its own vote may be the one that decides another range |
 | The leader compares every range before each copy | Chosen. The wrong replica goes on voting for that time, but it answers nobody: a leader that differs hands over first |
+
+## A search that never ended, and a dispute that was forgotten
+
+Both were found by reading. Comparing every range is thousands of rounds in a large catalog, and the search began again after any election,
+any round without a quorum, or once each candidate had been slow a single time. A new leader also went on from the last range that it had hashed.
+During a search that is not the disputed one, so the wrong replica voted until the routine came round again, which takes eight hours at 47 GB.
+A dispute ended too if the replica was merely silent, or if new rows had pushed the wrong one out of the range.
+
+Now each order to hash carries all findings so far, and every replica stores them. There is one rule: only agreement with a quorum moves a node's dispute, or its part of the search, past a key.
+One cursor for the whole search would be simpler, but must either wait for a dead candidate or drop a slow one for good. So each node has its own.

@@ -92,6 +92,8 @@ func (g *group) apply(entries []*pb.Entry, skip bool) (n int, _ error) {
 	case skip:
 		results[0] = g.node.cfg.Machine.Refuse(b, first.GetData()[ticketSize:])
 		put(b, numbered(prefixSkipped, first.GetIndex()), true)
+	case d.Digest != nil:
+		put(b, keyFindings, d.Digest.Findings)
 	case isCommand(first) && !directed:
 		if b, results, failed = g.runTogether(b, entries); len(results) == 0 {
 			return 0, errors.Join(failed, b.Close())

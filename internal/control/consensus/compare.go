@@ -39,13 +39,14 @@ const (
 type digestOrder struct {
 	Round uint64 // random
 	From  []byte
+	// Findings are those of the comparisons before this one.
+	Findings findings `cbor:",omitzero"`
 }
 
 type digest struct {
 	Round uint64
 	Sum   [32]byte
 	Next  []byte // where the next range starts, or nil after the last
-	from  []byte
 }
 
 // Comparison is the outcome for one range of keys. It lists control nodes by name.
@@ -55,7 +56,15 @@ type Comparison struct {
 	// quorum, the leader goes on to mend them.
 	Agree, Differ, Silent []string
 
-	members []rpc.Peer
+	from    []byte
+	members seats
+}
+
+func (c Comparison) span() span {
+	if c.Next == nil {
+		return span{c.from, pastAllKeys}
+	}
+	return span{c.from, c.Next}
 }
 
 // isDecided reports whether those who agree are a quorum.
@@ -83,7 +92,7 @@ func (g *group) startDigest(order digestOrder) {
 }
 
 func hashRange(r pebble.Reader, order digestOrder, limit int) (digest, error) {
-	d, sum, size, full := digest{Round: order.Round, from: order.From}, sha256.New(), 0, errors.New("the range is full")
+	d, sum, size, full := digest{Round: order.Round}, sha256.New(), 0, errors.New("the range is full")
 	from := slices.MaxFunc([][]byte{order.From, keyMachine}, slices.Compare)
 	err := scan(r, from, nil, func(key, value []byte) error {
 		if size >= limit {
@@ -119,29 +128,38 @@ func (n *Node) awaitDigest(ctx context.Context, round uint64) (digest, error) {
 func (n *Node) compareRange(ctx context.Context, from []byte) (Comparison, error) {
 	n.comparing.Lock()
 	defer n.comparing.Unlock()
-	order := digestOrder{rand.Uint64(), from}
-	var members []rpc.Peer
-	if _, err := n.asLeader(func(g *group, _ *tenure) error {
+	order := digestOrder{Round: rand.Uint64(), From: from}
+	var members seats
+	asked, err := n.asLeader(func(g *group, ten *tenure) error {
 		switch {
 		case n.Version() < compareSince:
 			return refuse("control nodes can be compared once the upgrade is finished")
 		case g.outOfRoom():
 			return ErrDiskFull
 		}
-		members = g.conf.Seats.roster()
+		members, order.Findings = g.conf.Seats, ten.findings
 		return g.direct(directive{Digest: &order})
-	}); err != nil {
+	})
+	if err != nil {
 		return Comparison{}, err
 	}
 
 	ctx, cancel := context.WithTimeout(ctx, digestWait)
 	defer cancel()
-	digests := rpc.Each(members, func(p rpc.Peer) digest { d, _ := fetchDigest.Call(ctx, n.cfg.RPC, p, order.Round); return d })
+	digests := rpc.Each(members.roster(), func(p rpc.Peer) digest { d, _ := fetchDigest.Call(ctx, n.cfg.RPC, p, order.Round); return d })
 	c := compare(members, digests)
 	if len(c.Agree) == 0 {
 		return c, rpc.Errorf(http.StatusServiceUnavailable, "no control node hashed its state in time")
 	}
-	return c, nil
+	c.from = from
+	_, err = n.asLeader(func(_ *group, ten *tenure) error {
+		if ten != asked {
+			return ErrNotLeader
+		}
+		ten.findings = ten.findings.after(c)
+		return nil
+	})
+	return c, err
 }
 
 // compareOnRequest serves CompareRange. If it finds a difference, keepComparing turns to that range at once.
@@ -149,7 +167,7 @@ func (n *Node) compareOnRequest(ctx context.Context, from []byte) (Comparison, e
 	c, err := n.compareRange(ctx, from)
 	if len(c.Differ) > 0 {
 		select {
-		case n.disputed <- from:
+		case n.disputed <- struct{}{}:
 		default:
 		}
 	}
@@ -157,7 +175,7 @@ func (n *Node) compareOnRequest(ctx context.Context, from []byte) (Comparison, e
 }
 
 // compare sorts members by their digests. A member that gave none has the zero digest.
-func compare(members []rpc.Peer, digests []digest) (c Comparison) {
+func compare(members seats, digests []digest) (c Comparison) {
 	var most digest
 	votes := map[[32]byte]int{}
 	for _, d := range digests {
@@ -168,7 +186,7 @@ func compare(members []rpc.Peer, digests []digest) (c Comparison) {
 			}
 		}
 	}
-	for i, p := range members {
+	for i, p := range members.roster() {
 		switch {
 		case digests[i].Round == 0:
 			c.Silent = append(c.Silent, p.Name)
@@ -182,28 +200,22 @@ func compare(members []rpc.Peer, digests []digest) (c Comparison) {
 	return c
 }
 
-// keepComparing goes round the state, a range at a time, from the one that the last leader
-// had got to. It stays on a range until the replicas agree on it.
+// keepComparing goes round the state, a range at a time. It stays on a range for as long as some replica differs on it.
 func (n *Node) keepComparing(ctx context.Context) {
 	defer replicasDiffer.Set(0)
-	var from []byte
-	if d := n.digest.Load(); d != nil {
-		from = d.from
-	}
 	for offeredLead := false; ; {
 		select {
 		case <-ctx.Done():
 			return
-		case from = <-n.disputed:
+		case <-n.disputed:
 		case <-time.After(n.cfg.compareEvery):
 		}
-		c, err := n.compareRange(ctx, from)
+		c, err := n.compareNext(ctx)
 		if err != nil {
 			continue
 		}
 		replicasDiffer.Set(float64(len(c.Differ)))
 		if len(c.Differ) == 0 {
-			from = c.Next
 			continue
 		}
 		slog.Error("control nodes hold different states", "agree", c.Agree, "differ", c.Differ)
@@ -214,4 +226,15 @@ func (n *Node) keepComparing(ctx context.Context) {
 			slog.Error("no control node can be mended", "err", err)
 		}
 	}
+}
+
+// compareNext compares the disputed ranges and then the routine's next, until it finds a difference.
+func (n *Node) compareNext(ctx context.Context) (c Comparison, err error) {
+	found := n.findings()
+	for _, from := range append(found.disputedFrom(), found.Routine) {
+		if c, err = n.compareRange(ctx, from); err != nil || len(c.Differ) > 0 {
+			break
+		}
+	}
+	return c, err
 }

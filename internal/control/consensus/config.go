@@ -34,6 +34,11 @@ func (ss seats) named(name string) int {
 	return slices.IndexFunc(ss, func(s seat) bool { return s.Peer.Name == name })
 }
 
+// only returns the named nodes' seats.
+func (ss seats) only(names ...string) seats {
+	return slices.DeleteFunc(slices.Clone(ss), func(s seat) bool { return !slices.Contains(names, s.Peer.Name) })
+}
+
 // holding returns the index of the seat with that Raft id, or -1.
 func (ss seats) holding(id uint64) int {
 	return slices.IndexFunc(ss, func(s seat) bool { return id != 0 && (s.Voter == id || s.Learner == id) })

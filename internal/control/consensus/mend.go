@@ -12,6 +12,7 @@ package consensus
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -40,9 +41,18 @@ func (n *Node) mendOne(ctx context.Context, c Comparison) error {
 	if !c.isDecided() {
 		return errNoDonor
 	}
-	donors, err := n.findDonors(ctx, peersNamed(c.members, c.Agree...))
-	if err != nil {
+	donors, err := n.findDonors(ctx, c.members.only(c.Agree...))
+	if len(donors) == 0 {
 		return err
+	}
+	// One more comparison logs that the search is used up, and shows who differs by now.
+	_, _ = n.asLeader(func(_ *group, ten *tenure) error { ten.findings.Confirmed = nil; return nil })
+	if c, err = n.compareRange(ctx, c.from); err != nil || len(c.Differ) == 0 {
+		return err
+	}
+	donors = donors.only(c.Agree...)
+	if len(donors) == 0 || !c.isDecided() {
+		return c.noDonor()
 	}
 	// A leader that differs comes first. The others are drawn, so that none can hold up the rest.
 	name := c.Differ[rand.IntN(len(c.Differ))]
@@ -51,30 +61,38 @@ func (n *Node) mendOne(ctx context.Context, c Comparison) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	_, err = mendFrom.Call(ctx, n.cfg.RPC, peersNamed(c.members, name)[0], donors)
+	_, err = mendFrom.Call(ctx, n.cfg.RPC, c.members.only(name)[0].Peer, donors.roster())
 	return err
 }
 
 var errNoDonor = errors.New("no node's whole catalog is confirmed by most of the nodes")
 
-// findDonors compares every range, and returns the candidates that agree with a quorum on them all.
-func (n *Node) findDonors(ctx context.Context, candidates []rpc.Peer) ([]rpc.Peer, error) {
-	for from := []byte(nil); ; {
+func (c Comparison) noDonor() error {
+	return fmt.Errorf("%w: in one part %v agree, %v differ and %v are silent", errNoDonor, c.Agree, c.Differ, c.Silent)
+}
+
+// findDonors goes on with the search, and returns the candidates that have agreed with a quorum on every range. It
+// returns none if nobody differs any more.
+func (n *Node) findDonors(ctx context.Context, candidates seats) (seats, error) {
+	for {
+		found := n.findings()
+		best, from := found.furthest(candidates)
+		if len(found.Disputes) == 0 {
+			return nil, nil
+		} else if bytes.Equal(from, pastAllKeys) {
+			return best, nil
+		}
 		c, err := n.compareRange(ctx, from)
 		if err != nil {
 			return nil, err
 		}
-		candidates, from = peersNamed(candidates, c.Agree...), c.Next
+		// One that has restarted meanwhile has another Raft id, and no longer counts as the same candidate.
+		agree := c.members.only(c.Agree...)
+		candidates = slices.DeleteFunc(candidates, func(s seat) bool { return !agree.votes(s.Voter) })
 		if len(candidates) == 0 || !c.isDecided() {
-			return nil, fmt.Errorf("%w: in one part %v agree, %v differ and %v are silent", errNoDonor, c.Agree, c.Differ, c.Silent)
-		} else if from == nil {
-			return candidates, nil
+			return nil, c.noDonor()
 		}
 	}
-}
-
-func peersNamed(peers []rpc.Peer, names ...string) []rpc.Peer {
-	return slices.DeleteFunc(slices.Clone(peers), func(p rpc.Peer) bool { return !slices.Contains(names, p.Name) })
 }
 
 // orderMending has this node take the state of one of the donors.

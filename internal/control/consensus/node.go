@@ -111,7 +111,7 @@ type Node struct {
 
 	digest    atomic.Pointer[digest]     // the last that this node computed
 	comparing sync.Mutex                 // lets one comparison run at a time
-	disputed  chan []byte                // the start of a range in which the operator's comparison has found a difference
+	disputed  chan struct{}              // says that the operator's comparison has found a difference
 	donors    atomic.Pointer[[]rpc.Peer] // the nodes whose state this one must take, while it has that order
 }
 
@@ -123,7 +123,7 @@ func Open(cfg Config) (*Node, error) {
 	cfg.fs, cfg.keepLog = cmp.Or(cfg.fs, vfs.Default), cmp.Or(cfg.keepLog, 64<<20)
 	cfg.compareEvery, cfg.unreadableFor = cmp.Or(cfg.compareEvery, compareEvery), cmp.Or(cfg.unreadableFor, unreadableFor)
 	cfg.rangeBytes, cfg.youngBatch = cmp.Or(cfg.rangeBytes, rangeBytes), cmp.Or(cfg.youngBatch, youngBatch)
-	n := &Node{cfg: cfg, disk: &patientFS{FS: withDescriptors(cfg.fs)}, opened: make(chan error, 1), disputed: make(chan []byte, 1), founding: cfg.Bootstrap}
+	n := &Node{cfg: cfg, disk: &patientFS{FS: withDescriptors(cfg.fs)}, opened: make(chan error, 1), disputed: make(chan struct{}, 1), founding: cfg.Bootstrap}
 	n.cfg.fs = timedFS{n.disk, &n.lag}
 	n.store.Store(unopenedStore())
 	n.declarations.Store(&declarations{})

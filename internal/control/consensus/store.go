@@ -31,6 +31,7 @@ var (
 	keyApplied  = []byte{0x02}
 	keyBase     = []byte{0x03} // the entry before the first one in the log
 	keyRoster   = []byte{0x04}
+	keyFindings = []byte{0x04, 0x01} // those of the last order to hash a range
 	keyMachine  = []byte{0x10}
 )
 

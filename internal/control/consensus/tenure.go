@@ -29,6 +29,8 @@ type tenure struct {
 	// One confirmation is in flight at a time. Callers only ever join the next one.
 	inFlight, next *confirmation
 
+	findings findings
+
 	changing bool   // a membership change is proposed and not yet applied
 	caughtUp uint64 // a learner that holds this entry may vote
 	age      int    // in ticks
@@ -49,6 +51,9 @@ func (g *group) answer(e *pb.Entry, result []byte) {
 		// The age starts at 1, because at age 0 the call of tendMembers below could hand over the lead at once.
 		g.tenure = &tenure{term: e.GetTerm(), proposals: map[uint64]chan []byte{}, caughtUp: e.GetIndex(), age: 1}
 		g.tenure.ctx, g.tenure.end = context.WithCancel(g.ctx)
+		if err := get(g.store.db, keyFindings, &g.tenure.findings); err != nil {
+			g.store.damaged(err)
+		}
 		g.tendMembers() // it logs the list of members if that is new, which must come before any command
 		g.proposeAfterRollCall()
 		g.node.elected.fire()
