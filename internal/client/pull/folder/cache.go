@@ -180,10 +180,12 @@ func (c *cache) Publish(ctx context.Context, rev Revision, targets []Target) (*P
 	if err := published.check(len(published.files)); err != nil {
 		return nil, err
 	}
-	published.pin = c.lockPin(rev)
 	if !c.preparing {
-		c.noteLive(rev)
+		if err := c.noteLive(rev); err != nil {
+			return nil, err
+		}
 	}
+	published.pin = c.lockPin(rev)
 	c.dropIdlePins()
 	c.sharePins()
 	return published, nil

@@ -6,18 +6,21 @@ package folder
 // and its time says when the commit last became the live one. A snapshot that was there before gets no record, unless another
 // follower has one. A snapshot goes with its last record, and never while a ref names it.
 //
-// A model's server goes on using a snapshot until it has loaded another. So followed/FOLLOWER/loaded names the last commit
-// that it is known to have loaded, and that one stays too.
+// A model's server goes on using a snapshot until it has loaded another, and a reload that failed or was stopped may have taken
+// effect all the same. So followed/FOLLOWER/loaded has the time that a record had when its reload succeeded, and every snapshot
+// that has been live since then stays too.
 
 import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"io/fs"
 	"maps"
 	"os"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -53,17 +56,28 @@ func (c *cache) linksIn(record string) map[string]ownLink {
 	return links
 }
 
-// loaded returns the last commit that the model's server is known to have loaded, and saves it for the next process.
-func (c *cache) loaded(ctx context.Context, rev Revision) string {
-	if rev.Loaded == nil || rev.Follower == "" || c.readOnly != nil {
-		return ""
+// countUnused returns how many of the follower's records, from the oldest, are of snapshots that the model's server cannot be using.
+func (c *cache) countUnused(ctx context.Context, rev Revision, all []fs.FileInfo) (unused int) {
+	if rev.Loaded == nil || len(all) == 0 {
+		return len(all)
 	}
-	name, commit := c.recordOf(rev.Follower, "loaded"), rev.Loaded()
+	name := c.recordOf(rev.Follower, "loaded")
 	saved, _ := c.root.ReadFile(name)
-	if commit != "" && commit != string(saved) {
-		_ = c.replace(ctx, name, []byte(commit)) // The next call tries again.
+	since, _ := strconv.ParseInt(string(saved), 10, 64)
+	if commit := rev.Loaded(); commit != "" {
+		at := slices.IndexFunc(all, func(record fs.FileInfo) bool { return record.Name() == commit })
+		if at < 0 { // Another program made that snapshot.
+			at = len(all) - 1
+		}
+		if now := all[at].ModTime().Unix(); now != since {
+			since = now
+			_ = c.replace(ctx, name, strconv.AppendInt(nil, now, 10)) // The next call tries again.
+		}
 	}
-	return cmp.Or(commit, string(saved))
+	for unused < len(all) && all[unused].ModTime().Unix() < max(since, neverLive.Unix()+1) {
+		unused++
+	}
+	return unused
 }
 
 // claim writes the follower's record of a snapshot that it is about to make.
@@ -90,11 +104,14 @@ func (c *cache) claim(ctx context.Context, rev Revision, linked []hubapi.File, c
 }
 
 // noteLive makes the commit's record the newest, even if the clock has been set back.
-func (c *cache) noteLive(rev Revision) {
+func (c *cache) noteLive(rev Revision) error {
 	if all := c.ownSnapshots(rev); len(all) > 0 {
 		next := all[len(all)-1].ModTime().Add(time.Minute)
-		_ = c.root.Chtimes(c.recordOf(rev.Follower, rev.Commit), next, next)
+		if err := c.root.Chtimes(c.recordOf(rev.Follower, rev.Commit), next, next); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
+	return nil
 }
 
 // ownSnapshots returns the follower's records, which are named after their commits, the oldest first.
@@ -116,16 +133,15 @@ func (*local) Trim(context.Context, Revision, int)            {}
 func (*local) MakeRoom(context.Context, Revision, int64) bool { return false }
 
 func (c *cache) Trim(ctx context.Context, rev Revision, keep int) {
-	loaded := c.loaded(ctx, rev)
-	// A reload that failed or was stopped may still have taken effect, so nobody knows which snapshot is in use.
-	if keep == 0 || rev.Loaded != nil && rev.Loaded() == "" {
+	all := c.ownSnapshots(rev)
+	unused := c.countUnused(ctx, rev, all)
+	if keep == 0 {
 		return
 	}
-	all := c.ownSnapshots(rev)
 	// Freeing a large file's blocks takes seconds, and happens when its last descriptor is closed. So that is left until later.
 	const mostHeld = 256
 	var held []*os.File
-	for _, r := range c.planRemovals(rev, loaded, all[:max(len(all)-keep, 0)]) {
+	for _, r := range c.planRemovals(rev, all[:min(unused, max(len(all)-keep, 0))]) {
 		for _, link := range r.blobs {
 			if link.Written.Size >= MinBaseSize && len(held) < mostHeld {
 				f, _ := c.root.Open("blobs/" + link.ETag)
@@ -147,7 +163,7 @@ func (c *cache) MakeRoom(ctx context.Context, rev Revision, bytes int64) (remove
 		return false
 	}
 	c.dropIdlePins()
-	removals, enough := c.planRemovals(rev, c.loaded(ctx, rev), all), 0
+	removals, enough := c.planRemovals(rev, all[:c.countUnused(ctx, rev, all)]), 0
 	for ; bytes > 0; enough++ {
 		if enough == len(removals) {
 			return false // It would cost the rollbacks their snapshots for nothing.
@@ -171,8 +187,8 @@ type removal struct {
 	blobs          map[string]ownLink // those that nothing uses once this removal and the earlier ones are done
 }
 
-// planRemovals leaves out the records of the revision's own commit, of the loaded one, and of those that a ref names.
-func (c *cache) planRemovals(rev Revision, loaded string, records []fs.FileInfo) (removals []removal) {
+// planRemovals leaves out the records of the revision's own commit, and of those that a ref names.
+func (c *cache) planRemovals(rev Revision, records []fs.FileInfo) (removals []removal) {
 	if len(records) == 0 {
 		return nil
 	}
@@ -185,7 +201,7 @@ func (c *cache) planRemovals(rev Revision, loaded string, records []fs.FileInfo)
 	}
 	for _, record := range records {
 		r := removal{commit: record.Name(), record: c.recordOf(rev.Follower, record.Name()), blobs: map[string]ownLink{}}
-		if r.commit == rev.Commit || r.commit == loaded || named[r.commit] {
+		if r.commit == rev.Commit || named[r.commit] {
 			continue
 		}
 		r.links, r.isLast = c.linksIn(r.record), true

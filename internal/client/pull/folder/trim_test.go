@@ -48,17 +48,18 @@ func TestFollowersWithDifferentFiltersLeaveNoBlobsBehind(t *testing.T) {
 	}
 }
 
-func TestTheLoadedSnapshotOutlastsFailedReloadsARestartAndAFullDisk(t *testing.T) {
+// A reload that failed or was stopped may have taken effect all the same, so the model's server may be using any snapshot that
+// has been live since the last reload that succeeded.
+func TestSnapshotsThatMayBeInUseOutlastFailedReloadsARollbackAndAFullDisk(t *testing.T) {
 	s := sharedCache{t, t.TempDir()}
-	var rev Revision
-	for _, step := range []struct{ commit, loaded, want string }{{"0", "", "0"}, {"1", "0", "01"}, {"2", "1", "12"}, {"3", "", "123"}} {
-		rev = s.pull("one", step.commit)
+	for _, step := range []struct{ commit, loaded, want string }{
+		{"0", "", "0"}, {"1", "", "01"}, {"2", "1", "12"}, {"3", "", "123"}, {"1", "", "123"}, {"4", "", "1234"}, {"5", "4", "45"},
+	} {
+		rev := s.pull("one", step.commit)
 		rev.Loaded = func() string { return strings.Repeat(step.loaded, 40) }
+		s.after(func(f Folder) { f.MakeRoom(t.Context(), rev, 1) })
 		if snapshots, _ := s.after(func(f Folder) { f.Trim(t.Context(), rev, 1) }); snapshots != step.want {
 			t.Errorf("%+v: the snapshots are %s", step, snapshots)
 		}
-	}
-	if snapshots, _ := s.after(func(f Folder) { f.MakeRoom(t.Context(), rev, 1) }); snapshots != "13" {
-		t.Errorf("making room has left the snapshots %s", snapshots)
 	}
 }
