@@ -59,8 +59,10 @@ func (d *digest) add(block []byte) {
 		_ = linux.StartWriting(int(d.src.Fd()), d.written, d.at-d.written) // This only shortens the final sync, so a failure does not matter.
 		d.written = d.at
 	}
-	d.crc = crc32.Update(d.crc, castagnoli, block)
-	d.sum.Add(block)
+	spare.Touch(func() {
+		d.crc = crc32.Update(d.crc, castagnoli, block)
+		d.sum.Add(block)
+	})
 	d.sum.Wait(mostAhead)
 	d.at += int64(len(block))
 	d.rooms[0], d.rooms[1] = d.rooms[1], d.rooms[0]

@@ -19,6 +19,7 @@ import (
 	"sort"
 	"time"
 
+	"granary/internal/client/pull/spare"
 	"granary/internal/format/recipe"
 )
 
@@ -250,7 +251,7 @@ func (f *file) patchInPlace(block Range, patch func()) bool {
 		if int64(runs.Len()) < block.To-block.From {
 			return errNotAllPromised
 		}
-		patch()
+		spare.Touch(patch)
 		return nil
 	}) == nil
 }

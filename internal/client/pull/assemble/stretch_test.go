@@ -137,3 +137,23 @@ func TestAHashedFileIsUnchangedOnlyWhileItHasItsBytes(t *testing.T) {
 		t.Error("a write that kept the size and time went unnoticed")
 	}
 }
+
+func TestASpareThatIsCutShortWhileItIsPatchedIsFetchedAgain(t *testing.T) {
+	hub := newBundle(4 << 20)
+	want, r := hub.file(recipe.Run{To: hub.table.Chunks()})
+	for cutAt := range 3 {
+		s, f := setFor(t, hub, want, r, func(f *File) { giveSpare(t, f, want) })
+		next, blocks := blocksOf(want, 1<<20), 0
+		must.Get(s.Fill(t.Context(), &withPatches{func() {
+			s.Expect(f, []Range{{0, f.Size}})[0].Hold(func() (int, Fill) {
+				if blocks++; blocks == 1+cutAt {
+					must.Do(os.Truncate(f.DraftPath(), 0))
+				}
+				return next()
+			})
+		}}))
+		if !bytes.Equal(must.Get(os.ReadFile(f.DraftPath())), want) {
+			t.Errorf("a cut before block %d has left wrong bytes", cutAt)
+		}
+	}
+}

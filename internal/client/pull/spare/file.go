@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"path"
+	"runtime/debug"
 	"time"
 	"unsafe"
 
@@ -112,12 +113,26 @@ func (f *File) Is(open *os.File) bool {
 }
 
 // Memory returns the file's own bytes [from, to), for reading and writing until the pull ends. It returns nil if they had not
-// been copied yet, or f is nil.
+// been copied yet, or f is nil. They may be used only within Touch, or by package sha256lanes.
 func (f *File) Memory(from, to int64) []byte {
 	if f == nil || to > f.copied {
 		return nil
 	}
 	return f.mapped[from:to:to]
+}
+
+// Touch calls use, which may read and write the Memory of spares. If another program has cut such a file short, use ends there,
+// where the process would otherwise get SIGBUS. The file's SHA-256 then comes out wrong.
+func Touch(use func()) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		switch failure := recover(); failure.(type) {
+		case nil, interface{ Addr() uintptr }:
+		default:
+			panic(failure)
+		}
+	}()
+	use()
 }
 
 func (f *File) close() {
