@@ -19,8 +19,11 @@ import (
 
 var repoName = regexp.MustCompile(`^\w[\w.-]*/\w[\w.-]*$`)
 
-// CheckName fails unless Repo has an owner and a name.
+// CheckName fails unless Repo has an owner and a name, and is of a type that has revisions.
 func (c *Client) CheckName() error {
+	if c.Type == "bucket" {
+		return fmt.Errorf("a bucket has no revisions to pull or release: copy its files with `hf sync hf://buckets/%s FOLDER`", c.Repo)
+	}
 	if !repoName.MatchString(c.Repo) {
 		return fmt.Errorf("%q is not a repository's name, such as admin/model", c.Repo)
 	}

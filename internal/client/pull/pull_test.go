@@ -42,3 +42,13 @@ func TestAURLIsNotTakenForAFolder(t *testing.T) {
 		}
 	})
 }
+
+func TestAPullOfABucketSaysWhatToUse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := pullerOfAbsentHub()
+		p.Hub.Type = "bucket"
+		if _, err := p.Pull(t.Context()); err == nil || !strings.Contains(err.Error(), "hf sync hf://buckets/a/b") {
+			t.Errorf("the pull gave %v", err)
+		}
+	})
+}
