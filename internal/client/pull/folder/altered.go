@@ -60,14 +60,15 @@ func (l *local) isKept(name string, k knownFile) bool {
 	})
 }
 
-// stillHas reads a file, and reports whether it has the ETag.
-func (l *local) stillHas(name, etag string, hashed *assemble.Hashed) bool {
+// stillHas reads a file, and reports whether it has the ETag. It stops when the context ends, and a false then means nothing.
+func (l *local) stillHas(ctx context.Context, name, etag string, hashed *assemble.Hashed) bool {
 	f, err := l.root.Open(name)
 	if err != nil {
 		return false
 	}
 	defer f.Close()
-	return hashed.Unchanged(f, etag) || l.etagOf(name, len(etag)) == etag
+	defer context.AfterFunc(ctx, func() { f.Close() })()
+	return hashed.Unchanged(f, etag) || etagOfOpen(f, len(etag)) == etag
 }
 
 // leaving lists the files that the pull will replace or remove.
@@ -109,7 +110,7 @@ func (l *local) filesToSetAside(ctx context.Context, rev Revision, targets []Tar
 		name, k := leaving[i], l.known[leaving[i]]
 		if k.ofThisLine || isServed(name, k) || l.isKept(name, k) {
 			retired[i] = l.retire(rev, name)
-			disposable[i] = retired[i] || rev.Checked.vouchesFor(k.etag, k.written) || l.stillHas(name, k.etag, rev.Hashed)
+			disposable[i] = retired[i] || rev.Checked.vouchesFor(k.etag, k.written) || l.stillHas(ctx, name, k.etag, rev.Hashed)
 		}
 		return nil
 	})

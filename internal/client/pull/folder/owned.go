@@ -240,6 +240,10 @@ func (w *workspace) etagOf(name string, digits int) string {
 		return ""
 	}
 	defer f.Close()
+	return etagOfOpen(f, digits)
+}
+
+func etagOfOpen(f *os.File, digits int) string {
 	info, err := f.Stat()
 	if err != nil {
 		return ""

@@ -34,7 +34,7 @@ func (l *local) Prepare(ctx context.Context, rev Revision, targets []Target) (*P
 	var mu sync.Mutex
 	leaving := l.leaving(targets)
 	return p, parallel.For(ctx, len(leaving), hashesAtOnce, func(_ context.Context, i int) error {
-		if k := l.known[leaving[i]]; !k.isAltered() && !l.retire(rev, leaving[i]) && l.stillHas(leaving[i], k.etag, rev.Hashed) {
+		if k := l.known[leaving[i]]; !k.isAltered() && !l.retire(rev, leaving[i]) && l.stillHas(ctx, leaving[i], k.etag, rev.Hashed) {
 			mu.Lock()
 			defer mu.Unlock()
 			p.checked[checkedFile{k.etag, k.written}] = true

@@ -77,9 +77,11 @@ func (l *local) clearRetired(ctx context.Context, hashed *assemble.Hashed) {
 		suffix := path.Ext(files[i])
 		name := strings.TrimSuffix(strings.TrimPrefix(files[i], l.retiredDir()+"/"), suffix)
 		// A file is still at its own path if no switch followed.
-		if l.areOneFile(name, files[i]) || l.stillHas(files[i], strings.TrimPrefix(suffix, "."), hashed) {
+		if l.areOneFile(name, files[i]) || l.stillHas(ctx, files[i], strings.TrimPrefix(suffix, "."), hashed) {
 			_ = l.root.Remove(files[i])
 			return nil
+		} else if ctx.Err() != nil {
+			return ctx.Err()
 		}
 		mu.Lock()
 		defer mu.Unlock()

@@ -1,11 +1,13 @@
 package folder
 
 import (
+	"context"
 	"maps"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"granary/internal/must"
 )
@@ -63,5 +65,19 @@ func TestAFileThatWasRetiredInVainStaysTheUsers(t *testing.T) {
 	left, _ := readable(filepath.Join(dir, localWork, "retired"))
 	if live, _ := readable(dir); live["a"] != "an edit" || len(left) > 0 {
 		t.Errorf("the folder has %v, and %v is still retired", live, left)
+	}
+}
+
+func TestHashingARetiredFileEndsWithItsContext(t *testing.T) {
+	dir := t.TempDir()
+	pullInto(t, dir, 1, files{"a": "a"})
+	name := filepath.Join(localWork, "retired", "huge."+strings.Repeat("0", 64))
+	write(dir, files{name: ""})
+	must.Do(os.Truncate(filepath.Join(dir, name), 1<<40)) // This takes no room, but many minutes to hash.
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	ClearRetired(ctx, dir, nil, func(message string) { t.Error(message) })
+	if _, err := os.Stat(filepath.Join(dir, name)); err != nil {
+		t.Errorf("a file that was not hashed to its end is no longer retired: %v", err)
 	}
 }
