@@ -18,7 +18,7 @@ var permits = map[rpc.Role][]string{
 	rpc.Gateway: slices.Concat(forUsers, forOperators, strings.Fields(`
 		ListNodes ListChanges GetMeta
 		OpenUpload RecordUpload OpenAttempts CloseAttempts RecordPieces FilterCondemned GetBundles GetGenerations
-		GetUserEpoch NewUserEpoch GetPartState GetRollCall GetStepReuse GetJoinedParts
+		GetUserEpoch NewUserEpoch GetPartState GetRollCall GetJoinedParts
 		RecordFiles PrepareFiles DemandTopUps IndexFiles GetFile GetGivenUpFile KnownFiles WeakBundles LostFiles NewHashes
 
 		NoteListing LastListing NoteOpening NoteFetch GetOpening LastReadable HasSentFiles
@@ -39,7 +39,7 @@ var (
 		CreateBucket DescribeBucket BucketBatch EndHolds
 		Undo Protect SetRule SetQuota
 		AddAccount SetMember CreateToken CreateScopedToken RevokeToken ApproveDevice
-		AnnouncePart SendPart ConfirmPart WithdrawPart CommitParts FailParts
+		SendPart ConfirmPart WithdrawPart CommitParts FailParts
 		SetDisabled SetOperator SetPrivateByDefault SetLogin SetGroup HandOver Republish ReleaseDefaults`)
 	forOperators = strings.Fields(`AddNodes DrainNode RemoveNode`) // these name no user, so the leader checks that the token is an operator's
 )

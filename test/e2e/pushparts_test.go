@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -57,8 +58,8 @@ func (p pusher) together(ranks ...[]string) []error {
 }
 
 // killAt runs a push until it makes a request whose path has the text. It kills the push then, and returns a function that
-// delivers that request. If the push ends first, the function does nothing.
-func (p pusher) killAt(route string, args []string) (deliver func()) {
+// delivers that request. If the push ends first, it returns the commit that was printed.
+func (p pusher) killAt(route string, args []string) (deliver func(), printed string) {
 	started, held := make(chan *exec.Cmd, 1), make(chan func(), 1)
 	var once sync.Once
 	cmd := p.through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
@@ -74,14 +75,18 @@ func (p pusher) killAt(route string, args []string) (deliver func()) {
 			(<-started).Process.Kill()
 		})
 	}).command(args...)
+	var stdout bytes.Buffer
+	cmd.Stdout = &stdout
 	must(p.t, cmd.Start())
 	started <- cmd
 	cmd.Wait()
 	select {
 	case deliver = <-held:
-		return deliver
+		return deliver, ""
 	default:
-		return func() {}
+		var r pushing.Result
+		must(p.t, json.Unmarshal(stdout.Bytes(), &r))
+		return nil, r.Commit
 	}
 }
 
@@ -99,8 +104,11 @@ func TestRanksThatAreKilledRepeatedAndDelayedMakeOneCommitForEachStep(t *testing
 			p.Endpoint = c.Gateways()[rank%2]
 			args := p.partArgs(fmt.Sprint(step), rankFiles(step, rank, of), rank, of)
 			running.Go(func() {
-				deliver := p.killAt(route, args)
-				if early {
+				deliver, printed := p.killAt(route, args)
+				if printed != "" {
+					commits[rank] = printed
+					return
+				} else if early {
 					go deliver()
 				} else {
 					defer deliver()
@@ -143,6 +151,11 @@ func TestAStepThatLacksARankOrHasRanksAtOddsIsNotCommitted(t *testing.T) {
 	errs := p.together(p.partArgs("e", rankFiles(4, 0, 2), 0, 2), p.partArgs("e", rankFiles(4, 1, 2), 1, 2))
 	must(t, errors.Join(errs...))
 	p.serves(repo, stepFiles(4, 2))
+
+	// The same, but the job starts again with fewer ranks.
+	p.killAt("/part-wait/", rank("f", 5, 2))
+	must(t, errors.Join(p.together(p.partArgs("f", rankFiles(6, 0, 2), 0, 2), p.partArgs("f", rankFiles(6, 1, 2), 1, 2))...))
+	p.serves(repo, stepFiles(6, 2))
 }
 
 func TestAStepUnderAUsedNameKeepsItsFrozenRank(t *testing.T) {
@@ -150,26 +163,27 @@ func TestAStepUnderAUsedNameKeepsItsFrozenRank(t *testing.T) {
 	frozen := p.partArgs("latest", rankFiles(1, 1, 2), 1, 2, "--timeout=1m")
 	must(t, errors.Join(p.together(p.partArgs("latest", rankFiles(1, 0, 2), 0, 2), frozen)...))
 
-	// The frozen rank's part comes while the other's upload is under way.
-	announced, answered := make(chan struct{}), make(chan struct{})
-	inTurn := func(wait chan struct{}, route string, then chan struct{}) pusher {
-		done := sync.OnceFunc(func() { close(then) })
-		return p.through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
-			if sendsCommit(r) {
-				<-wait
-			}
-			hub.ServeHTTP(w, r)
-			if strings.Contains(r.URL.Path, route) {
-				done()
-			}
-		})
-	}
-	first, second := inTurn(announced, "/part/", answered), inTurn(answered, "/part-reuse/", announced)
+	_, err := p.try(append(frozen, "--timeout=1s")...)
+	refused(t, err, "part 0 has not come")
+
+	// The other rank starts only once the frozen one is waiting. It is killed when the hub has committed, and run again alone.
+	waiting := make(chan struct{})
+	isWaiting := sync.OnceFunc(func() { close(waiting) })
+	first := p.through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
+		if strings.Contains(r.URL.Path, "/part-wait/") {
+			isWaiting()
+		}
+		hub.ServeHTTP(w, r)
+	})
 	var commits [2]string
 	var running sync.WaitGroup
 	running.Go(func() { commits[0] = first.push(anyAmount, frozen...).Commit })
-	commits[1] = second.push(anyAmount, p.partArgs("latest", rankFiles(2, 0, 2), 0, 2, "--timeout=1m")...).Commit
+	<-waiting
+	changed := p.partArgs("latest", rankFiles(2, 0, 2), 0, 2, "--timeout=1m")
+	deliver, _ := p.killAt("/part-wait/", changed)
+	deliver()
 	running.Wait()
+	commits[1] = p.push(anyAmount, changed...).Commit
 	if commits[0] != commits[1] {
 		t.Errorf("the ranks printed %q", commits)
 	}
@@ -178,7 +192,7 @@ func TestAStepUnderAUsedNameKeepsItsFrozenRank(t *testing.T) {
 
 func TestTheRequestOfAKilledPushDoesNotUndoALaterOne(t *testing.T) {
 	p := newPusher(t, start(t))
-	deliver := p.killAt("/part/", []string{repo, stepFiles(1, 1).inFolder(t)})
+	deliver, _ := p.killAt("/part/", []string{repo, stepFiles(1, 1).inFolder(t)})
 	p.push(anyAmount, repo, stepFiles(2, 1).inFolder(t))
 	deliver()
 	p.serves(repo, stepFiles(2, 1))

@@ -68,8 +68,9 @@ func (n note) files() (files []*file) {
 	return files
 }
 
-// Finish follows a Push that has succeeded, and makes its weights the base of the next. The commit stands whatever happens here.
+// Finish follows a Push whose commit the user has been told of, and makes its weights the base of the next. The commit stands whatever happens here.
 func (p *Pusher) Finish(ctx context.Context) {
+	p.forgetSenders()
 	if err := p.remember(ctx, patchable(p.pushed)); err != nil {
 		p.Say(fmt.Sprintf("The next push will have no base: %v.", err))
 		os.RemoveAll(p.baseDir())

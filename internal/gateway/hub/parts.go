@@ -49,6 +49,9 @@ func (c *call) sendPart() error {
 		return err
 	}
 	send := parts.Send{Sender: c.sender(header.Sender), Parts: header.Parts, Delete: header.Delete}
+	for _, id := range header.Earlier {
+		send.Earlier = append(send.Earlier, c.sender(hubapi.Sender{ID: id}).ID)
+	}
 	if send.Contents, err = c.writer().ReadPart(c.repo.Type, head, header.Parts, body); err != nil {
 		return err
 	}
@@ -73,6 +76,9 @@ func (c *call) readPartHeader(body io.Reader) (header hubapi.PartHeader, _ error
 	start := *c.Request
 	start.Body, start.ContentLength = io.NopCloser(io.LimitReader(body, int64(length))), int64(length)
 	err = api.ReadJSON(c.w, &start, maxJSON, &header)
+	if len(header.Earlier) > hubapi.MaxEarlier {
+		return header, api.Invalid("a part can name at most %d earlier senders", hubapi.MaxEarlier)
+	}
 	return header, err
 }
 
@@ -87,14 +93,14 @@ func (c *call) awaitPart(req hubapi.PartWait) error {
 	case answer.IsLast(state):
 		return c.replyPart(c.writer().CommitParts(answer))
 	case !isOver && !state.Asks(answer.Part):
-		c.awaitCall(answer.Step, state.Call)
+		c.awaitCall(answer.Step, state)
 		state, err = api.Read(c.Lookup, parts.GetState{Sender: answer.Sender})
 	}
 	return c.replyPart(state, "", err)
 }
 
 // awaitCall returns once the step has ended or calls the roll anew, or after partWait.
-func (c *call) awaitCall(step parts.Step, seen parts.Call) {
+func (c *call) awaitCall(step parts.Step, seen parts.State) {
 	ctx, cancel := context.WithTimeout(c.Request.Context(), partWait)
 	defer cancel()
 	for ctx.Err() == nil {
@@ -104,7 +110,7 @@ func (c *call) awaitCall(step parts.Step, seen parts.Call) {
 			clock.Sleep(ctx, stepPoll)
 			return remote.Peek(ctx, c.Cluster, parts.GetCall{Step: step})
 		})
-		if err != nil || now != (parts.Call{}) && now != seen {
+		if err != nil || now != parts.Call(seen.Opener) && now != seen.Call {
 			return
 		}
 	}
@@ -115,18 +121,6 @@ func (c *call) withdrawPart(req hubapi.Sender) error {
 	return c.replyPart(state, "", err)
 }
 
-func (c *call) stepReuse(req hubapi.ReuseQuestion) error {
-	step := c.sender(hubapi.Sender{Step: req.Step}).Step
-	reuse, err := api.Read(c.Lookup, parts.GetReuse{Step: step})
-	if reuse.Committed && req.Uploading != nil {
-		reuse, err = inAnyOrder(c, parts.Announce{Step: step, Part: *req.Uploading})
-	}
-	if err != nil {
-		return err
-	}
-	return c.reply(hubapi.Reuse(reuse))
-}
-
 func (c *call) replyPart(s parts.State, gap string, err error) error {
 	switch {
 	case err != nil:
@@ -134,11 +128,18 @@ func (c *call) replyPart(s parts.State, gap string, err error) error {
 	case s.Refusal != nil:
 		refusal := api.Explain(s.Refusal)
 		refusal.Code = string(s.Refusal.Code)
+		if s.Displaced {
+			refusal.Code = hubapi.PartDisplaced
+		}
 		return refusal
 	case s.Commit != gitobj.Oid{}:
-		return c.reply(hubapi.PartState{Commit: s.Commit.String(), Repeated: s.Repeated, Gap: gap})
+		return c.reply(hubapi.PartState{Commit: s.Commit.String(), Gap: gap})
 	case s.IsCalling():
 		return c.reply(hubapi.PartState{Call: s.Call[:], Unconfirmed: s.Unconfirmed})
 	}
-	return c.reply(hubapi.PartState{Missing: s.Missing, Withdrawn: s.Withdrawn, Unconfirmed: s.Unconfirmed})
+	waiting := hubapi.PartState{Missing: s.Missing, Withdrawn: s.Withdrawn, Unconfirmed: s.Unconfirmed}
+	if s.Earlier != (gitobj.Oid{}) {
+		waiting.Earlier = s.Earlier.String()
+	}
+	return c.reply(waiting)
 }

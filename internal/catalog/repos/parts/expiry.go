@@ -45,6 +45,7 @@ func Expire(tx *catalog.Tx) (more bool) {
 			return true
 		}
 		arrivals.Delete(tx, key)
+		o, _ := outcomes.Get(tx.View, a.Sender.outcomeKey())
 		outcomes.Delete(tx, a.Sender.outcomeKey())
 		row, found := steps.Get(tx.View, a.StepKey)
 		s := &step{row, a.StepKey, a.Sender.User}
@@ -53,6 +54,10 @@ func Expire(tx *catalog.Tx) (more bool) {
 			continue
 		}
 		s.remove(tx, a.Sender)
+		if !o.isCommit() || o.Resumed {
+			s.forgive(1)
+			s.store(tx)
+		}
 		if s.LastSend == key.U64At(0) {
 			s.end(tx, a.Sender, outcome{})
 			steps.Delete(tx, s.key)

@@ -10,9 +10,13 @@
 //
 // Whatever ends a sender's wait is stored under its id. A request that is repeated, or arrives late, gets that again and
 // changes nothing. A push from one process is a step of one part, and so lands once by the same rule.
+//
+// A commit is told only to the pushes that were in it. Equal bytes under a used name do not show that, since a frozen shard
+// of the next attempt has them too. So a push that was killed names its earlier senders, and any other opens the step afresh.
 package parts
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 
@@ -60,37 +64,40 @@ const (
 	confirmed
 )
 
-// stepRow is a step. After its commit it stays for a while, so that a part can be recognised if it is pushed again.
+// stepRow is a step. It stays until its last sender expires.
 type stepRow struct {
 	Stages []stage // of each part
 	Delete []string
+	Opener SenderID // the sender that found it closed, and so gave it these two
 	Call   Call
 	Bytes  int        // of its parts' contents
-	Commit gitobj.Oid // is set from its commit until a part comes that is no repeat
+	Commit gitobj.Oid // the last that was made under its name
 	// LastSend is the number of the last command that brought a sender. The step expires together with that sender.
 	LastSend uint64
-	Senders  int // how many have come since its last commit
-	// These are as in Reuse.
-	Uploading     []int
-	Announcements int
+	Senders  int // how many it has seen that are neither committed nor expired
 }
 
-// partRow is a part of a step that is open, or of one that is committed.
+// partRow is a part of a step that is open.
 type partRow struct {
 	Files   catalog.SHA256 // a digest of its paths and their bytes
 	Bytes   int            // of its contents
 	Senders []SenderID     // those that wait with these files, the oldest first
 }
 
-// outcome is what has become of a sender. Its fields are as in State.
+// outcome is what has become of a sender.
 type outcome struct {
-	Commit   gitobj.Oid     `cbor:",omitzero"`
-	Refusal  *catalog.Error `cbor:",omitzero"`
-	Repeated bool           `cbor:",omitzero"`
+	Commit  gitobj.Oid     `cbor:",omitzero"`
+	Refusal *catalog.Error `cbor:",omitzero"`
+	// Resumed says that the commit is that of an earlier sender of the same push.
+	Resumed bool `cbor:",omitzero"`
+	// DisplacedBy is the sender that disagreed with this one, and opened the step afresh.
+	DisplacedBy SenderID `cbor:",omitzero"`
 }
 
+func (o outcome) isCommit() bool { return o.Commit != gitobj.Oid{} }
+
 func (o outcome) state() State {
-	return State{Commit: o.Commit, Refusal: o.Refusal, Repeated: o.Repeated}
+	return State{Commit: o.Commit, Refusal: o.Refusal, Displaced: o.DisplacedBy != SenderID{}}
 }
 
 var (
@@ -135,9 +142,8 @@ func (s *step) partsAt(wanted stage) (parts []int) {
 	return parts
 }
 
-func (s *step) isOpen() bool      { return len(s.Stages) > 0 && slices.Max(s.Stages) >= sent }
-func (s *step) isCommitted() bool { return s.Commit != gitobj.Oid{} }
-func (s *step) isComplete() bool  { return len(s.Stages) > 0 && slices.Min(s.Stages) >= sent }
+func (s *step) isOpen() bool     { return len(s.Stages) > 0 && slices.Max(s.Stages) >= sent }
+func (s *step) isComplete() bool { return len(s.Stages) > 0 && slices.Min(s.Stages) >= sent }
 
 // endCall voids the confirmations so far, because of something that a sender has done, and stores the step.
 func (s *step) endCall(tx *catalog.Tx, by SenderID) {
@@ -160,12 +166,11 @@ func (s *step) settle(tx *catalog.Tx, of Step, part int, o outcome) {
 	for _, id := range row.Senders {
 		outcomes.Put(tx, Sender{Step: of, ID: id}.outcomeKey(), o)
 	}
-	contents.Delete(tx, key)
-	if o.Commit == (gitobj.Oid{}) {
-		partRows.Delete(tx, key)
-	} else {
-		partRows.Put(tx, key, partRow{Files: row.Files})
+	if o.isCommit() {
+		s.forgive(len(row.Senders))
 	}
+	contents.Delete(tx, key)
+	partRows.Delete(tx, key)
 }
 
 // end gives all of the step's senders the outcome.
@@ -173,10 +178,7 @@ func (s *step) end(tx *catalog.Tx, by Sender, o outcome) {
 	for part := range s.Stages {
 		s.settle(tx, by.Step, part, o)
 	}
-	if s.isCommitted() {
-		s.Senders = 0
-	}
-	s.Commit, s.Uploading = o.Commit, nil
+	s.Commit, s.Opener = cmp.Or(o.Commit, s.Commit), SenderID{}
 	s.endCall(tx, by.ID)
 }
 
@@ -185,10 +187,13 @@ type State struct {
 	// One of these two is set once its wait is over. A command gives a refusal here if it has changed something.
 	Commit  gitobj.Oid
 	Refusal *catalog.Error
-	// Repeated says that the commit was made before the sender came: see reuse.go.
-	Repeated bool
+	// Displaced says that the refusal is one that a live sender must pass on, by withdrawing.
+	Displaced bool
 	// Call names the roll call. That is under way only while no part is missing or withdrawn.
 	Call Call
+	// Opener tells this step from the earlier ones of its name, the last of whose commits is Earlier.
+	Opener  SenderID
+	Earlier gitobj.Oid
 	// These list the parts that have not come, and those whose senders have all given up.
 	Missing, Withdrawn []int
 	// Unconfirmed lists the parts that have yet to answer the roll call, or had when a withdrawal broke it off.
@@ -213,7 +218,7 @@ func (s *step) stateOf(v *catalog.View, sender Sender) State {
 	} else if !s.waits(v, sender) {
 		return State{Refusal: refusal("the hub no longer has this part: push it again")}
 	}
-	state := State{Call: s.Call, Missing: s.partsAt(missing), Withdrawn: s.partsAt(withdrawn)}
+	state := State{Call: s.Call, Opener: s.Opener, Earlier: s.Commit, Missing: s.partsAt(missing), Withdrawn: s.partsAt(withdrawn)}
 	if s.isComplete() || slices.Contains(s.Stages, confirmed) {
 		state.Unconfirmed = s.partsAt(sent)
 	}
@@ -247,15 +252,17 @@ func (q GetState) Run(v *catalog.View) (State, error) {
 	return q.act(v, func(*step) error { return nil })
 }
 
-// GetCall is the cheap question that all of a step's waiting senders share. Its answer is zero while they can only wait
+// GetCall is the cheap question that all of a step's waiting senders share. Its answer is State.Opener while they can only wait
 // for more parts. Otherwise it is State.Call. It must not be cached.
 type GetCall struct{ Step }
 
 // Run implements Query.
 func (q GetCall) Run(v *catalog.View) (Call, error) {
 	s, err := q.load(v)
-	if err != nil || s.isOpen() && !s.isComplete() {
+	if err != nil {
 		return Call{}, err
+	} else if s.isOpen() && !s.isComplete() {
+		return Call(s.Opener), nil
 	}
 	return s.Call, nil
 }

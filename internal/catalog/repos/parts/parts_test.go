@@ -67,7 +67,9 @@ func (j *job) run(ranks ...*rank) {
 		Do(j.Rig, r.Send)
 	}
 	for _, r := range ranks {
-		j.answer(parts.Confirm{Sender: r.Sender, Call: j.state(r).Call})
+		if j.answer(parts.Confirm{Sender: r.Sender, Call: j.state(r).Call}).Displaced {
+			Do(j.Rig, parts.Withdraw{Sender: r.Sender})
+		}
 	}
 	for _, r := range ranks {
 		r.heard = j.state(r)
@@ -189,26 +191,55 @@ func TestTheMostPartsMakeOneCommit(t *testing.T) {
 	Refuses(j.Rig, catalog.Invalid, j.newRank("2", 0, parts.MaxParts+1, "a").Send)
 }
 
-func TestOnlyEqualBytesThatAreStillThereAreARepeat(t *testing.T) {
+func TestACommitIsToldOnlyToThePushesThatWereInIt(t *testing.T) {
 	j := newJob(t)
-	push := func(step string, weights ...string) (heard gitobj.Oid) {
+	push := func(step string, weights ...string) *rank {
 		first := len(j.ranks)
 		for part, w := range weights {
 			j.newRank(step, part, 2, w)
 		}
 		j.run(j.ranks[first:]...)
-		return j.ranks[first].heard.Commit
+		return j.ranks[first]
+	}
+	resume := func(killed *rank, weights string) gitobj.Oid {
+		r := j.newRank(killed.Name, 0, 2, weights)
+		r.Earlier = []parts.SenderID{{0xff, 0xff}, killed.ID}
+		return Do(j.Rig, r.Send).Commit
 	}
 	first, second := push("100", "a", "b"), push("200", "c", "d")
-	if push("100", "a") != first || j.head().ID != second {
+	if push("200", "c", "d").heard.Commit != second.heard.Commit || j.head().Depth != 3 {
+		t.Error("a step that was repeated made a second commit")
+	}
+	if resume(first, "a") != first.heard.Commit || j.head().ID != second.heard.Commit {
 		t.Error("a rank that was run again did not get the commit that it had made")
 	}
-	if again := push("100", "e", "b"); again == second || again != j.head().ID {
+	frozen := push("100", "a")
+	if frozen.heard.Commit != (gitobj.Oid{}) || frozen.heard.Earlier != first.heard.Commit {
+		t.Errorf("a new rank with the same bytes heard %+v", frozen.heard)
+	}
+	j.run(frozen, j.newRank("100", 1, 2, "e"))
+	if frozen.heard.Commit != j.head().ID || j.head().Depth != 4 {
 		t.Error("a run that went back made no new commit")
 	}
-	repostest.Purge(j.Rig, j.repo, 1, j.ranks[2].Contents.Changes[0].SHA256)
-	if push("200", "c") == second {
+	repostest.Purge(j.Rig, j.repo, 1, second.Contents.Changes[0].SHA256)
+	if resume(second, "c") == second.heard.Commit {
 		t.Error("a rank was given a commit that has lost its file")
+	}
+}
+
+func TestADeadAttemptOfAnotherSizeDoesNotFailTheNext(t *testing.T) {
+	j := newJob(t)
+	dead := j.newRank("1", 2, 3, "dead")
+	j.run(dead)
+	j.run(j.newRank("1", 0, 2, "a"), j.newRank("1", 1, 2, "b"))
+	if heard := j.ranks[1].heard; heard.Commit != j.head().ID {
+		t.Errorf("the next attempt heard %+v", heard)
+	}
+	later := j.newRank("1", 0, 2, "c")
+	j.run(later)
+	Do(j.Rig, parts.Withdraw{Sender: dead.Sender})
+	if j.state(later).Refusal != nil {
+		t.Error("a late objection has failed a step that did not displace its sender")
 	}
 }
 
@@ -269,4 +300,30 @@ func TestOneUserCanLeaveOnlySoMuchUncommitted(t *testing.T) {
 	j.Now = j.Now.Add(2 * parts.MaxWait)
 	repostest.ReleaseAll(j.Rig)
 	j.wantNoRows()
+}
+
+func TestEverySenderOutsideACommitCountsUntilItExpires(t *testing.T) {
+	j := newJob(t)
+	committed := j.newRank("done", 0, 1, "a")
+	j.run(committed)
+	charged := 0
+	for what, again := range map[string]func(r *rank){
+		"a part that resumes": func(r *rank) { r.Earlier = []parts.SenderID{committed.ID}; Do(j.Rig, r.Send) },
+		"a withdrawal":        func(r *rank) { Do(j.Rig, parts.Withdraw{Sender: r.Sender}) },
+	} {
+		again(j.newRank("done", 0, 1, "a"))
+		now := parts.Charged(j.View(), j.Admin)
+		j.run(j.newRank("done", 0, 1, what))
+		if after := parts.Charged(j.View(), j.Admin); now <= charged || after != now {
+			t.Errorf("%s took the charge from %d to %d, and a commit to %d", what, charged, now, after)
+		}
+		charged = now
+	}
+	j.Now = j.Now.Add(parts.MaxWait)
+	j.run(j.newRank("done", 0, 1, "b"))
+	j.Now = j.Now.Add(2 * time.Hour)
+	repostest.ReleaseAll(j.Rig)
+	if left := parts.Charged(j.View(), j.Admin); left != 0 {
+		t.Errorf("senders that have expired still count for %d bytes", left)
+	}
 }

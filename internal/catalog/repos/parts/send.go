@@ -14,6 +14,7 @@ import (
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
+	"granary/internal/format/gitobj"
 )
 
 func init() {
@@ -57,11 +58,16 @@ func (c Contents) digest() catalog.SHA256 {
 func byPath(a, b trees.Change) int { return cmp.Compare(a.Path, b.Path) }
 
 // Send brings a part. It takes the place of one with the same number and other files.
+//
+// If it disagrees with the senders that wait, they are refused, and it opens the step afresh, since they may be those of an
+// attempt that has died. Any of them that lives then withdraws, which refuses the newcomers too.
 type Send struct {
 	Sender
 	Parts    int
 	Delete   []string // patterns of the branch's files that the commit is to delete
 	Contents Contents
+	// Earlier lists the senders of this very push that ended without telling its user of a commit.
+	Earlier []SenderID `cbor:",omitempty"`
 }
 
 // Apply implements Command.
@@ -71,21 +77,12 @@ func (c Send) Apply(tx *catalog.Tx) (State, error) {
 	}
 	c.Delete = slices.Compact(slices.Sorted(slices.Values(c.Delete)))
 	return c.act(tx.View, func(s *step) error {
-		agrees := len(s.Stages) == c.Parts && slices.Equal(s.Delete, c.Delete)
-		switch {
-		case s.waits(tx.View, c.Sender):
+		if s.waits(tx.View, c.Sender) {
 			return nil
-		case s.isOpen() && !agrees:
-			failed := outcome{Refusal: c.disagreement(s)}
-			outcomes.Put(tx, c.outcomeKey(), failed)
-			s.end(tx, c.Sender, failed)
-		case agrees && c.isRepeat(tx.View, s):
-			outcomes.Put(tx, c.outcomeKey(), outcome{Commit: s.Commit, Repeated: true})
-			s.Uploading = slices.DeleteFunc(s.Uploading, func(part int) bool { return part == c.Part })
-		default:
-			if err := c.join(tx, s); err != nil {
-				return err
-			}
+		} else if commit, found := c.earlierCommit(tx.View); found {
+			outcomes.Put(tx, c.outcomeKey(), outcome{Commit: commit, Resumed: true})
+		} else if err := c.join(tx, s); err != nil {
+			return err
 		}
 		return s.noteSender(tx, c.Sender)
 	})
@@ -113,20 +110,24 @@ func (c Send) disagreement(s *step) *catalog.Error {
 	return refusal(fmt.Sprintf("the parts disagree: part %d does not delete by the same patterns as the others", c.Part))
 }
 
-// isRepeat reports whether the step's commit was made with this very part, and still has its files.
-func (c Send) isRepeat(v *catalog.View, s *step) bool {
-	row, _ := partRows.Get(v, s.partKey(c.Part))
-	return row.Files == c.Contents.digest() && revisions.HasCommit(v, c.Repo, s.Commit) &&
-		!slices.ContainsFunc(c.Contents.Changes, func(change trees.Change) bool {
-			return change.Kind.InBundles() && !files.IsCommitted(v, c.Repo, change.SHA256)
-		})
+// earlierCommit finds a commit that an earlier sender of the push was in, and that still has the part's files.
+func (c Send) earlierCommit(v *catalog.View) (_ gitobj.Oid, found bool) {
+	isGone := func(change trees.Change) bool {
+		return change.Kind.InBundles() && !files.IsCommitted(v, c.Repo, change.SHA256)
+	}
+	for _, id := range c.Earlier {
+		if o, _ := outcomes.Get(v, Sender{Step: c.Step, ID: id}.outcomeKey()); o.isCommit() {
+			return o.Commit, revisions.HasCommit(v, c.Repo, o.Commit) && !slices.ContainsFunc(c.Contents.Changes, isGone)
+		}
+	}
+	return gitobj.Oid{}, false
 }
 
-// join makes the sender one of the step's, and opens the step afresh if nobody is waiting in it.
+// join makes the sender one of the step's, and opens the step afresh unless senders that agree with it are waiting there.
 func (c Send) join(tx *catalog.Tx, s *step) error {
-	if !s.isOpen() {
-		s.end(tx, c.Sender, outcome{})
-		s.Stages, s.Delete = make([]stage, c.Parts), c.Delete
+	if !s.isOpen() || len(s.Stages) != c.Parts || !slices.Equal(s.Delete, c.Delete) {
+		s.end(tx, c.Sender, outcome{Refusal: c.disagreement(s), DisplacedBy: c.ID})
+		s.Stages, s.Delete, s.Opener = make([]stage, c.Parts), c.Delete, c.ID
 	}
 	key, digest := s.partKey(c.Part), c.Contents.digest()
 	replaced := outcome{Refusal: refusal(fmt.Sprintf("another process has pushed part %d of this step since", c.Part))}
@@ -160,6 +161,9 @@ func (c Withdraw) Apply(tx *catalog.Tx) (State, error) {
 	if err != nil {
 		return before, err
 	}
+	if before.Displaced {
+		return before, c.object(tx)
+	}
 	_, err = c.act(tx.View, func(s *step) error {
 		outcomes.Put(tx, c.outcomeKey(), outcome{Refusal: refusal("this part has been withdrawn")})
 		if s.remove(tx, c.Sender) {
@@ -168,6 +172,16 @@ func (c Withdraw) Apply(tx *catalog.Tx) (State, error) {
 		return s.noteSender(tx, c.Sender) // its Send may be on its way
 	})
 	return before, err
+}
+
+// object gives a displaced sender's refusal to those that have taken its place, if they are still waiting.
+func (c Withdraw) object(tx *catalog.Tx) error {
+	o, _ := outcomes.Get(tx.View, c.outcomeKey())
+	s, err := c.load(tx.View)
+	if err == nil && s.Opener == o.DisplacedBy {
+		s.end(tx, c.Sender, outcome{Refusal: o.Refusal})
+	}
+	return err
 }
 
 // remove takes a sender out of the step, and its part too if no other has that. It reports whether the sender was there.
