@@ -1,5 +1,7 @@
 package xet
 
+import "math/bits"
+
 // Limits of the format.
 const (
 	MinChunkLen = 8 << 10 // except for a file's last chunk
@@ -15,14 +17,26 @@ const (
 	cutBelow   = 1 << 48 // a chunk ends where the rolling hash's top 16 bits are zero
 )
 
+// Vector code searches so many stretches of this length side by side.
+const lanes, laneLen = 8, 1 << 10
+
 // Cut returns the length of the chunk at the start of data, which must hold
 // MaxChunkLen bytes or else the whole rest of the file.
-func Cut(data []byte) int {
+func Cut(data []byte) int { return cut(data, hasVectorCut) }
+
+func cut(data []byte, inVectors bool) int {
 	if len(data) <= MinChunkLen {
 		return len(data)
 	}
 	data = data[:min(len(data), MaxChunkLen)]
 	at := MinChunkLen - 1 // the first byte that may be the chunk's last
+	for ; inVectors && at+lanes*laneLen <= len(data); at += lanes * laneLen {
+		if found := lanesWithCut((*[gearWindow + lanes*laneLen]byte)(data[at-gearWindow:])); found != 0 {
+			at += bits.TrailingZeros8(found) * laneLen
+			n, _ := roll(hashBefore(data, at), data[at:][:laneLen])
+			return at + n
+		}
+	}
 	for ; at+2*stripeLen <= len(data); at += 2 * stripeLen {
 		if n := cutStripes((*[2 * stripeLen]byte)(data[at:]), hashBefore(data, at), hashBefore(data, at+stripeLen)); n > 0 {
 			return at + n

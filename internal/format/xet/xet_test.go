@@ -103,7 +103,7 @@ func TestTheFirstOfSeveralCutsIsFoundWhereverTheyLie(t *testing.T) {
 	ending := source[:cutSlowly(source)]
 	ending = ending[len(ending)-gearWindow:]
 	var places []int
-	for _, edge := range []int{0, 100, stripeLen, stripeLen + 100, 2 * stripeLen} {
+	for _, edge := range []int{0, 100, laneLen, 3 * laneLen, stripeLen, stripeLen + 100, 7 * laneLen, 2 * stripeLen} {
 		for near := range 2*groupLen + 1 {
 			places = append(places, MinChunkLen+edge+near-groupLen)
 		}
@@ -113,8 +113,8 @@ func TestTheFirstOfSeveralCutsIsFoundWhereverTheyLie(t *testing.T) {
 			data := make([]byte, MinChunkLen+3*stripeLen)
 			copy(data[first-gearWindow:], ending)
 			copy(data[second-gearWindow:], ending)
-			if got, want := Cut(data), cutSlowly(data); got != want {
-				t.Fatalf("with endings at %d and %d, the cut is at %d, want %d", first, second, got, want)
+			if got, want := [2]int{cut(data, false), Cut(data)}, cutSlowly(data); got != [2]int{want, want} {
+				t.Fatalf("with endings at %d and %d, scalar code and the fastest cut at %d, want %d", first, second, got, want)
 			}
 		}
 	}
