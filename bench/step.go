@@ -31,6 +31,8 @@ type stepCmd struct {
 	Rival   bool              `default:"true" negatable:"" help:"Ship the steps with the rival too."`
 	Ceiling bool              `help:"Push each version with hf upload to the yardstick too."`
 
+	Profiles string `type:"existingdir" placeholder:"DIR" help:"Save a CPU profile of each of the hub's nodes during the steps here."`
+
 	Network networkFlags `embed:""`
 	Rough   roughFlags   `embed:""`
 	Target  targetFlags  `embed:""`

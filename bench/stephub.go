@@ -116,6 +116,7 @@ func (r *stepRun) ship(ctx context.Context, version int) (s shipped, err error) 
 func (r *stepRun) shipSteps(ctx context.Context) error {
 	idle, size := r.idleRate(ctx), float64(r.versions[0].Size())
 	fmt.Println("In brackets: reading began, the first bundle left, the files were read, the last bundle left, it was stored, the files were checked, the commit.")
+	profiled := r.profile(ctx)
 	for version := 1; version <= r.Steps; version++ {
 		var s shipped
 		sent, served := r.links.trainer.up.Load(), r.links.servers.down.Load()
@@ -142,7 +143,7 @@ func (r *stepRun) shipSteps(ctx context.Context) error {
 			r.note("trainer_cpu_s_per_gb", r.perGB(s.cpu)), r.note("hub_cpu_s_per_gb", r.perGB(spent.hubCPU-idle.hubCPU*spent.seconds)),
 			r.note("server_cpu_s_per_gb", r.perGB(spent.serversCPU/float64(r.Servers))))
 	}
-	return nil
+	return profiled()
 }
 
 // shipAndKill kills a node at a random moment of a usual push, and brings it back after the step.
