@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"runtime"
-	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -61,11 +60,11 @@ func blameCopy(ref bundle.Ref, err error) error {
 func (w *Worker) hash(ctx context.Context, state State, stretches []stretch, awaited bool) (_ State, err error) {
 	for len(stretches) > 0 && err == nil {
 		framed := 0
-		for framed < len(stretches) && stretches[framed].decoded == nil {
+		for framed < len(stretches) && stretches[framed].shortcut == nil {
 			framed++
 		}
 		if framed == 0 {
-			state, err = w.hashDecoded(state, stretches[0].decoded)
+			state, err = w.hashRebuilt(state, stretches[0])
 		} else {
 			state, err = w.hashFrames(ctx, state, stretches[:framed], awaited)
 		}
@@ -74,18 +73,17 @@ func (w *Worker) hash(ctx context.Context, state State, stretches []stretch, awa
 	return state, err
 }
 
-// hashDecoded shares a core with other legs if it can, since the bundles of one pack come to be hashed at the same moment.
-func (w *Worker) hashDecoded(from State, decoded []byte) (State, error) {
+// hashRebuilt shares a core with other legs if it can, since the bundles of one pack come to be hashed at the same moment.
+func (w *Worker) hashRebuilt(from State, s stretch) (State, error) {
 	sha, err := sha256lanes.Resume([]byte(from))
 	if err != nil {
 		return "", err
 	}
-	for part := range slices.Chunk(decoded, beatBytes/4) {
-		sha.Add(part)
-		sha.Wait(1)
-		w.progress.Add(int64(len(part)))
+	start, end := s.table.DecodedOffset(s.start), s.table.DecodedOffset(s.end)
+	if !s.shortcut.AddTo(sha, start, end, func(n int) { w.progress.Add(int64(n)) }) {
+		return "", errDetour
 	}
-	readBytes.WithLabelValues("rebuilt").Add(float64(len(decoded)))
+	readBytes.WithLabelValues("rebuilt").Add(float64(end - start))
 	return State(sha.Save()), nil
 }
 

@@ -30,6 +30,7 @@ import (
 	"granary/internal/kept"
 	"granary/internal/must"
 	"granary/internal/piece"
+	"granary/internal/sha256lanes"
 )
 
 type interceptor = func(http.ResponseWriter, *http.Request, http.Handler)
@@ -121,6 +122,27 @@ func TestAnyTermsGiveTheRightSum(t *testing.T) {
 		r.hash(r.Relay, legs, want)
 		if state := must.Get(r.Relay.Agree(t.Context(), legs, func(int64) {})); state.Sum() != want {
 			t.Errorf("two nodes agree on a wrong sum of %d terms", terms)
+		}
+	}
+}
+
+func TestFalseWaypointsAndTermsInsideStridesCostOnlyTime(t *testing.T) {
+	r := newRig(t, 1)
+	b := r.bundles[0]
+	for repo, isFalse := range []bool{false, true} {
+		waypoints := sha256lanes.New().AddWithWaypoints(b.data).Within(0, int64(len(b.data)))
+		if isFalse {
+			waypoints[9][0]++
+		}
+		for _, first := range []int{0, 1} {
+			rebuilt := r.keeperOf(b).Hasher.RoomForRebuilt([]sha256lanes.Section{{Len: len(b.data), Waypoints: waypoints}})
+			rebuilt.Write(0, b.data)
+			rebuilt.Offer(b.ref.Hash, b.table)
+			rebuilt.Close()
+			plan := hashrelay.NewPlan(catalog.RepoID(repo))
+			plan.Add(b.ref, b.table, first, b.table.Chunks())
+			r.hash(r.Relay, plan.Legs(), sha256.Sum256(b.data[b.table.DecodedOffset(first):]))
+			r.keeperOf(b).Hasher.Drop()
 		}
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"granary/internal/parallel"
 	"granary/internal/piece"
 	"granary/internal/pool"
+	"granary/internal/sha256lanes"
 )
 
 var readBytes = promauto.NewCounterVec(prometheus.CounterOpts{Name: "granary_check_read_bytes_total",
@@ -37,8 +38,8 @@ type stretch struct {
 	ref        bundle.Ref
 	table      bundle.Table
 	start, end int
-	fetch      *fetch // nil if they are on the shelf, or are not needed
-	decoded    []byte // the chunks themselves, if this node has just rebuilt them
+	fetch      *fetch                // nil if they are on the shelf, or are not needed
+	shortcut   *sha256lanes.Shortcut // stands in for the chunks, if this node has just rebuilt them
 }
 
 // fetch is bytes [off, end) of a bundle's body, which come from other nodes in one read.
@@ -85,7 +86,9 @@ func (l *loading) load(ctx context.Context, distrusted []bundle.Ref) error {
 	if l.job.KeeperIsSlow {
 		ctx = bundleread.WithoutKeeper(ctx, l.job.Refs[0].Gen)
 	}
-	l.borrow()
+	if !l.job.isMisled {
+		l.borrow()
+	}
 	tables, err := l.loadTables(ctx)
 	if err != nil {
 		return err
@@ -188,8 +191,8 @@ func (l *loading) locate(tables []bundle.Table, copies []*kept.Copy) error {
 		if s.start >= s.end || s.end > s.table.Chunks() || s.table.Lacks(s.start, s.end) {
 			return fmt.Errorf("generation %d has no chunks %d to %d", s.ref.Gen, s.start, s.end)
 		}
-		if b := l.borrowed[s.ref.Hash]; b != nil {
-			s.decoded = b.Bytes[s.table.DecodedOffset(s.start):s.table.DecodedOffset(s.end)]
+		if b := l.borrowed[s.ref.Hash]; b != nil && b.shortcut.Covers(s.table.DecodedOffset(s.start), s.table.DecodedOffset(s.end)) {
+			s.shortcut = b.shortcut
 			l.stretches = append(l.stretches, s)
 			continue
 		}

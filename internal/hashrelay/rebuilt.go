@@ -1,12 +1,14 @@
 package hashrelay
 
 // A stager that stores a pushed patch rebuilds the bundle to check it, and a moment later gets the leg that hashes the same
-// bytes. So it leaves them with its worker, until legs have taken them all or rebuiltFor has passed. They take memory of the
-// kind that a leg would have used to rebuild them again, and if there is none to spare, the leg does that.
+// bytes. So it hashes them in that pass, from the waypoints that the sender claims, and keeps only the bytes that have none.
+// The worker has the result until legs have taken all of it, or rebuiltFor has passed. That takes memory of the kind that a leg
+// would have used to rebuild the bytes again. If there is none to spare, or a waypoint was false, the leg does that.
 //
 // They are not checked a second time. A bit that flips in them gives a wrong state, which counts for nothing: see the package's comment.
 
 import (
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -15,13 +17,19 @@ import (
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/pool"
+	"granary/internal/sha256lanes"
 )
 
-const rebuiltFor = 3 * time.Second
+// rebuiltFor covers a large file's wait for its earlier bundles. What takes over a sixteenth of its bundle's size stays only briefly.
+const rebuiltFor, rebuiltBrieflyFor = 30 * time.Second, 3 * time.Second
 
-// Rebuilt is room for the decoded bytes of one bundle.
+// errDetour means that the sender's waypoints are not those of the file that is being hashed.
+var errDetour = errors.New("a waypoint is false")
+
+// Rebuilt takes the decoded bytes of one bundle.
 type Rebuilt struct {
-	Bytes []byte // nil if there was no room
+	shortcut *sha256lanes.Shortcut // nil if there was no room
+	kept     []byte
 
 	in    *rebuiltBundles
 	table bundle.Table
@@ -36,34 +44,47 @@ type rebuiltBundles struct {
 	byHash map[xet.Hash]*Rebuilt
 }
 
-// RoomForRebuilt returns room for n bytes, without waiting. It must be closed.
-func (w *Worker) RoomForRebuilt(n int) *Rebuilt {
-	b := &Rebuilt{in: &w.rebuilt, holders: 1, unasked: n, free: func() {}}
+// RoomForRebuilt returns room for a bundle that consists of these sections, without waiting. It must be closed.
+func (w *Worker) RoomForRebuilt(sections []sha256lanes.Section) *Rebuilt {
+	shortcut, kept := sha256lanes.NewShortcut(sections)
+	b := &Rebuilt{in: &w.rebuilt, holders: 1, unasked: shortcut.Len(), free: func() {}}
 	// Each is an owner by itself, so one push may use all idle memory. A leg that has its state never waits for this pool.
-	if owner := rand.Uint64(); w.bodyRoom.ahead.TryAcquire(owner, int64(n)) {
-		buffer, release := pool.Bytes(int64(n))
-		b.Bytes, b.free = buffer, func() {
+	owner, size := rand.Uint64(), int64(kept+shortcut.Overhead())
+	if w.bodyRoom.ahead.TryAcquire(owner, size) {
+		buffer, release := pool.Bytes(int64(kept))
+		shortcut.Keep(buffer)
+		b.shortcut, b.kept, b.free = shortcut, buffer, func() {
 			release()
-			w.bodyRoom.ahead.Release(owner, int64(n))
+			w.bodyRoom.ahead.Release(owner, size)
 		}
 	}
 	return b
 }
 
-// Offer says that Bytes now has the checked bytes of a bundle, and will not be written again.
+// Write takes checked bytes at a decoded offset. Any goroutine may call it.
+func (b *Rebuilt) Write(at int, data []byte) {
+	if b.shortcut != nil {
+		b.shortcut.Write(at, data)
+	}
+}
+
+// Offer says that all the bytes of a bundle have been written.
 func (b *Rebuilt) Offer(hash xet.Hash, table bundle.Table) {
-	flip.Draw(flip.Hashed).At(flip.Hashed, b.Bytes)
+	flip.Draw(flip.Hashed).At(flip.Hashed, b.kept)
 	b.in.mu.Lock()
 	defer b.in.mu.Unlock()
-	if b.Bytes == nil || b.in.byHash[hash] != nil {
+	if b.shortcut == nil || b.in.byHash[hash] != nil {
 		return
 	} else if b.in.byHash == nil {
 		b.in.byHash = map[xet.Hash]*Rebuilt{}
 	}
 	b.in.byHash[hash], b.table = b, table
 	b.holders++
-	in := b.in
-	time.AfterFunc(rebuiltFor, func() {
+	in, stay := b.in, rebuiltFor
+	if len(b.kept) > b.unasked/16 {
+		stay = rebuiltBrieflyFor
+	}
+	time.AfterFunc(stay, func() {
 		in.mu.Lock()
 		defer in.mu.Unlock()
 		in.drop(hash)

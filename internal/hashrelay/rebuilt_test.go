@@ -11,6 +11,7 @@ import (
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/must"
+	"granary/internal/sha256lanes"
 )
 
 // This worker can read no bundle, so it has only what it is offered.
@@ -23,16 +24,19 @@ func TestRebuiltBytesAreHashedFromMemoryWhichIsThenFreed(t *testing.T) {
 			table = table.AppendEntry(bundle.UncompressedEntry(xet.ChunkHash(chunk), chunk))
 		}
 		offer := func() {
-			b := w.RoomForRebuilt(len(data))
+			b := w.RoomForRebuilt([]sha256lanes.Section{{Len: len(data)}})
 			defer b.Close()
-			copy(b.Bytes, data)
+			b.Write(0, data)
 			b.Offer(hash, table)
 		}
 		allIsFree := func() bool {
 			synctest.Wait()
-			b := w.RoomForRebuilt(2 * int(w.bodyRoom.ahead.Share()))
-			defer b.Close()
-			return b.Bytes != nil
+			all := 2 * w.bodyRoom.ahead.Share()
+			if !w.bodyRoom.ahead.TryAcquire(0, all) {
+				return false
+			}
+			w.bodyRoom.ahead.Release(0, all)
+			return true
 		}
 
 		offer()
@@ -51,7 +55,7 @@ func TestRebuiltBytesAreHashedFromMemoryWhichIsThenFreed(t *testing.T) {
 		}
 
 		offer()
-		time.Sleep(rebuiltFor)
+		time.Sleep(rebuiltBrieflyFor)
 		if !allIsFree() {
 			t.Error("bytes that no leg asks for stay")
 		}

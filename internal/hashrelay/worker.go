@@ -103,8 +103,9 @@ type jobID struct {
 // job is one run of a leg. Callers who order the same bytes share it, and it goes on until all of them have left.
 type job struct {
 	order
-	callers int // guarded by the worker's mu
-	cancel  context.CancelFunc
+	callers  int // guarded by the worker's mu
+	cancel   context.CancelFunc
+	isMisled bool // it has met a false waypoint
 
 	once    sync.Once
 	from    *baton
@@ -153,7 +154,7 @@ func (w *Worker) join(o order) (_ *job, leave func()) {
 }
 
 // run hashes a job's leg. If this node's copy of a bundle turns out to be bad, it starts again and fetches that bundle.
-// If a generation is gone, it starts again with the current ones.
+// If a generation is gone, it starts again with the current ones, and after a false waypoint with no shortcuts.
 func (w *Worker) run(ctx context.Context, j *job) (State, error) {
 	if state, ok := w.saved.Get(j.End); ok {
 		return state, nil
@@ -163,6 +164,10 @@ func (w *Worker) run(ctx context.Context, j *job) (State, error) {
 		state, err := w.try(ctx, j, distrusted)
 		if errors.Is(err, bundleread.ErrGone) && followed < bundleread.MaxReplacements && w.follow(ctx, j) {
 			followed++
+			continue
+		}
+		if errors.Is(err, errDetour) {
+			j.isMisled = true
 			continue
 		}
 		if bad, ok := errors.AsType[badCopy](err); ok {

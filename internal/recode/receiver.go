@@ -107,14 +107,14 @@ func (r *Receiver) code(ctx context.Context, src *bundleread.Source, sent Sent, 
 	if err := r.fetchUnkept(src, uint64(sent.User.Share()), leaning); err != nil {
 		return nil, err
 	}
-	blocks, size := pack.Sent{Plan: sent.Plan}, 0
+	blocks := pack.Sent{Plan: sent.Plan}
 	for _, b := range patched {
 		for _, c := range b.Chunks {
 			blocks.Chunks = append(blocks.Chunks, pack.Chunk{Hash: c.Hash, Len: int(c.Size)})
 		}
-		blocks.Blocks, size = append(blocks.Blocks, pack.Block{Chunks: len(b.Chunks), Coded: b.Coded}), size+b.Request.Len()
+		blocks.Blocks = append(blocks.Blocks, pack.Block{Chunks: len(b.Chunks), Coded: b.Coded})
 	}
-	return r.make(ctx, src, size, room, func(m pack.Maker) (*pack.Member, error) {
+	return r.make(ctx, src, patched.Sections(), room, func(m pack.Maker) (*pack.Member, error) {
 		return m.Adopt(sent.Hash, blocks, leaning.previous, leaning.Plan)
 	})
 }

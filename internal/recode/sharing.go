@@ -15,6 +15,7 @@ import (
 	"granary/internal/format/xet"
 	"granary/internal/gateway/upload"
 	"granary/internal/parallel"
+	"granary/internal/sha256lanes"
 )
 
 // reservation is memory that one request holds for a user.
@@ -62,10 +63,10 @@ func (r *reservation) shrinkTo(n int64) {
 
 // making is the work on one received bundle.
 type making struct {
-	size   int // of its decoded bytes
-	room   *reservation
-	spread func(int, int64, func(pack.Source, int) error) error
-	code   func(pack.Maker) (*pack.Member, error)
+	sections []sha256lanes.Section // of its decoded bytes
+	room     *reservation
+	spread   func(int, int64, func(pack.Source, int) error) error
+	code     func(pack.Maker) (*pack.Member, error)
 }
 
 // errNoRoom means that a patch has outgrown its memory, and no more was free.
@@ -78,10 +79,10 @@ func (r *Receiver) try(ctx context.Context, src pack.Source, m making, expected,
 	if err := m.room.renew(ctx, whileMade*min(expected, longest)); err != nil {
 		return nil, err
 	}
-	rebuilt := r.hasher.RoomForRebuilt(m.size)
+	rebuilt := r.hasher.RoomForRebuilt(m.sections)
 	defer rebuilt.Close()
 	var tooLong atomic.Bool
-	member, err := m.code(pack.Maker{Source: src, Decoded: rebuilt.Bytes, Spread: m.spread, Allows: func(n int64) bool {
+	member, err := m.code(pack.Maker{Source: src, Checked: rebuilt.Write, Spread: m.spread, Allows: func(n int64) bool {
 		if n > longest {
 			tooLong.Store(true)
 		}
@@ -99,10 +100,14 @@ func (r *Receiver) try(ctx context.Context, src pack.Source, m making, expected,
 	return member, err
 }
 
-// make runs code with a Maker that uses every free core, for a bundle of so many decoded bytes. Nearly all patches are short, so
+// make runs code with a Maker that uses every free core, for a bundle of these sections. Nearly all patches are short, so
 // it waits for the memory of a long one only when the first try has run out.
-func (r *Receiver) make(ctx context.Context, src *bundleread.Source, size int, room *reservation, code func(pack.Maker) (*pack.Member, error)) (*pack.Member, error) {
-	m, longest := making{size, room, r.spreader(ctx, src, room.user), code}, int64(min(3*size/4, xet.MaxBundleDecoded/2)+1)
+func (r *Receiver) make(ctx context.Context, src *bundleread.Source, sections []sha256lanes.Section, room *reservation, code func(pack.Maker) (*pack.Member, error)) (*pack.Member, error) {
+	size := 0
+	for _, s := range sections {
+		size += s.Len
+	}
+	m, longest := making{sections, room, r.spreader(ctx, src, room.user), code}, int64(min(3*size/4, xet.MaxBundleDecoded/2)+1)
 	member, err := r.try(ctx, src, m, int64(size/10+1), longest)
 	if errors.Is(err, errNoRoom) {
 		return r.try(ctx, src, m, longest, longest)

@@ -15,6 +15,7 @@ import (
 	"granary/internal/format/xet"
 	"granary/internal/gateway/upload"
 	"granary/internal/hashrelay"
+	"granary/internal/sha256lanes"
 )
 
 const poolSize = 128 << 20
@@ -27,7 +28,7 @@ func idleReceiver() *Receiver {
 func TestAPatchNeverOutgrowsTheMemoryThatIsReservedForIt(t *testing.T) {
 	r, reached := idleReceiver(), []int64{}
 	room := r.roomFor(upload.Flow{User: 1})
-	_, err := r.make(t.Context(), nil, xet.MaxBundleDecoded, room, func(m pack.Maker) (*pack.Member, error) {
+	_, err := r.make(t.Context(), nil, []sha256lanes.Section{{Len: xet.MaxBundleDecoded}}, room, func(m pack.Maker) (*pack.Member, error) {
 		var n int64
 		for ; m.Allows(n + 1<<20); n += 1 << 20 {
 			if r.patches.TryAcquire(2, poolSize-3*(n+1<<20)+1) {

@@ -20,6 +20,7 @@ import (
 	"granary/internal/gateway/upload"
 	"granary/internal/piece"
 	"granary/internal/rpc"
+	"granary/internal/sha256lanes"
 )
 
 // WholeMethod is like ReceiveMethod. The bundle's frames follow the request.
@@ -92,7 +93,8 @@ func (r WholeReceiver) codeWhole(ctx context.Context, whole Whole, frames io.Rea
 // makeInOrder is like make, on one core and in one try.
 func (r WholeReceiver) makeInOrder(ctx context.Context, src *arriving, plan patch.Plan, room *reservation) (*pack.Member, error) {
 	table := src.whole.Table
-	m := making{size: table.DecodedOffset(table.Chunks()), room: room,
+	size := table.DecodedOffset(table.Chunks())
+	m := making{sections: []sha256lanes.Section{{Len: size}}, room: room,
 		code: func(m pack.Maker) (*pack.Member, error) { return m.Code(src.whole.Hash, plan) },
 		spread: func(n int, memory int64, do func(pack.Source, int) error) error {
 			turn := reservation{pool: r.working, user: room.user}
@@ -104,7 +106,7 @@ func (r WholeReceiver) makeInOrder(ctx context.Context, src *arriving, plan patc
 			return err
 		}}
 	// The estimate is low.
-	return r.try(ctx, src, m, int64(max(src.whole.PatchLen, 0)/2*3+m.size/16), longestPatch(int64(table.Offset(table.Chunks()))))
+	return r.try(ctx, src, m, int64(max(src.whole.PatchLen, 0)/2*3+size/16), longestPatch(int64(table.Offset(table.Chunks()))))
 }
 
 // arriving is a pack.Source that also has a bundle whose frames can be read once, in order.

@@ -21,7 +21,9 @@ type Hash struct {
 	length  uint64 // of all that has been added
 	partial []byte // the end of that, which is less than one of SHA-256's blocks
 
-	state state // A worker has it while the queue is not empty.
+	// A worker has these while the queue is not empty.
+	state  state
+	hashed uint64 // the length that the state stands for
 
 	// The workers' lock guards these.
 	queue    []queued
@@ -32,8 +34,9 @@ type Hash struct {
 
 // queued is a whole number of SHA-256's blocks.
 type queued struct {
-	data    []byte
-	endsAdd bool
+	data      []byte
+	endsAdd   bool
+	waypoints *Waypoints // may be nil
 }
 
 // New starts a stream.
@@ -46,6 +49,7 @@ func Resume(saved []byte) (*Hash, error) {
 	}
 	h := &Hash{length: binary.BigEndian.Uint64(saved[lengthAt:]), state: stateIn(saved), progress: sync.Cond{L: &workers.mu}}
 	h.partial = append(h.partial, saved[partialAt:][:h.length%sha256.BlockSize]...)
+	h.hashed = h.length - uint64(len(h.partial))
 	return h, nil
 }
 
@@ -53,22 +57,24 @@ func Resume(saved []byte) (*Hash, error) {
 // 256 KiB or more gain most, and so does a stream that has the next one queued before the last is done.
 //
 // A block may be mapped from a file. If it turns out to be unreadable, this stream's sum is wrong.
-func (h *Hash) Add(block []byte) {
+func (h *Hash) Add(block []byte) { h.add(block, nil) }
+
+func (h *Hash) add(block []byte, w *Waypoints) {
 	h.length += uint64(len(block))
 	var whole []queued
 	if len(h.partial) > 0 {
 		n := min(len(block), sha256.BlockSize-len(h.partial))
 		h.partial, block = append(h.partial, block[:n]...), block[n:]
 		if len(h.partial) == sha256.BlockSize {
-			whole, h.partial = append(whole, queued{data: h.partial}), nil
+			whole, h.partial = append(whole, queued{data: h.partial, waypoints: w}), nil
 		}
 	}
 	if n := len(block) &^ (sha256.BlockSize - 1); n > 0 {
-		whole, block = append(whole, queued{data: block[:n]}), block[n:]
+		whole, block = append(whole, queued{data: block[:n], waypoints: w}), block[n:]
 	}
 	h.partial = append(h.partial, block...)
 	if len(whole) == 0 {
-		whole = append(whole, queued{}) // It still takes a turn, since Wait counts it.
+		whole = append(whole, queued{waypoints: w}) // It still takes a turn, since Wait counts it.
 	}
 	whole[len(whole)-1].endsAdd = true
 	workers.add(h, whole)

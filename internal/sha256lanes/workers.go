@@ -23,10 +23,10 @@ const (
 	turnLen = 128 << 10
 )
 
-var workers pool
+var workers crew
 
-// pool is the process's workers. One starts when there is work for it, and ends when there is none.
-type pool struct {
+// crew is the process's workers. One starts when there is work for it, and ends when there is none.
+type crew struct {
 	mu      sync.Mutex
 	waiting []*Hash // the streams that have a queue and no worker, the longest waiting first
 	active  int     // how many streams have a queue
@@ -46,7 +46,7 @@ func arrangement(streams, cores int) (workers, lanes int) {
 	return workers, narrowLanes
 }
 
-func (p *pool) add(h *Hash, more []queued) {
+func (p *crew) add(h *Hash, more []queued) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(h.queue) == 0 {
@@ -58,7 +58,7 @@ func (p *pool) add(h *Hash, more []queued) {
 	p.startWorkers()
 }
 
-func (p *pool) startWorkers() {
+func (p *crew) startWorkers() {
 	for streams := p.take(nil); len(streams) > 0; streams = p.take(nil) {
 		go p.work(streams)
 	}
@@ -66,7 +66,7 @@ func (p *pool) startWorkers() {
 
 // take appends the streams for one more worker's turn, and counts that worker as running. It appends none if there should
 // be no such worker.
-func (p *pool) take(streams []*Hash) []*Hash {
+func (p *crew) take(streams []*Hash) []*Hash {
 	wanted, lanes := arrangement(p.active, p.cores.usable())
 	if p.running >= wanted || len(p.waiting) == 0 {
 		return streams
@@ -84,25 +84,22 @@ func (p *pool) take(streams []*Hash) []*Hash {
 	return streams
 }
 
-func (p *pool) work(streams []*Hash) {
+func (p *crew) work(streams []*Hash) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	var room [MostLanes]lane
+	var room [MostLanes]queued
 	for len(streams) > 0 {
-		n, lanes, isAlone := turnLen, room[:0], p.active == 1
+		n, firsts, isAlone := turnLen, room[:0], p.active == 1
 		for _, h := range streams {
-			n = min(n, len(h.queue[0].data))
-		}
-		for _, h := range streams {
-			lanes = append(lanes, lane{&h.state, h.queue[0].data[:n]})
+			n, firsts = min(n, len(h.queue[0].data)), append(firsts, h.queue[0])
 		}
 		if n > 0 {
 			p.mu.Unlock()
-			hashDespiteFaults(lanes)
+			hashTurn(streams, firsts, n)
 			if !isAlone {
 				p.cores.update()
 			}
-			if len(lanes) < MostLanes && p.cores.usable() == 1 {
+			if len(streams) < MostLanes && p.cores.usable() == 1 {
 				runtime.Gosched() // The callers may have blocks for the empty lanes, once they get the core.
 			}
 			p.mu.Lock()
@@ -113,6 +110,26 @@ func (p *pool) work(streams []*Hash) {
 		p.running--
 		streams = p.take(streams[:0])
 		p.startWorkers()
+	}
+}
+
+// hashTurn hashes n bytes of each stream's first block. It stops at each waypoint that is wanted.
+func hashTurn(streams []*Hash, firsts []queued, n int) {
+	var room [MostLanes]lane
+	for done := 0; done < n; {
+		step, lanes := n-done, room[:0]
+		for i, h := range streams {
+			if w := firsts[i].waypoints; w != nil {
+				w.note(h)
+				step = min(step, Stride-int(h.hashed%Stride))
+			}
+		}
+		for i, h := range streams {
+			lanes = append(lanes, lane{&h.state, firsts[i].data[done:][:step]})
+			h.hashed += uint64(step)
+		}
+		hashDespiteFaults(lanes)
+		done += step
 	}
 }
 
@@ -134,11 +151,15 @@ func hashDespiteFaults(lanes []lane) {
 }
 
 // advance drops n hashed bytes from a stream's queue, and takes the stream back from its worker.
-func (p *pool) advance(h *Hash, n int) {
+func (p *crew) advance(h *Hash, n int) {
 	first := &h.queue[0]
 	first.data = first.data[n:]
 	if len(first.data) == 0 {
 		if first.endsAdd {
+			if w := first.waypoints; w != nil {
+				w.note(h)
+				w.known.Done()
+			}
 			h.unhashed--
 			if h.unhashed == h.awaited {
 				h.progress.Signal()

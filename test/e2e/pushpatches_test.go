@@ -127,6 +127,9 @@ func TestAPushedStepIsStagedOnlyAsItsPatch(t *testing.T) {
 	for range 2 {
 		c.sendsAtMost(0.04, size, "a step", func() { step(size / 50) })
 	}
+	if hashed := metric(t, c.Nodes("stager"), `granary_check_read_bytes_total{source="rebuilt"}`); hashed < 1.9*size {
+		t.Errorf("only %v bytes of two steps were hashed while they were rebuilt", hashed)
+	}
 	must(t, c.Kill(c.Names("stager")[:2]...))
 	must(t, c.Sim("drop-caches"))
 	dir := step(size / 50)

@@ -7,6 +7,7 @@ import (
 	"granary/internal/format/patch"
 	"granary/internal/format/xet"
 	"granary/internal/pool"
+	"granary/internal/sha256lanes"
 )
 
 // run is some chunks that follow each other both in a block of a file and in a new bundle. Runs are encoded side by side,
@@ -24,9 +25,10 @@ type run struct {
 
 // origin is a place in a file that is being uploaded.
 type origin struct {
-	fileID uint64 // see pushed.Block
-	offset int64
-	base   *Base // nil unless the file is sent as patches
+	fileID    uint64 // see pushed.Block
+	offset    int64
+	base      *Base                  // nil unless the file is sent as patches
+	waypoints *sha256lanes.Waypoints // of the block that has the offset
 }
 
 var encoders pool.Of[xet.Encoder]

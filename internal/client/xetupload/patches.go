@@ -134,7 +134,8 @@ func asPatched(runs []*run) (patched pushed.Bundle, err error) {
 				return nil, err
 			}
 		}
-		patched = append(patched, pushed.Block{File: r.fileID, Request: request, Chunks: r.chunks, Coded: r.body})
+		patched = append(patched, pushed.Block{File: r.fileID, Request: request, Chunks: r.chunks, Coded: r.body,
+			Waypoints: r.waypoints.Within(r.offset, r.offset+int64(request.Len()))})
 	}
 	return patched, nil
 }

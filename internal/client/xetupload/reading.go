@@ -76,7 +76,7 @@ func (u *upload) read(ctx context.Context, content Content, base *Base) *file {
 			break
 		}
 		inMemory = append(inMemory, b)
-		sum.Add(b.data)
+		f.waypoints = sum.AddWithWaypoints(b.data)
 		if runs := u.place(ctx, f, b); len(runs) > 0 {
 			b.encoding.Go(func() { encodeAll(runs) })
 		}

@@ -28,8 +28,9 @@ type Maker struct {
 	// Allows, if it is set, is asked whenever the coded blocks grow, with their length so far. Making a patch takes three times
 	// that in memory. Spans call it side by side.
 	Allows func(codedLen int64) bool
-	// Decoded, if it is set, is filled with the bundle's decoded bytes, and must have their length.
-	Decoded []byte
+	// Checked, if it is set, is shown each block's decoded bytes once they have matched their hashes, and where they lie in the
+	// bundle. Spans call it side by side.
+	Checked func(at int, data []byte)
 }
 
 // Code makes the patch of a bundle that src has. It uses one core.
@@ -214,21 +215,19 @@ func (j *making) makeSpan(src Source, span []extent) (err error) {
 }
 
 // check decodes a block against a fresh copy of its base, and compares its chunks with their hashes.
-func (j *making) check(w *workbench, b extent, coded []byte) error {
-	w.data = slices.Grow(w.data[:0], b.to-b.from)
-	data := w.data
-	if j.Decoded != nil {
-		data = j.Decoded[b.from:b.from:b.to]
-	}
-	data, err := w.reader.appendBase(data, b.of(j.proof.plan))
+func (j *making) check(w *workbench, b extent, coded []byte) (err error) {
+	w.data, err = w.reader.appendBase(w.data[:0], b.of(j.proof.plan))
 	if err != nil {
 		return err
-	} else if err := patch.Decode(data, data, coded); err != nil {
+	} else if err := patch.Decode(w.data, w.data, coded); err != nil {
 		return corrupt("chunks %d to %d: %v", b.first, b.end, err)
 	}
-	for i := b.first; i < b.end && err == nil; i++ {
+	for i, rest := b.first, w.data; i < b.end && err == nil; i++ {
 		c := j.chunks[i]
-		data, err = data[c.Len:], j.proof.check(i, c.Hash, data[:c.Len])
+		rest, err = rest[c.Len:], j.proof.check(i, c.Hash, rest[:c.Len])
+	}
+	if err == nil && j.Checked != nil {
+		j.Checked(b.from, w.data)
 	}
 	return err
 }

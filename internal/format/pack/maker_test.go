@@ -70,7 +70,7 @@ func TestAStepIsCodedAgainAndCheckedFromOneReadOfItsBase(t *testing.T) {
 	}
 
 	decoded, spans := make([]byte, len(s.data)), 0
-	shared := must.Get(s.adopt(Maker{Source: s.stored, Decoded: decoded, Spread: func(n int, _ int64, do func(Source, int) error) error {
+	shared := must.Get(s.adopt(Maker{Source: s.stored, Checked: func(at int, data []byte) { copy(decoded[at:], data) }, Spread: func(n int, _ int64, do func(Source, int) error) error {
 		spans = n
 		return parallel.For(t.Context(), n, n, func(_ context.Context, i int) error { return do(s.stored, i) })
 	}}))

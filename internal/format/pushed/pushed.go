@@ -15,6 +15,7 @@ import (
 	"granary/internal/format/patch"
 	"granary/internal/format/xet"
 	"granary/internal/must"
+	"granary/internal/sha256lanes"
 )
 
 // The limits of one body. With those of a bundle, they bound the work that a small body can ask for.
@@ -35,6 +36,8 @@ type Block struct {
 	Request patch.Request
 	Chunks  []xet.Chunk
 	Coded   []byte // from patch.Encode
+	// Waypoints are those of the file's SHA-256 that lie in the block, or none. They only save the hub time.
+	Waypoints []sha256lanes.Waypoint
 }
 
 // Bundle is the blocks that make up a bundle, in order.
@@ -48,12 +51,13 @@ type head struct {
 }
 
 type blockHead struct {
-	_        struct{} `cbor:",toarray"`
-	File     uint64
-	Offset   int64
-	Segments []segment
-	Chunks   []chunk
-	CodedLen uint32
+	_         struct{} `cbor:",toarray"`
+	File      uint64
+	Offset    int64
+	Segments  []segment
+	Chunks    []chunk
+	CodedLen  uint32
+	Waypoints []byte // end to end
 }
 
 type segment struct {
@@ -83,6 +87,14 @@ func (b Bundle) Plan() (plan patch.Plan) {
 	return plan
 }
 
+// Sections says which bytes of which files the bundle's decoded bytes are.
+func (b Bundle) Sections() (sections []sha256lanes.Section) {
+	for _, block := range b {
+		sections = append(sections, sha256lanes.Section{Stream: block.File, Offset: block.Request[0].Offset, Len: block.Request.Len(), Waypoints: block.Waypoints})
+	}
+	return sections
+}
+
 // Bases lists the files that the bundle is compared with, each once.
 func (b Bundle) Bases() []string { return patch.Request(b.Plan()).Bases() }
 
@@ -99,6 +111,9 @@ func (b Bundle) Pieces() [][]byte {
 		}
 		for _, c := range block.Chunks {
 			out.Chunks = append(out.Chunks, chunk{Hash: c.Hash, Size: c.Size})
+		}
+		for _, w := range block.Waypoints {
+			out.Waypoints = append(out.Waypoints, w[:]...)
 		}
 		h.Blocks, pieces = append(h.Blocks, out), append(pieces, block.Coded)
 	}
@@ -192,6 +207,13 @@ func (h blockHead) parse(bases []string) (b Block, ok bool) {
 		}
 		b.Request = append(b.Request, patch.Segment{Offset: at, Len: int(s.Len), Kind: s.Kind, Lead: int(s.Lead), Base: bases[s.Base], BaseOffset: s.BaseOffset})
 		at += int64(s.Len)
+	}
+	const waypointLen = len(sha256lanes.Waypoint{})
+	if len(h.Waypoints) > 0 && len(h.Waypoints) != waypointLen*sha256lanes.CountWaypoints(h.Offset, at) {
+		return b, false
+	}
+	for w := range slices.Chunk(h.Waypoints, waypointLen) {
+		b.Waypoints = append(b.Waypoints, sha256lanes.Waypoint(w))
 	}
 	return b, size > 0 && size == b.Request.Len() && b.Request.Fits() && patch.Plan(b.Request).Valid()
 }

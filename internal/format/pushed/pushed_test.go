@@ -9,6 +9,7 @@ import (
 	"granary/internal/format/patch"
 	"granary/internal/format/xet"
 	"granary/internal/must"
+	"granary/internal/sha256lanes"
 )
 
 var base = strings.Repeat("the weights of the last step ", 20)
@@ -49,9 +50,10 @@ func TestABodyGivesTheFramesOfItsBundle(t *testing.T) {
 
 func TestABodyThatIsNotItsBundleIsRefused(t *testing.T) {
 	for name, spoil := range map[string]func(*Block){
-		"another chunk":     func(b *Block) { b.Chunks[0].Hash[0]++ },
-		"a longer segment":  func(b *Block) { b.Request[1].Len++ },
-		"a negative offset": func(b *Block) { b.Request[0].BaseOffset = -1 },
+		"another chunk":       func(b *Block) { b.Chunks[0].Hash[0]++ },
+		"a longer segment":    func(b *Block) { b.Request[1].Len++ },
+		"a waypoint too many": func(b *Block) { b.Waypoints = make([]sha256lanes.Waypoint, 1) },
+		"a negative offset":   func(b *Block) { b.Request[0].BaseOffset = -1 },
 	} {
 		b, hash, _ := example()
 		spoil(&b[1])

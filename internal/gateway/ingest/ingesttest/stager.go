@@ -18,7 +18,8 @@ import (
 // Stager stores copies and hashes them, but runs no jobs.
 type Stager struct {
 	storage.Node
-	Dir string
+	Dir    string
+	Hasher *hashrelay.Worker
 	// Intercept, if it is set, gets every request, along with the handler that would have served them.
 	Intercept atomic.Pointer[func(http.ResponseWriter, *http.Request, http.Handler)]
 }
@@ -28,7 +29,8 @@ func newStager(t testing.TB, control *remotetest.Control, name string) *Stager {
 	store := must.Get(piece.Open(s.Dir, 0))
 	shelf := kept.NewShelf(store, func(uint64) bool { return false })
 	store.Register(mux)
-	hashrelay.NewWorker(bundleread.New(c, shardio.New(c)), shelf, c.Roster, 0).Register(mux)
+	s.Hasher = hashrelay.NewWorker(bundleread.New(c, shardio.New(c)), shelf, c.Roster, 0)
+	s.Hasher.Register(mux)
 	peer := control.Serve(t, name, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if intercept := s.Intercept.Load(); intercept != nil {
 			(*intercept)(w, r, mux)
