@@ -87,6 +87,9 @@ var clientWords = []string{
 	"bucket", "buckets", "collections", "dataset", "docs", "hf.co", "hub-ci.huggingface.co", "huggingface.co", "kernel", "model", "papers", "space",
 }
 
+// Me cannot be either, because the client calls the caller so in the URLs of buckets.
+const Me = "me"
+
 // ByName finds an account by its name in any case, or refuses with NotFound.
 func ByName(v *catalog.View, name string) (Account, error) {
 	id, ok := accountNames.Get(v, catalog.Key(frozen.ToLower(name)))
@@ -107,7 +110,8 @@ func addAccount(tx *catalog.Tx, name string, kind AccountKind, operator bool) (A
 	if err := CheckName(name); err != nil {
 		return Account{}, err
 	}
-	if slices.Contains(reservedNames, lower) || slices.Contains(clientWords, lower) && tx.Has(catalog.UnusableNamesAreRefused) {
+	if slices.Contains(reservedNames, lower) || slices.Contains(clientWords, lower) && tx.Has(catalog.UnusableNamesAreRefused) ||
+		lower == Me && tx.Has(catalog.BucketsExist) {
 		return Account{}, catalog.Refuse(catalog.Invalid, "the name %q is reserved", name)
 	}
 	if accountNames.Has(tx.View, catalog.Key(lower)) {

@@ -8,6 +8,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/catalogtest"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/buckets"
@@ -192,4 +193,17 @@ func TestBucketsWaitForAnUpgradeToFinish(t *testing.T) {
 	if got := hubtest.Decode[struct{ StorageVersion int }](h.Want(200, "ann", "GET "+hubtest.Model+"?expand=storageVersion", "")); got.StorageVersion != 1 {
 		t.Errorf("got %+v", got)
 	}
+}
+
+func TestNoNewAccountIsNamedMeAndAnOldOneKeepsItsBuckets(t *testing.T) {
+	h := hubtest.Serve(ingesttest.NewAt(t, catalog.V5))
+	h.User("ann")
+	h.User("me")
+	ingesttest.Do(h.Rig, catalog.RaiseVersion{To: catalog.V6})
+	h.Want(200, "me", "POST /api/buckets/me/open", `{"visibility":"public"}`)
+	if got := hubtest.Decode[[]bucketapi.Info](h.Want(200, "ann", "GET /api/buckets/Me", "")); len(got) != 1 || got[0].ID != "me/open" {
+		t.Errorf("ann sees %+v", got)
+	}
+	r := catalogtest.New(t)
+	catalogtest.Refuses(r, catalog.Invalid, accounts.AddAccount{By: r.Admin, Name: "Me", Kind: accounts.Organisation})
 }

@@ -6,7 +6,7 @@ package lifecycle
 // repository of such a name is private unless its creator asks for a public one, and no public repository can be moved there.
 // If the repository that gave the name up is made public, the name still leads to it, but only for reading.
 //
-// A name is judged across both types of repository, because an upload that forgets to say the type makes a model.
+// A name is judged across all types of repository, because an upload that forgets to say the type makes a model.
 
 import (
 	"slices"
@@ -31,7 +31,7 @@ func init() {
 }
 
 // IsPrivateName asks whether a name is private. If a repository of this type has it as its present name, that one decides.
-// Otherwise the name is private if it leads to a private repository of either type, or was last given up by one.
+// Otherwise the name is private if it leads to a private repository of any type, or was last given up by one.
 type IsPrivateName struct {
 	Type repos.RepoType
 	Name string
@@ -40,12 +40,13 @@ type IsPrivateName struct {
 // Run implements Query.
 func (q IsPrivateName) Run(v *catalog.View) (bool, error) {
 	private, inUse := judgeName(v, q.Type, q.Name)
-	if !private && !inUse && v.Has(catalog.PrivateNamesSpanTypes) {
-		other := repos.Dataset
-		if q.Type == repos.Dataset {
-			other = repos.Model
+	if inUse || !v.Has(catalog.PrivateNamesSpanTypes) {
+		return private, nil
+	}
+	for _, other := range []repos.RepoType{repos.Model, repos.Dataset, repos.Bucket} {
+		if !private && other != q.Type && (other != repos.Bucket || v.Has(catalog.BucketsExist)) {
+			private, _ = judgeName(v, other, q.Name)
 		}
-		private, _ = judgeName(v, other, q.Name)
 	}
 	return private, nil
 }
@@ -107,7 +108,9 @@ func RefusePrivateName(v *catalog.View, repo repos.Repo, advice string) error {
 		return nil
 	}
 	because := "was last the name of a private repository"
-	if v.Has(catalog.PrivateNamesSpanTypes) {
+	if v.Has(catalog.BucketsExist) {
+		because = "is or was the name of a private model, dataset or bucket"
+	} else if v.Has(catalog.PrivateNamesSpanTypes) {
 		because = "is or was the name of a private model or dataset"
 	}
 	return catalog.Refuse(catalog.Invalid, "%s %s, and this one is public, "+

@@ -100,3 +100,20 @@ func TestNoPublicRepositoryTakesAPrivateName(t *testing.T) {
 	catalogtest.Do(r, repos.SetPrivate{User: r.Admin, Repo: older, Private: true})
 	catalogtest.Do(r, lifecycle.MoveRepo{User: r.Admin, Repo: older, To: "admin/run"})
 }
+
+func TestANameIsPrivateAcrossModelsDatasetsAndBuckets(t *testing.T) {
+	types := []repos.RepoType{repos.Model, repos.Dataset, repos.Bucket}
+	for _, hidden := range types {
+		r := catalogtest.New(t)
+		create := func(kind repos.RepoType, name string, private bool) catalog.RepoID {
+			if kind == repos.Bucket {
+				return catalogtest.Do(r, lifecycle.CreateBucket{User: r.Admin, Name: name, Private: private}).ID
+			}
+			return catalogtest.Do(r, lifecycle.CreateRepo{User: r.Admin, Type: kind, Name: name, Private: private}).ID
+		}
+		catalogtest.Do(r, lifecycle.DeleteRepo{User: r.Admin, Repo: create(hidden, "admin/run", true)})
+		for _, kind := range types {
+			catalogtest.Refuses(r, catalog.Invalid, lifecycle.MoveRepo{User: r.Admin, Repo: create(kind, "admin/open", false), To: "admin/run"})
+		}
+	}
+}
