@@ -4,6 +4,8 @@ package buckets
 // compared with its previous version, whether it overwrites the same paths or goes into a new folder.
 
 import (
+	"iter"
+
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos/objects"
@@ -58,4 +60,23 @@ func (q Recent) includes(v *catalog.View, sum catalog.SHA256) bool {
 		return files.IsCommitted(v, q.Repo, sum)
 	}
 	return objects.IsReferenced(v, q.Repo, objects.OfFile(sum))
+}
+
+// LargeFiles yields all of a bucket's large files. Like FindPaths, it reads the whole bucket.
+func LargeFiles(v *catalog.View, repo catalog.RepoID) iter.Seq[trees.TreeEntry] {
+	return func(yield func(trees.TreeEntry) bool) {
+		for k, file := range paths.Scan(v, catalog.IDKey(repo), nil) {
+			if file.Size >= leastRecentSize && !yield(Entry{Path: string(k[8:]), File: file}.InTree()) {
+				return
+			}
+		}
+	}
+}
+
+// LastBatch is the number of the last command that gave the bucket a large file, or zero.
+func LastBatch(v *catalog.View, repo catalog.RepoID) uint64 {
+	for _, e := range recentFiles.Scan(v, catalog.IDKey(repo), nil) {
+		return e.File.Seq
+	}
+	return 0
 }

@@ -94,7 +94,7 @@ func (h *History) RecodeIfDue() error {
 			return
 		}
 		for repo := range repos.All(v) {
-			if revisions.RecodedThrough(v, repo.ID) < repo.Commits && (afterPass || time.Until(h.setbacks[repo.ID].retryAt) <= 0) {
+			if revisions.RecodedThrough(v, repo.ID) < lastVersion(v, repo) && (afterPass || time.Until(h.setbacks[repo.ID].retryAt) <= 0) {
 				behind = append(behind, repo.ID)
 			}
 		}
@@ -111,23 +111,25 @@ func (h *History) RecodeIfDue() error {
 // recodeRepo goes on through a repository's commits, up to the first that is not ready or fails.
 func (h *History) recodeRepo(ctx context.Context, repo catalog.RepoID) error {
 	var noted, seq uint64
+	var after nextVersion
 	for {
-		var next revisions.Commit
+		var next uint64
 		var steps []leaderapi.OldCommit
 		ready := false
 		if err := h.tenure.Read(func(v *catalog.View) {
 			if now := revisions.RecodedThrough(v, repo); now != noted { // at the start, or because cleanup has set it back
 				noted, seq = now, now
 			}
-			if next, ready = revisions.CommitAfter(v, repo, seq); ready {
-				steps, ready = toRecode(v, repo, next)
+			if after == nil {
+				after = versionsOf(v, repo)
 			}
+			next, steps, ready = after(v, seq)
 			ready = ready && repos.Exists(v, repo)
 		}); err != nil {
 			return err
 		}
 		if ready = ready && !h.picture().CutOff && h.isOver(repo, h.recodeSteps(ctx, steps)); ready {
-			seq = next.Seq
+			seq = next
 		}
 		if seq != noted && (!ready || len(steps) > 0) {
 			if _, err := remote.Do(ctx, h.tenure.Cluster, revisions.NoteRecoded{Of: repo, Through: seq}); err != nil {

@@ -11,6 +11,7 @@ import (
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/buckets"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/catalog/storage"
@@ -24,17 +25,46 @@ import (
 // ancestorsSearched bounds the search for the previous version. Retention may have taken all the versions in between.
 const ancestorsSearched = 1024
 
-// toRecode describes the bundles of a commit that might be stored as patches, or as other patches than they are. It has
-// an entry for each training step that has any. ready is false if some of them should be looked at later.
-func toRecode(v *catalog.View, repo catalog.RepoID, c revisions.Commit) (steps []leaderapi.OldCommit, ready bool) {
+// A nextVersion finds a repository's first version after the one with a Seq, and describes its bundles as stepsToRecode does.
+// ready is also false if there is no such version.
+type nextVersion func(v *catalog.View, seq uint64) (next uint64, steps []leaderapi.OldCommit, ready bool)
+
+// lastVersion is the Seq of a repository's newest version.
+func lastVersion(v *catalog.View, repo repos.Repo) uint64 {
+	if repo.Type == repos.Bucket {
+		return buckets.LastBatch(v, repo.ID)
+	}
+	return repo.Commits
+}
+
+// versionsOf reads a bucket at once, and any other repository as its commits are asked for.
+func versionsOf(v *catalog.View, id catalog.RepoID) nextVersion {
+	if repo, _ := repos.ByID(v, id); repo.Type == repos.Bucket {
+		return readBucket(v, id).after
+	}
+	return func(v *catalog.View, seq uint64) (_ uint64, steps []leaderapi.OldCommit, ready bool) {
+		c, ready := revisions.CommitAfter(v, id, seq)
+		if ready {
+			steps, ready = stepsToRecode(v, id, c.Author, addedWeights(v, id, c.ID))
+		}
+		previous := sync.OnceValue(func() gitobj.Oid { return previousVersion(v, id, c) })
+		for i := range steps {
+			steps[i].Previous = previous()
+		}
+		return c.Seq, steps, ready
+	}
+}
+
+// stepsToRecode describes the bundles of a version's new weights that might be stored as patches, or as other patches than they
+// are. It has an entry for each training step that has any. ready is false if some of them should be looked at later.
+func stepsToRecode(v *catalog.View, repo catalog.RepoID, author string, weights []trees.TreeEntry) (steps []leaderapi.OldCommit, ready bool) {
 	var before []trees.TreeEntry
-	previous := sync.OnceValue(func() gitobj.Oid { return previousVersion(v, repo, c) })
-	for _, added := range bySteps(addedWeights(v, repo, c.ID)) {
-		old, ready := stepToRecode(v, repo, c, added)
+	for _, added := range bySteps(weights) {
+		old, ready := stepToRecode(v, repo, author, added)
 		if !ready {
 			return nil, false
 		} else if len(old.Bundles) > 0 {
-			old.User, old.StepBefore, old.Previous = senderOf(v, repo, old.Bundles), before, previous()
+			old.User, old.StepBefore = senderOf(v, repo, old.Bundles), before
 			steps = append(steps, old)
 		}
 		before = added
@@ -59,7 +89,7 @@ func bySteps(added []trees.TreeEntry) (groups [][]trees.TreeEntry) {
 	return groups
 }
 
-func stepToRecode(v *catalog.View, repo catalog.RepoID, c revisions.Commit, added []trees.TreeEntry) (old leaderapi.OldCommit, ready bool) {
+func stepToRecode(v *catalog.View, repo catalog.RepoID, author string, added []trees.TreeEntry) (old leaderapi.OldCommit, ready bool) {
 	old.Repo = repo
 	chosen := map[xet.Hash]bool{}
 	for _, e := range added {
@@ -69,7 +99,7 @@ func stepToRecode(v *catalog.View, repo catalog.RepoID, c revisions.Commit, adde
 		hashes := files.BundlesOf(v, repo, e.SHA256)
 		for _, hash := range hashes {
 			b := storage.BundleByHash(v, hash)
-			if chosen[hash] || !b.MayBePatched() || b.Standing() <= storage.Lost || b.Carriers != nil && !storage.IsStranded(v, hash) || !isOwn(v, repo, c, b) {
+			if chosen[hash] || !b.MayBePatched() || b.Standing() <= storage.Lost || b.Carriers != nil && !storage.IsStranded(v, hash) || !isOwn(v, repo, author, b) {
 				continue
 			}
 			if !b.Placed {
@@ -90,7 +120,7 @@ func senderOf(v *catalog.View, repo catalog.RepoID, hashes []xet.Hash) catalog.U
 		return storage.SendersOf(v, storage.CurrentGeneration(v, hash).Ref.Gen)
 	}
 	for _, id := range senders(hashes[0]) {
-		if _, err := repos.OpenAs(v, id, repo, accounts.Write); err == nil &&
+		if _, err := repos.OpenAnyAs(v, id, repo, accounts.Write); err == nil &&
 			!slices.ContainsFunc(hashes, func(hash xet.Hash) bool { return !slices.Contains(senders(hash), id) }) {
 			return id
 		}
@@ -100,11 +130,11 @@ func senderOf(v *catalog.View, repo catalog.RepoID, hashes []xet.Hash) catalog.U
 
 // isOwn reports whether only the commit's author and the repository's writers have sent a bundle. Nobody may have
 // another's bundle recoded by committing a file that has it.
-func isOwn(v *catalog.View, repo catalog.RepoID, c revisions.Commit, b storage.Bundle) bool {
+func isOwn(v *catalog.View, repo catalog.RepoID, author string, b storage.Bundle) bool {
 	return !slices.ContainsFunc(storage.SendersOf(v, b.Ref.Gen), func(id catalog.UserID) bool {
 		sender := accounts.ByID(v, id)
-		_, mayNotWrite := repos.OpenAs(v, sender.ID, repo, accounts.Write)
-		return sender.Name != c.Author && mayNotWrite != nil
+		_, mayNotWrite := repos.OpenAnyAs(v, sender.ID, repo, accounts.Write)
+		return (author == "" || sender.Name != author) && mayNotWrite != nil
 	})
 }
 
