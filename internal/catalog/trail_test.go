@@ -27,7 +27,7 @@ var unaudited = map[string][]string{
 	"it notes a read, and changes nothing that anyone sees":  {"NoteListing", "NoteOpening", "NoteFetch", "AskAgainAbout"},
 	"it gives no access until ClaimDevice, which is audited": {"ApproveDevice"},
 	"it only keeps a private repository so":                  {"KeepPrivate"},
-	"it clears away what an audited command has given up":    {"Release", "Reclaim", "LetGoOfTags", "EndHolds", "EndOldHolds", "ForgetHolders", "ContinuePurge", "HelpPurges", "Sweep", "FinishCleanup", "ForgetCleanup", "AbandonUndo", "RetireChunks", "RecordCompaction"},
+	"it clears away what an audited command has given up":    {"Release", "Reclaim", "LetGoOfTags", "EndOldHolds", "ForgetHolders", "ContinuePurge", "HelpPurges", "Sweep", "FinishCleanup", "ForgetCleanup", "AbandonUndo", "RetireChunks", "RecordCompaction"},
 	"it moves, checks or repairs pieces, and changes no file": {
 		"OpenAttempts", "CloseAttempts", "RecordPieces", "MarkPieces", "RestorePieces", "RecordListing", "JudgeShards", "NoteAudit",
 		"AdoptPieces", "InheritGenerations", "NodesDoubted", "NodesVerified", "NodesSearched", "KeepUnexplained", "NoteSilences",

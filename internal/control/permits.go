@@ -36,7 +36,7 @@ var (
 	forUsers = strings.Fields(`
 		CreateRepo DeleteRepo MoveRepo SetPrivate KeepPrivate BeginDuplicate ContinueDuplicate
 		CreateRef DeleteRef SetBranch ReleaseTag AskAgainAbout MakeCommit Squash Reclaim Merge Purge DropFiles PurgeChecked BeginPurge ForgetHolders ForgetTags OpenDiscussion Discuss EditComment
-		CreateBucket DescribeBucket BucketBatch EndHolds
+		CreateBucket DescribeBucket BucketBatch
 		Undo Protect SetRule SetQuota
 		AddAccount SetMember CreateToken CreateScopedToken RevokeToken ApproveDevice
 		SendPart ConfirmPart WithdrawPart CommitParts FailParts

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	_ "embed"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -127,6 +128,31 @@ func TestABucketIsKeptUndeletedCheckedAndFreedLikeARepository(t *testing.T) {
 	refused(t, err, path)
 }
 
+func TestFsckNamesAFileThatIsOnlyHeld(t *testing.T) {
+	c, cp := start(t, "--hosts=30"), newCheckpoint(t, 4*mib, 1)
+	runHF(t, c.Client(cluster.Current), "buckets", "create", "runs")
+	syncUp(t, c, cp, 0, bucketURL)
+	await(t, c, cluster.Whole)
+	runHF(t, c.Client(cluster.Current), "buckets", "rm", "--recursive", "--yes", bucketURL)
+	must(t, c.Kill(c.Names("host")[5:]...))
+	_, err := c.Granary("fsck")
+	refused(t, err, cp.Files[0].Name+" (replaced or deleted)")
+}
+
+// Here the script's reader never uploaded the files, so only the bucket's holds let it have them.
+//
+//go:embed testdata/bucket_holds.py
+var bucketHoldsScript string
+
+func TestADownloadGetsWhatItListedUntilTheBucketIsPublished(t *testing.T) {
+	c := start(t, "--hosts=30")
+	binary, err := cluster.Binary()
+	must(t, err)
+	granary(t, c, "org", "add", "lab")
+	_, err = c.Client(cluster.Current).Python(bucketHoldsScript, t.TempDir(), binary, member(t, c, "rita", "read").Token)
+	must(t, err)
+}
+
 func TestCleanupFreesWhatABucketHasReplaced(t *testing.T) {
 	c := start(t, "--hosts=30", "--gc-grace="+grace.String())
 	runHF(t, c.Client(cluster.Current), "buckets", "create", "runs")
@@ -161,4 +187,34 @@ func TestCheckpointsInABucketAreStoredAsPatches(t *testing.T) {
 	train("a step whose predecessor was deleted first", bucketURL+"/step-3")
 	runHF(t, client, "buckets", "create", bucketURL+"-fork")
 	train("a step in a new bucket", bucketURL+"-fork")
+}
+
+func TestABucketsPatchesGetANewBaseWhenTheirsIsDeleted(t *testing.T) {
+	c, w := startStoring(t, "--gc-grace="+grace.String()), newMaster(1, 4)
+	client := c.Client(cluster.Current)
+	runHF(t, client, "buckets", "create", bucketURL)
+	var steps []contents
+	for n := range 4 {
+		dir := t.TempDir()
+		steps = append(steps, w.moved(uint64(n+2), 2e-6).saved(t, 1))
+		steps[n].write(t, dir)
+		c.sent(func() { runHF(t, client, "sync", dir, fmt.Sprint(bucketURL, "/step-", n)) })
+	}
+	base, err := c.Inspect(bucket, "step-0/"+onlyShard)
+	must(t, err)
+	runHF(t, client, "buckets", "rm", "--recursive", "--yes", bucketURL+"/step-0")
+	for passes := 0; len(shardsOnDisk(c.Cluster, base.Bundles[0].Generation)) > 0 || status(t, c.Cluster).UniqueBytes > steps[0].size()*3/2; passes++ {
+		if passes == 12 {
+			t.Fatalf("the base is still on the hosts, or three steps of %d bytes take %d", steps[0].size(), status(t, c.Cluster).UniqueBytes)
+		}
+		time.Sleep(grace)
+		granary(t, c.Cluster, "gc")
+		await(t, c.Cluster, cluster.Drained)
+	}
+	must(t, c.Sim("drop-caches"))
+	dir := t.TempDir()
+	runHF(t, client, "sync", bucketURL, dir)
+	for n := 1; n < len(steps); n++ {
+		steps[n].areIn(t, filepath.Join(dir, fmt.Sprint("step-", n)))
+	}
 }

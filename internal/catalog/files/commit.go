@@ -12,7 +12,7 @@ const FileMissing catalog.Code = "FileMissing"
 // Committed finds a file that the repository has committed and not purged.
 func Committed(v *catalog.View, repo catalog.RepoID, sum catalog.SHA256) (FileInfo, bool) {
 	row, _ := fileRows.Get(v, Key(repo, sum))
-	return row.FileInfo, row.Committed
+	return row.FileInfo, row.isReadable(v, repo)
 }
 
 // IsCommitted reports whether Committed finds the file.
@@ -53,7 +53,7 @@ func (o Origin) needs(v *catalog.View, sent bool) storage.Standing {
 func Commit(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, sum catalog.SHA256, origin Origin) (FileInfo, error) {
 	k := Key(repo, sum)
 	row, _ := fileRows.Get(tx.View, k)
-	if !row.mayCommit(user) {
+	if !row.mayCommit(tx.View, repo, user) {
 		return FileInfo{}, catalog.Refuse(FileMissing, "no uploaded file has SHA-256 %s", sum)
 	}
 	recipe, _ := recipes.Get(tx.View, k)
@@ -126,6 +126,7 @@ func Purge(tx *catalog.Tx, repo catalog.RepoID, sum catalog.SHA256) (freed int64
 	}
 	recipe, _ := recipes.Get(tx.View, k)
 	unprepare(tx, &row, recipe)
+	stopHolding(tx, repo, &row)
 	row.Committed = false
 	if tx.Has(catalog.PurgesAreDated) {
 		row.Purged = tx.Meta().LastCommand

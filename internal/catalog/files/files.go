@@ -91,13 +91,14 @@ type fileRow struct {
 	Sent      BundleSet        `cbor:",omitzero" since:"5"` // the bundles that uploads have sent, and may yet commit
 	Awaited   awaited          `cbor:",omitzero" since:"6"` // those uploads
 	Holders   []catalog.UserID `cbor:",omitzero" since:"5"` // see holders.go
+	Held      uint64           `cbor:",omitzero" since:"6"` // the command since which it is only held: see holds.go
 }
 
 const maxUploaders = 64
 
 // mayCommit reports whether the user may name the file in a commit.
-func (r fileRow) mayCommit(user catalog.UserID) bool {
-	return r.Committed || slices.Contains(r.Uploaders, user)
+func (r fileRow) mayCommit(v *catalog.View, repo catalog.RepoID, user catalog.UserID) bool {
+	return r.isReadable(v, repo) || slices.Contains(r.Uploaders, user)
 }
 
 var (

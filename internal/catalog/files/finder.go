@@ -98,7 +98,7 @@ func (f *Finder) LacksHold(repo catalog.RepoID, sum catalog.SHA256) bool {
 func (f *Finder) visible(repo catalog.RepoID, sum catalog.SHA256) (FileInfo, bool) {
 	k := Key(repo, sum)
 	row, _ := fileRows.Get(f.v, k)
-	if !row.Committed {
+	if !row.isReadable(f.v, repo) {
 		state, _ := idleFiles.Get(f.v, k)
 		return row.FileInfo, slices.Contains(row.Uploaders, f.user) && (f.WithRetired || !state.IsRetired())
 	}

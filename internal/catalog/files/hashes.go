@@ -45,7 +45,7 @@ func (q FindByHash) Run(v *catalog.View) ([]FileInfo, error) {
 		if !found {
 			sum, _ = otherHashes.Get(v, catalog.IDKey(q.Repo).Bytes(hash[:]))
 		}
-		if row, _ := fileRows.Get(v, Key(q.Repo, sum)); row.mayCommit(q.User) || slices.Contains(row.Holders, q.User) {
+		if row, _ := fileRows.Get(v, Key(q.Repo, sum)); row.mayCommit(v, q.Repo, q.User) || slices.Contains(row.Holders, q.User) {
 			out[i] = row.FileInfo
 		}
 	}

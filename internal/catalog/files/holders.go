@@ -36,7 +36,7 @@ func (r *fileRow) addHolder(v *catalog.View, user catalog.UserID) bool {
 func Readmit(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, sum catalog.SHA256) bool {
 	k := Key(repo, sum)
 	row, _ := fileRows.Get(tx.View, k)
-	if row.mayCommit(user) || !slices.Contains(row.Holders, user) {
+	if row.mayCommit(tx.View, repo, user) || !slices.Contains(row.Holders, user) {
 		return false
 	}
 	row.Uploaders = withUser(row.Uploaders, user)

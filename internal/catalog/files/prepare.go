@@ -67,7 +67,7 @@ func (c PrepareFiles) Apply(tx *catalog.Tx) (out Stepped, _ error) {
 	for room := stepBundles; out.Done < min(len(c.SHA256s), StepFiles) && room > 0; out.Done++ {
 		k := Key(c.Repo, c.SHA256s[out.Done])
 		row, _ := fileRows.Get(tx.View, k)
-		if !row.mayCommit(c.User) {
+		if !row.mayCommit(tx.View, c.Repo, c.User) {
 			continue
 		}
 		recipe, _ := recipes.Get(tx.View, k)

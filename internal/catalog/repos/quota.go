@@ -16,13 +16,6 @@ func (r Repo) usage() quotas.Usage { return quotas.Usage{Owner: r.Owner, Bytes: 
 // ForQuota is the repository as package quotas knows it.
 func (r Repo) ForQuota() quotas.Repo { return quotas.Repo{ID: r.ID, Owner: r.Owner} }
 
-// updateQuota counts a change in a repository's size or owner against the quotas. It reads the old values from the stored row,
-// so it must be called before that is replaced or deleted.
-func updateQuota(tx *catalog.Tx, id catalog.RepoID, now quotas.Usage) {
-	old, _ := ByID(tx.View, id)
-	quotas.Update(tx, id, old.usage(), now)
-}
-
 // SetQuota is one bounded step of setting an owner's quota. It is for operators. A Limit of zero removes the quota.
 type SetQuota struct {
 	By    catalog.UserID

@@ -28,6 +28,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos/quotas"
 	"granary/internal/format/gitobj"
 )
@@ -147,15 +148,24 @@ func All(v *catalog.View) iter.Seq[Repo] {
 	}
 }
 
-// Put stores a repository's row, and counts any change in its size or owner against the quotas.
+// Put stores a repository's row, and counts any change in its size or owner against the quotas. If that gives a bucket other readers,
+// they cannot read the files that were deleted before they came.
 func Put(tx *catalog.Tx, repo Repo) {
-	updateQuota(tx, repo.ID, repo.usage())
+	old, _ := ByID(tx.View, repo.ID)
+	quotas.Update(tx, repo.ID, old.usage(), repo.usage())
+	if old.Type == Bucket && (old.Owner != repo.Owner || old.Private && !repo.Private) {
+		files.EndHolds(tx, repo.ID)
+	}
 	repoRows.Put(tx, catalog.IDKey(repo.ID), repo)
 }
 
 // Delete removes a repository's row, and takes its size off its owner's quota.
 func Delete(tx *catalog.Tx, id catalog.RepoID) {
-	updateQuota(tx, id, quotas.Usage{})
+	old, _ := ByID(tx.View, id)
+	quotas.Update(tx, id, old.usage(), quotas.Usage{})
+	if old.Type == Bucket { // no quota bounds them any more
+		files.EndHolds(tx, id)
+	}
 	release(tx, id)
 	repoRows.Delete(tx, catalog.IDKey(id))
 }

@@ -42,9 +42,9 @@ func (s *Server) routeBuckets() {
 	s.buckets.Handle("/", s.models) // the first release allowed an account of that name
 }
 
-// bucketOwner is the owner in the URL. The client calls the caller "me".
+// bucketOwner is the owner in the URL. The client calls the caller "me", so an old account of that name is reached as "Me".
 func (c *call) bucketOwner() (string, error) {
-	if owner := c.Request.PathValue("owner"); owner != "me" {
+	if owner := c.Request.PathValue("owner"); owner != accounts.Me {
 		return owner, nil
 	}
 	return c.caller.Name, c.caller.SignedIn()
@@ -148,21 +148,10 @@ func (c *call) bucketSettings(body json.RawMessage) error {
 		_, err = api.Do(c.Lookup, buckets.Describe{User: c.caller.ID, Repo: c.repo.ID, Description: *req.Description})
 	}
 	if err == nil && asked && !private && c.repo.Private {
-		if err = c.endHolds(c.repo); err == nil {
-			_, err = api.Do(c.Lookup, set)
-		}
+		_, err = api.Do(c.Lookup, set)
 	}
 	if err != nil {
 		return err
 	}
 	return c.reply(object{"private": private})
-}
-
-// endHolds must come before a bucket gets new readers: see buckets.EndHolds.
-func (c *call) endHolds(bucket repos.Repo) (err error) {
-	step := buckets.EndHolds{User: c.caller.ID, Repo: bucket.ID}
-	for more := true; more; more = err == nil && len(step.From) > 0 {
-		step.From, err = api.Do(c.Lookup, step)
-	}
-	return err
 }

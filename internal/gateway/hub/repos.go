@@ -154,9 +154,6 @@ func (c *call) moveRepo() error {
 		return err
 	}
 	repo, err := c.exactly(t, req.FromRepo, accounts.Admin)
-	if err == nil && t == repos.Bucket && !strings.EqualFold(repos.OwnerName(req.ToRepo), repos.OwnerName(repo.Name)) {
-		err = c.endHolds(repo)
-	}
 	if err != nil {
 		return err
 	}

@@ -149,6 +149,7 @@ func (e *edit) retain(path string, f File) {
 	}
 	if !objects.IsReferenced(e.tx.View, e.repo.ID, objects.OfFile(f.SHA256)) {
 		e.repo.Bytes += f.Size
+		files.Unhold(e.tx, e.repo.ID, f.SHA256)
 	}
 	objects.Retain(e.tx, e.repo.ID, objects.OfFile(f.SHA256))
 	e.noteRecent(Entry{Path: path, File: f})

@@ -143,6 +143,7 @@ func TestRandomBatchesAgreeWithAMapAndLeaveNoRowBehind(t *testing.T) {
 			deleted := rng.IntN(10) == 0
 			if deleted {
 				r.deleteBucket()
+				clear(m.left) // which ends its holds
 			}
 			r.Now = r.Now.Add(time.Duration(rng.IntN(3)) * buckets.HoldFor / 2)
 			r.endOldHolds()
@@ -158,7 +159,7 @@ func TestRandomBatchesAgreeWithAMapAndLeaveNoRowBehind(t *testing.T) {
 			repostest.Sweep(r.Rig, time.Hour)
 		}
 		r.endOldHolds() // which here comes after the bucket has been erased
-		rows := must.Get(r.DB.NewIter(&pebble.IterOptions{LowerBound: []byte{0xf0}, UpperBound: []byte{0xf7}}))
+		rows := must.Get(r.DB.NewIter(&pebble.IterOptions{LowerBound: []byte{0xf0}, UpperBound: []byte{0xf9}}))
 		if rows.First() || r.View().Meta().LogicalBytes != 0 {
 			t.Errorf("seed %d: left are the row %x, and %d bytes", seed, rows.Key(), r.View().Meta().LogicalBytes)
 		}
@@ -322,5 +323,33 @@ func TestNoStepGrowsWithTheBucket(t *testing.T) {
 	r.Now = r.Now.Add(buckets.HoldFor)
 	if steps := r.endOldHolds(); steps < 10 {
 		t.Errorf("3,000 holds ended in %d steps", steps)
+	}
+}
+
+// A step that began at the first key would pass over all that the earlier steps have deleted. A row that is put back there shows it.
+func TestErasingGoesOnWhereItStopped(t *testing.T) {
+	r := newRig(t)
+	var changes []buckets.Change
+	for i := range 3 * catalog.StepWrites {
+		changes = append(changes, r.put(fmt.Sprintf("%04d", i), ""))
+	}
+	r.apply(changes...)
+	first := append([]byte{0xf1}, catalog.IDKey(r.id).Str("0000")...)
+	isThere := func() bool {
+		_, closer, err := r.DB.Get(first)
+		return err == nil && closer.Close() == nil
+	}
+	r.deleteBucket()
+	r.Now = r.Now.Add(time.Hour)
+	catalogtest.Do(r.Rig, files.Sweep{})
+	for isThere() {
+		catalogtest.Do(r.Rig, lifecycle.Release{})
+	}
+	must.Do(r.DB.Set(first, catalog.Marshal(buckets.File{}), nil))
+	repostest.ReleaseAll(r.Rig)
+	rows := must.Get(r.DB.NewIter(&pebble.IterOptions{LowerBound: []byte{0xf0}, UpperBound: []byte{0xf9}}))
+	defer rows.Close()
+	if !isThere() || !rows.First() || rows.Next() {
+		t.Errorf("the first key was passed over again: %v, or a row is left: %x", !isThere(), rows.Key())
 	}
 }

@@ -129,12 +129,18 @@ func (q GetPaths) Run(v *catalog.View) (out Listing, err error) {
 	return out, nil
 }
 
-// FindPaths sets each value of wanted to a path that has that file, if any does. It reads the whole bucket, so it is only for a
-// snapshot that the leader's background work has taken.
+// FindPaths sets each value of wanted to a path that has that file or, if the file is only held, to one that had it. It reads the
+// whole bucket, so it is only for a snapshot that the leader's background work has taken.
 func FindPaths(v *catalog.View, repo catalog.RepoID, wanted map[catalog.SHA256]string) {
 	for k, file := range paths.Scan(v, catalog.IDKey(repo), nil) {
 		if path, isWanted := wanted[file.SHA256]; isWanted && path == "" {
 			wanted[file.SHA256] = string(k[8:])
+		}
+	}
+	for k := range departures.Raw().Scan(v, catalog.IDKey(repo), nil) {
+		_, _, sum, left := splitDeparture(k)
+		if path, isWanted := wanted[sum]; isWanted && path == "" {
+			wanted[sum] = left + " (replaced or deleted)"
 		}
 	}
 }

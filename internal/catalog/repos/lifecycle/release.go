@@ -37,7 +37,7 @@ func (Release) Apply(tx *catalog.Tx) (more bool, _ error) {
 var erasers = []func(*catalog.Tx, catalog.RepoID) (more bool){
 	eraseFiles, revisions.Erase, trees.Erase, objects.EraseCounts, largefiles.EraseRows, threads.Erase,
 	objects.EraseCopyQueue, largefiles.EraseRemovals, policies.Erase, releasing.Erase, files.EraseUserPurges, committing.EraseSentCommits, quotas.Erase,
-	largefiles.EraseSearch, trash.Erase, committing.EraseSentFiles, parts.Erase, buckets.Erase, files.EraseOtherHashes,
+	largefiles.EraseSearch, trash.Erase, committing.EraseSentFiles, parts.Erase, buckets.Erase, files.EraseOtherHashes, files.EraseHolds,
 }
 
 // eraseRepo deletes the rows of a repository that is gone for good until the step is spent, and reports whether any may be left.
@@ -47,7 +47,11 @@ func eraseRepo(tx *catalog.Tx, repo catalog.RepoID) (more bool) {
 			return true
 		}
 	}
-	return tx.Spent()
+	if tx.Spent() {
+		return true
+	}
+	tx.EndErasure(repo)
+	return false
 }
 
 func eraseFiles(tx *catalog.Tx, repo catalog.RepoID) (more bool) {

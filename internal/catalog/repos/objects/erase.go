@@ -9,18 +9,16 @@ import (
 
 // EraseFiles forgets the repository's files, referenced or not, and calls purge for each.
 func EraseFiles(tx *catalog.Tx, repo catalog.RepoID, purge func(catalog.SHA256)) (more bool) {
-	for k := range fileCounts.Scan(tx.View, catalog.IDKey(repo), nil) {
-		if tx.Spent() {
+	for k := range fileCounts.Erasing(tx, catalog.IDKey(repo)) {
+		if k == nil {
 			return true
 		}
-		fileCounts.Delete(tx, k)
 		purge(catalog.SHA256(k[8:]))
 	}
-	for k := range unreferenced.Scan(tx.View, catalog.IDKey(repo).Bytes([]byte{File}), nil) {
-		if tx.Spent() {
+	for k := range unreferenced.Erasing(tx, catalog.IDKey(repo).Bytes([]byte{File})) {
+		if k == nil {
 			return true
 		}
-		unreferenced.Delete(tx, k)
 		purge(catalog.SHA256(Object(k[8:]).ID()))
 	}
 	return false

@@ -52,10 +52,29 @@ func letGoOfTags(ctx context.Context, cluster *remote.Client, grace time.Duratio
 	return err
 }
 
-// endOldHolds gives up the files that buckets have held for long enough.
-func endOldHolds(ctx context.Context, cluster *remote.Client, grace time.Duration) (err error) {
-	step := buckets.EndOldHolds{Age: min(grace, buckets.HoldFor)}
-	for more := cluster.Has(catalog.BucketsExist); more; more = err == nil && len(step.From) > 0 {
+// endOldHolds gives up the files that buckets have held for long enough. For an owner who still has too many, it halves that
+// time until the rest fit.
+func endOldHolds(ctx context.Context, cluster *remote.Client, grace time.Duration) error {
+	if !cluster.Has(catalog.BucketsExist) {
+		return nil
+	}
+	age := min(grace, buckets.HoldFor)
+	err := endHolds(ctx, cluster, buckets.EndOldHolds{Age: age})
+	for err == nil && age > 0 {
+		var crowded []catalog.RepoID
+		if crowded, err = remote.Read(ctx, cluster, buckets.HoldingTooMuch{}); len(crowded) == 0 {
+			break
+		}
+		age = (age / 2).Truncate(time.Millisecond)
+		for i := 0; i < len(crowded) && err == nil; i++ {
+			err = endHolds(ctx, cluster, buckets.EndOldHolds{Age: age, In: crowded[i]})
+		}
+	}
+	return err
+}
+
+func endHolds(ctx context.Context, cluster *remote.Client, step buckets.EndOldHolds) (err error) {
+	for more := true; more; more = err == nil && len(step.From) > 0 {
 		step.From, err = remote.Do(ctx, cluster, step)
 	}
 	return err

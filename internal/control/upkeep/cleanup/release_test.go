@@ -12,6 +12,7 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/branching"
+	"granary/internal/catalog/repos/buckets"
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/largefiles"
 	"granary/internal/catalog/repos/lifecycle"
@@ -80,6 +81,36 @@ func TestADeletedTagHoldsItsCommitsForTheGrace(t *testing.T) {
 	r.Control.View(func(v *catalog.View) {
 		if held := slices.Collect(revisions.DeletedTags(v, repo)); len(held) != 1 || held[0].Name != "refs/tags/recent" {
 			t.Errorf("these tags still hold their commits: %v", held)
+		}
+	})
+}
+
+func TestNoMoreIsHeldForAnOwnerThanTheirQuota(t *testing.T) {
+	r := upkeeptest.NewRig(t, 0, 0)
+	r.Config.GCGrace = 24 * time.Hour
+	r.Elect()
+	r.Control.Behind.Store(int64(buckets.HoldFor))
+	admin, _ := newRepo(r)
+	must.Get(remote.Do(r.Ctx, r.Cluster, repos.SetQuota{By: admin, Owner: "admin", Limit: 25}))
+	var two [2]catalog.RepoID
+	for i := range two {
+		two[i] = must.Get(remote.Do(r.Ctx, r.Cluster, lifecycle.CreateBucket{User: admin, Name: fmt.Sprint("admin/", i)})).ID
+	}
+	// The buckets take turns to overwrite a file of 10 bytes. So the versions up to the fourth are held.
+	ages := []time.Duration{5 * time.Hour, 5 * time.Hour, 4 * time.Hour, 2 * time.Hour, time.Hour, time.Minute}
+	for i, ago := range ages {
+		r.Control.Behind.Store(int64(ago))
+		info := files.FileInfo{SHA256: catalog.SHA256{1, byte(i)}, Hash: [32]byte{1, byte(i)}, Size: 10}
+		must.Get(remote.Do(r.Ctx, r.Cluster, files.RecordFiles{Repo: two[i%2], User: admin, Files: []files.File{{FileInfo: info}}}))
+		must.Get(remote.Do(r.Ctx, r.Cluster, buckets.Batch{User: admin, Repo: two[i%2], Changes: []buckets.Change{{Path: "a", SHA256: info.SHA256}}}))
+	}
+	r.Control.Behind.Store(0)
+	must.Get(r.Cleaner.PassWithoutBackup(r.Ctx, struct{}{}))
+	r.Control.View(func(v *catalog.View) {
+		for i := range ages {
+			if readable := files.IsCommitted(v, two[i%2], catalog.SHA256{1, byte(i)}); readable != (i >= 2) {
+				t.Errorf("version %d is readable: %v", i, readable)
+			}
 		}
 	})
 }

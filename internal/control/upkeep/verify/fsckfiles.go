@@ -10,7 +10,6 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/buckets"
 	"granary/internal/catalog/repos/largefiles"
-	"granary/internal/catalog/repos/objects"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/control/upkeep/fleet"
@@ -113,8 +112,7 @@ func committedFrom(v *catalog.View, from weakFile) (batch []weakFile, next *weak
 		if rows > walkFiles {
 			return batch, &f
 		}
-		// A deleted repository's file may not have been released yet, and a bucket holds a deleted file for a while.
-		if repo, exists := repos.ByID(v, id); exists && (repo.Type != repos.Bucket || objects.IsReferenced(v, id, objects.OfFile(f.sum))) {
+		if repos.Exists(v, id) { // a deleted repository's file may not have been released yet
 			batch = append(batch, f)
 		}
 	}
