@@ -15,7 +15,7 @@ var erasedTo = NewTable[Key](0xf8).AddedIn(V6).ByRepo() // repository, the table
 // first, it ends by yielding nil.
 func (t Table[V]) Erasing(tx *Tx, prefix Key) iter.Seq[Key] {
 	return func(yield func(Key) bool) {
-		place := Key(slices.Concat(prefix[:8], []byte{t.prefix}, prefix[8:]))
+		place := slices.Concat(prefix[:8], []byte{t.prefix}, prefix[8:])
 		from, _ := erasedTo.Get(tx.View, place)
 		rows := t.Raw()
 		for k := range rows.Scan(tx.View, prefix, from) {

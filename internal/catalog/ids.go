@@ -1,6 +1,9 @@
 package catalog
 
-import "encoding/hex"
+import (
+	"encoding/hex"
+	"fmt"
+)
 
 // NodeID names a stager, gateway or host. It is never zero and never reused.
 type NodeID uint32
@@ -41,3 +44,6 @@ type RepoID uint64
 type SHA256 [32]byte
 
 func (s SHA256) String() string { return hex.EncodeToString(s[:]) }
+
+// ObjectID writes an id as the public Hub does, in 24 hexadecimal digits.
+func ObjectID[ID ~uint64 | ~int](id ID) string { return fmt.Sprintf("%024x", id) }

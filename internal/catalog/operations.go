@@ -45,8 +45,23 @@ func RegisterCommand[C Command[R], R any](since Version, name string, command C)
 			if audited && err == nil && len(tx.undo) > 0 && tx.Has(ChangesAreAudited) {
 				args.(Audited[R]).Audit(tx, result)
 			}
+			if err == nil && len(tx.undo) > 0 && afterEach != nil {
+				afterEach(tx)
+			}
 			return result, err
 		}})
+}
+
+var afterEach func(*Tx)
+
+// AfterEachCommand sets the function that runs in the same step as each command that has succeeded and has written something,
+// from the given version on. Only package webhooks has one.
+func AfterEachCommand(since Version, f func(*Tx)) {
+	afterEach = func(tx *Tx) {
+		if tx.Has(since) {
+			f(tx)
+		}
+	}
 }
 
 // RegisterQuery is RegisterCommand for a query.

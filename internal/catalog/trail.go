@@ -152,6 +152,18 @@ func Acts(v *View, before uint64, limit int, subjects ...Subject) (out []Act) {
 // Written is a row as it was before the command, and as it is now. A row that does not exist is nil.
 type Written[V any] struct{ Old, Now *V }
 
+// WrittenKeys yields the key of each write that the command has made to the table so far, and whether the row existed before that write.
+// Unlike Written, it decodes nothing.
+func (t Table[V]) WrittenKeys(tx *Tx) iter.Seq2[Key, bool] {
+	return func(yield func(Key, bool) bool) {
+		for _, u := range tx.undo {
+			if u[0][0] == t.prefix && !yield(u[0][1:], u[1] != nil) {
+				return
+			}
+		}
+	}
+}
+
 // Written yields the table's rows that the command has written so far, in the order of their first writes.
 func (t Table[V]) Written(tx *Tx) iter.Seq2[Key, Written[V]] {
 	return func(yield func(Key, Written[V]) bool) {

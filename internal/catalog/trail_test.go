@@ -33,7 +33,7 @@ var unaudited = map[string][]string{
 		"AdoptPieces", "InheritGenerations", "NodesDoubted", "NodesVerified", "NodesSearched", "KeepUnexplained", "NoteSilences",
 		"OpenTrials", "AdvanceTrial", "NoteFullHosts", "NoteAgendas", "NoteBackupDamage", "RecordPack", "MarkForsaken", "NoteRecoded"},
 	"it is the hub's own bookkeeping": {
-		"RaiseVersion", "PromiseTerms", "DescribeFile", "SkipIDs", "BeginBackup", "FinishBackup", "AbandonBackup", "AdoptBackups", "AdoptLateBackups"},
+		"RaiseVersion", "NoteDelivered", "PromiseTerms", "DescribeFile", "SkipIDs", "BeginBackup", "FinishBackup", "AbandonBackup", "AdoptBackups", "AdoptLateBackups"},
 }
 
 func TestEveryCommandIsAuditedOrSaysWhyNot(t *testing.T) {

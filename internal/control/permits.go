@@ -26,7 +26,7 @@ var permits = map[rpc.Role][]string{
 		Stat GetPaths ListTree GetBlob HeadFiles History LastCommits ListHeads ReadPages AddedFiles FindFiles FindChunk MayUseSingles HasHad
 		GetBuckets ListBucket GetBucketPaths GetEarlierInBucket RecentInBucket FindByHash
 		ListLargeFiles GetLargeFiles ContinuePurge HelpPurges FinishedUndo ListDiscussions GetDiscussion
-		ReadTrail ListUndoable AbandonUndo ListProtections HistoryRoots GetRule GetQuota ListQuotas GetRemovals FindUndo FirstRemoved FilterGone GetLastCleanup
+		ReadTrail ListUndoable AbandonUndo ListProtections ListWebhooks HistoryRoots GetRule GetQuota ListQuotas GetRemovals FindUndo FirstRemoved FilterGone GetLastCleanup
 
 		GetAccount ListAccounts RevokeSecrets ListTokens Identify KnownTokens ClaimDevice DeviceAnswered ApprovalSerial NameScopes ListGroups SignIn IsPrivateName CheckNaming MayBePublished`)),
 }
@@ -37,7 +37,7 @@ var (
 		CreateRepo DeleteRepo MoveRepo SetPrivate KeepPrivate BeginDuplicate ContinueDuplicate
 		CreateRef DeleteRef SetBranch ReleaseTag AskAgainAbout MakeCommit Squash Reclaim Merge Purge DropFiles PurgeChecked BeginPurge ForgetHolders ForgetTags OpenDiscussion Discuss EditComment
 		CreateBucket DescribeBucket BucketBatch
-		Undo Protect SetRule SetQuota
+		Undo Protect SetRule SetQuota AddWebhook RemoveWebhook
 		AddAccount SetMember CreateToken CreateScopedToken RevokeToken ApproveDevice
 		SendPart ConfirmPart WithdrawPart CommitParts FailParts
 		SetDisabled SetOperator SetPrivateByDefault SetLogin SetGroup HandOver Republish ReleaseDefaults`)

@@ -29,5 +29,6 @@ import (
 	_ "granary/internal/catalog/repos/trash"
 	_ "granary/internal/catalog/repos/trees"
 	_ "granary/internal/catalog/repos/undoing"
+	_ "granary/internal/catalog/repos/webhooks"
 	_ "granary/internal/catalog/storage"
 )

@@ -137,6 +137,16 @@ func ByID(v *catalog.View, id catalog.RepoID) (Repo, bool) { return repoRows.Get
 // Exists reports whether there is a repository with the id.
 func Exists(v *catalog.View, id catalog.RepoID) bool { return repoRows.Has(v, catalog.IDKey(id)) }
 
+// IsNew reports whether the running command has created the repository's row, or put it back.
+func IsNew(tx *catalog.Tx, id catalog.RepoID) bool {
+	for k, existed := range repoRows.WrittenKeys(tx) {
+		if catalog.RepoID(k.U64At(0)) == id {
+			return !existed
+		}
+	}
+	return false
+}
+
 // All yields every repository, by id.
 func All(v *catalog.View) iter.Seq[Repo] {
 	return func(yield func(Repo) bool) {

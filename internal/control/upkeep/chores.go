@@ -10,6 +10,7 @@ import (
 	"granary/internal/control/upkeep/disks"
 	"granary/internal/control/upkeep/dispatch"
 	"granary/internal/control/upkeep/health"
+	"granary/internal/control/upkeep/notify"
 	"granary/internal/control/upkeep/patching"
 	"granary/internal/control/upkeep/repair"
 	"granary/internal/control/upkeep/shardindex"
@@ -49,6 +50,7 @@ type Chores struct {
 	Confirmer     *recovery.Confirmer
 	OtherCatalogs *recovery.OtherCatalogs
 
+	Webhooks *notify.Sender
 	Reporter *Reporter
 }
 
@@ -89,6 +91,7 @@ func NewChores(ctx context.Context, cfg Config) *Chores {
 		Inventory: c.Inventory, Grace: settings.GCGrace, Every: settings.GCEvery})
 	c.Estimator = cleanup.NewEstimator(t)
 
+	c.Webhooks = notify.NewSender(t)
 	c.Reporter = &Reporter{cfg: cfg, chores: c}
 	return c
 }
@@ -139,6 +142,7 @@ func (c *Chores) run(cfg Config) {
 	t.Every(time.Second, "looking for other catalogs", c.OtherCatalogs.Look)
 	t.Go(func() { recovery.Inherit(t, cfg.Backups) })
 
+	t.Every(2*tick, "starting webhooks", c.Webhooks.StartDue)
 	t.Every(time.Second, "publishing metrics", c.Reporter.PublishMetrics)
 	t.Wait()
 }

@@ -66,6 +66,7 @@ func (r *Reporter) Describe() (leaderapi.Status, error) {
 		describeCatalog(v, census, &out)
 		out.Backups = r.cfg.Backups.Health(v, p.AnswersWithSameDisk)
 		out.Warnings = append(out.Warnings, recovery.Warnings(v, p, census.Lost > 0)...)
+		out.Warnings = append(out.Warnings, c.Webhooks.Warnings(v)...)
 		var waits []string
 		drains, waits = r.drains(v, p, census)
 		out.Warnings = append(out.Warnings, waits...)

@@ -36,6 +36,7 @@ func New(auth *api.Auth) *Server {
 	s.registerAccounts()
 	s.registerProvider()
 	s.registerSafeguards()
+	s.registerWebhooks()
 	s.registerRetentionSpaceAndQuotas()
 	StatusRoute.handle(s, observer, func(r *http.Request, _ api.Caller, _ struct{}) (Status, error) { return s.Status(r.Context()) })
 	s.mux.Handle("/", api.Handler(func(http.ResponseWriter, *http.Request) error {

@@ -11,11 +11,8 @@ import (
 	"granary/internal/gateway/api"
 )
 
-// objectID writes an id in the form of the public Hub's, which some clients expect.
-func objectID[ID ~uint64 | ~int](id ID) string { return fmt.Sprintf("%024x", id) }
-
 func accountJSON(id catalog.UserID, name, kind string) object {
-	return object{"type": kind, "id": objectID(id), "_id": objectID(id), "name": name, "fullname": name, "avatarUrl": "", "isPro": false}
+	return object{"type": kind, "id": catalog.ObjectID(id), "_id": catalog.ObjectID(id), "name": name, "fullname": name, "avatarUrl": "", "isPro": false}
 }
 
 // userJSON describes a user to somebody else. The Python client reads the name from "user", and the Rust client refuses

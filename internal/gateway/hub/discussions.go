@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/repos/discussions"
 	"granary/internal/catalog/repos/threads"
 	"granary/internal/gateway/api"
@@ -27,7 +28,7 @@ func (c *call) discussionJSON(d threads.Discussion) object {
 
 func eventJSON(e threads.Event) object {
 	author := object{"name": e.Author}
-	out := object{"id": objectID(e.Num), "type": e.Type, "author": author, "createdAt": api.Time(e.Created)}
+	out := object{"id": catalog.ObjectID(e.Num), "type": e.Type, "author": author, "createdAt": api.Time(e.Created)}
 	switch e.Type {
 	case threads.Commented:
 		latest := object{"raw": e.Text, "html": html.EscapeString(e.Text), "author": author, "updatedAt": api.Time(e.Created)}

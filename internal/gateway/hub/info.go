@@ -52,7 +52,7 @@ type siblingJSON struct {
 
 func describe(repo repos.Repo, at revisions.Commit) repoJSON {
 	out := repoJSON{
-		ObjectID: objectID(repo.ID), ID: repo.Name,
+		ObjectID: catalog.ObjectID(repo.ID), ID: repo.Name,
 		CreatedAt: api.Time(repo.Created), LastModified: api.Time(at.Time), Private: repo.Private,
 		Tags: append([]string{}, at.Card.Tags...), Pipeline: at.Card.Pipeline, Library: at.Card.Library,
 		fullJSON: &fullJSON{Author: repos.OwnerName(repo.Name), SHA: at.ID.String(), UsedStorage: repo.Bytes, XetEnabled: true},

@@ -59,7 +59,7 @@ func (c *call) created(repo repos.Repo, err error) error {
 	} else if err != nil {
 		return err
 	}
-	return c.reply(object{"url": c.pageOf(c.asToldToPush(repo)), "name": repo.Name, "id": objectID(repo.ID)})
+	return c.reply(object{"url": c.pageOf(c.asToldToPush(repo)), "name": repo.Name, "id": catalog.ObjectID(repo.ID)})
 }
 
 // exists answers a request to create a repository that is there already.

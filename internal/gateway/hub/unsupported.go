@@ -10,7 +10,7 @@ import (
 // features maps a part of an unserved API path to the feature that it belongs to.
 var features = map[string]string{
 	"spaces": "Spaces", "jobs": "Jobs", "scheduled-jobs": "Jobs", "papers": "papers", "daily_papers": "papers",
-	"collections": "collections", "events": "a feed of changes: list the bucket again instead", "kernels": "kernels", "webhooks": "webhooks",
+	"collections": "collections", "events": "a feed of changes: list the bucket again instead", "kernels": "kernels", "webhooks": "setting webhooks by this API: an operator runs `granary webhook add`",
 	"like": "likes", "likes": "likes", "likers": "likes", "followers": "followers", "following": "followers",
 	"user-access-request": "gated access", "billing": "billing", "resource-group": "resource groups",
 	"resource-groups": "resource groups", "parquet": "the dataset viewer", "leaderboard": "leaderboards",

@@ -3,6 +3,7 @@ package revisions
 import (
 	"cmp"
 	"iter"
+	"slices"
 	"strings"
 
 	"granary/internal/catalog"
@@ -67,6 +68,27 @@ func HasTags(v *catalog.View, repo catalog.RepoID) bool {
 
 // WrittenRefs yields each ref that the running command has written, as it was and as it is now.
 func WrittenRefs(tx *catalog.Tx) iter.Seq[catalog.Written[Ref]] { return values(refs.Written(tx)) }
+
+// WrittenRefsOf is WrittenRefs for one repository.
+func WrittenRefsOf(tx *catalog.Tx, repo catalog.RepoID) iter.Seq[catalog.Written[Ref]] {
+	return func(yield func(catalog.Written[Ref]) bool) {
+		for k, w := range refs.Written(tx) {
+			if catalog.RepoID(k.U64At(0)) == repo && !yield(w) {
+				return
+			}
+		}
+	}
+}
+
+// WithWrittenRefs lists the repositories whose refs the running command has written.
+func WithWrittenRefs(tx *catalog.Tx) (ids []catalog.RepoID) {
+	for k := range refs.WrittenKeys(tx) {
+		if id := catalog.RepoID(k.U64At(0)); !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
 
 // SetRef stores a ref. It retains the ref's commit, and releases the one that the ref was at before.
 // For a tag, this and DropRef also keep the history that taghistory.go describes.
