@@ -7,6 +7,11 @@ export GRANARY_VENVS ?= $(CURDIR)/.venv
 CLIENTS := $(patsubst test/clients/%.txt,$(GRANARY_VENVS)/%/bin/hf,$(wildcard test/clients/*.txt))
 JS_CLIENT = $(GRANARY_VENVS)/js/node_modules/.package-lock.json
 ARCHIVE  = granary-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
+BUILD    = CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)'
+# `make image` writes IMAGE for Linux on ARCH. It trusts the authorities in CERTIFICATES.
+ARCH    ?= $(shell go env GOARCH)
+IMAGE   ?= dist/granary-$(VERSION)-$(ARCH).oci.tar
+CERTIFICATES ?= /etc/ssl/certs/ca-certificates.crt
 LINTER  ?= .tools/golangci-lint
 SCRIPTS  = $(shell find bench test -name '*.py')
 # The binary must build for these too. Nodes run only on Linux; the operator's commands run on all.
@@ -23,11 +28,11 @@ INSTALL_VENV = $(PYTHON) -m venv $(dir $(@D)) && $(@D)/pip install --quiet --no-
 
 MAKEFLAGS += --no-print-directory
 
-.PHONY: build demo up clients extra-clients history lint bench soak planted fuzz install dist clean
+.PHONY: build demo up clients extra-clients history lint bench soak planted fuzz install dist image clean
 .PHONY: test test-setup test-builds test-extra test-known test-times check check-units check-main-job vet golangci-lint ruff mypy
 
 build:
-	CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/granary ./cmd/granary
+	$(BUILD) -o bin/granary ./cmd/granary
 
 demo: build $(GRANARY_VENVS)/current/bin/hf
 	@CGO_ENABLED=0 go build -trimpath -o bin/demo ./demo
@@ -145,6 +150,11 @@ install: build
 dist: build
 	mkdir -p dist
 	tar -czf dist/$(ARCHIVE).tar.gz --transform 's,^bin/,,;s,^,$(ARCHIVE)/,' bin/granary $(wildcard README.md CHANGELOG.md LICENSE docs deploy)
+
+image:
+	GOOS=linux GOARCH=$(ARCH) $(BUILD) -o $(IMAGE).binary ./cmd/granary
+	go run ./deploy/image --binary $(IMAGE).binary --certificates $(CERTIFICATES) --arch $(ARCH) --tag $(VERSION) $(IMAGE)
+	rm $(IMAGE).binary
 
 clean:
 	rm -rf bin dist

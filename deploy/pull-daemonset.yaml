@@ -1,6 +1,6 @@
 # Keeps a tag of one model in /var/lib/granary-pull on every node. See docs/releases.md.
 # First: kubectl create secret generic granary-pull --from-literal=token=hf_...
-# Only root and group 7411 can open that folder, so give your model's pods supplementalGroups: [7411].
+# Only user and group 7411 can open that folder, so give your model's pods supplementalGroups: [7411].
 apiVersion: apps/v1
 kind: DaemonSet
 metadata:
@@ -13,20 +13,27 @@ spec:
       labels: {app: granary-pull}
     spec:
       automountServiceAccountToken: false
-      securityContext: {runAsUser: 0, runAsGroup: 7411}
+      securityContext: {runAsUser: 7411, runAsGroup: 7411}
+      # Peers are sent to the address that the hub sees, and a pod's calls usually leave with its node's.
+      # If a firewall stands between the nodes, add --listen=:PORT to both commands and open that port.
+      hostNetwork: true
+      dnsPolicy: ClusterFirstWithHostNet
+      # GPU nodes are tainted, each provider's by another key. Add a nodeSelector to leave other nodes out.
+      tolerations: [{operator: Exists, effect: NoSchedule}]
       initContainers:
-        # The kubelet makes the folder readable by every user of the node.
+        # The kubelet makes the folder root's, and readable by every user of the node.
         - name: private
           image: busybox:1.37
-          command: [sh, -c, chgrp 7411 /models && chmod 750 /models]
+          command: [sh, -c, "chown -hR 7411:7411 /models && chmod 750 /models"]
           volumeMounts: [{name: models, mountPath: /models}]
-          securityContext: &security
+          securityContext:
+            runAsUser: 0
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
-            capabilities: {drop: [ALL]}
+            capabilities: {drop: [ALL], add: [CHOWN, FOWNER]}
         # This pulls once, so that a pod is ready only when its node has the model.
         - name: first
-          image: &image registry.example.com/granary:latest # any image with the binary and CA certificates
+          image: &image registry.example.com/granary:latest # from `make image`
           command: [/usr/local/bin/granary, pull, admin/model, --revision=prod, --keep=3, --json, "--name=$(NODE)"]
           env: &env
             - {name: HF_ENDPOINT, value: "https://hub.example.com"}
@@ -36,7 +43,11 @@ spec:
           volumeMounts: &mounts
             - {name: models, mountPath: /models}
             - {name: secret, mountPath: /secret, readOnly: true}
-          securityContext: *security
+          securityContext: &security
+            runAsNonRoot: true
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
           resources: &resources
             requests: {cpu: 100m, memory: 512Mi}
       containers:

@@ -6,12 +6,9 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strconv"
 	"strings"
 	"syscall"
 	"testing"
-
-	"go.yaml.in/yaml/v3"
 
 	"granary/test/cluster"
 )
@@ -25,10 +22,12 @@ h.create_tag(sys.argv[1], tag="prod", revision=sys.argv[2])`
 // service is a command line from deploy/, with no other environment than the file gives it.
 type service struct{ args, env []string }
 
-// start runs it with the machine's paths and the example's hub exchanged for the test's.
+// start runs it with the machine's paths exchanged for the test's.
 func (s service) start(t *testing.T, c *cluster.Cluster, root string) peer {
-	here := strings.NewReplacer("/usr/local/bin/granary", c.Program(), "https://hub.example.com", c.Endpoint, "=/", "="+root+"/",
-		" /models", " "+root+"/models", "7411", strconv.Itoa(os.Getgid()))
+	return s.startAs(t, nil, strings.NewReplacer("/usr/local/bin/granary", c.Program(), "=/", "="+root+"/"))
+}
+
+func (s service) startAs(t *testing.T, process *syscall.SysProcAttr, here *strings.Replacer) peer {
 	cmd := exec.CommandContext(t.Context(), here.Replace(s.args[0]))
 	for _, arg := range s.args[1:] {
 		cmd.Args = append(cmd.Args, here.Replace(arg))
@@ -36,12 +35,12 @@ func (s service) start(t *testing.T, c *cluster.Cluster, root string) peer {
 	for _, setting := range s.env {
 		cmd.Env = append(cmd.Env, here.Replace(setting))
 	}
-	cmd.Dir, cmd.Stderr = "/", t.Output()
+	cmd.Dir, cmd.Stderr, cmd.SysProcAttr = "/", t.Output(), process
 	out, err := cmd.StdoutPipe()
 	must(t, err)
 	must(t, cmd.Start())
 	t.Cleanup(func() { _ = cmd.Wait() }) // the end of the test kills it
-	return peer{t, cmd, bufio.NewReader(out)}
+	return peer{t: t, cmd: cmd, out: bufio.NewReader(out)}
 }
 
 // unitField returns the words of a setting in one of the systemd units.
@@ -81,38 +80,6 @@ func unitService(t *testing.T, settings ...string) (s service) {
 	return s
 }
 
-// podServices returns the init containers' and then the main one's. The pod's node is called node-7.
-func podServices(t *testing.T) (all []service) {
-	type container struct {
-		Command []string
-		Env     []struct{ Name, Value string }
-	}
-	var set struct {
-		Spec struct {
-			Template struct {
-				Spec struct {
-					Init       []container `yaml:"initContainers"`
-					Containers []container
-				}
-			}
-		}
-	}
-	text, err := os.ReadFile("../../deploy/pull-daemonset.yaml")
-	must(t, err)
-	must(t, yaml.Unmarshal(text, &set))
-	for _, c := range append(set.Spec.Template.Spec.Init, set.Spec.Template.Spec.Containers...) {
-		var s service
-		for _, word := range c.Command {
-			s.args = append(s.args, strings.ReplaceAll(word, "$(NODE)", "node-7"))
-		}
-		for _, v := range c.Env {
-			s.env = append(s.env, v.Name+"="+v.Value)
-		}
-		all = append(all, s)
-	}
-	return all
-}
-
 func TestTheDeployedCommandLinesRollOutATag(t *testing.T) {
 	c := start(t)
 	release := func(files contents) {
@@ -122,21 +89,11 @@ func TestTheDeployedCommandLinesRollOutATag(t *testing.T) {
 	}
 	first, second := contents{"a.bin": noise(1, 2*mib)}, contents{"a.bin": noise(2, 2*mib)}
 	release(first)
-	root, token, pod := t.TempDir(), granary(t, c, "token", "create", c.User, "--read-only"), podServices(t)
-	contents{"secret/token": []byte(token)}.write(t, root)
-
-	must(t, os.Mkdir(filepath.Join(root, "models"), 0o755)) // as the kubelet does
-	for _, step := range pod[:len(pod)-2] {
-		must(t, step.start(t, c, root).cmd.Wait())
-	}
-	if info, err := os.Stat(filepath.Join(root, "models")); err != nil || info.Mode().Perm() != 0o750 {
-		t.Errorf("before the pod's first pull, its folder is %v (%v)", info.Mode(), err)
-	}
-	initial := pod[len(pod)-2].start(t, c, root)
-	initial.has(first)
-	must(t, initial.cmd.Wait())
-	followers := map[string]peer{"models": pod[len(pod)-1].start(t, c, root),
-		"var/lib/granary-pull": unitService(t, "HF_ENDPOINT="+c.Endpoint, "HF_TOKEN="+token, "REPO="+repo).start(t, c, root)}
+	root, token := t.TempDir(), granary(t, c, "token", "create", c.User, "--read-only")
+	node := newNode(t, c, buildImage(t), "node-7", token)
+	node.pullFirst(first)
+	followers := map[string]peer{filepath.Join(node.root, "models"): node.follow(),
+		filepath.Join(root, "var/lib/granary-pull"): unitService(t, "HF_ENDPOINT="+c.Endpoint, "HF_TOKEN="+token, "REPO="+repo).start(t, c, root)}
 	for _, f := range followers {
 		f.has(first)
 	}
@@ -145,7 +102,7 @@ func TestTheDeployedCommandLinesRollOutATag(t *testing.T) {
 	for cache, f := range followers {
 		f.has(second)
 		server := c.Client(cluster.Current)
-		server.Env = []string{"HF_HUB_CACHE=" + filepath.Join(root, cache), "HF_HUB_OFFLINE=1"}
+		server.Env = []string{"HF_HUB_CACHE=" + cache, "HF_HUB_OFFLINE=1"}
 		var err error
 		snapshot, err = server.HF("download", repo, "--revision=prod", "--quiet")
 		must(t, err)

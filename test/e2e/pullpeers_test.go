@@ -37,6 +37,8 @@ type peer struct {
 	t   *testing.T
 	cmd *exec.Cmd
 	out *bufio.Reader
+	// root is the folder that the process takes for "/", if it is confined to one.
+	root string
 }
 
 func (p puller) stay(args ...string) peer {
@@ -46,7 +48,7 @@ func (p puller) stay(args ...string) peer {
 	must(p.t, err)
 	must(p.t, cmd.Start())
 	p.t.Cleanup(func() { _ = cmd.Wait() }) // the end of the test kills it
-	return peer{p.t, cmd, bufio.NewReader(out)}
+	return peer{t: p.t, cmd: cmd, out: bufio.NewReader(out)}
 }
 
 // has waits for the pull's line, and checks its files.
@@ -56,7 +58,7 @@ func (p peer) has(want contents) client.Bytes {
 	must(p.t, err)
 	var r client.Result
 	must(p.t, json.Unmarshal(line, &r))
-	want.areIn(p.t, r.Path)
+	want.areIn(p.t, p.root+r.Path)
 	return r.Bytes
 }
 

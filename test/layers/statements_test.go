@@ -32,7 +32,7 @@ func inspect(t *testing.T, roots []string, visit func(node ast.Node, at token.Po
 }
 
 func TestAnIfHeaderSetsOnlyWhatItTests(t *testing.T) {
-	inspect(t, []string{"bench", "cmd", "demo", "internal", "test"}, func(node ast.Node, at token.Position) {
+	inspect(t, []string{"bench", "cmd", "demo", "deploy", "internal", "test"}, func(node ast.Node, at token.Position) {
 		if s, ok := node.(*ast.IfStmt); ok && s.Init != nil && !setsWhatIsTested(s) {
 			t.Errorf("%s: give the statement before the condition a line of its own", at)
 		}
