@@ -16,6 +16,13 @@ Most storage that is cheap to rent speaks S3, and a host needed a disk. Nothing 
 
 The tests use the Versity gateway, since it checks signatures and keeps each object as a file, which the tests can empty, swap and damage as they do a host's folder.
 
+## The storm
+
+One storm puts 20 of 40 hosts behind one S3 server, and kills and throttles that server, swaps prefixes and loses shards. It passed in 331 s, with 19 faults and 1,414 commits.
+
+Its first form failed before the checker ran: it restarted a host while the server was dead. A host whose storage is unreachable at the start exits, as one without its disk does,
+and leaves the retry to its service manager, which the harness lacks. So each outage now ends before the next fault, and restarting hosts gave way to losing shards.
+
 ## What is left
 
-No storm has such hosts yet, and no rented service was tried. An older copy that is put back under a running host has the same stamp, so only the next listing or read shows what it lacks.
+No rented service was tried, and no storm restarts a host during an outage of its storage. An older copy that is put back under a running host has the same stamp, so only the next listing or read shows what it lacks.

@@ -14,7 +14,7 @@ import (
 var (
 	soakStorms   = flag.Int("storms", 0, "storms that TestSoak gives each cluster")
 	soakClusters = flag.Int("clusters", 5, "clusters that TestSoak runs side by side")
-	soakSeed     = flag.Uint64("seed", 0, "the seed of TestSoak's first cluster (default: random), or another for the storms of failing disks and of half-working nodes")
+	soakSeed     = flag.Uint64("seed", 0, "the seed of TestSoak's first cluster (default: random), or another for the storms of failing disks, of object storage and of half-working nodes")
 	only         = flag.String("only", "", "narrow the runs to these parts, separated by commas: see Plan.Only")
 )
 
@@ -33,6 +33,11 @@ func TestSoakOfFailingDisks(t *testing.T) {
 	}
 	t.Parallel()
 	survive(t, Plan{Seed: cmp.Or(*soakSeed, 3), Storms: len(diskMishaps) / mishapsInStorm, FaultyDisks: true})
+}
+
+func TestPromisesHoldWithHostsInObjectStorage(t *testing.T) {
+	t.Parallel()
+	survive(t, Plan{Seed: cmp.Or(*soakSeed, 5), Storms: 1, ObjectStorage: true})
 }
 
 func TestNoClientWaitsLongWhileNodesHalfWork(t *testing.T) {

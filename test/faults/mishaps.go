@@ -45,6 +45,8 @@ func (n *nemesis) shuffleDeck(plan Plan) {
 	cards := allMishaps
 	if plan.FaultyDisks {
 		cards = diskMishaps
+	} else if plan.ObjectStorage {
+		cards = storageMishaps
 	}
 	n.deck = slices.DeleteFunc(slices.Clone(cards), func(m mishap) bool {
 		return !plan.has(m.name) && !plan.has(m.name+" "+m.roles)

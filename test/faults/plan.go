@@ -30,6 +30,8 @@ type Plan struct {
 	Restore bool
 	// FaultyDisks gives the storms diskMishaps in place of the other mishaps.
 	FaultyDisks bool
+	// ObjectStorage puts half of the hosts behind an S3 server, and gives the storms storageMishaps in place of the others.
+	ObjectStorage bool
 	// HalfWorking makes each storm one of every ailment, in place of all other faults and the trials.
 	HalfWorking bool
 	// Only, if set, narrows a run to these mishaps, ailments and trials, and to these of "drawn faults",
@@ -49,6 +51,9 @@ func (p Plan) Options() cluster.Options {
 		fmt.Sprint("--staging-size=", stagingCap), "--cache-size=64MiB", "--host-latency=20ms"}}
 	if p.HalfWorking {
 		opts.Hosts = 12 * p.Domains
+	}
+	if p.ObjectStorage {
+		opts.Hosts, opts.S3Hosts = 40, 20
 	}
 	return opts
 }
