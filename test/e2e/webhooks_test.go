@@ -38,9 +38,10 @@ func newReceiver(t *testing.T, secret string) *receiver {
 		r.mu.Lock()
 		if err := json.Unmarshal(body, &event); err != nil || req.Header.Get("X-Webhook-Secret") != secret || number > len(r.events)+1 {
 			t.Errorf("after %d events came %v with %s", len(r.events), req.Header, body)
-		} else if r.copies++; number > len(r.events) {
+		} else if number > len(r.events) {
 			r.events = append(r.events, fmt.Sprint(event.UpdatedRefs))
 		}
+		r.copies++
 		r.mu.Unlock()
 		if hangs {
 			<-req.Context().Done()
@@ -105,7 +106,8 @@ func TestWebhooksDeliverInOrderAcrossLeadersAndWaitForNoReceiver(t *testing.T) {
 	granary(t, c, "webhook", "remove", fmt.Sprint(hooks[1].ID))
 	shown := granary(t, c, "webhook", "list") + granary(t, c, "audit") + granary(t, c, "status")
 	mentions(t, shown, "webhook.remove")
-	if shown += fmt.Sprint(st.Warnings); strings.Contains(shown, "hidden") || strings.Count(shown, "cannot deliver") != 1 {
+	shown += fmt.Sprint(st.Warnings)
+	if strings.Contains(shown, "hidden") || strings.Count(shown, "cannot deliver") != 1 {
 		t.Errorf("a secret or an old warning shows:\n%s", shown)
 	}
 }

@@ -150,7 +150,8 @@ func (c Remove) Apply(tx *catalog.Tx) (more bool, _ error) {
 // Audit implements catalog.Audited.
 func (c Remove) Audit(tx *catalog.Tx, more bool) {
 	for _, w := range hooks.Written(tx) {
-		if h := w.Old; !more {
+		if !more {
+			h := w.Old
 			repos.RecordForRepoOrOwner(tx, c.By, h.Repo, h.Owner, "webhook.remove", fmt.Sprintf("%d to %s", h.ID, h.Host))
 		}
 	}

@@ -146,7 +146,8 @@ func TestASpareThatIsCutShortWhileItIsPatchedIsFetchedAgain(t *testing.T) {
 		next, blocks := blocksOf(want, 1<<20), 0
 		must.Get(s.Fill(t.Context(), &withPatches{func() {
 			s.Expect(f, []Range{{0, f.Size}})[0].Hold(func() (int, Fill) {
-				if blocks++; blocks == 1+cutAt {
+				blocks++
+				if blocks == 1+cutAt {
 					must.Do(os.Truncate(f.DraftPath(), 0))
 				}
 				return next()
