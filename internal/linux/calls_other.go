@@ -32,3 +32,6 @@ func FreeBytes(*unix.Statfs_t) int64          { panic(Require()) }
 
 // RoomInMemory finds none.
 func RoomInMemory(string) int64 { return 0 }
+
+// IsInMemory is false, since only Linux says so.
+func IsInMemory(*os.File) bool { return false }

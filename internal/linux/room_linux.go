@@ -11,6 +11,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// IsInMemory reports whether a file is on a file system in memory.
+func IsInMemory(f *os.File) bool {
+	var disk unix.Statfs_t
+	return unix.Fstatfs(int(f.Fd()), &disk) == nil && disk.Type == unix.TMPFS_MAGIC
+}
+
 // RoomInMemory returns how many more bytes this process can put into a folder of a file system in memory. That is the least of
 // what the file system, the machine and the process's control groups have free. It is zero for any other folder, or if it is unknown.
 func RoomInMemory(dir string) int64 {

@@ -22,8 +22,6 @@ const (
 	mostAhead = 64
 )
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
 var blockBuffers pool.Of[[recipe.MaxPartLen]byte]
 
 // digest hashes a file from its start. It hashes one block while its caller makes the next.
@@ -33,7 +31,7 @@ type digest struct {
 	at, written int64       // how much has been added, and how much of that the disk has been told to write
 	rooms       [2]*[recipe.MaxPartLen]byte
 	sum         *sha256lanes.Hash
-	crc         uint32
+	crc         uint32 // by the polynomial of IEEE, for which Go uses AVX-512
 }
 
 func newDigest(src *os.File, s *spare.File) *digest {
@@ -60,7 +58,7 @@ func (d *digest) add(block []byte) {
 		d.written = d.at
 	}
 	spare.Touch(func() {
-		d.crc = crc32.Update(d.crc, castagnoli, block)
+		d.crc = crc32.Update(d.crc, crc32.IEEETable, block)
 		d.sum.Add(block)
 	})
 	d.sum.Wait(mostAhead)

@@ -6,6 +6,10 @@ import (
 	"io/fs"
 	"os"
 	"sync"
+
+	"granary/internal/client/pull/spare"
+	"granary/internal/linux"
+	"granary/internal/pool"
 )
 
 // hashedKept is how many files Hashed remembers at least. It is enough for a few revisions of the largest checkpoints.
@@ -58,8 +62,12 @@ func (h *Hashed) Unchanged(f *os.File, sum string) bool {
 	if !known {
 		return false
 	}
-	crc, room := crc32.New(castagnoli), blockBuffers.Get()
-	defer blockBuffers.Put(room)
-	n, err := io.CopyBuffer(crc, io.NewSectionReader(f, 0, key.size), room[:256<<10])
+	crc := crc32.NewIEEE()
+	if key.size >= spare.MinSize && linux.IsInMemory(f) {
+		return spare.Scan(f, 0, key.size, func(data []byte) { crc.Write(data) }) == nil && crc.Sum32() == want
+	}
+	room, release := pool.Bytes(256 << 10)
+	defer release()
+	n, err := io.CopyBuffer(crc, io.NewSectionReader(f, 0, key.size), room)
 	return err == nil && n == key.size && crc.Sum32() == want
 }
