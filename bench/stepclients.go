@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime"
 
+	"granary/internal/client/pull"
 	"granary/internal/parallel"
 	"granary/test/cluster"
 )
@@ -105,7 +106,15 @@ func startFollowers(ctx context.Context, hub *target, repo, endpoint string, n i
 }
 
 // fetched is the bytes that servers have received for a version.
-type fetched struct{ Hub, Peers float64 }
+type fetched struct {
+	Hub, Peers float64
+	slowest    pull.Seconds // the stages of the server that took longest
+}
+
+func (f fetched) timeline() string {
+	s := f.slowest
+	return fmt.Sprintf("%.2f %.2f %.2f %.2f %.2f %.2f", s.Listed, s.Planned, s.Fetched, s.Checked, s.Confirmed, s.Switched)
+}
 
 // await returns once each has announced one more version.
 func (all followers) await() (total fetched, _ error) {
@@ -114,9 +123,12 @@ func (all followers) await() (total fetched, _ error) {
 		if err != nil {
 			return total, err
 		}
-		var said struct{ Bytes fetched }
+		var said pull.Result
 		_ = json.Unmarshal(line, &said) // the rival's servers print only a number
-		total = fetched{total.Hub + said.Bytes.Hub, total.Peers + said.Bytes.Peers}
+		total.Hub, total.Peers = total.Hub+float64(said.Bytes.Hub), total.Peers+float64(said.Bytes.Peers)
+		if said.Seconds.Switched > total.slowest.Switched {
+			total.slowest = said.Seconds
+		}
 	}
 	return total, nil
 }

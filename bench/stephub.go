@@ -101,14 +101,17 @@ func (r *stepRun) idleRate(ctx context.Context) spending {
 // shipped is one step, from the saved files until the last server has announced them.
 type shipped struct {
 	pushed
-	pull    float64 // seconds after the push
-	fetched fetched
+	pull       float64 // seconds after the push
+	fetched    fetched
+	serversCPU float64 // until the last had switched
 }
 
 func (r *stepRun) ship(ctx context.Context, version int) (s shipped, err error) {
+	before := r.servers.cpu()
 	if s.pushed, err = r.trainer.push(ctx, r.versions[version]); err == nil {
 		s.pull, err = timed(func() (err error) { s.fetched, err = r.servers.await(); return err })
 	}
+	s.serversCPU = r.servers.cpu() - before
 	return s, err
 }
 
@@ -116,6 +119,7 @@ func (r *stepRun) ship(ctx context.Context, version int) (s shipped, err error) 
 func (r *stepRun) shipSteps(ctx context.Context) error {
 	idle, size := r.idleRate(ctx), float64(r.versions[0].Size())
 	fmt.Println("In brackets: reading began, the first bundle left, the files were read, the last bundle left, it was stored, the files were checked, the commit.")
+	fmt.Println("For the slowest server: it had the listing, the plans, the last piece, the checked files, the hub's last word, and had switched.")
 	profiled := r.profile(ctx)
 	for version := 1; version <= r.Steps; version++ {
 		var s shipped
@@ -138,10 +142,10 @@ func (r *stepRun) shipSteps(ctx context.Context) error {
 		}
 		r.add("sent_x", r.links.share(r.links.trainer.up.Load()-sent, size))
 		r.add("served_x", r.links.share(r.links.servers.down.Load()-served, size))
-		fmt.Printf("%-5s %.2f s = push %.2f (%s) + pull %.2f. CPU s/GB: trainer %.2f, hub %.2f, server %.2f\n",
-			r.fleet, r.note("step_s", s.took+s.pull), r.note("push_s", s.took), s.timeline(), r.note("pull_s", s.pull),
+		fmt.Printf("%-5s %.2f s = push %.2f (%s) + pull %.2f (%s). CPU s/GB: trainer %.2f, hub %.2f, server %.2f (%.2f before the pause)\n",
+			r.fleet, r.note("step_s", s.took+s.pull), r.note("push_s", s.took), s.timeline(), r.note("pull_s", s.pull), s.fetched.timeline(),
 			r.note("trainer_cpu_s_per_gb", r.perGB(s.cpu)), r.note("hub_cpu_s_per_gb", r.perGB(spent.hubCPU-idle.hubCPU*spent.seconds)),
-			r.note("server_cpu_s_per_gb", r.perGB(spent.serversCPU/float64(r.Servers))))
+			r.note("server_cpu_s_per_gb", r.perGB(spent.serversCPU/float64(r.Servers))), r.perGB(s.serversCPU/float64(r.Servers)))
 	}
 	return profiled()
 }

@@ -162,7 +162,7 @@ func (t *throng) start(ctx context.Context) {
 func (t *throng) watch(ctx context.Context, hub *hubcall.Client, group []*mockFollower) {
 	_ = clock.Sleep(ctx, rand.N(t.Pause))
 	for known := (progress.Head{}); ctx.Err() == nil; {
-		head, err := hub.NextHead(ctx, "prod", known)
+		head, _, err := hub.NextHead(ctx, "prod", known, true)
 		if t.succeeded(ctx, err) && head != known {
 			known = head
 			t.lastBegan.Store(time.Now().UnixNano())

@@ -46,5 +46,6 @@ func (f peerFlags) join(p *pull.Puller, follows bool) (*swarm.Node, error) {
 	}
 	node := swarm.New(cfg)
 	p.Fetcher, p.Hold = func(string) parts.Fetcher { return node }, node.Hold
+	p.SharesRecipes = node.IsInLargeSite
 	return node, nil
 }

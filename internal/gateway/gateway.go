@@ -149,7 +149,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	pulls.Track(mux, g.tracker)
 	g.board = rollout.New(cfg.Cluster, cfg.Self.Name, max(heap-leastHeap, 0)/16)
 	pulls.Watch(mux, g.board)
-	pulls.Follow(mux, g.watcher)
+	pulls.Follow(mux, mux, g.watcher)
 	pulls.Release(mux, g.board)
 	operators := admin.New(auth)
 	operators.Releases, operators.Tags = g.board.Releases, g.board.Tags

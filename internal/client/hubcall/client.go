@@ -185,9 +185,13 @@ func readJSON(into any) func(*http.Response) error {
 		if err != nil {
 			return err
 		}
-		if err := json.Unmarshal(body, into); err != nil {
-			return &hubapi.Error{Status: resp.StatusCode, Message: "the answer is not what a hub gives: " + err.Error()}
-		}
-		return nil
+		return decodeJSON(resp, body, into)
 	}
+}
+
+func decodeJSON(resp *http.Response, body []byte, into any) error {
+	if err := json.Unmarshal(body, into); err != nil {
+		return &hubapi.Error{Status: resp.StatusCode, Message: "the answer is not what a hub gives: " + err.Error()}
+	}
+	return nil
 }

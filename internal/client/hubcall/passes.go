@@ -2,7 +2,6 @@ package hubcall
 
 import (
 	"cmp"
-	"net/http"
 	"net/url"
 	"strings"
 	"sync"
@@ -23,13 +22,13 @@ type passes struct {
 	newer, older map[string]string // by recipe.PassPrefix
 }
 
-func (p *passes) keep(resp *http.Response) {
+func (p *passes) keep(given string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.newer == nil || len(p.newer) >= passesKept {
 		p.newer, p.older = map[string]string{}, p.newer
 	}
-	for pass := range strings.SplitSeq(resp.Header.Get(recipe.PassesHeader), ",") {
+	for pass := range strings.SplitSeq(given, ",") {
 		p.newer[recipe.PassPrefix(pass)] = url.QueryEscape(pass)
 	}
 }

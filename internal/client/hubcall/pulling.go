@@ -30,10 +30,14 @@ func (c *Client) PullPath(route string) string { return "/api/pull/" + c.Type + 
 // FilesWithSHA256 is like Files, but the small files have a SHA256 too.
 func (c *Client) FilesWithSHA256(ctx context.Context, commit string) ([]hubapi.File, error) {
 	files, err := c.listTree(ctx, commit, url.Values{"recursive": {"true"}, "sha256": {"true"}})
-	if err == nil && slices.ContainsFunc(files, func(f hubapi.File) bool { return f.SHA256 == "" }) {
+	if err == nil && lacksSHA256(files) {
 		err = errors.New("the hub lists no SHA-256 for small files: it is not Granary, or is too old for `granary pull`")
 	}
 	return files, err
+}
+
+func lacksSHA256(files []hubapi.File) bool {
+	return slices.ContainsFunc(files, func(f hubapi.File) bool { return f.SHA256 == "" })
 }
 
 // RepoID returns 16 hexadecimal digits that identify the repository, which must have the commit. They stay the same when
@@ -80,20 +84,37 @@ func (c *Client) Serves(ctx context.Context, commit, path, sum string) (bool, er
 
 // Recipes returns one recipe for each file that the request names.
 func (c *Client) Recipes(ctx context.Context, req recipe.Request) ([]recipe.Recipe, error) {
+	answer, err := c.RecipesAsSent(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	return recipe.ParseAll(answer, len(req.Files))
+}
+
+// RecipesAsSent is like Recipes, but leaves the answer in its wire form.
+func (c *Client) RecipesAsSent(ctx context.Context, req recipe.Request) ([]byte, error) {
+	return c.askAboutRecipes(ctx, req, "")
+}
+
+// RecipesDigest returns the digest of what RecipesAsSent would return.
+func (c *Client) RecipesDigest(ctx context.Context, req recipe.Request) (recipe.Digest, error) {
+	answer, err := c.askAboutRecipes(ctx, req, "&digest=true")
+	if err != nil {
+		return recipe.Digest{}, err
+	}
+	return recipe.ParseDigest(answer)
+}
+
+func (c *Client) askAboutRecipes(ctx context.Context, req recipe.Request, more string) (answer []byte, _ error) {
 	patience := Long
 	if req.Local {
 		patience = Brief // Without the recipes of its local files, a pull only fetches more.
 	}
-	var body []byte
-	err := c.Call(ctx, patience, c.PullPath("/recipes?"+req.Query()+c.passes.query(req.Files...)), nil, func(resp *http.Response) error {
-		c.passes.keep(resp)
-		return readUpTo(maxAnswer, &body)(resp)
+	err := c.Call(ctx, patience, c.PullPath("/recipes?"+req.Query()+more+c.passes.query(req.Files...)), nil, func(resp *http.Response) error {
+		c.passes.keep(resp.Header.Get(recipe.PassesHeader))
+		return readUpTo(recipe.MaxAnswerLen, &answer)(resp)
 	})
-	recipes := make([]recipe.Recipe, len(req.Files))
-	for i := 0; i < len(recipes) && err == nil; i++ {
-		recipes[i], body, err = recipe.Parse(body)
-	}
-	return recipes, err
+	return answer, err
 }
 
 // RecipeChanged reports whether err means that the hub has stored a file in other bundles since its recipe was fetched.

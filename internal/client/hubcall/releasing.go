@@ -3,8 +3,11 @@ package hubcall
 // This file has the routes of followers, and of `granary release`.
 
 import (
+	"bufio"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -42,11 +45,30 @@ func (c *Client) Head(ctx context.Context, revision string) (head progress.Head,
 
 // NextHead is like Head, but the hub answers only once the head differs from the known one, or after progress.Hold. A hub that
 // is too old for that answers at once. It is tried only once, and gives up soon on a gateway that has frozen.
-func (c *Client) NextHead(ctx context.Context, revision string, known progress.Head) (head progress.Head, _ error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, progress.Hold+5*time.Second, errStalled)
-	defer cancel()
-	err := c.try(ctx, request{method: http.MethodGet, path: c.headPath(revision) + "?known=" + known.Digest()}, readJSON(&head))
-	return c.checkHead(ctx, revision, head, err)
+//
+// If wantsPreview is set, the hub may go on to send a preview of the head's commit, which NextHead does not wait for.
+func (c *Client) NextHead(ctx context.Context, revision string, known progress.Head, wantsPreview bool) (head progress.Head, _ *Preview, _ error) {
+	r := request{method: http.MethodGet, path: fmt.Sprint(c.headPath(revision), "?known=", known.Digest(), "&preview=", wantsPreview)}
+	preview, heard := &Preview{arrived: make(chan struct{})}, make(chan error, 2)
+	go func() {
+		defer close(preview.arrived)
+		ctx, cancel := context.WithTimeoutCause(ctx, progress.Hold+5*time.Second, errStalled)
+		defer cancel()
+		// Another client counts the bytes, since a preview belongs to the pull that opens it.
+		heard <- c.About(c.Type, c.Repo).try(ctx, r, func(resp *http.Response) error {
+			body := bufio.NewReader(io.LimitReader(resp.Body, maxAnswer))
+			line, err := body.ReadBytes('\n')
+			if err != nil && !errors.Is(err, io.EOF) {
+				return err
+			}
+			heard <- decodeJSON(resp, line, &head)
+			preview.wire, _ = io.ReadAll(body) // Open refuses one that was cut short.
+			return nil
+		})
+	}()
+	err := <-heard
+	head, err = c.checkHead(ctx, revision, head, err)
+	return head, preview, err
 }
 
 // checkHead takes the outcome of a request for a head. Below cluster version 6, it makes do with what the Hub API tells.

@@ -9,7 +9,6 @@ import (
 	"granary/internal/client/pull/assemble"
 	"granary/internal/client/pull/folder"
 	"granary/internal/format/recipe"
-	"granary/internal/parallel"
 )
 
 // maxLocalFilesAsked bounds how many local files a pull asks the hub about.
@@ -142,32 +141,4 @@ func (try *pullTry) saveRecipes() {
 			try.folder.SaveRecipe(b.ETag, recipe.Recipe{}.Marshal())
 		}
 	}
-}
-
-// fetchRecipes returns a recipe for each file. It asks in batches that are small enough for the hub to answer soon,
-// even if it must first load the files' chunk tables.
-func (try *pullTry) fetchRecipes(ctx context.Context, req recipe.Request, files []folder.Base) ([]recipe.Recipe, error) {
-	const batchLen, batchesAtOnce = 32 << 30, 8
-	var batches []recipe.Request
-	var room int64
-	for _, f := range files {
-		tooLarge := room < f.Size && !req.Outline // An outline needs no chunk tables.
-		if n := len(batches); n == 0 || len(batches[n-1].Files) == recipe.MaxAsked || tooLarge {
-			batches = append(batches, req)
-			room = batchLen
-		}
-		last := &batches[len(batches)-1]
-		last.Files = append(last.Files, f.ETag)
-		room -= f.Size
-	}
-	answers := make([][]recipe.Recipe, len(batches))
-	err := parallel.For(ctx, len(batches), batchesAtOnce, func(ctx context.Context, i int) (err error) {
-		if answers[i], err = try.Hub.Recipes(ctx, batches[i]); err != nil && req.Local && ctx.Err() == nil && (hubapi.Transient(err) || hubapi.Status(err) >= 500) {
-			// The hub may be unable to read an old version although it can serve the new one, so the pull goes on
-			// without these. If the hub is away, the next request waits for it.
-			answers[i], err = make([]recipe.Recipe, len(batches[i].Files)), nil
-		}
-		return err
-	})
-	return slices.Concat(answers...), err
 }

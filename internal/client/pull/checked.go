@@ -16,8 +16,9 @@ const checkedKept = 4
 // checkedRevision is a revision that this process has put in place or prepared. Its Checked is always set.
 type checkedRevision struct {
 	folder.Revision
-	head  progress.Head // that named it
-	parts parts.Set     // of its large files, which can be served to peers
+	head   progress.Head // that named it
+	repoID string        // as in standing
+	parts  parts.Set     // of its large files, which can be served to peers
 }
 
 // These three also work on nil, which is no revision.

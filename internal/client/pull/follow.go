@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"time"
 
+	"granary/internal/client/hubcall"
 	"granary/internal/client/pull/parts"
 	"granary/internal/clock"
 	"granary/internal/format/progress"
@@ -120,7 +121,7 @@ func (f *follower) step(ctx context.Context, news *news) error {
 			if f.live.is(head.Commit) {
 				f.Say("Pulling again: " + damage.Error())
 			}
-			if err := f.switchTo(ctx, head); err != nil {
+			if err := f.switchTo(ctx, head, news.takePreview()); err != nil {
 				return err
 			}
 		}
@@ -137,7 +138,7 @@ func (f *follower) step(ctx context.Context, news *news) error {
 	return nil
 }
 
-func (f *follower) switchTo(ctx context.Context, seen progress.Head) error {
+func (f *follower) switchTo(ctx context.Context, seen progress.Head, preview *hubcall.Preview) error {
 	if f.prepared.is(seen.Commit) {
 		f.forgetPrepared()
 	}
@@ -148,6 +149,9 @@ func (f *follower) switchTo(ctx context.Context, seen progress.Head) error {
 	}
 	confirm := func(ctx context.Context, pulled progress.Head) error { return f.confirm(ctx, pulled, stillWanted) }
 	j := job{commit: seen.Commit, serial: seen.Serial, tag: seen.Tag, reporter: f.reporter, beforeSwitch: confirm, giveUpPrepared: f.forgetPrepared}
+	if preview != nil && f.live != nil && f.recall(seen.Commit) == nil {
+		j.guess = &guess{standing{seen, f.live.Line, f.live.repoID}, preview}
+	}
 	result, brought, err := f.run(ctx, j, stillWanted, func(now progress.Head) string {
 		if now.Unfinished != "" || f.live.is(now.Commit) && f.live.check() == nil {
 			return ""

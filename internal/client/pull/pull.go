@@ -14,6 +14,7 @@ import (
 	"regexp"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"granary/internal/client/hubcall"
 	"granary/internal/client/pull/assemble"
@@ -34,6 +35,8 @@ type Puller struct {
 	// Fetcher returns the way to fetch a commit's parts. If it is nil, they all come from the hub. The parts.Set that a
 	// parts.Fetcher is given can still be read after the pull has returned, so that it can go on serving peers.
 	Fetcher func(commit string) parts.Fetcher
+	// SharesRecipes, if set, says whether long recipes should come through Fetcher too. That spares the hub's link, and costs round trips.
+	SharesRecipes func() bool
 	// Say tells the user of a wait, or of a failure that is not final.
 	Say func(message string)
 	// Watch, if set, is called with the counters of each try when that begins. The function that it returns is
@@ -52,7 +55,8 @@ type Puller struct {
 	checked                []*checkedRevision // see remember
 	hashed                 assemble.Hashed
 	spares                 spare.Stock
-	loaded                 atomic.Value // see lastLoaded
+	loaded                 atomic.Value                    // see lastLoaded
+	followed               atomic.Pointer[folder.Revision] // what Follow last switched to
 }
 
 // Progress counts the bytes of the files that are being pulled.
@@ -60,9 +64,10 @@ type Progress struct{ Done, Total atomic.Int64 }
 
 // Result describes a finished pull.
 type Result struct {
-	Commit string `json:"commit"`
-	Path   string `json:"path"`
-	Bytes  Bytes  `json:"bytes"`
+	Commit  string  `json:"commit"`
+	Path    string  `json:"path"`
+	Bytes   Bytes   `json:"bytes"`
+	Seconds Seconds `json:"seconds"`
 }
 
 // Bytes says how many bytes of a pull came from each source. Hub also counts listings and recipes.
@@ -119,6 +124,8 @@ type job struct {
 	tag    bool // as in progress.Head
 	// resolve names the commit to bring, once the folder is locked.
 	resolve func(context.Context) (progress.Head, error)
+	// guess, if set, lets the first try begin before resolve has returned.
+	guess *guess
 	// beforeSwitch, if set, is given resolve's result once every file has been checked, and can call the switch off.
 	beforeSwitch func(context.Context, progress.Head) error
 	// giveUpPrepared, if set, lets the job have the room of a prepared commit. It reports whether there was one.
@@ -129,22 +136,23 @@ type job struct {
 
 // do carries out a job, and reports it.
 func (p *Puller) do(ctx context.Context, j job) (out Result, done *checkedRevision, err error) {
-	before := p.Hub.Received()
+	before, times := p.Hub.Received(), &timeline{start: time.Now()}
 	// The pull starts again if the hub stores a file in other bundles or removes the commit meanwhile, if another program changes the
 	// folder, or if it has had to make room. That always removes or unpins a snapshot, so it needs no limit.
 	const tries = 3
 	for failures := 0; failures < tries; {
-		out, done, err = p.tryOnce(ctx, j, before)
+		out, done, err = p.tryOnce(ctx, j, before, times)
+		j.guess = nil
 		if hubcall.RecipeChanged(err) || out.Commit != "" && hubcall.Removed(err) || folder.Disturbed(err) {
 			failures++
-		} else if !errors.Is(err, errMadeRoom) {
+		} else if !errors.Is(err, errMadeRoom) && !errors.Is(err, errWrongGuess) {
 			break
 		}
 	}
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
-	out.Bytes.Hub = p.Hub.Received() - before
+	out.Bytes.Hub, out.Seconds = p.Hub.Received()-before, times.Seconds
 	if out.Commit == "" { // The try ended before it could report that it had begun.
 		if errors.Is(err, errNotWanted) {
 			return out, nil, err

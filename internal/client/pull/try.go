@@ -25,28 +25,30 @@ import (
 // pullTry is the state of one try at pulling one commit.
 type pullTry struct {
 	*Puller
-	job      job
-	head     progress.Head // as the job has resolved it
-	folder   folder.Folder
-	rev      folder.Revision
-	targets  []folder.Target
-	files    []*assemble.File         // one for each target
-	recipes  map[string]recipe.Recipe // by ETag
-	chunked  []folder.Base            // the local files that were cut into chunks
-	lookups  lookups
-	plans    *patching.Plans
-	parts    parts.Set
-	progress Progress
-	peers    int64
-	local    atomic.Int64
+	job        job
+	head       progress.Head // as the job has resolved it
+	folder     folder.Folder
+	rev        folder.Revision
+	targets    []folder.Target
+	files      []*assemble.File         // one for each target
+	recipes    map[string]recipe.Recipe // by ETag
+	chunked    []folder.Base            // the local files that were cut into chunks
+	lookups    lookups
+	checkGuess func() error // see begin
+	times      *timeline
+	plans      *patching.Plans
+	parts      parts.Set
+	progress   Progress
+	peers      int64
+	local      atomic.Int64
 }
 
 // errMadeRoom ends a try that has removed old snapshots from a full disk. It may have meant to copy from them.
 var errMadeRoom = errors.New("room has been made")
 
 // tryOnce tries the pull once. before is what Hub.Received returned when the pull began.
-func (p *Puller) tryOnce(ctx context.Context, j job, before int64) (out Result, _ *checkedRevision, err error) {
-	try := &pullTry{Puller: p, job: j, rev: folder.Revision{Name: p.Revision, Dataset: p.Hub.Type == "dataset", Filter: newFilter(p.Include, p.Exclude)}, recipes: map[string]recipe.Recipe{}}
+func (p *Puller) tryOnce(ctx context.Context, j job, before int64, times *timeline) (out Result, _ *checkedRevision, err error) {
+	try := &pullTry{Puller: p, job: j, times: times, rev: folder.Revision{Name: p.Revision, Dataset: p.Hub.Type == "dataset", Filter: newFilter(p.Include, p.Exclude)}, recipes: map[string]recipe.Recipe{}}
 	try.rev.Hashed, try.rev.Retires = &p.hashed, j.follows
 	if p.Reload != nil {
 		try.rev.Loaded = p.lastLoaded
@@ -67,16 +69,15 @@ func (p *Puller) tryOnce(ctx context.Context, j job, before int64) (out Result, 
 	if p.Watch != nil {
 		defer p.Watch(&try.progress)()
 	}
-	// The revision is resolved again under the lock. Otherwise a pull that had waited could replace the commit that
-	// another pull has just put here with an older one. It nearly always names the expected commit.
-	try.lookUp(ctx, progress.Head{Commit: j.commit, Tag: j.tag})
-	if try.head, err = j.resolve(ctx); err != nil {
+	if err := try.begin(ctx, cancel); err != nil {
 		return out, nil, err
 	}
-	try.lookUp(ctx, try.head)
 	try.rev.Commit = try.head.Commit
 	j.reporter.begin(try.head, &try.progress, before)
 	published, err := try.run(ctx)
+	if err := try.checkGuess(); err != nil {
+		return out, nil, err
+	}
 	out = Result{Commit: try.rev.Commit, Bytes: Bytes{Peers: try.peers, Local: try.local.Load()}}
 	if lacking := folder.Shortfall(err); lacking > 0 && try.makeRoom(ctx, lacking) {
 		return out, nil, errMadeRoom
@@ -88,10 +89,13 @@ func (p *Puller) tryOnce(ctx context.Context, j job, before int64) (out Result, 
 	}
 	try.folder.Trim(ctx, try.rev, p.Keep)
 	out.Path, try.rev.Checked = published.Dir, published
-	done := &checkedRevision{try.rev, try.head, try.parts}
+	times.reach(&times.Switched)
+	repoID, _ := try.lookups.repoID() // A failure would have ended the try.
+	done := &checkedRevision{try.rev, try.head, repoID, try.parts}
 	p.remember(j, done)
 	if j.follows && !j.prepares {
 		try.orderSpares()
+		p.followed.Store(&done.Revision)
 	}
 	return out, done, nil
 }
@@ -107,6 +111,7 @@ func (try *pullTry) run(ctx context.Context) (_ *folder.Published, err error) {
 	} else if try.rev.All, err = try.lookups.files(); err != nil {
 		return nil, err
 	}
+	try.times.reach(&try.times.Listed)
 	try.rev.Chosen = choose(try.rev.All, try.rev.Filter)
 	if len(try.rev.Chosen) == 0 && len(try.rev.All) > 0 {
 		return nil, errors.New("--include and --exclude leave none of the revision's files")
@@ -118,6 +123,10 @@ func (try *pullTry) run(ctx context.Context) (_ *folder.Published, err error) {
 		return nil, err
 	}
 	if err := try.ensureFiles(ctx); err != nil {
+		return nil, err
+	}
+	try.times.reach(&try.times.Checked)
+	if err := try.checkGuess(); err != nil {
 		return nil, err
 	}
 	if try.job.prepares {
@@ -133,6 +142,7 @@ func (try *pullTry) run(ctx context.Context) (_ *folder.Published, err error) {
 		if err := try.job.beforeSwitch(ctx, try.head); err != nil {
 			return nil, err
 		}
+		try.times.reach(&try.times.Confirmed)
 	}
 	return try.folder.Publish(ctx, try.rev, try.targets)
 }
@@ -191,6 +201,7 @@ func (try *pullTry) makeFiles(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	try.times.reach(&try.times.Planned)
 	both, bothCtx := errgroup.WithContext(ctx)
 	both.Go(func() error { return try.fill(bothCtx, set, spare) })
 	both.Go(func() error {
@@ -228,8 +239,8 @@ func (try *pullTry) planParts(ctx context.Context, indexes []int) (*assemble.Set
 		sums[n] = folder.Base{ETag: try.files[i].SHA256, Size: try.files[i].Size}
 	}
 	localDir, _ := filepath.Abs(try.LocalDir) // If this could fail, the pull would have ended already.
-	try.plans = patching.Ask(ctx, try.Hub, files, try.bases, localDir)
-	recipes, err := try.fetchRecipes(ctx, recipe.Request{}, sums)
+	try.plans = patching.Ask(ctx, try.Hub, try.lookups.preview().Plans, files, try.bases, localDir)
+	recipes, err := try.ownRecipes(ctx, sums)
 	if err != nil {
 		return nil, err
 	}
@@ -250,8 +261,9 @@ func (try *pullTry) fill(ctx context.Context, set *assemble.Set, spare int64) er
 	if try.Fetcher != nil {
 		fetcher = try.Fetcher(try.rev.Commit)
 	}
-	received, err := set.Fill(ctx, &patching.Fetcher{Plans: try.plans, Plain: set, Next: fetcher, Shared: try.Fetcher != nil, Spare: spare, Say: try.Say})
-	try.parts, try.peers = set, received.Peers
+	fetcher = &patching.Fetcher{Plans: try.plans, Plain: set, Next: fetcher, Shared: try.Fetcher != nil, Spare: spare, Say: try.Say}
+	received, err := set.Fill(ctx, timedFetcher{fetcher, try.times})
+	try.parts, try.peers = set, try.peers+received.Peers
 	try.local.Add(set.Local())
 	return err
 }

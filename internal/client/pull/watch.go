@@ -19,9 +19,16 @@ const pollEvery = 2 * time.Second
 
 // news is the hub's last word on the revision.
 type news struct {
-	head     progress.Head // the last that the hub gave
-	err      error         // why it gives none now
-	outdated chan struct{} // closed when there is later news
+	head     progress.Head    // the last that the hub gave
+	preview  *hubcall.Preview // of its commit, or nil
+	err      error            // why it gives none now
+	outdated chan struct{}    // closed when there is later news
+}
+
+// takePreview returns the preview only once, since its recipes and passes grow old. Only the follower's own goroutine may call it.
+func (n *news) takePreview() (preview *hubcall.Preview) {
+	preview, n.preview = n.preview, nil
+	return preview
 }
 
 type watch struct {
@@ -70,11 +77,12 @@ func (w *watch) run(ctx context.Context, p *Puller) {
 		if w.latest().err != nil {
 			ask = progress.Head{} // That the revision is back is news too.
 		}
-		head, err := p.Hub.NextHead(ctx, p.Revision, ask)
+		// A prepared commit is the likeliest to come next, and needs no preview.
+		head, preview, err := p.Hub.NextHead(ctx, p.Revision, ask, p.wantsPreview() && known.Prepared == "")
 		if err != nil && hubapi.Transient(err) {
 			failures++
 			if time.Since(answered) > hubcall.Brief {
-				w.tell(known, p.unconfirmed(err))
+				w.tell(known, nil, p.unconfirmed(err))
 			}
 			_ = clock.Sleep(ctx, rand.N(longestPause(failures)))
 			// The gateway may have been the last that had this server's reports.
@@ -88,14 +96,14 @@ func (w *watch) run(ctx context.Context, p *Puller) {
 		}
 		p.reporter.note(head.Commit, head.Serial)
 		p.preparations.note(head.Prepared, head.Serial)
-		w.tell(head, err)
+		w.tell(head, preview, err)
 		if head == known {
 			_ = clock.Sleep(ctx, pollEvery/2+rand.N(pollEvery)-time.Since(asked))
 		}
 	}
 }
 
-func (w *watch) tell(head progress.Head, err error) {
+func (w *watch) tell(head progress.Head, preview *hubcall.Preview, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if err == nil && w.onHead != nil {
@@ -103,6 +111,6 @@ func (w *watch) tell(head progress.Head, err error) {
 	}
 	if head != w.news.head || err != nil || w.news.err != nil {
 		close(w.news.outdated)
-		w.news = &news{head, err, make(chan struct{})}
+		w.news = &news{head, preview, err, make(chan struct{})}
 	}
 }

@@ -99,6 +99,15 @@ func Parse(b []byte) (r Recipe, rest []byte, err error) {
 	return r, rest, nil
 }
 
+// ParseAll reads the answer to a Request about n files.
+func ParseAll(answer []byte, n int) (recipes []Recipe, err error) {
+	recipes = make([]Recipe, n)
+	for i := 0; i < n && err == nil; i++ {
+		recipes[i], answer, err = Parse(answer)
+	}
+	return recipes, err
+}
+
 func (p Part) compare(q Part) int {
 	return cmp.Or(cmp.Compare(p.Bundle, q.Bundle), cmp.Compare(p.End, q.End))
 }

@@ -97,3 +97,14 @@ func FuzzParseRuns(f *testing.F) {
 		}
 	})
 }
+
+func FuzzParseDigest(f *testing.F) {
+	f.Add(DigestOf([]byte("two "), []byte("parts")).Marshal())
+	f.Fuzz(func(t *testing.T, wire []byte) {
+		if d, err := ParseDigest(wire); err == nil {
+			if again, err := ParseDigest(d.Marshal()); err != nil || again != d || d.Len > MaxAnswerLen {
+				t.Fatalf("%v does not survive being written: %v", d, err)
+			}
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package pullapi
 
 import (
+	"encoding/json"
 	"net/http"
 
 	"granary/internal/catalog"
@@ -14,7 +15,9 @@ import (
 
 // Follow adds the route by which a follower learns what its revision names. If it knows that already, the request is held
 // until there is a change. The answer is then looked up afresh, with the caller's access, as for a request that has just come.
-func (s *Server) Follow(mux api.Router, watcher *rollout.Watcher) {
+//
+// A follower may ask for a preview with a head that is news to it. That takes the listing from hubAPI.
+func (s *Server) Follow(mux api.Router, hubAPI http.Handler, watcher *rollout.Watcher) {
 	mux.Handle("GET "+Prefix+"/revision/{rev...}", api.Handler(func(w http.ResponseWriter, r *http.Request) error {
 		var rev releasing.GetHead
 		var head progress.Head
@@ -41,7 +44,16 @@ func (s *Server) Follow(mux api.Router, watcher *rollout.Watcher) {
 			return err
 		}
 		w.Header().Set("Cache-Control", "no-store")
-		return api.JSON(w, http.StatusOK, head)
+		if !api.Flag(r.URL.Query().Get("preview")) || head.Digest() == known || head.Unfinished != "" {
+			return api.JSON(w, http.StatusOK, head)
+		}
+		// The head leaves at once, since it may call off a pull that is under way.
+		w.Header().Set("Content-Type", "application/octet-stream")
+		if json.NewEncoder(w).Encode(head) == nil && http.NewResponseController(w).Flush() == nil {
+			memory.Restart(r.Context())
+			s.sendPreview(w, r, hubAPI, head.Commit)
+		}
+		return nil
 	}))
 }
 

@@ -42,18 +42,21 @@ func (s *Server) GivePasses(secret *rpc.Signing) {
 	s.passes = new(signed.New[pass](secret, "pull pass"))
 }
 
-// givePass adds a pass to the answer, if the file is committed in the request's repository and the caller has a token.
-func (c *call) givePass(name string) {
-	sum, _ := api.ParseSHA256(name)
+// passesFor returns a pass for each of the files that is committed in the request's repository, if the caller has a token.
+func (c *call) passesFor(names []string) string {
 	versions, err := c.Cluster.Versions(c.Request.Context())
 	if err != nil || c.passes == nil || c.caller.ID == 0 {
-		return
+		return ""
 	}
-	if _, err := api.Stable(c.Lookup, files.GetFile{Repo: c.repo.ID, SHA256: sum}); err == nil {
-		p := pass{api.NewAdmission(c.Request, c.caller, c.repo), sum, versions.Data, clock.Now().Add(passLife).Unix()}
-		header, text := c.w.Header(), recipe.PassPrefix(name)+fmt.Sprintf(passForm, p.Seen, p.Until, c.passes.Names(p)[0])
-		header.Set(recipe.PassesHeader, strings.TrimPrefix(header.Get(recipe.PassesHeader)+","+text, ","))
+	var texts []string
+	for _, name := range names {
+		sum, _ := api.ParseSHA256(name)
+		if _, err := api.Stable(c.Lookup, files.GetFile{Repo: c.repo.ID, SHA256: sum}); err == nil {
+			p := pass{api.NewAdmission(c.Request, c.caller, c.repo), sum, versions.Data, clock.Now().Add(passLife).Unix()}
+			texts = append(texts, recipe.PassPrefix(name)+fmt.Sprintf(passForm, p.Seen, p.Until, c.passes.Names(p)[0]))
+		}
 	}
+	return strings.Join(texts, ",")
 }
 
 // givenUpFile finds a file that the request's repository no longer has, if the request has a pass for it.

@@ -81,7 +81,7 @@ func (c *call) plans() error {
 }
 
 func (c *call) answer(ask pullpatch.Ask) error {
-	wanted, err := c.findAll(ask.Wanted, func(sum catalog.SHA256) (files.Located, error) { return c.file(c.repo.ID, sum) })
+	wanted, err := c.findAll(ask.Wanted, c.ownFile)
 	if err != nil {
 		return err
 	}
@@ -95,23 +95,30 @@ func (c *call) answer(ask pullpatch.Ask) error {
 		held.sizes[f.SHA256.String()] = f.Size
 		fmt.Fprintf(heldID, "%s %q %q\n", f.SHA256, f.path, f.layout)
 	}
+	bodies, err := c.planEach(wanted, fmt.Sprintf("from %x", heldID.Sum(nil)), func(ctx context.Context, f namedFile) (pullpatch.Plan, error) {
+		return c.patches.plan(ctx, c.repo.ID, f, held)
+	})
+	if err != nil {
+		return err
+	}
+	return c.reply(bodies...)
+}
+
+// planEach returns the wire form of a pullpatch.Answer, in parts. A plan must depend on nothing but its file and how.
+func (c *call) planEach(wanted []namedFile, how string, plan func(context.Context, namedFile) (pullpatch.Plan, error)) ([][]byte, error) {
 	var signers []ed25519.PublicKey
 	for _, seed := range c.patches.signing.Keys(signingPurpose) {
 		signers = append(signers, ed25519.NewKeyFromSeed(seed[:]).Public().(ed25519.PublicKey))
 	}
-	bodies, heldSum := make([][]byte, 1+len(wanted)), heldID.Sum(nil)
+	bodies := make([][]byte, 1+len(wanted))
 	bodies[0] = pullpatch.AppendSigners(nil, signers)
-	if err := parallel.For(c.Request.Context(), len(wanted), 2*filesAtOnce, func(ctx context.Context, i int) (err error) {
-		key := fmt.Sprintf("plan %s %q %x", wanted[i].SHA256, wanted[i].path, heldSum)
-		bodies[1+i], err = c.patches.get(ctx, key, func(ctx context.Context) ([]byte, error) {
-			plan, err := c.patches.plan(ctx, c.repo.ID, wanted[i], held)
-			return plan.Marshal(), err
+	return bodies, parallel.For(c.Request.Context(), len(wanted), 2*filesAtOnce, func(ctx context.Context, i int) (err error) {
+		bodies[1+i], err = c.patches.get(ctx, fmt.Sprintf("plan %s %q %s", wanted[i].SHA256, wanted[i].path, how), func(ctx context.Context) ([]byte, error) {
+			made, err := plan(ctx, wanted[i])
+			return made.Marshal(), err
 		})
 		return err
-	}); err != nil {
-		return err
-	}
-	return c.reply(bodies...)
+	})
 }
 
 func (c *call) findAll(names []pullpatch.File, find func(catalog.SHA256) (files.Located, error)) ([]namedFile, error) {

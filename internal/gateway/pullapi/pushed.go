@@ -12,10 +12,19 @@ import (
 	"granary/internal/gateway/memory"
 )
 
-// plan returns the plan of the pushed blocks, if those whose bases are held cover most of the file. It then reads no file's bytes.
-func (p *patcher) plan(ctx context.Context, repo catalog.RepoID, target namedFile, held *heldFiles) (plan pullpatch.Plan, _ error) {
+func (p *patcher) plan(ctx context.Context, repo catalog.RepoID, target namedFile, held *heldFiles) (pullpatch.Plan, error) {
+	plan, err := p.planAsPushed(ctx, repo, target, func(base string) int64 { return held.sizes[base] })
+	if err != nil || len(plan.Ends) > 0 {
+		return plan, err
+	}
+	return p.planFile(ctx, target, held)
+}
+
+// planAsPushed returns the plan of the pushed blocks, or an empty one unless those whose bases can be used cover most of the
+// file. sizeOf gives 0 for any other base. It reads no file's bytes.
+func (p *patcher) planAsPushed(ctx context.Context, repo catalog.RepoID, target namedFile, sizeOf func(base string) int64) (plan pullpatch.Plan, _ error) {
 	isUnusable := func(s patch.Segment) bool {
-		return s.Base != "" && (s.BaseOffset < 0 || s.BaseOffset+int64(s.Len) > held.sizes[s.Base])
+		return s.Base != "" && (s.BaseOffset < 0 || s.BaseOffset+int64(s.Len) > sizeOf(s.Base))
 	}
 	var at, covered, coded int64
 	// Bytes between blocks were not sent, mostly because they are unchanged. They are compared as their neighbour is.
@@ -40,7 +49,7 @@ func (p *patcher) plan(ctx context.Context, repo catalog.RepoID, target namedFil
 		return plan, err
 	}
 	if 2*covered <= target.Size || 2*coded > covered {
-		return p.planFile(ctx, target, held)
+		return pullpatch.Plan{}, nil
 	}
 	bridge(plan.Segments[len(plan.Segments)-1], target.Size)
 	plan.Ends = pullpatch.Cut(plan.Segments, target.Size, pieceLenFor(float64(coded)/float64(covered)), ends...)

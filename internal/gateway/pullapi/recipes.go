@@ -42,13 +42,27 @@ func (c *call) recipes() error {
 	if len(req.Files) > recipe.MaxAsked {
 		return api.Invalid("a request can name at most %d files", recipe.MaxAsked)
 	}
+	bodies, err := c.recipesOf(req)
+	if err != nil {
+		return err
+	}
+	if passes := c.passesFor(req.Files); passes != "" {
+		c.w.Header().Set(recipe.PassesHeader, passes)
+	}
+	if api.Flag(query.Get("digest")) {
+		return c.reply(recipe.DigestOf(bodies...).Marshal())
+	}
+	return c.reply(bodies...)
+}
+
+func (c *call) recipesOf(req recipe.Request) ([][]byte, error) {
 	c.dedup.NoteUse(c.caller.ID, c.repo.ID)
-	find := func(sum catalog.SHA256) (files.Located, error) { return c.file(c.repo.ID, sum) }
+	find := c.ownFile
 	if req.Local {
 		find = c.findAnywhere
 	}
 	bodies := make([][]byte, len(req.Files))
-	if err := parallel.For(c.Request.Context(), len(bodies), filesAtOnce, func(ctx context.Context, i int) error {
+	return bodies, parallel.For(c.Request.Context(), len(bodies), filesAtOnce, func(ctx context.Context, i int) error {
 		sum, err := api.ParseSHA256(req.Files[i])
 		if err != nil {
 			return err
@@ -63,13 +77,7 @@ func (c *call) recipes() error {
 			return err
 		}
 		return memory.Use(ctx, int64(len(bodies[i])))
-	}); err != nil {
-		return err
-	}
-	for _, name := range req.Files {
-		c.givePass(name)
-	}
-	return c.reply(bodies...)
+	})
 }
 
 // findAnywhere finds a file in any repository that the caller can read. It returns an empty file if there

@@ -95,6 +95,8 @@ func (c *call) file(repo catalog.RepoID, sum catalog.SHA256) (files.Located, err
 	return f, err
 }
 
+func (c *call) ownFile(sum catalog.SHA256) (files.Located, error) { return c.file(c.repo.ID, sum) }
+
 // bytesHeader is the header of an answer of n bytes.
 func bytesHeader(n int) http.Header {
 	return http.Header{"Content-Type": {"application/octet-stream"}, "Content-Length": {strconv.Itoa(n)}, "Cache-Control": {"private, no-store"}}

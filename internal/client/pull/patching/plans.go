@@ -26,6 +26,7 @@ const (
 // Plans is the hub's plans for patching some files, which may not have arrived yet.
 type Plans struct {
 	hub     Hub
+	unasked pullpatch.Unasked
 	batches []*batch
 }
 
@@ -44,9 +45,9 @@ type namedBase struct {
 
 // Ask begins to ask the hub how to patch the weight files among these. local lists this machine's files, the likeliest
 // bases first, and localDir is the folder that the pull fills, if it is not the cache. The hub is asked nothing unless
-// this machine has a weight file.
-func Ask(ctx context.Context, hub Hub, files []*assemble.File, local func() []folder.Base, localDir string) *Plans {
-	p := &Plans{hub: hub}
+// this machine has a weight file, and the plans that it has sent unasked will not do.
+func Ask(ctx context.Context, hub Hub, unasked pullpatch.Unasked, files []*assemble.File, local func() []folder.Base, localDir string) *Plans {
+	p := &Plans{hub: hub, unasked: unasked}
 	files = slices.DeleteFunc(slices.Clone(files), func(f *assemble.File) bool {
 		return !patch.HoldsTensors(f.Name) || f.InPlace.Load() || f.Size < folder.MinBaseSize
 	})
@@ -63,7 +64,7 @@ func Ask(ctx context.Context, hub Hub, files []*assemble.File, local func() []fo
 		if len(some) < len(files) {
 			candidates = namesakes(all, some)
 		}
-		b.answer = sync.OnceValues(func() (pullpatch.Answer, error) { return b.ask(ctx, hub, candidates) })
+		b.answer = sync.OnceValues(func() (pullpatch.Answer, error) { return p.ask(ctx, b, candidates) })
 		p.batches = append(p.batches, b)
 	}
 	go func() {
@@ -90,7 +91,7 @@ func namesakes(local []namedBase, files []*assemble.File) []namedBase {
 	return local
 }
 
-func (b *batch) ask(ctx context.Context, hub Hub, local []namedBase) (pullpatch.Answer, error) {
+func (p *Plans) ask(ctx context.Context, b *batch, local []namedBase) (pullpatch.Answer, error) {
 	ask := pullpatch.Ask{Held: weightFiles(local, b.bases)}
 	if len(ask.Held) == 0 {
 		return pullpatch.Answer{}, nil
@@ -99,7 +100,10 @@ func (b *batch) ask(ctx context.Context, hub Hub, local []namedBase) (pullpatch.
 	for _, f := range b.files {
 		ask.Wanted, sizes = append(ask.Wanted, pullpatch.File{SHA256: f.SHA256, Path: f.Name}), append(sizes, f.Size)
 	}
-	return hub.Plans(ctx, ask, sizes)
+	if answer, ok := p.unasked.Answer(ask); ok {
+		return answer, nil
+	}
+	return p.hub.Plans(ctx, ask, sizes)
 }
 
 // CoverAll waits for the plans, and reports whether there are new weight files and each has a patch.

@@ -42,7 +42,7 @@ func TestEachOfManyFilesIsAskedForBesideItsBase(t *testing.T) {
 		files = append(files, &assemble.File{Name: fmt.Sprintf("step-2/%d.distcp", i), Size: folder.MinBaseSize})
 		local = append(local, folder.Base{Path: fmt.Sprintf("%s/step-1/%d.distcp", dir, ranks-1-i), ETag: fmt.Sprintf("%064x", i), Size: folder.MinBaseSize})
 	}
-	if !Ask(t.Context(), hub, files, func() []folder.Base { return local }, dir).CoverAll() || hub.planned.Load() != ranks {
+	if !Ask(t.Context(), hub, pullpatch.Unasked{}, files, func() []folder.Base { return local }, dir).CoverAll() || hub.planned.Load() != ranks {
 		t.Errorf("%d of %d files have a plan", hub.planned.Load(), ranks)
 	}
 }

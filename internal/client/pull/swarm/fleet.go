@@ -128,3 +128,15 @@ func (f *fleet) inheritance() (_ peering.Orders, ok bool) {
 	sources := slices.DeleteFunc(slices.Clone(last.Sources), func(s peering.Source) bool { return f.avoids(s.Key) })
 	return peering.Orders{Duties: last.Duties, Sources: sources}, true
 }
+
+// IsInLargeSite reports whether so many followers share this one's link to the hub that their recipes would take a good part of it.
+// Each has about a 600th of a step's patch.
+func (n *Node) IsInLargeSite() bool {
+	const least = 100
+	f := n.fleet.Load()
+	if f == nil || n.cfg.Site == "" {
+		return false
+	}
+	orders := f.orders.Load()
+	return orders != nil && orders.Needy >= least // A fleet's members are never done.
+}
