@@ -59,7 +59,8 @@ func TestNoPatternOfStepsStarvesBulk(t *testing.T) {
 					}
 				}
 				time.Sleep(tick)
-				if waited++; !r.holdsUp(state) {
+				waited++
+				if !r.holdsUp(state) {
 					free, waited = free+1, 0
 				} else if time.Duration(waited)*tick > 2*stepsPart {
 					t.Fatalf("with steps of %d ticks and gaps of %d, bulk has waited for %d", on, off, waited)

@@ -255,7 +255,8 @@ const burstGap = 3 * day
 func (w *world) vanishInBurst(n int, weight float64) {
 	w.weight = weight
 	w.vanish()
-	if gap := w.weather.ExpFloat64() * years(burstGap); n < w.providers-1 {
+	gap := w.weather.ExpFloat64() * years(burstGap)
+	if n < w.providers-1 {
 		rate, forced := w.vanishes, 1/years(burstGap)
 		w.after(time.Duration(gap*float64(year)), func() { w.vanishInBurst(n+1, weight*rate/forced*math.Exp((forced-rate)*gap)) })
 	}
