@@ -4,6 +4,7 @@ package pack
 // processor's caches. Runs of blocks, called spans, need nothing of each other, so several cores can share one bundle.
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -49,7 +50,7 @@ func (m Maker) Code(hash xet.Hash, plan patch.Plan) (*Member, error) {
 		j.blocks = append(j.blocks, Block{Chunks: n})
 	}
 	j.code = func(w *workbench, b extent) (_ []byte, err error) {
-		if w.data, err = w.reader.appendStretch(w.data[:0], Stretch{hash, b.from, b.to}); err != nil {
+		if _, err = w.reader.appendStretch(w.data[:0], Stretch{hash, b.from, b.to}); err != nil {
 			return nil, err
 		}
 		return w.encode(b.of(j.plan))
@@ -75,9 +76,13 @@ func (m Maker) Adopt(hash xet.Hash, sent Sent, previous map[xet.Hash]*Index, pla
 		was, now, coded := b.of(sent.Plan), b.of(j.plan), sent.Blocks[b.number].Coded
 		if slices.Equal(was, now) {
 			return coded, nil
-		} else if w.data, err = w.AppendBase(w.data[:0], was); err != nil {
-			return nil, err
-		} else if err := patch.Decode(w.data, w.data, coded); err != nil {
+		}
+		previousIndex := func(hash xet.Hash) (*Index, error) {
+			intermediate, err := w.reader.src.Index(hash)
+			return cmp.Or(intermediate, previous[hash]), err
+		}
+		err = w.with(was, w.data, purpose{index: previousIndex}, func(base patch.Pieces) error { return base.Decode(w.data, coded) })
+		if err != nil {
 			return nil, err
 		}
 		return w.encode(now)
@@ -95,6 +100,7 @@ type making struct {
 	code     func(*workbench, extent) (coded []byte, _ error)
 
 	plan     patch.Plan
+	leanedOn map[string]bool // its bases
 	proof    proof
 	codedLen atomic.Int64
 }
@@ -114,6 +120,10 @@ func (j *making) run(plan patch.Plan) (*Member, error) {
 		return nil, err
 	} else if j.plan, err = fitted(j.hash, plan, j.chunks); err != nil {
 		return nil, err
+	}
+	j.leanedOn = map[string]bool{}
+	for _, s := range j.plan {
+		j.leanedOn[s.Base] = true
 	}
 	j.proof = proof{newEntries(j.chunks), asIndexed(j.plan), make([]provenBlock, len(j.blocks))}
 	if j.Spread == nil {
@@ -162,40 +172,42 @@ func (x *Index) longestBlock() (n int) {
 
 // workbench is the working memory of one span.
 type workbench struct {
-	*Decoded
-	window            window
-	data, base, coded []byte
+	window
+	data, base, coded []byte // The first two have the length of the block in hand.
 }
 
 var workbenches pool.Of[workbench]
 
-// spanMemory covers the window, the coder, and a block each for frames, the previous version, the new one, the base and any
-// intermediate. It takes the length of the new version's longest block.
+// spanMemory covers the window, the coder, and a block each for the new version and its base. It takes the length of the new
+// version's longest block.
 func (j *making) spanMemory(longest int) int64 {
 	for _, x := range j.previous {
 		longest = max(longest, x.longestBlock())
 	}
-	return int64(windowLen + patch.WorkMemory(longest) + 5*longest)
+	return int64(patch.WorkMemory(longest) + (mostSlabs+2)*max(longest, patch.BlockLen))
 }
 
 // encode codes w.data.
 func (w *workbench) encode(request patch.Request) (_ []byte, err error) {
-	if w.base, err = w.reader.appendBase(w.base[:0], request); err != nil {
-		return nil, err
-	}
-	w.coded = patch.Encode(w.coded[:0], request, w.base, w.data)
-	return slices.Clone(w.coded), nil
+	err = w.with(request, w.base, purpose{index: w.reader.src.Index}, func(base patch.Pieces) error {
+		w.coded = base.Encode(w.coded[:0], request, w.data)
+		return nil
+	})
+	return slices.Clone(w.coded), err
 }
 
 func (j *making) makeSpan(src Source, span []extent) (err error) {
 	w := workbenches.Get()
 	defer workbenches.Put(w)
-	w.Decoded = NewDecoded(src, j.previous)
-	defer w.Close()
-	w.window.held, w.reader.window = nil, &w.window
+	w.window = window{reader: newReader(src), leanedOn: j.leanedOn}
+	defer func() {
+		w.reader.close()
+		w.window = window{}
+	}()
 	for _, b := range span {
 		var coded []byte
 		dropped := j.chunks[b.first].dropped()
+		w.data, w.base = slices.Grow(w.data[:0], b.to-b.from)[:b.to-b.from], slices.Grow(w.base[:0], b.to-b.from)[:b.to-b.from]
 		if !dropped {
 			if coded, err = j.code(w, b); err != nil {
 				return err
@@ -211,23 +223,24 @@ func (j *making) makeSpan(src Source, span []extent) (err error) {
 			}
 		}
 	}
-	return w.window.empty()
+	return w.empty()
 }
 
-// check decodes a block against a fresh copy of its base, and compares its chunks with their hashes.
+// check decodes a block against its base, and compares its chunks with their hashes.
 func (j *making) check(w *workbench, b extent, coded []byte) (err error) {
-	w.data, err = w.reader.appendBase(w.data[:0], b.of(j.proof.plan))
-	if err != nil {
-		return err
-	} else if err := patch.Decode(w.data, w.data, coded); err != nil {
-		return corrupt("chunks %d to %d: %v", b.first, b.end, err)
-	}
-	for i, rest := b.first, w.data; i < b.end && err == nil; i++ {
+	data := w.base // and not w.data, which has the right bytes already
+	err = w.with(b.of(j.proof.plan), data, purpose{w.reader.src.Index, true}, func(base patch.Pieces) error {
+		if err := base.Decode(data, coded); err != nil {
+			return corrupt("chunks %d to %d: %v", b.first, b.end, err)
+		}
+		return nil
+	})
+	for i, rest := b.first, data; i < b.end && err == nil; i++ {
 		c := j.chunks[i]
 		rest, err = rest[c.Len:], j.proof.check(i, c.Hash, rest[:c.Len])
 	}
 	if err == nil && j.Checked != nil {
-		j.Checked(b.from, w.data)
+		j.Checked(b.from, data)
 	}
 	return err
 }

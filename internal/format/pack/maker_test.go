@@ -98,11 +98,13 @@ func TestATableThatIsAnotherBundlesGivesNoMember(t *testing.T) {
 
 // In each case the block passes its own check, and yet a reader could not rebuild the bundle from it.
 func TestABitThatFlipsWhileAPatchIsMadeGivesNoMember(t *testing.T) {
-	s := newThirdStep(windowLen + 1<<20)
+	s := newThirdStep(4 << 20)
 	last := len(s.sent.Blocks) - 1
 	inWindow := func(w *workbench, b extent) {
-		must.Get(w.reader.appendBase(nil, b.of(s.plan)))
-		w.window.held[len(w.window.held)-2].bytes[0] ^= 4
+		must.Do(w.with(b.of(s.plan), w.base, purpose{index: w.reader.src.Index}, func(base patch.Pieces) error {
+			base[len(base)-1][0] ^= 4
+			return nil
+		}))
 	}
 	for _, c := range []struct {
 		name  string
@@ -122,7 +124,7 @@ func TestABitThatFlipsWhileAPatchIsMadeGivesNoMember(t *testing.T) {
 			if b.number == c.block {
 				c.flip(j, w, b)
 			}
-			w.data = append(w.data[:0], s.data[b.from:b.to]...)
+			copy(w.data, s.data[b.from:b.to])
 			return w.encode(b.of(s.plan))
 		}
 		if _, err := j.run(s.plan); errors.Is(err, bundle.ErrCorrupt) != (c.flip != nil) {

@@ -85,13 +85,26 @@ func (x *Index) decode(r *reader, b block) (_ []byte, err error) {
 	if r.base, err = r.appendBase(r.base[:0], x.request(b)); err != nil {
 		return nil, err
 	}
+	return r.base, x.decodeOn(r, patch.Pieces{r.base}, r.base, b)
+}
+
+// decodeOn fills data with the chunks of a block, given their base.
+func (x *Index) decodeOn(r *reader, base patch.Pieces, data []byte, b block) (err error) {
 	if r.coded, err = r.appendStretch(r.coded[:0], Stretch{x.pack, b.from, b.to}); err != nil {
-		return nil, err
+		return err
+	} else if err := base.Decode(data, r.coded); err != nil {
+		return fmt.Errorf("chunks %d to %d: %w: %w", b.first, b.end, err, bundle.ErrCorrupt)
 	}
-	if err := patch.Decode(r.base, r.base, r.coded); err != nil {
-		return nil, fmt.Errorf("chunks %d to %d: %w: %w", b.first, b.end, err, bundle.ErrCorrupt)
+	return nil
+}
+
+// blockAt returns the block that has the start of a stretch.
+func (x *Index) blockAt(s Stretch) (block, error) {
+	i := sort.Search(len(x.blocks), func(i int) bool { return x.Table.DecodedOffset(x.blocks[i].end) > s.From })
+	if s.From < 0 || i == len(x.blocks) || x.blocks[i].from == x.blocks[i].to {
+		return block{}, fmt.Errorf("bundle %s does not have the bytes %d to %d", s.Bundle, s.From, s.To)
 	}
-	return r.base, nil
+	return x.blocks[i], nil
 }
 
 // Rebuild fills dst with the frames of the chunks [from, to), and checks them against the table.

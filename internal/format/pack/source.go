@@ -14,7 +14,8 @@ import (
 // Source reads bundles. Any generation of a bundle will do, but its table and its frames must be of the same one.
 type Source interface {
 	Table(hash xet.Hash) (bundle.Table, error)
-	// Frames returns the frames of the chunks [from, to). They are only read, and only until the next call.
+	// Frames returns the frames of the chunks [from, to), or of the first few if short reads are cheaper. They are only read, and
+	// only until the next call.
 	Frames(hash xet.Hash, from, to int) ([]byte, error)
 	// Index returns nil, unless the bundle is to be rebuilt from its carriers wherever it serves as a base.
 	Index(hash xet.Hash) (*Index, error)
@@ -124,7 +125,6 @@ type reader struct {
 	decoder             xet.Decoder
 	baseEdge, otherEdge edge
 	base, coded         []byte
-	window              *window // if it is not nil, bases are read through it
 
 	inner   *reader // rebuilds the bases that are patched
 	rebuilt edge    // the block that it rebuilt last, in its memory
@@ -148,7 +148,7 @@ func (r *reader) close() {
 	if r.inner != nil {
 		r.inner.close()
 	}
-	r.src, r.window, r.inner, r.rebuilt = nil, nil, nil, edge{}
+	r.src, r.inner, r.rebuilt = nil, nil, edge{}
 	readers.Put(r)
 }
 
@@ -166,12 +166,7 @@ func (r *reader) appendAfter(e *edge, dst []byte, s Stretch) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	frames, err := r.frames(s.Bundle, t, from, to)
-	if err != nil {
-		return nil, err
-	}
-	for i := from; i < to; i++ {
-		frame := frames[t.Offset(i)-t.Offset(from) : t.Offset(i+1)-t.Offset(from)]
+	err = r.eachFrame(s.Bundle, t, from, to, func(i int, frame []byte) (err error) {
 		if chunk := (Stretch{s.Bundle, t.DecodedOffset(i), t.DecodedOffset(i + 1)}); s.From == chunk.From && chunk.To <= s.To {
 			dst, err = r.decoder.Append(dst, frame)
 			s.From = chunk.To
@@ -181,19 +176,32 @@ func (r *reader) appendAfter(e *edge, dst []byte, s Stretch) ([]byte, error) {
 			dst = e.take(dst, &s)
 		}
 		if err != nil || t.Check(i, i+1, frame) != nil {
-			return nil, corrupt("chunk %d of bundle %s", i, s.Bundle)
+			return corrupt("chunk %d of bundle %s", i, s.Bundle)
 		}
-	}
-	return dst, nil
+		return nil
+	})
+	return dst, err
 }
 
-// frames reads the frames of the chunks [from, to) of a bundle, whose table is t.
-func (r *reader) frames(hash xet.Hash, t bundle.Table, from, to int) ([]byte, error) {
-	frames, err := r.src.Frames(hash, from, to)
-	if err == nil && len(frames) != t.Offset(to)-t.Offset(from) {
-		return nil, corrupt("the frames of bundle %s do not fit its table", hash)
+// eachFrame reads the frames of the chunks [from, to) of a bundle, whose table is t.
+func (r *reader) eachFrame(hash xet.Hash, t bundle.Table, from, to int, visit func(i int, frame []byte) error) error {
+	for from < to {
+		frames, err := r.src.Frames(hash, from, to)
+		if err != nil {
+			return err
+		}
+		for first := from; from == first || len(frames) > 0; from++ {
+			if from == to || len(frames) < t.Offset(from+1)-t.Offset(from) {
+				return corrupt("the frames of bundle %s do not fit its table", hash)
+			}
+			n := t.Offset(from+1) - t.Offset(from)
+			if err := visit(from, frames[:n]); err != nil {
+				return err
+			}
+			frames = frames[n:]
+		}
 	}
-	return frames, err
+	return nil
 }
 
 // take moves as much of the start of s to dst as the edge has.
@@ -219,8 +227,6 @@ func (r *reader) appendBase(dst []byte, request patch.Request) ([]byte, error) {
 		x, err := r.src.Index(stretch.Bundle)
 		switch {
 		case err != nil:
-		case r.window != nil:
-			dst, err = r.window.append(r, dst, x, stretch)
 		case x != nil:
 			dst, err = r.appendIntermediate(dst, x, stretch)
 		default:

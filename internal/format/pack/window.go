@@ -1,10 +1,10 @@
 package pack
 
-// Making a patch reads each byte of a base up to three times: for the previous version, for coding, and for the check. A window
-// lets them share one read, by holding the last few MiB of decoded chunks.
+// Making a patch uses each byte of a base up to three times: for the previous version, for coding, and for the check. A window
+// lets them share one read and make no copy. It holds a few slabs of decoded bytes, and the coder reads those where they lie.
 //
-// A bit that flipped in the window would be wrong in the same way for coding and for the check, and give a useless patch that
-// passes. So each use takes a copy of its own, and a chunk is checked when it leaves the window, after its last use.
+// A bit that flipped in a slab would be wrong in the same way for coding and for the check, and give a useless patch that
+// passes. So a slab that the new patch leans on is checked when it leaves the window, after its last use.
 
 import (
 	"slices"
@@ -13,124 +13,208 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"granary/internal/format/bundle"
+	"granary/internal/format/patch"
 	"granary/internal/format/xet"
 	"granary/internal/must"
+	"granary/internal/pool"
 )
 
 const (
-	// windowLen covers a block, and the two of the previous version that overlap it.
-	windowLen    = 5 << 19
-	windowChunks = windowLen / xet.MinChunkLen
+	// mostLent is how many slabs one view reads in place. A block usually overlaps two of the version before.
+	mostLent = 2
+	// mostSlabs exceeds what the views of three levels can have in use, with the slabs that they are filling.
+	mostSlabs = 8
 )
 
 type window struct {
-	ring  [windowLen]byte
-	next  int         // where in ring the next chunk goes
-	held  []heldChunk // the oldest first
-	frame []byte      // of the intermediate's chunk that was rebuilt last
+	reader   *reader
+	leanedOn map[string]bool // the bases of the new patch
+	slabs    []*slab         // the least recently used first
 }
 
-type heldChunk struct {
-	bundle xet.Hash
-	table  bundle.Table
-	number int
-	at     int // in the ring
-	bytes  []byte
+// slab is whole chunks of a bundle: one block if that is patched, and otherwise about as much as was asked for.
+type slab struct {
+	Stretch
+	table      bundle.Table
+	first, end int // chunks
+	bytes      []byte
+	release    func()
+	isLeanedOn bool
+	users      int
+	isSpent    bool // if bytes are read in order, no later view wants it
 }
 
-// append appends the bytes of s to dst. They are known to be right only once empty has succeeded. x is nil unless the bundle is an
-// intermediate.
-func (w *window) append(r *reader, dst []byte, x *Index, s Stretch) ([]byte, error) {
-	t, from, to, err := locate(r.src, s)
-	if err != nil {
-		return nil, err
+// view is the base of one block.
+type view struct {
+	patch.Pieces
+	slabs []*slab
+}
+
+// purpose says what a view is for.
+type purpose struct {
+	// index returns nil for a bundle that is read plain.
+	index func(xet.Hash) (*Index, error)
+	// isCheck says that this is the last use of the bytes that the new patch leans on.
+	isCheck bool
+}
+
+// with calls use with what a request compares with. Some pieces may be the part of room that they stand for. The bytes that the new
+// patch leans on are known to be right only once empty has succeeded.
+func (w *window) with(request patch.Request, room []byte, p purpose, use func(patch.Pieces) error) (err error) {
+	var v view
+	for i := 0; i < len(request) && err == nil; i++ {
+		err, room = w.extend(&v, request[i], room[:request[i].Len], p), room[request[i].Len:]
 	}
-	var frames []byte // of the chunks from i on, once one was missing
-	for i := from; i < to; i++ {
-		chunk, frameLen := w.find(s.Bundle, i), t.Offset(i+1)-t.Offset(i)
-		if chunk == nil && x != nil {
-			whole := Stretch{s.Bundle, t.DecodedOffset(i), t.DecodedOffset(i + 1)}
-			if w.frame, err = r.appendIntermediate(xet.AppendUncompressedHeader(w.frame[:0], whole.To-whole.From), x, whole); err != nil {
-				return nil, err
-			}
-			frames = w.frame
-		} else if chunk == nil && frames == nil {
-			if frames, err = r.frames(s.Bundle, t, i, to); err != nil {
-				return nil, err
-			}
+	if err == nil {
+		err = use(v.Pieces)
+	}
+	for _, s := range v.slabs {
+		s.users--
+	}
+	for i := len(w.slabs) - 1; i >= 0 && err == nil; i-- {
+		if s := w.slabs[i]; s.isSpent && s.users == 0 {
+			err = w.drop(i)
 		}
-		if chunk == nil {
-			if chunk, err = w.add(&r.decoder, heldChunk{bundle: s.Bundle, table: t, number: i}, frames[:frameLen]); err != nil {
-				return nil, err
-			}
-		}
-		frames = frames[min(frameLen, len(frames)):]
-		start := t.DecodedOffset(i)
-		dst = append(dst, chunk[max(s.From-start, 0):min(s.To-start, len(chunk))]...)
-	}
-	return dst, nil
-}
-
-func (w *window) find(bundle xet.Hash, number int) []byte {
-	for i := len(w.held) - 1; i >= 0; i-- {
-		if c := &w.held[i]; c.number == number && c.bundle == bundle {
-			return c.bytes
-		}
-	}
-	return nil
-}
-
-// add decodes a chunk into the ring, in place of the oldest ones.
-func (w *window) add(decoder *xet.Decoder, c heldChunk, frame []byte) (_ []byte, err error) {
-	n := c.table.Entry(c.number).Len
-	c.at = w.next
-	if c.at+n > windowLen {
-		c.at = 0
-	}
-	ahead := func(at int) int { return (at - w.next + windowLen) % windowLen }
-	for len(w.held) == windowChunks || len(w.held) > 0 && ahead(w.held[0].at) < ahead(c.at)+n {
-		if err := w.dropOldest(); err != nil {
-			return nil, err
-		}
-	}
-	if c.bytes, err = decoder.Append(w.ring[c.at:c.at:c.at+n], frame); err != nil || len(c.bytes) != n {
-		return nil, corrupt("chunk %d of bundle %s", c.number, c.bundle)
-	}
-	w.held, w.next = append(w.held, c), c.at+n
-	return c.bytes, nil
-}
-
-// empty checks and drops all chunks.
-func (w *window) empty() (err error) {
-	for len(w.held) > 0 && err == nil {
-		err = w.dropOldest()
 	}
 	return err
 }
 
-func (w *window) dropOldest() error {
-	c := w.held[0]
-	w.held = slices.Delete(w.held, 0, 1)
-	if !c.isRight() {
-		return corrupt("chunk %d of bundle %s does not have its hash", c.number, c.bundle)
+func (w *window) extend(v *view, segment patch.Segment, room []byte, p purpose) error {
+	if segment.Base == "" {
+		clear(room)
+		v.Pieces = append(v.Pieces, room)
+		return nil
+	}
+	wanted, err := baseOf(segment)
+	if err != nil {
+		return err
+	}
+	x, err := p.index(wanted.Bundle)
+	isLeanedOn := w.leanedOn[segment.Base]
+	if err != nil {
+		return err
+	} else if x == nil && !isLeanedOn { // It has only this use.
+		v.Pieces = append(v.Pieces, room)
+		_, err := w.reader.appendAfter(&w.reader.baseEdge, room[:0], wanted)
+		return err
+	}
+	for wanted.From < wanted.To {
+		s, err := w.slabFor(x, wanted)
+		if err != nil {
+			return err
+		}
+		piece := s.bytes[wanted.From-s.From : min(wanted.To, s.To)-s.From]
+		s.isLeanedOn, s.isSpent = isLeanedOn, wanted.To >= s.To && (p.isCheck || !isLeanedOn)
+		if !slices.Contains(v.slabs, s) && len(v.slabs) < mostLent {
+			v.slabs, s.users = append(v.slabs, s), s.users+1
+		} else if !slices.Contains(v.slabs, s) {
+			piece = room[:copy(room, piece)]
+		}
+		v.Pieces, room, wanted.From = append(v.Pieces, piece), room[len(piece):], wanted.From+len(piece)
 	}
 	return nil
 }
 
-// provenSums has, for each chunk of the latest bases, the checksum of decoded bytes that have matched its hash, or zero.
+// slabFor returns a slab that has the start of a stretch. x is nil unless the bundle is patched.
+func (w *window) slabFor(x *Index, wanted Stretch) (s *slab, err error) {
+	if i := slices.IndexFunc(w.slabs, func(s *slab) bool { return s.Bundle == wanted.Bundle && s.From <= wanted.From && wanted.From < s.To }); i >= 0 {
+		s = w.slabs[i]
+		w.slabs = append(slices.Delete(w.slabs, i, i+1), s)
+		return s, nil
+	}
+	if x == nil {
+		return w.read(wanted)
+	}
+	b, err := x.blockAt(wanted)
+	if err != nil {
+		return nil, err
+	} else if s, err = w.add(wanted.Bundle, x.Table, b.first, b.end); err != nil {
+		return nil, err
+	}
+	s.users++
+	defer func() { s.users-- }()
+	return s, w.with(x.request(b), s.bytes, purpose{index: x.Over(w.reader.src).Index}, func(base patch.Pieces) error {
+		return x.decodeOn(w.reader, base, s.bytes, b)
+	})
+}
+
+// read makes a slab of a plain bundle.
+func (w *window) read(wanted Stretch) (*slab, error) {
+	wanted.To = min(wanted.To, wanted.From+patch.BlockLen+xet.MaxChunkLen)
+	t, first, end, err := locate(w.reader.src, wanted)
+	if err != nil {
+		return nil, err
+	}
+	s, err := w.add(wanted.Bundle, t, first, end)
+	if err != nil {
+		return nil, err
+	}
+	return s, w.reader.eachFrame(s.Bundle, t, first, end, func(i int, frame []byte) error {
+		chunk := s.chunk(i)
+		if got, err := w.reader.decoder.Append(chunk[:0], frame); err != nil || len(got) != len(chunk) {
+			return corrupt("chunk %d of bundle %s", i, s.Bundle)
+		}
+		return nil
+	})
+}
+
+func (s *slab) chunk(i int) []byte {
+	from, to := s.table.DecodedOffset(i)-s.From, s.table.DecodedOffset(i+1)-s.From
+	return s.bytes[from:to:to]
+}
+
+// add makes a slab that has yet to be filled.
+func (w *window) add(hash xet.Hash, t bundle.Table, first, end int) (*slab, error) {
+	if len(w.slabs) == mostSlabs {
+		if err := w.drop(slices.IndexFunc(w.slabs, func(s *slab) bool { return s.users == 0 })); err != nil {
+			return nil, err
+		}
+	}
+	s := &slab{Stretch: Stretch{hash, t.DecodedOffset(first), t.DecodedOffset(end)}, table: t, first: first, end: end}
+	// Nearly all then take buffers of one size, and so the one that was last in the cache.
+	s.bytes, s.release = pool.Bytes(int64(max(s.To-s.From, patch.BlockLen+1)))
+	s.bytes, w.slabs = s.bytes[:s.To-s.From], append(w.slabs, s)
+	return s, nil
+}
+
+// empty checks and drops all slabs.
+func (w *window) empty() (err error) {
+	for len(w.slabs) > 0 && err == nil {
+		err = w.drop(0)
+	}
+	return err
+}
+
+func (w *window) drop(i int) error {
+	s := w.slabs[i]
+	w.slabs = slices.Delete(w.slabs, i, i+1)
+	defer s.release()
+	for i := s.first; i < s.end && s.isLeanedOn; i++ {
+		if !s.isRight(i) {
+			return corrupt("chunk %d of bundle %s does not have its hash", i, s.Bundle)
+		}
+	}
+	return nil
+}
+
+// provenSums has, for each compressed chunk of the latest bases, the checksum of decoded bytes that have matched its hash, or zero.
 // Every step of a run reads the same bases, and a checksum costs a fraction of a hash. It covers 128 GiB in about 8 MiB.
 var provenSums = must.Get(lru.New[xet.Hash, []atomic.Uint32](2048))
 
-func (c heldChunk) isRight() bool {
-	sums, ok := provenSums.Get(c.bundle)
-	if !ok {
-		sums = make([]atomic.Uint32, c.table.Chunks())
-		provenSums.Add(c.bundle, sums)
+func (s *slab) isRight(i int) bool {
+	chunk, entry := s.chunk(i), s.table.Entry(i)
+	if entry.FrameLen == xet.FrameHeaderLen+entry.Len && bundle.UncompressedEntry(entry.Hash, chunk) == entry {
+		return true
 	}
-	sum := bundle.Checksum(c.bytes) // before the hash, so that it cannot include a later flip
-	if (sum == 0 || sums[c.number].Load() != sum) && xet.ChunkHash(c.bytes) != c.table.Hash(c.number) {
+	sums, ok := provenSums.Get(s.Bundle)
+	if !ok {
+		sums = make([]atomic.Uint32, s.table.Chunks())
+		provenSums.Add(s.Bundle, sums)
+	}
+	sum := bundle.Checksum(chunk) // before the hash, so that it cannot include a later flip
+	if (sum == 0 || sums[i].Load() != sum) && xet.ChunkHash(chunk) != entry.Hash {
 		return false
 	}
-	sums[c.number].Store(sum)
+	sums[i].Store(sum)
 	return true
 }

@@ -44,6 +44,7 @@ type run struct {
 // coder is the working memory of one call.
 type coder struct {
 	sieve
+	base                   baseReader
 	runs                   []run
 	codes, classes, digits []byte // of one tile
 	sorted                 []byte
@@ -64,6 +65,11 @@ func idleCoder() *coder {
 // has zeros wherever there is none. Of r it uses only each segment's Len, Kind and Lead. Bytes beyond r are of Unknown
 // kind.
 func Encode(dst []byte, r Request, base, data []byte) []byte {
+	return Pieces{base}.Encode(dst, r, data)
+}
+
+// Encode is the function Encode with this base.
+func (base Pieces) Encode(dst []byte, r Request, data []byte) []byte {
 	c := idleCoder()
 	defer coders.Put(c)
 	return c.encode(dst, r, base, data)
@@ -72,18 +78,23 @@ func Encode(dst []byte, r Request, base, data []byte) []byte {
 // Decode fills data from base and a block, or several blocks end to end. They need not be trusted. data may be base
 // itself, but must not overlap it otherwise. A block has no checksum, so the caller must check the result: a wrong base
 // may give wrong bytes.
-func Decode(data, base, blocks []byte) error {
+func Decode(data, base, blocks []byte) error { return Pieces{base}.Decode(data, blocks) }
+
+// Decode is the function Decode with this base. Any piece may be the part of data that it stands for.
+func (base Pieces) Decode(data, blocks []byte) error {
 	c := idleCoder()
 	defer coders.Put(c)
 	return c.decode(data, base, blocks)
 }
 
-func (c *coder) encode(dst []byte, r Request, base, data []byte) []byte {
+func (c *coder) encode(dst []byte, r Request, base Pieces, data []byte) []byte {
+	c.base.reset(base)
+	defer c.base.reset(nil)
 	dst = fields.Append(append(dst, version), len(data))
 	start := len(dst)
-	c.divide(r, base, data)
+	c.divide(r, data)
 	if len(c.runs) > maxRuns {
-		c.divide(nil, base, data)
+		c.divide(nil, data)
 	}
 	dst = fields.Append(dst, len(c.runs))
 	for _, r := range c.runs {
@@ -93,7 +104,7 @@ func (c *coder) encode(dst []byte, r Request, base, data []byte) []byte {
 		if f := form(f); n > 0 && f&alone != 0 {
 			dst = c.putAlone(dst, f, n, data)
 		} else if n > 0 {
-			dst = c.putMoves(dst, f, base, data)
+			dst = c.putMoves(dst, f, data)
 		}
 	}
 	if len(dst)-start > len(data) {
@@ -103,17 +114,17 @@ func (c *coder) encode(dst []byte, r Request, base, data []byte) []byte {
 }
 
 // divide cuts the data into runs.
-func (c *coder) divide(r Request, base, data []byte) {
+func (c *coder) divide(r Request, data []byte) {
 	c.runs = c.runs[:0]
 	at := 0
 	for _, s := range r {
-		c.divideSegment(s, at, base, data)
+		c.divideSegment(s, at, data)
 		at += s.Len
 	}
-	c.divideSegment(Segment{Len: len(data) - at}, at, base, data)
+	c.divideSegment(Segment{Len: len(data) - at}, at, data)
 }
 
-func (c *coder) divideSegment(s Segment, at int, base, data []byte) {
+func (c *coder) divideSegment(s Segment, at int, data []byte) {
 	for end, lead := at+s.Len, s.Lead; at < end; lead = 0 {
 		to, kind := at+windowLen, s.Kind
 		if end-to < windowLen/2 {
@@ -125,7 +136,7 @@ func (c *coder) divideSegment(s Segment, at int, base, data []byte) {
 		first := min(at+lead, to)
 		last := to - (to-first)%kind.Width()
 		f := form(kind)
-		if betterAlone(kind, base[first:last], data[first:last]) {
+		if betterAlone(kind, &c.base, first, data[first:last]) {
 			f |= alone
 		}
 		c.addRun(run{form(Bytes), at, first})
@@ -166,15 +177,17 @@ func (c *coder) eachRun(f form, visit func(r run, i, j int)) {
 	}
 }
 
-func (c *coder) decode(data, base, blocks []byte) error {
+func (c *coder) decode(data []byte, base Pieces, blocks []byte) error {
+	c.base.reset(base)
+	defer c.base.reset(nil)
 	r := fields.Reader{Rest: blocks}
 	for len(r.Rest) > 0 {
 		if v := r.Take(1)[0]; v != version {
 			return malformed("a block has version %d, which this release cannot read", v)
 		}
 		n := r.Number(min(len(data), MaxLen))
-		c.decodeBlock(&r, data[:n], base[:n])
-		data, base = data[n:], base[n:]
+		c.decodeBlock(&r, data[:n])
+		data, c.base.origin = data[n:], c.base.origin+n
 	}
 	if r.Failed || len(data) > 0 {
 		return malformed("it is damaged, or was made for another base")
@@ -182,7 +195,7 @@ func (c *coder) decode(data, base, blocks []byte) error {
 	return nil
 }
 
-func (c *coder) decodeBlock(r *fields.Reader, data, base []byte) {
+func (c *coder) decodeBlock(r *fields.Reader, data []byte) {
 	c.readRuns(r, len(data))
 	if len(c.runs) == 0 {
 		copy(data, r.Take(len(data)))
@@ -193,7 +206,7 @@ func (c *coder) decodeBlock(r *fields.Reader, data, base []byte) {
 		case f&alone != 0:
 			c.getAlone(r, f, n, data)
 		default:
-			c.getMoves(r, f, n, base, data)
+			c.getMoves(r, f, n, data)
 		}
 	}
 }

@@ -50,7 +50,7 @@ func FuzzRoundTrip(f *testing.F) {
 		base, data = fenced(t, base[:n]), fenced(t, data[:n])
 		block := roundTrip(t, mixed(n), base, data)
 		for set := range available {
-			if !bytes.Equal(fencedCoder(t, set).encode(nil, mixed(n), base, data), block) {
+			if !bytes.Equal(fencedCoder(t, set).encode(nil, mixed(n), Pieces{base}, data), block) {
 				t.Fatal("the block depends on what was in memory")
 			}
 		}
@@ -71,7 +71,7 @@ func FuzzDecode(f *testing.F) {
 		var first []byte
 		for set := range available {
 			got := fenced(t, noise(byte(set), n))
-			if err := fencedCoder(t, set).decode(got, fenced(t, base), fenced(t, block)); errors.Is(err, ErrMalformed) {
+			if err := fencedCoder(t, set).decode(got, Pieces{fenced(t, base)}, fenced(t, block)); errors.Is(err, ErrMalformed) {
 				got = nil
 			} else if err != nil {
 				t.Fatal(err)
@@ -93,7 +93,7 @@ func TestStreamsWhoseLengthsDoNotFitTheBaseAreRefused(t *testing.T) {
 		for class := range byte(numClasses) {
 			other := bytes.Repeat([]byte{class << (kinds[k].classAt % 8)}, n) // All of its codes would come from one stream.
 			for set := range available {
-				if err := fencedCoder(t, set).decode(fenced(t, data), fenced(t, other), block); !errors.Is(err, ErrMalformed) {
+				if err := fencedCoder(t, set).decode(fenced(t, data), Pieces{fenced(t, other)}, block); !errors.Is(err, ErrMalformed) {
 					t.Errorf("%s, kind %d, class %d: %v", available[set].name, k, class, err)
 				}
 			}

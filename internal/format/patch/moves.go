@@ -32,11 +32,11 @@ type tile struct {
 func (t tile) len() int { return len(t.base) / t.kind.Width() }
 
 // eachTile visits the elements of one form in order, until visit returns false.
-func (c *coder) eachTile(f form, base, data []byte, visit func(tile) bool) {
+func (c *coder) eachTile(f form, data []byte, visit func(tile) bool) {
 	step := tileLen * f.kind().Width()
 	for _, r := range c.runs {
 		for at := r.from; at < r.to && r.form == f; at += step {
-			if end := min(at+step, r.to); !visit(tile{f.kind(), base[at:end], data[at:end]}) {
+			if end := min(at+step, r.to); !visit(tile{f.kind(), c.base.at(at, end), data[at:end]}) {
 				return
 			}
 		}
@@ -59,7 +59,7 @@ func classesOf(k Kind) int {
 	return numClasses
 }
 
-func (c *coder) putMoves(dst []byte, f form, base, data []byte) []byte {
+func (c *coder) putMoves(dst []byte, f form, data []byte) []byte {
 	planes, classes := planesOf(f.kind(), &c.written), classesOf(f.kind())
 	for p := range planes {
 		for k := range planes[p] {
@@ -67,7 +67,7 @@ func (c *coder) putMoves(dst []byte, f form, base, data []byte) []byte {
 		}
 	}
 	c.low, c.high = c.low[:0], c.high[:0]
-	c.eachTile(f, base, data, func(t tile) bool {
+	c.eachTile(f, data, func(t tile) bool {
 		for p := range planes {
 			for k := range classes {
 				c.makeRoom(&planes[p][k], t.len())
@@ -124,7 +124,7 @@ func (c *coder) sortTile(planes []streams, t tile) {
 	}
 }
 
-func (c *coder) getMoves(r *fields.Reader, f form, n int, base, data []byte) {
+func (c *coder) getMoves(r *fields.Reader, f form, n int, data []byte) {
 	var lengths [numClasses]int
 	last := classesOf(f.kind()) - 1
 	lengths[last] = n
@@ -152,7 +152,7 @@ func (c *coder) getMoves(r *fields.Reader, f form, n int, base, data []byte) {
 		return // The codes are left over from another call.
 	}
 	farSeen := 0
-	c.eachTile(f, base, data, func(t tile) bool {
+	c.eachTile(f, data, func(t tile) bool {
 		c.applyTile(planes, t)
 		c.eachFar(t, func(element []byte) {
 			if farSeen < len(low) {

@@ -69,11 +69,11 @@ func roundTrip(t testing.TB, r Request, base, data []byte) []byte {
 		t.Fatalf("%d bytes take %d", len(data), len(block))
 	}
 	for _, c := range testCoders {
-		if !bytes.Equal(c.encode(nil, r, base, data), block) {
+		if !bytes.Equal(c.encode(nil, r, inPieces(base), data), block) {
 			t.Fatalf("%s writes other bytes", c.name)
 		}
 		apart, inPlace := make([]byte, len(data)), bytes.Clone(base)
-		err := errors.Join(c.decode(apart, base, block), c.decode(inPlace, inPlace, block))
+		err := errors.Join(c.decode(apart, inPieces(base), block), c.decode(inPlace, inPieces(inPlace), block))
 		if err != nil || !bytes.Equal(apart, data) || !bytes.Equal(inPlace, data) {
 			t.Fatalf("%s does not give the data back (%v)", c.name, err)
 		}
@@ -103,6 +103,15 @@ func TestAPatchIsAsSmallAsTheChange(t *testing.T) {
 		}
 	}
 	roundTrip(t, mixed(MaxLen), noise(1, MaxLen), noise(2, MaxLen))
+}
+
+// inPieces cuts a base into pieces of all sizes, some of them empty.
+func inPieces(base []byte) (pieces Pieces) {
+	for rng := rand.New(rand.NewPCG(uint64(len(base)), 0)); len(base) > 0; {
+		n := min(rng.IntN(1<<rng.IntN(18)), len(base))
+		pieces, base = append(pieces, base[:n]), base[n:]
+	}
+	return pieces
 }
 
 func TestASampleFindsTheKindAndTheAlignment(t *testing.T) {
@@ -147,7 +156,7 @@ func TestABlockAllocatesNothing(t *testing.T) {
 		for _, by := range []float64{1e-5, 1e-2} {
 			base, data := trained(k, 1<<18, by)
 			c, block := testCoders[0], make([]byte, 0, len(data))
-			if n := testing.AllocsPerRun(5, func() { must.Do(c.decode(data, base, c.encode(block, nil, base, data))) }); n > 0 {
+			if n := testing.AllocsPerRun(5, func() { must.Do(c.decode(data, Pieces{base}, c.encode(block, nil, Pieces{base}, data))) }); n > 0 {
 				t.Errorf("kind %d, moved by %g: %v allocations", k, by, n)
 			}
 		}
@@ -203,9 +212,9 @@ func benchmarkCode(b *testing.B, k Kind, base, data []byte) {
 			blocks = blocks[:0]
 			for at := 0; at < len(data); at += BlockLen {
 				end := min(at+BlockLen, len(data))
-				blocks = c.encode(blocks, Request{{Len: end - at, Kind: k}}, base[at:end], data[at:end])
+				blocks = c.encode(blocks, Request{{Len: end - at, Kind: k}}, Pieces{base[at:end]}, data[at:end])
 			}
-		}, func() { must.Do(c.decode(out, base, blocks)) }} {
+		}, func() { must.Do(c.decode(out, Pieces{base}, blocks)) }} {
 			pass()
 			b.Run(fmt.Sprint(c.name, "/", []string{"encode", "decode"}[i]), func(b *testing.B) {
 				start := cpuTime()

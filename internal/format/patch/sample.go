@@ -133,14 +133,14 @@ func movesShare(k Kind, base, data []byte) float64 {
 	return float64(total) / float64(8*n)
 }
 
-// betterAlone reports whether these whole elements would take less room without their base.
-func betterAlone(k Kind, base, data []byte) bool {
+// betterAlone reports whether these whole elements would take less room without their base, in which they lie at an offset.
+func betterAlone(k Kind, base *baseReader, at int, data []byte) bool {
 	const places = 4
 	share := 0.0
 	for i := range places {
 		from := i * len(data) / places &^ 3
 		to := min(from+sliceLen, len(data))
-		share += movesShare(k, base[from:to], data[from:to]) / places
+		share += movesShare(k, base.at(at+from, at+to), data[from:to]) / places
 		if share < 0.3/places { // That settles it, and each further place would be a miss in the cache.
 			return false
 		}

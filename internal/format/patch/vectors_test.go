@@ -49,7 +49,7 @@ func TestStoredBlocksStillDecode(t *testing.T) {
 		}
 		for _, c := range testCoders {
 			got := make([]byte, len(data))
-			if err := c.decode(got, base, must.Get(os.ReadFile(name))); err != nil || !bytes.Equal(got, data) {
+			if err := c.decode(got, Pieces{base}, must.Get(os.ReadFile(name))); err != nil || !bytes.Equal(got, data) {
 				t.Errorf("%s reads %s wrongly (%v)", c.name, v.name, err)
 			}
 		}
