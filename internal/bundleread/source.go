@@ -31,6 +31,8 @@ type Source struct {
 	loaded  []run
 	release func()
 	scratch *[]byte
+
+	gathered gathered
 }
 
 var blockBuffers pool.Of[[]byte]
@@ -61,7 +63,7 @@ func (r *Reader) Source(ctx context.Context, refs ...bundle.Ref) *Source {
 
 // Fork returns a Source of the same generations for another goroutine. The two share their tables.
 func (s *Source) Fork() *Source {
-	return &Source{reader: s.reader, ctx: s.ctx, bundles: s.bundles, indexes: s.indexes}
+	return &Source{reader: s.reader, ctx: s.ctx, bundles: s.bundles, gathered: s.gathered, indexes: s.indexes}
 }
 
 // Close gives back the memory of the last Load and Frames. The Source can still be used.
@@ -114,22 +116,31 @@ func (s *Source) Frames(hash xet.Hash, from, to int) ([]byte, error) {
 	if err := s.ctx.Err(); err != nil {
 		return nil, err
 	}
-	for _, r := range s.loaded {
-		if r.ref.Hash == hash && r.from <= from && to <= r.to {
-			start := r.table.Offset(r.from)
-			return r.frames[r.table.Offset(from)-start : r.table.Offset(to)-start], nil
+	for _, runs := range [...][]run{s.loaded, s.gathered.fetched} {
+		for _, r := range runs {
+			if r.ref.Hash == hash && r.from <= from && to <= r.to {
+				start := r.table.Offset(r.from)
+				return r.frames[r.table.Offset(from)-start : r.table.Offset(to)-start], nil
+			}
 		}
 	}
 	r, err := s.run(hash, from, to)
 	if err != nil {
 		return nil, err
+	} else if frames := s.readGathered(r); frames != nil {
+		return frames, nil
 	}
+	r.frames = s.room(r.len())
+	return r.frames, s.reader.readRun(s.ctx, r)
+}
+
+// room returns n bytes, which last until the next call.
+func (s *Source) room(n int) []byte {
 	if s.scratch == nil {
 		s.scratch = blockBuffers.Get()
 	}
-	*s.scratch = slices.Grow((*s.scratch)[:0], r.len())[:r.len()]
-	r.frames = *s.scratch
-	return r.frames, s.reader.readRun(s.ctx, r)
+	*s.scratch = slices.Grow((*s.scratch)[:0], n)[:n]
+	return *s.scratch
 }
 
 func (s *Source) run(hash xet.Hash, from, to int) (run, error) {

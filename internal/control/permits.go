@@ -14,7 +14,7 @@ import (
 var permits = map[rpc.Role][]string{
 	rpc.Stager: strings.Fields(`AddNodes ListNodes ListChanges GetMeta GetGenerations
 		OpenUpload OpenAttempts CloseAttempts RecordPieces RecordCompaction FilterCondemned
-		RecordPack GetBundles GetIntermediates DemandTopUps`),
+		RecordPack GetBundles GetLineage GetIntermediates DemandTopUps`),
 	rpc.Gateway: slices.Concat(forUsers, forOperators, strings.Fields(`
 		ListNodes ListChanges GetMeta
 		OpenUpload RecordUpload OpenAttempts CloseAttempts RecordPieces FilterCondemned GetBundles GetGenerations

@@ -4,14 +4,17 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 
 	"granary/internal/bundleread"
+	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/pack"
 	"granary/internal/format/patch"
 	"granary/internal/format/xet"
+	"granary/internal/parallel"
 )
 
 // Leaning is how a bundle's patch leans on other bundles.
@@ -19,10 +22,10 @@ type Leaning struct {
 	Plan  patch.Plan  // it names plain bundles and intermediates
 	Needs []pack.Base // the chunks of plain bundles that it takes to read those
 
-	bases    map[xet.Hash]storage.Bundle
-	previous map[xet.Hash]*pack.Index // of the previous version's bundles that are patched
-	through  []uint64                 // the generations of those
-	matched  int                      // how many of the bundle's bytes the previous version has a match for
+	bases    map[xet.Hash]storage.Bundle // has the previous version and its carriers
+	previous map[xet.Hash]*pack.Index    // of the previous version's bundles that are patched
+	through  []*storage.Patch            // the catalog's records of those
+	matched  int                         // how many of the bundle's bytes the previous version has a match for
 }
 
 // Lean turns a plan that compares a bundle with the previous version into one that a patch may have. Where that version is
@@ -30,18 +33,8 @@ type Leaning struct {
 // The patch must be coded from src, which learns of the intermediates.
 func (c *Coder) Lean(ctx context.Context, src *bundleread.Source, plan patch.Plan) (l Leaning, _ error) {
 	l.matched = bytesWithBase(plan)
-	previous, err := lookUp(ctx, c.cluster, slices.Collect(maps.Keys(leaderapi.BundlePlan{Plan: plan}.Named())))
-	if err != nil {
+	if err := c.lookUpPrevious(ctx, src, plan, &l); err != nil {
 		return l, err
-	}
-	l.previous = map[xet.Hash]*pack.Index{}
-	for hash, b := range previous {
-		if b.Carriers != nil {
-			if l.previous[hash], err = c.bundles.Index(ctx, b.Ref); err != nil {
-				return l, err
-			}
-			l.through = append(l.through, b.Ref.Gen)
-		}
 	}
 	plan, intermediates, err := chooseLevel(src, plan, l.previous, func(hashes []xet.Hash) ([]storage.Candidate, error) {
 		return remote.Read(ctx, c.cluster, storage.GetIntermediates{Hashes: hashes})
@@ -50,21 +43,48 @@ func (c *Coder) Lean(ctx context.Context, src *bundleread.Source, plan patch.Pla
 		return l, err
 	}
 	src.LeanOn(intermediates)
-	err = c.leaveOutClosed(ctx, src, plan, &l)
+	err = l.leaveOutClosed(src, plan)
 	return l, err
 }
 
-// leaveOutClosed gives l the plan without the plain bases that can carry no more patches, and what that needs.
-func (c *Coder) leaveOutClosed(ctx context.Context, src pack.Source, plan patch.Plan, l *Leaning) error {
-	needs, err := pack.NeedsOf(src, plan)
+// lookUpPrevious asks the catalog once about the bundles that a plan names, and opens the indexes of the patched ones.
+func (c *Coder) lookUpPrevious(ctx context.Context, src *bundleread.Source, plan patch.Plan, l *Leaning) error {
+	named := slices.Collect(maps.Keys(leaderapi.BundlePlan{Plan: plan}.Named()))
+	lineage, err := remote.ReadEach(ctx, c.cluster, named, func(some []xet.Hash) catalog.Query[[]storage.Described] {
+		return storage.GetLineage{Hashes: some}
+	})
 	if err != nil {
 		return err
 	}
-	hashes := make([]xet.Hash, len(needs))
-	for i, need := range needs {
-		hashes[i] = need.Hash
+	l.bases, l.previous = map[xet.Hash]storage.Bundle{}, map[xet.Hash]*pack.Index{}
+	var patched []storage.Generation
+	for _, d := range lineage {
+		l.bases[d.Hash] = d.Bundle
+		if d.Generation.Ref.Gen != 0 {
+			src.Learn(d.Generation)
+		}
+		if d.Generation.Patch != nil {
+			patched, l.through = append(patched, d.Generation), append(l.through, d.Generation.Patch)
+		}
 	}
-	if l.bases, err = lookUp(ctx, c.cluster, hashes); err != nil {
+	var mu sync.Mutex
+	return parallel.For(ctx, len(patched), indexesAtOnce, func(_ context.Context, i int) error {
+		own := src.Fork()
+		defer own.Close()
+		x, err := own.IndexOf(patched[i])
+		mu.Lock()
+		defer mu.Unlock()
+		l.previous[patched[i].Ref.Hash] = x
+		return err
+	})
+}
+
+const indexesAtOnce = 8
+
+// leaveOutClosed gives l the plan without the plain bases that can carry no more patches, and what that needs.
+func (l *Leaning) leaveOutClosed(src pack.Source, plan patch.Plan) error {
+	needs, err := pack.NeedsOf(src, plan)
+	if err != nil {
 		return err
 	}
 	closed := map[string]patch.Plan{}

@@ -119,10 +119,10 @@ func (c *Coder) plainMaker() func(context.Context, upload.Flow, bundle.Ref) erro
 		}
 		ctx, cancel := context.WithTimeout(ctx, leaderapi.Patience(xet.MaxBundleLen))
 		defer cancel()
-		if err := c.checkOwnCarriers(ctx, flow.Repo, []uint64{patched.Gen}); errors.Is(err, errForeignBase) {
-			return nil // The hub had the bundle before it was sent, and has kept it as it was.
-		} else if err != nil {
+		if found, err := remote.Read(ctx, c.cluster, storage.GetGenerations{Gens: []uint64{patched.Gen}}); err != nil {
 			return err
+		} else if !leanOnlyOn(flow.Repo, found[0].Patch) {
+			return nil // The hub had the bundle before it was sent, and has kept it as it was.
 		}
 		stored, release := pool.Bytes(patched.Len())
 		defer release()

@@ -10,10 +10,10 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 
 	"granary/internal/bundleread"
 	"granary/internal/catalog"
-	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/fair"
@@ -22,6 +22,7 @@ import (
 	"granary/internal/format/pushed"
 	"granary/internal/gateway/upload"
 	"granary/internal/hashrelay"
+	"granary/internal/piece"
 	"granary/internal/rpc"
 )
 
@@ -100,10 +101,14 @@ func (r *Receiver) code(ctx context.Context, src *bundleread.Source, sent Sent, 
 	if len(leaning.Needs) == 0 || leaning.HasLostMuch() {
 		return nil, errNewBase
 	}
-	if err := r.coder.checkOwnCarriers(ctx, sent.Repo, leaning.through); err != nil {
+	if !leanOnlyOn(sent.Repo, leaning.through...) {
+		return nil, errForeignBase
+	}
+	go r.coder.KeepBases(context.WithoutCancel(ctx), leaning)
+	needs, err := pack.NeedsToAdopt(src, sent.Plan, leaning.previous, leaning.Plan)
+	if err != nil {
 		return nil, err
 	}
-	r.coder.KeepBases(ctx, leaning)
 	if err := r.fetchUnkept(src, uint64(sent.User.Share()), leaning); err != nil {
 		return nil, err
 	}
@@ -115,36 +120,40 @@ func (r *Receiver) code(ctx context.Context, src *bundleread.Source, sent Sent, 
 		blocks.Blocks = append(blocks.Blocks, pack.Block{Chunks: len(b.Chunks), Coded: b.Coded})
 	}
 	return r.make(ctx, src, patched.Sections(), room, func(m pack.Maker) (*pack.Member, error) {
+		fetched := r.roomFor(sent.Flow)
+		defer fetched.shrinkTo(0)
+		end, err := src.Gather(needs, func(size int64) bool { return size <= r.patches.Share() && fetched.covers(fetched.held+size) })
+		defer end()
+		if err != nil {
+			return nil, err
+		}
 		return m.Adopt(sent.Hash, blocks, leaning.previous, leaning.Plan)
 	})
 }
 
-var errForeignBase = errors.New("the bundle is plain, or is a patch of another repository")
+var errForeignBase = errors.New("the previous version leans on another repository")
 
-// checkOwnCarriers fails unless the generations are patched, and only on the repository's own bundles. Anybody can come to have
+// leanOnlyOn reports whether the generations are patched, and only on the repository's own bundles. Anybody can come to have
 // a patched bundle, by uploading the same bytes. Whether they may read its bases is for the leader to decide, after the commit.
-func (c *Coder) checkOwnCarriers(ctx context.Context, repo catalog.RepoID, gens []uint64) error {
-	if len(gens) == 0 {
-		return nil
-	}
-	previous, err := remote.Read(ctx, c.cluster, storage.GetGenerations{Gens: gens})
-	for _, g := range previous {
-		if g.Patch == nil || !g.Patch.VisibleTo(func(of catalog.RepoID) bool { return of == repo }) {
-			return errForeignBase
-		}
-	}
-	return err
+func leanOnlyOn(repo catalog.RepoID, patches ...*storage.Patch) bool {
+	return !slices.ContainsFunc(patches, func(p *storage.Patch) bool {
+		return p == nil || !p.VisibleTo(func(of catalog.RepoID) bool { return of == repo })
+	})
 }
 
 // fetchUnkept brings the bases that this stager should keep, and has no copy of, to its disk. Otherwise each block would wait
 // for the hosts by itself, as it still does if there is no memory to spare.
 func (r *Receiver) fetchUnkept(src *bundleread.Source, user uint64, leaning Leaning) error {
 	for _, need := range leaning.Needs {
+		ref := leaning.bases[need.Hash].Ref
+		if shelf := r.coder.bundles.Shelf; !shelf.Wants(piece.CopyName(ref.Gen, ref.Gen)) || shelf.Table(ref) != nil {
+			continue
+		}
 		size, err := src.Size([]pack.Base{need})
 		if err != nil {
 			return err
 		}
-		if r.coder.bundles.Shelf.Table(leaning.bases[need.Hash].Ref) != nil || !r.working.TryAcquire(user, size) {
+		if !r.working.TryAcquire(user, size) {
 			continue
 		}
 		err = src.Load([]pack.Base{need})

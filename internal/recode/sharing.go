@@ -108,7 +108,7 @@ func (r *Receiver) make(ctx context.Context, src *bundleread.Source, sections []
 		size += s.Len
 	}
 	m, longest := making{sections, room, r.spreader(ctx, src, room.user), code}, int64(min(3*size/4, xet.MaxBundleDecoded/2)+1)
-	member, err := r.try(ctx, src, m, int64(size/10+1), longest)
+	member, err := r.try(ctx, src, m, int64(size/32+1), longest)
 	if errors.Is(err, errNoRoom) {
 		return r.try(ctx, src, m, longest, longest)
 	}

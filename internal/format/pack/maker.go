@@ -77,17 +77,33 @@ func (m Maker) Adopt(hash xet.Hash, sent Sent, previous map[xet.Hash]*Index, pla
 		if slices.Equal(was, now) {
 			return coded, nil
 		}
-		previousIndex := func(hash xet.Hash) (*Index, error) {
-			intermediate, err := w.reader.src.Index(hash)
-			return cmp.Or(intermediate, previous[hash]), err
-		}
-		err = w.with(was, w.data, purpose{index: previousIndex}, func(base patch.Pieces) error { return base.Decode(w.data, coded) })
+		err = w.with(was, w.data, purpose{index: withPrevious{w.reader.src, previous}.Index}, func(base patch.Pieces) error { return base.Decode(w.data, coded) })
 		if err != nil {
 			return nil, err
 		}
 		return w.encode(now)
 	}
 	return j.run(plan)
+}
+
+// NeedsToAdopt lists the chunks of plain bundles that Adopt reads. It reads only tables and indexes.
+func NeedsToAdopt(src Source, sent patch.Plan, previous map[xet.Hash]*Index, plan patch.Plan) ([]Base, error) {
+	needs, err := addPlain(nil, src, plan)
+	if err != nil {
+		return nil, err
+	}
+	return addPlain(needs, withPrevious{src, previous}, sent)
+}
+
+// withPrevious is a Source that also rebuilds the patched bundles of the previous version.
+type withPrevious struct {
+	Source
+	previous map[xet.Hash]*Index
+}
+
+func (w withPrevious) Index(hash xet.Hash) (*Index, error) {
+	intermediate, err := w.Source.Index(hash)
+	return cmp.Or(intermediate, w.previous[hash]), err
 }
 
 // making is the work on one patch.

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"time"
 
-	"granary/internal/bundleread"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
@@ -121,14 +120,9 @@ func (p *Planner) mainBase(ctx context.Context, plan leaderapi.BundlePlan) (uint
 	previous, err := remote.Peek(ctx, p.Cluster, storage.GetBundles{Hashes: []xet.Hash{plan.MostNamed()}})
 	if err != nil {
 		return 0, err
-	} else if previous[0].Carriers == nil {
-		return previous[0].Ref.Gen, nil
 	}
-	found, err := remote.Peek(ctx, p.Cluster, storage.GetGenerations{Gens: []uint64{previous[0].Ref.Gen}})
-	if len(found) == 0 {
-		return 0, err
-	}
-	return bundleread.Nearest(found[0]), nil
+	plain := previous[0].Plain() // its pack, and then the base on which it leans most
+	return plain[min(1, len(plain)-1)].Ref.Gen, nil
 }
 
 // callWhileUp gives up on a stager that the leader finds down. One that is frozen would never fail by itself.

@@ -1,0 +1,101 @@
+package bundleread
+
+// This file readies a stager's Source for the many short reads that making a patch takes, so that none opens a file or waits for another node.
+
+import (
+	"slices"
+
+	"granary/internal/catalog/storage"
+	"granary/internal/dev/sim/disk"
+	"granary/internal/format/pack"
+	"granary/internal/format/xet"
+	"granary/internal/kept"
+	"granary/internal/piece"
+)
+
+const (
+	// shortRead bounds a read of an own copy, so that its frames are checked and decoded from the core's own cache.
+	shortRead = 256 << 10
+	// diskAhead is how many bytes the disk is asked for before they are needed.
+	diskAhead = 4 << 20
+)
+
+// gathered is what a Source shares with its forks. It does not change while they read.
+type gathered struct {
+	own     map[xet.Hash]*kept.Copy
+	fetched []run
+}
+
+// Learn tells the Source and its Reader of current generations that have just been looked up.
+func (s *Source) Learn(g storage.Generation) {
+	s.bundles.LoadOrStore(g.Ref.Hash, chosen{ref: g.Ref})
+	s.reader.records.Add(g.Ref.Gen, g)
+}
+
+// IndexOf returns the index of a patched generation.
+func (s *Source) IndexOf(g storage.Generation) (*pack.Index, error) { return s.reader.indexOf(s, g) }
+
+// Gather opens this stager's copies of the bundles, and fetches the chunks of the others that reserve finds memory for. The Source
+// and its later forks use those until end is called, which must be done after an error too.
+func (s *Source) Gather(chunks []pack.Base, reserve func(size int64) bool) (end func(), _ error) {
+	own, fetcher := map[xet.Hash]*kept.Copy{}, s.Fork()
+	end = func() {
+		s.gathered = gathered{}
+		fetcher.Close()
+		for _, c := range own {
+			c.Close()
+		}
+	}
+	var far []pack.Base
+	for _, b := range chunks {
+		runs, size, err := s.runs([]pack.Base{b})
+		if err != nil {
+			return end, err
+		} else if c := s.reader.openOwn(runs); c != nil {
+			own[b.Hash] = c
+		} else if reserve(size) {
+			far = append(far, b)
+		}
+	}
+	if len(far) > 0 {
+		if err := fetcher.Load(far); err != nil {
+			return end, err
+		}
+	}
+	s.gathered = gathered{own, fetcher.loaded}
+	return end, nil
+}
+
+// openOwn returns nil unless this stager's disk has all the runs, which are of one generation.
+func (r *Reader) openOwn(runs []run) *kept.Copy {
+	if len(runs) == 0 {
+		return nil
+	}
+	c, err := r.Shelf.Open(runs[0].ref.Gen)
+	if err != nil {
+		return nil
+	} else if slices.ContainsFunc(runs, func(r run) bool { return c.HoleAfter(r.table.Offset(r.from)) < r.table.Offset(r.to) }) {
+		c.Close()
+		return nil
+	}
+	return c
+}
+
+// readGathered returns the checked frames of the first chunks of a run, or nil unless an open copy gives them.
+func (s *Source) readGathered(r run) []byte {
+	c, off := s.gathered.own[r.ref.Hash], r.table.Offset(r.from)
+	if c == nil {
+		return nil
+	}
+	r.to = min(max(r.table.ChunkAt(off+shortRead), r.from+1), r.to)
+	if next := (off + r.len()) / diskAhead; off/diskAhead != next {
+		c.WillRead((next+1)*diskAhead, diskAhead)
+	}
+	frames := s.room(r.len())
+	if _, err := c.ReadAt(frames, int64(off)); err != nil || r.table.Check(r.from, r.to, frames) != nil {
+		return nil
+	}
+	disk.Read(s.ctx, len(frames))
+	piece.ReportProgress(s.ctx, len(frames))
+	return frames
+}
