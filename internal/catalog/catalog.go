@@ -123,7 +123,8 @@ func (v *View) ReplyTo(e Entry) (_ Reply, ran bool) { return results.Get(v, e.ID
 // Machine applies log entries. It panics if the disk fails or an entry comes
 // from a newer release: a replica that skipped an entry would differ for ever.
 type Machine struct {
-	Feed *Feed // may be nil
+	Feed   *Feed       // may be nil
+	Recent *RecentRows // may be nil
 }
 
 // Apply runs one encoded Entry on an indexed batch and returns its encoded Reply.
@@ -134,11 +135,12 @@ func (m Machine) Apply(b *pebble.Batch, _ uint64, raw []byte) []byte {
 	if errors.Is(err, ErrUnknown) {
 		check(err)
 	}
+	tx := newTx(b, m.Recent, e.Time)
 	var scopes []uint64
 	if err == nil && e.Fence != (Fence{}) {
-		scopes = scopesOf(NewView(b), args)
+		scopes = scopesOf(tx.View, args)
 	}
-	return applyOnce(b, e, scopes, func(tx *Tx) (any, error) {
+	return applyOnce(tx, e, scopes, func(tx *Tx) (any, error) {
 		if err != nil {
 			return nil, err
 		}
@@ -162,18 +164,17 @@ func (m Machine) Apply(b *pebble.Batch, _ uint64, raw []byte) []byte {
 }
 
 // Refuse records a refusal as the entry's result, so that it does not run if it is sent again.
-func (Machine) Refuse(b *pebble.Batch, raw []byte) []byte {
+func (m Machine) Refuse(b *pebble.Batch, raw []byte) []byte {
 	var e Entry
 	_ = Unmarshal(raw, &e) // the entry may have failed because it cannot be decoded
-	return applyOnce(b, e, nil, func(*Tx) (any, error) {
+	return applyOnce(newTx(b, m.Recent, e.Time), e, nil, func(*Tx) (any, error) {
 		return nil, Refuse(Invalid, "this change failed inside the hub, and the operator has skipped it")
 	})
 }
 
 // applyOnce runs a command once, however often its entry is sent, and undoes its writes if it fails.
 // scopes lists the scopes in which its Fence orders it.
-func applyOnce(b *pebble.Batch, e Entry, scopes []uint64, run func(*Tx) (any, error)) []byte {
-	tx := newTx(b, e.Time)
+func applyOnce(tx *Tx, e Entry, scopes []uint64, run func(*Tx) (any, error)) []byte {
 	tx.entry = e.ID
 	meta := tx.Meta()
 	if first, ok := tx.ReplyTo(e); ok {
@@ -198,6 +199,7 @@ func applyOnce(b *pebble.Batch, e Entry, scopes []uint64, run func(*Tx) (any, er
 	tx.recordTurn(e.Fence, scopes, CodeOf(err))
 	if CodeOf(err) == OverAllowance {
 		// This result is not stored, since the leader sends the same entry again with a larger allowance.
+		tx.draft.flush()
 		return Marshal(tx.Reply(nil, err))
 	}
 	tx.checkVersion(value)
@@ -210,6 +212,7 @@ func applyOnce(b *pebble.Batch, e Entry, scopes []uint64, run func(*Tx) (any, er
 	resultRing.Put(tx, slot, e.ID)
 	results.Put(tx, e.ID[:], reply)
 	metas.Put(tx, nil, *meta)
+	tx.draft.flush()
 	tx.feed.publish(tx)
 	return Marshal(reply)
 }

@@ -14,10 +14,11 @@ const StepWork = stepWork
 func WriteRows(db *pebble.DB, now time.Time, change func(*Tx)) {
 	b := db.NewIndexedBatch()
 	defer b.Close()
-	tx := newTx(b, now)
+	tx := newTx(b, nil, now)
 	tx.Meta()
 	change(tx)
 	metas.Put(tx, nil, *tx.meta)
+	tx.draft.flush()
 	must.Do(b.Commit(pebble.NoSync))
 }
 
@@ -25,7 +26,7 @@ func WriteRows(db *pebble.DB, now time.Time, change func(*Tx)) {
 func DryRun(db *pebble.DB, now time.Time, cmd any, prepare func(*Tx)) (Work, error) {
 	b := db.NewIndexedBatch()
 	defer b.Close()
-	tx := newTx(b, now)
+	tx := newTx(b, nil, now)
 	prepare(tx)
 	e := Entry{Request: NewRequest(cmd)}
 	op, args, _ := e.decode()

@@ -94,7 +94,7 @@ func (f *Feed) publish(tx *Tx) {
 		}
 	}
 	for _, k := range slices.Sorted(maps.Keys(before)) {
-		if c := (RowChange{tx.meta.LastCommand, []byte(k), before[k], tx.rows[k]}); !bytes.Equal(c.old, c.now) {
+		if c := (RowChange{tx.meta.LastCommand, []byte(k), before[k], tx.draft.rows[k].now}); !bytes.Equal(c.old, c.now) {
 			for follower := range f.followers {
 				follower.changes = append(follower.changes, c)
 			}

@@ -162,6 +162,7 @@ func FuzzOperations(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, script []byte) {
 		a, replicas := arguments{bytes.NewReader(script), known, r.Now, lastID}, [2]*pebble.Batch{r.DB.NewIndexedBatch(), r.DB.NewIndexedBatch()}
+		remembering := catalog.Machine{Recent: catalog.NewRecentRows(8 << 10)}
 		defer replicas[0].Close()
 		defer replicas[1].Close()
 		for step := byte(1); a.Len() > 0 && step < 20; step++ {
@@ -176,7 +177,7 @@ func FuzzOperations(f *testing.F) {
 			}
 			a.now = a.now.Add(time.Duration(a.below(8)/7) * 100 * 24 * time.Hour)
 			raw := catalog.Marshal(catalog.Entry{Request: request, ID: [16]byte{15: step}, Time: a.now})
-			if !bytes.Equal(catalog.Machine{}.Apply(replicas[0], 0, raw), catalog.Machine{}.Apply(replicas[1], 0, raw)) {
+			if !bytes.Equal(catalog.Machine{}.Apply(replicas[0], 0, raw), remembering.Apply(replicas[1], 0, raw)) {
 				t.Fatal("the replicas answer differently")
 			}
 		}

@@ -16,7 +16,7 @@ func TestNoBudgetBeforeVersion2(t *testing.T) {
 	defer db.Close()
 	for version, want := range map[Version]Code{V1: "", V2: TooLarge} {
 		b := db.NewIndexedBatch()
-		tx := newTx(b, time.Time{})
+		tx := newTx(b, nil, time.Time{})
 		tx.Meta().Version = version
 		_, err := tx.run(Entry{Request: NewRequest(GetMeta{})}, func(tx *Tx) (any, error) {
 			for range CommandBudget {

@@ -18,12 +18,13 @@ const (
 // reading them in turn would hold up every other command. It changes no result,
 // and is not charged: the reads that follow are.
 func (tx *Tx) Prefetch(keys [][]byte) {
-	keys = slices.DeleteFunc(keys, func(k []byte) bool { _, ok := tx.rows[string(k)]; return ok })
+	keys = slices.DeleteFunc(keys, func(k []byte) bool { return tx.draft.inMemory(k) != nil })
 	workers := min(prefetchers, len(keys)/prefetchLeast)
 	if workers < 2 {
 		return
 	}
 	slices.SortFunc(keys, bytes.Compare) // each worker then only seeks forward
+	keys = slices.CompactFunc(keys, bytes.Equal)
 	values, errs := make([][]byte, len(keys)), make([]error, workers)
 	var wg sync.WaitGroup
 	for w := range workers {
@@ -42,7 +43,7 @@ func (tx *Tx) Prefetch(keys [][]byte) {
 	wg.Wait()
 	check(errors.Join(errs...))
 	for i, k := range keys {
-		tx.rows[string(k)] = values[i]
+		tx.draft.addRead(k, values[i])
 	}
 }
 
@@ -64,6 +65,12 @@ func Prefetching[T any](tx *Tx, items []T, keys func(T) [][]byte) iter.Seq[T] {
 			}
 		}
 	}
+}
+
+// PeekFrom yields rows from a key on, free of charge. It does not show the command's own writes, and like Peek is only
+// for deciding what to prefetch.
+func (t Table[V]) PeekFrom(tx *Tx, from Key) iter.Seq2[Key, V] {
+	return t.Scan(&View{reader: tx.reader, meta: tx.Meta()}, nil, from)
 }
 
 // Peek reads a row free of charge. Its only use is to decide what to prefetch.

@@ -35,11 +35,11 @@ func TestPrefetchReadsWhatGetWould(t *testing.T) {
 			must.Do(db.Flush())
 		}
 	}
-	tx := newTx(b, time.Time{})
+	tx := newTx(b, nil, time.Time{})
 	tx.Prefetch(keys)
 	for _, k := range keys {
-		got, ok := tx.rows[string(k)]
-		if want := NewView(b).read(k); !ok || !bytes.Equal(got, want) || (got == nil) != (want == nil) {
+		got := tx.draft.rows[string(k)].now
+		if want := NewView(b).read(k); !bytes.Equal(got, want) || (got == nil) != (want == nil) {
 			t.Errorf("row %x is %x, want %x", k, got, want)
 		}
 	}

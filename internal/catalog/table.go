@@ -148,13 +148,18 @@ func (t Table[V]) Scan(v *View, prefix, from Key) iter.Seq2[Key, V] {
 		lower := t.RowKey(prefix)
 		v.Charge(2 * ReadPrice)
 		v.noteRead(lower)
+		if v.draft != nil {
+			v.draft.flushTable(t.prefix)
+		}
 		it, err := v.reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: after(lower)})
 		check(err)
 		defer func() { check(it.Close()) }()
+		defer v.draft.standAt(nil, nil)
 		for it.SeekGE(t.RowKey(from)); it.Valid(); it.Next() {
 			raw, err := it.ValueAndErr()
 			check(err)
 			v.Charge(ReadPrice + len(it.Key()) + len(raw))
+			v.draft.standAt(it.Key(), raw)
 			if !yield(slices.Clone(it.Key()[1:]), decodeRow[V](raw)) {
 				return
 			}

@@ -173,7 +173,7 @@ func (t Table[V]) Written(tx *Tx) iter.Seq2[Key, Written[V]] {
 				continue
 			}
 			seen[string(u[0])] = true
-			if k, old, now := t.Change(RowChange{key: u[0], old: u[1], now: tx.rows[string(u[0])]}); !yield(k, Written[V]{old, now}) {
+			if k, old, now := t.Change(RowChange{key: u[0], old: u[1], now: tx.load(u[0])}); !yield(k, Written[V]{old, now}) {
 				return
 			}
 		}

@@ -15,10 +15,10 @@ type View struct {
 	meter
 	reader pebble.Reader
 	meta   *Meta
-	scope  Scope             // during a query, what it has read so far
-	memos  []any             // see Memo
-	rows   map[string][]byte // during a command, those read or written so far; nil if absent
-	down   []NodeID          // see Knowing
+	scope  Scope    // during a query, what it has read so far
+	memos  []any    // see Memo
+	draft  *draft   // during a command
+	down   []NodeID // see Knowing
 }
 
 // NewView reads from a snapshot or an indexed batch.
@@ -50,17 +50,19 @@ func (v *View) noteRow(k []byte, valueLen int) {
 
 // load fetches a row without charging for it, and without adding it to the query's scope.
 func (v *View) load(k []byte) []byte {
-	if value, ok := v.rows[string(k)]; ok {
-		return value
+	if v.draft != nil {
+		return v.draft.row(k).now
 	}
-	value, closer, err := v.reader.Get(k)
+	return get(v.reader, k)
+}
+
+// get returns nil if there is no such row.
+func get(r pebble.Reader, k []byte) []byte {
+	value, closer, err := r.Get(k)
 	if !errors.Is(err, pebble.ErrNotFound) {
 		check(err)
 		value = slices.Clone(value)
 		check(closer.Close())
-	}
-	if v.rows != nil {
-		v.rows[string(k)] = value
 	}
 	return value
 }
@@ -74,15 +76,14 @@ type Tx struct {
 	bearer Bearer // of the entry's token, if it has one
 
 	entry [16]byte // the id of the log entry
-	batch *pebble.Batch
 	feed  *Feed
 	undo  [][2][]byte // key and earlier value, nil if it had none
 
 	changedAll, changedRepos bool // NamesChanged or ReposChanged was called
 }
 
-func newTx(b *pebble.Batch, now time.Time) *Tx {
-	return &Tx{View: &View{reader: b, rows: map[string][]byte{}}, Now: now, batch: b}
+func newTx(b *pebble.Batch, recent *RecentRows, now time.Time) *Tx {
+	return &Tx{View: &View{reader: b, draft: newDraft(b, recent)}, Now: now}
 }
 
 // Random returns a number below n that is the same on every replica. It comes from the entry's ID, which the
@@ -93,23 +94,14 @@ func (tx *Tx) Random(n uint64) uint64 {
 }
 
 func (tx *Tx) write(k, value []byte) {
-	old := tx.load(k)
-	tx.Charge(writePrice + len(k) + len(old) + len(value))
-	tx.undo = append(tx.undo, [2][]byte{k, old})
-	tx.set(k, value)
-}
-
-func (tx *Tx) set(k, value []byte) {
-	tx.rows[string(k)] = value
-	if value == nil {
-		check(tx.batch.Delete(k, nil))
-	} else {
-		check(tx.batch.Set(k, value, nil))
-	}
+	r := tx.draft.row(k)
+	tx.Charge(writePrice + len(k) + len(r.now) + len(value))
+	tx.undo = append(tx.undo, [2][]byte{k, r.now})
+	tx.draft.set(r, value)
 }
 
 func (tx *Tx) rollBack() {
 	for _, u := range slices.Backward(tx.undo) {
-		tx.set(u[0], u[1])
+		tx.draft.set(tx.draft.row(u[0]), u[1])
 	}
 }

@@ -52,7 +52,8 @@ type Node struct {
 // Open opens the node's folder.
 func Open(cfg Config) (*Node, error) {
 	feed := &catalog.Feed{}
-	cfg.Raft.Machine, cfg.Raft.AfterRollCall, cfg.Raft.Lineage = catalog.Machine{Feed: feed}, recovery.LeaveGap, lineage
+	cfg.Raft.Machine = catalog.Machine{Feed: feed, Recent: catalog.NewRecentRows(max(int(cfg.Raft.CacheSize/16), 4<<20))}
+	cfg.Raft.AfterRollCall, cfg.Raft.Lineage = recovery.LeaveGap, lineage
 	raft, err := consensus.Open(cfg.Raft)
 	if err != nil {
 		return nil, err

@@ -141,6 +141,7 @@ func (g *group) runTogether(b *pebble.Batch, entries []*pb.Entry) (_ *pebble.Bat
 		}
 		result, err := g.run(b, e)
 		if err != nil {
+			g.node.cfg.Machine.Forget()
 			earlier, writes := g.store.db.NewBatch(), slices.Clone(b.Repr()[:size])
 			batchrepr.SetCount(writes, count)
 			if err := errors.Join(earlier.SetRepr(writes), b.Close()); err != nil {

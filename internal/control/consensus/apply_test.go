@@ -19,7 +19,7 @@ func TestAWriteEndsBeforeAnEntryThatCannotJoinIt(t *testing.T) {
 	for name, third := range map[string]*pb.Entry{"failing": command(3, "poison=1"), "out of turn": command(4, "poison=1"), "directive": order} {
 		g, m := groupWithLog(t), &testMember{}
 		m.broken.Store(name == "failing")
-		g.node.cfg = Config{Machine: registers{&m.broken, &m.gate}, youngBatch: time.Hour}
+		g.node.cfg = Config{Machine: newRegisters(t, m), youngBatch: time.Hour}
 		n, err := g.apply([]*pb.Entry{command(1, "k=1"), command(2, "k=2"), third, command(third.GetIndex()+1, "k=3")}, false)
 		if _, failed := errors.AsType[*failure](err); failed != m.broken.Load() {
 			t.Errorf("%s: the error is %v", name, err)

@@ -87,6 +87,7 @@ func startGroup(n *Node, s *store, id uint64, conf config) (*group, error) {
 		return nil, err
 	}
 	g.ctx, g.stop = context.WithCancel(s.ctx)
+	n.cfg.Machine.Forget()
 	g.hurryElection()
 	g.wg.Go(func() { g.serve(&g.appends, g.appendAll) })
 	g.wg.Go(func() { g.serve(&g.applies, g.applyAll) })

@@ -38,7 +38,15 @@ func TestMain(m *testing.M) {
 type registers struct {
 	broken *atomic.Bool                   // makes it panic at the key "poison", and store a wrong value for the key "odd"
 	gate   *atomic.Pointer[chan struct{}] // if set, a command for the key "gate" waits for a value from it
+	t      testing.TB
+	wrote  map[string]string // a few values that it has written since Forget, and so must find again
 }
+
+func newRegisters(t testing.TB, m *testMember) registers {
+	return registers{&m.broken, &m.gate, t, map[string]string{}}
+}
+
+func (r registers) Forget() { clear(r.wrote) }
 
 func (registers) Refuse(*pebble.Batch, []byte) []byte { return []byte("refused") }
 
@@ -51,6 +59,14 @@ func (r registers) Apply(b *pebble.Batch, _ uint64, cmd []byte) []byte {
 	}
 	if key == "odd" && r.broken.Load() {
 		value = "wrong"
+	}
+	for k, want := range r.wrote {
+		if lookup(b, k) != want {
+			r.t.Errorf("%s has changed, and the machine was not told to forget it", k)
+		}
+	}
+	if _, known := r.wrote[key]; known || len(r.wrote) < 4 || key == "odd" || key == "poison" {
+		r.wrote[key] = value
 	}
 	old := lookup(b, key)
 	_ = b.Set([]byte("\x10"+key), []byte(value), nil)
@@ -182,7 +198,7 @@ func (c *testCluster) boot(i int, bootstrap bool, peers []rpc.Peer) {
 	m := c.members[i]
 	client := rpc.NewClient(c.secret, m.peer.Name)
 	n, err := Open(Config{Dir: "/node", Self: m.peer.Name, Peers: peers, Bootstrap: bootstrap, RPC: client,
-		Machine: registers{&m.broken, &m.gate}, compareEvery: c.compareEvery, rangeBytes: c.rangeBytes, unreadableFor: 100 * time.Millisecond, AfterRollCall: noteLoss, Lineage: founding, fs: limitedFS{errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.delay)), &m.used}, keepLog: c.keepLog})
+		Machine: newRegisters(c.t, m), compareEvery: c.compareEvery, rangeBytes: c.rangeBytes, unreadableFor: 100 * time.Millisecond, AfterRollCall: noteLoss, Lineage: founding, fs: limitedFS{errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.delay)), &m.used}, keepLog: c.keepLog})
 	if err != nil {
 		c.t.Fatal(err)
 	}

@@ -84,6 +84,9 @@ type Machine interface {
 	Apply(b *pebble.Batch, index uint64, cmd []byte) (result []byte)
 	// Refuse stands in for Apply, for a command that panics on every replica.
 	Refuse(b *pebble.Batch, cmd []byte) (result []byte)
+	// Forget says that the next command may not find the state that the last one left: that was replaced, or its writes were
+	// dropped. The machine must drop whatever it remembers of the state.
+	Forget()
 	// Version is the version of the state, from 1 to rpc.Supported. It never falls.
 	// The store and every copy of the state carry it, so an older release refuses them.
 	Version(pebble.Reader) int

@@ -177,6 +177,7 @@ func (g *group) install() error {
 	}
 	g.applying.Lock()
 	defer g.applying.Unlock()
+	g.node.cfg.Machine.Forget()
 	if err := g.store.replace(in.tables, in.header.At, in.header.Roster); err != nil {
 		return err
 	}
