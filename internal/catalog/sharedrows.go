@@ -19,15 +19,22 @@ import (
 type SharedRows[V any] struct {
 	table  Table[V]
 	digest func(*Meta) *uint64
-	states *lru.Cache[uint64, *sync.Map] // by digest; each maps a key to its sharedRow
+	states *lru.Cache[uint64, *sharedState[V]] // by digest
+}
+
+// sharedState has the rows that have been read so far of one state of the table.
+type sharedState[V any] struct {
+	mu   sync.RWMutex
+	rows map[uint64]*sharedRow[V]
 }
 
 type sharedRow[V any] struct {
 	row    V
+	key    []byte
 	rawLen int
 }
 
-// Share starts to keep the table's digest at the version. V must have no slices or maps, since all readers get the same row.
+// Share starts to keep the table's digest at the version. Its keys must be made by IDKey.
 func (t Table[V]) Share(since Version, digest func(*Meta) *uint64) SharedRows[V] {
 	add := func(tx *Tx, k Key, row V) {
 		d := digest(tx.Meta())
@@ -39,30 +46,34 @@ func (t Table[V]) Share(since Version, digest func(*Meta) *uint64) SharedRows[V]
 			add(tx, k, row)
 		}
 	})
-	return SharedRows[V]{t, digest, must.Get(lru.New[uint64, *sync.Map](8))}
+	return SharedRows[V]{t, digest, must.Get(lru.New[uint64, *sharedState[V]](8))}
 }
 
-// Get returns a row, or the zero row if there is none.
-func (s SharedRows[V]) Get(v *View, k Key) V {
+// Get returns a row, or a zero row if there is none. All readers get the same row, so none may change it.
+func (s SharedRows[V]) Get(v *View, id uint64) *V {
 	digest := *s.digest(v.Meta())
 	if digest == 0 { // it is not kept yet
-		row, _ := s.table.Get(v, k)
-		return row
+		row, _ := s.table.Get(v, IDKey(id))
+		return &row
 	}
-	rows, ok := s.states.Get(digest)
+	state, ok := s.states.Peek(digest)
 	if !ok {
-		rows = new(sync.Map)
-		s.states.Add(digest, rows)
+		state = &sharedState[V]{rows: map[uint64]*sharedRow[V]{}}
+		s.states.Add(digest, state)
 	}
-	if found, ok := rows.Load(string(k)); ok {
-		shared := found.(*sharedRow[V])
-		v.noteRow(s.table.RowKey(k), shared.rawLen)
-		return shared.row
+	state.mu.RLock()
+	shared := state.rows[id]
+	state.mu.RUnlock()
+	if shared != nil {
+		v.noteRow(shared.key, shared.rawLen)
+		return &shared.row
 	}
-	raw := s.table.Encoded(v, k)
-	row := decodeRow[V](raw)
+	raw := s.table.Encoded(v, IDKey(id))
+	shared = &sharedRow[V]{decodeRow[V](raw), s.table.RowKey(IDKey(id)), len(raw)}
 	if raw != nil { // so the table bounds what is kept
-		rows.Store(string(k), &sharedRow[V]{row, len(raw)})
+		state.mu.Lock()
+		defer state.mu.Unlock()
+		state.rows[id] = shared
 	}
-	return row
+	return &shared.row
 }

@@ -219,7 +219,7 @@ func TestWorkDoesNotDependOnWhatIsCached(t *testing.T) {
 	must.Do(r.DB.Flush())
 	warm, _ := catalog.DryRun(r.DB, r.Now, cmd, func(tx *catalog.Tx) {
 		storage.AllStand(tx.View, hashes, storage.Gone)
-		clear(catalog.Memo[catalog.NodeID, storage.Node](tx.View))
+		clear(catalog.Memo[catalog.NodeID, *storage.Node](tx.View))
 	})
 	if cold != warm || cold < 500*4 {
 		t.Errorf("the commit cost %d from the disk and %d from its cache", cold, warm)

@@ -59,14 +59,17 @@ func (c Sweep) Apply(tx *catalog.Tx) (out Swept, _ error) {
 	if c.Bundles {
 		idleRows, retired = storage.IdleBundles, &out.RetiredBundles
 	}
-	rows, oldestWindow := 0, OldestWindow(tx.View)
+	rows, prefetched, oldestWindow := 0, 0, OldestWindow(tx.View)
 	for k, idle := range idleRows.Scan(tx.View, nil, c.From) {
 		rows++
 		if rows > storage.SweepRows || out.DeletedBundles == storage.SweepDeletes || tx.SpentOnScattered() {
 			c.From, out.Next = k, &c
 			return out, nil
 		}
-		if c.Bundles && idle.IsRetired() && storage.IsTimeToForget(tx.Age(idle.Retired, tx.Now), c.Grace) {
+		if c.Bundles && c.isForgotten(tx, idle) {
+			if rows > prefetched {
+				prefetched = rows - 1 + c.prefetchBundles(tx, k, oldestWindow)
+			}
 			storage.MakeSendersForget(tx, xet.Hash(k))
 		}
 		switch {
@@ -80,7 +83,7 @@ func (c Sweep) Apply(tx *catalog.Tx) (out Swept, _ error) {
 			if !c.Bundles {
 				releasePrepared(tx, k) // so that this same pass retires its bundles
 			}
-		case idle.Pass >= c.Pass || tx.Age(idle.Retired, tx.Now) < c.Grace || isSpared(idle, oldestWindow):
+		case !c.isDue(tx, idle, oldestWindow):
 			continue
 		case c.Bundles:
 			size, condemned := storage.DeleteBundle(tx, xet.Hash(k), cmp.Or(idle.LastID, tx.Meta().LastID))
@@ -105,6 +108,34 @@ func (c Sweep) Apply(tx *catalog.Tx) (out Swept, _ error) {
 	return out, nil
 }
 
+// isForgotten reports whether the clients that sent an idle bundle should forget it by now.
+func (c Sweep) isForgotten(tx *catalog.Tx, idle storage.Idle) bool {
+	return idle.IsRetired() && storage.IsTimeToForget(tx.Age(idle.Retired, tx.Now), c.Grace)
+}
+
+// isDue reports whether the pass deletes a retired file or bundle.
+func (c Sweep) isDue(tx *catalog.Tx, idle storage.Idle, oldestWindow uint64) bool {
+	return idle.Pass < c.Pass && tx.Age(idle.Retired, tx.Now) >= c.Grace && !isSpared(idle, oldestWindow)
+}
+
+// prefetchBundles reads ahead for about a step's worth of idle bundles, and returns for how many.
+func (c Sweep) prefetchBundles(tx *catalog.Tx, from catalog.Key, oldestWindow uint64) (rows int) {
+	var forgotten, deleted []xet.Hash
+	for k, idle := range storage.IdleBundles.PeekFrom(tx, from) {
+		rows++
+		if idle.IsRetired() && c.isDue(tx, idle, oldestWindow) {
+			deleted = append(deleted, xet.Hash(k))
+		} else if c.isForgotten(tx, idle) {
+			forgotten = append(forgotten, xet.Hash(k))
+		}
+		if rows+8*len(deleted) >= 512 {
+			break
+		}
+	}
+	storage.PrefetchToSweep(tx, forgotten, deleted)
+	return rows
+}
+
 // deleteFile forgets a file that is not committed.
 func deleteFile(tx *catalog.Tx, k catalog.Key) {
 	repo, sum := splitFileKey(k)
@@ -114,6 +145,7 @@ func deleteFile(tx *catalog.Tx, k catalog.Key) {
 	}
 	recipe, _ := recipes.Get(tx.View, k)
 	unprepare(tx, &row, recipe)
+	prefetchIndex(tx, repo, File{FileInfo: row.FileInfo, Recipe: recipe})
 	unindexFile(tx, repo, File{FileInfo: row.FileInfo, Recipe: recipe})
 	fileRows.Delete(tx, k)
 	recipes.Delete(tx, k)

@@ -133,7 +133,7 @@ func Purge(tx *catalog.Tx, repo catalog.RepoID, sum catalog.SHA256) (freed int64
 	}
 	fileRows.Put(tx, k, row)
 	idleFiles.Put(tx, k, storage.Idle{})
-	storage.PrefetchToRelease(tx, recipe.Bundles)
+	storage.PrefetchBundles(tx, recipe.Bundles)
 	storage.RefBundles(tx, recipe.Bundles, -1)
 	for _, hash := range recipe.Bundles {
 		if storage.IdleBundles.Has(tx.View, hash[:]) {

@@ -268,7 +268,7 @@ func recordFile(tx *catalog.Tx, repo catalog.RepoID, user catalog.UserID, f File
 	}
 	for _, hash := range f.Bundles {
 		if storage.IsSingle(tx.View, hash) {
-			singleFiles.Put(tx, catalog.Key(hash[:]).Bytes(k), struct{}{})
+			singleFiles.Put(tx, singleFileKey(hash, repo, f.SHA256), struct{}{})
 		}
 	}
 }
@@ -284,10 +284,26 @@ func unindexFile(tx *catalog.Tx, repo catalog.RepoID, f File) {
 		}
 	}
 	for _, hash := range f.Bundles {
-		if sk := catalog.Key(hash[:]).Bytes(Key(repo, f.SHA256)); singleFiles.Has(tx.View, sk) {
+		if sk := singleFileKey(hash, repo, f.SHA256); singleFiles.Has(tx.View, sk) {
 			singleFiles.Delete(tx, sk)
 		}
 	}
+}
+
+func singleFileKey(hash xet.Hash, repo catalog.RepoID, sum catalog.SHA256) catalog.Key {
+	return catalog.Key(hash[:]).Bytes(Key(repo, sum))
+}
+
+// prefetchIndex reads ahead the rows that unindexFile looks at.
+func prefetchIndex(tx *catalog.Tx, repo catalog.RepoID, f File) {
+	var keys [][]byte
+	for _, s := range f.Samples {
+		keys = append(keys, samples.RowKey(sampleKey(s, repo)))
+	}
+	for _, hash := range f.Bundles {
+		keys = append(keys, singleFiles.RowKey(singleFileKey(hash, repo, f.SHA256)))
+	}
+	tx.Prefetch(keys)
 }
 
 // prefetchRecipe reads ahead the rows of a file's bundles and samples. The caller
@@ -299,4 +315,5 @@ func prefetchRecipe(tx *catalog.Tx, repo catalog.RepoID, r Recipe) {
 		keys = append(keys, samples.RowKey(sampleKey(s, repo)))
 	}
 	tx.Prefetch(keys)
+	storage.PrefetchIdle(tx, r.Bundles)
 }

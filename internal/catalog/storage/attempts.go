@@ -190,7 +190,7 @@ func unusedPieces(v *catalog.View, o Outcome) (condemned []Location) {
 func mergeOutcome(v *catalog.View, g Generation, o Outcome) Generation {
 	g = g.cloned()
 	for _, r := range o.Receipts {
-		n := NodeByID(v, r.Node)
+		n := sharedNode(v, r.Node)
 		p := Piece{Node: n.ID, Attempt: o.Attempt, NodeStarts: n.Starts}
 		switch {
 		case r.BootID == 0 || n.BootID != r.BootID || n.Lost || !n.Trial.admits(o.Attempt):
@@ -231,7 +231,7 @@ func putShard(v *catalog.View, slots Pieces, i int, p Piece) {
 	full := func(host catalog.NodeID) bool {
 		domain, n := NodeByID(v, host).Domain, 0
 		for j, q := range slots {
-			if domain != "" && j != i && NodeByID(v, q.Node).Domain == domain && pieceCounts(v, q) {
+			if domain != "" && j != i && sharedNode(v, q.Node).Domain == domain && pieceCounts(v, q) {
 				n++
 			}
 		}

@@ -10,10 +10,12 @@
 package storage
 
 import (
+	"math"
+	"slices"
+
 	"granary/internal/catalog"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
-	"math"
 )
 
 // bundleRow ties a hash to its current generation.
@@ -134,22 +136,27 @@ func reviveBundle(tx *catalog.Tx, hash xet.Hash) {
 // RefBundles adds delta to the references of bundles that are known to exist.
 func RefBundles(tx *catalog.Tx, hashes []xet.Hash, delta int64) {
 	for _, hash := range hashes {
-		b, ok := bundles.Get(tx.View, hash[:])
-		if !ok || b.Refs+delta < 0 {
-			panic("catalog: reference count of bundle " + hash.String() + " is broken")
-		}
-		if b.Refs == 0 {
-			reviveBundle(tx, hash)
-			IdleBundles.Delete(tx, hash[:])
-			b.Base.Forsaken = Forsaken{} // no cleanup pass would lift that from a bundle without dependants
-		}
-		b.FirstUse = min(b.FirstUse, tx.Meta().LastID)
-		b.Refs += delta
-		if b.Refs == 0 {
-			IdleBundles.Put(tx, hash[:], Idle{})
-		}
-		bundles.Put(tx, hash[:], b)
+		bundles.Put(tx, hash[:], referenced(tx, hash, delta))
 	}
+}
+
+// referenced does all of RefBundles for one bundle, but leaves it to the caller to store the row.
+func referenced(tx *catalog.Tx, hash xet.Hash, delta int64) bundleRow {
+	b, ok := bundles.Get(tx.View, hash[:])
+	if !ok || b.Refs+delta < 0 {
+		panic("catalog: reference count of bundle " + hash.String() + " is broken")
+	}
+	if b.Refs == 0 {
+		reviveBundle(tx, hash)
+		IdleBundles.Delete(tx, hash[:])
+		b.Base.Forsaken = Forsaken{} // no cleanup pass would lift that from a bundle without dependants
+	}
+	b.FirstUse = min(b.FirstUse, tx.Meta().LastID)
+	b.Refs += delta
+	if b.Refs == 0 {
+		IdleBundles.Put(tx, hash[:], Idle{})
+	}
+	return b
 }
 
 // GetBundles looks hashes up.
@@ -170,13 +177,9 @@ func PrefetchGenerations(tx *catalog.Tx, hashes []xet.Hash) {
 	prefetchGenerations(tx, hashes)
 }
 
-// PrefetchToRelease reads ahead the rows that giving up the bundles' references needs.
-func PrefetchToRelease(tx *catalog.Tx, hashes []xet.Hash) {
-	keys := BundleRowKeys(hashes)
-	for _, hash := range hashes {
-		keys = append(keys, IdleBundles.RowKey(hash[:]))
-	}
-	tx.Prefetch(keys)
+// PrefetchBundles reads ahead the bundles' rows, idle rows and current generations.
+func PrefetchBundles(tx *catalog.Tx, hashes []xet.Hash) {
+	tx.Prefetch(append(BundleRowKeys(hashes), idleRowKeys(hashes)...))
 	prefetchGenerations(tx, hashes)
 }
 
@@ -190,6 +193,18 @@ func prefetchGenerations(tx *catalog.Tx, hashes []xet.Hash) {
 		}
 	}
 	tx.Prefetch(keys)
+}
+
+// PrefetchIdle reads ahead the idle rows of those bundles that have one.
+func PrefetchIdle(tx *catalog.Tx, hashes []xet.Hash) {
+	tx.Prefetch(idleRowKeys(slices.DeleteFunc(slices.Clone(hashes), func(hash xet.Hash) bool { return bundles.Peek(tx, hash[:]).Refs > 0 })))
+}
+
+func idleRowKeys(hashes []xet.Hash) (keys [][]byte) {
+	for _, hash := range hashes {
+		keys = append(keys, IdleBundles.RowKey(hash[:]))
+	}
+	return keys
 }
 
 // BundleRowKeys names the bundles' rows for Tx.Prefetch.

@@ -17,7 +17,7 @@ func (n Node) Counts(p Piece) bool {
 // was down, so only such a piece justifies giving up another.
 func (n Node) Proves(p Piece) bool { return n.Counts(p) && (n.Verified || p.NodeStarts >= n.Starts) }
 
-func pieceProves(v *catalog.View, p Piece) bool { return NodeByID(v, p.Node).Proves(p) }
+func pieceProves(v *catalog.View, p Piece) bool { return sharedNode(v, p.Node).Proves(p) }
 
 // ProvenHealth is HealthOf for a decision that frees or condemns something: see Node.Proves.
 func ProvenHealth(v *catalog.View, g Generation) Health {

@@ -201,7 +201,7 @@ func (g *Generation) HealthBy(test func(p Piece, index uint8) bool) (h Health) {
 	return h
 }
 
-func pieceCounts(v *catalog.View, p Piece) bool { return NodeByID(v, p.Node).Counts(p) }
+func pieceCounts(v *catalog.View, p Piece) bool { return sharedNode(v, p.Node).Counts(p) }
 
 var (
 	generations = catalog.NewTable[generationRow](0x15).Followed() // generation

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"slices"
 	"time"
 
 	"granary/internal/catalog"
@@ -25,10 +26,39 @@ const (
 	SweepDeletes = 128
 )
 
+// PrefetchToSweep reads ahead what MakeSendersForget needs for the bundles of both lists, and DeleteBundle for the second.
+func PrefetchToSweep(tx *catalog.Tx, forgotten, deleted []xet.Hash) {
+	all := slices.Concat(deleted, forgotten)
+	tx.Prefetch(BundleRowKeys(all))
+	var keys [][]byte
+	var ofPatched []catalog.Key
+	for i, hash := range all {
+		b := bundles.Peek(tx, hash[:])
+		gen := catalog.IDKey(b.Gen)
+		keys = append(keys, senders.RowKey(gen))
+		if i < len(deleted) && b.Patched {
+			keys, ofPatched = append(keys, patched.RowKey(gen)), append(ofPatched, gen)
+		} else if i < len(deleted) {
+			keys = append(keys, generations.RowKey(gen), superseded.RowKey(gen))
+		}
+	}
+	tx.Prefetch(keys)
+	var carriers []xet.Hash
+	for _, gen := range ofPatched {
+		row := patched.Peek(tx, gen)
+		carriers = append(carriers, row.Pack)
+		for _, other := range row.Others {
+			carriers = append(carriers, other.Hash)
+		}
+	}
+	tx.Prefetch(BundleRowKeys(carriers))
+}
+
 // DeleteBundle forgets a bundle that has had no reference since Meta.LastID was lastUse.
 // It returns the bundle's size and the pieces that are now condemned.
 func DeleteBundle(tx *catalog.Tx, hash xet.Hash, lastUse uint64) (size int64, condemned []Location) {
-	if b, _ := bundles.Get(tx.View, hash[:]); b.Refs != 0 {
+	b, _ := bundles.Get(tx.View, hash[:])
+	if b.Refs != 0 {
 		panic("catalog: referenced bundle " + hash.String() + " is marked idle")
 	}
 	g := CurrentGeneration(tx.View, hash)
@@ -45,6 +75,9 @@ func DeleteBundle(tx *catalog.Tx, hash xet.Hash, lastUse uint64) (size int64, co
 	bundles.Delete(tx, hash[:])
 	IdleBundles.Delete(tx, hash[:])
 	senders.Delete(tx, catalog.IDKey(g.Ref.Gen))
+	if b.Patched && !b.Single {
+		return size, condemned // the scan would find nothing, and take as long as all the rest
+	}
 	for k := range singleUploaders.Scan(tx.View, hash[:], nil) {
 		singleUploaders.Delete(tx, k)
 	}

@@ -78,11 +78,14 @@ func init() {
 }
 
 // NodeByID returns the zero Node if there is none with that id.
-func NodeByID(v *catalog.View, id catalog.NodeID) Node {
-	known := catalog.Memo[catalog.NodeID, Node](v)
+func NodeByID(v *catalog.View, id catalog.NodeID) Node { return *sharedNode(v, id) }
+
+// sharedNode is NodeByID without a copy, for the loops over a bundle's 30 shards. The caller must not change the node.
+func sharedNode(v *catalog.View, id catalog.NodeID) *Node {
+	known := catalog.Memo[catalog.NodeID, *Node](v)
 	n, ok := known[id]
 	if !ok {
-		n = nodeRows.Get(v, catalog.IDKey(id))
+		n = nodeRows.Get(v, uint64(id))
 		known[id] = n
 	}
 	return n
@@ -98,7 +101,7 @@ func nodeNamed(v *catalog.View, name string) (Node, error) {
 
 func putNode(tx *catalog.Tx, n Node) {
 	noteNodeChange(tx, NodeByID(tx.View, n.ID), n)
-	catalog.Memo[catalog.NodeID, Node](tx.View)[n.ID] = n
+	catalog.Memo[catalog.NodeID, *Node](tx.View)[n.ID] = &n
 	nodes.Put(tx, catalog.IDKey(n.ID), n)
 }
 

@@ -68,8 +68,10 @@ func (c RecordPack) Apply(tx *catalog.Tx) (out Packed, _ error) {
 	}
 	putNewBundle(tx, hash, bundleRow{Pack: true})
 	replaceGeneration(tx, Generation{}, mergeOutcome(tx.View, Generation{Ref: c.Ref, Key: c.Key}, o))
+	c.prefetch(tx)
+	proven := map[xet.Hash]bool{}
 	for _, m := range c.Members {
-		ref, condemned, err := c.take(tx, m)
+		ref, condemned, err := c.take(tx, m, proven)
 		if err != nil {
 			return Packed{}, err
 		}
@@ -80,6 +82,18 @@ func (c RecordPack) Apply(tx *catalog.Tx) (out Packed, _ error) {
 	}
 	out.Condemned = append(out.Condemned, unusedPieces(tx.View, o)...)
 	return out, nil
+}
+
+// prefetch reads ahead the scattered rows of the members and their bases.
+func (c RecordPack) prefetch(tx *catalog.Tx) {
+	var hashes []xet.Hash
+	for _, m := range c.Members {
+		hashes = append(hashes, m.Ref.Hash)
+		for _, base := range m.Bases[:min(len(m.Bases), 4)] { // it may be refused early, and is not charged for these
+			hashes = append(hashes, base.Hash)
+		}
+	}
+	PrefetchBundles(tx, hashes)
 }
 
 // RestsOn implements recovery.Resting. It names the bases, the intermediates, and the members for which a stored generation may stand in.
@@ -116,7 +130,7 @@ func (c RecordPack) isMalformed(m Member) bool {
 }
 
 // take makes one member patched if it may be, and returns its entry in Packed.Refs.
-func (c RecordPack) take(tx *catalog.Tx, m Member) (ref bundle.Ref, condemned []Location, err error) {
+func (c RecordPack) take(tx *catalog.Tx, m Member, proven map[xet.Hash]bool) (ref bundle.Ref, condemned []Location, err error) {
 	hash := m.Ref.Hash
 	b, dropped := BundleByHash(tx.View, hash), ChunksOf(tx.View, hash).Dropped
 	supports, mayLean := m.supports(tx.View)
@@ -127,7 +141,7 @@ func (c RecordPack) take(tx *catalog.Tx, m Member) (ref bundle.Ref, condemned []
 		if m.Ref.Chunks() != b.Ref.Chunks() || !slices.Equal(m.Dropped, dropped) {
 			return ref, nil, catalog.Refuse(catalog.Invalid, "the patch of bundle %s has other chunks than generation %d", hash, m.Replaces)
 		}
-		return c.swap(tx, m, supports)
+		return c.swap(tx, m, supports, proven)
 	}
 
 	// The rest does what RecordUpload does.
@@ -140,7 +154,7 @@ func (c RecordPack) take(tx *catalog.Tx, m Member) (ref bundle.Ref, condemned []
 		if b.Ref.Gen == 0 {
 			putNewBundle(tx, hash, bundleRow{Single: single})
 		}
-		ref, condemned, err = c.swap(tx, m, supports)
+		ref, condemned, err = c.swap(tx, m, supports, proven)
 	}
 	if ref.Gen != 0 {
 		row, _ := bundles.Get(tx.View, hash[:])
@@ -150,8 +164,9 @@ func (c RecordPack) take(tx *catalog.Tx, m Member) (ref bundle.Ref, condemned []
 	return ref, condemned, err
 }
 
-// swap checks a member's carriers, and makes its hash stand for a patched generation.
-func (c RecordPack) swap(tx *catalog.Tx, m Member, supports []support) (none bundle.Ref, condemned []Location, _ error) {
+// swap checks a member's carriers, and makes its hash stand for a patched generation. proven has the carriers that
+// earlier members have found safe. Those have dependants by now, so the command changes none of their pieces.
+func (c RecordPack) swap(tx *catalog.Tx, m Member, supports []support, proven map[xet.Hash]bool) (none bundle.Ref, condemned []Location, _ error) {
 	carriers := []Carrier{{c.Ref.Hash, m.Place.chunks(), c.Repo, true}}
 	for _, s := range supports {
 		if !keepCarrier(tx, s.Carrier) {
@@ -160,6 +175,10 @@ func (c RecordPack) swap(tx *catalog.Tx, m Member, supports []support) (none bun
 		carriers = append(carriers, s.Carrier)
 	}
 	for _, carrier := range carriers {
+		if proven[carrier.Hash] {
+			continue
+		}
+		proven[carrier.Hash] = true
 		// A piece that only counts may be on a disk that was rolled back. Enough to read must be proven, since pieces are given up.
 		g := CurrentGeneration(tx.View, carrier.Hash)
 		if Assess(tx.View, g).Standing() < ToKeepSent || !ProvenHealth(tx.View, g).Readable() {
@@ -174,11 +193,11 @@ func (c RecordPack) swap(tx *catalog.Tx, m Member, supports []support) (none bun
 
 // keepCarrier takes the chunks that a new patch needs out of the retired ones. It reports false if no patch may lean on them.
 func keepCarrier(tx *catalog.Tx, c Carrier) bool {
+	row, _ := bundles.Get(tx.View, c.Hash[:])
 	if c.Pack { // An intermediate has these chunks, and supports has found them open.
-		row, _ := bundles.Get(tx.View, c.Hash[:])
 		return keepChunks(tx, c.Hash, row, c.Chunks)
 	}
-	b := BundleByHash(tx.View, c.Hash)
+	b := Bundle{Ref: row.generation(tx.View).Ref, Pack: row.Pack, Base: row.Base}
 	beyondEnd := c.Chunks.Minus(bundle.Chunks(0, b.Ref.Chunks()))
-	return b.MayCarry(c.Chunks) && len(beyondEnd) == 0 && KeepBundle(tx, c.Hash, c.Chunks)
+	return !row.Patched && b.MayCarry(c.Chunks) && len(beyondEnd) == 0 && KeepBundle(tx, c.Hash, c.Chunks)
 }

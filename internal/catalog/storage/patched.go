@@ -130,8 +130,10 @@ func dropPatched(tx *catalog.Tx, g Generation) {
 // countPatched adds a generation to its carriers' references and to the counters in Meta, or with a sign of -1 takes it out.
 func countPatched(tx *catalog.Tx, g Generation, sign int64) {
 	for _, c := range g.Patch.Carriers {
-		RefBundles(tx, []xet.Hash{c.Hash}, sign)
-		changeBase(tx, c.Hash, func(s *BaseState) { s.Dependants += sign })
+		before := referenced(tx, c.Hash, sign)
+		now := before
+		now.Base.Dependants += sign
+		changeBundle(tx, c.Hash[:], before, now)
 	}
 	m := tx.Meta()
 	m.Patched += sign

@@ -57,6 +57,8 @@ func AnyStagerDown(v *catalog.View) bool {
 // g has that standing, and readable if g has ToRead. A prepared commit stores its judgement in this form.
 func HealthForCommit(v *catalog.View, g Generation, needed Standing) Health {
 	switch b := Assess(v, g); {
+	case g.Patch != nil && !v.AnyDown():
+		return b.Health
 	case g.Patch != nil:
 		return HealthForCommit(v, CurrentGeneration(v, b.weakest().Ref.Hash), needed)
 	case needed == ToKeepSent:
