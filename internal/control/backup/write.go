@@ -1,8 +1,6 @@
 package backup
 
 import (
-	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -155,8 +153,7 @@ func (w *Writer) take(ctx context.Context) (storage.Backup, error) {
 			return consensus.ErrNotLeader
 		}
 		x.LastID, x.EarlierIDs, x.LastCommand = v.Meta().LastID, v.Meta().EarlierIDs, v.Meta().LastCommand
-		out := bufio.NewWriterSize(&segments{ctx, w, &x}, segmentSize)
-		return cmp.Or(consensus.WriteState(out, r), out.Flush())
+		return w.writeSegments(ctx, r, &x)
 	})
 	if err != nil {
 		return x.Backup, err
