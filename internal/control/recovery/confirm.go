@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
@@ -42,6 +43,8 @@ type Confirmer struct {
 
 	searched sync.Map // caches the ids of the nodes for which storage.IsSearched is true
 	early    *earlyRounds
+	// allListed is the last roster that was found to have no unlisted node. It spares each command a look at every node.
+	allListed atomic.Pointer[remote.Roster]
 }
 
 // NewConfirmer returns a Confirmer that trusts a node once it has had an inventory.
@@ -64,7 +67,7 @@ func (c *Confirmer) Confirm(ctx context.Context, cmd Resting) error {
 func (c *Confirmer) inDoubt(list func(*catalog.View) []xet.Hash) (hashes []xet.Hash, gap uint64, _ error) {
 	err := c.tenure.Read(func(v *catalog.View) {
 		gap = storage.LastGap(v).To
-		if gap != 0 && slices.ContainsFunc(c.picture().Roster.Members, func(m remote.Member) bool { return c.isUnlisted(v, m) }) {
+		if gap != 0 && c.anyUnlisted(v) {
 			hashes = list(v)
 		}
 	})
@@ -131,6 +134,18 @@ func (c *Confirmer) checkReadableWithout(pieces map[storage.Location]bool) (unco
 		}
 	})
 	return cmp.Or(err, unconfirmed)
+}
+
+func (c *Confirmer) anyUnlisted(v *catalog.View) bool {
+	roster := c.picture().Roster
+	if c.allListed.Load() == roster {
+		return false
+	}
+	if slices.ContainsFunc(roster.Members, func(m remote.Member) bool { return c.isUnlisted(v, m) }) {
+		return true
+	}
+	c.allListed.Store(roster)
+	return false
 }
 
 // isUnlisted reports whether a node that stores pieces has had no inventory since the last gap.

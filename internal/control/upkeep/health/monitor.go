@@ -28,6 +28,9 @@ type Monitor struct {
 	picture    atomic.Pointer[fleet.Picture]
 	down       atomic.Pointer[[]catalog.NodeID]
 	refreshing sync.Mutex // locked while a picture is made, so that pictures are published in order
+	// records are the nodes' rows while Meta.NodesDigest is recordsDigest. refreshing guards both.
+	records       []storage.Node
+	recordsDigest uint64
 
 	mu   sync.Mutex
 	live *Liveness
@@ -45,7 +48,6 @@ func (m *Monitor) Picture() *fleet.Picture { return m.picture.Load() }
 func (m *Monitor) Refresh() error {
 	m.refreshing.Lock()
 	defer m.refreshing.Unlock()
-	var records []storage.Node
 	var meta catalog.Meta
 	var noted map[catalog.NodeID]storage.Silence
 	old := m.Picture()
@@ -54,7 +56,10 @@ func (m *Monitor) Refresh() error {
 		if old == nil {
 			noted = storage.Silences(v)
 		}
-		records, err = storage.ListNodes{}.Run(v)
+		if meta.NodesDigest == 0 || meta.NodesDigest != m.recordsDigest {
+			m.records, err = storage.ListNodes{}.Run(v)
+			m.recordsDigest = meta.NodesDigest
+		}
 		return err
 	}); err != nil {
 		return err
@@ -62,9 +67,9 @@ func (m *Monitor) Refresh() error {
 	m.mu.Lock()
 	now := time.Now()
 	if old == nil {
-		m.live.Inherit(records, noted, now)
+		m.live.Inherit(m.records, noted, now)
 	}
-	p := m.live.Look(records, meta, now)
+	p := m.live.Look(m.records, meta, now)
 	m.down.Store(new(m.live.down()))
 	m.mu.Unlock()
 	if old != nil {
