@@ -44,7 +44,7 @@ func (s shape) eachBucket(ctx context.Context, do func(bucket, from, to uint64) 
 // bareRows visits the rows of the generations that --bare adds. Their numbers follow those of the repositories'
 // bundles.
 func (s shape) bareRows(visit func(key, value []byte) error) error {
-	for i := uint64(s.Repos * bundlesPerRepo); i < s.bundles(); i++ {
+	for i := uint64(s.Repos * bundlesPerRepo); i < s.plainNumbers(); i += uint64(s.Apart) {
 		c := upload(firstGen+i, bundleHash(i))
 		g := storage.Generation{Ref: c.Ref, Key: c.Key, Placed: true, Shards: make(storage.Pieces, storage.Shards)}
 		for _, r := range c.Receipts {

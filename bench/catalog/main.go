@@ -49,14 +49,18 @@ type shape struct {
 	Dir   string `required:"" type:"path" help:"Folder of the catalog."`
 	Repos int    `default:"900" help:"Repositories, of 3,000 full bundles each. 9000 is 1.8 PB."`
 	Bare  int    `help:"Further bundles that have only a generation's row. They load in a tenth of the time, and suit the events about hosts."`
+	Apart int    `default:"1" help:"How far apart those bundles' numbers are. The bases and packs of training runs are about 13 apart."`
 	Runs  int    `help:"Training runs of 140 GB, each in a repository that keeps its last three steps."`
 	Steps int    `default:"100" help:"Steps of each run. 50,000 in all are a week of the larger lab."`
 }
 
 func (s shape) bundles() uint64 { return uint64(s.Repos*bundlesPerRepo + s.Bare) }
 
+// plainNumbers is how many generation numbers those bundles span.
+func (s shape) plainNumbers() uint64 { return uint64(s.Repos*bundlesPerRepo + s.Bare*s.Apart) }
+
 // numbers is how many generation numbers the load uses, from firstGen on.
-func (s shape) numbers() uint64 { return s.bundles() + uint64(s.Runs*s.Steps*numbersPerStep) }
+func (s shape) numbers() uint64 { return s.plainNumbers() + uint64(s.Runs*s.Steps*numbersPerStep) }
 
 func digest(kind byte, n uint64) [32]byte {
 	return sha256.Sum256(binary.BigEndian.AppendUint64([]byte{kind}, n))

@@ -33,6 +33,19 @@ func (c *runCmd) failOver(ctx context.Context, leader int, signal syscall.Signal
 	return nil
 }
 
+// elect kills the leader, and times how long the next one takes until it can plan repairs.
+func (c *runCmd) elect(ctx context.Context, leader int, note *notes) error {
+	c.controls.kill(leader)
+	if _, err := remote.Do(ctx, c.catalog, storage.CloseAttempts{}); err != nil {
+		return err
+	}
+	note.lap("elected")
+	c.awaitStatus(ctx, func(st leaderapi.Status) bool { return !st.Pending.Census })
+	note.lap("census")
+	c.controls.start(leader)
+	return nil
+}
+
 func (c *runCmd) wipe(ctx context.Context, node int) error {
 	c.controls.kill(node)
 	err := os.RemoveAll(c.controls.nodeDir(node))

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -30,8 +31,8 @@ import (
 type runCmd struct {
 	shape
 	Binary      string        `default:"bin/granary" type:"existingfile"`
-	Events      []string      `default:"census,steady,kill,freeze,census,wipe,restart-host,lose-host,cut-off,space,cleanup,backup,restore,fsck" enum:"census,steady,kill,freeze,wipe,restart-host,lose-host,cut-off,space,cleanup,backup,restore,fsck,scatter,small" help:"Any of ${enum}."`
-	Steady      time.Duration `default:"30s" help:"How long the events steady and small last."`
+	Events      []string      `default:"census,steady,kill,freeze,census,wipe,restart-host,lose-host,cut-off,space,cleanup,backup,restore,fsck" enum:"census,steady,kill,freeze,wipe,restart-host,lose-host,cut-off,space,cleanup,backup,restore,fsck,scatter,small,elect,idle" help:"Any of ${enum}."`
+	Steady      time.Duration `default:"30s" help:"How long the events steady, small and idle last."`
 	Pushers     int           `default:"256" help:"Clients that push at once in the event small."`
 	Compactions int           `default:"50000" help:"How many of the due compactions cleanup runs."`
 	Shards      string        `type:"path" help:"Where the hosts keep backups, which take about four times the catalog's room (default: in --dir)."`
@@ -44,6 +45,7 @@ type runCmd struct {
 
 	fail        context.CancelCauseFunc // ends the run
 	stopWriters func()
+	idling      atomic.Bool
 
 	mu           sync.Mutex
 	commits      map[int][]time.Duration // by the number of bundles
@@ -252,6 +254,9 @@ func percentiles(name string, times []time.Duration) string {
 // longestPause is the slowest of a stream of commands that do nothing.
 func (c *runCmd) longestPause(ctx context.Context) (longest time.Duration) {
 	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		if c.idling.Load() {
+			continue
+		}
 		start := time.Now()
 		_, _ = remote.Do(ctx, c.catalog, storage.CloseAttempts{})
 		longest = max(longest, time.Since(start))
@@ -267,6 +272,10 @@ func (c *runCmd) cause(ctx context.Context, event string, leader int, note *note
 		return clock.Sleep(ctx, c.Steady)
 	case "small":
 		return c.pushSmall(ctx, note)
+	case "idle":
+		return c.idle(ctx, leader, note)
+	case "elect":
+		return c.elect(ctx, leader, note)
 	case "kill":
 		return c.failOver(ctx, leader, syscall.SIGKILL, note)
 	case "freeze":

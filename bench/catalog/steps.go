@@ -74,10 +74,11 @@ func (s step) pack(i int, gen uint64) storage.RecordPack {
 
 // hasShards reports whether the load makes a plain generation with the nth of its numbers.
 func (s shape) hasShards(n uint64) bool {
-	if n < s.bundles() {
-		return true
+	full := uint64(s.Repos * bundlesPerRepo)
+	if n < s.plainNumbers() {
+		return n < full || (n-full)%uint64(s.Apart) == 0
 	}
-	n -= s.bundles()
+	n -= s.plainNumbers()
 	inStep := n % numbersPerStep
 	if (step{n: n / numbersPerStep % uint64(s.Steps)}).isBase() {
 		return inStep < bundlesPerStep
@@ -91,7 +92,7 @@ func (c *loadCmd) loadRun(ctx context.Context, db *pebble.DB, run int) {
 	repo := must(backup.Apply(db, lifecycle.CreateRepo{User: admin, Type: repos.Model, Name: fmt.Sprint("admin/run-", run)}))
 	must(backup.Apply(db, policies.SetRule{User: admin, Repo: repo.ID, Rule: &policies.Rule{Last: keptSteps}}))
 	for n := 0; n < c.Steps && ctx.Err() == nil; n++ {
-		skipTo(db, firstGen+c.bundles()+uint64((run*c.Steps+n)*numbersPerStep))
+		skipTo(db, firstGen+c.plainNumbers()+uint64((run*c.Steps+n)*numbersPerStep))
 		next := step{repo.ID, uint64(run), uint64(n)}
 		if next.isBase() {
 			loadPlain(db, next.hashes())
