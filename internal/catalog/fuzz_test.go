@@ -11,8 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/catalogtest"
@@ -116,18 +114,6 @@ func populate(r *catalogtest.Rig) map[reflect.Type][]any {
 	return known
 }
 
-// written lists the rows that a batch changes.
-func written(b *pebble.Batch) map[string]string {
-	rows := map[string]string{}
-	for reader := b.Reader(); ; {
-		_, key, value, ok, _ := reader.Next()
-		if !ok {
-			return rows
-		}
-		rows[string(key)] = string(value)
-	}
-}
-
 // checkRefs requires that every ref leads to a tree whose regular files are there.
 func checkRefs(t *testing.T, v *catalog.View) {
 	for _, repo := range must.Get(repos.ListRepos{}.Run(v)) {
@@ -161,10 +147,9 @@ func FuzzOperations(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, script []byte) {
-		a, replicas := arguments{bytes.NewReader(script), known, r.Now, lastID}, [2]*pebble.Batch{r.DB.NewIndexedBatch(), r.DB.NewIndexedBatch()}
-		remembering := catalog.Machine{Recent: catalog.NewRecentRows(8 << 10)}
-		defer replicas[0].Close()
-		defer replicas[1].Close()
+		a, plain, twin := arguments{bytes.NewReader(script), known, r.Now, lastID}, r.DB.NewIndexedBatch(), catalogtest.NewTwin(r.DB)
+		defer plain.Close()
+		defer twin.Batch.Close()
 		for step := byte(1); a.Len() > 0 && step < 20; step++ {
 			name := names[a.below(len(names))]
 			args := reflect.New(types[name]).Elem()
@@ -172,18 +157,14 @@ func FuzzOperations(f *testing.F) {
 			t.Logf("%s %+v", name, args)
 			request := catalog.NewRequest(args.Interface())
 			if _, ok := commands[name]; !ok {
-				catalog.Answer(catalog.NewView(replicas[0]), request)
+				catalog.Answer(catalog.NewView(plain), request)
 				continue
 			}
 			a.now = a.now.Add(time.Duration(a.below(8)/7) * 100 * 24 * time.Hour)
-			raw := catalog.Marshal(catalog.Entry{Request: request, ID: [16]byte{15: step}, Time: a.now})
-			if !bytes.Equal(catalog.Machine{}.Apply(replicas[0], 0, raw), remembering.Apply(replicas[1], 0, raw)) {
-				t.Fatal("the replicas answer differently")
+			if _, err := twin.Apply(plain, catalog.Entry{Request: request, ID: [16]byte{15: step}, Time: a.now}); err != nil {
+				t.Fatal(err)
 			}
 		}
-		if !maps.Equal(written(replicas[0]), written(replicas[1])) {
-			t.Fatal("the replicas differ")
-		}
-		checkRefs(t, catalog.NewView(replicas[0]))
+		checkRefs(t, catalog.NewView(plain))
 	})
 }

@@ -45,7 +45,7 @@ var excusedUses = map[string]string{
 	"catalog.Request.decode uses %q":                                       notAdmitted,
 	"catalog.Request.decode uses the error of cbor.DecMode.Unmarshal":      notAdmitted,
 	"catalog.newDecMode uses the error of cbor.DecOptions.DecMode":         "it panics",
-	"catalog.get uses the error of io.Closer.Close":                  "it panics",
+	"catalog.get uses the error of io.Closer.Close":                        "it panics",
 	"catalog.Marshal uses the error of cbor.EncMode.Marshal":               "it panics",
 	"catalog.Unmarshal uses the error of cbor.DecMode.Unmarshal":           onlyDamage,
 	"catalog.UnmarshalFirst uses the error of cbor.DecMode.UnmarshalFirst": onlyDamage,

@@ -17,7 +17,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
-	_ "granary/internal/catalog/complete" // the machine needs every operation
+	"granary/internal/catalog/catalogtest"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/lifecycle"
@@ -70,6 +70,7 @@ func hashOf(letter rune) xet.Hash { return xet.Hash{byte(letter)} }
 type world struct {
 	t        *testing.T
 	batch    *pebble.Batch
+	twin     *catalogtest.Twin
 	view     *catalog.View
 	now      time.Time
 	guessing bool // now is only a guess
@@ -105,7 +106,7 @@ func newCatalog(t *testing.T) *pebble.DB {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { db.Close() })
-	w := &world{t: t, batch: db.NewIndexedBatch()}
+	w := &world{t: t, batch: db.NewIndexedBatch(), twin: catalogtest.NewTwin(db)}
 	w.view = catalog.NewView(w.batch)
 	must(w, accounts.Found{})
 	var nodes []storage.Node
@@ -124,7 +125,7 @@ func newCatalog(t *testing.T) *pebble.DB {
 }
 
 func newWorld(t *testing.T, db *pebble.DB, version catalog.Version) *world {
-	w := &world{t: t, version: version, batch: db.NewIndexedBatch(), now: time.Unix(1e9, 0), condemned: map[location]bool{},
+	w := &world{t: t, version: version, batch: db.NewIndexedBatch(), twin: catalogtest.NewTwin(db), now: time.Unix(1e9, 0), condemned: map[location]bool{},
 		dropped: map[uint64]bundle.ChunkSet{}, codedFrom: map[uint64][]storage.Carrier{}, backedUp: map[uint64][]uint64{}}
 	w.view = catalog.NewView(w.batch)
 	if version > catalog.V1 {
@@ -164,8 +165,7 @@ func do[R any](w *world, cmd catalog.Command[R]) (R, error) {
 	binary.BigEndian.PutUint64(e.ID[:], step)
 	binary.BigEndian.PutUint64(e.ID[8:], w.luck)
 	w.trace = append(w.trace, cmd)
-	var reply catalog.Reply
-	err := catalog.Unmarshal(catalog.Machine{}.Apply(w.batch, 0, catalog.Marshal(e)), &reply)
+	reply, err := w.twin.Apply(w.batch, e)
 	w.expect(err == nil, "%v", err)
 	w.view = catalog.NewView(w.batch).Knowing(w.down)
 	w.checkStep(cmd)
