@@ -28,6 +28,7 @@ var permits = map[rpc.Role][]string{
 		ListLargeFiles GetLargeFiles ContinuePurge HelpPurges FinishedUndo ListDiscussions GetDiscussion
 		ReadTrail ListUndoable AbandonUndo ListProtections ListWebhooks HistoryRoots GetRule GetQuota ListQuotas GetRemovals FindUndo FirstRemoved FilterGone GetLastCleanup
 
+		GetMirror ListUnusedMirrors
 		GetAccount ListAccounts RevokeSecrets ListTokens Identify KnownTokens ClaimDevice DeviceAnswered ApprovalSerial NameScopes ListGroups SignIn IsPrivateName CheckNaming MayBePublished`)),
 }
 
@@ -38,6 +39,7 @@ var (
 		CreateRef DeleteRef SetBranch ReleaseTag AskAgainAbout MakeCommit Squash Reclaim Merge Purge DropFiles PurgeChecked BeginPurge ForgetHolders ForgetTags OpenDiscussion Discuss EditComment
 		CreateBucket DescribeBucket BucketBatch
 		Undo Protect SetRule SetQuota AddWebhook RemoveWebhook
+		ClaimMirror NoteMirror DropMirror
 		AddAccount SetMember CreateToken CreateScopedToken RevokeToken ApproveDevice
 		SendPart ConfirmPart WithdrawPart CommitParts FailParts
 		SetDisabled SetOperator SetPrivateByDefault SetLogin SetGroup HandOver Republish ReleaseDefaults`)

@@ -1,7 +1,7 @@
 // Package gateway puts the parts of the gateway role together, and divides its memory between
 // them.
 //
-// A client's request goes through api.Accept, then the log and metrics (observe), then waits until the
+// A client's request goes through the mirror, if there is an upstream, and api.Accept, then the log and metrics (observe), then waits until the
 // gateway has joined the cluster (onceJoined). The Xet, LFS, OAuth, pull and operator APIs have paths of
 // their own. The Hub API gets the rest, and hands what is not its own to the web pages.
 package gateway
@@ -30,6 +30,7 @@ import (
 	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/lfs"
 	"granary/internal/gateway/memory"
+	"granary/internal/gateway/mirror"
 	"granary/internal/gateway/oauth"
 	"granary/internal/gateway/patchplan"
 	"granary/internal/gateway/pullapi"
@@ -63,6 +64,7 @@ type Config struct {
 	CacheSize     int64
 	Memory        int64
 	PlacementWait time.Duration
+	Mirror        mirror.Config // its memory is not part of Memory
 
 	TrustedProxies []netip.Prefix
 }
@@ -102,6 +104,7 @@ type Gateway struct {
 	tracker *tracker.Tracker
 	board   *rollout.Board
 	watcher *rollout.Watcher
+	mirror  *mirror.Server // nil without an upstream
 
 	joined     context.Context // done once the gateway has joined
 	markJoined func()
@@ -159,7 +162,11 @@ func New(cfg Config) (g *Gateway, err error) {
 	pages := web.New(web.Config{Auth: auth, Files: uploads, Reader: g.reader, Operators: operators, SearchMemory: int(heap / 32)})
 	mux.Handle("/", hub.New(hub.Config{Auth: auth, Files: uploads, Reader: g.reader, Hasher: g.hasher, Xet: xet, LFS: large, Fallback: pages}))
 	g.Handler = api.Accept(memory.NewBudget(requestMemory(heap)), observe(g.onceJoined(mux)))
-	return g, nil
+	if cfg.Mirror.Upstream != "" {
+		g.mirror, err = mirror.New(cfg.Mirror, auth, g.Handler)
+		g.Handler = g.mirror
+	}
+	return g, err
 }
 
 // onceJoined makes requests wait until the gateway has its id and knows the other nodes. Requests to the operator's API
@@ -181,7 +188,12 @@ func (g *Gateway) onceJoined(next http.Handler) http.Handler {
 }
 
 // Stopping answers the requests that only wait for news, since the gateway is about to stop.
-func (g *Gateway) Stopping() { g.watcher.Stop() }
+func (g *Gateway) Stopping() {
+	g.watcher.Stop()
+	if g.mirror != nil {
+		g.mirror.Stop()
+	}
+}
 
 // Register adds the routes that other nodes call.
 func (g *Gateway) Register(mux *http.ServeMux) {
@@ -218,5 +230,8 @@ func (g *Gateway) Run(ctx context.Context) error {
 	group.Go(func() error { return g.tracker.Run(ctx) })
 	group.Go(func() error { return g.patches.Run(ctx) })
 	group.Go(func() error { return g.cache.FollowCleanup(ctx, g.cfg.Cluster) })
+	if g.mirror != nil {
+		group.Go(func() error { return g.mirror.Run(ctx) })
+	}
 	return group.Wait()
 }

@@ -16,6 +16,7 @@ import (
 
 	"granary/internal/catalog/storage"
 	"granary/internal/gateway"
+	"granary/internal/gateway/mirror"
 	"granary/internal/signin"
 )
 
@@ -39,14 +40,32 @@ type Gateway struct {
 	TrustedProxy []netip.Prefix `placeholder:"CIDR" help:"Load balancers whose X-Forwarded-For says where a server running granary pull is."`
 
 	OIDC signin.Config `embed:"" prefix:"oidc-"`
+
+	Mirror          mirror.Config `embed:""`
+	MirrorTokenFile string        `placeholder:"FILE" help:"With --upstream: has a token of the service account that is to own the mirrors."`
+}
+
+// mirrorMemory is the part of --memory that imports from the upstream take.
+func (f *Gateway) mirrorMemory() int64 {
+	if f.Mirror.Upstream == "" {
+		return 0
+	}
+	return mirror.Memory
 }
 
 // Run serves until ctx ends.
 func (f *Gateway) Run(ctx context.Context) error {
-	if f.Memory < MinGatewayMemory {
-		return fmt.Errorf("--memory must be at least %dMiB", MinGatewayMemory>>20)
+	if least := MinGatewayMemory + f.mirrorMemory(); int64(f.Memory) < least {
+		return fmt.Errorf("--memory must be at least %dMiB", least>>20)
 	}
-	_, _, heap := gateway.SplitMemory(int64(f.Memory), int64(f.CacheSize))
+	if err := f.Mirror.Check(); err != nil {
+		return err
+	} else if (f.Mirror.Upstream == "") != (f.MirrorTokenFile == "") {
+		return errors.New("--upstream and --mirror-token-file go together")
+	}
+	f.Mirror.TokenFile = f.MirrorTokenFile
+	_, _, heap := gateway.SplitMemory(int64(f.Memory)-f.mirrorMemory(), int64(f.CacheSize))
+	heap += f.mirrorMemory()
 	return f.run(ctx, "gateway", f.Key, Size(heap), func(keys *Keyring) (service, error) { return f.guarded("gateway", keys, f.build) })
 }
 
@@ -67,8 +86,8 @@ func (f *Gateway) build(keys *Keyring) (service, error) {
 		return service{}, err
 	}
 	g, err := gateway.New(gateway.Config{Self: m.self, Dir: f.Dir, Secret: &keys.Signing, Cluster: m.client,
-		AnonymousRead: f.AnonymousRead, CacheSize: int64(f.CacheSize), Memory: int64(f.Memory), PlacementWait: f.PlacementWait,
-		TrustedProxies: f.TrustedProxy, Provider: provider})
+		AnonymousRead: f.AnonymousRead, CacheSize: int64(f.CacheSize), Memory: int64(f.Memory) - f.mirrorMemory(), PlacementWait: f.PlacementWait,
+		TrustedProxies: f.TrustedProxy, Provider: provider, Mirror: f.Mirror})
 	if err != nil {
 		return service{}, err
 	}

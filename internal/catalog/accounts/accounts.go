@@ -90,6 +90,12 @@ var clientWords = []string{
 // Me cannot be either, because the client calls the caller so in the URLs of buckets.
 const Me = "me"
 
+// IsReserved reports whether a URL that starts with the name is about something other than an owner.
+func IsReserved(name string) bool {
+	lower := frozen.ToLower(name)
+	return slices.Contains(reservedNames, lower) || slices.Contains(clientWords, lower) || lower == Me
+}
+
 // ByName finds an account by its name in any case, or refuses with NotFound.
 func ByName(v *catalog.View, name string) (Account, error) {
 	id, ok := accountNames.Get(v, catalog.Key(frozen.ToLower(name)))

@@ -18,6 +18,7 @@ import (
 	_ "granary/internal/catalog/repos/freshness"
 	_ "granary/internal/catalog/repos/largefiles"
 	_ "granary/internal/catalog/repos/lifecycle"
+	_ "granary/internal/catalog/repos/mirrors"
 	_ "granary/internal/catalog/repos/objects"
 	_ "granary/internal/catalog/repos/parts"
 	_ "granary/internal/catalog/repos/policies"

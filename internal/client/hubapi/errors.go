@@ -42,6 +42,14 @@ func Status(err error) int {
 	return 0
 }
 
+// Code returns the X-Error-Code of the Error that err wraps, if any.
+func Code(err error) string {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Code
+	}
+	return ""
+}
+
 // Transient reports whether a request that failed with err may succeed if it is made again.
 // Every failure without a status counts, such as a broken connection.
 func Transient(err error) bool {

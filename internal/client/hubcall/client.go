@@ -13,6 +13,8 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"net/url"
 	"sync/atomic"
 	"time"
@@ -159,6 +161,10 @@ func (c *Client) try(ctx context.Context, r request, read func(*http.Response) e
 		c.received.Add(int64(n))
 		stall.Reset(stallLimit)
 	}
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
+		stall.Reset(silence) // An interim answer says that the hub is at work.
+		return nil
+	}})
 	if read == nil {
 		read = func(*http.Response) error { return nil }
 	}

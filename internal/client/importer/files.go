@@ -63,6 +63,25 @@ func differences(present, wanted []hubapi.File) (changes []difference) {
 	return slices.Concat(changes, rules, others)
 }
 
+func (j *Job) admit(ctx context.Context, changes []difference) error {
+	if j.Admit == nil {
+		return nil
+	}
+	_, files := split(changes)
+	return j.Admit(ctx, files)
+}
+
+func split(changes []difference) (deleted []string, files []hubapi.File) {
+	for _, c := range changes {
+		if c.deleted {
+			deleted = append(deleted, c.Path)
+		} else {
+			files = append(files, c.File)
+		}
+	}
+	return deleted, files
+}
+
 // commitAll makes as many commits on the work branch as the changes need, starting from parent, and returns the last.
 // It takes the files from the source's commit with the id source.
 func (j *Job) commitAll(ctx context.Context, source, parent string, changes []difference) (_ string, err error) {
@@ -91,15 +110,7 @@ func fitInOneCommit(changes []difference) (n int) {
 }
 
 func (j *Job) commit(ctx context.Context, source, parent string, changes []difference) (string, error) {
-	var deleted []string
-	var files []hubapi.File
-	for _, c := range changes {
-		if c.deleted {
-			deleted = append(deleted, c.Path)
-		} else {
-			files = append(files, c.File)
-		}
-	}
+	deleted, files := split(changes)
 	added := make([]hubapi.Added, len(files))
 	err := parallel.For(ctx, len(files), filesAtOnce, func(ctx context.Context, i int) (err error) {
 		if added[i], err = j.prepare(ctx, source, files[i]); err != nil {

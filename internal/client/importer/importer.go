@@ -1,6 +1,6 @@
 // Package importer copies repositories from another hub that speaks Hugging Face's API.
 //
-// It runs on the user's machine as a client of both hubs, so Granary's servers never call another hub. It stores nothing on disk.
+// It is a client of both hubs, whether it runs in `granary import` or in a gateway's mirror. It stores nothing on disk.
 //
 // Each chosen commit of the source is copied by one or more commits on a work branch. When that branch has the same
 // files as the source's commit, its head is tagged "imported/ID", where ID is the source's id for the commit. The tag
@@ -39,6 +39,8 @@ type Job struct {
 	// Transfers bounds how many files, or parts of files, are being copied at once by all the jobs that share it.
 	Transfers *semaphore.Weighted
 	Say       func(message string)
+	// Admit, if set, is given the files that a commit needs before any is fetched, and may refuse them.
+	Admit func(context.Context, []hubapi.File) error
 
 	copied atomic.Int64
 }
@@ -197,6 +199,9 @@ func (j *Job) copyCommit(ctx context.Context, source string, have hubcall.Refs) 
 			return j.tag(ctx, refname.ImportedTag(source), head, have)
 		} else if committed {
 			return fmt.Errorf("%q is not what the source lists, although it was just committed", changes[0].Path)
+		}
+		if err := j.admit(ctx, changes); err != nil {
+			return err
 		}
 		if head, err = j.commitAll(ctx, source, head, changes); err != nil {
 			return err

@@ -13,6 +13,7 @@ import (
 
 	"granary/internal/catalog/storage"
 	"granary/internal/control/upkeep"
+	"granary/internal/gateway/mirror"
 	"granary/internal/linux"
 	"granary/internal/node"
 	"granary/internal/s3"
@@ -53,6 +54,8 @@ type Options struct {
 	TrustedProxy []netip.Prefix `placeholder:"CIDR" help:"Load balancers whose X-Forwarded-For the gateways believe."`
 
 	OIDC signin.Config `embed:"" prefix:"oidc-"`
+
+	Mirror mirror.Config `embed:""`
 }
 
 // minStaging is enough for one full bundle, beside the share of staging that is reserved for repair.
@@ -81,7 +84,7 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("--s3: %w", err)
 	}
 	_, err := node.NewProvider(o.OIDC)
-	return err
+	return cmp.Or(err, o.Mirror.Check())
 }
 
 // memoryShare divides a third of the machine's memory between the nodes of a role.
@@ -117,6 +120,14 @@ func (s *supervisor) writeConfig(m *member) (string, error) {
 		flags["stop-notice"] = "0s"
 		if len(s.TrustedProxy) > 0 {
 			flags["trusted-proxy"] = s.TrustedProxy
+		}
+		if m := s.Mirror; m.Upstream != "" {
+			maps.Copy(flags, map[string]any{"upstream": m.Upstream, "mirror-token-file": s.mirrorTokenFile(),
+				"mirror-refresh": m.Refresh.String(), "mirror-unused": m.Unused.String(),
+				"memory": size(cmp.Or(s.GatewayMemory, max(s.memoryShare("gateway", 8<<30), node.MinGatewayMemory+mirror.Memory)))})
+		}
+		if len(s.Mirror.UpstreamCDN) > 0 {
+			flags["upstream-cdn"] = s.Mirror.UpstreamCDN
 		}
 		if s.OIDC.Issuer != "" {
 			flags["oidc-scopes"] = strings.Join(s.OIDC.Scopes, ",")

@@ -157,6 +157,9 @@ func (s *supervisor) boot(ctx context.Context) (err error) {
 	if err := s.await(ctx, func(ctx context.Context) error { return s.checkMembersUp(ctx, client, time.Since(start)) }); err != nil {
 		return err
 	}
+	if err := s.addMirrorAccount(ctx, client); err != nil {
+		return err
+	}
 	return s.noteAdded(slices.Concat(l.role("stager"), l.role("gateway")))
 }
 

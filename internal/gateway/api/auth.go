@@ -224,6 +224,9 @@ func (a *Auth) Repo(r *http.Request, c Caller, t repos.RepoType, name string, ne
 // but is open to callers with no token, c is changed into such a caller, so that a scoped token is never worse than
 // none.
 func (a *Auth) Enter(r *http.Request, c *Caller, t repos.RepoType, name string, need accounts.Access) (repos.Repo, error) {
+	if m := MirroredOf(r); m != nil && name == m.InURL {
+		return a.enterMirror(r, c, t, m, need)
+	}
 	repo, err := a.Repo(r, *c, t, name, need)
 	missing := catalog.CodeOf(err) == repos.RepoNotFound
 	if c.ID.Scoped() && missing && a.AnonymousRead {

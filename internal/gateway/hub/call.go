@@ -145,10 +145,13 @@ func atRevision(serve func(*call, revisions.Commit) error) func(*call) error {
 
 // idOf is the commit id to tell the client for the URL's revision. An imported commit can be asked for by the id that
 // it had at its source. It is then reported under that id, which is where the client will look in its cache when it is
-// offline.
+// offline. A mirror's commit is likewise reported under the upstream's id.
 func (c *call) idOf(at revisions.Commit) string {
 	if gitobj.IsOid(c.rev()) {
 		return c.rev()
+	}
+	if m := api.MirroredOf(c.Request); m != nil && m.Revision.Copy == at.ID {
+		return m.Revision.Commit.String()
 	}
 	return at.ID.String()
 }

@@ -27,6 +27,7 @@ type repoJSON struct {
 	Tags         []string `json:"tags"`
 	Pipeline     string   `json:"pipeline_tag,omitempty"`
 	Library      string   `json:"library_name,omitempty"`
+	Checked      string   `json:"mirrorChecked,omitempty"` // when the upstream last gave this commit for the revision
 	*fullJSON
 	expansions
 	CardData json.RawMessage `json:"cardData,omitempty"`
@@ -120,6 +121,9 @@ func (c *call) info(at revisions.Commit) error {
 	}
 	all, out := len(c.expandFields()) == 0, describe(repo, at)
 	out.SHA = c.idOf(at)
+	if m := api.MirroredOf(c.Request); m != nil && m.Branch != "" {
+		out.Checked = api.Time(m.Revision.Checked)
+	}
 	c.process().NoteAsked()
 	if err := c.detail(&out, c.repo.ID, at, all || c.expanded("cardData"), all && !c.listsByPages() || c.expanded("siblings")); err != nil {
 		return err

@@ -1,0 +1,198 @@
+// Package mirrors keeps what gateways must agree on about the repositories that they copy from an upstream hub: who is
+// importing into each, what its revisions were when the upstream was last asked, and when it was last read.
+//
+// A mirror is otherwise an ordinary repository, and every command here needs the right to write to it.
+package mirrors
+
+import (
+	"slices"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/lifecycle"
+	"granary/internal/format/gitobj"
+)
+
+const (
+	// Lease is how long an import keeps its turn after it last claimed it.
+	Lease = 15 * time.Second
+	// maxRevisions bounds the branches and tags that a mirror remembers. The one that was checked longest ago gives way.
+	maxRevisions = 256
+	// MaxRevisionName is the longest name of a revision, in bytes.
+	MaxRevisionName = 255
+	// maxPage is the most mirrors that ListUnused looks at.
+	maxPage = 100
+)
+
+// Mirror is the state of one mirror.
+type Mirror struct {
+	Used      time.Time
+	Revisions []Revision // the one that was checked last comes last
+	Importer  uint64     // a number that the import which has the turn chose, or zero
+	Claimed   time.Time
+}
+
+// Revision is a branch or a tag of the upstream.
+type Revision struct {
+	Name         string
+	Commit, Copy gitobj.Oid // the upstream's commit, and the one here that has its files
+	Checked      time.Time  // when the upstream last gave that commit
+}
+
+// Revision finds a revision by its name.
+func (m Mirror) Revision(name string) (Revision, bool) {
+	for _, r := range m.Revisions {
+		if r.Name == name {
+			return r, true
+		}
+	}
+	return Revision{}, false
+}
+
+// Busy reports whether an import has the turn.
+func (m Mirror) Busy(now time.Time) bool { return m.Importer != 0 && now.Sub(m.Claimed).Abs() < Lease }
+
+var rows = catalog.NewNamesTable[Mirror](0x6c).ByRepo().AddedIn(catalog.V6) // repository
+
+func init() {
+	catalog.RegisterCommand(catalog.V6, "ClaimMirror", Claim{})
+	catalog.RegisterCommand(catalog.V6, "NoteMirror", Note{})
+	catalog.RegisterCommand(catalog.V6, "DropMirror", Drop{})
+	catalog.RegisterQuery(catalog.V6, "GetMirror", Get{})
+	catalog.RegisterQuery(catalog.V6, "ListUnusedMirrors", ListUnused{})
+}
+
+// update changes a mirror's row, which also counts as a use.
+func update(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, change func(*Mirror) error) (none struct{}, _ error) {
+	if _, err := repos.OpenAs(tx.View, user, repo, accounts.Write); err != nil {
+		return none, err
+	}
+	m, _ := rows.Get(tx.View, catalog.IDKey(repo))
+	if err := change(&m); err != nil {
+		return none, err
+	}
+	m.Used = tx.Now
+	rows.Put(tx, catalog.IDKey(repo), m)
+	return none, nil
+}
+
+// Claim takes or renews the turn to import into a mirror, or gives it up. It refuses with Exists while another has it.
+type Claim struct {
+	User     catalog.UserID
+	Repo     catalog.RepoID
+	Importer uint64
+	Done     bool
+}
+
+// Apply implements Command.
+func (c Claim) Apply(tx *catalog.Tx) (struct{}, error) {
+	return update(tx, c.User, c.Repo, func(m *Mirror) error {
+		if m.Importer != c.Importer && m.Busy(tx.Now) {
+			return catalog.Refuse(catalog.Exists, "another import of this mirror is running")
+		}
+		if m.Importer, m.Claimed = c.Importer, tx.Now; c.Done {
+			m.Importer = 0
+		}
+		return nil
+	})
+}
+
+// Note records that a mirror is in use. With a Revision, it also records that the upstream has just given that commit.
+type Note struct {
+	User     catalog.UserID
+	Repo     catalog.RepoID
+	Revision Revision
+	// Was is the commit that the sender believes the revision to have. If it has another, only the use is recorded.
+	Was gitobj.Oid
+}
+
+// Apply implements Command.
+func (c Note) Apply(tx *catalog.Tx) (struct{}, error) {
+	return update(tx, c.User, c.Repo, func(m *Mirror) error {
+		now := c.Revision
+		if len(now.Name) > MaxRevisionName {
+			return catalog.Refuse(catalog.Invalid, "a revision's name can have at most %d bytes", MaxRevisionName)
+		}
+		if old, _ := m.Revision(now.Name); now.Name != "" && old.Commit == c.Was {
+			now.Checked = tx.Now
+			others := slices.DeleteFunc(slices.Clone(m.Revisions), func(r Revision) bool { return r.Name == now.Name })
+			m.Revisions = append(others[max(len(others)+1-maxRevisions, 0):], now)
+		}
+		return nil
+	})
+}
+
+// Drop deletes a mirror, unless it has been used since the given time. If the repository is gone already, it only forgets it.
+type Drop struct {
+	User  catalog.UserID
+	Repo  catalog.RepoID
+	Since time.Time
+}
+
+// ChangesRepoNames implements catalog.RepoNamer.
+func (Drop) ChangesRepoNames() {}
+
+// Apply reports whether it deleted a repository.
+func (c Drop) Apply(tx *catalog.Tx) (deleted bool, _ error) {
+	m, found := rows.Get(tx.View, catalog.IDKey(c.Repo))
+	if !found || m.Used.After(c.Since) || m.Busy(tx.Now) {
+		return false, nil
+	}
+	if deleted = repos.Exists(tx.View, c.Repo); deleted {
+		if _, err := c.deletion().Apply(tx); err != nil {
+			return false, err
+		}
+	}
+	rows.Delete(tx, catalog.IDKey(c.Repo))
+	return deleted, nil
+}
+
+func (c Drop) deletion() lifecycle.DeleteRepo {
+	return lifecycle.DeleteRepo{User: c.User, Repo: c.Repo}
+}
+
+// Audit implements catalog.Audited.
+func (c Drop) Audit(tx *catalog.Tx, deleted bool) {
+	if deleted {
+		c.deletion().Audit(tx, struct{}{})
+	}
+}
+
+// Get reads a mirror's state, or the zero Mirror. It may be cached by Versions.Names.
+type Get struct{ Repo catalog.RepoID }
+
+// Run implements Query.
+func (q Get) Run(v *catalog.View) (Mirror, error) {
+	m, _ := rows.Get(v, catalog.IDKey(q.Repo))
+	return m, nil
+}
+
+// ListUnused looks at the next maxPage mirrors, for those that have not been used since the given time.
+type ListUnused struct {
+	Since time.Time
+	From  catalog.RepoID
+}
+
+// Unused is a page of ListUnused.
+type Unused struct {
+	Repos []catalog.RepoID
+	Next  catalog.RepoID // the From of the next page, or zero
+}
+
+// Run implements Query.
+func (q ListUnused) Run(v *catalog.View) (out Unused, _ error) {
+	seen := 0
+	for k, m := range rows.Scan(v, nil, catalog.IDKey(q.From)) {
+		repo := catalog.RepoID(k.U64At(0))
+		if seen++; seen > maxPage {
+			out.Next = repo
+			break
+		}
+		if !m.Used.After(q.Since) {
+			out.Repos = append(out.Repos, repo)
+		}
+	}
+	return out, nil
+}

@@ -1,0 +1,55 @@
+package api
+
+import (
+	"context"
+	"net/http"
+
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/mirrors"
+)
+
+// Mirrored says how to serve a request for a repository of the upstream hub. Package mirror puts it in the request's context.
+type Mirrored struct {
+	InURL string // the owner and name that the route finds in the URL
+	Name  string // the upstream's name, which may have no owner
+	// Err, if set, is the answer, and the fields below are not set.
+	Err      error
+	Stored   string           // the name of the repository that has the copy
+	Branch   string           // if set, the branch of that repository which follows the URL's revision
+	Revision mirrors.Revision // set together with Branch
+}
+
+type mirroredKey struct{}
+
+// WithMirrored returns the request, to be served from a mirror.
+func WithMirrored(r *http.Request, m *Mirrored) *http.Request {
+	return r.WithContext(context.WithValue(r.Context(), mirroredKey{}, m))
+}
+
+// MirroredOf returns what WithMirrored was given, or nil.
+func MirroredOf(r *http.Request) *Mirrored {
+	m, _ := r.Context().Value(mirroredKey{}).(*Mirrored)
+	return m
+}
+
+// ErrMirrorsAreReadOnly refuses a change under an owner who has no account on a hub that has an upstream.
+var ErrMirrorsAreReadOnly = Errorf(http.StatusForbidden, "this owner has no account here, and the mirrors of the upstream hub are read-only")
+
+// enterMirror is Enter for a mirror. The repository is given the upstream's name, so that answers and their links have that.
+// The route's revision is replaced by the branch that follows it.
+func (a *Auth) enterMirror(r *http.Request, c *Caller, t repos.RepoType, m *Mirrored, need accounts.Access) (repos.Repo, error) {
+	if err := a.MayBrowse(*c); err != nil {
+		return repos.Repo{}, err
+	} else if need > accounts.Read {
+		return repos.Repo{}, ErrMirrorsAreReadOnly
+	} else if m.Err != nil {
+		return repos.Repo{}, m.Err
+	}
+	if m.Branch != "" && r.PathValue("rev") != "" {
+		r.SetPathValue("rev", m.Branch)
+	}
+	repo, err := a.Enter(r, c, t, m.Stored, need)
+	repo.Name = m.Name
+	return repo, err
+}

@@ -1,0 +1,209 @@
+package mirror
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/mirrors"
+	"granary/internal/catalog/repos/quotas"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/client/hubapi"
+	"granary/internal/client/hubcall"
+	"granary/internal/client/importer"
+	"granary/internal/clock"
+	"granary/internal/format/gitobj"
+	"granary/internal/gateway/api"
+	"granary/internal/must"
+)
+
+const (
+	// Memory is what a gateway sets aside for its mirror.
+	Memory = transfers*(64<<20) + importsMemory
+	// transfers is how many parts of files, of 64 MiB, a gateway fetches at once.
+	transfers = 4
+	// importsMemory is for the listings of the imports under way, and for the small files of their next commits.
+	importsMemory = 256 << 20
+	// maxSmallFile is the largest file that the upstream may keep outside LFS, since such a file is read whole.
+	maxSmallFile = 32 << 20
+
+	// askingLimit bounds one question to the upstream about a revision.
+	askingLimit = 10 * time.Second
+	// turnPoll is how often a gateway looks whether another's import has ended.
+	turnPoll = 250 * time.Millisecond
+)
+
+// bring makes the copy of a target as new as the upstream's. Only one gateway at a time imports into a mirror. The others
+// wait for their turn, and usually find that nothing is left to do.
+func (s *Server) bring(ctx context.Context, as account, t target, log *slog.Logger) (err error) {
+	defer func() {
+		if err != nil && ctx.Err() != nil {
+			err = errInterrupted
+		}
+	}()
+	job := &importer.Job{
+		From: &hubcall.Client{Endpoint: strings.TrimRight(s.cfg.Upstream, "/"), HTTP: s.upstream, Type: string(t.kind), Repo: t.name,
+			Token: func() string { return "" }},
+		To: &hubcall.Client{Endpoint: "http://gateway.invalid", HTTP: s.inside.client, Type: string(t.kind), Repo: t.storedBy(as.Name),
+			Token: func() string { return as.token }},
+		Transfers: s.transfers,
+	}
+	// have is read before the upstream is asked, so whatever it holds is no newer than the answer.
+	have, err := s.look(ctx, as, t)
+	if err != nil {
+		return err
+	}
+	commit, err := ask(ctx, job.From, t)
+	if err != nil {
+		return err
+	}
+	if have.found && have.rev.Commit == commit {
+		return s.note(ctx, as, have, have.rev)
+	}
+	if have.repo == 0 {
+		if err := job.Create(ctx); err != nil {
+			return failure(t, err)
+		}
+	}
+	claim := mirrors.Claim{User: as.ID, Importer: rand.Uint64() | 1}
+	for checked := have.rev.Checked; ; {
+		if have, err = s.look(ctx, as, t); err != nil || have.found && (t.branch() == "" || !have.rev.Checked.Equal(checked)) {
+			return err
+		}
+		if claim.Repo = have.repo; !have.Busy(clock.Now()) {
+			if _, err := remote.Do(ctx, s.auth.Cluster, claim); err == nil {
+				return s.inTurn(ctx, claim, func(ctx context.Context) error { return s.copyRevision(ctx, as, t, job, log) })
+			} else if catalog.CodeOf(err) != catalog.Exists {
+				return err
+			}
+		}
+		if err := clock.Sleep(ctx, turnPoll); err != nil {
+			return err
+		}
+	}
+}
+
+// inTurn renews a claim while work runs, and then gives it up. The work is cancelled if another gateway takes the turn.
+func (s *Server) inTurn(ctx context.Context, claim mirrors.Claim, work func(context.Context) error) error {
+	turn, end := context.WithCancel(ctx)
+	renewed := make(chan struct{})
+	go func() {
+		defer close(renewed)
+		defer end()
+		for clock.Sleep(turn, mirrors.Lease/4) == nil {
+			if _, err := remote.Do(turn, s.auth.Cluster, claim); catalog.CodeOf(err) == catalog.Exists || catalog.CodeOf(err) == repos.RepoNotFound {
+				return
+			}
+		}
+	}()
+	err := work(turn)
+	if err != nil && turn.Err() != nil {
+		err = errInterrupted
+	}
+	end()
+	<-renewed
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), briefWait)
+	defer cancel()
+	claim.Done = true
+	_, _ = remote.Do(ctx, s.auth.Cluster, claim) // if this fails, the claim runs out
+	return err
+}
+
+// copyRevision imports a target, in this gateway's turn. It asks the upstream again, since the wait for that may have been long.
+func (s *Server) copyRevision(ctx context.Context, as account, t target, job *importer.Job, log *slog.Logger) error {
+	have, err := s.look(ctx, as, t)
+	if err != nil {
+		return err
+	}
+	commit, err := ask(ctx, job.From, t)
+	if err != nil {
+		return err
+	}
+	var reserved int64
+	defer func() { s.memory.Release(reserved) }()
+	job.Admit = func(ctx context.Context, files []hubapi.File) (err error) {
+		log.Info("mirroring", "commit", commit, "files", len(files))
+		reserved, err = s.admit(ctx, as, files)
+		return err
+	}
+	copied, err := job.Mirror(ctx, commit.String(), t.branch())
+	if err != nil {
+		return failure(t, err)
+	} else if t.branch() == "" {
+		return nil
+	}
+	return s.note(ctx, as, have, mirrors.Revision{Name: t.rev, Commit: commit, Copy: oid(copied)})
+}
+
+// admit refuses files that the quota has no room for, before any is fetched. It then waits for the memory that their
+// import needs, and returns how much that is.
+func (s *Server) admit(ctx context.Context, as account, files []hubapi.File) (memory int64, _ error) {
+	quota, err := remote.Fresh(ctx, s.auth.Cluster, quotas.GetQuota{Owner: as.ID})
+	if err != nil {
+		return 0, err
+	} else if quota.Limit == 0 {
+		return 0, fmt.Errorf("an operator must first give %s a quota", as.Name)
+	}
+	var total, small int64
+	for _, f := range files {
+		if !f.Large && f.Size > maxSmallFile {
+			return 0, fmt.Errorf("%.200q has more than %d MiB, and is not in LFS", f.Path, maxSmallFile>>20)
+		} else if !f.Large {
+			small += f.Size
+		}
+		total += min(f.Size, quota.Limit+1)
+		if quota.Admit(total) != nil {
+			return 0, fmt.Errorf("the quota of %s has no room for it: an operator can raise that, or delete other mirrors", as.Name)
+		}
+	}
+	// A commit's small files are held as they are, and in its body, which grows by doubling.
+	memory = min(4<<20+int64(len(files))<<11+4*min(small, maxSmallFile), importsMemory)
+	if err := s.memory.Acquire(ctx, memory); err != nil {
+		return 0, err
+	}
+	return memory, nil
+}
+
+func (s *Server) note(ctx context.Context, as account, have holding, now mirrors.Revision) error {
+	_, err := remote.Do(ctx, s.auth.Cluster, mirrors.Note{User: as.ID, Repo: have.repo, Revision: now, Was: have.rev.Commit})
+	return err
+}
+
+// ask returns the commit that the upstream has for a target, if anybody may read it there.
+func ask(ctx context.Context, upstream *hubcall.Client, t target) (none gitobj.Oid, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, askingLimit)
+	defer cancel()
+	d, err := upstream.Describe(ctx, t.rev)
+	switch status := hubapi.Status(err); {
+	case err == nil && d.Restricted() || status == http.StatusForbidden:
+		return none, api.Errorf(http.StatusForbidden, "%s is gated on the upstream hub, so it is not mirrored: "+
+			"copy it into a private repository with `granary import`", t.name)
+	case err == nil && gitobj.IsOid(t.rev) && d.SHA != t.rev:
+		return none, failure(t, fmt.Errorf("it answers for the commit %s with %s", t.rev, d.SHA))
+	case err == nil:
+		return oid(d.SHA), nil
+	case status == http.StatusNotFound && hubapi.Code(err) == "RevisionNotFound":
+		return none, revisions.NoRevision(t.rev)
+	case status == http.StatusNotFound || status == http.StatusUnauthorized:
+		return none, catalog.Refuse(repos.RepoNotFound, "Repository not found, here or among the upstream hub's public ones")
+	case hubapi.Transient(err):
+		return none, api.Errorf(http.StatusBadGateway, "the upstream hub does not answer")
+	}
+	return none, failure(t, err)
+}
+
+// oid decodes a commit id whose form has been checked.
+func oid(text string) gitobj.Oid { return gitobj.Oid(must.Get(hex.DecodeString(text))) }
+
+// failure words an error of an import. The importer has been patient already, so the client is not told to try again.
+func failure(t target, err error) error {
+	return api.Errorf(http.StatusFailedDependency, "%s at %s could not be copied from the upstream hub: %.500v", t.name, t.rev, err)
+}

@@ -1,0 +1,225 @@
+// Package mirror serves the public repositories of an upstream hub under their own names, from copies that it imports when
+// they are first read.
+//
+// Each copy is an ordinary repository of one service account, whose token the gateways hold. So that account's quota bounds
+// the copies, nobody else can change them, and a gateway's key gains no right. Package importer fills them, as a client of
+// the upstream and of this gateway's own routes, which check every file as they do for any upload.
+//
+// A Server stands in front of the routes. It holds a request until its revision is here, and then passes it on with an
+// api.Mirrored, by which the routes find the copy or learn the refusal. Nothing of the request but the names of the
+// repository and the revision ever reaches the upstream.
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/mirrors"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/clock"
+	"granary/internal/format/gitobj"
+	"granary/internal/gateway/api"
+)
+
+// Server is the mirror of one gateway.
+type Server struct {
+	cfg      Config
+	auth     *api.Auth
+	routes   http.Handler
+	upstream *http.Client
+	inside   *pipeListener // leads to routes
+
+	transfers, memory *semaphore.Weighted
+	localOwners       sync.Map // of names in lower case; accounts are never deleted or renamed
+
+	life  context.Context // of the fetches, which outlast the requests that start them
+	stop  context.CancelFunc
+	tasks sync.WaitGroup
+
+	mu      sync.Mutex
+	fetches map[target]*fetch
+	noting  map[catalog.RepoID]bool // see noteUse
+}
+
+// New returns a Server that stands in front of routes.
+func New(cfg Config, auth *api.Auth, routes http.Handler) (*Server, error) {
+	upstream, err := cfg.client()
+	s := &Server{cfg: cfg, auth: auth, routes: routes, upstream: upstream, inside: newPipeListener(),
+		fetches: map[target]*fetch{}, noting: map[catalog.RepoID]bool{},
+		transfers: semaphore.NewWeighted(transfers), memory: semaphore.NewWeighted(importsMemory)}
+	s.life, s.stop = context.WithCancel(context.Background())
+	return s, err
+}
+
+// Stop ends this gateway's imports. Their clients are told to ask again, and another gateway then goes on with them.
+func (s *Server) Stop() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.stop()
+}
+
+// Run serves the imports' own requests, and deletes unused mirrors, until ctx ends.
+func (s *Server) Run(ctx context.Context) error {
+	server := &http.Server{Handler: s.routes, ReadHeaderTimeout: time.Minute}
+	s.tasks.Go(func() { _ = server.Serve(s.inside) }) // it returns when the server is closed
+	for clock.Sleep(ctx, s.cfg.useGrain()) == nil {
+		s.dropUnused(ctx)
+	}
+	s.Stop()
+	err := server.Close()
+	s.tasks.Wait()
+	return err
+}
+
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	asked, ok := parse(r)
+	if !ok {
+		s.routes.ServeHTTP(w, r)
+		return
+	}
+	switch local, err := s.isLocal(r, asked.owner()); {
+	case local:
+	case err == nil && asked.moveTo != "":
+		http.Redirect(w, r, api.Prefix(r)+asked.moveTo, http.StatusTemporaryRedirect)
+		return
+	default:
+		m := &api.Mirrored{InURL: asked.inURL, Name: asked.name, Err: err}
+		if err == nil {
+			m.Err = s.find(w, r, asked, m)
+		}
+		r = api.WithMirrored(r, m)
+	}
+	s.routes.ServeHTTP(w, r)
+}
+
+// isLocal reports whether an account has the name. Every repository that was ever here had such an owner.
+func (s *Server) isLocal(r *http.Request, owner string) (bool, error) {
+	if _, known := s.localOwners.Load(owner); known {
+		return true, nil
+	}
+	_, err := api.Fresh(api.Lookup{Request: r, Cluster: s.auth.Cluster}, accounts.GetAccount{Name: owner})
+	if catalog.CodeOf(err) == catalog.NotFound {
+		return false, nil
+	} else if err == nil {
+		s.localOwners.Store(owner, true)
+	}
+	return err == nil, err
+}
+
+var errNeedsToken = api.Errorf(http.StatusUnauthorized,
+	"this is not mirrored yet, and fetching it from the upstream hub needs a token: set HF_TOKEN or run `hf auth login`")
+
+// find completes m, once the revision is here. It fetches the revision if the caller may have that done.
+func (s *Server) find(w http.ResponseWriter, r *http.Request, asked request, m *api.Mirrored) error {
+	if asked.refusal != nil {
+		return asked.refusal
+	}
+	r, caller, err := s.auth.Authenticate(r)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := api.LimitWait(r)
+	defer cancel()
+	as, err := s.account(ctx)
+	if err != nil {
+		return err
+	}
+	have, err := s.look(ctx, as, asked.target)
+	if err != nil {
+		return err
+	}
+	_, inScope := caller.AccessTo(as.ID, 0)
+	var behind error // why the copy may be out of date
+	switch stale := have.rev.Name != "" && clock.Now().Sub(have.rev.Checked) > s.cfg.Refresh; {
+	case have.found && !stale:
+	case have.found && (caller.ID == 0 || !inScope):
+		behind = errors.New("only a caller with a token has it checked")
+	case have.found:
+		behind = s.start(as, asked.target, caller).awaitBriefly(r.Context())
+		if now, err := s.lookAgain(r, as, asked.target); err == nil && now.found {
+			have = now
+		}
+	case caller.ID == 0:
+		return errNeedsToken
+	case !inScope:
+		return api.Errorf(http.StatusForbidden, "fetching from the upstream hub needs a token with %s in its scope", as.Name)
+	case asked.rev == "":
+		return repos.ErrNoRepo
+	default:
+		if err := s.start(as, asked.target, caller).await(w, r); err != nil {
+			return err
+		}
+		if have, err = s.lookAgain(r, as, asked.target); err != nil {
+			return err
+		} else if !have.found {
+			return errInterrupted
+		}
+	}
+	if clock.Now().Sub(have.Used) > s.cfg.useGrain() {
+		s.noteUse(as, have.repo)
+	}
+	m.Stored = asked.storedBy(as.Name)
+	if have.rev.Name != "" {
+		m.Branch, m.Revision = asked.branch(), have.rev
+		w.Header().Set("X-Granary-Mirror-Checked", api.Time(have.rev.Checked))
+	}
+	if behind != nil {
+		w.Header().Set("X-Hf-Warning", "granary-mirror; "+api.HeaderText(fmt.Sprintf("This is %s as the upstream hub had it at %s: %v",
+			asked.name, have.rev.Checked.UTC().Format(time.RFC3339), behind)))
+	}
+	return nil
+}
+
+// holding is what the hub has of a target.
+type holding struct {
+	mirrors.Mirror
+	repo  catalog.RepoID // zero if there is no mirror
+	found bool           // the revision can be served
+	rev   mirrors.Revision
+}
+
+func (s *Server) look(ctx context.Context, as account, t target) (h holding, _ error) {
+	repo, err := remote.Fresh(ctx, s.auth.Cluster, repos.GetRepo{Type: t.kind, Name: t.storedBy(as.Name)})
+	if catalog.CodeOf(err) == repos.RepoNotFound {
+		return h, nil
+	} else if err != nil {
+		return h, err
+	}
+	h.repo = repo.ID
+	if h.Mirror, err = remote.Fresh(ctx, s.auth.Cluster, mirrors.Get{Repo: repo.ID}); err != nil {
+		return h, err
+	}
+	switch {
+	case t.rev == "":
+		h.found = true
+	case gitobj.IsOid(t.rev): // It is the upstream's id, or a copy's from a link in an earlier answer.
+		if _, err = remote.Fresh(ctx, s.auth.Cluster, revisions.Resolve{Repo: repo.ID, Rev: t.rev}); catalog.CodeOf(err) == "" {
+			h.found = err == nil
+			return h, err
+		}
+	default:
+		h.rev, h.found = h.Revision(t.rev)
+	}
+	return h, nil
+}
+
+// lookAgain is look for a request that has waited, and must see what has happened meanwhile.
+func (s *Server) lookAgain(r *http.Request, as account, t target) (holding, error) {
+	ctx, cancel := api.LimitWait(r)
+	defer cancel()
+	ctx, err := s.auth.Cluster.Confirm(ctx)
+	if err != nil {
+		return holding{}, err
+	}
+	return s.look(ctx, as, t)
+}

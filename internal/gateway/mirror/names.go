@@ -1,0 +1,116 @@
+package mirror
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"net/url"
+	"regexp"
+	"strings"
+
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/mirrors"
+	"granary/internal/format/gitobj"
+	"granary/internal/gateway/api"
+)
+
+// noOwner stands in a URL for the owner of a name such as gpt2, since the routes need one. No account can have this name.
+const noOwner = "-"
+
+// target is a revision of one of the upstream's repositories.
+type target struct {
+	kind repos.RepoType
+	name string // owner/name, or a name alone
+	rev  string // empty if the route needs none
+}
+
+// owner returns the account, in lower case, whose existence makes the name one of this hub's.
+func (t target) owner() string { return strings.ToLower(repos.OwnerName(t.name)) }
+
+// storedBy returns the name of the copy. It ends with a hash, since the upstream's name may be too long for it.
+func (t target) storedBy(account string) string {
+	name := strings.ToLower(t.name)
+	sum := sha256.Sum256([]byte(name))
+	return fmt.Sprintf("%s/%.64s_%x", account, strings.ReplaceAll(name, "/", "_"), sum[:12])
+}
+
+// branch returns the copy's branch that follows the revision, or "" for a commit id. A tag is followed by a branch too,
+// because the upstream may move it. The name is a hash, since a branch cannot have one such as refs/pr/1.
+func (t target) branch() string {
+	switch {
+	case gitobj.IsOid(t.rev):
+		return ""
+	case t.rev == "main":
+		return t.rev
+	}
+	sum := sha256.Sum256([]byte(t.rev))
+	return fmt.Sprintf("upstream-%x", sum[:12])
+}
+
+// request is what a URL asks of a repository that may be the upstream's.
+type request struct {
+	target
+	inURL   string // the owner and name as a route will read them
+	refusal error  // is set if no mirror serves the route
+	moveTo  string // for a name with no owner, the same URL with noOwner
+}
+
+// Each pattern captures the start of the path, which has the type; the name; and the route.
+var (
+	ownerlessPaths = []*regexp.Regexp{
+		regexp.MustCompile(`^(/api/(?:models|datasets)/)([^/]+)(|/(?:refs|discussions|auth-check)|/(?:revision|tree|paths-info|commits|xet-read-token)/.+)$`),
+		regexp.MustCompile(`^(/datasets/|/)([^/]+)(/(?:resolve|raw)/[^/]+/.+)$`),
+	}
+	paths = []*regexp.Regexp{
+		regexp.MustCompile(`^(/api/(?:pull/)?(?:models?|datasets?)/)([^/]+/[^/]+)(|/.*)$`),
+		regexp.MustCompile(`^(/datasets/|/)([^/]+/[^/]+)(/(?:resolve|raw)/[^/]+/.+)$`),
+	}
+	// revisionIn captures the revision of a route. It ends at a slash only where a file's path may follow.
+	revisionIn = regexp.MustCompile(`^/(?:(?:tree|resolve|raw)/([^/]+)|(?:revision|paths-info|commits|xet-read-token)/(.+))`)
+)
+
+// parse reports whether a request is for a route that a mirror serves, with names that the upstream could have.
+func parse(r *http.Request) (request, bool) {
+	path := r.URL.EscapedPath()
+	for _, pattern := range ownerlessPaths {
+		if m := pattern.FindStringSubmatch(path); m != nil && isName(m[2]) && !accounts.IsReserved(m[2]) {
+			moved := m[1] + noOwner + "/" + m[2] + m[3]
+			if r.URL.RawQuery != "" {
+				moved += "?" + r.URL.RawQuery
+			}
+			return request{target: target{name: m[2]}, moveTo: moved}, true
+		}
+	}
+	for _, pattern := range paths {
+		if m := pattern.FindStringSubmatch(path); m != nil {
+			return parseRoute(r.Method, m[1], m[2], m[3])
+		}
+	}
+	return request{}, false
+}
+
+func parseRoute(method, start, inURL, route string) (request, bool) {
+	out := request{target: target{kind: repos.Model, name: strings.TrimPrefix(inURL, noOwner+"/")}, inURL: inURL}
+	if strings.Contains(start, "dataset") {
+		out.kind = repos.Dataset
+	}
+	posts := strings.HasPrefix(start, "/api/pull/") || strings.HasPrefix(route, "/paths-info/") // these only read
+	if method != http.MethodGet && method != http.MethodHead && !posts || strings.HasPrefix(route, "/xet-write-token/") {
+		out.refusal = api.ErrMirrorsAreReadOnly
+	} else if route == "/refs" {
+		out.refusal = api.Errorf(http.StatusNotImplemented, "this owner has no account here, and a mirror has only the revisions that were read, so it lists none")
+	}
+	var err error
+	if m := revisionIn.FindStringSubmatch(route); m != nil {
+		out.rev, err = url.PathUnescape(cmp.Or(m[1], m[2]))
+	} else if route == "" || route == "/auth-check" {
+		out.rev = "main"
+	}
+	owner, name, _ := strings.Cut(inURL, "/")
+	named := (owner == noOwner || isName(owner) && !accounts.IsReserved(owner)) && isName(name)
+	return out, named && err == nil && len(out.rev) <= mirrors.MaxRevisionName && !strings.Contains(out.rev, "..") && out.rev != "."
+}
+
+func isName(name string) bool { return accounts.CheckName(name) == nil }

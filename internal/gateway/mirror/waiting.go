@@ -1,0 +1,114 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"granary/internal/gateway/api"
+)
+
+const (
+	// maxFetches bounds the revisions that one gateway is fetching, or remembers a failure of.
+	maxFetches = 1000
+	// failuresLast is the longest that a failure is given as the answer before the upstream is asked again.
+	failuresLast = 30 * time.Second
+	// briefWait is how long a refresh may delay the readers of a copy that is here.
+	briefWait = 2 * time.Second
+	// beat is the time between the interim answers that keep a client waiting. It must stay below the 7 s that
+	// deploy/haproxy.cfg gives a HEAD, and below the stock client's 10 s.
+	beat = 4 * time.Second
+	// maxBeats is below the 100 interim answers after which recent releases of Python's http.client give up.
+	maxBeats = 90
+)
+
+var errInterrupted = &api.Error{Status: http.StatusServiceUnavailable, RetryAfter: time.Second,
+	Message: "the copy from the upstream hub is not finished; try again"}
+
+// fetch is the work of bringing one target up to date, which all of a gateway's requests for it share.
+type fetch struct {
+	began time.Time
+	done  chan struct{}
+	err   error
+}
+
+// start returns the fetch that is under way or has just failed, or else begins one.
+func (s *Server) start(as account, t target, by api.Caller) *fetch {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f := s.fetches[t]; f != nil {
+		return f
+	}
+	f := &fetch{began: time.Now(), done: make(chan struct{})}
+	if len(s.fetches) >= maxFetches || s.life.Err() != nil {
+		f.err = errInterrupted
+		close(f.done)
+		return f
+	}
+	s.fetches[t] = f
+	forget := func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.fetches, t)
+	}
+	s.tasks.Go(func() {
+		defer close(f.done)
+		log := slog.With("type", t.kind, "repo", t.name, "revision", t.rev, "user", by.Name)
+		if f.err = s.bring(as.acting(s.life), as, t, log); f.err == nil {
+			forget()
+			return
+		}
+		if api.Explain(f.err).Status != http.StatusNotFound {
+			log.Warn("mirroring failed", "err", f.err)
+		}
+		time.AfterFunc(min(failuresLast, s.cfg.Refresh), forget)
+	})
+	return f
+}
+
+// awaitBriefly is for a request that has an older copy to fall back on.
+func (f *fetch) awaitBriefly(ctx context.Context) error {
+	ctx, cancel := context.WithDeadline(ctx, f.began.Add(briefWait))
+	defer cancel()
+	select {
+	case <-f.done:
+	case <-ctx.Done():
+	}
+	select {
+	case <-f.done:
+		return f.err
+	default:
+		return errors.New("what it has now is still being fetched")
+	}
+}
+
+// await holds a request until the fetch ends. A client's timeout counts silence, so it is sent interim answers meanwhile.
+//
+// The stock client before its release 1.0 uses http.client, which passes over only the status 100, and only so many times.
+// So it is then told to ask again, which it does by itself. Others are sent 102, since Node takes an unasked 100 for an error.
+func (f *fetch) await(w http.ResponseWriter, r *http.Request) error {
+	client, stock := api.Stock(r)
+	old := stock && !client.AtLeast(1, 0)
+	tick := time.NewTicker(beat)
+	defer tick.Stop()
+	for beats := 0; !old || beats < maxBeats; beats++ {
+		select {
+		case <-f.done:
+			return f.err
+		case <-r.Context().Done():
+			return errInterrupted
+		case <-tick.C:
+		}
+		switch {
+		case !r.ProtoAtLeast(1, 1): // HTTP/1.0 has no interim answers.
+			return errInterrupted
+		case old:
+			w.WriteHeader(http.StatusContinue)
+		default:
+			w.WriteHeader(http.StatusProcessing)
+		}
+	}
+	return errInterrupted
+}

@@ -1,0 +1,284 @@
+package e2e
+
+import (
+	"bytes"
+	"cmp"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"granary/bench/checkpoint"
+	"granary/test/cluster"
+)
+
+// mirroring is a hub whose upstream is a second cluster, behind a server that acts as the public Hub does: it redirects
+// the name gpt2 to acme/model, and downloads of weights to another address.
+type mirroring struct {
+	t             *testing.T
+	upstream, hub *cluster.Cluster
+
+	meddle  atomic.Pointer[func(http.ResponseWriter, *http.Request) (answered bool)]
+	fetched atomic.Int64 // bytes of weights
+	asked   sync.Map     // of paths
+}
+
+func newMirroring(t *testing.T, flags ...string) *mirroring {
+	m := &mirroring{t: t, upstream: start(t, "--anonymous-read")}
+	granary(t, m.upstream, "org", "add", "acme")
+	target, err := url.Parse(m.upstream.Endpoint)
+	must(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ModifyResponse = func(resp *http.Response) error {
+		if strings.HasSuffix(resp.Request.URL.Path, ".safetensors") {
+			m.fetched.Add(resp.ContentLength)
+		}
+		return nil
+	}
+	watched := func(serve http.HandlerFunc) *httptest.Server {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Header.Get("Authorization") != "" || r.Header.Get("Cookie") != "" {
+				t.Errorf("the upstream was sent credentials for %s", r.URL)
+			}
+			m.asked.Store(r.URL.Path, true)
+			if meddle := m.meddle.Load(); meddle == nil || !(*meddle)(w, r) {
+				serve(w, r)
+			}
+		}))
+		t.Cleanup(server.Close)
+		return server
+	}
+	cdn := watched(proxy.ServeHTTP)
+	front := watched(func(w http.ResponseWriter, r *http.Request) {
+		switch uri := r.URL.RequestURI(); {
+		case strings.Contains(uri, "/gpt2/"):
+			http.Redirect(w, r, strings.Replace(uri, "/gpt2/", "/acme/model/", 1), http.StatusTemporaryRedirect)
+		case strings.HasSuffix(uri, ".safetensors"):
+			http.Redirect(w, r, cdn.URL+uri, http.StatusFound)
+		default:
+			proxy.ServeHTTP(w, r)
+		}
+	})
+	m.hub = cluster.New(t, cluster.Options{Args: append(flags, "--upstream", front.URL, "--upstream-cdn", cdn.Listener.Addr().String())})
+	return m
+}
+
+func (m *mirroring) head(repo string) string {
+	id, err := goClient(m.upstream).Revision(m.t.Context(), repo, "main")
+	must(m.t, err)
+	return id
+}
+
+func (m *mirroring) wasAskedAbout(name string) (found bool) {
+	m.asked.Range(func(path, _ any) bool {
+		found = strings.Contains(strings.ToLower(path.(string)), name)
+		return !found
+	})
+	return found
+}
+
+// request calls the hub, and returns the answer with its body.
+func (m *mirroring) request(token, method, path string) (*http.Response, string) {
+	req, err := http.NewRequestWithContext(m.t.Context(), method, m.hub.Endpoint+path, nil)
+	must(m.t, err)
+	if token != "" {
+		req.Header.Set("Authorization", "Bearer "+token)
+	}
+	resp, err := http.DefaultClient.Do(req)
+	must(m.t, err)
+	defer resp.Body.Close()
+	body, err := io.ReadAll(resp.Body)
+	must(m.t, err)
+	return resp, string(body)
+}
+
+func (m *mirroring) expect(token, method, path string, status int, text string) {
+	m.t.Helper()
+	if resp, body := m.request(token, method, path); resp.StatusCode != status || !strings.Contains(body, text) {
+		m.t.Fatalf("%s %s gave %d %.300q, want %d with %q", method, path, resp.StatusCode, body, status, text)
+	}
+}
+
+// publish commits weights.bin to a new or existing repository of the upstream.
+func (m *mirroring) publish(repo, content string) {
+	_, err := m.upstream.Client(cluster.Current).Python(`import sys, huggingface_hub as hub
+hub.create_repo(sys.argv[1], exist_ok=True)
+hub.upload_file(repo_id=sys.argv[1], path_in_repo="weights.bin", path_or_fileobj=sys.argv[2].encode())`, repo, content)
+	must(m.t, err)
+}
+
+// holdWeights makes the upstream hold back all weights until release is called. asked is closed at the first request for some.
+func (m *mirroring) holdWeights() (asked <-chan struct{}, release func()) {
+	first, released := make(chan struct{}), make(chan struct{})
+	tell, release := sync.OnceFunc(func() { close(first) }), sync.OnceFunc(func() { close(released) })
+	m.t.Cleanup(release)
+	m.meddle.Store(new(func(_ http.ResponseWriter, r *http.Request) bool {
+		if strings.HasSuffix(r.URL.Path, ".safetensors") {
+			tell()
+			<-released
+		}
+		return false
+	}))
+	return first, release
+}
+
+func TestACrowdGetsAPublicModelByOneSlowFetch(t *testing.T) {
+	m := newMirroring(t, "--mirror-refresh=1s")
+	first := newCheckpoint(t, 70*mib, 1) // The file takes two parts.
+	push(t, m.upstream, "acme/model", first)
+	pinned := m.head("acme/model")
+	_, err := m.upstream.Client(cluster.Current).HF("repos", "tag", "create", "acme/model", "v1/final")
+	must(t, err)
+	files, err := goClient(m.upstream).Tree(t.Context(), "acme/model", pinned)
+	must(t, err)
+	var weights string
+	var size int64
+	for _, f := range files {
+		if strings.HasSuffix(f.Path, ".safetensors") {
+			weights, size = f.Path, f.Size
+		}
+	}
+
+	// The upstream is silent for longer than the 10 s that the client gives a HEAD, and a client that gave up would try again.
+	asked, release := m.holdWeights()
+	var crowd errgroup.Group
+	for i, version := range []string{cluster.Current, cluster.V132, cluster.V036} {
+		snapshot, single := m.hub.Client(version), m.hub.Client(version)
+		snapshot.Endpoint, single.Endpoint = m.hub.Gateways()[i%2], m.hub.Gateways()[(i+1)%2]
+		crowd.Go(func() error { return download(snapshot, "gpt2", first) })
+		crowd.Go(func() error {
+			_, err := single.Python(`import os, sys, huggingface_hub as hub
+name, commit, size = sys.argv[1:]
+told = hub.get_hf_file_metadata(hub.hf_hub_url("gpt2", name))
+assert (told.commit_hash, told.size) == (commit, int(size)), told
+assert commit in hub.hf_hub_download("gpt2", name)
+info = hub.model_info("gpt2")
+assert (info.id, info.sha) == ("gpt2", commit) and info.mirrorChecked, info
+assert not hub.file_exists("gpt2", "absent") and not hub.repo_exists("acme/absent") and not hub.revision_exists("gpt2", "absent")`,
+				weights, pinned, strconv.FormatInt(size, 10))
+			return err
+		})
+	}
+	<-asked
+	time.Sleep(15 * time.Second)
+	release()
+	must(t, crowd.Wait())
+
+	// Another name of the same files, and another name of the same commit, fetch no weights either.
+	pull(t, m.hub, "acme/model", first, "--revision", "v1/final")
+	if got := m.fetched.Load(); got != size {
+		t.Fatalf("%d bytes of weights were fetched, and the model has %d", got, size)
+	}
+
+	// The upstream moves on. The gateway that begins to fetch is killed, and the other takes over.
+	second := first.Next(checkpoint.Tensors)
+	push(t, m.upstream, "acme/model", second)
+	asked, release = m.holdWeights()
+	resp, _ := m.request(m.hub.Token, "HEAD", "/gpt2/resolve/main/"+weights)
+	if warning := resp.Header.Get("X-Hf-Warning"); resp.Header.Get("X-Repo-Commit") != pinned || !strings.Contains(warning, "still being fetched") {
+		t.Fatalf("during a refresh: %v", resp.Header)
+	}
+	<-asked
+	must(t, m.hub.Kill("gateway-0"))
+	release()
+	pull(t, m.hub, "gpt2", second, "--revision", m.head("acme/model"))
+	must(t, m.hub.Revive("gateway-0"))
+	eventually(t, "main follows the upstream", func() bool {
+		resp, _ := m.request(m.hub.Token, "HEAD", "/gpt2/resolve/main/"+weights)
+		return resp.Header.Get("X-Repo-Commit") == m.head("acme/model")
+	})
+
+	m.meddle.Store(new(func(w http.ResponseWriter, _ *http.Request) bool {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return true
+	}))
+	pull(t, m.hub, "gpt2", second)
+	pull(t, m.hub, "gpt2", first, "--revision", pinned)
+	server := m.hub.Client(cluster.Current)
+	dir := filepath.Join(server.Home, "pulled")
+	_, err = server.Pull("acme/model", "--revision", "v1/final", "--local-dir", dir)
+	must(t, cmp.Or(err, first.Check(dir), os.RemoveAll(dir)))
+	resp, _ = m.request(m.hub.Token, "GET", "/api/models/gpt2")
+	if !strings.Contains(resp.Header.Get("X-Hf-Warning"), "as the upstream hub had it at") || resp.Header.Get("X-Granary-Mirror-Checked") == "" {
+		t.Fatalf("with the upstream down: %v", resp.Header)
+	}
+}
+
+func TestWhatIsNotMirrored(t *testing.T) {
+	m := newMirroring(t, "--anonymous-read", "--mirror-refresh=1s", "--mirror-unused=8s")
+	admin, file := m.hub.Token, "/resolve/main/weights.bin"
+	granary(t, m.upstream, "org", "add", "lab")
+	granary(t, m.hub, "org", "add", "lab")
+	for _, name := range []string{"lab/secret", "acme/model", "acme/idle"} {
+		m.publish(name, "weights of "+name)
+	}
+
+	// Names of local owners stay here, and only a caller who may read the mirrors has one made.
+	m.expect(admin, "GET", "/LAB/secret"+file, 404, "Repository not found")
+	m.expect(admin, "GET", "/api/models/-/lab", 404, "Repository not found")
+	m.expect("", "GET", "/acme/model"+file, 401, "needs a token")
+	m.expect(granary(t, m.hub, "token", "create", "admin", "--scope", "lab"), "GET", "/acme/model"+file, 403, "in its scope")
+	m.expect(admin, "POST", "/api/models/acme/model/commit/main?create_pr=1", 403, "read-only")
+	m.expect(admin, "GET", "/api/models/acme/model/xet-write-token/main", 403, "read-only")
+	if m.wasAskedAbout("lab") || m.wasAskedAbout("acme") {
+		t.Fatal("the upstream was asked")
+	}
+
+	// Each of these refusals is remembered for a second, and leaves nothing to be served.
+	refuses := func(status int, why string, meddle func(http.ResponseWriter, *http.Request) bool) {
+		t.Helper()
+		m.meddle.Store(&meddle)
+		m.expect(admin, "GET", "/acme/model"+file, status, why)
+		m.meddle.Store(nil)
+		time.Sleep(1100 * time.Millisecond)
+	}
+	forWeights := func(serve http.HandlerFunc) func(http.ResponseWriter, *http.Request) bool {
+		return func(w http.ResponseWriter, r *http.Request) bool {
+			if !strings.HasSuffix(r.URL.Path, "weights.bin") {
+				return false
+			}
+			serve(w, r)
+			return true
+		}
+	}
+	refuses(403, "granary import", func(w http.ResponseWriter, _ *http.Request) bool {
+		io.WriteString(w, `{"sha":"`+m.head("acme/model")+`","gated":"manual"}`)
+		return true
+	})
+	refuses(424, "weights.bin", forWeights(func(w http.ResponseWriter, _ *http.Request) {
+		w.Write(bytes.Repeat([]byte("x"), len("weights of acme/model")))
+	}))
+	elsewhere := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("an address that no operator gave was called") }))
+	defer elsewhere.Close()
+	refuses(424, "--upstream-cdn", forWeights(http.RedirectHandler(elsewhere.URL, http.StatusFound).ServeHTTP))
+	granary(t, m.hub, "quota", "mirror", "10")
+	refuses(424, "quota of mirror", forWeights(func(http.ResponseWriter, *http.Request) { t.Error("a file was fetched that the quota has no room for") }))
+	granary(t, m.hub, "quota", "mirror", "1GB")
+
+	m.expect(granary(t, m.hub, "token", "create", "admin", "--read-only"), "GET", "/acme/model"+file, 200, "weights of acme/model")
+	m.expect(admin, "GET", "/api/models/acme/model/refs", 501, "only the revisions")
+	m.expect(admin, "GET", "/acme/idle"+file, 200, "weights of acme/idle")
+	stored := regexp.MustCompile(`"id":"mirror/acme_[a-z]+`)
+	eventually(t, "only the mirror that is read stays", func() bool {
+		m.expect("", "GET", "/acme/model"+file, 200, "weights of acme/model")
+		_, list := m.request(admin, "GET", "/api/models?author=mirror")
+		return strings.Join(stored.FindAllString(list, -1), " ") == `"id":"mirror/acme_model`
+	})
+	m.expect(admin, "GET", "/acme/idle"+file, 200, "weights of acme/idle")
+
+	// An owner that gets an account here is no longer the upstream's.
+	granary(t, m.hub, "org", "add", "acme")
+	m.expect(admin, "GET", "/acme/model"+file, 404, "Repository not found")
+}
