@@ -182,6 +182,11 @@ assert not hub.file_exists("gpt2", "absent") and not hub.repo_exists("acme/absen
 		t.Fatalf("%d bytes of weights were fetched, and the model has %d", got, size)
 	}
 
+	server := m.hub.Client(cluster.Current)
+	served := filepath.Join(server.Home, "served")
+	_, err = server.Pull("gpt2", "--local-dir", served)
+	must(t, cmp.Or(err, first.Check(served)))
+
 	// The upstream moves on. The gateway that begins to fetch is killed, and the other takes over.
 	second := first.Next(checkpoint.Tensors)
 	push(t, m.upstream, "acme/model", second)
@@ -206,7 +211,9 @@ assert not hub.file_exists("gpt2", "absent") and not hub.repo_exists("acme/absen
 	}))
 	pull(t, m.hub, "gpt2", second)
 	pull(t, m.hub, "gpt2", first, "--revision", pinned)
-	server := m.hub.Client(cluster.Current)
+	_, err = server.Pull("gpt2", "--local-dir", served)
+	must(t, cmp.Or(err, second.Check(served)))
+	m.expect(m.hub.Token, "GET", "/api/models/gpt2/revision/refs/tags/imported/"+pinned, 200, `"sha"`)
 	dir := filepath.Join(server.Home, "pulled")
 	_, err = server.Pull("acme/model", "--revision", "v1/final", "--local-dir", dir)
 	must(t, cmp.Or(err, first.Check(dir), os.RemoveAll(dir)))

@@ -25,10 +25,11 @@ func (c *Client) Resolve(ctx context.Context, revision string) (string, error) {
 	return c.resolve(ctx, Brief, revision)
 }
 
-// FindRef is Resolve for a pull that is under way, and for a ref that may not exist. In that case it returns "".
+// FindRef is Resolve for a pull that is under way, and for a ref that may not exist. In that case it returns "", as it does
+// if a mirror lacks the ref and cannot ask its upstream.
 func (c *Client) FindRef(ctx context.Context, ref string) (string, error) {
 	commit, err := c.resolve(ctx, Long, ref)
-	if hubapi.Status(err) == http.StatusNotFound {
+	if status := hubapi.Status(err); status == http.StatusNotFound || status == http.StatusFailedDependency {
 		return "", nil
 	}
 	return commit, err

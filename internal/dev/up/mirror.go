@@ -2,6 +2,7 @@ package up
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 
@@ -33,6 +34,11 @@ func (s *supervisor) addMirrorAccount(ctx context.Context, client *remote.Client
 	_, err = remote.Do(ctx, client, accounts.AddAccount{By: admin.ID, Name: mirrorAccount, Kind: accounts.Service})
 	if err != nil && catalog.CodeOf(err) != catalog.Exists {
 		return err
+	}
+	if owner, err := remote.Read(ctx, client, accounts.GetAccount{Name: mirrorAccount}); err != nil {
+		return err
+	} else if owner.Kind != accounts.Service {
+		return fmt.Errorf("the name %s is taken, so --upstream needs a token of a service account that has a quota, in %s", mirrorAccount, s.mirrorTokenFile())
 	}
 	for counted := false; !counted; {
 		quota, err := remote.Do(ctx, client, repos.SetQuota{By: admin.ID, Owner: mirrorAccount, Limit: mirrorQuota})

@@ -195,7 +195,7 @@ func ask(ctx context.Context, upstream *hubcall.Client, t target) (none gitobj.O
 	case status == http.StatusNotFound || status == http.StatusUnauthorized:
 		return none, catalog.Refuse(repos.RepoNotFound, "Repository not found, here or among the upstream hub's public ones")
 	case hubapi.Transient(err):
-		return none, api.Errorf(http.StatusBadGateway, "the upstream hub does not answer")
+		return none, api.Errorf(http.StatusFailedDependency, "the upstream hub does not answer")
 	}
 	return none, failure(t, err)
 }

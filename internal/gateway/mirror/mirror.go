@@ -149,6 +149,8 @@ func (s *Server) find(w http.ResponseWriter, r *http.Request, asked request, m *
 		if now, err := s.lookAgain(r, as, asked.target); err == nil && now.found {
 			have = now
 		}
+	case asked.isOwnTag():
+		return revisions.NoRevision(asked.rev)
 	case caller.ID == 0:
 		return errNeedsToken
 	case !inScope:
@@ -202,7 +204,7 @@ func (s *Server) look(ctx context.Context, as account, t target) (h holding, _ e
 	switch {
 	case t.rev == "":
 		h.found = true
-	case gitobj.IsOid(t.rev): // It is the upstream's id, or a copy's from a link in an earlier answer.
+	case gitobj.IsOid(t.rev) || t.isOwnTag(): // An id is the upstream's, or a copy's from a link in an earlier answer.
 		if _, err = remote.Fresh(ctx, s.auth.Cluster, revisions.Resolve{Repo: repo.ID, Rev: t.rev}); catalog.CodeOf(err) == "" {
 			h.found = err == nil
 			return h, err

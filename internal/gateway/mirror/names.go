@@ -13,6 +13,7 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/mirrors"
 	"granary/internal/format/gitobj"
+	"granary/internal/format/refname"
 	"granary/internal/gateway/api"
 )
 
@@ -28,6 +29,12 @@ type target struct {
 
 // owner returns the account, in lower case, whose existence makes the name one of this hub's.
 func (t target) owner() string { return strings.ToLower(repos.OwnerName(t.name)) }
+
+// isOwnTag reports whether the revision is one of the tags by which the importer names its copies. `granary pull` looks them
+// up to learn which commit is the older, and the upstream knows nothing of them.
+func (t target) isOwnTag() bool {
+	return strings.HasPrefix(t.rev, refname.TagPrefix+refname.ImportedTag(""))
+}
 
 // storedBy returns the name of the copy. It ends with a hash, since the upstream's name may be too long for it.
 func (t target) storedBy(account string) string {
@@ -106,6 +113,9 @@ func parseRoute(method, start, inURL, route string) (request, bool) {
 	if m := revisionIn.FindStringSubmatch(route); m != nil {
 		out.rev, err = url.PathUnescape(cmp.Or(m[1], m[2]))
 	} else if route == "" || route == "/auth-check" {
+		out.rev = "main"
+	}
+	if out.rev == refname.BranchPrefix+"main" {
 		out.rev = "main"
 	}
 	owner, name, _ := strings.Cut(inURL, "/")

@@ -1,7 +1,9 @@
 package mirror
 
 import (
+	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"strings"
 	"testing"
 
@@ -10,7 +12,7 @@ import (
 )
 
 func TestWhatAURLAsksOfTheUpstream(t *testing.T) {
-	for url, want := range map[string]request{
+	for path, want := range map[string]request{
 		"/api/models/a/b":                          {target: target{repos.Model, "a/b", "main"}, inURL: "a/b"},
 		"/api/datasets/a/b/tree/refs%2Fpr%2F1/x/y": {target: target{repos.Dataset, "a/b", "refs/pr/1"}, inURL: "a/b"},
 		"/api/pull/model/a/b/revision/refs/pr/1":   {target: target{repos.Model, "a/b", "refs/pr/1"}, inURL: "a/b"},
@@ -25,8 +27,8 @@ func TestWhatAURLAsksOfTheUpstream(t *testing.T) {
 		"/api/models/a/b%2F..%2Fc":                 {},
 		"/api/models/a/b/revision/%2E%2E":          {},
 	} {
-		if got, ok := parse(httptest.NewRequest("GET", url, nil)); ok != (want != request{}) || ok && got != want {
-			t.Errorf("%s: got %+v, %v", url, got, ok)
+		if got, ok := parse(httptest.NewRequest("GET", path, nil)); ok != (want != request{}) || ok && got != want {
+			t.Errorf("%s: got %+v, %v", path, got, ok)
 		}
 	}
 }
@@ -40,4 +42,22 @@ func TestEachNameHasACopyOfItsOwn(t *testing.T) {
 		}
 		seen[stored] = true
 	}
+}
+
+// Whatever a URL holds, the upstream can be asked only about the owner that was checked for an account here.
+func FuzzAURLNamesOneRepository(f *testing.F) {
+	for _, seed := range []string{"/api/models/a/b/revision/v1", "/datasets/-/a/resolve/refs%2Fpr%2F1/x", "/gpt2/raw/main/x?y"} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, uri string) {
+		u, err := url.ParseRequestURI(uri)
+		if err != nil {
+			return
+		}
+		asked, ok := parse(&http.Request{Method: http.MethodGet, URL: u})
+		owner, name, owned := strings.Cut(asked.name, "/")
+		if ok && (!isName(owner) || owned && !isName(name) || asked.owner() != strings.ToLower(owner) || strings.Contains(asked.rev, "..")) {
+			t.Errorf("%q asks for %+v", uri, asked)
+		}
+	})
 }
