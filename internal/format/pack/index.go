@@ -32,6 +32,15 @@ func (x *Index) Cost() float64 {
 	return float64(x.storedLen) / float64(x.Table.Offset(x.Table.Chunks()))
 }
 
+// ChunkCosts returns, for each chunk, the size of its block's patch over that of the block.
+func (x *Index) ChunkCosts() (costs []float32) {
+	for _, b := range x.blocks {
+		cost := float32(b.to-b.from) / float32(x.Table.DecodedOffset(b.end)-x.Table.DecodedOffset(b.first))
+		costs = append(costs, slices.Repeat([]float32{cost}, b.end-b.first)...)
+	}
+	return costs
+}
+
 // block rebuilds the chunks [first, end) from the bytes [from, to) of the pack.
 type block struct{ first, end, from, to int }
 
