@@ -211,6 +211,8 @@ const (
 	NoResultDependsOnTheBuild = V6
 	// BundlesMayBePatched lets a bundle be stored as a patch, and records when each is first used: see storage/patched.go.
 	BundlesMayBePatched = V6
+	// UndosNameTheirRefs lists the ref of each change that can be undone.
+	UndosNameTheirRefs = V6
 	// BucketsExist lets a repository be a bucket, and a commit name a file by its Xet hash: see package buckets.
 	BucketsExist = V6
 	// SentBytesAwaitEachCommit keeps one push's commit from ending the care for the bytes that another has sent: see files/sent.go.

@@ -37,6 +37,7 @@ import (
 	"granary/internal/gateway/pushedblocks"
 	"granary/internal/gateway/reach"
 	"granary/internal/gateway/rollout"
+	"granary/internal/gateway/tensordiff"
 	"granary/internal/gateway/tracker"
 	"granary/internal/gateway/upload"
 	"granary/internal/gateway/web"
@@ -159,7 +160,8 @@ func New(cfg Config) (g *Gateway, err error) {
 	operators.ServeWarm(g.reader)
 	mux.Handle(admin.Prefix, operators)
 	oauth.Register(mux, cfg.Cluster)
-	pages := web.New(web.Config{Auth: auth, Files: uploads, Reader: g.reader, Operators: operators, SearchMemory: int(heap / 32)})
+	pages := web.New(web.Config{Auth: auth, Files: uploads, Reader: g.reader, Operators: operators, SearchMemory: int(heap / 32),
+		Tensors: tensordiff.Comparer{Files: g.reader, Index: bundles.Index}})
 	mux.Handle("/", hub.New(hub.Config{Auth: auth, Files: uploads, Reader: g.reader, Hasher: g.hasher, Xet: xet, LFS: large, Fallback: pages}))
 	g.Handler = api.Accept(memory.NewBudget(requestMemory(heap)), observe(g.onceJoined(mux)))
 	if cfg.Mirror.Upstream != "" {

@@ -22,6 +22,8 @@ import (
 const (
 	StatusMethod  rpc.Method[struct{}, Status]         = "/v1/keeper/status"
 	InspectMethod rpc.Method[[]xet.Hash, []BundleInfo] = "/v1/keeper/inspect"
+	// GraceMethod returns the leader's --gc-grace.
+	GraceMethod rpc.Method[struct{}, time.Duration] = "/v6/keeper/grace"
 	// GCMethod returns when one cleanup pass and its deletes are done.
 	GCMethod rpc.Method[struct{}, GCReport] = "/v1/keeper/gc"
 	// GCWithoutBackupMethod runs a cleanup pass that takes no backup to replace an expired one, as if taking one had

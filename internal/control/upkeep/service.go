@@ -120,6 +120,7 @@ func (s *Service) Register(mux *http.ServeMux) {
 	handle(s, mux, leaderapi.DryRunMethod, estimator, (*cleanup.Estimator).DryRun)
 	handle(s, mux, leaderapi.StatusMethod, reporter, (*Reporter).Status)
 	handle(s, mux, leaderapi.InspectMethod, reporter, (*Reporter).Inspect)
+	handle(s, mux, leaderapi.GraceMethod, reporter, (*Reporter).Grace)
 }
 
 // handle serves m with a method of one of the current tenure's chores. It sends the caller elsewhere if this node does

@@ -31,6 +31,9 @@ type Reporter struct {
 	chores *Chores
 }
 
+// Grace serves leaderapi.GraceMethod.
+func (r *Reporter) Grace(context.Context, struct{}) (time.Duration, error) { return r.cfg.GCGrace, nil }
+
 // Status serves leaderapi.StatusMethod. It first brings up to date whatever is quick to count.
 func (r *Reporter) Status(ctx context.Context, _ struct{}) (leaderapi.Status, error) {
 	c := r.chores

@@ -88,7 +88,7 @@ func (s *Server) registerSafeguards() {
 	ListUndoableRoute.handle(s, signedIn, func(r *http.Request, c api.Caller, in UndoFilter) (trash.Undoables, error) {
 		return remote.Read(r.Context(), s.cluster, trash.ListUndoable{User: c.ID, Type: in.Type, Repo: in.Repo, Before: in.Before, Now: clock.Now()})
 	})
-	UndoRoute.handleSlow(s, writer, s.undo)
+	UndoRoute.handleSlow(s, writer, s.Undo)
 	ForgetTagsRoute.handleSlow(s, writer, s.forgetTags)
 	ProtectRoute.handle(s, writer, s.protect)
 	ListProtectionsRoute.handle(s, signedIn, s.listProtections)
@@ -107,8 +107,8 @@ func (s *Server) Audit(ctx context.Context, c api.Caller, in AuditFilter) (Audit
 	}
 }
 
-// undo runs the steps of an undo until it is done, and gives it up if one fails.
-func (s *Server) undo(r *http.Request, c api.Caller, in Undo) (string, error) {
+// Undo runs the steps of an undo until it is done, and gives it up if one fails.
+func (s *Server) Undo(r *http.Request, c api.Caller, in Undo) (string, error) {
 	l := s.lookup(r)
 	found, err := api.Read(l, trash.ListUndoable{User: c.ID, ID: in.ID})
 	if err != nil || in.ID == 0 || len(found.Changes) == 0 {

@@ -93,12 +93,20 @@ const tokensPage = "/settings/tokens"
 // shows it once. Were that page the answer to the form, reloading it would make another.
 const newTokenCookie = "granary_new_token"
 
-func (p *webPage) tokens() error {
+func (p *webPage) tokens() error { return p.showTokens(http.StatusOK, fields{}) }
+
+// refuseToken shows the form for a new token again, as it was filled in.
+func (p *webPage) refuseToken(err error) error {
+	typed := p.Request.PostFormValue
+	return p.refuse(err, p.showTokens, fields{"Name": typed("name"), "Access": typed("access"), "Scope": typed("scope"), "Days": typed("days")})
+}
+
+func (p *webPage) showTokens(status int, data fields) error {
 	list, err := p.operators.ListTokens(p.Request, p.Caller, p.Caller.Name)
 	if err != nil {
 		return err
 	}
-	data := fields{"Tokens": list, "Now": clock.Now()}
+	data["Tokens"], data["Now"] = list, clock.Now()
 	if cookie, err := p.Request.Cookie(newTokenCookie); err == nil {
 		// The token may have been revoked since, or may belong to whoever was signed in before.
 		made, err := api.Read(p.Lookup, accounts.Identify{Hash: accounts.HashToken(cookie.Value)})
@@ -109,12 +117,13 @@ func (p *webPage) tokens() error {
 		}
 		p.setCookie(newTokenCookie, "", tokensPage, 0)
 	}
-	return p.show("tokens", "Access tokens", data)
+	p.write(status, "tokens", "Access tokens", data)
+	return nil
 }
 
 func (p *webPage) createToken() error {
 	if p.Caller.Token.IsSession() {
-		return p.confirmAtProvider(tokensPage)
+		return p.refuseToken(p.confirmAtProvider(tokensPage))
 	}
 	return p.makeToken()
 }
@@ -122,14 +131,14 @@ func (p *webPage) createToken() error {
 func (p *webPage) makeToken() error {
 	days, err := strconv.ParseUint(p.Request.PostFormValue("days"), 10, 12)
 	if err != nil {
-		return api.Invalid("The lifetime must be a number of days, or 0 for no end.")
+		return p.refuseToken(api.Invalid("The lifetime must be a number of days, or 0 for no end."))
 	}
 	made, err := p.operators.CreateToken(p.Request, p.Caller, admin.NewToken{
 		User: p.Caller.Name, Name: p.Request.PostFormValue("name"), Scope: strings.Fields(p.Request.PostFormValue("scope")),
 		ReadOnly: p.Request.PostFormValue("access") != "write", Lifetime: time.Duration(days) * 24 * time.Hour,
 	})
 	if err != nil {
-		return err
+		return p.refuseToken(err)
 	}
 	p.setCookie(newTokenCookie, made.Secret, tokensPage, 2*time.Minute)
 	return p.redirect(tokensPage)
@@ -138,7 +147,7 @@ func (p *webPage) makeToken() error {
 func (p *webPage) revokeToken() error {
 	id, _ := strconv.ParseUint(p.Request.PostFormValue("id"), 10, 64)
 	if _, err := api.Do(p.Lookup, accounts.RevokeToken{By: p.Caller.ID, User: p.Caller.Name, ID: id}); err != nil {
-		return err
+		return p.refuse(err, p.showTokens, fields{})
 	}
 	return p.redirect(tokensPage)
 }

@@ -1,13 +1,25 @@
 package web
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
+	"granary/internal/gateway/api"
 	"granary/internal/gateway/filediff"
+	"granary/internal/gateway/memory"
+	"granary/internal/gateway/tensordiff"
 )
 
 // Limits of the changes that one page shows.
@@ -15,6 +27,8 @@ const (
 	maxChangesShown = 500
 	maxFileLines    = 5000
 	maxPageLines    = 20_000
+	maxTensorsShown = 1000
+	tensorsWithin   = 10 * time.Second
 )
 
 var diffLimits = fmt.Sprintf("A page compares %d files of up to %s and %s lines each, within %s of text and %s of differences.",
@@ -32,12 +46,18 @@ type fileChange struct {
 
 // changes compares the files, and adds to data what the template "changes" shows.
 func (p *webPage) changes(data fields, changes []trees.Difference) error {
+	byTensor, err := p.tensorChanges(data, changes)
+	if err != nil {
+		return err
+	}
 	shown := make([]fileChange, min(len(changes), maxChangesShown))
 	var regular []trees.Difference
 	var places []*fileChange
 	for i := range shown {
 		shown[i].Difference = changes[i]
-		if changes[i].Old.Kind != trees.Large && changes[i].New.Kind != trees.Large {
+		if byTensor[changes[i].Path] {
+			continue
+		} else if changes[i].Old.Kind != trees.Large && changes[i].New.Kind != trees.Large {
 			regular, places = append(regular, changes[i]), append(places, &shown[i])
 		} else if max(changes[i].Old.Size, changes[i].New.Size) > filediff.MaxComparedFile {
 			shown[i].Note = "Files of more than " + humanize.IBytes(filediff.MaxComparedFile) + " are not compared."
@@ -63,6 +83,72 @@ func (p *webPage) changes(data fields, changes []trees.Difference) error {
 	}
 	data["Changes"], data["MoreChanges"] = shown, len(changes) > len(shown)
 	return err
+}
+
+// tensorChanges adds to data what the template "tensors" shows, and returns the paths that this covers. The rest of the page
+// does not depend on the weights being there, or on the hosts.
+func (p *webPage) tensorChanges(data fields, changes []trees.Difference) (compared map[string]bool, _ error) {
+	if !slices.ContainsFunc(changes, func(d trees.Difference) bool { return tensordiff.IsWeights(d.Path) }) {
+		return compared, nil
+	}
+	ctx, cancel := context.WithTimeout(p.Request.Context(), tensorsWithin)
+	defer cancel()
+	repo := p.reader()
+	repo.Request = repo.Request.WithContext(ctx)
+	tensors, compared, err := p.tensors.Compare(repo, changes)
+	switch {
+	case errors.Is(err, memory.ErrBusy):
+		return nil, err
+	case err != nil && ctx.Err() != nil:
+		data["NoTensors"] = "Their lists took too long to read. What was read is cached, so load this page again."
+	case err != nil:
+		data["NoTensors"] = api.Explain(err).Message
+	}
+	var counts []string
+	listed := 0
+	for _, verdict := range tensordiff.Verdicts {
+		n := 0
+		for _, t := range tensors {
+			if t.Verdict == verdict {
+				n++
+			}
+		}
+		if n > 0 {
+			counts = append(counts, fmt.Sprint(humanize.Comma(int64(n)), " ", verdict))
+		}
+		if verdict != tensordiff.Unchanged {
+			listed += n
+		}
+	}
+	from, _ := strconv.ParseUint(p.Request.URL.Query().Get("tensor"), 10, 24)
+	to := min(int(from)+maxTensorsShown, listed)
+	data["TensorCounts"], data["Tensors"], data["MoreTensors"] = strings.Join(counts, ", "), tensors[min(int(from), to):to], older(to, listed)
+	return compared, nil
+}
+
+// compare shows the changes between the two revisions that its form names.
+func (p *webPage) compare() error {
+	p.Tab = "compare"
+	query := p.Request.URL.Query()
+	base, head := strings.TrimSpace(query.Get("base")), cmp.Or(strings.TrimSpace(query.Get("head")), p.Rev)
+	data := fields{"Base": base, "Head": head}
+	show := p.showing("compare", "Compare")
+	if base == "" {
+		return show(http.StatusOK, data)
+	}
+	from, badBase := api.Fresh(p.Lookup, revisions.Resolve{Repo: p.Repo.ID, Rev: base})
+	to, badHead := api.Fresh(p.Lookup, revisions.Resolve{Repo: p.Repo.ID, Rev: head})
+	if err := cmp.Or(badBase, badHead); err != nil {
+		return p.refuse(err, show, data)
+	}
+	changes, err := api.Forever(p.Lookup, browsing.Compare{Repo: p.Repo.ID, From: from.ID, To: to.ID})
+	if err != nil {
+		return err
+	} else if err := p.changes(data, changes); err != nil {
+		return err
+	}
+	data["Commits"] = []revisions.Commit{from, to}
+	return show(http.StatusOK, data)
 }
 
 var lineClasses = map[byte]string{'@': "hunk", '\\': "hunk", '+': "add", '-': "del"}

@@ -52,7 +52,7 @@ func (p *webPage) answerDevice() error {
 func (p *webPage) recordAnswer() error {
 	code, err := p.deviceCode()
 	if err != nil {
-		return err
+		return p.refuseAnswer(err)
 	}
 	if token, err := p.deviceToken(code); err != nil {
 		return err
@@ -64,9 +64,14 @@ func (p *webPage) recordAnswer() error {
 		User: p.Caller.ID, Code: code, Lifetime: p.Caller.Lifetime(0),
 		ReadOnly: p.Request.PostFormValue("access") != "write", Deny: p.Request.PostFormValue("answer") != "approve",
 	}); err != nil {
-		return err
+		return p.refuseAnswer(err)
 	}
 	return p.redirect(deviceResultPage + "?" + url.Values{"user_code": {code}, "answer": {p.Request.PostFormValue("answer")}}.Encode())
+}
+
+// refuseAnswer shows the form again, as it was filled in.
+func (p *webPage) refuseAnswer(err error) error {
+	return p.refuse(err, p.showing("device", "Sign in a device"), fields{"Code": p.Request.FormValue("user_code"), "Access": p.Request.FormValue("access")})
 }
 
 func (p *webPage) deviceResult() error {

@@ -66,6 +66,11 @@ func (p *webPage) showThread(status int, data fields) error {
 	data["Head"], data["Conflicts"], data["Earlier"] = head.ID, t.Conflicts, from > 0
 	data["MayComment"], data["MayMerge"], data["MayClose"] = p.Caller.MayChange() == nil, writer, writer || p.Caller.Name == t.Discussion.Author
 	data["HasFiles"] = head.ID != gitobj.Oid{}
+	if t.Discussion.Status == threads.Closed && t.Discussion.Target != "" && head.ID == (gitobj.Oid{}) {
+		if data["Undoable"], err = p.closings(); err != nil {
+			return err
+		}
+	}
 	if err := p.changes(data, t.Changes); err != nil {
 		return err
 	}

@@ -260,7 +260,8 @@ func TestThePageSaysThatClosingDropsAnOutsidersFiles(t *testing.T) {
 	b.says(b.visit(200, "ann", pullPage, ""), "closing can drop the proposed files")
 	b.visit(303, "ann", pullPage, b.form("close", ""))
 	closed := b.visit(200, "ann", pullPage, "")
-	b.says(closed, "Its files were dropped")
+	b.says(closed, "granary undo ")
+	b.says(b.visit(200, "bob", pullPage, ""), "Its files were dropped")
 	b.omits(closed, "Reopen")
 }
 

@@ -24,7 +24,10 @@ var helpers = template.FuncMap{
 	"short":   func(id gitobj.Oid) string { return id.String()[:7] },
 	"base":    path.Base,
 	"percent": percent,
-	"minus":   func(a, b int64) int64 { return a - b },
+	"share": func(part, whole int64) string {
+		return humanize.FtoaWithDigits(max(100*float64(part)/float64(whole), 0.1), 1) + "%"
+	},
+	"minus": func(a, b int64) int64 { return a - b },
 }
 
 // percent rounds down, so that 100% means all.

@@ -8,6 +8,7 @@ import (
 
 	"granary/internal/catalog/accounts"
 	"granary/internal/gateway/admin"
+	"granary/internal/gateway/api"
 )
 
 const membersPage = "/settings/members/"
@@ -49,11 +50,33 @@ func (p *webPage) showMembers(status int, data fields) error {
 func (p *webPage) setMember() error {
 	m := admin.Membership{Org: p.Request.PathValue("account"), User: strings.TrimSpace(p.Request.PostFormValue("user")), Role: p.Request.PostFormValue("role")}
 	m.Was = cmp.Or(p.Request.PostFormValue("was"), accounts.NoAccess.String())
+	if p.Caller.Operator && m.Role != accounts.Admin.String() && p.Request.PostFormValue("sure") == "" { // the catalog refuses anybody else
+		if last, err := p.isLastAdmin(m); err != nil {
+			return err
+		} else if last && (m.Was == accounts.Admin.String() || m.Role == accounts.NoAccess.String()) {
+			return p.showMembers(http.StatusConflict, fields{"LastAdmin": m})
+		}
+	}
 	if _, err := p.operators.SetMember(p.Request, p.Caller, m); err != nil {
-		return p.refuse(err, p.showMembers, fields{"User": m.User})
+		return p.refuse(err, p.showMembers, fields{"User": m.User, "Role": m.Role})
 	}
 	if m.Role == accounts.NoAccess.String() && strings.EqualFold(m.User, p.Caller.Name) {
 		return p.redirect("/" + m.Org) // they may no longer see the list
 	}
 	return p.redirect(p.Request.URL.RequestURI())
+}
+
+// isLastAdmin reports whether the user is an admin of the organisation, and no other admin's account is in use.
+func (p *webPage) isLastAdmin(m admin.Membership) (last bool, _ error) {
+	list, err := p.operators.ListMembers(p.Request, p.Caller, m.Org)
+	for _, other := range list {
+		if other.Role != accounts.Admin.String() {
+			continue
+		} else if strings.EqualFold(other.User, m.User) {
+			last = true
+		} else if a, err := api.Fresh(p.Lookup, accounts.GetAccount{Name: other.User}); err != nil || !a.Disabled {
+			return false, err
+		}
+	}
+	return last, err
 }

@@ -53,3 +53,21 @@ func TestOnlyMembersLearnWhoIsInAnOrganisation(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOperatorIsWarnedBeforeTheLastAdminGoes(t *testing.T) {
+	b := newBrowser(t)
+	b.User("ann")
+	b.User("bob")
+	operator := ingesttest.Get(b.Rig, accounts.GetAccount{Name: "admin"}).ID
+	ingesttest.Do(b.Rig, accounts.AddAccount{By: operator, Name: "lab", Kind: accounts.Organisation})
+	const page = membersPage + "lab"
+	for _, form := range []string{"user=ann&role=admin", "user=bob&role=admin", "user=admin&role=none"} {
+		b.visit(303, "admin", page, form)
+	}
+	ingesttest.Do(b.Rig, accounts.SetDisabled{By: operator, User: "bob", Disabled: true})
+	for _, form := range []string{"user=ann&role=read&was=admin", "user=ANN&role=none"} {
+		b.says(b.visit(409, "admin", page, form), "is the last admin of lab")
+	}
+	b.visit(303, "admin", page, "user=bob&role=none")
+	b.visit(303, "admin", page, "user=ann&role=read&was=admin&sure=yes")
+}

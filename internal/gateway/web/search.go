@@ -57,9 +57,10 @@ func (p *webPage) search() error {
 		}
 	}
 	query := p.Request.FormValue("q")
+	data["Query"], data["Tags"] = query, f.Tags
 	terms, err := parseQuery(query)
 	if err != nil {
-		return err
+		return p.refuse(err, p.showing("search", title), data)
 	}
 	readable, err := p.auth.Search(p.Request, p.Caller, f)
 	if err = cmp.Or(err, memory.Use(p.Request.Context(), memoryPerSearched*int64(len(readable)))); err != nil {
@@ -72,7 +73,7 @@ func (p *webPage) search() error {
 	}
 	found := rank(readable, cards, terms)
 	from, to := p.shownOf(len(found), searchPage)
-	data["Query"], data["Tags"], data["Total"], data["Repos"], data["Older"] = query, f.Tags, int64(len(found)), found[from:to], older(to, len(found))
+	data["Total"], data["Repos"], data["Older"] = int64(len(found)), found[from:to], older(to, len(found))
 	return p.show("search", title, data)
 }
 

@@ -24,6 +24,7 @@ import (
 	"granary/internal/gateway/oauth"
 	"granary/internal/gateway/reporead"
 	"granary/internal/gateway/repowrite"
+	"granary/internal/gateway/tensordiff"
 )
 
 //go:embed static templates
@@ -50,6 +51,7 @@ type Config struct {
 	Files     repowrite.Store
 	Reader    reporead.Source
 	Operators *admin.Server // the pages for accounts and operators show what this API answers
+	Tensors   tensordiff.Comparer
 	// SearchMemory is how many bytes of the model cards' words are kept for searching.
 	SearchMemory int
 }
@@ -59,13 +61,14 @@ type site struct {
 	store     repowrite.Store
 	source    reporead.Source
 	operators *admin.Server
+	tensors   tensordiff.Comparer
 	cards     *cardIndex
 }
 
 // New returns the handler of every page.
 func New(cfg Config) http.Handler {
 	auth := cfg.Auth
-	s := &site{auth, cfg.Files, cfg.Reader, cfg.Operators, &cardIndex{cluster: auth.Cluster, source: cfg.Reader, budget: cfg.SearchMemory}}
+	s := &site{auth, cfg.Files, cfg.Reader, cfg.Operators, cfg.Tensors, &cardIndex{cluster: auth.Cluster, source: cfg.Reader, budget: cfg.SearchMemory}}
 	// A model's URLs start with its owner's name, so they would overlap the others on one mux.
 	fixed, models := api.NewMux(), api.NewMux()
 	fixed.Handle("GET /static/{file}", http.FileServerFS(assets))
@@ -84,6 +87,8 @@ func New(cfg Config) http.Handler {
 		"POST /settings/tokens":        guarded(api.Caller.MayChange, (*webPage).createToken),
 		"POST /settings/tokens/revoke": guarded(api.Caller.MayChange, (*webPage).revokeToken),
 		"GET /settings/audit":          guarded(api.Caller.SignedIn, (*webPage).audit),
+		"GET /settings/undo/{id}":      guarded(api.Caller.SignedIn, (*webPage).undoForm),
+		"POST /settings/undo/{id}":     guarded(api.Caller.MayChange, (*webPage).undo),
 		"GET " + deviceResultPage:      guarded(api.Caller.SignedIn, (*webPage).deviceResult),
 	} {
 		fixed.Handle(pattern, s.route(show))
@@ -104,6 +109,7 @@ func New(cfg Config) http.Handler {
 		"/commits":                 (*webPage).history,
 		"/commits/{rev...}":        (*webPage).history,
 		"/commit/{rev}":            (*webPage).commit,
+		"/compare":                 (*webPage).compare,
 		"/discussions":             (*webPage).discussions,
 		"/discussions/{num}":       (*webPage).discussion,
 	} {
@@ -185,17 +191,29 @@ func (p *webPage) fail(err error) {
 	if errors.Is(err, remote.ErrUnavailable) {
 		e = api.Errorf(e.Status, "The control nodes are not answering. `granary status` says why.")
 	}
-	p.write(e.Status, "error", http.StatusText(e.Status), fields{"Message": e.Message, "Request": api.RequestID(p.w), "Unsent": p.unsentComment()})
+	p.write(e.Status, "error", http.StatusText(e.Status), fields{"Message": e.Message, "Request": api.RequestID(p.w), "Unsent": p.unsentComment(),
+		"Undoable": p.deletions(err)})
 }
 
-// refuse answers a form that failed by showing its page again, with the reason and with what was typed.
+// refuse answers a form that failed by showing its page again, with the reason and with what was typed. It does nothing if err is nil.
 func (p *webPage) refuse(err error, show func(status int, data fields) error, typed fields) error {
+	if err == nil {
+		return nil
+	}
 	e := api.Explain(err)
 	typed["Problem"] = e.Message
 	if e.Status == http.StatusUnauthorized || show(e.Status, typed) != nil {
 		return err
 	}
 	return nil
+}
+
+// showing returns a show for refuse, for a page that needs nothing but its data.
+func (p *webPage) showing(template, title string) func(int, fields) error {
+	return func(status int, data fields) error {
+		p.write(status, template, title, data)
+		return nil
+	}
 }
 
 type fields = map[string]any

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"granary/internal/bundleread"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/branching"
@@ -20,6 +21,8 @@ import (
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/hub"
 	"granary/internal/gateway/ingest/ingesttest"
+	"granary/internal/gateway/tensordiff"
+	"granary/internal/shardio"
 )
 
 type browser struct {
@@ -35,7 +38,8 @@ func newBrowser(t *testing.T) browser { return browse(ingesttest.New(t)) }
 func browse(r *ingesttest.Rig) browser {
 	auth := &api.Auth{Cluster: r.Cluster}
 	hubAPI := hub.New(hub.Config{Auth: auth, Files: r.Store, Reader: r.Reader})
-	hubAPI.Fallback = New(Config{Auth: auth, Files: r.Store, Reader: r.Reader, Operators: admin.New(auth), SearchMemory: searchMemory})
+	hubAPI.Fallback = New(Config{Auth: auth, Files: r.Store, Reader: r.Reader, Operators: admin.New(auth), SearchMemory: searchMemory,
+		Tensors: tensordiff.Comparer{Files: r.Reader, Index: bundleread.New(r.Cluster, shardio.New(r.Cluster)).Index}})
 	return browser{r, hubAPI}
 }
 

@@ -12,6 +12,7 @@ func init() {
 	catalog.RegisterQuery(catalog.V1, "History", History{})
 	catalog.RegisterQuery(catalog.V1, "LastCommits", LastCommits{})
 	catalog.RegisterQuery(catalog.V1, "Diff", Diff{})
+	catalog.RegisterQuery(catalog.V6, "CompareCommits", Compare{})
 }
 
 // History lists a commit and its ancestors, newest first. It may be cached for ever.
@@ -71,4 +72,23 @@ func (q Diff) Run(v *catalog.View) ([]trees.Difference, error) {
 	}
 	parent, _ := revisions.CommitByID(v, q.Repo, c.Parent)
 	return trees.NewForest(v, q.Repo).Diff(parent.Root, c.Root), nil
+}
+
+// Compare is Diff between any two commits.
+type Compare struct {
+	Repo     catalog.RepoID
+	From, To gitobj.Oid
+}
+
+// Run implements Query.
+func (q Compare) Run(v *catalog.View) ([]trees.Difference, error) {
+	var roots [2]trees.PageID
+	for i, id := range []gitobj.Oid{q.From, q.To} {
+		c, ok := revisions.CommitByID(v, q.Repo, id)
+		if !ok || !repos.Exists(v, q.Repo) {
+			return nil, revisions.NoRevision(id.String())
+		}
+		roots[i] = c.Root
+	}
+	return trees.NewForest(v, q.Repo).Diff(roots[0], roots[1]), nil
 }

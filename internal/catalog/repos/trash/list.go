@@ -45,6 +45,7 @@ type Undoable struct {
 	RepoType repos.RepoType `json:"repo_type"`
 	Detail   string         `json:"detail"`
 	RepoID   catalog.RepoID `json:"-" cbor:"repo_id"`
+	Ref      string         `json:"-" cbor:"ref,omitzero" since:"6"` // the full name of the ref that it changed, if any
 }
 
 // Run implements Query.
@@ -62,7 +63,7 @@ func (q ListUndoable) Run(v *catalog.View) (out Undoables, _ error) {
 	for _, id := range ids {
 		if c, open := OpenChange(v, id); open && !files.MayHaveClosed(v, id, q.Now) {
 			if repo, may := c.RepoFor(v, user); may {
-				out.Changes = append(out.Changes, Undoable{id, c.Time.UTC(), accounts.ByID(v, c.User).Name, c.Action, repo.Name, repo.Type, c.describe(), repo.ID})
+				out.Changes = append(out.Changes, c.listed(v, repo))
 			}
 		}
 	}
@@ -70,6 +71,15 @@ func (q ListUndoable) Run(v *catalog.View) (out Undoables, _ error) {
 		out.Next = ids[page-1]
 	}
 	return out, nil
+}
+
+func (c Change) listed(v *catalog.View, repo repos.Repo) Undoable {
+	u := Undoable{ID: c.ID, Time: c.Time.UTC(), User: accounts.ByID(v, c.User).Name, Action: c.Action,
+		Repo: repo.Name, RepoType: repo.Type, Detail: c.describe(), RepoID: repo.ID}
+	if v.Has(catalog.UndosNameTheirRefs) {
+		u.Ref = c.Ref.Name
+	}
+	return u
 }
 
 // describe is the change's Detail in a listing.
