@@ -184,7 +184,7 @@ assert not hub.file_exists("gpt2", "absent") and not hub.repo_exists("acme/absen
 
 	server := m.hub.Client(cluster.Current)
 	served := filepath.Join(server.Home, "served")
-	_, err = server.Pull("gpt2", "--local-dir", served)
+	_, err = server.Pull("acme/model", "--local-dir", served)
 	must(t, cmp.Or(err, first.Check(served)))
 
 	// The upstream moves on. The gateway that begins to fetch is killed, and the other takes over.
@@ -200,10 +200,12 @@ assert not hub.file_exists("gpt2", "absent") and not hub.repo_exists("acme/absen
 	release()
 	pull(t, m.hub, "gpt2", second, "--revision", m.head("acme/model"))
 	must(t, m.hub.Revive("gateway-0"))
-	eventually(t, "main follows the upstream", func() bool {
-		resp, _ := m.request(m.hub.Token, "HEAD", "/gpt2/resolve/main/"+weights)
-		return resp.Header.Get("X-Repo-Commit") == m.head("acme/model")
-	})
+	for _, name := range []string{"gpt2", "acme/model"} {
+		eventually(t, "main follows the upstream", func() bool {
+			resp, _ := m.request(m.hub.Token, "HEAD", "/"+name+"/resolve/main/"+weights)
+			return resp.Header.Get("X-Repo-Commit") == m.head("acme/model")
+		})
+	}
 
 	m.meddle.Store(new(func(w http.ResponseWriter, _ *http.Request) bool {
 		w.WriteHeader(http.StatusServiceUnavailable)
@@ -211,7 +213,7 @@ assert not hub.file_exists("gpt2", "absent") and not hub.repo_exists("acme/absen
 	}))
 	pull(t, m.hub, "gpt2", second)
 	pull(t, m.hub, "gpt2", first, "--revision", pinned)
-	_, err = server.Pull("gpt2", "--local-dir", served)
+	_, err = server.Pull("acme/model", "--local-dir", served)
 	must(t, cmp.Or(err, second.Check(served)))
 	m.expect(m.hub.Token, "GET", "/api/models/gpt2/revision/refs/tags/imported/"+pinned, 200, `"sha"`)
 	dir := filepath.Join(server.Home, "pulled")

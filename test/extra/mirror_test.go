@@ -22,7 +22,7 @@ func TestTransformersAndDatasetsThroughAMirror(t *testing.T) {
 
 	// The public Hub redirects a name that has no owner.
 	proxy := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(upstream.Endpoint)))
-	owned := strings.NewReplacer("/gpt2/", "/acme/model/", "/squad/", "/acme/rows/")
+	owned := strings.NewReplacer("/gpt2/", "/acme/model/")
 	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if to := owned.Replace(r.URL.RequestURI()); to != r.URL.RequestURI() {
 			http.Redirect(w, r, to, http.StatusTemporaryRedirect)

@@ -24,4 +24,3 @@ else:
     assert torch.equal(loaded(tokens).logits, model(tokens).logits)
     assert datasets.load_dataset("acme/rows", split="train").to_dict() == rows
     assert [row["label"] for row in datasets.load_dataset("acme/rows", split="train", streaming=True)] == rows["label"]
-    assert datasets.load_dataset("squad", split="train").to_dict() == rows

@@ -57,7 +57,7 @@ with sync_playwright() as playwright:
 
     follow("Compare")
     page.get_by_label("From").fill("mian")
-    page.get_by_label("To").fill("v1")
+    page.get_by_role("textbox", name="To").fill("v1")
     press("Compare")
     see("mistyped", "Refused")
     page.get_by_label("From").fill("main")
@@ -80,7 +80,7 @@ with sync_playwright() as playwright:
     follow("Tokens")
     page.get_by_label("Name").fill("laptop")
     page.get_by_label("Scope").fill("lba")
-    page.get_by_label("Access").select_option("read")
+    page.get_by_role("combobox", name="Access").select_option("read")
     press("Create")
     see("token", "Refused")
     page.get_by_label("Scope").fill("lab")

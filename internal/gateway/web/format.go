@@ -24,15 +24,18 @@ var helpers = template.FuncMap{
 	"short":   func(id gitobj.Oid) string { return id.String()[:7] },
 	"base":    path.Base,
 	"percent": percent,
-	"share": func(part, whole int64) string {
-		return humanize.FtoaWithDigits(max(100*float64(part)/float64(whole), 0.1), 1) + "%"
-	},
-	"minus": func(a, b int64) int64 { return a - b },
+	"share":   share,
+	"minus":   func(a, b int64) int64 { return a - b },
 }
 
 // percent rounds down, so that 100% means all.
 func percent(part, whole int64) string {
 	return fmt.Sprintf("%.0f%%", math.Floor(100*float64(max(part, 0))/float64(max(whole, 1))))
+}
+
+// share rounds up, so that a bound stays one.
+func share(part, whole int64) string {
+	return fmt.Sprint(math.Ceil(1000*float64(part)/float64(whole))/10, "%")
 }
 
 var plainWord = regexp.MustCompile(`^[\w./@:+=-]+$`)
