@@ -23,11 +23,12 @@ var unaudited = map[string][]string{
 	"it is part of an upload or a copy, which changes nothing that anyone sees until an audited command ends it": {
 		"OpenUpload", "RecordUpload", "RecordFiles", "PrepareFiles", "DemandTopUps", "IndexFiles", "ForgetBundles", "NewUserEpoch", "AbandonDuplicate",
 		"SendPart", "ConfirmPart", "WithdrawPart", "FailParts"},
-	"it writes no row, and records its own entry":            {"NoteControls"},
-	"it notes a read, and changes nothing that anyone sees":  {"NoteListing", "NoteOpening", "NoteFetch", "AskAgainAbout"},
-	"it gives no access until ClaimDevice, which is audited": {"ApproveDevice"},
-	"it only keeps a private repository so":                  {"KeepPrivate"},
-	"it clears away what an audited command has given up":    {"Release", "Reclaim", "LetGoOfTags", "EndOldHolds", "ForgetHolders", "ContinuePurge", "HelpPurges", "Sweep", "FinishCleanup", "ForgetCleanup", "AbandonUndo", "RetireChunks", "RecordCompaction"},
+	"it writes no row, and records its own entry":                {"NoteControls"},
+	"it notes a read, and changes nothing that anyone sees":      {"NoteListing", "NoteOpening", "NoteFetch", "AskAgainAbout"},
+	"it gives no access until ClaimDevice, which is audited":     {"ApproveDevice"},
+	"it only keeps a private repository so":                      {"KeepPrivate"},
+	"it only keeps track of a mirror, whose commits are audited": {"ClaimMirror", "NoteMirror"},
+	"it clears away what an audited command has given up":        {"Release", "Reclaim", "LetGoOfTags", "EndOldHolds", "ForgetHolders", "ContinuePurge", "HelpPurges", "Sweep", "FinishCleanup", "ForgetCleanup", "AbandonUndo", "RetireChunks", "RecordCompaction"},
 	"it moves, checks or repairs pieces, and changes no file": {
 		"OpenAttempts", "CloseAttempts", "RecordPieces", "MarkPieces", "RestorePieces", "RecordListing", "JudgeShards", "NoteAudit",
 		"AdoptPieces", "InheritGenerations", "NodesDoubted", "NodesVerified", "NodesSearched", "KeepUnexplained", "NoteSilences",

@@ -3,7 +3,7 @@
 import os
 import re
 import sys
-from datetime import datetime, timedelta, timezone
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 from chromium import launch
@@ -38,7 +38,7 @@ with sync_playwright() as playwright:
         offer = page.locator(".undoable").filter(has_text=action)
         told = re.search(r"granary undo \d+, until (.*) UTC", offer.inner_text())
         assert told, offer.inner_text()
-        left = datetime.fromisoformat(told[1] + "+00:00") - datetime.now(timezone.utc)
+        left = datetime.fromisoformat(told[1] + "+00:00") - datetime.now(UTC)
         assert timedelta(hours=47) < left <= timedelta(hours=48), left
         offer.get_by_role("link", name="Undo").click()
         see("undo", "It can be undone until")

@@ -78,7 +78,8 @@ func (s *Server) bring(ctx context.Context, as account, t target, log *slog.Logg
 		if have, err = s.look(ctx, as, t); err != nil || have.found && (t.branch() == "" || !have.rev.Checked.Equal(checked)) {
 			return err
 		}
-		if claim.Repo = have.repo; !have.Busy(clock.Now()) {
+		claim.Repo = have.repo
+		if !have.Busy(clock.Now()) {
 			if _, err := remote.Do(ctx, s.auth.Cluster, claim); err == nil {
 				return s.inTurn(ctx, claim, func(ctx context.Context) error { return s.copyRevision(ctx, as, t, job, log) })
 			} else if catalog.CodeOf(err) != catalog.Exists {

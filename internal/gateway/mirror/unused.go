@@ -43,7 +43,8 @@ func (s *Server) dropUnused(ctx context.Context) {
 				slog.Warn("an unused mirror stays", "repo", repo, "err", err)
 			}
 		}
-		if q.From = page.Next; err != nil || q.From == 0 {
+		q.From = page.Next
+		if err != nil || q.From == 0 {
 			return
 		}
 	}

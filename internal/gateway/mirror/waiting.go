@@ -56,7 +56,8 @@ func (s *Server) start(as account, t target, by api.Caller) *fetch {
 	s.tasks.Go(func() {
 		defer close(f.done)
 		log := slog.With("type", t.kind, "repo", t.name, "revision", t.rev, "user", by.Name)
-		if f.err = s.bring(as.acting(s.life), as, t, log); f.err == nil {
+		f.err = s.bring(as.acting(s.life), as, t, log)
+		if f.err == nil {
 			forget()
 			return
 		}

@@ -84,7 +84,8 @@ func (c Comparer) Compare(repo reporead.Reader, changes []trees.Difference) (ten
 		if listed[i][0], err = list(repo, d.Path, &d.Old); err == nil {
 			listed[i][1], err = list(repo, d.Path, &d.New)
 		}
-		if valid[i] = err == nil; errors.Is(err, errMalformed) {
+		valid[i] = err == nil
+		if errors.Is(err, errMalformed) {
 			return nil
 		}
 		return err
@@ -95,7 +96,8 @@ func (c Comparer) Compare(repo reporead.Reader, changes []trees.Difference) (ten
 	var before, after []Version
 	compared = map[string]bool{}
 	for i, d := range changes {
-		if compared[d.Path] = valid[i]; valid[i] {
+		compared[d.Path] = valid[i]
+		if valid[i] {
 			before, after = append(before, listed[i][0]...), append(after, listed[i][1]...)
 		}
 	}
@@ -140,7 +142,8 @@ type headerReader struct {
 
 func (h *headerReader) ReadAt(p []byte, offset int64) (int, error) {
 	const memoryPerByte = 12
-	if h.err = memory.Use(h.ctx, memoryPerByte*int64(len(p))); h.err == nil {
+	h.err = memory.Use(h.ctx, memoryPerByte*int64(len(p)))
+	if h.err == nil {
 		h.err = h.read(bytes.NewBuffer(p[:0]), offset, int64(len(p)))
 	}
 	return len(p), h.err

@@ -36,7 +36,8 @@ func (p *webPage) offers(changes ...trash.Undoable) (out []offer) {
 	defer cancel()
 	grace, err := remote.Call(ctx, p.Cluster, leaderapi.GraceMethod, struct{}{})
 	for i, change := range changes {
-		if out = append(out, offer{Undoable: change}); err == nil {
+		out = append(out, offer{Undoable: change})
+		if err == nil {
 			out[i].Until = change.Time.Add(grace)
 		}
 	}
@@ -57,7 +58,9 @@ func (p *webPage) undoable(q trash.ListUndoable, keep func(trash.Undoable) bool)
 		found = append(found, slices.DeleteFunc(page.Changes, func(u trash.Undoable) bool { return !keep(u) })...)
 		if len(found) > mostShown {
 			return p.offers(found[:mostShown]...), found[mostShown-1].ID, nil
-		} else if q.Before = page.Next; err != nil || q.Before == 0 {
+		}
+		q.Before = page.Next
+		if err != nil || q.Before == 0 {
 			return p.offers(found...), 0, err
 		}
 	}

@@ -92,7 +92,8 @@ func (c Claim) Apply(tx *catalog.Tx) (struct{}, error) {
 		if m.Importer != c.Importer && m.Busy(tx.Now) {
 			return catalog.Refuse(catalog.Exists, "another import of this mirror is running")
 		}
-		if m.Importer, m.Claimed = c.Importer, tx.Now; c.Done {
+		m.Importer, m.Claimed = c.Importer, tx.Now
+		if c.Done {
 			m.Importer = 0
 		}
 		return nil
@@ -186,7 +187,8 @@ func (q ListUnused) Run(v *catalog.View) (out Unused, _ error) {
 	seen := 0
 	for k, m := range rows.Scan(v, nil, catalog.IDKey(q.From)) {
 		repo := catalog.RepoID(k.U64At(0))
-		if seen++; seen > maxPage {
+		seen++
+		if seen > maxPage {
 			out.Next = repo
 			break
 		}
