@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -149,8 +151,20 @@ type orgRemoveMember struct {
 }
 
 func (c *orgRemoveMember) Run(ctx context.Context) error {
-	_, err := admincall.Call(ctx, c.Client, admin.SetMemberRoute, admin.Membership{Org: c.Org, User: c.User, Role: "none"})
+	err := c.set(ctx, admin.Membership{Org: c.Org, User: c.User, Role: "none"})
 	return confirm(err, "%s is not a member of %s now.", c.User, c.Org)
+}
+
+// set changes a role, and warns if the organisation then has no admin.
+func (c *orgRemoveMember) set(ctx context.Context, m admin.Membership) error {
+	if _, err := admincall.Call(ctx, c.Client, admin.SetMemberRoute, m); err != nil {
+		return err
+	}
+	members, err := admincall.Call(ctx, c.Client, admin.ListMembersRoute, c.Org) // Somebody who has left may not list them.
+	if err == nil && !slices.ContainsFunc(members, func(m admin.Membership) bool { return m.Role == "admin" }) {
+		fmt.Fprintf(os.Stderr, "Warning: %s has no admin, so only operators can manage its members.\n", c.Org)
+	}
+	return nil
 }
 
 type orgAddMember struct {
@@ -163,7 +177,7 @@ func (c *orgAddMember) Run(ctx context.Context) error {
 	if c.Role != nil {
 		m.Role, m.Was = *c.Role, c.presentRole(ctx)
 	}
-	_, err := admincall.Call(ctx, c.Client, admin.SetMemberRoute, m)
+	err := c.set(ctx, m)
 	if m.Was != "none" && m.Was != m.Role {
 		return confirm(err, "%s has the role %s in %s, in place of %s.", c.User, m.Role, c.Org, m.Was)
 	}

@@ -211,6 +211,8 @@ const (
 	NoResultDependsOnTheBuild = V6
 	// BundlesMayBePatched lets a bundle be stored as a patch, and records when each is first used: see storage/patched.go.
 	BundlesMayBePatched = V6
+	// MirrorsExist lets gateways copy the repositories of an upstream hub: see package mirrors.
+	MirrorsExist = V6
 	// UndosNameTheirRefs lists the ref of each change that can be undone.
 	UndosNameTheirRefs = V6
 	// BucketsExist lets a repository be a bucket, and a commit name a file by its Xet hash: see package buckets.

@@ -10,7 +10,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -109,6 +108,15 @@ func (m *mirroring) expect(token, method, path string, status int, text string) 
 	if resp, body := m.request(token, method, path); resp.StatusCode != status || !strings.Contains(body, text) {
 		m.t.Fatalf("%s %s gave %d %.300q, want %d with %q", method, path, resp.StatusCode, body, status, text)
 	}
+}
+
+// comesTo is expect for an answer that may first be an earlier failure, which the gateway remembers.
+func (m *mirroring) comesTo(token, path string, status int, text string) {
+	m.t.Helper()
+	eventually(m.t, path+" gives "+text, func() bool {
+		resp, body := m.request(token, "GET", path)
+		return resp.StatusCode == status && strings.Contains(body, text)
+	})
 }
 
 // publish commits weights.bin to a new or existing repository of the upstream.
@@ -226,17 +234,26 @@ assert not hub.file_exists("gpt2", "absent") and not hub.repo_exists("acme/absen
 }
 
 func TestWhatIsNotMirrored(t *testing.T) {
-	m := newMirroring(t, "--anonymous-read", "--mirror-refresh=1s", "--mirror-unused=8s")
+	m := newMirroring(t, "--anonymous-read", "--mirror-refresh=1s")
 	admin, file := m.hub.Token, "/resolve/main/weights.bin"
 	granary(t, m.upstream, "org", "add", "lab")
 	granary(t, m.hub, "org", "add", "lab")
-	for _, name := range []string{"lab/secret", "acme/model", "acme/idle"} {
+	for _, name := range []string{"lab/secret", "lab/gone", "acme/model"} {
 		m.publish(name, "weights of "+name)
 	}
 
 	// Names of local owners stay here, and only a caller who may read the mirrors has one made.
 	m.expect(admin, "GET", "/LAB/secret"+file, 404, "Repository not found")
-	m.expect(admin, "GET", "/api/models/-/lab", 404, "Repository not found")
+	m.expect(admin, "GET", "/api/models/-/lab/tree/main", 404, "")
+	_, err := m.hub.Client(cluster.Current).Python(`import huggingface_hub as hub
+hub.create_repo("lab/secret")
+hub.move_repo("lab/secret", "lab/gone")
+hub.delete_repo("lab/gone")
+hub.create_repo("lab/refs")`)
+	must(t, err)
+	m.expect(admin, "GET", "/lab/secret"+file, 404, "")
+	m.expect(admin, "GET", "/lab/gone"+file, 404, "")
+	m.expect(admin, "GET", "/api/models/-/lab/refs", 200, `"id":"lab/refs"`)
 	m.expect("", "GET", "/acme/model"+file, 401, "needs a token")
 	m.expect(granary(t, m.hub, "token", "create", "admin", "--scope", "lab"), "GET", "/acme/model"+file, 403, "in its scope")
 	m.expect(admin, "POST", "/api/models/acme/model/commit/main?create_pr=1", 403, "read-only")
@@ -249,9 +266,8 @@ func TestWhatIsNotMirrored(t *testing.T) {
 	refuses := func(status int, why string, meddle func(http.ResponseWriter, *http.Request) bool) {
 		t.Helper()
 		m.meddle.Store(&meddle)
-		m.expect(admin, "GET", "/acme/model"+file, status, why)
+		m.comesTo(admin, "/acme/model"+file, status, why)
 		m.meddle.Store(nil)
-		time.Sleep(1100 * time.Millisecond)
 	}
 	forWeights := func(serve http.HandlerFunc) func(http.ResponseWriter, *http.Request) bool {
 		return func(w http.ResponseWriter, r *http.Request) bool {
@@ -276,18 +292,38 @@ func TestWhatIsNotMirrored(t *testing.T) {
 	refuses(424, "quota of mirror", forWeights(func(http.ResponseWriter, *http.Request) { t.Error("a file was fetched that the quota has no room for") }))
 	granary(t, m.hub, "quota", "mirror", "1GB")
 
-	m.expect(granary(t, m.hub, "token", "create", "admin", "--read-only"), "GET", "/acme/model"+file, 200, "weights of acme/model")
+	m.comesTo(granary(t, m.hub, "token", "create", "admin", "--read-only"), "/acme/model"+file, 200, "weights of acme/model")
 	m.expect(admin, "GET", "/api/models/acme/model/refs", 501, "only the revisions")
-	m.expect(admin, "GET", "/acme/idle"+file, 200, "weights of acme/idle")
-	stored := regexp.MustCompile(`"id":"mirror/acme_[a-z]+`)
-	eventually(t, "only the mirror that is read stays", func() bool {
-		m.expect("", "GET", "/acme/model"+file, 200, "weights of acme/model")
-		_, list := m.request(admin, "GET", "/api/models?author=mirror")
-		return strings.Join(stored.FindAllString(list, -1), " ") == `"id":"mirror/acme_model`
-	})
-	m.expect(admin, "GET", "/acme/idle"+file, 200, "weights of acme/idle")
+	m.expect("", "GET", "/acme/model"+file, 200, "weights of acme/model")
 
 	// An owner that gets an account here is no longer the upstream's.
 	granary(t, m.hub, "org", "add", "acme")
 	m.expect(admin, "GET", "/acme/model"+file, 404, "Repository not found")
+}
+
+func TestAMirrorGoesOnlyWhenUnused(t *testing.T) {
+	const unused = 8 * time.Second
+	m := newMirroring(t, "--mirror-unused", unused.String())
+	m.publish("acme/busy", "weights")
+	m.publish("acme/idle", "weights")
+	read := func(name string) { m.comesTo(m.hub.Token, "/acme/"+name+"/resolve/main/weights.bin", 200, "weights") }
+	read("idle")
+
+	// Two reads are never further apart than from the start of one to the end of the next.
+	var longestGap time.Duration
+	previous := time.Now()
+	read("busy")
+	m.asked.Clear()
+	until := time.Now().Add(2 * unused)
+	eventually(t, "the idle mirror is deleted", func() bool {
+		began := time.Now()
+		read("busy")
+		longestGap, previous = max(longestGap, time.Since(previous)), began
+		_, list := m.request(m.hub.Token, "GET", "/api/models?author=mirror")
+		return began.After(until) && strings.Contains(list, "acme_busy") && !strings.Contains(list, "acme_idle")
+	})
+	if longestGap < unused/2 && m.wasAskedAbout("busy") {
+		t.Fatalf("a mirror that was read at least every %v was fetched again", longestGap)
+	}
+	read("idle")
 }

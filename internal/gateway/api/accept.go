@@ -48,7 +48,7 @@ type acceptedKey struct{}
 // a client that keeps a request open by not sending its body or not taking its answer.
 func Accept(budget *memory.Budget, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		arrived, wait, terms := time.Now(), changesWait, memory.Terms{Small: r.ContentLength >= 0 && r.ContentLength <= smallChange}
+		arrived, wait, terms := arrival(r), changesWait, memory.Terms{Small: r.ContentLength >= 0 && r.ContentLength <= smallChange}
 		// paths-info only reads, although it is a POST. It counts as a read only if its body is small, since otherwise
 		// it could need more than the memory that is set aside for reads, and a POST cannot be run again with more.
 		if onlyReads(r) || asksForPlans(r) || r.ContentLength >= 0 && r.ContentLength <= smallBody && listingPath.MatchString(r.URL.EscapedPath()) {
@@ -100,7 +100,12 @@ func noteUser(ctx context.Context, user catalog.UserID) {
 	}
 }
 
-// arrival returns when Accept first saw the request.
+// Arrive counts a request's time from now. It is for a handler in front of Accept, whose waits also use up the client's patience.
+func Arrive(r *http.Request) *http.Request {
+	return r.WithContext(context.WithValue(r.Context(), acceptedKey{}, accepted{time.Now(), &movingBody{}}))
+}
+
+// arrival returns when Accept or Arrive first saw the request.
 func arrival(r *http.Request) time.Time {
 	if a, ok := r.Context().Value(acceptedKey{}).(accepted); ok {
 		return a.at

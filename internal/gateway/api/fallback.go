@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 	"regexp"
 	"strconv"
@@ -113,6 +114,9 @@ func (l stockLookup) askAgain(w http.ResponseWriter, r *http.Request) {
 		counter, _ := r.Cookie(turnsCookie)
 		turns, _ := strconv.Atoi(cmp.Or(counter, &http.Cookie{}).Value)
 		turns = (turns + 1) % maxTurns
+		if m := MirroredOf(r); m != nil && errors.Is(m.Err, ErrStillMirroring) { // The hub is at work, however long that takes.
+			turns = 1
+		}
 		http.SetCookie(w, &http.Cookie{Name: turnsCookie, Value: strconv.Itoa(turns), Path: "/", MaxAge: 15})
 		if turns == 0 {
 			return

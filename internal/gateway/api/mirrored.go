@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
@@ -13,6 +14,8 @@ import (
 type Mirrored struct {
 	InURL string // the owner and name that the route finds in the URL
 	Name  string // the upstream's name, which may have no owner
+	// Waited says that the client was kept waiting for an import, so its time counts from the end of that.
+	Waited bool
 	// Err, if set, is the answer, and the fields below are not set.
 	Err      error
 	Stored   string           // the name of the repository that has the copy
@@ -36,15 +39,19 @@ func MirroredOf(r *http.Request) *Mirrored {
 // ErrMirrorsAreReadOnly refuses a change under an owner who has no account on a hub that has an upstream.
 var ErrMirrorsAreReadOnly = Errorf(http.StatusForbidden, "this owner has no account here, and the mirrors of the upstream hub are read-only")
 
+// ErrStillMirroring is for a client that cannot be kept waiting any longer for an import that goes on.
+var ErrStillMirroring error = &Error{Status: http.StatusServiceUnavailable, RetryAfter: time.Second,
+	Message: "this is still being copied from the upstream hub; try again"}
+
 // enterMirror is Enter for a mirror. The repository is given the upstream's name, so that answers and their links have that.
 // The route's revision is replaced by the branch that follows it.
 func (a *Auth) enterMirror(r *http.Request, c *Caller, t repos.RepoType, m *Mirrored, need accounts.Access) (repos.Repo, error) {
 	if err := a.MayBrowse(*c); err != nil {
 		return repos.Repo{}, err
+	} else if m.Err != nil { // It may be a failure to learn whether the owner is local.
+		return repos.Repo{}, m.Err
 	} else if need > accounts.Read {
 		return repos.Repo{}, ErrMirrorsAreReadOnly
-	} else if m.Err != nil {
-		return repos.Repo{}, m.Err
 	}
 	if m.Branch != "" && r.PathValue("rev") != "" {
 		r.SetPathValue("rev", m.Branch)

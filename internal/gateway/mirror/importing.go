@@ -68,21 +68,20 @@ func (s *Server) bring(ctx context.Context, as account, t target, log *slog.Logg
 	if have.found && have.rev.Commit == commit {
 		return s.note(ctx, as, have, have.rev)
 	}
-	if have.repo == 0 {
-		if err := job.Create(ctx); err != nil {
-			return failure(t, err)
-		}
-	}
 	claim := mirrors.Claim{User: as.ID, Importer: rand.Uint64() | 1}
 	for checked := have.rev.Checked; ; {
 		if have, err = s.look(ctx, as, t); err != nil || have.found && (t.branch() == "" || !have.rev.Checked.Equal(checked)) {
 			return err
 		}
 		claim.Repo = have.repo
-		if !have.Busy(clock.Now()) {
+		if have.repo == 0 {
+			if err := job.Create(ctx); err != nil {
+				return failure(t, err)
+			}
+		} else if !have.Busy(clock.Now()) {
 			if _, err := remote.Do(ctx, s.auth.Cluster, claim); err == nil {
 				return s.inTurn(ctx, claim, func(ctx context.Context) error { return s.copyRevision(ctx, as, t, job, log) })
-			} else if catalog.CodeOf(err) != catalog.Exists {
+			} else if !isNoTurn(err) {
 				return err
 			}
 		}
@@ -90,6 +89,11 @@ func (s *Server) bring(ctx context.Context, as account, t target, log *slog.Logg
 			return err
 		}
 	}
+}
+
+// isNoTurn reports whether a claim failed because another gateway has the turn, or because the mirror has just been deleted.
+func isNoTurn(err error) bool {
+	return catalog.CodeOf(err) == catalog.Exists || catalog.CodeOf(err) == repos.RepoNotFound
 }
 
 // inTurn renews a claim while work runs, and then gives it up. The work is cancelled if another gateway takes the turn.
@@ -100,7 +104,7 @@ func (s *Server) inTurn(ctx context.Context, claim mirrors.Claim, work func(cont
 		defer close(renewed)
 		defer end()
 		for clock.Sleep(turn, mirrors.Lease/4) == nil {
-			if _, err := remote.Do(turn, s.auth.Cluster, claim); catalog.CodeOf(err) == catalog.Exists || catalog.CodeOf(err) == repos.RepoNotFound {
+			if _, err := remote.Do(turn, s.auth.Cluster, claim); isNoTurn(err) {
 				return
 			}
 		}

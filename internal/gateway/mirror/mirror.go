@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -87,15 +88,22 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		s.routes.ServeHTTP(w, r)
 		return
 	}
+	r = api.Arrive(r)
 	switch local, err := s.isLocal(r, asked.owner()); {
+	case local && asked.moveTo == "" && asked.name != asked.inURL: // It was sent here while nobody could say whose the name is.
+		http.Redirect(w, r, api.Prefix(r)+strings.Replace(r.URL.RequestURI(), "/"+noOwner+"/", "/", 1), http.StatusTemporaryRedirect)
+		return
 	case local:
-	case err == nil && asked.moveTo != "":
+	case asked.moveTo != "":
 		http.Redirect(w, r, api.Prefix(r)+asked.moveTo, http.StatusTemporaryRedirect)
 		return
 	default:
 		m := &api.Mirrored{InURL: asked.inURL, Name: asked.name, Err: err}
 		if err == nil {
 			m.Err = s.find(w, r, asked, m)
+		}
+		if m.Waited {
+			r = api.Arrive(r)
 		}
 		r = api.WithMirrored(r, m)
 	}
@@ -126,6 +134,8 @@ func (s *Server) find(w http.ResponseWriter, r *http.Request, asked request, m *
 	}
 	r, caller, err := s.auth.Authenticate(r)
 	if err != nil {
+		return err
+	} else if err := s.auth.Cluster.Version().Allows(catalog.MirrorsExist); err != nil {
 		return err
 	}
 	ctx, cancel := api.LimitWait(r)
@@ -158,10 +168,11 @@ func (s *Server) find(w http.ResponseWriter, r *http.Request, asked request, m *
 	case asked.rev == "":
 		return repos.ErrNoRepo
 	default:
+		m.Waited = true
 		if err := s.start(as, asked.target, caller).await(w, r); err != nil {
 			return err
 		}
-		if have, err = s.lookAgain(r, as, asked.target); err != nil {
+		if have, err = s.lookAgain(api.Arrive(r), as, asked.target); err != nil {
 			return err
 		} else if !have.found {
 			return errInterrupted

@@ -57,7 +57,7 @@ func (s *Server) start(as account, t target, by api.Caller) *fetch {
 		defer close(f.done)
 		log := slog.With("type", t.kind, "repo", t.name, "revision", t.rev, "user", by.Name)
 		f.err = s.bring(as.acting(s.life), as, t, log)
-		if f.err == nil {
+		if f.err == nil || api.Explain(f.err).Status == http.StatusServiceUnavailable { // This hub's own trouble may be over at once.
 			forget()
 			return
 		}
@@ -104,12 +104,12 @@ func (f *fetch) await(w http.ResponseWriter, r *http.Request) error {
 		}
 		switch {
 		case !r.ProtoAtLeast(1, 1): // HTTP/1.0 has no interim answers.
-			return errInterrupted
+			return api.ErrStillMirroring
 		case old:
 			w.WriteHeader(http.StatusContinue)
 		default:
 			w.WriteHeader(http.StatusProcessing)
 		}
 	}
-	return errInterrupted
+	return api.ErrStillMirroring
 }

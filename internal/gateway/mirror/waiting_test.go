@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"granary/internal/gateway/api"
 )
 
 type statusCounter struct {
@@ -23,7 +25,7 @@ func TestOnlyTheOldClientIsToldToAskAgainDuringADayLongFetch(t *testing.T) {
 			defer time.AfterFunc(24*time.Hour+time.Second, func() { close(f.done) }).Stop()
 			r.Header.Set("User-Agent", "hf_hub/"+version)
 			err := f.await(w, r)
-			askedAgain := errors.Is(err, errInterrupted) && w.sent[100] > 0 && w.sent[100] < 100
+			askedAgain := errors.Is(err, api.ErrStillMirroring) && w.sent[100] > 0 && w.sent[100] < 100
 			heldThroughout := err == nil && w.sent[102] >= int(24*time.Hour/(7*time.Second))
 			if len(w.sent) != 1 || askedAgain != (version == "0.36.2") || heldThroughout == askedAgain {
 				t.Errorf("%s: %v after %v", version, err, w.sent)

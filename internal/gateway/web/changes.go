@@ -143,7 +143,7 @@ func (p *webPage) compare() error {
 	}
 	changes, err := api.Forever(p.Lookup, browsing.Compare{Repo: p.Repo.ID, From: from.ID, To: to.ID})
 	if err != nil {
-		return err
+		return p.refuse(err, show, data)
 	} else if err := p.changes(data, changes); err != nil {
 		return err
 	}
