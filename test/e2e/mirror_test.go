@@ -295,6 +295,10 @@ hub.create_repo("lab/refs")`)
 	m.comesTo(granary(t, m.hub, "token", "create", "admin", "--read-only"), "/acme/model"+file, 200, "weights of acme/model")
 	m.expect(admin, "GET", "/api/models/acme/model/refs", 501, "only the revisions")
 	m.expect("", "GET", "/acme/model"+file, 200, "weights of acme/model")
+	_, err = m.hub.Client(cluster.Current).Python(`import huggingface_hub as hub
+[stored] = hub.list_models(author="mirror")
+hub.upload_file(repo_id=stored.id, path_in_repo="x", path_or_fileobj=b"x", create_pr=True)`)
+	refused(t, err, "read-only")
 
 	// An owner that gets an account here is no longer the upstream's.
 	granary(t, m.hub, "org", "add", "acme")

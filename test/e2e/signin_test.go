@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"html"
 	"net/url"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -166,6 +167,15 @@ func TestOnlyTheProviderVouchesForPeopleAndOnlyForAWhile(t *testing.T) {
 		refused(t, errOf(c.Granary("org", "add-member", "lab", "bob")), "has the role admin")
 		if out := granary(t, c, "org", "add-member", "lab", "bob", "--role", "read"); !strings.Contains(out, "in place of admin") {
 			t.Errorf("a change of role printed %q", out)
+		}
+	})
+
+	t.Run("removing the last admin warns", func(t *testing.T) {
+		granary(t, c, "org", "add", "orphan")
+		cmd := exec.CommandContext(t.Context(), c.Program(), "org", "remove-member", "orphan", "admin")
+		cmd.Env = []string{"HF_ENDPOINT=" + c.Endpoint, "HF_TOKEN=" + c.Token}
+		if out, err := cmd.CombinedOutput(); err != nil || !strings.Contains(string(out), "orphan has no admin") {
+			t.Errorf("it printed %q, and gave %v", out, err)
 		}
 	})
 }

@@ -82,6 +82,9 @@ func (a account) acting(ctx context.Context) context.Context {
 	return remote.InAnyOrderAsUser(remote.WithToken(ctx, accounts.HashToken(a.token)))
 }
 
+var errNoAccount = api.Errorf(http.StatusFailedDependency,
+	"this owner has no account here, and mirrors are off until --mirror-token-file has a service account's token that can write and has no scope")
+
 // account reads the token each time, so that the operator can replace it while the gateway runs.
 func (s *Server) account(ctx context.Context) (account, error) {
 	text, unread := os.ReadFile(s.cfg.TokenFile)
@@ -91,8 +94,7 @@ func (s *Server) account(ctx context.Context) (account, error) {
 		return account{}, err
 	}
 	if unread != nil || b.Kind != accounts.Service || b.ID.Scoped() || b.Token.ReadOnly || b.Token.ExpiredAt(clock.Now()) {
-		return account{}, api.Errorf(http.StatusFailedDependency,
-			"this owner has no account here, and mirrors are off until --mirror-token-file has a service account's token that can write and has no scope")
+		return account{}, errNoAccount
 	}
 	return account{b.Account, token}, nil
 }

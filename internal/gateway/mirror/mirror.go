@@ -94,6 +94,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Redirect(w, r, api.Prefix(r)+strings.Replace(r.URL.RequestURI(), "/"+noOwner+"/", "/", 1), http.StatusTemporaryRedirect)
 		return
 	case local:
+		if err := s.guardCopy(r, asked); err != nil {
+			r = api.WithMirrored(r, &api.Mirrored{InURL: asked.inURL, Err: err})
+		}
 	case asked.moveTo != "":
 		http.Redirect(w, r, api.Prefix(r)+asked.moveTo, http.StatusTemporaryRedirect)
 		return
@@ -122,6 +125,27 @@ func (s *Server) isLocal(r *http.Request, owner string) (bool, error) {
 		s.localOwners.Store(owner, true)
 	}
 	return err == nil, err
+}
+
+// guardCopy refuses others' changes to a copy under its stored name. Anybody may open a pull request on a public repository,
+// and its commit would then be served under the upstream's name.
+func (s *Server) guardCopy(r *http.Request, asked request) error {
+	if !errors.Is(asked.refusal, api.ErrMirrorsAreReadOnly) || !storedName.MatchString(asked.name) {
+		return nil
+	}
+	r, caller, err := s.auth.Authenticate(r)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := api.LimitWait(r)
+	defer cancel()
+	switch as, err := s.account(ctx); {
+	case err != nil && !errors.Is(err, errNoAccount):
+		return err
+	case strings.EqualFold(as.Name, asked.owner()) && caller.Name != as.Name:
+		return api.Errorf(http.StatusForbidden, "the mirrors of the upstream hub are read-only")
+	}
+	return nil
 }
 
 var errNeedsToken = api.Errorf(http.StatusUnauthorized,
