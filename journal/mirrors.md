@@ -34,8 +34,11 @@ The stock client gives a HEAD 10 s, and a model can take an hour.
 | Answer 503 until it is there | Not built. Clients give up after a few tries. |
 | **Hold the request, and send an interim answer every 4 s** | Built. Timeouts count silence. |
 
-Clients differ. Before 1.0 the stock client uses `http.client`, which skips only the status 100, and in recent Pythons only 100 of them. It gets 90, and then a 503, which it retries.
+Clients differ. Before 1.0 the stock client uses `http.client`, which skips only the status 100, and in recent Pythons only 100 of them. It gets 90, and then a redirect to the same address. For a listing it follows 30 of those, so it waits for three hours at most.
 Node takes an unasked 100 for an error, so all others get 102.
+
+In one trial the upstream held back the weights for 450 s, while `hf download` of three releases waited at two gateways. The importing gateway gave up on the silent upstream after 376 s, and its clients failed with that reason.
+The other took over. Its six clients, behind an HAProxy with a server timeout of 7 s, had their answers after 455 s.
 
 The price is that the first reader waits for the whole revision, even for its `config.json`, and for every format of weights that it has.
 
@@ -49,6 +52,17 @@ In `TestACrowdGetsAPublicModelByOneSlowFetch`, six clients of three releases wai
 A revision that is not here was at first a 502. `granary pull --local-dir` of a mirrored tag then hung, since it asks whether a branch has that name, and retries a 502 for minutes.
 It is now a 424, after 10 s of the hub's own retries, and the pull goes on without that answer. A 404 would have said that a revision does not exist, which the hub cannot know.
 
+## What a second reading found
+
+| Mistake | Fix |
+|---|---|
+| Anybody could open a pull request on a copy, as on any public repository, and ask for its commit under the upstream's name. | Others' writes are refused, and only the account's own commits are served. |
+| The mirror's lookups came before a request's clock started. With a slow leader, a HEAD's waits could add up to more than the 10 s after which a client uses its old copy. | The clock starts in front of the mirror. |
+| If the lookup of an owner failed, a write to a local repository could get a final 403. | It gets the lookup's 503. |
+| A client before 1.0 is stopped after 20 redirects of a HEAD, which would have ended its wait for a two-hour import. | Those of an import are not counted. |
+| During an upgrade, the upstream was asked and an empty copy made before the first new command was refused. | The version is checked first. |
+
 ## Left out
 
+`granary pull --follow` reports the copy's commit id, and not the upstream's.
 Old revisions of a mirror that is still read stay until an operator deletes it. A mirror lists no refs, because a partial list would be a wrong answer.

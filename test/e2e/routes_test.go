@@ -119,8 +119,10 @@ func TestScopesAndDisablingBindOnEveryRoute(t *testing.T) {
 	granary(t, c, "org", "add", "lab")
 	must(t, full.CreateRepo(ctx, "admin/own", true))
 	must(t, full.CreateRepo(ctx, "admin/outside", true))
-	must(t, full.CreateRepo(ctx, "lab/outside-deleted", true))
-	must(t, full.DeleteRepo(ctx, "lab/outside-deleted"))
+	for _, name := range []string{"lab/outside-deleted", "lab/outside-deleted-too"} { // The API undoes one, and the page the other.
+		must(t, full.CreateRepo(ctx, name, true))
+		must(t, full.DeleteRepo(ctx, name))
+	}
 	var deletion struct{ Changes []struct{ ID uint64 } }
 	must(t, full.Do(ctx, full.API("", http.MethodPost, "/api/granary/undo/list", struct{}{}), stockmimic.JSON(&deletion)))
 	_, err := c.Client(cluster.Current).Python(`from huggingface_hub import *
@@ -136,7 +138,8 @@ batch_bucket_files("lab/outside", add=[(b"Hello", "README.md")])`)
 	granary(t, c, "user", "disable", "gone")
 
 	wildcards := strings.NewReplacer("{owner}", "lab", "{account}", "lab", "{name}", "outside", "{type}", "model",
-		"{rev}", "main", "{rev...}", "main", "{path...}", "README.md", "{num}", "1", "{$}", "")
+		"{rev}", "main", "{rev...}", "main", "{path...}", "README.md", "{num}", "1", "{$}", "",
+		"undo/{id}", fmt.Sprint("undo/", deletion.Changes[1].ID))
 	ask := func(pattern, token string) answer {
 		method, path, ok := strings.Cut(pattern, " ")
 		if !ok {

@@ -127,8 +127,7 @@ func (s *Server) isLocal(r *http.Request, owner string) (bool, error) {
 	return err == nil, err
 }
 
-// guardCopy refuses others' changes to a copy under its stored name. Anybody may open a pull request on a public repository,
-// and its commit would then be served under the upstream's name.
+// guardCopy refuses others' changes to a copy under its stored name, such as the pull requests that a public repository takes.
 func (s *Server) guardCopy(r *http.Request, asked request) error {
 	if !errors.Is(asked.refusal, api.ErrMirrorsAreReadOnly) || !storedName.MatchString(asked.name) {
 		return nil
@@ -240,8 +239,8 @@ func (s *Server) look(ctx context.Context, as account, t target) (h holding, _ e
 	case t.rev == "":
 		h.found = true
 	case gitobj.IsOid(t.rev) || t.isOwnTag(): // An id is the upstream's, or a copy's from a link in an earlier answer.
-		if _, err = remote.Fresh(ctx, s.auth.Cluster, revisions.Resolve{Repo: repo.ID, Rev: t.rev}); catalog.CodeOf(err) == "" {
-			h.found = err == nil
+		if commit, err := remote.Fresh(ctx, s.auth.Cluster, revisions.Resolve{Repo: repo.ID, Rev: t.rev}); catalog.CodeOf(err) == "" {
+			h.found = commit.Author == as.Name // A gateway with no upstream takes anybody's pull request.
 			return h, err
 		}
 	default:
