@@ -41,8 +41,9 @@ h.delete_repo("admin/gone")`)
 	binary, err := cluster.Binary()
 	must(t, err)
 	in.install(func() (string, error) {
-		return script, os.WriteFile(script, fmt.Appendf(nil, "#!/bin/sh\nexec %q \"$@\" --memory=2GiB --upstream=%s --mirror-token-file=%q\n",
-			binary, upstream.URL, token), 0o600)
+		return script, os.WriteFile(script, fmt.Appendf(nil, `#!/bin/sh
+[ "$1" = node ] && set -- "$@" --memory=2GiB --upstream=%s --mirror-token-file=%q
+exec %q "$@"`, upstream.URL, token, binary), 0o600)
 	})
 	in.restart(in.Nodes("gateway")[0])
 	in.install(cluster.Binary)
