@@ -45,7 +45,7 @@ func main() {
 	}
 }
 
-// parserFor leaves out the other commands if the first argument names one. Describing them all takes half of the time to start.
+// parserFor leaves out the other commands if the first argument names one. Describing them all takes a third of the time to start.
 func parserFor(ctx context.Context, first string) *kong.Kong {
 	if command, ok := byName[first]; ok {
 		return parserOf(ctx, command)
@@ -78,5 +78,6 @@ const (
 )
 
 func addCommand(group, name, help string, command any) {
-	commands[group] = append(commands[group], kong.DynamicCommand(name, help, group, command))
+	byName[name] = kong.DynamicCommand(name, help, group, command)
+	commands[group] = append(commands[group], byName[name])
 }
