@@ -9,10 +9,12 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
 
 	"go.uber.org/goleak"
 
@@ -139,6 +141,29 @@ func TestBytesThatTheirBaseDoesNotShrinkAreSentPlain(t *testing.T) {
 	if _, arrived := h.files[sha256.Sum256(data)]; !arrived {
 		t.Error("the file did not arrive")
 	}
+}
+
+func TestAPushBeginsWithFewFilesAndDoublesThem(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2 * coresPerFile))
+	synctest.Test(t, func(t *testing.T) {
+		start, begun := newSlowStart(filesAtOnce), make(chan func(), 100)
+		go func() {
+			for range cap(begun) {
+				begun <- start.await(t.Context())
+			}
+		}()
+		for _, want := range []int{2, 4, 8} {
+			synctest.Wait()
+			if len(begun) != want {
+				t.Fatalf("%d files have begun, want %d", len(begun), want)
+			}
+			for range want {
+				gotGoing := <-begun
+				gotGoing()
+				gotGoing()
+			}
+		}
+	})
 }
 
 func TestAFailedReadIsNoShortFile(t *testing.T) {

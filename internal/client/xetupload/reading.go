@@ -2,9 +2,9 @@ package xetupload
 
 // This file reads one file, once, in blocks.
 //
-// One goroutine reads a little at a time, cuts and hashes that while it is in the processor's cache, and finds each chunk a
-// place. SHA-256 follows on another core. Encoding needs no order, so it has a goroutine for each block. One large file
-// therefore goes about as fast as SHA-256 alone.
+// One goroutine reads a little at a time, and cuts that while it is in the processor's cache. SHA-256 follows on another core.
+// Each block then has a goroutine that hashes its chunks, finds them places once the block before has, and encodes them.
+// One large file therefore goes about as fast as SHA-256 alone.
 
 import (
 	"context"
@@ -30,10 +30,18 @@ var blockBuffers pool.Of[[blockLen]byte]
 
 // block is some whole chunks of a file.
 type block struct {
-	buffer   *[blockLen]byte
-	data     []byte
-	chunks   []xet.Chunk
-	encoding sync.WaitGroup
+	buffer  *[blockLen]byte
+	data    []byte
+	chunks  []xet.Chunk
+	placed  chan struct{} // is closed once its chunks are in the file
+	working sync.WaitGroup
+}
+
+func (b *block) hashChunks() {
+	rest := b.data
+	for i, c := range b.chunks {
+		b.chunks[i].Hash, rest = xet.ChunkHash(rest[:c.Size]), rest[c.Size:]
+	}
 }
 
 // file is a file that is being uploaded.
@@ -52,7 +60,8 @@ type file struct {
 }
 
 // read cuts one file into chunks, and sends the bundles that its new chunks fill. It returns nil if the upload has failed.
-func (u *upload) read(ctx context.Context, content Content, base *Base) *file {
+func (u *upload) read(ctx context.Context, content Content, base *Base, gotGoing func()) *file {
+	defer gotGoing()
 	f := &file{draft: &draft{}, origin: origin{fileID: rand.Uint64(), base: base}}
 	if bundles := content.Size / xet.MaxBundleDecoded; bundles > 0 && u.own != nil {
 		f.starts = make(chan storedTerms, bundles)
@@ -64,7 +73,7 @@ func (u *upload) read(ctx context.Context, content Content, base *Base) *file {
 	keepLast := func(n int) {
 		for ; len(inMemory) > n; inMemory = inMemory[1:] {
 			sum.Wait(len(inMemory) - 1)
-			inMemory[0].encoding.Wait()
+			inMemory[0].working.Wait()
 			blockBuffers.Put(inMemory[0].buffer)
 		}
 	}
@@ -75,11 +84,21 @@ func (u *upload) read(ctx context.Context, content Content, base *Base) *file {
 			u.fail(err)
 			break
 		}
+		before, waypoints := inMemory, sum.AddWithWaypoints(b.data)
 		inMemory = append(inMemory, b)
-		f.waypoints = sum.AddWithWaypoints(b.data)
-		if runs := u.place(ctx, f, b); len(runs) > 0 {
-			b.encoding.Go(func() { encodeAll(runs) })
-		}
+		b.working.Go(func() {
+			b.hashChunks()
+			if len(before) > 0 {
+				<-before[len(before)-1].placed
+			}
+			f.waypoints = waypoints
+			runs := u.place(ctx, f, b)
+			if f.offset >= xet.MaxBundleDecoded {
+				gotGoing()
+			}
+			close(b.placed)
+			encodeAll(runs)
+		})
 	}
 	keepLast(0)
 	if ctx.Err() != nil {
@@ -97,7 +116,7 @@ type cutter struct {
 }
 
 func (c *cutter) next() (*block, error) {
-	b := &block{buffer: blockBuffers.Get(), chunks: make([]xet.Chunk, 0, 24)}
+	b := &block{buffer: blockBuffers.Get(), chunks: make([]xet.Chunk, 0, 24), placed: make(chan struct{})}
 	cut, filled := 0, copy(b.buffer[:], c.uncut)
 	for filled < blockLen && !c.ended {
 		// io.ReadFull would hide the difference between the end, and a source that fails with io.ErrUnexpectedEOF.
@@ -107,8 +126,8 @@ func (c *cutter) next() (*block, error) {
 			return nil, err
 		}
 		for filled-cut >= xet.MaxChunkLen || c.ended && cut < filled {
-			chunk := b.buffer[cut:][:xet.Cut(b.buffer[cut:filled])]
-			b.chunks, cut = append(b.chunks, xet.Chunk{Hash: xet.ChunkHash(chunk), Size: uint32(len(chunk))}), cut+len(chunk)
+			size := xet.Cut(b.buffer[cut:filled])
+			b.chunks, cut = append(b.chunks, xet.Chunk{Size: uint32(size)}), cut+size
 		}
 	}
 	b.data, c.uncut = b.buffer[:cut], b.buffer[cut:filled]

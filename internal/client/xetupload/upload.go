@@ -106,8 +106,12 @@ const wholePlace, leastPlace = blocksAtOnce * blockLen, blockLen / 2
 func (u *upload) readAll(ctx context.Context, contents []Content, atOnce int, done func(i int, f *file)) {
 	u.turns = semaphore.NewWeighted(bundlesAtOnce * wholeTurn)
 	var reading sync.WaitGroup
-	places := semaphore.NewWeighted(int64(atOnce) * wholePlace)
+	places, start := semaphore.NewWeighted(int64(atOnce)*wholePlace), newSlowStart(atOnce)
 	for i, content := range contents {
+		gotGoing := func() {}
+		if u.own != nil && content.Size >= ownBundlesFrom {
+			gotGoing = start.await(ctx)
+		}
 		place := int64(wholePlace)
 		if u.own != nil {
 			place = min(max(content.Size, leastPlace), place)
@@ -129,7 +133,7 @@ func (u *upload) readAll(ctx context.Context, contents []Content, atOnce int, do
 				held = place
 			}
 			defer places.Release(held)
-			if f := u.read(ctx, content, base); f != nil {
+			if f := u.read(ctx, content, base, gotGoing); f != nil {
 				done(i, f)
 			}
 		})
