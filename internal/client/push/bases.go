@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,7 @@ import (
 	"granary/internal/format/patch"
 	"granary/internal/format/pushed"
 	"granary/internal/format/safetensors"
+	"granary/internal/parallel"
 )
 
 // leastPatched is the size of the smallest file that is worth a patch.
@@ -45,7 +47,7 @@ type bases struct {
 }
 
 // findBases returns nil if there is no earlier version of any use.
-func (p *Pusher) findBases(pushing []*file) *bases {
+func (p *Pusher) findBases(ctx context.Context, pushing []*file) *bases {
 	size := sizeOf(patchable(pushing))
 	if size == 0 {
 		return nil
@@ -86,9 +88,10 @@ func (p *Pusher) findBases(pushing []*file) *bases {
 	}
 	b.matcher = sync.OnceValue(func() *patch.Matcher {
 		described := make([]patch.File, len(earlier))
-		for i, f := range earlier {
-			described[i] = f.describe()
-		}
+		_ = parallel.For(ctx, len(earlier), runtime.GOMAXPROCS(0), func(_ context.Context, i int) error {
+			described[i] = earlier[i].describe()
+			return nil
+		}) // It fails only if the push has been stopped.
 		return patch.NewMatcher(described)
 	})
 	return b

@@ -18,7 +18,7 @@ func TestAPushOfAnAdapterLeavesTheModelsBase(t *testing.T) {
 			p := &Pusher{Hub: &hubcall.Client{Type: "model", Repo: "a/b"}, Folder: t.TempDir(), StateDir: state, KeepBase: keep}
 			must.Do(os.WriteFile(filepath.Join(p.Folder, name), make([]byte, size*leastPatched), 0o600))
 			files := must.Get(p.list(p.Folder))
-			if b := p.findBases(files); (b != nil && b.hasEarlier.Load()) != hasBase {
+			if b := p.findBases(t.Context(), files); (b != nil && b.hasEarlier.Load()) != hasBase {
 				t.Errorf("%s has a base: %v, want %v", name, !hasBase, hasBase)
 			}
 			files[0].sha256 = name

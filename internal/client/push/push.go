@@ -77,7 +77,7 @@ func (p *Pusher) Push(ctx context.Context) (r Result, _ error) {
 		return r, err
 	}
 	p.times.reach("prepared")
-	p.pushed, p.bases = files, p.findBases(files)
+	p.pushed, p.bases = files, p.findBases(ctx, files)
 	var firstDropped time.Time
 	for {
 		journal := p.openJournal(upload, root)

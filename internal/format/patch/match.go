@@ -55,17 +55,21 @@ func NewMatcher(bases []File) *Matcher {
 // A tensor is compared with one of the same name, dtype and shape, whichever file that is in. A file that has no such
 // tensor is compared with the same offsets of a base of about its size. If the sizes differ, a few shifts are tried too.
 func (m *Matcher) Plans(f File) (plans []Plan) {
-	likeness, order := make([]int, len(m.bases)), make([]int, len(m.bases))
 	words := wordsOf(f.Path)
-	for i, b := range m.bases {
-		likeness[i], order[i] = 2*pathLikeness(words, m.words[i]), i
-		if b.Size == f.Size {
-			likeness[i]++
+	likenessOf := func(base int) int {
+		n := 2 * pathLikeness(words, m.words[base])
+		if m.bases[base].Size == f.Size {
+			n++
 		}
+		return n
 	}
-	if p := m.byTensor(f, make([]int, len(m.bases))); len(Request(p).Bases()) > 0 {
+	if p := m.byTensor(f, func(int) int { return 0 }); len(Request(p).Bases()) > 0 {
 		// An optimizer's moments can have the same names as the weights, and then only the paths tell them apart.
-		return slices.CompactFunc([]Plan{p, m.byTensor(f, likeness)}, slices.Equal)
+		return slices.CompactFunc([]Plan{p, m.byTensor(f, likenessOf)}, slices.Equal)
+	}
+	likeness, order := make([]int, len(m.bases)), make([]int, len(m.bases))
+	for i := range m.bases {
+		likeness[i], order[i] = likenessOf(i), i
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(likeness[b], likeness[a]) })
 	order = slices.DeleteFunc(order, func(i int) bool {
@@ -95,13 +99,13 @@ func shiftsFor(longer int64) []int64 {
 }
 
 // byTensor takes each tensor from the base that has it and has the highest likeness.
-func (m *Matcher) byTensor(f File, likeness []int) Plan {
+func (m *Matcher) byTensor(f File, likenessOf func(base int) int) Plan {
 	var p Plan
 	for i, t := range f.Tensors {
 		s, best := Segment{Offset: t.From, Len: int(t.To - t.From), Kind: KindOf(t.Dtype)}, -1
 		for _, old := range m.tensors[t.Identity] {
-			if old.to-old.from == t.To-t.From && likeness[old.file] > best {
-				s.Base, s.BaseOffset, best = m.bases[old.file].ID, old.from, likeness[old.file]
+			if likeness := likenessOf(old.file); old.to-old.from == t.To-t.From && likeness > best {
+				s.Base, s.BaseOffset, best = m.bases[old.file].ID, old.from, likeness
 			}
 		}
 		if i == 0 && s.BaseOffset == s.Offset { // The headers are equally long, and probably the same.
