@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bufio"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -96,6 +97,7 @@ func (files contents) inFolder(t *testing.T) string {
 }
 
 func sendsBundle(r *http.Request) bool   { return strings.Contains(r.URL.Path, "/xorbs/") }
+func asksForChunk(r *http.Request) bool  { return strings.Contains(r.URL.Path, "/chunks/") }
 func sendsManifest(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "/shards") }
 func sendsCommit(r *http.Request) bool   { return strings.Contains(r.URL.Path, "/part/") }
 
@@ -229,9 +231,30 @@ func TestAKilledPushResumesUnlessCleanupHasTakenItsBundles(t *testing.T) {
 	}
 }
 
+func TestAPushThatTakesLongShowsItsProgress(t *testing.T) {
+	shown := make(chan struct{})
+	cmd := newPusher(t, start(t)).through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
+		if sendsCommit(r) {
+			<-shown
+		}
+		hub.ServeHTTP(w, r)
+	}).command(repo, contents{"model.bin": noise(1, 2e6)}.inFolder(t))
+	said, err := cmd.StderrPipe()
+	must(t, err)
+	must(t, cmd.Start())
+	found := false
+	for lines := bufio.NewScanner(said); !found && lines.Scan(); {
+		found = strings.HasPrefix(lines.Text(), "Pushing: read 2.0 MB of 2.0 MB, 100%")
+	}
+	close(shown)
+	if err := cmd.Wait(); err != nil || !found {
+		t.Errorf("the push ended with %v, and showed its progress: %t", err, found)
+	}
+}
+
 func TestAPushThatCannotBeRightCommitsNothing(t *testing.T) {
 	c := start(t)
-	p, files := newPusher(t, c), contents{"model.bin": noise(1, 2*mib), "config.json": []byte("{}")}
+	p, files := newPusher(t, c), contents{"model.bin": noise(1, 8*mib), "config.json": []byte("{}")}
 	for _, change := range []struct {
 		at   func(*http.Request) bool
 		path string
@@ -240,6 +263,7 @@ func TestAPushThatCannotBeRightCommitsNothing(t *testing.T) {
 		{sendsManifest, "model.bin", func(path string) { flipByte(t, path, 0) }},
 		{sendsManifest, "config.json", func(path string) { flipByte(t, path, 0) }},
 		{func(r *http.Request) bool { return strings.Contains(r.URL.Path, "/preupload/") }, "model.bin", func(path string) { os.Truncate(path, mib) }},
+		{asksForChunk, "model.bin", func(path string) { os.Truncate(path, 0) }},
 	} {
 		dir := files.inFolder(t)
 		_, err := p.through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {

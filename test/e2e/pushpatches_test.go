@@ -3,6 +3,7 @@ package e2e
 import (
 	"crypto/sha256"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -82,6 +83,26 @@ func TestAPushWithABaseStillReusesChunksAndNeedsNoHosts(t *testing.T) {
 		weights[i]++
 	}
 	p.push(anyAmount, repo, files.inFolder(t))
+	p.serves(repo, files)
+}
+
+func TestABaseThatIsCutShortDuringAPushCostsOnlyBytes(t *testing.T) {
+	p, weights := newPusher(t, start(t)), noise(1, 12*mib)
+	files := contents{"model.bin": weights}
+	base := filepath.Join(files.inFolder(t), "model.bin")
+	p.push(anyAmount, repo, filepath.Dir(base))
+	for i := 2 * mib; i < len(weights); i += 100 {
+		weights[i]++
+	}
+	r := p.through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
+		if asksForChunk(r) {
+			os.Truncate(base, 0)
+		}
+		hub.ServeHTTP(w, r)
+	}).push(anyAmount, repo, files.inFolder(t))
+	if r.Bytes.Sent < mib {
+		t.Errorf("the push sent only %d bytes, so it had read its base already", r.Bytes.Sent)
+	}
 	p.serves(repo, files)
 }
 
