@@ -21,6 +21,8 @@ Noting answers in batches would save commands, but the public Hub allows a hook 
 
 A full queue drops its oldest event, since an evaluation wants the newest commit. Refusing the commit would let a dead receiver stop training. A 4xx is tried again like a 5xx: a wrong secret is the usual cause, and is mended by `webhook add`.
 
+An event's number was at first its place in the hook's queue, so that a gap showed a dropped event. But a restored backup sets that count back, and a receiver that ignores repeats would then have ignored new commits. The number now comes from the catalog's counter of ids, which a restore moves forward. Dropped events show only in `webhook list` and `status`.
+
 ## What the client's source showed
 
 `WebhookPayloadRepo` has a field `head_sha`, while the Hub's manual says `headSha`. We send what the manual says, so that field is `None`, and a receiver should use `updatedRefs`. The model knows no buckets, so they send nothing.

@@ -17,13 +17,14 @@ import (
 	"granary/test/cluster"
 )
 
-// receiver takes a webhook's events, and checks that the first copy of each comes in its turn.
+// receiver takes a webhook's events as the manual says to. So it would miss one that was overtaken.
 type receiver struct {
 	*httptest.Server
 	hangs  atomic.Bool // it takes events, and never answers
 	mu     sync.Mutex
 	events []string // for each, the ref and its commits
 	copies int
+	newest int // the highest number so far
 }
 
 func newReceiver(t *testing.T, secret string) *receiver {
@@ -36,10 +37,10 @@ func newReceiver(t *testing.T, secret string) *receiver {
 		number, _ := strconv.Atoi(req.Header.Get("X-Granary-Event"))
 		hangs := r.hangs.Load()
 		r.mu.Lock()
-		if err := json.Unmarshal(body, &event); err != nil || req.Header.Get("X-Webhook-Secret") != secret || number > len(r.events)+1 {
+		if err := json.Unmarshal(body, &event); err != nil || req.Header.Get("X-Webhook-Secret") != secret {
 			t.Errorf("after %d events came %v with %s", len(r.events), req.Header, body)
-		} else if number > len(r.events) {
-			r.events = append(r.events, fmt.Sprint(event.UpdatedRefs))
+		} else if number > r.newest {
+			r.newest, r.events = number, append(r.events, fmt.Sprint(event.UpdatedRefs))
 		}
 		r.copies++
 		r.mu.Unlock()

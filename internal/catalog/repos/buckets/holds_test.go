@@ -65,6 +65,21 @@ func TestTheStepThatGivesABucketNewReadersEndsItsHolds(t *testing.T) {
 	}
 }
 
+func TestTheEndOfAHoldSparesAFileThatIsBackOrHeldAnew(t *testing.T) {
+	r := newRig(t)
+	r.apply(r.put("a", "back"), r.put("b", "held anew"), r.put("c", "gone"))
+	r.apply(buckets.Change{Path: "a"}, buckets.Change{Path: "b"}, buckets.Change{Path: "c"})
+	r.Now = r.Now.Add(buckets.HoldFor)
+	r.apply(r.put("d", "back"), r.put("b", "held anew"))
+	r.apply(buckets.Change{Path: "b"})
+	r.endOldHolds()
+	for content, want := range map[string]bool{"back": true, "held anew": true, "gone": false} {
+		if r.isReadable(content) != want {
+			t.Errorf("%q is readable: %v", content, !want)
+		}
+	}
+}
+
 func TestCleanupFreesAnEndedHoldAtOnce(t *testing.T) {
 	r := newRig(t)
 	r.apply(r.put("a", "mistake"))

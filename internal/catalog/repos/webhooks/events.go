@@ -20,6 +20,10 @@ const (
 
 // Event is one command's changes to a repository's refs, with the repository as that command left it.
 type Event struct {
+	// ID is what a receiver knows a repeat by. It is from the catalog's counter, which never goes back, as a hook's own count
+	// does when a backup is restored.
+	ID uint64
+
 	Repo    catalog.RepoID
 	Type    repos.RepoType
 	Name    string
@@ -55,8 +59,12 @@ func queueEvents(tx *catalog.Tx) {
 			continue
 		}
 		e := Event{Repo: id, Type: repo.Type, Name: repo.Name, Owner: repo.Owner, Private: repo.Private, Head: repo.Head, Refs: updates(tx, id)}
-		for i := 0; i < len(watching) && len(e.Refs) > 0; i++ {
-			watching[i].queue(tx, e)
+		if len(e.Refs) == 0 {
+			continue
+		}
+		e.ID = tx.NewID()
+		for _, h := range watching {
+			h.queue(tx, e)
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"granary/internal/catalog/repos/repostest"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/catalog/repos/webhooks"
+	"granary/internal/catalog/storage"
 	"granary/internal/must"
 )
 
@@ -104,6 +105,29 @@ func TestABacklogIsBoundedAndGoesWithItsHook(t *testing.T) {
 	defer rows.Close()
 	if rows.First() || steps < webhooks.MaxWaiting/catalog.StepWrites {
 		t.Errorf("the removal took %d steps, and left is the row %x", steps, rows.Key())
+	}
+}
+
+func TestAnEventAfterARestoreIsNotTakenForARepeat(t *testing.T) {
+	// Both catalogs are the same up to the backup.
+	lastID := func(sinceBackup func(*catalogtest.Rig), commits int) (id uint64) {
+		r := catalogtest.New(t)
+		repo := r.NewRepo("admin/a")
+		hook := catalogtest.Do(r, add(r, repo, "one"))
+		sinceBackup(r)
+		for i := range commits {
+			r.Commit(repo, r.Put(repo, "x", trees.Large, fmt.Sprint(i)))
+			h, _ := webhooks.ByID(r.View(), hook)
+			e, _ := h.Oldest(r.View())
+			id = e.ID
+			deliver(r, hook)
+		}
+		return id
+	}
+	lost := lastID(func(*catalogtest.Rig) {}, 5)
+	restore := func(r *catalogtest.Rig) { catalogtest.Do(r, storage.MarkRestored{Floor: 1 << 40}) }
+	if next := lastID(restore, 1); next <= lost {
+		t.Errorf("the receiver has had event %d, and now gets %d", lost, next)
 	}
 }
 

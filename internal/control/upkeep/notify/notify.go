@@ -110,7 +110,7 @@ func (s *Sender) post(ctx context.Context, h webhooks.Hook, e webhooks.Event) (e
 	}
 	req.Header.Set("Content-Type", "application/json")
 	req.Header.Set("X-Webhook-Secret", h.Secret)
-	req.Header.Set("X-Granary-Event", strconv.FormatUint(h.Done+1, 10))
+	req.Header.Set("X-Granary-Event", strconv.FormatUint(e.ID, 10))
 	resp, err := s.client.Do(req)
 	if err != nil {
 		return err
