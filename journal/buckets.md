@@ -14,7 +14,7 @@ So a bucket is a repository with a flat table of paths ("Serve buckets"). The ro
 ## Decisions
 
 - **A batch is all or nothing.** The protocol allows a list of failures, but the client would then go on to delete the old checkpoint.
-- **A replaced file is held for a time.** A download lists hashes and fetches them later. Keeping a file only until the next cleanup pass could give it no time at all. A held file costs no quota, or overwriting would need twice the room. Holds end before a bucket is published or changes owner, since its new readers were never meant to see those files.
+- **A replaced file is held for a time.** A download lists hashes and fetches them later. Keeping a file only until the next cleanup pass could give it no time at all. A held file costs no quota, or overwriting would need twice the room. So each cleanup pass ends an owner's oldest holds until the rest fit within the quota. The step that publishes a bucket or changes its owner also ends its holds, with one write, since the new readers were never meant to see those files. At first separate commands did that beforehand: a file deleted in between got out, and a refused move ended holds for nothing.
 - **A hash is looked up only within one repository,** so knowing one gives nothing.
 - **A bucket has no rows in `largefiles`,** so an owner's rule of retention cannot take its files.
 - **The previous version is a ring of the last 4,096 large files.** Finding it by path fails when each step has a new folder, and by a scan grows with the bucket. A trained step of 24 MiB reached the hosts as 1.9% of its size when it overwrote the last, 3.0% in a new folder, 3.9% after the last was deleted, and 4.1% in a new bucket. Those were steps 1 to 4 of one chain.
@@ -26,10 +26,32 @@ So a bucket is a repository with a flat table of paths ("Serve buckets"). The ro
 - Unit tests passed while gateways were not permitted to send the new commands. Only a real cluster showed it.
 - The benchmark first uploaded a million different files. On a busy machine 500 tiny files went up in a second, so it now repeats contents.
 
+## Speed
+
+These are single runs, with the cluster and the client on four cores of a busy machine, and all files in memory. They are a guide and no more.
+
+`bench bucket --distinct 10000`, with 3 control nodes and 30 hosts. Medians of nine, in ms:
+
+| Paths | A batch of 1,000 | A batch of one | A page of 5,000 | A folder of 1,000 |
+|---|---|---|---|---|
+| 10,000 | 98 | 5.7 | 56 | 14 |
+| 100,000 | 98 | 5.4 | 44 | 10 |
+| 1,000,000 | 97 | 6.1 | 48 | 11 |
+
+An earlier run's batch had gone from 95 to 201 ms between the last two sizes. Nothing was changed to mend that, and its cause is not known.
+
+**`hf sync` misses its goal of 1.1 times `hf upload`.** With `bench sync --hosts 30 --size 512MB --files 4`, a first version took 1.21 times as long, a trained step 1.10, and a few changed tensors 1.40. A second run, on hosts with no delay, gave 1.27 for the first version and 1.21 for tensors.
+
+The client claims no SHA-256, so two nodes hash each file, and the second has to fetch all of it. For 512 MiB of new bytes the check read 0.5 to 0.6 GB from other nodes, against 0.3 MB after `hf upload`, and took 1.3 and 2.4 s against 0.4 and 0.9. The client also announces no files, so nothing is hashed early.
+
+| Option | Why not |
+|---|---|
+| Trust one node | Bad memory would give the file a wrong SHA-256 for good, and every copy and later upload of it too |
+| Answer first and hash afterwards | A file's record is kept under its SHA-256 |
+| Keep the states that two nodes agreed on, and guess early as for a repository | Not built. It helps only edits in place, and not a first version or a trained step |
+
 ## Left undone
 
-- The client announces no files and claims no SHA-256, so two nodes hash each file after its last bundle has come.
-- The leader's recoding of history walks commits, so it does not rebase a bucket's patches.
-- `Table.EraseRepo` begins each step at the first key, over what earlier steps deleted. With 200,000 files a step grew from 32 to 46 ms, on a busy machine.
-- The storms did not catch a planted bug in nine minutes: the end of a hold took a file that its bucket had again. Their reader is also the uploader, who can read a file that is no longer committed, which may be why. The unit test of random batches does catch it. The bug that is planted now skips a batch's deletions.
+- The storms did not catch a planted bug in nine minutes: the end of a hold took a file that its bucket had again. Their reader is also the uploader, who can read a file that is no longer committed, which may be why. Three unit tests catch it, and an end-to-end test downloads held files as another user. The bug that is planted now skips a batch's deletions.
+- A million files that all differ have not been timed.
 - The feed of events.
