@@ -59,20 +59,29 @@ func Resume(saved []byte) (*Hash, error) {
 // A block may be mapped from a file. If it turns out to be unreadable, this stream's sum is wrong.
 func (h *Hash) Add(block []byte) { h.add(block, nil) }
 
-func (h *Hash) add(block []byte, w *Waypoints) {
+// cut counts a block as added. It returns the one of SHA-256's blocks that its start completes, if any, and the whole ones after that.
+func (h *Hash) cut(block []byte) (completed, whole []byte) {
 	h.length += uint64(len(block))
-	var whole []queued
 	if len(h.partial) > 0 {
 		n := min(len(block), sha256.BlockSize-len(h.partial))
 		h.partial, block = append(h.partial, block[:n]...), block[n:]
 		if len(h.partial) == sha256.BlockSize {
-			whole, h.partial = append(whole, queued{data: h.partial, waypoints: w}), nil
+			completed, h.partial = h.partial, nil
 		}
 	}
-	if n := len(block) &^ (sha256.BlockSize - 1); n > 0 {
-		whole, block = append(whole, queued{data: block[:n], waypoints: w}), block[n:]
+	n := len(block) &^ (sha256.BlockSize - 1)
+	h.partial = append(h.partial, block[n:]...)
+	return completed, block[:n]
+}
+
+func (h *Hash) add(block []byte, w *Waypoints) {
+	var whole []queued
+	completed, rest := h.cut(block)
+	for _, data := range [][]byte{completed, rest} {
+		if len(data) > 0 {
+			whole = append(whole, queued{data: data, waypoints: w})
+		}
 	}
-	h.partial = append(h.partial, block...)
 	if len(whole) == 0 {
 		whole = append(whole, queued{waypoints: w}) // It still takes a turn, since Wait counts it.
 	}

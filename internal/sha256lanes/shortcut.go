@@ -121,14 +121,7 @@ func (s *Shortcut) Write(at int, data []byte) {
 		p.to = p.from
 		lanes = append(lanes, lane{&p.to, part})
 	}
-	for len(lanes) > 0 {
-		n := min(len(lanes), MostLanes)
-		if !hasSixteen || n < fewestLanes {
-			n = min(n, narrowLanes)
-		}
-		hashTogether(lanes[:n])
-		lanes = lanes[n:]
-	}
+	hashAll(lanes)
 }
 
 // join adds a part to a stride, and returns the whole stride if that was its last.

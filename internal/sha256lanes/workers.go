@@ -135,7 +135,7 @@ func hashTurn(streams []*Hash, firsts []queued, n int) {
 
 // hashDespiteFaults skips the data of a lane that cannot be read, such as a mapping of a file that has been cut short.
 func hashDespiteFaults(lanes []lane) {
-	debug.SetPanicOnFault(true)
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		switch failure := recover(); failure.(type) {
 		case nil:

@@ -8,25 +8,42 @@ import (
 
 	"granary/internal/format/fields"
 	"granary/internal/format/patch"
+	"granary/internal/sha256lanes"
 )
 
 // MaxWireLen bounds the wire form of a piece with n bytes of data, in blocks of 8 KiB or more.
-func MaxWireLen(n int) int { return patch.MaxWireLen(n) + n>>10 + 2*ed25519.SignatureSize }
+func MaxWireLen(n int) int { return patch.MaxWireLen(n) + n>>9 + 2*ed25519.SignatureSize }
 
-// AppendBlock appends to a piece a block that gives n bytes of data.
-func AppendBlock(blocks []byte, n int, coded []byte) []byte {
-	return append(fields.Append(blocks, n, len(coded)), coded...)
+// Block is one of a piece's blocks.
+type Block struct {
+	Len   int    // of the data that it gives
+	Coded []byte // from patch.Encode
+	// Waypoints are those that the trainer has claimed for the file's SHA-256, or none. They only save the server time.
+	Waypoints []sha256lanes.Waypoint
 }
 
-// NextBlock undoes AppendBlock for the first of the blocks. n is zero if there is none.
-func NextBlock(blocks []byte) (n int, coded, rest []byte) {
-	r := fields.Reader{Rest: blocks}
-	n = r.Number(patch.MaxLen)
-	coded = r.Take(r.Number(len(blocks)))
-	if r.Failed {
-		return 0, nil, nil
+// AppendBlock appends a block to a piece.
+func AppendBlock(blocks []byte, b Block) []byte {
+	blocks = fields.Append(append(fields.Append(blocks, b.Len, len(b.Coded)), b.Coded...), len(b.Waypoints))
+	for _, w := range b.Waypoints {
+		blocks = append(blocks, w[:]...)
 	}
-	return n, coded, r.Rest
+	return blocks
+}
+
+// NextBlock undoes AppendBlock for the first of the blocks. It returns the zero Block if there is none.
+func NextBlock(blocks []byte) (b Block, rest []byte) {
+	r := fields.Reader{Rest: blocks}
+	b.Len = r.Number(patch.MaxLen)
+	b.Coded = r.Take(r.Number(len(blocks)))
+	b.Waypoints = make([]sha256lanes.Waypoint, r.Number(1+b.Len/sha256lanes.Stride))
+	for i := range b.Waypoints {
+		copy(b.Waypoints[i][:], r.Take(len(b.Waypoints[i])))
+	}
+	if r.Failed {
+		return Block{}, nil
+	}
+	return b, r.Rest
 }
 
 // Sign returns the signature that follows a piece's blocks. It holds only for this request about the file with this SHA-256.

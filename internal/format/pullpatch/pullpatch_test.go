@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"granary/internal/format/patch"
+	"granary/internal/sha256lanes"
 )
 
 const size = 40 << 20
@@ -49,9 +50,10 @@ func TestASignatureHoldsForOnePieceOnly(t *testing.T) {
 	public, private, _ := ed25519.GenerateKey(nil)
 	other, _, _ := ed25519.GenerateKey(nil)
 	signers, pieces := []ed25519.PublicKey{other, public}, somePlan().Pieces()
-	wire := AppendBlock(nil, 9, []byte("coded"))
+	block := Block{9, []byte("coded"), []sha256lanes.Waypoint{{7}}}
+	wire := AppendBlock(nil, block)
 	wire = append(wire, Sign(private, "f", pieces[0], wire)...)
-	if n, coded, rest := NextBlock(Blocks(wire)); !Verify(signers, "f", pieces[0], wire) || n != 9 || string(coded) != "coded" || len(rest) > 0 {
+	if got, rest := NextBlock(Blocks(wire)); !Verify(signers, "f", pieces[0], wire) || !reflect.DeepEqual(got, block) || len(rest) > 0 {
 		t.Error("the piece cannot be read")
 	}
 	if Verify(signers[:1], "f", pieces[0], wire) || Verify(signers, "g", pieces[0], wire) || Verify(signers, "f", pieces[1], wire) {

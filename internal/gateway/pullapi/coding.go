@@ -289,7 +289,7 @@ func (p *patcher) code(ctx context.Context, user uint64, of piece) (blocks []byt
 			}
 		}
 		coded = patch.Encode(coded[:0], block, both[:n], both[n:2*n])
-		blocks = pullpatch.AppendBlock(blocks, n, coded)
+		blocks = pullpatch.AppendBlock(blocks, pullpatch.Block{Len: n, Coded: coded})
 	}
 	patchesMade.Inc()
 	return blocks, nil

@@ -9,6 +9,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/format/patch"
 	"granary/internal/format/pullpatch"
+	"granary/internal/format/pushed"
 	"granary/internal/gateway/memory"
 )
 
@@ -75,7 +76,8 @@ func (p *patcher) blocks(ctx context.Context, repo catalog.RepoID, user uint64, 
 		blocks = append(blocks, more...)
 		return memory.Use(ctx, int64(len(more)))
 	}
-	err := p.pushed.Each(ctx, repo, of.target, at, end, func(r patch.Request, coded []byte) error {
+	err := p.pushed.Each(ctx, repo, of.target, at, end, func(b pushed.Block) error {
+		r := b.Request
 		from, to := r[0].Offset, r[len(r)-1].End()
 		if !slices.Equal(pairing(r), pairing(whole.Within(from, to))) {
 			return nil
@@ -83,8 +85,8 @@ func (p *patcher) blocks(ctx context.Context, repo catalog.RepoID, user uint64, 
 		if err := codeTo(from); err != nil {
 			return err
 		}
-		blocks, at = pullpatch.AppendBlock(blocks, r.Len(), coded), to
-		return memory.Use(ctx, int64(len(coded)))
+		blocks, at = pullpatch.AppendBlock(blocks, pullpatch.Block{Len: r.Len(), Coded: b.Coded, Waypoints: b.Waypoints}), to
+		return memory.Use(ctx, int64(len(b.Coded)))
 	})
 	if err == nil {
 		err = codeTo(end)

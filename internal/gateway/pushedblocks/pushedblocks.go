@@ -141,8 +141,8 @@ func (s *Store) find(ctx context.Context, k key) (_ pushed.Bundle, share float64
 // Each visits the kept blocks that lie within bytes [from, to) of a repository's file, in order. The request has the block's
 // offsets in that file, which come from the file's terms and not from the sender. A block is left out unless one term has all
 // its chunks, so it reveals nothing but this file and the request's bases. The caller must check access to those.
-func (s *Store) Each(ctx context.Context, repo catalog.RepoID, f files.Located, from, to int64, visit func(r patch.Request, coded []byte) error) error {
-	return s.each(ctx, key{Repo: repo}, f, from, to, func(b pushed.Block, _ float64) error { return visit(b.Request, b.Coded) })
+func (s *Store) Each(ctx context.Context, repo catalog.RepoID, f files.Located, from, to int64, visit func(pushed.Block) error) error {
+	return s.each(ctx, key{Repo: repo}, f, from, to, func(b pushed.Block, _ float64) error { return visit(b) })
 }
 
 // Outline is like Each for the whole file, but moves no coded bytes between gateways. share is about what the block has shrunk to.

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
+	"sync"
 
 	"granary/internal/client/pull/spare"
 	"granary/internal/format/recipe"
@@ -20,6 +21,8 @@ const (
 	writeEvery = 16 << 20
 	// mostAhead is how many blocks of a spare may wait to be hashed. The more files have some, the more lanes are filled.
 	mostAhead = 64
+	// A block with fewer waypoints than this is better off sharing lanes with other files.
+	fewestWaypoints = 2
 )
 
 var blockBuffers pool.Of[[recipe.MaxPartLen]byte]
@@ -31,7 +34,8 @@ type digest struct {
 	at, written int64       // how much has been added, and how much of that the disk has been told to write
 	rooms       [2]*[recipe.MaxPartLen]byte
 	sum         *sha256lanes.Hash
-	crc         uint32 // by the polynomial of IEEE, for which Go uses AVX-512
+	beside      sync.WaitGroup // hashes the last block by its waypoints
+	crc         uint32         // by the polynomial of IEEE, for which Go uses AVX-512
 }
 
 func newDigest(src *os.File, s *spare.File) *digest {
@@ -52,16 +56,23 @@ func (d *digest) room() []byte {
 }
 
 // add appends a block that lies in room or in the spare. The caller may go on reading it until it adds the next.
-func (d *digest) add(block []byte) {
+func (d *digest) add(block []byte, claimed []sha256lanes.Waypoint) {
 	if d.at-d.written >= writeEvery {
 		_ = linux.StartWriting(int(d.src.Fd()), d.written, d.at-d.written) // This only shortens the final sync, so a failure does not matter.
 		d.written = d.at
 	}
-	spare.Touch(func() {
-		d.crc = crc32.Update(d.crc, crc32.IEEETable, block)
-		d.sum.Add(block)
-	})
-	d.sum.Wait(mostAhead)
+	spare.Touch(func() { d.crc = crc32.Update(d.crc, crc32.IEEETable, block) })
+	d.beside.Wait()
+	switch {
+	case len(claimed) < fewestWaypoints || !sha256lanes.GainsFromWaypoints():
+		spare.Touch(func() { d.sum.Add(block) })
+		d.sum.Wait(mostAhead)
+	case d.spare != nil: // Making the next block takes too little time to be worth another core.
+		spare.Touch(func() { d.sum.AddNow(block, claimed) })
+	default:
+		d.sum.Wait(0)
+		d.beside.Go(func() { d.sum.AddNow(block, claimed) })
+	}
 	d.at += int64(len(block))
 	d.rooms[0], d.rooms[1] = d.rooms[1], d.rooms[0]
 }
@@ -79,13 +90,14 @@ func (d *digest) readTo(ctx context.Context, end int64) error {
 				return err
 			}
 		}
-		d.add(block)
+		d.add(block, nil)
 	}
 	return context.Cause(ctx)
 }
 
 // finish returns the SHA-256 and the CRC-32. The digest cannot be used afterwards.
 func (d *digest) finish() (sum string, crc uint32) {
+	d.beside.Wait()
 	whole := d.sum.Sum()
 	for _, room := range d.rooms {
 		if room != nil {

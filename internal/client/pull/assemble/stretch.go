@@ -21,6 +21,7 @@ import (
 
 	"granary/internal/client/pull/spare"
 	"granary/internal/format/recipe"
+	"granary/internal/sha256lanes"
 )
 
 const (
@@ -39,7 +40,8 @@ type Range struct{ From, To int64 }
 type Blocks func() (n int, fill Fill)
 
 // Fill puts a block's bytes into data. If holds is set, data has already what the file with that SHA-256 has at the block's offset.
-type Fill func(data []byte, holds string)
+// It returns the block's waypoints, if the patch has any.
+type Fill func(data []byte, holds string) []sha256lanes.Waypoint
 
 // Stretch is a range of a file that a patch will give. Its owner must call Hold or Abandon, or Write with success, once.
 type Stretch struct {
@@ -203,12 +205,13 @@ func (s *Stretch) applyInTurn(ctx context.Context, d *digest) error {
 		return s.applyOutOfTurn(next)
 	}
 	return s.eachBlock(next, func(draft *os.File, block Range, fill Fill) error {
-		if data := d.spare.Memory(block.From, block.To); data != nil && s.file.patchInPlace(block, func() { fill(data, d.spare.SHA256) }) {
-			d.add(data)
+		var claimed []sha256lanes.Waypoint
+		if data := d.spare.Memory(block.From, block.To); data != nil && s.file.patchInPlace(block, func() { claimed = fill(data, d.spare.SHA256) }) {
+			d.add(data, claimed)
 			return context.Cause(ctx)
 		}
 		data := d.room()[:block.To-block.From]
-		fill(data, "")
+		claimed = fill(data, "")
 		// The hash must be of what the draft has, so the bytes of parts that come another way are read from there.
 		for _, place := range s.file.placesIn(block) {
 			if p, r := s.file.parts[place.Part], block.overlap(place); !p.promised.Load() {
@@ -220,7 +223,7 @@ func (s *Stretch) applyInTurn(ctx context.Context, d *digest) error {
 				}
 			}
 		}
-		d.add(data)
+		d.add(data, claimed)
 		return cmp.Or(context.Cause(ctx), s.file.writePromised(draft, block, data))
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"granary/internal/client/pull/spare"
 	"granary/internal/format/recipe"
 	"granary/internal/must"
+	"granary/internal/sha256lanes"
 )
 
 // withPatches calls patch before its first fetch from the hub.
@@ -48,16 +49,21 @@ func giveSpare(t *testing.T, f *File, want []byte) {
 	}
 }
 
-func blocksOf(data []byte, blockLen int) Blocks {
+// blocksOf gives data as the bytes at this offset of a file. Most blocks get that file's waypoints.
+func blocksOf(data []byte, blockLen int, at int64, file *sha256lanes.Waypoints) Blocks {
 	return func() (int, Fill) {
-		block := data[:min(blockLen, len(data))]
-		data = data[len(block):]
-		return len(block), func(room []byte, holds string) {
+		block, from := data[:min(blockLen, len(data))], at
+		data, at = data[len(block):], at+int64(len(block))
+		return len(block), func(room []byte, holds string) []sha256lanes.Waypoint {
 			if holds == inverted {
 				invert(room)
 			} else {
 				copy(room, block)
 			}
+			if from%5 == 1 {
+				return nil
+			}
+			return file.Within(from, at)
 		}
 	}
 }
@@ -83,6 +89,7 @@ func TestAnyStretchesGiveTheFile(t *testing.T) {
 					must.Do(os.WriteFile(base, local, 0o600))
 					s.Offer(base, localRecipe)
 				}
+				waypoints := sha256lanes.New().AddWithWaypoints(want)
 				var ranges []Range
 				for at := int64(0); at < f.Size; at = ranges[len(ranges)-1].To {
 					ranges = append(ranges, Range{at, min(at+1+rng.Int64N(3<<20), f.Size)})
@@ -98,13 +105,13 @@ func TestAnyStretchesGiveTheFile(t *testing.T) {
 						case faulty && way == 0:
 							stretch.Abandon()
 						case faulty && way == 1:
-							stretch.Hold(blocksOf(make([]byte, len(data)), blockLen))
+							stretch.Hold(blocksOf(make([]byte, len(data)), blockLen, ranges[i].From, waypoints))
 						case faulty && way == 2:
-							stretch.Hold(blocksOf(data[:len(data)/2], blockLen))
+							stretch.Hold(blocksOf(data[:len(data)/2], blockLen, ranges[i].From, waypoints))
 						case way == 3:
-							must.Do(stretch.Write(blocksOf(data, blockLen)))
+							must.Do(stretch.Write(blocksOf(data, blockLen, ranges[i].From, waypoints)))
 						default:
-							stretch.Hold(blocksOf(data, blockLen))
+							stretch.Hold(blocksOf(data, blockLen, ranges[i].From, waypoints))
 						}
 					}
 				}}))
@@ -143,7 +150,7 @@ func TestASpareThatIsCutShortWhileItIsPatchedIsFetchedAgain(t *testing.T) {
 	want, r := hub.file(recipe.Run{To: hub.table.Chunks()})
 	for cutAt := range 3 {
 		s, f := setFor(t, hub, want, r, func(f *File) { giveSpare(t, f, want) })
-		next, blocks := blocksOf(want, 1<<20), 0
+		next, blocks := blocksOf(want, 1<<20, 0, sha256lanes.New().AddWithWaypoints(want)), 0
 		must.Get(s.Fill(t.Context(), &withPatches{func() {
 			s.Expect(f, []Range{{0, f.Size}})[0].Hold(func() (int, Fill) {
 				blocks++

@@ -6,6 +6,7 @@ import (
 	"granary/internal/client/pull/assemble"
 	"granary/internal/format/patch"
 	"granary/internal/format/pullpatch"
+	"granary/internal/sha256lanes"
 )
 
 // bases has the paths of local files, by SHA-256.
@@ -54,14 +55,15 @@ func (b bases) decoder(r patch.Request, load func() []byte) assemble.Blocks {
 		if load != nil {
 			blocks, load = pullpatch.Blocks(load()), nil
 		}
-		n, coded, rest := pullpatch.NextBlock(blocks)
+		next, rest := pullpatch.NextBlock(blocks)
 		var block patch.Request
-		block, r = r.Split(n)
+		block, r = r.Split(next.Len)
 		blocks = rest
-		return block.Len(), func(data []byte, holds string) {
+		return block.Len(), func(data []byte, holds string) []sha256lanes.Waypoint {
 			if b.read(block, data, holds) == nil {
-				_ = patch.Decode(data, data, coded)
+				_ = patch.Decode(data, data, next.Coded)
 			}
+			return next.Waypoints
 		}
 	}
 }
