@@ -54,14 +54,16 @@ type Store struct {
 	cluster  *remote.Client
 	reader   *fileread.Reader
 	kept     *memory.Cache[key, []byte]
-	borrowed *memory.Cache[key, []byte] // an empty body means that no gateway has it
+	borrowed *memory.Cache[key, []byte]     // an empty body means that no gateway has it
+	parsed   *memory.Cache[key, parsedBody] // since a bundle may have hundreds of files, each with a plan and a piece
 	passing  chan struct{}
 }
 
 // New returns a Store that keeps up to size bytes.
 func New(cluster *remote.Client, reader *fileread.Reader, size int64) *Store {
 	sizeOf := func(_ key, body []byte) int64 { return int64(cap(body)) }
-	return &Store{cluster, reader, memory.NewCache(size-size/4, sizeOf), memory.NewCache(size/4, sizeOf), make(chan struct{}, passedAtOnce)}
+	parsed := memory.NewCache(size/8, func(_ key, p parsedBody) int64 { return p.size }) // Most of this is bodies that the others have too.
+	return &Store{cluster, reader, memory.NewCache(size-size/4, sizeOf), memory.NewCache(size/4, sizeOf), parsed, make(chan struct{}, passedAtOnce)}
 }
 
 // Register adds the routes that other gateways call.
@@ -126,16 +128,38 @@ func (s *Store) find(ctx context.Context, k key) (_ pushed.Bundle, share float64
 	if keeper, isOther := s.keeper(k.Bundle); isOther && len(body) == 0 {
 		body, _ = s.borrowed.Get(ctx, k, func(ctx context.Context) ([]byte, error) { return findMethod.Call(ctx, s.cluster.RPC, keeper, k) })
 	}
-	if !k.HeadOnly {
-		blocks, _ := pushed.Parse(body, k.Bundle)
-		return blocks, 0
+	if len(body) == 0 {
+		return nil, 0
+	}
+	found, _ := s.parsed.Get(ctx, k, func(context.Context) (parsedBody, error) { return parse(k, body) })
+	return found.blocks, found.share
+}
+
+// parsedBody is what find returns, and about the memory that it holds.
+type parsedBody struct {
+	blocks pushed.Bundle
+	share  float64
+	size   int64
+}
+
+func parse(k key, body []byte) (p parsedBody, err error) {
+	var codedLens []int64
+	if k.HeadOnly {
+		p.blocks, codedLens, err = pushed.ParseHead(body, k.Bundle)
+	} else {
+		p.blocks, err = pushed.Parse(body, k.Bundle)
 	}
 	var coded, data int64
-	blocks, codedLens, _ := pushed.ParseHead(body, k.Bundle)
-	for i, b := range blocks {
-		coded, data = coded+codedLens[i], data+int64(b.Request.Len())
+	for _, n := range codedLens {
+		coded += n
 	}
-	return blocks, float64(coded) / float64(data)
+	p.size = int64(cap(body))
+	for _, b := range p.blocks {
+		const perItem = 128
+		data, p.size = data+int64(b.Request.Len()), p.size+perItem*int64(2+len(b.Request)+len(b.Chunks)+len(b.Waypoints))
+	}
+	p.share = float64(coded) / float64(data)
+	return p, err
 }
 
 // Each visits the kept blocks that lie within bytes [from, to) of a repository's file, in order. The request has the block's
