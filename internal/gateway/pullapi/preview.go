@@ -15,6 +15,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"granary/internal/catalog/files"
+	"granary/internal/clock"
 	"granary/internal/format/pullpatch"
 	"granary/internal/format/recipe"
 	"granary/internal/gateway/api"
@@ -29,16 +30,30 @@ const mostPreviewedBytes = 32 << 30
 func (s *Server) sendPreview(w http.ResponseWriter, r *http.Request, routes http.Handler, commit string) {
 	_ = memory.Repeatable(r.Context(), func() error {
 		return s.route(func(c *call) error {
-			preview := pullpatch.Preview{Listing: c.wholeListing(routes, commit)}
-			if preview.Listing == nil {
-				return nil
+			wire, err := c.preview(routes, commit)
+			if err = cmp.Or(err, memory.Use(r.Context(), int64(len(wire)))); err == nil {
+				_, err = w.Write(wire)
 			}
-			if err := c.fillPreview(&preview); err != nil {
-				return err
-			}
-			_, err := w.Write(must.Get(cbor.Marshal(preview)))
 			return err
 		})(w, r)
+	})
+}
+
+// preview returns the wire form, which is empty if the commit has too many files. Followers with one token share it, until a
+// file is removed or stored anew, and for at most a minute of its passes' life.
+func (c *call) preview(routes http.Handler, commit string) ([]byte, error) {
+	versions, err := c.Cluster.Versions(c.Request.Context())
+	if err != nil {
+		return nil, err
+	}
+	key := fmt.Sprintln("preview", commit, api.NewAdmission(c.Request, c.caller, c.repo), versions.Data, clock.Now().Unix()/60)
+	return c.cached.Get(key, func() ([]byte, error) {
+		preview := pullpatch.Preview{Listing: c.wholeListing(routes, commit)}
+		if preview.Listing == nil {
+			return nil, c.Request.Context().Err()
+		}
+		err := c.fillPreview(&preview)
+		return must.Get(cbor.Marshal(preview)), err
 	})
 }
 
