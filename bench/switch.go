@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -63,6 +64,7 @@ func (c *switchCmd) Run(ctx context.Context, out *figures) error {
 func follow(ctx context.Context, t *target, repo string, i int, switches chan<- switched) error {
 	name := fmt.Sprint("follower-", i)
 	hub := &hubcall.Client{Endpoint: t.endpoint(i), Token: func() string { return t.token }, Type: "model", Repo: repo, HTTP: must.Get(hubapi.NewHTTP(""))}
+	hub.HTTP.Transport.(*http.Transport).MaxConnsPerHost = 3 // so that 20,000 descriptors do for all of them
 	p := pull.Puller{Hub: hub, Revision: "prod", CacheDir: filepath.Join(t.work, name), Keep: 2, Say: func(message string) {
 		if i == 0 {
 			fmt.Fprintln(os.Stderr, message)
