@@ -94,6 +94,43 @@ func TestEachPartOfABundleFindsItsOwnBase(t *testing.T) {
 	}
 }
 
+func TestTheChunksAroundEditedRowsFindTheirPlaces(t *testing.T) {
+	old := bytesOf(checkpoint.New(1, 4*size, 1))
+	edited, other := slices.Clone(old), bytesOf(checkpoint.New(2, size, 1))
+	for at := 1 << 19; at < len(edited)-1<<19; at += 1 << 20 {
+		copy(edited[at:at+8192], other[at/4:])
+	}
+	var sent [][]byte
+	var want patch.Plan
+	for at, n := 0, 0; at < len(edited); at += n {
+		if n = xet.Cut(edited[at:]); !bytes.Equal(edited[at:at+n], old[at:at+n]) {
+			sent, want = append(sent, edited[at:at+n]), want.Append(patch.Segment{Offset: int64(patch.Request(want).Len()), Len: n, Base: nameOf(0), BaseOffset: int64(at)})
+		}
+	}
+	if m := match(indexOf(old), sent...); misplaced(m.Plan, want) > patch.Request(want).Len()/4 {
+		t.Errorf("got %+v, want %+v", m.Plan, want)
+	}
+}
+
+func TestSmallTensorsAreFoundInAnotherOrder(t *testing.T) {
+	const tensor = 320_000
+	first := checkpoint.New(1, 8*size, 1)
+	next := bytesOf(first.Next(checkpoint.Step))
+	var reversed []byte
+	var want patch.Plan
+	for at := len(next) - tensor; at >= 0; at -= tensor {
+		want = want.Append(patch.Segment{Offset: int64(len(reversed)), Len: tensor, Base: nameOf(0), BaseOffset: int64(at)})
+		reversed = append(reversed, next[at:at+tensor]...)
+	}
+	table := bundleOf(xet.Uncompressed, bytesOf(first)).Table
+	full := likeness.NewIndex(table.Chunks() + 16) // whose false hits take the most work
+	full.Add(table.Ref(1, xet.Hash{}), table, 0, table.Chunks())
+	m := match(full, reversed)
+	if share := float64(misplaced(m.Plan, want)) / float64(len(reversed)); share > 0.15 {
+		t.Errorf("%.2f of the bytes are misplaced", share)
+	}
+}
+
 func TestTheVersionAddedFirstIsPreferred(t *testing.T) {
 	older := checkpoint.New(1, size, 1)
 	newer := older.Next(checkpoint.Step)

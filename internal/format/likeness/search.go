@@ -17,6 +17,8 @@ const (
 	windowLen = xet.MaxChunkLen
 	// mostSkipped is how many times its own work a search skips at most, after windows in which it found nothing.
 	mostSkipped = 127
+	// windowsAfterRun is how many more windows are searched with no gaps after a run, since the next tensor may be too small to find.
+	windowsAfterRun = 3
 	// longestStride is how many leads a search goes on at a time, while they leave no doubt.
 	longestStride = 16
 
@@ -27,8 +29,9 @@ const (
 	hitFails, runEnds = 25, 100
 
 	// Work is counted in offsets searched. Bytes can be made so that a search would take hours, so it
-	// ends after one unit for each of the bundle's bytes.
-	workPerLead = 64
+	// ends after one unit for each of the bundle's bytes, and workPerFound more for each that has got a base. A window takes
+	// about five times its length, and every tensor needs one.
+	workPerLead, workPerFound = 64, 2
 	// mostTwins is how many chunks of one slot are tried.
 	mostTwins = 16
 )
@@ -50,7 +53,7 @@ type run struct {
 type search struct {
 	*Index
 	table    bundle.Table
-	frames   []byte
+	frame    func(chunk int) []byte
 	size     int
 	workLeft int
 	window   []byte
@@ -64,28 +67,47 @@ type search struct {
 
 var searches pool.Of[search]
 
-// Match compares the checked frames of a bundle, or of its first chunks, with the files. It decodes about a tenth of the chunks.
+// Match compares the checked frames of a bundle, or of its first chunks, with the files.
 func (x *Index) Match(table bundle.Table, frames []byte) Match {
+	return x.MatchBy(table, func(i int) []byte { return frames[table.Offset(i):table.Offset(i+1)] })
+}
+
+// MatchBy is Match for frames that are read one by one. It asks for about a tenth of them, and takes nil for zeros.
+func (x *Index) MatchBy(table bundle.Table, frame func(chunk int) []byte) Match {
 	s, size := searches.Get(), table.DecodedOffset(table.Chunks())
-	s.Index, s.table, s.frames, s.size, s.workLeft = x, table, frames, size, size+windowLen
+	s.Index, s.table, s.frame, s.size, s.workLeft = x, table, frame, size, size+windowLen
 	for i := range s.decoded {
 		s.decoded[i].number = -1
 	}
+	runs := s.runs()
+	if edited := x.editedChunks(table); lengthOf(edited) > lengthOf(runs) {
+		runs = edited
+	}
 	m := Match{PatchLen: size}
-	for _, r := range s.runs() {
+	for _, r := range runs {
 		m.Plan, m.PatchLen = x.appendRun(m.Plan, r), m.PatchLen-int((1-r.share)*float64(r.to-r.from))
 	}
-	s.Index, s.table, s.frames = nil, nil, nil
+	s.Index, s.table, s.frame = nil, nil, nil
 	searches.Put(s)
 	return m
 }
 
+func lengthOf(runs []run) (n int) {
+	for _, r := range runs {
+		n += r.to - r.from
+	}
+	return n
+}
+
 // runs searches windows that lie ever further apart, until one has a hit. It goes on where that hit's run ends.
 func (s *search) runs() (runs []run) {
-	for at, skipped := 0, 0; at < s.size && s.workLeft > 0; {
+	for at, skipped, gaplessTo := 0, 0, 0; at < s.size && s.workLeft > 0; {
 		workBefore := s.workLeft
 		h, found := s.bestHit(at, min(at+windowLen, s.size))
-		if !found {
+		if !found && at < gaplessTo {
+			at += windowLen
+			continue
+		} else if !found {
 			at, skipped = at+windowLen+skipped*(workBefore-s.workLeft), min(4*skipped+3, mostSkipped)
 			continue
 		}
@@ -99,7 +121,8 @@ func (s *search) runs() (runs []run) {
 			earlier.to = max(min(earlier.to, s.offsetOf(back.last, h)), earlier.from)
 			r.from = max(r.from, earlier.to)
 		}
-		runs, at, skipped = append(runs, r), r.to, 0
+		s.workLeft += workPerFound * max(r.to-at, 0)
+		runs, at, skipped, gaplessTo = append(runs, r), r.to, 0, r.to+windowsAfterRun*windowLen
 	}
 	return runs
 }
@@ -208,7 +231,7 @@ func (s *search) bytesFrom(at int) []byte {
 	d := &s.decoded[i%len(s.decoded)]
 	if d.number != i {
 		var err error
-		if d.bytes, err = s.decoder.Append(d.bytes[:0], s.frames[s.table.Offset(i):s.table.Offset(i+1)]); err != nil || len(d.bytes) != s.table.Entry(i).Len {
+		if d.bytes, err = s.decoder.Append(d.bytes[:0], s.frame(i)); err != nil || len(d.bytes) != s.table.Entry(i).Len {
 			d.bytes = make([]byte, s.table.Entry(i).Len) // A bit has flipped since the check, which whoever stores the frames will find.
 		}
 		d.number, s.workLeft = i, s.workLeft-len(d.bytes)/8
