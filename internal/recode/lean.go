@@ -122,8 +122,8 @@ func (l Leaning) HasLostMuch() bool { return bytesWithBase(l.Plan) < l.matched-l
 const wornOut = 4
 
 // NeedsNewBase reports whether later versions would gain more from having the bundle as their base than its patch saves now.
-// That is so once the patch costs more than the mean version has since the last base, that base included. But a patch that
-// can serve as an intermediate does as much for them at a fraction of the price.
+// That is so once the patch costs more than the mean version has since the last base, that base included. But a cheap
+// patch can serve as an intermediate, and so does as much for them at a fraction of the price.
 func (l Leaning) NeedsNewBase(m *pack.Member) bool {
 	var mean, wear, chunks float64
 	for _, need := range l.Needs {
@@ -135,5 +135,5 @@ func (l Leaning) NeedsNewBase(m *pack.Member) bool {
 		wear += n * float64(base.Base.Stored) / float64(base.Ref.Len())
 		chunks += n
 	}
-	return float64(m.Len())/float64(m.Ref(0).BodyLen) > max(mean/chunks, dearestIntermediate) || wear/chunks > wornOut
+	return float64(m.Len())/float64(m.Ref(0).BodyLen) > max(mean/chunks, cheapIntermediate) || wear/chunks > wornOut
 }

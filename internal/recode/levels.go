@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// dearestIntermediate is the largest patch on which others lean, over its bundle's size. Every cold read of theirs fetches it too.
-	dearestIntermediate = 0.1
+	// These are patches' sizes over their bundles'. A cold read fetches the intermediate's patch too. So one that is not cheap serves only
+	// while those on it cost under half as much, as when a run takes small steps far from its base. The first of them finds that out.
+	cheapIntermediate, dearestIntermediate = 0.1, 1.0 / 3
 	// mostBasesOfIntermediate keeps a patch within the catalog's limit on carriers.
 	mostBasesOfIntermediate = (storage.MaxBases-pack.MaxBases)/storage.MaxIntermediates - 1
 )
@@ -62,7 +63,8 @@ func chooseLevel(src pack.Source, plan patch.Plan, previous map[xet.Hash]*pack.I
 }
 
 func isWorthLeaningOn(c storage.Candidate, lastCost float64) bool {
-	return c.Cost <= dearestIntermediate && lastCost < c.MeanCost && c.Bases <= mostBasesOfIntermediate
+	isFair := c.Cost <= cheapIntermediate || c.Cost <= dearestIntermediate && lastCost < c.Cost/2
+	return isFair && lastCost < c.MeanCost && c.Bases <= mostBasesOfIntermediate
 }
 
 // toFirstLevel replaces each patch of the second level that a plan names with what it leans on. It also returns the
