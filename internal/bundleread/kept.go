@@ -2,6 +2,7 @@ package bundleread
 
 import (
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"sync"
@@ -19,6 +20,16 @@ type slowKeeperKey struct{}
 // WithoutKeeper returns a context under which reads of the generation do not ask for its kept copy.
 func WithoutKeeper(ctx context.Context, gen uint64) context.Context {
 	return context.WithValue(ctx, slowKeeperKey{}, gen)
+}
+
+// ErrOnlyOnHosts fails a read under WithoutHosts.
+var ErrOnlyOnHosts = errors.New("no stager has those bytes")
+
+type withoutHostsKey struct{}
+
+// WithoutHosts returns a context under which a read of a plain bundle fails sooner than ask a host.
+func WithoutHosts(ctx context.Context) context.Context {
+	return context.WithValue(ctx, withoutHostsKey{}, true)
 }
 
 // fromKept fills the rest of the target from the keeper's copy, or from another that a read has found lately.
@@ -46,6 +57,10 @@ const searchAfter = 500 * time.Millisecond
 // fromHostsOrAnyStager fills the rest of the target from the hosts. If they fail or fall silent, it looks for a copy on the stagers
 // that are not the keeper. That takes a call to each, which is too much for every read of a bundle that has no kept copy.
 func (r *Reader) fromHostsOrAnyStager(ctx context.Context, g storage.Generation, t *target) error {
+	if ctx.Value(withoutHostsKey{}) != nil {
+		return ErrOnlyOnHosts
+	}
+	t.askedHosts = true
 	off, end := int(t.checked), int(t.end())
 	search := sync.OnceValue(func() []remote.Member {
 		keeper, _ := kept.Keeper(r.cluster.Roster(), g.Ref.Gen)
@@ -89,16 +104,31 @@ func (t *target) fillFrom(stream io.Reader) error {
 	return nil
 }
 
-// HasOwnCopy reports whether this stager's disk has the chunks.
-func (s *Source) HasOwnCopy(chunks pack.Base) bool {
+// SeemsOnStagers reports whether a staged or kept copy has the chunks. It leaves out the pages of which they take only a part.
+func (s *Source) SeemsOnStagers(chunks pack.Base) bool {
 	runs, _, err := s.runs([]pack.Base{chunks})
 	if err != nil || len(runs) == 0 {
-		return false
+		return err == nil
 	}
-	own, err := s.reader.Shelf.Open(runs[0].ref.Gen)
-	if err != nil {
-		return false
+	var wanted kept.Pages
+	for _, r := range runs {
+		wanted = wanted.With(r.table.Offset(r.from)+kept.PageLen-1, r.table.Offset(r.to)-kept.PageLen+1)
 	}
-	defer own.Close()
-	return !slices.ContainsFunc(runs, func(r run) bool { return own.HoleAfter(r.table.Offset(r.from)) < r.table.Offset(r.to) })
+	if wanted.Minus(s.reader.Kept.PagesOf(s.ctx, runs[0].ref)).Count() == 0 {
+		return true
+	}
+	g, err := s.reader.lookUp(s.ctx, runs[0].ref)
+	return err == nil && len(g.Copies) > 0
+}
+
+// keep gives the keeper of a plain bundle some frames that this stager has had to fetch. It is only a cache, so that may fail.
+func (r *Reader) keep(ctx context.Context, fetched run, askedHosts bool) {
+	off := fetched.table.Offset(fetched.from)
+	switch {
+	case !r.WasPlain(fetched.ref):
+	case r.Shelf.Wants(piece.CopyName(fetched.ref.Gen, fetched.ref.Gen)):
+		_ = r.Shelf.Fill(fetched.ref, fetched.table, off, fetched.frames)
+	case askedHosts:
+		r.Kept.Fill(ctx, fetched.ref, fetched.table, off, fetched.frames)
+	}
 }

@@ -153,8 +153,8 @@ func (r *Reader) read(ctx context.Context, ref bundle.Ref, t *target) error {
 			slices.Equal(g.CarrierRefs, tried.CarrierRefs) {
 			break
 		}
-		if failure = r.try(ctx, g, t, stallAlone); failure == nil {
-			return nil
+		if failure = r.try(ctx, g, t, stallAlone); failure == nil || errors.Is(failure, ErrOnlyOnHosts) {
+			return failure
 		}
 		tried = g
 	}

@@ -21,13 +21,14 @@ const runsAtOnce = 8
 // Source is a pack.Source that reads through a Reader. It serves one goroutine, and must be closed.
 //
 // It stays with one generation of each bundle, and fails with ErrGone if that goes. It reads frames when they are asked
-// for, unless Load has brought them. On a stager it reads that stager's own copies from its disk, and keeps there what it
-// had to fetch of the bundles whose keeper the stager is.
+// for, unless Load has brought them. On a stager it reads that stager's own copies from its disk, and gives the keepers
+// what it had to fetch.
 type Source struct {
 	reader  *Reader
 	ctx     context.Context
 	bundles *sync.Map // from xet.Hash to chosen
 	indexes map[xet.Hash]*pack.Index
+	held    pack.Memory
 	loaded  []run
 	release func()
 	scratch *[]byte
@@ -63,7 +64,7 @@ func (r *Reader) Source(ctx context.Context, refs ...bundle.Ref) *Source {
 
 // Fork returns a Source of the same generations for another goroutine. The two share their tables.
 func (s *Source) Fork() *Source {
-	return &Source{reader: s.reader, ctx: s.ctx, bundles: s.bundles, gathered: s.gathered, indexes: s.indexes}
+	return &Source{reader: s.reader, ctx: s.ctx, bundles: s.bundles, gathered: s.gathered, indexes: s.indexes, held: s.held}
 }
 
 // Close gives back the memory of the last Load and Frames. The Source can still be used.
@@ -101,9 +102,15 @@ func (s *Source) choose(hash xet.Hash) (c chosen, err error) {
 
 // Table implements pack.Source.
 func (s *Source) Table(hash xet.Hash) (bundle.Table, error) {
+	if b, ok := s.held[hash]; ok {
+		return b.Table, nil
+	}
 	c, err := s.choose(hash)
 	return c.table, err
 }
+
+// Hold gives the Source, and its later forks, a bundle that is only in memory.
+func (s *Source) Hold(hash xet.Hash, b pack.Stored) { s.held = pack.Memory{hash: b} }
 
 // LeanOn names the patched bundles that the patches which are coded from this Source, or from its later forks, may have as bases.
 func (s *Source) LeanOn(intermediates map[xet.Hash]*pack.Index) { s.indexes = intermediates }
@@ -115,6 +122,8 @@ func (s *Source) Index(hash xet.Hash) (*pack.Index, error) { return s.indexes[ha
 func (s *Source) Frames(hash xet.Hash, from, to int) ([]byte, error) {
 	if err := s.ctx.Err(); err != nil {
 		return nil, err
+	} else if _, ok := s.held[hash]; ok {
+		return s.held.Frames(hash, from, to)
 	}
 	for _, runs := range [...][]run{s.loaded, s.gathered.fetched} {
 		for _, r := range runs {
@@ -195,16 +204,15 @@ func (s *Source) load(chunks []pack.Base, read func(context.Context, run) error)
 // readRun fills a run's frames, and checks them.
 func (r *Reader) readRun(ctx context.Context, wanted run) error {
 	off := wanted.table.Offset(wanted.from)
-	if r.Shelf != nil && r.readOwnCopy(ctx, wanted) == nil {
+	if len(wanted.frames) == 0 || r.Shelf != nil && r.readOwnCopy(ctx, wanted) == nil {
 		return nil
 	}
-	if err := r.Read(ctx, wanted.ref, wanted.table, off, [][]byte{wanted.frames}, nil); err != nil {
-		return err
+	t := bodyTarget(wanted.ref, wanted.table, off, off+len(wanted.frames), [][]byte{wanted.frames}, nil)
+	err := r.read(ctx, wanted.ref, t)
+	if err == nil && r.Shelf != nil {
+		r.keep(ctx, wanted, t.askedHosts)
 	}
-	if r.Shelf != nil && r.Shelf.Wants(piece.CopyName(wanted.ref.Gen, wanted.ref.Gen)) && r.WasPlain(wanted.ref) {
-		_ = r.Shelf.Fill(wanted.ref, wanted.table, off, wanted.frames) // it is only a cache
-	}
-	return nil
+	return err
 }
 
 func (r *Reader) readOwnCopy(ctx context.Context, wanted run) error {

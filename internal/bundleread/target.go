@@ -20,6 +20,8 @@ type target struct {
 	checked int64    // the bytes before this offset are final
 	next    int      // the first of the caller's parts for which done has not been called
 	done    func(bundle.Edges)
+
+	askedHosts bool
 }
 
 func tableTarget(ref bundle.Ref, dst []byte) *target {

@@ -3,7 +3,9 @@ package recode
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"runtime"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -13,6 +15,7 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/pack"
+	"granary/internal/format/patch"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/upload"
 	"granary/internal/kept"
@@ -23,6 +26,9 @@ var leftPlain = promauto.NewCounterVec(prometheus.CounterOpts{Name: "granary_bun
 
 // fullPack is the size at which a Coder records a pack and begins another.
 const fullPack = xet.MaxBundleLen / 2
+
+// firstWithin is the longest that a placement is put off for a patch.
+const firstWithin = 30 * time.Second
 
 // longestPatch is the most that the patch of a bundle may take, given its stored length.
 func longestPatch(stored int64) int64 { return stored / 8 * 7 }
@@ -48,7 +54,23 @@ func NewCoder(c *remote.Client, bundles *bundleread.Reader, packer *Packer) *Cod
 
 // Run codes the bundles one after another, and records their patches in as few packs as it can. A bundle whose patch fails
 // or is not worth having stays as it is.
-func (c *Coder) Run(ctx context.Context, plans leaderapi.Plans) (failure error) {
+func (c *Coder) Run(ctx context.Context, plans leaderapi.Plans) error {
+	return c.run(ctx, plans, pack.Worth)
+}
+
+// RunFirst is Run for a staged bundle whose placement is waiting. A gateway has seen that it resembles its bases, so it takes no sample.
+func (c *Coder) RunFirst(ctx context.Context, plans leaderapi.Plans) {
+	ctx, cancel := context.WithTimeout(ctx, firstWithin)
+	defer cancel()
+	if err := c.run(ctx, plans, func(pack.Source, xet.Hash, patch.Plan) (bool, error) { return true, nil }); err != nil {
+		slog.Warn("a bundle that resembles the previous version is placed plain", "error", err)
+	}
+}
+
+// sampling reports whether a bundle's patch is worth making.
+type sampling func(pack.Source, xet.Hash, patch.Plan) (bool, error)
+
+func (c *Coder) run(ctx context.Context, plans leaderapi.Plans, isWorth sampling) (failure error) {
 	var patches []Patch
 	size := 0
 	record := func(upTo int) {
@@ -56,7 +78,7 @@ func (c *Coder) Run(ctx context.Context, plans leaderapi.Plans) (failure error) 
 		patches, size = append([]Patch(nil), patches[upTo:]...), 0
 	}
 	for _, b := range plans.Bundles {
-		p, err := c.code(ctx, b)
+		p, err := c.code(ctx, b, isWorth)
 		if errors.Is(err, errLittleGain) || errors.Is(err, errNewBase) {
 			leftPlain.WithLabelValues(err.Error()).Inc()
 			continue
@@ -89,7 +111,7 @@ func (c *Coder) record(ctx context.Context, flow upload.Flow, patches []Patch) e
 }
 
 // code makes the patch of one bundle.
-func (c *Coder) code(ctx context.Context, b leaderapi.BundlePlan) (none Patch, _ error) {
+func (c *Coder) code(ctx context.Context, b leaderapi.BundlePlan, isWorth sampling) (none Patch, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, leaderapi.Patience(xet.MaxBundleLen))
 	defer cancel()
 	own, err := c.bundles.Current(ctx, b.Hash)
@@ -106,7 +128,7 @@ func (c *Coder) code(ctx context.Context, b leaderapi.BundlePlan) (none Patch, _
 	} else if leaning.HasLostMuch() {
 		return none, errNewBase
 	}
-	if worth, err := pack.Worth(src, b.Hash, leaning.Plan); err != nil {
+	if worth, err := isWorth(src, b.Hash, leaning.Plan); err != nil {
 		return none, err
 	} else if !worth {
 		return none, errLittleGain

@@ -70,14 +70,14 @@ func membersOf(patches []Patch) (members []*pack.Member) {
 // patch now. After an error, the pack may or may not have been recorded.
 func (p *Packer) Record(ctx context.Context, flow upload.Flow, patches []Patch) (refs []bundle.Ref, _ error) {
 	err := clock.Retry(ctx, packTries, clock.Rising(250*time.Millisecond), func() (err error) {
-		refs, err = p.recordOnce(ctx, flow, patches)
+		refs, err = p.recordOnce(ctx, flow, patches, basesToppedUp)
 		return err
 	})
 	return refs, err
 }
 
-func (p *Packer) recordOnce(ctx context.Context, flow upload.Flow, patches []Patch) ([]bundle.Ref, error) {
-	bases, err := p.strengthenBases(ctx, flow.User, patches)
+func (p *Packer) recordOnce(ctx context.Context, flow upload.Flow, patches []Patch, topUp bool) ([]bundle.Ref, error) {
+	bases, err := p.strengthenBases(ctx, flow.User, patches, topUp)
 	if err != nil {
 		return nil, err
 	}

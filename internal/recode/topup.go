@@ -15,8 +15,11 @@ import (
 // topUpStall is how many of the leader's answers, a second apart, may show no progress before a base is given up.
 const topUpStall = 10
 
+// These say whether a pack waits for its bases' missing shards.
+const basesAsTheyAre, basesToppedUp = false, true
+
 // strengthenBases has the missing shards of the patches' bases written again, and returns the bases as they then are.
-func (p *Packer) strengthenBases(ctx context.Context, user catalog.UserID, patches []Patch) (map[xet.Hash]storage.Bundle, error) {
+func (p *Packer) strengthenBases(ctx context.Context, user catalog.UserID, patches []Patch, topUp bool) (map[xet.Hash]storage.Bundle, error) {
 	named := map[xet.Hash]bool{}
 	for _, patch := range patches {
 		for _, b := range patch.Bases() {
@@ -34,7 +37,7 @@ func (p *Packer) strengthenBases(ctx context.Context, user catalog.UserID, patch
 			}
 		}
 	}
-	if len(short) == 0 {
+	if len(short) == 0 || !topUp {
 		return bases, err
 	}
 	if err := leaderapi.GiveUpDownShards(ctx, p.cluster, short); err != nil {

@@ -109,7 +109,7 @@ func (s *Stager) Register(mux *http.ServeMux) {
 		defer s.way.take(sent.Repo)()
 		return s.receiver.Receive(ctx, sent)
 	})
-	recode.WholeMethod.Handle(mux, recode.WholeReceiver{Receiver: s.receiver, Spare: s.room}.Receive)
+	recode.WholeReceiver{Receiver: s.receiver, Spare: s.room}.Register(mux)
 	DropCache.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) {
 		s.hasher.Drop()
 		return none, s.shelf.Drop()

@@ -46,6 +46,9 @@ func (s *Stager) run(ctx context.Context, job leaderapi.Job, running *runningJob
 	if job.Plans != nil {
 		return s.coder.Run(ctx, *job.Plans)
 	}
+	if job.PatchFirst != nil {
+		s.coder.RunFirst(ctx, *job.PatchFirst) // if that replaces the generation, no attempt is opened
+	}
 	if !job.Kind.Writes() {
 		return s.check(ctx, job, result)
 	}

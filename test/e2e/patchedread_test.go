@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -26,6 +27,8 @@ import (
 	"granary/internal/rpc"
 	"granary/test/cluster"
 )
+
+const baseName = "base.dat"
 
 // stagedPatch is a file in a public repository, and its patch against a private one, not yet recorded.
 type stagedPatch struct {
@@ -48,11 +51,10 @@ func stagePatch(t *testing.T, c *cluster.Cluster, size int64) stagedPatch {
 	upload := func(name string, cp *checkpoint.Checkpoint, flag string) files.Located {
 		dir := t.TempDir()
 		must(t, cp.Write(dir, nil))
-		if cp == base { // The hub would take it for a fork and patch it itself, unless the repository has other weights.
-			other := contents{"other.bin": contentsOf(t, newCheckpoint(t, mib/2, 1))[cp.Files[0].Name]}
-			must(t, errOf(c.Client(cluster.Current).HF("upload", name, other.inFolder(t), ".", flag)))
+		if cp == base { // Under a name of weights, the hub would take the other file for a fork of it, and patch that itself.
+			must(t, os.Rename(filepath.Join(dir, cp.Files[0].Name), filepath.Join(dir, baseName)))
 		}
-		must(t, errOf(c.Client(cluster.Current).HF("upload", name, dir, ".", flag, "--delete", "other.bin")))
+		must(t, errOf(c.Client(cluster.Current).HF("upload", name, dir, ".", flag)))
 		repo, err := remote.Read(t.Context(), p.catalog, repos.GetRepo{Type: repos.Model, Name: name})
 		must(t, err)
 		sum, _ := api.ParseSHA256(cp.Files[0].SHA256())
@@ -60,7 +62,8 @@ func stagePatch(t *testing.T, c *cluster.Cluster, size int64) stagedPatch {
 		must(t, err)
 		return f
 	}
-	p.record = patchtest.Stage(t.Context(), p.catalog, upload(p.repo, p.tuned, "--no-private"), upload(p.repo+"-base", base, "--private"))
+	ofBase := upload(p.repo+"-base", base, "--private")
+	p.record = patchtest.Stage(t.Context(), p.catalog, upload(p.repo, p.tuned, "--no-private"), ofBase)
 	return p
 }
 

@@ -68,10 +68,9 @@ func (p stagedPatch) cleanUntilGone(gen uint64) {
 
 // halveBase leaves the base's repository with only the first half of its file, and returns the whole.
 func (p stagedPatch) halveBase() []byte {
-	name := p.tuned.Files[0].Name
-	whole, _, err := p.owner().Read(p.Context(), p.baseRepo(), "main", name, 0, 0)
+	whole, _, err := p.owner().Read(p.Context(), p.baseRepo(), "main", baseName, 0, 0)
 	must(p.T, err)
-	p.owner().push(p.baseRepo(), stockmimic.Bytes(name, whole[:len(whole)/2]))
+	p.owner().push(p.baseRepo(), stockmimic.Bytes(baseName, whole[:len(whole)/2]))
 	must(p.T, p.owner().Squash(p.Context(), p.baseRepo()))
 	return whole
 }
@@ -86,7 +85,7 @@ func TestABaseIsGivenUpOnEitherSideOfASwap(t *testing.T) {
 		},
 		func(p stagedPatch) {
 			f := newCheckpoint(t, racedSize, 1).Files[0]
-			p.owner().push(p.baseRepo(), stockmimic.Source{Path: f.Name, Size: f.Size(), Data: f.Reader()})
+			p.owner().push(p.baseRepo(), stockmimic.Source{Path: baseName, Size: f.Size(), Data: f.Reader()})
 			granary(t, c, "retain", p.baseRepo(), "--last", "1")
 		},
 	}

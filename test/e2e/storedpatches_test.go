@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -129,6 +130,8 @@ func TestThePreviousVersionIsFoundWhereverItIs(t *testing.T) {
 	c.isPatched("resharded files", w.tuned(3).saved(t, 3), repo)
 	c.isPatched("a branch", w.tuned(4).saved(t, 3), repo, "--revision", "trial")
 	c.isPatched("a fork", w.tuned(5).saved(t, 1), "admin/fork")
+	c.sent(func() { newMaster(8, 2).saved(t, 1).publish(t, c.Cluster, "admin/other") })
+	c.isPatched("a fork into a repository with other weights", w.tuned(8).saved(t, 1), "admin/other")
 
 	c.call(`api.delete_files(repo, "*.safetensors")`)
 	c.isPatched("a version whose predecessor was deleted first", w.tuned(6).saved(t, 1), repo)
@@ -157,6 +160,29 @@ func TestWeightsOfAnyFormatAreStoredAsPatches(t *testing.T) {
 	})
 	if c.compared("unlike") == 0 || c.compared("declined")+c.compared("failed") > 0 {
 		t.Error("the gateways have not told new weights from the old")
+	}
+}
+
+// The fork's first patch is dear. It has been tuned, and has its tensors in another order and each behind a header, as torch.save writes them.
+func TestTheStepsOfAForkDoNotEachPayForItsDistanceFromTheSource(t *testing.T) {
+	c, w := startStoring(t), master{}
+	for _, rows := range slices.Repeat([]int{576, 192, 192, 576, 1536, 1536, 1536}, 4) { // the layers of SmolLM2-135M
+		w = append(w, make([]float32, 576*rows))
+	}
+	w = w.moved(1, 0.02)
+	c.sent(func() { w.saved(t, 1).publish(t, c.Cluster, repo) })
+	w = w.moved(9, 2e-5)
+	slices.Reverse(w)
+	for step := range uint64(4) {
+		var data []byte
+		for i, tensor := range w.moved(step+2, 2e-6) {
+			data = append(data, master{tensor}.dumped("%d", fmt.Sprintf("archive/data/%-51d", i))["0"]...)
+		}
+		most := 0.05
+		if step == 0 {
+			most = 0.5
+		}
+		c.sendsAtMost(most, int64(len(data)), fmt.Sprint("step ", step), func() { contents{"model.bin": data}.publish(t, c.Cluster, "admin/fork") })
 	}
 }
 
@@ -192,6 +218,13 @@ func TestAPurgedBaseLeavesTheHosts(t *testing.T) {
 	if c.leaderStatus().Patches.Bundles == 0 || len(shardsOnDisk(c.Cluster, base.Bundles[0].Generation)) == 0 {
 		t.Fatal("the second version is no patch of the first")
 	}
+	c.purgeUntilGone(base)
+	must(t, c.Sim("drop-caches"))
+	c.serves(files, repo)
+}
+
+func (c storing) purgeUntilGone(base cluster.File) {
+	t := c.t
 	c.call(fmt.Sprintf(
 		`api.permanently_delete_lfs_files(repo, [f for f in api.list_lfs_files(repo) if f.file_oid == %q], rewrite_history=False)`, base.SHA256))
 	for passes := 0; len(shardsOnDisk(c.Cluster, base.Bundles[0].Generation)) > 0; passes++ {
@@ -201,8 +234,6 @@ func TestAPurgedBaseLeavesTheHosts(t *testing.T) {
 		time.Sleep(grace)
 		granary(t, c.Cluster, "gc")
 	}
-	must(t, c.Sim("drop-caches"))
-	c.serves(files, repo)
 }
 
 func shardsOnDisk(c *cluster.Cluster, gen uint64) (paths []string) {

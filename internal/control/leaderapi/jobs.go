@@ -72,7 +72,8 @@ type Job struct {
 	Spot bool
 
 	Compaction *storage.Compaction `cbor:",omitzero"`
-	Plans      *Plans              `cbor:",omitzero"` // for Patch and Recode
+	Plans      *Plans              `cbor:",omitzero"` // for Recode
+	PatchFirst *Plans              `cbor:",omitzero"` // for Place, which is needed only if the bundle then stays plain
 }
 
 // Poll asks for jobs, and shows that the stager is alive.

@@ -12,6 +12,20 @@ import (
 // ApproveMethod checks that a user may read all that the patch of a new bundle would lean on. It changes nothing.
 const ApproveMethod rpc.Method[Proposal, Approval] = "/v6/keeper/approve"
 
+// PatchFirstMethod asks that a bundle which is being staged plain be stored as a patch in place of being placed. It reports whether
+// the leader will try. The first call must come before the bundle is recorded.
+const PatchFirstMethod rpc.Method[PatchFirst, bool] = "/v6/keeper/patch-first"
+
+// PlanWithin is how long a placement waits for a plan that is to follow.
+const PlanWithin = 30 * time.Second
+
+// PatchFirst is a Proposal for a generation. Its plan may follow in a second call, and is empty there if none was found.
+type PatchFirst struct {
+	Proposal
+	Gen         uint64
+	PlanFollows bool
+}
+
 // PackWithin is how long a pack may wait for room in staging, and for its bases' shards.
 const PackWithin = time.Minute
 

@@ -109,6 +109,7 @@ func (s *Service) Register(mux *http.ServeMux) {
 	handle(s, mux, leaderapi.DoneMethod, dispatcher, (*dispatch.Dispatcher).Done)
 	handle(s, mux, leaderapi.TopUpMethod, topUps, (*repair.TopUps).Serve)
 	handle(s, mux, leaderapi.ApproveMethod, leading, patching.Approve)
+	handle(s, mux, leaderapi.PatchFirstMethod, history, (*patching.History).PatchFirst)
 	handle(s, mux, leaderapi.OldCommitMethod, history, (*patching.History).NextCommit)
 	handle(s, mux, leaderapi.OldPlansMethod, history, (*patching.History).TakePlans)
 	handle(s, mux, leaderapi.SuspectMethod, auditor, (*verify.Auditor).Suspect)

@@ -17,10 +17,8 @@ import (
 // PutBundle checks a bundle that a client has sent, and stages it or its patch. If received is not nil, it is called
 // once the body has been read; see upload.Upload. The errors are those of upload.Writer.Put.
 func (s *Store) PutBundle(ctx context.Context, to upload.Target, hash xet.Hash, size int64, body io.Reader, received func()) error {
-	arriving, arrived := context.WithCancel(ctx)
-	defer arrived()
 	_, err := s.staging.Put(remote.InAnyOrder(ctx), upload.Upload{Flow: to.Flow(), Hash: hash, Len: size, Body: body, Received: received,
-		Patcher: s.patches.PatcherFor(arriving, to, hash, size),
+		Patcher: s.patches.PatcherFor(to, hash, size),
 		Patched: func(ref bundle.Ref, openings []uint64) { s.hasher.AnnouncePatched(to, ref, openings) },
 		Checked: func(ctx context.Context, b upload.Verified) {
 			s.cache.AddTable(b.Ref, b.Table)

@@ -1,10 +1,14 @@
 package patchplan
 
 // This file has a bundle that a client sends whole stored as a patch, before it is ever staged.
+//
+// The client waits for that only if it needs nothing of any host: the previous version's tables are in the index, and its bases are
+// on stagers and lack no shard. In every other case the bundle is staged plain, and is patched in place of being placed (later.go).
 
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,107 +21,137 @@ import (
 	"granary/internal/format/pack"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/upload"
+	"granary/internal/kept"
 	"granary/internal/recode"
 	"granary/internal/rpc"
 )
 
 var arrived = promauto.NewCounterVec(prometheus.CounterOpts{Name: "granary_bundles_compared_total",
-	Help: "Uploaded bundles that had a previous version: patched, unlike it, declined, failed, or not compared for lack of time or memory."}, []string{"result"})
+	Help: "Uploaded bundles that had a previous version: patched, left for later, unlike it, declined, failed, or not compared for lack of time or memory."}, []string{"result"})
 
 const (
-	// glanceWithin is how long a bundle's staging is put off for an index that is not ready.
+	// glanceWithin is how long a client waits for an index that is not ready.
 	glanceWithin = 50 * time.Millisecond
-	// restFor is how long an upload goes without patches after one was not stored in time, as when the bases are out of reach.
+	// askWithin is how long it waits for a stager to say whether it has the bases at hand.
+	askWithin = time.Second
+	// restFor is how long an upload's bundles are left for later after one was not stored in time.
 	restFor = 4 * forwardWithin
+	// mostBasesAtHand is the most bundles that are gathered while a client waits. Scattered edits lean on many more.
+	mostBasesAtHand = 8
 )
 
 // arriving is the upload.Patcher of one bundle.
 type arriving struct {
 	*Planner
-	to   upload.Target
-	hash xet.Hash
+	to      upload.Target
+	hash    xet.Hash
+	indexes [kinds]func() *index
 
-	known chan struct{} // closed once index is set
-	index *index        // nil unless it is ready
-
+	found    finding
 	approved leaderapi.Approval
-	patchLen int
+	later    *leaderapi.PatchFirst // set if the bundle is left for later
 }
 
-// PatcherFor returns what stores a bundle of so many bytes as a patch, or nil. It works until ctx ends.
-func (p *Planner) PatcherFor(ctx context.Context, to upload.Target, hash xet.Hash, size int64) upload.Patcher {
+// finding is the result of a search. Its index is nil unless the bundle resembles that one's files.
+type finding struct {
+	likeness.Match
+	index      *index
+	compared   bool
+	incomplete bool // an index was not ready
+}
+
+// PatcherFor returns what stores a bundle of so many bytes as a patch, or nil.
+func (p *Planner) PatcherFor(to upload.Target, hash xet.Hash, size int64) upload.Patcher {
 	if p.isOff() || size < leastSize/2 { // the bundle may be compressed
 		return nil
 	}
-	a := &arriving{Planner: p, to: to, hash: hash, known: make(chan struct{})}
-	go func() {
-		defer close(a.known)
-		x := p.indexFor(ctx, to, size)
-		if x == nil {
-			return
-		}
-		select {
-		case <-x.ready:
-		case <-time.After(awaitIndexFor - time.Since(x.began)):
-		case <-ctx.Done():
-		}
-		if x.isReady() && time.Since(x.began) > time.Duration(x.restsUntil.Load()) {
-			a.index = x
-		} else {
-			arrived.WithLabelValues("no_time").Inc()
-		}
-	}()
+	a := &arriving{Planner: p, to: to, hash: hash}
+	for k := range kinds {
+		a.indexes[k] = sync.OnceValue(func() *index { return p.indexFor(indexKey{to, k}, size) })
+	}
+	go a.indexes[nearest]()
 	return a
 }
 
-// match returns the zero Match unless a patch of the frames would save a sixth of them. That admits fp32 weights between two
-// moments of an optimizer.
-func (a *arriving) match(ctx context.Context, table bundle.Table, frames []byte) (none likeness.Match) {
-	select {
-	case <-a.known:
-	case <-ctx.Done():
-		return none
-	}
-	if a.index != nil {
-		if m := a.index.leads.Match(table, frames); m.PatchLen <= table.DecodedOffset(table.Chunks())/6*5 {
-			return m
+// search looks in the first n indexes for files against which a patch would save a sixth. That admits fp32 weights between two
+// moments of an optimizer. It waits so long for each.
+func (a *arriving) search(n kind, within time.Duration, table bundle.Table, match func(*likeness.Index) likeness.Match) (f finding) {
+	for k := range n {
+		x := a.indexes[k]()
+		if x == nil {
+			break
+		} else if !x.await(within) {
+			return finding{incomplete: true}
+		} else if m := match(x.leads); m.PatchLen <= table.DecodedOffset(table.Chunks())/6*5 {
+			return finding{Match: m, index: x}
 		}
+		f.compared = true
 	}
-	return none
+	return f
 }
 
-// Promising implements upload.Patcher.
-func (a *arriving) Promising(ctx context.Context, table bundle.Table, frames []byte) bool {
-	ctx, cancel := context.WithTimeout(ctx, glanceWithin)
-	defer cancel()
-	return a.match(ctx, table, frames).Plan != nil
+// Promising implements upload.Patcher. After a bundle that was left for later it expects another.
+func (a *arriving) Promising(_ context.Context, table bundle.Table, frames []byte) bool {
+	f := a.search(nearest+1, glanceWithin, table, func(x *likeness.Index) likeness.Match { return x.Match(table, frames) })
+	return f.index != nil && !f.index.wasCold.Load()
 }
 
 // Plan implements upload.Patcher.
 func (a *arriving) Plan(ctx context.Context, table bundle.Table, frames []byte) bool {
-	m := a.match(ctx, table, frames)
-	if ctx.Err() != nil || a.index == nil {
+	a.found = a.search(kinds, glanceWithin, table, func(x *likeness.Index) likeness.Match { return x.Match(table, frames) })
+	switch {
+	case a.found.incomplete:
+		a.later = &leaderapi.PatchFirst{Proposal: a.proposal(a.found), PlanFollows: true}
 		return false
-	} else if m.Plan == nil {
+	case a.found.compared:
 		arrived.WithLabelValues("unlike").Inc()
+	}
+	if a.found.index == nil {
 		return false
 	}
 	// Without an approval the bundle is staged, which waits for a leader in its own way.
-	a.approved, _ = remote.Call(ctx, a.Cluster, leaderapi.ApproveMethod,
-		leaderapi.Proposal{User: a.to.User, Repo: a.to.Repo, BundlePlan: a.index.origins.describe(a.hash, pack.PlanOf(a.hash, m.Plan))})
-	a.patchLen = m.PatchLen
-	if a.approved.MainBase == 0 {
-		arrived.WithLabelValues("declined").Inc()
+	a.approved, _ = remote.Call(ctx, a.Cluster, leaderapi.ApproveMethod, a.proposal(a.found))
+	ready := recode.Never
+	if a.approved.MainBase != 0 {
+		ready = a.askKeeper(ctx)
 	}
-	return a.approved.MainBase != 0
+	a.found.index.wasCold.Store(ready == recode.Later)
+	switch ready {
+	case recode.Never:
+		arrived.WithLabelValues("declined").Inc()
+	case recode.Later:
+		a.leaveForLater()
+	}
+	return ready == recode.Now
+}
+
+func (a *arriving) proposal(f finding) leaderapi.Proposal {
+	p := leaderapi.Proposal{User: a.to.User, Repo: a.to.Repo, BundlePlan: leaderapi.BundlePlan{Hash: a.hash}}
+	if f.index != nil {
+		p.BundlePlan = f.index.origins.describe(a.hash, pack.PlanOf(a.hash, f.Plan))
+	}
+	return p
+}
+
+func (a *arriving) askKeeper(ctx context.Context) recode.Readiness {
+	x := a.found.index
+	keeper, ok := kept.Keeper(a.Cluster.Roster(), a.approved.MainBase)
+	if !ok || len(a.approved.Named()) > mostBasesAtHand || time.Since(x.began) < time.Duration(x.restsUntil.Load()) {
+		return recode.Later
+	}
+	ctx, cancel := context.WithTimeout(ctx, askWithin)
+	defer cancel()
+	ready, _ := recode.ReadyMethod.Call(ctx, a.Cluster.RPC, keeper.Peer(), a.approved.BundlePlan) // it is Later after an error
+	return ready
 }
 
 // Store implements upload.Patcher.
 func (a *arriving) Store(ctx context.Context, table bundle.Table, frames []byte) bundle.Ref {
 	limited, cancel := context.WithTimeout(ctx, forwardWithin)
 	defer cancel()
-	whole := recode.Whole{Flow: a.to.Flow(), BundlePlan: a.approved.BundlePlan, Table: table, PatchLen: a.patchLen}
-	ref, err := a.onKeeper(limited, a.approved.MainBase, func(ctx context.Context, stager rpc.Peer) (bundle.Ref, error) {
+	whole := recode.Whole{Flow: a.to.Flow(), BundlePlan: a.approved.BundlePlan, Table: table, PatchLen: a.found.PatchLen}
+	keeper, _ := kept.Keeper(a.Cluster.Roster(), a.approved.MainBase)
+	ref, err := a.callWhileUp(limited, keeper, func(ctx context.Context, stager rpc.Peer) (bundle.Ref, error) {
 		return recode.WholeMethod.Call(ctx, a.Cluster.RPC, stager, whole, frames)
 	})
 	switch {
@@ -128,9 +162,10 @@ func (a *arriving) Store(ctx context.Context, table bundle.Table, frames []byte)
 		arrived.WithLabelValues("declined").Inc()
 	case ctx.Err() == nil:
 		arrived.WithLabelValues("failed").Inc()
-		slog.Warn("a bundle that resembles the previous version is staged plain", "bundle", a.hash.String(), "error", err)
-		if limited.Err() != nil {
-			a.index.restsUntil.Store(int64(time.Since(a.index.began) + restFor))
+		slog.Info("a bundle that resembles the previous version is staged plain", "bundle", a.hash.String(), "error", err)
+		a.leaveForLater()
+		if x := a.found.index; limited.Err() != nil {
+			x.restsUntil.Store(int64(time.Since(x.began) + restFor))
 		}
 	}
 	return bundle.Ref{}

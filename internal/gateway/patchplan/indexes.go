@@ -23,9 +23,9 @@ const (
 	indexedPerByte = 1 << 15
 	// indexedChunk is the mean size of chunks that an index has room for. The real mean is a sixth more.
 	indexedChunk = 55 << 10
-	// awaitIndexFor is how long after an index was begun a bundle waits for it. Its tables may have to come from the hosts.
-	awaitIndexFor = 5 * time.Second
-	indexWithin   = time.Minute
+	// listWithin bounds the catalog's answers. The index itself may take longer, since its tables may have to come from the hosts.
+	listWithin  = 5 * time.Second
+	indexWithin = time.Minute
 	// idleAfter is how long after its last use an index gives way to another.
 	idleAfter = 30 * time.Second
 	// stalePerGB is for how long an index is used without a look at the repository, where each of many ranks may be
@@ -33,13 +33,28 @@ const (
 	stalePerGB = 70 * time.Millisecond
 )
 
+// kind says which files an index has. A bundle is compared with the kinds in order.
+type kind int
+
+const (
+	nearest kind = iota // the previous version, or else the sources of a fork
+	others              // the sources, if the previous version has other weights
+	kinds
+)
+
+type indexKey struct {
+	upload.Target
+	kind kind
+}
+
 // index is what the bundles of one target are compared with.
 type index struct {
 	files      []*file
 	size       int64 // of the files
 	began      time.Time
 	used       time.Time    // guarded by indexes.mu
-	restsUntil atomic.Int64 // the time.Duration after began until which no bundle is patched
+	restsUntil atomic.Int64 // the time.Duration after began until which bundles are left for later
+	wasCold    atomic.Bool  // the last bundle that resembled it was left for later
 
 	ready   chan struct{} // closed once the fields below are set
 	leads   *likeness.Index
@@ -56,6 +71,15 @@ func (x *index) isReady() bool {
 	}
 }
 
+// await reports whether the index has become ready in time.
+func (x *index) await(within time.Duration) bool {
+	select {
+	case <-x.ready:
+	case <-time.After(within):
+	}
+	return x.isReady()
+}
+
 // chunksIn is how many chunks an index needs room for. Each file ends in a short chunk, and has a term or two.
 func chunksIn(size int64, files int) int { return int(size/indexedChunk) + 16*files }
 
@@ -64,31 +88,29 @@ func indexMemory(size int64, files int) int64 {
 	return int64(likeness.MemoryPerChunk*chunksIn(size, files) + perFile*files)
 }
 
-// indexes never gives up one that is in use, or uploads that do not all fit would make them again and again.
+// indexes never gives up a nearest one that is in use, or uploads that do not all fit would make them again and again.
 type indexes struct {
-	room     *fair.Pool
-	mu       sync.Mutex
-	byTarget map[upload.Target]*index
+	room  *fair.Pool
+	mu    sync.Mutex
+	byKey map[indexKey]*index
 }
 
 // Expect begins the index for an upload of so many bytes, which the client has yet to cut into chunks.
 func (p *Planner) Expect(to upload.Target, size int64) {
 	if !p.isOff() && size >= leastSize {
-		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), awaitIndexFor)
-			defer cancel()
-			p.indexFor(ctx, to, size)
-		}()
+		go p.indexFor(indexKey{to, nearest}, size)
 	}
 }
 
 // indexFor returns the index for so many bytes of an upload, which may not be ready yet. It returns nil if there is nothing to compare with.
-func (p *Planner) indexFor(ctx context.Context, to upload.Target, size int64) *index {
+func (p *Planner) indexFor(to indexKey, size int64) *index {
 	if x := p.indexes.find(to, func(x *index) bool { return time.Since(x.began) < stalePerGB*time.Duration(x.size/1e9) }); x != nil {
 		return x
 	}
+	ctx, cancel := context.WithTimeout(context.Background(), listWithin)
+	defer cancel()
 	fresh := &index{began: time.Now(), used: time.Now(), ready: make(chan struct{})}
-	for _, f := range p.previous(ctx, to) {
+	for _, f := range p.previous(ctx, to.Target, to.kind) {
 		if indexMemory(fresh.size+f.Size, len(fresh.files)+1) <= 2*p.indexes.room.Share() {
 			fresh.files, fresh.size = append(fresh.files, f), fresh.size+f.Size
 		}
@@ -98,20 +120,20 @@ func (p *Planner) indexFor(ctx context.Context, to upload.Target, size int64) *i
 	}
 	x := p.indexes.findOrAdd(to, fresh, fresh.size/indexedPerByte <= size)
 	if x == fresh {
-		go p.build(to, x)
+		go p.build(to.Target, x)
 	}
 	return x
 }
 
 // find returns the target's index, if it has one that suits.
-func (xs *indexes) find(to upload.Target, suits func(*index) bool) *index {
+func (xs *indexes) find(to indexKey, suits func(*index) bool) *index {
 	xs.mu.Lock()
 	defer xs.mu.Unlock()
 	return xs.findLocked(to, suits)
 }
 
-func (xs *indexes) findLocked(to upload.Target, suits func(*index) bool) *index {
-	x := xs.byTarget[to]
+func (xs *indexes) findLocked(to indexKey, suits func(*index) bool) *index {
+	x := xs.byKey[to]
 	if x == nil || !suits(x) || x.isReady() && x.failed {
 		return nil
 	}
@@ -120,7 +142,7 @@ func (xs *indexes) findLocked(to upload.Target, suits func(*index) bool) *index 
 }
 
 // findOrAdd returns the target's index if that is of the same files as fresh. Otherwise it adds fresh, if it may and has room.
-func (xs *indexes) findOrAdd(to upload.Target, fresh *index, mayAdd bool) *index {
+func (xs *indexes) findOrAdd(to indexKey, fresh *index, mayAdd bool) *index {
 	xs.mu.Lock()
 	defer xs.mu.Unlock()
 	if x := xs.findLocked(to, func(x *index) bool {
@@ -128,17 +150,21 @@ func (xs *indexes) findOrAdd(to upload.Target, fresh *index, mayAdd bool) *index
 	}); x != nil || !mayAdd {
 		return x
 	}
-	for other, x := range xs.byTarget {
-		if other == to || time.Since(x.used) > idleAfter {
-			delete(xs.byTarget, other)
-			xs.room.Release(uint64(other.User.Share()), indexMemory(x.size, len(x.files)))
+	fitsWithout := func(isSpare func(indexKey, *index) bool) bool {
+		for other, x := range xs.byKey {
+			if isSpare(other, x) {
+				delete(xs.byKey, other)
+				xs.room.Release(uint64(other.User.Share()), indexMemory(x.size, len(x.files)))
+			}
 		}
+		return xs.room.TryAcquire(uint64(to.User.Share()), indexMemory(fresh.size, len(fresh.files)))
 	}
-	if !xs.room.TryAcquire(uint64(to.User.Share()), indexMemory(fresh.size, len(fresh.files))) {
+	if !fitsWithout(func(other indexKey, x *index) bool { return other == to || time.Since(x.used) > idleAfter }) &&
+		!fitsWithout(func(other indexKey, _ *index) bool { return other.kind > to.kind }) {
 		arrived.WithLabelValues("no_memory").Inc()
 		return nil
 	}
-	xs.byTarget[to] = fresh
+	xs.byKey[to] = fresh
 	return fresh
 }
 

@@ -2,20 +2,20 @@
 //
 // A bundle that a client sends whole is compared, as it arrives, with an index (indexes.go) of the previous version's files
 // (previous.go). If it resembles them, it goes once to the stager that keeps its base, and only its patch is staged (arriving.go).
-// So does one that comes as patches (forward.go).
+// So does one that comes as patches (forward.go). If a client would have to wait for hosts, the patch is made after it has its answer (later.go).
 //
 // Whatever stays plain is looked at again in the background (history.go). By then the files' paths and tensors are known,
 // and are matched by their names (match.go).
 package patchplan
 
 import (
+	"granary/internal/bundleread"
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/fair"
 	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
-	"granary/internal/gateway/upload"
 )
 
 // leastSize is that of the smallest file or bundle that is worth a patch.
@@ -25,6 +25,7 @@ const leastSize = 256 << 10
 type Config struct {
 	Cluster *remote.Client
 	Files   *fileread.Reader
+	Bundles *bundleread.Reader
 	Dedup   *dedup.Finder
 	Memory  int64
 }
@@ -32,14 +33,15 @@ type Config struct {
 // Planner is one gateway's part in storing uploads as patches. A nil Planner does nothing, which suits tests that have no leader.
 type Planner struct {
 	Config
-	budget  *memory.Budget
-	indexes indexes
+	budget    *memory.Budget
+	indexes   indexes
+	searching chan struct{} // has an element for each search of a staged bundle
 }
 
 // New returns a Planner.
 func New(cfg Config) *Planner {
-	return &Planner{Config: cfg, budget: memory.NewBudget(cfg.Memory / 3),
-		indexes: indexes{room: fair.NewPool(cfg.Memory / 3 * 2), byTarget: map[upload.Target]*index{}}}
+	return &Planner{Config: cfg, searching: make(chan struct{}, lateSearches), budget: memory.NewBudget(cfg.Memory / 3),
+		indexes: indexes{room: fair.NewPool(cfg.Memory / 3 * 2), byKey: map[indexKey]*index{}}}
 }
 
 func (p *Planner) isOff() bool { return p == nil || !p.Cluster.Has(catalog.BundlesMayBePatched) }

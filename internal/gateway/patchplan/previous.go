@@ -43,16 +43,20 @@ func isWeights(e trees.TreeEntry) bool {
 	return e.Kind.InBundles() && e.Size >= leastSize && patch.HoldsTensors(e.Name)
 }
 
-// previous lists the latest weights of the target's revision, the newest first. If that is all but empty, it may become a fork.
-func (p *Planner) previous(ctx context.Context, to upload.Target) []*file {
-	found, mayFork := p.ownWeights(ctx, to)
-	if len(found) == 0 && mayFork {
+// previous lists the files for an index, the newest first. The nearest are the latest weights of the target's revision. If that has
+// other weights, or is all but empty, it may be about to become a fork.
+func (p *Planner) previous(ctx context.Context, to upload.Target, k kind) []*file {
+	own, isEmpty := p.ownWeights(ctx, to)
+	switch {
+	case len(own) > 0 && k == nearest:
+		return own
+	case len(own) > 0 || isEmpty && k == nearest:
 		return p.weightsOfSources(ctx, to)
 	}
-	return found
+	return nil
 }
 
-func (p *Planner) ownWeights(ctx context.Context, of upload.Target) (found []*file, mayFork bool) {
+func (p *Planner) ownWeights(ctx context.Context, of upload.Target) (found []*file, isEmpty bool) {
 	head, err := p.head(ctx, of)
 	if isOfBucket(err) {
 		return p.weightsOfBucket(ctx, of.Repo), true

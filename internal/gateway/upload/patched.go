@@ -14,18 +14,35 @@ import (
 type Patcher interface {
 	// Promising judges the bundle by its first chunks, and does not wait long.
 	Promising(ctx context.Context, table bundle.Table, frames []byte) bool
-	// Plan reports whether the whole bundle is worth giving to Store.
+	// Plan reports whether the whole bundle is worth giving to Store. Neither waits for a host.
 	Plan(ctx context.Context, table bundle.Table, frames []byte) bool
 	// Store returns the generation that the catalog has recorded, or zero if the bundle must be staged after all.
 	Store(ctx context.Context, table bundle.Table, frames []byte) bundle.Ref
+	// Recording is called before a staged generation is recorded, so that it can still be patched before it is placed.
+	Recording(ctx context.Context, gen uint64)
+	// Recorded is called afterwards.
+	Recorded(ref bundle.Ref, table bundle.Table)
 }
 
 // patchOrRecord is record for an upload that may have a Patcher.
 func (w *Writer) patchOrRecord(ctx context.Context, u Upload, in *incoming) (bundle.Ref, error) {
-	isPlanned := sync.OnceValue(func() bool {
-		return u.Patcher != nil && in.await(ctx) == nil && u.Patcher.Plan(ctx, in.table, in.body())
-	})
-	if u.Patcher != nil && !in.isPromising(ctx, u.Patcher) {
+	if u.Patcher == nil {
+		return w.record(ctx, u, in, func(uint64) error { return ctx.Err() })
+	}
+	stage := func(ctx context.Context, decide func() error) (bundle.Ref, error) {
+		ref, err := w.record(ctx, u, in, func(gen uint64) error {
+			if decide() == nil {
+				u.Patcher.Recording(ctx, gen)
+			}
+			return ctx.Err()
+		})
+		if err == nil {
+			u.Patcher.Recorded(ref, in.table)
+		}
+		return ref, err
+	}
+	isPlanned := sync.OnceValue(func() bool { return in.await(ctx) == nil && u.Patcher.Plan(ctx, in.table, in.body()) })
+	if !in.isPromising(ctx, u.Patcher) {
 		staging, callOff := context.WithCancel(ctx)
 		defer callOff()
 		decide := func() error {
@@ -35,7 +52,7 @@ func (w *Writer) patchOrRecord(ctx context.Context, u Upload, in *incoming) (bun
 			return staging.Err()
 		}
 		in.readers.Go(func() { _ = decide() })
-		ref, err := w.record(staging, u, in, decide)
+		ref, err := stage(staging, decide)
 		if !isPlanned() {
 			return ref, err
 		}
@@ -46,7 +63,7 @@ func (w *Writer) patchOrRecord(ctx context.Context, u Upload, in *incoming) (bun
 			return ref, nil
 		}
 	}
-	return w.record(ctx, u, in, ctx.Err)
+	return stage(ctx, ctx.Err)
 }
 
 func (in *incoming) isPromising(ctx context.Context, p Patcher) bool {

@@ -18,6 +18,8 @@ const patchedGen = 1 << 40
 
 func (s scripted) Promising(context.Context, bundle.Table, []byte) bool { return s.promising }
 func (s scripted) Plan(context.Context, bundle.Table, []byte) bool      { return s.planned }
+func (scripted) Recording(context.Context, uint64)                      {}
+func (scripted) Recorded(bundle.Ref, bundle.Table)                      {}
 
 func (s scripted) Store(_ context.Context, table bundle.Table, frames []byte) (ref bundle.Ref) {
 	if s.stored && table.Check(0, table.Chunks(), frames) == nil {

@@ -180,7 +180,7 @@ func (w *Writer) admit(ctx context.Context, u Upload, waited *patience) ([]byte,
 
 // record opens a generation, stages it and records it unless mayRecord fails. If a stager has restarted or the wait was
 // too long, it starts over with a new generation.
-func (w *Writer) record(ctx context.Context, u Upload, in *incoming, mayRecord func() error) (bundle.Ref, error) {
+func (w *Writer) record(ctx context.Context, u Upload, in *incoming, mayRecord func(gen uint64) error) (bundle.Ref, error) {
 	for try := 0; ; try++ {
 		open, err := remote.Do(ctx, w.cluster, storage.OpenUpload{Hash: u.Hash, Owner: w.cluster.Self().ID})
 		if err != nil {
@@ -200,7 +200,7 @@ func (w *Writer) record(ctx context.Context, u Upload, in *incoming, mayRecord f
 			o.Receipts, err = w.stage(ctx, u.Flow, o, in)
 		}
 		if err == nil {
-			err = mayRecord()
+			err = mayRecord(o.Gen)
 		}
 		if err == nil {
 			cmd := storage.RecordUpload{Ref: in.table.Ref(o.Gen, u.Hash), Single: in.table.Chunks() == 1, User: u.User, Receipts: o.Receipts}

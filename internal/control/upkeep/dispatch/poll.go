@@ -75,6 +75,7 @@ func (d *Dispatcher) handOut(w *worker, wake chan struct{}) (jobs []leaderapi.Jo
 				dropped = true
 				continue
 			}
+			job.PatchFirst = d.queue.takePlans(v, job)
 			t.sent, t.sentAt = true, time.Now()
 			t.starts = map[catalog.NodeID]uint32{}
 			for _, at := range job.Check {

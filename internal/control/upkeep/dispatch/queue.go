@@ -73,6 +73,7 @@ type queue struct {
 	workers    map[catalog.NodeID]*worker
 	someReach  bool // some stager has been reaching the hosts for a while
 	maxBackoff time.Duration
+	hints      hints
 	budget
 
 	turn     int64                        // the turn of the top-up that started last
@@ -82,12 +83,13 @@ type queue struct {
 
 func newQueue(maxBackoff time.Duration) *queue {
 	return &queue{unique: map[taskKey]*Task{}, workers: map[catalog.NodeID]*worker{}, maxBackoff: maxBackoff,
-		nextTurn: map[catalog.UserID]int64{}, pushed: must.Get(lru.New[uint64, struct{}](maxPushed))}
+		hints: hints{byGen: map[uint64]Hint{}}, nextTurn: map[catalog.UserID]int64{}, pushed: must.Get(lru.New[uint64, struct{}](maxPushed))}
 }
 
 // offer adds a task if there is room, or updates the one of the same kind and generation.
 // It reports whether the queue has the task now.
 func (q *queue) offer(t *Task) bool {
+	q.applyHint(t)
 	early := q.isEarly(t)
 	if early {
 		t.Rank = min(t.Rank, urgentRank+1)

@@ -35,6 +35,7 @@ type Task struct {
 	leaderapi.Ticket
 	Rank    int              // the lowest goes first, and then the oldest generation
 	carrier bool             // it repairs a carrier, which goes first among those of its rank
+	size    int64            // of the generation
 	traffic int64            // bytes to and from hosts
 	sources []catalog.NodeID // stagers that have the bundle's bytes on their own disks
 	// keeper finds the source that will keep its copy, if the task is a placement. It takes a pass over the roster.
@@ -68,7 +69,7 @@ type Task struct {
 // NewTask turns a planned job into a task. It works out what the job will cost, and how urgent it is.
 func NewTask(p *fleet.Picture, job leaderapi.Job) *Task {
 	g := &job.Generation
-	t := &Task{Ticket: job.Ticket, sources: plan.Sources(p, job)}
+	t := &Task{Ticket: job.Ticket, size: g.Ref.Len(), sources: plan.Sources(p, job)}
 	if job.Kind == leaderapi.Place && len(g.Copies) > 0 {
 		gen, roster := g.Ref.Gen, p.Roster
 		t.keeper = sync.OnceValue(func() catalog.NodeID {
@@ -157,7 +158,7 @@ func (t *Task) class() int {
 	switch {
 	case t.carrier:
 		return -1
-	case t.Kind == leaderapi.Place && t.Memory > fullBundle/4:
+	case t.Kind == leaderapi.Place && t.size > fullBundle/4:
 		return 1
 	}
 	return 0

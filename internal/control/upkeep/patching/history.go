@@ -19,7 +19,6 @@ import (
 	"granary/internal/control/upkeep/fleet"
 	"granary/internal/control/upkeep/tenure"
 	"granary/internal/format/gitobj"
-	"granary/internal/format/pack"
 	"granary/internal/format/xet"
 )
 
@@ -186,7 +185,7 @@ func (h *History) plansFor(ctx context.Context, old leaderapi.OldCommit) ([]lead
 		return nil, errors.New("no gateway has planned it")
 	}
 	return slices.DeleteFunc(plans.Bundles, func(b leaderapi.BundlePlan) bool {
-		return !slices.Contains(old.Bundles, b.Hash) || len(b.Plan) > pack.MaxSegments || len(b.Foreign) > pack.MaxBases || !b.Plan.Valid()
+		return !slices.Contains(old.Bundles, b.Hash) || !isWithinLimits(b)
 	}), nil
 }
 
