@@ -17,8 +17,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/pack"
+	"granary/internal/format/xet"
 	"granary/internal/piece"
 )
 
@@ -59,16 +61,41 @@ func (r *Reader) fromCarriers(ctx context.Context, g storage.Generation, t *targ
 	if ctx.Value(slowKeeperKey{}) == g.Ref.Gen {
 		ctx = WithoutKeeper(ctx, Nearest(g))
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	src := r.Source(ctx, g.CarrierRefs...)
-	x, err := r.indexOf(src, g)
+	x, err := r.indexOf(r.Source(ctx, g.CarrierRefs...), g)
 	if err != nil {
 		return err
 	} else if t.table == nil {
 		return t.put(int64(g.Ref.BodyLen), x.Table)
 	}
-	b := &rebuild{Reader: r, owner: uint64(g.Patch.Pack().Repo), index: x, src: src, target: t, isDeep: g.Patch.IsDeep()}
+	if err = r.rebuildBy(ctx, x, g, t); err != nil && g.Patch.IsDeep() {
+		if plain := r.plainIntermediates(ctx, x); len(plain) > 0 {
+			return r.rebuildBy(ctx, x.WithPlain(plain), g, t)
+		}
+	}
+	return err
+}
+
+// plainIntermediates lists those of a patch's intermediates that are plain by now, as a lost one is once it has been uploaded again.
+func (r *Reader) plainIntermediates(ctx context.Context, x *pack.Index) (plain []xet.Hash) {
+	var hashes []xet.Hash
+	for _, base := range x.Bases {
+		if _, isIntermediate := x.SiteOf(base.Hash); isIntermediate {
+			hashes = append(hashes, base.Hash)
+		}
+	}
+	found, _ := remote.Read(ctx, r.cluster, storage.GetBundles{Hashes: hashes}) // the read has failed already
+	for _, b := range found {
+		if b.IsPlainAndReadable() {
+			plain = append(plain, b.Ref.Hash)
+		}
+	}
+	return plain
+}
+
+func (r *Reader) rebuildBy(ctx context.Context, x *pack.Index, g storage.Generation, t *target) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	b := &rebuild{Reader: r, owner: uint64(g.Patch.Pack().Repo), index: x, src: r.Source(ctx, g.CarrierRefs...), target: t, isDeep: g.Patch.IsDeep()}
 	started := make(chan *step, stepsAhead)
 	defer b.work.Wait()
 	steps := b.steps()

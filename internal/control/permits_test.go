@@ -18,7 +18,7 @@ import (
 
 // closed lists the operations that need the cluster's key on purpose.
 var closed = strings.Fields(`
-	Expire LetGoOfTags EndOldHolds HoldingTooMuch NoteDelivered PromiseTerms ForgetBundles RetireChunks MarkForsaken NoteRecoded DescribeFile NoteControls RestoreAdmin LapseGroupRoles OpenTrials AdvanceTrial ForgetCleanup
+	Expire LetGoOfTags EndOldHolds HoldingTooMuch NoteDelivered PromiseTerms ForgetBundles RetireChunks MarkForsaken GiveUpPatches NoteRecoded DescribeFile NoteControls RestoreAdmin LapseGroupRoles OpenTrials AdvanceTrial ForgetCleanup
 	Found RaiseVersion NoteRotation RaiseHostKeys GetHostKeys Release Sweep FinishCleanup NoteAudit RenameDomains NoteSilences
 	NoteFullHosts NoteAgendas NoteBackupDamage Withhold WithholdDefaults
 	NodesBooted NodesLost NodesDoubted NodesVerified NodesSearched KeepUnexplained MarkPieces RestorePieces RecordListing JudgeShards

@@ -37,6 +37,7 @@ type File struct {
 		Hash, State    string
 		Generation     uint64
 		Stagers, Hosts []string
+		Patch          struct{ Carriers []struct{ Generation uint64 } }
 	}
 }
 

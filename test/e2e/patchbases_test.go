@@ -68,6 +68,54 @@ func TestALostBaseCarriesNothingNewAndUploadsMendItsDependants(t *testing.T) {
 	granary(t, c.Cluster, "fsck", "--deep")
 }
 
+// losePack deletes the shards of the pack that has the patch of a file's first bundle.
+func (c storing) losePack(name string) {
+	stored, err := c.Inspect(repo, name)
+	must(c.t, err)
+	for _, path := range shardsOnDisk(c.Cluster, stored.Bundles[0].Patch.Carriers[0].Generation) {
+		must(c.t, os.Remove(path))
+	}
+}
+
+func TestUploadingALostIntermediateMendsItsDependants(t *testing.T) {
+	c := startStoring(t)
+	base, _ := c.pushBase()
+	second := c.pushPatched(base)
+	c.losePack(second.Files[0].Name) // the stagers still keep a copy
+	third := c.pushPatched(second)
+	c.call(`api.create_tag(repo, tag="third")`)
+	must(t, c.Sim("drop-caches"))
+	if out, err := c.Granary("fsck", "--deep", "--json"); err == nil || !strings.Contains(out, third.Files[0].SHA256()) {
+		t.Fatalf("fsck does not name a file whose intermediate is lost: %s", out)
+	}
+
+	c.sent(func() { push(t, c.Cluster, repo, second) })
+	pull(t, c.Cluster, repo, third, "--revision", "third")
+	eventually(t, "cleanup has stored the dependant in full", func() bool {
+		granary(t, c.Cluster, "gc")
+		return c.leaderStatus().Patches.Bundles == 0
+	})
+	must(t, c.Sim("drop-caches"))
+	pull(t, c.Cluster, repo, third, "--revision", "third")
+}
+
+func TestALostPackLetsGoOfAPurgedBaseAndAnUploadMendsItsFile(t *testing.T) {
+	c := startStoring(t, "--gc-grace="+grace.String())
+	base, stored := c.pushBase()
+	second := c.pushPatched(base)
+	c.losePack(second.Files[0].Name)
+	must(t, c.Sim("drop-caches"))
+	if _, err := c.Granary("fsck"); err == nil {
+		t.Fatal("fsck misses a lost pack")
+	}
+	c.purgeUntilGone(stored)
+	if out, err := c.Granary("fsck", "--json"); err == nil || !strings.Contains(out, second.Files[0].SHA256()) {
+		t.Errorf("fsck no longer names the lost file: %s", out)
+	}
+	c.sent(func() { push(t, c.Cluster, repo, second) })
+	pull(t, c.Cluster, repo, second)
+}
+
 func TestBitsThatFlipInTheCoderCostOnlyBytes(t *testing.T) {
 	c := startStoring(t)
 	u, cp := newTenant(t, c.Cluster, "ann"), newCheckpoint(t, mib, 1)

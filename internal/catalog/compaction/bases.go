@@ -9,6 +9,7 @@ package compaction
 //  1. After half a grace it is closed to new patches. Under retention, most of its dependants then expire by themselves.
 //  2. After one grace, those that files still use are offered for recoding against another base.
 //  3. After two graces, all that are left are made plain. Cleanup or compaction then takes the chunks, as it does any others.
+//     Those whose patch is gone for good are given up instead.
 //
 // A user's purge brings the first two stages at once, and the third with the next pass.
 //
@@ -19,6 +20,7 @@ import (
 	"bytes"
 	"context"
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -56,12 +58,13 @@ func patchParts(v *catalog.View, inUse storage.PatchedInUse) iter.Seq[part] {
 			}
 		}
 		byUser := func(repo catalog.RepoID, sum catalog.SHA256) bool { return largefiles.RemovalOf(v, repo, sum).By != "" }
-		withItsPatch := func(p part) bool {
-			patch := storage.PatchOf(v, p.bundle)
-			return yield(p) && (patch == nil || yield(part{patch.Pack().Hash, patch.Pack().Chunks, p.holder}))
+		withItsPatches := func(p part) bool {
+			return yield(p) && !slices.ContainsFunc(storage.SitesOf(v, p.bundle), func(s storage.Site) bool {
+				return !yield(part{s.Pack, s.Chunks(), p.holder})
+			})
 		}
 		for recipe := range files.GivenUp(v, byUser) {
-			if !yieldParts(recipe, purgedFile, withItsPatch) {
+			if !yieldParts(recipe, purgedFile, withItsPatches) {
 				return
 			}
 		}
@@ -155,9 +158,16 @@ func WayBack(patched bundle.Ref) Due {
 	return Due{Compaction: storage.Compaction{Hash: patched.Hash, Gen: patched.Gen}, Ref: patched, Overdue: true}
 }
 
-// planDependants finds the patched bundles that lean on the bases which planBase found to be vacated.
-func (p *planner) planDependants(ctx context.Context) error {
-	if len(p.vacating) == 0 {
+// mends reports whether a patched generation is lost, and its intermediate has been uploaded again. Readers then take the intermediate's
+// bytes from that upload, which nothing keeps for them. So the generation must be made plain.
+func (p *planner) mends(intermediate xet.Hash, g storage.Generation) bool {
+	return storage.Assess(p.v, g).Standing() == storage.Lost && storage.BundleByHash(p.v, intermediate).IsPlainAndReadable()
+}
+
+// planDependants finds the patched bundles that lean on the bases which planBase found to be vacated, and those that can be mended.
+func (p *planner) planDependants(ctx context.Context, replaced map[xet.Hash][]storage.Intermediate) error {
+	maps.DeleteFunc(replaced, func(pack xet.Hash, _ []storage.Intermediate) bool { return storage.BaseOf(p.v, pack).Dependants == 0 })
+	if len(p.vacating)+len(replaced) == 0 {
 		return nil
 	}
 	compacted := map[uint64]bool{} // which makes them plain too
@@ -173,8 +183,13 @@ func (p *planner) planDependants(ctx context.Context) error {
 			if going := p.vacating[base.Hash]; going.chunks.Meets(base.Chunks) {
 				reached = max(reached, going.stage)
 			}
+			if slices.ContainsFunc(replaced[base.Hash], func(i storage.Intermediate) bool { return i.Site.Chunks().Meets(base.Chunks) && p.mends(i.Hash, g) }) {
+				reached = max(reached, plainWanted)
+			}
 		}
 		switch {
+		case reached == plainAll && g.Patch.IsGoneForGood(p.v):
+			p.GiveUp = append(p.GiveUp, g.Ref.Gen)
 		case reached == leftAlone || compacted[g.Ref.Gen] || reached < plainAll && !storage.IsWanted(p.v, g.Ref.Hash):
 		case reached >= plainWanted:
 			p.addDue(WayBack(g.Ref))

@@ -84,6 +84,8 @@ type Plan struct {
 	// against other bases, before they are due to be made plain.
 	Forsaken []storage.ForsakenBase
 	Rebase   map[catalog.RepoID]bool
+	// GiveUp has the generations for storage.GiveUpPatches.
+	GiveUp []uint64
 	// Forget has the users who may remember a bundle that is due, or will be soon, each with the epoch that they must leave.
 	Forget map[catalog.UserID]uint64
 	// DeadBytes is the part of the bundles that no file wants. The catalog does not know
@@ -96,9 +98,10 @@ type Plan struct {
 func MakePlan(ctx context.Context, v *catalog.View, now time.Time, grace time.Duration) (Plan, error) {
 	p := planner{Plan: Plan{Forget: map[catalog.UserID]uint64{}, Rebase: map[catalog.RepoID]bool{}},
 		v: v, now: now, grace: grace, gap: storage.LastGap(v).To, vacating: map[xet.Hash]vacating{}}
-	err := eachPartlyUsed(ctx, v, mostRuns(v.Meta()), p.planBundle)
+	inUse := storage.FindPatchedInUse(v)
+	err := eachPartlyUsed(ctx, v, inUse, mostRuns(v.Meta()), p.planBundle)
 	if err == nil {
-		err = p.planDependants(ctx)
+		err = p.planDependants(ctx, inUse.Replaced)
 	}
 	p.keepBest()
 	return p.Plan, err

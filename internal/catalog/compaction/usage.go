@@ -99,8 +99,7 @@ func usageOf(runs []run) (u usage) {
 
 // eachPartlyUsed visits each generation that plannedFor yields, if it has a chunk which is not wanted.
 // The argument most bounds the runs that are in memory at once.
-func eachPartlyUsed(ctx context.Context, v *catalog.View, most int, visit func(bundle.Ref, usage)) error {
-	inUse := storage.FindPatchedInUse(v)
+func eachPartlyUsed(ctx context.Context, v *catalog.View, inUse storage.PatchedInUse, most int, visit func(bundle.Ref, usage)) error {
 	generations := plannedFor(v, inUse)
 	parts := func(yield func(part) bool) {
 		for recipe, wanted := range files.Recorded(v) {

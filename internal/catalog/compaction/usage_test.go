@@ -75,7 +75,7 @@ func TestNarrowWindowsFindTheSameChunks(t *testing.T) {
 	}
 	for _, most := range []int{8, 100, mostRuns(r.View().Meta())} {
 		got := map[xet.Hash]string{}
-		err := eachPartlyUsed(t.Context(), r.View(), most, func(ref bundle.Ref, u usage) {
+		err := eachPartlyUsed(t.Context(), r.View(), storage.FindPatchedInUse(r.View()), most, func(ref bundle.Ref, u usage) {
 			got[ref.Hash] += fmt.Sprintf("%x %x", u.wanted, u.recorded)
 		})
 		if err != nil || !maps.Equal(got, want) || len(want) == bundles {
@@ -95,7 +95,7 @@ func TestSupersededGenerationsAreNotSurveyed(t *testing.T) {
 		}
 		want = append(want, ref.Gen)
 	}
-	err := eachPartlyUsed(t.Context(), r.View(), 8, func(ref bundle.Ref, _ usage) { got = append(got, ref.Gen) })
+	err := eachPartlyUsed(t.Context(), r.View(), storage.FindPatchedInUse(r.View()), 8, func(ref bundle.Ref, _ usage) { got = append(got, ref.Gen) })
 	if err != nil || !slices.Equal(got, want) || !storage.AnySuperseded(r.View()) {
 		t.Errorf("generations %v were visited, and not %v: %v", got, want, err)
 	}

@@ -83,6 +83,34 @@ func TestTheDependantsOfAForsakenBaseAreRecodedOrElseMadePlain(t *testing.T) {
 	}
 }
 
+func TestAPatchKeepsAPurgedBaseOnlyWhileItsPackMayReturn(t *testing.T) {
+	for _, forGood := range []bool{false, true} {
+		w, pack := withPatch(t)
+		if forGood {
+			w.loseShards(pack.Hash, 21)
+		} else {
+			var away []nodeID
+			for _, p := range storage.CurrentGeneration(w.view, pack.Hash).Shards {
+				away = append(away, p.Node)
+			}
+			must(w, storage.NodesLost{IDs: away})
+			must(w, storage.GiveUpPatches{Gens: []uint64{w.generation('b').Ref.Gen}})
+		}
+		w.purge(0, "a")
+		for range 4*7 + 4 { // a pass whose compactions all fail
+			w.now = w.now.Add(passEvery)
+			w.erase(w.pass(func() {}))
+			w.retire(w.plan())
+		}
+		w.expect((w.generation('a').Ref.Gen == 0) == forGood && w.isPatched('b') != forGood, "for good: %v; the base is %+v", forGood, w.generation('a').Ref)
+		w.expect(storage.StandingOf(w.view, hashOf('b')) == storage.Lost, "the bundle is not shown as lost")
+		if forGood {
+			w.upload('b')
+			w.check()
+		}
+	}
+}
+
 func TestPurgingAWholeRunRewritesNothing(t *testing.T) {
 	w, _ := withPatch(t)
 	w.purge(0, "a")

@@ -207,6 +207,32 @@ func TestPatchesLeaveAForsakenIntermediateAsTheyDoABase(t *testing.T) {
 	}
 }
 
+func TestAPurgeReachesThePatchThatAnIntermediateHadBefore(t *testing.T) {
+	for name, replace := range map[string]func(*world){
+		"made plain":  func(w *world) { w.refused(w.swap(w.rewrite(compaction.WayBack(w.generation('b').Ref), 30)), "") },
+		"coded again": func(w *world) { w.patch(w.member('b', "a")) },
+	} {
+		w, ofB, _ := withSecondLevel(t)
+		replace(w)
+		w.purge(0, "b")
+		w.dailyPass()
+		w.dailyPass()
+		w.expect(!w.isPatched('c') && storage.BaseOf(w.view, ofB.Hash).Dependants == 0, "%s: two passes have not freed its old patch", name)
+	}
+}
+
+func TestUploadingALostIntermediateHasItsDependantsMadePlain(t *testing.T) {
+	for lost := range 2 {
+		w, ofB, _ := withSecondLevel(t)
+		w.loseShards([]xet.Hash{ofB.Hash, hashOf('a')}[lost], 30)
+		clear(w.saved[0]) // the model would demand that they can be read
+		w.expect(len(w.plan().Due) == 0, "nothing can mend it yet, and the plan is %+v", w.plan())
+		w.upload('b')
+		due := w.plan().Due
+		w.expect(len(due) == 1 && due[0].Ref == w.generation('c').Ref, "the compactions are %+v", due)
+	}
+}
+
 func TestABackupKeepsThePackOfADeletedIntermediate(t *testing.T) {
 	w, ofB, _ := withSecondLevel(t)
 	w.expire("b")

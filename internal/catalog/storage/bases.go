@@ -20,6 +20,8 @@ type BaseState struct {
 	Served   int64    `cbor:"2,keyasint,omitzero"`
 	Stored   int64    `cbor:"3,keyasint,omitzero"`
 	Forsaken Forsaken `cbor:"4,keyasint,omitzero"`
+	// Former has the patches that it had as an intermediate. Others may still lean on those.
+	Former []Site `cbor:"5,keyasint,omitempty"`
 }
 
 // Forsaken is the chunks of a base that only patches have been keeping, since no file wants them. Package compaction says

@@ -28,6 +28,26 @@ type Site struct {
 // Site says where the patch lies.
 func (p *Patch) Site() Site { return Site{p.Pack().Hash, p.Place} }
 
+// Chunks are those of the pack that a patch which leans on this one keeps. They leave out the pack's first, which would strand all
+// who share the pack together.
+func (s Site) Chunks() bundle.ChunkSet { return bundle.Chunks(int(s.Place.First), int(s.Place.End)) }
+
+// noteReplaced remembers a bundle's patch, which may be nil, if others may have leaned on it. It forgets those that carry nothing now.
+func (s *BaseState) noteReplaced(v *catalog.View, p *Patch) {
+	if p != nil && !p.IsDeep() && s.Served > 0 {
+		s.Former = slices.DeleteFunc(append(slices.Clone(s.Former), p.Site()), func(at Site) bool { return BaseOf(v, at.Pack).Dependants == 0 })
+	}
+}
+
+// SitesOf lists the patches of a bundle on which others may lean: its former ones, and its present one.
+func SitesOf(v *catalog.View, hash xet.Hash) []Site {
+	b, _ := bundles.Get(v, hash[:])
+	if b.Patched {
+		return append(slices.Clone(b.Base.Former), PatchedByID(v, b.Gen).Patch.Site())
+	}
+	return b.Base.Former
+}
+
 // Intermediate is a patched bundle on which a new patch leans.
 type Intermediate struct {
 	Hash   xet.Hash
@@ -88,7 +108,7 @@ func (m Member) supports(v *catalog.View) (all []support, ok bool) {
 			return nil, false
 		}
 		pack := p.Pack()
-		pack.Chunks = bundle.Chunks(int(p.Place.First), int(p.Place.End)) // not the label, which would strand all who share the pack together
+		pack.Chunks = p.Site().Chunks()
 		add(pack, 0)
 		share, chunks := m.shareOf(i.Chunks), int64(chunksIn(p.Bases()))
 		for _, base := range p.Bases() {

@@ -65,6 +65,9 @@ func (b Bundle) Plain() []Bundle {
 	return []Bundle{b}
 }
 
+// IsPlainAndReadable reports whether the bundle can be read now from pieces of its own.
+func (b Bundle) IsPlainAndReadable() bool { return b.Carriers == nil && b.Standing() >= ToRead }
+
 // Standing judges the bundle.
 func (b Bundle) Standing() Standing {
 	switch {

@@ -45,6 +45,7 @@ func replaceGeneration(tx *catalog.Tx, old, fresh Generation) (condemned []Locat
 	hash := fresh.Ref.Hash
 	b, _ := bundles.Get(tx.View, hash[:])
 	before := b
+	b.Base.noteReplaced(tx.View, old.Patch)
 	b.Gen, b.Patched = fresh.Ref.Gen, fresh.Patch != nil
 	changeBundle(tx, hash[:], before, b)
 	if b.Patched {

@@ -5,6 +5,7 @@ package pack
 // intermediate itself.
 
 import (
+	"maps"
 	"sync/atomic"
 
 	"granary/internal/format/bundle"
@@ -38,6 +39,16 @@ func (x *Index) SiteOf(base xet.Hash) (Site, bool) {
 		return i.site, true
 	}
 	return Site{}, false
+}
+
+// WithPlain returns an Index that reads some of the intermediates as it does plain bases, and so needs none of their carriers.
+func (x *Index) WithPlain(hashes []xet.Hash) *Index {
+	plain := *x
+	plain.intermediates = maps.Clone(x.intermediates)
+	for _, hash := range hashes {
+		delete(plain.intermediates, hash)
+	}
+	return &plain
 }
 
 // sitesOf says where the patches lie of those bases that src has patched.

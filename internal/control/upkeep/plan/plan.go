@@ -127,7 +127,11 @@ func Sources(p *fleet.Picture, job leaderapi.Job) (ids []catalog.NodeID) {
 
 // Compaction returns the job for a compaction, if it could succeed now.
 func Compaction(p *fleet.Picture, v *catalog.View, g *storage.Generation, c *storage.Compaction) (leaderapi.Job, bool) {
-	readable := !slices.ContainsFunc(storage.Carriers(v, c.Hash), func(plain storage.Generation) bool { return !fleet.Count(&plain, p.Reaches).Readable() })
+	needed := storage.Carriers(v, c.Hash)
+	if now := storage.PatchOf(v, c.Hash); now != nil && now.IsDeep() {
+		needed = needed[:1] // the upload of an intermediate may stand in for the others
+	}
+	readable := !slices.ContainsFunc(needed, func(plain storage.Generation) bool { return !fleet.Count(&plain, p.Reaches).Readable() })
 	ok := c.StillValid(v) && !p.CutOff && readable && p.Room(&storage.Generation{Ref: g.Ref}) >= storage.Shards
 	return leaderapi.Job{Generation: *g, Compaction: c}, ok
 }
