@@ -35,6 +35,7 @@ var paths = []struct {
 	{"changed_tls", hubPush(step(checkpoint.Tensors), true)},
 	{"first", hubPush(firstPush, false)},
 	{"changed", hubPush(step(checkpoint.Tensors), false)},
+	{"trained", hubPush(step(checkpoint.Trained), false)},
 }
 
 func pathNames() string {
@@ -157,6 +158,9 @@ func hubPush(s step, tls bool) func(context.Context, *rooflineRun) (pathResult, 
 		p := pathResult{floor: r.HubPush(median("_changed_share"), tls), seconds: median("_s"),
 			cpu: median("_busy_cpu_s_per_gb"), kernel: median("_kernel_cpu_s_per_gb"), idle: median("_idle_cpu_s_per_gb"),
 			network: median("_moved_gb") / size, written: median("_written_gb") / size}
+		if s.change() == checkpoint.Trained {
+			p.floor = r.HubPatchedPush()
+		}
 		p.bounds = []bound{{"client", median("_yardstick_s")}, {"one_file", size / float64(r.Data.Files) * r.Cost(roofline.SHA256).CPU}}
 		if link := gb(int64(r.Target.StagerLink)) * float64(r.Target.Stagers); link > 0 {
 			p.bounds = append(p.bounds, bound{"stager_links", p.floor.Written * size / link})
@@ -168,12 +172,15 @@ func hubPush(s step, tls bool) func(context.Context, *rooflineRun) (pathResult, 
 	}
 }
 
-// push runs first pushes and 5% pushes, once for both paths.
+// push runs the pushes once for all the paths that have or lack TLS.
 func (r *rooflineRun) push(ctx context.Context, tls bool) (*samples, error) {
 	if r.pushed[tls] != nil {
 		return r.pushed[tls], nil
 	}
 	stages := stagesCmd{Data: r.Data, Pushes: []step{step(checkpoint.Tensors)}, Repeats: r.Repeats, ReadBack: true, Target: r.Target}
+	if !tls && slices.Contains(r.Paths, "trained") {
+		stages.Pushes = append(stages.Pushes, step(checkpoint.Trained), step(checkpoint.Trained), step(checkpoint.Trained))
+	}
 	if r.Target.isNew() && tls {
 		if !r.Target.offers("--tls", "up") {
 			return nil, fmt.Errorf("%w: its `up` has no --tls, so use `bench deploy` and --attach", errCannotRun)

@@ -31,6 +31,8 @@ type stagesCmd struct {
 	LFS          bool   `help:"Upload without Xet."`
 	Mount        bool   `help:"Write no files: show them to the client through FUSE."`
 	ReadBack     bool   `default:"true" negatable:"" help:"Download and check every repository at the end."`
+	Pulls        bool   `help:"Time downloads of the first versions and of the last: cold, warm, and warm over a link."`
+	PullLink     size   `default:"125MB" help:"That link's bytes a second."`
 	Alone        bool   `help:"Leave the yardstick out."`
 	YardstickURL string `name:"yardstick-url" placeholder:"URL" help:"Use the yardstick that runs there, and start none."`
 
@@ -88,7 +90,9 @@ func (c *stagesCmd) Validate() error {
 			return fmt.Errorf("--pushes: %s must come after %s, with which it is compared", s, undisturbed)
 		}
 	}
-	if c.Repeats < 1 {
+	if c.Pulls && !c.Target.isNew() {
+		return errors.New("--pulls needs a new cluster")
+	} else if c.Repeats < 1 {
 		return errors.New("--repeats must be at least 1")
 	}
 	return nil
@@ -160,6 +164,11 @@ func (s step) report(out *figures, all *samples, fleet string) {
 	for _, figure := range []string{"_gateway_cpu_s_per_gb", "_stager_cpu_s_per_gb", "_control_cpu_s_per_gb", "_hub_cpu_s_per_gb", "_host_bytes_x", "_moved_x", "_yardstick_s", "_s"} {
 		out.set(name+figure, all.median(name+figure))
 	}
+	for _, figure := range pullFigures {
+		if all.count(name+"_pull"+figure) > 0 {
+			out.set(name+"_pull"+figure, all.median(name+"_pull"+figure))
+		}
+	}
 	out.set(name+"_worst_x", all.quantile(name+"_x", 1))
 	out.set(name+"_x", all.median(name+"_s")/all.median(name+"_yardstick_s"))
 	if role, undisturbed := s.victim(); role != "" {
@@ -192,7 +201,10 @@ func (c *stagesCmd) measure(ctx context.Context, fleet string, rng *rand.Rand, s
 			if err := r.setUp(hub, yardstick, rng); err != nil {
 				return err
 			}
-			return r.pushAll(ctx, firstPush)
+			if err := r.pushAll(ctx, firstPush); err != nil {
+				return err
+			}
+			return r.pullAll(ctx, firstPush)
 		}, func(hub *target) error {
 			for _, step := range c.Pushes {
 				if err := r.pushAll(ctx, step); err != nil {
@@ -200,6 +212,11 @@ func (c *stagesCmd) measure(ctx context.Context, fleet string, rng *rand.Rand, s
 				}
 			}
 			s.addPeaks(fleet, hub)
+			if len(c.Pushes) > 0 {
+				if err := r.pullAll(ctx, c.Pushes[len(c.Pushes)-1]); err != nil {
+					return err
+				}
+			}
 			if !c.ReadBack {
 				return nil
 			}

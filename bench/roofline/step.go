@@ -45,6 +45,21 @@ func (m Machine) HubStep() Floor {
 	}}
 }
 
+// HubPatchedPush is the hub's floor for a stock push that it stores as a patch on an intermediate. The patch's own bytes are left out.
+func (m Machine) HubPatchedPush() Floor {
+	stored := m.Compression
+	return Floor{Network: 2 * stored, Read: stored, Uses: []Use{
+		{Hop, 1.5 * stored, "receiving from the client; sending to the base's keeper"},
+		{Read, stored, "reading the base"},
+		{CRC, 3*stored + 1, "the table; the frames as they arrive; the base; the new table"},
+		{Decode, 3, "new chunks, on the gateway and on the stager; the base"},
+		{ChunkHashes, 2, "checking new chunks; checking the patch"},
+		{PatchDecode, 2, "the intermediate; checking the patch"},
+		{PatchEncode, 1, "coding"},
+		{m.cheapestSHA256(), 1, "hashing the files"},
+	}}
+}
+
 // ServerStep is a server's floor for a step that it fetches as a patch.
 func (m Machine) ServerStep() Floor {
 	writing := func(p Pass) []Use { return []Use{{p, 1, "writing the new version"}} }
