@@ -96,8 +96,9 @@ func TestEditedRowsThatAreStoredAsPatchesSurviveASquashAndCompaction(t *testing.
 		push(t, c, repo, cp)
 		await(t, c, cluster.Drained)
 	}
-	granary(t, c, "gc") // scattered edits are left to the recoding that a pass starts
-	eventually(t, "some are stored as patches", func() bool { return storing{c, t}.leaderStatus().Patches.Bundles > 0 })
+	if patches := (storing{c, t}).leaderStatus().Patches; patches.Bundles == 0 {
+		t.Fatal("nothing was stored as a patch")
+	}
 	squash(t, c, repo)
 	compact(t, c)
 	must(t, c.Sim("drop-caches"))
