@@ -1,7 +1,6 @@
 package recode
 
 import (
-	"bytes"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -61,8 +60,9 @@ func TestAWholeBundleWhosePatchWasUnderestimatedStaysWithinItsMemory(t *testing.
 		r, whole := WholeReceiver{Receiver: idleReceiver()}, Whole{Table: b.Table}
 		whole.Hash = tree.BundleHash()
 		r.patches.TryAcquire(2, taken)
-		src := &arriving{Source: pack.Memory{}, whole: &whole, frames: bytes.NewReader(b.Body)}
-		if _, err := r.makeInOrder(t.Context(), src, patch.Plan{{Len: size}}, r.roomFor(upload.Flow{User: 1})); !errors.Is(err, want) {
+		src := new(bundleread.Reader).Source(t.Context())
+		src.Hold(whole.Hash, b)
+		if _, err := r.makeInOneTry(t.Context(), src, whole, patch.Plan{{Len: size}}, r.roomFor(upload.Flow{User: 1})); !errors.Is(err, want) {
 			t.Errorf("while others hold %d bytes, it ended with %v", taken, err)
 		}
 	}

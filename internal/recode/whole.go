@@ -18,6 +18,7 @@ import (
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
 	"granary/internal/format/pack"
+	"granary/internal/format/patch"
 	"granary/internal/gateway/upload"
 	"granary/internal/piece"
 	"granary/internal/pool"
@@ -138,13 +139,17 @@ func (r WholeReceiver) codeWhole(ctx context.Context, whole Whole, frames io.Rea
 		return nil, err
 	}
 	src.Hold(whole.Hash, pack.Stored{Table: whole.Table, Body: body})
-
-	decoded := whole.Table.DecodedOffset(whole.Table.Chunks())
-	m := making{[]sha256lanes.Section{{Len: decoded}}, room, r.spreader(ctx, src, room.user),
-		func(m pack.Maker) (*pack.Member, error) { return m.Code(whole.Hash, leaning.Plan) }}
-	member, err := r.try(ctx, src, m, int64(max(whole.PatchLen, 0)/2*3+decoded/16), longestPatch(size)) // the estimate is low
+	member, err := r.makeInOneTry(ctx, src, whole, leaning.Plan, room)
 	if err == nil && leaning.NeedsNewBase(member) {
 		return nil, errNewBase
 	}
 	return member, err
+}
+
+// makeInOneTry reserves memory by the gateway's estimate, which is low.
+func (r WholeReceiver) makeInOneTry(ctx context.Context, src *bundleread.Source, whole Whole, plan patch.Plan, room *reservation) (*pack.Member, error) {
+	stored, decoded := whole.Table.Offset(whole.Table.Chunks()), whole.Table.DecodedOffset(whole.Table.Chunks())
+	m := making{[]sha256lanes.Section{{Len: decoded}}, room, r.spreader(ctx, src, room.user),
+		func(m pack.Maker) (*pack.Member, error) { return m.Code(whole.Hash, plan) }}
+	return r.try(ctx, src, m, int64(max(whole.PatchLen, 0)/2*3+decoded/16), longestPatch(int64(stored)))
 }

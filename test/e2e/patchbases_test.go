@@ -68,11 +68,17 @@ func TestALostBaseCarriesNothingNewAndUploadsMendItsDependants(t *testing.T) {
 	granary(t, c.Cluster, "fsck", "--deep")
 }
 
-// losePack deletes the shards of the pack that has the patch of a file's first bundle.
-func (c storing) losePack(name string) {
-	stored, err := c.Inspect(repo, name)
+// packOf returns the generation of the pack that has the patch of a version's first bundle. The version must be the latest.
+func (c storing) packOf(cp *checkpoint.Checkpoint) uint64 {
+	stored, err := c.Inspect(repo, cp.Files[0].Name)
 	must(c.t, err)
-	for _, path := range shardsOnDisk(c.Cluster, stored.Bundles[0].Patch.Carriers[0].Generation) {
+	return stored.Bundles[0].Patch.Carriers[0].Generation
+}
+
+// lose deletes a generation's shards. Its kept copies go first, since repair would use them.
+func (c storing) lose(gen uint64) {
+	must(c.t, c.Sim("drop-caches"))
+	for _, path := range shardsOnDisk(c.Cluster, gen) {
 		must(c.t, os.Remove(path))
 	}
 }
@@ -81,10 +87,10 @@ func TestUploadingALostIntermediateMendsItsDependants(t *testing.T) {
 	c := startStoring(t)
 	base, _ := c.pushBase()
 	second := c.pushPatched(base)
-	c.losePack(second.Files[0].Name) // the stagers still keep a copy
+	ofSecond := c.packOf(second)
 	third := c.pushPatched(second)
 	c.call(`api.create_tag(repo, tag="third")`)
-	must(t, c.Sim("drop-caches"))
+	c.lose(ofSecond)
 	if out, err := c.Granary("fsck", "--deep", "--json"); err == nil || !strings.Contains(out, third.Files[0].SHA256()) {
 		t.Fatalf("fsck does not name a file whose intermediate is lost: %s", out)
 	}
@@ -103,8 +109,7 @@ func TestALostPackLetsGoOfAPurgedBaseAndAnUploadMendsItsFile(t *testing.T) {
 	c := startStoring(t, "--gc-grace="+grace.String())
 	base, stored := c.pushBase()
 	second := c.pushPatched(base)
-	c.losePack(second.Files[0].Name)
-	must(t, c.Sim("drop-caches"))
+	c.lose(c.packOf(second))
 	if _, err := c.Granary("fsck"); err == nil {
 		t.Fatal("fsck misses a lost pack")
 	}

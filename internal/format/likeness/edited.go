@@ -22,7 +22,8 @@ func (x *Index) editedChunks(table bundle.Table) (runs []run) {
 		slot, _ := x.slotOf(key)
 		var best hit
 		for c, twins := int(slot.last)-1, 0; c >= 0 && key != 0 && twins < mostTwins; c, twins = int(x.chunks[c].before)-1, twins+1 {
-			if h := (hit{c, table.DecodedOffset(i)}); x.chunks[c].lead == table.Lead(i) {
+			if x.chunks[c].lead == table.Lead(i) {
+				h := hit{c, table.DecodedOffset(i)}
 				if same := x.sameBoundary(table, i, h); same > 0 {
 					best, end = h, same // of several, the last to be tried is the earliest
 				}

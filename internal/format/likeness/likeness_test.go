@@ -102,8 +102,10 @@ func TestTheChunksAroundEditedRowsFindTheirPlaces(t *testing.T) {
 	}
 	var sent [][]byte
 	var want patch.Plan
-	for at, n := 0, 0; at < len(edited); at += n {
-		if n = xet.Cut(edited[at:]); !bytes.Equal(edited[at:at+n], old[at:at+n]) {
+	var n int
+	for at := 0; at < len(edited); at += n {
+		n = xet.Cut(edited[at:])
+		if !bytes.Equal(edited[at:at+n], old[at:at+n]) {
 			sent, want = append(sent, edited[at:at+n]), want.Append(patch.Segment{Offset: int64(patch.Request(want).Len()), Len: n, Base: nameOf(0), BaseOffset: int64(at)})
 		}
 	}

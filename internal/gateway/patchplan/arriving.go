@@ -164,7 +164,8 @@ func (a *arriving) Store(ctx context.Context, table bundle.Table, frames []byte)
 		arrived.WithLabelValues("failed").Inc()
 		slog.Info("a bundle that resembles the previous version is staged plain", "bundle", a.hash.String(), "error", err)
 		a.leaveForLater()
-		if x := a.found.index; limited.Err() != nil {
+		if limited.Err() != nil {
+			x := a.found.index
 			x.restsUntil.Store(int64(time.Since(x.began) + restFor))
 		}
 	}

@@ -51,7 +51,8 @@ func (q *queue) hint(gen uint64, h Hint, isNew bool, now time.Time) bool {
 	_, replaces := q.hints.byGen[gen]
 	q.hints.remove(gen)
 	taken := (replaces || isNew) && (h.Plans != nil || h.PlanFollows) && q.hints.size+h.size() <= mostHintBytes
-	if h.given = now; taken {
+	if taken {
+		h.given = now
 		q.hints.byGen[gen], q.hints.size = h, q.hints.size+h.size()
 	}
 	if t := q.unique[taskKey{leaderapi.Place, gen}]; t != nil && t.worker == nil && replaces {
