@@ -7,9 +7,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 
+	"granary/internal/crc32c"
 	"granary/internal/format/xet"
 )
 
@@ -45,13 +45,10 @@ const (
 	MaxTableLen = headerLen + xet.MaxBundleChunks*entryLen
 )
 
-var (
-	le         = binary.LittleEndian
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-)
+var le = binary.LittleEndian
 
 // Checksum is the CRC-32C of b, which is the checksum that a table has for each frame.
-func Checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
+func Checksum(b []byte) uint32 { return crc32c.Update(0, b) }
 
 // Table is a chunk table in its stored form. A frame is a chunk as it lies in
 // the body: an 8-byte header and the compressed bytes.
@@ -108,7 +105,7 @@ type Entry struct {
 // UncompressedEntry returns the entry of a chunk whose frame is uncompressed.
 func UncompressedEntry(hash xet.Hash, chunk []byte) Entry {
 	header := xet.AppendUncompressedHeader(make([]byte, 0, xet.FrameHeaderLen), len(chunk))
-	e := Entry{Hash: hash, FrameLen: len(header) + len(chunk), Len: len(chunk), Checksum: crc32.Update(Checksum(header), castagnoli, chunk)}
+	e := Entry{Hash: hash, FrameLen: len(header) + len(chunk), Len: len(chunk), Checksum: crc32c.Update(Checksum(header), chunk)}
 	copy(e.Lead[:], chunk)
 	return e
 }

@@ -2,8 +2,9 @@ package bundle
 
 import (
 	"fmt"
-	"hash/crc32"
 	"sort"
+
+	"granary/internal/crc32c"
 )
 
 // Edges lets a run of a body be checked although it starts or ends inside a frame. Each value is the running
@@ -29,9 +30,9 @@ func (t Table) Scan(off int, run []byte, start uint32) (end uint32, err error) {
 		}
 		n := t.Offset(i+1) - off
 		if n > len(run) {
-			return crc32.Update(end, castagnoli, run), nil
+			return crc32c.Update(end, run), nil
 		}
-		if crc32.Update(end, castagnoli, run[:n]) != t.frameSum(i) {
+		if crc32c.Update(end, run[:n]) != t.frameSum(i) {
 			return 0, fmt.Errorf("chunk %d: %w", i, ErrCorrupt)
 		}
 		off, run, end = off+n, run[n:], 0
