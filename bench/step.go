@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"strings"
 	"time"
 
 	"granary/bench/checkpoint"
@@ -21,7 +22,7 @@ type stepCmd struct {
 	Change  checkpoint.Change `default:"step" enum:"small-step,step,trained,tuned,dense,tensors,everything" help:"What each step changes: ${enum}."`
 	Steps   int               `default:"9" help:"Steps after the first version."`
 	Pause   time.Duration     `default:"2s" help:"From the end of a step to the start of the next. With 0, only the last step's files are compared."`
-	Kill    []string          `enum:"gateway,stager,leader" help:"For each of these, ship one more step and kill such a node during its push: ${enum}."`
+	Kill    []string          `enum:"gateway,stager,leader,frozen-stager" help:"For each of these, ship one more step and kill or freeze such a node during its push: ${enum}."`
 	Fleets  []string          `default:"calm,rough" enum:"calm,rough" help:"Where to ship them, one after the other: ${enum}."`
 	Client  string            `default:"granary" enum:"granary,hf" help:"Push with granary push, or with hf upload."`
 	Ranks   int               `default:"1" help:"Processes that each push their share of the files."`
@@ -163,8 +164,8 @@ func (r *stepRun) report(out *figures, floors map[string]float64) {
 		set(role+"_over_floor_x", cpu/floors[role])
 	}
 	step := r.median("step_s")
-	for _, victim := range []string{"gateway", "stager", "leader"} {
-		set(victim+"_killed_later_s", r.quantile(victim+"_killed_s", 1)-step)
+	for _, victim := range []string{"gateway", "stager", "leader", "frozen-stager"} {
+		set(strings.ReplaceAll(victim, "-", "_")+"_killed_later_s", r.quantile(victim+"_killed_s", 1)-step)
 	}
 	set("slowest_over_median_x", r.quantile("step_s", 1)/step)
 	set("step_p95_s", r.quantile("step_s", 0.95))

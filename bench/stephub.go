@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
+	"syscall"
 	"time"
 
 	"granary/internal/clock"
@@ -152,19 +154,25 @@ func (r *stepRun) shipSteps(ctx context.Context) error {
 
 // shipAndKill kills a node at a random moment of a usual push, and brings it back after the step.
 func (r *stepRun) shipAndKill(ctx context.Context, version int, victim string) error {
-	nodes, err := r.hub.victims(victim, r.rng)
+	role, frozen := strings.CutPrefix(victim, "frozen-")
+	nodes, err := r.hub.victims(role, r.rng)
 	if err != nil {
 		return err
 	}
+	kill, revive := r.hub.kill, r.hub.revive
+	if frozen {
+		kill = func(nodes []string) error { return r.hub.signal(nodes, syscall.SIGSTOP) }
+		revive = func(nodes []string) error { return r.hub.signal(nodes, syscall.SIGCONT) }
+	}
 	at, killed := r.rng.Float64()*r.median("push_s"), make(chan error, 1)
-	time.AfterFunc(time.Duration(at*float64(time.Second)), func() { killed <- r.hub.kill(nodes) })
+	time.AfterFunc(time.Duration(at*float64(time.Second)), func() { killed <- kill(nodes) })
 	s, err := r.ship(ctx, version)
 	if err := errors.Join(err, <-killed); err != nil {
 		return err
 	}
 	fmt.Printf("%-5s %.2f s = push %.2f (%s) + pull %.2f, with %s killed at %.2f\n",
 		r.fleet, r.note(victim+"_killed_s", s.took+s.pull), s.took, s.timeline(), s.pull, nodes[0], at)
-	if err := r.hub.revive(nodes); err != nil {
+	if err := revive(nodes); err != nil {
 		return err
 	}
 	r.pinHub()

@@ -32,6 +32,8 @@ const (
 	leastForwarded = 256 << 10
 	// stagersTried is the base's keeper, and the stager that would take its place.
 	stagersTried = 2
+	// A stager that is storing a bundle is probed so often, and must answer within silentFor.
+	probeEvery, silentFor = 300 * time.Millisecond, 1200 * time.Millisecond
 )
 
 // Forward reports whether it has had the bundle stored as a patch. If not, the caller stages it plain. bases has the
@@ -107,8 +109,9 @@ type storing func(context.Context, rpc.Peer) (bundle.Ref, error)
 // onKeeper tries the keeper of a generation, and then the stager that would take its place.
 func (p *Planner) onKeeper(ctx context.Context, gen uint64, store storing) (ref bundle.Ref, err error) {
 	stagers := kept.Successors(p.Cluster.Roster(), gen)
-	for _, stager := range stagers[:min(len(stagers), stagersTried)] {
-		if ref, err = p.callWhileUp(ctx, stager, store); err == nil {
+	stagers = stagers[:min(len(stagers), stagersTried)]
+	for i, stager := range stagers {
+		if ref, err = p.callWhileUp(ctx, stager, i+1 < len(stagers), store); err == nil {
 			break
 		}
 	}
@@ -125,16 +128,29 @@ func (p *Planner) mainBase(ctx context.Context, plan leaderapi.BundlePlan) (uint
 	return plain[min(1, len(plain)-1)].Ref.Gen, nil
 }
 
-// callWhileUp gives up on a stager that the leader finds down. One that is frozen would never fail by itself.
-func (p *Planner) callWhileUp(ctx context.Context, stager remote.Member, store storing) (bundle.Ref, error) {
+// callWhileUp gives up on a stager that is frozen, which would never fail by itself. That is when the leader finds it down, or
+// sooner if it answers no probe and another can take its place.
+func (p *Planner) callWhileUp(ctx context.Context, stager remote.Member, hasStandIn bool, store storing) (bundle.Ref, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go func() {
-		for clock.Sleep(ctx, 100*time.Millisecond) == nil {
-			if now, _ := p.Cluster.Roster().Member(stager.ID); !now.Up {
+	watch := func(every time.Duration, isWell func() bool) {
+		for clock.Sleep(ctx, every) == nil {
+			if !isWell() {
 				cancel()
 			}
 		}
-	}()
+	}
+	go watch(100*time.Millisecond, func() bool {
+		now, _ := p.Cluster.Roster().Member(stager.ID)
+		return now.Up
+	})
+	if hasStandIn {
+		go watch(probeEvery, func() bool {
+			probing, end := context.WithTimeout(ctx, silentFor)
+			defer end()
+			_, err := rpc.Probe.Call(probing, p.Cluster.RPC, stager.Peer(), struct{}{})
+			return err == nil || probing.Err() == nil
+		})
+	}
 	return store(ctx, stager.Peer())
 }
