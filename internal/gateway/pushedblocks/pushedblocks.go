@@ -2,13 +2,15 @@
 // patch, and no gateway has to read both versions and code it again.
 //
 // A bundle's blocks are kept in the memory of one gateway that rendezvous hashing chooses, and the others borrow them. What a gateway
-// borrows never displaces what it keeps, so the size of a step may grow with the number of gateways.
+// borrows never displaces what it keeps, so the size of a step may grow with the number of gateways. The gateway that would take the
+// keeper's place is lent them at once, so they outlast the loss of either.
 //
 // Blocks may be gone at any time. They are kept for the repository that they were pushed to, so only its
 // writers can supply them. A server checks what they give by the file's SHA-256.
 package pushedblocks
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -32,7 +34,8 @@ const (
 	maxBodyLen = 4 << 20
 	// callTime bounds the time that one use spends on other gateways.
 	callTime     = 2 * time.Second
-	passedAtOnce = 16
+	passedAtOnce = 32
+	mostHolders  = 2
 
 	keepMethod rpc.Method[entry, bool] = "/v1/gateway/keep-pushed"
 	findMethod rpc.Method[key, []byte] = "/v1/gateway/find-pushed"
@@ -45,8 +48,9 @@ type key struct {
 }
 
 type entry struct {
-	Key  key
-	Body []byte
+	Key     key
+	Body    []byte
+	IsSpare bool // it is held as if it were borrowed
 }
 
 // Store is one gateway's part in keeping blocks.
@@ -69,7 +73,7 @@ func New(cluster *remote.Client, reader *fileread.Reader, size int64) *Store {
 // Register adds the routes that other gateways call.
 func (s *Store) Register(mux *http.ServeMux) {
 	keepMethod.Handle(mux, func(_ context.Context, e entry) (bool, error) {
-		s.kept.Keep(e.Key, e.Body)
+		s.take(e)
 		return true, nil
 	})
 	findMethod.Handle(mux, func(_ context.Context, k key) ([]byte, error) { return s.here(k), nil })
@@ -93,40 +97,70 @@ func (s *Store) Keep(repo catalog.RepoID, bundle xet.Hash, body []byte) {
 	if s == nil || len(body) > maxBodyLen {
 		return
 	}
-	k := key{Repo: repo, Bundle: bundle}
-	keeper, isOther := s.keeper(bundle)
-	if !isOther {
-		s.kept.Keep(k, body)
-		return
+	k, holders := key{Repo: repo, Bundle: bundle}, s.holders(bundle)
+	s.take(entry{k, body, !s.isSelf(holders[0])})
+	for i, holder := range holders {
+		if !s.isSelf(holder) {
+			s.pass(holder, entry{k, body, i > 0})
+		}
 	}
-	s.borrowed.Keep(k, body)
+}
+
+func (s *Store) take(e entry) {
+	if e.IsSpare {
+		s.borrowed.Keep(e.Key, e.Body)
+	} else {
+		s.kept.Keep(e.Key, e.Body)
+	}
+}
+
+func (s *Store) pass(to rpc.Peer, e entry) {
 	select {
 	case s.passing <- struct{}{}:
 		go func() {
 			ctx, cancel := context.WithTimeout(context.Background(), callTime)
 			defer cancel()
-			_, _ = keepMethod.Call(ctx, s.cluster.RPC, keeper, entry{k, body}) // Without them, other gateways code the patch.
+			_, _ = keepMethod.Call(ctx, s.cluster.RPC, to, e) // Without them, other gateways code the patch.
 			<-s.passing
 		}()
 	default:
 	}
 }
 
-func (s *Store) keeper(bundle xet.Hash) (keeper rpc.Peer, isOther bool) {
-	best := rendezvous.ScoreName(s.cluster.Self().Name, bundle)
+func (s *Store) isSelf(gateway rpc.Peer) bool { return gateway.Name == s.cluster.Self().Name }
+
+// holders returns the gateway that keeps a bundle's blocks, and then any that would take its place.
+func (s *Store) holders(bundle xet.Hash) []rpc.Peer {
+	gateways := []rpc.Peer{{Name: s.cluster.Self().Name}}
 	for _, g := range s.cluster.Roster().WithRole(storage.Gateway) {
-		if score := rendezvous.ScoreName(g.Peer().Name, bundle); g.Up && score > best {
-			best, keeper, isOther = score, g.Peer(), true
+		if g.Up && !s.isSelf(g.Peer()) {
+			gateways = append(gateways, g.Peer())
 		}
 	}
-	return keeper, isOther
+	rendezvous.Rank(gateways, 0, func(g rpc.Peer) uint64 { return rendezvous.ScoreName(g.Name, bundle) })
+	return gateways[:min(len(gateways), mostHolders)]
+}
+
+// borrow asks the other holders in turn. A keeper that has restarted answers, but has nothing.
+func (s *Store) borrow(ctx context.Context, k key) (_ []byte, failure error) {
+	others := slices.DeleteFunc(s.holders(k.Bundle), s.isSelf)
+	for _, holder := range others {
+		asking, cancel := context.WithTimeout(ctx, callTime/time.Duration(len(others)))
+		body, err := findMethod.Call(asking, s.cluster.RPC, holder, k)
+		cancel()
+		if err == nil && len(body) > 0 {
+			return body, nil
+		}
+		failure = cmp.Or(failure, err)
+	}
+	return nil, failure
 }
 
 // find returns a bundle's blocks, and for a head also their coded length over that of their data. It returns none after any failure.
 func (s *Store) find(ctx context.Context, k key) (_ pushed.Bundle, share float64) {
 	body := s.here(k)
-	if keeper, isOther := s.keeper(k.Bundle); isOther && len(body) == 0 {
-		body, _ = s.borrowed.Get(ctx, k, func(ctx context.Context) ([]byte, error) { return findMethod.Call(ctx, s.cluster.RPC, keeper, k) })
+	if len(body) == 0 {
+		body, _ = s.borrowed.Get(ctx, k, func(ctx context.Context) ([]byte, error) { return s.borrow(ctx, k) })
 	}
 	if len(body) == 0 {
 		return nil, 0

@@ -1,13 +1,18 @@
 package pushedblocks
 
 import (
+	"fmt"
+	"net/http"
 	"slices"
 	"testing"
 
 	"granary/internal/catalog/files"
+	"granary/internal/catalog/remote/remotetest"
+	"granary/internal/catalog/storage"
 	"granary/internal/format/patch"
 	"granary/internal/format/pushed"
 	"granary/internal/format/xet"
+	"granary/internal/must"
 )
 
 func TestABlockIsPlacedByItsTermAndRevealsNoOtherChunk(t *testing.T) {
@@ -35,5 +40,31 @@ func TestAKeptBodyOutlastsBorrowedOnesAndGivesItsHeadAlone(t *testing.T) {
 	head := s.here(k)
 	if _, codedLens, err := pushed.ParseHead(head, k.Bundle); err != nil || len(head) != len(body)-1000 || !slices.Equal(codedLens, []int64{1000}) {
 		t.Errorf("a head of %d bytes gives the lengths %v (%v)", len(head), codedLens, err)
+	}
+}
+
+func TestBlocksOutlastTheMemoryOfTheGatewayThatReceivedAndKeptThem(t *testing.T) {
+	control, stores := remotetest.New(t), map[string]*Store{}
+	for i := range 4 {
+		name, mux := fmt.Sprint("gateway-", i), http.NewServeMux()
+		stores[name] = New(control.Client(t, name), nil, 1<<20)
+		stores[name].Register(mux)
+		must.Do(stores[name].cluster.Join(t.Context(), storage.Node{Name: name, Role: storage.Gateway, URL: control.Serve(t, name, mux).URL}))
+	}
+	for _, s := range stores {
+		must.Do(s.cluster.Refresh(t.Context()))
+	}
+	k := key{Repo: 1, Bundle: xet.Hash{1}}
+	keeper := stores[stores["gateway-0"].holders(k.Bundle)[0].Name]
+	keeper.Keep(k.Repo, k.Bundle, []byte("blocks"))
+	for range passedAtOnce { // waits for the call
+		keeper.passing <- struct{}{}
+	}
+	keeper.kept.Drop()
+	for name, s := range stores {
+		s.find(t.Context(), k)
+		if got := s.here(k); string(got) != "blocks" {
+			t.Errorf("%s finds %q", name, got)
+		}
 	}
 }
