@@ -45,12 +45,14 @@ type Receiver struct {
 	// These are not the jobs' memory, so that no push waits for a placement on slow hosts. patches is for the patches that are
 	// being made or staged, and working for the cores that make them.
 	patches, working *fair.Pool
+	turns            *fair.Pool // at the cores
 }
 
 // NewReceiver returns a Receiver that works within so many bytes of memory, beside the requests themselves, or within what one
 // bundle needs if that is more. It lends the bytes that it has rebuilt to the hasher.
 func NewReceiver(coder *Coder, hasher *hashrelay.Worker, memory int64) *Receiver {
 	return &Receiver{coder: coder, hasher: hasher, patches: fair.NewPool(memory * 2 / 5), working: fair.NewPool(memory * 3 / 5),
+		turns:   fair.NewPool(2 * allTurns),
 		bases:   newBases{makePlain: coder.plainMaker()},
 		batches: batches{record: coder.packer.Record, coding: map[upload.Flow]int{}, open: map[upload.Flow]*batch{}}}
 }
@@ -90,7 +92,7 @@ func (r *Receiver) store(ctx context.Context, sent Sent) (none bundle.Ref, _ err
 		}
 		return Patch{Member: member}, err
 	})
-	if ref.Gen != 0 && leaning.NeedsNewBase(member) {
+	if ref.Gen != 0 && (leaning.NeedsNewBase(member) || leaning.isClosing()) {
 		r.bases.want(sent.Flow, leaning.mainBase(), ref)
 	}
 	return ref, err

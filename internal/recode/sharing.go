@@ -5,6 +5,7 @@ package recode
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -115,16 +116,26 @@ func (r *Receiver) make(ctx context.Context, src *bundleread.Source, sections []
 	return member, err
 }
 
+// allTurns is what one user has who is using every core.
+const allTurns = 1 << 20
+
 // spreader returns a Maker's Spread. A user runs no more spans than there are cores, in the order in which they came, so the
 // first bundles of a push are stored and hashed while the later ones are coded.
+//
+// A span takes a few hundredths of a second, so a newcomer needs the memory of only one, where the pool would keep half free.
+// Each span therefore takes its memory as an owner by itself.
 func (r *Receiver) spreader(ctx context.Context, src *bundleread.Source, user uint64) func(int, int64, func(pack.Source, int) error) error {
 	return func(n int, memory int64, do func(pack.Source, int) error) error {
+		atOnce := max(min(int64(runtime.GOMAXPROCS(0)), 2*r.working.Share()/memory-1), 1)
 		return parallel.For(ctx, n, n, func(ctx context.Context, i int) error {
-			turn := reservation{pool: r.working, user: user}
-			if err := turn.renew(ctx, max(memory, r.working.Share()/int64(runtime.GOMAXPROCS(0)))); err != nil {
+			turn, room := reservation{pool: r.turns, user: user}, reservation{pool: r.working, user: rand.Uint64()}
+			defer turn.shrinkTo(0)
+			defer room.shrinkTo(0)
+			if err := turn.renew(ctx, allTurns/atOnce); err != nil {
+				return err
+			} else if err := room.renew(ctx, memory); err != nil {
 				return err
 			}
-			defer turn.shrinkTo(0)
 			own := src.Fork()
 			defer own.Close()
 			return do(own, i)

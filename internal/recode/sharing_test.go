@@ -20,7 +20,7 @@ import (
 const poolSize = 128 << 20
 
 func idleReceiver() *Receiver {
-	return &Receiver{hasher: hashrelay.NewWorker(nil, nil, nil, 0), patches: fair.NewPool(poolSize), working: fair.NewPool(poolSize)}
+	return &Receiver{hasher: hashrelay.NewWorker(nil, nil, nil, 0), patches: fair.NewPool(poolSize), working: fair.NewPool(poolSize), turns: fair.NewPool(2 * allTurns)}
 }
 
 // A tiny request can give a large stored patch, if the previous version is far from its base.
