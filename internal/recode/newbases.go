@@ -1,6 +1,6 @@
 package recode
 
-// A step is always stored as a patch. If that has grown so large that the run needs a new base, the stager afterwards stores the
+// A step is always stored as a patch. If that has grown too large, or its base will soon be closed, the stager afterwards stores the
 // bundle plain as well, in the patch's place, and the next step leans on that.
 //
 // Nothing here is durable or is tried twice. If the work is lost, the next step's patch is as large, and asks again.
@@ -99,6 +99,20 @@ func (n *newBases) run(ctx context.Context) {
 			slog.Info("a new base is left to a later step", "bundle", w.patched.Hash.String(), "error", err)
 		}
 	}
+}
+
+// isClosing reports whether a later step would lose much of its base to cleanup, and so have to be staged plain while its trainer waits.
+func (l Leaning) isClosing() bool {
+	var closing, all int
+	for _, need := range l.Needs {
+		if base := l.bases[need.Hash]; !base.Pack {
+			all += need.Chunks.Len()
+			if base.Base.Forsaken.IsClosing(need.Chunks) {
+				closing += need.Chunks.Len()
+			}
+		}
+	}
+	return closing > all/16
 }
 
 // mainBase is the bundle of which the patch needs most.

@@ -131,7 +131,8 @@ func (p *planner) planBase(ref bundle.Ref, dead, drop bundle.ChunkSet, u usage) 
 	}
 	purged := now.Chunks.Meets(u.purged)
 	now.Closed = len(now.Chunks) > 0 && (was.Closed || purged || age >= p.grace/2)
-	if (now.Closed != was.Closed || !bytes.Equal(now.Chunks, was.Chunks)) && len(p.Forsaken) < mostPerPass {
+	now.Closing = now.Closed || len(now.Chunks) > 0 && age >= p.grace/3 // a daily pass sooner, so that no step waits for a new base
+	if (now.Closed != was.Closed || now.Closing != was.Closing || !bytes.Equal(now.Chunks, was.Chunks)) && len(p.Forsaken) < mostPerPass {
 		p.Forsaken = append(p.Forsaken, now)
 	}
 

@@ -54,6 +54,22 @@ func TestRetentionStartsNoNewBaseForHalfAGraceAndRewritesNothing(t *testing.T) {
 	w.holds(0)
 }
 
+func TestARunLearnsOnePassAheadThatItsBaseWillBeClosed(t *testing.T) {
+	w := withBase(t)
+	w.patch(w.pushed('b', "a"))
+	w.save(0, "b")
+	w.expire("a")
+	warnings := 0
+	for pass := 0; pass < 7 && w.mayCarry('a'); pass++ {
+		if storage.BaseOf(w.view, hashOf('a')).Forsaken.IsClosing(bundle.Chunks(0, chunksInBundle)) {
+			warnings++
+		}
+		w.now = w.now.Add(passEvery)
+		w.dailyPass()
+	}
+	w.expect(warnings == 1 && !w.mayCarry('a'), "the base was closing for %d passes", warnings)
+}
+
 func TestTheDependantsOfAForsakenBaseAreRecodedOrElseMadePlain(t *testing.T) {
 	for name, c := range map[string]struct {
 		giveUp          func(*world)

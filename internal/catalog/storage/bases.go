@@ -30,7 +30,12 @@ type Forsaken struct {
 	Chunks bundle.ChunkSet
 	Since  time.Time // when a cleanup pass found the first of them
 	Closed bool      // no new patch may lean on them
+	// Closing is set some time before Closed, and stays. A run that still leans on them should then start a new base.
+	Closing bool `cbor:",omitzero"`
 }
+
+// IsClosing reports whether any of the chunks is closed, or soon will be.
+func (f Forsaken) IsClosing(chunks bundle.ChunkSet) bool { return f.Closing && f.Chunks.Meets(chunks) }
 
 func (f Forsaken) closes(chunks bundle.ChunkSet) bool { return f.Closed && f.Chunks.Meets(chunks) }
 
@@ -95,9 +100,9 @@ func (b Bundle) MayBePatched() bool {
 
 // ForsakenBase is what a cleanup pass has found of one base. The chunks are empty if files want them again.
 type ForsakenBase struct {
-	Hash   xet.Hash
-	Chunks bundle.ChunkSet
-	Closed bool
+	Hash            xet.Hash
+	Chunks          bundle.ChunkSet
+	Closed, Closing bool
 }
 
 // MarkForsaken replaces the Forsaken of at most SweepDeletes bases. It drops nothing, so it is harmless if it is wrong or late.
@@ -111,9 +116,9 @@ func (c MarkForsaken) Apply(tx *catalog.Tx) (struct{}, error) {
 			case len(f.Chunks) == 0:
 				s.Forsaken = Forsaken{}
 			case len(s.Forsaken.Chunks) == 0:
-				s.Forsaken = Forsaken{f.Chunks, tx.Now, f.Closed}
+				s.Forsaken = Forsaken{f.Chunks, tx.Now, f.Closed, f.Closing}
 			default:
-				s.Forsaken.Chunks, s.Forsaken.Closed = f.Chunks, f.Closed
+				s.Forsaken.Chunks, s.Forsaken.Closed, s.Forsaken.Closing = f.Chunks, f.Closed, f.Closing
 			}
 		})
 	}
