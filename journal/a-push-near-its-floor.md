@@ -16,7 +16,7 @@ Unless it says otherwise, a figure here is from one run on a quiet AMD EPYC with
 | Change | Before | After |
 |---|---|---|
 | Cutting and BLAKE3 follow each read of 256 KiB in one goroutine, and four files with a base are read at once, not eight. With 5% replaced: first bundle; CPU s/GB; push | 0.21 s; 2.6; 1.15 s | 0.12 s; 2.3; 0.95 s |
-| The parser is told only of the named command, and web pages are parsed at first use | A process starts in 55 ms | 50 ms, which one noisy run cannot tell from it |
+| The parser is told only of the named command, and web pages are parsed at first use | A process starts in 55 ms | 50 ms, which was noise: the first half [did not work](an-early-first-bundle.md) |
 | A bundle whose patches are over 0.55 of its size is sent plain. With 5% replaced: push; the hub's CPU s/GB | 0.90 s; 4.2 | 0.70 s; 3.1, for about a fifth more bytes by our estimate |
 | The chunker searches two stripes, with tables that are shifted beforehand: s/GB | 0.35 | 0.31. On an Intel Xeon it went from 0.32 to 0.34 |
 | A sample ends at its first zero byte. 2,000 files of 100 kB | 4.5 MB sent, 1.4 MB of it samples | not measured again |
@@ -46,13 +46,13 @@ Other lengths of read, 3 or 10 blocks for a file, and huge pages changed nothing
 |---|---|
 | Mapping the files | On an Intel Xeon, mapping, touching and unmapping cost 0.38 to 0.41 s/GB on tmpfs, against 0.34 to 0.37 for reads of 256 KiB. On its disk's cache it was 0.15 against 0.17. A file that shrinks would also fault in other packages' goroutines |
 | Testing boundaries only near changes | Not built. With 2% of the weights changed, 48% of the windows have a change, and each needs 64 more bytes to start the hash |
-| The gear hash in vectors | Not built. All 64 bits of each entry reach the tested bits, so the lookups alone need about as many cycles as the scalar loop |
+| The gear hash in vectors | All 64 bits of each entry reach the tested bits, so the lookups alone need about as many cycles as the scalar loop. It was later built only for AMD's AVX-512, which looks up 64 bytes at once |
 | Patches first, and SHA-256 in sixteen lanes as a second pass | Not built. It reads the files twice, and one core needs 0.4 s for the sixteen |
 | Streaming a bundle's blocks | Not built. The request names the bundle by its hash, and the hub has its first four bundles within a tenth of the push |
 
 ## Other shapes
 
-These are from before the coder and the hub were made faster, with no cap on the link.
+These are from before the coder and the hub were made faster, with no cap on the link. [A later entry](an-early-first-bundle.md) has them again.
 
 | Push | Last bundle left | Committed | Over `hf upload` to the yardstick |
 |---|---|---|---|
