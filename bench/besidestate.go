@@ -74,14 +74,15 @@ func (c *besideCmd) besideState(ctx context.Context, rng *rand.Rand, s *samples)
 	})
 }
 
-// pinNodes gives the hub a quarter of the cores, as `bench step` does. The hosts and the ranks share half.
+// pinNodes gives the hub half of the cores. The trainer has a quarter, and the hosts and the ranks share the last.
 func (r *stateRun) pinNodes() {
-	_ = errors.Join(serverCores.pin(os.Getpid()), serverCores.pin(r.hub.cluster.PID()))
+	hub, others := cores{1, 3}, cores{3, 4}
+	_ = errors.Join(others.pin(os.Getpid()), others.pin(r.hub.cluster.PID()))
 	for _, n := range r.hub.cluster.Nodes("") {
 		if n.Role == "host" {
-			_ = serverCores.pin(r.hub.pid(n)) // A host that is restarting gets the cores of `granary up`.
+			_ = others.pin(r.hub.pid(n)) // A host that is restarting gets the cores of `granary up`.
 		} else {
-			_ = hubCores.pin(r.hub.pid(n))
+			_ = hub.pin(r.hub.pid(n))
 		}
 	}
 }

@@ -46,13 +46,3 @@ One push of 256 MB with 5% changed moved 2.2 times its stored size in all, again
 - A push now waits for its base. With no kept copy it reads that from the hosts, once, and is probably slower than a plain push. Fetching bases ahead is the next step.
 - Scattered edited rows, and a fork into a repository that has other weights, are no longer patched before placement. The background gets only the first.
 - No push was timed on a quiet machine, so the goals of 1.5 times the yardstick and 1.05 times the last release are open.
-
-## Steps beside a state save
-
-`bench beside --parts state` times them. Three changes were made by reasoning, and none has been timed against its absence.
-
-- Large uploads wait before they evict the bases that patches have used within six hours, up to half of staging. So staging may absorb only half as much of an outage of the hosts.
-- A pack of any size may use the room that large uploads leave.
-- Bundles of up to 16 MiB are placed ahead of a backlog.
-
-Nothing yet gives a step priority on links or cores. One small run on four loaded cores had its slowest step at 2.2 times the usual.

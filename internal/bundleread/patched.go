@@ -51,6 +51,12 @@ func (r *Reader) WasPlain(ref bundle.Ref) bool {
 	return ok && record.value.Patch == nil
 }
 
+// WasPatched reports whether a generation is one that the Reader has just rebuilt from its patch.
+func (r *Reader) WasPatched(ref bundle.Ref) bool {
+	record, ok := r.records.Peek(ref.Gen)
+	return ok && record.value.Patch != nil
+}
+
 // Nearest returns the generation whose keeper is best placed to read g. That is g's own, unless it is patched, and then it
 // is that of the base of which it needs most.
 func Nearest(g storage.Generation) uint64 {

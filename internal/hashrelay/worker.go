@@ -12,13 +12,13 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"granary/internal/bundleread"
-	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/fair"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/kept"
 	"granary/internal/must"
+	"granary/internal/rightofway"
 )
 
 // shortLeg is the most bytes of a leg that never yields, since it may be all of a small push.
@@ -26,8 +26,8 @@ const shortLeg = 16 << 20
 
 // Worker runs legs on one node.
 type Worker struct {
-	// Yield, if it is set before the worker is used, may hold up a long leg briefly. It must keep calling waiting meanwhile.
-	Yield func(_ context.Context, _ catalog.RepoID, waiting func())
+	// Way, if it is set before the worker is used, holds up the legs of bulk uploads.
+	Way *rightofway.Way
 
 	bundles *bundleread.Reader
 	shelf   *kept.Shelf // nil on a gateway
@@ -209,13 +209,17 @@ func (w *Worker) try(ctx context.Context, j *job, distrusted []bundle.Ref) (Stat
 		return "", err
 	}
 	j.loaded.Store(true)
+	isOfAStep := l.isOfAStep()
+	if isOfAStep {
+		defer w.Way.Take()()
+	}
 	select {
 	case <-j.from.known:
 	case <-ctx.Done():
 		return "", ctx.Err()
 	}
-	if w.Yield != nil && j.Size() > shortLeg {
-		w.Yield(ctx, j.Repo, func() { w.progress.Add(beatBytes) }) // without beats, the leg would be run elsewhere too
+	if !isOfAStep && j.Size() > shortLeg {
+		w.Way.Yield(ctx, func() { w.progress.Add(beatBytes) }) // without beats, the leg would be run elsewhere too
 	}
 	if err := w.turns.Acquire(ctx, l.owner, 1); err != nil {
 		return "", err
@@ -224,4 +228,10 @@ func (w *Worker) try(ctx context.Context, j *job, distrusted []bundle.Ref) (Stat
 	ctx, end := w.reads.watch(ctx, j)
 	defer end()
 	return w.hash(ctx, j.from.state, l.stretches, j.awaited.Load())
+}
+
+// isOfAStep reports whether a leg that has been loaded has a patched bundle. Its repository would not tell, since a run may
+// save its state beside its steps.
+func (l *loading) isOfAStep() bool {
+	return len(l.borrowed) > 0 || slices.ContainsFunc(l.job.Refs, l.bundles.WasPatched)
 }

@@ -21,8 +21,8 @@ const staleAfter = 6 * time.Hour
 //
 //  1. Spare pages, which only replaced versions used.
 //  2. Proven copies that no push has wanted within staleAfter, unless an unproven copy is older still.
-//  3. Unproven copies, the oldest first. During a surge the newest go first, so that the surge's own bundles do
-//     not flush out the first versions of models that came before it.
+//  3. Unproven copies, the oldest first. During a surge the newest large ones go first, so that the surge's own bundles
+//     flush out neither the first versions of models that came before it, nor the packs that the next steps will read.
 //  4. Proven copies that have been displaced before, so that a surge which comes and goes always takes the same
 //     ones.
 //  5. The other proven copies, the least recently wanted first.
@@ -36,6 +36,7 @@ type policy struct {
 	// These list entries, oldest first. spare has the copies with spare pages. Each copy is also in one of the
 	// other four, of which returned has the proven copies that have been displaced before.
 	spare, unproven, returned, proven, bases list.List
+	large                                    int64                            // the least size of a copy that is taken for part of a bulk upload
 	basesSize                                int64                            // of the copies in bases
 	displaced                                *simplelru.LRU[uint64, struct{}] // the generations whose copies were last evicted
 }
@@ -52,7 +53,7 @@ type entry struct {
 }
 
 func newPolicy() *policy {
-	return &policy{copies: map[uint64]*entry{}, displaced: must.Get(simplelru.NewLRU[uint64, struct{}](maxCopies, nil))}
+	return &policy{large: 16 << 20, copies: map[uint64]*entry{}, displaced: must.Get(simplelru.NewLRU[uint64, struct{}](maxCopies, nil))}
 }
 
 // add returns the generation's entry, which it makes if there is none.
@@ -132,9 +133,20 @@ func (p *policy) victim(now time.Time, forUpload, surge bool) (*entry, Pages) {
 		return cmp.Or(returned, proven, oldest(&p.bases)), AllPages
 	}
 	if unproven != nil && surge && now.Sub(unproven.used) <= staleAfter {
-		return p.unproven.Back().Value.(*entry), AllPages
+		return cmp.Or(p.newestLarge(), unproven), AllPages
 	}
 	return unproven, AllPages
+}
+
+// newestLarge returns nil if none of the latest unproven copies is large.
+func (p *policy) newestLarge() *entry {
+	const latest = 1024
+	for at, n := p.unproven.Back(), 0; at != nil && n < latest; at, n = at.Prev(), n+1 {
+		if e := at.Value.(*entry); e.size >= p.large {
+			return e
+		}
+	}
+	return nil
 }
 
 func oldest(l *list.List) *entry {

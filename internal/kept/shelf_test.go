@@ -54,6 +54,7 @@ func newRig(t *testing.T) *rig {
 func (r *rig) restart() {
 	r.store = must.Get(piece.Open(r.dir, capacity))
 	r.shelf = NewShelf(r.store, func(gen uint64) bool { return gen < 100 })
+	r.shelf.policy.large = uploadLen
 	mux := http.NewServeMux()
 	r.shelf.Register(mux)
 	r.handler.Store(mux)
@@ -223,6 +224,20 @@ func TestASurgeDisplacesItsOwnBundlesBeforeEarlierOnes(t *testing.T) {
 	}
 	if e, _ := p.victim(now.Add(2*staleAfter), true, true); e.gen != 1 {
 		t.Errorf("of stale copies, generation %d goes first", e.gen)
+	}
+}
+
+func TestASurgeTakesTheLatestPackLast(t *testing.T) {
+	p, now := newPolicy(), time.Now()
+	for gen, size := range []int64{1 << 20, 64 << 20, 1 << 20, 64 << 20, 1 << 20} {
+		p.resize(p.add(uint64(gen), now), size)
+	}
+	for _, want := range []uint64{3, 1, 0, 2, 4} {
+		e, _ := p.victim(now, true, true)
+		if e.gen != want {
+			t.Fatalf("generation %d goes before %d", e.gen, want)
+		}
+		p.remove(e)
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 
 	"granary/internal/clock"
 	"granary/internal/fsync"
+	"granary/internal/rightofway"
 	"granary/internal/rpc"
 )
 
@@ -47,8 +48,8 @@ const (
 // running store. While the folder has another node's stamp, the store refuses to list, write or delete pieces, and
 // never reports one as absent.
 type Store struct {
-	// Yield, if it is set before the store is used, is called after each read of a large upload. It may hold the upload up briefly.
-	Yield func(context.Context)
+	// Way, if it is set before the store is used, holds up large uploads.
+	Way *rightofway.Way
 
 	fs       vfs.FS
 	root     string

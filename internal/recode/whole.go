@@ -22,6 +22,7 @@ import (
 	"granary/internal/gateway/upload"
 	"granary/internal/piece"
 	"granary/internal/pool"
+	"granary/internal/rightofway"
 	"granary/internal/rpc"
 	"granary/internal/sha256lanes"
 )
@@ -59,6 +60,7 @@ type WholeReceiver struct {
 	*Receiver
 	// Spare is the jobs' memory. What they leave of it holds the bundles' frames.
 	Spare *semaphore.Weighted
+	Way   *rightofway.Way // is taken while a bundle is coded
 }
 
 // Register adds both routes.
@@ -99,6 +101,7 @@ func (r WholeReceiver) lean(ctx context.Context, src *bundleread.Source, b leade
 
 // receive gives the patch a pack of its own. The stock client sends few bundles at a time, so waiting for others would slow it.
 func (r WholeReceiver) receive(ctx context.Context, whole Whole, frames io.Reader) (none bundle.Ref, _ error) {
+	defer r.Way.Take()()
 	room := r.roomFor(whole.Flow)
 	defer room.shrinkTo(0)
 	member, err := r.codeWhole(bundleread.WithoutHosts(piece.ForUser(ctx)), whole, frames, room)

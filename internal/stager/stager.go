@@ -31,6 +31,7 @@ import (
 	"granary/internal/kept"
 	"granary/internal/piece"
 	"granary/internal/recode"
+	"granary/internal/rightofway"
 	"granary/internal/rpc"
 	"granary/internal/shardio"
 )
@@ -64,7 +65,7 @@ type Stager struct {
 	packer   *recode.Packer
 	coder    *recode.Coder
 	receiver *recode.Receiver
-	way      *rightOfWay
+	way      *rightofway.Way
 
 	// room limits the bytes of bundles that jobs have in memory, even if two leaders are handing out jobs. It is
 	// half of Memory. The other half is for the bundles' parity shards.
@@ -94,9 +95,8 @@ func New(cfg Config) (*Stager, error) {
 	s.packer = recode.NewPacker(cfg.Cluster)
 	s.coder = recode.NewCoder(cfg.Cluster, s.bundles, s.packer)
 	s.receiver = recode.NewReceiver(s.coder, s.hasher, room/4)
-	s.way = newRightOfWay(st.Used)
-	st.Yield = func(ctx context.Context) { s.way.yield(ctx, 0, func() {}) }
-	s.hasher.Yield = s.way.yield
+	s.way = rightofway.New(st.Used)
+	st.Way, s.hasher.Way = s.way, s.way
 	return s, nil
 }
 
@@ -106,10 +106,10 @@ func (s *Stager) Register(mux *http.ServeMux) {
 	s.shelf.Register(mux)
 	s.hasher.Register(mux)
 	recode.ReceiveMethod.Handle(mux, func(ctx context.Context, sent recode.Sent) (bundle.Ref, error) {
-		defer s.way.take(sent.Repo)()
-		return s.receiver.Receive(ctx, sent)
+		defer s.way.Take()()
+		return s.receiver.Receive(piece.ForUser(ctx), sent)
 	})
-	recode.WholeReceiver{Receiver: s.receiver, Spare: s.room}.Register(mux)
+	recode.WholeReceiver{Receiver: s.receiver, Spare: s.room, Way: s.way}.Register(mux)
 	DropCache.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) {
 		s.hasher.Drop()
 		return none, s.shelf.Drop()

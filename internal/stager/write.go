@@ -18,6 +18,7 @@ import (
 	"granary/internal/dev/sim/flip"
 	"granary/internal/format/bundle"
 	"granary/internal/format/erasure"
+	"granary/internal/format/xet"
 	"granary/internal/linux"
 	"granary/internal/piece"
 	"granary/internal/pool"
@@ -33,8 +34,16 @@ func (s *Stager) patience(job leaderapi.Job) time.Duration {
 	return s.fleet.Stretch(leaderapi.Patience(job.Generation.Ref.Len()))
 }
 
+// isBulk reports whether a job is large, and neither makes a weak bundle safe nor has a step waiting for it.
+func isBulk(job leaderapi.Job) bool {
+	return (job.Kind == leaderapi.Place || job.Kind == leaderapi.Audit || job.Kind == leaderapi.Compact) && job.Memory > xet.MaxBundleLen/4
+}
+
 // run does one job, and fills in what it finds even if it fails.
 func (s *Stager) run(ctx context.Context, job leaderapi.Job, running *runningJob, result *leaderapi.Result) error {
+	if isBulk(job) {
+		s.way.Yield(ctx, nil) // A pause any later would make its hosts look slow.
+	}
 	memory := min(job.Memory, s.roomSize)
 	if err := s.room.Acquire(ctx, memory); err != nil {
 		return err

@@ -35,6 +35,8 @@ type File struct {
 	*files.Located
 	Legs  []hashrelay.Leg
 	Claim catalog.SHA256 // what the client says that its SHA-256 is, or zero
+	// OfAStep says that its manifest has patched bundles.
+	OfAStep bool
 }
 
 // Progress counts the bytes of a manifest's files that need no more hashing, and all of them.
@@ -75,6 +77,9 @@ func (s *Hasher) Sum(ctx context.Context, to upload.Target, all []File, progress
 	slices.SortStableFunc(unknown, func(a, b File) int { return cmp.Compare(b.Size, a.Size) })
 	return parallel.For(ctx, len(unknown), filesAtOnce, func(ctx context.Context, i int) (err error) {
 		owner := uint64(to.User.Share())
+		if unknown[i].OfAStep {
+			owner = ^owner // Steps have a share of their own, or they would wait for the files of their user's state save.
+		}
 		if err := s.hashing.Acquire(ctx, owner, 1); err != nil {
 			return err
 		}

@@ -207,26 +207,28 @@ func TestOneUserHashesOnlySoManyFilesAtOnce(t *testing.T) {
 	}
 	var sums sync.WaitGroup
 	t.Cleanup(sums.Wait)
-	sum := func(to upload.Target, n int) {
+	sum := func(to upload.Target, n int, ofAStep bool) {
 		all := make([]filehash.File, n)
 		for i := range all {
 			lastRepo++
 			plan := hashrelay.NewPlan(lastRepo)
 			plan.Add(ref, table, 0, 1)
-			all[i] = filehash.File{Located: new(files.Located), Legs: plan.Legs(), Claim: catalog.SHA256{1}}
+			all[i] = filehash.File{Located: new(files.Located), Legs: plan.Legs(), Claim: catalog.SHA256{1}, OfAStep: ofAStep}
 			all[i].Size = 1000
 		}
 		sums.Go(func() { r.Hasher.Sum(t.Context(), to, all, new(filehash.Progress)) })
 	}
 	const share = filehash.FilesOfAllUsers / 2
 	for range share/100 + 3 {
-		sum(ann, 100)
+		sum(ann, 100, false)
 	}
 	until(t, "ann has her share", func() bool { return begun.Load() >= share })
-	sum(bob, 1)
+	sum(bob, 1, false)
 	until(t, "bob's file is being hashed", func() bool { _, ok := seen.Load(lastRepo); return ok })
 	time.Sleep(300 * time.Millisecond)
 	if n := begun.Load(); n != share+1 {
 		t.Errorf("%d files are being hashed", n)
 	}
+	sum(ann, 1, true)
+	until(t, "ann's step is being hashed", func() bool { _, ok := seen.Load(lastRepo); return ok })
 }

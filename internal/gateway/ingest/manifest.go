@@ -61,6 +61,12 @@ func (s *Store) AddManifest(ctx context.Context, to upload.Target, manifest []xe
 	}
 	_, short := lostAndWeak(bundles)
 	stageDone("check")
+	if hasPatched(bundles) {
+		defer s.staging.Way.Take()()
+		for i := range checked {
+			checked[i].OfAStep = true
+		}
+	}
 
 	g, gctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return s.hasher.Sum(gctx, to, checked, progress) })
@@ -85,6 +91,15 @@ func (s *Store) AddManifest(ctx context.Context, to upload.Target, manifest []xe
 	}
 	stageDone("record")
 	return nil
+}
+
+func hasPatched(bundles map[xet.Hash]storage.Bundle) bool {
+	for _, b := range bundles {
+		if b.Carriers != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // checkAndRestage checks the manifest, and stages again those of its bundles that cannot be read. It also returns the

@@ -27,8 +27,11 @@ const basesWithin = 15 * time.Second
 
 // PutPatched is PutBundle for patches. A refusal with the code catalog.Invalid means that a base cannot be used.
 func (s *Store) PutPatched(ctx context.Context, to upload.Target, hash xet.Hash, b pushed.Bundle, received func()) error {
+	done := s.staging.Way.Take()
 	bases, err := s.findBases(ctx, to, b.Bases())
-	if err != nil || s.patches.Forward(ctx, to, hash, b, bases) {
+	isStored := err == nil && s.patches.Forward(ctx, to, hash, b, bases)
+	done()
+	if err != nil || isStored {
 		return err
 	}
 	if err := memory.Use(ctx, b.FramesMemory()); err != nil {

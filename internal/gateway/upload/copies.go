@@ -47,6 +47,7 @@ func (w *Writer) stage(ctx context.Context, flow Flow, o storage.Outcome, in *in
 	put := piece.Put{Name: piece.CopyName(o.Gen, o.Attempt), Len: in.storedLen(), AtMost: true}
 	if put.Len > small && !in.isPack {
 		put.Len, put.Headroom = put.Len+headroom, headroom
+		in.isBulk.Store(true)
 	}
 	if w.line.empty() {
 		if receipts, err := w.race(ctx, put, in, func() {}); !errors.Is(err, errNoRoom) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
@@ -21,6 +22,8 @@ import (
 type incoming struct {
 	buf      []byte
 	isPack   bool
+	isBulk   atomic.Bool       // it is large, and is being staged plain
+	yield    func()            // if set, it may hold up a bulk upload between two reads
 	readers  sync.WaitGroup    // the goroutines that may still read buf after the upload has been answered
 	openings []uint64          // complete once whole is closed
 	start    chan bundle.Table // gets the table of the first startLen bytes, or of a shorter body
@@ -99,6 +102,9 @@ func (in *incoming) receive(body io.Reader, hash xet.Hash) error {
 	go func() { verdict <- in.check(filled, hash) }()
 	var err error
 	for at := 0; at < len(in.buf) && err == nil; {
+		if in.isBulk.Load() && in.yield != nil {
+			in.yield()
+		}
 		end := min(at+step, len(in.buf))
 		if _, err = io.ReadFull(body, in.buf[at:end]); err == nil {
 			at = end

@@ -128,6 +128,12 @@ func (m *memory) exhausted(flow Flow) bool {
 	return m.byFlow[flow] == 0 && m.budget-m.lent < largestBuffer
 }
 
+func (m *memory) inUse() int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.lent
+}
+
 // acquire returns a buffer of at least n bytes.
 func (m *memory) acquire(ctx context.Context, flow Flow, n int64) ([]byte, error) {
 	size := bufferSize(n)

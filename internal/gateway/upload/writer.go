@@ -25,6 +25,7 @@ import (
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/piece"
+	"granary/internal/rightofway"
 )
 
 const (
@@ -70,6 +71,8 @@ type Flow struct {
 type Writer struct {
 	// ForPacks says that StageOwn is given only packs. Set it before the Writer is used.
 	ForPacks bool
+	// Way holds up large uploads while the gateway passes on a step.
+	Way *rightofway.Way
 
 	cluster *remote.Client
 	store   piece.Client
@@ -82,8 +85,8 @@ type Writer struct {
 // New returns a Writer whose buffers take at most memory bytes, or DefaultMemory if that is 0. It always has room for
 // two full bundles, however small memory is.
 func New(c *remote.Client, memory int64) *Writer {
-	return &Writer{cluster: c, store: piece.Client{RPC: c.RPC}, stagers: newStagers(c), maxWait: MaxWait,
-		memory: newMemory(max(cmp.Or(memory, DefaultMemory), 2*largestBuffer))}
+	m := newMemory(max(cmp.Or(memory, DefaultMemory), 2*largestBuffer))
+	return &Writer{Way: rightofway.New(m.inUse), cluster: c, store: piece.Client{RPC: c.RPC}, stagers: newStagers(c), maxWait: MaxWait, memory: m}
 }
 
 // Upload is a bundle as a client sends it.
@@ -121,6 +124,7 @@ func (w *Writer) Put(ctx context.Context, u Upload) (bundle.Ref, error) {
 		return bundle.Ref{}, err
 	}
 	in := newIncoming(buf[:u.Len])
+	in.yield = func() { w.Way.Yield(ctx, nil) }
 	release := func() {
 		in.readers.Wait()
 		w.memory.release(u.Flow, buf)

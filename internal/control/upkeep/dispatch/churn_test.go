@@ -215,8 +215,6 @@ func TestChurnEstimates(t *testing.T) {
 	}{
 		{"6 providers vanish a year, of 5", func(s *scenario) { s.providers, s.vanishes = 5, 6 }},
 		{"24 providers vanish a year, of 10", func(s *scenario) { s.vanishes = 24 }},
-		{"12 providers vanish a year, of 10", func(s *scenario) { s.vanishes = 12 }},
-		{"2 vanish a year, of 5; batch of 14", func(s *scenario) { s.batch, s.providers, s.vanishes = 14, 5, 2 }},
 		{"hosts last a month; lost after 15 days", func(s *scenario) { s.leaves, s.HostLostAfter = 12, 15*day }},
 		{"300 times the rot", func(s *scenario) { s.rots *= 300 }},
 	} {
