@@ -25,31 +25,44 @@ Bundles that are stored already are not evened out. Each repair goes to a domain
 It gives the least, over all bundles, of how many of a bundle's largest domains can go with ten shards left. Dividing the spare shards by the largest share would have been free,
 but one extra shard among 15 domains makes that 6 where the truth is 9. So each bucket of the index counts it exactly, and keeps the result until it changes or a host comes or goes.
 
-## What it gains
+## The estimate was wrong
 
-All of this is simulated, with the rates that [the model](years-of-churn.md) assumes. Differences of three or so are noise.
+All of this is simulated, with the rates that [the model](years-of-churn.md) assumes. Its estimate of loss was refitted for even shares, and then gave 1e-06 bundles a year
+for the hub, against 1e-03 for placement at random. To check that, the model now also **counts** losses. Providers vanish a mean of three days apart, and each loss is weighed
+by how unlikely those gaps really are. A range is two halves of 100 bursts each, over 200 bundles of which a quarter are carriers.
 
-    go test ./internal/control/upkeep/dispatch -v -timeout 0 -run 'ChurnWithPatches|ChurnPolicies/^(defaults|5_providers|at_random)$' -long-churn
+    go test ./internal/control/upkeep/dispatch -v -timeout 0 -run 'ChurnBursts|ChurnEstimates|ChurnWithPatches' -long-churn
 
-| Placement | Bundles that the hub is expected to lose in a year |
+| Providers that vanish a year | A plain bundle's loss a year: by bursts | Counted in 20 ordinary years | Estimated |
+|---|---|---|---|
+| 24 of 10 | 1e-01 | 4e-02 | 2e-02 |
+| 6 of 5 | 1e-02 to 3e-02 | 5e-03 | 2e-02 |
+| 12 of 10 | 1e-03 to 2e-03 | none | 3e-05 |
+| 0.5 of 10, the assumed rate | 4e-13 to 6e-13 | | 2e-14 |
+| The same, for a carrier | 2e-13 to 4e-13 | | 4e-16 |
+
+Bursts give 2.5 to 6 times the plain count where there is one, since they overlap in such climates. At the assumed rate they hardly overlap, and **the estimate is some 25 times
+too low for a plain bundle, and 600 times for a carrier.** So the manual quotes the bursts. The estimate still serves for independent faults: it was within 6% of the count when hosts last a month, and with 300 times the rot.
+Two climates were taken out of its test, because under even shares they lose nothing to compare with: 12 of 10, and 2 of 5 with a batch of 14.
+
+## With patches
+
+Each of 110 million patched bundles is taken to rest on five carriers, so these are upper bounds on the expected loss.
+
+| Providers | Bundles that the hub is expected to lose in a year |
 |---|---|
-| At random, up to 8 with each of ten providers | 1e-03 |
-| Even, over ten providers | 1e-06 |
-| Even, over five providers | 2e+01 |
+| 5 | 4e+02 to 1e+03. The yearly chance that any of the sample goes is 3e-05 to 6e-05 |
+| 10 | 9e-05 to 2e-04 |
+| 15 | 1e-12 to 2e-12 |
 
-The estimate had to change too, since it took a provider's shards to be binomial. It now takes them as they were seen. That raised the first row from 8e-05.
-Where loss can be counted (6 of 5 providers vanish a year), it is 4 times the count. The other climates were not run again with it.
+The sample cannot see a burst that takes fewer than about one bundle in 40,000, so the last row in particular may be far too low.
 
-Even shares have a cost: when two providers vanish, no bundle is spared. The average one lacks over three shards for 15 days, against under 14. The time that it lacks over eight is at least halved.
+Even shares have a cost: when two providers vanish, no bundle is spared. The average one lacks over three shards for 15 days, against under 14.
 
 ## Carriers first
 
-Here a quarter of the bundles are bases and packs, and 110 million patched bundles rest on them. A carrier's repair is ranked as if it lacked some more shards.
+A carrier's repair is ranked as if it lacked three more shards. That keeps 93% of carriers whole in place of 78%, and 28% of plain bundles in place of 77%.
+We expected it to lower the risk much, and the estimate agreed. By the count a carrier is only about twice as safe as a plain bundle.
+The lead stays because a step needs its bases whole, or else waits for a top-up. It ends where repairs become urgent: it once put a base with 12 shards before a plain bundle with 10.
 
-| Lead | Whole: plain; carriers | Loss a year: a plain bundle; a carrier | Bundles lost a year, patched ones included |
-|---|---|---|---|
-| 0 | 77%; 78% | 6e-14; 2e-14 | 6e-06 |
-| 3 | 32%; 92% | 5e-13; 3e-17 | 9e-06 |
-
-We expected the lead to lower the total. It only moves risk from carriers to plain bundles. It stays because a step needs its bases whole, or else waits for a top-up.
-Leads of 1 and 9 are in the test, and were not run. Nor was a provider lost under real steps.
+[A provider was also lost under real steps](steps-beside-a-state.md).
