@@ -16,7 +16,7 @@ Equal bytes cannot tell a repeat from the first rank of a new attempt, so no len
 | Files with the same inode and time are a repeat | Wrong for a frozen shard that is not saved again |
 | **A commit is told only to the pushes that were in it** | Chosen |
 
-A push notes its senders' ids in `HF_HOME` until it has printed the commit, so a rank that was killed is still recognised. Any other push waits for all the parts.
+A push notes its senders' ids in `HF_HOME` until it has succeeded, so a rank that was killed is still recognised. Any other push waits for all the parts.
 That removed a command, a query, a route and three timers. The price is that a rank which has succeeded, and is run again alone, waits and then fails. It says why at once.
 A whole step that is repeated makes no commit while the branch has its files. If the branch has moved on, it goes back, as with a push from one process.
 
@@ -24,3 +24,5 @@ A whole step that is repeated makes no commit while the branch has its files. If
 
 - Repeats and withdrawals under a committed name left rows for a day, and were charged nothing. Now every sender counts until it expires, unless it makes a commit.
 - The parts of a dead attempt with another number of ranks failed the next attempt's first rank. Now the newcomer displaces them, and fails only if one of them is alive to object.
+- The note of the senders went as soon as the id was printed, but a launcher goes by the exit status. A rank that was killed during the copy of `--keep-base` was run again,
+  waited, and said that nothing was committed. And `--part 0/1` kept no note, so its repeat took the branch back. Every part now keeps the note until it exits with 0.

@@ -190,6 +190,26 @@ func TestAStepUnderAUsedNameKeepsItsFrozenRank(t *testing.T) {
 	p.hasMade(repo, 2)
 }
 
+// A launcher sees only that the rank did not exit with 0. The listing is asked for after the commit's id has been printed.
+func TestARankThatIsKilledAfterItsCommitMakesNoSecondOne(t *testing.T) {
+	c := start(t)
+	for of := 1; of <= 2; of++ {
+		p, name := newPusher(t, c), fmt.Sprint(of)
+		var others sync.WaitGroup
+		for rank := 1; rank < of; rank++ {
+			others.Go(func() { p.push(anyAmount, p.partArgs(name, rankFiles(of, rank, of), rank, of)...) })
+		}
+		args := p.partArgs(name, rankFiles(of, 0, of), 0, of)
+		if _, printed := p.killAt("/tree/", args); printed != "" {
+			t.Fatal("the rank was not killed")
+		}
+		others.Wait()
+		p.push(anyAmount, repo, stepFiles(9, of).inFolder(t))
+		p.serves(repo, stepFiles(of, of), "--revision", p.push(anyAmount, append(args, "--timeout=1s")...).Commit)
+		p.hasMade(repo, 2*of)
+	}
+}
+
 func TestTheRequestOfAKilledPushDoesNotUndoALaterOne(t *testing.T) {
 	p := newPusher(t, start(t))
 	deliver, _ := p.killAt("/part/", []string{repo, stepFiles(1, 1).inFolder(t)})

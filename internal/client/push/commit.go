@@ -43,7 +43,7 @@ func (p *Pusher) commit(ctx context.Context, files []*file) (string, error) {
 			header.Indexes[f.path] = shards
 		}
 	}
-	if p.Part.Of > 1 {
+	if p.Part.Of > 0 {
 		header.Earlier = p.noteSender(files, header.ID)
 	}
 	state, err := p.Hub.SendPart(ctx, p.Branch, header, p.Message, added, content)

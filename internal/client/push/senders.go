@@ -1,7 +1,7 @@
 package push
 
 // This file lets a rank that was killed be run again alone, although its step may have been committed meanwhile. The hub
-// tells a commit only to the pushes that were in it, so a push notes its senders' ids until it has told its user.
+// tells a commit only to the pushes that were in it, so a push notes its senders' ids until it has told its user, and is about to exit.
 
 import (
 	"bytes"
