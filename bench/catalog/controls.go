@@ -21,6 +21,7 @@ import (
 // controls are five real processes.
 type controls struct {
 	binary, dir string
+	memory      string
 	secret      rpc.Secret
 	client      *rpc.Client
 	peers       node.Peers
@@ -30,8 +31,8 @@ type controls struct {
 }
 
 // startControls starts each node on the seed's catalog.
-func startControls(binary, seed, dir string, secret rpc.Secret) (*controls, error) {
-	c := &controls{binary: binary, dir: dir, secret: secret, client: rpc.NewClient(secret, "operator")}
+func startControls(binary, memory, seed, dir string, secret rpc.Secret) (*controls, error) {
+	c := &controls{binary: binary, memory: memory, dir: dir, secret: secret, client: rpc.NewClient(secret, "operator")}
 	for i := range c.procs {
 		l, ops := must(net.Listen("tcp", "127.0.0.1:0")), must(net.Listen("tcp", "127.0.0.1:0"))
 		c.ops[i] = ops.Addr().String()
@@ -73,7 +74,7 @@ func (c *controls) start(i int) {
 	log := must(os.OpenFile(c.nodeDir(i)+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
 	defer log.Close()
 	cmd := exec.Command(c.binary, "node", "control", "--name", c.peers[i].Name, "--dir", c.nodeDir(i), "--key", c.keyFile(),
-		"--listen", c.peers[i].URL, "--ops-listen", c.ops[i], "--gc-grace=1ms", "--host-lost-after=5s", "--repair-bandwidth=10TB")
+		"--listen", c.peers[i].URL, "--ops-listen", c.ops[i], "--memory", c.memory, "--gc-grace=1ms", "--host-lost-after=5s", "--repair-bandwidth=10TB")
 	cmd.Stderr = log
 	must(0, cmd.Start())
 	c.procs[i] = cmd

@@ -34,6 +34,9 @@ type runCmd struct {
 	Events      []string      `default:"census,steady,kill,freeze,census,wipe,restart-host,lose-host,cut-off,space,cleanup,backup,restore,fsck" enum:"census,steady,kill,freeze,wipe,restart-host,lose-host,cut-off,space,cleanup,backup,restore,fsck,scatter,small,elect,idle" help:"Any of ${enum}."`
 	Steady      time.Duration `default:"30s" help:"How long the events steady, small and idle last."`
 	Pushers     int           `default:"256" help:"Clients that push at once in the event small."`
+	Sharing     int           `default:"1" enum:"1,4,16,64" help:"Small bundles that share one pack in the event small. The hub itself never packs them."`
+	Slower      int           `default:"1" help:"Commit checkpoints this many times less often. 6 is the larger lab's pace."`
+	Memory      string        `default:"8GiB" help:"Each control node's --memory."`
 	Compactions int           `default:"50000" help:"How many of the due compactions cleanup runs."`
 	Shards      string        `type:"path" help:"Where the hosts keep backups, which take about four times the catalog's room (default: in --dir)."`
 	Profiles    string        `type:"path" help:"A folder for CPU profiles of the node that leads when each event begins."`
@@ -73,7 +76,7 @@ func (c *runCmd) Run(ctx context.Context) (err error) {
 	c.commits = map[int][]time.Duration{}
 	c.preparations = map[int][]time.Duration{}
 	start := time.Now()
-	if c.controls, err = startControls(c.Binary, filepath.Join(c.Dir, "seed"), dir, secret); err != nil {
+	if c.controls, err = startControls(c.Binary, c.Memory, filepath.Join(c.Dir, "seed"), dir, secret); err != nil {
 		return err
 	}
 	defer func() {
@@ -107,7 +110,7 @@ func (c *runCmd) startWriters(ctx context.Context) {
 	var running sync.WaitGroup
 	for bundles, every := range writers {
 		running.Go(func() {
-			for tick := time.Tick(every); writing.Err() == nil; <-tick {
+			for tick := c.tick(every); writing.Err() == nil; <-tick {
 				if err := c.write(ctx, bundles); err != nil {
 					c.fail(err)
 				}
@@ -122,6 +125,10 @@ func (c *runCmd) startWriters(ctx context.Context) {
 		})
 	}
 	c.stopWriters = func() { stop(); running.Wait() }
+}
+
+func (c *runCmd) tick(every time.Duration) <-chan time.Time {
+	return time.Tick(every * time.Duration(max(c.Slower, 1)))
 }
 
 // write commits a checkpoint that is 95% old bundles to a random repository.
@@ -221,9 +228,12 @@ func (c *runCmd) measure(ctx context.Context, event string) error {
 	if c.Profiles != "" {
 		profiling.Go(func() { c.profile(during, event, leader) })
 	}
-	note := &notes{start: start}
+	note, process, cpu := &notes{start: start}, c.controls.procs[leader], c.controls.cpu(leader)
 	err := c.cause(ctx, event, leader, note)
 	stop()
+	if c.controls.procs[leader] == process {
+		note.add("leader_cpu_s=%.1f", (c.controls.cpu(leader) - cpu).Seconds())
+	}
 	line := fmt.Sprintf("%s: took_s=%.1f%s longest_pause_ms=%d", event, time.Since(start).Seconds(), note.text, (<-probing).Milliseconds())
 	if err != nil {
 		c.fail(err)

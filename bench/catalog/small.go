@@ -25,6 +25,8 @@ import (
 // stagingRoom is how many small bundles may wait for placement, so that pushes cannot outrun it.
 const stagingRoom = 1000
 
+const smallBundleSize = 200_000
+
 // smallPushes sends the leader every command and job of pushes that have one small bundle each. It leaves out the
 // gateways' queries, and moves no bytes.
 type smallPushes struct {
@@ -40,7 +42,7 @@ type smallPushes struct {
 func (c *runCmd) pushSmall(ctx context.Context, note *notes) error {
 	c.stopWriters()
 	defer c.startWriters(ctx)
-	s := &smallPushes{runCmd: c, staged: make(chan struct{}, stagingRoom)}
+	s := &smallPushes{runCmd: c, staged: make(chan struct{}, stagingRoom/c.Sharing)}
 	lasting, stop := context.WithTimeout(ctx, c.Steady)
 	defer stop()
 	all, running := errgroup.WithContext(lasting)
@@ -70,29 +72,53 @@ func (s *smallPushes) push(ctx context.Context, repo catalog.RepoID) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	began, hash := time.Now(), xet.Hash(digest('n', rand.Uint64()))
-	open, err := remote.Do(ctx, s.catalog, storage.OpenUpload{Hash: hash})
+	began := time.Now()
+	hashes, err := s.stageBundles(ctx, repo)
 	if err != nil {
 		return err
 	}
-	staged := storage.RecordUpload{Ref: bundle.Ref{Gen: open.Gen, Hash: hash, BodyLen: 200_000, TableLen: uint32(bundle.TableLen(1024))}, User: admin}
-	for _, stager := range s.fleet.stagers {
-		boot := stager.add(piece.Info{Name: piece.CopyName(open.Gen, open.Gen), Size: staged.Ref.Len()})
-		staged.Receipts = append(staged.Receipts, storage.Receipt{Node: stager.id, BootID: boot, Index: storage.CopyIndex})
-	}
-	record, commit := checkpoint(repo, 1<<32+rand.Uint64N(1<<50), []xet.Hash{hash})
-	if _, err = remote.Do(ctx, s.catalog, staged); err == nil {
-		_, err = remote.Do(ctx, s.catalog, record)
-	}
-	if err == nil {
-		_, err = remote.Do(ctx, s.catalog, commit)
-	}
-	if err == nil {
+	for _, hash := range hashes {
+		record, commit := checkpoint(repo, 1<<32+rand.Uint64N(1<<50), []xet.Hash{hash})
+		if _, err := remote.Do(ctx, s.catalog, record); err != nil {
+			return err
+		}
+		if _, err := remote.Do(ctx, s.catalog, commit); err != nil {
+			return err
+		}
 		s.timing.Lock()
-		defer s.timing.Unlock()
-		s.times = append(s.times, time.Since(began))
+		s.times, began = append(s.times, time.Since(began)), time.Now()
+		s.timing.Unlock()
 	}
-	return err
+	return nil
+}
+
+// stageBundles records one small bundle, or with --sharing a pack of several.
+func (s *smallPushes) stageBundles(ctx context.Context, repo catalog.RepoID) (hashes []xet.Hash, _ error) {
+	newRef := func() bundle.Ref {
+		return bundle.Ref{Hash: digest('n', rand.Uint64()), BodyLen: smallBundleSize, TableLen: uint32(bundle.TableLen(1024))}
+	}
+	stored := newRef()
+	open, err := remote.Do(ctx, s.catalog, storage.OpenUpload{Hash: stored.Hash})
+	if err != nil {
+		return nil, err
+	}
+	stored.Gen, stored.BodyLen = open.Gen, uint32(s.Sharing*smallBundleSize)
+	var copies []storage.Receipt
+	for _, stager := range s.fleet.stagers {
+		boot := stager.add(piece.Info{Name: piece.CopyName(open.Gen, open.Gen), Size: stored.Len()})
+		copies = append(copies, storage.Receipt{Node: stager.id, BootID: boot, Index: storage.CopyIndex})
+	}
+	if s.Sharing == 1 {
+		_, err = remote.Do(ctx, s.catalog, storage.RecordUpload{Ref: stored, User: admin, Receipts: copies})
+		return []xet.Hash{stored.Hash}, err
+	}
+	pack := storage.RecordPack{Ref: stored, User: admin, Receipts: copies, Repo: repo}
+	for i := range uint16(s.Sharing) {
+		m := storage.Member{Ref: newRef(), Len: smallBundleSize, Place: storage.Place{First: 4*i + 1, Index: 4*i + 4, End: 4*i + 5}}
+		pack.Members, hashes = append(pack.Members, m), append(hashes, m.Ref.Hash)
+	}
+	_, err = remote.Do(ctx, s.catalog, pack)
+	return hashes, err
 }
 
 // takeJobs polls as a stager, and runs the jobs in the group.
@@ -134,7 +160,7 @@ func (s *smallPushes) place(ctx context.Context, attempts *leaderapi.Attempts, s
 	if err != nil || recorded.Health.Copies > 0 {
 		return err
 	}
-	s.placed.Add(1)
+	s.placed.Add(int64(s.Sharing))
 	select {
 	case <-s.staged:
 	default: // an earlier event has staged it

@@ -125,7 +125,7 @@ func (c *runCmd) train(ctx, writing context.Context) error {
 	run := 1<<20 + rand.Uint64N(1<<30)
 	repo, err := remote.Do(ctx, c.catalog, lifecycle.CreateRepo{User: admin, Type: repos.Model, Name: fmt.Sprint("admin/run-", run)})
 	next := step{repo: repo.ID, run: run}
-	for tick := time.Tick(stepEvery); writing.Err() == nil && err == nil; <-tick {
+	for tick := c.tick(stepEvery); writing.Err() == nil && err == nil; <-tick {
 		if next.isBase() {
 			err = parallel.For(ctx, bundlesPerStep, 16, func(ctx context.Context, i int) error { return c.upload(ctx, next.hash('w', i)) })
 		} else {
