@@ -29,8 +29,11 @@ func (s *ChunkSet) Add(from, to int) {
 		n := min(8-from%8, to-from)
 		(*s)[from/8] |= byte((1<<n - 1) << (from % 8))
 		from += n
+		from += 8 * copy((*s)[from/8:to/8], everyChunk)
 	}
 }
+
+var everyChunk = bytes.Repeat([]byte{0xff}, xet.MaxBundleChunks/8)
 
 // Has reports whether chunk i is in the set.
 func (s ChunkSet) Has(i int) bool { return i/8 < len(s) && s[i/8]>>(i%8)&1 != 0 }
