@@ -308,7 +308,8 @@ func checkIndex(t *testing.T, r *upkeeptest.Rig, p *fleet.Picture) {
 	}
 	for _, first := range slices.Compact(slices.Sorted(slices.Values(firsts))) {
 		for host := range catalog.NodeID(len(p.Nodes)) {
-			sum, _ := r.Index.Digest(host, first)
+			sums, _ := r.Index.Digests(host, []uint64{first}, 1)
+			sum := sums[0]
 			if k := (place{host, first}); !slices.Equal(r.Index.GensOn(host, first), gens[k]) || sum != digests[k] {
 				t.Fatalf("the index has %v for %+v, and a walk %v; or their digests differ", r.Index.GensOn(host, first), k, gens[k])
 			}

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/upkeep/fleet"
+	"granary/internal/format/bundle"
 	"granary/internal/format/erasure"
 	"granary/internal/piece"
 )
@@ -54,6 +56,8 @@ type HostShards struct {
 	LeastStarts, MostStarts uint32
 }
 
+var noShards = HostShards{LeastStarts: math.MaxUint32}
+
 func newBucket(gen, asOf uint64) *Bucket {
 	return &Bucket{First: FirstInBucket(gen), asOf: asOf, Hosts: map[catalog.NodeID]*HostShards{}}
 }
@@ -63,12 +67,7 @@ func (b *Bucket) end() uint64 { return b.First + BucketGens }
 // load fills an empty bucket from the catalog.
 func (b *Bucket) load(v *catalog.View) {
 	b.asOf = v.Meta().LastCommand
-	for g := range storage.Generations(v, b.First) {
-		if g.Ref.Gen >= b.end() {
-			break
-		}
-		b.change(nil, &g)
-	}
+	b.loadGenerations(v)
 	for gen := range storage.Superseded(v, b.First) {
 		if gen >= b.end() {
 			break
@@ -81,10 +80,38 @@ func (b *Bucket) load(v *catalog.View) {
 		}
 		b.setCarrier(gen, true)
 	}
-	b.Bundles = slices.Clone(b.Bundles) // frees the spare capacity that append left
-	for _, h := range b.Hosts {
-		h.Sound = slices.Clone(h.Sound)
+}
+
+// gathering has empty lists of shards by node id, which keep their room from one bucket's load to the next. Growing each
+// list anew, and finding it in a map, took longer than reading the catalog.
+var gathering = sync.Pool{New: func() any { return new([]HostShards) }}
+
+func (b *Bucket) loadGenerations(v *catalog.View) {
+	hosts := *gathering.Get().(*[]HostShards)
+	for g := range storage.Generations(v, b.First) {
+		if g.Ref.Gen >= b.end() {
+			break
+		}
+		size := erasure.ShardLen(g.Ref)
+		for i, shard := range g.Shards {
+			for len(hosts) <= int(shard.Node) {
+				hosts = append(hosts, noShards)
+			}
+			if shard.Node != 0 {
+				hosts[shard.Node].add(uint16(g.Ref.Gen-b.First), shard, shardInfo(&g, i, size))
+			}
+		}
+		b.summarize(g.Ref, &g)
 	}
+	b.Bundles = slices.Clone(b.Bundles) // frees the spare capacity that append left
+	for id, h := range hosts {
+		if len(h.Sound)+len(h.Missing) > 0 {
+			hosts[id] = noShards
+			hosts[id].Sound, h.Sound = h.Sound[:0], append([]uint16(nil), h.Sound...)
+			b.Hosts[catalog.NodeID(id)] = new(h)
+		}
+	}
+	gathering.Put(&hosts)
 }
 
 func (b *Bucket) find(gen uint64) (int, bool) {
@@ -117,16 +144,20 @@ func (b *Bucket) change(old, now *storage.Generation) {
 		if shard.Node != 0 && !hasShard(old, i, shard) {
 			h := b.Hosts[shard.Node]
 			if h == nil {
-				h = &HostShards{LeastStarts: math.MaxUint32}
+				h = new(noShards)
 				b.Hosts[shard.Node] = h
 			}
 			h.add(offset, shard, shardInfo(now, i, size))
 		}
 	}
+	b.summarize(ref, now)
+}
 
+// summarize brings a generation's Summary up to date. now is nil if it is gone.
+func (b *Bucket) summarize(ref bundle.Ref, now *storage.Generation) {
 	at, known := b.find(ref.Gen)
 	if !known {
-		b.Bundles = slices.Insert(b.Bundles, at, Summary{Offset: offset, Size: uint32(ref.Len())})
+		b.Bundles = slices.Insert(b.Bundles, at, Summary{Offset: uint16(ref.Gen - b.First), Size: uint32(ref.Len())})
 	}
 	s := &b.Bundles[at]
 	if s.Unsettled {

@@ -150,15 +150,20 @@ func (x *Index) With(first uint64, f func(*Bucket)) {
 	}
 }
 
-// Digest returns the digest that a host should give for a bucket, and how many shards it covers. It leaves out those
-// that are marked as missing.
-func (x *Index) Digest(host catalog.NodeID, first uint64) (sum piece.Digest, shards int) {
-	x.With(first, func(b *Bucket) {
-		if h := b.Hosts[host]; h != nil {
-			sum, shards = h.Digest, len(h.Sound)
+// Digests returns the digests that a host should give for one bucket after another, until they cover enough shards, and
+// how many they cover. It leaves out those that are marked as missing. It locks the index once: hundreds of
+// inventories run together, and with a lock for each bucket they would keep every core busy taking turns.
+func (x *Index) Digests(host catalog.NodeID, firsts []uint64, enough int) (sums []piece.Digest, shards int) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for i := 0; i < len(firsts) && shards < enough; i++ {
+		h := &noShards
+		if b := x.buckets[firsts[i]]; b != nil {
+			h = cmp.Or(b.Hosts[host], h)
 		}
-	})
-	return sum, shards
+		sums, shards = append(sums, h.Digest), shards+len(h.Sound)
+	}
+	return sums, shards
 }
 
 // ShardsOn returns a copy of the list of a host's shards in a bucket.
@@ -188,8 +193,6 @@ func GensAt(first uint64, offsets ...[]uint16) (gens []uint64) {
 
 // HasShards reports whether a host has any shard that is not marked as missing.
 func (x *Index) HasShards(host catalog.NodeID) bool {
-	return slices.ContainsFunc(x.Buckets(), func(first uint64) bool {
-		_, shards := x.Digest(host, first)
-		return shards > 0
-	})
+	_, shards := x.Digests(host, x.Buckets(), 1)
+	return shards > 0
 }

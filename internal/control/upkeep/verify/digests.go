@@ -75,12 +75,11 @@ func (d *hostDigests) differing(ctx context.Context, n storage.Node, parts []pie
 	if err := d.index.CatchUp(ctx); err != nil {
 		return nil, nil, err
 	}
-	var want []piece.Digest
-	files := 0
-	for len(want) < min(len(parts), digestParts) && files < digestFiles {
-		sum, shards := d.index.Digest(n.ID, bucketOf(parts[len(want)]))
-		want, files = append(want, sum), files+shards
+	var buckets []uint64
+	for _, part := range parts[:min(len(parts), digestParts)] {
+		buckets = append(buckets, bucketOf(part))
 	}
+	want, files := d.index.Digests(n.ID, buckets, digestFiles)
 	have, err := d.digests(ctx, n, parts[:len(want)], 1+files/piece.MaxBatch)
 	for i, sum := range have {
 		if sum != want[i] {
