@@ -18,9 +18,8 @@ var wrongRebuilds = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_wr
 
 // fromShards fills the rest of the target from the hosts.
 //
-// The target's head, the caller's buffers and its tail are read in parallel, each by a read of its own. A head or
-// tail is short, so reading it takes a block or two from the data shards that contain it. One longer read would
-// instead take ten more blocks at each end.
+// The target's middle and its two ends are read in parallel, each by a read of its own. An end is short, so reading it takes
+// only the blocks of the data shards that contain it. One longer read would instead take ten blocks at each end.
 func (r *Reader) fromShards(ctx context.Context, g storage.Generation, t *target) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var reads sync.WaitGroup
@@ -34,7 +33,8 @@ func (r *Reader) fromShards(ctx context.Context, g storage.Generation, t *target
 	}
 	var sections []*section
 	moved, from := make(chan struct{}, 1), t.checked
-	for _, end := range []int64{t.starts[1], t.starts[len(t.parts)-1], t.end()} {
+	middle, middleEnd := t.middle()
+	for _, end := range []int64{middle, middleEnd, t.end()} {
 		if end <= from {
 			continue
 		}

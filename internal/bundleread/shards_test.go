@@ -11,6 +11,8 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/dev/sim"
+	"granary/internal/format/bundle"
+	"granary/internal/format/erasure"
 	"granary/internal/format/erasure/erasuretest"
 	"granary/internal/must"
 	"granary/internal/piece"
@@ -72,6 +74,22 @@ func TestWrongBytesAreRefusedAndTheRestIsServed(t *testing.T) {
 	}
 	must.Do(r.read(0, 500_000))
 	must.Do(r.read(900_000, 500_000))
+}
+
+func TestALongReadTakesWholeStripesOnlyWhereItWantsThem(t *testing.T) {
+	const stripe = erasure.StripeLen
+	ref := bundle.Ref{BodyLen: 9*stripe + 7}
+	for wanted, want := range map[[2]int64][2]int64{
+		{5, stripe + 5}:      {5, stripe + 5},
+		{stripe, 5 * stripe}: {stripe, 5 * stripe},
+		{5, 4*stripe + 5}:    {stripe, 4 * stripe},
+		{5, 9*stripe + 7}:    {stripe, 9*stripe + 7},
+	} {
+		from, to := newTarget(&target{ref: ref}, wanted[0], nil, make([]byte, wanted[1]-wanted[0]), nil).middle()
+		if [2]int64{from, to} != want {
+			t.Errorf("the middle of %v is %d to %d, and not %v", wanted, from, to, want)
+		}
+	}
 }
 
 func TestTooFewShardsAreNotCalledWrong(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"granary/internal/format/bundle"
+	"granary/internal/format/erasure"
 )
 
 // target is the memory that a read fills. It covers whole frames, or else the whole table. Its bytes are checked
@@ -44,6 +45,17 @@ func newTarget(t *target, off int64, parts ...[]byte) *target {
 }
 
 func (t *target) end() int64 { return t.starts[len(t.parts)] }
+
+// middle is the caller's range, less the parts of stripes in which a long one starts and ends, as a base's does.
+func (t *target) middle() (from, to int64) {
+	from, to = t.starts[1], t.starts[len(t.parts)-1]
+	if to-from <= 2*erasure.StripeLen {
+		return from, to
+	} else if to < int64(t.ref.BodyLen) {
+		to -= to % erasure.StripeLen
+	}
+	return (from + erasure.StripeLen - 1) / erasure.StripeLen * erasure.StripeLen, to
+}
 
 // between yields the memory for bytes [from, to) as slices, each with the number of its part.
 func (t *target) between(from, to int64) iter.Seq2[int, []byte] {

@@ -121,16 +121,23 @@ func (r *Receiver) code(ctx context.Context, src *bundleread.Source, sent Sent, 
 		}
 		blocks.Blocks = append(blocks.Blocks, pack.Block{Chunks: len(b.Chunks), Coded: b.Coded})
 	}
-	return r.make(ctx, src, patched.Sections(), room, func(m pack.Maker) (*pack.Member, error) {
-		fetched := r.roomFor(sent.Flow)
+	return r.make(ctx, src, patched.Sections(), room, r.gathering(src, sent.Flow, needs, func(m pack.Maker) (*pack.Member, error) {
+		return m.Adopt(sent.Hash, blocks, leaning.previous, leaning.Plan)
+	}))
+}
+
+// gathering returns code, preceded by src.Gather.
+func (r *Receiver) gathering(src *bundleread.Source, flow upload.Flow, needs []pack.Base, code func(pack.Maker) (*pack.Member, error)) func(pack.Maker) (*pack.Member, error) {
+	return func(m pack.Maker) (*pack.Member, error) {
+		fetched := r.roomFor(flow)
 		defer fetched.shrinkTo(0)
 		end, err := src.Gather(needs, func(size int64) bool { return size <= r.patches.Share() && fetched.covers(fetched.held+size) })
 		defer end()
 		if err != nil {
 			return nil, err
 		}
-		return m.Adopt(sent.Hash, blocks, leaning.previous, leaning.Plan)
-	})
+		return code(m)
+	}
 }
 
 var errForeignBase = errors.New("the previous version leans on another repository")

@@ -18,7 +18,6 @@ import (
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
 	"granary/internal/format/pack"
-	"granary/internal/format/patch"
 	"granary/internal/gateway/upload"
 	"granary/internal/piece"
 	"granary/internal/pool"
@@ -142,7 +141,7 @@ func (r WholeReceiver) codeWhole(ctx context.Context, whole Whole, frames io.Rea
 		return nil, err
 	}
 	src.Hold(whole.Hash, pack.Stored{Table: whole.Table, Body: body})
-	member, err := r.makeInOneTry(ctx, src, whole, leaning.Plan, room)
+	member, err := r.makeInOneTry(ctx, src, whole, leaning, room)
 	if err == nil && leaning.NeedsNewBase(member) {
 		return nil, errNewBase
 	}
@@ -150,9 +149,9 @@ func (r WholeReceiver) codeWhole(ctx context.Context, whole Whole, frames io.Rea
 }
 
 // makeInOneTry reserves memory by the gateway's estimate, which is low.
-func (r WholeReceiver) makeInOneTry(ctx context.Context, src *bundleread.Source, whole Whole, plan patch.Plan, room *reservation) (*pack.Member, error) {
+func (r WholeReceiver) makeInOneTry(ctx context.Context, src *bundleread.Source, whole Whole, leaning Leaning, room *reservation) (*pack.Member, error) {
 	stored, decoded := whole.Table.Offset(whole.Table.Chunks()), whole.Table.DecodedOffset(whole.Table.Chunks())
 	m := making{[]sha256lanes.Section{{Len: decoded}}, room, r.spreader(ctx, src, room.user),
-		func(m pack.Maker) (*pack.Member, error) { return m.Code(whole.Hash, plan) }}
+		r.gathering(src, whole.Flow, leaning.Needs, func(m pack.Maker) (*pack.Member, error) { return m.Code(whole.Hash, leaning.Plan) })}
 	return r.try(ctx, src, m, int64(max(whole.PatchLen, 0)/2*3+decoded/16), longestPatch(int64(stored)))
 }
