@@ -32,7 +32,7 @@ Unrelated fp32 took 320 ms, because its keys have only about 22 bits. Two bits f
 ## The rest
 
 - Staging starts at once unless the first 2 MiB promise a patch, and is called off if the rest does. So new bytes still stream to the stagers.
-- The keeper codes on one core as the bytes arrive, and never holds the plain bundle. Coding on all cores would need a buffer for it, and was not built.
+- The keeper first coded on one core as the bytes arrived. It now holds the bundle in memory and codes on all cores. The two were not timed side by side.
 - Each bundle gets a pack of its own, since the stock client sends few at a time and waits for each. That is as many shards as a plain push makes.
 - A bundle is patched if that saves a sixth, and in the background if a quarter of its sample is worth it. So fp32 weights between two moments qualify.
 - The leader's holds are deleted. "Code a stock client's bundles before staging them" is the commit that removes them. Whatever stays plain is recoded in the background,
@@ -41,8 +41,16 @@ Unrelated fp32 took 320 ms, because its keys have only about 22 bits. Two bits f
 Ten versions of 256 MB, with staging of 6 times that, took 0.115 and sent the hosts 0.145. That is one run, on 40 rough hosts and a loaded machine.
 One push of 256 MB with 5% changed moved 2.2 times its stored size in all, against 7.1 for new bytes. Gateways and stagers took 3.2 s of CPU, against 4.1.
 
-## What it costs
+## When the base is not at hand
 
-- A push now waits for its base. With no kept copy it reads that from the hosts, once, and is probably slower than a plain push. Fetching bases ahead is the next step.
-- Scattered edited rows, and a fork into a repository that has other weights, are no longer patched before placement. The background gets only the first.
-- No push was timed on a quiet machine, so the goals of 1.5 times the yardstick and 1.05 times the last release are open.
+The first version made a push wait while its base was read from the hosts or topped up, which broke the rule that no upload waits on a host.
+The gateway now asks the keeper first. If anything would have to come from a host, the bundle is staged plain, and its placement tries the patch before it writes shards.
+So the hosts still get only the patch. In one run of 256 MB, such a push moved 5.8 times its stored size against 2.3, and gateways and stagers took 4.9 s of CPU against 2.0.
+
+Three kinds of upload went without a good patch. These are shares of their size that the hosts were sent, in single runs of the tests in `test/e2e`.
+
+| Upload | Cause | Before | After |
+|---|---|---|---|
+| Scattered edited rows | Their chunks are too short for a search. They are now matched by their first bytes and their boundaries | 0.022 | 0.0015 |
+| A fork into a repository with other weights | Sources were tried only for an empty repository | 0.86 | 0.17 |
+| The second step of a `.bin` fork of safetensors | The first patch cost over 0.1, so it could be no intermediate, and every step paid as much again | 0.155 | 0.028 |

@@ -28,7 +28,11 @@ One cold read of 100 MiB, 22% changed, on a local cluster with two gateways. Fig
 | `granary pull` | 0.91 | 1.22; 1.048 | 1.17; 1.004 |
 
 The first version fetched each shared block by itself, and did not share one whose last frame alone was cut. We first blamed the number of shared blocks, but raising that changed nothing.
-A pull still costs the hosts 1.28 times a plain one's bytes, against a goal of 1.25. Probably that is because each fetch is widened to the base's chunks, and then to hosts' blocks.
+A pull still cost the hosts 1.28 times a plain one's bytes, against a goal of 1.25. We blamed the widening of each fetch to the base's chunks, and meant to fill whole shares.
+
+The cause was stripes. The cache's reads start and end where those do, and a base's do not, so each end took all ten blocks of a stripe. The ends are now read by themselves, from the data shards that have them.
+For the fifth version of 256 MB with 5% changed, the hosts' bytes fell from 1.157 to 0.994 of the size for `granary pull`, and from 1.029 to 0.964 for `hf download`. A plain version takes 0.89 to 0.92.
+That is one run each of `bench stages --pulls`, on a loaded machine. The price is about ten more requests for each fetch.
 
 Bases are not read through the gateways' cache. They would double a release's room there, and a fill would wait for other fills under the same limit.
 The price is that a base is fetched again for each version that is read cold, though usually from its keeper and not from hosts.

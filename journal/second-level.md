@@ -16,7 +16,7 @@ Only the chosen option was built. The other figures are by arithmetic from real 
 | **Groups: the first version leans on the base, and the others on that *intermediate*** | 0.028 | One more decoding |
 
 A group ends once a patch has cost more than the group's mean version. That needs no trial coding, and is within 2% of the best fixed length. Real groups grew from three to eight versions.
-A patch above 0.1 is no intermediate, since every cold read fetches it. So dense training keeps one level. Below 0.1 it starts no new base either, unless the old one is worn out.
+Every cold read fetches the intermediate, so one above 0.1 serves only while the patches on it cost under half as much, and one above a third never does. So dense training keeps one level. Below 0.1 it starts no new base either, unless the old one is worn out.
 
 ## What keeps an intermediate
 
@@ -24,7 +24,8 @@ A reference on its row would make every rule about carriers recursive. Instead t
 To cleanup that place is then part of a base, and leaves by the same stages. In random histories the longest stay of a deleted chunk was 26 days, against the promised 32.
 
 The row takes on even the base's chunks that it never reads. Otherwise a patch made half a grace after those were forsaken would start the clock again, which on paper gave 31.5 days.
-The price of naming a place is that uploading a lost intermediate again mends only itself, where a base mends its dependants.
+Naming a place caused two bugs. A purge missed the patch that an intermediate had before it was replaced, so its row now lists its former places.
+And uploading a lost intermediate again mended only itself. Readers now fall back on that upload, and cleanup makes its dependants plain.
 
 ## Results
 
@@ -62,10 +63,10 @@ Reads now share their ends, in `bundleread/ends.go`. The table has the hosts' by
 | `hf download` | 0.88-0.92 | 1.04-1.06 | 1.20 | 1.10-1.13 |
 | `granary pull` | 0.92-0.95 | 1.13-1.17 | 1.53 | 1.25-1.33 |
 
-So a pull still misses its goal of 1.25 times a plain one. Filling whole shares of a patched bundle, in place of each part that a pull asks for, is the next thing to try.
+A pull met its goal of 1.25 times a plain one only once [the ends of stripes were spared](reading-patched-bundles.md#rebuilding).
 
 ## Left as it is
 
 - **Uncompressed frames.** Compressing takes 1.85 s for a GB. The table fixes each frame's length, so every push would pay that, and every cold read again.
 - **A pack is freed a grace later than a plain bundle.** A backup that has the patched row needs the pack, and backups are kept for a grace.
-- **A lost pack keeps a purged base.** If the pack's hosts return, that base is the last means of rebuilding a committed file. Purging that file too lets go of it.
+- **A lost pack keeps a purged base while its hosts may return.** That base is the last means of rebuilding a committed file. Purging that file too lets go of it.
