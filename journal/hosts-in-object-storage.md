@@ -22,6 +22,7 @@ One storm puts 20 of 40 hosts behind one S3 server, and kills and throttles that
 
 Its first form failed before the checker ran: it restarted a host while the server was dead. A host whose storage is unreachable at the start exits, as one without its disk does,
 and leaves the retry to its service manager, which the harness lacks. So each outage now ends before the next fault, and restarting hosts gave way to losing shards.
+A second reader checked that change. No promise was at stake, and both the systemd unit and `granary node hosts` do retry. Nothing tested that, so an end-to-end test now starts the latter during an outage.
 
 ## What is left
 

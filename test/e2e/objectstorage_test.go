@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"io"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -28,13 +29,23 @@ func TestAFileSurvivesOnTenHostsInObjectStorageThatOneProcessServes(t *testing.T
 	for _, name := range hosts[20:] {
 		args = append(args, filepath.Join(c.Dir, "config", name+".json"))
 	}
+	// They start during an outage of their storage.
+	c.S3.Kill()
+	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	must(t, err)
+	t.Cleanup(func() { log.Close() })
 	process := exec.Command(c.Program(), args...)
-	process.Stderr, process.SysProcAttr = t.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	process.Stderr, process.SysProcAttr = io.MultiWriter(t.Output(), log), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	must(t, process.Start())
 	t.Cleanup(func() {
 		must(t, process.Process.Signal(syscall.SIGTERM))
 		must(t, process.Wait())
 	})
+	await(t, c, func(cluster.Status) bool {
+		said, _ := os.ReadFile(log.Name())
+		return bytes.Contains(said, []byte("will be started again"))
+	})
+	must(t, c.S3.Restart())
 	_, err = c.Await(func(cluster.Status) bool { _, err := c.Granary("fsck", "--deep"); return err == nil })
 	must(t, err)
 	must(t, c.Sim("drop-caches"))
