@@ -67,6 +67,8 @@ func (c *besideCmd) Run(ctx context.Context, out *figures) (err error) {
 		out.set("read_from_hosts_mb", s.median("read_from_hosts_mb"))
 		out.set("state_beside_s", s.median("state_beside_s"))
 		out.set("state_over_hosts_x", s.median("state_beside_s")/s.median("hosts_s"))
+	}
+	if s.count("most_shards_beside") > 0 {
 		out.set("most_shards_beside", s.quantile("most_shards_beside", 1))
 	}
 	if s.count("state_alone_s") > 0 {

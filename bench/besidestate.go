@@ -185,5 +185,8 @@ func (r *stateRun) save(ctx context.Context, state *checkpoint.Checkpoint, when 
 		return err
 	}
 	r.add("state_"+when+"_s", time.Since(began).Seconds())
+	if len(r.Kill) > 0 && when == "beside" {
+		return nil // The gateway that would be asked may be down.
+	}
 	return r.noteSpread("most_shards_"+when, repo, state.Files)
 }
