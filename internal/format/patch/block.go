@@ -50,6 +50,7 @@ type coder struct {
 	sorted                 []byte
 	written, read          [4]streams // read lies in sorted
 	low, high              []byte     // the bytes of the far elements
+	moved                  placesInTile
 }
 
 var coders pool.Of[coder]

@@ -32,9 +32,9 @@ func (s *sieve) putGaps(dst, bitmap []byte) []byte {
 	return append(s.putHuffman(dst, highest), lower...)
 }
 
-func (s *sieve) getGaps(r *fields.Reader, bitmap []byte, ones int) {
-	clear(bitmap)
-	highest, total := s.resize(&s.highest, ones), 0
+// getGaps fills places with those of the ones in a bitmap of so many bits.
+func (s *sieve) getGaps(r *fields.Reader, places []uint32, bitmapLen int) {
+	highest, total := s.resize(&s.highest, len(places)), 0
 	s.getHuffman(r, highest)
 	for _, n := range highest {
 		total += int(n & 31)
@@ -43,15 +43,15 @@ func (s *sieve) getGaps(r *fields.Reader, bitmap []byte, ones int) {
 	if r.Failed {
 		return
 	}
-	place, used := -1, 0
-	for _, n := range highest {
+	place, used, lower := -1, 0, s.lower
+	for i, n := range highest {
 		n &= 31
-		place += int(le.Uint64(s.lower[used>>3:])>>(used&7)&(1<<n-1) | 1<<n)
+		place += int(le.Uint64(lower[used>>3:])>>(used&7)&(1<<n-1) | 1<<n)
 		used += int(n)
-		if place >= 8*len(bitmap) {
+		if place >= bitmapLen {
 			r.Fail()
 			return
 		}
-		bitmap[place>>3] |= 1 << (place & 7)
+		places[i] = uint32(place)
 	}
 }

@@ -23,7 +23,11 @@ func vectorKernels() []kernels {
 		classes8:   classesThenRest(1, classes8AVX2, classes8),
 		classes16:  classesThenRest(2, classes16AVX2, classes16),
 		scatter:    sortsThenRest(scatterAVX2, scatter), gather: sortsThenRest(gatherAVX2, gather),
-		sift: siftAVX2, unsift: unsiftAVX2, halve: halveAVX2, double: doubleAVX2,
+		apply16: apply16AVX2,
+		sift:    siftAVX2, unsift: unsiftAVX2, halve: halveAVX2, double: doubleAVX2,
+	}
+	if hasQuickDeposit {
+		avx2.applyFew16 = applyFew16AVX2
 	}
 	if !cpu.X86.HasAVX512BW || !cpu.X86.HasAVX512VBMI || !cpu.X86.HasAVX512VBMI2 || !cpu.X86.HasAVX512GFNI {
 		return []kernels{avx2}
@@ -31,7 +35,7 @@ func vectorKernels() []kernels {
 	avx512 := avx2
 	avx512.name, avx512.sift, avx512.unsift = "AVX-512", siftAVX512, unsiftAVX512
 	avx512.scatter, avx512.gather = sortsThenRest(scatterAVX512, scatter), sortsThenRest(gatherAVX512, gather)
-	avx512.sort16, avx512.apply16 = sort16AVX512, apply16AVX512
+	avx512.sort16, avx512.apply16, avx512.applyFew16 = sort16AVX512, apply16AVX512, nil
 	return []kernels{avx512, avx2}
 }
 
@@ -77,6 +81,9 @@ func scatterNonzeroAVX2(s *streams, classes, codes []byte)
 
 //go:noescape
 func gatherAVX2(s *streams, classes, codes []byte)
+
+//go:noescape
+func apply16AVX2(s *streams, codes, base, data []byte, shift uint)
 
 func countAVX2(classes []byte) cursors {
 	const step = 15 * 32

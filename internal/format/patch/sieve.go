@@ -16,13 +16,17 @@ type sieve struct {
 	*kernels
 	huffman
 	gaps
-	bitmaps [maxDepth][]byte
+	bitmaps   [maxDepth][]byte
+	places    [maxDepth][mostGaps]uint32
+	fewValues [mostGaps]byte
 	// allocate returns at least n bytes. Tests put them just before memory that cannot be touched.
 	allocate func(n int) []byte
 }
 
 const (
 	maxDepth = 6
+	// mostGaps is the most values of a stream that is sifted to gaps.
+	mostGaps = 2047
 	// group is how many bytes of a stream one word of its bitmap stands for.
 	group = 64
 	// slack covers the padding to a whole group at every depth, and a vector's load or store after that.
@@ -74,7 +78,7 @@ func (s *sieve) put(dst, stream []byte, is content, depth int) []byte {
 	bitmap := s.resize(&s.bitmaps[depth], len(padded(stream))/8)
 	s.sift(padded(stream), bitmap)
 	values := stream[:n-zeros]
-	if len(values) < 2048 && len(values) < n/4 {
+	if len(values) <= mostGaps && len(values) < n/4 {
 		dst = s.putGaps(fields.Append(append(dst, siftedToGaps), len(values)), bitmap)
 	} else {
 		dst = s.put(fields.Append(append(dst, siftedToBitmap), len(values)), bitmap[:(n+7)/8], symbols, depth+1)
@@ -104,29 +108,49 @@ func (s *sieve) get(r *fields.Reader, stream []byte, is content, depth int) {
 		r.Fail()
 		return
 	}
-	// The values go at the end of the stream, from where they are spread towards its start.
 	stream = padded(stream)
-	values := stream[len(stream)-r.Number(n):]
 	bitmap := s.resize(&s.bitmaps[depth], len(stream)/4)
 	bitmap, signs := bitmap[:len(stream)/8], bitmap[len(stream)/8:]
 	if how == siftedToGaps {
-		s.getGaps(r, bitmap, len(values))
-	} else {
-		s.get(r, bitmap[:(n+7)/8], symbols, depth+1)
-		clear(bitmap[(n+7)/8:])
+		places := s.places[depth][:r.Number(min(n, mostGaps))]
+		s.getGaps(r, places, len(stream))
+		s.getValues(r, stream[:len(places)], signs, is, depth)
+		s.spread(r, stream, places)
+		return
 	}
-	if is == signed {
-		copy(signs, r.Take((len(values)+7)/8))
-		s.get(r, values, magnitudes, depth+1)
-		s.double(padded(values), signs)
-	} else {
-		s.get(r, values, is, depth+1)
-	}
+	// The values go at the end of the stream, from where they are spread towards its start.
+	values := stream[len(stream)-r.Number(n):]
+	s.get(r, bitmap[:(n+7)/8], symbols, depth+1)
+	clear(bitmap[(n+7)/8:])
+	s.getValues(r, values, signs, is, depth)
 	if countOnes(bitmap) != len(values) { // unsift would read past the values
 		r.Fail()
 		return
 	}
 	s.unsift(stream, bitmap, len(values))
+}
+
+// getValues reads what was sifted from a stream. signs is working memory.
+func (s *sieve) getValues(r *fields.Reader, values, signs []byte, is content, depth int) {
+	if is != signed {
+		s.get(r, values, is, depth+1)
+		return
+	}
+	copy(signs, r.Take((len(values)+7)/8))
+	s.get(r, values, magnitudes, depth+1)
+	s.double(padded(values), signs)
+}
+
+// spread is unsift for a few values, which lie at the start of the stream.
+func (s *sieve) spread(r *fields.Reader, stream []byte, places []uint32) {
+	if r.Failed {
+		return // The places are left over from another stream.
+	}
+	values := s.fewValues[:copy(s.fewValues[:], stream[:len(places)])]
+	clear(stream)
+	for i, place := range places {
+		stream[place] = values[i] + 1
+	}
 }
 
 func countOnes(bitmap []byte) (n int) {
