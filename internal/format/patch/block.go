@@ -50,7 +50,6 @@ type coder struct {
 	sorted                 []byte
 	written, read          [4]streams // read lies in sorted
 	low, high              []byte     // the bytes of the far elements
-	moved                  placesInTile
 }
 
 var coders pool.Of[coder]

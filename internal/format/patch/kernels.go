@@ -21,8 +21,6 @@ type kernels struct {
 
 	// sort16 is subtract16, classes16 and scatter in one loop, and apply16 is classes16, gather and add16. They may be nil.
 	sort16, apply16 func(s *streams, codes, base, data []byte, shift uint)
-	// applyFew16 is apply16 for one tile, and is quicker if few codes are not zero. It may be nil.
-	applyFew16 func(s *streams, codes, base, data []byte, shift uint, scratch *placesInTile)
 	// sift marks the bytes that are not zero in the bitmap, and moves them, each less one, to the start of the stream.
 	sift func(stream, bitmap []byte)
 	// unsift undoes sift, but takes the values from the end of the stream. The bitmap must have that many ones.
@@ -31,11 +29,9 @@ type kernels struct {
 	halve, double func(values, bitmap []byte)
 }
 
-type placesInTile [tileLen + group]uint16
-
 // available lists the sets of kernels that this processor runs, the fastest first.
 var available = append(vectorKernels(), kernels{
-	"Go", subtract8, add8, subtract16, add16, subtract32, add32, classes8, classes16, scatter, gather, nil, nil, nil,
+	"Go", subtract8, add8, subtract16, add16, subtract32, add32, classes8, classes16, scatter, gather, nil, nil,
 	sift, unsift, halve, double,
 })
 

@@ -26,16 +26,13 @@ func vectorKernels() []kernels {
 		apply16: apply16AVX2,
 		sift:    siftAVX2, unsift: unsiftAVX2, halve: halveAVX2, double: doubleAVX2,
 	}
-	if hasQuickDeposit {
-		avx2.applyFew16 = applyFew16AVX2
-	}
 	if !cpu.X86.HasAVX512BW || !cpu.X86.HasAVX512VBMI || !cpu.X86.HasAVX512VBMI2 || !cpu.X86.HasAVX512GFNI {
 		return []kernels{avx2}
 	}
 	avx512 := avx2
 	avx512.name, avx512.sift, avx512.unsift = "AVX-512", siftAVX512, unsiftAVX512
 	avx512.scatter, avx512.gather = sortsThenRest(scatterAVX512, scatter), sortsThenRest(gatherAVX512, gather)
-	avx512.sort16, avx512.apply16, avx512.applyFew16 = sort16AVX512, apply16AVX512, nil
+	avx512.sort16, avx512.apply16 = sort16AVX512, apply16AVX512
 	return []kernels{avx512, avx2}
 }
 

@@ -18,8 +18,6 @@ const (
 	numClasses = 8 // each is two octaves, and few weights of a tensor are 16 octaves apart
 	far        = 255
 	tileLen    = 60 * group // elements
-	// Few elements have moved if there are more than fewMoves for each byte of their streams.
-	fewMoves = 5
 )
 
 // streams has a stream of codes for each class. The length of each is how far it has been written or read.
@@ -135,7 +133,7 @@ func (c *coder) getMoves(r *fields.Reader, f form, n int, data []byte) {
 		lengths[last] -= lengths[k]
 	}
 	// The lengths may not fit the base. That is noticed after each tile, so a tile's worth of bytes follows the last stream.
-	planes, unread := planesOf(f.kind(), &c.read), len(r.Rest)
+	planes := planesOf(f.kind(), &c.read)
 	room := c.resize(&c.sorted, len(planes)*(n+numClasses*slack)+tileLen)
 	for p := range planes {
 		for k, length := range lengths {
@@ -153,9 +151,9 @@ func (c *coder) getMoves(r *fields.Reader, f form, n int, data []byte) {
 	if r.Failed {
 		return // The codes are left over from another call.
 	}
-	farSeen, fewMoved := 0, unread-len(r.Rest) < n/fewMoves
+	farSeen := 0
 	c.eachTile(f, data, func(t tile) bool {
-		c.applyTile(planes, t, fewMoved)
+		c.applyTile(planes, t)
 		c.eachFar(t, func(element []byte) {
 			if farSeen < len(low) {
 				element[0], element[1] = low[farSeen], high[farSeen]
@@ -176,13 +174,10 @@ func (c *coder) getMoves(r *fields.Reader, f form, n int, data []byte) {
 }
 
 // applyTile undoes sortTile, but for the far elements.
-func (c *coder) applyTile(planes []streams, t tile, fewMoved bool) {
+func (c *coder) applyTile(planes []streams, t tile) {
 	n, width := t.len(), t.kind.Width()
 	codes := c.resize(&c.codes, n*len(planes))
 	switch {
-	case width == 2 && c.applyFew16 != nil && n%group == 0 && fewMoved:
-		c.applyFew16(&planes[0], codes, t.base, t.data, kinds[t.kind].classAt, &c.moved)
-		return
 	case width == 2 && c.apply16 != nil && n%group == 0:
 		c.apply16(&planes[0], codes, t.base, t.data, kinds[t.kind].classAt)
 		return
