@@ -77,7 +77,7 @@ The three changes were timed only together. fp8 and fp32 have no fused loop, so 
 With streams twice as long, more of them passed the 1,024 values up to which gaps are coded, and the first column was .00558. That limit is now 2,048.
 The last three columns are from before that. What is left of encoding is mostly the wait for two streams from memory.
 
-Finding each changed element by its rank in its class would skip the sorting. By a count of instructions it wins only below about 2% changed, so it was not built.
+Finding each changed element by its rank in its class would skip the sorting. By a count of instructions it wins only below about 2% changed.
 
 ## Sorting with AVX2
 
@@ -89,3 +89,18 @@ and together with the tiles and the eight classes:
 |---|---|---|---|---|---|---|
 | s/GB to encode/decode, before | 1.25/.95 | 1.20/.92 | 1.66/1.22 | 1.73/1.26 | 2.07/1.55 | 3.62/2.72 |
 | after | .57/.50 | .57/.50 | .97/.70 | 1.25/.78 | .70/.71 | 2.99/1.56 |
+
+## Decoding with AVX2 again
+
+Decoding was still 30% of a stager's time without AVX-512. These are s/GB on a loaded Zen 5 with AVX-512 turned off: the sum of each block's best of 25, over 12 MiB.
+The last three rows ran in turn. The first is from a run just before, in which the machine's load spoilt the second column.
+
+| | 1.2% | 2% | 3.5% | 5% | 9% |
+|---|---|---|---|---|---|
+| Before | .272 | | .306 | .316 | .347 |
+| A stream of gaps is written straight to its places, with no bitmap | .242 | .280 | .293 | .314 | .339 |
+| **That, and one loop for classes, picking and adding** | .226 | .261 | .276 | .286 | .316 |
+| In place of that loop: copy the base, and find each moved element by its rank, with `PDEP` | .190 | .242 | .307 | .325 | .418 |
+
+By a count of instructions we expected the last row to win up to 9% changed. It wins only below 3%, by a sixth at most, and needs a second path for older processors.
+So it was removed, by the commit "Keep only the fused loop for AVX2".

@@ -40,10 +40,12 @@ Blocks are checked before they are packed, so the packed bytes are parsed again,
 
 A bundle is cut into spans of 8 MiB. A user runs as many as there are cores, in order, so a stager that keeps more than its share of bases no longer finishes alone on a few cores.
 
+A user could take only half of the spans' memory, which was five spans, whatever the cores. Now it is all but one span's, which is nine.
+
 ## SHA-256 from the checked bytes
 
-The check decodes into memory that the stager's SHA-256 worker borrows. Hashing in the same pass would save that memory, but only a file's first bundle has its state in time.
-The room is the worker's own, eight bundles by default. Past that, a leg rebuilds its bundle as before.
+At first the check decoded into memory that the SHA-256 worker borrowed, since only a file's first bundle has its state in time. The trainer now sends its state at every 64 KiB.
+The stager hashes those stretches while they are in its cache, and the worker checks only that they join.
 
 Keeping the previous version in memory between steps would save most of what is left. We did not build it, since only a benchmark's checkpoint fits.
 
@@ -53,20 +55,49 @@ The keeper now stores every patch, and later replaces one that has grown too lar
 but it writes 30 shards and reads them back before its swap. For a terabyte that is 800 s of all the hosts' links, by which time later steps lean on the old base again.
 The base stays uncompressed. That costs 16% more room once, and saves each later step its decompression.
 
-A base that has been closed, by a purge or half a grace after its file went, can carry no patch. The step that finds it so is still staged plain while the trainer waits.
+A base is closed half a grace after its file went, and the step that found it so was staged plain while the trainer waited. Cleanup now marks it as closing after a third of a grace,
+which is one daily pass sooner, and the next step starts a new base in the background. A run that never outgrows its base then stores one every four days, where it did every five.
+A purge still closes a base at once, and costs one plain step.
 
-## What is left
+## A second pass
 
-Of a profile over six seconds, the stagers had 80%, the control nodes 17% and the gateways 4%. Of the stagers':
+These changes were timed together: SHA-256 from the trainer's states, coding against the window with no copy, one query for a bundle's lineage, base files opened once, and nine spans.
+`bench step --servers 0 --no-rival --fleets calm --steps 5 --pause 1s` ran three times in turn with `97238ef4`, on a quiet EPYC without AVX-512. The trainer changed too, but its last bundle left at 0.39 to 0.50 s in both.
+
+| Step | Push, before | after | Hub's CPU s/GB, before | after |
+|---|---|---|---|---|
+| 1, 2 and 5, which we take to be stored as they came | 1.17 s (0.90-1.29) | 0.81 s (0.74-0.89) | 6.7 (4.6-7.5) | 4.4 (4.1-5.1) |
+| 3 and 4, which are coded again | 1.54 s (1.46-1.72) | 1.18 s (1.00-1.28) | 9.0 (8.6-10.0) | 7.0 (5.9-7.5) |
+
+The floor was 2.5 to 3.2. So the mean is twice the floor, where the goal is 1.5 times. The hub's nodes and hosts exchanged 0.10 of the size.
+In one run, 4 GB took 2.7 to 4.0 s to push, with the profiler on and no cap on the link. The table has the stagers' profile from that run. They had 76% of all samples, the control nodes 17% and the gateways 7%.
 
 | Work | Share |
 |---|---|
-| Three decodings and one coding of patches | 35% |
-| Reading and decompressing the base | 19% |
-| Copies between the window and the blocks | 10% |
-| BLAKE3; CRC-32C, some of it counted under reading; SHA-256 | 8%; 8%; 7% |
+| Decoding patches | 30% |
+| BLAKE3 | 14% |
+| Reading and decompressing the base | 15% |
+| CRC-32C, four passes | 11% |
+| SHA-256 | 10% |
+| All that is outside the spans | 11% |
 
-- The copies could go if the window were one run of bytes that the coder read in place.
-- An idle hub takes about a third of a core. On the control nodes no one thing stood out: in a profile of steps with 100 hosts, probes were about a tenth, and most was the handling of small calls.
-  Each bundle makes about ten reads of the catalog, which one query could replace.
-- A keeper that freezes, where a killed one refuses calls, is waited for until the leader finds it down. That has not been timed.
+The floor counts three decodings and two passes of CRC. A step on an intermediate needs four of each, and each pass costs more among the others than it does alone.
+
+| Tried or weighed | Outcome |
+|---|---|
+| CRC-32C by carry-less multiplication | Kept. 41 GB/s against 22 for one chunk, on a loaded Zen 5. It needs AVX-512, so the table above has none of it |
+| `GOGC=800`, against page faults | No gain in one run: 5.6 CPU s/GB against 5.5 |
+| The other BLAKE3 library, with AVX2 | Within a tenth, either way |
+| A new chunk's CRC once, where it is taken before and after the hash | Not done. It would save 3%, and a flip during that one pass would leave an acknowledged file unreadable |
+| [A quicker decoder for AVX2](patch-coder.md#decoding-with-avx2-again) | Kept, but it came after the table |
+
+## When a node fails
+
+A gateway probes the keeper while it waits, and turns to the next stager after 1.2 s of silence. It used to wait until the leader found the keeper down.
+The trainer's blocks are lent to a second gateway at once, so that servers still get them if one dies.
+
+Each of these is one step of 1 GB to 16 servers, beside calm ones of 2.44 s (2.07-2.87). No run was made without the two changes.
+
+| A gateway killed | A stager killed | The leader killed | A stager frozen |
+|---|---|---|---|
+| 2.76 s | 2.89 s | 2.85 s | 4.55 s |
