@@ -24,15 +24,9 @@ func BenchmarkAdopt(b *testing.B) {
 		return all.store(saved).Bundle
 	}
 	against := func(hash xet.Hash) patch.Plan { return patch.Plan{{Len: n, Kind: patch.BFloat16, Base: hash.String()}} }
-	patched := func(src Source, hash, base xet.Hash) map[xet.Hash]*Index {
-		member := must.Get(Code(src, hash, against(base)))
-		p := must.Get(Assemble([]*Member{member}))
-		all[p.Hash] = p.Stored
-		return map[xet.Hash]*Index{hash: must.Get(Open(all, member.Ref(1), p.Hash, p.Places[0]))}
-	}
 	base, intermediate, previous, step := train(0.02), train(6e-7), train(4e-7), train(4e-7)
-	src := leaningOn{all, patched(all, intermediate, base)}
-	sent, indexes := all.send(step, against(previous)), patched(src, previous, intermediate)
+	src := leaningOn{all, all.patched(all, intermediate, against(base))}
+	sent, indexes := all.send(step, against(previous)), all.patched(src, previous, against(intermediate))
 	for b.SetBytes(n); b.Loop(); {
 		member := must.Get(Maker{Source: src}.Adopt(step, sent, indexes, against(intermediate)))
 		b.ReportMetric(float64(member.Len())/n, "share")

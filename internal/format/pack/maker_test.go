@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"granary/internal/format/bundle"
@@ -131,4 +132,49 @@ func TestABitThatFlipsWhileAPatchIsMadeGivesNoMember(t *testing.T) {
 			t.Errorf("after a flip in %s: %v", c.name, err)
 		}
 	}
+}
+
+// Many small files lie in another order in each version, so every block of every level leans on several places.
+func TestAStepOfShuffledFilesIsAdoptedThroughThreeLevels(t *testing.T) {
+	const fileLen, files = 150_000, 64
+	rng, all := rand.New(rand.NewPCG(1, 1)), Memory{}
+	data, _ := weights(fileLen * files)
+	var hash xet.Hash
+	var order []int
+	next := func() (plan patch.Plan) {
+		var saved []byte
+		before := order
+		order = rng.Perm(files)
+		for _, file := range order {
+			plan = append(plan, patch.Segment{Offset: int64(len(saved)), Len: fileLen, Kind: patch.BFloat16, Base: hash.String(), BaseOffset: int64(slices.Index(before, file) * fileLen)})
+			data[file*fileLen+2*rng.IntN(fileLen/2)]++
+			saved = append(saved, data[file*fileLen:][:fileLen]...)
+		}
+		hash = all.store(saved).Bundle
+		return plan
+	}
+	next()
+	var previous map[xet.Hash]*Index
+	var onBase patch.Plan
+	for range 2 {
+		last := hash
+		plan := next()
+		previous, onBase = all.patched(leaningOn{all, previous}, hash, plan), plan.Through(map[string]patch.Plan{last.String(): onBase})
+		if len(previous[hash].intermediates) == 0 {
+			onBase = plan
+		}
+	}
+	last := hash
+	plan := next()
+	if _, err := (Maker{Source: all}).Adopt(hash, all.send(hash, plan), previous, plan.Through(map[string]patch.Plan{last.String(): onBase})); err != nil {
+		t.Error(err)
+	}
+}
+
+// patched adds a pack with the patch of a bundle, and returns the bundle's index.
+func (m Memory) patched(src Source, hash xet.Hash, plan patch.Plan) map[xet.Hash]*Index {
+	member := must.Get(Code(src, hash, plan))
+	p := must.Get(Assemble([]*Member{member}))
+	m[p.Hash] = p.Stored
+	return map[xet.Hash]*Index{hash: must.Get(Open(m, member.Ref(1), p.Hash, p.Places[0]))}
 }

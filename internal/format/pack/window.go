@@ -21,9 +21,10 @@ import (
 
 const (
 	// mostLent is how many slabs one view reads in place. A block usually overlaps two of the version before.
-	mostLent = 2
-	// mostSlabs exceeds what the views of three levels can have in use, with the slabs that they are filling.
+	mostLent  = 2
 	mostSlabs = 8
+	// mostFilling slabs are filled at once: of the previous version, of its intermediate, and of their plain base.
+	mostFilling = 3
 )
 
 type window struct {
@@ -105,7 +106,7 @@ func (w *window) extend(v *view, segment patch.Segment, room []byte, p purpose) 
 		}
 		piece := s.bytes[wanted.From-s.From : min(wanted.To, s.To)-s.From]
 		s.isLeanedOn, s.isSpent = isLeanedOn, wanted.To >= s.To && (p.isCheck || !isLeanedOn)
-		if !slices.Contains(v.slabs, s) && len(v.slabs) < mostLent {
+		if !slices.Contains(v.slabs, s) && len(v.slabs) < mostLent && w.inUse() < mostSlabs-mostFilling {
 			v.slabs, s.users = append(v.slabs, s), s.users+1
 		} else if !slices.Contains(v.slabs, s) {
 			piece = room[:copy(room, piece)]
@@ -113,6 +114,13 @@ func (w *window) extend(v *view, segment patch.Segment, room []byte, p purpose) 
 		v.Pieces, room, wanted.From = append(v.Pieces, piece), room[len(piece):], wanted.From+len(piece)
 	}
 	return nil
+}
+
+func (w *window) inUse() (n int) {
+	for _, s := range w.slabs {
+		n += min(s.users, 1)
+	}
+	return n
 }
 
 // slabFor returns a slab that has the start of a stretch. x is nil unless the bundle is patched.
