@@ -91,12 +91,15 @@ The floor counts three decodings and two passes of CRC. A step on an intermediat
 | A new chunk's CRC once, where it is taken before and after the hash | Not done. It would save 3%, and a flip during that one pass would leave an acknowledged file unreadable |
 | [A quicker decoder for AVX2](patch-coder.md#decoding-with-avx2-again) | Kept, but it came after the table |
 
+The window that makes no copies at first had one slab too few for three levels that each lean on several places. A run with 1,000 small files found that, by crashing a stager.
+
 ## When a node fails
 
-A gateway probes the keeper while it waits, and turns to the next stager after 1.2 s of silence. It used to wait until the leader found the keeper down.
+A gateway probes the keeper while it waits, and turns to the next stager after 2.5 s of silence. It used to wait until the leader found the keeper down.
 The trainer's blocks are lent to a second gateway at once, so that servers still get them if one dies.
 
 Each of these is one step of 1 GB to 16 servers, beside calm ones of 2.44 s (2.07-2.87). No run was made without the two changes.
+The silence was then 1.2 s. We lengthened it to spare a keeper that is only busy, so expect the last figure to be 1.3 s more.
 
 | A gateway killed | A stager killed | The leader killed | A stager frozen |
 |---|---|---|---|

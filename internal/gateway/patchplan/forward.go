@@ -32,8 +32,9 @@ const (
 	leastForwarded = 256 << 10
 	// stagersTried is the base's keeper, and the stager that would take its place.
 	stagersTried = 2
-	// A stager that is storing a bundle is probed so often, and must answer within silentFor.
-	probeEvery, silentFor = 300 * time.Millisecond, 1200 * time.Millisecond
+	// A stager that is storing a bundle is probed so often, and must answer within silentFor. Its stand-in has to fetch
+	// the base, so one that is merely busy is worth waiting for.
+	probeEvery, silentFor = 300 * time.Millisecond, 2500 * time.Millisecond
 )
 
 // Forward reports whether it has had the bundle stored as a patch. If not, the caller stages it plain. bases has the
