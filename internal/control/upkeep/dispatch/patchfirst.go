@@ -96,9 +96,6 @@ func (q *queue) applyHint(t *Task) {
 // takePlans returns the plans that a placement should try first, or nil. They are tried only once.
 func (q *queue) takePlans(v *catalog.View, job leaderapi.Job) *leaderapi.Plans {
 	h := q.hints.byGen[job.Gen]
-	if job.Kind != leaderapi.Place {
-		return nil
-	}
 	q.hints.remove(job.Gen)
 	if h.Plans == nil || h.Plans.Bundles[0].Hash != job.Generation.Ref.Hash {
 		return nil

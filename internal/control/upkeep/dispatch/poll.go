@@ -75,7 +75,9 @@ func (d *Dispatcher) handOut(w *worker, wake chan struct{}) (jobs []leaderapi.Jo
 				dropped = true
 				continue
 			}
-			job.PatchFirst = d.queue.takePlans(v, job)
+			if job.Kind == leaderapi.Place && p.RoomForBundle() >= storage.Shards { // With fewer hosts, a patch would have its bases staged again.
+				job.PatchFirst = d.queue.takePlans(v, job)
+			}
 			t.sent, t.sentAt = true, time.Now()
 			t.starts = map[catalog.NodeID]uint32{}
 			for _, at := range job.Check {
