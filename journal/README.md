@@ -1,0 +1,44 @@
+# The journal
+
+Each file records one decision: the problem, the options with their numbers, and the wrong guesses. An entry describes the code of its day, and [the manual](../README.md#manual) describes today's.
+These decisions matter most. [bugs/](bugs) has a file for each bug, with its cause and fix.
+
+## Shipping a training step
+
+Start with [a step, end to end](a-step-end-to-end.md), which says what each stage gained and where the time still goes.
+
+| Decision | Why |
+|---|---|
+| [One patch coder for pushes, storage and pulls](patch-coder.md) | It lies on every path, and the first took 3 to 5 CPU s for each GB |
+| [A bundle may be stored as a patch](patched-bundles.md) | Ten trained versions shared no chunk. They took 0.87 of their size, and take 0.12 as patches |
+| [Patches are two deep, and no deeper](second-level.md) | With one level they grow as training moves on, and long chains slow every read |
+| [Trainers get a client of our own](pushing-from-a-trainer.md) | The stock client sends 0.87 of a step, and cannot make one commit from many ranks |
+| [A stock upload is patched before it is staged](coding-before-staging.md) | Plain bundles that waited for their commit did not fit in staging |
+| [The hub reads a base once](the-hubs-step.md) | Stagers read it four times, and coded each bundle on one core |
+| [Servers get the trainer's own patch](a-servers-step.md) | A small patch still cost a server three times the least processor time |
+| [Servers share parts by our own protocol](pull-peers.md), and [stay connected between steps](a-standing-fleet.md) | A torrent library took more copies from the hub |
+| [A release moves its tag in one step](releases.md) | Deleting and creating it made lookups fail, and a rollback took as long as a release |
+| [Large uploads pause for steps](steps-beside-a-state.md) | Saving a training state made other runs' steps take 3 to 4 times as long |
+
+## Not waiting for the slowest host
+
+| Decision | Why |
+|---|---|
+| [Uploads are staged first](where-an-upload-waits.md) | A bundle is then safe before any host has it. Placing first was built too, and lost |
+| [Spare hosts take over from slow ones](slow-hosts.md) | With 5% of the hosts slow, 79% of bundles meet one |
+| [Stagers hold the shards that a push finds missing](top-up.md) | Staging the bundle again took three whole copies for a missing tenth |
+| [SHA-256's state travels to the bytes](moving-the-hash.md) | A push that changed 5% moved the other 95%, only to hash it |
+| [The cache has a policy of its own](cache-policy.md) | Under LRU, a checkpoint that is larger than the cache never hits |
+
+## Never losing a file
+
+| Decision | Why |
+|---|---|
+| [Safety rests on the order of the catalog's steps](catalog-steps.md) | An order to delete must be right however late it arrives |
+| [A control node has a new Raft id at each start](coming-back.md), which [chose the library](raft-library.md) | Raft assumes that a disk never forgets, and ours may be old or empty |
+| [The control nodes agree on the time](cluster-time.md) | One wrong clock ended an undo and all backups within 3 s |
+| [Shards are spread evenly over providers](failure-domains.md) | [A simulation](years-of-churn.md) found nearly all the risk in providers that vanish together |
+| [Bundles are compacted](compaction.md) | The hosts held up to 9.6 times the live bytes, and purged bytes stayed |
+| [The hub makes the stock client fail](stale-downloads.md) | It otherwise exits 0 with an old copy, or with bytes of two commits |
+
+[The fault harness](fault-harness.md) tests the promises, and [the check of patched bundles](checking-patched-bundles.md) extends it.
