@@ -3,7 +3,9 @@ package e2e
 import (
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"net/http"
+	"net/http/httptest"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -85,5 +87,40 @@ func TestAServerThatJoinsBetweenStepsIsServedByItsSite(t *testing.T) {
 	}
 	if got := join(files, "west"); got.Peers > 0 {
 		t.Errorf("a server of another site received %+v", got)
+	}
+}
+
+func TestASiteThatWasCutOffCatchesUpByOnePatch(t *testing.T) {
+	c := start(t, trustLoopback)
+	step := stepper(t, c)
+	files := step()
+	var isCut atomic.Bool
+	link := func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
+		answer := httptest.NewRecorder()
+		hub.ServeHTTP(answer, r)
+		if isCut.Load() {
+			panic(http.ErrAbortHandler)
+		}
+		maps.Copy(w.Header(), answer.Header())
+		w.WriteHeader(answer.Code)
+		_, _ = answer.Body.WriteTo(w)
+	}
+	near := newPuller(t, c, cluster.Current).follow("--site=near")
+	near.next(files)
+	var far []*followingServer
+	for range 2 {
+		far = append(far, newPuller(t, c, cluster.Current).through(link).follow("--site=far"))
+		far[len(far)-1].next(files)
+	}
+	isCut.Store(true)
+	for range 2 {
+		files = step()
+		near.next(files)
+	}
+	isCut.Store(false)
+	for _, server := range far {
+		if got := server.next(files).Bytes; got.Hub+got.Peers > files.size()/5 {
+			t.Errorf("two steps took %+v", got)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -13,12 +14,14 @@ import (
 	client "granary/internal/client/pull"
 	"granary/internal/client/pull/parts"
 	"granary/internal/client/pull/swarm"
+	"granary/internal/format/pullpatch"
 	"granary/test/cluster"
 )
 
 // watched is what a proxy has seen of a follower's requests.
 type watched struct {
 	asked, wantedPreview atomic.Int64 // for listings, recipes and plans; for the next head
+	waypoints            atomic.Int64 // in the first blocks of pieces
 	lookups              turnstile    // of the head, when the follower does not wait for news
 }
 
@@ -29,20 +32,31 @@ func (seen *watched) see(w http.ResponseWriter, r *http.Request, hub http.Handle
 	if path := r.URL.Path; strings.Contains(path, "/tree/") || strings.HasSuffix(path, "/recipes") || strings.HasSuffix(path, "/plans") {
 		seen.asked.Add(1)
 	}
+	if isPatch(r) {
+		piece := httptest.NewRecorder()
+		hub.ServeHTTP(piece, r)
+		first, _ := pullpatch.NextBlock(piece.Body.Bytes())
+		seen.waypoints.Add(int64(len(first.Waypoints)))
+	}
 	seen.lookups.before(func(r *http.Request) bool {
 		return strings.Contains(r.URL.Path, "/revision/") && !r.URL.Query().Has("known")
 	})(w, r, hub)
 }
 
-func TestAStepComesWithItsListingRecipesAndPlans(t *testing.T) {
-	c := start(t)
+// stepper returns a function that pushes the next step of a small checkpoint.
+func stepper(t *testing.T, c *cluster.Cluster) func() contents {
 	trainer, cp := newPusher(t, c), newCheckpoint(t, 4*mib, 2)
-	step := func() contents {
+	return func() contents {
 		cp = cp.Next(checkpoint.Step)
 		files := contentsOf(t, cp)
 		trainer.push(anyAmount, repo, files.inFolder(t))
 		return files
 	}
+}
+
+func TestAStepComesWithItsListingRecipesAndPlans(t *testing.T) {
+	c := start(t)
+	step := stepper(t, c)
 	var seen watched
 	files := step()
 	proxied, patches := newPuller(t, c, cluster.Current).through(seen.see).counting(isPatch)
@@ -54,6 +68,9 @@ func TestAStepComesWithItsListingRecipesAndPlans(t *testing.T) {
 	files = step()
 	if got := server.next(files).Bytes; seen.asked.Load() > 0 || got.Hub > files.size()/10 {
 		t.Errorf("the step took %d requests besides its patches, and %+v", seen.asked.Load(), got)
+	}
+	if seen.waypoints.Load() == 0 {
+		t.Error("the trainer's waypoints did not reach the server")
 	}
 
 	// It fetches before the hub has confirmed the commit, and so must drop one that has been replaced by then.

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"granary/internal/client/pull/parts"
 	"granary/internal/format/peering"
+	"granary/internal/gateway/tracker"
 	"granary/internal/must"
 )
 
@@ -95,6 +97,27 @@ func TestConnectionsOutlastASet(t *testing.T) {
 			}
 			if got := must.Get(taker.Fetch(t.Context(), lacksOne)); got.Peers != partLen || dials.Load() != 2 {
 				t.Fatalf("set %d brought %+v, after %d dials", id, got, dials.Load())
+			}
+		}
+	})
+}
+
+func TestOnlyAFleetOfAHundredInASiteIsLarge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHub(t)
+		for site, others := range map[string]byte{"small": 98, "large": 99, "": 99} {
+			for i := range others {
+				h.mu.Lock()
+				must.Get(h.table.Announce(time.Now(), tracker.Visit{Swarm: peering.InSite(sha256.Sum256([]byte("fleet main")), site), Key: peering.Key{i}}))
+				h.mu.Unlock()
+			}
+			n := h.nodeWith(Config{Fleet: "main", Site: site})
+			n.Hold(nil, true)
+			for n.fleet.Load().orders.Load() == nil {
+				runtime.Gosched()
+			}
+			if n.IsInLargeSite() != (site == "large") {
+				t.Errorf("site %q is misjudged", site)
 			}
 		}
 	})
