@@ -52,8 +52,9 @@ func (c *switchCmd) Run(ctx context.Context, out *figures) error {
 		}
 		ctx, stop := context.WithCancel(ctx)
 		all, ctx := errgroup.WithContext(ctx)
+		pulling := make(chan struct{}, 128)
 		for i := range c.Followers {
-			all.Go(func() error { return follow(ctx, t, repo, i, switches) })
+			all.Go(func() error { return follow(ctx, t, repo, i, pulling, switches) })
 		}
 		err := c.measure(ctx, t, repo, live, switches, out)
 		stop()
@@ -61,15 +62,20 @@ func (c *switchCmd) Run(ctx context.Context, out *figures) error {
 	})
 }
 
-func follow(ctx context.Context, t *target, repo string, i int, switches chan<- switched) error {
+// follow limits its connections, and waits for a place in pulling, so that 20,000 descriptors do for all followers.
+func follow(ctx context.Context, t *target, repo string, i int, pulling chan struct{}, switches chan<- switched) error {
 	name := fmt.Sprint("follower-", i)
 	hub := &hubcall.Client{Endpoint: t.endpoint(i), Token: func() string { return t.token }, Type: "model", Repo: repo, HTTP: must.Get(hubapi.NewHTTP(""))}
-	hub.HTTP.Transport.(*http.Transport).MaxConnsPerHost = 3 // so that 20,000 descriptors do for all of them
+	hub.HTTP.Transport.(*http.Transport).MaxConnsPerHost = 3
 	p := pull.Puller{Hub: hub, Revision: "prod", CacheDir: filepath.Join(t.work, name), Keep: 2, Say: func(message string) {
 		if i == 0 {
 			fmt.Fprintln(os.Stderr, message)
 		}
 	}}
+	p.Watch = func(*pull.Progress) func() {
+		pulling <- struct{}{}
+		return func() { <-pulling }
+	}
 	defer p.Report(pull.Server{Name: name, Follows: true})()
 	return p.Follow(ctx, func(r pull.Result) error {
 		switches <- switched{r, time.Now()}
