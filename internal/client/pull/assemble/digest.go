@@ -4,12 +4,12 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
-	"hash/crc32"
 	"io"
 	"os"
 	"sync"
 
 	"granary/internal/client/pull/spare"
+	"granary/internal/crc32c"
 	"granary/internal/format/recipe"
 	"granary/internal/linux"
 	"granary/internal/pool"
@@ -35,7 +35,7 @@ type digest struct {
 	rooms       [2]*[recipe.MaxPartLen]byte
 	sum         *sha256lanes.Hash
 	beside      sync.WaitGroup // hashes the last block by its waypoints
-	crc         uint32         // by the polynomial of IEEE, for which Go uses AVX-512
+	crc         uint32
 }
 
 func newDigest(src *os.File, s *spare.File) *digest {
@@ -61,7 +61,7 @@ func (d *digest) add(block []byte, claimed []sha256lanes.Waypoint) {
 		_ = linux.StartWriting(int(d.src.Fd()), d.written, d.at-d.written) // This only shortens the final sync, so a failure does not matter.
 		d.written = d.at
 	}
-	spare.Touch(func() { d.crc = crc32.Update(d.crc, crc32.IEEETable, block) })
+	spare.Touch(func() { d.crc = crc32c.Update(d.crc, block) })
 	d.beside.Wait()
 	switch {
 	case len(claimed) < fewestWaypoints || !sha256lanes.GainsFromWaypoints():

@@ -1,13 +1,12 @@
 package assemble
 
 import (
-	"hash/crc32"
-	"io"
 	"io/fs"
 	"os"
 	"sync"
 
 	"granary/internal/client/pull/spare"
+	"granary/internal/crc32c"
 	"granary/internal/linux"
 	"granary/internal/pool"
 )
@@ -62,12 +61,20 @@ func (h *Hashed) Unchanged(f *os.File, sum string) bool {
 	if !known {
 		return false
 	}
-	crc := crc32.NewIEEE()
+	var crc uint32
+	add := func(data []byte) { crc = crc32c.Update(crc, data) }
 	if key.size >= spare.MinSize && linux.IsInMemory(f) {
-		return spare.Scan(f, 0, key.size, func(data []byte) { crc.Write(data) }) == nil && crc.Sum32() == want
+		return spare.Scan(f, 0, key.size, add) == nil && crc == want
 	}
-	room, release := pool.Bytes(256 << 10)
+	const roomLen = 256 << 10
+	room, release := pool.Bytes(roomLen)
 	defer release()
-	n, err := io.CopyBuffer(crc, io.NewSectionReader(f, 0, key.size), room)
-	return err == nil && n == key.size && crc.Sum32() == want
+	for at := int64(0); at < key.size; at += roomLen {
+		data := room[:min(key.size-at, roomLen)]
+		if _, err := f.ReadAt(data, at); err != nil {
+			return false
+		}
+		add(data)
+	}
+	return crc == want
 }
