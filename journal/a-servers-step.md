@@ -126,9 +126,42 @@ A program that truncated a draft while it was being patched would kill the follo
 
 Those small files used to get no patches at all, and nor did any file after the 512th. Plans are now asked for in batches, and the hub sends 0.027 of their size.
 
+## Previews and waypoints
+
+A *preview* follows the news of a commit on the same request. It has the listing, the recipes and the trainer's plans, so the first piece is asked for two round trips
+sooner. The follower begins on that, and looks the revision up again meanwhile. If the answer differs it starts afresh, before a loader has seen anything.
+
+Lanes that were shared between files were seldom full, since pieces arrive in any order: 44% of SHA-256's samples were in pairs and single streams. A piece now carries
+the trainer's *waypoints*, which are the hash's state at every 64 KiB and add 5% to a patch of 2%. So one block fills the lanes just after it is decoded, also in a
+checkpoint of one file. Each lane must end where the next was said to begin, or else the block is hashed again serially.
+
+| Change, in single runs on a busy Zen 5 | Without | With |
+|---|---|---|
+| Waypoints: CPU s/GB up to the switch, for two servers and 512 MB, after the first step | 0.78 to 0.96 | 0.72 to 0.74 |
+| The same: SHA-256 of one stream, in GB/s | 1.3 | 3.0 to 3.9 |
+| One preview for all followers with a token: the gateways' CPU s in `bench throng --followers 2500 --size 8MB` | 46 | 38 |
+| Not kept: loading each block once in the sixteen lanes, whose strides share a set of the cache, in GB/s | 3.3 to 3.9 | 3.8 to 4.1, which is within the noise |
+
+Two more were not timed by themselves. Spares are copied, and old files rechecked, through mappings. And a gateway parses a pushed body once: with 600 small files,
+doing so for each plan and piece was 28% of its samples.
+
+On the quiet EPYC, which has no AVX-512, `bench step --fleets calm --steps 3` ran three times in turn with `97238ef4`. These are the runs' medians, and for CPU their means.
+The push got faster by other changes.
+
+| 1 GB to 16 servers | Step | Pull | A server's CPU s/GB |
+|---|---|---|---|
+| `97238ef4` | 2.67, 3.38, 3.89 s | 1.49, 1.50, 1.70 s | 2.3, 3.2, 3.2 |
+| With the changes above | 2.41, 2.54, 2.77 s | 1.34, 1.43, 1.50 s | 2.2, 2.3, 2.4 |
+
+The rival took 4.09 s and the floor was about 1.0, so **both goals are missed**. We had expected a pull of 1 s there.
+
 ## What is left
 
-- Of a pull of 1.17 s, 0.10 s is two round trips before the first piece is asked for, 1.01 s is pieces, patching and hashing, and 0.06 s is the last look at the hub and the switch.
-  In CPU s/GB, SHA-256 takes 0.39, decoding 0.33 and the CRC under 0.1. Sending the plans with the listing, and taking the last look beside the last hashing, would each save a round trip.
-- A server's CPU is twice its floor, which assumes that pages are overwritten. Half of it is the work between steps.
-- Each small file's patch is a request and a signature of its own, and their batches are fetched one after another.
+- The slowest server had its plans 0.02 to 0.06 s after the news, and usually its last piece by 0.3 to 0.6 s. The last look at the hub and the switch took 0.06 s.
+  The rest is sixteen servers spending 1.2 to 1.4 CPU s each on sixteen cores. Alone on a core, decoding takes 0.35 and SHA-256 0.33. We guess that those cores are eight
+  with two threads each, but took no profile there. On Zen 5, hashing and decoding were the only large items before the switch, and the scheduler came next.
+- The other 0.8 to 1.4 s/GB falls between steps. On Zen 5 most of it is the kernel clearing the spares' new pages, which the floor takes to be overwritten.
+- Patching during the push would hide most of the pull. It was not built, since nothing uncommitted may reach a server. Sending sealed patches early would hide only the link.
+- Garbage collection's workers had about 1% of the samples even with small files, so `GOGC` was left alone.
+- A small file costs a server about 3 ms, with no one cause: the switch is a fifth, and patching a sixth. Each is a request and a signature of its own.
+  Small files, one large file and steps with no pause were not timed again on a quiet machine.

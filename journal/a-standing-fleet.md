@@ -33,7 +33,8 @@ In the simulation 16 followers take 1.00 copies, 400 in racks 1.00, and 200 of w
 **A wrong guess** was that sites needed nothing more. Behind a slow link the simulation took 1.96 copies, because a fetcher's excuse ran out 30 s after it got
 its stripe, and every starved server then took it over. The excuse now lasts while most stripes are being waited for, and the test holds it under 1.5.
 
-## What is left
+## Recipes
 
-Every server fetches its own recipes, which are about a 600th of a 2% patch. So a site of more than about 300 servers passes 1.5 copies in all, however well its
-pieces are shared. Recipes and plans would have to pass between peers too.
+A server's recipes are about a 600th of a 2% patch, so a site of more than about 300 servers would pass 1.5 copies however well it shared its pieces. From 100 followers
+and 16 KiB on, a server therefore takes only a digest from the hub, and the recipes as the parts of a swarm. Smaller sites keep the preview, which saves round trips.
+A test with two servers forces this path, and no site of 100 real followers was run. Each server still gets its own listing and plans.

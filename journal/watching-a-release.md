@@ -48,3 +48,6 @@ saw its counts again. It now fetches its rows when it starts.
 Polls, followers' reports and idle announces share one confirmation in each beat. With 600 followers on six gateways, `bench throng` counted 121 calls a second to the leader, which is
 20 for each gateway. None lacked peers or was missing from the status, and the last heard of a release after 0.16 s. That is one run on four busy cores.
 With 25,000 in four sites on eight gateways, again none lacked peers or was missing, no request failed, and the leader got 154 calls a second. Those four cores were then the limit: the last heard after 4.6 s.
+
+On a quiet machine with 32 cores, `bench throng --followers 2500 --size 8MB` had the last follower begin 0.15 s after the tag was asked to move, against a goal of 0.2 s.
+With 64 gateways in place of two it took **0.33 s**, and the idle leader got 1,296 calls a second, which is still 20 for each. Both are the worse of two releases in one run.
