@@ -155,6 +155,9 @@ The push got faster by other changes.
 
 The rival took 4.09 s and the floor was about 1.0, so **both goals are missed**. We had expected a pull of 1 s there.
 
+`bench step --size 32MB --files 4 --steps 120 --pause 0` ran there once, and was stopped for lack of time after 80 of the rough steps. The median and p95 were 0.53 and 0.60 s
+when calm, and 0.49 and 0.63 s when rough, so rough over calm was 1.05. The slowest step took 0.69 s. Steps so small are mostly round trips.
+
 ## What is left
 
 - The slowest server had its plans 0.02 to 0.06 s after the news, and usually its last piece by 0.3 to 0.6 s. The last look at the hub and the switch took 0.06 s.

@@ -28,6 +28,8 @@ All are single runs on four cores of a busy machine. Nothing was timed on a quie
 | Two steps at once, after a cut | 1.31 | 1.44 |
 | A server that joins | | under 0.001 |
 
+A later run with `--pause 3s` gave 1.38, 1.15 and under 0.001 in all, but **2.13 after the cut**. We did not find out why.
+
 In the simulation 16 followers take 1.00 copies, 400 in racks 1.00, and 200 of which a fifth misbehave 1.22.
 
 **A wrong guess** was that sites needed nothing more. Behind a slow link the simulation took 1.96 copies, because a fetcher's excuse ran out 30 s after it got

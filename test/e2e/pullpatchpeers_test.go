@@ -90,7 +90,7 @@ func TestAServerThatJoinsBetweenStepsIsServedByItsSite(t *testing.T) {
 	}
 }
 
-func TestASiteThatWasCutOffCatchesUpByOnePatch(t *testing.T) {
+func TestASiteThatWasCutOffCatchesUpByPatches(t *testing.T) {
 	c := start(t, trustLoopback)
 	step := stepper(t, c)
 	files := step()
