@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"granary/bench/checkpoint"
+	"granary/internal/catalog/repos/mirrors"
 	"granary/test/cluster"
 )
 
@@ -35,7 +36,16 @@ type mirroring struct {
 }
 
 func newMirroring(t *testing.T, flags ...string) *mirroring {
-	m := &mirroring{t: t, upstream: start(t, "--anonymous-read")}
+	t.Parallel()
+	m, toUpstream := newUpstream(t)
+	m.hub = cluster.New(t, cluster.Options{Args: append(flags, toUpstream...)})
+	return m
+}
+
+// newUpstream starts only the upstream, and returns the flags that lead a hub to it. With one control node it has no
+// elections, during which the hub would take it for down.
+func newUpstream(t *testing.T) (m *mirroring, flags []string) {
+	m = &mirroring{t: t, upstream: cluster.New(t, cluster.Options{Args: []string{"--anonymous-read", "--controls=1", "--gateways=1", "--hosts=30"}})}
 	granary(t, m.upstream, "org", "add", "acme")
 	target, err := url.Parse(m.upstream.Endpoint)
 	must(t, err)
@@ -70,8 +80,7 @@ func newMirroring(t *testing.T, flags ...string) *mirroring {
 			proxy.ServeHTTP(w, r)
 		}
 	})
-	m.hub = cluster.New(t, cluster.Options{Args: append(flags, "--upstream", front.URL, "--upstream-cdn", cdn.Listener.Addr().String())})
-	return m
+	return m, []string{"--upstream", front.URL, "--upstream-cdn", cdn.Listener.Addr().String()}
 }
 
 func (m *mirroring) head(repo string) string {
@@ -119,6 +128,17 @@ func (m *mirroring) comesTo(token, path string, status int, text string) {
 	})
 }
 
+// awaitWarning asks until the copy is old enough for an answer to have the warning, and returns that answer's headers.
+func (m *mirroring) awaitWarning(path, text string) (told http.Header) {
+	m.t.Helper()
+	eventually(m.t, path+" warns with "+text, func() bool {
+		resp, _ := m.request(m.hub.Token, "HEAD", path)
+		told = resp.Header
+		return resp.StatusCode == http.StatusOK && strings.Contains(told.Get("X-Hf-Warning"), text)
+	})
+	return told
+}
+
 // publish commits weights.bin to a new or existing repository of the upstream.
 func (m *mirroring) publish(repo, content string) {
 	_, err := m.upstream.Client(cluster.Current).Python(`import sys, huggingface_hub as hub
@@ -127,19 +147,20 @@ hub.upload_file(repo_id=sys.argv[1], path_in_repo="weights.bin", path_or_fileobj
 	must(m.t, err)
 }
 
-// holdWeights makes the upstream hold back all weights until release is called. asked is closed at the first request for some.
-func (m *mirroring) holdWeights() (asked <-chan struct{}, release func()) {
-	first, released := make(chan struct{}), make(chan struct{})
-	tell, release := sync.OnceFunc(func() { close(first) }), sync.OnceFunc(func() { close(released) })
+// holdWeights makes the upstream hold back all weights until release is called. awaitFetch returns once some have been asked for.
+func (m *mirroring) holdWeights() (awaitFetch, release func()) {
+	var asked atomic.Bool
+	released := make(chan struct{})
+	release = sync.OnceFunc(func() { close(released) })
 	m.t.Cleanup(release)
 	m.meddle.Store(new(func(_ http.ResponseWriter, r *http.Request) bool {
 		if strings.HasSuffix(r.URL.Path, ".safetensors") {
-			tell()
+			asked.Store(true)
 			<-released
 		}
 		return false
 	}))
-	return first, release
+	return func() { eventually(m.t, "the upstream is asked for weights", asked.Load) }, release
 }
 
 func TestACrowdGetsAPublicModelByOneSlowFetch(t *testing.T) {
@@ -159,8 +180,8 @@ func TestACrowdGetsAPublicModelByOneSlowFetch(t *testing.T) {
 		}
 	}
 
-	// The upstream is silent for longer than the 10 s that the client gives a HEAD, and a client that gave up would try again.
-	asked, release := m.holdWeights()
+	// The upstream is silent for longer than the 10 s that the client gives a HEAD, and than an import's turn lasts unless it is renewed.
+	awaitFetch, release := m.holdWeights()
 	var crowd errgroup.Group
 	for i, version := range []string{cluster.Current, cluster.V132, cluster.V036} {
 		snapshot, single := m.hub.Client(version), m.hub.Client(version)
@@ -179,8 +200,8 @@ assert not hub.file_exists("gpt2", "absent") and not hub.repo_exists("acme/absen
 			return err
 		})
 	}
-	<-asked
-	time.Sleep(15 * time.Second)
+	awaitFetch()
+	time.Sleep(mirrors.Lease + 2*time.Second)
 	release()
 	must(t, crowd.Wait())
 
@@ -198,12 +219,11 @@ assert not hub.file_exists("gpt2", "absent") and not hub.repo_exists("acme/absen
 	// The upstream moves on. The gateway that begins to fetch is killed, and the other takes over.
 	second := first.Next(checkpoint.Tensors)
 	push(t, m.upstream, "acme/model", second)
-	asked, release = m.holdWeights()
-	resp, _ := m.request(m.hub.Token, "HEAD", "/gpt2/resolve/main/"+weights)
-	if warning := resp.Header.Get("X-Hf-Warning"); resp.Header.Get("X-Repo-Commit") != pinned || !strings.Contains(warning, "still being fetched") {
-		t.Fatalf("during a refresh: %v", resp.Header)
+	awaitFetch, release = m.holdWeights()
+	if told := m.awaitWarning("/gpt2/resolve/main/"+weights, "still being fetched"); told.Get("X-Repo-Commit") != pinned {
+		t.Fatalf("during a refresh: %v", told)
 	}
-	<-asked
+	awaitFetch()
 	must(t, m.hub.Kill("gateway-0"))
 	release()
 	pull(t, m.hub, "gpt2", second, "--revision", m.head("acme/model"))
@@ -227,9 +247,8 @@ assert not hub.file_exists("gpt2", "absent") and not hub.repo_exists("acme/absen
 	dir := filepath.Join(server.Home, "pulled")
 	_, err = server.Pull("acme/model", "--revision", "v1/final", "--local-dir", dir)
 	must(t, cmp.Or(err, first.Check(dir), os.RemoveAll(dir)))
-	resp, _ = m.request(m.hub.Token, "GET", "/api/models/gpt2")
-	if !strings.Contains(resp.Header.Get("X-Hf-Warning"), "as the upstream hub had it at") || resp.Header.Get("X-Granary-Mirror-Checked") == "" {
-		t.Fatalf("with the upstream down: %v", resp.Header)
+	if told := m.awaitWarning("/api/models/gpt2", "as the upstream hub had it at"); told.Get("X-Granary-Mirror-Checked") == "" {
+		t.Fatalf("with the upstream down: %v", told)
 	}
 }
 

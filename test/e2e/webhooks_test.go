@@ -107,10 +107,10 @@ func TestWebhooksDeliverInOrderAcrossLeadersAndWaitForNoReceiver(t *testing.T) {
 	granary(t, c, "webhook", "remove", fmt.Sprint(hooks[1].ID))
 	shown := granary(t, c, "webhook", "list") + granary(t, c, "audit") + granary(t, c, "status")
 	mentions(t, shown, "webhook.remove")
-	shown += fmt.Sprint(st.Warnings)
-	if strings.Contains(shown, "hidden") || strings.Count(shown, "cannot deliver") != 1 {
-		t.Errorf("a secret or an old warning shows:\n%s", shown)
+	if shown += fmt.Sprint(st.Warnings); strings.Contains(shown, "hidden") {
+		t.Errorf("a secret shows:\n%s", shown)
 	}
+	eventually(t, "the warning has gone", func() bool { return !strings.Contains(granary(t, c, "status"), "cannot deliver") })
 }
 
 func TestOnlyAnOperatorsOwnAddressIsCalled(t *testing.T) {

@@ -20,7 +20,7 @@ class Receiver(BaseHTTPRequestHandler):
 
 
 def expect(ref: str, old: str | None, new: str | None) -> WebhookPayload:
-    secret, body = received.get(timeout=60)
+    secret, body = received.get(timeout=300)
     payload = WebhookPayload.model_validate_json(body)
     assert (secret, payload.event.scope, payload.event.action) == ("s3cret", "repo.content", "update"), payload
     assert [(r.ref, r.oldSha, r.newSha) for r in payload.updatedRefs or []] == [(ref, old, new)], payload

@@ -54,6 +54,7 @@ var racedTests = "^(" + strings.Join([]string{
 	"TestKilledHostsAreReplacedEvenIfTheLeaderDiesToo",
 	"TestACompactedBundleIsRepairedToppedUpAndAudited",
 	"TestRestoreAfterLosingEveryControlNode",
+	"TestAMirrorOutlastsAnUndoAndItsDeletion",
 }, "|") + ")$"
 
 // longestStorm takes about as long as the other fault tests together, so those take turns beside it.

@@ -15,11 +15,20 @@ import (
 // CreateRepo creates the repository, or fails with 409 if it exists. Unless private is set, it gets its owner's default
 // visibility.
 func (c *Client) CreateRepo(ctx context.Context, private bool) error {
-	owner, name, _ := strings.Cut(c.Repo, "/")
-	body := object{"type": c.Type, "organization": owner, "name": name}
 	if private {
-		body["private"] = true
+		return c.createRepo(ctx, object{"private": true})
 	}
+	return c.createRepo(ctx, object{})
+}
+
+// CreatePublicRepo is CreateRepo for a repository that is public whatever its owner's default is.
+func (c *Client) CreatePublicRepo(ctx context.Context) error {
+	return c.createRepo(ctx, object{"visibility": "public"})
+}
+
+func (c *Client) createRepo(ctx context.Context, body object) error {
+	owner, name, _ := strings.Cut(c.Repo, "/")
+	body["type"], body["organization"], body["name"] = c.Type, owner, name
 	return c.send(ctx, Long, jsonRequest(http.MethodPost, "/api/repos/create", body), nil)
 }
 

@@ -135,7 +135,7 @@ func (j *Job) copyCommits(ctx context.Context, want selection, have hubcall.Refs
 			copies[source], unanswered = have.Tags[refname.ImportedTag(source)], 0
 			continue
 		}
-		if hubapi.Status(err) == http.StatusPreconditionFailed || errors.Is(err, errOvertaken) {
+		if WasOvertaken(err) {
 			return errSecondImport
 		}
 		failed = errors.Join(failed, fmt.Errorf("%s: %w", want.describe(source), err))

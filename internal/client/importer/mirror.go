@@ -6,9 +6,6 @@ import (
 	"granary/internal/format/refname"
 )
 
-// Create makes sure that the repository exists, for a source that anybody may read.
-func (j *Job) Create(ctx context.Context) error { return j.create(ctx, false) }
-
 // Mirror copies one commit of the source into a repository that only imports write to, and returns the id of the copy.
 // Unless branch is empty, it then puts that branch at the copy, wherever it was.
 func (j *Job) Mirror(ctx context.Context, source, branch string) (copied string, _ error) {

@@ -53,6 +53,11 @@ var errOvertaken = errors.New("was moved by somebody else during the import")
 
 func overtaken(branch string) error { return fmt.Errorf("branch %q %w", branch, errOvertaken) }
 
+// WasOvertaken reports whether an import failed because somebody else moved one of its branches.
+func WasOvertaken(err error) bool {
+	return hubapi.Status(err) == http.StatusPreconditionFailed || errors.Is(err, errOvertaken)
+}
+
 // setBranch puts a branch at a commit, if it is still at expected. If expected is empty, the branch must not exist.
 func (j *Job) setBranch(ctx context.Context, name, expected, commit string) error {
 	err := j.To.SetBranch(ctx, name, expected, commit)

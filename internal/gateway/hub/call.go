@@ -121,7 +121,11 @@ func (c *call) revision() (none revisions.Commit, err error) {
 			return none, err
 		}
 	}
-	return api.Fresh(c.Lookup, revisions.Resolve{Repo: c.repo.ID, Rev: c.rev()})
+	rev := c.rev()
+	if m := api.MirroredOf(c.Request); m != nil && m.Branch != "" { // The branch may be at a commit whose id at the upstream is not known.
+		rev = m.Revision.Copy.String()
+	}
+	return api.Fresh(c.Lookup, revisions.Resolve{Repo: c.repo.ID, Rev: rev})
 }
 
 // atRevision wraps a route that reads from the commit that the URL names. If that is released meanwhile, the route starts

@@ -65,7 +65,7 @@ func (s *Server) bring(ctx context.Context, as account, t target, log *slog.Logg
 	if err != nil {
 		return err
 	}
-	if have.found && have.rev.Commit == commit {
+	if have.found && !have.astray && have.rev.Commit == commit {
 		return s.note(ctx, as, have, have.rev)
 	}
 	claim := mirrors.Claim{User: as.ID, Importer: rand.Uint64() | 1}
@@ -75,7 +75,7 @@ func (s *Server) bring(ctx context.Context, as account, t target, log *slog.Logg
 		}
 		claim.Repo = have.repo
 		if have.repo == 0 {
-			if err := job.Create(ctx); err != nil {
+			if err := job.To.CreatePublicRepo(ctx); err != nil && hubapi.Status(err) != http.StatusConflict {
 				return failure(t, err)
 			}
 		} else if !have.Busy(clock.Now()) {
@@ -99,18 +99,22 @@ func isNoTurn(err error) bool {
 // inTurn renews a claim while work runs, and then gives it up. The work is cancelled if another gateway takes the turn.
 func (s *Server) inTurn(ctx context.Context, claim mirrors.Claim, work func(context.Context) error) error {
 	turn, end := context.WithCancel(ctx)
+	renews := func() bool {
+		_, err := remote.Do(turn, s.auth.Cluster, claim)
+		return turn.Err() == nil && !isNoTurn(err)
+	}
 	renewed := make(chan struct{})
 	go func() {
 		defer close(renewed)
 		defer end()
-		for clock.Sleep(turn, mirrors.Lease/4) == nil {
-			if _, err := remote.Do(turn, s.auth.Cluster, claim); isNoTurn(err) {
+		for clock.Sleep(turn, mirrors.Lease/8) == nil {
+			if !renews() {
 				return
 			}
 		}
 	}()
 	err := work(turn)
-	if err != nil && turn.Err() != nil {
+	if err != nil && !renews() { // The loss of the turn may be what made it fail.
 		err = errInterrupted
 	}
 	end()
@@ -140,7 +144,9 @@ func (s *Server) copyRevision(ctx context.Context, as account, t target, job *im
 		return err
 	}
 	copied, err := job.Mirror(ctx, commit.String(), t.branch())
-	if err != nil {
+	if importer.WasOvertaken(err) { // by a gateway that had the turn before, or has it now
+		return errInterrupted
+	} else if err != nil {
 		return failure(t, err)
 	} else if t.branch() == "" {
 		return nil
@@ -166,7 +172,7 @@ func (s *Server) admit(ctx context.Context, as account, files []hubapi.File) (me
 		}
 		total += min(f.Size, quota.Limit+1)
 		if quota.Admit(total) != nil {
-			return 0, fmt.Errorf("the quota of %s has no room for it: an operator can raise that, or delete other mirrors", as.Name)
+			return 0, fmt.Errorf("the quota of %s has no room for it: an operator can raise that, or delete other mirrors with that account's token", as.Name)
 		}
 	}
 	// A commit's small files are held as they are, and in its body, which grows by doubling.

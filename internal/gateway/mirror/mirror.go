@@ -11,6 +11,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -147,8 +148,16 @@ func (s *Server) guardCopy(r *http.Request, asked request) error {
 	return nil
 }
 
-var errNeedsToken = api.Errorf(http.StatusUnauthorized,
-	"this is not mirrored yet, and fetching it from the upstream hub needs a token: set HF_TOKEN or run `hf auth login`")
+// mayFetch refuses a caller for whom the upstream is never asked.
+func mayFetch(caller api.Caller, as account) error {
+	if caller.ID == 0 {
+		return api.Errorf(http.StatusUnauthorized,
+			"this is not mirrored yet, and fetching it from the upstream hub needs a token: set HF_TOKEN or run `hf auth login`")
+	} else if _, inScope := caller.AccessTo(as.ID, 0); !inScope {
+		return api.Errorf(http.StatusForbidden, "fetching from the upstream hub needs a token with %s in its scope", as.Name)
+	}
+	return nil
+}
 
 // find completes m, once the revision is here. It fetches the revision if the caller may have that done.
 func (s *Server) find(w http.ResponseWriter, r *http.Request, asked request, m *api.Mirrored) error {
@@ -158,7 +167,7 @@ func (s *Server) find(w http.ResponseWriter, r *http.Request, asked request, m *
 	r, caller, err := s.auth.Authenticate(r)
 	if err != nil {
 		return err
-	} else if err := s.auth.Cluster.Version().Allows(catalog.MirrorsExist); err != nil {
+	} else if err := cmp.Or(s.auth.MayBrowse(caller), s.auth.Cluster.Version().Allows(catalog.MirrorsExist)); err != nil {
 		return err
 	}
 	ctx, cancel := api.LimitWait(r)
@@ -167,15 +176,18 @@ func (s *Server) find(w http.ResponseWriter, r *http.Request, asked request, m *
 	if err != nil {
 		return err
 	}
+	noFetch := mayFetch(caller, as)
+	if noFetch != nil && !s.auth.AnonymousRead { // This caller can read no copy, and must not learn which there are.
+		return noFetch
+	}
 	have, err := s.look(ctx, as, asked.target)
 	if err != nil {
 		return err
 	}
-	_, inScope := caller.AccessTo(as.ID, 0)
 	var behind error // why the copy may be out of date
-	switch stale := have.rev.Name != "" && clock.Now().Sub(have.rev.Checked) > s.cfg.Refresh; {
+	switch stale := have.astray || have.rev.Name != "" && clock.Now().Sub(have.rev.Checked) > s.cfg.Refresh; {
 	case have.found && !stale:
-	case have.found && (caller.ID == 0 || !inScope):
+	case have.found && noFetch != nil:
 		behind = errors.New("only a caller with a token has it checked")
 	case have.found:
 		behind = s.start(as, asked.target, caller).awaitBriefly(r.Context())
@@ -184,10 +196,8 @@ func (s *Server) find(w http.ResponseWriter, r *http.Request, asked request, m *
 		}
 	case asked.isOwnTag():
 		return revisions.NoRevision(asked.rev)
-	case caller.ID == 0:
-		return errNeedsToken
-	case !inScope:
-		return api.Errorf(http.StatusForbidden, "fetching from the upstream hub needs a token with %s in its scope", as.Name)
+	case noFetch != nil:
+		return noFetch
 	case asked.rev == "":
 		return repos.ErrNoRepo
 	default:
@@ -222,6 +232,8 @@ type holding struct {
 	repo  catalog.RepoID // zero if there is no mirror
 	found bool           // the revision can be served
 	rev   mirrors.Revision
+	// astray says that rev's branch is not at its copy: an import has not yet recorded its move, or somebody has undone one.
+	astray bool
 }
 
 func (s *Server) look(ctx context.Context, as account, t target) (h holding, _ error) {
@@ -230,6 +242,8 @@ func (s *Server) look(ctx context.Context, as account, t target) (h holding, _ e
 		return h, nil
 	} else if err != nil {
 		return h, err
+	} else if repo.Private { // An import into it would keep `granary republish` from making it public.
+		return h, api.Errorf(http.StatusForbidden, "the mirror of %s is private, as after a restore: an operator must make %s public again", t.name, repo.DisplayName())
 	}
 	h.repo = repo.ID
 	if h.Mirror, err = remote.Fresh(ctx, s.auth.Cluster, mirrors.Get{Repo: repo.ID}); err != nil {
@@ -244,7 +258,12 @@ func (s *Server) look(ctx context.Context, as account, t target) (h holding, _ e
 			return h, err
 		}
 	default:
-		h.rev, h.found = h.Revision(t.rev)
+		if h.rev, h.found = h.Revision(t.rev); h.found {
+			head, err := remote.Fresh(ctx, s.auth.Cluster, revisions.Resolve{Repo: repo.ID, Rev: t.branch()})
+			if h.astray = head.ID != h.rev.Copy; catalog.CodeOf(err) == "" {
+				return h, err
+			}
+		}
 	}
 	return h, nil
 }

@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// Lease is how long an import keeps its turn after it last claimed it.
-	Lease = 15 * time.Second
+	// Lease is how long an import keeps its turn after it last claimed it. It outlasts a slow election, since an import
+	// that loses its turn also loses the part of each file that it has fetched.
+	Lease = 30 * time.Second
 	// maxRevisions bounds the branches and tags that a mirror remembers. The one that was checked longest ago gives way.
 	maxRevisions = 256
 	// MaxRevisionName is the longest name of a revision, in bytes.
