@@ -44,8 +44,8 @@ The price is that the first reader waits for the whole revision, even for its `c
 
 ## One fetch
 
-Within a gateway, requests share a fetch, which outlives them. Between gateways, a lease of 15 s in the catalog says who imports, and the importer's work branch lets the next go on if that one dies.
-In `TestACrowdGetsAPublicModelByOneSlowFetch`, six clients of three releases wait at two gateways while the upstream is silent for 15 s. The weights are fetched exactly once, and not again for a second name or a tag.
+Within a gateway, requests share a fetch, which outlives them. Between gateways, a lease of 30 s in the catalog says who imports, and the importer's work branch lets the next go on if that one dies.
+In `TestACrowdGetsAPublicModelByOneSlowFetch`, six clients of three releases wait at two gateways while the upstream is silent for 32 s. The weights are fetched exactly once, and not again for a second name or a tag.
 
 ## With the upstream down
 
@@ -62,7 +62,19 @@ It is now a 424, after 10 s of the hub's own retries, and the pull goes on witho
 | A client before 1.0 is stopped after 20 redirects of a HEAD, which would have ended its wait for a two-hour import. | Those of an import are not counted. |
 | During an upgrade, the upstream was asked and an empty copy made before the first new command was refused. | The version is checked first. |
 
+## What faults on a running cluster found
+
+| Mistake | Fix |
+|---|---|
+| A restore makes every repository private, and its owner's new ones too. Every mirror was then a 404, and a read imported into the private copy, which `republish` therefore would leave private. | A copy is created public. A private one is refused with the reason, and nothing is imported into it. Publishing it unasked would have overruled whoever had hidden it. |
+| The audit page offered to undo an import's move of `main`. The model was then served with no files, and since the upstream's commit had not changed, no refresh mended it. | The undo is refused. Stock clients are served the recorded commit, and a branch that is elsewhere counts as stale. |
+| A gateway that froze, lost its turn and woke gave its readers a final 424, although the model was there by then. | A failure for want of the turn is a 503. The lease was 15 s, which 11 s without a leader could end, and is now 30 s. |
+| A refusal carried `X-Granary-Mirror-Checked`, so a caller with no token could tell which models a lab uses, and when. | Access is checked before the mirror is looked up. |
+| The shipped HAProxy did not take `/gpt2/resolve/...` for a lookup, and with no gateway answered 503, after which a client uses its old copy. | Its patterns accept a name with no owner. |
+
+Behind that HAProxy, with a path prefix, `granary pull` and six stock clients of three releases waited out an upstream that was silent for 170 s.
+
 ## Left out
 
 `granary pull --follow` reports the copy's commit id, and not the upstream's.
-Old revisions of a mirror that is still read stay until an operator deletes it. A mirror lists no refs, because a partial list would be a wrong answer.
+Old revisions of a mirror that is still read stay until an operator deletes it. Its list of commits is that of its imports. A mirror lists no refs, because a partial list would be a wrong answer.

@@ -39,9 +39,14 @@ func TestAMirrorOutlastsAnUndoAndItsDeletion(t *testing.T) {
 		t.Errorf("those who may read no mirror can tell which there are:\n%s\n%s", before, after)
 	}
 
-	// The audit page offers to undo an import's move of main, which leaves that branch with no files.
+	// Undoing the import's move of main would leave that branch with no weights.
 	move := listAs[trash.Undoable](t, m.hub, m.hub.Token, "undo", "list")[0]
-	granary(t, m.hub, "undo", fmt.Sprint(move.ID))
+	refused(t, errOf(m.hub.Granary("undo", fmt.Sprint(move.ID))), "is a mirror")
+
+	// The mirror has no record of this move, nor of one by an import that died.
+	owner := m.hub.Client(cluster.Current)
+	owner.Token = granary(t, m.hub, "token", "create", "mirror")
+	runHF(t, owner, "repos", "delete-files", move.Repo, first.Files[0].Name)
 	m.meddle.Store(new(func(w http.ResponseWriter, _ *http.Request) bool {
 		w.WriteHeader(http.StatusServiceUnavailable)
 		return true
@@ -58,10 +63,10 @@ func TestAMirrorOutlastsAnUndoAndItsDeletion(t *testing.T) {
 	awaitFetch, release := m.holdWeights()
 	var reader errgroup.Group
 	commit := m.head("acme/model")
-	reader.Go(func() error { return download(m.hub.Client(cluster.Current), "acme/model", second, "--revision", commit) })
+	reader.Go(func() error {
+		return download(m.hub.Client(cluster.Current), "acme/model", second, "--revision", commit)
+	})
 	awaitFetch()
-	owner := m.hub.Client(cluster.Current)
-	owner.Token = granary(t, m.hub, "token", "create", "mirror")
 	runHF(t, owner, "repos", "delete", move.Repo, "--yes")
 	release()
 	must(t, reader.Wait())

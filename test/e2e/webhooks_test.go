@@ -107,7 +107,8 @@ func TestWebhooksDeliverInOrderAcrossLeadersAndWaitForNoReceiver(t *testing.T) {
 	granary(t, c, "webhook", "remove", fmt.Sprint(hooks[1].ID))
 	shown := granary(t, c, "webhook", "list") + granary(t, c, "audit") + granary(t, c, "status")
 	mentions(t, shown, "webhook.remove")
-	if shown += fmt.Sprint(st.Warnings); strings.Contains(shown, "hidden") {
+	shown += fmt.Sprint(st.Warnings)
+	if strings.Contains(shown, "hidden") {
 		t.Errorf("a secret shows:\n%s", shown)
 	}
 	eventually(t, "the warning has gone", func() bool { return !strings.Contains(granary(t, c, "status"), "cannot deliver") })

@@ -14,7 +14,7 @@
 //	trash        what was given up and can still be brought back
 //
 // Those of the second group have the commands and queries that join several of these: browsing, freshness, committing,
-// discussions, branching, purging, retention, lifecycle, undoing and auditlog.
+// discussions, branching, purging, retention, lifecycle, mirrors, undoing and auditlog.
 //
 // In all of them, a command checks its user's access itself. A query about one repository leaves that to
 // its caller, so that one cached answer serves every user.

@@ -232,7 +232,7 @@ type holding struct {
 	repo  catalog.RepoID // zero if there is no mirror
 	found bool           // the revision can be served
 	rev   mirrors.Revision
-	// astray says that rev's branch is not at its copy: an import has not yet recorded its move, or somebody has undone one.
+	// astray says that rev's branch is not at its copy, as when an import has moved it and has died before recording that.
 	astray bool
 }
 
@@ -258,9 +258,11 @@ func (s *Server) look(ctx context.Context, as account, t target) (h holding, _ e
 			return h, err
 		}
 	default:
-		if h.rev, h.found = h.Revision(t.rev); h.found {
+		h.rev, h.found = h.Revision(t.rev)
+		if h.found {
 			head, err := remote.Fresh(ctx, s.auth.Cluster, revisions.Resolve{Repo: repo.ID, Rev: t.branch()})
-			if h.astray = head.ID != h.rev.Copy; catalog.CodeOf(err) == "" {
+			h.astray = head.ID != h.rev.Copy
+			if catalog.CodeOf(err) == "" {
 				return h, err
 			}
 		}

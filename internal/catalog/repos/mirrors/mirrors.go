@@ -65,6 +65,9 @@ func init() {
 	catalog.RegisterQuery(catalog.V6, "ListUnusedMirrors", ListUnused{})
 }
 
+// Is reports whether a repository is a mirror.
+func Is(v *catalog.View, repo catalog.RepoID) bool { return rows.Has(v, catalog.IDKey(repo)) }
+
 // update changes a mirror's row, which also counts as a use.
 func update(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, change func(*Mirror) error) (none struct{}, _ error) {
 	if _, err := repos.OpenAs(tx.View, user, repo, accounts.Write); err != nil {

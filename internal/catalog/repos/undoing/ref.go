@@ -7,6 +7,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos/browsing"
 	"granary/internal/catalog/repos/freshness"
+	"granary/internal/catalog/repos/mirrors"
 	"granary/internal/catalog/repos/objects"
 	"granary/internal/catalog/repos/policies"
 	"granary/internal/catalog/repos/quotas"
@@ -30,6 +31,8 @@ func (u *step) undoRef() (done bool, err error) {
 	now, exists := revisions.RefByName(tx.View, u.Repo, ref.Name)
 	needsForce := kind != "tag" || tx.Has(catalog.UndoNeedsForceForTags)
 	switch {
+	case mirrors.Is(tx.View, u.Repo):
+		return false, catalog.Refuse(catalog.Invalid, "%s is a mirror, whose branches follow the upstream hub", u.Row.Name)
 	case kind != "pull" && !refname.IsValid(name):
 		return false, revisions.RefuseName(name)
 	case !exists && kind == "tag" && revisions.HasRef(tx.View, u.Repo, twin), exists && u.As != "":
