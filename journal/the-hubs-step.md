@@ -104,3 +104,11 @@ The silence was then 1.2 s. We lengthened it to spare a keeper that is only busy
 | A gateway killed | A stager killed | The leader killed | A stager frozen |
 |---|---|---|---|
 | 2.76 s | 2.89 s | 2.85 s | 4.55 s |
+
+## What is left
+
+These are single runs, with the whole hub on one core of a heavily loaded machine.
+
+- Of 120 steps of 32 MB, the slowest took 2.4 times the median, and the next 1.6 times. The goal is 2.
+- A step of 512 MB in 1,000 files took 60 s, of which 45 s were the check of SHA-256. The cause was not found. We suspect that the rebuilt bytes
+  were dropped after their 3 s, so that each file was rebuilt again.
