@@ -54,3 +54,12 @@ Three kinds of upload went without a good patch. These are shares of their size 
 | Scattered edited rows | Their chunks are too short for a search. They are now matched by their first bytes and their boundaries | 0.022 | 0.0015 |
 | A fork into a repository with other weights | Sources were tried only for an empty repository | 0.86 | 0.17 |
 | The second step of a `.bin` fork of safetensors | The first patch cost over 0.1, so it could be no intermediate, and every step paid as much again | 0.155 | 0.028 |
+
+Patching edited rows had a side effect. With 15 of 40 hosts down, the patch had its bases topped up, which staged them again. A placement now tries a patch only while 30 hosts can take shards.
+
+## What is still missed
+
+A trained push [takes 1.14 times as long](../docs/performance.md#storing) as in the fifth release, and 1.30 times with nothing cached. Neither was profiled. The quietest of the three pairs gave 1.08 and 1.12.
+
+Overload costs bytes. With the hub and 100 rough hosts on one core, a storm beside them and no pause between pushes, ten versions of 128 MB took 0.24 and sent the hosts 0.98.
+The cause was not found. One guess is that a version which still waits for its patch becomes the next one's base, and so stays plain.
