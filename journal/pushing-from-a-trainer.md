@@ -37,7 +37,7 @@ Now every push is a step of one or more parts, which `catalog/repos/parts` expla
   At first they gave up after three uploads. A storm, whose grace is a second, used those up, so now they go on for 30 minutes.
 
 - Under a name that had been committed, a rank with a frozen shard looked like a repeat, printed the old id and left, so the others timed out. Counting its old part could mix two steps.
-  Ranks then said that they were uploading, and a repeat stayed for them. That cost a true repeat 2 s, and [was still wrong](bugs/a-used-step-name.md) for a rank that started later.
+  Ranks now say that they are uploading, and a repeat stays for them. That costs a true repeat 2 s, and cannot help a rank that starts later than that.
 - A user's uncommitted steps have an allowance. Ending the oldest instead of refusing would avoid a lockout, but one command could then have to end 100,000 parts.
 
 1,024 ranks in one process made one commit on a real cluster.

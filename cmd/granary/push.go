@@ -92,17 +92,10 @@ func (c *pushCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.tell(r, hub.Repo); err != nil {
-		return err
-	}
-	p.Finish(ctx)
-	return nil
-}
-
-func (c *pushCmd) tell(r push.Result, repo string) error {
+	defer p.Finish(ctx)
 	if c.JSON {
 		return json.NewEncoder(os.Stdout).Encode(r)
 	}
-	fmt.Fprintf(os.Stderr, "Pushed %s to %s of %s, by sending %s.\n", size(r.Bytes.Size), c.Revision, repo, size(r.Bytes.Sent))
+	fmt.Fprintf(os.Stderr, "Pushed %s to %s of %s, by sending %s.\n", size(r.Bytes.Size), c.Revision, hub.Repo, size(r.Bytes.Sent))
 	return confirm(nil, "%s", r.Commit)
 }

@@ -22,7 +22,7 @@ import (
 var unaudited = map[string][]string{
 	"it is part of an upload or a copy, which changes nothing that anyone sees until an audited command ends it": {
 		"OpenUpload", "RecordUpload", "RecordFiles", "PrepareFiles", "DemandTopUps", "IndexFiles", "ForgetBundles", "NewUserEpoch", "AbandonDuplicate",
-		"SendPart", "ConfirmPart", "WithdrawPart", "FailParts"},
+		"AnnouncePart", "SendPart", "ConfirmPart", "WithdrawPart", "FailParts"},
 	"it writes no row, and records its own entry":                {"NoteControls"},
 	"it notes a read, and changes nothing that anyone sees":      {"NoteListing", "NoteOpening", "NoteFetch", "AskAgainAbout"},
 	"it gives no access until ClaimDevice, which is audited":     {"ApproveDevice"},

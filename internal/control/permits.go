@@ -18,7 +18,7 @@ var permits = map[rpc.Role][]string{
 	rpc.Gateway: slices.Concat(forUsers, forOperators, strings.Fields(`
 		ListNodes ListChanges GetMeta
 		OpenUpload RecordUpload OpenAttempts CloseAttempts RecordPieces FilterCondemned GetBundles GetGenerations
-		GetUserEpoch NewUserEpoch GetPartState GetRollCall GetJoinedParts
+		GetUserEpoch NewUserEpoch GetPartState GetRollCall GetStepReuse GetJoinedParts
 		RecordFiles PrepareFiles DemandTopUps IndexFiles GetFile GetGivenUpFile KnownFiles WeakBundles LostFiles NewHashes
 
 		NoteListing LastListing NoteOpening NoteFetch GetOpening LastReadable HasSentFiles
@@ -41,7 +41,7 @@ var (
 		Undo Protect SetRule SetQuota AddWebhook RemoveWebhook
 		ClaimMirror NoteMirror DropMirror
 		AddAccount SetMember CreateToken CreateScopedToken RevokeToken ApproveDevice
-		SendPart ConfirmPart WithdrawPart CommitParts FailParts
+		AnnouncePart SendPart ConfirmPart WithdrawPart CommitParts FailParts
 		SetDisabled SetOperator SetPrivateByDefault SetLogin SetGroup HandOver Republish ReleaseDefaults`)
 	forOperators = strings.Fields(`AddNodes DrainNode RemoveNode`) // these name no user, so the leader checks that the token is an operator's
 )

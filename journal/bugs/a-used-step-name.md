@@ -14,15 +14,15 @@ Equal bytes cannot tell a repeat from the first rank of a new attempt, so no len
 | A name stands for its first commit, and other bytes are refused | The frozen rank still prints the old id |
 | A used name is refused outright | Right and quick, but a job that is repeated whole would fail |
 | Files with the same inode and time are a repeat | Wrong for a frozen shard that is not saved again |
-| **A commit is told only to the pushes that were in it** | Chosen |
+| A commit is told only to the pushes that were in it | Built in `78a2d7b6` and `3edb5c4d`, and taken out again |
+| **Equal bytes under a committed name are a repeat,** as before | Kept |
 
-A push notes its senders' ids in `HF_HOME` until it has succeeded, so a rank that was killed is still recognised. Any other push waits for all the parts.
-That removed a command, a query, a route and three timers. The price is that a rank which has succeeded, and is run again alone, waits and then fails. It says why at once.
-A whole step that is repeated makes no commit while the branch has its files. If the branch has moved on, it goes back, as with a push from one process.
+In the one that was built, a push noted its senders' ids in `HF_HOME` until it had succeeded, and any other push waited for all the parts. A tester showed what that costs jobs
+that never reuse a name. A step that was repeated whole, after the branch had moved on, made a second commit and took the branch back. A rank that was repeated alone waited, and failed.
+
+The old rule fails only a job that reuses a name, which the manual forbids. Even then the printed commit has that rank's files, the other ranks fail, and nothing is committed or undone.
 
 ## Found with it
 
 - Repeats and withdrawals under a committed name left rows for a day, and were charged nothing. Now every sender counts until it expires, unless it makes a commit.
 - The parts of a dead attempt with another number of ranks failed the next attempt's first rank. Now the newcomer displaces them, and fails only if one of them is alive to object.
-- The note of the senders went as soon as the id was printed, but a launcher goes by the exit status. A rank that was killed during the copy of `--keep-base` was run again,
-  waited, and said that nothing was committed. And `--part 0/1` kept no note, so its repeat took the branch back. Every part now keeps the note until it exits with 0.

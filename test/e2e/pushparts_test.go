@@ -163,30 +163,41 @@ func TestAStepUnderAUsedNameKeepsItsFrozenRank(t *testing.T) {
 	frozen := p.partArgs("latest", rankFiles(1, 1, 2), 1, 2, "--timeout=1m")
 	must(t, errors.Join(p.together(p.partArgs("latest", rankFiles(1, 0, 2), 0, 2), frozen)...))
 
-	_, err := p.try(append(frozen, "--timeout=1s")...)
-	refused(t, err, "part 0 has not come")
-
-	// The other rank starts only once the frozen one is waiting. It is killed when the hub has committed, and run again alone.
-	waiting := make(chan struct{})
-	isWaiting := sync.OnceFunc(func() { close(waiting) })
-	first := p.through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
-		if strings.Contains(r.URL.Path, "/part-wait/") {
-			isWaiting()
-		}
-		hub.ServeHTTP(w, r)
-	})
+	// The frozen rank's part comes while the other's upload is under way.
+	announced, answered := make(chan struct{}), make(chan struct{})
+	inTurn := func(wait chan struct{}, route string, then chan struct{}) pusher {
+		done := sync.OnceFunc(func() { close(then) })
+		return p.through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
+			if sendsCommit(r) {
+				<-wait
+			}
+			hub.ServeHTTP(w, r)
+			if strings.Contains(r.URL.Path, route) {
+				done()
+			}
+		})
+	}
+	first, second := inTurn(announced, "/part/", answered), inTurn(answered, "/part-reuse/", announced)
 	var commits [2]string
 	var running sync.WaitGroup
 	running.Go(func() { commits[0] = first.push(anyAmount, frozen...).Commit })
-	<-waiting
-	changed := p.partArgs("latest", rankFiles(2, 0, 2), 0, 2, "--timeout=1m")
-	deliver, _ := p.killAt("/part-wait/", changed)
-	deliver()
+	commits[1] = second.push(anyAmount, p.partArgs("latest", rankFiles(2, 0, 2), 0, 2, "--timeout=1m")...).Commit
 	running.Wait()
-	commits[1] = p.push(anyAmount, changed...).Commit
 	if commits[0] != commits[1] {
 		t.Errorf("the ranks printed %q", commits)
 	}
+	p.hasMade(repo, 2)
+}
+
+func TestRanksThatAreRunAgainAfterSucceedingLeaveALaterCommitAlone(t *testing.T) {
+	p := newPusher(t, start(t))
+	ranks := [][]string{p.partArgs("1", rankFiles(1, 0, 2), 0, 2, "--timeout=1m"), p.partArgs("1", rankFiles(1, 1, 2), 1, 2, "--timeout=1m")}
+	must(t, errors.Join(p.together(ranks...)...))
+	p.push(anyAmount, repo, stepFiles(2, 2).inFolder(t))
+
+	must(t, errors.Join(p.together(ranks...)...))
+	p.serves(repo, stepFiles(1, 2), "--revision", p.push(anyAmount, ranks[1]...).Commit)
+	p.serves(repo, stepFiles(2, 2))
 	p.hasMade(repo, 2)
 }
 

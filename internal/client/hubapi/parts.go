@@ -15,16 +15,11 @@ type PartHeader struct {
 	Sender
 	Parts  int      `json:"parts"`
 	Delete []string `json:"delete,omitempty"`
-	// Earlier has the ids of the senders of this very push that ended without telling its user of a commit.
-	Earlier [][]byte `json:"earlier,omitempty"`
 	// Indexes has the names of the shards that each of the part's indexes of weights lists, by the index's path.
 	Indexes map[string][]string `json:"indexes,omitempty"`
 	// Head is where the sender has seen the branch. If it is still there, the only part of a step is committed at once.
 	Head string `json:"head,omitempty"`
 }
-
-// MaxEarlier is how many earlier senders a part may name.
-const MaxEarlier = 64
 
 // PartWait waits some seconds for news of a step. If Confirm is set, it first answers that roll call.
 type PartWait struct {
@@ -35,8 +30,8 @@ type PartWait struct {
 // PartState is the hub's answer to each request about a part.
 type PartState struct {
 	Commit string `json:"commit,omitempty"`
-	// Earlier is the last commit that other senders have made under the step's name.
-	Earlier string `json:"earlier,omitempty"`
+	// Repeated says that the commit was made before the sender came.
+	Repeated bool `json:"repeated,omitempty"`
 	// Gap tells the one sender that has made the commit why its weights are no whole checkpoint.
 	Gap string `json:"gap,omitempty"`
 	// Call is set once every part has come, and is then to be confirmed.
@@ -45,6 +40,19 @@ type PartState struct {
 	Missing     []int `json:"missing,omitempty"`
 	Withdrawn   []int `json:"withdrawn,omitempty"`
 	Unconfirmed []int `json:"unconfirmed,omitempty"`
+}
+
+// ReuseQuestion asks what goes on under a step's name. If Uploading is set, it first says that this part is on its way.
+type ReuseQuestion struct {
+	Step      string `json:"step"`
+	Uploading *int   `json:"uploading,omitempty"`
+}
+
+// Reuse is the answer, as in parts.Reuse.
+type Reuse struct {
+	Committed     bool `json:"committed"`
+	Uploading     bool `json:"uploading"`
+	Announcements int  `json:"announcements"`
 }
 
 // PartDisplaced is the code of a refusal after which a sender withdraws, to show that it was alive when another disagreed with it.

@@ -67,3 +67,9 @@ func (c *Client) WithdrawPart(ctx context.Context, branch string, sender hubapi.
 	err := c.send(ctx, Brief, jsonRequest(http.MethodPost, c.repo().RevisionPath("part-withdraw", branch), sender), readJSON(&state))
 	return state, err
 }
+
+// StepReuse asks what goes on under a step's name.
+func (c *Client) StepReuse(ctx context.Context, branch string, q hubapi.ReuseQuestion) (reuse hubapi.Reuse, _ error) {
+	err := c.send(ctx, Long, jsonRequest(http.MethodPost, c.repo().RevisionPath("part-reuse", branch), q), readJSON(&reuse))
+	return reuse, err
+}

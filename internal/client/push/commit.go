@@ -43,18 +43,19 @@ func (p *Pusher) commit(ctx context.Context, files []*file) (string, error) {
 			header.Indexes[f.path] = shards
 		}
 	}
-	if p.Part.Of > 0 {
-		header.Earlier = p.noteSender(files, header.ID)
-	}
 	state, err := p.Hub.SendPart(ctx, p.Branch, header, p.Message, added, content)
-	if state.Earlier != "" {
-		p.Say(fmt.Sprintf("A step named %q was committed before, as %s. This push is a new one, and waits for all %d parts.", p.Part.Step, state.Earlier, p.Part.Of))
-	}
 	if err == nil {
 		state, err = p.await(ctx, header.Sender, state)
 	}
 	if hasCode(err, hubapi.PartDisplaced) {
 		_, _ = p.Hub.WithdrawPart(ctx, p.Branch, header.Sender) // Failing that, the parts that disagree wait for this one in vain.
+	}
+	if err == nil && state.Repeated && p.Part.Of > 1 {
+		if isNew, err := p.isNewStep(ctx); err != nil {
+			return "", err
+		} else if isNew {
+			return p.commit(ctx, files)
+		}
 	}
 	if state.Gap != "" {
 		p.Say(fmt.Sprintf("This push does not count as a whole checkpoint, since among its files %s.", state.Gap))

@@ -68,9 +68,8 @@ func (n note) files() (files []*file) {
 	return files
 }
 
-// Finish follows a Push whose commit the user has been told of, and makes its weights the base of the next. The commit stands whatever happens here.
+// Finish follows a Push that has succeeded, and makes its weights the base of the next. The commit stands whatever happens here.
 func (p *Pusher) Finish(ctx context.Context) {
-	defer p.forgetSenders() // The rest can take minutes, and a rank that is killed meanwhile will be run again.
 	if err := p.remember(ctx, patchable(p.pushed)); err != nil {
 		p.Say(fmt.Sprintf("The next push will have no base: %v.", err))
 		os.RemoveAll(p.baseDir())

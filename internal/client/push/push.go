@@ -32,11 +32,10 @@ type Pusher struct {
 
 	Progress Progress
 
-	head    string // of the branch, when the push began
-	bases   *bases
-	pushed  []*file
-	senders string // see noteSender
-	times   *timeline
+	head   string // of the branch, when the push began
+	bases  *bases
+	pushed []*file
+	times  *timeline
 }
 
 // Progress is how far a push has got. It may be read at any time.
@@ -81,7 +80,9 @@ func (p *Pusher) Push(ctx context.Context) (r Result, _ error) {
 	var firstDropped time.Time
 	for {
 		journal := p.openJournal(upload, root)
+		stopAnnouncing := p.announceUpload(ctx)
 		err = p.upload(ctx, upload, journal, files)
+		stopAnnouncing()
 		if err == nil {
 			r.Commit, err = p.commit(ctx, files)
 		}

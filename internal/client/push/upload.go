@@ -48,11 +48,9 @@ func (p *Pusher) countRead(n int) {
 // journalLife is how long the journal of a push that was never run again is kept.
 const journalLife = 7 * 24 * time.Hour
 
-func (p *Pusher) journalDir() string { return filepath.Join(p.StateDir, "sent") }
-
 // openJournal opens the journal of this folder's push. It returns nil if it cannot, since a push works without one.
 func (p *Pusher) openJournal(to *hubcall.Upload, root string) *xetupload.Journal {
-	dir := p.journalDir()
+	dir := filepath.Join(p.StateDir, "sent")
 	_ = os.MkdirAll(dir, 0o700) // OpenJournal reports the failure
 	entries, _ := os.ReadDir(dir)
 	for _, entry := range entries {

@@ -106,6 +106,7 @@ func (s *Server) routeRepos(t repos.RepoType, pages api.Mux, prefix string) {
 		{"POST", "/preupload/{rev...}", read, changing((*call).preupload)},
 		{"POST", "/commit/{rev...}", read, changing((*call).commit)},
 		{"POST", "/part/{rev...}", write, (*call).sendPart},
+		{"POST", "/part-reuse/{rev...}", write, withBody((*call).stepReuse)},
 		{"POST", "/part-wait/{rev...}", write, withBody((*call).awaitPart)},
 		{"POST", "/part-withdraw/{rev...}", write, withBody((*call).withdrawPart)},
 		{"GET", "/refs", read, (*call).refs},

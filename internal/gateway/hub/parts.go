@@ -49,9 +49,6 @@ func (c *call) sendPart() error {
 		return err
 	}
 	send := parts.Send{Sender: c.sender(header.Sender), Parts: header.Parts, Delete: header.Delete}
-	for _, id := range header.Earlier {
-		send.Earlier = append(send.Earlier, c.sender(hubapi.Sender{ID: id}).ID)
-	}
 	if send.Contents, err = c.writer().ReadPart(c.repo.Type, head, header.Parts, body); err != nil {
 		return err
 	}
@@ -76,9 +73,6 @@ func (c *call) readPartHeader(body io.Reader) (header hubapi.PartHeader, _ error
 	start := *c.Request
 	start.Body, start.ContentLength = io.NopCloser(io.LimitReader(body, int64(length))), int64(length)
 	err = api.ReadJSON(c.w, &start, maxJSON, &header)
-	if len(header.Earlier) > hubapi.MaxEarlier {
-		return header, api.Invalid("a part can name at most %d earlier senders", hubapi.MaxEarlier)
-	}
 	return header, err
 }
 
@@ -121,6 +115,18 @@ func (c *call) withdrawPart(req hubapi.Sender) error {
 	return c.replyPart(state, "", err)
 }
 
+func (c *call) stepReuse(req hubapi.ReuseQuestion) error {
+	step := c.sender(hubapi.Sender{Step: req.Step}).Step
+	reuse, err := api.Read(c.Lookup, parts.GetReuse{Step: step})
+	if reuse.Committed && req.Uploading != nil {
+		reuse, err = inAnyOrder(c, parts.Announce{Step: step, Part: *req.Uploading})
+	}
+	if err != nil {
+		return err
+	}
+	return c.reply(hubapi.Reuse(reuse))
+}
+
 func (c *call) replyPart(s parts.State, gap string, err error) error {
 	switch {
 	case err != nil:
@@ -133,13 +139,9 @@ func (c *call) replyPart(s parts.State, gap string, err error) error {
 		}
 		return refusal
 	case s.Commit != gitobj.Oid{}:
-		return c.reply(hubapi.PartState{Commit: s.Commit.String(), Gap: gap})
+		return c.reply(hubapi.PartState{Commit: s.Commit.String(), Repeated: s.Repeated, Gap: gap})
 	case s.IsCalling():
 		return c.reply(hubapi.PartState{Call: s.Call[:], Unconfirmed: s.Unconfirmed})
 	}
-	waiting := hubapi.PartState{Missing: s.Missing, Withdrawn: s.Withdrawn, Unconfirmed: s.Unconfirmed}
-	if s.Earlier != (gitobj.Oid{}) {
-		waiting.Earlier = s.Earlier.String()
-	}
-	return c.reply(waiting)
+	return c.reply(hubapi.PartState{Missing: s.Missing, Withdrawn: s.Withdrawn, Unconfirmed: s.Unconfirmed})
 }

@@ -54,7 +54,7 @@ func Expire(tx *catalog.Tx) (more bool) {
 			continue
 		}
 		s.remove(tx, a.Sender)
-		if !o.isCommit() || o.Resumed {
+		if !o.isCommit() || o.Repeated {
 			s.forgive(1)
 			s.store(tx)
 		}

@@ -10,13 +10,9 @@
 //
 // Whatever ends a sender's wait is stored under its id. A request that is repeated, or arrives late, gets that again and
 // changes nothing. A push from one process is a step of one part, and so lands once by the same rule.
-//
-// A commit is told only to the pushes that were in it. Equal bytes under a used name do not show that, since a frozen shard
-// of the next attempt has them too. So a push that was killed names its earlier senders, and any other opens the step afresh.
 package parts
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"slices"
 
@@ -64,20 +60,23 @@ const (
 	confirmed
 )
 
-// stepRow is a step. It stays until its last sender expires.
+// stepRow is a step. It stays until its last sender expires, so that a part can be recognised if it is pushed again.
 type stepRow struct {
 	Stages []stage // of each part
 	Delete []string
 	Opener SenderID // the sender that found it closed, and so gave it these two
 	Call   Call
 	Bytes  int        // of its parts' contents
-	Commit gitobj.Oid // the last that was made under its name
+	Commit gitobj.Oid // is set from its commit until a part comes that is no repeat
 	// LastSend is the number of the last command that brought a sender. The step expires together with that sender.
 	LastSend uint64
 	Senders  int // how many it has seen that are neither committed nor expired
+	// These are as in Reuse.
+	Uploading     []int
+	Announcements int
 }
 
-// partRow is a part of a step that is open.
+// partRow is a part of a step that is open, or of one that is committed.
 type partRow struct {
 	Files   catalog.SHA256 // a digest of its paths and their bytes
 	Bytes   int            // of its contents
@@ -88,8 +87,8 @@ type partRow struct {
 type outcome struct {
 	Commit  gitobj.Oid     `cbor:",omitzero"`
 	Refusal *catalog.Error `cbor:",omitzero"`
-	// Resumed says that the commit is that of an earlier sender of the same push.
-	Resumed bool `cbor:",omitzero"`
+	// Repeated is as in State.
+	Repeated bool `cbor:",omitzero"`
 	// DisplacedBy is the sender that disagreed with this one, and opened the step afresh.
 	DisplacedBy SenderID `cbor:",omitzero"`
 }
@@ -97,7 +96,7 @@ type outcome struct {
 func (o outcome) isCommit() bool { return o.Commit != gitobj.Oid{} }
 
 func (o outcome) state() State {
-	return State{Commit: o.Commit, Refusal: o.Refusal, Displaced: o.DisplacedBy != SenderID{}}
+	return State{Commit: o.Commit, Refusal: o.Refusal, Repeated: o.Repeated, Displaced: o.DisplacedBy != SenderID{}}
 }
 
 var (
@@ -142,8 +141,9 @@ func (s *step) partsAt(wanted stage) (parts []int) {
 	return parts
 }
 
-func (s *step) isOpen() bool     { return len(s.Stages) > 0 && slices.Max(s.Stages) >= sent }
-func (s *step) isComplete() bool { return len(s.Stages) > 0 && slices.Min(s.Stages) >= sent }
+func (s *step) isOpen() bool      { return len(s.Stages) > 0 && slices.Max(s.Stages) >= sent }
+func (s *step) isCommitted() bool { return s.Commit != gitobj.Oid{} }
+func (s *step) isComplete() bool  { return len(s.Stages) > 0 && slices.Min(s.Stages) >= sent }
 
 // endCall voids the confirmations so far, because of something that a sender has done, and stores the step.
 func (s *step) endCall(tx *catalog.Tx, by SenderID) {
@@ -168,9 +168,11 @@ func (s *step) settle(tx *catalog.Tx, of Step, part int, o outcome) {
 	}
 	if o.isCommit() {
 		s.forgive(len(row.Senders))
+		partRows.Put(tx, key, partRow{Files: row.Files})
+	} else {
+		partRows.Delete(tx, key)
 	}
 	contents.Delete(tx, key)
-	partRows.Delete(tx, key)
 }
 
 // end gives all of the step's senders the outcome.
@@ -178,7 +180,7 @@ func (s *step) end(tx *catalog.Tx, by Sender, o outcome) {
 	for part := range s.Stages {
 		s.settle(tx, by.Step, part, o)
 	}
-	s.Commit, s.Opener = cmp.Or(o.Commit, s.Commit), SenderID{}
+	s.Commit, s.Opener, s.Uploading = o.Commit, SenderID{}, nil
 	s.endCall(tx, by.ID)
 }
 
@@ -187,13 +189,14 @@ type State struct {
 	// One of these two is set once its wait is over. A command gives a refusal here if it has changed something.
 	Commit  gitobj.Oid
 	Refusal *catalog.Error
+	// Repeated says that the commit was made before the sender came: see reuse.go.
+	Repeated bool
 	// Displaced says that the refusal is one that a live sender must pass on, by withdrawing.
 	Displaced bool
 	// Call names the roll call. That is under way only while no part is missing or withdrawn.
 	Call Call
-	// Opener tells this step from the earlier ones of its name, the last of whose commits is Earlier.
-	Opener  SenderID
-	Earlier gitobj.Oid
+	// Opener tells this step from the earlier ones of its name.
+	Opener SenderID
 	// These list the parts that have not come, and those whose senders have all given up.
 	Missing, Withdrawn []int
 	// Unconfirmed lists the parts that have yet to answer the roll call, or had when a withdrawal broke it off.
@@ -218,7 +221,7 @@ func (s *step) stateOf(v *catalog.View, sender Sender) State {
 	} else if !s.waits(v, sender) {
 		return State{Refusal: refusal("the hub no longer has this part: push it again")}
 	}
-	state := State{Call: s.Call, Opener: s.Opener, Earlier: s.Commit, Missing: s.partsAt(missing), Withdrawn: s.partsAt(withdrawn)}
+	state := State{Call: s.Call, Opener: s.Opener, Missing: s.partsAt(missing), Withdrawn: s.partsAt(withdrawn)}
 	if s.isComplete() || slices.Contains(s.Stages, confirmed) {
 		state.Unconfirmed = s.partsAt(sent)
 	}

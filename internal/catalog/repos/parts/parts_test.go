@@ -191,38 +191,28 @@ func TestTheMostPartsMakeOneCommit(t *testing.T) {
 	Refuses(j.Rig, catalog.Invalid, j.newRank("2", 0, parts.MaxParts+1, "a").Send)
 }
 
-func TestACommitIsToldOnlyToThePushesThatWereInIt(t *testing.T) {
+func TestOnlyEqualBytesThatAreStillThereAreARepeat(t *testing.T) {
 	j := newJob(t)
-	push := func(step string, weights ...string) *rank {
+	push := func(step string, weights ...string) (heard gitobj.Oid) {
 		first := len(j.ranks)
 		for part, w := range weights {
 			j.newRank(step, part, 2, w)
 		}
 		j.run(j.ranks[first:]...)
-		return j.ranks[first]
-	}
-	resume := func(killed *rank, weights string) gitobj.Oid {
-		r := j.newRank(killed.Name, 0, 2, weights)
-		r.Earlier = []parts.SenderID{{0xff, 0xff}, killed.ID}
-		return Do(j.Rig, r.Send).Commit
+		return j.ranks[first].heard.Commit
 	}
 	first, second := push("100", "a", "b"), push("200", "c", "d")
-	if push("200", "c", "d").heard.Commit != second.heard.Commit || j.head().Depth != 3 {
-		t.Error("a step that was repeated made a second commit")
-	}
-	if resume(first, "a") != first.heard.Commit || j.head().ID != second.heard.Commit {
+	if push("100", "a") != first || j.head().ID != second {
 		t.Error("a rank that was run again did not get the commit that it had made")
 	}
-	frozen := push("100", "a")
-	if frozen.heard.Commit != (gitobj.Oid{}) || frozen.heard.Earlier != first.heard.Commit {
-		t.Errorf("a new rank with the same bytes heard %+v", frozen.heard)
+	if push("100", "a", "b") != first || j.head().ID != second {
+		t.Error("a whole step that was run again took the branch back")
 	}
-	j.run(frozen, j.newRank("100", 1, 2, "e"))
-	if frozen.heard.Commit != j.head().ID || j.head().Depth != 4 {
+	if again := push("100", "e", "b"); again == second || again != j.head().ID {
 		t.Error("a run that went back made no new commit")
 	}
-	repostest.Purge(j.Rig, j.repo, 1, second.Contents.Changes[0].SHA256)
-	if resume(second, "c") == second.heard.Commit {
+	repostest.Purge(j.Rig, j.repo, 1, j.ranks[2].Contents.Changes[0].SHA256)
+	if push("200", "c") == second {
 		t.Error("a rank was given a commit that has lost its file")
 	}
 }
@@ -304,13 +294,12 @@ func TestOneUserCanLeaveOnlySoMuchUncommitted(t *testing.T) {
 
 func TestEverySenderOutsideACommitCountsUntilItExpires(t *testing.T) {
 	j := newJob(t)
-	committed := j.newRank("done", 0, 1, "a")
-	j.run(committed)
 	charged := 0
 	for what, again := range map[string]func(r *rank){
-		"a part that resumes": func(r *rank) { r.Earlier = []parts.SenderID{committed.ID}; Do(j.Rig, r.Send) },
-		"a withdrawal":        func(r *rank) { Do(j.Rig, parts.Withdraw{Sender: r.Sender}) },
+		"a repeat":     func(r *rank) { Do(j.Rig, r.Send) },
+		"a withdrawal": func(r *rank) { Do(j.Rig, parts.Withdraw{Sender: r.Sender}) },
 	} {
+		j.run(j.newRank("done", 0, 1, "a"))
 		again(j.newRank("done", 0, 1, "a"))
 		now := parts.Charged(j.View(), j.Admin)
 		j.run(j.newRank("done", 0, 1, what))

@@ -14,7 +14,6 @@ import (
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
-	"granary/internal/format/gitobj"
 )
 
 func init() {
@@ -66,8 +65,6 @@ type Send struct {
 	Parts    int
 	Delete   []string // patterns of the branch's files that the commit is to delete
 	Contents Contents
-	// Earlier lists the senders of this very push that ended without telling its user of a commit.
-	Earlier []SenderID `cbor:",omitempty"`
 }
 
 // Apply implements Command.
@@ -79,8 +76,9 @@ func (c Send) Apply(tx *catalog.Tx) (State, error) {
 	return c.act(tx.View, func(s *step) error {
 		if s.waits(tx.View, c.Sender) {
 			return nil
-		} else if commit, found := c.earlierCommit(tx.View); found {
-			outcomes.Put(tx, c.outcomeKey(), outcome{Commit: commit, Resumed: true})
+		} else if c.isRepeat(tx.View, s) {
+			outcomes.Put(tx, c.outcomeKey(), outcome{Commit: s.Commit, Repeated: true})
+			s.Uploading = slices.DeleteFunc(s.Uploading, func(part int) bool { return part == c.Part })
 		} else if err := c.join(tx, s); err != nil {
 			return err
 		}
@@ -110,22 +108,22 @@ func (c Send) disagreement(s *step) *catalog.Error {
 	return refusal(fmt.Sprintf("the parts disagree: part %d does not delete by the same patterns as the others", c.Part))
 }
 
-// earlierCommit finds a commit that an earlier sender of the push was in, and that still has the part's files.
-func (c Send) earlierCommit(v *catalog.View) (_ gitobj.Oid, found bool) {
-	isGone := func(change trees.Change) bool {
-		return change.Kind.InBundles() && !files.IsCommitted(v, c.Repo, change.SHA256)
-	}
-	for _, id := range c.Earlier {
-		if o, _ := outcomes.Get(v, Sender{Step: c.Step, ID: id}.outcomeKey()); o.isCommit() {
-			return o.Commit, revisions.HasCommit(v, c.Repo, o.Commit) && !slices.ContainsFunc(c.Contents.Changes, isGone)
-		}
-	}
-	return gitobj.Oid{}, false
+func (c Send) agreesWith(s *step) bool {
+	return len(s.Stages) == c.Parts && slices.Equal(s.Delete, c.Delete)
+}
+
+// isRepeat reports whether the step's commit was made with this very part, and still has its files.
+func (c Send) isRepeat(v *catalog.View, s *step) bool {
+	row, _ := partRows.Get(v, s.partKey(c.Part))
+	return c.agreesWith(s) && row.Files == c.Contents.digest() && revisions.HasCommit(v, c.Repo, s.Commit) &&
+		!slices.ContainsFunc(c.Contents.Changes, func(change trees.Change) bool {
+			return change.Kind.InBundles() && !files.IsCommitted(v, c.Repo, change.SHA256)
+		})
 }
 
 // join makes the sender one of the step's, and opens the step afresh unless senders that agree with it are waiting there.
 func (c Send) join(tx *catalog.Tx, s *step) error {
-	if !s.isOpen() || len(s.Stages) != c.Parts || !slices.Equal(s.Delete, c.Delete) {
+	if !s.isOpen() || !c.agreesWith(s) {
 		s.end(tx, c.Sender, outcome{Refusal: c.disagreement(s), DisplacedBy: c.ID})
 		s.Stages, s.Delete, s.Opener = make([]stage, c.Parts), c.Delete, c.ID
 	}
