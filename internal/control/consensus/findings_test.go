@@ -45,11 +45,20 @@ func TestTheSearchForADonorGoesOnWhereItWasCutShort(t *testing.T) {
 	const keys = 40
 	c, wrong, key := disputedCluster(t, keys)
 	found := c.compareAll(key)
-	// No try lasts for more than about a quarter of the ranges, and the lead moves after each.
+	// Each range takes a log entry. A try ends after at most about a quarter of them, and the lead then moves.
+	tries := 0
 	c.eventually("the mending", func() bool {
+		tries++
 		leader := c.node(c.leader())
-		ctx, cancel := context.WithTimeout(t.Context(), keys/4*tick/5+tick)
+		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
+		last := leader.Status().Applied + uint64(keys/4-tries%3) // varied, so that the search's end is not always hit
+		go func() {
+			for ctx.Err() == nil && leader.Status().Applied < last {
+				time.Sleep(time.Millisecond)
+			}
+			cancel()
+		}()
 		_ = leader.mendOne(ctx, found)
 		leader.HandOver(found.Agree)
 		return c.node(wrong).Status().Voting && lookup(c.node(wrong).store.Load().db, key) == "v"
