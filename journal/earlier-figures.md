@@ -317,3 +317,21 @@ One stock client pushed through HAProxy to 4 gateways of 8 cores and 13 stagers 
 | 5% changed, links at half speed | `735adf9` | 541 | 75 | 466 | 0.4 |
 
 The last push lost over three minutes to a fault that `4b346a8` mends, and was not repeated. **573 s after it began, the last of 205 servers had its share,** which is the 4 GB below.
+
+## Stock pushes when something goes wrong
+
+These are of `e8ccd4c`, whose gateways computed SHA-256. `causes` ran once, with checkpoints of 256 MB.
+
+| What | Goal | Measured | First release | Name |
+|---|---|---|---|---|
+| Nothing cached: the hosts' bytes over the changed files' stored size | 1.05 | Met for files of 64 MB: 1.01. An older run **missed** it for 16 MB and less | 1.8† | `causes` |
+| Nothing cached: the time for 5% of 1 GB | The longer of the calm push and a read at 70% of the hosts' bandwidth | **Missed**: 2.05 s (1.77-2.13), against 1.11 s. The two add up | | `download` |
+| Extra bytes written because hosts restarted | None | Met: 0.03 MB a push, less than with no trouble | 440 to 940 MiB† | `causes` |
+| Extra bytes for lost hosts, over the missing shards | 4 | Met: 3.65 | | `causes` |
+| How much later the longest push ends when a node or machine is killed, or the power is cut | 5 s | Met: 3.1 s at worst | 120 s† | `outage` |
+| The same when the leader, a stager or a host freezes | 5 s | Met: 1.4 s at worst | | `outage` |
+| The same when a gateway or its machine freezes | 5 s | **Missed**: 24 to 28 s. The proxy waits that long [to spare a slow gateway's pushes](../journal/silent-gateways.md) | | `outage` |
+| A push of 5% of 1 GB during compaction, over one before it | No goal | 1.09 (0.97-1.15), 1.54 s against 1.41 s | | `compacting-push` |
+
+In the 12 losses of a gateway, three pushes failed as they named their repository, and were run again with the clock running. `6c8467d` mends that, and was not timed.
+`git show 79af8368:docs/performance.md` also has the first and third releases beside the other tables. A † marks a figure that was taken earlier, perhaps at another size.
