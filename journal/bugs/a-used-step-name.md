@@ -20,7 +20,9 @@ Equal bytes cannot tell a repeat from the first rank of a new attempt, so no len
 In the one that was built, a push noted its senders' ids in `HF_HOME` until it had succeeded, and any other push waited for all the parts. A tester showed what that costs jobs
 that never reuse a name. A step that was repeated whole, after the branch had moved on, made a second commit and took the branch back. A rank that was repeated alone waited, and failed.
 
-The old rule fails only a job that reuses a name, which the manual forbids. Even then the printed commit has that rank's files, the other ranks fail, and nothing is committed or undone.
+The old rule fails only a job that reuses a name, which the manual forbids. The frozen rank then prints a commit that has its files, and the other ranks fail.
+A review found two more hazards of a reused name, by reading. An old attempt's repeated rank that is still running can join the new attempt. And a part with other bytes
+makes the hub forget the name's commit, so a later repeat of the old step commits again.
 
 ## Found with it
 
