@@ -47,9 +47,9 @@ var plantedBugs = []struct {
 		made, err := c.writer().Commit(cmd)`}}},
 	{name: "a reference does not save a bundle that was retired", breaks: KeepsUsed, edits: []edit{
 		{"ok && row.IsRetired() {", "ok && row.IsRetired() && false {"},
-		{"\t\t\tIdleBundles.Delete(tx, hash[:])", "if row, _ := IdleBundles.Get(tx.View, hash[:]); !row.IsRetired() { IdleBundles.Delete(tx, hash[:]) }"},
-		{`panic("catalog: reference count of bundle " + hash.String() + " is broken")`, "continue"},
-		{"hash[:]); b.Refs != 0 {", "hash[:]); b.Refs < 0 {"}}},
+		{"\t\tIdleBundles.Delete(tx, hash[:])", "if row, _ := IdleBundles.Get(tx.View, hash[:]); !row.IsRetired() { IdleBundles.Delete(tx, hash[:]) }"},
+		{`panic("catalog: reference count of bundle " + hash.String() + " is broken")`, "return b"},
+		{`panic("catalog: referenced bundle " + hash.String() + " is marked idle")`, ""}}},
 	{name: "a manifest does not save chunks that were retired", breaks: RightBytes, edits: []edit{
 		{"retired.Chunks.Meets(chunks) {", "retired.Chunks.Meets(nil) {"}}},
 	{name: "a purge takes a file that a tag holds", breaks: KeepsUsed, edits: []edit{
@@ -94,10 +94,11 @@ var plantedBugs = []struct {
 		{"Dropped: c.Dropped}\n\tbundles.Put(tx, hash[:], b)\n", "Dropped: c.Dropped}\n\tbundles.Put(tx, hash[:], b)\n" +
 			"defer superseded.Put(tx, catalog.IDKey(old.Ref.Gen), supersession{old.Ref.Gen, tx.Now})\n"}}},
 	{name: "a patch keeps no reference on its bases", breaks: KeepsUsed, edits: []edit{
-		{"RefBundles(tx, []xet.Hash{c.Hash}, sign)", "RefBundles(tx, []xet.Hash{g.Patch.Pack().Hash}, sign)"}}},
+		{"before := referenced(tx, c.Hash, sign)",
+			"before, _ := bundles.Get(tx.View, c.Hash[:]); if c.Hash == g.Patch.Pack().Hash { before = referenced(tx, c.Hash, sign) }"}}},
 	{name: "a swap rests on one copy of its pack", breaks: Survives, edits: []edit{
 		{"Generation{Ref: c.Ref, Key: c.Key}, o))\n", "Generation{Ref: c.Ref, Key: c.Key}, Outcome{o.Attempt, o.Gen, o.Receipts[:1]}))\n"},
-		{"for _, carrier := range carriers {\n\t\t// A piece", "for _, carrier := range carriers[1:] {\n// A piece"}}},
+		{"for _, carrier := range carriers {\n\t\tif proven", "for _, carrier := range carriers[1:] {\nif proven"}}},
 	{name: "any user may read a private repository", breaks: Private, edits: []edit{
 		{"case !repo.Private && inScope:", "case !repo.Private && inScope || i.ID != 0:"}}},
 	{name: "granary pull believes its peers", breaks: RightBytes, edits: []edit{
@@ -107,7 +108,7 @@ var plantedBugs = []struct {
 		{"targets := c.targets(rev.Chosen, blob)", `_ = c.replace(context.Background(), "refs/"+rev.Name, []byte(rev.Commit))
 		targets := c.targets(rev.Chosen, blob)`}}},
 	{name: "granary pull trusts a ref that is under a second old", breaks: NeverOlder, edits: []edit{
-		{"(folder).\npackage pull\n", "(folder).\npackage pull\nimport (\"os\"; \"time\")\n"},
+		{"(folder).\npackage pull\n", "(folder).\npackage pull\nimport \"os\"\n"},
 		{"commit, err := p.Hub.Resolve(ctx, p.Revision)", `refs, _ := filepath.Glob(p.CacheDir + "/*--" + filepath.Base(p.Hub.Repo) + "/refs/main")
 		for _, ref := range refs {
 			if info, err := os.Stat(ref); err == nil && time.Since(info.ModTime()) < time.Second {
