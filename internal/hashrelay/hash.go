@@ -160,7 +160,7 @@ func (w *Worker) decode(ctx context.Context, stretches []stretch, next func() []
 func (w *Worker) read(ctx context.Context, s stretch, use func(start, end int, frames []byte) error) error {
 	t := s.table
 	get := func(off, end int) ([]byte, error) { return s.fetch.data[off-s.fetch.off : end-s.fetch.off], nil }
-	blame := func(err error) error { return err }
+	check, blame := bundle.Table.Check, func(err error) error { return err }
 	if s.fetch == nil {
 		c, err := w.shelf.Open(s.ref.Gen)
 		if err != nil {
@@ -169,7 +169,7 @@ func (w *Worker) read(ctx context.Context, s stretch, use func(start, end int, f
 		defer c.Close()
 		buf := storedBlocks.Get()
 		defer storedBlocks.Put(buf)
-		get = readerOf(ctx, c, buf[:], t.Offset(s.start), t.Offset(s.end))
+		get, check = readerOf(ctx, c, buf[:], t.Offset(s.start), t.Offset(s.end)), c.Check
 		blame = func(err error) error { return blameCopy(s.ref, c.Explain(err, t.Offset(s.start), t.Offset(s.end))) }
 	}
 	for start := s.start; start < s.end; {
@@ -179,7 +179,7 @@ func (w *Worker) read(ctx context.Context, s stretch, use func(start, end int, f
 		}
 		frames, err := get(t.Offset(start), t.Offset(end))
 		if err == nil {
-			err = t.Check(start, end, frames)
+			err = check(t, start, end, frames)
 		}
 		if err != nil {
 			return blame(fmt.Errorf("generation %d: %w", s.ref.Gen, err))

@@ -245,19 +245,17 @@ func (h heardFrom) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// Fill offers the keeper checked bytes of ref's body. They must start and end where pages do, or
-// at the end of the body. It stops at the first refusal.
+// Fill offers the keeper checked frames of ref's body. It stops at the first refusal.
 func (c *Client) Fill(ctx context.Context, ref bundle.Ref, table bundle.Table, off int, body []byte) {
-	for part := range slices.Chunk(body, maxFill) {
+	for at, part := range cutAtMultiples(maxFill, off, body) {
 		k := c.keeperOf(ref.Gen)
 		if k == nil {
 			return
 		}
-		err := c.put(ctx, k, transfer{ref.Gen, off, len(part), int(ref.BodyLen), len(table)}, part, table)
+		err := c.put(ctx, k, transfer{ref.Gen, at, len(part), int(ref.BodyLen), len(table)}, part, table)
 		if rpc.Status(err) != http.StatusInsufficientStorage {
 			c.settle(ctx, k, err)
 		}
-		off += len(part)
 		if err != nil {
 			return
 		}

@@ -1,6 +1,7 @@
 package kept
 
 import (
+	"bytes"
 	"errors"
 	"os"
 
@@ -14,19 +15,21 @@ import (
 // Copy is an open copy of a generation. It may have holes, and its reader must check its bytes.
 type Copy struct {
 	*os.File
-	whole struct{ off, end int } // the last stretch that was found to have no hole
+	isKept bool                   // and not staged
+	whole  struct{ off, end int } // the last stretch that was found to have no hole
 }
 
 // Open opens the generation's staged copy if it still has one here, and otherwise its kept copy.
 func (s *Shelf) Open(gen uint64) (*Copy, error) {
 	f, err := s.store.Open(piece.CopyName(gen, gen))
-	if errors.Is(err, piece.ErrNotFound) {
+	isKept := errors.Is(err, piece.ErrNotFound)
+	if isKept {
 		f, err = os.Open(s.path(gen))
 	}
 	if err != nil {
 		return nil, err
 	}
-	c := &Copy{File: f}
+	c := &Copy{File: f, isKept: isKept}
 	// Looking for a hole takes the kernel a step for each page, so a file that takes its whole length is not searched.
 	if info, err := f.Stat(); err == nil && onDisk(info) >= info.Size() {
 		c.whole.end = int(info.Size())
@@ -35,7 +38,7 @@ func (s *Shelf) Open(gen uint64) (*Copy, error) {
 }
 
 // HoleAfter returns the offset of the first hole at or after off. The end of the file counts as a hole. It may move
-// the file's position.
+// the file's position. It does not see a gap inside a disk block, which only Check finds.
 func (c *Copy) HoleAfter(off int) int {
 	if off < c.whole.off || off >= c.whole.end {
 		hole, err := c.Seek(int64(off), unix.SEEK_HOLE)
@@ -45,6 +48,33 @@ func (c *Copy) HoleAfter(off int) int {
 		c.whole.off, c.whole.end = off, int(hole)
 	}
 	return c.whole.end
+}
+
+// sectorLen divides the block size of every file system.
+const sectorLen = 512
+
+// Check checks the frames of chunks [start, end), as they were read from the copy. It returns ErrMiss if the first wrong one lies
+// partly in a gap. Fills start and end inside disk blocks, and the rest of such a block reads as zeros without being a hole.
+func (c *Copy) Check(t bundle.Table, start, end int, frames []byte) error {
+	for i := start; i < end; i++ {
+		frame := frames[t.Offset(i)-t.Offset(start) : t.Offset(i+1)-t.Offset(start)]
+		if err := t.Check(i, i+1, frame); err != nil && c.isKept && hasBlankSector(t.Offset(i), frame) {
+			return ErrMiss
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// hasBlankSector reports whether bytes that lie at off have only zeros in one of the sectors that they touch.
+func hasBlankSector(off int, b []byte) bool {
+	for _, part := range cutAtMultiples(sectorLen, off, b) {
+		if len(bytes.TrimLeft(part, "\x00")) == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // Explain takes the failure to read or check bytes [off, end). It returns ErrMiss instead if some of them have been evicted.

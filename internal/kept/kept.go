@@ -50,7 +50,7 @@ func mayKeep(m remote.Member) bool {
 	return m.Role == storage.Stager && m.Up && !m.Avoided && !m.Lost && !m.Draining
 }
 
-// PageLen is the unit in which a copy is filled and evicted. It is one stripe, which is what reading one block from
+// PageLen is the unit in which a copy is listed and evicted. It is one stripe, which is what reading one block from
 // each of ten shards gives.
 const PageLen = erasure.StripeLen
 
@@ -98,6 +98,20 @@ func (p Pages) Runs() iter.Seq2[int, int] {
 }
 
 func (p Pages) has(i int) bool { return p[i/64]&(1<<(i%64)) != 0 }
+
+// cutAtMultiples cuts bytes that lie at off wherever the offset is a multiple of n, and yields the parts with their offsets.
+// A fill that stops between two such parts ends at the edge of a sector, as Copy.Check needs.
+func cutAtMultiples(n, off int, b []byte) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		for from := 0; from < len(b); {
+			to := min(from+n-(off+from)%n, len(b))
+			if !yield(off+from, b[from:to]) {
+				return
+			}
+			from = to
+		}
+	}
+}
 
 // Advice tells a keeper what a push has shown about the pages of one generation.
 type Advice struct {

@@ -154,12 +154,14 @@ func (s *Shelf) inSurge() bool {
 }
 
 // Fill writes checked bytes of a bundle's body at off, and its table. Without room, it returns piece.ErrFull.
-func (s *Shelf) Fill(ref bundle.Ref, table bundle.Table, off int, body []byte) (err error) {
+func (s *Shelf) Fill(ref bundle.Ref, table bundle.Table, off int, body []byte) error {
 	const step = 8 * PageLen // uploads that need room wait while a step is written
-	for ; len(body) > 0 && err == nil; off, body = off+step, body[min(step, len(body)):] {
-		err = s.fill(ref.Gen, off, body[:min(step, len(body))], int(ref.BodyLen), table)
+	for at, part := range cutAtMultiples(step, off, body) {
+		if err := s.fill(ref.Gen, at, part, int(ref.BodyLen), table); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 func (s *Shelf) fill(gen uint64, off int, body []byte, bodyLen int, table []byte) error {

@@ -18,6 +18,7 @@ import (
 	"granary/internal/catalog/remote/remotetest"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
 	"granary/internal/must"
 	"granary/internal/piece"
 	"granary/internal/rpc"
@@ -352,6 +353,31 @@ func TestACopyThatIsEvictedWhileOpenIsMissingAndNotCorrupt(t *testing.T) {
 	corrupt := errors.New("corrupt")
 	if kept, evicted := c.Explain(corrupt, 0, 2*PageLen), c.Explain(corrupt, 0, bodyLen); !errors.Is(kept, corrupt) || !errors.Is(evicted, ErrMiss) {
 		t.Errorf("pages that are there: %v; with one that is not: %v", kept, evicted)
+	}
+}
+
+func TestAFillThatRunsOutOfRoomEndsWithAPage(t *testing.T) {
+	r, ref := newRig(t), bundle.Ref{Gen: 1, BodyLen: 2 * capacity, TableLen: tableLen}
+	const off = 1001
+	r.want(1)
+	if err := r.shelf.Fill(ref, make([]byte, tableLen), off, bytes.Repeat([]byte{1}, 2*capacity-off)); !errors.Is(err, piece.ErrFull) {
+		t.Fatal("got", err)
+	}
+	if end := bytes.LastIndexByte(must.Get(os.ReadFile(r.shelf.path(1))), 1) + 1; end == 0 || end%PageLen != 0 {
+		t.Errorf("the fill ends at byte %d", end)
+	}
+}
+
+func TestZerosAreAGapInAKeptCopyButCorruptInAStagedOne(t *testing.T) {
+	r, frame := newRig(t), []byte("the only chunk")
+	r.place(1)
+	r.stage(2)
+	for gen, want := range map[uint64]error{1: ErrMiss, 2: bundle.ErrCorrupt} {
+		c := must.Get(r.shelf.Open(gen))
+		if err := c.Check(bundle.Table(nil).Append(xet.Hash{}, frame, frame), 0, 1, make([]byte, len(frame))); !errors.Is(err, want) {
+			t.Errorf("generation %d: got %v, want %v", gen, err, want)
+		}
+		must.Do(c.Close())
 	}
 }
 
