@@ -105,10 +105,26 @@ The silence was then 1.2 s. We lengthened it to spare a keeper that is only busy
 |---|---|---|---|
 | 2.76 s | 2.89 s | 2.85 s | 4.55 s |
 
+## Many small files
+
+A file's bytes after its last whole stride stay in memory until its leg comes. That is a tenth of a file of 512 kB. A bundle that kept over a sixteenth stayed for 3 s in place of 30,
+so a slow hub rebuilt such a step twice. Now the time falls in proportion to the memory, from 30 s at a tenth to 3 s for all.
+
+This is the check of 262 MB in the unit tests' rig, with one processor of a loaded machine, five stagers and no hosts. Each small file had a block of its own. There were three runs.
+
+| Files | Rebuilt bytes | CPU seconds | Rebuilt again |
+|---|---|---|---|
+| 4 | Dropped | 0.55-0.65 | 262 MB |
+| 511 | Dropped | 1.56-1.58 | 262 MB |
+| 511 | Still there | 0.32-0.35 | None |
+
+We had guessed that each small file rebuilds far more than its own bytes, or spends its time on tables and indexes. Neither the counts nor a profile showed that.
+
 ## What is left
 
 These are single runs, with the whole hub on one core of a heavily loaded machine.
 
 - Of 120 steps of 32 MB, the slowest took 2.4 times the median, and the next 1.6 times. The goal is 2.
-- A step of 512 MB in 1,000 files took 60 s, of which 45 s were the check of SHA-256. The cause was not found. We suspect that the rebuilt bytes
-  were dropped after their 3 s, so that each file was rebuilt again.
+- A step of 512 MB in 1,000 files took 60 s, of which 45 s were the check of SHA-256. [A second rebuild](#many-small-files) explains about 3 CPU seconds of it, and the step has not been run since.
+  The rest may be the load, or a busy keeper that was passed over after a second without a beat, so that other stagers read its base from the hosts.
+- A leg under 256 KiB is not sent to the keeper of its base, so it usually rebuilds its bytes again.

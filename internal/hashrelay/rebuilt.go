@@ -20,7 +20,8 @@ import (
 	"granary/internal/sha256lanes"
 )
 
-// rebuiltFor covers a large file's wait for its earlier bundles. What takes over a sixteenth of its bundle's size stays only briefly.
+// rebuiltFor covers a large file's wait for its earlier bundles, and a slow commit of a pack. A bundle whose bytes must all be kept
+// stays for rebuiltBrieflyFor, and one that takes less memory stays longer in proportion.
 const rebuiltFor, rebuiltBrieflyFor = 30 * time.Second, 3 * time.Second
 
 // errDetour means that the sender's waypoints are not those of the file that is being hashed.
@@ -80,10 +81,7 @@ func (b *Rebuilt) Offer(hash xet.Hash, table bundle.Table) {
 	}
 	b.in.byHash[hash], b.table = b, table
 	b.holders++
-	in, stay := b.in, rebuiltFor
-	if len(b.kept) > b.unasked/16 {
-		stay = rebuiltBrieflyFor
-	}
+	in, stay := b.in, min(rebuiltFor, rebuiltBrieflyFor*time.Duration(b.unasked)/time.Duration(max(len(b.kept), 1)))
 	time.AfterFunc(stay, func() {
 		in.mu.Lock()
 		defer in.mu.Unlock()

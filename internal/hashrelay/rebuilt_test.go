@@ -61,3 +61,38 @@ func TestRebuiltBytesAreHashedFromMemoryWhichIsThenFreed(t *testing.T) {
 		}
 	})
 }
+
+// A tenth of each file lies beyond its last whole stride, and has to be kept. This worker cannot rebuild anything again.
+func TestSmallFilesAreNotRebuiltAgainAfterASlowCommitOfTheirPack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fileLen = 512_000
+		w, data, hash := NewWorker(nil, nil, nil, 0), make([]byte, 4*fileLen), xet.Hash{1}
+		rand.NewChaCha8([32]byte{}).Read(data)
+		var table bundle.Table
+		var sections []sha256lanes.Section
+		for file := range slices.Chunk(data, fileLen) {
+			sections = append(sections, sha256lanes.Section{Len: fileLen, Waypoints: sha256lanes.New().AddWithWaypoints(file).Within(0, fileLen)})
+			for chunk := range slices.Chunk(file, fileLen/8) {
+				table = table.AppendEntry(bundle.UncompressedEntry(xet.ChunkHash(chunk), chunk))
+			}
+		}
+		b := w.RoomForRebuilt(sections)
+		b.Write(0, data)
+		b.Offer(hash, table)
+		b.Close()
+
+		time.Sleep(20 * time.Second)
+		synctest.Wait()
+		if w.rebuilt.byHash[hash] == nil {
+			t.Fatal("the bundle has been dropped")
+		}
+		for i := range sections {
+			plan, from := NewPlan(1), newBaton()
+			plan.Add(table.Ref(1, hash), table, 8*i, 8*i+8)
+			from.pass(Start)
+			if must.Get(w.runHere(t.Context(), order{Leg: plan.Legs()[0]}, from)).Sum() != sha256.Sum256(data[i*fileLen:][:fileLen]) {
+				t.Errorf("the sum of file %d is wrong", i)
+			}
+		}
+	})
+}
