@@ -40,7 +40,8 @@ api = huggingface_hub.HfApi()
 api.permanently_delete_lfs_files(sys.argv[1], api.list_lfs_files(sys.argv[1]))`, p.repo+"-base")))
 
 	carriers := p.bundle().Carriers
-	for range 4 { // the promise is four graces and four passes
+	granary(t, c, "gc") // the four promised graces count from the pass that finds the purge
+	for range 4 {
 		time.Sleep(grace)
 		granary(t, c, "gc")
 	}
