@@ -63,3 +63,36 @@ A trained push [takes 1.14 times as long](../docs/performance.md#storing) as in 
 
 Overload costs bytes. With the hub and 100 rough hosts on one core, a storm beside them and no pause between pushes, ten versions of 128 MB took 0.24 and sent the hosts 0.98.
 The cause was not found. One guess is that a version which still waits for its patch becomes the next one's base, and so stays plain.
+
+## Where the bytes and the time go
+
+These runs had timers for each stage. Those, and every change below, are trials that the product does not have.
+
+Ten trained versions of 1 GB went to 100 rough hosts in three runs, with a second cluster on other cores. The hosts kept 0.115, and were sent 0.136, 0.135 and 0.126.
+No bundle was left plain: 135 or 136 of 144 were patched as they came, and the rest before their placement. Of the rest, 1 to 6 had failed a first try, for a reason that was not found.
+Beside 4,820 shards that were placed, 169 to 223 were late, dropped or failed. So the excess is spares and top-ups.
+
+These are milliseconds for each bundle of a trained push of 1 GB. The fifth release answers about 20 ms after a bundle's last byte.
+The stock client begins with two bundles at a time, so it feels the difference. No CPU profile was taken.
+
+| Build, three runs each | Sending it to the keeper | Coding | From its last byte to the answer |
+|---|---|---|---|
+| Before | 44, 79, 114 | 69, 78, 198 | 151, 196, 536 |
+| Large writes to the keeper | 31, 36, 63 | 66, 76, 117 | 131, 149, 255 |
+| Also spans of 4 MiB in place of 8. Not kept, since the gain is within the noise | 31, 34, 40 | 63, 63, 68 | 128, 136, 136 |
+
+The search takes 6 ms, asking the leader and the keeper 7, and recording the pack 16.
+
+The last two builds had one more change, which was not kept either: a version waited for the previous one's patch, so as not to keep that one plain by leaning on it.
+But pushes with no pause then never caught up. In `TestBitsThatFlipInTheCoderCostOnlyBytes`, lengthened to 100 versions, only two were coded as they came.
+
+The last build ran in turn with the fifth release:
+
+| `hf upload` | Trial | Fifth release | Ratio of the medians |
+|---|---|---|---|
+| Trained | 2.48, 2.37, 2.33 s | 3.26, 2.05, 2.41 s | 0.98 |
+| With nothing cached | 2.61, 2.34, 2.49 s | 3.00, 2.28, 2.39 s | 1.04 |
+
+The release's runs vary far more than the goal's 5%, so this settles nothing.
+64 versions of 32 MB with 1.2% changed and no pause took 0.031 and sent 100 rough hosts 0.032. Under `retain --last 3` both were 0.031. Each is one run.
+Cleanup passes ran beside those steps. With a pass after each, only 7 to 16 steps ended in 150 s.
