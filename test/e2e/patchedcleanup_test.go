@@ -40,7 +40,7 @@ api = huggingface_hub.HfApi()
 api.permanently_delete_lfs_files(sys.argv[1], api.list_lfs_files(sys.argv[1]))`, p.repo+"-base")))
 
 	carriers := p.bundle().Carriers
-	granary(t, c, "gc") // the four promised graces count from the pass that finds the purge
+	granary(t, c, "gc") // no grace begins before a pass has found the purge
 	for range 4 {
 		time.Sleep(grace)
 		granary(t, c, "gc")
