@@ -94,9 +94,8 @@ func TestControlDisksFromBeforeASwapDeleteNoPackAndNameTheFile(t *testing.T) {
 	p.swap()
 	must(t, c.Heal())
 	await(t, c, allPlaced)
-	if n := p.shardsOf(p.record.Members[0].Replaces); n > 0 {
-		t.Fatalf("the hosts have %d shards of the plain bytes", n)
-	}
+	// A placement that the partition had stalled may still write shards of the plain bytes, which the hub must then discard.
+	await(t, c, func(cluster.Status) bool { return p.shardsOf(p.record.Members[0].Replaces) == 0 })
 	must(t, c.Sim("drop-caches")) // from which the bundle would be rescued
 	good := takeBackup(t, c)
 
