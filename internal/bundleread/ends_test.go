@@ -4,20 +4,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"testing"
-
-	"granary/internal/format/xet"
 )
 
 func TestReadsThatOverlapFetchTheirEndsOnceUnlessThoseAreSpoilt(t *testing.T) {
-	all, random := run{to: 100}, rand.NewChaCha8([32]byte{})
-	for range all.to {
-		chunk, start := make([]byte, 64<<10), len(all.frames)
-		random.Read(chunk)
-		all.frames = xet.AppendUncompressed(all.frames, chunk)
-		all.table = all.table.Append(xet.ChunkHash(chunk), all.frames[start:], chunk)
-	}
+	all := randomRun(100, 64<<10)
 	for name, want := range map[string]int{"sound": 20, "failed": 50, "flipped": 50} {
 		r := new(Reader)
 		r.LimitMemory(0)

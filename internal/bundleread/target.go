@@ -1,6 +1,7 @@
 package bundleread
 
 import (
+	"fmt"
 	"iter"
 
 	"granary/internal/format/bundle"
@@ -113,8 +114,10 @@ func (t *target) checkFrame() (err error) {
 // in the stored bundle.
 func (t *target) put(off int64, b []byte) error {
 	end := off + int64(len(b))
-	if t.checked >= end {
+	if t.checked >= min(end, t.end()) {
 		return nil
+	} else if t.checked < off {
+		return fmt.Errorf("bytes %d to %d are missing: %w", t.checked, off, bundle.ErrCorrupt)
 	}
 	b = b[t.checked-off:]
 	for _, part := range t.between(t.checked, end) {
