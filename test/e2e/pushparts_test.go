@@ -148,14 +148,16 @@ func TestAStepThatLacksARankOrHasRanksAtOddsIsNotCommitted(t *testing.T) {
 	p.killAt("/part-wait/", p.partArgs("e", rankFiles(3, 1, 2), 1, 2))
 	allFail("come but not answered", p.partArgs("e", rankFiles(4, 0, 2), 0, 2, "--timeout=2s"))
 	p.hasMade(repo, 0)
-	errs := p.together(p.partArgs("e", rankFiles(4, 0, 2), 0, 2), p.partArgs("e", rankFiles(4, 1, 2), 1, 2))
-	must(t, errors.Join(errs...))
-	p.serves(repo, stepFiles(4, 2))
+	allFail("its own --step", p.partArgs("e", rankFiles(4, 0, 2), 0, 2), p.partArgs("e", rankFiles(4, 1, 2), 1, 2))
 
-	// The same, but the job starts again with fewer ranks.
-	p.killAt("/part-wait/", rank("f", 5, 2))
-	must(t, errors.Join(p.together(p.partArgs("f", rankFiles(6, 0, 2), 0, 2), p.partArgs("f", rankFiles(6, 1, 2), 1, 2))...))
-	p.serves(repo, stepFiles(6, 2))
+	// The same, but the dead attempt's rank 0 still runs, and would complete the new one.
+	p.killAt("/part-wait/", rank("f", 5, 1))
+	allFail("part 1 has come twice", rank("f", 5, 0), rank("f", 6, 1), rank("f", 6, 2))
+	p.hasMade(repo, 0)
+
+	// A rank that has given up can be run again with the same bytes.
+	must(t, errors.Join(p.together(rank("a", 1, 0), rank("a", 1, 1), rank("a", 1, 2))...))
+	p.serves(repo, stepFiles(1, 3))
 }
 
 func TestAStepUnderAUsedNameKeepsItsFrozenRank(t *testing.T) {

@@ -54,6 +54,3 @@ type Reuse struct {
 	Uploading     bool `json:"uploading"`
 	Announcements int  `json:"announcements"`
 }
-
-// PartDisplaced is the code of a refusal after which a sender withdraws, to show that it was alive when another disagreed with it.
-const PartDisplaced = "PartDisplaced"

@@ -47,9 +47,6 @@ func (p *Pusher) commit(ctx context.Context, files []*file) (string, error) {
 	if err == nil {
 		state, err = p.await(ctx, header.Sender, state)
 	}
-	if hasCode(err, hubapi.PartDisplaced) {
-		_, _ = p.Hub.WithdrawPart(ctx, p.Branch, header.Sender) // Failing that, the parts that disagree wait for this one in vain.
-	}
 	if err == nil && state.Repeated && p.Part.Of > 1 {
 		if isNew, err := p.isNewStep(ctx); err != nil {
 			return "", err

@@ -134,9 +134,6 @@ func (c *call) replyPart(s parts.State, gap string, err error) error {
 	case s.Refusal != nil:
 		refusal := api.Explain(s.Refusal)
 		refusal.Code = string(s.Refusal.Code)
-		if s.Displaced {
-			refusal.Code = hubapi.PartDisplaced
-		}
 		return refusal
 	case s.Commit != gitobj.Oid{}:
 		return c.reply(hubapi.PartState{Commit: s.Commit.String(), Repeated: s.Repeated, Gap: gap})

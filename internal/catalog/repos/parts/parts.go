@@ -8,6 +8,10 @@
 // call, and the next has another name. So each part of a commit had a live sender at a time when all the others had
 // come. The last confirmation is the command that commits.
 //
+// A live sender may still be of an attempt that has died, and nothing in a part says which attempt it is of. So until its roll
+// call is answered, a step remembers the files of every part that it has had. Other files for one of them, or another number of
+// parts or other patterns, show that two attempts share the name. All senders are then refused, until the step expires.
+//
 // Whatever ends a sender's wait is stored under its id. A request that is repeated, or arrives late, gets that again and
 // changes nothing. A push from one process is a step of one part, and so lands once by the same rule.
 package parts
@@ -68,6 +72,8 @@ type stepRow struct {
 	Call   Call
 	Bytes  int        // of its parts' contents
 	Commit gitobj.Oid // is set from its commit until a part comes that is no repeat
+	// Refusal is set once two attempts have met under the name.
+	Refusal *catalog.Error `cbor:",omitzero"`
 	// LastSend is the number of the last command that brought a sender. The step expires together with that sender.
 	LastSend uint64
 	Senders  int // how many it has seen that are neither committed nor expired
@@ -76,7 +82,7 @@ type stepRow struct {
 	Announcements int
 }
 
-// partRow is a part of a step that is open, or of one that is committed.
+// partRow is a part of a step that is unfinished, or of one that is committed.
 type partRow struct {
 	Files   catalog.SHA256 // a digest of its paths and their bytes
 	Bytes   int            // of its contents
@@ -89,14 +95,12 @@ type outcome struct {
 	Refusal *catalog.Error `cbor:",omitzero"`
 	// Repeated is as in State.
 	Repeated bool `cbor:",omitzero"`
-	// DisplacedBy is the sender that disagreed with this one, and opened the step afresh.
-	DisplacedBy SenderID `cbor:",omitzero"`
 }
 
 func (o outcome) isCommit() bool { return o.Commit != gitobj.Oid{} }
 
 func (o outcome) state() State {
-	return State{Commit: o.Commit, Refusal: o.Refusal, Repeated: o.Repeated, Displaced: o.DisplacedBy != SenderID{}}
+	return State{Commit: o.Commit, Refusal: o.Refusal, Repeated: o.Repeated}
 }
 
 var (
@@ -145,6 +149,9 @@ func (s *step) isOpen() bool      { return len(s.Stages) > 0 && slices.Max(s.Sta
 func (s *step) isCommitted() bool { return s.Commit != gitobj.Oid{} }
 func (s *step) isComplete() bool  { return len(s.Stages) > 0 && slices.Min(s.Stages) >= sent }
 
+// isUnfinished reports whether parts have come and the step has not ended, even if all their senders have given up.
+func (s *step) isUnfinished() bool { return len(s.Stages) > 0 && slices.Max(s.Stages) > missing }
+
 // endCall voids the confirmations so far, because of something that a sender has done, and stores the step.
 func (s *step) endCall(tx *catalog.Tx, by SenderID) {
 	sum := sha256.Sum256(slices.Concat(s.Call[:], by[:]))
@@ -191,8 +198,6 @@ type State struct {
 	Refusal *catalog.Error
 	// Repeated says that the commit was made before the sender came: see reuse.go.
 	Repeated bool
-	// Displaced says that the refusal is one that a live sender must pass on, by withdrawing.
-	Displaced bool
 	// Call names the roll call. That is under way only while no part is missing or withdrawn.
 	Call Call
 	// Opener tells this step from the earlier ones of its name.

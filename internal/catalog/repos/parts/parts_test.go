@@ -67,9 +67,7 @@ func (j *job) run(ranks ...*rank) {
 		Do(j.Rig, r.Send)
 	}
 	for _, r := range ranks {
-		if j.answer(parts.Confirm{Sender: r.Sender, Call: j.state(r).Call}).Displaced {
-			Do(j.Rig, parts.Withdraw{Sender: r.Sender})
-		}
+		j.answer(parts.Confirm{Sender: r.Sender, Call: j.state(r).Call})
 	}
 	for _, r := range ranks {
 		r.heard = j.state(r)
@@ -103,6 +101,7 @@ func TestACommitHasOnlyPartsWhoseSendersOutlivedEveryArrival(t *testing.T) {
 		var live []*rank
 		var network []func()
 		arrived, left, withdrawn := map[*rank]int{}, map[*rank]int{}, map[*rank]bool{}
+		refused := map[string]bool{} // the job moves on from such names
 		request := func(r *rank, serve func() parts.State) {
 			network = append(network, func() { serve() })
 			if rng.IntN(8) > 0 {
@@ -113,7 +112,7 @@ func TestACommitHasOnlyPartsWhoseSendersOutlivedEveryArrival(t *testing.T) {
 			before, i := j.head(), rng.IntN(len(live)+1)
 			switch choice := rng.IntN(20); {
 			case i == len(live) && (len(live) < 2*of || choice == 0):
-				live = append(live, j.newRank(fmt.Sprint("step ", rng.IntN(5)/4), rng.IntN(of), of, fmt.Sprint(now/25+rng.IntN(2))))
+				live = append(live, j.newRank(fmt.Sprint("step ", len(refused)+rng.IntN(5)/4), rng.IntN(of), of, fmt.Sprint(now/25+rng.IntN(2))))
 			case i == len(live) || choice < 3:
 				if len(network) > 0 {
 					network[rng.IntN(len(network))]()
@@ -130,7 +129,16 @@ func TestACommitHasOnlyPartsWhoseSendersOutlivedEveryArrival(t *testing.T) {
 					if arrived[r] == 0 {
 						arrived[r] = now
 					}
-					return Do(j.Rig, r.Send)
+					state, err := Try(j.Rig, r.Send)
+					if err != nil {
+						state.Refusal = &catalog.Error{Message: err.Error()}
+					}
+					if state.Refusal != nil && strings.Contains(state.Refusal.Message, "has come twice") {
+						refused[r.Name] = true
+					} else if err != nil {
+						t.Fatalf("seed %d: %v", seed, err)
+					}
+					return state
 				})
 			default:
 				answer := parts.Confirm{Sender: live[i].Sender}
@@ -143,6 +151,8 @@ func TestACommitHasOnlyPartsWhoseSendersOutlivedEveryArrival(t *testing.T) {
 			head := j.head()
 			if head.ID == before.ID {
 				continue
+			} else if refused[head.Summary] {
+				t.Fatalf("seed %d: %s was committed after two attempts had met", seed, head.Summary)
 			}
 			commits++
 			members := slices.DeleteFunc(slices.Clone(j.ranks), func(r *rank) bool { return j.state(r).Commit != head.ID })
@@ -217,19 +227,57 @@ func TestOnlyEqualBytesThatAreStillThereAreARepeat(t *testing.T) {
 	}
 }
 
-func TestADeadAttemptOfAnotherSizeDoesNotFailTheNext(t *testing.T) {
-	j := newJob(t)
-	dead := j.newRank("1", 2, 3, "dead")
-	j.run(dead)
-	j.run(j.newRank("1", 0, 2, "a"), j.newRank("1", 1, 2, "b"))
-	if heard := j.ranks[1].heard; heard.Commit != j.head().ID {
-		t.Errorf("the next attempt heard %+v", heard)
+// The first attempt's rank 2 never pushes, and its rank 0 outlives it. The second attempt's rank 0 is slow.
+func TestTwoAttemptsThatMeetUnderOneNameCommitNothing(t *testing.T) {
+	for _, gaveUp := range []bool{false, true} {
+		for survivorAt := range 3 {
+			j := newJob(t)
+			old := j.newRank("1", 1, 3, "old 1")
+			j.run(old)
+			if gaveUp {
+				Do(j.Rig, parts.Withdraw{Sender: old.Sender})
+			}
+			mixed := slices.Insert([]*rank{j.newRank("1", 1, 3, "new 1"), j.newRank("1", 2, 3, "new 2")}, survivorAt, j.newRank("1", 0, 3, "old 0"))
+			for _, r := range mixed {
+				if _, err := Try(j.Rig, r.Send); err != nil {
+					r.heard.Refusal = &catalog.Error{Message: err.Error()}
+				}
+			}
+			for _, r := range mixed {
+				if r.heard.Refusal == nil {
+					r.heard = j.answer(parts.Confirm{Sender: r.Sender, Call: j.state(r).Call})
+				}
+				if r.heard.Refusal == nil || !strings.Contains(r.heard.Refusal.Message, "part 1 has come twice") || j.head().Depth != 1 {
+					t.Errorf("gave up %v, survivor at %d: part %d heard %+v", gaveUp, survivorAt, r.Part, r.heard)
+				}
+			}
+			j.Now = j.Now.Add(parts.MaxWait)
+			Refuses(j.Rig, catalog.Invalid, j.newRank("1", 0, 3, "new 0").Send)
+			j.Now = j.Now.Add(2 * time.Hour)
+			repostest.ReleaseAll(j.Rig)
+			j.wantNoRows()
+		}
 	}
-	later := j.newRank("1", 0, 2, "c")
-	j.run(later)
-	Do(j.Rig, parts.Withdraw{Sender: dead.Sender})
-	if j.state(later).Refusal != nil {
-		t.Error("a late objection has failed a step that did not displace its sender")
+}
+
+func TestAStepThatIsRepeatedAfterAnotherAttemptBeganDoesNotTakeTheBranchBack(t *testing.T) {
+	j := newJob(t)
+	j.run(j.newRank("1", 0, 2, "a"), j.newRank("1", 1, 2, "b"))
+	j.run(j.newRank("2", 0, 2, "c"), j.newRank("2", 1, 2, "d"))
+	j.run(j.newRank("1", 0, 2, "e"))
+	j.run(j.newRank("1", 1, 2, "b"), j.newRank("1", 0, 2, "a"))
+	if head := j.head(); head.Summary != "2" {
+		t.Errorf("the branch is at step %s", head.Summary)
+	}
+}
+
+func TestAnOnlyPartTakesThePlaceOfADeadOne(t *testing.T) {
+	j := newJob(t)
+	dead, next := j.newRank("1", 0, 1, "dead"), j.newRank("1", 0, 1, "next")
+	Do(j.Rig, dead.Send)
+	j.run(next, dead)
+	if !j.holds(j.head(), next) || dead.heard.Refusal == nil {
+		t.Errorf("they heard %+v and %+v", dead.heard, next.heard)
 	}
 }
 
@@ -245,10 +293,15 @@ func TestPartsThatDisagreeAllFail(t *testing.T) {
 		j.run(j.ranks...)
 		for _, r := range j.ranks {
 			if r.heard.Refusal == nil || !strings.Contains(r.heard.Refusal.Message, why) || j.head().Depth != 1 {
-				t.Errorf("part %d heard %+v, want a refusal that says %q", r.Part, r.heard, why)
+				t.Fatalf("part %d heard %+v, want a refusal that says %q", r.Part, r.heard, why)
 			}
 		}
-		j.run(j.newRank("1", 0, 2, "a"), j.newRank("1", 1, 2, "b"))
+		name := "1"
+		if strings.Contains(j.ranks[0].heard.Refusal.Message, "the parts disagree") {
+			Refuses(j.Rig, catalog.Invalid, j.newRank(name, 0, 2, "a").Send)
+			name = "2"
+		}
+		j.run(j.newRank(name, 0, 2, "a"), j.newRank(name, 1, 2, "b"))
 		if j.head().Depth != 2 {
 			t.Errorf("after a refusal that says %q, the step cannot be pushed again", why)
 		}

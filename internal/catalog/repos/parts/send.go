@@ -56,10 +56,7 @@ func (c Contents) digest() catalog.SHA256 {
 
 func byPath(a, b trees.Change) int { return cmp.Compare(a.Path, b.Path) }
 
-// Send brings a part. It takes the place of one with the same number and other files.
-//
-// If it disagrees with the senders that wait, they are refused, and it opens the step afresh, since they may be those of an
-// attempt that has died. Any of them that lives then withdraws, which refuses the newcomers too.
+// Send brings a part. If it is at odds with one that an unfinished step has had, that step is refused for good.
 type Send struct {
 	Sender
 	Parts    int
@@ -79,7 +76,7 @@ func (c Send) Apply(tx *catalog.Tx) (State, error) {
 		} else if c.isRepeat(tx.View, s) {
 			outcomes.Put(tx, c.outcomeKey(), outcome{Commit: s.Commit, Repeated: true})
 			s.Uploading = slices.DeleteFunc(s.Uploading, func(part int) bool { return part == c.Part })
-		} else if err := c.join(tx, s); err != nil {
+		} else if err := c.enter(tx, s); err != nil {
 			return err
 		}
 		return s.noteSender(tx, c.Sender)
@@ -101,11 +98,17 @@ func (c Send) Check() error {
 	return committing.CheckMessage(c.Contents.Summary, c.Contents.Description)
 }
 
-func (c Send) disagreement(s *step) *catalog.Error {
-	if len(s.Stages) != c.Parts {
-		return refusal(fmt.Sprintf("the parts disagree: part %d says that there are %d, and another that there are %d", c.Part, c.Parts, len(s.Stages)))
+// conflict says how the part is at odds with those that the step has had. It is empty if they may all be of one attempt.
+func (c Send) conflict(v *catalog.View, s *step) string {
+	switch row, found := partRows.Get(v, s.partKey(c.Part)); {
+	case len(s.Stages) != c.Parts:
+		return fmt.Sprintf("the parts disagree: part %d says that there are %d, and another that there are %d", c.Part, c.Parts, len(s.Stages))
+	case !c.agreesWith(s):
+		return fmt.Sprintf("the parts disagree: part %d does not delete by the same patterns as the others", c.Part)
+	case found && row.Files != c.Contents.digest():
+		return fmt.Sprintf("part %d has come twice with different files", c.Part)
 	}
-	return refusal(fmt.Sprintf("the parts disagree: part %d does not delete by the same patterns as the others", c.Part))
+	return ""
 }
 
 func (c Send) agreesWith(s *step) bool {
@@ -121,20 +124,36 @@ func (c Send) isRepeat(v *catalog.View, s *step) bool {
 		})
 }
 
-// join makes the sender one of the step's, and opens the step afresh unless senders that agree with it are waiting there.
+// enter has the sender join the unfinished step of that name, or else a new one. A conflict refuses both the sender and the step.
+func (c Send) enter(tx *catalog.Tx, s *step) error {
+	switch conflict := c.conflict(tx.View, s); {
+	case s.Refusal != nil:
+		return s.Refusal // This stores nothing, so trying again does not put off the step's expiry.
+	case !s.isUnfinished(), conflict != "" && len(s.Stages) == 1: // an only part has nothing to be mixed with
+		s.end(tx, c.Sender, c.replaces())
+	case conflict != "":
+		s.Refusal = refusal(conflict + ". Two attempts may share this step's name, so nothing more is committed under it for a day: give each attempt its own --step")
+		outcomes.Put(tx, c.outcomeKey(), outcome{Refusal: s.Refusal})
+		s.end(tx, c.Sender, outcome{Refusal: s.Refusal})
+		return nil
+	}
+	return c.join(tx, s)
+}
+
+// replaces is the outcome of a sender whose place this one takes.
+func (c Send) replaces() outcome {
+	return outcome{Refusal: refusal(fmt.Sprintf("another process has pushed part %d of this step since", c.Part))}
+}
+
+// join makes the sender one of the step's.
 func (c Send) join(tx *catalog.Tx, s *step) error {
-	if !s.isOpen() || !c.agreesWith(s) {
-		s.end(tx, c.Sender, outcome{Refusal: c.disagreement(s), DisplacedBy: c.ID})
+	if !s.isOpen() {
 		s.Stages, s.Delete, s.Opener = make([]stage, c.Parts), c.Delete, c.ID
 	}
-	key, digest := s.partKey(c.Part), c.Contents.digest()
-	replaced := outcome{Refusal: refusal(fmt.Sprintf("another process has pushed part %d of this step since", c.Part))}
+	key := s.partKey(c.Part)
 	row, _ := partRows.Get(tx.View, key)
-	if row.Files != digest {
-		s.settle(tx, c.Step, c.Part, replaced)
-		row = partRow{Files: digest}
-	} else if len(row.Senders) == maxSenders {
-		outcomes.Put(tx, Sender{Step: c.Step, ID: row.Senders[0]}.outcomeKey(), replaced)
+	if len(row.Senders) == maxSenders {
+		outcomes.Put(tx, Sender{Step: c.Step, ID: row.Senders[0]}.outcomeKey(), c.replaces())
 		row.Senders = row.Senders[1:]
 	}
 	size := len(catalog.Marshal(c.Contents))
@@ -142,7 +161,7 @@ func (c Send) join(tx *catalog.Tx, s *step) error {
 	if s.Bytes > MaxStepBytes {
 		return catalog.Refuse(catalog.Invalid, "the lists of a step's files can have at most %d bytes: have each part push only its own files", MaxStepBytes)
 	}
-	partRows.Put(tx, key, partRow{Files: digest, Bytes: size, Senders: append(row.Senders, c.ID)})
+	partRows.Put(tx, key, partRow{Files: c.Contents.digest(), Bytes: size, Senders: append(row.Senders, c.ID)})
 	contents.Put(tx, key, c.Contents)
 	s.Stages[c.Part] = sent
 	s.endCall(tx, c.ID)
@@ -159,9 +178,6 @@ func (c Withdraw) Apply(tx *catalog.Tx) (State, error) {
 	if err != nil {
 		return before, err
 	}
-	if before.Displaced {
-		return before, c.object(tx)
-	}
 	_, err = c.act(tx.View, func(s *step) error {
 		outcomes.Put(tx, c.outcomeKey(), outcome{Refusal: refusal("this part has been withdrawn")})
 		if s.remove(tx, c.Sender) {
@@ -170,16 +186,6 @@ func (c Withdraw) Apply(tx *catalog.Tx) (State, error) {
 		return s.noteSender(tx, c.Sender) // its Send may be on its way
 	})
 	return before, err
-}
-
-// object gives a displaced sender's refusal to those that have taken its place, if they are still waiting.
-func (c Withdraw) object(tx *catalog.Tx) error {
-	o, _ := outcomes.Get(tx.View, c.outcomeKey())
-	s, err := c.load(tx.View)
-	if err == nil && s.Opener == o.DisplacedBy {
-		s.end(tx, c.Sender, outcome{Refusal: o.Refusal})
-	}
-	return err
 }
 
 // remove takes a sender out of the step, and its part too if no other has that. It reports whether the sender was there.
@@ -195,7 +201,7 @@ func (s *step) remove(tx *catalog.Tx, sender Sender) bool {
 		partRows.Put(tx, key, row)
 		s.endCall(tx, sender.ID)
 	} else {
-		partRows.Delete(tx, key)
+		partRows.Put(tx, key, partRow{Files: row.Files})
 		contents.Delete(tx, key)
 		s.Stages[sender.Part], s.Bytes = withdrawn, s.Bytes-row.Bytes
 		s.store(tx) // The confirmations stay, to show who was silent. The part's next sender voids them.
