@@ -359,7 +359,7 @@ func (c *testCluster) expect(key, want string) {
 	}
 }
 
-// settle waits until every running node votes and holds the same state.
+// settle waits until every running node votes, knows the members and holds the same state.
 func (c *testCluster) settle() {
 	c.t.Helper()
 	c.eventually("all nodes to vote and agree", func() bool {
@@ -367,7 +367,12 @@ func (c *testCluster) settle() {
 		for i := range c.members {
 			if n := c.node(i); n != nil {
 				var state bytes.Buffer
-				if !n.Status().Voting || n.View(func(r pebble.Reader) error { return WriteState(&state, r) }) != nil {
+				var roster []rpc.Peer // Without one, a node that restarts takes the cluster for new.
+				read := func(r pebble.Reader) error {
+					roster, _ = n.store.Load().newestRoster()
+					return WriteState(&state, r)
+				}
+				if !n.Status().Voting || n.View(read) != nil || roster == nil {
 					return false
 				}
 				states[state.String()] = true

@@ -146,7 +146,6 @@ func TestAFolderThatWasGivenUpNeitherWinsNorIsOverwritten(t *testing.T) {
 	for i := range 5 {
 		c.boot(i, true, c.peers)
 	}
-	c.set("k", "founded") // Empty nodes agree too, and one that lacks the founding's entries takes the cluster for new.
 	c.settle()
 	c.kill(3, 4)
 	for i := range 30 {
