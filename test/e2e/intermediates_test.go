@@ -4,9 +4,7 @@ package e2e
 
 import (
 	"fmt"
-	"os"
 	"testing"
-	"time"
 
 	"granary/bench/checkpoint"
 	"granary/internal/control/leaderapi"
@@ -37,19 +35,13 @@ func (c storing) patchOf(cp *checkpoint.Checkpoint) *leaderapi.PatchInfo {
 }
 
 func TestAPurgedIntermediatesPatchLeavesTheHostsAndItsDependantsStay(t *testing.T) {
-	c := startStoring(t, "--gc-grace="+grace.String())
+	c := startStoring(t)
 	versions, pack := c.pushThree()
 	must(t, c.Sim("drop-caches"))
 	pull(t, c.Cluster, repo, versions[2])
 	c.call(fmt.Sprintf(`api.permanently_delete_lfs_files(repo, [f for f in api.list_lfs_files(repo) if f.file_oid == %q], rewrite_history=False)`,
 		versions[1].Files[0].SHA256()))
-	for passes := 0; len(shardsOnDisk(c.Cluster, pack.Generation)) > 0; passes++ {
-		if passes == 8 {
-			t.Fatal("the purged version's patch is still on the hosts")
-		}
-		time.Sleep(grace)
-		granary(t, c.Cluster, "gc")
-	}
+	leaveTheHostsInTime(t, c.Cluster, pack.Generation)
 	must(t, c.Sim("drop-caches"))
 	pull(t, c.Cluster, repo, versions[2])
 	granary(t, c.Cluster, "fsck", "--deep")
@@ -58,10 +50,7 @@ func TestAPurgedIntermediatesPatchLeavesTheHostsAndItsDependantsStay(t *testing.
 func TestALostIntermediateStopsNoPushAndUploadsMendItsDependants(t *testing.T) {
 	c := startStoring(t)
 	versions, pack := c.pushThree()
-	for _, path := range shardsOnDisk(c.Cluster, pack.Generation) {
-		must(t, os.Remove(path))
-	}
-	must(t, c.Sim("drop-caches"))
+	c.lose(pack.Generation)
 	out, _ := c.Granary("fsck", "--deep", "--json")
 	mentions(t, out, versions[2].Files[0].SHA256())
 	for _, cp := range []*checkpoint.Checkpoint{versions[2].Next(checkpoint.Step), versions[2]} {

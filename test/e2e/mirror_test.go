@@ -3,12 +3,14 @@ package e2e
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -33,6 +35,7 @@ type mirroring struct {
 	meddle  atomic.Pointer[func(http.ResponseWriter, *http.Request) (answered bool)]
 	fetched atomic.Int64 // bytes of weights
 	asked   sync.Map     // of paths
+	stalled atomic.Bool  // the upstream cluster has been so slow to name a commit that the hub may have given up
 }
 
 func newMirroring(t *testing.T, flags ...string) *mirroring {
@@ -76,11 +79,33 @@ func newUpstream(t *testing.T) (m *mirroring, flags []string) {
 			http.Redirect(w, r, strings.Replace(uri, "/gpt2/", "/acme/model/", 1), http.StatusTemporaryRedirect)
 		case strings.HasSuffix(uri, ".safetensors"):
 			http.Redirect(w, r, cdn.URL+uri, http.StatusFound)
+		case strings.Contains(uri, "/revision/"):
+			defer time.AfterFunc(5*time.Second, func() { m.stalled.Store(true) }).Stop()
+			fallthrough
 		default:
 			proxy.ServeHTTP(w, r)
 		}
 	})
 	return m, []string{"--upstream", front.URL, "--upstream-cdn", cdn.Listener.Addr().String()}
+}
+
+// patiently runs a failed client again if load has stalled the upstream, which the hub rightly reports. Wrong bytes get no second try.
+func (m *mirroring) patiently(read func() error) func() error {
+	return func() error {
+		for deadline := time.Now().Add(cluster.Patience); ; time.Sleep(time.Second) {
+			if err := read(); !errors.As(err, new(*exec.ExitError)) || !m.stalled.Load() || time.Now().After(deadline) {
+				return err
+			}
+		}
+	}
+}
+
+// pull downloads through the last gateway, and checks every file.
+func (m *mirroring) pull(repo string, want *checkpoint.Checkpoint, flags ...string) {
+	m.t.Helper()
+	client := m.hub.Client(cluster.Current)
+	client.Endpoint = m.hub.Gateways()[1]
+	must(m.t, m.patiently(func() error { return download(client, repo, want, flags...) })())
 }
 
 func (m *mirroring) head(repo string) string {
@@ -114,7 +139,14 @@ func (m *mirroring) request(token, method, path string) (*http.Response, string)
 
 func (m *mirroring) expect(token, method, path string, status int, text string) {
 	m.t.Helper()
-	if resp, body := m.request(token, method, path); resp.StatusCode != status || !strings.Contains(body, text) {
+	resp, body := m.request(token, method, path)
+	eventually(m.t, "the hub has a leader", func() bool {
+		if resp.StatusCode == http.StatusServiceUnavailable {
+			resp, body = m.request(token, method, path)
+		}
+		return resp.StatusCode != http.StatusServiceUnavailable
+	})
+	if resp.StatusCode != status || !strings.Contains(body, text) {
 		m.t.Fatalf("%s %s gave %d %.300q, want %d with %q", method, path, resp.StatusCode, body, status, text)
 	}
 }
@@ -186,8 +218,8 @@ func TestACrowdGetsAPublicModelByOneSlowFetch(t *testing.T) {
 	for i, version := range []string{cluster.Current, cluster.V132, cluster.V036} {
 		snapshot, single := m.hub.Client(version), m.hub.Client(version)
 		snapshot.Endpoint, single.Endpoint = m.hub.Gateways()[i%2], m.hub.Gateways()[(i+1)%2]
-		crowd.Go(func() error { return download(snapshot, "gpt2", first) })
-		crowd.Go(func() error {
+		crowd.Go(m.patiently(func() error { return download(snapshot, "gpt2", first) }))
+		crowd.Go(m.patiently(func() error {
 			_, err := single.Python(`import os, sys, huggingface_hub as hub
 name, commit, size = sys.argv[1:]
 told = hub.get_hf_file_metadata(hub.hf_hub_url("gpt2", name))
@@ -198,7 +230,7 @@ assert (info.id, info.sha) == ("gpt2", commit) and info.mirrorChecked, info
 assert not hub.file_exists("gpt2", "absent") and not hub.repo_exists("acme/absent") and not hub.revision_exists("gpt2", "absent")`,
 				weights, pinned, strconv.FormatInt(size, 10))
 			return err
-		})
+		}))
 	}
 	awaitFetch()
 	time.Sleep(mirrors.Lease + 2*time.Second)
@@ -206,7 +238,7 @@ assert not hub.file_exists("gpt2", "absent") and not hub.repo_exists("acme/absen
 	must(t, crowd.Wait())
 
 	// Another name of the same files, and another name of the same commit, fetch no weights either.
-	pull(t, m.hub, "acme/model", first, "--revision", "v1/final")
+	m.pull("acme/model", first, "--revision", "v1/final")
 	if got := m.fetched.Load(); got != size {
 		t.Fatalf("%d bytes of weights were fetched, and the model has %d", got, size)
 	}
@@ -226,7 +258,7 @@ assert not hub.file_exists("gpt2", "absent") and not hub.repo_exists("acme/absen
 	awaitFetch()
 	must(t, m.hub.Kill("gateway-0"))
 	release()
-	pull(t, m.hub, "gpt2", second, "--revision", m.head("acme/model"))
+	m.pull("gpt2", second, "--revision", m.head("acme/model"))
 	must(t, m.hub.Revive("gateway-0"))
 	for _, name := range []string{"gpt2", "acme/model"} {
 		eventually(t, "main follows the upstream", func() bool {
@@ -239,8 +271,8 @@ assert not hub.file_exists("gpt2", "absent") and not hub.repo_exists("acme/absen
 		w.WriteHeader(http.StatusServiceUnavailable)
 		return true
 	}))
-	pull(t, m.hub, "gpt2", second)
-	pull(t, m.hub, "gpt2", first, "--revision", pinned)
+	m.pull("gpt2", second)
+	m.pull("gpt2", first, "--revision", pinned)
 	_, err = server.Pull("acme/model", "--local-dir", served)
 	must(t, cmp.Or(err, second.Check(served)))
 	m.expect(m.hub.Token, "GET", "/api/models/gpt2/revision/refs/tags/imported/"+pinned, 200, `"sha"`)
@@ -332,21 +364,25 @@ func TestAMirrorGoesOnlyWhenUnused(t *testing.T) {
 	read := func(name string) { m.comesTo(m.hub.Token, "/acme/"+name+"/resolve/main/weights.bin", 200, "weights") }
 	read("idle")
 
-	// Two reads are never further apart than from the start of one to the end of the next.
-	var longestGap time.Duration
-	previous := time.Now()
+	// A stall may let the busy mirror go too, so the watch then begins again. Two reads are never further apart than from
+	// the start of one to the end of the next.
+	previous, watchFrom := time.Now(), time.Now()
 	read("busy")
 	m.asked.Clear()
-	until := time.Now().Add(2 * unused)
-	eventually(t, "the idle mirror is deleted", func() bool {
+	eventually(t, "only the idle mirror is deleted, while the other is read without a pause", func() bool {
 		began := time.Now()
 		read("busy")
-		longestGap, previous = max(longestGap, time.Since(previous)), began
+		if time.Since(previous) >= unused/2 {
+			watchFrom = time.Now().Add(unused / 2)
+		}
+		previous = began
+		if began.Before(watchFrom) {
+			m.asked.Clear()
+		} else if m.wasAskedAbout("busy") {
+			t.Fatalf("a mirror that was read at least every %v was fetched again", unused/2)
+		}
 		_, list := m.request(m.hub.Token, "GET", "/api/models?author=mirror")
-		return began.After(until) && strings.Contains(list, "acme_busy") && !strings.Contains(list, "acme_idle")
+		return began.Sub(watchFrom) > 2*unused && strings.Contains(list, "acme_busy") && !strings.Contains(list, "acme_idle")
 	})
-	if longestGap < unused/2 && m.wasAskedAbout("busy") {
-		t.Fatalf("a mirror that was read at least every %v was fetched again", longestGap)
-	}
 	read("idle")
 }

@@ -34,7 +34,7 @@ func TestAMirrorOutlastsAnUndoAndItsDeletion(t *testing.T) {
 		return told
 	}
 	before := refusals()
-	pull(t, m.hub, "acme/model", first)
+	m.pull("acme/model", first)
 	if after := refusals(); after != before {
 		t.Errorf("those who may read no mirror can tell which there are:\n%s\n%s", before, after)
 	}
@@ -63,9 +63,9 @@ func TestAMirrorOutlastsAnUndoAndItsDeletion(t *testing.T) {
 	awaitFetch, release := m.holdWeights()
 	var reader errgroup.Group
 	commit := m.head("acme/model")
-	reader.Go(func() error {
+	reader.Go(m.patiently(func() error {
 		return download(m.hub.Client(cluster.Current), "acme/model", second, "--revision", commit)
-	})
+	}))
 	awaitFetch()
 	runHF(t, owner, "repos", "delete", move.Repo, "--yes")
 	release()
@@ -78,11 +78,11 @@ func TestAGatewayThatFreezesDuringAnImportStillServesItsReaders(t *testing.T) {
 	awaitFetch, release := m.holdWeights()
 	var reader errgroup.Group
 	served := t.TempDir()
-	reader.Go(func() error { return errOf(m.hub.Client(cluster.Current).Pull("acme/model", "--local-dir", served)) })
+	reader.Go(m.patiently(func() error { return errOf(m.hub.Client(cluster.Current).Pull("acme/model", "--local-dir", served)) }))
 	awaitFetch()
 	must(t, m.hub.Pause("gateway-0"))
 	release()
-	pull(t, m.hub, "acme/model", cp)
+	m.pull("acme/model", cp)
 	must(t, m.hub.Resume("gateway-0"))
 	must(t, cmp.Or(reader.Wait(), cp.Check(served)))
 }
@@ -157,11 +157,11 @@ func TestHAProxyKeepsTheFirstReadersOfAMirrorWaiting(t *testing.T) {
 	var crowd errgroup.Group
 	for _, version := range stockVersions {
 		snapshot, single := proxy.stockClient(version), proxy.stockClient(version)
-		crowd.Go(func() error { return download(snapshot, "gpt2", cp) })
-		crowd.Go(func() error { return errOf(single.HF("download", "gpt2", cp.Files[0].Name)) })
+		crowd.Go(m.patiently(func() error { return download(snapshot, "gpt2", cp) }))
+		crowd.Go(m.patiently(func() error { return errOf(single.HF("download", "gpt2", cp.Files[0].Name)) }))
 	}
 	server := proxy.stockClient(cluster.Current)
-	crowd.Go(func() error { return errOf(server.Pull("acme/model")) })
+	crowd.Go(m.patiently(func() error { return errOf(server.Pull("acme/model")) }))
 	awaitFetch()
 	time.Sleep(12 * time.Second) // longer than the proxy and the client give a HEAD
 	release()

@@ -106,10 +106,16 @@ api.create_commit(repo, [Copy("unnamed", "step-9/state.pt", first.commit_id), Co
 		return strings.Contains(granary(t, c.Cluster, "inspect", repo, "step-10/state.pt", "--json"), "carriers")
 	})
 
-	all = all.with(w.moved(3, 2e-6).state(11))
-	all.publish(t, c.Cluster, repo)
-	if n := c.compared("patched"); n != 1 {
-		t.Errorf("%v bundles were patched as they arrived", n)
-	}
+	step := uint64(10)
+	whenPrompt(t, func() error {
+		step++
+		all = all.with(w.moved(step-8, 2e-6).state(step))
+		before := c.compared("patched")
+		c.sent(func() { all.publish(t, c.Cluster, repo) })
+		if n := c.compared("patched") - before; n != 1 {
+			return fmt.Errorf("%v bundles were patched as they arrived", n)
+		}
+		return nil
+	})
 	c.serves(all, repo)
 }

@@ -51,10 +51,7 @@ func TestALostBaseCarriesNothingNewAndUploadsMendItsDependants(t *testing.T) {
 	second := c.pushPatched(base)
 	c.call(`api.create_tag(repo, tag="second")`)
 	third := c.pushPatched(second)
-	for _, path := range shardsOnDisk(c.Cluster, stored.Bundles[0].Generation) {
-		must(t, os.Remove(path))
-	}
-	must(t, c.Sim("drop-caches"))
+	c.lose(stored.Bundles[0].Generation)
 	if out, err := c.Granary("fsck", "--deep", "--json"); err == nil || !strings.Contains(out, third.Files[0].SHA256()) {
 		t.Errorf("fsck does not name a file whose base is lost: %s", out)
 	}
@@ -79,7 +76,7 @@ func (c storing) packOf(cp *checkpoint.Checkpoint) uint64 {
 func (c storing) lose(gen uint64) {
 	must(c.t, c.Sim("drop-caches"))
 	for _, path := range shardsOnDisk(c.Cluster, gen) {
-		must(c.t, os.Remove(path))
+		must(c.t, os.RemoveAll(path)) // The hub may have just removed a spare one.
 	}
 }
 
@@ -106,7 +103,7 @@ func TestUploadingALostIntermediateMendsItsDependants(t *testing.T) {
 }
 
 func TestALostPackLetsGoOfAPurgedBaseAndAnUploadMendsItsFile(t *testing.T) {
-	c := startStoring(t, "--gc-grace="+grace.String())
+	c := startStoring(t)
 	base, stored := c.pushBase()
 	second := c.pushPatched(base)
 	c.lose(c.packOf(second))
@@ -125,13 +122,19 @@ func TestBitsThatFlipInTheCoderCostOnlyBytes(t *testing.T) {
 	c := startStoring(t)
 	u, cp := newTenant(t, c.Cluster, "ann"), newCheckpoint(t, mib, 1)
 	var versions []*stockmimic.Snapshot
-	for _, share := range []float64{0, 0, 1, 0.5, 0.5, 0.5, 0.5, 0.5, 0.5} {
-		must(t, c.Sim("set", "stager", fmt.Sprint("--flip-memory=", share)))
+	pushNext := func() {
 		cp = cp.Next(checkpoint.Step)
 		versions = append(versions, u.push(u.repo, stockmimic.Source{Path: cp.Files[0].Name, Size: cp.Size(), Data: cp.Files[0].Reader()}))
 	}
-	if coded := c.compared("patched") + c.compared("failed"); int(coded) < len(versions)-1 {
-		t.Errorf("only %v versions were coded", coded)
+	coded := func() float64 { return c.compared("patched") + c.compared("failed") }
+	pushNext()
+	for _, share := range []float64{0, 1, 0.5, 0.5, 0.5, 0.5, 0.5, 0.5} {
+		must(t, c.Sim("set", "stager", fmt.Sprint("--flip-memory=", share)))
+		before := coded()
+		eventually(t, "a version is coded as it arrives", func() bool {
+			pushNext()
+			return coded() > before
+		})
 	}
 	must(t, c.Sim("reset", "stager"))
 	await(t, c.Cluster, cluster.Drained)

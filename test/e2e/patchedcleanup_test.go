@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,8 +32,25 @@ func (p stagedPatch) wantWhole() {
 	granary(p.T, p.cluster, "fsck", "--deep")
 }
 
+// leaveTheHostsInTime fails unless no host has a shard of the generations within the promised 32 days. The hub must have
+// the default grace. Its clocks move on by a day each time that it has finished its daily pass, so the machine's speed plays no part.
+func leaveTheHostsInTime(t *testing.T, c *cluster.Cluster, gens ...uint64) {
+	t.Helper()
+	const day, promised = 24 * time.Hour, 32
+	began := time.Now()
+	for days := range time.Duration(promised + 1) {
+		shiftClocks(t, c, days*day, "control")
+		eventually(t, "the daily pass has ended", func() bool { return awaitWarning(t, c).LastCleanup.After(began.Add(days*day - day/2)) })
+		if !slices.ContainsFunc(gens, func(gen uint64) bool { return len(shardsOnDisk(c, gen)) > 0 }) {
+			t.Logf("the shards have gone after %d days, %v", days, time.Since(began))
+			return
+		}
+	}
+	t.Fatalf("after %d days the hosts still have shards of some of the generations %x", promised, gens)
+}
+
 func TestAPurgedBaseLeavesTheHostsAndItsDependantsStay(t *testing.T) {
-	c := start(t, "--gc-grace="+grace.String())
+	c := start(t)
 	p := stagePatch(t, c, 8*mib)
 	p.swap()
 	p.wantWhole()
@@ -40,18 +59,12 @@ api = huggingface_hub.HfApi()
 api.permanently_delete_lfs_files(sys.argv[1], api.list_lfs_files(sys.argv[1]))`, p.repo+"-base")))
 
 	carriers := p.bundle().Carriers
-	granary(t, c, "gc") // no grace begins before a pass has found the purge
-	for range 4 {
-		time.Sleep(grace)
-		granary(t, c, "gc")
+	if len(carriers) != 2 {
+		t.Fatalf("the bundle has %d carriers", len(carriers))
 	}
-	for i, carrier := range carriers {
-		if n := p.shardsOf(carrier.Ref.Gen); n > 0 {
-			t.Errorf("the hosts still have %d shards of carrier %d", n, i)
-		}
-	}
-	if len(carriers) != 2 || p.bundle().Carriers != nil {
-		t.Errorf("the bundle had %d carriers, and is now %+v", len(carriers), p.bundle())
+	leaveTheHostsInTime(t, c, carriers[0].Ref.Gen, carriers[1].Ref.Gen)
+	if p.bundle().Carriers != nil {
+		t.Errorf("the bundle is still %+v", p.bundle())
 	}
 	p.wantWhole()
 }
@@ -95,7 +108,9 @@ func TestControlDisksFromBeforeASwapDeleteNoPackAndNameTheFile(t *testing.T) {
 	must(t, c.Heal())
 	await(t, c, allPlaced)
 	// A placement that the partition had stalled may still write shards of the plain bytes, which the hub must then discard.
-	await(t, c, func(cluster.Status) bool { return p.shardsOf(p.record.Members[0].Replaces) == 0 })
+	// So must it a spare copy on a stager.
+	plain := p.record.Members[0].Replaces
+	eventually(t, "no node has the plain bytes", func() bool { return len(p.piecesOn("host", plain))+len(p.piecesOn("stager", plain)) == 0 })
 	must(t, c.Sim("drop-caches")) // from which the bundle would be rescued
 	good := takeBackup(t, c)
 
@@ -128,12 +143,19 @@ func TestControlDisksFromBeforeASwapDeleteNoPackAndNameTheFile(t *testing.T) {
 	p.wantWhole()
 }
 
-// shardsOf counts a generation's shards on the hosts' disks.
-func (p stagedPatch) shardsOf(gen uint64) (n int) {
-	for _, path := range filesIn(p.T, p.cluster, "pieces-v1/????????????/*", p.cluster.Names("host")...) {
-		if g, ok := generationOf(filepath.Base(path)); ok && g == gen {
-			n++
-		}
+// shardsOf counts a generation's distinct shards on the hosts' disks. A placement that has met a slow host leaves some twice for a while.
+func (p stagedPatch) shardsOf(gen uint64) int {
+	indexes := map[string]bool{}
+	for _, path := range p.piecesOn("host", gen) {
+		indexes[path[strings.LastIndex(path, "-"):]] = true
 	}
-	return n
+	return len(indexes)
+}
+
+// piecesOn lists a generation's files on the nodes of a role.
+func (p stagedPatch) piecesOn(role string, gen uint64) []string {
+	return slices.DeleteFunc(filesIn(p.T, p.cluster, "pieces-v1/????????????/*", p.cluster.Names(role)...), func(path string) bool {
+		g, ok := generationOf(filepath.Base(path))
+		return !ok || g != gen
+	})
 }

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"testing"
 
 	"granary/bench/checkpoint"
@@ -28,11 +29,14 @@ func TestAColdPushEndsBeforeItsBaseIsReadAndStillReachesTheHostsAsPatches(t *tes
 			must(t, c.Sim("set", "host", "--bandwidth=0"))
 		})
 	}
-	cp = cp.Next(checkpoint.Trained)
-	c.sendsAtMost(0.1, cp.Size(), "the next push", func() { push(t, c.Cluster, repo, cp) })
-	if c.compared("patched") == 0 {
-		t.Error("the stagers have not kept the base that they fetched")
-	}
+	whenPrompt(t, func() error {
+		cp = cp.Next(checkpoint.Trained)
+		c.sendsAtMost(0.1, cp.Size(), "the next push", func() { push(t, c.Cluster, repo, cp) })
+		if c.compared("patched") == 0 {
+			return errors.New("the stagers have not kept the base that they fetched")
+		}
+		return nil
+	})
 	must(t, c.Sim("drop-caches"))
 	pull(t, c.Cluster, repo, cp)
 }

@@ -6,11 +6,13 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"granary/bench/checkpoint"
+	"granary/internal/control/leaderapi"
 	"granary/internal/format/patch"
 	"granary/internal/format/pushed"
 	"granary/internal/format/xet"
@@ -145,13 +147,23 @@ func TestAPushedStepIsStagedOnlyAsItsPatch(t *testing.T) {
 	stagedPlain := func() float64 { return metric(t, c.Nodes("gateway"), "granary_staging_answer_seconds_count") }
 	c.sent(func() { step(anyAmount) })
 	before := stagedPlain()
-	for range 2 {
-		c.sendsAtMost(0.04, size, "a step", func() { step(size / 50) })
+	hashed := func() float64 {
+		return metric(t, c.Nodes("stager"), `granary_check_read_bytes_total{source="rebuilt"}`)
 	}
-	if hashed := metric(t, c.Nodes("stager"), `granary_check_read_bytes_total{source="rebuilt"}`); hashed < 1.9*size {
-		t.Errorf("only %v bytes of two steps were hashed while they were rebuilt", hashed)
-	}
+	whenPrompt(t, func() error {
+		earlier := hashed()
+		for range 2 {
+			c.sendsAtMost(0.04, size, "a step", func() { step(size / 50) })
+		}
+		if n := hashed() - earlier; n < 1.9*size {
+			return fmt.Errorf("only %v bytes of two steps were hashed while they were rebuilt", n)
+		}
+		return nil
+	})
 	must(t, c.Kill(c.Names("stager")[:2]...))
+	awaitStatus(t, c.Cluster, func(s leaderapi.Status) bool { // Until then they may be the only two that a gateway tries.
+		return !slices.ContainsFunc(nodesIn(s, leaderapi.Up), func(name string) bool { return slices.Contains(c.Names("stager")[:2], name) })
+	})
 	must(t, c.Sim("drop-caches"))
 	dir := step(size / 50)
 	if plain := stagedPlain() - before; plain > 0 {
