@@ -115,6 +115,11 @@ func (p *Planner) indexFor(to indexKey, size int64) *index {
 			fresh.files, fresh.size = append(fresh.files, f), fresh.size+f.Size
 		}
 	}
+	if ctx.Err() != nil { // The list may have been cut short, so an index from before the delay is better.
+		if x := p.indexes.find(to, func(*index) bool { return true }); x != nil {
+			return x
+		}
+	}
 	if len(fresh.files) == 0 {
 		return nil
 	}
