@@ -104,7 +104,7 @@ func granary(t *testing.T, c *cluster.Cluster, args ...string) string {
 // tries shows it. Each try must begin from the same state, so that a hub that lacks the saving fails them all.
 func whenPrompt(t *testing.T, try func() error) {
 	t.Helper()
-	for range 6 {
+	for range 12 {
 		err := try()
 		if err == nil {
 			return

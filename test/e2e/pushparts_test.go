@@ -212,13 +212,15 @@ func TestARankThatIsKilledAfterItsCommitMakesNoSecondOne(t *testing.T) {
 		for rank := 1; rank < of; rank++ {
 			others.Go(func() { p.push(anyAmount, p.partArgs(name, rankFiles(of, rank, of), rank, of)...) })
 		}
-		args := p.partArgs(name, rankFiles(of, 0, of), 0, of)
+		// A rank asks for no listing if another has sent most of its chunks first.
+		own := contents{"own.safetensors": noise(byte(100+of), 100<<10)}
+		args := p.partArgs(name, rankFiles(of, 0, of).with(own), 0, of)
 		if _, printed := p.killAt("/tree/", args); printed != "" {
 			t.Fatal("the rank was not killed")
 		}
 		others.Wait()
 		p.push(anyAmount, repo, stepFiles(9, of).inFolder(t))
-		p.serves(repo, stepFiles(of, of), "--revision", p.push(anyAmount, append(args, "--timeout=1s")...).Commit)
+		p.serves(repo, stepFiles(of, of).with(own), "--revision", p.push(anyAmount, append(args, "--timeout=1s")...).Commit)
 		p.hasMade(repo, 2*of)
 	}
 }
