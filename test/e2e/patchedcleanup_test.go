@@ -37,14 +37,19 @@ func (p stagedPatch) wantWhole() {
 func leaveTheHostsInTime(t *testing.T, c *cluster.Cluster, gens ...uint64) {
 	t.Helper()
 	const day, promised = 24 * time.Hour, 32
-	began := time.Now()
-	for days := range time.Duration(promised + 1) {
-		shiftClocks(t, c, days*day, "control")
-		eventually(t, "the daily pass has ended", func() bool { return awaitWarning(t, c).LastCleanup.After(began.Add(days*day - day/2)) })
-		if !slices.ContainsFunc(gens, func(gen uint64) bool { return len(shardsOnDisk(c, gen)) > 0 }) {
-			t.Logf("the shards have gone after %d days, %v", days, time.Since(began))
-			return
+	began, others := time.Now(), append(c.Nodes("gateway"), c.Nodes("stager")...)
+	for days := range promised + 1 {
+		shift := time.Duration(days) * day
+		shiftClocks(t, c, shift, "control")
+		eventually(t, "the daily pass has ended", func() bool { return awaitWarning(t, c).LastCleanup.After(began.Add(shift - day/2)) })
+		if slices.ContainsFunc(gens, func(gen uint64) bool { return len(shardsOnDisk(c, gen)) > 0 }) {
+			continue
 		}
+		t.Logf("the shards have gone after %d days", days)
+		eventually(t, "the other nodes know the date", func() bool { // or a client's next token would expire at once
+			return metric(t, others, "granary_clock_offset_seconds") < (day/2).Seconds()-float64(len(others))*shift.Seconds()
+		})
+		return
 	}
 	t.Fatalf("after %d days the hosts still have shards of some of the generations %x", promised, gens)
 }
