@@ -147,14 +147,16 @@ func (p puller) through(see func(w http.ResponseWriter, r *http.Request, hub htt
 
 func isPart(r *http.Request) bool { return strings.Contains(r.URL.Path, "/frames/") }
 
-// flipByte changes one byte of a file, and keeps its time.
+// flipByte changes a file in place, and keeps its time. The file is never shorter, since somebody may be reading it.
 func flipByte(t *testing.T, path string, offset int64) {
 	info, err := os.Stat(path)
 	must(t, err)
 	must(t, os.Chmod(path, 0o644))
-	data, err := os.ReadFile(path)
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
 	must(t, err)
-	data[offset] ^= 1
-	must(t, os.WriteFile(path, data, 0))
+	defer f.Close()
+	old := make([]byte, 1)
+	must(t, errOf(f.ReadAt(old, offset)))
+	must(t, errOf(f.WriteAt([]byte{old[0] ^ 1}, offset)))
 	must(t, os.Chtimes(path, info.ModTime(), info.ModTime()))
 }

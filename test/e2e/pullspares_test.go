@@ -41,6 +41,7 @@ func TestAFollowerInMemoryPatchesASpareAndNeverTheLiveFile(t *testing.T) {
 	live := filepath.Join(server.next(first).Path, name)
 	var spares []os.FileInfo
 	awaitSpares := func(n int) {
+		t.Helper()
 		server.await(fmt.Sprint(n, " spares"), func() bool {
 			spares = server.spares(first.size())
 			return len(spares) == n
@@ -60,7 +61,9 @@ func TestAFollowerInMemoryPatchesASpareAndNeverTheLiveFile(t *testing.T) {
 
 	// A write that keeps the file's time is found after the switch. The spare that is made after it has it too.
 	awaitSpares(1)
+	must(t, server.cmd.Process.Signal(syscall.SIGSTOP)) // or it might look before the time is back
 	flipByte(t, live, mib)
+	must(t, server.cmd.Process.Signal(syscall.SIGCONT))
 	must(t, os.WriteFile(filepath.Join(disk, "filler"), make([]byte, 13*mib), 0o600))
 	awaitSpares(0)
 	must(t, os.Remove(filepath.Join(disk, "filler")))
