@@ -345,6 +345,7 @@ hub.create_repo("lab/refs")`)
 
 	m.comesTo(granary(t, m.hub, "token", "create", "admin", "--read-only"), "/acme/model"+file, 200, "weights of acme/model")
 	m.expect(admin, "GET", "/api/models/acme/model/refs", 501, "only the revisions")
+	m.expect(admin, "GET", "/api/models/acme/model/commits/main", 501, "lacks the upstream's history")
 	m.expect("", "GET", "/acme/model"+file, 200, "weights of acme/model")
 	_, err = m.hub.Client(cluster.Current).Python(`import huggingface_hub as hub
 [stored] = hub.list_models(author="mirror")

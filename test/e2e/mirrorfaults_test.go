@@ -40,13 +40,15 @@ func TestAMirrorOutlastsAnUndoAndItsDeletion(t *testing.T) {
 	}
 
 	// Undoing the import's move of main would leave that branch with no weights.
-	move := listAs[trash.Undoable](t, m.hub, m.hub.Token, "undo", "list")[0]
-	refused(t, errOf(m.hub.Granary("undo", fmt.Sprint(move.ID))), "is a mirror")
+	if offered := listAs[trash.Undoable](t, m.hub, m.hub.Token, "undo", "list"); len(offered) != 0 {
+		t.Errorf("an import's changes are offered for an undo: %v", offered)
+	}
+	stored := regexp.MustCompile(`mirror/acme_model_\w+`).FindString(granary(t, m.hub, "audit", "--user=mirror"))
 
 	// The mirror has no record of this move, nor of one by an import that died.
 	owner := m.hub.Client(cluster.Current)
 	owner.Token = granary(t, m.hub, "token", "create", "mirror")
-	runHF(t, owner, "repos", "delete-files", move.Repo, first.Files[0].Name)
+	runHF(t, owner, "repos", "delete-files", stored, first.Files[0].Name)
 	m.meddle.Store(new(func(w http.ResponseWriter, _ *http.Request) bool {
 		w.WriteHeader(http.StatusServiceUnavailable)
 		return true
@@ -67,7 +69,7 @@ func TestAMirrorOutlastsAnUndoAndItsDeletion(t *testing.T) {
 		return download(m.hub.Client(cluster.Current), "acme/model", second, "--revision", commit)
 	}))
 	awaitFetch()
-	runHF(t, owner, "repos", "delete", move.Repo, "--yes")
+	runHF(t, owner, "repos", "delete", stored, "--yes")
 	release()
 	must(t, reader.Wait())
 }

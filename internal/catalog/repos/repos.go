@@ -11,10 +11,11 @@
 //	policies     protections and retention rules
 //	largefiles   where each large file came from, and why it was purged
 //	buckets      the paths of buckets
+//	mirrors      the state of copies from an upstream hub
 //	trash        what was given up and can still be brought back
 //
 // Those of the second group have the commands and queries that join several of these: browsing, freshness, committing,
-// discussions, branching, purging, retention, lifecycle, mirrors, undoing and auditlog.
+// discussions, branching, purging, retention, lifecycle, undoing and auditlog.
 //
 // In all of them, a command checks its user's access itself. A query about one repository leaves that to
 // its caller, so that one cached answer serves every user.

@@ -131,11 +131,12 @@ func (c *Client) InHistory(ctx context.Context, commit string, candidates []stri
 	return found, err
 }
 
+// findAncestors goes by the commits as the hub has them. For a mirror those are its imports, which it lists only if asked for them.
 func (c *Client) findAncestors(ctx context.Context, commit string, candidates []string) (map[string]hubapi.Kinship, error) {
 	found := map[string]hubapi.Kinship{}
 	for from := commit; len(found) < len(candidates); {
 		var page []struct{ ID, Title string }
-		if err := c.Call(ctx, Long, c.repo().RevisionPath("commits", from)+"?limit=1000", nil, readJSON(&page)); err != nil {
+		if err := c.Call(ctx, Long, c.repo().RevisionPath("commits", from)+"?limit=1000&imports=1", nil, readJSON(&page)); err != nil {
 			return nil, err
 		}
 		for _, ancestor := range page {

@@ -180,7 +180,7 @@ func (s *Server) find(w http.ResponseWriter, r *http.Request, asked request, m *
 	if noFetch != nil && !s.auth.AnonymousRead { // This caller can read no copy, and must not learn which there are.
 		return noFetch
 	}
-	have, err := s.look(ctx, as, asked.target)
+	have, err := s.lookToRead(ctx, as, asked.target)
 	if err != nil {
 		return err
 	}
@@ -274,6 +274,11 @@ func (s *Server) look(ctx context.Context, as account, t target) (h holding, _ e
 func (s *Server) lookAgain(r *http.Request, as account, t target) (holding, error) {
 	ctx, cancel := api.LimitWait(r)
 	defer cancel()
+	return s.lookAfresh(ctx, as, t)
+}
+
+// lookAfresh is look that sees every command which has ended by now.
+func (s *Server) lookAfresh(ctx context.Context, as account, t target) (holding, error) {
 	ctx, err := s.auth.Cluster.Confirm(ctx)
 	if err != nil {
 		return holding{}, err

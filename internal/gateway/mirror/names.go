@@ -95,22 +95,25 @@ func parse(r *http.Request) (request, bool) {
 	}
 	for _, pattern := range paths {
 		if m := pattern.FindStringSubmatch(path); m != nil {
-			return parseRoute(r.Method, m[1], m[2], m[3])
+			return parseRoute(r, m[1], m[2], m[3])
 		}
 	}
 	return request{}, false
 }
 
-func parseRoute(method, start, inURL, route string) (request, bool) {
+func parseRoute(r *http.Request, start, inURL, route string) (request, bool) {
 	out := request{target: target{kind: repos.Model, name: strings.TrimPrefix(inURL, noOwner+"/")}, inURL: inURL}
 	if strings.Contains(start, "dataset") {
 		out.kind = repos.Dataset
 	}
 	posts := strings.HasPrefix(start, "/api/pull/") || strings.HasPrefix(route, "/paths-info/") // these only read
-	if method != http.MethodGet && method != http.MethodHead && !posts || strings.HasPrefix(route, "/xet-write-token/") {
+	if r.Method != http.MethodGet && r.Method != http.MethodHead && !posts || strings.HasPrefix(route, "/xet-write-token/") {
 		out.refusal = api.ErrMirrorsAreReadOnly
 	} else if route == "/refs" {
 		out.refusal = api.Errorf(http.StatusNotImplemented, "this owner has no account here, and a mirror has only the revisions that were read, so it lists none")
+	} else if strings.HasPrefix(route, "/commits/") && !r.URL.Query().Has("imports") {
+		out.refusal = api.Errorf(http.StatusNotImplemented,
+			"this owner has no account here, and a mirror lacks the upstream's history, so it lists no commits: a revision's info has its commit id")
 	}
 	var err error
 	if m := revisionIn.FindStringSubmatch(route); m != nil {

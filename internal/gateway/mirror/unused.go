@@ -7,9 +7,25 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/catalog/repos/mirrors"
 	"granary/internal/clock"
 )
+
+// lookToRead is look for a request that goes on to read the copy. Any gateway may delete an unused copy at any moment,
+// so the use of one is recorded before it is relied on. If the deletion came first, the second look finds no copy.
+func (s *Server) lookToRead(ctx context.Context, as account, t target) (holding, error) {
+	have, err := s.look(ctx, as, t)
+	if err != nil || !have.found || clock.Now().Sub(have.Used) <= s.cfg.Unused {
+		return have, err
+	}
+	_, err = remote.Do(as.acting(ctx), s.auth.Cluster, mirrors.Note{User: as.ID, Repo: have.repo})
+	if err != nil && catalog.CodeOf(err) != repos.RepoNotFound {
+		return holding{}, err
+	}
+	return s.lookAfresh(ctx, as, t)
+}
 
 // noteUse records in the background that a mirror is being read. A crowd of readers causes one command.
 func (s *Server) noteUse(as account, repo catalog.RepoID) {
@@ -39,7 +55,7 @@ func (s *Server) dropUnused(ctx context.Context) {
 	for q := (mirrors.ListUnused{Since: clock.Now().Add(-s.cfg.Unused - s.cfg.useGrain())}); ; {
 		page, err := remote.Read(ctx, s.auth.Cluster, q)
 		for _, repo := range page.Repos {
-			if _, err := remote.Do(as.acting(ctx), s.auth.Cluster, mirrors.Drop{User: as.ID, Repo: repo, Since: q.Since}); err != nil {
+			if _, err := remote.Do(as.acting(ctx), s.auth.Cluster, lifecycle.DropMirror{User: as.ID, Repo: repo, Since: q.Since}); err != nil {
 				slog.Warn("an unused mirror stays", "repo", repo, "err", err)
 			}
 		}

@@ -11,7 +11,6 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
-	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/format/gitobj"
 )
 
@@ -60,7 +59,6 @@ var rows = catalog.NewNamesTable[Mirror](0x6c).ByRepo().AddedIn(catalog.V6) // r
 func init() {
 	catalog.RegisterCommand(catalog.V6, "ClaimMirror", Claim{})
 	catalog.RegisterCommand(catalog.V6, "NoteMirror", Note{})
-	catalog.RegisterCommand(catalog.V6, "DropMirror", Drop{})
 	catalog.RegisterQuery(catalog.V6, "GetMirror", Get{})
 	catalog.RegisterQuery(catalog.V6, "ListUnusedMirrors", ListUnused{})
 }
@@ -129,40 +127,14 @@ func (c Note) Apply(tx *catalog.Tx) (struct{}, error) {
 	})
 }
 
-// Drop deletes a mirror, unless it has been used since the given time. If the repository is gone already, it only forgets it.
-type Drop struct {
-	User  catalog.UserID
-	Repo  catalog.RepoID
-	Since time.Time
-}
-
-// ChangesRepoNames implements catalog.RepoNamer.
-func (Drop) ChangesRepoNames() {}
-
-// Apply reports whether it deleted a repository.
-func (c Drop) Apply(tx *catalog.Tx) (deleted bool, _ error) {
-	m, found := rows.Get(tx.View, catalog.IDKey(c.Repo))
-	if !found || m.Used.After(c.Since) || m.Busy(tx.Now) {
-		return false, nil
+// ForgetIfUnused deletes a mirror's row, unless it has been used since the given time. It reports whether it did.
+func ForgetIfUnused(tx *catalog.Tx, repo catalog.RepoID, since time.Time) bool {
+	m, found := rows.Get(tx.View, catalog.IDKey(repo))
+	if !found || m.Used.After(since) || m.Busy(tx.Now) {
+		return false
 	}
-	if deleted = repos.Exists(tx.View, c.Repo); deleted {
-		if _, err := c.deletion().Apply(tx); err != nil {
-			return false, err
-		}
-	}
-	rows.Delete(tx, catalog.IDKey(c.Repo))
-	return deleted, nil
-}
-
-func (c Drop) deletion() lifecycle.DeleteRepo {
-	return lifecycle.DeleteRepo{User: c.User, Repo: c.Repo}
-}
-
-// Audit implements catalog.Audited.
-func (c Drop) Audit(tx *catalog.Tx, deleted bool) {
-	if deleted {
-		c.deletion().Audit(tx, struct{}{})
-	}
+	rows.Delete(tx, catalog.IDKey(repo))
+	return true
 }
 
 // Get reads a mirror's state, or the zero Mirror. It may be cached by Versions.Names.

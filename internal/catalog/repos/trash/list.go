@@ -8,6 +8,7 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/mirrors"
 	"granary/internal/format/refname"
 )
 
@@ -62,7 +63,9 @@ func (q ListUndoable) Run(v *catalog.View) (out Undoables, _ error) {
 	}
 	for _, id := range ids {
 		if c, open := OpenChange(v, id); open && !files.MayHaveClosed(v, id, q.Now) {
-			if repo, may := c.RepoFor(v, user); may {
+			// The undo of a change to a mirror's ref is refused. It is found only by its id, so that the refusal can say why.
+			refused := c.Ref.Name != "" && mirrors.Is(v, c.Repo)
+			if repo, may := c.RepoFor(v, user); may && (!refused || q.ID != 0) {
 				out.Changes = append(out.Changes, c.listed(v, repo))
 			}
 		}
