@@ -53,5 +53,6 @@ The client claims no SHA-256, so two nodes hash each file, and the second has to
 ## Left undone
 
 - The storms did not catch a planted bug in nine minutes: the end of a hold took a file that its bucket had again. Their reader is also the uploader, who can read a file that is no longer committed, which may be why. Three unit tests catch it, and an end-to-end test downloads held files as another user. The bug that is planted now skips a batch's deletions.
+- Without a quota, only time bounds what is held. A bound in proportion to the bucket would break the download of a checkpoint that has just been deleted, and save 6 hours of the eight days for which its bytes stay anyway.
 - A million files that all differ have not been timed.
 - The feed of events.

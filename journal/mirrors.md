@@ -74,7 +74,15 @@ It is now a 424, after 10 s of the hub's own retries, and the pull goes on witho
 
 Behind that HAProxy, with a path prefix, `granary pull` and six stock clients of three releases waited out an upstream that was silent for 170 s.
 
+## Three wrong answers that were left
+
+| Mistake | Fix | What lost |
+|---|---|---|
+| A read noted its use in the background. So a copy that was due could be deleted between the mirror's lookup and the route's, and the reader was told that the model does not exist. | A copy that has been unused for `--mirror-unused` is renewed before it is served. Deletion begins an eighth of that time later, or an hour at most, so every other read has that long. | Turning the 404 into a retry. The download's next request may name the copy's own commit, which a new import does not bring back. |
+| `list_repo_commits` gave the imports as the model's history, so its first id was one that no other hub knows. | It gets a 501, as the list of refs does. `granary pull` needs the order of the imports, and asks for them by name. | Passing the request on. It would be the only read that fails with the upstream down. |
+| The audit page and `granary undo list` still offered each import's changes, whose undo is refused. | They list only the deletion of a mirror. | |
+
 ## Left out
 
 `granary pull --follow` reports the copy's commit id, and not the upstream's.
-Old revisions of a mirror that is still read stay until an operator deletes it. Its list of commits is that of its imports. A mirror lists no refs, because a partial list would be a wrong answer.
+Old revisions of a mirror that is still read stay until an operator deletes it. Its dates, and each file's last commit, are those of its imports. A mirror lists no refs, because a partial list would be a wrong answer.

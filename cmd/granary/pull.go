@@ -42,7 +42,7 @@ func (c *pullCmd) Validate() error {
 	} else if c.Keep != nil && *c.Keep > 1 && c.LocalDir != "" {
 		return errors.New("--keep is for the cache: a --local-dir has only one revision")
 	}
-	return nil
+	return checkPatterns(c.Include, c.Exclude)
 }
 
 func (c *pullCmd) Run(ctx context.Context) error {

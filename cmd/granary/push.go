@@ -62,7 +62,7 @@ func (c *pushCmd) Validate() error {
 	// The hub would refuse these only after the upload.
 	trial := parts.Send{Parts: 1, Delete: c.Delete, Contents: parts.Contents{Summary: c.Message}}
 	trial.Name, trial.ID = cmp.Or(c.Step, "any"), parts.SenderID{1}
-	return trial.Check()
+	return cmp.Or(checkPatterns(c.Include, c.Exclude, c.Delete), trial.Check())
 }
 
 func (*pushCmd) Help() string {

@@ -3,7 +3,6 @@ package checkpoint
 // This file says whether one push has brought a whole checkpoint, which is what retention counts.
 
 import (
-	"bytes"
 	"fmt"
 	"path"
 	"slices"
@@ -33,7 +32,7 @@ func ShardsOf(name string, size int64, read func() ([]byte, error)) ([]string, e
 	}
 	text, err := read()
 	// A file that only has the name of an index says nothing, and the shards' numbers decide.
-	shards, _ := safetensors.ParseIndex(bytes.TrimPrefix(text, []byte("\ufeff")), func(string) error { return nil })
+	shards, _ := safetensors.ParseIndex(text, func(string) error { return nil })
 	return shards, err
 }
 

@@ -1,6 +1,7 @@
 package safetensors
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,7 +18,7 @@ const maxIndexedFiles = 1024
 // and distinct, and checkPath has accepted each.
 func ParseIndex(text []byte, checkPath func(string) error) ([]string, error) {
 	paths := map[string]bool{}
-	err := jsonobj.EachMember(text, func(name string, weightMap []byte) error {
+	err := jsonobj.EachMember(bytes.TrimPrefix(text, []byte("\ufeff")), func(name string, weightMap []byte) error {
 		if name != "weight_map" {
 			return nil
 		}

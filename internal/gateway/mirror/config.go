@@ -37,8 +37,8 @@ func (c Config) Check() error {
 		return nil
 	case err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" || u.User != nil || u.RawQuery != "" || u.Fragment != "":
 		return errors.New("--upstream needs a hub's address, such as https://hub.example.com, with no password in it")
-	case slices.ContainsFunc(c.UpstreamCDN, func(d string) bool { return d == "" || strings.ContainsAny(d, "/*") }):
-		return errors.New("--upstream-cdn takes domains, such as cdn.example.com")
+	case slices.ContainsFunc(c.UpstreamCDN, func(d string) bool { return d == "" || strings.ContainsAny(d, "/* \t\r\n") }):
+		return errors.New("--upstream-cdn takes domains, such as cdn.example.com, with no spaces or line endings")
 	case c.Refresh < time.Second || c.Unused < time.Second:
 		return errors.New("--mirror-refresh and --mirror-unused must be at least 1s")
 	}
@@ -61,8 +61,8 @@ func (c Config) client() (*http.Client, error) {
 		if to.Port() != "" && to.Port() != "443" {
 			host = to.Host
 		}
-		listed := slices.ContainsFunc(c.UpstreamCDN, func(d string) bool { return host == d || strings.HasSuffix(host, "."+d) })
-		if !listed && to.Host != from.Host || to.Scheme != from.Scheme && to.Scheme != "https" {
+		listed := slices.ContainsFunc(c.UpstreamCDN, func(d string) bool { return strings.HasSuffix(strings.ToLower("."+host), strings.ToLower("."+d)) })
+		if !listed && !strings.EqualFold(to.Host, from.Host) || to.Scheme != from.Scheme && to.Scheme != "https" {
 			return &hubapi.Error{Status: next.Response.StatusCode,
 				Message: fmt.Sprintf("it redirects to %s://%.200s, which the operator has not allowed with --upstream-cdn", to.Scheme, host)}
 		}
@@ -88,7 +88,7 @@ var errNoAccount = api.Errorf(http.StatusFailedDependency,
 // account reads the token each time, so that the operator can replace it while the gateway runs.
 func (s *Server) account(ctx context.Context) (account, error) {
 	text, unread := os.ReadFile(s.cfg.TokenFile)
-	token := strings.TrimSpace(string(text))
+	token := strings.TrimSpace(strings.TrimPrefix(string(text), "\ufeff"))
 	b, err := remote.Fresh(ctx, s.auth.Cluster, accounts.Identify{Hash: accounts.HashToken(token)})
 	if err != nil && catalog.CodeOf(err) != catalog.NotFound {
 		return account{}, err

@@ -37,7 +37,7 @@ func TestAnUnusedMirrorIsNotDeletedUnderItsReader(t *testing.T) {
 	control.Behind.Store(0)
 
 	cfg := Config{Refresh: time.Hour, Unused: time.Minute, TokenFile: filepath.Join(t.TempDir(), "token")}
-	must.Do(os.WriteFile(cfg.TokenFile, []byte("mirror"), 0o600))
+	must.Do(os.WriteFile(cfg.TokenFile, []byte("\ufeffmirror\r\n"), 0o600)) // as Windows may save it
 	auth := &api.Auth{Cluster: c, AnonymousRead: true}
 	s := must.Get(New(cfg, auth, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		do(t, c, lifecycle.DropMirror{User: owner, Repo: repo.ID, Since: lastUse})

@@ -40,6 +40,16 @@ func TestParametersAreCountedByDtype(t *testing.T) {
 	}
 }
 
+func TestAnIndexMayStartWithAByteOrderMark(t *testing.T) {
+	r := hubtest.New(t)
+	r.CommitLines(
+		hubtest.File("model.safetensors.index.json", []byte("\ufeff"+`{"weight_map":{"a":"1.safetensors"}}`)),
+		hubtest.File("1.safetensors", safetensorsFile(`{"a":{"dtype":"F32","shape":[9]}}`)))
+	if got := field(r, "safetensors"); !strings.Contains(got, `"total":9,`) {
+		t.Errorf("got %s", got)
+	}
+}
+
 func TestAMalformedCheckpointIsRefusedAndSpoilsNoListing(t *testing.T) {
 	r := hubtest.New(t)
 	for _, content := range [][]byte{
