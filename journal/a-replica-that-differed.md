@@ -82,3 +82,6 @@ A dispute ended too if the replica was merely silent, or if new rows had pushed 
 
 Now each order to hash carries all findings so far, and every replica stores them. There is one rule: only agreement with a quorum moves a node's dispute, or its part of the search, past a key.
 One cursor for the whole search would be simpler, but must either wait for a dead candidate or drop a slow one for good. So each node has its own.
+
+One gap is left. The search is marked as used up before the last comparison, which logs that mark, so that no later leader uses one search for two copies. If that comparison fails, the search is lost although nobody was mended.
+On five nodes in one process, cancelling it turned four confirmed donors into none, and the dispute stayed open. Marking it afterwards needs another entry in the log, which can fail in the same way. It costs time and no data.
