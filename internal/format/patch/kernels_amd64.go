@@ -76,45 +76,11 @@ func scatterAVX2(s *streams, classes, codes []byte) {
 //go:noescape
 func scatterNonzeroAVX2(s *streams, classes, codes []byte)
 
-// rowLen is how many elements one shuffle can serve.
-const rowLen = 16
-
-// rowStarts has, for each row of a tile and for its end, how many elements of each class come before.
-type rowStarts [tileLen/rowLen + 1][numClasses]uint16
-
-func (s *streams) skip(counts *[numClasses]uint16) {
-	for k, n := range counts {
-		s[k] = s[k][:len(s[k])+int(n)]
-	}
-}
-
-func gatherAVX2(s *streams, classes, codes []byte) {
-	var starts rowStarts
-	taken := &starts[len(codes)/rowLen]
-	placeAVX2(&starts, codes, classes)
-	pickAVX2(s, &starts, codes)
-	s.skip(taken)
-}
-
-func apply16AVX2(s *streams, codes, base, data []byte, shift uint) {
-	var starts rowStarts
-	taken := &starts[len(codes)/rowLen]
-	place16AVX2(&starts, codes, base, shift)
-	pickAndAdd16AVX2(s, &starts, codes, base, data)
-	s.skip(taken)
-}
+//go:noescape
+func gatherAVX2(s *streams, classes, codes []byte)
 
 //go:noescape
-func placeAVX2(starts *rowStarts, places, classes []byte)
-
-//go:noescape
-func place16AVX2(starts *rowStarts, places, base []byte, shift uint)
-
-//go:noescape
-func pickAVX2(s *streams, starts *rowStarts, codes []byte)
-
-//go:noescape
-func pickAndAdd16AVX2(s *streams, starts *rowStarts, codes, base, data []byte)
+func apply16AVX2(s *streams, codes, base, data []byte, shift uint)
 
 func countAVX2(classes []byte) cursors {
 	const step = 15 * 32
