@@ -5,7 +5,7 @@ These decisions matter most. [bugs/](bugs) has a file for each bug, with its cau
 
 ## Shipping a training step
 
-Start with [a step, end to end](a-step-end-to-end.md), which says what each stage gained and where the time still goes.
+Start with [a step, end to end](a-step-end-to-end.md), which says what each stage gained. [What a step has left](what-a-step-has-left.md) says where the time still goes.
 
 | Decision | Why |
 |---|---|

@@ -38,3 +38,5 @@ So the base was read, checksummed and decompressed four times for each step. Of 
 - The goal is 2.0 s, so 0.1 s. [The hub](the-hubs-step.md) takes 2.6 times its floor, and [a server](a-servers-step.md) twice its own.
 - Both halves are bound by the processor, and do not overlap, since no server may have uncommitted bytes.
 - Two steps in five are coded again on the hub, and take about 0.35 s longer to push.
+
+[What a step has left](what-a-step-has-left.md) accounts for these, part by part.
