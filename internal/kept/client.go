@@ -41,7 +41,8 @@ const (
 type Client struct {
 	rpc     *rpc.Client
 	roster  func() *remote.Roster
-	keepers sync.Map // rpc.Peer to *keeper
+	keepers sync.Map      // rpc.Peer to *keeper
+	slack   time.Duration // added to the short time limits, by tests that are not about them
 }
 
 // NewClient returns a client for the stagers in the roster.
@@ -83,18 +84,20 @@ func (k *keeper) awaitVerdict() {
 }
 
 // watch returns a context for a read of n bytes, which ends if the keeper is silent or too slow.
-func (k *keeper) watch(ctx context.Context, n int) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithTimeout(ctx, patience(n))
+func (c *Client) watch(ctx context.Context, k *keeper, n int) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, c.patience(n))
 	go func() {
 		defer cancel()
-		for left := silentFor; left > 0 && clock.Sleep(ctx, left) == nil; {
+		for left := silentFor + c.slack; left > 0 && clock.Sleep(ctx, left) == nil; {
 			left = silentFor - k.silence()
 		}
 	}()
 	return ctx, cancel
 }
 
-func patience(n int) time.Duration { return time.Second + time.Duration(n)*time.Second/slowest }
+func (c *Client) patience(n int) time.Duration {
+	return c.slack + time.Second + time.Duration(n)*time.Second/slowest
+}
 
 // keeperOf returns the generation's keeper, or nil if it is not to be asked.
 func (c *Client) keeperOf(gen uint64) *keeper {
@@ -124,7 +127,7 @@ func (c *Client) ifWell(m remote.Member) *keeper {
 
 // probe sends a keeper empty advice, and puts it back in use if it answers.
 func (c *Client) probe(k *keeper) {
-	ctx, cancel := context.WithTimeout(context.Background(), silentFor)
+	ctx, cancel := context.WithTimeout(context.Background(), silentFor+c.slack)
 	defer cancel()
 	if _, err := adviseMethod.Call(ctx, c.rpc, k.Peer, nil); err == nil {
 		k.mu.Lock()
@@ -176,7 +179,7 @@ func (c *Client) pagesOn(ctx context.Context, k *keeper, ref bundle.Ref) Pages {
 	if k == nil {
 		return Pages{}
 	}
-	asking, cancel := k.watch(ctx, 0)
+	asking, cancel := c.watch(ctx, k, 0)
 	defer cancel()
 	pages, err := pagesMethod.Call(asking, c.rpc, k.Peer, ref)
 	c.settle(ctx, k, err)
@@ -215,7 +218,7 @@ func (c *Client) read(ctx context.Context, k *keeper, ref bundle.Ref, off, n int
 }
 
 func (c *Client) get(ctx context.Context, k *keeper, t transfer, consume func(io.Reader) error) error {
-	ctx, cancel := k.watch(ctx, t.n)
+	ctx, cancel := c.watch(ctx, k, t.n)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, t.url(k.Peer), nil)
 	if err != nil {
@@ -264,7 +267,7 @@ func (c *Client) Fill(ctx context.Context, ref bundle.Ref, table bundle.Table, o
 
 // put sends one part. It returns only when nothing reads part and table any more, since the caller may reuse them.
 func (c *Client) put(ctx context.Context, k *keeper, t transfer, part, table []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, patience(t.n))
+	ctx, cancel := context.WithTimeout(ctx, c.patience(t.n))
 	defer cancel()
 	resp, err := c.rpc.Lend(ctx, k.Peer, http.MethodPut, t.url(k.Peer), part, table)
 	if err != nil {

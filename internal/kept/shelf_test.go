@@ -48,6 +48,7 @@ func newRig(t *testing.T) *rig {
 	peer := control.Serve(t, "stager-0", http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) { r.handler.Load().ServeHTTP(w, req) }))
 	roster := remote.NewRoster([]remote.Member{{Node: storage.Node{ID: 1, Name: peer.Name, URL: peer.URL, Role: storage.Stager}, Up: true}}, 0)
 	r.Client = NewClient(control.Client(t, "gateway-0").RPC, func() *remote.Roster { return roster })
+	r.slack = time.Minute
 	return r
 }
 
