@@ -289,6 +289,7 @@ func TestASurgeThatReturnsTakesTheSameCopies(t *testing.T) {
 
 func TestKeeperThatFailsIsPassedOverUntilItAnswers(t *testing.T) {
 	r := newRig(t)
+	r.slack = 0
 	r.place(1)
 	var reads atomic.Int64
 	silent := http.NewServeMux()
