@@ -35,7 +35,7 @@ Yet most checked bytes were cold, for two reasons that are now mended:
 | About half full | 0.93, 0.81 | 0.41, 0.52 |
 | About 61% full | 1.20, 0.75 | 0.86, 0.37 |
 
-Reads are rounded to pages and include the backlog's own checks, so a share can pass 1. [The manual](../docs/performance.md#push) has the times on 100 hosts.
+Reads are rounded to pages and include the backlog's own checks, so a share can pass 1. [The earlier figures](earlier-figures.md#pushes) have the times on 100 hosts.
 
 ### What is left
 

@@ -59,7 +59,7 @@ Patching edited rows had a side effect. With 15 of 40 hosts down, the patch had 
 
 ## What is still missed
 
-A trained push [takes 1.14 times as long](../docs/performance.md#storing) as in the fifth release, and 1.30 times with nothing cached. Neither was profiled. The quietest of the three pairs gave 1.08 and 1.12.
+A trained push takes 1.14 times as long as in the fifth release, and 1.30 times with nothing cached. Neither was profiled. The quietest of the three pairs gave 1.08 and 1.12.
 
 Overload costs bytes. With the hub and 100 rough hosts on one core, a storm beside them and no pause between pushes, ten versions of 128 MB took 0.24 and sent the hosts 0.98.
 The cause was not found. One guess is that a version which still waits for its patch becomes the next one's base, and so stays plain.

@@ -335,3 +335,130 @@ These are of `e8ccd4c`, whose gateways computed SHA-256. `causes` ran once, with
 
 In the 12 losses of a gateway, three pushes failed as they named their repository, and were run again with the clock running. `6c8467d` mends that, and was not timed.
 `git show 79af8368:docs/performance.md` also has the first and third releases beside the other tables. A † marks a figure that was taken earlier, perhaps at another size.
+
+## Before weights were stored as patches
+
+These were the manual's tables. Unless a section says otherwise, a figure is of `e8ccd4c`, with huggingface_hub 2.9.0, and the seconds beside a ratio are those of the median run.
+The last column names the measurement in `bench/measure.sh`. An *older run* is in the sections above.
+
+### Push
+
+The next three tables are of `1b400985`. *Capped* means that each stager's link carries 150 MiB/s. A *5% push* replaces that share of the tensors.
+
+#### Over the yardstick
+
+The rows for 4 GB give the median and range of three runs, with three 5% pushes in each. [Separate machines](#a-checkpoint-of-12-gb) are below.
+
+| What | Goal | Measured | Name |
+|---|---|---|---|
+| 5% of 140 GB in 140 files, rough, with stagers that read 8 GB/s | 1.1 | **Missed**: 1.11, 1.25 and 1.24, or 43 to 47 s against 36 to 39 s | `140gb-apart` |
+| 5% of 4 GB, rough, capped | 1.3 | **Missed**: 1.38 (1.26-1.61), 2.58 s | `capped` |
+| 5% of 4 GB, calm | 1.1 | **Missed**: 1.20 (1.09-1.24), 2.16 s | `push` |
+| A first push of 4 GB, calm | 1.25 | **Missed**: 1.33 (1.32-1.36), 4.82 s | `push` |
+| 1 GB in 2,000 files, one run: a first push; 5% | 1.25 | **Missed**: 1.34; 1.61 | `small-files` |
+
+At 140 GB the client has 16 cores to itself, and reads generated files through FUSE. That slows it by a quarter, which flatters the ratio. The files repeat 14 distinct ones.
+
+#### Rough against calm
+
+Four checkpoints of 4 GB are pushed two at a time, with capped stagers. These are 52 pushes on each fleet, where the goal asks for 100, so p99 is the slowest. None was refused, and staging drained within a second.
+
+| What | Goal | Measured | Name |
+|---|---|---|---|
+| p99, all kinds of push | 1.1 | Met: 0.87, 29.1 s against 33.4 s. The medians are 3.40 s and 3.33 s | `at-size` |
+| p99, the 26 pushes of 5% | 1.1 | **Missed**: 1.96, 8.26 s against 4.21 s. The medians are 3.26 s and 3.22 s | `at-size` |
+| With staging half full of backlog | 1.1 | Not measured at this size | `at-size-backlog` |
+
+A ratio under 1 is noise, and no gain. The four slowest 5% pushes came just after the fleet turned rough. These figures need [staging of twice the checkpoints in use](../docs/cache.md#previous-versions).
+
+#### Over the floor
+
+A path's *floor* is the cost of the passes that it needs, as timed in the same run. The CPU is from one run of 2 GB, during which the physical host was busy, and leaves out the hub's idle cost.
+
+| What | Floor | Measured | Goal | Name |
+|---|---|---|---|---|
+| The hub's CPU s for each GB, 5% push; with TLS | 1.25; 1.31 | 2.10; 2.28 | 1.5 x. **Missed**: 1.67; 1.74 | `roofline` |
+| The same for a first push; with TLS | 4.35; 5.50 | 15.3; 17.7 | 1.5 x. **Missed**: 3.5; 3.2 | `roofline` |
+| Bytes moved for each changed byte, calm | 7 | 7.3 to 7.8 | 8. Met | `push` |
+| The same, rough and capped | 7 | 7.4 to 7.7, and 13 for the push that tops up lost shards | | `capped` |
+
+Over half of a first push's CPU is the kernel's, on new pages, sockets and waking threads.
+
+### `granary pull`
+
+The hub sends generated weights compressed to 0.86 of their size.
+
+| One server | Goal | Measured | `hf download` | Name |
+|---|---|---|---|---|
+| Bytes received over the changed bytes, for 5% of the tensors of 1 GB | 1.1 | Met: 0.87, or 42 MB for 48 MB | 648 MB | `server` |
+| The same for scattered rows | 1.1 | Met for safetensors: 1.03, or 2.0 MB. An older run **missed** it for other formats | 863 MB | `server` |
+
+A fleet of 2,500 fits on one machine only when it is scaled down, to 8 MiB over links of 300 kB/s. These are two runs. [Real servers](#a-release) are below.
+
+| 2,500 servers | Goal | Measured | Name |
+|---|---|---|---|
+| Copies of the new bytes that the hub sends | 3 | Met: 1.34 and 1.49. That leaves out 11 kB of the tracker's answers to each server, which at this small size are 3.3 copies more | `fleet` |
+| The last server's time, over one alone | 1.5 | Met: 1.31 and 1.33, or 37 s against 28 s | `fleet` |
+| The time with a fifth of the peers slow, killed or lying, and a gateway killed, over undisturbed | 1.5 | Met: 1.17 and 1.24, or 44 and 46 s | `fleet` |
+| The last server's time over Dragonfly's: 5% changed; all new | 0.2; 1 | Not measured again. An older run on 40 machines **missed** the first and met the second | |
+| From `granary release` to the last prepared follower; for a rollback | 2 s | **Missed** in two rounds of three: 1.8-2.3 s; met: 1.7-1.9 s. Hub and followers shared 4 cores of a busy machine, with 128 kB | `bench switch` |
+| Gateways for a release of 140 GB | 4 | Not measured at that size. [Sizing](../docs/sizing.md#machines) projects it | |
+
+### Stock pull
+
+| What | Goal | Measured | Name |
+|---|---|---|---|
+| The hosts' bytes for a cold crowd, over the stored size | 1.2 for 2,500 pullers | Met for 200 pullers of 280 MB, in two runs: 1.03 | `crowd` |
+| The same when a gateway dies | 1.2 | Met: 1.05 and 1.06 | `crowd` |
+| The same for one puller, after 50 versions of scattered rows | 1.5 | Met at 256 MB, in two runs: 1.46 and 1.47 | `scattered` |
+| Metadata p99 while downloads fill a gateway's cores | 250 ms | Met: 114 ms (89-156). An older run met it for a full link too | `lookups` |
+| A warm pull of 1 GB, over the yardstick | 1.10 | Met: 1.04 (0.97-1.05), 1.25 s against 1.20 s | `download` |
+| A cold pull of 1 GB with slow hosts, over healthy ones | 1.2 | **Missed** in two runs of three: 1.35 (1.15-1.37), 3.22 s against 2.39 s | `download` |
+| One gateway on 8 cores, over loopback | 12.5 GB/s | Met: 21.0 GB/s (20.6-22.8). **Missed** with TLS: 7.1 GB/s (6.6-7.1) | `serve` |
+| The share from the hosts, when a loop is 1.4 times the cache | 35% | **Missed** in one pass of three: 32.7%, 35.3% and 32.7% | `loop` |
+| A cold pull of 1 GB during compaction, over one before it | No goal | 1.13 (1.05-1.21), 3.83 s against 3.40 s | `compacting-pull` |
+
+### Compaction
+
+The first two rows are counts of bytes from three runs of `290c78c` on 8 cores. The older versions go by a squash; [a retention rule](../docs/space.md#retention) may keep more.
+
+| What | Goal | Measured | Name |
+|---|---|---|---|
+| Stored over live bytes, when the last of 50 versions of 256 MB is kept | 1.3 | Met: 1.004 (1.004-1.006) for replaced tensors, from 3.5 before cleanup. 1.012 (1.012-1.013) for scattered rows, from 10.1 | `space-tensors`, `space-rows` |
+| Bytes that compaction reads from the hosts, and writes to them, for each byte that it frees | No goal | Tensors: 0.87 and 0.44. Rows: 0.50 and 0.085. For the last 1% of the tensors' dead bytes, which goes only when overdue: 20 to 177, and 12 to 92 | the same |
+| Bytes sent for a fork of 4 GB from an empty client cache, over the change | 1.2 | Met: 1.02, if the user has lately pulled or pushed the source | `push` |
+
+### On separate machines
+
+These ran on small AMD EPYC virtual machines, whose network takes their own CPU and whose speeds differ by up to 2 x. The fleet had 600 hosts, and was rough unless a row says otherwise.
+Each figure is one run.
+
+#### A checkpoint of 12 GB
+
+One stock client on 8 cores pushed through HAProxy to 4 gateways and 8 stagers of 8 cores, with TLS on every hop. Each fleet had ten 5% pushes of `b92e85b2`.
+[The journal](separate-machines.md) has the commands and every push.
+
+| What | Goal | Measured |
+|---|---|---|
+| Rough, over the yardstick | 1.2 | Met: 1.19, 8.1 s against 6.8 s. Single pushes gave 1.05 to 1.27 |
+| Calm, over the yardstick | | 1.11, 7.9 s against 7.1 s |
+| Rough over calm: the median; the slowest | 1.1 | Met: 1.03; 0.98 |
+| How much later a push ends if its gateway dies during the check; a stager. At worst, in five kills of `d64475b7` | 5 s | Met: 1.5 s; 2.0 s |
+
+#### A release
+
+205 machines ran `granary pull admin/big --include 'model-0000[1-4]-*'` at `3f24e1c`. Of those, 143 had one or two cores and were capped at 100 MB/s. The others and the gateways had no cap. [The journal](at-full-size.md) has the setup.
+
+| 4 GB | One alone | The last of 205 | Ratio (goal 1.5) | Copies that the hub sent (goal 3) | With a gateway and a tenth killed |
+|---|---|---|---|---|---|
+| All new | 62 s | 90 s | Met: 1.44. **Missed** by 121 one-core machines: 1.70 | Met: 1.3 | 81 s |
+| 5% changed | 11.6 s | 21 s | **Missed**: 1.8 | Met: 2.8 | 22 s for 121 servers, with **3.1** copies |
+
+With 5% changed, up to 16 servers started late, so each is timed from its own start.
+
+#### Ingest
+
+The goal is 4 TB/h of new bytes for ten minutes, with a flat backlog. It is met: 24 gateways of 8 cores and 24 stagers of 6 held **5.46 TB/h** at `b92e85b2`, while cleanup made room.
+Every file was read back meanwhile. With that, each GB cost 17 CPU s on gateways and 18 on stagers. Twelve gateways **missed** it at 3.18 TB/h, bound by links of about 0.4 GB/s.
+
+    bench ingest --size 1GB --files 2 --delete --uploaders 5 --duration 10m    # on each of ten machines
