@@ -15,6 +15,9 @@ import (
 // topUpStall is how many of the leader's answers, a second apart, may show no progress before a base is given up.
 const topUpStall = 10
 
+// topUpRounds is how often a pack has its bases topped up while hosts keep going down.
+const topUpRounds = 6
+
 // These say whether a pack waits for its bases' missing shards.
 const basesAsTheyAre, basesToppedUp = false, true
 
@@ -27,26 +30,46 @@ func (p *Packer) strengthenBases(ctx context.Context, user catalog.UserID, patch
 		}
 	}
 	hashes := slices.Collect(maps.Keys(named))
-	bases, err := lookUp(ctx, p.cluster, hashes)
-	var short []storage.Bundle
-	var gens []uint64
+	look := func() (map[xet.Hash]storage.Bundle, error) { return lookUp(ctx, p.cluster, hashes) }
+	if !topUp {
+		return look()
+	}
+	return topUpUntilWhole(look, func(short map[uint64]storage.Bundle) ([]uint64, error) {
+		if err := leaderapi.GiveUpDownShards(ctx, p.cluster, slices.Collect(maps.Values(short))); err != nil {
+			return nil, err
+		}
+		return leaderapi.AwaitTopUps(ctx, p.cluster, user, slices.Sorted(maps.Keys(short)), topUpStall)
+	})
+}
+
+// topUpUntilWhole tops up the bases that lack shards, given by generation. Another host may go down meanwhile, so it looks and
+// tops up again, until all are whole or the leader finds one stuck.
+func topUpUntilWhole(look func() (map[xet.Hash]storage.Bundle, error),
+	topUp func(short map[uint64]storage.Bundle) (stuck []uint64, _ error),
+) (map[xet.Hash]storage.Bundle, error) {
+	var stuck []uint64
+	for round := 0; ; round++ {
+		bases, err := look()
+		short := shortOfShards(bases)
+		if err != nil || len(short) == 0 || len(stuck) > 0 || round == topUpRounds {
+			return bases, err
+		}
+		if stuck, err = topUp(short); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func shortOfShards(bases map[xet.Hash]storage.Bundle) map[uint64]storage.Bundle {
+	short := map[uint64]storage.Bundle{}
 	for _, base := range bases {
 		for _, b := range base.Plain() {
-			if s := b.Standing(); s >= storage.ToRead && s < storage.ToKeepSent && !slices.Contains(gens, b.Ref.Gen) {
-				short, gens = append(short, b), append(gens, b.Ref.Gen)
+			if s := b.Standing(); s >= storage.ToRead && s < storage.ToKeepSent {
+				short[b.Ref.Gen] = b
 			}
 		}
 	}
-	if len(short) == 0 || !topUp {
-		return bases, err
-	}
-	if err := leaderapi.GiveUpDownShards(ctx, p.cluster, short); err != nil {
-		return nil, err
-	}
-	if _, err := leaderapi.AwaitTopUps(ctx, p.cluster, user, gens, topUpStall); err != nil {
-		return nil, err
-	}
-	return lookUp(ctx, p.cluster, hashes)
+	return short
 }
 
 func lookUp(ctx context.Context, c *remote.Client, hashes []xet.Hash) (map[xet.Hash]storage.Bundle, error) {
