@@ -62,12 +62,12 @@ Patching edited rows had a side effect. With 15 of 40 hosts down, the patch had 
 A trained push takes 1.14 times as long as in the fifth release, and 1.30 times with nothing cached. Neither was profiled. The quietest of the three pairs gave 1.08 and 1.12.
 
 Overload costs bytes. With the hub and 100 rough hosts on one core, a storm beside them and no pause between pushes, ten versions of 128 MB took 0.24 and sent the hosts 0.98.
-The cause was not found. One guess is that a version which still waits for its patch becomes the next one's base, and so stays plain.
+That figure did not come again, but [three causes](#what-overload-costs) were found.
 
 ## Where the bytes and the time go
 
 Ten trained versions of 1 GB went to 100 rough hosts in three runs, with a second cluster on other cores. The hosts kept 0.115, and were sent 0.136, 0.135 and 0.126.
-No bundle was left plain: 135 or 136 of 144 were patched as they came, and the rest before their placement. Of the rest, 1 to 6 had failed a first try, for a reason that was not found.
+No bundle was left plain: 135 or 136 of 144 were patched as they came, and the rest before their placement. Of the rest, 1 to 6 had failed a first try, probably [because a host had restarted](#what-overload-costs).
 Beside 4,820 shards that were placed, 169 to 223 were late, dropped or failed. So the excess is spares and top-ups.
 
 These are milliseconds for each bundle of a trained push of 1 GB, from `granary_patching_seconds_total`. The fifth release answers about 20 ms after a bundle's last byte.
@@ -94,3 +94,31 @@ The last build ran in turn with the fifth release:
 The release's runs vary far more than the goal's 5%, so this settles nothing.
 64 versions of 32 MB with 1.2% changed and no pause took 0.031 and sent 100 rough hosts 0.032. Under `retain --last 3` both were 0.031. Each is one run.
 Cleanup passes ran beside those steps. With a pass after each, only 7 to 16 steps ended in 150 s.
+
+## What overload costs
+
+    taskset -c 0 bin/bench step --client hf --link 0 --servers 0 --no-rival --change trained --fleets rough --size 128MB --files 4 --pause 0s --metrics granary_bundles_,granary_shard
+
+Every failed first try that was logged had one reason: a base was whole when the keeper was asked, and lacked a shard once the bundle was coded.
+A host restarts every 1.5 s on that fleet. That failure is right, since no client may wait for a top-up, and the placement tries again.
+
+**The placement topped a base up only once.** If another host went down meanwhile, it gave the patch up without an error, and wrote the plain shards.
+It now tops up again, at most six times. These are single runs of ten versions on a shared machine, so the loads are not equal.
+
+| Hosts | Top-ups | Cores | Bundles of 18 left plain | Kept | Sent |
+|---|---|---|---|---|---|
+| 100 | One | One, beside two busy loops | 3 | 0.238 | 0.343 |
+| 100 | **Up to six** | The same | 0. Four needed more than one top-up | 0.116 | 0.238 |
+| 100 | One | Two | 0 | 0.116 | 0.146 |
+| 40 | One | Three | 1 | 0.156 | 0.190 |
+| 40 | One | Two, with pauses of 1 s | 0 | 0.116 | 0.140 |
+| 40 | **Up to six** | Two | 0. None needed a second | 0.116 | 0.132 |
+| 40 | **Up to six** | One | 0 | 0.116 | 0.161 |
+
+Two causes remain.
+
+- A patch is acknowledged only on a base with all 30 shards, so each push replaces those on hosts that are down, however briefly. With 8 other hosts paused
+  during each of three pushes of 24 MiB, they sent 0.19, 0.23 and 0.27 of a version, where the patches take about 0.02. Spares for late shards come on top.
+- A version that still waits for its patch can become the next one's base, and then stays plain. With nothing cached and hosts of 150 kB/s, three pushes in a row
+  sent 0.90 of one version. The leader could rewrite the second plan through the first, with `Plan.Through`, so that both lean on the old base and neither waits.
+  That was not built. Every version would be staged plain until that base is read, and all would be placed plain if it never is.
