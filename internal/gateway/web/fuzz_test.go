@@ -22,6 +22,7 @@ import (
 	"granary/internal/gateway/oauth"
 	"granary/internal/gateway/pullapi"
 	"granary/internal/gateway/pushedblocks"
+	"granary/internal/gateway/rollout"
 	"granary/internal/gateway/xetapi/xetapitest"
 	"granary/internal/must"
 )
@@ -68,6 +69,7 @@ func (recorder) SetWriteDeadline(time.Time) error { return nil }
 
 // Each line of a script is a request: its method, its target, and a header or a body, in which a tab ends a line. A new user
 // sends them, with USER standing for their name. The hub must never blame itself, nor show what another user keeps private.
+// The method COOKIE adds a cookie to the later requests, which then come from the stock client.
 func FuzzRequests(f *testing.F) {
 	const model, repo, private = "/USER/model", "/api/models/USER/model", "only ann may read this"
 	rig, users, weights := ingesttest.New(f), 0, ingesttest.Noise(1, 20_000)
@@ -77,9 +79,14 @@ func FuzzRequests(f *testing.F) {
 	const pull = "GET /api/pull/model/USER/model/"
 	for _, file := range []files.Located{own, anns} {
 		f.Add(fmt.Sprintf(pull+"recipes?held=false&outline=false&files=%[1]s\n"+pull+"frames/%[1]s/%[2]x?runs=0-20000\n"+pull+"marks/%[1]s/%[2]x?runs=0-20000\n"+
-			pull+"patch/%[3]s?bases=%[1]s&segments=0-100-2-0-1-4,100-50-1-0-0-0\nGET "+model+"/info/lfs/objects/%[1]s Range:bytes=0-99\n"+
+			pull+"patch/1/%[3]s?bases=%[1]s&segments=0-100-2-0-1-4,100-50-1-0-0-0\nGET "+model+"/info/lfs/objects/%[1]s Range:bytes=0-99\n"+
 			"POST "+repo+`/lfs-files/batch {"deletions":{"sha":["%[1]s"],"rewriteHistory":true}}`, file.SHA256, file.Refs[0].Hash[:16], own.SHA256))
+		f.Add(fmt.Sprintf(`POST /api/pull/model/USER/model/plans {"wanted":[{"sha256":"%[2]s","path":"a.bin"}],"held":[{"sha256":"%[1]s","path":"a.bin","layout":"a"}]}`+
+			"\n"+pull+"recipes?files=%[1]s&passes=%.12[1]s.1.ffffffff.a", file.SHA256, own.SHA256))
 	}
+	const sender, summary = `{"step":"s","part":0,"sender":"AQEBAQEBAQEBAQEBAQEBAQ=="`, `{"key":"header","value":{"summary":"Upload folder using huggingface_hub"}}` + "\t"
+	const partHeader = sender + `,"parts":2,"delete":["a/*"],"indexes":{"model.safetensors.index.json":["a"]}}` + "\t"
+	const added = `{"key":"file","value":{"path":"model.safetensors.index.json","encoding":"base64","content":"YQ=="}}`
 	for _, script := range []string{
 		"GET /ann/model/raw/main/README.md\nGET /?q=only+%22may%22&tag=a&from=1\nGET /api/models?search=a&sort=lastModified&limit=1&cursor=1,2&expand=cardData",
 		"GET " + repo + "/tree/main/a?recursive=1&expand=1&limit=1&cursor=YQ\nGET " + repo + "/commits/main?p=1&limit=1\nGET " + repo + "?blobs=1&expand=config&expand=safetensors",
@@ -95,6 +102,12 @@ func FuzzRequests(f *testing.F) {
 		`POST /api/granary/protections/set {"type":"model","repo":"USER/model","pattern":"m[a-z]*"}` + "\n" + `POST /api/granary/retain {"owner":"USER","dry_run":true,"rule":{"last":2,"within_ns":9000000000}}` + "\n" + `POST /api/granary/audit {"user":"USER","since":"2030-01-01T00:00:00Z"}`,
 		"POST " + model + `/info/lfs/objects/batch {"operation":"upload","transfers":["basic","multipart"],"objects":[{"oid":"` + strings.Repeat("a", 64) + `","size":99999999999}]}`,
 		`POST /api/validate-yaml {"content":"---\na: [b]\n---\n","repoType":"model"}` + "\nPOST /oauth/token grant_type=a&device_code=b\nPOST /settings/tokens name=a&days=1&scope=USER\nGET /login?next=/a",
+		fmt.Sprint("POST ", repo, "/part/main?header=", len(partHeader), " ", partHeader, summary, added, "\nPOST ", repo, "/part-withdraw/main ", sender, "}"),
+		`POST /api/release/model/USER/model {"tag":"v","revision":"main","request":1,"prepare":false}` + "\nGET /api/release/model/USER/model?tag=v&counts=1\n" +
+			`POST /api/release/model/USER/model {"tag":"v","back":true,"request":2,"seen_serial":1,"seen_commit":"` + strings.Repeat("a", 40) + `"}`,
+		`POST /api/buckets/USER/b {"private":true}` + "\n" + `POST /api/buckets/USER/b/batch {"type":"addFile","path":"a/b","xetHash":"` + strings.Repeat("0", 64) + `"}` +
+			"\nGET /api/buckets/USER/b/tree/a?recursive=false&limit=1\n" + `POST /api/buckets/USER/b/paths-info {"paths":["a/b"]}` + "\nGET /buckets/USER/b/resolve/a/b\nGET /buckets/USER/b",
+		"COOKIE gr_looked=__8\nCOOKIE gr_paths_0=gr_up_2_1.AAAA\nCOOKIE gr_up_1_1=heard\nCOOKIE gr_up_2_1=a.AAAA\nPOST " + repo + "/paths-info/main paths=a%2Fb\nPOST " + repo + "/commit/main?seen=1&seen=2 " + summary + added,
 	} {
 		f.Add(script)
 	}
@@ -103,7 +116,9 @@ func FuzzRequests(f *testing.F) {
 	mux := api.NewMux()
 	oauth.Register(mux, rig.Cluster)
 	pulls := pullapi.New(auth, rig.Cache, rig.Reader, rig.Dedup, 1<<20)
+	pulls.GivePasses(rig.Secret)
 	pulls.Register(mux)
+	pulls.Release(mux, rollout.New(rig.Cluster, "gateway-0", 0))
 	pulls.ServePatches(mux, rig.Secret, pushedblocks.New(rig.Cluster, rig.Reader, 1<<20))
 	mux.Handle(admin.Prefix, operators)
 	mux.Handle("/", hubAPI)
@@ -114,14 +129,20 @@ func FuzzRequests(f *testing.F) {
 		to := b.User(user)
 		b.write(to, "main", "README.md", "# Card", "a/b", "text")
 		b.Push(to, weights)
+		cookies, agent := api.SessionCookie+"="+user, ""
 		for _, line := range strings.SplitN(strings.ReplaceAll(script, "USER", user), "\n", 10) {
 			parts := append(strings.SplitN(line, " ", 3), "", "")
+			if parts[0] == "COOKIE" {
+				cookies, agent = cookies+"; "+parts[1], "hf_hub/1.0"
+				continue
+			}
 			r, err := http.NewRequestWithContext(t.Context(), parts[0], "http://hub.test"+parts[1], strings.NewReader(strings.ReplaceAll(parts[2], "\t", "\n")))
 			if err != nil || strings.Contains(script, private) {
 				continue
 			}
 			r.Header.Set("Authorization", "Bearer "+user)
-			r.AddCookie(&http.Cookie{Name: api.SessionCookie, Value: user})
+			r.Header.Set("Cookie", cookies)
+			r.Header.Set("User-Agent", agent)
 			if r.Method == http.MethodGet {
 				name, value, _ := strings.Cut(parts[2], ":")
 				r.Header.Set(name, value)
