@@ -77,11 +77,11 @@ The stock client begins with two bundles at a time, so it feels the difference. 
 |---|---|---|---|
 | Before | 44, 79, 114 | 69, 78, 198 | 151, 196, 536 |
 | **Large writes to the keeper** | 31, 36, 63 | 66, 76, 117 | 131, 149, 255 |
-| Also spans of 4 MiB in place of 8. Not kept, since the gain is within the noise | 31, 34, 40 | 63, 63, 68 | 128, 136, 136 |
+| Also spans of 4 MiB in place of 8 (`9f905d74`). Not kept, since the gain is within the noise | 31, 34, 40 | 63, 63, 68 | 128, 136, 136 |
 
 The search takes 6 ms, asking the leader and the keeper 7, and recording the pack 16.
 
-The last two builds had one more change, which was not kept either: a version waited for the previous one's patch, so as not to keep that one plain by leaning on it.
+The last two builds had one more change, which was not kept either (`b6583e75`): a version waited for the previous one's patch, so as not to keep that one plain by leaning on it.
 But pushes with no pause then never caught up. In `TestBitsThatFlipInTheCoderCostOnlyBytes`, lengthened to 100 versions, only two were coded as they came.
 
 The last build ran in turn with the fifth release:

@@ -8,7 +8,7 @@ processor time on the hub, which is 0.6 of about 12 CPU s/GB. Two pieces do.
 |---|---|---|
 | `tlsrecord`: TLS 1.3 records in batches, with `aesgcm` | 2.6 to 3.7 over `crypto/tls` on a buffered connection | kept |
 | `aesgcm`: AES-GCM with VAES | 3.3 to 3.8, with the hosts' share | kept |
-| CRC-32C by carry-less multiplication (`879d4895`) | 0.26, and about 0.06 of a 5% push | deleted |
+| CRC-32C by carry-less multiplication (`879d4895`) | 0.26, and about 0.06 of a 5% push | deleted, and [taken up again](the-hubs-step.md) for steps |
 | Folds in AVX-512 registers (`50007e56`) | 0.20 | deleted |
 | One system call for each write of a streamed body (`531d8369`) | nothing that could be told from noise | deleted |
 
@@ -57,6 +57,46 @@ They saved between -0.06 and 0.08 CPU s/GB of a hop, and 0.005 in the median.
 
 **Not tried:** the kernel's TLS, which needs the same secrets from `crypto/tls`, our own key updates, and a module on every node. Nor a cheaper framing
 for shards, which are sealed already: it would be a protocol of our own, and would spare only a third of the hub's share of the hops.
+
+## Asked again, once steps were patches
+
+Both pieces are unaudited, and a step moves few bytes. So the bar was raised: each must gain 10% on a step or on a first push.
+**Both stay, for the first push alone.** That is measured for `tlsrecord` with `aesgcm` inside it, and only inferred for `aesgcm` by itself.
+
+Two commits on `595be9df` are the losing designs. `b73e0794` has `crypto/tls` in place of `tlsrecord`, and still seals shards with `aesgcm`.
+`594be700` keeps `tlsrecord`, and has `crypto/cipher` in place of `aesgcm`.
+
+**Without `tlsrecord`,** on a quiet AMD EPYC with 32 cores and VAES, on tmpfs. The two commits took turns, three times each:
+
+    bench step --up=--tls --fleets calm --no-rival --pause 1s --steps 5
+    bench step --up=--tls --fleets calm --no-rival --pause 1s --steps 3 --link 0 --servers 1 --size 2GB
+
+| | `595be9df` | `b73e0794` | Ratio of the medians |
+|---|---|---|---|
+| 1 GB over links of 1 Gb/s to 16 servers: a step, in s | 2.49, 2.37, 2.47 | 2.30, 2.31, 2.28 | 0.93 |
+| The hub's CPU s/GB for it | 7.20, 7.48, 7.27 | 7.32, 6.85, 7.32 | 1.01 |
+| The first push, in s | 8.04, 7.60, 7.37 | 7.55, 7.42, 7.57 | 0.99 |
+| 2 GB with no caps to one server: a step, in s | 1.57, 1.67, 1.75 | 1.64, 1.45, 2.05 | 0.99 |
+| The hub's CPU s/GB for it | 4.84, 5.17, 5.14 | 5.12, 4.68, 5.20 | 1.00 |
+| **The first push, in s** | **5.57, 5.43, 6.00** | **7.37, 6.49, 7.25** | **1.30** |
+
+A step gains nothing. Over links it was even 7% quicker with the library, and quicker in all three rounds, for a reason that was not found.
+A first push gains only where no link limits it. There it takes 23% less time.
+
+**Without `aesgcm`** nothing was timed on a quiet machine. These are processor time, on four cores of a machine with a load near 400:
+
+| | `595be9df` | `594be700` |
+|---|---|---|
+| One hop of `tlsrecord`, in CPU s/GB. In the same runs `crypto/tls` took 0.81 to 1.63 | 0.51, 0.55, 0.45 | 1.26, 0.78, 0.84 |
+| The hub's CPU s/GB above idle, for a first stock push of 500 MB with TLS to 40 hosts | 16.5, 15.6, 18.0 | 22.4, 16.0, 24.8 |
+| AES-GCM's share of all `granary` processes, in one `perf record` of a start, a first push, a step and a download | 2.5% | 6.6% |
+
+The second row is noisy. The third is under the bar, but its total includes the hosts, the trainer and starting the cluster.
+The first decided it: by the medians, the cipher is 0.33 of the 0.84 s that `tlsrecord` saves on a hop. So it is near the bar.
+A quiet timing of `594be700` would settle it.
+
+Whoever takes up `b73e0794` must first deal with one difference. `crypto/tls` sends an alert when it closes, which can wait 5 s for a peer that has stalled.
+Neither commit has been through the tests.
 
 ## Why the record layer can be trusted
 

@@ -30,7 +30,8 @@ The step that met the provider's death spent 3 s in its commit. No rule was time
 
 ## Wrong guesses
 
-- At first only stagers paused, and only uploads and checks. With the hub on one core, the slowest step then took 8 to 12 times as long as a calm one. With gateways and placements pausing too it was
+- At first only stagers paused, and only uploads and checks (`531e52e3`; `2c120687` has a switch and a script to time each pause by itself).
+  With the hub on one core, the slowest step then took 8 to 12 times as long as a calm one. With gateways and placements pausing too it was
   no better there, and spent 9 s in its SHA-256 check, during which bulk had gone on. Checks now have the right of way too. The table has twice the cores, so it does not show what that gained.
 - A pause for every step would leave bulk a quarter of the time for good in a lab whose steps never end, however idle the cores. After 1.5 s bulk therefore pauses only while the cores are full.
   So a longer step shares a full link with bulk as TCP does.
