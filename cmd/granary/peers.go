@@ -12,6 +12,10 @@ import (
 )
 
 // peerFlags say how a pull shares parts with other servers.
+//
+// With Rack, about one copy crosses into a rack. With Site, 1.1 to 1.4 cross its link, and up to 2.1 after a cut. Both are off because
+// a server cannot tell where it is. Set them wherever servers share a link that is slower than those between them.
+// See journal/pull-peers.md and journal/a-standing-fleet.md.
 type peerFlags struct {
 	Listen  string        `default:":0" placeholder:"ADDR" help:"Where peers reach this server. Port 0, the default, picks a free one."`
 	Rack    string        `placeholder:"NAME" help:"Fetch from servers with the same name, so that each part crosses into the rack about once."`

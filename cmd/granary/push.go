@@ -21,6 +21,9 @@ func init() {
 	addCommand(pulling, "push", "Make one commit of a folder, sending only what is new.", &pushCmd{})
 }
 
+// KeepBase lets a trainer that overwrites or deletes its folder send a step as 0.009 of its size, where one with no base takes 0.86.
+// It is off because it copies the weights after each push, and needs the room. Turn it on for such a trainer.
+// journal/pushing-from-a-trainer.md has the figures.
 type pushCmd struct {
 	Repo     string        `arg:"" help:"Such as admin/model, or datasets/admin/corpus. It is created if it does not exist."`
 	Folder   string        `arg:"" type:"path" help:"Its files go to the top of the repository."`

@@ -28,6 +28,8 @@ const (
 	askEvery     = 100 * time.Millisecond
 )
 
+// Prepare takes the pull out of the release that follows it: a follower with 400 MB then switched in 0.09 s. It is off because it
+// leaves the tag, so it needs a second command. Use it when a fleet must switch together. journal/releases.md has the figures.
 type releaseCmd struct {
 	Repo     string `arg:"" help:"Such as admin/model."`
 	Tag      string `arg:"" help:"Such as prod."`

@@ -20,6 +20,9 @@ import (
 )
 
 // Config holds the flags of a gateway's mirror.
+//
+// With Upstream, one HF_ENDPOINT serves both a lab's models and public ones. It is off because the gateway then calls another hub, and
+// stores what users read there. Turn it on if jobs load public models. See journal/mirrors.md.
 type Config struct {
 	Upstream    string        `placeholder:"URL" help:"A hub whose public repositories are copied when they are first read, unless their owner has an account here."`
 	UpstreamCDN []string      `name:"upstream-cdn" placeholder:"DOMAIN" help:"Domains to which the upstream may redirect a download. No other is called."`
