@@ -54,7 +54,7 @@ func (q GetReplaced) Run(v *catalog.View) (r Replaced, _ error) {
 		return r, trees.ErrRevisionRemoved
 	}
 	earlier := q.search(v, c)
-	if q.Seq < q.FirstSeq {
+	if q.Seq < q.FirstSeq && len(earlier) > 0 {
 		f, _ := largefiles.Get(v, q.Repo, q.SHA256)
 		r.Time, earlier[0].Until = f.Pushed, q.Seq
 	}
