@@ -1,7 +1,7 @@
 # Fuzzing what decodes outside bytes
 
 There were 28 fuzz targets. They covered recipes, patches, byte planes, safetensors headers for patches, git's protocol, cards, listings
-and pull's notes. 25 more now cover the rest. `make fuzz` runs all 53, and `go test` runs their seeds.
+and pull's notes. 25 more now cover the rest. `make fuzz` runs them all, and `go test` runs their seeds.
 
 Each ran for 1 to 12 minutes, mostly on two workers of a busy machine: 105 minutes and 57 million executions in all, 42 million of them in the older targets.
 
@@ -43,3 +43,32 @@ Two differences are left on purpose: old releases of git let `a**/b` cross folde
   Its corpus now reaches 68% of the statements in `repos`, `files`, `storage` and `accounts`. It hardly enters duplicates, compaction, device logins or hand-overs.
 
 Hosts' listings and digests, the tracker's answers and the sign-in provider's have no target. A library decodes each into fixed types.
+
+## The parsers added since `d8ac3a65`
+
+Each target ran for 30 s on two workers of a busy machine, and the last two rows for 150 s. That is a shallow search, above all for the slow targets.
+
+| What is parsed | Targets | Executions |
+|---|---|---|
+| Patches, and their Huffman codes | `FuzzDecode`, `FuzzRoundTrip`, `FuzzHuffman` | 16,000; 4,500; 99,000 |
+| Requests for patches, and the headers that plans come from | `FuzzRequest`, `FuzzHeader` | 440,000; 380,000 |
+| A pack's index, without and with intermediates | `FuzzMember`, `FuzzDeepMember` | 350,000; 430,000 |
+| A body from `granary push` | `FuzzParse` in `format/pushed` | 450,000 |
+| A pull's plans and pieces, previews, and recipes' digests | `FuzzAnswer`, `FuzzAPreviewThatIsCutShortSaysNothing`, `FuzzParseDigest` | 810,000; 200,000; 520,000 |
+| Patterns for `--delete` | `FuzzMatcher` | 480,000 |
+| Mirrors' URLs | `FuzzAURLNamesOneRepository` | 110,000 |
+| Checkpoints' names and indexes | `FuzzAWholeCheckpointHasNoGap`, `FuzzSplitStepTakesOnlyNumbers` | 160,000; 350,000 |
+| Uploaded bytes, in the search for bases | `FuzzAPlanStaysInsideItsFiles` | 9,000 |
+| A bucket's batch | `FuzzABatchIsRefusedOrCanBeListed` | 77,000 |
+| `config.json` with Python's numbers | `FuzzSettingsAreAlwaysJSON` | 60,000 |
+| Reports and announces | `FuzzNoReportSpoilsTheStatus`, `FuzzAnnounces` | 110,000; 63,000 |
+| Requests about parts, releases, buckets and plans; passes; uploads' cookies | `FuzzRequests`, with new seeds | 6,100 |
+| The catalog's commands and queries | `FuzzOperations` | 170,000 |
+
+**One thing broke.** The query `GetReplaced` panicked for an entry that is older than a repository's first commit. We know of no request that makes a gateway ask that.
+The catalog's count is of a run after the fix.
+
+A seed of `FuzzRequests` still asked for patches at their old address, so it no longer reached that code. A target that accepts any refusal does not notice a route that has moved.
+`FuzzHuffman` ended with "context deadline exceeded" just as its time ran out, and named no input. With `-fuzztime 200000x` it passed.
+
+No target reads the client's own notes of its last push and of the links in its cache, or the records that nodes send each other with a bundle. A library decodes those into fixed types too.
