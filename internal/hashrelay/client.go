@@ -124,26 +124,38 @@ func (c *Client) relay(ctx context.Context, from State, legs []Leg, votes int, p
 	return last.state, err
 }
 
-// locate sends the legs of patched bundles to the keepers of their bases. That only saves time, so it does not wait long
-// for the leader.
+// LocateAll finds the keepers for all the legs of some files at once, in place of a query for each file. It includes the short
+// legs, and waits for a busy leader, so it is for files that are known to have patched bundles.
+func (c *Client) LocateAll(ctx context.Context, files [][]Leg) { c.locateFrom(ctx, 0, files...) }
+
+// locate is for a file that may have none. It may save no time, so it does not wait long for the leader.
 func (c *Client) locate(ctx context.Context, legs []Leg) {
-	const perQuery = 256
-	near := map[uint64]uint64{}
-	for _, leg := range legs {
-		if leg.near == 0 && leg.Size() >= shortTerm {
-			near[leg.Refs[0].Gen] = leg.Refs[0].Gen
-		}
-	}
 	ctx, cancel := context.WithTimeout(ctx, silentFor)
 	defer cancel()
+	c.locateFrom(ctx, shortTerm, legs)
+}
+
+// locateFrom sends the legs of patched bundles to the keepers of their bases, if they have at least leastSize bytes.
+func (c *Client) locateFrom(ctx context.Context, leastSize int64, files ...[]Leg) {
+	const perQuery = 256
+	near := map[uint64]uint64{}
+	for _, legs := range files {
+		for _, leg := range legs {
+			if leg.near == 0 && leg.Size() >= leastSize {
+				near[leg.Refs[0].Gen] = leg.Refs[0].Gen
+			}
+		}
+	}
 	for gens := range slices.Chunk(slices.Collect(maps.Keys(near)), perQuery) {
 		found, _ := remote.Peek(ctx, c.cluster, storage.GetGenerations{Gens: gens})
 		for _, g := range found {
 			near[g.Ref.Gen] = bundleread.Nearest(g)
 		}
 	}
-	for i, leg := range legs {
-		legs[i].near = cmp.Or(leg.near, near[leg.Refs[0].Gen])
+	for _, legs := range files {
+		for i, leg := range legs {
+			legs[i].near = cmp.Or(leg.near, near[leg.Refs[0].Gen])
+		}
 	}
 }
 

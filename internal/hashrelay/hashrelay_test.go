@@ -23,6 +23,8 @@ import (
 
 	"granary/internal/bundleread"
 	"granary/internal/catalog"
+	"granary/internal/catalog/catalogtest"
+	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/ingest/ingesttest"
@@ -164,6 +166,26 @@ func TestLongTermsAreHashedWhereTheyLie(t *testing.T) {
 	}
 	if n := r.hash(r.Relay, plan.Legs(), catalog.SHA256(sum.Sum(nil))); n == 0 || reads.Load() > 0 {
 		t.Errorf("hashing %d bytes took %d reads from other nodes", n, reads.Load())
+	}
+}
+
+func TestShortLegsOfAPatchedBundleGoToTheKeeperOfItsBase(t *testing.T) {
+	r := newRig(t, 0)
+	to := r.User("bob")
+	base, next := r.Push(to, ingesttest.Noise(1, 1000)).Refs[0], r.Push(to, ingesttest.Noise(2, 1000)).Refs[0]
+	plan := hashrelay.NewPlan(to.Repo)
+	plan.Add(next, must.Get(r.Cache.Table(t.Context(), next)), 0, 1)
+	legs := plan.Legs()
+
+	var swap storage.RecordPack
+	gen := ingesttest.Do(r.Rig, storage.OpenUpload{}).Gen
+	r.Control.View(func(v *catalog.View) { swap = catalogtest.Pack(v, gen, to.Repo, []xet.Hash{next.Hash, base.Hash}) })
+	ingesttest.Do(r.Rig, swap)
+	legs[0].Refs[0] = ingesttest.Get(r.Rig, storage.GetBundles{Hashes: []xet.Hash{next.Hash}})[0].Ref
+
+	r.Relay.LocateAll(t.Context(), [][]hashrelay.Leg{legs})
+	if near := legs[0].Near(); near != base.Gen {
+		t.Errorf("the leg goes to the keeper of generation %d, and its base is %d", near, base.Gen)
 	}
 }
 

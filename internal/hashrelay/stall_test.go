@@ -12,6 +12,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"granary/internal/catalog/files"
+	"granary/internal/clock"
 	"granary/internal/format/bundle"
 	"granary/internal/must"
 	"granary/internal/piece"
@@ -25,6 +26,15 @@ type beatTimer struct {
 }
 
 func (b *beatTimer) Flush() { b.last, b.longest = time.Now(), max(b.longest, time.Since(b.last)) }
+
+// longestSilence serves the leg until ctx ends.
+func longestSilence(ctx context.Context, w *Worker, o order) time.Duration {
+	body := append(must.Get(cbor.Marshal(o)), must.Get(cbor.Marshal(Start))...)
+	beats := &beatTimer{ResponseWriter: httptest.NewRecorder(), last: time.Now()}
+	w.serveLeg(beats, httptest.NewRequestWithContext(ctx, http.MethodPost, legPath, bytes.NewReader(body)))
+	beats.Flush()
+	return beats.longest
+}
 
 func TestABusyWorkerGetsASpareOnlyForLegsThatAwaitStalledReads(t *testing.T) {
 	type reader int
@@ -80,17 +90,39 @@ func TestABusyWorkerGetsASpareOnlyForLegsThatAwaitStalledReads(t *testing.T) {
 					}
 				}()
 
-				body := append(must.Get(cbor.Marshal(o)), must.Get(cbor.Marshal(Start))...)
-				beats := &beatTimer{ResponseWriter: httptest.NewRecorder(), last: time.Now()}
-				w.serveLeg(beats, httptest.NewRequestWithContext(ctx, http.MethodPost, legPath, bytes.NewReader(body)))
-				beats.Flush()
+				longest := longestSilence(ctx, w, o)
 				if ctx.Err() != context.DeadlineExceeded {
 					t.Fatal("the leg was not served to the end")
 				}
-				if (beats.longest > silentFor) != c.spare || beats.longest > giveUpAfter/2 {
-					t.Errorf("the longest time with no beat was %v", beats.longest)
+				if (longest > silentFor) != c.spare || longest > giveUpAfter/2 {
+					t.Errorf("the longest time with no beat was %v", longest)
 				}
 			})
+		})
+	}
+}
+
+func TestATinyLegGetsASpareOnlyIfItsWorkerIsTooSlowForItsSize(t *testing.T) {
+	for _, c := range []struct {
+		size, perBeat uint32
+		spare         bool
+	}{{512 << 10, 512 << 10, false}, {512 << 10, 10 << 10, true}, {0, 0, true}, {tinyLeg + 1, tinyLeg + 1, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), giveUpAfter)
+			defer cancel()
+			w := NewWorker(nil, nil, nil, 0)
+			o := order{Leg: Leg{End: Mark{1}, Refs: make([]bundle.Ref, 1), Terms: []files.Term{{Size: c.size}}}}
+			j := &job{order: o, cancel: cancel, from: newBaton()}
+			j.loaded.Store(true)
+			w.jobs[jobID{o.End, o.Size(), false}] = j
+			go func() {
+				for clock.Sleep(ctx, beatEvery) == nil {
+					w.progress.Add(int64(c.perBeat))
+				}
+			}()
+			if longest := longestSilence(ctx, w, o); (longest > silentFor) != c.spare {
+				t.Errorf("%+v: the longest time with no beat was %v", c, longest)
+			}
 		})
 	}
 }

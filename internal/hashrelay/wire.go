@@ -30,7 +30,10 @@ const (
 	// That is its progress with all legs, so a busy worker beats and only a slow one does not. It looks every beatEvery.
 	beatBytes = 32 << 20
 	beatEvery = 200 * time.Millisecond
-	// It also beats for this long while it is loading the leg, since another node would wait for the same leader and hosts.
+	// A leg of at most tinyLeg bytes needs only its own size for a beat. Such legs cost more in requests than in bytes, so a worker
+	// with hundreds of them would seem slow. Their spares would then make the next worker seem so too.
+	tinyLeg = 2 << 20
+	// A worker also beats for this long while it is loading a leg, since another node would wait for the same leader and hosts.
 	loadPatience = 5 * time.Second
 	// A leg that waits for stalled reads gets at most one beat in this time. That is rare enough for the gateway to start a
 	// spare, and often enough for it not to give the leg up.
@@ -75,7 +78,7 @@ func (w *Worker) serveLeg(rw http.ResponseWriter, r *http.Request) {
 		select {
 		case <-tick.C:
 			now := w.progress.Load()
-			busy := now-beaten >= beatBytes && (time.Since(beatenAt) >= stalledBeatEvery || !w.reads.holdUp(j))
+			busy := now-beaten >= o.bytesPerBeat() && (time.Since(beatenAt) >= stalledBeatEvery || !w.reads.holdUp(j))
 			if busy || !j.loaded.Load() && time.Since(began) < loadPatience {
 				beaten, beatenAt = now, time.Now()
 				_ = out.Encode(reply{}) // a caller who has left ends the request's context
@@ -92,6 +95,13 @@ func (w *Worker) serveLeg(rw http.ResponseWriter, r *http.Request) {
 			return
 		}
 	}
+}
+
+func (l Leg) bytesPerBeat() int64 {
+	if size := l.Size(); size <= tinyLeg {
+		return max(size, 1)
+	}
+	return beatBytes
 }
 
 func (l Leg) validate() error {

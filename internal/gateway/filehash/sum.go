@@ -73,6 +73,13 @@ func (s *Hasher) Sum(ctx context.Context, to upload.Target, all []File, progress
 			}
 		}
 	}
+	var patched [][]hashrelay.Leg
+	for _, f := range unknown {
+		if f.OfAStep {
+			patched = append(patched, f.Legs)
+		}
+	}
+	s.Relay.LocateAll(ctx, patched)
 	// The longest files start first, since one file's hash cannot be split between cores.
 	slices.SortStableFunc(unknown, func(a, b File) int { return cmp.Compare(b.Size, a.Size) })
 	return parallel.For(ctx, len(unknown), filesAtOnce, func(ctx context.Context, i int) (err error) {
