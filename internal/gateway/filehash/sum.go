@@ -30,6 +30,10 @@ const filesAtOnce = 128
 // connections and goroutines, which its manifest's memory does not cover.
 const filesOfAllUsers = 8 * filesAtOnce
 
+// A file of at most smallFile bytes counts as smallFileCounts of those, so that all of a user's manifests have only filesAtOnce
+// under way. Such files share a few keepers. More would only queue there, and each would get a spare if one keeper fell silent.
+const smallFile, smallFileCounts = 2 << 20, filesOfAllUsers / 2 / filesAtOnce
+
 // File is an uploaded file whose terms have been checked.
 type File struct {
 	*files.Located
@@ -87,10 +91,14 @@ func (s *Hasher) Sum(ctx context.Context, to upload.Target, all []File, progress
 		if unknown[i].OfAStep {
 			owner = ^owner // Steps have a share of their own, or they would wait for the files of their user's state save.
 		}
-		if err := s.hashing.Acquire(ctx, owner, 1); err != nil {
+		counts := int64(1)
+		if unknown[i].Size <= smallFile {
+			counts = smallFileCounts
+		}
+		if err := s.hashing.Acquire(ctx, owner, counts); err != nil {
 			return err
 		}
-		defer s.hashing.Release(owner, 1)
+		defer s.hashing.Release(owner, counts)
 		unknown[i].SHA256, err = s.sum(ctx, unknown[i], progress)
 		return err
 	})

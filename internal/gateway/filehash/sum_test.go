@@ -176,6 +176,11 @@ func TestProgressHidesWhichFilesWereKnown(t *testing.T) {
 
 // Each file takes connections and goroutines, on the gateway and on stagers.
 func TestOneUserHashesOnlySoManyFilesAtOnce(t *testing.T) {
+	t.Run("large", func(t *testing.T) { hashesAtOnce(t, 3*mib, filehash.FilesOfAllUsers/2) })
+	t.Run("small", func(t *testing.T) { hashesAtOnce(t, 1000, 128) })
+}
+
+func hashesAtOnce(t *testing.T, size, share int64) {
 	r := New(t)
 	ann, bob := r.User("ann"), r.User("bob")
 	ref := r.Push(ann, Noise(1, 1000)).Refs[0]
@@ -214,11 +219,10 @@ func TestOneUserHashesOnlySoManyFilesAtOnce(t *testing.T) {
 			plan := hashrelay.NewPlan(lastRepo)
 			plan.Add(ref, table, 0, 1)
 			all[i] = filehash.File{Located: new(files.Located), Legs: plan.Legs(), Claim: catalog.SHA256{1}, OfAStep: ofAStep}
-			all[i].Size = 1000
+			all[i].Size = size
 		}
 		sums.Go(func() { r.Hasher.Sum(t.Context(), to, all, new(filehash.Progress)) })
 	}
-	const share = filehash.FilesOfAllUsers / 2
 	for range share/100 + 3 {
 		sum(ann, 100, false)
 	}
