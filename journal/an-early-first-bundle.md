@@ -47,6 +47,22 @@ The last three took 2.8, 4.4 and 2.6 s [before](a-push-near-its-floor.md#other-s
 One share, of 250 MB from one rank to three stagers with one core on each side, took 1.74, 1.82 and 2.42 s. Eight times all of those took 3.27, 1.87 and 2.47 s.
 The medians' ratio is 1.36, so the goal of 1.3 is **missed**, by the first step alone. In that, rank 0 waited 1.4 s for the commit, and we did not find out for what.
 
+## Two ratios that seemed to have risen
+
+The 1.67 and 0.66 above had been 1.48 and about 0.53 at `8e38bb9c`, each in one run. So `bench step --fleets calm --servers 0 --no-rival --link 0 --ceiling --change tensors --steps 3`
+ran three times in turn with that commit, on a quiet EPYC without AVX-512.
+
+| | `8e38bb9c` | Now |
+|---|---|---|
+| All new: seconds | 6.44, 2.83, 3.10 | 2.54, 2.41, 2.86 |
+| Over the yardstick; the goal is 1.0 | 2.58, 1.61, 1.87 | 1.24, 1.45, 1.63 |
+| 5% replaced: seconds | 0.85, 0.78, 0.89 | 0.83, 0.91, 0.78 |
+| Over the yardstick; the goal is 0.5 | 0.76, 0.75, 0.79 | 0.78, 0.77, 0.67 |
+| The trainer's CPU s/GB for that | 2.02, 1.78, 2.00 | 2.35, 2.47, 2.29 |
+
+**Neither push has become slower, and both goals are missed.** The old code does not reach its old ratios here, so single runs on different days had misled us.
+The trainer does spend about a fifth more on a 5% push. We guess that it is `e1d64275`, which encodes a bundle again if its patches gain little.
+
 ## What is left
 
 A profile of a step on the machine with AVX-512 gave reading both versions 26%, SHA-256 19%, coding 15%, cutting 10% and BLAKE3 8%.

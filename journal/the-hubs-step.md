@@ -125,6 +125,5 @@ We had guessed that each small file rebuilds far more than its own bytes, or spe
 These are single runs, with the whole hub on one core of a heavily loaded machine.
 
 - Of 120 steps of 32 MB, the slowest took 2.4 times the median, and the next 1.6 times. The goal is 2. On a quiet machine it later took [1.21 times](what-a-step-has-left.md#the-slowest-of-120-steps).
-- A step of 512 MB in 1,000 files took 60 s, of which 45 s were the check of SHA-256. [A second rebuild](#many-small-files) explains about 3 CPU seconds of it, and the step has not been run since.
-  The rest may be the load, or a busy keeper that was passed over after a second without a beat, so that other stagers read its base from the hosts.
-- A leg under 256 KiB is not sent to the keeper of its base, so it usually rebuilds its bytes again.
+- A step of 512 MB in 1,000 files took 60 s, of which 45 s were the check of SHA-256. [A second rebuild](#many-small-files) explains about 3 CPU seconds of it.
+  [A later entry](checking-many-small-files.md) found that busy keepers were passed over.
