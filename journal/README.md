@@ -15,6 +15,7 @@ Start with [a step, end to end](a-step-end-to-end.md), which says what each stag
 | [Trainers get a client of our own](pushing-from-a-trainer.md) | The stock client sends 0.87 of a step, and cannot make one commit from many ranks |
 | [A stock upload is patched before it is staged](coding-before-staging.md) | Plain bundles that waited for their commit did not fit in staging |
 | [The hub reads a base once](the-hubs-step.md) | Stagers read it four times, and coded each bundle on one core |
+| [A user has 128 small files checked at once](checking-many-small-files.md) | Busy keepers seemed silent, and their spares overloaded the others |
 | [Servers get the trainer's own patch](a-servers-step.md) | A small patch still cost a server three times the least processor time |
 | [Servers share parts by our own protocol](pull-peers.md), and [stay connected between steps](a-standing-fleet.md) | A torrent library took more copies from the hub |
 | [A release moves its tag in one step](releases.md) | Deleting and creating it made lookups fail, and a rollback took as long as a release |
