@@ -17,15 +17,19 @@ import (
 // organisation owns some repositories. Guests join it and leave.
 const organisation = "lab"
 
+// reader is a member of the organisation who uploads nothing. An uploader can read a file even while it is not committed.
+const reader = "carol"
+
 // addOwners shares the repositories between the operator, two other users and an organisation.
 func (w *Workload) addOwners(ctx context.Context) error {
 	operator := admincall.Client{Endpoint: w.Endpoints[0], Token: w.Token}
 	alice, errA := addUser(ctx, operator, "alice")
 	bob, errB := addUser(ctx, operator, "bob")
+	carol, errC := addUser(ctx, operator, reader)
 	_, errOrg := admincall.Call(ctx, operator, admin.AddAccountRoute, admin.Account{Name: organisation, Kind: accounts.Organisation})
 	w.Owners = []string{w.User, alice.User, bob.User, organisation}
-	w.Tokens = map[string]string{alice.User: alice.Secret, bob.User: bob.Secret, organisation: alice.Secret}
-	return errors.Join(errA, errB, errOrg, setRole(ctx, operator, alice.User, "admin"))
+	w.Tokens = map[string]string{alice.User: alice.Secret, bob.User: bob.Secret, reader: carol.Secret, organisation: alice.Secret}
+	return errors.Join(errA, errB, errC, errOrg, setRole(ctx, operator, alice.User, "admin"), setRole(ctx, operator, reader, "read"))
 }
 
 func addUser(ctx context.Context, operator admincall.Client, name string) (admin.Token, error) {

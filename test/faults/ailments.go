@@ -70,7 +70,7 @@ func (r *run) ailAll(ctx context.Context) error {
 func (r *run) ail(ctx context.Context, a ailment, turn int) error {
 	transport := stockmimic.NewTransport()
 	defer transport.CloseIdleConnections()
-	visitors := r.newVisitors(turn, transport)
+	visitors := r.newVisitors(turn, a.warm, transport)
 	together(visitors, func(v *visitor) {
 		r.await(ctx, "a visitor has pushed", v.arrive)
 		r.awaitPlaced(ctx, v)

@@ -22,8 +22,8 @@ func (r *run) listAncestors(ctx context.Context) error {
 			return err
 		}
 	}
-	var commits []struct{ ID string }
-	if err := c.Do(ctx, c.API("commits", http.MethodGet, "/api/models/"+repo+"/commits/main", nil), stockmimic.JSON(&commits)); err != nil {
+	commits, err := commitsOf(ctx, c, repo)
+	if err != nil {
 		return err
 	}
 	for _, commit := range commits {
@@ -32,4 +32,10 @@ func (r *run) listAncestors(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// commitsOf returns the first page of main's history.
+func commitsOf(ctx context.Context, c *stockmimic.Client, repo string) (commits []struct{ ID string }, _ error) {
+	err := c.Do(ctx, c.API("commits", http.MethodGet, "/api/models/"+repo+"/commits/main", nil), stockmimic.JSON(&commits))
+	return commits, err
 }

@@ -54,7 +54,7 @@ func (b *batches) snapshot(c *stockmimic.Client, bucket, marker string) *stockmi
 	return c.Bucket(bucket).Snapshot(files)
 }
 
-// syncer fills one bucket after another, and deletes the old ones. Another client reads them meanwhile.
+// syncer fills one bucket after another, and deletes the old ones. Another user reads them meanwhile.
 type syncer struct {
 	user
 	saved atomic.Int64             // batches
@@ -135,6 +135,7 @@ func (s *syncer) read(ctx context.Context, u user) {
 		at := mainOf((*kept)[u.rng.IntN(len(*kept))])
 		attempt(ctx, func(ctx context.Context) bool {
 			c := u.anyGateway(at.repo)
+			c.Token = u.Tokens[reader]
 			head := u.History.head(ctx, c, at, 1)
 			return head.Commit != "" && u.History.pull(ctx, c, at, head.Commit, false, nil).Outcome == OK
 		})

@@ -95,7 +95,8 @@ func (h *History) fetch(ctx context.Context, c *stockmimic.Client, from ref, com
 	done = cmp.Or(done, &sync.Map{})
 	return h.record(c, Event{Kind: Fetch, Repo: from.repo, Ref: from.name, Commit: commit}, func(*Event) (err error) {
 		for _, f := range snapshot.Files {
-			if _, ok := done.Load(from.repo + f.OID); ok {
+			id := from.repo + cmp.Or(f.OID, f.XetHash) // a bucket's files have no OID
+			if _, ok := done.Load(id); ok {
 				continue
 			}
 			if plain {
@@ -106,7 +107,7 @@ func (h *History) fetch(ctx context.Context, c *stockmimic.Client, from ref, com
 			if err != nil {
 				return err
 			}
-			done.Store(from.repo+f.OID, nil)
+			done.Store(id, nil)
 		}
 		return nil
 	})

@@ -43,6 +43,8 @@ func TestCheck(t *testing.T) {
 		"an older tree":                  {[]Event{commit("b", OK), head("a")}, []Promise{NeverOlder}},
 		"an older commit id":             {[]Event{commit("b", OK), {Kind: Head, Outcome: OK, Commit: "id of a"}}, []Promise{NeverOlder}},
 		"a lost repository":              {[]Event{{Kind: Head, Outcome: Absent}}, []Promise{NeverOlder}},
+		"an upload finds no repository":  {[]Event{{Kind: Upload, Outcome: Absent}}, []Promise{NeverOlder}},
+		"an upload after a deletion":     {[]Event{{Kind: Delete, Outcome: OK}, {Kind: Upload, Outcome: Absent}}, nil},
 		"a stale parent accepted":        {[]Event{commit("b", OK), onParent}, []Promise{NeverOlder}},
 		"no answer, lands late":          {[]Event{commit("b", Unknown), head("a"), head("b")}, nil},
 		"no answer, seen and then not":   {[]Event{commit("b", Unknown), head("b"), head("a")}, []Promise{NeverOlder}},

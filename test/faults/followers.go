@@ -18,6 +18,7 @@ import (
 	"granary/internal/client/hubapi"
 	"granary/internal/client/hubcall"
 	"granary/internal/client/pull"
+	"granary/internal/client/stockmimic"
 	"granary/internal/clock"
 	"granary/internal/format/progress"
 	"granary/internal/gateway/rollout"
@@ -122,11 +123,12 @@ func (r *rollouts) atAnyGateway(ctx context.Context, call func(context.Context) 
 	return ctx.Err()
 }
 
-// release sends a request until it is answered, and checks the tag before and the answer after. The revision "prepared"
+// release sends a request until it is answered, and checks the answer, and the tag before, during and after. The revision "prepared"
 // stands for the prepared commit, or for main if there is none.
 func (r *rollouts) release(ctx context.Context, req progress.Release) error {
 	var tag rollout.TagStatus
 	var done progress.Released
+	var meanwhile []string
 	if err := r.atAnyGateway(ctx, func(ctx context.Context) error { return r.hub.TagStatus(ctx, followedTag, false, &tag) }); err != nil {
 		return err
 	}
@@ -137,11 +139,15 @@ func (r *rollouts) release(ctx context.Context, req progress.Release) error {
 	if req.Revision == "prepared" {
 		req.Revision = cmp.Or(tag.Prepared.Commit, "main")
 	}
+	stopLooking := repeat(func() error {
+		meanwhile = append(meanwhile, r.lookUpTag(ctx)...)
+		return clock.Sleep(ctx, 20*time.Millisecond)
+	})
 	err := r.atAnyGateway(ctx, func(ctx context.Context) (err error) {
 		done, err = r.hub.Release(ctx, req)
 		return err
 	})
-	switch {
+	switch err = errors.Join(err, stopLooking()); {
 	case err != nil:
 		return fmt.Errorf("%+v: %w", req, err)
 	case req.Prepare:
@@ -155,6 +161,49 @@ func (r *rollouts) release(ctx context.Context, req progress.Release) error {
 	default:
 		r.released = r.released[1:]
 		r.fleet.count("rolled back")
+	}
+	was, is := tag.Live.Commit, r.released[0]
+	if after := r.lookUpTag(ctx); !allAmong(meanwhile, was, is) || !allAmong(after, is) {
+		return fmt.Errorf("as the tag went from %q to %q lookups found %q, and afterwards %q", was, is, meanwhile, after)
+	}
+	if was != "" && was != is {
+		return r.loseRace(ctx, req)
+	}
+	return nil
+}
+
+func allAmong(seen []string, allowed ...string) bool {
+	return !slices.ContainsFunc(seen, func(s string) bool { return !slices.Contains(allowed, s) })
+}
+
+// lookUpTag asks every gateway at once, and returns the commits that they name. A final refusal counts as "".
+func (r *rollouts) lookUpTag(ctx context.Context) (commits []string) {
+	ctx, cancel := context.WithTimeout(ctx, away)
+	defer cancel()
+	var mu sync.Mutex
+	var all sync.WaitGroup
+	for i := range r.Endpoints {
+		all.Go(func() {
+			if commit, err := r.client(i, r.hub.Repo).Revision(ctx, r.hub.Repo, followedTag); err == nil || !stockmimic.Retryable(err) {
+				mu.Lock()
+				defer mu.Unlock()
+				commits = append(commits, commit)
+			}
+		})
+	}
+	all.Wait()
+	return commits
+}
+
+// loseRace sends the release of somebody who saw the tag as the winner did, just before that moved it. It must fail.
+func (r *rollouts) loseRace(ctx context.Context, winner progress.Release) error {
+	ctx, cancel := context.WithTimeout(ctx, away)
+	defer cancel()
+	loser := progress.Release{Tag: followedTag, Revision: winner.SeenCommit, SeenCommit: winner.SeenCommit, SeenSerial: winner.SeenSerial}
+	if _, err := r.hub.Release(ctx, loser); err == nil {
+		return fmt.Errorf("two releases at once both succeeded: %+v and %+v", winner, loser)
+	} else if !hubapi.Transient(err) {
+		r.fleet.count("overtaken")
 	}
 	return nil
 }

@@ -65,6 +65,7 @@ func (c *checker) operations(events []Event) (ops []porcupine.Operation) {
 	for _, s := range steps {
 		end := s.Return
 		switch {
+		case s.Kind == Upload && s.Outcome == Absent && !c.deletions.between(s.ref(), 0, s.Return): // it has looked the repository up
 		case s.Kind == Upload || s.Kind == Squash || s.Kind == List || s.Kind == Fetch || s.Kind == Purge || s.Kind == Peek || s.Kind == Expire:
 			continue
 		case s.Kind == Download && (s.Outage || c.deletions.between(s.ref(), 0, s.Return)):

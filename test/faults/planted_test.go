@@ -6,12 +6,16 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"granary/test/cluster"
 )
 
-var plant = flag.Bool("planted", false, "run TestPlantedBugsAreCaught")
+var (
+	plant    = flag.Bool("planted", false, "run TestPlantedBugsAreCaught")
+	allParts = flag.Bool("all-parts", false, "give each planted bug every client and fault, and not only those that it needs")
+)
 
 // mostFaults is how many faults a planted bug may take to be caught.
 const mostFaults = 240
@@ -32,8 +36,13 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
-			t.Parallel()
+			binary := filepath.Join(t.TempDir(), "granary")
+			newOverlay(t, bug.edits).build(t, binary, "./cmd/granary")
+			t.Parallel() // only now, since the many processes of a cluster would starve the compiler
 			plan := Plan{Seed: cmp.Or(*soakSeed, 1), Storms: mostFaults / faultsInRound, Only: parts(), Seeks: &bug.breaks}
+			if *only == "" && !*allParts {
+				plan.Only = strings.Split(bug.needs, ",")
+			}
 			if bug.restore {
 				plan.Restore, plan.Storms = true, 1
 			}
@@ -42,8 +51,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				plan.Only, plan.Seeks = []string{bug.ailment}, &bug.breaks
 			}
 			opts := plan.Options()
-			opts.Binary = filepath.Join(t.TempDir(), "granary")
-			newOverlay(t, bug.edits).build(t, opts.Binary, "./cmd/granary")
+			opts.Binary = binary
 			c, err := cluster.Start(opts)
 			cluster.Must(t, err)
 			defer c.Close()

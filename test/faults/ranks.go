@@ -52,10 +52,8 @@ func (j *rankedJob) train(ctx context.Context) {
 		created := attempt(ctx, func(ctx context.Context) bool { return j.History.create(ctx, j.anyGateway(repo), repo).Outcome == OK })
 		for step := 0; created && step < stepsInRepo && ctx.Err() == nil; step++ {
 			e := j.save(repo, weights, clients)
-			j.History.record(&stockmimic.Client{Endpoint: clients[0].Endpoint}, e, func(e *Event) error { return j.pushStep(ctx, e, clients, users) })
-			attempt(ctx, func(ctx context.Context) bool {
-				return j.History.head(ctx, j.anyGateway(repo), mainOf(repo), 3).Outcome == OK
-			})
+			e = j.History.record(&stockmimic.Client{Endpoint: clients[0].Endpoint}, e, func(e *Event) error { return j.pushStep(ctx, e, clients, users) })
+			attempt(ctx, func(ctx context.Context) bool { return j.readStep(ctx, e, step+1) })
 			weights = weights.Next(checkpoint.Step)
 			j.think(time.Second)
 		}
@@ -66,6 +64,16 @@ func (j *rankedJob) train(ctx context.Context) {
 		}
 		j.think(200 * time.Millisecond)
 	}
+}
+
+// readStep looks main up and downloads a step, for Check to judge. It also requires that no step so far has made two commits.
+func (j *rankedJob) readStep(ctx context.Context, step Event, steps int) bool {
+	c := j.anyGateway(step.Repo)
+	j.History.head(ctx, c, step.ref(), 2)
+	if commits, _ := commitsOf(ctx, c, step.Repo); len(commits) > 1+steps { // a repository begins with one
+		j.run.found(violated(AllOrNone, "%d steps have left %s with the commits %v", steps, step.Repo, commits))
+	}
+	return j.History.pull(ctx, c, step.ref(), step.Commit, false, nil).Outcome == OK
 }
 
 func savedBy(rank *cluster.Client) string { return filepath.Join(rank.Home, "saved") }

@@ -50,11 +50,13 @@ type visitor struct {
 	client  *stockmimic.Client
 	main    ref
 	steady  []byte
+	rereads bool          // each visit begins by downloading the last one's commit, before a slow push can outlast the gateway's readiness
+	pushed  string        // that commit
 	longest time.Duration // of its timed visits
 }
 
 // newVisitors returns one visitor for each gateway, each with a name for a new repository.
-func (r *run) newVisitors(turn int, transport *http.Transport) (visitors []*visitor) {
+func (r *run) newVisitors(turn int, rereads bool, transport *http.Transport) (visitors []*visitor) {
 	gateways := r.cluster.Nodes("gateway")
 	for i := range gateways {
 		number := turn*len(gateways) + i
@@ -62,7 +64,7 @@ func (r *run) newVisitors(turn int, transport *http.Transport) (visitors []*visi
 		repo := u.repo(u.User, fmt.Sprint("visited-", number))
 		c := u.client(i, repo)
 		c.Cache, c.Transport = &xetupload.Cache{}, balancer{slices.Concat(gateways[i:], gateways[:i]), transport}
-		visitors = append(visitors, &visitor{user: u, client: c, main: mainOf(repo), steady: u.noise(4 << 20)})
+		visitors = append(visitors, &visitor{user: u, client: c, main: mainOf(repo), steady: u.noise(4 << 20), rereads: rereads})
 	}
 	return visitors
 }
@@ -83,15 +85,27 @@ func (v *visitor) visit(ctx context.Context) error {
 			}
 		}
 	}
+	download := func() error {
+		for _, plain := range []bool{false, true} {
+			if _, err := insist(func() Event { return v.History.pull(ctx, v.client, v.main, v.pushed, plain, nil) }); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	if v.rereads && v.pushed != "" {
+		if err := download(); err != nil {
+			return err
+		}
+	}
 	pushed, err := insist(func() Event {
 		return v.pushGivenModel(ctx, v.client, v.main, model{marker: v.newMarker(), weights: slices.Concat(v.noise(weightsSize), v.steady)})
 	})
-	for _, plain := range []bool{false, true} {
-		if err == nil {
-			_, err = insist(func() Event { return v.History.pull(ctx, v.client, v.main, pushed.Commit, plain, nil) })
-		}
+	if err != nil {
+		return err
 	}
-	return err
+	v.pushed = pushed.Commit
+	return download()
 }
 
 func (v *visitor) timedVisit(ctx context.Context) error {
