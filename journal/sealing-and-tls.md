@@ -61,7 +61,7 @@ for shards, which are sealed already: it would be a protocol of our own, and wou
 ## Asked again, once steps were patches
 
 Both pieces are unaudited, and a step moves few bytes. So the bar was raised: each must gain 10% on a step or on a first push.
-**Both stay, for the first push alone.** That is measured for `tlsrecord` with `aesgcm` inside it, and only inferred for `aesgcm` by itself.
+**`tlsrecord` stays, for the first push alone. Our AES-GCM is deleted;** `595be9df` still has it. `tlsrecord` was timed with that cipher inside it, and not again since.
 
 Two commits on `595be9df` are the losing designs. `b73e0794` has `crypto/tls` in place of `tlsrecord`, and still seals shards with `aesgcm`.
 `594be700` keeps `tlsrecord`, and has `crypto/cipher` in place of `aesgcm`.
@@ -83,7 +83,7 @@ Two commits on `595be9df` are the losing designs. `b73e0794` has `crypto/tls` in
 A step gains nothing. Over links it was even 7% quicker with the library, and quicker in all three rounds, for a reason that was not found.
 A first push gains only where no link limits it. There it takes 23% less time.
 
-**Without `aesgcm`** nothing was timed on a quiet machine. These are processor time, on four cores of a machine with a load near 400:
+**Without our cipher,** the first figures were processor time, on four cores of a machine with a load near 400:
 
 | | `595be9df` | `594be700` |
 |---|---|---|
@@ -92,11 +92,17 @@ A first push gains only where no link limits it. There it takes 23% less time.
 | AES-GCM's share of all `granary` processes, in one `perf record` of a start, a first push, a step and a download | 2.5% | 6.6% |
 
 The second row is noisy. The third is under the bar, but its total includes the hosts, the trainer and starting the cluster.
-The first decided it: by the medians, the cipher is 0.33 of the 0.84 s that `tlsrecord` saves on a hop. So it is near the bar.
-A quiet timing of `594be700` would settle it.
+From the first we guessed that the cipher would pass the bar. A quiet machine said otherwise, with the second command above and `--steps 2`:
+
+| | `595be9df` | `594be700` | What the cipher saves, by the medians |
+|---|---|---|---|
+| A step, in s | 1.75, 1.81, 2.09 | 1.68, 2.02, 1.88 | 4% |
+| The first push, in s | 11.10, 7.11, 7.35 | 7.24, 8.12, 8.03 | 8% |
+
+Both are under 10%, and within the spread of the runs.
 
 Whoever takes up `b73e0794` must first deal with one difference. `crypto/tls` sends an alert when it closes, which can wait 5 s for a peer that has stalled.
-Neither commit has been through the tests.
+It has not been through the tests.
 
 ## Why the record layer can be trusted
 

@@ -2,8 +2,7 @@
 // certificates. This package then takes over the keys, and seals and opens the records itself. The other end cannot
 // tell the difference, so it may use either.
 //
-// It exists for speed. Package crypto/tls makes a system call for every record of 16 KiB, copies each byte once more,
-// and cannot be given the faster cipher of package aesgcm.
+// It exists for speed. Package crypto/tls makes a system call for every record of 16 KiB, and copies each byte once more.
 //
 // It departs from RFC 8446, whose sections the comments cite, in two ways. It sends no alert after the handshake, so
 // both ends must speak a protocol that marks the end of its own messages, as HTTP does. And it takes no handshake message
