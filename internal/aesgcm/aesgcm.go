@@ -20,7 +20,10 @@ type Nonce [12]byte
 var ErrNotAuthentic = errors.New("the message is not authentic")
 
 // Key seals and opens messages. It is safe for concurrent use.
-type Key struct{ standard cipher.AEAD }
+type Key struct {
+	standard cipher.AEAD
+	firstTag [TagLen]byte // what trialTag gave when the key was new
+}
 
 // New returns the Key for a secret of 16 or 32 bytes.
 func New[Secret [16]byte | [32]byte](secret Secret) *Key {
@@ -28,7 +31,19 @@ func New[Secret [16]byte | [32]byte](secret Secret) *Key {
 	for i := range raw {
 		raw[i] = secret[i]
 	}
-	return &Key{must.Get(cipher.NewGCM(must.Get(aes.NewCipher(raw))))}
+	k := &Key{standard: must.Get(cipher.NewGCM(must.Get(aes.NewCipher(raw))))}
+	k.firstTag = k.trialTag()
+	return k
+}
+
+// Intact reports whether the key still seals as it did at first. It does not once a bit has flipped in its tables.
+func (k *Key) Intact() bool { return k.trialTag() == k.firstTag }
+
+// trialTag seals a message that is long enough to use every table. The tag must never be given out, since its nonce has other uses.
+func (k *Key) trialTag() [TagLen]byte {
+	const length = 512
+	room := make([]byte, length, length+TagLen)
+	return [TagLen]byte(k.Seal(room[:0], Nonce{}, nil, room)[length:])
 }
 
 // Seal appends to dst the encryption of plain and suffix, and a tag that authenticates both them and context.

@@ -90,6 +90,9 @@ func (e *Encoder) WriteShard(w io.Writer, index int) (err error) {
 			return ErrMemory
 		}
 	}
+	if !e.sealer.key.Intact() {
+		return ErrMemory
+	}
 	return nil
 }
 

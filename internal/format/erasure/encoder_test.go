@@ -104,9 +104,6 @@ func TestNoShardIsFinishedWithADamagedKey(t *testing.T) {
 	s := encode(t, StripeLen, 2000)
 	e := must.Get(s.NewEncoder(s.stored, allIndexes(), GenerationKey))
 	key := reflect.ValueOf(e.sealer.key).Elem()
-	if key.FieldByName("vector").IsNil() {
-		t.Skip("on this processor a key has only one table")
-	}
 	other := must.Get(cipher.NewGCM(must.Get(aes.NewCipher(make([]byte, 32)))))
 	*(*cipher.AEAD)(key.FieldByName("standard").Addr().UnsafePointer()) = other
 	if err := e.WriteShard(io.Discard, 0); !errors.Is(err, ErrMemory) {
