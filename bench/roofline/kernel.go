@@ -1,7 +1,6 @@
 package roofline
 
 import (
-	"context"
 	"crypto/sha256"
 	"crypto/tls"
 	"errors"
@@ -15,7 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"granary/internal/format/xet"
-	"granary/internal/tlsrecord"
 	"granary/test/cluster"
 )
 
@@ -112,9 +110,9 @@ func (s *sample) hopPasses(dir string) ([]timedPass, error) {
 		dial:   func(c net.Conn) (net.Conn, error) { return c, nil }}
 	secure := transport{
 		listen: func(l net.Listener) net.Listener {
-			return tlsrecord.Listener{Listener: l, Config: &tls.Config{Certificates: []tls.Certificate{cert}}}
+			return tls.NewListener(l, &tls.Config{Certificates: []tls.Certificate{cert}})
 		},
-		dial: func(c net.Conn) (net.Conn, error) { return tlsrecord.Client(context.Background(), c, trust) }}
+		dial: func(c net.Conn) (net.Conn, error) { return tls.Client(c, trust), nil }}
 	return []timedPass{
 		{Hop, len(s.body), func() error { return s.hop(plain) }},
 		{TLSHop, len(s.body), func() error { return s.hop(secure) }},

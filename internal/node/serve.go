@@ -25,7 +25,6 @@ import (
 	"granary/internal/gateway/bulksend"
 	"granary/internal/gateway/memory"
 	"granary/internal/linux"
-	"granary/internal/tlsrecord"
 )
 
 // closeTime is how long calls from other nodes may go on once a node stops.
@@ -133,7 +132,7 @@ func (c Common) serve(ctx context.Context, s service, keys *Keyring) error {
 	var nodeTLS func(net.Listener) net.Listener
 	scheme, addr := splitListen(c.Listen)
 	if scheme == "https" {
-		nodeTLS = func(l net.Listener) net.Listener { return tlsrecord.Listener{Listener: l, Config: keys.Gate.TLS()} }
+		nodeTLS = func(l net.Listener) net.Listener { return tls.NewListener(l, keys.Gate.TLS()) }
 	}
 	nodes, err := listen(addr, keys.guard(s.routes), nodeTLS)
 	if err != nil {

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"granary/internal/linux"
-	"granary/internal/tlsrecord"
 )
 
 // connectWithin bounds making a connection, and then its handshake.
@@ -47,5 +46,10 @@ func (d dialer) dialTLS(ctx context.Context, network, address string) (net.Conn,
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectWithin)
 	defer cancel()
-	return tlsrecord.Client(ctx, raw, d.tls)
+	secure := tls.Client(raw, d.tls)
+	if err := secure.HandshakeContext(ctx); err != nil {
+		raw.Close()
+		return nil, err
+	}
+	return secure, nil
 }
