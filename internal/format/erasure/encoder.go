@@ -90,9 +90,6 @@ func (e *Encoder) WriteShard(w io.Writer, index int) (err error) {
 			return ErrMemory
 		}
 	}
-	if !e.sealer.key.Intact() {
-		return ErrMemory
-	}
 	return nil
 }
 
