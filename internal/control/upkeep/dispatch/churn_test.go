@@ -144,17 +144,63 @@ func TestChurnPolicies(t *testing.T) {
 	}
 }
 
-// TestChurnWithPatches prints the table in journal/failure-domains.md. A week of steps rests on the carriers, each of its bundles on three.
+// A week of steps is patchedBundles. Each rests on its pack, on the packs of two intermediates, and on two bases.
+// Every one could have a pack to itself.
+const patchedBundles, carriersOfEach = 110e6, 5
+
+// hubLoses is at most how many bundles the hub loses, patched ones included, given the chances for one plain bundle and one carrier.
+func hubLoses(plain, carrier float64) float64 {
+	return plain*modelBundles*3/4 + carrier*(modelBundles/4+patchedBundles*carriersOfEach)
+}
+
+// TestChurnWithPatches prints a table in journal/failure-domains.md.
 func TestChurnWithPatches(t *testing.T) {
-	const patchedBundles, carriersOfEach = 110e6, 3
-	for _, lead := range []int{0, 1, CarrierLead, 9} {
-		t.Run(fmt.Sprint("lead of ", lead), func(t *testing.T) {
-			s, o := longRun(t, 10, func(s *scenario) { s.patched, s.lead = true, lead })
+	for _, lead := range []bool{false, true} {
+		t.Run(fmt.Sprint("lead ", lead), func(t *testing.T) {
+			s, o := longRun(t, 10, func(s *scenario) { s.patched, s.noLead = true, !lead })
 			plain, carrier := o.estimate(s.climate, o.deepest()), o.carriers.estimate(s.climate, o.carriers.deepest())
-			hub := plain*modelBundles*3/4 + carrier*(modelBundles/4+patchedBundles*carriersOfEach)
-			fmt.Printf("| %d | %.0f%% | %.0f%% | %.0e | %.0e | %.0e |\n", lead, 100*o.shareWithin(0), 100*o.carriers.shareWithin(0), plain, carrier, hub)
-			if safe := o.losses == 0 && hub <= 8e-4; lead == CarrierLead && !safe {
+			hub := hubLoses(plain, carrier)
+			fmt.Printf("| %v | %.0f%% | %.0f%% | %.0e | %.0e | %.0e |\n", lead, 100*o.shareWithin(0), 100*o.carriers.shareWithin(0), plain, carrier, hub)
+			if safe := o.losses == 0 && hub <= 8e-4; lead && !safe {
 				t.Errorf("the sample lost %d bundles, and the hub would lose %.0e a year", o.losses, hub)
+			}
+		})
+	}
+}
+
+// byBursts counts the losses of many runs in which providers vanish in a burst. It gives the yearly chances that a plain bundle
+// is lost, that a carrier is, and that any of the sample is. They are too high where bursts are so common that they overlap.
+func (s scenario) byBursts(runs int) (plain, carrier, anything float64) {
+	s.burst, s.patched, s.sample, s.years = true, true, 200, years(65*day)
+	var o outcome
+	for range runs / 4 {
+		o.add(s.overSeeds())
+		s.seed += 4
+	}
+	perYear := s.vanishes / float64(runs)
+	return o.weighedPlain / (0.75 * float64(s.sample)) * perYear, o.weighedCarriers / (0.25 * float64(s.sample)) * perYear, o.weighedEvents * perYear
+}
+
+// TestChurnBursts prints the table of losses in journal/failure-domains.md. It needs no estimate, since it counts them.
+// Each row has two halves with different seeds, whose difference shows the noise.
+func TestChurnBursts(t *testing.T) {
+	if !*longChurn {
+		t.Skip("it takes minutes; give -long-churn")
+	}
+	for _, c := range []struct {
+		providers          int
+		vanishes, mostLost float64
+	}{{10, 0.5, 1e-2}, {5, 0.5, 1e6}, {15, 0.5, 1e-2}, {10, 24, math.Inf(1)}, {10, 12, math.Inf(1)}, {5, 6, math.Inf(1)}} {
+		t.Run(fmt.Sprint(c.vanishes, " of ", c.providers), func(t *testing.T) {
+			for half := range uint64(2) {
+				s := scenario{climate: ordinary, seed: half << 20}
+				s.providers, s.vanishes = c.providers, c.vanishes
+				plain, carrier, anything := s.byBursts(100)
+				hub := hubLoses(plain, carrier)
+				fmt.Printf("| %v of %d | %.1e | %.1e | %.1e | %.1e |\n", c.vanishes, c.providers, plain, carrier, anything, hub)
+				if hub > c.mostLost {
+					t.Errorf("the hub would lose %.0e bundles a year", hub)
+				}
 			}
 		})
 	}
@@ -168,6 +214,7 @@ func TestChurnEstimates(t *testing.T) {
 	}{
 		{"6 providers vanish a year, of 5", func(s *scenario) { s.providers, s.vanishes = 5, 6 }},
 		{"24 providers vanish a year, of 10", func(s *scenario) { s.vanishes = 24 }},
+		{"12 providers vanish a year, of 10", func(s *scenario) { s.vanishes = 12 }},
 		{"2 vanish a year, of 5; batch of 14", func(s *scenario) { s.batch, s.providers, s.vanishes = 14, 5, 2 }},
 		{"hosts last a month; lost after 15 days", func(s *scenario) { s.leaves, s.HostLostAfter = 12, 15*day }},
 		{"300 times the rot", func(s *scenario) { s.rots *= 300 }},

@@ -61,7 +61,8 @@ type scenario struct {
 	disaster  int  // this many providers vanish at once, on the tenth day
 	atRandom  bool // placement heeds only the catalog's cap, and no even share
 	patched   bool // a quarter of the bundles are carriers
-	lead      int  // stands for CarrierLead
+	noLead    bool // carriers are repaired like other bundles
+	burst     bool // providers vanish one after another from the twentieth day, see vanishInBurst
 	sample    int
 	years     float64
 	seed      uint64
@@ -72,6 +73,7 @@ type modelBundle struct {
 	rotten  [storage.Shards]bool
 	repair  *Task
 	carrier bool
+	lost    bool
 	audited time.Duration
 	gone    int           // shards that are destroyed, whether or not the hub knows
 	since   time.Duration // when gone last changed
@@ -114,6 +116,7 @@ type world struct {
 	ends          map[*Task]time.Time
 	nextAudit     int
 	owed          float64
+	weight        float64 // what a loss counts for: how likely the faults so far are, over how likely they were made
 }
 
 func (s scenario) run() outcome {
@@ -135,7 +138,11 @@ func (s scenario) run() outcome {
 	}
 	w.recur(s.leaves*modelHosts, func() { w.leave(w.anyHost(), 0) })
 	w.recur(s.outages*modelHosts, func() { w.outage(w.anyHost()) })
-	w.recur(s.vanishes, w.vanish)
+	if s.burst {
+		w.after(20*day, func() { w.vanishInBurst(1, 1) })
+	} else {
+		w.recur(s.vanishes, w.vanish)
+	}
 	for range s.disaster {
 		w.after(10*day, w.vanish)
 	}
@@ -240,6 +247,20 @@ func (w *world) vanish() {
 	}
 }
 
+// burstGap is the mean time from one provider of a burst to the next.
+const burstGap = 3 * day
+
+// vanishInBurst has the nth provider vanish, and the next one follow far sooner than the climate would have it. Losses are
+// weighed by how much less likely the gaps so far really are, which is importance sampling.
+func (w *world) vanishInBurst(n int, weight float64) {
+	w.weight = weight
+	w.vanish()
+	if gap := w.weather.ExpFloat64() * years(burstGap); n < w.providers-1 {
+		rate, forced := w.vanishes, 1/years(burstGap)
+		w.after(time.Duration(gap*float64(year)), func() { w.vanishInBurst(n+1, weight*rate/forced*math.Exp((forced-rate)*gap)) })
+	}
+}
+
 func (w *world) assessHost(id catalog.NodeID) {
 	var lost []*modelBundle
 	for b := range w.hosts[id].bundles {
@@ -249,21 +270,41 @@ func (w *world) assessHost(id catalog.NodeID) {
 	}
 	slices.SortFunc(lost, func(a, b *modelBundle) int { return cmp.Compare(a.Ref.Gen, b.Ref.Gen) }) // a map's order is not seeded
 	for _, b := range lost {
-		w.losses++
-		w.renew(b)
+		w.lose(b)
 	}
 }
 
-// assess takes note of a change to b. A lost bundle is counted, and a new one takes its place.
+// lose counts a lost bundle, and puts a new one in its place. After a burst there may be too few hosts for that, so
+// the bundle is left out from then on.
+func (w *world) lose(b *modelBundle) {
+	if w.burst {
+		b.lost, b.repair, w.changed = true, nil, true
+		if w.losses == 0 {
+			w.weighedEvents = w.weight
+		}
+		if b.carrier {
+			w.weighedCarriers += w.weight
+		} else {
+			w.weighedPlain += w.weight
+		}
+	} else {
+		w.renew(b)
+	}
+	w.losses++
+}
+
+// assess takes note of a change to b.
 func (w *world) assess(b *modelBundle) {
 	if !w.judge(b) {
-		w.losses++
-		w.renew(b)
+		w.lose(b)
 	}
 }
 
 // judge plans b's repair, and reports whether b survives.
 func (w *world) judge(b *modelBundle) bool {
+	if b.lost {
+		return true
+	}
 	gone, known := 0, 0
 	for i, shard := range b.Shards {
 		if b.rotten[i] || w.hosts[shard.Node].destroyed {
@@ -286,8 +327,8 @@ func (w *world) judge(b *modelBundle) bool {
 	}
 	if job, ok := plan.Job(w.p, &b.Generation, leaderapi.Repair); ok {
 		w.changed, b.repair = true, NewTask(w.p, job)
-		if b.carrier {
-			b.repair.Rank -= w.lead
+		if b.carrier && !w.noLead {
+			b.repair.Rank, b.repair.carrier = CarrierRank(b.repair.Rank), true
 		}
 	}
 	return true

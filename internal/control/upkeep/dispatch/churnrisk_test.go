@@ -17,6 +17,8 @@ type outcome struct {
 	losses                  int
 	levels                  // of the plain bundles
 	carriers                levels
+	// These count the losses of a burst by their weights: plain bundles, carriers, and runs that lost any.
+	weighedPlain, weighedCarriers, weighedEvents float64
 }
 
 // levels is how near to loss some bundles have been.
@@ -30,6 +32,8 @@ func (o *outcome) add(other outcome) {
 	o.seconds, o.losses = o.seconds+other.seconds, o.losses+other.losses
 	o.repairBytes, o.auditBytes = o.repairBytes+other.repairBytes, o.auditBytes+other.auditBytes
 	o.oldestUnaudited = max(o.oldestUnaudited, other.oldestUnaudited)
+	o.weighedPlain, o.weighedCarriers = o.weighedPlain+other.weighedPlain, o.weighedCarriers+other.weighedCarriers
+	o.weighedEvents += other.weighedEvents
 	o.levels.add(other.levels)
 	o.carriers.add(other.carriers)
 }

@@ -94,8 +94,8 @@ func (q *queue) offer(t *Task) bool {
 	}
 	if old := q.unique[taskKey{t.Kind, t.Gen}]; old != nil {
 		if old.worker == nil && !old.topUp {
-			q.unsorted[t.Kind] = q.unsorted[t.Kind] || old.Rank != t.Rank
-			old.Rank, old.traffic, old.Memory, old.sources = t.Rank, t.traffic, t.Memory, t.sources
+			q.unsorted[t.Kind] = q.unsorted[t.Kind] || old.Rank != t.Rank || old.carrier != t.carrier
+			old.Rank, old.carrier, old.traffic, old.Memory, old.sources = t.Rank, t.carrier, t.traffic, t.Memory, t.sources
 			for _, at := range t.check {
 				if !slices.Contains(old.check, at) {
 					old.check = append(old.check, at)

@@ -34,6 +34,7 @@ const (
 type Task struct {
 	leaderapi.Ticket
 	Rank    int              // the lowest goes first, and then the oldest generation
+	carrier bool             // it repairs a carrier, which goes first among those of its rank
 	traffic int64            // bytes to and from hosts
 	sources []catalog.NodeID // stagers that have the bundle's bytes on their own disks
 	// keeper finds the source that will keep its copy, if the task is a placement. It takes a pass over the roster.
@@ -101,16 +102,18 @@ func NewTask(p *fleet.Picture, job leaderapi.Job) *Task {
 	return t
 }
 
-// CarrierLead is by how many shards a carrier's repair is put ahead. Losing a base loses every version that leans on it,
-// so it goes before bundles that are about as weak. A plain bundle that is much nearer to loss still goes first:
-// see journal/failure-domains.md.
-const CarrierLead = 3
+// carrierLead is by how many shards a carrier's repair is put ahead. See journal/failure-domains.md.
+const carrierLead = 3
+
+// CarrierRank is the rank of a carrier's repair, if a plain bundle's would have the given one. Losing a base loses every version
+// that leans on it, so it goes before bundles that are about as weak. It never passes a weaker one whose repair is urgent.
+func CarrierRank(rank int) int { return max(rank-carrierLead, min(rank, urgentRank+1)) }
 
 // NewTaskIn is NewTask, but also looks up whether a repair is a carrier's.
 func NewTaskIn(v *catalog.View, p *fleet.Picture, job leaderapi.Job) *Task {
 	t := NewTask(p, job)
 	if job.Kind == leaderapi.Repair && storage.IsCarrier(v, job.Gen) {
-		t.Rank -= CarrierLead
+		t.Rank, t.carrier = CarrierRank(t.Rank), true
 	}
 	return t
 }
@@ -145,13 +148,16 @@ func (t *Task) Avoid(stager catalog.NodeID) { t.failedOn = append(t.failedOn, st
 
 // ByUrgency orders tasks of one kind as they are handed out.
 func ByUrgency(a, b *Task) int {
-	return cmp.Or(cmp.Compare(a.turn, b.turn), a.Rank-b.Rank, a.bulk()-b.bulk(), cmp.Compare(a.Gen, b.Gen))
+	return cmp.Or(cmp.Compare(a.turn, b.turn), a.Rank-b.Rank, a.class()-b.class(), cmp.Compare(a.Gen, b.Gen))
 }
 
-// bulk is 1 for the placement of a large bundle, and otherwise 0. Small ones, such as packs, pass a backlog. They would
-// otherwise use up the little room that large ones leave them in staging.
-func (t *Task) bulk() int {
-	if t.Kind == leaderapi.Place && t.Memory > fullBundle/4 {
+// class orders the tasks of one rank. The placements of small bundles, such as packs, pass a backlog of large ones. They would
+// otherwise use up the little room that those leave them in staging.
+func (t *Task) class() int {
+	switch {
+	case t.carrier:
+		return -1
+	case t.Kind == leaderapi.Place && t.Memory > fullBundle/4:
 		return 1
 	}
 	return 0

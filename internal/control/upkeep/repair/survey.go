@@ -130,7 +130,7 @@ func (s *survey) count(b *shardindex.Bucket) (unread []uint64) {
 			s.WaitingBytes += int64(bundle.Size)
 		}
 		if bundle.Carrier {
-			near -= dispatch.CarrierLead
+			near = storage.ShardsNeeded + dispatch.CarrierRank(near-storage.ShardsNeeded)
 		}
 		if lacks.ready && len(s.weakest[near]) < dispatch.MaxWaiting {
 			s.weakest[near] = append(s.weakest[near], gen)

@@ -167,10 +167,40 @@ func TestCarriersAreRepairedBeforeBundlesThatAreAboutAsWeak(t *testing.T) {
 		for _, first := range h.Index.Buckets() {
 			h.Index.With(first, func(b *shardindex.Bucket) { s.Count(b) })
 		}
-		if got := s.Weakest(storage.Shards - 1 - dispatch.CarrierLead); !slices.Equal(got, []uint64{base.Ref.Gen, pack.Ref.Gen}) {
+		if got := s.Weakest(storage.Shards - 4); !slices.Equal(got, []uint64{base.Ref.Gen, pack.Ref.Gen}) {
 			t.Fatalf("the index puts %v ahead", got)
 		}
 		h.Elect()
+	}
+}
+
+func TestCarrierDoesNotPassAWeakerBundleThatIsNearLoss(t *testing.T) {
+	h := history{Rig: upkeeptest.NewRig(t, 40, 0), Rand: rand.New(rand.NewPCG(1, 0))}
+	must.Do(h.Index.CatchUp(h.Ctx))
+	for range 3 {
+		h.Place(upkeeptest.InOrder)
+	}
+	var all []storage.Generation
+	read := func(v *catalog.View) { all = slices.Collect(storage.Generations(v, 0)) }
+	h.Control.View(read)
+	h.patch(all[2].Ref.Hash)
+	h.Control.View(read)
+	asWeak, weakest, base := all[0], all[1], all[2]
+	for i, left := range []int{12, 10, 12} {
+		try(h, storage.MarkPieces{Missing: shardio.Locations(all[i])[left:]})
+	}
+	h.Hear(0)
+	repairs := must.Get(h.Surveyor.SurveyBy(h.Ctx, h.Picture())).Repairs()
+	slices.SortFunc(repairs, dispatch.ByUrgency)
+	if !slices.EqualFunc(repairs, []storage.Generation{weakest, base, asWeak}, func(t *dispatch.Task, g storage.Generation) bool { return t.Gen == g.Ref.Gen }) {
+		t.Errorf("the %d repairs are in another order", len(repairs))
+	}
+	s := repair.NewSurvey(h.Picture())
+	for _, first := range h.Index.Buckets() {
+		h.Index.With(first, func(b *shardindex.Bucket) { s.Count(b) })
+	}
+	if got := s.Weakest(12); !slices.Contains(got, base.Ref.Gen) {
+		t.Errorf("the index has %v at 12 shards, and not the base", got)
 	}
 }
 
