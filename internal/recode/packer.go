@@ -45,7 +45,11 @@ type Packer struct {
 }
 
 // NewPacker returns a Packer.
-func NewPacker(c *remote.Client) *Packer { return &Packer{c, upload.New(c, 0)} }
+func NewPacker(c *remote.Client) *Packer {
+	staging := upload.New(c, 0)
+	staging.ForPacks = true
+	return &Packer{c, staging}
+}
 
 // Fits reports whether one pack can hold the patches.
 func Fits(patches []Patch) bool {

@@ -14,6 +14,8 @@ type Recorder func(bundle.Ref, []storage.Receipt) (condemned []storage.Location,
 
 // StageOwn writes three copies of a bundle that this node has made, as a new generation, and calls record. It makes one
 // attempt, and deletes the copies if that fails. It takes none of the Writer's memory.
+//
+// A pack counts as small whatever its length, since a step waits for it. Any other bundle is treated like an upload.
 func (w *Writer) StageOwn(ctx context.Context, flow Flow, hash xet.Hash, body []byte, table bundle.Table, record Recorder) error {
 	open, err := remote.Do(ctx, w.cluster, storage.OpenUpload{Hash: hash, Owner: w.cluster.Self().ID})
 	if err != nil {
@@ -22,7 +24,7 @@ func (w *Writer) StageOwn(ctx context.Context, flow Flow, hash xet.Hash, body []
 	ref, o := table.Ref(open.Gen, hash), storage.Outcome{Attempt: open.Gen, Gen: open.Gen}
 	var condemned []storage.Location
 	in := alreadyChecked(body, table)
-	in.isPack = true
+	in.isPack = w.ForPacks
 	if o.Receipts, err = w.stage(ctx, flow, o, in); err == nil {
 		_, err = bundle.ParseTable(ref, table) // a bit may have flipped in the table while it was sent
 	}

@@ -68,6 +68,9 @@ type Flow struct {
 
 // Writer stages bundles for one gateway.
 type Writer struct {
+	// ForPacks says that StageOwn is given only packs. Set it before the Writer is used.
+	ForPacks bool
+
 	cluster *remote.Client
 	store   piece.Client
 	memory  *memory
