@@ -30,7 +30,7 @@ const (
 //   - They leave room for a newcomer: an eighth of the budget, and at least one full bundle.
 //   - A flow that has a buffer gets another only if the memory that then stays free is at least half of its user's new
 //     total. So a user's uploads take two thirds of the budget at most, apart from one buffer for each further repository.
-//   - A flow that has a buffer gets no other while another flow of its user waits for its first.
+//   - A flow that has a buffer gets no other while a flow of its user that has less is waiting.
 //
 // A buffer of up to tinyBuffer may break these rules, and go beyond the budget by headroom in all, so that a small commit
 // waits for no large upload. One user can have half of headroom in that way.
@@ -113,7 +113,7 @@ func (m *memory) allows(flow Flow, size int64) bool {
 		return true
 	}
 	for other := range user.waiting {
-		if m.byFlow[other] == 0 {
+		if m.byFlow[other] < m.byFlow[flow] {
 			return false
 		}
 	}

@@ -53,3 +53,33 @@ func TestAUsersRepositoriesTakeTurnsAtItsMemory(t *testing.T) {
 		}
 	})
 }
+
+func TestAFreedBufferGoesToTheRepositoryThatHasLeast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, state, step := newMemory(DefaultMemory), Flow{1, 1}, Flow{1, 2}
+		must.Get(m.acquire(t.Context(), step, largestBuffer))
+		var held [][]byte
+		for m.allows(state, largestBuffer) {
+			held = append(held, must.Get(m.acquire(t.Context(), state, largestBuffer)))
+		}
+		served := make(chan Flow, 80)
+		for i := range cap(served) {
+			flow := state
+			if i%10 == 5 {
+				flow = step
+			}
+			go func() {
+				if _, err := m.acquire(t.Context(), flow, largestBuffer); err == nil {
+					served <- flow
+				}
+			}()
+		}
+		for _, buf := range held[:6] {
+			synctest.Wait()
+			m.release(state, buf)
+			if got := <-served; got != step {
+				t.Fatalf("the free buffer went to %v", got)
+			}
+		}
+	})
+}
