@@ -42,6 +42,10 @@ type besideCmd struct {
 func (c *besideCmd) Validate() error {
 	if c.Target.Yardstick || !c.Target.isNew() && c.Target.Attach == "" || min(c.Alone, c.Large, c.AtOnce, c.Users, c.Readmes, c.State.Writers) < 1 {
 		return errors.New("this needs a new cluster or --attach, and every count must be at least 1")
+	} else if slices.Contains(c.Parts, "state") && !c.Target.isNew() {
+		return errors.New("the part 'state' needs a new cluster")
+	} else if c.State.Provider && c.State.Fleet == rough {
+		return errors.New("a provider can be lost only from the calm fleet")
 	}
 	return nil
 }
@@ -59,9 +63,14 @@ func (c *besideCmd) Run(ctx context.Context, out *figures) (err error) {
 	}
 	s.print()
 	if s.count("step_beside_s") > 0 {
-		out.set("state_s", s.median("state_s"))
+		out.set("state_alone_s", s.median("state_alone_s"))
+		out.set("state_beside_s", s.median("state_beside_s"))
+		out.set("state_over_hosts_x", s.median("state_beside_s")/s.median("hosts_s"))
+		out.set("most_shards_alone", s.quantile("most_shards_alone", 1))
+		out.set("most_shards_beside", s.quantile("most_shards_beside", 1))
 		out.set("step_alone_s", s.median("step_alone_s"))
 		out.set("step_x", s.median("step_beside_s")/s.median("step_alone_s"))
+		out.set("step_alone_worst_x", s.quantile("step_alone_s", 1)/s.median("step_alone_s"))
 		out.set("step_worst_x", s.quantile("step_beside_s", 1)/s.median("step_alone_s"))
 	}
 	if s.count("readme_full_s") > 0 {
