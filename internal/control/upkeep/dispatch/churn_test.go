@@ -173,9 +173,10 @@ func TestChurnWithPatches(t *testing.T) {
 func (s scenario) byBursts(runs int) (plain, carrier, anything float64) {
 	s.burst, s.patched, s.sample, s.years = true, true, 200, years(65*day)
 	var o outcome
-	for range runs / 4 {
-		o.add(s.overSeeds())
-		s.seed += 4
+	for i := range uint64(runs / 4) {
+		some := s
+		some.seed += 4 * i
+		o.add(some.overSeeds())
 	}
 	perYear := s.vanishes / float64(runs)
 	return o.weighedPlain / (0.75 * float64(s.sample)) * perYear, o.weighedCarriers / (0.25 * float64(s.sample)) * perYear, o.weighedEvents * perYear
