@@ -40,7 +40,7 @@ const (
 // Shelf stores the kept copies of one stager. It is the piece.Tenant of that stager's store.
 //
 // A copy is a sparse file that is named after its generation, and laid out like a staged copy. The file system knows
-// which parts of it exist, so reads need no lock, and a restart forgets only the advice.
+// which parts of it exist, so reads need no lock, and a restart forgets only the advice, except which copies are bases.
 // Nothing is synced: whatever a crash leaves wrong fails its reader's check, and is written again.
 type Shelf struct {
 	store *piece.Store
@@ -125,11 +125,22 @@ func (s *Shelf) advise(advice []Advice) error {
 			s.policy.setSpare(e, e.spare.Plus(a.Spare).Minus(a.Wanted))
 			if a.Wanted != (Pages{}) {
 				s.policy.want(e, now, a.Base)
-				_ = os.Chtimes(s.path(a.Gen), now, now) // this only orders the copies after a restart
+				s.markForRestart(e)
 			}
 		}
 		return nil
 	})
+}
+
+// baseMode is the mode of a base's file. The others have 0o600.
+const baseMode = 0o700
+
+// markForRestart records in a copy's file how it ranks. A failure only costs the copy its rank at the next start.
+func (s *Shelf) markForRestart(e *entry) {
+	_ = os.Chtimes(s.path(e.gen), e.used, e.used)
+	if e.queue == &s.policy.bases {
+		_ = os.Chmod(s.path(e.gen), baseMode)
+	}
 }
 
 // Drop deletes every copy.
@@ -214,7 +225,11 @@ func (s *Shelf) load() error {
 	s.size.Store(0)
 	for _, info := range found {
 		if gen, err := strconv.ParseUint(info.Name(), 16, 64); err == nil && filepath.Base(s.path(gen)) == info.Name() {
-			s.measure(s.policy.add(gen, info.ModTime()))
+			e := s.policy.add(gen, info.ModTime())
+			if info.Mode().Perm() == baseMode {
+				s.policy.want(e, info.ModTime(), true)
+			}
+			s.measure(e)
 		}
 	}
 	return nil

@@ -366,3 +366,17 @@ func TestLargeUploadsAreRefusedBeforeTheyEvictABase(t *testing.T) {
 		t.Errorf("a run that has ended claims %d bytes", claim)
 	}
 }
+
+func TestABaseKeepsItsClaimThroughARestart(t *testing.T) {
+	r := newRig(t)
+	for gen := uint64(1); gen <= 2; gen++ {
+		r.stage(gen)
+		r.shelf.Take(piece.CopyName(gen, gen))
+		must.Do(r.shelf.advise([]Advice{{Gen: gen, Wanted: AllPages, Base: gen == 1}}))
+	}
+	claim := r.shelf.Claim()
+	r.restart()
+	if got := r.shelf.Claim(); got != claim || claim < uploadLen {
+		t.Errorf("the claim was %d bytes, and is %d after a restart", claim, got)
+	}
+}
