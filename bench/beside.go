@@ -63,11 +63,17 @@ func (c *besideCmd) Run(ctx context.Context, out *figures) (err error) {
 	}
 	s.print()
 	if s.count("step_beside_s") > 0 {
-		out.set("state_alone_s", s.median("state_alone_s"))
+		out.set("step_worst_s", s.quantile("step_beside_s", 1))
+		out.set("read_from_hosts_mb", s.median("read_from_hosts_mb"))
 		out.set("state_beside_s", s.median("state_beside_s"))
 		out.set("state_over_hosts_x", s.median("state_beside_s")/s.median("hosts_s"))
-		out.set("most_shards_alone", s.quantile("most_shards_alone", 1))
 		out.set("most_shards_beside", s.quantile("most_shards_beside", 1))
+	}
+	if s.count("state_alone_s") > 0 {
+		out.set("state_alone_s", s.median("state_alone_s"))
+		out.set("most_shards_alone", s.quantile("most_shards_alone", 1))
+	}
+	if s.count("step_alone_s") > 0 {
 		out.set("step_alone_s", s.median("step_alone_s"))
 		out.set("step_x", s.median("step_beside_s")/s.median("step_alone_s"))
 		out.set("step_alone_worst_x", s.quantile("step_alone_s", 1)/s.median("step_alone_s"))

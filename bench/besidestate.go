@@ -23,6 +23,8 @@ type stateFlags struct {
 	Fleet    string        `group:"State" default:"calm" enum:"calm,rough" help:"The fleet during the save: ${enum}."`
 	Kill     []string      `group:"State" enum:"gateway,stager,leader" help:"Kill such a node during every other step, each in turn: ${enum}."`
 	Provider bool          `group:"State" help:"Kill all hosts of one of the ten providers once staging is half full. They are given up after 5 s."`
+	Calm     bool          `group:"State" default:"true" negatable:"" help:"Also time the same steps on a calm cluster. With the same --seed, one such run serves for several others."`
+	Lone     bool          `group:"State" help:"Also time the state alone there."`
 }
 
 // warmSteps are not timed. They make the hub take the run for one that is going on.
@@ -39,7 +41,7 @@ type stateRun struct {
 }
 
 // besideState times a run's steps while the same user saves a state that is larger than staging. It then times the very same
-// steps, and the same state, each alone on a new, calm cluster.
+// steps alone on a new, calm cluster.
 func (c *besideCmd) besideState(ctx context.Context, rng *rand.Rand, s *samples) error {
 	first := checkpoint.New(rng.Uint64(), int64(c.State.StepSize), 8).Numbered()
 	state := checkpoint.New(rng.Uint64(), int64(c.State.State), c.State.Writers).In(checkpoint.FP32)
@@ -58,14 +60,14 @@ func (c *besideCmd) besideState(ctx context.Context, rng *rand.Rand, s *samples)
 			return err
 		})
 	}
-	if err := onCluster(c.State.Fleet, func(r *stateRun) error { return r.stepBeside(ctx, state, rng) }); err != nil {
+	if err := onCluster(c.State.Fleet, func(r *stateRun) error { return r.stepBeside(ctx, state, rng) }); err != nil || !c.State.Calm {
 		return err
 	}
 	return onCluster(calm, func(r *stateRun) (err error) {
 		for err == nil && s.count("step_alone_s") < s.count("step_beside_s") {
 			err = r.step(ctx, "step_alone_s", nil)
 		}
-		if err != nil {
+		if err != nil || !r.Lone {
 			return err
 		}
 		return r.save(ctx, state, "alone")
@@ -121,16 +123,26 @@ func (r *stateRun) step(ctx context.Context, figure string, starting func()) (er
 	return err
 }
 
-// stepBeside pushes steps until the state is on the hosts.
+// stepBeside pushes steps until the state is on the hosts. The first meets the rush with which the ranks fill staging.
 func (r *stateRun) stepBeside(ctx context.Context, state *checkpoint.Checkpoint, rng *rand.Rand) (err error) {
 	if err := r.hurryVerdicts(ctx); err != nil {
 		return err
 	}
 	saving := make(chan error, 1)
-	go func() {
-		saving <- withBackground(func() error { return r.save(ctx, state, "beside") }, func(<-chan struct{}) error { return r.loseProvider(ctx) })
-	}()
-	for i := 0; err == nil && len(saving) == 0; i++ {
+	if err := r.step(ctx, "step_beside_s", func() {
+		go func() {
+			spent, err := r.hub.measureUsage(func() error {
+				return withBackground(func() error { return r.save(ctx, state, "beside") }, func(<-chan struct{}) error { return r.loseProvider(ctx) })
+			})
+			r.add("read_from_hosts_mb", mb(spent.hostOut))
+			fmt.Printf("CPU seconds meanwhile: %.0f of gateways, %.0f of stagers, %.0f of control nodes\n", spent.cpu["gateway"], spent.cpu["stager"], spent.cpu["control"])
+			saving <- err
+		}()
+		clock.Sleep(ctx, time.Second)
+	}); err != nil {
+		return err
+	}
+	for i := 1; err == nil && len(saving) == 0; i++ {
 		if len(r.Kill) > 0 && i%2 == 1 {
 			err = r.stepAndKill(ctx, r.Kill[i/2%len(r.Kill)], rng)
 		} else {

@@ -47,7 +47,7 @@ func (r *stateRun) loseProvider(ctx context.Context) error {
 
 // noteSpread samples, for each placed bundle of a repository's files, the most shards that one provider has.
 func (r *stateRun) noteSpread(figure, repo string, files []*checkpoint.File) error {
-	domainOf := map[string]string{}
+	domainOf, bundles := map[string]string{}, map[int]int{}
 	for _, n := range r.hub.cluster.Nodes("host") {
 		domainOf[n.Name] = n.Domain
 	}
@@ -62,9 +62,12 @@ func (r *stateRun) noteSpread(figure, repo string, files []*checkpoint.File) err
 				shares[domainOf[host]]++
 			}
 			if len(shares) > 0 {
-				r.add(figure, float64(slices.Max(slices.Collect(maps.Values(shares)))))
+				most := slices.Max(slices.Collect(maps.Values(shares)))
+				bundles[most]++
+				r.add(figure, float64(most))
 			}
 		}
 	}
+	fmt.Println("bundles by their most shards with one provider:", bundles)
 	return nil
 }
