@@ -12,6 +12,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"granary/internal/bundleread"
+	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/fair"
 	"granary/internal/format/bundle"
@@ -20,8 +21,14 @@ import (
 	"granary/internal/must"
 )
 
+// shortLeg is the most bytes of a leg that never yields, since it may be all of a small push.
+const shortLeg = 16 << 20
+
 // Worker runs legs on one node.
 type Worker struct {
+	// Yield, if it is set before the worker is used, may hold up a long leg briefly. It must keep calling waiting meanwhile.
+	Yield func(_ context.Context, _ catalog.RepoID, waiting func())
+
 	bundles *bundleread.Reader
 	shelf   *kept.Shelf // nil on a gateway
 	roster  func() *remote.Roster
@@ -201,6 +208,9 @@ func (w *Worker) try(ctx context.Context, j *job, distrusted []bundle.Ref) (Stat
 	case <-j.from.known:
 	case <-ctx.Done():
 		return "", ctx.Err()
+	}
+	if w.Yield != nil && j.Size() > shortLeg {
+		w.Yield(ctx, j.Repo, func() { w.progress.Add(beatBytes) }) // without beats, the leg would be run elsewhere too
 	}
 	if err := w.turns.Acquire(ctx, l.owner, 1); err != nil {
 		return "", err

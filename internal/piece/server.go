@@ -49,8 +49,25 @@ func (s *Store) Register(mux *http.ServeMux) { register(mux, s) }
 
 func (s *Store) idleLimit() time.Duration { return s.idle }
 
-func (s *Store) receive(_ context.Context, p Put, body io.Reader) (Receipt, error) {
+func (s *Store) receive(ctx context.Context, p Put, body io.Reader) (Receipt, error) {
+	if p.Headroom > 0 && s.Yield != nil {
+		body = yieldingBody{body, func() { s.Yield(ctx) }}
+	}
 	return s.Put(p, body)
+}
+
+// yieldingBody yields after each Read and not before, because the first one tells the sender that its room is reserved.
+type yieldingBody struct {
+	io.Reader
+	yield func()
+}
+
+func (b yieldingBody) Read(p []byte) (int, error) {
+	n, err := b.Reader.Read(p)
+	if err == nil {
+		b.yield()
+	}
+	return n, err
 }
 
 func (s *Store) deleteAll(_ context.Context, names []Name) error { return s.Delete(names...) }

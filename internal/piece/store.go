@@ -47,6 +47,9 @@ const (
 // running store. While the folder has another node's stamp, the store refuses to list, write or delete pieces, and
 // never reports one as absent.
 type Store struct {
+	// Yield, if it is set before the store is used, is called after each read of a large upload. It may hold the upload up briefly.
+	Yield func(context.Context)
+
 	fs       vfs.FS
 	root     string
 	folder   *Folder // nil if the store neither checks nor writes a stamp
@@ -119,6 +122,13 @@ func (s *Store) health() (rpc.Health, error) {
 		}
 	}
 	return h, nil
+}
+
+// Used is the room that pieces take or have reserved. Unlike Health, it does not ask the disk.
+func (s *Store) Used() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.stored + s.reserved
 }
 
 // reloadIfReplaced starts a new incarnation if the folder has been emptied or swapped, or if a cramped store can

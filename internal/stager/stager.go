@@ -26,6 +26,7 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
+	"granary/internal/format/bundle"
 	"granary/internal/hashrelay"
 	"granary/internal/kept"
 	"granary/internal/piece"
@@ -63,6 +64,7 @@ type Stager struct {
 	packer   *recode.Packer
 	coder    *recode.Coder
 	receiver *recode.Receiver
+	way      *rightOfWay
 
 	// room limits the bytes of bundles that jobs have in memory, even if two leaders are handing out jobs. It is
 	// half of Memory. The other half is for the bundles' parity shards.
@@ -92,6 +94,9 @@ func New(cfg Config) (*Stager, error) {
 	s.packer = recode.NewPacker(cfg.Cluster)
 	s.coder = recode.NewCoder(cfg.Cluster, s.bundles, s.packer)
 	s.receiver = recode.NewReceiver(s.coder, s.hasher, room/4)
+	s.way = newRightOfWay(st.Used)
+	st.Yield = func(ctx context.Context) { s.way.yield(ctx, 0, func() {}) }
+	s.hasher.Yield = s.way.yield
 	return s, nil
 }
 
@@ -100,7 +105,10 @@ func (s *Stager) Register(mux *http.ServeMux) {
 	s.store.Register(mux)
 	s.shelf.Register(mux)
 	s.hasher.Register(mux)
-	recode.ReceiveMethod.Handle(mux, s.receiver.Receive)
+	recode.ReceiveMethod.Handle(mux, func(ctx context.Context, sent recode.Sent) (bundle.Ref, error) {
+		defer s.way.take(sent.Repo)()
+		return s.receiver.Receive(ctx, sent)
+	})
 	recode.WholeMethod.Handle(mux, recode.WholeReceiver{Receiver: s.receiver, Spare: s.room}.Receive)
 	DropCache.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) {
 		s.hasher.Drop()
