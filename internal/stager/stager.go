@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -97,6 +98,11 @@ func New(cfg Config) (*Stager, error) {
 	s.way = newRightOfWay(st.Used)
 	st.Yield = func(ctx context.Context) { s.way.yield(ctx, 0, func() {}) }
 	s.hasher.Yield = s.way.yield
+	if x := os.Getenv("TRY"); x == "off" {
+		st.Yield, s.hasher.Yield = nil, nil
+	} else if x == "copies" {
+		s.hasher.Yield = nil
+	}
 	return s, nil
 }
 
