@@ -57,6 +57,11 @@ func (r *stepRun) start(ctx context.Context) (err error) {
 		return err
 	}
 	fmt.Printf("%-5s first push %.2f s (%s), trainer %.2f CPU s/GB\n", r.fleet, r.note("first_push_s", first.took), first.timeline(), r.perGB(first.cpu))
+	if r.Retain > 0 {
+		if _, err := r.hub.cluster.Granary("retain", r.trainer.repo, fmt.Sprint("--last=", r.Retain)); err != nil {
+			return err
+		}
+	}
 	if r.servers, err = startFollowers(ctx, r.hub, r.trainer.repo, r.links.servers.url, r.Servers); err != nil {
 		return err
 	}
@@ -130,6 +135,9 @@ func (r *stepRun) shipSteps(ctx context.Context) error {
 			if s, err = r.ship(ctx, version); err == nil {
 				err = r.rest(ctx, r.servers, version)
 			}
+			if err == nil && r.Retain > 0 {
+				_, err = r.hub.cluster.Granary("gc")
+			}
 			if err == nil && version == r.Steps {
 				_, err = r.hub.drain()
 			}
@@ -188,6 +196,7 @@ func (r *stepRun) finish(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	printGrowth(nil, r.hub.hubSeries(), r.Metrics)
 	last := r.versions[len(r.versions)-1]
 	coded := 3 * float64(last.Size()) * float64(len(r.versions))
 	r.add("sent_to_hosts_x", float64(used.hostIn)/coded)
