@@ -62,7 +62,7 @@ func TestAWholeBundleWhosePatchWasUnderestimatedStaysWithinItsMemory(t *testing.
 		r.patches.TryAcquire(2, taken)
 		src := new(bundleread.Reader).Source(t.Context())
 		src.Hold(whole.Hash, b)
-		if _, err := r.makeInOneTry(t.Context(), src, whole, Leaning{Plan: patch.Plan{{Len: size}}}, r.roomFor(upload.Flow{User: 1})); !errors.Is(err, want) {
+		if _, err := r.makeInOneTry(t.Context(), src, whole, Leaning{Plan: patch.Plan{{Len: size}}}, r.roomFor(upload.Flow{User: 1}), BeginStages()); !errors.Is(err, want) {
 			t.Errorf("while others hold %d bytes, it ended with %v", taken, err)
 		}
 	}

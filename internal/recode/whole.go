@@ -103,7 +103,9 @@ func (r WholeReceiver) receive(ctx context.Context, whole Whole, frames io.Reade
 	defer r.Way.Take()()
 	room := r.roomFor(whole.Flow)
 	defer room.shrinkTo(0)
-	member, err := r.codeWhole(bundleread.WithoutHosts(piece.ForUser(ctx)), whole, frames, room)
+	stages := BeginStages()
+	member, err := r.codeWhole(bundleread.WithoutHosts(piece.ForUser(ctx)), whole, frames, room, stages)
+	stages.Done("code")
 	if errors.Is(err, errLittleGain) || errors.Is(err, errNewBase) {
 		leftPlain.WithLabelValues(err.Error()).Inc()
 		return none, nil
@@ -111,6 +113,7 @@ func (r WholeReceiver) receive(ctx context.Context, whole Whole, frames io.Reade
 		return none, err
 	}
 	refs, err := r.coder.packer.recordOnce(ctx, whole.Flow, []Patch{{Member: member, Foreign: whole.Foreign}}, basesAsTheyAre)
+	stages.Done("record")
 	if err != nil {
 		return none, err
 	} else if refs[0].Gen == 0 {
@@ -119,7 +122,7 @@ func (r WholeReceiver) receive(ctx context.Context, whole Whole, frames io.Reade
 	return refs[0], nil
 }
 
-func (r WholeReceiver) codeWhole(ctx context.Context, whole Whole, frames io.Reader, room *reservation) (*pack.Member, error) {
+func (r WholeReceiver) codeWhole(ctx context.Context, whole Whole, frames io.Reader, room *reservation, stages *Stages) (*pack.Member, error) {
 	src := r.coder.bundles.Source(ctx)
 	defer src.Close()
 	leaning, err := r.lean(ctx, src, whole.BundlePlan)
@@ -127,6 +130,7 @@ func (r WholeReceiver) codeWhole(ctx context.Context, whole Whole, frames io.Rea
 		return nil, err
 	}
 	r.coder.KeepBases(ctx, leaning)
+	stages.Done("lean")
 
 	size := int64(whole.Table.Offset(whole.Table.Chunks()))
 	soon, cancel := context.WithTimeout(ctx, memoryWithin)
@@ -140,8 +144,9 @@ func (r WholeReceiver) codeWhole(ctx context.Context, whole Whole, frames io.Rea
 	if _, err := io.ReadFull(frames, body); err != nil {
 		return nil, err
 	}
+	stages.Done("receive")
 	src.Hold(whole.Hash, pack.Stored{Table: whole.Table, Body: body})
-	member, err := r.makeInOneTry(ctx, src, whole, leaning, room)
+	member, err := r.makeInOneTry(ctx, src, whole, leaning, room, stages)
 	if err == nil && leaning.NeedsNewBase(member) {
 		return nil, errNewBase
 	}
@@ -149,9 +154,12 @@ func (r WholeReceiver) codeWhole(ctx context.Context, whole Whole, frames io.Rea
 }
 
 // makeInOneTry reserves memory by the gateway's estimate, which is low.
-func (r WholeReceiver) makeInOneTry(ctx context.Context, src *bundleread.Source, whole Whole, leaning Leaning, room *reservation) (*pack.Member, error) {
+func (r WholeReceiver) makeInOneTry(ctx context.Context, src *bundleread.Source, whole Whole, leaning Leaning, room *reservation, stages *Stages) (*pack.Member, error) {
 	stored, decoded := whole.Table.Offset(whole.Table.Chunks()), whole.Table.DecodedOffset(whole.Table.Chunks())
 	m := making{[]sha256lanes.Section{{Len: decoded}}, room, r.spreader(ctx, src, room.user),
-		r.gathering(src, whole.Flow, leaning.Needs, func(m pack.Maker) (*pack.Member, error) { return m.Code(whole.Hash, leaning.Plan) })}
+		r.gathering(src, whole.Flow, leaning.Needs, func(m pack.Maker) (*pack.Member, error) {
+			stages.Done("gather")
+			return m.Code(whole.Hash, leaning.Plan)
+		})}
 	return r.try(ctx, src, m, int64(max(whole.PatchLen, 0)/2*3+decoded/16), longestPatch(int64(stored)))
 }

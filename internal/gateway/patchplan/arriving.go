@@ -98,7 +98,9 @@ func (a *arriving) Promising(_ context.Context, table bundle.Table, frames []byt
 
 // Plan implements upload.Patcher.
 func (a *arriving) Plan(ctx context.Context, table bundle.Table, frames []byte) bool {
+	stages := recode.BeginStages()
 	a.found = a.search(kinds, glanceWithin, table, func(x *likeness.Index) likeness.Match { return x.Match(table, frames) })
+	stages.Done("search")
 	switch {
 	case a.found.incomplete:
 		a.later = &leaderapi.PatchFirst{Proposal: a.proposal(a.found), PlanFollows: true}
@@ -115,6 +117,7 @@ func (a *arriving) Plan(ctx context.Context, table bundle.Table, frames []byte) 
 	if a.approved.MainBase != 0 {
 		ready = a.askKeeper(ctx)
 	}
+	stages.Done("ask")
 	a.found.index.wasCold.Store(ready == recode.Later)
 	switch ready {
 	case recode.Never:
