@@ -125,13 +125,16 @@ func TestBitsThatFlipInTheCoderCostOnlyBytes(t *testing.T) {
 	c := startStoring(t)
 	u, cp := newTenant(t, c.Cluster, "ann"), newCheckpoint(t, mib, 1)
 	var versions []*stockmimic.Snapshot
-	for _, share := range []float64{0, 0, 1, 0.5, 0.5, 0.5, 0.5, 0.5, 0.5} {
+	for i, share := range []float64{0, 0, 1, 0.5, 0.5, 0.5, 0.5, 0.5, 0.5} {
 		must(t, c.Sim("set", "stager", fmt.Sprint("--flip-memory=", share)))
-		cp = cp.Next(checkpoint.Step)
-		versions = append(versions, u.push(u.repo, stockmimic.Source{Path: cp.Files[0].Name, Size: cp.Size(), Data: cp.Files[0].Reader()}))
-	}
-	if coded := c.compared("patched") + c.compared("failed"); int(coded) < len(versions)-1 {
-		t.Errorf("only %v versions were coded", coded)
+		// A version is left for later while the one before it awaits its patch. Another then takes its place.
+		for coded := -1; coded < i; coded = int(c.compared("patched") + c.compared("failed")) {
+			if len(versions) == 100 {
+				t.Fatalf("only %v versions were coded", i-1)
+			}
+			cp = cp.Next(checkpoint.Step)
+			versions = append(versions, u.push(u.repo, stockmimic.Source{Path: cp.Files[0].Name, Size: cp.Size(), Data: cp.Files[0].Reader()}))
+		}
 	}
 	must(t, c.Sim("reset", "stager"))
 	await(t, c.Cluster, cluster.Drained)

@@ -40,6 +40,7 @@ type Proposal struct {
 type Approval struct {
 	BundlePlan
 	MainBase uint64 // the generation on which the patch will lean most
+	MustWait bool   // the previous version is about to become a patch, which it cannot once it carries one
 }
 
 // Plans says how to store some bundles that a user has committed to a repository.

@@ -96,7 +96,6 @@ func (s *Service) Register(mux *http.ServeMux) {
 	monitor := func(c *Chores) *health.Monitor { return c.Health }
 	dispatcher := func(c *Chores) *dispatch.Dispatcher { return c.Dispatcher }
 	topUps := func(c *Chores) *repair.TopUps { return c.TopUps }
-	leading := func(c *Chores) *tenure.Tenure { return c.Tenure }
 	history := func(c *Chores) *patching.History { return c.History }
 	auditor := func(c *Chores) *verify.Auditor { return c.Auditor }
 	fsck := func(c *Chores) *verify.Fsck { return c.Fsck }
@@ -108,7 +107,7 @@ func (s *Service) Register(mux *http.ServeMux) {
 	handle(s, mux, leaderapi.PollMethod, dispatcher, (*dispatch.Dispatcher).Poll)
 	handle(s, mux, leaderapi.DoneMethod, dispatcher, (*dispatch.Dispatcher).Done)
 	handle(s, mux, leaderapi.TopUpMethod, topUps, (*repair.TopUps).Serve)
-	handle(s, mux, leaderapi.ApproveMethod, leading, patching.Approve)
+	handle(s, mux, leaderapi.ApproveMethod, history, (*patching.History).Approve)
 	handle(s, mux, leaderapi.PatchFirstMethod, history, (*patching.History).PatchFirst)
 	handle(s, mux, leaderapi.OldCommitMethod, history, (*patching.History).NextCommit)
 	handle(s, mux, leaderapi.OldPlansMethod, history, (*patching.History).TakePlans)

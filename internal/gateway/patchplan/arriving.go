@@ -139,7 +139,7 @@ func (a *arriving) proposal(f finding) leaderapi.Proposal {
 func (a *arriving) askKeeper(ctx context.Context) recode.Readiness {
 	x := a.found.index
 	keeper, ok := kept.Keeper(a.Cluster.Roster(), a.approved.MainBase)
-	if !ok || len(a.approved.Named()) > mostBasesAtHand || time.Since(x.began) < time.Duration(x.restsUntil.Load()) {
+	if !ok || a.approved.MustWait || len(a.approved.Named()) > mostBasesAtHand || time.Since(x.began) < time.Duration(x.restsUntil.Load()) {
 		return recode.Later
 	}
 	ctx, cancel := context.WithTimeout(ctx, askWithin)

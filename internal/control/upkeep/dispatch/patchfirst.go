@@ -2,8 +2,11 @@ package dispatch
 
 // A bundle that could not be patched while its client waited is staged plain. Its placement then first tries the patch, which
 // reads less from the hosts than the shards would write. So it has the limits of any placement, and needs no room of its own.
+//
+// A bundle that carries a patch can never become one. So the next version must not lean on it meanwhile, and waits its turn.
 
 import (
+	"slices"
 	"time"
 
 	"granary/internal/catalog"
@@ -14,10 +17,14 @@ import (
 // mostHintBytes bounds the memory of the hints. The bundles of those that do not fit are recoded in the background.
 const mostHintBytes = 64 << 20
 
+// turnWithin is the longest that a placement waits for the previous version's.
+const turnWithin = 2 * time.Minute
+
 // Hint says how a staged bundle can be stored as a patch.
 type Hint struct {
 	Plans       *leaderapi.Plans // of that one bundle; nil if there is none
 	Keeper      catalog.NodeID   // of its main base
+	Previous    []uint64         // the generations that the plan names
 	PlanFollows bool
 
 	given time.Time
@@ -91,6 +98,28 @@ func (q *queue) applyHint(t *Task) {
 	default:
 		t.sources, t.keeper, t.Memory = []catalog.NodeID{h.Keeper}, nil, max(t.Memory, recodingMemory(t.size))
 	}
+}
+
+// AwaitsPatch reports whether any of the generations is about to be stored as a patch.
+func (d *Dispatcher) AwaitsPatch(gens []uint64) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.ContainsFunc(gens, d.queue.awaitsPatch)
+}
+
+func (q *queue) awaitsPatch(gen uint64) bool {
+	_, hinted := q.hints.byGen[gen]
+	t := q.unique[taskKey{leaderapi.Place, gen}]
+	return t != nil && (hinted || t.patchesFirst)
+}
+
+// awaitsTurn reports whether a placement's patch would lean on an older generation that awaits its own.
+func (q *queue) awaitsTurn(t *Task, now time.Time) bool {
+	if t.Kind != leaderapi.Place {
+		return false
+	}
+	h := q.hints.byGen[t.Gen]
+	return slices.ContainsFunc(h.Previous, func(gen uint64) bool { return gen < t.Gen && q.awaitsPatch(gen) }) && now.Sub(h.given) < turnWithin
 }
 
 // takePlans returns the plans that a placement should try first, or nil. They are tried only once.

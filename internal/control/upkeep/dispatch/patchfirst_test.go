@@ -38,3 +38,29 @@ func TestAPlacementWaitsForItsPlanButNotForEver(t *testing.T) {
 		t.Error("a bundle that the hub had already is to be patched")
 	}
 }
+
+func TestAVersionIsNotPatchedOnOneThatAwaitsItsOwnPatch(t *testing.T) {
+	q := queueOf(1)
+	for gen := uint64(1); gen <= 3; gen++ {
+		q.hint(gen, Hint{Plans: &leaderapi.Plans{Bundles: make([]leaderapi.BundlePlan, 1)}, Keeper: 1, Previous: []uint64{gen - 1, 3}}, true, epoch)
+		q.offer(newTask(leaderapi.Place, gen, 1))
+	}
+	expect := func(seconds float64, want ...uint64) {
+		t.Helper()
+		q.arrive(leaderapi.Poll{Stager: 1, Memory: 1 << 30}, at(seconds))
+		l := roomy()
+		l.memory[leaderapi.Place] = 1 << 40
+		q.assign(l, at(seconds))
+		if got := q.gens(1); !slices.Equal(got, want) {
+			t.Fatalf("after %v s, %v are being placed, and not %v", seconds, got, want)
+		}
+	}
+	expect(1, 1)
+	first := q.unique[taskKey{leaderapi.Place, 1}]
+	q.hints.remove(1) // as when the job is sent
+	first.patchesFirst = true
+	expect(2, 1)
+	q.end(first, first.ID)
+	expect(3, 2)
+	expect(turnWithin.Seconds(), 2, 3)
+}

@@ -78,7 +78,7 @@ func (d *Dispatcher) handOut(w *worker, wake chan struct{}) (jobs []leaderapi.Jo
 			if job.Kind == leaderapi.Place && p.RoomForBundle() >= storage.Shards { // With fewer hosts, a patch would have its bases staged again.
 				job.PatchFirst = d.queue.takePlans(v, job)
 			}
-			t.sent, t.sentAt = true, time.Now()
+			t.sent, t.sentAt, t.patchesFirst = true, time.Now(), job.PatchFirst != nil
 			t.starts = map[catalog.NodeID]uint32{}
 			for _, at := range job.Check {
 				t.starts[at.Node] = storage.NodeByID(v, at.Node).Starts

@@ -297,7 +297,7 @@ func (q *queue) assignLane(lane leaderapi.Kind, lim limits, now time.Time) (star
 	}
 	passed := 0 // the tasks that wait for a stager which has their bytes
 	for _, t := range q.waiting[lane] {
-		if now.Before(t.notBefore) {
+		if now.Before(t.notBefore) || q.awaitsTurn(t, now) {
 			continue
 		}
 		if q.running[lane] > 0 && q.used[lane]+t.Memory > lim.memory[kind] || !q.allows(kind) {

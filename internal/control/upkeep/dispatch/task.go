@@ -51,6 +51,8 @@ type Task struct {
 	plans   *leaderapi.Plans // for patching
 	runs    int              // how often patching has been handed out
 
+	patchesFirst bool // it is a placement that was sent with plans
+
 	report    func(leaderapi.Result) // called with the Dispatcher locked, so it must not block
 	isAwaited func() bool            // set by RunAll, and true until that gives up
 

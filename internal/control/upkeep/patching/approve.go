@@ -12,19 +12,20 @@ import (
 	"granary/internal/control/leaderapi"
 	"granary/internal/control/upkeep/dispatch"
 	"granary/internal/control/upkeep/plan"
-	"granary/internal/control/upkeep/tenure"
 	"granary/internal/format/pack"
 	"granary/internal/kept"
 )
 
 // Approve serves leaderapi.ApproveMethod. It declines a bundle that the hub has already, so that nobody can have another's
 // bundle recoded by sending it again.
-func Approve(t *tenure.Tenure, _ context.Context, p leaderapi.Proposal) (a leaderapi.Approval, _ error) {
-	err := t.Read(func(v *catalog.View) {
+func (h *History) Approve(_ context.Context, p leaderapi.Proposal) (a leaderapi.Approval, _ error) {
+	var previous []uint64
+	err := h.tenure.Read(func(v *catalog.View) {
 		if b, allowed := plan.WithOrigins(v, p.User, p.Repo, p.BundlePlan); allowed && storage.CurrentGeneration(v, p.Hash).Ref.Gen == 0 {
-			a = leaderapi.Approval{BundlePlan: b, MainBase: mainBase(v, b)}
+			a, previous = leaderapi.Approval{BundlePlan: b, MainBase: mainBase(v, b)}, generationsNamed(v, b)
 		}
 	})
+	a.MustWait = h.dispatcher.AwaitsPatch(previous)
 	return a, err
 }
 
@@ -38,6 +39,7 @@ func (h *History) PatchFirst(_ context.Context, p leaderapi.PatchFirst) (willTry
 		if len(p.Plan) > 0 && isWithinLimits(p.BundlePlan) {
 			keeper, _ := kept.Keeper(h.picture().Roster, mainBase(v, p.BundlePlan))
 			hint.Plans, hint.Keeper = &leaderapi.Plans{User: p.User, Repo: p.Repo, Bundles: []leaderapi.BundlePlan{p.BundlePlan}}, keeper.ID
+			hint.Previous = generationsNamed(v, p.BundlePlan)
 		}
 	})
 	return h.dispatcher.PatchFirst(p.Gen, hint, isNew), err
@@ -45,6 +47,13 @@ func (h *History) PatchFirst(_ context.Context, p leaderapi.PatchFirst) (willTry
 
 func isWithinLimits(b leaderapi.BundlePlan) bool {
 	return len(b.Plan) <= pack.MaxSegments && len(b.Foreign) <= pack.MaxBases && b.Plan.Valid()
+}
+
+func generationsNamed(v *catalog.View, b leaderapi.BundlePlan) (gens []uint64) {
+	for hash := range b.Named() {
+		gens = append(gens, storage.CurrentGeneration(v, hash).Ref.Gen)
+	}
+	return gens
 }
 
 // mainBase returns the generation of the plain bundle on which a patch will lean most.
