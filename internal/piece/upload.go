@@ -49,7 +49,7 @@ func (c Client) put(ctx context.Context, peer rpc.Peer, p Put, write func(contex
 	if p.ReportEvery > 0 {
 		url += fmt.Sprintf("&report=%dms", p.ReportEvery.Milliseconds())
 	}
-	body := &pushBody{ctx: ctx, write: write}
+	body := rpc.NewPushBody(ctx, write)
 	req, err := http.NewRequestWithContext(ctx, http.MethodPut, url, body)
 	if err != nil {
 		return Receipt{}, err
@@ -58,40 +58,10 @@ func (c Client) put(ctx context.Context, peer rpc.Peer, p Put, write func(contex
 	var receipt Receipt
 	err = c.exchange(peer, req, &receipt, maxSmallReply)
 	cancel()
-	if whole := body.finish(); err == nil && !whole {
+	if whole := body.Finish(); err == nil && !whole {
 		err = fmt.Errorf("%s: %w", peer.Name, errEarlyReceipt)
 	}
 	return receipt, err
-}
-
-// pushBody is a request body that is written instead of read. For a chunked body, net/http calls WriteTo with the
-// connection. Writing there directly saves a copy, and seven of every eight system calls.
-type pushBody struct {
-	ctx   context.Context
-	write func(context.Context, io.Writer) error
-	mu    sync.Mutex // locked while write runs
-	whole bool
-}
-
-func (b *pushBody) WriteTo(w io.Writer) (int64, error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	err := b.ctx.Err()
-	if err == nil {
-		err = b.write(b.ctx, w)
-	}
-	b.whole = err == nil
-	return 0, err
-}
-
-func (b *pushBody) Read([]byte) (int, error) { return 0, errors.ErrUnsupported }
-
-// finish waits for write to return if it is running, and reports whether it succeeded. ctx must have ended, so that
-// write cannot start later.
-func (b *pushBody) finish() bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.whole
 }
 
 // Upload is a PUT whose room is reserved. End it with Commit or Abort. It

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"net"
 	"net/http"
 	"strconv"
 	"sync"
@@ -20,7 +21,19 @@ func (m BulkMethod[Req, Resp]) Call(ctx context.Context, c *Client, peer Peer, i
 	if err != nil {
 		return out, err
 	}
-	resp, err := c.Lend(ctx, peer, http.MethodPost, peer.URL+string(m)+"?record="+strconv.Itoa(len(record)), record, bulk)
+	ctx, cancel := context.WithCancel(ctx)
+	body := NewPushBody(ctx, func(_ context.Context, w io.Writer) error {
+		_, err := (&net.Buffers{record, bulk}).WriteTo(w)
+		return err
+	})
+	defer body.Finish()
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, peer.URL+string(m)+"?record="+strconv.Itoa(len(record)), body)
+	if err != nil {
+		return out, err
+	}
+	req.ContentLength = -1
+	resp, err := c.Do(peer, req)
 	if err != nil {
 		return out, err
 	}
