@@ -31,7 +31,7 @@ type stepCmd struct {
 	Away    time.Duration     `default:"40ms" help:"The round trip on the servers' link."`
 	Rival   bool              `default:"true" negatable:"" help:"Ship the steps with the rival too."`
 	Ceiling bool              `help:"Push each version with hf upload to the yardstick too."`
-	Retain  int               `placeholder:"N" help:"Keep only the last N versions, with a cleanup pass after each step."`
+	Retain  int               `placeholder:"N" help:"Keep only the last N versions, and run cleanup passes beside the steps."`
 
 	Metrics  []string `placeholder:"PREFIX" help:"At the end, print the hub's metrics with these names."`
 	Profiles string   `type:"existingdir" placeholder:"DIR" help:"Save a CPU profile of each of the hub's nodes during the steps here."`

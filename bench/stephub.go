@@ -24,7 +24,7 @@ func (r *stepRun) throughHub(ctx context.Context) error {
 	}, func(*target) error {
 		defer r.stop() // before the hub's folder is removed
 		r.pinHub()
-		if err := r.shipSteps(ctx); err != nil {
+		if err := withBackground(func() error { return r.shipSteps(ctx) }, r.cleanUp); err != nil {
 			return err
 		}
 		for i, victim := range r.Kill {
@@ -34,6 +34,19 @@ func (r *stepRun) throughHub(ctx context.Context) error {
 		}
 		return r.finish(ctx)
 	})
+}
+
+// cleanUp runs one cleanup pass after another, if there is a retention rule.
+func (r *stepRun) cleanUp(done <-chan struct{}) (err error) {
+	for r.Retain > 0 && err == nil {
+		select {
+		case <-done:
+			return nil
+		case <-time.After(time.Second):
+			_, err = r.hub.cluster.Granary("gc")
+		}
+	}
+	return err
 }
 
 func (r *stepRun) pinHub() {
@@ -134,9 +147,6 @@ func (r *stepRun) shipSteps(ctx context.Context) error {
 		spent, err := r.spend(func() (err error) {
 			if s, err = r.ship(ctx, version); err == nil {
 				err = r.rest(ctx, r.servers, version)
-			}
-			if err == nil && r.Retain > 0 {
-				_, err = r.hub.cluster.Granary("gc")
 			}
 			if err == nil && version == r.Steps {
 				_, err = r.hub.drain()
