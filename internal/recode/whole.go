@@ -159,6 +159,7 @@ func (r WholeReceiver) makeInOneTry(ctx context.Context, src *bundleread.Source,
 	m := making{[]sha256lanes.Section{{Len: decoded}}, room, r.spreader(ctx, src, room.user),
 		r.gathering(src, whole.Flow, leaning.Needs, func(m pack.Maker) (*pack.Member, error) {
 			stages.Done("gather")
+			m.Hurried = true
 			return m.Code(whole.Hash, leaning.Plan)
 		})}
 	return r.try(ctx, src, m, int64(max(whole.PatchLen, 0)/2*3+decoded/16), longestPatch(int64(stored)))

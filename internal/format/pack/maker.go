@@ -26,6 +26,8 @@ type Maker struct {
 	// Spread, if it is set, calls do for each i below n, side by side and each with a Source of its own. It returns once all
 	// calls have. Each takes so many bytes of memory.
 	Spread func(n int, memory int64, do func(src Source, i int) error) error
+	// Hurried halves the spans, so that twice as many cores can share the bundle.
+	Hurried bool
 	// Allows, if it is set, is asked whenever the coded blocks grow, with their length so far. Making a patch takes three times
 	// that in memory. Spans call it side by side.
 	Allows func(codedLen int64) bool
@@ -156,6 +158,10 @@ func (j *making) run(plan patch.Plan) (*Member, error) {
 // cut places the blocks and puts them into spans. It also returns the length of the longest block.
 func (j *making) cut() (spans [][]extent, longest int, _ error) {
 	errCut := corrupt("the blocks of bundle %s do not fit its chunks", j.hash)
+	length := spanLen
+	if j.Hurried {
+		length /= 2
+	}
 	var b extent
 	for i, block := range j.blocks {
 		if block.Chunks <= 0 || block.Chunks > len(j.chunks)-b.end {
@@ -168,7 +174,7 @@ func (j *making) cut() (spans [][]extent, longest int, _ error) {
 			}
 			b.to += c.Len
 		}
-		if b.from >= len(spans)*spanLen {
+		if b.from >= len(spans)*length {
 			spans = append(spans, nil)
 		}
 		spans[len(spans)-1], longest = append(spans[len(spans)-1], b), max(longest, b.to-b.from)
