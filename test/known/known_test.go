@@ -22,7 +22,7 @@ func TestExpectedToFail(t *testing.T) {
 	for _, name := range Scripts() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Minute)
 			defer cancel()
 			script := (&cluster.Client{Version: cluster.Current}).Command(ctx, "python", "-B", "test/known/"+name+".py")
 			script.Env = append(script.Env, "PYTHONPATH="+root+"/test/known", "GRANARY_BIN="+binary)

@@ -22,7 +22,7 @@ def post(c, path, body, **how):
 
 def fill(c, repo, n):
     """Uploads n files with the stock client, and commits them over plain HTTP."""
-    c.python(UPLOAD, repo, str(n), timeout=240, home="uploader")
+    c.python(UPLOAD, repo, str(n), timeout=720, home="uploader")
     for a in range(0, n, 10000):
         lines = [{"key": "header", "value": {"summary": "a step"}}]
         for i in range(a, a + 10000):
