@@ -32,7 +32,7 @@ type Gateway struct {
 	TLSKey        string        `name:"tls-key" placeholder:"FILE" help:"Its private key."`
 	AnonymousRead bool          `help:"Let callers with no token read public repositories."`
 	CacheSize     Size          `default:"32GiB" help:"The most that the cache may take, in memory and on disk together."`
-	Memory        Size          `default:"8GiB" help:"Memory to stay within: up to half for the cache, a quarter for uploads, and at least 512MiB for the rest."`
+	Memory        Size          `default:"8GiB" help:"Memory to stay within: up to half for the cache and pushed patches, a quarter for uploads, and at least 512MiB for the rest."`
 	PlacementWait time.Duration `default:"${placement_wait}" help:"The longest that an upload waits for its bundles to reach the hosts. The wait never adds more than 2% to its time."`
 	StopNotice    time.Duration `default:"10s" help:"On SIGTERM, how long /readyz fails before the gateway may stop, for a load balancer to notice."`
 	StopWait      time.Duration `default:"5m" help:"How long requests under way may then go on."`
@@ -64,8 +64,8 @@ func (f *Gateway) Run(ctx context.Context) error {
 		return errors.New("--upstream and --mirror-token-file go together")
 	}
 	f.Mirror.TokenFile = f.MirrorTokenFile
-	_, _, heap := gateway.SplitMemory(int64(f.Memory)-f.mirrorMemory(), int64(f.CacheSize))
-	heap += f.mirrorMemory()
+	_, _, patches, heap := gateway.SplitMemory(int64(f.Memory)-f.mirrorMemory(), int64(f.CacheSize))
+	heap += patches + f.mirrorMemory()
 	return f.run(ctx, "gateway", f.Key, Size(heap), func(keys *Keyring) (service, error) { return f.guarded("gateway", keys, f.build) })
 }
 
