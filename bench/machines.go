@@ -34,13 +34,15 @@ type deployCmd struct {
 	Dir      string   `required:"" type:"path" help:"A new folder for this machine's nodes. On a client it gets what --attach needs."`
 	Binary   string   `default:"bin/granary" help:"The granary binary."`
 	Port     int      `default:"7000" help:"The first port. The cluster takes three for each node, on every interface."`
+	Resume   bool     `help:"Start this machine's nodes again on the folder of an earlier run, as after a power cut."`
 
 	Clients  int `default:"1" help:"Machines that run no node."`
 	Controls int `default:"5" help:"Control nodes."`
 	Stagers  int `default:"5" help:"Stagers."`
-	Gateways int `default:"2" help:"Gateways. The first one's machine also runs the yardstick."`
+	Gateways int `default:"2" help:"Gateways."`
 	Hosts    int `default:"100" help:"Hosts, each 50 ms away and capped at 12.5 MB/s."`
 
+	Yardstick    bool          `default:"true" negatable:"" help:"Build the yardstick on the first gateway's machine, and run it there."`
 	RestartEvery time.Duration `help:"The mean time between restarts of hosts, for a rough fleet. One host in ten takes part."`
 	With         []string      `sep:"none" placeholder:"ROLE:FLAG" help:"A further flag for the nodes of a role, as in --with=stager:--staging-size=7GB."`
 
@@ -112,6 +114,15 @@ func (c *deployCmd) plan() (nodes []plannedNode) {
 
 func (c *deployCmd) keyFile() string { return filepath.Join(c.Dir, "cluster.key") }
 
+// makeFolder makes a new folder. With --resume it fails unless the folder is there.
+func (c *deployCmd) makeFolder(dir string) error {
+	if c.Resume {
+		_, err := os.Stat(dir)
+		return err
+	}
+	return os.Mkdir(dir, 0o700)
+}
+
 // Run returns on a client once the cluster is ready. Elsewhere it runs the nodes until it is interrupted.
 func (c *deployCmd) Run(ctx context.Context, out *figures) error {
 	c.baseline = !targetFlags{Binary: c.Binary}.offers("issue", "key")
@@ -125,7 +136,7 @@ func (c *deployCmd) Run(ctx context.Context, out *figures) error {
 		controls = append(controls, peer)
 	}
 	key := node.ClusterKey(sha256.Sum256([]byte(c.Secret)), controls)
-	if err := errors.Join(os.MkdirAll(filepath.Dir(c.Dir), 0o700), os.Mkdir(c.Dir, 0o700)); err != nil {
+	if err := errors.Join(os.MkdirAll(filepath.Dir(c.Dir), 0o700), c.makeFolder(c.Dir)); err != nil {
 		return err
 	}
 	if err := errors.Join(key.Replace(c.keyFile()), c.issueCertificate(), os.Setenv("SSL_CERT_FILE", c.authorityFile())); err != nil {
@@ -135,10 +146,12 @@ func (c *deployCmd) Run(ctx context.Context, out *figures) error {
 	if c.Index < c.Clients {
 		out.set("attach", c.Dir)
 		out.set("SSL_CERT_FILE", c.authorityFile())
-		out.set("yardstick_url", "http://"+net.JoinHostPort(c.Machines[firstGateway.machine], strconv.Itoa(c.Port)))
+		if c.Yardstick {
+			out.set("yardstick_url", "http://"+net.JoinHostPort(c.Machines[firstGateway.machine], strconv.Itoa(c.Port)))
+		}
 		return c.join(ctx, nodes, firstGateway.URL)
 	}
-	if c.Index == firstGateway.machine {
+	if c.Yardstick && c.Index == firstGateway.machine {
 		yardstick := &target{}
 		if err := yardstick.startYardstick("-uploads-only", fmt.Sprint("-listen=:", c.Port)); err != nil {
 			return err
@@ -163,7 +176,7 @@ func (c *deployCmd) runNode(ctx context.Context, n plannedNode, key node.Key) er
 	if err != nil {
 		return err
 	}
-	log, err := os.Create(filepath.Join(c.Dir, n.Name+".log"))
+	log, err := os.OpenFile(filepath.Join(c.Dir, n.Name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
@@ -195,7 +208,7 @@ func (c *deployCmd) runNode(ctx context.Context, n plannedNode, key node.Key) er
 // prepareNode writes a node's key and folder, and returns its command line.
 func (c *deployCmd) prepareNode(n plannedNode, key node.Key) (args []string, err error) {
 	dir, keyFile := filepath.Join(c.Dir, n.Name), c.keyFile()
-	if err := os.Mkdir(dir, 0o700); err != nil {
+	if err := c.makeFolder(dir); err != nil {
 		return nil, err
 	}
 	if n.Role == "host" || n.Role != "control" && !c.baseline {
@@ -206,7 +219,9 @@ func (c *deployCmd) prepareNode(n plannedNode, key node.Key) (args []string, err
 		fmt.Sprint("--listen=https://:", n.port), fmt.Sprint("--ops-listen=:", n.port+1)}
 	switch n.Role {
 	case "control":
-		err = os.WriteFile(filepath.Join(dir, node.BootstrapFile), nil, 0o600)
+		if !c.Resume {
+			err = os.WriteFile(filepath.Join(dir, node.BootstrapFile), nil, 0o600)
+		}
 	case "stager":
 		args = append(args, "--advertise", n.PeerURL)
 	case "gateway":

@@ -126,15 +126,37 @@ func (v versionFlags) checkpoint(out *figures) *checkpoint.Checkpoint {
 	return c
 }
 
+// shareFlags pick one machine's files of a checkpoint.
+type shareFlags struct {
+	Machines int `default:"1" help:"Machines that share the files, each running this command with the same seed."`
+	Machine  int `help:"This machine's number, from 0."`
+}
+
+func (s shareFlags) of(whole *checkpoint.Checkpoint) (*checkpoint.Checkpoint, error) {
+	if s.Machine < 0 || s.Machine >= s.Machines {
+		return nil, errors.New("--machine must be below --machines")
+	}
+	share := &checkpoint.Checkpoint{}
+	for i := s.Machine; i < len(whole.Files); i += s.Machines {
+		share.Files = append(share.Files, whole.Files[i])
+	}
+	return share, nil
+}
+
 type generateCmd struct {
 	Checkpoint versionFlags `embed:""`
+	Share      shareFlags   `embed:""`
 	Dir        string       `arg:"" help:"The folder to write."`
 	Mount      bool         `help:"Write nothing: mount the files there with FUSE, and compute what is read, until interrupted."`
 }
 
 func (g *generateCmd) Run(ctx context.Context, out *figures) error {
-	c := g.Checkpoint.checkpoint(out)
-	out.set("changed_gb", gb(c.Changed))
+	whole := g.Checkpoint.checkpoint(out)
+	out.set("changed_gb", gb(whole.Changed))
+	c, err := g.Share.of(whole)
+	if err != nil {
+		return err
+	}
 	if !g.Mount {
 		return c.Write(g.Dir, nil)
 	}

@@ -3,31 +3,25 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
-
-	"granary/bench/checkpoint"
 )
 
 type pushCmd struct {
 	Repo       string       `help:"The repository. Default: a new one."`
 	Checkpoint versionFlags `embed:""`
-	Machines   int          `default:"1" help:"Machines that share the files, each running this command with the same seed."`
-	Machine    int          `help:"This machine's number, from 0."`
+	Share      shareFlags   `embed:""`
 	Check      bool         `help:"Push nothing. Download this machine's files, and compare them with that version by SHA-256."`
 	Target     targetFlags  `embed:""`
 }
 
 func (c *pushCmd) Run(ctx context.Context, out *figures) error {
-	if c.Machine < 0 || c.Machine >= c.Machines {
-		return errors.New("--machine must be below --machines")
-	}
-	whole, share := c.Checkpoint.checkpoint(out), &checkpoint.Checkpoint{}
-	for i := c.Machine; i < len(whole.Files); i += c.Machines {
-		share.Files = append(share.Files, whole.Files[i])
+	whole := c.Checkpoint.checkpoint(out)
+	share, err := c.Share.of(whole)
+	if err != nil {
+		return err
 	}
 	return c.Target.with(func(t *target) (err error) {
 		m, repo := &meter{}, cmp.Or(c.Repo, t.repo())
-		client := t.client(c.Machine, m)
+		client := t.client(c.Share.Machine, m)
 		job := func() error { _, err := push(ctx, client, repo, share.Files); return err }
 		if c.Check {
 			sums := digests(share)
