@@ -18,7 +18,7 @@ Start with [a step, end to end](a-step-end-to-end.md), which says what each stag
 | [A user has 128 small files checked at once](checking-many-small-files.md) | Busy keepers seemed silent, and their spares overloaded the others |
 | [Servers get the trainer's own patch](a-servers-step.md) | A small patch still cost a server three times the least processor time |
 | [Servers share parts by our own protocol](pull-peers.md), and [stay connected between steps](a-standing-fleet.md) | A torrent library took more copies from the hub |
-| [Gateways need memory in proportion to a step](steps-on-separate-machines.md) | On separate machines 12 GB took 15 s and 96 GB took 33 s, but minutes with the default memory |
+| [Gateways need memory in proportion to a step](steps-on-separate-machines.md) | On separate machines 12 GB took 15 s and 96 GB took 33 s, but minutes if its patch did not fit |
 | [A release moves its tag in one step](releases.md) | Deleting and creating it made lookups fail, and a rollback took as long as a release |
 | [Large uploads pause for steps](steps-beside-a-state.md) | Saving a training state made other runs' steps take 3 to 4 times as long |
 

@@ -12,7 +12,7 @@ One share and the faults come first, on 15 machines. The other 40 are added only
 ## The answer
 
 **It does not stay flat.** A step of 12 GB took 15 s, where `d8ac3a65` took 117 s. One of 96 GB took 33 s, and its push 2.8 times as long as one share's, where the goal is 1.3.
-That needed gateways with more memory. **With the default, servers took 330 to 450 s or more to pull that step.** Power cuts lost nothing that had been committed.
+That needed gateways with more memory. **With the default of that time, servers took 330 to 450 s or more to pull that step.** Power cuts lost nothing that had been committed.
 
 ## Method
 
@@ -80,13 +80,13 @@ which is seldom on the same stager once there are 24, and that the slowest stage
 
 ## The gateways forget a large step
 
-Gateways keep [the trainer's patch](a-servers-step.md) in three quarters of a sixteenth of their heap. With the default `--memory` that is 99 MB each, or the patch of 10 GB of weights.
+Gateways kept [the trainer's patch](a-servers-step.md) in three quarters of a sixteenth of their heap. With the default `--memory` that was 99 MB each, or the patch of 10 GB of weights.
 The step of 96 GB is 925 MB, so four gateways had dropped over half of it by the commit. They then rebuilt both versions to code the patch again, until servers gave up on patches and fetched plain bytes.
 Fourteen servers took 330 to 450 s and 5.4 to 9.6 GB each, and their files were right. We stopped the other two.
 
 We restarted only the gateways, with room for about 850 MB each, and gave the servers the fifth version. The gateways then coded no patch at all, and pulls took 10 s. Nothing on one machine had been large enough to show this.
 
-**It is not fixed.** [Sizing](../docs/sizing.md) now asks for that memory. The fix is to keep these blocks in the gateway's cache, which has half of the memory and a disk.
+Since `c228b7a5` the patches also get part of the cache's memory, so a default gateway keeps about 900 MB of them. **That default has not run on separate machines.** A step that outgrows it will be as slow as this one was.
 
 ## Power cuts
 
@@ -118,12 +118,12 @@ and `ingest.Join` takes a part on lost stagers for a missing one. Nothing was co
 
 This is a straight line through two points, so trust it little. Each further share added 2.5 s, with the gateways and control nodes fixed.
 
-| Size | Ranks; stagers | Projected step | Target | The gateways' `--memory` together |
-|---|---|---|---|---|
-| 140 GB | 12; 36 | 42 s | 30 s | 120 GB |
-| 1 TB | 84; 252 | 220 s | 120 s | 840 GB |
+| Size | Ranks; stagers | Projected step | Target |
+|---|---|---|---|
+| 140 GB | 12; 36 | 42 s | 30 s |
+| 1 TB | 84; 252 | 220 s | 120 s |
 
-The memory is for gateways whose cache takes half of it. The times are for a calm fleet, and servers that each take 12 GB. One that takes all, at 4.2 CPU s/GB on 32 cores, would need 18 s or 130 s in place of 10.
+The times are for a calm fleet, gateways that hold the whole patch, and servers that each take 12 GB. One that takes all, at 4.2 CPU s/GB on 32 cores, would need 18 s or 130 s in place of 10.
 Real links are faster than these tunnels, which should shorten the stagers' wait if our guess is right.
 
 ## Mistakes in the run
