@@ -3,6 +3,7 @@ package hashrelay
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
+	"granary/internal/hedge"
 	"granary/internal/kept"
 	"granary/internal/rpc"
 )
@@ -133,6 +135,9 @@ func (c *Client) locate(ctx context.Context, legs []Leg) {
 	ctx, cancel := context.WithTimeout(ctx, silentFor)
 	defer cancel()
 	c.locateFrom(ctx, shortTerm, legs)
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		hedge.LateChecker.Count(1)
+	}
 }
 
 // locateFrom sends the legs of patched bundles to the keepers of their bases, if they have at least leastSize bytes.
@@ -229,6 +234,9 @@ func (c *Client) rank(leg Leg) (nodes []remote.Member, keeperIsSlow bool) {
 func (c *Client) isSelf(m remote.Member) bool { return m.ID == c.cluster.Self().ID }
 
 func (c *Client) shun(m remote.Member, slow bool) {
+	if slow {
+		hedge.LateChecker.Count(1)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch last := c.shunned[m.ID]; {

@@ -16,6 +16,7 @@ import (
 	"granary/internal/dev/sim/flip"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
+	"granary/internal/hedge"
 	"granary/internal/pool"
 	"granary/internal/sha256lanes"
 )
@@ -41,8 +42,9 @@ type Rebuilt struct {
 }
 
 type rebuiltBundles struct {
-	mu     sync.Mutex
-	byHash map[xet.Hash]*Rebuilt
+	mu      sync.Mutex
+	byHash  map[xet.Hash]*Rebuilt
+	expired xet.Hash // the last one whose time ran out
 }
 
 // RoomForRebuilt returns room for a bundle that consists of these sections, without waiting. It must be closed.
@@ -85,6 +87,9 @@ func (b *Rebuilt) Offer(hash xet.Hash, table bundle.Table) {
 	time.AfterFunc(stay, func() {
 		in.mu.Lock()
 		defer in.mu.Unlock()
+		if in.byHash[hash] != nil {
+			in.expired = hash
+		}
 		in.drop(hash)
 	})
 }
@@ -128,6 +133,9 @@ func (l *loading) borrow() {
 		hash := l.job.Refs[t.Bundle].Hash
 		b := l.rebuilt.byHash[hash]
 		if b == nil {
+			if hash == l.rebuilt.expired {
+				hedge.LateCheck.Count(1)
+			}
 			continue
 		} else if l.borrowed[hash] == nil {
 			b.holders++

@@ -18,6 +18,7 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/format/bundle"
+	"granary/internal/hedge"
 	"granary/internal/rpc"
 )
 
@@ -143,6 +144,9 @@ func (c *Client) settle(ctx context.Context, k *keeper, err error) {
 	defer k.mu.Unlock()
 	if err == nil || ctx.Err() != nil || k.failed {
 		return
+	}
+	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+		hedge.LateKeptCopy.Count(1)
 	}
 	verdict := make(chan struct{})
 	k.failed, k.verdict, k.probeAt = true, verdict, time.Now().Add(probeEvery)

@@ -155,6 +155,9 @@ func (r *reading) open(ctx context.Context, index, at, end int) {
 	ctx, t := begin(ctx, r.gets, shard.host.Name, index, r.coder.ShardOffset(end)-off)
 	s, peer, name := &stream{transfer: t, at: at, end: end}, shard.host.Peer(), shardName(r.gen, index)
 	shard.stream, shard.opened, r.running = s, shard.opened+1, r.running+1
+	if r.underWay {
+		hedge.LateBlock.Count(end - at)
+	}
 	fetch := func() error {
 		body, err := r.client.Get(ctx, peer, name, off, t.total)
 		if err != nil {

@@ -100,20 +100,6 @@ func granary(t *testing.T, c *cluster.Cluster, args ...string) string {
 	return out
 }
 
-// whenPrompt checks a saving that the hub forgoes if a node is a moment late, as on a loaded machine. It fails unless one of a few
-// tries shows it. Each try must begin from the same state, so that a hub that lacks the saving fails them all.
-func whenPrompt(t *testing.T, try func() error) {
-	t.Helper()
-	for range 12 {
-		err := try()
-		if err == nil {
-			return
-		}
-		t.Log("a try failed:", err)
-	}
-	t.Fatal("every try failed")
-}
-
 // refused checks that something failed, and said why.
 func refused(t *testing.T, err error, why string) {
 	t.Helper()

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"granary/bench/checkpoint"
+	"granary/internal/format/erasure"
+	"granary/internal/hedge"
 	"granary/test/cluster"
 )
 
@@ -18,16 +20,21 @@ type training struct {
 	cp *checkpoint.Checkpoint
 }
 
+const smallCaches = "--cache-size=32MiB"
+
 func newTraining(t *testing.T, flags ...string) *training {
-	return startTraining(t, newCheckpoint(t, 160*mib, 2), flags...)
+	return startTraining(t, start(t, append(flags, smallCaches)...), newCheckpoint(t, 160*mib, 2))
 }
 
-func startTraining(t *testing.T, first *checkpoint.Checkpoint, flags ...string) *training {
-	r := &training{t, start(t, append([]string{"--cache-size", "32MiB"}, flags...)...), first}
+func startTraining(t *testing.T, c *cluster.Cluster, first *checkpoint.Checkpoint) *training {
+	r := &training{t, c, first}
 	push(t, r.c, repo, r.cp)
 	await(t, r.c, cluster.Drained)
 	return r
 }
+
+// compression is the stored size of a checkpoint over its size.
+const compression = 0.86
 
 // pushNext pushes an edit of every file. It returns what the hosts sent meanwhile, over the stored size of the checkpoint.
 func (r *training) pushNext() float64 {
@@ -39,7 +46,6 @@ func (r *training) pushNext() float64 {
 	after, _, err := r.c.Stats()
 	must(r.t, err)
 	await(r.t, r.c, cluster.Drained)
-	const compression = 0.86
 	return float64(after.BytesOut-before.BytesOut) / compression / float64(r.cp.Size())
 }
 
@@ -82,39 +88,37 @@ func (r *training) until(what string, ok func() bool) {
 }
 
 func TestNextPushIsCheckedFromIdleStaging(t *testing.T) {
-	r := startTraining(t, newCheckpoint(t, 160*mib, 2).Unpatched(), "--gc-grace", "0s") // Making patches would add its reads to the check's.
-	c := r.c
-	whenPrompt(t, func() error {
-		kept := metric(t, c.Nodes("stager"), "granary_kept_bytes")
-		if kept >= 0.8*160*mib && kept <= 160*mib {
-			return nil
-		}
-		must(t, c.Sim("drop-caches"))
-		r.cp = newCheckpoint(t, 160*mib, 2).Unpatched()
-		push(t, c, repo, r.cp)
-		await(t, c, cluster.Drained)
-		return fmt.Errorf("the stagers keep %.0f bytes, which is not one copy", kept)
-	})
-	await(t, c, cluster.Drained) // Kept copies do not count as staging in use.
-	whenPrompt(t, func() error {
-		must(t, c.Restart())
-		await(t, c, cluster.Whole)
-		if read := r.pushNext(); read > 0.5 {
-			return fmt.Errorf("after a restart, the hosts sent %.2f of the checkpoint", read)
-		}
-		return nil
-	})
-	whenPrompt(t, func() error {
-		must(t, c.Sim("drop-caches"))
-		if left := r.copies(); len(left) > 0 {
-			return fmt.Errorf("drop-caches left %v", left)
-		}
-		// The margin above 1 is for hedged reads, which a loaded machine has many of.
-		if read := r.pushNext(); read < 0.9 || read > 1.3 {
-			return fmt.Errorf("with nothing cached, the hosts sent %.2f of the checkpoint", read)
-		}
-		return nil
-	})
+	untilJudged(t, nextPushIsCheckedFromIdleStaging, smallCaches, "--gc-grace", "0s")
+}
+
+func nextPushIsCheckedFromIdleStaging(t *testing.T, c *cluster.Cluster) void {
+	standIns := watchLate(t, c, hedge.LateStaging, hedge.LateChecker, hedge.LateStager)
+	r := startTraining(t, c, newCheckpoint(t, 160*mib, 2).Unpatched()) // Making patches would add its reads to the check's.
+	if st := status(t, c); st.Staging.Used != 0 {
+		t.Errorf("status counts %d bytes of kept copies as staging in use", st.Staging.Used)
+	}
+	if kept := metric(t, c.Nodes("stager"), "granary_kept_bytes"); kept < 0.8*160*mib || kept > 160*mib {
+		return missed(t, standIns() > 0, "the stagers keep %.0f bytes, which is not one copy", kept)
+	}
+	must(t, c.Restart())
+	await(t, c, cluster.Whole)
+	watchKeepers := func() func() float64 { return watchLate(t, c, hedge.LateChecker, hedge.LateKeptCopy, hedge.LateStager) }
+	standIns = watchKeepers()
+	if read := r.pushNext(); read > 0.5 {
+		return missed(t, standIns() > 0, "after a restart, the hosts sent %.2f of the checkpoint", read)
+	}
+
+	must(t, c.Sim("drop-caches"))
+	if left := r.copies(); len(left) > 0 {
+		t.Errorf("drop-caches left %v", left)
+	}
+	standIns, spareBlocks := watchKeepers(), watchLate(t, c, hedge.LateBlock)
+	read := r.pushNext()
+	spare := spareBlocks() * erasure.StripeLen / erasure.Data / compression / float64(r.cp.Size())
+	t.Logf("a cold check read %.2f, and asked spare hosts for %.2f", read, spare)
+	if read < 0.9 || read > 1.3 { // A stager's stand-in reads at most the whole checkpoint again.
+		return missed(t, read > 1.3 && read-spare-standIns() <= 1.3, "with nothing cached, the hosts sent %.2f of the checkpoint", read)
+	}
 	r.settles("after a cold push")
 	pull(t, c, repo, r.cp)
 
@@ -124,6 +128,7 @@ func TestNextPushIsCheckedFromIdleStaging(t *testing.T) {
 		granary(t, c, "gc")
 		return len(r.copies()) == 0
 	})
+	return ""
 }
 
 func TestCopiesThatABacklogDisplacesComeBack(t *testing.T) {

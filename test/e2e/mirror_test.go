@@ -35,7 +35,7 @@ type mirroring struct {
 	meddle  atomic.Pointer[func(http.ResponseWriter, *http.Request) (answered bool)]
 	fetched atomic.Int64 // bytes of weights
 	asked   sync.Map     // of paths
-	stalled atomic.Bool  // the upstream cluster has been so slow to name a commit that the hub may have given up
+	stalls  atomic.Int64 // how often the hub has given up waiting for the upstream cluster to name a commit
 }
 
 func newMirroring(t *testing.T, flags ...string) *mirroring {
@@ -80,7 +80,12 @@ func newUpstream(t *testing.T) (m *mirroring, flags []string) {
 		case strings.HasSuffix(uri, ".safetensors"):
 			http.Redirect(w, r, cdn.URL+uri, http.StatusFound)
 		case strings.Contains(uri, "/revision/"):
-			defer time.AfterFunc(5*time.Second, func() { m.stalled.Store(true) }).Stop()
+			began := time.Now()
+			defer func() {
+				if r.Context().Err() != nil && time.Since(began) > 5*time.Second {
+					m.stalls.Add(1)
+				}
+			}()
 			fallthrough
 		default:
 			proxy.ServeHTTP(w, r)
@@ -89,11 +94,13 @@ func newUpstream(t *testing.T) (m *mirroring, flags []string) {
 	return m, []string{"--upstream", front.URL, "--upstream-cdn", cdn.Listener.Addr().String()}
 }
 
-// patiently runs a failed client again if load has stalled the upstream, which the hub rightly reports. Wrong bytes get no second try.
+// patiently runs a failed client again only if the hub gave up on a stalled upstream during that very run. Wrong bytes get no second try.
 func (m *mirroring) patiently(read func() error) func() error {
+	const failuresLast = 30 * time.Second // in a gateway's memory
 	return func() error {
-		for deadline := time.Now().Add(cluster.Patience); ; time.Sleep(time.Second) {
-			if err := read(); !errors.As(err, new(*exec.ExitError)) || !m.stalled.Load() || time.Now().After(deadline) {
+		for deadline := time.Now().Add(cluster.Patience); ; time.Sleep(failuresLast) {
+			before := m.stalls.Load()
+			if err := read(); !errors.As(err, new(*exec.ExitError)) || m.stalls.Load() == before || time.Now().After(deadline) {
 				return err
 			}
 		}
@@ -139,14 +146,7 @@ func (m *mirroring) request(token, method, path string) (*http.Response, string)
 
 func (m *mirroring) expect(token, method, path string, status int, text string) {
 	m.t.Helper()
-	resp, body := m.request(token, method, path)
-	eventually(m.t, "the hub has a leader", func() bool {
-		if resp.StatusCode == http.StatusServiceUnavailable {
-			resp, body = m.request(token, method, path)
-		}
-		return resp.StatusCode != http.StatusServiceUnavailable
-	})
-	if resp.StatusCode != status || !strings.Contains(body, text) {
+	if resp, body := m.request(token, method, path); resp.StatusCode != status || !strings.Contains(body, text) {
 		m.t.Fatalf("%s %s gave %d %.300q, want %d with %q", method, path, resp.StatusCode, body, status, text)
 	}
 }

@@ -1,17 +1,23 @@
 package e2e
 
 import (
-	"errors"
 	"testing"
 
 	"granary/bench/checkpoint"
+	"granary/internal/hedge"
+	"granary/test/cluster"
 )
 
 // The first push finds neither the previous version's tables nor its bytes on a stager. The second finds the tables.
 func TestAColdPushEndsBeforeItsBaseIsReadAndStillReachesTheHostsAsPatches(t *testing.T) {
-	c := startStoring(t)
+	untilJudged(t, coldPushesThenAWarmOne)
+}
+
+func coldPushesThenAWarmOne(t *testing.T, hub *cluster.Cluster) void {
+	c := storing{hub, t}
 	cp := newCheckpoint(t, 24*mib, 2)
 	c.sent(func() { push(t, c.Cluster, repo, cp) })
+	var lateKeepers func() float64 // since the push that is to leave the base with them
 	for i := range 2 {
 		if i == 0 {
 			must(t, c.Sim("drop-caches"))
@@ -19,6 +25,7 @@ func TestAColdPushEndsBeforeItsBaseIsReadAndStillReachesTheHostsAsPatches(t *tes
 			must(t, c.Wipe(c.Names("stager")...))
 			must(t, c.Revive(c.Names("stager")...))
 		}
+		lateKeepers = watchLate(t, hub, hedge.LateKeptCopy, hedge.LateStager)
 		cp = cp.Next(checkpoint.Trained)
 		c.sendsAtMost(0.1, cp.Size(), "a cold push", func() {
 			must(t, c.Sim("set", "host", "--bandwidth=500kB"))
@@ -29,16 +36,16 @@ func TestAColdPushEndsBeforeItsBaseIsReadAndStillReachesTheHostsAsPatches(t *tes
 			must(t, c.Sim("set", "host", "--bandwidth=0"))
 		})
 	}
-	whenPrompt(t, func() error {
-		cp = cp.Next(checkpoint.Trained)
-		c.sendsAtMost(0.1, cp.Size(), "the next push", func() { push(t, c.Cluster, repo, cp) })
-		if c.compared("patched") == 0 {
-			return errors.New("the stagers have not kept the base that they fetched")
-		}
-		return nil
-	})
+	cp = cp.Next(checkpoint.Trained)
+	lateBundles, before := watchLate(t, hub, hedge.LateIndex, hedge.LateCoder), c.compared("later")
+	c.sendsAtMost(0.1, cp.Size(), "the next push", func() { push(t, c.Cluster, repo, cp) })
+	explained := lateBundles() >= max(c.compared("later")-before, 1) || lateKeepers() > 0
 	must(t, c.Sim("drop-caches"))
 	pull(t, c.Cluster, repo, cp)
+	if c.compared("patched") == 0 {
+		return missed(t, explained, "the stagers have not kept the base that they fetched")
+	}
+	return ""
 }
 
 func TestEditedRowsReachTheHostsAsPatches(t *testing.T) {

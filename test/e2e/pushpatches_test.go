@@ -16,6 +16,7 @@ import (
 	"granary/internal/format/patch"
 	"granary/internal/format/pushed"
 	"granary/internal/format/xet"
+	"granary/internal/hedge"
 	"granary/test/cluster"
 )
 
@@ -132,8 +133,12 @@ func TestAPatchCannotCopyAFileThatItsSenderMayNotRead(t *testing.T) {
 }
 
 func TestAPushedStepIsStagedOnlyAsItsPatch(t *testing.T) {
+	untilJudged(t, pushedStepIsStagedOnlyAsItsPatch)
+}
+
+func pushedStepIsStagedOnlyAsItsPatch(t *testing.T, hub *cluster.Cluster) void {
 	const size = 72 * mib // One file has two bundles, and the others share a third.
-	c := startStoring(t)
+	c := storing{hub, t}
 	p := newPusher(t, c.Cluster)
 	large, small := newCheckpoint(t, size-4*mib, 1), newCheckpoint(t, 4*mib, 8)
 	versions := map[string]contents{}
@@ -147,19 +152,13 @@ func TestAPushedStepIsStagedOnlyAsItsPatch(t *testing.T) {
 	stagedPlain := func() float64 { return metric(t, c.Nodes("gateway"), "granary_staging_answer_seconds_count") }
 	c.sent(func() { step(anyAmount) })
 	before := stagedPlain()
-	hashed := func() float64 {
-		return metric(t, c.Nodes("stager"), `granary_check_read_bytes_total{source="rebuilt"}`)
+	late := watchLate(t, hub, hedge.LateCoder, hedge.LateChecker, hedge.LateCheck, hedge.LateStager)
+	for range 2 {
+		c.sendsAtMost(0.04, size, "a step", func() { step(size / 50) })
 	}
-	whenPrompt(t, func() error {
-		earlier := hashed()
-		for range 2 {
-			c.sendsAtMost(0.04, size, "a step", func() { step(size / 50) })
-		}
-		if n := hashed() - earlier; n < 1.9*size {
-			return fmt.Errorf("only %v bytes of two steps were hashed while they were rebuilt", n)
-		}
-		return nil
-	})
+	if hashed := metric(t, c.Nodes("stager"), `granary_check_read_bytes_total{source="rebuilt"}`); hashed < 1.9*size {
+		return missed(t, late() > 0, "only %v bytes of two steps were hashed while they were rebuilt", hashed)
+	}
 	must(t, c.Kill(c.Names("stager")[:2]...))
 	awaitStatus(t, c.Cluster, func(s leaderapi.Status) bool { // Until then they may be the only two that a gateway tries.
 		return !slices.ContainsFunc(nodesIn(s, leaderapi.Up), func(name string) bool { return slices.Contains(c.Names("stager")[:2], name) })
@@ -179,6 +178,7 @@ func TestAPushedStepIsStagedOnlyAsItsPatch(t *testing.T) {
 	for commit, files := range versions {
 		p.serves(repo, files, "--revision", commit)
 	}
+	return ""
 }
 
 func TestAPushOfARunsFolderPatchesEachStepAgainstTheLast(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
+	"granary/internal/hedge"
 	"granary/internal/rpc"
 )
 
@@ -156,6 +157,11 @@ func (c *Client) beat(ctx context.Context, have *Roster) error {
 	now := NewRoster(r.Members, r.DomainCap)
 	now.HostsSum = r.HostsSum
 	c.roster.Store(now)
+	for _, m := range now.Members {
+		if m.Role == storage.Stager && !m.Up && !m.Lost {
+			hedge.LateStager.Count(1)
+		}
+	}
 	return nil
 }
 

@@ -21,6 +21,7 @@ import (
 	"granary/internal/format/pack"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/upload"
+	"granary/internal/hedge"
 	"granary/internal/kept"
 	"granary/internal/recode"
 	"granary/internal/rpc"
@@ -103,6 +104,7 @@ func (a *arriving) Plan(ctx context.Context, table bundle.Table, frames []byte) 
 	stages.Done("search")
 	switch {
 	case a.found.incomplete:
+		hedge.LateIndex.Count(1)
 		a.later = &leaderapi.PatchFirst{Proposal: a.proposal(a.found), PlanFollows: true}
 		return false
 	case a.found.compared:
@@ -145,6 +147,9 @@ func (a *arriving) askKeeper(ctx context.Context) recode.Readiness {
 	ctx, cancel := context.WithTimeout(ctx, askWithin)
 	defer cancel()
 	ready, _ := recode.ReadyMethod.Call(ctx, a.Cluster.RPC, keeper.Peer(), a.approved.BundlePlan) // it is Later after an error
+	if ctx.Err() != nil {
+		hedge.LateCoder.Count(1)
+	}
 	return ready
 }
 

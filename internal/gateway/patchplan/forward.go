@@ -20,6 +20,7 @@ import (
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/upload"
+	"granary/internal/hedge"
 	"granary/internal/kept"
 	"granary/internal/recode"
 	"granary/internal/rpc"
@@ -153,5 +154,9 @@ func (p *Planner) callWhileUp(ctx context.Context, stager remote.Member, hasStan
 			return err == nil || probing.Err() == nil
 		})
 	}
-	return store(ctx, stager.Peer())
+	ref, err := store(ctx, stager.Peer())
+	if err != nil && ctx.Err() != nil {
+		hedge.LateCoder.Count(1)
+	}
+	return ref, err
 }

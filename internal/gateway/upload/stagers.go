@@ -67,6 +67,7 @@ func (s *stagers) load(id catalog.NodeID, delta int64) {
 }
 
 func (s *stagers) shun(id catalog.NodeID) {
+	hedge.LateStaging.Count(1)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.shunned[id] = time.Now().Add(shunFor)
