@@ -14,16 +14,42 @@ stopped for up to 1.5 s. Of 113 tests, run once each after the first fixes, two 
 |---|---|---|
 | Control disks from before a swap | A pack has exactly 30 files. Spares made it 33 | It has 30 distinct shards |
 | Four purges of a base or an intermediate | A count of passes, each a grace apart, stands for 32 days. They allowed 33 to 56 | The default grace and the daily pass, with clocks that move a day at a time. The shards go after 10, 10, 16 and 23 days, at any load |
-| A cold push; weights beside moments; flipped bits | A bundle is patched as it arrives. Under load it is patched later. The first failed so | Another version is pushed until one is |
-| Kept copies | A cold check reads at most 1.3 times the checkpoint. Spare reads made it 1.34 and 1.85 | The same limits, and each stage is set up and tried again |
+| A cold push; weights beside moments; flipped bits | A bundle is patched as it arrives. Under load it is patched later. The first failed so | A miss needs counted lateness, as below. The test of flipped bits, which claims no saving, pushes until a version is coded |
+| Kept copies | A cold check reads at most 1.3 times the checkpoint. Spare reads made it 1.34 and 1.85 | Above 1.3, all but 1.1 must be counted spare reads |
 | A rank that is killed after its commit | It asks for a listing. It does not if the other rank has sent their common chunks first | It has a file of its own. A delay of 4 s fails the old test, and not the new |
 | A follower's spare | Rewriting a file to flip a byte is harmless. A follower that is copying it then gives up that spare, which probably caused the one failure | The byte is written in place |
 | A lost base or intermediate | Nothing mends it between the loss of its shards and that of its kept copy | The kept copy goes first |
 
-## Trying again, not allowing more
+## Checking the premise
 
-A wider limit would pass a hub that always reads twice as much. Load only ever takes a saving away, so `whenPrompt` keeps the limit and takes the best of
-up to twelve tries from the same state. That misses a bug that loses the saving only now and then, which the benchmarks must show. Wrong bytes never get a second try.
+Four tests of savings assumed that no node was late, and did not check it. `granary_late_total` now counts each thing that a node stops waiting for.
+A try that misses its limit fails the test at once, unless a kind of lateness that can cause that miss was counted during it. Only then is the try void, and
+the test begins again on a new cluster with the same weights. Twelve void tries fail it too.
+
+Where the cost of lateness can be counted, it must cover the miss. Six cold checks read 1.14 to 1.40 times the checkpoint, and 1.02 or 1.03 without their spare reads.
+A stager that is passed over stays so for seconds, which has no such bound. So a bug that strikes only in a try with a late stager goes unseen.
+
+A mirror's client is run again only if the hub hung up on a stalled upstream during that run. A 503 to a plain request fails the test, since the gateway waits a minute for a leader.
+
+Each planted fault failed its test at the first try, at a load average of about 260:
+
+| Planted | Seen |
+|---|---|
+| No stager takes itself for a keeper | 29 MB kept of 168 |
+| Kept copies go at a restart | The hosts sent 1.05, of 0.5 allowed |
+| A check fetches everything twice | 2.36, of which 0.28 were spare reads |
+| A fetched base is not kept; a keeper always says "later" | No bundle was patched as it arrived |
+| Rebuilt bytes are not offered to the check | None were hashed |
+| A mirror's gateway answers one 503; or one 424 with no stall | The request, or the crowd, failed |
+
+These options lost:
+
+- **A wider limit** would pass a hub that always reads twice as much.
+- **The best of twelve tries**, with any 503 asked again, was in use for a short time. It passed a hub that loses the saving eleven times in twelve. Nor were its tries
+  equal: a push that missed could fetch the base for the next.
+
+The first list of kinds was too short. With frozen processes, the test of a cold push once missed with nothing counted. The likely cause is a placement that went to another stager
+than the base's keeper, which is now counted.
 
 ## In the hub
 
@@ -34,3 +60,4 @@ the index that it made when the upload began, if it has one. This was found by r
 
 A catalog that stalls for 26 s ends an import's turn, and the test of a mirror's crowd then sees a second fetch. A stager that needs over 30 s for a patch
 places the bundle plain, which fails any test of the bytes that the hosts are sent. Both are as designed.
+Once in some 20 runs with frozen processes, the patch of a stager that had just been wiped was cancelled, and a cold push was placed plain. The cause was not found.

@@ -20,6 +20,7 @@ const (
 	LateCheck    Late = "check"     // a check, which came when the rebuilt bytes had gone
 	LateKeptCopy Late = "kept_copy" // a keeper's answer about its copy
 	LateStaging  Late = "staging"   // a staged copy that failed or was overtaken, whose stager is then passed over
+	LatePlacer   Late = "placer"    // the stager that was to place a bundle, since it has that or its base
 	LateStager   Late = "stager"    // a stager's answer to the leader, once for each roster in which it is down
 )
 

@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"granary/internal/hedge"
@@ -11,11 +12,11 @@ import (
 )
 
 // watchLate returns a function that tells how many things of these kinds the hub has found late since this call.
-// No gateway or stager may restart in between.
+// Only hosts may restart in between.
 func watchLate(t *testing.T, c *cluster.Cluster, kinds ...hedge.Late) func() float64 {
 	total := func() (sum float64) {
 		for _, what := range kinds {
-			sum += metric(t, append(c.Nodes("stager"), c.Nodes("gateway")...), fmt.Sprintf("granary_late_total{what=%q}", what))
+			sum += metric(t, slices.Concat(c.Nodes("control"), c.Nodes("stager"), c.Nodes("gateway")), fmt.Sprintf("granary_late_total{what=%q}", what))
 		}
 		return sum
 	}

@@ -25,7 +25,7 @@ func coldPushesThenAWarmOne(t *testing.T, hub *cluster.Cluster) void {
 			must(t, c.Wipe(c.Names("stager")...))
 			must(t, c.Revive(c.Names("stager")...))
 		}
-		lateKeepers = watchLate(t, hub, hedge.LateKeptCopy, hedge.LateStager)
+		lateKeepers = watchLate(t, hub, hedge.LateKeptCopy, hedge.LatePlacer, hedge.LateStager)
 		cp = cp.Next(checkpoint.Trained)
 		c.sendsAtMost(0.1, cp.Size(), "a cold push", func() {
 			must(t, c.Sim("set", "host", "--bandwidth=500kB"))

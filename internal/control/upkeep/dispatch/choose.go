@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"granary/internal/control/leaderapi"
+	"granary/internal/hedge"
 )
 
 const (
@@ -79,13 +80,17 @@ func (q *queue) isFit(w *worker, t *Task, lim limits) bool {
 // waitsForSource reports whether the task should not go to chosen, because that would have to fetch the whole bundle
 // while a sound stager that has it is merely busy.
 func (q *queue) waitsForSource(t *Task, chosen *worker, lim limits, now time.Time) bool {
-	if t.Kind == leaderapi.Copy || slices.Contains(t.sources, chosen.id) || !t.passedAt.IsZero() && now.Sub(t.passedAt) >= longestWait {
+	if t.Kind == leaderapi.Copy || slices.Contains(t.sources, chosen.id) {
 		return false
 	}
+	patient := t.passedAt.IsZero() || now.Sub(t.passedAt) < longestWait
 	for _, id := range t.sources {
-		if w := q.workers[id]; w != nil && q.canRun(w, t, lim) && !slices.Contains(t.failedOn, id) && now.Sub(w.failedAt) >= failureMemory {
+		if w := q.workers[id]; patient && w != nil && q.canRun(w, t, lim) && !slices.Contains(t.failedOn, id) && now.Sub(w.failedAt) >= failureMemory {
 			return true
 		}
+	}
+	if t.Kind == leaderapi.Place && len(t.sources) > 0 {
+		hedge.LatePlacer.Count(1)
 	}
 	return false
 }
