@@ -6,6 +6,7 @@ These decisions matter most. [bugs/](bugs) has a file for each bug, with its cau
 ## Shipping a training step
 
 Start with [a step, end to end](a-step-end-to-end.md), which says what each stage gained. [What a step has left](what-a-step-has-left.md) says where the time still goes.
+[Measuring with patches](measuring-with-patches.md) has the runs behind the manual's figures, and [earlier figures](earlier-figures.md) the older ones.
 
 | Decision | Why |
 |---|---|
@@ -41,6 +42,7 @@ Start with [a step, end to end](a-step-end-to-end.md), which says what each stag
 | [The control nodes agree on the time](cluster-time.md) | One wrong clock ended an undo and all backups within 3 s |
 | [Shards are spread evenly over providers](failure-domains.md) | [A simulation](years-of-churn.md) found nearly all the risk in providers that vanish together |
 | [Bundles are compacted](compaction.md) | The hosts held up to 9.6 times the live bytes, and purged bytes stayed |
+| [Go's library does all encryption](sealing-and-tls.md) | Our own cipher was unaudited, and built for bytes that no longer move |
 | [The hub makes the stock client fail](stale-downloads.md) | It otherwise exits 0 with an old copy, or with bytes of two commits |
 
 [The fault harness](fault-harness.md) tests the promises, and [the check of patched bundles](checking-patched-bundles.md) extends it. [Tests under load](tests-under-load.md) says how chance failures were found.
