@@ -15,7 +15,7 @@ stopped for up to 1.5 s. Of 113 tests, run once each after the first fixes, two 
 | Control disks from before a swap | A pack has exactly 30 files. Spares made it 33 | It has 30 distinct shards |
 | Four purges of a base or an intermediate | A count of passes, each a grace apart, stands for 32 days. They allowed 33 to 56 | The default grace and the daily pass, with clocks that move a day at a time. The shards go after 10, 10, 16 and 23 days, at any load |
 | A cold push; weights beside moments; flipped bits | A bundle is patched as it arrives. Under load it is patched later. The first failed so | A miss needs counted lateness, as below. The test of flipped bits, which claims no saving, pushes until a version is coded |
-| Kept copies | A cold check reads at most 1.3 times the checkpoint. Spare reads made it 1.34 and 1.85 | Above 1.3, all but 1.1 must be counted spare reads |
+| Kept copies | A cold check reads at most 1.3 times the checkpoint. Spare reads made it 1.34 and 1.85 | The limit stays 1.3. More makes the try void if all but 1.1 is counted as spare, and else fails |
 | A rank that is killed after its commit | It asks for a listing. It does not if the other rank has sent their common chunks first | It has a file of its own. A delay of 4 s fails the old test, and not the new |
 | A follower's spare | Rewriting a file to flip a byte is harmless. A follower that is copying it then gives up that spare, which probably caused the one failure | The byte is written in place |
 | A lost base or intermediate | Nothing mends it between the loss of its shards and that of its kept copy | The kept copy goes first |

@@ -116,8 +116,8 @@ func nextPushIsCheckedFromIdleStaging(t *testing.T, c *cluster.Cluster) void {
 	read := r.pushNext()
 	spare := spareBlocks() * erasure.StripeLen / erasure.Data / compression / float64(r.cp.Size())
 	t.Logf("a cold check read %.2f, and asked spare hosts for %.2f", read, spare)
-	// The margin up to 1.3 is for spare reads, and more must have been counted. A stager's stand-in reads at most the checkpoint again.
-	if read < 0.9 || read > max(1.3, 1.1+spare) {
+	// The margin up to 1.3 is for spare reads. More make the try void, if they were counted. A stager's stand-in reads at most the checkpoint again.
+	if read < 0.9 || read > 1.3 {
 		return missed(t, read > 1.3 && read <= 1.1+spare+standIns(), "with nothing cached, the hosts sent %.2f of the checkpoint", read)
 	}
 	r.settles("after a cold push")
