@@ -37,3 +37,5 @@ Four bugs are new: the one in holds, a step without its last part, two releases 
 
 By reading: `test/upgrade` goes node by node from `d8ac3a65` under two stock clients, in both orders of roles, and opens the data and restores the backups of all five releases.
 No test recoded weights that a release had really stored, so one was added. It was run once on each release, and the suite keeps the fifth.
+It passed on four, and ten more times on the fifth. **On the first release it failed four times of four.** That release's folders have no stamp, so after a restart their shards do not count until an inventory.
+Recoding starts at once, takes the bundle for lost, and never comes back to it. That costs only space, and is left as a [known issue](../docs/known-issues.md#smaller-ones).
