@@ -105,7 +105,7 @@ var plantedBugs = []struct {
 	{name: "a patch keeps no reference on its bases", breaks: KeepsUsed, needs: "tuning,drawn faults", edits: []edit{
 		{"before := referenced(tx, c.Hash, sign)",
 			"before, _ := bundles.Get(tx.View, c.Hash[:]); if c.Hash == g.Patch.Pack().Hash { before = referenced(tx, c.Hash, sign) }"}}},
-	{name: "a swap rests on one copy of its pack", breaks: Survives, needs: "tuning,leave no spare", edits: []edit{
+	{name: "a swap rests on one copy of its pack", breaks: Survives, needs: "tuning,ranks,flip memory", edits: []edit{
 		{"Generation{Ref: c.Ref, Key: c.Key}, o))\n", "Generation{Ref: c.Ref, Key: c.Key}, Outcome{o.Attempt, o.Gen, o.Receipts[:1]}))\n"},
 		{"for _, carrier := range carriers {\n\t\tif proven", "for _, carrier := range carriers[1:] {\nif proven"}}},
 	{name: "any user may read a private repository", breaks: Private, needs: "guests,drawn faults", edits: []edit{
