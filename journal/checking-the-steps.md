@@ -39,3 +39,27 @@ By reading: `test/upgrade` goes node by node from `d8ac3a65` under two stock cli
 No test recoded weights that a release had really stored, so one was added. It was run once on each release, and the suite keeps the fifth.
 It passed on four, and ten more times on the fifth. **On the first release it failed four times of four.** That release's folders have no stamp, so after a restart their shards do not count until an inventory.
 Recoding starts at once, takes the bundle for lost, and never comes back to it. That costs only space, and is left as a [known issue](../docs/known-issues.md#smaller-ones).
+
+## Planted bugs
+
+**40 of 41 were caught,** each with seed 1 and within 48 faults. That took several partial runs, and `make planted` has not passed as a whole.
+Sixteen were last caught on `93aad6d1`, and the others on commits from `595be9df` on.
+
+- **Missed: a manifest does not save chunks that were retired.** Its run was stopped after nine minutes. The pruners had 753 downloads end with no answer or a retryable error, against 35 that worked.
+  So the bug probably struck, but no client got the wrong bytes that the test requires. Whether it should now name another promise is open.
+- **A swap on one copy of its pack** was missed with only the drawn faults, and with only the trial that leaves no spare host. With ranks and bad memory it was caught after two faults, by the soak's test on that build. It now names those parts.
+- The three that were missed last time were each caught within one fault.
+
+## Storms
+
+None broke a promise. All ran on a loaded machine, with their folders in memory. This is far less than a whole `make soak`, and has no heavy cluster and no failing disks.
+
+| Product | Seed | Clients | Storms | Faults | Calls | Commits | Downloads |
+|---|---|---|---|---|---|---|---|
+| `93aad6d1` | 22001 | All | 3 | 57 | 36,870 | 3,392 | 3,753 |
+| `93aad6d1` | 22002, with failure domains | All | 1 | 19 | 15,691 | 1,367 | 2,020 |
+| `93aad6d1` | 22003 | All | 1 | 19 | 16,007 | 1,447 | 2,014 |
+| Shortly before `4c0eb02e` | 21003 | Go clients, ranks, buckets, servers | 3 | 51 | 10,250 | 771 | 1,242 |
+| The same | 21004, with a restore | The same | 3 | 48 | 3,350 | 256 | 548 |
+
+The restore's counts leave out the calls that it took back. In run 22001, 154 versions were patched, 82 of them two deep, and 118 patched files were read back after the bad day.
