@@ -49,3 +49,42 @@ The manual's other runs on one machine are of `ecdca3ce` too, with no release be
 ## What changed afterwards
 
 `05065a93`, which checks a key's tables, came between the two commits. After both came `c228b7a5`, which gives patches more of a gateway's memory, and fixes for stalled machines. None was timed by itself.
+
+## The final code
+
+`8cb1e10a` has all of those. It ran in turn with the release, to settle the first two figures that looked worse. The manual's rows for these commands are from these runs.
+
+    bench ship --parts pulls --size 1GB --repeats 1
+    bench stages --size 4GB --fleets calm --repeats 1 --pushes none --no-read-back
+    bench step --fleets calm --steps 5
+
+| | `8cb1e10a` | `d8ac3a65` |
+|---|---|---|
+| A warm pull of 1 GB, s | 1.62, 1.41, 1.45 | 1.31, 1.29, 1.39 |
+| Over the yardstick | 1.09, 1.07, 1.04 | 1.05, 0.97, 0.95 |
+| A cold one, s | 2.43, 2.15, 2.35 | 2.89, 2.07, 2.01 |
+| With slow hosts | 2.58, 3.03, 2.79 | 3.02, 2.57, 2.55 |
+| A first `hf upload` of 4 GB, s | 5.92, 5.11, 5.69 | 8.66, 5.12, 5.80 |
+| Over the yardstick | 1.38, 1.24, 1.39 | 2.23, 1.21, 1.42 |
+| A step of 1 GB to 16 servers, s | 2.29, 2.13, 2.10 | |
+| Its push | 1.07, 0.96, 0.89 | |
+| The rival's step | 4.10, 4.01, 4.12 | |
+| CPU s/GB: the trainer | 3.04, 2.86, 2.75 | |
+| The hub | 6.34, 6.96, 6.55 | |
+| A server | 2.37, 1.96, 1.91 | |
+
+The upload shows no loss. The warm pull does: it meets its goal, but was slower than the release's in every pair, and its median by 11%. We have not looked for the cause.
+The step is as quick as at `5e3215fb`. Its push was slower in all three runs, but that commit did not run beside it.
+
+### Really trained weights
+
+SmolLM2-135M-Instruct was trained on Python's documentation and source, by AdamW at a rate of 1e-5, and saved as bf16 at every fifth step from 20 to 65. The passes ran in fp32, since this processor has no bf16 instructions.
+Each run took those ten files of 269 MB through a new `granary up --host-latency 50ms --host-bandwidth 12.5MB`, two seconds apart, and every pulled file equalled the pushed one.
+
+| Seconds | `granary push` | `granary pull --no-peers` | Sent |
+|---|---|---|---|
+| The first version | 0.76, 0.72, 0.70 | 0.41, 0.41, 0.42 | 232 MB |
+| The median of the other nine | 0.53, 0.50, 0.51 | 0.46, 0.43, 0.43 | 5.1 MB |
+| The range of all 27 | 0.46-0.57 | 0.39-0.47 | 5.1-5.5 MB |
+
+The clients' links had no cap, so here a patch saves bytes, but little of a push's time and none of a pull's.
