@@ -18,6 +18,7 @@ stopped for up to 1.5 s. Of 113 tests, run once each after the first fixes, two 
 | Kept copies | A cold check reads at most 1.3 times the checkpoint. Spare reads made it 1.34 and 1.85 | The limit stays 1.3. More makes the try void if all but 1.1 is counted as spare, and else fails |
 | A rank that is killed after its commit | It asks for a listing. It does not if the other rank has sent their common chunks first | It has a file of its own. A delay of 4 s fails the old test, and not the new |
 | A follower's spare | Rewriting a file to flip a byte is harmless. A follower that is copying it then gives up that spare, which probably caused the one failure | The byte is written in place |
+| A bucket's deleted base | Recoding ends within a grace of 1 s. Once two versions stayed plain, probably because it had not | The default grace, and a day that lasts until recoding ends. The limit is 32 days, where it was 12 graces |
 | A lost base or intermediate | Nothing mends it between the loss of its shards and that of its kept copy | The kept copy goes first |
 
 ## Checking the premise

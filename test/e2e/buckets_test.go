@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -190,7 +191,7 @@ func TestCheckpointsInABucketAreStoredAsPatches(t *testing.T) {
 }
 
 func TestABucketsPatchesGetANewBaseWhenTheirsIsDeleted(t *testing.T) {
-	c, w := startStoring(t, "--gc-grace="+grace.String()), newMaster(1, 4)
+	c, w := startStoring(t), newMaster(1, 4)
 	client := c.Client(cluster.Current)
 	runHF(t, client, "buckets", "create", bucketURL)
 	var steps []contents
@@ -203,13 +204,18 @@ func TestABucketsPatchesGetANewBaseWhenTheirsIsDeleted(t *testing.T) {
 	base, err := c.Inspect(bucket, "step-0/"+onlyShard)
 	must(t, err)
 	runHF(t, client, "buckets", "rm", "--recursive", "--yes", bucketURL+"/step-0")
-	for passes := 0; len(shardsOnDisk(c.Cluster, base.Bundles[0].Generation)) > 0 || status(t, c.Cluster).UniqueBytes > steps[0].size()*3/2; passes++ {
-		if passes == 12 {
-			t.Fatalf("the base is still on the hosts, or three steps of %d bytes take %d", steps[0].size(), status(t, c.Cluster).UniqueBytes)
+	leansOnBase := func(n int) bool {
+		f, err := c.Inspect(bucket, fmt.Sprint("step-", n, "/", onlyShard))
+		must(t, err)
+		return slices.Contains(f.Bundles[0].Patch.Carriers, struct{ Generation uint64 }{base.Bundles[0].Generation})
+	}
+	leaveTheHostsDayByDay(t, c.Cluster, func(days int) {
+		if days == 12 { // Recoding has the second week, which would otherwise pass in seconds. What is left after that is made plain.
+			eventually(t, "no step leans on the old base", func() bool { return !slices.ContainsFunc([]int{1, 2, 3}, leansOnBase) })
 		}
-		time.Sleep(grace)
-		granary(t, c.Cluster, "gc")
-		await(t, c.Cluster, cluster.Drained)
+	}, base.Bundles[0].Generation)
+	if stored := await(t, c.Cluster, cluster.Drained).UniqueBytes; stored > steps[0].size()*3/2 {
+		t.Fatalf("three steps of %d bytes take %d", steps[0].size(), stored)
 	}
 	must(t, c.Sim("drop-caches"))
 	dir := t.TempDir()

@@ -36,12 +36,19 @@ func (p stagedPatch) wantWhole() {
 // the default grace. Its clocks move on by a day each time that it has finished its daily pass, so the machine's speed plays no part.
 func leaveTheHostsInTime(t *testing.T, c *cluster.Cluster, gens ...uint64) {
 	t.Helper()
+	leaveTheHostsDayByDay(t, c, func(int) {}, gens...)
+}
+
+// leaveTheHostsDayByDay also calls afterPass on each day, which lasts until that returns.
+func leaveTheHostsDayByDay(t *testing.T, c *cluster.Cluster, afterPass func(days int), gens ...uint64) {
+	t.Helper()
 	const day, promised = 24 * time.Hour, 32
 	began, others := time.Now(), append(c.Nodes("gateway"), c.Nodes("stager")...)
 	for days := range promised + 1 {
 		shift := time.Duration(days) * day
 		shiftClocks(t, c, shift, "control")
 		eventually(t, "the daily pass has ended", func() bool { return awaitWarning(t, c).LastCleanup.After(began.Add(shift - day/2)) })
+		afterPass(days)
 		if slices.ContainsFunc(gens, func(gen uint64) bool { return len(shardsOnDisk(c, gen)) > 0 }) {
 			continue
 		}
