@@ -58,8 +58,10 @@ const (
 	V4 Version = 4
 	// V5 is the version of the fifth release.
 	V5 Version = 5
-	// V6 has not been released yet.
+	// V6 is the version of the sixth release.
 	V6 Version = 6
+	// V7 has not been released yet.
+	V7 Version = 7
 
 	// Floor is the lowest version at which this release serves users and does background work.
 	Floor Version = rpc.Floor
