@@ -220,3 +220,13 @@ const (
 	// SentBytesAwaitEachCommit keeps one push's commit from ending the care for the bytes that another has sent: see files/sent.go.
 	SentBytesAwaitEachCommit = V6
 )
+
+// What version 7 changed.
+const (
+	// BatchesLandOnce keeps receipts for a bucket's batches, and judges each by them: see committing/batches.go.
+	BatchesLandOnce = V7
+	// StepsLandOnce never commits a step again, whatever has gone since: see parts/repeats.go.
+	StepsLandOnce = V7
+	// HiddenPatchesCountAsPlain has a purge report the whole size of a bundle that another repository has patched.
+	HiddenPatchesCountAsPlain = V7
+)

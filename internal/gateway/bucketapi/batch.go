@@ -8,6 +8,7 @@ import (
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/buckets"
+	"granary/internal/catalog/repos/committing"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest"
@@ -21,28 +22,32 @@ type Writer struct {
 	OpenSource func(repos.RepoType, string) (repos.Repo, error)
 }
 
-// Apply applies the batch in a request's body, which the caller limits to MaxBody, and returns how many operations it had.
+// Batch is the operations of one request.
+type Batch []operation
+
+// Read reads the batch in a request's body, which the caller limits to MaxBody.
+func (w Writer) Read(body io.Reader) (Batch, error) {
+	return readBatch(w.Request.Context(), body, w.Request.ContentLength)
+}
+
+// Apply applies a batch, unless the outcome says that it has come twice or late.
 //
-// If any of them fails, none is applied, and the error is the whole request's. The API would allow an answer that lists the
+// If any operation fails, none is applied, and the error is the whole request's. The API would allow an answer that lists the
 // failures. But after that `hf sync --delete` goes on, and deletes the old checkpoint although the new one is not there.
-func (w Writer) Apply(body io.Reader) (operations int, _ error) {
-	all, err := readBatch(w.Request.Context(), body, w.Request.ContentLength)
-	if err != nil {
-		return 0, err
-	}
+func (w Writer) Apply(all Batch, sender *committing.Sender) (out committing.Outcome, _ error) {
 	large, err := w.findFiles(all)
 	if err != nil {
-		return 0, err
+		return out, err
 	}
-	cmd := buckets.Batch{User: w.User, Repo: w.Repo, Changes: make([]buckets.Change, len(all))}
+	cmd := buckets.Batch{User: w.User, Repo: w.Repo, Changes: make([]buckets.Change, len(all)), Sender: sender}
 	for i, op := range all {
 		cmd.Changes[i] = op.change
 	}
-	if _, err := repowrite.CommitFiles(w.Writer, cmd, cmd.Sums(), large); err != nil {
-		return 0, err
+	if out, err = repowrite.CommitFiles(w.Writer, cmd, cmd.Sums(), large); err != nil || !out.Lands() {
+		return out, err
 	}
 	ingest.Index(w.Cluster, w.Repo, large)
-	return len(all), nil
+	return out, nil
 }
 
 // findFiles gives each operation the SHA-256 of the file that it names. It returns the files that are worth preparing.

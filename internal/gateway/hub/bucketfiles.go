@@ -6,8 +6,6 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/accounts"
-	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/buckets"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/api"
@@ -58,17 +56,6 @@ func (c *call) replyEntries(list buckets.Listing) error {
 }
 
 func (c *call) bucketReadToken() error { return c.Xet.ReadToken(c.w, c.Request, c.caller, c.repo, "") }
-
-func (c *call) bucketBatch() error {
-	w := bucketapi.Writer{Writer: c.writer(), OpenSource: func(t repos.RepoType, name string) (repos.Repo, error) {
-		return c.Auth.Repo(c.Request, c.caller, t, name, accounts.Read)
-	}}
-	operations, err := w.Apply(http.MaxBytesReader(c.w, c.Request.Body, bucketapi.MaxBody))
-	if err != nil {
-		return err
-	}
-	return c.reply(object{"success": true, "processed": operations, "succeeded": operations, "failed": []object{}})
-}
 
 // bucketFile answers the HEAD or the GET of a file's download URL.
 func (c *call) bucketFile() error {

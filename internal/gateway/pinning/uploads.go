@@ -118,6 +118,11 @@ func (p Process) addStep(command, id uint64, value string) string {
 	return name
 }
 
+// addUploadStep is addStep for an upload that begins with this request.
+func (p Process) addUploadStep(value string) string {
+	return p.addStep(p.lastCommand(), 1+rand.Uint64N(1<<40), value)
+}
+
 // branchKey identifies the user and the branch. All pull requests share one key, because an upload to a new pull
 // request asks about main and then commits to a ref of its own.
 func (p Process) branchKey() string {
@@ -158,7 +163,7 @@ func (p Process) NoteUpload(paths []string, ignored func(i int) bool) error {
 	if len(paths) <= shortList {
 		value += list
 	}
-	name := p.addStep(p.lastCommand(), 1+rand.Uint64N(1<<40), value)
+	name := p.addUploadStep(value)
 	if shortList < len(paths) && len(paths) <= longList {
 		p.setUploadCookie(p.spareList(), name+"."+list, 0)
 	}
@@ -213,20 +218,26 @@ func (p Process) Sender(cmd committing.MakeCommit) (*committing.Sender, error) {
 	} else if p.isRust() {
 		return p.rustSender(cmd)
 	}
+	sender := p.describeSteps(cmd.LastWritten())
+	p.describeRequest(sender, cmd)
+	return sender, nil
+}
+
+// describeSteps lists the answers that the process has heard and the uploads that it has begun, each with whether it has the path.
+func (p Process) describeSteps(path string) *committing.Sender {
 	sender := &committing.Sender{Name: p.askedName()}
 	for _, s := range p.steps() {
 		if s.Value == heardValue {
 			sender.Heard = append(sender.Heard, committing.ShortID(s.id))
 		}
 	}
-	for s, has := range p.uploads(cmd.LastWritten()) {
+	for s, has := range p.uploads(path) {
 		if strings.HasSuffix(s.Value, lostSuffix) {
 			has = committing.No
 		}
 		sender.Uploads = append(sender.Uploads, committing.Upload{ID: s.id, Began: s.command, Has: has})
 	}
-	p.describeRequest(sender, cmd)
-	return sender, nil
+	return sender
 }
 
 // uploads yields the steps of the process's uploads to this branch, the newest first, and whether each has the path.

@@ -2,11 +2,13 @@ package buckets
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/objects"
 	"granary/internal/catalog/repos/quotas"
 	"granary/internal/catalog/repos/trees"
@@ -36,11 +38,12 @@ func hasRecord(sum catalog.SHA256) bool { return sum != Empty && sum != catalog.
 func init() { catalog.RegisterCommand(catalog.V6, "BucketBatch", Batch{}) }
 
 // Batch applies Changes in order: all of them, or none. Its files must be the user's to commit, and as safely stored as those of a commit.
-// A client's batch that is sent again is applied again.
+// Like a commit, a batch that comes twice or late undoes no later change.
 type Batch struct {
 	User    catalog.UserID
 	Repo    catalog.RepoID
 	Changes []Change
+	Sender  *committing.Sender `cbor:",omitzero" since:"7"`
 }
 
 // edit is a bucket during a batch. Its row and its summary are stored at the end.
@@ -53,33 +56,59 @@ type edit struct {
 }
 
 // Apply implements Command.
-func (c Batch) Apply(tx *catalog.Tx) (none struct{}, err error) {
+func (c Batch) Apply(tx *catalog.Tx) (out committing.Outcome, err error) {
 	e := edit{tx: tx, user: c.User, checked: map[catalog.SHA256]files.FileInfo{Empty: {SHA256: Empty}}}
 	if e.repo, e.summary, err = openAs(tx.View, c.User, c.Repo, accounts.Write); err != nil {
-		return none, err
+		return out, err
 	}
 	if len(c.Changes) > MaxChanges {
-		return none, catalog.Refuse(catalog.Invalid, "a batch can have at most %d operations", MaxChanges)
+		return out, catalog.Refuse(catalog.Invalid, "a batch can have at most %d operations", MaxChanges)
+	}
+	if out = c.admit(tx, e.repo); !out.Lands() {
+		return out, nil
 	}
 	before := e.repo.Bytes
 	for change := range catalog.Prefetching(tx, c.Changes, c.rowKeys) {
 		if change.deletes() {
 			e.delete(change.Path)
 		} else if err := e.put(change); err != nil {
-			return none, err
+			return out, err
 		}
 	}
 	if e.summary.Seq != tx.Meta().LastCommand {
-		return none, nil // it only deleted paths that were not there
+		return out, nil // it only deleted paths that were not there
 	}
 	if err := quotas.Check(tx.View, e.repo.Owner, e.repo.Bytes-before); err != nil {
-		return none, err
+		return out, err
 	}
 	e.repo.Modified, e.summary.Changed = tx.Now, tx.Now
 	repos.Put(tx, e.repo)
 	repos.NoteUsedInPrivate(tx, c.Repo)
 	summaries.Put(tx, catalog.IDKey(c.Repo), e.summary)
-	return none, nil
+	return out, nil
+}
+
+func (c Batch) admit(tx *catalog.Tx, bucket repos.Repo) committing.Outcome {
+	if !tx.Has(catalog.BatchesLandOnce) {
+		return committing.Outcome{}
+	}
+	request := committing.Batch{User: c.User, Bucket: bucket, Sender: c.Sender}
+	for _, change := range c.Changes {
+		request.Changes = append(request.Changes, trees.Change{Path: change.Path, SHA256: change.SHA256})
+	}
+	return request.Admit(tx, func() bool { return c.isApplied(tx.View) })
+}
+
+// isApplied reports whether each path has what the batch's last change of it would leave there.
+func (c Batch) isApplied(v *catalog.View) bool {
+	checked := map[string]bool{}
+	for _, change := range slices.Backward(c.Changes) {
+		if file, _ := paths.Get(v, pathKey(c.Repo, change.Path)); !checked[change.Path] && file.SHA256 != change.SHA256 {
+			return false
+		}
+		checked[change.Path] = true
+	}
+	return true
 }
 
 // rowKeys lists the rows of a change that lie scattered over the disk.
@@ -187,7 +216,10 @@ func (c Batch) RestsOn(v *catalog.View) (hashes []xet.Hash) {
 }
 
 // Audit implements catalog.Audited.
-func (c Batch) Audit(tx *catalog.Tx, _ struct{}) {
+func (c Batch) Audit(tx *catalog.Tx, out committing.Outcome) {
+	if !out.Lands() {
+		return
+	}
 	deleted := 0
 	for _, change := range c.Changes {
 		if change.deletes() {

@@ -104,6 +104,7 @@ func (c MakeCommit) openUploads(tx *catalog.Tx, made gitobj.Oid) int {
 // findings is what a user's receipts say about a request.
 type findings struct {
 	doubted   bool       // one includes it, and its process may have missed that answer
+	receipt   ShortID    // that receipt
 	repeatOf  gitobj.Oid // the commit of that receipt, if the request is certainly its repeat
 	contested bool       // that receipt's Contested
 	overtaken bool       // one has a path of the request's, and began after its process was last seen
@@ -137,6 +138,7 @@ func (c MakeCommit) searchReceipts(tx *catalog.Tx, at target) findings {
 				break
 			}
 			if !s.Once && !r.Once && r.includes(s.request) && s.mayHaveMissed(r, repo == c.Repo || revisions.HasCommit(tx.View, c.Repo, r.Commit)) {
+				s.receipt = r.ID
 				return s.findings
 			}
 			s.note(r)
@@ -206,7 +208,7 @@ func (s *search) mayHaveMissed(r sentCommit, reached bool) bool {
 		// A refused connection makes the client drop its cookies, so the receipt may be its own all the same. A preupload from
 		// before the receipt shows that it has not dropped them, and a new upload has one from after it.
 		isNew := anyBefore(s.uploadsOfPath(), r.Command) || s.heardSame || s.begunAfter(r.Command)
-		s.doubted = !isNew && reached && (r.Asked || r.Folder) && s.tx.Age(r.Time, s.tx.Now) < doubtFor
+		s.doubted = !isNew && reached && (r.Asked || r.Folder || r.Unanswered) && s.tx.Age(r.Time, s.tx.Now) < doubtFor
 	}
 	return s.doubted
 }

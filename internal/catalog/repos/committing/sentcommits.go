@@ -95,6 +95,8 @@ type sentCommit struct {
 	Contested bool `cbor:",omitzero" since:"5"`
 	// Branch is a hash of its branch. It is zero for a pull request, whose changes may reach a branch later.
 	Branch uint64 `cbor:",omitzero" since:"6"`
+	// Unanswered says that it is a batch's, and that no gateway is known to have sent its answer.
+	Unanswered bool `cbor:",omitzero" since:"7"`
 }
 
 // hashedChange is a short hash of a path, and one of the content that a commit left there.
@@ -238,21 +240,25 @@ func (c MakeCommit) holders(v *catalog.View, t repos.RepoType) []catalog.RepoID 
 	return append([]catalog.RepoID{c.Repo}, slices.DeleteFunc(earlier, func(id catalog.RepoID) bool { return id == c.Repo })...)
 }
 
-// keepSentCommit stores the receipt of the request, which has left the ref at made, and returns its ID. It drops the user's
-// oldest receipt if there are too many.
+// keepSentCommit stores the receipt of the request, which has left the ref at made, and returns its ID.
 func (c MakeCommit) keepSentCommit(tx *catalog.Tx, ref string, made gitobj.Oid, idle bool) ShortID {
+	r := c.sentCommit(tx, ref)
+	r.Commit, r.Idle = made, idle
+	r.Contested = tx.Has(catalog.CommitsLandOnce) && c.Parent != "" && c.openUploads(tx, made) > 1
+	c.keep(tx, r)
+	return r.ID
+}
+
+// keep stores a receipt, and drops the user's oldest if there are too many.
+func (c MakeCommit) keep(tx *catalog.Tx, r sentCommit) {
 	prefix, count := c.sentCommitsKey(c.Repo), uint64(1)
 	if newest, ok := sentCommits.First(tx.View, prefix); ok {
 		count += ^newest.U64At(len(prefix))
 	}
-	r := c.sentCommit(tx, ref)
-	r.Commit, r.Idle = made, idle
-	r.Contested = tx.Has(catalog.CommitsLandOnce) && c.Parent != "" && c.openUploads(tx, made) > 1
 	sentCommits.Put(tx, prefix.U64(^count), r)
 	if count > sentCommitsKept {
 		sentCommits.Delete(tx, prefix.U64(^(count - sentCommitsKept)))
 	}
-	return r.ID
 }
 
 // KeepReceipt records a commit that its sender will not repeat, so that a late request of the same user does not undo it.

@@ -1,0 +1,31 @@
+# A bucket's late or repeated batch destroyed a newer file
+
+A model found this, as an independent tester. A proxy delivered step 1's batch after its client had saved step 2, and the path went back.
+A deletion whose answer was lost was repeated, and took a colleague's new file. Nothing undoes a batch.
+
+## Cause
+
+`buckets.Batch` kept no receipt. It had only the fence, which needs a gateway that has seen the client leave.
+
+## Fix
+
+Batches now keep commits' receipts, and are judged by the same search (`committing/batches.go`). Two things differ, since a batch has no preupload.
+
+| Problem | Options | Chosen |
+|---|---|---|
+| Nothing gives the process a cookie before its batch. A deletion may be its first request, and the write token is fetched by the Xet library, which keeps none | Refuse every equal batch for a day. That refuses `rm`, `cp`, `rm`, which is plain use | The stock client's first try always gets a 307, which sets the cookie |
+| A refused connection drops the cookies, and a killed gateway causes just that. The Rust client has none | A second 307 after the change, as proof that it was heard. That answer can be lost as easily as the first | A receipt is `Unanswered` until its gateway reports that the answer has left |
+
+A repeat gets 200 if the paths are still as it left them, and otherwise one 412. It does not get its first answer, as a commit can: the hub cannot tell it from a new call after a failed one, and 200 would then be false.
+
+The first version sent that report without the user's token. The leader refused it, and a new process got a 412 for going back to an earlier file. `TestEqualBatchesThatAreMeantAllLand` showed that.
+
+## Cost, and what is left
+
+The stock client sends each batch's body twice, and each batch is two entries in the log.
+A repeat still passes for new if a proxy loses the answer and the client has no cookies. A client that is neither Python nor Rust is not judged, as with commits.
+
+## Tests
+
+`TestABatchThatComesTwiceOrLateUndoesNothing` and `TestARepeatWithoutCookiesIsRefusedUntilAnAnswerHasLeft`.
+The tester's script of the repeat dropped the first answer, which is now the 307, and so could judge nothing. Changed to drop the first answer of an applied batch, it fails on f27acecb and passes now.
