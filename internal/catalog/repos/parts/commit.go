@@ -128,6 +128,14 @@ func (c Commit) Apply(tx *catalog.Tx) (State, error) {
 		if err != nil {
 			return err
 		}
+		var key catalog.Key
+		if tx.Has(catalog.StepsLandOnce) {
+			key = s.madeByKey(tx.View)
+			if earlier, found := madeBy.Get(tx.View, key); found {
+				s.end(tx, c.Sender, repeatOf(tx.View, c.Repo, earlier, all.Changes))
+				return nil
+			}
+		}
 		head, err := committing.MayCommit{User: c.User, Repo: c.Repo, Rev: c.Rev}.Run(tx.View)
 		if err != nil {
 			return err
@@ -139,6 +147,7 @@ func (c Commit) Apply(tx *catalog.Tx) (State, error) {
 		if c.Whole && made.ID != head.ID {
 			revisions.MarkWhole(tx, c.Repo, made.ID)
 		}
+		madeBy.Put(tx, key, made.ID)
 		s.end(tx, c.Sender, outcome{Commit: made.ID})
 		return nil
 	})

@@ -69,5 +69,6 @@ func Expire(tx *catalog.Tx) (more bool) {
 
 // Erase deletes the rows of a repository that is gone for good. It returns true if the command's work was spent first.
 func Erase(tx *catalog.Tx, repo catalog.RepoID) (more bool) {
-	return steps.EraseRepo(tx, repo) || partRows.EraseRepo(tx, repo) || contents.EraseRepo(tx, repo) || outcomes.EraseRepo(tx, repo)
+	return steps.EraseRepo(tx, repo) || partRows.EraseRepo(tx, repo) || contents.EraseRepo(tx, repo) || outcomes.EraseRepo(tx, repo) ||
+		madeBy.EraseRepo(tx, repo)
 }

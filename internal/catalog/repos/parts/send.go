@@ -9,10 +9,8 @@ import (
 	"slices"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/committing"
-	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
 )
 
@@ -73,8 +71,8 @@ func (c Send) Apply(tx *catalog.Tx) (State, error) {
 	return c.act(tx.View, func(s *step) error {
 		if s.waits(tx.View, c.Sender) {
 			return nil
-		} else if c.isRepeat(tx.View, s) {
-			outcomes.Put(tx, c.outcomeKey(), outcome{Commit: s.Commit, Repeated: true})
+		} else if o, isRepeat := c.asRepeat(tx.View, s); isRepeat {
+			outcomes.Put(tx, c.outcomeKey(), o)
 			s.Uploading = slices.DeleteFunc(s.Uploading, func(part int) bool { return part == c.Part })
 		} else if err := c.enter(tx, s); err != nil {
 			return err
@@ -113,15 +111,6 @@ func (c Send) conflict(v *catalog.View, s *step) string {
 
 func (c Send) agreesWith(s *step) bool {
 	return len(s.Stages) == c.Parts && slices.Equal(s.Delete, c.Delete)
-}
-
-// isRepeat reports whether the step's commit was made with this very part, and still has its files.
-func (c Send) isRepeat(v *catalog.View, s *step) bool {
-	row, _ := partRows.Get(v, s.partKey(c.Part))
-	return c.agreesWith(s) && row.Files == c.Contents.digest() && revisions.HasCommit(v, c.Repo, s.Commit) &&
-		!slices.ContainsFunc(c.Contents.Changes, func(change trees.Change) bool {
-			return change.Kind.InBundles() && !files.IsCommitted(v, c.Repo, change.SHA256)
-		})
 }
 
 // enter has the sender join the unfinished step of that name, or else a new one. A conflict refuses both the sender and the step.

@@ -1,0 +1,54 @@
+package parts
+
+// This file keeps a step that is run again from being committed again, which would take its branch back.
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
+	"granary/internal/format/gitobj"
+)
+
+// madeBy has the commit of every step. Unlike a step's other rows, it lasts as long as the repository.
+var madeBy = catalog.NewTable[gitobj.Oid](0x76).AddedIn(catalog.V7).ByRepo() // repository, digest of the step and its parts
+
+// madeByKey is equal for complete steps with the same name, files and patterns.
+func (s *step) madeByKey(v *catalog.View) catalog.Key {
+	sum := sha256.New()
+	sum.Write(s.key.U64(uint64(len(s.Stages))))
+	for part := range s.Stages {
+		row, _ := partRows.Get(v, s.partKey(part))
+		sum.Write(row.Files[:])
+	}
+	for _, pattern := range s.Delete {
+		sum.Write([]byte(pattern + "\x00"))
+	}
+	return catalog.IDKey(s.key.U64At(0)).Bytes(sum.Sum(nil))
+}
+
+// asRepeat returns the outcome of a part with which the name's last commit was made. Such a part need not wait for the others.
+func (c Send) asRepeat(v *catalog.View, s *step) (_ outcome, isRepeat bool) {
+	row, _ := partRows.Get(v, s.partKey(c.Part))
+	if !c.agreesWith(s) || row.Files != c.Contents.digest() {
+		return outcome{}, false
+	}
+	o := repeatOf(v, c.Repo, s.Commit, c.Contents.Changes)
+	return o, o.isCommit() || s.isCommitted() && v.Has(catalog.StepsLandOnce)
+}
+
+// repeatOf is the outcome of files that come again after the commit was made with them. It is a refusal if that commit can
+// no longer give them, since success would say that they are saved.
+func repeatOf(v *catalog.View, repo catalog.RepoID, commit gitobj.Oid, changes []trees.Change) outcome {
+	if revisions.HasCommit(v, repo, commit) && !slices.ContainsFunc(changes, func(change trees.Change) bool {
+		return change.Kind.InBundles() && !files.IsCommitted(v, repo, change.SHA256)
+	}) {
+		return outcome{Commit: commit, Repeated: true}
+	}
+	return outcome{Refusal: refusal(fmt.Sprintf("this step was committed as %s, and that commit or some of its files have since been removed. "+
+		"It was not committed again, since that would take the branch back. If you mean to, give it another --step", commit))}
+}

@@ -1,0 +1,44 @@
+package parts_test
+
+import (
+	"strings"
+	"testing"
+
+	"granary/internal/catalog/repos/parts"
+	"granary/internal/catalog/repos/repostest"
+)
+
+func TestAStepThatIsRunAgainIsNeverCommittedAgain(t *testing.T) {
+	const purged, nameReused, expired = 1, 2, 4
+	for since := range 8 {
+		j := newJob(t)
+		push := func(step, first, second string) parts.State {
+			a, b := j.newRank(step, 0, 2, first), j.newRank(step, 1, 2, second)
+			j.run(a, b)
+			return a.heard
+		}
+		made := push("100", "a", "b").Commit
+		if since&nameReused != 0 {
+			push("100", "c", "d")
+		}
+		newest := push("200", "e", "f").Commit
+		if since&purged != 0 {
+			repostest.Purge(j.Rig, j.repo, 2, j.ranks[0].Contents.Changes[0].SHA256, j.ranks[1].Contents.Changes[0].SHA256)
+		}
+		if since&expired != 0 {
+			j.Now = j.Now.Add(2 * parts.MaxWait)
+			repostest.ReleaseAll(j.Rig)
+		}
+		again := push("100", "a", "b")
+		told := again.Commit == made && again.Repeated
+		if since&purged != 0 {
+			told = again.Refusal != nil && strings.Contains(again.Refusal.Message, made.String())
+		}
+		if !told || j.head().ID != newest {
+			t.Errorf("case %03b: the rerun heard %+v, and the head is that of step %s", since, again, j.head().Summary)
+		}
+		if push("100 once more", "a", "b").Commit != j.head().ID || j.head().ID == newest {
+			t.Errorf("case %03b: the same files under another name were not committed", since)
+		}
+	}
+}
