@@ -38,6 +38,7 @@ func main() {
 		args = []string{"--help"}
 	}
 	parser := parserFor(ctx, args[0])
+	parser.FatalIfErrorf(refuseEmpty(args))
 	command, err := parser.Parse(args)
 	parser.FatalIfErrorf(err)
 	if err := command.Run(); err != nil {

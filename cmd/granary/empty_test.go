@@ -1,0 +1,25 @@
+package main
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestAnEmptyArgumentIsRefused(t *testing.T) {
+	for line, refused := range map[string]bool{
+		"push|lab/model||--delete|*":      true,
+		"push|lab/model|out|--exclude|":   true,
+		"push|lab/model|out|--revision=":  true,
+		"release|lab/model|prod||--wait":  true,
+		"token|create|ann|--scope|":       true,
+		"push|lab/model|--base||":         true,
+		"push|lab/model|out|--base|":      false,
+		"push|lab/model|--base=|out":      false,
+		"push|lab/model|out|--message=x=": false,
+		"push|lab/model|lr=":              false,
+	} {
+		if err := refuseEmpty(strings.Split(line, "|")); (err != nil) != refused {
+			t.Errorf("%s gave %v", line, err)
+		}
+	}
+}
