@@ -3,7 +3,7 @@
 import sys
 
 import datasets
-from huggingface_hub import move_repo
+from huggingface_hub import create_bucket, move_repo
 from huggingface_hub.errors import HfHubHTTPError
 
 # By default, datasets also calls a dataset viewer and a download counter, neither of which is the hub.
@@ -22,7 +22,9 @@ if sys.argv[1] == "push":
     splits["train"].push_to_hub("admin/former")
     move_repo("admin/former", "admin/moved", repo_type="dataset")
     splits["test"].push_to_hub("admin/former")
-    for name in "admin/open", "admin/former":
+    create_bucket("admin/shared", private=False)
+    splits["test"].push_to_hub("buckets/admin/shared")
+    for name in "admin/open", "admin/former", "buckets/admin/shared":
         try:
             splits["train"].push_to_hub(name, private=True)
         except HfHubHTTPError as refusal:
@@ -35,3 +37,4 @@ else:
     assert [row["label"] for row in datasets.load_dataset("admin/rows", split="test", streaming=True)] == list(range(5))
     assert len(datasets.load_dataset("admin/open", split="train")) == 5
     assert len(datasets.load_dataset("admin/moved", split="train")) == 5
+    assert len(datasets.load_dataset("buckets/admin/shared", split="train")) == 5

@@ -63,7 +63,7 @@ func (c *call) createBucket(req bucketRequest) error {
 		return err
 	}
 	name := owner + "/" + c.Request.PathValue("name")
-	if repo, err := c.exactly(repos.Bucket, name, accounts.Write); err == nil {
+	if repo, err := c.existing(repos.Bucket, name); err == nil {
 		return c.created(repo, c.refusePublic(req.visibility, repo, catalog.Refuse(catalog.Exists, "the bucket %s already exists", repo.Name)))
 	} else if errors.Is(err, remote.ErrUnavailable) {
 		return err
@@ -80,6 +80,9 @@ func (c *call) deleteBucket() error {
 }
 
 func (c *call) bucketInfo() error {
+	if err := c.askWhatPushWants(); err != nil {
+		return err
+	}
 	infos, err := c.describeBuckets([]*repos.Repo{&c.repo})
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package hub
 // push_to_hub of the datasets library asks repo_info whether its repository exists, and says whether it wants a private one only
 // if the answer is no. Its private=True would so be lost on a public repository, and the rows be published. So that call is told
 // that a public repository is missing. The library then asks to create it, which fails for private=True, and otherwise goes on.
+// A push to a bucket does the same with bucket_info.
 //
 // Later in the push it calls repo_info again in the same way, and must then find the repository. By then it uses the name that it
 // was last given. Names are the same in any case, so the hub gives it the name in a mixed case, and knows the later calls by that.
@@ -22,7 +23,7 @@ import (
 // The library names pyarrow in the requests by which it loads a dataset.
 func (c *call) pushesDataset(repo repos.Repo) bool {
 	agent := c.Request.UserAgent()
-	return repo.Type == repos.Dataset && strings.HasPrefix(agent, "datasets/5.") && !strings.Contains(agent, "pyarrow/")
+	return (repo.Type == repos.Dataset || repo.Type == repos.Bucket) && strings.HasPrefix(agent, "datasets/5.") && !strings.Contains(agent, "pyarrow/")
 }
 
 // asToldToPush returns the repository with the name that an answer should give it.
