@@ -31,7 +31,7 @@ type Freed struct {
 //
 // A bundle that only one holder uses counts in full. Of a shared bundle, a holder frees the chunks that no other holder
 // has. The catalog does not know chunks' sizes, so each is taken to have the mean size of its bundle's.
-// Whoever has a patched bundle has what that needs of its carriers.
+// Whoever has a patched bundle has what that needs of its carriers. To one who must not learn of the patch, it is a plain bundle.
 func Freeable(ctx context.Context, v *catalog.View, holderOf func(catalog.RepoID, catalog.SHA256) uint32, holders map[uint32]Holder) (Freed, error) {
 	freed := Freed{map[uint32]int64{}, map[uint32]int64{}}
 	ownerOf := func(holder uint32) uint32 { return holders[holder].Owner }
@@ -43,8 +43,35 @@ func Freeable(ctx context.Context, v *catalog.View, holderOf func(catalog.RepoID
 		other := holders[holderOf(repo, catalog.SHA256{})]
 		return other.Public || other.Owner == ownerOf(holder)
 	})
-	err := eachGeneration(ctx, storage.CurrentRefs(v), mostRuns(v.Meta()), parts, func(ref bundle.Ref, runs []run) {
+	var isPatched bool // of the generation that is visited
+	generations := func(yield func(bundle.Ref) bool) {
+		isPatched = false
+		for ref := range storage.CurrentRefs(v) {
+			if !yield(ref) {
+				return
+			}
+		}
+		isPatched = true
+		for g := range storage.PatchedGenerations(v) {
+			if storage.CurrentGeneration(v, g.Ref.Hash).Ref == g.Ref && !yield(g.Ref) {
+				return
+			}
+		}
+	}
+	err := eachGeneration(ctx, generations, mostRuns(v.Meta()), parts, func(ref bundle.Ref, runs []run) {
 		known := revealUnseen(runs)
+		if isPatched {
+			told := map[uint32]bool{} // the owners who take it for plain
+			for _, r := range runs[:known] {
+				told[ownerOf(r.holder)] = true
+			}
+			for seen := range seenByOwners(ref.Chunks(), runs, holders) {
+				if told[ownerOf(seen[0].holder)] {
+					add(freed.Discreet, ref, seen)
+				}
+			}
+			return
+		}
 		add(freed.Exact, ref, runs)
 		for seen := range seenByOwners(ref.Chunks(), runs[:known], holders) {
 			add(freed.Discreet, ref, seen)
@@ -53,10 +80,11 @@ func Freeable(ctx context.Context, v *catalog.View, holderOf func(catalog.RepoID
 	return freed, err
 }
 
-// unseen is added to the holder of a carrier's chunks if that holder must not learn of the patch.
+// unseen is added to the holder of a part that is not counted in what that holder is told.
 const unseen = 1 << 31
 
-// storedParts yields the files' parts of plain bundles. For a patched bundle it yields the parts of its carriers.
+// storedParts yields the files' parts of bundles. For a patched bundle it also yields the parts of its carriers.
+// Those are unseen if the holder must not learn of the patch, and otherwise the bundle's own part is.
 func storedParts(v *catalog.View, recipes iter.Seq2[files.Recipe, uint32], canRead func(holder uint32, _ catalog.RepoID) bool) iter.Seq[part] {
 	return func(yield func(part) bool) {
 		yieldStored := func(p part) bool {
@@ -64,10 +92,13 @@ func storedParts(v *catalog.View, recipes iter.Seq2[files.Recipe, uint32], canRe
 			if patch == nil {
 				return yield(p)
 			}
-			if !patch.VisibleTo(func(repo catalog.RepoID) bool { return canRead(p.holder, repo) }) {
+			own := p
+			if patch.VisibleTo(func(repo catalog.RepoID) bool { return canRead(p.holder, repo) }) {
+				own.holder += unseen
+			} else {
 				p.holder += unseen
 			}
-			return !slices.ContainsFunc(patch.Carriers, func(c storage.Carrier) bool { return !yield(part{c.Hash, c.Chunks, p.holder}) })
+			return yield(own) && !slices.ContainsFunc(patch.Carriers, func(c storage.Carrier) bool { return !yield(part{c.Hash, c.Chunks, p.holder}) })
 		}
 		for recipe, holder := range recipes {
 			if !yieldParts(recipe, holder, yieldStored) {
@@ -155,7 +186,7 @@ func FreeableFiles(ctx context.Context, v *catalog.View, going []File, hidden fu
 	return freed[leaving], err
 }
 
-// bundlesOf returns the plain generations on which the files rest, and a test for the bundles that rest on those. If they are
+// bundlesOf returns the files' generations and those on which they rest, and a test for the bundles that rest on those. If they are
 // very many, it returns all.
 func bundlesOf(v *catalog.View, some []File) (iter.Seq[bundle.Ref], func(xet.Hash) bool) {
 	theirs := map[xet.Hash]bool{}
@@ -165,12 +196,11 @@ func bundlesOf(v *catalog.View, some []File) (iter.Seq[bundle.Ref], func(xet.Has
 			if theirs[hash] {
 				continue
 			}
-			for _, g := range storage.Carriers(v, hash) {
+			for _, g := range append(storage.Carriers(v, hash), storage.CurrentGeneration(v, hash)) {
 				if !theirs[g.Ref.Hash] {
 					theirs[g.Ref.Hash], generations = true, append(generations, g.Ref)
 				}
 			}
-			theirs[hash] = true
 		}
 		if len(theirs) > mostSingledOut {
 			return storage.CurrentRefs(v), func(xet.Hash) bool { return true }

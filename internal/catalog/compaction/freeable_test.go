@@ -75,12 +75,13 @@ func TestWhoeverHasAPatchedBundleHasItsCarriers(t *testing.T) {
 	want("a purge of the patched file", purge(second), catalogtest.PatchLen)
 
 	// Somebody who may not read the run uploads the same bytes, and is left as the only user of both carriers.
-	copied := commit(r, theirs, next, 10)
+	// They are told what they would be of a plain bundle.
+	copied, plain := commit(r, theirs, next, 10), int64(storage.CurrentGeneration(r.View(), next).Ref.BodyLen)
 	purge(first)
 	want("the stranger, for an operator,", count().Exact[stranger], all)
-	want("the stranger", count().Discreet[stranger], 0)
-	want("the stranger's file", dryRun(copied), 0)
-	want("the stranger's purge", purge(copied), 0)
+	want("the stranger", count().Discreet[stranger], plain)
+	want("the stranger's file", dryRun(copied), plain)
+	want("the stranger's purge", purge(copied), plain)
 }
 
 // commit commits a file that has a bundle's first chunks.

@@ -142,6 +142,8 @@ func Purge(tx *catalog.Tx, repo catalog.RepoID, sum catalog.SHA256) (freed int64
 				freed += int64(g.Ref.BodyLen)
 			case g.Patch.Pack().Repo == repo: // the size of another's patch would tell of its base
 				freed += int64(g.Patch.Len)
+			case tx.Has(catalog.HiddenPatchesCountAsPlain):
+				freed += int64(g.Ref.BodyLen)
 			}
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"net/http"
-	"slices"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
@@ -95,27 +94,7 @@ func (s *Server) Inspect(ctx context.Context, who api.Admission, operator bool, 
 	if len(first) > 0 && first[0].Path != e.Name {
 		out.CopyOf, out.NewBytes = first[0].Path, 0
 	}
-	for hashes := range slices.Chunk(file.Bundles, 1000) {
-		bundles, err := remote.Call(ctx, s.cluster, leaderapi.InspectMethod, hashes)
-		if err != nil {
-			return out, err
-		}
-		out.Bundles = append(out.Bundles, bundles...)
-	}
-	readable := map[catalog.RepoID]bool{who.Repo: true}
-	hidden := func(repo catalog.RepoID) bool {
-		if _, known := readable[repo]; !known {
-			who.Repo = repo
-			readable[repo] = operator || who.Holds(ctx, s.cluster) == nil
-		}
-		return !readable[repo]
-	}
-	for i, b := range out.Bundles {
-		if b.Patch == nil || slices.ContainsFunc(b.Patch.Repos, hidden) {
-			out.Bundles[i].Patch = nil
-		} else {
-			b.Patch.Repos = nil
-		}
-	}
-	return out, nil
+	bundles, err := api.Viewer{Admission: who, Operator: operator}.Inspect(ctx, s.cluster, file.Bundles)
+	out.Bundles = append(out.Bundles, bundles...)
+	return out, err
 }

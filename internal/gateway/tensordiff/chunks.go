@@ -71,7 +71,7 @@ func (c Comparer) load(repo reporead.Reader, l *chunkList, e *trees.TreeEntry, w
 	defer memory.Done(ctx, reserved)
 	patches := make([]*patched, len(f.Refs))
 	if withPatches {
-		c.findPatches(ctx, f.Refs, patches)
+		c.findPatches(repo.Lookup, f.Refs, patches)
 	}
 	return c.Files.EachPart(ctx, f, 0, f.Size, func(part fileread.Layout, at int64) error {
 		return c.Files.EachTerm(ctx, part, func(i int, table bundle.Table) error {
@@ -96,10 +96,13 @@ func cut(data []byte) (chunks []chunk) {
 	return chunks
 }
 
-// findPatches fills in the bundles that are patched. One whose index cannot be read counts as plain, and so tells nothing.
-func (c Comparer) findPatches(ctx context.Context, refs []bundle.Ref, out []*patched) {
+// findPatches fills in the bundles whose patches the viewer may know of. One that cannot be looked up counts as plain, and so tells nothing.
+func (c Comparer) findPatches(l api.Lookup, refs []bundle.Ref, out []*patched) {
 	const indexesAtOnce = 8
-	_ = parallel.For(ctx, len(refs), indexesAtOnce, func(ctx context.Context, i int) error {
+	_ = parallel.For(l.Request.Context(), len(refs), indexesAtOnce, func(ctx context.Context, i int) error {
+		if seen, _ := c.viewer.Inspect(ctx, l.Cluster, []xet.Hash{refs[i].Hash}); len(seen) == 0 || seen[0].Patch == nil {
+			return nil
+		}
 		if x, err := c.Index(ctx, refs[i]); err == nil && x != nil {
 			out[i] = &patched{costs: x.ChunkCosts()}
 			for _, s := range x.Plan {

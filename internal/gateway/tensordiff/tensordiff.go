@@ -15,6 +15,7 @@ import (
 	"granary/internal/format/checkpoint"
 	"granary/internal/format/pack"
 	"granary/internal/format/safetensors"
+	"granary/internal/gateway/api"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/reporead"
@@ -67,6 +68,8 @@ type Comparer struct {
 	Files *fileread.Reader
 	// Index returns the index of a patched generation, and nil for a plain one.
 	Index func(context.Context, bundle.Ref) (*pack.Index, error)
+
+	viewer api.Viewer // is set by Compare
 }
 
 // IsWeights reports whether a path has the name of a file that Compare looks into.
@@ -74,7 +77,8 @@ func IsWeights(path string) bool { return strings.HasSuffix(strings.ToLower(path
 
 // Compare lists the tensors of the changed safetensors files, by Verdict and then in the files' order. It also returns the paths
 // that it has compared, which leave out any with a version that is not what its name says.
-func (c Comparer) Compare(repo reporead.Reader, changes []trees.Difference) (tensors []Tensor, compared map[string]bool, _ error) {
+func (c Comparer) Compare(repo reporead.Reader, viewer api.Viewer, changes []trees.Difference) (tensors []Tensor, compared map[string]bool, _ error) {
+	c.viewer = viewer
 	changes = slices.DeleteFunc(slices.Clone(changes), func(d trees.Difference) bool { return !IsWeights(d.Path) })
 	const headersAtOnce = 8
 	listed := make([][2][]Version, len(changes))

@@ -95,7 +95,8 @@ func (p *webPage) tensorChanges(data fields, changes []trees.Difference) (compar
 	defer cancel()
 	repo := p.reader()
 	repo.Request = repo.Request.WithContext(ctx)
-	tensors, compared, err := p.tensors.Compare(repo, changes)
+	viewer := api.Viewer{Admission: api.NewAdmission(p.Request, p.Caller, p.Repo), Operator: p.Caller.Operator}
+	tensors, compared, err := p.tensors.Compare(repo, viewer, changes)
 	switch {
 	case errors.Is(err, memory.ErrBusy):
 		return nil, err
