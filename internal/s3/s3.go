@@ -135,6 +135,8 @@ func (f *Folder) explain(key string, err error) error {
 	}
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		err = fs.ErrNotExist
+	} else if errors.Is(err, fs.ErrNotExist) { // a file on this machine is missing, such as the credentials
+		err = errors.New(err.Error())
 	}
 	return fmt.Errorf("%v/%s: %w", f, key, err)
 }

@@ -1,7 +1,9 @@
 package s3
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -60,6 +62,15 @@ func TestAListingOutOfOrderIsAnError(t *testing.T) {
 		fmt.Fprint(w, "<ListBucketResult><Contents><Key>host/b</Key></Contents><Contents><Key>host/a</Key></Contents></ListBucketResult>")
 	})
 	if err := f.List(t.Context(), "", "", func(string, int64) bool { return true }); err == nil || !strings.Contains(err.Error(), "in order") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestMissingCredentialsAreNotAMissingObject(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	f := must.Get(Open("s3://lab/host?region=r&endpoint=" + server.URL + "&credentials=" + t.TempDir() + "/gone"))
+	if _, err := f.Size(t.Context(), "key"); err == nil || errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("got %v", err)
 	}
 }
