@@ -78,7 +78,7 @@ func TestAdviceNamesOnlyCommandsAndFlagsThatExist(t *testing.T) {
 
 func TestRestoreFillsTheFolderThatTheUnitReads(t *testing.T) {
 	t.Chdir("../..")
-	unit := regexp.MustCompile(`--dir (\S+)`).FindSubmatch(must.Get(os.ReadFile("deploy/granary@.service")))[1]
+	unit := regexp.MustCompile(`GRANARY_DIR=(\S+)`).FindSubmatch(must.Get(os.ReadFile("deploy/granary@.service")))[1]
 	_, line, _ := strings.Cut(strings.ReplaceAll(string(must.Get(os.ReadFile("docs/backup.md"))), "\\\n", ""), " granary control restore")
 	line, _, _ = strings.Cut(line, "\n")
 	parsed := must.Get(newParser(t.Context()).Parse(strings.Fields("control restore" + line)))

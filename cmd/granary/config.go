@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 
@@ -84,10 +85,29 @@ func (c *config) Resolve(command *kong.Context, _ *kong.Path, flag *kong.Flag) (
 
 // Validate refuses a key that is no flag of the command being run. Kong calls it after Resolve.
 func (c *config) Validate(*kong.Application) error {
+	flags := c.command.Flags()
 	for _, s := range c.settings {
-		if !slices.ContainsFunc(c.command.Flags(), func(flag *kong.Flag) bool { return flag.Name == s.name }) {
+		if i := slices.IndexFunc(flags, func(flag *kong.Flag) bool { return flag.Name == s.name }); i < 0 {
 			return c.errorAt(s.offset, "the configuration file sets %q, which is not a flag of `granary %s`", s.name, c.command.Command())
+		} else if dir, isText := s.value.(string); isText && s.name == "dir" {
+			if err := checkOnlyFolder(dir, flags[i].Target.String()); err != nil {
+				return c.errorAt(s.offset, "%v", err)
+			}
 		}
+	}
+	return nil
+}
+
+// checkOnlyFolder refuses a node whose file names one folder while its data goes, or has gone, to another. Such a node
+// would keep its data where the operator does not expect it, or start without it.
+func checkOnlyFolder(inFile, inUse string) error {
+	const advice = `Copy the node's data to that "dir" and empty the other folder, or take "dir" out of the file`
+	if filepath.Clean(inFile) != filepath.Clean(inUse) {
+		return errors.New(`the file sets "dir", and --dir names another folder: use the systemd unit of this release. ` + advice)
+	}
+	usual := os.Getenv("GRANARY_DIR")
+	if left, _ := os.ReadDir(usual); len(left) > 0 && filepath.Clean(usual) != filepath.Clean(inFile) {
+		return fmt.Errorf(`the file sets "dir", and the default folder %s is not empty. %s`, usual, advice)
 	}
 	return nil
 }

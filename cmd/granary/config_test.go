@@ -65,3 +65,28 @@ func TestOnlyAClockMayBeSetBack(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeNeverPassesOverTheFolderThatItsFileNames(t *testing.T) {
+	const bucket = "s3://lab/host-0?endpoint=http://127.0.0.1:1"
+	path, state := filepath.Join(t.TempDir(), "host.json"), t.TempDir()
+	t.Setenv("GRANARY_DIR", state)
+	folder := func(settings string, flags ...string) string {
+		must.Do(os.WriteFile(path, []byte(`{"name": "host-0", "key": "k", "capacity": "1TB"`+settings+`}`), 0o600))
+		command, err := newParser(t.Context()).Parse(append([]string{"node", "host", "--config", path}, flags...))
+		if err != nil {
+			return err.Error()
+		}
+		return command.Selected().Target.Interface().(node.Host).Dir
+	}
+	inBucket := `, "dir": "` + bucket + `"`
+	if plain, named := folder(""), folder(inBucket); plain != state || named != bucket {
+		t.Errorf("the folder is %q by default, and %q if the file names a bucket", plain, named)
+	}
+	if got := folder(inBucket, "--dir", state); !strings.Contains(got, "--dir names another") {
+		t.Errorf("two folders gave %q", got)
+	}
+	must.Do(os.WriteFile(filepath.Join(state, "shard"), nil, 0o600))
+	if got := folder(inBucket); !strings.Contains(got, "is not empty") {
+		t.Errorf("leaving a folder with data behind gave %q", got)
+	}
+}

@@ -33,7 +33,7 @@ var _ = promauto.NewGaugeFunc(prometheus.GaugeOpts{Name: "granary_clock_offset_s
 // Common holds the flags of every role.
 type Common struct {
 	Name      string     `required:"" help:"This node's name, such as gateway-2. It starts with the role."`
-	Dir       string     `required:"" placeholder:"DIR" help:"Folder for this node's state, and nothing else. A host may also have s3://BUCKET/PREFIX?endpoint=URL."`
+	Dir       string     `required:"" env:"GRANARY_DIR" placeholder:"DIR" help:"Folder for this node's state, and nothing else. A host may also have s3://BUCKET/PREFIX?endpoint=URL."`
 	Listen    string     `default:":7000" placeholder:"ADDR" help:"Where other nodes call this one (default ${default}). TLS is on except on loopback; a prefix of http:// or https:// overrides that."`
 	OpsListen string     `placeholder:"ADDR" help:"Where to serve /metrics, /healthz, /readyz and /debug/pprof. There is no access check, so keep it private."`
 	LogLevel  slog.Level `default:"info" help:"debug, info, warn or error."`
