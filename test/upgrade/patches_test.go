@@ -10,8 +10,12 @@ import (
 )
 
 func TestReleasedWeightsAreRecodedAndServeAsABase(t *testing.T) {
+	forEach(t, trainAcrossTheUpgrade, fifthRelease, sixthRelease)
+}
+
+func trainAcrossTheUpgrade(t *testing.T, from release) {
 	const repo = "admin/model"
-	in, weights := start(t, fifthRelease), checkpoint.New(1, 4<<20, 1)
+	in, weights := start(t, from), checkpoint.New(1, 4<<20, 1)
 	saved := map[string]*checkpoint.Checkpoint{} // by commit
 	uploadStep := func() {
 		weights = weights.Next(checkpoint.Step)

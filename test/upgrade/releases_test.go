@@ -23,6 +23,7 @@ var (
 	thirdRelease  = release{"third release", 3, buildOnce("47086b575c0edda756f3b3ad6f7c55239ca8cac0")}
 	fourthRelease = release{"fourth release", 4, buildOnce("e2f398feaf148676cd70de0f7877639819eb917d")}
 	fifthRelease  = release{"fifth release", 5, buildOnce("d8ac3a65baaa93b678be1adb3b3328899fd14faf")}
+	sixthRelease  = release{"sixth release", 6, buildOnce("f27acecbacc3d49a556ddf3ac8b78aa9ad89f350")}
 )
 
 // forEach runs the test on each of the releases.
