@@ -17,7 +17,7 @@ import (
 const (
 	blocksShared = 16
 	endsShared   = 64
-	leastMemory  = 24 << 20
+	leastMemory  = 6 * pack.LeastSweepLen
 )
 
 // rebuilding is what a Reader's reads of patched generations share.
@@ -43,6 +43,17 @@ func (r *Reader) LimitMemory(n int64) {
 	r.memorySize = max(n, leastMemory)
 	r.memory = fair.NewPool(r.memorySize)
 	r.ends = newRecent[*sharedEnd, struct{}](min(int(r.memorySize/2/endLen), endsShared))
+}
+
+// aheadLen is how much a step reads ahead if its carriers' bytes do not fit. That is a third of the half of the memory that it may have.
+func (r *rebuilding) aheadLen() int64 { return r.memorySize / 6 }
+
+// sweepLen divides the other two thirds between the levels of a scattered patch.
+func (r *rebuilding) sweepLen(g storage.Generation) int {
+	if g.Patch.IsDeep() {
+		return int(r.aheadLen())
+	}
+	return int(2 * r.aheadLen())
 }
 
 // WasPlain reports whether a generation that the Reader has just read has pieces of its own, and is not patched.
@@ -99,7 +110,8 @@ func blamePatch(err error) error {
 }
 
 // Verify rebuilds a patched generation from a fresh read of its carriers, and checks every chunk against its hash. If the
-// patch is at fault, the error wraps shardio.ErrWrongBytes. It takes about twice the generation's length in memory.
+// patch is at fault, the error wraps shardio.ErrWrongBytes. It takes about twice the generation's length in memory,
+// beside what it reserves of the Reader's.
 func (r *Reader) Verify(ctx context.Context, ref bundle.Ref) error {
 	g, err := r.lookUp(ctx, ref)
 	if err != nil {
@@ -112,12 +124,24 @@ func (r *Reader) Verify(ctx context.Context, ref bundle.Ref) error {
 	if err != nil {
 		return err
 	}
-	needs, size, err := needsOf(src, x, 0, ref.Chunks())
-	if err == nil && size <= 2*ref.Len() {
-		err = src.Load(needs)
-	}
-	if err != nil {
+	if x, err = x.Sweeping(src, 0, ref.Chunks(), r.sweepLen(g)); err != nil {
 		return err
+	}
+	reserved := x.SweepMemory(0, ref.Chunks())
+	if needs, size, err := needsOf(src, x, 0, ref.Chunks()); err != nil {
+		return err
+	} else if size > 2*ref.Len() {
+		reserved += r.aheadLen()
+		src.ReadAhead(r.aheadLen())
+	} else if err := src.Load(needs); err != nil {
+		return err
+	}
+	if reserved > 0 {
+		owner := uint64(g.Patch.Pack().Repo)
+		if err := r.reserve(ctx, owner, reserved); err != nil {
+			return err
+		}
+		defer r.memory.Release(owner, reserved)
 	}
 	return blamePatch(x.Verify(src))
 }

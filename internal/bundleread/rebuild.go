@@ -6,10 +6,14 @@ package bundleread
 // memory, while the earlier steps are rebuilt in order. A block of which the read wants only a part is a step of its own.
 // It is shared with other reads for a few seconds, since the neighbouring range usually wants the rest.
 //
+// A scattered patch costs as much for one block as for many (see pack.Index.Sweeping). So each of its steps is one sweep, and
+// none is shared.
+//
 // Steps take their memory in order, and a block is shared only once it has its memory. So no read that holds memory
 // ever waits for a step that lacks it.
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -95,10 +99,14 @@ func (r *Reader) plainIntermediates(ctx context.Context, x *pack.Index) (plain [
 func (r *Reader) rebuildBy(ctx context.Context, x *pack.Index, g storage.Generation, t *target) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	b := &rebuild{Reader: r, owner: uint64(g.Patch.Pack().Repo), index: x, src: r.Source(ctx, g.CarrierRefs...), target: t, isDeep: g.Patch.IsDeep()}
+	b := &rebuild{Reader: r, owner: uint64(g.Patch.Pack().Repo), src: r.Source(ctx, g.CarrierRefs...), target: t, isDeep: g.Patch.IsDeep()}
+	from, to := x.Table.ChunkAt(int(t.checked)), x.Table.ChunkAt(int(t.end())-1)+1
+	if b.index, err = x.Sweeping(b.src, from, to, r.sweepLen(g)); err != nil {
+		return blamePatch(err)
+	}
 	started := make(chan *step, stepsAhead)
 	defer b.work.Wait()
-	steps := b.steps()
+	steps := b.steps(from, to)
 	go func() {
 		defer close(started)
 		for len(steps) > 0 && ctx.Err() == nil {
@@ -124,15 +132,15 @@ func (r *Reader) rebuildBy(ctx context.Context, x *pack.Index, g storage.Generat
 	return blamePatch(err)
 }
 
-// steps cuts up what the target still lacks.
-func (b *rebuild) steps() (steps []*step) {
-	table := b.index.Table
-	from, to := table.ChunkAt(int(b.target.checked)), table.ChunkAt(int(b.target.end())-1)+1
+// steps cuts up the chunks [from, to), which the target still lacks.
+func (b *rebuild) steps(from, to int) (steps []*step) {
+	table, isScattered := b.index.Table, b.index.SweepLen() > 0
+	longest := cmp.Or(b.index.SweepLen(), min(stepLen, int(b.memorySize/4)))
 	off, stop := int(b.target.starts[1]), int(b.target.starts[len(b.target.parts)-1]) // what the caller asked for
 	for at := from; at < to; at = steps[len(steps)-1].to {
 		first, end := b.index.Widen(at, at+1)
-		shared := table.Offset(first) < off || table.Offset(end) > stop
-		if last := len(steps) - 1; last >= 0 && !shared && !steps[last].shared && table.Offset(end)-table.Offset(steps[last].from) <= min(stepLen, int(b.memorySize/4)) {
+		shared := !isScattered && (table.Offset(first) < off || table.Offset(end) > stop)
+		if last := len(steps) - 1; last >= 0 && !shared && !steps[last].shared && table.Offset(end)-table.Offset(steps[last].from) <= longest {
 			steps[last].to = end
 		} else {
 			steps = append(steps, &step{from: first, to: end, shared: shared, ready: make(chan struct{})})
@@ -145,10 +153,15 @@ func (b *rebuild) steps() (steps []*step) {
 // replaces those that another read has begun with that read's.
 func (b *rebuild) start(ctx context.Context, steps []*step) {
 	src := b.src.Fork()
-	_, size, err := needsOf(src, b.index, steps[0].from, steps[len(steps)-1].to)
-	if size > b.memorySize/2 { // The steps lean on little pieces of many chunks. Those are read one by one.
-		size = 0
+	from, to := steps[0].from, steps[len(steps)-1].to
+	_, size, err := needsOf(src, b.index, from, to)
+	forSweeps := b.index.SweepMemory(from, to)
+	fits := size+forSweeps <= b.memorySize/2
+	if !fits { // The steps lean on little pieces of many chunks.
+		size = b.aheadLen()
+		src.ReadAhead(size)
 	}
+	size += forSweeps
 	if err == nil {
 		err = b.reserve(ctx, b.owner, size)
 	}
@@ -165,14 +178,14 @@ func (b *rebuild) start(ctx context.Context, steps []*step) {
 		}
 	}
 	if err == nil {
-		b.work.Go(func() { b.fetch(src, own, size) })
+		b.work.Go(func() { b.fetch(src, own, size, fits) })
 	}
 }
 
-// fetch loads the bytes of steps for which size bytes have been reserved, and rebuilds those that are shared.
-func (b *rebuild) fetch(src *Source, steps []*step, size int64) {
+// fetch loads the bytes of steps for which size bytes have been reserved, if they fit, and rebuilds those that are shared.
+func (b *rebuild) fetch(src *Source, steps []*step, size int64, fits bool) {
 	var err error
-	if len(steps) > 0 && size > 0 {
+	if len(steps) > 0 && fits {
 		var needs []pack.Base
 		if needs, err = b.index.Needs(src, steps[0].from, steps[len(steps)-1].to); err == nil {
 			err = src.load(needs, b.readCarrier)

@@ -15,13 +15,13 @@ import (
 	"granary/internal/pool"
 )
 
-// runsAtOnce is how many runs of chunks one Load reads at a time.
-const runsAtOnce = 8
+// readsAtOnce is how many tables, or runs of chunks, one Source reads at a time.
+const readsAtOnce = 32
 
 // Source is a pack.Source that reads through a Reader. It serves one goroutine, and must be closed.
 //
 // It stays with one generation of each bundle, and fails with ErrGone if that goes. It reads frames when they are asked
-// for, unless Load has brought them. On a stager it reads that stager's own copies from its disk, and gives the keepers
+// for, unless Load or ReadAhead has brought them. On a stager it reads that stager's own copies from its disk, and gives the keepers
 // what it had to fetch.
 type Source struct {
 	reader  *Reader
@@ -34,6 +34,7 @@ type Source struct {
 	scratch *[]byte
 
 	gathered gathered
+	ahead    ahead
 }
 
 var blockBuffers pool.Of[[]byte]
@@ -78,10 +79,10 @@ func (s *Source) Close() {
 	s.loaded, s.release, s.scratch = nil, nil, nil
 }
 
-func (s *Source) choose(hash xet.Hash) (c chosen, err error) {
+func (s *Source) choose(ctx context.Context, hash xet.Hash) (c chosen, err error) {
 	if known, ok := s.bundles.Load(hash); ok {
 		c = known.(chosen)
-	} else if refs, err := s.reader.Current(s.ctx, hash); err != nil {
+	} else if refs, err := s.reader.Current(ctx, hash); err != nil {
 		return c, err
 	} else {
 		known, _ = s.bundles.LoadOrStore(hash, chosen{ref: refs[0]})
@@ -94,7 +95,7 @@ func (s *Source) choose(hash xet.Hash) (c chosen, err error) {
 		c.table = s.reader.Shelf.Table(c.ref)
 	}
 	if c.table == nil {
-		c.table, err = s.reader.Table(s.ctx, c.ref)
+		c.table, err = s.reader.Table(ctx, c.ref)
 	}
 	s.bundles.Store(hash, c)
 	return c, err
@@ -105,8 +106,21 @@ func (s *Source) Table(hash xet.Hash) (bundle.Table, error) {
 	if b, ok := s.held[hash]; ok {
 		return b.Table, nil
 	}
-	c, err := s.choose(hash)
+	c, err := s.choose(s.ctx, hash)
 	return c.table, err
+}
+
+// LoadTables implements pack.Source.
+func (s *Source) LoadTables(hashes []xet.Hash) error {
+	lacking := slices.DeleteFunc(slices.Clone(hashes), func(hash xet.Hash) bool {
+		_, isHeld := s.held[hash]
+		known, ok := s.bundles.Load(hash)
+		return isHeld || ok && known.(chosen).table != nil
+	})
+	return parallel.For(s.ctx, len(lacking), readsAtOnce, func(ctx context.Context, i int) error {
+		_, err := s.choose(ctx, lacking[i])
+		return err
+	})
 }
 
 // Hold gives the Source, and its later forks, a bundle that is only in memory.
@@ -127,11 +141,16 @@ func (s *Source) Frames(hash xet.Hash, from, to int) ([]byte, error) {
 	}
 	for _, runs := range [...][]run{s.loaded, s.gathered.fetched} {
 		for _, r := range runs {
-			if r.ref.Hash == hash && r.from <= from && to <= r.to {
-				start := r.table.Offset(r.from)
-				return r.frames[r.table.Offset(from)-start : r.table.Offset(to)-start], nil
+			if r.from <= from && from < r.to && r.ref.Hash == hash {
+				return r.part(from, min(to, r.to)).frames, nil
 			}
 		}
+	}
+	if s.ahead.skipTo(hash, from) {
+		if err := s.loadAhead(); err != nil {
+			return nil, err
+		}
+		return s.Frames(hash, from, to)
 	}
 	r, err := s.run(hash, from, to)
 	if err != nil {
@@ -153,7 +172,7 @@ func (s *Source) room(n int) []byte {
 }
 
 func (s *Source) run(hash xet.Hash, from, to int) (run, error) {
-	c, err := s.choose(hash)
+	c, err := s.choose(s.ctx, hash)
 	if err == nil && to > c.table.Chunks() {
 		err = bundle.ErrCorrupt
 	}
@@ -194,7 +213,7 @@ func (s *Source) load(chunks []pack.Base, read func(context.Context, run) error)
 	for i, r := range runs {
 		runs[i].frames, room = room[:r.len()], room[r.len():]
 	}
-	err = parallel.For(s.ctx, len(runs), runsAtOnce, func(ctx context.Context, i int) error { return read(ctx, runs[i]) })
+	err = parallel.For(s.ctx, len(runs), readsAtOnce, func(ctx context.Context, i int) error { return read(ctx, runs[i]) })
 	if err == nil {
 		s.loaded = runs
 	}

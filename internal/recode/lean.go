@@ -30,21 +30,39 @@ type Leaning struct {
 
 // Lean turns a plan that compares a bundle with the previous version into one that a patch may have. Where that version is
 // patched, the new plan names an intermediate or else the plain bases. It leaves out the bases that can carry no more patches.
-// The patch must be coded from src, which learns of the intermediates.
+// The patch must be coded from src, which learns of the intermediates. Lean fails with errNewBase if any patch would be dear to read.
 func (c *Coder) Lean(ctx context.Context, src *bundleread.Source, plan patch.Plan) (l Leaning, _ error) {
 	l.matched = bytesWithBase(plan)
 	if err := c.lookUpPrevious(ctx, src, plan, &l); err != nil {
 		return l, err
 	}
-	plan, intermediates, err := chooseLevel(src, plan, l.previous, func(hashes []xet.Hash) ([]storage.Candidate, error) {
+	err := l.choosePlan(src, plan, func(hashes []xet.Hash) ([]storage.Candidate, error) {
 		return remote.Read(ctx, c.cluster, storage.GetIntermediates{Hashes: hashes})
 	})
-	if err != nil {
-		return l, err
-	}
-	src.LeanOn(intermediates)
-	err = l.leaveOutClosed(src, plan)
 	return l, err
+}
+
+// leaningSource is a bundleread.Source.
+type leaningSource interface {
+	pack.Source
+	LeanOn(intermediates map[xet.Hash]*pack.Index)
+}
+
+// choosePlan gives l the plan of chooseLevel, or the one on plain bases alone if only that is cheap to read.
+func (l *Leaning) choosePlan(src leaningSource, onPrevious patch.Plan, ask candidates) error {
+	for _, ask := range []candidates{ask, noCandidates} {
+		plan, intermediates, err := chooseLevel(src, onPrevious, l.previous, ask)
+		if err != nil {
+			return err
+		}
+		src.LeanOn(intermediates)
+		if err := l.leaveOutClosed(src, plan); err != nil {
+			return err
+		} else if isDear, err := pack.IsDear(src, l.Plan); !isDear {
+			return err
+		}
+	}
+	return errNewBase
 }
 
 // lookUpPrevious asks the catalog once about the bundles that a plan names, and opens the indexes of the patched ones.

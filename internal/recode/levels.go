@@ -28,11 +28,14 @@ type firstLevel struct {
 	lastCost float64
 }
 
+// candidates is storage.GetIntermediates.
+type candidates func([]xet.Hash) ([]storage.Candidate, error)
+
+func noCandidates([]xet.Hash) ([]storage.Candidate, error) { return nil, nil }
+
 // chooseLevel rewrites a plan that names the previous version, whose patched bundles are given. The only patched bundles
-// that the result names are the intermediates that it returns. ask is storage.GetIntermediates.
-func chooseLevel(src pack.Source, plan patch.Plan, previous map[xet.Hash]*pack.Index,
-	ask func([]xet.Hash) ([]storage.Candidate, error),
-) (patch.Plan, map[xet.Hash]*pack.Index, error) {
+// that the result names are the intermediates that it returns.
+func chooseLevel(src pack.Source, plan patch.Plan, previous map[xet.Hash]*pack.Index, ask candidates) (patch.Plan, map[xet.Hash]*pack.Index, error) {
 	plan, first, err := toFirstLevel(src, plan, previous)
 	if err != nil {
 		return nil, nil, err

@@ -25,6 +25,7 @@ type Index struct {
 	storedLen     int
 	blocks        []block
 	intermediates map[xet.Hash]*intermediate
+	sweepLen      int // see Sweeping
 }
 
 // Cost is the size of the patch over that of the bundle.

@@ -122,27 +122,6 @@ func addPlain(needs []Base, src Source, segments []patch.Segment) ([]Base, error
 	return needs, nil
 }
 
-// appendIntermediate appends a stretch of a patched base to dst, and does not check it.
-func (r *reader) appendIntermediate(dst []byte, x *Index, s Stretch) ([]byte, error) {
-	if r.inner == nil {
-		r.inner = newReader(r.src)
-	}
-	for dst = r.rebuilt.take(dst, &s); s.From < s.To; dst = r.rebuilt.take(dst, &s) {
-		b, err := x.blockAt(s)
-		if err != nil {
-			return nil, err
-		}
-		r.rebuilt = edge{}
-		data, err := x.decode(r.inner, b)
-		if err != nil {
-			return nil, err
-		}
-		start := x.Table.DecodedOffset(b.first)
-		r.rebuilt = edge{Stretch{s.Bundle, start, start + len(data)}, data}
-	}
-	return dst, nil
-}
-
 // shareIntermediates gives a new index the intermediates that src has open. It fails unless the index names just those patches.
 func (x *Index) shareIntermediates(src Source) error {
 	for _, b := range x.Bases {

@@ -22,7 +22,9 @@ func (m Memory) send(hash xet.Hash, plan patch.Plan) Sent {
 	for _, n := range Cut(sent.Chunks) {
 		from, to := t.DecodedOffset(first), t.DecodedOffset(first+n)
 		request := plan.Within(int64(from), int64(to))
-		coded := patch.Encode(nil, request, must.Get(r.appendBase(nil, request)), must.Get(r.appendStretch(nil, Stretch{hash, from, to})))
+		base := make([]byte, to-from)
+		must.Do(r.fillBase(base, request))
+		coded := patch.Encode(nil, request, base, must.Get(r.appendStretch(nil, Stretch{hash, from, to})))
 		sent.Blocks, first = append(sent.Blocks, Block{n, coded}), first+n
 	}
 	return sent

@@ -17,6 +17,10 @@ const (
 	MaxSegments = 1 << 13
 )
 
+func exceedsLimits(plan patch.Plan) bool {
+	return len(plan) > MaxSegments || len(patch.Request(plan).Bases()) > MaxBases
+}
+
 // Chunk describes a chunk of a bundle. One that compaction has dropped has the zero hash.
 type Chunk struct {
 	Hash xet.Hash
@@ -92,7 +96,7 @@ func Cut(chunks []Chunk) (blocks []int) {
 
 // fitted checks a bundle's plan, and returns it with segments for exactly the chunks that have not been dropped.
 func fitted(hash xet.Hash, plan patch.Plan, chunks []Chunk) (fit patch.Plan, _ error) {
-	if bases := patch.Request(plan).Bases(); len(plan) > MaxSegments || len(bases) > MaxBases || slices.Contains(bases, hash.String()) {
+	if exceedsLimits(plan) || slices.Contains(patch.Request(plan).Bases(), hash.String()) {
 		return nil, fmt.Errorf("a bundle's plan can have %d segments and %d bases, and cannot name the bundle", MaxSegments, MaxBases)
 	} else if !plan.Valid() {
 		return nil, errors.New("the segments of a bundle's plan are out of order or out of range")

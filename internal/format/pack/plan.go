@@ -85,7 +85,6 @@ func Worth(src Source, hash xet.Hash, plan patch.Plan) (bool, error) {
 				return err
 			}
 		}
-		_, err = r.appendBase(base[:0], sample)
-		return err
+		return r.fillBase(base, sample)
 	})
 }

@@ -45,47 +45,80 @@ func (x *Index) addNeeds(needs []Base, src Source, from, to int) ([]Base, error)
 		return needs, nil
 	}
 	src = x.Over(src)
-	_, first, end, err := locate(src, Stretch{x.pack, all.from, all.to})
+	needs, err := x.addCoded(needs, src, all)
 	if err != nil {
 		return nil, err
 	}
-	return addPlain(addChunks(needs, x.pack, first, end), src, x.request(all))
+	return addPlain(needs, src, x.request(all))
 }
 
-func (x *Index) request(b block) patch.Request {
-	return x.Plan.Within(int64(x.Table.DecodedOffset(b.first)), int64(x.Table.DecodedOffset(b.end)))
+// request is what the blocks are compared with, end to end.
+func (x *Index) request(blocks ...block) (request patch.Request) {
+	for _, b := range blocks {
+		request = append(request, x.Plan.Within(int64(x.Table.DecodedOffset(b.first)), int64(x.Table.DecodedOffset(b.end)))...)
+	}
+	return request
+}
+
+// lenOf is the decoded length of the chunks [from, to).
+func (x *Index) lenOf(from, to int) int {
+	return x.Table.DecodedOffset(to) - x.Table.DecodedOffset(from)
+}
+
+// addCoded adds to needs the chunks of the pack that have the blocks.
+func (x *Index) addCoded(needs []Base, src Source, blocks ...block) ([]Base, error) {
+	for _, b := range blocks {
+		_, first, end, err := locate(src, Stretch{x.pack, b.from, b.to})
+		if err != nil {
+			return nil, err
+		}
+		needs = addChunks(needs, x.pack, first, end)
+	}
+	return needs, nil
 }
 
 // eachChunk rebuilds those of the chunks [from, to) that have not been dropped. It does not check them.
 func (x *Index) eachChunk(src Source, from, to int, visit func(i int, chunk []byte) error) error {
 	r := newReader(src)
 	defer r.close()
-	for _, b := range x.covering(from, to) {
-		if b.from == b.to {
-			continue
-		}
-		data, err := x.decode(r, b)
-		if err != nil {
-			return err
-		}
-		start := x.Table.DecodedOffset(b.first)
+	r.sweepLen = x.sweepLen
+	return x.decode(r, x.sweeps(x.covering(from, to), x.sweepLen), func(b block, data []byte) error {
 		for i := max(from, b.first); i < min(to, b.end); i++ {
-			if err := visit(i, data[x.Table.DecodedOffset(i)-start:x.Table.DecodedOffset(i+1)-start]); err != nil {
+			if err := visit(i, data[x.lenOf(b.first, i):x.lenOf(b.first, i+1)]); err != nil {
 				return err
 			}
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
-// decode returns the chunks of a block, in r's memory.
-func (x *Index) decode(r *reader, b block) (_ []byte, err error) {
+// decode shows visit the chunks of each block. They lie in r's memory, until r begins another sweep.
+func (x *Index) decode(r *reader, sweeps [][]block, visit func(b block, data []byte) error) error {
 	defer func(outer Source) { r.src = outer }(r.src)
 	r.src = x.Over(r.src)
-	if r.base, err = r.appendBase(r.base[:0], x.request(b)); err != nil {
-		return nil, err
+	for _, sweep := range sweeps {
+		request := x.request(sweep...)
+		rest := r.room(request.Len())
+		if err := r.fillBase(rest, request); err != nil {
+			return err
+		}
+		coded, err := x.addCoded(nil, r.src, sweep...)
+		if err != nil {
+			return err
+		}
+		r.src.ExpectFrames(coded)
+		for _, b := range sweep {
+			n := x.lenOf(b.first, b.end)
+			data := rest[:n:n]
+			if err := x.decodeOn(r, patch.Pieces{data}, data, b); err != nil {
+				return err
+			} else if err := visit(b, data); err != nil {
+				return err
+			}
+			rest = rest[n:]
+		}
 	}
-	return r.base, x.decodeOn(r, patch.Pieces{r.base}, r.base, b)
+	return nil
 }
 
 // decodeOn fills data with the chunks of a block, given their base.

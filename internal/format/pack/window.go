@@ -16,7 +16,6 @@ import (
 	"granary/internal/format/patch"
 	"granary/internal/format/xet"
 	"granary/internal/must"
-	"granary/internal/pool"
 )
 
 const (
@@ -96,8 +95,7 @@ func (w *window) extend(v *view, segment patch.Segment, room []byte, p purpose) 
 		return err
 	} else if x == nil && !isLeanedOn { // It has only this use.
 		v.Pieces = append(v.Pieces, room)
-		_, err := w.reader.appendAfter(&w.reader.baseEdge, room[:0], wanted)
-		return err
+		return w.reader.fillFromPlain(&w.reader.baseEdge, &wants{wanted.Bundle, []want{{wanted.From, room}}})
 	}
 	for wanted.From < wanted.To {
 		s, err := w.slabFor(x, wanted)
@@ -179,9 +177,8 @@ func (w *window) add(hash xet.Hash, t bundle.Table, first, end int) (*slab, erro
 		}
 	}
 	s := &slab{Stretch: Stretch{hash, t.DecodedOffset(first), t.DecodedOffset(end)}, table: t, first: first, end: end}
-	// Nearly all then take buffers of one size, and so the one that was last in the cache.
-	s.bytes, s.release = pool.Bytes(int64(max(s.To-s.From, patch.BlockLen+1)))
-	s.bytes, w.slabs = s.bytes[:s.To-s.From], append(w.slabs, s)
+	s.bytes, s.release = blockBuffer(s.To - s.From)
+	w.slabs = append(w.slabs, s)
 	return s, nil
 }
 
