@@ -227,6 +227,10 @@ const (
 	BatchesLandOnce = V7
 	// StepsLandOnce never commits a step again, whatever has gone since: see parts/repeats.go.
 	StepsLandOnce = V7
+	// UndosMakeNoReleases keeps an undo from making a tag that is protected for releases.
+	UndosMakeNoReleases = V7
+	// UnreadShardsAreRecorded lets a new leader know which shards nobody could read: see storage/unread.go.
+	UnreadShardsAreRecorded = V7
 	// HiddenPatchesCountAsPlain has a purge report the whole size of a bundle that another repository has patched.
 	HiddenPatchesCountAsPlain = V7
 )

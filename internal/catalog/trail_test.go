@@ -32,7 +32,7 @@ var unaudited = map[string][]string{
 	"it moves, checks or repairs pieces, and changes no file": {
 		"OpenAttempts", "CloseAttempts", "RecordPieces", "MarkPieces", "RestorePieces", "RecordListing", "JudgeShards", "NoteAudit",
 		"AdoptPieces", "InheritGenerations", "NodesDoubted", "NodesVerified", "NodesSearched", "KeepUnexplained", "NoteSilences",
-		"OpenTrials", "AdvanceTrial", "NoteFullHosts", "NoteAgendas", "NoteBackupDamage", "RecordPack", "MarkForsaken", "GiveUpPatches", "NoteRecoded"},
+		"OpenTrials", "AdvanceTrial", "NoteFullHosts", "NoteAgendas", "NoteUnread", "NoteBackupDamage", "RecordPack", "MarkForsaken", "GiveUpPatches", "NoteRecoded"},
 	"it is the hub's own bookkeeping": {
 		"RaiseVersion", "NoteDelivered", "PromiseTerms", "DescribeFile", "SkipIDs", "BeginBackup", "FinishBackup", "AbandonBackup", "AdoptBackups", "AdoptLateBackups"},
 }

@@ -77,8 +77,11 @@ func (as *agendas) inherit(t *tenure.Tenure) error {
 	})
 }
 
-// StoreAgendas tells the catalog of the changes to the checks that hosts are due. Only one goroutine may call it.
+// StoreAgendas tells the catalog of the changes to the checks that hosts and unread shards are due. Only one goroutine may call it.
 func (m *Marker) StoreAgendas() error {
+	if err := m.storeUnread(); err != nil {
+		return err
+	}
 	if err := m.agendas.inherit(m.tenure); err != nil {
 		return err
 	}

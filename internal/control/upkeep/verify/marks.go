@@ -56,7 +56,7 @@ type Marker struct {
 // NewMarker returns a Marker that tells health of each loss before it marks the piece.
 func NewMarker(t *tenure.Tenure, health Blamer) *Marker {
 	return &Marker{tenure: t, health: health, wholeReads: semaphore.NewWeighted(wholeReadsAtOnce),
-		unread: unreadShards{byGen: map[uint64][]storage.Location{}}, agendas: agendas{hosts: map[catalog.NodeID]*agenda{}}}
+		agendas: agendas{hosts: map[catalog.NodeID]*agenda{}}}
 }
 
 // NoteChange says that pieces have been marked, cleared or written, so that the last census is out of date.

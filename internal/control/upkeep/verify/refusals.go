@@ -67,6 +67,7 @@ func (m *Marker) RecordRefusals(ctx context.Context, silent []storage.Location, 
 		m.noteUnread(slices.DeleteFunc(unread, wasAway))
 		marked = slices.DeleteFunc(marked, wasAway)
 		_, err = m.markMissing(ctx, marked)
+		err = cmp.Or(err, m.storeUnread())
 	}
 	if err != nil {
 		return nil, true, err

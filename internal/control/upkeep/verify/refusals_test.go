@@ -17,6 +17,7 @@ import (
 	"granary/internal/control/upkeep/dispatch"
 	"granary/internal/control/upkeep/repair"
 	"granary/internal/control/upkeep/upkeeptest"
+	"granary/internal/control/upkeep/verify"
 	"granary/internal/must"
 	"granary/internal/piece"
 )
@@ -155,5 +156,24 @@ func TestShardsThatNobodyCanReadAreOutOfReachUntilTheyAreRead(t *testing.T) {
 	stop()
 	if within := withinReach(r); within != storage.Shards {
 		t.Fatalf("once they have been read, %d shards are within reach", within)
+	}
+}
+
+func TestANewLeaderKnowsWhichShardsNobodyCouldRead(t *testing.T) {
+	r := upkeeptest.NewRig(t, 30, 30)
+	shards := r.Place(upkeeptest.InOrder)
+	for _, at := range shards {
+		r.Intercept(t, at.Node, stopAfterOneByte)
+	}
+	must.Do(r.Health.ProbeAll(r.Ctx))
+	auditBy(t, r, shards, [3]int{30, 30, 30})
+	next := verify.NewMarker(r.Tenure, r.Health)
+	if known := next.Unread()[shards[0].Gen]; len(known) != len(shards) {
+		t.Fatalf("it knows of %d", len(known))
+	}
+	must.Do(next.RecordFindings(r.Ctx, leaderapi.Result{Good: shards}, nil))
+	must.Do(next.StoreAgendas())
+	if left := verify.NewMarker(r.Tenure, r.Health).Unread(); len(left) != 0 {
+		t.Fatalf("after they were read, the next leader still has %v", left)
 	}
 }

@@ -2,7 +2,7 @@ package verify
 
 // If neither the stagers nor the leader can read some shards, the fault may lie with their hosts or with the hub's own link.
 // When nothing shows which, no shard is marked, since that would write off sound shards and put their hosts on trial. But the
-// shards are not within reach either. So the leader remembers them, leaves them out of its census, and has them read again.
+// shards are not within reach either. So the leader records them, leaves them out of its census, and has them read again.
 
 import (
 	"maps"
@@ -10,9 +10,11 @@ import (
 	"sync"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/control/upkeep/dispatch"
+	"granary/internal/control/upkeep/tenure"
 )
 
 // maxUnread is the most generations whose unread shards are remembered.
@@ -20,14 +22,54 @@ const maxUnread = 1 << 14
 
 // unreadShards has, by generation, the shards that could not be read at their last check and are not marked.
 type unreadShards struct {
-	mu    sync.Mutex
-	byGen map[uint64][]storage.Location // a list is replaced, and never modified
+	mu      sync.Mutex
+	byGen   storage.Unread  // a list is replaced, and never modified
+	changed map[uint64]bool // the generations whose lists the catalog lacks
+
+	storing sync.Mutex // keeps an older list from being stored after a newer one
+}
+
+// lockUnread locks the shards, which at first are those that the last leader has recorded.
+func (m *Marker) lockUnread() {
+	m.unread.mu.Lock()
+	if m.unread.byGen == nil {
+		m.unread.byGen, m.unread.changed = storage.Unread{}, map[uint64]bool{}
+		_ = m.tenure.Read(func(v *catalog.View) { m.unread.byGen = storage.UnreadShards(v) }) // it fails only when the tenure ends
+	}
+}
+
+// storeUnread tells the catalog of the lists that have changed, or of as many as fit into one command.
+func (m *Marker) storeUnread() error {
+	m.unread.storing.Lock()
+	defer m.unread.storing.Unlock()
+	lists := storage.Unread{}
+	m.lockUnread()
+	for gen := range m.unread.changed {
+		if len(lists) < tenure.StepItems {
+			lists[gen] = m.unread.byGen[gen]
+		}
+	}
+	m.unread.mu.Unlock()
+	if len(lists) == 0 || !m.tenure.Cluster.Has(catalog.UnreadShardsAreRecorded) {
+		return nil
+	}
+	if _, err := remote.Do(m.tenure.Context(), m.tenure.Cluster, storage.NoteUnread{Shards: lists}); err != nil {
+		return err
+	}
+	m.lockUnread()
+	defer m.unread.mu.Unlock()
+	for gen, stored := range lists {
+		if slices.Equal(stored, m.unread.byGen[gen]) {
+			delete(m.unread.changed, gen)
+		}
+	}
+	return nil
 }
 
 // Unread returns, by generation, the shards that nobody could read at their last check, although their hosts answer probes.
 // The catalog may have marked or replaced some since. The caller must not change the lists.
 func (m *Marker) Unread() map[uint64][]storage.Location {
-	m.unread.mu.Lock()
+	m.lockUnread()
 	defer m.unread.mu.Unlock()
 	if len(m.unread.byGen) == 0 {
 		return nil
@@ -36,19 +78,20 @@ func (m *Marker) Unread() map[uint64][]storage.Location {
 }
 
 func (m *Marker) noteUnread(shards []storage.Location) {
-	m.unread.mu.Lock()
+	m.lockUnread()
 	defer m.unread.mu.Unlock()
 	for _, at := range shards {
 		known := m.unread.byGen[at.Gen]
 		if !slices.Contains(known, at) && (len(known) > 0 || len(m.unread.byGen) < maxUnread) {
 			m.unread.byGen[at.Gen] = append(slices.Clip(known), at)
+			m.unread.changed[at.Gen] = true
 			m.NoteChange()
 		}
 	}
 }
 
 func (m *Marker) forgetUnread(shards []storage.Location) {
-	m.unread.mu.Lock()
+	m.lockUnread()
 	defer m.unread.mu.Unlock()
 	for _, at := range shards {
 		known := m.unread.byGen[at.Gen]
@@ -61,6 +104,7 @@ func (m *Marker) forgetUnread(shards []storage.Location) {
 		} else {
 			m.unread.byGen[at.Gen] = slices.Concat(known[:i], known[i+1:])
 		}
+		m.unread.changed[at.Gen] = true
 		m.NoteChange()
 	}
 }
