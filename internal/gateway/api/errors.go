@@ -16,6 +16,7 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/quotas"
 	"granary/internal/catalog/repos/trees"
@@ -63,6 +64,7 @@ var statuses = map[catalog.Code]int{
 	catalog.Forbidden:      http.StatusForbidden,
 	catalog.Expired:        http.StatusServiceUnavailable,
 	catalog.Upgrading:      http.StatusServiceUnavailable,
+	browsing.Damaged:       http.StatusServiceUnavailable,
 	storage.NotDurable:     http.StatusServiceUnavailable,
 }
 

@@ -4,6 +4,7 @@ package browsing
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"slices"
 	"strings"
 
@@ -155,8 +156,17 @@ type GetBlob struct {
 	SHA256 catalog.SHA256
 }
 
+// Damaged refuses to give bytes that do not match their SHA-256, as a control node's bad memory can cause.
+const Damaged catalog.Code = "Damaged"
+
 // Run implements Query.
-func (q GetBlob) Run(v *catalog.View) ([]byte, error) { return trees.ReadBlob(v, q.Repo, q.SHA256) }
+func (q GetBlob) Run(v *catalog.View) ([]byte, error) {
+	content, err := trees.ReadBlob(v, q.Repo, q.SHA256)
+	if err == nil && sha256.Sum256(content) != q.SHA256 {
+		return nil, catalog.Refuse(Damaged, "the leader's copy of this file is damaged: try again, and have an operator run `granary control compare`")
+	}
+	return content, err
+}
 
 // HeadFiles lists the newest large files of a revision, or of main if there is no such revision. It looks only at the
 // first MaxTreePage entries, since the answer is just a hint for dedup and prefetching. It may be cached by Versions.Names.
