@@ -114,6 +114,11 @@ func TestOnlyAnAdminsReleaseSetsATagThatIsProtectedForReleases(t *testing.T) {
 	r.repo = r.NewRepo("lab/model")
 	catalogtest.Do(r.Rig, policies.Protect{User: r.Admin, Repo: r.repo, Tag: true, Pattern: "prod", Releases: true})
 	catalogtest.Refuses(r.Rig, catalog.Forbidden, branching.CreateRef{User: r.Admin, Repo: r.repo, Tag: true, Name: "prod"})
+	catalogtest.Do(r.Rig, branching.CreateRef{User: r.Admin, Repo: r.repo, Tag: true, Name: "trial"})
+	catalogtest.Do(r.Rig, branching.DeleteRef{User: r.Admin, Repo: r.repo, Tag: true, Name: "trial"})
+	renaming := repostest.UndoOfNewest(r.Rig)
+	renaming.As = "prod"
+	catalogtest.Refuses(r.Rig, catalog.Forbidden, renaming)
 	for _, prepare := range []bool{false, false, true} {
 		cmd := r.release(r.step())
 		cmd.User, cmd.Prepare = writer, prepare

@@ -40,6 +40,10 @@ func (u *step) undoRef() (done bool, err error) {
 	case !exists && kind != "pull":
 		if err := revisions.CheckUsableName(tx.View, u.Repo, name); err != nil {
 			return false, catalog.Refuse(catalog.Exists, "%v. Give another name with --as", err)
+		} else if kind == "tag" && tx.Has(catalog.UndosMakeNoReleases) {
+			if err := policies.CheckNewTag(tx.View, u.Repo, ref.Name); err != nil {
+				return false, err
+			}
 		}
 	case exists && needsForce && now.Commit != u.Undoing.Left && now.Commit != ref.Commit && !u.Force:
 		return false, catalog.Refuse(catalog.Exists, "the %s %s has changed since: give another name with --as, or move it back all the same with --force", kind, name)
