@@ -9,7 +9,8 @@ package compaction
 //  1. After half a grace it is closed to new patches. Under retention, most of its dependants then expire by themselves.
 //  2. After one grace, those that files still use are offered for recoding against another base.
 //  3. After two graces, all that are left are made plain. Cleanup or compaction then takes the chunks, as it does any others.
-//     Those whose patch is gone for good are given up instead.
+//     One that cannot be read keeps its bases until its files are deleted or uploaded again. Nothing proves that it is lost for good:
+//     a missing piece can turn up, and so can a host that was removed.
 //
 // A user's purge brings the first two stages at once, and the third with the next pass.
 //
@@ -189,8 +190,6 @@ func (p *planner) planDependants(ctx context.Context, replaced map[xet.Hash][]st
 			}
 		}
 		switch {
-		case reached == plainAll && g.Patch.IsGoneForGood(p.v):
-			p.GiveUp = append(p.GiveUp, g.Ref.Gen)
 		case reached == leftAlone || compacted[g.Ref.Gen] || reached < plainAll && !storage.IsWanted(p.v, g.Ref.Hash):
 		case reached >= plainWanted:
 			p.addDue(WayBack(g.Ref))

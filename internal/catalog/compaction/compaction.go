@@ -84,8 +84,6 @@ type Plan struct {
 	// against other bases, before they are due to be made plain.
 	Forsaken []storage.ForsakenBase
 	Rebase   map[catalog.RepoID]bool
-	// GiveUp has the generations for storage.GiveUpPatches.
-	GiveUp []uint64
 	// Forget has the users who may remember a bundle that is due, or will be soon, each with the epoch that they must leave.
 	Forget map[catalog.UserID]uint64
 	// DeadBytes is the part of the bundles that no file wants. The catalog does not know

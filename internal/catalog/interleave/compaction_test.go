@@ -33,9 +33,6 @@ func (w *world) plan() compaction.Plan {
 }
 
 func (w *world) retire(plan compaction.Plan) {
-	if len(plan.GiveUp) > 0 {
-		must(w, storage.GiveUpPatches{Gens: plan.GiveUp})
-	}
 	must(w, storage.RetireChunks{Bundles: plan.Retire})
 	if len(plan.Forsaken) > 0 {
 		must(w, storage.MarkForsaken{Bases: plan.Forsaken})

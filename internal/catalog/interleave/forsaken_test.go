@@ -99,31 +99,66 @@ func TestTheDependantsOfAForsakenBaseAreRecodedOrElseMadePlain(t *testing.T) {
 	}
 }
 
-func TestAPatchKeepsAPurgedBaseOnlyWhileItsPackMayReturn(t *testing.T) {
-	for _, forGood := range []bool{false, true} {
-		w, pack := withPatch(t)
-		if forGood {
-			w.loseShards(pack.Hash, 21)
-		} else {
-			var away []nodeID
-			for _, p := range storage.CurrentGeneration(w.view, pack.Hash).Shards {
-				away = append(away, p.Node)
+// passesThatRewriteNothing runs daily passes for longer than a purged base may stay. All their compactions fail.
+func (w *world) passesThatRewriteNothing() {
+	for range 4*7 + 4 {
+		w.now = w.now.Add(passEvery)
+		w.erase(w.pass(func() {}))
+		w.retire(w.plan())
+	}
+}
+
+func TestAPatchKeepsItsCarriersHoweverLostItsPackLooks(t *testing.T) {
+	for name, hide := range map[string]func(*world, location){
+		"absent":  func(w *world, at location) { must(w, storage.RecordListing{Absent: []location{at}}) },
+		"damaged": func(w *world, at location) { must(w, storage.MarkPieces{Missing: []location{at}}) },
+		"wrong":   func(w *world, at location) { must(w, storage.JudgeShards{Wrong: []location{at}}) },
+		"lost":    func(w *world, at location) { must(w, storage.NodesLost{IDs: []nodeID{at.Node}}) },
+		"removed": func(w *world, at location) { must(w, storage.RemoveNode{Name: storage.NodeByID(w.view, at.Node).Name}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, pack := withPatch(t)
+			patch, carriers := w.generation('b').Ref, storage.Carriers(w.view, hashOf('b'))
+			for at := range new(storage.CurrentGeneration(w.view, pack.Hash)).Pieces() {
+				hide(w, at)
 			}
-			must(w, storage.NodesLost{IDs: away})
-			must(w, storage.GiveUpPatches{Gens: []uint64{w.generation('b').Ref.Gen}})
-		}
-		w.purge(0, "a")
-		for range 4*7 + 4 { // a pass whose compactions all fail
-			w.now = w.now.Add(passEvery)
-			w.erase(w.pass(func() {}))
-			w.retire(w.plan())
-		}
-		w.expect((w.generation('a').Ref.Gen == 0) == forGood && w.isPatched('b') != forGood, "for good: %v; the base is %+v", forGood, w.generation('a').Ref)
-		w.expect(storage.StandingOf(w.view, hashOf('b')) == storage.Lost, "the bundle is not shown as lost")
-		if forGood {
-			w.upload('b')
+			w.purge(0, "a")
+			w.passesThatRewriteNothing()
+			w.expect(storage.StandingOf(w.view, hashOf('b')) == storage.Lost, "the bundle is not shown as lost")
+			w.expect(w.generation('b').Ref == patch, "the patch was given up")
+			for _, g := range carriers {
+				w.expect(storage.CurrentGeneration(w.view, g.Ref.Hash).Ref == g.Ref, "carrier %s is gone", g.Ref.Hash)
+			}
+			w.holds(60)
+		})
+	}
+}
+
+func TestALostPatchLetsGoOfAPurgedBaseOnceItIsPurgedOrUploadedAgain(t *testing.T) {
+	for name, settle := range map[string]func(*world){
+		"purged":   func(w *world) { w.purge(0, "b") },
+		"uploaded": func(w *world) { w.upload('b') },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, pack := withPatch(t)
+			w.loseShards(pack.Hash, 21)
+			w.purge(0, "a")
+			w.passesThatRewriteNothing()
+			settle(w)
+			w.passesThatRewriteNothing()
+			w.expect(w.generation('a').Ref.Gen == 0 && !w.isPatched('b'), "the base is %+v", w.generation('a').Ref)
 			w.check()
-		}
+		})
+	}
+}
+
+func TestAnOldLogStillGivesUpTheSamePatches(t *testing.T) {
+	for _, missing := range []int{20, 21} {
+		w, pack := withPatch(t)
+		w.loseShards(pack.Hash, missing)
+		delete(w.saved[0], "b")
+		must(w, storage.GiveUpPatches{Gens: []uint64{w.generation('b').Ref.Gen}})
+		w.expect(w.isPatched('b') == (missing == 20), "with %d shards missing, the bundle is %+v", missing, w.generation('b'))
 	}
 }
 

@@ -97,11 +97,6 @@ func (c *compactor) compact(ctx context.Context, r *leaderapi.GCReport) (dead in
 			return 0, err
 		}
 	}
-	for some := range slices.Chunk(found.GiveUp, storage.MaxMembers) {
-		if _, err := remote.Do(ctx, c.tenure.Cluster, storage.GiveUpPatches{Gens: some}); err != nil {
-			return 0, err
-		}
-	}
 	for repo := range found.Rebase {
 		if _, err := remote.Do(ctx, c.tenure.Cluster, revisions.NoteRecoded{Of: repo}); err != nil {
 			return 0, err
