@@ -3,7 +3,7 @@
 **Found by** two models, as independent testers of the sixth release.
 
 **How it showed.** A file leaned on a base that had been deleted two graces before. A cleanup pass ran while 21 hosts were up without their
-disks, or after a restore and before the hosts had been searched. With every shard back, `fsck` said LOST and downloads got 503.
+disks, or after a restore or `--accept-loss` and before the hosts had been searched. With every shard back, `fsck` said LOST and downloads got 503.
 
 **Cause.** Cleanup gave up a patch whose pack looked lost, so that a purged base would not stay for ever. That dropped the patch's row, and
 then the keys of its carriers. It went by the mark `Missing`, which a later listing lifts, and it knew nothing of pieces that were yet to be adopted.
@@ -37,8 +37,8 @@ These verdicts come from reading each command that drops a generation, a key, a 
 | An undo refuses a file that looks lost | marks | it drops nothing of the file |
 | Purges, retention, and erasing repositories | users' requests and rules | they read no mark on a piece or node |
 | `BeginBackup` and `FinishBackup` drop backups | the cluster's time | as documented |
-| `AdoptBackups` forgets a backup that it did not find | the answers of half the hosts | **unsound** |
-| An inventory deletes a piece of a dropped generation | this history alone | **unsound** after a restore |
+| `AdoptBackups` forgets a backup that it did not find | the answers of half the hosts | unsound, and [fixed](one-history-deleted-the-others-shards.md) |
+| An inventory deletes a piece of a dropped generation | this history alone | unsound after a restore, and [fixed](one-history-deleted-the-others-shards.md) |
 | `RecordPack` frees the staged copies of a committed file | a key that only this command has | **unsound** if the command is lost |
 
 ## Tests

@@ -150,6 +150,57 @@ func TestStagedCopiesOfAnotherHistoryStayUntilItIsGivenUp(t *testing.T) {
 	}
 }
 
+// afterADroppedGeneration returns a world that has swapped a staged generation for a patch. Another history, which went on from
+// before the swap, may have placed and committed it.
+func afterADroppedGeneration(t *testing.T) (*world, storage.Generation) {
+	w := withBase(t)
+	w.upload('b')
+	dropped := w.generation('b')
+	w.patch(w.member('b', "a"))
+	return w, dropped
+}
+
+func TestPiecesOfADroppedGenerationStayUntilTheOtherHistoryIsGivenUp(t *testing.T) {
+	for name, c := range map[string]struct{ restored, writtenByTheOther bool }{
+		"written by the history that a restore left":       {true, true},
+		"written by a catalog that was restored elsewhere": {false, true},
+		"written before the histories parted":              {true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, dropped := afterADroppedGeneration(t)
+			must(w, storage.LeaveGap{Era: 1, Lossy: c.restored})
+			must(w, storage.AdoptBackups{Gap: storage.LastGap(w.view).To})
+			own, attempt := w.stored(), dropped.Ref.Gen
+			if c.writtenByTheOther {
+				attempt = storage.LastGap(w.view).From
+			}
+			w.lostShards(dropped.Ref.Gen, attempt)
+			w.sweepAsLeader()
+			w.holds(own + 30)
+			w.giveUp()
+			w.sweepAsLeader()
+			w.holds(own)
+		})
+	}
+}
+
+func TestADroppedGenerationIsInheritedIfTheOtherHistoryHasWrittenToIt(t *testing.T) {
+	w, g := afterADroppedGeneration(t)
+	attempt := w.view.Meta().LastID + 1
+	other := storage.Backup{ID: attempt + 1, LastID: attempt + 1, Time: w.now, EarlierIDs: w.view.Meta().EarlierIDs}
+	w.loseCommands(other)
+	found := w.lostShards(g.Ref.Gen, attempt)
+	must(w, storage.InheritGenerations{Backup: other.ID, Generations: []storage.Generation{g}})
+	w.expect(must(w, found) == 0, "a generation whose listed pieces were all deleted was inherited")
+
+	for _, at := range found.Found {
+		g.Shards = append(g.Shards, storage.Piece{Node: at.Node, Attempt: at.Attempt})
+	}
+	g.Copies, g.Placed = nil, true
+	must(w, storage.InheritGenerations{Backup: other.ID, Generations: []storage.Generation{g}, Last: true})
+	w.expect(must(w, found) == 30, "the other history's shards are not listed, so nothing repairs them")
+}
+
 func TestAnUploadThatAPowerCutInterruptedLeavesNothingStaged(t *testing.T) {
 	w := script(t)
 	gen := w.openUpload('a', 100).Gen

@@ -10,8 +10,7 @@ import (
 func init() { catalog.RegisterCommand(catalog.V2, "InheritGenerations", InheritGenerations{}) }
 
 // GenerationInRow decodes a row of another catalog, whose rows come in order. It returns the zero Generation for a row
-// of another table, and past says that no generation follows. The pieces are left out, since that catalog numbers
-// its nodes in its own way.
+// of another table, and past says that no generation follows. That catalog numbers its nodes in its own way.
 func GenerationInRow(key, value []byte) (_ Generation, past bool, err error) {
 	table := generations.RowKey(nil)
 	if !bytes.HasPrefix(key, table) {
@@ -19,7 +18,7 @@ func GenerationInRow(key, value []byte) (_ Generation, past bool, err error) {
 	}
 	var row generationRow
 	err = catalog.Unmarshal(value, &row)
-	return Generation{Ref: row.Ref, Key: row.Key, Placed: row.Placed}, false, err
+	return Generation(row), false, err
 }
 
 // RowOfGeneration is a generation as a catalog stores it.
@@ -30,6 +29,21 @@ func RowOfGeneration(g Generation) (key, value []byte) {
 // MayInherit reports whether a generation is one that only lost commands can have recorded.
 func MayInherit(v *catalog.View, gen uint64) bool {
 	return resultMayBeLost(v, gen) && !generations.Has(v, catalog.IDKey(gen))
+}
+
+// MayInheritListed is MayInherit for a generation as a backup lists it. It also holds for one that this catalog has dropped, if the
+// backup's history went on from before then and wrote more pieces of it.
+func MayInheritListed(v *catalog.View, g Generation) bool {
+	if v.Has(catalog.DroppedGenerationsAreInherited) && !generations.Has(v, catalog.IDKey(g.Ref.Gen)) {
+		var latest uint64
+		for at := range g.Pieces() {
+			latest = max(latest, at.Attempt)
+		}
+		if IsUnclaimed(v, latest) {
+			return true
+		}
+	}
+	return MayInherit(v, g.Ref.Gen)
 }
 
 // InheritGenerations adds generations that only an Adopted backup knows, so that they are repaired and drained like
@@ -49,7 +63,7 @@ func (c InheritGenerations) Apply(tx *catalog.Tx) (struct{}, error) {
 		return struct{}{}, nil
 	}
 	for _, g := range c.Generations {
-		if MayInherit(tx.View, g.Ref.Gen) {
+		if MayInheritListed(tx.View, g) {
 			k := catalog.IDKey(g.Ref.Gen)
 			attempts.Delete(tx, k) // its upload may still be open here, and must not record it a second time
 			superseded.Put(tx, k, supersession{})

@@ -33,11 +33,13 @@ func IsUnclaimed(v *catalog.View, id uint64) bool {
 	return (skipped || id > v.Meta().LastID) && id > ReadBackups(v).GivenUp
 }
 
-// IsUnclaimedGeneration is IsUnclaimed for a generation that the catalog does not have. It also covers one that was being written
-// when commands were certainly lost, since they may have recorded it. After a mere power cut that would keep every cut-off upload.
-func IsUnclaimedGeneration(v *catalog.View, gen uint64) bool {
+// IsUnclaimedPiece reports whether another history may list a piece whose generation this catalog does not have, and the operator has
+// not given that history up. That this catalog dropped the generation proves nothing, since the other may have gone on from before then.
+//
+// Once commands were certainly lost, that covers every older piece. After a mere power cut it would keep every cut-off upload.
+func IsUnclaimedPiece(v *catalog.View, at Location) bool {
 	loss, _ := lastLoss.Get(v, nil)
-	return IsUnclaimed(v, gen) || gen < loss && LossAwaitsOperator(v) && cutAttempts.Has(v, catalog.IDKey(gen))
+	return IsUnclaimed(v, at.Gen) || IsUnclaimed(v, at.Attempt) || at.Attempt > v.Meta().EarlierIDs && at.Attempt < loss && LossAwaitsOperator(v)
 }
 
 // LossAwaitsOperator reports whether commands were certainly lost, and the operator has not given them up.

@@ -32,25 +32,33 @@ func (w *Writer) settle(ctx context.Context) (storage.Backups, error) {
 
 // search lists the backups on the hosts. Each index went to every host that answered, so search need not hear from all.
 // Half of the hosts are enough, and so are the 30 that a new backup needs.
-func (w *Writer) search(ctx context.Context, state storage.Backups) (found []storage.Backup, _ error) {
+func (w *Writer) search(ctx context.Context, state storage.Backups) ([]storage.Backup, error) {
 	if err := w.cfg.Cluster.Refresh(ctx); err != nil {
 		return nil, err
 	}
 	all, up := w.hosts()
 	all = slices.DeleteFunc(all, func(n storage.Node) bool { return n.BootID == 0 })
 	s := newClaims(w.store, w.cfg.Keys)
-	if answered := s.ask(ctx, onEach, up); 2*answered < len(all) && answered < storage.Shards {
+	answered := s.ask(ctx, onEach, up)
+	if 2*answered < len(all) && answered < storage.Shards {
 		return nil, fmt.Errorf("%w, and only %d of %d answer", errUnsearched, answered, len(all))
 	}
 	s.openIndexes(ctx)
 	for _, u := range s.unread {
-		if i := slices.IndexFunc(state.Kept, func(k storage.Backup) bool { return k.ID == u.id }); i >= 0 {
-			found = append(found, state.Kept[i])
-		} else if !state.Condemned(u.id) && u.overlooked() {
+		if !slices.Contains(idsOf(state.Kept), u.id) && !state.Condemned(u.id) && u.overlooked() {
 			return nil, u.failure()
 		}
 	}
-	return append(found, s.backups()...), ctx.Err()
+	return append(s.unopened(state.Kept, len(all)-answered), s.backups()...), ctx.Err()
+}
+
+// unopened returns the kept backups whose indexes were not opened, and that may exist all the same. The catalog forgets the rest, which
+// are then pruned. So a backup counts if a host lists its index, or if enough hosts are silent to rebuild it.
+func (s *claims) unopened(kept []storage.Backup, silent int) []storage.Backup {
+	return slices.DeleteFunc(slices.Clone(kept), func(k storage.Backup) bool {
+		_, opened := s.indexes[k.ID]
+		return opened || len(s.pieces[indexName(k.ID)]) == 0 && silent < storage.ShardsNeeded
+	})
 }
 
 // adoptLate has the catalog keep the backups of lost commands that the search after the gap missed.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 
@@ -28,5 +29,16 @@ func TestABackupWaitsForTheSearchAfterAGapThatItDidNotSee(t *testing.T) {
 	// The backup cannot be finished, because there are no hosts.
 	if state := must.Get(remote.Read(t.Context(), direct, storage.GetBackups{})); state.Latest == 0 {
 		t.Errorf("no backup was begun: %v", err)
+	}
+}
+
+func TestASearchForgetsNoBackupThatSilentHostsMayHave(t *testing.T) {
+	key := KeyOf(rpc.NewSecret())
+	s, _ := indexHosts(t, 1, only(key), map[uint64][]byte{2: []byte("damaged"), 3: sealedIndex(3, key)})
+	s.openIndexes(t.Context())
+	for silent, want := range map[int][]uint64{storage.ShardsNeeded - 1: {2}, storage.ShardsNeeded: {1, 2}} {
+		if got := idsOf(s.unopened([]storage.Backup{{ID: 1}, {ID: 2}, {ID: 3}}, silent)); !slices.Equal(got, want) {
+			t.Errorf("with %d silent hosts, backups %v count as there, and not %v", silent, got, want)
+		}
 	}
 }

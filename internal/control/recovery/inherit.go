@@ -51,7 +51,7 @@ func inheritFrom(t *tenure.Tenure, backups BackupReader, id uint64) error {
 	var batch []storage.Generation
 	flush := func(last bool) error {
 		err := t.Read(func(v *catalog.View) {
-			batch = slices.DeleteFunc(batch, func(g storage.Generation) bool { return !storage.MayInherit(v, g.Ref.Gen) })
+			batch = slices.DeleteFunc(batch, func(g storage.Generation) bool { return !storage.MayInheritListed(v, g) })
 		})
 		if err == nil && (len(batch) > 0 || last) {
 			_, err = remote.Do(t.Context(), t.Cluster, storage.InheritGenerations{Backup: id, Generations: batch, Last: last})

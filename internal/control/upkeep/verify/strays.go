@@ -132,7 +132,7 @@ func (s *straySweep) add(ctx context.Context, unlisted []piece.Info) error {
 				s.spared++ // another cluster may need it
 			case storage.MustStay(v, seen.At):
 				s.spared++ // a backup or another history may need it
-				if storage.IsUnclaimedGeneration(v, seen.At.Gen) {
+				if storage.IsUnclaimedPiece(v, seen.At) {
 					s.unclaimed++
 				}
 			case !seen.Fits:

@@ -87,14 +87,14 @@ func (x *Inventory) compare(ctx context.Context, n storage.Node, w window, unswe
 	return found, nil
 }
 
-// countOfLostCommands counts those of a node's unlisted pieces whose generations are unclaimed.
+// countOfLostCommands counts those of a node's unlisted pieces that are unclaimed.
 func (x *Inventory) countOfLostCommands(ctx context.Context, node catalog.NodeID, unlisted []piece.Info) (count int, err error) {
 	if len(unlisted) == 0 {
 		return 0, nil
 	}
 	err = x.tenure.ReadInTurn(ctx, len(unlisted), func(v *catalog.View) {
 		for _, have := range unlisted {
-			if seen, _ := disks.Identify(v, node, have); !seen.Stored && storage.IsUnclaimedGeneration(v, seen.At.Gen) {
+			if seen, _ := disks.Identify(v, node, have); !seen.Stored && storage.IsUnclaimedPiece(v, seen.At) {
 				count++
 			}
 		}
