@@ -45,3 +45,6 @@ These verdicts come from reading each command that drops a generation, a key, a 
 
 `TestAPatchKeepsItsCarriersHoweverLostItsPackLooks` and `TestALostPatchLetsGoOfAPurgedBaseOnceItIsPurgedOrUploadedAgain`. They replace
 `TestAPatchKeepsAPurgedBaseOnlyWhileItsPackMayReturn`, half of which demanded the bug. `TestAnOldLogStillGivesUpTheSamePatches` covers the old command.
+
+`TestALostPackKeepsAPurgedBaseUntilAnUploadMendsItsFile` replaces `TestALostPackLetsGoOfAPurgedBaseAndAnUploadMendsItsFile`, which also demanded the bug: the hub cannot tell
+its deleted shards from those on an unmounted disk. The base must still leave within 32 days, now counted from the upload. The first hand-in overlooked that test.

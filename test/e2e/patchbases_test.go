@@ -8,8 +8,10 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"granary/bench/checkpoint"
+	"granary/internal/catalog/storage"
 	"granary/internal/client/stockmimic"
 	"granary/test/cluster"
 )
@@ -102,19 +104,31 @@ func TestUploadingALostIntermediateMendsItsDependants(t *testing.T) {
 	pull(t, c.Cluster, repo, third, "--revision", "third")
 }
 
-func TestALostPackLetsGoOfAPurgedBaseAndAnUploadMendsItsFile(t *testing.T) {
+func TestALostPackKeepsAPurgedBaseUntilAnUploadMendsItsFile(t *testing.T) {
+	const day = 24 * time.Hour
 	c := startStoring(t)
 	base, stored := c.pushBase()
 	second := c.pushPatched(base)
-	c.lose(c.packOf(second))
+	pack, ofBase := c.packOf(second), stored.Bundles[0].Generation
+	c.lose(pack)
 	if _, err := c.Granary("fsck"); err == nil {
 		t.Fatal("fsck misses a lost pack")
 	}
-	c.purgeUntilGone(stored)
+	c.call(fmt.Sprintf(`api.permanently_delete_lfs_files(repo, [f for f in api.list_lfs_files(repo) if f.file_oid == %q], rewrite_history=False)`, stored.SHA256))
+	var now time.Duration
+	for ; now < 40*day; now += 8 * day { // each pass comes a grace after the last
+		passOn(t, c.Cluster, now)
+	}
+	if n := len(shardsOnDisk(c.Cluster, ofBase)); c.packOf(second) != pack || n < storage.Shards {
+		t.Fatalf("the patch has been given up, or its base has only %d shards", n)
+	}
 	if out, err := c.Granary("fsck", "--json"); err == nil || !strings.Contains(out, second.Files[0].SHA256()) {
 		t.Errorf("fsck no longer names the lost file: %s", out)
 	}
+	passOn(t, c.Cluster, now)
+	awaitTheDate(t, c.Cluster, now)
 	c.sent(func() { push(t, c.Cluster, repo, second) })
+	leaveTheHostsFrom(t, c.Cluster, now, func(int) {}, ofBase)
 	pull(t, c.Cluster, repo, second)
 }
 

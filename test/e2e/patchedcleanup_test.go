@@ -42,20 +42,38 @@ func leaveTheHostsInTime(t *testing.T, c *cluster.Cluster, gens ...uint64) {
 // leaveTheHostsDayByDay also calls afterPass on each day, which lasts until that returns.
 func leaveTheHostsDayByDay(t *testing.T, c *cluster.Cluster, afterPass func(days int), gens ...uint64) {
 	t.Helper()
+	leaveTheHostsFrom(t, c, 0, afterPass, gens...)
+}
+
+// passOn sets the control nodes' clocks so far ahead, and waits for that day's cleanup pass.
+func passOn(t *testing.T, c *cluster.Cluster, shift time.Duration) {
+	t.Helper()
+	shiftClocks(t, c, shift, "control")
+	eventually(t, "the daily pass has ended", func() bool { return awaitWarning(t, c).LastCleanup.After(time.Now().Add(shift - 12*time.Hour)) })
+}
+
+// awaitTheDate waits until the gateways and stagers know how far ahead the control nodes are. Until then a client's next token would expire at once.
+func awaitTheDate(t *testing.T, c *cluster.Cluster, shift time.Duration) {
+	t.Helper()
+	others := append(c.Nodes("gateway"), c.Nodes("stager")...)
+	eventually(t, "the other nodes know the date", func() bool {
+		return metric(t, others, "granary_clock_offset_seconds") < (12*time.Hour).Seconds()-float64(len(others))*shift.Seconds()
+	})
+}
+
+// leaveTheHostsFrom is leaveTheHostsDayByDay for a hub whose clocks are ahead already.
+func leaveTheHostsFrom(t *testing.T, c *cluster.Cluster, ahead time.Duration, afterPass func(days int), gens ...uint64) {
+	t.Helper()
 	const day, promised = 24 * time.Hour, 32
-	began, others := time.Now(), append(c.Nodes("gateway"), c.Nodes("stager")...)
 	for days := range promised + 1 {
-		shift := time.Duration(days) * day
-		shiftClocks(t, c, shift, "control")
-		eventually(t, "the daily pass has ended", func() bool { return awaitWarning(t, c).LastCleanup.After(began.Add(shift - day/2)) })
+		shift := ahead + time.Duration(days)*day
+		passOn(t, c, shift)
 		afterPass(days)
 		if slices.ContainsFunc(gens, func(gen uint64) bool { return len(shardsOnDisk(c, gen)) > 0 }) {
 			continue
 		}
 		t.Logf("the shards have gone after %d days", days)
-		eventually(t, "the other nodes know the date", func() bool { // or a client's next token would expire at once
-			return metric(t, others, "granary_clock_offset_seconds") < (day/2).Seconds()-float64(len(others))*shift.Seconds()
-		})
+		awaitTheDate(t, c, shift)
 		return
 	}
 	t.Fatalf("after %d days the hosts still have shards of some of the generations %x", promised, gens)
