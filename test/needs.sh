@@ -33,8 +33,8 @@ if [ "${1:-}" = extra ]; then
 	need "Python 3.11 or later" "$python" -c 'import sys; sys.exit(sys.version_info < (3, 11))'
 	need "Rust 1.95 or later, with cargo (https://rustup.rs)" cargo --version
 	need "Chromium (Debian: chromium)" command -v chromium
-	for program in curl wget strace mkfs.xfs mkfs.ext4; do
-		need "$program (Debian: curl wget strace xfsprogs e2fsprogs)" command -v "$program"
+	for program in curl wget strace mkfs.xfs mkfs.ext4 openssl fallocate hostname; do
+		need "$program (Debian: curl wget strace xfsprogs e2fsprogs openssl util-linux hostname)" command -v "$program"
 	done
 fi
 
