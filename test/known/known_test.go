@@ -32,7 +32,7 @@ func TestExpectedToFail(t *testing.T) {
 			verdict := regexp.MustCompile(`(?m)^FAULT: .*`).Find(out)
 			switch exit, _ := errors.AsType[*exec.ExitError](err); {
 			case err == nil:
-				t.Log("the bug did not show: if it has been fixed, take it off the list")
+				t.Logf("the bug did not show: if it has been fixed, take it off the list\n%s", out)
 			case exit != nil && exit.ExitCode() == 1 && verdict != nil:
 				t.Skipf("it failed as expected: %s", verdict)
 			default:

@@ -52,7 +52,7 @@ func main() {
 }
 
 func runAll(chosen map[place][]stage, costs map[string]cost, r *report) {
-	all, p := allowedCores(), &pool{costs: costs}
+	all, p := allowedCores(), &pool{costs: costs, large: largeJobs}
 	var turn sync.Mutex
 	storms := func(cores []string) {
 		runStages(chosen[ownCores], r, func(j job) result {

@@ -9,6 +9,7 @@ import (
 // pool starts the longest of the jobs that wait, as soon as there is room for the cores that it keeps busy.
 type pool struct {
 	costs map[string]cost
+	large map[string]int // see largeJobs
 
 	mu      sync.Mutex
 	cores   []string
@@ -31,6 +32,7 @@ func (p *pool) room() int { return min(max(len(p.cores)*3/4, 3), 20) }
 // run calls the job when its turn has come.
 func (p *pool) run(name string, job func(cores []string) result) result {
 	w := waiter{cmp.Or(p.costs[name], unknownCost), make(chan []string, 1)}
+	w.cores = max(w.cores, p.large[name])
 	p.change(func() {
 		p.waiting = append(p.waiting, w)
 		slices.SortStableFunc(p.waiting, func(a, b waiter) int { return cmp.Compare(b.seconds, a.seconds) })

@@ -35,6 +35,22 @@ func TestThePoolStartsTheLongestJobThatWaitsWhenItFits(t *testing.T) {
 	})
 }
 
+func TestLargeJobsTakeTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := &pool{large: map[string]int{"one": 2, "other": 2}}
+		p.give(make([]string, 4))
+		began := time.Now()
+		var running sync.WaitGroup
+		for name := range p.large {
+			running.Go(func() { p.run(name, func([]string) result { time.Sleep(time.Minute); return result{} }) })
+		}
+		running.Wait()
+		if took := time.Since(began); took != 2*time.Minute {
+			t.Errorf("two jobs of a minute took %v", took)
+		}
+	})
+}
+
 func TestFailuresHideNothingAndAreNamedAtTheEnd(t *testing.T) {
 	t.Chdir(t.TempDir())
 	shell := func(script string) func() ([]job, error) {

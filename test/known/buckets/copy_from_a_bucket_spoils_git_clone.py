@@ -4,7 +4,7 @@ Each needs an exception in .gitattributes, which has room for 128 KiB of them. W
 
 import os
 
-from rig import CONTROL, SMALL, Cluster, RigError, main
+from rig import CONTROL, LEAST, Cluster, RigError, main
 
 FOLDER = "thumbnails/" + "camera-front-left-rectified-and-undistorted/" * 8
 
@@ -35,4 +35,4 @@ def test(c):
     )
 
 
-main(test, Cluster(*SMALL, "--controls=1"))
+main(test, Cluster(*LEAST))

@@ -9,7 +9,7 @@ import os
 import threading
 import time
 
-from rig import CONTROL, SMALL, Cluster, Missed, main
+from rig import CONTROL, LEAST, Cluster, Missed, main
 
 SMALL_FILES = ["config.json", "model.safetensors.index.json", "scheduler.pt", "trainer_state.json", *(f"rng_state_{i}.pth" for i in range(8))]
 FILL = {"model.safetensors": os.urandom(300_000), **{name: name.encode() for name in SMALL_FILES}}
@@ -50,4 +50,4 @@ def test(c):
     return True, f"each of {copies} copies had the files of one step"
 
 
-main(test, Cluster(*SMALL, "--controls=1"))
+main(test, Cluster(*LEAST))

@@ -6,7 +6,7 @@ the sync's listing and its download. With --control it deletes step-200, which t
 
 import os
 
-from rig import CONTROL, SMALL, Cluster, RigError, main
+from rig import CONTROL, LEAST, Cluster, RigError, main
 from rig.proxies import client_proxy
 
 
@@ -31,4 +31,4 @@ def test(c):
     ) == 2, f"`hf sync` exited {r.returncode} with {len(got)} of the 2 files that it listed. {r.out[-260:] if r.returncode else ''}"
 
 
-main(test, Cluster(*SMALL, "--controls=1"))
+main(test, Cluster(*LEAST))

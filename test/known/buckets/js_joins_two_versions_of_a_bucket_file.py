@@ -5,7 +5,7 @@ With --control the file is in a repository, where the same reader keeps its vers
 
 import os
 
-from rig import CONTROL, SMALL, Cluster, RigError, finish, main, until
+from rig import CONTROL, LEAST, Cluster, RigError, finish, main, until
 from rig.clients import node
 from rig.hub import VENVS
 
@@ -46,4 +46,4 @@ def test(c):
     return False, f"the reader exited 0 with neither version; it has half of each: {got == old[: SIZE // 2] + new[SIZE // 2 :]}"
 
 
-main(test, Cluster(*SMALL, "--controls=1"))
+main(test, Cluster(*LEAST))

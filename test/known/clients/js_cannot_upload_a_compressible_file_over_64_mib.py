@@ -5,7 +5,7 @@ It fills a bundle with 64 MiB of compressed chunks, and the hub allows only 64 M
 import json
 import os
 
-from rig import CONTROL, SMALL, Cluster, RigError, main, weights
+from rig import CONTROL, LEAST, Cluster, RigError, main, weights
 from rig.clients import node
 
 SIZE = 72 << 20
@@ -40,4 +40,4 @@ def test(c):
     return not refused, f"refused uploads: {refused}"
 
 
-main(test, Cluster(*SMALL, "--controls=1"))
+main(test, Cluster(*LEAST))

@@ -5,7 +5,7 @@ One cluster stands for both hubs. With --control the import runs after the uploa
 
 import os
 
-from rig import CONTROL, SMALL, Cluster, Missed, main
+from rig import CONTROL, LEAST, Cluster, Missed, main
 from rig.proxies import client_proxy
 
 NAMES = [f"__{rank}_0.distcp" for rank in range(300)]
@@ -39,4 +39,4 @@ def test(c):
     return stale in (0, len(NAMES)), f"the import exited {codes['import']}, and its copy was released with {stale} old shards of 300"
 
 
-main(test, Cluster(*SMALL, "--controls=1"))
+main(test, Cluster(*LEAST))

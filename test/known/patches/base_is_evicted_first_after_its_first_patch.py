@@ -5,7 +5,7 @@ base on the stagers, and so need next to nothing from the hosts. With --control 
 
 import time
 
-from rig import CONTROL, SMALL, Cluster, Missed, main, may_miss, until
+from rig import CONTROL, LEAST, Cluster, Missed, main, may_miss, until
 from rig.stored import is_patched, sent_by_hosts
 from rig.weights import versions
 
@@ -33,4 +33,4 @@ def test(c):
     return read < SIZE / 2, f"the next step of {SIZE >> 20} MiB made the hosts send {read / 2**20:.1f} MiB"
 
 
-main(may_miss(test), Cluster(*SMALL, "--controls=1", "--staging-size=160MiB", "--repair-bandwidth=1kB"))
+main(may_miss(test), Cluster(*LEAST, "--staging-size=160MiB", "--repair-bandwidth=1kB"))

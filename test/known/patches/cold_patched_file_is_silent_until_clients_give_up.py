@@ -5,7 +5,7 @@ long in all, and arrives. With --control the download is of the first version, w
 
 import time
 
-from rig import CONTROL, SMALL, Cluster, Missed, main, may_miss, until, weights
+from rig import CONTROL, LEAST, Cluster, Missed, main, may_miss, until, weights
 
 
 def test(c):
@@ -28,4 +28,4 @@ def test(c):
     return False, said + ", since each of its tries timed out"
 
 
-main(may_miss(test), Cluster(*SMALL, "--controls=1", "--gateway-memory=8GiB", "--cache-size=1GiB"))
+main(may_miss(test), Cluster(*LEAST, "--gateway-memory=8GiB", "--cache-size=1GiB"))

@@ -6,7 +6,7 @@ The other seven should again take little more than one. With --control the purge
 import hashlib
 import time
 
-from rig import CONTROL, SMALL, Cluster, Missed, main
+from rig import CONTROL, LEAST, Cluster, Missed, main
 from rig.stored import gc
 from rig.weights import versions
 
@@ -39,4 +39,4 @@ def test(c):
     )
 
 
-main(test, Cluster(*SMALL, "--controls=1", "--gc-grace=10s"))
+main(test, Cluster(*LEAST, "--gc-grace=10s"))

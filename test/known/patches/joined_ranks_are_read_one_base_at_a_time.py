@@ -6,7 +6,7 @@ With --control, there are four ranks."""
 
 import time
 
-from rig import BIN, CONTROL, SMALL, Cluster, RigError, finish, main, say, wait, weights
+from rig import BIN, CONTROL, LEAST, Cluster, RigError, finish, main, say, wait, weights
 from rig.stored import gc, patched
 from rig.weights import cut, save, step
 
@@ -66,4 +66,4 @@ def test(c):
     )
 
 
-main(test, Cluster(*SMALL, "--controls=1", "--gateway-memory=8GiB"))
+main(test, Cluster(*LEAST, "--gateway-memory=8GiB"))

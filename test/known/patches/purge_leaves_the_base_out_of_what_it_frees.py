@@ -5,7 +5,7 @@ The figure is compared with the one that `granary space` gave just before. With 
 import json
 import re
 
-from rig import CONTROL, SMALL, Cluster, RigError, main, may_miss, until, weights
+from rig import CONTROL, LEAST, Cluster, RigError, main, may_miss, until, weights
 
 UNITS = {"B": 1, "kB": 1e3, "MB": 1e6}
 
@@ -26,4 +26,4 @@ def test(c):
     return not figure or float(figure[1]) * UNITS[figure[2]] >= 0.8 * stored, f"the files took {stored} stored bytes, and their purge said: {said}"
 
 
-main(may_miss(test), Cluster(*SMALL, "--controls=1"))
+main(may_miss(test), Cluster(*LEAST))

@@ -5,7 +5,7 @@ Six graces and many passes later, the hosts must not hold much more than before.
 
 import random
 
-from rig import CONTROL, SMALL, Cluster, Missed, main, say, wait, weights
+from rig import CONTROL, LEAST, Cluster, Missed, main, say, wait, weights
 from rig.stored import gc, on_hosts, passes, patched, purge
 from rig.weights import step
 
@@ -40,4 +40,4 @@ def test(c):
     )
 
 
-main(test, Cluster(*SMALL, "--controls=1", f"--gc-grace={GRACE}s"))
+main(test, Cluster(*LEAST, f"--gc-grace={GRACE}s"))

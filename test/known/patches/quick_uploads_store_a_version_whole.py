@@ -2,7 +2,7 @@
 
 Four versions that differ by 2% each should take little more than one. With --control each is placed before the next."""
 
-from rig import CONTROL, SMALL, Cluster, main, wait
+from rig import CONTROL, LEAST, Cluster, main, wait
 from rig.weights import Weights
 
 
@@ -23,4 +23,4 @@ def test(c):
     return small and not c.unreadable(), f"four versions take {c.status()['unique_bytes'] / one:.2f} times the first, also after cleanup and recoding"
 
 
-main(test, Cluster(*SMALL, "--controls=1"))
+main(test, Cluster(*LEAST))

@@ -7,7 +7,7 @@ With --control, both have their tensors in one order."""
 import random
 import time
 
-from rig import CONTROL, SMALL, Cluster, RigError, main, say, wait, weights
+from rig import CONTROL, LEAST, Cluster, RigError, main, say, wait, weights
 from rig.stored import gc, is_patched, sent_by_hosts
 from rig.weights import step
 
@@ -35,4 +35,4 @@ def test(c):
     return times < 2.5, f"the download took {time.time() - began:.0f} s, and the hosts sent {times:.1f} times the file"
 
 
-main(test, Cluster(*SMALL, "--controls=1"))
+main(test, Cluster(*LEAST))

@@ -6,7 +6,7 @@ a contiguous quarter of the tensors."""
 
 import time
 
-from rig import CONTROL, SMALL, Cluster, Missed, main, wait, weights
+from rig import CONTROL, LEAST, Cluster, Missed, main, wait, weights
 from rig.stored import gc, patched
 from rig.weights import cut, save, step
 
@@ -42,4 +42,4 @@ def test(c):
     )
 
 
-main(test, Cluster(*SMALL, "--controls=1", "--stager-memory=4GiB"))
+main(test, Cluster(*LEAST, "--stager-memory=4GiB"))

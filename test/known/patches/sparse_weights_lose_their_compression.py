@@ -6,7 +6,7 @@ both did. With --control, the second is purged instead."""
 import hashlib
 import random
 
-from rig import CONTROL, SMALL, Cluster, Missed, main, wait, weights
+from rig import CONTROL, LEAST, Cluster, Missed, main, wait, weights
 from rig.stored import gc, on_hosts, passes, patched, purge
 from rig.weights import step
 
@@ -35,4 +35,4 @@ def test(c):
     return is_small, f"the hosts held {before:.0f} MB for two versions, and hold {on_hosts(c):.0f} MB for one"
 
 
-main(test, Cluster(*SMALL, "--controls=1", f"--gc-grace={GRACE}s"))
+main(test, Cluster(*LEAST, f"--gc-grace={GRACE}s"))

@@ -5,7 +5,7 @@ large uploads must leave free. While one job's patches come as fast as the hosts
 import os
 import threading
 
-from rig import CONTROL, SMALL, Cluster, main, may_miss, say, until, weights
+from rig import CONTROL, SMALL, Cluster, Missed, finish, main, may_miss, say, wait, weights
 from rig.calls import timed
 from rig.nodes import metric
 
@@ -30,14 +30,17 @@ def test(c):
     def train():
         while not over.is_set():
             folder = c.folder(f"out{len(steps) % 2}", next_step(first))
-            steps.append(timed(lambda: c.granary("push", "ann/run", folder, token=ann, home="ann", check=False).returncode))
+            steps.append(timed(lambda: finish(c.spawn([c.binary, "push", "ann/run", folder], token=ann, home="ann"), 120)[0]))
 
     def staged():
         return max(n["used_bytes"] for n in c.status()["nodes"] if n["role"] == "stager")
 
     trainer = threading.Thread(target=train, daemon=True)
     trainer.start()
-    until("a backlog", lambda: staged() > 140 << 20, 80, 1)
+    if not wait(lambda: staged() > 140 << 20, 80, 1):
+        over.set()
+        trainer.join()
+        raise Missed("the steps came too slowly to fill staging")
     say(f"staging is nearly full after {len(steps)} steps")
     before, folder = len(steps), c.folder("bob", {"data.parquet": os.urandom(UPLOAD)})
     packed = metric(c, c.names("stager"), 'granary_packed_bytes_total{of="patches"}')

@@ -8,7 +8,7 @@ import os
 import socket
 import threading
 
-from rig import CONTROL, SMALL, Cluster, Missed, main, until
+from rig import CONTROL, LEAST, Cluster, Missed, main, until
 from rig.hub import reserve_port
 
 NAMES = [f"__{rank}_0.distcp" for rank in range(300)]
@@ -69,4 +69,4 @@ def test(c):
     )
 
 
-main(test, Cluster(*SMALL, "--controls=1"))
+main(test, Cluster(*LEAST))

@@ -11,7 +11,7 @@ import os
 import sys
 import time
 
-from rig import CONTROL, SMALL, Cluster, Missed, finish, main, may_miss, python, until, weights
+from rig import CONTROL, LEAST, Cluster, Missed, finish, main, may_miss, python, until, weights
 
 SPEED = 1 if "--real" in sys.argv else 20
 SHARDS = [f"model-0000{i}-of-00003.safetensors" for i in (1, 2, 3)]
@@ -61,4 +61,4 @@ def has_room(c):
     return c.http("/api/models/admin/m/xet-write-token/main", timeout=4)[0] == 200
 
 
-main(may_miss(test), Cluster(*SMALL, "--controls=1", "--staging-size=200MiB"))
+main(may_miss(test), Cluster(*LEAST, "--staging-size=200MiB"))

@@ -23,7 +23,7 @@ def answer(folder):
 def ml(c, code, *args, prelude=PRELUDE, **how):
     """Runs code with the real libraries, in the hub's temporary folder and with granary on the PATH."""
     path = os.path.dirname(c.binary) + os.pathsep + os.environ["PATH"]
-    return c.python(prelude + textwrap.dedent(code), *args, release="ml", PATH=path, OMP_NUM_THREADS="1", **how)
+    return c.python(prelude + textwrap.dedent(code), *args, release="ml", PATH=path, TMPDIR=c.tmp, OMP_NUM_THREADS="1", **how)
 
 
 def last_line(result):
