@@ -131,6 +131,8 @@ func (s *Server) copyRevision(ctx context.Context, as account, t target, job *im
 	have, err := s.look(ctx, as, t)
 	if err != nil {
 		return err
+	} else if have.repo == 0 {
+		return errInterrupted
 	}
 	commit, err := ask(ctx, job.From, t)
 	if err != nil {

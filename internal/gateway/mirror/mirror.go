@@ -130,7 +130,7 @@ func (s *Server) isLocal(r *http.Request, owner string) (bool, error) {
 
 // guardCopy refuses others' changes to a copy under its stored name, such as the pull requests that a public repository takes.
 func (s *Server) guardCopy(r *http.Request, asked request) error {
-	if !errors.Is(asked.refusal, api.ErrMirrorsAreReadOnly) || !storedName.MatchString(asked.name) {
+	if !errors.Is(asked.refusal, api.ErrMirrorsAreReadOnly) || !mirrors.IsStoredName(strings.ToLower(asked.name)) {
 		return nil
 	}
 	r, caller, err := s.auth.Authenticate(r)
@@ -242,6 +242,8 @@ func (s *Server) look(ctx context.Context, as account, t target) (h holding, _ e
 		return h, nil
 	} else if err != nil {
 		return h, err
+	} else if !strings.EqualFold(repo.Name, t.storedBy(as.Name)) { // It was the copy once, and is now somebody's own repository.
+		return h, nil
 	} else if repo.Private { // An import into it would keep `granary republish` from making it public.
 		return h, api.Errorf(http.StatusForbidden, "the mirror of %s is private, as after a restore: an operator must make %s public again", t.name, repo.DisplayName())
 	}

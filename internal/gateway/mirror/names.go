@@ -40,11 +40,8 @@ func (t target) isOwnTag() bool {
 func (t target) storedBy(account string) string {
 	name := strings.ToLower(t.name)
 	sum := sha256.Sum256([]byte(name))
-	return fmt.Sprintf("%s/%.64s_%x", account, strings.ReplaceAll(name, "/", "_"), sum[:12])
+	return fmt.Sprintf("%s/%.64s_%x", account, strings.ReplaceAll(name, "/", "_"), sum[:mirrors.NameHashSize])
 }
-
-// storedName matches every name that storedBy returns.
-var storedName = regexp.MustCompile(`_[[:xdigit:]]{24}$`)
 
 // branch returns the copy's branch that follows the revision, or "" for a commit id. A tag is followed by a branch too,
 // because the upstream may move it. The name is a hash, since a branch cannot have one such as refs/pr/1.

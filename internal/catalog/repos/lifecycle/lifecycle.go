@@ -114,7 +114,7 @@ func (MoveRepo) ChangesRepoNames() {}
 // Apply implements Command.
 func (c MoveRepo) Apply(tx *catalog.Tx) (repos.Repo, error) {
 	repo, err := repos.OpenAnyAs(tx.View, c.User, c.Repo, accounts.Admin)
-	if err = cmp.Or(err, policies.MayRemove(tx.View, c.User, repo)); err != nil {
+	if err = cmp.Or(err, policies.MayRemove(tx.View, c.User, repo), refuseToMoveMirror(tx.View, repo)); err != nil {
 		return repo, err
 	}
 	return move(tx, c.User, repo, c.To)

@@ -6,6 +6,7 @@ package mirrors
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"granary/internal/catalog"
@@ -63,8 +64,23 @@ func init() {
 	catalog.RegisterQuery(catalog.V6, "ListUnusedMirrors", ListUnused{})
 }
 
-// Is reports whether a repository is a mirror.
-func Is(v *catalog.View, repo catalog.RepoID) bool { return rows.Has(v, catalog.IDKey(repo)) }
+// NameHashSize is how many bytes of a hash, in hex and after an underscore, end the name under which a mirror is stored.
+const NameHashSize = 12
+
+// IsStoredName reports whether a name, in lower case, has the form that gateways give to their copies.
+func IsStoredName(name string) bool {
+	at := len(name) - 2*NameHashSize
+	return at > 0 && name[at-1] == '_' && strings.Trim(name[at:], "0123456789abcdef") == ""
+}
+
+// Is reports whether a repository is a mirror. One that has left its stored name, or its service account, no longer is.
+func Is(v *catalog.View, id catalog.RepoID) bool {
+	if tracked := rows.Has(v, catalog.IDKey(id)); !tracked || !v.Has(catalog.MirrorsKeepTheirNames) {
+		return tracked
+	}
+	repo, exists := repos.ByID(v, id)
+	return !exists || IsStoredName(repo.Name) && accounts.ByID(v, repo.Owner).Kind == accounts.Service
+}
 
 // update changes a mirror's row, which also counts as a use.
 func update(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, change func(*Mirror) error) (none struct{}, _ error) {
