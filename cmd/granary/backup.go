@@ -105,7 +105,7 @@ func (c *controlRestore) Run(ctx context.Context) error {
   3. Run 'granary admin-token' if your token is newer than the backup.
   4. Run 'granary host add' for each host that is newer than the last backup, and then 'granary fsck'.
   5. Every repository is now private. Once owners have made private and purged again what they had since the backup,
-     run 'granary republish --all'.
+     run 'granary republish --all'. If the hub mirrors another, add the lost users and organisations, and then run 'granary republish --upstream'.
   6. Once you are sure of this backup, run 'granary control give-up' to free what was written after it.
 Every later change is undone, those of visibility too: purged files are back, and so is access that was ended.`, c.Dir, b.Time.Format(time.RFC3339))
 }

@@ -16,11 +16,13 @@ type republishCmd struct {
 	Owner  string `arg:"" optional:"" help:"The user or organisation whose repositories and default visibility to set back."`
 	All    bool   `help:"Every owner's. This is for operators."`
 	DryRun bool   `help:"Only list the repositories."`
+
+	Upstream bool `help:"Serve the upstream hub's repositories again. First add every user and organisation that was lost, or a stranger's files are served under their names. This is for operators."`
 }
 
 func (c *republishCmd) Run(ctx context.Context) error {
 	stop := waiting(func() string { return "Publishing" })
-	done, err := admincall.Call(ctx, c.Client, admin.RepublishRoute, admin.Republish{Owner: c.Owner, All: c.All, DryRun: c.DryRun})
+	done, err := admincall.Call(ctx, c.Client, admin.RepublishRoute, admin.Republish{Owner: c.Owner, All: c.All, DryRun: c.DryRun, Upstream: c.Upstream})
 	stop()
 	return c.print(done, err, func(t *table) {
 		state := "public"

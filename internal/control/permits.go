@@ -28,7 +28,7 @@ var permits = map[rpc.Role][]string{
 		ListLargeFiles GetLargeFiles ContinuePurge HelpPurges FinishedUndo ListDiscussions GetDiscussion
 		ReadTrail ListUndoable AbandonUndo ListProtections ListWebhooks HistoryRoots GetRule GetQuota ListQuotas GetRemovals FindUndo FirstRemoved FilterGone GetLastCleanup
 
-		GetMirror ListUnusedMirrors
+		GetMirror ListUnusedMirrors MayLackOwners
 		GetAccount ListAccounts RevokeSecrets ListTokens Identify KnownTokens ClaimDevice DeviceAnswered ApprovalSerial NameScopes ListGroups SignIn IsPrivateName CheckNaming MayBePublished`)),
 }
 
@@ -39,7 +39,7 @@ var (
 		CreateRef DeleteRef SetBranch ReleaseTag AskAgainAbout NoteAnswered MakeCommit Squash Reclaim Merge Purge DropFiles PurgeChecked BeginPurge ForgetHolders ForgetTags OpenDiscussion Discuss EditComment
 		CreateBucket DescribeBucket BucketBatch
 		Undo Protect SetRule SetQuota AddWebhook RemoveWebhook
-		ClaimMirror NoteMirror DropMirror
+		ClaimMirror NoteMirror DropMirror ConfirmOwners
 		AddAccount SetMember CreateToken CreateScopedToken RevokeToken ApproveDevice
 		AnnouncePart SendPart ConfirmPart WithdrawPart CommitParts FailParts
 		SetDisabled SetOperator SetPrivateByDefault SetLogin SetGroup HandOver Republish ReleaseDefaults`)

@@ -131,6 +131,13 @@ func TestARestoreKeepsBucketsWebhooksAndMirrors(t *testing.T) {
 	syncDown(t, c, bucketURL, saved)
 	m.expect(bob, "GET", "/api/"+bucket, 404, "")
 
+	// The restore may have lost an owner named acme.
+	m.expect(bob, "GET", "/acme/new"+file, 403, "republish --upstream")
+	if m.wasAskedAbout("acme/new") {
+		t.Fatal("the upstream was asked for a name that may be this hub's")
+	}
+	granary(t, c, "republish", "--upstream")
+
 	// A read must not import into a private copy, or it would stay private.
 	m.expect(c.Token, "GET", "/acme/old"+file, 403, "public again")
 	m.comesTo(bob, "/acme/new"+file, 200, "other")

@@ -65,6 +65,7 @@ func (c Withhold) Apply(tx *catalog.Tx) (struct{}, error) {
 		}
 	}
 	lastWithholding.Put(tx, nil, tx.Meta().LastCommand)
+	ownersInDoubt.Put(tx, nil, struct{}{})
 	return struct{}{}, nil
 }
 

@@ -16,6 +16,8 @@ type Republish struct {
 	Owner  string `json:"owner"`
 	All    bool   `json:"all"`
 	DryRun bool   `json:"dry_run"`
+	// Upstream says that no account is missing, so that the upstream hub's names are served again. It needs no owner.
+	Upstream bool `json:"upstream,omitempty"`
 }
 
 // Republished lists the repositories that are public again, and those that stay private because they have changed since the restore.
@@ -26,8 +28,17 @@ type Republished struct {
 
 func (s *Server) republish(r *http.Request, c api.Caller, in Republish) (Republished, error) {
 	l, out := s.lookup(r), Republished{[]string{}, []string{}}
-	if in.All == (in.Owner != "") {
+	onlyUpstream := in.Upstream && !in.All && in.Owner == ""
+	if in.All == (in.Owner != "") && !onlyUpstream {
 		return out, api.Invalid("name one owner, or ask for all")
+	}
+	if in.Upstream && !in.DryRun {
+		if _, err := api.Do(l, repos.ConfirmOwners{By: c.ID}); err != nil {
+			return out, err
+		}
+	}
+	if onlyUpstream {
+		return out, nil
 	}
 	cmd := repos.Republish{By: c.ID, Owner: in.Owner, DryRun: in.DryRun}
 	for more := true; more; more = cmd.From != 0 {

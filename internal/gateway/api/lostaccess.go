@@ -1,9 +1,11 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
 	"granary/internal/clock"
 )
@@ -22,6 +24,33 @@ func (a *Auth) checkNotLost(r *http.Request, c Caller, t repos.RepoType, name st
 	if !ok || !lookup.mayBeginDownload() {
 		return nil
 	}
+	return cmp.Or(a.checkNotReadLately(r, c, t, name), a.checkNotMirrored(r, c, t))
+}
+
+// checkNotMirrored returns errLost if the name has been the upstream's, so that the caller may have a stranger's files under it.
+func (a *Auth) checkNotMirrored(r *http.Request, c Caller, t repos.RepoType) error {
+	storedName, ok := r.Context().Value(formerCopyKey{}).(func(*http.Request) (string, error))
+	if !ok {
+		return nil
+	}
+	stored, err := storedName(r)
+	if stored == "" {
+		return err
+	}
+	if a.AnonymousRead { // Copies are public, so no token's scope has kept anybody from them.
+		c = Caller{}
+	}
+	copied, err := Fresh(Lookup{Request: r, Cluster: a.Cluster}, repos.GetRepo{Type: t, Name: stored})
+	if err == nil && repos.Require(c.Bearer.Identity, copied, accounts.Read) == nil {
+		return errLost
+	} else if err != nil && catalog.CodeOf(err) != repos.RepoNotFound {
+		return err
+	}
+	return a.checkNotReadLately(r, c, t, stored)
+}
+
+// checkNotReadLately returns errLost if the caller could read a repository of that name until lately.
+func (a *Auth) checkNotReadLately(r *http.Request, c Caller, t repos.RepoType, name string) error {
 	readers := []catalog.UserID{c.ID}
 	if a.AnonymousRead {
 		readers = append(readers, 0)

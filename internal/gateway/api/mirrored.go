@@ -36,6 +36,14 @@ func MirroredOf(r *http.Request) *Mirrored {
 	return m
 }
 
+type formerCopyKey struct{}
+
+// WithFormerCopy is for a request whose name is this hub's, and may have been the upstream's before its owner got an
+// account here. stored gives the name that a copy from that time has, or "" if there can be none.
+func WithFormerCopy(r *http.Request, stored func(*http.Request) (string, error)) *http.Request {
+	return r.WithContext(context.WithValue(r.Context(), formerCopyKey{}, stored))
+}
+
 // ErrMirrorsAreReadOnly refuses a change under an owner who has no account on a hub that has an upstream.
 var ErrMirrorsAreReadOnly = Errorf(http.StatusForbidden, "this owner has no account here, and the mirrors of the upstream hub are read-only")
 

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+
+	"granary/internal/catalog/repos"
 )
 
 // StockClient describes the release of huggingface_hub, the Python client, that
@@ -39,3 +41,10 @@ func (c StockClient) AtLeast(major, minor int) bool {
 
 // MayBeDownloading is false only if the request is known to be no part of a download.
 func (c StockClient) MayBeDownloading() bool { return c.Downloading || !c.LabelsDownloads }
+
+// PushesDataset reports whether a lookup is from push_to_hub of the datasets library, in a release that is known to work as
+// hub/datasetpush.go describes. The library names pyarrow in the lookups by which it loads a dataset.
+func PushesDataset(r *http.Request, t repos.RepoType) bool {
+	agent := r.UserAgent()
+	return (t == repos.Dataset || t == repos.Bucket) && strings.HasPrefix(agent, "datasets/5.") && !strings.Contains(agent, "pyarrow/")
+}

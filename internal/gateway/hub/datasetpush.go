@@ -19,16 +19,9 @@ import (
 	"granary/internal/gateway/api"
 )
 
-// pushesDataset reports whether the request is from that function, in a release that is known to work as above.
-// The library names pyarrow in the requests by which it loads a dataset.
-func (c *call) pushesDataset(repo repos.Repo) bool {
-	agent := c.Request.UserAgent()
-	return (repo.Type == repos.Dataset || repo.Type == repos.Bucket) && strings.HasPrefix(agent, "datasets/5.") && !strings.Contains(agent, "pyarrow/")
-}
-
 // asToldToPush returns the repository with the name that an answer should give it.
 func (c *call) asToldToPush(repo repos.Repo) repos.Repo {
-	if !repo.Private && c.pushesDataset(repo) {
+	if !repo.Private && api.PushesDataset(c.Request, repo.Type) {
 		repo.Name = mixedCase(repo.Name)
 	}
 	return repo
@@ -37,7 +30,7 @@ func (c *call) asToldToPush(repo repos.Repo) repos.Repo {
 // askWhatPushWants refuses the repo_info with which a push to a public dataset begins. A push to a private dataset will never
 // say what it wants, so one that a restore has withheld is kept private, as the push's commit would keep it anyway.
 func (c *call) askWhatPushWants() (err error) {
-	begins := c.pushesDataset(c.repo) && c.Request.PathValue("rev") == "" && c.name != mixedCase(c.repo.Name)
+	begins := api.PushesDataset(c.Request, c.repo.Type) && c.Request.PathValue("rev") == "" && c.name != mixedCase(c.repo.Name)
 	if !begins || c.caller.MayChange() != nil {
 		return nil
 	}
@@ -56,7 +49,7 @@ func (c *call) askWhatPushWants() (err error) {
 // existing finds the repository that a request to create one should go on to use. A push may have been told that its dataset
 // is missing, so for it that can be one which it may only read, or which has since been given another name.
 func (c *call) existing(t repos.RepoType, name string) (repos.Repo, error) {
-	if c.pushesDataset(repos.Repo{Type: t}) {
+	if api.PushesDataset(c.Request, t) {
 		repo, err := c.Auth.Repo(c.Request, c.caller, t, name, accounts.Read)
 		if err == nil {
 			err = c.Auth.CheckName(c.Request, repo, name)

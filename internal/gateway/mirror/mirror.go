@@ -90,11 +90,12 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	r = api.Arrive(r)
-	switch local, err := s.isLocal(r, asked.owner()); {
+	switch local, err := s.isLocal(r, asked); {
 	case local && asked.moveTo == "" && asked.name != asked.inURL: // It was sent here while nobody could say whose the name is.
 		http.Redirect(w, r, api.Prefix(r)+strings.Replace(r.URL.RequestURI(), "/"+noOwner+"/", "/", 1), http.StatusTemporaryRedirect)
 		return
 	case local:
+		r = api.WithFormerCopy(r, func(r *http.Request) (string, error) { return s.storedName(r, asked.target) })
 		if err := s.guardCopy(r, asked); err != nil {
 			r = api.WithMirrored(r, &api.Mirrored{InURL: asked.inURL, Err: err})
 		}
@@ -114,9 +115,11 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.routes.ServeHTTP(w, r)
 }
 
-// isLocal reports whether an account has the name. Every repository that was ever here had such an owner.
-func (s *Server) isLocal(r *http.Request, owner string) (bool, error) {
-	if _, known := s.localOwners.Load(owner); known {
+// isLocal reports whether a request means a repository of this hub. Every one that was ever here has an owner with an account.
+// The lookup with which a push begins means one too, whatever the name, since nothing can be pushed to the upstream.
+func (s *Server) isLocal(r *http.Request, asked request) (bool, error) {
+	owner := asked.owner()
+	if _, known := s.localOwners.Load(owner); known || asked.isInfo && api.PushesDataset(r, asked.kind) {
 		return true, nil
 	}
 	_, err := api.Fresh(api.Lookup{Request: r, Cluster: s.auth.Cluster}, accounts.GetAccount{Name: owner})
@@ -126,6 +129,32 @@ func (s *Server) isLocal(r *http.Request, owner string) (bool, error) {
 		s.localOwners.Store(owner, true)
 	}
 	return err == nil, err
+}
+
+// checkNoOwnerIsLost refuses while the lack of an account does not show that a name is the upstream's.
+func (s *Server) checkNoOwnerIsLost(ctx context.Context) error {
+	if !s.auth.Cluster.Has(catalog.LossesPauseMirrors) {
+		return nil
+	}
+	inDoubt, err := remote.Fresh(ctx, s.auth.Cluster, repos.MayLackOwners{})
+	if inDoubt {
+		return api.Errorf(http.StatusForbidden, "this owner has no account here, but the hub has lost its latest changes, so nothing is mirrored "+
+			"until an operator has added the lost users and organisations and has run `granary republish --upstream`")
+	}
+	return err
+}
+
+// storedName returns the name that a copy of the target has, or "" while mirrors are off.
+func (s *Server) storedName(r *http.Request, t target) (string, error) {
+	ctx, cancel := api.LimitWait(r)
+	defer cancel()
+	as, err := s.account(ctx)
+	if errors.Is(err, errNoAccount) {
+		return "", nil
+	} else if err != nil {
+		return "", err
+	}
+	return t.storedBy(as.Name), nil
 }
 
 // guardCopy refuses others' changes to a copy under its stored name, such as the pull requests that a public repository takes.
@@ -173,7 +202,7 @@ func (s *Server) find(w http.ResponseWriter, r *http.Request, asked request, m *
 	ctx, cancel := api.LimitWait(r)
 	defer cancel()
 	as, err := s.account(ctx)
-	if err != nil {
+	if err = cmp.Or(err, s.checkNoOwnerIsLost(ctx)); err != nil {
 		return err
 	}
 	noFetch := mayFetch(caller, as)

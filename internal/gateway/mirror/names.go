@@ -62,6 +62,7 @@ type request struct {
 	inURL   string // the owner and name as a route will read them
 	refusal error  // is set if no mirror serves the route
 	moveTo  string // for a name with no owner, the same URL with noOwner
+	isInfo  bool   // the route is the repository's info, with no revision
 }
 
 // Each pattern captures the start of the path, which has the type; the name; and the route.
@@ -87,7 +88,7 @@ func parse(r *http.Request) (request, bool) {
 			if r.URL.RawQuery != "" {
 				moved += "?" + r.URL.RawQuery
 			}
-			return request{target: target{name: m[2]}, moveTo: moved}, true
+			return request{target: target{kind: kindOf(m[1]), name: m[2]}, moveTo: moved, isInfo: m[3] == ""}, true
 		}
 	}
 	for _, pattern := range paths {
@@ -99,10 +100,7 @@ func parse(r *http.Request) (request, bool) {
 }
 
 func parseRoute(r *http.Request, start, inURL, route string) (request, bool) {
-	out := request{target: target{kind: repos.Model, name: strings.TrimPrefix(inURL, noOwner+"/")}, inURL: inURL}
-	if strings.Contains(start, "dataset") {
-		out.kind = repos.Dataset
-	}
+	out := request{target: target{kind: kindOf(start), name: strings.TrimPrefix(inURL, noOwner+"/")}, inURL: inURL, isInfo: route == ""}
 	posts := strings.HasPrefix(start, "/api/pull/") || strings.HasPrefix(route, "/paths-info/") // these only read
 	if r.Method != http.MethodGet && r.Method != http.MethodHead && !posts || strings.HasPrefix(route, "/xet-write-token/") {
 		out.refusal = api.ErrMirrorsAreReadOnly
@@ -124,6 +122,14 @@ func parseRoute(r *http.Request, start, inURL, route string) (request, bool) {
 	owner, name, _ := strings.Cut(inURL, "/")
 	named := (owner == noOwner || isName(owner) && !accounts.IsReserved(owner)) && isName(name)
 	return out, named && err == nil && len(out.rev) <= mirrors.MaxRevisionName && !strings.Contains(out.rev, "..") && out.rev != "."
+}
+
+// kindOf reads a repository's type from the start of a path.
+func kindOf(start string) repos.RepoType {
+	if strings.Contains(start, "dataset") {
+		return repos.Dataset
+	}
+	return repos.Model
 }
 
 func isName(name string) bool { return accounts.CheckName(name) == nil }

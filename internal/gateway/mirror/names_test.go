@@ -13,14 +13,14 @@ import (
 
 func TestWhatAURLAsksOfTheUpstream(t *testing.T) {
 	for path, want := range map[string]request{
-		"/api/models/a/b":                          {target: target{repos.Model, "a/b", "main"}, inURL: "a/b"},
+		"/api/models/a/b":                          {target: target{repos.Model, "a/b", "main"}, inURL: "a/b", isInfo: true},
 		"/api/datasets/a/b/tree/refs%2Fpr%2F1/x/y": {target: target{repos.Dataset, "a/b", "refs/pr/1"}, inURL: "a/b"},
 		"/api/pull/model/a/b/revision/refs/pr/1":   {target: target{repos.Model, "a/b", "refs/pr/1"}, inURL: "a/b"},
 		"/datasets/-/squad/resolve/v1/x":           {target: target{repos.Dataset, "squad", "v1"}, inURL: "-/squad"},
 		"/api/models/a/b/discussions":              {target: target{repos.Model, "a/b", ""}, inURL: "a/b"},
-		"/api/models/gpt2?blobs=1":                 {target: target{name: "gpt2"}, moveTo: "/api/models/-/gpt2?blobs=1"},
-		"/gpt2/resolve/main/a%20b":                 {target: target{name: "gpt2"}, moveTo: "/-/gpt2/resolve/main/a%20b"},
-		"/datasets/squad/resolve/main/x":           {target: target{name: "squad"}, moveTo: "/datasets/-/squad/resolve/main/x"},
+		"/api/models/gpt2?blobs=1":                 {target: target{kind: repos.Model, name: "gpt2"}, moveTo: "/api/models/-/gpt2?blobs=1", isInfo: true},
+		"/gpt2/resolve/main/a%20b":                 {target: target{kind: repos.Model, name: "gpt2"}, moveTo: "/-/gpt2/resolve/main/a%20b"},
+		"/datasets/squad/resolve/main/x":           {target: target{kind: repos.Dataset, name: "squad"}, moveTo: "/datasets/-/squad/resolve/main/x"},
 		"/api/models":                              {},
 		"/a/b":                                     {},
 		"/buckets/a/resolve/resolve/x":             {},
