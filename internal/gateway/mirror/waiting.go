@@ -87,8 +87,9 @@ func (f *fetch) awaitBriefly(ctx context.Context) error {
 
 // await holds a request until the fetch ends. A client's timeout counts silence, so it is sent interim answers meanwhile.
 //
-// The stock client before its release 1.0 uses http.client, which passes over only the status 100, and only so many times.
-// So it is then told to ask again, which it does by itself. Others are sent 102, since Node takes an unasked 100 for an error.
+// Their status is 100, since Python's http.client takes any other for the final answer. It passes over only so many, so the stock
+// client before its release 1.0 is then told to ask again, which it does by itself. Node's fetch takes an unasked 100 for an
+// error, so a request with the header that the Fetch standard adds is sent 102.
 func (f *fetch) await(w http.ResponseWriter, r *http.Request) error {
 	client, stock := api.Stock(r)
 	old := stock && !client.AtLeast(1, 0)
@@ -105,7 +106,7 @@ func (f *fetch) await(w http.ResponseWriter, r *http.Request) error {
 		switch {
 		case !r.ProtoAtLeast(1, 1): // HTTP/1.0 has no interim answers.
 			return api.ErrStillMirroring
-		case old:
+		case r.Header.Get("Sec-Fetch-Mode") == "":
 			w.WriteHeader(http.StatusContinue)
 		default:
 			w.WriteHeader(http.StatusProcessing)
