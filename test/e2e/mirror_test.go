@@ -387,3 +387,35 @@ func TestAMirrorGoesOnlyWhenUnused(t *testing.T) {
 	})
 	read("idle")
 }
+
+func TestAResumedDownloadNeverJoinsTwoCopiesOfAMirror(t *testing.T) {
+	m := newMirroring(t, "--hosts=30")
+	const file = "/acme/model/resolve/v1/weights.bin"
+	resume := func(want int) {
+		t.Helper()
+		req, err := http.NewRequestWithContext(t.Context(), "GET", m.hub.Endpoint+file, nil)
+		must(t, err)
+		req.Header = http.Header{"Authorization": {"Bearer " + m.hub.Token}, "Range": {"bytes=4-"}}
+		resp, err := http.DefaultClient.Do(req)
+		must(t, err)
+		resp.Body.Close()
+		if resp.StatusCode != want {
+			t.Fatalf("the resumed download got %s, want %d", resp.Status, want)
+		}
+	}
+	release := func(content string) {
+		m.publish("acme/model", content)
+		runHF(t, m.upstream.Client(cluster.Current), "repos", "tag", "create", "acme/model", "v1")
+		m.comesTo(m.hub.Token, file, 200, content)
+	}
+	release("old old")
+	resume(http.StatusPartialContent)
+
+	owner := m.hub.Client(cluster.Current)
+	owner.Token = granary(t, m.hub, "token", "create", "mirror")
+	must(t, errOf(owner.Python(`import huggingface_hub as hub
+hub.delete_repo(next(iter(hub.list_models(author="mirror"))).id)`)))
+	runHF(t, m.upstream.Client(cluster.Current), "repos", "tag", "delete", "acme/model", "v1", "--yes")
+	release("new new")
+	resume(http.StatusPreconditionFailed)
+}

@@ -34,7 +34,11 @@ type version struct {
 // lastReassigned says when the repository's or the revision's name last came to mean something else. A listing from
 // before then says nothing about the present files.
 func (p Process) lastReassigned() (freshness.Reassigned, error) {
-	return api.Fresh(p.Lookup, freshness.LastReassigned{Repo: p.Repo.ID, Type: p.Repo.Type, Name: p.askedName(), Rev: p.rev()})
+	name := p.askedName()
+	if m := api.MirroredOf(p.Request); m != nil { // The catalog knows a mirror only by its stored name.
+		name = m.Stored
+	}
+	return api.Fresh(p.Lookup, freshness.LastReassigned{Repo: p.Repo.ID, Type: p.Repo.Type, Name: name, Rev: p.rev()})
 }
 
 func (v *version) names() (names freshness.Reassigned) {
