@@ -1,8 +1,8 @@
 """A restore picks a backup that the hub had abandoned, and the head of a branch is then a lost file.
 
-The stock client commits a step while its bundle is staged whole, because the hosts are slow to give its base and take no shards for now. The operator runs
-`control backup`, which waits for one host that stalls on the index, and presses Ctrl-C. The hub abandons that backup, and so drops the
-staged bundle when the step becomes a patch. But the backup stays on the hosts, and a restore takes it as the newest.
+The stock client commits a step while its bundle is staged whole, because the hosts are slow to give its base and take no shards for now.
+The operator runs `control backup`, which waits for one host that stalls on the index, and presses Ctrl-C. The hub abandons that backup,
+and so drops the staged bundle when the step becomes a patch. But the backup stays on the hosts, and a restore takes it as the newest.
 
 Right: every file of the restored catalog can be read. With --control the backup is left to finish.
 """
@@ -53,25 +53,27 @@ def test(c):
     else:
         backup.send_signal(signal.SIGINT)
     finish(backup)
-    time.sleep(2)
+    time.sleep(1)
+    slow.discard("index")
+    time.sleep(3)  # the leader abandons the backup
     if c.status()["patches"]["bundles"]:
         return True, "the race was missed: the step became a patch too soon"
-    slow.difference_update(["reads", "index"])
+    slow.remove("reads")
     until("the patch", lambda: c.status()["patches"]["bundles"], 20)
-    slow.clear()
-    c.placed()
     c.granary("gc")  # so that the stagers have deleted their copies
     c.granary("fsck")
     kept = [b["id"] for b in c.status()["backups"]]
+    c.drop_caches()  # a kept copy that happens to be left would rescue the bundle
 
     controls = c.names("control")
     c.kill(*controls)
     c.empty(*controls)
-    restore = c.granary("control", "restore", "--dir", c.dir(controls[0]), "--hosts", ",".join(map(c.peer, c.names("host")[:3])))
     members = c.names("stager", "gateway")
+    c.kill(*members)
+    slow.clear()
+    restore = c.granary("control", "restore", "--dir", c.dir(controls[0]), "--hosts", ",".join(map(c.peer, c.names("host")[:3])))
     c.start(*controls)
     c.ready(*controls)
-    c.kill(*members)
     c.start(*members)
     c.ready(*members)
     wait(lambda: c.granary("fsck", check=False).returncode == 0, 15, 2)
