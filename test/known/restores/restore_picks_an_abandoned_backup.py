@@ -11,8 +11,7 @@ import re
 import signal
 import time
 
-import weights
-from rig import BIN, CONTROL, Deployment, finish, main, may_miss, until, wait
+from rig import BIN, CONTROL, Deployment, finish, main, may_miss, until, wait, weights
 from rig.proxies import BREAK
 
 FILE = "model.safetensors"

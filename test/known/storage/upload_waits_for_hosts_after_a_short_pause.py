@@ -6,8 +6,7 @@ import signal
 import threading
 import time
 
-import weights
-from rig import CONTROL, Cluster, RigError, main, wait
+from rig import CONTROL, Cluster, RigError, main, wait, weights
 from rig.proxies import client_proxy
 
 REPO = "admin/m"
