@@ -69,7 +69,20 @@ func (p *Planner) planOld(ctx context.Context, old leaderapi.OldCommit) (plans [
 		plans = m.plansFor(slices.DeleteFunc(slices.Clone(old.Bundles), func(hash xet.Hash) bool { return shared[hash] }))
 		return nil
 	})
-	return plans, err
+	return simplest(plans), err
+}
+
+// mostSegments keeps one answer to about 30 MB, since the leader holds it until its bundles are coded.
+const mostSegments = 1 << 18
+
+// simplest leaves out the plans with the most segments, until the rest have at most mostSegments. Those bundles stay as they are.
+func simplest(plans []leaderapi.BundlePlan) []leaderapi.BundlePlan {
+	isLeftOut, segments := map[xet.Hash]bool{}, 0
+	for _, b := range slices.SortedStableFunc(slices.Values(plans), func(a, b leaderapi.BundlePlan) int { return len(a.Plan) - len(b.Plan) }) {
+		segments += len(b.Plan)
+		isLeftOut[b.Hash] = segments > mostSegments
+	}
+	return slices.DeleteFunc(plans, func(b leaderapi.BundlePlan) bool { return isLeftOut[b.Hash] })
 }
 
 // before lists the weights of which an earlier commit's may be a new version.

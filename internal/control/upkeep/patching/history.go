@@ -112,9 +112,8 @@ func (h *History) recodeRepo(ctx context.Context, repo catalog.RepoID) error {
 	var noted, seq uint64
 	var after nextVersion
 	for {
-		var next uint64
-		var steps []leaderapi.OldCommit
-		ready := false
+		var next version
+		var ready, hadSteps bool
 		if err := h.tenure.Read(func(v *catalog.View) {
 			if now := revisions.RecodedThrough(v, repo); now != noted { // at the start, or because cleanup has set it back
 				noted, seq = now, now
@@ -122,15 +121,21 @@ func (h *History) recodeRepo(ctx context.Context, repo catalog.RepoID) error {
 			if after == nil {
 				after = versionsOf(v, repo)
 			}
-			next, steps, ready = after(v, seq)
+			next, ready = after(v, seq)
 			ready = ready && repos.Exists(v, repo)
 		}); err != nil {
 			return err
 		}
-		if ready = ready && !h.picture().CutOff && h.isOver(repo, h.recodeSteps(ctx, steps)); ready {
-			seq = next
+		if ready = ready && !h.picture().CutOff; ready {
+			err := next.eachStep(h.tenure.Read, func(old leaderapi.OldCommit) error {
+				hadSteps = true
+				return h.recodeStep(ctx, old)
+			})
+			if ready = !errors.Is(err, errNotPlaced) && h.isOver(repo, err); ready {
+				seq = next.seq
+			}
 		}
-		if seq != noted && (!ready || len(steps) > 0) {
+		if seq != noted && (!ready || hadSteps) {
 			if _, err := remote.Do(ctx, h.tenure.Cluster, revisions.NoteRecoded{Of: repo, Through: seq}); err != nil {
 				return err
 			}
@@ -154,17 +159,15 @@ func (h *History) isOver(repo catalog.RepoID, result error) bool {
 	return false
 }
 
-// recodeSteps returns once a commit's bundles are stored as they will stay, or some have failed.
-func (h *History) recodeSteps(ctx context.Context, steps []leaderapi.OldCommit) error {
-	for _, old := range steps {
-		for old.Bundles = range slices.Chunk(old.Bundles, bundlesPerRequest) {
-			plans, err := h.plansFor(ctx, old)
-			if err == nil {
-				err = h.runJobs(ctx, leaderapi.Plans{User: old.User, Repo: old.Repo, Bundles: plans})
-			}
-			if err := errors.Join(err, h.makeNewBases(ctx, old.Bundles), ctx.Err()); err != nil {
-				return err
-			}
+// recodeStep returns once a step's bundles are stored as they will stay, or some have failed.
+func (h *History) recodeStep(ctx context.Context, old leaderapi.OldCommit) error {
+	for old.Bundles = range slices.Chunk(old.Bundles, bundlesPerRequest) {
+		plans, err := h.plansFor(ctx, old)
+		if err == nil {
+			err = h.runJobs(ctx, leaderapi.Plans{User: old.User, Repo: old.Repo, Bundles: plans})
+		}
+		if err := errors.Join(err, h.makeNewBases(ctx, old.Bundles), ctx.Err()); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -3,8 +3,8 @@ package patching
 // This file reads from the catalog what there is to recode in one earlier commit.
 
 import (
+	"errors"
 	"slices"
-	"sync"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
@@ -25,9 +25,17 @@ import (
 // ancestorsSearched bounds the search for the previous version. Retention may have taken all the versions in between.
 const ancestorsSearched = 1024
 
-// A nextVersion finds a repository's first version after the one with a Seq, and describes its bundles as stepsToRecode does.
-// ready is also false if there is no such version.
-type nextVersion func(v *catalog.View, seq uint64) (next uint64, steps []leaderapi.OldCommit, ready bool)
+// version is a commit, or a bucket's batch.
+type version struct {
+	repo    catalog.RepoID
+	seq     uint64
+	added   []trees.TreeEntry // its new weights, named by their paths
+	commit  revisions.Commit  // zero in a bucket
+	earlier []trees.TreeEntry // a bucket's weights from before, the newest first
+}
+
+// A nextVersion finds a repository's first version after the one with a Seq.
+type nextVersion func(v *catalog.View, seq uint64) (_ version, exists bool)
 
 // lastVersion is the Seq of a repository's newest version.
 func lastVersion(v *catalog.View, repo repos.Repo) uint64 {
@@ -37,39 +45,55 @@ func lastVersion(v *catalog.View, repo repos.Repo) uint64 {
 	return repo.Commits
 }
 
-// versionsOf reads a bucket at once, and any other repository as its commits are asked for.
 func versionsOf(v *catalog.View, id catalog.RepoID) nextVersion {
 	if repo, _ := repos.ByID(v, id); repo.Type == repos.Bucket {
-		return readBucket(v, id).after
+		return (&bucketHistory{repo: id}).after
 	}
-	return func(v *catalog.View, seq uint64) (_ uint64, steps []leaderapi.OldCommit, ready bool) {
-		c, ready := revisions.CommitAfter(v, id, seq)
-		if ready {
-			steps, ready = stepsToRecode(v, id, c.Author, addedWeights(v, id, c.ID))
-		}
-		previous := sync.OnceValue(func() gitobj.Oid { return previousVersion(v, id, c) })
-		for i := range steps {
-			steps[i].Previous = previous()
-		}
-		return c.Seq, steps, ready
+	return func(v *catalog.View, seq uint64) (version, bool) {
+		c, exists := revisions.CommitAfter(v, id, seq)
+		return version{repo: id, seq: c.Seq, added: addedWeights(v, id, c.ID), commit: c}, exists
 	}
 }
 
-// stepsToRecode describes the bundles of a version's new weights that might be stored as patches, or as other patches than they
-// are. It has an entry for each training step that has any. ready is false if some of them should be looked at later.
-func stepsToRecode(v *catalog.View, repo catalog.RepoID, author string, weights []trees.TreeEntry) (steps []leaderapi.OldCommit, ready bool) {
+// errNotPlaced means that a version should be looked at again later.
+var errNotPlaced = errors.New("a bundle is not on the hosts yet")
+
+// eachStep describes the bundles of the new weights that might be stored as patches, or as other patches than they are. It calls recode
+// for each training step that has any. A version may have thousands of steps that each name thousands of files and bundles, so it
+// describes a step only when the one before is done.
+func (ver version) eachStep(read func(func(*catalog.View)) error, recode func(leaderapi.OldCommit) error) error {
 	var before []trees.TreeEntry
-	for _, added := range bySteps(weights) {
-		old, ready := stepToRecode(v, repo, author, added)
-		if !ready {
-			return nil, false
-		} else if len(old.Bundles) > 0 {
-			old.User, old.StepBefore = senderOf(v, repo, old.Bundles), before
-			steps = append(steps, old)
+	var previous *gitobj.Oid
+	seen := map[catalog.SHA256]bool{}
+	for _, added := range bySteps(ver.added) {
+		var old leaderapi.OldCommit
+		isPlaced := false
+		fresh := slices.DeleteFunc(slices.Clone(added), func(e trees.TreeEntry) bool { return seen[e.SHA256] })
+		err := read(func(v *catalog.View) {
+			if old, isPlaced = stepToRecode(v, ver.repo, ver.commit.Author, fresh); !isPlaced || len(old.Bundles) == 0 {
+				return
+			}
+			if previous == nil {
+				previous = new(previousVersion(v, ver.repo, ver.commit))
+			}
+			old.User, old.StepBefore, old.Previous = senderOf(v, ver.repo, old.Bundles), slices.Concat(before, ver.earlier), *previous
+		})
+		switch {
+		case err != nil:
+		case !isPlaced:
+			err = errNotPlaced
+		case len(old.Bundles) > 0:
+			err = recode(old)
+		}
+		if err != nil {
+			return err
+		}
+		for _, e := range added {
+			seen[e.SHA256] = true
 		}
 		before = added
 	}
-	return steps, true
+	return nil
 }
 
 // bySteps groups files by the training steps in their paths, in order. A squash puts many into one commit, and so does an
@@ -89,7 +113,7 @@ func bySteps(added []trees.TreeEntry) (groups [][]trees.TreeEntry) {
 	return groups
 }
 
-func stepToRecode(v *catalog.View, repo catalog.RepoID, author string, added []trees.TreeEntry) (old leaderapi.OldCommit, ready bool) {
+func stepToRecode(v *catalog.View, repo catalog.RepoID, author string, added []trees.TreeEntry) (old leaderapi.OldCommit, isPlaced bool) {
 	old.Repo = repo
 	chosen := map[xet.Hash]bool{}
 	for _, e := range added {
