@@ -27,6 +27,7 @@ var ownClock = []string{
 	"internal/control/consensus/fulldisk.go",      // paces a log line
 	"internal/control/upkeep/cleanup/freeable.go", // other nodes only show the time
 	"internal/control/upkeep/dispatch/moving.go",  // the length of this tenure, within the process
+	"internal/control/upkeep/tenure/warily.go",    // the same
 	"internal/gateway/memory/memory.go",           // a deadline within the process
 }
 

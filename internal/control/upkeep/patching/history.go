@@ -3,6 +3,7 @@ package patching
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -98,8 +99,12 @@ func (h *History) RecodeIfDue() error {
 			}
 		}
 	})
+	pause := roundEvery
+	if !h.lastRound.IsZero() && !pass.Equal(h.lastPass) { // A pass under this leader ends every wait, as it does after a failure.
+		pause = 0
+	}
 	for i := 0; i < len(behind) && err == nil; i++ {
-		err = h.recodeRepo(h.tenure.Context(), behind[i])
+		err = h.tenure.Warily(fmt.Sprint("recoding repository ", behind[i]), pause, func() error { return h.recodeRepo(h.tenure.Context(), behind[i]) })
 	}
 	if due && err == nil {
 		h.lastRound, h.lastPass = time.Now(), pass

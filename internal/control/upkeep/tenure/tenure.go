@@ -29,8 +29,9 @@ type Tenure struct {
 	View     func(func(*catalog.View) error) error
 	Activity Activity
 
-	ctx  context.Context
-	work sync.WaitGroup
+	ctx    context.Context
+	work   sync.WaitGroup
+	putOff sync.Map // the names of the work that Warily has put off
 }
 
 // New returns a Tenure that lasts until ctx ends.

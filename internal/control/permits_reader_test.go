@@ -1,0 +1,3 @@
+package control
+
+func init() { closed = append(closed, "NoteWork") }
