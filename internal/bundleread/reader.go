@@ -22,6 +22,7 @@ import (
 	"granary/internal/format/bundle"
 	"granary/internal/format/pack"
 	"granary/internal/kept"
+	"granary/internal/must"
 	"granary/internal/piece"
 	"granary/internal/shardio"
 )
@@ -134,10 +135,13 @@ func ForCheck(ctx context.Context) context.Context { return context.WithValue(ct
 // read fills t. It first tries the pieces that the generation had when it was last looked up. If that fails, it
 // asks the catalog and tries again, for as long as the answer keeps changing.
 func (r *Reader) read(ctx context.Context, ref bundle.Ref, t *target) error {
+	try := func(g storage.Generation, stall time.Duration) error {
+		return must.Survive(func() error { return r.try(ctx, g, t, stall) })
+	}
 	var failure error
 	tried, ok := r.records.Get(ref.Gen)
 	if ok && tried.Ref == ref {
-		if failure = r.try(ctx, tried, t, stallRemembered); failure == nil {
+		if failure = try(tried, stallRemembered); failure == nil {
 			return nil
 		}
 	}
@@ -153,7 +157,7 @@ func (r *Reader) read(ctx context.Context, ref bundle.Ref, t *target) error {
 			slices.Equal(g.CarrierRefs, tried.CarrierRefs) {
 			break
 		}
-		if failure = r.try(ctx, g, t, stallAlone); failure == nil || errors.Is(failure, ErrOnlyOnHosts) {
+		if failure = try(g, stallAlone); failure == nil || errors.Is(failure, ErrOnlyOnHosts) {
 			return failure
 		}
 		tried = g

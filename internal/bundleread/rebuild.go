@@ -25,6 +25,7 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/format/pack"
 	"granary/internal/format/xet"
+	"granary/internal/must"
 	"granary/internal/piece"
 )
 
@@ -121,7 +122,7 @@ func (r *Reader) rebuildBy(ctx context.Context, x *pack.Index, g storage.Generat
 		}
 	}()
 	for s := range started {
-		if failure := b.finish(ctx, s); failure != nil && err == nil {
+		if failure := must.Survive(func() error { return b.finish(ctx, s) }); failure != nil && err == nil {
 			err = failure
 			cancel()
 		}
@@ -154,7 +155,11 @@ func (b *rebuild) steps(from, to int) (steps []*step) {
 func (b *rebuild) start(ctx context.Context, steps []*step) {
 	src := b.src.Fork()
 	from, to := steps[0].from, steps[len(steps)-1].to
-	_, size, err := needsOf(src, b.index, from, to)
+	var size int64
+	err := must.Survive(func() (err error) {
+		_, size, err = needsOf(src, b.index, from, to)
+		return err
+	})
 	forSweeps := b.index.SweepMemory(from, to)
 	fits := size+forSweeps <= b.memorySize/2
 	if !fits { // The steps lean on little pieces of many chunks.
@@ -300,5 +305,5 @@ func (b *rebuild) put(from int, frames []byte) error {
 func (b *rebuild) frames(src *Source, from, to int) ([]byte, error) {
 	frames := make([]byte, b.index.Table.Offset(to)-b.index.Table.Offset(from))
 	rebuiltBytes.Add(float64(len(frames)))
-	return frames, b.index.Rebuild(src, from, to, frames)
+	return frames, must.Survive(func() error { return b.index.Rebuild(src, from, to, frames) })
 }

@@ -14,6 +14,7 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
 	"granary/internal/hedge"
+	"granary/internal/must"
 	"granary/internal/piece"
 	"granary/internal/pool"
 	"granary/internal/rpc"
@@ -105,7 +106,7 @@ func (c *race) Plan(ctx context.Context) error {
 		from := c.untried[0]
 		c.untried, c.running = c.untried[1:], c.running+1
 		c.runners.Go(func() {
-			err := c.readCopy(ctx, from)
+			err := must.Survive(func() error { return c.readCopy(ctx, from) })
 			if shardio.Suspect(err) {
 				c.report([]storage.Location{from.at})
 			}

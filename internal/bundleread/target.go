@@ -86,9 +86,10 @@ func (t *target) checkUpTo(filled int64) error {
 			return err
 		}
 		t.checked = t.frameEnd()
-		for ; t.next < len(t.parts)-1 && t.starts[t.next+1] <= t.checked; t.next++ {
+		for t.next < len(t.parts)-1 && t.starts[t.next+1] <= t.checked {
+			t.next++ // This comes first, so that not even a panic has done called twice for one buffer.
 			if t.done != nil {
-				t.done(bundle.Edges{Start: t.edges[t.next], End: t.edges[t.next+1]})
+				t.done(bundle.Edges{Start: t.edges[t.next-1], End: t.edges[t.next]})
 			}
 		}
 	}

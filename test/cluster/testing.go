@@ -46,7 +46,7 @@ func Report(t testing.TB, dir string) {
 	for i, path := range paths {
 		b, _ := os.ReadFile(path)
 		logs[i] = "\n" + string(b)
-		for _, sign := range []string{"\npanic: ", "\nfatal error: ", "http: panic serving", "WARNING: DATA RACE", "control nodes hold different states"} {
+		for _, sign := range []string{"\npanic: ", "\nfatal error: ", "http: panic serving", "survived a panic", "WARNING: DATA RACE", "control nodes hold different states"} {
 			if at := strings.Index(logs[i], sign); at >= 0 {
 				t.Errorf("%s: %.4000s", filepath.Base(path), logs[i][at:])
 			}
