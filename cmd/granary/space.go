@@ -61,7 +61,7 @@ type retainCmd struct {
 	report
 	repoType
 	Repo    string         `arg:"" help:"Such as admin/model or datasets/admin/corpus. An owner's name alone stands for the default of its repositories."`
-	Last    *int           `placeholder:"N" xor:"last" help:"Keep each checkpoint until N later ones are known to be whole."`
+	Last    *int           `placeholder:"N" xor:"last" help:"Keep each upload until N later, complete ones have sent all of its files again."`
 	Within  *time.Duration `placeholder:"TIME" xor:"within" help:"Keep whatever a branch has had in this time, such as 720h. With --last, what either keeps stays."`
 	KeepAll bool           `xor:"last,within" help:"Keep everything, whatever the owner's default."`
 	Remove  bool           `xor:"last,within" help:"Remove the rule. A repository then follows its owner's default."`

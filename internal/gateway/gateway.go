@@ -24,6 +24,7 @@ import (
 	"granary/internal/gateway/cache"
 	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/download"
+	"granary/internal/gateway/examine"
 	"granary/internal/gateway/filehash"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/hub"
@@ -208,6 +209,7 @@ func (g *Gateway) Register(mux *http.ServeMux) {
 	g.hasher.Register(mux)
 	g.worker.Register(mux)
 	g.finder.Register(mux)
+	examine.Register(mux, g.cfg.Cluster, g.reader)
 	rpc.Probe.Handle(mux, func(context.Context, struct{}) (rpc.Health, error) {
 		return rpc.Health{Boot: g.cfg.Self.BootID, Capacity: g.cfg.CacheSize, Supports: rpc.Supported}, nil
 	})

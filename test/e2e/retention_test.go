@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"encoding/binary"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -71,7 +73,7 @@ for step in range(8):
 	}
 
 	// Nothing goes from a job that splits its checkpoints itself, until it tags them.
-	const split, why = "admin/split", `admin/split keeps 8 uploads on "main" beyond --last: its checkpoints seem to come in pieces`
+	const split, why = "admin/split", `admin/split keeps 7 uploads on "main" beyond --last: its checkpoints seem to come in pieces`
 	wholes := train(cluster.Current, split, `
 for _ in range(3):
     commit(add("a.safetensors"))
@@ -100,4 +102,25 @@ api.move_repo(repo, "lab/moved")`)
 	}
 	granary(t, c, "retain", "lab/moved", "--remove")
 	expect("lab/moved", wholes[:1], wholes[1:])
+}
+
+// The file lacks so little that only its header shows it.
+func TestReleasesAndRetentionSeeACutFile(t *testing.T) {
+	const name, why = "model.safetensors", `"model.safetensors" is cut short`
+	const header = `{"w":{"dtype":"U8","shape":[9000],"data_offsets":[0,9000]}}`
+	c := start(t)
+	p := newPusher(t, c)
+	var commits []string
+	var versions []contents
+	for step, size := range []int{9000, 9000, 8999} {
+		files := contents{name: slices.Concat(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), []byte(header), noise(byte(step), size))}
+		commits, versions = append(commits, p.push(anyAmount, repo, files.inFolder(t)).Commit), append(versions, files)
+	}
+	mentions(t, granary(t, c, "retain", repo, "--last", "1"), why)
+	granary(t, c, "gc")
+	_, err := p.Pull(repo, "--revision", commits[0])
+	refused(t, err, "the retention rule")
+	puller(p).pull(versions[1], anyAmount, repo, "--revision", commits[1])
+	_, err = c.Granary("release", repo, "prod", "main")
+	refused(t, err, why)
 }

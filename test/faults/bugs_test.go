@@ -70,7 +70,7 @@ var plantedBugs = []struct {
 	{name: "retention keeps one push too few", breaks: KeepsUsed, needs: "retention,drawn faults", edits: []edit{
 		{"p.keepLast(p.x.Rule.Last, ", "p.keepLast(p.x.Rule.Last-1, "}}},
 	{name: "retention counts an upload that died half way", breaks: KeepsUsed, needs: "retention,drawn faults", edits: []edit{
-		{"if isReplaced || !u.endless && len(later.byRoles) > 0 && later.replace(checkpoint{w.shapeOf(u.pieces), u.tree}) {", "if isReplaced || newer >= w.last {"}}},
+		{"w.record(s, own, slices.Concat(own, others), ", "_, own, s.objection = others, []version{{series: entry(w.series, \"\")}}, nil\nw.record(s, own, own, "}}},
 	{name: "retention takes a file that a tag holds", breaks: KeepsUsed, needs: "retention,drawn faults", edits: []edit{
 		{"if strings.HasPrefix(ref.Name, refname.PullPrefix) {\n\t\t\tif d, _ := threads.ByRef(v, repo.ID,", "if !strings.HasPrefix(ref.Name, refname.BranchPrefix) {\nif d, _ := threads.ByRef(v, repo.ID,"}}},
 	{name: "retention takes the files of a tag's earlier commits", breaks: KeepsUsed, needs: "retention,drawn faults", edits: []edit{
@@ -101,7 +101,7 @@ var plantedBugs = []struct {
 		{"case tx.Has(catalog.GenerationsStayForBackups):\n\t\tsupersede(", "case fresh.Placed:\n\t\tsupersede("}}},
 	{name: "compaction does not keep the old generation for a backup", breaks: KeepsUsed, needs: "drawn faults", restore: true, edits: []edit{
 		{"Dropped: c.Dropped}\n\tbundles.Put(tx, hash[:], b)\n", "Dropped: c.Dropped}\n\tbundles.Put(tx, hash[:], b)\n" +
-			"defer superseded.Put(tx, catalog.IDKey(old.Ref.Gen), supersession{old.Ref.Gen, tx.Now})\n"}}},
+			"defer superseded.Put(tx, catalog.IDKey(old.Ref.Gen), supersession{LastUse: old.Ref.Gen, Replaced: tx.Now})\n"}}},
 	{name: "a patch keeps no reference on its bases", breaks: KeepsUsed, needs: "tuning,drawn faults", edits: []edit{
 		{"before := referenced(tx, c.Hash, sign)",
 			"before, _ := bundles.Get(tx.View, c.Hash[:]); if c.Hash == g.Patch.Pack().Hash { before = referenced(tx, c.Hash, sign) }"}}},

@@ -11,7 +11,7 @@ import (
 )
 
 // anyOrder names the functions whose results do not depend on the order in which they go through a map.
-var anyOrder = []string{"catalog.publish", "catalog.Operations", "files.Run", "compaction.addFreed", "retention.lastOfWeights"}
+var anyOrder = []string{"catalog.publish", "catalog.Operations", "files.Run", "compaction.addFreed"}
 
 // Each replica would go through a map in another order, and could then write other rows.
 func TestTheStateMachineGoesThroughNoMapUnsorted(t *testing.T) {

@@ -165,10 +165,11 @@ func (try *pullTry) ensureFiles(ctx context.Context) error {
 	for i, f := range try.files {
 		try.targets[i].InPlace = f.InPlace.Load()
 	}
-	if err == nil {
-		try.saveRecipes()
+	if err != nil {
+		return err
 	}
-	return err
+	try.saveRecipes()
+	return try.checkWhole(ctx)
 }
 
 // makeFiles makes sure that each target exists with the right SHA-256, either at its draft path or at its final one.

@@ -3,6 +3,7 @@ package pull
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 
@@ -15,30 +16,56 @@ type notWhole struct{ error }
 
 // checkWhole tells the user what is wrong with the commit as a checkpoint. For a follower it fails if weights are missing.
 // Only the files that the filter takes can show a flaw, so --exclude gets round one in a folder that nobody loads.
+// A follower calls it before the files are fetched too, when it goes only by their names and indexes.
 func (try *pullTry) checkWhole(ctx context.Context) error {
-	if try.rev.Dataset {
+	fetched := len(try.files) > 0
+	if try.rev.Dataset || !fetched && !try.job.follows {
 		return nil
 	}
-	sizes, listed := map[string]int64{}, map[string]hubapi.File{}
-	for _, e := range try.rev.All {
-		sizes[e.Path], listed[e.Path] = e.Size, e
+	files, err := try.examine(ctx)
+	if err != nil {
+		return err
 	}
-	flaws, err := checkpoint.Check(sizes, func(path string) ([]byte, error) {
-		if !try.rev.Filter.Takes(path) {
-			return nil, nil
-		}
-		return try.readIndex(ctx, listed[path])
-	})
-	for _, flaw := range flaws {
+	for _, flaw := range checkpoint.Check(files) {
 		switch {
 		case !try.rev.Filter.Takes(flaw.Path):
 		case flaw.Incomplete && try.job.follows:
 			return notWhole{fmt.Errorf("commit %.12s is not a whole checkpoint: %s", try.rev.Commit, flaw.Text)}
-		default:
+		case fetched:
 			try.Say(fmt.Sprintf("Warning: in commit %.12s, %s.", try.rev.Commit, flaw.Text))
 		}
 	}
-	return err
+	return nil
+}
+
+// examine returns what is known of each of the commit's files.
+func (try *pullTry) examine(ctx context.Context) (map[string]checkpoint.Finding, error) {
+	files := map[string]checkpoint.Finding{}
+	for _, e := range try.rev.All {
+		files[e.Path] = checkpoint.Finding{}
+		if len(try.files) == 0 && checkpoint.KindOf(e.Path) == checkpoint.Index && e.Size <= checkpoint.MaxIndexSize && try.rev.Filter.Takes(e.Path) {
+			text, err := try.readIndex(ctx, e)
+			if err != nil {
+				return nil, err
+			}
+			files[e.Path] = checkpoint.Index.ExamineBytes(text)
+		}
+	}
+	for _, f := range try.files {
+		kind := checkpoint.KindOf(f.Name)
+		if kind == checkpoint.Opaque {
+			continue
+		}
+		opened, err := f.Open()
+		if err != nil {
+			return nil, err
+		}
+		files[f.Name], err = kind.Examine(opened, f.Size)
+		if err := errors.Join(err, opened.Close()); err != nil {
+			return nil, err
+		}
+	}
+	return files, nil
 }
 
 // readIndex takes an index from the disk if it is there, since it can have megabytes and seldom changes.

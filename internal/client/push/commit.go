@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"time"
 
@@ -33,14 +34,13 @@ func (p *Pusher) commit(ctx context.Context, files []*file) (string, error) {
 		header.Step = rand.Text()
 	}
 	content := func(i int) ([]byte, error) { return files[i].start(files[i].size()) }
-	added := make([]hubapi.Added, len(files))
+	added, cut := make([]hubapi.Added, len(files)), ""
 	for i, f := range files {
 		added[i] = hubapi.Added{Path: f.path, Size: f.size(), SHA256: f.sha256, Inline: f.inline}
-		shards, err := checkpoint.ShardsOf(f.path, f.size(), func() ([]byte, error) { return content(i) })
-		if err != nil {
-			return "", err
-		} else if shards != nil {
-			header.Indexes[f.path] = shards
+		if found := f.examine(); found.Cut {
+			cut = f.path
+		} else if found.Shards != nil {
+			header.Indexes[f.path] = found.Shards
 		}
 	}
 	state, err := p.Hub.SendPart(ctx, p.Branch, header, p.Message, added, content)
@@ -54,10 +54,25 @@ func (p *Pusher) commit(ctx context.Context, files []*file) (string, error) {
 			return p.commit(ctx, files)
 		}
 	}
+	if cut != "" && err == nil {
+		state.Gap = checkpoint.CutShort(cut).Text
+	}
 	if state.Gap != "" {
 		p.Say(fmt.Sprintf("This push does not count as a whole checkpoint, since among its files %s.", state.Gap))
 	}
 	return state.Commit, err
+}
+
+// examine finds nothing in a file that has been deleted since it was sent. Only a warning depends on it, since the hub judges
+// the stored bytes.
+func (f *file) examine() (found checkpoint.Finding) {
+	if kind := checkpoint.KindOf(f.path); kind != checkpoint.Opaque {
+		if opened, err := os.Open(f.local); err == nil {
+			defer opened.Close()
+			found, _ = kind.Examine(opened, f.size())
+		}
+	}
+	return found
 }
 
 // await answers the hub's roll calls until the step is committed. If it gives up first, it withdraws the part, so that

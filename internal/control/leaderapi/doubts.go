@@ -5,6 +5,8 @@ type Doubt struct {
 	Repo    string `json:"repo"`
 	Branch  string `json:"branch"`
 	Uploads int    `json:"uploads"` // beyond the last N
-	// InPieces says that the job seems to send a checkpoint in several uploads. Otherwise its uploads differ in their files.
+	// InPieces says that the job seems to send a checkpoint in several uploads.
 	InPieces bool `json:"in_pieces"`
+	// Why is the reason for the newest of those uploads, as a clause.
+	Why string `json:"why" cbor:",omitzero" since:"7"`
 }

@@ -1,19 +1,18 @@
 // Package checkpoint says which files are a model's weights, and whether a set of files is a whole checkpoint.
 //
-// It goes by the files' names, and by the text of each index, such as model.safetensors.index.json. It cannot tell
-// whether shards of the right names come from one step of training.
+// Pushes, releases, followers and retention all ask it. It goes by the files' names, and by their bytes where the format
+// allows. It cannot tell whether shards of the right names come from one step of training.
 package checkpoint
 
 import (
+	"cmp"
 	"fmt"
 	"path"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 )
-
-// MaxIndexSize is the size of the largest index that Check reads.
-const MaxIndexSize = 64 << 20
 
 // Flaw is something wrong with a checkpoint.
 type Flaw struct {
@@ -24,35 +23,34 @@ type Flaw struct {
 	Text       string // says what is wrong, in a clause that names the files
 }
 
-// Check returns the flaws of the checkpoints among some files, in any of their folders. sizes has each file's size by its
-// path. Check calls read for each index, and fails only if that does. Files with no weights among them have no flaw.
-func Check(sizes map[string]int64, read func(path string) ([]byte, error)) ([]Flaw, error) {
-	indexes := map[string][]string{}
-	for name, size := range sizes {
-		shards, err := ShardsOf(name, size, func() ([]byte, error) { return read(name) })
-		if err != nil {
-			return nil, err
-		} else if shards != nil {
-			indexes[name] = shards
-		}
-	}
-	return flawsOf(sizes, indexes), nil
+// CutShort is the flaw of a file whose Finding is Cut.
+func CutShort(name string) Flaw { return Flaw{name, true, fmt.Sprintf("%q is cut short", name)} }
+
+// Concerns reports whether a file can be the cause of a flaw.
+func Concerns(name string) bool {
+	return KindOf(name) != Opaque || path.Ext(name) == distributedShard || IsWeights(name)
 }
 
-// flawsOf is Check for a caller that knows which shards each index names.
-func flawsOf(sizes map[string]int64, shardsOf map[string][]string) (flaws []Flaw) {
+// Check returns the flaws of the checkpoints among some files, in any of their folders. files has what Kind.Examine has
+// found in each, by its path.
+func Check(files map[string]Finding) (flaws []Flaw) {
 	weights, indexes := map[string][]string{}, map[string][]string{} // by family
-	for name := range sizes {
+	for name, found := range files {
+		if found.Cut {
+			flaws = append(flaws, CutShort(name))
+		}
 		if IsWeights(name) {
-			weights[Family(name)] = append(weights[Family(name)], name)
-		} else if len(shardsOf[name]) > 0 {
+			family := Family(rankShard.ReplaceAllString(name, "${1}shard-$2"))
+			weights[family] = append(weights[family], name)
+		} else if len(found.Shards) > 0 && isIndex(name) {
 			indexes[Family(name)] = append(indexes[Family(name)], name)
 		}
 	}
+	flaws = append(flaws, checkDistributed(files)...)
 	for family, names := range indexes {
 		members := slices.Sorted(slices.Values(weights[family]))
 		for _, index := range names {
-			flaws = append(flaws, checkIndex(index, shardsOf[index], members, sizes)...)
+			flaws = append(flaws, checkIndex(index, members, files)...)
 		}
 		delete(weights, family)
 	}
@@ -78,13 +76,13 @@ func isIndex(name string) bool {
 }
 
 // checkIndex compares the shards that an index names with the files that exist, and with the weights of its family.
-func checkIndex(index string, shards, family []string, sizes map[string]int64) []Flaw {
-	named := map[string]bool{}
+func checkIndex(index string, family []string, files map[string]Finding) []Flaw {
+	shards, named := files[index].Shards, map[string]bool{}
 	var missing []string
 	for _, shard := range shards {
 		name := path.Join(path.Dir(index), shard)
 		named[name] = true
-		if _, exists := sizes[name]; !exists {
+		if _, exists := files[name]; !exists {
 			missing = append(missing, name)
 		}
 	}
@@ -99,13 +97,41 @@ func checkIndex(index string, shards, family []string, sizes map[string]int64) [
 	return nil
 }
 
+// checkDistributed judges the checkpoints of torch.distributed. Each is a folder of shards, and its metadata is written last.
+func checkDistributed(files map[string]Finding) (flaws []Flaw) {
+	firstShards, described := map[string]string{}, map[string]bool{} // by folder
+	for name := range files {
+		folder := path.Dir(name)
+		if path.Ext(name) == distributedShard {
+			firstShards[folder] = min(cmp.Or(firstShards[folder], name), name)
+		}
+	}
+	for name := range files {
+		if folder := path.Dir(name); firstShards[folder] != "" && KindOf(name) == Metadata {
+			flaws, described[folder] = append(flaws, checkIndex(name, nil, files)...), true
+		}
+	}
+	for folder, shard := range firstShards {
+		if !described[folder] {
+			flaws = append(flaws, Flaw{shard, true, fmt.Sprintf("%q has no .metadata beside it", shard)})
+		}
+	}
+	return flaws
+}
+
+// rankShard matches the files that each rank of torch's HuggingFaceStorageWriter writes. A rank has a file only for those
+// of the model's shards of which it holds a part.
+var rankShard = regexp.MustCompile(`(^|/)shard-\d+-(model-\d+-of-\d+\.safetensors)$`)
+
 // checkNumbers judges a family that has no index. It is whole if it has any whole set: a file with no number, or as many
 // files as names like model-00001-of-00004.gguf promise.
 func checkNumbers(family []string) (flaws []Flaw) {
-	sets := map[string][]string{}
-	for _, name := range family {
-		set := shardNumber.ReplaceAllString(path.Base(name), "-of-$2")
-		sets[set] = append(sets[set], name)
+	sets, seen := map[string][]string{}, map[string]bool{}
+	for _, name := range slices.Sorted(slices.Values(family)) {
+		if shard := rankShard.ReplaceAllString(path.Base(name), "$2"); !seen[shard] {
+			set := shardNumber.ReplaceAllString(shard, "-of-$2")
+			sets[set], seen[shard] = append(sets[set], name), true
+		}
 	}
 	for _, shards := range sets {
 		first := slices.Min(shards)

@@ -57,6 +57,11 @@ func Format(name string) string {
 // IsWeights reports whether a file is by its name the weights of a model or an adapter, or a shard of them.
 func IsWeights(name string) bool { return Format(name) != "" }
 
+// ChangesAtEachStep reports whether a file is by its name a trainer's state, and not just its arguments.
+func ChangesAtEachStep(name string) bool {
+	return trainingStateName.MatchString(name) && !strings.Contains(name, "training_args")
+}
+
 // IsAdapter reports whether weights are by their name an addition to a model, and not a model.
 func IsAdapter(name string) bool { return adapterName.MatchString(path.Base(name)) }
 

@@ -3,8 +3,10 @@ package pullapi
 // This file has the routes of `granary release`.
 
 import (
+	"context"
 	"encoding/hex"
 	"net/http"
+	"sync"
 
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
@@ -16,11 +18,13 @@ import (
 	"granary/internal/format/progress"
 	"granary/internal/format/refname"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/examine"
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/purge"
 	"granary/internal/gateway/reporead"
 	"granary/internal/gateway/rollout"
 	"granary/internal/must"
+	"granary/internal/parallel"
 )
 
 const (
@@ -115,22 +119,34 @@ func checkNoShardIsMissing(reader reporead.Reader, at revisions.Commit) error {
 	if err != nil {
 		return err
 	}
-	sizes, byPath := map[string]int64{}, map[string]*trees.TreeEntry{}
+	files := map[string]checkpoint.Finding{}
+	var readable []*trees.TreeEntry
 	for e := range entries {
-		sizes[e.Name], byPath[e.Name] = e.Size, e
-	}
-	flaws, err := checkpoint.Check(sizes, func(path string) ([]byte, error) {
-		const copies = 3 // of the text, while it is read and converted
-		ctx := reader.Request.Context()
-		if err := memory.Use(ctx, copies*sizes[path]); err != nil {
-			return nil, err
+		files[e.Name] = (checkpoint.Finding{})
+		if checkpoint.KindOf(e.Name) != checkpoint.Opaque {
+			readable = append(readable, e)
 		}
-		defer memory.Done(ctx, copies*sizes[path])
-		text, err := reader.Start(*byPath[path], checkpoint.MaxIndexSize)
-		return []byte(text), err
+	}
+	var mu sync.Mutex
+	err = parallel.For(reader.Request.Context(), len(readable), examine.AtOnce, func(ctx context.Context, i int) error {
+		e := readable[i]
+		send, err := reader.Open(*e)
+		if err != nil {
+			return err
+		}
+		found, err := examine.File(ctx, checkpoint.KindOf(e.Name), e.Size, send)
+		if err != nil {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		files[e.Name] = found
+		return memory.Use(ctx, found.Memory())
 	})
-	if gap, found := checkpoint.FirstGap(flaws); found {
+	if err != nil {
+		return err
+	} else if gap, found := checkpoint.FirstGap(checkpoint.Check(files)); found {
 		return api.Invalid("%s is not a whole checkpoint, so it cannot be released: %s", at.ID, gap.Text)
 	}
-	return err
+	return nil
 }

@@ -61,14 +61,22 @@ func (w Writer) CommitParts(last parts.Confirm) (_ parts.State, gap string, _ er
 	var state parts.State
 	step, err := api.Read(w.Lookup, parts.GetJoined{Step: last.Step})
 	if err == nil {
-		cmd := parts.Commit{Confirm: last}
-		cmd.Whole, gap = checkpoint.IsWhole(committing.MakeCommit{Changes: step.Changes}.WrittenPaths(), step.Indexes)
-		state, err = w.commitJoined(cmd, step)
+		gap = gapOf(step)
+		state, err = w.commitJoined(parts.Commit{Confirm: last}, step)
 	}
 	if code := catalog.CodeOf(err); code != "" && code != accounts.TokenEnded && api.Explain(err).Status < http.StatusInternalServerError {
 		state, err = api.Do(w.Lookup, parts.Fail{Confirm: last, Refusal: catalog.Error{Code: code, Message: api.Explain(err).Message}})
 	}
 	return state, gap, err
+}
+
+func gapOf(step parts.Joined) string {
+	files := map[string]checkpoint.Finding{}
+	for _, c := range step.Changes {
+		files[c.Path] = checkpoint.Finding{Shards: step.Indexes[c.Path]}
+	}
+	gap, _ := checkpoint.FirstGap(checkpoint.Check(files))
+	return gap.Text
 }
 
 func (w Writer) commitJoined(cmd parts.Commit, step parts.Joined) (none parts.State, _ error) {

@@ -148,6 +148,9 @@ func (c Commit) Apply(tx *catalog.Tx) (State, error) {
 			revisions.MarkWhole(tx, c.Repo, made.ID)
 		}
 		madeBy.Put(tx, key, made.ID)
+		if tx.Has(catalog.PushesNoteUnchangedFiles) && made.ID != head.ID {
+			revisions.NoteUnchanged(tx, c.Repo, made.ID, all.Changes)
+		}
 		s.end(tx, c.Sender, outcome{Commit: made.ID})
 		return nil
 	})

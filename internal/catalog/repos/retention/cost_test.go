@@ -84,3 +84,23 @@ func TestAHistoryIsReadOnceForAllBranchesAndNotAgainForATag(t *testing.T) {
 		t.Errorf("a plan allocates %v times, and with 20 more branches %v times", alone, branched)
 	}
 }
+
+func TestABranchForEachStepCostsInProportionToTheSteps(t *testing.T) {
+	allocated := func(steps int) uint64 {
+		r := catalogtest.New(t)
+		id := r.NewRepo("admin/run")
+		for step := range steps {
+			history(r, id, []string{fmt.Sprint("@train model.safetensors=", 1000+step)})
+			catalogtest.Do(r, branching.CreateRef{User: r.Admin, Repo: id, Name: fmt.Sprint("step", 1000+step), From: "train"})
+		}
+		repo, _ := repos.ByID(r.View(), id)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		must.Get(lastThree.Plan(t.Context(), r.View(), repo))
+		runtime.ReadMemStats(&after)
+		return after.TotalAlloc - before.TotalAlloc
+	}
+	if few, many := allocated(100), allocated(800); many > 16*few {
+		t.Errorf("a plan allocates %d bytes, and with eight times the steps %d", few, many)
+	}
+}

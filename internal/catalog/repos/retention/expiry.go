@@ -8,7 +8,7 @@
 //   - It is anywhere in the history of a protected branch.
 //   - Some commit has the same bytes as a regular file.
 //   - Under Rule.Within, it was pushed in that time, or is in a commit that a branch or a tag left in that time.
-//   - Under Rule.Last, it may be in one of a branch's last whole checkpoints: see last.go.
+//   - Under Rule.Last, a save that stays has it: see last.go.
 //
 // Wherever the history leaves room for doubt, more is kept.
 package retention
@@ -17,6 +17,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -29,6 +30,7 @@ import (
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/threads"
 	"granary/internal/catalog/repos/trees"
+	"granary/internal/format/checkpoint"
 	"granary/internal/format/gitobj"
 	"granary/internal/format/refname"
 )
@@ -39,6 +41,17 @@ type Expiry struct {
 	Now  time.Time
 	// Eventually plans for a day so late that Rule.Within and deleted tags keep nothing any more, if nobody commits until then.
 	Eventually bool
+	// Examine may be nil only where files have no bytes, as in tests of the catalog. All of them then pass for sound.
+	Examine Examiner
+}
+
+// Examiner reads what some files' bytes say. It leaves out those that it cannot read.
+type Examiner func(context.Context, catalog.RepoID, []File) map[File]checkpoint.Finding
+
+// File is one that is to be examined.
+type File struct {
+	SHA256 catalog.SHA256
+	Kind   checkpoint.Kind
 }
 
 // Plan lists the files that the rule does not keep, the oldest first.
@@ -49,7 +62,7 @@ func (x Expiry) Plan(ctx context.Context, v *catalog.View, repo repos.Repo) ([]l
 // Planner returns a Planner for one repository.
 func (x Expiry) Planner() *Planner {
 	return &Planner{x: x, walked: map[trees.PageID]bool{{}: true}, kept: map[catalog.SHA256]bool{}, parents: map[gitobj.Oid]gitobj.Oid{},
-		judged: map[string]gitobj.Oid{}, doubts: map[string]Doubt{}}
+		judged: map[string]gitobj.Oid{}, doubts: map[string]Doubt{}, findings: map[File]checkpoint.Finding{}, stepless: map[string]bool{}}
 }
 
 // Planner collects the files of the revisions that stay. It remembers what it has read, so that a plan which a new tag or branch
@@ -61,6 +74,12 @@ type Planner struct {
 	parents map[gitobj.Oid]gitobj.Oid // of every commit
 	judged  map[string]gitobj.Oid     // the head at which Rule.Last was applied to each branch
 	doubts  map[string]Doubt          // by branch
+	// stepless has the roles whose bare numbers are no steps, since they have not risen from each commit to the next.
+	stepless map[string]bool
+
+	findings   map[File]checkpoint.Finding
+	examined   bool   // the findings are real
+	unexamined []File // those that were taken for sound before that
 
 	// These belong to the call under way.
 	ctx  context.Context
@@ -69,10 +88,27 @@ type Planner struct {
 }
 
 // Plan lists the files that the rule does not keep, the oldest first. It is called once.
+// It has files examined only if something would go were they all sound.
 func (p *Planner) Plan(ctx context.Context, v *catalog.View, repo repos.Repo) ([]largefiles.LargeFile, error) {
 	if p.x.Rule == (policies.Rule{}) {
 		return nil, nil
 	}
+	expired, err := p.plan(ctx, v, repo)
+	p.examined = p.x.Examine != nil
+	if !p.examined || len(expired) == 0 || len(p.unexamined) == 0 {
+		return expired, err
+	}
+	found := p.x.Examine(ctx, repo.ID, p.unexamined)
+	if reflect.DeepEqual(found, p.findings) {
+		return expired, nil
+	}
+	again := p.x.Planner()
+	again.findings, again.examined, again.stepless = found, true, p.stepless
+	*p = *again
+	return p.plan(ctx, v, repo)
+}
+
+func (p *Planner) plan(ctx context.Context, v *catalog.View, repo repos.Repo) ([]largefiles.LargeFile, error) {
 	p.survey(ctx, v, repo)
 	expired := slices.Collect(largefiles.Matching(v, repo.ID, func(sum catalog.SHA256, f largefiles.Row) bool {
 		return !p.kept[sum] && !p.x.isRecent(v, f.Pushed)
@@ -115,6 +151,7 @@ func (p *Planner) survey(ctx context.Context, v *catalog.View, repo repos.Repo) 
 	p.keepLeft()
 	protected, tagged := policies.ProtectionsOf(v, repo), map[gitobj.Oid]bool{}
 	var branches []revisions.Ref
+	inProtected := map[gitobj.Oid]bool{{}: true}
 	for ref := range revisions.Refs(v, repo.ID, "") {
 		if strings.HasPrefix(ref.Name, refname.PullPrefix) {
 			if d, _ := threads.ByRef(v, repo.ID, ref.Name); d.Status != threads.Open {
@@ -130,7 +167,9 @@ func (p *Planner) survey(ctx context.Context, v *catalog.View, repo repos.Repo) 
 		} else if strings.HasPrefix(ref.Name, refname.BranchPrefix) {
 			branches = append(branches, ref)
 			if protected.Covers(ref.Name) {
-				held = slices.Collect(p.ancestry(ref.Commit))
+				for id := ref.Commit; !inProtected[id]; id = p.parents[id] {
+					held, inProtected[id] = append(held, id), true
+				}
 			}
 		}
 		p.keepCommits(held...)

@@ -1,338 +1,212 @@
 package retention
 
-// This file decides what `--last N` keeps: the branch as it stood after each upload, until N later checkpoints are known to be whole.
+// This file has the rule of `--last N`: a save stays until N later, complete saves have each sent all of its files again.
 //
-// `granary push` says which commits are whole, and whole.go has the rule for those. Other clients do not say where a checkpoint
-// ends, and a job that keeps dying can leave the very commits of a healthy one. So for them only two things count as a later checkpoint:
-//
-//   - A commit that a tag holds. The user has said that it is whole. See taggedSeries for when two tags are two checkpoints.
-//   - One upload that writes the same files as the earlier checkpoint can have written, in however many pieces. If that checkpoint
-//     was whole, so is this one, unless the job now has more files and sends them separately. So such uploads no longer count once
-//     the branch has had a checkpoint in pieces. They count again after the next tag.
+// A save is one commit, or one upload in numbered parts. Two files are the same if their paths differ only in the step.
+// A save that stays keeps its commit whole, and what may be the rest of its checkpoint: the commits after it until a large file
+// is written twice, and the files of the commit before it. So a large file goes only once N later versions of that same file
+// stay, and nothing counts against another file. Whatever is guessed about a save, in complete.go, only keeps it from counting.
 
 import (
-	"crypto/sha256"
+	"fmt"
 	"maps"
 	"slices"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
-	"granary/internal/format/refname"
 )
 
-// Doubt says that a branch keeps uploads beyond its last N, because too few later ones are known to be whole checkpoints.
-type Doubt struct {
-	Branch  string
-	Uploads int
-	// InPieces says that the job sends a checkpoint in several uploads, or seems to. Otherwise its uploads differ in their files.
-	InPieces bool
+// save is what remains of an upload once it has been counted.
+type save struct {
+	first, last *node
+	shape       *shape
+	before      *save // the one before it with the same shape
+	// replacedOn is the number of branches on which it is the last of its shape to be replaced, and after the walk, on which it is replaced.
+	replacedOn int
+	hasLarge   bool
+	log        *catalog.SHA256 // set if it is just one version of a log, which keeps no other file
+	objection  *objection
 }
 
-// stretch is the commits that a branch does not share with the branches before it, the oldest first.
-type stretch struct {
-	branch  string
-	commits []gitobj.Oid
-}
+func (s *save) stays() bool { return s.replacedOn < s.last.heads }
 
-// lastWalk applies Rule.Last to some branches. It reads each commit once, however many of them have it.
+// lastWalk applies Rule.Last to some branches.
 type lastWalk struct {
 	*Planner
-	last    int
-	tagged  map[gitobj.Oid]bool
-	forks   map[gitobj.Oid][]stretch // by the commit that they follow
-	inPlace map[string]bool          // the roles of files that have been overwritten, so that no number in their paths is a step
-	fixed   map[string]bool          // the paths of those files
-	shapes  map[span]shape
-	purged  map[span]bool
+	trail
+	last      int
+	tagged    map[gitobj.Oid]bool
+	committed map[catalog.SHA256]bool // the large files that have been found not to be purged
+	saves     []*save
+	open      *upload // may have more parts to come
+	heads     int     // how many branches have the save that is being counted
+
+	// These are as of the commit that the walk has reached, so only set may change them or what they point to.
+	series    map[string]*series
+	byPath    map[revisions.PathHash]*series // those that name no step
+	steps     map[string]*stepState          // by role
+	peers     map[string]*peers
+	uncounted []*series // of the saves since the last tag that did not count
+	flawed    flawed
+	largest   int64 // of all large files
 }
 
 // keepLast keeps what each of the branches needs under Rule.Last.
 func (p *Planner) keepLast(last int, branches []revisions.Ref, tagged map[gitobj.Oid]bool) {
-	w := lastWalk{p, last, tagged, map[gitobj.Oid][]stretch{}, map[string]bool{}, map[string]bool{}, map[span]shape{}, map[span]bool{}}
-	seen := map[gitobj.Oid]bool{{}: true}
-	for _, ref := range branches {
-		_, name := refname.Split(ref.Name)
-		s, id := stretch{branch: name}, ref.Commit
-		for ; !seen[id]; id = p.parents[id] {
-			s.commits, seen[id] = append(s.commits, id), true
-		}
-		slices.Reverse(s.commits)
-		w.forks[id] = append(w.forks[id], s)
+	start, stretches := graphOf(branches, p.parents)
+	walk := func() *lastWalk {
+		w := &lastWalk{Planner: p, last: last, tagged: tagged, committed: map[catalog.SHA256]bool{}, series: map[string]*series{},
+			byPath: map[revisions.PathHash]*series{}, steps: map[string]*stepState{}, peers: map[string]*peers{}}
+		w.walk(start, w.visit)
+		return w
 	}
-	w.fork(gitobj.Oid{}, &history{large: map[catalog.SHA256]presence{}, weights: map[string]weightsSet{}, overwritten: map[string]bool{}})
-}
-
-// fork goes through the stretches that follow a commit, whose history is h.
-func (w lastWalk) fork(after gitobj.Oid, h *history) {
-	for _, s := range w.forks[after] {
-		own := h.clone()
-		for _, id := range s.commits {
-			if w.ctx.Err() != nil {
-				return
-			}
-			c, _ := revisions.CommitByID(w.v, w.repo.ID, id)
-			changes, oldLogs := w.changes(span{own.root, c.Root})
-			w.noteOverwrites(changes)
-			own.add(c, changes, oldLogs, w.tagged[id])
-			w.fork(id, own)
+	known := len(p.stepless)
+	w := walk()
+	if len(p.stepless) > known {
+		w = walk() // The first took those numbers for steps until it knew better.
+	}
+	for _, s := range slices.Backward(w.saves) {
+		s.before.addReplaced(s.replacedOn)
+		if s.stays() && s.log != nil {
+			p.kept[*s.log] = true
+		} else if s.stays() {
+			s.last.holder = s
 		}
-		w.judge(s.branch, own)
+	}
+	for _, s := range stretches {
+		w.keepStretch(s)
 	}
 }
 
-// changes lists the differences of a span, except in files that are aside. Of those, it lists the large ones that the span replaces or deletes.
-func (w lastWalk) changes(s span) (out []trees.Difference, oldLogs []catalog.SHA256) {
-	for d := range trees.NewForest(w.v, w.repo.ID).Differences(s.from, s.to) {
-		if !isAside(d.Path) {
-			out = append(out, d)
-		} else if d.Old.Kind == trees.Large {
-			oldLogs = append(oldLogs, d.Old.SHA256)
-		}
+// add records an upload as a save, and counts it against the earlier ones if it is complete.
+func (w *lastWalk) add(u *upload) {
+	frozen, others := w.sentUnchanged(u)
+	own := slices.Concat(u.files, frozen)
+	s := &save{first: u.first, last: u.last, hasLarge: len(u.large) > 0, objection: w.objectTo(u, slices.Concat(u.files, others))}
+	w.record(s, own, slices.Concat(own, others), contentsOf(u.files))
+	if s.objection == nil || len(w.tagged) == 0 {
+		return
 	}
-	return out, oldLogs
+	uncounted := w.uncounted
+	for _, f := range own {
+		uncounted = append(uncounted, f.series)
+	}
+	set(&w.trail, &w.uncounted, uncounted)
 }
 
-func (w lastWalk) noteOverwrites(changes []trees.Difference) {
-	for _, d := range changes {
-		if !d.Old.IsFile() || !d.New.IsFile() || w.fixed[d.Path] {
+// addLog records a version of a file that is aside as a save of its own.
+func (w *lastWalk) addLog(n *node, f version) {
+	if f.isLarge() {
+		f.size = 0
+		log := []version{f}
+		w.record(&save{first: n, last: n, log: &f.sum}, log, log, contentsOf(log))
+	}
+}
+
+// record adds a save that later ones must send its own files to replace, and that has sent those and perhaps more.
+func (w *lastWalk) record(s *save, own, sent []version, contents uint64) {
+	s.shape, w.heads = w.shapeOf(own), s.last.heads
+	for _, f := range sent {
+		f.saves++
+	}
+	gained := map[*peers]*series{}
+	for _, f := range own {
+		if f.isLarge() {
+			set(&w.trail, &f.peers.shape, s.shape)
+		}
+		if f.isLarge() && !f.changed && f.depth >= s.first.depth {
+			gained[f.peers] = f.series
+		}
+	}
+	for _, earlier := range shapesWithin(sent) {
+		if s.objection == nil && (earlier.newest == nil || earlier.newest.last.depth < s.first.depth) {
+			w.count(earlier, earlier.newest, contents)
+		}
+		if earlier != s.shape && len(gained) > 0 {
+			w.outgrow(earlier, gained)
+		}
+	}
+	s.before, w.saves = s.shape.newest, append(w.saves, s)
+	set(&w.trail, &s.shape.newest, s)
+}
+
+// keepStretch keeps the commits of the saves that stay, with those around them. It notes how many beyond the last N keep a file.
+func (w *lastWalk) keepStretch(s stretch) {
+	for _, n := range s.commits {
+		if earlier := n.parent.holder; n.holder == nil && earlier != nil && n.rewrites < earlier.first.depth {
+			n.holder = earlier
+		}
+	}
+	var objection *objection
+	doubt, newer, before := Doubt{Branch: s.branch}, 0, len(w.kept)
+	for _, n := range slices.Backward(s.commits) {
+		if n.holder == nil {
 			continue
 		}
-		role, hasStep := roleOf(d.Path)
-		if !hasStep && !w.inPlace[role] {
-			w.inPlace[role] = true
-			clear(w.shapes)
-		}
-		w.fixed[d.Path] = !hasStep
-	}
-}
-
-// roleOf is the path itself if the job overwrites such files.
-func (w lastWalk) roleOf(name string) string {
-	if !w.fixed[name] {
-		if role, _ := roleOf(name); !w.inPlace[role] {
-			return role
-		}
-	}
-	return name
-}
-
-// shape describes the files that a span writes.
-type shape struct {
-	roles    catalog.SHA256 // equal for two checkpoints of the same files
-	contents catalog.SHA256 // equal if their large files are
-	files    int
-	bytes    int64   // of the large files
-	step     []int   // that its weights are named after
-	sizes    []int64 // see sizesOf
-}
-
-func (w lastWalk) shapeOf(s span) shape {
-	out, known := w.shapes[s]
-	if known {
-		return out
-	}
-	var roles []string
-	var large []trees.Difference
-	contents := sha256.New()
-	changes, _ := w.changes(s)
-	for _, d := range changes {
-		if !d.New.IsFile() {
+		w.keep(n.root)
+		if n.holder.last != n {
 			continue
 		}
-		roles = append(roles, w.roleOf(d.Path))
-		if d.New.Kind == trees.Large {
-			large, out.bytes = append(large, d), out.bytes+d.New.Size
-			contents.Write(d.New.SHA256[:])
-		}
-	}
-	slices.Sort(roles)
-	out.files = len(roles)
-	out.roles, out.contents = sha256.Sum256(catalog.Marshal(roles)), catalog.SHA256(contents.Sum(nil))
-	_, out.step = largestOf(large)
-	out.sizes = sizesOf(large)
-	w.shapes[s] = out
-	return out
-}
-
-// sizesOf lists the sizes of some large files, the largest first. It leaves out those under a hundredth of that one, such as
-// plots, whose sizes vary.
-func sizesOf(large []trees.Difference) (sizes []int64) {
-	largest, _ := largestOf(large)
-	for _, d := range large {
-		if d.New.Size >= largest/100 {
-			sizes = append(sizes, d.New.Size)
-		}
-	}
-	slices.Sort(sizes)
-	slices.Reverse(sizes)
-	return sizes
-}
-
-// isCutShort reports whether a shape lacks a tenth of an earlier one, or of one of its files. A full disk can do that.
-func (s shape) isCutShort(earlier shape) bool {
-	n := len(earlier.sizes)
-	return !isMostOf(s.bytes, earlier.bytes) || len(s.sizes) < n || !slices.EqualFunc(s.sizes[:n], earlier.sizes, isMostOf)
-}
-
-// checkpoint is the files of a shape, and the size of the branch once it had them.
-type checkpoint struct {
-	shape
-	tree treeSize
-}
-
-// isAsLarge compares the sizes of two checkpoints. That of a pickle or of a compressed file varies a little.
-func isAsLarge(bytes, other int64) bool { return bytes >= other-other/100 }
-
-// isMostOf reports whether some bytes are at least nine tenths of others.
-func isMostOf(bytes, other int64) bool { return bytes >= other-other/10 }
-
-// replaces reports whether a checkpoint takes the place of an earlier one that has the same roles.
-func (c checkpoint) replaces(earlier checkpoint, hasSteps bool) bool {
-	if c.isCutShort(earlier.shape) {
-		return false
-	}
-	if hasSteps && earlier.step != nil {
-		return slices.Compare(c.step, earlier.step) > 0 && isAsLarge(c.bytes, earlier.bytes)
-	}
-	// A checkpoint also has the files that it did not need to write, and a deletion may have taken those.
-	return c.tree.deletions == earlier.tree.deletions || c.tree.files >= earlier.tree.files && isAsLarge(c.tree.bytes, earlier.tree.bytes)
-}
-
-// successors is what is known to be whole after some point of a branch. Each checkpoint counts once, however often it came back.
-type successors struct {
-	last     int
-	hasSteps bool // the branch's uploads are named after more than one step
-	uploaded map[catalog.SHA256]bool
-	byRoles  map[catalog.SHA256]*series
-	roles    []catalog.SHA256 // its keys
-}
-
-// series is the checkpoints that have the same roles, the newest first.
-type series struct {
-	checkpoints []checkpoint
-	fuller      int // how many uploads among or before them have had a few small files more
-}
-
-// mostCompared bounds the number of series, and of the checkpoints beyond N that an earlier one is compared with.
-// Comparing with fewer can only keep more.
-const mostCompared = 200
-
-func (s *successors) add(c checkpoint) {
-	if s.byRoles[c.roles] == nil && len(s.byRoles) < mostCompared {
-		s.byRoles[c.roles], s.roles = &series{}, append(s.roles, c.roles)
-	}
-	if same := s.byRoles[c.roles]; same != nil {
-		same.checkpoints, s.uploaded[c.contents] = append(same.checkpoints, c), true
-	}
-}
-
-// doubtLesser takes an upload that stays. Later ones with fewer files may have died before they sent the rest, so they do not count
-// against what came before it. If only small files are missing, it counts in their place.
-func (s *successors) doubtLesser(kept shape) {
-	for _, roles := range s.roles {
-		later := s.byRoles[roles]
-		if len(later.checkpoints) == 0 {
-			continue
-		}
-		switch c := later.checkpoints[0]; {
-		case c.files >= kept.files:
-		case isAsLarge(c.bytes, kept.bytes):
-			later.fuller++
-			later.checkpoints = later.checkpoints[:min(len(later.checkpoints), later.fuller)]
-		default:
-			*later = series{}
-		}
-	}
-}
-
-// replace reports whether N of them take the place of an earlier checkpoint.
-func (s *successors) replace(earlier checkpoint) bool {
-	same := s.byRoles[earlier.roles]
-	if same == nil {
-		return false
-	}
-	later, n := same.checkpoints, 0
-	for i, c := range slices.Backward(later) {
-		if n >= s.last || len(later)-i-mostCompared > s.last {
-			break
-		}
-		if c.replaces(earlier, s.hasSteps) {
-			n++
-		}
-	}
-	return n >= s.last
-}
-
-// judge goes back through a branch's uploads, and keeps those that N later checkpoints have not replaced. Only those that stay count
-// against earlier ones, so the answer is the same after the others have been purged.
-func (w lastWalk) judge(branch string, h *history) {
-	later := successors{w.last, h.hasSteps(), map[catalog.SHA256]bool{}, map[catalog.SHA256]*series{}, nil}
-	tags := taggedSeries{last: w.last, seen: map[catalog.SHA256]bool{}}
-	inPieces, doubt, newer := h.inPieces(), Doubt{Branch: branch}, 0
-	first := slices.IndexFunc(h.uploads, func(u upload) bool { return u.fresh > 0 })
-	wholes := w.wholeWalk(h)
-	var mostLost int64
-	for _, u := range h.uploads {
-		mostLost = max(mostLost, u.lost)
-	}
-	for i, u := range slices.Backward(h.uploads) {
-		if tags.replace(mostLost) || w.ctx.Err() != nil {
-			break
-		}
-		isReplaced := tags.replace(h.mostLostOfPieces(i))
-		if u.tagged {
-			tags.add(u, w.shapeOf(u.own).contents)
-		}
-		keep := wholes.keepUnreplaced
-		if u.whole != nil && !isReplaced {
-			if stays, entirely := wholes.take(u); !stays {
-				continue
-			} else if entirely {
-				keep = w.keep
-			}
-		} else if isReplaced || !u.endless && len(later.byRoles) > 0 && later.replace(checkpoint{w.shapeOf(u.pieces), u.tree}) {
-			continue
-		}
-		for _, root := range u.roots {
-			keep(root)
-		}
-		for _, log := range u.logs {
-			w.kept[log] = true
-		}
-		if u.fresh == 0 {
-			continue
-		}
-		// The first upload is not worth a word: it nearly always has a file that never changes.
-		newer++
-		if newer > w.last && u.lost > 0 && !u.tagged && u.whole == nil && (i > first || inPieces[i]) {
+		if newer >= w.last && len(w.kept) > before {
 			doubt.Uploads++
-			doubt.InPieces = doubt.InPieces || inPieces[i] || u.open
+			if doubt.Uploads == 1 {
+				doubt.explain(n.holder, objection)
+			}
 		}
-		own := w.shapeOf(u.own)
-		later.doubtLesser(own)
-		if !inPieces[i] && !u.open && !later.uploaded[own.contents] && !w.hasPurged(u.own) {
-			later.add(checkpoint{own, u.tree})
+		if objection == nil {
+			objection = n.holder.objection
 		}
+		if n.holder.hasLarge && (n.holder.first.rewrites > 0 || len(w.kept) > before) {
+			newer++
+		}
+		before = len(w.kept)
 	}
 	if doubt.Uploads > 0 {
-		w.doubts[branch] = doubt
+		w.doubts[s.branch] = doubt
+	}
+	for _, n := range s.commits {
+		if n.holder != nil && n.holder.last == n {
+			w.keepFilesBefore(n.holder)
+		}
 	}
 }
 
-// hasPurged reports whether one of the large files that a span writes has been purged.
-func (w lastWalk) hasPurged(s span) bool {
-	purged, known := w.purged[s]
-	if !known {
-		changes, _ := w.changes(s)
-		purged = slices.ContainsFunc(changes, func(d trees.Difference) bool {
-			return d.New.Kind == trees.Large && !files.IsCommitted(w.v, w.repo.ID, d.New.SHA256)
-		})
-		w.purged[s] = purged
+// keepFilesBefore keeps the files of the commit before a save, unless the save has written a file of that upload again.
+// It matters where the save has deleted them.
+func (w *lastWalk) keepFilesBefore(s *save) {
+	before := s.first.parent
+	for n := s.last; n != before; n = n.parent {
+		if n.rewrites >= before.began || before.holder != nil || w.ctx.Err() != nil {
+			return
+		}
 	}
-	return purged
+	before.began = 0 // so that it is read once, however many branches start there
+	for _, d := range w.changes(before) {
+		if d.New.Kind == trees.Large && !isAside(d.Path) {
+			w.kept[d.New.SHA256] = true
+		}
+	}
+}
+
+// Doubt says that a branch keeps saves beyond its last N, because too few later ones can take their place.
+type Doubt struct {
+	Branch  string
+	Uploads int
+	// InPieces says that the job sends a checkpoint in several uploads, or seems to.
+	InPieces bool
+	Why      string // a clause about the newest of them
+}
+
+// explain gives the reason why a save stays. later is the objection to a later save, if there is one.
+func (d *Doubt) explain(s *save, later *objection) {
+	if later != nil {
+		d.Why, d.InPieces = later.text, later.inPieces
+		return
+	}
+	rarest := slices.MinFunc(s.shape.needs, func(a, b need) int { return a.saves - b.saves })
+	d.Why = fmt.Sprintf("too few later ones have all the same files at about the same size, such as %q", rarest.name)
 }
 
 // Doubts lists, by name, the branches that keep more than Rule.Last asks for.

@@ -11,12 +11,11 @@ import (
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/parts"
 	"granary/internal/catalog/repos/trees"
-	"granary/internal/format/checkpoint"
 )
 
 // A push is written as the paths of its files. A path after - is deleted, and one before =N has the bytes that it had in push N.
 // One that starts with hf is made by the stock client. kept has a + for each push whose first file must stay, and else a -.
-func TestEachSeriesOfWeightsKeepsExactlyItsLastWholePushes(t *testing.T) {
+func TestWhichPushesStay(t *testing.T) {
 	const (
 		model, adapter = "model.safetensors", "adapter_model.safetensors"
 		one, two       = "model-1-of-2.safetensors", "model-2-of-2.safetensors"
@@ -26,26 +25,29 @@ func TestEachSeriesOfWeightsKeepsExactlyItsLastWholePushes(t *testing.T) {
 		kept   string
 		pushes []string
 	}{
-		"a frozen file":          {"--++", []string{model + " tokenizer.model vae.safetensors", model, model, model}},
-		"a frozen shard":         {"--++", []string{both, both + "=0", both + "=0", both + "=0"}},
-		"the optimizer goes too": {"-+++", []string{"optimizer.pt " + model, "optimizer.pt " + model, model, model}},
-		"results":                {"-+++-++", []string{model, model, model, "plot.png", "eval.npz", "eval.npz", "eval.npz"}},
-		"an old result":          {"-+-++", []string{model, "eval.parquet", model, model, model}},
-		"later adapters":         {"-++-++", []string{model, model, model, adapter, adapter, adapter}},
-		"earlier adapters":       {"-++-++", []string{model, adapter, adapter, model, model, model}},
-		"an adapter on a base":   {"++-++", []string{"hf " + model, "hf " + model, adapter, adapter, adapter}},
-		"after the stock client": {"--++", []string{"hf " + model, "hf " + model, model, model}},
-		"half a model":           {"++-++", []string{both, both, one, one, one}},
-		"resharding":             {"--++", []string{model, model, both + " -" + model, both}},
-		"two models":             {"-++-++", []string{"a/" + model, "a/" + model, "a/" + model, "b/" + model, "b/" + model, "b/" + model}},
-		"another's tokenizer":    {"++++", []string{"b/tokenizer.model a/" + model + " b/" + model, "b/tokenizer.model b/" + model, "a/" + model, "a/" + model}},
-		"beside a frozen model":  {"-++", []string{"tokenizer.model " + model + " vae.safetensors", "tokenizer.model " + model, "tokenizer.model " + model}},
-		"a folder for each step": {"-++", []string{"step-1/" + model, "step-2/" + model + " -step-1", "step-3/" + model + " -step-2"}},
-		"a renamed model":        {"--++", []string{"a.pt", "a.pt", "b.pt -a.pt", "b.pt"}},
-		"a new name each time":   {"-++", []string{"a.pt", "b.pt -a.pt", "c.pt -b.pt"}},
-		"a run that went back":   {"-+++", []string{model, model, model, model + "=1"}},
-		"torch.distributed":      {"-++", []string{dcp, dcp, dcp}},
-		"one rank by itself":     {"++-++", []string{"rank0.pt rank1.pt", "rank0.pt rank1.pt", "rank0.pt", "rank0.pt", "rank0.pt"}},
+		"a file that is sent once":   {"+-++", []string{model + " tokenizer.model vae.safetensors", model, model, model}},
+		"a frozen file":              {"--++", []string{model + " tokenizer.model", model + " tokenizer.model=0", model + " tokenizer.model=0", model + " tokenizer.model=0"}},
+		"a state that is left over":  {"+-++", []string{model + " optimizer.pt", model + " optimizer.pt=0", model + " optimizer.pt=0", model + " optimizer.pt=0"}},
+		"shards that change in turn": {"--+++", []string{both, both + "=0", two + " " + one + "=1", both + "=2", two + " " + one + "=3"}},
+		"a frozen shard":             {"--++", []string{both, both + "=0", both + "=0", both + "=0"}},
+		"the optimizer stops coming": {"++++", []string{"optimizer.pt " + model, "optimizer.pt " + model, model, model}},
+		"results":                    {"-++++++", []string{model, model, model, "plot.png", "eval.npz", "eval.npz", "eval.npz"}},
+		"an old result":              {"+++++", []string{model, "eval.parquet", model, model, model}},
+		"later adapters":             {"-+++++", []string{model, model, model, adapter, adapter, adapter}},
+		"earlier adapters":           {"++++++", []string{model, adapter, adapter, model, model, model}},
+		"an adapter on a base":       {"+++++", []string{"hf " + model, "hf " + model, adapter, adapter, adapter}},
+		"after the stock client":     {"--++", []string{"hf " + model, "hf " + model, model, model}},
+		"half a model":               {"++-++", []string{both, both, one, one, one}},
+		"resharding":                 {"++++", []string{model, model, both + " -" + model, both}},
+		"two models":                 {"-+++++", []string{"a/" + model, "a/" + model, "a/" + model, "b/" + model, "b/" + model, "b/" + model}},
+		"another's tokenizer":        {"++++", []string{"b/tokenizer.model a/" + model + " b/" + model, "b/tokenizer.model b/" + model, "a/" + model, "a/" + model}},
+		"beside a frozen model":      {"+++", []string{"tokenizer.model " + model + " vae.safetensors", "tokenizer.model " + model, "tokenizer.model " + model}},
+		"a folder for each step":     {"-++", []string{"step-1/" + model, "step-2/" + model + " -step-1", "step-3/" + model + " -step-2"}},
+		"a renamed model":            {"++++", []string{"a.pt", "a.pt", "b.pt -a.pt", "b.pt"}},
+		"a new name each time":       {"+++", []string{"a.pt", "b.pt -a.pt", "c.pt -b.pt"}},
+		"a run that went back":       {"-+++", []string{model, model, model, model + "=1"}},
+		"torch.distributed":          {"-++", []string{dcp, dcp, dcp}},
+		"one rank by itself":         {"++-++", []string{"rank0.pt rank1.pt", "rank0.pt rank1.pt", "rank0.pt", "rank0.pt", "rank0.pt"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newTrained(t, 2)
@@ -85,7 +87,6 @@ func (w *trained) push(n int, text string) trees.Change {
 	}
 	commit.Sender = parts.Sender{Step: parts.Step{User: w.Admin, Repo: w.repo, Rev: "main", Name: fmt.Sprint(n)}, ID: parts.SenderID{1, byte(n)}}
 	commit.Call = catalogtest.Do(w.Rig, parts.Send{Sender: commit.Sender, Parts: 1, Contents: parts.Contents{Summary: "Push", Changes: added}}).Call
-	commit.Whole, _ = checkpoint.IsWhole(asStock.WrittenPaths(), nil)
 	catalogtest.Do(w.Rig, commit)
 	return added[0]
 }

@@ -30,8 +30,10 @@ type Commit struct {
 	Depth       int    // how many commits its history has
 	Card        repos.Card
 	Request     catalog.SHA256 // a digest of the request that made it, for recognising that request if it comes again
-	// Whole says that `granary push` made it, and brought every shard of all the weights that it has written.
+	// Whole is the mark of a push that a gateway of version 6 took for whole by its files' names. Nothing reads it.
 	Whole bool `cbor:",omitzero" since:"6"`
+	// Unchanged lists files that `granary push` sent for it, and that its parent had already.
+	Unchanged []PathHash `cbor:",omitzero" since:"7"`
 	// Left is when a branch or a tag last left this commit other than by a new commit: it was moved, squashed or deleted.
 	// A retention rule that goes by age counts from then.
 	Left time.Time `cbor:",omitzero" since:"2"`

@@ -124,7 +124,7 @@ func (f *File) EnsureWhole(ctx context.Context, source func() (io.ReadCloser, er
 }
 
 // Open opens a file that EnsureWhole or Set.Fill has completed.
-func (f *File) Open() (io.ReadCloser, error) { return f.open() }
+func (f *File) Open() (*os.File, error) { return f.open() }
 
 func (f *File) copyToDraft(src io.Reader) error {
 	dst, err := f.Root.Create(f.Draft)

@@ -31,10 +31,10 @@ func (e *Estimator) DryRun(ctx context.Context, c policies.SetRule) (out leadera
 			return rpc.Errorf(http.StatusForbidden, "%v", err)
 		}
 		named := map[compaction.File]bool{}
-		if out, err = foresee(ctx, v, c, retention.Expiry{Now: clock.Now()}, named); err != nil {
+		if out, err = foresee(ctx, v, c, retention.Expiry{Now: clock.Now(), Examine: e.examine}, named); err != nil {
 			return err
 		}
-		later, err := foresee(ctx, v, c, retention.Expiry{Eventually: true}, named)
+		later, err := foresee(ctx, v, c, retention.Expiry{Eventually: true, Examine: e.examine}, named)
 		if later.Files > 0 {
 			later.FreedBytes -= out.FreedBytes
 			out.Later = &later

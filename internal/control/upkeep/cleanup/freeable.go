@@ -12,6 +12,7 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/compaction"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/retention"
 	"granary/internal/control/leaderapi"
 	"granary/internal/control/upkeep/tenure"
 )
@@ -20,7 +21,8 @@ import (
 // record of every committed file, so it is done on a snapshot and only when someone asks, and costs the log nothing.
 // It is safe for concurrent use.
 type Estimator struct {
-	tenure *tenure.Tenure
+	tenure  *tenure.Tenure
+	examine retention.Examiner
 
 	last     atomic.Pointer[spaceCount]
 	counting singleflight.Group
@@ -28,8 +30,8 @@ type Estimator struct {
 }
 
 // NewEstimator returns an Estimator that has counted nothing yet.
-func NewEstimator(t *tenure.Tenure) *Estimator {
-	return &Estimator{tenure: t, dryRuns: semaphore.NewWeighted(1)}
+func NewEstimator(t *tenure.Tenure, examine retention.Examiner) *Estimator {
+	return &Estimator{tenure: t, examine: examine, dryRuns: semaphore.NewWeighted(1)}
 }
 
 // spaceCount is one count of what deletions would free.

@@ -17,7 +17,7 @@ import (
 )
 
 // retain purges what the retention rules do not keep, and adds to the report.
-func retain(ctx context.Context, t *tenure.Tenure, r *leaderapi.GCReport) error {
+func retain(ctx context.Context, t *tenure.Tenure, examine retention.Examiner, r *leaderapi.GCReport) error {
 	var ruled []repos.Repo
 	err := t.Read(func(v *catalog.View) {
 		for repo := range repos.All(v) {
@@ -27,7 +27,7 @@ func retain(ctx context.Context, t *tenure.Tenure, r *leaderapi.GCReport) error 
 		}
 	})
 	for _, repo := range ruled {
-		e := expiry{step: purging.Expire{Repo: repo.ID}}
+		e := expiry{step: purging.Expire{Repo: repo.ID}, examine: examine}
 		err = e.run(ctx, t, r)
 		if catalog.CodeOf(err) != "" {
 			slog.Warn("a repository's retention waits for the next pass", "repo", repo.ID, "error", err)
@@ -42,6 +42,7 @@ func retain(ctx context.Context, t *tenure.Tenure, r *leaderapi.GCReport) error 
 // expiry applies one repository's rule.
 type expiry struct {
 	step    purging.Expire
+	examine retention.Examiner
 	planner *retention.Planner
 	left    []largefiles.LargeFile
 	doubts  []leaderapi.Doubt
@@ -80,7 +81,7 @@ func (e *expiry) plan(ctx context.Context, v *catalog.View) (err error) {
 		e.left = nil
 		return nil
 	case e.planner == nil || rule != e.step.Rule:
-		e.step.Rule, e.planner = rule, retention.Expiry{Rule: rule, Now: clock.Now()}.Planner()
+		e.step.Rule, e.planner = rule, retention.Expiry{Rule: rule, Now: clock.Now(), Examine: e.examine}.Planner()
 		e.left, err = e.planner.Plan(ctx, v, repo)
 	default:
 		e.left, err = e.planner.Mend(ctx, v, repo, e.left, e.step.Checked)
@@ -91,7 +92,7 @@ func (e *expiry) plan(ctx context.Context, v *catalog.View) (err error) {
 
 func doubtsOf(p *retention.Planner, repo repos.Repo) (out []leaderapi.Doubt) {
 	for _, d := range p.Doubts() {
-		out = append(out, leaderapi.Doubt{Repo: repo.DisplayName(), Branch: d.Branch, Uploads: d.Uploads, InPieces: d.InPieces})
+		out = append(out, leaderapi.Doubt{Repo: repo.DisplayName(), Branch: d.Branch, Uploads: d.Uploads, InPieces: d.InPieces, Why: d.Why})
 	}
 	return out
 }
