@@ -35,3 +35,6 @@ func RoomInMemory(string) int64 { return 0 }
 
 // IsInMemory is false, since only Linux says so.
 func IsInMemory(*os.File) bool { return false }
+
+// HasWriter is false, since only Linux says so.
+func HasWriter(*os.File) bool { return false }

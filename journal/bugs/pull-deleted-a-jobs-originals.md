@@ -6,7 +6,7 @@
 
 **Fix.** Such a file is listed as found, and gets no note. It is [set aside](pull-deleted-another-branchs-file.md) when it must leave. Leaving it in place was rejected: a folder that was copied from a bad release would keep that release's files after a rollback.
 
-**Limit.** `hf download` writes the same note for a file that it finds as for one that it fetches, and so did earlier releases of the pull. Such a file counts as downloaded.
+**Limit.** `hf download` writes the same note for a file that it finds as for one that it fetches, and so did earlier releases of the pull. Such a file [goes only while the hub has it](pull-took-a-note-for-a-download.md).
 
 **Test.** The cases "a job's originals" of `TestWhatAPullMayRemoveOrReplace`.
 

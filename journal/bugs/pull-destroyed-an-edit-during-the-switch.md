@@ -7,6 +7,6 @@
 **Fix.** Each path is checked just before it is taken from its file, which catches editors that save by renaming. The switch records the size and time of both sides, and whoever finishes it sets aside any file that differs and does not stay.
 The record is on disk, since that may be the next pull after a crash. Where links cannot be made, a file is set aside by renaming it.
 
-**Cost.** One more synced file for each switch. **Limit.** A save that lands between two adjacent system calls can still be lost, as can a write to a file that was opened before the switch and is written after it.
+**Cost.** One more synced file for each switch. **Limit.** A save that lands between two adjacent system calls can still be lost. Writes to a file that was opened before the switch have [their own fix](pull-lost-writes-to-an-open-file.md).
 
 **Test.** `TestAnEditDuringASwitchIsKept`, `TestAWriteThroughASwitchsLinkIsSetAside`.

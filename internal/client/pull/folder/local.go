@@ -33,6 +33,7 @@ type local struct {
 	owned      []ownedFile          // the list at listPath
 	known      map[string]knownFile // the files that the pull may replace or remove, by path
 	stale      map[string]bool      // those of the known files that the revision no longer has
+	kept       map[string]string    // those of them that are set aside before the switch
 	oldWeights map[string]bool      // weights of other commits that lie beside one of the revision's models
 	inTheWay   []string             // folders that stand where the revision has a file, and have only stale files in them
 }
@@ -166,9 +167,8 @@ func (l *local) Publish(ctx context.Context, rev Revision, targets []Target) (*P
 // replaceFiles changes the folder to the revision. It first writes everything that takes space, so that a full disk
 // cannot stop it half way. It removes a file's note before it replaces the file, so the stock client never takes one
 // version for another.
-func (l *local) replaceFiles(ctx context.Context, rev Revision, targets []Target) error {
-	kept, err := l.filesToSetAside(ctx, rev, targets)
-	if err != nil {
+func (l *local) replaceFiles(ctx context.Context, rev Revision, targets []Target) (err error) {
+	if l.kept, err = l.filesToSetAside(ctx, rev, targets); err != nil {
 		return err
 	}
 	if err := l.prepareRecords(ctx, rev, targets); err != nil {
@@ -178,7 +178,7 @@ func (l *local) replaceFiles(ctx context.Context, rev Revision, targets []Target
 	if err := cmp.Or(l.checkDraftsCanBePublished(), l.checkUnchanged(), l.checkObstacles(pathsOf(rev.Chosen)), l.checkUnknownFiles(rev)); err != nil {
 		return err
 	}
-	if err := l.setAside(ctx, kept); err != nil {
+	if err := l.setAside(ctx, l.kept); err != nil {
 		return err
 	}
 	for _, t := range targets {
@@ -188,7 +188,7 @@ func (l *local) replaceFiles(ctx context.Context, rev Revision, targets []Target
 			}
 		}
 	}
-	gone, err := l.removeObstacles(targets)
+	gone, err := l.removeObstacles(ctx, targets)
 	if err == nil {
 		err = l.switchTo(ctx, targets, gone)
 	}

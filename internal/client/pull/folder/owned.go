@@ -7,10 +7,11 @@ package folder
 //     used, since it can pass to another repository.
 //   - A note, which the stock client and every pull write, names a commit that the repository has or once had.
 //
-// Such a file is destroyed only if it is of this line: a pull of the same Revision.Line brought it, or its note names
-// the revision's commit or an ancestor. One that any other pull brought may go while the hub still serves all of it, and
-// so may one from an earlier import. Any other is set aside, since it may be the last copy of an adapter from another
-// branch, or the original that a job wrote and uploaded. See altered.go.
+// Such a file is destroyed unasked only if it is of this line: a pull brought it for the same Revision.Line, or from the
+// revision's commit or an ancestor. A note does not show that anything brought a file, since the stock client also writes
+// one for a file that it finds right. So a file that is only noted in the revision's history may go while the hub still
+// serves all of it, and so may one that a pull brought for another line. Any other is set aside, since it may be the last
+// copy of an adapter from another branch, or the original that a job wrote and uploaded. See altered.go.
 //
 // A file that has been written to since is called altered. New weights that are saved over old ones have the same name
 // and size. If the revision has its path, the pull sets it aside and replaces it.
@@ -111,16 +112,19 @@ func (l *local) identify(ctx context.Context, rev Revision) (err error) {
 		if *k, err = l.identifyFile(name, listed[name], rev, records[fold(name)], hasHad); err != nil {
 			return err
 		}
+		if want, isListed := listed[name]; isListed && k.etag == want.ETag() {
+			return nil
+		}
 		if n := l.notes[name]; !k.isAltered() && !k.found && !k.ofThisLine && n.etag == k.etag && rev.Filter.Takes(name) {
 			inHistory, err := ancestors()
 			kin := inHistory[n.commit]
-			k.ofThisLine = kin == hubapi.Ancestor
-			if k.pulled || kin == hubapi.ImportedBefore {
+			k.ofThisLine = k.pulled && kin == hubapi.Ancestor
+			if k.pulled || k.commit != "" || kin == hubapi.Ancestor || kin == hubapi.ImportedBefore {
 				k.sparedBy = n.commit
 			}
 			return err
 		}
-		if _, noted := l.notes[name]; !noted && k.pulled && !k.found && !k.ofThisLine {
+		if _, noted := l.notes[name]; !noted && !k.found && !k.ofThisLine {
 			k.sparedBy = k.commit
 		}
 		return nil
@@ -180,12 +184,16 @@ func (l *local) identifyFile(name string, want hubapi.File, rev Revision, record
 		}
 		return knownFile{}, nil
 	}
-	// as returns the file, which has this ETag. If the revision has those bytes too, they become part of its line.
+	// as returns the file, which has this ETag. If a pull brought it and the revision has those bytes too, they become part of its line.
 	as := func(etag string, found, ofThisLine, pulled bool) (knownFile, error) {
+		k := knownFile{etag: etag, written: now, found: found, ofThisLine: ofThisLine, pulled: pulled}
 		if isWanted {
-			etag, ofThisLine = want.ETag(), !found
+			k.etag, k.ofThisLine = want.ETag(), pulled && !found
+			if !pulled && !found {
+				k.commit = rev.Commit
+			}
 		}
-		return knownFile{etag: etag, written: now, found: found, ofThisLine: ofThisLine, pulled: pulled}, nil
+		return k, nil
 	}
 	// A record with the file's own size and time says more than one that only has its bytes.
 	for _, exact := range []bool{true, false} {

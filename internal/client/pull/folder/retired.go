@@ -4,7 +4,7 @@ package folder
 //
 // A file must be hashed before it is destroyed, since a write can leave its size and time as they were. A follower *retires* a
 // large one instead: before the switch, it gives the file a second name, retired/PATH.ETAG in the work folder, and syncs that.
-// Later it, or else the next pull, hashes the file, and deletes it or sets it aside.
+// Later it, or else the next pull, hashes the file, and deletes it or sets it aside. That waits until the file has no writer.
 
 import (
 	"context"
@@ -29,14 +29,16 @@ func (l *local) retiredPath(name string) string {
 
 // retire reports whether a known file has its second name, and so need not be hashed before it leaves.
 func (l *local) retire(rev Revision, name string) bool {
-	if !rev.Retires || l.known[name].written.Size < MinBaseSize {
-		return false
-	}
+	return rev.Retires && l.known[name].written.Size >= MinBaseSize && l.giveSecondName(name, name)
+}
+
+// giveSecondName retires the known file of this name, which is now at the path at, and reports whether that worked.
+func (l *local) giveSecondName(name, at string) bool {
 	to := l.retiredPath(name)
 	// A failure shows in the result. The name may exist already.
 	_ = l.root.MkdirAll(path.Dir(to), 0o777)
-	_ = linkFile(l.root, name, to)
-	return l.areOneFile(name, to)
+	_ = linkFile(l.root, at, to)
+	return l.areOneFile(at, to)
 }
 
 func (w *workspace) areOneFile(a, b string) bool {
@@ -76,8 +78,11 @@ func (l *local) clearRetired(ctx context.Context, hashed *assemble.Hashed) {
 	_ = parallel.For(ctx, len(files), hashesAtOnce, func(_ context.Context, i int) error {
 		suffix := path.Ext(files[i])
 		name := strings.TrimSuffix(strings.TrimPrefix(files[i], l.retiredDir()+"/"), suffix)
-		// A file is still at its own path if no switch followed.
-		if l.areOneFile(name, files[i]) || l.stillHas(ctx, files[i], strings.TrimPrefix(suffix, "."), hashed) {
+		isLive := l.areOneFile(name, files[i]) // A file is still at its own path if no switch followed.
+		if !isLive && l.hasWriter(files[i]) {
+			return nil
+		}
+		if isLive || l.stillHas(ctx, files[i], strings.TrimPrefix(suffix, "."), hashed) {
 			_ = l.root.Remove(files[i])
 			return nil
 		} else if ctx.Err() != nil {

@@ -78,9 +78,9 @@ func (r repository) InHistory(_ context.Context, commit string, candidates []str
 	return found, nil
 }
 
-// Serves is true of commits 4 and b alone, as if the files of the others had been purged.
+// Serves is true of commits 0, 4 and b alone, as if the files of the others had been purged.
 func (repository) Serves(_ context.Context, commit, _, _ string) (bool, error) {
-	return commit[0] == '4' || commit[0] == 'b', nil
+	return strings.Contains("04b", commit[:1]), nil
 }
 
 // setAsideIn returns what pulls have set aside in a work folder.
@@ -192,7 +192,7 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 		setAside          files
 	}{
 		"a reshard":                    {before: []step{pulled("1", single), saved(others)}, next: sharded, want: union(sharded, others)},
-		"a reshard after a download":   {before: []step{downloaded("1", single)}, next: sharded, want: sharded},
+		"a reshard after a download":   {before: []step{downloaded("0", single)}, next: sharded, want: sharded},
 		"a rollback or a squash":       {before: []step{pulled("f", sharded)}, next: single, want: single},
 		"a filtered rollback":          {before: []step{pulled("f", tuned, "*.safetensors")}, next: single, patterns: []string{"*.safetensors"}, want: files{"model.safetensors": "w1"}},
 		"a rollback after a download":  {before: []step{downloaded("3", union(tuned, adapter))}, next: single, want: single, setAside: union(adapter, files{"model.safetensors": "w2"})},
@@ -224,6 +224,12 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 		"a job's originals, once replaced":              {before: []step{saved(single), pulled("0", single), pulled("1", tuned)}, next: union(tuned, files{"model.safetensors": "w3"}), want: union(tuned, files{"model.safetensors": "w3"}), setAside: files{"model.safetensors": "w1"}},
 		"a removed file that was put back":              {before: []step{pulled("1", union(single, adapter)), pulled("2", single), saved(adapter)}, next: single, want: union(single, adapter)},
 		"an old version that was put back":              {before: []step{pulled("1", single), pulled("2", tuned), saved(files{"model.safetensors": "w1"})}, next: tuned, want: tuned, setAside: files{"model.safetensors": "w1"}},
+
+		"noted files that the hub has lost":      {before: []step{downloaded("1", single)}, next: sharded, want: sharded, setAside: single},
+		"the same, after pulls found them right": {before: []step{downloaded("1", single), pulled("1", single), pulled("1", single)}, next: sharded, want: sharded, setAside: single},
+		"a download, a pull and a rollback":      {before: []step{downloaded("4", single), pulled("4", single)}, next: sharded, want: sharded},
+		"a pull's files that a download noted":   {before: []step{pulled("1", single), downloaded("1", single)}, next: sharded, want: sharded},
+		"steps that follow a download":           {before: []step{downloaded("0", single), pulled("1", tuned)}, next: single, want: single},
 
 		"a reshard that is left out":         {before: []step{pulled("1", single)}, next: sharded, patterns: []string{"*.json"}, names: "model.safetensors"},
 		"new weights that are left out":      {before: []step{pulled("1", single)}, next: tuned, patterns: []string{"*.json"}, names: "model.safetensors"},

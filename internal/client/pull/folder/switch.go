@@ -12,7 +12,7 @@ package folder
 // Each step is synced before the next. After a crash the last step alone puts the folder in order, at whichever revision it shows.
 //
 // A write to one of the paths during a switch lands under old/ or new/. So step 1 also records each file's size and time,
-// and step 4 sets aside any file that differs from the record and is not the one that stays.
+// and step 4 sets aside any file that differs from the record and is not the one that stays. For later writes, see writers.go.
 
 import (
 	"cmp"
@@ -84,10 +84,10 @@ func cannotLink(err error) bool {
 }
 
 func (l *local) switchWithoutLinks(ctx context.Context, targets []Target, gone []string) error {
-	if err := cmp.Or(l.root.RemoveAll(l.side("", "")), l.remove(gone)); err != nil {
+	if err := cmp.Or(l.root.RemoveAll(l.side("", "")), l.remove(ctx, gone)); err != nil {
 		return err
 	}
-	return l.moveIn(ctx, targets, l.checkNotWritten)
+	return l.moveIn(ctx, targets, func(name string) error { return l.letGo(ctx, name) })
 }
 
 // linkSides is step 1 of a switch.
@@ -191,7 +191,7 @@ func (l *local) finishSwitch(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := cmp.Or(l.remove(gone), l.syncAbove(ctx, names...)); err != nil {
+	if err := cmp.Or(l.remove(ctx, gone), l.syncAbove(ctx, names...)); err != nil {
 		return err
 	}
 	if err := l.setWrittenAside(ctx, names); err != nil {
@@ -235,7 +235,7 @@ func (l *local) switchedPaths() (names []string, _ error) {
 
 // removeObstacles removes the stale files that stand where a target needs a folder, and the folders that stand where it
 // needs a file. It returns the other stale files.
-func (l *local) removeObstacles(targets []Target) (others []string, _ error) {
+func (l *local) removeObstacles(ctx context.Context, targets []Target) (others []string, _ error) {
 	finals, needed := map[string]bool{}, map[string]bool{}
 	for _, t := range targets {
 		finals[t.final] = true
@@ -251,13 +251,13 @@ func (l *local) removeObstacles(targets []Target) (others []string, _ error) {
 			others = append(others, name)
 		}
 	}
-	return others, l.remove(blocking, l.inTheWay...)
+	return others, l.remove(ctx, blocking, l.inTheWay...)
 }
 
 // remove removes files, and then those of their folders and of dirs that are empty.
-func (l *local) remove(names []string, dirs ...string) error {
+func (l *local) remove(ctx context.Context, names []string, dirs ...string) error {
 	for _, name := range names {
-		if err := l.checkNotWritten(name); err != nil {
+		if err := l.letGo(ctx, name); err != nil {
 			return err
 		}
 		if err := l.root.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {

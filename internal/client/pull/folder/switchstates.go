@@ -3,6 +3,7 @@ package folder
 // This file notices what is written to a local folder while it is being switched: see switch.go.
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"os"
@@ -31,26 +32,32 @@ func (l *local) recordStates(ctx context.Context, targets []Target, names []stri
 	return l.replace(ctx, l.statesPath(), must.Get(json.Marshal(states)))
 }
 
-// setWrittenAside preserves the files under old/ and new/ that have been written to, and would be lost with those folders.
+// setWrittenAside preserves the files under old/ and new/ that have been written to or still may be, and would be lost with those folders.
 func (l *local) setWrittenAside(ctx context.Context, names []string) error {
 	var states switchStates
 	text, _ := l.root.ReadFile(l.statesPath())
 	_ = json.Unmarshal(text, &states) // Without the record, more files are set aside, which is safe.
 	for _, side := range []string{oldSide, newSide} {
-		written := map[string]string{}
+		written, open := map[string]string{}, map[string]string{}
 		for _, name := range names {
+			hasWriter := side == oldSide && l.hasWriter(l.side(side, name)) // The pull itself may have a new file open.
 			info, err := lstat(l.root, l.side(side, name))
 			if cannotTell(err) {
 				return err
 			}
-			if err != nil || !info.Mode().IsRegular() || slices.Contains(states[fold(name)], sizeAndTimeOf(info)) {
+			if err != nil || !info.Mode().IsRegular() {
 				continue
 			}
-			if stays, _ := l.root.Lstat(name); !os.SameFile(info, stays) {
+			if stays, _ := l.root.Lstat(name); os.SameFile(info, stays) {
+				continue
+			}
+			if !slices.Contains(states[fold(name)], sizeAndTimeOf(info)) {
 				written[name] = l.side(side, name)
+			} else if hasWriter {
+				open[name] = l.side(side, name)
 			}
 		}
-		if err := l.setAside(ctx, written); err != nil {
+		if err := cmp.Or(l.setAside(ctx, written), l.keepForWriters(ctx, open)); err != nil {
 			return err
 		}
 	}

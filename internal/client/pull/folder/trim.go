@@ -187,7 +187,8 @@ type removal struct {
 	blobs          map[string]ownLink // those that nothing uses once this removal and the earlier ones are done
 }
 
-// planRemovals leaves out the records of the revision's own commit, and of those that a ref names.
+// planRemovals leaves out the records of the revision's own commit, of those that a ref names, and of those with an old file
+// that is open for writing.
 func (c *cache) planRemovals(rev Revision, records []fs.FileInfo) (removals []removal) {
 	if len(records) == 0 {
 		return nil
@@ -196,9 +197,12 @@ func (c *cache) planRemovals(rev Revision, records []fs.FileInfo) (removals []re
 	if err != nil {
 		return nil
 	}
+	live := map[string]bool{}
 	for _, e := range rev.Chosen {
 		uses[e.ETag()]++
+		live[e.ETag()] = true
 	}
+	awaitsWriter := func(link ownLink) bool { return !live[link.ETag] && c.hasWriter("blobs/"+link.ETag) }
 	for _, record := range records {
 		r := removal{commit: record.Name(), record: c.recordOf(rev.Follower, record.Name()), blobs: map[string]ownLink{}}
 		if r.commit == rev.Commit || named[r.commit] {
@@ -212,6 +216,9 @@ func (c *cache) planRemovals(rev Revision, records []fs.FileInfo) (removals []re
 					delete(r.links, name)
 				}
 			}
+		}
+		if slices.ContainsFunc(slices.Collect(maps.Values(r.links)), awaitsWriter) {
+			continue
 		}
 		for name, link := range r.links {
 			if c.blobOfLink(path.Join(snapshotOf(r.commit), name)) == link.ETag {
