@@ -166,15 +166,23 @@ func (c RecordFiles) Apply(tx *catalog.Tx) (struct{}, error) {
 		} else {
 			prefetchRecipe(tx, c.Repo, f.Recipe)
 		}
-		for i, chunks := range f.Chunks() {
-			if hash := f.Bundles[i]; !storage.KeepBundle(tx, hash, chunks) {
-				return struct{}{}, catalog.Refuse(BundleMissing, "bundle %s is not stored", hash)
-			}
+		if err := keepBundles(tx, f.Recipe); err != nil {
+			return struct{}{}, err
 		}
 		recordUpload(tx, c.Repo, c.User, f)
 		healElsewhere(tx, c.Repo, f)
 	}
 	return struct{}{}, nil
+}
+
+// keepBundles keeps cleanup from the chunks of a recipe that is about to be recorded. It refuses if some are gone.
+func keepBundles(tx *catalog.Tx, r Recipe) error {
+	for i, chunks := range r.Chunks() {
+		if hash := r.Bundles[i]; !storage.KeepBundle(tx, hash, chunks) {
+			return catalog.Refuse(BundleMissing, "bundle %s is not stored", hash)
+		}
+	}
+	return nil
 }
 
 // RowKeys lists the rows that recording or committing a file reads first.
@@ -242,17 +250,35 @@ func recordFile(tx *catalog.Tx, repo catalog.RepoID, user catalog.UserID, f File
 		if f.Hash != row.Hash || slices.Equal(f.Bundles, old.Bundles) || storage.AllStand(tx.View, old.Bundles, storage.ToRead) || !storage.AllStand(tx.View, f.Bundles, storage.ToReuse) {
 			return
 		}
-		storage.RefBundles(tx, f.Bundles, +1)
-		storage.RefBundles(tx, old.Bundles, -1)
 	} else {
 		idleFiles.Put(tx, k, storage.Idle{})
 		row.Uploaders = withUser(row.Uploaders, user)
 	}
 	if exists {
-		f.NewBytes = max(f.NewBytes, row.NewBytes)
-		unindexFile(tx, repo, File{FileInfo: row.FileInfo, Recipe: old})
+		replaceRecipe(tx, repo, row, old, f)
+	} else {
+		putFile(tx, repo, row, f)
 	}
+}
+
+// replaceRecipe records f in place of a file that has this row and this old recipe.
+func replaceRecipe(tx *catalog.Tx, repo catalog.RepoID, row fileRow, old Recipe, f File) {
+	if row.Committed {
+		storage.RefBundles(tx, f.Bundles, +1)
+		storage.RefBundles(tx, old.Bundles, -1)
+	}
+	if !slices.Equal(f.Bundles, old.Bundles) {
+		keepFormerRecipe(tx, row.Hash, old)
+	}
+	f.NewBytes = max(f.NewBytes, row.NewBytes)
+	unindexFile(tx, repo, File{FileInfo: row.FileInfo, Recipe: old})
 	unprepare(tx, &row, old)
+	putFile(tx, repo, row, f)
+}
+
+// putFile stores a file's rows, and adds it to the indexes.
+func putFile(tx *catalog.Tx, repo catalog.RepoID, row fileRow, f File) {
+	k := Key(repo, f.SHA256)
 	row.FileInfo, row.Sent = f.FileInfo, nil
 	fileRows.Put(tx, k, row)
 	recipes.Put(tx, k, f.Recipe)

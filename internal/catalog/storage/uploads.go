@@ -99,6 +99,9 @@ func (b *bundleRow) wantEveryChunk(tx *catalog.Tx, hash xet.Hash) {
 // noteUpload records that a user has sent the bundle whose generation this now is.
 func noteUpload(tx *catalog.Tx, ref bundle.Ref, user catalog.UserID, single bool) {
 	reviveBundle(tx, ref.Hash)
+	if user == 0 && tx.Has(catalog.LostFilesAreSalvaged) {
+		return // The leader has salvaged it.
+	}
 	noteSender(tx, ref, user)
 	if single {
 		singleUploaders.Put(tx, catalog.Key(ref.Hash[:]).U64(uint64(user)), struct{}{})

@@ -42,3 +42,20 @@ func TestTheLeaderGetsOnlyPagesThatAreCached(t *testing.T) {
 	}
 	n.settle()
 }
+
+func TestTheLeaderGetsFramesThatAreCachedOneByOne(t *testing.T) {
+	r := newRig(t)
+	n, s := r.join(64*PageLen), r.store(PageLen+100)
+	left := n.pullScraps(s)
+	n.settle()
+	for _, at := range must.Get(n.serveCachedRanges(r.ctx, s.ref)) {
+		if got := must.Get(n.serveCachedPage(r.ctx, kept.Place{Ref: s.ref, Off: at.Off})); !bytes.Equal(got, s.body[at.Off:at.End]) {
+			t.Fatalf("it gave %d bytes for the range %v", len(got), at)
+		}
+		left -= int64(at.End - at.Off)
+	}
+	if left != 0 {
+		t.Errorf("the ranges lack %d of the cached bytes", left)
+	}
+	n.settle()
+}

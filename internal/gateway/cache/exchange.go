@@ -93,29 +93,7 @@ func (c *Cache) Register(mux *http.ServeMux) {
 	pingMethod.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) { return none, nil })
 	loadMethod.Handle(mux, c.serveLoad)
 	kept.CachedPage.Handle(mux, c.serveCachedPage)
-}
-
-func (c *Cache) serveCachedPage(ctx context.Context, at kept.Place) (data []byte, _ error) {
-	r, i, from := c.newReader(grid{ref: at.Ref}, 0, 0), tableIndex, 0
-	if at.Off != int(at.Ref.BodyLen) {
-		i, from = r.pageAt(at.Off), at.Off%PageLen
-	}
-	if at.Off < 0 || at.Off > int(at.Ref.BodyLen) || (span{at.Ref, i, i + 1}).check() != nil {
-		return nil, errNoPages
-	}
-	r.cachedOnly = true
-	table, err := r.get(ctx, tableIndex) // the page's check would otherwise fetch it from the hosts
-	if err == nil {
-		defer c.release(table)
-		err = r.visit(ctx, i, from, r.len(i), func(p part) error {
-			data = append(data, p.data...)
-			return nil
-		})
-	}
-	if errors.Is(err, errNotCached) {
-		return nil, nil
-	}
-	return data, err
+	kept.CachedRanges.Handle(mux, c.serveCachedRanges)
 }
 
 func (c *Cache) servePages(w http.ResponseWriter, r *http.Request) {

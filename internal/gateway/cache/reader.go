@@ -125,7 +125,7 @@ func (r *reader) get(ctx context.Context, i int) (*page, error) {
 			return nil, err
 		}
 		r.mu.Lock()
-		if p := r.memory.pages[k]; r.cachedOnly && (!r.has(k) || p != nil && p.filling) {
+		if r.cachedOnly && !r.isCached(k) {
 			r.mu.Unlock()
 			return nil, errNotCached
 		}

@@ -8,7 +8,6 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
-	"granary/internal/format/xet"
 	"granary/internal/parallel"
 )
 
@@ -43,27 +42,17 @@ func (c *compactor) describeOpaqueFiles(ctx context.Context) error {
 func (c *compactor) describeFile(ctx context.Context, reader *bundleread.Reader, f files.Located) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	decoder := xet.Decoders.Get()
-	defer xet.Decoders.Put(decoder)
-	var list []byte
-	for _, t := range f.Terms {
+	terms, err := bundleread.RealTerms(f.Recipe, func(t files.Term) (frames [][]byte, _ error) {
 		ref := f.Refs[t.Bundle]
 		table, err := reader.Table(ctx, ref)
 		if err != nil {
-			return err
-		}
-		start := table.Offset(int(t.Start))
-		frames := make([]byte, table.Offset(int(t.End))-start)
-		if err := reader.Read(ctx, ref, table, start, [][]byte{frames}, nil); err != nil {
-			return err
+			return nil, err
 		}
 		for i := int(t.Start); i < int(t.End); i++ {
-			if list, err = decoder.Append(list, frames[table.Offset(i)-start:table.Offset(i+1)-start]); err != nil {
-				return err
-			}
+			frames = append(frames, make([]byte, table.Entry(i).FrameLen))
 		}
-	}
-	terms, err := files.DecodeTerms(list)
+		return frames, reader.Read(ctx, ref, table, table.Offset(int(t.Start)), frames, nil)
+	})
 	if err != nil {
 		return err
 	}

@@ -42,7 +42,7 @@ type Strays interface {
 //
 // A replaced piece is condemned, and can never be listed again, because an order to delete it may be on its way. But
 // inventories spare it while its bundle is weak, and it can be read. A rescue reads the lost bundle, and
-// writes enough shards under a new attempt for repair to do the rest.
+// writes enough shards under a new attempt for repair to do the rest. What it cannot read whole is left to a salvage: see salvage.go.
 type Rescuer struct {
 	tenure   *tenure.Tenure
 	surveyor *Surveyor
@@ -50,6 +50,7 @@ type Rescuer struct {
 	strays   Strays
 	retry    time.Duration
 	rescuing *semaphore.Weighted // lets one round of rescues run at a time
+	salvager *salvager
 
 	// What RescueIfDue saw when it last tried, and when that was.
 	tried   circumstances
@@ -65,7 +66,8 @@ type circumstances struct {
 // NewRescuer returns a Rescuer for the bundles that a Surveyor finds unreadable. While nothing changes, it tries again
 // after the time retry.
 func NewRescuer(t *tenure.Tenure, s *Surveyor, d *disks.Client, strays Strays, retry time.Duration) *Rescuer {
-	return &Rescuer{tenure: t, surveyor: s, disks: d, strays: strays, retry: retry, rescuing: semaphore.NewWeighted(1)}
+	return &Rescuer{tenure: t, surveyor: s, disks: d, strays: strays, retry: retry, rescuing: semaphore.NewWeighted(1),
+		salvager: newSalvager(t, s, d, retry)}
 }
 
 // RescueIfDue tries the rescues again if anything has changed since its last try, and now and then regardless.
@@ -75,6 +77,7 @@ func (r *Rescuer) RescueIfDue() error {
 	if c == nil {
 		return nil
 	}
+	defer r.salvager.startIfDue(c.unreadable)
 	now := circumstances{c.By.Version, c.changes, r.strays.SparedCount(), c.spoilt}
 	if now == r.tried && time.Since(r.triedAt) < r.retry {
 		return nil
@@ -89,7 +92,10 @@ func (r *Rescuer) RescueNow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return r.rescueAll(ctx, c.unreadable)
+	if err := r.rescueAll(ctx, c.unreadable); err != nil {
+		return err
+	}
+	return r.salvager.runNow(ctx, c.unreadable)
 }
 
 // rescueAll brings back those of the generations that it can, one at a time.

@@ -1,0 +1,83 @@
+package files
+
+// This file has what the leader needs to put lost files together again from the chunks that are left.
+
+import (
+	"iter"
+	"slices"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
+	"granary/internal/format/xet"
+)
+
+func init() { catalog.RegisterCommand(catalog.V7, "HealFile", HealFile{}) }
+
+// Use is a recipe that a file has, or has had.
+type Use struct {
+	File
+	// Repo has committed the file with this recipe. It is zero for any other recipe.
+	Repo catalog.RepoID
+}
+
+// Uses yields the recorded recipes that name a bundle which passes the test, and then all the former ones. It reads every recipe.
+func Uses(v *catalog.View, test func(bundle xet.Hash) bool) iter.Seq[Use] {
+	return func(yield func(Use) bool) {
+		for k, recipe := range recipes.Scan(v, nil, nil) {
+			if !slices.ContainsFunc(recipe.Bundles, test) {
+				continue
+			}
+			row, _ := fileRows.Get(v, k)
+			use := Use{File: File{FileInfo: row.FileInfo, Recipe: recipe}}
+			if row.Committed {
+				use.Repo, _ = splitFileKey(k)
+			}
+			if !yield(use) {
+				return
+			}
+		}
+		for k, former := range formerRecipes.Scan(v, nil, nil) {
+			if !yield(Use{File: File{FileInfo: FileInfo{Hash: xet.Hash(k)}, Recipe: former.Recipe}}) {
+				return
+			}
+		}
+	}
+}
+
+// RecipesOf lists the different recipes that repositories have for a file. They all give the same chunks in the same order.
+func RecipesOf(v *catalog.View, file xet.Hash) (found []Recipe) {
+	seen := map[uint64]bool{}
+	for k, sum := range filesByHash.Scan(v, file[:], nil) {
+		if r, _ := recipes.Get(v, Key(catalog.RepoID(k.U64At(32)), sum)); !seen[r.Digest()] {
+			seen[r.Digest()], found = true, append(found, r)
+		}
+	}
+	return found
+}
+
+// HealFile gives a committed file that cannot be read another recipe. The sender has checked that its chunks have the file's Hash.
+type HealFile struct {
+	Repo   catalog.RepoID
+	SHA256 catalog.SHA256
+	Hash   xet.Hash
+	Recipe Recipe
+}
+
+// Apply does nothing if the file has been purged or healed meanwhile. It asks only that the new bundles can be read, since it saves nothing new.
+func (c HealFile) Apply(tx *catalog.Tx) (none struct{}, _ error) {
+	k := Key(c.Repo, c.SHA256)
+	row, _ := fileRows.Get(tx.View, k)
+	old, _ := recipes.Get(tx.View, k)
+	if !row.Committed || row.Hash != c.Hash || storage.AllStand(tx.View, old.Bundles, storage.ToRead) {
+		return none, nil
+	}
+	prefetchRecipe(tx, c.Repo, Recipe{Bundles: c.Recipe.Bundles})
+	if err := keepBundles(tx, c.Recipe); err != nil {
+		return none, err
+	}
+	if !storage.AllStand(tx.View, c.Recipe.Bundles, storage.ToRead) {
+		return none, catalog.Refuse(storage.NotDurable, "file %s could not be read with its new recipe either", c.SHA256)
+	}
+	replaceRecipe(tx, c.Repo, row, old, File{FileInfo: row.FileInfo, Recipe: c.Recipe})
+	return none, nil
+}
