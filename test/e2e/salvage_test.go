@@ -117,3 +117,15 @@ func (c storing) takeShards(gen uint64) contents {
 	}
 	return shards
 }
+
+func TestALostPackCountsOnlyWhileAFileUsesItsPatch(t *testing.T) {
+	c := startStoring(t)
+	base, _ := c.pushBase()
+	c.lose(c.packOf(c.pushPatched(base)))
+	_, err := c.Granary("fsck")
+	refused(t, err, "cannot be rebuilt")
+	await(t, c.Cluster, func(s cluster.Status) bool { return s.Bundles.Lost == 1 })
+	deleteRepo(t, c.Cluster, repo)
+	granary(t, c.Cluster, "gc")
+	await(t, c.Cluster, func(s cluster.Status) bool { return s.Bundles.Lost == 0 })
+}

@@ -10,6 +10,7 @@ import (
 	"granary/internal/control/upkeep/dispatch"
 	"granary/internal/control/upkeep/fleet"
 	"granary/internal/control/upkeep/plan"
+	"granary/internal/format/xet"
 )
 
 // maxUnreadable is the most generations that a census remembers for rescue.
@@ -69,6 +70,7 @@ type tally struct {
 
 	unreadShards map[uint64][]storage.Location // see Changes.Unread
 	unsearched   map[catalog.NodeID]bool       // the result of UnsearchedHosts, once it has been needed
+	lostCarriers map[xet.Hash]bool             // the bundles that are counted as Lost, and that only patches use
 }
 
 func newTally(p *fleet.Picture) *tally {
@@ -79,7 +81,7 @@ func newTally(p *fleet.Picture) *tally {
 			c.Draining[n.ID] = 0
 		}
 	}
-	return &tally{Census: c, p: p}
+	return &tally{Census: c, p: p, lostCarriers: map[xet.Hash]bool{}}
 }
 
 // add counts one generation, and plans the repair or the recheck that it needs.
@@ -115,6 +117,9 @@ func (c *tally) add(v *catalog.View, g *storage.Generation) {
 	if !fleet.Count(g, p.Remains).Readable() {
 		if current && storage.IsReferenced(v, g.Ref.Hash) {
 			c.Lost++
+			if storage.OnlyCarries(v, g.Ref.Hash) {
+				c.lostCarriers[g.Ref.Hash] = true
+			}
 		} else {
 			c.spoilt++
 		}
@@ -139,6 +144,13 @@ func (c *tally) add(v *catalog.View, g *storage.Generation) {
 	} else if p.Room(g) == 0 {
 		c.Stuck++
 	}
+}
+
+// excuseCarriers stops counting a carrier as lost if no file uses any of its patches. It follows the last call of add.
+func (c *tally) excuseCarriers(v *catalog.View) {
+	storage.RemoveCarriersOfFiles(v, c.lostCarriers)
+	c.Lost -= int64(len(c.lostCarriers))
+	c.spoilt += int64(len(c.lostCarriers))
 }
 
 // lowerMargin takes a generation into the DomainMargin, less its shards that could not be read.

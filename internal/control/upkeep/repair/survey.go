@@ -69,6 +69,9 @@ func (s *Surveyor) survey(ctx context.Context, p *fleet.Picture) (*tally, error)
 			return nil, err
 		}
 	}
+	if err := s.tenure.Read(found.excuseCarriers); err != nil {
+		return nil, err
+	}
 	weakest := slices.Concat(found.weakest[:]...)
 	weakest = weakest[:min(len(weakest), dispatch.MaxWaiting)]
 	slices.Sort(weakest)
