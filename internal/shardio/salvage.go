@@ -23,23 +23,33 @@ const searchEvery = 200 * time.Millisecond
 
 // shardBlocks is one shard's blocks of the stripes that are being salvaged.
 type shardBlocks struct {
-	index  int
-	blocks []*erasure.Block // nil if the shard could not be read
+	index   int
+	attempt uint64
+	blocks  []*erasure.Block // nil if the shard could not be read
 }
 
 // Salvage rebuilds a short range for which Read gave bytes that were authentic but wrong. It fetches the range from
 // all the hosts, and then decodes it into dst from one set of ten shards after another, until check accepts it.
-func (f *Fleet) Salvage(ctx context.Context, g storage.Generation, off int64, dst []byte, check func() error) error {
+// It also tries the rivals, which are shards that g does not list.
+func (f *Fleet) Salvage(ctx context.Context, g storage.Generation, off int64, dst []byte, check func() error, rivals ...storage.Location) error {
 	coder := erasure.NewCoder(g.Ref, g.Key)
 	first, end := coder.StripeAt(off), coder.StripeAt(off+int64(len(dst))-1)+1
 	fetching, cancel := context.WithTimeout(ctx, f.timeToRead(coder.ShardOffset(end)-coder.ShardOffset(first)))
 	var fetches sync.WaitGroup
 	defer fetches.Wait()
 	defer cancel()
-	arrivals := make(chan shardBlocks, len(g.Shards))
-	for i := range g.Shards {
+	g.Held = nil // A caller that wants held shards has put them in their slots.
+	shards := Locations(g)
+	for _, at := range rivals {
+		if at.Index < storage.Shards && !slices.Contains(shards, at) {
+			shards = append(shards, at)
+		}
+	}
+	arrivals := make(chan shardBlocks, len(shards))
+	for _, at := range shards {
 		fetches.Go(func() {
-			shard := shardBlocks{index: i}
+			g, i := g.WithOnly(at), int(at.Index)
+			shard := shardBlocks{index: i, attempt: at.Attempt}
 			if host, ok := hostOf(f.roster(), g, i); ok {
 				shard.blocks, _ = f.readBlocks(fetching, coder, host.Peer(), shardName(g, i), first, end) // one that fails is left out
 			}
@@ -62,7 +72,7 @@ func (f *Fleet) Salvage(ctx context.Context, g storage.Generation, off int64, ds
 	}
 	ticker := time.NewTicker(searchEvery)
 	defer ticker.Stop()
-	for waiting, searched := len(g.Shards), 0; waiting > 0; {
+	for waiting, searched := len(shards), 0; waiting > 0; {
 		select {
 		case shard := <-arrivals:
 			if shard.blocks != nil {
@@ -78,8 +88,18 @@ func (f *Fleet) Salvage(ctx context.Context, g storage.Generation, off int64, ds
 			continue
 		}
 		searched = len(have)
-		for ten := range likelySets(g, have) {
+		for ten := range likelySets(preferring(0, bySlot(have))) {
 			if rebuilds(ten) {
+				return nil
+			}
+		}
+	}
+	slots := bySlot(have)
+	if len(slots) < len(have) {
+		for ten := range setsOfRivals(slots) {
+			if ctx.Err() != nil {
+				break
+			} else if rebuilds(ten) {
 				return nil
 			}
 		}
@@ -87,7 +107,7 @@ func (f *Fleet) Salvage(ctx context.Context, g storage.Generation, off int64, ds
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
-	case len(have) < erasure.Data:
+	case len(slots) < erasure.Data:
 		return fmt.Errorf("generation %d: %w", g.Ref.Gen, ErrUnreadable)
 	}
 	return fmt.Errorf("generation %d: %w", g.Ref.Gen, ErrWrongBytes)
@@ -96,11 +116,11 @@ func (f *Fleet) Salvage(ctx context.Context, g storage.Generation, off int64, ds
 // likelySets yields the sets of ten shards that are most worth trying, out of the 30 million that exist. A bit that
 // flipped before sealing makes one data shard wrong, and perhaps the parity shards that the same attempt coded from
 // it.
-func likelySets(g storage.Generation, have []shardBlocks) iter.Seq[[]shardBlocks] {
+func likelySets(have []shardBlocks) iter.Seq[[]shardBlocks] {
 	const atRandom = 500
 	return func(yield func([]shardBlocks) bool) {
 		all := slices.SortedFunc(slices.Values(have), func(a, b shardBlocks) int { return a.index - b.index })
-		if !yield(all[:erasure.Data]) || len(all) == erasure.Data {
+		if len(all) < erasure.Data || !yield(all[:erasure.Data]) || len(all) == erasure.Data {
 			return
 		}
 		// Try the first ten shards, with each in turn replaced by another.
@@ -114,7 +134,7 @@ func likelySets(g storage.Generation, have []shardBlocks) iter.Seq[[]shardBlocks
 			}
 		}
 		// Try ten shards that were written by the same attempt, or by neighbouring ones.
-		slices.SortStableFunc(all, func(a, b shardBlocks) int { return cmp.Compare(g.Shards[a.index].Attempt, g.Shards[b.index].Attempt) })
+		slices.SortStableFunc(all, func(a, b shardBlocks) int { return cmp.Compare(a.attempt, b.attempt) })
 		for i, round := 0, slices.Concat(all, all); i < len(all); i++ {
 			if !yield(round[i:][:erasure.Data]) {
 				return

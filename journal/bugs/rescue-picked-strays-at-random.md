@@ -8,7 +8,8 @@
 
 **Fix.** After the first read has failed, the rescue checks each stray that has a rival, and keeps the good ones. A slot with no good one keeps all, since each may have good blocks.
 
-**Left.** Among strays that authenticate and are wrong, the choice is still at random.
+**Later.** Among strays that authenticate and are wrong, the choice was still at random. The search for ten right shards now reads up to 90 strays too. It tries up to 1,024 choices for the ten slots
+with the most rivals, and then the likely sets of each attempt. This too was shown only with real stores, and not on a cluster.
 
 ## Cost
 
@@ -16,4 +17,4 @@ The leader reads those strays whole, once in each rescue whose first read fails.
 
 ## Tests
 
-`TestRescueFindsTheGoodStrayInEachSlot`.
+`TestRescueFindsTheGoodStrayInEachSlot` and `TestRescueFindsTheRightStrayBesideAWrongOneInEachSlot`.

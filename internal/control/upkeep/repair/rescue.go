@@ -25,8 +25,9 @@ import (
 )
 
 const (
-	rescueStall = 5 * time.Minute // how long the rescue of one bundle may stand still
-	rescueReads = 3               // how many different choices of shards are tried
+	rescueStall = 5 * time.Minute    // how long the rescue of one bundle may stand still
+	rescueReads = 3                  // how many different choices of shards are tried
+	mostRivals  = 3 * storage.Shards // how many strays a rescue has in memory at once
 )
 
 // Strays tells what inventories have left on the nodes of the pieces that the catalog does not list.
@@ -202,7 +203,7 @@ func (r *Rescuer) readWithStrays(ctx context.Context, hosts *shardio.Fleet, g st
 		check := func() error { return bundle.CheckStored(g.Ref, stored) }
 		damaged, err := hosts.Read(ctx, sources, 0, stored, nil)
 		if err == nil && check() != nil { // a shard may have been replaced because it was wrong
-			err = hosts.Salvage(ctx, sources, 0, stored, check)
+			err = hosts.Salvage(ctx, sources, 0, stored, check, strays[:min(len(strays), mostRivals)]...)
 		}
 		if err == nil {
 			return stored, nil

@@ -92,3 +92,21 @@ func TestRescueFindsTheGoodStrayInEachSlot(t *testing.T) {
 		t.Fatalf("%d shards count", got)
 	}
 }
+
+func TestRescueFindsTheRightStrayBesideAWrongOneInEachSlot(t *testing.T) {
+	r := upkeeptest.NewRig(t, 40, 40)
+	g := lostBundle(r)
+	wrong := make([]byte, g.Ref.Len())
+	_, _ = rand.Read(wrong)
+	attempt := must.Get(remote.Do(r.Ctx, r.Cluster, storage.OpenAttempts{Gens: []uint64{g.Ref.Gen}}))[0].Attempt
+	must.Get(remote.Do(r.Ctx, r.Cluster, storage.CloseAttempts{IDs: []uint64{attempt}}))
+	for i, at := range shardio.Locations(g)[:storage.ShardsNeeded] {
+		at.Attempt = attempt
+		shard := erasuretest.Shards(g.Ref, g.Key, wrong)[i]
+		must.Get(r.Stores[at.Node].Put(piece.Put{Name: piece.NameAt(at), Len: int64(len(shard))}, bytes.NewReader(shard)))
+	}
+	must.Get(r.Fsck.Run(r.Ctx, leaderapi.FsckRequest{}))
+	if got := r.Counting(g.Ref.Gen); got < storage.ShardsNeeded {
+		t.Fatalf("%d shards count", got)
+	}
+}
