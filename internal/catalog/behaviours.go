@@ -233,4 +233,22 @@ const (
 	UnreadShardsAreRecorded = V7
 	// HiddenPatchesCountAsPlain has a purge report the whole size of a bundle that another repository has patched.
 	HiddenPatchesCountAsPlain = V7
+	// DroppedGenerationsAreInherited takes a generation back from another history's backup although this catalog has dropped it.
+	DroppedGenerationsAreInherited = V7
+	// SwapsOutliveLostCommands keeps a staged file readable if the command that made it a patch is lost: see storage/lostswaps.go.
+	SwapsOutliveLostCommands = V7
+	// FormerRecipesStay keeps a recipe that is replaced or deleted for as long as patches lean on its bundles: see files/former.go.
+	FormerRecipesStay = V7
+	// LostFilesAreSalvaged lets the leader move a lost file to new bundles, which have the chunks that were left: see files.HealFile.
+	LostFilesAreSalvaged = V7
+	// MirrorsKeepTheirNames refuses to move a mirror, and takes one that has another name all the same for an ordinary repository.
+	MirrorsKeepTheirNames = V7
+	// LossesPauseMirrors has gateways serve none of the upstream's names after a restore or an accepted loss: see repos/lostowners.go.
+	LossesPauseMirrors = V7
+	// SentBytesOutlastCommits lets no commit end the care for the bytes that an upload has sent, not even one by the same user: see files/sent.go.
+	SentBytesOutlastCommits = V7
+	// UnfinishedWorkIsNoted lets a leader put off the background work in which an earlier one died: see storage/unfinished.go.
+	UnfinishedWorkIsNoted = V7
+	// PushesNoteUnchangedFiles records in a commit of `granary push` which files it sent unchanged: see revisions.Commit.
+	PushesNoteUnchangedFiles = V7
 )

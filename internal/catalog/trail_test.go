@@ -32,9 +32,11 @@ var unaudited = map[string][]string{
 	"it moves, checks or repairs pieces, and changes no file": {
 		"OpenAttempts", "CloseAttempts", "RecordPieces", "MarkPieces", "RestorePieces", "RecordListing", "JudgeShards", "NoteAudit",
 		"AdoptPieces", "InheritGenerations", "NodesDoubted", "NodesVerified", "NodesSearched", "KeepUnexplained", "NoteSilences",
-		"OpenTrials", "AdvanceTrial", "NoteFullHosts", "NoteAgendas", "NoteUnread", "NoteBackupDamage", "RecordPack", "MarkForsaken", "GiveUpPatches", "NoteRecoded"},
+		"OpenTrials", "AdvanceTrial", "NoteFullHosts", "NoteAgendas", "NoteUnread", "NoteBackupDamage", "RecordPack", "MarkForsaken", "GiveUpPatches", "NoteRecoded",
+		"RedoSwap", "HealFile"},
 	"it is the hub's own bookkeeping": {
-		"RaiseVersion", "NoteDelivered", "PromiseTerms", "DescribeFile", "SkipIDs", "BeginBackup", "FinishBackup", "AbandonBackup", "AdoptBackups", "AdoptLateBackups"},
+		"RaiseVersion", "NoteDelivered", "PromiseTerms", "DescribeFile", "SkipIDs", "BeginBackup", "FinishBackup", "AbandonBackup", "AdoptBackups", "AdoptLateBackups",
+		"NoteWork", "ForgetRecipes"},
 }
 
 func TestEveryCommandIsAuditedOrSaysWhyNot(t *testing.T) {

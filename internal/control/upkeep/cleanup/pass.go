@@ -73,6 +73,10 @@ func (c *Cleaner) PassIfDue() error {
 	if err := c.tenure.Read(func(v *catalog.View) { since = clock.Now().Sub(files.LastCleanup(v)) }); err != nil || -clock.Tolerance < since && since < c.every {
 		return err
 	}
+	return c.tenure.Warily("cleaning up", min(c.every, 5*time.Minute), c.passAndLog)
+}
+
+func (c *Cleaner) passAndLog() error {
 	report, err := c.Pass(c.tenure.Context(), struct{}{})
 	if err == nil {
 		slog.Info("cleanup pass done", "expired_files", report.ExpiredFiles, "retired_bundles", report.RetiredBundles, "deleted_bundles", report.DeletedBundles,

@@ -1,3 +1,0 @@
-package control
-
-func init() { closed = append(closed, "NoteWork") }
