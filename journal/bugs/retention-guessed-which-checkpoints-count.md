@@ -36,6 +36,8 @@ The generated trainers and their limits are unchanged.
 **What failed.**
 - The issue's rule by itself loses the checkpoints of ranks that die in turn, which the existing trainers do. Hence the guess about ranks.
 - `retention_trusts_a_first_piece` still fails. Its dying uploads have the same paths and sizes as whole ones, and no index. With an index, numbered shards or `.metadata`, they no longer count.
+- My first version let a tag count a complete upload again after an incomplete or purged one, which took one of the last N. Another model's generated jobs found it (`TestATagDoesNotCountACompleteSaveAgain`).
+- A cut `trainer_state.json` still counts as complete, as does a `.distcp` file that lacks less than a tenth.
 - Pieces with different endings or folders that die in turn look like two healthy models, and can still lose their last common step.
 - A `.safetensors` file that does not start as one is taken for another format, and counts by its size. So does a pickle.
 - I took `retention_memory` for a leak of the plan. A heap profile at 250 commits of 1,000 files shows 1 MB for the plan. The rest of the growth is Pebble's block cache and the Raft log, which are both bounded.

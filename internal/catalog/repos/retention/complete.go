@@ -129,7 +129,7 @@ func (w *lastWalk) countTagged(n *node) {
 	var held []version
 	forest, seen := trees.NewForest(w.v, w.repo.ID), map[*series]bool{}
 	for _, s := range w.uncounted {
-		if !seen[s] && forest.Stat(n.root, s.last.path).SHA256 == s.last.sum {
+		if !seen[s] && !s.counted && forest.Stat(n.root, s.last.path).SHA256 == s.last.sum {
 			held = append(held, s.last)
 		}
 		seen[s] = true

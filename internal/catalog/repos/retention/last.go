@@ -86,6 +86,9 @@ func (w *lastWalk) add(u *upload) {
 	own := slices.Concat(u.files, frozen)
 	s := &save{first: u.first, last: u.last, hasLarge: len(u.large) > 0, objection: w.objectTo(u, slices.Concat(u.files, others))}
 	w.record(s, own, slices.Concat(own, others), contentsOf(u.files))
+	for _, f := range slices.Concat(own, others) {
+		set(&w.trail, &f.counted, s.objection == nil)
+	}
 	if s.objection == nil || len(w.tagged) == 0 {
 		return
 	}

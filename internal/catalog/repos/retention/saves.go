@@ -32,6 +32,8 @@ type seriesState struct {
 	last    version
 	depth   int  // of the commit that wrote that, or zero if none has
 	changed bool // there was a version before that
+	// counted says that the last save to send it was complete, so that a tag must not count it again.
+	counted bool
 	// fullSize is the size of its first version, or a larger one that two versions in a row have had.
 	fullSize int64
 	turn     int // the last of its peers' turns to have written it
