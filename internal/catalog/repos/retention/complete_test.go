@@ -45,7 +45,7 @@ func TestOnlySavesWhoseBytesAreCompleteCount(t *testing.T) {
 
 func TestATagDoesNotCountACompleteSaveAgain(t *testing.T) {
 	x := retention.Expiry{Rule: policies.Rule{Last: 2}, Examine: examine}
-	if taken := takenAfter(t, x, strings.Split("m.pt=cut x.png=x, m.pt=2nd, m.pt=3rd, !t", ",")); taken != "" {
+	if taken := takenAfter(t, x, strings.Split("m.pt=cut x.png=x, m.pt=1st, m.pt=2nd, m.pt=3rd, readme, !t", ",")); taken != "1st" {
 		t.Errorf("it takes %q", taken)
 	}
 }
