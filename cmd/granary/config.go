@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"reflect"
 	"slices"
 
@@ -102,12 +101,18 @@ func (c *config) Validate(*kong.Application) error {
 // would keep its data where the operator does not expect it, or start without it.
 func checkOnlyFolder(inFile, inUse string) error {
 	const advice = `Copy the node's data to that "dir" and empty the other folder, or take "dir" out of the file`
-	if filepath.Clean(inFile) != filepath.Clean(inUse) {
+	if !areOneFolder(inFile, inUse) {
 		return errors.New(`the file sets "dir", and --dir names another folder: use the systemd unit of this release. ` + advice)
 	}
 	usual := os.Getenv("GRANARY_DIR")
-	if left, _ := os.ReadDir(usual); len(left) > 0 && filepath.Clean(usual) != filepath.Clean(inFile) {
+	if left, _ := os.ReadDir(usual); len(left) > 0 && !areOneFolder(inFile, usual) {
 		return fmt.Errorf(`the file sets "dir", and the default folder %s is not empty. %s`, usual, advice)
 	}
 	return nil
+}
+
+func areOneFolder(a, b string) bool {
+	first, _ := os.Stat(a)
+	second, _ := os.Stat(b)
+	return a == b || os.SameFile(first, second)
 }

@@ -89,4 +89,9 @@ func TestANodeNeverPassesOverTheFolderThatItsFileNames(t *testing.T) {
 	if got := folder(inBucket); !strings.Contains(got, "is not empty") {
 		t.Errorf("leaving a folder with data behind gave %q", got)
 	}
+	link := filepath.Join(t.TempDir(), "link")
+	must.Do(os.Symlink(state, link))
+	if got := folder(`, "dir": "` + link + `"`); got != link {
+		t.Errorf("a link to the default folder gave %q", got)
+	}
 }

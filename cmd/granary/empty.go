@@ -10,13 +10,13 @@ import (
 //
 // Only --base may be empty, as it is at a script's first step. It changes nothing but the number of bytes that are sent.
 func refuseEmpty(args []string) error {
-	before := "granary"
-	for _, arg := range args {
+	var before string
+	for i, arg := range args {
 		if flag, value, joined := strings.Cut(arg, "="); joined && value == "" && strings.HasPrefix(flag, "--") {
 			before, arg = flag, ""
 		}
 		if arg == "" && before != "--base" {
-			return fmt.Errorf("the argument after %q is empty: is a variable not set? Leave it out to get the default", before)
+			return fmt.Errorf("argument %d is empty: is a variable not set? Leave it out to get the default", i+1)
 		}
 		before = arg
 	}

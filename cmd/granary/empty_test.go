@@ -23,3 +23,9 @@ func TestAnEmptyArgumentIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRefusalOfAnEmptyArgumentQuotesNoOther(t *testing.T) {
+	if err := refuseEmpty([]string{"webhook", "add", "--secret", "hunter2", ""}); err == nil || strings.Contains(err.Error(), "hunter2") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -33,6 +33,10 @@ func (c *call) bucketBatch() error {
 		return err
 	} else if out.Confirm != 0 {
 		return c.process().AskAgain(out.Confirm)
+	} else if out.Refused {
+		if answered, err := c.process().PutOffRefusal(); answered {
+			return err
+		}
 	}
 	if sender != nil {
 		c.process().NoteBatch(out.Receipt)

@@ -6,8 +6,11 @@ package pinning
 // answer sets the cookie. It names no path, since a repeat gets one too, which must not make it look new.
 
 import (
+	"time"
+
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos/committing"
+	"granary/internal/clock"
 )
 
 // BeginBatch answers the first try of a batch, and reports whether it has.
@@ -27,6 +30,19 @@ func (p Process) BatchSender() (sender *committing.Sender) {
 	sender = p.describeSteps("")
 	p.describeTry(sender)
 	return sender
+}
+
+// PutOffRefusal asks for a batch again that looks like a repeat, and reports whether it has. The equal batch may be another
+// thread's or job's, whose answer is on its way. After a few pauses that answer counts as lost.
+func (p Process) PutOffRefusal() (answered bool, _ error) {
+	const tries, pause = 9, 200 * time.Millisecond // the Rust client follows ten redirects
+	if len(p.Request.URL.Query()[seenParameter]) >= tries {
+		return false, nil
+	}
+	if err := clock.Sleep(p.Request.Context(), pause); err != nil {
+		return true, err
+	}
+	return true, p.AskAgain(p.lastCommand())
 }
 
 // NoteBatch records that the process has received the answer with this receipt.

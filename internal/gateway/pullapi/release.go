@@ -100,8 +100,8 @@ func (c *call) releaseOnce(req progress.Release, tag releasing.Tag) (done releas
 		return done, err
 	}
 	reader := reporead.Reader{Lookup: c.Lookup, Source: c.reader, Repo: c.repo.ID}
-	// A rollback must not wait for hosts to give an index. Its commit has been released before, and followers check it again.
-	if !req.Back && c.repo.Type == repos.Model {
+	// A rollback or a prepared switch must not wait for hosts. Its commit has been examined before, and followers check it again.
+	if !req.Back && at.ID != tag.Prepared && c.repo.Type == repos.Model {
 		if err := checkNoShardIsMissing(reader, at); err != nil {
 			return done, err
 		}

@@ -31,14 +31,15 @@ func (s *step) madeByKey(v *catalog.View) catalog.Key {
 	return catalog.IDKey(s.key.U64At(0)).Bytes(sum.Sum(nil))
 }
 
-// asRepeat returns the outcome of a part with which the name's last commit was made. Such a part need not wait for the others.
+// asRepeat returns the outcome of a part with which the name's last commit was made. Such a part need not wait for the others,
+// unless that commit has lost files. Only all the parts together can then tell a rerun from a new step with an unchanged part.
 func (c Send) asRepeat(v *catalog.View, s *step) (_ outcome, isRepeat bool) {
 	row, _ := partRows.Get(v, s.partKey(c.Part))
 	if !c.agreesWith(s) || row.Files != c.Contents.digest() {
 		return outcome{}, false
 	}
 	o := repeatOf(v, c.Repo, s.Commit, c.Contents.Changes)
-	return o, o.isCommit() || s.isCommitted() && v.Has(catalog.StepsLandOnce)
+	return o, o.isCommit()
 }
 
 // repeatOf is the outcome of files that come again after the commit was made with them. It is a refusal if that commit can

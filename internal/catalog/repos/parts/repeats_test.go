@@ -42,3 +42,15 @@ func TestAStepThatIsRunAgainIsNeverCommittedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestANewStepMayHaveAnUnchangedPartThatWasPurged(t *testing.T) {
+	j := newJob(t)
+	j.run(j.newRank("last", 0, 2, "frozen"), j.newRank("last", 1, 2, "a"))
+	j.run(j.newRank("other", 0, 1, "b"))
+	repostest.Purge(j.Rig, j.repo, 1, j.ranks[0].Contents.Changes[0].SHA256)
+	unchanged := j.newRank("last", 0, 2, "frozen")
+	j.run(unchanged, j.newRank("last", 1, 2, "c"))
+	if unchanged.heard.Commit != j.head().ID {
+		t.Errorf("it heard %+v", unchanged.heard)
+	}
+}

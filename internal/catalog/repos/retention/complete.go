@@ -64,7 +64,7 @@ func (w *lastWalk) shrunk(written []version) string {
 		if f.isLarge() && f.size > w.largest {
 			set(&w.trail, &w.largest, f.size)
 		}
-		if f.isLarge() && f.size < leastSize(f.fullSize) && !isSlight(f.fullSize, w.largest) {
+		if f.isLarge() && f.size < leastSize(f.fullSize) && !isSlight(f.path, f.fullSize, w.largest) {
 			return fmt.Sprintf("%q has become smaller", f.path)
 		}
 	}

@@ -5,6 +5,8 @@ package retention
 import (
 	"math/bits"
 	"slices"
+
+	"granary/internal/format/checkpoint"
 )
 
 // need is one file of a shape, and the least size at which a later version can take its place.
@@ -54,7 +56,10 @@ func leastSize(size int64) int64 {
 }
 
 // isSlight reports whether a file is too small beside another for its size to matter. That of a plot varies widely.
-func isSlight(size, largest int64) bool { return size < largest/100 }
+// That of weights always matters, as an adapter's does beside its base.
+func isSlight(name string, size, largest int64) bool {
+	return size < largest/100 && !checkpoint.IsWeights(name)
+}
 
 // shapeOf finds or makes the shape of some files.
 func (w *lastWalk) shapeOf(files []version) *shape {
@@ -65,7 +70,7 @@ func (w *lastWalk) shapeOf(files []version) *shape {
 	needs := make([]need, len(files))
 	for i, f := range files {
 		needs[i].series = f.series
-		if f.isLarge() && !isSlight(f.size, largest) {
+		if f.isLarge() && !isSlight(f.path, f.size, largest) {
 			needs[i].size = leastSize(f.size)
 		}
 	}
