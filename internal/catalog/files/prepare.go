@@ -71,9 +71,6 @@ func (c PrepareFiles) Apply(tx *catalog.Tx) (out Stepped, _ error) {
 			continue
 		}
 		recipe, _ := recipes.Get(tx.View, k)
-		if tx.Has(catalog.SentBytesOutlastCommits) {
-			row.expireSent(tx.View, tx.Now) // The commit will, and could not use a preparation that had judged otherwise.
-		}
 		p := &row.Prepared
 		if p.vouches(tx.View, recipe, Uploaded) && !tx.AnyDown() {
 			room -= len(recipe.Bundles) / stepBundles // for reading the recipe

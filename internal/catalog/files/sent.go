@@ -1,10 +1,8 @@
 package files
 
 // This file keeps the bytes that a push has sent from resting on hosts that went down between their upload and their
-// commit. A file's record notes which of its bundles are sent ones. Those are judged without the nodes that are down.
-// The other bundles are only reused, and may count absent hosts: see storage/reach.go.
-//
-// A commit does not say which upload it follows, and one user may run two jobs. So only time ends the wait for the sender's commit.
+// commit. A file's record notes which of its bundles are sent ones. Until each upload has had its commit, those are judged
+// without the nodes that are down. The other bundles are only reused, and may count absent hosts: see storage/reach.go.
 
 import (
 	"encoding/binary"
@@ -32,7 +30,8 @@ func (s BundleSet) Has(i int) bool { return i/8 < len(s) && s[i/8]>>(i%8)&1 != 0
 
 // awaited describes the uploads whose commits a file's sent bundles wait for. It is zero if any commit ends the wait.
 type awaited struct {
-	// Sole is set only at version 6, if there is one upload. It is the user, whose commit then ends the wait.
+	// Sole is the user, if there is one upload. Commits do not say which upload they follow, and one user may run two jobs.
+	// So after several uploads it is zero, and only time ends the wait.
 	Sole  catalog.UserID
 	Since time.Time // the last of them
 }
@@ -59,7 +58,7 @@ func (r *fileRow) noteCommit(user catalog.UserID, origin Origin) {
 // recordUpload is recordFile for an upload, and also notes which bundles of the recipe that results are sent ones:
 //
 //   - Those that the upload says it has sent, and those that no commit has saved yet.
-//   - Those that an earlier upload of the file has sent, while that upload is awaited.
+//   - Those that an earlier upload of the file has sent, unless its commit has followed.
 //   - Those that the upload does not have. The repository has then committed the file with another recipe, which stays
 //     so that downloads can go on, and its bundles take the place of the upload's.
 func recordUpload(tx *catalog.Tx, repo catalog.RepoID, user catalog.UserID, f File) {
@@ -98,7 +97,7 @@ func recordUpload(tx *catalog.Tx, repo catalog.RepoID, user catalog.UserID, f Fi
 	switch {
 	case len(sent) == 0 || !tx.Has(catalog.SentBytesAwaitEachCommit):
 		uploads = awaited{}
-	case len(earlier.Sent) == 0 && !tx.Has(catalog.SentBytesOutlastCommits):
+	case len(earlier.Sent) == 0:
 		uploads = awaited{user, tx.Now}
 	case len(f.Sent) > 0 || !slices.Equal(sent, earlier.Sent) || !row.Committed && user != uploads.Sole:
 		uploads = awaited{Since: tx.Now}
