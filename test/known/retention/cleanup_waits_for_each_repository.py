@@ -17,7 +17,7 @@ def test(c):
     if not CONTROL:
         c.sim("set", "host", "--stall", "1")
     start = time.time()
-    gc = c.granary("gc", check=False, timeout=40)
+    gc = c.granary("gc", check=False, timeout=30)
     return gc.returncode == 0, f"gc exited {gc.returncode} after {time.time() - start:.1f} s: {gc.out}"
 
 
