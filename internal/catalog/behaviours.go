@@ -245,8 +245,6 @@ const (
 	MirrorsKeepTheirNames = V7
 	// LossesPauseMirrors has gateways serve none of the upstream's names after a restore or an accepted loss: see repos/lostowners.go.
 	LossesPauseMirrors = V7
-	// SentBytesOutlastCommits lets no commit end the care for the bytes that an upload has sent, not even one by the same user: see files/sent.go.
-	SentBytesOutlastCommits = V7
 	// UnfinishedWorkIsNoted lets a leader put off the background work in which an earlier one died: see storage/unfinished.go.
 	UnfinishedWorkIsNoted = V7
 	// PushesNoteUnchangedFiles records in a commit of `granary push` which files it sent unchanged: see revisions.Commit.

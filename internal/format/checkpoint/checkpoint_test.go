@@ -79,3 +79,11 @@ func TestAFileThatLacksAnyOfItsEndIsCut(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptyFileIsCutOnlyIfItsFormatIsCertain(t *testing.T) {
+	for name, cut := range map[string]bool{"model.safetensors": true, "index/links.bin": false} {
+		if got := KindOf(name).ExamineBytes(nil).Cut; got != cut {
+			t.Errorf("an empty %s is cut: %v", name, got)
+		}
+	}
+}

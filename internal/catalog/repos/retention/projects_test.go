@@ -36,19 +36,17 @@ type openFaults map[string][]uint64
 
 func TestEachModelKeepsItsLastCheckpointsThatLoadAndResume(t *testing.T) {
 	open := openFaults{
-		"a tag after an earlier purge takes one of the last checkpoints": {40, 110, 178, 215, 273, 387},
-		"a release lets a dead rank's shards count":                      {325},
-		"one step's weights and another's state pass for a pair":         {36, 51, 125, 174, 214, 248, 284, 337},
-		"a cut trainer_state.json passes for complete":                   {65, 130, 169, 287},
-		"a .distcp file that lacks under a tenth passes for complete":    {15, 105},
+		"a release lets a dead rank's shards count":                   {325},
+		"one step's weights and another's state pass for a pair":      {36, 51, 125, 174, 214, 248, 284, 337},
+		"a cut trainer_state.json passes for complete":                {65, 130, 169, 287},
+		"a .distcp file that lacks under a tenth passes for complete": {15, 105},
 	}
 	checkProjects(t, 400, open, trainer.DrawProject, (*projectHub).lostCheckpoint)
 }
 
 func TestOneModelThatIsPushedWholeKeepsExactlyItsLastCheckpoints(t *testing.T) {
 	open := openFaults{
-		"a tag after an earlier purge takes one of the last checkpoints": {33, 40},
-		"a model in a folder that is named by a number keeps more":       {38, 47, 85},
+		"a model in a folder that is named by a number keeps more": {38, 47, 85},
 	}
 	checkProjects(t, 100, open, trainer.DrawWholePushes, func(h *projectHub, a trainer.Action) error {
 		return errors.Join(h.lostCheckpoint(a), h.surplusCheckpoint(a))
