@@ -81,8 +81,8 @@ func (k Kind) NamesShards() bool { return k == Index || k == Metadata }
 func (k Kind) Examine(file io.ReaderAt, size int64) (f Finding, err error) {
 	switch {
 	case k == Opaque:
-	case size == 0 && k != Archive: // other files have an archive's endings too, and may well be empty
-		f.Cut = true
+	case size == 0:
+		f.Cut = k != Archive // other files have an archive's endings too, and may well be empty
 	case k == Safetensors:
 		f.Cut, err = safetensors.IsCut(file, size)
 	case k == Archive:
