@@ -9,10 +9,13 @@ import (
 	"os"
 	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/alecthomas/kong"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"granary/internal/s3"
 )
 
 // config gives flags their values from a file, and refuses whatever the command line would refuse. Kong's own reader
@@ -97,15 +100,15 @@ func (c *config) Validate(*kong.Application) error {
 	return nil
 }
 
-// checkOnlyFolder refuses a node whose file names one folder while its data goes, or has gone, to another. Such a node
-// would keep its data where the operator does not expect it, or start without it.
+// checkOnlyFolder refuses a node that would keep on its own disk what its file sends to a bucket, or start without
+// the data that it has in its default folder.
 func checkOnlyFolder(inFile, inUse string) error {
 	const advice = `Copy the node's data to that "dir" and empty the other folder, or take "dir" out of the file`
-	if !areOneFolder(inFile, inUse) {
-		return errors.New(`the file sets "dir", and --dir names another folder: use the systemd unit of this release. ` + advice)
+	if inFile != inUse && strings.HasPrefix(inFile, s3.Scheme) {
+		return errors.New(`the file sets "dir" to a bucket, and --dir names another folder: use the systemd unit of this release. ` + advice)
 	}
 	usual := os.Getenv("GRANARY_DIR")
-	if left, _ := os.ReadDir(usual); len(left) > 0 && !areOneFolder(inFile, usual) {
+	if left, _ := os.ReadDir(usual); len(left) > 0 && !areOneFolder(inUse, usual) {
 		return fmt.Errorf(`the file sets "dir", and the default folder %s is not empty. %s`, usual, advice)
 	}
 	return nil

@@ -235,8 +235,6 @@ const (
 	HiddenPatchesCountAsPlain = V7
 	// DroppedGenerationsAreInherited takes a generation back from another history's backup although this catalog has dropped it.
 	DroppedGenerationsAreInherited = V7
-	// SwapsOutliveLostCommands keeps a staged file readable if the command that made it a patch is lost: see storage/lostswaps.go.
-	SwapsOutliveLostCommands = V7
 	// FormerRecipesStay keeps a recipe that is replaced or deleted for as long as patches lean on its bundles: see files/former.go.
 	FormerRecipesStay = V7
 	// LostFilesAreSalvaged lets the leader move a lost file to new bundles, which have the chunks that were left: see files.HealFile.

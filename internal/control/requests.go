@@ -54,12 +54,8 @@ func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Repl
 		return reply, elsewhere(err)
 	}
 	era := n.Raft.Era()
-	command := e.Decoded()
-	if err := n.upkeep.ConfirmPieces(ctx, command); err != nil {
+	if err := n.upkeep.ConfirmPieces(ctx, e.Decoded()); err != nil {
 		return reply, elsewhere(err)
-	}
-	if err := n.backups.NoteSwaps(ctx, command); err != nil {
-		return n.refuse(err)
 	}
 	try := func(ctx context.Context, allowance catalog.Work) (reply catalog.Reply, _ error) {
 		if n.Raft.Era() != era { // commands may have been lost since the pieces were confirmed

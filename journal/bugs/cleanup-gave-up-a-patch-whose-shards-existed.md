@@ -39,7 +39,7 @@ These verdicts come from reading each command that drops a generation, a key, a 
 | `BeginBackup` and `FinishBackup` drop backups | the cluster's time | as documented |
 | `AdoptBackups` forgets a backup that it did not find | the answers of half the hosts | unsound, and [fixed](one-history-deleted-the-others-shards.md) |
 | An inventory deletes a piece of a dropped generation | this history alone | unsound after a restore, and [fixed](one-history-deleted-the-others-shards.md) |
-| `RecordPack` frees the staged copies of a committed file | a key that only this command has | unsound if the command is lost, and [fixed](old-control-disks-lost-a-patched-file.md) |
+| `RecordPack` frees the staged copies of a committed file | a key that only this command has | **unsound** if the command is lost |
 
 ## Tests
 

@@ -4,7 +4,7 @@ A model found this, as an independent tester. The unit passed `--dir`, which sil
 
 The unit now gives its folder as a default, in `GRANARY_DIR`.
 
-That alone would have done harm: every host that had met the bug would restart on an empty bucket. So a node refuses to start if its file names one folder while `--dir` names another,
+That alone would have done harm: every host that had met the bug would restart on an empty bucket. So a node refuses to start if its file names a bucket while `--dir` names a folder,
 or while the default folder has data. The refusal says to copy the data.
 
 `TestANodeNeverPassesOverTheFolderThatItsFileNames` shows it.

@@ -63,11 +63,13 @@ func TestControlDisksFromBeforeACompactionCostNoFileForGood(t *testing.T) {
 				newest = outliveTheBackup()
 			}
 			awaitWarning(t, c, "--backup "+good)
-			_, err := c.Granary("control", "give-up", keyFlag(c))
-			refused(t, err, "1 files cannot be read")
+			// The file is salvaged from the compacted generation, which that backup lists.
+			granary(t, c, "fsck")
+			must(t, c.Sim("drop-caches"))
+			newPuller(t, c, cluster.Current).pull(want, anyAmount, repo)
 
 			must(t, c.Wipe(controls...))
-			_, err = c.Granary("control", "restore", keyFlag(c), "--dir", c.NodeDir(controls[0]), "--hosts", seed.Name+"="+seed.PeerURL)
+			_, err := c.Granary("control", "restore", keyFlag(c), "--dir", c.NodeDir(controls[0]), "--hosts", seed.Name+"="+seed.PeerURL)
 			refused(t, err, "more than one history")
 			mentions(t, err.Error(), "--backup "+good)
 			mentions(t, err.Error(), "--backup "+newest)

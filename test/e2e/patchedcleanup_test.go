@@ -119,10 +119,10 @@ func TestRestoreOnEitherSideOfASwap(t *testing.T) {
 	}
 }
 
-// The disks list the file as staged, and the swap that they have lost freed its copies.
-func TestControlDisksFromBeforeASwapKeepTheFile(t *testing.T) {
+// The disks list the file as staged, and the swap that they have lost freed its copies. So only a later backup has the file.
+func TestControlDisksFromBeforeASwapDeleteNoPackAndNameTheFile(t *testing.T) {
 	c := start(t, "--gc-grace="+grace.String())
-	controls := c.Names("control")
+	controls, seed := c.Names("control"), c.Nodes("host")[0]
 	must(t, c.Partition(c.Names("stager"), c.Names("host"), false)) // so that nothing is placed
 	p := stagePatch(t, c, 8*mib)
 	must(t, c.Kill(controls...))
@@ -142,30 +142,34 @@ func TestControlDisksFromBeforeASwapKeepTheFile(t *testing.T) {
 	plain := p.record.Members[0].Replaces
 	eventually(t, "no node has the plain bytes", func() bool { return len(p.piecesOn("host", plain))+len(p.piecesOn("stager", plain)) == 0 })
 	must(t, c.Sim("drop-caches")) // from which the bundle would be rescued
+	good := takeBackup(t, c)
 
 	must(t, c.Kill(controls...))
 	for _, name := range controls {
 		must(t, c.Rollback(name))
 	}
 	must(t, c.Revive(controls...))
-	granary(t, c, "gc")
-	eventually(t, "the bundle is a patch again", func() bool { return p.bundle().Carriers != nil })
-	p.wantWhole()
-
-	// The pack is now this history's own, so it outlasts the lost commands, and its note does not.
-	notes := func() int { return len(filesIn(t, c, "pieces-v1/c*/*", c.Names("host")...)) }
-	if notes() <= storage.Shards-storage.ShardsNeeded {
-		t.Errorf("only %d hosts have the note of the swap", notes())
-	}
-	granary(t, c, "control", "give-up", keyFlag(c))
+	awaitWarning(t, c, "--backup "+good)
 	for range 2 {
-		time.Sleep(grace)
 		takeBackup(t, c)
 		granary(t, c, "gc")
+		time.Sleep(grace)
 	}
-	if n := p.shardsOf(p.record.Ref.Gen); n != storage.Shards || notes() > 0 {
-		t.Errorf("the hosts have %d shards of the pack, and %d notes", n, notes())
+	if n := p.shardsOf(p.record.Ref.Gen); n != storage.Shards {
+		t.Errorf("the hosts have %d shards of the pack", n)
 	}
+	out, err := c.Granary("fsck")
+	if err == nil {
+		t.Fatalf("fsck finds nothing wrong: %s", out)
+	}
+	mentions(t, out+err.Error(), p.repo)
+	_, err = c.Granary("control", "give-up", keyFlag(c))
+	refused(t, err, "1 files cannot be read")
+
+	must(t, c.Wipe(controls...))
+	granary(t, c, "control", "restore", keyFlag(c), "--dir", c.NodeDir(controls[0]), "--hosts", seed.Name+"="+seed.PeerURL, "--backup", good)
+	must(t, c.Revive(controls...))
+	restartStagersAndGateways(t, c)
 	p.wantWhole()
 }
 

@@ -191,10 +191,11 @@ func TestAScopeFollowsRepositoriesAndNotNames(t *testing.T) {
 		must(t, full.CreateRepo(ctx, repo, true))
 	}
 	must(t, full.CreateRepo(ctx, "admin/open", false))
-	for _, scope := range []string{"lab/missing", "nobody", "datasets/lab/model", "", "lab/"} {
+	for _, scope := range []string{"lab/missing", "nobody", "datasets/lab/model", "lab/"} {
 		_, err := c.Granary("token", "create", "admin", "--scope", scope)
 		refused(t, err, "there is no")
 	}
+	refused(t, errOf(c.Granary("token", "create", "admin", "--scope", "")), "is empty")
 	browser := newVisitor(t)
 	browser.visit(200, c.Endpoint+"/login", "token", c.Token)
 	page := browser.visit(200, c.Endpoint+"/settings/tokens", "name", "fleet", "days", "0", "access", "read", "scope", " lab/model ")

@@ -167,13 +167,14 @@ func (c RecordPack) take(tx *catalog.Tx, m Member, proven map[xet.Hash]bool) (re
 // swap checks a member's carriers, and makes its hash stand for a patched generation. proven has the carriers that
 // earlier members have found safe. Those have dependants by now, so the command changes none of their pieces.
 func (c RecordPack) swap(tx *catalog.Tx, m Member, supports []support, proven map[xet.Hash]bool) (none bundle.Ref, condemned []Location, _ error) {
-	patch := c.patchOf(m, supports)
+	carriers := []Carrier{{c.Ref.Hash, m.Place.chunks(), c.Repo, true}}
 	for _, s := range supports {
 		if !keepCarrier(tx, s.Carrier) {
 			return none, nil, catalog.Refuse(BadBase, "a patch cannot lean on bundle %s", s.Hash)
 		}
+		carriers = append(carriers, s.Carrier)
 	}
-	for _, carrier := range patch.Carriers {
+	for _, carrier := range carriers {
 		if proven[carrier.Hash] {
 			continue
 		}
@@ -184,18 +185,10 @@ func (c RecordPack) swap(tx *catalog.Tx, m Member, supports []support, proven ma
 			return none, nil, catalog.Refuse(NotDurable, "bundle %s is too short of pieces to carry a patch", carrier.Hash)
 		}
 	}
-	fresh := Generation{Ref: m.Ref, Patch: &patch}
+	fresh := Generation{Ref: m.Ref, Patch: &Patch{m.Place, m.Len, carriers}}
 	fresh.Ref.Gen = tx.NewID()
 	addToCosts(tx, m, supports)
 	return fresh.Ref, replaceGeneration(tx, CurrentGeneration(tx.View, m.Ref.Hash), fresh), nil
-}
-
-func (c RecordPack) patchOf(m Member, supports []support) Patch {
-	carriers := []Carrier{{c.Ref.Hash, m.Place.chunks(), c.Repo, true}}
-	for _, s := range supports {
-		carriers = append(carriers, s.Carrier)
-	}
-	return Patch{m.Place, m.Len, carriers}
 }
 
 // keepCarrier takes the chunks that a new patch needs out of the retired ones. It reports false if no patch may lean on them.

@@ -85,18 +85,10 @@ func (s *claims) tryClaimants(ctx context.Context, u *unreadIndex, wasted map[st
 	return false
 }
 
-func (s *claims) fetchIndex(ctx context.Context, name piece.Name, h claim) (index, error) {
-	sealed, err := s.fetch(ctx, name, h)
-	if err != nil {
-		return index{}, err
-	}
-	return openIndex(s.keys, sealed)
-}
-
-// fetch reads one host's copy of an index or a note.
-func (s *claims) fetch(ctx context.Context, name piece.Name, h claim) (sealed []byte, err error) {
+func (s *claims) fetchIndex(ctx context.Context, name piece.Name, h claim) (x index, err error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	var sealed []byte
 	err = persist(ctx, func() error {
 		body, err := s.store.Get(ctx, h.host.Peer(), name, 0, min(h.size, maxIndex))
 		if err != nil {
@@ -106,5 +98,8 @@ func (s *claims) fetch(ctx context.Context, name piece.Name, h claim) (sealed []
 		sealed, err = io.ReadAll(body)
 		return err
 	})
-	return sealed, err
+	if err != nil {
+		return x, err
+	}
+	return openIndex(s.keys, sealed)
 }

@@ -2,19 +2,17 @@ package backup
 
 import (
 	"context"
-	"slices"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
 	"granary/internal/piece"
 )
 
-// prune deletes condemned backups and expired notes from the hosts. A host that misses this is pruned after the next backup.
+// prune deletes condemned backups from the hosts. A host that misses this is pruned after the next backup.
 func (w *Writer) prune(ctx context.Context) {
 	_, up := w.hosts()
 	onEach(ctx, up, func(ctx context.Context, host storage.Node) error {
-		pieces, _ := list(ctx, w.store, host, allBackups)
-		notes, _ := list(ctx, w.store, host, notesFrom(host.Unexplained))
+		pieces, _ := list(ctx, w.store, host)
 		var names []piece.Name
 		if err := w.read(func(v *catalog.View) error {
 			mayPrune := prunable(v)
@@ -23,21 +21,11 @@ func (w *Writer) prune(ctx context.Context) {
 					names = append(names, p.Name)
 				}
 			}
-			for _, p := range notes {
-				if w.mayPruneNote(v, host, p.Name) {
-					names = append(names, p.Name)
-				}
-			}
 			return nil
 		}); err != nil {
 			return err
 		}
-		for some := range slices.Chunk(names, piece.MaxBatch) {
-			if err := w.store.Delete(ctx, host.Peer(), some); err != nil {
-				return err
-			}
-		}
-		return nil
+		return w.store.Delete(ctx, host.Peer(), names)
 	})
 }
 
