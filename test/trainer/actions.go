@@ -112,12 +112,14 @@ func (pl *play) save(j *job, s Save, note string) {
 		awaited[&j.resumes] = toResume
 	}
 
-	if rng := chance(0); s.Cut {
+	if s.Cut {
+		rng := chance(0)
 		files := pick(rng, ranks...)
 		i := rng.IntN(len(files))
 		files[i] = files[i].cut(pick(rng, 10, 50, 95, 99))
 	}
-	if rng := chance(1); s.Lacks {
+	if s.Lacks {
+		rng := chance(1)
 		rank := rng.IntN(len(ranks))
 		i := rng.IntN(len(ranks[rank]))
 		ranks[rank] = slices.Delete(ranks[rank], i, i+1)
@@ -144,7 +146,8 @@ func (pl *play) save(j *job, s Save, note string) {
 		}
 	}
 	mark("saved" + note)
-	if rng := chance(4); s.Result && !s.Dies {
+	if s.Result && !s.Dies {
+		rng := chance(4)
 		files := []Written{write(j.folder()+j.Result, note, pick(rng, shardSize/8, shardSize), nil)}
 		if rng.IntN(2) == 0 {
 			files = append(files, slices.Concat(ranks...)...)
