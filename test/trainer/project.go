@@ -125,7 +125,8 @@ func (p Project) Shrink(fails func(Project) bool) Project {
 		switches = append(switches, &p.Models[i].RanksApart, &p.Models[i].DeletesAll)
 	}
 	for _, on := range slices.DeleteFunc(switches, func(on *bool) bool { return !*on }) {
-		if *on = false; fails(p) {
+		*on = false
+		if fails(p) {
 			return p.Shrink(fails)
 		}
 		*on = true
