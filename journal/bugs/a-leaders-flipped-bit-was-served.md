@@ -5,4 +5,13 @@ Two such copies then outvote the two right replicas. Either way `hf download` ex
 
 `GetBlob` now checks the SHA-256 under which a small file is stored, so that download gets a 503. `TestASmallFileWithAFlippedBitIsNotServed` shows it.
 
-**The spreading is not fixed,** and still loses the file. A copy should not count as a witness until the older voters have compared every range, and a mending should be followed by a backup.
+## The spreading
+
+The routine comparison takes an hour to go round 6 GB, and nothing checked a copy that the leader made meanwhile. Now `CheckCatalog` compares every range before a snapshot is sent, and
+before a backup's index is written. A leader that two others outvote hands them the lead. Two are enough, since with two new disks no quorum is left to agree.
+`TestNewDisksDoNotCopyALeaderThatDiffers` and `TestALeaderThatDiffersLeavesNoBackup` show it, and both of the tester's scripts pass on a cluster.
+
+It costs every control node one reading of its catalog for each backup and each snapshot. We did not measure that on a large catalog. A range ends as soon as a quorum agrees, or the new node's silence would cost 5 s for each.
+After a restore no other node has a catalog, so the check gives way after a second. A bit that flips between the check and the snapshot's start is still copied.
+
+We first thought of recording whose copy each node is, and counting copies as one witness. That needs stored state on every node, and does nothing for backups.

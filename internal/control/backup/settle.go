@@ -14,7 +14,7 @@ import (
 
 var errUnsearched = errors.New("the hosts must first say which backups they have")
 
-// settle brings the catalog's list of backups up to date. It adopts those that lost commands took, and abandons
+// settle brings the catalog's list of backups up to date. It adopts those that lost commands took, and closes
 // one that was left unfinished. The caller has locked w.taking.
 func (w *Writer) settle(ctx context.Context) (storage.Backups, error) {
 	state, err := remote.Read(ctx, w.cfg.Cluster, storage.GetBackups{})
@@ -25,9 +25,23 @@ func (w *Writer) settle(ctx context.Context) (storage.Backups, error) {
 		}
 	}
 	if err == nil && state.Unfinished() {
-		state, err = remote.Do(ctx, w.cfg.Cluster, storage.AbandonBackup{ID: state.Latest})
+		state, err = w.finishOrAbandon(ctx, state)
 	}
 	return state, err
+}
+
+// finishOrAbandon keeps an interrupted backup if a host has its index, since a restore would then take it. An index is written
+// only once all else is on the hosts, and mending gives it to the others.
+func (w *Writer) finishOrAbandon(ctx context.Context, state storage.Backups) (storage.Backups, error) {
+	found, err := w.search(ctx, state)
+	if err != nil {
+		return state, err
+	}
+	defer w.prune(ctx)
+	if i := slices.Index(idsOf(found), state.Latest); i >= 0 {
+		return remote.Do(ctx, w.cfg.Cluster, storage.FinishBackup{Backup: found[i], KeepFor: w.cfg.GCGrace})
+	}
+	return remote.Do(ctx, w.cfg.Cluster, storage.AbandonBackup{ID: state.Latest})
 }
 
 // search lists the backups on the hosts. Each index went to every host that answered, so search need not hear from all.

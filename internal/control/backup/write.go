@@ -48,6 +48,8 @@ type Config struct {
 	Keys    Keys
 	Cluster *remote.Client
 	View    func(func(pebble.Reader) error) error
+	// Check is consensus.Node.CheckCatalog.
+	Check func(context.Context) error
 	// GCGrace is how long backups are kept.
 	GCGrace time.Duration
 }
@@ -80,9 +82,11 @@ func (w *Writer) Register(mux *http.ServeMux) {
 	RenewMethod.Handle(mux, w.renew)
 }
 
-// conflict gives an error a status that keeps the caller from sending the request again.
+// conflict gives an error a status that keeps the caller from sending the request again, unless the next leader can serve it.
 func conflict(err error) error {
-	if err != nil {
+	if errors.Is(err, consensus.ErrDiffers) {
+		return remote.ErrNotLeader
+	} else if err != nil {
 		err = rpc.Errorf(http.StatusConflict, "the backup failed: %v", err)
 	}
 	return err
@@ -155,6 +159,9 @@ func (w *Writer) take(ctx context.Context) (storage.Backup, error) {
 		x.LastID, x.EarlierIDs, x.LastCommand = v.Meta().LastID, v.Meta().EarlierIDs, v.Meta().LastCommand
 		return w.writeSegments(ctx, r, &x)
 	})
+	if err == nil { // a backup with no index is never restored
+		err = w.cfg.Check(ctx)
+	}
 	if err != nil {
 		return x.Backup, err
 	}

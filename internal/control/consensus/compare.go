@@ -70,6 +70,11 @@ func (c Comparison) span() span {
 // isDecided reports whether those who agree are a quorum.
 func (c Comparison) isDecided() bool { return len(c.Agree) >= quorum(len(c.members)) }
 
+// outvotes reports whether a node differs from two or more that agree. They need not be a quorum, since the same bit does not flip twice.
+func (c Comparison) outvotes(name string) bool {
+	return len(c.Agree) >= 2 && slices.Contains(c.Differ, name)
+}
+
 // startDigest takes a snapshot now, and hashes it in the background.
 func (g *group) startDigest(order digestOrder) {
 	if !g.current.Load() {
@@ -125,7 +130,13 @@ func (n *Node) awaitDigest(ctx context.Context, round uint64) (digest, error) {
 	}
 }
 
+// compareRange waits for every member's digest, or until it is late.
 func (n *Node) compareRange(ctx context.Context, from []byte) (Comparison, error) {
+	return n.compareRangeUntil(ctx, from, func(Comparison) bool { return false })
+}
+
+// compareRangeUntil stops waiting as soon as the digests so far are enough. Such a comparison adds nothing to the findings.
+func (n *Node) compareRangeUntil(ctx context.Context, from []byte, enough func(Comparison) bool) (Comparison, error) {
 	n.comparing.Lock()
 	defer n.comparing.Unlock()
 	order := digestOrder{Round: rand.Uint64(), From: from}
@@ -144,14 +155,13 @@ func (n *Node) compareRange(ctx context.Context, from []byte) (Comparison, error
 		return Comparison{}, err
 	}
 
-	ctx, cancel := context.WithTimeout(ctx, digestWait)
-	defer cancel()
-	digests := rpc.Each(members.roster(), func(p rpc.Peer) digest { d, _ := fetchDigest.Call(ctx, n.cfg.RPC, p, order.Round); return d })
-	c := compare(members, digests)
+	c := n.gatherDigests(ctx, members, order.Round, enough)
+	c.from = from
 	if len(c.Agree) == 0 {
 		return c, rpc.Errorf(http.StatusServiceUnavailable, "no control node hashed its state in time")
+	} else if enough(c) {
+		return c, nil
 	}
-	c.from = from
 	_, err = n.asLeader(func(_ *group, ten *tenure) error {
 		if ten != asked {
 			return ErrNotLeader
@@ -162,16 +172,43 @@ func (n *Node) compareRange(ctx context.Context, from []byte) (Comparison, error
 	return c, err
 }
 
-// compareOnRequest serves CompareRange. If it finds a difference, keepComparing turns to that range at once.
+func (n *Node) gatherDigests(ctx context.Context, members seats, round uint64, enough func(Comparison) bool) (c Comparison) {
+	ctx, cancel := context.WithTimeout(ctx, digestWait)
+	defer cancel()
+	type answer struct {
+		member int
+		digest digest
+	}
+	answers, digests := make(chan answer, len(members)), make([]digest, len(members))
+	for i, p := range members.roster() {
+		go func() { d, _ := fetchDigest.Call(ctx, n.cfg.RPC, p, round); answers <- answer{i, d} }()
+	}
+	for range members {
+		a := <-answers
+		digests[a.member] = a.digest
+		c = compare(members, digests)
+		if enough(c) {
+			break
+		}
+	}
+	return c
+}
+
+// compareOnRequest serves CompareRange.
 func (n *Node) compareOnRequest(ctx context.Context, from []byte) (Comparison, error) {
 	c, err := n.compareRange(ctx, from)
+	n.pursue(c)
+	return c, err
+}
+
+// pursue has keepComparing turn at once to a range in which a comparison found a difference.
+func (n *Node) pursue(c Comparison) {
 	if len(c.Differ) > 0 {
 		select {
 		case n.disputed <- struct{}{}:
 		default:
 		}
 	}
-	return c, err
 }
 
 // compare sorts members by their digests. A member that gave none has the zero digest.
@@ -220,7 +257,7 @@ func (n *Node) keepComparing(ctx context.Context) {
 		}
 		slog.Error("control nodes hold different states", "agree", c.Agree, "differ", c.Differ)
 		// A leader that differs gives wrong answers, so it does not wait for donors to be found.
-		if !offeredLead && c.isDecided() && slices.Contains(c.Differ, n.cfg.Self) && n.HandOver(c.Agree) {
+		if !offeredLead && c.outvotes(n.cfg.Self) && n.HandOver(c.Agree) {
 			offeredLead = true
 		} else if err := n.mendOne(ctx, c); err != nil && ctx.Err() == nil {
 			slog.Error("no control node can be mended", "err", err)

@@ -294,3 +294,35 @@ func TestNewerStateIsRefused(t *testing.T) {
 		t.Errorf("reading a copy: %v", err)
 	}
 }
+
+func TestNewDisksDoNotCopyALeaderThatDiffers(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	c.compareEvery, c.rangeBytes, c.keepLog = time.Hour, 1, 4<<10
+	for i := range 5 {
+		c.boot(i, true, c.peers)
+	}
+	for _, key := range []string{"a", "k", "z"} {
+		c.set(key, "v")
+	}
+	c.settle()
+	leader := c.leader()
+	c.eventually("the log to lose its start", func() bool {
+		c.set("z", strings.Repeat("v", 4096))
+		return must.Get(c.node(leader).store.Load().FirstIndex()) > 3
+	})
+	c.fork(leader, "k", "wrong")
+	replaced := []int{(leader + 1) % 5, (leader + 2) % 5}
+	c.wipe(replaced...)
+	c.start(replaced...)
+	for _, i := range replaced {
+		var got string
+		c.eventually("a copy to arrive", func() bool {
+			_ = c.node(i).View(func(r pebble.Reader) error { got = lookup(r, "k"); return nil })
+			return got != ""
+		})
+		if got != "v" {
+			t.Errorf("node %d was given %q", i, got)
+		}
+	}
+}

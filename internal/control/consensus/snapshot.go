@@ -47,29 +47,11 @@ type incoming struct {
 func (g *group) sendSnapshot(peer rpc.Peer, m *pb.Message) {
 	g.sending.Add(1)
 	defer g.sending.Add(-1)
-	ctx, cancel := context.WithCancel(g.ctx)
-	defer cancel()
-	idle := time.AfterFunc(snapshotIdle, cancel)
-	defer idle.Stop()
-
-	start := time.Now()
-	r, w := io.Pipe()
-	g.wg.Go(func() {
-		w.CloseWithError(g.writeSnapshot(writerFunc(func(p []byte) (int, error) {
-			idle.Reset(snapshotIdle)
-			snapshotBytes.Add(float64(len(p)))
-			return w.Write(p)
-		}), m, cancel))
-	})
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, peer.URL+snapshotPath, r)
+	start, outcome := time.Now(), raft.SnapshotFinish
+	err := g.node.CheckCatalog(g.ctx)
 	if err == nil {
-		var resp *http.Response
-		if resp, err = g.node.cfg.RPC.Do(peer, req); err == nil {
-			_ = resp.Body.Close()
-		}
+		err = g.postSnapshot(peer, m)
 	}
-	_ = r.Close()
-	outcome := raft.SnapshotFinish
 	if err != nil {
 		slog.Warn("sending the catalog failed", "to", peer.Name, "err", err)
 		outcome = raft.SnapshotFailure
@@ -78,6 +60,32 @@ func (g *group) sendSnapshot(peer rpc.Peer, m *pb.Message) {
 		slog.Info("sent the catalog", "to", peer.Name, "took", time.Since(start))
 	}
 	g.do(func() { g.raft.ReportSnapshot(m.GetTo(), outcome) })
+}
+
+func (g *group) postSnapshot(peer rpc.Peer, m *pb.Message) error {
+	ctx, cancel := context.WithCancel(g.ctx)
+	defer cancel()
+	idle := time.AfterFunc(snapshotIdle, cancel)
+	defer idle.Stop()
+
+	r, w := io.Pipe()
+	defer r.Close()
+	g.wg.Go(func() {
+		w.CloseWithError(g.writeSnapshot(writerFunc(func(p []byte) (int, error) {
+			idle.Reset(snapshotIdle)
+			snapshotBytes.Add(float64(len(p)))
+			return w.Write(p)
+		}), m, cancel))
+	})
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, peer.URL+snapshotPath, r)
+	if err != nil {
+		return err
+	}
+	resp, err := g.node.cfg.RPC.Do(peer, req)
+	if err == nil {
+		_ = resp.Body.Close()
+	}
+	return err
 }
 
 // writeSnapshot writes the header and the state. It calls abandon if the tenure ends first.

@@ -49,7 +49,7 @@ func NewRigAt(t testing.TB, version catalog.Version, hosts, real int) *Rig {
 		Stores: map[catalog.NodeID]*piece.Store{}, Dirs: map[catalog.NodeID]string{}, Boots: map[catalog.NodeID]uint64{}}
 	r.Cluster = r.Control.Client(t, "control-0")
 	r.Config = upkeep.Config{Cluster: r.Cluster, Feed: &r.Control.Feed,
-		Backups: backup.NewWriter(backup.Config{Cluster: r.Cluster, View: r.Control.Snapshot, GCGrace: upkeep.DefaultGCGrace}),
+		Backups: backup.NewWriter(backup.Config{Cluster: r.Cluster, View: r.Control.Snapshot, Check: context.Context.Err, GCGrace: upkeep.DefaultGCGrace}),
 		View: func(f func(*catalog.View) error) (err error) {
 			r.Control.View(func(v *catalog.View) { err = f(v) })
 			return err

@@ -1,0 +1,64 @@
+package backup_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
+	"granary/internal/control/backup"
+	"granary/internal/control/consensus"
+	"granary/internal/control/upkeep/upkeeptest"
+	"granary/internal/must"
+)
+
+func take(ctx context.Context, r *upkeeptest.Rig, check func(context.Context) error) error {
+	must.Do(r.Cluster.Refresh(ctx))
+	keys := func() []backup.Key { return []backup.Key{backup.KeyOf(r.Control.Secret)} }
+	_, err := backup.NewWriter(backup.Config{Keys: keys, Cluster: r.Cluster, View: r.Control.Snapshot, Check: check, GCGrace: time.Hour}).Take(ctx)
+	return err
+}
+
+// keptAfterAnother takes a backup, as the next leader would, and counts those that the catalog then keeps.
+func keptAfterAnother(r *upkeeptest.Rig) int {
+	must.Do(take(r.Ctx, r, context.Context.Err))
+	return len(must.Get(remote.Read(r.Ctx, r.Cluster, storage.GetBackups{})).Kept)
+}
+
+func TestAnInterruptedBackupIsKeptIfAHostHasItsIndex(t *testing.T) {
+	r := upkeeptest.NewRig(t, 32, 32)
+	ctx, interrupt := context.WithCancel(r.Ctx)
+	defer interrupt()
+	var indexing atomic.Bool
+	host := upkeeptest.InOrder(0)
+	r.Intercept(t, host, func(w http.ResponseWriter, req *http.Request) bool {
+		if req.Method != http.MethodPut || !indexing.Swap(false) {
+			return false
+		}
+		mux := http.NewServeMux()
+		r.Stores[host].Register(mux)
+		mux.ServeHTTP(w, req)
+		interrupt()
+		return true
+	})
+	if err := take(ctx, r, func(context.Context) error { indexing.Store(true); return nil }); err == nil || ctx.Err() == nil {
+		t.Fatalf("the backup was not interrupted: %v", err)
+	}
+	if kept := keptAfterAnother(r); kept != 2 {
+		t.Errorf("the catalog keeps %d backups, and a restore would find 2", kept)
+	}
+}
+
+func TestALeaderThatDiffersLeavesNoBackup(t *testing.T) {
+	r := upkeeptest.NewRig(t, 32, 32)
+	if err := take(r.Ctx, r, func(context.Context) error { return consensus.ErrDiffers }); !errors.Is(err, consensus.ErrDiffers) {
+		t.Fatalf("the backup ended with %v", err)
+	}
+	if kept := keptAfterAnother(r); kept != 1 {
+		t.Errorf("the catalog keeps %d backups", kept)
+	}
+}
