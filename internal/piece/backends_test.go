@@ -2,6 +2,7 @@ package piece_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"math"
@@ -70,7 +71,11 @@ type served struct {
 }
 
 func (s site) serve(folder, node string) served {
-	store, mux := must.Get(s.open(folder, node)), http.NewServeMux()
+	return s.serveStore(node, must.Get(s.open(folder, node)))
+}
+
+func (s site) serveStore(node string, store host.Store) served {
+	mux := http.NewServeMux()
 	store.Register(mux)
 	secret := rpc.NewSecret()
 	server, stager := httptest.NewServer(secret.Identity(node).Guard(mux)), must.Get(secret.Member("stager-0").Client())
@@ -242,6 +247,47 @@ func TestTwoHostsNeverShareOneEmptyPrefix(t *testing.T) {
 			t.Fatal("both took it")
 		}
 	}
+}
+
+func TestAHostWhoseServiceHasFailedAGETPassesNoProbe(t *testing.T) {
+	s := newSite(t, true)
+	h, name := s.serve("a", "host-0"), piece.Name{Gen: 1}
+	must.Do(h.put(name, []byte("safe")))
+	s.s3.Kill()
+	if _, err := h.get(name, 0, 4); err == nil {
+		t.Fatal("a GET succeeded")
+	}
+	if _, err := h.Probe(t.Context(), h.peer); err == nil {
+		t.Error("the host passes a probe, and would be blamed for the GET")
+	}
+	must.Do(s.s3.Restart())
+	h.health()
+}
+
+// losesAnswers is a service whose PUTs of shards take effect and then fail.
+type losesAnswers struct{ piece.Objects }
+
+func (l losesAnswers) Put(ctx context.Context, key string, size int64, body io.Reader) error {
+	err := l.Objects.Put(ctx, key, size, body)
+	if size > 1 {
+		return errors.Join(err, io.ErrUnexpectedEOF)
+	}
+	return err
+}
+
+func TestAShardWhoseAnswerWasLostIsCounted(t *testing.T) {
+	s := newSite(t, true)
+	objects := losesAnswers{must.Get(s3.Open(s.s3.Address("lab/a")))}
+	h := s.serveStore("host-0", must.Get(piece.OpenObjects(t.Context(), objects, piece.Owner{Cluster: "c", Node: "host-0"}, capacity)))
+	for gen := range uint64(2) {
+		if h.put(piece.Name{Gen: gen + 1}, make([]byte, 50_000)) == nil {
+			t.Fatal("a PUT with no answer got a receipt")
+		}
+	}
+	must.Do(h.put(piece.Name{Gen: 1}, make([]byte, 50_000)))
+	go h.store.WatchDisk(t.Context(), time.Hour)
+	want := s.serve("a", "host-0").health().Used
+	h.await("both shards are counted once", func(h rpc.Health, _ error) bool { return h.Used == want })
 }
 
 func TestAFailingServiceIsNeverTakenForALoss(t *testing.T) {

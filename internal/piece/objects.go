@@ -9,10 +9,13 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"net/http"
 	"path"
+	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -50,16 +53,19 @@ type ObjectStore struct {
 
 	reading, writing diskCheck           // see WatchDisk
 	stamping         *semaphore.Weighted // held while the stamp or the incarnation changes
+	doubted          atomic.Bool         // a GET has failed, so the next probe asks the service
 
 	mu               sync.Mutex
 	boot, disk       uint64
 	stored, reserved int64
 	arriving         map[Name]bool
+	unsure           map[Name]int64 // the room counted for pieces whose PUT failed, and may still have taken effect
 }
 
 // OpenObjects opens or creates the store of a node.
 func OpenObjects(ctx context.Context, objects Objects, owner Owner, capacity int64) (*ObjectStore, error) {
-	s := &ObjectStore{objects: objects, owner: owner, capacity: capacity, stamping: semaphore.NewWeighted(1), arriving: map[Name]bool{}}
+	s := &ObjectStore{objects: objects, owner: owner, capacity: capacity, stamping: semaphore.NewWeighted(1), arriving: map[Name]bool{},
+		unsure: map[Name]int64{}}
 	if err := s.load(ctx); err != nil {
 		return nil, err
 	}
@@ -119,6 +125,9 @@ func (s *ObjectStore) write(ctx context.Context, p Put, body io.Reader) (added i
 		if fromSender := whole.detach(); fromSender != nil {
 			return 0, fromSender
 		}
+		s.mu.Lock()
+		s.unsure[p.Name] = replaced
+		s.mu.Unlock()
 		s.writing.wanted.Store(true)
 		return 0, err
 	}
@@ -151,6 +160,11 @@ func (s *ObjectStore) serveGet(w http.ResponseWriter, r *http.Request, name Name
 	if errors.Is(err, fs.ErrNotExist) {
 		if _, err = s.confirm(r.Context()); err == nil {
 			err = fmt.Errorf("%v: %w", name, ErrNotFound)
+		}
+	} else if err != nil {
+		s.reading.wanted.Store(true)
+		if r.Context().Err() == nil {
+			s.doubted.Store(true)
 		}
 	}
 	if err != nil {
@@ -188,16 +202,33 @@ func (s *ObjectStore) deleteAll(ctx context.Context, names []Name) error {
 	})
 }
 
-// charged returns the room that a piece takes, or 0 if it is absent.
-func (s *ObjectStore) charged(ctx context.Context, n Name) (int64, error) {
+// charged returns the room that a piece takes, or 0 if it is absent. The store's count then includes that.
+func (s *ObjectStore) charged(ctx context.Context, n Name) (room int64, _ error) {
 	size, err := s.objects.Size(ctx, objectKey(n))
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
-	} else if err != nil {
+	if err == nil {
+		room = charge(size)
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		s.reading.wanted.Store(true)
 		return 0, err
 	}
-	return charge(size), nil
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if counted, unsure := s.unsure[n]; unsure {
+		s.stored += room - counted
+		delete(s.unsure, n)
+	}
+	return room, nil
+}
+
+// countUnsure looks which of the failed PUTs took effect.
+func (s *ObjectStore) countUnsure(ctx context.Context) error {
+	s.mu.Lock()
+	names := slices.Collect(maps.Keys(s.unsure))
+	s.mu.Unlock()
+	return parallel.For(ctx, len(names), requestsAtOnce, func(ctx context.Context, i int) error {
+		_, err := s.charged(ctx, names[i])
+		return err
+	})
 }
 
 func objectKey(n Name) string { return path.Join(formatDir, bucketName(n.Gen>>bucketBits), n.String()) }

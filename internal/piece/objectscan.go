@@ -38,6 +38,7 @@ func (s *ObjectStore) load(ctx context.Context) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.boot, s.disk, s.stored = newID(), disk, stored
+	clear(s.unsure)
 	return nil
 }
 
@@ -202,6 +203,7 @@ func (s *ObjectStore) Recount() error {
 	defer s.mu.Unlock()
 	if now := s.health(); err == nil && now.Boot == before.Boot && now.Used == before.Used && s.reserved == 0 {
 		s.stored = stored
+		clear(s.unsure)
 	}
 	return err
 }
@@ -235,15 +237,22 @@ func (s *ObjectStore) WatchDisk(ctx context.Context, every time.Duration) {
 		if err := s.objects.Put(ctx, key, 1, strings.NewReader("x")); err != nil {
 			return err
 		}
-		return s.objects.Delete(ctx, key)
+		return errors.Join(s.objects.Delete(ctx, key), s.countUnsure(ctx))
 	})
 	checks.Wait()
 }
 
-// Probe is like Store.Probe.
-func (s *ObjectStore) Probe(context.Context) (rpc.Health, error) {
+// Probe is like Store.Probe. The leader blames a host that passes its probes and refuses a shard, so after a failed GET
+// no probe passes until the service has answered.
+func (s *ObjectStore) Probe(ctx context.Context) (rpc.Health, error) {
 	if err := s.reading.failure(); err != nil {
 		return rpc.Health{}, err
+	}
+	if s.doubted.Load() {
+		if _, err := s.confirm(ctx); err != nil {
+			return rpc.Health{}, err
+		}
+		s.doubted.Store(false)
 	}
 	h, _ := s.Health()
 	return unwritableIf(s.writing.failure(), h), nil

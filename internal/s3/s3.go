@@ -84,11 +84,13 @@ func (f *Folder) Get(ctx context.Context, key string, first, last int64) (io.Rea
 	} else if err != nil {
 		return nil, 0, f.explain(key, err)
 	}
-	if info.Size > last-first+1 || first > 0 && !strings.HasPrefix(header.Get("Content-Range"), fmt.Sprintf("bytes %d-", first)) {
+	from, to := int64(0), info.Size-1 // an answer with no range is the whole object, and one in chunks has no size
+	_, _ = fmt.Sscanf(header.Get("Content-Range"), "bytes %d-%d", &from, &to)
+	if from != first || to > last || to < from-1 {
 		body.Close()
 		return nil, 0, f.explain(key, errors.New("the service ignores ranges"))
 	}
-	return body, info.Size, nil
+	return body, to - from + 1, nil
 }
 
 // Size returns the length of an object.

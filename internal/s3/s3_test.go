@@ -57,6 +57,19 @@ func TestAnAnswerThatIgnoresItsRangeIsAnError(t *testing.T) {
 	}
 }
 
+func TestAnAnswerInChunksHasTheLengthOfItsRange(t *testing.T) {
+	f := fake(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Range", "bytes 1-3/5")
+		w.Header().Set("Transfer-Encoding", "chunked")
+		w.WriteHeader(http.StatusPartialContent)
+		fmt.Fprint(w, "har")
+	})
+	body, length, err := f.Get(t.Context(), "key", 1, 3)
+	if err != nil || body.Close() != nil || length != 3 {
+		t.Errorf("got %d bytes, %v", length, err)
+	}
+}
+
 func TestAListingOutOfOrderIsAnError(t *testing.T) {
 	f := fake(t, func(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprint(w, "<ListBucketResult><Contents><Key>host/b</Key></Contents><Contents><Key>host/a</Key></Contents></ListBucketResult>")
