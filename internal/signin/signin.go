@@ -83,7 +83,9 @@ func (a Attempt) Matches(reply url.Values) bool {
 	return a.Secret != "" && reply.Get("state") == a.derive("state")
 }
 
-var httpClient = &http.Client{Timeout: 15 * time.Second}
+// httpClient pings over HTTP/2, where a timeout would not end a connection that has gone silent.
+var httpClient = &http.Client{Timeout: 15 * time.Second, Transport: &http.Transport{Proxy: http.ProxyFromEnvironment,
+	IdleConnTimeout: time.Minute, HTTP2: &http.HTTP2Config{SendPingTimeout: 5 * time.Second}}}
 
 func (p *Provider) discover(ctx context.Context) (*oidc.Provider, error) {
 	if found := p.discovered.Load(); found != nil {

@@ -42,8 +42,10 @@ type Sender struct {
 // NewSender returns a Sender.
 func NewSender(t *tenure.Tenure) *Sender {
 	return &Sender{tenure: t, busy: map[uint64]error{}, client: &http.Client{
-		Timeout:   answerWithin,
-		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, IdleConnTimeout: longestPause},
+		Timeout: answerWithin,
+		// Over HTTP/2 a timeout ends only its request, so it takes a ping to give up a connection that has gone silent.
+		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, IdleConnTimeout: longestPause,
+			HTTP2: &http.HTTP2Config{SendPingTimeout: answerWithin / 2, PingTimeout: answerWithin}},
 		// A redirect would take the secret to an address that no operator gave.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
