@@ -33,10 +33,17 @@ type unreliable struct {
 	others    atomic.Int64 // how many other requests have come
 	failed    atomic.Bool  // HAProxy has given up a check
 	early     atomic.Int64 // how many of the others came before that
+	freezeAt  atomic.Pointer[freezing]
 
 	mu   sync.Mutex
 	lose *regexp.Regexp // requests, as "METHOD PATH", whose first answer is lost
 	seen map[string]int // how often each of those came
+}
+
+// freezing names the paths whose requests get no answer.
+type freezing struct {
+	paths   *regexp.Regexp
+	arrived chan<- struct{}
 }
 
 func (s *site) startUnreliable() *unreliable {
@@ -53,6 +60,14 @@ func (s *site) startUnreliable() *unreliable {
 		} else if u.silent.Load() && !r.ProtoAtLeast(1, 1) { // as HAProxy's checks are not
 			<-r.Context().Done()
 			u.failed.Store(true)
+			return
+		}
+		if f := u.freezeAt.Load(); f != nil && f.paths.MatchString(r.URL.Path) {
+			select {
+			case f.arrived <- struct{}{}:
+			case <-r.Context().Done():
+			}
+			<-r.Context().Done()
 			return
 		}
 		if u.loses(r.Method + " " + r.URL.Path) {
@@ -104,6 +119,32 @@ func (p proxied) beginUpload() (conn net.Conn, rest string) {
 func TestHAProxyEndsAnUploadToAFrozenGateway(t *testing.T) {
 	binary, s := needProgram(t, "haproxy"), newSite(t)
 	s.startHAProxy(binary, "first", "", "gateway-0").endsAnUploadThatFreezes()
+}
+
+func TestHAProxyEndsTheRequestsOfASyncOnAFrozenGateway(t *testing.T) {
+	binary, s := needProgram(t, "haproxy"), newSite(t)
+	held, arrived := s.startUnreliable(), make(chan struct{})
+	held.freezeAt.Store(&freezing{regexp.MustCompile("^/api/buckets/"), arrived})
+	p := s.startHAProxy(binary, "first", "", "unreliable")
+	routes := []string{"", "/tree/step-1", "/xet-write-token"}
+	var conns []net.Conn
+	for _, route := range routes {
+		conn, err := tls.Dial("tcp", p.address, p.trust)
+		must(t, err)
+		defer conn.Close()
+		_, err = fmt.Fprintf(conn, "GET /api/buckets/admin/runs%s HTTP/1.1\r\nHost: hub\r\n\r\n", route)
+		must(t, err)
+		conns = append(conns, conn)
+		<-arrived
+	}
+	held.silent.Store(true)
+	deadline := time.Now().Add(40 * time.Second) // the checks take up to 31 s
+	for i, conn := range conns {
+		must(t, conn.SetReadDeadline(deadline))
+		if _, err := conn.Read(make([]byte, 1)); os.IsTimeout(err) {
+			t.Errorf("the request for %q still waits", routes[i])
+		}
+	}
 }
 
 func TestHAProxyEndsAnUploadThatBeganWhileItsChecksDisagreed(t *testing.T) {
