@@ -55,21 +55,16 @@ func NewMatcher(bases []File) *Matcher {
 // A tensor is compared with one of the same name, dtype and shape, whichever file that is in. A file that has no such
 // tensor is compared with the same offsets of a base of about its size. If the sizes differ, a few shifts are tried too.
 func (m *Matcher) Plans(f File) (plans []Plan) {
-	words := wordsOf(f.Path)
-	likenessOf := func(base int) int {
-		n := 2 * pathLikeness(words, m.words[base])
-		if m.bases[base].Size == f.Size {
-			n++
+	words, likeness, order := wordsOf(f.Path), make([]int, len(m.bases)), make([]int, len(m.bases))
+	for i, base := range m.bases {
+		likeness[i], order[i] = 2*pathLikeness(words, m.words[i]), i
+		if base.Size == f.Size {
+			likeness[i]++
 		}
-		return n
 	}
 	if p := m.byTensor(f, func(int) int { return 0 }); len(Request(p).Bases()) > 0 {
 		// An optimizer's moments can have the same names as the weights, and then only the paths tell them apart.
-		return slices.CompactFunc([]Plan{p, m.byTensor(f, likenessOf)}, slices.Equal)
-	}
-	likeness, order := make([]int, len(m.bases)), make([]int, len(m.bases))
-	for i := range m.bases {
-		likeness[i], order[i] = likenessOf(i), i
+		return slices.CompactFunc([]Plan{p, m.byTensor(f, func(base int) int { return likeness[base] })}, slices.Equal)
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(likeness[b], likeness[a]) })
 	order = slices.DeleteFunc(order, func(i int) bool {

@@ -23,8 +23,7 @@ const (
 	indexedPerByte = 1 << 15
 	// indexedChunk is the mean size of chunks that an index has room for. The real mean is a sixth more.
 	indexedChunk = 55 << 10
-	// listWithin bounds the catalog's answers. The index itself may take longer, since its tables may have to come from the hosts.
-	listWithin  = 5 * time.Second
+	// indexWithin is longer than a listing may take, since the tables may have to come from the hosts.
 	indexWithin = time.Minute
 	// idleAfter is how long after its last use an index gives way to another.
 	idleAfter = 30 * time.Second
@@ -107,15 +106,14 @@ func (p *Planner) indexFor(to indexKey, size int64) *index {
 	if x := p.indexes.find(to, func(x *index) bool { return time.Since(x.began) < stalePerGB*time.Duration(x.size/1e9) }); x != nil {
 		return x
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), listWithin)
-	defer cancel()
 	fresh := &index{began: time.Now(), used: time.Now(), ready: make(chan struct{})}
-	for _, f := range p.previous(ctx, to.Target, to.kind) {
+	listed, err := p.listings.share(to, func(ctx context.Context) []*file { return p.previous(ctx, to.Target, to.kind) })
+	for _, f := range listed {
 		if indexMemory(fresh.size+f.Size, len(fresh.files)+1) <= 2*p.indexes.room.Share() {
-			fresh.files, fresh.size = append(fresh.files, f), fresh.size+f.Size
+			fresh.files, fresh.size = append(fresh.files, new(*f)), fresh.size+f.Size
 		}
 	}
-	if ctx.Err() != nil { // The list may have been cut short, so an index from before the delay is better.
+	if err != nil { // The list may have been cut short, so an index from before the delay is better.
 		if x := p.indexes.find(to, func(*index) bool { return true }); x != nil {
 			return x
 		}

@@ -35,13 +35,14 @@ type Planner struct {
 	Config
 	budget    *memory.Budget
 	indexes   indexes
+	listings  listings
 	searching chan struct{} // has an element for each search of a staged bundle
 }
 
 // New returns a Planner.
 func New(cfg Config) *Planner {
 	return &Planner{Config: cfg, searching: make(chan struct{}, lateSearches), budget: memory.NewBudget(cfg.Memory / 3),
-		indexes: indexes{room: fair.NewPool(cfg.Memory / 3 * 2), byKey: map[indexKey]*index{}}}
+		indexes: indexes{room: fair.NewPool(cfg.Memory / 3 * 2), byKey: map[indexKey]*index{}}, listings: listings{turns: fair.NewPool(listingsAtOnce)}}
 }
 
 func (p *Planner) isOff() bool { return p == nil || !p.Cluster.Has(catalog.BundlesMayBePatched) }

@@ -31,7 +31,7 @@ const (
 	// A patch of less than sparseShare of its file is cut into the longest pieces, so that requests do not cost more than
 	// their bytes. Any other has pieces of densePieceLen, which pass from peer to peer sooner.
 	sparseShare, densePieceLen = 0.04, 4 << 20
-	// memoryPerTensor is what a matcher needs for each tensor of a file.
+	// memoryPerTensor is what a matcher needs for each tensor of a file, beside its text.
 	memoryPerTensor = 512
 )
 
@@ -140,6 +140,7 @@ func (p *patcher) match(ctx context.Context, target namedFile, held *heldFiles) 
 	if err != nil {
 		return nil, err
 	}
+	defer memory.Done(ctx, textOf(tensors))
 	var alike []patch.File
 	layout := pullpatch.LayoutOf(tensors)
 	for _, f := range held.all {
@@ -205,12 +206,20 @@ func (f namedFile) described(tensors []safetensors.Tensor) patch.File {
 	return patch.File{ID: f.SHA256.String(), Path: f.path, Size: f.Size, Tensors: tensors}
 }
 
-// tensors returns none for a file that is not safetensors.
+// tensors returns none for a file that is not safetensors. The memory of their text stays in use.
 func (p *patcher) tensors(ctx context.Context, f files.Located) ([]safetensors.Tensor, error) {
 	src := &headerReader{ctx: ctx, patcher: p, file: f}
 	tensors, _ := safetensors.ReadTensors(src, f.Size)
 	memory.Done(ctx, src.reserved)
-	return tensors, src.err
+	return tensors, cmp.Or(src.err, memory.Use(ctx, textOf(tensors)))
+}
+
+// textOf is the length of the tensors' names, dtypes and shapes, which a header may make as long as it likes.
+func textOf(tensors []safetensors.Tensor) (n int64) {
+	for _, t := range tensors {
+		n += int64(len(t.Name) + len(t.Dtype) + len(t.Shape))
+	}
+	return n
 }
 
 // headerReader reads a file's header, and reserves the memory to parse it.

@@ -15,6 +15,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/fair"
 	"granary/internal/format/patch"
 	"granary/internal/format/pullpatch"
@@ -74,10 +75,22 @@ func (c *call) plans() error {
 	if err := api.ReadJSON(c.w, c.Request, maxAskLen, &ask); err != nil {
 		return err
 	}
+	if err := checkLimits(ask); err != nil {
+		return err
+	}
+	return memory.Repeatable(c.Request.Context(), func() error { return c.answer(ask) })
+}
+
+func checkLimits(ask pullpatch.Ask) error {
 	if max(len(ask.Wanted), len(ask.Held)) > pullpatch.MaxFiles {
 		return api.Invalid("a request can name at most %d wanted files, and as many held ones", pullpatch.MaxFiles)
 	}
-	return memory.Repeatable(c.Request.Context(), func() error { return c.answer(ask) })
+	for _, f := range slices.Concat(ask.Wanted, ask.Held) {
+		if len(f.Path) > trees.MaxPath {
+			return api.Invalid("path %.100q is too long: the limit is %d bytes", f.Path, trees.MaxPath)
+		}
+	}
+	return nil
 }
 
 func (c *call) answer(ask pullpatch.Ask) error {
