@@ -12,7 +12,7 @@ const (
 	slowestUsual = 100 << 10
 	// mostStretch covers links of under 1 kB a second.
 	mostStretch = 256
-	// longestSilence ends a check's read that brings no byte, and does not stretch: hosts that stall look like slow links.
+	// longestSilence ends a check's read, or a host's last try at any read, that brings no byte, and does not stretch: hosts that stall look like slow links.
 	longestSilence = time.Minute
 	// The stretch follows the median of the hosts that were used last: at most pacesKept, and at least pacesNeeded.
 	pacesKept, pacesNeeded = 30, 10

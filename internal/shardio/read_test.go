@@ -114,6 +114,16 @@ func TestReadNeedsOnlyTenGoodBlocksOfEachStripe(t *testing.T) {
 	}
 }
 
+func TestTheOnlyHostsAreReadThoughTheyAnswerLate(t *testing.T) {
+	r := newRig(t, 30)
+	g, stored := r.placeNew(testBody)
+	for i := range 22 {
+		r.hostOf(g, i).Set(sim.Change{Latency: new(12 * time.Second)})
+	}
+	r.forget()
+	r.expectRead(g, stored, 70_000, 100)
+}
+
 func TestNineShardsAreUnreadable(t *testing.T) {
 	r := newRig(t, 30)
 	g, stored := r.placeNew(testBody)

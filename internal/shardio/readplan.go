@@ -196,7 +196,7 @@ func (r *reading) openCovering(ctx context.Context, s int) bool {
 }
 
 // breakStalls cancels the streams that have long been silent, so that their hosts can be asked again. It is for
-// when no other shard is left to ask.
+// when no other shard is left to ask. A host's last try gets all the patience there is, since it may only be slow to answer.
 func (r *reading) breakStalls(now time.Time) {
 	patience := 0.5 + 4*r.slowestAnswer
 	if r.slowestAnswer == 0 {
@@ -206,8 +206,12 @@ func (r *reading) breakStalls(now time.Time) {
 		if shard.stream == nil {
 			continue
 		}
-		t := shard.stream.progress(now)
-		if t.silence > min(patience*float64(shard.strikes[shard.stream.at]+1), 10)+t.gap() {
+		t, try := shard.stream.progress(now), shard.strikes[shard.stream.at]+1
+		limit := min(patience*float64(try), max(10, 2*r.slowestAnswer))
+		if try >= maxStrikes {
+			limit = longestSilence.Seconds()
+		}
+		if t.silence > limit+t.gap() {
 			shard.stream.cancel(errStalled)
 		}
 	}
