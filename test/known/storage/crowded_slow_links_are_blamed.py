@@ -6,8 +6,8 @@ Right: no host is sick and nothing is lost. --control is the same without TLS.
 
 import asyncio
 import contextlib
+import multiprocessing
 import socket
-import threading
 import time
 
 from rig import BIN, CONTROL, SMALL, Cluster, RigError, finish, main, say, wait
@@ -17,22 +17,24 @@ PUSH = f"""import os, huggingface_hub as hub
 hub.create_repo("m")
 for i in range({BUNDLES}):
     hub.upload_file(path_or_fileobj=os.urandom(200_000), path_in_repo=f"{{i}}.dat", repo_id="admin/m")"""
-slow, loop = threading.Event(), asyncio.new_event_loop()
+processes = multiprocessing.get_context("fork")
+slow = processes.Value("b", False, lock=False)
 
 
 def proxy(url):
-    """Connections share the host's uplink fairly, in slices of 250 bytes. Short replies go first, as under fq_codel."""
+    """Connections share the host's uplink fairly, in slices of 250 bytes. Short replies go first, as under fq_codel.
+    Each proxy is a process, since together they need more files than one may be allowed to open."""
     free = 0.0
 
     async def relay(source, target, unbroken, is_reply):
         nonlocal free
         with contextlib.suppress(OSError):
-            while data := await source.read(250 if is_reply and slow.is_set() else 4096):
+            while data := await source.read(250 if is_reply and slow.value else 4096):
                 unbroken[0] = unbroken[0] + len(data) if is_reply else 0
-                if is_reply and slow.is_set():
-                    free = max(free, loop.time()) + len(data) / RATE
+                if is_reply and slow.value:
+                    free = max(free, time.monotonic()) + len(data) / RATE
                     if unbroken[0] > 3000:
-                        await asyncio.sleep(free - loop.time())
+                        await asyncio.sleep(free - time.monotonic())
                 target.write(data)
                 await target.drain()
 
@@ -40,20 +42,22 @@ def proxy(url):
         with contextlib.suppress(OSError):
             from_host, to_host = await asyncio.open_connection("127.0.0.1", int(url.rsplit(":", 1)[1]))
             unbroken = [0]
-            both = [loop.create_task(relay(from_caller, to_host, unbroken, False)), loop.create_task(relay(from_host, to_caller, unbroken, True))]
+            both = [asyncio.create_task(relay(from_caller, to_host, unbroken, False)), asyncio.create_task(relay(from_host, to_caller, unbroken, True))]
             await asyncio.wait(both, return_when=asyncio.FIRST_COMPLETED)
             for task in both:
                 task.cancel()
             to_host.close()
         to_caller.close()
 
+    async def run():
+        await (await asyncio.start_server(serve, sock=listener)).serve_forever()
+
     listener = socket.create_server(("127.0.0.1", 0))
-    asyncio.run_coroutine_threadsafe(asyncio.start_server(serve, sock=listener), loop).result()
+    processes.Process(target=lambda: asyncio.run(run()), daemon=True).start()
     return f"{url.rsplit(':', 1)[0]}:{listener.getsockname()[1]}"
 
 
 def test(c):
-    threading.Thread(target=loop.run_forever, daemon=True).start()
     urls = {n["name"]: n["url"] for n in c.status()["nodes"]}
     c.granary("host", "add", *(f"{name}={proxy(urls[name])}" for name in c.names("host")[5:]))
     push = c.python(PUSH, check=False)
@@ -62,7 +66,7 @@ def test(c):
     if push.returncode or not wait(lambda: not c.status()["bundles"]["staged"], 40):
         return True, "the race was missed: the bundles were not placed in time"
     c.granary("fsck", "--deep")
-    slow.set()
+    slow.value = True
     time.sleep(1)
     fsck = c.spawn([BIN, "fsck", "--deep"])
     last, began = None, time.time()
