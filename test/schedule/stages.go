@@ -72,9 +72,12 @@ func inCatalog(pkg string) bool {
 	return strings.HasPrefix(pkg, "granary/internal/catalog") && pkg != "granary/internal/catalog/remote"
 }
 
+// retention is tested by replaying thousands of jobs, each on one goroutine, so it is among the simulations.
+const retention = "granary/internal/catalog/repos/retention"
+
 func catalog() ([]job, error) {
 	all, err := words("go", "list", "./internal/catalog/...")
-	return []job{goTest("all", append(slices.DeleteFunc(all, func(pkg string) bool { return !inCatalog(pkg) }), "-race")...)}, err
+	return []job{goTest("all", append(slices.DeleteFunc(all, func(pkg string) bool { return !inCatalog(pkg) || pkg == retention }), "-race")...)}, err
 }
 
 // simulations would take too long under the race detector.
@@ -82,6 +85,7 @@ func simulations() ([]job, error) {
 	return []job{
 		goTest("orders", "./internal/catalog/interleave", "-run=RandomOrders", "-orders=3000"),
 		goTest("largest", "./internal/catalog", "-run=LargestFile|LargeHonest"),
+		goTest("retention", retention),
 		goTest("plans", "./internal/client/pull/swarm/plan"),
 		goTest("planted", "./test/faults", "-run="+plantedBuilds),
 	}, nil
