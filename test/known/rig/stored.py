@@ -45,6 +45,15 @@ def shards(c):
     return found
 
 
+def shards_of(c, generation):
+    return [path for path in shards(c) if os.path.basename(path).startswith(format(generation, "016x"))]
+
+
+def lost_paths(c):
+    """Runs fsck, and returns the paths of the files that it calls lost."""
+    return sorted(p["path"] for p in json.loads(c.granary("fsck", "--json", check=False).stdout)["problems"] or [] if p["lost"])
+
+
 def on_hosts(c):
     """Returns how many MB the hosts hold."""
     return sum(shards(c).values()) / 1e6
