@@ -36,6 +36,7 @@ type File struct {
 	Bundles []struct {
 		Hash, State    string
 		Generation     uint64
+		Size           int64
 		Stagers, Hosts []string
 		Patch          struct{ Carriers []struct{ Generation uint64 } }
 	}

@@ -118,6 +118,24 @@ func (c storing) takeShards(gen uint64) contents {
 	return shards
 }
 
+func TestASalvageBringsBackNoChunkThatCompactionDropped(t *testing.T) {
+	c := startStoring(t, "--gc-grace="+grace.String())
+	_, _, want := halfDead(t, c.Cluster, 4)
+	if r := collect(t, c.Cluster); r.CompactedBundles != 1 { // the old generation stays until the next pass
+		t.Fatalf("the pass did %+v", r)
+	}
+	must(t, c.Sim("drop-caches"))
+	compacted, err := c.Inspect(repo, "weights.bin")
+	must(t, err)
+	c.takeShards(compacted.Bundles[0].Generation)
+	c.servesAfterFsck(want)
+	saved, err := c.Inspect(repo, "weights.bin")
+	must(t, err)
+	if before, after := compacted.Bundles[0], saved.Bundles[0]; after.Generation == before.Generation || after.Size > before.Size {
+		t.Errorf("the compacted bundle was %+v, and the salvaged one is %+v", before, after)
+	}
+}
+
 func TestALostPackCountsOnlyWhileAFileUsesItsPatch(t *testing.T) {
 	c := startStoring(t)
 	base, _ := c.pushBase()

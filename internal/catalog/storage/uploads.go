@@ -68,7 +68,9 @@ func (c RecordUpload) Apply(tx *catalog.Tx) (out Uploaded, _ error) {
 	}
 	b, exists := bundles.Get(tx.View, hash[:])
 	compacted := len(b.Chunks.Dropped) > 0
-	b.wantEveryChunk(tx, hash)
+	if compacted || !isSalvage(tx, c.User) {
+		b.wantEveryChunk(tx, hash)
+	}
 	winner := CurrentGeneration(tx.View, hash)
 	if standing := Assess(tx.View, winner).Standing(); compacted || standing < ToRead || tx.Has(catalog.UploadsMendWeakBundles) && standing < ToKeepSent {
 		fresh := mergeOutcome(tx.View, Generation{Ref: c.Ref, Key: c.Key}, o)
@@ -96,11 +98,16 @@ func (b *bundleRow) wantEveryChunk(tx *catalog.Tx, hash xet.Hash) {
 	}
 }
 
+// isSalvage reports whether an upload is the leader's, which no manifest follows.
+func isSalvage(tx *catalog.Tx, user catalog.UserID) bool {
+	return user == 0 && tx.Has(catalog.LostFilesAreSalvaged)
+}
+
 // noteUpload records that a user has sent the bundle whose generation this now is.
 func noteUpload(tx *catalog.Tx, ref bundle.Ref, user catalog.UserID, single bool) {
 	reviveBundle(tx, ref.Hash)
-	if user == 0 && tx.Has(catalog.LostFilesAreSalvaged) {
-		return // The leader has salvaged it.
+	if isSalvage(tx, user) {
+		return
 	}
 	noteSender(tx, ref, user)
 	if single {

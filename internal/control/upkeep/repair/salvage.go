@@ -198,13 +198,17 @@ func (s *salvage) findLost(v *catalog.View, gens []uint64) {
 	}
 }
 
-// saveBundle stores a lost bundle again, if all its chunks can be found.
+// saveBundle stores a lost bundle again, if all its chunks can be found. Those that compaction has dropped may be a purged file's,
+// so they do not count as found.
 func (s *salvage) saveBundle(ctx context.Context, ref bundle.Ref) error {
-	if err := s.tenure.Read(func(v *catalog.View) { s.isLost[ref.Hash] = storage.StandingOf(v, ref.Hash) == storage.Lost }); err != nil || !s.isLost[ref.Hash] {
+	var dropped bundle.ChunkSet
+	if err := s.tenure.Read(func(v *catalog.View) {
+		s.isLost[ref.Hash], dropped = storage.StandingOf(v, ref.Hash) == storage.Lost, storage.ChunksOf(v, ref.Hash).Dropped
+	}); err != nil || !s.isLost[ref.Hash] {
 		return err // A patched bundle comes back with its carriers.
 	}
 	left, all := s.remainsOf(ctx, ref.Hash), bundle.Chunks(0, ref.Chunks())
-	if !left.has(all) {
+	if len(dropped) > 0 || !left.has(all) {
 		s.left[ref.Hash] = left.chunks
 		return nil
 	}
