@@ -32,7 +32,7 @@ def test(c):
     if status != 200:
         raise RigError(f"the download got {status}")
     now = [files[0] for files in steps].index(got)
-    return now == len(steps) - 1, f"the ranks of step 0 were run again and exited with {codes}, and main went from step 3 to step {now}"
+    return now == len(steps) - 1, f"the ranks of step 0 were run again and exited with {codes}, and main is at step {now} of 0 to 3"
 
 
 main(test, Deployment(hosts=1))
