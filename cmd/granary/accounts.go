@@ -213,11 +213,19 @@ func (c *orgMembers) Run(ctx context.Context) error {
 
 type tokenCreate struct {
 	admincall.Client
-	User     string        `arg:"" name:"name" help:"The user or service account that the token stands for."`
-	ReadOnly bool          `help:"The token can change nothing."`
-	Scope    []string      `placeholder:"OWNER[/NAME]" sep:"none" help:"Open only this owner's repositories, or this one. Write a dataset as datasets/OWNER/NAME, and a bucket as buckets/OWNER/NAME. Repeat it for more."`
-	Expires  time.Duration `placeholder:"TIME" help:"How long the token lasts, such as 720h (default: for ever)."`
-	Label    string        `default:"cli" help:"What the token is for."`
+	User     string         `arg:"" name:"name" help:"The user or service account that the token stands for."`
+	ReadOnly bool           `help:"The token can change nothing."`
+	Scope    []string       `placeholder:"OWNER[/NAME]" sep:"none" help:"Open only this owner's repositories, or this one. Write a dataset as datasets/OWNER/NAME, and a bucket as buckets/OWNER/NAME. Repeat it for more."`
+	Expires  *time.Duration `placeholder:"TIME" help:"How long the token lasts, such as 720h (default: for ever)."`
+	Label    string         `default:"cli" help:"What the token is for."`
+}
+
+// Validate refuses a lifetime of zero, which the hub would take for no end.
+func (c *tokenCreate) Validate() error {
+	if c.Expires != nil && *c.Expires <= 0 {
+		return errors.New("--expires must be more than zero; leave it out for a token that lasts for ever")
+	}
+	return nil
 }
 
 func (c *tokenCreate) Run(ctx context.Context) error {
@@ -225,7 +233,11 @@ func (c *tokenCreate) Run(ctx context.Context) error {
 	if len(c.Scope) > 0 {
 		route = admin.CreateScopedTokenRoute
 	}
-	t, err := admincall.Call(ctx, c.Client, route, admin.NewToken{User: c.User, Name: c.Label, ReadOnly: c.ReadOnly, Lifetime: c.Expires, Scope: c.Scope})
+	token := admin.NewToken{User: c.User, Name: c.Label, ReadOnly: c.ReadOnly, Scope: c.Scope}
+	if c.Expires != nil {
+		token.Lifetime = *c.Expires
+	}
+	t, err := admincall.Call(ctx, c.Client, route, token)
 	return confirm(err, "%s", t.Secret)
 }
 

@@ -33,12 +33,13 @@ const (
 
 // checkCallers notes which version each caller supports, and refuses a caller that does not
 // support the cluster's. Such a node would misread the catalog, or apply the log differently.
-// It may still ask who leads, because only the leader's refusal makes it stop and say why.
+// It may still ask who leads and how the nodes are, because only the leader's refusal makes it stop and say why.
 func (n *Node) checkCallers(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		supports := rpc.CallerSupports(r)
 		n.callers.Store(rpc.Caller(r), lastCall{catalog.Version(supports), time.Now()})
-		if version := n.Raft.Version(); supports < version && r.URL.Path != string(remote.ClaimMethod) {
+		onlyLooks := r.URL.Path == string(remote.ClaimMethod) || r.URL.Path == string(consensus.ReadStatus)
+		if version := n.Raft.Version(); supports < version && !onlyLooks {
 			http.Error(w, fmt.Sprintf("the cluster is at version %d, and this release supports only %d: install a newer one", version, supports), http.StatusUpgradeRequired)
 			return
 		}

@@ -6,6 +6,7 @@ package repos
 import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/storage"
 )
 
 // ownersInDoubt has one row from a Withhold until ConfirmOwners.
@@ -14,6 +15,11 @@ var ownersInDoubt = catalog.NewNamesTable[struct{}](0x6d).AddedIn(catalog.V7)
 func init() {
 	catalog.RegisterQuery(catalog.V7, "MayLackOwners", MayLackOwners{})
 	catalog.RegisterCommand(catalog.V7, "ConfirmOwners", ConfirmOwners{})
+	catalog.OnReaching(catalog.LossesPauseMirrors, func(tx *catalog.Tx) {
+		if storage.LossAwaitsOperator(tx.View) { // it may have been accepted in the middle of the upgrade
+			ownersInDoubt.Put(tx, nil, struct{}{})
+		}
+	})
 }
 
 // MayLackOwners asks whether accounts may have been lost and not added again. It may be cached by Versions.Names.

@@ -48,6 +48,17 @@ func TestALossAtAnEarlierVersionMakesNothingPrivateLater(t *testing.T) {
 	}
 }
 
+func TestALossJustBeforeTheUpgradePausesMirrors(t *testing.T) {
+	for loss, paused := range map[consensus.Loss]bool{{}: false, {Era: 1, Version: int(catalog.V6)}: true} {
+		r := catalogtest.NewAt(t, catalog.V6)
+		applyEntries(r, recovery.LeaveGap(1, loss, r.DB))
+		catalogtest.Do(r, catalog.RaiseVersion{To: catalog.Latest})
+		if catalogtest.Ask(r, repos.MayLackOwners{}) != paused {
+			t.Errorf("after %+v, that mirrors are paused should be %t", loss, paused)
+		}
+	}
+}
+
 func TestAnAcceptedLossMakesEverythingPrivateOnce(t *testing.T) {
 	const many = 2*accounts.WithheldInStep + 10
 	r := catalogtest.New(t)

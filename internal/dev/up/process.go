@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -35,8 +36,10 @@ func spawn(m *member, binary, config, log string) (*process, error) {
 	cmd := exec.Command(binary, "node", m.Role, "--config", config)
 	cmd.Stdout, cmd.Stderr = out, out
 	cmd.SysProcAttr = linux.Dependent()
+	// That variable is the default folder of one node, and these have folders of their own.
+	cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "GRANARY_DIR=") })
 	if m.Role == "host" {
-		cmd.Env = append(os.Environ(), "GOMAXPROCS=2") // thousands of hosts may share this machine
+		cmd.Env = append(cmd.Env, "GOMAXPROCS=2") // thousands of hosts may share this machine
 	}
 	if err := cmd.Start(); err != nil {
 		return nil, err
