@@ -37,13 +37,14 @@ type releaseCmd struct {
 	repoType
 	Back    bool          `xor:"kind" help:"Withdraw the present release, and return to the one before it."`
 	Prepare bool          `xor:"kind" help:"Leave the tag, and have its followers fetch and check the revision beside the live one."`
+	Force   bool          `help:"Release a revision although it has no weights, or older ones beside the newest."`
 	Wait    bool          `help:"Return once every follower has switched or prepared. Fail if some do not, naming them, or if there is none."`
 	Timeout time.Duration `default:"1h" placeholder:"TIME" help:"The longest to --wait for followers that are still at work (default: 1h)."`
 	JSON    bool          `help:"Print the state of the tag and its followers as JSON."`
 }
 
 func (*releaseCmd) Help() string {
-	return "It finds the hub and the token as hf does. It refuses a revision that lacks a shard or has only part of an upload."
+	return "It finds the hub and the token as hf does. It refuses a revision that lacks a shard, has only part of an upload, or would leave servers with old weights or none."
 }
 
 func (c *releaseCmd) Validate() error {
@@ -103,7 +104,7 @@ func (c *releaseCmd) status(ctx context.Context, hub *hubcall.Client) (status ro
 
 // release changes the tag unless somebody else has since it was seen, and returns the commit that was released or prepared.
 func (c *releaseCmd) release(ctx context.Context, hub *hubcall.Client, seen rollout.TagStatus) (string, error) {
-	done, err := hub.Release(ctx, progress.Release{Tag: c.Tag, Revision: c.Revision, Back: c.Back, Prepare: c.Prepare,
+	done, err := hub.Release(ctx, progress.Release{Tag: c.Tag, Revision: c.Revision, Back: c.Back, Prepare: c.Prepare, Force: c.Force,
 		SeenCommit: seen.Live.Commit, SeenSerial: seen.Serial, Request: rand.Uint64() | 1})
 	switch {
 	case err != nil || c.JSON:

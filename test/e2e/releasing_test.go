@@ -235,6 +235,24 @@ func TestAFollowerThatIsSlowerThanTheReleasesStillAdvances(t *testing.T) {
 	server.next(versions[3])
 }
 
+func TestAReleaseThatWouldLeaveServersWithoutTheModelNeedsForce(t *testing.T) {
+	c := start(t)
+	contents{"README.md": []byte("a card")}.publish(t, c, repo)
+	granary(t, c, "release", repo, "empty", "main")
+	files := contents{"pytorch_model.bin": noise(1, 100)}
+	files.publish(t, c, repo)
+	live := releaseProd(t, c, "main").Live.Commit
+	files["pytorch_model-00001-of-00001.bin"] = noise(2, 100)
+	files.publish(t, c, repo)
+	for revision, why := range map[string]string{"empty": "has no weights", "main": `may open "pytorch_model.bin"`} {
+		_, err := c.Granary("release", repo, "prod", revision)
+		refused(t, err, why)
+	}
+	if releaseProd(t, c).Live.Commit != live || releaseProd(t, c, "main", "--force").Live.Commit == live {
+		t.Error("the tag is to move only with --force")
+	}
+}
+
 func TestAReleaseThatWaitsForNobodyFails(t *testing.T) {
 	c := start(t)
 	shardedStep(1, 1).publish(t, c, repo)

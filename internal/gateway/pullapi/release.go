@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"sync"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/releasing"
@@ -104,6 +105,10 @@ func (c *call) releaseOnce(req progress.Release, tag releasing.Tag) (done releas
 	if !req.Back && at.ID != tag.Prepared && c.repo.Type == repos.Model {
 		if err := checkNoShardIsMissing(reader, at); err != nil {
 			return done, err
+		} else if !req.Force && at.ID != tag.Commit {
+			if err := checkServersGetTheModel(reader, at, tag.Commit); err != nil {
+				return done, err
+			}
 		}
 	}
 	err = purge.IfWhole(reader, c.repo, at.ID.String(), func(_ string, purges int) (err error) {
@@ -149,4 +154,52 @@ func checkNoShardIsMissing(reader reporead.Reader, at revisions.Commit) error {
 		return api.Invalid("%s is not a whole checkpoint, so it cannot be released: %s", at.ID, gap.Text)
 	}
 	return nil
+}
+
+// checkServersGetTheModel refuses a commit that would leave servers with old weights, or with none. live is what they have, or zero.
+func checkServersGetTheModel(reader reporead.Reader, at revisions.Commit, live gitobj.Oid) error {
+	served := map[string]catalog.SHA256{}
+	if live != (gitobj.Oid{}) {
+		commit, err := api.Fresh(reader.Lookup, revisions.Resolve{Repo: reader.Repo, Rev: live.String()})
+		if err != nil {
+			return err
+		}
+		entries, err := reader.AllFiles(commit, reporead.EntryMemory)
+		if err != nil {
+			return err
+		}
+		for e := range entries {
+			served[e.Name] = e.SHA256
+		}
+	}
+	entries, err := reader.AllFiles(at, 2*reporead.EntryMemory) // with room for what is served
+	if err != nil {
+		return err
+	}
+	files := map[string]checkpoint.Age{}
+	for e := range entries {
+		files[e.Name] = checkpoint.Age{Written: e.Seq, Served: served[e.Name] == e.SHA256}
+	}
+	const orForce = "or give --force if this is meant"
+	isContent := func(name string) bool { return name != trees.AttributesPath && name != repos.CardPath }
+	for _, matters := range []func(string) bool{checkpoint.IsWeights, isContent} {
+		if had := firstPath(served, matters); had != "" && firstPath(files, matters) == "" {
+			return api.Invalid("%s has no weights, so servers would lose %q and get nothing in its place. "+
+				"Release the branch or commit that the model was pushed to, %s", at.ID, had, orForce)
+		}
+	}
+	if outdated := checkpoint.Outdated(files); outdated != "" {
+		return api.Invalid("%s has the weights of two pushes: %s. Delete the older ones, as a push with --delete '*' does, %s", at.ID, outdated, orForce)
+	}
+	return nil
+}
+
+// firstPath returns the least of the paths that are wanted, or "".
+func firstPath[V any](files map[string]V, wanted func(string) bool) (first string) {
+	for name := range files {
+		if (first == "" || name < first) && wanted(name) {
+			first = name
+		}
+	}
+	return first
 }

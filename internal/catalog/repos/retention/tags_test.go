@@ -112,7 +112,7 @@ func TestWhatATagHolds(t *testing.T) {
 		"its last three commits":                   {last, "1 2 3 4 wait pass", "2346", "32"},
 		"the same commit counts once":              {last, "1 2 3 3 2 3 wait pass", "1236", "21"},
 		"a rollback":                               {last, "1 2 3 4 2 wait pass", "2346", "43"},
-		"a move by an undo":                        {last, "1 2 3 4 undo wait pass", "2346", "42"},
+		"a move by an undo":                        {last, "1 2 3 4 undo wait pass", "236", "2"},
 		"a pass before it is made again":           {last, "1 2 3 delete pass", "1236", "321"},
 		"deleted for good":                         {last, "1 2 3 delete wait pass", "6", ""},
 		"a dry run looks past the deletion":        {retention.Expiry{Rule: last.Rule, Eventually: true}, "1 2 delete", "6", "21"},

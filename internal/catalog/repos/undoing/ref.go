@@ -3,6 +3,7 @@ package undoing
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos/browsing"
@@ -15,6 +16,7 @@ import (
 	"granary/internal/catalog/repos/threads"
 	"granary/internal/catalog/repos/trash"
 	"granary/internal/catalog/repos/trees"
+	"granary/internal/format/gitobj"
 	"granary/internal/format/refname"
 )
 
@@ -45,6 +47,10 @@ func (u *step) undoRef() (done bool, err error) {
 				return false, err
 			}
 		}
+		if u.As == "" && !u.Force && tx.Has(catalog.UndosRespectLaterReleases) && u.wasDeletedLater() {
+			return false, catalog.Refuse(catalog.Exists, "the %s %s has been deleted since: undo that first, give another name with --as, "+
+				"or bring it back at %.12s all the same with --force", kind, name, ref.Commit)
+		}
 	case exists && needsForce && now.Commit != u.Undoing.Left && now.Commit != ref.Commit && !u.Force:
 		return false, catalog.Refuse(catalog.Exists, "the %s %s has changed since: give another name with --as, or move it back all the same with --force", kind, name)
 	case exists && now != ref:
@@ -72,6 +78,10 @@ func (u *step) undoRef() (done bool, err error) {
 	if done, err = u.reviveTree(head.Root, base.Root); !done || err != nil {
 		return false, err
 	}
+	var withdrawn []gitobj.Oid
+	if exists && kind == "tag" && tx.Has(catalog.UndosRespectLaterReleases) {
+		withdrawn = u.withdrawnReleases(now)
+	}
 	if exists {
 		revisions.SetRef(tx, u.Repo, ref)
 	} else if err := revisions.AddRef(tx, &u.Row, ref); err != nil {
@@ -83,7 +93,29 @@ func (u *step) undoRef() (done bool, err error) {
 	revisions.NoteMoved(tx, &u.Row, ref.Name, head)
 	freshness.NoteRefReassigned(tx, u.Repo, ref.Name)
 	u.result = fmt.Sprintf("the %s %s is at %s", kind, name, ref.Commit)
-	return true, trash.SettleRefs(tx, u.User, u.Repo, "move")
+	err = trash.SettleRefs(tx, u.User, u.Repo, "move")
+	for _, commit := range withdrawn {
+		revisions.ForgetEarlier(tx, u.Repo, ref.Name, commit)
+	}
+	return true, err
+}
+
+// wasDeletedLater reports whether the change's ref, which does not exist, went by another change than this one.
+func (u *step) wasDeletedLater() bool {
+	held := revisions.EarlierCommits(u.tx.View, u.Repo, u.Undoing.Ref.Name)
+	return u.Undoing.Left != (gitobj.Oid{}) || len(held) > 0 && held[0] != u.Undoing.Ref.Commit
+}
+
+// withdrawnReleases lists the commits that a tag has had since the one to which the undo returns it. No rollback may go to them.
+// The undo of a rollback withdraws none, since it returns to a release that the tag had let go of.
+func (u *step) withdrawnReleases(now revisions.Ref) []gitobj.Oid {
+	held := revisions.EarlierCommits(u.tx.View, u.Repo, now.Name)
+	if i := slices.Index(held, u.Undoing.Ref.Commit); i >= 0 {
+		return append(held[:i:i], now.Commit)
+	} else if now.Commit != u.Undoing.Left {
+		return append(held[:slices.Index(held, u.Undoing.Left)+1], now.Commit)
+	}
+	return nil
 }
 
 // reviveTree revives the files of a tree that have been purged since the change. The ref would have prevented

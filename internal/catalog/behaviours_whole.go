@@ -1,0 +1,7 @@
+package catalog
+
+const (
+	// UndosRespectLaterReleases has an undo ask for force if its ref was deleted after later changes, and keeps a rollback
+	// from returning to a release that was undone: see undoing/ref.go.
+	UndosRespectLaterReleases = V7
+)

@@ -1,0 +1,73 @@
+package checkpoint
+
+// This file finds weights that an earlier push has left where a loader takes them in place of newer ones.
+
+import (
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+)
+
+// Age says how old one of a revision's files is.
+type Age struct {
+	Written uint64 // a number that rises with each commit, of the one that last changed the file
+	Served  bool   // servers have the same file already
+}
+
+// weightSet is one file of weights, or all the shards that stand for it.
+type weightSet struct {
+	names []string // in order
+	Age            // of the newest of them. The set is served if all of them are.
+}
+
+func (s weightSet) isSafetensors() bool { return path.Ext(s.names[0]) == ".safetensors" }
+
+// hides reports whether a loader takes the set in place of newer weights of its family. Loaders differ on whether they
+// prefer a single file or shards, but all prefer safetensors. One model is often uploaded in both formats, file by file,
+// so safetensors hide the other format only if that is all that is new to the servers.
+func (s weightSet) hides(newer weightSet) bool {
+	return s.Written < newer.Written && (s.isSafetensors() == newer.isSafetensors() || s.isSafetensors() && s.Served && !newer.Served)
+}
+
+// Outdated returns a clause that names weights which a loader would use although they are older than others beside them.
+// It returns "" if there are none. files has the age of each file of a revision, by its path.
+func Outdated(files map[string]Age) string {
+	families := weightSets(files)
+	for _, family := range slices.Sorted(maps.Keys(families)) {
+		var adapters []weightSet
+		if dir, base := path.Split(family); base == "model"+weightsSuffix {
+			if _, configured := files[dir+"adapter_config.json"]; configured {
+				adapters = families[dir+"adapter_model"+weightsSuffix]
+			}
+		}
+		for _, newer := range families[family] {
+			for _, old := range families[family] {
+				if old.hides(newer) {
+					return fmt.Sprintf("a loader may open %s in place of the newer %s", firstOf(old.names), firstOf(newer.names))
+				}
+			}
+			if len(adapters) > 0 && !slices.ContainsFunc(adapters, func(a weightSet) bool { return a.Written >= newer.Written }) {
+				return fmt.Sprintf("a loader applies %s, with its adapter_config.json, to the newer %s", firstOf(adapters[0].names), firstOf(newer.names))
+			}
+		}
+	}
+	return ""
+}
+
+// weightSets groups the weights that are in the usual formats by their Family.
+func weightSets(files map[string]Age) map[string][]weightSet {
+	sets := map[string]weightSet{}
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		if Format(name) == UsualFormat {
+			s, age := sets[ShardSet(name)], files[name]
+			sets[ShardSet(name)] = weightSet{append(s.names, name), Age{max(s.Written, age.Written), age.Served && (s.Served || s.names == nil)}}
+		}
+	}
+	families := map[string][]weightSet{}
+	for _, key := range slices.Sorted(maps.Keys(sets)) {
+		family := Family(sets[key].names[0])
+		families[family] = append(families[family], sets[key])
+	}
+	return families
+}

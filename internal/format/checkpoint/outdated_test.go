@@ -1,0 +1,35 @@
+package checkpoint
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestOutdatedNamesOnlyOldWeightsThatALoaderWouldUse(t *testing.T) {
+	const single, bin, one, two = "model.safetensors", "pytorch_model.bin", "model-00001-of-00002.safetensors", "model-00002-of-00002.safetensors"
+	const adapter, config = "adapter_model.safetensors", "adapter_config.json"
+	old, served, fresh := Age{1, false}, Age{1, true}, Age{2, false}
+	for name, c := range map[string]struct {
+		files  map[string]Age
+		blames string
+	}{
+		"shards over a single file":          {map[string]Age{single: old, one: fresh, two: old}, single},
+		"a single file over shards":          {map[string]Age{single: fresh, one: old, two: old}, one},
+		"both in one commit":                 {map[string]Age{single: old, one: old, two: old}, ""},
+		"one shard changes":                  {map[string]Age{one: served, two: fresh}, ""},
+		"another folder":                     {map[string]Age{"a/" + single: old, one: fresh, two: fresh}, ""},
+		"another variant":                    {map[string]Age{"model.fp16.safetensors": old, single: fresh}, ""},
+		"a conversion to safetensors":        {map[string]Age{bin: served, single: fresh}, ""},
+		"both formats, file by file":         {map[string]Age{single: old, bin: fresh}, ""},
+		"only the other format is new":       {map[string]Age{single: served, bin: fresh}, single},
+		"an earlier run's adapter":           {map[string]Age{config: old, adapter: old, single: fresh}, adapter},
+		"an adapter after its base":          {map[string]Age{config: old, adapter: fresh, single: old}, ""},
+		"an adapter that no loader looks at": {map[string]Age{adapter: old, single: fresh}, ""},
+		"a head beside an adapter":           {map[string]Age{config: old, adapter: old, "head.safetensors": fresh}, ""},
+	} {
+		got := Outdated(c.files)
+		if blamed, _, _ := strings.Cut(got, "the newer"); (got == "") != (c.blames == "") || !strings.Contains(blamed, c.blames) {
+			t.Errorf("%s: %q", name, got)
+		}
+	}
+}
