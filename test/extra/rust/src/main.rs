@@ -1,6 +1,7 @@
 //! Uses the hub at HF_ENDPOINT through the hf-hub crate, with its default settings.
 //! With no arguments it makes many calls, and checks that each did what it was asked. Otherwise it makes one: see `call`.
 
+use hf_hub::buckets::{BucketTreeEntry, BucketUpload};
 use hf_hub::repository::{AddSource, RepoTreeEntry};
 use hf_hub::{HFClientSync, HFError, HFResult, RepoTypeModel};
 use std::path::PathBuf;
@@ -15,7 +16,8 @@ fn main() -> HFResult<()> {
     }
 }
 
-/// Runs `get REPO FILE [REVISION]`, `snapshot REPO`, `put REPO FILE PATH` or `put-folder REPO FOLDER [PATTERN-TO-DELETE]`.
+/// Runs `get REPO FILE [REVISION]`, `snapshot REPO`, `put REPO FILE PATH`, `put-folder REPO FOLDER [PATTERN-TO-DELETE]`,
+/// `propose REPO FILE PATH`, `bucket-put BUCKET FILE PATH` or `bucket-ls BUCKET`.
 fn call(hub: &HFClientSync, command: &str, repo: &str, args: &[&str]) -> HFResult<()> {
     let (owner, name) = repo.split_once('/').unwrap();
     let repo = hub.model(owner, name);
@@ -26,6 +28,14 @@ fn call(hub: &HFClientSync, command: &str, repo: &str, args: &[&str]) -> HFResul
         "put" => drop(repo.upload_file().source(AddSource::File(args[0].into())).path_in_repo(args[1]).send()?),
         "put-folder" => {
             drop(repo.upload_folder().folder_path(PathBuf::from(args[0])).maybe_delete_patterns(second.map(|p| vec![p])).send()?)
+        }
+        "propose" => drop(repo.upload_file().source(AddSource::File(args[0].into())).path_in_repo(args[1]).create_pr(true).send()?),
+        "bucket-put" => hub.bucket(owner, name).upload_files().files(vec![BucketUpload::new(args[0], args[1])]).send()?,
+        "bucket-ls" => {
+            for entry in hub.bucket(owner, name).list_tree().recursive(false).send()? {
+                let (BucketTreeEntry::File { path, .. } | BucketTreeEntry::Directory { path, .. }) = entry;
+                println!("{path}");
+            }
         }
         _ => panic!("no such command"),
     }
