@@ -33,7 +33,8 @@ const (
 
 // checkCallers notes which version each caller supports, and refuses a caller that does not
 // support the cluster's. Such a node would misread the catalog, or apply the log differently.
-// It may still ask who leads and how the nodes are, because only the leader's refusal makes it stop and say why.
+// It may still ask who leads, because only the leader's refusal makes it stop and say why. It may also ask how the nodes are,
+// or an old command would take them for dead, and restore beside them.
 func (n *Node) checkCallers(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		supports := rpc.CallerSupports(r)

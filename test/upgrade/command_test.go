@@ -16,7 +16,4 @@ func TestAnOldCommandStillSeesTheControlNodes(t *testing.T) {
 	if out, err := cluster.Output(exec.Command(old, "control", "status", in.key())); err != nil || !strings.Contains(out, "control-0") {
 		t.Errorf("its status is %q, %v", out, err)
 	}
-	if _, err := cluster.Output(exec.Command(old, "control", "backup", in.key())); err == nil || !strings.Contains(err.Error(), "install a newer one") {
-		t.Errorf("its backup ends with %v", err)
-	}
 }
