@@ -85,7 +85,7 @@ func (a Attempt) Matches(reply url.Values) bool {
 
 // httpClient pings over HTTP/2, where a timeout would not end a connection that has gone silent.
 var httpClient = &http.Client{Timeout: 15 * time.Second, Transport: &http.Transport{Proxy: http.ProxyFromEnvironment,
-	IdleConnTimeout: time.Minute, HTTP2: &http.HTTP2Config{SendPingTimeout: 5 * time.Second}}}
+	IdleConnTimeout: time.Minute, HTTP2: &http.HTTP2Config{SendPingTimeout: 5 * time.Second, PingTimeout: 5 * time.Second}}}
 
 func (p *Provider) discover(ctx context.Context) (*oidc.Provider, error) {
 	if found := p.discovered.Load(); found != nil {
