@@ -3,6 +3,7 @@ package bundleread
 // This file readies a stager's Source for the many short reads that making a patch takes, so that none opens a file or waits for another node.
 
 import (
+	"io"
 	"slices"
 
 	"granary/internal/catalog/storage"
@@ -22,8 +23,15 @@ const (
 
 // gathered is what a Source shares with its forks. It does not change while they read.
 type gathered struct {
-	own     map[xet.Hash]*kept.Copy
+	own     map[xet.Hash]ownCopy
 	fetched []run
+}
+
+// ownCopy is a kept.Copy, except in tests.
+type ownCopy interface {
+	io.ReaderAt
+	io.Closer
+	WillRead(off, n int)
 }
 
 // Learn tells the Source and its Reader of current generations that have just been looked up.
@@ -38,12 +46,12 @@ func (s *Source) IndexOf(g storage.Generation) (*pack.Index, error) { return s.r
 // Gather opens this stager's copies of the bundles, and fetches the chunks of the others that reserve finds memory for. The Source
 // and its later forks use those until end is called, which must be done after an error too.
 func (s *Source) Gather(chunks []pack.Base, reserve func(size int64) bool) (end func(), _ error) {
-	own, fetcher := map[xet.Hash]*kept.Copy{}, s.Fork()
+	own, fetcher := map[xet.Hash]ownCopy{}, s.Fork()
 	end = func() {
 		s.gathered = gathered{}
 		fetcher.Close()
 		for _, c := range own {
-			c.Close()
+			go c.Close() // it may wait for a read that hangs
 		}
 	}
 	var far []pack.Base
@@ -88,11 +96,22 @@ func (s *Source) readGathered(r run) []byte {
 		return nil
 	}
 	r.to = min(max(r.table.ChunkAt(off+shortRead), r.from+1), r.to)
-	if next := (off + r.len()) / diskAhead; off/diskAhead != next {
-		c.WillRead((next+1)*diskAhead, diskAhead)
-	}
-	frames := s.room(r.len())
-	if _, err := c.ReadAt(frames, int64(off)); err != nil || r.table.Check(r.from, r.to, frames) != nil {
+	frames, isRead := s.room(r.len()), make(chan bool, 1)
+	// Nothing ends a read of a disk that hangs. It is left behind with its buffer, so that the caller can give back what it holds.
+	go func() {
+		if next := (off + len(frames)) / diskAhead; off/diskAhead != next {
+			c.WillRead((next+1)*diskAhead, diskAhead)
+		}
+		_, err := c.ReadAt(frames, int64(off))
+		isRead <- err == nil && r.table.Check(r.from, r.to, frames) == nil
+	}()
+	select {
+	case ok := <-isRead:
+		if !ok {
+			return nil
+		}
+	case <-s.ctx.Done():
+		s.scratch = nil
 		return nil
 	}
 	disk.Read(s.ctx, len(frames))

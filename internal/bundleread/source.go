@@ -157,6 +157,8 @@ func (s *Source) Frames(hash xet.Hash, from, to int) ([]byte, error) {
 		return nil, err
 	} else if frames := s.readGathered(r); frames != nil {
 		return frames, nil
+	} else if err := s.ctx.Err(); err != nil {
+		return nil, err
 	}
 	r.frames = s.room(r.len())
 	return r.frames, s.reader.readRun(s.ctx, r)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"granary/internal/catalog/storage"
+	"granary/internal/clock"
 	"granary/internal/format/bundle"
 	"granary/internal/hedge"
 	"granary/internal/must"
@@ -82,7 +83,23 @@ func (r *Reader) fromCopies(ctx context.Context, g storage.Generation, t *target
 	ctx, cancel := context.WithCancel(ctx)
 	defer c.runners.Wait()
 	defer cancel()
+	if c.stall == stallAlone {
+		c.runners.Go(func() { c.endIfMoved(ctx, g, cancel) })
+	}
 	return hedge.Run(ctx, c, c.results, hedgeAfter)
+}
+
+// endIfMoved ends a read that stands still, if its generation has been placed or replaced since it was looked up. The
+// copies that could be reached may be gone by then, and the read would wait out stallAlone for one that cannot.
+func (c *race) endIfMoved(ctx context.Context, g storage.Generation, end func()) {
+	for last := c.position(); clock.Sleep(ctx, stallWithShards) == nil; last = c.position() {
+		if c.position() > last {
+			continue
+		}
+		if now, err := c.lookUp(ctx, g.Ref); errors.Is(err, ErrGone) || err == nil && now.Placed {
+			end()
+		}
+	}
 }
 
 // copiesOf lists the staged copies in random order, except that those which are missing or whose stagers are down

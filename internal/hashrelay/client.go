@@ -6,9 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -30,32 +28,19 @@ const (
 
 	// resumeFrom is the size below which hashing is quicker than asking whether it has been done.
 	resumeFrom = 8 << 20
-	// A node that has failed or fallen silent is passed over for leastShun. The time doubles, up to mostShun, if it does so
-	// again soon after.
-	leastShun = 5 * time.Second
-	mostShun  = time.Minute
 )
 
 // Client hashes files for one gateway.
 type Client struct {
 	cluster *remote.Client
 	own     *Worker
-	files   atomic.Int64 // how many are being hashed
-
-	mu      sync.Mutex
-	shunned map[catalog.NodeID]shunning
-}
-
-// shunning is why and since when a node is passed over.
-type shunning struct {
-	since time.Time
-	lasts time.Duration
-	slow  bool // it fell silent, so it would be slow to send its bytes too
+	files   atomic.Int64                // how many are being hashed
+	shunned hedge.Shuns[catalog.NodeID] // A node that was slow would be slow to send its bytes too.
 }
 
 // NewClient returns a Client. own is this gateway's worker.
 func NewClient(cluster *remote.Client, own *Worker) *Client {
-	return &Client{cluster: cluster, own: own, shunned: map[catalog.NodeID]shunning{}}
+	return &Client{cluster: cluster, own: own}
 }
 
 // Resume returns the furthest state that a worker has saved for a file, which is Start if there is none, and the legs
@@ -213,12 +198,12 @@ const stagersFirst = 3
 func (c *Client) rank(leg Leg) (nodes []remote.Member, keeperIsSlow bool) {
 	roster := c.cluster.Roster()
 	nodes = kept.Successors(roster, cmp.Or(leg.near, leg.Refs[0].Gen))
-	keeperIsSlow = len(nodes) > 0 && c.shunning(nodes[0]).slow
+	keeperIsSlow = len(nodes) > 0 && c.shunned.Of(nodes[0].ID).Slow
 	nodes = append(nodes, slices.DeleteFunc(roster.WithRole(storage.Gateway), func(m remote.Member) bool { return !m.Up || m.CutFrom != 0 || c.isSelf(m) })...)
 	var well, shunned []remote.Member
 	before := 0 // how many stagers are well
 	for _, m := range nodes {
-		if c.shunning(m) != (shunning{}) {
+		if c.shunned.Has(m.ID) {
 			shunned = append(shunned, m)
 			continue
 		}
@@ -237,22 +222,5 @@ func (c *Client) shun(m remote.Member, slow bool) {
 	if slow {
 		hedge.LateChecker.Count(1)
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	switch last := c.shunned[m.ID]; {
-	case time.Since(last.since) > 2*last.lasts:
-		c.shunned[m.ID] = shunning{time.Now(), leastShun, slow}
-	case time.Since(last.since) > last.lasts:
-		c.shunned[m.ID] = shunning{time.Now(), min(2*last.lasts, mostShun), slow}
-	}
-}
-
-// shunning returns the zero value unless the node is being passed over.
-func (c *Client) shunning(m remote.Member) shunning {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if s := c.shunned[m.ID]; time.Since(s.since) < s.lasts {
-		return s
-	}
-	return shunning{}
+	c.shunned.Add(m.ID, slow)
 }

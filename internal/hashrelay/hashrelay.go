@@ -6,8 +6,8 @@
 // their table, decodes and hashes them, and returns the new state. A leg is announced some time before its state is
 // known, so the worker reads from its disk, or fetches what it lacks, while the state is elsewhere (load.go).
 //
-// Any worker can run any leg, if it fetches the bytes. So one that fails or falls silent is replaced, from the same
-// state (race.go). Gateways have workers too, which come after the stagers'.
+// Any worker can run any leg, if it fetches the bytes. So one that fails, falls silent or fetches at a crawl gets a spare,
+// from the same state (race.go). Gateways have workers too, which come after the stagers'.
 //
 // A worker remembers the state at the end of each leg under a Mark, which names the file's bytes up to there. Whoever
 // hashes those bytes again goes on from the furthest such state. That is how a check uses the work that was done on a

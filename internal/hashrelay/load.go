@@ -82,7 +82,10 @@ func (l *loading) afterKeeping(do func()) {
 // load has the disk start to read what the shelf has of the leg, and fetches the rest. It takes nothing of the
 // distrusted bundles from the shelf.
 func (l *loading) load(ctx context.Context, distrusted []bundle.Ref) error {
-	ctx = piece.WithProgress(piece.ForUser(ctx), func(int) { l.progress.Add(beatBytes) })
+	ctx = piece.WithProgress(piece.ForUser(ctx), func(n int) {
+		l.progress.Add(beatBytes)
+		l.fetched.Add(int64(n))
+	})
 	if l.job.KeeperIsSlow {
 		ctx = bundleread.WithoutKeeper(ctx, l.job.Refs[0].Gen)
 	}
@@ -153,7 +156,7 @@ func (l *loading) loadTables(ctx context.Context) ([]bundle.Table, error) {
 			tables[i], err = l.table(ctx, l.job.Refs[i])
 			return err
 		}
-		tables[i] = l.loans.read(l.job.Refs[i], 0, nil)
+		tables[i] = l.loans.table(l.job.Refs[i])
 		if tables[i] == nil {
 			return errNotLent
 		}
@@ -249,7 +252,7 @@ func (l *loading) fetchAll(ctx context.Context) error {
 	for _, f := range l.fetches {
 		if !l.isLent(f.ref) {
 			far = append(far, f)
-		} else if l.loans.read(f.ref, f.off, f.data) == nil {
+		} else if !l.loans.read(f) {
 			return errNotLent
 		} else {
 			size -= int64(len(f.data))

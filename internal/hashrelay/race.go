@@ -1,6 +1,7 @@
 package hashrelay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,7 +17,9 @@ import (
 
 	"granary/internal/bundleread"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/hedge"
+	"granary/internal/kept"
 	"granary/internal/rpc"
 )
 
@@ -52,6 +55,9 @@ type race struct {
 	failure error
 	// upgrading says that a node has refused the leg as one of an earlier release does.
 	upgrading bool
+	// sourceIsSlow says that the bytes crawl to a spare too, so more spares would only slow them further.
+	sourceIsSlow bool
+	askedLenders bool
 }
 
 // try is the leg on one node.
@@ -59,11 +65,14 @@ type try struct {
 	node   remote.Member
 	began  time.Time
 	cancel context.CancelFunc
-	heard  atomic.Bool // a beat has come since the last tick
+	heard  atomic.Bool  // a beat has come since the last tick
+	crawl  atomic.Int64 // as in the last beat
 	silent time.Duration
-	late   bool // it has been given a spare
+	late   bool // it has been given a spare, or is not counted on
 	// standsIn says that it is this gateway's own try in place of a slow keeper. It may be waiting for hosts that the keeper would not need.
 	standsIn bool
+	ifLent   bool // see order.OnlyIfLent
+	dropped  bool // it has been cancelled for crawling like another
 
 	state State
 	err   error
@@ -76,6 +85,11 @@ func (c *Client) race(ctx context.Context, leg Leg, from *baton, votes int) (Sta
 	defer cancel()
 	if err := hedge.Run(ctx, r, r.ended, beatEvery); err != nil {
 		return "", err
+	}
+	for _, t := range r.running {
+		if t.crawl.Load() > 0 && !t.dropped {
+			r.shun(t.node, true)
+		}
 	}
 	for state, nodes := range r.results {
 		if state != r.best {
@@ -92,18 +106,26 @@ func (r *race) Done() bool { return len(r.results[r.best]) >= r.votes }
 func (r *race) Plan(ctx context.Context) error {
 	missing := r.votes - len(r.results[r.best])
 	for _, t := range r.running {
-		if !t.late {
+		if !t.late && !t.dropped && (t.crawl.Load() == 0 || r.sourceIsSlow) {
 			missing--
 		}
 	}
-	if lender, _ := r.cluster.Roster().Member(r.leg.Lender); lender.Up && r.shunning(lender) == (shunning{}) {
+	if lender, _ := r.cluster.Roster().Member(r.leg.Lender); lender.Up && !r.shunned.Has(lender.ID) {
 		r.leg.Lender = 0
 		r.start(ctx, lender, order{Leg: r.leg, OnlyIfLent: true})
 	} else if missing > 0 && r.failure == nil {
 		nodes, keeperIsSlow := r.rank(r.leg)
+		keeper, hasKeeper := kept.Keeper(r.cluster.Roster(), cmp.Or(r.leg.near, r.leg.Refs[0].Gen))
+		if hasKeeper && slices.ContainsFunc(r.running, func(t *try) bool { return t.crawl.Load() > 0 }) {
+			// The keeper may be well again, and has the bytes that its stand-in is waiting for.
+			nodes = slices.Insert(slices.DeleteFunc(nodes, func(m remote.Member) bool { return m.ID == keeper.ID }), 0, keeper)
+		}
 		nodes = slices.DeleteFunc(nodes, func(m remote.Member) bool {
 			return slices.ContainsFunc(r.asked, func(asked remote.Member) bool { return asked.ID == m.ID })
 		})
+		if len(nodes) == 0 || nodes[0].ID != keeper.ID {
+			r.askLenders(ctx)
+		}
 		for _, node := range nodes[:min(missing, len(nodes))] {
 			r.start(ctx, node, order{Leg: r.leg, KeeperIsSlow: keeperIsSlow})
 		}
@@ -121,28 +143,48 @@ func (r *race) Plan(ctx context.Context) error {
 	return fmt.Errorf("generation %d: %w", r.leg.Refs[0].Gen, errNoAgreement)
 }
 
-func (r *race) start(ctx context.Context, node remote.Member, o order) {
-	if len(r.asked) >= r.votes {
-		sparesStarted.Inc()
+// askLenders offers an awaited leg of a patched bundle to all gateways, since one may still have the bytes that the client sent.
+// They could not give a second opinion, because a node must not vote twice.
+func (r *race) askLenders(ctx context.Context) {
+	if isPatched := r.leg.near != 0 && r.leg.near != r.leg.Refs[0].Gen; !isPatched || !r.leg.Awaited || r.votes > 1 || r.askedLenders {
+		return
 	}
+	r.askedLenders = true
+	for _, m := range r.cluster.Roster().WithRole(storage.Gateway) {
+		if m.Up || r.isSelf(m) {
+			r.start(ctx, m, order{Leg: r.leg, OnlyIfLent: true}).late = true
+		}
+	}
+}
+
+func (r *race) start(ctx context.Context, node remote.Member, o order) *try {
 	if !o.OnlyIfLent {
+		if len(r.asked) >= r.votes {
+			sparesStarted.Inc()
+		}
 		r.asked = append(r.asked, node)
 	}
 	own, cancel := context.WithCancel(ctx)
-	t := &try{node: node, began: time.Now(), cancel: cancel, standsIn: r.isSelf(node) && o.KeeperIsSlow}
+	t := &try{node: node, began: time.Now(), cancel: cancel, standsIn: r.isSelf(node) && o.KeeperIsSlow, ifLent: o.OnlyIfLent}
 	r.running = append(r.running, t)
 	r.trying.Go(func() {
 		defer cancel()
 		if r.isSelf(node) {
 			t.state, t.err = r.own.runHere(own, o, r.from)
 		} else {
-			t.state, t.err = runThere(own, r.cluster.RPC, node.Peer(), o, r.from, func() { t.heard.Store(true) })
+			t.state, t.err = runThere(own, r.cluster.RPC, node.Peer(), o, r.from, func(crawl int64) {
+				t.heard.Store(true)
+				if t.crawl.Swap(crawl) == 0 && crawl > 0 {
+					hedge.LateChecker.Count(1)
+				}
+			})
 		}
 		select {
 		case r.ended <- t:
 		case <-ctx.Done():
 		}
 	})
+	return t
 }
 
 // Handle takes the result of a try.
@@ -155,7 +197,7 @@ func (r *race) Handle(ctx context.Context, t *try) (replan bool, _ error) {
 			r.best = t.state
 		}
 	case ctx.Err() != nil:
-	case errors.Is(t.err, errNotLent):
+	case t.dropped || t.ifLent && r.isSelf(t.node):
 	case r.isSelf(t.node):
 		r.failure = t.err
 	case !t.late && !errors.Is(t.err, errLegFailed):
@@ -168,6 +210,7 @@ func (r *race) Handle(ctx context.Context, t *try) (replan bool, _ error) {
 
 // Judge finds the tries that need a spare: those that are silent, and those whose node another leg has found at fault.
 func (r *race) Judge() error {
+	r.dropCrawlers()
 	for _, t := range r.running {
 		t.silent += beatEvery
 		if t.heard.Swap(false) || !r.from.isKnown() || r.isSelf(t.node) {
@@ -177,14 +220,31 @@ func (r *race) Judge() error {
 		case t.silent > giveUpAfter:
 			t.cancel()
 		case t.late:
-		case t.standsIn && r.from.isKnown() && time.Since(t.began) > leastShun:
+		case t.standsIn && r.from.isKnown() && time.Since(t.began) > hedge.LeastShun:
 			t.late = true
 		case t.silent > silentFor:
 			t.late = true
 			r.shun(t.node, true)
-		case r.shunning(t.node).since.After(t.began):
+		case r.shunned.Of(t.node.ID).BeganAfter(t.began):
 			t.late = true
 		}
 	}
 	return nil
+}
+
+// dropCrawlers keeps only as many crawling tries as votes are missing. A try may crawl because of its own link, so Plan gives it
+// a spare. If that crawls too, both are waiting for the same slow hosts. The earlier one is ahead, and stays unless it is far slower.
+func (r *race) dropCrawlers() {
+	crawling := slices.DeleteFunc(slices.Clone(r.running), func(t *try) bool { return t.crawl.Load() == 0 || t.late || t.dropped })
+	for len(crawling) > r.votes-len(r.results[r.best]) {
+		worst := len(crawling) - 1
+		for i, t := range crawling {
+			if 3*t.crawl.Load() < crawling[worst].crawl.Load() {
+				worst = i
+			}
+		}
+		crawling[worst].cancel()
+		crawling[worst].dropped, r.sourceIsSlow = true, true
+		crawling = slices.Delete(crawling, worst, worst+1)
+	}
 }

@@ -26,7 +26,7 @@ const (
 
 	furthestMethod rpc.Method[[]Mark, progressMade] = "/v1/hash/furthest"
 
-	// A worker that has a leg's state sends an empty reply, called a beat, whenever its progress has grown by beatBytes.
+	// A worker that has a leg's state sends a reply without a result, called a beat, whenever its progress has grown by beatBytes.
 	// That is its progress with all legs, so a busy worker beats and only a slow one does not. It looks every beatEvery.
 	beatBytes = 32 << 20
 	beatEvery = 200 * time.Millisecond
@@ -38,11 +38,33 @@ const (
 	// A leg that waits for stalled reads gets at most one beat in this time. That is rare enough for the gateway to start a
 	// spare, and often enough for it not to give the leg up.
 	stalledBeatEvery = giveUpAfter / 3
+	// A leg crawls if it is still loading, and its worker has fetched under leastPace bytes a second, for all legs, over paceOver.
+	leastPace = 4 << 20
+	paceOver  = time.Second
 )
 
 type reply struct {
 	State State  `cbor:",omitzero"`
 	Error string `cbor:",omitzero"`
+	Crawl int64  `cbor:",omitzero"` // the worker's bytes a second, in the beat of a leg that crawls
+}
+
+// speedometer measures how fast a count of bytes grows.
+type speedometer struct {
+	since time.Time
+	count int64
+	pace  int64
+}
+
+// read returns the bytes a second over the last whole paceOver, or zero before the first has passed. That begins with the first byte.
+func (s *speedometer) read(count int64) int64 {
+	took := time.Since(s.since)
+	if count == s.count && s.pace == 0 {
+		s.since = time.Now()
+	} else if took >= paceOver {
+		*s = speedometer{time.Now(), count, int64(float64(count-s.count) / took.Seconds())}
+	}
+	return s.pace
 }
 
 // errLegFailed wraps the errors of a worker that is well, but could not get a leg's bytes.
@@ -74,14 +96,18 @@ func (w *Worker) serveLeg(rw http.ResponseWriter, r *http.Request) {
 
 	tick := time.NewTicker(beatEvery)
 	defer tick.Stop()
+	fetching := speedometer{since: time.Now(), count: w.fetched.Load()}
 	for beaten, beatenAt, began := w.progress.Load(), time.Now(), time.Now(); ; {
 		select {
 		case <-tick.C:
-			now := w.progress.Load()
+			now, beat := w.progress.Load(), reply{}
+			if pace := fetching.read(w.fetched.Load()); pace < leastPace && !j.loaded.Load() {
+				beat.Crawl = pace
+			}
 			busy := now-beaten >= o.bytesPerBeat() && (time.Since(beatenAt) >= stalledBeatEvery || !w.reads.holdUp(j))
 			if busy || !j.loaded.Load() && time.Since(began) < loadPatience {
 				beaten, beatenAt = now, time.Now()
-				_ = out.Encode(reply{}) // a caller who has left ends the request's context
+				_ = out.Encode(beat) // a caller who has left ends the request's context
 				_ = http.NewResponseController(rw).Flush()
 			}
 		case <-j.done:
@@ -114,7 +140,7 @@ func (l Leg) validate() error {
 }
 
 // runThere has another node's worker run a leg. It calls heard at each beat.
-func runThere(ctx context.Context, client *rpc.Client, peer rpc.Peer, o order, from *baton, heard func()) (State, error) {
+func runThere(ctx context.Context, client *rpc.Client, peer rpc.Peer, o order, from *baton, heard func(crawl int64)) (State, error) {
 	encoded := must.Get(cbor.Marshal(o))
 	newBody := func() (io.ReadCloser, error) {
 		return io.NopCloser(io.MultiReader(bytes.NewReader(encoded), &stateReader{ctx: ctx, from: from})), nil
@@ -129,7 +155,7 @@ func runThere(ctx context.Context, client *rpc.Client, peer rpc.Peer, o order, f
 		return "", err
 	}
 	defer resp.Body.Close()
-	for in := cbor.NewDecoder(resp.Body); ; heard() {
+	for in := cbor.NewDecoder(resp.Body); ; {
 		var r reply
 		if err := in.Decode(&r); err != nil {
 			return "", fmt.Errorf("%s: %w", peer.Name, err)
@@ -139,6 +165,7 @@ func runThere(ctx context.Context, client *rpc.Client, peer rpc.Peer, o order, f
 			_, _ = io.Copy(io.Discard, resp.Body) // only a connection that was read to its end is used again
 			return r.State, nil
 		}
+		heard(r.Crawl)
 	}
 }
 

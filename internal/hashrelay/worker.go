@@ -43,8 +43,9 @@ type Worker struct {
 	turns               *fair.Pool // for reading and hashing
 	hashing             atomic.Int64
 	// progress grows with the worker's work: by the bytes that it has hashed, and by a whole beat's worth whenever any
-	// bytes have come from another node, since it is not to blame for their speed.
+	// bytes have come from another node, since it may not be to blame for their speed.
 	progress atomic.Int64
+	fetched  atomic.Int64 // the bytes that have come while legs were loading
 
 	saved *lru.Cache[Mark, State]
 	mu    sync.Mutex

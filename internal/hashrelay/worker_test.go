@@ -11,11 +11,11 @@ import (
 func TestNothingIsReadOfALoanThatHasEnded(t *testing.T) {
 	w, ref, table := new(Worker), bundle.Ref{Gen: 1}, make(bundle.Table, 1)
 	got, end := make([]byte, 4), w.Lend(ref, table, []byte("lent"))
-	if w.loans.read(ref, 0, got) == nil || string(got) != "lent" {
+	if !w.loans.read(&fetch{ref: ref, table: w.loans.table(ref), data: got}) || string(got) != "lent" {
 		t.Fatalf("the loan gave %q", got)
 	}
 	end()
-	if w.loans.read(ref, 0, got) != nil {
+	if w.loans.table(ref) != nil {
 		t.Error("the body was read after its owner had taken it back")
 	}
 }

@@ -4,6 +4,7 @@
 //   - Run is the loop for a Race, whose own rules decide at each tick which transfers are late.
 //   - Quorum sends the same data to nodes until enough of them have it.
 //   - Budget limits the spares, so that they do not make an overload worse.
+//   - Shuns remembers which nodes to pass over for a while.
 //   - Cutoff cancels the slowest calls of many, once enough have been answered.
 package hedge
 

@@ -46,9 +46,10 @@ func (m BulkMethod[Req, Resp]) Call(ctx context.Context, c *Client, peer Peer, i
 func (m BulkMethod[Req, Resp]) Handle(mux *http.ServeMux, serve func(context.Context, Req, io.Reader) (Resp, error)) {
 	mux.HandleFunc("POST "+string(m), func(w http.ResponseWriter, r *http.Request) {
 		n, _ := strconv.ParseInt(r.URL.Query().Get("record"), 10, 64) // an empty record fails to decode
-		answer(w, io.LimitReader(r.Body, n), func(in Req) (Resp, error) {
-			out, err := serve(r.Context(), in, r.Body)
-			_, _ = io.Copy(io.Discard, r.Body) // a caller that is still sending may miss the answer
+		body := newIdleBody(w, r)
+		answer(w, body, io.LimitReader(body, n), func(in Req) (Resp, error) {
+			out, err := serve(r.Context(), in, body)
+			_, _ = io.Copy(io.Discard, body) // a caller that is still sending may miss the answer
 			return out, err
 		})
 	})

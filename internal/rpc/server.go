@@ -13,22 +13,25 @@ import (
 // Handle serves the method on mux.
 func (m Method[Req, Resp]) Handle(mux *http.ServeMux, serve func(context.Context, Req) (Resp, error)) {
 	mux.HandleFunc("POST "+string(m), func(w http.ResponseWriter, r *http.Request) {
-		answer(w, r.Body, func(in Req) (Resp, error) { return serve(r.Context(), in) })
+		body := newIdleBody(w, r)
+		answer(w, body, body, func(in Req) (Resp, error) { return serve(r.Context(), in) })
 	})
 }
 
-func answer[Req, Resp any](w http.ResponseWriter, request io.Reader, serve func(Req) (Resp, error)) {
+func answer[Req, Resp any](w http.ResponseWriter, body *idleBody, request io.Reader, serve func(Req) (Resp, error)) {
 	var in Req
 	if err := decode(request, &in); err != nil {
+		body.abortIfStalled()
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
 	out, err := serve(in)
+	body.abortIfStalled()
 	if err != nil {
 		WriteError(w, err)
 		return
 	}
-	_ = cbor.NewEncoder(w).Encode(out) // a cut reply fails to decode at the caller
+	_ = cbor.NewEncoder(idleWriter{w}).Encode(out) // a cut reply fails to decode at the caller
 }
 
 // WriteError answers with err's status, or 500 if it has none.

@@ -32,7 +32,6 @@ var largeJobs = map[string]int{
 	"known/pushes/ranks_of_an_oversized_step_wait_in_vain":           2,
 	"known/pushes/steps_starve_other_uploads":                        2,
 	"known/releases/upload_that_waited_for_staging_is_released_half": 2,
-	"known/storage/frozen_gateway_stops_placement":                   3,
 }
 
 func parseCosts(text string) (map[string]cost, error) {

@@ -1,6 +1,6 @@
 package ingest
 
-// This file takes a bundle that `granary push` has sent as patches. Unless a stager stores it as a patch, the gateway rebuilds the
+// This file takes a bundle that `granary push` has sent as patches. Unless a stager stores it as a patch in time, the gateway rebuilds the
 // bytes, and stages them as those of any bundle. So they are checked against the bundle's hash, and count in full wherever room is shared.
 
 import (
@@ -12,6 +12,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
+	"granary/internal/format/bundle"
 	"granary/internal/format/patch"
 	"granary/internal/format/pushed"
 	"granary/internal/format/xet"
@@ -29,11 +30,27 @@ const basesWithin = 15 * time.Second
 func (s *Store) PutPatched(ctx context.Context, to upload.Target, hash xet.Hash, b pushed.Bundle, received func()) error {
 	done := s.staging.Way.Take()
 	bases, err := s.findBases(ctx, to, b.Bases())
-	isStored := err == nil && s.patches.Forward(ctx, to, hash, b, bases)
-	done()
-	if err != nil || isStored {
+	if err != nil {
+		done()
 		return err
 	}
+	attempt := upload.Try(ctx, func(ctx context.Context, late func()) bundle.Ref {
+		return s.patches.Forward(ctx, to, hash, b, bases, late)
+	})
+	done()
+	defer attempt.Stop()
+	_, err = attempt.Race(ctx, func(ctx context.Context) error {
+		err := s.putRebuilt(ctx, to, hash, b, bases, received, attempt)
+		if err != nil && catalog.CodeOf(err) != catalog.Invalid {
+			attempt.Await() // The gateway is short of something that the patch may not need.
+		}
+		return err
+	})
+	return err
+}
+
+// putRebuilt rebuilds the bundle's bytes from its bases, and stages them.
+func (s *Store) putRebuilt(ctx context.Context, to upload.Target, hash xet.Hash, b pushed.Bundle, bases map[string]files.Located, received func(), rival *upload.Attempt) error {
 	if err := memory.Use(ctx, b.FramesMemory()); err != nil {
 		return err
 	}
@@ -52,7 +69,7 @@ func (s *Store) PutPatched(ctx context.Context, to upload.Target, hash xet.Hash,
 		timeLeft -= time.Since(began)
 		return nil
 	})
-	return s.PutBundle(ctx, to, hash, length, frames, received)
+	return s.putBundle(ctx, to, hash, length, frames, received, rival)
 }
 
 // findBases finds files that the user can read or has uploaded, by their SHA-256 in hexadecimal. It refuses any other in

@@ -7,6 +7,7 @@ package patchplan
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -35,8 +36,6 @@ const (
 	glanceWithin = 50 * time.Millisecond
 	// askWithin is how long it waits for a stager to say whether it has the bases at hand.
 	askWithin = time.Second
-	// restFor is how long an upload's bundles are left for later after one was not stored in time.
-	restFor = 4 * forwardWithin
 	// mostBasesAtHand is the most bundles that are gathered while a client waits. Scattered edits lean on many more.
 	mostBasesAtHand = 8
 )
@@ -44,9 +43,10 @@ const (
 // arriving is the upload.Patcher of one bundle.
 type arriving struct {
 	*Planner
-	to      upload.Target
-	hash    xet.Hash
-	indexes [kinds]func() *index
+	to       upload.Target
+	hash     xet.Hash
+	indexes  [kinds]func() *index
+	hasRival bool // its patch is being made already, and is late
 
 	found    finding
 	approved leaderapi.Approval
@@ -61,12 +61,13 @@ type finding struct {
 	incomplete bool // an index was not ready
 }
 
-// PatcherFor returns what stores a bundle of so many bytes as a patch, or nil.
-func (p *Planner) PatcherFor(to upload.Target, hash xet.Hash, size int64) upload.Patcher {
+// PatcherFor returns what stores a bundle of so many bytes as a patch, or nil. If a late attempt at that is under way,
+// the patch is left for later.
+func (p *Planner) PatcherFor(to upload.Target, hash xet.Hash, size int64, hasRival bool) upload.Patcher {
 	if p.isOff() || size < leastSize/2 { // the bundle may be compressed
 		return nil
 	}
-	a := &arriving{Planner: p, to: to, hash: hash}
+	a := &arriving{Planner: p, to: to, hash: hash, hasRival: hasRival}
 	for k := range kinds {
 		a.indexes[k] = sync.OnceValue(func() *index { return p.indexFor(indexKey{to, k}, size) })
 	}
@@ -139,9 +140,8 @@ func (a *arriving) proposal(f finding) leaderapi.Proposal {
 }
 
 func (a *arriving) askKeeper(ctx context.Context) recode.Readiness {
-	x := a.found.index
 	keeper, ok := kept.Keeper(a.Cluster.Roster(), a.approved.MainBase)
-	if !ok || len(a.approved.Named()) > mostBasesAtHand || time.Since(x.began) < time.Duration(x.restsUntil.Load()) {
+	if !ok || len(a.approved.Named()) > mostBasesAtHand || a.hasRival || a.shunned.Has(coder{keeper.ID, a.to.Repo}) {
 		return recode.Later
 	}
 	ctx, cancel := context.WithTimeout(ctx, askWithin)
@@ -154,7 +154,11 @@ func (a *arriving) askKeeper(ctx context.Context) recode.Readiness {
 }
 
 // Store implements upload.Patcher.
-func (a *arriving) Store(ctx context.Context, table bundle.Table, frames []byte) bundle.Ref {
+func (a *arriving) Store(ctx context.Context, table bundle.Table, frames []byte, late func()) bundle.Ref {
+	return a.arrivingPace.watch(ctx, a.askLeader, late, func() bundle.Ref { return a.store(ctx, table, frames) })
+}
+
+func (a *arriving) store(ctx context.Context, table bundle.Table, frames []byte) bundle.Ref {
 	limited, cancel := context.WithTimeout(ctx, forwardWithin)
 	defer cancel()
 	whole := recode.Whole{Flow: a.to.Flow(), BundlePlan: a.approved.BundlePlan, Table: table, PatchLen: a.found.PatchLen}
@@ -168,14 +172,11 @@ func (a *arriving) Store(ctx context.Context, table bundle.Table, frames []byte)
 		return ref
 	case err == nil:
 		arrived.WithLabelValues("declined").Inc()
-	case ctx.Err() == nil:
+	case ctx.Err() == nil || errors.Is(context.Cause(ctx), upload.ErrOvertaken):
 		arrived.WithLabelValues("failed").Inc()
 		slog.Info("a bundle that resembles the previous version is staged plain", "bundle", a.hash.String(), "error", err)
 		a.leaveForLater()
-		if limited.Err() != nil {
-			x := a.found.index
-			x.restsUntil.Store(int64(time.Since(x.began) + restFor))
-		}
+		a.shunIfOvertaken(limited, coder{keeper.ID, a.to.Repo})
 	}
 	return bundle.Ref{}
 }

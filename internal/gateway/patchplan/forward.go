@@ -5,6 +5,7 @@ package patchplan
 import (
 	"bytes"
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -38,29 +39,32 @@ const (
 	probeEvery, silentFor = 300 * time.Millisecond, 2500 * time.Millisecond
 )
 
-// Forward reports whether it has had the bundle stored as a patch. If not, the caller stages it plain. bases has the
-// record of each file that the patches name, which the user may read.
-func (p *Planner) Forward(ctx context.Context, to upload.Target, hash xet.Hash, b pushed.Bundle, bases map[string]files.Located) bool {
+// Forward has the bundle stored as a patch, and is to be run as an upload.Attempt. If it returns zero, the caller stages the bundle
+// plain. bases has the record of each file that the patches name, which the user may read.
+func (p *Planner) Forward(ctx context.Context, to upload.Target, hash xet.Hash, b pushed.Bundle, bases map[string]files.Located, late func()) (none bundle.Ref) {
 	plan := b.Plan()
 	if p.isOff() || patch.Request(plan).Len() < leastForwarded {
-		return false
+		return none
 	}
 	for _, base := range bases {
 		if base.Repo != to.Repo {
-			return false // Whether a fork may lean on its source is decided after the commit.
+			return none // Whether a fork may lean on its source is decided after the commit.
 		}
 	}
-	limited, cancel := context.WithTimeout(ctx, forwardWithin)
-	defer cancel()
-	var ref bundle.Ref
-	plan, err := p.byBundle(limited, plan, bases)
-	if err == nil {
-		ref, err = p.sendToKeeper(limited, recode.Sent{Flow: to.Flow(), BundlePlan: leaderapi.BundlePlan{Hash: hash, Plan: plan}, Body: bytes.Join(b.Pieces(), nil)})
-	}
-	if err != nil && ctx.Err() == nil {
-		slog.Warn("a bundle that came as patches is staged plain", "bundle", hash.String(), "error", err)
-	}
-	return err == nil && ref.Gen != 0
+	return p.forwardPace.watch(ctx, p.askLeader, late, func() (ref bundle.Ref) {
+		limited, cancel := context.WithTimeout(ctx, forwardWithin)
+		defer cancel()
+		plan, err := p.byBundle(limited, plan, bases)
+		if err == nil {
+			ref, err = p.sendToKeeper(limited, recode.Sent{Flow: to.Flow(), BundlePlan: leaderapi.BundlePlan{Hash: hash, Plan: plan}, Body: bytes.Join(b.Pieces(), nil)})
+		}
+		if err == nil {
+			return ref
+		} else if !errors.Is(context.Cause(ctx), context.Canceled) {
+			slog.Warn("a bundle that came as patches is staged plain", "bundle", hash.String(), "error", err)
+		}
+		return none
+	})
 }
 
 // byBundle turns a plan whose bases are files into one whose bases are those files' bundles.
@@ -100,6 +104,11 @@ func (p *Planner) sendToKeeper(ctx context.Context, sent recode.Sent) (ref bundl
 	if err != nil || gen == 0 {
 		return ref, err
 	}
+	keeper, _ := kept.Keeper(p.Cluster.Roster(), gen)
+	if p.shunned.Has(coder{keeper.ID, sent.Repo}) {
+		return ref, nil
+	}
+	defer p.shunIfOvertaken(ctx, coder{keeper.ID, sent.Repo})
 	return p.onKeeper(ctx, gen, func(ctx context.Context, stager rpc.Peer) (bundle.Ref, error) {
 		return recode.ReceiveMethod.Call(ctx, p.Cluster.RPC, stager, sent)
 	})

@@ -48,12 +48,11 @@ type indexKey struct {
 
 // index is what the bundles of one target are compared with.
 type index struct {
-	files      []*file
-	size       int64 // of the files
-	began      time.Time
-	used       time.Time    // guarded by indexes.mu
-	restsUntil atomic.Int64 // the time.Duration after began until which bundles are left for later
-	wasCold    atomic.Bool  // the last bundle that resembled it was left for later
+	files   []*file
+	size    int64 // of the files
+	began   time.Time
+	used    time.Time   // guarded by indexes.mu
+	wasCold atomic.Bool // the last bundle that resembled it was left for later
 
 	ready   chan struct{} // closed once the fields below are set
 	leads   *likeness.Index

@@ -16,6 +16,7 @@ import (
 	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
+	"granary/internal/hedge"
 )
 
 // leastSize is that of the smallest file or bundle that is worth a patch.
@@ -37,6 +38,9 @@ type Planner struct {
 	indexes   indexes
 	listings  listings
 	searching chan struct{} // has an element for each search of a staged bundle
+
+	arrivingPace, forwardPace pace
+	shunned                   hedge.Shuns[coder]
 }
 
 // New returns a Planner.

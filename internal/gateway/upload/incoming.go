@@ -7,6 +7,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
@@ -22,6 +23,7 @@ import (
 type incoming struct {
 	buf      []byte
 	isPack   bool
+	stagedAs uint64            // the last new generation for which copies were written
 	isBulk   atomic.Bool       // it is large, and is being staged plain
 	yield    func()            // if set, it may hold up a bulk upload between two reads
 	readers  sync.WaitGroup    // the goroutines that may still read buf after the upload has been answered
@@ -32,7 +34,8 @@ type incoming struct {
 	checked int
 	moved   chan struct{} // closed when checked or table changes
 	table   bundle.Table
-	whole   chan struct{} // closed once table is set
+	wholeAt time.Time
+	whole   chan struct{} // closed once table and wholeAt are set
 }
 
 // step is how many bytes are read from the socket before the checker is told.
@@ -61,6 +64,7 @@ func (in *incoming) advance(checked int, table bundle.Table) {
 	close(in.moved)
 	in.moved = make(chan struct{})
 	if table != nil {
+		in.wholeAt = time.Now()
 		close(in.whole)
 	}
 }

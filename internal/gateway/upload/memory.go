@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/bits"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,17 +38,29 @@ const (
 type memory struct {
 	budget int64
 
-	mu      sync.Mutex
-	lent    int64
-	tiny    int64 // the part of lent that is in buffers of up to tinyBuffer
-	mapped  int64
-	byFlow  map[Flow]int64
-	byUser  map[catalog.UserID]*borrower // by UserID.Share
-	spare   map[int][][]byte             // buffers that are mapped and not lent, by size
-	changed chan struct{}                // closed when a buffer that was refused may be allowed
+	mu        sync.Mutex
+	lent      int64
+	tiny      int64 // the part of lent that is in buffers of up to tinyBuffer
+	mapped    int64
+	byFlow    map[Flow]int64
+	byUser    map[catalog.UserID]*borrower // by UserID.Share
+	spare     map[int][][]byte             // buffers that are mapped and not lent, by size
+	inIdleUse []idleUse                    // more of them, oldest first
+	changed   chan struct{}                // closed when a buffer that was refused may be allowed
 
 	awaitingResend sync.Map // maps each resend to the *[]byte that was set aside for it
 }
+
+// idleUse is a buffer that counts as free, but whose bytes may be read until forget is called.
+type idleUse struct {
+	buf    []byte
+	since  time.Time
+	forget func()
+}
+
+// idleUseFor covers the time from a bundle to its manifest's check. For so long a new buffer is mapped in place of one that is in
+// idle use, up to half of the budget.
+const idleUseFor = time.Minute
 
 // borrower is a user who has buffers, or waits for some.
 type borrower struct {
@@ -175,6 +188,11 @@ func (m *memory) await(ctx context.Context, flow Flow, size int64) error {
 // take returns a spare buffer, or else maps a new one. To stay within the budget, it first unmaps spare buffers of
 // other sizes.
 func (m *memory) take(size int) ([]byte, error) {
+	for len(m.spare[size]) == 0 && len(m.inIdleUse) > 0 && (m.mapped+int64(size) > m.budget/2 || time.Since(m.inIdleUse[0].since) > idleUseFor) {
+		oldest := m.inIdleUse[0]
+		oldest.forget()
+		m.inIdleUse, m.spare[len(oldest.buf)] = slices.Delete(m.inIdleUse, 0, 1), append(m.spare[len(oldest.buf)], oldest.buf)
+	}
 	if buf := m.pop(size); buf != nil {
 		return buf, nil
 	}
@@ -202,10 +220,17 @@ func (m *memory) pop(size int) (buf []byte) {
 	return buf
 }
 
-func (m *memory) release(flow Flow, buf []byte) {
+func (m *memory) release(flow Flow, buf []byte) { m.releaseInUse(flow, buf, nil) }
+
+// releaseInUse gives a buffer back. If forget is not nil, it is called before the buffer's bytes change.
+func (m *memory) releaseInUse(flow Flow, buf []byte, forget func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.spare[len(buf)] = append(m.spare[len(buf)], buf)
+	if forget != nil {
+		m.inIdleUse = append(m.inIdleUse, idleUse{buf, time.Now(), forget})
+	} else {
+		m.spare[len(buf)] = append(m.spare[len(buf)], buf)
+	}
 	m.account(flow, -int64(len(buf)))
 	m.wake()
 }

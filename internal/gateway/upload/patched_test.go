@@ -21,7 +21,7 @@ func (s scripted) Plan(context.Context, bundle.Table, []byte) bool      { return
 func (scripted) Recording(context.Context, uint64)                      {}
 func (scripted) Recorded(bundle.Ref, bundle.Table)                      {}
 
-func (s scripted) Store(_ context.Context, table bundle.Table, frames []byte) (ref bundle.Ref) {
+func (s scripted) Store(_ context.Context, table bundle.Table, frames []byte, _ func()) (ref bundle.Ref) {
 	if s.stored && table.Check(0, table.Chunks(), frames) == nil {
 		ref.Gen = patchedGen
 	}

@@ -10,7 +10,7 @@ import (
 type Verified struct {
 	Ref      bundle.Ref
 	Table    bundle.Table
-	Body     []byte   // valid only during the call that it is given to
+	Body     []byte   // valid only during the call that it is given to, unless that is Upload.Unstaged
 	Openings []uint64 // the Opening of each chunk
 	// Resent says that the hub had the bundle already, so these bytes are not staged.
 	Resent bool

@@ -106,6 +106,11 @@ type Upload struct {
 	// Patcher, if set, may have the bundle stored as a patch. Patched is then called, with the Opening of each chunk.
 	Patcher Patcher
 	Patched func(ref bundle.Ref, openings []uint64)
+	// Rival, if set, is storing the bundle as a patch meanwhile.
+	Rival *Attempt
+	// Unstaged, if set, is given the bytes of a bundle that is stored without them, as a patch or by an earlier upload. They stay
+	// valid until forget is called, which is when their memory is needed.
+	Unstaged func(Verified) (forget func())
 }
 
 // Put stores a bundle, and returns once the catalog lists a durable generation of it. If the bundle was stored
@@ -125,9 +130,10 @@ func (w *Writer) Put(ctx context.Context, u Upload) (bundle.Ref, error) {
 	}
 	in := newIncoming(buf[:u.Len])
 	in.yield = func() { w.Way.Yield(ctx, nil) }
+	var forget func()
 	release := func() {
 		in.readers.Wait()
-		w.memory.release(u.Flow, buf)
+		w.memory.releaseInUse(u.Flow, buf, forget)
 	}
 	var ref bundle.Ref
 	staged := make(chan error, 1)
@@ -149,6 +155,9 @@ func (w *Writer) Put(ctx context.Context, u Upload) (bundle.Ref, error) {
 		cancel()
 		release()
 		return bundle.Ref{}, err
+	}
+	if u.Unstaged != nil && ref.Gen != in.stagedAs {
+		forget = u.Unstaged(in.verified(ref))
 	}
 	go release()
 	answerSeconds.Observe(time.Since(received).Seconds())
@@ -201,7 +210,11 @@ func (w *Writer) record(ctx context.Context, u Upload, in *incoming, mayRecord f
 					u.Checked(ctx, in.verified(in.table.Ref(open.Gen, u.Hash)))
 				}
 			})
+			in.stagedAs = o.Gen
 			o.Receipts, err = w.stage(ctx, u.Flow, o, in)
+		}
+		if err == nil {
+			err = u.Rival.overtake(in.wholeAt)
 		}
 		if err == nil {
 			err = mayRecord(o.Gen)
