@@ -1,5 +1,7 @@
 # Retention took checkpoints that it was asked to keep
 
+[A second round](retention-paired-pieces-of-two-steps.md) has since changed parts of this rule.
+
 **Found by** models, as independent testers of the sixth release (issue 66).
 
 **How it showed.** Under `--last N`, with no fault, cleanup purged good checkpoints. Releases of one model purged another. Cut weights, one node's shards,

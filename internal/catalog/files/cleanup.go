@@ -150,6 +150,7 @@ func deleteFile(tx *catalog.Tx, k catalog.Key) {
 	unindexFile(tx, repo, File{FileInfo: row.FileInfo, Recipe: recipe})
 	fileRows.Delete(tx, k)
 	recipes.Delete(tx, k)
+	forgetFinding(tx, k)
 	idleFiles.Delete(tx, k)
 }
 

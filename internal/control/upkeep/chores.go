@@ -89,7 +89,7 @@ func NewChores(ctx context.Context, cfg Config) *Chores {
 
 	c.Cleaner = cleanup.NewCleaner(t, cleanup.Config{Picture: picture, Disks: c.Disks, Dispatcher: c.Dispatcher,
 		Inventory: c.Inventory, Grace: settings.GCGrace, Every: settings.GCEvery})
-	c.Estimator = cleanup.NewEstimator(t, c.Disks.Examine)
+	c.Estimator = cleanup.NewEstimator(t, c.Disks.Examiner)
 
 	c.Webhooks = notify.NewSender(t)
 	c.Reporter = &Reporter{cfg: cfg, chores: c}

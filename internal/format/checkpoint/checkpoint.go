@@ -28,7 +28,7 @@ func CutShort(name string) Flaw { return Flaw{name, true, fmt.Sprintf("%q is cut
 
 // Concerns reports whether a file can be the cause of a flaw.
 func Concerns(name string) bool {
-	return KindOf(name) != Opaque || path.Ext(name) == distributedShard || IsWeights(name)
+	return KindOf(name) != Opaque || IsWeights(name)
 }
 
 // Check returns the flaws of the checkpoints among some files, in any of their folders. files has what Kind.Examine has
@@ -77,13 +77,15 @@ func isIndex(name string) bool {
 
 // checkIndex compares the shards that an index names with the files that exist, and with the weights of its family.
 func checkIndex(index string, family []string, files map[string]Finding) []Flaw {
-	shards, named := files[index].Shards, map[string]bool{}
+	shards, lengths, named := files[index].Shards, files[index].Lengths, map[string]bool{}
 	var missing []string
-	for _, shard := range shards {
+	for i, shard := range shards {
 		name := path.Join(path.Dir(index), shard)
 		named[name] = true
-		if _, exists := files[name]; !exists {
+		if found, exists := files[name]; !exists {
 			missing = append(missing, name)
+		} else if found.Measured && !found.Cut && i < len(lengths) && found.Size < lengths[i] {
+			return []Flaw{CutShort(name)}
 		}
 	}
 	if len(missing) > 0 {

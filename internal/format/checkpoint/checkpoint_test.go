@@ -66,6 +66,9 @@ func TestAFileThatLacksAnyOfItsEndIsCut(t *testing.T) {
 	must.Do(w.Close())
 	for name, whole := range map[string][]byte{
 		"model.safetensors":            append(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), header+"1234"...),
+		"__0_0.distcp":                 archive.Bytes(),
+		".metadata":                    []byte(placesInProtocol4),
+		"trainer_state.json":           []byte(`{"log": [{"loss": NaN, "note": "\"}]}"}]}`),
 		"optimizer.pt":                 archive.Bytes(),
 		"pytorch_model.bin.index.json": []byte(`{"weight_map":{"w":"a.bin"}}`),
 	} {

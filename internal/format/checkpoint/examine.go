@@ -3,12 +3,12 @@ package checkpoint
 // This file finds what one file's own bytes say of the checkpoint that it belongs to.
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"io"
-	"maps"
 	"path"
 	"regexp"
 	"slices"
@@ -19,8 +19,12 @@ import (
 
 // Finding is what a file's bytes say.
 type Finding struct {
-	Cut    bool     // the file was not written to its end
-	Shards []string // the files that it names, if it is an index, relative to its folder
+	Cut     bool     // the file was not written to its end
+	Shards  []string // the files that it names, if it is an index, relative to its folder
+	Lengths []int64  `cbor:",omitzero"` // how long each of those must be, if it says
+	// Size is that of a shard of torch.distributed, if Measured.
+	Size     int64 `cbor:",omitzero"`
+	Measured bool  `cbor:",omitzero"`
 }
 
 // Memory is about how many bytes the finding takes.
@@ -29,7 +33,7 @@ func (f Finding) Memory() (n int64) {
 	for _, name := range f.Shards {
 		n += int64(stringHeader + len(name))
 	}
-	return n
+	return n + 8*int64(len(f.Lengths))
 }
 
 // Kind is a format whose bytes can be examined.
@@ -42,6 +46,8 @@ const (
 	Archive                 // it may be a zip archive, as torch.save writes, which has its directory at its end
 	Index                   // such as model.safetensors.index.json
 	Metadata                // the index of a checkpoint of torch.distributed, which is a pickle
+	Archives                // a shard of such a checkpoint, which is one zip archive after another
+	State                   // a trainer's state in JSON
 )
 
 const (
@@ -50,13 +56,14 @@ const (
 	// maxShardName and maxDistributedShards bound a Finding.
 	maxShardName, maxDistributedShards = 255, 1 << 16
 
+	maxArchiveComment = 1<<16 - 1
+
 	distributedShard = ".distcp"
 )
 
 var (
 	archiveEndings = []string{".pt", ".pth", ".ckpt", ".npz", ".zip", ".keras", ".tar", ".bin"}
 	metadataName   = regexp.MustCompile(`^(__\d+)?\.metadata$`)
-	pickledShard   = regexp.MustCompile(`__\d{1,9}_\d{1,9}\.distcp`)
 )
 
 // KindOf returns the kind that a file has by its name.
@@ -70,6 +77,10 @@ func KindOf(name string) Kind {
 		return Metadata
 	case isIndex(name):
 		return Index
+	case ending == distributedShard:
+		return Archives
+	case ending == ".json" && ChangesAtEachStep(name):
+		return State
 	}
 	return Opaque
 }
@@ -79,14 +90,21 @@ func (k Kind) NamesShards() bool { return k == Index || k == Metadata }
 
 // Examine reads as little of a file of this kind as it needs. It fails only if a read does.
 func (k Kind) Examine(file io.ReaderAt, size int64) (f Finding, err error) {
+	if k == Archives {
+		f.Size, f.Measured = size, true
+	}
 	switch {
 	case k == Opaque:
 	case size == 0:
-		f.Cut = k != Archive // other files have an archive's endings too, and may well be empty
+		f.Cut = k != Archive && k != Archives // other files have an archive's endings too, and may well be empty
 	case k == Safetensors:
 		f.Cut, err = safetensors.IsCut(file, size)
 	case k == Archive:
-		f.Cut, err = isCutArchive(file, size)
+		f.Cut, err = isCutArchive(file, size, maxArchiveComment)
+	case k == Archives:
+		f.Cut, err = isCutArchive(file, size, 0) // The end of an earlier archive must not pass for that of the last.
+	case k == State:
+		f.Cut, err = isCutJSON(file, size)
 	case k == Index && size <= MaxIndexSize:
 		return examineIndex(file, size)
 	case k == Metadata:
@@ -107,8 +125,8 @@ func readRange(file io.ReaderAt, from, to int64) ([]byte, error) {
 }
 
 // isCutArchive reports whether a file starts as a zip archive, and lacks the record that ends one.
-func isCutArchive(file io.ReaderAt, size int64) (bool, error) {
-	const firstRecord, lastRecord, lastRecordSize, maxComment = "PK\x03\x04", "PK\x05\x06", 22, 1<<16 - 1
+func isCutArchive(file io.ReaderAt, size, maxComment int64) (bool, error) {
+	const firstRecord, lastRecord, lastRecordSize = "PK\x03\x04", "PK\x05\x06", 22
 	if start, err := readRange(file, 0, min(size, int64(len(firstRecord)))); err != nil || string(start) != firstRecord {
 		return false, err
 	}
@@ -122,6 +140,32 @@ func isCutArchive(file io.ReaderAt, size int64) (bool, error) {
 	return true, err
 }
 
+// isCutJSON reports whether a text ends inside a string or a pair of brackets. It is not parsed, since Python writes a loss
+// of NaN in a way that JSON does not allow.
+func isCutJSON(file io.ReaderAt, size int64) (bool, error) {
+	text := inBlocks(file, size)
+	var open int
+	var inString, escaped bool
+	for {
+		switch c, err := text.ReadByte(); {
+		case isEnd(err):
+			return inString || open > 0, nil
+		case err != nil:
+			return false, err
+		case escaped:
+			escaped = false
+		case c == '"':
+			inString = !inString
+		case inString:
+			escaped = c == '\\'
+		case c == '{' || c == '[':
+			open++
+		case c == '}' || c == ']':
+			open--
+		}
+	}
+}
+
 // examineIndex finds no shards in JSON that only has the name of an index. The shards' numbers then decide.
 func examineIndex(file io.ReaderAt, size int64) (Finding, error) {
 	text, err := readRange(file, 0, size)
@@ -131,29 +175,27 @@ func examineIndex(file io.ReaderAt, size int64) (Finding, error) {
 		}
 		return nil
 	})
-	return Finding{invalid != nil && !json.Valid(bytes.TrimPrefix(text, []byte("\ufeff"))), shards}, err
+	return Finding{Cut: invalid != nil && !json.Valid(bytes.TrimPrefix(text, []byte("\ufeff"))), Shards: shards}, err
 }
 
-// examineMetadata only searches the pickle for names, and never runs it. It can have gigabytes, so it is read in blocks.
-func examineMetadata(file io.ReaderAt, size int64) (f Finding, _ error) {
-	const blockSize, overlap = 1 << 20, 64
-	const protocol, stop = 0x80, '.' // a pickle's first and last instruction
-	shards, isPickle := map[string]bool{}, false
-	for at := int64(0); at < size; at += blockSize {
-		block, err := readRange(file, at, min(at+blockSize+overlap, size))
-		if err != nil {
-			return f, err
-		}
-		if at == 0 {
-			isPickle = len(block) > 1 && block[0] == protocol && 2 <= block[1] && block[1] <= 5
-		}
-		f.Cut = isPickle && block[len(block)-1] != stop
-		for _, name := range pickledShard.FindAll(block, -1) {
-			if len(shards) < maxDistributedShards {
-				shards[string(name)] = true
-			}
-		}
+func inBlocks(file io.ReaderAt, size int64) *bufio.Reader {
+	const blockSize = 1 << 20
+	return bufio.NewReaderSize(io.NewSectionReader(failing{file}, 0, size), int(min(size, blockSize)))
+}
+
+// isEnd reports whether a reader from inBlocks has come to the file's end.
+func isEnd(err error) bool { return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) }
+
+// failing keeps a broken connection from passing for the end of a file.
+type failing struct{ io.ReaderAt }
+
+// ReadAt implements io.ReaderAt, for ranges within the file.
+func (f failing) ReadAt(into []byte, offset int64) (int, error) {
+	n, err := f.ReaderAt.ReadAt(into, offset)
+	if n == len(into) {
+		return n, nil
+	} else if err == nil || isEnd(err) {
+		err = errors.New("a read of the file ended early")
 	}
-	f.Shards = slices.Sorted(maps.Keys(shards))
-	return f, nil
+	return n, err
 }

@@ -66,13 +66,13 @@ func (r *ranges) ReadAt(into []byte, offset int64) (int, error) {
 	return filled.Len(), err
 }
 
-// Register serves leaderapi.ExamineMethod.
+// Register serves leaderapi.ExamineMethod. It has the catalog keep what it finds.
 func Register(mux *http.ServeMux, cluster *remote.Client, reader *fileread.Reader) {
 	leaderapi.ExamineMethod.Handle(mux, func(ctx context.Context, in leaderapi.Examine) ([]*checkpoint.Finding, error) {
-		reading, cancel := context.WithTimeout(ctx, leaderapi.ExamineTime)
+		reading, cancel := context.WithTimeout(ctx, in.Time)
 		defer cancel()
 		out := make([]*checkpoint.Finding, len(in.Files))
-		return out, parallel.For(ctx, len(in.Files), AtOnce, func(_ context.Context, i int) error {
+		err := parallel.For(ctx, len(in.Files), AtOnce, func(_ context.Context, i int) error {
 			var found checkpoint.Finding
 			file, err := remote.Read(reading, cluster, files.GetFile{Repo: in.Repo, SHA256: in.Files[i].SHA256})
 			if err == nil {
@@ -87,5 +87,16 @@ func Register(mux *http.ServeMux, cluster *remote.Client, reader *fileread.Reade
 			}
 			return nil
 		})
+		note := files.NoteFindings{Repo: in.Repo}
+		for i, found := range out {
+			if found != nil && found.Memory() <= files.MaxFindingMemory {
+				note.Files = append(note.Files, files.Examined{SHA256: in.Files[i].SHA256, Kind: in.Files[i].Kind, Finding: *found})
+			}
+		}
+		if len(note.Files) > 0 {
+			// If this fails, as it does until the cluster's version has risen, the files are only read again.
+			_, _ = remote.Do(ctx, cluster, note)
+		}
+		return out, err
 	})
 }

@@ -34,7 +34,7 @@ const (
 
 // Release adds the routes that release a revision, and that show how far a tag's followers have come. Both are for writers.
 func (s *Server) Release(mux api.Router, board *rollout.Board) {
-	mux.Handle("POST "+releasePattern, s.routeFor(accounts.Write, (*call).release))
+	mux.Handle("POST "+releasePattern, s.routeFor(accounts.Write, func(c *call) error { return c.release(board) }))
 	mux.Handle("GET "+releasePattern, s.routeFor(accounts.Write, func(c *call) error {
 		name := c.Request.URL.Query().Get("tag")
 		tag, err := c.tag(name)
@@ -57,7 +57,7 @@ func (c *call) tag(name string) (releasing.Tag, error) {
 	return api.Fresh(c.Lookup, releasing.GetTag{Repo: c.repo.ID, Name: name})
 }
 
-func (c *call) release() error {
+func (c *call) release(board *rollout.Board) error {
 	var req progress.Release
 	if err := api.ReadJSON(c.w, c.Request, maxRelease, &req); err != nil {
 		return err
@@ -71,16 +71,16 @@ func (c *call) release() error {
 	}
 	done, repeated := tag.AnswerTo(req.Request)
 	if !repeated {
-		if done, err = c.releaseOnce(req, tag); err != nil {
+		if done, err = c.releaseOnce(req, tag, c.howLoaded(board, req, tag)); err != nil {
 			return err
 		}
 	}
 	return api.JSON(c.w, http.StatusOK, progress.Released{Commit: done.Commit.String(), Was: rollout.IDOrNone(done.Was)})
 }
 
-func (c *call) releaseOnce(req progress.Release, tag releasing.Tag) (done releasing.Released, _ error) {
+func (c *call) releaseOnce(req progress.Release, tag releasing.Tag, loaded releasing.Loaded) (done releasing.Released, _ error) {
 	cmd := releasing.ReleaseTag{User: c.caller.ID, Repo: c.repo.ID, Tag: req.Tag, Back: req.Back, Prepare: req.Prepare,
-		SeenSerial: req.SeenSerial, Request: req.Request}
+		SeenSerial: req.SeenSerial, SeenLoaded: loaded, Request: req.Request}
 	if req.SeenCommit != "" {
 		if !gitobj.IsOid(req.SeenCommit) {
 			return done, api.Invalid("a commit id has 40 hexadecimal digits")

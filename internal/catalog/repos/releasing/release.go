@@ -36,6 +36,7 @@ type ReleaseTag struct {
 	// The tag must still have the Commit and Serial that the caller saw, so that two releases at once have one winner.
 	SeenCommit gitobj.Oid
 	SeenSerial uint64
+	SeenLoaded Loaded `cbor:",omitzero" since:"7"` // of SeenCommit
 	// Request is a random number. A request that is sent again gets its first answer.
 	Request uint64
 }
@@ -71,6 +72,7 @@ func (c ReleaseTag) Apply(tx *catalog.Tx) (out Released, _ error) {
 	case c.Prepare && tag.Commit == none:
 		return out, catalog.Refuse(catalog.Invalid, "there is no tag %s, so it has no followers: make its first release without --prepare", c.Tag)
 	}
+	tag.noteLoaded(c.SeenLoaded)
 	if !c.Prepare {
 		c.noteIfAdvancing(tx, &tag)
 		if err := c.moveTag(tx, tag.Commit); err != nil {

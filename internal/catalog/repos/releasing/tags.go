@@ -24,6 +24,9 @@ type Record struct {
 	// Advanced is the last command that released a newer commit than the tag had. Course is the tag's Head.Course as of then.
 	Advanced, Course uint64
 	Answers          []Released // the newest first
+	// These are the last commits that a release has found some, and all, of the followers running. Retention keeps them.
+	LoadedBySome gitobj.Oid `cbor:",omitzero" since:"7"`
+	LoadedByAll  gitobj.Oid `cbor:",omitzero" since:"7"`
 }
 
 var records = catalog.NewNamesTable[Record](0xaa).AddedIn(catalog.V6).ByRepo() // repository, short name

@@ -30,25 +30,29 @@ type flawed struct {
 }
 
 // objectTo returns nil if an upload is complete. sent has its files, with the shards that it has sent unchanged.
-func (w *lastWalk) objectTo(u *upload, sent []version) *objection {
-	piece := w.takeTurns(sent)
+func (w *lastWalk) objectTo(u *upload, sent, otherPieces []version) *objection {
+	piece := w.mayBeFirstPiece(u, otherPieces)
 	if u.first.rewrites >= w.flawed.depth {
 		set(&w.trail, &w.flawed, flawed{})
 	}
 	// What follows a damaged save may be the rest of its checkpoint.
 	before, gap := w.flawed.text, w.gapOf(u.last.root, sent)
-	if text := cmp.Or(gap, w.shrunk(u.files)); text != "" && gap != purged {
+	if text := cmp.Or(gap, shrunk(u.files)); text != "" && gap != purged {
 		set(&w.trail, &w.flawed, flawed{u.first.depth, text})
 	}
 	switch {
 	case piece != "":
-		return &objection{fmt.Sprintf("its checkpoints seem to come in pieces, such as %q, and only a tag can say which are whole", piece), true}
+		return inPieces(piece)
 	case u.isBatch:
 		return &objection{"its checkpoints come in batches, and only a tag can say which are whole", true}
 	case gap != "" || before != "":
 		return &objection{text: "a later one is not complete, since " + cmp.Or(gap, before)}
 	}
 	return nil
+}
+
+func inPieces(name string) *objection {
+	return &objection{fmt.Sprintf("its checkpoints seem to come in pieces, such as %q, and only a tag can say which are whole", name), true}
 }
 
 // isBatch reports whether the stock client may have ended a commit at this point whatever was left to send. upload_large_folder and
@@ -58,100 +62,14 @@ func isBatch(summary string, files int) bool {
 		files == 250 || summary != committing.WithoutPart(summary) && slices.Contains([]int{400, 600, 1000}, files)
 }
 
-// shrunk names a file that is much smaller than it used to be, if there is one.
-func (w *lastWalk) shrunk(written []version) string {
+// shrunk names a file that is much smaller than its version before, if there is one.
+func shrunk(written []version) string {
 	for _, f := range written {
-		if f.isLarge() && f.size > w.largest {
-			set(&w.trail, &w.largest, f.size)
-		}
-		if f.isLarge() && f.size < leastSize(f.fullSize) && !isSlight(f.path, f.fullSize, w.largest) {
+		if f.canBePiece() && f.size < leastSize(f.previousSize) {
 			return fmt.Sprintf("%q has become smaller", f.path)
 		}
 	}
 	return ""
-}
-
-// peers is the large files that could be shards of one thing: see peersOf. If ranks commit them apart, then ranks that die in
-// turn leave the very commits of a healthy job. So once two that both change have come apart, no save of them counts until a tag.
-type peers struct {
-	turn     int  // how many saves have written any
-	side     int  // how many of those had none in common with the one before
-	tagged   int  // the side at the last tag
-	changed  bool // the last of those saves replaced a version
-	inPieces bool
-	shape    *shape // of the last of those saves
-}
-
-// takeTurns notes an upload in the peers of its large files. It returns the path of one whose peers are in pieces, if any.
-func (w *lastWalk) takeTurns(sent []version) (piece string) {
-	written := map[*peers][]version{}
-	for _, f := range sent {
-		if f.isLarge() {
-			written[f.peers] = append(written[f.peers], f)
-		}
-	}
-	for _, f := range sent {
-		if own := written[f.peers]; own != nil {
-			delete(written, f.peers)
-			w.takeTurn(f.peers, own)
-			if f.peers.inPieces {
-				piece = own[0].path
-			}
-		}
-	}
-	return piece
-}
-
-func (w *lastWalk) takeTurn(p *peers, written []version) {
-	now := *p
-	now.turn++
-	now.changed = slices.ContainsFunc(written, func(f version) bool { return f.turn > 0 })
-	if !slices.ContainsFunc(written, func(f version) bool { return f.turn == p.turn }) {
-		now.side++
-		now.inPieces = now.inPieces || now.changed && p.changed
-	}
-	firstSides := map[int]bool{}
-	for _, f := range written {
-		if f.turn > 0 {
-			firstSides[max(f.side, p.tagged)] = true
-		} else {
-			set(&w.trail, &f.side, now.side)
-		}
-		set(&w.trail, &f.turn, now.turn)
-	}
-	now.inPieces = now.inPieces || len(firstSides) > 1
-	set(&w.trail, p, now)
-}
-
-// countTagged takes a tag as the user's word that its commit is whole. The files that it has from saves that did not count
-// then count as one save, against earlier versions of those same files.
-func (w *lastWalk) countTagged(n *node) {
-	var held []version
-	forest, seen := trees.NewForest(w.v, w.repo.ID), map[*series]bool{}
-	for _, s := range w.uncounted {
-		if !seen[s] && !s.counted && forest.Stat(n.root, s.last.path).SHA256 == s.last.sum {
-			held = append(held, s.last)
-		}
-		seen[s] = true
-	}
-	set(&w.trail, &w.uncounted, nil)
-	if w.gapOf(n.root, held) != "" {
-		return
-	}
-	w.heads = n.heads
-	contents := contentsOf(held)
-	for _, s := range shapesWithin(held) {
-		earlier := s.newest
-		if slices.ContainsFunc(s.needs, func(f need) bool { return f.depth <= earlier.last.depth }) {
-			earlier = earlier.before // The tag holds a file of the newest.
-		}
-		w.count(s, earlier, contents)
-	}
-	for _, f := range held {
-		now := *f.peers
-		now.tagged, now.inPieces = now.side, false
-		set(&w.trail, f.peers, now)
-	}
 }
 
 const purged = "one of its files has been purged"
@@ -172,7 +90,7 @@ func (w *lastWalk) gapOf(root trees.PageID, written []version) string {
 	}
 	forest, found := trees.NewForest(w.v, w.repo.ID), map[string]checkpoint.Finding{}
 	for _, folder := range slices.Sorted(maps.Keys(inFolder)) {
-		for e := range filesIn(forest, root, folder, 8*inFolder[folder]+256) {
+		for e := range filesIn(forest, root, folder, inProportion(inFolder[folder])) {
 			found[e.Name] = checkpoint.Finding{}
 			if checkpoint.KindOf(e.Name).NamesShards() {
 				examined = append(examined, e)
@@ -182,6 +100,7 @@ func (w *lastWalk) gapOf(root trees.PageID, written []version) string {
 	for _, e := range examined {
 		finding, isRead := w.findingOf(e)
 		if !isRead {
+			w.unread = e.Name
 			return fmt.Sprintf("%q could not be read", e.Name)
 		}
 		found[e.Name] = finding
@@ -227,9 +146,10 @@ func (p *Planner) findingOf(e trees.TreeEntry) (checkpoint.Finding, bool) {
 	case e.Kind == trees.Inline:
 		content, err := trees.ReadBlob(p.v, p.repo.ID, e.SHA256)
 		return kind.ExamineBytes(content), err == nil
-	case p.examined:
-		return finding, false
 	default:
+		if kept, isKept := files.FindingOf(p.v, p.repo.ID, e.SHA256, kind); isKept || p.examined {
+			return kept, isKept
+		}
 		p.findings[file], p.unexamined = finding, append(p.unexamined, file)
 	}
 	return finding, true

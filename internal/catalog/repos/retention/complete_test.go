@@ -7,9 +7,13 @@ import (
 	"testing"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/catalogtest"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/policies"
 	"granary/internal/catalog/repos/retention"
 	"granary/internal/format/checkpoint"
+	"granary/internal/must"
 )
 
 // examine knows a file by its content: "cut" is cut short, "out" cannot be read, and "two" names two shards.
@@ -40,6 +44,30 @@ func TestOnlySavesWhoseBytesAreCompleteCount(t *testing.T) {
 		if taken := takenAfter(t, x, strings.Split(c.commits, ",")); taken != c.takes {
 			t.Errorf("%s: it takes %q, want %q", name, taken, c.takes)
 		}
+	}
+}
+
+func TestAFindingThatIsKeptIsNotReadAgain(t *testing.T) {
+	r := catalogtest.New(t)
+	id := r.NewRepo("admin/run")
+	history(r, id, strings.Split("m.pt=1st, m.pt=2nd, m.pt=cut", ","))
+	plan := func() (taken int, unread string) {
+		repo, _ := repos.ByID(r.View(), id)
+		hostsAreDown := func(context.Context, catalog.RepoID, []retention.File) map[retention.File]checkpoint.Finding {
+			return nil
+		}
+		p := retention.Expiry{Rule: policies.Rule{Last: 1}, Examine: hostsAreDown}.Planner()
+		return len(must.Get(p.Plan(t.Context(), r.View(), repo))), p.Unread()
+	}
+	if taken, unread := plan(); taken != 0 || unread != "m.pt" {
+		t.Errorf("with nothing read it takes %d files, and says that %q is unread", taken, unread)
+	}
+	for _, content := range []string{"1st", "2nd", "cut"} {
+		found := files.Examined{SHA256: sha256.Sum256([]byte(content)), Kind: checkpoint.Archive, Finding: checkpoint.Finding{Cut: content == "cut"}}
+		catalogtest.Do(r, files.NoteFindings{Repo: id, Files: []files.Examined{found}})
+	}
+	if taken, unread := plan(); taken != 1 || unread != "" {
+		t.Errorf("with the findings kept it takes %d files, and says that %q is unread", taken, unread)
 	}
 }
 

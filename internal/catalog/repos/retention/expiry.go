@@ -5,6 +5,7 @@
 //
 //   - A branch, a tag or an open pull request has it now.
 //   - It is in one of a tag's last three commits, or in those of a deleted tag that has not let go of them yet.
+//   - It is in the last release that some, or that all, of a tag's followers have run.
 //   - It is anywhere in the history of a protected branch.
 //   - Some commit has the same bytes as a regular file.
 //   - Under Rule.Within, it was pushed in that time, or is in a commit that a branch or a tag left in that time.
@@ -27,6 +28,7 @@ import (
 	"granary/internal/catalog/repos/largefiles"
 	"granary/internal/catalog/repos/objects"
 	"granary/internal/catalog/repos/policies"
+	"granary/internal/catalog/repos/releasing"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/threads"
 	"granary/internal/catalog/repos/trees"
@@ -62,7 +64,7 @@ func (x Expiry) Plan(ctx context.Context, v *catalog.View, repo repos.Repo) ([]l
 // Planner returns a Planner for one repository.
 func (x Expiry) Planner() *Planner {
 	return &Planner{x: x, walked: map[trees.PageID]bool{{}: true}, kept: map[catalog.SHA256]bool{}, parents: map[gitobj.Oid]gitobj.Oid{},
-		judged: map[string]gitobj.Oid{}, doubts: map[string]Doubt{}, findings: map[File]checkpoint.Finding{}, stepless: map[string]bool{}}
+		judged: map[string]gitobj.Oid{}, doubts: map[string]Doubt{}, findings: map[File]checkpoint.Finding{}, rises: map[string]int{}}
 }
 
 // Planner collects the files of the revisions that stay. It remembers what it has read, so that a plan which a new tag or branch
@@ -74,12 +76,12 @@ type Planner struct {
 	parents map[gitobj.Oid]gitobj.Oid // of every commit
 	judged  map[string]gitobj.Oid     // the head at which Rule.Last was applied to each branch
 	doubts  map[string]Doubt          // by branch
-	// stepless has the roles whose bare numbers are no steps, since they have not risen from each commit to the next.
-	stepless map[string]bool
+	rises   map[string]int            // how often the bare number of each role has risen, or neverSteps
 
 	findings   map[File]checkpoint.Finding
 	examined   bool   // the findings are real
 	unexamined []File // those that were taken for sound before that
+	unread     string // the path of one that could not be read
 
 	// These belong to the call under way.
 	ctx  context.Context
@@ -103,10 +105,17 @@ func (p *Planner) Plan(ctx context.Context, v *catalog.View, repo repos.Repo) ([
 		return expired, nil
 	}
 	again := p.x.Planner()
-	again.findings, again.examined, again.stepless = found, true, p.stepless
+	again.findings, again.examined = found, true
 	*p = *again
-	return p.plan(ctx, v, repo)
+	fewer, err := p.plan(ctx, v, repo)
+	if len(fewer) == len(expired) {
+		p.unread = ""
+	}
+	return fewer, err
 }
+
+// Unread names a file that could not be read, if the plan might have taken more otherwise.
+func (p *Planner) Unread() string { return p.unread }
 
 func (p *Planner) plan(ctx context.Context, v *catalog.View, repo repos.Repo) ([]largefiles.LargeFile, error) {
 	p.survey(ctx, v, repo)
@@ -164,6 +173,7 @@ func (p *Planner) survey(ctx context.Context, v *catalog.View, repo repos.Repo) 
 			for _, id := range held {
 				tagged[id] = true
 			}
+			held = append(held, releasing.InUse(v, repo.ID, strings.TrimPrefix(ref.Name, refname.TagPrefix))...)
 		} else if strings.HasPrefix(ref.Name, refname.BranchPrefix) {
 			branches = append(branches, ref)
 			if protected.Covers(ref.Name) {

@@ -3,9 +3,10 @@ package retention
 // This file has the rule of `--last N`: a save stays until N later, complete saves have each sent all of its files again.
 //
 // A save is one commit, or one upload in numbered parts. Two files are the same if their paths differ only in the step.
-// A save that stays keeps its commit whole, and what may be the rest of its checkpoint: the commits after it until a large file
-// is written twice, and the files of the commit before it. So a large file goes only once N later versions of that same file
-// stay, and nothing counts against another file. Whatever is guessed about a save, in complete.go, only keeps it from counting.
+// A save's files include those that may be other pieces of its checkpoint: see pieces.go. A save that stays keeps its commit
+// whole, the commits after it until a large file has been written twice and one is taken away, and the files of the commit before
+// it. So a large file goes only once N later versions of that same file stay, and nothing counts against another file. Whatever
+// is guessed about a save, in complete.go, only keeps it from counting.
 
 import (
 	"fmt"
@@ -28,6 +29,7 @@ type save struct {
 	hasLarge   bool
 	log        *catalog.SHA256 // set if it is just one version of a log, which keeps no other file
 	objection  *objection
+	piece      string // one of its own files, if it needs those of other uploads
 }
 
 func (s *save) stays() bool { return s.replacedOn < s.last.heads }
@@ -43,30 +45,28 @@ type lastWalk struct {
 	open      *upload // may have more parts to come
 	heads     int     // how many branches have the save that is being counted
 
+	// allPieces stands for pieces that are too many to list. Only a tag has it.
+	allPieces version
+
 	// These are as of the commit that the walk has reached, so only set may change them or what they point to.
-	series    map[string]*series
-	byPath    map[revisions.PathHash]*series // those that name no step
-	steps     map[string]*stepState          // by role
-	peers     map[string]*peers
-	uncounted []*series // of the saves since the last tag that did not count
-	flawed    flawed
-	largest   int64 // of all large files
+	series   map[string]*series
+	byPath   map[revisions.PathHash]*series // those that name no step
+	steps    map[string]*stepState          // by role
+	places   map[string]*place
+	pieces   pieceLists
+	untagged *piece // the uploads since the last tag
+	lastTag  int    // its depth
+	flawed   flawed
 }
 
 // keepLast keeps what each of the branches needs under Rule.Last.
 func (p *Planner) keepLast(last int, branches []revisions.Ref, tagged map[gitobj.Oid]bool) {
 	start, stretches := graphOf(branches, p.parents)
-	walk := func() *lastWalk {
-		w := &lastWalk{Planner: p, last: last, tagged: tagged, committed: map[catalog.SHA256]bool{}, series: map[string]*series{},
-			byPath: map[revisions.PathHash]*series{}, steps: map[string]*stepState{}, peers: map[string]*peers{}}
-		w.walk(start, w.visit)
-		return w
-	}
-	known := len(p.stepless)
-	w := walk()
-	if len(p.stepless) > known {
-		w = walk() // The first took those numbers for steps until it knew better.
-	}
+	p.learnSteps(start)
+	w := &lastWalk{Planner: p, last: last, tagged: tagged, committed: map[catalog.SHA256]bool{}, series: map[string]*series{},
+		byPath: map[revisions.PathHash]*series{}, steps: map[string]*stepState{}, places: map[string]*place{},
+		allPieces: version{series: &series{id: -1}}, pieces: pieceLists{byModel: map[string]**piece{}}}
+	w.walk(start, w.visit)
 	for _, s := range slices.Backward(w.saves) {
 		s.before.addReplaced(s.replacedOn)
 		if s.stays() && s.log != nil {
@@ -83,20 +83,25 @@ func (p *Planner) keepLast(last int, branches []revisions.Ref, tagged map[gitobj
 // add records an upload as a save, and counts it against the earlier ones if it is complete.
 func (w *lastWalk) add(u *upload) {
 	frozen, others := w.sentUnchanged(u)
-	own := slices.Concat(u.files, frozen)
-	s := &save{first: u.first, last: u.last, hasLarge: len(u.large) > 0, objection: w.objectTo(u, slices.Concat(u.files, others))}
-	w.record(s, own, slices.Concat(own, others), contentsOf(u.files))
-	for _, f := range slices.Concat(own, others) {
-		set(&w.trail, &f.counted, s.objection == nil)
+	own, pieces, contents := slices.Concat(u.files, frozen), w.otherPieces(u), contentsOf(u.files)
+	s := &save{first: u.first, last: u.last, hasLarge: len(u.large) > 0, objection: w.objectTo(u, slices.Concat(u.files, others), pieces)}
+	s.shape = w.shapeOf(slices.Concat(own, pieces))
+	earlier := s.shape.newest
+	w.record(s, own, slices.Concat(own, others), contents)
+	switch {
+	case len(pieces) == 0:
+	case !u.resends(pieces):
+		s.piece = u.files[slices.IndexFunc(u.files, version.canBePiece)].path
+	case s.objection == nil && s.shape.counted < u.last.depth:
+		w.count(s.shape, earlier, contents, u.last.depth) // Against any other shape, those files have counted already.
 	}
-	if s.objection == nil || len(w.tagged) == 0 {
-		return
+	if len(w.tagged) > 0 {
+		files := make([]*series, len(own))
+		for i, f := range own {
+			files[i] = f.series
+		}
+		w.prepend(&w.untagged, u.last.depth, files)
 	}
-	uncounted := w.uncounted
-	for _, f := range own {
-		uncounted = append(uncounted, f.series)
-	}
-	set(&w.trail, &w.uncounted, uncounted)
 }
 
 // addLog records a version of a file that is aside as a save of its own.
@@ -104,28 +109,28 @@ func (w *lastWalk) addLog(n *node, f version) {
 	if f.isLarge() {
 		f.size = 0
 		log := []version{f}
-		w.record(&save{first: n, last: n, log: &f.sum}, log, log, contentsOf(log))
+		w.record(&save{first: n, last: n, log: &f.sum, shape: w.shapeOf(log)}, log, log, contentsOf(log))
 	}
 }
 
-// record adds a save that later ones must send its own files to replace, and that has sent those and perhaps more.
+// record adds a save that has sent its own files, and perhaps more.
 func (w *lastWalk) record(s *save, own, sent []version, contents uint64) {
-	s.shape, w.heads = w.shapeOf(own), s.last.heads
+	w.heads = s.last.heads
 	for _, f := range sent {
 		f.saves++
 	}
-	gained := map[*peers]*series{}
+	gained := map[string]*series{}
 	for _, f := range own {
-		if f.isLarge() {
-			set(&w.trail, &f.peers.shape, s.shape)
+		if f.canBePiece() {
+			set(&w.trail, f.place, place{s.shape, s.first.depth})
 		}
-		if f.isLarge() && !f.changed && f.depth >= s.first.depth {
+		if f.isLarge() && f.previous == 0 && f.depth >= s.first.depth {
 			gained[f.peers] = f.series
 		}
 	}
 	for _, earlier := range shapesWithin(sent) {
 		if s.objection == nil && (earlier.newest == nil || earlier.newest.last.depth < s.first.depth) {
-			w.count(earlier, earlier.newest, contents)
+			w.count(earlier, earlier.newest, contents, s.last.depth)
 		}
 		if earlier != s.shape && len(gained) > 0 {
 			w.outgrow(earlier, gained)
@@ -138,7 +143,8 @@ func (w *lastWalk) record(s *save, own, sent []version, contents uint64) {
 // keepStretch keeps the commits of the saves that stay, with those around them. It notes how many beyond the last N keep a file.
 func (w *lastWalk) keepStretch(s stretch) {
 	for _, n := range s.commits {
-		if earlier := n.parent.holder; n.holder == nil && earlier != nil && n.rewrites < earlier.first.depth {
+		n.rewritten = max(n.parent.rewritten, n.rewrites)
+		if earlier := n.parent.holder; n.holder == nil && earlier != nil && (n.rewritten < earlier.first.depth || !n.drops) {
 			n.holder = earlier
 		}
 	}
@@ -204,6 +210,9 @@ type Doubt struct {
 
 // explain gives the reason why a save stays. later is the objection to a later save, if there is one.
 func (d *Doubt) explain(s *save, later *objection) {
+	if s.piece != "" {
+		later = inPieces(s.piece)
+	}
 	if later != nil {
 		d.Why, d.InPieces = later.text, later.inPieces
 		return

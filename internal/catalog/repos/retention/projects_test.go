@@ -31,24 +31,12 @@ import (
 	"granary/test/trainer"
 )
 
-// openFaults lists the seeds that show each fault which is not fixed yet. They are played all the same, and skipped if they fail.
-type openFaults map[string][]uint64
-
 func TestEachModelKeepsItsLastCheckpointsThatLoadAndResume(t *testing.T) {
-	open := openFaults{
-		"a release lets a dead rank's shards count":                   {325},
-		"one step's weights and another's state pass for a pair":      {36, 51, 125, 174, 214, 248, 284, 337},
-		"a cut trainer_state.json passes for complete":                {65, 130, 169, 287},
-		"a .distcp file that lacks under a tenth passes for complete": {15, 105},
-	}
-	checkProjects(t, 400, open, trainer.DrawProject, (*projectHub).lostCheckpoint)
+	checkProjects(t, 400, trainer.DrawProject, (*projectHub).lostCheckpoint)
 }
 
 func TestOneModelThatIsPushedWholeKeepsExactlyItsLastCheckpoints(t *testing.T) {
-	open := openFaults{
-		"a model in a folder that is named by a number keeps more": {38, 47, 85},
-	}
-	checkProjects(t, 100, open, trainer.DrawWholePushes, func(h *projectHub, a trainer.Action) error {
+	checkProjects(t, 100, trainer.DrawWholePushes, func(h *projectHub, a trainer.Action) error {
 		return errors.Join(h.lostCheckpoint(a), h.surplusCheckpoint(a))
 	})
 }
@@ -56,7 +44,7 @@ func TestOneModelThatIsPushedWholeKeepsExactlyItsLastCheckpoints(t *testing.T) {
 // projectCheck says what is wrong after an action and its cleanup pass.
 type projectCheck func(*projectHub, trainer.Action) error
 
-func checkProjects(t *testing.T, seeds uint64, open openFaults, draw func(*rand.Rand, int) trainer.Project, check projectCheck) {
+func checkProjects(t *testing.T, seeds uint64, draw func(*rand.Rand, int) trainer.Project, check projectCheck) {
 	for seed := range seeds {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
@@ -65,11 +53,6 @@ func checkProjects(t *testing.T, seeds uint64, open openFaults, draw func(*rand.
 			fails := func(p trainer.Project) bool { return playProject(t, p, last, check) != nil }
 			if !fails(project) {
 				return
-			}
-			for fault, shownBy := range open {
-				if slices.Contains(shownBy, seed) {
-					t.Skip("known issue: ", fault)
-				}
 			}
 			t.Errorf("under --last %d, %v", last, playProject(t, project.Shrink(fails), last, check))
 		})

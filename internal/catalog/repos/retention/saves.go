@@ -5,6 +5,7 @@ package retention
 import (
 	"encoding/binary"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 
@@ -19,25 +20,31 @@ import (
 
 // series is the versions of one file, which are those whose paths differ only in the step.
 type series struct {
-	id    int
-	name  string // the path of its first version
-	peers *peers
-	saves int // how many have sent it, on any branch
+	id       int
+	name     string // the path of its first version
+	peers    string // is equal for large files that could be shards of one thing, since they have one place and one ending
+	place    *place
+	model    string // see modelOf
+	isResult bool
+	saves    int // how many have sent it, on any branch
 	// These are as of the commit that the walk has reached.
 	seriesState
+	apart  apart
 	shapes []*shape // those of which it is the newest series, and that may have saves to replace
 }
 
 type seriesState struct {
-	last    version
-	depth   int  // of the commit that wrote that, or zero if none has
-	changed bool // there was a version before that
-	// counted says that the last save to send it was complete, so that a tag must not count it again.
-	counted bool
-	// fullSize is the size of its first version, or a larger one that two versions in a row have had.
-	fullSize int64
-	turn     int // the last of its peers' turns to have written it
-	side     int // its peers' side at its first turn
+	last  version
+	depth int // of the commit that wrote that, or zero if none has
+	// previous and previousSize are the depth and size of the version before that, or zero.
+	previous     int
+	previousSize int64
+}
+
+// place has the last save to write a large file, other than a result, where one model has its files: see placeOf.
+type place struct {
+	shape *shape
+	depth int // at which it began
 }
 
 // version is a file that a commit has written.
@@ -52,12 +59,6 @@ type version struct {
 
 func (f version) isLarge() bool { return f.kind == trees.Large }
 
-// stepState is the last step to have a file of some role, and how many such files it has had before the last.
-type stepState struct {
-	step         []int
-	depth, files int
-}
-
 // versionOf finds the series of a file that a commit has written.
 func (w *lastWalk) versionOf(n *node, d trees.Difference) version {
 	f := version{path: d.Path, sum: d.New.SHA256, size: d.New.Size, kind: d.New.Kind}
@@ -65,22 +66,19 @@ func (w *lastWalk) versionOf(n *node, d trees.Difference) version {
 	if f.series != nil {
 		return f
 	}
-	name, key := splitName(d.Path), d.Path
-	if name.step != nil && !w.stepless[name.role] {
-		before, now := entry(w.steps, name.role), stepState{name.step, n.depth, 0}
-		switch order := slices.Compare(name.step, before.step); {
-		case name.shared && order == 0 && !d.Old.IsFile(), !name.shared && name.bare && before.depth == n.depth:
-			now.files = before.files + 1
-			now.step = slices.MaxFunc([][]int{name.step, before.step}, slices.Compare)
-		case name.bare && order <= 0 && before.depth != n.depth:
-			w.stepless[name.role] = true
-		}
-		set(&w.trail, before, now)
+	key := d.Path
+	name, hasStep := w.stepOf(d.Path)
+	if hasStep {
+		state := entry(w.steps, name.role)
+		now, _ := state.after(name, n.depth, d.Old.IsFile())
+		set(&w.trail, state, now)
 		key, f.step = fmt.Sprint(name.role, leftOut, now.files), xxhash.Sum64String(fmt.Sprint(name.step))
 	}
 	f.series = w.series[key]
 	if f.series == nil {
-		f.series = &series{id: len(w.series), name: d.Path, peers: entry(w.peers, peersOf(name.role))}
+		f.series = &series{id: len(w.series), name: d.Path, peers: placeOf(name.role) + path.Ext(d.Path),
+			place: entry(w.places, placeOf(name.role)),
+			model: modelOf(d.Path, name.role), isResult: resultName.MatchString(d.Path)}
 		w.series[key] = f.series
 		if f.step == 0 {
 			w.byPath[revisions.HashPath(d.Path)] = f.series
@@ -92,10 +90,10 @@ func (w *lastWalk) versionOf(n *node, d trees.Difference) version {
 // write makes a version the last of its series.
 func (w *lastWalk) write(n *node, f version) {
 	now := f.seriesState
-	if isSteady := max(f.size-now.last.size, now.last.size-f.size) <= f.size/100; isSteady || now.depth == 0 {
-		now.fullSize = max(now.fullSize, f.size)
+	if now.depth < n.depth && (w.open == nil || now.depth < w.open.first.depth) {
+		now.previous, now.previousSize = now.depth, now.last.size
 	}
-	now.last, now.depth, now.changed = f, n.depth, now.depth > 0
+	now.last, now.depth = f, n.depth
 	set(&w.trail, &f.seriesState, now)
 }
 
@@ -105,6 +103,7 @@ type upload struct {
 	first, last *node
 	topic       string // its summary, without a part's number
 	isBatch     bool   // more of it may have been meant to follow
+	isPush      bool
 	files       []version
 	large       map[string]catalog.SHA256 // the large ones, by path
 	unchanged   []revisions.PathHash
@@ -116,15 +115,15 @@ func (w *lastWalk) visit(n *node) {
 		return
 	}
 	c, _ := revisions.CommitByID(w.v, w.repo.ID, n.id)
-	n.root, n.rewrites = c.Root, 0
 	if n.parent.depth > 0 && 2*n.size < n.parent.size-1 {
-		set(&w.trail, &w.uncounted, nil) // Otherwise a tag on each of many short branches would go through the same list.
+		set(&w.trail, &w.untagged, nil) // Otherwise a tag on each of many short branches would go through the same list.
 	}
 	changes := w.changes(n)
 	isPart := w.endUploadBefore(c, changes)
 	var written []version
 	changes = withoutRenaming(changes)
 	for _, d := range changes {
+		n.drops = n.drops || d.Old.Kind == trees.Large && !isAside(d.Path)
 		if !d.New.IsFile() {
 			continue
 		}
@@ -151,29 +150,25 @@ func (w *lastWalk) visit(n *node) {
 	}
 }
 
-// noteDeletions takes the large files that a commit has deleted, and that name no step. The last save of such a file's peers
-// may rest on it, so later ones must bring it back. A commit that has written its peers has resharded it.
+// noteDeletions takes the large files and the indexes that a commit has deleted, and that name no step. The last save in such a
+// file's place may rest on it, so later ones must bring it back. A commit that has written its peers has resharded it.
 func (w *lastWalk) noteDeletions(n *node, changes []trees.Difference, written []version) {
-	has := map[*peers]bool{}
+	has := map[string]bool{}
 	for _, f := range written {
 		has[f.peers] = true
 	}
 	for _, d := range changes {
 		s := w.series[d.Path]
-		if s == nil || d.Old.Kind != trees.Large || d.New.IsFile() {
+		if s == nil || s.isResult || isAside(d.Path) || d.New.IsFile() || d.Old.Kind != trees.Large && !checkpoint.KindOf(d.Path).NamesShards() {
 			continue
 		}
-		if last := s.peers.shape; last != nil && last.extra == nil && s.turn != s.peers.turn {
+		if last := s.place.shape; last != nil && last.extra == nil && s.depth < s.place.depth {
 			set(&w.trail, &last.extra, s)
 		}
-		if has[s.peers] {
-			n.rewrites = max(n.rewrites, s.depth)
+		if has[s.peers] && d.Old.Kind == trees.Large {
+			n.rewrites, n.resharded = max(n.rewrites, s.depth), max(n.resharded, s.depth)
 		}
 	}
-}
-
-func (w *lastWalk) changes(n *node) []trees.Difference {
-	return slices.Collect(trees.NewForest(w.v, w.repo.ID).Differences(n.parent.root, n.root))
 }
 
 // withoutRenaming returns no changes for a commit that only moves files, since that saves nothing.
@@ -223,7 +218,7 @@ func (u *upload) isCopiedBy(changes []trees.Difference) bool {
 func (w *lastWalk) extendOrBegin(n *node, c revisions.Commit, written []version, isPart bool) {
 	u := w.open
 	if !isPart {
-		u = &upload{first: n, topic: committing.WithoutPart(c.Summary), large: map[string]catalog.SHA256{}, unchanged: c.Unchanged}
+		u = &upload{first: n, topic: committing.WithoutPart(c.Summary), large: map[string]catalog.SHA256{}, unchanged: c.Unchanged, isPush: c.Whole}
 	}
 	n.began = u.first.depth
 	u.last, u.files, u.isBatch = n, append(u.files, written...), isBatch(c.Summary, len(written))
@@ -262,7 +257,7 @@ func (w *lastWalk) sentUnchanged(u *upload) (frozen, others []version) {
 		case s == nil || s.depth == 0 || checkpoint.ChangesAtEachStep(s.last.path):
 		case !s.last.isLarge() || changedSets[checkpoint.ShardSet(s.last.path)]:
 			others = append(others, s.last)
-		case !s.changed:
+		case s.previous == 0:
 			frozen = append(frozen, s.last)
 		}
 	}

@@ -26,7 +26,8 @@ type shape struct {
 type shapeState struct {
 	newest, replaced *save
 	// later has an entry for each complete save that had all the files: the newest save of this shape that it can replace.
-	later []*save
+	later   []*save
+	counted int // the depth of the last commit that had all the files, and counted
 	// extra is a shard that the branch has gained or lost since. A later save that lacks it may have died before it sent that.
 	extra *series
 }
@@ -75,6 +76,7 @@ func (w *lastWalk) shapeOf(files []version) *shape {
 		}
 	}
 	slices.SortStableFunc(needs, func(a, b need) int { return b.id - a.id })
+	needs = slices.Compact(needs)
 	listed := needs[0].shapes
 	if i := slices.IndexFunc(listed, func(s *shape) bool { return s.extra == nil && slices.Equal(s.needs, needs) }); i >= 0 {
 		return listed[i]
@@ -107,7 +109,7 @@ func shapesWithin(files []version) (out []*shape) {
 }
 
 // outgrow takes the new files of a save that has all of a shape's, by their peers.
-func (w *lastWalk) outgrow(s *shape, gained map[*peers]*series) {
+func (w *lastWalk) outgrow(s *shape, gained map[string]*series) {
 	if i := slices.IndexFunc(s.needs, func(f need) bool { return gained[f.peers] != nil }); i >= 0 {
 		set(&w.trail, &s.extra, gained[s.needs[i].peers])
 	}
@@ -115,7 +117,8 @@ func (w *lastWalk) outgrow(s *shape, gained map[*peers]*series) {
 
 // count notes a complete save with these contents that follows the shape's saves up to earlier. The same contents do not
 // count twice among the last N.
-func (w *lastWalk) count(s *shape, earlier *save, contents uint64) {
+func (w *lastWalk) count(s *shape, earlier *save, contents uint64, depth int) {
+	set(&w.trail, &s.counted, depth)
 	if s.places == nil {
 		s.places = map[uint64]*int{}
 	}

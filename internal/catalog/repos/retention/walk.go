@@ -21,9 +21,13 @@ type node struct {
 	size     int // how many commits have it in their history
 	heads    int // how many of the branches have it
 	// rewrites is the depth of the last commit before it that wrote one of the same large files, or zero.
-	rewrites int
-	began    int   // the depth of the first commit of its upload, or zero if it has saved nothing
-	holder   *save // the save for whose sake it stays, if any
+	rewrites  int
+	rewritten int // the largest rewrites in its history
+	// resharded is the depth at which a file was written that it has deleted, and put others of the same kind in place of.
+	resharded int
+	drops     bool  // it overwrites or deletes a large file
+	began     int   // the depth of the first commit of its upload, or zero if it has saved nothing
+	holder    *save // the save for whose sake it stays, if any
 }
 
 // isPassedThrough reports whether every branch that has the commit has the same one next.

@@ -30,7 +30,8 @@ type Commit struct {
 	Depth       int    // how many commits its history has
 	Card        repos.Card
 	Request     catalog.SHA256 // a digest of the request that made it, for recognising that request if it comes again
-	// Whole is the mark of a push that a gateway of version 6 took for whole by its files' names. Nothing reads it.
+	// Whole says that `granary push` made it, so that no later commit is a part of it. It is no proof that a checkpoint is whole.
+	// Version 6 marked only some pushes.
 	Whole bool `cbor:",omitzero" since:"6"`
 	// Unchanged lists files that `granary push` sent for it, and that its parent had already.
 	Unchanged []PathHash `cbor:",omitzero" since:"7"`

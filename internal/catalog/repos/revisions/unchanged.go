@@ -23,13 +23,14 @@ type PathHash uint64
 // HashPath returns a path's PathHash.
 func HashPath(path string) PathHash { return PathHash(xxhash.Sum64String(path)) }
 
-// NoteUnchanged sets Unchanged on a commit that the running command has made of these changes. It prefers the files that
-// have changed last.
+// NoteUnchanged marks a commit that the running command has made of these changes as a push, and sets Unchanged on it. It prefers
+// the files that have changed last.
 func NoteUnchanged(tx *catalog.Tx, repo catalog.RepoID, id gitobj.Oid, sent []trees.Change) {
 	if len(sent) > maxCompared {
-		return
+		sent = nil
 	}
 	c, _ := CommitByID(tx.View, repo, id)
+	c.Whole = true
 	forest := trees.NewForest(tx.View, repo)
 	var unchanged []trees.TreeEntry
 	for _, change := range sent {

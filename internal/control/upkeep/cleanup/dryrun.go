@@ -30,11 +30,11 @@ func (e *Estimator) DryRun(ctx context.Context, c policies.SetRule) (out leadera
 		if err := c.Check(v); err != nil {
 			return rpc.Errorf(http.StatusForbidden, "%v", err)
 		}
-		named := map[compaction.File]bool{}
-		if out, err = foresee(ctx, v, c, retention.Expiry{Now: clock.Now(), Examine: e.examine}, named); err != nil {
+		named, examine := map[compaction.File]bool{}, e.examiner()
+		if out, err = foresee(ctx, v, c, retention.Expiry{Now: clock.Now(), Examine: examine}, named); err != nil {
 			return err
 		}
-		later, err := foresee(ctx, v, c, retention.Expiry{Eventually: true, Examine: e.examine}, named)
+		later, err := foresee(ctx, v, c, retention.Expiry{Eventually: true, Examine: examine}, named)
 		if later.Files > 0 {
 			later.FreedBytes -= out.FreedBytes
 			out.Later = &later
@@ -61,6 +61,10 @@ func foresee(ctx context.Context, v *catalog.View, c policies.SetRule, x retenti
 		doomed, err := planner.Plan(ctx, v, repo)
 		if err != nil {
 			return out, err
+		}
+		if name := planner.Unread(); name != "" {
+			return out, rpc.Errorf(http.StatusConflict, "%q of %s cannot be read now, so it is not known what would go: "+
+				"try again once `granary status` shows the hosts healthy, or purge the file if it is lost", name, repo.DisplayName())
 		}
 		if !x.Eventually {
 			out.Doubts = append(out.Doubts, doubtsOf(planner, repo)...)

@@ -21,8 +21,8 @@ import (
 // record of every committed file, so it is done on a snapshot and only when someone asks, and costs the log nothing.
 // It is safe for concurrent use.
 type Estimator struct {
-	tenure  *tenure.Tenure
-	examine retention.Examiner
+	tenure   *tenure.Tenure
+	examiner func() retention.Examiner
 
 	last     atomic.Pointer[spaceCount]
 	counting singleflight.Group
@@ -30,8 +30,8 @@ type Estimator struct {
 }
 
 // NewEstimator returns an Estimator that has counted nothing yet.
-func NewEstimator(t *tenure.Tenure, examine retention.Examiner) *Estimator {
-	return &Estimator{tenure: t, examine: examine, dryRuns: semaphore.NewWeighted(1)}
+func NewEstimator(t *tenure.Tenure, examiner func() retention.Examiner) *Estimator {
+	return &Estimator{tenure: t, examiner: examiner, dryRuns: semaphore.NewWeighted(1)}
 }
 
 // spaceCount is one count of what deletions would free.

@@ -111,7 +111,7 @@ func (c *Cleaner) pass(ctx context.Context, renewBackups bool) (r leaderapi.GCRe
 	if err := release(ctx, c.tenure.Cluster); err != nil {
 		return r, err
 	}
-	if err := retain(ctx, c.tenure, c.disks.Examine, &r); err != nil {
+	if err := retain(ctx, c.tenure, c.disks.Examiner(), &r); err != nil {
 		return r, err
 	}
 	if err := c.sweep(ctx, files.Sweep{Grace: c.grace}, &r); err != nil {
