@@ -38,3 +38,6 @@ func IsInMemory(*os.File) bool { return false }
 
 // HasWriter is false, since only Linux says so.
 func HasWriter(*os.File) bool { return false }
+
+// MayHaveWriter is true, since only Linux says that there is none.
+func MayHaveWriter(*os.File) bool { return true }

@@ -7,8 +7,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"granary/internal/client/hubcall"
 	"granary/internal/client/xetupload"
@@ -20,8 +23,10 @@ func (p *Pusher) upload(ctx context.Context, to *hubcall.Upload, journal *xetupl
 	// One file's SHA-256 cannot be shared between cores, so the longest start first.
 	slices.SortStableFunc(large, func(a, b *file) int { return cmp.Compare(b.size(), a.size()) })
 	contents, total := make([]xetupload.Content, len(large)), int64(0)
+	var secondReadings errgroup.Group // run beside the hub's checks
+	secondReadings.SetLimit(runtime.GOMAXPROCS(0))
 	for i, f := range large {
-		data := &reader{file: f, left: f.size(), count: p.countRead}
+		data := &reader{file: f, left: f.size(), count: p.countRead, later: secondReadings.Go}
 		defer data.close()
 		contents[i], total = xetupload.Content{Size: f.size(), Data: data, Base: func() *xetupload.Base { return p.bases.baseOf(f) }}, total+f.size()
 	}
@@ -30,7 +35,7 @@ func (p *Pusher) upload(ctx context.Context, to *hubcall.Upload, journal *xetupl
 	sums, err := xetupload.Push(ctx, timedHub{to, p.times}, journal, contents)
 	p.times.reach("checked")
 	// A file that has changed also explains why the hub refused a bundle that was read again.
-	if err := cmp.Or(checkUnchanged(files), err); err != nil {
+	if err := cmp.Or(secondReadings.Wait(), checkUnchanged(files), err); err != nil {
 		return err
 	}
 	for i, f := range large {
