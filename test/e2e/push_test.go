@@ -302,3 +302,17 @@ func TestAPushSendsAgainAsOftenAsCleanupTakesItsFiles(t *testing.T) {
 	}).push(anyAmount, repo, files.inFolder(t))
 	p.hasMade(repo, 1)
 }
+
+func TestAPushWhoseAnswerAndFolderAreLostSaysThatItWasCommitted(t *testing.T) {
+	p, dir := newPusher(t, start(t)), contents{"config.json": []byte("{}")}.inFolder(t)
+	p.through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
+		if !sendsCommit(r) {
+			hub.ServeHTTP(w, r)
+			return
+		}
+		hub.ServeHTTP(httptest.NewRecorder(), r)
+		os.RemoveAll(dir)
+		w.WriteHeader(http.StatusBadGateway)
+	}).push(anyAmount, repo, dir)
+	p.hasMade(repo, 1)
+}

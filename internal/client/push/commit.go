@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"strings"
 	"time"
@@ -47,6 +48,9 @@ func (p *Pusher) commit(ctx context.Context, files []*file) (string, error) {
 	if err == nil {
 		state, err = p.await(ctx, header.Sender, state)
 	}
+	if err != nil && hubapi.Transient(err) {
+		state, err = p.withdraw(ctx, header.Sender, err)
+	}
 	if err == nil && state.Repeated && p.Part.Of > 1 {
 		if isNew, err := p.isNewStep(ctx); err != nil {
 			return "", err
@@ -75,35 +79,50 @@ func (f *file) examine() (found checkpoint.Finding) {
 	return found
 }
 
-// await answers the hub's roll calls until the step is committed. If it gives up first, it withdraws the part, so that
-// no commit can follow a failure.
+// errWaitedEnough says that a part has waited for as long as its Timeout.
+var errWaitedEnough = errors.New("the other parts are late")
+
+// await answers the hub's roll calls until the step is committed.
 func (p *Pusher) await(ctx context.Context, sender hubapi.Sender, state hubapi.PartState) (_ hubapi.PartState, err error) {
-	waiting, cancel := context.WithCancel(ctx)
-	defer cancel()
+	waiting, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	if p.Part.Of > 1 {
-		defer time.AfterFunc(p.Part.Timeout, cancel).Stop()
+		defer time.AfterFunc(p.Part.Timeout, func() { cancel(errWaitedEnough) }).Stop()
 	}
 	defer p.Progress.Waiting.Store(nil)
 	for state.Commit == "" && err == nil {
 		p.Progress.Waiting.Store(new(awaited(state)))
 		state, err = p.Hub.AwaitPart(waiting, p.Branch, hubapi.PartWait{Sender: sender, Confirm: state.Call})
 	}
-	if err == nil || waiting.Err() == nil {
-		return state, err
+	if err != nil && waiting.Err() != nil {
+		err = context.Cause(waiting)
 	}
+	return state, err
+}
 
-	why := fmt.Sprintf("after %v", p.Part.Timeout)
+// withdraw follows every failure that is not the hub's refusal of the part. A request whose answer was lost may have made the
+// commit, or may yet do so. Withdrawing the part finds out the first, and prevents the second.
+func (p *Pusher) withdraw(ctx context.Context, sender hubapi.Sender, failure error) (hubapi.PartState, error) {
+	why := failure.Error()
+	if errors.Is(failure, errWaitedEnough) {
+		why = fmt.Sprintf("after %v", p.Part.Timeout)
+	}
 	if ctx.Err() != nil {
-		why = "when the push was stopped"
+		why = "the push was stopped"
+		var cancel func()
 		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), withdrawWithin)
 		defer cancel()
 	}
-	if state, err = p.Hub.WithdrawPart(ctx, p.Branch, sender); err != nil && hubapi.Transient(err) {
-		return state, errors.Join(errors.New("the hub did not say whether the step was committed"), err)
-	} else if err != nil || state.Commit != "" {
-		return state, err
+	state, err := p.Hub.WithdrawPart(ctx, p.Branch, sender)
+	switch {
+	case err == nil && state.Commit != "":
+		return state, nil
+	case err == nil:
+		return state, fmt.Errorf("nothing was committed: %s, %s", why, awaited(state))
+	case hubapi.Status(err) != http.StatusBadRequest:
+		return state, fmt.Errorf("the hub did not say whether the step was committed: %s, and then %w", why, err)
 	}
-	return state, fmt.Errorf("nothing was committed: %s, %s", why, awaited(state))
+	return state, fmt.Errorf("nothing was committed: %s (%w)", why, err)
 }
 
 // awaited says which parts a step waits for.
