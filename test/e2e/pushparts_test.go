@@ -321,3 +321,15 @@ func TestAPushToAHubThatIsNotUpgradedFailsBeforeItUploads(t *testing.T) {
 	}).try(repo, contents{"model.bin": noise(1, mib)}.inFolder(t))
 	refused(t, err, "not fully upgraded")
 }
+
+func TestAPushThatFailsMakesNoBranch(t *testing.T) {
+	p := newPusher(t, start(t))
+	p.push(anyAmount, repo, stepFiles(1, 1).inFolder(t))
+	_, err := p.try(p.partArgs("a", rankFiles(2, 0, 2), 0, 2, "--revision=step-2", "--timeout=100ms")...)
+	refused(t, err, "nothing was committed")
+	_, err = p.hub(repo).Files(t.Context(), "step-2")
+	refused(t, err, "RevisionNotFound")
+	must(t, errors.Join(p.together(p.partArgs("b", rankFiles(2, 0, 2), 0, 2, "--revision=step-2"), p.partArgs("b", rankFiles(2, 1, 2), 1, 2, "--revision=step-2"))...))
+	p.serves(repo, stepFiles(2, 2), "--revision=step-2")
+	p.hasMade(repo, 1)
+}

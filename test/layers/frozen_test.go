@@ -49,6 +49,7 @@ var excusedUses = map[string]string{
 	"catalog.Marshal uses the error of cbor.EncMode.Marshal":               "it panics",
 	"catalog.Unmarshal uses the error of cbor.DecMode.Unmarshal":           onlyDamage,
 	"catalog.UnmarshalFirst uses the error of cbor.DecMode.UnmarshalFirst": onlyDamage,
+	"fnmatch.Any uses the error of regexp.Compile":                         wordsUnused,
 	"policies.matches uses the error of path.Match":                        wordsUnused,
 	"revisions.tagInAct uses the error of hex.Decode":                      wordsUnused,
 }

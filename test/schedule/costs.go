@@ -28,8 +28,6 @@ var largeJobs = map[string]int{
 	"known/patches/step_outgrows_the_gateways_memory":                4,
 	"known/patches/waiting_patches_outgrow_a_stager":                 5,
 	"known/pushes/push_of_many_adapters_takes_squared_time":          2,
-	"known/pushes/push_with_delete_starves_on_a_busy_branch":         2,
-	"known/pushes/ranks_of_an_oversized_step_wait_in_vain":           2,
 	"known/pushes/steps_starve_other_uploads":                        2,
 	"known/releases/upload_that_waited_for_staging_is_released_half": 2,
 	"known/storage/frozen_gateway_stops_placement":                   3,

@@ -28,7 +28,7 @@ const (
 
 const preuploadsAtOnce = 4
 
-// prepare makes sure of the repository and the branch. It returns the files that .gitignore lets through, marked with how
+// prepare makes sure of the repository, and that the branch can be pushed to. It returns the files that .gitignore lets through, marked with how
 // each is to be sent.
 func (p *Pusher) prepare(ctx context.Context, files []*file) ([]*file, *hubcall.Upload, error) {
 	// A push of nothing has the wrong folder or filter, or a rank that has not saved. It would empty the branch, or leave a step without a shard.
@@ -54,10 +54,14 @@ func (p *Pusher) prepare(ctx context.Context, files []*file) ([]*file, *hubcall.
 	var uploadErr, versionErr error
 	var beside sync.WaitGroup // saves round trips
 	beside.Go(func() { versionErr = p.Hub.CheckTakesPushes(ctx) })
-	beside.Go(func() { upload, uploadErr = p.Hub.BeginUpload(ctx, p.Branch) })
+	begin := func() { upload, uploadErr = p.Hub.BeginUpload(ctx, p.start) }
+	p.start = p.Branch
+	beside.Go(begin)
 	wanted, err := p.announce(ctx, files)
 	if hasCode(err, "RevisionNotFound") {
-		if err = p.Hub.SetBranch(ctx, p.Branch, "", ""); err == nil || hubapi.Status(err) == http.StatusConflict {
+		beside.Wait()
+		if p.start, err = p.startOfNewBranch(ctx); err == nil {
+			beside.Go(begin)
 			wanted, err = p.announce(ctx, files)
 		}
 	}
@@ -66,6 +70,18 @@ func (p *Pusher) prepare(ctx context.Context, files []*file) ([]*file, *hubcall.
 		uploadErr = nil // a full quota refuses an upload, but not a push that needs none
 	}
 	return wanted, upload, cmp.Or(versionErr, err, uploadErr, checkLimits(wanted))
+}
+
+// startOfNewBranch returns the revision that the push builds on, given that its branch does not exist. The commit will make the
+// branch. Only a hub that is being upgraded refuses to hear of such a step, and there the branch is made at once.
+func (p *Pusher) startOfNewBranch(ctx context.Context) (string, error) {
+	_, err := p.Hub.StepReuse(ctx, p.Branch, hubapi.ReuseQuestion{Step: p.Part.Step})
+	if !hasCode(err, "RevisionNotFound") {
+		return "main", err
+	} else if err := p.Hub.SetBranch(ctx, p.Branch, "", ""); err != nil && hubapi.Status(err) != http.StatusConflict {
+		return "", err
+	}
+	return p.Branch, nil
 }
 
 // startOf returns the first n bytes of the file at a path, or nil if there is none.
@@ -109,7 +125,7 @@ func (p *Pusher) announce(ctx context.Context, files []*file) ([]*file, error) {
 			}
 			announced[i] = hubapi.Announced{Path: f.path, Size: f.size(), Sample: sample}
 		}
-		advice, head, err := p.Hub.Preupload(ctx, p.Branch, announced, gitignore)
+		advice, head, err := p.Hub.Preupload(ctx, p.start, announced, gitignore)
 		if b == 0 {
 			p.head = head
 		}

@@ -32,7 +32,8 @@ type Pusher struct {
 
 	Progress Progress
 
-	head   string // of the branch, when the push began
+	start  string // the branch, or main if the commit is to make the branch
+	head   string // of start, when the push began
 	bases  *bases
 	pushed []*file
 	times  *timeline
@@ -92,7 +93,7 @@ func (p *Pusher) Push(ctx context.Context) (r Result, _ error) {
 			break
 		}
 		p.Say("The hub no longer has some of the chunks that it had, so they are sent again.")
-		if upload, err = p.Hub.BeginUpload(ctx, p.Branch); err != nil {
+		if upload, err = p.Hub.BeginUpload(ctx, p.start); err != nil {
 			break
 		}
 	}

@@ -1,4 +1,6 @@
 // Package fnmatch matches paths against the patterns of --include, --exclude and --delete, as the stock client does.
+//
+// A command of the catalog uses it, so what a pattern matches may change only with the cluster's version.
 package fnmatch
 
 import (

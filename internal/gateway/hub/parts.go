@@ -39,7 +39,7 @@ func inAnyOrder[T any](c *call, cmd catalog.Command[T]) (T, error) {
 }
 
 func (c *call) sendPart() error {
-	head, err := c.mayCommit(false)
+	writer, head, err := c.writer().AtStart()
 	if err != nil {
 		return err
 	}
@@ -49,7 +49,7 @@ func (c *call) sendPart() error {
 		return err
 	}
 	send := parts.Send{Sender: c.sender(header.Sender), Parts: header.Parts, Delete: header.Delete}
-	if send.Contents, err = c.writer().ReadPart(c.repo.Type, head, header.Parts, body); err != nil {
+	if send.Contents, err = writer.ReadPart(c.repo.Type, head, header.Parts, body); err != nil {
 		return err
 	}
 	send.Contents.Indexes = header.Indexes

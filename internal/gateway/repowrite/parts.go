@@ -3,24 +3,34 @@ package repowrite
 // This file reads the parts of a step of `granary push`, and commits them.
 
 import (
+	"cmp"
 	"io"
 	"net/http"
+	"slices"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/parts"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/checkpoint"
-	"granary/internal/format/fnmatch"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/reporead"
 )
+
+// AtStart returns the commit that a step builds on, and a writer at its ref. That is main if the step is to make its branch.
+func (w Writer) AtStart() (Writer, revisions.Commit, error) {
+	head, err := api.Read(w.Lookup, committing.MayCommit{User: w.User, Repo: w.Repo, Rev: w.Rev})
+	if catalog.CodeOf(err) == trees.RevisionNotFound {
+		w.Rev = "main"
+		head, err = api.Read(w.Lookup, committing.MayCommit{User: w.User, Repo: w.Repo, Rev: w.Rev})
+	}
+	return w, head, err
+}
 
 // ReadPart is ReadCommit for one of so many parts. They share the room that one commit has for tiny files.
 func (w Writer) ReadPart(kind repos.RepoType, head revisions.Commit, of int, body io.Reader) (parts.Contents, error) {
@@ -64,10 +74,17 @@ func (w Writer) CommitParts(last parts.Confirm) (_ parts.State, gap string, _ er
 		gap = gapOf(step)
 		state, err = w.commitJoined(parts.Commit{Confirm: last}, step)
 	}
-	if code := catalog.CodeOf(err); code != "" && code != accounts.TokenEnded && api.Explain(err).Status < http.StatusInternalServerError {
-		state, err = api.Do(w.Lookup, parts.Fail{Confirm: last, Refusal: catalog.Error{Code: code, Message: api.Explain(err).Message}})
+	if err != nil && isFinal(api.Explain(err)) {
+		refusal := catalog.Error{Code: cmp.Or(catalog.CodeOf(err), catalog.Invalid), Message: api.Explain(err).Message}
+		state, err = api.Do(w.Lookup, parts.Fail{Confirm: last, Refusal: refusal})
 	}
 	return state, gap, err
+}
+
+// isFinal reports whether a refusal is of the step itself, so that neither another try nor another token would help.
+func isFinal(refusal *api.Error) bool {
+	return refusal.Status < http.StatusInternalServerError &&
+		!slices.Contains([]int{http.StatusUnauthorized, http.StatusRequestTimeout, http.StatusTooManyRequests}, refusal.Status)
 }
 
 func gapOf(step parts.Joined) string {
@@ -80,12 +97,14 @@ func gapOf(step parts.Joined) string {
 }
 
 func (w Writer) commitJoined(cmd parts.Commit, step parts.Joined) (none parts.State, _ error) {
-	if err := memory.Use(w.Request.Context(), changesMemory(len(step.Changes), 0)); err != nil {
+	if len(step.Changes) > trees.MaxChanges+1 { // .gitattributes does not count, which the command allows for
+		return none, api.Invalid("a commit can change at most %d paths, and the step's parts have %d", trees.MaxChanges, len(step.Changes))
+	} else if err := memory.Use(w.Request.Context(), changesMemory(len(step.Changes), 0)); err != nil {
 		return none, err
 	}
 	large := sumsOf(step.Changes, isWorthPreparing)
 	for {
-		head, err := api.Read(w.Lookup, committing.MayCommit{User: w.User, Repo: w.Repo, Rev: w.Rev})
+		w, head, err := w.AtStart()
 		if err != nil {
 			return none, err
 		}
@@ -106,20 +125,17 @@ func (w Writer) commitJoined(cmd parts.Commit, step parts.Joined) (none parts.St
 	}
 }
 
-// deletedBy lists the files of head that the step's patterns match, and that it does not write. Like the stock client, it spares .gitattributes.
+// deletedBy lists the files of head that the step deletes.
 func (w Writer) deletedBy(step parts.Joined, head revisions.Commit) (deleted []string, _ error) {
 	present, err := w.AllFiles(head, reporead.PathOnlyMemory)
 	if err != nil {
 		return nil, err
 	}
-	matches, spared := fnmatch.Any(step.Delete), map[string]bool{trees.AttributesPath: true}
-	for _, c := range step.Changes {
-		spared[c.Path] = true
-	}
+	deletes := step.Deletes()
 	for e := range present {
 		if err := w.Request.Context().Err(); err != nil {
 			return nil, err
-		} else if spared[e.Name] || !matches(e.Name) {
+		} else if !deletes(e.Name) {
 			continue
 		}
 		deleted = append(deleted, e.Name)

@@ -7,6 +7,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/branching"
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
@@ -131,14 +132,22 @@ func (c Commit) Apply(tx *catalog.Tx) (State, error) {
 		var key catalog.Key
 		if tx.Has(catalog.StepsLandOnce) {
 			key = s.madeByKey(tx.View)
-			if earlier, found := madeBy.Get(tx.View, key); found {
-				s.end(tx, c.Sender, repeatOf(tx.View, c.Repo, earlier, all.Changes))
+			if earlier, found := madeBy.Get(tx.View, key); found && s.hasBranch() {
+				s.end(tx, c.Sender, s.repeatOf(tx.View, c.Repo, earlier, all.Changes))
 				return nil
+			}
+		}
+		if !s.hasBranch() {
+			if _, err := (branching.CreateRef{User: c.User, Repo: c.Repo, Name: c.Rev}).Apply(tx); err != nil {
+				return err
 			}
 		}
 		head, err := committing.MayCommit{User: c.User, Repo: c.Repo, Rev: c.Rev}.Run(tx.View)
 		if err != nil {
 			return err
+		}
+		if tx.Has(catalog.StepsFollowTheirBranch) {
+			c = c.caughtUp(tx.View, Joined{all, s.Delete}, head)
 		}
 		made, err := c.asOne(all).Apply(tx)
 		if err != nil {

@@ -48,7 +48,7 @@ func Expire(tx *catalog.Tx) (more bool) {
 		o, _ := outcomes.Get(tx.View, a.Sender.outcomeKey())
 		outcomes.Delete(tx, a.Sender.outcomeKey())
 		row, found := steps.Get(tx.View, a.StepKey)
-		s := &step{row, a.StepKey, a.Sender.User}
+		s := &step{stepRow: row, key: a.StepKey, user: a.Sender.User}
 		if !found { // its repository is being erased
 			s.charge(tx, 0)
 			continue

@@ -21,7 +21,6 @@ import (
 	"slices"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/repos/committing"
 	"granary/internal/format/gitobj"
 )
 
@@ -115,18 +114,19 @@ type step struct {
 	stepRow
 	key  catalog.Key
 	user catalog.UserID
+	head gitobj.Oid // of its branch, if that exists
 }
 
 // load reads a step, if its user may commit to its branch. One that does not exist has no stages.
 func (s Step) load(v *catalog.View) (*step, error) {
-	_, ref, err := committing.Target(v, s.User, s.Repo, s.Rev, false)
+	ref, err := s.target(v)
 	if err != nil {
 		return nil, err
 	}
 	name := sha256.Sum256(catalog.IDKey(s.User).Str(ref.Name + "\x00" + s.Name))
 	key := catalog.IDKey(s.Repo).Bytes(name[:])
 	row, _ := steps.Get(v, key)
-	return &step{row, key, s.User}, nil
+	return &step{row, key, s.User, ref.Commit}, nil
 }
 
 func (s *step) partKey(part int) catalog.Key { return s.key.U64(uint64(part)) }

@@ -38,18 +38,19 @@ func (c Send) asRepeat(v *catalog.View, s *step) (_ outcome, isRepeat bool) {
 	if !c.agreesWith(s) || row.Files != c.Contents.digest() {
 		return outcome{}, false
 	}
-	o := repeatOf(v, c.Repo, s.Commit, c.Contents.Changes)
+	o := s.repeatOf(v, c.Repo, s.Commit, c.Contents.Changes)
 	return o, o.isCommit()
 }
 
 // repeatOf is the outcome of files that come again after the commit was made with them. It is a refusal if that commit can
-// no longer give them, since success would say that they are saved.
-func repeatOf(v *catalog.View, repo catalog.RepoID, commit gitobj.Oid, changes []trees.Change) outcome {
-	if revisions.HasCommit(v, repo, commit) && !slices.ContainsFunc(changes, func(change trees.Change) bool {
+// no longer give them, or has left the branch's history, since success would say that they are saved there.
+func (s *step) repeatOf(v *catalog.View, repo catalog.RepoID, commit gitobj.Oid, changes []trees.Change) outcome {
+	isOnBranch := !v.Has(catalog.StepsMakeTheirBranch) || s.hasHad(v, repo, commit)
+	if isOnBranch && revisions.HasCommit(v, repo, commit) && !slices.ContainsFunc(changes, func(change trees.Change) bool {
 		return change.Kind.InBundles() && !files.IsCommitted(v, repo, change.SHA256)
 	}) {
 		return outcome{Commit: commit, Repeated: true}
 	}
-	return outcome{Refusal: refusal(fmt.Sprintf("this step was committed as %s, and that commit or some of its files have since been removed. "+
+	return outcome{Refusal: refusal(fmt.Sprintf("this step was committed as %s, and that commit or some of its files have since been removed from the branch. "+
 		"It was not committed again, since that would take the branch back. If you mean to, give it another --step", commit))}
 }
