@@ -1,6 +1,7 @@
 """Runs the examples of docs/push.md. Run as: pushing.py trainer FOLDER, or under torchrun as: pushing.py ranks FOLDER."""
 
 import re
+import subprocess
 import sys
 from pathlib import Path
 
@@ -23,13 +24,23 @@ def trainer(folder):
     import transformers
 
     config = transformers.GPT2Config(vocab_size=300, n_positions=16, n_embd=32, n_layer=1, n_head=2)
-    model = transformers.GPT2LMHeadModel(config)
-    rows = [{"input_ids": ids, "labels": ids} for ids in torch.randint(300, (16, 16))]
-    args = transformers.TrainingArguments(folder, max_steps=2, save_steps=1, report_to=[], use_cpu=True)
-    transformers.Trainer(model, args, train_dataset=rows, callbacks=[example("Push")("admin/trained")]).train()
-    assert [c.title for c in huggingface_hub.list_repo_commits("admin/trained")][:-1] == ["Step 2", "Step 1"]
-    loaded = transformers.AutoModelForCausalLM.from_pretrained("admin/trained")
-    torch.testing.assert_close(loaded.state_dict(), model.state_dict(), rtol=0, atol=0)
+    rows = [{"input_ids": ids, "labels": ids} for ids in torch.randint(300, (32, 16))]
+
+    def train(name, callbacks=None, resume=None):
+        model = transformers.GPT2LMHeadModel(config)
+        args = transformers.TrainingArguments(f"{folder}/{name}", max_steps=4, save_steps=2, report_to=[], use_cpu=True)
+        transformers.Trainer(model, args, train_dataset=rows, callbacks=callbacks).train(resume_from_checkpoint=resume)
+        return model.state_dict()
+
+    unbroken = train("first", [example("Push")("admin/trained"), example("Push")("admin/served", resumable=False)])
+    commits = huggingface_hub.list_repo_commits("admin/trained")
+    assert [c.title for c in commits][:-1] == ["Step 4", "Step 2"]
+    for repo in "admin/trained", "admin/served":
+        loaded = transformers.AutoModelForCausalLM.from_pretrained(repo)
+        torch.testing.assert_close(loaded.state_dict(), unbroken, rtol=0, atol=0)
+    assert not {"trainer_state.json", "optimizer.pt"} & set(huggingface_hub.list_repo_files("admin/served"))
+    halfway = subprocess.check_output(["granary", "pull", "admin/trained", "--revision", commits[1].commit_id], text=True)
+    torch.testing.assert_close(train("second", resume=halfway.strip()), unbroken, rtol=0, atol=0)
 
 
 def ranks(folder):

@@ -1,7 +1,6 @@
 """Runs torch, transformers and datasets, which `make extra-clients` installs."""
 
 import os
-import re
 import textwrap
 
 PRELUDE = """
@@ -28,8 +27,3 @@ def ml(c, code, *args, prelude=PRELUDE, **how):
 
 def last_line(result):
     return result.stdout.strip().splitlines()[-1]
-
-
-def callback():
-    """Returns the code of the manual's Trainer callback."""
-    return next(block for block in re.findall(r"```python\n(.*?)```", open("docs/push.md").read(), re.DOTALL) if "class Push" in block)
