@@ -408,3 +408,29 @@ func TestAFollowerKeepsUpWithATrainerThatSquashes(t *testing.T) {
 		t.Errorf("the squashed file's refusals with its pass, without, to another token, and after a purge: %v", got)
 	}
 }
+
+func TestAFollowerMendsAPreparedFileThatHasRottedBeforeItSwitches(t *testing.T) {
+	c, folder := start(t), t.TempDir()
+	first, second := contents{"a.bin": noise(1, mib)}, contents{"a.bin": noise(2, mib)}
+	first.publish(t, c, repo)
+	releaseProd(t, c, "main")
+	inCache := newPuller(t, c, cluster.Current).follow("--revision=prod", "--no-peers")
+	inFolder := newPuller(t, c, cluster.Current).follow("--revision=prod", "--no-peers", "--local-dir", folder)
+	snapshots := filepath.Dir(inCache.next(first).Path)
+	inFolder.next(first)
+	second.publish(t, c, repo)
+	releaseProd(t, c, "main", "--prepare")
+	inCache.says("is prepared")
+	inFolder.says("is prepared")
+	prepared, _ := filepath.Glob(filepath.Join(snapshots, "*/a.bin"))
+	drafts, _ := filepath.Glob(filepath.Join(folder, ".cache/huggingface/granary/incoming/*"))
+	if len(prepared) != 2 || len(drafts) != 1 {
+		t.Fatalf("the snapshots have %q, and the drafts are %q", prepared, drafts)
+	}
+	for _, path := range append(prepared, drafts...) {
+		flipByte(t, path, 1000)
+	}
+	releaseProd(t, c, "main")
+	inCache.next(second)
+	inFolder.next(second)
+}

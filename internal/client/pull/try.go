@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"runtime"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -149,7 +150,7 @@ func (try *pullTry) run(ctx context.Context) (_ *folder.Published, err error) {
 
 // ensureFiles fetches and checks the targets, unless all of them are still as this process has checked them before.
 func (try *pullTry) ensureFiles(ctx context.Context) error {
-	if try.rev.Checked.Covers(try.targets) {
+	if try.rev.Checked.Covers(try.targets) && try.areUndamaged(ctx) {
 		for _, t := range try.targets {
 			try.local.Add(t.Size)
 		}
@@ -170,6 +171,22 @@ func (try *pullTry) ensureFiles(ctx context.Context) error {
 	}
 	try.saveRecipes()
 	return try.checkWhole(ctx)
+}
+
+// areUndamaged reads the targets again, since damage on a disk changes neither a file's size nor its time.
+func (try *pullTry) areUndamaged(ctx context.Context) bool {
+	return parallel.For(ctx, len(try.targets), runtime.GOMAXPROCS(0), func(_ context.Context, i int) error {
+		t := try.targets[i]
+		f, err := t.Open()
+		if err != nil {
+			return err
+		}
+		defer f.Close()
+		if !try.hashed.Unchanged(f, t.SHA256) {
+			return errors.New("it may be damaged")
+		}
+		return nil
+	}) == nil
 }
 
 // makeFiles makes sure that each target exists with the right SHA-256, either at its draft path or at its final one.

@@ -1,7 +1,7 @@
 package folder
 
 // A revision is prepared when all its files are on the disk and have been checked, and no loader sees it yet. The pull that
-// later switches to it is given that result as Revision.Checked, and trusts each file that still has its size and time.
+// later switches to it is given that result as Revision.Checked, and need not hash a file that still has its size, time and CRC-32.
 
 import (
 	"context"
@@ -53,7 +53,7 @@ func (p *Published) isUntouched() bool {
 	return p != nil && p.checkFiles(len(p.files)) == nil
 }
 
-// Covers reports whether each target is still as it was when p was checked, so that nothing needs fetching or hashing.
+// Covers reports whether each target still has the size and time with which p checked it.
 func (p *Published) Covers(targets []Target) bool {
 	for _, t := range targets {
 		if state, exists := t.state(); !exists || !p.vouchesFor(t.ETag(), state) {

@@ -69,6 +69,14 @@ func (t Target) state() (_ sizeAndTime, exists bool) {
 	return sizeAndTimeOf(info), true
 }
 
+// Open opens the target's file if that is in place, and otherwise its draft.
+func (t Target) Open() (*os.File, error) {
+	if t.InPlace {
+		return os.Open(t.Final)
+	}
+	return t.Root.Open(t.Draft)
+}
+
 // checkedFile is the state in which a file was found to have an ETag.
 type checkedFile struct {
 	etag    string

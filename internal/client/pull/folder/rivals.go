@@ -6,7 +6,8 @@ package folder
 // model.
 //
 // A file that is in one of the revision's families (see checkpoint.Family), but is not the revision's own, is called a rival. So
-// are some weights of any name beside a model's config.json. A pull fails if it would leave a rival in the folder.
+// are some weights of any name beside a model's config.json, and a tokenizer.json beside the revision's own tokenizer. A pull fails
+// if it would leave a rival in the folder.
 
 import (
 	"errors"
@@ -31,13 +32,21 @@ type guard struct {
 	// globbed has patterns such as "dir/*.safetensors" for those of them whose weights are in a usual format. Some loaders read
 	// every file that matches, even if there is an index, and they try safetensors first.
 	globbed map[string]bool
+	// tokenizers has a tokenizer.json for each folder to which the pull brings a tokenizer. Loaders prefer that file to the others.
+	tokenizers map[string]bool
 }
 
+// tokenizerFiles has the names of the files by which a revision has a tokenizer without a tokenizer.json.
+var tokenizerFiles = []string{"tokenizer_config.json", "tokenizer.model", "vocab.json", "vocab.txt"}
+
 func guardOf(rev Revision) guard {
-	g, listed := guard{map[string]bool{}, map[string]bool{}, map[string]bool{}}, byPath(rev.All)
+	g, listed := guard{map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}}, byPath(rev.All)
 	configured := map[string]bool{} // the folders to which the pull brings a JSON file
 	for _, e := range rev.Chosen {
 		configured[path.Dir(e.Path)] = configured[path.Dir(e.Path)] || path.Ext(e.Path) == ".json"
+		if !rev.Dataset && slices.Contains(tokenizerFiles, path.Base(e.Path)) {
+			g.tokenizers[path.Join(path.Dir(e.Path), "tokenizer.json")] = true
+		}
 	}
 	for _, e := range rev.All {
 		format, dir := checkpoint.Format(e.Path), path.Dir(e.Path)
@@ -98,7 +107,8 @@ func rivalsIn(top string, rev Revision, old map[string]bool, harmless func(name 
 			if !g.families[checkpoint.Family(name)] && isSpared && hasWeights[dir] {
 				continue
 			}
-			if _, ok := chosen[name]; !ok && !e.IsDir() && (g.covers(name) || old[name]) && !harmless(name) {
+			isTokenizer := g.tokenizers[name] && !rev.Filter.keeps(name)
+			if _, ok := chosen[name]; !ok && !e.IsDir() && (g.covers(name) || old[name] || isTokenizer) && !harmless(name) {
 				rivals = append(rivals, filepath.Join(top, name))
 			}
 		}

@@ -181,6 +181,7 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 	}
 	mine, edited := files{"notes.txt": "mine", "mine.safetensors": "mine"}, files{"model.safetensors": "w9"}
 	others, onnx := files{"notes.txt": "n", "step-1/model.safetensors": "w0", "optimizer.pt": "o"}, files{"config.json": "c1", "model.onnx": "1"}
+	slow, fast := union(single, files{"tokenizer.model": "t1"}), files{"tokenizer.json": "t0"}
 
 	for name, test := range map[string]struct {
 		before, meanwhile []step
@@ -191,19 +192,23 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 		names             string // in its error
 		setAside          files
 	}{
-		"a reshard":                    {before: []step{pulled("1", single), saved(others)}, next: sharded, want: union(sharded, others)},
-		"a reshard after a download":   {before: []step{downloaded("0", single)}, next: sharded, want: sharded},
-		"a rollback or a squash":       {before: []step{pulled("f", sharded)}, next: single, want: single},
-		"a filtered rollback":          {before: []step{pulled("f", tuned, "*.safetensors")}, next: single, patterns: []string{"*.safetensors"}, want: files{"model.safetensors": "w1"}},
-		"a rollback after a download":  {before: []step{downloaded("3", union(tuned, adapter))}, next: single, want: single, setAside: union(adapter, files{"model.safetensors": "w2"})},
-		"a folder that was copied":     {before: []step{pulled("f", single), saved(single)}, next: tuned, want: tuned},
-		"a copy of the revision":       {before: []step{saved(single)}, next: single, want: single},
-		"rot":                          {before: []step{pulled("1", single), rotted}, next: single, want: single, setAside: files{"model.safetensors": "xx"}},
-		"a rollback of another filter": {before: []step{pulled("2", single), pulled("3", union(single, adapter), "adapter*")}, next: single, want: single},
-		"another repository's adapter": {before: []step{pulled("2", single), downloaded("f", adapter)}, next: single, want: union(single, adapter)},
-		"an adapter that is left out":  {before: []step{pulled("2", single), downloaded("3", adapter)}, next: single, patterns: []string{"config*", "model*"}, want: union(single, adapter)},
-		"a file outside the filter":    {before: []step{pulled("1", union(single, others))}, next: single, patterns: []string{"*.json"}, want: union(single, others)},
-		"an edit that is left out":     {before: []step{pulled("1", single), saved(files{"config.json": "c9"})}, next: tuned, patterns: []string{"model*"}, want: union(tuned, files{"config.json": "c9"})},
+		"another tokenizer":                {before: []step{saved(fast)}, next: slow, names: "tokenizer.json"},
+		"a tokenizer that is kept":         {before: []step{saved(fast)}, next: slow, keep: "tokenizer.json", want: union(slow, fast)},
+		"an earlier tokenizer":             {before: []step{pulled("1", union(slow, fast))}, next: slow, want: slow},
+		"a tokenizer beside weights alone": {before: []step{saved(fast)}, next: single, want: union(single, fast)},
+		"a reshard":                        {before: []step{pulled("1", single), saved(others)}, next: sharded, want: union(sharded, others)},
+		"a reshard after a download":       {before: []step{downloaded("0", single)}, next: sharded, want: sharded},
+		"a rollback or a squash":           {before: []step{pulled("f", sharded)}, next: single, want: single},
+		"a filtered rollback":              {before: []step{pulled("f", tuned, "*.safetensors")}, next: single, patterns: []string{"*.safetensors"}, want: files{"model.safetensors": "w1"}},
+		"a rollback after a download":      {before: []step{downloaded("3", union(tuned, adapter))}, next: single, want: single, setAside: union(adapter, files{"model.safetensors": "w2"})},
+		"a folder that was copied":         {before: []step{pulled("f", single), saved(single)}, next: tuned, want: tuned},
+		"a copy of the revision":           {before: []step{saved(single)}, next: single, want: single},
+		"rot":                              {before: []step{pulled("1", single), rotted}, next: single, want: single, setAside: files{"model.safetensors": "xx"}},
+		"a rollback of another filter":     {before: []step{pulled("2", single), pulled("3", union(single, adapter), "adapter*")}, next: single, want: single},
+		"another repository's adapter":     {before: []step{pulled("2", single), downloaded("f", adapter)}, next: single, want: union(single, adapter)},
+		"an adapter that is left out":      {before: []step{pulled("2", single), downloaded("3", adapter)}, next: single, patterns: []string{"config*", "model*"}, want: union(single, adapter)},
+		"a file outside the filter":        {before: []step{pulled("1", union(single, others))}, next: single, patterns: []string{"*.json"}, want: union(single, others)},
+		"an edit that is left out":         {before: []step{pulled("1", single), saved(files{"config.json": "c9"})}, next: tuned, patterns: []string{"model*"}, want: union(tuned, files{"config.json": "c9"})},
 
 		"weights saved over a pull's":   {before: []step{pulled("1", single), saved(edited)}, next: single, want: single, setAside: edited},
 		"weights saved over a download": {before: []step{downloaded("1", single), saved(edited)}, next: tuned, want: tuned, setAside: edited},
