@@ -27,7 +27,6 @@ var largeJobs = map[string]int{
 	"known/patches/cold_reads_stall_a_fresh_step":                    2,
 	"known/patches/step_outgrows_the_gateways_memory":                4,
 	"known/patches/waiting_patches_outgrow_a_stager":                 5,
-	"known/pushes/push_of_many_adapters_takes_squared_time":          2,
 	"known/pushes/steps_starve_other_uploads":                        2,
 	"known/releases/upload_that_waited_for_staging_is_released_half": 2,
 	"known/storage/frozen_gateway_stops_placement":                   3,

@@ -30,21 +30,43 @@ func HoldsTensors(name string) bool {
 type Matcher struct {
 	bases   []File
 	words   [][]string // of each base's path
-	tensors map[safetensors.Identity][]baseTensor
+	tensors map[tensorKey]namesakes
+}
+
+// tensorKey is equal for tensors that can be compared.
+type tensorKey struct {
+	safetensors.Identity
+	size int64
+}
+
+func keyOf(t safetensors.Tensor) tensorKey { return tensorKey{t.Identity, t.To - t.From} }
+
+// namesakes lists the bases' tensors of one key.
+type namesakes struct {
+	tensors []baseTensor
+	// holders is the same number for all lists that name the same bases, so that one choice among those serves them all.
+	holders int
 }
 
 type baseTensor struct {
-	file     int // an index into bases
-	from, to int64
+	file int // an index into bases
+	from int64
 }
 
 // NewMatcher returns a Matcher for these bases. Of bases that fit equally well, it prefers the earlier.
 func NewMatcher(bases []File) *Matcher {
-	m := &Matcher{bases: bases, tensors: map[safetensors.Identity][]baseTensor{}}
+	m := &Matcher{bases: bases, tensors: map[tensorKey]namesakes{}}
+	numbered := 0
 	for i, b := range bases {
 		m.words = append(m.words, wordsOf(b.Path))
+		withThisBase := map[int]int{} // by the number of the holders before it
 		for _, t := range b.Tensors {
-			m.tensors[t.Identity] = append(m.tensors[t.Identity], baseTensor{i, t.From, t.To})
+			before := m.tensors[keyOf(t)]
+			if withThisBase[before.holders] == 0 {
+				numbered++
+				withThisBase[before.holders] = numbered
+			}
+			m.tensors[keyOf(t)] = namesakes{append(before.tensors, baseTensor{i, t.From}), withThisBase[before.holders]}
 		}
 	}
 	return m
@@ -96,12 +118,15 @@ func shiftsFor(longer int64) []int64 {
 // byTensor takes each tensor from the base that has it and has the highest likeness.
 func (m *Matcher) byTensor(f File, likenessOf func(base int) int) Plan {
 	var p Plan
+	chosen := map[int]int{} // an index into namesakes.tensors, by their holders
 	for i, t := range f.Tensors {
-		s, best := Segment{Offset: t.From, Len: int(t.To - t.From), Kind: KindOf(t.Dtype)}, -1
-		for _, old := range m.tensors[t.Identity] {
-			if likeness := likenessOf(old.file); old.to-old.from == t.To-t.From && likeness > best {
-				s.Base, s.BaseOffset, best = m.bases[old.file].ID, old.from, likeness
+		s := Segment{Offset: t.From, Len: int(t.To - t.From), Kind: KindOf(t.Dtype)}
+		if old, found := m.tensors[keyOf(t)]; found {
+			if _, isChosen := chosen[old.holders]; !isChosen {
+				chosen[old.holders] = old.likeliest(likenessOf)
 			}
+			base := old.tensors[chosen[old.holders]]
+			s.Base, s.BaseOffset = m.bases[base.file].ID, base.from
 		}
 		if i == 0 && s.BaseOffset == s.Offset { // The headers are equally long, and probably the same.
 			p = p.Append(Segment{Len: int(s.Offset), Kind: Bytes, Base: s.Base})
@@ -109,6 +134,17 @@ func (m *Matcher) byTensor(f File, likenessOf func(base int) int) Plan {
 		p = p.Append(s)
 	}
 	return Plan(p.Within(0, f.Size))
+}
+
+// likeliest returns the index of the first tensor whose base has the highest likeness.
+func (n namesakes) likeliest(likenessOf func(base int) int) (index int) {
+	best := -1
+	for i, t := range n.tensors {
+		if likeness := likenessOf(t.file); likeness > best {
+			index, best = i, likeness
+		}
+	}
+	return index
 }
 
 // byOffset compares each byte of f with the byte that is shift further on in base.
