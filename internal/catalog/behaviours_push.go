@@ -5,4 +5,6 @@ const (
 	StepsMakeTheirBranch = V7
 	// StepsFollowTheirBranch lets a step that deletes files be committed although its branch has moved on: see parts/deleting.go.
 	StepsFollowTheirBranch = V7
+	// StepsKnowTheirAttempt lets a part say which attempt of its job it is of: see parts/attempts.go.
+	StepsKnowTheirAttempt = V7
 )

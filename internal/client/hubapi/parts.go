@@ -17,6 +17,8 @@ type PartHeader struct {
 	Delete []string `json:"delete,omitempty"`
 	// Indexes has the names of the shards that each of the part's indexes of weights lists, by the index's path.
 	Indexes map[string][]string `json:"indexes,omitempty"`
+	// Attempt, if set, is 16 bytes that all ranks of one attempt of a job have in common.
+	Attempt []byte `json:"attempt,omitempty"`
 	// Head is where the sender has seen the branch. If it is still there, the only part of a step is committed at once.
 	Head string `json:"head,omitempty"`
 }

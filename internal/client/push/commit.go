@@ -28,7 +28,7 @@ type Part struct {
 const withdrawWithin = 5 * time.Second
 
 func (p *Pusher) commit(ctx context.Context, files []*file) (string, error) {
-	header := hubapi.PartHeader{Parts: max(p.Part.Of, 1), Delete: p.Delete, Head: p.head, Indexes: map[string][]string{}}
+	header := hubapi.PartHeader{Parts: max(p.Part.Of, 1), Delete: p.Delete, Head: p.head, Attempt: p.Part.attempt(), Indexes: map[string][]string{}}
 	header.Sender = hubapi.Sender{Step: p.Part.Step, Part: p.Part.Number, ID: make([]byte, 16)}
 	rand.Read(header.ID)
 	if p.Part.Of == 0 {

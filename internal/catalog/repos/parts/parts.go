@@ -8,9 +8,10 @@
 // call, and the next has another name. So each part of a commit had a live sender at a time when all the others had
 // come. The last confirmation is the command that commits.
 //
-// A live sender may still be of an attempt that has died, and nothing in a part says which attempt it is of. So until its roll
-// call is answered, a step remembers the files of every part that it has had. Other files for one of them, or another number of
-// parts or other patterns, show that two attempts share the name. All senders are then refused, until the step expires.
+// A live sender may still be of an attempt that has died. Some senders can name their attempt: see attempts.go. For the others,
+// until its roll call is answered, a step remembers the files of every part that it has had. Other files for one of them,
+// or another number of parts or other patterns, show that two attempts share the name.
+// All senders are then refused, until the step expires.
 //
 // Whatever ends a sender's wait is stored under its id. A request that is repeated, or arrives late, gets that again and
 // changes nothing. A push from one process is a step of one part, and so lands once by the same rule.
@@ -79,6 +80,8 @@ type stepRow struct {
 	// These are as in Reuse.
 	Uploading     []int
 	Announcements int
+	// Attempt is the one that its senders have named, if any has. Displaced is the one whose unfinished step that has ended.
+	Attempt, Displaced Attempt `cbor:",omitzero" since:"7"`
 }
 
 // partRow is a part of a step that is unfinished, or of one that is committed.

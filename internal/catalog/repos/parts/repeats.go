@@ -32,10 +32,11 @@ func (s *step) madeByKey(v *catalog.View) catalog.Key {
 }
 
 // asRepeat returns the outcome of a part with which the name's last commit was made. Such a part need not wait for the others,
-// unless that commit has lost files. Only all the parts together can then tell a rerun from a new step with an unchanged part.
+// unless that commit has lost files, or is another attempt's. Only all the parts together can then tell a rerun
+// from a new step with an unchanged part.
 func (c Send) asRepeat(v *catalog.View, s *step) (_ outcome, isRepeat bool) {
 	row, _ := partRows.Get(v, s.partKey(c.Part))
-	if !c.agreesWith(s) || row.Files != c.Contents.digest() {
+	if c.isOfAnotherAttempt(s) || !c.agreesWith(s) || row.Files != c.Contents.digest() {
 		return outcome{}, false
 	}
 	o := s.repeatOf(v, c.Repo, s.Commit, c.Contents.Changes)

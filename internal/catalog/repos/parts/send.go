@@ -60,6 +60,7 @@ type Send struct {
 	Parts    int
 	Delete   []string // patterns of the branch's files that the commit is to delete
 	Contents Contents
+	Attempt  Attempt `cbor:",omitzero" since:"7"`
 }
 
 // Apply implements Command.
@@ -116,9 +117,14 @@ func (c Send) agreesWith(s *step) bool {
 // enter has the sender join the unfinished step of that name, or else a new one. A conflict refuses both the sender and the step.
 func (c Send) enter(tx *catalog.Tx, s *step) error {
 	switch conflict := c.conflict(tx.View, s); {
+	case c.isOfAnotherAttempt(s):
+		if err := c.displace(tx, s); err != nil {
+			return err
+		}
 	case s.Refusal != nil:
 		return s.Refusal // This stores nothing, so trying again does not put off the step's expiry.
 	case !s.isUnfinished(), conflict != "" && len(s.Stages) == 1: // an only part has nothing to be mixed with
+		s.Attempt = Attempt{}
 		s.end(tx, c.Sender, c.replaces())
 	case conflict != "":
 		s.Refusal = refusal(conflict + ". Two attempts may share this step's name, so nothing more is committed under it for a day: give each attempt its own --step")
@@ -139,6 +145,7 @@ func (c Send) join(tx *catalog.Tx, s *step) error {
 	if !s.isOpen() {
 		s.Stages, s.Delete, s.Opener = make([]stage, c.Parts), c.Delete, c.ID
 	}
+	s.Attempt = cmp.Or(c.Attempt, s.Attempt)
 	key := s.partKey(c.Part)
 	row, _ := partRows.Get(tx.View, key)
 	if len(row.Senders) == maxSenders {
