@@ -28,7 +28,11 @@ type file struct {
 
 // list finds the files that the stock client would upload. Like that, it follows a link to a file but not one to a folder.
 func (p *Pusher) list(root string) (files []*file, _ error) {
-	included, excluded := fnmatch.Any(p.Include), fnmatch.Any(p.Exclude)
+	included, excluded, allExcluded := fnmatch.Any(p.Include), fnmatch.Any(p.Exclude), fnmatch.AllBelow(p.Exclude)
+	// A folder that can have no chosen file is not read, since the trainer may be deleting it.
+	isLeftOut := func(folder string) bool {
+		return neverPushed(folder) || allExcluded(folder) || len(p.Include) > 0 && !fnmatch.MayMatchBelow(p.Include, folder)
+	}
 	err := filepath.WalkDir(root, func(local string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return err
@@ -37,7 +41,7 @@ func (p *Pusher) list(root string) (files []*file, _ error) {
 		switch {
 		case local == root && !entry.IsDir():
 			return fmt.Errorf("%s is not a folder", p.Folder)
-		case entry.IsDir() && neverPushed(path):
+		case entry.IsDir() && local != root && isLeftOut(path):
 			return fs.SkipDir
 		case entry.IsDir() || neverPushed(path) || excluded(path) || len(p.Include) > 0 && !included(path):
 			return nil

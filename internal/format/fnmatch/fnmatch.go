@@ -18,12 +18,8 @@ var globToken = regexp.MustCompile(`(?s)\[!\][^\]]*\]|\[![^\]]+\]|\[[^!][^\]]*\]
 func Any(globs []string) func(path string) bool {
 	var patterns []*regexp.Regexp
 	for _, glob := range globs {
-		glob = strings.ReplaceAll(glob, `\`, "/")
-		if strings.HasSuffix(glob, "/") {
-			glob += "*"
-		}
 		// What does not compile, such as a pattern that is not UTF-8, matches nothing.
-		if re, err := regexp.Compile(`(?s)^` + globToken.ReplaceAllStringFunc(glob, translate) + `$`); err == nil {
+		if re, err := regexp.Compile(`(?s)^` + globToken.ReplaceAllStringFunc(normal(glob), translate) + `$`); err == nil {
 			patterns = append(patterns, re)
 		}
 	}
@@ -31,6 +27,32 @@ func Any(globs []string) func(path string) bool {
 		path = strings.ReplaceAll(path, `\`, "/")
 		return slices.ContainsFunc(patterns, func(re *regexp.Regexp) bool { return re.MatchString(path) })
 	}
+}
+
+func normal(glob string) string {
+	glob = strings.ReplaceAll(glob, `\`, "/")
+	if strings.HasSuffix(glob, "/") {
+		glob += "*"
+	}
+	return glob
+}
+
+// AllBelow is like Any, but its function takes a folder. It is true only if one of the globs matches every path below that.
+func AllBelow(globs []string) func(folder string) bool {
+	matches := Any(slices.DeleteFunc(slices.Clone(globs), func(glob string) bool { return !strings.HasSuffix(normal(glob), "*") }))
+	return func(folder string) bool { return matches(folder + "/") }
+}
+
+// MayMatchBelow is false only if none of the globs matches any path below the folder.
+func MayMatchBelow(globs []string, folder string) bool {
+	folder = strings.ReplaceAll(folder, `\`, "/") + "/"
+	return slices.ContainsFunc(globs, func(glob string) bool {
+		start := normal(glob)
+		if wildcard := strings.IndexAny(start, "*?["); wildcard >= 0 {
+			start = start[:wildcard]
+		}
+		return strings.HasPrefix(folder, start) || strings.HasPrefix(start, folder)
+	})
 }
 
 func translate(token string) string {
