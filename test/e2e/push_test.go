@@ -316,3 +316,23 @@ func TestAPushWhoseAnswerAndFolderAreLostSaysThatItWasCommitted(t *testing.T) {
 	}).push(anyAmount, repo, dir)
 	p.hasMade(repo, 1)
 }
+
+func TestAReaderPushesOnlyToTheirOwnPullRequest(t *testing.T) {
+	c := start(t)
+	owner, reader, files := newPusher(t, c), newPusher(t, c), contents{"model.bin": noise(1, 100<<10)}
+	must(t, owner.hub(repo).CreatePublicRepo(t.Context()))
+	granary(t, c, "user", "add", "reader")
+	reader.Token = granary(t, c, "token", "create", "reader")
+	for _, author := range []pusher{reader, owner} {
+		must(t, author.hub(repo).Call(t.Context(), hubcall.Brief, "/api/models/"+repo+"/discussions", []byte(`{"title": "Better weights", "pullRequest": true}`), nil))
+	}
+	reader.push(anyAmount, repo, files.inFolder(t), "--revision=refs/pr/1")
+	owner.serves(repo, files, "--revision=refs/pr/1")
+	for _, revision := range []string{"main", "new", "refs/pr/2"} {
+		_, err := reader.try(repo, files.inFolder(t), "--revision="+revision)
+		refused(t, err, "403")
+	}
+	_, err := reader.try("admin/other", files.inFolder(t))
+	refused(t, err, "cannot push to admin/other")
+	owner.hasMade(repo, 0)
+}

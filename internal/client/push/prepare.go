@@ -46,8 +46,11 @@ func (p *Pusher) prepare(ctx context.Context, files []*file) ([]*file, *hubcall.
 		p.Hub.Repo = user + "/" + p.Hub.Repo
 	}
 	// This comes before every other request, since until then the name may lead to a repository that has moved.
-	if err := p.Hub.CreateRepo(ctx, false); err != nil && hubapi.Status(err) != http.StatusConflict {
-		return nil, nil, fmt.Errorf("cannot push to %s: %w", p.Hub.Repo, err)
+	// Somebody who may not create it may still commit to it, as a scoped token or the author of a pull request may.
+	createErr := p.Hub.CreateRepo(ctx, false)
+	cannotCreate := fmt.Errorf("cannot push to %s: %w", p.Hub.Repo, createErr)
+	if status := hubapi.Status(createErr); createErr != nil && status != http.StatusConflict && status != http.StatusForbidden {
+		return nil, nil, cannotCreate
 	}
 
 	var upload *hubcall.Upload
@@ -66,6 +69,9 @@ func (p *Pusher) prepare(ctx context.Context, files []*file) ([]*file, *hubcall.
 		}
 	}
 	beside.Wait()
+	if hubapi.Status(createErr) == http.StatusForbidden && hasCode(err, "RepoNotFound") {
+		return nil, nil, cannotCreate
+	}
 	if !slices.ContainsFunc(wanted, func(f *file) bool { return !f.inline }) {
 		uploadErr = nil // a full quota refuses an upload, but not a push that needs none
 	}

@@ -24,13 +24,13 @@ func TestAPushUsesANameOnlyOnceItIsTheRepositorys(t *testing.T) {
 			w.WriteHeader(http.StatusNotFound)
 			return
 		}
-		w.WriteHeader(http.StatusForbidden)
+		w.WriteHeader(http.StatusBadRequest)
 	}))
 	defer hub.Close()
 	p := &Pusher{Folder: t.TempDir(), Branch: "new", Say: func(string) {},
 		Hub: &hubcall.Client{Endpoint: hub.URL, Token: func() string { return "" }, Type: "model", Repo: "admin/former", HTTP: hub.Client()}}
 	must.Do(os.WriteFile(filepath.Join(p.Folder, "a.bin"), []byte("weights"), 0o600))
-	if _, err := p.Push(t.Context()); hubapi.Status(err) != http.StatusForbidden {
+	if _, err := p.Push(t.Context()); hubapi.Status(err) != http.StatusBadRequest {
 		t.Errorf("the push ended with %v", err)
 	}
 }
