@@ -303,18 +303,27 @@ func TestAPushSendsAgainAsOftenAsCleanupTakesItsFiles(t *testing.T) {
 	p.hasMade(repo, 1)
 }
 
-func TestAPushWhoseAnswerAndFolderAreLostSaysThatItWasCommitted(t *testing.T) {
-	p, dir := newPusher(t, start(t)), contents{"config.json": []byte("{}")}.inFolder(t)
-	p.through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
-		if !sendsCommit(r) {
-			hub.ServeHTTP(w, r)
-			return
-		}
-		hub.ServeHTTP(httptest.NewRecorder(), r)
-		os.RemoveAll(dir)
-		w.WriteHeader(http.StatusBadGateway)
-	}).push(anyAmount, repo, dir)
-	p.hasMade(repo, 1)
+func TestAPushWhoseSecondTryFailsSaysThatItsFirstWasCommitted(t *testing.T) {
+	p := newPusher(t, start(t))
+	for step, losesFolder := range []bool{true, false} {
+		dir := contents{"config.json": fmt.Append(nil, step)}.inFolder(t)
+		var tried atomic.Bool
+		p.through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
+			switch {
+			case !sendsCommit(r):
+				hub.ServeHTTP(w, r)
+			case tried.Swap(true) && !losesFolder:
+				w.WriteHeader(http.StatusRequestEntityTooLarge)
+			default:
+				hub.ServeHTTP(httptest.NewRecorder(), r)
+				if losesFolder {
+					os.RemoveAll(dir)
+				}
+				w.WriteHeader(http.StatusBadGateway)
+			}
+		}).push(anyAmount, repo, dir)
+		p.hasMade(repo, step+1)
+	}
 }
 
 func TestAReaderPushesOnlyToTheirOwnPullRequest(t *testing.T) {

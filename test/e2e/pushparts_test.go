@@ -323,7 +323,8 @@ func TestAPushToAHubThatIsNotUpgradedFailsBeforeItUploads(t *testing.T) {
 }
 
 func TestAPushThatFailsMakesNoBranch(t *testing.T) {
-	p := newPusher(t, start(t))
+	c := start(t)
+	p := newPusher(t, c)
 	p.push(anyAmount, repo, stepFiles(1, 1).inFolder(t))
 	_, err := p.try(p.partArgs("a", rankFiles(2, 0, 2), 0, 2, "--revision=step-2", "--timeout=100ms")...)
 	refused(t, err, "nothing was committed")
@@ -332,4 +333,7 @@ func TestAPushThatFailsMakesNoBranch(t *testing.T) {
 	must(t, errors.Join(p.together(p.partArgs("b", rankFiles(2, 0, 2), 0, 2, "--revision=step-2"), p.partArgs("b", rankFiles(2, 1, 2), 1, 2, "--revision=step-2"))...))
 	p.serves(repo, stepFiles(2, 2), "--revision=step-2")
 	p.hasMade(repo, 1)
+	if trail := granary(t, c, "audit", "--repo", repo); strings.Count(trail, "branch.create") != 1 {
+		t.Errorf("the trail is:\n%s", trail)
+	}
 }

@@ -50,6 +50,11 @@ func (p *Pusher) commit(ctx context.Context, files []*file) (string, error) {
 	}
 	if err != nil && hubapi.Transient(err) {
 		state, err = p.withdraw(ctx, header.Sender, err)
+	} else if err != nil && header.Parts == 1 {
+		// An only part is committed by the request that brings it, so the hub may have refused a second try after the first had succeeded.
+		if before, _ := p.Hub.WithdrawPart(ctx, p.Branch, header.Sender); before.Commit != "" {
+			state, err = before, nil
+		}
 	}
 	if err == nil && state.Repeated && p.Part.Of > 1 {
 		if isNew, err := p.isNewStep(ctx); err != nil {

@@ -37,7 +37,7 @@ func TestAMappedFileIsRefusedOnlyIfItIsWrittenWhileItIsRead(t *testing.T) {
 			mapped = must.Get(unix.Mmap(int(opened.Fd()), 0, 1<<16, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED))
 			mapped[0] = 1 // Further writes to this page change none of the file's times.
 		})
-		defer unix.Munmap(mapped) //nolint:errcheck // the test is over
+		defer unix.Munmap(mapped)
 		var secondErr error
 		r := &reader{file: f, left: f.size(), count: func(int) {}, later: func(readAgain func() error) { secondErr = readAgain() }}
 		must.Get(r.Read(make([]byte, 100)))

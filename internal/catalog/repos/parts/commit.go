@@ -185,6 +185,11 @@ func (c Commit) RestsOn(v *catalog.View) []xet.Hash {
 
 // Audit implements catalog.Audited.
 func (c Commit) Audit(tx *catalog.Tx, _ State) {
+	for w := range revisions.WrittenRefs(tx) {
+		if w.Old == nil {
+			branching.CreateRef{User: c.User, Repo: c.Repo}.Audit(tx, w.Now.Commit)
+		}
+	}
 	committing.AuditCommit(tx, c.User, c.Repo, ": by granary push")
 }
 
