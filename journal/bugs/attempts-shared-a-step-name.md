@@ -20,6 +20,8 @@ torch's agent counts only the restarts for its own workers' failures, so the ran
 A part of another attempt is never a repeat by itself, and never joins the step's parts. It ends the unfinished step, and begins its own. A part that names no attempt behaves as before.
 This also lets a restarted job push its step again with other bytes, where it was refused for a day. The tests are in `internal/catalog/repos/parts/attempts_test.go`.
 
+With a real `torchrun --max-restarts=1`, whose first rank 0 kept pushing, the last release committed one shard of each attempt. This one refuses the survivor, and commits the second attempt.
+
 ## What is left
 
 Without `torchrun`, or across restarts on several machines that keep the run id and port, a rank sees nothing that differs between attempts. `test/known/known/attempts_share_a_step_name.py` starts
