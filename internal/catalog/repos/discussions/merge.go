@@ -62,6 +62,12 @@ func (c Merge) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 	} else if len(conflicts) > 0 {
 		return gitobj.Oid{}, catalog.Refuse(catalog.Exists, "cannot merge: the branch has also changed %.1000s", strings.Join(conflicts, ", "))
 	}
+	if tx.Has(catalog.MergesNeedTheirBase) {
+		target, _ := revisions.CommitByID(tx.View, c.Repo, ref.Commit)
+		if err := checkBaseHasArrived(tx.View, c.Repo, d, target, diffs); err != nil {
+			return gitobj.Oid{}, err
+		}
+	}
 	if err := quotas.Accept(tx, repo.ForQuota(), d); err != nil {
 		return gitobj.Oid{}, err
 	}
