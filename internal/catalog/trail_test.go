@@ -36,7 +36,7 @@ var unaudited = map[string][]string{
 		"HealFile"},
 	"it is the hub's own bookkeeping": {
 		"RaiseVersion", "NoteDelivered", "PromiseTerms", "DescribeFile", "SkipIDs", "BeginBackup", "FinishBackup", "AbandonBackup", "AdoptBackups", "AdoptLateBackups",
-		"NoteWork", "ForgetRecipes"},
+		"NoteWork", "NoteLoss", "ForgetRecipes"},
 }
 
 func TestEveryCommandIsAuditedOrSaysWhyNot(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	_ "granary/internal/catalog/complete" // the machine needs every operation
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/freshness"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/control/consensus"
@@ -74,6 +75,11 @@ func (r Restore) amend(db *pebble.DB, b storage.Backup, hosts []storage.Node, fl
 	if _, err := Apply(db, storage.MarkRestored{Backup: b, Floor: max(floor, catalog.NewView(db).Meta().LastCommand+idGap)}); err != nil {
 		return err
 	}
+	if catalog.NewView(db).Has(catalog.LossesReassignNames) {
+		if _, err := Apply(db, freshness.NoteLoss{}); err != nil {
+			return err
+		}
+	}
 	if _, err := Apply(db, files.ForgetCleanup{}); err != nil {
 		return err
 	}
@@ -97,8 +103,7 @@ const idGap = 1 << 36
 // was taken. It also grows with the clock, so that it is above the numbers of an earlier restore, of which there may be
 // no other trace.
 func floorFor(newest index, now time.Time) uint64 {
-	since := func(t time.Time) uint64 { return uint64(max(now.Unix()-t.Unix(), 0)) << 20 }
-	return max(newest.LastCommand+idGap+since(newest.Time), since(time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)))
+	return max(newest.LastCommand+idGap+recovery.CommandsBetween(newest.Time, now), recovery.FloorAt(now))
 }
 
 // findHosts asks the given hosts for their backups, and then all the hosts that the chosen catalog's newest backup names. It

@@ -11,6 +11,7 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/catalogtest"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/freshness"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/consensus"
 	"granary/internal/control/recovery"
@@ -114,4 +115,19 @@ func TestAnAcceptedLossMakesEverythingPrivateOnce(t *testing.T) {
 	apply(recovery.LeaveGap(6, loss, r.DB))
 	apply(recovery.LeaveGap(7, loss, r.DB))
 	expect("after publishing again", many, 0)
+}
+
+func TestNothingThatAClientSawBeforeAnAcceptedLossCounts(t *testing.T) {
+	r := catalogtest.New(t)
+	names := freshness.LastReassigned{Repo: r.NewRepo("admin/model"), Type: repos.Model, Name: "admin/model", Rev: "main"}
+	ofLostCommands := freshness.Sighting{Command: r.View().Meta().LastCommand + 1e6, Seq: 100}
+	applyEntries(r, recovery.LeaveGap(1, consensus.Loss{}, r.DB))
+	if !ofLostCommands.Includes(1, catalogtest.Ask(r, names)) {
+		t.Error("an election that lost nothing has changed every file")
+	}
+	applyEntries(r, recovery.LeaveGap(2, consensus.Loss{Era: 2, Version: int(catalog.Latest)}, r.DB))
+	now := freshness.Sighting{Command: r.View().Meta().LastCommand, Seq: 1}
+	if last := catalogtest.Ask(r, names); ofLostCommands.Includes(1, last) || !now.Includes(1, last) {
+		t.Errorf("the names were last reassigned at %+v", last)
+	}
 }

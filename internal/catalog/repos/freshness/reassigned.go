@@ -15,7 +15,7 @@ import (
 )
 
 // Reassigned says when a name last lost its meaning other than by a commit: a repository's name was
-// freed or taken over, a branch or tag was deleted or overwritten, or a pull request was squashed.
+// freed or taken over, a branch or tag was deleted or overwritten, a pull request was squashed, or the catalog lost commands.
 type Reassigned struct {
 	Time    time.Time
 	Command uint64
@@ -59,6 +59,7 @@ type LastReassigned struct {
 
 // Run answers with the zero value if there has been none.
 func (q LastReassigned) Run(v *catalog.View) (last Reassigned, _ error) {
+	last, _ = reassignments.Get(v, lossKey)
 	ref, _ := revisions.FindRef(v, q.Repo, q.Rev)
 	// A tag can take the name of a deleted branch, and the reverse.
 	branch, tag := refname.Full(strings.TrimPrefix(strings.TrimPrefix(ref.Name, refname.BranchPrefix), refname.TagPrefix), false)
