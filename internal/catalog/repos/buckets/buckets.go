@@ -108,5 +108,6 @@ func (c Describe) Audit(tx *catalog.Tx, _ struct{}) {
 // Erase deletes the rows of a bucket that is gone for good, except its holds, which end by themselves. It returns true if the step
 // was spent first.
 func Erase(tx *catalog.Tx, repo catalog.RepoID) (more bool) {
-	return paths.EraseRepo(tx, repo) || earlierFiles.EraseRepo(tx, repo) || recentFiles.EraseRepo(tx, repo) || summaries.EraseRepo(tx, repo)
+	return paths.EraseRepo(tx, repo) || earlierFiles.EraseRepo(tx, repo) || recentFiles.EraseRepo(tx, repo) ||
+		summaries.EraseRepo(tx, repo) || tx.Has(catalog.PathsAreForgottenApart) && forgottenPaths.EraseRepo(tx, repo)
 }

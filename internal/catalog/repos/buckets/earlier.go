@@ -3,10 +3,12 @@ package buckets
 // This file remembers which other files a path has had, as a repository's history would show. A gateway needs that
 // to keep a client that reads by ranges from joining parts of two files: see package pinning.
 //
-// What is known of a deleted path is forgotten when its hold ends. From then on any new path may be that one, so it
-// starts out with the bucket's Forgotten, which stands for a file of any size.
+// What is known of a deleted path is forgotten when its hold ends. Only one Earlier is left, which stands for a file of any
+// size, under a short hash of the path. A new path with that hash starts out with it. Before version 7 it was left in the
+// bucket's Forgotten, which counts for every new path.
 
 import (
+	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -28,6 +30,14 @@ const (
 
 var earlierFiles = catalog.NewTable[[]Earlier](0xf4).AddedIn(catalog.V6).ByRepo() // bucket, path: the newest first
 
+// Paths that share a row err on the safe side. A bucket has a bounded number of rows, however many paths it deletes.
+var forgottenPaths = catalog.NewTable[Earlier](0xf3).AddedIn(catalog.V7).ByRepo() // bucket, 24 bits of the path's hash
+
+func forgottenKey(repo catalog.RepoID, path string) catalog.Key {
+	sum := sha256.Sum256([]byte(path))
+	return catalog.IDKey(repo).Bytes(sum[:3])
+}
+
 func init() { catalog.RegisterQuery(catalog.V6, "GetEarlierInBucket", GetEarlier{}) }
 
 // noteEarlier records that a file has left a path.
@@ -44,8 +54,14 @@ func (e *edit) noteEarlier(path string, f File) {
 
 // noteNewPath records that a path which had no file may have had one that is forgotten.
 func (e *edit) noteNewPath(path string) {
-	if k := pathKey(e.repo.ID, path); e.summary.Forgotten.Until != 0 && !earlierFiles.Has(e.tx.View, k) {
-		earlierFiles.Put(e.tx, k, []Earlier{e.summary.Forgotten})
+	forgotten := e.summary.Forgotten
+	if e.tx.Has(catalog.PathsAreForgottenApart) {
+		if own, _ := forgottenPaths.Get(e.tx.View, forgottenKey(e.repo.ID, path)); own.Until > forgotten.Until {
+			forgotten = own
+		}
+	}
+	if k := pathKey(e.repo.ID, path); forgotten.Until != 0 && !earlierFiles.Has(e.tx.View, k) {
+		earlierFiles.Put(e.tx, k, []Earlier{forgotten})
 	}
 }
 
@@ -57,8 +73,12 @@ func forgetIfDeleted(tx *catalog.Tx, repo catalog.RepoID, path string, command u
 		return
 	}
 	earlierFiles.Delete(tx, k)
-	if summary, exists := summaries.Get(tx.View, catalog.IDKey(repo)); exists && summary.Forgotten.Until < command {
-		summary.Forgotten = Earlier{AnySize, command, all[0].Time}
+	forgotten := Earlier{AnySize, command, all[0].Time}
+	switch summary, exists := summaries.Get(tx.View, catalog.IDKey(repo)); {
+	case exists && tx.Has(catalog.PathsAreForgottenApart): // A bucket's holds end in order, so this is the row's newest.
+		forgottenPaths.Put(tx, forgottenKey(repo, path), forgotten)
+	case exists && summary.Forgotten.Until < command:
+		summary.Forgotten = forgotten
 		summaries.Put(tx, catalog.IDKey(repo), summary)
 	}
 }

@@ -90,3 +90,15 @@ func TestCleanupFreesAnEndedHoldAtOnce(t *testing.T) {
 		t.Errorf("%d bytes are committed, and %d held", left, r.heldBytes())
 	}
 }
+
+func TestAForgottenPathDoesNotCountAgainstOthers(t *testing.T) {
+	r := newRig(t)
+	r.apply(r.put("step-1", "1"))
+	r.apply(buckets.Change{Path: "step-1"})
+	r.Now = r.Now.Add(buckets.HoldFor)
+	r.endOldHolds()
+	r.apply(r.put("step-2", "2"))
+	if got := catalogtest.Ask(r.Rig, buckets.GetEarlier{Repo: r.id, Path: "step-2", Seq: r.View().Meta().LastCommand}); len(got) > 0 {
+		t.Errorf("a new path seems to have had %+v", got)
+	}
+}

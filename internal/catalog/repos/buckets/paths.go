@@ -50,6 +50,16 @@ type Listing struct {
 	Next    string // the From of the next page, or "" at the end
 }
 
+// InTree is Entry.InTree for each of the listing's files.
+func (l Listing) InTree() (all []trees.TreeEntry) {
+	for _, e := range l.Entries {
+		if !e.Folder {
+			all = append(all, e.InTree())
+		}
+	}
+	return all
+}
+
 // The limits of one answer.
 const (
 	MaxPage = 5000
