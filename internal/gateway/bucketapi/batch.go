@@ -1,6 +1,8 @@
 package bucketapi
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"io"
 	"slices"
 
@@ -20,10 +22,21 @@ type Writer struct {
 	repowrite.Writer
 	// OpenSource finds a repository that is to be copied from, and refuses unless the caller may read it.
 	OpenSource func(repos.RepoType, string) (repos.Repo, error)
+	// CheckCopied may refuse the files of a batch that has copies. The client uploads the small files of a copy from a repository.
+	CheckCopied func([]catalog.SHA256) error
 }
 
 // Batch is the operations of one request.
 type Batch []operation
+
+// Digest identifies a batch by its paths and their files.
+func (b Batch) Digest() catalog.SHA256 {
+	sum := sha256.New()
+	for _, op := range b {
+		fmt.Fprintf(sum, "%q %s\n", op.change.Path, op.hash)
+	}
+	return catalog.SHA256(sum.Sum(nil))
+}
 
 // Read reads the batch in a request's body, which the caller limits to MaxBody.
 func (w Writer) Read(body io.Reader) (Batch, error) {
@@ -42,6 +55,11 @@ func (w Writer) Apply(all Batch, sender *committing.Sender) (out committing.Outc
 	cmd := buckets.Batch{User: w.User, Repo: w.Repo, Changes: make([]buckets.Change, len(all)), Sender: sender}
 	for i, op := range all {
 		cmd.Changes[i] = op.change
+	}
+	if slices.ContainsFunc(all, func(op operation) bool { return op.from != source{} }) {
+		if err := w.CheckCopied(cmd.Sums()); err != nil {
+			return out, err
+		}
 	}
 	if out, err = repowrite.CommitFiles(w.Writer, cmd, cmd.Sums(), large); err != nil || !out.Lands() {
 		return out, err

@@ -207,3 +207,10 @@ func TestNoNewAccountIsNamedMeAndAnOldOneKeepsItsBuckets(t *testing.T) {
 	r := catalogtest.New(t)
 	catalogtest.Refuses(r, catalog.Invalid, accounts.AddAccount{By: r.Admin, Name: "Me", Kind: accounts.Organisation})
 }
+
+func TestABatchOrALookupWithNoBucketsNameCreatesNoBucket(t *testing.T) {
+	r := newRig(t)
+	r.Want(400, "ann", "POST /api/buckets/ann/batch", remove("a"))
+	r.Want(400, "ann", "POST /api/buckets/ann/paths-info", `{"paths":["a"]}`)
+	r.Want(404, "ann", "GET /api/buckets/ann/batch", "")
+}

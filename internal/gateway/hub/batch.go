@@ -17,17 +17,18 @@ var errRepeatedBatch = catalog.Refuse(committing.MayBeRepeat, "you have already 
 	"They were not made again, since that would undo the later change. If you mean to, run the command again")
 
 func (c *call) bucketBatch() error {
-	w := bucketapi.Writer{Writer: c.writer(), OpenSource: func(t repos.RepoType, name string) (repos.Repo, error) {
+	w := bucketapi.Writer{Writer: c.writer(), CheckCopied: c.process().CheckCopied, OpenSource: func(t repos.RepoType, name string) (repos.Repo, error) {
 		return c.Auth.Repo(c.Request, c.caller, t, name, accounts.Read)
 	}}
 	batch, err := w.Read(http.MaxBytesReader(c.w, c.Request.Body, bucketapi.MaxBody))
 	if err != nil {
 		return err
 	}
-	if answered, err := c.process().BeginBatch(); answered {
+	digest := batch.Digest()
+	if answered, err := c.process().BeginBatch(digest); answered {
 		return err
 	}
-	sender := c.process().BatchSender()
+	sender := c.process().BatchSender(digest)
 	out, err := w.Apply(batch, sender)
 	if err != nil {
 		return err
@@ -39,7 +40,7 @@ func (c *call) bucketBatch() error {
 		}
 	}
 	if sender != nil {
-		c.process().NoteBatch(out.Receipt)
+		c.process().NoteBatch(digest, out.Receipt)
 		c.noteOnceAnswered(out.Receipt)
 	}
 	if out.Refused {

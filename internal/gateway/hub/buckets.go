@@ -52,11 +52,16 @@ func (c *call) bucketOwner() (string, error) {
 
 type bucketRequest struct {
 	Description, ResourceGroupID, Region string
+	// These come only in a batch and in a lookup of paths, whose URLs lead here if the bucket's id has no slash.
+	Type, Paths json.RawMessage
 	visibility
 }
 
 // createBucket makes a bucket, which is private unless the request says otherwise.
 func (c *call) createBucket(req bucketRequest) error {
+	if req.Type != nil || req.Paths != nil {
+		return api.Invalid("a bucket's id is OWNER/NAME, and %.200q is only one name", c.Request.PathValue("owner"))
+	}
 	owner, unknown := c.bucketOwner()
 	private, err := req.private(true)
 	if err = cmp.Or(unknown, err, refusePlacement(req.ResourceGroupID, req.Region)); err != nil {

@@ -153,7 +153,7 @@ func (c *call) commitFrom(body io.Reader) error {
 		return err
 	}
 	cmd.Stage = c.process().Stage(cmd)
-	made, err := c.writer().Commit(cmd)
+	made, err := c.commitUnlessMixed(cmd)
 	c.process().NoteCommitted(cmd, made, err)
 	if err != nil {
 		return err

@@ -62,7 +62,7 @@ func (c *call) resolve() error {
 	}
 	client, stock := api.Stock(c.Request)
 	head, purged := c.Request.Method == http.MethodHead, false
-	if !stock && !head && c.Request.Header.Get("Range") == pinning.SizeProbe && !gitobj.IsOid(c.rev()) {
+	if c.probesSize() && !gitobj.IsOid(c.rev()) {
 		return c.redirectToCommit("resolve", at, e)
 	}
 	if !head && e.Kind == trees.Large && c.Request.Header.Get("Accept") == xetFileInfo {
@@ -106,6 +106,12 @@ func (c *call) resolve() error {
 // xetFileInfo is a description of a large file, for which OpenDAL asks at the file's own URL. The JavaScript client asks
 // for it too, but accepts any other type as well.
 const xetFileInfo = "application/vnd.xet-fileinfo+json"
+
+// probesSize reports whether a caller other than the stock client is asking for a file's size, and may fetch it where that leads.
+func (c *call) probesSize() bool {
+	_, stock := api.Stock(c.Request)
+	return !stock && c.Request.Method != http.MethodHead && c.Request.Header.Get("Range") == pinning.SizeProbe
+}
 
 // redirectToCommit sends the caller to the same file in the commit at. The JavaScript client keeps no cookies, but it
 // asks for the bytes at the URL to which its question about the size was redirected, so all come from one commit.

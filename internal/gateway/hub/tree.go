@@ -112,6 +112,9 @@ func (c *call) tree(at revisions.Commit) error {
 		c.linkNext(c.repo.APIPath()+"/tree/"+at.ID.String()+"/"+url.PathEscape(q.Path), list.Next)
 	}
 	c.process().NoteListed(at, q.Path, q.Recursive)
+	if q.Recursive {
+		c.process().NoteSourceListed(at, list.Entries)
+	}
 	body, err := c.entries(at, fmt.Sprintf("%q %q %t %d", q.Path, q.After, q.Recursive, q.Limit), list.Entries, c.flag("expand"))
 	if err != nil {
 		return err
@@ -150,7 +153,10 @@ func (c *call) describePaths(at revisions.Commit, paths []string, expand bool) e
 			found = append(found, info.Entry)
 		}
 	}
-	c.process().NoteLookedUp(found)
+	c.process().NoteLookedUp(at, found)
+	if err := c.process().NoteSourceLookedUp(at, paths, found); err != nil {
+		return err
+	}
 	// The answer is made first, since NoteDescribed may wait, and a squash may remove the commit meanwhile.
 	body, err := c.entries(at, fmt.Sprintf("paths %q", paths), found, expand)
 	if err != nil {

@@ -4,8 +4,13 @@ package pinning
 //
 // A batch has no preupload that could leave a cookie. So the stock client is always asked to send it again, and that
 // answer sets the cookie. It names no path, since a repeat gets one too, which must not make it look new.
+//
+// Other threads' steps can push that cookie out while the batch waits for its answer. So until an answer comes, a second cookie,
+// which is named after the batch's changes, has the name of its first step.
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
 	"granary/internal/catalog"
@@ -13,21 +18,34 @@ import (
 	"granary/internal/clock"
 )
 
-// BeginBatch answers the first try of a batch, and reports whether it has.
-func (p Process) BeginBatch() (answered bool, _ error) {
+// awaitedPrefix starts the cookies of batches that have had no answer yet.
+const awaitedPrefix, maxAwaited = "gr_batch_", 48
+
+func (p Process) awaitedCookie(batch catalog.SHA256) string {
+	return p.cookieName(awaitedPrefix, batch.String())
+}
+
+// BeginBatch answers the first try of a batch with this digest, and reports whether it has.
+func (p Process) BeginBatch(batch catalog.SHA256) (answered bool, _ error) {
 	if !p.keepsSteps() || !p.Cluster.Has(catalog.BatchesLandOnce) || p.Request.URL.Query().Has(seenParameter) {
 		return false, nil
 	}
-	p.addUploadStep(p.branchKey() + ".")
+	if step := p.addUploadStep(p.branchKey() + "."); !p.hasCookie(p.awaitedCookie(batch)) {
+		p.remember(awaitedPrefix, maxAwaited, p.awaitedCookie(batch), step)
+	}
 	return true, p.AskAgain(p.lastCommand())
 }
 
 // BatchSender describes the process for a batch. It returns nil for a client that is not known.
-func (p Process) BatchSender() (sender *committing.Sender) {
+func (p Process) BatchSender(batch catalog.SHA256) (sender *committing.Sender) {
 	if !p.Cluster.Has(catalog.BatchesLandOnce) || !p.keepsSteps() && !p.isRust() {
 		return nil
 	}
 	sender = p.describeSteps("")
+	var first committing.Upload
+	if _, err := fmt.Sscanf(p.noteIn(p.awaitedCookie(batch)), stepPrefix+"%x_%x", &first.Began, &first.ID); err == nil {
+		sender.Uploads = slices.Insert(sender.Uploads, 0, first) // A receipt names the upload that comes first.
+	}
 	p.describeTry(sender)
 	return sender
 }
@@ -45,9 +63,10 @@ func (p Process) PutOffRefusal() (answered bool, _ error) {
 	return true, p.AskAgain(p.lastCommand())
 }
 
-// NoteBatch records that the process has received the answer with this receipt.
-func (p Process) NoteBatch(receipt committing.ShortID) {
+// NoteBatch records that the process has received a batch's answer, with this receipt.
+func (p Process) NoteBatch(batch catalog.SHA256, receipt committing.ShortID) {
 	if p.keepsSteps() {
+		p.deleteCookies(p.awaitedCookie(batch))
 		p.addStep(p.lastCommand()+1, uint64(receipt), heardValue)
 	}
 }

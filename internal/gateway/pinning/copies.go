@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
 )
 
@@ -31,11 +32,12 @@ func (p Process) lookedUp() (set contentSet) {
 	return set
 }
 
-// NoteLookedUp records that the process has looked up paths, and what it has found.
-func (p Process) NoteLookedUp(found []trees.TreeEntry) {
+// NoteLookedUp records that the process has looked up paths, and what it has found in the commit at.
+func (p Process) NoteLookedUp(at revisions.Commit, found []trees.TreeEntry) {
 	if !p.keepsSteps() {
 		return
 	}
+	p.noteEqualFiles(at, found)
 	before := p.lookedUp()
 	set := before
 	for _, e := range found {

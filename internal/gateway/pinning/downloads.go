@@ -42,6 +42,11 @@ func (p Process) PinFile(h http.Header, at revisions.Commit, e trees.TreeEntry) 
 	if client, stock := api.Stock(p.Request); stock && (e.Kind != trees.Large || !p.offerXet(client, e)) {
 		p.PinByLocation(h, at)
 	}
+	if client, _ := api.Stock(p.Request); client.Downloading && isSmall(e.Kind) {
+		if err := p.noteTaken(e); err != nil {
+			return err
+		}
+	}
 	return p.NoteHead(at, e)
 }
 

@@ -59,6 +59,9 @@ func (v *version) checkRead() error {
 	}
 	r.this |= use
 	v.noteRead(r)
+	if part == "" {
+		return v.noteTaken(v.e)
+	}
 	return nil
 }
 

@@ -7,9 +7,10 @@
 //
 // Where there are no cookies, the catalog keeps a little under the caller's token.
 //
-// There are three cases, each explained at the top of its file:
+// There are four cases, each explained at the top of its file:
 //   - hf_hub_download sends a HEAD and then GETs (downloads.go).
 //   - Any caller reads ranges (partialreads.go). HfFileSystem lists their folder first (listings.go).
+//   - A copy looks its files up before it fetches and commits them (sources.go and equalcopies.go).
 //   - An upload whose answer was lost is sent again (uploads.go).
 //
 // Cookies decide only whether a request is refused or recognised as a repeat. They never give access, and never choose

@@ -1,0 +1,132 @@
+package pinning
+
+// This file keeps the stock client's copy from mixing two commits of its source.
+//
+// A copy lists or looks up its files, and takes the large ones by the hashes that it finds. It then fetches the small ones from the
+// branch, with requests that are sound in any other program. So they are served. But if one gets a newer file than the
+// lookup found, a cookie notes that content, and a commit or batch that goes on to copy it is refused.
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
+	"granary/internal/gateway/api"
+)
+
+const (
+	// sourcePrefix starts the cookies of revisions in which several files were listed or looked up. The note is the sighting, a
+	// slash, and the pathsKey of the lookup that would go on with that one, or anyPaths.
+	sourcePrefix, maxSources, anyPaths = "gr_source_", 4, "any"
+	// newerPrefix starts the cookies of contents that were newer than their source's sighting. The note is the name of the
+	// source's cookie, a slash, and that sighting. Any one of them stops a copy, so a few are enough.
+	newerPrefix, maxNewer = "gr_newer_", 4
+	// pathsPerLookup is the most paths that the client looks up in one request.
+	pathsPerLookup = 500
+)
+
+var errMixedCopy = api.Errorf(http.StatusPreconditionFailed, "the source changed while it was being copied, so nothing was saved: "+
+	"run the copy again, or copy from a commit id or a folder that no longer changes")
+
+func (p Process) sourceCookie() string { return p.cookieName(sourcePrefix, p.rev()) }
+
+func newerCookie(sum catalog.SHA256) string { return fmt.Sprintf("%s%x", newerPrefix, sum[:6]) }
+
+func pathsKey(paths []string) string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q", paths[:min(len(paths), pathsPerLookup)]))
+	return fmt.Sprintf("%x", sum[:4])
+}
+
+// NoteSourceListed records that the process has listed a whole folder of the commit at, and has found these files first.
+func (p Process) NoteSourceListed(at revisions.Commit, entries []trees.TreeEntry) {
+	if !p.mayBeBrowsing() {
+		return
+	}
+	var paths []string
+	for _, e := range entries {
+		if e.IsFile() {
+			paths = append(paths, e.Name)
+		}
+	}
+	p.remember(sourcePrefix, maxSources, p.sourceCookie(), sightingNote(p.sighting(at))+"/"+pathsKey(paths))
+}
+
+// NoteSourceLookedUp records that the process has looked up paths in the commit at, and what it has found.
+func (p Process) NoteSourceLookedUp(at revisions.Commit, paths []string, found []trees.TreeEntry) error {
+	if !p.mayBeBrowsing() {
+		return nil
+	}
+	seen, next, _ := strings.Cut(p.noteIn(p.sourceCookie()), "/")
+	switch {
+	case next == anyPaths || next == pathsKey(paths) && len(paths) > 1:
+		if err := p.noteTaken(found...); err != nil {
+			return err
+		}
+	case len(paths) > 1:
+		seen = sightingNote(p.sighting(at))
+	default: // One file is no mix.
+		if seen != "" {
+			p.deleteCookies(p.sourceCookie())
+		}
+		return nil
+	}
+	if next = ""; len(paths) == pathsPerLookup {
+		next = anyPaths
+	}
+	p.remember(sourcePrefix, maxSources, p.sourceCookie(), seen+"/"+next)
+	return nil
+}
+
+// noteTaken notes the first of the files that is newer than the process's sighting of their source.
+func (p Process) noteTaken(files ...trees.TreeEntry) error {
+	seen, _, isSource := strings.Cut(p.noteIn(p.sourceCookie()), "/")
+	if !isSource {
+		return nil
+	}
+	names, err := p.lastReassigned()
+	if err != nil {
+		return err
+	}
+	sighting := parseListing(seen).seen
+	if i := slices.IndexFunc(files, func(e trees.TreeEntry) bool { return e.IsFile() && !sighting.Includes(e.Seq, names) }); i >= 0 {
+		p.remember(newerPrefix, maxNewer, newerCookie(files[i].SHA256), p.sourceCookie()+"/"+seen)
+	}
+	return nil
+}
+
+// CheckCopied refuses a write that copies these contents, if the process found one of them later than the other files of its source.
+// The refusal makes the process forget that source.
+func (p Process) CheckCopied(sums []catalog.SHA256) error {
+	notes := map[string]string{}
+	for _, cookie := range p.cookiesStarting(newerPrefix) {
+		notes[cookie.Name] = noteOf(cookie)
+	}
+	for _, sum := range sums {
+		source, seen, isNewer := strings.Cut(notes[newerCookie(sum)], "/")
+		if isNewer && strings.HasPrefix(p.noteIn(source), seen+"/") { // otherwise it has looked at the source again since
+			p.deleteCookies(source)
+			return errMixedCopy
+		}
+	}
+	return nil
+}
+
+// CheckCommitsCopies is CheckCopied for a commit. Its copies are the files that have had no preupload.
+func (p Process) CheckCommitsCopies(changes []trees.Change) error {
+	if len(p.cookiesStarting(newerPrefix)) == 0 {
+		return nil
+	}
+	var sums []catalog.SHA256
+	asked := p.askedSinceLastCommit()
+	for _, change := range changes {
+		if !asked[string(hashPaths(change.Path))] {
+			sums = append(sums, change.ContentSum())
+		}
+	}
+	return p.CheckCopied(sums)
+}
