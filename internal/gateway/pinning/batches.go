@@ -30,7 +30,8 @@ func (p Process) BeginBatch(batch catalog.SHA256) (answered bool, _ error) {
 	if !p.keepsSteps() || !p.Cluster.Has(catalog.BatchesLandOnce) || p.Request.URL.Query().Has(seenParameter) {
 		return false, nil
 	}
-	if step := p.addUploadStep(p.branchKey() + "."); !p.hasCookie(p.awaitedCookie(batch)) {
+	step := p.addUploadStep(p.branchKey() + ".")
+	if !p.hasCookie(p.awaitedCookie(batch)) {
 		p.remember(awaitedPrefix, maxAwaited, p.awaitedCookie(batch), step)
 	}
 	return true, p.AskAgain(p.lastCommand())

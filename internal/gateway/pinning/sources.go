@@ -75,7 +75,8 @@ func (p Process) NoteSourceLookedUp(at revisions.Commit, paths []string, found [
 		}
 		return nil
 	}
-	if next = ""; len(paths) == pathsPerLookup {
+	next = ""
+	if len(paths) == pathsPerLookup {
 		next = anyPaths
 	}
 	p.remember(sourcePrefix, maxSources, p.sourceCookie(), seen+"/"+next)
