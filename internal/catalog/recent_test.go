@@ -36,6 +36,9 @@ func TestRecentRowsChangeNoResult(t *testing.T) {
 			arguments{bytes.NewReader(script), known, r.Now, int64(catalog.NewView(plain).Meta().LastID)}.fill(args)
 			id := max(step-random.IntN(40)/39*3, 0)
 			e := catalog.Entry{Request: catalog.NewRequest(args.Interface()), ID: [16]byte{13: 1, byte(id >> 8), byte(id)}, Time: r.Now}
+			if step%50 > 0 { // Otherwise a command that skips numbers would make all the later ones expire.
+				e.After = catalog.NewView(plain).Meta().LastCommand
+			}
 			switch random.IntN(50) {
 			case 0:
 				saved = copyOf(plain)

@@ -22,3 +22,6 @@ For 15 minutes, `HfFileSystem` workers with no cookies get 412. Restoring a back
 ## Tests
 
 `TestNoReadGoesOnAcrossALoss` in `internal/gateway/pinning`, and `TestNothingThatAClientSawBeforeAnAcceptedLossCounts` in `internal/control/recovery`.
+
+`TestRecentRowsChangeNoResult` sends random commands, all as if proposed at command 0. Once one of them had skipped numbers, the rest of that run only expired, and with a second such command too few ran.
+Its entries now name the latest command, except one in 50. Its seeds and limits are as they were.
