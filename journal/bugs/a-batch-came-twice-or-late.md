@@ -29,3 +29,16 @@ A repeat still passes for new if a proxy loses the answer and the client has no 
 
 `TestABatchThatComesTwiceOrLateUndoesNothing` and `TestARepeatWithoutCookiesIsRefusedUntilAnAnswerHasLeft`.
 The tester's script of the repeat dropped the first answer, which is now the 307, and so could judge nothing. Changed to drop the first answer of an applied batch, it fails on f27acecb and passes now.
+
+## What that fix broke
+
+Another model, as an independent tester, found three things before it was released.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| With `set_client_factory(httpx.Client)`, every write to a bucket was dropped, and reported as done | That client follows no redirects, and the library takes a 307 for success | A request without the header of the library's hook gets no redirect, and lands unjudged | `TestABatchLandsThoughItsClientFollowsNoRedirect` |
+| After 100 batches, half of the same process's `upload_folder` could be released | Their cookies pushed out the upload's | They have their own room and path | `TestBatchesPushOutNoStepOfAnUpload` |
+| An answer that was cut after its head was followed by a repeat, which landed | The cookie said that it had been heard | That answer is a 204, with no body | The statuses in `pinning/copies_test.go` |
+
+The first fix leaves a hole: a client that has the hook, which is private, and follows no redirects. We found no sound test for that. Both kinds of client read a 307 alike, and the other way to
+show that a client still waits is a 503, which would cost every `hf cp` a second and two warnings.

@@ -94,3 +94,15 @@ func TestEqualBatchesThatAreMeantAllLand(t *testing.T) {
 		}
 	}
 }
+
+func TestABatchLandsThoughItsClientFollowsNoRedirect(t *testing.T) {
+	client := start(t, "--hosts=30").Client(cluster.Current)
+	runHF(t, client, "buckets", "create", "admin/runs")
+	const ownClient = "import httpx2, huggingface_hub\nhuggingface_hub.set_client_factory(httpx2.Client)"
+	for _, text := range []string{"a", "b", "a"} {
+		out, err := client.Python(ownClient+saveInBucket, "admin/runs", text)
+		if got := runHF(t, client, "cp", bucketURL+"/last", "-"); err != nil || out != "200" || got != text {
+			t.Fatalf("saving %s gave %q, %v, and the path has %q", text, out, err, got)
+		}
+	}
+}

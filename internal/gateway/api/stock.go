@@ -19,6 +19,8 @@ type StockClient struct {
 	// LabelsDownloads is set if this client labels all such requests. Otherwise a download's requests
 	// look like those of file_exists and HfFileSystem.
 	LabelsDownloads bool
+	// OwnHTTPClient is set if the program has given the library an HTTP client without its hook. By default that follows no redirects.
+	OwnHTTPClient bool
 }
 
 // Stock reports whether the request is from the stock client.
@@ -31,6 +33,8 @@ func Stock(r *http.Request) (c StockClient, ok bool) {
 	c.Downloading = r.Header.Get("X-Hf-Download-Counter") != ""
 	// One hook in the client adds both headers, and a program can remove that hook.
 	c.LabelsDownloads = c.Downloading || c.AtLeast(1, 32) && r.Header.Get("X-Amzn-Trace-Id") != ""
+	trace := r.Header.Get("X-Amzn-Trace-Id")
+	c.OwnHTTPClient = trace == "" || strings.Contains(trace, "Root=") // as a load balancer writes it
 	return c, true
 }
 

@@ -40,7 +40,14 @@ func (b Batch) Digest() catalog.SHA256 {
 
 // Read reads the batch in a request's body, which the caller limits to MaxBody.
 func (w Writer) Read(body io.Reader) (Batch, error) {
-	return readBatch(w.Request.Context(), body, w.Request.ContentLength)
+	all, err := readBatch(w.Request.Context(), body, w.Request.ContentLength)
+	const mostSeconds = 1e11 // in milliseconds, that is the year 1973
+	for i := range all {
+		if modified := &all[i].change.Modified; api.IsRust(w.Request) && 0 < *modified && *modified < mostSeconds {
+			*modified *= 1000 // that client sends seconds
+		}
+	}
+	return all, err
 }
 
 // Apply applies a batch, unless the outcome says that it has come twice or late.

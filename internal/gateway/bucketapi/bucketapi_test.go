@@ -214,3 +214,14 @@ func TestABatchOrALookupWithNoBucketsNameCreatesNoBucket(t *testing.T) {
 	r.Want(400, "ann", "POST /api/buckets/ann/paths-info", `{"paths":["a"]}`)
 	r.Want(404, "ann", "GET /api/buckets/ann/batch", "")
 }
+
+func TestTheRustClientsTimesAreInSeconds(t *testing.T) {
+	r := newRig(t)
+	line := add("w", r.upload(r.ann, "weights").Hash)
+	for _, sent := range []string{strings.Replace(line, "1700000000123", "1700000000", 1), line} {
+		r.Want(200, "ann", "POST "+anns+"/batch", sent, "User-Agent", "hf-hub/1.0.0")
+		if listed := r.Want(200, "ann", "GET "+anns+"/tree", "").Body; !strings.Contains(listed, `"mtime":"2023-11-14T`) {
+			t.Errorf("after %s the bucket lists %s", sent, listed)
+		}
+	}
+}

@@ -39,12 +39,15 @@ func (c *call) bucketBatch() error {
 			return err
 		}
 	}
+	inCookie := c.process().NoteBatch(digest, out.Receipt)
 	if sender != nil {
-		c.process().NoteBatch(digest, out.Receipt)
 		c.noteOnceAnswered(out.Receipt)
 	}
 	if out.Refused {
 		return errRepeatedBatch
+	} else if inCookie {
+		c.w.WriteHeader(http.StatusNoContent)
+		return nil
 	}
 	return c.reply(object{"success": true, "processed": len(batch), "succeeded": len(batch), "failed": []object{}})
 }

@@ -5,6 +5,9 @@ package pinning
 // A batch has no preupload that could leave a cookie. So the stock client is always asked to send it again, and that
 // answer sets the cookie. It names no path, since a repeat gets one too, which must not make it look new.
 //
+// The library takes a redirect that it does not follow for success. So a program that has its own HTTP client gets none, and
+// its batches land as they come.
+//
 // Other threads' steps can push that cookie out while the batch waits for its answer. So until an answer comes, a second cookie,
 // which is named after the batch's changes, has the name of its first step.
 
@@ -16,6 +19,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/clock"
+	"granary/internal/gateway/api"
 )
 
 // awaitedPrefix starts the cookies of batches that have had no answer yet.
@@ -25,9 +29,15 @@ func (p Process) awaitedCookie(batch catalog.SHA256) string {
 	return p.cookieName(awaitedPrefix, batch.String())
 }
 
+// keepsBatchSteps reports whether the process gets cookies and redirects for its batches.
+func (p Process) keepsBatchSteps() bool {
+	client, stock := api.Stock(p.Request)
+	return stock && !client.OwnHTTPClient && p.Cluster.Has(catalog.BatchesLandOnce)
+}
+
 // BeginBatch answers the first try of a batch with this digest, and reports whether it has.
 func (p Process) BeginBatch(batch catalog.SHA256) (answered bool, _ error) {
-	if !p.keepsSteps() || !p.Cluster.Has(catalog.BatchesLandOnce) || p.Request.URL.Query().Has(seenParameter) {
+	if !p.keepsBatchSteps() || p.Request.URL.Query().Has(seenParameter) {
 		return false, nil
 	}
 	step := p.addUploadStep(p.branchKey() + ".")
@@ -39,12 +49,12 @@ func (p Process) BeginBatch(batch catalog.SHA256) (answered bool, _ error) {
 
 // BatchSender describes the process for a batch. It returns nil for a client that is not known.
 func (p Process) BatchSender(batch catalog.SHA256) (sender *committing.Sender) {
-	if !p.Cluster.Has(catalog.BatchesLandOnce) || !p.keepsSteps() && !p.isRust() {
+	if !p.Cluster.Has(catalog.BatchesLandOnce) || !p.keepsBatchSteps() && !p.isRust() {
 		return nil
 	}
 	sender = p.describeSteps("")
 	var first committing.Upload
-	if _, err := fmt.Sscanf(p.noteIn(p.awaitedCookie(batch)), stepPrefix+"%x_%x", &first.Began, &first.ID); err == nil {
+	if _, err := fmt.Sscanf(p.noteIn(p.awaitedCookie(batch)), p.stepPrefix()+"%x_%x", &first.Began, &first.ID); err == nil {
 		sender.Uploads = slices.Insert(sender.Uploads, 0, first) // A receipt names the upload that comes first.
 	}
 	p.describeTry(sender)
@@ -64,10 +74,13 @@ func (p Process) PutOffRefusal() (answered bool, _ error) {
 	return true, p.AskAgain(p.lastCommand())
 }
 
-// NoteBatch records that the process has received a batch's answer, with this receipt.
-func (p Process) NoteBatch(batch catalog.SHA256, receipt committing.ShortID) {
-	if p.keepsSteps() {
-		p.deleteCookies(p.awaitedCookie(batch))
-		p.addStep(p.lastCommand()+1, uint64(receipt), heardValue)
+// NoteBatch records that the process has received a batch's answer, with this receipt, and reports whether that took a cookie.
+// The client keeps the cookie even if the body is then cut off, and would send the batch again. So such an answer should have none.
+func (p Process) NoteBatch(batch catalog.SHA256, receipt committing.ShortID) (inCookie bool) {
+	if !p.keepsBatchSteps() {
+		return false
 	}
+	p.deleteCookies(p.awaitedCookie(batch))
+	p.addStep(p.lastCommand()+1, uint64(receipt), heardValue)
+	return true
 }

@@ -46,7 +46,7 @@ func (c copier) do(status int, method, path, body string, headers ...string) {
 
 func (c copier) request(method, path, body string, headers ...string) *http.Request {
 	req := must.Get(http.NewRequest(method, c.URL+path, strings.NewReader(body)))
-	headers = append([]string{"Authorization", "Bearer ann", "User-Agent", "hf_hub/2.10.0", "Content-Type", "application/json"}, headers...)
+	headers = append([]string{"Authorization", "Bearer ann", "User-Agent", "hf_hub/2.10.0", "X-Amzn-Trace-Id", "1", "Content-Type", "application/json"}, headers...)
 	for i := 0; i < len(headers); i += 2 {
 		req.Header.Set(headers[i], headers[i+1])
 	}
@@ -120,7 +120,7 @@ func TestACopyToABucketHasOneCommitOfItsSource(t *testing.T) {
 		moves  bool
 		copies string
 		status int
-	}{{true, weights, 412}, {false, weights, 200}, {true, "", 200}} {
+	}{{true, weights, 412}, {false, weights, 204}, {true, "", 204}} {
 		state := fmt.Sprint(i)
 		c.CommitLines(writing(state, "state"))
 		c.do(200, "GET", hubtest.Model+"/tree/main?recursive=1", "")
@@ -173,14 +173,27 @@ func TestARepeatedBatchUndoesNothingHoweverManyCameBetween(t *testing.T) {
 
 	others := func() {
 		for i := range 80 {
-			c.do(200, "POST", bucket+"/batch", fmt.Sprintf(`{"type":"deleteFile","path":"%d"}`, i))
+			c.do(204, "POST", bucket+"/batch", fmt.Sprintf(`{"type":"deleteFile","path":"%d"}`, i))
 		}
 	}
 	others()
 	c.save("best", "new")
 	c.do(412, "POST", bucket+"/batch", removal)
 	others()
-	c.do(200, "POST", bucket+"/batch", removal) // It has been told, so this one is meant.
+	c.do(204, "POST", bucket+"/batch", removal) // It has been told, so this one is meant.
+}
+
+func TestBatchesPushOutNoStepOfAnUpload(t *testing.T) {
+	c := newCopier(t)
+	c.do(200, "POST", hubtest.Model+"/preupload/main", `{"files":[{"path":"w","size":1}]}`)
+	cookies := func() string { return fmt.Sprint(c.client.Jar.Cookies(must.Get(url.Parse(c.URL + hubtest.Model)))) }
+	before := cookies()
+	for i := range 100 {
+		c.do(204, "POST", bucket+"/batch", fmt.Sprintf(`{"type":"deleteFile","path":"%d"}`, i))
+	}
+	if after := cookies(); after != before || !strings.Contains(before, "gr_up_") {
+		t.Errorf("the upload's commit had the cookies %s, and now has %s", before, after)
+	}
 }
 
 func TestNoReadGoesOnAcrossALoss(t *testing.T) {

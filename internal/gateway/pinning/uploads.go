@@ -37,7 +37,7 @@ const (
 	// A step's cookie is named after the catalog's last command at the time, and an id. For the answer to a commit its
 	// value is heardValue, or toldValue if the commit may be a repeat. For an upload it is the branchKey, a dot, and the
 	// list of paths if that is short. It gains lostSuffix when its commit is refused for a stale parent.
-	stepPrefix, heardValue, toldValue, lostSuffix = "gr_up_", "heard", "told", ".lost"
+	heardValue, toldValue, lostSuffix = "heard", "told", ".lost"
 	// forgotCookie has the command of the first step that was deleted.
 	forgotCookie = "gr_forgot"
 	// folderSummary is what the client calls a commit of upload_folder.
@@ -84,11 +84,20 @@ func (p Process) keepsSteps() bool {
 	return stock
 }
 
+// stepPrefix starts the names of steps' cookies. Those of buckets have room of their own, so that a job's many batches do not
+// push out the steps of its upload to a repository.
+func (p Process) stepPrefix() string {
+	if p.Repo.Type == repos.Bucket {
+		return "gr_bk_"
+	}
+	return "gr_up_"
+}
+
 // steps lists the request's steps, the newest first.
 func (p Process) steps() (all []step) {
-	for _, cookie := range p.cookiesStarting(stepPrefix) {
+	for _, cookie := range p.cookiesStarting(p.stepPrefix()) {
 		s := step{Cookie: cookie}
-		if _, err := fmt.Sscanf(cookie.Name, stepPrefix+"%x_%x", &s.command, &s.id); err == nil {
+		if _, err := fmt.Sscanf(cookie.Name, p.stepPrefix()+"%x_%x", &s.command, &s.id); err == nil {
 			all = append(all, s)
 		}
 	}
@@ -97,7 +106,11 @@ func (p Process) steps() (all []step) {
 }
 
 func (p Process) setUploadCookie(name, value string, maxAge int) {
-	http.SetCookie(p.W, &http.Cookie{Name: name, Value: value, Path: "/api/", MaxAge: maxAge})
+	path := "/api/"
+	if p.Repo.Type == repos.Bucket {
+		path += "buckets/"
+	}
+	http.SetCookie(p.W, &http.Cookie{Name: name, Value: value, Path: path, MaxAge: maxAge})
 }
 
 // addStep sets a step's cookie and returns its name. It deletes the oldest steps for which there is no room. Unlike
@@ -113,7 +126,7 @@ func (p Process) addStep(command, id uint64, value string) string {
 	if kept < len(steps) && !p.hasCookie(forgotCookie) {
 		p.setUploadCookie(forgotCookie, strconv.FormatUint(steps[len(steps)-1].command, 10), 0)
 	}
-	name := fmt.Sprintf(stepPrefix+"%x_%x", command, id)
+	name := fmt.Sprintf(p.stepPrefix()+"%x_%x", command, id)
 	p.setUploadCookie(name, value, 0)
 	return name
 }
