@@ -187,6 +187,7 @@ func (s *step) settle(tx *catalog.Tx, of Step, part int, o outcome) {
 
 // end gives all of the step's senders the outcome.
 func (s *step) end(tx *catalog.Tx, by Sender, o outcome) {
+	s.keepMadeBy(tx)
 	for part := range s.Stages {
 		s.settle(tx, by.Step, part, o)
 	}

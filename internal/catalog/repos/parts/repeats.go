@@ -31,6 +31,13 @@ func (s *step) madeByKey(v *catalog.View) catalog.Key {
 	return catalog.IDKey(s.key.U64At(0)).Bytes(sum.Sum(nil))
 }
 
+// keepMadeBy is called before a step forgets its commit. One that was made below version 7 is not in madeBy yet.
+func (s *step) keepMadeBy(tx *catalog.Tx) {
+	if s.isCommitted() && tx.Has(catalog.StepsLandOnce) {
+		madeBy.Put(tx, s.madeByKey(tx.View), s.Commit)
+	}
+}
+
 // asRepeat returns the outcome of a part with which the name's last commit was made. Such a part need not wait for the others,
 // unless that commit has lost files, or is another attempt's. Only all the parts together can then tell a rerun
 // from a new step with an unchanged part.

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"granary/internal/catalog"
+	"granary/internal/catalog/catalogtest"
 	"granary/internal/catalog/repos/parts"
 	"granary/internal/catalog/repos/repostest"
 )
@@ -52,5 +54,25 @@ func TestANewStepMayHaveAnUnchangedPartThatWasPurged(t *testing.T) {
 	j.run(unchanged, j.newRank("last", 1, 2, "c"))
 	if unchanged.heard.Commit != j.head().ID {
 		t.Errorf("it heard %+v", unchanged.heard)
+	}
+}
+
+func TestAStepFromBeforeTheUpgradeIsNotCommittedAgain(t *testing.T) {
+	for _, hasExpired := range []bool{false, true} {
+		r := catalogtest.NewAt(t, catalog.V6)
+		j := &job{Rig: r, repo: r.NewRepo("admin/model")}
+		j.run(j.newRank("100", 0, 2, "a"), j.newRank("100", 1, 2, "b"))
+		j.run(j.newRank("200", 0, 2, "c"), j.newRank("200", 1, 2, "d"))
+		catalogtest.Do(r, catalog.RaiseVersion{To: catalog.V7})
+		repostest.Purge(r, j.repo, 2, j.ranks[0].Contents.Changes[0].SHA256, j.ranks[1].Contents.Changes[0].SHA256)
+		if hasExpired {
+			j.Now = j.Now.Add(2 * parts.MaxWait)
+			repostest.ReleaseAll(r)
+		}
+		again := j.newRank("100", 0, 2, "a")
+		j.run(again, j.newRank("100", 1, 2, "b"))
+		if again.heard.Refusal == nil || j.head().Summary != "200" {
+			t.Errorf("expired %v: the rerun heard %+v, and the head is that of step %s", hasExpired, again.heard, j.head().Summary)
+		}
 	}
 }
