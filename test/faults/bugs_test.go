@@ -51,7 +51,7 @@ var plantedBugs = []struct {
 		{"\t\tIdleBundles.Delete(tx, hash[:])", "if row, _ := IdleBundles.Get(tx.View, hash[:]); !row.IsRetired() { IdleBundles.Delete(tx, hash[:]) }"},
 		{`panic("catalog: reference count of bundle " + hash.String() + " is broken")`, "return b"},
 		{`panic("catalog: referenced bundle " + hash.String() + " is marked idle")`, ""}}},
-	{name: "a manifest does not save chunks that were retired", breaks: RightBytes, needs: "pruning,drawn faults", edits: []edit{
+	{name: "a manifest does not save chunks that were retired", breaks: Survives, needs: "pruning,drawn faults", edits: []edit{
 		{"retired.Chunks.Meets(chunks) {", "retired.Chunks.Meets(nil) {"}}},
 	{name: "a purge takes a file that a tag holds", breaks: KeepsUsed, needs: "releases,drawn faults", edits: []edit{
 		{"if use.Protector != \"\" {\n\t\t\treturn nil, 0,", "if false {\nreturn nil, 0,"}}},

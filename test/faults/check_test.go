@@ -146,3 +146,16 @@ func TestARunThatSeeksOnePromiseOutlastsTheOthers(t *testing.T) {
 		t.Error("the run goes on after it has found what it seeks")
 	}
 }
+
+func TestFailedDownloadsCountUntilOneWorks(t *testing.T) {
+	fetch := func(commit string, outcome Outcome) Event {
+		return Event{Kind: Fetch, Repo: "a/b", Commit: commit, Outcome: outcome}
+	}
+	got := failuresInARow([]Event{
+		fetch("broke", OK), fetch("broke", Unknown), fetch("broke", Unsent), {Kind: List, Repo: "a/b", Commit: "broke", Outcome: OK},
+		fetch("healed", Unknown), fetch("healed", OK),
+	})
+	if len(got) != 1 || got[heldCommit{mainOf("a/b"), "broke"}] != 1 {
+		t.Errorf("the counts are %v", got)
+	}
+}

@@ -15,6 +15,11 @@ import (
 
 // await polls until try succeeds. Running out of patience is a violation.
 func (r *run) await(ctx context.Context, what string, try func(context.Context) error) {
+	r.awaitPromised(ctx, Recovers, what, try)
+}
+
+// awaitPromised is await for a wait whose failure breaks the given promise.
+func (r *run) awaitPromised(ctx context.Context, promise Promise, what string, try func(context.Context) error) {
 	for began, told := time.Now(), time.Now(); !r.broken(); time.Sleep(250 * time.Millisecond) {
 		ctx, cancel := context.WithTimeout(ctx, time.Minute)
 		err := try(ctx)
@@ -23,7 +28,7 @@ func (r *run) await(ctx context.Context, what string, try func(context.Context) 
 		case err == nil:
 			return
 		case time.Since(began) > cluster.Patience:
-			r.found(violated(Recovers, "waited %v until %s: %v", cluster.Patience, what, err))
+			r.found(violated(promise, "waited %v until %s: %v", cluster.Patience, what, err))
 			r.stuck.Store(true)
 		case time.Since(told) > 15*time.Second:
 			told = time.Now()
@@ -54,6 +59,7 @@ func (r *run) recover(ctx context.Context) {
 	r.nemesis.spoiled = false
 	r.result.Recovery = max(r.result.Recovery, time.Since(began))
 	r.logf("repaired after %.1f s, with %d saved files", time.Since(began).Seconds(), files)
+	r.awaitFailedDownloads(ctx)
 }
 
 // awaitService waits until a push and both kinds of pull have worked through each gateway.
