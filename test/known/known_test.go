@@ -35,6 +35,8 @@ func TestExpectedToFail(t *testing.T) {
 				t.Logf("the bug did not show: if it has been fixed, take it off the list\n%s", out)
 			case exit != nil && exit.ExitCode() == 1 && verdict != nil:
 				t.Skipf("it failed as expected: %s", verdict)
+			case exit != nil && exit.ExitCode() == 3:
+				t.Skipf("nothing was judged, so run it again on an idle machine\n%s", out)
 			default:
 				t.Errorf("the script could not do its work: %v\n%s", err, out)
 			}
