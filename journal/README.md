@@ -45,4 +45,4 @@ Start with [a step, end to end](a-step-end-to-end.md), which says what each stag
 | [Go's library does all encryption](sealing-and-tls.md) | Our own cipher was unaudited, and built for bytes that no longer move |
 | [The hub makes the stock client fail](stale-downloads.md) | It otherwise exits 0 with an old copy, or with bytes of two commits |
 
-[The fault harness](fault-harness.md) tests the promises, and [the check of patched bundles](checking-patched-bundles.md) extends it. [Tests under load](tests-under-load.md) says how chance failures were found.
+[The fault harness](fault-harness.md) tests the promises, and [the check of patched bundles](checking-patched-bundles.md) extends it. [Tests under load](tests-under-load.md) says how chance failures were found. [Tests that were loosened](tests-that-were-loosened.md) has a verdict on each.

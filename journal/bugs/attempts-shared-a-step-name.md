@@ -28,3 +28,6 @@ Without `torchrun`, or across restarts on several machines that keep the run id 
 its ranks so, and is still expected to fail. There only the job knows its attempt, and the manual's recipe puts that in `--step`.
 
 A dead attempt's slow rank that is the first of its attempt to arrive fails the live attempt's step. Nothing is committed then.
+
+A later tester found that a resubmitted job, which counts its restarts from zero, was refused for a day as the attempt that had been displaced. That refusal now lasts five minutes, and only while parts wait.
+See `TestAResubmittedJobMayHaveTheNameOfADisplacedAttempt`.

@@ -12,7 +12,7 @@ import (
 var (
 	failedTest = regexp.MustCompile(`(?m)^\s*--- FAIL: (\S+)`)
 	// remark finds what is worth showing of a test that passed: how much a storm did, or that a known bug may be gone.
-	remark = regexp.MustCompile(`(the storms made|the bug did not show).*`)
+	remark = regexp.MustCompile(`(the storms made|the bug did not show|nothing was judged).*`)
 )
 
 // report prints a line for each job as it ends, with all its output if it failed.

@@ -43,6 +43,12 @@ func NoteRefReassigned(tx *catalog.Tx, repo catalog.RepoID, ref string) {
 	noteReassigned(tx, refKey(repo, ref))
 }
 
+// RefMayBeReassignedSince reports whether a ref, by its full name, may have been deleted or overwritten after a command.
+func RefMayBeReassignedSince(v *catalog.View, repo catalog.RepoID, ref string, command uint64) bool {
+	r, _ := reassignments.Get(v, sharedRowKey(refKey(repo, ref)))
+	return r.Command > command
+}
+
 func refKey(repo catalog.RepoID, ref string) catalog.Key { return catalog.IDKey(repo).Str(ref) }
 
 func noteReassigned(tx *catalog.Tx, name catalog.Key) {

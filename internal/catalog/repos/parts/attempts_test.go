@@ -2,6 +2,7 @@ package parts_test
 
 import (
 	"testing"
+	"time"
 
 	"granary/internal/catalog"
 	. "granary/internal/catalog/catalogtest"
@@ -58,6 +59,17 @@ func TestANewAttemptIsNotRefusedForWhatAnEarlierOneDid(t *testing.T) {
 	Refuses(j.Rig, catalog.Invalid, j.rankOf(1, 1, "c").Send)
 	next := j.rankOf(2, 0, "d")
 	j.run(next, j.rankOf(2, 1, "e"))
+	if !j.holds(j.head(), next) {
+		t.Errorf("it heard %+v", next.heard)
+	}
+}
+
+func TestAResubmittedJobMayHaveTheNameOfADisplacedAttempt(t *testing.T) {
+	j := newJob(t)
+	j.run(j.rankOf(1, 0, "a"), j.rankOf(2, 0, "b"))
+	j.Now = j.Now.Add(10 * time.Minute)
+	next := j.rankOf(1, 0, "c")
+	j.run(next, j.rankOf(1, 1, "d"))
 	if !j.holds(j.head(), next) {
 		t.Errorf("it heard %+v", next.heard)
 	}

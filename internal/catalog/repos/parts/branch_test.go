@@ -50,20 +50,23 @@ func TestABranchIsMadeOnlyByItsStepsCommit(t *testing.T) {
 	Refuses(j.Rig, catalog.Forbidden, readers.Send)
 }
 
-func TestARerunSucceedsOnlyIfItsBranchHasItsCommit(t *testing.T) {
+func TestRerunsFillABranchThatWasDeleted(t *testing.T) {
 	for _, isRemade := range []bool{false, true} {
 		j := newJob(t)
 		Do(j.Rig, branching.CreateRef{User: j.Admin, Repo: j.repo, Name: "exp"})
 		j.run(j.rankOn("exp", 0, 1, "tuned"))
+		j.run(j.rankOn("exp", 0, 1, "tuned more"))
 		Do(j.Rig, branching.CreateRef{User: j.Admin, Repo: j.repo, Name: "v1", Tag: true, From: "exp"})
 		Do(j.Rig, branching.DeleteRef{User: j.Admin, Repo: j.repo, Name: "exp"})
 		if isRemade {
 			Do(j.Rig, branching.CreateRef{User: j.Admin, Repo: j.repo, Name: "exp"})
 		}
-		again := j.rankOn("exp", 0, 1, "tuned")
-		j.run(again)
-		if head := Ask(j.Rig, revisions.Resolve{Repo: j.repo, Rev: "exp"}); j.holds(head, again) == isRemade || (again.heard.Refusal != nil) != isRemade {
-			t.Errorf("remade %v: the rerun heard %+v, and the branch is at %q", isRemade, again.heard, head.Summary)
+		for _, weights := range []string{"tuned", "tuned more"} {
+			again := j.rankOn("exp", 0, 1, weights)
+			j.run(again)
+			if head := Ask(j.Rig, revisions.Resolve{Repo: j.repo, Rev: "exp"}); !j.holds(head, again) || again.heard.Commit != head.ID {
+				t.Errorf("remade %v: the rerun of %q heard %+v, and the branch is at %s", isRemade, weights, again.heard, head.ID)
+			}
 		}
 	}
 }

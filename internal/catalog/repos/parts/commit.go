@@ -132,7 +132,7 @@ func (c Commit) Apply(tx *catalog.Tx) (State, error) {
 		var key catalog.Key
 		if tx.Has(catalog.StepsLandOnce) {
 			key = s.madeByKey(tx.View)
-			if earlier, found := madeBy.Get(tx.View, key); found && s.hasBranch() {
+			if earlier, found := s.earlierCommit(tx.View, c.Repo); found {
 				s.end(tx, c.Sender, s.repeatOf(tx.View, c.Repo, earlier, all.Changes))
 				return nil
 			}
@@ -156,7 +156,7 @@ func (c Commit) Apply(tx *catalog.Tx) (State, error) {
 		if c.Whole && made.ID != head.ID {
 			revisions.MarkWhole(tx, c.Repo, made.ID)
 		}
-		madeBy.Put(tx, key, made.ID)
+		madeBy.Put(tx, key, madeCommit{made.ID, tx.Meta().LastCommand})
 		if tx.Has(catalog.PushesNoteUnchangedFiles) && made.ID != head.ID {
 			revisions.NoteUnchanged(tx, c.Repo, made.ID, all.Changes)
 		}

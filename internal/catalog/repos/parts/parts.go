@@ -20,6 +20,7 @@ package parts
 import (
 	"crypto/sha256"
 	"slices"
+	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/format/gitobj"
@@ -81,7 +82,8 @@ type stepRow struct {
 	Uploading     []int
 	Announcements int
 	// Attempt is the one that its senders have named, if any has. Displaced is the one whose unfinished step that has ended.
-	Attempt, Displaced Attempt `cbor:",omitzero" since:"7"`
+	Attempt, Displaced Attempt   `cbor:",omitzero" since:"7"`
+	DisplacedAt        time.Time `cbor:",omitzero" since:"7"`
 }
 
 // partRow is a part of a step that is unfinished, or of one that is committed.
@@ -117,7 +119,8 @@ type step struct {
 	stepRow
 	key  catalog.Key
 	user catalog.UserID
-	head gitobj.Oid // of its branch, if that exists
+	ref  string     // the full name of its branch
+	head gitobj.Oid // of that, if it exists
 }
 
 // load reads a step, if its user may commit to its branch. One that does not exist has no stages.
@@ -129,7 +132,7 @@ func (s Step) load(v *catalog.View) (*step, error) {
 	name := sha256.Sum256(catalog.IDKey(s.User).Str(ref.Name + "\x00" + s.Name))
 	key := catalog.IDKey(s.Repo).Bytes(name[:])
 	row, _ := steps.Get(v, key)
-	return &step{row, key, s.User, ref.Commit}, nil
+	return &step{row, key, s.User, ref.Name, ref.Commit}, nil
 }
 
 func (s *step) partKey(part int) catalog.Key { return s.key.U64(uint64(part)) }

@@ -9,13 +9,28 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos/freshness"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 )
 
 // madeBy has the commit of every step. Unlike a step's other rows, it lasts as long as the repository.
-var madeBy = catalog.NewTable[gitobj.Oid](0x76).AddedIn(catalog.V7).ByRepo() // repository, digest of the step and its parts
+var madeBy = catalog.NewTable[madeCommit](0x76).AddedIn(catalog.V7).ByRepo() // repository, digest of the step and its parts
+
+// madeCommit is a step's commit, and the command that brought its last part.
+type madeCommit struct {
+	Commit  gitobj.Oid
+	Command uint64
+}
+
+// earlierCommit returns the commit that an equal step has made on this branch. One does not count that left with a deletion or
+// a reset of the branch, since that was somebody's decision to start again.
+func (s *step) earlierCommit(v *catalog.View, repo catalog.RepoID) (_ gitobj.Oid, found bool) {
+	made, found := madeBy.Get(v, s.madeByKey(v))
+	return made.Commit, found && s.hasBranch() &&
+		(!freshness.RefMayBeReassignedSince(v, repo, s.ref, made.Command) || s.hasHad(v, repo, made.Commit))
+}
 
 // madeByKey is equal for complete steps with the same name, files and patterns.
 func (s *step) madeByKey(v *catalog.View) catalog.Key {
@@ -33,8 +48,11 @@ func (s *step) madeByKey(v *catalog.View) catalog.Key {
 
 // keepMadeBy is called before a step forgets its commit. One that was made below version 7 is not in madeBy yet.
 func (s *step) keepMadeBy(tx *catalog.Tx) {
-	if s.isCommitted() && tx.Has(catalog.StepsLandOnce) {
-		madeBy.Put(tx, s.madeByKey(tx.View), s.Commit)
+	if !s.isCommitted() || !tx.Has(catalog.StepsLandOnce) {
+		return
+	}
+	if key := s.madeByKey(tx.View); !madeBy.Has(tx.View, key) {
+		madeBy.Put(tx, key, madeCommit{s.Commit, s.LastSend})
 	}
 }
 
