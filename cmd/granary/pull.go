@@ -53,6 +53,7 @@ func (c *pullCmd) Run(ctx context.Context) error {
 	}
 	p := &pull.Puller{Hub: hub, Revision: c.Revision, CacheDir: cacheDir, LocalDir: c.LocalDir, Include: c.Include, Exclude: c.Exclude,
 		Say: func(message string) { fmt.Fprintln(os.Stderr, printable(message)) }, Watch: watchPull}
+	hub.Warn = p.Say
 	if c.Keep != nil {
 		p.Keep = *c.Keep
 	}

@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"cmp"
+	"fmt"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -78,6 +80,45 @@ func TestImportLosesNoCommitAndNoTag(t *testing.T) {
 		must(t, err)
 		must(t, <-slow)
 		expect(t, repo, "main", "second")
+	})
+
+	for i, revert := range []func(repo, first string){
+		func(repo, _ string) { note(m.old, repo, "main", "first") },
+		func(repo, first string) {
+			bad, err := caller(m.old, repo).Resolve(ctx, "main")
+			must(t, cmp.Or(err, caller(m.old, repo).SetBranch(ctx, "kept", "", bad), caller(m.old, repo).SetBranch(ctx, "main", bad, first)))
+		},
+	} {
+		t.Run("a slow import beside one that finds the source reverted", func(t *testing.T) {
+			repo := fmt.Sprint("admin/reverted-", i)
+			first := begin(repo)
+			_, err := m.run(ctx, repo)
+			must(t, err)
+			note(m.old, repo, "main", "bad")
+			var overtaken atomic.Bool
+			newer := make(chan error, 1)
+			m.meddleWithAll.Store(new(func(resp *http.Response) {
+				if strings.HasSuffix(resp.Request.URL.Path, "/refs") && !overtaken.Swap(true) {
+					revert(repo, first)
+					_, err := m.run(ctx, repo)
+					newer <- err
+				}
+			}))
+			_, err = m.run(ctx, repo)
+			must(t, cmp.Or(err, <-newer))
+			expect(t, repo, "main", "first")
+		})
+	}
+
+	t.Run("a branch that an old tag would hide", func(t *testing.T) {
+		const repo = "admin/hidden"
+		first := begin(repo)
+		must(t, caller(m.old, repo).SetBranch(ctx, "prod", "", first))
+		_, err := m.run(ctx, repo)
+		must(t, cmp.Or(err, caller(m.new, repo).CreateTag(ctx, "prod", first)))
+		note(m.old, repo, "prod", "second")
+		_, err = m.run(ctx, repo, "--revision=prod")
+		refused(t, err, "would hide it")
 	})
 
 	t.Run("an import that finds another at work", func(t *testing.T) {

@@ -23,6 +23,7 @@ import (
 
 	"granary/bench/checkpoint"
 	"granary/internal/catalog/repos/mirrors"
+	"granary/internal/client/hubcall"
 	"granary/test/cluster"
 )
 
@@ -357,6 +358,48 @@ hub.upload_file(repo_id=stored.id, path_in_repo="x", path_or_fileobj=b"x", creat
 	m.expect(admin, "GET", "/acme/model"+file, 404, "Repository not found")
 }
 
+func TestAMirrorNeverGivesAnOldCommitWithoutAWord(t *testing.T) {
+	m := newMirroring(t, "--mirror-refresh=1s")
+	const file = "/acme/model/resolve/main/weights.bin"
+	m.publish("acme/model", "old")
+	m.comesTo(m.hub.Token, file, 200, "old")
+
+	// A pull waits for a refresh that outlasts the stock client's wait.
+	var pulling atomic.Bool
+	m.meddle.Store(new(func(_ http.ResponseWriter, r *http.Request) bool {
+		if strings.HasSuffix(r.URL.Path, "weights.bin") {
+			for !pulling.Load() && r.Context().Err() == nil {
+				time.Sleep(10 * time.Millisecond)
+			}
+			time.Sleep(3 * time.Second)
+		}
+		return false
+	}))
+	m.publish("acme/model", "new")
+	m.awaitWarning(file, "still being fetched")
+	var warning string
+	pull := &hubcall.Client{Endpoint: m.hub.Endpoint, Type: "model", Repo: "acme/model", HTTP: http.DefaultClient,
+		Token: func() string { return m.hub.Token }, Warn: func(message string) { warning = message }}
+	pulling.Store(true)
+	commit, err := pull.Resolve(t.Context(), "main")
+	must(t, err)
+	if commit != m.head("acme/model") && !strings.Contains(warning, "does not answer") {
+		t.Fatalf("the pull got the old commit, and the warning %q", warning)
+	}
+
+	// The upstream is itself a mirror, which is behind.
+	m.meddle.Store(new(func(w http.ResponseWriter, _ *http.Request) bool {
+		w.Header().Set("X-Hf-Warning", "granary-mirror; nobody has had it checked")
+		w.Header().Set("X-Granary-Mirror-Checked", "2020-01-02T03:04:05.000Z")
+		return false
+	}))
+	m.awaitWarning(file, "at 2020-01-02T03:04:05Z: that hub is itself a mirror")
+	_, err = pull.Resolve(t.Context(), "main")
+	if must(t, err); !strings.Contains(warning, "2020-01-02") {
+		t.Errorf("the pull was warned of %q", warning)
+	}
+}
+
 func TestAMirrorGoesOnlyWhenUnused(t *testing.T) {
 	const unused = 8 * time.Second
 	m := newMirroring(t, "--mirror-unused", unused.String())
@@ -417,5 +460,13 @@ func TestAResumedDownloadNeverJoinsTwoCopiesOfAMirror(t *testing.T) {
 hub.delete_repo(next(iter(hub.list_models(author="mirror"))).id)`)))
 	runHF(t, m.upstream.Client(cluster.Current), "repos", "tag", "delete", "acme/model", "v1", "--yes")
 	release("new new")
+	resume(http.StatusPreconditionFailed)
+
+	// The name is reserved, and gets a repository of this hub.
+	granary(t, m.hub, "org", "add", "acme")
+	must(t, errOf(m.hub.Client(cluster.Current).Python(`import huggingface_hub as hub
+hub.create_repo("acme/model")
+hub.upload_file(repo_id="acme/model", path_in_repo="weights.bin", path_or_fileobj=b"our own")
+hub.create_tag("acme/model", tag="v1")`)))
 	resume(http.StatusPreconditionFailed)
 }

@@ -57,9 +57,12 @@ type Client struct {
 	TokenAdvice string
 	// AnnouncesFor, if set, is the client that does the pull, whose passes Announce then shows.
 	AnnouncesFor *Client
+	// Warn, if set, is told when a mirror answers with a commit that may be out of date. It is not told the same twice in a row.
+	Warn func(message string)
 
 	sent, received atomic.Int64
 	passes         passes
+	lastWarning    atomic.Value
 }
 
 // About returns a client of the same hub for another repository.
@@ -168,7 +171,12 @@ func (c *Client) try(ctx context.Context, r request, read func(*http.Response) e
 	if read == nil {
 		read = func(*http.Response) error { return nil }
 	}
-	err := req.Send(ctx, c.HTTP, read)
+	err := req.Send(ctx, c.HTTP, func(resp *http.Response) error {
+		if warning := hubapi.BehindIn(resp.Header).Warning; warning != "" && c.Warn != nil && c.lastWarning.Swap(warning) != warning {
+			c.Warn("Warning: " + warning)
+		}
+		return read(resp)
+	})
 	if failed, ok := errors.AsType[*url.Error](err); ok {
 		return failed.Err // The callers' messages say what was being done, more plainly than a method and an address.
 	}

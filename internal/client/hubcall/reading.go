@@ -20,7 +20,7 @@ import (
 	"granary/internal/format/refname"
 )
 
-// Resolve returns the id of the commit that a revision names now.
+// Resolve returns the id of the commit that a revision names now. If a mirror is fetching a newer one, it waits for that.
 func (c *Client) Resolve(ctx context.Context, revision string) (string, error) {
 	return c.resolve(ctx, Brief, revision)
 }
@@ -37,7 +37,7 @@ func (c *Client) FindRef(ctx context.Context, ref string) (string, error) {
 
 func (c *Client) resolve(ctx context.Context, patience time.Duration, revision string) (string, error) {
 	var body []byte
-	if err := c.Call(ctx, patience, c.repo().RevisionPath("revision", revision)+"?expand=sha", nil, readUpTo(maxAnswer, &body)); err != nil {
+	if err := c.Call(ctx, patience, c.repo().RevisionPath("revision", revision)+"?expand=sha&"+hubapi.AwaitMirror+"=1", nil, readUpTo(maxAnswer, &body)); err != nil {
 		return "", err
 	}
 	var info struct{ SHA string }
@@ -52,7 +52,8 @@ type Description struct {
 	SHA          string // the commit's id
 	LastModified time.Time
 	Private      bool
-	Gated        any // false, or a string that says how access is granted
+	Gated        any           // false, or a string that says how access is granted
+	Behind       hubapi.Behind `json:"-"`
 }
 
 // Restricted reports whether the repository is private or gated, so that not everybody may read it.
@@ -60,7 +61,11 @@ func (d Description) Restricted() bool { return d.Private || d.Gated != nil && d
 
 // Describe resolves a revision as Resolve does, and returns more of what the hub knows about it.
 func (c *Client) Describe(ctx context.Context, revision string) (d Description, _ error) {
-	if err := c.Call(ctx, Brief, c.repo().RevisionPath("revision", revision), nil, readJSON(&d)); err != nil {
+	read := func(resp *http.Response) error {
+		d.Behind = hubapi.BehindIn(resp.Header)
+		return readJSON(&d)(resp)
+	}
+	if err := c.Call(ctx, Brief, c.repo().RevisionPath("revision", revision), nil, read); err != nil {
 		return d, err
 	}
 	if !gitobj.IsOid(d.SHA) {

@@ -101,8 +101,11 @@ func (j *Job) runOnce(ctx context.Context) (out Result, _ error) {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(want.Branches)) {
-		if commit := out.Commits[want.Branches[name]]; commit != "" {
-			failed = errors.Join(failed, j.moveBranch(ctx, name, before.Branches[name], commit, have))
+		if have.Tags[name] != "" && want.allTags[name] == "" {
+			failed = errors.Join(failed, fmt.Errorf("branch %q was not imported, since a tag of that name here would hide it: "+
+				"delete that tag, and first any branch of its name", name))
+		} else if commit := out.Commits[want.Branches[name]]; commit != "" {
+			failed = errors.Join(failed, j.moveBranch(ctx, name, commit, want, before, have))
 		}
 	}
 	if have.Branches[workBranch] != "" && uncopied == nil { // Otherwise the next run goes on from it.

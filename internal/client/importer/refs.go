@@ -73,8 +73,8 @@ func (j *Job) setBranch(ctx context.Context, name, expected, commit string) erro
 
 // moveBranch puts a branch at an imported commit, unless that would hide somebody's work or a newer import. It moves the
 // branch only if it does not exist, is still at the first commit of a new repository, or is at a commit that an import
-// made. That commit must be before, where the branch was when this run began.
-func (j *Job) moveBranch(ctx context.Context, name, before, commit string, have hubcall.Refs) error {
+// made. The branch must have been at that commit in before, the refs from when this run began.
+func (j *Job) moveBranch(ctx context.Context, name, commit string, want selection, before, have hubcall.Refs) error {
 	head, err := j.To.Resolve(ctx, refname.BranchPrefix+name) // the refs in have may be hours old by now
 	if hubapi.Status(err) == http.StatusNotFound {
 		return j.setBranch(ctx, name, "", commit)
@@ -86,8 +86,10 @@ func (j *Job) moveBranch(ctx context.Context, name, before, commit string, have 
 		return err
 	}
 	if len(history) > 0 && j.madeByImport(head, history[0], have) {
-		if head != before {
+		if head != before.Branches[name] {
 			return overtaken(name)
+		} else if err := j.checkNotReverted(ctx, name, head, want, before); err != nil {
+			return err
 		}
 		return j.setBranch(ctx, name, head, commit)
 	}
@@ -102,6 +104,29 @@ func (j *Job) moveBranch(ctx context.Context, name, before, commit string, have 
 		return err
 	}
 	return fmt.Errorf("branch %q has commits of its own here, and was left so: the source's files are at commit %s", name, commit)
+}
+
+// checkNotReverted fails as overtaken if a newer import may have found the branch right at head, and so has left it there. The
+// source has then gone back to those files since this run read it: by a new commit, which that import has tagged, or to an old one.
+func (j *Job) checkNotReverted(ctx context.Context, name, head string, want selection, before hubcall.Refs) error {
+	revision := refname.BranchPrefix + name
+	if name == "main" {
+		revision = name
+	}
+	source, err := j.From.Describe(ctx, revision)
+	if hubapi.Status(err) == http.StatusNotFound || err == nil && source.SHA == want.Branches[name] {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	now, err := j.To.Refs(ctx)
+	for tag, tagged := range now.Tags {
+		id, imported := importedID(tag)
+		if imported && (id == source.SHA || tagged == head && before.Tags[tag] == "" && !slices.Contains(want.commits, id)) {
+			return overtaken(name)
+		}
+	}
+	return err
 }
 
 // madeByImport reports whether an import made a commit. An imported/ tag does not show that, since a user's commit gets

@@ -20,6 +20,7 @@ type selection struct {
 	hubcall.Refs
 	commits []string // from the oldest to the newest, except that main's comes last
 	private bool
+	allTags map[string]string // the source's, if any revision was asked for by name
 	// unresolved names the revisions for which the source gave no commit.
 	unresolved error
 }
@@ -41,12 +42,20 @@ func (s selection) describe(commit string) string {
 	return fmt.Sprintf("commit %.7s (%s)", commit, strings.Join(names, ", "))
 }
 
+// warnIfBehind passes on the warning of a source that is a mirror.
+func (j *Job) warnIfBehind(d hubcall.Description) {
+	if d.Behind.Warning != "" {
+		j.Say("Warning: " + d.Behind.Warning)
+	}
+}
+
 // selectCommits asks the source which commits, branches and tags the job's options stand for.
 func (j *Job) selectCommits(ctx context.Context) (selection, error) {
 	main, err := j.From.Describe(ctx, "main")
 	if err != nil {
 		return selection{}, err
 	}
+	j.warnIfBehind(main)
 	var all hubcall.Refs
 	if j.Tags || slices.ContainsFunc(j.Revisions, func(rev string) bool { return !gitobj.IsOid(rev) }) {
 		if all, err = j.From.Refs(ctx); err != nil {
@@ -66,7 +75,7 @@ func (j *Job) selectCommits(ctx context.Context) (selection, error) {
 		}
 	}
 
-	out := selection{private: main.Restricted()}
+	out := selection{private: main.Restricted(), allTags: all.Tags}
 	out.Branches, out.Tags = map[string]string{"main": main.SHA}, map[string]string{}
 	madeAt := map[string]time.Time{} // when each commit was made, by its id
 	for i, rev := range revisions {
@@ -78,6 +87,7 @@ func (j *Job) selectCommits(ctx context.Context) (selection, error) {
 		} else if err != nil {
 			return selection{}, err
 		}
+		j.warnIfBehind(d)
 		madeAt[d.SHA] = d.LastModified
 		tag, branch := strings.TrimPrefix(rev, refname.TagPrefix), strings.TrimPrefix(rev, refname.BranchPrefix)
 		if all.Tags[tag] != "" {

@@ -22,7 +22,8 @@ import (
 // answers make it fail instead:
 //
 //   - More redirects than it follows. This says nothing false, and the client
-//     carries on if the hub recovers meanwhile, so it is used for temporary failures.
+//     carries on if the hub recovers meanwhile, so it is used for temporary failures,
+//     with turnTime for each redirect.
 //   - The error code RevisionNotFound. It makes file_exists and revision_exists
 //     answer false, so it is used only for a lookup that may be a download's.
 type stockLookup struct {
@@ -64,7 +65,11 @@ func preventFallback(w http.ResponseWriter, r *http.Request, e *Error) *Error {
 	}
 	reworded := *e
 	switch {
-	case e.temporary():
+	case e.temporary(), e.Status == http.StatusFailedDependency && !lookup.Downloading && lookup.mustEndDownload(r, e):
+		// That a mirror's upstream has failed does not show that a file is missing, and this lookup may be asking just that.
+		if e.temporary() {
+			_ = clock.Sleep(r.Context(), time.Until(arrival(r).Add(turnTime))) // it ends early only if the client has left
+		}
 		lookup.askAgain(w, r)
 		reworded.Status, reworded.RetryAfter = http.StatusTemporaryRedirect, 0
 	case lookup.mustEndDownload(r, e):
@@ -107,9 +112,8 @@ const (
 	maxTurns    = int(controlWait / turnTime)
 )
 
-// askAgain waits until turnTime after the request arrived, and then points the client back at the same URL.
+// askAgain points the client back at the same URL.
 func (l stockLookup) askAgain(w http.ResponseWriter, r *http.Request) {
-	_ = clock.Sleep(r.Context(), time.Until(arrival(r).Add(turnTime))) // it ends early only if the client has left
 	if r.Method == http.MethodHead && !l.AtLeast(1, 0) {
 		counter, _ := r.Cookie(turnsCookie)
 		turns, _ := strconv.Atoi(cmp.Or(counter, &http.Cookie{}).Value)

@@ -66,6 +66,20 @@ func TestAPassingFailureSendsOnlyTheStockClientsLookupsRoundAgain(t *testing.T) 
 	})
 }
 
+func TestAFailureOfTheUpstreamNeverSaysThatAFileIsMissing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		upstreamFails := refusing(Errorf(http.StatusFailedDependency, "the upstream hub does not answer"))
+		for _, request := range []string{"HEAD /a/b/resolve/main/x", "GET /api/models/a/b/revision/main"} {
+			if got := serveOnce(upstreamFails, request, oldClient...); got.StatusCode != http.StatusTemporaryRedirect || got.Header.Get("X-Error-Code") != "" {
+				t.Errorf("%s: %s %v", request, got.Status, got.Header)
+			}
+			if got := serveOnce(upstreamFails, request, newClient...); got.StatusCode != http.StatusFailedDependency || got.Header.Get("X-Error-Code") != "" {
+				t.Errorf("the new client's %s: %s %v", request, got.Status, got.Header)
+			}
+		}
+	})
+}
+
 func TestAllTheWaitsOfAHeadShareOneTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()

@@ -29,11 +29,7 @@ func (a *Auth) checkNotLost(r *http.Request, c Caller, t repos.RepoType, name st
 
 // checkNotMirrored returns errLost if the name has been the upstream's, so that the caller may have a stranger's files under it.
 func (a *Auth) checkNotMirrored(r *http.Request, c Caller, t repos.RepoType) error {
-	storedName, ok := r.Context().Value(formerCopyKey{}).(func(*http.Request) (string, error))
-	if !ok {
-		return nil
-	}
-	stored, err := storedName(r)
+	stored, err := FormerCopyOf(r)
 	if stored == "" {
 		return err
 	}

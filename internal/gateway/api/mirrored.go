@@ -44,6 +44,14 @@ func WithFormerCopy(r *http.Request, stored func(*http.Request) (string, error))
 	return r.WithContext(context.WithValue(r.Context(), formerCopyKey{}, stored))
 }
 
+// FormerCopyOf returns the name that WithFormerCopy gives, or "" if the request has none.
+func FormerCopyOf(r *http.Request) (string, error) {
+	if stored, ok := r.Context().Value(formerCopyKey{}).(func(*http.Request) (string, error)); ok {
+		return stored(r)
+	}
+	return "", nil
+}
+
 // ErrMirrorsAreReadOnly refuses a change under an owner who has no account on a hub that has an upstream.
 var ErrMirrorsAreReadOnly = Errorf(http.StatusForbidden, "this owner has no account here, and the mirrors of the upstream hub are read-only")
 

@@ -41,6 +41,9 @@ const (
 	turnPoll = 250 * time.Millisecond
 )
 
+// errUpstreamIsBehind ends a fetch that has brought what the upstream has.
+var errUpstreamIsBehind = api.Errorf(http.StatusFailedDependency, "that hub is itself a mirror, and says that its copy may be out of date")
+
 // bring makes the copy of a target as new as the upstream's. Only one gateway at a time imports into a mirror. The others
 // wait for their turn, and usually find that nothing is left to do.
 func (s *Server) bring(ctx context.Context, as account, t target, log *slog.Logger) (err error) {
@@ -61,13 +64,23 @@ func (s *Server) bring(ctx context.Context, as account, t target, log *slog.Logg
 	if err != nil {
 		return err
 	}
-	commit, err := ask(ctx, job.From, t)
+	said, err := ask(ctx, job.From, t)
 	if err != nil {
 		return err
 	}
-	if have.found && !have.astray && have.rev.Commit == commit {
-		return s.note(ctx, as, have, have.rev)
+	if have.found && !have.astray && have.rev.Commit == oid(said.SHA) {
+		err = s.note(ctx, as, have, have.rev, said)
+	} else {
+		err = s.copyInTurn(ctx, as, t, have, job, log)
 	}
+	if err == nil && said.Behind.Warning != "" {
+		return errUpstreamIsBehind
+	}
+	return err
+}
+
+// copyInTurn imports a target once this gateway has the turn, unless another has done so since have was read.
+func (s *Server) copyInTurn(ctx context.Context, as account, t target, have holding, job *importer.Job, log *slog.Logger) (err error) {
 	claim := mirrors.Claim{User: as.ID, Importer: rand.Uint64() | 1}
 	for checked := have.rev.Checked; ; {
 		if have, err = s.look(ctx, as, t); err != nil || have.found && (t.branch() == "" || !have.rev.Checked.Equal(checked)) {
@@ -134,10 +147,11 @@ func (s *Server) copyRevision(ctx context.Context, as account, t target, job *im
 	} else if have.repo == 0 {
 		return errInterrupted
 	}
-	commit, err := ask(ctx, job.From, t)
+	said, err := ask(ctx, job.From, t)
 	if err != nil {
 		return err
 	}
+	commit := oid(said.SHA)
 	var reserved int64
 	defer func() { s.memory.Release(reserved) }()
 	job.Admit = func(ctx context.Context, files []hubapi.File) (err error) {
@@ -153,7 +167,7 @@ func (s *Server) copyRevision(ctx context.Context, as account, t target, job *im
 	} else if t.branch() == "" {
 		return nil
 	}
-	return s.note(ctx, as, have, mirrors.Revision{Name: t.rev, Commit: commit, Copy: oid(copied)})
+	return s.note(ctx, as, have, mirrors.Revision{Name: t.rev, Commit: commit, Copy: oid(copied)}, said)
 }
 
 // admit refuses files that the quota has no room for, before any is fetched. It then waits for the memory that their
@@ -185,13 +199,17 @@ func (s *Server) admit(ctx context.Context, as account, files []hubapi.File) (me
 	return memory, nil
 }
 
-func (s *Server) note(ctx context.Context, as account, have holding, now mirrors.Revision) error {
-	_, err := remote.Do(ctx, s.auth.Cluster, mirrors.Note{User: as.ID, Repo: have.repo, Revision: now, Was: have.rev.Commit})
+func (s *Server) note(ctx context.Context, as account, have holding, now mirrors.Revision, said hubcall.Description) error {
+	note := mirrors.Note{User: as.ID, Repo: have.repo, Revision: now, Was: have.rev.Commit}
+	if s.auth.Cluster.Has(catalog.MirrorsInheritAge) {
+		note.AsOf = said.Behind.AsOf.UTC()
+	}
+	_, err := remote.Do(ctx, s.auth.Cluster, note)
 	return err
 }
 
-// ask returns the commit that the upstream has for a target, if anybody may read it there.
-func ask(ctx context.Context, upstream *hubcall.Client, t target) (none gitobj.Oid, _ error) {
+// ask describes the commit that the upstream has for a target, if anybody may read it there.
+func ask(ctx context.Context, upstream *hubcall.Client, t target) (none hubcall.Description, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, askingLimit)
 	defer cancel()
 	d, err := upstream.Describe(ctx, t.rev)
@@ -202,7 +220,7 @@ func ask(ctx context.Context, upstream *hubcall.Client, t target) (none gitobj.O
 	case err == nil && gitobj.IsOid(t.rev) && d.SHA != t.rev:
 		return none, failure(t, fmt.Errorf("it answers for the commit %s with %s", t.rev, d.SHA))
 	case err == nil:
-		return oid(d.SHA), nil
+		return d, nil
 	case status == http.StatusNotFound && hubapi.Code(err) == "RevisionNotFound":
 		return none, revisions.NoRevision(t.rev)
 	case status == http.StatusNotFound || status == http.StatusUnauthorized:

@@ -28,6 +28,7 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/mirrors"
 	"granary/internal/catalog/repos/revisions"
+	"granary/internal/client/hubapi"
 	"granary/internal/clock"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
@@ -219,7 +220,13 @@ func (s *Server) find(w http.ResponseWriter, r *http.Request, asked request, m *
 	case have.found && noFetch != nil:
 		behind = errors.New("only a caller with a token has it checked")
 	case have.found:
-		behind = s.start(as, asked.target, caller).awaitBriefly(r.Context())
+		if refresh := s.start(as, asked.target, caller); !r.URL.Query().Has(hubapi.AwaitMirror) {
+			behind = refresh.awaitBriefly(r.Context())
+		} else if behind = refresh.await(w, r); errors.Is(behind, errInterrupted) {
+			return behind
+		} else {
+			m.Waited, r = true, api.Arrive(r)
+		}
 		if now, err := s.lookAgain(r, as, asked.target); err == nil && now.found {
 			have = now
 		}
@@ -231,8 +238,8 @@ func (s *Server) find(w http.ResponseWriter, r *http.Request, asked request, m *
 		return repos.ErrNoRepo
 	default:
 		m.Waited = true
-		if err := s.start(as, asked.target, caller).await(w, r); err != nil {
-			return err
+		if behind = s.start(as, asked.target, caller).await(w, r); behind != nil && !errors.Is(behind, errUpstreamIsBehind) {
+			return behind
 		}
 		if have, err = s.lookAgain(api.Arrive(r), as, asked.target); err != nil {
 			return err
@@ -246,10 +253,10 @@ func (s *Server) find(w http.ResponseWriter, r *http.Request, asked request, m *
 	m.Stored = asked.storedBy(as.Name)
 	if have.rev.Name != "" {
 		m.Branch, m.Revision = asked.branch(), have.rev
-		w.Header().Set("X-Granary-Mirror-Checked", api.Time(have.rev.Checked))
+		w.Header().Set(hubapi.MirrorChecked, api.Time(have.rev.Checked))
 	}
 	if behind != nil {
-		w.Header().Set("X-Hf-Warning", "granary-mirror; "+api.HeaderText(fmt.Sprintf("This is %s as the upstream hub had it at %s: %v",
+		w.Header().Set("X-Hf-Warning", hubapi.MirrorWarning+api.HeaderText(fmt.Sprintf("This is %s as the upstream hub had it at %s: %v",
 			asked.name, have.rev.Checked.UTC().Format(time.RFC3339), behind)))
 	}
 	return nil

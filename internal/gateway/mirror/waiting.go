@@ -61,7 +61,7 @@ func (s *Server) start(as account, t target, by api.Caller) *fetch {
 			forget()
 			return
 		}
-		if api.Explain(f.err).Status != http.StatusNotFound {
+		if api.Explain(f.err).Status != http.StatusNotFound && !errors.Is(f.err, errUpstreamIsBehind) {
 			log.Warn("mirroring failed", "err", f.err)
 		}
 		time.AfterFunc(min(failuresLast, s.cfg.Refresh), forget)

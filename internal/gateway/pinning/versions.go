@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/freshness"
 	"granary/internal/catalog/repos/revisions"
@@ -38,7 +39,28 @@ func (p Process) lastReassigned() (freshness.Reassigned, error) {
 	if m := api.MirroredOf(p.Request); m != nil { // The catalog knows a mirror only by its stored name.
 		name = m.Stored
 	}
-	return api.Fresh(p.Lookup, freshness.LastReassigned{Repo: p.Repo.ID, Type: p.Repo.Type, Name: name, Rev: p.rev()})
+	last, err := api.Fresh(p.Lookup, freshness.LastReassigned{Repo: p.Repo.ID, Type: p.Repo.Type, Name: name, Rev: p.rev()})
+	if err != nil || last.Command != 0 {
+		return last, err
+	}
+	mirrored, err := p.wasMirrored()
+	if mirrored { // The catalog does not know at which command that ended, so it counts only against readers that may have begun at any time.
+		last = freshness.Reassigned{Time: p.Repo.Created, Command: 1}
+	}
+	return last, err
+}
+
+// wasMirrored reports whether the repository's name has meant one of the upstream hub's, of which there is or was a copy.
+func (p Process) wasMirrored() (bool, error) {
+	stored, err := api.FormerCopyOf(p.Request)
+	if stored == "" {
+		return false, err
+	}
+	if _, err := api.Fresh(p.Lookup, repos.GetRepo{Type: p.Repo.Type, Name: stored}); catalog.CodeOf(err) != repos.RepoNotFound {
+		return err == nil, err
+	}
+	deleted, err := api.Fresh(p.Lookup, freshness.LastReassigned{Type: p.Repo.Type, Name: stored})
+	return deleted.Command != 0, err
 }
 
 func (v *version) names() (names freshness.Reassigned) {

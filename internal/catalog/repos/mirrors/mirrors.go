@@ -125,6 +125,8 @@ type Note struct {
 	Revision Revision
 	// Was is the commit that the sender believes the revision to have. If it has another, only the use is recorded.
 	Was gitobj.Oid
+	// AsOf is set if the upstream is itself a mirror, and has said that its answer is only as of that time.
+	AsOf time.Time `cbor:",omitzero" since:"7"`
 }
 
 // Apply implements Command.
@@ -136,6 +138,9 @@ func (c Note) Apply(tx *catalog.Tx) (struct{}, error) {
 		}
 		if old, _ := m.Revision(now.Name); now.Name != "" && old.Commit == c.Was {
 			now.Checked = tx.Now
+			if !c.AsOf.IsZero() && c.AsOf.Before(tx.Now) {
+				now.Checked = c.AsOf
+			}
 			others := slices.DeleteFunc(slices.Clone(m.Revisions), func(r Revision) bool { return r.Name == now.Name })
 			m.Revisions = append(others[max(len(others)+1-maxRevisions, 0):], now)
 		}

@@ -1,0 +1,31 @@
+package hubapi
+
+import (
+	"net/http"
+	"strings"
+	"time"
+)
+
+const (
+	// AwaitMirror is the query parameter by which a client asks to wait for a mirror's refresh, and not to be given the old commit meanwhile.
+	AwaitMirror = "awaitMirror"
+	// MirrorChecked is the header that says when a mirror's upstream last gave the commit.
+	MirrorChecked = "X-Granary-Mirror-Checked"
+	// MirrorWarning starts the X-Hf-Warning of an answer that may be out of date.
+	MirrorWarning = "granary-mirror; "
+)
+
+// Behind describes an answer from a mirror that may be out of date. It is zero for any other answer.
+type Behind struct {
+	Warning string
+	AsOf    time.Time
+}
+
+// BehindIn reads the header of an answer.
+func BehindIn(h http.Header) (b Behind) {
+	if warning, isBehind := strings.CutPrefix(h.Get("X-Hf-Warning"), MirrorWarning); isBehind {
+		b.Warning = warning
+		b.AsOf, _ = time.Parse(time.RFC3339, h.Get(MirrorChecked)) // a time that cannot be read is left out
+	}
+	return b
+}
