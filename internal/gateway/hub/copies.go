@@ -10,13 +10,13 @@ func (c *call) commitUnlessMixed(cmd committing.MakeCommit) (made committing.Com
 	p := c.process()
 	if err := p.CheckCommitsCopies(cmd.Changes); err != nil {
 		return made, err
-	} else if cmd.NewPull || cmd.Parent != "" && !cmd.Compared || !p.MayHaveDroppedCopies() {
+	} else if cmd.NewPull || cmd.Parent != "" && !cmd.Compared || !p.HasDroppedCopies(cmd.Changes) {
 		return c.writer().Commit(cmd)
 	}
-	// The command names the head that was checked as its parent, so that nothing can land in between.
-	const tries = 8
-	hadParent := cmd.Compared
-	for range tries {
+	// The command names the head that was checked as its parent, so that nothing can land in between. On a branch that
+	// keeps moving, the last try does without that.
+	const tries = 4
+	for try := 1; ; try++ {
 		ctx, err := c.Cluster.Confirm(c.Request.Context())
 		if err != nil {
 			return made, err
@@ -27,12 +27,13 @@ func (c *call) commitUnlessMixed(cmd committing.MakeCommit) (made committing.Com
 			return made, err
 		} else if err := p.CheckDroppedCopies(head, cmd.Changes); err != nil {
 			return made, err
-		} else if !hadParent {
-			cmd.Parent, cmd.Compared = head.ID.String(), true
+		} else if cmd.Compared || try == tries {
+			return c.writer().Commit(cmd)
 		}
-		if made, err = c.writer().Commit(cmd); hadParent || catalog.CodeOf(err) != committing.StaleParent {
+		onHead := cmd
+		onHead.Parent, onHead.Compared = head.ID.String(), true
+		if made, err = c.writer().Commit(onHead); catalog.CodeOf(err) != committing.StaleParent {
 			return made, err
 		}
 	}
-	return made, catalog.Refuse(committing.StaleParent, "%s keeps moving while files are copied within it: run the copy again", c.rev())
 }

@@ -153,7 +153,7 @@ func (c *call) describePaths(at revisions.Commit, paths []string, expand bool) e
 			found = append(found, info.Entry)
 		}
 	}
-	c.process().NoteLookedUp(at, found)
+	c.process().NoteLookedUp(at, paths, found)
 	if err := c.process().NoteSourceLookedUp(at, paths, found); err != nil {
 		return err
 	}

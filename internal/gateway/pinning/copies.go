@@ -33,11 +33,11 @@ func (p Process) lookedUp() (set contentSet) {
 }
 
 // NoteLookedUp records that the process has looked up paths, and what it has found in the commit at.
-func (p Process) NoteLookedUp(at revisions.Commit, found []trees.TreeEntry) {
+func (p Process) NoteLookedUp(at revisions.Commit, paths []string, found []trees.TreeEntry) {
 	if !p.keepsSteps() {
 		return
 	}
-	p.noteEqualFiles(at, found)
+	p.noteEqualFiles(at, paths, found)
 	before := p.lookedUp()
 	set := before
 	for _, e := range found {

@@ -1,12 +1,14 @@
 package pinning_test
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/cookiejar"
 	"net/url"
 	"strings"
+	"sync"
 	"testing"
 
 	"granary/internal/catalog"
@@ -140,6 +142,7 @@ func TestACommitDoesNotLackACopyThatWasEqual(t *testing.T) {
 	}{
 		"the target is replaced":   {writing("other", "best/base"), 412},
 		"the target is deleted":    {deletion("best/base"), 412},
+		"an equal file is deleted": {deletion("step/base"), 200},
 		"another file changes":     {writing("other", "log"), 200},
 		"the other target changes": {writing("other", "best/adapter"), 200},
 	} {
@@ -152,6 +155,40 @@ func TestACommitDoesNotLackACopyThatWasEqual(t *testing.T) {
 			c.do(between.status, "POST", hubtest.Model+"/commit/main", hubtest.Header+writing("new", "best/adapter"))
 			c.do(200, "POST", hubtest.Model+"/commit/main", hubtest.Header+writing("next", "log"))
 		})
+	}
+}
+
+func TestLookupsThatAreNoCopyRefuseNoCommit(t *testing.T) {
+	for _, second := range [][]string{{"a", "b"}, {"c", "d"}} {
+		t.Run(second[0], func(t *testing.T) {
+			c := newCopier(t)
+			c.CommitLines(writing("equal", "a", "c"), writing("b", "b"), writing("d", "d", "old"))
+			c.lookUp(hubtest.Model+"/paths-info/main", "a", "b")
+			c.lookUp(hubtest.Model+"/paths-info/main", second...)
+			c.CommitLines(writing("other", "a"))
+			c.do(200, "POST", hubtest.Model+"/commit/main", hubtest.Header+deletion("old"))
+		})
+	}
+}
+
+func TestACopyWithAnEqualTargetLandsOnABusyBranch(t *testing.T) {
+	c := newCopier(t)
+	c.CommitLines(writing("base", "step/base", "best/base"), writing("new", "step/adapter"))
+	ctx, stop := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer stop()
+	for writer := range 8 {
+		writers.Go(func() {
+			for i := 0; ctx.Err() == nil; i++ {
+				_, _ = c.Send("ann", "POST "+hubtest.Model+"/commit/main", hubtest.Header+writing(fmt.Sprint(i), fmt.Sprint("log", writer)))
+			}
+		})
+	}
+	for i := range 10 {
+		c.lookUp(hubtest.Model+"/paths-info/main", "best/base", fmt.Sprint("best/", i))
+		c.lookUp(hubtest.Model+"/paths-info/main", "step/base", "step/adapter")
+		c.do(200, "POST", hubtest.Model+"/commit/main", hubtest.Header+writing("new", fmt.Sprint("best/", i)))
 	}
 }
 

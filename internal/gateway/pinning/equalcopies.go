@@ -3,10 +3,12 @@ package pinning
 // This file keeps a commit from lacking a copy that the stock client has left out.
 //
 // For copies within a repository, the client looks up the targets and then the sources. It drops each copy whose target is equal
-// already, and says nothing of that in the commit. So a cookie keeps the contents that the process's last two lookups both found.
-// A commit that follows them directly is refused if such a file has been replaced or deleted since the first.
+// already, and says nothing of that in the commit. So a cookie keeps what the process's last lookup found, and the next lookup of as
+// many paths is compared with it, place by place. A commit that follows directly, and writes every target that differed, is that
+// copy. It is refused if one of the other targets has changed since.
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
@@ -15,14 +17,19 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 )
 
-// The cookie of the process's last lookup, and that of the one before it, which has only the contents that both found.
-const lastLookupCookie, equalCookie = "gr_lookup", "gr_equal"
+const (
+	// The cookie of the process's last lookup, and that of the one before it, if the two may be a copy's.
+	lastLookupCookie, equalCookie = "gr_lookup", "gr_equal"
+	// maxTargets is the most paths of a lookup that fit in a cookie.
+	maxTargets = 200
+)
 
 // lookup is what such a cookie says.
 type lookup struct {
@@ -30,7 +37,9 @@ type lookup struct {
 	Turn   [4]byte
 	Branch string // its branchKey
 	Commit gitobj.Oid
-	Found  contentSet
+	// These have pathHash bytes for each path. Contents is zero where there was no file. In equalCookie it is empty, and
+	// the paths whose sources were equal have moved to Dropped.
+	Paths, Contents, Dropped []byte
 }
 
 // turn changes with each of the process's preuploads and commits, and differs between repositories.
@@ -56,34 +65,78 @@ func (p Process) lookupIn(name string) (l lookup) {
 	return l
 }
 
-// keepLookup sets a cookie, or deletes it if the lookup has found nothing.
+// keepLookup sets a cookie, or deletes it if the lookup has no paths.
 func (p Process) keepLookup(name string, l lookup) {
-	if l.Found != (contentSet{}) {
+	if len(l.Paths) > 0 {
 		p.setUploadCookie(name, base64.RawURLEncoding.EncodeToString(catalog.Marshal(l)), 0)
 	} else if p.hasCookie(name) {
 		p.setUploadCookie(name, "", -1)
 	}
 }
 
-// noteEqualFiles records a lookup in the commit at, and what it has in common with the one before.
-func (p Process) noteEqualFiles(at revisions.Commit, found []trees.TreeEntry) {
+// noteEqualFiles records a lookup of paths in the commit at, and what it has in common with the one before.
+func (p Process) noteEqualFiles(at revisions.Commit, paths []string, found []trees.TreeEntry) {
 	this, before := lookup{Turn: p.turn(), Branch: p.branchKey(), Commit: at.ID}, p.lookupIn(lastLookupCookie)
-	var both contentSet
-	for _, e := range found {
-		if e.IsFile() {
-			this.Found.add(e.SHA256)
-			if before.Found.mayHave(e.SHA256) {
-				both.add(e.SHA256)
-			}
+	if len(paths) > 1 && len(paths) <= maxTargets && len(found) > 0 {
+		sums := map[string]catalog.SHA256{}
+		for _, e := range found {
+			sums[e.Name] = e.SHA256
+		}
+		this.Paths = hashPaths(paths...)
+		for _, path := range paths {
+			sum := sums[path]
+			this.Contents = append(this.Contents, sum[:pathHash]...)
 		}
 	}
-	before.Found = both
 	p.keepLookup(lastLookupCookie, this)
-	p.keepLookup(equalCookie, before)
+	p.keepLookup(equalCookie, before.asTargetsOf(this))
 }
 
-// MayHaveDroppedCopies reports whether the process may have left copies out of its commit to the URL's revision.
-func (p Process) MayHaveDroppedCopies() bool { return p.lookupIn(equalCookie).Branch == p.branchKey() }
+// asTargetsOf returns the value of equalCookie, which is zero unless a copy from the sources would drop a target.
+func (l lookup) asTargetsOf(sources lookup) lookup {
+	if len(l.Paths) != len(sources.Paths) || len(l.Contents) != len(l.Paths) {
+		return lookup{}
+	}
+	out := lookup{Turn: l.Turn, Branch: l.Branch, Commit: l.Commit}
+	for at := 0; at < len(l.Paths); at += pathHash {
+		path, content := l.Paths[at:][:pathHash], l.Contents[at:][:pathHash]
+		switch {
+		case l.Branch == sources.Branch && bytes.HasPrefix(sources.Paths[at:], path): // It has only looked again.
+			return lookup{}
+		case bytes.HasPrefix(sources.Contents[at:], content) && [pathHash]byte(content) != [pathHash]byte{}:
+			out.Dropped = append(out.Dropped, path...)
+		default:
+			out.Paths = append(out.Paths, path...)
+		}
+	}
+	if len(out.Dropped) == 0 {
+		return lookup{}
+	}
+	return out
+}
+
+func hashesOfWritten(changes []trees.Change) map[string]bool {
+	written := map[string]bool{}
+	for _, change := range changes {
+		written[string(hashPaths(change.Path))] = true
+	}
+	return written
+}
+
+// HasDroppedCopies reports whether the process has left copies out of these changes to the URL's revision.
+func (p Process) HasDroppedCopies(changes []trees.Change) bool {
+	equal := p.lookupIn(equalCookie)
+	if equal.Branch != p.branchKey() {
+		return false
+	}
+	written := hashesOfWritten(changes)
+	for path := range slices.Chunk(equal.Paths, pathHash) {
+		if !written[string(path)] {
+			return false
+		}
+	}
+	return true
+}
 
 // CheckDroppedCopies refuses such a commit on top of head, if that no longer has what those copies would have written.
 // The refusal makes the process forget them.
@@ -96,17 +149,14 @@ func (p Process) CheckDroppedCopies(head revisions.Commit, changes []trees.Chang
 	if err != nil && catalog.CodeOf(err) != trees.RevisionNotFound {
 		return err
 	}
-	written := map[string]bool{}
-	for _, change := range changes {
-		written[change.Path] = true
-	}
+	written := hashesOfWritten(changes)
 	lost := func(d trees.Difference) bool {
-		return d.Old.IsFile() && equal.Found.mayHave(d.Old.SHA256) && d.New.SHA256 != d.Old.SHA256 && !written[d.Path]
+		return listHas(base64.RawURLEncoding.EncodeToString(equal.Dropped), d.Path) == committing.Yes && !written[string(hashPaths(d.Path))]
 	}
 	if err == nil && len(since) <= trees.MaxChanges && !slices.ContainsFunc(since, lost) {
 		return nil
 	}
 	p.keepLookup(equalCookie, lookup{})
-	return api.Errorf(http.StatusPreconditionFailed, "the client may have left out a copy because its target was equal, "+
+	return api.Errorf(http.StatusPreconditionFailed, "the client has left out a copy because its target was equal, "+
 		"and that has changed since, so nothing was saved: run the copy again")
 }
