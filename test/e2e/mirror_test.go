@@ -395,7 +395,8 @@ func TestAMirrorNeverGivesAnOldCommitWithoutAWord(t *testing.T) {
 	}))
 	m.awaitWarning(file, "at 2020-01-02T03:04:05Z: that hub is itself a mirror")
 	_, err = pull.Resolve(t.Context(), "main")
-	if must(t, err); !strings.Contains(warning, "2020-01-02") {
+	must(t, err)
+	if !strings.Contains(warning, "2020-01-02") {
 		t.Errorf("the pull was warned of %q", warning)
 	}
 }

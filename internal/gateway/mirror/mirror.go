@@ -220,7 +220,8 @@ func (s *Server) find(w http.ResponseWriter, r *http.Request, asked request, m *
 	case have.found && noFetch != nil:
 		behind = errors.New("only a caller with a token has it checked")
 	case have.found:
-		if refresh := s.start(as, asked.target, caller); !r.URL.Query().Has(hubapi.AwaitMirror) {
+		refresh := s.start(as, asked.target, caller)
+		if !r.URL.Query().Has(hubapi.AwaitMirror) {
 			behind = refresh.awaitBriefly(r.Context())
 		} else if behind = refresh.await(w, r); errors.Is(behind, errInterrupted) {
 			return behind
