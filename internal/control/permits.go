@@ -36,7 +36,7 @@ var permits = map[rpc.Role][]string{
 var (
 	forUsers = strings.Fields(`
 		CreateRepo DeleteRepo MoveRepo SetPrivate KeepPrivate BeginDuplicate ContinueDuplicate
-		CreateRef DeleteRef SetBranch ReleaseTag AskAgainAbout NoteAnswered MakeCommit Squash Reclaim Merge Purge DropFiles PurgeChecked BeginPurge ForgetHolders ForgetTags OpenDiscussion Discuss EditComment
+		CreateRef DeleteRef SetBranch ReleaseTag AskAgainAbout Announce NoteAnswered MakeCommit Squash Reclaim Merge Purge DropFiles PurgeChecked BeginPurge ForgetHolders ForgetTags OpenDiscussion Discuss EditComment
 		CreateBucket DescribeBucket BucketBatch
 		Undo Protect SetRule SetQuota AddWebhook RemoveWebhook
 		ClaimMirror NoteMirror DropMirror ConfirmOwners

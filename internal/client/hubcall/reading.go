@@ -53,10 +53,20 @@ type Description struct {
 	LastModified time.Time
 	Private      bool
 	Gated        any // false, or a string that says how access is granted
+	// Unfinished is a file of an upload of which the commit has only a part. Only a Granary hub says so.
+	Unfinished string
 }
 
 // Restricted reports whether the repository is private or gated, so that not everybody may read it.
 func (d Description) Restricted() bool { return d.Private || d.Gated != nil && d.Gated != false }
+
+// CheckFinished fails if the commit is in the middle of an upload. A copy of it would pass for whole.
+func (d Description) CheckFinished() error {
+	if d.Unfinished == "" {
+		return nil
+	}
+	return fmt.Errorf("at the source it has only a part of the upload that wrote %.1024q: try again once that has ended", d.Unfinished)
+}
 
 // Describe resolves a revision as Resolve does, and returns more of what the hub knows about it.
 func (c *Client) Describe(ctx context.Context, revision string) (d Description, _ error) {

@@ -125,6 +125,8 @@ func (j *Job) copyCommits(ctx context.Context, want selection, have hubcall.Refs
 		case unanswered >= mostUnanswered && source != want.Branches["main"]:
 			failed = errors.Join(failed, fmt.Errorf("%s: not tried, after so many failures", want.describe(source)))
 			continue
+		case want.unfinished[source] != nil:
+			err = want.unfinished[source]
 		case have.Tags[refname.ImportedTag(source)] == "":
 			j.Say(fmt.Sprintf("Copying %s at %.7s", j.From.Repo, source))
 			err = j.copyCommit(ctx, source, have)

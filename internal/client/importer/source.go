@@ -22,6 +22,8 @@ type selection struct {
 	private bool
 	// unresolved names the revisions for which the source gave no commit.
 	unresolved error
+	// unfinished says, of each commit that is in the middle of an upload, why it is not copied.
+	unfinished map[string]error
 }
 
 // describe names one of the commits for a message, with the refs that are to lead to it.
@@ -66,7 +68,7 @@ func (j *Job) selectCommits(ctx context.Context) (selection, error) {
 		}
 	}
 
-	out := selection{private: main.Restricted()}
+	out := selection{private: main.Restricted(), unfinished: map[string]error{main.SHA: main.CheckFinished()}}
 	out.Branches, out.Tags = map[string]string{"main": main.SHA}, map[string]string{}
 	madeAt := map[string]time.Time{} // when each commit was made, by its id
 	for i, rev := range revisions {
@@ -78,7 +80,7 @@ func (j *Job) selectCommits(ctx context.Context) (selection, error) {
 		} else if err != nil {
 			return selection{}, err
 		}
-		madeAt[d.SHA] = d.LastModified
+		madeAt[d.SHA], out.unfinished[d.SHA] = d.LastModified, d.CheckFinished()
 		tag, branch := strings.TrimPrefix(rev, refname.TagPrefix), strings.TrimPrefix(rev, refname.BranchPrefix)
 		if all.Tags[tag] != "" {
 			out.Tags[tag] = d.SHA

@@ -113,6 +113,9 @@ func (c *call) preupload() error {
 	if err := api.CheckQuota(c.Lookup, c.caller, c.repo, toUpload); err != nil {
 		return err
 	}
+	if err := preupload.Announce(c.writer(), c.uploadsForNewPull(), req.Files, advice); err != nil {
+		return err
+	}
 	c.Hasher.Expect(c.writer().Target(), large)
 	c.Files.Expect(c.writer().Target(), toUpload)
 	if err := c.process().NoteUpload(paths, func(i int) bool { return advice[i].Ignored }); err != nil {
@@ -147,6 +150,9 @@ func (c *call) commitFrom(body io.Reader) error {
 	}
 	cmd, err := c.writer().ReadCommit(c.repo.Type, head, c.flag("create_pr"), body)
 	if err != nil {
+		return err
+	}
+	if err := c.process().RefuseCopyOfHalf(cmd); err != nil {
 		return err
 	}
 	if cmd.Sender, err = c.process().Sender(cmd); err != nil {

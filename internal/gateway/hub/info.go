@@ -8,6 +8,7 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/browsing"
 	"granary/internal/catalog/repos/lifecycle"
+	"granary/internal/catalog/repos/releasing"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
@@ -28,6 +29,7 @@ type repoJSON struct {
 	Pipeline     string   `json:"pipeline_tag,omitempty"`
 	Library      string   `json:"library_name,omitempty"`
 	Checked      string   `json:"mirrorChecked,omitempty"` // when the upstream last gave this commit for the revision
+	Unfinished   string   `json:"unfinished,omitempty"`    // as in progress.Head, for imports and mirrors
 	*fullJSON
 	expansions
 	CardData json.RawMessage `json:"cardData,omitempty"`
@@ -123,6 +125,13 @@ func (c *call) info(at revisions.Commit) error {
 	out.SHA = c.idOf(at)
 	if m := api.MirroredOf(c.Request); m != nil && m.Branch != "" {
 		out.Checked = api.Time(m.Revision.Checked)
+	}
+	if _, stock := api.Stock(c.Request); !stock {
+		head, err := api.Fresh(c.Lookup, releasing.GetHead{Repo: c.repo.ID, Rev: at.ID.String()})
+		if err != nil && catalog.CodeOf(err) != trees.RevisionNotFound { // A squash may have just removed the commit.
+			return err
+		}
+		out.Unfinished = head.Unfinished
 	}
 	c.process().NoteAsked()
 	if err := c.detail(&out, c.repo.ID, at, all || c.expanded("cardData"), all && !c.listsByPages() || c.expanded("siblings")); err != nil {

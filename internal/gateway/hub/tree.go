@@ -156,6 +156,8 @@ func (c *call) describePaths(at revisions.Commit, paths []string, expand bool) e
 	c.process().NoteLookedUp(at, found)
 	if err := c.process().NoteSourceLookedUp(at, paths, found); err != nil {
 		return err
+	} else if err := c.process().NoteIfUnfinished(at, found); err != nil {
+		return err
 	}
 	// The answer is made first, since NoteDescribed may wait, and a squash may remove the commit meanwhile.
 	body, err := c.entries(at, fmt.Sprintf("paths %q", paths), found, expand)

@@ -201,6 +201,8 @@ func ask(ctx context.Context, upstream *hubcall.Client, t target) (none gitobj.O
 			"copy it into a private repository with `granary import`", t.name)
 	case err == nil && gitobj.IsOid(t.rev) && d.SHA != t.rev:
 		return none, failure(t, fmt.Errorf("it answers for the commit %s with %s", t.rev, d.SHA))
+	case err == nil && !gitobj.IsOid(t.rev) && d.Unfinished != "":
+		return none, failure(t, d.CheckFinished())
 	case err == nil:
 		return oid(d.SHA), nil
 	case status == http.StatusNotFound && hubapi.Code(err) == "RevisionNotFound":

@@ -1,6 +1,7 @@
 package pinning
 
-// This file tells whether a commit of the stock client is the end of its upload.
+// This file tells whether a commit of the stock client is the end of its upload, until the cluster has reached
+// catalog.UploadsAreAnnounced. It can go once that is the floor.
 //
 // upload_folder asks about 256 paths at a time, and commits its files in the same order, in batches of other sizes. It does
 // not say which commit is its last. But the lists in its cookies (see uploads.go) show whether it has asked about a file
@@ -23,7 +24,9 @@ var batchSizes = []int{250, 400, 600, 1000}
 
 // Stage returns the command's field of that name.
 func (p Process) Stage(cmd committing.MakeCommit) committing.Stage {
-	if !p.Cluster.Has(catalog.UploadsEndVisibly) || !p.mayResend() || cmd.NewPull || hasOtherSummary(cmd) {
+	if p.Cluster.Has(catalog.UploadsAreAnnounced) {
+		return cmd.Stage
+	} else if !p.Cluster.Has(catalog.UploadsEndVisibly) || !p.mayResend() || cmd.NewPull || hasOtherSummary(cmd) {
 		return 0
 	}
 	written, regularBytes := cmd.WrittenPaths(), int64(0)

@@ -14,7 +14,9 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitrules"
@@ -44,6 +46,7 @@ type File struct {
 // Advice is what the client should do with one file.
 type Advice struct {
 	Large, Ignored bool
+	Exists         bool           // the path has a file now
 	Replaces       catalog.SHA256 // the file that the path has now, unless it is purged
 }
 
@@ -82,7 +85,9 @@ func Advise(repo reporead.Reader, rev string, head revisions.Commit, list []File
 	out := make([]Advice, len(list))
 	for i, f := range list {
 		// As in git, .gitignore does not apply to a file that is already committed.
-		if e := existing[i].Entry; !e.IsFile() {
+		e := existing[i].Entry
+		out[i].Exists = e.IsFile()
+		if !e.IsFile() {
 			if out[i].Ignored, err = ignore.ignores(matching, f.Path); err != nil {
 				return nil, slowRules(repowrite.GitignorePath)
 			}
@@ -98,6 +103,21 @@ func Advise(repo reporead.Reader, rev string, head revisions.Commit, list []File
 	return out, nil
 }
 
+// Announce tells the catalog which of the files the client is going to commit, so that it can see where the upload ends.
+func Announce(w repowrite.Writer, newPull bool, list []File, advice []Advice) error {
+	cmd := committing.Announce{Preupload: committing.Preupload{User: w.User, Repo: w.Repo, Rev: w.Rev}, NewPull: newPull, Full: len(list) == stockPage}
+	for i, f := range list {
+		if !advice[i].Ignored {
+			cmd.Paths, cmd.Replaces = append(cmd.Paths, f.Path), cmd.Replaces || advice[i].Exists
+		}
+	}
+	if len(cmd.Paths) == 0 || !w.Announces() {
+		return nil
+	}
+	_, err := api.Do(api.Lookup{Request: w.Request.WithContext(remote.InAnyOrderAsUser(w.Request.Context())), Cluster: w.Cluster}, cmd)
+	return err
+}
+
 func slowRules(file string) error {
 	return api.Invalid("the rules of %s take over %v to match against these paths: simplify them, or send fewer files at a time", file, matchWithin)
 }
@@ -105,6 +125,8 @@ func slowRules(file string) error {
 const (
 	// MaxFiles is the most files that one request may ask about. The Rust crate asks about a whole folder at once.
 	MaxFiles = trees.MaxChanges
+	// stockPage is how many the stock client asks about at once, if it has more.
+	stockPage = 256
 	// pathsPerLookup is how many of them one query asks about.
 	pathsPerLookup = 5000
 	// matchWithin bounds the time that one request may spend on matching patterns, which users write.

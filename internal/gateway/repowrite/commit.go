@@ -16,12 +16,25 @@ import (
 
 const maxRequestID = 128
 
+// Announces reports whether the catalog is to keep the caller's preuploads, to see where its upload ends. Only the stock client
+// sends one upload as several commits.
+func (w Writer) Announces() bool {
+	_, stock := api.Stock(w.Request)
+	return stock && w.Cluster.Has(catalog.UploadsAreAnnounced)
+}
+
 // ReadCommit turns the body of a request to commit into a command, and stores the files that are inside it. head is
 // the commit that the new one will follow. The caller limits body to MaxCommitBody.
 func (w Writer) ReadCommit(kind repos.RepoType, head revisions.Commit, newPull bool, body io.Reader) (committing.MakeCommit, error) {
 	b := w.newCommitBody(kind)
 	b.cmd.NewPull, b.mostMemory = newPull, commitMemory(w.Request.ContentLength)
-	b.shed = func(from int) error { return w.shedUnchanged(&b.cmd, head, from) }
+	if w.Announces() {
+		b.cmd.Stage = committing.AsAnnounced
+	}
+	b.shed = func(from int) error {
+		b.cmd.Stage = 0 // No client sends so large a commit as one of several, and what is left out would seem to be missing.
+		return w.shedUnchanged(&b.cmd, head, from)
+	}
 	if err := b.read(body); err != nil {
 		return committing.MakeCommit{}, err
 	}

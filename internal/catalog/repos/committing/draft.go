@@ -31,10 +31,11 @@ type Draft struct {
 	AddRules         bool
 	StoredAttributes []byte
 	Stage            Stage
-	// Brings lists the uploads to a pull request of which the changes have only a part.
-	Brings revisions.Unfinished
+	// Brings lists the uploads to a pull request of which the changes have only a part. Ends lists those that it has completed.
+	Brings, Ends revisions.Unfinished
 
-	applied []trees.Change // those that the request asked for, if the parent has them already
+	applied  []trees.Change // those that the request asked for, if the parent has them already
+	progress progress
 }
 
 // Write makes the commit, moves the ref to it, and stores the repository's row. If the

@@ -107,6 +107,7 @@ func (c MakeCommit) Apply(tx *catalog.Tx) (out Committed, _ error) {
 		out.Pull, ref.Name = d.Num, refname.PullRef(d.Num)
 	}
 
+	announced := c.takeAnnounced(tx, ref.Name)
 	if !v.doubted {
 		if kept := c.settleSentFiles(tx, ref.Name, head); len(kept) < len(c.Changes) {
 			// The commit must not pass for the whole request, which its user may yet send on purpose.
@@ -118,7 +119,7 @@ func (c MakeCommit) Apply(tx *catalog.Tx) (out Committed, _ error) {
 		// This is its upload's first commit. Retention would take a later part for more of the upload before.
 		next.Summary = WithoutPart(c.Summary)
 	}
-	if next, err = c.write(tx, &repo, Draft{User: c.User, Ref: ref.Name, Parent: head, Next: next}, v.applied); err != nil {
+	if next, err = c.write(tx, &repo, Draft{User: c.User, Ref: ref.Name, Parent: head, Next: next, progress: announced}, v.applied); err != nil {
 		return out, err
 	}
 	out.ID, out.Repeated = next.ID, v.doubted

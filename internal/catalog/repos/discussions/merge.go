@@ -177,8 +177,8 @@ func commitProposed(tx *catalog.Tx, repo *repos.Repo, draft committing.Draft, nu
 		thread, _ := threads.ByNum(tx.View, repo.ID, num)
 		pull, _ := revisions.FindRef(tx.View, repo.ID, refname.PullRef(num))
 		inherited, _ := revisions.UnfinishedAt(tx.View, repo.ID, thread.Base)
-		draft.Brings, _ = revisions.UnfinishedAt(tx.View, repo.ID, pull.Commit)
-		draft.Brings = slices.DeleteFunc(draft.Brings, func(u revisions.Upload) bool { return slices.Contains(inherited, u) })
+		proposed, _ := revisions.UnfinishedAt(tx.View, repo.ID, pull.Commit)
+		draft.Brings, draft.Ends = proposed.Without(inherited), inherited.Without(proposed)
 	}
 	return draft.Write(tx, repo)
 }

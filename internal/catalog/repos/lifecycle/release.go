@@ -39,7 +39,7 @@ var erasers = []func(*catalog.Tx, catalog.RepoID) (more bool){
 	eraseFiles, revisions.Erase, trees.Erase, objects.EraseCounts, largefiles.EraseRows, threads.Erase,
 	objects.EraseCopyQueue, largefiles.EraseRemovals, policies.Erase, releasing.Erase, files.EraseUserPurges, committing.EraseSentCommits, quotas.Erase,
 	largefiles.EraseSearch, trash.Erase, committing.EraseSentFiles, parts.Erase, buckets.Erase, files.EraseOtherHashes, files.EraseHolds,
-	webhooks.Erase,
+	webhooks.Erase, committing.EraseAnnouncements,
 }
 
 // eraseRepo deletes the rows of a repository that is gone for good until the step is spent, and reports whether any may be left.

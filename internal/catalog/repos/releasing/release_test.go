@@ -27,8 +27,10 @@ type rig struct {
 	steps uint64
 }
 
-func newRig(t *testing.T) *rig {
-	r := catalogtest.New(t)
+func newRig(t *testing.T) *rig { return newRigAt(t, catalog.Latest) }
+
+func newRigAt(t *testing.T, version catalog.Version) *rig {
+	r := catalogtest.NewAt(t, version)
 	return &rig{Rig: r, repo: r.NewRepo("admin/model")}
 }
 
@@ -137,8 +139,8 @@ func TestOnlyAnAdminsReleaseSetsATagThatIsProtectedForReleases(t *testing.T) {
 	}
 }
 
-func TestAnUploadThatDiedIsOverOnceItsFilesAreReplacedOrDeleted(t *testing.T) {
-	r := newRig(t)
+func TestAtVersion6AnUploadThatDiedIsOverOnceItsFilesAreReplacedOrDeleted(t *testing.T) {
+	r := newRigAt(t, catalog.V6)
 	commit := func(stage committing.Stage, change trees.Change, unfinished bool) {
 		t.Helper()
 		catalogtest.Do(r.Rig, committing.MakeCommit{User: r.Admin, Repo: r.repo, Summary: "upload", Stage: stage, Changes: []trees.Change{change}})
@@ -172,7 +174,8 @@ func TestHalfAnUploadStaysUnfinishedWhenItsPullRequestIsSquashedAndMerged(t *tes
 	r := newRig(t)
 	commit := committing.MakeCommit{User: r.Admin, Repo: r.repo, Summary: "upload", NewPull: true, Changes: []trees.Change{r.Put(r.repo, "log", trees.Large, "1")}}
 	pull := catalogtest.Do(r.Rig, commit).Pull
-	commit.NewPull, commit.Rev, commit.Stage = false, refname.PullRef(pull), committing.FirstOfSeveral
+	commit.NewPull, commit.Rev, commit.Stage = false, refname.PullRef(pull), committing.AsAnnounced
+	r.announce(commit.Rev, "shard", "rest")
 	commit.Changes = []trees.Change{r.Put(r.repo, "shard", trees.Large, "new")}
 	catalogtest.Do(r.Rig, commit)
 	catalogtest.Do(r.Rig, branching.Squash{User: r.Admin, Repo: r.repo, Branch: commit.Rev, Summary: "squash"})
@@ -184,8 +187,8 @@ func TestHalfAnUploadStaysUnfinishedWhenItsPullRequestIsSquashedAndMerged(t *tes
 
 func TestHalfAnUploadStaysUnfinishedInADuplicateAndAfterAnUndo(t *testing.T) {
 	r := newRig(t)
-	half := catalogtest.Do(r.Rig, committing.MakeCommit{User: r.Admin, Repo: r.repo, Summary: "upload", Stage: committing.MoreFollows,
-		Changes: []trees.Change{r.Put(r.repo, "shard", trees.Large, "new")}}).ID
+	r.announce("main", "shard", "rest")
+	half := r.send("main", "upload", "new", "shard")
 	duplicate := repostest.Duplicate(r.Rig, r.Admin, r.repo, "admin/copy")
 
 	catalogtest.Do(r.Rig, branching.Squash{User: r.Admin, Repo: r.repo, Branch: "main", Summary: "squash"})

@@ -5,6 +5,9 @@ package revisions
 // commit cannot be released.
 
 import (
+	"slices"
+	"time"
+
 	"granary/internal/catalog"
 	"granary/internal/format/gitobj"
 )
@@ -17,6 +20,22 @@ type Upload struct {
 	User catalog.UserID
 	Path string // one of the files that it has written
 	Idle bool   // it has changed nothing so far, so the commit is as whole as it would be without it
+
+	// ID is the command that made its first commit. It is zero, like the rest, for an upload that began before version 7.
+	ID       uint64    `cbor:",omitzero" since:"7"`
+	Awaited  []uint64  `cbor:",omitzero" since:"7"` // hashes of the last paths that it has announced and that have not arrived
+	Replaces bool      `cbor:",omitzero" since:"7"` // some of the paths that it announced had files
+	Time     time.Time `cbor:",omitzero" since:"7"` // of its last commit
+}
+
+// Is reports whether two records are of one upload.
+func (u Upload) Is(other Upload) bool {
+	return u.ID == other.ID && (u.ID != 0 || u.User == other.User && u.Path == other.Path && u.Idle == other.Idle)
+}
+
+// Without returns the uploads that are not among the others.
+func (u Unfinished) Without(others Unfinished) Unfinished {
+	return slices.DeleteFunc(slices.Clone(u), func(one Upload) bool { return slices.ContainsFunc(others, one.Is) })
 }
 
 // Path names a file of an upload that has left the commit half changed. It is empty if the commit is whole.

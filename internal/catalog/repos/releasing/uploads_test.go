@@ -1,0 +1,152 @@
+package releasing_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/catalogtest"
+	"granary/internal/catalog/repos/browsing"
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/discussions"
+	"granary/internal/catalog/repos/releasing"
+	"granary/internal/catalog/repos/trees"
+	"granary/internal/format/gitobj"
+	"granary/internal/format/refname"
+)
+
+// page is how many paths the client of these tests announces at once.
+const page = 4
+
+func (r *rig) announce(rev string, paths ...string) {
+	there := catalogtest.Ask(r.Rig, browsing.GetPaths{Repo: r.repo, Rev: rev, Paths: paths})
+	catalogtest.Do(r.Rig, committing.Announce{Preupload: committing.Preupload{User: r.Admin, Repo: r.repo, Rev: rev, Paths: paths},
+		Full: len(paths) == page, Replaces: slices.ContainsFunc(there, func(p browsing.PathInfo) bool { return p.Entry.IsFile() })})
+}
+
+// send commits as the stock client does.
+func (r *rig) send(rev, summary, content string, paths ...string) gitobj.Oid {
+	cmd := committing.MakeCommit{User: r.Admin, Repo: r.repo, Rev: rev, Summary: summary, Stage: committing.AsAnnounced}
+	for _, path := range paths {
+		cmd.Changes = append(cmd.Changes, r.Put(r.repo, path, trees.Large, content))
+	}
+	return catalogtest.Do(r.Rig, cmd).ID
+}
+
+func (r *rig) isUnfinished() bool {
+	return catalogtest.Ask(r.Rig, releasing.GetHead{Repo: r.repo}).Unfinished != ""
+}
+
+// play runs steps, which commas divide. "? a b" announces paths. "1 a b" commits them with the content 1, and so does "L1 a b" as
+// upload_large_folder and "P1 a b" as granary push. "- a" deletes, and "day" waits. main is to be unfinished after the steps that end in "!".
+func (r *rig) play(steps string) {
+	for step := range strings.SplitSeq(steps, ", ") {
+		words := strings.Fields(strings.TrimSuffix(step, "!"))
+		switch verb, paths := words[0], words[1:]; verb[0] {
+		case '?':
+			r.announce("main", paths...)
+		case '-':
+			r.Commit(r.repo, trees.Change{Path: paths[0]})
+		case 'd':
+			r.Now = r.Now.Add(25 * time.Hour)
+		case 'L':
+			r.send("main", committing.LargeFolderSummary, verb[1:], paths...)
+		case 'P':
+			for _, path := range paths {
+				r.Commit(r.repo, r.Put(r.repo, path, trees.Large, verb[1:]))
+			}
+		default:
+			r.send("main", "upload", verb, paths...)
+		}
+		if r.isUnfinished() != strings.HasSuffix(step, "!") {
+			r.T.Fatalf("after %q, main is unfinished: %v", step, r.isUnfinished())
+		}
+	}
+}
+
+func TestACommitIsUnfinishedUntilWhatItsUploadAnnouncedHasArrived(t *testing.T) {
+	for name, steps := range map[string]string{
+		"one commit":                        "? a b c d, ? e, 1 a b c d e",
+		"a batch of any size":               "? a b c, 1 a!, 1 b!, 1 c",
+		"a log in between":                  "? a b, 1 a!, ? log!, 1 log!, 1 b",
+		"a batch that ends with a page":     "? a b c d, ? e, 1 a b c d!, 1 e",
+		"an upload that ends with a page":   "? a b c d, 1 a b c!, 1 d",
+		"two uploads overlap":               "? x y, 1 x!, ? a b!, 1 a!, 1 y!, 1 b",
+		"a part is sent again":              "? a b c, 1 a b!, 1 a b!, 1 b!, 1 c",
+		"a first part that changes nothing": "P1 a b c, ? a b c, 1 a, 2 b!, 1 c",
+		"one was given up before it began":  "? a b c, ? a, 1 a, ? b a, 2 b a, P3 c",
+		"one shares a file with another":    "? card a, ? card b, 1 card a, 1 card b",
+		"it is run again":                   "? a b c, 1 a!, ? a b c!, 1 a!, 1 b c",
+		"it is run again with fewer files":  "? a b c, 1 a!, ? a b!, 1 a b",
+		"a push completes it":               "? a b, 1 a!, P1 a!, P1 b",
+		"its files are replaced":            "? a b, 1 a!, P2 a",
+		"its files are deleted":             "? run/a run/b, 1 run/a!, - run/",
+		"a new folder lapses":               "? a b, 1 a!, P1 log!, day!, P2 log",
+		"a mix never lapses":                "P1 a b, ? a b, 2 a!, day!, P2 log!, 2 b",
+		"an announcement expires":           "? a b, day, 1 a",
+		"a large folder":                    "? x y, ? a, ? b c, ? d, L1 a!, L1 d c!, L1 b",
+		"it asks twice":                     "? a, ? b, ? b, ? c, L1 b!, L1 a!, L1 c",
+		"another call takes over from it":   "? a, ? b, ? c, ? gone, L1 a!, ? a b c!, 1 a b!, 1 c",
+	} {
+		t.Run(name, func(t *testing.T) { newRig(t).play(steps) })
+	}
+}
+
+func TestWhateverWasGivenUpBeforeOnlyAnUploadsLastCommitIsWhole(t *testing.T) {
+	r, rng := newRig(t), rand.New(rand.NewPCG(3, 4))
+	for step := range 300 {
+		// Every upload has the same files, but for some that shift the pages.
+		paths := slices.Concat([]string{"0", "1", "2"}[:rng.IntN(4)], strings.Fields("a b c d e f g h i j"))
+		dies, announced := rng.IntN(2) == 0, 0
+		for sent := 0; sent < len(paths) && (!dies || rng.IntN(3) > 0); {
+			end := min(max(sent, 3)+1+rng.IntN(6), len(paths))
+			for ; announced <= min(end, len(paths)-1); announced += page {
+				r.announce("main", paths[announced:min(announced+page, len(paths))]...)
+			}
+			if dies && rng.IntN(3) == 0 {
+				break
+			}
+			r.send("main", "upload", fmt.Sprint(step), paths[sent:end]...)
+			sent = end
+			if r.isUnfinished() != (sent < len(paths)) {
+				t.Fatalf("upload %d has sent %d of %d files, and main is unfinished: %v", step, sent, len(paths), r.isUnfinished())
+			}
+		}
+	}
+}
+
+func TestAMergeEndsTheUploadThatItsPullRequestCompleted(t *testing.T) {
+	r := newRig(t)
+	r.play("P1 a b c, ? a b c, 2 a!")
+	pull := catalogtest.Do(r.Rig, committing.MakeCommit{User: r.Admin, Repo: r.repo, Summary: "again", NewPull: true}).Pull
+	r.announce(refname.PullRef(pull), "a", "b", "c")
+	r.send(refname.PullRef(pull), "again", "2", "a", "b")
+	r.send(refname.PullRef(pull), "again", "1", "c") // The merge will not write this one.
+	catalogtest.Do(r.Rig, discussions.Merge{User: r.Admin, Repo: r.repo, Num: pull})
+	if r.isUnfinished() {
+		t.Error("main is still unfinished")
+	}
+}
+
+func TestAnUploadThatBeganAtVersion6EndsAtVersion7(t *testing.T) {
+	r := newRigAt(t, catalog.V6)
+	catalogtest.Do(r.Rig, committing.MakeCommit{User: r.Admin, Repo: r.repo, Summary: "upload", Stage: committing.FirstOfSeveral,
+		Changes: []trees.Change{r.Put(r.repo, "a", trees.Large, "1")}})
+	catalogtest.Do(r.Rig, catalog.RaiseVersion{To: catalog.V7})
+	r.play("? log!, 1 log!, ? c d!")
+	r.send("main", "upload (part 2)", "1", "b", "c")
+	r.play("P2 log!, 1 d")
+}
+
+func TestOnlyAUsersNewestAnnouncementsAreKept(t *testing.T) {
+	r := newRig(t)
+	r.announce("main", "a", "b")
+	for i := range 512 {
+		r.announce("main", fmt.Sprint(i), "rest")
+	}
+	r.play("1 a, 1 0!")
+}
