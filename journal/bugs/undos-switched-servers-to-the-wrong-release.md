@@ -10,7 +10,7 @@ And after `granary undo` had taken a bad release back, `release --back` returned
 **Fix.** From version 7, a deletion by a later change counts as a change. A tag lets go of the releases that an undo takes back, as it does for `--back`.
 The undo of a rollback lets go of none.
 
-**Tests.** `TestAStaleUndoDoesNotBringBackADeletedTagWithoutForce`, `TestARollbackNeverReturnsToAnUndoneRelease`.
+**Tests.** `TestAStaleUndoDoesNotBringBackADeletedTagWithoutForce`, `TestARollbackNeverReturnsToAnUndoneRelease`, and `TestAForcedUndoWithdrawsEveryLaterRelease` for two cases that a tester found in the first fix.
 
 **Changed test.** In `TestWhatATagHolds`, "a move by an undo" expected the undone commit at the head of the history, which is the bug. It now expects what `--back` leaves.
 

@@ -158,7 +158,8 @@ func checkNoShardIsMissing(reader reporead.Reader, at revisions.Commit) error {
 
 // checkServersGetTheModel refuses a commit that would leave servers with old weights, or with none. live is what they have, or zero.
 func checkServersGetTheModel(reader reporead.Reader, at revisions.Commit, live gitobj.Oid) error {
-	served := map[string]catalog.SHA256{}
+	isContent := func(name string) bool { return name != trees.AttributesPath && name != repos.CardPath }
+	served := map[string]catalog.SHA256{} // only the weights and one other file, since a repository can have very many
 	if live != (gitobj.Oid{}) {
 		commit, err := api.Fresh(reader.Lookup, revisions.Resolve{Repo: reader.Repo, Rev: live.String()})
 		if err != nil {
@@ -169,10 +170,12 @@ func checkServersGetTheModel(reader reporead.Reader, at revisions.Commit, live g
 			return err
 		}
 		for e := range entries {
-			served[e.Name] = e.SHA256
+			if checkpoint.IsWeights(e.Name) || len(served) == 0 && isContent(e.Name) {
+				served[e.Name] = e.SHA256
+			}
 		}
 	}
-	entries, err := reader.AllFiles(at, 2*reporead.EntryMemory) // with room for what is served
+	entries, err := reader.AllFiles(at, reporead.EntryMemory)
 	if err != nil {
 		return err
 	}
@@ -181,7 +184,6 @@ func checkServersGetTheModel(reader reporead.Reader, at revisions.Commit, live g
 		files[e.Name] = checkpoint.Age{Written: e.Seq, Served: served[e.Name] == e.SHA256}
 	}
 	const orForce = "or give --force if this is meant"
-	isContent := func(name string) bool { return name != trees.AttributesPath && name != repos.CardPath }
 	for _, matters := range []func(string) bool{checkpoint.IsWeights, isContent} {
 		if had := firstPath(served, matters); had != "" && firstPath(files, matters) == "" {
 			return api.Invalid("%s has no weights, so servers would lose %q and get nothing in its place. "+

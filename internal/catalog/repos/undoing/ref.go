@@ -79,8 +79,8 @@ func (u *step) undoRef() (done bool, err error) {
 		return false, err
 	}
 	var withdrawn []gitobj.Oid
-	if exists && kind == "tag" && tx.Has(catalog.UndosRespectLaterReleases) {
-		withdrawn = u.withdrawnReleases(now)
+	if u.As == "" && kind == "tag" && tx.Has(catalog.UndosRespectLaterReleases) {
+		withdrawn = u.withdrawnReleases(now.Commit)
 	}
 	if exists {
 		revisions.SetRef(tx, u.Repo, ref)
@@ -108,14 +108,17 @@ func (u *step) wasDeletedLater() bool {
 
 // withdrawnReleases lists the commits that a tag has had since the one to which the undo returns it. No rollback may go to them.
 // The undo of a rollback withdraws none, since it returns to a release that the tag had let go of.
-func (u *step) withdrawnReleases(now revisions.Ref) []gitobj.Oid {
-	held := revisions.EarlierCommits(u.tx.View, u.Repo, now.Name)
+// now is the tag's commit, or zero if it has been deleted.
+func (u *step) withdrawnReleases(now gitobj.Oid) []gitobj.Oid {
+	held := revisions.EarlierCommits(u.tx.View, u.Repo, u.Undoing.Ref.Name)
 	if i := slices.Index(held, u.Undoing.Ref.Commit); i >= 0 {
-		return append(held[:i:i], now.Commit)
-	} else if now.Commit != u.Undoing.Left {
-		return append(held[:slices.Index(held, u.Undoing.Left)+1], now.Commit)
+		held = held[:i]
+	} else if now == u.Undoing.Left && now != (gitobj.Oid{}) {
+		return nil
+	} else if i := slices.Index(held, u.Undoing.Left); i >= 0 {
+		held = held[:i+1]
 	}
-	return nil
+	return append(held, now)
 }
 
 // reviveTree revives the files of a tree that have been purged since the change. The ref would have prevented

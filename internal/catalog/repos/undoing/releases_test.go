@@ -81,3 +81,23 @@ func TestARollbackNeverReturnsToAnUndoneRelease(t *testing.T) {
 	p.move(second, true)
 	undoGives(bad, second) // the undo of a rollback
 }
+
+func TestAForcedUndoWithdrawsEveryLaterRelease(t *testing.T) {
+	for _, later := range [][]string{{"3", "4", "5"}, nil} {
+		p := newProd(t)
+		first := p.release("1")
+		p.release("2")
+		undo := repostest.UndoOfNewest(p.Rig)
+		for _, weights := range later {
+			p.release(weights)
+		}
+		if later == nil {
+			catalogtest.Do(p.Rig, branching.DeleteRef{User: p.Admin, Repo: p.repo, Tag: true, Name: "prod"})
+		}
+		undo.Force = true
+		repostest.Finish(p.Rig, undo)
+		if tag := p.tag(); tag.Commit != first || tag.Before != (gitobj.Oid{}) {
+			t.Errorf("after the releases %v, the undo gave %+v", later, tag)
+		}
+	}
+}
