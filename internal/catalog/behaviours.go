@@ -247,4 +247,27 @@ const (
 	UnfinishedWorkIsNoted = V7
 	// PushesNoteUnchangedFiles records in a commit of `granary push` which files it sent unchanged: see revisions.Commit.
 	PushesNoteUnchangedFiles = V7
+	// LossesReassignNames counts a restore or an accepted loss as a change of every file: see freshness/losses.go.
+	LossesReassignNames = V7
+	// PathsAreForgottenApart keeps a bucket's forgotten path from counting against its other paths: see buckets/earlier.go.
+	PathsAreForgottenApart = V7
+	// MergesNeedTheirBase refuses a merge that would leave out changes from which its pull request started: see discussions/base.go.
+	MergesNeedTheirBase = V7
+	// MirrorsInheritAge records how old an upstream's answer was, if that hub is itself a mirror: see mirrors.Note.
+	MirrorsInheritAge = V7
+	// StepsMakeTheirBranch lets a step name a branch that does not exist, which its commit then makes: see parts/branch.go.
+	StepsMakeTheirBranch = V7
+	// StepsFollowTheirBranch lets a step that deletes files be committed although its branch has moved on: see parts/deleting.go.
+	StepsFollowTheirBranch = V7
+	// StepsKnowTheirAttempt lets a part say which attempt of its job it is of: see parts/attempts.go.
+	StepsKnowTheirAttempt = V7
+	// ReleasesNoteWhatRuns lets a release say whether the tag's followers have loaded the one that it replaces.
+	ReleasesNoteWhatRuns = V7
+	// FindingsAreKept stores what a gateway has found in a file's bytes, until the file's record is deleted.
+	FindingsAreKept = V7
+	// UploadsAreAnnounced decides by an upload's preuploads whether it has ended: see committing/announcements.go.
+	UploadsAreAnnounced = V7
+	// UndosRespectLaterReleases has an undo ask for force if its ref was deleted after later changes, and keeps a rollback
+	// from returning to a release that was undone: see undoing/ref.go.
+	UndosRespectLaterReleases = V7
 )
