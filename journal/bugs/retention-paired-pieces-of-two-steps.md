@@ -13,7 +13,7 @@ and no mark remains afterwards. The turns and sides of peers, the full size, and
 A number anywhere in a file's name, or in any folder of digits, is a step once the history shows it rising. A trainer's JSON must close its brackets, and a `.distcp` file must end an archive and have the length that `.metadata` gives.
 The pickle's instructions are stepped over, never run. The lengths matched a real checkpoint of torch's to the byte.
 
-**Guesses that remain.** Three things are taken for no piece: the weights of another folder, an adapter beside a model, and pictures, sound, video, tables and text. Without them, two healthy models would keep everything.
+**Guesses that remain.** Three things are taken for no piece: the weights of another folder, an adapter or an export beside a model, and pictures, sound, video, tables and text. Without them, two healthy models would keep everything.
 Each is narrower than the guess that it replaces. A job that has sent files of one kind apart stays in doubt if the stock client then sends them together, since it may have gained a rank. A push ends that doubt.
 Composer's `ep1-ba500` is read as a step. A number in a file's own name must rise twice, so that `int8` does not replace `int4`.
 
@@ -30,5 +30,7 @@ In `TestARuleSaysWhereItKeepsMore`, one reason names the other piece, and the fi
 
 **What failed.**
 - `retention_trusts_a_first_piece` still fails. Its history is exactly that of a healthy job.
-- I also played 2,500 projects, of which three lost a checkpoint. In two, an upload deleted a frozen file or an index, which is fixed. In seed 740 a tag follows one step's state and the next step's weights. A healthy job leaves that history too, so it is a known issue.
+- I also played 4,000 projects, of which three lost a checkpoint. In two, an upload deleted a frozen file or an index, which is fixed. In seed 740 a tag follows one step's state and the next step's weights. A healthy job leaves that history too, so it is a known issue.
+- I first let an upload that stays hold all later commits until one takes a large file away. A first upload with a tokenizer then held every step that was deleted much later. That now needs a file that the job overwrites.
+- `retention_memory` still fails, at 1.6 against 1.5. With ten times the history, profiles show the catalog's two caches filling, from 128 to 187 MB before and after any plan. The plan holds about 7 MB. The rest of the peak is garbage that is made during a collection.
 - My first version counted each file's rises by itself. A new rank's first file in `800/` then had no step, and a dying upload counted. `TestDeceptiveTrainersKeepTheirLastWholeCheckpoints` found it.

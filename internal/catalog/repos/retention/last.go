@@ -4,8 +4,8 @@ package retention
 //
 // A save is one commit, or one upload in numbered parts. Two files are the same if their paths differ only in the step.
 // A save's files include those that may be other pieces of its checkpoint: see pieces.go. A save that stays keeps its commit
-// whole, the commits after it until a large file has been written twice and one is taken away, and the files of the commit before
-// it. So a large file goes only once N later versions of that same file stay, and nothing counts against another file. Whatever
+// whole, the commits after it until a large file is written twice, and the files of the commit before it.
+// So a large file goes only once N later versions of that same file stay, and nothing counts against another file. Whatever
 // is guessed about a save, in complete.go, only keeps it from counting.
 
 import (
@@ -29,7 +29,9 @@ type save struct {
 	hasLarge   bool
 	log        *catalog.SHA256 // set if it is just one version of a log, which keeps no other file
 	objection  *objection
-	piece      string // one of its own files, if it needs those of other uploads
+	// inPlace says that it stays, and has a file that the job overwrites. Until then, what looks like later steps may be its shards.
+	inPlace bool
+	piece   string // one of its own files, if it needs those of other uploads
 }
 
 func (s *save) stays() bool { return s.replacedOn < s.last.heads }
@@ -72,7 +74,7 @@ func (p *Planner) keepLast(last int, branches []revisions.Ref, tagged map[gitobj
 		if s.stays() && s.log != nil {
 			p.kept[*s.log] = true
 		} else if s.stays() {
-			s.last.holder = s
+			s.last.holder, s.inPlace = s, slices.ContainsFunc(s.shape.needs, func(f need) bool { return f.inPlace })
 		}
 	}
 	for _, s := range stretches {
@@ -122,7 +124,11 @@ func (w *lastWalk) record(s *save, own, sent []version, contents uint64) {
 	gained := map[string]*series{}
 	for _, f := range own {
 		if f.canBePiece() {
-			set(&w.trail, f.place, place{s.shape, s.first.depth})
+			now := place{s.shape, s.first.depth, f.place.before}
+			if f.place.shape != s.shape {
+				now.before = new(*f.place)
+			}
+			set(&w.trail, f.place, now)
 		}
 		if f.isLarge() && f.previous == 0 && f.depth >= s.first.depth {
 			gained[f.peers] = f.series
@@ -144,7 +150,7 @@ func (w *lastWalk) record(s *save, own, sent []version, contents uint64) {
 func (w *lastWalk) keepStretch(s stretch) {
 	for _, n := range s.commits {
 		n.rewritten = max(n.parent.rewritten, n.rewrites)
-		if earlier := n.parent.holder; n.holder == nil && earlier != nil && (n.rewritten < earlier.first.depth || !n.drops) {
+		if earlier := n.parent.holder; n.holder == nil && earlier != nil && (n.rewritten < earlier.first.depth || earlier.inPlace && !n.drops) {
 			n.holder = earlier
 		}
 	}

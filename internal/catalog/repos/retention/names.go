@@ -25,6 +25,8 @@ const leftOut = "\x00"
 var (
 	// resultName matches pictures, sound, video, tables and text, from which no job resumes.
 	resultName = regexp.MustCompile(`(?i)\.(png|jpe?g|gif|webp|svg|pdf|wav|mp3|flac|ogg|mp4|webm|parquet|csv|jsonl|txt|html)$`)
+	// exportName matches the formats to which a model is exported for serving. Such a file is a model by itself.
+	exportName = regexp.MustCompile(`\.(gguf|onnx|tflite)`)
 	// epochAndBatch is how Composer names a step. By itself, "ep" is also the rank of an expert.
 	epochAndBatch = regexp.MustCompile(`\bep(\d+)-ba(\d+)`)
 	// wholeNumber captures a number that is no part of a size such as 7b, of a fraction, or of a shard's "1-of-2".
@@ -91,7 +93,7 @@ func placeOf(role string) string {
 // modelOf names the model whose weights a file is, and is empty for any other file.
 func modelOf(name, role string) string {
 	if checkpoint.IsWeights(name) || path.Ext(name) == ".distcp" && !checkpoint.ChangesAtEachStep(name) {
-		return placeOf(role)
+		return placeOf(role) + exportName.FindString(path.Base(name))
 	}
 	return ""
 }

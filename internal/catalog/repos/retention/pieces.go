@@ -141,7 +141,7 @@ type apart struct {
 
 // countTagged takes a tag as the user's word that the checkpoint which it follows is whole. Its pieces then count as one save.
 func (w *lastWalk) countTagged(n *node) {
-	held := w.lastPieces(n)
+	held, tagBefore := w.lastPieces(n), w.lastTag
 	set(&w.trail, &w.untagged, nil)
 	set(&w.trail, &w.lastTag, n.depth)
 	if w.gapOf(n.root, held) != "" {
@@ -150,19 +150,20 @@ func (w *lastWalk) countTagged(n *node) {
 	w.heads = n.heads
 	contents := contentsOf(held)
 	for _, s := range shapesWithin(append(held, w.allPieces)) {
-		oldest := n.depth
+		oldest := n.depth + 1 // A file that is older than the tag before is a frozen one, and does not matter here.
 		for _, f := range s.needs {
-			if f.series != w.allPieces.series {
+			if f.depth > tagBefore {
 				oldest = min(oldest, f.depth)
 			}
+		}
+		if oldest <= s.counted || oldest > n.depth {
+			continue
 		}
 		earlier := s.newest
 		for earlier != nil && earlier.last.depth >= oldest {
 			earlier = earlier.before
 		}
-		if oldest > s.counted {
-			w.count(s, earlier, contents, n.depth)
-		}
+		w.count(s, earlier, contents, n.depth)
 	}
 }
 

@@ -26,7 +26,8 @@ type series struct {
 	place    *place
 	model    string // see modelOf
 	isResult bool
-	saves    int // how many have sent it, on any branch
+	saves    int  // how many have sent it, on any branch
+	inPlace  bool // it is large, names no step, and has been written again on some branch
 	// These are as of the commit that the walk has reached.
 	seriesState
 	apart  apart
@@ -43,8 +44,9 @@ type seriesState struct {
 
 // place has the last save to write a large file, other than a result, where one model has its files: see placeOf.
 type place struct {
-	shape *shape
-	depth int // at which it began
+	shape  *shape
+	depth  int    // at which it began
+	before *place // the last one before it that had another shape
 }
 
 // version is a file that a commit has written.
@@ -135,6 +137,7 @@ func (w *lastWalk) visit(n *node) {
 		if f.isLarge() && f.depth < n.depth {
 			n.rewrites = max(n.rewrites, f.depth)
 		}
+		f.inPlace = f.inPlace || f.step == 0 && f.isLarge() && f.depth > 0
 		w.write(n, f)
 		written = append(written, f)
 	}
@@ -150,7 +153,7 @@ func (w *lastWalk) visit(n *node) {
 	}
 }
 
-// noteDeletions takes the large files and the indexes that a commit has deleted, and that name no step. The last save in such a
+// noteDeletions takes the large files and the indexes that a commit has deleted, and that name no step. The saves since in such a
 // file's place may rest on it, so later ones must bring it back. A commit that has written its peers has resharded it.
 func (w *lastWalk) noteDeletions(n *node, changes []trees.Difference, written []version) {
 	has := map[string]bool{}
@@ -162,8 +165,10 @@ func (w *lastWalk) noteDeletions(n *node, changes []trees.Difference, written []
 		if s == nil || s.isResult || isAside(d.Path) || d.New.IsFile() || d.Old.Kind != trees.Large && !checkpoint.KindOf(d.Path).NamesShards() {
 			continue
 		}
-		if last := s.place.shape; last != nil && last.extra == nil && s.depth < s.place.depth {
-			set(&w.trail, &last.extra, s)
+		for last, room := s.place, mostShapes; last != nil && last.depth > s.depth && room > 0; last, room = last.before, room-1 {
+			if last.shape.extra == nil {
+				set(&w.trail, &last.shape.extra, s)
+			}
 		}
 		if has[s.peers] && d.Old.Kind == trees.Large {
 			n.rewrites, n.resharded = max(n.rewrites, s.depth), max(n.resharded, s.depth)

@@ -8,6 +8,7 @@ import (
 
 	"granary/internal/catalog/catalogtest"
 	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos/branching"
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/parts"
 	"granary/internal/catalog/repos/trees"
@@ -68,6 +69,25 @@ func TestWhichPushesStay(t *testing.T) {
 				t.Errorf("of %q it kept %s, want %s", c.pushes, kept, c.kept)
 			}
 		})
+	}
+}
+
+func TestTagsCountPiecesBesideAFrozenFile(t *testing.T) {
+	w := newTrained(t, 1)
+	var states []trees.Change
+	for step := range 4 {
+		w.push(2*step, "model.pt frozen.pt=0")
+		states = append(states, w.push(2*step+1, "optimizer.pt"))
+		if step%2 == 1 {
+			catalogtest.Do(w.Rig, branching.CreateRef{User: w.Admin, Repo: w.repo, Tag: true, Name: fmt.Sprint("v", step)})
+		}
+	}
+	w.push(8, "model.pt frozen.pt=0")
+	w.push(9, "optimizer.pt")
+	catalogtest.Do(w.Rig, branching.CreateRef{User: w.Admin, Repo: w.repo, Tag: true, Name: "last"})
+	w.expire()
+	if files.IsCommitted(w.View(), w.repo, states[2].SHA256) {
+		t.Error("a state stays although two later checkpoints are tagged")
 	}
 }
 
