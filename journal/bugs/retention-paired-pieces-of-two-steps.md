@@ -33,4 +33,6 @@ In `TestARuleSaysWhereItKeepsMore`, one reason names the other piece, and the fi
 - I also played 4,000 projects, of which three lost a checkpoint. In two, an upload deleted a frozen file or an index, which is fixed. In seed 740 a tag follows one step's state and the next step's weights. A healthy job leaves that history too, so it is a known issue.
 - I first let an upload that stays hold all later commits until one takes a large file away. A first upload with a tokenizer then held every step that was deleted much later. That now needs a file that the job overwrites.
 - `retention_memory` still fails, at 1.6 against 1.5. With ten times the history, profiles show the catalog's two caches filling, from 128 to 187 MB before and after any plan. The plan holds about 7 MB. The rest of the peak is garbage that is made during a collection.
+- A later tester, also a model, found that an empty state counted if it had had under a hundredth of the model's size, and that scores such as `val_iou` kept everything. Both are fixed, for files that are named as states and for scores that start with `val_` or `test_`.
+- That tester's job that resumes from an earlier bare step still keeps everything. Forgiving one fall would take seeds or ranks for steps, and lose their checkpoints.
 - My first version counted each file's rises by itself. A new rank's first file in `800/` then had no step, and a dying upload counted. `TestDeceptiveTrainersKeepTheirLastWholeCheckpoints` found it.

@@ -77,6 +77,7 @@ func takenAfter(t *testing.T, x retention.Expiry, commits []string) string {
 
 func TestWhatARuleTakes(t *testing.T) {
 	last := func(n int) retention.Expiry { return retention.Expiry{Rule: policies.Rule{Last: n}} }
+	heavy := strings.Repeat("w", 999)
 	for name, c := range map[string]struct {
 		x       retention.Expiry
 		commits string
@@ -140,6 +141,8 @@ func TestWhatARuleTakes(t *testing.T) {
 		"old steps are deleted all at once":        {last(1), "t=t step-1/a=1, step-2/a=2, step-3/a=3, step-4/a=4, -step-1 -step-2 -step-3, step-5/a=5", "2 3"},
 		"exports are no pieces":                    {last(1), "m.pt=1, m.gguf=g1, m.pt=2, m.gguf=g2, m.pt=3, m.gguf=g3", "1 2 g1"},
 		"a frozen file is lost after a short save": {last(1), "m.pt=1 o.pt=o1 v.bin=v, m.pt=2 o.pt=o2, m.pt=3, -v.bin m.pt=4 o.pt=o4", ""},
+		"a slight state that is cut":               {last(1), "m.pt=1" + heavy + " optimizer.pt=state, m.pt=2" + heavy + " optimizer.pt=a, m.pt=3" + heavy + " optimizer.pt=b, m.pt=4" + heavy + " optimizer.pt=c, m.pt=5 optimizer.pt=d", "2" + heavy + " 3" + heavy + " a b"},
+		"any score on validation":                  {last(1), "epoch1-val_iou-0.5=1, -epoch1-val_iou-0.5 epoch2-val_iou-0.6=2", "1"},
 		"the state never comes":                    {last(1), "a=1, s:s1, a=2, s:s2, a=3, a=4, a=5", "1 4"},
 		"an edit by hand":                          {last(1), "a=1, a=2, s:s, a=3, a=4, a=5", "1 4"},
 		"tags say what is whole":                   {last(2), "a=1a, b=1b, !t, a=2a, b=2b, a=3a, b=3b, !u, a=4a, b=4b, !v, a=5a", "2a"},

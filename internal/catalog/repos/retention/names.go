@@ -32,7 +32,7 @@ var (
 	// wholeNumber captures a number that is no part of a size such as 7b, of a fraction, or of a shard's "1-of-2".
 	wholeNumber = regexp.MustCompile(`\d+-of-\d+|\d+(?:\.\d+)+|\d+[A-Za-z]|(\d+)`)
 	// ofOneStep matches the hashes that Orbax names a step's files by, and the scores that Lightning and Keras add.
-	ofOneStep = regexp.MustCompile(`[0-9a-f]{16,}|((?:loss|acc|accuracy)[=_-]?)\d+\.\d+`)
+	ofOneStep = regexp.MustCompile(`[0-9a-f]{16,}|((?:loss|acc|accuracy)[=_-]?|\b(?:val|test)_\w+[=_-])\d+\.\d+`)
 	// subfolder matches what follows the folder of a step, or starts at the folder of a rank.
 	subfolder = regexp.MustCompile(`(\x00[^/]*/).*|(^|/)(?i:rank|node|worker|host|shard)[-_=]?\d+/.*`)
 )

@@ -57,9 +57,9 @@ func leastSize(size int64) int64 {
 }
 
 // isSlight reports whether a file is too small beside another for its size to matter. That of a plot varies widely.
-// That of weights always matters, as an adapter's does beside its base.
+// That of weights or of a trainer's state always matters, as an adapter's does beside its base.
 func isSlight(name string, size, largest int64) bool {
-	return size < largest/100 && !checkpoint.IsWeights(name)
+	return size < largest/100 && !checkpoint.IsWeights(name) && !checkpoint.ChangesAtEachStep(name)
 }
 
 // shapeOf finds or makes the shape of some files.
