@@ -14,6 +14,9 @@ A stager that loses is passed over for that repository, for 5 s at first and up 
 **Tests.** `TestAPatchThatNeverEndsIsOvertaken`, `TestALatePatchStillWinsIfStagingHasNoRoom` and `TestAPatchIsLateOnlyIfTheRestOfTheHubIsQuicker`.
 The testers' scripts, on a loaded machine, then gave 3.4 s for the cut, 4.5 s for the slow host and 17 s for the stalled hosts.
 
+A step of 24 MiB by `hf upload`, with each of five stagers slow in turn, took 1.4 to 4.9 s, and 1.1 to 1.6 s with none slow. At d8ac3a65 it took 1.6 to 2.0 s, and 1.1 to 1.9 s.
+The machine's load was 400 to 800 and changed between the runs, so this is no benchmark. Another run gave 10 s beside 3 s, which misses the aim of 5 s more. In another, d8ac3a65 itself stalled for 40 s.
+
 **Cost.** A patch that is late and still wins has cost three plain copies in vain. For `granary push` the gateway has then also read the base, perhaps from the hosts.
 A bundle whose patch loses is patched before it is placed, or in the background.
 
