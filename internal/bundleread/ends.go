@@ -15,7 +15,8 @@ const endLen = 5 << 18
 
 // sharedEnd is the first or last chunks of a run that some read fetches.
 type sharedEnd struct {
-	of     run // has no frames
+	of     run  // has no frames
+	isCold bool // the read may wait for hosts, so only such reads wait for it
 	ready  chan struct{}
 	frames []byte // is set before ready is closed, unless the read has failed
 }
@@ -28,13 +29,15 @@ func (r run) part(from, to int) run {
 
 // readSharingEnds fills a run by calls of read, apart from the ends that other reads have lately fetched or are fetching.
 func (r *rebuilding) readSharingEnds(ctx context.Context, wanted run, read func(context.Context, run) error) (err error) {
-	own, offered, borrowed := r.divide(wanted)
+	own, offered, borrowed := r.divide(wanted, mayAskHosts(ctx))
 	if own.from < own.to {
 		err = read(ctx, own)
 	}
 	for _, e := range offered {
 		if err == nil {
 			e.frames = slices.Clone(own.part(e.of.from, e.of.to).frames)
+		} else {
+			r.ends.Remove(e)
 		}
 		close(e.ready)
 	}
@@ -48,14 +51,14 @@ func (r *rebuilding) readSharingEnds(ctx context.Context, wanted run, read func(
 }
 
 // divide takes the ends of a run that other reads offer. It returns what is left, and offers those of its ends that border on no other read.
-func (r *rebuilding) divide(wanted run) (own run, offered, borrowed []*sharedEnd) {
+func (r *rebuilding) divide(wanted run, isCold bool) (own run, offered, borrowed []*sharedEnd) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	own = wanted
 	for _, e := range r.ends.Keys() {
 		_, isRecent := r.ends.Fresh(e)
 		switch {
-		case !isRecent || e.of.ref != own.ref || e.of.to <= own.from || e.of.from >= own.to || own.from == own.to:
+		case !isRecent || e.isCold != isCold || e.of.ref != own.ref || e.of.to <= own.from || e.of.from >= own.to || own.from == own.to:
 		case e.of.from <= own.from:
 			own, borrowed = own.part(min(e.of.to, own.to), own.to), append(borrowed, e)
 		case e.of.to >= own.to:
@@ -63,7 +66,7 @@ func (r *rebuilding) divide(wanted run) (own run, offered, borrowed []*sharedEnd
 		}
 	}
 	offer := func(from, to int) {
-		e := &sharedEnd{of: run{chosen: own.chosen, from: from, to: to}, ready: make(chan struct{})}
+		e := &sharedEnd{of: run{chosen: own.chosen, from: from, to: to}, isCold: isCold, ready: make(chan struct{})}
 		r.ends.Add(e, struct{}{})
 		offered = append(offered, e)
 	}

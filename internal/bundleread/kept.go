@@ -32,6 +32,8 @@ func WithoutHosts(ctx context.Context) context.Context {
 	return context.WithValue(ctx, withoutHostsKey{}, true)
 }
 
+func mayAskHosts(ctx context.Context) bool { return ctx.Value(withoutHostsKey{}) == nil }
+
 // fromKept fills the rest of the target from the keeper's copy, or from another that a read has found lately.
 func (r *Reader) fromKept(ctx context.Context, t *target) error {
 	if ctx.Value(slowKeeperKey{}) != t.ref.Gen && r.Kept.Read(ctx, t.ref, int(t.checked), int(t.end()-t.checked), t.fillFrom) == nil {
@@ -57,7 +59,7 @@ const searchAfter = 500 * time.Millisecond
 // fromHostsOrAnyStager fills the rest of the target from the hosts. If they fail or fall silent, it looks for a copy on the stagers
 // that are not the keeper. That takes a call to each, which is too much for every read of a bundle that has no kept copy.
 func (r *Reader) fromHostsOrAnyStager(ctx context.Context, g storage.Generation, t *target) error {
-	if ctx.Value(withoutHostsKey{}) != nil {
+	if !mayAskHosts(ctx) {
 		return ErrOnlyOnHosts
 	}
 	t.askedHosts = true

@@ -6,10 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
-	"granary/internal/format/pack"
-	"granary/internal/gateway/upload"
 	"granary/internal/must"
 )
 
@@ -30,14 +27,10 @@ func TestAPanicWhileOneCopyIsReadLeavesTheRestToAnother(t *testing.T) {
 
 func TestAPanicInARebuildFailsItAndGivesItsMemoryBack(t *testing.T) {
 	r := newRig(t, 0)
-	member := must.Get(pack.Code(r.Source(r.ctx, r.ref), r.ref.Hash, nil))
-	p := must.Get(pack.Assemble([]*pack.Member{member}))
-	stored := must.Get(upload.New(r.cluster, 0).Put(r.ctx, upload.Upload{Hash: p.Hash, Len: int64(len(p.Body)), Body: bytes.NewReader(p.Body)}))
-	g := storage.Generation{Ref: member.Ref(stored.Gen + 1), CarrierRefs: []bundle.Ref{stored},
-		Patch: &storage.Patch{Place: storage.Place(p.Places[0]), Carriers: []storage.Carrier{{Hash: p.Hash}}}}
+	g, table := r.patchWithoutBase()
 	dst := [][]byte{make([]byte, 1000), make([]byte, g.Ref.BodyLen-1000)}
-	err := r.fromCarriers(r.ctx, g, bodyTarget(g.Ref, member.Table(), 0, int(g.Ref.BodyLen), dst, func(bundle.Edges) { panic("a bug") }))
-	if !errors.Is(err, must.ErrPanicked) || !r.memory.TryAcquire(1, r.memorySize) {
+	err := r.fromCarriers(r.ctx, g, bodyTarget(g.Ref, table, 0, int(g.Ref.BodyLen), dst, func(bundle.Edges) { panic("a bug") }))
+	if !errors.Is(err, must.ErrPanicked) || !r.warm.TryAcquire(1, r.memorySize) {
 		t.Errorf("it ended with %v, or still has memory", err)
 	}
 }

@@ -22,9 +22,8 @@ const (
 
 // rebuilding is what a Reader's reads of patched generations share.
 type rebuilding struct {
-	memory     *fair.Pool // is shared between the repositories for which the packs were made
-	memorySize int64
-	stepsDone  atomic.Int64
+	warm, cold stepMemory // for the reads that ask no host, and for those that may
+	memorySize int64      // of each
 	indexes    recent[bundle.Ref, *pack.Index]
 
 	mu     sync.Mutex // makes looking for a block or an end and adding it one step
@@ -32,16 +31,23 @@ type rebuilding struct {
 	ends   recent[*sharedEnd, struct{}]
 }
 
-type blockID struct {
-	ref   bundle.Ref
-	first int
+// stepMemory is shared between the repositories for which the packs were made.
+type stepMemory struct {
+	*fair.Pool
+	stepsDone atomic.Int64
 }
 
-// LimitMemory sets how many bytes of carriers the Reader's reads of patched generations may hold together. Shared ends can take
-// half as much again. Call it before the first read.
+type blockID struct {
+	ref    bundle.Ref
+	first  int
+	isCold bool
+}
+
+// LimitMemory sets how many bytes of carriers the Reader's reads of patched generations may hold together. Those that wait for
+// hosts have as many to themselves, and shared ends can take half as many. Call it before the first read.
 func (r *Reader) LimitMemory(n int64) {
 	r.memorySize = max(n, leastMemory)
-	r.memory = fair.NewPool(r.memorySize)
+	r.warm.Pool, r.cold.Pool = fair.NewPool(r.memorySize), fair.NewPool(r.memorySize)
 	r.ends = newRecent[*sharedEnd, struct{}](min(int(r.memorySize/2/endLen), endsShared))
 }
 
@@ -138,10 +144,10 @@ func (r *Reader) Verify(ctx context.Context, ref bundle.Ref) error {
 	}
 	if reserved > 0 {
 		owner := uint64(g.Patch.Pack().Repo)
-		if err := r.reserve(ctx, owner, reserved); err != nil {
+		if err := r.cold.reserve(ctx, owner, reserved); err != nil {
 			return err
 		}
-		defer r.memory.Release(owner, reserved)
+		defer r.cold.Release(owner, reserved)
 	}
 	return blamePatch(x.Verify(src))
 }

@@ -11,10 +11,14 @@ package bundleread
 //
 // Steps take their memory in order, and a block is shared only once it has its memory. So no read that holds memory
 // ever waits for a step that lacks it.
+//
+// A read is warm at first, and asks no host. If it has to, it gives back its memory and goes on as a cold one. The two kinds
+// share no memory and no blocks, so a step that was just pushed never waits for hosts.
 
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -45,14 +49,15 @@ type step struct {
 
 	ready  chan struct{} // closed once the fields below are set
 	err    error
-	frames []byte  // for a shared step
-	src    *Source // for any other; it has the carriers' bytes until free is called
+	frames []byte      // for a shared step
+	src    pack.Source // for any other; it has the carriers' bytes until free is called
 	free   func()
 }
 
 // rebuild is one read of a patched generation.
 type rebuild struct {
 	*Reader
+	memory *stepMemory
 	owner  uint64 // of its memory
 	index  *pack.Index
 	src    *Source
@@ -97,10 +102,21 @@ func (r *Reader) plainIntermediates(ctx context.Context, x *pack.Index) (plain [
 	return plain
 }
 
-func (r *Reader) rebuildBy(ctx context.Context, x *pack.Index, g storage.Generation, t *target) (err error) {
+func (r *Reader) rebuildBy(ctx context.Context, x *pack.Index, g storage.Generation, t *target) error {
+	err := r.rebuildWithin(WithoutHosts(ctx), &r.warm, x, g, t)
+	if errors.Is(err, ErrOnlyOnHosts) && mayAskHosts(ctx) {
+		return r.rebuildWithin(ctx, &r.cold, x, g, t)
+	}
+	return err
+}
+
+func (r *Reader) rebuildWithin(ctx context.Context, memory *stepMemory, x *pack.Index, g storage.Generation, t *target) (err error) {
+	if t.checked == t.end() {
+		return nil
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	b := &rebuild{Reader: r, owner: uint64(g.Patch.Pack().Repo), src: r.Source(ctx, g.CarrierRefs...), target: t, isDeep: g.Patch.IsDeep()}
+	b := &rebuild{Reader: r, memory: memory, owner: uint64(g.Patch.Pack().Repo), src: r.Source(ctx, g.CarrierRefs...), target: t, isDeep: g.Patch.IsDeep()}
 	from, to := x.Table.ChunkAt(int(t.checked)), x.Table.ChunkAt(int(t.end())-1)+1
 	if b.index, err = x.Sweeping(b.src, from, to, r.sweepLen(g)); err != nil {
 		return blamePatch(err)
@@ -168,7 +184,7 @@ func (b *rebuild) start(ctx context.Context, steps []*step) {
 	}
 	size += forSweeps
 	if err == nil {
-		err = b.reserve(ctx, b.owner, size)
+		err = b.memory.reserve(ctx, b.owner, size)
 	}
 	var own []*step
 	for i, s := range steps {
@@ -188,49 +204,66 @@ func (b *rebuild) start(ctx context.Context, steps []*step) {
 }
 
 // fetch loads the bytes of steps for which size bytes have been reserved, if they fit, and rebuilds those that are shared.
+// It returns before the load ends, unless all are shared.
 func (b *rebuild) fetch(src *Source, steps []*step, size int64, fits bool) {
-	var err error
+	var users sync.WaitGroup // of the memory
+	free := func() {
+		users.Wait()
+		src.Close()
+		b.memory.stepsDone.Add(1)
+		b.memory.Release(b.owner, size)
+	}
+	load := newArrivals()
 	if len(steps) > 0 && fits {
-		var needs []pack.Base
-		if needs, err = b.index.Needs(src, steps[0].from, steps[len(steps)-1].to); err == nil {
-			err = src.load(needs, b.readCarrier)
-		}
+		users.Go(func() {
+			err := must.Survive(func() error { return b.load(src, steps[0].from, steps[len(steps)-1].to, load.add) })
+			load.end(src.loaded, err)
+		})
 	}
 	var unshared *step
 	for _, s := range steps {
-		s.err = err
-		if !s.shared {
+		switch {
+		case !s.shared:
 			unshared = s
-			continue
-		} else if err == nil {
-			s.frames, s.err = b.frames(src, s.from, s.to)
+		case fits:
+			users.Go(func() { b.rebuildShared(arriving{src.Fork(), load}, s) })
+		default:
+			b.rebuildShared(src, s)
 		}
-		if s.err != nil {
-			b.blocks.Remove(b.idOf(s))
-		}
-		close(s.ready)
-	}
-	free := func() {
-		src.Close()
-		b.stepsDone.Add(1)
-		b.memory.Release(b.owner, size)
 	}
 	if unshared == nil {
 		free()
 		return
 	}
 	unshared.src, unshared.free = src, free
+	if fits {
+		unshared.src = arriving{src.Fork(), load}
+	}
 	close(unshared.ready)
 }
 
-func (b *rebuild) readCarrier(ctx context.Context, wanted run) error {
-	if b.isDeep {
-		return b.readSharingEnds(ctx, wanted, b.readRun)
+// load brings the carriers' bytes for the chunks [from, to) into src, and tells of them as they come.
+func (b *rebuild) load(src *Source, from, to int, arrived func(run)) error {
+	needs, err := b.index.Needs(src, from, to)
+	if err != nil {
+		return err
 	}
-	return b.readRun(ctx, wanted)
+	read := func(ctx context.Context, wanted run) error { return b.readInParts(ctx, wanted, arrived) }
+	if !b.isDeep {
+		return src.load(needs, read)
+	}
+	return src.load(needs, func(ctx context.Context, wanted run) error { return b.readSharingEnds(ctx, wanted, read) })
 }
 
-func (b *rebuild) idOf(s *step) blockID { return blockID{b.target.ref, s.from} }
+func (b *rebuild) rebuildShared(src pack.Source, s *step) {
+	s.frames, s.err = b.frames(src, s.from, s.to)
+	if s.err != nil {
+		b.blocks.Remove(b.idOf(s))
+	}
+	close(s.ready)
+}
+
+func (b *rebuild) idOf(s *step) blockID { return blockID{b.target.ref, s.from, b.memory == &b.cold} }
 
 // share offers a shared step to other reads, or else returns the one that another read has offered meanwhile.
 func (b *rebuild) share(s *step) *step {
@@ -247,20 +280,20 @@ func (b *rebuild) share(s *step) *step {
 }
 
 // reserve waits for memory. As long as other steps end, it reports progress, since the queue is then moving.
-func (r *rebuilding) reserve(ctx context.Context, owner uint64, size int64) error {
-	if r.memory.TryAcquire(owner, size) {
+func (m *stepMemory) reserve(ctx context.Context, owner uint64, size int64) error {
+	if m.TryAcquire(owner, size) {
 		return nil
 	}
 	const progress = 64 << 10
 	acquired := make(chan error)
-	go func() { acquired <- r.memory.Acquire(ctx, owner, size) }()
+	go func() { acquired <- m.Acquire(ctx, owner, size) }()
 	for tick := time.Tick(time.Second); ; {
-		before := r.stepsDone.Load()
+		before := m.stepsDone.Load()
 		select {
 		case err := <-acquired:
 			return err
 		case <-tick:
-			if r.stepsDone.Load() > before {
+			if m.stepsDone.Load() > before {
 				piece.ReportProgress(ctx, progress)
 			}
 		}
@@ -290,7 +323,7 @@ func (b *rebuild) finish(ctx context.Context, s *step) error {
 }
 
 // putBlocks rebuilds a step in one go, so that no block of an intermediate is rebuilt twice. The target checks each frame.
-func (b *rebuild) putBlocks(src *Source, s *step) error {
+func (b *rebuild) putBlocks(src pack.Source, s *step) error {
 	return b.index.EachFrame(src, s.from, s.to, func(i int, frame []byte) error {
 		rebuiltBytes.Add(float64(len(frame)))
 		return b.put(i, frame)
@@ -302,7 +335,7 @@ func (b *rebuild) put(from int, frames []byte) error {
 }
 
 // frames rebuilds the chunks [from, to) in new memory.
-func (b *rebuild) frames(src *Source, from, to int) ([]byte, error) {
+func (b *rebuild) frames(src pack.Source, from, to int) ([]byte, error) {
 	frames := make([]byte, b.index.Table.Offset(to)-b.index.Table.Offset(from))
 	rebuiltBytes.Add(float64(len(frames)))
 	return frames, must.Survive(func() error { return b.index.Rebuild(src, from, to, frames) })

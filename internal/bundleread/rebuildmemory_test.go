@@ -14,10 +14,10 @@ func TestOneRepositorysRebuildsLeaveMemoryForAnothers(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		for range 100 { // Their hosts never answer, so none gives its memory back.
-			go r.reserve(ctx, 1, leastMemory/4)
+			go r.cold.reserve(ctx, 1, leastMemory/4)
 		}
 		synctest.Wait()
-		if err := r.reserve(ctx, 2, leastMemory/4); err != nil {
+		if err := r.cold.reserve(ctx, 2, leastMemory/4); err != nil {
 			t.Error(err)
 		}
 	})

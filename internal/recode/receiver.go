@@ -42,19 +42,22 @@ type Receiver struct {
 	hasher  *hashrelay.Worker
 	batches batches
 	bases   newBases
+
+	requests requests
 	// These are not the jobs' memory, so that no push waits for a placement on slow hosts. patches is for the patches that are
 	// being made or staged, and working for the cores that make them.
 	patches, working *fair.Pool
 	turns            *fair.Pool // at the cores
 }
 
-// NewReceiver returns a Receiver that works within so many bytes of memory, beside the requests themselves, or within what one
+// NewReceiver returns a Receiver that works within so many bytes of memory and half as many for requests, or within what one
 // bundle needs if that is more. It lends the bytes that it has rebuilt to the hasher.
 func NewReceiver(coder *Coder, hasher *hashrelay.Worker, memory int64) *Receiver {
 	return &Receiver{coder: coder, hasher: hasher, patches: fair.NewPool(memory * 2 / 5), working: fair.NewPool(memory * 3 / 5),
-		turns:   fair.NewPool(2 * allTurns),
-		bases:   newBases{makePlain: coder.plainMaker()},
-		batches: batches{record: coder.packer.Record, coding: map[upload.Flow]int{}, open: map[upload.Flow]*batch{}}}
+		requests: newRequests(memory / 2),
+		turns:    fair.NewPool(2 * allTurns),
+		bases:    newBases{makePlain: coder.plainMaker()},
+		batches:  batches{record: coder.packer.Record, coding: map[upload.Flow]int{}, open: map[upload.Flow]*batch{}}}
 }
 
 // Run makes new bases until ctx ends. That takes the memory of one more bundle.
@@ -84,12 +87,17 @@ func (r *Receiver) store(ctx context.Context, sent Sent) (none bundle.Ref, _ err
 	defer r.bases.holdBack()()
 	var leaning Leaning
 	var member *pack.Member
-	ref, err := r.batches.add(ctx, sent.Flow, func() (_ Patch, err error) {
-		src := r.coder.bundles.Source(ctx)
-		defer src.Close()
-		if leaning, err = r.coder.Lean(ctx, src, sent.Plan); err == nil {
-			member, err = r.code(ctx, src, sent, patched, leaning, room)
-		}
+	ref, err := r.batches.add(ctx, sent.Flow, func() (Patch, error) {
+		err := r.requests.warmThenCold(ctx, sent, func(ctx context.Context, owner uint64) (err error) {
+			room.shrinkTo(0)
+			room.user = owner
+			src := r.coder.bundles.Source(ctx)
+			defer src.Close()
+			if leaning, err = r.coder.Lean(ctx, src, sent.Plan); err == nil {
+				member, err = r.code(ctx, src, sent, patched, leaning, room)
+			}
+			return err
+		})
 		return Patch{Member: member}, err
 	})
 	if ref.Gen != 0 && (leaning.NeedsNewBase(member) || leaning.isClosing()) {
@@ -111,7 +119,7 @@ func (r *Receiver) code(ctx context.Context, src *bundleread.Source, sent Sent, 
 	if err != nil {
 		return nil, err
 	}
-	if err := r.fetchUnkept(src, uint64(sent.User.Share()), leaning); err != nil {
+	if err := r.fetchUnkept(src, room.user, leaning); err != nil {
 		return nil, err
 	}
 	blocks := pack.Sent{Plan: sent.Plan}
@@ -121,15 +129,15 @@ func (r *Receiver) code(ctx context.Context, src *bundleread.Source, sent Sent, 
 		}
 		blocks.Blocks = append(blocks.Blocks, pack.Block{Chunks: len(b.Chunks), Coded: b.Coded})
 	}
-	return r.make(ctx, src, patched.Sections(), room, r.gathering(src, sent.Flow, needs, func(m pack.Maker) (*pack.Member, error) {
+	return r.make(ctx, src, patched.Sections(), room, r.gathering(src, room.user, needs, func(m pack.Maker) (*pack.Member, error) {
 		return m.Adopt(sent.Hash, blocks, leaning.previous, leaning.Plan)
 	}))
 }
 
 // gathering returns code, preceded by src.Gather.
-func (r *Receiver) gathering(src *bundleread.Source, flow upload.Flow, needs []pack.Base, code func(pack.Maker) (*pack.Member, error)) func(pack.Maker) (*pack.Member, error) {
+func (r *Receiver) gathering(src *bundleread.Source, owner uint64, needs []pack.Base, code func(pack.Maker) (*pack.Member, error)) func(pack.Maker) (*pack.Member, error) {
 	return func(m pack.Maker) (*pack.Member, error) {
-		fetched := r.roomFor(flow)
+		fetched := reservation{pool: r.patches, user: owner}
 		defer fetched.shrinkTo(0)
 		end, err := src.Gather(needs, func(size int64) bool { return size <= r.patches.Share() && fetched.covers(fetched.held+size) })
 		defer end()

@@ -123,12 +123,15 @@ const allTurns = 1 << 20
 // first bundles of a push are stored and hashed while the later ones are coded.
 //
 // A span takes a few hundredths of a second, so a newcomer needs the memory of only one, where the pool would keep half free.
-// Each span therefore takes its memory as an owner by itself.
+// Each span therefore takes its memory as an owner by itself, unless it may wait for hosts.
 func (r *Receiver) spreader(ctx context.Context, src *bundleread.Source, user uint64) func(int, int64, func(pack.Source, int) error) error {
 	return func(n int, memory int64, do func(pack.Source, int) error) error {
 		atOnce := max(min(int64(runtime.GOMAXPROCS(0)), 2*r.working.Share()/memory-1), 1)
 		return parallel.For(ctx, n, n, func(ctx context.Context, i int) error {
 			turn, room := reservation{pool: r.turns, user: user}, reservation{pool: r.working, user: rand.Uint64()}
+			if user == coldOwner {
+				room.user = coldOwner
+			}
 			defer turn.shrinkTo(0)
 			defer room.shrinkTo(0)
 			if err := turn.renew(ctx, allTurns/atOnce); err != nil {

@@ -157,7 +157,7 @@ func (r WholeReceiver) codeWhole(ctx context.Context, whole Whole, frames io.Rea
 func (r WholeReceiver) makeInOneTry(ctx context.Context, src *bundleread.Source, whole Whole, leaning Leaning, room *reservation, stages *Stages) (*pack.Member, error) {
 	stored, decoded := whole.Table.Offset(whole.Table.Chunks()), whole.Table.DecodedOffset(whole.Table.Chunks())
 	m := making{[]sha256lanes.Section{{Len: decoded}}, room, r.spreader(ctx, src, room.user),
-		r.gathering(src, whole.Flow, leaning.Needs, func(m pack.Maker) (*pack.Member, error) {
+		r.gathering(src, room.user, leaning.Needs, func(m pack.Maker) (*pack.Member, error) {
 			stages.Done("gather")
 			return m.Code(whole.Hash, leaning.Plan)
 		})}

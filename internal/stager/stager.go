@@ -26,7 +26,6 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
-	"granary/internal/format/bundle"
 	"granary/internal/hashrelay"
 	"granary/internal/kept"
 	"granary/internal/piece"
@@ -105,10 +104,7 @@ func (s *Stager) Register(mux *http.ServeMux) {
 	s.store.Register(mux)
 	s.shelf.Register(mux)
 	s.hasher.Register(mux)
-	recode.ReceiveMethod.Handle(mux, func(ctx context.Context, sent recode.Sent) (bundle.Ref, error) {
-		defer s.way.Take()()
-		return s.receiver.Receive(piece.ForUser(ctx), sent)
-	})
+	s.receiver.RegisterPatched(mux, s.way)
 	recode.WholeReceiver{Receiver: s.receiver, Spare: s.room, Way: s.way}.Register(mux)
 	DropCache.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) {
 		s.hasher.Drop()

@@ -24,9 +24,7 @@ var unknownCost = cost{seconds: 40, cores: 1}
 var largeJobs = map[string]int{
 	"known/followers/quick_steps_multiply_the_memory_for_peers": 4,
 	"known/patches/base_is_evicted_first_after_its_first_patch": 3,
-	"known/patches/cold_reads_stall_a_fresh_step":               2,
 	"known/patches/step_outgrows_the_gateways_memory":           4,
-	"known/patches/waiting_patches_outgrow_a_stager":            5,
 	"known/pushes/steps_starve_other_uploads":                   2,
 }
 
