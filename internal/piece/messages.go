@@ -23,6 +23,7 @@ type Put struct {
 	Len    int64 // the piece's length, which is reserved before the first byte is read
 	AtMost bool  // Len is only an upper bound, and the piece may end sooner
 	Repair bool  // the piece may use the part of the capacity that is reserved for repair
+	IsPack bool  // the piece has patches, and takes turns with large uploads
 
 	// Headroom is the part of Len that is reserved but will never be written. A large upload asks for some so that it
 	// leaves room for small ones. The Tenant's files may stay in that room.

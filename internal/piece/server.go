@@ -143,7 +143,7 @@ func servePut(s backend, w http.ResponseWriter, r *http.Request, name Name) erro
 	headroom, _ := strconv.ParseInt(q.Get("headroom"), 10, 64) // it is 0 if the parameter is absent
 	every, _ := time.ParseDuration(q.Get("report"))            // and so is this
 	body := &putBody{w: w, body: r.Body, idle: s.idleLimit(), every: min(every, s.idleLimit()/8)}
-	receipt, err := s.receive(r.Context(), Put{Name: name, Len: length, AtMost: q.Has("at-most"), Repair: q.Has("repair"),
+	receipt, err := s.receive(r.Context(), Put{Name: name, Len: length, AtMost: q.Has("at-most"), Repair: q.Has("repair"), IsPack: q.Has("pack"),
 		Headroom: min(max(headroom, 0), length), keepOld: rpc.From(r.Context()).Role != rpc.Control}, body)
 	if err != nil {
 		return err

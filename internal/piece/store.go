@@ -65,13 +65,14 @@ type Store struct {
 
 	mu       sync.Mutex // it also covers renames and removals, so that stored is exact
 	boot     uint64
-	marker   string          // the path whose vanishing ends the incarnation
-	cramped  error           // why the incarnation has no folder for unfinished pieces, if it has none: see begin
-	disk     uint64          // the disk id in the folder's stamp, or zero
-	stored   int64           // the room that finished pieces take
-	changes  uint64          // how often stored has changed, for Recount
-	reserved int64           // the room promised to Puts under way
-	headroom int64           // the part of reserved that they will not write
+	marker   string // the path whose vanishing ends the incarnation
+	cramped  error  // why the incarnation has no folder for unfinished pieces, if it has none: see begin
+	disk     uint64 // the disk id in the folder's stamp, or zero
+	stored   int64  // the room that finished pieces take
+	changes  uint64 // how often stored has changed, for Recount
+	reserved int64  // the room promised to Puts under way
+	headroom int64  // the part of reserved that they will not write
+	turn     turn
 	buckets  map[uint64]bool // the buckets whose folders exist and are synced
 }
 
@@ -204,7 +205,15 @@ func (s *Store) reserve(p Put) (boot uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	if p.Len < 0 || max(p.Len, 1) > Room(h, p.Repair)-s.leftToTenant(h, p) {
+	need := max(p.Len, 1) + s.leftToTenant(h, p)
+	if p.IsPack {
+		need += s.turn.held()
+	}
+	isRefused := p.Len < 0 || need < 0 || need > Room(h, p.Repair)
+	if p.Headroom > 0 && need <= Room(rpc.Health{Capacity: h.Capacity}, false) {
+		s.turn.ask(p, need, isRefused)
+	}
+	if isRefused {
 		return 0, ErrFull
 	}
 	s.reserved += charge(p.Len)
@@ -270,6 +279,9 @@ func (s *Store) publish(tmp string, p Put, size int64) error {
 	s.changes++
 	s.reserved -= charge(p.Len)
 	s.headroom -= p.Headroom
+	if p.Headroom > 0 {
+		s.turn = turn{}
+	}
 	return nil
 }
 
@@ -323,6 +335,7 @@ func (s *Store) release(n Name, dispose func(path string) error) error {
 		return err
 	}
 	s.stored = max(s.stored-freed, 0)
+	s.turn.noteFreed(freed)
 	s.changes++
 	return nil
 }

@@ -43,6 +43,9 @@ func (c Client) put(ctx context.Context, peer rpc.Peer, p Put, write func(contex
 	if p.Headroom > 0 {
 		url += fmt.Sprint("&headroom=", p.Headroom)
 	}
+	if p.IsPack {
+		url += "&pack"
+	}
 	if p.Repair {
 		url += "&repair"
 	}

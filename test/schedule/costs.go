@@ -25,7 +25,6 @@ var largeJobs = map[string]int{
 	"known/followers/quick_steps_multiply_the_memory_for_peers": 4,
 	"known/patches/base_is_evicted_first_after_its_first_patch": 3,
 	"known/patches/step_outgrows_the_gateways_memory":           4,
-	"known/pushes/steps_starve_other_uploads":                   2,
 }
 
 func parseCosts(text string) (map[string]cost, error) {

@@ -44,7 +44,7 @@ var errNoRoom = errors.New("no room")
 func (w *Writer) stage(ctx context.Context, flow Flow, o storage.Outcome, in *incoming) ([]storage.Receipt, error) {
 	ctx, stop := w.untilCutOff(ctx)
 	defer stop()
-	put := piece.Put{Name: piece.CopyName(o.Gen, o.Attempt), Len: in.storedLen(), AtMost: true}
+	put := piece.Put{Name: piece.CopyName(o.Gen, o.Attempt), Len: in.storedLen(), AtMost: true, IsPack: in.isPack}
 	if put.Len > small && !in.isPack {
 		put.Len, put.Headroom = put.Len+headroom, headroom
 		in.isBulk.Store(true)

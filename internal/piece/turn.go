@@ -1,0 +1,54 @@
+package piece
+
+// This file keeps a stream of packs from starving large uploads. Packs wait in no gateway's line, and fit into room that a large
+// upload must leave free. So they could take each bit of room as it comes free, and the upload would never find enough.
+
+import "time"
+
+const (
+	// askingWithin is how lately a large upload must have asked for room to count as waiting. Gateways ask many times a second.
+	askingWithin = 2 * time.Second
+	// drainingWithin is how lately room must have come free for more to be expected.
+	drainingWithin = 20 * time.Second
+)
+
+// turn decides when packs must leave room for a large upload. That is once as much room has come free during its wait as it will
+// fill, and only while more is coming. So no pack waits for an upload that would not have got in anyway.
+type turn struct {
+	length, need int64 // of the last one refused: what it will write, and the room that must be free for it
+	asked        time.Time
+	freed        int64 // since a large upload was last stored, or began to wait
+	lastFreed    time.Time
+}
+
+func (t *turn) isAwaited() bool { return time.Since(t.asked) < askingWithin }
+
+// ask notes that a large upload wants room. One that gets it here goes on waiting if other stagers refuse it.
+func (t *turn) ask(p Put, need int64, isRefused bool) {
+	if !t.isAwaited() {
+		*t = turn{}
+	}
+	if isRefused {
+		t.length, t.need = p.Len-p.Headroom, need
+	}
+	if t.need > 0 {
+		t.asked = time.Now()
+	}
+}
+
+func (t *turn) noteFreed(n int64) {
+	if n == 0 {
+		return
+	} else if time.Since(t.lastFreed) > drainingWithin {
+		t.freed = 0
+	}
+	t.freed, t.lastFreed = t.freed+n, time.Now()
+}
+
+// held is the room that a pack must leave free.
+func (t *turn) held() int64 {
+	if t.isAwaited() && t.freed >= t.length && time.Since(t.lastFreed) < drainingWithin {
+		return t.need
+	}
+	return 0
+}

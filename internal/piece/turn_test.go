@@ -1,0 +1,65 @@
+package piece
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"granary/internal/must"
+)
+
+func TestPacksLeaveRoomForALargeUploadOnlyWhileItsTurnIsComing(t *testing.T) {
+	const unit = 64 << 10
+	for name, ending := range map[string]struct {
+		asks, drains bool
+	}{"it gets its room": {true, true}, "it gives up": {false, false}, "the hosts stop": {true, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			s := must.Get(Open(t.TempDir(), 20*unit))
+			var oldest, next uint64 = 1, 1
+			store := func(p Put) bool {
+				p.Name, p.AtMost = Name{Gen: next}, true
+				_, err := s.Put(p, bytes.NewReader(make([]byte, p.Len-p.Headroom)))
+				if errors.Is(err, ErrFull) {
+					return false
+				}
+				must.Do(err)
+				next++
+				return true
+			}
+			drain := func() {
+				must.Do(s.Delete(Name{Gen: oldest}))
+				oldest++
+			}
+			pack, large, small := Put{Len: unit, IsPack: true}, Put{Len: 6 * unit, Headroom: 2 * unit}, Put{Len: unit}
+			for store(pack) {
+			}
+			for freed := 1; freed <= 4; freed++ {
+				store(large)
+				drain()
+				if store(pack) != (freed < 4) {
+					t.Fatalf("%s: a pack got the wrong answer after %d units came free", name, freed)
+				}
+			}
+			if !store(small) {
+				t.Fatalf("%s: a small commit was refused", name)
+			}
+			drain()
+			for range 2 * drainingWithin / time.Second {
+				time.Sleep(time.Second)
+				if ending.drains {
+					drain()
+				}
+				if ending.asks && store(large) {
+					break
+				} else if ending.drains && store(pack) {
+					t.Fatalf("%s: a pack took the upload's room", name)
+				}
+			}
+			if !store(pack) {
+				t.Errorf("%s: packs are still refused", name)
+			}
+		})
+	}
+}
