@@ -41,11 +41,11 @@ var plantedBugs = []struct {
 	{name: "a leader answers without confirming that it still leads", breaks: NeverOlder, needs: "depose the leader", edits: []edit{
 		{"n.Raft.Confirm(ctx); err != nil {", "consensus.ErrNotLeader; n.Raft.Status().Leader != n.Raft.Status().Self {"}}},
 	{name: "a commit is applied in two steps", breaks: AllOrNone, needs: "drawn faults", edits: []edit{
-		{"made, err := c.writer().Commit(cmd)", `if half := cmd; half.Parent == "" {
+		{"made, err := c.commitUnlessMixed(cmd)", `if half := cmd; half.Parent == "" {
 			half.Changes = half.Changes[:len(half.Changes)/2]
 			_, _ = c.writer().Commit(half)
 		}
-		made, err := c.writer().Commit(cmd)`}}},
+		made, err := c.commitUnlessMixed(cmd)`}}},
 	{name: "a reference does not save a bundle that was retired", breaks: KeepsUsed, needs: "drawn faults", edits: []edit{
 		{"ok && row.IsRetired() {", "ok && row.IsRetired() && false {"},
 		{"\t\tIdleBundles.Delete(tx, hash[:])", "if row, _ := IdleBundles.Get(tx.View, hash[:]); !row.IsRetired() { IdleBundles.Delete(tx, hash[:]) }"},
