@@ -6,7 +6,7 @@ These decisions matter most. [bugs/](bugs) has a file for each bug, with its cau
 ## Shipping a training step
 
 Start with [a step, end to end](a-step-end-to-end.md), which says what each stage gained. [What a step has left](what-a-step-has-left.md) says where the time still goes.
-[Measuring with patches](measuring-with-patches.md) has the runs behind the manual's figures, and [earlier figures](earlier-figures.md) the older ones.
+[Measuring with patches](measuring-with-patches.md) has the runs behind the manual's figures, and [earlier figures](earlier-figures.md) the older ones. [What the fixes of version 7 cost](what-the-fixes-of-version-7-cost.md) compares it with the sixth release.
 
 | Decision | Why |
 |---|---|

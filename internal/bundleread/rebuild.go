@@ -337,6 +337,9 @@ func (b *rebuild) put(from int, frames []byte) error {
 // frames rebuilds the chunks [from, to) in new memory.
 func (b *rebuild) frames(src pack.Source, from, to int) ([]byte, error) {
 	frames := make([]byte, b.index.Table.Offset(to)-b.index.Table.Offset(from))
-	rebuiltBytes.Add(float64(len(frames)))
-	return frames, must.Survive(func() error { return b.index.Rebuild(src, from, to, frames) })
+	err := must.Survive(func() error { return b.index.Rebuild(src, from, to, frames) })
+	if err == nil {
+		rebuiltBytes.Add(float64(len(frames)))
+	}
+	return frames, err
 }

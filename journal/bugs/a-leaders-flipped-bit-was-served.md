@@ -12,6 +12,7 @@ before a backup's index is written. A leader that two others outvote hands them 
 `TestNewDisksDoNotCopyALeaderThatDiffers` and `TestALeaderThatDiffersLeavesNoBackup` show it, and both of the tester's scripts pass on a cluster.
 
 It costs every control node one reading of its catalog for each backup and each snapshot. We did not measure that on a large catalog. A range ends as soon as a quorum agrees, or the new node's silence would cost 5 s for each.
-After a restore no other node has a catalog, so the check gives way after a second. A bit that flips between the check and the snapshot's start is still copied.
+After a restore no other node has a catalog, so the check gives way if under two could answer, or if they give no digest for a minute.
+At first it gave way at any error, such as the loss of the lead that the other new disk's check had just caused. A tester suspected that from the code, and its test then failed on a busy machine. A bit that flips between the check and the snapshot's start is still copied.
 
 We first thought of recording whose copy each node is, and counting copies as one witness. That needs stored state on every node, and does nothing for backups.

@@ -19,3 +19,5 @@ Cold pushes are served in the order in which they came, whoever sent them.
 
 **Not done.** On a stager with very little memory, one span of a cold push can take more than half of a pool. A gateway's 128 turns at fetching pages are still
 shared by warm and cold reads. Neither has been shown with a client.
+
+`TestEveryRouteServesAPatchedFile` then failed, with 1.31 of a file rebuilt. The metric counted a block before it was rebuilt, so each warm try that failed at its first byte counted in full. It now counts afterwards.

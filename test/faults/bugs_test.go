@@ -88,7 +88,7 @@ var plantedBugs = []struct {
 		{"stock && (e.Kind != trees.Large || !p.offerXet(", "stock && false && (e.Kind != trees.Large || !p.offerXet("},
 		{"CheckGet(at revisions.Commit, e trees.TreeEntry) error {\n\tif !p.revCanMove()", "CheckGet(at revisions.Commit, e trees.TreeEntry) error {\nif true"}}},
 	{name: "an outage lets the stock client use its old copy", breaks: NeverOlder, needs: "stock clients,lose the quorum", edits: []edit{
-		{"case e.temporary():\n\t\tlookup.", "case e.temporary():\n\t\treturn e\n\tcase false:\n\t\tlookup."}}},
+		{"case e.temporary(), e.Status", "case e.temporary():\n\t\treturn e\n\tcase e.Status"}}},
 	{name: "a commit goes on after its client has hung up", breaks: NeverOlder, needs: "hang up", edits: []edit{
 		{"conn := r.Context()\n", "conn := context.WithoutCancel(r.Context())\n"},
 		{"closed = n != 0", "closed = n < 0"}}},

@@ -7,42 +7,71 @@ package consensus
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
 	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"granary/internal/clock"
 )
+
+// checkPatience is how long a check tries one range while the nodes that could confirm it answer, and give no digest.
+const checkPatience = time.Minute
 
 // ErrDiffers means that the leader's catalog differs from other nodes', to which it is handing the lead.
 var ErrDiffers = errors.New("the leader's catalog differs from that of other control nodes")
 
 // CheckCatalog compares every range, and fails with ErrDiffers if this node is outvoted in one.
 //
-// It does not fail for want of others to compare with, since they may be waiting for the very copy that it would hold up.
+// It does not fail for want of others to compare with, since they may be waiting for the very copy that it would hold up. Nor does
+// it while a full disk keeps the log from growing, since a copy may be the way to a larger one.
 func (n *Node) CheckCatalog(ctx context.Context) error {
-	n.awaitTenure(ctx)
-	confirms := func(c Comparison) bool {
-		return len(c.Differ) == 0 && c.isDecided() && slices.Contains(c.Agree, n.cfg.Self)
-	}
-	for from := []byte(nil); ; {
-		c, err := n.compareRangeUntil(ctx, from, confirms)
+	isConfirmed := func(c Comparison) bool { return len(c.Agree) >= 2 && slices.Contains(c.Agree, n.cfg.Self) }
+	isEnough := func(c Comparison) bool { return len(c.Differ) == 0 && c.isDecided() && isConfirmed(c) }
+	var from []byte
+	for advanced := time.Now(); ctx.Err() == nil; {
+		if witnesses, err := n.witnesses(); err != nil || witnesses < 2 || n.Version() < compareSince {
+			return err
+		}
+		c, err := n.compareRangeUntil(ctx, from, isEnough)
 		n.pursue(c)
-		if c.outvotes(n.cfg.Self) {
+		switch {
+		case c.outvotes(n.cfg.Self):
 			n.HandOver(c.Agree)
 			return ErrDiffers
-		} else if err != nil || c.Next == nil {
-			return ctx.Err()
+		case isConfirmed(c) && c.Next == nil:
+			return nil
+		case isConfirmed(c):
+			from, advanced = c.Next, time.Now()
+		case errors.Is(err, ErrDiskFull) || time.Since(advanced) > checkPatience:
+			slog.Warn("copying a catalog that no other control node has confirmed", "err", err)
+			return nil
+		default:
+			clock.Sleep(ctx, tick)
 		}
-		from = c.Next
 	}
+	return ctx.Err()
 }
 
-// awaitTenure gives a node that has just been elected a moment to commit its first entry.
-func (n *Node) awaitTenure(ctx context.Context) {
-	elected := n.elected.next()
-	if _, err := n.asLeader(func(*group, *tenure) error { return nil }); err != nil {
-		select {
-		case <-elected:
-		case <-time.After(askTimeout):
-		case <-ctx.Done():
-		}
+// witnesses counts the other members that have room and are not waiting for a copy of this leader's catalog. One that is silent
+// counts while Raft still sends it entries, since it may only be slow. It fails if this node no longer leads, as another check may have caused.
+func (n *Node) witnesses() (count int, err error) {
+	g := n.group.Load()
+	if g == nil {
+		return 0, ErrNotLeader
 	}
+	err = ErrNotLeader
+	g.do(func() {
+		if g.raft.BasicStatus().RaftState == raft.StateLeader {
+			err = nil
+		}
+		g.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
+			if id != g.id && !g.contacts[id].full && pr.State != tracker.StateSnapshot && (pr.State == tracker.StateReplicate || g.answering(id)) {
+				count++
+			}
+		})
+	})
+	return count, err
 }

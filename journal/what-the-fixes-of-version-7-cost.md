@@ -1,0 +1,27 @@
+# What the fixes of version 7 cost a calm hub
+
+We timed `f27acecb` and `b20ba40b` in turn, three times each, on an idle machine of 32 cores with files on tmpfs. The table has every run, in seconds.
+
+    bench step --fleets calm --steps 3 --no-rival --size 32MB --servers 2     # and --size 1GB --servers 4
+    bench stages --alone --no-read-back --repeats 1 --pushes trained,trained --pulls --size 32MB     # and 1GB
+
+| What | Size | Before | After |
+|---|---|---|---|
+| A trained step, from the trainer to the last follower | 32 MB | 0.52, 0.46, 0.47 | 0.49, 0.54, 0.49 |
+| | 1 GB | 1.84, 1.77, 1.51 | 1.61, 1.63, 1.46 |
+| Its `granary push` | 32 MB | 0.29, 0.26, 0.25 | 0.24, 0.27, 0.26 |
+| | 1 GB | 1.28, 1.27, 0.96 | 1.04, 1.08, 0.95 |
+| Its pull | 32 MB | 0.24, 0.23, 0.22 | 0.22, 0.24, 0.21 |
+| | 1 GB | 0.48, 0.50, 0.46 | **0.50, 0.54, 0.51** |
+| `hf upload` of new weights | 32 MB | 0.93, 0.99, 0.91 | 0.98, 0.85, 0.97 |
+| | 1 GB | 2.34, 2.57, 2.47 | 2.44, 2.50, 2.32 |
+| `hf upload` of a trained version | 32 MB | 1.01, 0.94, 0.92 | 0.87, 1.01, 0.91 |
+| | 1 GB | 2.57, 2.70, 2.58 | 2.67, 2.55, 2.58 |
+| `hf download` of that version, cold | 32 MB | 1.35, 1.41, 1.53 | **1.62, 1.55, 1.27** |
+| | 1 GB | 3.00, 3.03, 2.95 | 2.85, 2.83, 2.53 |
+| The same, warm | 32 MB | 0.88, 0.83, 0.80 | **1.10, 0.86, 0.88** |
+| | 1 GB | 1.30, 1.24, 1.10 | 1.19, 1.46, 1.24 |
+
+In the bold rows the new median is above all three earlier runs, by 7% to 10% over the old median. Three runs cannot tell that from noise, and we did not look for a cause. No push is slower.
+
+**Not measured:** a prepared switch of a large model, which now reads it once; a push from NFS, which reads each file twice; a bucket's batch, which is sent twice; and an upload beside a slow stager, side by side with `d8ac3a65`.
