@@ -41,3 +41,8 @@ Buckets, and commits beyond those four, are still read only at the end.
 | K44 to K48, K59 | Not looked at |
 
 The verdicts other than K51, K55 and K56 come from reading, and not from runs.
+
+## A later change
+
+`TestBadCopiesAreNeverHashed` failed once on a busy machine: a check succeeded although every copy was meant to be bad. It passed 30 more runs. By reading, the test's first check had written its good bytes to the shelf
+after the test emptied it, and the log shows no second read of a bad copy. The test now blocks the shelf, and demands the same.

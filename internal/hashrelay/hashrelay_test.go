@@ -25,6 +25,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/catalogtest"
 	"granary/internal/catalog/storage"
+	"granary/internal/clock"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/ingest/ingesttest"
@@ -340,7 +341,11 @@ func TestBadCopiesAreNeverHashed(t *testing.T) {
 	r.hash(r.Relay, legs(1), sha256.Sum256(b.data))
 
 	for _, s := range r.Stagers {
-		must.Do(os.RemoveAll(filepath.Join(s.Dir, "kept")))
+		// A check keeps the good bytes that it has fetched after it has ended, so a file takes the shelf's place.
+		shelf := filepath.Join(s.Dir, "kept")
+		must.Do(clock.Retry(t.Context(), 10, clock.Steady(time.Millisecond), func() error {
+			return errors.Join(os.RemoveAll(shelf), os.WriteFile(shelf, nil, 0o600))
+		}))
 		if s != r.keeperOf(b) {
 			spoil(s)
 		}

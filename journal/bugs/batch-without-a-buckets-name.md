@@ -8,7 +8,7 @@ Its URL is that of creating a bucket, and that route ignored the body's unknown 
 
 ## Fix
 
-The route refuses a body with the fields of a batch or of a lookup. Other unknown fields still pass, since a later client may add some. It costs nothing.
+The route refuses a bucket named `batch` or `paths-info` if the body has the fields of a batch or of a lookup. Other unknown fields still pass, since a later client may add some. It costs nothing.
 
 ## Test
 

@@ -59,7 +59,7 @@ type bucketRequest struct {
 
 // createBucket makes a bucket, which is private unless the request says otherwise.
 func (c *call) createBucket(req bucketRequest) error {
-	if req.Type != nil || req.Paths != nil {
+	if name := c.Request.PathValue("name"); name == "batch" && req.Type != nil || name == "paths-info" && req.Paths != nil {
 		return api.Invalid("a bucket's id is OWNER/NAME, and %.200q is only one name", c.Request.PathValue("owner"))
 	}
 	owner, unknown := c.bucketOwner()

@@ -126,7 +126,7 @@ func (c *call) info(at revisions.Commit) error {
 	if m := api.MirroredOf(c.Request); m != nil && m.Branch != "" {
 		out.Checked = api.Time(m.Revision.Checked)
 	}
-	if _, stock := api.Stock(c.Request); !stock {
+	if _, stock := api.Stock(c.Request); !stock && c.Cluster.Has(catalog.TagsAreReleased) {
 		head, err := api.Fresh(c.Lookup, releasing.GetHead{Repo: c.repo.ID, Rev: at.ID.String()})
 		if err != nil && catalog.CodeOf(err) != trees.RevisionNotFound { // A squash may have just removed the commit.
 			return err
