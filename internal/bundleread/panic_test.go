@@ -30,7 +30,7 @@ func TestAPanicInARebuildFailsItAndGivesItsMemoryBack(t *testing.T) {
 	g, table := r.patchWithoutBase()
 	dst := [][]byte{make([]byte, 1000), make([]byte, g.Ref.BodyLen-1000)}
 	err := r.fromCarriers(r.ctx, g, bodyTarget(g.Ref, table, 0, int(g.Ref.BodyLen), dst, func(bundle.Edges) { panic("a bug") }))
-	if !errors.Is(err, must.ErrPanicked) || !r.warm.TryAcquire(1, r.memorySize) {
+	if !errors.Is(err, must.ErrPanicked) || !r.warm.TryAcquire(1, r.memorySize) || !r.cold.TryAcquire(1, r.memorySize) {
 		t.Errorf("it ended with %v, or still has memory", err)
 	}
 }

@@ -15,7 +15,7 @@ func TestNothingIsReadOfALoanThatHasEnded(t *testing.T) {
 		t.Fatalf("the loan gave %q", got)
 	}
 	end()
-	if w.loans.table(ref) != nil {
+	if w.loans.table(ref) != nil || w.loans.read(&fetch{ref: ref, table: table, data: got}) {
 		t.Error("the body was read after its owner had taken it back")
 	}
 }

@@ -72,12 +72,12 @@ func inCatalog(pkg string) bool {
 	return strings.HasPrefix(pkg, "granary/internal/catalog") && pkg != "granary/internal/catalog/remote"
 }
 
-// retention is tested by replaying thousands of jobs, each on one goroutine, so it is among the simulations.
-const retention = "granary/internal/catalog/repos/retention"
+// retentionJobs matches the tests that replay thousands of training jobs, each on one goroutine. They are among the simulations.
+const retentionJobs = "^Test(.*Trainers|EachModelKeeps|OneModelThatIsPushed|JobsThatChangeLittle)"
 
 func catalog() ([]job, error) {
 	all, err := words("go", "list", "./internal/catalog/...")
-	return []job{goTest("all", append(slices.DeleteFunc(all, func(pkg string) bool { return !inCatalog(pkg) || pkg == retention }), "-race")...)}, err
+	return []job{goTest("all", append(slices.DeleteFunc(all, func(pkg string) bool { return !inCatalog(pkg) }), "-race", "-skip="+retentionJobs)...)}, err
 }
 
 // simulations would take too long under the race detector.
@@ -85,7 +85,7 @@ func simulations() ([]job, error) {
 	return []job{
 		goTest("orders", "./internal/catalog/interleave", "-run=RandomOrders", "-orders=3000"),
 		goTest("largest", "./internal/catalog", "-run=LargestFile|LargeHonest"),
-		goTest("retention", retention),
+		goTest("retention", "./internal/catalog/repos/retention", "-run="+retentionJobs),
 		goTest("plans", "./internal/client/pull/swarm/plan"),
 		goTest("planted", "./test/faults", "-run="+plantedBuilds),
 	}, nil

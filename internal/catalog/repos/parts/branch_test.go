@@ -71,6 +71,19 @@ func TestRerunsFillABranchThatWasDeleted(t *testing.T) {
 	}
 }
 
+func TestARerunIsRefusedIfASquashHasTakenItsCommitFromTheBranch(t *testing.T) {
+	j := newJob(t)
+	j.run(j.rankOn("main", 0, 1, "tuned"))
+	Do(j.Rig, branching.CreateRef{User: j.Admin, Repo: j.repo, Name: "v1", Tag: true})
+	j.run(j.rankOn("main", 0, 1, "tuned more"))
+	Do(j.Rig, branching.Squash{User: j.Admin, Repo: j.repo, Branch: "main", Summary: "All"})
+	head, again := j.head().ID, j.rankOn("main", 0, 1, "tuned")
+	j.run(again)
+	if again.heard.Refusal == nil || j.head().ID != head {
+		t.Errorf("the rerun heard %+v, and the head is %+v", again.heard, j.head())
+	}
+}
+
 func TestAStepDeletesWhatItsPatternsMatchOnABranchThatHasMovedOn(t *testing.T) {
 	j := newJob(t)
 	put := func(path string) trees.Change { return j.Put(j.repo, path, trees.Inline, "x") }
