@@ -52,3 +52,6 @@ A model that wrote none of them read that change and the others that came with v
 - `TestAPushUsesANameOnlyOnceItIsTheRepositorys` no longer covers a 403, after which a push now reaches a moved repository by its former name, as `hf upload` does.
 - Version 6's marks of half an upload are no longer checked through a squash, merge, duplicate and undo.
 - `TestARuleSaysWhereItKeepsMore` lost its case of renamed files with no ending.
+
+`TestABranchForEachStepCostsInProportionToTheSteps` failed under the race detector, with 18.6 times the allocations for eight times the steps, where it allows 16. Without the detector it gave 7.5 to 7.8 in three runs,
+and a fifth to a thirteenth of the bytes. We take that for the detector's emptying of pools. Retention's three tests of allocation now run without it, with the same limits. Nobody else has checked that change.

@@ -72,8 +72,9 @@ func inCatalog(pkg string) bool {
 	return strings.HasPrefix(pkg, "granary/internal/catalog") && pkg != "granary/internal/catalog/remote"
 }
 
-// retentionJobs matches the tests that replay thousands of training jobs, each on one goroutine. They are among the simulations.
-const retentionJobs = "^Test(.*Trainers|EachModelKeeps|OneModelThatIsPushed|JobsThatChangeLittle)"
+// retentionJobs matches the tests that replay thousands of training jobs, each on one goroutine, and those that measure
+// what a plan allocates, which the race detector distorts by emptying pools at random. They are among the simulations.
+const retentionJobs = "^Test(.*Trainers|EachModelKeeps|OneModelThatIsPushed|JobsThatChangeLittle|APlanHoldsLittle|AHistoryIsReadOnce|ABranchForEachStep)"
 
 func catalog() ([]job, error) {
 	all, err := words("go", "list", "./internal/catalog/...")
