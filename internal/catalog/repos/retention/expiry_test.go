@@ -283,13 +283,15 @@ func TestAgeCountsFromTheDeletionOfABranchThatHadItsOwnCommits(t *testing.T) {
 }
 
 func TestARuleSaysWhereItKeepsMore(t *testing.T) {
+	const pieces = "its checkpoints seem to come in pieces, such as %q, and only a tag can say which are whole"
 	const lacks = "too few later ones have all the same files at about the same size, such as "
 	for commits, want := range map[string][]retention.Doubt{
 		"a=1, a=2, a=3, a=4":     nil,
 		"x/a=1, y/a=2, z/a=3":    nil,
 		"a=1 s:s, a=2, a=3, a=4": {{Branch: "main", Uploads: 1, Why: lacks + `"s"`}},
 		"x/a.pt=1, @run -x y/a.pt=2, @run -y z/a.pt=3, @run -z w/a.pt=4": {{Branch: "run", Uploads: 1, Why: lacks + `"y/a.pt"`}},
-		"a=1a, b=1b, a=2a, b=2b, a=3a, b=3b":                             {{Branch: "main", Uploads: 4, InPieces: true, Why: `its checkpoints seem to come in pieces, such as "a", and only a tag can say which are whole`}},
+		"x/a=1, @run -x y/a=2, @run -y z/a=3, @run -z w/a=4":             {{Branch: "run", Uploads: 1, InPieces: true, Why: fmt.Sprintf(pieces, "y/a")}},
+		"a=1a, b=1b, a=2a, b=2b, a=3a, b=3b":                             {{Branch: "main", Uploads: 4, InPieces: true, Why: fmt.Sprintf(pieces, "a")}},
 	} {
 		r := catalogtest.New(t)
 		id := r.NewRepo("admin/run")

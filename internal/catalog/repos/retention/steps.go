@@ -18,8 +18,17 @@ type stepState struct {
 	rises int // how many commits have had a higher step than the one before
 }
 
-// neverSteps stands in Planner.rises for a number that has once failed to rise.
-const neverSteps = -1
+// setback is the range in which a bare number has failed to rise. A job may have resumed from an earlier step, or the
+// numbers may be those of different models. So none in that range is a step, and the others need new evidence.
+type setback struct {
+	from, to int
+	beyond   int // how many commits since have had a new highest number
+}
+
+// allows reports whether a number is outside the range, and has since risen above it as often as a new one must.
+func (s *setback) allows(r reading) bool {
+	return s == nil || s.beyond > r.rises && (r.step[0] < s.from || r.step[0] > s.to)
+}
 
 // after returns the state once a commit has written a file. It reports false if the file's number cannot be a step.
 func (s stepState) after(r reading, depth int, overwrites bool) (_ stepState, fits bool) {
@@ -64,16 +73,20 @@ func (p *Planner) learnSteps(start *node) {
 				overwritten[d.Path] = true
 			}
 			for _, r := range readingsOf(d.Path) {
-				if r.rises == 0 || p.rises[r.role] == neverSteps {
+				if r.rises == 0 {
 					continue
 				}
 				state := entry(states, r.role)
 				now, fits := state.after(r, n.depth, d.Old.IsFile())
-				if !fits {
-					p.rises[r.role] = neverSteps
-				} else if now.rises > p.rises[r.witness()] {
-					p.rises[r.witness()] = now.rises
+				switch fell, number := p.setbacks[r.role], r.step[0]; {
+				case !fits && fell == nil:
+					p.setbacks[r.role] = &setback{from: number, to: state.step[0]}
+				case !fits:
+					*fell = setback{from: min(fell.from, number), to: max(fell.to, state.step[0])}
+				case fell != nil && now.rises > state.rises && number > fell.to:
+					fell.beyond++
 				}
+				p.rises[r.witness()] = max(p.rises[r.witness()], now.rises)
 				set(&t, state, now)
 			}
 		}
@@ -83,7 +96,7 @@ func (p *Planner) learnSteps(start *node) {
 // stepOf returns the reading of a path that the history bears out, if there is one.
 func (p *Planner) stepOf(name string) (_ reading, found bool) {
 	for _, r := range readingsOf(name) {
-		if p.rises[r.role] != neverSteps && p.rises[r.witness()] >= r.rises {
+		if p.setbacks[r.role].allows(r) && p.rises[r.witness()] >= r.rises {
 			return r, true
 		}
 	}

@@ -44,6 +44,9 @@ func TestWhichPushesStay(t *testing.T) {
 		"another's tokenizer":                {"++++", []string{"b/tokenizer.model a/" + model + " b/" + model, "b/tokenizer.model b/" + model, "a/" + model, "a/" + model}},
 		"beside a frozen model":              {"+++", []string{"tokenizer.model " + model + " vae.safetensors", "tokenizer.model " + model, "tokenizer.model " + model}},
 		"a folder for each step":             {"-++", []string{"step-1/" + model, "step-2/" + model + " -step-1", "step-3/" + model + " -step-2"}},
+		"a job that resumed from before":     {"-++++---++", inTurn("100 200 300 200 400 500 600 700 800 900")},
+		"numbers that come round again":      {"--++++++", inTurn("1 2 3 4 1 2 3 4")},
+		"and then one new number":            {"-++++++", inTurn("1 2 3 1 2 3 4")},
 		"a renamed model":                    {"++++", []string{"a.pt", "a.pt", "b.pt -a.pt", "b.pt"}},
 		"a new name each time":               {"+++", []string{"a.pt", "b.pt -a.pt", "c.pt -b.pt"}},
 		"a run that went back":               {"-+++", []string{model, model, model, model + "=1"}},
@@ -70,6 +73,15 @@ func TestWhichPushesStay(t *testing.T) {
 			}
 		})
 	}
+}
+
+// inTurn pushes a model into a folder of each name, in place of the one before.
+func inTurn(folders string) (pushes []string) {
+	deletion := ""
+	for _, folder := range strings.Fields(folders) {
+		pushes, deletion = append(pushes, folder+"/model.pt"+deletion), " -"+folder
+	}
+	return pushes
 }
 
 func TestTagsCountPiecesBesideAFrozenFile(t *testing.T) {
