@@ -65,7 +65,7 @@ func parserOf(ctx context.Context, commands ...kong.Option) *kong.Kong {
 	return kong.Must(&cli, append(commands,
 		kong.Name("granary"), kong.Description(description),
 		kong.Vars{"version": version, "placement_wait": gateway.DefaultPlacementWait.String(), "role_life": control.DefaultRoleLife.String()},
-		kong.BindTo(ctx, (*context.Context)(nil)), kong.Configuration(loadConfig), kong.PostBuild(refuseURLsAsPaths),
+		kong.BindTo(ctx, (*context.Context)(nil)), kong.Configuration(loadConfig), kong.PostBuild(readPaths),
 		kong.PostBuild(refuseNegativeTimes),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 110}))...)
 }

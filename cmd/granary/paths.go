@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"reflect"
 	"regexp"
 	"slices"
@@ -9,14 +10,15 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"granary/internal/client/hubcall"
 	"granary/internal/s3"
 )
 
-// refuseURLsAsPaths makes every flag that names a file or folder refuse a URL. The operating system would take
-// s3://bucket/x for a relative path, and data that was meant for a bucket would fill a local folder named "s3:".
+// readPaths makes every flag that names a file or folder refuse a URL, and expand a leading ~, which no shell does after "=".
+// The operating system would take both for relative paths, and data would fill a local folder named "s3:" or "~".
 //
 // Such a flag is known by its placeholder, FILE or DIR, or by one of kong's types for paths. Only a host's folder may be in a bucket.
-func refuseURLsAsPaths(parser *kong.Kong) error {
+func readPaths(parser *kong.Kong) error {
 	var command string // of the flags that are visited next
 	return kong.Visit(parser.Model, func(node kong.Visitable, next kong.Next) error {
 		if n, ok := node.(*kong.Node); ok {
@@ -39,8 +41,16 @@ type localPath struct {
 }
 
 func (m localPath) Decode(ctx *kong.DecodeContext, target reflect.Value) error {
-	if value := ctx.Scan.Peek().String(); urlStart.MatchString(value) && (!m.orBucket || !strings.HasPrefix(value, s3.Scheme)) {
+	value := ctx.Scan.Peek().String()
+	if urlStart.MatchString(value) && (!m.orBucket || !strings.HasPrefix(value, s3.Scheme)) {
 		return fmt.Errorf("%q is a URL, and this must be a path on this machine", value)
+	}
+	if inHome := hubcall.ExpandTilde(value); inHome != value {
+		// Where a folder called ~ has that path, it may hold a node's data.
+		if _, err := os.Lstat(value); err == nil {
+			return fmt.Errorf("%q could be ./%s, which exists, or %s: write the one that you mean", value, value, inHome)
+		}
+		ctx.Scan.PushTyped(inHome, ctx.Scan.Pop().Type)
 	}
 	return m.Mapper.Decode(ctx, target)
 }

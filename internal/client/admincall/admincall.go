@@ -12,11 +12,12 @@ import (
 	"strings"
 
 	"granary/internal/client/hubapi"
+	"granary/internal/client/hubcall"
 	"granary/internal/gateway/admin"
 	"granary/internal/must"
 )
 
-// Client reaches a gateway.
+// Client reaches a gateway. With no Token, it uses the one that `hf auth login` saved.
 type Client struct {
 	Endpoint string `env:"HF_ENDPOINT" placeholder:"URL" help:"A gateway's address."`
 	Token    string `env:"HF_TOKEN" hidden:""`
@@ -29,8 +30,11 @@ var httpClient = must.Get(hubapi.NewHTTP(""))
 
 // Call makes one request.
 func Call[Req, Resp any](ctx context.Context, c Client, route admin.Route[Req, Resp], in Req) (out Resp, err error) {
+	if c.Token == "" {
+		c.Token = hubcall.UsersToken()()
+	}
 	if c.Endpoint == "" || c.Token == "" {
-		return out, errors.New("set HF_ENDPOINT to the hub's address and HF_TOKEN to your token")
+		return out, errors.New("set HF_ENDPOINT to the hub's address, and HF_TOKEN to your token or run `hf auth login`")
 	}
 	body, err := json.Marshal(in)
 	if err != nil {

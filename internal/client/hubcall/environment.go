@@ -26,10 +26,13 @@ func FromEnvironment(repoType, repo string) (hub *Client, cacheDir string, _ err
 	if err != nil {
 		return nil, "", fmt.Errorf("SSL_CERT_FILE: %w", err)
 	}
-	home := Home()
-	tokenPath := pathFrom(filepath.Join(home, "token"), "HF_TOKEN_PATH")
-	cacheDir = pathFrom(filepath.Join(home, "hub"), "HF_HUB_CACHE", "HUGGINGFACE_HUB_CACHE")
-	return &Client{Endpoint: endpoint, Type: repoType, Repo: repo, HTTP: connections, Token: tokenSource(tokenPath)}, cacheDir, nil
+	cacheDir = pathFrom(filepath.Join(Home(), "hub"), "HF_HUB_CACHE", "HUGGINGFACE_HUB_CACHE")
+	return &Client{Endpoint: endpoint, Type: repoType, Repo: repo, HTTP: connections, Token: UsersToken()}, cacheDir, nil
+}
+
+// UsersToken returns a function that gives the token which the stock client would send, or "".
+func UsersToken() func() string {
+	return tokenSource(pathFrom(filepath.Join(Home(), "token"), "HF_TOKEN_PATH"))
 }
 
 // Home returns the folder in which the stock client keeps its login and its caches.
@@ -43,15 +46,19 @@ func pathFrom(fallback string, variables ...string) (path string) {
 	for _, name := range variables {
 		path = cmp.Or(path, os.Getenv(name))
 	}
-	path = cmp.Or(path, fallback)
-	if path == "~" || strings.HasPrefix(path, "~/") {
-		home, _ := os.UserHomeDir()
-		if me, err := user.Current(); home == "" && err == nil {
-			home = me.HomeDir
-		}
-		path = home + path[1:]
+	return os.Expand(ExpandTilde(cmp.Or(path, fallback)), func(name string) string { return cmp.Or(os.Getenv(name), "$"+name) })
+}
+
+// ExpandTilde puts the user's home in place of a path's first element, if that is ~.
+func ExpandTilde(path string) string {
+	if path != "~" && !strings.HasPrefix(path, "~/") {
+		return path
 	}
-	return os.Expand(path, func(name string) string { return cmp.Or(os.Getenv(name), "$"+name) })
+	home, _ := os.UserHomeDir()
+	if me, err := user.Current(); home == "" && err == nil {
+		home = me.HomeDir
+	}
+	return home + path[1:]
 }
 
 // tokenSource returns a function that gives the token in the environment, or else the one in the file at path. The
