@@ -109,7 +109,7 @@ func (l Listing) Append(b []byte) []byte {
 }
 
 // ReadManifest reads an uploaded manifest and returns its files. The listed chunks
-// are dropped: a hub learns chunks from the bundles themselves.
+// are dropped: a hub learns chunks from the bundles themselves. The terms name the bundles as they are stored (split.go).
 func ReadManifest(src io.Reader) ([]File, error) { return ReadManifestWithin(src, nil) }
 
 // ReadManifestWithin is ReadManifest for a caller that bounds its memory. If admit is
@@ -124,15 +124,17 @@ func ReadManifestWithin(src io.Reader, admit func(files, terms int) error) ([]Fi
 		// The entry in listed was reserved as if it were a term, which takes more memory.
 		if r.err == nil {
 			listed[l.Bundle] = true
+			r.noteIfSplit(l)
 		}
 	})
-	if r.err != nil {
-		return nil, r.err
-	}
-	for _, f := range files {
+	for n, f := range files {
 		for i := range f.Terms {
 			f.Terms[i].Listed = listed[f.Terms[i].Bundle]
 		}
+		files[n].Terms = r.storedTerms(f.Terms)
+	}
+	if r.err != nil {
+		return nil, r.err
 	}
 	return files, nil
 }
@@ -145,6 +147,9 @@ type recordReader struct {
 	buf  [recordLen]byte
 
 	admit func(files, terms int) error
+
+	split       map[Hash][]Listing // the parts of each listed bundle that has several
+	splitChunks int                // how many of their chunks the terms have named
 }
 
 // reserve asks admit for memory for this many more files and terms, and fails the reader if that is refused.
@@ -155,7 +160,7 @@ func (r *recordReader) reserve(files, terms int) {
 }
 
 func newRecordReader(src io.Reader) *recordReader {
-	r := &recordReader{src: bufio.NewReaderSize(src, 64<<10), left: MaxManifestLen / recordLen}
+	r := &recordReader{src: bufio.NewReaderSize(src, 64<<10), left: MaxManifestLen / recordLen, split: map[Hash][]Listing{}}
 	if h := r.next(); h != manifestHeader(0) && h != manifestHeader(footerLen) {
 		r.fail(malformed("not a version %d manifest", manifestVersion))
 	}

@@ -28,6 +28,7 @@ type incoming struct {
 	yield    func()            // if set, it may hold up a bulk upload between two reads
 	readers  sync.WaitGroup    // the goroutines that may still read buf after the upload has been answered
 	openings []uint64          // complete once whole is closed
+	parts    []bundle.Table    // set if the check has ended with errSplit
 	start    chan bundle.Table // gets the table of the first startLen bytes, or of a shorter body
 
 	mu      sync.Mutex
@@ -139,8 +140,10 @@ func (in *incoming) check(filled <-chan int, want xet.Hash) error {
 			if h.Len > end-at {
 				break
 			}
-			if n := table.Chunks(); n == xet.MaxBundleChunks || table.DecodedOffset(n)+h.Size > xet.MaxBundleDecoded {
-				return fmt.Errorf("%w: a bundle may hold %d chunks and %d bytes", xet.ErrMalformed, xet.MaxBundleChunks, xet.MaxBundleDecoded)
+			if len(in.openings) == xet.MaxBundleChunks {
+				return fmt.Errorf("%w: a bundle may hold %d chunks", xet.ErrMalformed, xet.MaxBundleChunks)
+			} else if xet.StartsPart(table.DecodedOffset(table.Chunks()), h.Size) {
+				in.parts, table = append(in.parts, table), nil
 			}
 			frame := in.buf[at : at+h.Len]
 			chunk, err := decoder.Decode(frame)
@@ -151,6 +154,9 @@ func (in *incoming) check(filled <-chan int, want xet.Hash) error {
 			tree.Add(hash, len(chunk))
 			table, in.openings = table.Append(hash, frame, chunk), append(in.openings, Opening(chunk))
 			at += h.Len
+		}
+		if in.parts != nil {
+			continue
 		}
 		in.advance(at, nil)
 		if !started && end >= min(startLen, len(in.buf)) {
@@ -163,6 +169,10 @@ func (in *incoming) check(filled <-chan int, want xet.Hash) error {
 	}
 	if got := tree.BundleHash(); got != want {
 		return fmt.Errorf("%w: the chunks of bundle %s hash to %s", xet.ErrMalformed, want, got)
+	}
+	if in.parts != nil {
+		in.parts = append(in.parts, table)
+		return errSplit
 	}
 	in.advance(at, table)
 	return nil

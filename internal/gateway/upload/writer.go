@@ -114,7 +114,8 @@ type Upload struct {
 }
 
 // Put stores a bundle, and returns once the catalog lists a durable generation of it. If the bundle was stored
-// before, that may be the earlier generation. A bad body gives an error that wraps xet.ErrMalformed.
+// before, that may be the earlier generation. A bad body gives an error that wraps xet.ErrMalformed. One that is stored
+// as several bundles (split.go) gives the zero Ref.
 func (w *Writer) Put(ctx context.Context, u Upload) (bundle.Ref, error) {
 	if u.Len <= 0 || u.Len > MaxBody {
 		return bundle.Ref{}, fmt.Errorf("%w: a bundle must have 1 to %d bytes, not %d", xet.ErrMalformed, MaxBody, u.Len)
@@ -137,14 +138,21 @@ func (w *Writer) Put(ctx context.Context, u Upload) (bundle.Ref, error) {
 	}
 	var ref bundle.Ref
 	staged := make(chan error, 1)
+	asOne, callOff := context.WithCancel(ctx)
+	defer callOff()
 	go func() {
 		var err error
-		ref, err = w.patchOrRecord(ctx, u, in)
+		ref, err = w.patchOrRecord(asOne, u, in)
 		staged <- err
 	}()
 	if err := waited.excluding(func() error { return in.receive(u.Body, u.Hash) }); err != nil {
-		cancel()
+		callOff()
 		<-staged //nolint:errcheck // it only repeats the cancellation
+		if errors.Is(err, errSplit) {
+			u.Received()
+			err = w.recordParts(ctx, u.Flow, in)
+		}
+		cancel()
 		release()
 		return bundle.Ref{}, err
 	}
