@@ -270,4 +270,6 @@ const (
 	// UndosRespectLaterReleases has an undo ask for force if its ref was deleted after later changes, and keeps a rollback
 	// from returning to a release that was undone: see undoing/ref.go.
 	UndosRespectLaterReleases = V7
+	// UnreadableFilesAreTold lets a gateway tell a file that cannot be read now from one that was never uploaded.
+	UnreadableFilesAreTold = V7
 )

@@ -94,6 +94,12 @@ func (f *Finder) LacksHold(repo catalog.RepoID, sum catalog.SHA256) bool {
 	return row.Committed && row.lacksHolder(f.v, f.user)
 }
 
+// Sees reports whether the user can read a repository's file or has uploaded it, whatever the state of its bundles.
+func (f *Finder) Sees(repo catalog.RepoID, sum catalog.SHA256) bool {
+	_, ok := f.visible(repo, sum)
+	return ok
+}
+
 // visible finds a file that the user can read, or has uploaded and cleanup has not retired.
 func (f *Finder) visible(repo catalog.RepoID, sum catalog.SHA256) (FileInfo, bool) {
 	k := Key(repo, sum)

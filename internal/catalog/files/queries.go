@@ -24,6 +24,8 @@ type Located struct {
 	Refs []bundle.Ref // in the order of Bundles
 	// Unheld says that the user must record the file, or a push that relies on it fails if it is given up. Only FindFiles sets it.
 	Unheld bool `cbor:",omitzero" since:"5"`
+	// Unreadable says that FindFiles has left the rest empty only because the file's bytes cannot be read now.
+	Unreadable bool `cbor:",omitzero" since:"7"`
 }
 
 // locate adds the recipe and its generations to a file. It fails if cleanup has taken one of an uncommitted file's bundles.

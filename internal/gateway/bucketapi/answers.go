@@ -54,7 +54,8 @@ func Entries(ctx context.Context, list buckets.Listing) ([]Entry, error) {
 	}
 	out := make([]Entry, len(list.Entries))
 	for i, e := range list.Entries {
-		out[i] = Entry{Type: "directory", Path: e.Path}
+		// Finding a folder's newest file would take a scan. Nothing in it has changed since the bucket last did.
+		out[i] = Entry{Type: "directory", Path: e.Path, UploadedAt: api.Time(list.Of.Changed)}
 		if !e.Folder {
 			f := e.File
 			out[i] = Entry{Type: "file", Path: e.Path, Size: new(f.Size), XetHash: f.Hash.String(),

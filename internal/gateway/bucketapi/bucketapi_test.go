@@ -225,3 +225,19 @@ func TestTheRustClientsTimesAreInSeconds(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnOwnerThatExistsHasAListOfBuckets(t *testing.T) {
+	r := newRig(t)
+	r.Want(404, "ann", "GET /api/buckets/runs", "")
+	r.Want(200, "ann", "GET /api/buckets/admin", "")
+}
+
+func TestAFolderIsNoOlderThanItsFiles(t *testing.T) {
+	r := newRig(t)
+	r.save("step/a", "x")
+	r.save("step/b", "y")
+	folder := hubtest.Decode[[]bucketapi.Entry](r.Want(200, "ann", "GET "+anns+"/tree?recursive=false", ""))[0]
+	if last := hubtest.Decode[[]bucketapi.Entry](r.Want(200, "ann", "GET "+anns+"/tree", ""))[1]; folder.UploadedAt < last.UploadedAt {
+		t.Errorf("%+v is older than %+v", folder, last)
+	}
+}

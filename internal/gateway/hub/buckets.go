@@ -102,6 +102,10 @@ func (c *call) listBuckets() error {
 		return err
 	}
 	found, err := c.Auth.Search(c.Request, c.caller, api.RepoFilter{Type: repos.Bucket, Author: owner, Words: c.Request.URL.Query().Get("search")})
+	// A bucket's id with no owner leads here too. Only those who may look up an account learn that it does not exist.
+	if err == nil && len(found) == 0 && c.caller.SignedIn() == nil && !c.caller.ID.Scoped() {
+		_, err = api.Fresh(c.Lookup, accounts.GetAccount{Name: owner})
+	}
 	if err == nil {
 		found, err = c.repoPage(found, c.limit(searchPage))
 	}

@@ -106,6 +106,8 @@ func (c *call) preupload() error {
 			out[i].Mode = "lfs"
 			if !advice[i].Ignored {
 				large = append(large, filehash.Announced{Size: f.Size, Sample: f.Sample, Replaces: advice[i].Replaces})
+			}
+			if !advice[i].Ignored && !advice[i].MayBeUnchanged { // The commit counts the others, if they turn out to be new.
 				toUpload += min(max(f.Size, 0), upload.MaxFileSize)
 			}
 		}

@@ -319,6 +319,18 @@ func TestPurgedFileIsGoneFromOldRevisions(t *testing.T) {
 }
 
 // Which of two waiting commits is removed first depends on their ids, so there are many rounds.
+func TestALaterPageOfASquashedCommitAsksToStartAgain(t *testing.T) {
+	r := hubtest.New(t)
+	for _, listing := range []string{"/tree/main?limit=1", "/commits/main?limit=1"} {
+		r.CommitLines(hubtest.File("a", []byte(listing)))
+		r.CommitLines(hubtest.File("b", []byte(listing)))
+		next, _, _ := strings.Cut(r.Want(200, "ann", "GET "+hubtest.Model+listing, "").Header.Get("Link"), ">")
+		r.CommitLines(hubtest.File("c", []byte(listing)))
+		r.Want(200, "ann", "POST "+hubtest.Model+"/super-squash/main", "{}")
+		r.Want(412, "ann", "GET "+strings.TrimPrefix(next, "<"+r.URL), "")
+	}
+}
+
 func TestASquashCountsHistoryThatADeletedBranchShared(t *testing.T) {
 	r := hubtest.New(t)
 	for round := range 12 {

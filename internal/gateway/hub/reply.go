@@ -7,6 +7,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 )
@@ -46,6 +47,18 @@ func (c *call) linkNext(path, cursor string) {
 	query := c.Request.URL.Query()
 	query.Set("cursor", cursor)
 	c.w.Header().Set("Link", "<"+c.url(path)+"?"+query.Encode()+`>; rel="next"`)
+}
+
+// inPages wraps a listing whose links name a commit. If a squash has removed that since the first page, the revision that the
+// client asked for may still exist, so it is told to start again.
+func inPages(serve func(*call) error) func(*call) error {
+	return func(c *call) error {
+		err := serve(c)
+		if catalog.CodeOf(err) == trees.RevisionNotFound && c.Request.URL.Query().Has("cursor") {
+			return api.Errorf(http.StatusPreconditionFailed, "the history has been rewritten since the first page: list it again")
+		}
+		return err
+	}
 }
 
 // pageOf is the URL of a repository's page. Before release 1.0, the stock client takes the part of that URL before a

@@ -190,6 +190,18 @@ func TestPartsThatAreOutOfReachAreStillJoined(t *testing.T) {
 	must.Do(r.Join(t.Context(), ann, parts, sum, int64(len(data))))
 }
 
+func TestAPartOnLostStagersGetsARetryableErrorAndAnUnknownOneDoesNot(t *testing.T) {
+	r := New(t)
+	ann, data := r.User("ann"), Noise(1, 2<<20)
+	sum := catalog.SHA256(sha256.Sum256(data))
+	parts := putParts(r, ann, sum, data, 1<<20)
+	wantError(t, r.Join(t.Context(), ann, []catalog.SHA256{parts[0], {1}}, sum, int64(len(data))), catalog.Invalid, "part 2 was not uploaded")
+	for _, s := range r.Stagers {
+		Do(r, storage.NodesLost{IDs: []catalog.NodeID{s.ID}})
+	}
+	wantError(t, r.Join(t.Context(), ann, parts, sum, int64(len(data))), storage.NotDurable, "part 1 cannot be read now")
+}
+
 func TestAManifestThatNamesABundleOutOfReach(t *testing.T) {
 	// outOfReach commits a file, and takes 21 of its hosts down. It returns a function that adds another file with its chunks.
 	outOfReach := func(r *Rig, cached bool) (add func() error, _ xet.Hash) {

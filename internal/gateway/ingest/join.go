@@ -11,6 +11,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/fileread"
@@ -93,7 +94,9 @@ func (s *Store) Join(ctx context.Context, to upload.Target, parts []catalog.SHA2
 	if err != nil {
 		return err
 	}
-	if i := slices.IndexFunc(found, func(f files.Located) bool { return f.Repo == 0 }); i >= 0 {
+	if i := slices.IndexFunc(found, func(f files.Located) bool { return f.Repo == 0 }); i >= 0 && found[i].Unreadable {
+		return catalog.Refuse(storage.NotDurable, "part %d cannot be read now: try again, or upload the file again", i+1)
+	} else if i >= 0 {
 		return invalid("part %d was not uploaded, or has been cleaned up", i+1)
 	}
 	whole, err := s.reader.Joined(ctx, found)

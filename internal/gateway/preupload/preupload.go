@@ -48,6 +48,7 @@ type Advice struct {
 	Large, Ignored bool
 	Exists         bool           // the path has a file now
 	Replaces       catalog.SHA256 // the file that the path has now, unless it is purged
+	MayBeUnchanged bool           // that file has the same size
 }
 
 // Advise returns advice for each file that is to be committed to rev, whose newest commit is head. If gitignore is not
@@ -92,7 +93,7 @@ func Advise(repo reporead.Reader, rev string, head revisions.Commit, list []File
 				return nil, slowRules(repowrite.GitignorePath)
 			}
 		} else if !existing[i].Purged {
-			out[i].Replaces = e.SHA256
+			out[i].Replaces, out[i].MayBeUnchanged = e.SHA256, e.Size == f.Size
 		}
 		byRule, err := matches(matching, lfsRules, f.Path, false)
 		if err != nil {
