@@ -56,7 +56,8 @@ func (r *recordReader) storedTerms(terms []Term) (stored []Term) {
 			continue
 		}
 		start, end := int(t.Start), int(t.End)
-		if r.splitChunks += end - start; r.splitChunks > maxSplitChunks {
+		r.splitChunks += end - start
+		if r.splitChunks > maxSplitChunks {
 			r.fail(malformed("a manifest may name at most %d chunks of bundles that decode to over %d bytes", maxSplitChunks, MaxBundleDecoded))
 		}
 		for _, part := range parts {
