@@ -24,7 +24,7 @@ func (c *Client) Preupload(ctx context.Context, branch string, files []hubapi.An
 		Files     []hubapi.Advice
 		CommitOid string
 	}
-	ask := jsonRequest(http.MethodPost, c.repo().RevisionPath("preupload", branch), object{"files": files, "gitIgnore": gitignore})
+	ask := jsonRequest(http.MethodPost, c.repo().RevisionPath("preupload", branch), object{"files": files, "gitIgnore": gitignore, "mayRepeat": true})
 	if err := c.send(ctx, Long, ask, readJSON(&answer)); err != nil {
 		return nil, "", err
 	}

@@ -55,6 +55,9 @@ func (c *call) lfsBatch() error { return c.LFS.Batch(c.w, c.Request, c.caller, c
 type preuploadRequest struct {
 	Files     []preupload.File
 	GitIgnore *string // replaces the repository's .gitignore, if it is set
+	// MayRepeat says that the client sends little for a file that is unchanged or patched. So the quota leaves it to the
+	// commit to count the files that the branch may have already.
+	MayRepeat bool
 }
 
 // uploadMode is what a preupload's answer says of one file.
@@ -107,7 +110,7 @@ func (c *call) preupload() error {
 			if !advice[i].Ignored {
 				large = append(large, filehash.Announced{Size: f.Size, Sample: f.Sample, Replaces: advice[i].Replaces})
 			}
-			if !advice[i].Ignored && !advice[i].MayBeUnchanged { // The commit counts the others, if they turn out to be new.
+			if !advice[i].Ignored && (!req.MayRepeat || !advice[i].MayBeUnchanged) {
 				toUpload += min(max(f.Size, 0), upload.MaxFileSize)
 			}
 		}

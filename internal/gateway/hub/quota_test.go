@@ -35,7 +35,8 @@ func TestAFileThatTheBranchHasNeedsNoRoomInTheQuota(t *testing.T) {
 	r.PutLarge("main", "w.safetensors", r.Upload(strings.Repeat("w", 500)))
 	ingesttest.Do(r.Rig, repos.SetQuota{By: ingesttest.Get(r.Rig, accounts.GetAccount{Name: "admin"}).ID, Owner: "ann", Limit: 777})
 	const preupload = "POST " + hubtest.Model + "/preupload/main"
-	r.Want(200, "ann", preupload, `{"files":[{"path":"w.safetensors","size":500,"sample":""}]}`)
-	r.Want(413, "ann", preupload, `{"files":[{"path":"w.safetensors","size":501,"sample":""}]}`)
-	r.Want(413, "ann", preupload, `{"files":[{"path":"new.safetensors","size":500,"sample":""}]}`)
+	r.Want(200, "ann", preupload, `{"mayRepeat":true,"files":[{"path":"w.safetensors","size":500,"sample":""}]}`)
+	r.Want(413, "ann", preupload, `{"mayRepeat":true,"files":[{"path":"w.safetensors","size":501,"sample":""}]}`)
+	r.Want(413, "ann", preupload, `{"mayRepeat":true,"files":[{"path":"new.safetensors","size":500,"sample":""}]}`)
+	r.Want(413, "ann", preupload, `{"files":[{"path":"w.safetensors","size":500,"sample":""}]}`)
 }
