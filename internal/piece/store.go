@@ -206,10 +206,7 @@ func (s *Store) reserve(p Put) (boot uint64, err error) {
 		return 0, err
 	}
 	need := max(p.Len, 1) + s.leftToTenant(h, p)
-	if p.IsPack {
-		need += s.turn.held()
-	}
-	isRefused := p.Len < 0 || need < 0 || need > Room(h, p.Repair)
+	isRefused := p.Len < 0 || need < 0 || !s.turn.fits(p, need, Room(h, p.Repair))
 	if p.Headroom > 0 && need <= Room(rpc.Health{Capacity: h.Capacity}, false) {
 		s.turn.ask(p, need, isRefused)
 	}

@@ -1,7 +1,8 @@
 package piece
 
-// This file keeps a stream of packs from starving large uploads. Packs wait in no gateway's line, and fit into room that a large
-// upload must leave free. So they could take each bit of room as it comes free, and the upload would never find enough.
+// This file keeps a stream of packs or small bundles from starving large uploads. A gateway's line orders only its own bundles, and
+// these fit into room that a large upload must leave free. So they could take each bit of room as it comes free, and the upload
+// would never find enough.
 
 import "time"
 
@@ -12,13 +13,14 @@ const (
 	drainingWithin = 20 * time.Second
 )
 
-// turn decides when packs must leave room for a large upload. That is once as much room has come free during its wait as it will
-// fill, and only while more is coming. So no pack waits for an upload that would not have got in anyway.
+// turn decides when the others must leave room for a large upload. That is once as much room has come free during its wait as it will
+// fill, and only while more is coming. So nothing waits for an upload that would not have got in anyway.
 type turn struct {
 	length, need int64 // of the last one refused: what it will write, and the room that must be free for it
 	asked        time.Time
 	freed        int64 // since a large upload was last stored, or began to wait
 	lastFreed    time.Time
+	passed       int64 // the bytes of the small bundles that were let in during the turn
 }
 
 func (t *turn) isAwaited() bool { return time.Since(t.asked) < askingWithin }
@@ -45,10 +47,19 @@ func (t *turn) noteFreed(n int64) {
 	t.freed, t.lastFreed = t.freed+n, time.Now()
 }
 
-// held is the room that a pack must leave free.
-func (t *turn) held() int64 {
-	if t.isAwaited() && t.freed >= t.length && time.Since(t.lastFreed) < drainingWithin {
-		return t.need
+// fits reports whether a piece that needs so much of the free room leaves enough for the upload whose turn it is. Small bundles
+// may take that upload's headroom in each turn, so that a small commit waits only behind a stream of them.
+func (t *turn) fits(p Put, need, free int64) bool {
+	switch {
+	case need > free:
+		return false
+	case p.Headroom > 0 || p.Repair || need <= free-t.need:
+		return true
+	case !t.isAwaited() || t.freed < t.length || time.Since(t.lastFreed) >= drainingWithin:
+		return true
+	case p.IsPack || t.passed+p.Len > t.need-t.length:
+		return false
 	}
-	return 0
+	t.passed += p.Len
+	return true
 }

@@ -63,3 +63,37 @@ func TestPacksLeaveRoomForALargeUploadOnlyWhileItsTurnIsComing(t *testing.T) {
 		})
 	}
 }
+
+func TestSmallBundlesPassALargeUploadButDoNotStarveIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const unit = 64 << 10
+		s := must.Get(Open(t.TempDir(), 20*unit))
+		var oldest, next uint64 = 1, 1
+		store := func(p Put) bool {
+			p.Name, p.AtMost = Name{Gen: next}, true
+			_, err := s.Put(p, bytes.NewReader(make([]byte, p.Len-p.Headroom)))
+			if err == nil {
+				next++
+			}
+			return err == nil
+		}
+		large, small := Put{Len: 6 * unit, Headroom: 2 * unit}, Put{Len: unit}
+		for store(small) {
+		}
+		passed := 0
+		for !store(large) {
+			must.Do(s.Delete(Name{Gen: oldest}))
+			oldest++
+			if store(small) {
+				passed++
+			}
+			if passed > 5 {
+				t.Fatal("the small bundles take all room that comes free")
+			}
+		}
+		// Three pass before the upload's turn has come, and two more take its headroom.
+		if passed != 5 {
+			t.Errorf("only %d small bundles passed", passed)
+		}
+	})
+}
