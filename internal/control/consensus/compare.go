@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -75,32 +76,42 @@ func (c Comparison) outvotes(name string) bool {
 	return len(c.Agree) >= 2 && slices.Contains(c.Differ, name)
 }
 
-// startDigest takes a snapshot now, and hashes it in the background.
+// hashing is a node's work on one order.
+type hashing struct {
+	round  uint64
+	result atomic.Pointer[digest]
+}
+
+// startDigest takes a snapshot now, and hashes it in the background. The leader waits for one round at a time, so this ends
+// the hashing for any earlier one.
 func (g *group) startDigest(order digestOrder) {
 	if !g.current.Load() {
 		return // it is replaying old entries, and nobody waits for the answer
 	}
-	taken := make(chan struct{})
+	work, taken := &hashing{round: order.Round}, make(chan struct{})
+	g.node.hashing.Store(work)
 	release := sync.OnceFunc(func() { close(taken) })
 	g.wg.Go(func() {
 		defer release()
 		var d digest
 		if g.store.view(func(r pebble.Reader) (err error) {
 			release()
-			d, err = hashRange(r, order, g.node.cfg.rangeBytes)
+			d, err = hashRange(r, order, g.node.cfg.rangeBytes, func() bool { return g.node.hashing.Load() != work })
 			return err
 		}) == nil {
-			g.node.digest.Store(&d)
+			work.result.Store(&d)
 		}
 	})
 	<-taken
 }
 
-func hashRange(r pebble.Reader, order digestOrder, limit int) (digest, error) {
+func hashRange(r pebble.Reader, order digestOrder, limit int, isUnwanted func() bool) (digest, error) {
 	d, sum, size, full := digest{Round: order.Round}, sha256.New(), 0, errors.New("the range is full")
 	from := slices.MaxFunc([][]byte{order.From, keyMachine}, slices.Compare)
 	err := scan(r, from, nil, func(key, value []byte) error {
-		if size >= limit {
+		if isUnwanted() {
+			return context.Canceled
+		} else if size >= limit {
 			d.Next = slices.Clone(key)
 			return full
 		}
@@ -121,8 +132,8 @@ func hashRange(r pebble.Reader, order digestOrder, limit int) (digest, error) {
 // awaitDigest returns this node's digest for a round.
 func (n *Node) awaitDigest(ctx context.Context, round uint64) (digest, error) {
 	for {
-		if d := n.digest.Load(); d != nil && d.Round == round {
-			return *d, nil
+		if work := n.hashing.Load(); work != nil && work.round == round && work.result.Load() != nil {
+			return *work.result.Load(), nil
 		}
 		if err := clock.Sleep(ctx, tick/5); err != nil {
 			return digest{}, err

@@ -112,7 +112,7 @@ type Node struct {
 	applied, elected signal
 	timeKnown        atomic.Bool // clock.Now comes from an agreed time
 
-	digest    atomic.Pointer[digest]     // the last that this node computed
+	hashing   atomic.Pointer[hashing]    // for the newest order
 	comparing sync.Mutex                 // lets one comparison run at a time
 	disputed  chan struct{}              // says that the operator's comparison has found a difference
 	donors    atomic.Pointer[[]rpc.Peer] // the nodes whose state this one must take, while it has that order

@@ -144,7 +144,7 @@ func TestRangesCoverTheWholeState(t *testing.T) {
 	const rows = 40
 	sums := func() (all [][32]byte) {
 		for d := (digest{}); len(all) == 0 || d.Next != nil; all = append(all, d.Sum) {
-			d = must.Get(hashRange(db, digestOrder{From: d.Next}, rangeBytes))
+			d = must.Get(hashRange(db, digestOrder{From: d.Next}, rangeBytes, func() bool { return false }))
 		}
 		return all
 	}
@@ -324,5 +324,22 @@ func TestNewDisksDoNotCopyALeaderThatDiffers(t *testing.T) {
 		if got != "v" {
 			t.Errorf("node %d was given %q", i, got)
 		}
+	}
+}
+
+func TestAnEarlierDigestThatEndsLaterDoesNotReplaceTheNewest(t *testing.T) {
+	g := groupWithLog(t)
+	g.node.cfg.rangeBytes = 1 << 30
+	g.current.Store(true)
+	for i := range 20_000 {
+		must.Do(g.store.db.Set(fmt.Append(slices.Clone(keyMachine), i), make([]byte, 1000), pebble.NoSync))
+	}
+	g.startDigest(digestOrder{Round: 1})
+	g.startDigest(digestOrder{Round: 2, From: pastAllKeys})
+	g.wg.Wait()
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := g.node.awaitDigest(ended, 2); err != nil {
+		t.Error("the newest digest is gone")
 	}
 }
