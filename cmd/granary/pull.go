@@ -11,6 +11,7 @@ import (
 
 	"granary/internal/client/hubcall"
 	"granary/internal/client/pull"
+	"granary/internal/client/pull/keeper"
 )
 
 func init() {
@@ -57,12 +58,13 @@ func (c *pullCmd) Run(ctx context.Context) error {
 	if c.Keep != nil {
 		p.Keep = *c.Keep
 	}
-	if c.Exec != "" {
-		p.Reload = pull.ShellCommand(c.Exec, c.ExecTimeout)
-	}
 	release := func() (wait func(context.Context)) { return func(context.Context) {} }
 	host, _ := os.Hostname() // the name is only for reports, so it may be empty
 	server := pull.Server{Name: cmp.Or(c.Name, host), Rack: c.Peers.place(), Follows: c.Follow}
+	if c.Exec != "" {
+		p.ReloadBy(c.Exec, c.ExecTimeout, server.Name)
+		keeper.ReapOrphans()
+	}
 	if !c.Peers.NoPeers {
 		node, err := c.Peers.join(p, c.Follow)
 		if err != nil {

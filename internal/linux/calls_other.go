@@ -41,3 +41,12 @@ func HasWriter(*os.File) bool { return false }
 
 // MayHaveWriter is true, since only Linux says that there is none.
 func MayHaveWriter(*os.File) bool { return true }
+
+// OwnProgram returns the path of this program's file.
+func OwnProgram() (string, error) { return os.Executable() }
+
+// AdoptOrphans fails, since only Linux lets a process do so.
+func AdoptOrphans() error { return Require() }
+
+// SignalDescendants reaches only those that are in the process group.
+func SignalDescendants(group int, signal syscall.Signal) { _ = syscall.Kill(-group, signal) }

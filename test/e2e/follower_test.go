@@ -50,13 +50,17 @@ func (s *sharedText) String() string {
 }
 
 func (p puller) follow(args ...string) *followingServer {
-	f := &followingServer{t: p.t, cmd: p.command(append([]string{repo, "--follow", "--listen=127.0.0.1:0"}, args...)...)}
+	return startFollower(p.t, p.command(append([]string{repo, "--follow", "--listen=127.0.0.1:0"}, args...)...))
+}
+
+func startFollower(t *testing.T, cmd *exec.Cmd) *followingServer {
+	f := &followingServer{t: t, cmd: cmd}
 	f.cmd.Stdout, f.cmd.Stderr, f.cmd.WaitDelay = &f.out, &f.said, 10*time.Second
 	f.cmd.Cancel = func() error { return f.cmd.Process.Signal(syscall.SIGTERM) }
-	must(p.t, f.cmd.Start())
-	p.t.Cleanup(func() {
+	must(t, f.cmd.Start())
+	t.Cleanup(func() {
 		_ = f.cmd.Wait() // The end of the test stops it.
-		p.t.Logf("the follower %q said:\n%s", args, &f.said)
+		t.Logf("the follower %q said:\n%s", cmd.Args[1:], &f.said)
 	})
 	return f
 }

@@ -30,6 +30,8 @@ type follower struct {
 	result         Result           // of the pull that brought live
 	reload         *reload          // the latest, or nil
 	reloadErr      error
+	reloadEnded    time.Time
+	repeats        int // how often in a row the reload of live has been repeated for a change that came with the last one
 	// reportIsOld says that the hub was last told of something other than the present state of live.
 	reportIsOld bool
 	// isOvertaken says that the last pull was given up for a later release.
@@ -79,6 +81,7 @@ func (p *Puller) follow(ctx context.Context, pulled func(Result) error) error {
 		case <-time.After(checkEvery):
 		case <-f.reload.ended():
 			f.reloadErr, f.reload, f.reportIsOld = f.reload.err, nil, true
+			f.reloadEnded = time.Now()
 			if f.reloadErr != nil && ctx.Err() == nil {
 				f.Say(fmt.Sprintf("Commit %s is in place, but %v", f.live.Commit, f.reloadErr))
 			}
@@ -102,7 +105,7 @@ func (f *follower) hold() {
 
 // step does what the news asks for. It fails only if the follower must end.
 func (f *follower) step(ctx context.Context, news *news) error {
-	head, damage := news.head, f.live.check()
+	head, damage := news.head, f.damage()
 	trouble := news.err
 	if trouble == nil && head.Unfinished != "" {
 		trouble = fmt.Errorf("commit %.12s has only a part of the upload that wrote %q. If that upload has failed, run it again or delete its files",
@@ -142,18 +145,19 @@ func (f *follower) switchTo(ctx context.Context, seen progress.Head, preview *hu
 	if f.prepared.is(seen.Commit) {
 		f.forgetPrepared()
 	}
+	before := f.lookBeforeMending()
 	// A pull is given up for a later release, but not twice in a row, or a slow server would never get any.
 	mustFinish := f.isOvertaken
 	stillWanted := func(pulling, now progress.Head) bool {
 		return !now.Withdraws(pulling) && (now.Commit == pulling.Commit || !now.Tag || mustFinish)
 	}
 	confirm := func(ctx context.Context, pulled progress.Head) error { return f.confirm(ctx, pulled, stillWanted) }
-	j := job{commit: seen.Commit, serial: seen.Serial, tag: seen.Tag, reporter: f.reporter, beforeSwitch: confirm, giveUpPrepared: f.forgetPrepared}
+	j := job{commit: seen.Commit, serial: seen.Serial, tag: seen.Tag, reporter: f.reporter, earlier: f.reload, beforeSwitch: confirm, giveUpPrepared: f.forgetPrepared}
 	if preview != nil && f.live != nil && f.recall(seen.Commit) == nil {
 		j.guess = &guess{standing{seen, f.live.Line, f.live.repoID}, preview}
 	}
 	result, brought, err := f.run(ctx, j, stillWanted, func(now progress.Head) string {
-		if now.Unfinished != "" || f.live.is(now.Commit) && f.live.check() == nil {
+		if now.Unfinished != "" || f.live.is(now.Commit) && f.damage() == nil {
 			return ""
 		}
 		return now.Commit
@@ -169,13 +173,18 @@ func (f *follower) switchTo(ctx context.Context, seen progress.Head, preview *hu
 		f.failed(ctx, &f.pullRetry, seen.Commit, seen.Serial, err)
 		return nil
 	}
+	reloads := f.needsReload(brought, before)
 	f.live.release()
-	f.live, f.result, f.reloadErr = brought, result, nil
+	f.live, f.result = brought, result
 	f.reportIsOld, f.pullRetry, f.lastComplaint = false, retry{}, ""
 	if err := f.pulled(result); err != nil {
 		return err
 	}
-	f.reload = f.startReload(ctx, result, brought.head)
+	if reloads {
+		f.reload, f.reloadErr = f.startReload(ctx, result, brought.head), nil
+	} else {
+		f.reporter.settle(brought.head, result.Bytes, false, f.reloadErr)
+	}
 	return nil
 }
 
@@ -245,16 +254,8 @@ func (f *follower) run(ctx context.Context, j job, stillWanted func(began, now p
 }
 
 // confirm is the last step before a switch. It asks the hub once more, since the watch may have been cut off from it.
-//
-// The reload of the live commit may still be running. It is waited for only on a branch that has advanced: a command
-// that hangs on a bad release must not hold up the one that mends it.
+// It then stops the reload of the live commit, if that is still running.
 func (f *follower) confirm(ctx context.Context, pulled progress.Head, stillWanted func(pulled, now progress.Head) bool) error {
-	if f.reload != nil && !pulled.Tag && !pulled.Withdraws(f.reload.head) {
-		select {
-		case <-f.reload.ended():
-		case <-ctx.Done():
-		}
-	}
 	now, err := f.head(ctx)
 	if err != nil {
 		return err

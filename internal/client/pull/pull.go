@@ -45,7 +45,8 @@ type Puller struct {
 	// Hold, if set, is called between a follower's pulls, with the parts of its live and its prepared revision. keepsUp is false
 	// while its pulls fail.
 	Hold func(sets []parts.Set, keepsUp bool)
-	// Reload, if set, makes the model's server load a pull's files. The pull is reported as finished only once it has succeeded.
+	// Reload, if ReloadBy has set it, makes the model's server load a pull's files. The pull is reported as finished only once it
+	// has succeeded.
 	Reload func(context.Context, Result) error
 	// Keep, if set, is how many of the snapshots that such pulls of this revision have made stay in the cache.
 	Keep int
@@ -55,6 +56,7 @@ type Puller struct {
 	checked                []*checkedRevision // see remember
 	hashed                 assemble.Hashed
 	spares                 spare.Stock
+	seat                   *folder.Seat                    // nil unless Reload is set
 	loaded                 atomic.Value                    // see lastLoaded
 	followed               atomic.Pointer[folder.Revision] // what Follow last switched to
 }
@@ -126,6 +128,8 @@ type job struct {
 	resolve func(context.Context) (progress.Head, error)
 	// guess, if set, lets the first try begin before resolve has returned.
 	guess *guess
+	// earlier, if set, is a reload that may hold the switch up. The job then prepares its commit, and waits without the folder's lock.
+	earlier *reload
 	// beforeSwitch, if set, is given resolve's result once every file has been checked, and can call the switch off.
 	beforeSwitch func(context.Context, progress.Head) error
 	// giveUpPrepared, if set, lets the job have the room of a prepared commit. It reports whether there was one.
@@ -143,6 +147,9 @@ func (p *Puller) do(ctx context.Context, j job) (out Result, done *checkedRevisi
 	for failures := 0; failures < tries; {
 		out, done, err = p.tryOnce(ctx, j, before, times)
 		j.guess = nil
+		if errors.Is(err, errHeldUp) {
+			out, done, err = p.switchLater(ctx, j, out, done, before, times)
+		}
 		if hubcall.RecipeChanged(err) || out.Commit != "" && hubcall.Removed(err) || folder.Disturbed(err) {
 			failures++
 		} else if !errors.Is(err, errMadeRoom) && !errors.Is(err, errWrongGuess) {
@@ -160,6 +167,22 @@ func (p *Puller) do(ctx context.Context, j job) (out Result, done *checkedRevisi
 		j.reporter.begin(progress.Head{Commit: j.commit, Serial: j.serial}, &Progress{}, before)
 	}
 	j.reporter.end(out.Bytes, p.Reload != nil && !j.prepares, err)
+	return out, done, err
+}
+
+// switchLater waits for the reload that has held a job up, and then switches to the commit that the job has prepared.
+func (p *Puller) switchLater(ctx context.Context, j job, fetched Result, ready *checkedRevision, before int64, times *timeline) (Result, *checkedRevision, error) {
+	select {
+	case <-j.earlier.ended():
+	case <-ctx.Done():
+	}
+	ready.release()
+	if ctx.Err() != nil {
+		return fetched, nil, ctx.Err()
+	}
+	j.commit, j.resolve = ready.Commit, func(context.Context) (progress.Head, error) { return ready.head, nil }
+	out, done, err := p.tryOnce(ctx, j, before, times)
+	out.Bytes.Peers, out.Bytes.Local = out.Bytes.Peers+fetched.Bytes.Peers, fetched.Bytes.Local
 	return out, done, err
 }
 

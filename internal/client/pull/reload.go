@@ -4,38 +4,31 @@ package pull
 
 import (
 	"context"
+	"crypto/sha256"
+	"errors"
 	"fmt"
-	"os"
-	"os/exec"
-	"syscall"
 	"time"
 
+	"granary/internal/client/pull/folder"
+	"granary/internal/client/pull/keeper"
 	"granary/internal/format/progress"
 )
 
-// stopGrace is how long a command may take to end after SIGTERM, before it is killed.
-const stopGrace = time.Second
-
-// ShellCommand returns a Puller's Reload that runs a shell command for at most timeout. The command's output goes to standard
-// error, since scripts read the pull's own lines. What it leaves running when it ends by itself is left alone.
-func ShellCommand(command string, timeout time.Duration) func(context.Context, Result) error {
-	return func(ctx context.Context, r Result) error {
+// ReloadBy sets Reload to a shell command that may run for timeout. The command's output goes to standard error, since scripts
+// read the pull's own lines. server is the name of the model's server.
+func (p *Puller) ReloadBy(command string, timeout time.Duration, server string) {
+	id := sha256.Sum256(fmt.Appendf(nil, "%q %q", server, command))
+	p.seat = &folder.Seat{Server: fmt.Sprintf("%x", id[:8])}
+	p.Reload = func(ctx context.Context, r Result) error {
 		ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("it had not ended after %v", timeout))
 		defer cancel()
-		cmd := exec.CommandContext(ctx, "/bin/sh", "-c", command)
-		cmd.Env = append(os.Environ(), "GRANARY_COMMIT="+r.Commit, "GRANARY_PATH="+r.Path)
-		cmd.Stdout, cmd.Stderr = os.Stderr, os.Stderr
-		// It gets a process group of its own, so that its children are stopped with it.
-		cmd.SysProcAttr, cmd.WaitDelay = &syscall.SysProcAttr{Setpgid: true}, stopGrace
-		cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM) }
-		err := cmd.Run()
+		err := keeper.Run(ctx, command, []string{"GRANARY_COMMIT=" + r.Commit, "GRANARY_PATH=" + r.Path}, p.seat.Turns())
 		if err == nil {
 			return nil
-		} else if ctx.Err() == nil || cmd.Process == nil {
-			return fmt.Errorf("the command of --exec failed: %w", err)
+		} else if errors.Is(err, context.Cause(ctx)) {
+			return fmt.Errorf("the command of --exec was stopped: %w", err)
 		}
-		_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // It fails if nothing is left of the group.
-		return fmt.Errorf("the command of --exec was stopped: %w", context.Cause(ctx))
+		return fmt.Errorf("the command of --exec failed: %w", err)
 	}
 }
 
@@ -75,6 +68,12 @@ func (r *reload) isRunning() bool {
 	default:
 		return r != nil
 	}
+}
+
+// holdsUp reports whether a switch to a pulled commit must wait for the reload. It must only on a branch that has advanced: a
+// command that hangs on a bad release must not hold up the one that mends it.
+func (r *reload) holdsUp(pulled progress.Head) bool {
+	return r.isRunning() && !pulled.Tag && !pulled.Withdraws(r.head)
 }
 
 func (r *reload) stop() {

@@ -47,10 +47,13 @@ type pullTry struct {
 // errMadeRoom ends a try that has removed old snapshots from a full disk. It may have meant to copy from them.
 var errMadeRoom = errors.New("room has been made")
 
+// errHeldUp ends a try that has prepared its commit, and may not switch to it yet. The try returns what it has checked all the same.
+var errHeldUp = errors.New("the last reload is still running")
+
 // tryOnce tries the pull once. before is what Hub.Received returned when the pull began.
 func (p *Puller) tryOnce(ctx context.Context, j job, before int64, times *timeline) (out Result, _ *checkedRevision, err error) {
 	try := &pullTry{Puller: p, job: j, times: times, rev: folder.Revision{Name: p.Revision, Dataset: p.Hub.Type == "dataset", Filter: newFilter(p.Include, p.Exclude)}, recipes: map[string]recipe.Recipe{}}
-	try.rev.Hashed, try.rev.Retires = &p.hashed, j.follows
+	try.rev.Hashed, try.rev.Retires, try.rev.Seat = &p.hashed, j.follows, p.seat
 	if p.Reload != nil {
 		try.rev.Loaded = p.lastLoaded
 	}
@@ -90,10 +93,13 @@ func (p *Puller) tryOnce(ctx context.Context, j job, before int64, times *timeli
 	}
 	try.folder.Trim(ctx, try.rev, p.Keep)
 	out.Path, try.rev.Checked = published.Dir, published
-	times.reach(&times.Switched)
 	repoID, _ := try.lookups.repoID() // A failure would have ended the try.
 	done := &checkedRevision{try.rev, try.head, repoID, try.parts}
-	p.remember(j, done)
+	p.remember(try.job, done)
+	if try.job.prepares && !j.prepares {
+		return out, done, errHeldUp
+	}
+	times.reach(&times.Switched)
 	if j.follows && !j.prepares {
 		try.orderSpares()
 		p.followed.Store(&done.Revision)
@@ -130,6 +136,7 @@ func (try *pullTry) run(ctx context.Context) (_ *folder.Published, err error) {
 	if err := try.checkGuess(); err != nil {
 		return nil, err
 	}
+	try.job.prepares = try.job.prepares || try.job.earlier.holdsUp(try.head)
 	if try.job.prepares {
 		return try.folder.Prepare(ctx, try.rev, try.targets)
 	}

@@ -62,6 +62,7 @@ func (c *cache) Plan(_ context.Context, rev Revision) ([]Target, error) {
 	if err := cmp.Or(c.checkSnapshot(rev), c.planRefMove(rev)); err != nil {
 		return nil, err
 	}
+	c.takeSeat(rev)
 	c.ready = len(c.carried)+len(c.wrong) == 0 && rev.Checked.isUntouched()
 	if !c.ready {
 		if err := c.pinSnapshots(); err != nil {

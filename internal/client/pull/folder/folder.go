@@ -63,6 +63,8 @@ type Revision struct {
 	// Loaded is set if the follower has a model's server load each revision. It returns the commit of this process's latest
 	// reload, if that has succeeded.
 	Loaded func() string
+	// Seat is set if a model's server loads each revision: see seat.go.
+	Seat *Seat
 	// Retires lets a local folder put off hashing and freeing the files that leave. The caller must call ClearRetired later.
 	Retires bool
 	// Checked, if set, is the result of an earlier Publish or Prepare of the same files by this process.

@@ -68,6 +68,7 @@ func (l *local) Plan(ctx context.Context, rev Revision) ([]Target, error) {
 	if l.readOnly == nil {
 		l.clearRetired(ctx, rev.Hashed)
 	}
+	l.takeSeat(rev)
 	l.readNotes()
 	if err := l.identify(ctx, rev); err != nil {
 		return nil, err

@@ -29,7 +29,7 @@ func (l *local) Prepare(ctx context.Context, rev Revision, targets []Target) (*P
 		if err != nil || !p.vouchesFor(t.ETag(), sizeAndTimeOf(info)) {
 			return nil, disturbed(name)
 		}
-		p.files = append(p.files, publishedFile{name, sizeAndTimeOf(info)})
+		p.files = append(p.files, publishedFile{name, info})
 	}
 	var mu sync.Mutex
 	leaving := l.leaving(targets)

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 
 	"granary/internal/client/hubapi"
 )
@@ -41,8 +42,8 @@ type Published struct {
 }
 
 type publishedFile struct {
-	path    string
-	written sizeAndTime
+	path string
+	info fs.FileInfo
 }
 
 // checkedStates returns the sizes and times that the targets had when their SHA-256 was checked. It must be
@@ -94,7 +95,7 @@ func (w *workspace) newPublished(dir string, entries []hubapi.File, checked map[
 		if err != nil || !checked[checkedFile{e.ETag(), sizeAndTimeOf(info)}] && w.etagOf(name, len(e.ETag())) != e.ETag() {
 			return nil, disturbed(w.fullPath(name))
 		}
-		p.files = append(p.files, publishedFile{w.fullPath(name), sizeAndTimeOf(info)})
+		p.files = append(p.files, publishedFile{w.fullPath(name), info})
 	}
 	if err := w.checkNotMoved(); err != nil {
 		return nil, err
@@ -116,7 +117,7 @@ func (p *Published) checkFiles(files int) error {
 	for range files {
 		f := p.files[p.next]
 		p.next = (p.next + 1) % len(p.files)
-		if info, err := os.Stat(f.path); err != nil || sizeAndTimeOf(info) != f.written {
+		if info, err := os.Stat(f.path); err != nil || sizeAndTimeOf(info) != sizeAndTimeOf(f.info) {
 			return disturbed(f.path)
 		}
 	}
@@ -131,6 +132,14 @@ func (p *Published) check(files int) error {
 		return disturbed(p.ref)
 	}
 	return nil
+}
+
+// AreSameFiles reports whether each path still leads to the file that was published, whatever has been written to that.
+func (p *Published) AreSameFiles() bool {
+	return p.check(0) == nil && !slices.ContainsFunc(p.files, func(f publishedFile) bool {
+		info, _ := os.Stat(f.path)
+		return !os.SameFile(info, f.info)
+	})
 }
 
 // Release lets a later pull drop the revision's pin. It does nothing if p is nil.

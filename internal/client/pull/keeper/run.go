@@ -1,0 +1,101 @@
+// Package keeper runs one server's reload commands so that no part of one outlasts the start of the next.
+//
+// A process group cannot do that: `timeout` and `setsid` leave it, and nobody signals it once the caller has been killed. So each
+// command runs under a *keeper*, which is another process of this binary. On Linux the keeper adopts the command's orphans, so it
+// knows every descendant. Elsewhere it knows only the command's process group.
+//
+//   - If the command succeeds, the keeper exits, and leaves alone what still runs, such as a server in the background.
+//   - If the caller gives up or dies first, the keeper stops every descendant.
+//   - If the command fails, what it has left may be a load that is still under way, or a server that it has fallen back on.
+//     That runs on until the next command is due, and is stopped then.
+//
+// A keeper has the turn until it exits, and starts its command only once it has the turn: see turn.go.
+package keeper
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"granary/internal/linux"
+)
+
+// A keeper is a process with this name. Its command is in this variable, where a script's `pkill -f` does not find it.
+// Its standard input is closed to stop it. On its standard output it writes one line, which is empty if the command has succeeded,
+// and otherwise says how that ended. Its next descriptor is the file of turns.
+const processName, commandVariable = "reload-keeper", "GRANARY_RELOAD"
+
+// stopPatience is how long Run waits for a command that is being stopped. Some of it may be stuck in the kernel, or belong to
+// another user. Only the next command must wait for that.
+const stopPatience = 5 * time.Second
+
+// Run runs a shell command, with env added to its environment and its output on standard error. Commands that are given the same
+// file, which must be open for reading and writing, run one after another, also if different processes give it.
+// If ctx ends first, Run stops the command and returns the cause.
+func Run(ctx context.Context, command string, env []string, turns *os.File) error {
+	self, err := linux.OwnProgram()
+	if err != nil {
+		return err
+	}
+	cmd := &exec.Cmd{Path: self, Args: []string{processName}, Stderr: os.Stderr, ExtraFiles: []*os.File{turns}}
+	cmd.Env = append(append(os.Environ(), env...), commandVariable+"="+command)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // A signal to the caller's whole group must not end the keeper.
+	lifeline, errIn := cmd.StdinPipe()
+	output, errOut := cmd.StdoutPipe()
+	if err := cmp.Or(errIn, errOut, cmd.Start()); err != nil {
+		return err
+	}
+	defer lifeline.Close()
+	outcome := make(chan error, 1)
+	go func() {
+		outcome <- parseOutcome(bufio.NewReader(output).ReadString('\n'))
+		_ = cmd.Wait() // ReapOrphans may have come first.
+	}()
+	select {
+	case err := <-outcome:
+		return err
+	case <-ctx.Done():
+	}
+	lifeline.Close()
+	select {
+	case err := <-outcome:
+		if err == nil {
+			return nil
+		} else if err.Error() == neverBegan {
+			return fmt.Errorf("%w, and %w", context.Cause(ctx), err)
+		}
+	case <-time.After(stopPatience):
+	}
+	return context.Cause(ctx)
+}
+
+func parseOutcome(line string, err error) error {
+	if err != nil {
+		return errors.New("the process that watched over it was killed")
+	} else if line == "\n" {
+		return nil
+	}
+	return errors.New(strings.TrimSpace(line))
+}
+
+// ReapOrphans collects every child of this process that ends from now on. A container's first process inherits what commands leave
+// running, and until it collects one that has ended, a script that waits for that one takes it for alive.
+func ReapOrphans() {
+	childEnded := make(chan os.Signal, 1)
+	signal.Notify(childEnded, syscall.SIGCHLD)
+	go func() {
+		for range childEnded {
+			for pid := 1; pid > 0; {
+				pid, _ = syscall.Wait4(-1, nil, syscall.WNOHANG, nil)
+			}
+		}
+	}()
+}
