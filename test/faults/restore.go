@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"granary/bench/checkpoint"
-	"granary/test/cluster"
 )
 
 // backup is what the run knows of its backup.
@@ -159,9 +158,11 @@ func (r *run) restore(ctx context.Context) error {
 	c := r.cluster
 	controls, host := c.Names("control"), c.Nodes("host")[0]
 	others := append(c.Names("stager"), c.Names("gateway")...)
-	// The load's last uploads are held for commits that never come. A restore would keep their copies until `control give-up`.
-	r.awaitStatus(ctx, "staging drains", cluster.Drained)
-	r.logf("wipe every control node, and restore")
+	before, err := c.Status()
+	if err != nil {
+		return err
+	}
+	r.logf("wipe every control node with %d bundles staged, and restore", before.Bundles.Staged)
 	if err := c.Wipe(controls...); err != nil {
 		return err
 	}
@@ -177,6 +178,15 @@ func (r *run) restore(ctx context.Context) error {
 	r.await(ctx, "every node is ready", r.ready)
 	r.checkCompactedStayed(ctx)
 	r.found(r.watcher.checkDurable(ctx)...)
+	return nil
+}
+
+// giveUp is the last step of docs/backup.md. It frees what was written after the backup, also in staging.
+func (r *run) giveUp(ctx context.Context) error {
+	r.await(ctx, "the lost commits are given up", func(context.Context) error {
+		_, err := r.cluster.Granary("control", "give-up", r.keyFlag())
+		return err
+	})
 	return nil
 }
 

@@ -88,7 +88,7 @@ func Run(ctx context.Context, c *cluster.Cluster, plan Plan, logf func(string, .
 		stages[1] = r.underLoad(r.ailAll)
 	}
 	if plan.Restore {
-		stages = []func(context.Context) error{r.setUp, r.underLoad(r.backUpAndGoOn), r.restore, r.settle, r.badDay}
+		stages = []func(context.Context) error{r.setUp, r.underLoad(r.backUpAndGoOn), r.restore, r.readBack, r.giveUp, r.settle, r.badDay}
 	}
 	for _, stage := range stages {
 		err = stage(ctx)
