@@ -158,6 +158,12 @@ func (r *run) restore(ctx context.Context) error {
 	c := r.cluster
 	controls, host := c.Names("control"), c.Nodes("host")[0]
 	others := append(c.Names("stager"), c.Names("gateway")...)
+	// Staging would otherwise drain while the clients end.
+	if err := c.Partition(c.Names("stager"), c.Names("host"), false); err != nil {
+		return err
+	}
+	u := r.nemesis.user
+	r.pushUntilSaved(ctx, u.repo("alice", "staged"), modelOf(u.newMarker()))
 	before, err := c.Status()
 	if err != nil {
 		return err
@@ -171,7 +177,7 @@ func (r *run) restore(ctx context.Context) error {
 		r.found(violated(Recovers, "the restore failed: %v", err))
 		return nil
 	}
-	if err := errors.Join(c.Revive(controls...), c.Kill(others...), c.Revive(others...)); err != nil {
+	if err := errors.Join(c.Heal(), c.Revive(controls...), c.Kill(others...), c.Revive(others...)); err != nil {
 		return err
 	}
 	r.workload.History.rewind(r.backup)
