@@ -13,7 +13,7 @@ Bringing those changes along would merge files that the pull request's page neve
 
 ## Cost
 
-A pull request that started from a commit which its branch has since given up must be opened again. The search reads up to 1,000 commits of each history. Beyond that, or a squash, it knows only pull requests' commits to be missing.
+A pull request that started from a commit which its branch has since given up must be opened again. The first search had [flaws of its own](merge-misjudged-its-base.md).
 
 ## Test
 

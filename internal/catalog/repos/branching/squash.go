@@ -67,6 +67,7 @@ func (c Squash) squash(tx *catalog.Tx) (gitobj.Oid, error) {
 	head, _ := revisions.CommitByID(tx.View, repo.ID, ref.Commit)
 	next := committing.Append(tx, &repo, c.User, ref.Name, head.WithSameFiles(c.Summary))
 	revisions.InheritUnfinished(tx, repo.ID, head.ID, next.ID)
+	revisions.NoteReplaced(tx, repo.ID, head, next)
 	return next.ID, cmp.Or(committing.CheckMessage(c.Summary, ""), trash.SettleRefs(tx, c.User, c.Repo, "squash"))
 }
 

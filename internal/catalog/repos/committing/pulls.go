@@ -71,10 +71,9 @@ func NotePullCommit(tx *catalog.Tx, repo catalog.RepoID, ref string, c revisions
 // pull requests, the ref keeps their files as a merge would. So their bytes become the owner's, if there is room.
 func AcceptHistory(tx *catalog.Tx, repo repos.Repo, c revisions.Commit) error {
 	for c.Pull != 0 && quotas.HasProposals(tx.View, repo.ID) {
-		d, err := threads.ByNum(tx.View, repo.ID, c.Pull)
-		base, _ := revisions.CommitByID(tx.View, repo.ID, d.Base)
-		if err != nil || base.Seq >= c.Seq || c.Time.Before(d.Created.Truncate(time.Second)) {
-			break // it was made in a pull request of the repository that this one was copied from
+		d, base, ok := PullOf(tx.View, repo.ID, c)
+		if !ok {
+			break
 		}
 		if err := quotas.AcceptCommits(tx, repo.ForQuota(), d); err != nil {
 			return err
@@ -82,4 +81,12 @@ func AcceptHistory(tx *catalog.Tx, repo repos.Repo, c revisions.Commit) error {
 		c = base
 	}
 	return nil
+}
+
+// PullOf returns the pull request that c was made in, and its base. There is none if c was made on a branch, or in a
+// pull request of the repository that this one was copied from.
+func PullOf(v *catalog.View, repo catalog.RepoID, c revisions.Commit) (d threads.Discussion, base revisions.Commit, ok bool) {
+	d, err := threads.ByNum(v, repo, c.Pull)
+	base, _ = revisions.CommitByID(v, repo, d.Base)
+	return d, base, err == nil && base.Seq < c.Seq && !c.Time.Before(d.Created.Truncate(time.Second))
 }

@@ -1,6 +1,7 @@
 package discussions_test
 
 import (
+	"fmt"
 	"testing"
 
 	"granary/internal/catalog"
@@ -36,5 +37,143 @@ func TestAMergeLeavesOutNothingThatItsPullRequestStartedFrom(t *testing.T) {
 		commit("weights", "newer", false, "")
 		catalogtest.Do(r, merge(second))
 		catalogtest.Do(r, merge(apart))
+	}
+}
+
+// history is a repository in which a test makes commits, pull requests, moves and squashes.
+type history struct {
+	*catalogtest.Rig
+	repo catalog.RepoID
+}
+
+// put commits a file, or deletes it if there is no content.
+func (h history) put(c committing.MakeCommit, path, content string) committing.Committed {
+	c.User, c.Repo, c.Summary, c.Changes = h.Admin, h.repo, path, []trees.Change{{Path: path}}
+	if content != "" {
+		c.Changes[0] = h.Put(h.repo, path, trees.Inline, content)
+	}
+	return catalogtest.Do(h.Rig, c)
+}
+
+func (h history) commit(path, content string) string {
+	return h.put(committing.MakeCommit{}, path, content).ID.String()
+}
+
+func (h history) propose(parent, path string) committing.Committed {
+	return h.put(committing.MakeCommit{NewPull: true, Parent: parent}, path, "proposed")
+}
+
+func (h history) move(branch, to string) {
+	catalogtest.Do(h.Rig, branching.SetBranch{User: h.Admin, Repo: h.repo, Name: branch, From: to, Overwrite: true})
+}
+
+func (h history) squash() {
+	catalogtest.Do(h.Rig, branching.Squash{User: h.Admin, Repo: h.repo, Branch: "main", Summary: "squash"})
+}
+
+func (h history) merge(pull committing.Committed) discussions.Merge {
+	return discussions.Merge{User: h.Admin, Repo: h.repo, Num: pull.Pull}
+}
+
+// In each case the last pull request starts from a commit that writes the file at path.
+var startingPoints = map[string]struct {
+	arrived bool
+	prepare func(h history, path string) committing.Committed
+}{
+	"on the branch": {true, func(h history, path string) committing.Committed {
+		h.commit(path, "new")
+		return h.propose("", "weights")
+	}},
+	"rolled back": {false, func(h history, path string) committing.Committed {
+		good := h.commit("log", "good")
+		h.commit(path, "new")
+		defer h.move("main", good)
+		return h.propose("", "weights")
+	}},
+	"squashed and rolled back": {false, func(h history, path string) committing.Committed {
+		h.move("good", "main")
+		h.commit(path, "new")
+		h.squash()
+		defer h.move("main", "good")
+		return h.propose("", "weights")
+	}},
+	"a squash that was taken back": {true, func(h history, path string) committing.Committed {
+		h.move("good", h.commit(path, "new"))
+		h.squash()
+		defer h.move("main", "good")
+		return h.propose("", "weights")
+	}},
+	"on another branch": {false, func(h history, path string) committing.Committed {
+		h.move("dev", "main")
+		return h.propose(h.put(committing.MakeCommit{Rev: "dev"}, path, "new").ID.String(), "weights")
+	}},
+	"only proposed": {false, func(h history, path string) committing.Committed {
+		return h.propose(h.propose("", path).ID.String(), "weights")
+	}},
+	"proposed, and the branch was moved there": {true, func(h history, path string) committing.Committed {
+		h.move("main", h.propose("", path).ID.String())
+		return h.propose("", "weights")
+	}},
+	"merged": {true, func(h history, path string) committing.Committed {
+		first := h.propose("", path)
+		defer catalogtest.Do(h.Rig, h.merge(first))
+		return h.propose(first.ID.String(), "weights")
+	}},
+	"merged and rolled back": {false, func(h history, path string) committing.Committed {
+		good, first := h.commit("log", "good"), h.propose("", path)
+		second := h.propose(first.ID.String(), "weights")
+		catalogtest.Do(h.Rig, h.merge(first))
+		h.move("main", good)
+		return second
+	}},
+}
+
+func TestSquashesDoNotChangeWhetherAPullRequestCanBeMerged(t *testing.T) {
+	for name, start := range startingPoints {
+		for _, path := range []string{"config", "added"} {
+			for _, later := range []string{"", "later"} {
+				for squashes := range 3 {
+					t.Run(fmt.Sprintf("%s/%s/%q/%d", name, path, later, squashes), func(t *testing.T) {
+						h := history{Rig: catalogtest.New(t)}
+						h.repo = h.NewRepo("admin/model")
+						h.commit("config", "old")
+						pull := start.prepare(h, path)
+						if start.arrived || later != "" {
+							h.commit(path, later)
+						}
+						for i := range squashes {
+							h.squash()
+							h.commit("log", fmt.Sprint(i))
+						}
+						h.expect(start.arrived, pull)
+					})
+				}
+			}
+		}
+	}
+}
+
+func TestTheFilesDecideBehindASquashOfAnEarlierVersion(t *testing.T) {
+	for name, start := range startingPoints {
+		t.Run(name, func(t *testing.T) {
+			h := history{Rig: catalogtest.NewAt(t, catalog.V6)}
+			h.repo = h.NewRepo("admin/model")
+			h.commit("config", "old")
+			pull := start.prepare(h, "config")
+			if start.arrived {
+				h.commit("config", "later")
+			}
+			h.squash()
+			catalogtest.Do(h.Rig, catalog.RaiseVersion{To: catalog.V7})
+			h.expect(start.arrived, pull)
+		})
+	}
+}
+
+func (h history) expect(merges bool, pull committing.Committed) {
+	if merges {
+		catalogtest.Do(h.Rig, h.merge(pull))
+	} else {
+		catalogtest.Refuses(h.Rig, catalog.Exists, h.merge(pull))
 	}
 }

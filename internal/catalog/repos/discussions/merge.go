@@ -89,6 +89,9 @@ func (c Merge) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 	}
 	committing.KeepReceipt(tx, c.User, c.Repo, ref.Name, next.ID, changedPaths(diffs))
 	d.Status, d.Merge = threads.Merged, next.ID
+	if tx.Has(catalog.MergesNeedTheirBase) {
+		d.MergeSeq = next.Seq
+	}
 	if c.Comment != "" {
 		if _, err := threads.AddEvent(tx, c.Repo, &d, threads.Event{Type: threads.Commented, Author: author, Text: c.Comment}); err != nil {
 			return gitobj.Oid{}, err

@@ -43,6 +43,8 @@ type Commit struct {
 	// Covered and Excepted are the trees.Coverage of its tree. If Covered is set, any root .gitattributes is Inline.
 	Covered  bool `cbor:",omitzero" since:"2"`
 	Excepted bool `cbor:",omitzero" since:"3"`
+	// Replaces is the Lineage of the commit that was squashed to make this one, or the newest part of it.
+	Replaces []Run `cbor:",omitzero" since:"7"`
 }
 
 // MaxMessage is the most bytes in the message of a commit or a tag.

@@ -37,6 +37,8 @@ type Discussion struct {
 	Target string     `cbor:",omitempty"` // the full name of the branch to merge into
 	Base   gitobj.Oid `cbor:",omitzero"`  // the commit from which the pull request started
 	Merge  gitobj.Oid `cbor:",omitzero"`  // the commit that merged it
+	// MergeSeq is the Seq of that commit, which a squash may have given up since.
+	MergeSeq uint64 `cbor:",omitzero" since:"7"`
 }
 
 // EventType says what happened in a discussion, in the Hub's words.
