@@ -32,7 +32,7 @@ h.copy_files("hf://acme/model/", "hf://admin/copy/")`)
 	for _, err := range uses() {
 		refused(t, err, "only a part of the upload")
 	}
-	m.expect(m.hub.Token, "GET", file, 424, "only a part of the upload")
+	m.expect(m.hub.Token, "GET", file, 502, "only a part of the upload")
 
 	send("rest.bin")
 	for _, err := range uses() {

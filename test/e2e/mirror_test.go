@@ -3,14 +3,13 @@ package e2e
 import (
 	"bytes"
 	"cmp"
-	"errors"
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -36,7 +35,6 @@ type mirroring struct {
 	meddle  atomic.Pointer[func(http.ResponseWriter, *http.Request) (answered bool)]
 	fetched atomic.Int64 // bytes of weights
 	asked   sync.Map     // of paths
-	stalls  atomic.Int64 // how often the hub has given up waiting for the upstream cluster to name a commit
 }
 
 func newMirroring(t *testing.T, flags ...string) *mirroring {
@@ -80,14 +78,6 @@ func newUpstream(t *testing.T) (m *mirroring, flags []string) {
 			http.Redirect(w, r, strings.Replace(uri, "/gpt2/", "/acme/model/", 1), http.StatusTemporaryRedirect)
 		case strings.HasSuffix(uri, ".safetensors"):
 			http.Redirect(w, r, cdn.URL+uri, http.StatusFound)
-		case strings.Contains(uri, "/revision/"):
-			began := time.Now()
-			defer func() {
-				if r.Context().Err() != nil && time.Since(began) > 5*time.Second {
-					m.stalls.Add(1)
-				}
-			}()
-			fallthrough
 		default:
 			proxy.ServeHTTP(w, r)
 		}
@@ -95,25 +85,12 @@ func newUpstream(t *testing.T) (m *mirroring, flags []string) {
 	return m, []string{"--upstream", front.URL, "--upstream-cdn", cdn.Listener.Addr().String()}
 }
 
-// patiently runs a failed client again only if the hub gave up on a stalled upstream during that very run. Wrong bytes get no second try.
-func (m *mirroring) patiently(read func() error) func() error {
-	const failuresLast = 30 * time.Second // in a gateway's memory
-	return func() error {
-		for deadline := time.Now().Add(cluster.Patience); ; time.Sleep(failuresLast) {
-			before := m.stalls.Load()
-			if err := read(); !errors.As(err, new(*exec.ExitError)) || m.stalls.Load() == before || time.Now().After(deadline) {
-				return err
-			}
-		}
-	}
-}
-
 // pull downloads through the last gateway, and checks every file.
 func (m *mirroring) pull(repo string, want *checkpoint.Checkpoint, flags ...string) {
 	m.t.Helper()
 	client := m.hub.Client(cluster.Current)
 	client.Endpoint = m.hub.Gateways()[1]
-	must(m.t, m.patiently(func() error { return download(client, repo, want, flags...) })())
+	must(m.t, download(client, repo, want, flags...))
 }
 
 func (m *mirroring) head(repo string) string {
@@ -219,8 +196,8 @@ func TestACrowdGetsAPublicModelByOneSlowFetch(t *testing.T) {
 	for i, version := range []string{cluster.Current, cluster.V132, cluster.V036} {
 		snapshot, single := m.hub.Client(version), m.hub.Client(version)
 		snapshot.Endpoint, single.Endpoint = m.hub.Gateways()[i%2], m.hub.Gateways()[(i+1)%2]
-		crowd.Go(m.patiently(func() error { return download(snapshot, "gpt2", first) }))
-		crowd.Go(m.patiently(func() error {
+		crowd.Go(func() error { return download(snapshot, "gpt2", first) })
+		crowd.Go(func() error {
 			_, err := single.Python(`import os, sys, huggingface_hub as hub
 name, commit, size = sys.argv[1:]
 told = hub.get_hf_file_metadata(hub.hf_hub_url("gpt2", name))
@@ -231,7 +208,7 @@ assert (info.id, info.sha) == ("gpt2", commit) and info.mirrorChecked, info
 assert not hub.file_exists("gpt2", "absent") and not hub.repo_exists("acme/absent") and not hub.revision_exists("gpt2", "absent")`,
 				weights, pinned, strconv.FormatInt(size, 10))
 			return err
-		}))
+		})
 	}
 	awaitFetch()
 	time.Sleep(mirrors.Lease + 2*time.Second)
@@ -385,6 +362,26 @@ func TestAMirrorNeverGivesAnOldCommitWithoutAWord(t *testing.T) {
 	must(t, err)
 	if commit != m.head("acme/model") && !strings.Contains(warning, "does not answer") {
 		t.Fatalf("the pull got the old commit, and the warning %q", warning)
+	}
+
+	// It does not wait for one whose downloads all fail, at the gateway that imports or at the other.
+	m.comesTo(m.hub.Token, file, 200, "new")
+	commit = m.head("acme/model")
+	m.meddle.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+		fails := strings.HasSuffix(r.URL.Path, "weights.bin")
+		if fails {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		return fails
+	}))
+	m.publish("acme/model", "newer")
+	m.awaitWarning(file, "still being fetched")
+	for _, pull.Endpoint = range m.hub.Gateways() {
+		ctx, cancel := context.WithTimeout(t.Context(), hubcall.Long/2)
+		defer cancel()
+		if got, err := pull.Resolve(ctx, "main"); got != commit || !strings.Contains(warning, "does not answer") {
+			t.Fatalf("the pull got %q, %v, and the warning %q", got, err, warning)
+		}
 	}
 
 	// The upstream is itself a mirror, which is behind.

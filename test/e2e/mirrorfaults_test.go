@@ -65,9 +65,9 @@ func TestAMirrorOutlastsAnUndoAndItsDeletion(t *testing.T) {
 	awaitFetch, release := m.holdWeights()
 	var reader errgroup.Group
 	commit := m.head("acme/model")
-	reader.Go(m.patiently(func() error {
+	reader.Go(func() error {
 		return download(m.hub.Client(cluster.Current), "acme/model", second, "--revision", commit)
-	}))
+	})
 	awaitFetch()
 	runHF(t, owner, "repos", "delete", stored, "--yes")
 	release()
@@ -80,7 +80,7 @@ func TestAGatewayThatFreezesDuringAnImportStillServesItsReaders(t *testing.T) {
 	awaitFetch, release := m.holdWeights()
 	var reader errgroup.Group
 	served := t.TempDir()
-	reader.Go(m.patiently(func() error { return errOf(m.hub.Client(cluster.Current).Pull("acme/model", "--local-dir", served)) }))
+	reader.Go(func() error { return errOf(m.hub.Client(cluster.Current).Pull("acme/model", "--local-dir", served)) })
 	awaitFetch()
 	must(t, m.hub.Pause("gateway-0"))
 	release()
@@ -166,11 +166,11 @@ func TestHAProxyKeepsTheFirstReadersOfAMirrorWaiting(t *testing.T) {
 	var crowd errgroup.Group
 	for _, version := range stockVersions {
 		snapshot, single := proxy.stockClient(version), proxy.stockClient(version)
-		crowd.Go(m.patiently(func() error { return download(snapshot, "gpt2", cp) }))
-		crowd.Go(m.patiently(func() error { return errOf(single.HF("download", "gpt2", cp.Files[0].Name)) }))
+		crowd.Go(func() error { return download(snapshot, "gpt2", cp) })
+		crowd.Go(func() error { return errOf(single.HF("download", "gpt2", cp.Files[0].Name)) })
 	}
 	server := proxy.stockClient(cluster.Current)
-	crowd.Go(m.patiently(func() error { return errOf(server.Pull("acme/model")) }))
+	crowd.Go(func() error { return errOf(server.Pull("acme/model")) })
 	awaitFetch()
 	time.Sleep(12 * time.Second) // longer than the proxy and the client give a HEAD
 	release()

@@ -9,6 +9,11 @@ import (
 const (
 	// AwaitMirror is the query parameter by which a client asks to wait for a mirror's refresh, and not to be given the old commit meanwhile.
 	AwaitMirror = "awaitMirror"
+	// OwnAgent is the User-Agent of Granary's own commands.
+	OwnAgent = "granary-pull"
+	// RefProbe is the query with which they ask about a ref that they can do without. A mirror that lacks the ref and cannot ask
+	// its upstream answers 424, where it tells all others to try again.
+	RefProbe = "expand=sha"
 	// MirrorChecked is the header that says when a mirror's upstream last gave the commit.
 	MirrorChecked = "X-Granary-Mirror-Checked"
 	// MirrorWarning starts the X-Hf-Warning of an answer that may be out of date.

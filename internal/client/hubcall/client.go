@@ -16,6 +16,7 @@ import (
 	"net/http/httptrace"
 	"net/textproto"
 	"net/url"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -45,6 +46,9 @@ const (
 
 var errStalled = errors.New("the hub has gone silent")
 
+// ErrGaveUp is wrapped by the error of a request whose transient failures have outlasted its patience.
+var ErrGaveUp = errors.New("gave up on the hub")
+
 // Client calls a hub about one repository. It is safe for concurrent use.
 type Client struct {
 	Endpoint string
@@ -63,6 +67,7 @@ type Client struct {
 	sent, received atomic.Int64
 	passes         passes
 	lastWarning    atomic.Value
+	underWay       sync.Map // its keys are the *headway of each request
 }
 
 // About returns a client of the same hub for another repository.
@@ -113,12 +118,14 @@ func jsonRequest(method, path string, body any) request {
 // send is Call for any request.
 func (c *Client) send(ctx context.Context, patience time.Duration, r request, read func(*http.Response) error) error {
 	start := time.Now()
+	h, end := c.track()
+	defer end()
 	// Patience is counted from the first failure, since one try on a frozen gateway can take longer than all of it.
 	var firstFailure time.Time
 	longestPause := clock.Doubling(200*time.Millisecond, 4*time.Second)
 	pause := func(failures int) time.Duration { return rand.N(longestPause(failures)) }
 	for range clock.Tries(ctx, clock.Forever, pause) {
-		err := c.try(ctx, r, read)
+		err := c.try(ctx, r, h, read)
 		if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
 			return fmt.Errorf("%w: to trust a private authority, set SSL_CERT_FILE", err)
 		}
@@ -131,17 +138,17 @@ func (c *Client) send(ctx context.Context, patience time.Duration, r request, re
 		if firstFailure.IsZero() {
 			firstFailure = time.Now()
 		} else if time.Since(firstFailure) > patience {
-			return fmt.Errorf("gave up on the hub after %v: %w", time.Since(start).Round(time.Second), err)
+			return fmt.Errorf("%w after %v: %w", ErrGaveUp, time.Since(start).Round(time.Second), err)
 		}
 	}
 	return context.Cause(ctx)
 }
 
 // try sends the request once, and gives up if the hub goes silent.
-func (c *Client) try(ctx context.Context, r request, read func(*http.Response) error) error {
+func (c *Client) try(ctx context.Context, r request, h *headway, read func(*http.Response) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	req := hubapi.Request{Method: r.method, URL: r.signedURL, UserAgent: "granary-pull", Range: r.byteRange, ContentType: r.contentType,
+	req := hubapi.Request{Method: r.method, URL: r.signedURL, UserAgent: hubapi.OwnAgent, Range: r.byteRange, ContentType: r.contentType,
 		Body: r.body, Stream: r.stream, StreamLen: r.streamLen}
 	if r.upload != nil {
 		token, err := r.upload.currentToken(ctx)
@@ -160,7 +167,10 @@ func (c *Client) try(ctx context.Context, r request, read func(*http.Response) e
 		c.sent.Add(int64(n))
 		stall.Reset(silence)
 	}
+	var received int64
 	req.Received = func(n int) {
+		received += int64(n)
+		h.reach(received)
 		c.received.Add(int64(n))
 		stall.Reset(stallLimit)
 	}

@@ -22,22 +22,22 @@ import (
 
 // Resolve returns the id of the commit that a revision names now. If a mirror is fetching a newer one, it waits for that.
 func (c *Client) Resolve(ctx context.Context, revision string) (string, error) {
-	return c.resolve(ctx, Brief, revision)
+	return c.resolve(ctx, Brief, revision, "expand=sha&"+hubapi.AwaitMirror+"=1")
 }
 
 // FindRef is Resolve for a pull that is under way, and for a ref that may not exist. In that case it returns "", as it does
-// if a mirror lacks the ref and cannot ask its upstream.
+// if a mirror lacks the ref and cannot ask its upstream. It does not wait for a mirror's refresh.
 func (c *Client) FindRef(ctx context.Context, ref string) (string, error) {
-	commit, err := c.resolve(ctx, Long, ref)
+	commit, err := c.resolve(ctx, Long, ref, hubapi.RefProbe)
 	if status := hubapi.Status(err); status == http.StatusNotFound || status == http.StatusFailedDependency {
 		return "", nil
 	}
 	return commit, err
 }
 
-func (c *Client) resolve(ctx context.Context, patience time.Duration, revision string) (string, error) {
+func (c *Client) resolve(ctx context.Context, patience time.Duration, revision, query string) (string, error) {
 	var body []byte
-	if err := c.Call(ctx, patience, c.repo().RevisionPath("revision", revision)+"?expand=sha&"+hubapi.AwaitMirror+"=1", nil, readUpTo(maxAnswer, &body)); err != nil {
+	if err := c.Call(ctx, patience, c.repo().RevisionPath("revision", revision)+"?"+query, nil, readUpTo(maxAnswer, &body)); err != nil {
 		return "", err
 	}
 	var info struct{ SHA string }

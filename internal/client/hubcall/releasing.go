@@ -55,7 +55,7 @@ func (c *Client) NextHead(ctx context.Context, revision string, known progress.H
 		ctx, cancel := context.WithTimeoutCause(ctx, progress.Hold+5*time.Second, errStalled)
 		defer cancel()
 		// Another client counts the bytes, since a preview belongs to the pull that opens it.
-		heard <- c.About(c.Type, c.Repo).try(ctx, r, func(resp *http.Response) error {
+		heard <- c.About(c.Type, c.Repo).try(ctx, r, &headway{}, func(resp *http.Response) error {
 			body := bufio.NewReader(io.LimitReader(resp.Body, maxAnswer))
 			line, err := body.ReadBytes('\n')
 			if err != nil && !errors.Is(err, io.EOF) {

@@ -67,7 +67,7 @@ func preventFallback(w http.ResponseWriter, r *http.Request, e *Error) *Error {
 	switch {
 	case e.temporary(), e.Status == http.StatusFailedDependency && !lookup.Downloading && lookup.mustEndDownload(r, e):
 		// That a mirror's upstream has failed does not show that a file is missing, and this lookup may be asking just that.
-		if e.temporary() {
+		if e.temporary() && e.Status != http.StatusBadGateway { // A mirror has done the waiting for its upstream already.
 			_ = clock.Sleep(r.Context(), time.Until(arrival(r).Add(turnTime))) // it ends early only if the client has left
 		}
 		lookup.askAgain(w, r)

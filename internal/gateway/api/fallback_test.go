@@ -80,6 +80,16 @@ func TestAFailureOfTheUpstreamNeverSaysThatAFileIsMissing(t *testing.T) {
 	})
 }
 
+func TestALookupDoesNotWaitAgainForAnUpstreamThatIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		got := serveOnce(refusing(Errorf(http.StatusBadGateway, "the upstream hub does not answer")), "HEAD /a/b/resolve/main/x", newDownload...)
+		if got.StatusCode != http.StatusTemporaryRedirect || got.Header.Get("X-Error-Code") != "" || time.Since(began) > 0 {
+			t.Errorf("%s %v after %v", got.Status, got.Header, time.Since(began))
+		}
+	})
+}
+
 func TestAllTheWaitsOfAHeadShareOneTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()

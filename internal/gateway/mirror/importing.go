@@ -3,6 +3,7 @@ package mirror
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -35,8 +36,6 @@ const (
 	// maxSmallFile is the largest file that the upstream may keep outside LFS, since such a file is read whole.
 	maxSmallFile = 32 << 20
 
-	// askingLimit bounds one question to the upstream about a revision.
-	askingLimit = 10 * time.Second
 	// turnPoll is how often a gateway looks whether another's import has ended.
 	turnPoll = 250 * time.Millisecond
 )
@@ -44,34 +43,38 @@ const (
 // errUpstreamIsBehind ends a fetch that has brought what the upstream has.
 var errUpstreamIsBehind = api.Errorf(http.StatusFailedDependency, "that hub is itself a mirror, and says that its copy may be out of date")
 
-// bring makes the copy of a target as new as the upstream's. Only one gateway at a time imports into a mirror. The others
-// wait for their turn, and usually find that nothing is left to do.
-func (s *Server) bring(ctx context.Context, as account, t target, log *slog.Logger) (err error) {
-	defer func() {
-		if err != nil && ctx.Err() != nil {
-			err = errInterrupted
-		}
-	}()
-	job := &importer.Job{
+// newJob returns a job that copies from the target's repository at the upstream to its mirror.
+func (s *Server) newJob(as account, t target) *importer.Job {
+	return &importer.Job{
 		From: &hubcall.Client{Endpoint: strings.TrimRight(s.cfg.Upstream, "/"), HTTP: s.upstream, Type: string(t.kind), Repo: t.name,
 			Token: func() string { return "" }},
 		To: &hubcall.Client{Endpoint: "http://gateway.invalid", HTTP: s.inside.client, Type: string(t.kind), Repo: t.storedBy(as.Name),
 			Token: func() string { return as.token }},
 		Transfers: s.transfers,
 	}
+}
+
+// bring makes the copy of a target as new as the upstream's. Only one gateway at a time imports into a mirror. The others
+// wait for their turn, and usually find that nothing is left to do.
+func (s *Server) bring(ctx context.Context, as account, t target, f *fetch, log *slog.Logger) (err error) {
+	defer func() {
+		if err != nil && ctx.Err() != nil {
+			err = errInterrupted
+		}
+	}()
 	// have is read before the upstream is asked, so whatever it holds is no newer than the answer.
 	have, err := s.look(ctx, as, t)
 	if err != nil {
 		return err
 	}
-	said, err := ask(ctx, job.From, t)
+	said, err := ask(ctx, f.job.From, t)
 	if err != nil {
 		return err
 	}
 	if have.found && !have.astray && have.rev.Commit == oid(said.SHA) {
 		err = s.note(ctx, as, have, have.rev, said)
 	} else {
-		err = s.copyInTurn(ctx, as, t, have, job, log)
+		err = s.copyInTurn(ctx, as, t, have, f, log)
 	}
 	if err == nil && said.Behind.Warning != "" {
 		return errUpstreamIsBehind
@@ -80,20 +83,22 @@ func (s *Server) bring(ctx context.Context, as account, t target, log *slog.Logg
 }
 
 // copyInTurn imports a target once this gateway has the turn, unless another has done so since have was read.
-func (s *Server) copyInTurn(ctx context.Context, as account, t target, have holding, job *importer.Job, log *slog.Logger) (err error) {
+func (s *Server) copyInTurn(ctx context.Context, as account, t target, have holding, f *fetch, log *slog.Logger) (err error) {
+	job := f.job
 	claim := mirrors.Claim{User: as.ID, Importer: rand.Uint64() | 1}
 	for checked := have.rev.Checked; ; {
 		if have, err = s.look(ctx, as, t); err != nil || have.found && (t.branch() == "" || !have.rev.Checked.Equal(checked)) {
 			return err
 		}
 		claim.Repo = have.repo
+		f.behindStuck.Store(have.Busy(clock.Now()) && have.Stuck)
 		if have.repo == 0 {
 			if err := job.To.CreatePublicRepo(ctx); err != nil && hubapi.Status(err) != http.StatusConflict {
 				return failure(t, err)
 			}
 		} else if !have.Busy(clock.Now()) {
 			if _, err := remote.Do(ctx, s.auth.Cluster, claim); err == nil {
-				return s.inTurn(ctx, claim, func(ctx context.Context) error { return s.copyRevision(ctx, as, t, job, log) })
+				return s.inTurn(ctx, claim, job, func(ctx context.Context) error { return s.copyRevision(ctx, as, t, job, log) })
 			} else if !isNoTurn(err) {
 				return err
 			}
@@ -110,10 +115,12 @@ func isNoTurn(err error) bool {
 }
 
 // inTurn renews a claim while work runs, and then gives it up. The work is cancelled if another gateway takes the turn.
-func (s *Server) inTurn(ctx context.Context, claim mirrors.Claim, work func(context.Context) error) error {
+func (s *Server) inTurn(ctx context.Context, claim mirrors.Claim, job *importer.Job, work func(context.Context) error) error {
 	turn, end := context.WithCancel(ctx)
 	renews := func() bool {
-		_, err := remote.Do(turn, s.auth.Cluster, claim)
+		renewal := claim
+		renewal.Stuck = isStuck(job) && s.auth.Cluster.Has(catalog.MirrorsShareTrouble)
+		_, err := remote.Do(turn, s.auth.Cluster, renewal)
 		return turn.Err() == nil && !isNoTurn(err)
 	}
 	renewed := make(chan struct{})
@@ -210,8 +217,6 @@ func (s *Server) note(ctx context.Context, as account, have holding, now mirrors
 
 // ask describes the commit that the upstream has for a target, if anybody may read it there.
 func ask(ctx context.Context, upstream *hubcall.Client, t target) (none hubcall.Description, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, askingLimit)
-	defer cancel()
 	d, err := upstream.Describe(ctx, t.rev)
 	switch status := hubapi.Status(err); {
 	case err == nil && d.Restricted() || status == http.StatusForbidden:
@@ -220,15 +225,15 @@ func ask(ctx context.Context, upstream *hubcall.Client, t target) (none hubcall.
 	case err == nil && gitobj.IsOid(t.rev) && d.SHA != t.rev:
 		return none, failure(t, fmt.Errorf("it answers for the commit %s with %s", t.rev, d.SHA))
 	case err == nil && !gitobj.IsOid(t.rev) && d.Unfinished != "":
-		return none, failure(t, d.CheckFinished())
+		return none, notCopied(http.StatusBadGateway, t, d.CheckFinished())
 	case err == nil:
 		return d, nil
 	case status == http.StatusNotFound && hubapi.Code(err) == "RevisionNotFound":
 		return none, revisions.NoRevision(t.rev)
 	case status == http.StatusNotFound || status == http.StatusUnauthorized:
 		return none, catalog.Refuse(repos.RepoNotFound, "Repository not found, here or among the upstream hub's public ones")
-	case hubapi.Transient(err):
-		return none, api.Errorf(http.StatusFailedDependency, "the upstream hub does not answer")
+	case errors.Is(err, hubcall.ErrGaveUp):
+		return none, errNoAnswer
 	}
 	return none, failure(t, err)
 }
@@ -236,7 +241,16 @@ func ask(ctx context.Context, upstream *hubcall.Client, t target) (none hubcall.
 // oid decodes a commit id whose form has been checked.
 func oid(text string) gitobj.Oid { return gitobj.Oid(must.Get(hex.DecodeString(text))) }
 
-// failure words an error of an import. The importer has been patient already, so the client is not told to try again.
+// failure words an error of an import. The client is told to try again if the cause may pass by itself.
 func failure(t target, err error) error {
-	return api.Errorf(http.StatusFailedDependency, "%s at %s could not be copied from the upstream hub: %.500v", t.name, t.rev, err)
+	if errors.Is(err, remote.ErrUnavailable) {
+		return err
+	} else if errors.Is(err, hubcall.ErrGaveUp) {
+		return notCopied(http.StatusBadGateway, t, err)
+	}
+	return notCopied(http.StatusFailedDependency, t, err)
+}
+
+func notCopied(status int, t target, err error) error {
+	return api.Errorf(status, "%s at %s could not be copied from the upstream hub: %.500v", t.name, t.rev, err)
 }

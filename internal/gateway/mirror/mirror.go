@@ -223,7 +223,7 @@ func (s *Server) find(w http.ResponseWriter, r *http.Request, asked request, m *
 		refresh := s.start(as, asked.target, caller)
 		if !r.URL.Query().Has(hubapi.AwaitMirror) {
 			behind = refresh.awaitBriefly(r.Context())
-		} else if behind = refresh.await(w, r); errors.Is(behind, errInterrupted) {
+		} else if behind = refresh.awaitUnless(w, r, refresh.isStuck); errors.Is(behind, errInterrupted) {
 			return behind
 		} else {
 			m.Waited, r = true, api.Arrive(r)
@@ -239,7 +239,7 @@ func (s *Server) find(w http.ResponseWriter, r *http.Request, asked request, m *
 		return repos.ErrNoRepo
 	default:
 		m.Waited = true
-		if behind = s.start(as, asked.target, caller).await(w, r); behind != nil && !errors.Is(behind, errUpstreamIsBehind) {
+		if behind = s.start(as, asked.target, caller).awaitFirst(w, r); behind != nil && !errors.Is(behind, errUpstreamIsBehind) {
 			return behind
 		}
 		if have, err = s.lookAgain(api.Arrive(r), as, asked.target); err != nil {

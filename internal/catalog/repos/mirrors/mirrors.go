@@ -33,6 +33,7 @@ type Mirror struct {
 	Revisions []Revision // the one that was checked last comes last
 	Importer  uint64     // a number that the import which has the turn chose, or zero
 	Claimed   time.Time
+	Stuck     bool `cbor:",omitzero" since:"7"` // as in the last Claim
 }
 
 // Revision is a branch or a tag of the upstream.
@@ -102,6 +103,8 @@ type Claim struct {
 	Repo     catalog.RepoID
 	Importer uint64
 	Done     bool
+	// Stuck says that the import is getting no answers from the upstream, so that nobody with an older copy should wait for it.
+	Stuck bool `cbor:",omitzero" since:"7"`
 }
 
 // Apply implements Command.
@@ -110,7 +113,7 @@ func (c Claim) Apply(tx *catalog.Tx) (struct{}, error) {
 		if m.Importer != c.Importer && m.Busy(tx.Now) {
 			return catalog.Refuse(catalog.Exists, "another import of this mirror is running")
 		}
-		m.Importer, m.Claimed = c.Importer, tx.Now
+		m.Importer, m.Claimed, m.Stuck = c.Importer, tx.Now, c.Stuck
 		if c.Done {
 			m.Importer = 0
 		}
