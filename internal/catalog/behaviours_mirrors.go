@@ -3,4 +3,6 @@ package catalog
 const (
 	// MirrorsShareTrouble lets the gateway that imports into a mirror tell the others that the upstream is failing: see mirrors.Claim.
 	MirrorsShareTrouble = V7
+	// LossIsToldFromAbsence lets a query ask for only the files that stay lost when every node is back: see files.LostFiles.
+	LossIsToldFromAbsence = V7
 )

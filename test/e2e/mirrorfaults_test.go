@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"net/http"
@@ -190,5 +191,36 @@ func TestHAProxyKeepsTheFirstReadersOfAMirrorWaiting(t *testing.T) {
 		if resp.StatusCode != http.StatusTemporaryRedirect {
 			t.Errorf("with no gateway, %s gives %s", path, resp.Status)
 		}
+	}
+}
+
+func TestImportsAndMirrorsHealTheirLostFiles(t *testing.T) {
+	m := newMirroring(t, "--hosts=30", "--mirror-refresh=1s")
+	c, names := m.hub, []string{"acme/imported", "acme/named", "acme/pinned"}
+	files := map[string]contents{}
+	for i, name := range names {
+		files[name] = contents{"weights.bin": noise(byte(i), 100_000), "vocab.txt": bytes.Repeat([]byte(name+"\n"), 2000)}
+		files[name].publish(t, m.upstream, name)
+	}
+	revisions := map[string]string{"acme/named": "main", "acme/pinned": m.head("acme/pinned")}
+	use := func() {
+		granary(t, c, "import", "acme/imported", "--from", m.upstream.Endpoint, "--to", "admin/imported")
+		for name, revision := range revisions {
+			m.comesTo(c.Token, "/api/models/"+name+"/revision/"+revision, 200, `"sha"`)
+		}
+	}
+	use()
+	await(t, c, cluster.Whole)
+	must(t, c.Sim("drop-caches"))
+	must(t, c.Wipe(c.Names("host")...))
+	must(t, c.Revive("host"))
+	await(t, c, func(s cluster.Status) bool { return s.Bundles.Lost == s.Bundles.Placed })
+
+	eventually(t, "no file is lost", func() bool {
+		use()
+		return errOf(c.Granary("fsck")) == nil
+	})
+	for path, want := range files["acme/pinned"] {
+		m.expect(c.Token, "GET", "/acme/pinned/resolve/"+revisions["acme/pinned"]+"/"+path, 200, string(want))
 	}
 }

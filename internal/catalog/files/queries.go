@@ -156,13 +156,18 @@ func distinct(sums []catalog.SHA256) iter.Seq[catalog.SHA256] {
 type LostFiles struct {
 	Repo    catalog.RepoID
 	SHA256s []catalog.SHA256
+	// ForGood leaves out the files that can be read once the nodes that are down return.
+	ForGood bool `cbor:",omitzero" since:"7"`
 }
 
 // Run answers with the files that are lost.
 func (q LostFiles) Run(v *catalog.View) (map[catalog.SHA256]bool, error) {
-	lost := map[catalog.SHA256]bool{}
+	lost, needed := map[catalog.SHA256]bool{}, storage.ToRead
+	if q.ForGood {
+		needed = storage.OutOfReach
+	}
 	for sum := range distinct(q.SHA256s) {
-		if recipe, _ := recipes.Get(v, Key(q.Repo, sum)); !storage.AllStand(v, recipe.Bundles, storage.ToRead) {
+		if recipe, _ := recipes.Get(v, Key(q.Repo, sum)); !storage.AllStand(v, recipe.Bundles, needed) {
 			lost[sum] = true
 		}
 	}

@@ -2,6 +2,9 @@ package hubapi
 
 import "regexp"
 
+// MaxLostFiles is the most files of which one request may ask whether they are lost.
+const MaxLostFiles = 64
+
 // ImportSummary is the summary of each commit that copies a commit of another hub's repository.
 func ImportSummary(repo, commit string) string { return "Import " + repo + " at " + commit }
 

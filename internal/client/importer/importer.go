@@ -17,6 +17,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -42,7 +43,8 @@ type Job struct {
 	// Admit, if set, is given the files that a commit needs before any is fetched, and may refuse them.
 	Admit func(context.Context, []hubapi.File) error
 
-	copied atomic.Int64
+	copied   atomic.Int64
+	lookedAt sync.Map // its keys are the SHA-256s of which Lost has asked
 }
 
 // Result says how much of its source a repository has after a Job.
@@ -137,7 +139,11 @@ func (j *Job) copyCommits(ctx context.Context, want selection, have hubcall.Refs
 			err = j.checkImported(ctx, source)
 		}
 		if err == nil {
-			copies[source], unanswered = have.Tags[refname.ImportedTag(source)], 0
+			copies[source] = have.Tags[refname.ImportedTag(source)]
+			err = j.healCopy(ctx, source)
+		}
+		if err == nil {
+			unanswered = 0
 			continue
 		}
 		if WasOvertaken(err) {

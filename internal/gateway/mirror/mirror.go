@@ -42,8 +42,8 @@ type Server struct {
 	upstream *http.Client
 	inside   *pipeListener // leads to routes
 
-	transfers, memory *semaphore.Weighted
-	localOwners       sync.Map // of names in lower case; accounts are never deleted or renamed
+	transfers, memory, lossChecks *semaphore.Weighted
+	localOwners                   sync.Map // of names in lower case; accounts are never deleted or renamed
 
 	life  context.Context // of the fetches, which outlast the requests that start them
 	stop  context.CancelFunc
@@ -52,14 +52,15 @@ type Server struct {
 	mu      sync.Mutex
 	fetches map[target]*fetch
 	noting  map[catalog.RepoID]bool // see noteUse
+	healing map[target]bool         // see healInBackground
 }
 
 // New returns a Server that stands in front of routes.
 func New(cfg Config, auth *api.Auth, routes http.Handler) (*Server, error) {
 	upstream, err := cfg.client()
 	s := &Server{cfg: cfg, auth: auth, routes: routes, upstream: upstream, inside: newPipeListener(),
-		fetches: map[target]*fetch{}, noting: map[catalog.RepoID]bool{},
-		transfers: semaphore.NewWeighted(transfers), memory: semaphore.NewWeighted(importsMemory)}
+		fetches: map[target]*fetch{}, noting: map[catalog.RepoID]bool{}, healing: map[target]bool{},
+		transfers: semaphore.NewWeighted(transfers), memory: semaphore.NewWeighted(importsMemory), lossChecks: semaphore.NewWeighted(lossChecks)}
 	s.life, s.stop = context.WithCancel(context.Background())
 	return s, err
 }
@@ -251,6 +252,9 @@ func (s *Server) find(w http.ResponseWriter, r *http.Request, asked request, m *
 	if clock.Now().Sub(have.Used) > s.cfg.useGrain() {
 		s.noteUse(as, have.repo)
 	}
+	if have.source != "" && noFetch == nil {
+		s.healInBackground(as, have.repo, target{asked.kind, asked.name, have.source})
+	}
 	m.Stored = asked.storedBy(as.Name)
 	if have.rev.Name != "" {
 		m.Branch, m.Revision = asked.branch(), have.rev
@@ -269,6 +273,8 @@ type holding struct {
 	repo  catalog.RepoID // zero if there is no mirror
 	found bool           // the revision can be served
 	rev   mirrors.Revision
+	// source is the upstream's id for the commit, unless the target names that by its id or its tag here.
+	source string
 	// astray says that rev's branch is not at its copy, as when an import has moved it and has died before recording that.
 	astray bool
 }
@@ -294,11 +300,15 @@ func (s *Server) look(ctx context.Context, as account, t target) (h holding, _ e
 	case gitobj.IsOid(t.rev) || t.isOwnTag(): // An id is the upstream's, or a copy's from a link in an earlier answer.
 		if commit, err := remote.Fresh(ctx, s.auth.Cluster, revisions.Resolve{Repo: repo.ID, Rev: t.rev}); catalog.CodeOf(err) == "" {
 			h.found = commit.Author == as.Name // A gateway with no upstream takes anybody's pull request.
+			if h.found && gitobj.IsOid(t.rev) && commit.ID.String() != t.rev {
+				h.source = t.rev
+			}
 			return h, err
 		}
 	default:
 		h.rev, h.found = h.Revision(t.rev)
 		if h.found {
+			h.source = h.rev.Commit.String()
 			head, err := remote.Fresh(ctx, s.auth.Cluster, revisions.Resolve{Repo: repo.ID, Rev: t.branch()})
 			h.astray = head.ID != h.rev.Copy
 			if catalog.CodeOf(err) == "" {

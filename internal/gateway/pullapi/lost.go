@@ -1,10 +1,12 @@
 package pullapi
 
 import (
+	"net/http"
 	"strconv"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
+	"granary/internal/client/hubapi"
 	"granary/internal/gateway/api"
 )
 
@@ -20,4 +22,30 @@ func (c *call) lost() error {
 		return err
 	}
 	return c.reply(strconv.AppendBool(nil, lost[sum]))
+}
+
+// lostForGood answers which of some files only a new upload can bring back. An import then sends them again.
+func (c *call) lostForGood() error {
+	asked := c.Request.URL.Query()["sha256"]
+	if len(asked) > hubapi.MaxLostFiles {
+		return api.Invalid("ask about at most %d files at a time", hubapi.MaxLostFiles)
+	}
+	// Until an upgrade has ended, files that are only out of reach count too. Sending those again does no harm.
+	q := files.LostFiles{Repo: c.repo.ID, ForGood: c.Cluster.Has(catalog.LossIsToldFromAbsence)}
+	for _, text := range asked {
+		sum, err := api.ParseSHA256(text)
+		if err != nil {
+			return err
+		}
+		q.SHA256s = append(q.SHA256s, sum)
+	}
+	lost, err := api.Read(c.Lookup, q)
+	if err != nil {
+		return err
+	}
+	answer := map[string]bool{}
+	for sum := range lost {
+		answer[sum.String()] = true
+	}
+	return api.JSON(c.w, http.StatusOK, answer)
 }

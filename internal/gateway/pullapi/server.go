@@ -52,6 +52,7 @@ func (s *Server) Register(mux api.Router) {
 	mux.Handle("GET "+Prefix+"/marks/{file}/{bundle}", s.route((*call).fingerprints))
 	mux.Handle("GET "+Prefix+"/had/{commit}", s.route((*call).had))
 	mux.Handle("GET "+Prefix+"/lost/{file}", s.route((*call).lost))
+	mux.Handle("GET "+Prefix+"/lost", s.route((*call).lostForGood))
 }
 
 // call is a request by someone who may read the repository that it names.
