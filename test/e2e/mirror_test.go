@@ -398,6 +398,23 @@ func TestAMirrorNeverGivesAnOldCommitWithoutAWord(t *testing.T) {
 	}
 }
 
+func TestAMirrorIsChargedOnlyForTheFilesThatItLacks(t *testing.T) {
+	m := newMirroring(t, "--hosts=30", "--mirror-refresh=1s")
+	version := func(seed byte) contents {
+		return contents{"weights.bin": noise(seed, 400_000), "vocab.txt": bytes.Repeat([]byte{'a' + seed}, 400_000)}
+	}
+	granary(t, m.hub, "quota", "mirror", "1700kB")
+	// The middle two are read by their ids. The last has the regular file of main's copy, and the weights of an earlier import.
+	for i, files := range []contents{version(1), version(2), version(2).with(contents{"weights.bin": version(1)["weights.bin"]}), version(1).with(contents{"weights.bin": version(2)["weights.bin"]})} {
+		files.with(contents{"step.txt": []byte{'0' + byte(i)}}).publish(t, m.upstream, "acme/model")
+		revision := "main"
+		if i == 1 || i == 2 {
+			revision = m.head("acme/model")
+		}
+		m.comesTo(m.hub.Token, "/acme/model/resolve/"+revision+"/step.txt", 200, strconv.Itoa(i))
+	}
+}
+
 func TestAMirrorGoesOnlyWhenUnused(t *testing.T) {
 	const unused = 8 * time.Second
 	m := newMirroring(t, "--mirror-unused", unused.String())

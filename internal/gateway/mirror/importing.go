@@ -8,12 +8,14 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/largefiles"
 	"granary/internal/catalog/repos/mirrors"
 	"granary/internal/catalog/repos/quotas"
 	"granary/internal/catalog/repos/revisions"
@@ -163,7 +165,10 @@ func (s *Server) copyRevision(ctx context.Context, as account, t target, job *im
 	defer func() { s.memory.Release(reserved) }()
 	job.Admit = func(ctx context.Context, files []hubapi.File) (err error) {
 		log.Info("mirroring", "commit", commit, "files", len(files))
-		reserved, err = s.admit(ctx, as, files)
+		held, err := s.held(ctx, have, job, files)
+		if err == nil {
+			reserved, err = s.admit(ctx, as, files, held)
+		}
 		return err
 	}
 	copied, err := job.Mirror(ctx, commit.String(), t.branch())
@@ -177,9 +182,42 @@ func (s *Server) copyRevision(ctx context.Context, as account, t target, job *im
 	return s.note(ctx, as, have, mirrors.Revision{Name: t.rev, Commit: commit, Copy: oid(copied)}, said)
 }
 
-// admit refuses files that the quota has no room for, before any is fetched. It then waits for the memory that their
-// import needs, and returns how much that is.
-func (s *Server) admit(ctx context.Context, as account, files []hubapi.File) (memory int64, _ error) {
+// held returns a set that has the ETags of the files which the mirror holds already. The importer asks for all that differs from
+// its last import, which may have been of another revision. Regular files are listed by git's id, which the catalog
+// cannot look up, so they are sought only in the revision's present copy.
+func (s *Server) held(ctx context.Context, have holding, job *importer.Job, files []hubapi.File) (map[string]bool, error) {
+	held := map[string]bool{}
+	if have.rev.Name != "" {
+		present, err := job.To.Files(ctx, have.rev.Copy.String())
+		if err != nil && hubapi.Status(err) != http.StatusNotFound { // The mirror's owner may have squashed it.
+			return nil, err
+		}
+		for _, f := range present {
+			held[f.ETag()] = true
+		}
+	}
+	var sums []catalog.SHA256
+	for _, f := range files {
+		if f.Large && !held[f.ETag()] {
+			sums = append(sums, must.Get(api.ParseSHA256(f.SHA256))) // the listing's form has been checked
+		}
+	}
+	for some := range slices.Chunk(sums, largefiles.MaxLargeFiles) {
+		found, err := remote.Read(ctx, s.auth.Cluster, largefiles.GetLargeFiles{Repo: have.repo, SHA256s: some})
+		if err != nil {
+			return nil, err
+		}
+		for _, f := range found {
+			held[f.SHA256.String()] = true
+		}
+	}
+	return held, nil
+}
+
+// admit refuses files that the quota has no room for, before any is fetched. Those that are held cost nothing, and it adds the others
+// to that set, since the quota counts equal files once. It then waits for the memory that their import
+// needs, and returns how much that is.
+func (s *Server) admit(ctx context.Context, as account, files []hubapi.File, held map[string]bool) (memory int64, _ error) {
 	quota, err := remote.Fresh(ctx, s.auth.Cluster, quotas.GetQuota{Owner: as.ID})
 	if err != nil {
 		return 0, err
@@ -193,7 +231,9 @@ func (s *Server) admit(ctx context.Context, as account, files []hubapi.File) (me
 		} else if !f.Large {
 			small += f.Size
 		}
-		total += min(f.Size, quota.Limit+1)
+		if !held[f.ETag()] {
+			total, held[f.ETag()] = total+min(f.Size, quota.Limit+1), true
+		}
 		if quota.Admit(total) != nil {
 			return 0, fmt.Errorf("the quota of %s has no room for it: an operator can raise that, or delete other mirrors with that account's token", as.Name)
 		}
