@@ -7,6 +7,8 @@ import (
 	"path"
 	"slices"
 
+	"golang.org/x/sync/semaphore"
+
 	"granary/internal/client/hubapi"
 	"granary/internal/client/hubcall"
 	"granary/internal/format/gitobj"
@@ -147,7 +149,7 @@ func (j *Job) ranges(source string, f hubapi.File) hubcall.RangeSource {
 		if to-from > maxRequestBytes {
 			return fmt.Errorf("%d bytes are too many for one request", to-from)
 		}
-		if err := j.Transfers.Acquire(ctx, 1); err != nil {
+		if err := j.awaitTransfer(ctx); err != nil {
 			return err
 		}
 		defer j.Transfers.Release(1)
@@ -158,4 +160,15 @@ func (j *Job) ranges(source string, f hubapi.File) hubcall.RangeSource {
 		j.copied.Add(to - from)
 		return use(data)
 	}
+}
+
+// awaitTransfer takes one of j.Transfers. Only one part of each job queues for them at a time, so the jobs that share them
+// take turns, and a small one does not wait behind all the parts of a large one.
+func (j *Job) awaitTransfer(ctx context.Context) error {
+	j.makePlace.Do(func() { j.place = semaphore.NewWeighted(1) })
+	if err := j.place.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer j.place.Release(1)
+	return j.Transfers.Acquire(ctx, 1)
 }

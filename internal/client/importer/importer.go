@@ -43,8 +43,10 @@ type Job struct {
 	// Admit, if set, is given the files that a commit needs before any is fetched, and may refuse them.
 	Admit func(context.Context, []hubapi.File) error
 
-	copied   atomic.Int64
-	lookedAt sync.Map // its keys are the SHA-256s of which Lost has asked
+	copied    atomic.Int64
+	lookedAt  sync.Map            // its keys are the SHA-256s of which Lost has asked
+	place     *semaphore.Weighted // in the queue for Transfers
+	makePlace sync.Once
 }
 
 // Result says how much of its source a repository has after a Job.
