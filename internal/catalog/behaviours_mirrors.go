@@ -5,4 +5,6 @@ const (
 	MirrorsShareTrouble = V7
 	// LossIsToldFromAbsence lets a query ask for only the files that stay lost when every node is back: see files.LostFiles.
 	LossIsToldFromAbsence = V7
+	// MirrorsKeepTheirRevisions has a mirror remember every branch and tag that was read, for as long as its deletion can be undone.
+	MirrorsKeepTheirRevisions = V7
 )

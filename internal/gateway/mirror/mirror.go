@@ -291,7 +291,11 @@ func (s *Server) look(ctx context.Context, as account, t target) (h holding, _ e
 		return h, api.Errorf(http.StatusForbidden, "the mirror of %s is private, as after a restore: an operator must make %s public again", t.name, repo.DisplayName())
 	}
 	h.repo = repo.ID
-	if h.Mirror, err = remote.Fresh(ctx, s.auth.Cluster, mirrors.Get{Repo: repo.ID}); err != nil {
+	get := mirrors.Get{Repo: repo.ID}
+	if t.branch() != "" && s.auth.Cluster.Has(catalog.MirrorsKeepTheirRevisions) {
+		get.Rev = t.rev
+	}
+	if h.Mirror, err = remote.Fresh(ctx, s.auth.Cluster, get); err != nil {
 		return h, err
 	}
 	switch {

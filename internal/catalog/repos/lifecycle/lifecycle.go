@@ -11,6 +11,7 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/freshness"
+	"granary/internal/catalog/repos/mirrors"
 	"granary/internal/catalog/repos/policies"
 	"granary/internal/catalog/repos/quotas"
 	"granary/internal/catalog/repos/revisions"
@@ -200,5 +201,6 @@ func Republish(tx *catalog.Tx, repo *repos.Repo) {
 	for _, name := range repo.Former {
 		repos.BindName(tx, *repo, name)
 	}
+	mirrors.NoteUndeleted(tx, repo.ID)
 	publish(tx, *repo)
 }

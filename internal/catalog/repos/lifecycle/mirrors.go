@@ -6,11 +6,13 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/mirrors"
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/format/refname"
 )
 
 func init() { catalog.RegisterCommand(catalog.V6, "DropMirror", DropMirror{}) }
 
-// DropMirror deletes a mirror, unless it has been used since the given time. If the repository is gone already,
+// DropMirror deletes a mirror, unless it has been used since the given time. If the repository is gone for good,
 // or is no longer one of User's mirrors, it only forgets it.
 type DropMirror struct {
 	User  catalog.UserID
@@ -24,11 +26,25 @@ func (DropMirror) ChangesRepoNames() {}
 // Apply reports whether it deleted a repository.
 func (c DropMirror) Apply(tx *catalog.Tx) (deleted bool, _ error) {
 	stays := tx.Has(catalog.MirrorsKeepTheirNames) && !c.isUsersMirror(tx.View)
-	if !mirrors.ForgetIfUnused(tx, c.Repo, c.Since) || stays || !repos.Exists(tx.View, c.Repo) {
+	if !mirrors.IsUnused(tx, c.Repo, c.Since) {
+		return false, nil
+	}
+	if !tx.Has(catalog.MirrorsKeepTheirRevisions) || !c.mayComeBack(tx.View, stays) {
+		mirrors.Forget(tx, c.Repo)
+	}
+	if stays || !repos.Exists(tx.View, c.Repo) {
 		return false, nil
 	}
 	_, err := c.deletion().Apply(tx)
 	return err == nil, err
+}
+
+// mayComeBack reports whether the repository is about to be deleted, or has been and is not erased yet. An undelete then needs the mirror's row.
+func (c DropMirror) mayComeBack(v *catalog.View, stays bool) bool {
+	if repos.Exists(v, c.Repo) {
+		return !stays
+	}
+	return revisions.HasRef(v, c.Repo, refname.MainRef)
 }
 
 func (c DropMirror) isUsersMirror(v *catalog.View) bool {

@@ -6,6 +6,7 @@ import (
 	"granary/internal/catalog/repos/buckets"
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/largefiles"
+	"granary/internal/catalog/repos/mirrors"
 	"granary/internal/catalog/repos/objects"
 	"granary/internal/catalog/repos/parts"
 	"granary/internal/catalog/repos/policies"
@@ -39,7 +40,7 @@ var erasers = []func(*catalog.Tx, catalog.RepoID) (more bool){
 	eraseFiles, revisions.Erase, trees.Erase, objects.EraseCounts, largefiles.EraseRows, threads.Erase,
 	objects.EraseCopyQueue, largefiles.EraseRemovals, policies.Erase, releasing.Erase, files.EraseUserPurges, committing.EraseSentCommits, quotas.Erase,
 	largefiles.EraseSearch, trash.Erase, committing.EraseSentFiles, parts.Erase, buckets.Erase, files.EraseOtherHashes, files.EraseHolds,
-	webhooks.Erase, committing.EraseAnnouncements,
+	webhooks.Erase, committing.EraseAnnouncements, mirrors.Erase,
 }
 
 // eraseRepo deletes the rows of a repository that is gone for good until the step is spent, and reports whether any may be left.

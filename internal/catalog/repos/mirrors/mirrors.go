@@ -19,7 +19,7 @@ const (
 	// Lease is how long an import keeps its turn after it last claimed it. It outlasts a slow election, since an import
 	// that loses its turn also loses the part of each file that it has fetched.
 	Lease = 30 * time.Second
-	// maxRevisions bounds the branches and tags that a mirror remembers. The one that was checked longest ago gives way.
+	// maxRevisions bounds the branches and tags in a mirror's row. The one that was checked longest ago moves to olderRevisions.
 	maxRevisions = 256
 	// MaxRevisionName is the longest name of a revision, in bytes.
 	MaxRevisionName = 255
@@ -57,6 +57,11 @@ func (m Mirror) Revision(name string) (Revision, bool) {
 func (m Mirror) Busy(now time.Time) bool { return m.Importer != 0 && now.Sub(m.Claimed).Abs() < Lease }
 
 var rows = catalog.NewNamesTable[Mirror](0x6c).ByRepo().AddedIn(catalog.V6) // repository
+
+// olderRevisions has the revisions for which a mirror's row has no room. Each has a branch, so the limit on refs bounds them.
+var olderRevisions = catalog.NewNamesTable[Revision](0x6e).ByRepo().AddedIn(catalog.MirrorsKeepTheirRevisions) // repository, name
+
+func revisionKey(repo catalog.RepoID, name string) catalog.Key { return catalog.IDKey(repo).Str(name) }
 
 func init() {
 	catalog.RegisterCommand(catalog.V6, "ClaimMirror", Claim{})
@@ -139,34 +144,69 @@ func (c Note) Apply(tx *catalog.Tx) (struct{}, error) {
 		if len(now.Name) > MaxRevisionName {
 			return catalog.Refuse(catalog.Invalid, "a revision's name can have at most %d bytes", MaxRevisionName)
 		}
-		if old, _ := m.Revision(now.Name); now.Name != "" && old.Commit == c.Was {
+		old, isRecent := m.Revision(now.Name)
+		isOlder := false
+		if !isRecent && now.Name != "" {
+			old, isOlder = olderRevisions.Get(tx.View, revisionKey(c.Repo, now.Name))
+		}
+		if now.Name != "" && old.Commit == c.Was {
+			if isOlder {
+				olderRevisions.Delete(tx, revisionKey(c.Repo, now.Name))
+			}
 			now.Checked = tx.Now
 			if !c.AsOf.IsZero() && c.AsOf.Before(tx.Now) {
 				now.Checked = c.AsOf
 			}
 			others := slices.DeleteFunc(slices.Clone(m.Revisions), func(r Revision) bool { return r.Name == now.Name })
-			m.Revisions = append(others[max(len(others)+1-maxRevisions, 0):], now)
+			excess := max(len(others)+1-maxRevisions, 0)
+			for _, r := range others[:excess] {
+				olderRevisions.Put(tx, revisionKey(c.Repo, r.Name), r)
+			}
+			m.Revisions = append(others[excess:], now)
 		}
 		return nil
 	})
 }
 
-// ForgetIfUnused deletes a mirror's row, unless it has been used since the given time. It reports whether it did.
-func ForgetIfUnused(tx *catalog.Tx, repo catalog.RepoID, since time.Time) bool {
+// IsUnused reports whether a repository has a mirror's row, and has not been used since the given time.
+func IsUnused(tx *catalog.Tx, repo catalog.RepoID, since time.Time) bool {
 	m, found := rows.Get(tx.View, catalog.IDKey(repo))
-	if !found || m.Used.After(since) || m.Busy(tx.Now) {
-		return false
+	return found && !m.Used.After(since) && !m.Busy(tx.Now)
+}
+
+// Forget deletes a mirror's row.
+func Forget(tx *catalog.Tx, repo catalog.RepoID) { rows.Delete(tx, catalog.IDKey(repo)) }
+
+// NoteUndeleted counts the undo of a mirror's deletion as a use, so that it is not deleted again at once.
+func NoteUndeleted(tx *catalog.Tx, repo catalog.RepoID) {
+	if !tx.Has(catalog.MirrorsKeepTheirRevisions) {
+		return
 	}
-	rows.Delete(tx, catalog.IDKey(repo))
-	return true
+	if m, found := rows.Get(tx.View, catalog.IDKey(repo)); found {
+		m.Used = tx.Now
+		rows.Put(tx, catalog.IDKey(repo), m)
+	}
+}
+
+// Erase deletes the older revisions of a repository that is gone for good. It returns true if the step was spent first.
+// Its row goes once it is listed as unused.
+func Erase(tx *catalog.Tx, repo catalog.RepoID) (more bool) {
+	return tx.Has(catalog.MirrorsKeepTheirRevisions) && olderRevisions.EraseRepo(tx, repo)
 }
 
 // Get reads a mirror's state, or the zero Mirror. It may be cached by Versions.Names.
-type Get struct{ Repo catalog.RepoID }
+type Get struct {
+	Repo catalog.RepoID
+	// Rev names a revision that the answer is to have, however long ago it was checked.
+	Rev string `cbor:",omitzero" since:"7"`
+}
 
 // Run implements Query.
 func (q Get) Run(v *catalog.View) (Mirror, error) {
 	m, _ := rows.Get(v, catalog.IDKey(q.Repo))
+	if older, found := olderRevisions.Get(v, revisionKey(q.Repo, q.Rev)); found {
+		m.Revisions = append([]Revision{older}, m.Revisions...)
+	}
 	return m, nil
 }
 

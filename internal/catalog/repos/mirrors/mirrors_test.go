@@ -1,6 +1,7 @@
 package mirrors_test
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/catalog/repos/mirrors"
 	"granary/internal/catalog/repos/repostest"
+	"granary/internal/format/gitobj"
 )
 
 const stored = "acme_model_0123456789abcdef01234567"
@@ -93,5 +95,39 @@ func TestAMirrorThatWasMovedAtVersion6IsAnOrdinaryRepository(t *testing.T) {
 		if catalogtest.Do(r, lifecycle.DropMirror{User: owner, Repo: repo, Since: r.Now.Add(time.Hour)}) {
 			t.Errorf("%s was deleted as an unused mirror", to)
 		}
+	}
+}
+
+func TestAMirrorRemembersEveryRevisionThatWasRead(t *testing.T) {
+	r := catalogtest.New(t)
+	owner, repo := newCopy(r)
+	for round := range byte(2) {
+		for i := range 300 {
+			catalogtest.Do(r, mirrors.Note{User: owner, Repo: repo, Was: gitobj.Oid{round}, Revision: mirrors.Revision{Name: strconv.Itoa(i), Commit: gitobj.Oid{round + 1}}})
+		}
+		for i := range 300 {
+			name := strconv.Itoa(i)
+			if got, _ := catalogtest.Ask(r, mirrors.Get{Repo: repo, Rev: name}).Revision(name); got.Commit != (gitobj.Oid{round + 1}) {
+				t.Fatalf("in round %d, revision %s is %+v", round, name, got)
+			}
+		}
+	}
+}
+
+func TestAnExpiredMirrorComesBackWithItsRevisions(t *testing.T) {
+	r := catalogtest.New(t)
+	owner, repo := newCopy(r)
+	catalogtest.Do(r, mirrors.Note{User: owner, Repo: repo, Revision: mirrors.Revision{Name: "main"}})
+	drop := lifecycle.DropMirror{User: owner, Repo: repo, Since: r.Now.Add(time.Second)}
+	r.Now = r.Now.Add(time.Minute)
+	if !catalogtest.Do(r, drop) || catalogtest.Do(r, drop) {
+		t.Fatal("the mirror was not deleted exactly once")
+	}
+	repostest.Finish(r, repostest.UndoOfNewest(r))
+	if catalogtest.Do(r, drop) {
+		t.Error("the mirror was deleted again at once")
+	}
+	if _, found := catalogtest.Ask(r, mirrors.Get{Repo: repo}).Revision("main"); !found {
+		t.Error("the mirror has forgotten main")
 	}
 }
