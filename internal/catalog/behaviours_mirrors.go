@@ -7,4 +7,6 @@ const (
 	LossIsToldFromAbsence = V7
 	// MirrorsKeepTheirRevisions has a mirror remember every branch and tag that was read, for as long as its deletion can be undone.
 	MirrorsKeepTheirRevisions = V7
+	// ForwardMovesKeepHistory records that a branch was overwritten with one of its descendants: see freshness.Reassigned.
+	ForwardMovesKeepHistory = V7
 )

@@ -108,8 +108,10 @@ func (c SetBranch) set(tx *catalog.Tx) (gitobj.Oid, error) {
 		if id, err := (CreateRef{User: c.User, Repo: c.Repo, Name: c.Name, From: c.From}).Apply(tx); err != nil || !c.Empty {
 			return id, err
 		}
-	} else if c.Empty || c.From != "" {
+	} else if c.Empty {
 		freshness.NoteRefReassigned(tx, c.Repo, ref)
+	} else if c.From != "" {
+		freshness.NoteBranchMoved(tx, c.Repo, ref, c.From)
 	}
 	repo, err := repos.OpenAs(tx.View, c.User, c.Repo, accounts.Write)
 	if err != nil {

@@ -19,6 +19,6 @@ type NoteLoss struct {
 // Apply implements Command.
 func (c NoteLoss) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 	tx.Meta().LastCommand = max(tx.Meta().LastCommand, c.Floor)
-	reassignments.Put(tx, lossKey, Reassigned{tx.Now, tx.Meta().LastCommand})
+	reassignments.Put(tx, lossKey, Reassigned{Time: tx.Now, Command: tx.Meta().LastCommand})
 	return none, nil
 }

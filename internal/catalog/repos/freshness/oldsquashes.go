@@ -15,7 +15,7 @@ var riseKey = catalog.Key{'v'}
 
 func init() {
 	catalog.OnReaching(catalog.OpeningsAreRecorded, func(tx *catalog.Tx) {
-		reassignments.Put(tx, riseKey, Reassigned{tx.Now, tx.Meta().LastCommand})
+		reassignments.Put(tx, riseKey, Reassigned{Time: tx.Now, Command: tx.Meta().LastCommand})
 	})
 }
 

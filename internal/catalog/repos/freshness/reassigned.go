@@ -19,7 +19,22 @@ import (
 type Reassigned struct {
 	Time    time.Time
 	Command uint64
+	// OnlyForward says that all that ever happened to the name is that its branch was moved to descendants, as an import does.
+	// So its history still shows every file that it has had.
+	OnlyForward bool `cbor:",omitzero" since:"7"`
 }
+
+// and describes two names together.
+func (r Reassigned) and(other Reassigned) Reassigned {
+	if other.Command > r.Command {
+		r, other = other, r
+	}
+	r.OnlyForward = r.OnlyForward && other.HidesNothing()
+	return r
+}
+
+// HidesNothing reports whether the history that the name leads to has every commit that the name has meant.
+func (r Reassigned) HidesNothing() bool { return r.Command == 0 || r.OnlyForward }
 
 // Names share a fixed number of rows, so that no row ever needs deleting. Sharing errs on the safe side:
 // it can only make a name seem to have been reassigned later than it was.
@@ -43,6 +58,33 @@ func NoteRefReassigned(tx *catalog.Tx, repo catalog.RepoID, ref string) {
 	noteReassigned(tx, refKey(repo, ref))
 }
 
+// mostForward is how many commits NoteBranchMoved looks at. A longer move counts as any other.
+const mostForward = 256
+
+// NoteBranchMoved is NoteRefReassigned for a branch that is about to be overwritten with the revision to.
+func NoteBranchMoved(tx *catalog.Tx, repo catalog.RepoID, ref, to string) {
+	if !tx.Has(catalog.ForwardMovesKeepHistory) {
+		NoteRefReassigned(tx, repo, ref)
+		return
+	}
+	key := sharedRowKey(refKey(repo, ref))
+	before, _ := reassignments.Get(tx.View, key)
+	reassignments.Put(tx, key, Reassigned{tx.Now, tx.Meta().LastCommand, before.HidesNothing() && isForward(tx.View, repo, ref, to)})
+}
+
+// isForward reports whether the ref's commit is in the history of the revision to.
+func isForward(v *catalog.View, repo catalog.RepoID, ref, to string) bool {
+	head, _ := revisions.RefByName(v, repo, ref)
+	c, err := revisions.FindCommit(v, repo, to)
+	for n, found := 0, err == nil; found && n < mostForward; n++ {
+		if c.ID == head.Commit {
+			return true
+		}
+		c, found = revisions.CommitByID(v, repo, c.Parent)
+	}
+	return false
+}
+
 // RefMayBeReassignedSince reports whether a ref, by its full name, may have been deleted or overwritten after a command.
 func RefMayBeReassignedSince(v *catalog.View, repo catalog.RepoID, ref string, command uint64) bool {
 	r, _ := reassignments.Get(v, sharedRowKey(refKey(repo, ref)))
@@ -52,7 +94,7 @@ func RefMayBeReassignedSince(v *catalog.View, repo catalog.RepoID, ref string, c
 func refKey(repo catalog.RepoID, ref string) catalog.Key { return catalog.IDKey(repo).Str(ref) }
 
 func noteReassigned(tx *catalog.Tx, name catalog.Key) {
-	reassignments.Put(tx, sharedRowKey(name), Reassigned{tx.Now, tx.Meta().LastCommand})
+	reassignments.Put(tx, sharedRowKey(name), Reassigned{Time: tx.Now, Command: tx.Meta().LastCommand})
 }
 
 // LastReassigned asks when either of the names by which a client asks for a revision was last reassigned:
@@ -73,12 +115,11 @@ func (q LastReassigned) Run(v *catalog.View) (last Reassigned, _ error) {
 		branch = ref.Name
 	}
 	for _, name := range []catalog.Key{repos.NameKey(q.Type, q.Name), refKey(q.Repo, branch), refKey(q.Repo, tag)} {
-		if r, _ := reassignments.Get(v, sharedRowKey(name)); r.Command > last.Command {
-			last = r
-		}
+		r, _ := reassignments.Get(v, sharedRowKey(name))
+		last = last.and(r)
 	}
-	if r := unrecordedUntil(v); r.Command > last.Command && mayBeSquashed(v, q.Repo, ref) {
-		last = r
+	if r := unrecordedUntil(v); (r.Command > last.Command || last.OnlyForward) && mayBeSquashed(v, q.Repo, ref) {
+		last = last.and(r)
 	}
 	return last, nil
 }
