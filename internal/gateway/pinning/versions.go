@@ -3,6 +3,7 @@ package pinning
 // This file says whether a URL has meant another file since some moment. Every rule about reads rests on that.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -40,12 +41,12 @@ func (p Process) lastReassigned() (freshness.Reassigned, error) {
 		name = m.Stored
 	}
 	last, err := api.Fresh(p.Lookup, freshness.LastReassigned{Repo: p.Repo.ID, Type: p.Repo.Type, Name: name, Rev: p.rev()})
-	if err != nil || last.Command != 0 {
+	if err != nil || !last.HidesNothing() {
 		return last, err
 	}
 	mirrored, err := p.wasMirrored()
 	if mirrored { // The catalog does not know at which command that ended, so it counts only against readers that may have begun at any time.
-		last = freshness.Reassigned{Time: p.Repo.Created, Command: 1}
+		last = freshness.Reassigned{Time: cmp.Or(last.Time, p.Repo.Created), Command: max(last.Command, 1)}
 	}
 	return last, err
 }
@@ -86,7 +87,8 @@ func (v *version) isIn(seen freshness.Sighting) bool { return seen.Includes(v.e.
 
 // changedSince reports whether the URL may have meant another file at the sighting, or at any time after it.
 func (v *version) changedSince(seen freshness.Sighting) bool {
-	return !v.isIn(seen) && (v.names().Command > seen.Command ||
+	// A branch that has only moved forward has all its files in its history, and any other there counts against a reader of any age.
+	return !v.isIn(seen) && (v.names().Command > seen.Command && (seen != ever || !v.names().OnlyForward) ||
 		slices.ContainsFunc(v.replaced().Earlier, func(old freshness.Earlier) bool { return old.Until > seen.Seq }))
 }
 
