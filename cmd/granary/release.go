@@ -64,6 +64,8 @@ func (c *releaseCmd) Run(ctx context.Context) error {
 	}
 	if err := hub.CheckName(); err != nil {
 		return err
+	} else if !strings.Contains(name, "/") {
+		return fmt.Errorf("%q has no owner: write the name in full, as in admin/model", name)
 	}
 	status, err := c.status(ctx, hub)
 	if err != nil {

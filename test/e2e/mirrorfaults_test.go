@@ -172,6 +172,8 @@ func TestHAProxyKeepsTheFirstReadersOfAMirrorWaiting(t *testing.T) {
 	}
 	server := proxy.stockClient(cluster.Current)
 	crowd.Go(func() error { return errOf(server.Pull("acme/model")) })
+	ownerless, served := proxy.stockClient(cluster.Current), t.TempDir()
+	crowd.Go(func() error { return cmp.Or(errOf(ownerless.Pull("gpt2", "--local-dir", served)), cp.Check(served)) })
 	awaitFetch()
 	time.Sleep(12 * time.Second) // longer than the proxy and the client give a HEAD
 	release()

@@ -9,6 +9,8 @@ import (
 const (
 	// AwaitMirror is the query parameter by which a client asks to wait for a mirror's refresh, and not to be given the old commit meanwhile.
 	AwaitMirror = "awaitMirror"
+	// NoOwner stands in a URL for the owner of a mirrored name such as gpt2, since the routes need one. No account can have this name.
+	NoOwner = "-"
 	// OwnAgent is the User-Agent of Granary's own commands.
 	OwnAgent = "granary-pull"
 	// RefProbe is the query with which they ask about a ref that they can do without. A mirror that lacks the ref and cannot ask

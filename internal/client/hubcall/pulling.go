@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"granary/internal/client/hubapi"
@@ -25,7 +26,13 @@ import (
 )
 
 // PullPath returns the path of one of the repository's routes for pulls, such as "/announce".
-func (c *Client) PullPath(route string) string { return "/api/pull/" + c.Type + "/" + c.Repo + route }
+func (c *Client) PullPath(route string) string {
+	name := c.Repo
+	if !strings.Contains(name, "/") { // A mirror redirects only the Hub API's routes for such a name.
+		name = hubapi.NoOwner + "/" + name
+	}
+	return "/api/pull/" + c.Type + "/" + name + route
+}
 
 // FilesWithSHA256 is like Files, but the small files have a SHA256 too.
 func (c *Client) FilesWithSHA256(ctx context.Context, commit string) ([]hubapi.File, error) {

@@ -20,9 +20,9 @@ import (
 	"granary/internal/format/refname"
 )
 
-var repoName = regexp.MustCompile(`^\w[\w.-]*/\w[\w.-]*$`)
+var repoName = regexp.MustCompile(`^(\w[\w.-]*/)?\w[\w.-]*$`)
 
-// CheckName fails unless Repo has an owner and a name, and is of a type that has revisions.
+// CheckName fails unless Repo is a name, and is of a type that has revisions. The owner may be missing, as in some mirrored names.
 func (c *Client) CheckName() error {
 	if c.Type == "bucket" {
 		return fmt.Errorf("a bucket has no revisions to pull or release: copy its files with `hf sync hf://buckets/%s FOLDER`", c.Repo)

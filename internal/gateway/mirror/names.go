@@ -12,13 +12,13 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/mirrors"
+	"granary/internal/client/hubapi"
 	"granary/internal/format/gitobj"
 	"granary/internal/format/refname"
 	"granary/internal/gateway/api"
 )
 
-// noOwner stands in a URL for the owner of a name such as gpt2, since the routes need one. No account can have this name.
-const noOwner = "-"
+const noOwner = hubapi.NoOwner
 
 // target is a revision of one of the upstream's repositories.
 type target struct {
@@ -75,6 +75,8 @@ var (
 		regexp.MustCompile(`^(/api/(?:pull/)?(?:models?|datasets?)/)([^/]+/[^/]+)(|/.*)$`),
 		regexp.MustCompile(`^(/datasets/|/)([^/]+/[^/]+)(/(?:resolve|raw)/[^/]+/.+)$`),
 	}
+	// readsRevision matches the routes that a download uses.
+	readsRevision = regexp.MustCompile(`^/(?:(?:revision|tree|paths-info|commits|xet-read-token|resolve|raw)/.|auth-check$)`)
 	// revisionIn captures the revision of a route. It ends at a slash only where a file's path may follow.
 	revisionIn = regexp.MustCompile(`^/(?:(?:tree|resolve|raw)/([^/]+)|(?:revision|paths-info|commits|xet-read-token)/(.+))`)
 )
@@ -82,6 +84,10 @@ var (
 // parse reports whether a request is for a route that a mirror serves, with names that the upstream could have.
 func parse(r *http.Request) (request, bool) {
 	path := r.URL.EscapedPath()
+	owned, route, isOwned := parseOwned(r, path)
+	if isOwned && readsRevision.MatchString(route) { // A repository may be named like a route, as org/raw is.
+		return owned, true
+	}
 	for _, pattern := range ownerlessPaths {
 		if m := pattern.FindStringSubmatch(path); m != nil && isName(m[2]) && !accounts.IsReserved(m[2]) {
 			moved := m[1] + noOwner + "/" + m[2] + m[3]
@@ -91,12 +97,18 @@ func parse(r *http.Request) (request, bool) {
 			return request{target: target{kind: kindOf(m[1]), name: m[2]}, moveTo: moved, isInfo: m[3] == ""}, true
 		}
 	}
+	return owned, isOwned
+}
+
+// parseOwned is parse for a path whose name has an owner. It also returns the route that follows the name.
+func parseOwned(r *http.Request, path string) (_ request, route string, ok bool) {
 	for _, pattern := range paths {
 		if m := pattern.FindStringSubmatch(path); m != nil {
-			return parseRoute(r, m[1], m[2], m[3])
+			asked, ok := parseRoute(r, m[1], m[2], m[3])
+			return asked, m[3], ok
 		}
 	}
-	return request{}, false
+	return request{}, "", false
 }
 
 func parseRoute(r *http.Request, start, inURL, route string) (request, bool) {
