@@ -330,6 +330,16 @@ hub.create_repo("lab/refs")`)
 hub.upload_file(repo_id=stored.id, path_in_repo="x", path_or_fileobj=b"x", create_pr=True)`)
 	refused(t, err, "read-only")
 
+	// A copy changes nothing in the mirror.
+	must(t, errOf(m.hub.Client(cluster.Current).Python(`import huggingface_hub as hub
+[stored] = hub.list_models(author="mirror")
+hub.duplicate_repo(stored.id, "lab/stored"), hub.duplicate_repo("acme/model", "lab/duplicate")
+hub.create_repo("lab/copy"), hub.create_bucket("lab/bucket")
+hub.copy_files("hf://acme/model/", "hf://lab/copy/"), hub.copy_files("hf://acme/model/", "hf://buckets/lab/bucket/")`)))
+	for _, copied := range []string{"/lab/stored" + file, "/lab/duplicate" + file, "/lab/copy" + file, "/buckets/lab/bucket/resolve/weights.bin"} {
+		m.expect(admin, "GET", copied, 200, "weights of acme/model")
+	}
+
 	// An owner that gets an account here is no longer the upstream's.
 	granary(t, m.hub, "org", "add", "acme")
 	m.expect(admin, "GET", "/acme/model"+file, 404, "Repository not found")

@@ -52,6 +52,26 @@ func FormerCopyOf(r *http.Request) (string, error) {
 	return "", nil
 }
 
+type copySourcesKey struct{}
+
+// StoredNamer returns the name of a repository's mirror if it is the upstream's, and otherwise the same name.
+type StoredNamer = func(r *http.Request, t repos.RepoType, name string) (string, error)
+
+// WithCopySources lets a request copy from the mirrors that its body names.
+func WithCopySources(r *http.Request, stored StoredNamer) *http.Request {
+	return r.WithContext(context.WithValue(r.Context(), copySourcesKey{}, stored))
+}
+
+// CopySource is Repo for a repository that is to be copied from, which may be a mirror.
+func (a *Auth) CopySource(r *http.Request, c Caller, t repos.RepoType, name string) (_ repos.Repo, err error) {
+	if stored, ok := r.Context().Value(copySourcesKey{}).(StoredNamer); ok {
+		if name, err = stored(r, t, name); err != nil {
+			return repos.Repo{}, err
+		}
+	}
+	return a.Repo(r, c, t, name, accounts.Read)
+}
+
 // ErrMirrorsAreReadOnly refuses a change under an owner who has no account on a hub that has an upstream.
 var ErrMirrorsAreReadOnly = Errorf(http.StatusForbidden, "this owner has no account here, and the mirrors of the upstream hub are read-only")
 

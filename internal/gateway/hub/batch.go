@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/committing"
@@ -18,7 +17,7 @@ var errRepeatedBatch = catalog.Refuse(committing.MayBeRepeat, "you have already 
 
 func (c *call) bucketBatch() error {
 	w := bucketapi.Writer{Writer: c.writer(), CheckCopied: c.process().CheckCopied, OpenSource: func(t repos.RepoType, name string) (repos.Repo, error) {
-		return c.Auth.Repo(c.Request, c.caller, t, name, accounts.Read)
+		return c.Auth.CopySource(c.Request, c.caller, t, name)
 	}}
 	batch, err := w.Read(http.MaxBytesReader(c.w, c.Request.Body, bucketapi.MaxBody))
 	if err != nil {

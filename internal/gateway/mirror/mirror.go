@@ -88,7 +88,7 @@ func (s *Server) Run(ctx context.Context) error {
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	asked, ok := parse(r)
 	if !ok {
-		s.routes.ServeHTTP(w, r)
+		s.routes.ServeHTTP(w, api.WithCopySources(r, s.copySource))
 		return
 	}
 	r = api.Arrive(r)
@@ -157,6 +157,22 @@ func (s *Server) storedName(r *http.Request, t target) (string, error) {
 		return "", err
 	}
 	return t.storedBy(as.Name), nil
+}
+
+// copySource returns the name under which a repository that a request's body names is stored here. It fetches nothing, since
+// whoever copies files by their hashes has listed them.
+func (s *Server) copySource(r *http.Request, kind repos.RepoType, name string) (string, error) {
+	t := target{kind: kind, name: name}
+	if local, err := s.isLocal(r, request{target: t}); err != nil || local || kind == repos.Bucket {
+		return name, err
+	}
+	ctx, cancel := api.LimitWait(r)
+	defer cancel()
+	if err := s.checkNoOwnerIsLost(ctx); err != nil {
+		return "", err
+	}
+	stored, err := s.storedName(r, t)
+	return cmp.Or(stored, name), err
 }
 
 // guardCopy refuses others' changes to a copy under its stored name, such as the pull requests that a public repository takes.

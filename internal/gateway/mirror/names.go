@@ -113,7 +113,8 @@ func parseOwned(r *http.Request, path string) (_ request, route string, ok bool)
 
 func parseRoute(r *http.Request, start, inURL, route string) (request, bool) {
 	out := request{target: target{kind: kindOf(start), name: strings.TrimPrefix(inURL, noOwner+"/")}, inURL: inURL, isInfo: route == ""}
-	posts := strings.HasPrefix(start, "/api/pull/") || strings.HasPrefix(route, "/paths-info/") // these only read
+	// These only read the repository that they name.
+	posts := strings.HasPrefix(start, "/api/pull/") || strings.HasPrefix(route, "/paths-info/") || route == "/duplicate" || route == "/lfs-files/duplicate"
 	if r.Method != http.MethodGet && r.Method != http.MethodHead && !posts || strings.HasPrefix(route, "/xet-write-token/") {
 		out.refusal = api.ErrMirrorsAreReadOnly
 	} else if route == "/refs" {
@@ -125,7 +126,7 @@ func parseRoute(r *http.Request, start, inURL, route string) (request, bool) {
 	var err error
 	if m := revisionIn.FindStringSubmatch(route); m != nil {
 		out.rev, err = url.PathUnescape(cmp.Or(m[1], m[2]))
-	} else if route == "" || route == "/auth-check" {
+	} else if route == "" || route == "/auth-check" || route == "/duplicate" {
 		out.rev = "main"
 	}
 	if out.rev == refname.BranchPrefix+"main" {

@@ -65,7 +65,7 @@ func (c DropMirror) Audit(tx *catalog.Tx, deleted bool) {
 // under way would follow the move, and overwrite what the new owner commits.
 func refuseToMoveMirror(v *catalog.View, repo repos.Repo) error {
 	if v.Has(catalog.MirrorsKeepTheirNames) && mirrors.Is(v, repo.ID) {
-		return catalog.Refuse(catalog.Invalid, "%s is a mirror, which follows the upstream hub and cannot be moved: download it and push it instead", repo.Name)
+		return catalog.Refuse(catalog.Invalid, "%s is a mirror, which follows the upstream hub and cannot be moved: duplicate it instead", repo.Name)
 	}
 	return nil
 }
