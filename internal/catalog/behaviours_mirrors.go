@@ -9,4 +9,6 @@ const (
 	MirrorsKeepTheirRevisions = V7
 	// ForwardMovesKeepHistory records that a branch was overwritten with one of its descendants: see freshness.Reassigned.
 	ForwardMovesKeepHistory = V7
+	// MirrorsKeepDates records when the upstream made the commit of each branch and tag: see mirrors.Revision.
+	MirrorsKeepDates = V7
 )

@@ -322,6 +322,10 @@ hub.create_repo("lab/refs")`)
 	granary(t, m.hub, "quota", "mirror", "1GB")
 
 	m.comesTo(granary(t, m.hub, "token", "create", "admin", "--read-only"), "/acme/model"+file, 200, "weights of acme/model")
+	there, err := m.upstream.Client(cluster.Current).Python(`import huggingface_hub as hub
+print(hub.model_info("acme/model").last_modified.strftime("%Y-%m-%dT%H:%M:%S"))`)
+	must(t, err)
+	m.expect(admin, "GET", "/api/models/acme/model", 200, `"lastModified":"`+strings.TrimSpace(there))
 	m.expect(admin, "GET", "/api/models/acme/model/refs", 501, "only the revisions")
 	m.expect(admin, "GET", "/api/models/acme/model/commits/main", 501, "lacks the upstream's history")
 	m.expect("", "GET", "/acme/model"+file, 200, "weights of acme/model")

@@ -125,6 +125,9 @@ func (c *call) info(at revisions.Commit) error {
 	out.SHA = c.idOf(at)
 	if m := api.MirroredOf(c.Request); m != nil && m.Branch != "" {
 		out.Checked = api.Time(m.Revision.Checked)
+		if !m.Revision.Made.IsZero() {
+			out.LastModified = api.Time(m.Revision.Made)
+		}
 	}
 	if _, stock := api.Stock(c.Request); !stock && c.Cluster.Has(catalog.TagsAreReleased) {
 		head, err := api.Fresh(c.Lookup, releasing.GetHead{Repo: c.repo.ID, Rev: at.ID.String()})

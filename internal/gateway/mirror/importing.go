@@ -251,6 +251,9 @@ func (s *Server) note(ctx context.Context, as account, have holding, now mirrors
 	if s.auth.Cluster.Has(catalog.MirrorsInheritAge) {
 		note.AsOf = said.Behind.AsOf.UTC()
 	}
+	if s.auth.Cluster.Has(catalog.MirrorsKeepDates) {
+		note.Revision.Made = said.LastModified.UTC()
+	}
 	_, err := remote.Do(ctx, s.auth.Cluster, note)
 	return err
 }

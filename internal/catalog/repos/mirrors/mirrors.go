@@ -41,6 +41,7 @@ type Revision struct {
 	Name         string
 	Commit, Copy gitobj.Oid // the upstream's commit, and the one here that has its files
 	Checked      time.Time  // when the upstream last gave that commit
+	Made         time.Time  `cbor:",omitzero" since:"7"` // the date of that commit, if the upstream gave one
 }
 
 // Revision finds a revision by its name.
