@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"net/http"
@@ -65,9 +66,9 @@ func TestAMirrorOutlastsAnUndoAndItsDeletion(t *testing.T) {
 	awaitFetch, release := m.holdWeights()
 	var reader errgroup.Group
 	commit := m.head("acme/model")
-	reader.Go(m.patiently(func() error {
+	reader.Go(func() error {
 		return download(m.hub.Client(cluster.Current), "acme/model", second, "--revision", commit)
-	}))
+	})
 	awaitFetch()
 	runHF(t, owner, "repos", "delete", stored, "--yes")
 	release()
@@ -80,7 +81,7 @@ func TestAGatewayThatFreezesDuringAnImportStillServesItsReaders(t *testing.T) {
 	awaitFetch, release := m.holdWeights()
 	var reader errgroup.Group
 	served := t.TempDir()
-	reader.Go(m.patiently(func() error { return errOf(m.hub.Client(cluster.Current).Pull("acme/model", "--local-dir", served)) }))
+	reader.Go(func() error { return errOf(m.hub.Client(cluster.Current).Pull("acme/model", "--local-dir", served)) })
 	awaitFetch()
 	must(t, m.hub.Pause("gateway-0"))
 	release()
@@ -166,11 +167,13 @@ func TestHAProxyKeepsTheFirstReadersOfAMirrorWaiting(t *testing.T) {
 	var crowd errgroup.Group
 	for _, version := range stockVersions {
 		snapshot, single := proxy.stockClient(version), proxy.stockClient(version)
-		crowd.Go(m.patiently(func() error { return download(snapshot, "gpt2", cp) }))
-		crowd.Go(m.patiently(func() error { return errOf(single.HF("download", "gpt2", cp.Files[0].Name)) }))
+		crowd.Go(func() error { return download(snapshot, "gpt2", cp) })
+		crowd.Go(func() error { return errOf(single.HF("download", "gpt2", cp.Files[0].Name)) })
 	}
 	server := proxy.stockClient(cluster.Current)
-	crowd.Go(m.patiently(func() error { return errOf(server.Pull("acme/model")) }))
+	crowd.Go(func() error { return errOf(server.Pull("acme/model")) })
+	ownerless, served := proxy.stockClient(cluster.Current), t.TempDir()
+	crowd.Go(func() error { return cmp.Or(errOf(ownerless.Pull("gpt2", "--local-dir", served)), cp.Check(served)) })
 	awaitFetch()
 	time.Sleep(12 * time.Second) // longer than the proxy and the client give a HEAD
 	release()
@@ -190,5 +193,36 @@ func TestHAProxyKeepsTheFirstReadersOfAMirrorWaiting(t *testing.T) {
 		if resp.StatusCode != http.StatusTemporaryRedirect {
 			t.Errorf("with no gateway, %s gives %s", path, resp.Status)
 		}
+	}
+}
+
+func TestImportsAndMirrorsHealTheirLostFiles(t *testing.T) {
+	m := newMirroring(t, "--hosts=30", "--mirror-refresh=1s")
+	c, names := m.hub, []string{"acme/imported", "acme/named", "acme/pinned"}
+	files := map[string]contents{}
+	for i, name := range names {
+		files[name] = contents{"weights.bin": noise(byte(i), 100_000), "vocab.txt": bytes.Repeat([]byte(name+"\n"), 2000)}
+		files[name].publish(t, m.upstream, name)
+	}
+	revisions := map[string]string{"acme/named": "main", "acme/pinned": m.head("acme/pinned")}
+	use := func() {
+		granary(t, c, "import", "acme/imported", "--from", m.upstream.Endpoint, "--to", "admin/imported")
+		for name, revision := range revisions {
+			m.comesTo(c.Token, "/api/models/"+name+"/revision/"+revision, 200, `"sha"`)
+		}
+	}
+	use()
+	await(t, c, cluster.Whole)
+	must(t, c.Sim("drop-caches"))
+	must(t, c.Wipe(c.Names("host")...))
+	must(t, c.Revive("host"))
+	await(t, c, func(s cluster.Status) bool { return s.Bundles.Lost == s.Bundles.Placed })
+
+	eventually(t, "no file is lost", func() bool {
+		use()
+		return errOf(c.Granary("fsck")) == nil
+	})
+	for path, want := range files["acme/pinned"] {
+		m.expect(c.Token, "GET", "/acme/pinned/resolve/"+revisions["acme/pinned"]+"/"+path, 200, string(want))
 	}
 }

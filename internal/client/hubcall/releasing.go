@@ -20,9 +20,9 @@ import (
 	"granary/internal/format/refname"
 )
 
-var repoName = regexp.MustCompile(`^\w[\w.-]*/\w[\w.-]*$`)
+var repoName = regexp.MustCompile(`^(\w[\w.-]*/)?\w[\w.-]*$`)
 
-// CheckName fails unless Repo has an owner and a name, and is of a type that has revisions.
+// CheckName fails unless Repo is a name, and is of a type that has revisions. The owner may be missing, as in some mirrored names.
 func (c *Client) CheckName() error {
 	if c.Type == "bucket" {
 		return fmt.Errorf("a bucket has no revisions to pull or release: copy its files with `hf sync hf://buckets/%s FOLDER`", c.Repo)
@@ -55,7 +55,7 @@ func (c *Client) NextHead(ctx context.Context, revision string, known progress.H
 		ctx, cancel := context.WithTimeoutCause(ctx, progress.Hold+5*time.Second, errStalled)
 		defer cancel()
 		// Another client counts the bytes, since a preview belongs to the pull that opens it.
-		heard <- c.About(c.Type, c.Repo).try(ctx, r, func(resp *http.Response) error {
+		heard <- c.About(c.Type, c.Repo).try(ctx, r, &headway{}, func(resp *http.Response) error {
 			body := bufio.NewReader(io.LimitReader(resp.Body, maxAnswer))
 			line, err := body.ReadBytes('\n')
 			if err != nil && !errors.Is(err, io.EOF) {

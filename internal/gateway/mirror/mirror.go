@@ -42,8 +42,8 @@ type Server struct {
 	upstream *http.Client
 	inside   *pipeListener // leads to routes
 
-	transfers, memory *semaphore.Weighted
-	localOwners       sync.Map // of names in lower case; accounts are never deleted or renamed
+	transfers, memory, lossChecks *semaphore.Weighted
+	localOwners                   sync.Map // of names in lower case; accounts are never deleted or renamed
 
 	life  context.Context // of the fetches, which outlast the requests that start them
 	stop  context.CancelFunc
@@ -52,14 +52,15 @@ type Server struct {
 	mu      sync.Mutex
 	fetches map[target]*fetch
 	noting  map[catalog.RepoID]bool // see noteUse
+	healing map[target]bool         // see healInBackground
 }
 
 // New returns a Server that stands in front of routes.
 func New(cfg Config, auth *api.Auth, routes http.Handler) (*Server, error) {
 	upstream, err := cfg.client()
 	s := &Server{cfg: cfg, auth: auth, routes: routes, upstream: upstream, inside: newPipeListener(),
-		fetches: map[target]*fetch{}, noting: map[catalog.RepoID]bool{},
-		transfers: semaphore.NewWeighted(transfers), memory: semaphore.NewWeighted(importsMemory)}
+		fetches: map[target]*fetch{}, noting: map[catalog.RepoID]bool{}, healing: map[target]bool{},
+		transfers: semaphore.NewWeighted(transfers), memory: semaphore.NewWeighted(importsMemory), lossChecks: semaphore.NewWeighted(lossChecks)}
 	s.life, s.stop = context.WithCancel(context.Background())
 	return s, err
 }
@@ -87,7 +88,7 @@ func (s *Server) Run(ctx context.Context) error {
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	asked, ok := parse(r)
 	if !ok {
-		s.routes.ServeHTTP(w, r)
+		s.routes.ServeHTTP(w, api.WithCopySources(r, s.copySource))
 		return
 	}
 	r = api.Arrive(r)
@@ -158,6 +159,22 @@ func (s *Server) storedName(r *http.Request, t target) (string, error) {
 	return t.storedBy(as.Name), nil
 }
 
+// copySource returns the name under which a repository that a request's body names is stored here. It fetches nothing, since
+// whoever copies files by their hashes has listed them.
+func (s *Server) copySource(r *http.Request, kind repos.RepoType, name string) (string, error) {
+	t := target{kind: kind, name: name}
+	if local, err := s.isLocal(r, request{target: t}); err != nil || local || kind == repos.Bucket {
+		return name, err
+	}
+	ctx, cancel := api.LimitWait(r)
+	defer cancel()
+	if err := s.checkNoOwnerIsLost(ctx); err != nil {
+		return "", err
+	}
+	stored, err := s.storedName(r, t)
+	return cmp.Or(stored, name), err
+}
+
 // guardCopy refuses others' changes to a copy under its stored name, such as the pull requests that a public repository takes.
 func (s *Server) guardCopy(r *http.Request, asked request) error {
 	if !errors.Is(asked.refusal, api.ErrMirrorsAreReadOnly) || !mirrors.IsStoredName(strings.ToLower(asked.name)) {
@@ -223,7 +240,7 @@ func (s *Server) find(w http.ResponseWriter, r *http.Request, asked request, m *
 		refresh := s.start(as, asked.target, caller)
 		if !r.URL.Query().Has(hubapi.AwaitMirror) {
 			behind = refresh.awaitBriefly(r.Context())
-		} else if behind = refresh.await(w, r); errors.Is(behind, errInterrupted) {
+		} else if behind = refresh.awaitUnless(w, r, refresh.isStuck); errors.Is(behind, errInterrupted) {
 			return behind
 		} else {
 			m.Waited, r = true, api.Arrive(r)
@@ -239,7 +256,7 @@ func (s *Server) find(w http.ResponseWriter, r *http.Request, asked request, m *
 		return repos.ErrNoRepo
 	default:
 		m.Waited = true
-		if behind = s.start(as, asked.target, caller).await(w, r); behind != nil && !errors.Is(behind, errUpstreamIsBehind) {
+		if behind = s.start(as, asked.target, caller).awaitFirst(w, r); behind != nil && !errors.Is(behind, errUpstreamIsBehind) {
 			return behind
 		}
 		if have, err = s.lookAgain(api.Arrive(r), as, asked.target); err != nil {
@@ -250,6 +267,9 @@ func (s *Server) find(w http.ResponseWriter, r *http.Request, asked request, m *
 	}
 	if clock.Now().Sub(have.Used) > s.cfg.useGrain() {
 		s.noteUse(as, have.repo)
+	}
+	if have.source != "" && noFetch == nil {
+		s.healInBackground(as, have.repo, target{asked.kind, asked.name, have.source})
 	}
 	m.Stored = asked.storedBy(as.Name)
 	if have.rev.Name != "" {
@@ -269,6 +289,8 @@ type holding struct {
 	repo  catalog.RepoID // zero if there is no mirror
 	found bool           // the revision can be served
 	rev   mirrors.Revision
+	// source is the upstream's id for the commit, unless the target names that by its id or its tag here.
+	source string
 	// astray says that rev's branch is not at its copy, as when an import has moved it and has died before recording that.
 	astray bool
 }
@@ -285,7 +307,11 @@ func (s *Server) look(ctx context.Context, as account, t target) (h holding, _ e
 		return h, api.Errorf(http.StatusForbidden, "the mirror of %s is private, as after a restore: an operator must make %s public again", t.name, repo.DisplayName())
 	}
 	h.repo = repo.ID
-	if h.Mirror, err = remote.Fresh(ctx, s.auth.Cluster, mirrors.Get{Repo: repo.ID}); err != nil {
+	get := mirrors.Get{Repo: repo.ID}
+	if t.branch() != "" && s.auth.Cluster.Has(catalog.MirrorsKeepTheirRevisions) {
+		get.Rev = t.rev
+	}
+	if h.Mirror, err = remote.Fresh(ctx, s.auth.Cluster, get); err != nil {
 		return h, err
 	}
 	switch {
@@ -294,11 +320,15 @@ func (s *Server) look(ctx context.Context, as account, t target) (h holding, _ e
 	case gitobj.IsOid(t.rev) || t.isOwnTag(): // An id is the upstream's, or a copy's from a link in an earlier answer.
 		if commit, err := remote.Fresh(ctx, s.auth.Cluster, revisions.Resolve{Repo: repo.ID, Rev: t.rev}); catalog.CodeOf(err) == "" {
 			h.found = commit.Author == as.Name // A gateway with no upstream takes anybody's pull request.
+			if h.found && gitobj.IsOid(t.rev) && commit.ID.String() != t.rev {
+				h.source = t.rev
+			}
 			return h, err
 		}
 	default:
 		h.rev, h.found = h.Revision(t.rev)
 		if h.found {
+			h.source = h.rev.Commit.String()
 			head, err := remote.Fresh(ctx, s.auth.Cluster, revisions.Resolve{Repo: repo.ID, Rev: t.branch()})
 			h.astray = head.ID != h.rev.Copy
 			if catalog.CodeOf(err) == "" {
