@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -20,13 +19,7 @@ func init() {
 	addCommand(pulling, "release", "Move a tag in one step, and wait for the servers that follow it.", &releaseCmd{})
 }
 
-const (
-	// beginWithin is how long --wait gives a follower to begin. One whose gateway has frozen needs half of that to notice.
-	beginWithin = 30 * time.Second
-	// appearWithin is how long --wait gives a tag's first follower to report, since it may have just been started.
-	appearWithin = 5 * time.Second
-	askEvery     = 100 * time.Millisecond
-)
+const askEvery = 100 * time.Millisecond
 
 // Prepare takes the pull out of the release that follows it: a follower with 400 MB then switched in 0.09 s. It is off because it
 // leaves the tag, so it needs a second command. Use it when a fleet must switch together. journal/releases.md has the figures.
@@ -78,8 +71,9 @@ func (c *releaseCmd) Run(ctx context.Context) error {
 			return err
 		}
 	}
+	wait := &rollout.Wait{Commit: commit, Prepares: c.Prepare, IsNewTag: isNew, Timeout: c.Timeout}
 	if c.Wait {
-		status, err = c.await(ctx, hub, commit, isNew)
+		status, err = c.await(ctx, hub, wait)
 	} else if c.JSON {
 		status, err = c.status(ctx, hub)
 	}
@@ -89,10 +83,8 @@ func (c *releaseCmd) Run(ctx context.Context) error {
 	if c.JSON || c.Wait || onlyLooks {
 		err = report{JSON: c.JSON}.print(status, nil, func(t *table) { printTag(t, status) })
 	}
-	if fleet, _ := c.fleetOf(status, commit); c.Wait && fleet.Finished() < fleet.Followers {
-		return fmt.Errorf("%s did not finish: %s", count(fleet.Followers-fleet.Finished(), "follower"), namesOfLaggards(fleet))
-	} else if c.Wait && fleet.Followers == 0 && !isNew {
-		return fmt.Errorf("no server follows %s, so none has taken %.12s: start `granary pull %s --revision %[1]s --follow`, or leave out --wait", c.Tag, commit, c.Repo)
+	if c.Wait {
+		return cmp.Or(wait.Verdict(status), err)
 	}
 	return err
 }
@@ -120,46 +112,30 @@ func (c *releaseCmd) release(ctx context.Context, hub *hubcall.Client, seen roll
 	return done.Commit, err
 }
 
-// fleetOf returns the progress with the commit, or false if the followers are no longer asked for it.
-func (c *releaseCmd) fleetOf(status rollout.TagStatus, commit string) (rollout.Fleet, bool) {
-	if c.Prepare && status.Prepared.Commit == commit {
-		return status.Prepared, true
-	}
-	return status.Live, status.Live.Commit == commit
-}
-
-// await returns the tag's status once no more followers can be expected to finish with the commit.
-func (c *releaseCmd) await(ctx context.Context, hub *hubcall.Client, commit string, isNew bool) (rollout.TagStatus, error) {
-	var counts atomic.Value
-	counts.Store("")
-	defer waiting(func() string { return fmt.Sprint("Waiting: ", counts.Load()) })()
-	// A follower that has just ended other work has not begun either, so the time to begin counts from when any was last at work.
+// await returns the tag's status once the wait is over.
+func (c *releaseCmd) await(ctx context.Context, hub *hubcall.Client, wait *rollout.Wait) (rollout.TagStatus, error) {
+	var news atomic.Value
+	news.Store("")
+	defer waiting(func() string { return fmt.Sprint("Waiting: ", news.Load()) })()
 	// Stragglers can take megabytes, so they are asked for only when the wait seems to be over.
-	for began, lastBusy, seemsOver := time.Now(), time.Now(), false; ; {
+	for began, seemsOver := time.Now(), false; ; {
 		var status rollout.TagStatus
-		err := hub.TagStatus(ctx, c.Tag, !seemsOver, &status)
-		fleet, wanted := c.fleetOf(status, commit)
-		if err != nil {
+		if err := hub.TagStatus(ctx, c.Tag, !seemsOver, &status); err != nil {
 			return status, fmt.Errorf("cannot tell how far the followers are: %w", err)
-		} else if !wanted {
-			return status, fmt.Errorf("somebody else has changed %s meanwhile, so its followers no longer take %.12s", c.Tag, commit)
 		}
-		counts.Store(fleet.Counts())
-		isBusy := fleet.States[progress.Pulling] > 0 || status.Partial
-		if isBusy {
-			lastBusy = time.Now()
+		fleet, err := wait.Fleet(status)
+		if err != nil {
+			return status, err
 		}
-		mayBegin := fleet.States[rollout.Behind] > 0 && time.Since(lastBusy) < beginWithin ||
-			fleet.Followers == 0 && !isNew && time.Since(began) < appearWithin
-		isOver := !isBusy && !mayBegin || time.Since(began) > c.Timeout && !status.Partial
+		if news.Store(fleet.Counts()); status.Partial {
+			news.Store(fleet.Counts() + ", and " + status.WhyPartial())
+		}
+		isOver := wait.IsOver(status, time.Since(began))
 		if isOver && seemsOver {
 			return status, nil
 		}
-		seemsOver = isOver
-		if isOver {
+		if seemsOver = isOver; isOver {
 			continue
-		} else if time.Since(began) > c.Timeout+beginWithin {
-			return status, errors.New("cannot tell how far the followers are, since too few gateways answer")
 		}
 		if err := clock.Sleep(ctx, min(askEvery+time.Since(began)/100, time.Second)); err != nil {
 			return status, err
@@ -167,27 +143,14 @@ func (c *releaseCmd) await(ctx context.Context, hub *hubcall.Client, commit stri
 	}
 }
 
-func namesOfLaggards(fleet rollout.Fleet) string {
-	var names []string
-	for _, s := range fleet.Stragglers {
-		if s.State != rollout.Gone {
-			names = append(names, s.Name)
-		}
-	}
-	if len(fleet.Stragglers) == rollout.MostNamed {
-		names = append(names, "...")
-	}
-	return strings.Join(names, ", ")
-}
-
 func printTag(t *table, status rollout.TagStatus) {
-	for i, fleet := range []rollout.Fleet{status.Live, status.Prepared} {
-		if fleet.Commit == "" {
-			continue
-		}
-		t.row(fmt.Sprintf("Followers of %s in %s, %s %.7s: %s", status.Tag, status.Repo, []string{"at", "preparing"}[i], fleet.Commit, fleet.Counts()))
+	for _, fleet := range status.Sections() {
+		t.row(fmt.Sprintf("%s of %s in %s, %s %.7s: %s", fleet.Whose, status.Tag, status.Repo, fleet.Towards, fleet.Commit, fleet.Counts()))
 		for _, s := range fleet.Stragglers {
 			t.row("  "+s.Name, cmp.Or(s.Rack, "-"), cmp.Or(s.User, "-"), s.Note())
 		}
+	}
+	if status.Partial {
+		t.row("Followers may be missing, since " + status.WhyPartial() + ".")
 	}
 }

@@ -154,7 +154,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	pulls.ServePatches(mux, cfg.Secret, g.pushed)
 	g.tracker = tracker.New(cfg.Cluster, cfg.Secret, cfg.TrustedProxies, max(heap-leastHeap, 0)/16)
 	pulls.Track(mux, g.tracker)
-	g.board = rollout.New(cfg.Cluster, cfg.Self.Name, max(heap-leastHeap, 0)/16)
+	g.board = rollout.New(cfg.Cluster, cfg.Self.Name, cfg.Dir, max(heap-leastHeap, 0)/16)
 	pulls.Watch(mux, g.board)
 	pulls.Follow(mux, mux, g.watcher)
 	pulls.Release(mux, g.board)

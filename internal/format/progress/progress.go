@@ -46,9 +46,11 @@ type Report struct {
 	Revision string `json:"revision"`
 	Follows  bool   `json:"follows,omitempty"` // it will pull again when the revision moves
 	Stopped  bool   `json:"stopped,omitempty"` // it follows, but has been told to exit
+	Process
 	Commit   string `json:"commit"`
 	Prepares bool   `json:"prepares,omitempty"` // this is about a commit that it holds ready, and not the live one
-	// Serial is that of the last Head in which the server saw the commit. An older `granary pull` leaves out KnowsSerials.
+	// Serial is that of the last Head in which the server saw the commit, or zero once it has put the commit aside.
+	// An older `granary pull` leaves out KnowsSerials.
 	Serial       uint64 `json:"serial,omitempty"`
 	KnowsSerials bool   `json:"knows_serials,omitempty"`
 
@@ -64,6 +66,16 @@ type Report struct {
 	Peers int64 `json:"peers"`
 }
 
+// Process names the run of `granary pull` that sent a report. It is zero if that program, or a gateway on the way, is of an
+// earlier release.
+type Process struct {
+	// Seat tells apart servers that have the same id, as far as they differ in anything that outlasts a restart.
+	Seat uint64 `json:"seat,omitempty"`
+	// These are Unix microseconds by the server's clock. Sent advances from Started even if that clock is set.
+	Started int64 `json:"started,omitempty"`
+	Sent    int64 `json:"sent,omitempty"`
+}
+
 // Check refuses a report that is malformed or too large to keep.
 func (r Report) Check() error {
 	switch {
@@ -75,6 +87,8 @@ func (r Report) Check() error {
 		return errors.New("a report's state is pulling, finished or failed")
 	case min(r.Millis, r.Done, r.Total, r.Hub, r.Peers) < 0 || max(r.Done, r.Total, r.Hub, r.Peers) > maxCount || r.Millis > maxMillis:
 		return errors.New("a report has a count that is out of range")
+	case r.Started < 0 || r.Sent < r.Started:
+		return errors.New("a report cannot be sent before its process started")
 	}
 	return nil
 }

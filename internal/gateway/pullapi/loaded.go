@@ -14,10 +14,11 @@ func (c *call) howLoaded(board *rollout.Board, req progress.Release, tag releasi
 	}
 	head := progress.Head{Commit: rollout.IDOrNone(tag.Commit), Serial: tag.Serial}
 	status := board.Tag(c.Request.Context(), c.repo.DisplayName(), c.repo.ID, req.Tag, head, 0)
-	switch finished := status.Live.Finished(); {
+	// Outsiders count here, and so do followers that may be missing, since both only make retention keep more.
+	switch finished := status.Live.Finished() + status.OutsidersLive.Finished(); {
 	case finished == 0:
 		return releasing.ByNone
-	case finished < status.Live.Followers:
+	case finished < status.Live.Followers+status.OutsidersLive.Followers || status.Partial:
 		return releasing.BySome
 	}
 	return releasing.ByAll

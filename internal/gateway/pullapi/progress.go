@@ -3,6 +3,7 @@ package pullapi
 import (
 	"net/http"
 
+	"granary/internal/catalog/accounts"
 	"granary/internal/format/progress"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/rollout"
@@ -22,7 +23,8 @@ func (s *Server) Watch(mux api.Router, board *rollout.Board) {
 		if err := report.Check(); err != nil {
 			return api.Invalid("%v", err)
 		}
-		board.Record(c.caller.Name, c.repo.DisplayName(), c.repo.ID, report)
+		role, _ := c.caller.AccessTo(c.repo.Owner, c.repo.ID)
+		board.Record(c.caller.Name, role == accounts.NoAccess && !c.caller.Operator, c.repo.DisplayName(), c.repo.ID, report)
 		c.w.WriteHeader(http.StatusNoContent)
 		return nil
 	}))

@@ -1,8 +1,9 @@
 // Package rollout collects what servers report about their pulls, and sums it up for the operator.
 //
 // Any gateway accepts a report, and passes it to the server's keepers, which are the three gateways that rendezvous hashing
-// picks for it. They hold it in memory only. Whenever a gateway comes, goes or restarts, the others pass their reports on
-// again. So the reports survive the loss of any two gateways at once, including those of servers that have finished and exited.
+// picks for it. Whenever a gateway comes, goes or restarts, the others pass their reports on again. So the reports survive the
+// loss of any two gateways at once, including those of servers that have finished and exited. Followers' latest reports are also
+// saved on disk, so they survive a restart of all. Where even so some may be missing, a status says that it is partial.
 //
 // For a status, one gateway asks them all. Each sums up the servers for which it comes first among those that answer, so only
 // counts and stragglers travel, and each server counts once.
@@ -13,6 +14,7 @@ package rollout
 import (
 	"context"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -21,9 +23,11 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos/freshness"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/format/progress"
+	"granary/internal/format/refname"
 	"granary/internal/rpc"
 )
 
@@ -43,30 +47,36 @@ const (
 	oldDeliverMethod rpc.Method[delivery, struct{}] = "/v1/gateway/pulls"
 )
 
-// network is how a Board reaches the others.
+// network is how a Board reaches the others, and the catalog.
 type network struct {
 	self    string
 	up      func() view // includes this gateway
 	deliver func(context.Context, rpc.Peer, delivery) error
 	ask     func(context.Context, rpc.Peer, question) (answer, error)
+	// roster returns the gateways that have not been removed, up or not.
+	roster func() []remote.Member
+	// lastMove returns a command that is no earlier than the last that moved a tag.
+	lastMove func(context.Context, catalog.RepoID, string) (uint64, error)
 }
 
 // Board is one gateway's share of the reports.
 type Board struct {
 	network
+	file       string      // where it saves the followers' rows, or empty
 	filled     atomic.Bool // it has run for fillTime
-	refilledBy sync.Map    // has the names of the gateways that have given it its rows
+	refilledBy sync.Map    // maps the name of each gateway that has given it its rows to whether that was sure of them
 	failed     sync.Map    // maps a gateway's name to the time when it last failed to answer a question
 
 	mu       sync.Mutex
 	table    table
 	view     view
 	outboxes map[string]*outbox // by the name of each other gateway in view
+	doubts   doubts
 }
 
-// New returns an empty Board for the gateway with this name. It may take spare bytes of memory beyond those of leastRows.
-func New(cluster *remote.Client, self string, spare int64) *Board {
-	return newBoard(spare, network{
+// New returns the Board of the gateway with this name and folder. It may take spare bytes of memory beyond those of leastRows.
+func New(cluster *remote.Client, self, dir string, spare int64) *Board {
+	b := newBoard(spare, network{
 		self: self,
 		up: func() view {
 			up := view{newGateway(rpc.Peer{Name: self}, 0)}
@@ -85,18 +95,28 @@ func New(cluster *remote.Client, self string, spare int64) *Board {
 		ask: func(ctx context.Context, to rpc.Peer, q question) (answer, error) {
 			return askMethod.Call(ctx, cluster.RPC, to, q)
 		},
+		roster: func() []remote.Member {
+			others := slices.DeleteFunc(cluster.Roster().WithRole(storage.Gateway), func(g remote.Member) bool { return g.Name == self })
+			return append(others, remote.Member{Node: cluster.Self(), Up: true}) // The leader may not have noticed this start yet.
+		},
+		lastMove: func(ctx context.Context, repo catalog.RepoID, tag string) (uint64, error) {
+			last, err := remote.Fresh(ctx, cluster, freshness.LastReassigned{Repo: repo, Rev: refname.TagPrefix + tag})
+			return last.Command, err
+		},
 	})
+	b.restore(filepath.Join(dir, savedName))
+	return b
 }
 
 func newBoard(spare int64, n network) *Board {
 	return &Board{network: n, table: table{spareRows: int(spare / largestRow)}, view: view{newGateway(rpc.Peer{Name: n.self}, 0)}}
 }
 
-// Record stores a report. The caller has checked it, and that the user may read the repository.
-func (b *Board) Record(user, repo string, id catalog.RepoID, r progress.Report) {
+// Record stores a report. The caller has checked it, and that the user may read the repository. An outsider has no role in it.
+func (b *Board) Record(user string, isOutsider bool, repo string, id catalog.RepoID, r progress.Report) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.passOn(&row{User: user, Repo: repo, RepoID: id, Heard: clock.Now().UnixMilli(), Report: r})
+	b.passOn(&row{User: user, Repo: repo, RepoID: id, Heard: clock.Now().UnixMilli(), Report: r, IsOutsiders: isOutsider})
 }
 
 // Releases sums up the reports.
@@ -125,6 +145,7 @@ func (b *Board) Run(ctx context.Context) error {
 	var deliveries sync.WaitGroup
 	defer deliveries.Wait()
 	deliveries.Go(func() { b.refill(ctx) })
+	deliveries.Go(func() { b.keepSaving(ctx) })
 	for round := 0; clock.Sleep(ctx, deliverEvery) == nil; round++ {
 		b.filled.Store(time.Duration(round)*deliverEvery >= fillTime)
 		if round%expireEvery == 0 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,9 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/format/progress"
 	"granary/internal/must"
 	"granary/internal/rpc"
@@ -22,6 +26,9 @@ type gateways struct {
 	*testing.T
 	boards    map[string]*Board
 	roster    view
+	knowsDead bool   // the roster lacks those that are dead
+	cutOff    string // names one that reaches no other
+	moved     uint64 // the command that last moved the tag
 	delivered atomic.Int64
 }
 
@@ -44,11 +51,15 @@ func newGateways(t *testing.T, n int) *gateways {
 
 func (gs *gateways) restart(i int) {
 	gs.roster[i].boot++
-	gs.boards[gs.roster[i].Name] = newBoard(0, network{
-		self: gs.roster[i].Name,
-		up:   func() view { return append(view{}, gs.roster...) },
+	self := gs.roster[i].Name
+	isReached := func(to rpc.Peer) bool { return gs.boards[to.Name] != nil && self != gs.cutOff && to.Name != gs.cutOff }
+	gs.boards[self] = newBoard(0, network{
+		self: self,
+		up: func() view {
+			return slices.DeleteFunc(slices.Clone(gs.roster), func(g gateway) bool { return gs.knowsDead && gs.boards[g.Name] == nil })
+		},
 		deliver: func(_ context.Context, to rpc.Peer, d delivery) error {
-			if gs.boards[to.Name] == nil {
+			if !isReached(to) {
 				return errDead
 			}
 			gs.delivered.Add(int64(len(d.Rows)))
@@ -56,12 +67,30 @@ func (gs *gateways) restart(i int) {
 			return nil
 		},
 		ask: func(_ context.Context, to rpc.Peer, q question) (answer, error) {
-			if gs.boards[to.Name] == nil {
+			if !isReached(to) {
 				return answer{}, errDead
 			}
 			return overTheWire(gs.boards[to.Name].answer(overTheWire(q))), nil
 		},
+		roster: func() (all []remote.Member) {
+			for _, g := range gs.roster {
+				all = append(all, remote.Member{Node: storage.Node{Name: g.Name, Starts: uint32(g.boot)}, Up: gs.boards[g.Name] != nil})
+			}
+			return all
+		},
+		lastMove: func(context.Context, catalog.RepoID, string) (uint64, error) { return gs.moved, nil },
 	})
+}
+
+// deliver gives each gateway one round of deliveries.
+func (gs *gateways) deliver() {
+	for _, g := range gs.roster {
+		if b := gs.boards[g.Name]; b != nil {
+			var running sync.WaitGroup
+			b.startDeliveries(gs.Context(), &running)
+			running.Wait()
+		}
+	}
 }
 
 // settle lets the gateways deliver all that they have.
@@ -70,10 +99,8 @@ func (gs *gateways) settle() {
 	for range 5 {
 		time.Sleep(redeliverAfter)
 		before = gs.delivered.Load()
+		gs.deliver()
 		for _, b := range gs.boards {
-			var running sync.WaitGroup
-			b.startDeliveries(gs.Context(), &running)
-			running.Wait()
 			b.filled.Store(true)
 		}
 	}
@@ -92,17 +119,17 @@ func (gs *gateways) report() {
 			if second > 0 && i < numFailed {
 				r.Report.State = progress.Failed
 			}
-			gs.boards[fmt.Sprint((i+second)%len(gs.boards))].Record(r.User, r.Repo, 1, r.Report)
+			gs.boards[fmt.Sprint((i+second)%len(gs.boards))].Record(r.User, false, r.Repo, 1, r.Report)
 		}
 	}
 }
 
-// check asks every gateway that is alive.
+// check asks every gateway that is alive. One that is dead may have held reports back, so until the roster knows, a status is partial.
 func (gs *gateways) check(when string) {
 	gs.Helper()
 	for name, b := range gs.boards {
 		tag := b.Tag(gs.Context(), "admin/model", 1, "prod", progress.Head{Commit: commit(0)}, MostNamed)
-		if f := tag.Live; tag.Partial || f.Followers != numServers || f.Finished() != numServers-numFailed || len(f.Stragglers) != numFailed {
+		if f := tag.Live; tag.Partial != (len(gs.boards) < len(gs.roster) && !gs.knowsDead) || f.Followers != numServers || f.Finished() != numServers-numFailed || len(f.Stragglers) != numFailed {
 			gs.Fatalf("%s, gateway %s says %s, names %d, and is partial: %t", when, name, f.Counts(), len(f.Stragglers), tag.Partial)
 		}
 		all, _ := b.gather(gs.Context(), question{Releases: true, Followed: true})
@@ -133,6 +160,11 @@ func TestReportsOutliveEveryPairOfGatewaysInTurn(t *testing.T) {
 				gs.settle()
 				gs.check("with all back")
 			}
+			gs.knowsDead = true
+			delete(gs.boards, "0")
+			delete(gs.boards, "1")
+			gs.settle()
+			gs.check("with two that are known to be dead")
 		})
 	}
 }

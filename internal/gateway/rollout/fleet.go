@@ -1,6 +1,15 @@
 package rollout
 
-// This file sums up the followers of one tag, whoever runs them.
+// This file gives each follower of a tag its state, from which `granary release`, the status, the pages and the metric all count.
+//
+// A follower is on the list from its first report. Towards the live commit, and the prepared one, it is in the first of these states
+// that fits:
+//
+//   - Gone: it was told to stop, or has been silent for goneAfter. One that exits by itself or is killed is not gone before that.
+//   - Finished or failed: its present process has said so of this commit, since the commit was last asked for.
+//   - Silent: it was at work on this commit, and has not reported for silentAfter.
+//   - Pulling: it is at work, on this commit or on something that comes first.
+//   - Behind: nothing says that it has the commit.
 
 import (
 	"cmp"
@@ -29,9 +38,47 @@ type TagStatus struct {
 	Repo     string `json:"repo"`
 	Tag      string `json:"tag"`
 	Serial   uint64 `json:"serial"`
-	Partial  bool   `json:"partial,omitempty"` // followers may be missing, since gateways have just started or do not answer
+	Partial  bool   `json:"partial,omitempty"` // followers may be missing
+	Doubt    string `json:"doubt,omitempty"`   // says why
 	Live     Fleet  `json:"live"`              // its Commit is empty if the tag does not exist
 	Prepared Fleet  `json:"prepared,omitzero"` // zero if nothing is being prepared
+	// These have the followers of users with no role in the repository, which decide no release. If the tag has no others, they are
+	// in Live and Prepared instead: the owner's own servers may be reading a public repository without a token.
+	OutsidersLive     Fleet `json:"outsiders_live,omitzero"`
+	OutsidersPrepared Fleet `json:"outsiders_prepared,omitzero"`
+}
+
+func (s *TagStatus) fleets() []*Fleet {
+	return []*Fleet{&s.Live, &s.Prepared, &s.OutsidersLive, &s.OutsidersPrepared}
+}
+
+// Section is a Fleet with the words for its heading.
+type Section struct {
+	Fleet
+	Whose, Towards string
+}
+
+// Sections returns the fleets that there are.
+func (s TagStatus) Sections() (all []Section) {
+	for i, f := range s.fleets() {
+		if f.Commit != "" {
+			all = append(all, Section{*f, []string{"Followers", "Outsiders' followers"}[i/2], []string{"at", "preparing"}[i%2]})
+		}
+	}
+	return all
+}
+
+// conclude completes a status that has the followers of all gateways.
+func (s *TagStatus) conclude(doubt string) {
+	if len(s.Live.States) == 0 && len(s.OutsidersLive.States) > 0 {
+		s.Live, s.Prepared = s.OutsidersLive, s.OutsidersPrepared
+		s.OutsidersLive = Fleet{}
+	}
+	if len(s.OutsidersLive.States) == 0 {
+		s.OutsidersLive, s.OutsidersPrepared = Fleet{}, Fleet{}
+	}
+	s.Doubt = cmp.Or(doubt, s.Live.Doubt)
+	s.Partial = s.Doubt != ""
 }
 
 // Fleet says how far a tag's followers are with switching to a commit, or with preparing it.
@@ -41,6 +88,7 @@ type Fleet struct {
 	States    map[progress.State]int `json:"states"`
 	// Stragglers has the followers that have not finished, and those that are gone without the commit, the worst first.
 	Stragglers []Straggler `json:"stragglers"`
+	Doubt      string      `json:"-" cbor:"Doubt,omitzero"` // why a gateway's share may lack some
 }
 
 // Finished returns how many followers have the commit.
@@ -60,25 +108,30 @@ func (f Fleet) Counts() string {
 	return text
 }
 
-// follower has the two reports that say most about a server now.
-type follower struct {
-	live, preparing *row
-	heard           int64 // of any of its reports
-}
-
-func (t *table) tagStatus(of revisionHead, named int, now int64) TagStatus {
+// tagStatus counts the followers of a tag. It names that many stragglers at most.
+func (t *table) tagStatus(of revisionHead, named int, outsidersApart bool, now int64) TagStatus {
 	head, tag := of.Head, tagOf(of.Revision.Name)
-	status := TagStatus{Repo: of.Revision.Repo, Tag: tag, Serial: head.Serial, Live: newFleet(head.Commit)}
+	status := TagStatus{Repo: of.Revision.Repo, Tag: tag, Serial: head.Serial, Live: newFleet(head.Commit), OutsidersLive: newFleet(head.Commit)}
 	if head.Prepared != "" {
-		status.Prepared = newFleet(head.Prepared)
+		status.Prepared, status.OutsidersPrepared = newFleet(head.Prepared), newFleet(head.Prepared)
 	}
-	for _, f := range t.followersOf(of.Repo, tag, head.Serial) {
-		if f.live == nil { // The report of its preparation has come first.
-			continue
+	fleetsOf := func(outsiders bool) (live, prepared *Fleet) {
+		if outsiders && outsidersApart {
+			return &status.OutsidersLive, &status.OutsidersPrepared
 		}
-		status.Live.add(f, f.live, head.Serial, now)
+		return &status.Live, &status.Prepared
+	}
+	for _, p := range t.followersOf(of.Repo, tag, now) {
+		live, prepared := fleetsOf(cmp.Or(p.live, p.preparing).IsOutsiders)
+		live.add(p, p.live.ifAbout(head.Commit, cmp.Or(of.Moved, head.Serial), head.Serial), now)
 		if head.Prepared != "" {
-			status.Prepared.add(f, f.preparing, head.Serial, now)
+			prepared.add(p, p.preparing.ifAbout(head.Prepared, head.Serial, head.Serial), now)
+		}
+	}
+	for _, outsiders := range []bool{false, true} {
+		if heard, ok := t.dropped[droppedFrom{of.Repo, outsiders}]; ok && now-heard <= goneAfter.Milliseconds() {
+			live, _ := fleetsOf(outsiders)
+			live.Doubt = "a gateway has too little memory for all the followers"
 		}
 	}
 	status.keepWorst(named)
@@ -86,7 +139,7 @@ func (t *table) tagStatus(of revisionHead, named int, now int64) TagStatus {
 }
 
 func (s *TagStatus) keepWorst(named int) {
-	for _, f := range []*Fleet{&s.Live, &s.Prepared} {
+	for _, f := range s.fleets() {
 		slices.SortFunc(f.Stragglers, func(a, b Straggler) int {
 			return cmp.Or(slices.Index(FleetStates, a.State)-slices.Index(FleetStates, b.State), strings.Compare(a.Name, b.Name))
 		})
@@ -95,12 +148,19 @@ func (s *TagStatus) keepWorst(named int) {
 }
 
 // join adds another gateway's followers.
-func (f *Fleet) join(other Fleet) {
-	f.Followers += other.Followers
-	for state, n := range other.States {
-		f.States[state] += n
+func (s *TagStatus) join(other TagStatus) {
+	for i, more := range other.fleets() {
+		f := s.fleets()[i]
+		if f.States == nil { // It is from a gateway that does not set outsiders apart, or nothing is being prepared.
+			*f = *more
+			continue
+		}
+		f.Followers += more.Followers
+		for state, n := range more.States {
+			f.States[state] += n
+		}
+		f.Stragglers, f.Doubt = append(f.Stragglers, more.Stragglers...), cmp.Or(f.Doubt, more.Doubt)
 	}
-	f.Stragglers = append(f.Stragglers, other.Stragglers...)
 }
 
 func newFleet(commit string) Fleet {
@@ -110,57 +170,53 @@ func newFleet(commit string) Fleet {
 // tagOf returns the tag that a report's revision names, if it is a tag.
 func tagOf(revision string) string { return strings.TrimPrefix(revision, refname.TagPrefix) }
 
-func (t *table) followersOf(repo catalog.RepoID, tag string, serial uint64) map[[2]string]*follower {
-	// Reports can overtake each other, so one that knows of the present release comes before any that does not.
-	better := func(old, r *row) *row {
-		if old == nil || r.Report.Serial == serial && old.Report.Serial != serial ||
-			(r.Report.Serial == serial) == (old.Report.Serial == serial) && r.began() > old.began() {
-			return r
-		}
-		return old
-	}
-	all := map[[2]string]*follower{}
-	for user, a := range t.accounts {
-		for _, rel := range a.releases {
-			for _, r := range rel.servers {
-				if r.RepoID != repo || !r.Report.Follows || tagOf(r.Report.Revision) != progress.Clip(tag, progress.MaxName) {
-					continue
-				}
-				id := [2]string{user, r.Report.Server}
-				f := cmp.Or(all[id], &follower{})
-				all[id], f.heard = f, max(f.heard, r.Heard)
-				if r.Report.Prepares {
-					f.preparing = better(f.preparing, r)
-				} else {
-					f.live = better(f.live, r)
-				}
+func (t *table) followersOf(repo catalog.RepoID, tag string, now int64) (all []*process) {
+	for _, a := range t.accounts {
+		for key, known := range a.followers {
+			if key.repo == repo && tagOf(known[0].rows()[0].Report.Revision) == progress.Clip(tag, progress.MaxName) {
+				all = append(all, listed(known, now)...)
 			}
 		}
 	}
 	return all
 }
 
-// add counts a follower by one of its reports, which may be nil.
-func (f *Fleet) add(server *follower, r *row, serial uint64, now int64) {
-	// A report from before the last release says nothing, even if it is of the same commit: the server may have left that since.
-	// An older `granary pull` gives no serial.
-	isCurrent := r != nil && r.Report.Commit == f.Commit && (r.Report.Serial == serial || r.Report.Serial == 0 && !r.Report.KnowsSerials)
-	if !isCurrent {
-		r = server.live
+// ifAbout returns r if it is about the commit as of a serial from first to last, and otherwise nil. An earlier report says nothing,
+// even if it is of the same commit: the server may have left that since. An older `granary pull` gives no serial.
+func (r *row) ifAbout(commit string, first, last uint64) *row {
+	if r == nil || r.Report.Commit != commit || r.Report.Prepares && r.Report.Stopped {
+		return nil
 	}
-	state := r.state(now)
-	isStraggler := !isCurrent || state != progress.Finished
-	switch {
-	case server.live.Report.Stopped || now-server.heard > goneAfter.Milliseconds():
-		state = Gone
-	case !isCurrent && state != progress.Pulling:
-		state = Behind
+	if serial := r.Report.Serial; first <= serial && serial <= last || serial == 0 && !r.Report.KnowsSerials {
+		return r
 	}
+	return nil
+}
+
+// state returns the process's state towards a commit, and the row that shows it. about is its report on that commit, or nil.
+func (p *process) state(about *row, now int64) (progress.State, *row) {
+	shown := cmp.Or(about, p.live, p.preparing)
+	if p.isGone(now) {
+		return Gone, cmp.Or(p.live, shown)
+	} else if about != nil {
+		return about.state(now), about
+	}
+	for _, other := range p.rows() {
+		if other.state(now) == progress.Pulling {
+			return progress.Pulling, other
+		}
+	}
+	return Behind, shown
+}
+
+// add counts a follower. about is its report on the fleet's commit, or nil.
+func (f *Fleet) add(p *process, about *row, now int64) {
+	state, shown := p.state(about, now)
 	f.States[state]++
 	if state != Gone {
 		f.Followers++
 	}
-	if isStraggler {
-		f.Stragglers = append(f.Stragglers, r.straggler(state, now))
+	if about == nil || about.Report.State != progress.Finished {
+		f.Stragglers = append(f.Stragglers, shown.straggler(state, now))
 	}
 }

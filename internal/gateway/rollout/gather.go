@@ -11,6 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"granary/internal/clock"
+	"granary/internal/rpc"
 )
 
 const (
@@ -28,11 +29,16 @@ type question struct {
 	Tags     bool     // asks for the followers of each of Heads
 	Named    int      // is how many stragglers of each tag to name
 	Heads    []revisionHead
+	// OutsidersApart asks for the followers of outsiders in fleets of their own. A gateway that does not ask would overlook those.
+	OutsidersApart bool
 }
 
 // answer has what a question asked for.
 type answer struct {
-	Filling  bool // the gateway has just started
+	Filling  bool   // the gateway has just started
+	Unsure   bool   // it may have lost reports when it started: see doubts.go
+	IsLate   bool   // followers' reports have waited too long for one of their keepers
+	View     uint64 // the digest of the gateways among which it has shared out its rows
 	Rows     []*row
 	Followed []followedBy
 	Releases []*tally
@@ -48,8 +54,8 @@ func (b *Board) answer(q question) answer {
 		}
 		return isAmongFirst(1, q.Among, self, r.server())
 	})
+	a, now := answer{Filling: !b.filled.Load(), Unsure: b.isUnsure(), IsLate: q.Tags && b.isLate(q.Heads), View: b.view.digest()}, clock.Now()
 	b.mu.Unlock()
-	a, now := answer{Filling: !b.filled.Load()}, clock.Now()
 	if q.KeptBy != 0 {
 		a.Rows = slices.Collect(share.all)
 	}
@@ -64,41 +70,40 @@ func (b *Board) answer(q question) answer {
 		a.Releases = share.tallies(now, current)
 	}
 	for i := 0; q.Tags && i < len(q.Heads); i++ {
-		a.Tags = append(a.Tags, share.tagStatus(q.Heads[i], q.Named, now.UnixMilli()))
+		a.Tags = append(a.Tags, share.tagStatus(q.Heads[i], q.Named, q.OutsidersApart, now.UnixMilli()))
 	}
 	return a
 }
 
 // gather joins the answers of all gateways. It leaves out those that fail or have just started, and the next keepers then
-// count their servers. isPartial says that so many are lacking that some servers may have been missed.
-func (b *Board) gather(ctx context.Context, q question) (all answer, isPartial bool) {
+// count their servers. doubt says why some servers may have been missed, or is empty.
+func (b *Board) gather(ctx context.Context, q question) (all answer, doubt string) {
 	b.refill(ctx)
 	up := b.up()
-	asked := slices.DeleteFunc(slices.Clone(up), func(g gateway) bool {
-		keepsAll := len(up) <= numKeepers && b.filled.Load()
-		return g.Name != b.self && (keepsAll || b.hasJustFailed(g))
-	})
+	asked := slices.DeleteFunc(slices.Clone(up), b.hasJustFailed)
+	heard := map[string]*answer{}
 	for {
 		q.Among = asked.ids()
 		var answered, filled view
 		answers := b.askEach(ctx, asked, q)
 		for i, a := range answers {
-			if a != nil {
+			if heard[asked[i].Name] = a; a != nil {
 				answered = append(answered, asked[i])
 			}
-			if a != nil && !a.Filling {
+			if a != nil && a.isWhole() {
 				filled = append(filled, asked[i])
 			}
 		}
-		isPartial = len(up)-len(filled) >= min(numKeepers, len(up))
 		useful := filled
-		if isPartial {
+		if areTooMany(len(up)-len(filled), len(up)) {
 			useful = answered
 		}
 		if len(useful) == len(asked) {
-			return join(answers, q.Named), isPartial
+			return join(answers, q.Named), b.doubt(up, heard)
 		}
-		asked = useful
+		if asked = useful; len(asked) == 0 { // Those that had every report have just stopped answering.
+			asked = view{newGateway(rpc.Peer{Name: b.self}, 0)}
+		}
 	}
 }
 
@@ -133,8 +138,7 @@ func join(answers []*answer, named int) answer {
 	for _, a := range answers[1:] {
 		all.Followed, all.Releases = append(all.Followed, a.Followed...), append(all.Releases, a.Releases...)
 		for i, tag := range a.Tags {
-			all.Tags[i].Live.join(tag.Live)
-			all.Tags[i].Prepared.join(tag.Prepared)
+			all.Tags[i].join(tag)
 		}
 	}
 	for i := range all.Tags {

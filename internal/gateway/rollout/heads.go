@@ -18,6 +18,8 @@ import (
 	"granary/internal/parallel"
 )
 
+const lookupsAtOnce = 8
+
 // inRepo is the name of a revision or a server, with its repository.
 type inRepo struct{ Repo, Name string }
 
@@ -34,8 +36,8 @@ type followedBy struct {
 // followed returns the revisions that have followers and can move.
 func (t *table) followed() []followedBy {
 	var each []followedBy
-	for r := range t.all {
-		if r.Report.Follows && !gitobj.IsOid(r.Report.Revision) {
+	for r := range t.followers {
+		if !gitobj.IsOid(r.Report.Revision) {
 			each = append(each, followedBy{r.User, inRepo{r.Repo, r.Report.Revision}, 1})
 		}
 	}
@@ -64,6 +66,9 @@ type revisionHead struct {
 	Revision inRepo
 	Repo     catalog.RepoID
 	Head     progress.Head
+	// Moved is the lowest serial that a follower can have seen since the tag last moved. Zero stands for Head.Serial.
+	Moved uint64
+	name  string // the repository's present one, since Revision may have a former
 }
 
 // readHeads looks up the revisions that any gateway knows followers of.
@@ -74,9 +79,8 @@ func (b *Board) readHeads(ctx context.Context, cluster *remote.Client) ([]revisi
 
 // headsOf leaves out the revisions that do not exist, such as a tag that has been deleted.
 func headsOf(ctx context.Context, cluster *remote.Client, followed []followedBy) ([]revisionHead, error) {
-	const atOnce = 8
 	read := make([]revisionHead, len(followed))
-	err := parallel.For(ctx, len(followed), atOnce, func(ctx context.Context, i int) error {
+	err := parallel.For(ctx, len(followed), lookupsAtOnce, func(ctx context.Context, i int) error {
 		head, err := readHead(ctx, cluster, followed[i].Revision)
 		if code := catalog.CodeOf(err); code == repos.RepoNotFound || code == trees.RevisionNotFound {
 			return nil
@@ -95,8 +99,8 @@ func readHead(ctx context.Context, cluster *remote.Client, rev inRepo) (revision
 	}
 	if !cluster.Has(catalog.TagsAreReleased) {
 		at, err := remote.Fresh(ctx, cluster, revisions.Resolve{Repo: repo.ID, Rev: rev.Name})
-		return revisionHead{rev, repo.ID, progress.Head{Commit: IDOrNone(at.ID)}}, err
+		return revisionHead{Revision: rev, Repo: repo.ID, Head: progress.Head{Commit: IDOrNone(at.ID)}}, err
 	}
 	head, err := CatalogOf(cluster).Head(ctx, releasing.GetHead{Repo: repo.ID, Rev: rev.Name})
-	return revisionHead{rev, repo.ID, head}, err
+	return revisionHead{Revision: rev, Repo: repo.ID, Head: head, name: repo.DisplayName()}, err
 }

@@ -70,21 +70,28 @@ type delivery struct {
 
 // outbox has the rows that wait to be delivered to one gateway.
 type outbox struct {
-	rows   map[rowID]*row
-	isBusy bool
-	due    time.Time
+	rows    map[rowID]*row
+	sending []*row // those of the delivery that is under way
+	due     time.Time
+	// lateAt is when the gateway counts as lacking these rows, unless a delivery succeeds first. It is zero if there are none.
+	lateAt time.Time
 }
 
 type rowID struct {
 	user string
 	releaseKey
-	rowKey
+	server           string
+	started          int64
+	prepares, isPast bool
 }
 
 func (o *outbox) add(r *row, most int) {
-	id := rowID{r.User, releaseKey{r.Repo, r.Report.Commit}, r.key()}
-	if old := o.rows[id]; old == nil && len(o.rows) < most || old != nil && r.replaces(old) {
+	id := rowID{r.User, releaseKey{r.Repo, r.Report.Commit}, r.Report.Server, r.Report.Started, r.Report.Prepares, r.IsPast}
+	if old := o.rows[id]; old == nil && len(o.rows) < most || old != nil && r.isLater(old) {
 		o.rows[id] = r
+	}
+	if o.lateAt.IsZero() {
+		o.lateAt = time.Now().Add(lateAfter)
 	}
 }
 
@@ -132,9 +139,10 @@ func (b *Board) refill(ctx context.Context) {
 	for i, a := range b.askEach(ctx, asked, q) {
 		if a != nil {
 			b.take(delivery{a.Rows, up.digest()})
-			b.refilledBy.Store(asked[i].Name, true)
+			b.refilledBy.Store(asked[i].Name, !a.Unsure)
 		}
 	}
+	b.noteRefills()
 }
 
 // adopt passes every row on again if the gateways have changed. The caller has locked mu.
@@ -144,7 +152,7 @@ func (b *Board) adopt(next view) {
 	}
 	rows := slices.Collect(b.table.all)
 	for _, o := range b.outboxes {
-		rows = slices.AppendSeq(rows, maps.Values(o.rows))
+		rows = slices.AppendSeq(append(rows, o.sending...), maps.Values(o.rows))
 	}
 	b.view, b.outboxes = next, map[string]*outbox{}
 	for _, g := range next {
@@ -155,6 +163,11 @@ func (b *Board) adopt(next view) {
 	for _, r := range rows {
 		b.passOn(r)
 	}
+	for _, o := range b.outboxes {
+		if len(o.rows) > 0 {
+			o.lateAt = time.Now() // These are old, and a new keeper already answers for them.
+		}
+	}
 }
 
 // startDeliveries begins one to each gateway that has rows waiting and none under way.
@@ -163,10 +176,11 @@ func (b *Board) startDeliveries(ctx context.Context, running *sync.WaitGroup) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.adopt(up)
+	b.noteRoster(up)
 	digest := up.digest()
 	for _, g := range up {
 		o := b.outboxes[g.Name]
-		if o == nil || len(o.rows) == 0 || o.isBusy || time.Now().Before(o.due) {
+		if o == nil || len(o.rows) == 0 || o.sending != nil || time.Now().Before(o.due) {
 			continue
 		}
 		d := delivery{View: digest}
@@ -177,7 +191,7 @@ func (b *Board) startDeliveries(ctx context.Context, running *sync.WaitGroup) {
 			d.Rows = append(d.Rows, r)
 			delete(o.rows, id)
 		}
-		o.isBusy = true
+		o.sending = d.Rows
 		running.Go(func() { b.send(ctx, g, o, d) })
 	}
 }
@@ -188,17 +202,19 @@ func (b *Board) send(ctx context.Context, to gateway, from *outbox, d delivery) 
 	err := b.deliver(ctx, to.Peer, d)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	from.isBusy = false
+	from.sending = nil
 	// A gateway of an earlier release has no such route. It gets its rows when it restarts.
 	if status := rpc.Status(err); err == nil || status == http.StatusNotFound || status == http.StatusForbidden {
+		if len(from.rows) == 0 {
+			from.lateAt = time.Time{}
+		} else if len(d.Rows) < rowsInDelivery { // The rest have come since.
+			from.lateAt = time.Now().Add(lateAfter)
+		}
 		return
 	}
 	from.due = time.Now().Add(redeliverAfter)
-	for _, r := range d.Rows {
-		if b.outboxes[to.Name] == from {
-			from.add(r, b.mostWaiting())
-		} else {
-			b.passOn(r)
-		}
+	for _, r := range d.Rows { // If the gateways have changed meanwhile, adopt has passed them on.
+		from.add(r, b.mostWaiting())
 	}
+	from.lateAt = time.Now()
 }

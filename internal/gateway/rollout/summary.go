@@ -143,8 +143,39 @@ func byUrgency(a, b *tally) int {
 	return cmp.Or(cmp.Compare(b.Sum.Pulling, a.Sum.Pulling), cmp.Compare(newness(b), newness(a)), strings.Compare(a.Sum.Commit, b.Sum.Commit))
 }
 
+// withFollowers returns the releases with the latest pull of each follower added.
+func (a *account) withFollowers(now int64) map[releaseKey]*release {
+	releases := map[releaseKey]*release{}
+	for key, rel := range a.releases {
+		releases[key] = &release{maps.Clone(rel.servers), rel.heard, rel.isIncomplete}
+	}
+	for _, known := range a.followers {
+		for i, p := range listed(known, now) {
+			r := p.live
+			if r == nil {
+				continue
+			} else if i > 0 { // It is another server with the same id.
+				r = new(*r)
+				r.Report.Server += fmt.Sprint("/", i)
+			}
+			key := releaseKey{r.Repo, r.Report.Commit}
+			if releases[key] == nil {
+				releases[key] = &release{servers: map[string]*row{}}
+			}
+			rel := releases[key]
+			if old := rel.servers[r.Report.Server]; old == nil || old.IsPast || r.replaces(old) {
+				rel.servers[r.Report.Server] = r
+			}
+			rel.isIncomplete = rel.isIncomplete && r.began() < rel.heard
+			rel.heard = max(rel.heard, r.Heard)
+		}
+	}
+	return releases
+}
+
 // summary sums up each of one user's releases.
 func (a *account) summary(user string, now int64, current heads) []*tally {
+	releases := a.withFollowers(now)
 	// For each server, its latest pull shows which commit it is on. For a revision that is not in current, the latest
 	// pull by any server shows which commit it names.
 	ofServer, ofRevision := map[inRepo]*row{}, map[inRepo]*row{}
@@ -159,8 +190,8 @@ func (a *account) summary(user string, now int64, current heads) []*tally {
 		server string
 	}
 	lastBegan := map[serverOf]int64{}
-	for _, rel := range a.releases {
-		for r := range rel.pulls {
+	for _, rel := range releases {
+		for _, r := range rel.servers {
 			if r.RepoID != 0 {
 				key := serverOf{r.RepoID, r.Report.Server}
 				lastBegan[key] = max(lastBegan[key], r.began())
@@ -177,10 +208,10 @@ func (a *account) summary(user string, now int64, current heads) []*tally {
 		}
 		return sums[key]
 	}
-	for key, rel := range a.releases {
+	for key, rel := range releases {
 		own := sumOf(key.repo, key.commit)
 		own.Heard, own.Incomplete = rel.heard, rel.isIncomplete
-		for r := range rel.pulls {
+		for _, r := range rel.servers {
 			revision := inRepo{r.Repo, r.Report.Revision}
 			head := cmp.Or(current[revision], ofRevision[revision].Report.Commit)
 			isCurrent := head == r.Report.Commit // the revision still names this commit
@@ -299,7 +330,11 @@ func (s Straggler) Note() string {
 		if s.Stopped {
 			return fmt.Sprintf("has not begun; was stopped %v ago, on commit %.7s", silence, s.Commit)
 		}
-		return fmt.Sprintf("has not begun; last heard %v ago, on commit %.7s", silence, s.Commit)
+		note := fmt.Sprintf("has not begun; last heard %v ago, on commit %.7s", silence, s.Commit)
+		if s.Error != "" {
+			note += ", which failed: " + s.Error
+		}
+		return note
 	}
 	if s.Reloading {
 		return "has the files, and is running its --exec"

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -27,6 +28,10 @@ type row struct {
 	RepoID     catalog.RepoID // zero if a gateway of an earlier release took the report or passed it on
 	Heard      int64          // Unix milliseconds, at the gateway that took the report
 	Report     progress.Report
+	// IsOutsiders says that the user may read the repository only because it is public.
+	IsOutsiders bool `cbor:",omitzero"`
+	// IsPast marks a follower's row that a later one has outdated. It only counts as a pull of its commit.
+	IsPast bool `cbor:",omitzero"`
 }
 
 func (r *row) began() int64 { return r.Heard - r.Report.Millis }
@@ -40,112 +45,122 @@ func (r *row) replaces(old *row) bool {
 	return r.Heard > old.Heard
 }
 
-// rowKey keeps a server's preparation of a commit apart from its switch to it.
-type rowKey struct {
-	server   string
-	prepares bool
-}
-
-func (r *row) key() rowKey { return rowKey{r.Report.Server, r.Report.Prepares} }
-
 type releaseKey struct{ repo, commit string }
 
+// release has the pulls of one commit, apart from those that are a follower's latest.
 type release struct {
-	servers      map[rowKey]*row
+	servers      map[string]*row
 	heard        int64 // the latest Heard of its rows
-	isThinned    bool  // see makeRoom
 	isIncomplete bool  // pulls have been removed to make room and none has begun since, so its counts would mislead
-}
-
-// pulls yields the rows that are not of preparations.
-func (rel *release) pulls(yield func(*row) bool) {
-	for key, r := range rel.servers {
-		if !key.prepares && !yield(r) {
-			return
-		}
-	}
 }
 
 // account has one user's rows. Reports cannot be verified, so one user's false reports must not affect another's
 // counts.
 type account struct {
-	releases map[releaseKey]*release
-	rows     int
+	releases  map[releaseKey]*release
+	followers map[serverKey][]*process
+	rows      int
+}
+
+func newAccount() *account {
+	return &account{releases: map[releaseKey]*release{}, followers: map[serverKey][]*process{}}
+}
+
+// droppedFrom names some of a repository's followers.
+type droppedFrom struct {
+	repo      catalog.RepoID
+	outsiders bool
 }
 
 // table has all the reports. It has no clock and no lock. The zero value is ready.
 type table struct {
 	accounts  map[string]*account
+	dropped   map[droppedFrom]int64 // when a follower was last heard that has been dropped for lack of room
 	rows      int
 	spareRows int // how many it may have beyond leastRows
+	// hasNewProcess is set when a follower is first heard of, and cleared by whoever saves the table.
+	hasNewProcess bool
 }
 
 // put reports whether it has stored the row.
 func (t *table) put(r *row) bool {
 	if t.accounts == nil {
-		t.accounts = map[string]*account{}
+		t.accounts, t.dropped = map[string]*account{}, map[droppedFrom]int64{}
 	}
 	if t.accounts[r.User] == nil {
-		t.accounts[r.User] = &account{releases: map[releaseKey]*release{}}
+		t.accounts[r.User] = newAccount()
 	}
-	a, key := t.accounts[r.User], releaseKey{r.Repo, r.Report.Commit}
-	if a.releases[key] == nil {
-		if len(a.releases) == maxReleases {
-			t.drop(a, a.stalest(func(*release) bool { return true }))
-		}
-		a.releases[key] = &release{servers: map[rowKey]*row{}, heard: r.Heard}
-	}
-	rel := a.releases[key]
-	if old := rel.servers[r.key()]; old == nil {
-		if !t.makeRoom(rel) {
-			return false
-		}
-		a.rows++
-		t.rows++
-		rel.isIncomplete = rel.isIncomplete && r.Heard < rel.heard
-	} else if !r.replaces(old) {
-		return false
-	} else if old.Report.Follows && !r.Report.Follows && old.Report.Try == r.Report.Try {
-		// An older `granary pull` does not know the field Stopped. It says that it has stopped by clearing Follows in
-		// its last report.
+	a := t.accounts[r.User]
+	// An older `granary pull` does not know the field Stopped. It says that it has stopped by clearing Follows in its last report.
+	if p := senderOf(r, a.followers[r.serverKey()]); !r.Report.Follows && p != nil && p.live != nil && p.live.Report.Try == r.Report.Try {
 		r = new(*r)
 		r.Report.Follows, r.Report.Stopped = true, true
 	}
-	rel.servers[r.key()] = r
+	if !r.Report.Follows || r.IsPast {
+		return t.putPull(a, r)
+	}
+	isNews := t.putFollowers(a, r)
+	for t.rows > t.maxRows() {
+		if largest := t.largest(); !t.emptyStalest(largest, nil) {
+			t.dropFollowersRow(largest, r.Heard)
+		}
+	}
+	return isNews
+}
+
+// putPull stores a row that is no follower's latest. It never takes the room of one that is.
+func (t *table) putPull(a *account, r *row) bool {
+	if r.Report.Prepares {
+		return false
+	}
+	key := releaseKey{r.Repo, r.Report.Commit}
+	if a.releases[key] == nil {
+		if len(a.releases) == maxReleases {
+			stalest := a.stalest(func(*release) bool { return true })
+			t.count(a, -len(a.releases[stalest].servers))
+			delete(a.releases, stalest)
+		}
+		a.releases[key] = &release{servers: map[string]*row{}, heard: r.Heard}
+	}
+	rel := a.releases[key]
+	if old := rel.servers[r.Report.Server]; old == nil {
+		for t.rows >= t.maxRows() {
+			if !t.emptyStalest(t.largest(), rel) && !t.emptyStalest(a, rel) {
+				rel.isIncomplete = rel.isIncomplete || r.IsPast
+				return false
+			}
+		}
+		t.count(a, 1)
+		rel.isIncomplete = rel.isIncomplete && r.Heard < rel.heard
+	} else if !r.replaces(old) {
+		return false
+	}
+	rel.servers[r.Report.Server] = r
 	rel.heard = max(rel.heard, r.Heard)
 	return true
 }
 
 func (t *table) maxRows() int { return leastRows + t.spareRows }
 
-// makeRoom frees room for one more row of rel if the table is full, at the cost of the user who has the most rows. That
-// user's other releases are thinned, the stalest first, until only the last reports of followers are left. Then those that
-// are staler than rel are emptied.
-func (t *table) makeRoom(rel *release) bool {
-	for t.rows >= t.maxRows() {
-		a := slices.MaxFunc(slices.Collect(maps.Values(t.accounts)), func(a, b *account) int { return a.rows - b.rows })
-		stalest := a.releases[a.stalest(func(other *release) bool { return !other.isThinned && other != rel })]
-		if stalest == nil {
-			if stalest = a.releases[a.stalest(func(other *release) bool { return len(other.servers) > 0 })]; stalest == rel {
-				return false
-			}
-		}
-		for key, r := range stalest.servers {
-			if stalest.isThinned || !a.isFollowersLast(r) {
-				t.remove(a, stalest, key)
-				stalest.isIncomplete = stalest.isIncomplete || !key.prepares
-			}
-		}
-		stalest.isThinned = true
-		stalest.servers = maps.Collect(maps.All(stalest.servers)) // A map never gives its memory back.
-	}
-	return true
+func (t *table) count(a *account, moreRows int) {
+	a.rows += moreRows
+	t.rows += moreRows
 }
 
-func (t *table) remove(a *account, rel *release, key rowKey) {
-	delete(rel.servers, key)
-	a.rows--
-	t.rows--
+// largest returns the account at whose cost room is made.
+func (t *table) largest() *account {
+	return slices.MaxFunc(slices.Collect(maps.Values(t.accounts)), func(a, b *account) int { return a.rows - b.rows })
+}
+
+// emptyStalest removes the rows of an account's stalest release, unless it has none or that is the one to spare.
+func (t *table) emptyStalest(a *account, spared *release) (hasMadeRoom bool) {
+	stalest := a.releases[a.stalest(func(rel *release) bool { return len(rel.servers) > 0 })]
+	if stalest == nil || stalest == spared {
+		return false
+	}
+	t.count(a, -len(stalest.servers))
+	stalest.servers, stalest.isIncomplete = map[string]*row{}, true
+	return true
 }
 
 // stalest returns the candidate that was last heard of longest ago, or else the zero key.
@@ -158,43 +173,48 @@ func (a *account) stalest(isCandidate func(*release) bool) (found releaseKey) {
 	return found
 }
 
-func (t *table) drop(a *account, key releaseKey) {
-	n := len(a.releases[key].servers)
-	a.rows -= n
-	t.rows -= n
-	delete(a.releases, key)
-}
-
 func (t *table) expire(now time.Time) {
 	oldest, oldestFollower := now.Add(-keepFor).UnixMilli(), now.Add(-keepFollowerFor).UnixMilli()
+	maps.DeleteFunc(t.dropped, func(_ droppedFrom, heard int64) bool { return heard < now.Add(-goneAfter).UnixMilli() })
 	for user, a := range t.accounts {
 		for key, rel := range a.releases {
 			for server, r := range rel.servers {
-				if r.Heard < oldestFollower || r.Heard < oldest && !a.isFollowersLast(r) {
-					t.remove(a, rel, server)
+				if r.Heard >= oldest {
+					continue
+				}
+				delete(rel.servers, server)
+				t.count(a, -1)
+				if !r.Report.Follows { // The server has pulled by hand since, so what its follower last had says nothing.
+					t.forget(a, r.serverKey(), func(p *process, _ *row) bool { return p.heard() < r.Heard })
 				}
 			}
 			if len(rel.servers) == 0 && rel.heard < oldest {
 				delete(a.releases, key)
 			}
 		}
-		if len(a.releases) == 0 {
+		for key, known := range a.followers {
+			last := listed(known, now.UnixMilli())
+			t.forget(a, key, func(p *process, r *row) bool {
+				return r.Heard < oldestFollower || r.Heard < oldest && (r.Report.Prepares || !slices.Contains(last, p))
+			})
+		}
+		if len(a.releases) == 0 && len(a.followers) == 0 {
 			delete(t.accounts, user)
 		}
 	}
 }
 
-// isFollowersLast reports whether a row is a follower's, and is the last that was heard from it.
-func (a *account) isFollowersLast(r *row) bool {
-	if !r.Report.Follows || r.Report.Prepares {
-		return false
-	}
-	for key, rel := range a.releases {
-		if other := rel.servers[r.key()]; key.repo == r.Repo && other != nil && other.Heard > r.Heard {
-			return false
+// followers yields every follower's latest rows.
+func (t *table) followers(yield func(*row) bool) {
+	for _, a := range t.accounts {
+		for _, known := range a.followers {
+			for _, p := range known {
+				if p.live != nil && !yield(p.live) || p.preparing != nil && !yield(p.preparing) {
+					return
+				}
+			}
 		}
 	}
-	return true
 }
 
 // all yields every row.
@@ -208,22 +228,29 @@ func (t *table) all(yield func(*row) bool) {
 			}
 		}
 	}
+	t.followers(yield)
 }
 
-// only returns a table for reading, which has all the releases and some of the rows.
+// only returns a table for reading, which has all the releases and the rows of some servers.
 func (t *table) only(wanted func(*row) bool) *table {
-	some := &table{accounts: map[string]*account{}}
+	some := &table{accounts: map[string]*account{}, dropped: maps.Clone(t.dropped)}
 	for user, a := range t.accounts {
-		some.accounts[user] = &account{releases: map[releaseKey]*release{}}
+		part := newAccount()
+		some.accounts[user] = part
 		for key, rel := range a.releases {
-			part := *rel
-			part.servers = map[rowKey]*row{}
+			part.releases[key] = &release{map[string]*row{}, rel.heard, rel.isIncomplete}
 			for server, r := range rel.servers {
 				if wanted(r) {
-					part.servers[server] = r
+					part.releases[key].servers[server] = r
 				}
 			}
-			some.accounts[user].releases[key] = &part
+		}
+		for key, known := range a.followers {
+			for _, p := range known {
+				if wanted(cmp.Or(p.live, p.preparing)) {
+					part.followers[key] = append(part.followers[key], new(*p))
+				}
+			}
 		}
 	}
 	return some

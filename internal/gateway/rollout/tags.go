@@ -18,6 +18,7 @@ import (
 	"granary/internal/clock"
 	"granary/internal/format/gitobj"
 	"granary/internal/format/progress"
+	"granary/internal/parallel"
 )
 
 // CatalogOf returns a Watcher's way to a cluster's catalog.
@@ -45,7 +46,7 @@ func IDOrNone(id gitobj.Oid) string {
 
 // Tag sums up the followers of one tag, which has this head. It names that many stragglers at most.
 func (b *Board) Tag(ctx context.Context, repo string, id catalog.RepoID, tag string, head progress.Head, named int) TagStatus {
-	return b.gatherTags(ctx, []revisionHead{{inRepo{repo, tag}, id, head}}, named)[0]
+	return b.gatherTags(ctx, []revisionHead{{Revision: inRepo{repo, tag}, Repo: id, Head: head}}, named)[0]
 }
 
 // Tags sums up each tag that has followers.
@@ -58,17 +59,32 @@ func (b *Board) Tags(ctx context.Context, cluster *remote.Client) ([]TagStatus, 
 }
 
 func (b *Board) gatherTags(ctx context.Context, tags []revisionHead, named int) []TagStatus {
-	all, isPartial := b.gather(ctx, question{Tags: true, Heads: tags, Named: named})
+	all, doubt := b.gather(ctx, question{Tags: true, Heads: b.withMoves(ctx, tags), Named: named, OutsidersApart: true})
 	for i := range all.Tags {
-		all.Tags[i].Partial = isPartial
+		all.Tags[i].conclude(doubt)
 	}
 	return all.Tags
+}
+
+// withMoves sets Moved in each of the tags.
+func (b *Board) withMoves(ctx context.Context, tags []revisionHead) []revisionHead {
+	_ = parallel.For(ctx, len(tags), lookupsAtOnce, func(ctx context.Context, i int) error {
+		// Without an answer only reports of the newest serial count, which errs on the safe side.
+		if command, err := b.lastMove(ctx, tags[i].Repo, tagOf(tags[i].Revision.Name)); err == nil {
+			tags[i].Moved = min(max(command, 1), tags[i].Head.Serial)
+		}
+		return nil
+	})
+	return tags
 }
 
 // onlyTags returns each tag once, in order of name.
 func onlyTags(all []revisionHead) []revisionHead {
 	all = slices.DeleteFunc(all, func(h revisionHead) bool { return !h.Head.Tag })
-	// A tag may be followed by its short name and by its full one.
+	// A tag may be followed by its short name and by its full one, and under former names of its repository.
+	for i := range all {
+		all[i].Revision.Repo = all[i].name
+	}
 	byName := func(a, b revisionHead) int {
 		return cmp.Or(strings.Compare(a.Revision.Repo, b.Revision.Repo), strings.Compare(tagOf(a.Revision.Name), tagOf(b.Revision.Name)))
 	}
@@ -90,7 +106,7 @@ func (b *Board) Measure(ctx context.Context, cluster *remote.Client) error {
 			continue
 		}
 		counts := map[[4]string]int{}
-		for _, t := range b.answer(question{Among: among, Tags: true, Heads: onlyTags(current)}).Tags {
+		for _, t := range b.answer(question{Among: among, Tags: true, Heads: b.withMoves(remote.OnTheBeat(ctx), onlyTags(current))}).Tags {
 			for _, state := range FleetStates {
 				counts[[4]string{t.Repo, t.Tag, "live", string(state)}] = t.Live.States[state]
 				counts[[4]string{t.Repo, t.Tag, "prepared", string(state)}] = t.Prepared.States[state]

@@ -70,7 +70,7 @@ func TestAReportFromBeforeARollbackDoesNotCountForIt(t *testing.T) {
 	report("older program", "good", 0, time.Hour)
 	report("overtaken", "good", 3, time.Hour)
 	report("overtaken", "bad", 2, time.Hour+time.Second)
-	got := reports.tagStatus(revisionHead{inRepo{"lab/chat", "prod"}, 1, progress.Head{Commit: "good", Serial: 3}}, MostNamed,
+	got := reports.tagStatus(revisionHead{Revision: inRepo{"lab/chat", "prod"}, Repo: 1, Head: progress.Head{Commit: "good", Serial: 3}}, MostNamed, true,
 		(time.Hour + time.Second).Milliseconds()).Live
 	if got.Counts() != "2 of 3 finished, 1 not begun, 1 more gone" || got.Stragglers[0].Name != "unheard" {
 		t.Errorf("%s: %+v", got.Counts(), got.Stragglers)

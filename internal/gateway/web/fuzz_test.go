@@ -118,7 +118,7 @@ func FuzzRequests(f *testing.F) {
 	pulls := pullapi.New(auth, rig.Cache, rig.Reader, rig.Dedup, 1<<20)
 	pulls.GivePasses(rig.Secret)
 	pulls.Register(mux)
-	pulls.Release(mux, rollout.New(rig.Cluster, "gateway-0", 0))
+	pulls.Release(mux, rollout.New(rig.Cluster, "gateway-0", "", 0))
 	pulls.ServePatches(mux, rig.Secret, pushedblocks.New(rig.Cluster, rig.Reader, 1<<20))
 	mux.Handle(admin.Prefix, operators)
 	mux.Handle("/", hubAPI)

@@ -1,0 +1,78 @@
+package rollout
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"granary/internal/format/progress"
+)
+
+// fromProcess is a follower's report on commit 0 at a second, from a process that started at another.
+func fromProcess(seat uint64, started, second int, state progress.State) row {
+	r := following(said("gpu-1", 0, second, state, 100))
+	r.RepoID, r.Report.Try = 1, uint64(started)
+	r.Report.Process = progress.Process{Seat: seat, Started: int64(started) * 1e6, Sent: int64(second) * 1e6}
+	return r
+}
+
+func (t *table) prodAt(second int) TagStatus {
+	status := t.tagStatus(revisionHead{Revision: inRepo{"admin/model", "prod"}, Repo: 1, Head: progress.Head{Commit: commit(0)}}, MostNamed, true,
+		start.Add(time.Duration(second)*time.Second).UnixMilli())
+	status.conclude("")
+	return status
+}
+
+func TestProcessesOfOneServerIdCountApartUnlessOneIsARestart(t *testing.T) {
+	const finished, failed = progress.Finished, progress.Failed
+	stopped := func(r row) row { r.Report.Stopped = true; return r }
+	unnamed := func(r row) row { r.Report.Process = progress.Process{}; return r }
+	for name, test := range map[string]struct {
+		rows []row
+		want string
+	}{
+		"a restart":              {[]row{fromProcess(1, 1, 10, finished), fromProcess(1, 11, 12, failed)}, "0 of 1 finished, 1 failed"},
+		"another machine":        {[]row{fromProcess(1, 1, 10, failed), fromProcess(2, 11, 12, finished)}, "1 of 2 finished, 1 failed"},
+		"a clone":                {[]row{fromProcess(1, 1, 20, failed), fromProcess(1, 11, 12, finished)}, "1 of 2 finished, 1 failed"},
+		"a restart with changes": {[]row{fromProcess(1, 1, 5, failed), stopped(fromProcess(1, 1, 10, failed)), fromProcess(2, 11, 12, finished)}, "1 of 1 finished"},
+		"an upgrade":             {[]row{unnamed(stopped(fromProcess(1, 1, 10, failed))), fromProcess(1, 11, 12, finished)}, "1 of 1 finished"},
+		"an older gateway":       {[]row{fromProcess(1, 1, 10, progress.Pulling), unnamed(fromProcess(1, 1, 12, finished))}, "1 of 1 finished"},
+	} {
+		for turn := range test.rows {
+			var tb table
+			for i := range test.rows {
+				tb.put(new(test.rows[(i+turn)%len(test.rows)]))
+			}
+			live, releases := tb.prodAt(25).Live, tb.releases(start.Add(25*time.Second), nil)
+			if live.Counts() != test.want || releases[0].Counts() != test.want {
+				t.Errorf("%s, from report %d on: the tag has %s, and the pulls %s", name, turn, live.Counts(), releases[0].Counts())
+			}
+		}
+	}
+}
+
+func TestAFollowerThatKeepsRestartingTakesNoMoreRoom(t *testing.T) {
+	var tb table
+	for i := range 1000 {
+		tb.put(new(fromProcess(1, 10*i+1, 10*i+2, progress.Failed)))
+	}
+	if tb.rows != 2 {
+		t.Errorf("it has %d rows", tb.rows)
+	}
+}
+
+func TestAStatusIsPartialOnlyIfItsOwnFollowersLackedRoom(t *testing.T) {
+	for _, areOutsiders := range []bool{false, true} {
+		var tb table
+		tb.put(new(fromProcess(1, 1, 2, progress.Finished)))
+		for i := range leastRows + 10 {
+			r := fromProcess(1, 1, 2, progress.Finished)
+			r.User, r.IsOutsiders, r.Report.Server = "many", areOutsiders, fmt.Sprint(i)
+			tb.put(&r)
+		}
+		status := tb.prodAt(3)
+		if tb.rows != leastRows || status.Partial == areOutsiders || areOutsiders && status.Live.Finished() != 1 || tb.prodAt(700).Partial {
+			t.Errorf("with outsiders (%t), %d rows give %s, and the doubt %q", areOutsiders, tb.rows, status.Live.Counts(), status.Doubt)
+		}
+	}
+}
