@@ -60,7 +60,7 @@ func (c *pullCmd) Run(ctx context.Context) error {
 	}
 	release := func() (wait func(context.Context)) { return func(context.Context) {} }
 	host, _ := os.Hostname() // the name is only for reports, so it may be empty
-	server := pull.Server{Name: cmp.Or(c.Name, host), Rack: c.Peers.place(), Follows: c.Follow}
+	server := pull.Server{Name: cmp.Or(c.Name, host), Rack: c.Peers.place(), Exec: c.Exec, Follows: c.Follow}
 	if c.Exec != "" {
 		p.ReloadBy(c.Exec, c.ExecTimeout, server.Name)
 		keeper.ReapOrphans()

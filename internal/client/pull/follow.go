@@ -49,10 +49,13 @@ type follower struct {
 // Follow returns the error. A later failure leaves the earlier files in place, and is tried again. Otherwise it returns when
 // ctx ends or pulled fails.
 func (p *Puller) Follow(ctx context.Context, pulled func(Result) error) error {
+	p.reporter.stopWith(ctx)
+	p.preparations.stopWith(ctx)
 	err := p.follow(ctx, pulled)
 	if ctx.Err() != nil {
 		return nil // Being stopped is how a follower ends.
 	}
+	p.reporter.failForGood(err)
 	return err
 }
 
