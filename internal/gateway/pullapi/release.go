@@ -72,7 +72,7 @@ func (c *call) release(board *rollout.Board) error {
 	}
 	done, repeated := tag.AnswerTo(req.Request)
 	if !repeated {
-		if done, err = c.releaseOnce(req, tag, c.howLoaded(board, req, tag)); err != nil {
+		if done, err = c.releaseLatest(req, tag, c.howLoaded(board, req, tag)); err != nil {
 			return err
 		}
 	}
