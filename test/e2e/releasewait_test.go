@@ -1,0 +1,61 @@
+package e2e
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+
+	"granary/internal/gateway/rollout"
+	"granary/test/cluster"
+)
+
+func TestAFrozenFollowerOutlastsRenamesAndARestartOfEveryGateway(t *testing.T) {
+	c := start(t)
+	contents{"a.txt": []byte("1")}.publish(t, c, repo)
+	releaseProd(t, c, "main")
+	frozen := newPuller(t, c, cluster.Current).follow("--revision=prod", "--no-peers", "--name=frozen")
+	awaitFollowers(c, frozen, 1)
+	move := func(from, to string) {
+		_, err := c.Client(cluster.Current).Python("import sys, huggingface_hub as h; h.move_repo(*sys.argv[1:])", from, to)
+		must(t, err)
+	}
+	move(repo, repo+"-renamed")
+	newPuller(t, c, cluster.Current).follow("--revision=prod", "--no-peers", "--name=sound")
+	awaitFollowers(c, frozen, 2)
+	move(repo+"-renamed", repo)
+	var status struct{ Tags []rollout.TagStatus }
+	must(t, c.JSON(&status, "status", "--json"))
+	if len(status.Tags) != 1 || status.Tags[0].Repo != repo {
+		t.Errorf("the tag is to be listed once, under the repository's name: %+v", status.Tags)
+	}
+
+	must(t, frozen.cmd.Process.Signal(syscall.SIGSTOP))
+	defer frozen.cmd.Process.Kill()
+	must(t, c.Terminate(c.Names("gateway")...))
+	must(t, c.Revive(c.Names("gateway")...))
+	contents{"a.txt": []byte("2")}.publish(t, c, repo)
+	releaseProd(t, c, "main")
+	frozen.await("a whole status that names the frozen follower", func() bool {
+		now := releaseProd(t, c)
+		return !now.Partial && now.Live.Counts() == "1 of 2 finished, 1 not begun"
+	})
+}
+
+func TestAReleaseOfABranchOutlastsItsSquash(t *testing.T) {
+	c := start(t)
+	const shard = "pytorch_model-00001-of-00001.bin"
+	index := fmt.Appendf(nil, `{"weight_map": {"w": %q}}%9000s`, shard, "")
+	contents{"pytorch_model.bin.index.json": index, shard: noise(1, 100)}.publish(t, c, repo)
+	_, err := c.Await(allPlaced)
+	must(t, err)
+	// The release has to read the index from the hosts, which is when the squash comes.
+	must(t, c.Sim("drop-caches"))
+	must(t, c.Sim("set", "host", "--latency", "3s"))
+	_, err = c.Client(cluster.Current).Python(`import subprocess, sys, time, huggingface_hub as h
+squash = h.super_squash_history
+release = subprocess.Popen([sys.argv[2], "release", sys.argv[1], "prod", "main"])
+time.sleep(1)
+squash(sys.argv[1])
+sys.exit(release.wait())`, repo, c.Program())
+	must(t, err)
+}
