@@ -5,6 +5,7 @@ Models found these as independent testers, with real followers and in a browser.
 | How it showed | Cause | Fix |
 |---|---|---|
 | A follower that was still preparing the released commit had "not begun" | Its preparation no longer counted | Any running work makes it "at work" |
+| One that waited for another pull into its cache had "not begun" | It reported only once it had the lock | A tag's follower reports first |
 | A preparation that made way for a rollback had "failed" | Being put aside was reported as a failure | That report has no serial, so it counts for no release, at older gateways too |
 | A follower that was stopped in mid-pull had "failed" for a moment | The failure was sent before the stop | Every report after the signal says that it was stopped |
 | After a rename, finished followers were silent, or listed under both names | Rows were kept by the repository's name | Followers are kept by its id, and listed under its present name |

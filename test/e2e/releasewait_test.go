@@ -59,3 +59,24 @@ squash(sys.argv[1])
 sys.exit(release.wait())`, repo, c.Program())
 	must(t, err)
 }
+
+func TestAFollowerThatWaitsForItsCacheIsAtWork(t *testing.T) {
+	c := start(t)
+	first := contents{"a.bin": noise(1, mib)}
+	first.publish(t, c, repo)
+	releaseProd(t, c, "main")
+	var parts turnstile
+	server := newPuller(t, c, cluster.Current).through(parts.before(isPart))
+	ofTag := server.follow("--revision=prod", "--no-peers")
+	ofTag.next(first)
+	parts.shut.Store(true)
+	second := contents{"a.bin": noise(2, mib)}
+	second.publish(t, c, repo)
+	server.follow("--no-peers").await("the branch's follower to hold the cache", func() bool { return parts.held.Load() > 0 })
+	releaseProd(t, c, "main")
+	ofTag.says("Waiting for another pull")
+	ofTag.await("its report", func() bool { return releaseProd(t, c).Live.Counts() == "0 of 1 finished, 1 at work" })
+	parts.shut.Store(false)
+	releaseProd(t, c, "--wait")
+	ofTag.next(second)
+}

@@ -253,7 +253,16 @@ func (f *follower) run(ctx context.Context, j job, stillWanted func(began, now p
 		}
 		return chosen, nil
 	}
-	return f.do(ctx, j)
+	if !j.tag {
+		return f.do(ctx, j)
+	}
+	// A release is to wait for this server while it waits for its folder or for the hub, too.
+	j.reporter.begin(progress.Head{Commit: j.commit, Serial: j.serial}, &Progress{}, f.Hub.Received())
+	result, done, err := f.do(ctx, j)
+	if errors.Is(err, errNotWanted) {
+		j.reporter.end(result.Bytes, false, err)
+	}
+	return result, done, err
 }
 
 // confirm is the last step before a switch. It asks the hub once more, since the watch may have been cut off from it.
