@@ -127,14 +127,16 @@ func (c *releaseCmd) await(ctx context.Context, hub *hubcall.Client, wait *rollo
 		if err != nil {
 			return status, err
 		}
-		if news.Store(fleet.Counts()); status.Partial {
+		news.Store(fleet.Counts())
+		if status.Partial {
 			news.Store(fleet.Counts() + ", and " + status.WhyPartial())
 		}
 		isOver := wait.IsOver(status, time.Since(began))
 		if isOver && seemsOver {
 			return status, nil
 		}
-		if seemsOver = isOver; isOver {
+		seemsOver = isOver
+		if isOver {
 			continue
 		}
 		if err := clock.Sleep(ctx, min(askEvery+time.Since(began)/100, time.Second)); err != nil {

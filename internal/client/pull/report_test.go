@@ -77,7 +77,8 @@ func TestAPreparationThatIsPutAsideCountsForNoRelease(t *testing.T) {
 			time.Sleep(time.Hour)
 			p.preparations.begin(firstRelease, &Progress{}, 0)
 			p.preparations.end(Bytes{}, false, errors.New("no room"))
-			if synctest.Wait(); len(hub) > 2 || hub.last().Serial != 1 {
+			synctest.Wait()
+			if len(hub) > 2 || hub.last().Serial != 1 {
 				t.Errorf("put aside %s, it goes on reporting, or hides a real failure", name)
 			}
 		})

@@ -181,7 +181,8 @@ func (t *table) forget(a *account, key serverKey, isUnwanted func(*process, *row
 		return p.live == nil && p.preparing == nil
 	})
 	t.count(a, numRows(known))
-	if a.followers[key] = known; len(known) == 0 {
+	a.followers[key] = known
+	if len(known) == 0 {
 		delete(a.followers, key)
 	}
 }
@@ -205,7 +206,8 @@ func (t *table) dropFollowersRow(a *account, now int64) {
 				victim, least = cmp.Or(r, p.preparing), worth
 			}
 		}
-		if seen++; seen == sample || least == 0 {
+		seen++
+		if seen == sample || least == 0 {
 			break
 		}
 	}

@@ -87,7 +87,8 @@ func (b *Board) gather(ctx context.Context, q question) (all answer, doubt strin
 		var answered, filled view
 		answers := b.askEach(ctx, asked, q)
 		for i, a := range answers {
-			if heard[asked[i].Name] = a; a != nil {
+			heard[asked[i].Name] = a
+			if a != nil {
 				answered = append(answered, asked[i])
 			}
 			if a != nil && a.isWhole() {

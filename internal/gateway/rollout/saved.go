@@ -25,7 +25,7 @@ const (
 // savedHeader starts the file, and the rows follow it. The file is not synced: an older one says that it is older, and one that is
 // cut short is not used.
 type savedHeader struct {
-	At   int64 // Unix milliseconds, by this machine's clock
+	At   int64 // Unix milliseconds, by this machine's clock, since a gateway reads it before it knows the cluster's
 	Rows int
 }
 
@@ -66,7 +66,7 @@ func (b *Board) save() error {
 	}
 	buffer := bufio.NewWriter(draft)
 	out := cbor.NewEncoder(buffer)
-	err = out.Encode(savedHeader{time.Now().UnixMilli(), len(rows)})
+	err = out.Encode(savedHeader{clock.Wall().UnixMilli(), len(rows)})
 	for i := 0; i < len(rows) && err == nil; i++ {
 		err = out.Encode(rows[i])
 	}
@@ -90,7 +90,7 @@ func (b *Board) restore(file string) {
 		b.table.put(r)
 	}
 	// Followers that could not report meanwhile may seem gone, and new ones are unknown. After a quick restart all are retrying.
-	b.doubts.wasAwayFor = time.Since(savedAt).Abs()
+	b.doubts.wasAwayFor = clock.Wall().Sub(savedAt).Abs()
 	b.doubts.caughtUpAt = time.Now().Add(min(b.doubts.wasAwayFor, allReportWithin))
 }
 

@@ -63,11 +63,13 @@ func (w *world) start(m *machine) {
 func (w *world) send(m *machine, i int) {
 	r := &m.reports[i]
 	r.Millis, r.Sent = r.Millis+1, max(r.Sent+1, r.Started, time.Now().Add(m.clock).UnixMicro())
-	if m.due[i] = time.Now().Add(progress.Every); m.losses[i] < 2 && !r.Stopped && w.rng.IntN(4) == 0 {
+	m.due[i] = time.Now().Add(progress.Every)
+	if m.losses[i] < 2 && !r.Stopped && w.rng.IntN(4) == 0 {
 		m.losses[i]++
 		return
 	}
-	if m.losses[i] = 0; r.State != progress.Pulling {
+	m.losses[i] = 0
+	if r.State != progress.Pulling {
 		m.due[i] = time.Now().Add(progress.IdleEvery)
 	}
 	w.underWay = append(w.underWay, sentReport{m, *r, time.Now().Add(time.Duration(w.rng.IntN(5)) * tick)})
@@ -90,7 +92,8 @@ func (w *world) work(m *machine) {
 		} else if r.Commit == wanted[i] && r.Serial != 0 {
 			r.Serial = w.head.Serial
 		}
-		if m.left[i]--; r.State == progress.Pulling && m.left[i] <= 0 {
+		m.left[i]--
+		if r.State == progress.Pulling && m.left[i] <= 0 {
 			r.State = map[bool]progress.State{false: progress.Finished, true: progress.Failed}[m.isBroken]
 		}
 		if r.State == progress.Finished && r.Commit == wanted[i] {
@@ -117,7 +120,8 @@ func (w *world) pass(d time.Duration) {
 			}
 			// Each machine keeps to one gateway, so one that is cut off is alone in knowing it.
 			w.boards[fmt.Sprint(int(s.from.seat)%len(w.boards))].Record(s.from.user, s.from.user == "outsider", w.repo, 1, s.report)
-			if s.from.lastHeard = time.Now(); s.from.firstHeard.IsZero() && s.report.Started == s.from.reports[0].Started {
+			s.from.lastHeard = time.Now()
+			if s.from.firstHeard.IsZero() && s.report.Started == s.from.reports[0].Started {
 				s.from.firstHeard = time.Now()
 			}
 			return true
@@ -130,13 +134,18 @@ func (w *world) pass(d time.Duration) {
 }
 
 func (w *world) change(prepares bool, to string) {
-	if w.head.Serial += 10; prepares {
+	w.head.Serial += 10
+	if prepares {
 		w.head.Prepared = to
-	} else if w.head.Commit, w.moved = to, w.head.Serial; w.head.Prepared == to {
+	} else {
+		w.head.Commit, w.moved = to, w.head.Serial
+	}
+	if w.head.Prepared == w.head.Commit {
 		w.head.Prepared = ""
 	}
 	for _, m := range w.machines {
-		if m.heldBy[1] = 0; !prepares {
+		m.heldBy[1] = 0
+		if !prepares {
 			m.heldBy[0] = 0
 		}
 	}
@@ -144,7 +153,8 @@ func (w *world) change(prepares bool, to string) {
 
 func (w *world) restartGateways(keepDisks bool) {
 	for name, b := range w.boards {
-		if b.file = filepath.Join(w.dir, name); b.save() != nil || !keepDisks && os.RemoveAll(b.file) != nil {
+		b.file = filepath.Join(w.dir, name)
+		if b.save() != nil || !keepDisks && os.RemoveAll(b.file) != nil {
 			w.Fatal("cannot write to", b.file)
 		}
 	}
