@@ -49,10 +49,13 @@ type follower struct {
 // Follow returns the error. A later failure leaves the earlier files in place, and is tried again. Otherwise it returns when
 // ctx ends or pulled fails.
 func (p *Puller) Follow(ctx context.Context, pulled func(Result) error) error {
+	p.reporter.stopWith(ctx)
+	p.preparations.stopWith(ctx)
 	err := p.follow(ctx, pulled)
 	if ctx.Err() != nil {
 		return nil // Being stopped is how a follower ends.
 	}
+	p.reporter.failForGood(err)
 	return err
 }
 
@@ -250,7 +253,16 @@ func (f *follower) run(ctx context.Context, j job, stillWanted func(began, now p
 		}
 		return chosen, nil
 	}
-	return f.do(ctx, j)
+	if !j.tag {
+		return f.do(ctx, j)
+	}
+	// A release is to wait for this server while it waits for its folder or for the hub, too.
+	j.reporter.begin(progress.Head{Commit: j.commit, Serial: j.serial}, &Progress{}, f.Hub.Received())
+	result, done, err := f.do(ctx, j)
+	if errors.Is(err, errNotWanted) {
+		j.reporter.end(result.Bytes, false, err)
+	}
+	return result, done, err
 }
 
 // confirm is the last step before a switch. It asks the hub once more, since the watch may have been cut off from it.
