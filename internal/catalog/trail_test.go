@@ -31,7 +31,7 @@ var unaudited = map[string][]string{
 	"it clears away what an audited command has given up":        {"Release", "Reclaim", "LetGoOfTags", "EndOldHolds", "ForgetHolders", "ContinuePurge", "HelpPurges", "Sweep", "FinishCleanup", "ForgetCleanup", "AbandonUndo", "RetireChunks", "RecordCompaction"},
 	"it moves, checks or repairs pieces, and changes no file": {
 		"OpenAttempts", "CloseAttempts", "RecordPieces", "MarkPieces", "RestorePieces", "RecordListing", "JudgeShards", "NoteAudit",
-		"AdoptPieces", "InheritGenerations", "NodesDoubted", "NodesVerified", "NodesSearched", "KeepUnexplained", "NoteSilences",
+		"AdoptPieces", "InheritGenerations", "RedoSwap", "FreeSwapped", "NodesDoubted", "NodesVerified", "NodesSearched", "KeepUnexplained", "NoteSilences",
 		"OpenTrials", "AdvanceTrial", "NoteFullHosts", "NoteAgendas", "NoteUnread", "NoteBackupDamage", "RecordPack", "MarkForsaken", "GiveUpPatches", "NoteRecoded",
 		"HealFile"},
 	"it is the hub's own bookkeeping": {

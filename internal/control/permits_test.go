@@ -22,7 +22,7 @@ var closed = strings.Fields(`
 	Found RaiseVersion NoteRotation RaiseHostKeys GetHostKeys Release Sweep FinishCleanup NoteAudit RenameDomains NoteSilences
 	NoteFullHosts NoteAgendas NoteUnread NoteWork HealFile ForgetRecipes NoteBackupDamage Withhold WithholdDefaults
 	NodesBooted NodesLost NodesDoubted NodesVerified NodesSearched KeepUnexplained MarkPieces RestorePieces RecordListing JudgeShards
-	BeginBackup FinishBackup AbandonBackup AdoptBackups AdoptLateBackups GiveUpLostCommands GetBackups SkipIDs MarkRestored NoteLoss AdoptPieces LeaveGap InheritGenerations`)
+	BeginBackup FinishBackup AbandonBackup AdoptBackups AdoptLateBackups GiveUpLostCommands GetBackups SkipIDs MarkRestored NoteLoss AdoptPieces LeaveGap InheritGenerations RedoSwap FreeSwapped`)
 
 // A command of forUsers that named no user would be open to every token.
 func TestEachCommandForUsersNamesOne(t *testing.T) {

@@ -119,10 +119,10 @@ func TestRestoreOnEitherSideOfASwap(t *testing.T) {
 	}
 }
 
-// The disks list the file as staged, and the swap that they have lost freed its copies. So only a later backup has the file.
-func TestControlDisksFromBeforeASwapDeleteNoPackAndNameTheFile(t *testing.T) {
+// The disks list the file as staged, and the swap that they have lost freed its copies.
+func TestControlDisksFromBeforeASwapKeepTheFile(t *testing.T) {
 	c := start(t, "--gc-grace="+grace.String())
-	controls, seed := c.Names("control"), c.Nodes("host")[0]
+	controls := c.Names("control")
 	must(t, c.Partition(c.Names("stager"), c.Names("host"), false)) // so that nothing is placed
 	p := stagePatch(t, c, 8*mib)
 	must(t, c.Kill(controls...))
@@ -142,34 +142,53 @@ func TestControlDisksFromBeforeASwapDeleteNoPackAndNameTheFile(t *testing.T) {
 	plain := p.record.Members[0].Replaces
 	eventually(t, "no node has the plain bytes", func() bool { return len(p.piecesOn("host", plain))+len(p.piecesOn("stager", plain)) == 0 })
 	must(t, c.Sim("drop-caches")) // from which the bundle would be rescued
-	good := takeBackup(t, c)
 
 	must(t, c.Kill(controls...))
 	for _, name := range controls {
 		must(t, c.Rollback(name))
 	}
 	must(t, c.Revive(controls...))
-	awaitWarning(t, c, "--backup "+good)
+	granary(t, c, "gc")
+	eventually(t, "the bundle is a patch again", func() bool { return p.bundle().Carriers != nil })
+	p.wantWhole()
+
+	// The pack is now this history's own, so it outlasts the lost commands, and its note does not.
+	if p.notes() <= storage.Shards-storage.ShardsNeeded {
+		t.Errorf("only %d hosts have the note of the swap", p.notes())
+	}
+	granary(t, c, "control", "give-up", keyFlag(c))
 	for range 2 {
+		time.Sleep(grace)
 		takeBackup(t, c)
 		granary(t, c, "gc")
-		time.Sleep(grace)
 	}
-	if n := p.shardsOf(p.record.Ref.Gen); n != storage.Shards {
-		t.Errorf("the hosts have %d shards of the pack", n)
+	if n := p.shardsOf(p.record.Ref.Gen); n != storage.Shards || p.notes() > 0 {
+		t.Errorf("the hosts have %d shards of the pack, and %d notes", n, p.notes())
 	}
-	out, err := c.Granary("fsck")
-	if err == nil {
-		t.Fatalf("fsck finds nothing wrong: %s", out)
-	}
-	mentions(t, out+err.Error(), p.repo)
-	_, err = c.Granary("control", "give-up", keyFlag(c))
-	refused(t, err, "1 files cannot be read")
+	p.wantWhole()
+}
 
-	must(t, c.Wipe(controls...))
-	granary(t, c, "control", "restore", keyFlag(c), "--dir", c.NodeDir(controls[0]), "--hosts", seed.Name+"="+seed.PeerURL, "--backup", good)
-	must(t, c.Revive(controls...))
-	restartStagersAndGateways(t, c)
+// notes counts the notes of swaps on the hosts' disks.
+func (p stagedPatch) notes() int {
+	return len(filesIn(p.T, p.cluster, "pieces-v1/c*/*", p.cluster.Names("host")...))
+}
+
+func TestASwapFreesThePlainCopiesOnlyOnceTheHostsHaveItsNote(t *testing.T) {
+	c := start(t)
+	takeBackup(t, c) // so that the leader knows the hosts' backups, none of which can need the plain bytes
+	must(t, c.Sim("set", "host", "--stall", "1"))
+	p := stagePatch(t, c, 4*mib)
+	plain := p.record.Members[0].Replaces
+	p.swap()
+	time.Sleep(time.Second)
+	if n := len(p.piecesOn("stager", plain)); n < storage.Copies {
+		t.Fatalf("no host can have the note, and %d plain copies are left", n)
+	}
+	must(t, c.Sim("reset", "host"))
+	eventually(t, "the plain copies have gone", func() bool { return len(p.piecesOn("stager", plain)) == 0 })
+	if p.notes() <= storage.Shards-storage.ShardsNeeded {
+		t.Errorf("only %d hosts have the note", p.notes())
+	}
 	p.wantWhole()
 }
 

@@ -71,12 +71,12 @@ func recordPlaceholderGaps(tx *catalog.Tx) {
 }
 
 // MustStay reports whether a piece whose generation is not in the catalog must stay on its node, even if it
-// is condemned. That is so if it is unclaimed (see IsUnclaimedPiece). It is also so for a shard on a host if the
+// is condemned. That is so if it is unclaimed (see IsUnclaimedPiece), or may be of the pack of a lost swap. It is also so for a shard on a host if the
 // generation was deleted at version 1, and a backup from that time, which may list it, is still kept.
 func MustStay(v *catalog.View, at Location) bool {
 	if generations.Has(v, catalog.IDKey(at.Gen)) {
 		return false
 	}
 	lastUse := v.Meta().LastIDAtV1
-	return IsUnclaimedPiece(v, at) || !OnStager(v, at) && at.Gen <= lastUse && ReadBackups(v).need(at.Gen, lastUse)
+	return IsUnclaimedPiece(v, at) || mayBeLostPack(v, at.Gen) || !OnStager(v, at) && at.Gen <= lastUse && ReadBackups(v).need(at.Gen, lastUse)
 }

@@ -92,7 +92,7 @@ func (c MarkRestored) Apply(tx *catalog.Tx) (struct{}, error) {
 // The cluster may have been started from this very state before, and this catalog would have no trace of that. So the
 // gap grows with the time since the last one, to cover the numbers that were issued in such a run. It also ends at a
 // random number, so that two runs do not issue the same numbers even if the clock stands still. If the gap is
-// too short all the same, no piece is lost: see resultMayBeLost and skipPastBackups.
+// too short all the same, no piece is lost: see ResultMayBeLost and skipPastBackups.
 func leaveGap(tx *catalog.Tx, era, n uint64) {
 	// The count of seconds is taken modulo about 12 days, so that a wildly wrong clock cannot use up the numbers.
 	const perSecond, seconds = 1 << 20, 1 << 20
@@ -166,8 +166,8 @@ func IssuedID(v *catalog.View, share float64) uint64 {
 	return id
 }
 
-// resultMayBeLost reports whether lost commands may have recorded the attempt's result.
-func resultMayBeLost(v *catalog.View, attempt uint64) bool {
+// ResultMayBeLost reports whether lost commands may have recorded the attempt's result.
+func ResultMayBeLost(v *catalog.View, attempt uint64) bool {
 	if end := LastGap(v).To; attempt > end {
 		return end != 0 && attempt > v.Meta().LastID // lost commands may have issued numbers beyond the gap
 	}
@@ -191,7 +191,7 @@ func orphanKey(at Location) catalog.Key {
 
 // IsOrphan reports whether a piece is an orphan, as Gap defines it.
 func IsOrphan(v *catalog.View, at Location) bool {
-	return resultMayBeLost(v, at.Attempt) && generations.Has(v, catalog.IDKey(at.Gen)) && !formerOrphans.Has(v, orphanKey(at))
+	return ResultMayBeLost(v, at.Attempt) && generations.Has(v, catalog.IDKey(at.Gen)) && !formerOrphans.Has(v, orphanKey(at))
 }
 
 // isSpared reports whether a piece that no generation lists must stay all the same: it is an orphan, or

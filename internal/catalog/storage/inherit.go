@@ -28,7 +28,7 @@ func RowOfGeneration(g Generation) (key, value []byte) {
 
 // MayInherit reports whether a generation is one that only lost commands can have recorded.
 func MayInherit(v *catalog.View, gen uint64) bool {
-	return resultMayBeLost(v, gen) && !generations.Has(v, catalog.IDKey(gen))
+	return ResultMayBeLost(v, gen) && !generations.Has(v, catalog.IDKey(gen))
 }
 
 // MayInheritListed is MayInherit for a generation as a backup lists it. It also holds for one that this catalog has dropped, if the
@@ -64,10 +64,7 @@ func (c InheritGenerations) Apply(tx *catalog.Tx) (struct{}, error) {
 	}
 	for _, g := range c.Generations {
 		if MayInheritListed(tx.View, g) {
-			k := catalog.IDKey(g.Ref.Gen)
-			attempts.Delete(tx, k) // its upload may still be open here, and must not record it a second time
-			superseded.Put(tx, k, supersession{})
-			changeGeneration(tx, Generation{}, Generation{Ref: g.Ref, Key: g.Key, Placed: g.Placed})
+			inherit(tx, g)
 			if IsReferenced(tx.View, g.Ref.Hash) {
 				// Lost commands may have replaced this catalog's generation with this one, and then deleted its shards.
 				b.KeepAdopted = tx.Meta().CleanupPass + 1
@@ -79,6 +76,14 @@ func (c InheritGenerations) Apply(tx *catalog.Tx) (struct{}, error) {
 	}
 	backups.Put(tx, nil, b)
 	return struct{}{}, nil
+}
+
+// inherit adds a generation as a superseded one that lists no pieces.
+func inherit(tx *catalog.Tx, g Generation) {
+	k := catalog.IDKey(g.Ref.Gen)
+	attempts.Delete(tx, k) // its upload may still be open here, and must not record it a second time
+	superseded.Put(tx, k, supersession{})
+	changeGeneration(tx, Generation{}, Generation{Ref: g.Ref, Key: g.Key, Placed: g.Placed})
 }
 
 // SearchRound returns a number that rises whenever nodes may have new orphans, and must be searched again.

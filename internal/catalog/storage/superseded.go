@@ -18,6 +18,8 @@ import (
 type supersession struct {
 	LastUse  uint64    // Meta.LastID when a file could last have used it
 	Replaced time.Time `cbor:",omitzero"` // downloads get a grace period from then
+	// StandsInFor lists the staged generations whose patches need this one, which is a pack: see RedoSwap.
+	StandsInFor []uint64 `cbor:",omitzero" since:"7"`
 }
 
 // isInherited reports whether no file of this catalog has ever used the generation: see InheritGenerations.
@@ -36,9 +38,9 @@ func replaceGeneration(tx *catalog.Tx, old, fresh Generation) (condemned []Locat
 	case old.Patch != nil:
 		dropPatched(tx, old)
 	case fresh.Patch != nil && !old.Placed && !backupsMayUse(tx.View, old.Ref):
-		condemned = dropGeneration(tx, old) // so that the hosts are never sent the plain bytes
+		condemned = giveWayToPatch(tx, old, fresh) // so that the hosts are never sent the plain bytes
 	case tx.Has(catalog.GenerationsStayForBackups):
-		supersede(tx, old, supersession{tx.Meta().LastID, tx.Now})
+		supersede(tx, old, supersession{LastUse: tx.Meta().LastID, Replaced: tx.Now})
 	default:
 		condemned = changeGeneration(tx, old, Generation{})
 	}
@@ -78,6 +80,9 @@ func dropGeneration(tx *catalog.Tx, g Generation) []Location {
 	if superseded.Has(tx.View, k) {
 		superseded.Delete(tx, k)
 	}
+	if unnoted.Has(tx.View, k) {
+		unnoted.Delete(tx, k)
+	}
 	for orphan := range formerOrphans.Scan(tx.View, k, nil) {
 		formerOrphans.Delete(tx, orphan)
 	}
@@ -103,7 +108,7 @@ func SweepSuperseded(tx *catalog.Tx, from catalog.Key, grace time.Duration) (con
 		case s.mayBeAllThatIsLeft(tx.View, g.Ref.Hash):
 			setKeepAdopted(tx, thisPass) // the backups that know it stay too
 			fallthrough
-		case kept.need(g.Ref.Gen, s.LastUse):
+		case kept.need(g.Ref.Gen, s.LastUse), len(s.StandsInFor) > 0 && IsUnclaimed(tx.View, g.Ref.Gen):
 			forBackups += int64(g.Ref.BodyLen)
 		case tx.Age(s.Replaced, tx.Now) >= grace:
 			condemned = append(condemned, dropGeneration(tx, g)...)
@@ -126,7 +131,7 @@ func IsNeeded(v *catalog.View, g *Generation) bool {
 // mayBeAllThatIsLeft reports whether the generation is inherited, and may be the only way to a bundle that files use. Lost commands
 // may have stored the bundle anew, and then deleted the generation that this catalog's files use.
 func (s supersession) mayBeAllThatIsLeft(v *catalog.View, hash xet.Hash) bool {
-	return s.isInherited() && isLostInUse(v, hash)
+	return s.isInherited() && isLostInUse(v, hash) || s.awaitsSwaps(v)
 }
 
 // isLostInUse reports whether files use a bundle that cannot be read.

@@ -17,6 +17,7 @@ import (
 type claims struct {
 	store piece.Client
 	keys  Keys
+	among piece.Range // what the hosts are asked for
 
 	asked   map[string]bool // by name; true if it answered
 	pieces  map[piece.Name][]claim
@@ -33,7 +34,7 @@ type claim struct {
 }
 
 func newClaims(c piece.Client, keys Keys) *claims {
-	return &claims{store: c, keys: keys, asked: map[string]bool{}, pieces: map[piece.Name][]claim{}, indexes: map[uint64]index{},
+	return &claims{store: c, keys: keys, among: allBackups, asked: map[string]bool{}, pieces: map[piece.Name][]claim{}, indexes: map[uint64]index{},
 		damaged: map[storage.Location]bool{}}
 }
 
@@ -42,7 +43,7 @@ func (s *claims) ask(ctx context.Context, on fanOut, hosts []storage.Node) (answ
 	var mu sync.Mutex
 	on(ctx, hosts, func(ctx context.Context, host storage.Node) error {
 		var pieces []piece.Info
-		err := persist(ctx, func() (err error) { pieces, err = list(ctx, s.store, host); return err })
+		err := persist(ctx, func() (err error) { pieces, err = list(ctx, s.store, host, s.among); return err })
 		mu.Lock()
 		defer mu.Unlock()
 		s.asked[host.Name] = err == nil

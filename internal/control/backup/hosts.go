@@ -2,7 +2,7 @@ package backup
 
 import (
 	"context"
-	"math"
+	"slices"
 	"time"
 
 	"granary/internal/catalog/storage"
@@ -19,17 +19,17 @@ const (
 	maxPages = 8
 )
 
-var allBackups = piece.Range{FromGen: Reserved, ToGen: math.MaxUint64}
+var allBackups = piece.Range{FromGen: Reserved, ToGen: noteBits}
 
 // persist tries f a few times, as any host may fail any one request.
 func persist(ctx context.Context, f func() error) error {
 	return clock.Retry(ctx, 4, clock.Rising(200*time.Millisecond), f)
 }
 
-// list returns the pieces of backups that a host has. After an error it returns those found so far.
-func list(ctx context.Context, c piece.Client, host storage.Node) (pieces []piece.Info, _ error) {
+// list returns the pieces that a host has in a range. After an error it returns those found so far.
+func list(ctx context.Context, c piece.Client, host storage.Node, among piece.Range) (pieces []piece.Info, _ error) {
 	pages := 0
-	for page, err := range piece.Pages(allBackups, func(r piece.Range) (piece.ListPage, error) { return c.List(ctx, host.Peer(), r) }) {
+	for page, err := range piece.Pages(among, func(r piece.Range) (piece.ListPage, error) { return c.List(ctx, host.Peer(), r) }) {
 		pieces = append(pieces, page.Pieces...)
 		pages++
 		if err != nil || pages == maxPages {
@@ -51,6 +51,11 @@ func onMost(ctx context.Context, hosts []storage.Node, call func(context.Context
 		}
 		return err
 	})
+}
+
+// successes counts the calls that did not fail.
+func successes(errs []error) int {
+	return len(slices.DeleteFunc(errs, func(err error) bool { return err != nil }))
 }
 
 // fanOut is onEach or onMost.

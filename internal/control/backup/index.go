@@ -75,8 +75,11 @@ func (k Key) sealer() cipher.AEAD {
 	return aead
 }
 
-func (x index) seal(keys Keys) []byte {
-	return keys()[0].sealer().Seal([]byte{format}, nil, catalog.Marshal(x), []byte{format})
+func (x index) seal(keys Keys) []byte { return seal(keys, format, x) }
+
+// seal encodes and encrypts an index or a note, after a byte that says which format it has.
+func seal(keys Keys, first byte, content any) []byte {
+	return keys()[0].sealer().Seal([]byte{first}, nil, catalog.Marshal(content), []byte{first})
 }
 
 var (
@@ -84,25 +87,29 @@ var (
 	errRetiredKey = errors.New("sealed with a key that was retired before it")
 )
 
-func openIndex(keys Keys, sealed []byte) (x index, err error) {
-	if len(sealed) == 0 || sealed[0] != format {
-		return x, fmt.Errorf("%w, or in an unknown format", errBadIndex)
+// open is the reverse of seal. It returns the key that fitted.
+func open(keys Keys, first byte, sealed []byte, content any) (Key, error) {
+	if len(sealed) == 0 || sealed[0] != first {
+		return Key{}, fmt.Errorf("%w, or in an unknown format", errBadIndex)
 	}
 	for _, key := range keys() {
-		plain, err := key.sealer().Open(nil, nil, sealed[1:], sealed[:1])
-		if err != nil {
-			continue
+		if plain, err := key.sealer().Open(nil, nil, sealed[1:], sealed[:1]); err == nil {
+			return key, catalog.Unmarshal(plain, content)
 		}
-		if err = catalog.Unmarshal(plain, &x); err != nil || key.Retired.IsZero() {
-			return x, err
-		}
-		if x.ID > key.LastID && !slices.Contains(key.Others, Other{x.ID, x.EarlierIDs}) {
-			return index{}, fmt.Errorf("backup %d is %w", x.ID, errRetiredKey)
-		}
-		if x.Time.After(key.Retired) {
-			x.Time = key.Retired
-		}
-		return x, nil
 	}
-	return x, fmt.Errorf("%w, or sealed with another key", errBadIndex)
+	return Key{}, fmt.Errorf("%w, or sealed with another key", errBadIndex)
+}
+
+func openIndex(keys Keys, sealed []byte) (x index, _ error) {
+	key, err := open(keys, format, sealed, &x)
+	if err != nil || key.Retired.IsZero() {
+		return x, err
+	}
+	if x.ID > key.LastID && !slices.Contains(key.Others, Other{x.ID, x.EarlierIDs}) {
+		return index{}, fmt.Errorf("backup %d is %w", x.ID, errRetiredKey)
+	}
+	if x.Time.After(key.Retired) {
+		x.Time = key.Retired
+	}
+	return x, nil
 }

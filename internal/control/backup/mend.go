@@ -105,7 +105,7 @@ func (w *Writer) mend(ctx context.Context, on fanOut, deep bool) (unanswered, fa
 	errs := on(ctx, up, func(ctx context.Context, host storage.Node) (err error) {
 		for id, index := range sealed {
 			if err == nil && !slices.ContainsFunc(s.pieces[indexName(id)], func(h claim) bool { return h.host.ID == host.ID }) {
-				err = w.putIndex(ctx, host, id, index)
+				err = w.put(ctx, host, indexName(id), index)
 			}
 		}
 		return err

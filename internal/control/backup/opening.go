@@ -85,10 +85,18 @@ func (s *claims) tryClaimants(ctx context.Context, u *unreadIndex, wasted map[st
 	return false
 }
 
-func (s *claims) fetchIndex(ctx context.Context, name piece.Name, h claim) (x index, err error) {
+func (s *claims) fetchIndex(ctx context.Context, name piece.Name, h claim) (index, error) {
+	sealed, err := s.fetch(ctx, name, h)
+	if err != nil {
+		return index{}, err
+	}
+	return openIndex(s.keys, sealed)
+}
+
+// fetch reads one host's copy of an index or a note.
+func (s *claims) fetch(ctx context.Context, name piece.Name, h claim) (sealed []byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	var sealed []byte
 	err = persist(ctx, func() error {
 		body, err := s.store.Get(ctx, h.host.Peer(), name, 0, min(h.size, maxIndex))
 		if err != nil {
@@ -98,8 +106,5 @@ func (s *claims) fetchIndex(ctx context.Context, name piece.Name, h claim) (x in
 		sealed, err = io.ReadAll(body)
 		return err
 	})
-	if err != nil {
-		return x, err
-	}
-	return openIndex(s.keys, sealed)
+	return sealed, err
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"slices"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
@@ -9,15 +10,18 @@ import (
 )
 
 // prune deletes condemned backups from the hosts. A host that misses this is pruned after the next backup.
-func (w *Writer) prune(ctx context.Context) {
+func (w *Writer) prune(ctx context.Context) { w.pruneOn(ctx, onEach, allBackups, prunable) }
+
+// pruneOn deletes the pieces in a range that pass a test, except those that may be another catalog's.
+func (w *Writer) pruneOn(ctx context.Context, on fanOut, among piece.Range, test func(*catalog.View) func(piece.Name) bool) {
 	_, up := w.hosts()
-	onEach(ctx, up, func(ctx context.Context, host storage.Node) error {
-		pieces, _ := list(ctx, w.store, host)
+	on(ctx, up, func(ctx context.Context, host storage.Node) error {
+		pieces, _ := list(ctx, w.store, host, among)
 		var names []piece.Name
 		if err := w.read(func(v *catalog.View) error {
-			mayPrune := prunable(v)
+			mayPrune := test(v)
 			for _, p := range pieces {
-				if p.Name.Gen&^Reserved > host.Unexplained && mayPrune(p.Name) {
+				if p.Name.Gen&^noteBits > host.Unexplained && mayPrune(p.Name) {
 					names = append(names, p.Name)
 				}
 			}
@@ -25,7 +29,12 @@ func (w *Writer) prune(ctx context.Context) {
 		}); err != nil {
 			return err
 		}
-		return w.store.Delete(ctx, host.Peer(), names)
+		for some := range slices.Chunk(names, piece.MaxBatch) {
+			if err := w.store.Delete(ctx, host.Peer(), some); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 

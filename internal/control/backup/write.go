@@ -115,6 +115,8 @@ func (w *Writer) Lead(ctx context.Context) {
 	defer w.report.Store(nil)
 	defer tending.Wait()
 	tending.Go(func() { w.tend(ctx) })
+	tending.Go(func() { w.noteSwaps(ctx) })
+	tending.Go(func() { w.redoLostSwaps(ctx) })
 	w.takeOnSchedule(ctx)
 }
 
@@ -191,15 +193,15 @@ func (w *Writer) hosts() (all, up []storage.Node) {
 // spread gives hosts the index, so that a restore can start from any, and returns how many took it.
 func (w *Writer) spread(ctx context.Context, x index, hosts []storage.Node) int {
 	sealed := x.seal(w.cfg.Keys)
-	errs := onEach(ctx, hosts, func(ctx context.Context, host storage.Node) error {
-		return w.putIndex(ctx, host, x.ID, sealed)
-	})
-	return len(slices.DeleteFunc(errs, func(err error) bool { return err != nil }))
+	return successes(onEach(ctx, hosts, func(ctx context.Context, host storage.Node) error {
+		return w.put(ctx, host, indexName(x.ID), sealed)
+	}))
 }
 
-func (w *Writer) putIndex(ctx context.Context, host storage.Node, id uint64, sealed []byte) error {
+// put gives a host an index or a note.
+func (w *Writer) put(ctx context.Context, host storage.Node, name piece.Name, sealed []byte) error {
 	return persist(ctx, func() error {
-		_, err := w.store.Put(ctx, host.Peer(), piece.Put{Name: indexName(id), Len: int64(len(sealed)), Repair: true},
+		_, err := w.store.Put(ctx, host.Peer(), piece.Put{Name: name, Len: int64(len(sealed)), Repair: true},
 			func(w io.Writer) error { _, err := w.Write(sealed); return err }, func(int64) {})
 		return err
 	})

@@ -88,7 +88,7 @@ func NewChores(ctx context.Context, cfg Config) *Chores {
 	c.Fsck = verify.NewFsck(c.Inventory, c.Auditor, cfg.Backups, c.Rescuer)
 
 	c.Cleaner = cleanup.NewCleaner(t, cleanup.Config{Picture: picture, Disks: c.Disks, Dispatcher: c.Dispatcher,
-		Inventory: c.Inventory, Grace: settings.GCGrace, Every: settings.GCEvery})
+		Inventory: c.Inventory, Backups: cfg.Backups, Grace: settings.GCGrace, Every: settings.GCEvery})
 	c.Estimator = cleanup.NewEstimator(t, c.Disks.Examiner)
 
 	c.Webhooks = notify.NewSender(t)

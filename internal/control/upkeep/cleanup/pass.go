@@ -9,6 +9,7 @@ package cleanup
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -41,6 +42,7 @@ type Config struct {
 	Disks      *disks.Client
 	Dispatcher *dispatch.Dispatcher
 	Inventory  Inventory
+	Backups    *backup.Writer
 	// Grace is how long unreferenced data stays retired before a pass may delete it.
 	Grace time.Duration
 	// Every is the time between passes.
@@ -53,6 +55,7 @@ type Cleaner struct {
 	picture      func() *fleet.Picture
 	disks        *disks.Client
 	inventory    Inventory
+	backups      *backup.Writer
 	grace, every time.Duration
 
 	cleaning  *semaphore.Weighted // lets one pass run at a time
@@ -61,7 +64,7 @@ type Cleaner struct {
 
 // NewCleaner returns a Cleaner, which runs a pass only when it is called.
 func NewCleaner(t *tenure.Tenure, cfg Config) *Cleaner {
-	return &Cleaner{tenure: t, picture: cfg.Picture, disks: cfg.Disks, inventory: cfg.Inventory, grace: cfg.Grace, every: cfg.Every,
+	return &Cleaner{tenure: t, picture: cfg.Picture, disks: cfg.Disks, inventory: cfg.Inventory, backups: cfg.Backups, grace: cfg.Grace, every: cfg.Every,
 		cleaning:  semaphore.NewWeighted(1),
 		compactor: &compactor{tenure: t, disks: cfg.Disks, dispatcher: cfg.Dispatcher, grace: cfg.Grace, longestWait: cfg.Every / 2}}
 }
@@ -131,6 +134,9 @@ func (c *Cleaner) pass(ctx context.Context, renewBackups bool) (r leaderapi.GCRe
 			}
 		}
 	}
+	var pruning sync.WaitGroup
+	defer pruning.Wait()
+	pruning.Go(func() { c.backups.PruneNotes(ctx) })
 	strays, unreached, err := c.inventory.TakeAll(ctx)
 	if err != nil {
 		return r, err

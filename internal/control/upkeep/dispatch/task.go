@@ -199,6 +199,7 @@ func (t *Task) job(v *catalog.View, p *fleet.Picture) (job leaderapi.Job, ok boo
 		g = storage.PatchedByID(v, t.Gen)
 	}
 	switch {
+	case t.Kind == leaderapi.Place && storage.AwaitsNote(v, t.Gen): // it is about to go, so the hosts are never sent it
 	case t.topUp:
 		job, ok = plan.TopUp(p, &g)
 	case t.due != nil:
