@@ -118,10 +118,7 @@ func (s *claims) locate(x index, segment int) storage.Generation {
 // asWritten is locate, except that each shard lies on the host that first took it, if that host still claims it. The
 // index is sealed, so no other host's false claim can displace that one.
 func (s *claims) asWritten(x index, segment int) storage.Generation {
-	g, names := s.locate(x, segment), map[catalog.NodeID]string{}
-	for _, n := range x.Hosts {
-		names[n.ID] = n.Name
-	}
+	g, names := s.locate(x, segment), x.hostNames()
 	for i, first := range x.Segments[segment].Shards {
 		for _, h := range s.pieces[shardName(x.ID, segment, i)] {
 			if h.host.Name == names[first.Node] {
@@ -139,4 +136,46 @@ func (s *claims) disbelieve(damaged []storage.Location) {
 		name := piece.NameAt(at)
 		s.pieces[name] = slices.DeleteFunc(s.pieces[name], func(h claim) bool { return h.host.ID == at.Node })
 	}
+}
+
+// isDeleted reports whether a backup's index has outlived its shards, as when it arrives after the hub has abandoned the backup.
+// A host that first took a shard may still have it, unless it lists other pieces of backups and so shows that it has its disk.
+func (s *claims) isDeleted(x index) bool {
+	hasDisk, names := map[string]bool{}, x.hostNames()
+	for _, claimants := range s.pieces {
+		for _, h := range claimants {
+			hasDisk[h.host.Name] = true
+		}
+	}
+	for segment, g := range x.Segments {
+		left := 0
+		for i, first := range g.Shards {
+			if len(s.pieces[shardName(x.ID, segment, i)]) > 0 || !hasDisk[names[first.Node]] {
+				left++
+			}
+		}
+		if left < storage.ShardsNeeded {
+			return true
+		}
+	}
+	return false
+}
+
+// forgetDeleted forgets the indexes that have outlived their shards, except those of the given backups. It returns their ids.
+func (s *claims) forgetDeleted(except ...uint64) (deleted []uint64) {
+	for _, id := range s.ids() {
+		if !slices.Contains(except, id) && s.isDeleted(s.indexes[id]) {
+			delete(s.indexes, id)
+			deleted = append(deleted, id)
+		}
+	}
+	return deleted
+}
+
+func (x index) hostNames() map[catalog.NodeID]string {
+	names := map[catalog.NodeID]string{}
+	for _, n := range x.Hosts {
+		names[n.ID] = n.Name
+	}
+	return names
 }

@@ -75,3 +75,20 @@ func TestHostsThatClaimEveryShardAndGiveNoneDisplaceNoHonestHost(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestABackupDoesNotCountAsDeletedWhileItsHostsAreSilentOrEmpty(t *testing.T) {
+	x := index{Backup: storage.Backup{ID: 5}, Segments: []storage.Generation{{}}}
+	for id := range catalog.NodeID(storage.Shards) {
+		x.Hosts = append(x.Hosts, storage.Node{ID: id + 1, Name: fmt.Sprint("host-", id)})
+		x.Segments[0].Shards = append(x.Segments[0].Shards, storage.Piece{Node: id + 1})
+	}
+	for withIndex, want := range map[int]bool{20: false, 21: true} {
+		s := newClaims(piece.Client{}, nil)
+		for _, host := range x.Hosts[:withIndex] {
+			s.pieces[indexName(5)] = append(s.pieces[indexName(5)], claim{host: host})
+		}
+		if s.isDeleted(x) != want {
+			t.Errorf("with %d hosts that have only the index, the backup counts as deleted: %v", withIndex, !want)
+		}
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"granary/internal/control/consensus"
 	"granary/internal/control/upkeep/upkeeptest"
 	"granary/internal/must"
+	"granary/internal/piece"
 )
 
 func take(ctx context.Context, r *upkeeptest.Rig, check func(context.Context) error) error {
@@ -60,5 +61,27 @@ func TestALeaderThatDiffersLeavesNoBackup(t *testing.T) {
 	}
 	if kept := keptAfterAnother(r); kept != 1 {
 		t.Errorf("the catalog keeps %d backups", kept)
+	}
+}
+
+func TestARestorePassesOverAnIndexThatHasOutlivedItsShards(t *testing.T) {
+	r := upkeeptest.NewRig(t, 32, 32)
+	keys := func() []backup.Key { return []backup.Key{backup.KeyOf(r.Control.Secret)} }
+	must.Do(take(r.Ctx, r, context.Context.Err))
+	must.Do(take(r.Ctx, r, context.Context.Err))
+	kept := must.Get(remote.Read(r.Ctx, r.Cluster, storage.GetBackups{})).Kept
+	restore := backup.Restore{Secret: r.Control.Secret, Keys: keys, Progress: t.Logf}
+	hosts, newest := piece.Client{RPC: r.Cluster.RPC}, piece.Range{FromGen: backup.Reserved | kept[1].ID, ToGen: backup.Reserved | (kept[1].ID + 1)}
+	for _, host := range r.Cluster.Roster().WithRole(storage.Host) {
+		restore.Hosts = append(restore.Hosts, host.Peer())
+		for _, p := range must.Get(hosts.List(r.Ctx, host.Peer(), newest)).Pieces {
+			if isShard := p.Name.Attempt != backup.Reserved; isShard {
+				must.Do(hosts.Delete(r.Ctx, host.Peer(), []piece.Name{p.Name}))
+			}
+		}
+	}
+	restore.Dir = t.TempDir()
+	if b, err := restore.Run(r.Ctx); err != nil || b.ID != kept[0].ID {
+		t.Errorf("the restore took backup %d, and not %d: %v", b.ID, kept[0].ID, err)
 	}
 }

@@ -63,6 +63,7 @@ func (w *Writer) mend(ctx context.Context, on fanOut, deep bool) (unanswered, fa
 	}
 	maps.Copy(s.indexes, w.indexes)
 	s.openIndexes(ctx)
+	s.forgetDeleted(idsOf(state.Kept)...)
 	w.indexes = s.indexes
 	failure = w.adoptLate(ctx, s)
 	damaged := knownDamage

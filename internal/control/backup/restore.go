@@ -42,6 +42,9 @@ func (r Restore) Run(ctx context.Context) (storage.Backup, error) {
 	defer client.Close()
 	s := newClaims(piece.Client{RPC: client}, r.Keys)
 	hosts := r.findHosts(ctx, s)
+	for _, id := range s.forgetDeleted(r.ID) {
+		r.Progress("Passing over backup %d: the hosts have its index, but its shards have been deleted.", id)
+	}
 	x, err := r.choose(s)
 	if err != nil {
 		return x.Backup, err

@@ -58,6 +58,7 @@ func (w *Writer) search(ctx context.Context, state storage.Backups) ([]storage.B
 		return nil, fmt.Errorf("%w, and only %d of %d answer", errUnsearched, answered, len(all))
 	}
 	s.openIndexes(ctx)
+	s.forgetDeleted(idsOf(state.Kept)...)
 	for _, u := range s.unread {
 		if !slices.Contains(idsOf(state.Kept), u.id) && !state.Condemned(u.id) && u.overlooked() {
 			return nil, u.failure()
