@@ -3,4 +3,8 @@ package catalog
 const (
 	// SwapsOutliveLostCommands keeps a staged file readable if the command that made it a patch is lost: see storage/swapnotes.go.
 	SwapsOutliveLostCommands = V7
+	// SentBytesOutlastCommits has every commit that claims an upload wait for a week, whoever has committed the file meanwhile.
+	SentBytesOutlastCommits = V7
+	// UndosPassOverLostFiles revives a lost file after a gap, if some of its pieces show that no cleanup has deleted it.
+	UndosPassOverLostFiles = V7
 )

@@ -67,7 +67,7 @@ func PrecedesGap(v *catalog.View, id uint64) bool { return id < storage.LastGap(
 
 // MayHaveClosed reports whether commands that have been lost may have closed a window, and then deleted what it kept. It
 // assumes the grace that this catalog last recorded, but those commands may have used a shorter one. So Revive also checks that
-// the bundles are readable.
+// the bundles are still there.
 func MayHaveClosed(v *catalog.View, id uint64, now time.Time) bool {
 	opened, _ := undoWindows.Get(v, catalog.IDKey(id))
 	grace := storage.ReadBackups(v).Grace
@@ -142,12 +142,12 @@ func Revive(tx *catalog.Tx, window uint64, repo catalog.RepoID, sum catalog.SHA2
 		if generation(i).Ref.Gen == 0 {
 			return catalog.Refuse(FileMissing, "part of file %s is gone, though it should have been kept", sum)
 		}
-		if doubtful && storage.Assess(tx.View, generation(i)).Standing() <= storage.Lost {
+		if doubtful && storage.MayHaveBeenDeleted(tx.View, generation(i)) {
 			return catalog.Refuse(FileMissing, "the hosts have not shown that they still have file %s, which cleanup may have deleted "+
 				"before the control nodes were restored. If the restore was only minutes ago, try again later", sum)
 		}
 	}
-	row.noteCommit(0, Restored)
+	row.noteCommit(tx.View, 0, Restored)
 	setCommitted(tx, k, row, recipe, recipe.Samples)
 	return nil
 }

@@ -227,3 +227,18 @@ func TestARestoredCatalogWithALongerGraceUndoesOnlyWhatIsStillThere(t *testing.T
 		}
 	})
 }
+
+func TestAFileThatHasLostItsHostsStopsNoUndoAfterAPowerCut(t *testing.T) {
+	forEachMistake(t, func(t *testing.T, mistake func(*world)) {
+		for _, lost := range []int{21, 30} {
+			w, undo := afterMistake(t, mistake)
+			w.loseShards(hashOf('a'), lost)
+			must(w, storage.LeaveGap{Era: 1})
+			_, err := do(w, undo)
+			w.refused(err, files.FileMissing) // the shards that are listed may be gone
+			must(w, storage.NodesSearched{Gap: storage.SearchRound(w.view), IDs: w.nodes()})
+			_, err = do(w, undo)
+			w.refused(err, map[int]catalog.Code{30: files.FileMissing}[lost])
+		}
+	})
+}

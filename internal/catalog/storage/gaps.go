@@ -299,3 +299,16 @@ func IsSearched(v *catalog.View, id catalog.NodeID) bool {
 	gap, _ := searchedNodes.Get(v, catalog.IDKey(id))
 	return gap == SearchRound(v)
 }
+
+// MayHaveBeenDeleted reports whether a generation cannot be read, and lost commands may be the reason. Cleanup deletes all of a
+// bundle's pieces, so one of which a search has found some since the last gap has been lost in another way.
+func MayHaveBeenDeleted(v *catalog.View, g Generation) bool {
+	b := Assess(v, g)
+	if b.Standing() > Lost || !v.Has(catalog.UndosPassOverLostFiles) {
+		return b.Standing() <= Lost
+	}
+	return slices.ContainsFunc(b.Plain(), func(plain Bundle) bool {
+		g, _ := GenerationByID(v, plain.Ref.Gen)
+		return plain.Standing() <= Lost && g.HealthBy(func(p Piece, _ uint8) bool { return pieceCounts(v, p) && IsSearched(v, p.Node) }) == Health{}
+	})
+}
