@@ -232,6 +232,7 @@ func TestAFileThatHasLostItsHostsStopsNoUndoAfterAPowerCut(t *testing.T) {
 	forEachMistake(t, func(t *testing.T, mistake func(*world)) {
 		for _, lost := range []int{21, 30} {
 			w, undo := afterMistake(t, mistake)
+			w.pass(w.check)
 			w.loseShards(hashOf('a'), lost)
 			must(w, storage.LeaveGap{Era: 1})
 			_, err := do(w, undo)
