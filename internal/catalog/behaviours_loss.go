@@ -7,4 +7,6 @@ const (
 	SentBytesOutlastCommits = V7
 	// UndosPassOverLostFiles revives a lost file after a gap, if some of its pieces show that no cleanup has deleted it.
 	UndosPassOverLostFiles = V7
+	// AnyUploadHeals heals a lost file with the same bytes in other chunks, and keeps the recipe that a healed file had.
+	AnyUploadHeals = V7
 )

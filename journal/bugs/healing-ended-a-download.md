@@ -12,7 +12,11 @@ just when the file had become readable. The fifth release does the same.
 | Answer 503 until the old bundle is deleted | The download would wait for hosts that it no longer needs |
 | Put each range's place in the file into the URL | Gateways of two releases read one another's URLs, and a range can have many places |
 
-**Left.** It is still a 410 once cleanup has deleted the old bundle, a grace later, if the chunks lie past the file's first 256 bundles, or for part of a range.
-The download also needs the old bundle's table, so it still fails if no cache has that.
+**A second find.** A model, as an independent tester, showed that this failed if no cache had the old table, and for a client that resumed within a range.
+From version 7 a healed file's former recipe stays while its bundle cannot be read, and gives each chunk's place in the file. Part of a range is served if the old table shows
+that the frames are the same. Otherwise it gets a 503, since only the old hosts have those bytes.
 
-**Test.** `TestADownloadFinishesFromTheBundlesThatHaveHealedItsFile`.
+**Left.** It is still a 410 once cleanup has deleted the old bundle, a grace later, or if the healing upload was cut into other chunks.
+A file of over 4,096 terms still needs the old table, and its chunks must lie in its first 256 bundles.
+
+**Tests.** `download/healed_test.go`.

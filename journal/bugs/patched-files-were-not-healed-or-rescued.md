@@ -25,7 +25,7 @@ My first version passed two scripts only because a read had happened to fetch th
 - A patch is rebuilt in blocks of about 1 MiB. A block that spans two files needs the bases of both.
 - If no recipe tells the size of a base's earlier chunks, the offset of the first needed one is worked out from where both versions are cut. That can fail, and does not cross a second such gap.
 - A recipe of over 4,096 terms is of no use if its list is lost too. Recipes that were replaced before version 7 are gone.
-- A file that is cut into other chunks than before heals nothing, plain or patched.
+- A file that is cut into other chunks than before [heals only itself](an-upload-did-not-heal-a-lost-file.md).
 
 ## Cost
 

@@ -144,7 +144,7 @@ func deleteFile(tx *catalog.Tx, k catalog.Key) {
 		panic("catalog: committed file " + sum.String() + " is marked idle")
 	}
 	recipe, _ := recipes.Get(tx.View, k)
-	keepFormerRecipe(tx, row.Hash, recipe)
+	keepFormerRecipe(tx, row.Hash, recipe, false)
 	unprepare(tx, &row, recipe)
 	prefetchIndex(tx, repo, File{FileInfo: row.FileInfo, Recipe: recipe})
 	unindexFile(tx, repo, File{FileInfo: row.FileInfo, Recipe: recipe})

@@ -207,10 +207,19 @@ const maxHealed = 16
 // Each takes it only if its own recipe names a bundle that is lost.
 func healElsewhere(tx *catalog.Tx, except catalog.RepoID, f File) {
 	f.NewBytes = 0
-	for k := range atMost(maxHealed+1, filesByHash.Scan(tx.View, f.Hash[:], nil)) {
+	offer := func(k catalog.Key) {
 		if repo := catalog.RepoID(k.U64At(32)); repo != except && IsCommitted(tx.View, repo, f.SHA256) && affordsHealing(tx, repo, f) && !onlyAway(tx, repo, f.SHA256) {
 			recordFile(tx, repo, 0, f)
 		}
+	}
+	if tx.Has(catalog.AnyUploadHeals) {
+		for k := range atMost(maxHealed+1, filesBySHA.Scan(tx.View, f.SHA256[:], nil)) {
+			offer(k)
+		}
+		return
+	}
+	for k := range atMost(maxHealed+1, filesByHash.Scan(tx.View, f.Hash[:], nil)) {
+		offer(k)
 	}
 }
 
@@ -247,7 +256,8 @@ func recordFile(tx *catalog.Tx, repo catalog.RepoID, user catalog.UserID, f File
 			fileRows.Put(tx, k, row)
 		}
 		// The first recipe stays, unless the new one can heal the file.
-		if f.Hash != row.Hash || slices.Equal(f.Bundles, old.Bundles) || storage.AllStand(tx.View, old.Bundles, storage.ToRead) || !storage.AllStand(tx.View, f.Bundles, storage.ToReuse) {
+		if f.Hash != row.Hash && !tx.Has(catalog.AnyUploadHeals) || slices.Equal(f.Bundles, old.Bundles) ||
+			storage.AllStand(tx.View, old.Bundles, storage.ToRead) || !storage.AllStand(tx.View, f.Bundles, storage.ToReuse) {
 			return
 		}
 	} else {
@@ -266,9 +276,12 @@ func replaceRecipe(tx *catalog.Tx, repo catalog.RepoID, row fileRow, old Recipe,
 	if row.Committed {
 		storage.RefBundles(tx, f.Bundles, +1)
 		storage.RefBundles(tx, old.Bundles, -1)
+		if f.Hash != row.Hash {
+			healedHashes.Put(tx, row.Hash[:], row.SHA256)
+		}
 	}
 	if !slices.Equal(f.Bundles, old.Bundles) {
-		keepFormerRecipe(tx, row.Hash, old)
+		keepFormerRecipe(tx, row.Hash, old, row.Committed)
 	}
 	f.NewBytes = max(f.NewBytes, row.NewBytes)
 	unindexFile(tx, repo, File{FileInfo: row.FileInfo, Recipe: old})

@@ -14,6 +14,18 @@ import (
 
 var otherHashes = catalog.NewTable[catalog.SHA256](0xf6).AddedIn(catalog.V6).ByRepo() // repository, Xet hash
 
+// healedHashes has the hashes that committed files had until an upload in other chunks healed them. Trees still list those, also in
+// later duplicates, so the rows belong to no repository and stay for ever.
+var healedHashes = catalog.NewTable[catalog.SHA256](0xe2).AddedIn(catalog.V7) // Xet hash
+
+// sumOfListed returns the SHA-256 of the file that a repository lists with a Xet hash.
+func sumOfListed(v *catalog.View, repo catalog.RepoID, hash xet.Hash) (_ catalog.SHA256, found bool) {
+	if sum, found := filesByHash.Get(v, hashRepoKey(hash, repo)); found {
+		return sum, true
+	}
+	return healedHashes.Get(v, hash[:])
+}
+
 // noteOtherHash is called before a user's upload is recorded over a row.
 func noteOtherHash(tx *catalog.Tx, repo catalog.RepoID, recorded, uploaded FileInfo) {
 	if recorded.Hash != uploaded.Hash {
@@ -41,7 +53,7 @@ type FindByHash struct {
 func (q FindByHash) Run(v *catalog.View) ([]FileInfo, error) {
 	out := make([]FileInfo, len(q.Hashes))
 	for i, hash := range q.Hashes {
-		sum, found := filesByHash.Get(v, hashRepoKey(hash, q.Repo))
+		sum, found := sumOfListed(v, q.Repo, hash)
 		if !found {
 			sum, _ = otherHashes.Get(v, catalog.IDKey(q.Repo).Bytes(hash[:]))
 		}

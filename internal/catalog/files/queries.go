@@ -80,7 +80,7 @@ type GetFile struct {
 // Run implements Query.
 func (q GetFile) Run(v *catalog.View) (Located, error) {
 	if q.SHA256 == (catalog.SHA256{}) {
-		q.SHA256, _ = filesByHash.Get(v, hashRepoKey(q.Hash, q.Repo))
+		q.SHA256, _ = sumOfListed(v, q.Repo, q.Hash)
 	}
 	if info, ok := Committed(v, q.Repo, q.SHA256); ok {
 		if l, ok := locate(v, q.Repo, info); ok {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/xet"
@@ -47,4 +48,40 @@ func TestHealingTakesOnlyALostFileAndOnlyToReadableBundles(t *testing.T) {
 	w.expect(!healWith('b') && !healWith('d'), "a file has moved to a bundle that is lost or gone")
 	w.expect(healWith('c'), "a lost file has not been healed")
 	w.expect(storage.IsReferenced(w.view, hashOf('c')) && !storage.IsReferenced(w.view, hashOf('a')), "the references have not moved")
+}
+
+func TestTheSameBytesInOtherChunksHealALostFileEverywhere(t *testing.T) {
+	for _, version := range []catalog.Version{catalog.V6, catalog.V7} {
+		w := scriptAt(t, version)
+		w.mend(w.upload('a').Gen)
+		w.save(0, "a")
+		w.save(1, "a")
+		w.mend(w.upload('b').Gen)
+		clear(w.saved[0])
+		clear(w.saved[1])
+		w.loseShards(hashOf('a'), 21)
+		sum, bundles := file("a").sum(), []xet.Hash{hashOf('b')}
+		must(w, files.RecordFiles{Repo: w.repos[0], User: w.user, Files: []files.File{{FileInfo: files.FileInfo{SHA256: sum, Hash: xet.Hash{'n'}, Size: 1},
+			Recipe: files.Recipe{Bundles: bundles, Terms: []files.Term{{End: 1}}}}}})
+		for _, repo := range w.repos {
+			listed, err := files.GetFile{Repo: repo, Hash: xet.Hash(sum)}.Run(w.view)
+			w.expect(err == nil && slices.Equal(listed.Bundles, bundles) == (version == catalog.V7), "at version %d, the listed hash gives %+v, %v", version, listed, err)
+		}
+	}
+}
+
+// The salvage finds a lost bundle's chunks through that recipe, for the other files that have them.
+func TestAHealedFilesRecipeStaysJustWhileItsBundleIsLost(t *testing.T) {
+	w := script(t)
+	w.mend(w.upload('a').Gen)
+	w.save(0, "a")
+	w.mend(w.upload('b').Gen)
+	w.loseShards(hashOf('a'), 21)
+	w.refused(w.recordAs(w.repos[0], "a", "b"), "")
+	w.expect(w.formerRecipes() == 1, "the recipe is not kept")
+	for range 3 {
+		w.now = w.now.Add(2 * grace)
+		w.erase(w.pass(func() {}))
+	}
+	w.expect(w.formerRecipes() == 0, "the recipe outlasts its bundle")
 }

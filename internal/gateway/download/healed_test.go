@@ -9,7 +9,11 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
+	"granary/internal/gateway/ingest/ingesttest"
+	"granary/internal/gateway/upload"
 	"granary/internal/must"
 )
 
@@ -24,7 +28,15 @@ func TestADownloadFinishesFromTheBundlesThatHaveHealedItsFile(t *testing.T) {
 	for _, ref := range r.file.Refs {
 		must.Get(r.Cache.Table(t.Context(), ref))
 	}
-	var refused atomic.Bool
+	refused := r.refuseOldBundles()
+	if got := bytes.Join(r.assemble(begun), nil); !bytes.Equal(got, r.data) || !refused.Load() {
+		t.Errorf("got %d bytes of %d, and the old bundles were asked for: %v", len(got), len(r.data), refused.Load())
+	}
+}
+
+// refuseOldBundles has the stagers fail each read of the file's first bundles. The result says whether they have.
+func (r *pullRig) refuseOldBundles() *atomic.Bool {
+	refused := new(atomic.Bool)
 	for _, stager := range r.Stagers {
 		stager.Intercept.Store(new(func(w http.ResponseWriter, req *http.Request, next http.Handler) {
 			if slices.ContainsFunc(r.file.Refs, func(ref bundle.Ref) bool { return strings.Contains(req.URL.Path, fmt.Sprintf("%016x", ref.Gen)) }) {
@@ -35,7 +47,40 @@ func TestADownloadFinishesFromTheBundlesThatHaveHealedItsFile(t *testing.T) {
 			next.ServeHTTP(w, req)
 		}))
 	}
-	if got := bytes.Join(r.assemble(begun), nil); !bytes.Equal(got, r.data) || !refused.Load() {
-		t.Errorf("got %d bytes of %d, and the old bundles were asked for: %v", len(got), len(r.data), refused.Load())
+	return refused
+}
+
+func TestADownloadFinishesAfterAHealingAlthoughTheOldTablesAreLost(t *testing.T) {
+	r := newPullRig(t)
+	begun := r.plan(2, "")
+	r.assemble(begun)
+	for _, ref := range r.file.Refs {
+		var lost storage.MarkPieces
+		for at := range ingesttest.Get(r.Rig, storage.GetGenerations{Gens: []uint64{ref.Gen}})[0].Pieces() {
+			lost.Missing = append(lost.Missing, at)
+		}
+		ingesttest.Do(r.Rig, lost)
+	}
+	r.refuseOldBundles()
+	r.Cache.Drop()
+	r.pushAnew(upload.Target{User: ingesttest.Get(r.Rig, accounts.GetAccount{Name: "ann"}).ID, Repo: r.file.Repo})
+	if got := bytes.Join(r.assemble(begun), nil); !bytes.Equal(got, r.data) {
+		t.Errorf("got %d bytes of %d", len(got), len(r.data))
+	}
+}
+
+func TestADownloadResumesWithinARangeAfterAHealing(t *testing.T) {
+	r := newPullRig(t)
+	r.assemble(r.plan(2, ""))
+	url, whole := r.firstRange()
+	want := r.get(url, whole).Body
+	r.pushAnew(r.purge())
+	r.Cache.Drop()
+	for _, ref := range r.file.Refs {
+		must.Get(r.Cache.Table(t.Context(), ref))
+	}
+	refused := r.refuseOldBundles()
+	if got := r.get(url, fmt.Sprintf("1000-%d", len(want)-10)); !bytes.Equal(got.Body, want[1000:len(want)-9]) || !refused.Load() {
+		t.Errorf("status %d, and the old bundle was asked for: %v", got.Status, refused.Load())
 	}
 }
