@@ -69,6 +69,18 @@ func stagePatch(t *testing.T, c *cluster.Cluster, size int64) stagedPatch {
 
 func (p stagedPatch) swap() { patchtest.Record(p.Context(), p.catalog, p.record) }
 
+// keepStaged keeps every bundle from being placed, and lets the leader write the notes of swaps.
+func keepStaged(t *testing.T, c *cluster.Cluster) {
+	takeBackup(t, c) // so that the leader knows the hosts' backups, none of which can need the plain bytes
+	must(t, c.Partition(c.Names("stager"), c.Names("host"), false))
+}
+
+// swapAndFree returns once the staged copies of the plain bytes have gone.
+func (p stagedPatch) swapAndFree() {
+	p.swap()
+	eventually(p.T, "the plain copies have gone", func() bool { return len(p.piecesOn("stager", p.record.Members[0].Replaces)) == 0 })
+}
+
 func (p stagedPatch) download(client *cluster.Client) error {
 	dir := p.TempDir()
 	if _, err := client.HF("download", p.repo, "--local-dir", dir); err != nil {
@@ -218,16 +230,16 @@ func TestAPatchedFileIsClonedAndDescribed(t *testing.T) {
 	}
 }
 
-// The plain generation is only staged, so it goes at the swap. By then the client has its URLs, and the gateway its start.
+// The plain generation is only staged, so it goes just after the swap. By then the client has its URLs, and the gateway its start.
 func TestAStockDownloadSurvivesASwap(t *testing.T) {
 	c := start(t)
-	must(t, c.Sim("set", "host", "--stall", "1"))
+	keepStaged(t, c)
 	for _, version := range []string{cluster.Current, cluster.V132, cluster.V036} {
 		p := stagePatch(t, c, 20*mib)
 		swap := sync.OnceFunc(func() {
 			must(t, c.Sim("drop-caches"))
 			p.readRange(c.Gateways()[0], 0, mib)
-			p.swap()
+			p.swapAndFree()
 		})
 		client := newPuller(t, c, version).through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
 			if strings.Contains(r.URL.Path, "/xet/data/") {

@@ -204,10 +204,10 @@ func TestARestoreBringsBackAFileFromEitherSideOfItsSwap(t *testing.T) {
 // The client has been told of the plain bundle, and has sent only the chunk that has its new header.
 func TestAManifestThatASwapOvertakesIsAccepted(t *testing.T) {
 	c := start(t)
-	must(t, c.Sim("set", "host", "--stall", "1"))
+	keepStaged(t, c)
 	p := stagePatch(t, c, racedSize)
 	swap := sync.OnceFunc(func() {
-		p.swap()
+		p.swapAndFree()
 		must(t, c.Sim("drop-caches"))
 	})
 	client := newPuller(t, c, cluster.Current).through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
