@@ -56,7 +56,7 @@ func (s *Stager) run(ctx context.Context, job leaderapi.Job, running *runningJob
 		return s.coder.Run(ctx, *job.Plans)
 	}
 	if job.PatchFirst != nil {
-		s.coder.RunFirst(ctx, *job.PatchFirst) // if that replaces the generation, no attempt is opened
+		s.coder.RunFirst(ctx, *job.PatchFirst) // if that replaces the generation, nothing is written
 	}
 	if !job.Kind.Writes() {
 		return s.check(ctx, job, result)
@@ -64,6 +64,10 @@ func (s *Stager) run(ctx context.Context, job leaderapi.Job, running *runningJob
 
 	opened, err := s.attempts.Open(ctx, s.Cluster, s.Cluster.Self().ID, job.Gen)
 	if err != nil || opened.Attempt == 0 {
+		return err
+	}
+	if opened.AwaitsNote && job.Kind == leaderapi.Place {
+		_, err := s.attempts.Record(ctx, s.Cluster, storage.Outcome{Attempt: opened.Attempt, Gen: job.Gen})
 		return err
 	}
 	attempt, g := opened.Attempt, opened.Generation

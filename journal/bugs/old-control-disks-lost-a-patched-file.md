@@ -32,3 +32,5 @@ While fewer than 21 hosts take writes, the plain copies keep their room in stagi
 `TestASwapFreesThePlainCopiesOnlyOnceTheHostsHaveItsNote` and `interleave/lostswaps_test.go` have the rest.
 `TestAStockDownloadSurvivesASwap` and `TestAManifestThatASwapOvertakesIsAccepted` need the plain bytes gone, and stalled all hosts to keep them staged. That now keeps the plain copies too,
 so they cut the stagers off from the hosts instead, and wait until those copies have gone. Their checks are the same.
+
+My first version still placed the plain bytes when the swap came at the start of their placement. `TestAVersionLargerThanStagingReachesTheHostsAsPatches` showed that.

@@ -108,6 +108,8 @@ type OpenAttempts struct {
 type Opened struct {
 	Attempt    uint64
 	Generation Generation
+	// AwaitsNote means that a patch has replaced the generation, which is about to go and must not be placed.
+	AwaitsNote bool `cbor:",omitzero" since:"7"`
 }
 
 // Apply leaves out generations that are gone.
@@ -116,7 +118,7 @@ func (c OpenAttempts) Apply(tx *catalog.Tx) (opened []Opened, _ error) {
 		if g, ok := GenerationByID(tx.View, gen); ok {
 			id := tx.NewID()
 			openAttempt(tx, id, gen, c.Owner)
-			opened = append(opened, Opened{id, g})
+			opened = append(opened, Opened{id, g, AwaitsNote(tx.View, gen)})
 		}
 	}
 	return opened, nil

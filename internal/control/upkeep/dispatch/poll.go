@@ -145,7 +145,7 @@ func (d *Dispatcher) planNext(t *Task) (next *Task, _ error) {
 	err := d.tenure.Read(func(v *catalog.View) {
 		p := d.picture()
 		g, _ := storage.GenerationByID(v, t.Gen)
-		if job, ok := plan.Job(p, &g, t.Kind); ok {
+		if job, ok := plan.Job(p, &g, t.Kind); ok && !t.isNeedless(v) {
 			next = NewTaskIn(v, p, job)
 		}
 	})

@@ -199,7 +199,7 @@ func (t *Task) job(v *catalog.View, p *fleet.Picture) (job leaderapi.Job, ok boo
 		g = storage.PatchedByID(v, t.Gen)
 	}
 	switch {
-	case t.Kind == leaderapi.Place && storage.AwaitsNote(v, t.Gen): // it is about to go, so the hosts are never sent it
+	case t.isNeedless(v):
 	case t.topUp:
 		job, ok = plan.TopUp(p, &g)
 	case t.due != nil:
@@ -226,4 +226,9 @@ func (t *Task) job(v *catalog.View, p *fleet.Picture) (job leaderapi.Job, ok boo
 	job.Rebuild = t.depth == Rebuilt || t.Kind == leaderapi.Recheck
 	job.Spot = t.depth == LastBlock
 	return job, ok
+}
+
+// isNeedless reports whether the task would place plain bytes that a patch has replaced, and that are about to go.
+func (t *Task) isNeedless(v *catalog.View) bool {
+	return t.Kind == leaderapi.Place && storage.AwaitsNote(v, t.Gen)
 }
