@@ -211,7 +211,8 @@ func (w *world) noteSwaps() {
 			free.Gens = append(free.Gens, s.Replaces)
 		}
 	}
-	if slices.Sort(free.Gens); len(free.Gens) > 0 {
+	slices.Sort(free.Gens)
+	if len(free.Gens) > 0 {
 		w.erase(w.condemn(must(w, free)))
 	}
 }

@@ -77,7 +77,8 @@ func UnnotedSwaps(v *catalog.View, limit int) map[uint64][]Swap {
 			pack = s.Packs[0].Ref.Gen
 		}
 		byPack[pack] = append(byPack[pack], s)
-		if limit--; limit == 0 {
+		limit--
+		if limit == 0 {
 			break
 		}
 	}
