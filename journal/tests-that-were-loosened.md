@@ -47,10 +47,9 @@ The verdicts other than K51, K55 and K56 come from reading, and not from runs.
 `TestBadCopiesAreNeverHashed` failed once on a busy machine: a check succeeded although every copy was meant to be bad. It passed 30 more runs. By reading, the test's first check had written its good bytes to the shelf
 after the test emptied it, and the log shows no second read of a bad copy. The test now blocks the shelf, and demands the same.
 
-A model that wrote none of them read that change and the others that came with version 7's fixes. It found seven weaker, and five are restored. These are not:
+A model that wrote none of them read that change and the others that came with version 7's fixes. It found seven weaker, and six are restored. These are not:
 
 - `TestAPushUsesANameOnlyOnceItIsTheRepositorys` no longer covers a 403, after which a push now reaches a moved repository by its former name, as `hf upload` does.
-- Version 6's marks of half an upload are no longer checked through a squash, merge, duplicate and undo.
 
 `TestABranchForEachStepCostsInProportionToTheSteps` failed under the race detector, with 18.6 times the allocations for eight times the steps, where it allows 16. Without the detector it gave 7.5 to 7.8 in three runs,
 and a fifth to a thirteenth of the bytes. We take that for the detector's emptying of pools. Retention's three tests of allocation now run without it, with the same limits. Nobody else has checked that change.

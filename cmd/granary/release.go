@@ -31,7 +31,7 @@ type releaseCmd struct {
 	repoType
 	Back    bool          `xor:"kind" help:"Withdraw the present release, and return to the one before it."`
 	Prepare bool          `xor:"kind" help:"Leave the tag, and have its followers fetch and check the revision beside the live one."`
-	Force   bool          `help:"Release a revision although it has no weights, or older ones beside the newest."`
+	Force   bool          `help:"Release a revision although it has no weights, older ones beside the newest, or only part of an upload."`
 	Wait    bool          `help:"Return once every follower has switched or prepared. Fail if some do not, naming them, or if there is none."`
 	Timeout time.Duration `default:"1h" placeholder:"TIME" help:"The longest to --wait for followers that are still at work (default: 1h)."`
 	JSON    bool          `help:"Print the state of the tag and its followers as JSON."`

@@ -18,7 +18,6 @@ A follower of a branch still takes such commits, and only warns of rival weights
 **Wrong guess.** Refusing every rival that `checkpoint.Check` reports would have refused leftover shards that no index names, and uploads of both formats file by file.
 
 **After a tester's check.** Keeping all of the tag's paths halved the files that a release could have, so only its weights are kept.
-A `.bin` that was converted from the released safetensors needs `--force`: by names and ages it is the same as a new model that servers would never load, and only its tensors could tell.
-Safetensors that the tag does not have still hide a newer `.bin` (`first_release_serves_the_base_model`). An upload of both formats, file by file, leaves the same history.
+`TestAReleaseNeedsNoMoreMemoryThanOneListOfItsFiles` now shows that. Names and ages also misjudged a `.bin` beside older safetensors: see [that bug](a-bin-was-judged-by-its-age.md).
 
 **Also checked.** `release_holds_every_index` no longer shows: the gateway peaked at 172 MiB. An earlier change had bounded a shard's name, and charged each finding to the request's memory.

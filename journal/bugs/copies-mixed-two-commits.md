@@ -15,7 +15,7 @@ The tester suggested refusing the GET. But a program that lists a repository and
 ## Cost
 
 A copy beside a busy writer fails until it falls between two saves. A process that lists a repository, downloads a file that has changed since, and puts it in a batch beside copies is refused once.
-A copy to a bucket that has no large file looks just like a download and an upload, and is not checked. Nor are batches after the first, or a copy whose cookie another thread's lookup has replaced.
+A copy whose cookie another thread's lookup has replaced is not checked. For buckets, see also [a later fix](copies-to-a-bucket-were-not-all-checked.md).
 
 ## Tests
 

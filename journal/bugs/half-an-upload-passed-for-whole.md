@@ -26,4 +26,4 @@ Announcements older than the one at which a commit begins are now left out.
 **What is left.**
 - The hub knows only what has been announced. `upload_large_folder` can commit all that it has announced while it still hashes other files, and a script may announce each shard by itself.
 - An upload of an exact multiple of 256 files waits for its user's next announcement too, if that came before its last commit.
-- A copy into a bucket, or by another client, is not checked.
+- A copy by another client is not checked.

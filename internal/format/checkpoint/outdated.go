@@ -23,16 +23,28 @@ type weightSet struct {
 
 func (s weightSet) isSafetensors() bool { return path.Ext(s.names[0]) == ".safetensors" }
 
-// hides reports whether a loader takes the set in place of newer weights of its family. Loaders differ on whether they
-// prefer a single file or shards, but all prefer safetensors. One model is often uploaded in both formats, file by file,
-// so safetensors hide the other format only if that is all that is new to the servers.
-func (s weightSet) hides(newer weightSet) bool {
-	return s.Written < newer.Written && (s.isSafetensors() == newer.isSafetensors() || s.isSafetensors() && s.Served && !newer.Served)
+// Converted reports whether some safetensors and some archives of torch, all given by their paths, hold one model.
+type Converted func(safetensors, archives []string) (bool, error)
+
+// hides reports whether a loader takes the set in place of newer weights of its family, and so gets another model. Loaders differ on
+// whether they prefer a single file or shards, but all prefer safetensors. One model is often uploaded in both formats, one after
+// the other, which only its tensors show. Archives that servers have already are no news that could be hidden.
+func (s weightSet) hides(newer weightSet, converted Converted) (bool, error) {
+	switch {
+	case s.Written >= newer.Written:
+		return false, nil
+	case s.isSafetensors() == newer.isSafetensors():
+		return true, nil
+	case !s.isSafetensors() || newer.Served:
+		return false, nil
+	}
+	same, err := converted(s.names, newer.names)
+	return !same, err
 }
 
 // Outdated returns a clause that names weights which a loader would use although they are older than others beside them.
 // It returns "" if there are none. files has the age of each file of a revision, by its path.
-func Outdated(files map[string]Age) string {
+func Outdated(files map[string]Age, converted Converted) (string, error) {
 	families := weightSets(files)
 	for _, family := range slices.Sorted(maps.Keys(families)) {
 		var adapters []weightSet
@@ -43,16 +55,18 @@ func Outdated(files map[string]Age) string {
 		}
 		for _, newer := range families[family] {
 			for _, old := range families[family] {
-				if old.hides(newer) {
-					return fmt.Sprintf("a loader may open %s in place of the newer %s", firstOf(old.names), firstOf(newer.names))
+				if hides, err := old.hides(newer, converted); err != nil {
+					return "", err
+				} else if hides {
+					return fmt.Sprintf("a loader may open %s in place of the newer %s", firstOf(old.names), firstOf(newer.names)), nil
 				}
 			}
 			if len(adapters) > 0 && !slices.ContainsFunc(adapters, func(a weightSet) bool { return a.Written >= newer.Written }) {
-				return fmt.Sprintf("a loader applies %s, with its adapter_config.json, to the newer %s", firstOf(adapters[0].names), firstOf(newer.names))
+				return fmt.Sprintf("a loader applies %s, with its adapter_config.json, to the newer %s", firstOf(adapters[0].names), firstOf(newer.names)), nil
 			}
 		}
 	}
-	return ""
+	return "", nil
 }
 
 // weightSets groups the weights that are in the usual formats by their Family.

@@ -8,6 +8,7 @@ import (
 func TestOutdatedNamesOnlyOldWeightsThatALoaderWouldUse(t *testing.T) {
 	const single, bin, one, two = "model.safetensors", "pytorch_model.bin", "model-00001-of-00002.safetensors", "model-00002-of-00002.safetensors"
 	const adapter, config = "adapter_model.safetensors", "adapter_config.json"
+	const converted = "converted/"
 	old, served, fresh := Age{1, false}, Age{1, true}, Age{2, false}
 	for name, c := range map[string]struct {
 		files  map[string]Age
@@ -20,14 +21,17 @@ func TestOutdatedNamesOnlyOldWeightsThatALoaderWouldUse(t *testing.T) {
 		"another folder":                     {map[string]Age{"a/" + single: old, one: fresh, two: fresh}, ""},
 		"another variant":                    {map[string]Age{"model.fp16.safetensors": old, single: fresh}, ""},
 		"a conversion to safetensors":        {map[string]Age{bin: served, single: fresh}, ""},
-		"both formats, file by file":         {map[string]Age{single: old, bin: fresh}, ""},
+		"both formats, file by file":         {map[string]Age{converted + single: old, converted + bin: fresh}, ""},
+		"a conversion of what is served":     {map[string]Age{converted + single: served, converted + bin: fresh}, ""},
+		"a tuned model over its base":        {map[string]Age{single: old, bin: fresh}, single},
+		"servers have both":                  {map[string]Age{single: served, bin: {2, true}}, ""},
 		"only the other format is new":       {map[string]Age{single: served, bin: fresh}, single},
 		"an earlier run's adapter":           {map[string]Age{config: old, adapter: old, single: fresh}, adapter},
 		"an adapter after its base":          {map[string]Age{config: old, adapter: fresh, single: old}, ""},
 		"an adapter that no loader looks at": {map[string]Age{adapter: old, single: fresh}, ""},
 		"a head beside an adapter":           {map[string]Age{config: old, adapter: old, "head.safetensors": fresh}, ""},
 	} {
-		got := Outdated(c.files)
+		got, _ := Outdated(c.files, func(safetensors, _ []string) (bool, error) { return strings.HasPrefix(safetensors[0], converted), nil })
 		if blamed, _, _ := strings.Cut(got, "the newer"); (got == "") != (c.blames == "") || !strings.Contains(blamed, c.blames) {
 			t.Errorf("%s: %q", name, got)
 		}

@@ -42,7 +42,7 @@ type Release struct {
 	Revision string `json:"revision,omitempty"`
 	Back     bool   `json:"back,omitempty"`
 	Prepare  bool   `json:"prepare,omitempty"`
-	Force    bool   `json:"force,omitempty"` // release it although servers would be left with old weights, or with none
+	Force    bool   `json:"force,omitempty"` // release it although servers would be left with old weights or with none, or although its upload has not ended
 	// These must still be the tag's. SeenCommit is empty if it is not to exist yet.
 	SeenCommit string `json:"seen_commit"`
 	SeenSerial uint64 `json:"seen_serial"`

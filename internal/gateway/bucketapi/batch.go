@@ -22,8 +22,8 @@ type Writer struct {
 	repowrite.Writer
 	// OpenSource finds a repository that is to be copied from, and refuses unless the caller may read it.
 	OpenSource func(repos.RepoType, string) (repos.Repo, error)
-	// CheckCopied may refuse the files of a batch that has copies. The client uploads the small files of a copy from a repository.
-	CheckCopied func([]catalog.SHA256) error
+	// CheckCopied may refuse the files that a batch copies and uploads. The client uploads the small files of a copy from a repository.
+	CheckCopied func(copied, uploaded []catalog.SHA256) error
 }
 
 // Batch is the operations of one request.
@@ -60,13 +60,17 @@ func (w Writer) Apply(all Batch, sender *committing.Sender) (out committing.Outc
 		return out, err
 	}
 	cmd := buckets.Batch{User: w.User, Repo: w.Repo, Changes: make([]buckets.Change, len(all)), Sender: sender}
+	var copied, uploaded []catalog.SHA256
 	for i, op := range all {
 		cmd.Changes[i] = op.change
-	}
-	if slices.ContainsFunc(all, func(op operation) bool { return op.from != source{} }) {
-		if err := w.CheckCopied(cmd.Sums()); err != nil {
-			return out, err
+		if op.from != (source{}) {
+			copied = append(copied, op.change.SHA256)
+		} else if op.hash != (xet.Hash{}) {
+			uploaded = append(uploaded, op.change.SHA256)
 		}
+	}
+	if err := w.CheckCopied(copied, uploaded); err != nil {
+		return out, err
 	}
 	if out, err = repowrite.CommitFiles(w.Writer, cmd, cmd.Sums(), large); err != nil || !out.Lands() {
 		return out, err

@@ -114,6 +114,9 @@ func (c *call) tree(at revisions.Commit) error {
 	c.process().NoteListed(at, q.Path, q.Recursive)
 	if q.Recursive {
 		c.process().NoteSourceListed(at, list.Entries)
+		if err := c.process().NoteIfUnfinished(at, list.Entries); err != nil {
+			return err
+		}
 	}
 	body, err := c.entries(at, fmt.Sprintf("%q %q %t %d", q.Path, q.After, q.Recursive, q.Limit), list.Entries, c.flag("expand"))
 	if err != nil {

@@ -122,7 +122,7 @@ func TestACopyToABucketHasOneCommitOfItsSource(t *testing.T) {
 		moves  bool
 		copies string
 		status int
-	}{{true, weights, 412}, {false, weights, 204}, {true, "", 204}} {
+	}{{true, weights, 412}, {false, weights, 204}, {true, "", 204}, {true, c.adding("small", "file"), 412}, {false, c.adding("small", "file"), 204}} {
 		state := fmt.Sprint(i)
 		c.CommitLines(writing(state, "state"))
 		c.do(200, "GET", hubtest.Model+"/tree/main?recursive=1", "")
@@ -132,6 +132,19 @@ func TestACopyToABucketHasOneCommitOfItsSource(t *testing.T) {
 		}
 		c.do(200, "HEAD", "/ann/model/resolve/main/state", "", hubtest.Downloading...)
 		c.do(try.status, "POST", bucket+"/batch", c.adding("state", state)+try.copies)
+	}
+}
+
+func TestHalfAnUploadIsNotCopiedToABucket(t *testing.T) {
+	c := newCopier(t)
+	c.do(200, "POST", hubtest.Model+"/preupload/main", `{"files":[{"path":"a","size":1},{"path":"b","size":1},{"path":"c","size":1}]}`)
+	for _, part := range []struct {
+		lines  string
+		status int
+	}{{writing("A", "a") + writing("B", "b"), 412}, {writing("C", "c"), 204}} {
+		c.do(200, "POST", hubtest.Model+"/commit/main", hubtest.Header+part.lines)
+		c.do(200, "GET", hubtest.Model+"/tree/main?recursive=1", "")
+		c.do(part.status, "POST", bucket+"/batch", c.adding("a", "A")+c.adding("b", "B"))
 	}
 }
 
@@ -246,6 +259,27 @@ func TestNoReadGoesOnAcrossALoss(t *testing.T) {
 		c.Want(412, "ann", "GET "+file, "", "Range", "bytes=5-9")
 		c.Want(200, "ann", "HEAD "+file, "")
 		c.Want(206, "ann", "GET "+file, "", "Range", "bytes=5-9")
+	}
+}
+
+func TestADownloadThatBeganAfterALossCanBeResumed(t *testing.T) {
+	c := newCopier(t)
+	ingesttest.Do(c.Rig, freshness.NoteLoss{})
+	files := []string{"/ann/model/resolve/main/weights", "/buckets/ann/runs/resolve/weights"}
+	for version, resumes := range []int{206, 412} { // A file that has replaced another never could be.
+		c.setLarge(byte(version), "weights")
+		c.save("weights", fmt.Sprint("the version ", version))
+		for _, file := range files {
+			c.Want(200, "ann", "HEAD "+file, "")
+			c.Want(412, "ann", "GET "+file, "", "Range", "bytes=5-")
+			c.Want(200, "ann", "GET "+file, "")
+			c.Want(resumes, "ann", "GET "+file, "", "Range", "bytes=5-")
+			c.Want(412, "ann", "GET "+file, "", "Range", "bytes=5-", "X-Forwarded-For", "192.0.2.1")
+			if version == 0 {
+				ingesttest.Do(c.Rig, freshness.NoteLoss{})
+				c.Want(412, "ann", "GET "+file, "", "Range", "bytes=5-")
+			}
+		}
 	}
 }
 

@@ -69,8 +69,12 @@ func (v *version) machine() string {
 	if api.IsRust(v.Request) || !isRecent(v.lastChange()) {
 		return ""
 	}
-	host, _, _ := net.SplitHostPort(v.Request.RemoteAddr)
-	return cmp.Or(v.Request.Header.Get("X-Forwarded-For"), host)
+	return v.address()
+}
+
+func (p Process) address() string {
+	host, _, _ := net.SplitHostPort(p.Request.RemoteAddr)
+	return cmp.Or(p.Request.Header.Get("X-Forwarded-For"), host)
 }
 
 // inAnyOrder is for commands that only note what a client has seen.
@@ -103,6 +107,10 @@ func (v *version) open() {
 	if machine := v.machine(); machine != "" {
 		machines = append(machines, machine)
 	}
+	v.openOn(machines...)
+}
+
+func (v *version) openOn(machines ...string) {
 	for _, machine := range machines {
 		if v.isOpenOn(machine) || v.err != nil {
 			continue

@@ -1,6 +1,8 @@
 package pinning_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"granary/internal/gateway/hub/hubtest"
@@ -48,6 +50,28 @@ func TestARepeatOfTheRustClientUndoesNothing(t *testing.T) {
 	r.rustAsks()
 	r.rustCommits(200, claim)
 	r.rustCommits(412, claim)
+}
+
+func TestARepeatOfTheRustClientOpensNoSecondPullRequest(t *testing.T) {
+	r := newRig(t)
+	r.CommitLines(writing("old", "stale"))
+	propose := func(lines string, want int) {
+		t.Helper()
+		got := r.Want(200, "ann", "POST "+hubtest.Model+"/commit/main?create_pr=1", hubtest.Header+lines, "User-Agent", rustAgent).Body
+		if !strings.Contains(got, fmt.Sprintf(`/discussions/%d"`, want)) {
+			t.Errorf("want pull request %d, and got %s", want, got)
+		}
+	}
+	for pull := 1; pull <= 2; pull++ {
+		r.rustAsks()
+		propose(writing("A", "w"), pull)
+		r.CommitLines(writing(fmt.Sprint(pull), "log"))
+		propose(writing("A", "w"), pull)
+	}
+	propose(deletion("stale"), 3)
+	propose(deletion("stale"), 3)
+	r.Want(200, "ann", "POST "+hubtest.Model+"/discussions/3/status", `{"status":"closed"}`)
+	propose(deletion("stale"), 4)
 }
 
 func TestAFileThatIsWrittenAndThenDeletedIsNotLostUnseen(t *testing.T) {

@@ -30,7 +30,7 @@ const (
 	pathsPerLookup = 500
 )
 
-var errMixedCopy = api.Errorf(http.StatusPreconditionFailed, "the source changed while it was being copied, so nothing was saved: "+
+var errMixedCopy = api.Errorf(http.StatusPreconditionFailed, "the source changed while it was being copied, so the copy was stopped: "+
 	"run the copy again, or copy from a commit id or a folder that no longer changes")
 
 func (p Process) sourceCookie() string { return p.cookieName(sourcePrefix, p.rev()) }
@@ -100,9 +100,9 @@ func (p Process) noteTaken(files ...trees.TreeEntry) error {
 	return nil
 }
 
-// CheckCopied refuses a write that copies these contents, if the process found one of them later than the other files of its source.
+// checkNoneIsNewer refuses a write that copies these contents, if the process found one of them later than the other files of its source.
 // The refusal makes the process forget that source.
-func (p Process) CheckCopied(sums []catalog.SHA256) error {
+func (p Process) checkNoneIsNewer(sums []catalog.SHA256) error {
 	notes := map[string]string{}
 	for _, cookie := range p.cookiesStarting(newerPrefix) {
 		notes[cookie.Name] = noteOf(cookie)
@@ -117,7 +117,7 @@ func (p Process) CheckCopied(sums []catalog.SHA256) error {
 	return nil
 }
 
-// CheckCommitsCopies is CheckCopied for a commit. Its copies are the files that have had no preupload.
+// CheckCommitsCopies is checkNoneIsNewer for a commit. Its copies are the files that have had no preupload.
 func (p Process) CheckCommitsCopies(changes []trees.Change) error {
 	if len(p.cookiesStarting(newerPrefix)) == 0 {
 		return nil
@@ -129,5 +129,16 @@ func (p Process) CheckCommitsCopies(changes []trees.Change) error {
 			sums = append(sums, change.ContentSum())
 		}
 	}
-	return p.CheckCopied(sums)
+	return p.checkNoneIsNewer(sums)
+}
+
+// CheckCopied refuses a batch that belongs to a copy of two commits, or of half an upload. The client uploads a copy's small
+// files, in batches of their own if there are many. A batch of one upload is let through, since one file is no mix.
+func (p Process) CheckCopied(copied, uploaded []catalog.SHA256) error {
+	if len(copied) == 0 && len(uploaded) == 1 {
+		return nil
+	} else if err := p.checkNoneIsNewer(slices.Concat(copied, uploaded)); err != nil {
+		return err
+	}
+	return p.refuseBatchOfHalf(copied, uploaded)
 }

@@ -20,7 +20,6 @@ import (
 	"iter"
 	"math/rand/v2"
 	"net/http"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -51,9 +50,6 @@ const (
 	pathHash, shortList, longList = 3, 16, 256
 )
 
-// datasetPart matches what the datasets library calls each of several commits.
-var datasetPart = regexp.MustCompile(` \(part \d{5}-of-\d{5}\)$`)
-
 // hasOtherSummary reports whether the commit is called as upload_file, upload_large_folder or the datasets library would call it.
 func hasOtherSummary(cmd committing.MakeCommit) bool {
 	if path, isUpload := strings.CutPrefix(cmd.Summary, "Upload "); isUpload && len(cmd.Changes) == 1 {
@@ -62,7 +58,7 @@ func hasOtherSummary(cmd committing.MakeCommit) bool {
 			return true
 		}
 	}
-	return cmd.Summary == committing.LargeFolderSummary || datasetPart.MatchString(cmd.Summary)
+	return cmd.Summary == committing.LargeFolderSummary || cmd.IsDatasetPart()
 }
 
 // step is the cookie of a preupload, or of a commit's answer.
@@ -224,12 +220,12 @@ func (p Process) spareList() string {
 }
 
 // Sender describes the process for the command's field of that name. It returns nil for a client that is not known,
-// or if the commit opens a pull request, and so can undo nothing.
+// or if the stock client opens a pull request with the commit, which it then never sends again.
 func (p Process) Sender(cmd committing.MakeCommit) (*committing.Sender, error) {
-	if cmd.NewPull || !p.keepsSteps() && !p.isRust() {
-		return nil, nil
-	} else if p.isRust() {
+	if p.isRust() && (!cmd.NewPull || p.Cluster.Has(catalog.PullRequestsOpenOnce)) {
 		return p.rustSender(cmd)
+	} else if cmd.NewPull || !p.keepsSteps() {
+		return nil, nil
 	}
 	sender := p.describeSteps(cmd.LastWritten())
 	p.describeRequest(sender, cmd)

@@ -6,11 +6,13 @@ import (
 	"context"
 	"encoding/hex"
 	"net/http"
+	"slices"
 	"sync"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/browsing"
 	"granary/internal/catalog/repos/releasing"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
@@ -81,7 +83,7 @@ func (c *call) release(board *rollout.Board) error {
 
 func (c *call) releaseOnce(req progress.Release, tag releasing.Tag, loaded releasing.Loaded) (done releasing.Released, _ error) {
 	cmd := releasing.ReleaseTag{User: c.caller.ID, Repo: c.repo.ID, Tag: req.Tag, Back: req.Back, Prepare: req.Prepare,
-		SeenSerial: req.SeenSerial, SeenLoaded: loaded, Request: req.Request}
+		SeenSerial: req.SeenSerial, SeenLoaded: loaded, Request: req.Request, Force: req.Force && c.Cluster.Has(catalog.UploadsAreAnnounced)}
 	if req.SeenCommit != "" {
 		if !gitobj.IsOid(req.SeenCommit) {
 			return done, api.Invalid("a commit id has 40 hexadecimal digits")
@@ -102,13 +104,9 @@ func (c *call) releaseOnce(req progress.Release, tag releasing.Tag, loaded relea
 	}
 	reader := reporead.Reader{Lookup: c.Lookup, Source: c.reader, Repo: c.repo.ID}
 	// A rollback or a prepared switch must not wait for hosts. Its commit has been examined before, and followers check it again.
-	if !req.Back && at.ID != tag.Prepared && c.repo.Type == repos.Model {
-		if err := checkNoShardIsMissing(reader, at); err != nil {
+	if !req.Back && at.ID != tag.Prepared {
+		if err := c.examine(reader, at, tag.Commit, req.Force); err != nil {
 			return done, err
-		} else if !req.Force && at.ID != tag.Commit {
-			if err := checkServersGetTheModel(reader, at, tag.Commit); err != nil {
-				return done, err
-			}
 		}
 	}
 	err = purge.IfWhole(reader, c.repo, at.ID.String(), func(_ string, purges int) (err error) {
@@ -117,6 +115,42 @@ func (c *call) releaseOnce(req progress.Release, tag releasing.Tag, loaded relea
 		return err
 	})
 	return done, err
+}
+
+// orForce ends the refusals that --force gets past.
+const orForce = "or give --force if this is meant"
+
+// examine refuses a commit that servers should not get. live is what they have, or zero.
+func (c *call) examine(reader reporead.Reader, at revisions.Commit, live gitobj.Oid, force bool) error {
+	isModel := c.repo.Type == repos.Model
+	if isModel {
+		if err := checkNoShardIsMissing(reader, at); err != nil {
+			return err
+		}
+	}
+	if force || at.ID == live {
+		return nil
+	}
+	// The command checks this too. It is told first, so that nobody forces half an upload through for a lesser reason.
+	if head, err := api.Fresh(c.Lookup, releasing.GetHead{Repo: c.repo.ID, Rev: at.ID.String()}); err != nil {
+		return err
+	} else if head.Unfinished != "" {
+		return releasing.RefuseUnfinished(c.Cluster.Has(catalog.UploadsAreAnnounced), at.ID, head.Unfinished)
+	}
+	if isModel {
+		if err := checkServersGetTheModel(reader, at, live); err != nil {
+			return err
+		}
+	}
+	return checkHasFiles(reader, at)
+}
+
+func checkHasFiles(reader reporead.Reader, at revisions.Commit) error {
+	first, err := api.Forever(reader.Lookup, browsing.ListTree{Repo: reader.Repo, Root: at.Root, Limit: 2})
+	if err != nil || slices.ContainsFunc(first.Entries, func(e trees.TreeEntry) bool { return e.Name != trees.AttributesPath }) {
+		return err
+	}
+	return api.Invalid("%s has no files, so servers would get nothing. Release the branch or commit that was pushed to, %s", at.ID, orForce)
 }
 
 func checkNoShardIsMissing(reader reporead.Reader, at revisions.Commit) error {
@@ -183,17 +217,42 @@ func checkServersGetTheModel(reader reporead.Reader, at revisions.Commit, live g
 	for e := range entries {
 		files[e.Name] = checkpoint.Age{Written: e.Seq, Served: served[e.Name] == e.SHA256}
 	}
-	const orForce = "or give --force if this is meant"
 	for _, matters := range []func(string) bool{checkpoint.IsWeights, isContent} {
 		if had := firstPath(served, matters); had != "" && firstPath(files, matters) == "" {
 			return api.Invalid("%s has no weights, so servers would lose %q and get nothing in its place. "+
 				"Release the branch or commit that the model was pushed to, %s", at.ID, had, orForce)
 		}
 	}
-	if outdated := checkpoint.Outdated(files); outdated != "" {
-		return api.Invalid("%s has the weights of two pushes: %s. Delete the older ones, as a push with --delete '*' does, %s", at.ID, outdated, orForce)
+	outdated, err := checkpoint.Outdated(files, func(safetensors, archives []string) (bool, error) {
+		safe, err := openWeights(reader, at, safetensors)
+		if err != nil {
+			return false, err
+		}
+		others, err := openWeights(reader, at, archives)
+		if err != nil {
+			return false, err
+		}
+		return examine.SameModel(reader.Request.Context(), safe, others)
+	})
+	if err != nil || outdated == "" {
+		return err
 	}
-	return nil
+	return api.Invalid("%s has the weights of two pushes: %s. Delete the older ones, as a push with --delete '*' does, %s", at.ID, outdated, orForce)
+}
+
+func openWeights(reader reporead.Reader, at revisions.Commit, paths []string) (all []examine.Weights, _ error) {
+	for _, path := range paths {
+		e, err := reader.Stat(at, path)
+		if err != nil {
+			return nil, err
+		}
+		send, err := reader.Open(e)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, examine.Weights{Size: e.Size, Send: send})
+	}
+	return all, nil
 }
 
 // firstPath returns the least of the paths that are wanted, or "".

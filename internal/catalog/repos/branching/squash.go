@@ -65,7 +65,11 @@ func (c Squash) squash(tx *catalog.Tx) (gitobj.Oid, error) {
 		discussions.DropClosed(tx, &repo, ref.Name)
 	}
 	head, _ := revisions.CommitByID(tx.View, repo.ID, ref.Commit)
-	next := committing.Append(tx, &repo, c.User, ref.Name, head.WithSameFiles(c.Summary))
+	next := head.WithSameFiles(c.Summary)
+	if tx.Has(catalog.SquashesKeepTheirSteps) {
+		next.SquashOf = ref.Name
+	}
+	next = committing.Append(tx, &repo, c.User, ref.Name, next)
 	revisions.InheritUnfinished(tx, repo.ID, head.ID, next.ID)
 	revisions.NoteReplaced(tx, repo.ID, head, next)
 	return next.ID, cmp.Or(committing.CheckMessage(c.Summary, ""), trash.SettleRefs(tx, c.User, c.Repo, "squash"))

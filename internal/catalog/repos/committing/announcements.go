@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/format/refname"
 )
@@ -99,13 +100,13 @@ type progress struct {
 }
 
 // takeAnnounced strikes the commit's files from the announcements that it comes from, and returns what its upload has yet to send.
-func (c MakeCommit) takeAnnounced(tx *catalog.Tx, ref string) (p progress) {
+func (c MakeCommit) takeAnnounced(tx *catalog.Tx, kind repos.RepoType, ref string) (p progress) {
 	if c.Stage != AsAnnounced {
 		return p
 	}
 	open, written, left := c.openAnnouncements(tx, ref), pathSetOf(c.WrittenPaths()), c.uploadedPaths()
-	take := takeInAnyOrder
-	if !c.mayBeLargeFolder() {
+	take, awaitsCard := c.takeInAnyOrder, kind == repos.Dataset && c.IsDatasetPart()
+	if !c.mayBeLargeFolder() && !awaitsCard {
 		take, open = takeInOrder, c.fromFirstFileOn(open, written)
 	}
 	before := slices.Clone(open)
@@ -132,6 +133,9 @@ func (c MakeCommit) takeAnnounced(tx *catalog.Tx, ref string) (p progress) {
 		} else if a.Upload != before[i].Upload || len(a.Paths) != len(before[i].Paths) {
 			announcements.Put(tx, key, a)
 		}
+	}
+	if awaitsCard { // The library ends a push with the card, and only then deletes the old shards.
+		p.Awaited = append(p.Awaited, written.strikeFrom([]uint64{hashOfPath(repos.CardPath)})...)
 	}
 	p.Awaited = p.Awaited[max(len(p.Awaited)-mostAwaited, 0):]
 	return p
@@ -222,12 +226,13 @@ func takeInOrder(open []announcement, written, left pathSet) (taken []int) {
 	return taken
 }
 
-// takeInAnyOrder is takeInOrder for upload_large_folder, which announces files as it hashes them and commits whichever are ready.
-// It takes every announcement that its user has made since that of the commit's first file.
-func takeInAnyOrder(open []announcement, written, left pathSet) (taken []int) {
-	first := len(open)
+// takeInAnyOrder is takeInOrder for upload_large_folder, which announces files as it hashes them and commits whichever are ready,
+// and for the datasets library, which announces each shard by itself. It takes every announcement that its user has made since that
+// of the commit's first file, or since its run began, if that is known.
+func (c MakeCommit) takeInAnyOrder(open []announcement, written, left pathSet) (taken []int) {
+	first, began := len(open), c.largeFolderBegan()
 	for i, a := range slices.Backward(open) {
-		if left.remove(a.Paths) {
+		if left.remove(a.Paths) || a.ID > began {
 			first = i
 		}
 		open[i].Paths = written.strikeFrom(a.Paths)

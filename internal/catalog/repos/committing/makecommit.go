@@ -107,7 +107,7 @@ func (c MakeCommit) Apply(tx *catalog.Tx) (out Committed, _ error) {
 		out.Pull, ref.Name = d.Num, refname.PullRef(d.Num)
 	}
 
-	announced := c.takeAnnounced(tx, ref.Name)
+	announced := c.takeAnnounced(tx, repo.Type, ref.Name)
 	if !v.doubted {
 		if kept := c.settleSentFiles(tx, ref.Name, head); len(kept) < len(c.Changes) {
 			// The commit must not pass for the whole request, which its user may yet send on purpose.
@@ -185,7 +185,7 @@ func (c MakeCommit) RestsOn(v *catalog.View) (hashes []xet.Hash) {
 
 // Audit implements catalog.Audited.
 func (c MakeCommit) Audit(tx *catalog.Tx, out Committed) {
-	if out.Pull != 0 && tx.Has(catalog.TrailHasOnlyWhatHappened) {
+	if out.Pull != 0 && !out.Repeated && tx.Has(catalog.TrailHasOnlyWhatHappened) {
 		// A new pull request that changes nothing has made no commit, so only its opening is recorded.
 		if d, _ := threads.ByNum(tx.View, c.Repo, out.Pull); d.Base == out.ID {
 			AuditOpened(tx, c.User, c.Repo, d)

@@ -23,6 +23,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/threads"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 )
@@ -57,7 +58,7 @@ func (c MakeCommit) judge(tx *catalog.Tx, at target) (verdict, error) {
 	case !tx.Has(catalog.CommitsLandOnce):
 		return c.judgeByOldRules(tx, at)
 	case c.NewPull:
-		return verdict{}, nil
+		return verdict{answer: c.findOpened(tx, at.request)}, nil
 	case c.RequestID != "" && at.movedOn:
 		return verdict{answer: Committed{ID: findReplayed(tx.View, at)}}, nil
 	}
@@ -78,6 +79,26 @@ func (c MakeCommit) judge(tx *catalog.Tx, at target) (verdict, error) {
 		return v, errMayBeRepeat
 	}
 	return verdict{answer: Committed{Confirm: tx.Meta().LastCommand}}, nil
+}
+
+// findOpened returns the first answer of a request that has opened a pull request already, or the zero one. An equal request is
+// new if it has had a preupload since. One that only deletes has none, and is new once the pull request is no longer open.
+func (c MakeCommit) findOpened(tx *catalog.Tx, request catalog.SHA256) Committed {
+	if c.Sender == nil || !tx.Has(catalog.PullRequestsOpenOnce) {
+		return Committed{}
+	}
+	uploads, limit := c.Sender.Uploads, tx.WorkDone()+sentCommitWork
+	for _, r := range sentCommits.Scan(tx.View, c.sentCommitsKey(c.Repo), nil) {
+		if len(uploads) > 0 && !anyBefore(uploads, r.Command) || tx.Age(r.Time, tx.Now) >= doubtFor || tx.WorkDone() > limit {
+			break
+		}
+		if made, _ := revisions.CommitByID(tx.View, c.Repo, r.Commit); made.Request == request {
+			if d, _ := threads.ByNum(tx.View, c.Repo, made.Pull); len(uploads) > 0 || d.Status == threads.Open {
+				return Committed{ID: made.ID, Pull: made.Pull, Repeated: true}
+			}
+		}
+	}
+	return Committed{}
 }
 
 // hasNoRival reports whether only one of the process's uploads can have sent the request that it repeats. Two threads or

@@ -103,11 +103,15 @@ type LastReassigned struct {
 	Repo      catalog.RepoID
 	Type      repos.RepoType
 	Name, Rev string
+	// BesideLosses leaves restores and accepted losses out.
+	BesideLosses bool `cbor:",omitzero" since:"7"`
 }
 
 // Run answers with the zero value if there has been none.
 func (q LastReassigned) Run(v *catalog.View) (last Reassigned, _ error) {
-	last, _ = reassignments.Get(v, lossKey)
+	if !q.BesideLosses {
+		last, _ = reassignments.Get(v, lossKey)
+	}
 	ref, _ := revisions.FindRef(v, q.Repo, q.Rev)
 	// A tag can take the name of a deleted branch, and the reverse.
 	branch, tag := refname.Full(strings.TrimPrefix(strings.TrimPrefix(ref.Name, refname.BranchPrefix), refname.TagPrefix), false)

@@ -1,12 +1,15 @@
 package parts_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"granary/internal/catalog"
 	. "granary/internal/catalog/catalogtest"
 	"granary/internal/catalog/repos/branching"
 	"granary/internal/catalog/repos/parts"
+	"granary/internal/catalog/repos/repostest"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
@@ -81,6 +84,48 @@ func TestARerunIsRefusedIfASquashHasTakenItsCommitFromTheBranch(t *testing.T) {
 	j.run(again)
 	if again.heard.Refusal == nil || j.head().ID != head {
 		t.Errorf("the rerun heard %+v, and the head is %+v", again.heard, j.head())
+	}
+}
+
+func TestARerunIsRefusedIfItsCommitWasStillOnTheBranchAtASquash(t *testing.T) {
+	for history, isRefused := range map[string]bool{
+		"delete undo push squash":        true,
+		"squash delete undo":             true,
+		"delete undo squash push squash": true,
+		"push reset-to-it push squash":   true,
+		"delete push squash":             false,
+		"reset-to-main push squash":      false,
+		"squash-main delete push":        false,
+		"squash reset-to-main":           false,
+	} {
+		j := newJob(t)
+		first := j.rankOn("exp", 0, 1, "first")
+		j.run(first)
+		j.run(j.rankOn("exp", 0, 1, "second"))
+		for i, event := range strings.Fields(history) {
+			switch event {
+			case "delete":
+				Do(j.Rig, branching.DeleteRef{User: j.Admin, Repo: j.repo, Name: "exp"})
+			case "undo":
+				repostest.Finish(j.Rig, repostest.UndoOfNewest(j.Rig))
+			case "push":
+				j.run(j.rankOn("exp", 0, 1, fmt.Sprint(i)))
+			case "squash":
+				Do(j.Rig, branching.Squash{User: j.Admin, Repo: j.repo, Branch: "exp", Summary: "All"})
+			case "squash-main":
+				Do(j.Rig, branching.Squash{User: j.Admin, Repo: j.repo, Branch: "main", Summary: "All"})
+			case "reset-to-it":
+				Do(j.Rig, branching.SetBranch{User: j.Admin, Repo: j.repo, Name: "exp", From: first.heard.Commit.String(), Overwrite: true})
+			case "reset-to-main":
+				Do(j.Rig, branching.SetBranch{User: j.Admin, Repo: j.repo, Name: "exp", From: "main", Overwrite: true})
+			}
+			repostest.ReleaseAll(j.Rig)
+		}
+		head, again := j.headOf("exp"), j.rankOn("exp", 0, 1, "first")
+		j.run(again)
+		if (again.heard.Refusal != nil) != isRefused || (j.headOf("exp") == head) != isRefused {
+			t.Errorf("after %s, the rerun heard %+v", history, again.heard)
+		}
 	}
 }
 

@@ -156,7 +156,7 @@ func (c Commit) Apply(tx *catalog.Tx) (State, error) {
 		if c.Whole && made.ID != head.ID {
 			revisions.MarkWhole(tx, c.Repo, made.ID)
 		}
-		madeBy.Put(tx, key, madeCommit{made.ID, tx.Meta().LastCommand})
+		noteMade(tx, key, made.ID, tx.Meta().LastCommand)
 		if tx.Has(catalog.PushesNoteUnchangedFiles) && made.ID != head.ID {
 			revisions.NoteUnchanged(tx, c.Repo, made.ID, all.Changes)
 		}

@@ -22,14 +22,24 @@ var madeBy = catalog.NewTable[madeCommit](0x76).AddedIn(catalog.V7).ByRepo() // 
 type madeCommit struct {
 	Commit  gitobj.Oid
 	Command uint64
+	Seq     uint64 // the commit's, or zero if that had gone when this was recorded
+}
+
+// noteMade records the commit of the step with this madeByKey.
+func noteMade(tx *catalog.Tx, key catalog.Key, id gitobj.Oid, command uint64) {
+	if tx.Has(catalog.StepsLandOnce) {
+		made, _ := revisions.CommitByID(tx.View, catalog.RepoID(key.U64At(0)), id)
+		madeBy.Put(tx, key, madeCommit{id, command, made.Seq})
+	}
 }
 
 // earlierCommit returns the commit that an equal step has made on this branch. One does not count that left with a deletion or
-// a reset of the branch, since that was somebody's decision to start again.
+// a reset of the branch, since that was somebody's decision to start again. One that a squash may have taken in does count.
 func (s *step) earlierCommit(v *catalog.View, repo catalog.RepoID) (_ gitobj.Oid, found bool) {
 	made, found := madeBy.Get(v, s.madeByKey(v))
 	return made.Commit, found && s.hasBranch() &&
-		(!freshness.RefMayBeReassignedSince(v, repo, s.ref, made.Command) || s.hasHad(v, repo, made.Commit))
+		(!freshness.RefMayBeReassignedSince(v, repo, s.ref, made.Command) || s.hasHad(v, repo, made.Commit) ||
+			revisions.MayHaveSquashed(v, repo, s.ref, made.Seq))
 }
 
 // madeByKey is equal for complete steps with the same name, files and patterns.
@@ -52,7 +62,7 @@ func (s *step) keepMadeBy(tx *catalog.Tx) {
 		return
 	}
 	if key := s.madeByKey(tx.View); !madeBy.Has(tx.View, key) {
-		madeBy.Put(tx, key, madeCommit{s.Commit, s.LastSend})
+		noteMade(tx, key, s.Commit, s.LastSend)
 	}
 }
 

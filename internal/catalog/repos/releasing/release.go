@@ -37,6 +37,8 @@ type ReleaseTag struct {
 	SeenCommit gitobj.Oid
 	SeenSerial uint64
 	SeenLoaded Loaded `cbor:",omitzero" since:"7"` // of SeenCommit
+	// Force declares Commit whole, although an upload had not ended there. Commits that are made on it afterwards are whole too.
+	Force bool `cbor:",omitzero" since:"7"`
 	// Request is a random number. A request that is sent again gets its first answer.
 	Request uint64
 }
@@ -66,11 +68,13 @@ func (c ReleaseTag) Apply(tx *catalog.Tx) (out Released, _ error) {
 		return out, nil
 	case tag.Commit != c.SeenCommit || tag.Serial != c.SeenSerial || c.Back && c.Commit != tag.Before:
 		return out, Overtaken(c.Tag)
-	case unfinished.Path() != "":
-		return out, catalog.Refuse(catalog.Invalid, "%s has only a part of the upload that wrote %+q, so it cannot be released. "+
-			"If that upload has failed, run it again or delete its files", c.Commit, unfinished.Path())
+	case unfinished.Path() != "" && !c.Force:
+		return out, RefuseUnfinished(tx.Has(catalog.UploadsAreAnnounced), c.Commit, unfinished.Path())
 	case c.Prepare && tag.Commit == none:
 		return out, catalog.Refuse(catalog.Invalid, "there is no tag %s, so it has no followers: make its first release without --prepare", c.Tag)
+	}
+	if unfinished.Path() != "" {
+		revisions.MarkFinished(tx, c.Repo, c.Commit)
 	}
 	tag.noteLoaded(c.SeenLoaded)
 	if !c.Prepare {
@@ -92,6 +96,15 @@ func (c ReleaseTag) Apply(tx *catalog.Tx) (out Released, _ error) {
 	tag.Serial = tx.Meta().LastCommand
 	tag.remember(tx, c.Repo, c.Tag, out)
 	return out, nil
+}
+
+// RefuseUnfinished refuses to release a commit that has only a part of the upload which wrote the path.
+func RefuseUnfinished(mayForce bool, commit gitobj.Oid, path string) error {
+	remedy := "If that upload has failed, run it again or delete its files"
+	if mayForce {
+		remedy += ". If its other files were left out on purpose, give --force, after which later commits need none"
+	}
+	return catalog.Refuse(catalog.Invalid, "%s has only a part of the upload that wrote %+q, so it cannot be released. %s", commit, path, remedy)
 }
 
 // Overtaken refuses a release because another has changed the tag first.

@@ -170,36 +170,59 @@ func TestAtVersion6AnUploadThatDiedIsOverOnceItsFilesAreReplacedOrDeleted(t *tes
 	commit(committing.LastOfSeveral, put("dead/b", "1"), false)
 }
 
-func TestHalfAnUploadStaysUnfinishedWhenItsPullRequestIsSquashedAndMerged(t *testing.T) {
-	r := newRig(t)
-	commit := committing.MakeCommit{User: r.Admin, Repo: r.repo, Summary: "upload", NewPull: true, Changes: []trees.Change{r.Put(r.repo, "log", trees.Large, "1")}}
-	pull := catalogtest.Do(r.Rig, commit).Pull
-	commit.NewPull, commit.Rev, commit.Stage = false, refname.PullRef(pull), committing.AsAnnounced
-	r.announce(commit.Rev, "shard", "rest")
-	commit.Changes = []trees.Change{r.Put(r.repo, "shard", trees.Large, "new")}
-	catalogtest.Do(r.Rig, commit)
-	catalogtest.Do(r.Rig, branching.Squash{User: r.Admin, Repo: r.repo, Branch: commit.Rev, Summary: "squash"})
-	catalogtest.Do(r.Rig, discussions.Merge{User: r.Admin, Repo: r.repo, Num: pull})
-	if head := catalogtest.Ask(r.Rig, releasing.GetHead{Repo: r.repo}); head.Unfinished != "shard" {
-		t.Errorf("followers are told %+v", head)
+// withEachMark runs a test at version 6 and now, and with a mark of version 6 that the cluster has taken to version 7. sendHalf
+// commits half an upload, which writes "shard".
+func withEachMark(t *testing.T, test func(t *testing.T, r *rig, sendHalf func(rev string) gitobj.Oid)) {
+	for _, versions := range [][2]catalog.Version{{catalog.V6, catalog.V6}, {catalog.V6, catalog.V7}, {catalog.Latest, catalog.Latest}} {
+		for _, stage := range []committing.Stage{committing.FirstOfSeveral, committing.MoreFollows} {
+			t.Run(fmt.Sprint(versions, stage), func(t *testing.T) {
+				r := newRigAt(t, versions[0])
+				test(t, r, func(rev string) gitobj.Oid {
+					cmd := r.upload(rev, "upload", "new", "shard")
+					if versions[0] == catalog.V6 {
+						cmd.Stage = stage
+					} else {
+						r.announce(rev, "shard", "rest")
+					}
+					defer catalogtest.Do(r.Rig, catalog.RaiseVersion{To: versions[1]})
+					return catalogtest.Do(r.Rig, cmd).ID
+				})
+			})
+		}
 	}
 }
 
-func TestHalfAnUploadStaysUnfinishedInADuplicateAndAfterAnUndo(t *testing.T) {
-	r := newRig(t)
-	r.announce("main", "shard", "rest")
-	half := r.send("main", "upload", "new", "shard")
-	duplicate := repostest.Duplicate(r.Rig, r.Admin, r.repo, "admin/copy")
-
-	catalogtest.Do(r.Rig, branching.Squash{User: r.Admin, Repo: r.repo, Branch: "main", Summary: "squash"})
-	repostest.ReleaseAll(r.Rig)
-	repostest.Finish(r.Rig, repostest.UndoOfNewest(r.Rig))
-
-	for when, repo := range map[string]catalog.RepoID{"in the duplicate": duplicate, "after the undo": r.repo} {
-		if head := catalogtest.Ask(r.Rig, releasing.GetHead{Repo: repo}); head.Commit != half || head.Unfinished != "shard" {
-			t.Errorf("%s, followers are told %+v", when, head)
-			continue
+func TestHalfAnUploadStaysUnfinishedWhenItsPullRequestIsSquashedAndMerged(t *testing.T) {
+	withEachMark(t, func(t *testing.T, r *rig, sendHalf func(string) gitobj.Oid) {
+		commit := committing.MakeCommit{User: r.Admin, Repo: r.repo, Summary: "upload", NewPull: true, Changes: []trees.Change{r.Put(r.repo, "log", trees.Large, "1")}}
+		pull := catalogtest.Do(r.Rig, commit).Pull
+		sendHalf(refname.PullRef(pull))
+		catalogtest.Do(r.Rig, branching.Squash{User: r.Admin, Repo: r.repo, Branch: refname.PullRef(pull), Summary: "squash"})
+		catalogtest.Do(r.Rig, discussions.Merge{User: r.Admin, Repo: r.repo, Num: pull})
+		if head := catalogtest.Ask(r.Rig, releasing.GetHead{Repo: r.repo}); head.Unfinished != "shard" {
+			t.Errorf("followers are told %+v", head)
 		}
-		catalogtest.Refuses(r.Rig, catalog.Invalid, releasing.ReleaseTag{User: r.Admin, Repo: repo, Tag: "prod", Commit: half})
-	}
+	})
+}
+
+func TestHalfAnUploadStaysUnfinishedInADuplicateAndAfterAnUndo(t *testing.T) {
+	withEachMark(t, func(t *testing.T, r *rig, sendHalf func(string) gitobj.Oid) {
+		half := sendHalf("main")
+		duplicate := repostest.Duplicate(r.Rig, r.Admin, r.repo, "admin/copy")
+
+		catalogtest.Do(r.Rig, branching.Squash{User: r.Admin, Repo: r.repo, Branch: "main", Summary: "squash"})
+		if !r.isUnfinished() {
+			t.Error("the squash passes for whole")
+		}
+		repostest.ReleaseAll(r.Rig)
+		repostest.Finish(r.Rig, repostest.UndoOfNewest(r.Rig))
+
+		for when, repo := range map[string]catalog.RepoID{"in the duplicate": duplicate, "after the undo": r.repo} {
+			if head := catalogtest.Ask(r.Rig, releasing.GetHead{Repo: repo}); head.Commit != half || head.Unfinished != "shard" {
+				t.Errorf("%s, followers are told %+v", when, head)
+				continue
+			}
+			catalogtest.Refuses(r.Rig, catalog.Invalid, releasing.ReleaseTag{User: r.Admin, Repo: repo, Tag: "prod", Commit: half})
+		}
+	})
 }

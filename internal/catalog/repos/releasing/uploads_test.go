@@ -10,9 +10,11 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/catalogtest"
+	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/browsing"
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/discussions"
+	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/catalog/repos/releasing"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
@@ -30,11 +32,15 @@ func (r *rig) announce(rev string, paths ...string) {
 
 // send commits as the stock client does.
 func (r *rig) send(rev, summary, content string, paths ...string) gitobj.Oid {
+	return catalogtest.Do(r.Rig, r.upload(rev, summary, content, paths...)).ID
+}
+
+func (r *rig) upload(rev, summary, content string, paths ...string) committing.MakeCommit {
 	cmd := committing.MakeCommit{User: r.Admin, Repo: r.repo, Rev: rev, Summary: summary, Stage: committing.AsAnnounced}
 	for _, path := range paths {
 		cmd.Changes = append(cmd.Changes, r.Put(r.repo, path, trees.Large, content))
 	}
-	return catalogtest.Do(r.Rig, cmd).ID
+	return cmd
 }
 
 func (r *rig) isUnfinished() bool {
@@ -79,6 +85,7 @@ func TestACommitIsUnfinishedUntilWhatItsUploadAnnouncedHasArrived(t *testing.T) 
 		"a part is sent again":              "? a b c, 1 a b!, 1 a b!, 1 b!, 1 c",
 		"a first part that changes nothing": "P1 a b c, ? a b c, 1 a, 2 b!, 1 c",
 		"one was given up before it began":  "? a b c, ? a, 1 a, ? b a, 2 b a, P3 c",
+		"a later upload replaces it":        "? a b c d, 1 a b!, ? a b!, 2 a b, ? x, 1 x",
 		"one shares a file with another":    "? card a, ? card b, 1 card a, 1 card b",
 		"it is run again":                   "? a b c, 1 a!, ? a b c!, 1 a!, 1 b c",
 		"it is run again with fewer files":  "? a b c, 1 a!, ? a b!, 1 a b",
@@ -117,6 +124,53 @@ func TestWhateverWasGivenUpBeforeOnlyAnUploadsLastCommitIsWhole(t *testing.T) {
 			}
 		}
 	}
+}
+
+// sendFrom commits as upload_large_folder, from a process with these cookies.
+func (r *rig) sendFrom(process committing.Sender, paths ...string) {
+	process.Once, process.Confirmed = true, true
+	cmd := r.upload("main", committing.LargeFolderSummary, "1", paths...)
+	cmd.Sender = &process
+	catalogtest.Do(r.Rig, cmd)
+}
+
+func TestALargeFolderWaitsForWhatItsProcessAnnouncedBeforeTheCommitsFiles(t *testing.T) {
+	for _, hasForgotten := range []bool{false, true} {
+		r := newRig(t)
+		r.play("? given-up")
+		began := r.View().Meta().LastCommand
+		r.play("? large")
+		process := committing.Sender{Uploads: []committing.Upload{{ID: 2, Began: r.View().Meta().LastCommand}, {ID: 1, Began: began}}}
+		if hasForgotten {
+			process.Uploads, process.Forgot = process.Uploads[:1], began
+		}
+		r.play("? label")
+		r.sendFrom(process, "label")
+		r.play("P1 log!, L1 large")
+	}
+}
+
+func TestADatasetsPushIsUnfinishedUntilItsCardHasArrived(t *testing.T) {
+	r := newRig(t)
+	r.repo = catalogtest.Do(r.Rig, lifecycle.CreateRepo{User: r.Admin, Type: repos.Dataset, Name: "admin/rows"}).ID
+	r.play("? a, ? b, ? c")
+	r.send("main", "Upload dataset (part 00000-of-00002)", "1", "a", "b")
+	r.play("P0 README.md!")
+	r.send("main", "Upload dataset (part 00001-of-00002)", "1", "c")
+	r.play("? README.md!, 1 README.md")
+}
+
+func TestAForcedReleaseEndsAnUploadWhoseOtherFilesNeverCome(t *testing.T) {
+	r := newRig(t)
+	r.play("P1 a b c d, ? a b c d, 2 a b!")
+	release := releasing.ReleaseTag{User: r.Admin, Repo: r.repo, Tag: "prod", Commit: catalogtest.Ask(r.Rig, releasing.GetHead{Repo: r.repo}).Commit, Request: 1}
+	catalogtest.Refuses(r.Rig, catalog.Invalid, release)
+	release.Force = true
+	catalogtest.Do(r.Rig, release)
+	if head := catalogtest.Ask(r.Rig, releasing.GetHead{Repo: r.repo, Rev: "prod"}); head.Commit != release.Commit || head.Unfinished != "" {
+		t.Errorf("followers are told %+v", head)
+	}
+	r.play("P1 log, ? x y, 1 x y, ? c d, 3 c d")
 }
 
 func TestAMergeEndsTheUploadThatItsPullRequestCompleted(t *testing.T) {

@@ -35,6 +35,8 @@ type Commit struct {
 	Whole bool `cbor:",omitzero" since:"6"`
 	// Unchanged lists files that `granary push` sent for it, and that its parent had already.
 	Unchanged []PathHash `cbor:",omitzero" since:"7"`
+	// SquashOf is the full name of the branch whose history it has replaced.
+	SquashOf string `cbor:",omitzero" since:"7"`
 	// Left is when a branch or a tag last left this commit other than by a new commit: it was moved, squashed or deleted.
 	// A retention rule that goes by age counts from then.
 	Left time.Time `cbor:",omitzero" since:"2"`
@@ -166,5 +168,5 @@ func NoteLeft(tx *catalog.Tx, repo catalog.RepoID, id gitobj.Oid) {
 func Erase(tx *catalog.Tx, repo catalog.RepoID) (more bool) {
 	return refs.EraseRepo(tx, repo) || commits.EraseRepo(tx, repo) || commitSeqs.EraseRepo(tx, repo) || copyPredecessors.EraseRepo(tx, repo) ||
 		deletedTags.EraseRepo(tx, repo) || tagHistories.EraseRepo(tx, repo) || tagMessageBytes.EraseRepo(tx, repo) || unfinished.EraseRepo(tx, repo) ||
-		recoded.EraseRepo(tx, repo)
+		recoded.EraseRepo(tx, repo) || placings.EraseRepo(tx, repo)
 }

@@ -110,12 +110,14 @@ func AddRef(tx *catalog.Tx, repo *repos.Repo, ref Ref) error {
 		return catalog.Refuse(catalog.Invalid, "a repository can have at most %d branches, tags and pull requests", MaxRefs)
 	}
 	SetRef(tx, repo.ID, ref)
+	NotePlaced(tx, repo.ID, ref)
 	return cmp.Or(admitMessage(tx.View, repo.ID, ref), admitName(tx, *repo, ref))
 }
 
 // MoveRef is SetRef for a ref that exists. It refuses to move a tag so that the start of a commit id would mean other files.
 func MoveRef(tx *catalog.Tx, repo repos.Repo, ref Ref) error {
 	SetRef(tx, repo.ID, ref)
+	NotePlaced(tx, repo.ID, ref)
 	if !strings.HasPrefix(ref.Name, refname.TagPrefix) {
 		return nil
 	}
@@ -126,6 +128,7 @@ func MoveRef(tx *catalog.Tx, repo repos.Repo, ref Ref) error {
 func DropRef(tx *catalog.Tx, repo *repos.Repo, ref Ref) {
 	repo.Refs--
 	refs.Delete(tx, refKey(repo.ID, ref.Name))
+	placings.Delete(tx, refKey(repo.ID, ref.Name))
 	objects.Release(tx, repo.ID, objects.OfCommit(ref.Commit))
 	noteTagMoved(tx, repo.ID, ref.Name, ref.Commit)
 }

@@ -84,6 +84,7 @@ func (u *step) undoRef() (done bool, err error) {
 	}
 	if exists {
 		revisions.SetRef(tx, u.Repo, ref)
+		revisions.NotePlaced(tx, u.Repo, ref)
 	} else if err := revisions.AddRef(tx, &u.Row, ref); err != nil {
 		return false, err
 	}

@@ -1,0 +1,102 @@
+package pullapi
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/trees"
+	"granary/internal/format/progress"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/hub/hubtest"
+	"granary/internal/gateway/ingest/ingesttest"
+	"granary/internal/gateway/memory"
+	"granary/internal/gateway/rollout"
+	"granary/internal/must"
+)
+
+// releaser is a gateway that serves only releases, each with this much memory.
+type releaser struct {
+	*hubtest.Hub
+	budget   int64
+	requests uint64
+}
+
+func newReleaser(t *testing.T) *releaser {
+	r, mux := &releaser{Hub: hubtest.New(t), budget: 1 << 30}, api.NewMux()
+	New(r.Auth, nil, r.Reader, nil, 1<<20).Release(mux, rollout.New(r.Cluster, "gateway-0", "", 1<<20))
+	r.Listen(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		ctx, account := memory.Open(req.Context(), memory.NewBudget(r.budget), time.Second)
+		defer account.Close()
+		mux.ServeHTTP(w, req.WithContext(ctx))
+	}))
+	return r
+}
+
+func (r *releaser) commit(stage committing.Stage, paths ...string) {
+	cmd := committing.MakeCommit{User: r.Ann.User, Repo: r.Ann.Repo, Rev: "main", Summary: "upload", Stage: stage}
+	for _, path := range paths {
+		cmd.Changes = append(cmd.Changes, trees.Change{Path: path, Kind: trees.Inline, Content: []byte("some content")})
+	}
+	ingesttest.Do(r.Rig, cmd)
+}
+
+// release releases main under a new tag, and returns the answer's status and text.
+func (r *releaser) release(force bool) (int, string) {
+	r.requests++
+	body := must.Get(json.Marshal(progress.Release{Tag: fmt.Sprint("tag", r.requests), Revision: "main", Force: force, Request: r.requests}))
+	answer := must.Get(r.Send("ann", "POST /api/release/model/ann/model", string(body)))
+	return answer.StatusCode, answer.Body
+}
+
+func (r *releaser) needsForce(why string) {
+	r.T.Helper()
+	if status, text := r.release(false); status != 400 || !strings.Contains(text, why) || !strings.Contains(text, "--force") {
+		r.T.Errorf("without force: %d %s", status, text)
+	} else if status, text := r.release(true); status != 200 {
+		r.T.Errorf("with force: %d %s", status, text)
+	}
+}
+
+func TestATagsFirstReleaseIsExaminedToo(t *testing.T) {
+	r := newReleaser(t)
+	r.needsForce("has no files")
+	r.commit(0, "model.safetensors")
+	if status, text := r.release(false); status != 200 {
+		t.Errorf("%d %s", status, text)
+	}
+	r.commit(0, "pytorch_model.bin")
+	r.needsForce("in place of the newer")
+}
+
+func TestHalfAnUploadIsNamedBeforeAnyOtherReasonForForce(t *testing.T) {
+	r := newReleaser(t)
+	r.commit(0, "model.safetensors")
+	ingesttest.Do(r.Rig, committing.Announce{Preupload: committing.Preupload{User: r.Ann.User, Repo: r.Ann.Repo, Rev: "main", Paths: []string{"pytorch_model.bin", "rest"}}})
+	r.commit(committing.AsAnnounced, "pytorch_model.bin")
+	r.needsForce("only a part of the upload")
+}
+
+func TestAReleaseNeedsNoMoreMemoryThanOneListOfItsFiles(t *testing.T) {
+	const files = 6000
+	r, paths := newReleaser(t), []string{"model.safetensors"}
+	for i := range files {
+		paths = append(paths, fmt.Sprintf("samples/%d.txt", i))
+	}
+	r.commit(0, paths...)
+	// A forced release lists the files once, as any did in the sixth release of Granary.
+	for r.budget = 8 << 20; ; r.budget += r.budget / 20 {
+		if status, text := r.release(true); status == 200 && r.requests > 1 {
+			break
+		} else if status != 413 {
+			t.Fatalf("with %d bytes: %d %s", r.budget, status, text)
+		}
+	}
+	if status, text := r.release(false); status != 200 {
+		t.Errorf("with %d bytes: %d %s", r.budget, status, text)
+	}
+}
