@@ -42,6 +42,9 @@ func HasWriter(*os.File) bool { return false }
 // MayHaveWriter is true, since only Linux says that there is none.
 func MayHaveWriter(*os.File) bool { return true }
 
+// MayBeOpen is true, since only Linux says that it is not.
+func MayBeOpen(*os.File) bool { return true }
+
 // OwnProgram returns the path of this program's file.
 func OwnProgram() (string, error) { return os.Executable() }
 

@@ -15,14 +15,17 @@ var leasedByAServer = []uint32{unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix
 // read lease. f must be open only for reading. The kernel tells only the file's owner, or a process with CAP_LEASE.
 func HasWriter(f *os.File) bool {
 	var disk unix.Statfs_t
-	return errors.Is(tryLease(f), unix.EAGAIN) && unix.Fstatfs(int(f.Fd()), &disk) == nil && !slices.Contains(leasedByAServer, uint32(disk.Type))
+	return errors.Is(tryLease(f, unix.F_RDLCK), unix.EAGAIN) && unix.Fstatfs(int(f.Fd()), &disk) == nil && !slices.Contains(leasedByAServer, uint32(disk.Type))
 }
 
 // MayHaveWriter is like HasWriter, but is also true if the kernel does not tell.
-func MayHaveWriter(f *os.File) bool { return tryLease(f) != nil }
+func MayHaveWriter(f *os.File) bool { return tryLease(f, unix.F_RDLCK) != nil }
 
-func tryLease(f *os.File) error {
-	_, err := unix.FcntlInt(f.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+// MayBeOpen is like MayHaveWriter, but also counts those that have the file open or mapped for reading, apart from f itself.
+func MayBeOpen(f *os.File) bool { return tryLease(f, unix.F_WRLCK) != nil }
+
+func tryLease(f *os.File, kind int) error {
+	_, err := unix.FcntlInt(f.Fd(), unix.F_SETLEASE, kind)
 	if err == nil {
 		_, _ = unix.FcntlInt(f.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // Closing the file ends the lease too.
 	}

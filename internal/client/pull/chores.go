@@ -12,6 +12,7 @@ import (
 	"granary/internal/client/pull/spare"
 	"granary/internal/clock"
 	"granary/internal/format/patch"
+	"granary/internal/format/progress"
 	"granary/internal/linux"
 )
 
@@ -28,6 +29,7 @@ func (f *follower) startChores(ctx context.Context) {
 	f.endChores = inBackground(ctx, func(ctx context.Context) {
 		for pause := choresAfter; clock.Sleep(ctx, pause) == nil; pause = checkEvery {
 			f.clearRetired(ctx)
+			f.spools.CloseIdle()
 			if !reload.isRunning() { // It may need the memory.
 				f.spares.Tend(ctx)
 			}
@@ -52,6 +54,26 @@ func (f *follower) finishChores(ctx context.Context) {
 func (f *follower) clearRetired(ctx context.Context) {
 	if f.LocalDir != "" {
 		folder.ClearRetired(ctx, f.LocalDir, &f.hashed, f.Say)
+	}
+}
+
+// discardUnwanted deletes what the last job has fetched and not put in place, once the hub no longer asks for its commit.
+func (f *follower) discardUnwanted(ctx context.Context, head progress.Head) {
+	if f.drafted != "" && f.drafted != head.Commit && f.drafted != head.Prepared {
+		f.tidy(ctx, folder.Folder.DiscardDrafts)
+		f.drafted = ""
+	}
+}
+
+// tidy removes something from the folder between two pulls. If it cannot lock the folder, the next pull does that.
+func (p *Puller) tidy(ctx context.Context, remove func(folder.Folder)) {
+	place, err := p.destination(nil)
+	if err != nil {
+		return
+	}
+	defer place.Close()
+	if place.Lock(ctx, p.Say) == nil {
+		remove(place)
 	}
 }
 

@@ -36,6 +36,8 @@ type follower struct {
 	reportIsOld bool
 	// isOvertaken says that the last pull was given up for a later release.
 	isOvertaken bool
+	// drafted is the commit that the folder may have drafts of, since it is to be prepared, or its pull has failed.
+	drafted string
 
 	pullRetry, prepareRetry retry
 	lastComplaint           string
@@ -134,10 +136,13 @@ func (f *follower) step(ctx context.Context, news *news) error {
 	case f.reportIsOld:
 		f.reporter.settle(head, f.result.Bytes, f.reload != nil, f.reloadErr)
 		f.reportIsOld, f.isOvertaken, f.pullRetry = false, false, retry{}
-		f.trimAfterReload(ctx, f.live)
+		f.trimAfterReload(ctx, f.live, head.Prepared)
 	}
 	// A preparation comes after any switch that is due, and after the reload, with which it would compete for the disk.
 	head = f.watch.latest().head
+	if f.live.is(head.Commit) {
+		f.discardUnwanted(ctx, head)
+	}
 	if f.live != nil && f.reload == nil && (f.live.is(head.Commit) || !f.pullRetry.isDue(head.Commit, head.Serial)) {
 		f.keepPrepared(ctx, head)
 	}
@@ -253,14 +258,17 @@ func (f *follower) run(ctx context.Context, j job, stillWanted func(began, now p
 		}
 		return chosen, nil
 	}
-	if !j.tag {
-		return f.do(ctx, j)
+	if j.tag { // A release is to wait for this server while it waits for its folder or for the hub, too.
+		j.reporter.begin(progress.Head{Commit: j.commit, Serial: j.serial}, &Progress{}, f.Hub.Received())
 	}
-	// A release is to wait for this server while it waits for its folder or for the hub, too.
-	j.reporter.begin(progress.Head{Commit: j.commit, Serial: j.serial}, &Progress{}, f.Hub.Received())
 	result, done, err := f.do(ctx, j)
-	if errors.Is(err, errNotWanted) {
+	if j.tag && errors.Is(err, errNotWanted) {
 		j.reporter.end(result.Bytes, false, err)
+	}
+	if err == nil {
+		f.drafted = done.Prepared
+	} else if result.Commit != "" {
+		f.drafted = result.Commit
 	}
 	return result, done, err
 }

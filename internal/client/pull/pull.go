@@ -20,6 +20,7 @@ import (
 	"granary/internal/client/pull/assemble"
 	"granary/internal/client/pull/folder"
 	"granary/internal/client/pull/parts"
+	"granary/internal/client/pull/patching"
 	"granary/internal/client/pull/spare"
 	"granary/internal/format/progress"
 	"granary/internal/format/refname"
@@ -56,6 +57,7 @@ type Puller struct {
 	checked                []*checkedRevision // see remember
 	hashed                 assemble.Hashed
 	spares                 spare.Stock
+	spools                 patching.Spools
 	seat                   *folder.Seat                    // nil unless Reload is set
 	loaded                 atomic.Value                    // see lastLoaded
 	followed               atomic.Pointer[folder.Revision] // what Follow last switched to

@@ -18,7 +18,7 @@ import (
 // read the pull's own lines. server is the name of the model's server.
 func (p *Puller) ReloadBy(command string, timeout time.Duration, server string) {
 	id := sha256.Sum256(fmt.Appendf(nil, "%q %q", server, command))
-	p.seat = &folder.Seat{Server: fmt.Sprintf("%x", id[:8])}
+	p.seat = &folder.Seat{Server: fmt.Sprintf("%x", id[:8]), Loaded: p.lastLoaded}
 	p.Reload = func(ctx context.Context, r Result) error {
 		ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("it had not ended after %v", timeout))
 		defer cancel()
@@ -89,7 +89,7 @@ func (p *Puller) ReloadAfter(ctx context.Context, result Result) error {
 	}
 	err := p.reloadNow(ctx, result)
 	p.reporter.end(result.Bytes, false, err)
-	p.trimAfterReload(ctx, p.last)
+	p.trimAfterReload(ctx, p.last, "")
 	return err
 }
 
@@ -109,16 +109,10 @@ func (p *Puller) lastLoaded() string {
 }
 
 // trimAfterReload removes the snapshots that had to stay until the live one was loaded, if it now is.
-func (p *Puller) trimAfterReload(ctx context.Context, live *checkedRevision) {
-	if p.LocalDir != "" || !live.is(p.lastLoaded()) {
-		return
-	}
-	cache, err := p.destination(nil)
-	if err != nil {
-		return
-	}
-	defer cache.Close()
-	if cache.Lock(ctx, p.Say) == nil { // Otherwise the next pull removes them.
-		cache.Trim(ctx, live.Revision, p.Keep)
+func (p *Puller) trimAfterReload(ctx context.Context, live *checkedRevision, prepared string) {
+	if p.LocalDir == "" && live.is(p.lastLoaded()) {
+		rev := live.Revision
+		rev.Prepared = prepared
+		p.tidy(ctx, func(cache folder.Folder) { cache.Trim(ctx, rev, p.Keep) })
 	}
 }

@@ -54,9 +54,7 @@ var errHeldUp = errors.New("the last reload is still running")
 func (p *Puller) tryOnce(ctx context.Context, j job, before int64, times *timeline) (out Result, _ *checkedRevision, err error) {
 	try := &pullTry{Puller: p, job: j, times: times, rev: folder.Revision{Name: p.Revision, Dataset: p.Hub.Type == "dataset", Filter: newFilter(p.Include, p.Exclude)}, recipes: map[string]recipe.Recipe{}}
 	try.rev.Hashed, try.rev.Retires, try.rev.Seat = &p.hashed, j.follows, p.seat
-	if p.Reload != nil {
-		try.rev.Loaded = p.lastLoaded
-	}
+	p.spools.CloseIdle()
 	ctx, cancel := context.WithCancel(ctx) // This ends the requests whose answers turn out not to be needed.
 	defer cancel()
 	if j.follows || p.Keep > 0 {
@@ -76,7 +74,7 @@ func (p *Puller) tryOnce(ctx context.Context, j job, before int64, times *timeli
 	if err := try.begin(ctx, cancel); err != nil {
 		return out, nil, err
 	}
-	try.rev.Commit = try.head.Commit
+	try.rev.Commit, try.rev.Prepared = try.head.Commit, try.head.Prepared
 	j.reporter.begin(try.head, &try.progress, before)
 	published, err := try.run(ctx)
 	if err := try.checkGuess(); err != nil {
@@ -109,7 +107,8 @@ func (p *Puller) tryOnce(ctx context.Context, j job, before int64, times *timeli
 
 // makeRoom reports whether another try may find more room. A switch, which may be a rollback, matters more than a preparation.
 func (try *pullTry) makeRoom(ctx context.Context, bytes int64) bool {
-	return try.spares.GiveUp() || try.folder.MakeRoom(ctx, try.rev, bytes) || try.job.giveUpPrepared != nil && try.job.giveUpPrepared()
+	return try.spares.GiveUp() || try.spools.GiveUp() || try.folder.MakeRoom(ctx, try.rev, bytes, false) ||
+		try.job.giveUpPrepared != nil && try.job.giveUpPrepared() || try.folder.MakeRoom(ctx, try.rev, bytes, true)
 }
 
 func (try *pullTry) run(ctx context.Context) (_ *folder.Published, err error) {
@@ -286,7 +285,7 @@ func (try *pullTry) fill(ctx context.Context, set *assemble.Set, spare int64) er
 	if try.Fetcher != nil {
 		fetcher = try.Fetcher(try.rev.Commit)
 	}
-	fetcher = &patching.Fetcher{Plans: try.plans, Plain: set, Next: fetcher, Shared: try.Fetcher != nil, Spare: spare, Say: try.Say}
+	fetcher = &patching.Fetcher{Plans: try.plans, Plain: set, Next: fetcher, Shared: try.Fetcher != nil, Spools: &try.spools, Spare: spare, Say: try.Say}
 	received, err := set.Fill(ctx, timedFetcher{fetcher, try.times})
 	try.parts, try.peers = set, try.peers+received.Peers
 	try.local.Add(set.Local())

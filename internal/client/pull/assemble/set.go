@@ -56,7 +56,6 @@ type Set struct {
 	offers map[recipe.BundleID][]extent // what local files have of each bundle that a missing part is in
 	done   *atomic.Int64                // counts the files' bytes that are present
 	filled atomic.Bool                  // Fill has ended
-	recent recent
 }
 
 // New returns the set of the files' parts. Each file must have a recipe, and no two may have the same SHA-256. The set
@@ -195,7 +194,7 @@ func (s *Set) Read(i int, w io.Writer) error {
 		if wire, err = p.pack(wire); err != nil {
 			return err
 		}
-		s.recent.keep(p, wire)
+		recentWires.keep(p, wire)
 	}
 	_, err := w.Write(wire)
 	return err
@@ -209,7 +208,7 @@ func (s *Set) Put(i int, wire []byte) error {
 	if err != nil || p.check(data, sizes) != nil {
 		return parts.ErrWrong
 	}
-	s.recent.keep(p, wire)
+	recentWires.keep(p, wire)
 	return p.store(data, sizes, 0)
 }
 

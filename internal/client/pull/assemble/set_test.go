@@ -137,7 +137,7 @@ func TestAnyFileFromAnyBaseAndThenToAPeer(t *testing.T) {
 				t.Error("wrong bytes from the parts that were kept")
 			}
 			for range recentParts {
-				s.recent.keep(new(part), nil)
+				recentWires.keep(new(part), nil)
 			}
 			var wire bytes.Buffer
 			if err := s.Read(0, &wire); !errors.Is(err, parts.ErrWrong) || wire.Len() > 0 {

@@ -77,6 +77,7 @@ func (c *cache) Plan(_ context.Context, rev Revision) ([]Target, error) {
 			targets[i].InPlace, targets[i].found = true, sizeAndTimeOf(info)
 		}
 	}
+	c.pruneDrafts(rev, targets)
 	return targets, c.checkCanWrite(targets)
 }
 
@@ -164,6 +165,9 @@ func (c *cache) Publish(ctx context.Context, rev Revision, targets []Target) (*P
 		return c.publishReadOnly(rev, targets, ref, checked)
 	}
 	linked := slices.Concat(rev.Chosen, c.carried)
+	if err := c.claim(ctx, rev, linked, checked); err != nil {
+		return nil, err
+	}
 	if !c.ready || rev.Checked == nil {
 		if err := c.makeSnapshot(ctx, rev, targets, linked, checked); err != nil {
 			return nil, err
@@ -173,6 +177,9 @@ func (c *cache) Publish(ctx context.Context, rev Revision, targets []Target) (*P
 	published, err := c.newPublished(snapshotOf(rev.Commit), linked, checked)
 	if err != nil {
 		return nil, err
+	}
+	if !c.preparing {
+		c.give(ctx, rev)
 	}
 	if err := c.replace(ctx, ref, []byte(rev.Commit)); err != nil {
 		return nil, err
@@ -195,9 +202,6 @@ func (c *cache) Publish(ctx context.Context, rev Revision, targets []Target) (*P
 // makeSnapshot moves the targets into the cache, and gives the commit's snapshot a link for each of the linked files.
 func (c *cache) makeSnapshot(ctx context.Context, rev Revision, targets []Target, linked []hubapi.File, checked map[checkedFile]bool) error {
 	c.pinning = true
-	if err := c.claim(ctx, rev, linked, checked); err != nil {
-		return err
-	}
 	if err := c.replace(ctx, "trees/"+rev.Commit+".json", treeJSON(rev.All)); err != nil {
 		return err
 	}

@@ -43,7 +43,10 @@ type Folder interface {
 	// Trim removes the follower's own snapshots, apart from the keep that were live last, or none if keep is 0: see trim.go.
 	Trim(ctx context.Context, rev Revision, keep int)
 	// MakeRoom removes as many of them as free so many bytes, the oldest first. It removes none, and returns false, if all would not do.
-	MakeRoom(ctx context.Context, rev Revision, bytes int64) bool
+	// As a last resort it also takes the prepared one, and those that are in doubt: see inuse.go.
+	MakeRoom(ctx context.Context, rev Revision, bytes int64, isLastResort bool) bool
+	// DiscardDrafts deletes what unfinished pulls have fetched.
+	DiscardDrafts()
 	// SaveRecipe stores a file's recipe, so that a later pull can copy from the file.
 	SaveRecipe(etag string, recipe []byte)
 	Close()
@@ -60,9 +63,8 @@ type Revision struct {
 	Line string
 	// Follower, if set, is a name that stays the same for the pulls which may remove each other's snapshots.
 	Follower string
-	// Loaded is set if the follower has a model's server load each revision. It returns the commit of this process's latest
-	// reload, if that has succeeded.
-	Loaded func() string
+	// Prepared is the commit that the follower is to hold ready, if any. What is here of it stays, also from an earlier process.
+	Prepared string
 	// Seat is set if a model's server loads each revision: see seat.go.
 	Seat *Seat
 	// Retires lets a local folder put off hashing and freeing the files that leave. The caller must call ClearRetired later.

@@ -85,6 +85,7 @@ func (l *local) Plan(ctx context.Context, rev Revision) ([]Target, error) {
 	for i, t := range targets {
 		targets[i].InPlace, targets[i].found = l.known[t.final].etag == t.ETag(), l.known[t.final].written
 	}
+	l.pruneDrafts(rev, targets)
 	return targets, l.checkCanWrite(targets)
 }
 

@@ -72,7 +72,7 @@ func (w *workspace) checkDraftsCanBePublished() error {
 	err := w.checkNotMoved()
 	held, _ := w.lock.Stat()
 	if inRoot, _ := w.root.Stat(w.lockPath()); err != nil && w.readOnly == nil && os.SameFile(held, inRoot) {
-		w.discardDrafts()
+		w.DiscardDrafts()
 	}
 	return err
 }

@@ -23,10 +23,13 @@ import (
 // Seat is one process's place among those that have a model's server load from a folder. It lasts from one pull to the next.
 type Seat struct {
 	Server string // a file name that is likely to stay the same for one server, and to differ between two
+	// Loaded returns the commit of this process's latest reload, if that has succeeded.
+	Loaded func() string
 
 	dir   string // empty until the seat has been taken
 	held  *os.File
 	turns atomic.Pointer[os.File]
+	given *given // see inuse.go
 }
 
 // Turns returns a file by which the server's reloads can take turns, with those of its earlier processes too. It may be called

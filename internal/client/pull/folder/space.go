@@ -50,7 +50,7 @@ func Shortfall(err error) int64 {
 func (w *workspace) fullDiskRecord() string { return path.Join(w.work, "ran-out") }
 
 func (w *workspace) RecordFullDisk(rev Revision, targets []Target) {
-	w.discardDrafts()
+	w.DiscardDrafts()
 	need, _ := roomFor(targets)
 	// If this cannot be written, the next pull only relies on its estimate again.
 	_ = w.root.WriteFile(w.fullDiskRecord(), fmt.Appendf(nil, "%s %d", rev.Commit, need), 0o666)

@@ -169,7 +169,7 @@ func (l *local) finishSwitch(ctx context.Context) error {
 	}
 	if current == newSide {
 		// The drafts are hard links to files that are now in use, so no later pull may write to them.
-		l.discardDrafts()
+		l.DiscardDrafts()
 	}
 	if err := l.syncAbove(ctx, l.side(currentSide, ""), l.incoming("any")); err != nil {
 		return err

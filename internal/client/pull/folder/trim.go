@@ -2,13 +2,9 @@ package folder
 
 // This file lets a follower remove its own old snapshots from the cache.
 //
-// It records each snapshot that it makes in the work folder, as followed/FOLLOWER/COMMIT. The record has the snapshot's links,
-// and its time says when the commit last became the live one. A snapshot that was there before gets no record, unless another
-// follower has one. A snapshot goes with its last record, and never while a ref names it.
-//
-// A model's server goes on using a snapshot until it has loaded another, and a reload that failed or was stopped may have taken
-// effect all the same. So followed/FOLLOWER/loaded has the time that a record had when its reload succeeded, and every snapshot
-// that has been live since then stays too.
+// It records each snapshot in the work folder, as followed/FOLLOWER/COMMIT. The record has the links that some follower has made, and
+// its time says when the commit last became the live one. A link goes with its last record, and never while a ref names its
+// snapshot, or a model's server uses that: see inuse.go.
 
 import (
 	"cmp"
@@ -20,12 +16,12 @@ import (
 	"os"
 	"path"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
 	"granary/internal/client/hubapi"
 	"granary/internal/format/gitobj"
+	"granary/internal/linux"
 	"granary/internal/must"
 )
 
@@ -56,42 +52,26 @@ func (c *cache) linksIn(record string) map[string]ownLink {
 	return links
 }
 
-// countUnused returns how many of the follower's records, from the oldest, are of snapshots that the model's server cannot be using.
-func (c *cache) countUnused(ctx context.Context, rev Revision, all []fs.FileInfo) (unused int) {
-	if rev.Loaded == nil || len(all) == 0 {
-		return len(all)
-	}
-	name := c.recordOf(rev.Follower, "loaded")
-	saved, _ := c.root.ReadFile(name)
-	since, _ := strconv.ParseInt(string(saved), 10, 64)
-	if commit := rev.Loaded(); commit != "" {
-		at := slices.IndexFunc(all, func(record fs.FileInfo) bool { return record.Name() == commit })
-		if at < 0 { // Another program made that snapshot.
-			at = len(all) - 1
-		}
-		if now := all[at].ModTime().Unix(); now != since {
-			since = now
-			_ = c.replace(ctx, name, strconv.AppendInt(nil, now, 10)) // The next call tries again.
-		}
-	}
-	for unused < len(all) && all[unused].ModTime().Unix() < max(since, neverLive.Unix()+1) {
-		unused++
-	}
-	return unused
-}
-
-// claim writes the follower's record of a snapshot that it is about to make.
+// claim writes the follower's record of a snapshot, before it makes the links. It leaves out those that another program has made.
 func (c *cache) claim(ctx context.Context, rev Revision, linked []hubapi.File, checked map[checkedFile]bool) error {
-	if _, err := c.root.Stat(snapshotOf(rev.Commit)); rev.Follower == "" || err == nil && len(c.recordsOf(rev.Commit)) == 0 {
+	if rev.Follower == "" {
 		return nil
 	}
 	record, lastLive := c.recordOf(rev.Follower, rev.Commit), neverLive
-	states, links := map[string]sizeAndTime{}, c.linksIn(record)
+	states, links, claimed := map[string]sizeAndTime{}, c.linksIn(record), map[string]ownLink{}
 	for f := range checked {
 		states[f.etag] = f.written
 	}
+	for _, other := range c.recordsOf(rev.Commit) {
+		maps.Copy(claimed, c.linksIn(other))
+	}
 	for _, e := range linked {
-		links[e.Path] = ownLink{e.ETag(), states[e.ETag()]}
+		if _, isClaimed := claimed[e.Path]; isClaimed || !c.exists(path.Join(snapshotOf(rev.Commit), e.Path)) {
+			links[e.Path] = ownLink{e.ETag(), states[e.ETag()]}
+		}
+	}
+	if len(links) == 0 && len(linked) > 0 {
+		return nil
 	}
 	if info, err := c.root.Stat(record); err == nil {
 		lastLive = info.ModTime()
@@ -101,6 +81,11 @@ func (c *cache) claim(ctx context.Context, rev Revision, linked []hubapi.File, c
 	}
 	_ = c.root.Chtimes(record, lastLive, lastLive) // A failure changes only the order in which snapshots go.
 	return nil
+}
+
+func (c *cache) exists(name string) bool {
+	_, err := c.root.Lstat(name)
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // noteLive makes the commit's record the newest, even if the clock has been set back.
@@ -129,19 +114,19 @@ func (c *cache) ownSnapshots(rev Revision) (records []fs.FileInfo) {
 	return records
 }
 
-func (*local) Trim(context.Context, Revision, int)            {}
-func (*local) MakeRoom(context.Context, Revision, int64) bool { return false }
+func (*local) Trim(context.Context, Revision, int)                  {}
+func (*local) MakeRoom(context.Context, Revision, int64, bool) bool { return false }
 
 func (c *cache) Trim(ctx context.Context, rev Revision, keep int) {
-	all := c.ownSnapshots(rev)
-	unused := c.countUnused(ctx, rev, all)
+	c.saveGiven(ctx, rev)
 	if keep == 0 {
 		return
 	}
+	all := c.ownSnapshots(rev)
 	// Freeing a large file's blocks takes seconds, and happens when its last descriptor is closed. So that is left until later.
 	const mostHeld = 256
 	var held []*os.File
-	for _, r := range c.planRemovals(rev, all[:min(unused, max(len(all)-keep, 0))]) {
+	for _, r := range c.planRemovals(rev, all[:max(len(all)-keep, 0)], false) {
 		for _, link := range r.blobs {
 			if link.Written.Size >= MinBaseSize && len(held) < mostHeld {
 				f, _ := c.root.Open("blobs/" + link.ETag)
@@ -157,13 +142,13 @@ func (c *cache) Trim(ctx context.Context, rev Revision, keep int) {
 	}()
 }
 
-func (c *cache) MakeRoom(ctx context.Context, rev Revision, bytes int64) (removed bool) {
+func (c *cache) MakeRoom(ctx context.Context, rev Revision, bytes int64, isLastResort bool) (removed bool) {
 	all := c.ownSnapshots(rev)
 	if len(all) == 0 {
 		return false
 	}
 	c.dropIdlePins()
-	removals, enough := c.planRemovals(rev, all[:c.countUnused(ctx, rev, all)]), 0
+	removals, enough := c.planRemovals(rev, all, isLastResort), 0
 	for ; bytes > 0; enough++ {
 		if enough == len(removals) {
 			return false // It would cost the rollbacks their snapshots for nothing.
@@ -187,9 +172,31 @@ type removal struct {
 	blobs          map[string]ownLink // those that nothing uses once this removal and the earlier ones are done
 }
 
-// planRemovals leaves out the records of the revision's own commit, of those that a ref names, and of those with an old file
-// that is open for writing.
-func (c *cache) planRemovals(rev Revision, records []fs.FileInfo) (removals []removal) {
+// candidates returns the records that may go for all that the follower knows, in the order in which they should.
+func candidates(rev Revision, records []fs.FileInfo, servers map[string]use, isLastResort bool) []fs.FileInfo {
+	var idle, prepared, doubted []fs.FileInfo
+	for _, record := range records {
+		switch commit := record.Name(); {
+		case commit == rev.Commit || servers[commit] == inUse:
+		case servers[commit] == inDoubt:
+			doubted = append(doubted, record)
+		case commit == rev.Prepared:
+			prepared = append(prepared, record)
+		default:
+			idle = append(idle, record)
+		}
+	}
+	if isLastResort {
+		return slices.Concat(idle, prepared, doubted)
+	}
+	return idle
+}
+
+// planRemovals leaves out the candidates that a ref names, those with an old file that is open for writing, and those in doubt with
+// one that may be open at all.
+func (c *cache) planRemovals(rev Revision, records []fs.FileInfo, isLastResort bool) (removals []removal) {
+	servers := c.usesOf(rev)
+	records = candidates(rev, records, servers, isLastResort)
 	if len(records) == 0 {
 		return nil
 	}
@@ -202,10 +209,16 @@ func (c *cache) planRemovals(rev Revision, records []fs.FileInfo) (removals []re
 		uses[e.ETag()]++
 		live[e.ETag()] = true
 	}
-	awaitsWriter := func(link ownLink) bool { return !live[link.ETag] && c.hasWriter("blobs/"+link.ETag) }
+	for commit, use := range servers {
+		if use == inUse { // That such a file is open says nothing about the other snapshots that have it.
+			for _, link := range c.linksIn(c.recordOf(rev.Follower, commit)) {
+				live[link.ETag] = true
+			}
+		}
+	}
 	for _, record := range records {
 		r := removal{commit: record.Name(), record: c.recordOf(rev.Follower, record.Name()), blobs: map[string]ownLink{}}
-		if r.commit == rev.Commit || named[r.commit] {
+		if named[r.commit] {
 			continue
 		}
 		r.links, r.isLast = c.linksIn(r.record), true
@@ -217,7 +230,13 @@ func (c *cache) planRemovals(rev Revision, records []fs.FileInfo) (removals []re
 				}
 			}
 		}
-		if slices.ContainsFunc(slices.Collect(maps.Values(r.links)), awaitsWriter) {
+		isBusy := linux.HasWriter
+		if servers[r.commit] == inDoubt {
+			isBusy = linux.MayBeOpen
+		}
+		if slices.ContainsFunc(slices.Collect(maps.Values(r.links)), func(link ownLink) bool {
+			return !live[link.ETag] && c.ask("blobs/"+link.ETag, isBusy)
+		}) {
 			continue
 		}
 		for name, link := range r.links {
@@ -285,13 +304,16 @@ func (c *cache) removeSnapshot(ctx context.Context, r removal) bool {
 		doomed = append(doomed, path.Join(snapshot, dir))
 	}
 	if r.isLast && len(r.links) > 0 {
-		doomed = append(doomed, path.Join(pullPinsDir, r.commit), sharedPinPrefix+r.commit, snapshot, "trees/"+r.commit+".json")
+		doomed = append(doomed, path.Join(pullPinsDir, r.commit), sharedPinPrefix+r.commit, snapshot)
 	}
 	for _, link := range r.blobs {
 		doomed = append(doomed, "blobs/"+link.ETag, c.recipe(link.ETag))
 	}
 	for _, name := range doomed {
 		_ = c.root.Remove(name)
+	}
+	if r.isLast && !c.exists(snapshot) { // By this list the stock client sees that what is left of a snapshot is not whole.
+		_ = c.root.Remove("trees/" + r.commit + ".json")
 	}
 	return c.root.Remove(r.record) == nil
 }

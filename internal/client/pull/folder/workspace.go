@@ -30,7 +30,8 @@ type workspace struct {
 	say  func(message string)
 	// readOnly is the error that showed the folder to be read-only, or nil. A pull into such a folder can only check
 	// that the revision is there.
-	readOnly error
+	readOnly     error
+	leavesDrafts bool // see pruneDrafts
 }
 
 func (w *workspace) fullPath(name string) string { return filepath.Join(w.dir, name) }
@@ -38,8 +39,8 @@ func (w *workspace) incoming(name string) string { return path.Join(w.work, "inc
 func (w *workspace) scratch(name string) string  { return path.Join(w.work, "scratch", name) }
 func (w *workspace) recipe(etag string) string   { return path.Join(w.work, "recipes", etag) }
 
-// discardDrafts deletes the drafts, and any record that they filled the disk.
-func (w *workspace) discardDrafts() {
+// DiscardDrafts deletes the drafts, and any record that they filled the disk.
+func (w *workspace) DiscardDrafts() {
 	w.prune(w.incoming(""), nil)
 	_ = w.root.Remove(w.fullDiskRecord())
 }
@@ -59,8 +60,7 @@ func (w *workspace) SaveRecipe(etag string, recipe []byte) {
 	_ = w.root.WriteFile(w.recipe(etag), recipe, 0o666)
 }
 
-// targets returns a target for each distinct path that final gives for the entries. It deletes any drafts of
-// earlier pulls that these targets do not use.
+// targets returns a target for each distinct path that final gives for the entries.
 func (w *workspace) targets(entries []hubapi.File, final func(hubapi.File) string) (targets []Target) {
 	taken, copies := map[string]bool{}, map[string]int{}
 	for _, e := range entries {
@@ -70,11 +70,23 @@ func (w *workspace) targets(entries []hubapi.File, final func(hubapi.File) strin
 		}
 		t.Final = w.fullPath(t.final)
 		targets = append(targets, t)
-		taken[t.final], taken[t.Draft] = true, true
+		taken[t.final] = true
 		copies[e.SHA256]++
 	}
-	w.prune(w.incoming(""), taken)
 	return targets
+}
+
+// pruneDrafts deletes the drafts of earlier pulls that the targets do not use. But a pull that finds all its files in place, as a
+// follower's first does, needs no room, and leaves them to the preparation that comes next.
+func (w *workspace) pruneDrafts(rev Revision, targets []Target) {
+	w.leavesDrafts = rev.Prepared != "" && rev.Prepared != rev.Commit
+	used := map[string]bool{}
+	for _, t := range targets {
+		used[t.Draft], w.leavesDrafts = true, w.leavesDrafts && t.InPlace
+	}
+	if !w.leavesDrafts {
+		w.prune(w.incoming(""), used)
+	}
 }
 
 // moveIn renames the targets that are not in place, and makes that durable. It calls check with each path just
@@ -93,7 +105,9 @@ func (w *workspace) moveIn(ctx context.Context, targets []Target, check func(nam
 		// A file that is in place is synced too, since a pull may have been killed between moving it and syncing.
 		moved = append(moved, t.final)
 	}
-	w.discardDrafts()
+	if !w.leavesDrafts {
+		w.DiscardDrafts()
+	}
 	return w.syncAbove(ctx, moved...)
 }
 

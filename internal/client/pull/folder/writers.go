@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 
 	"granary/internal/linux"
@@ -16,7 +17,10 @@ import (
 
 // hasWriter reports whether a program is known to have the file open for writing. Ask this before looking for changes, or a
 // program could write and close in between.
-func (w *workspace) hasWriter(name string) bool {
+func (w *workspace) hasWriter(name string) bool { return w.ask(name, linux.HasWriter) }
+
+// ask opens a file to put a question about it. The answer is false if that cannot be done.
+func (w *workspace) ask(name string, question func(*os.File) bool) bool {
 	if info, err := w.root.Lstat(name); err != nil || !info.Mode().IsRegular() {
 		return false
 	}
@@ -25,7 +29,7 @@ func (w *workspace) hasWriter(name string) bool {
 		return false
 	}
 	defer f.Close()
-	return linux.HasWriter(f)
+	return question(f)
 }
 
 // keepForWriters retires files that have a writer, and sets aside those that cannot be retired. It takes them as setAside does.

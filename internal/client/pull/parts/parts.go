@@ -48,7 +48,8 @@ type Set interface {
 // requests at once to fill a link.
 type Patches interface {
 	Set
-	ArePatches()
+	// EndServing is called by a Fetcher that has served the set, once it has stopped. The pieces may then be freed.
+	EndServing()
 }
 
 // Received counts the bytes that arrived, by their source.

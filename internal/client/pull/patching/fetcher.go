@@ -32,6 +32,7 @@ type Fetcher struct {
 	Plain  *assemble.Set
 	Next   parts.Fetcher
 	Shared bool // Next serves peers, so pieces are saved for them
+	Spools *Spools
 	// Spare is how many bytes of the disk the saved pieces may take.
 	Spare int64
 	Say   func(message string)
@@ -76,6 +77,7 @@ func (f *Fetcher) fetchBatch(ctx context.Context, b *batch) (none parts.Received
 	if len(s.Wanted()) == 0 {
 		return none, nil
 	}
+	s.spool = f.Spools.add(filepath.Dir(b.files[0].DraftPath()))
 	received, err := f.Next.Fetch(ctx, s)
 	for _, i := range s.Wanted() {
 		s.pieces[i].stretch.Abandon()
@@ -109,7 +111,7 @@ func (f *Fetcher) newSet(b *batch, answer pullpatch.Answer) *set {
 				pieces[n].stretch = stretch
 			}
 		}
-		s.pieces, s.spool = append(s.pieces, pieces...), spoolIn(filepath.Dir(file.DraftPath()))
+		s.pieces = append(s.pieces, pieces...)
 	}
 	// Pieces are fetched roughly in this order, which is the one in which they are applied.
 	slices.SortStableFunc(s.pieces, func(a, b *piece) int {

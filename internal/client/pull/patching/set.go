@@ -6,7 +6,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"io"
-	"os"
 	"sync"
 	"sync/atomic"
 
@@ -47,31 +46,17 @@ type set struct {
 	signers  []ed25519.PublicKey
 	pieces   []*piece
 	inMemory atomic.Int64
-
-	// spool returns the file in which pieces are saved for peers. The file has no name, so its space is freed when the
-	// set is garbage collected or the process ends.
-	spool   func() (*os.File, error)
-	spooled atomic.Int64
-}
-
-func spoolIn(dir string) func() (*os.File, error) {
-	return sync.OnceValues(func() (*os.File, error) {
-		f, err := os.CreateTemp(dir, "patches")
-		if err != nil {
-			return nil, err
-		}
-		return f, os.Remove(f.Name())
-	})
+	spool    *spool
 }
 
 func (s *set) ID() [32]byte { return s.id }
-func (*set) ArePatches()    {}
+func (s *set) EndServing()  { s.spool.isServed.Store(false) }
 
 // Files lists the new files and the bases, all of which a peer's caller must be able to read.
 func (s *set) Files() []string { return s.files }
 func (s *set) Len() int        { return len(s.pieces) }
 func (s *set) Size(i int) int  { return pullpatch.MaxWireLen(s.pieces[i].request.Len()) }
-func (s *set) Has(i int) bool  { return s.pieces[i].spooledAt.Load() != nil }
+func (s *set) Has(i int) bool  { return s.pieces[i].spooledAt.Load() != nil && !s.spool.isClosed.Load() }
 
 func (s *set) Wanted() (wanted []int) {
 	for i, p := range s.pieces {
@@ -95,7 +80,7 @@ func (s *set) readSpooled(p *piece) ([]byte, error) {
 	if at == nil {
 		return nil, errNotHere
 	}
-	spool, _ := s.spool() // it was written to, so it is open
+	spool, _ := s.spool.file() // It was written to, so it exists.
 	wire := make([]byte, at.length)
 	_, err := spool.ReadAt(wire, at.offset)
 	return wire, err
@@ -149,8 +134,8 @@ func (s *set) handOver(p *piece, wire []byte) error {
 // saveForPeers writes a piece to the spool. If that fails or there is no room, peers get it from somebody else.
 func (s *set) saveForPeers(p *piece, wire []byte) bool {
 	n := int64(len(wire))
-	at := s.spooled.Add(n) - n
-	spool, err := s.spool()
+	at := s.spool.size.Add(n) - n
+	spool, err := s.spool.file()
 	if err != nil || at+n > s.Spare {
 		return false
 	}

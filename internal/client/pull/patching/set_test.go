@@ -3,15 +3,37 @@ package patching
 import (
 	"errors"
 	"io"
+	"os"
 	"testing"
 )
 
 func TestPatchesForPeersTakeOnlyTheRoomThatIsSpare(t *testing.T) {
-	s := &set{Fetcher: &Fetcher{Spare: 150}, spool: spoolIn(t.TempDir()), pieces: []*piece{{}, {}}}
+	s := &set{Fetcher: &Fetcher{Spare: 150}, spool: new(Spools).add(t.TempDir()), pieces: []*piece{{}, {}}}
 	for i, want := range []error{nil, errNotHere} {
 		s.saveForPeers(s.pieces[i], make([]byte, 100))
 		if err := s.Read(i, io.Discard); !errors.Is(err, want) {
 			t.Errorf("reading patch %d gave %v, want %v", i, err, want)
 		}
+	}
+}
+
+func TestPatchesAreFreedOnceTheyAreNotServedOrTheirRoomIsNeeded(t *testing.T) {
+	var all Spools
+	saved := func() *set {
+		s := &set{Fetcher: &Fetcher{Spare: 100}, spool: all.add(t.TempDir()), pieces: []*piece{{}}}
+		s.saveForPeers(s.pieces[0], make([]byte, 100))
+		return s
+	}
+	isFreed := func(s *set) bool { return !s.Has(0) && errors.Is(s.Read(0, io.Discard), os.ErrClosed) }
+	old, live := saved(), saved()
+	old.EndServing()
+	if isFreed(old) {
+		t.Error("a pull that is under way has lost its pieces")
+	}
+	if all.CloseIdle(); !isFreed(old) || isFreed(live) {
+		t.Error("only the patches that are no longer served should be freed")
+	}
+	if !all.GiveUp() || !isFreed(live) || all.GiveUp() {
+		t.Error("the rest should be given up, once")
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"time"
 
+	"granary/internal/client/pull/parts"
 	"granary/internal/clock"
 	"granary/internal/format/peering"
 	"granary/internal/pool"
@@ -73,6 +74,9 @@ func (l *link) part(ctx context.Context, i int, into *bytes.Buffer) error {
 	}
 	defer body.Close()
 	size := l.session.set.Size(i)
+	if _, arePatches := l.session.set.(parts.Patches); !arePatches {
+		into.Grow(size + 1 + bytes.MinRead) // Growing by doubling would end at twice the size of a part.
+	}
 	_, err = into.ReadFrom(io.LimitReader(body, int64(size)+1))
 	return err
 }

@@ -138,6 +138,9 @@ func (n *Node) begin(set parts.Set) *session {
 	go func() {
 		defer close(s.ended)
 		s.run()
+		if patches, ok := set.(parts.Patches); ok {
+			patches.EndServing()
+		}
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		delete(n.sessions, set.ID())
