@@ -17,6 +17,12 @@ func noteUserPurge(tx *catalog.Tx, repo catalog.RepoID) {
 	}
 }
 
+// UserHasPurgedSince reports whether a user has purged any of the repository's files after the command with this number.
+func UserHasPurgedSince(v *catalog.View, repo catalog.RepoID, command uint64) bool {
+	purged, _ := userPurges.Get(v, catalog.IDKey(repo))
+	return purged > command
+}
+
 // EraseUserPurges deletes that row of a repository that is gone for good. It returns true if the step was spent first.
 func EraseUserPurges(tx *catalog.Tx, repo catalog.RepoID) (more bool) {
 	return userPurges.EraseRepo(tx, repo)
@@ -33,7 +39,7 @@ type GetGivenUpFile struct {
 // Run implements Query.
 func (q GetGivenUpFile) Run(v *catalog.View) (Located, error) {
 	row, _ := fileRows.Get(v, Key(q.Repo, q.SHA256))
-	if purged, _ := userPurges.Get(v, catalog.IDKey(q.Repo)); row.Purged > q.Seen && purged <= q.Seen {
+	if row.Purged > q.Seen && !UserHasPurgedSince(v, q.Repo, q.Seen) {
 		if l, ok := locate(v, q.Repo, row.FileInfo); ok {
 			return l, nil
 		}

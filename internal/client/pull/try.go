@@ -9,6 +9,8 @@ import (
 	"io"
 	"path/filepath"
 	"runtime"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -217,6 +219,10 @@ func (try *pullTry) makeFiles(ctx context.Context) error {
 			first[t.SHA256] = f
 		}
 	}
+	readSmall := sync.OnceValue(func() func(context.Context, hubapi.File) ([]byte, error) { return try.Hub.SmallFiles(ctx, try.rev.Commit) })
+	if slices.ContainsFunc(tiny, func(i int) bool { return !try.targets[i].InPlace }) {
+		readSmall() // Planning can take minutes, and the pass must come before a squash.
+	}
 	set, err := try.planParts(ctx, inParts)
 	if err != nil {
 		return err
@@ -230,7 +236,7 @@ func (try *pullTry) makeFiles(ctx context.Context) error {
 	both.Go(func() error { return try.fill(bothCtx, set, spare) })
 	both.Go(func() error {
 		return try.makeWhole(bothCtx, tiny, func(ctx context.Context, e hubapi.File) (io.ReadCloser, error) {
-			content, err := try.Hub.ReadFile(ctx, try.rev.Commit, e)
+			content, err := readSmall()(ctx, e)
 			return io.NopCloser(bytes.NewReader(content)), err
 		})
 	})

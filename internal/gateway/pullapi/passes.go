@@ -52,24 +52,37 @@ func (c *call) passesFor(names []string) string {
 	for _, name := range names {
 		sum, _ := api.ParseSHA256(name)
 		if _, err := api.Stable(c.Lookup, files.GetFile{Repo: c.repo.ID, SHA256: sum}); err == nil {
-			p := pass{api.NewAdmission(c.Request, c.caller, c.repo), sum, versions.Data, clock.Now().Add(passLife).Unix()}
-			texts = append(texts, recipe.PassPrefix(name)+fmt.Sprintf(passForm, p.Seen, p.Until, c.passes.Names(p)[0]))
+			texts = append(texts, recipe.PassPrefix(name)+c.signPass(sum, versions.Data))
 		}
 	}
 	return strings.Join(texts, ",")
 }
 
-// givenUpFile finds a file that the request's repository no longer has, if the request has a pass for it.
-func (c *call) givenUpFile(sum catalog.SHA256) (files.Located, error) {
+func (c *call) signPass(sum catalog.SHA256, seen uint64) string {
+	p := pass{api.NewAdmission(c.Request, c.caller, c.repo), sum, seen, clock.Now().Add(passLife).Unix()}
+	return fmt.Sprintf(passForm, p.Seen, p.Until, c.passes.Names(p)[0])
+}
+
+// checkPass fails unless the text is one that signPass has given to this caller for the file, and has not expired.
+func (c *call) checkPass(sum catalog.SHA256, text string) (seen uint64, _ error) {
 	p := pass{Holder: api.NewAdmission(c.Request, c.caller, c.repo), File: sum}
-	_, text, _ := strings.Cut(","+c.Request.URL.Query().Get(recipe.PassesParameter), ","+recipe.PassPrefix(sum.String()))
-	text, _, _ = strings.Cut(text, ",")
 	var signature string
 	_, malformed := fmt.Sscanf(text, passForm, &p.Seen, &p.Until, &signature)
 	matches := func(right string) bool { return subtle.ConstantTimeCompare([]byte(right), []byte(signature)) == 1 }
 	if malformed != nil || c.passes == nil || !c.Cluster.Has(catalog.PullsOutlastHistory) || clock.Now().Unix() > p.Until ||
 		!slices.ContainsFunc(c.passes.Names(p), matches) {
-		return files.Located{}, catalog.Refuse(catalog.NotFound, "the request has no pass for the file")
+		return 0, catalog.Refuse(catalog.NotFound, "the request has no pass for the file")
 	}
-	return api.Stable(c.Lookup, files.GetGivenUpFile{Repo: c.repo.ID, SHA256: sum, Seen: p.Seen})
+	return p.Seen, nil
+}
+
+// givenUpFile finds a file that the request's repository no longer has, if the request has a pass for it.
+func (c *call) givenUpFile(sum catalog.SHA256) (files.Located, error) {
+	_, text, _ := strings.Cut(","+c.Request.URL.Query().Get(recipe.PassesParameter), ","+recipe.PassPrefix(sum.String()))
+	text, _, _ = strings.Cut(text, ",")
+	seen, err := c.checkPass(sum, text)
+	if err != nil {
+		return files.Located{}, err
+	}
+	return api.Stable(c.Lookup, files.GetGivenUpFile{Repo: c.repo.ID, SHA256: sum, Seen: seen})
 }

@@ -51,6 +51,9 @@ func pageKey(repo catalog.RepoID, id PageID) catalog.Key { return catalog.IDKey(
 // Forest reads one repository's trees during one request, and remembers the pages that it has loaded.
 // Loading a page costs more work than finding it here, so it matters to a command's budget which reads share a Forest.
 type Forest struct {
+	// Released, if set, stands in for the pages that the repository no longer has.
+	Released func(PageID) Page
+
 	v    *catalog.View
 	repo catalog.RepoID
 	seen map[PageID]Page
@@ -58,7 +61,7 @@ type Forest struct {
 
 // NewForest returns a Forest that has loaded nothing yet.
 func NewForest(v *catalog.View, repo catalog.RepoID) *Forest {
-	return &Forest{v, repo, map[PageID]Page{{}: {}}}
+	return &Forest{v: v, repo: repo, seen: map[PageID]Page{{}: {}}}
 }
 
 // Page loads a page. It panics if there is none, so the id must come from a commit or a page that exists.
@@ -66,7 +69,9 @@ func (f *Forest) Page(id PageID) Page {
 	f.v.Charge(catalog.GlancePrice)
 	p, ok := f.seen[id]
 	if !ok {
-		if p, ok = pages.Get(f.v, pageKey(f.repo, id)); !ok {
+		if p, ok = pages.Get(f.v, pageKey(f.repo, id)); !ok && f.Released != nil {
+			p = f.Released(id)
+		} else if !ok {
 			panic("catalog: a tree names a page that is gone")
 		}
 		f.seen[id] = p
