@@ -42,7 +42,9 @@ func TestAPullOfSmallFilesOutlastsASquash(t *testing.T) {
 	pull := startFollower(t, server.command(repo, "--no-peers", "--revision", commit))
 	pull.await("the pull's pass", hasPass.Load)
 	python("h.super_squash_history(repo)")
-	pull.await("the commit to go", func() bool { return status(c.Token, "/"+repo+"/resolve/"+commit+"/prompts/a.json") == http.StatusNotFound })
+	pull.await("the commit to go", func() bool {
+		return status(c.Token, "/"+repo+"/resolve/"+commit+"/prompts/a.json") == http.StatusNotFound
+	})
 	reads.shut.Store(false)
 	pull.next(files)
 

@@ -219,7 +219,9 @@ func (try *pullTry) makeFiles(ctx context.Context) error {
 			first[t.SHA256] = f
 		}
 	}
-	readSmall := sync.OnceValue(func() func(context.Context, hubapi.File) ([]byte, error) { return try.Hub.SmallFiles(ctx, try.rev.Commit) })
+	readSmall := sync.OnceValue(func() func(context.Context, hubapi.File) ([]byte, error) {
+		return try.Hub.SmallFiles(ctx, try.rev.Commit)
+	})
 	if slices.ContainsFunc(tiny, func(i int) bool { return !try.targets[i].InPlace }) {
 		readSmall() // Planning can take minutes, and the pass must come before a squash.
 	}

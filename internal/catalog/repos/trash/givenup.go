@@ -52,7 +52,8 @@ func (q GetGivenUpEntry) Run(v *catalog.View) (none GivenUpEntry, _ error) {
 	e := forest.File(commit.Root, q.Path)
 	found := GivenUpEntry{SHA256: e.SHA256, Size: e.Size, InBundles: e.Kind.InBundles()}
 	if e.Kind == trees.Inline {
-		if found.Content, _ = trees.ReadBlob(v, q.Repo, e.SHA256); found.Content == nil {
+		found.Content, _ = trees.ReadBlob(v, q.Repo, e.SHA256)
+		if found.Content == nil {
 			found.Content = saved(objects.OfBlob(e.SHA256)).Blob
 		}
 	}

@@ -31,7 +31,8 @@ func (s *server) exit() { s.held.Close() }
 func (s sharedCache) release(to *server, commit string, loads bool) string {
 	rev := s.pullFor(to.Seat, "prod", commit)
 	s.trim(rev)
-	if to.loaded = ""; loads {
+	to.loaded = ""
+	if loads {
 		to.loaded = commit
 	}
 	return s.trim(rev)

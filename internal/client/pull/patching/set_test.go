@@ -30,7 +30,8 @@ func TestPatchesAreFreedOnceTheyAreNotServedOrTheirRoomIsNeeded(t *testing.T) {
 	if isFreed(old) {
 		t.Error("a pull that is under way has lost its pieces")
 	}
-	if all.CloseIdle(); !isFreed(old) || isFreed(live) {
+	all.CloseIdle()
+	if !isFreed(old) || isFreed(live) {
 		t.Error("only the patches that are no longer served should be freed")
 	}
 	if !all.GiveUp() || !isFreed(live) || all.GiveUp() {
