@@ -32,8 +32,8 @@ const (
 	forwardWithin = 30 * time.Second
 	// leastForwarded is the size of the smallest bundle that is worth a pack.
 	leastForwarded = 256 << 10
-	// stagersTried is the base's keeper, and the stager that would take its place.
-	stagersTried = 2
+	// stagersTried is the base's keeper and those that would take its place. Two may have died, and still count as up.
+	stagersTried = storage.Copies
 	// A stager that is storing a bundle is probed so often, and must answer within silentFor. Its stand-in has to fetch
 	// the base, so one that is merely busy is worth waiting for.
 	probeEvery, silentFor = 300 * time.Millisecond, 2500 * time.Millisecond
@@ -117,7 +117,7 @@ func (p *Planner) sendToKeeper(ctx context.Context, sent recode.Sent) (ref bundl
 // storing has a stager store a bundle as a patch.
 type storing func(context.Context, rpc.Peer) (bundle.Ref, error)
 
-// onKeeper tries the keeper of a generation, and then the stager that would take its place.
+// onKeeper tries the keeper of a generation, and then the stagers that would take its place.
 func (p *Planner) onKeeper(ctx context.Context, gen uint64, store storing) (ref bundle.Ref, err error) {
 	stagers := kept.Successors(p.Cluster.Roster(), gen)
 	stagers = stagers[:min(len(stagers), stagersTried)]

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"granary/internal/catalog/remote/remotetest"
@@ -37,6 +38,27 @@ func TestAFrozenKeeperIsPassedOverWhileTheLeaderStillFindsItUp(t *testing.T) {
 	defer cancel()
 	if _, err := p.onKeeper(ctx, gen, func(ctx context.Context, stager rpc.Peer) (bundle.Ref, error) {
 		return bundle.Ref{}, answer(ctx, stager.Name)
+	}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTwoDeadStagersArePassedOverWhileTheLeaderStillFindsThemUp(t *testing.T) {
+	const gen = 7
+	control := remotetest.New(t)
+	for i := range 5 {
+		name := fmt.Sprint("stager-", i)
+		must.Do(control.Client(t, name).Join(t.Context(), storage.Node{Name: name, Role: storage.Stager, URL: control.Serve(t, name, http.NewServeMux()).URL}))
+	}
+	p := New(Config{Cluster: control.Client(t, "gateway-0")})
+	must.Do(p.Cluster.Refresh(t.Context()))
+	stagers := kept.Successors(p.Cluster.Roster(), gen)
+
+	if _, err := p.onKeeper(t.Context(), gen, func(_ context.Context, stager rpc.Peer) (bundle.Ref, error) {
+		if stager.Name == stagers[0].Name || stager.Name == stagers[1].Name {
+			return bundle.Ref{}, syscall.ECONNREFUSED
+		}
+		return bundle.Ref{}, nil
 	}); err != nil {
 		t.Error(err)
 	}
