@@ -4,11 +4,16 @@ import (
 	"fmt"
 	"reflect"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"granary/internal/format/progress"
+	"granary/internal/must"
+	"granary/internal/rpc"
 )
 
 var start = time.UnixMilli(1e12)
@@ -189,6 +194,9 @@ func TestInventedServersDisplaceOnlyTheirInventors(t *testing.T) {
 		}
 		if grown := heap() - before; tb.rows > leastRows || grown > 1200*leastRows {
 			t.Errorf("%d rows take %d bytes", tb.rows, grown)
+		}
+		if len(must.Get(cbor.Marshal(answer{Rows: slices.Collect(tb.all)}))) > rpc.MaxMessage {
+			t.Error("the table is too large to send to a gateway that has just started")
 		}
 		all, found := tb.releases(start, nil), false
 		for _, r := range all {
