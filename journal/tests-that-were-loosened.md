@@ -1,7 +1,7 @@
 # Tests that were loosened
 
-A model listed the tests that had been changed after they failed, as K44 to K62 (issue 69). Another, which wrote none of them, began to go through them.
-It had 50 minutes on four cores of an overloaded machine, where no whole storm fits. So most of the work is left.
+A model listed the tests that had been changed after they failed, as K44 to K62 (issue 69). Two others, which wrote none of them, went through the list in turn.
+Each had about an hour on four cores of a busy machine, where no whole storm fits.
 
 ## A file that stays unreadable (K55)
 
@@ -22,38 +22,55 @@ Buckets, and commits beyond those four, are still read only at the end.
 | `TestAScopeFollowsRepositoriesAndNotNames` | Was weaker, and is mended. The empty scope no longer reached the hub, so `TestAnEmptyScopeGivesNoToken` sends it to the catalog |
 | `may_miss` | Was weaker, and is half mended. A wait that ran out passed as a missed race. It now ends as `UNFINISHED` with status 3, which the test reports as skipped. So a hang still fails no run: the scripts leave their faults in force, and no one probe tells a hang from those |
 
+## Savings that need a prompt stager
+
+The hub waits 50 ms for an index and about a second for a stager, and then forgoes a saving. So the first forms of the tests of K45 and K47, which demanded it of every push, were wrong.
+Their replacements left off at a miss that lateness explained, and began again on a new cluster. So nothing judged a late push, or what came after it.
+
+A miss that no counted lateness explains still fails at once. After any other, the test now goes on in the same cluster, which must show the saving within 14 more pushes, and serve every version at its end.
+That is still a kind of repetition. We weighed waiving the saving whenever a node was late, but then a hub that is always late would pass.
+Where bytes can be counted, nothing is repeated. `TestAStepIsSavedThoughItsBasesStagerIsLate` makes a stager late on purpose, for both clients.
+
+Forcing eight pushes showed that later steps have larger patches, 0.049 against a limit of 0.04. So that test goes on with new weights, as does the one of idle staging.
+
 ## The list
 
 | Item | Verdict |
 |---|---|
+| K44 | The test was wrong. What recoding has not done within a grace is stored in full, as the manual says, and its grace was one second. That fits its failure, which we did not repeat. The race is back as a test of its own: see K48 |
+| K45 | Replaced, as above. The cold push did not fail again, so that cause is still unknown |
+| K46 | [A bug](bugs/two-dead-stagers-cost-a-patch.md), now fixed. The wait is gone |
+| K47 | Replaced. `settles` allows 14 late pushes, and not any number. Failed codings and bases that are counted twice may not outnumber what was late. With flipped bits, a version that is not coded at once must be left for later or be a new base |
+| K48 | The extra pass is right, since a grace begins with the pass that finds a purge. The moved clocks count the passes, but did lose the race. `TestCleanupThatRacesRecodingFreesTheBaseAndLosesNoStep` has it again, for a deleted base and a purged base and intermediate |
 | K49 | A bug, with the script `mirror_gives_up_after_a_short_stall`. The reruns must stay until it is fixed, since load causes the stall |
 | K50 | Not restored. A placement that a partition stalled may write after the swap, so the old demand fails by chance. The loss that the test accepts has the script `old_control_disks_lose_a_patched_file` |
-| K51 | Written, but not merged, since the whole storm was not run. Taking out the wait is not enough: staging was empty by then anyway. The new form keeps an upload staged by a partition, and ends with `control give-up`. It passed once, with few clients and no other fault. It does not arrange a pending swap |
-| K52 | The bound of 1.4 covers a listed bug, that `status` counts a sixth too much as in use. The seeds and the grace were not looked at |
-| K53 | Not restored. In the idle-staging test, patches add their reads to those that it bounds, so it needs a count of the check's own reads first |
+| K51 | Restored. Taking out the wait is not enough: staging was empty by then anyway. The storm keeps an upload staged by a partition, and ends with `control give-up`. It does not arrange a pending swap |
+| K52 | The bound is 1.2 again, and the fixed seed gives 1.16. Other weights can pass it, by the listed bug that `status` counts a sixth too much. The extra grace is in the manual, and the fixed seed makes no pack, so it is not taken |
+| K53 | The idle-staging test has patched weights and the limit of 1.3 again, less spare reads. It gives about 1.1. That grows with the patches: about 1.3 with three patched versions. Fifty patched versions leave too little to free, so their test keeps its names, and its bound of 1.3 now also binds twelve patched ones |
 | K54 | Not restored. The 14 days still bind random placement. The 16 are for even shares, which the hub uses, so recovery is allowed to be slower |
-| K56 | The restart of hosts during an outage of S3 is written, but not merged, since the whole storm was not run. The harness starts them again, as a service manager would. It passed once, with few clients. The other gaps were not looked at |
+| K56 | Hosts are restarted during an outage of S3 again. The harness starts those that exit, as a service manager would. The other gaps remain |
 | K57 | A listed bug, with no script. A search is logged as used up before the order to mend is sent, so a cut between them starts it again. That order keeps one search from mending two replicas, so the fix is not small |
-| K58 | Not restored. The wait steps round a restart just after a founding, which has neither a test nor a row in the known issues |
-| K60 | Not restored. The wait comes after what the test checks, and only lets it download. Tokens after a jump of the clock have no test here |
-| K61 | Not restored. The demo counts what hosts receive, which rises on a busy machine. An upper bound needs what they keep |
-| K62 | Not restored. These are limits on wall time, which depend on the load. Slow uploads need a bound on work instead |
-| K44 to K48, K59 | Not looked at |
+| K58 | The wait is right for that test, which needs folders that have a history. `TestANodeThatStoppedJustAfterTheFoundingHidesNoLoss` now restarts a node that takes the cluster for new. By reading, two such nodes beside three lost disks would form an empty cluster unasked |
+| K59 | The 412 is in the manual, and remains a refusal of plain use: the hub cannot tell that the old file is closed. The killed rank's test is as strict, since the new file only makes sure of the kill. The follower's freeze is right: a slow write without it has the follower set the file aside, as it should, which takes the room that the test needs |
+| K60 | The test was wrong. It moves the cluster's time by days, and a token that was given just before that has expired. The wait comes after what the test checks |
+| K61 | The demo's bounds no longer depend on a late base. Stored bytes are bounded again, at 3.3 times the uploads where it was 3.1, since only ten hosts are counted and one may have a stray shard. A rollout's table of the least size must fit a message again. By reading, a gateway with much memory can have one that does not |
+| K62 | Not restored. These limits only end a hung test, and the longest storm takes 29 minutes. Four uploads of 10,000 tiny files each cost the hub 10 to 12 CPU seconds, with no growth. No test bounds that |
 
-The verdicts other than K51, K55 and K56 come from reading, and not from runs.
+The verdicts on K49, K50, K54, K57 and K60 come from reading. The storms of K51 and K56 ran here only with few clients and no other faults.
 
 ## A later change
 
 `TestBadCopiesAreNeverHashed` failed once on a busy machine: a check succeeded although every copy was meant to be bad. It passed 30 more runs. By reading, the test's first check had written its good bytes to the shelf
 after the test emptied it, and the log shows no second read of a bad copy. The test now blocks the shelf, and demands the same.
 
-A model that wrote none of them read that change and the others that came with version 7's fixes. It found seven weaker, and five are restored. These are not:
-
-- `TestAPushUsesANameOnlyOnceItIsTheRepositorys` no longer covers a 403, after which a push now reaches a moved repository by its former name, as `hf upload` does.
-- Version 6's marks of half an upload are no longer checked through a squash, merge, duplicate and undo.
+A model that wrote none of them read that change and the others that came with version 7's fixes. It found seven weaker, and six are restored.
+`TestAPushUsesANameOnlyOnceItIsTheRepositorys` has its 403 again: the push asks nothing before it, only asks after it, and reports it if there is no such repository.
+Version 6's marks of half an upload are still not checked through a squash, merge, duplicate and undo.
 
 `TestABranchForEachStepCostsInProportionToTheSteps` failed under the race detector, with 18.6 times the allocations for eight times the steps, where it allows 16. Without the detector it gave 7.5 to 7.8 in three runs,
-and a fifth to a thirteenth of the bytes. We take that for the detector's emptying of pools. Retention's three tests of allocation now run without it, with the same limits. Nobody else has checked that change.
+and a fifth to a thirteenth of the bytes. We take that for the detector's emptying of pools. Retention's three tests of allocation now run without it, with the same limits. A second model finds that as strict.
+The limits are on what the shipped program allocates, and that has no detector. Each test runs its plans on one goroutine, and the package's other tests still run plans under the detector.
 
-`TestWithNothingKeptHostsSendEachByteOnceToAStager` failed twice on a crowded machine, at 1.32 and 1.45 against 1.3. Six more runs gave 1.05 to 1.19 with no spare for a check, so the excess is probably the spare reads of shards.
-We did not see which it was at 1.45. Its limit is unchanged, but it now runs alone in the pool, which no longer shows what a crowded machine costs. It needs a bound that does not depend on load.
+`TestWithNothingKeptHostsSendEachByteOnceToAStager` failed twice on a crowded machine, at 1.32 and 1.45 against 1.3. The excess is spare reads of shards: runs that gave 1.41 and 1.37 had asked spare hosts for 0.37 and 0.32.
+It now subtracts those, and a bundle for each part of the check that went to a spare node, and allows 1.2. So it needs no place of its own in the pool.
+It would not see a hub that asks spares without need. `TestReadAsksNoMoreHostsThanItNeeds` does.

@@ -190,9 +190,9 @@ func TestCheckpointsInABucketAreStoredAsPatches(t *testing.T) {
 	train("a step in a new bucket", bucketURL+"-fork")
 }
 
-func TestABucketsPatchesGetANewBaseWhenTheirsIsDeleted(t *testing.T) {
-	c, w := startStoring(t), newMaster(1, 4)
-	client := c.Client(cluster.Current)
+// deleteABucketsBase syncs four steps to a bucket, and deletes the first. It returns that one's file and size, and a check of the others.
+func (c storing) deleteABucketsBase() (base cluster.File, size int64, checkOthers func()) {
+	t, w, client := c.t, newMaster(1, 4), c.Client(cluster.Current)
 	runHF(t, client, "buckets", "create", bucketURL)
 	var steps []contents
 	for n := range 4 {
@@ -204,6 +204,19 @@ func TestABucketsPatchesGetANewBaseWhenTheirsIsDeleted(t *testing.T) {
 	base, err := c.Inspect(bucket, "step-0/"+onlyShard)
 	must(t, err)
 	runHF(t, client, "buckets", "rm", "--recursive", "--yes", bucketURL+"/step-0")
+	return base, steps[0].size(), func() {
+		must(t, c.Sim("drop-caches"))
+		dir := t.TempDir()
+		runHF(t, c.Client(cluster.Current), "sync", bucketURL, dir)
+		for n := 1; n < len(steps); n++ {
+			steps[n].areIn(t, filepath.Join(dir, fmt.Sprint("step-", n)))
+		}
+	}
+}
+
+func TestABucketsPatchesGetANewBaseWhenTheirsIsDeleted(t *testing.T) {
+	c := startStoring(t)
+	base, size, checkOthers := c.deleteABucketsBase()
 	leansOnBase := func(n int) bool {
 		f, err := c.Inspect(bucket, fmt.Sprint("step-", n, "/", onlyShard))
 		must(t, err)
@@ -214,13 +227,8 @@ func TestABucketsPatchesGetANewBaseWhenTheirsIsDeleted(t *testing.T) {
 			eventually(t, "no step leans on the old base", func() bool { return !slices.ContainsFunc([]int{1, 2, 3}, leansOnBase) })
 		}
 	}, base.Bundles[0].Generation)
-	if stored := await(t, c.Cluster, cluster.Drained).UniqueBytes; stored > steps[0].size()*3/2 {
-		t.Fatalf("three steps of %d bytes take %d", steps[0].size(), stored)
+	if stored := await(t, c.Cluster, cluster.Drained).UniqueBytes; stored > size*3/2 {
+		t.Fatalf("three steps of %d bytes take %d", size, stored)
 	}
-	must(t, c.Sim("drop-caches"))
-	dir := t.TempDir()
-	runHF(t, client, "sync", bucketURL, dir)
-	for n := 1; n < len(steps); n++ {
-		steps[n].areIn(t, filepath.Join(dir, fmt.Sprint("step-", n)))
-	}
+	checkOthers()
 }

@@ -56,8 +56,7 @@ func hostsHold(t *testing.T, c *cluster.Cluster) float64 {
 
 func TestKeepingTheLastOfFiftyVersionsFreesTheRest(t *testing.T) {
 	t.Parallel()
-	// The status takes dead chunks to be of average size. Edited rows fall mostly in large ones, so it counts about a sixth too much as in use.
-	for change, mostUsed := range map[checkpoint.Change]float64{checkpoint.Tensors: 1.2, checkpoint.Rows: 1.4} {
+	for _, change := range []checkpoint.Change{checkpoint.Tensors, checkpoint.Rows} {
 		t.Run(string(change), func(t *testing.T) {
 			c := start(t, "--gc-grace="+grace.String())
 			client, cp := c.Client(cluster.Current), newCheckpoint(t, 32*mib, 2)
@@ -72,7 +71,7 @@ func TestKeepingTheLastOfFiftyVersionsFreesTheRest(t *testing.T) {
 			}
 			squash(t, c, repo)
 			before, st := hostsHold(t, c), status(t, c)
-			if used := float64(st.UniqueBytes-st.DeadBytes) * 3 / live; before < 2*live || used < 0.8 || used > mostUsed {
+			if used := float64(st.UniqueBytes-st.DeadBytes) * 3 / live; before < 2*live || used < 0.8 || used > 1.2 {
 				t.Fatalf("the hosts hold %.2f times the live bytes, and the status says that %.2f times are in use", before/live, used)
 			}
 			compact(t, c)
@@ -91,7 +90,9 @@ func TestKeepingTheLastOfFiftyVersionsFreesTheRest(t *testing.T) {
 
 func TestEditedRowsThatAreStoredAsPatchesSurviveASquashAndCompaction(t *testing.T) {
 	c, cp := start(t, "--gc-grace="+grace.String()), newCheckpoint(t, 32*mib, 2)
-	for range 12 {
+	push(t, c, repo, cp)
+	live := hostsHold(t, c)
+	for range 11 {
 		cp = cp.Next(checkpoint.Rows)
 		push(t, c, repo, cp)
 		await(t, c, cluster.Drained)
@@ -101,6 +102,9 @@ func TestEditedRowsThatAreStoredAsPatchesSurviveASquashAndCompaction(t *testing.
 	}
 	squash(t, c, repo)
 	compact(t, c)
+	if after := hostsHold(t, c); after > 1.3*live {
+		t.Errorf("the hosts hold %.2f times the live bytes", after/live)
+	}
 	must(t, c.Sim("drop-caches"))
 	pull(t, c, repo, cp)
 }

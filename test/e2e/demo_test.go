@@ -58,19 +58,19 @@ func TestTheDemo(t *testing.T) {
 		return n
 	}
 	uploaded, placed := megabytes("by hf upload"), megabytes("for step 1")
-	if uploaded < 80 || placed < 3*80 {
+	if uploaded < 80 || uploaded > 101 || placed < 3*80 || placed < 2.9*uploaded {
 		t.Errorf("step 1 sent the hub %v MB, and the hosts %v MB", uploaded, placed)
 	}
-	// An overloaded hub may store a step plain, so what the hosts receive has no upper bound here.
 	pushed, added, fleet := megabytes("by granary push"), megabytes("for step 2"), megabytes("to all 6 servers")
-	inFull := strings.Contains(printed, "Some bytes are sent in full") // The hub could not read the base in time.
-	if pushed < 0.5 || added < 3*0.5 || fleet < 0.5 || !inFull && (pushed > 10 || fleet > 50) {
+	if pushed < 0.5 || pushed > 10 || added < 3*0.5 || fleet < 0.5 || fleet > 50 {
 		t.Errorf("step 2 sent the hub %v MB, the hosts %v MB, and the fleet %v MB", pushed, added, fleet)
 	}
-	if left, read := megabytes("10 hosts and"), megabytes("rebuilt the files from"); left > 0.34*(placed+added) || read < 80 {
+	// A busy host may be sent a shard twice, so the upper bound is on what the last ten keep. That is one copy, and perhaps a stray shard.
+	left, read := megabytes("10 hosts and"), megabytes("rebuilt the files from")
+	if left > 0.34*(placed+added) || left > 1.1*(uploaded+pushed) || read < 80 {
 		t.Errorf("%v MB were left on the hosts, which sent %v MB", left, read)
 	}
-	if back, stock := megabytes("back on step 1.* sent"), megabytes("to one server"); !inFull && back > 10 || stock < 80 {
+	if back, stock := megabytes("back on step 1.* sent"), megabytes("to one server"); back > 10 || stock < 80 {
 		t.Errorf("the rollback took %v MB, and the stock client's update %v MB", back, stock)
 	}
 	if rows := strings.Count(printed, "MB   exact"); rows != 2*6 {

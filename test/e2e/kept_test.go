@@ -9,6 +9,7 @@ import (
 
 	"granary/bench/checkpoint"
 	"granary/internal/format/erasure"
+	"granary/internal/format/xet"
 	"granary/internal/hedge"
 	"granary/test/cluster"
 )
@@ -23,11 +24,7 @@ type training struct {
 const smallCaches = "--cache-size=32MiB"
 
 func newTraining(t *testing.T, flags ...string) *training {
-	return startTraining(t, start(t, append(flags, smallCaches)...), newCheckpoint(t, 160*mib, 2))
-}
-
-func startTraining(t *testing.T, c *cluster.Cluster, first *checkpoint.Checkpoint) *training {
-	r := &training{t, c, first}
+	r := &training{t, start(t, append(flags, smallCaches)...), newCheckpoint(t, 160*mib, 2)}
 	push(t, r.c, repo, r.cp)
 	await(t, r.c, cluster.Drained)
 	return r
@@ -49,27 +46,46 @@ func (r *training) pushNext() float64 {
 	return float64(after.BytesOut-before.BytesOut) / compression / float64(r.cp.Size())
 }
 
-// lateness rises whenever a check passes over a stager that has not answered in time.
-func (r *training) lateness() float64 {
-	nodes := append(r.c.Nodes("stager"), r.c.Nodes("gateway")...)
-	return metric(r.t, nodes, "granary_check_spares_total") + metric(r.t, nodes, `granary_kept_read_bytes_total{result="failed"}`)
+// pushNextCold drops every cache, and fails unless the hosts then send the checkpoint between 0.9 and most times for a push.
+// That leaves out the blocks that were asked of spare hosts, and one part of the check for each that went to a spare node.
+// It returns the most that those parts can be of the checkpoint.
+func (r *training) pushNextCold(most float64) (redone float64) {
+	r.t.Helper()
+	must(r.t, r.c.Sim("drop-caches"))
+	if left := r.copies(); len(left) > 0 {
+		r.t.Errorf("drop-caches left %v", left)
+	}
+	size, spareBlocks, before := float64(r.cp.Size()), watchLate(r.t, r.c, hedge.LateBlock), r.spareParts()
+	sent := r.pushNext()
+	spare := spareBlocks() * erasure.StripeLen / erasure.Data / compression / size
+	redone = (r.spareParts() - before) * xet.MaxBundleDecoded / size
+	r.t.Logf("the hosts sent %.2f of the checkpoint, of which up to %.2f were spare blocks, and %.2f for spare nodes", sent, spare, redone)
+	if sent < 0.9 || sent-spare-redone > most {
+		r.t.Errorf("with nothing cached, the hosts should send between 0.9 and %v", most)
+	}
+	return redone
+}
+
+func (r *training) spareParts() float64 {
+	return metric(r.t, r.c.Nodes("gateway"), "granary_check_spares_total")
 }
 
 // settles fails unless a push needs nothing from the hosts, by the third in which no stager is passed over.
 func (r *training) settles(when string) {
 	r.t.Helper()
+	passedOver := func() float64 {
+		return r.spareParts() + metric(r.t, append(r.c.Nodes("stager"), r.c.Nodes("gateway")...), `granary_kept_read_bytes_total{result="failed"}`)
+	}
 	prompt := 0
-	r.until(when+", a push needs nothing from the hosts", func() bool {
-		before := r.lateness()
-		if r.pushNext() <= 0.02 {
-			return true
-		} else if r.lateness() == before {
-			prompt++
+	savesOncePrompt(r.t, func() miss {
+		for before := passedOver(); prompt < 3; prompt++ {
+			if r.pushNext() <= 0.02 {
+				return ""
+			} else if passedOver() > before {
+				break
+			}
 		}
-		if prompt == 3 {
-			r.t.Fatalf("%s, pushes go on reading from the hosts", when)
-		}
-		return false
+		return missed(r.t, prompt < 3, "%s, pushes go on reading from the hosts", when)
 	})
 }
 
@@ -88,38 +104,28 @@ func (r *training) until(what string, ok func() bool) {
 }
 
 func TestNextPushIsCheckedFromIdleStaging(t *testing.T) {
-	untilJudged(t, nextPushIsCheckedFromIdleStaging, smallCaches, "--gc-grace", "0s")
-}
-
-func nextPushIsCheckedFromIdleStaging(t *testing.T, c *cluster.Cluster) void {
-	standIns := watchLate(t, c, hedge.LateStaging, hedge.LateChecker, hedge.LateStager)
-	r := startTraining(t, c, newCheckpoint(t, 160*mib, 2).Unpatched()) // Making patches would add its reads to the check's.
-	if st := status(t, c); st.Staging.Used != 0 {
-		t.Errorf("status counts %d bytes of kept copies as staging in use", st.Staging.Used)
-	}
-	if kept := metric(t, c.Nodes("stager"), "granary_kept_bytes"); kept < 0.8*160*mib || kept > 160*mib {
-		return missed(t, standIns() > 0, "the stagers keep %.0f bytes, which is not one copy", kept)
-	}
-	must(t, c.Restart())
-	await(t, c, cluster.Whole)
-	watchKeepers := func() func() float64 { return watchLate(t, c, hedge.LateChecker, hedge.LateKeptCopy, hedge.LateStager) }
-	standIns = watchKeepers()
-	if read := r.pushNext(); read > 0.5 {
-		return missed(t, standIns() > 0, "after a restart, the hosts sent %.2f of the checkpoint", read)
-	}
-
-	must(t, c.Sim("drop-caches"))
-	if left := r.copies(); len(left) > 0 {
-		t.Errorf("drop-caches left %v", left)
-	}
-	standIns, spareBlocks := watchKeepers(), watchLate(t, c, hedge.LateBlock)
-	read := r.pushNext()
-	spare := spareBlocks() * erasure.StripeLen / erasure.Data / compression / float64(r.cp.Size())
-	t.Logf("a cold check read %.2f, and asked spare hosts for %.2f", read, spare)
-	// The margin up to 1.3 is for spare reads. More make the try void, if they were counted. A stager's stand-in reads at most the checkpoint again.
-	if read < 0.9 || read > 1.3 {
-		return missed(t, read > 1.3 && read <= 1.1+spare+standIns(), "with nothing cached, the hosts sent %.2f of the checkpoint", read)
-	}
+	c := start(t, smallCaches, "--gc-grace", "0s")
+	r := &training{t: t, c: c}
+	savesOncePrompt(t, func() miss {
+		must(t, c.Sim("drop-caches"))
+		r.cp = newCheckpoint(t, 160*mib, 2)
+		push(t, c, repo, r.cp)
+		if st := await(t, c, cluster.Drained); st.Staging.Used != 0 {
+			t.Errorf("status counts %d bytes of kept copies as staging in use", st.Staging.Used)
+		}
+		if kept := metric(t, c.Nodes("stager"), "granary_kept_bytes"); kept < 0.8*160*mib || kept > 160*mib {
+			standIns := countLate(t, c, hedge.LateStaging, hedge.LateChecker, hedge.LateStager)
+			return missed(t, standIns > 0, "the stagers keep %.0f bytes, which is not one copy", kept)
+		}
+		must(t, c.Restart())
+		await(t, c, cluster.Whole)
+		standIns := watchLate(t, c, hedge.LateChecker, hedge.LateKeptCopy, hedge.LateStager)
+		if read := r.pushNext(); read > 0.5 {
+			return missed(t, standIns() > 0, "after a restart, the hosts sent %.2f of the checkpoint", read)
+		}
+		return ""
+	})
+	r.pushNextCold(1.3) // The edited rows are patches by now, and rebuilding those reads parts of their bases again.
 	r.settles("after a cold push")
 	pull(t, c, repo, r.cp)
 
@@ -129,7 +135,6 @@ func nextPushIsCheckedFromIdleStaging(t *testing.T, c *cluster.Cluster) void {
 		granary(t, c, "gc")
 		return len(r.copies()) == 0
 	})
-	return ""
 }
 
 func TestCopiesThatABacklogDisplacesComeBack(t *testing.T) {

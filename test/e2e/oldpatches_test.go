@@ -92,11 +92,7 @@ func (w master) state(step uint64) contents {
 }
 
 func TestWeightsBesideMomentsArePatchedWithinACommitAndAsTheyArrive(t *testing.T) {
-	untilJudged(t, weightsBesideMomentsArePatched)
-}
-
-func weightsBesideMomentsArePatched(t *testing.T, hub *cluster.Cluster) void {
-	c, w := storing{hub, t}, newMaster(1, 1)
+	c, w := startStoring(t), newMaster(1, 1)
 	// Two steps come plain, and then get their names in one commit, as after a squash.
 	all := w.state(9).with(w.moved(2, 2e-6).state(10))
 	for _, name := range []string{"step-9/state.pt", "step-10/state.pt"} {
@@ -111,13 +107,15 @@ api.create_commit(repo, [Copy("unnamed", "step-9/state.pt", first.commit_id), Co
 		return strings.Contains(granary(t, c.Cluster, "inspect", repo, "step-10/state.pt", "--json"), "carriers")
 	})
 
-	all = all.with(w.moved(3, 2e-6).state(11))
-	late := watchLate(t, hub, hedge.LateIndex, hedge.LateCoder, hedge.LateKeptCopy, hedge.LateStager)
-	all.publish(t, c.Cluster, repo)
-	n, wasLate := c.compared("patched"), late() > 0
+	step, late := uint64(10), watchLate(t, c.Cluster, hedge.LateIndex, hedge.LateCoder, hedge.LateKeptCopy, hedge.LateStager)
+	savesOncePrompt(t, func() miss {
+		step++
+		all = all.with(w.moved(step-8, 2e-6).state(step))
+		c.sent(func() { all.publish(t, c.Cluster, repo) })
+		if n := c.compared("patched"); n != 1 {
+			return missed(t, n == 0 && late() > 0, "%v bundles were patched as they arrived", n)
+		}
+		return ""
+	})
 	c.serves(all, repo)
-	if n != 1 {
-		return missed(t, n == 0 && wasLate, "%v bundles were patched as they arrived", n)
-	}
-	return ""
 }

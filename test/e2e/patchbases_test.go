@@ -141,13 +141,21 @@ func TestBitsThatFlipInTheCoderCostOnlyBytes(t *testing.T) {
 		versions = append(versions, u.push(u.repo, stockmimic.Source{Path: cp.Files[0].Name, Size: cp.Size(), Data: cp.Files[0].Reader()}))
 	}
 	coded := func() float64 { return c.compared("patched") + c.compared("failed") }
+	putOff := func() float64 {
+		return c.compared("later") + metric(t, c.Nodes("stager"), `granary_bundles_left_plain_total{why="new_base"}`)
+	}
 	pushNext()
 	for _, share := range []float64{0, 1, 0.5, 0.5, 0.5, 0.5, 0.5, 0.5} {
 		must(t, c.Sim("set", "stager", fmt.Sprint("--flip-memory=", share)))
 		before := coded()
-		eventually(t, "a version is coded as it arrives", func() bool {
+		savesOncePrompt(t, func() miss {
+			earlier := putOff()
 			pushNext()
-			return coded() > before
+			if coded() > before {
+				return ""
+			}
+			eventually(t, "a version that was not coded is left for later, or is a new base", func() bool { return putOff() > earlier })
+			return "a version was not coded as it arrived"
 		})
 	}
 	must(t, c.Sim("reset", "stager"))

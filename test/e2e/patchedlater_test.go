@@ -5,16 +5,11 @@ import (
 
 	"granary/bench/checkpoint"
 	"granary/internal/hedge"
-	"granary/test/cluster"
 )
 
 // The first push finds neither the previous version's tables nor its bytes on a stager. The second finds the tables.
 func TestAColdPushEndsBeforeItsBaseIsReadAndStillReachesTheHostsAsPatches(t *testing.T) {
-	untilJudged(t, coldPushesThenAWarmOne)
-}
-
-func coldPushesThenAWarmOne(t *testing.T, hub *cluster.Cluster) void {
-	c := storing{hub, t}
+	c := startStoring(t)
 	cp := newCheckpoint(t, 24*mib, 2)
 	c.sent(func() { push(t, c.Cluster, repo, cp) })
 	var lateKeepers func() float64 // since the push that is to leave the base with them
@@ -25,7 +20,7 @@ func coldPushesThenAWarmOne(t *testing.T, hub *cluster.Cluster) void {
 			must(t, c.Wipe(c.Names("stager")...))
 			must(t, c.Revive(c.Names("stager")...))
 		}
-		lateKeepers = watchLate(t, hub, hedge.LateKeptCopy, hedge.LatePlacer, hedge.LateStager)
+		lateKeepers = watchLate(t, c.Cluster, hedge.LateKeptCopy, hedge.LatePlacer, hedge.LateStager)
 		cp = cp.Next(checkpoint.Trained)
 		c.sendsAtMost(0.1, cp.Size(), "a cold push", func() {
 			must(t, c.Sim("set", "host", "--bandwidth=500kB"))
@@ -36,16 +31,18 @@ func coldPushesThenAWarmOne(t *testing.T, hub *cluster.Cluster) void {
 			must(t, c.Sim("set", "host", "--bandwidth=0"))
 		})
 	}
-	cp = cp.Next(checkpoint.Trained)
-	lateBundles, before := watchLate(t, hub, hedge.LateIndex, hedge.LateCoder), c.compared("later")
-	c.sendsAtMost(0.1, cp.Size(), "the next push", func() { push(t, c.Cluster, repo, cp) })
-	explained := lateBundles() >= max(c.compared("later")-before, 1) || lateKeepers() > 0
+	lateBundles, before := watchLate(t, c.Cluster, hedge.LateIndex, hedge.LateCoder), c.compared("later")
+	savesOncePrompt(t, func() miss {
+		cp = cp.Next(checkpoint.Trained)
+		c.sendsAtMost(0.1, cp.Size(), "the next push", func() { push(t, c.Cluster, repo, cp) })
+		if c.compared("patched") == 0 {
+			explained := lateBundles() >= max(c.compared("later")-before, 1) || lateKeepers() > 0
+			return missed(t, explained, "the stagers have not kept the base that they fetched")
+		}
+		return ""
+	})
 	must(t, c.Sim("drop-caches"))
 	pull(t, c.Cluster, repo, cp)
-	if c.compared("patched") == 0 {
-		return missed(t, explained, "the stagers have not kept the base that they fetched")
-	}
-	return ""
 }
 
 func TestEditedRowsReachTheHostsAsPatches(t *testing.T) {

@@ -244,3 +244,22 @@ func TestAStockDownloadOutlastsItsBase(t *testing.T) {
 		t.Error("the download met no change")
 	}
 }
+
+// With a grace of a second, cleanup overtakes recoding, and stores whole what is left. The tests that move clocks count the passes.
+func TestCleanupThatRacesRecodingFreesTheBaseAndLosesNoStep(t *testing.T) {
+	c := startStoring(t, "--gc-grace="+grace.String())
+	deleted, _, checkBucket := c.deleteABucketsBase()
+	versions, pack := c.pushThree()
+	base := c.patchOf(versions[2]).Carriers[1]
+	c.call(fmt.Sprintf(`api.permanently_delete_lfs_files(repo, [f for f in api.list_lfs_files(repo) if f.file_oid != %q], rewrite_history=False)`,
+		versions[2].Files[0].SHA256()))
+	gens := []uint64{deleted.Bundles[0].Generation, pack.Generation, base.Generation}
+	eventually(t, "the bases have left the hosts", func() bool {
+		time.Sleep(grace)
+		granary(t, c.Cluster, "gc")
+		return !slices.ContainsFunc(gens, func(gen uint64) bool { return len(shardsOnDisk(c.Cluster, gen)) > 0 })
+	})
+	checkBucket()
+	pull(t, c.Cluster, repo, versions[2])
+	granary(t, c.Cluster, "fsck", "--deep")
+}

@@ -6,13 +6,11 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"granary/bench/checkpoint"
-	"granary/internal/control/leaderapi"
 	"granary/internal/format/patch"
 	"granary/internal/format/pushed"
 	"granary/internal/format/xet"
@@ -133,14 +131,10 @@ func TestAPatchCannotCopyAFileThatItsSenderMayNotRead(t *testing.T) {
 }
 
 func TestAPushedStepIsStagedOnlyAsItsPatch(t *testing.T) {
-	untilJudged(t, pushedStepIsStagedOnlyAsItsPatch)
-}
-
-func pushedStepIsStagedOnlyAsItsPatch(t *testing.T, hub *cluster.Cluster) void {
 	const size = 72 * mib // One file has two bundles, and the others share a third.
-	c := storing{hub, t}
+	c := startStoring(t)
 	p := newPusher(t, c.Cluster)
-	large, small := newCheckpoint(t, size-4*mib, 1), newCheckpoint(t, 4*mib, 8)
+	var large, small *checkpoint.Checkpoint
 	versions := map[string]contents{}
 	step := func(most int64) (dir string) {
 		large, small = large.Next(checkpoint.Step), small.Next(checkpoint.Step)
@@ -150,24 +144,36 @@ func pushedStepIsStagedOnlyAsItsPatch(t *testing.T, hub *cluster.Cluster) void {
 		return dir
 	}
 	stagedPlain := func() float64 { return metric(t, c.Nodes("gateway"), "granary_staging_answer_seconds_count") }
-	c.sent(func() { step(anyAmount) })
-	before := stagedPlain()
-	late := watchLate(t, hub, hedge.LateCoder, hedge.LateChecker, hedge.LateCheck, hedge.LateStager)
-	for range 2 {
-		c.sendsAtMost(0.04, size, "a step", func() { step(size / 50) })
+	hashed := func() float64 {
+		return metric(t, c.Nodes("stager"), `granary_check_read_bytes_total{source="rebuilt"}`)
 	}
-	if hashed := metric(t, c.Nodes("stager"), `granary_check_read_bytes_total{source="rebuilt"}`); hashed < 1.9*size {
-		return missed(t, late() > 0, "only %v bytes of two steps were hashed while they were rebuilt", hashed)
-	}
-	must(t, c.Kill(c.Names("stager")[:2]...))
-	awaitStatus(t, c.Cluster, func(s leaderapi.Status) bool { // Until then they may be the only two that a gateway tries.
-		return !slices.ContainsFunc(nodesIn(s, leaderapi.Up), func(name string) bool { return slices.Contains(c.Names("stager")[:2], name) })
+	lateCoders, lateChecks := watchLate(t, c.Cluster, hedge.LateCoder, hedge.LateStager), watchLate(t, c.Cluster, hedge.LateChecker, hedge.LateCheck)
+	savesOncePrompt(t, func() miss {
+		large, small = newCheckpoint(t, size-4*mib, 1), newCheckpoint(t, 4*mib, 8) // Patches grow as a run moves away from its base.
+		c.sent(func() { step(anyAmount) })
+		plainBefore, hashedBefore := stagedPlain(), hashed()
+		for range 2 {
+			c.sendsAtMost(0.04, size, "a step", func() { step(size / 50) })
+		}
+		if plain := stagedPlain() - plainBefore; plain > 0 {
+			return missed(t, lateCoders() > 0, "the gateways staged %v bundles of two steps", plain)
+		} else if n := hashed() - hashedBefore; n < 1.9*size {
+			return missed(t, lateCoders()+lateChecks() > 0, "only %v bytes of two steps were hashed while they were rebuilt", n)
+		}
+		return ""
 	})
-	must(t, c.Sim("drop-caches"))
-	dir := step(size / 50)
-	if plain := stagedPlain() - before; plain > 0 {
-		t.Errorf("the gateways staged %v bundles of the steps", plain)
-	}
+	var dir string
+	must(t, c.Kill(c.Names("stager")[:2]...))
+	savesOncePrompt(t, func() miss {
+		must(t, c.Sim("drop-caches"))
+		before := stagedPlain()
+		dir = step(size / 50)
+		if plain := stagedPlain() - before; plain > 0 {
+			late := metric(t, c.Nodes("gateway"), `granary_late_total{what="coder"}`)
+			return missed(t, late > 0, "with two stagers dead, the gateways staged %v bundles of a step", plain)
+		}
+		return ""
+	})
 
 	flipByte(t, filepath.Join(dir, large.Files[0].Name), 66*mib)
 	step(size / 10)
@@ -178,7 +184,6 @@ func pushedStepIsStagedOnlyAsItsPatch(t *testing.T, hub *cluster.Cluster) void {
 	for commit, files := range versions {
 		p.serves(repo, files, "--revision", commit)
 	}
-	return ""
 }
 
 func TestAPushOfARunsFolderPatchesEachStepAgainstTheLast(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 
 	"granary/bench/checkpoint"
 	"granary/internal/control/leaderapi"
+	"granary/internal/hedge"
 	"granary/internal/piece"
 	"granary/test/cluster"
 )
@@ -154,8 +155,11 @@ func TestWeightsOfAnyFormatAreStoredAsPatches(t *testing.T) {
 		c.isPatched(name, w.tuned(9).dumped(name, header).under("2"), run)
 	}
 
+	failed := c.compared("failed")
+	if late := countLate(t, c.Cluster, hedge.LateCoder, hedge.LateKeptCopy, hedge.LateStager); failed > late {
+		t.Errorf("%v codings have failed, and lateness explains %v", failed, late)
+	}
 	// Bytes that gain nothing are not even offered to a stager's coder.
-	failed := c.compared("failed") // Any so far had a slow stager, and were patched later.
 	c.sent(func() {
 		newMaster(7, 6).dumped("__%d_0.distcp", "step 3").under("3").publish(t, c.Cluster, "admin/run-0")
 	})
@@ -339,9 +343,9 @@ func TestARunThatHasMovedFarFromItsBaseGetsANewOne(t *testing.T) {
 	newBases := func() float64 {
 		return metric(t, c.Nodes("stager"), `granary_bundles_left_plain_total{why="new_base"}`)
 	}
-	before, far := newBases(), w.moved(9, 6e-4)
+	before, far, countedTwice := newBases(), w.moved(9, 6e-4), watchLate(t, c.Cluster, hedge.LateCoder)
 	c.sent(func() { send(far) })
-	if after := newBases(); before > 0 || after == 0 {
+	if after := newBases(); before > 0 || after == 0 || after > 1+countedTwice() {
 		t.Fatalf("%v bundles had become new bases before the far step, and %v after it", before, after)
 	}
 	c.sendsAtMost(0.1, far.saved(t, 1).size(), "a step from the new base", func() { send(far.moved(10, 2e-6)) })
