@@ -272,4 +272,26 @@ const (
 	UndosRespectLaterReleases = V7
 	// UnreadableFilesAreTold lets a gateway tell a file that cannot be read now from one that was never uploaded.
 	UnreadableFilesAreTold = V7
+	// SquashesKeepTheirSteps lets a step count as committed although its branch was moved and then squashed: see revisions/placings.go.
+	SquashesKeepTheirSteps = V7
+	// PullRequestsOpenOnce gives a request that is sent again the pull request that it has opened: see committing/repeats.go.
+	PullRequestsOpenOnce = V7
+	// SwapsOutliveLostCommands keeps a staged file readable if the command that made it a patch is lost: see storage/swapnotes.go.
+	SwapsOutliveLostCommands = V7
+	// SentBytesOutlastCommits has every commit that claims an upload wait for a week, whoever has committed the file meanwhile.
+	SentBytesOutlastCommits = V7
+	// UndosPassOverLostFiles revives a lost file after a gap, if some of its pieces show that no cleanup has deleted it.
+	UndosPassOverLostFiles = V7
+	// AnyUploadHeals heals a lost file with the same bytes in other chunks, and keeps the recipe that a healed file had.
+	AnyUploadHeals = V7
+	// MirrorsShareTrouble lets the gateway that imports into a mirror tell the others that the upstream is failing: see mirrors.Claim.
+	MirrorsShareTrouble = V7
+	// LossIsToldFromAbsence lets a query ask for only the files that stay lost when every node is back: see files.LostFiles.
+	LossIsToldFromAbsence = V7
+	// MirrorsKeepTheirRevisions has a mirror remember every branch and tag that was read, for as long as its deletion can be undone.
+	MirrorsKeepTheirRevisions = V7
+	// ForwardMovesKeepHistory records that a branch was overwritten with one of its descendants: see freshness.Reassigned.
+	ForwardMovesKeepHistory = V7
+	// MirrorsKeepDates records when the upstream made the commit of each branch and tag: see mirrors.Revision.
+	MirrorsKeepDates = V7
 )
