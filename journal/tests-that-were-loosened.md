@@ -63,15 +63,9 @@ The verdicts on K49, K50, K54, K57 and K60 come from reading. The storms of K51 
 `TestBadCopiesAreNeverHashed` failed once on a busy machine: a check succeeded although every copy was meant to be bad. It passed 30 more runs. By reading, the test's first check had written its good bytes to the shelf
 after the test emptied it, and the log shows no second read of a bad copy. The test now blocks the shelf, and demands the same.
 
-<<<<<<< HEAD
-A model that wrote none of them read that change and the others that came with version 7's fixes. It found seven weaker, and six are restored. These are not:
-
-- `TestAPushUsesANameOnlyOnceItIsTheRepositorys` no longer covers a 403, after which a push now reaches a moved repository by its former name, as `hf upload` does.
-=======
 A model that wrote none of them read that change and the others that came with version 7's fixes. It found seven weaker, and six are restored.
 `TestAPushUsesANameOnlyOnceItIsTheRepositorys` has its 403 again: the push asks nothing before it, only asks after it, and reports it if there is no such repository.
 Version 6's marks of half an upload are still not checked through a squash, merge, duplicate and undo.
->>>>>>> 0bf932a7
 
 `TestABranchForEachStepCostsInProportionToTheSteps` failed under the race detector, with 18.6 times the allocations for eight times the steps, where it allows 16. Without the detector it gave 7.5 to 7.8 in three runs,
 and a fifth to a thirteenth of the bytes. We take that for the detector's emptying of pools. Retention's three tests of allocation now run without it, with the same limits. A second model finds that as strict.
