@@ -42,8 +42,8 @@ Forcing eight pushes showed that later steps have larger patches, 0.049 against 
 | K46 | [A bug](bugs/two-dead-stagers-cost-a-patch.md), now fixed. The wait is gone |
 | K47 | Replaced. `settles` allows 14 late pushes, and not any number. Failed codings and bases that are counted twice may not outnumber what was late. With flipped bits, a version that is not coded at once must be left for later or be a new base |
 | K48 | The extra pass is right, since a grace begins with the pass that finds a purge. The moved clocks count the passes, but did lose the race. `TestCleanupThatRacesRecodingFreesTheBaseAndLosesNoStep` has it again, for a deleted base and a purged base and intermediate |
-| K49 | A bug, with the script `mirror_gives_up_after_a_short_stall`. The reruns must stay until it is fixed, since load causes the stall |
-| K50 | Not restored. A placement that a partition stalled may write after the swap, so the old demand fails by chance. The loss that the test accepts has the script `old_control_disks_lose_a_patched_file` |
+| K49 | A bug, now fixed: a mirror gave up after a short stall. The reruns are gone |
+| K50 | Not restored. A placement that a partition stalled may write after the swap, so the old demand fails by chance. The loss that it accepted [is fixed](bugs/old-control-disks-lost-a-patched-file.md), and `TestControlDisksFromBeforeASwapKeepTheFile` demands the file |
 | K51 | Restored. Taking out the wait is not enough: staging was empty by then anyway. The storm keeps an upload staged by a partition, and ends with `control give-up`. It does not arrange a pending swap |
 | K52 | The bound is 1.2 again, and the fixed seed gives 1.16. Other weights can pass it, by the listed bug that `status` counts a sixth too much. The extra grace is in the manual, and the fixed seed makes no pack, so it is not taken |
 | K53 | The idle-staging test has patched weights and the limit of 1.3 again, less spare reads. It gives about 1.1. That grows with the patches: about 1.3 with three patched versions. Fifty patched versions leave too little to free, so their test keeps its names, and its bound of 1.3 now also binds twelve patched ones |
@@ -56,16 +56,15 @@ Forcing eight pushes showed that later steps have larger patches, 0.049 against 
 | K61 | The demo's bounds no longer depend on a late base. Stored bytes are bounded again, at 3.3 times the uploads where it was 3.1, since only ten hosts are counted and one may have a stray shard. A rollout's table of the least size must fit a message again. By reading, a gateway with much memory can have one that does not |
 | K62 | Not restored. These limits only end a hung test, and the longest storm takes 29 minutes. Four uploads of 10,000 tiny files each cost the hub 10 to 12 CPU seconds, with no growth. No test bounds that |
 
-The verdicts on K49, K50, K54, K57 and K60 come from reading. The storms of K51 and K56 ran here only with few clients and no other faults.
+The verdicts on K50, K54, K57 and K60 come from reading. The storms of K51 and K56 ran here only with few clients and no other faults.
 
 ## A later change
 
 `TestBadCopiesAreNeverHashed` failed once on a busy machine: a check succeeded although every copy was meant to be bad. It passed 30 more runs. By reading, the test's first check had written its good bytes to the shelf
 after the test emptied it, and the log shows no second read of a bad copy. The test now blocks the shelf, and demands the same.
 
-A model that wrote none of them read that change and the others that came with version 7's fixes. It found seven weaker, and six are restored.
+A model that wrote none of them read that change and the others that came with version 7's fixes. It found seven weaker, and all are restored.
 `TestAPushUsesANameOnlyOnceItIsTheRepositorys` has its 403 again: the push asks nothing before it, only asks after it, and reports it if there is no such repository.
-Version 6's marks of half an upload are still not checked through a squash, merge, duplicate and undo.
 
 `TestABranchForEachStepCostsInProportionToTheSteps` failed under the race detector, with 18.6 times the allocations for eight times the steps, where it allows 16. Without the detector it gave 7.5 to 7.8 in three runs,
 and a fifth to a thirteenth of the bytes. We take that for the detector's emptying of pools. Retention's three tests of allocation now run without it, with the same limits. A second model finds that as strict.
