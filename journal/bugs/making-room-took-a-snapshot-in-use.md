@@ -5,6 +5,6 @@ that was known to be loaded, so a full disk could cost the model's server its fi
 
 **Fix.** Both now have one rule: a snapshot stays if it has been live since the last reload that succeeded. The record holds that time and not a commit, since a rollback makes the same commit live again.
 
-**Cost.** While every reload fails, snapshots pile up, and a pull may then fail for lack of room.
+**Cost.** While every reload fails, snapshots pile up, and a pull may then fail for lack of room. [A later fix](follower-removed-a-snapshot-in-use.md) lets them go as a last resort.
 
 **Test.** `TestSnapshotsThatMayBeInUseOutlastFailedReloadsARollbackAndAFullDisk`. The test that it replaces expected the loss.

@@ -56,13 +56,11 @@ func newPatcher(reader *fileread.Reader, cacheSize int) *patcher {
 	return &patcher{reader: reader, cores: fair.NewPool(int64(max(3*runtime.GOMAXPROCS(0)/2, 2))), cached: answers.New(cacheSize)}
 }
 
-// ServePatches adds the routes of patches, and those of small files: see commitpass.go.
+// ServePatches adds the routes of patches.
 func (s *Server) ServePatches(mux api.Router, secret *rpc.Signing, pushed *pushedblocks.Store) {
 	s.patches.signing, s.patches.pushed = secret, pushed
 	mux.Handle("POST "+Prefix+"/plans", s.route((*call).plans))
 	mux.Handle("GET "+Prefix+"/patch/1/{file}", s.route((*call).patch))
-	mux.Handle("GET "+Prefix+"/pass/{commit}", s.route((*call).passForCommit))
-	mux.Handle("GET "+Prefix+"/small/{commit}", s.route((*call).smallFile))
 }
 
 // namedFile is a file that the caller has named and may read.

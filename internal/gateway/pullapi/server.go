@@ -48,6 +48,8 @@ func New(auth *api.Auth, c *cache.Cache, reader *fileread.Reader, finder *dedup.
 // Register adds the API to a gateway's public routes.
 func (s *Server) Register(mux api.Router) {
 	mux.Handle("GET "+Prefix+"/recipes", s.route((*call).recipes))
+	mux.Handle("GET "+Prefix+"/pass/{commit}", s.route((*call).passForCommit))
+	mux.Handle("GET "+Prefix+"/small/{commit}", s.route((*call).smallFile))
 	mux.Handle("GET "+Prefix+"/frames/{file}/{bundle}", s.route((*call).frames))
 	mux.Handle("GET "+Prefix+"/marks/{file}/{bundle}", s.route((*call).fingerprints))
 	mux.Handle("GET "+Prefix+"/had/{commit}", s.route((*call).had))
