@@ -23,5 +23,5 @@ A server with no record starts from what earlier releases wrote, so an upgrade f
 **Cost.** A server whose follower has stopped for good keeps its snapshots until a disk is full. One whose failed reload did take effect, and that has closed the files, can lose them then.
 A quick rollback syncs two more small files. Followers of an earlier release do not read the new records.
 
-**Tests.** Those in `folder/inuse_test.go` and `folder/trim_test.go`, and `TestAFollowerKeepsItsPreparationThroughARestartAndNothingOfAWithdrawnPull` in `test/e2e`.
+**Tests.** Those in `folder/inuse_test.go`, `folder/trim_test.go` and `test/e2e/inuse_test.go`.
 `TestSnapshotsThatMayBeInUseOutlastFailedReloadsARollbackAndAFullDisk` has the same expectations, but its full disk is now one that is short of the last resort.

@@ -53,3 +53,25 @@ func TestAFollowerKeepsItsPreparationThroughARestartAndNothingOfAWithdrawnPull(t
 	releaseProd(t, c, "--back")
 	servers[0].await("its drafts to go", func() bool { return !hasDrafts() })
 }
+
+func TestReleasesThatFailedToLoadMakeRoomForTheOneThatMendsThem(t *testing.T) {
+	if !inOwnMounts(t) {
+		return
+	}
+	c := cluster.New(t, cluster.Options{})
+	p := newPuller(t, c, cluster.Current)
+	p.Home = smallDisk(t) // It has room for three versions.
+	version := func(i byte, verdict string) contents {
+		files := contents{"a.bin": noise(i, 7*mib), "verdict": []byte(verdict)}
+		files.publish(t, c, repo)
+		return files
+	}
+	good := version(0, "true")
+	server := p.follow("--no-peers", "--keep=1", "--exec", `sh "$GRANARY_PATH/verdict"`)
+	served := server.next(good).Path
+	for i := range byte(3) {
+		server.next(version(1+i, "false"))
+	}
+	good.areIn(t, served)
+	server.next(version(4, "true"))
+}
