@@ -11,6 +11,7 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/browsing"
 	"granary/internal/catalog/repos/revisions"
+	"granary/internal/format/modelcard"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/modelinfo"
 )
@@ -74,9 +75,6 @@ func (c *call) search() error {
 			return notImplemented("searching by " + name)
 		}
 	}
-	if slices.ContainsFunc(query["filter"], func(tag string) bool { return strings.HasPrefix(tag, "language_creators:") }) {
-		return notImplemented("searching by language_creators")
-	}
 	if err := c.checkExpand(); err != nil {
 		return err
 	}
@@ -92,7 +90,9 @@ func (c *call) search() error {
 		limit /= 10
 	}
 	found, err := c.Auth.Search(c.Request, c.caller, f)
-	if err == nil {
+	if i := slices.IndexFunc(f.Tags, modelcard.IsDerivedTag); err == nil && len(found) == 0 && i >= 0 {
+		return notImplemented(fmt.Sprintf("searching by %.100q in repositories whose cards do not list it under `tags`", f.Tags[i]))
+	} else if err == nil {
 		found, err = c.repoPage(found, c.limit(limit))
 	}
 	if err != nil {
