@@ -77,3 +77,14 @@ func Widened(before, after string, files []string) bool {
 	}
 	return false
 }
+
+// FoldCase makes the ASCII letters of a path or of rules small. Git folds no others when core.ignoreCase is set.
+func FoldCase(text string) string {
+	folded := []byte(text)
+	for i, c := range folded {
+		if 'A' <= c && c <= 'Z' {
+			folded[i] = c - 'A' + 'a'
+		}
+	}
+	return string(folded)
+}

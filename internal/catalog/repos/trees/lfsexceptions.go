@@ -11,7 +11,8 @@ import (
 )
 
 // maxRuleSteps bounds the work of matching paths against rules, so that no .gitattributes can make a commit too large for its
-// budget. A commit gets this much twice: once for its large files, and once for its regular ones.
+// budget. A commit gets this much twice: once for its large files, and once for its regular ones. From version 7
+// it gets as much again for matching those without regard to case.
 const maxRuleSteps = 1 << 27
 
 var errRulesTooSlow = errors.New("the rules take too long")
@@ -69,7 +70,8 @@ func (e *editor) coverExactly(root *pendingFolder, old, given string) (text stri
 	}
 	e.v.Charge(parsePrice * len(text))
 	rules, spend := (*gitrules.Attributes)(nil).Below("", text), e.boundedSpend()
-	for _, path := range append(e.paths(nil, root, "", walk, isRegular), AttributesPath) {
+	regular := append(e.paths(nil, root, "", walk, isRegular), AttributesPath)
+	for _, path := range regular {
 		treatment, err := rules.Of(path, spend)
 		if err != nil {
 			return exceptions.AppendTo(text), covered
@@ -79,8 +81,32 @@ func (e *editor) coverExactly(root *pendingFolder, old, given string) (text stri
 			exceptions.Add(path)
 		}
 	}
+	if e.v.Has(catalog.ExceptionsIgnoreCase) {
+		e.exceptIgnoringCase(exceptions, text, regular)
+	}
 	e.coverage.Excepted = restExcepted || walk
 	return exceptions.AppendTo(text), covered
+}
+
+// maxCaseExceptions is how many exceptions there may be before those that only some systems need are left out. That keeps room for the others.
+const maxCaseExceptions = 1000
+
+// exceptIgnoringCase adds the exceptions that git needs where it ignores case, as on macOS and Windows.
+func (e *editor) exceptIgnoringCase(exceptions gitrules.Exceptions, text string, regular []string) {
+	folded, spend := gitrules.FoldCase(text), e.boundedSpend()
+	e.v.Charge(parsePrice * len(text))
+	rules, hasCapitals := (*gitrules.Attributes)(nil).Below("", folded), folded != text
+	for _, path := range regular {
+		if lower := gitrules.FoldCase(path); hasCapitals || lower != path {
+			treatment, err := rules.Of(lower, spend)
+			if err != nil || len(exceptions) >= maxCaseExceptions {
+				return
+			} else if treatment.IsLFS() {
+				e.chargeEscaping(path)
+				exceptions.Add(path)
+			}
+		}
+	}
 }
 
 func isLarge(kind EntryKind) bool { return kind == Large }

@@ -236,3 +236,21 @@ func TestAFileConflictsWithAFolderOfItsName(t *testing.T) {
 		catalogtest.Do(r.Rig, r.propose(trees.Change{Path: sides[1]}, r.large(sides[0])))
 	}
 }
+
+func TestRegularFilesAreExceptedWhereGitIgnoresCase(t *testing.T) {
+	const own = "*.bin filter=lfs\n*.CSV filter=lfs\n"
+	for version, want := range map[catalog.Version]int{catalog.V6: 0, catalog.ExceptionsIgnoreCase: 2} {
+		rig := catalogtest.NewAt(t, version)
+		r := ruledRepo{rig, rig.NewRepo("admin/m")}
+		r.commit(r.own(own), r.large("large.BIN"))
+		for _, path := range []string{"TABLE.BIN", "rows.csv", "NOTES.TXT"} {
+			r.commit(r.Put(r.id, path, trees.Inline, path))
+		}
+		exceptions := gitrules.Exceptions{}
+		if exceptions.Cut(r.check(own)); len(exceptions) != want {
+			t.Errorf("version %d has the exceptions %v", version, exceptions)
+		}
+		r.commit(r.large("TABLE.BIN"))
+		r.check(own)
+	}
+}
