@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"granary/internal/catalog"
@@ -112,7 +113,7 @@ func (s *Server) Undo(r *http.Request, c api.Caller, in Undo) (string, error) {
 	l := s.lookup(r)
 	found, err := api.Read(l, trash.ListUndoable{User: c.ID, ID: in.ID})
 	if err != nil || in.ID == 0 || len(found.Changes) == 0 {
-		return "", cmp.Or(err, undoing.ErrNotUndoable)
+		return "", cmp.Or(err, ErrNothingToUndo)
 	}
 	cmd := undoing.Undo{User: c.ID, Repo: found.Changes[0].RepoID, ID: in.ID, As: in.As, Force: in.Force}
 	var step undoing.Undone
@@ -126,7 +127,9 @@ func (s *Server) Undo(r *http.Request, c api.Caller, in Undo) (string, error) {
 	if err != nil {
 		api.Abandon(l, trash.AbandonUndo{Repo: cmd.Repo, ID: cmd.ID})
 	}
-	if catalog.CodeOf(err) != catalog.NotFound {
+	if catalog.CodeOf(err) == catalog.Forbidden && s.MovedReleaseTag(r, found.Changes[0]) {
+		return "", api.Errorf(http.StatusForbidden, "%s. To take back a release, use `granary release --back`", api.Explain(err).Message)
+	} else if catalog.CodeOf(err) != catalog.NotFound {
 		return step.Result, err
 	}
 	// Another run of the same undo may have taken its last step.
@@ -135,8 +138,26 @@ func (s *Server) Undo(r *http.Request, c api.Caller, in Undo) (string, error) {
 		return result, failure
 	} else if partly {
 		return "", api.Errorf(http.StatusConflict, "only some of the files came back: the change can no longer be undone, or no longer by you")
+	} else if api.Explain(err).Message == api.Explain(undoing.ErrNotUndoable).Message {
+		return "", ErrNothingToUndo
 	}
 	return "", err
+}
+
+// ErrNothingToUndo answers for a change that is not among those which the caller can undo. The hub forgets a change once
+// it is undone, so it cannot tell which reason holds.
+var ErrNothingToUndo = catalog.Refuse(catalog.NotFound, "there is nothing like that for you to undo. It may have been undone already, "+
+	"which the audit trail shows. Otherwise it is older than --gc-grace, or it takes an admin of the repository. `granary undo list` shows what you can undo")
+
+// MovedReleaseTag reports whether a change moved a tag that is protected for releases. If that cannot be looked up, it answers no.
+func (s *Server) MovedReleaseTag(r *http.Request, change trash.Undoable) bool {
+	if change.Action != "tag.move" {
+		return false
+	}
+	l := s.lookup(r)
+	repo, _ := api.Fresh(l, repos.GetRepo{Type: change.RepoType, Name: change.Repo})
+	all, _ := api.Fresh(l, policies.ListProtections{Repo: change.RepoID, Owner: repo.Owner})
+	return slices.ContainsFunc(all, func(p policies.Protection) bool { return p.Releases && policies.Protections{p}.Covers(change.Ref) })
 }
 
 func (s *Server) protect(r *http.Request, c api.Caller, in Protect) (none struct{}, _ error) {

@@ -5,8 +5,10 @@ import (
 	"encoding/base64"
 	"mime"
 	"net/http"
+	"net/url"
 	"path"
 	"strconv"
+	"strings"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos/revisions"
@@ -144,7 +146,7 @@ func (c *call) fileHeaderFor(e trees.TreeEntry, tokenRoute string) http.Header {
 	h.Set("Content-Type", cmp.Or(reporead.ImageType(e.Name), "application/octet-stream"))
 	h.Set("Content-Security-Policy", "sandbox; default-src 'none'; style-src 'unsafe-inline'")
 	h.Set("X-Content-Type-Options", "nosniff")
-	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": path.Base(e.Name)}))
+	h.Set("Content-Disposition", attachment(path.Base(e.Name)))
 	if e.Kind == trees.Large {
 		h.Set("X-Linked-Etag", h.Get("ETag"))
 		h.Set("X-Linked-Size", strconv.FormatInt(e.Size, 10))
@@ -153,4 +155,14 @@ func (c *call) fileHeaderFor(e trees.TreeEntry, tokenRoute string) http.Header {
 	}
 	c.allowViewing(h)
 	return h
+}
+
+// attachment is the Content-Disposition that saves a file under its name. Browsers decode percent signs in a plain
+// filename, so a name that has one is also given in the encoded form, which they prefer.
+func attachment(name string) string {
+	header := mime.FormatMediaType("attachment", map[string]string{"filename": name})
+	if strings.Contains(name, "%") && strings.HasPrefix(header, "attachment; filename=") {
+		header += "; filename*=utf-8''" + strings.ReplaceAll(url.QueryEscape(name), "+", "%20")
+	}
+	return header
 }

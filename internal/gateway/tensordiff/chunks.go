@@ -144,8 +144,14 @@ func (t *Tensor) judge(oldFile, newFile *chunkList) {
 			continue
 		}
 		proven = proven || samePlace && c.from >= 0 && c.to <= size
-		n := min(c.to, size) - max(c.from, 0)
+		s := span{max(c.from, 0), min(c.to, size)}
+		n := s.to - s.from
 		t.Unmatched += n
+		if last := len(t.unmatched) - 1; last >= 0 && t.unmatched[last].to == s.from {
+			t.unmatched[last].to = s.to
+		} else if !proven {
+			t.unmatched = append(t.unmatched, s)
+		}
 		patch += float64(n) * float64(c.cost)
 		allPatched = allPatched && c.patch != nil
 		leansOnOld = leansOnOld || allPatched && slices.ContainsFunc(c.patch.bases, func(b string) bool { return oldFile.bundles[b] })
@@ -157,9 +163,9 @@ func (t *Tensor) judge(oldFile, newFile *chunkList) {
 		t.Verdict = Undecided
 	default:
 		t.Verdict = Changed
-		if allPatched {
-			t.Patch, t.OtherBase = max(int64(patch), 1), !leansOnOld
-		}
+	}
+	if allPatched {
+		t.Patch, t.OtherBase = max(int64(patch), 1), !leansOnOld
 	}
 }
 

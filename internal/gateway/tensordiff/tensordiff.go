@@ -1,5 +1,5 @@
 // Package tensordiff says which tensors differ between two versions of some safetensors files. It reads their headers, their
-// bundles' chunk tables and the indexes of their patches, and never the weights.
+// bundles' chunk tables and the indexes of their patches. Of the weights it reads only what edges.go says.
 package tensordiff
 
 import (
@@ -29,14 +29,15 @@ type Verdict string
 const (
 	Added     Verdict = "added"
 	Removed   Verdict = "removed"
-	Reshaped  Verdict = "reshaped" // its dtype or its shape
+	Reshaped  Verdict = "reshaped" // its shape, and perhaps its dtype
+	Retyped   Verdict = "retyped"  // only its dtype
 	Changed   Verdict = "changed"
 	Undecided Verdict = "undecided"
 	Unchanged Verdict = "unchanged"
 )
 
 // Verdicts lists all of them, the most notable first.
-var Verdicts = []Verdict{Added, Removed, Reshaped, Changed, Undecided, Unchanged}
+var Verdicts = []Verdict{Added, Removed, Reshaped, Retyped, Changed, Undecided, Unchanged}
 
 // Version is a tensor in one file. It is zero on the side that lacks the tensor.
 type Version struct {
@@ -58,6 +59,8 @@ type Tensor struct {
 	Patch int64
 	// OtherBase says that the patch is against another version than Old.
 	OtherBase bool
+
+	unmatched []span // where the Unmatched bytes lie, if it is Undecided
 }
 
 // Latest is the new version, or the old one if there is no other.
@@ -75,8 +78,8 @@ type Comparer struct {
 // IsWeights reports whether a path has the name of a file that Compare looks into.
 func IsWeights(path string) bool { return strings.HasSuffix(strings.ToLower(path), ".safetensors") }
 
-// Compare lists the tensors of the changed safetensors files, by Verdict and then in the files' order. It also returns the paths
-// that it has compared, which leave out any with a version that is not what its name says.
+// Compare lists the tensors of the changed safetensors files, by Verdict and then in the files' order. It also says of each such
+// file whether it was compared. It is not if one of its versions is malformed, and then no tensor of its set of shards is called added or removed.
 func (c Comparer) Compare(repo reporead.Reader, viewer api.Viewer, changes []trees.Difference) (tensors []Tensor, compared map[string]bool, _ error) {
 	c.viewer = viewer
 	changes = slices.DeleteFunc(slices.Clone(changes), func(d trees.Difference) bool { return !IsWeights(d.Path) })
@@ -99,13 +102,18 @@ func (c Comparer) Compare(repo reporead.Reader, viewer api.Viewer, changes []tre
 	}
 	var before, after []Version
 	compared = map[string]bool{}
+	incomplete := map[string]bool{}
 	for i, d := range changes {
 		compared[d.Path] = valid[i]
 		if valid[i] {
 			before, after = append(before, listed[i][0]...), append(after, listed[i][1]...)
+		} else {
+			incomplete[shardSet(d.Path)] = true
 		}
 	}
-	tensors = pair(before, after)
+	tensors = slices.DeleteFunc(pair(before, after), func(t Tensor) bool {
+		return (t.Old.file == nil || t.New.file == nil) && incomplete[shardSet(t.Latest().Path)]
+	})
 	if err := c.judge(repo, tensors); err != nil {
 		return nil, nil, err
 	}
@@ -193,6 +201,8 @@ func (c Comparer) judge(repo reporead.Reader, tensors []Tensor) error {
 			t.Verdict = Added
 		case t.New.file == nil:
 			t.Verdict = Removed
+		case t.Old.Dtype != t.New.Dtype && t.Old.Shape == t.New.Shape:
+			t.Verdict = Retyped
 		case t.Old.Identity != t.New.Identity || t.Old.Size() != t.New.Size():
 			t.Verdict = Reshaped
 		default:
@@ -210,6 +220,12 @@ func (c Comparer) judge(repo reporead.Reader, tensors []Tensor) error {
 			return err
 		}
 		t.judge(&old, &now)
+	}
+	readEdges(repo, tensors)
+	for _, t := range versions {
+		if t.Verdict != Changed {
+			t.Patch, t.OtherBase = 0, false
+		}
 	}
 	return nil
 }

@@ -93,13 +93,16 @@ const tokensPage = "/settings/tokens"
 // shows it once. Were that page the answer to the form, reloading it would make another.
 const newTokenCookie = "granary_new_token"
 
-func (p *webPage) tokens() error { return p.showTokens(http.StatusOK, fields{}) }
+func (p *webPage) tokens() error { return p.showTokens(http.StatusOK, p.typedToken()) }
+
+// typedToken is the form for a new token as it was filled in.
+func (p *webPage) typedToken() fields {
+	typed := p.Request.FormValue
+	return fields{"Name": typed("name"), "Access": typed("access"), "Scope": typed("scope"), "Days": typed("days")}
+}
 
 // refuseToken shows the form for a new token again, as it was filled in.
-func (p *webPage) refuseToken(err error) error {
-	typed := p.Request.PostFormValue
-	return p.refuse(err, p.showTokens, fields{"Name": typed("name"), "Access": typed("access"), "Scope": typed("scope"), "Days": typed("days")})
-}
+func (p *webPage) refuseToken(err error) error { return p.refuse(err, p.showTokens, p.typedToken()) }
 
 func (p *webPage) showTokens(status int, data fields) error {
 	list, err := p.operators.ListTokens(p.Request, p.Caller, p.Caller.Name)

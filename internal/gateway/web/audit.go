@@ -27,8 +27,8 @@ func (p *webPage) audit() error {
 // readTrail adds the entries that the page's filter asks for, and those changes among them that can still be undone.
 func (p *webPage) readTrail(data fields) error {
 	query := p.Request.URL.Query()
-	filter := admin.AuditFilter{User: query.Get("user")}
-	filter.Type, filter.Repo = repos.SplitPath(query.Get("repo"))
+	filter := admin.AuditFilter{User: strings.TrimSpace(query.Get("user"))}
+	filter.Type, filter.Repo = repos.SplitPath(strings.TrimSpace(query.Get("repo")))
 	var badSince, badUntil error
 	if day := query.Get("since"); day != "" {
 		filter.Since, badSince = time.Parse(time.DateOnly, day)

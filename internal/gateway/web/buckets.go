@@ -37,13 +37,15 @@ func (p *webPage) bucket() (err error) {
 	if err != nil {
 		return err
 	}
-	folder, err := api.Fresh(p.Lookup, buckets.List{Repo: p.Repo.ID, Prefix: strings.TrimPrefix(p.path+"/", "/"), From: p.Request.FormValue("after"), Limit: folderPage})
+	after := p.Request.FormValue("after")
+	folder, err := api.Fresh(p.Lookup, buckets.List{Repo: p.Repo.ID, Prefix: strings.TrimPrefix(p.path+"/", "/"), From: after, Limit: folderPage})
+	isFolder := len(folder.Entries) > 0 || after != ""
 	switch {
 	case err != nil:
 		return err
-	case len(file.Entries) > 0 && (len(folder.Entries) == 0 || !strings.Contains(p.Request.Pattern, "/tree/")):
+	case len(file.Entries) > 0 && (!isFolder || !strings.Contains(p.Request.Pattern, "/tree/")):
 		return p.bucketFile(file.Entries[0])
-	case len(folder.Entries) == 0 && p.path != "":
+	case !isFolder && p.path != "":
 		return catalog.Refuse(trees.EntryNotFound, "This bucket has nothing named %.1024q.", p.path)
 	}
 	only := func(folders bool) []buckets.Entry {

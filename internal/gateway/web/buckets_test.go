@@ -35,6 +35,9 @@ func TestABucketsPagesLeadToItsFiles(t *testing.T) {
 		b.says(b.visit(200, "ann", page, ""), want)
 	}
 	b.visit(404, "ann", "/buckets/ann/runs/tree/log", "")
+	for _, list := range []string{"/buckets/ann/runs", "/buckets/ann/runs/tree/logs", "/ann/model/tree/main"} {
+		b.says(b.visit(200, "ann", list+"?after=zzz", ""), "There are no more files")
+	}
 	b.visit(404, "bob", file, "")
 	b.omits(b.visit(200, "bob", "/buckets", ""), "ann/runs")
 	b.says(b.visit(401, "", "/buckets/ann/runs/resolve/logs", "", "Accept", "text/html,application/xhtml+xml"), "/buckets/ann/runs/blob/logs?download=1")

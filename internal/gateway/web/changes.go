@@ -55,8 +55,12 @@ func (p *webPage) changes(data fields, changes []trees.Difference) error {
 	var places []*fileChange
 	for i := range shown {
 		shown[i].Difference = changes[i]
-		if byTensor[changes[i].Path] {
+		if valid, isWeights := byTensor[changes[i].Path]; valid {
 			continue
+		} else if isWeights {
+			shown[i].Note = "A version of this file is not valid safetensors, and may be cut short. Its tensors are not compared."
+		} else if tensordiff.IsWeights(changes[i].Path) {
+			shown[i].Note = "Its tensors are not compared."
 		} else if changes[i].Old.Kind != trees.Large && changes[i].New.Kind != trees.Large {
 			regular, places = append(regular, changes[i]), append(places, &shown[i])
 		} else if max(changes[i].Old.Size, changes[i].New.Size) > filediff.MaxComparedFile {
@@ -85,7 +89,7 @@ func (p *webPage) changes(data fields, changes []trees.Difference) error {
 	return err
 }
 
-// tensorChanges adds to data what the template "tensors" shows, and returns the paths that this covers. The rest of the page
+// tensorChanges adds to data what the template "tensors" shows, and says of each file of weights whether that covers it. The rest of the page
 // does not depend on the weights being there, or on the hosts.
 func (p *webPage) tensorChanges(data fields, changes []trees.Difference) (compared map[string]bool, _ error) {
 	if !slices.ContainsFunc(changes, func(d trees.Difference) bool { return tensordiff.IsWeights(d.Path) }) {
@@ -103,7 +107,7 @@ func (p *webPage) tensorChanges(data fields, changes []trees.Difference) (compar
 	case err != nil && ctx.Err() != nil:
 		data["NoTensors"] = "Their lists took too long to read. What was read is cached, so load this page again."
 	case err != nil:
-		data["NoTensors"] = api.Explain(err).Message
+		data["NoTensors"] = p.explain(err).Message
 	}
 	var counts []string
 	listed := 0

@@ -67,10 +67,10 @@ func TestTensorsAreFollowedAcrossShardsBetweenAnyTwoRevisions(t *testing.T) {
 	for _, row := range tensorRow.FindAllStringSubmatch(page.Body.String(), -1) {
 		rows = append(rows, row[1]+" "+row[2])
 	}
-	if got := strings.Join(rows, ", "); got != "&lt;b&gt; added, dropped removed, cast reshaped, trained changed" {
+	if got := strings.Join(rows, ", "); got != "&lt;b&gt; added, dropped removed, cast retyped, trained changed" {
 		t.Errorf("the page lists %s", got)
 	}
-	for _, text := range []string{"1 added, 1 removed, 1 reshaped, 1 changed, 2 unchanged", "are not compared", "notes.txt"} {
+	for _, text := range []string{"1 added, 1 removed, 1 retyped, 1 changed, 2 unchanged", "are not compared", "notes.txt"} {
 		b.says(page, text)
 	}
 	b.says(b.visit(200, "ann", "/ann/model/compare?base=main&head=main", ""), "the same files")

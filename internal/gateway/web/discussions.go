@@ -83,12 +83,21 @@ func (p *webPage) mayWrite() error {
 	return err
 }
 
-// maxCommentForm has room for the longest comment, even if it is all line ends, which a form sends as six bytes each.
-const maxCommentForm = 256 << 10
+// maxCommentForm is far above the longest comment, so that one which is too long can be shown again to be shortened.
+const maxCommentForm = 2 << 20
+
+// useCommentMemory reserves the memory for reading a discussion's form, and for showing its text again.
+func (p *webPage) useCommentMemory() error {
+	size := p.Request.ContentLength
+	if size < 0 || size > maxCommentForm {
+		size = maxCommentForm
+	}
+	return memory.Use(p.Request.Context(), 8*size)
+}
 
 // discuss answers the form under a discussion. A refusal shows the discussion again, and keeps what was typed.
 func (p *webPage) discuss() error {
-	if err := cmp.Or(p.Caller.MayChange(), memory.Use(p.Request.Context(), 8*maxCommentForm)); err != nil {
+	if err := cmp.Or(p.Caller.MayChange(), p.useCommentMemory()); err != nil {
 		return err
 	}
 	if err := p.Request.ParseForm(); err != nil {
@@ -121,7 +130,7 @@ func (p *webPage) discuss() error {
 
 // unsentComment returns the comment of a form that has failed, so that another page than its own can show it.
 func (p *webPage) unsentComment() string {
-	if p.Request.Method != http.MethodPost || p.num() == 0 || memory.Use(p.Request.Context(), 8*maxCommentForm) != nil {
+	if p.Request.Method != http.MethodPost || p.num() == 0 || p.useCommentMemory() != nil {
 		return ""
 	}
 	return p.Request.PostFormValue("comment")
@@ -130,6 +139,9 @@ func (p *webPage) unsentComment() string {
 // act does what the form's button asks for. seen is how many events the page showed, by which the catalog recognises a
 // form that is sent twice or is out of date.
 func (p *webPage) act(action, comment string, seen int) (err error) {
+	if err := threads.CheckComment(comment); err != nil {
+		return err
+	}
 	if p.Request, err = p.auth.BeginChange(p.Request, p.Repo, p.askedName()); err != nil {
 		return err
 	}

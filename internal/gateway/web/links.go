@@ -19,8 +19,12 @@ func (p *webPage) redirect(to string) error {
 
 // Return is the page to come back to after signing in. For a download it is the file's page, which then starts the
 // download. Going straight to the download would leave the browser showing the sign-in form.
+// For a form that its page fills in from the query, it is that page with what was typed.
 func (p *webPage) Return() string {
 	switch r := p.Request; {
+	case r.Pattern == "POST "+tokensPage || r.Pattern == "POST "+undoPage:
+		_ = r.ParseForm() // a form that cannot be read comes back empty
+		return (&url.URL{Path: r.URL.Path, RawQuery: r.PostForm.Encode()}).String()
 	case r.Method != http.MethodGet:
 		return "/"
 	case strings.Contains(r.Pattern, "/resolve/"):

@@ -74,7 +74,8 @@ func describeStorage(bundles []leaderapi.BundleInfo) (lines []storageLine, reada
 		}
 	}
 	if patched > 0 {
-		lines = append(lines, storageLine{"patched", "", fmt.Sprintf("%d of %d bundles, stored as their differences from another version, in %.1f%% of their size",
+		lines = append(lines, storageLine{"patched", "", fmt.Sprintf("%d of %d bundles, stored as their differences from another version, in %.1f%% of their size. "+
+			"That includes any other files in those bundles",
 			patched, len(bundles), 100*float64(stored)/float64(whole))})
 	}
 	return lines, counts[lost]+counts[unreadable] == 0

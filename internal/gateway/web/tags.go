@@ -19,6 +19,9 @@ var shownElements = strings.Fields(`a abbr acronym area article aside b bdi bdo 
 // swallowingElements take all that follows them, up to their end tag, out of the page or out of the markup.
 var swallowingElements = strings.Fields("frame frameset iframe noembed noframes noscript object plaintext script style textarea title xmp")
 
+// stylingElements only style their text. People often leave one open, or end it with a second opening tag.
+var stylingElements = []atom.Atom{atom.Big, atom.Center, atom.Font, atom.Nobr}
+
 // cannotBeMarkup reports whether an opening tag is a word whatever else holds: it would swallow the rest of the text, or it is
 // a link or an image with words in place of an address, such as <a person>.
 func cannotBeMarkup(name []byte, hasWords, closed bool) bool {
@@ -30,8 +33,8 @@ func cannotBeMarkup(name []byte, hasWords, closed bool) bool {
 
 // isWord reports whether a tag is to be shown as it was typed. People write words such as <unk> in angle brackets, which the
 // cleaner would drop, and for some all that follows. In a file, a tag that HTML knows is taken to be markup for another site,
-// unless it stands alone, with no end tag and no attribute that has a value. So is any tag in a drawing or a formula,
-// which have names of their own.
+// unless it stands alone, with no end tag of its own and no attribute that has a value. So is any tag in a drawing or a
+// formula, which have names of their own.
 func (d document) isWord(name []byte, inDrawing, alone bool) bool {
 	if string(name) == "input" {
 		return alone
@@ -87,7 +90,7 @@ func (d document) spellOutTags(in []byte) io.Reader {
 		_, unpaired := slices.BinarySearch(open[element], offset)
 		closed := hasEnd[element] && (hasValue || !unpaired)
 		offset += len(raw)
-		alone := kind == html.StartTagToken && !hasValue && !hasEnd[element]
+		alone := kind == html.StartTagToken && !hasValue && (!hasEnd[element] || unpaired && !slices.Contains(stylingElements, element))
 		if opens && cannotBeMarkup(name, hasAttributes && !hasValue, closed) || name != nil && d.isWord(name, drawings > 0, alone) {
 			raw = html.EscapeString(raw)
 			tokens.NextIsNotRawText()

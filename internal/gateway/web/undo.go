@@ -13,7 +13,6 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/trash"
-	"granary/internal/catalog/repos/undoing"
 	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/refname"
@@ -21,10 +20,14 @@ import (
 	"granary/internal/gateway/api"
 )
 
+const undoPage = "/settings/undo/{id}"
+
 // offer is a change that the caller can undo.
 type offer struct {
 	trash.Undoable
 	Until time.Time // zero if the leader has not said how long the grace is
+	// OnlyReleases says that it moved a tag which is protected for releases, and which no undo may move back.
+	OnlyReleases bool
 }
 
 // offers adds their deadlines to some changes.
@@ -36,7 +39,7 @@ func (p *webPage) offers(changes ...trash.Undoable) (out []offer) {
 	defer cancel()
 	grace, err := remote.Call(ctx, p.Cluster, leaderapi.GraceMethod, struct{}{})
 	for i, change := range changes {
-		out = append(out, offer{Undoable: change})
+		out = append(out, offer{Undoable: change, OnlyReleases: p.operators.MovedReleaseTag(p.Request, change)})
 		if err == nil {
 			out[i].Until = change.Time.Add(grace)
 		}
@@ -90,7 +93,7 @@ func (p *webPage) askedChange() (none offer, _ error) {
 	id, _ := strconv.ParseUint(p.Request.PathValue("id"), 10, 64)
 	found, _, err := p.undoable(trash.ListUndoable{ID: id}, func(u trash.Undoable) bool { return u.ID == id })
 	if err != nil || len(found) == 0 {
-		return none, cmp.Or(err, undoing.ErrNotUndoable)
+		return none, cmp.Or(err, admin.ErrNothingToUndo)
 	}
 	return found[0], nil
 }
@@ -100,7 +103,7 @@ func (p *webPage) undoForm() error {
 	if err != nil {
 		return err
 	}
-	return p.show("undo", "Undo", fields{"Change": change})
+	return p.show("undo", "Undo", fields{"Change": change, "As": p.Request.FormValue("as"), "Force": p.Request.FormValue("force") != ""})
 }
 
 // undo goes on to the pull request that it has restored, or else to the audit trail, which says what it did.

@@ -16,6 +16,7 @@ import (
 	"strings"
 	"sync"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/revisions"
@@ -87,8 +88,8 @@ func New(cfg Config) http.Handler {
 		"POST /settings/tokens":        guarded(api.Caller.MayChange, (*webPage).createToken),
 		"POST /settings/tokens/revoke": guarded(api.Caller.MayChange, (*webPage).revokeToken),
 		"GET /settings/audit":          guarded(api.Caller.SignedIn, (*webPage).audit),
-		"GET /settings/undo/{id}":      guarded(api.Caller.SignedIn, (*webPage).undoForm),
-		"POST /settings/undo/{id}":     guarded(api.Caller.MayChange, (*webPage).undo),
+		"GET " + undoPage:              guarded(api.Caller.SignedIn, (*webPage).undoForm),
+		"POST " + undoPage:             guarded(api.Caller.MayChange, (*webPage).undo),
 		"GET " + deviceResultPage:      guarded(api.Caller.SignedIn, (*webPage).deviceResult),
 	} {
 		fixed.Handle(pattern, s.route(show))
@@ -177,9 +178,25 @@ func guarded(may api.Guard, show func(*webPage) error) func(*webPage) error {
 	}
 }
 
+// explain words an error for a page. The text of one that was not written for users may name hosts and their addresses,
+// so it goes to the log, and only operators see it.
+func (p *webPage) explain(err error) *api.Error {
+	e := api.Explain(err)
+	_, forUsers := errors.AsType[*api.Error](err)
+	switch {
+	case errors.Is(err, remote.ErrUnavailable):
+		return api.Errorf(e.Status, "The control nodes are not answering. `granary status` says why.")
+	case forUsers || catalog.CodeOf(err) != "" || e.Status < http.StatusInternalServerError || p.Caller.Operator:
+		return e
+	case p.Request.Context().Err() == nil:
+		slog.Warn("a page failed", "request", api.RequestID(p.w), "err", api.Redact(err.Error()))
+	}
+	return api.Errorf(e.Status, "The hub could not finish the request. Try again, or ask an operator to run `granary status`.")
+}
+
 // fail answers with the page for an error, which is the form for signing in if that would help.
 func (p *webPage) fail(err error) {
-	e := api.Explain(err)
+	e := p.explain(err)
 	if e.Status < http.StatusInternalServerError {
 		p.w.Header().Del("Refresh") // asking again would not help
 	}
@@ -187,9 +204,6 @@ func (p *webPage) fail(err error) {
 		p.Repo = repos.Repo{}
 		p.write(e.Status, "login", "Sign in", fields{"Next": p.Return(), "Unsent": p.unsentComment()})
 		return
-	}
-	if errors.Is(err, remote.ErrUnavailable) {
-		e = api.Errorf(e.Status, "The control nodes are not answering. `granary status` says why.")
 	}
 	p.write(e.Status, "error", http.StatusText(e.Status), fields{"Message": e.Message, "Request": api.RequestID(p.w), "Unsent": p.unsentComment(),
 		"Undoable": p.deletions(err)})
@@ -200,7 +214,7 @@ func (p *webPage) refuse(err error, show func(status int, data fields) error, ty
 	if err == nil {
 		return nil
 	}
-	e := api.Explain(err)
+	e := p.explain(err)
 	typed["Problem"] = e.Message
 	if e.Status == http.StatusUnauthorized || show(e.Status, typed) != nil {
 		return err

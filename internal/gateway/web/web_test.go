@@ -21,6 +21,7 @@ import (
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/hub"
 	"granary/internal/gateway/ingest/ingesttest"
+	"granary/internal/gateway/reporead"
 	"granary/internal/gateway/tensordiff"
 	"granary/internal/shardio"
 )
@@ -35,10 +36,12 @@ const searchMemory = 15 << 20
 
 func newBrowser(t *testing.T) browser { return browse(ingesttest.New(t)) }
 
-func browse(r *ingesttest.Rig) browser {
+func browse(r *ingesttest.Rig) browser { return browseWith(r, r.Reader) }
+
+func browseWith(r *ingesttest.Rig, source reporead.Source) browser {
 	auth := &api.Auth{Cluster: r.Cluster}
 	hubAPI := hub.New(hub.Config{Auth: auth, Files: r.Store, Reader: r.Reader})
-	hubAPI.Fallback = New(Config{Auth: auth, Files: r.Store, Reader: r.Reader, Operators: admin.New(auth), SearchMemory: searchMemory,
+	hubAPI.Fallback = New(Config{Auth: auth, Files: r.Store, Reader: source, Operators: admin.New(auth), SearchMemory: searchMemory,
 		Tensors: tensordiff.Comparer{Files: r.Reader, Index: bundleread.New(r.Cluster, shardio.New(r.Cluster)).Index}})
 	return browser{r, hubAPI}
 }
@@ -162,6 +165,7 @@ func TestCardsAreCleanedAndLinked(t *testing.T) {
 		"a<style>p{}</style> <style> **b**":        "<p>a &lt;style&gt; <strong>b</strong></p>",
 		"<center>a<center> <center>b</center>":     "a b",
 		"a <big><big>b</big></big> <big/>c":        "<p>a b c</p>",
+		"a <video> b <video src=c></video>":        "<p>a &lt;video&gt; b </p>",
 		"a<STYLE>p{}</Style>b<font size=2>c":       "<p>abc</p>",
 	} {
 		if got := string(card.render(source)); !strings.Contains(got, want) {

@@ -109,10 +109,18 @@ func CheckTitle(title string) error {
 	return nil
 }
 
+// CheckComment refuses a comment that is too long.
+func CheckComment(text string) error {
+	if len(text) > MaxComment {
+		return catalog.Refuse(catalog.Invalid, "a comment can have at most %d bytes", MaxComment)
+	}
+	return nil
+}
+
 // AddEvent appends an event to a discussion, stores the discussion, and returns the event with its number and time.
 func AddEvent(tx *catalog.Tx, repo catalog.RepoID, d *Discussion, e Event) (Event, error) {
-	if len(e.Text) > MaxComment {
-		return e, catalog.Refuse(catalog.Invalid, "a comment can have at most %d bytes", MaxComment)
+	if err := CheckComment(e.Text); err != nil {
+		return e, err
 	}
 	if e.Type == Commented {
 		if err := growThread(tx, d, len(e.Text)); err != nil {
