@@ -4,7 +4,7 @@ An independent tester, which is a model, found these in Chromium. Each fix was l
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| Tensors of several MB were undecided after resharding, or a change to their last rows | The chunks at a tensor's ends also hold its neighbours | Those chunks are read, for undecided tensors of 100 kB or more |
+| Tensors of several MB were undecided after resharding, or a change to their last rows | The chunks at a tensor's ends also hold its neighbours | Those chunks are read, for undecided tensors of 100 kB or more. The browser test's frozen tensor of 8 MB is therefore expected as unchanged, and no longer as undecided |
 | A tensor with another dtype was "reshaped" | One verdict stood for both | It is "retyped". The older test that expected "reshaped" now expects that, and a new one covers shapes |
 | A shard that was cut short was called too large, and its tensors removed | A malformed file was passed over in silence | The page says that it is malformed, and calls no tensor of its set added or removed |
 | With 21 hosts down, any user saw a host's name and address | Pages showed the text of any error | An error that was not written for users goes to the log, and only operators see it |

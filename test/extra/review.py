@@ -48,7 +48,7 @@ with sync_playwright() as playwright:
     page.get_by_label("Access token").fill(os.environ["HF_TOKEN"])
     press("Sign in")
     follow("Step 2")
-    see("commit", "1 added, 1 removed, 2 changed, 1 undecided")
+    see("commit", "1 added, 1 removed, 2 changed, 1 unchanged")
     expect(main).not_to_contain_text("not compared")
     expect(row("new_head")).to_contain_text("added")
     expect(row("old_head")).to_contain_text("removed")

@@ -247,7 +247,8 @@ func TestRegularFilesAreExceptedWhereGitIgnoresCase(t *testing.T) {
 			r.commit(r.Put(r.id, path, trees.Inline, path))
 		}
 		exceptions := gitrules.Exceptions{}
-		if exceptions.Cut(r.check(own)); len(exceptions) != want {
+		exceptions.Cut(r.check(own))
+		if len(exceptions) != want {
 			t.Errorf("version %d has the exceptions %v", version, exceptions)
 		}
 		r.commit(r.large("TABLE.BIN"))
