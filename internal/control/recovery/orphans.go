@@ -18,6 +18,7 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -144,7 +145,8 @@ func (o *Orphans) Search(inventory Inventory, role storage.Role) error {
 	o.mu.Lock()
 	for _, node := range fresh {
 		n := o.on(node.ID)
-		n.compared, n.starts, n.round = err == nil && found.Failed[node.ID] == nil, node.Starts, done.Gap
+		failure := found.Failed[node.ID]
+		n.compared, n.starts, n.round = err == nil && (failure == nil || errors.Is(failure, verify.ErrUnswept)), node.Starts, done.Gap
 	}
 	o.mu.Unlock()
 	if err == nil && len(done.IDs) > 0 {

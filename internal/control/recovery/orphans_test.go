@@ -2,6 +2,9 @@ package recovery_test
 
 import (
 	"bytes"
+	"net/http"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"granary/internal/catalog"
@@ -60,4 +63,31 @@ func TestOnlyGoodOrphansAreAdoptedAndNoneIsDeleted(t *testing.T) {
 	expect(true, false, false)
 	must.Do(r.Marker.RecordFindings(r.Ctx, leaderapi.Result{Bad: old[2:]}, nil))
 	expect(true, false, true)
+}
+
+// A drain waits for its host to be searched, and a host whose disk is read-only is the very one to drain.
+func TestAHostIsSearchedThoughItsStraysCannotBeDeleted(t *testing.T) {
+	r := upkeeptest.NewRig(t, 1, 1)
+	const host = 4
+	gen := must.Get(remote.Do(r.Ctx, r.Cluster, storage.OpenUpload{Hash: xet.Hash{1}})).Gen
+	must.Get(remote.Do(r.Ctx, r.Cluster, storage.RecordPieces{Outcomes: []storage.Outcome{{Attempt: gen, Gen: gen}}}))
+	r.Put(storage.Location{Node: host, Gen: gen, Attempt: gen}, 100)
+	must.Get(remote.Do(r.Ctx, r.Cluster, storage.LeaveGap{Era: 1}))
+	var refusals atomic.Int64
+	r.Intercept(t, host, func(w http.ResponseWriter, req *http.Request) bool {
+		deletes := strings.Contains(req.URL.Path, "delete")
+		if deletes {
+			refusals.Add(1)
+			w.WriteHeader(http.StatusInternalServerError)
+		}
+		return deletes
+	})
+	for range 2 { // the second call records what the first has found
+		must.Do(r.Orphans.Search(r.Inventory, storage.Host))
+	}
+	r.Control.View(func(v *catalog.View) {
+		if !storage.IsSearched(v, host) || refusals.Load() == 0 {
+			t.Errorf("searched is %v, after %d refused deletions", storage.IsSearched(v, host), refusals.Load())
+		}
+	})
 }

@@ -3,6 +3,7 @@ package verify
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"sync"
 	"time"
@@ -29,6 +30,9 @@ const (
 	// mostStragglers is how many nodes Take may give up on for being slow. Without them a bundle still has twice the shards it needs.
 	mostStragglers = storage.Shards - 2*storage.ShardsNeeded
 )
+
+// ErrUnswept is the failure of an inventory that has compared the whole node, and noted its orphans, but could not delete its strays.
+var ErrUnswept = errors.New("its strays cannot be deleted")
 
 // Health is what inventories need to know of the nodes, and what they tell of them.
 // It is implemented by health.Monitor.
@@ -198,7 +202,7 @@ func (x *Inventory) takeOne(ctx context.Context, n storage.Node, windows iter.Se
 		}
 	}
 	if unswept != nil {
-		return all, unswept
+		return all, fmt.Errorf("%w: %w", ErrUnswept, unswept)
 	}
 	if isReturningHost(n) && all.Spared > 0 {
 		if err := x.health.Refresh(); err != nil {

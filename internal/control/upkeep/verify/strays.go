@@ -108,6 +108,8 @@ type straySweep struct {
 	doubts []disks.Sighting // condemned pieces that could help to rebuild their generations
 	// onlyLooks makes the sweep delete nothing, and spare what it would otherwise delete or ask about.
 	onlyLooks bool
+	// unswept takes the first failure to delete. The sweep then deletes no more, but still notes the orphans.
+	unswept *error
 
 	deleted, spared int
 	unclaimed       int // see Findings
@@ -146,11 +148,12 @@ func (s *straySweep) add(ctx context.Context, unlisted []piece.Info) error {
 	}); err != nil {
 		return err
 	}
-	return s.delete(ctx, useless)
+	s.delete(ctx, useless)
+	return nil
 }
 
 // finish deletes each doubtful piece whose bundle is shown to do without it. Any that it has no time for are spared.
-func (s *straySweep) finish(ctx context.Context) error {
+func (s *straySweep) finish(ctx context.Context) {
 	asking, cancel := context.WithTimeout(ctx, disks.CallTime)
 	defer cancel()
 	witnesses, needless := s.disks.Witnesses(), make([]bool, len(s.doubts))
@@ -173,11 +176,12 @@ func (s *straySweep) finish(ctx context.Context) error {
 			s.spared++
 		}
 	}
-	return s.delete(ctx, pieces)
+	s.delete(ctx, pieces)
 }
 
-func (s *straySweep) delete(ctx context.Context, pieces []storage.Location) error {
-	deleted, err := s.disks.DeleteCondemned(ctx, s.node, pieces)
-	s.deleted += deleted
-	return err
+func (s *straySweep) delete(ctx context.Context, pieces []storage.Location) {
+	if *s.unswept == nil {
+		deleted, err := s.disks.DeleteCondemned(ctx, s.node, pieces)
+		s.deleted, *s.unswept = s.deleted+deleted, err
+	}
 }

@@ -46,12 +46,12 @@ func (x *Inventory) stagedWindows() (func(context.Context, storage.Node) iter.Se
 	}, err
 }
 
-// compare lists one window of a node: it marks what the node lacks, and deletes its strays. A failure over the strays
-// goes into unswept, and once that is set they are left alone. So are those of a host that does not count yet.
+// compare lists one window of a node: it marks what the node lacks, and deletes its strays. A failure to delete
+// goes into unswept, and once that is set no more are deleted. Nor are those of a host that does not count yet.
 func (x *Inventory) compare(ctx context.Context, n storage.Node, w window, unswept *error) (found Findings, err error) {
 	want := w.pieces
 	var absent, back []storage.Location
-	strays := &straySweep{Strays: x.strays, node: n, onlyLooks: isReturningHost(n)}
+	strays := &straySweep{Strays: x.strays, node: n, onlyLooks: isReturningHost(n), unswept: unswept}
 	defer func() { found.Strays, found.Spared, found.Unclaimed = strays.deleted, strays.spared, strays.unclaimed }()
 	listing, cancel := context.WithTimeout(ctx, disks.ListTime)
 	defer cancel()
@@ -71,8 +71,8 @@ func (x *Inventory) compare(ctx context.Context, n storage.Node, w window, unswe
 			return found, err
 		}
 		found.OfLostCommands += ofLostCommands
-		if *unswept == nil {
-			*unswept = strays.add(listing, d.Extra)
+		if err := strays.add(listing, d.Extra); err != nil {
+			return found, err
 		}
 	}
 	if err := x.welcomeBack(ctx, n, back); err != nil {
@@ -82,7 +82,7 @@ func (x *Inventory) compare(ctx context.Context, n storage.Node, w window, unswe
 		return found, err
 	}
 	if *unswept == nil {
-		*unswept = strays.finish(ctx)
+		strays.finish(ctx)
 	}
 	return found, nil
 }
