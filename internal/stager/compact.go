@@ -35,7 +35,7 @@ func (s *Stager) compact(ctx context.Context, job leaderapi.Job, running *runnin
 
 	fresh := storage.Generation{Ref: swap.Ref, Key: swap.Key}
 	if err == nil {
-		err = s.confirm(writing, fresh, &wrote, result)
+		err = s.confirm(writing, job.Generation, fresh, &wrote, result)
 	}
 	swap.Receipts = wrote.Receipts
 	shards, unused := shardio.Locations(s.withShards(fresh, wrote.Receipts)), wrote.Strays
@@ -91,10 +91,10 @@ func (s *Stager) withShards(g storage.Generation, receipts []storage.Receipt) st
 	return g
 }
 
-// confirm reads back the shards that were written for a new generation. If some hosts do not give theirs, it places those
+// confirm reads back the shards that were written for g, which is to replace old. If some hosts do not give theirs, it places those
 // once more, on other hosts, and updates wrote. One stager's word is not enough to blame such a host, so it would otherwise
-// fail every compaction that chose it.
-func (s *Stager) confirm(ctx context.Context, g storage.Generation, wrote *shardio.Placement, result *leaderapi.Result) error {
+// fail every compaction that chose it. A shard that still cannot be read passes only if its host refuses that of old too.
+func (s *Stager) confirm(ctx context.Context, old, g storage.Generation, wrote *shardio.Placement, result *leaderapi.Result) error {
 	g = s.withShards(g, wrote.Receipts)
 	silent, failure := s.readBackWhole(ctx, g, result)
 	if len(silent) == 0 {
@@ -107,11 +107,31 @@ func (s *Stager) confirm(ctx context.Context, g storage.Generation, wrote *shard
 		wrote.Strays = append(wrote.Strays, shardio.Location(g, int(r.Index)))
 	}
 	wrote.Add(again)
-	if err != nil {
-		return errors.Join(failure, err)
+	if len(again.Receipts) > 0 {
+		silent, failure = s.readBackWhole(ctx, s.withShards(g, wrote.Receipts), result)
 	}
-	_, err = s.readBackWhole(ctx, s.withShards(g, wrote.Receipts), result)
-	return err
+	if failure == nil || s.refuseOldShardsToo(ctx, old, silent) {
+		return nil
+	}
+	return errors.Join(failure, err)
+}
+
+// mostUnconfirmed is the most shards of a new generation that may pass without being read back whole. The others are
+// twice as many as a read needs.
+const mostUnconfirmed = storage.Shards - 2*storage.ShardsNeeded
+
+// refuseOldShardsToo reports whether the hosts of a few silent shards each have a shard of old, and do not give that either.
+// The new generation then has as many shards that can be read as the old one, and keeping the old would only keep its dead bytes.
+func (s *Stager) refuseOldShardsToo(ctx context.Context, old storage.Generation, silent []storage.Location) bool {
+	if len(silent) == 0 || len(silent) > mostUnconfirmed {
+		return false
+	}
+	theirs := slices.DeleteFunc(shardio.Locations(old), func(at storage.Location) bool {
+		return !slices.ContainsFunc(silent, func(other storage.Location) bool { return other.Node == at.Node })
+	})
+	var found leaderapi.Result
+	err := s.check(ctx, leaderapi.Job{Generation: old, Check: theirs}, &found)
+	return err == nil && ctx.Err() == nil && len(found.Silent) == len(silent)
 }
 
 // placeElsewhere codes some shards of a new generation from its others, and puts them on hosts that have none of it.
@@ -133,12 +153,12 @@ func (s *Stager) placeElsewhere(ctx context.Context, g storage.Generation, shard
 
 // readBackWhole reads all 30 shards of a new generation. It fails unless each can be read, and is what coding the
 // bundle gives. It notes the bad ones in result, so that their hosts are blamed. It returns those that
-// could not be read, unless some other is bad or wrong.
+// could not be read, if all the others are right.
 func (s *Stager) readBackWhole(ctx context.Context, g storage.Generation, result *leaderapi.Result) (silent []storage.Location, _ error) {
 	var found leaderapi.Result
 	err := s.check(ctx, leaderapi.Job{Generation: g, Check: shardio.Locations(g), Rebuild: true}, &found)
 	result.Unkept = append(result.Unkept, found.Bad...)
-	if len(found.Bad)+len(found.Wrong) == 0 {
+	if len(found.Right)+len(found.Silent) == storage.Shards {
 		silent = found.Silent
 	}
 	if err != nil || len(found.Right) < storage.Shards {

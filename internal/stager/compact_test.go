@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"granary/internal/bundleread"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
@@ -15,6 +16,7 @@ import (
 	"granary/internal/format/erasure"
 	"granary/internal/format/xet"
 	"granary/internal/must"
+	"granary/internal/piece"
 	"granary/internal/shardio"
 )
 
@@ -47,13 +49,48 @@ func TestCompactionGoesRoundAHostThatRefusesLongReads(t *testing.T) {
 	})
 	s.fleet = r.Disks.Shards()
 	var result leaderapi.Result
-	must.Do(s.confirm(r.Ctx, g, &wrote, &result))
+	must.Do(s.confirm(r.Ctx, storage.Generation{}, g, &wrote, &result))
 	shards := shardio.Locations(s.withShards(g, wrote.Receipts))
 	if len(wrote.Receipts) != storage.Shards || len(shards) != storage.Shards || shards[20].Node == refused.Node {
 		t.Errorf("the shards are at %v", shards)
 	}
 	if !slices.Contains(wrote.Strays, refused) || len(result.Unkept) > 0 {
 		t.Errorf("the strays are %v, and the leader is told of %v", wrote.Strays, result.Unkept)
+	}
+}
+
+func TestCompactionAcceptsAnUnreadShardOnlyIfItsHostRefusesTheOldOneToo(t *testing.T) {
+	for name, c := range map[string]struct {
+		refusing   int
+		oldRefused bool
+		accepted   bool
+	}{
+		"one host refuses both":      {1, true, true},
+		"it gives the old shard":     {1, false, false},
+		"too many hosts refuse both": {mostUnconfirmed + 1, true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := upkeeptest.NewRig(t, 30, 30)
+			old := r.Seal()
+			g, stored := smallBundle(r)
+			wrote := must.Get(r.Disks.Shards().Place(r.Ctx, g, g.Ref.Gen, stored, nil))
+			for _, at := range shardio.Locations(old)[:c.refusing] {
+				r.Intercept(t, at.Node, func(w http.ResponseWriter, req *http.Request) bool {
+					refused := req.Method == http.MethodGet && strings.HasPrefix(req.URL.Path, "/v1/pieces/") &&
+						(c.oldRefused || !strings.HasSuffix(req.URL.Path, piece.NameAt(at).String()))
+					if refused {
+						w.WriteHeader(http.StatusServiceUnavailable)
+					}
+					return refused
+				})
+			}
+			s := &Stager{Config: Config{Cluster: r.Cluster}, fleet: r.Disks.Shards()}
+			s.bundles = bundleread.New(r.Cluster, s.fleet)
+			var result leaderapi.Result
+			if err := s.confirm(r.Ctx, old, g, &wrote, &result); (err == nil) != c.accepted || len(wrote.Receipts) != storage.Shards {
+				t.Errorf("got %v, with %d receipts", err, len(wrote.Receipts))
+			}
+		})
 	}
 }
 

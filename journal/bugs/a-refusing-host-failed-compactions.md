@@ -9,12 +9,16 @@ enough and the shard is not in the catalog for others to try.
 
 **Fix.** It codes the unanswered shards again from the others, places them on other hosts, and reads all 30 back once more. The same case now compacts in the first pass.
 
-**Left.** It does that once, so a second such host can still fail the compaction. With just 30 usable hosts there is no other.
+A tester, also a model, then showed that with just 30 hosts there is no other, so a purged file's bytes never left. Now a shard that is still unanswered passes if its host does not give
+its shard of the old generation either. The new generation is then no weaker than the old, and each such shard has what any placement gets: a receipt, and its last block read back.
+At least 20 shards must be read whole and found right. The tester's purge is now compacted in the third pass. Having stagers hold the shard would have needed a new version, and placement would then have sent it to that very host.
+
+**Left.** With just 30 usable hosts, one that refuses and has no shard of the old generation still fails the compaction. A patched generation has no shards, so that covers making one plain.
 
 ## Cost
 
-Such a compaction reads its new generation up to three times.
+Such a compaction reads its new generation up to three times, and the refused shards of the old one once.
 
 ## Tests
 
-`TestCompactionGoesRoundAHostThatRefusesLongReads`.
+`TestCompactionGoesRoundAHostThatRefusesLongReads` and `TestCompactionAcceptsAnUnreadShardOnlyIfItsHostRefusesTheOldOneToo`.
