@@ -2,11 +2,14 @@ package admin
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"slices"
+	"time"
 
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
+	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
 	"granary/internal/gateway/api"
 )
@@ -99,7 +102,10 @@ func (s *Server) drain(r *http.Request, _ api.Caller, in Drain) (none struct{}, 
 }
 
 func (s *Server) remove(r *http.Request, _ api.Caller, in Removal) (none struct{}, _ error) {
-	n, _, err := s.findNode(r, in.Name)
+	n, err := awaitRemovable(r.Context(), in, func() (leaderapi.NodeStatus, error) {
+		n, _, err := s.findNode(r, in.Name)
+		return n, err
+	})
 	switch {
 	case err != nil:
 		return none, err
@@ -112,6 +118,23 @@ func (s *Server) remove(r *http.Request, _ api.Caller, in Removal) (none struct{
 		return none, api.Errorf(http.StatusConflict, "%s may still hold data: run `granary drain %[1]s` first, which works on a dead node too", n.Name)
 	}
 	return remote.Do(r.Context(), s.cluster, storage.RemoveNode{Name: in.Name})
+}
+
+// latePieceWait is how long a removal waits for a draining node's pieces to move.
+const latePieceWait = 10 * time.Second
+
+// awaitRemovable returns the status by which to judge a removal. An upload that chose a node before its drain began may record a piece
+// there after the node was found empty. That piece moves like any other, so the removal waits briefly while all that are left can move.
+func awaitRemovable(ctx context.Context, in Removal, status func() (leaderapi.NodeStatus, error)) (leaderapi.NodeStatus, error) {
+	for giveUpAt := time.Now().Add(latePieceWait); ; {
+		n, err := status()
+		if moving := n.Draining && n.PiecesLeft > 0 && n.PiecesStuck == 0; err != nil || in.Force || !moving || time.Now().After(giveUpAt) {
+			return n, err
+		}
+		if err := clock.Sleep(ctx, 500*time.Millisecond); err != nil {
+			return n, err
+		}
+	}
 }
 
 func (s *Server) findNode(r *http.Request, name string) (n leaderapi.NodeStatus, all []leaderapi.NodeStatus, _ error) {
