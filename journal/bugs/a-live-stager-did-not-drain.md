@@ -12,12 +12,15 @@ Those must be proven, not down and not draining.
 A tester, also a model, found two gaps in that. If the fourth copy was older than the drain, no job ran, so nothing freed the draining one. A placement that writes nothing is now planned for it.
 And while the hub looked cut off, a placement was always planned and always failed, so the drain neither moved nor failed. Such a placement no longer counts as progress.
 
-**Left.** The drain still fails for a shard that the stager holds in place of a host. By the code, it waits without end while hosts answer probes and break every write.
+The drain also waited without end while hosts answered probes and broke every write, since a placement could always be tried. Now the copy is made anyway once the stager has been draining for 20 s.
+Our first form made it at once. Then a drain of hosts and stagers together could have ended while a placement was still writing to those hosts.
+
+**Left.** The drain still fails for a shard that the stager holds in place of a host.
 
 ## Cost
 
-Each such bundle is copied once more between stagers.
+Each such bundle is copied once more between stagers, as is each that a stager still has 20 s into its drain.
 
 ## Tests
 
-`TestAStagedCopyLeavesADrainingStagerOnceThreeOthersHaveOne` and `TestADrainingStagersCopyIsReplacedWhileTheHubLooksCutOff`.
+`TestAStagedCopyLeavesADrainingStagerOnceThreeOthersHaveOne`, `TestADrainingStagersCopyIsReplacedWhileItsPlacementIsTried` and `TestADrainingStagersCopyIsReplacedWhileTheHubLooksCutOff`.

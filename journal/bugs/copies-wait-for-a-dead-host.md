@@ -9,7 +9,7 @@ keeps a leader that is cut off from going round in circles. With 30 shards prove
 
 **What would not have worked.** Planning a job that writes nothing would, before version 5, have freed the copies in favour of the dead host's shard.
 
-**Left.** A bundle that is placed while the leader is cut off still waits for those of its hosts that stay down afterwards.
+A bundle that is placed while the leader is cut off needed [a later fix](copies-stayed-staged-after-a-cut.md).
 
 ## Cost
 

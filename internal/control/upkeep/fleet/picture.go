@@ -29,8 +29,9 @@ type Node struct {
 	Awaited bool // an inventory will soon say which of its pieces count, so repair waits for that
 	Listed  bool // it has given this leader a whole listing, and has not been down since
 
-	LacksRoom  bool // it is a host, and is full by its last probe: see shardio.IsFull
-	Unwritable bool // its disk fails or hangs on writes
+	LacksRoom   bool // it is a host, and is full by its last probe: see shardio.IsFull
+	Unwritable  bool // its disk fails or hangs on writes
+	SlowToDrain bool // it has been draining for longer than a stager usually needs
 
 	DiskNow uint64 // the id of its disk as the last probe found it, which the record may not have yet
 	Site    string // the name of its failure domain, in the canonical spelling
@@ -64,6 +65,7 @@ type Picture struct {
 	Roster    *remote.Roster // what stagers and gateways are told about the nodes
 	DomainCap int            // the most shards of one bundle that a failure domain may take
 	CutOff    bool           // so many hosts are silent that the hub itself may be cut off
+	Rejoining bool           // it is, or was so lately that silent hosts may only be waiting for their next probe
 	Bundles   int64          // how many bundles the catalog had
 	Version   int            // differs from the previous picture's if any Node or the DomainCap does
 

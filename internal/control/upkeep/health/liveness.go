@@ -68,6 +68,9 @@ func (l *Liveness) sync(records []storage.Node, now time.Time) {
 			}
 			n.wrongFolder = ""
 		}
+		if r.Draining && !n.Draining {
+			n.drainingSince = now
+		}
 		if r.Domain != n.Domain {
 			n.site = storage.CanonicalDomain(r.Domain)
 		}

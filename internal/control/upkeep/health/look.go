@@ -12,6 +12,13 @@ import (
 	"granary/internal/shardio"
 )
 
+const (
+	// rejoinTime is how long after the end of a cut every host that runs has answered: one probe may have to fail first.
+	rejoinTime = 2 * fleet.HostPatience
+	// usualDrain is how long placement gets to empty a draining stager by itself.
+	usualDrain = 20 * time.Second
+)
+
 // Look takes the catalog's latest list of nodes, judges every node, and returns the picture.
 func (l *Liveness) Look(records []storage.Node, meta catalog.Meta, now time.Time) *fleet.Picture {
 	l.sync(records, now)
@@ -42,6 +49,7 @@ func (l *Liveness) Look(records []storage.Node, meta catalog.Meta, now time.Time
 		p, members = l.draw(records, meta, now, func(n fleet.Node) bool { return n.Trial.Bars() })
 	}
 	p.Roster, p.CutOff, p.Bundles = remote.Summed(members, p.DomainCap), l.cutOff, meta.Bundles
+	p.Rejoining = now.Sub(l.cutOffAt) < rejoinTime
 	return p
 }
 
@@ -54,6 +62,7 @@ func (l *Liveness) draw(records []storage.Node, meta catalog.Meta, now time.Time
 		n := l.nodes[r.ID]
 		judged := fleet.Node{Node: r, Up: n.up(), Sick: n.Trial.Running(), Gone: r.Lost || l.overdue(n, now), Awaited: l.awaited(n, now),
 			Listed: n.listed && n.up(), Unwritable: n.answer.Unwritable != "", DiskNow: n.answer.Disk, Site: n.site, WrongFolder: n.wrongFolder}
+		judged.SlowToDrain = r.Draining && now.Sub(n.drainingSince) > usualDrain
 		m := remote.Member{Node: r, Used: n.answer.Used, Capacity: n.answer.Capacity}
 		m.CutFrom, m.Covers = l.cutFrom(n)
 		if n.answer.Boot == 0 {

@@ -19,6 +19,8 @@ type vitals struct {
 	storage.Node        // the catalog's latest record
 	site         string // the name of its failure domain, in the canonical spelling
 
+	drainingSince time.Time // when this leader first saw its latest drain
+
 	// What probes have found.
 	probed       bool          // a probe has ended at least once
 	probing      bool          // a regular probe is under way

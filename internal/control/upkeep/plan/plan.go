@@ -23,8 +23,9 @@ func Job(p *fleet.Picture, g *storage.Generation, kind leaderapi.Kind) (job lead
 		needed := len(job.Move) > 0 || len(g.Copies) > 0 && near.Readable() && (!counted.Durable() || holdsUpDrain(p, g))
 		ok = needed && slices.ContainsFunc(p.TargetStagers, func(id catalog.NodeID) bool { return !slices.Contains(Sources(p, job), id) })
 	case kind == leaderapi.Place && staged && fleet.Count(g, p.Proves).Shards == storage.Shards:
-		// No shard needs writing. But the job's report frees the staged copies, once every shard is within reach.
-		ok = near.Shards == storage.Shards || len(g.Copies) == 0
+		// No shard needs writing. But the job's report frees the staged copies, once every shard is within reach. Until then
+		// it gives up the shards on hosts that are down, so that the next job writes them to others.
+		ok = near.Shards == storage.Shards || len(g.Copies) == 0 || !p.Rejoining && p.Room(g) >= storage.Shards-near.Shards
 	case kind == leaderapi.Place && staged, kind == leaderapi.Repair && !staged && !p.CutOff:
 		if near.Readable() {
 			job.Write, job.Move = Shortfall(p, g)
@@ -55,9 +56,10 @@ func Placing(p *fleet.Picture, g *storage.Generation) bool {
 }
 
 // holdsUpDrain reports whether g needs one more staged copy before that of a draining stager can go. While placement can go on,
-// it does not, since placement frees all the copies.
+// it does not at first, since placement frees all the copies. But hosts that answer probes may fail every write.
 func holdsUpDrain(p *fleet.Picture, g *storage.Generation) bool {
-	return hasDrainingCopy(p, g) && stayingCopies(p, g, p.MayCount) < storage.Copies && !Placing(p, g)
+	slow := slices.ContainsFunc(g.Copies, func(piece storage.Piece) bool { return p.Node(piece.Node).SlowToDrain })
+	return hasDrainingCopy(p, g) && stayingCopies(p, g, p.MayCount) < storage.Copies && (slow || !Placing(p, g))
 }
 
 func hasDrainingCopy(p *fleet.Picture, g *storage.Generation) bool {

@@ -122,3 +122,41 @@ func TestADrainingStagersCopyIsReplacedWhileTheHubLooksCutOff(t *testing.T) {
 		t.Errorf("cut off is %v, copying %v and placing %v", p.CutOff, copying, plan.Placing(p, g))
 	}
 }
+
+// Hosts that answer probes may fail every write, so a drain does not wait long for the placement.
+func TestADrainingStagersCopyIsReplacedWhileItsPlacementIsTried(t *testing.T) {
+	w := upkeeptest.NewWatch(40, 0)
+	w.Run(30)
+	w.Records[40].Draining = true
+	for _, want := range []bool{false, true} {
+		w.Run(15)
+		p, g := w.Picture(), upkeeptest.StagedOn(41, 42, 43)
+		if _, copying := plan.Job(p, g, leaderapi.Copy); copying != want || !plan.Placing(p, g) {
+			t.Errorf("copying is %v and should be %v; placing is %v", copying, want, plan.Placing(p, g))
+		}
+	}
+}
+
+// A bundle that was placed during a cut has all its shards, and still its staged copies. A job's report gives up the shards of hosts that are down.
+func TestPlacementGoesOnAfterACutWithoutAHostThatStaysDown(t *testing.T) {
+	for hosts, want := range map[catalog.NodeID]bool{40: true, storage.Shards: false} {
+		w, g := upkeeptest.NewWatch(int(hosts), 0), upkeeptest.PlacedOn(1, 1)
+		g.Placed, g.Copies = false, upkeeptest.StagedOn(hosts+1, hosts+2, hosts+3).Copies
+		planned := func() bool { _, ok := plan.Job(w.Picture(), g, leaderapi.Place); return ok }
+		w.Run(1)
+		w.Silence(1, hosts, true)
+		w.Run(30)
+		if planned() {
+			t.Errorf("with %d hosts, shards are given up during the cut", hosts)
+		}
+		w.Silence(2, hosts, false)
+		w.Run(10)
+		if planned() {
+			t.Errorf("with %d hosts, a shard is given up before its host has had time to answer", hosts)
+		}
+		w.Run(20)
+		if planned() != want {
+			t.Errorf("with %d hosts, whether a job is planned after the cut should be %v", hosts, want)
+		}
+	}
+}
