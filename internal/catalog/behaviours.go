@@ -294,4 +294,6 @@ const (
 	ForwardMovesKeepHistory = V7
 	// MirrorsKeepDates records when the upstream made the commit of each branch and tag: see mirrors.Revision.
 	MirrorsKeepDates = V7
+	// ExceptionsIgnoreCase also excepts a regular file from a rule for large files that matches it only where git ignores case.
+	ExceptionsIgnoreCase = V7
 )

@@ -9,6 +9,7 @@
 //  2. A later pass finds the retired chunks that no recorded file has. That decision is a storage.Compaction. By then the
 //     clients that sent the bundle have been made to forget it.
 //  3. A stager writes the bundle without them, reads all 30 shards back, and swaps it in (storage.RecordCompaction).
+//     A few may stay unread if their hosts refuse the old shards too.
 //
 // # Why it is safe
 //
