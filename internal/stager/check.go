@@ -90,7 +90,12 @@ func (s *Stager) expect(ctx context.Context, job leaderapi.Job, stored []byte, r
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.patience(job))
 	defer cancel()
-	if err := s.bundles.Stored(bundleread.ForCheck(ctx), g.Ref, stored); err != nil {
+	if job.Kind == leaderapi.Compact { // the catalog does not have this generation yet
+		_, err = s.fleet.Read(ctx, g, 0, stored, nil)
+	} else {
+		err = s.bundles.Stored(bundleread.ForCheck(ctx), g.Ref, stored)
+	}
+	if err != nil {
 		return want, err
 	}
 	return coder.Expect(stored)

@@ -156,7 +156,7 @@ func (s *Stager) placeElsewhere(ctx context.Context, g storage.Generation, shard
 // could not be read, if all the others are right.
 func (s *Stager) readBackWhole(ctx context.Context, g storage.Generation, result *leaderapi.Result) (silent []storage.Location, _ error) {
 	var found leaderapi.Result
-	err := s.check(ctx, leaderapi.Job{Generation: g, Check: shardio.Locations(g), Rebuild: true}, &found)
+	err := s.check(ctx, leaderapi.Job{Ticket: leaderapi.Ticket{Kind: leaderapi.Compact}, Generation: g, Check: shardio.Locations(g), Rebuild: true}, &found)
 	result.Unkept = append(result.Unkept, found.Bad...)
 	if len(found.Right)+len(found.Silent) == storage.Shards {
 		silent = found.Silent

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"granary/internal/bundleread"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
@@ -74,7 +73,11 @@ func TestCompactionAcceptsAnUnreadShardOnlyIfItsHostRefusesTheOldOneToo(t *testi
 			old := r.Seal()
 			g, stored := smallBundle(r)
 			wrote := must.Get(r.Disks.Shards().Place(r.Ctx, g, g.Ref.Gen, stored, nil))
-			for _, at := range shardio.Locations(old)[:c.refusing] {
+			s := &Stager{Config: Config{Cluster: r.Cluster}}
+			oldShards := shardio.Locations(old)
+			// Data shards come first, and without one of those the bundle has to be decoded for the comparison.
+			for _, refused := range shardio.Locations(s.withShards(g, wrote.Receipts))[:c.refusing] {
+				at := oldShards[slices.Index(upkeeptest.HostsOf(old), refused.Node)]
 				r.Intercept(t, at.Node, func(w http.ResponseWriter, req *http.Request) bool {
 					refused := req.Method == http.MethodGet && strings.HasPrefix(req.URL.Path, "/v1/pieces/") &&
 						(c.oldRefused || !strings.HasSuffix(req.URL.Path, piece.NameAt(at).String()))
@@ -84,8 +87,7 @@ func TestCompactionAcceptsAnUnreadShardOnlyIfItsHostRefusesTheOldOneToo(t *testi
 					return refused
 				})
 			}
-			s := &Stager{Config: Config{Cluster: r.Cluster}, fleet: r.Disks.Shards()}
-			s.bundles = bundleread.New(r.Cluster, s.fleet)
+			s.fleet = r.Disks.Shards()
 			var result leaderapi.Result
 			if err := s.confirm(r.Ctx, old, g, &wrote, &result); (err == nil) != c.accepted || len(wrote.Receipts) != storage.Shards {
 				t.Errorf("got %v, with %d receipts", err, len(wrote.Receipts))

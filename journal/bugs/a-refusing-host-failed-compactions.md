@@ -11,7 +11,10 @@ enough and the shard is not in the catalog for others to try.
 
 A tester, also a model, then showed that with just 30 hosts there is no other, so a purged file's bytes never left. Now a shard that is still unanswered passes if its host does not give
 its shard of the old generation either. The new generation is then no weaker than the old, and each such shard has what any placement gets: a receipt, and its last block read back.
-At least 20 shards must be read whole and found right. The tester's purge is now compacted in the third pass. Having stagers hold the shard would have needed a new version, and placement would then have sent it to that very host.
+At least 20 shards must be read whole and found right. Having stagers hold the shard would have needed a new version, and placement would then have sent it to that very host.
+
+Our first form failed whenever the unanswered shard was a data shard, since the comparison then asked the catalog for a generation that it did not have yet. The tester's script passed all the same,
+by a later pass. Repeating the unit test showed it. The comparison now decodes the new shards, and the test always refuses a data shard.
 
 **Left.** With just 30 usable hosts, one that refuses and has no shard of the old generation still fails the compaction. A patched generation has no shards, so that covers making one plain.
 
