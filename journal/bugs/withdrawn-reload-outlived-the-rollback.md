@@ -9,7 +9,7 @@
 **Fix.** Each reload runs under a keeper (`client/pull/keeper`), a second process of the binary that adopts the command's orphans. It stops all of them when its pipe from the follower closes, for whatever reason.
 The next keeper waits for its lock on a file in the server's seat (`folder/seat.go`), which a restarted follower takes over.
 
-What a successful command leaves is not touched. What a failed one leaves runs until the next is due, since it may be a server that the script has fallen back on.
+What a command leaves when it ends by itself is not touched: [a first rule for failed ones](a-failed-reload-spoiled-the-next.md) did harm.
 
 | Considered | Why not |
 |---|---|
@@ -17,7 +17,7 @@ What a successful command leaves is not touched. What a failed one leaves runs u
 | The follower adopts orphans itself | It could not tell a successful reload's server from a later reload's step, and is no help once it is killed |
 | A process id in a file | It may be reused, or belong to another machine that shares the cache |
 
-**Cost.** One more process during a reload. `--exec` needs `/proc`. A killed follower's reload no longer finishes. A descendant that runs as another user cannot be stopped, so later reloads wait for it, and fail at their timeout.
+**Cost.** One more process during a reload. `--exec` needs `/proc`. A killed follower's reload no longer finishes. A descendant that runs as another user cannot be stopped, so later reloads wait for it, for up to half of their timeout.
 
 **Left.** If the keeper itself gets SIGKILL, the reload counts as failed, and its processes run on. A request that a stopped command has already sent to a server is that server's to order.
 

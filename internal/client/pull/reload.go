@@ -22,7 +22,8 @@ func (p *Puller) ReloadBy(command string, timeout time.Duration, server string) 
 	p.Reload = func(ctx context.Context, r Result) error {
 		ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("it had not ended after %v", timeout))
 		defer cancel()
-		err := keeper.Run(ctx, command, []string{"GRANARY_COMMIT=" + r.Commit, "GRANARY_PATH=" + r.Path}, p.seat.Turns())
+		// The next command may have to wait for this one, and must then have time left.
+		err := keeper.Run(ctx, command, []string{"GRANARY_COMMIT=" + r.Commit, "GRANARY_PATH=" + r.Path}, p.seat.Turns(), timeout/2)
 		if err == nil {
 			return nil
 		} else if errors.Is(err, context.Cause(ctx)) {

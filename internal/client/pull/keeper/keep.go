@@ -34,16 +34,13 @@ func init() {
 
 func keep() {
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // The caller may be dead by the time that the outcome is written.
-	terminated, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
-	wanted, giveUp := context.WithCancel(terminated)
+	wanted, giveUp := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer giveUp()
 	go func() {
-		_, _ = io.Copy(io.Discard, os.Stdin)
+		_, _ = io.Copy(io.Discard, os.Stdout)
 		giveUp()
 	}()
-	const own turn = 3
-	syscall.CloseOnExec(int(own))
-	if !own.take(wanted) {
+	if !takeTurn(wanted, os.Stdin) {
 		fmt.Println(neverBegan)
 		return
 	}
@@ -55,19 +52,16 @@ func keep() {
 	os.Stderr.Close() // Whoever reads the caller's output to its end must not have to wait for the keeper.
 	select {
 	case <-wanted.Done():
-		f.stop()
+		patience, _ := time.ParseDuration(os.Args[1])
+		f.stop(patience)
 		fmt.Println(wasStopped)
 	case status := <-f.shellEnded:
 		if status.ExitStatus() == 0 {
 			fmt.Println()
-			return
 		} else if status.Signaled() {
 			fmt.Println("signal:", status.Signal())
 		} else {
 			fmt.Println("exit status", status.ExitStatus())
-		}
-		if own.awaitNext(terminated, f.allEnded) {
-			f.stop()
 		}
 	}
 }
@@ -106,13 +100,17 @@ func (f *family) reap() {
 	}
 }
 
-// stop returns once the whole family has ended. It kills again and again, since a process may have forked meanwhile.
-func (f *family) stop() {
+// stop returns once the whole family has ended, or some of it has outlasted SIGKILL by patience. It kills again and again, since a
+// process may have forked meanwhile.
+func (f *family) stop(patience time.Duration) {
+	tooLate := time.After(stopGrace + patience)
 	linux.SignalDescendants(f.shell, syscall.SIGTERM)
 	defer linux.SignalDescendants(f.shell, syscall.SIGKILL) // Where orphans are not adopted, allEnded does not wait for them.
 	for pause := stopGrace; ; pause = lookEvery {
 		select {
 		case <-f.allEnded:
+			return
+		case <-tooLate:
 			return
 		case <-time.After(pause):
 			linux.SignalDescendants(f.shell, syscall.SIGKILL)

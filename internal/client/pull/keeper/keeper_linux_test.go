@@ -3,12 +3,15 @@ package keeper
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"granary/internal/must"
@@ -45,43 +48,56 @@ func TestACommandThatIsStoppedEndsWithAllItsDescendants(t *testing.T) {
 		awaitEscape(t)
 		stop(withdrawn)
 	}()
-	if err := Run(ctx, escape+"timeout 600 sleep 600", nil, turns); !errors.Is(err, withdrawn) {
+	if err := Run(ctx, escape+"timeout 600 sleep 600", nil, turns, time.Minute); !errors.Is(err, withdrawn) {
 		t.Errorf("the command gave %v", err)
 	}
-	if err := Run(t.Context(), isGone, nil, turns); err != nil {
+	if err := Run(t.Context(), isGone, nil, turns, time.Minute); err != nil {
 		t.Error("a descendant has outlasted the start of the next command:", err)
 	}
 }
 
-func TestWhatAFailedCommandLeavesRunsUntilTheNext(t *testing.T) {
-	turns := inNewFolder(t)
-	if err := Run(t.Context(), escape+"exit $STATUS", []string{"STATUS=3"}, turns); err == nil || err.Error() != "exit status 3" {
-		t.Errorf("the command gave %v", err)
-	}
-	another := must.Get(os.Create(filepath.Join(t.TempDir(), "turns")))
-	defer another.Close()
-	if Run(t.Context(), "sleep 0.3; "+isGone, nil, another) == nil {
-		t.Error("it was stopped before its own server's next command")
-	}
-	if err := Run(t.Context(), isGone, nil, turns); err != nil {
-		t.Error("it has outlasted the start of the next command:", err)
+func TestWhatACommandLeavesRunsOnIfItEndsByItself(t *testing.T) {
+	for status, want := range map[string]string{"0": "<nil>", "3": "exit status 3"} {
+		turns := inNewFolder(t)
+		if err := Run(t.Context(), escape+"exit $STATUS", []string{"STATUS=" + status}, turns, time.Minute); fmt.Sprint(err) != want {
+			t.Errorf("the command gave %v, and not %s", err, want)
+		}
+		ctx, stop := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		_ = Run(ctx, "sleep 600", nil, turns, time.Minute)
+		stop()
+		if Run(t.Context(), isGone, nil, turns, time.Minute) == nil {
+			t.Error("a later command has stopped what was left with status", status)
+		}
+		_ = must.Get(os.FindProcess(awaitEscape(t))).Signal(syscall.SIGKILL)
 	}
 }
 
-func TestWhatASuccessfulCommandLeavesRunsOn(t *testing.T) {
-	turns := inNewFolder(t)
-	must.Do(Run(t.Context(), escape, nil, turns))
-	defer must.Get(os.FindProcess(awaitEscape(t))).Signal(syscall.SIGKILL)
-	ctx, stop := context.WithTimeout(t.Context(), 200*time.Millisecond)
-	defer stop()
-	_ = Run(ctx, "sleep 600", nil, turns)
-	if Run(t.Context(), isGone, nil, turns) == nil {
-		t.Error("a later command has stopped it")
+func TestAProcessThatCannotBeKilledHoldsTheTurnOnlyForAWhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began, endless := time.Now(), &family{}
+		endless.stop(time.Second)
+		if took := time.Since(began); took != stopGrace+time.Second {
+			t.Error("it was waited for during", took)
+		}
+	})
+}
+
+func TestACommandInheritsDescriptor3(t *testing.T) {
+	if os.Getenv("HAS_DESCRIPTOR_3") != "" {
+		must.Do(Run(t.Context(), "echo ready >&3", nil, inNewFolder(t), time.Minute))
+		return
+	}
+	ready := must.Get(os.Create(filepath.Join(t.TempDir(), "ready")))
+	defer ready.Close()
+	caller := exec.Command(must.Get(os.Executable()), "-test.run="+t.Name())
+	caller.Env, caller.ExtraFiles = append(os.Environ(), "HAS_DESCRIPTOR_3=yes"), []*os.File{ready}
+	if said, err := caller.CombinedOutput(); err != nil || string(must.Get(os.ReadFile(ready.Name()))) != "ready\n" {
+		t.Errorf("nothing was written: %v, %s", err, said)
 	}
 }
 
 func TestACommandMaySignalItsOwnGroup(t *testing.T) {
-	if err := Run(t.Context(), "kill -KILL 0", nil, inNewFolder(t)); err == nil || err.Error() != "signal: killed" {
+	if err := Run(t.Context(), "kill -KILL 0", nil, inNewFolder(t), time.Minute); err == nil || err.Error() != "signal: killed" {
 		t.Errorf("the command gave %v", err)
 	}
 }

@@ -1,20 +1,17 @@
-// Package keeper runs one server's reload commands so that no part of one outlasts the start of the next.
+// Package keeper runs one server's reload commands so that no part of one that is stopped outlasts the start of the next.
 //
 // A process group cannot do that: `timeout` and `setsid` leave it, and nobody signals it once the caller has been killed. So each
 // command runs under a *keeper*, which is another process of this binary. On Linux the keeper adopts the command's orphans, so it
 // knows every descendant. Elsewhere it knows only the command's process group.
 //
-//   - If the command succeeds, the keeper exits, and leaves alone what still runs, such as a server in the background.
+//   - If the command ends by itself, the keeper exits, and leaves alone what still runs, such as a server in the background.
 //   - If the caller gives up or dies first, the keeper stops every descendant.
-//   - If the command fails, what it has left may be a load that is still under way, or a server that it has fallen back on.
-//     That runs on until the next command is due, and is stopped then.
 //
 // A keeper has the turn until it exits, and starts its command only once it has the turn: see turn.go.
 package keeper
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,8 +26,9 @@ import (
 )
 
 // A keeper is a process with this name. Its command is in this variable, where a script's `pkill -f` does not find it.
-// Its standard input is closed to stop it. On its standard output it writes one line, which is empty if the command has succeeded,
-// and otherwise says how that ended. Its next descriptor is the file of turns.
+// Its argument is Run's patience, and its standard input is the file of turns. Its standard output is a socket, whose other end is
+// shut to stop it. There it writes one line, which is empty if the command has succeeded, and otherwise says how that ended.
+// It needs no further descriptor, so the command inherits all of the caller's.
 const processName, commandVariable = "reload-keeper", "GRANARY_RELOAD"
 
 // stopPatience is how long Run waits for a command that is being stopped. Some of it may be stuck in the kernel, or belong to
@@ -39,24 +37,32 @@ const stopPatience = 5 * time.Second
 
 // Run runs a shell command, with env added to its environment and its output on standard error. Commands that are given the same
 // file, which must be open for reading and writing, run one after another, also if different processes give it.
-// If ctx ends first, Run stops the command and returns the cause.
-func Run(ctx context.Context, command string, env []string, turns *os.File) error {
+// If ctx ends first, Run stops the command and returns the cause. A process of it that cannot be killed may be a load that is still
+// under way, or a server that never ends, so it holds up later commands for as long as patience.
+func Run(ctx context.Context, command string, env []string, turns *os.File, patience time.Duration) error {
 	self, err := linux.OwnProgram()
 	if err != nil {
 		return err
 	}
-	cmd := &exec.Cmd{Path: self, Args: []string{processName}, Stderr: os.Stderr, ExtraFiles: []*os.File{turns}}
-	cmd.Env = append(append(os.Environ(), env...), commandVariable+"="+command)
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // A signal to the caller's whole group must not end the keeper.
-	lifeline, errIn := cmd.StdinPipe()
-	output, errOut := cmd.StdoutPipe()
-	if err := cmp.Or(errIn, errOut, cmd.Start()); err != nil {
+	lifeline, keepersEnd, err := socketPair()
+	if err != nil {
 		return err
 	}
 	defer lifeline.Close()
+	cmd := &exec.Cmd{Path: self, Args: []string{processName, patience.String()}, Stdout: keepersEnd, Stderr: os.Stderr}
+	if turns != nil {
+		cmd.Stdin = turns
+	}
+	cmd.Env = append(append(os.Environ(), env...), commandVariable+"="+command)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // A signal to the caller's whole group must not end the keeper.
+	err = cmd.Start()
+	keepersEnd.Close()
+	if err != nil {
+		return err
+	}
 	outcome := make(chan error, 1)
 	go func() {
-		outcome <- parseOutcome(bufio.NewReader(output).ReadString('\n'))
+		outcome <- parseOutcome(bufio.NewReader(lifeline).ReadString('\n'))
 		_ = cmd.Wait() // ReapOrphans may have come first.
 	}()
 	select {
@@ -64,7 +70,7 @@ func Run(ctx context.Context, command string, env []string, turns *os.File) erro
 		return err
 	case <-ctx.Done():
 	}
-	lifeline.Close()
+	_ = syscall.Shutdown(int(lifeline.Fd()), syscall.SHUT_WR) // The keeper may have ended.
 	select {
 	case err := <-outcome:
 		if err == nil {
@@ -75,6 +81,19 @@ func Run(ctx context.Context, command string, env []string, turns *os.File) erro
 	case <-time.After(stopPatience):
 	}
 	return context.Cause(ctx)
+}
+
+// socketPair returns two connected sockets, which no other child inherits.
+func socketPair() (one, other *os.File, err error) {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	ends, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	syscall.CloseOnExec(ends[0])
+	syscall.CloseOnExec(ends[1])
+	return os.NewFile(uintptr(ends[0]), processName), os.NewFile(uintptr(ends[1]), processName), nil
 }
 
 func parseOutcome(line string, err error) error {
