@@ -64,7 +64,7 @@ type Board struct {
 	network
 	file       string      // where it saves the followers' rows, or empty
 	filled     atomic.Bool // it has run for fillTime
-	refilledBy sync.Map    // maps the name of each gateway that has given it its rows to whether that was sure of them
+	refilledBy sync.Map    // maps the name of each gateway that has given it its rows to a giver
 	failed     sync.Map    // maps a gateway's name to the time when it last failed to answer a question
 
 	mu       sync.Mutex
@@ -144,7 +144,11 @@ func (b *Board) Register(mux *http.ServeMux) {
 func (b *Board) Run(ctx context.Context) error {
 	var deliveries sync.WaitGroup
 	defer deliveries.Wait()
-	deliveries.Go(func() { b.refill(ctx) })
+	deliveries.Go(func() {
+		for b.refill(ctx, false); clock.Sleep(ctx, fillTime) == nil; {
+			b.refill(ctx, true)
+		}
+	})
 	deliveries.Go(func() { b.keepSaving(ctx) })
 	for round := 0; clock.Sleep(ctx, deliverEvery) == nil; round++ {
 		b.filled.Store(time.Duration(round)*deliverEvery >= fillTime)

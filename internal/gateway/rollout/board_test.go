@@ -176,7 +176,7 @@ func TestReportsOutliveRestartsThatAreQuickerThanTheRoster(t *testing.T) {
 		gs.settle()
 		for i, g := range gs.roster {
 			gs.restart(i)
-			gs.boards[g.Name].refill(t.Context())
+			gs.boards[g.Name].refill(t.Context(), false)
 		}
 		gs.settle()
 		gs.check("after all have restarted")

@@ -27,8 +27,28 @@ type doubts struct {
 	// If it has restored its saved rows, it lacks only what it missed while away, which running followers have made up for by caughtUpAt.
 	caughtUpAt time.Time
 	wasAwayFor time.Duration
-	// lastUp has when each gateway was last up, or else when this one first heard of it.
-	lastUp map[string]time.Time
+	restored   savedHeader
+	lastUp     map[string]sighting // by name
+}
+
+// sighting is when a gateway was last up, or else when this one first heard of it.
+type sighting struct {
+	at    time.Time
+	wasUp bool
+}
+
+// giver is what a gateway said of itself when it gave this one its rows.
+type giver struct{ hasGiven, wasSure, isNew bool }
+
+func (b *Board) giver(name string) giver {
+	stored, _ := b.refilledBy.Load(name)
+	g, _ := stored.(giver)
+	return g
+}
+
+// isNew reports whether this is the gateway's first start.
+func (b *Board) isNew() bool {
+	return slices.ContainsFunc(b.roster(), func(g remote.Member) bool { return g.Name == b.self && g.Starts == 1 })
 }
 
 // areTooMany reports whether so many of the gateways can have been the only keepers of a server.
@@ -43,34 +63,48 @@ func (b *Board) isUnsure() bool { return time.Now().Before(b.doubts.unsureUntil)
 func (b *Board) noteRoster(up view) {
 	d, now, roster := &b.doubts, time.Now(), b.roster()
 	if d.lastUp == nil {
-		d.lastUp = map[string]time.Time{}
+		d.lastUp = map[string]sighting{}
 	}
+	// One that was removed while it was up took its reports with it, so it counts until their followers would be gone.
+	maps.DeleteFunc(d.lastUp, func(name string, last sighting) bool {
+		return !last.wasUp && !slices.ContainsFunc(roster, func(g remote.Member) bool { return g.Name == name })
+	})
 	for _, g := range roster {
-		if d.lastUp[g.Name].IsZero() {
-			d.lastUp[g.Name] = now
+		if d.lastUp[g.Name].at.IsZero() {
+			d.lastUp[g.Name] = sighting{at: now}
 		}
 	}
 	for _, g := range up {
-		d.lastUp[g.Name] = now
+		d.lastUp[g.Name] = sighting{now, true}
 	}
 	areAllUp := !slices.ContainsFunc(roster, func(g remote.Member) bool { return !g.Up })
 	noneHasRestarted := !slices.ContainsFunc(roster, func(g remote.Member) bool { return g.Starts > 1 })
-	// After a long absence, a gateway that is down may know of followers that this one never heard of.
-	hasCaughtUp := !d.caughtUpAt.IsZero() && now.After(d.caughtUpAt) && (areAllUp || d.wasAwayFor < progress.IdleEvery)
+	hasCaughtUp := !d.caughtUpAt.IsZero() && now.After(d.caughtUpAt) && !slices.ContainsFunc(roster, b.mayKnowMore)
 	if areAllUp && noneHasRestarted || hasCaughtUp {
 		d.unsureUntil = time.Time{}
 	}
 }
 
+// mayKnowMore reports whether a gateway may have taken reports while this one was away, and has not given it them. The caller has
+// locked mu.
+func (b *Board) mayKnowMore(g remote.Member) bool {
+	starts, wasDown := b.doubts.restored.Down[g.Name]
+	stayedDown := wasDown && !g.Up && g.Starts == starts && b.doubts.wasAwayFor < progress.IdleEvery
+	return g.Name != b.self && !stayedDown && !b.giver(g.Name).hasGiven
+}
+
 // noteRefills makes a gateway sure of its rows once enough others that were sure of theirs have given it them.
+// New ones that are still unsure count neither way: they have lost nothing, and cannot stand in for those that have.
 func (b *Board) noteRefills() {
-	roster, lacking := b.roster(), 0
-	for _, g := range roster {
-		if wasSure, _ := b.refilledBy.Load(g.Name); wasSure != true || g.Name == b.self {
+	sure, lacking := 0, 0
+	for _, g := range b.roster() {
+		if gave := b.giver(g.Name); gave.wasSure && g.Name != b.self {
+			sure++
+		} else if !gave.isNew {
 			lacking++
 		}
 	}
-	if !areTooMany(lacking, len(roster)) {
+	if !areTooMany(lacking, lacking+sure) {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		b.doubts.unsureUntil = time.Time{}
@@ -106,8 +140,8 @@ func (b *Board) doubt(up view, answers map[string]*answer) string {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	left := 0
-	for name, at := range b.doubts.lastUp {
-		if _, isUp := answers[name]; !isUp && time.Since(at) < goneAfter {
+	for name, last := range b.doubts.lastUp {
+		if _, isUp := answers[name]; !isUp && time.Since(last.at) < goneAfter {
 			left++
 		}
 	}

@@ -42,8 +42,8 @@ type TagStatus struct {
 	Doubt    string `json:"doubt,omitempty"`   // says why
 	Live     Fleet  `json:"live"`              // its Commit is empty if the tag does not exist
 	Prepared Fleet  `json:"prepared,omitzero"` // zero if nothing is being prepared
-	// These have the followers of users with no role in the repository, which decide no release. If the tag has no others, they are
-	// in Live and Prepared instead: the owner's own servers may be reading a public repository without a token.
+	// These have the followers of users with no role in the repository, which decide no release. If the tag has no others but the gone,
+	// they are in Live and Prepared instead: the owner's own servers may be reading a public repository without a token.
 	OutsidersLive     Fleet `json:"outsiders_live,omitzero"`
 	OutsidersPrepared Fleet `json:"outsiders_prepared,omitzero"`
 }
@@ -70,8 +70,8 @@ func (s TagStatus) Sections() (all []Section) {
 
 // conclude completes a status that has the followers of all gateways.
 func (s *TagStatus) conclude(doubt string) {
-	if len(s.Live.States) == 0 && len(s.OutsidersLive.States) > 0 {
-		s.Live, s.Prepared = s.OutsidersLive, s.OutsidersPrepared
+	if s.Live.Followers == 0 && len(s.OutsidersLive.States) > 0 {
+		s.join(TagStatus{Live: s.OutsidersLive, Prepared: s.OutsidersPrepared})
 		s.OutsidersLive = Fleet{}
 	}
 	if len(s.OutsidersLive.States) == 0 {

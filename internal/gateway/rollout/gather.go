@@ -37,6 +37,7 @@ type question struct {
 type answer struct {
 	Filling  bool   // the gateway has just started
 	Unsure   bool   // it may have lost reports when it started: see doubts.go
+	IsNew    bool   // it has never run before, so it has lost none. Only an answer to KeptBy says so
 	IsLate   bool   // followers' reports have waited too long for one of their keepers
 	View     uint64 // the digest of the gateways among which it has shared out its rows
 	Rows     []*row
@@ -57,7 +58,7 @@ func (b *Board) answer(q question) answer {
 	a, now := answer{Filling: !b.filled.Load(), Unsure: b.isUnsure(), IsLate: q.Tags && b.isLate(q.Heads), View: b.view.digest()}, clock.Now()
 	b.mu.Unlock()
 	if q.KeptBy != 0 {
-		a.Rows = slices.Collect(share.all)
+		a.Rows, a.IsNew = slices.Collect(share.all), b.isNew()
 	}
 	if q.Followed {
 		a.Followed = share.followed()
@@ -78,7 +79,7 @@ func (b *Board) answer(q question) answer {
 // gather joins the answers of all gateways. It leaves out those that fail or have just started, and the next keepers then
 // count their servers. doubt says why some servers may have been missed, or is empty.
 func (b *Board) gather(ctx context.Context, q question) (all answer, doubt string) {
-	b.refill(ctx)
+	b.refill(ctx, false)
 	up := b.up()
 	asked := slices.DeleteFunc(slices.Clone(up), b.hasJustFailed)
 	heard := map[string]*answer{}

@@ -126,20 +126,24 @@ func (b *Board) take(d delivery) {
 
 // refill has a gateway that has just started fetch its rows from the others. They would send those once their rosters showed
 // it, but by then they may have been restarted too.
-func (b *Board) refill(ctx context.Context) {
-	if b.filled.Load() {
+// With again, it also asks those that were unsure of the rows that they gave.
+func (b *Board) refill(ctx context.Context, again bool) {
+	b.mu.Lock()
+	isUnsure := b.isUnsure()
+	b.mu.Unlock()
+	if b.filled.Load() && !isUnsure {
 		return
 	}
 	up := b.up()
 	q := question{Among: up.ids(), KeptBy: xxhash.Sum64String(b.self)}
 	asked := slices.DeleteFunc(slices.Clone(up), func(g gateway) bool {
-		_, hasGiven := b.refilledBy.Load(g.Name)
-		return hasGiven || b.hasJustFailed(g)
+		gave := b.giver(g.Name)
+		return gave.wasSure || gave.hasGiven && !again || b.hasJustFailed(g)
 	})
 	for i, a := range b.askEach(ctx, asked, q) {
 		if a != nil {
 			b.take(delivery{a.Rows, up.digest()})
-			b.refilledBy.Store(asked[i].Name, !a.Unsure)
+			b.refilledBy.Store(asked[i].Name, giver{hasGiven: true, wasSure: !a.Unsure, isNew: a.IsNew})
 		}
 	}
 	b.noteRefills()

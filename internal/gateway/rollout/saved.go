@@ -27,6 +27,7 @@ const (
 type savedHeader struct {
 	At   int64 // Unix milliseconds, by this machine's clock, since a gateway reads it before it knows the cluster's
 	Rows int
+	Down map[string]uint32 // the gateways that were down, with how often each had started
 }
 
 // keepSaving saves the rows every saveEvery, sooner if a follower has appeared, and once more when ctx ends.
@@ -52,21 +53,32 @@ func (b *Board) keepSaving(ctx context.Context) {
 	}
 }
 
-// save does nothing while the gateway is unsure, or a second restart would make its gaps pass for the whole.
+// save must not let a second restart make the gaps of a gateway that is unsure pass for the whole. So that one keeps the header
+// which it has restored, and saves nothing if it has none.
 func (b *Board) save() error {
+	header := savedHeader{At: clock.Wall().UnixMilli(), Down: map[string]uint32{}}
+	for _, g := range b.roster() {
+		if !g.Up {
+			header.Down[g.Name] = g.Starts
+		}
+	}
 	b.mu.Lock()
-	rows, isUnsure := slices.Collect(b.table.followers), b.isUnsure()
+	rows := slices.Collect(b.table.followers)
+	if b.isUnsure() {
+		header = b.doubts.restored
+	}
 	b.mu.Unlock()
-	if isUnsure {
+	if header.At == 0 {
 		return nil
 	}
+	header.Rows = len(rows)
 	draft, err := os.OpenFile(b.file+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
 	buffer := bufio.NewWriter(draft)
 	out := cbor.NewEncoder(buffer)
-	err = out.Encode(savedHeader{clock.Wall().UnixMilli(), len(rows)})
+	err = out.Encode(header)
 	for i := 0; i < len(rows) && err == nil; i++ {
 		err = out.Encode(rows[i])
 	}
@@ -79,7 +91,7 @@ func (b *Board) save() error {
 // restore starts a Board from what its last process saved in the file.
 func (b *Board) restore(file string) {
 	b.file, b.doubts.unsureUntil = file, time.Now().Add(goneAfter)
-	savedAt, rows, err := readSaved(file)
+	header, rows, err := readSaved(file)
 	if err != nil {
 		if !errors.Is(err, fs.ErrNotExist) {
 			slog.Warn("cannot read the followers' saved reports", "error", err)
@@ -90,17 +102,16 @@ func (b *Board) restore(file string) {
 		b.table.put(r)
 	}
 	// Followers that could not report meanwhile may seem gone, and new ones are unknown. After a quick restart all are retrying.
-	b.doubts.wasAwayFor = clock.Wall().Sub(savedAt).Abs()
+	b.doubts.restored, b.doubts.wasAwayFor = header, clock.Wall().Sub(time.UnixMilli(header.At)).Abs()
 	b.doubts.caughtUpAt = time.Now().Add(min(b.doubts.wasAwayFor, allReportWithin))
 }
 
-func readSaved(file string) (at time.Time, rows []*row, err error) {
+func readSaved(file string) (header savedHeader, rows []*row, err error) {
 	f, err := os.Open(file)
 	if err != nil {
-		return at, nil, err
+		return header, nil, err
 	}
 	defer f.Close()
-	var header savedHeader
 	in := cbor.NewDecoder(bufio.NewReader(f))
 	for err = in.Decode(&header); err == nil && len(rows) < header.Rows; {
 		r := &row{}
@@ -108,5 +119,5 @@ func readSaved(file string) (at time.Time, rows []*row, err error) {
 			rows, err = append(rows, r), r.Report.Check()
 		}
 	}
-	return time.UnixMilli(header.At), rows, err
+	return header, rows, err
 }

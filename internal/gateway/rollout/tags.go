@@ -62,6 +62,7 @@ func (b *Board) gatherTags(ctx context.Context, tags []revisionHead, named int) 
 	all, doubt := b.gather(ctx, question{Tags: true, Heads: b.withMoves(ctx, tags), Named: named, OutsidersApart: true})
 	for i := range all.Tags {
 		all.Tags[i].conclude(doubt)
+		all.Tags[i].keepWorst(named)
 	}
 	return all.Tags
 }

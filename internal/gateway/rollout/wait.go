@@ -62,8 +62,6 @@ func (w *Wait) Verdict(s TagStatus) error {
 		return fmt.Errorf("%s did not finish: %s", english.Plural(lacking, "follower", ""), fleet.laggards())
 	case s.Partial:
 		return fmt.Errorf("cannot tell how far the followers are, since %s", s.WhyPartial())
-	case fleet.Followers == 0 && !w.IsNewTag && s.OutsidersLive.Followers > 0:
-		return fmt.Errorf("only outsiders follow %s now: give your servers the token of a user with a role in %s, or leave out --wait", s.Tag, s.Repo)
 	case fleet.Followers == 0 && !w.IsNewTag:
 		return fmt.Errorf("no server follows %s, so none has taken %.12s: start `granary pull %s --revision %[1]s --follow`, or leave out --wait",
 			s.Tag, w.Commit, s.Repo)

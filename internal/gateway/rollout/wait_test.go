@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"granary/internal/format/progress"
+	"granary/internal/rpc"
 )
 
 const tick = 500 * time.Millisecond
@@ -105,6 +107,10 @@ func (w *world) work(m *machine) {
 	}
 }
 
+func (w *world) living(i int) *Board {
+	return w.boards[slices.Sorted(maps.Keys(w.boards))[i%len(w.boards)]]
+}
+
 func (w *world) pass(d time.Duration) {
 	for range d / tick {
 		time.Sleep(tick)
@@ -119,7 +125,7 @@ func (w *world) pass(d time.Duration) {
 				return false
 			}
 			// Each machine keeps to one gateway, so one that is cut off is alone in knowing it.
-			w.boards[fmt.Sprint(int(s.from.seat)%len(w.boards))].Record(s.from.user, s.from.user == "outsider", w.repo, 1, s.report)
+			w.living(int(s.from.seat)).Record(s.from.user, s.from.user == "outsider", w.repo, 1, s.report)
 			s.from.lastHeard = time.Now()
 			if s.from.firstHeard.IsZero() && s.report.Started == s.from.reports[0].Started {
 				s.from.firstHeard = time.Now()
@@ -129,6 +135,9 @@ func (w *world) pass(d time.Duration) {
 		w.deliver()
 		for _, b := range w.boards {
 			b.filled.Store(time.Now().After(w.filledAt))
+			if time.Now().UnixNano()%int64(fillTime) < int64(tick) {
+				b.refill(w.Context(), true)
+			}
 		}
 	}
 }
@@ -151,21 +160,44 @@ func (w *world) change(prepares bool, to string) {
 	}
 }
 
-func (w *world) restartGateways(keepDisks bool) {
-	for name, b := range w.boards {
-		b.file = filepath.Join(w.dir, name)
-		if b.save() != nil || !keepDisks && os.RemoveAll(b.file) != nil {
-			w.Fatal("cannot write to", b.file)
+func (w *world) stopGateways(some view, keepDisks bool) {
+	for _, g := range some {
+		if b := w.boards[g.Name]; b != nil {
+			b.file = filepath.Join(w.dir, g.Name)
+			if b.save() != nil || !keepDisks && os.RemoveAll(b.file) != nil {
+				w.Fatal("cannot write to", b.file)
+			}
 		}
 	}
-	for i, g := range w.roster {
-		w.restart(i)
-		w.boards[g.Name].restore(filepath.Join(w.dir, g.Name))
+	for _, g := range some {
+		delete(w.boards, g.Name)
 	}
-	w.filledAt = time.Now().Add(fillTime)
-	for _, m := range w.machines {
-		m.due = [2]time.Time{}
+}
+
+// startGateways starts those that are down, of the first n.
+func (w *world) startGateways(n int) {
+	for i, g := range w.roster[:n] {
+		if w.boards[g.Name] == nil {
+			w.restart(i)
+			w.boards[g.Name].restore(filepath.Join(w.dir, g.Name))
+			w.filledAt = time.Now().Add(fillTime)
+			for _, m := range w.machines {
+				m.due = [2]time.Time{}
+			}
+		}
 	}
+}
+
+func (w *world) restartGateways(keepDisks bool) {
+	w.stopGateways(w.roster, keepDisks)
+	w.startGateways(len(w.roster))
+}
+
+func (w *world) addGateways(n int) {
+	for range n {
+		w.roster = append(w.roster, newGateway(rpc.Peer{Name: fmt.Sprint(len(w.roster))}, 0))
+	}
+	w.startGateways(len(w.roster))
 }
 
 func (w *world) disturb() {
@@ -205,6 +237,23 @@ func (w *world) disturb() {
 			w.boards["0"].Record("fleet", false, "lab/run", 2, following(said("sampler", step, 100*step, progress.Finished, 100)).Report)
 			time.Sleep(time.Millisecond)
 		}
+	case 12: // A follower starts and freezes while one gateway is away, and the others die before that is back.
+		if w.cutOff == "" && len(w.boards) > 1 {
+			w.pass(2 * redeliverAfter)
+			w.stopGateways(w.roster[:1], true)
+			m = &machine{id: fmt.Sprint("new ", len(w.machines)), user: "fleet", seat: w.rng.Uint64N(1 << 30)}
+			w.machines = append(w.machines, m)
+			w.start(m)
+			w.pass(4 * progress.Every)
+			m.fate = "frozen"
+			w.pass(5 * tick)
+			w.stopGateways(w.roster, true)
+			w.startGateways(1)
+		}
+	case 13:
+		if w.cutOff == "" && len(w.roster) == 1 {
+			w.addGateways(4)
+		}
 	}
 }
 
@@ -215,7 +264,7 @@ func (w *world) await(prepares bool, timeout time.Duration, meanwhile func()) (T
 		wait.Commit = w.head.Prepared
 	}
 	for began := time.Now(); ; w.pass(2 * tick) {
-		status := w.boards[fmt.Sprint(w.rng.IntN(len(w.boards)))].Tag(w.Context(), w.repo, 1, "prod", w.head, MostNamed)
+		status := w.living(w.rng.IntN(len(w.boards))).Tag(w.Context(), w.repo, 1, "prod", w.head, MostNamed)
 		if wait.IsOver(status, time.Since(began)) {
 			return status, wait.Verdict(status)
 		}
@@ -237,6 +286,7 @@ func inWorlds(t *testing.T, n int, test func(*world)) {
 			dir := t.TempDir()
 			synctest.Test(t, func(t *testing.T) {
 				w := &world{gateways: newGateways(t, []int{1, 2, 3, 5}[seed%4]), rng: rand.New(rand.NewPCG(seed, 70)), dir: dir, repo: "lab/chat"}
+				w.knowsDead = true
 				w.machines = []*machine{{id: "a", user: "fleet", seat: 1}, {id: "b", user: "fleet", seat: 2}, {id: "c", user: "outsider", isBroken: true}}
 				w.change(false, commit(0))
 				for _, m := range w.machines {
@@ -277,6 +327,7 @@ func TestAWaitSucceedsOnlyIfEveryServerHasTakenTheCommit(t *testing.T) {
 			}
 			if w.rng.IntN(2) == 0 {
 				w.cutOff = ""
+				w.startGateways(len(w.roster))
 				for _, m := range w.machines {
 					m.isBroken = m.user == "outsider"
 					w.start(m)
@@ -334,6 +385,53 @@ func TestGatewaysThatLoseTheirReportsAreUnsureUntilASilentFollowerWouldBeGone(t 
 	})
 }
 
+// releasesPromptly checks that a release is waited for as long as the servers need, and not until a silent one would be gone.
+func (w *world) releasesPromptly(when string) {
+	w.change(false, w.other(w.head.Commit))
+	if status, err := w.await(false, time.Minute, func() {}); err != nil || status.Live.Followers != 2 {
+		w.Fatalf("%s: %v, with %+v", when, err, status)
+	}
+}
+
+func TestNewGatewaysHoldUpNoRelease(t *testing.T) {
+	inWorlds(t, 8, func(w *world) {
+		w.restartGateways(true)
+		w.pass(time.Duration(w.rng.IntN(2)) * time.Minute) // The old ones may still be unsure when the new ones first ask them.
+		w.addGateways(6)
+		w.releasesPromptly("with six more")
+	})
+}
+
+func TestNewGatewaysDoNotMakeUpForLostReports(t *testing.T) {
+	inWorlds(t, 4, func(w *world) {
+		w.machines[0].fate = "frozen"
+		w.restartGateways(false)
+		w.addGateways(1 + w.rng.IntN(6))
+		w.change(false, commit(1))
+		if status, err := w.await(false, time.Minute, func() {}); err == nil {
+			w.Errorf("the wait succeeded with %+v", status)
+		}
+	})
+}
+
+func TestAGatewayThatWasDownBeforeOrIsRemovedHoldsUpNoRelease(t *testing.T) {
+	inWorlds(t, 1, func(w *world) {
+		w.addGateways(3)
+		w.pass(time.Minute)
+		w.stopGateways(w.roster[3:], true)
+		w.pass(time.Minute)
+		w.stopGateways(w.roster, true)
+		w.startGateways(3)
+		w.releasesPromptly("with one that was down before the restart")
+
+		w.stopGateways(w.roster, true)
+		w.startGateways(1)
+		w.pass(time.Minute)
+		w.roster = w.roster[:1]
+		w.releasesPromptly("with three removed")
+	})
+}
+
 func TestAPreparationLeavesADeadFollowerFinishedWithTheLiveCommit(t *testing.T) {
 	inWorlds(t, 1, func(w *world) {
 		w.pass(time.Minute)
@@ -350,7 +448,10 @@ func TestOutsidersDecideOnlyIfATagHasNoOtherFollowers(t *testing.T) {
 	inWorlds(t, 4, func(w *world) {
 		w.machines = w.machines[2:]
 		w.pass(progress.IdleEvery)
-		for _, want := range []string{"0 of 0 finished, 2 more gone", "0 of 1 finished, 1 failed"} {
+		if status, _ := w.await(false, time.Hour, func() {}); status.Live.Followers != 2 || status.OutsidersLive.Followers != 1 {
+			w.Errorf("before the others are gone, the status is %+v", status)
+		}
+		for _, want := range []string{"0 of 1 finished, 1 failed, 2 more gone", "0 of 1 finished, 1 failed"} {
 			time.Sleep(goneAfter + time.Second)
 			w.pass(4 * progress.Every)
 			if status, err := w.await(false, time.Hour, func() {}); err == nil || status.Live.Counts() != want {
