@@ -40,4 +40,5 @@ Another model, as an independent tester, found three things before it was releas
 | After 100 batches, half of the same process's `upload_folder` could be released | Their cookies pushed out the upload's | They have their own room and path | `TestBatchesPushOutNoStepOfAnUpload` |
 | An answer that was cut after its head was followed by a repeat, which landed | The cookie said that it had been heard | That answer is a 204, with no body | The statuses in `pinning/copies_test.go` |
 
-The first fix left [a client that has the hook and follows no redirects](a-redirect-dropped-a-batch.md).
+The first fix leaves a hole: a client that has the hook, which is private, and follows no redirects. We found no sound test for that. Both kinds of client read a 307 alike, and the other way to
+show that a client still waits is a 503, which would cost every `hf cp` a second and two warnings.

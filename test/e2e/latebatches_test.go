@@ -34,28 +34,21 @@ func TestABatchThatComesTwiceOrLateUndoesNothing(t *testing.T) {
 	proxy, direct := httputil.NewSingleHostReverseProxy(gateway), c.Client(cluster.Current)
 	for name, trial := range map[string]struct {
 		late        bool
-		ofOverwrite bool // the try that breaks is the one that follows a 429, and has no redirect before it
 		saves, ends string
 		want        string
 	}{
-		"repeated-deletion":  {false, false, "-", "412", "newer"},
-		"repeated-addition":  {false, false, "older", "412", "newer"},
-		"meant-again":        {false, false, "older older", "412 200", "older"},
-		"late":               {true, false, "older newer", "200 200", "newer"},
-		"late-deletion":      {true, false, "- newer", "200 200", "newer"},
-		"late-overwrite":     {true, true, "older newer", "200 200", "newer"},
-		"repeated-overwrite": {false, true, "older", "412", "newer"},
+		"repeated-deletion": {false, "-", "412", "newer"},
+		"repeated-addition": {false, "older", "412", "newer"},
+		"meant-again":       {false, "older older", "412 200", "older"},
+		"late":              {true, "older newer", "200 200", "newer"},
+		"late-deletion":     {true, "- newer", "200 200", "newer"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			id, held := "admin/"+name, make(chan *http.Request, 1)
 			runHF(t, direct, "buckets", "create", id)
-			if trial.ofOverwrite {
-				_, err := direct.Python(saveInBucket, id, "oldest")
-				must(t, err)
-			}
 			var first sync.Once
 			front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if strings.HasSuffix(r.URL.Path, "/batch") && (r.URL.Query().Has("seen") || trial.ofOverwrite && len(r.Cookies()) > 0) {
+				if strings.HasSuffix(r.URL.Path, "/batch") && r.URL.Query().Has("seen") {
 					first.Do(func() {
 						if trial.late {
 							body, _ := io.ReadAll(r.Body)
@@ -98,22 +91,6 @@ func TestEqualBatchesThatAreMeantAllLand(t *testing.T) {
 		out, err := client.Python(saveInBucket, append([]string{"admin/runs"}, texts...)...)
 		if got := runHF(t, client, "cp", bucketURL+"/last", "-"); err != nil || strings.Count(out, "200") != len(texts) || got != texts[len(texts)-1] {
 			t.Fatalf("saving %s gave %q, %v, and the path has %q", saves, out, err, got)
-		}
-	}
-}
-
-func TestNoBatchIsDroppedThoughAClientWithTheHookFollowsNoRedirect(t *testing.T) {
-	client := start(t, "--hosts=30").Client(cluster.Current)
-	runHF(t, client, "buckets", "create", "admin/runs")
-	const ownClient = `import httpx2, huggingface_hub
-from huggingface_hub.utils._http import hf_request_event_hook
-huggingface_hub.set_client_factory(lambda: httpx2.Client(event_hooks={"request": [hf_request_event_hook]}))`
-	// Such a client never shows that it has had an answer, so a batch that it has sent before is refused once.
-	for _, run := range [][2]string{{"a", "200"}, {"b c", "200 200"}, {"- d", "200 200"}, {"a a", "412 200"}} {
-		texts := strings.Fields(run[0])
-		out, err := client.Python(ownClient+saveInBucket, append([]string{"admin/runs"}, texts...)...)
-		if got := runHF(t, client, "cp", bucketURL+"/last", "-"); err != nil || strings.Join(strings.Fields(out), " ") != run[1] || got != texts[len(texts)-1] {
-			t.Fatalf("saving %s gave %q, %v, and the path has %q", run[0], out, err, got)
 		}
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/gateway/bucketapi"
-	"granary/internal/gateway/pinning"
 )
 
 var errRepeatedBatch = catalog.Refuse(committing.MayBeRepeat, "you have already made these changes, and their paths have changed since. "+
@@ -24,34 +23,23 @@ func (c *call) bucketBatch() error {
 	if err != nil {
 		return err
 	}
-	try := c.process().Batch(batch.Digest())
-	if receipt, landed := try.Landed(); landed {
-		return c.answerBatch(try, committing.Outcome{Receipt: receipt}, len(batch))
-	} else if answered, err := try.Begin(); answered {
+	digest := batch.Digest()
+	if answered, err := c.process().BeginBatch(digest); answered {
 		return err
 	}
-	out, err := w.Apply(batch, try.Sender())
-	var answered bool
-	switch {
-	case err != nil:
+	sender := c.process().BatchSender(digest)
+	out, err := w.Apply(batch, sender)
+	if err != nil {
 		return err
-	case out.Confirm != 0:
-		return try.Confirm(out.Confirm)
-	case out.Refused:
-		answered, err = try.PutOffRefusal()
-	default:
-		answered, err = try.ShowLanded(out.Receipt)
+	} else if out.Confirm != 0 {
+		return c.process().AskAgain(out.Confirm)
+	} else if out.Refused {
+		if answered, err := c.process().PutOffRefusal(); answered {
+			return err
+		}
 	}
-	if answered {
-		return err
-	}
-	return c.answerBatch(try, out, len(batch))
-}
-
-// answerBatch gives the last answer to a batch of n operations.
-func (c *call) answerBatch(try *pinning.Batch, out committing.Outcome, n int) error {
-	inCookie := try.NoteAnswer(out.Receipt)
-	if try.Sender() != nil {
+	inCookie := c.process().NoteBatch(digest, out.Receipt)
+	if sender != nil {
 		c.noteOnceAnswered(out.Receipt)
 	}
 	if out.Refused {
@@ -60,7 +48,7 @@ func (c *call) answerBatch(try *pinning.Batch, out committing.Outcome, n int) er
 		c.w.WriteHeader(http.StatusNoContent)
 		return nil
 	}
-	return c.reply(object{"success": true, "processed": n, "succeeded": n, "failed": []object{}})
+	return c.reply(object{"success": true, "processed": len(batch), "succeeded": len(batch), "failed": []object{}})
 }
 
 // noteOnceAnswered tells the catalog when this request has ended, unless its client has gone already. If that fails, an equal

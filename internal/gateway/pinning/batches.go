@@ -2,23 +2,18 @@ package pinning
 
 // This file gives a bucket's batch the steps that uploads.go gives a commit.
 //
-// A batch has no preupload that could leave a cookie. So the stock client is redirected to send it again, and that
+// A batch has no preupload that could leave a cookie. So the stock client is always asked to send it again, and that
 // answer sets the cookie. It names no path, since a repeat gets one too, which must not make it look new.
 //
-// The library takes a redirect that it does not follow for success. So a program whose HTTP client lacks the library's hook gets
-// none, and its batches land as they come. One with the hook may not follow them either. Until a process has followed one, its
-// batch is judged at the first try, and is redirected only once it has landed. If that try may be late, it gets a 429, which the
-// library repeats after a second.
+// The library takes a redirect that it does not follow for success. So a program that has its own HTTP client gets none, and
+// its batches land as they come.
 //
 // Other threads' steps can push that cookie out while the batch waits for its answer. So until an answer comes, a second cookie,
 // which is named after the batch's changes, has the name of its first step.
 
 import (
 	"fmt"
-	"net/http"
-	"net/url"
 	"slices"
-	"strconv"
 	"time"
 
 	"granary/internal/catalog"
@@ -30,30 +25,9 @@ import (
 // awaitedPrefix starts the cookies of batches that have had no answer yet.
 const awaitedPrefix, maxAwaited = "gr_batch_", 48
 
-const (
-	// followsCookie marks a process that has followed a batch's redirect.
-	followsCookie = "gr_follows"
-	// retryPrefix starts the cookie of a batch that has just had a 429, and retrySeconds is how long that lasts.
-	retryPrefix, retrySeconds = "gr_retry_", 5
-	// landedParameter carries the receipt of a batch that has landed, in the URL to which its client is sent on.
-	landedParameter = "landed"
-)
-
-// Batch is one try of a process's batch.
-type Batch struct {
-	Process
-	digest    catalog.SHA256
-	firstStep string // the name of that cookie
+func (p Process) awaitedCookie(batch catalog.SHA256) string {
+	return p.cookieName(awaitedPrefix, batch.String())
 }
-
-// Batch returns the try that this request is of the batch with the digest.
-func (p Process) Batch(digest catalog.SHA256) *Batch {
-	b := &Batch{Process: p, digest: digest}
-	b.firstStep = p.noteIn(b.awaitedCookie())
-	return b
-}
-
-func (b *Batch) awaitedCookie() string { return b.cookieName(awaitedPrefix, b.digest.String()) }
 
 // keepsBatchSteps reports whether the process gets cookies and redirects for its batches.
 func (p Process) keepsBatchSteps() bool {
@@ -61,104 +35,52 @@ func (p Process) keepsBatchSteps() bool {
 	return stock && !client.OwnHTTPClient && p.Cluster.Has(catalog.BatchesLandOnce)
 }
 
-func (b *Batch) wasRedirected() bool { return b.Request.URL.Query().Has(seenParameter) }
-
-// mayStopAtRedirect reports whether the process might take a redirect for success.
-func (b *Batch) mayStopAtRedirect() bool {
-	return b.keepsBatchSteps() && !b.wasRedirected() && !b.hasCookie(followsCookie)
-}
-
-// Landed returns the batch's receipt if this request only follows ShowLanded's redirect.
-func (b *Batch) Landed() (receipt committing.ShortID, landed bool) {
-	id, err := strconv.ParseUint(b.Request.URL.Query().Get(landedParameter), 10, 32)
-	return committing.ShortID(id), err == nil && b.keepsBatchSteps()
-}
-
-// Begin sets the cookies of a first try. It reports whether it has answered that too.
-func (b *Batch) Begin() (answered bool, _ error) {
-	if !b.keepsBatchSteps() || b.wasRedirected() {
+// BeginBatch answers the first try of a batch with this digest, and reports whether it has.
+func (p Process) BeginBatch(batch catalog.SHA256) (answered bool, _ error) {
+	if !p.keepsBatchSteps() || p.Request.URL.Query().Has(seenParameter) {
 		return false, nil
 	}
-	step := b.addUploadStep(b.branchKey() + ".")
-	if b.firstStep == "" {
-		b.firstStep = step
-		b.remember(awaitedPrefix, maxAwaited, b.awaitedCookie(), step)
+	step := p.addUploadStep(p.branchKey() + ".")
+	if !p.hasCookie(p.awaitedCookie(batch)) {
+		p.remember(awaitedPrefix, maxAwaited, p.awaitedCookie(batch), step)
 	}
-	if b.mayStopAtRedirect() {
-		return false, nil
-	}
-	return true, b.AskAgain(b.lastCommand())
+	return true, p.AskAgain(p.lastCommand())
 }
 
-// Sender describes the process. It returns nil for a client that is not known.
-func (b *Batch) Sender() (sender *committing.Sender) {
-	if !b.Cluster.Has(catalog.BatchesLandOnce) || !b.keepsBatchSteps() && !b.isRust() {
+// BatchSender describes the process for a batch. It returns nil for a client that is not known.
+func (p Process) BatchSender(batch catalog.SHA256) (sender *committing.Sender) {
+	if !p.Cluster.Has(catalog.BatchesLandOnce) || !p.keepsBatchSteps() && !p.isRust() {
 		return nil
 	}
-	sender = b.describeSteps("")
+	sender = p.describeSteps("")
 	var first committing.Upload
-	if _, err := fmt.Sscanf(b.firstStep, b.stepPrefix()+"%x_%x", &first.Began, &first.ID); err == nil {
+	if _, err := fmt.Sscanf(p.noteIn(p.awaitedCookie(batch)), p.stepPrefix()+"%x_%x", &first.Began, &first.ID); err == nil {
 		sender.Uploads = slices.Insert(sender.Uploads, 0, first) // A receipt names the upload that comes first.
 	}
-	if steps := b.steps(); len(steps) > 0 && b.mayStopAtRedirect() {
-		sender.Seen = steps[0].command
-	}
-	b.describeTry(sender)
+	p.describeTry(sender)
 	return sender
-}
-
-// Confirm is AskAgain for a batch. A second 429 is no use: a busy writer of the same path would overtake every try that has waited a second.
-func (b *Batch) Confirm(seen uint64) error {
-	if b.mayStopAtRedirect() && b.askToRetry() {
-		return nil
-	}
-	return b.AskAgain(seen)
-}
-
-// askToRetry answers a batch's first try with a status that the library repeats. It reports false for that repeat.
-func (b *Batch) askToRetry() (answered bool) {
-	name := b.cookieName(retryPrefix, b.digest.String())
-	if b.hasCookie(name) {
-		return false
-	}
-	b.setUploadCookie(name, "1", retrySeconds)
-	b.W.WriteHeader(http.StatusTooManyRequests)
-	return true
 }
 
 // PutOffRefusal asks for a batch again that looks like a repeat, and reports whether it has. The equal batch may be another
 // thread's or job's, whose answer is on its way. After a few pauses that answer counts as lost.
-func (b *Batch) PutOffRefusal() (answered bool, _ error) {
+func (p Process) PutOffRefusal() (answered bool, _ error) {
 	const tries, pause = 9, 200 * time.Millisecond // the Rust client follows ten redirects
-	if b.mayStopAtRedirect() {
-		return b.askToRetry(), nil
-	} else if len(b.Request.URL.Query()[seenParameter]) >= tries {
+	if len(p.Request.URL.Query()[seenParameter]) >= tries {
 		return false, nil
 	}
-	if err := clock.Sleep(b.Request.Context(), pause); err != nil {
+	if err := clock.Sleep(p.Request.Context(), pause); err != nil {
 		return true, err
 	}
-	return true, b.AskAgain(b.lastCommand())
+	return true, p.AskAgain(p.lastCommand())
 }
 
-// ShowLanded redirects a batch that has landed without a redirect, and reports whether it has. Its answer counts as missed until the client comes back.
-func (b *Batch) ShowLanded(receipt committing.ShortID) (answered bool, _ error) {
-	if !b.mayStopAtRedirect() {
-		return false, nil
-	}
-	return true, b.redirect(url.Values{landedParameter: {fmt.Sprint(receipt)}}, b.lastCommand())
-}
-
-// NoteAnswer records that the process has received the batch's answer, with this receipt, and reports whether that took a cookie.
+// NoteBatch records that the process has received a batch's answer, with this receipt, and reports whether that took a cookie.
 // The client keeps the cookie even if the body is then cut off, and would send the batch again. So such an answer should have none.
-func (b *Batch) NoteAnswer(receipt committing.ShortID) (inCookie bool) {
-	if !b.keepsBatchSteps() {
+func (p Process) NoteBatch(batch catalog.SHA256, receipt committing.ShortID) (inCookie bool) {
+	if !p.keepsBatchSteps() {
 		return false
 	}
-	if b.wasRedirected() && !b.hasCookie(followsCookie) {
-		b.setUploadCookie(followsCookie, "1", 0)
-	}
-	b.deleteCookies(b.awaitedCookie())
-	b.addStep(b.lastCommand()+1, uint64(receipt), heardValue)
+	p.deleteCookies(p.awaitedCookie(batch))
+	p.addStep(p.lastCommand()+1, uint64(receipt), heardValue)
 	return true
 }
