@@ -73,3 +73,18 @@ The limits are on what the shipped program allocates, and that has no detector. 
 `TestWithNothingKeptHostsSendEachByteOnceToAStager` failed twice on a crowded machine, at 1.32 and 1.45 against 1.3. The excess is spare reads of shards: runs that gave 1.41 and 1.37 had asked spare hosts for 0.37 and 0.32.
 It now subtracts those, and a bundle for each part of the check that went to a spare node, and allows 1.2. So it needs no place of its own in the pool.
 It would not see a hub that asks spares without need. `TestReadAsksNoMoreHostsThanItNeeds` does.
+
+## Second readers of the later changes
+
+Testers, which are models and wrote none of these changes, read them without running them.
+
+| Test | Verdict |
+|---|---|
+| The replacements of K44 to K61 | Stricter overall. But `pushNextCold` allows a whole bundle for each spare part, with no cap, and some counts of lateness start with the nodes and not with the try. One early lateness then excuses later misses. That is not mended |
+| `TestReportsOutliveEveryPairOfGatewaysInTurn` | As strict on counts. A whole status with two dead gateways is checked for only one pair |
+| `TestSnapshotsThatMayBeInUse…` | Narrower by design: it stops short of the last resort, which another test covers |
+| `TestControlDisksFromBeforeASwapKeepTheFile` | Stricter on its subject. It lost the checks that `give-up` refuses while files are lost, and that an unclaimed pack survives cleanup |
+| The two tests of a swap beside a download and a manifest, `TestOutdated…`, `TestHalfAnUpload…` | As strict |
+
+Nobody else has read these: the reversed expectations for what a failed `--exec` leaves and for outsiders' followers, "retyped" and "unchanged" in the tests of Compare,
+and `areIn`, which no longer enters the work folder whose files it ignored. A follower had removed a folder there during its walk.

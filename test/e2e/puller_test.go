@@ -110,7 +110,9 @@ func (files contents) areIn(t *testing.T, dir string) {
 	t.Helper()
 	var found []string
 	must(t, fs.WalkDir(os.DirFS(dir), ".", func(name string, d fs.DirEntry, err error) error {
-		if err != nil || d.IsDir() || name == ".gitattributes" || strings.HasPrefix(name, ".cache/") {
+		if name == ".cache" { // A follower changes its work folder at any time.
+			return fs.SkipDir
+		} else if err != nil || d.IsDir() || name == ".gitattributes" {
 			return err
 		}
 		data, err := os.ReadFile(filepath.Join(dir, name))
