@@ -180,21 +180,23 @@ func (p *planner) planDependants(ctx context.Context, replaced map[xet.Hash][]st
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		reached := leftAlone
+		reached, mends := leftAlone, false
 		for _, base := range g.Patch.Bases() {
 			if going := p.vacating[base.Hash]; going.chunks.Meets(base.Chunks) {
 				reached = max(reached, going.stage)
 			}
 			if slices.ContainsFunc(replaced[base.Hash], func(i storage.Intermediate) bool { return i.Site.Chunks().Meets(base.Chunks) && p.mends(i.Hash, g) }) {
-				reached = max(reached, plainWanted)
+				reached, mends = max(reached, plainWanted), true
 			}
 		}
 		switch {
 		case reached == leftAlone || compacted[g.Ref.Gen] || reached < plainAll && !storage.IsWanted(p.v, g.Ref.Hash):
 		case reached >= plainWanted:
-			p.addDue(WayBack(g.Ref))
-		default:
-			p.Rebase[g.Patch.Pack().Repo] = true
+			due := WayBack(g.Ref)
+			due.Mends = mends
+			p.addDue(due)
+		case len(p.Rebase) < mostPerPass:
+			p.Rebase = append(p.Rebase, g.Ref.Hash)
 		}
 	}
 	return nil

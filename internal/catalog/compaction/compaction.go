@@ -74,16 +74,17 @@ type Due struct {
 	Ref     bundle.Ref // of the generation to replace
 	Yield   float64    // the share of its chunks that go
 	Overdue bool
+	Mends   bool // it only saves a patched bundle whose intermediate was lost, which then stays plain
 }
 
 // Plan is what one cleanup pass should do.
 type Plan struct {
 	Retire []storage.Unwanted
 	Due    []Due // the overdue first, and then by yield
-	// Forsaken has the changes to the bases that only patches want. Rebase has the repositories whose patches should be recoded
+	// Forsaken has the changes to the bases that only patches want. Rebase has the patched bundles that should be recoded
 	// against other bases, before they are due to be made plain.
 	Forsaken []storage.ForsakenBase
-	Rebase   map[catalog.RepoID]bool
+	Rebase   []xet.Hash
 	// Forget has the users who may remember a bundle that is due, or will be soon, each with the epoch that they must leave.
 	Forget map[catalog.UserID]uint64
 	// DeadBytes is the part of the bundles that no file wants. The catalog does not know
@@ -94,7 +95,7 @@ type Plan struct {
 // MakePlan decides what a cleanup pass retires and compacts. It reads every file's record and every generation,
 // so v must be one snapshot, and have no budget.
 func MakePlan(ctx context.Context, v *catalog.View, now time.Time, grace time.Duration) (Plan, error) {
-	p := planner{Plan: Plan{Forget: map[catalog.UserID]uint64{}, Rebase: map[catalog.RepoID]bool{}},
+	p := planner{Plan: Plan{Forget: map[catalog.UserID]uint64{}},
 		v: v, now: now, grace: grace, gap: storage.LastGap(v).To, vacating: map[xet.Hash]vacating{}}
 	inUse := storage.FindPatchedInUse(v)
 	err := eachPartlyUsed(ctx, v, inUse, mostRuns(v.Meta()), p.planBundle)
@@ -131,8 +132,8 @@ func (p *planner) planBundle(ref bundle.Ref, u usage) {
 		return // cleanup deletes it whole
 	}
 	age := max(p.v.Age(retired.Since, p.now), forsakenFor)
-	due := Due{storage.Compaction{Hash: ref.Hash, Gen: ref.Gen, Drop: drop, Retirement: retired.ID, Gap: p.gap},
-		ref, float64(drop.Len()) / float64(stored.Len()), age >= overdueGraces*p.grace}
+	due := Due{Compaction: storage.Compaction{Hash: ref.Hash, Gen: ref.Gen, Drop: drop, Retirement: retired.ID, Gap: p.gap},
+		Ref: ref, Yield: float64(drop.Len()) / float64(stored.Len()), Overdue: age >= overdueGraces*p.grace}
 	// A carrier of which nothing is to stay is deleted whole too, once its dependants have gone. That takes up to two
 	// graces, for which chunks that were retired earlier cannot wait.
 	stays, wait := stored.Meets(u.wanted), p.grace

@@ -9,6 +9,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/compaction"
+	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/storage"
@@ -17,6 +18,7 @@ import (
 	"granary/internal/control/upkeep/disks"
 	"granary/internal/control/upkeep/dispatch"
 	"granary/internal/control/upkeep/tenure"
+	"granary/internal/format/xet"
 )
 
 const (
@@ -36,6 +38,9 @@ type compactor struct {
 
 	planTook atomic.Int64 // the duration of the last call of plan
 	running  *compactions // those of the last pass; only a pass uses this field
+
+	mu        sync.Mutex
+	rewritten []xet.Hash // the bundles that have been compacted, and have yet to be offered for recoding
 }
 
 // compactions is the progress of the compactions that one pass found due. They go on after that pass has ended, until
@@ -97,20 +102,53 @@ func (c *compactor) compact(ctx context.Context, r *leaderapi.GCReport) (dead in
 			return 0, err
 		}
 	}
-	for repo := range found.Rebase {
-		if _, err := remote.Do(ctx, c.tenure.Cluster, revisions.NoteRecoded{Of: repo}); err != nil {
-			return 0, err
-		}
+	if err := c.askForRecoding(ctx, found.Rebase); err != nil {
+		return 0, err
 	}
 	for until := time.Now().Add(c.longestWait); c.makesProgress(run) && time.Now().Before(until); {
 		if err := clock.Sleep(ctx, tenure.Tick/4); err != nil {
 			return 0, err
 		}
 	}
+	if err := c.recodeRewritten(ctx); err != nil {
+		return 0, err
+	}
 	run.mu.Lock()
 	defer run.mu.Unlock()
 	r.CompactedBundles, r.CompactedBytes, r.CompactionsLeft = run.compacted, run.freed, len(found.Due)-run.compacted
 	return max(found.DeadBytes-run.estimated, 0), nil
+}
+
+// askForRecoding has the history of each repository that uses any of the bundles looked at again.
+func (c *compactor) askForRecoding(ctx context.Context, bundles []xet.Hash) error {
+	var users map[catalog.RepoID]bool
+	if err := c.tenure.View(func(v *catalog.View) error {
+		users = files.ReposUsing(v, slices.DeleteFunc(slices.Clone(bundles), func(hash xet.Hash) bool { return !storage.BundleByHash(v, hash).MayBePatched() }))
+		return nil
+	}); err != nil {
+		return err
+	}
+	for repo := range users {
+		if _, err := remote.Do(ctx, c.tenure.Cluster, revisions.NoteRecoded{Of: repo}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// recodeRewritten offers for recoding what has been compacted so far. Compaction makes a patched bundle plain, and
+// recoding passes over a plain one for as long as it has retired chunks.
+func (c *compactor) recodeRewritten(ctx context.Context) error {
+	c.mu.Lock()
+	offered := slices.Clone(c.rewritten)
+	c.mu.Unlock()
+	if err := c.askForRecoding(ctx, offered); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.rewritten = slices.Clone(c.rewritten[len(offered):])
+	return nil
 }
 
 // start queues compactions, in place of those of the last pass that have not begun. One that fails waits for the next
@@ -128,7 +166,14 @@ func (c *compactor) start(due []compaction.Due) *compactions {
 	ctx, stop := context.WithCancel(c.tenure.Context())
 	run := &compactions{stop: stop, left: len(due), active: time.Now()}
 	c.running = run
-	go c.dispatcher.RunAll(ctx, tasks, 0, run.note)
+	go c.dispatcher.RunAll(ctx, tasks, 0, func(t *dispatch.Task, r leaderapi.Result) {
+		if r.Stored > 0 && !t.Compaction().Mends {
+			c.mu.Lock()
+			c.rewritten = append(c.rewritten, t.Compaction().Hash)
+			c.mu.Unlock()
+		}
+		run.note(t, r)
+	})
 	return run
 }
 

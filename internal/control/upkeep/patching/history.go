@@ -141,6 +141,12 @@ func (h *History) recodeRepo(ctx context.Context, repo catalog.RepoID) error {
 			}
 		}
 		if seq != noted && (!ready || hadSteps) {
+			var isSetBack bool // by cleanup, while the steps were being coded
+			if err := h.tenure.Read(func(v *catalog.View) { isSetBack = revisions.RecodedThrough(v, repo) != noted }); err != nil {
+				return err
+			} else if isSetBack {
+				continue
+			}
 			if _, err := remote.Do(ctx, h.tenure.Cluster, revisions.NoteRecoded{Of: repo, Through: seq}); err != nil {
 				return err
 			}

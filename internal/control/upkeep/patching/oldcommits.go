@@ -117,8 +117,8 @@ func stepToRecode(v *catalog.View, repo catalog.RepoID, author string, added []t
 	old.Repo = repo
 	chosen := map[xet.Hash]bool{}
 	for _, e := range added {
-		if info, _ := files.Committed(v, repo, e.SHA256); info.NewBytes == 0 {
-			continue // it is a copy
+		if files.HasOriginalElsewhere(v, repo, e.SHA256) {
+			continue // it is recoded there
 		}
 		hashes := files.BundlesOf(v, repo, e.SHA256)
 		for _, hash := range hashes {
