@@ -103,13 +103,19 @@ func (r *Reporter) Describe() (leaderapi.Status, error) {
 // capped by the catalog's.
 func describeCatalog(v *catalog.View, census *repair.Census, out *leaderapi.Status) {
 	m := v.Meta()
-	out.Bundles = leaderapi.BundleCounts{Total: m.Bundles, Staged: m.Staged, Placed: m.Placed,
-		Degraded: min(census.Degraded(), m.Placed), Exposed: min(census.Exposed, m.Staged), Lost: min(census.Lost, m.Bundles)}
+	staged, stagedBytes := m.Staged, m.StagedBytes
+	for gen := range census.Abandoned {
+		if g, _ := storage.GenerationByID(v, gen); len(g.Copies) > 0 && !storage.IsSuperseded(v, gen) {
+			staged, stagedBytes = staged-1, stagedBytes-int64(g.Ref.BodyLen)
+		}
+	}
+	out.Bundles = leaderapi.BundleCounts{Total: m.Bundles, Staged: staged, Placed: m.Placed,
+		Degraded: min(census.Degraded(), m.Placed), Exposed: min(census.Exposed, staged), Lost: min(census.Lost, m.Bundles)}
 	out.ShardsLeft = census.Short
 	out.ShardsLeft[storage.Shards] += out.Bundles.Placed - out.Bundles.Degraded
 	out.LogicalBytes, out.UniqueBytes, out.DeadBytes = m.LogicalBytes, m.UniqueBytes, min(m.DeadBytes, m.UniqueBytes)
 	out.Patches = leaderapi.Patches{Bundles: m.Patched, LogicalBytes: m.PatchedBytes, StoredBytes: m.PatchBytes}
-	out.Staging.BacklogBytes, out.Staging.BacklogAgeSeconds = m.StagedBytes, backlogAge(v).Seconds()
+	out.Staging.BacklogBytes, out.Staging.BacklogAgeSeconds = stagedBytes, backlogAge(v, census).Seconds()
 	out.LastCleanup = files.LastCleanup(v)
 	out.UnauditedAgeSeconds = verify.UnauditedAge(v, clock.Now()).Seconds()
 	if b, ok := storage.ReadBackups(v).Newest(); ok {
@@ -118,10 +124,10 @@ func describeCatalog(v *catalog.View, census *repair.Census, out *leaderapi.Stat
 }
 
 // backlogAge is how long the oldest staged bundle has waited.
-func backlogAge(v *catalog.View) (oldest time.Duration) {
+func backlogAge(v *catalog.View, census *repair.Census) (oldest time.Duration) {
 	seen := 0
 	for gen, since := range storage.StagedSince(v, 0) {
-		if storage.IsSuperseded(v, gen) {
+		if storage.IsSuperseded(v, gen) || census.Abandoned[gen] {
 			continue
 		}
 		oldest = max(oldest, v.Age(since, clock.Now()))

@@ -27,6 +27,9 @@ type Census struct {
 	Short   [storage.Shards + 1]int64
 	Exposed int64 // staged bundles with too few copies within reach
 	Lost    int64 // bundles that committed files use, and that cannot be rebuilt
+	// Abandoned has the generations that the catalog lists as staged, although they cannot be rebuilt and no file uses them. They
+	// only wait for cleanup, so they are neither Exposed nor part of the backlog.
+	Abandoned map[uint64]bool
 
 	Waiting, WaitingBytes int64 // bundles that need repair, whether or not it can start, and their size
 	Stuck                 int64 // how many of those have no host to go to
@@ -75,7 +78,7 @@ type tally struct {
 
 func newTally(p *fleet.Picture) *tally {
 	c := &Census{By: p, Draining: map[catalog.NodeID]int64{}, Unmovable: map[catalog.NodeID]int64{}, Vital: map[string]bool{},
-		Sought: map[storage.Role]int64{}, Unread: map[catalog.NodeID]bool{}, DomainMargin: fleet.AnyDomains}
+		Sought: map[storage.Role]int64{}, Unread: map[catalog.NodeID]bool{}, Abandoned: map[uint64]bool{}, DomainMargin: fleet.AnyDomains}
 	for _, n := range p.Nodes {
 		if n.Draining {
 			c.Draining[n.ID] = 0
@@ -111,10 +114,15 @@ func (c *tally) add(v *catalog.View, g *storage.Generation) {
 		// far as it is needed to show the bundle as readable.
 		c.Short[max(near.Shards+near.SafelyHeld, min(near.AllShards(), storage.ShardsNeeded))]++
 	}
-	if current && !g.Placed && !near.Durable() {
+	remains := fleet.Count(g, p.Remains).Readable()
+	switch {
+	case !current || g.Placed || near.Durable():
+	case !remains && !storage.IsReferenced(v, g.Ref.Hash):
+		c.Abandoned[g.Ref.Gen] = true
+	default:
 		c.Exposed++
 	}
-	if !fleet.Count(g, p.Remains).Readable() {
+	if !remains {
 		if current && storage.IsReferenced(v, g.Ref.Hash) {
 			c.Lost++
 			if storage.OnlyCarries(v, g.Ref.Hash) {

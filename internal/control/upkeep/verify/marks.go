@@ -65,7 +65,7 @@ func (m *Marker) NoteChange() { m.changes.Add(1) }
 // ChangeCount is the number of calls of NoteChange so far.
 func (m *Marker) ChangeCount() int64 { return m.changes.Load() }
 
-// Marked is how many pieces have been marked as missing during this tenure.
+// Marked is how many pieces have been marked as missing during this tenure, less those that lost commands may have deleted.
 func (m *Marker) Marked() int64 { return m.marked.Load() }
 
 // RecordFindings puts what a job has learnt about pieces into the catalog. starts has each checked node's Starts as of
@@ -149,9 +149,24 @@ func (m *Marker) clearAbsent(ctx context.Context, n storage.Node, pieces []stora
 
 // blame counts lost pieces against their nodes, and has the Auditor look for more on those nodes.
 func (m *Marker) blame(ctx context.Context, lost []storage.Location) error {
+	lost, err := m.faults(lost)
+	if err != nil {
+		return err
+	}
 	firsts, err := m.health.Blame(ctx, lost)
 	m.agendas.noteLeads(firsts)
 	return err
+}
+
+// faults returns those of the lost pieces that their nodes cannot have been told to delete.
+func (m *Marker) faults(lost []storage.Location) (faults []storage.Location, err error) {
+	if len(lost) == 0 {
+		return nil, nil
+	}
+	err = m.tenure.Read(func(v *catalog.View) {
+		faults = slices.DeleteFunc(slices.Clone(lost), func(at storage.Location) bool { return storage.MayBeDeletedByLostCommands(v, at) })
+	})
+	return faults, err
 }
 
 func (m *Marker) recordMissing(ctx context.Context, pieces []storage.Location) error {
@@ -167,7 +182,10 @@ func (m *Marker) recordAbsent(ctx context.Context, pieces []storage.Location) er
 // mark runs the steps, in order, on each batch of those pieces that are listed and not yet marked.
 func (m *Marker) mark(ctx context.Context, pieces []storage.Location, steps ...func(context.Context, []storage.Location) error) (marked int, err error) {
 	for batch := range slices.Chunk(pieces, tenure.StepItems) {
-		batch, err = m.matching(batch, notMissing)
+		var faults []storage.Location
+		if batch, err = m.matching(batch, notMissing); err == nil {
+			faults, err = m.faults(batch)
+		}
 		for _, step := range steps {
 			if err == nil && len(batch) > 0 {
 				err = step(ctx, batch)
@@ -178,8 +196,8 @@ func (m *Marker) mark(ctx context.Context, pieces []storage.Location, steps ...f
 			return marked, err
 		}
 		marked += len(batch)
-		m.marked.Add(int64(len(batch)))
-		piecesMissing.Add(float64(len(batch)))
+		m.marked.Add(int64(len(faults)))
+		piecesMissing.Add(float64(len(faults)))
 	}
 	return marked, nil
 }

@@ -34,6 +34,34 @@ func TestWrongShardCountsAgainOnlyAfterAComparison(t *testing.T) {
 	}
 }
 
+func TestAHostIsNotBlamedForWhatLostCommandsMayHaveDeleted(t *testing.T) {
+	const host = catalog.NodeID(4)
+	for name, test := range map[string]struct {
+		isLossy, isSearched bool
+		blamed              int64
+	}{
+		"after a loss":      {isLossy: true},
+		"after the search":  {isLossy: true, isSearched: true, blamed: 1},
+		"after a power cut": {blamed: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := upkeeptest.NewRig(t, 30, 1)
+			shard := r.Place(upkeeptest.InOrder)
+			must.Get(remote.Do(r.Ctx, r.Cluster, storage.LeaveGap{Era: 1, Lossy: test.isLossy}))
+			if test.isSearched {
+				searched := storage.NodesSearched{IDs: []catalog.NodeID{host}}
+				r.Control.View(func(v *catalog.View) { searched.Gap = storage.SearchRound(v) })
+				must.Get(remote.Do(r.Ctx, r.Cluster, searched))
+			}
+			must.Get(r.Marker.MarkAbsent(r.Ctx, shard))
+			status, _ := r.Health.NodeStatus(r.Picture().Node(host), time.Now())
+			if !slices.Equal(r.Missing(), shard) || status.BadPieces != test.blamed || r.Marker.Marked() != test.blamed {
+				t.Errorf("%v are missing, the host is blamed for %d, and %d count as bad", r.Missing(), status.BadPieces, r.Marker.Marked())
+			}
+		})
+	}
+}
+
 func TestOnlyAHostThatAnsweredThroughoutIsBlamedForAShardThatItDidNotGive(t *testing.T) {
 	const host = catalog.NodeID(4)
 	timeOut := func(r *upkeeptest.Rig) {
