@@ -13,7 +13,6 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/fair"
 	"granary/internal/format/bundle"
-	"granary/internal/format/xet"
 	"granary/internal/kept"
 	"granary/internal/parallel"
 	"granary/internal/piece"
@@ -55,7 +54,7 @@ type loading struct {
 	*Worker
 	job       *job
 	owner     uint64
-	borrowed  map[xet.Hash]*Rebuilt
+	borrowed  map[bundle.Ref]*Rebuilt
 	stretches []stretch
 	fetches   []*fetch
 	keeping   sync.WaitGroup // the writes of fetched bytes to the shelf
@@ -149,7 +148,7 @@ func (l *loading) loadTables(ctx context.Context) ([]bundle.Table, error) {
 	}
 	tables := make([]bundle.Table, len(l.job.Refs))
 	return tables, parallel.For(ctx, len(tables), len(tables), func(ctx context.Context, i int) (err error) {
-		if b := l.borrowed[l.job.Refs[i].Hash]; b != nil {
+		if b := l.borrowed[l.job.Refs[i]]; b != nil {
 			tables[i] = b.table
 			return nil
 		} else if !l.isLent(l.job.Refs[i]) {
@@ -194,7 +193,7 @@ func (l *loading) locate(tables []bundle.Table, copies []*kept.Copy) error {
 		if s.start >= s.end || s.end > s.table.Chunks() || s.table.Lacks(s.start, s.end) {
 			return fmt.Errorf("generation %d has no chunks %d to %d", s.ref.Gen, s.start, s.end)
 		}
-		if b := l.borrowed[s.ref.Hash]; b != nil && b.shortcut.Covers(s.table.DecodedOffset(s.start), s.table.DecodedOffset(s.end)) {
+		if b := l.borrowed[s.ref]; b != nil && b.shortcut.Covers(s.table.DecodedOffset(s.start), s.table.DecodedOffset(s.end)) {
 			s.shortcut = b.shortcut
 			l.stretches = append(l.stretches, s)
 			continue

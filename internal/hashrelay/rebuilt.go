@@ -33,9 +33,10 @@ type Rebuilt struct {
 	shortcut *sha256lanes.Shortcut // nil if there was no room
 	kept     []byte
 
-	in    *rebuiltBundles
-	table bundle.Table
-	free  func()
+	in       *rebuiltBundles
+	table    bundle.Table
+	tableSum [16]byte // as in the Ref of each generation that has this table
+	free     func()
 	// These are guarded by in.mu.
 	holders int // its maker, the list, and the legs
 	unasked int // the bytes that no leg has taken yet
@@ -74,6 +75,7 @@ func (b *Rebuilt) Write(at int, data []byte) {
 // Offer says that all the bytes of a bundle have been written.
 func (b *Rebuilt) Offer(hash xet.Hash, table bundle.Table) {
 	flip.Draw(flip.Hashed).At(flip.Hashed, b.kept)
+	sum := table.Ref(0, hash).TableSum
 	b.in.mu.Lock()
 	defer b.in.mu.Unlock()
 	if b.shortcut == nil || b.in.byHash[hash] != nil {
@@ -81,7 +83,7 @@ func (b *Rebuilt) Offer(hash xet.Hash, table bundle.Table) {
 	} else if b.in.byHash == nil {
 		b.in.byHash = map[xet.Hash]*Rebuilt{}
 	}
-	b.in.byHash[hash], b.table = b, table
+	b.in.byHash[hash], b.table, b.tableSum = b, table, sum
 	b.holders++
 	in, stay := b.in, min(rebuiltFor, rebuiltBrieflyFor*time.Duration(b.unasked)/time.Duration(max(len(b.kept), 1)))
 	time.AfterFunc(stay, func() {
@@ -128,22 +130,24 @@ func (bs *rebuiltBundles) dropAll() {
 func (l *loading) borrow() {
 	l.rebuilt.mu.Lock()
 	defer l.rebuilt.mu.Unlock()
-	l.borrowed = map[xet.Hash]*Rebuilt{}
+	l.borrowed = map[bundle.Ref]*Rebuilt{}
 	for _, t := range l.job.Terms {
-		hash := l.job.Refs[t.Bundle].Hash
-		b := l.rebuilt.byHash[hash]
+		ref := l.job.Refs[t.Bundle]
+		b := l.rebuilt.byHash[ref.Hash]
 		if b == nil {
-			if hash == l.rebuilt.expired {
+			if ref.Hash == l.rebuilt.expired {
 				hedge.LateCheck.Count(1)
 			}
 			continue
-		} else if l.borrowed[hash] == nil {
+		} else if b.tableSum != ref.TableSum {
+			continue // The hub had the bundle already, in other frames, which the rebuilt table does not describe.
+		} else if l.borrowed[ref] == nil {
 			b.holders++
-			l.borrowed[hash], l.releases = b, append(l.releases, b.Close)
+			l.borrowed[ref], l.releases = b, append(l.releases, b.Close)
 		}
 		b.unasked -= int(t.Size)
 		if b.unasked <= 0 {
-			l.rebuilt.drop(hash)
+			l.rebuilt.drop(ref.Hash)
 		}
 	}
 }
