@@ -22,4 +22,5 @@ The leader then reads each such repository's history again, and samples its plai
 step of a history that is being recoded from its start. What earlier releases stored whole stays so until the repository's next compaction.
 
 **Tests.** `TestStepsArePatchesAgainOnceThePicturesInTheirBundlesArePurged` and `TestADuplicateThatOutlivesItsOriginalIsRecodedWhenItsBaseIsPurged`.
-Both also demand that the purged bytes leave within 32 days. No test covers the third part of the fix.
+Both also demand that the purged bytes leave the hosts. In one run with the default grace and daily passes, the pictures had left after 23 days.
+No test covers the third part of the fix.
