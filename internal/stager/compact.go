@@ -71,6 +71,11 @@ func (s *Stager) writeCompacted(ctx context.Context, old storage.Generation, gen
 	if swap.Ref, stored, err = bundle.Compact(old.Ref, stored, swap.Compaction.Drop, gen); err != nil {
 		return wrote, err
 	}
+	if old.Patch != nil { // its frames were rebuilt uncompressed
+		if swap.Ref, stored, err = bundle.Squeeze(swap.Ref, stored); err != nil {
+			return wrote, err
+		}
+	}
 	_, _ = rand.Read(swap.Key[:]) // it never fails
 	fresh := storage.Generation{Ref: swap.Ref, Key: swap.Key}
 	if wrote, err = s.fleet.Place(ctx, fresh, gen, stored, nil); err == nil {
