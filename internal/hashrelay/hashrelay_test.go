@@ -150,25 +150,6 @@ func TestFalseWaypointsAndTermsInsideStridesCostOnlyTime(t *testing.T) {
 	}
 }
 
-func TestTheTableOfARebuiltBundleIsNotUsedForAGenerationWithOtherFrames(t *testing.T) {
-	r := newRig(t, 2)
-	b := r.bundles[1] // which is compressed
-	var uncompressed bundle.Table
-	for i := range b.table.Chunks() {
-		uncompressed = uncompressed.AppendEntry(bundle.UncompressedEntry(b.table.Hash(i), b.data[b.table.DecodedOffset(i):b.table.DecodedOffset(i+1)]))
-	}
-	waypoints := sha256lanes.New().AddWithWaypoints(b.data).Within(0, int64(len(b.data)))
-	for _, s := range r.Stagers {
-		rebuilt := s.Hasher.RoomForRebuilt([]sha256lanes.Section{{Len: len(b.data), Waypoints: waypoints}})
-		rebuilt.Write(0, b.data)
-		rebuilt.Offer(b.ref.Hash, uncompressed)
-		rebuilt.Close()
-	}
-	plan := hashrelay.NewPlan(1)
-	plan.Add(b.ref, b.table, 1, b.table.Chunks()) // it begins between two waypoints, so the stored frames are read
-	r.hash(r.Relay, plan.Legs(), sha256.Sum256(b.data[b.table.DecodedOffset(1):]))
-}
-
 func TestLongTermsAreHashedWhereTheyLie(t *testing.T) {
 	r := newRig(t, 6)
 	var reads atomic.Int64

@@ -96,3 +96,28 @@ func TestSmallFilesAreNotRebuiltAgainAfterASlowCommitOfTheirPack(t *testing.T) {
 		}
 	})
 }
+
+func TestTheTableOfARebuiltBundleIsNotUsedForAGenerationWithOtherFrames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, chunk, hash := NewWorker(nil, nil, nil, 0), make([]byte, 50_000), xet.Hash{1}
+		uncompressed := bundle.Table(nil).AppendEntry(bundle.UncompressedEntry(xet.ChunkHash(chunk), chunk))
+		compressed := bundle.Table(nil).Append(xet.ChunkHash(chunk), new(xet.Encoder).Append(nil, chunk, xet.LZ4), chunk)
+		b := w.RoomForRebuilt([]sha256lanes.Section{{Len: len(chunk)}})
+		b.Write(0, chunk)
+		b.Offer(hash, uncompressed)
+		b.Close()
+
+		for _, stored := range []bundle.Table{compressed, uncompressed} {
+			ref, plan := stored.Ref(1, hash), NewPlan(1)
+			w.tables.Add(ref, stored)
+			plan.Add(ref, stored, 0, 1)
+			l := &loading{Worker: w, job: &job{order: order{Leg: plan.Legs()[0]}}}
+			l.borrow()
+			if tables := must.Get(l.loadTables(t.Context())); !slices.Equal(tables[0], stored) {
+				t.Errorf("a body of %d bytes is read by the table of one of %d", ref.BodyLen, tables[0].Offset(1))
+			}
+			l.release()
+		}
+		time.Sleep(rebuiltBrieflyFor)
+	})
+}

@@ -12,3 +12,4 @@ If the hub had that bundle already, compressed, the check read the stored frames
 **Cost.** One more hash of the table. In the tester's case the check reads the whole stored bundle.
 
 **Test.** `TestTheTableOfARebuiltBundleIsNotUsedForAGenerationWithOtherFrames`.
+My first test only checked the sum, and passed without the fix, since the check recovers after its false alarm.
