@@ -33,10 +33,12 @@ func TestSqueezingCompressesSparseChunksAndKeepsTheOthers(t *testing.T) {
 		t.Fatalf("%+v became %+v, without chunks %08b", old, ref, table.Dropped())
 	}
 	for i, chunk := range chunks {
-		if frame := stored[table.Offset(i):table.Offset(i+1)]; i != dropped {
-			if !bytes.Equal(must.Get(new(xet.Decoder).Decode(frame)), chunk) || (len(frame) < size) != (i%3 == sparse) {
-				t.Errorf("chunk %d is wrong, or takes %d bytes", i, len(frame))
-			}
+		if i == dropped {
+			continue
+		}
+		frame := stored[table.Offset(i):table.Offset(i+1)]
+		if !bytes.Equal(must.Get(new(xet.Decoder).Decode(frame)), chunk) || (len(frame) < size) != (i%3 == sparse) {
+			t.Errorf("chunk %d is wrong, or takes %d bytes", i, len(frame))
 		}
 	}
 
