@@ -16,7 +16,10 @@ just when the file had become readable. The fifth release does the same.
 From version 7 a healed file's former recipe stays while its bundle cannot be read, and gives each chunk's place in the file. Part of a range is served if the old table shows
 that the frames are the same. Otherwise it gets a 503, since only the old hosts have those bytes.
 
-**Left.** It is still a 410 once cleanup has deleted the old bundle, a grace later, or if the healing upload was cut into other chunks.
+**A third find.** A model, as an independent tester, showed that a healing in other chunks gave a 410 while the old hosts were only down. The new bundles
+lack the URL's chunks, so it now gets a 503 for as long as the old bundle is recorded. If those hosts never return, the client uses up its retries before it fails.
+
+**Left.** It is still a 410 once cleanup has deleted the old bundle, a grace later.
 A file of over 4,096 terms still needs the old table, and its chunks must lie in its first 256 bundles.
 
 **Tests.** `download/healed_test.go`.

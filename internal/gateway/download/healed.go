@@ -41,6 +41,9 @@ func (s *Server) sendFromOtherBundles(w http.ResponseWriter, r *http.Request, c 
 	}
 	ref := table.Ref(0, c.Ref.Hash)
 	next, ranges, err := c.moved(ranges, ref, table)
+	if err != nil && !c.redirected && !s.isGone(r.Context(), c.Ref) {
+		return bundleread.ErrUnreadable // the file has other chunks now, and the old bundle's hosts may return
+	}
 	if err != nil || s.redirected(w, r, c, ref) {
 		return err
 	}

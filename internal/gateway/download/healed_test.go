@@ -2,6 +2,7 @@ package download
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"net/http"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/upload"
 	"granary/internal/must"
@@ -83,4 +85,42 @@ func TestADownloadResumesWithinARangeAfterAHealing(t *testing.T) {
 	if got := r.get(url, fmt.Sprintf("1000-%d", len(want)-10)); !bytes.Equal(got.Body, want[1000:len(want)-9]) || !refused.Load() {
 		t.Errorf("status %d, and the old bundle was asked for: %v", got.Status, refused.Load())
 	}
+}
+
+func TestADownloadWaitsForItsOldBundleAfterAHealingInOtherChunks(t *testing.T) {
+	r := newPullRig(t)
+	r.assemble(r.plan(2, ""))
+	url, whole := r.firstRange()
+	want := r.get(url, whole).Body
+	r.pushInEvenChunks(r.purge())
+	r.Cache.Drop()
+	for _, ref := range r.file.Refs {
+		must.Get(r.Cache.Table(t.Context(), ref))
+	}
+	r.refuseOldBundles()
+	if got := r.get(url, whole); got.Status != http.StatusServiceUnavailable {
+		t.Errorf("status %d while the old bundle is out of reach", got.Status)
+	}
+	for _, stager := range r.Stagers {
+		stager.Intercept.Store(nil)
+	}
+	if got := r.get(url, whole); !bytes.Equal(got.Body, want) {
+		t.Errorf("status %d once the old bundle is back", got.Status)
+	}
+}
+
+// pushInEvenChunks uploads the file as a client would that cuts it in other places than the hub does.
+func (r *pullRig) pushInEvenChunks(to upload.Target) {
+	var tree xet.Tree
+	var hashes []xet.Hash
+	var body []byte
+	for chunk := range slices.Chunk(r.data, 100_000) {
+		hash := xet.ChunkHash(chunk)
+		tree.Add(hash, len(chunk))
+		hashes, body = append(hashes, hash), xet.AppendUncompressed(body, chunk)
+	}
+	term := xet.Term{Bundle: tree.BundleHash(), End: uint32(len(hashes)), Size: uint32(len(r.data)),
+		Verification: xet.VerificationHash(0, len(hashes), func(i int) xet.Hash { return hashes[i] })}
+	must.Do(r.PutBundle(r.T.Context(), to, term.Bundle, int64(len(body)), bytes.NewReader(body), nil))
+	ingesttest.CommitManifest(r.Rig, to, xet.File{Hash: tree.FileHash(), SHA256: sha256.Sum256(r.data), Terms: []xet.Term{term}})
 }

@@ -21,7 +21,12 @@ func (s *Server) wouldBreakOff(ctx context.Context, c urlClaims) bool {
 	if !slices.ContainsFunc(c.Spans, func(r chunkRange) bool { return !s.cache.Has(c.Ref, int(r.From), int(r.To)) }) {
 		return false
 	}
-	gone, _ := remote.Stable(ctx, s.cluster, storage.FilterGone{Gens: []uint64{c.Ref.Gen}}) // without an answer, the read finds out
+	return s.isGone(ctx, c.Ref)
+}
+
+// isGone reports whether cleanup has deleted a generation. Without an answer from the catalog it reports false.
+func (s *Server) isGone(ctx context.Context, ref bundle.Ref) bool {
+	gone, _ := remote.Stable(ctx, s.cluster, storage.FilterGone{Gens: []uint64{ref.Gen}})
 	return len(gone) > 0
 }
 
