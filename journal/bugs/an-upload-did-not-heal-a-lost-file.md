@@ -10,6 +10,8 @@
 remembers which file that stood for. A healed file's former recipe stays while one of its bundles cannot be read, and the salvage reads it as it does a base's.
 
 **Left.** An upload in other chunks heals that file alone: the files that share its old chunks must be uploaded too.
+A model, as an independent tester, showed that this fix made one case worse: after such a healing, the first client's upload no longer heals those files either, since the hub
+has the file and takes no second recipe. That is open. The hub would have to ask for a file that it can read, or find chunks whose bounds were lost with their table.
 
 **Cost.** Each healing in other chunks leaves a row of two hashes in the catalog for ever.
 
