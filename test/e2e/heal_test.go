@@ -88,6 +88,8 @@ func TestOperatorGivesUpHostsThatLookLikeACutInTheNetwork(t *testing.T) {
 	}
 	_, err = c.Granary("fsck")
 	refused(t, err, cp.Files[0].Name)
+	_, err = c.Granary("control", "give-up", keyFlag(c)) // a backup of lost commits might be the only way to that file
+	refused(t, err, "nothing was given up")
 
 	push(t, c, repo, cp)
 	await(t, c, func(s cluster.Status) bool { return s.Bundles.Lost == 0 })

@@ -76,6 +76,7 @@ func (w *world) patch(members ...storage.Member) bundle.Ref {
 	out, err := w.recordPack(c)
 	w.expect(err == nil && !slices.Contains(out.Refs, bundle.Ref{}), "the swap gave %+v, %v", out, err)
 	w.erase(out.Condemned)
+	w.check()
 	w.noteSwaps()
 	w.check()
 	return c.Ref
