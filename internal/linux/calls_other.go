@@ -39,6 +39,9 @@ func IsInMemory(*os.File) bool { return false }
 // HasWriter is false, since only Linux says so.
 func HasWriter(*os.File) bool { return false }
 
+// IsOpen is false, since only Linux says so.
+func IsOpen(*os.File) bool { return false }
+
 // MayHaveWriter is true, since only Linux says that there is none.
 func MayHaveWriter(*os.File) bool { return true }
 

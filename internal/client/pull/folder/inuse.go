@@ -8,6 +8,8 @@ package folder
 //   - The loaded one and the latest are *in use* while the seat's process runs. They always stay.
 //   - The others are *in doubt*, as are all those of a vacant seat. One of them goes only if a pull has no other way to find room,
 //     and no process has its files open.
+//   - A process that takes over a seat under another name or command may be a renamed server or a different one. What the seat had then
+//     is *inherited*: even after the process has loaded another, it stays while a process is known to have its files open.
 
 import (
 	"context"
@@ -24,20 +26,26 @@ type use int
 
 const (
 	unused use = iota
+	inherited
 	inDoubt
 	inUse
 )
 
 // given is what one server may have loaded.
 type given struct {
-	Loaded string
-	Since  []string // the latest is the last
+	Loaded    string
+	Since     []string // the latest is the last
+	Server    string   // as in the Seat that last had this record
+	Inherited []string
 }
 
 // usesOf returns the use of each commit, over all the follower's seats.
 func (c *cache) usesOf(rev Revision) map[string]use {
 	uses := map[string]use{}
 	add := func(g given, isHeld bool) {
+		for _, commit := range g.Inherited {
+			uses[commit] = max(uses[commit], inherited)
+		}
 		for i, commit := range append([]string{g.Loaded}, g.Since...) {
 			if isHeld && (i == 0 || i == len(g.Since)) {
 				uses[commit] = inUse
@@ -74,10 +82,14 @@ func (c *cache) ownGiven(rev Revision) *given {
 	if s.given == nil {
 		s.given = c.givenBeforeSeats(rev)
 	}
-	if at := slices.Index(s.given.Since, s.Loaded()); at >= 0 {
-		s.given = &given{s.given.Since[at], s.given.Since[at+1:]}
+	g := s.given
+	if g.Server != s.Server {
+		g.Server, g.Inherited = s.Server, slices.Concat(g.Inherited, []string{g.Loaded}, g.Since)
 	}
-	return s.given
+	if at := slices.Index(g.Since, s.Loaded()); at >= 0 {
+		g.Loaded, g.Since = g.Since[at], g.Since[at+1:]
+	}
+	return g
 }
 
 // givenBeforeSeats returns what a server may be using if its seat is new: any snapshot that has been live. Releases up to cluster
@@ -102,9 +114,9 @@ func (c *cache) give(ctx context.Context, rev Revision) {
 		return
 	}
 	g := c.ownGiven(rev)
-	g.Since = append(slices.DeleteFunc(g.Since, func(commit string) bool {
-		return commit == rev.Commit || len(c.recordsOf(commit)) == 0
-	}), rev.Commit)
+	isGone := func(commit string) bool { return commit == "" || len(c.recordsOf(commit)) == 0 }
+	g.Inherited = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(g.Inherited))), isGone)
+	g.Since = append(slices.DeleteFunc(g.Since, func(commit string) bool { return commit == rev.Commit || isGone(commit) }), rev.Commit)
 	c.saveGiven(ctx, rev)
 }
 

@@ -118,3 +118,21 @@ func TestWhatAnEarlierReleaseRecordedAsLoadedStays(t *testing.T) {
 	}
 	s.expect("after a good reload", s.release(gpu, "5", true), "5")
 }
+
+func TestANewServerLeavesWhatAStoppedFollowersServerHasOpen(t *testing.T) {
+	if !seesOpenFiles {
+		t.Skip("only Linux says whether a file is open")
+	}
+	s, stopped := sharedCache{t, t.TempDir()}, newServer("stopped")
+	s.release(stopped, "1", true)
+	weights := must.Get(os.Open(s.file("1")))
+	stopped.exit()
+	for i, name := range []string{"new", "new", "newer"} {
+		next, commit := newServer(name), fmt.Sprint(i+2)
+		s.expect("once "+name+" has loaded", s.release(next, commit, true), "1"+commit)
+		s.expect("on a full disk", s.squeeze(next), "1"+commit)
+		next.exit()
+	}
+	weights.Close()
+	s.expect("once it is closed", s.release(newServer("newer"), "5", true), "5")
+}

@@ -192,8 +192,8 @@ func candidates(rev Revision, records []fs.FileInfo, servers map[string]use, isL
 	return idle
 }
 
-// planRemovals leaves out the candidates that a ref names, those with an old file that is open for writing, and those in doubt with
-// one that may be open at all.
+// planRemovals leaves out the candidates that a ref names, those with an old file that is open for writing, inherited ones with
+// one that is open at all, and those in doubt with one that may be.
 func (c *cache) planRemovals(rev Revision, records []fs.FileInfo, isLastResort bool) (removals []removal) {
 	servers := c.usesOf(rev)
 	records = candidates(rev, records, servers, isLastResort)
@@ -231,7 +231,10 @@ func (c *cache) planRemovals(rev Revision, records []fs.FileInfo, isLastResort b
 			}
 		}
 		isBusy := linux.HasWriter
-		if servers[r.commit] == inDoubt {
+		switch servers[r.commit] {
+		case inherited:
+			isBusy = linux.IsOpen
+		case inDoubt:
 			isBusy = linux.MayBeOpen
 		}
 		if slices.ContainsFunc(slices.Collect(maps.Values(r.links)), func(link ownLink) bool {
