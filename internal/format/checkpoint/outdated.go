@@ -28,14 +28,14 @@ type Converted func(safetensors, archives []string) (bool, error)
 
 // hides reports whether a loader takes the set in place of newer weights of its family, and so gets another model. Loaders differ on
 // whether they prefer a single file or shards, but all prefer safetensors. One model is often uploaded in both formats, one after
-// the other, which only its tensors show. Archives that servers have already are no news that could be hidden.
+// the other, which only its tensors show. If servers have both sets already, a release changes nothing about which they load.
 func (s weightSet) hides(newer weightSet, converted Converted) (bool, error) {
 	switch {
 	case s.Written >= newer.Written:
 		return false, nil
 	case s.isSafetensors() == newer.isSafetensors():
 		return true, nil
-	case !s.isSafetensors() || newer.Served:
+	case !s.isSafetensors() || s.Served && newer.Served:
 		return false, nil
 	}
 	same, err := converted(s.names, newer.names)

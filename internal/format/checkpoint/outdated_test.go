@@ -25,6 +25,7 @@ func TestOutdatedNamesOnlyOldWeightsThatALoaderWouldUse(t *testing.T) {
 		"a conversion of what is served":     {map[string]Age{converted + single: served, converted + bin: fresh}, ""},
 		"a tuned model over its base":        {map[string]Age{single: old, bin: fresh}, single},
 		"servers have both":                  {map[string]Age{single: served, bin: {2, true}}, ""},
+		"servers have only the newer":        {map[string]Age{single: old, bin: {2, true}}, single},
 		"only the other format is new":       {map[string]Age{single: served, bin: fresh}, single},
 		"an earlier run's adapter":           {map[string]Age{config: old, adapter: old, single: fresh}, adapter},
 		"an adapter after its base":          {map[string]Age{config: old, adapter: fresh, single: old}, ""},
