@@ -93,10 +93,12 @@ func EraseAnnouncements(tx *catalog.Tx, repo catalog.RepoID) (more bool) {
 
 // progress is what its user's announcements say of one commit.
 type progress struct {
-	// Upload has the ID, Awaited and Replaces of the commit's upload. Its ID is zero if none of the commit's files was announced.
+	// Upload has the ID, Awaited and Replaces of the commit's upload. Its ID is zero if the commit belongs to none.
 	revisions.Upload
 	// unannounced says that the commit is called a later part of an upload, and has files that no announcement has.
 	unannounced bool
+	// forgotten says that the commit is a part of a dataset, and that none of its announcements is kept. It awaits the card all the same.
+	forgotten bool
 }
 
 // takeAnnounced strikes the commit's files from the announcements that it comes from, and returns what its upload has yet to send.
@@ -112,9 +114,11 @@ func (c MakeCommit) takeAnnounced(tx *catalog.Tx, kind repos.RepoType, ref strin
 	before := slices.Clone(open)
 	taken := take(open, written, left)
 	p.unannounced = len(left) > 0 && c.Summary != WithoutPart(c.Summary)
-	if len(taken) == 0 {
+	p.forgotten = len(taken) == 0 && awaitsCard && len(left) > 0
+	if len(taken) == 0 && !p.forgotten {
 		return p
 	}
+	p.Replaces = p.forgotten // Only the announcements could have said that it does not.
 	for _, i := range taken {
 		p.ID = max(p.ID, open[i].Upload)
 	}

@@ -42,6 +42,9 @@ func (d Draft) markStage(tx *catalog.Tx, repo catalog.RepoID, head gitobj.Oid) {
 		return
 	}
 	asked, own := slices.Concat(d.Changes, d.applied), d.progress.Upload
+	if d.progress.forgotten && head == d.Parent.ID { // It may be a part that was sent again after its push had ended.
+		own = revisions.Upload{}
+	}
 	own.User, own.Path, own.Idle, own.Time = d.User, MakeCommit{Changes: asked}.LastWritten(), head == d.Parent.ID, tx.Now
 	// A request that is sent again writes what its upload wrote, but it changes nothing and has no announcement.
 	isNew, arrived := !own.Idle || own.ID != 0, pathSetOf(MakeCommit{Changes: asked}.WrittenPaths())

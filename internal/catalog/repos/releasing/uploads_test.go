@@ -160,6 +160,20 @@ func TestADatasetsPushIsUnfinishedUntilItsCardHasArrived(t *testing.T) {
 	r.play("? README.md!, 1 README.md")
 }
 
+func TestADatasetsPartAwaitsTheCardThoughItsAnnouncementsAreGone(t *testing.T) {
+	r := newRig(t)
+	r.repo = catalogtest.Do(r.Rig, lifecycle.CreateRepo{User: r.Admin, Type: repos.Dataset, Name: "admin/rows"}).ID
+	r.play("? c")
+	r.send("main", "Upload dataset (part 00000-of-00002)", "1", "a", "b")
+	r.play("P0 log!")
+	r.send("main", "Upload dataset (part 00001-of-00002)", "1", "c")
+	r.play("? README.md!, 1 README.md")
+	r.send("main", "Upload dataset (part 00000-of-00002)", "1", "a", "b")
+	if r.isUnfinished() {
+		t.Error("a part that came again has left main unfinished")
+	}
+}
+
 func TestAForcedReleaseEndsAnUploadWhoseOtherFilesNeverCome(t *testing.T) {
 	r := newRig(t)
 	r.play("P1 a b c d, ? a b c d, 2 a b!")
