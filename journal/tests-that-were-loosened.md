@@ -83,7 +83,7 @@ Testers, which are models and wrote none of these changes, read them without run
 | The replacements of K44 to K61 | Stricter overall. But `pushNextCold` allows a whole bundle for each spare part, with no cap, and some counts of lateness start with the nodes and not with the try. One early lateness then excuses later misses. That is not mended |
 | `TestReportsOutliveEveryPairOfGatewaysInTurn` | As strict on counts. A whole status with two dead gateways is checked for only one pair |
 | `TestSnapshotsThatMayBeInUse…` | Narrower by design: it stops short of the last resort, which another test covers |
-| `TestControlDisksFromBeforeASwapKeepTheFile` | Stricter on its subject. It lost the checks that `give-up` refuses while files are lost, and that an unclaimed pack survives cleanup |
+| `TestControlDisksFromBeforeASwapKeepTheFile` | Stricter on its subject. It lost the check that an unclaimed pack survives cleanup. Another test now checks that `give-up` refuses while files are lost |
 | The two tests of a swap beside a download and a manifest, `TestOutdated…`, `TestHalfAnUpload…` | As strict |
 
 Nobody else has read these: the reversed expectations for what a failed `--exec` leaves and for outsiders' followers, "retyped" and "unchanged" in the tests of Compare,
