@@ -10,3 +10,8 @@ though the dump does not show which it was. The failure then left the gate shut,
 ## Cost
 
 None.
+
+## Again
+
+It timed out once more under load. This time the dump showed that an election had made the held follower the leader, three entries behind the others, so no command could be answered.
+Such a round is now begun again too. Nobody else has checked that change.

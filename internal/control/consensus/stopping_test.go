@@ -48,15 +48,23 @@ func TestStoppingWithABacklogSkipsNoEntry(t *testing.T) {
 }
 
 // stopWithBacklog stops a follower's group in the middle of a batch that sets key, while another is queued. It gives up if an
-// election or a repeated proposal has queued an entry too early, since the follower then never empties its queue.
+// election or a repeated proposal has queued an entry too early, since the follower then never empties its queue. It also gives up
+// if the follower is elected, since no command is answered while the leader stands at the gate.
 func stopWithBacklog(c *testCluster, follower int, g *group, key string) (stopped bool) {
 	gate := make(chan struct{})
 	defer close(gate)
 	c.members[follower].gate.Store(&gate)
-	commit := func(key string) {
-		c.set(key, "set")
-		index := c.node(c.leader()).Status().Applied
+	commit := func(key string) (committed bool) {
+		var index uint64
+		c.onLeader("a commit", func(ctx context.Context, n *Node) (err error) {
+			if s := c.node(follower).Status(); s.Leader != s.Self {
+				_, err = n.Propose(ctx, []byte(key+"=set"))
+				index, committed = n.Status().Applied, err == nil
+			}
+			return err
+		})
 		c.eventually("the follower to learn of the commit", func() bool { return g.lastCommitted() >= index })
+		return committed
 	}
 	empties := func() bool {
 		for deadline := time.Now().Add(2 * time.Second); g.applies.len() > 0 && time.Now().Before(deadline); {
@@ -65,17 +73,14 @@ func stopWithBacklog(c *testCluster, follower int, g *group, key string) (stoppe
 		return g.applies.len() == 0
 	}
 
-	commit("gate")
-	if !empties() { // the follower has reached the gate
+	// Once its queue is empty, the follower has reached the gate.
+	if !commit("gate") || !empties() || !commit("gate") || !commit(key) {
 		return false
 	}
-	commit("gate")
-	commit(key)
 	gate <- struct{}{}
-	if !empties() { // it has taken its next batch
+	if !empties() || !commit("queued") { // it has taken its next batch
 		return false
 	}
-	commit("queued")
 	g.stop()
 	return true
 }
