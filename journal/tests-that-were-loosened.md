@@ -62,6 +62,7 @@ The verdicts on K50, K54, K57 and K60 come from reading. The storms of K51 and K
 
 `TestBadCopiesAreNeverHashed` failed once on a busy machine: a check succeeded although every copy was meant to be bad. It passed 30 more runs. By reading, the test's first check had written its good bytes to the shelf
 after the test emptied it, and the log shows no second read of a bad copy. The test now blocks the shelf, and demands the same.
+It failed once more in the same way, so that guess was wrong or not all. The next is that the keeper's copy arrived after the test had spoilt it, behind a spare. The test now spoils every stager's copy again before its second check. We could not repeat the failure.
 
 A model that wrote none of them read that change and the others that came with version 7's fixes. It found seven weaker, and all are restored.
 `TestAPushUsesANameOnlyOnceItIsTheRepositorys` has its 403 again: the push asks nothing before it, only asks after it, and reports it if there is no such repository.

@@ -325,11 +325,14 @@ func TestChecksOfNearlyTheSameBytesFetchThemOnce(t *testing.T) {
 func TestBadCopiesAreNeverHashed(t *testing.T) {
 	r := newRig(t, 1)
 	b := r.bundles[0]
+	var spoilt []byte // the same for every copy, so that spoiling one twice does not mend it
 	spoil := func(s *ingesttest.Stager) {
 		for _, path := range must.Get(filepath.Glob(filepath.Join(s.Dir, "pieces-v1", "0*", "*"))) {
-			data := must.Get(os.ReadFile(path))
-			data[1<<20+xet.FrameHeaderLen] ^= 1
-			must.Do(os.WriteFile(path, data, 0o600))
+			if spoilt == nil {
+				spoilt = must.Get(os.ReadFile(path))
+				spoilt[1<<20+xet.FrameHeaderLen] ^= 1
+			}
+			must.Do(os.WriteFile(path, spoilt, 0o600))
 		}
 	}
 	legs := func(repo catalog.RepoID) []hashrelay.Leg {
@@ -346,9 +349,7 @@ func TestBadCopiesAreNeverHashed(t *testing.T) {
 		must.Do(clock.Retry(t.Context(), 10, clock.Steady(time.Millisecond), func() error {
 			return errors.Join(os.RemoveAll(shelf), os.WriteFile(shelf, nil, 0o600))
 		}))
-		if s != r.keeperOf(b) {
-			spoil(s)
-		}
+		spoil(s) // The keeper's own copy may have arrived late, if a spare overtook it.
 	}
 	if _, err := r.Relay.Hash(t.Context(), hashrelay.Start, legs(2), func(int64) {}); !errors.Is(err, bundleread.ErrUnreadable) {
 		t.Errorf("with no good copy: %v", err)
