@@ -89,3 +89,6 @@ Testers, which are models and wrote none of these changes, read them without run
 
 Nobody else has read these: the reversed expectations for what a failed `--exec` leaves and for outsiders' followers, "retyped" and "unchanged" in the tests of Compare,
 and `areIn`, which no longer enters the work folder whose files it ignored. A follower had removed a folder there during its walk.
+
+`TestBackupOutlivesAReplacementAtVersion1` failed once in its setup, which runs only the first two releases. It uploads until the cut-off hosts count as lost, and one upload met that moment and was told to run again.
+The loop now does so after that one refusal. Nobody else has read that change either.

@@ -341,7 +341,13 @@ func TestBackupOutlivesAReplacementAtVersion1(t *testing.T) {
 	backup := strings.Fields(in.granary("control", "backup", in.key()))[1]
 	must(t, in.Partition(in.Names("host")[6:], nil, false))
 	in.eventually("the file to be stored again", func() bool {
-		in.push("admin/"+rand.Text(), path)
+		// The second release, which still runs here, refuses an upload if the hosts are declared lost in the middle of it.
+		if _, err := in.Client(cluster.Current).HF("upload", "admin/"+rand.Text(), path); err != nil {
+			if !strings.Contains(err.Error(), "run the same command again") {
+				t.Fatal(err)
+			}
+			return false
+		}
 		s, err := in.Status()
 		return err == nil && s.Bundles.Staged == 1
 	})
