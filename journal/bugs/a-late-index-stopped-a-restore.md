@@ -11,3 +11,5 @@ A restore says that it passes over such a backup, and the leader does not adopt 
 **Cost.** If 21 hosts of the newest backup have lost just its shards, a restore now takes the one before, and says so. It used to fail.
 
 **Tests.** `TestARestorePassesOverAnIndexThatHasOutlivedItsShards`, and `TestABackupDoesNotCountAsDeletedWhileItsHostsAreSilentOrEmpty` for the other side.
+
+The first form forgot such an index altogether. `TestAPlainRestoreRefusesTwoHistoriesOfVersion1` then failed, rightly: an index that has outlived its shards may be the only sign of another history. It now counts for that, and for the numbers that a restore skips.

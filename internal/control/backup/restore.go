@@ -42,6 +42,8 @@ func (r Restore) Run(ctx context.Context) (storage.Backup, error) {
 	defer client.Close()
 	s := newClaims(piece.Client{RPC: client}, r.Keys)
 	hosts := r.findHosts(ctx, s)
+	// A deleted backup cannot be restored, but it still shows that its history went on, and how far.
+	found, newest := s.backups(), s.newest()
 	for _, id := range s.forgetDeleted(r.ID) {
 		r.Progress("Passing over backup %d: the hosts have its index, but its shards have been deleted.", id)
 	}
@@ -53,14 +55,14 @@ func (r Restore) Run(ctx context.Context) (storage.Backup, error) {
 
 	state, stop := s.rows(ctx, s.reader(hosts), x, func(part int) { r.Progress("Read part %d of %d.", part, len(x.Segments)) })
 	defer stop()
-	floor := floorFor(s.newest()[x.EarlierIDs], clock.Now())
+	floor := floorFor(newest[x.EarlierIDs], clock.Now())
 	err = consensus.Restore(r.Dir, catalog.Machine{}, state, floor, func(db *pebble.DB) error {
 		// This comes first, because a catalog of version 1 shows its gaps only once the version has risen.
 		if _, err := Apply(db, catalog.RaiseVersion{To: catalog.Latest}); err != nil {
 			return err
 		}
 		if r.ID == 0 {
-			if err := recovery.CheckOneHistory(catalog.NewView(db), x.Backup, s.backups()); err != nil {
+			if err := recovery.CheckOneHistory(catalog.NewView(db), x.Backup, found); err != nil {
 				return err
 			}
 		}
