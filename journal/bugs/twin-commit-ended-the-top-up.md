@@ -10,6 +10,6 @@ A list of users would miss two jobs with one token. A count of uploads would be 
 
 **Cost.** For a week after a file was sent twice, or was sent and abandoned, a commit that names it waits for a top-up if one of its hosts is down. Other files that reuse its chunks do not.
 
-**Left.** If one job sends a file, and another job of the same user commits it without sending it, the marks went all the same, [until version 7](same-users-commit-ended-the-top-up.md).
+**Left.** If one job sends a file, and another job of the same user commits it without sending it, the marks still go. A commit does not say which upload it follows.
 
 **Test.** `TestAnotherPushsCommitDoesNotVouchForSentBytes`.

@@ -61,8 +61,7 @@ func Commit(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, sum catalo
 	row.expireSent(tx.View, tx.Now)
 	// The preparation of a smaller file is left from an earlier commit, so it knows nothing of the nodes that are down now.
 	// A larger file's is this commit's, but a stager or a sent bundle's host may have gone down since.
-	current := !tx.AnyDown() || row.Size >= PrepareFrom && !storage.AnyStagerDown(tx.View) && row.Prepared.Down == row.downDigest(tx.View) &&
-		len(row.sentFor(origin)) == len(row.sentFor(Copied))
+	current := !tx.AnyDown() || row.Size >= PrepareFrom && !storage.AnyStagerDown(tx.View) && row.Prepared.Down == row.downDigest(tx.View)
 	vouched, now := current && row.Prepared.vouches(tx.View, recipe, origin), recipe.Samples
 	if row.Committed || vouched {
 		now = nil // the samples are indexed already, or IndexFiles will index them
@@ -73,10 +72,10 @@ func Commit(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, sum catalo
 			return FileInfo{}, err
 		}
 	}
-	changed := row.noteCommit(tx.View, user, origin) || wasSent && len(row.Sent) == 0
+	row.noteCommit(user, origin)
 	if !row.Committed {
 		setCommitted(tx, k, row, recipe, now)
-	} else if changed && origin != Restored {
+	} else if wasSent && len(row.Sent) == 0 && origin != Restored {
 		fileRows.Put(tx, k, row)
 	}
 	return row.FileInfo, nil
@@ -106,7 +105,7 @@ func judge(tx *catalog.Tx, row fileRow, r Recipe, origin Origin) error {
 	for i, hash := range r.Bundles {
 		if g := generation(i); g.Ref.Gen == 0 {
 			return errCleanedUp(row.SHA256)
-		} else if storage.Assess(tx.View, g).Standing() < origin.needs(tx.View, row.sentFor(origin).Has(i)) {
+		} else if storage.Assess(tx.View, g).Standing() < origin.needs(tx.View, row.Sent.Has(i)) {
 			return catalog.Refuse(storage.NotDurable, "bundle %s of file %s is short of copies", hash, row.SHA256)
 		}
 	}

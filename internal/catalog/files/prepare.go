@@ -92,7 +92,7 @@ func (c PrepareFiles) Apply(tx *catalog.Tx) (out Stepped, _ error) {
 			if g.Ref.Gen == 0 {
 				return out, errCleanedUp(row.SHA256)
 			}
-			needed := Uploaded.needs(tx.View, row.sentFor(Copied).Has(p.Judged+i))
+			needed := Uploaded.needs(tx.View, row.Sent.Has(p.Judged+i))
 			if h := storage.HealthForCommit(tx.View, g, needed); !h.Durable() && p.Worst.Readable() {
 				p.Worst = h
 			}

@@ -34,9 +34,6 @@ type awaited struct {
 	// So after several uploads it is zero, and only time ends the wait.
 	Sole  catalog.UserID
 	Since time.Time // the last of them
-	// Followed means that the sole uploader has committed the file since. That may have been another of the user's jobs, so the
-	// wait goes on, but only for the commits that claim an upload.
-	Followed bool `cbor:",omitzero" since:"7"`
 }
 
 // awaitedFor is how long an upload may take to commit a file that another has committed. It is cleanup's default grace.
@@ -51,31 +48,17 @@ func (r *fileRow) expireSent(v *catalog.View, now time.Time) {
 	}
 }
 
-// noteCommit ends or narrows the wait for the uploads' commits. It reports whether it has changed the row.
-func (r *fileRow) noteCommit(v *catalog.View, user catalog.UserID, origin Origin) (changed bool) {
-	bySole := origin != Restored && r.Awaited.Sole == user
-	switch {
-	case r.Awaited.Since.IsZero() || bySole && !v.Has(catalog.SentBytesOutlastCommits):
-		changed = len(r.Sent) > 0
+// noteCommit forgets the sent bundles, unless an upload may still be on its way to another commit.
+func (r *fileRow) noteCommit(user catalog.UserID, origin Origin) {
+	if r.Awaited.Since.IsZero() || origin != Restored && r.Awaited.Sole == user {
 		r.forgetSent()
-	case bySole && !r.Awaited.Followed:
-		changed, r.Awaited.Followed, r.Prepared.Down = true, true, 0
 	}
-	return changed
-}
-
-// sentFor returns the bundles that count as sent ones in a commit of this origin. A preparation judges as for a copy.
-func (r *fileRow) sentFor(origin Origin) BundleSet {
-	if r.Awaited.Followed && origin != Uploaded {
-		return nil
-	}
-	return r.Sent
 }
 
 // recordUpload is recordFile for an upload, and also notes which bundles of the recipe that results are sent ones:
 //
 //   - Those that the upload says it has sent, and those that no commit has saved yet.
-//   - Those that an earlier upload of the file has sent, while that upload is awaited.
+//   - Those that an earlier upload of the file has sent, unless its commit has followed.
 //   - Those that the upload does not have. The repository has then committed the file with another recipe, which stays
 //     so that downloads can go on, and its bundles take the place of the upload's.
 func recordUpload(tx *catalog.Tx, repo catalog.RepoID, user catalog.UserID, f File) {
@@ -111,16 +94,15 @@ func recordUpload(tx *catalog.Tx, repo catalog.RepoID, user catalog.UserID, f Fi
 		}
 	}
 	uploads := earlier.Awaited
-	isNew := len(f.Sent) > 0 || !slices.Equal(sent, earlier.Sent) || !row.Committed && user != uploads.Sole
 	switch {
 	case len(sent) == 0 || !tx.Has(catalog.SentBytesAwaitEachCommit):
 		uploads = awaited{}
-	case len(earlier.Sent) == 0, uploads.Followed && (isNew || !row.Committed):
-		uploads = awaited{Sole: user, Since: tx.Now}
-	case isNew:
+	case len(earlier.Sent) == 0:
+		uploads = awaited{user, tx.Now}
+	case len(f.Sent) > 0 || !slices.Equal(sent, earlier.Sent) || !row.Committed && user != uploads.Sole:
 		uploads = awaited{Since: tx.Now}
 	}
-	if !slices.Equal(sent, row.Sent) || uploads.Sole != row.Awaited.Sole || uploads.Followed != row.Awaited.Followed || !uploads.Since.Equal(row.Awaited.Since) {
+	if !slices.Equal(sent, row.Sent) || uploads.Sole != row.Awaited.Sole || !uploads.Since.Equal(row.Awaited.Since) {
 		row.Sent, row.Awaited, row.Prepared.Judged = sent, uploads, 0
 		fileRows.Put(tx, k, row)
 	}
@@ -129,7 +111,7 @@ func recordUpload(tx *catalog.Tx, repo catalog.RepoID, user catalog.UserID, f Fi
 // downDigest tells one set of nodes that are down from another, as far as that matters to the file's sent bundles. It is
 // zero if it does not, and otherwise odd.
 func (r fileRow) downDigest(v *catalog.View) uint64 {
-	if !v.AnyDown() || len(r.sentFor(Copied)) == 0 {
+	if !v.AnyDown() || len(r.Sent) == 0 {
 		return 0
 	}
 	var ids []byte

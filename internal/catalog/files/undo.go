@@ -147,7 +147,7 @@ func Revive(tx *catalog.Tx, window uint64, repo catalog.RepoID, sum catalog.SHA2
 				"before the control nodes were restored. If the restore was only minutes ago, try again later", sum)
 		}
 	}
-	row.noteCommit(tx.View, 0, Restored)
+	row.noteCommit(0, Restored)
 	setCommitted(tx, k, row, recipe, recipe.Samples)
 	return nil
 }

@@ -5,9 +5,6 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
-	"granary/internal/catalog/remote"
-	"granary/internal/catalog/repos/committing"
-	"granary/internal/catalog/repos/trees"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/filehash"
@@ -114,19 +111,5 @@ func TestAnotherPushsCommitDoesNotVouchForSentBytes(t *testing.T) {
 			}
 			wantError(t, r.Commit(ann, sum, sum, sum), storage.NotDurable, "")
 		})
-	}
-}
-
-func TestTheSendersCommitWaitsAlthoughItsUsersOtherJobHasCommittedTheFile(t *testing.T) {
-	for _, data := range [][]byte{Noise(1, 1000), make([]byte, files.PrepareFrom)} {
-		r := New(t)
-		ann := r.User("ann")
-		f := r.Push(ann, data)
-		takeDown(r, place(r, f.Bundles[0]).Shards[:10]...)
-		must.Do(ingest.Prepare(t.Context(), r.Cluster, ann, []catalog.SHA256{f.SHA256}))
-		_, err := remote.Do(t.Context(), r.Cluster, committing.MakeCommit{User: ann.User, Repo: ann.Repo, Rev: "main", Summary: "the sender's",
-			Changes: []trees.Change{{Path: "sent", Kind: trees.Large, SHA256: f.SHA256, Size: f.Size}}})
-		wantError(t, err, storage.NotDurable, "")
-		must.Do(r.Commit(ann, f.SHA256, f.SHA256)) // a copy sends nothing
 	}
 }
