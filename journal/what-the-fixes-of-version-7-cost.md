@@ -25,3 +25,28 @@ We timed `f27acecb` and `b20ba40b` in turn, three times each, on an idle machine
 In the bold rows the new median is above all three earlier runs, by 7% to 10% over the old median. Three runs cannot tell that from noise, and we did not look for a cause. No push is slower.
 
 **Not measured:** a prepared switch of a large model, which now reads it once; a push from NFS, which reads each file twice; a bucket's batch, which is sent twice; and an upload beside a slow stager, side by side with `d8ac3a65`.
+
+## With the fixes of followers, swaps and staging's turns
+
+We timed `f27acecb` and `3492d3a3` in the same way. During the third run of the new code, the machine's cores waited 1,034 s for their host, where the other runs waited 2 to 12 s. Its figures are kept all the same.
+
+| What | Size | Before | After |
+|---|---|---|---|
+| A trained step, from the trainer to the last follower | 32 MB | 0.51, 0.45, 0.44 | 0.40, 0.44, 0.40 |
+| | 1 GB | 1.70, 1.40, 1.34 | 1.27, 1.41, 1.32 |
+| Its `granary push` | 32 MB | 0.30, 0.23, 0.24 | 0.20, 0.21, 0.20 |
+| | 1 GB | 1.23, 0.93, 0.85 | 0.80, 0.90, 0.79 |
+| Its pull | 32 MB | 0.22, 0.22, 0.20 | 0.20, 0.23, 0.22 |
+| | 1 GB | 0.51, 0.47, 0.46 | 0.47, 0.46, 0.49 |
+| `hf upload` of new weights | 32 MB | 0.88, 0.74, 0.74 | 0.79, 0.76, 0.95 |
+| | 1 GB | 2.18, 2.23, 2.12 | **2.35, 2.40, 2.57** |
+| `hf upload` of a trained version | 32 MB | 0.92, 0.87, 0.77 | 0.84, 0.87, 1.07 |
+| | 1 GB | 2.54, 2.36, 2.27 | 2.27, 2.31, 3.95 |
+| `hf download` of that version, cold | 32 MB | 1.45, 1.15, 1.19 | **1.51, 1.30, 1.46** |
+| | 1 GB | 2.82, 2.85, 2.68 | 2.72, 2.75, 6.13 |
+| The same, warm | 32 MB | 0.70, 0.72, 0.67 | **0.74, 0.74, 0.94** |
+| | 1 GB | 1.11, 1.13, 0.97 | **1.04, 1.15, 3.10** |
+| `granary pull` of that version, cold | 32 MB | 0.66, 0.61, 0.72 | **0.80, 0.65, 0.91** |
+| | 1 GB | 3.33, 3.10, 3.13 | 3.24, 3.24, 8.42 |
+
+The medians of the bold rows rose by 10% for the first upload of 1 GB, by about 22% for the two small cold downloads, and by 3% to 5% for the warm ones. The small cold `hf download` was slower in the first measurement too. We did not look for a cause.
