@@ -1,7 +1,9 @@
 package hashrelay
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -267,9 +269,14 @@ func (l *loading) fetchAll(ctx context.Context) error {
 	defer l.fleet.Release(l.owner, shares)
 	ctx, end := l.reads.watch(ctx, l.job)
 	defer end()
-	return parallel.For(ctx, len(far), maxLegBundles, func(ctx context.Context, i int) error {
+	gone := make([]error, len(far))
+	err := parallel.For(ctx, len(far), maxLegBundles, func(ctx context.Context, i int) error {
 		f := far[i]
-		if err := l.bundles.Read(ctx, f.ref, f.table, f.off, [][]byte{f.data}, nil); err != nil {
+		err := l.bundles.Read(ctx, f.ref, f.table, f.off, [][]byte{f.data}, nil)
+		if errors.Is(err, bundleread.ErrGone) && l.keeps() {
+			gone[i] = err // The others go on, so that the next try finds them on the shelf.
+			return nil
+		} else if err != nil {
 			return err
 		}
 		readBytes.WithLabelValues("elsewhere").Add(float64(len(f.data)))
@@ -278,6 +285,7 @@ func (l *loading) fetchAll(ctx context.Context) error {
 		}
 		return nil
 	})
+	return cmp.Or(err, cmp.Or(gone...))
 }
 
 // sharesOf returns how much of the pool for perHost a fetch of n bytes takes.
