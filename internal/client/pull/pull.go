@@ -135,7 +135,9 @@ type job struct {
 	// beforeSwitch, if set, is given resolve's result once every file has been checked, and can call the switch off.
 	beforeSwitch func(context.Context, progress.Head) error
 	// giveUpPrepared, if set, lets the job have the room of a prepared commit. It reports whether there was one.
-	giveUpPrepared    func() bool
+	giveUpPrepared func() bool
+	// filledTheDisk says that a try ran out of room although the disk seemed to have enough. Later ones save no patches for peers.
+	filledTheDisk     bool
 	follows, prepares bool
 	reporter          *reporter
 }
@@ -144,7 +146,7 @@ type job struct {
 func (p *Puller) do(ctx context.Context, j job) (out Result, done *checkedRevision, err error) {
 	before, times := p.Hub.Received(), &timeline{start: time.Now()}
 	// The pull starts again if the hub stores a file in other bundles or removes the commit meanwhile, if another program changes the
-	// folder, or if it has had to make room. That always removes or unpins a snapshot, so it needs no limit.
+	// folder, or if it has had to make room. That always frees something that no later try makes again, so it needs no limit.
 	const tries = 3
 	for failures := 0; failures < tries; {
 		out, done, err = p.tryOnce(ctx, j, before, times)
@@ -152,6 +154,7 @@ func (p *Puller) do(ctx context.Context, j job) (out Result, done *checkedRevisi
 		if errors.Is(err, errHeldUp) {
 			out, done, err = p.switchLater(ctx, j, out, done, before, times)
 		}
+		j.filledTheDisk = j.filledTheDisk || assemble.DiskFull(err)
 		if hubcall.RecipeChanged(err) || out.Commit != "" && hubcall.Removed(err) || folder.Disturbed(err) {
 			failures++
 		} else if !errors.Is(err, errMadeRoom) && !errors.Is(err, errWrongGuess) {

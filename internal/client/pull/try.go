@@ -84,7 +84,7 @@ func (p *Puller) tryOnce(ctx context.Context, j job, before int64, times *timeli
 	}
 	out = Result{Commit: try.rev.Commit, Bytes: Bytes{Peers: try.peers, Local: try.local.Load()}}
 	if lacking := folder.Shortfall(err); lacking > 0 && try.makeRoom(ctx, lacking) {
-		return out, nil, errMadeRoom
+		return out, nil, errors.Join(errMadeRoom, err)
 	} else if assemble.DiskFull(err) {
 		try.folder.RecordFullDisk(try.rev, try.targets)
 		return out, nil, fmt.Errorf("the disk is too full for this revision, so what was fetched of it has been removed: %w", err)
@@ -293,7 +293,7 @@ func (try *pullTry) fill(ctx context.Context, set *assemble.Set, spare int64) er
 	if try.Fetcher != nil {
 		fetcher = try.Fetcher(try.rev.Commit)
 	}
-	fetcher = &patching.Fetcher{Plans: try.plans, Plain: set, Next: fetcher, Shared: try.Fetcher != nil, Spools: &try.spools, Spare: spare, Say: try.Say}
+	fetcher = &patching.Fetcher{Plans: try.plans, Plain: set, Next: fetcher, Shared: try.Fetcher != nil && !try.job.filledTheDisk, Spools: &try.spools, Spare: spare, Say: try.Say}
 	received, err := set.Fill(ctx, timedFetcher{fetcher, try.times})
 	try.parts, try.peers = set, try.peers+received.Peers
 	try.local.Add(set.Local())
