@@ -207,7 +207,7 @@ func (s *Store) reserve(p Put) (boot uint64, err error) {
 	}
 	need := max(p.Len, 1) + s.leftToTenant(h, p)
 	isRefused := p.Len < 0 || need < 0 || !s.turn.fits(p, need, Room(h, p.Repair))
-	if p.Headroom > 0 && need <= Room(rpc.Health{Capacity: h.Capacity}, false) {
+	if s.turn.isRival(p) && need <= Room(rpc.Health{Capacity: h.Capacity}, false) {
 		s.turn.ask(p, need, isRefused)
 	}
 	if isRefused {
@@ -276,7 +276,7 @@ func (s *Store) publish(tmp string, p Put, size int64) error {
 	s.changes++
 	s.reserved -= charge(p.Len)
 	s.headroom -= p.Headroom
-	if p.Headroom > 0 {
+	if s.turn.isRival(p) {
 		s.turn = turn{}
 	}
 	return nil

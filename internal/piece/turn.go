@@ -1,6 +1,6 @@
 package piece
 
-// This file keeps a stream of packs or small bundles from starving large uploads. A gateway's line orders only its own bundles, and
+// This file keeps a stream of packs or shorter bundles from starving large uploads. A gateway's line orders only its own bundles, and
 // these fit into room that a large upload must leave free. So they could take each bit of room as it comes free, and the upload
 // would never find enough.
 
@@ -25,6 +25,10 @@ type turn struct {
 
 func (t *turn) isAwaited() bool { return time.Since(t.asked) < askingWithin }
 
+// isRival reports whether a piece is a large upload that need not give way to the one that waits. Bundles of about one length
+// get in by the same room, so neither starves the other.
+func (t *turn) isRival(p Put) bool { return p.Headroom > 0 && (p.Len > t.length || !t.isAwaited()) }
+
 // ask notes that a large upload wants room. One that gets it here goes on waiting if other stagers refuse it.
 func (t *turn) ask(p Put, need int64, isRefused bool) {
 	if !t.isAwaited() {
@@ -48,18 +52,19 @@ func (t *turn) noteFreed(n int64) {
 }
 
 // fits reports whether a piece that needs so much of the free room leaves enough for the upload whose turn it is. Small bundles
-// may take that upload's headroom in each turn, so that a small commit waits only behind a stream of them.
+// may take that upload's headroom in each turn, so that a small commit waits only behind a stream of them. The first passes
+// whatever its length, or a stream of long uploads would starve it.
 func (t *turn) fits(p Put, need, free int64) bool {
 	switch {
 	case need > free:
 		return false
-	case p.Headroom > 0 || p.Repair || need <= free-t.need:
+	case t.isRival(p) || p.Repair || need <= free-t.need:
 		return true
 	case !t.isAwaited() || t.freed < t.length || time.Since(t.lastFreed) >= drainingWithin:
 		return true
-	case p.IsPack || t.passed+p.Len > t.need-t.length:
+	case p.IsPack || t.passed > 0 && t.passed+p.Len-p.Headroom > t.need-t.length:
 		return false
 	}
-	t.passed += p.Len
+	t.passed += p.Len - p.Headroom
 	return true
 }

@@ -97,3 +97,42 @@ func TestSmallBundlesPassALargeUploadButDoNotStarveIt(t *testing.T) {
 		}
 	})
 }
+
+func TestLongAndShortUploadsDoNotStarveEachOther(t *testing.T) {
+	const unit = 64 << 10
+	long := Put{Len: 10 * unit, Headroom: 2 * unit}
+	for name, c := range map[string]struct{ stream, waiting Put }{
+		"a long one behind short ones": {Put{Len: 3 * unit, Headroom: 2 * unit}, long},
+		"a short one behind long ones": {long, Put{Len: 6 * unit, Headroom: 2 * unit}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := must.Get(Open(t.TempDir(), 32*unit))
+			var oldest, next uint64 = 1, 1
+			store := func(p Put) bool {
+				p.Name, p.AtMost = Name{Gen: next}, true
+				_, err := s.Put(p, bytes.NewReader(make([]byte, p.Len-p.Headroom)))
+				if err == nil {
+					next++
+				}
+				return err == nil
+			}
+			for store(c.stream) {
+			}
+			for freed := 0; !store(c.waiting); freed++ {
+				if freed > 20 {
+					t.Fatalf("%s never gets in", name)
+				}
+				store(c.stream) // refused, so it waits too
+				must.Do(s.Delete(Name{Gen: oldest}))
+				oldest++
+				if c.waiting == long {
+					store(c.stream) // it is quicker to ask
+				}
+				if store(c.waiting) {
+					return
+				}
+				store(c.stream)
+			}
+		})
+	}
+}
