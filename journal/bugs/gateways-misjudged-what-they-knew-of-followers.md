@@ -16,8 +16,7 @@ If all of a tag's own servers are gone, a stranger's follower decides the releas
 
 **Left.** A follower is still missed if it started during a gateway's absence, is frozen, and the only gateway that heard it comes back without its folder.
 
-The first release of a repository that was deleted and made again does not wait for the old one's followers. Matching them by name would show them to the new repository's writers.
-It would also fail releases for ten minutes over followers that were stopped after the deletion, since those have no repository to report to.
+The followers of a repository that was deleted and made again were left too, and [fixed later](wait-ignored-followers-of-a-new-repository.md).
 
 **Tests.** The simulated world of `rollout/wait_test.go` had restarted gateways only all together. Now they also leave one by one and join, and the main property fails for 13 of its 40 seeds without the first fix.
 `TestOutsidersDecideOnlyIfATagHasNoOtherFollowers` asked for the third cause, and now asks for the opposite.

@@ -113,10 +113,25 @@ func newBoard(spare int64, n network) *Board {
 }
 
 // Record stores a report. The caller has checked it, and that the user may read the repository. An outsider has no role in it.
-func (b *Board) Record(user string, isOutsider bool, repo string, id catalog.RepoID, r progress.Report) {
+// askedFor is the name by which the server knows the repository.
+func (b *Board) Record(user string, isOutsider bool, repo, askedFor string, id catalog.RepoID, report progress.Report) {
+	r := &row{User: user, Repo: repo, RepoID: id, Report: report, IsOutsiders: isOutsider}
+	if !r.asksFor(askedFor) {
+		r.Alias = askedFor
+	}
+	b.record(r)
+}
+
+// RecordLateStop stores the checked report of a follower that has been stopped, and whose user can no longer find its repository.
+func (b *Board) RecordLateStop(user, askedFor string, report progress.Report) {
+	b.record(&row{User: user, Repo: askedFor, Report: report, IsLateStop: true})
+}
+
+func (b *Board) record(r *row) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.passOn(&row{User: user, Repo: repo, RepoID: id, Heard: clock.Now().UnixMilli(), Report: r, IsOutsiders: isOutsider})
+	r.Heard = clock.Now().UnixMilli()
+	b.passOn(r)
 }
 
 // Releases sums up the reports.

@@ -119,7 +119,7 @@ func (gs *gateways) report() {
 			if second > 0 && i < numFailed {
 				r.Report.State = progress.Failed
 			}
-			gs.boards[fmt.Sprint((i+second)%len(gs.boards))].Record(r.User, false, r.Repo, 1, r.Report)
+			gs.boards[fmt.Sprint((i+second)%len(gs.boards))].Record(r.User, false, r.Repo, r.Repo, 1, r.Report)
 		}
 	}
 }

@@ -128,6 +128,13 @@ func (t *table) tagStatus(of revisionHead, named int, outsidersApart bool, now i
 			prepared.add(p, p.preparing.ifAbout(head.Prepared, head.Serial, head.Serial), now)
 		}
 	}
+	for _, p := range t.followersOfNamesakes(of.Repo, of.Revision.Repo, tag, now) {
+		live, prepared := fleetsOf(p.latest().IsOutsiders)
+		live.addNamesakes(p, now)
+		if head.Prepared != "" {
+			prepared.addNamesakes(p, now)
+		}
+	}
 	for _, outsiders := range []bool{false, true} {
 		if heard, ok := t.dropped[droppedFrom{of.Repo, outsiders}]; ok && now-heard <= goneAfter.Milliseconds() {
 			live, _ := fleetsOf(outsiders)
@@ -170,10 +177,14 @@ func newFleet(commit string) Fleet {
 // tagOf returns the tag that a report's revision names, if it is a tag.
 func tagOf(revision string) string { return strings.TrimPrefix(revision, refname.TagPrefix) }
 
+func (r *row) followsTag(tag string) bool {
+	return tagOf(r.Report.Revision) == progress.Clip(tag, progress.MaxName)
+}
+
 func (t *table) followersOf(repo catalog.RepoID, tag string, now int64) (all []*process) {
 	for _, a := range t.accounts {
 		for key, known := range a.followers {
-			if key.repo == repo && tagOf(known[0].rows()[0].Report.Revision) == progress.Clip(tag, progress.MaxName) {
+			if key.repo == repo && known[0].latest().followsTag(tag) {
 				all = append(all, listed(known, now)...)
 			}
 		}

@@ -330,7 +330,10 @@ func (s Straggler) Note() string {
 		if s.Stopped {
 			return fmt.Sprintf("has not begun; was stopped %v ago, on commit %.7s", silence, s.Commit)
 		}
-		note := fmt.Sprintf("has not begun; last heard %v ago, on commit %.7s", silence, s.Commit)
+		note := fmt.Sprintf("has not begun; last heard %v ago", silence)
+		if s.Commit != "" {
+			note += fmt.Sprintf(", on commit %.7s", s.Commit)
+		}
 		if s.Error != "" {
 			note += ", which failed: " + s.Error
 		}

@@ -32,6 +32,10 @@ type row struct {
 	IsOutsiders bool `cbor:",omitzero"`
 	// IsPast marks a follower's row that a later one has outdated. It only counts as a pull of its commit.
 	IsPast bool `cbor:",omitzero"`
+	// Alias is the name that the server asked for, if that is not Repo, as after a rename.
+	Alias string `cbor:",omitzero"`
+	// IsLateStop marks the last report of a follower that was stopped when its repository could not be found. It has no RepoID.
+	IsLateStop bool `cbor:",omitzero"`
 }
 
 func (r *row) began() int64 { return r.Heard - r.Report.Millis }
@@ -91,6 +95,9 @@ func (t *table) put(r *row) bool {
 		t.accounts[r.User] = newAccount()
 	}
 	a := t.accounts[r.User]
+	if r.IsLateStop {
+		return t.putLateStop(a, r)
+	}
 	// An older `granary pull` does not know the field Stopped. It says that it has stopped by clearing Follows in its last report.
 	if p := senderOf(r, a.followers[r.serverKey()]); !r.Report.Follows && p != nil && p.live != nil && p.live.Report.Try == r.Report.Try {
 		r = new(*r)

@@ -125,7 +125,7 @@ func (w *world) pass(d time.Duration) {
 				return false
 			}
 			// Each machine keeps to one gateway, so one that is cut off is alone in knowing it.
-			w.living(int(s.from.seat)).Record(s.from.user, s.from.user == "outsider", w.repo, 1, s.report)
+			w.living(int(s.from.seat)).Record(s.from.user, s.from.user == "outsider", w.repo, w.repo, 1, s.report)
 			s.from.lastHeard = time.Now()
 			if s.from.firstHeard.IsZero() && s.report.Started == s.from.reports[0].Started {
 				s.from.firstHeard = time.Now()
@@ -234,7 +234,7 @@ func (w *world) disturb() {
 		w.start(w.machines[len(w.machines)-1])
 	case 11: // The same user's other servers follow a training run.
 		for step := range maxReleases + 5 {
-			w.boards["0"].Record("fleet", false, "lab/run", 2, following(said("sampler", step, 100*step, progress.Finished, 100)).Report)
+			w.boards["0"].Record("fleet", false, "lab/run", "lab/run", 2, following(said("sampler", step, 100*step, progress.Finished, 100)).Report)
 			time.Sleep(time.Millisecond)
 		}
 	case 12: // A follower starts and freezes while one gateway is away, and the others die before that is back.

@@ -1,0 +1,88 @@
+package rollout
+
+// This file keeps sight of followers whose repository has been deleted, or has lost its name to another.
+//
+// A follower asks for a name, so it follows whichever repository has that now. Until it has reported there, its rows are those of
+// the earlier one, which is the new one's *namesake*.
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"granary/internal/catalog"
+	"granary/internal/format/progress"
+)
+
+// namesakesFollower is all that a repository's writers learn of such a follower, since they may have had no role in the namesake.
+const namesakesFollower = "(a follower of an earlier repository of this name)"
+
+// asksFor reports whether the row's server calls its repository by this name.
+func (r *row) asksFor(repo string) bool { return strings.EqualFold(cmp.Or(r.Alias, r.Repo), repo) }
+
+// latest returns the row that was heard last.
+func (p *process) latest() *row {
+	if p.live == nil || p.preparing != nil && p.preparing.Heard > p.live.Heard {
+		return p.preparing
+	}
+	return p.live
+}
+
+// isSameAs reports whether two records of one server id are of one process, as far as their reports name it.
+func (p *process) isSameAs(other progress.Process) bool {
+	return p.Started == 0 || other.Started == 0 || p.Started == other.Started && p.Seat == other.Seat
+}
+
+// followersOfNamesakes returns those that follow a tag under the repository's name, are not gone, and have not reported to it yet.
+func (t *table) followersOfNamesakes(repo catalog.RepoID, name, tag string, now int64) (all []*process) {
+	for _, a := range t.accounts {
+		elsewhere := map[string][]*process{} // by server id
+		for key, known := range a.followers {
+			for _, p := range known {
+				if key.repo != repo && key.repo != 0 && p.latest().asksFor(name) && p.latest().followsTag(tag) {
+					elsewhere[key.server] = append(elsewhere[key.server], p)
+				}
+			}
+		}
+		for server, known := range elsewhere {
+			here := a.followers[serverKey{repo: repo, server: server}]
+			for i, p := range known {
+				hasCome := slices.ContainsFunc(here, func(q *process) bool { return q.isSameAs(p.Process) || q.succeeds(p) })
+				isOutdated := false // A name can have had several repositories.
+				for j, q := range known {
+					isLater := cmp.Or(cmp.Compare(q.heard(), p.heard()), j-i) > 0
+					isOutdated = isOutdated || q.isSameAs(p.Process) && isLater || q.succeeds(p)
+				}
+				if !hasCome && !isOutdated && !p.isGone(now) {
+					all = append(all, p)
+				}
+			}
+		}
+	}
+	return all
+}
+
+// addNamesakes counts a follower of a namesake.
+func (f *Fleet) addNamesakes(p *process, now int64) {
+	f.Followers++
+	f.States[Behind]++
+	f.Stragglers = append(f.Stragglers, Straggler{Name: namesakesFollower, State: Behind, SilentSeconds: float64(max(now-p.heard(), 0)) / 1000})
+}
+
+// putLateStop applies a row with IsLateStop to each repository in which its process is known. It adds no follower.
+func (t *table) putLateStop(a *account, stop *row) (isNews bool) {
+	var stopped []*row
+	for key, known := range a.followers {
+		for _, p := range known {
+			if key.server == stop.Report.Server && p.isSameAs(stop.Report.Process) && p.latest().asksFor(stop.Repo) {
+				r := *p.latest()
+				r.Heard, r.Report = stop.Heard, stop.Report
+				stopped = append(stopped, &r)
+			}
+		}
+	}
+	for _, r := range stopped {
+		isNews = t.put(r) || isNews
+	}
+	return isNews
+}
