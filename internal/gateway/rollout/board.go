@@ -160,8 +160,10 @@ func (b *Board) Run(ctx context.Context) error {
 	var deliveries sync.WaitGroup
 	defer deliveries.Wait()
 	deliveries.Go(func() {
-		for b.refill(ctx, false); clock.Sleep(ctx, fillTime) == nil; {
-			b.refill(ctx, true)
+		// Gateways that start together are unsure until they have heard from each other, so each is asked as soon as it is up.
+		for round := 1; ctx.Err() == nil; round++ {
+			b.refill(ctx, round%int(fillTime/deliverEvery) == 0)
+			_ = clock.Sleep(ctx, deliverEvery)
 		}
 	})
 	deliveries.Go(func() { b.keepSaving(ctx) })

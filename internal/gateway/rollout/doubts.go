@@ -77,16 +77,15 @@ func (b *Board) noteRoster(up view) {
 	for _, g := range up {
 		d.lastUp[g.Name] = sighting{now, true}
 	}
-	areAllUp := !slices.ContainsFunc(roster, func(g remote.Member) bool { return !g.Up })
 	noneHasRestarted := !slices.ContainsFunc(roster, func(g remote.Member) bool { return g.Starts > 1 })
-	hasCaughtUp := !d.caughtUpAt.IsZero() && now.After(d.caughtUpAt) && !slices.ContainsFunc(roster, b.mayKnowMore)
-	if areAllUp && noneHasRestarted || hasCaughtUp {
+	hasCaughtUp := !d.caughtUpAt.IsZero() && now.After(d.caughtUpAt)
+	if (noneHasRestarted || hasCaughtUp) && !slices.ContainsFunc(roster, b.mayKnowMore) {
 		d.unsureUntil = time.Time{}
 	}
 }
 
-// mayKnowMore reports whether a gateway may have taken reports while this one was away, and has not given it them. The caller has
-// locked mu.
+// mayKnowMore reports whether a gateway may have taken reports while this one was away or did not exist, and has not given it them.
+// The caller has locked mu.
 func (b *Board) mayKnowMore(g remote.Member) bool {
 	starts, wasDown := b.doubts.restored.Down[g.Name]
 	stayedDown := wasDown && !g.Up && g.Starts == starts && b.doubts.wasAwayFor < progress.IdleEvery

@@ -25,7 +25,7 @@ const (
 // savedHeader starts the file, and the rows follow it. The file is not synced: an older one says that it is older, and one that is
 // cut short is not used.
 type savedHeader struct {
-	At   int64 // Unix milliseconds, by this machine's clock, since a gateway reads it before it knows the cluster's
+	At   int64 // Unix milliseconds, by this machine's clock, since a gateway reads it before it knows the cluster's. See save for zero
 	Rows int
 	Down map[string]uint32 // the gateways that were down, with how often each had started
 }
@@ -54,7 +54,7 @@ func (b *Board) keepSaving(ctx context.Context) {
 }
 
 // save must not let a second restart make the gaps of a gateway that is unsure pass for the whole. So that one keeps the header
-// which it has restored, and saves nothing if it has none.
+// which it has restored. If it has none, At is zero: the rows are true, but any number may be missing.
 func (b *Board) save() error {
 	header := savedHeader{At: clock.Wall().UnixMilli(), Down: map[string]uint32{}}
 	for _, g := range b.roster() {
@@ -68,9 +68,6 @@ func (b *Board) save() error {
 		header = b.doubts.restored
 	}
 	b.mu.Unlock()
-	if header.At == 0 {
-		return nil
-	}
 	header.Rows = len(rows)
 	draft, err := os.OpenFile(b.file+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
@@ -100,6 +97,9 @@ func (b *Board) restore(file string) {
 	}
 	for _, r := range rows {
 		b.table.put(r)
+	}
+	if header.At == 0 {
+		return
 	}
 	// Followers that could not report meanwhile may seem gone, and new ones are unknown. After a quick restart all are retrying.
 	b.doubts.restored, b.doubts.wasAwayFor = header, clock.Wall().Sub(time.UnixMilli(header.At)).Abs()

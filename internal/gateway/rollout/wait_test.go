@@ -464,3 +464,62 @@ func TestOutsidersDecideOnlyIfATagHasNoOtherFollowers(t *testing.T) {
 		}
 	})
 }
+
+// freezeNew starts a follower, and freezes it once the gateways that run have heard of it.
+func (w *world) freezeNew() {
+	m := &machine{id: "new", user: "fleet", seat: 3}
+	w.machines = append(w.machines, m)
+	w.start(m)
+	w.pass(4 * progress.Every)
+	m.fate = "frozen"
+	w.pass(5 * tick)
+}
+
+func TestAGatewayThatIsUnsureKeepsItsFollowersAndItsDoubtThroughARestart(t *testing.T) {
+	inWorlds(t, 1, func(w *world) {
+		w.restartGateways(true)
+		w.pass(time.Minute)
+		w.stopGateways(w.roster, true)
+		w.roster = append(w.roster, newGateway(rpc.Peer{Name: "1"}, 0))
+		startSecond := func() {
+			w.restart(1)
+			w.boards["1"].restore(filepath.Join(w.dir, "1"))
+		}
+		startSecond()
+		w.freezeNew()
+		w.stopGateways(w.roster, true)
+		startSecond()
+		w.pass(2 * allReportWithin)
+		if status := w.living(0).Tag(w.Context(), w.repo, 1, "prod", w.head, 0); !status.Partial {
+			w.Errorf("while the first is down, the status is %+v", status)
+		}
+		w.startGateways(2)
+		w.change(false, commit(1))
+		if status, _ := w.await(false, time.Hour, func() {}); status.Partial || status.Live.Counts() != "2 of 3 finished, 1 not begun" {
+			w.Errorf("with both, the status is %+v", status)
+		}
+	})
+}
+
+func TestANewGatewayIsUnsureWhileAnotherThatCountsAsUpHasNotAnswered(t *testing.T) {
+	inWorlds(t, 1, func(w *world) {
+		w.freezeNew()
+		w.cutOff = "0"
+		w.addGateways(1)
+		w.pass(2 * fillTime)
+		w.stopGateways(w.roster[:1], true)
+		w.change(false, commit(1))
+		if status, err := w.await(false, time.Minute, func() {}); err == nil {
+			w.Errorf("the wait succeeded with %+v", status)
+		}
+	})
+}
+
+func TestTheGatewaysOfANewClusterHoldUpNoRelease(t *testing.T) {
+	inWorlds(t, 4, func(w *world) {
+		n := len(w.roster)
+		w.boards, w.roster = map[string]*Board{}, nil
+		w.addGateways(n)
+		w.releasesPromptly("in a new cluster")
+	})
+}
