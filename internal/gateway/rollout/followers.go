@@ -66,6 +66,17 @@ func (p *process) succeeds(other *process) bool {
 	return p.Seat == other.Seat && p.Started > other.Sent && p.startedAt()+longestDelay.Milliseconds() > other.namedAt
 }
 
+// newestOfEachSeat returns the processes that started last.
+func newestOfEachSeat(known []*process) map[uint64]*process {
+	newest := map[uint64]*process{}
+	for _, p := range known {
+		if other := newest[p.Seat]; other == nil || p.Started > other.Started {
+			newest[p.Seat] = p
+		}
+	}
+	return newest
+}
+
 // senderOf returns the process that sent a row, or nil if it is a new one. Reports that name no process cannot be told apart, so
 // they are taken to come from a known one.
 func senderOf(r *row, known []*process) *process {

@@ -28,11 +28,6 @@ func (p *process) latest() *row {
 	return p.live
 }
 
-// isSameAs reports whether two records of one server id are of one process, as far as their reports name it.
-func (p *process) isSameAs(other progress.Process) bool {
-	return p.Started == 0 || other.Started == 0 || p.Started == other.Started && p.Seat == other.Seat
-}
-
 // followersOfNamesakes returns those that follow a tag under the repository's name, are not gone, and have not reported to it yet.
 func (t *table) followersOfNamesakes(repo catalog.RepoID, name, tag string, now int64) (all []*process) {
 	for _, a := range t.accounts {
@@ -45,21 +40,32 @@ func (t *table) followersOfNamesakes(repo catalog.RepoID, name, tag string, now 
 			}
 		}
 		for server, known := range elsewhere {
-			here := a.followers[serverKey{repo: repo, server: server}]
-			for i, p := range known {
-				hasCome := slices.ContainsFunc(here, func(q *process) bool { return q.isSameAs(p.Process) || q.succeeds(p) })
-				isOutdated := false // A name can have had several repositories.
-				for j, q := range known {
-					isLater := cmp.Or(cmp.Compare(q.heard(), p.heard()), j-i) > 0
-					isOutdated = isOutdated || q.isSameAs(p.Process) && isLater || q.succeeds(p)
-				}
-				if !hasCome && !isOutdated && !p.isGone(now) {
-					all = append(all, p)
-				}
-			}
+			all = append(all, notYetCome(known, a.followers[serverKey{repo: repo, server: server}], now)...)
 		}
 	}
 	return all
+}
+
+// notYetCome returns those of a server id's processes that are known only elsewhere, and have neither gone nor been restarted.
+// A name can have had several repositories, so one process may be known in each.
+func notYetCome(elsewhere, here []*process, now int64) (awaited []*process) {
+	slices.SortFunc(elsewhere, func(a, b *process) int { return cmp.Compare(a.heard(), b.heard()) })
+	all := slices.Concat(elsewhere, here)
+	areNamed := !slices.ContainsFunc(all, func(p *process) bool { return p.Started == 0 })
+	last, newest := map[progress.Process]int{}, newestOfEachSeat(all)
+	for i, p := range all {
+		if areNamed {
+			last[progress.Process{Seat: p.Seat, Started: p.Started}] = i
+		} else {
+			last[progress.Process{}] = i
+		}
+	}
+	for _, i := range last {
+		if p := all[i]; i < len(elsewhere) && !p.isGone(now) && !newest[p.Seat].succeeds(p) {
+			awaited = append(awaited, p)
+		}
+	}
+	return awaited
 }
 
 // addNamesakes counts a follower of a namesake.
@@ -73,12 +79,13 @@ func (f *Fleet) addNamesakes(p *process, now int64) {
 func (t *table) putLateStop(a *account, stop *row) (isNews bool) {
 	var stopped []*row
 	for key, known := range a.followers {
-		for _, p := range known {
-			if key.server == stop.Report.Server && p.isSameAs(stop.Report.Process) && p.latest().asksFor(stop.Repo) {
-				r := *p.latest()
-				r.Heard, r.Report = stop.Heard, stop.Report
-				stopped = append(stopped, &r)
-			}
+		if key.server != stop.Report.Server {
+			continue
+		}
+		if p := senderOf(stop, known); p != nil && p.latest().asksFor(stop.Repo) {
+			r := *p.latest()
+			r.Heard, r.Report = stop.Heard, stop.Report
+			stopped = append(stopped, &r)
 		}
 	}
 	for _, r := range stopped {
