@@ -16,3 +16,11 @@ The keeper needs only its three standard descriptors, since one socket now does 
 or a load that cannot be killed outlasts that wait.
 
 **Tests.** Those of `keeper`. `TestWhatAFailedCommandLeavesRunsUntilTheNext` asked for the first cause, and now its successor asks for the opposite.
+
+**Looked at again,** for `test/known/followers/failed_reloads_load_lands_after_the_rollback.py`. Nothing was built, since each rule harms the script that starts its server and fails:
+
+| Rule for what a failed command leaves | Harm |
+|---|---|
+| The next command waits for it | A server never ends, so the rollback of a failed release would begin only after half of `--exec-timeout`, which is 7.5 minutes |
+| The next command runs, but counts as at work until that has ended | `--back --wait` would fail although the server has rolled back |
+| The present command runs again when that ends | `--wait` has exited 0 by then, and a server that its operator stops would be started again |
