@@ -24,7 +24,7 @@ Reading found one more. A follower that gave a prepared commit's room to a rollb
 - `rollout/doubts.go` makes a status partial if a gateway that is up does not answer or has reports that it cannot pass on, or if three may have lost theirs. So does a table too full for the followers.
 
 The seat is not part of the id, or every upgraded server would have been listed twice for a day. A boot id or a token in the cache would tell more clones apart, but a crashed machine would then fail
-releases for ten minutes after its return. So clones that agree in all of the seat still pass for a restart until the older one next reports.
+releases for ten minutes after its return. So clones that agreed in all of the seat still passed for a restart, until [a later fix](wait-took-two-clones-for-one.md).
 
 ## Tests
 

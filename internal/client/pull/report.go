@@ -11,7 +11,10 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"granary/internal/format/progress"
 )
@@ -51,8 +54,10 @@ func (p *Puller) Report(s Server) (stop func()) {
 	clip := func(text string) string { return progress.Clip(text, progress.MaxName) }
 	machine, _ := os.ReadFile("/etc/machine-id") // It only tells apart machines of one name, so it may be missing.
 	seat, started := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", machine, s.Rack, s.Exec)), time.Now()
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // So may this.
+	process := progress.Process{Seat: binary.BigEndian.Uint64(seat[:]), Boot: xxhash.Sum64(boot), Started: started.UnixMicro()}
 	report := progress.Report{Server: fmt.Sprintf("%x", id[:8]), Name: clip(s.Name), Rack: clip(s.Rack), Revision: clip(p.Revision),
-		Follows: s.Follows, KnowsSerials: true, Process: progress.Process{Seat: binary.BigEndian.Uint64(seat[:]), Started: started.UnixMicro()}}
+		Follows: s.Follows, KnowsSerials: true, Process: process}
 	if s.FromPeers == nil {
 		s.FromPeers = func() int64 { return 0 }
 	}
@@ -79,8 +84,23 @@ func (r *reporter) update(change func()) {
 	}
 }
 
+// noteFolder puts the identity of the pull's folder in the report, if that exists. The pull itself calls it, so a disk that hangs
+// holds up no report.
+func (r *reporter) noteFolder() {
+	if r == nil {
+		return
+	}
+	var folder syscall.Stat_t
+	if syscall.Stat(cmp.Or(r.puller.LocalDir, r.puller.CacheDir), &folder) == nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.report.Folder = xxhash.Sum64String(fmt.Sprint(folder.Dev, folder.Ino))
+	}
+}
+
 // begin reports that a try at pulling the head's commit has started.
 func (r *reporter) begin(head progress.Head, files *Progress, hubBefore int64) {
+	r.noteFolder()
 	r.update(func() {
 		r.began, r.files, r.isAside = time.Now(), files, false
 		r.hubBefore, r.peersBefore = hubBefore, r.fromPeers()
@@ -91,6 +111,7 @@ func (r *reporter) begin(head progress.Head, files *Progress, hubBefore int64) {
 
 // end reports how a pull has ended. If it has succeeded and a reload follows, the server is not finished yet.
 func (r *reporter) end(bytes Bytes, reloads bool, err error) {
+	r.noteFolder()
 	r.update(func() {
 		r.report.State, r.report.Hub, r.report.Peers = progress.Finished, bytes.Hub, bytes.Peers
 		r.report.Error, r.report.Reloading = "", reloads && err == nil

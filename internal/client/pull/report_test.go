@@ -5,11 +5,14 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"granary/internal/format/progress"
+	"granary/internal/must"
 )
 
 // listeningHub passes on the reports that it gets, and refuses all else.
@@ -96,6 +99,26 @@ func TestServersOfOneNameHaveDifferentSeatsIfTheirRacksOrCommandsDiffer(t *testi
 		}
 		if len(seats) != 3 {
 			t.Errorf("a server, its restart and two others have %d seats", len(seats))
+		}
+	})
+}
+
+func TestReportsTellApartTwoFoldersOfOnePath(t *testing.T) {
+	cache := filepath.Join(t.TempDir(), "cache")
+	synctest.Test(t, func(t *testing.T) {
+		reported := func() progress.Process {
+			p, hub, stop := reportingFollower(Server{})
+			p.CacheDir = cache
+			p.reporter.begin(firstRelease, &Progress{}, 0)
+			must.Do(os.MkdirAll(cache, 0o777))
+			p.reporter.end(Bytes{}, false, nil)
+			stop()
+			return hub.last().Process
+		}
+		first, restart := reported(), reported()
+		must.Do(os.Rename(cache, cache+"-of-another"))
+		if clone := reported(); first.Boot == 0 || restart.Boot != first.Boot || restart.Folder != first.Folder || clone.Folder == first.Folder {
+			t.Errorf("a follower is %+v, its restart %+v, and its clone %+v", first, restart, clone)
 		}
 	})
 }

@@ -71,6 +71,10 @@ type Report struct {
 type Process struct {
 	// Seat tells apart servers that have the same id, as far as they differ in anything that outlasts a restart.
 	Seat uint64 `json:"seat,omitempty"`
+	// Boot names the running kernel, and Folder the pull's folder on it, or is zero until that exists. Only if both are the same is a
+	// later process of the seat surely a restart, and not a clone on another machine or disk.
+	Boot   uint64 `json:"boot,omitempty"`
+	Folder uint64 `json:"folder,omitempty"`
 	// These are Unix microseconds by the server's clock. Sent advances from Started even if that clock is set.
 	Started int64 `json:"started,omitempty"`
 	Sent    int64 `json:"sent,omitempty"`

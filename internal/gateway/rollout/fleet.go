@@ -121,11 +121,21 @@ func (t *table) tagStatus(of revisionHead, named int, outsidersApart bool, now i
 		}
 		return &status.Live, &status.Prepared
 	}
-	for _, p := range t.followersOf(of.Repo, tag, now) {
+	aboutLive := func(p *process) *row { return p.live.ifAbout(head.Commit, cmp.Or(of.Moved, head.Serial), head.Serial) }
+	aboutPrepared := func(p *process) *row { return p.preparing.ifAbout(head.Prepared, head.Serial, head.Serial) }
+	followers, doubtful := t.followersOf(of.Repo, tag, now)
+	for _, p := range followers {
 		live, prepared := fleetsOf(cmp.Or(p.live, p.preparing).IsOutsiders)
-		live.add(p, p.live.ifAbout(head.Commit, cmp.Or(of.Moved, head.Serial), head.Serial), now)
+		live.add(p, aboutLive(p), now)
 		if head.Prepared != "" {
-			prepared.add(p, p.preparing.ifAbout(head.Prepared, head.Serial, head.Serial), now)
+			prepared.add(p, aboutPrepared(p), now)
+		}
+	}
+	for _, p := range doubtful {
+		if !p.isGone(now) && (!aboutLive(p).isFinished() || head.Prepared != "" && !aboutPrepared(p).isFinished()) {
+			live, _ := fleetsOf(p.latest().IsOutsiders)
+			live.Doubt = fmt.Sprintf("%q has started on another disk or boot, and its earlier process may be a silent clone for up to 10 minutes",
+				p.latest().Report.Name)
 		}
 	}
 	for _, p := range t.followersOfNamesakes(of.Repo, of.Revision.Repo, tag, now) {
@@ -181,16 +191,20 @@ func (r *row) followsTag(tag string) bool {
 	return tagOf(r.Report.Revision) == progress.Clip(tag, progress.MaxName)
 }
 
-func (t *table) followersOf(repo catalog.RepoID, tag string, now int64) (all []*process) {
+func (t *table) followersOf(repo catalog.RepoID, tag string, now int64) (all, doubtful []*process) {
 	for _, a := range t.accounts {
 		for key, known := range a.followers {
 			if key.repo == repo && known[0].latest().followsTag(tag) {
-				all = append(all, listed(known, now)...)
+				_, more := splitDoubtful(known)
+				all, doubtful = append(all, listed(known, now)...), append(doubtful, more...)
 			}
 		}
 	}
-	return all
+	return all, doubtful
 }
+
+// isFinished is false if r is nil.
+func (r *row) isFinished() bool { return r != nil && r.Report.State == progress.Finished }
 
 // ifAbout returns r if it is about the commit as of a serial from first to last, and otherwise nil. An earlier report says nothing,
 // even if it is of the same commit: the server may have left that since. An older `granary pull` gives no serial.
@@ -227,7 +241,7 @@ func (f *Fleet) add(p *process, about *row, now int64) {
 	if state != Gone {
 		f.Followers++
 	}
-	if about == nil || about.Report.State != progress.Finished {
+	if !about.isFinished() {
 		f.Stragglers = append(f.Stragglers, shown.straggler(state, now))
 	}
 }

@@ -54,15 +54,23 @@ func (p *process) heard() (latest int64) {
 
 // isGone reports whether releases no longer wait for the process. Nothing else takes a server off their list.
 func (p *process) isGone(now int64) bool {
-	return p.live != nil && p.live.Report.Stopped || now-p.heard() > goneAfter.Milliseconds()
+	return p.isStopped() || now-p.heard() > goneAfter.Milliseconds()
 }
 
 // startedAt is when the process started, by the hub's clock.
 func (p *process) startedAt() int64 { return p.namedAt - (p.Sent-p.Started)/1000 }
 
-// succeeds reports whether p is a restart of the other: it has the same seat, and the other has said nothing since it started.
-// The machine's own clock decides that exactly. The hub's is asked too, in case they are two machines whose clocks differ.
+// succeeds reports whether p is surely a restart of the other, or looks like one of a process that nobody waits for.
 func (p *process) succeeds(other *process) bool {
+	isSamePlace := p.Boot == other.Boot && (p.Folder == other.Folder || other.Folder == 0)
+	return p.maySucceed(other) && (isSamePlace || other.isStopped())
+}
+
+func (p *process) isStopped() bool { return p.live != nil && p.live.Report.Stopped }
+
+// maySucceed reports whether p looks like a restart of the other: it has the same seat, and the other has said nothing since it started.
+// The machine's own clock decides that exactly. The hub's is asked too, in case they are two machines whose clocks differ.
+func (p *process) maySucceed(other *process) bool {
 	return p.Seat == other.Seat && p.Started > other.Sent && p.startedAt()+longestDelay.Milliseconds() > other.namedAt
 }
 
@@ -168,9 +176,24 @@ func numRows(all []*process) (n int) {
 	return n
 }
 
+// splitDoubtful sets apart those of a server id's processes that look as if they had been restarted. Each has either crashed with
+// its machine or lost its folder, or else is a clone that is silent. Only its next report, or goneAfter, can tell which.
+func splitDoubtful(known []*process) (certain, doubtful []*process) {
+	newest := newestOfEachSeat(known)
+	for _, p := range known {
+		if newest[p.Seat].maySucceed(p) {
+			doubtful = append(doubtful, p)
+		} else {
+			certain = append(certain, p)
+		}
+	}
+	return certain, doubtful
+}
+
 // listed returns the processes that stand for a server id, the oldest first. One that is gone does so only if it was the last.
 func listed(known []*process, now int64) []*process {
-	known = slices.DeleteFunc(slices.Clone(known), func(p *process) bool { return p.live == nil && p.isGone(now) })
+	known, _ = splitDoubtful(known)
+	known = slices.DeleteFunc(known, func(p *process) bool { return p.live == nil && p.isGone(now) })
 	present := slices.DeleteFunc(slices.Clone(known), func(p *process) bool { return p.isGone(now) })
 	if len(present) == 0 && len(known) > 0 {
 		return []*process{slices.MaxFunc(known, func(a, b *process) int { return cmp.Compare(a.heard(), b.heard()) })}

@@ -76,3 +76,41 @@ func TestAStatusIsPartialOnlyIfItsOwnFollowersLackedRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestAProcessThatMayBeASilentCloneMakesAStatusPartial(t *testing.T) {
+	at := func(boot, folder uint64, started, second int, state progress.State) row {
+		r := fromProcess(1, started, second, state)
+		r.Report.Boot, r.Report.Folder = boot, folder
+		return r
+	}
+	const finished = progress.Finished
+	lacking, having, first := at(1, 1, 1, 10, finished), at(1, 1, 1, 10, finished), at(1, 0, 1, 10, progress.Pulling)
+	lacking.Report.Commit = commit(1)
+	stopped := lacking
+	stopped.Report.Stopped = true
+	for name, test := range map[string]struct {
+		rows      []row
+		followers int
+		isPartial bool
+	}{
+		"a restart":                   {[]row{lacking, at(1, 1, 11, 12, finished)}, 1, false},
+		"a restart in the first pull": {[]row{first, at(1, 1, 11, 12, finished)}, 1, false},
+		"another disk":                {[]row{lacking, at(1, 2, 11, 12, finished)}, 1, true},
+		"another boot":                {[]row{first, at(2, 1, 11, 12, finished)}, 1, true},
+		"and then a restart":          {[]row{lacking, at(2, 1, 11, 12, finished), at(2, 1, 13, 14, finished)}, 1, true},
+		"an orderly reboot":           {[]row{stopped, at(2, 1, 11, 12, finished)}, 1, false},
+		"both have the commit":        {[]row{having, at(2, 1, 11, 12, finished)}, 1, false},
+		"the clone reports again":     {[]row{lacking, at(2, 1, 11, 12, finished), at(1, 1, 1, 20, finished)}, 2, false},
+	} {
+		for turn := range test.rows {
+			var tb table
+			for i := range test.rows {
+				tb.put(new(test.rows[(i+turn)%len(test.rows)]))
+			}
+			status := tb.prodAt(25)
+			if status.Partial != test.isPartial || status.Live.Followers != test.followers || status.Live.Finished() != test.followers || tb.prodAt(611).Partial {
+				t.Errorf("%s, from report %d on: %s, with the doubt %q", name, turn, status.Live.Counts(), status.Doubt)
+			}
+		}
+	}
+}
