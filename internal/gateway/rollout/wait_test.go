@@ -125,7 +125,7 @@ func (w *world) pass(d time.Duration) {
 				return false
 			}
 			// Each machine keeps to one gateway, so one that is cut off is alone in knowing it.
-			w.living(int(s.from.seat)).Record(s.from.user, s.from.user == "outsider", w.repo, 1, s.report)
+			w.living(int(s.from.seat)).Record(s.from.user, s.from.user == "outsider", w.repo, w.repo, 1, s.report)
 			s.from.lastHeard = time.Now()
 			if s.from.firstHeard.IsZero() && s.report.Started == s.from.reports[0].Started {
 				s.from.firstHeard = time.Now()
@@ -234,7 +234,7 @@ func (w *world) disturb() {
 		w.start(w.machines[len(w.machines)-1])
 	case 11: // The same user's other servers follow a training run.
 		for step := range maxReleases + 5 {
-			w.boards["0"].Record("fleet", false, "lab/run", 2, following(said("sampler", step, 100*step, progress.Finished, 100)).Report)
+			w.boards["0"].Record("fleet", false, "lab/run", "lab/run", 2, following(said("sampler", step, 100*step, progress.Finished, 100)).Report)
 			time.Sleep(time.Millisecond)
 		}
 	case 12: // A follower starts and freezes while one gateway is away, and the others die before that is back.
@@ -462,5 +462,64 @@ func TestOutsidersDecideOnlyIfATagHasNoOtherFollowers(t *testing.T) {
 				b.table.expire(time.Now())
 			}
 		}
+	})
+}
+
+// freezeNew starts a follower, and freezes it once the gateways that run have heard of it.
+func (w *world) freezeNew() {
+	m := &machine{id: "new", user: "fleet", seat: 3}
+	w.machines = append(w.machines, m)
+	w.start(m)
+	w.pass(4 * progress.Every)
+	m.fate = "frozen"
+	w.pass(5 * tick)
+}
+
+func TestAGatewayThatIsUnsureKeepsItsFollowersAndItsDoubtThroughARestart(t *testing.T) {
+	inWorlds(t, 1, func(w *world) {
+		w.restartGateways(true)
+		w.pass(time.Minute)
+		w.stopGateways(w.roster, true)
+		w.roster = append(w.roster, newGateway(rpc.Peer{Name: "1"}, 0))
+		startSecond := func() {
+			w.restart(1)
+			w.boards["1"].restore(filepath.Join(w.dir, "1"))
+		}
+		startSecond()
+		w.freezeNew()
+		w.stopGateways(w.roster, true)
+		startSecond()
+		w.pass(2 * allReportWithin)
+		if status := w.living(0).Tag(w.Context(), w.repo, 1, "prod", w.head, 0); !status.Partial {
+			w.Errorf("while the first is down, the status is %+v", status)
+		}
+		w.startGateways(2)
+		w.change(false, commit(1))
+		if status, _ := w.await(false, time.Hour, func() {}); status.Partial || status.Live.Counts() != "2 of 3 finished, 1 not begun" {
+			w.Errorf("with both, the status is %+v", status)
+		}
+	})
+}
+
+func TestANewGatewayIsUnsureWhileAnotherThatCountsAsUpHasNotAnswered(t *testing.T) {
+	inWorlds(t, 1, func(w *world) {
+		w.freezeNew()
+		w.cutOff = "0"
+		w.addGateways(1)
+		w.pass(2 * fillTime)
+		w.stopGateways(w.roster[:1], true)
+		w.change(false, commit(1))
+		if status, err := w.await(false, time.Minute, func() {}); err == nil {
+			w.Errorf("the wait succeeded with %+v", status)
+		}
+	})
+}
+
+func TestTheGatewaysOfANewClusterHoldUpNoRelease(t *testing.T) {
+	inWorlds(t, 4, func(w *world) {
+		n := len(w.roster)
+		w.boards, w.roster = map[string]*Board{}, nil
+		w.addGateways(n)
+		w.releasesPromptly("in a new cluster")
 	})
 }
