@@ -15,4 +15,4 @@ A revision with no file but `.gitattributes` needs `--force`, in a dataset too.
 **Cost.** Such a release makes three small reads for each tensor, once, since a `.bin` that the tag has is not compared again. Both formats, sent in separate commits with the `.bin` last, now need `--force`
 if they differ in type, if the `.bin` is in torch's format from before 1.6, or if there are over 4,096 tensors.
 
-**What is left.** A `.bin` that differs only outside the samples, as after a change to a few rows of an embedding, passes for a conversion. An exact answer would read the whole model during a release.
+**What is left.** A `.bin` that differs only outside the samples, as after a change to a few rows of an embedding, passes for a conversion. [A later fix](other-weights-passed-for-a-conversion.md) reads the whole model.

@@ -1,19 +1,22 @@
 package examine
 
-// This file tells whether safetensors and archives of torch hold one model. An archive has each tensor's bytes as a record of its
-// own, and names them only in a pickle. So tensors are compared by their size and by a sample from their middle.
+// This file tells whether safetensors and archives of torch hold one model. A name that both have must have the same type, shape and
+// bytes in both. A name that only one has must equal some tensor of the same layer in the other, since libraries rename tensors as
+// they save them, and leave a head that is tied to an embedding out of safetensors.
 
 import (
 	"archive/zip"
 	"context"
 	"crypto/sha256"
 	"errors"
-	"fmt"
 	"io"
 	"maps"
-	"path"
+	"regexp"
+	"slices"
+	"strings"
 	"sync"
 
+	"granary/internal/format/checkpoint"
 	"granary/internal/format/safetensors"
 	"granary/internal/gateway/memory"
 	"granary/internal/parallel"
@@ -21,13 +24,17 @@ import (
 
 const (
 	// mostTensors is how many are compared of each format, and mostListed how many bytes of a file are read to find them.
-	mostTensors, mostListed = 4096, 1 << 20
-	// listingMemory covers what one list of mostListed bytes is decoded into.
+	mostTensors, mostListed = 4096, 2 << 20
+	// listingMemory covers what one list of mostListed bytes is decoded into, and later the reads of AtOnce tensors.
 	listingMemory = 16 * mostListed
-	sampleSize    = 4 << 10
 )
 
-var errLongList = errors.New("the list of tensors is too long")
+var (
+	errLongList = errors.New("the list of tensors is too long")
+	errDiffers  = errors.New("the tensors differ")
+	number      = regexp.MustCompile(`\d+`)
+	layerNumber = regexp.MustCompile(`\b\d+\b`)
+)
 
 // Weights is a stored file, of which Send writes any range.
 type Weights struct {
@@ -37,13 +44,20 @@ type Weights struct {
 
 // tensor is where one lies. Finding its start may take a read.
 type tensor struct {
-	file  io.ReaderAt
+	safetensors.Identity
+	file  *listed
 	size  int64
 	start func() (int64, error)
 }
 
-// SameModel reports whether the safetensors and the archives have the same tensors. It is false for files that it cannot compare,
-// and fails only if a read does.
+// contents is what two tensors have in common if they are equal.
+type contents struct {
+	layer, dtype, shape string
+	sum                 [sha256.Size]byte
+}
+
+// SameModel reports whether the safetensors and the archives have the same tensors. To say yes, it reads all of both.
+// It is false for files that it cannot compare, and fails only if a read does.
 func SameModel(ctx context.Context, safe, archives []Weights) (bool, error) {
 	if err := memory.Use(ctx, listingMemory); err != nil {
 		return false, err
@@ -57,22 +71,85 @@ func SameModel(ctx context.Context, safe, archives []Weights) (bool, error) {
 	if err != nil || len(theirs) == 0 {
 		return false, err
 	}
-	wanted, err := sampleAll(ctx, ours)
-	if err != nil {
-		return false, err
+	if err = compare(ctx, ours, theirs); errors.Is(err, errDiffers) {
+		return false, nil
 	}
-	found, err := sampleAll(ctx, theirs)
-	return maps.Equal(wanted, found), err
+	return err == nil, err
 }
 
-// listTensors returns none if a file is in another format, or if there are too many.
-func listTensors(ctx context.Context, files []Weights, list func(io.ReaderAt, int64) ([]tensor, error)) (all []tensor, _ error) {
+// compare returns errDiffers unless the two are one model.
+func compare(ctx context.Context, ours, theirs map[string]tensor) error {
+	if hasMoreLayers(ours, theirs) || hasMoreLayers(theirs, ours) {
+		return errDiffers
+	}
+	names := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(ours)), maps.Keys(theirs)))))
+	var mu sync.Mutex
+	found := [2]map[contents]bool{{}, {}}
+	err := parallel.For(ctx, len(names), AtOnce, func(_ context.Context, i int) error {
+		var copies []contents
+		for side, tensors := range []map[string]tensor{ours, theirs} {
+			if t, has := tensors[names[i]]; has {
+				c, err := t.read()
+				if err != nil {
+					return err
+				}
+				copies = append(copies, c)
+				mu.Lock()
+				found[side][c] = true
+				mu.Unlock()
+			}
+		}
+		if len(slices.Compact(copies)) > 1 {
+			return errDiffers
+		}
+		return nil
+	})
+	if err == nil && !maps.Equal(found[0], found[1]) {
+		return errDiffers
+	}
+	return err
+}
+
+// hasMoreLayers reports whether a model has a name that the other has only with other numbers.
+func hasMoreLayers(model, other map[string]tensor) bool {
+	patterns := map[string]bool{}
+	for name := range other {
+		patterns[number.ReplaceAllString(name, "0")] = true
+	}
+	for name := range model {
+		if _, has := other[name]; !has && patterns[number.ReplaceAllString(name, "0")] {
+			return true
+		}
+	}
+	return false
+}
+
+// read returns errDiffers for a tensor whose record is damaged.
+func (t tensor) read() (contents, error) {
+	start, err := t.start()
+	//nolint:errorlint // A failed read may wrap an EOF, and the file's end does not.
+	if errors.Is(err, zip.ErrFormat) || err == io.EOF || err == nil && (start < 0 || start > t.file.size-t.size) {
+		return contents{}, errDiffers
+	} else if err != nil {
+		return contents{}, err
+	}
+	hash := sha256.New()
+	err = t.file.send(hash, start, t.size)
+	return contents{strings.Join(layerNumber.FindAllString(t.Name, -1), "."), t.Dtype, t.Shape, [sha256.Size]byte(hash.Sum(nil))}, err
+}
+
+// listTensors returns them by name. It returns none if a file is in another format, if there are too many, or if two have one name.
+func listTensors(ctx context.Context, files []Weights, list func(*listed) ([]tensor, error)) (map[string]tensor, error) {
+	all, count := map[string]tensor{}, 0
 	for _, f := range files {
 		file := &listed{ranges: ranges{ctx: ctx, send: f.Send}, size: f.Size, left: mostListed, isListing: true}
-		some, invalid := list(file, f.Size)
+		some, invalid := list(file)
 		file.isListing = false
-		all = append(all, some...)
-		if file.failure != nil || invalid != nil || len(all) > mostTensors {
+		for _, t := range some {
+			all[t.Name] = t
+		}
+		count += len(some)
+		if file.failure != nil || invalid != nil || count > mostTensors || len(all) < count {
 			return nil, file.failure
 		}
 	}
@@ -108,47 +185,45 @@ func (l *listed) ReadAt(into []byte, offset int64) (int, error) {
 	return n, err
 }
 
-func inSafetensors(file io.ReaderAt, size int64) (all []tensor, _ error) {
-	found, err := safetensors.ReadTensors(file, size)
+func inSafetensors(file *listed) (all []tensor, _ error) {
+	found, err := safetensors.ReadTensors(file, file.size)
 	for _, t := range found {
-		all = append(all, tensor{file, t.To - t.From, func() (int64, error) { return t.From, nil }})
+		all = append(all, tensor{t.Identity, file, t.To - t.From, func() (int64, error) { return t.From, nil }})
 	}
 	return all, err
 }
 
-func inArchive(file io.ReaderAt, size int64) (all []tensor, _ error) {
-	archive, err := zip.NewReader(file, size)
+// inArchive leaves out empty tensors, as inSafetensors does.
+func inArchive(file *listed) (all []tensor, _ error) {
+	archive, err := zip.NewReader(file, file.size)
 	if err != nil {
 		return nil, err
 	}
+	records := map[string]*zip.File{} // by their paths in the archive's one folder
 	for _, record := range archive.File {
-		if path.Base(path.Dir(record.Name)) != "data" || record.UncompressedSize64 == 0 {
-			continue
-		} else if record.Method != zip.Store || record.UncompressedSize64 > uint64(size) {
-			return nil, zip.ErrAlgorithm
+		if _, name, _ := strings.Cut(record.Name, "/"); record.Method == zip.Store && record.UncompressedSize64 <= uint64(file.size) {
+			records[name] = record
 		}
-		all = append(all, tensor{file, int64(record.UncompressedSize64), record.DataOffset})
 	}
-	return all, nil
-}
-
-// sampleAll returns the tensors' digests as a set, since one format may have tied weights twice, and the other once.
-func sampleAll(ctx context.Context, tensors []tensor) (map[string]bool, error) {
-	var mu sync.Mutex
-	digests := map[string]bool{}
-	return digests, parallel.For(ctx, len(tensors), AtOnce, func(_ context.Context, i int) error {
-		t := tensors[i]
-		sample := make([]byte, min(t.size, sampleSize))
-		start, err := t.start()
-		if err == nil {
-			_, err = t.file.ReadAt(sample, start+(t.size-int64(len(sample)))/2)
+	if records["data.pkl"] == nil {
+		return nil, zip.ErrFormat
+	}
+	pickle, err := records["data.pkl"].OpenRaw()
+	if err != nil {
+		return nil, err
+	}
+	found, err := checkpoint.ReadStateDict(pickle, mostTensors)
+	for name, t := range found {
+		record := records["data/"+t.Storage]
+		if t.Size == 0 {
+			continue
+		} else if record == nil || t.Offset+t.Size > int64(record.UncompressedSize64) {
+			return nil, zip.ErrFormat
 		}
-		if errors.Is(err, zip.ErrFormat) || err == io.EOF { //nolint:errorlint // A failed read may wrap an EOF, and the file's end does not.
-			sample, err = nil, nil // The record is damaged, and equals no tensor.
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		digests[fmt.Sprint(t.size, sha256.Sum256(sample))] = true
-		return err
-	})
+		all = append(all, tensor{safetensors.Identity{Name: name, Dtype: t.Dtype, Shape: t.Shape}, file, t.Size, func() (int64, error) {
+			start, err := record.DataOffset()
+			return start + t.Offset, err
+		}})
+	}
+	return all, err
 }

@@ -21,43 +21,76 @@ func stored(content []byte) examine.Weights {
 	}}
 }
 
+// asSafetensors and asArchive take each tensor as "name=bytes".
 func asSafetensors(tensors ...string) examine.Weights {
 	var entries []string
-	at := 0
-	for i, t := range tensors {
-		entries = append(entries, fmt.Sprintf(`"t%d":{"dtype":"U8","shape":[%d],"data_offsets":[%d,%d]}`, i, len(t), at, at+len(t)))
-		at += len(t)
+	data := ""
+	for _, tensor := range tensors {
+		name, t, _ := strings.Cut(tensor, "=")
+		entries = append(entries, fmt.Sprintf(`%q:{"dtype":"U8","shape":[%d],"data_offsets":[%d,%d]}`, name, len(t), len(data), len(data)+len(t)))
+		data += t
 	}
 	header := "{" + strings.Join(entries, ",") + "}"
-	return stored(append(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), header+strings.Join(tensors, "")...))
+	return stored(append(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), header+data...))
 }
 
-func asArchive(tensors ...string) examine.Weights {
+func asArchive(tensors ...string) examine.Weights { return asArchiveOf("ByteStorage", 0, tensors...) }
+
+// asArchiveOf puts each tensor at an offset in its storage.
+func asArchiveOf(storage string, offset int, tensors ...string) examine.Weights {
 	var file bytes.Buffer
 	archive := zip.NewWriter(&file)
-	must.Get(io.WriteString(must.Get(archive.Create("model/data.pkl")), "a pickle"))
-	for i, t := range tensors {
-		must.Get(io.WriteString(must.Get(archive.CreateHeader(&zip.FileHeader{Name: fmt.Sprint("model/data/", i)})), t))
+	add := func(name, content string) {
+		must.Get(io.WriteString(must.Get(archive.CreateHeader(&zip.FileHeader{Name: "model/" + name})), content))
 	}
+	number := func(n int) string { return "J" + string(binary.LittleEndian.AppendUint32(nil, uint32(n))) }
+	text := func(s string) string { return "X" + number(len(s))[1:] + s }
+	pickle := []string{"\x80\x02}("}
+	for i, tensor := range tensors {
+		name, t, _ := strings.Cut(tensor, "=")
+		pickle = append(pickle, text(name)+"ctorch._utils\n_rebuild_tensor_v2\n(("+text("storage")+"ctorch\n"+storage+"\n"+text(fmt.Sprint(i))+text("cpu")+
+			number(offset+len(t))+"tQ"+number(offset)+number(len(t))+"\x85K\x01\x85\x89}tR")
+		add(fmt.Sprint("data/", i), strings.Repeat("-", offset)+t)
+	}
+	add("data.pkl", strings.Join(pickle, "")+"u.")
 	must.Do(archive.Close())
 	return stored(file.Bytes())
 }
 
 func TestTwoFormatsAreOneModelIfTheirTensorsAreTheSame(t *testing.T) {
-	embedding, layer, tuned := strings.Repeat("embedding", 2000), strings.Repeat("a", 9000), strings.Repeat("b", 9000)
-	safe := []examine.Weights{asSafetensors(embedding, "bias"), asSafetensors(layer)}
+	rows, a, b := strings.Repeat("embedding", 2000), strings.Repeat("a", 9000), strings.Repeat("b", 9000)
+	embedding, first, second, bias := "embedding="+rows, "layers.0="+a, "layers.1="+b, "bias1=bias"
+	safe := []examine.Weights{asSafetensors(embedding, bias), asSafetensors(first, second)}
+	one := func(tensors ...string) []examine.Weights { return []examine.Weights{asArchive(tensors...)} }
+	many := []string{embedding, bias, first, second}
+	for i := range 5000 {
+		many = append(many, fmt.Sprintf("tied%d=bias", i))
+	}
 	for name, c := range map[string]struct {
 		archives []examine.Weights
 		same     bool
 	}{
-		"in another order":       {[]examine.Weights{asArchive(layer, "bias", embedding)}, true},
-		"with tied weights":      {[]examine.Weights{asArchive(embedding, layer), asArchive("bias", embedding, "")}, true},
-		"one layer is tuned":     {[]examine.Weights{asArchive(tuned, "bias", embedding)}, false},
-		"with a new head":        {[]examine.Weights{asArchive(layer, "bias", embedding, "head")}, false},
-		"without a layer":        {[]examine.Weights{asArchive("bias", embedding)}, false},
-		"a shard is no archive":  {[]examine.Weights{asArchive(layer, "bias", embedding), stored([]byte(layer))}, false},
-		"an empty file":          {[]examine.Weights{stored(nil)}, false},
-		"too many to be sampled": {[]examine.Weights{asArchive(append(strings.Fields(strings.Repeat("bias ", 5000)), layer, embedding)...)}, false},
+		"in another order":        {one(second, first, bias, embedding), true},
+		"with tied weights":       {[]examine.Weights{asArchive(embedding, first, second), asArchive(bias, "head="+rows, "empty=")}, true},
+		"views of their storages": {[]examine.Weights{asArchiveOf("ByteStorage", 7, embedding, bias, first, second)}, true},
+		"of another type":         {[]examine.Weights{asArchiveOf("CharStorage", 0, embedding, bias, first, second)}, false},
+		"one layer is tuned":      {one(embedding, bias, first, "layers.1="+strings.ToUpper(b)), false},
+		"a first row is tuned":    {one("embedding=!"+rows[1:], bias, first, second), false},
+		"a last row is tuned":     {one(embedding[:len(embedding)-1]+"!", bias, first, second), false},
+		"layers change places":    {one(embedding, bias, "layers.0="+b, "layers.1="+a), false},
+		"layers are repeated":     {one(embedding, bias, first, second, "layers.2="+a, "layers.3="+b), false},
+		"with a new head":         {one(embedding, bias, first, second, "head=head"), false},
+		"without a layer":         {one(embedding, bias, first), false},
+		"without the bias":        {one(embedding, first, second), false},
+		"renamed":                 {one("wte="+rows, bias, "h.0.fc1="+a, "h.1.fc1="+b), true},
+		"renamed and reordered":   {one("wte="+rows, bias, "h.0.fc1="+b, "h.1.fc1="+a), false},
+		"renamed and repeated":    {one("wte="+rows, bias, "h.0.fc1="+a, "h.1.fc1="+b, "h.2.fc1="+b), false},
+		"two names change places": {one("bias1="+rows, "embedding=bias", first, second), false},
+		"a numbered name is new":  {one(embedding, bias, "bias2=bias", first, second), false},
+		"two shards have a name":  {[]examine.Weights{asArchive("layers.0=" + b), asArchive(embedding, bias, first, second)}, false},
+		"a shard is no archive":   {append(one(embedding, bias, first, second), stored([]byte(a))), false},
+		"an empty file":           {[]examine.Weights{stored(nil)}, false},
+		"too many to be compared": {one(many...), false},
 	} {
 		if same, err := examine.SameModel(t.Context(), safe, c.archives); same != c.same || err != nil {
 			t.Errorf("%s: %v, %v", name, same, err)
@@ -66,7 +99,7 @@ func TestTwoFormatsAreOneModelIfTheirTensorsAreTheSame(t *testing.T) {
 }
 
 func TestAFailedReadSaysNothingOfAModel(t *testing.T) {
-	down, archive := errors.New("the hosts are down"), asArchive("weights")
+	down, archive := errors.New("the hosts are down"), asArchive("w=weights")
 	for sound := 0; ; sound++ {
 		reads := 0
 		failing := examine.Weights{Size: archive.Size, Send: func(w io.Writer, offset, length int64) error {
@@ -76,7 +109,7 @@ func TestAFailedReadSaysNothingOfAModel(t *testing.T) {
 			}
 			return archive.Send(w, offset, length)
 		}}
-		same, err := examine.SameModel(t.Context(), []examine.Weights{asSafetensors("weights")}, []examine.Weights{failing})
+		same, err := examine.SameModel(t.Context(), []examine.Weights{asSafetensors("w=weights")}, []examine.Weights{failing})
 		if reads <= sound && same && err == nil {
 			return
 		} else if !errors.Is(err, down) {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
@@ -33,6 +34,7 @@ import (
 const (
 	releasePattern = "/api/release/{type}/{owner}/{name}"
 	maxRelease     = 8 << 10
+	atWorkEvery    = 20 * time.Second
 )
 
 // Release adds the routes that release a revision, and that show how far a tag's followers have come. Both are for writers.
@@ -138,7 +140,7 @@ func (c *call) examine(reader reporead.Reader, at revisions.Commit, live gitobj.
 		return releasing.RefuseUnfinished(c.Cluster.Has(catalog.UploadsAreAnnounced), at.ID, head.Unfinished)
 	}
 	if isModel {
-		if err := checkServersGetTheModel(reader, at, live); err != nil {
+		if err := c.checkServersGetTheModel(reader, at, live); err != nil {
 			return err
 		}
 	}
@@ -191,7 +193,7 @@ func checkNoShardIsMissing(reader reporead.Reader, at revisions.Commit) error {
 }
 
 // checkServersGetTheModel refuses a commit that would leave servers with old weights, or with none. live is what they have, or zero.
-func checkServersGetTheModel(reader reporead.Reader, at revisions.Commit, live gitobj.Oid) error {
+func (c *call) checkServersGetTheModel(reader reporead.Reader, at revisions.Commit, live gitobj.Oid) error {
 	isContent := func(name string) bool { return name != trees.AttributesPath && name != repos.CardPath }
 	served := map[string]catalog.SHA256{} // only the weights and one other file, since a repository can have very many
 	if live != (gitobj.Oid{}) {
@@ -232,6 +234,7 @@ func checkServersGetTheModel(reader reporead.Reader, at revisions.Commit, live g
 		if err != nil {
 			return false, err
 		}
+		defer api.KeepUndecided(c.w, atWorkEvery)() // Reading a large model twice takes longer than a client bears silence.
 		return examine.SameModel(reader.Request.Context(), safe, others)
 	})
 	if err != nil || outdated == "" {
