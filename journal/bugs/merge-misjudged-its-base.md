@@ -19,7 +19,7 @@ So the files decide only where the lineage is unknown: the branch lacks a commit
 ## Cost
 
 A squash reads up to 10,000 commits, and its commit has up to 256 runs, of about 7 bytes each.
-The lineage is unknown beyond those limits, and behind a squash from before version 7. There, a merge is not refused for a file that a branch's commit added and the target never got.
+The lineage is unknown beyond those limits, and behind a squash from before version 7. There, a merge is not refused for a file that a branch's commit added and the target never got. [A later fix](squashes-let-a-merge-through.md) refuses it.
 
 ## Tests
 

@@ -6,7 +6,6 @@ The answer to its commit is lost, the cluster is upgraded, and a colleague repla
 import contextlib
 import os
 import socket
-import subprocess
 import threading
 
 from rig import BIN, CONTROL, Deployment, RigError, main, python, until
@@ -50,16 +49,8 @@ class Proxy:
                 caller.shutdown(socket.SHUT_RDWR)
 
 
-def build_fourth(c):
-    source, binary = c.path("source"), c.path("granary-fourth")
-    os.mkdir(source)
-    script = 'git -C "$1" archive "$2" | tar -x; CGO_ENABLED=0 go build -trimpath -o "$3" ./cmd/granary'
-    subprocess.run(["sh", "-ec", script, "sh", os.getcwd(), FOURTH, binary], cwd=source, check=True)
-    return binary
-
-
 def test(c):
-    c.binary = BIN if CONTROL else build_fourth(c)
+    c.binary = BIN if CONTROL else c.build(FOURTH)
     c.setup()
     os.mkdir(c.path("folder"))
     with open(c.path("folder", "theirs.txt"), "wb") as f:

@@ -37,6 +37,10 @@ func OpenThread(tx *catalog.Tx, repo *repos.Repo, user catalog.UserID, title, te
 	}
 	if err == nil && target != "" {
 		d.Target, d.Base = target, base
+		if tx.Has(catalog.MergesNeedTheirBase) {
+			head, _ := revisions.RefByName(tx.View, repo.ID, target)
+			d.Opened, d.AtHead = tx.Meta().LastCommand, head.Commit == base
+		}
 		err = revisions.AddRef(tx, repo, revisions.Ref{Name: refname.PullRef(d.Num), Commit: base})
 	}
 	if err == nil {

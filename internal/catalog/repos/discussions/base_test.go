@@ -2,6 +2,7 @@ package discussions_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"granary/internal/catalog"
@@ -168,6 +169,106 @@ func TestTheFilesDecideBehindASquashOfAnEarlierVersion(t *testing.T) {
 			h.expect(start.arrived, pull)
 		})
 	}
+}
+
+func TestASquashOfAnotherBranchHidesNoDeletion(t *testing.T) {
+	for name, c := range map[string]struct {
+		steps  string // what happens after dev has left main. The pull request starts from dev.
+		merges bool
+	}{
+		"deleted":                          {"delete", false},
+		"deleted and squashed":             {"delete squash-dev", false},
+		"squashed twice":                   {"delete squash-dev squash-dev", false},
+		"main has written it again":        {"delete rewrite squash-dev", false},
+		"main was squashed too":            {"delete squash-dev add squash-main", false},
+		"main was squashed at the fork":    {"delete squash-dev squash-main add", false},
+		"main has deleted it too":          {"delete add follow squash-dev", true},
+		"it did so after its own squash":   {"delete squash-main add follow squash-dev", true},
+		"nothing was deleted":              {"add squash-dev", true},
+		"nothing, and both were squashed":  {"add squash-dev squash-main", true},
+		"nothing, and main has deleted it": {"follow squash-dev squash-main", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := history{Rig: catalogtest.New(t)}
+			h.repo = h.NewRepo("admin/model")
+			dev := h.commit("adapter", "tuned")
+			h.move("dev", "main")
+			for step := range strings.FieldsSeq(c.steps) {
+				switch step {
+				case "delete":
+					dev = h.put(committing.MakeCommit{Rev: "dev"}, "adapter", "").ID.String()
+				case "squash-dev":
+					dev = catalogtest.Do(h.Rig, branching.Squash{User: h.Admin, Repo: h.repo, Branch: "dev", Summary: "squash " + dev}).String()
+				case "squash-main":
+					h.squash()
+				case "add":
+					h.commit("log", "added")
+				case "rewrite":
+					h.commit("adapter", "tuned again")
+				case "follow":
+					h.commit("adapter", "")
+				}
+			}
+			h.expect(c.merges, h.propose(dev, "weights"))
+		})
+	}
+}
+
+// squashLong squashes main after more turns with another branch than a squash records.
+func (h history) squashLong() {
+	h.move("other", "main")
+	for turn := range 260 {
+		h.commit("log", fmt.Sprint(turn))
+		h.put(committing.MakeCommit{Rev: "other"}, "log", fmt.Sprint("other ", turn))
+	}
+	h.squash()
+}
+
+func TestAFileThatNeverArrivedStopsAMergeBehindALongSquash(t *testing.T) {
+	for name, start := range startingPoints {
+		t.Run(name, func(t *testing.T) {
+			h := history{Rig: catalogtest.New(t)}
+			h.repo = h.NewRepo("admin/model")
+			h.commit("config", "old")
+			pull := start.prepare(h, "added")
+			h.squashLong()
+			h.expect(start.arrived, pull)
+		})
+	}
+}
+
+func TestAPullRequestFromTheHeadOutlastsDeletionsAndAnySquash(t *testing.T) {
+	for _, version := range []catalog.Version{catalog.V6, catalog.V7} {
+		h := history{Rig: catalogtest.NewAt(t, version)}
+		h.repo = h.NewRepo("admin/model")
+		first := h.commit("step-1", "weights")
+		if version == catalog.V7 {
+			h.commit("step-1", "bad weights")
+			h.move("main", first)
+		}
+		pull := h.propose("", "card")
+		h.commit("step-2", "weights")
+		h.commit("step-1", "")
+		h.squashLong()
+		if version == catalog.V6 {
+			catalogtest.Do(h.Rig, catalog.RaiseVersion{To: catalog.V7})
+		}
+		h.expect(true, pull)
+	}
+}
+
+func TestARollbackStopsAMergeBehindASquashOfAnEarlierVersion(t *testing.T) {
+	h := history{Rig: catalogtest.NewAt(t, catalog.V6)}
+	h.repo = h.NewRepo("admin/model")
+	good := h.commit("log", "good")
+	h.commit("tokenizer", "new")
+	h.commit("log", "bad")
+	pull := h.propose("", "weights")
+	h.move("main", good)
+	h.commit("log", "later")
+	h.squash()
+	catalogtest.Do(h.Rig, catalog.RaiseVersion{To: catalog.V7})
+	h.expect(false, pull)
 }
 
 func (h history) expect(merges bool, pull committing.Committed) {

@@ -39,6 +39,9 @@ type Discussion struct {
 	Merge  gitobj.Oid `cbor:",omitzero"`  // the commit that merged it
 	// MergeSeq is the Seq of that commit, which a squash may have given up since.
 	MergeSeq uint64 `cbor:",omitzero" since:"7"`
+	// Opened is the command that opened the pull request, and AtHead says that Base was then its target's head.
+	Opened uint64 `cbor:",omitzero" since:"7"`
+	AtHead bool   `cbor:",omitzero" since:"7"`
 }
 
 // EventType says what happened in a discussion, in the Hub's words.
