@@ -20,3 +20,7 @@ Commits that are made on it afterwards are whole too. A release names half an up
 
 **A failed attempt.** That call's first commit has 50 files, or 20 after a failure, unless it has no more. Taking any other first commit of under 50 for whole made the script pass.
 But it helped no run of 50 files or more, nor one that had committed before it was stopped. And it inferred an upload's end from a batch's size, which had caused the halves that announcements replaced. We took it out.
+
+**Why no fix is possible.** We recorded two resumed runs of client 1.32, each on a folder of 51 files whose first run was killed before its commit. One was to send all 51, and was killed after its first commit, of 50.
+The other left that last file out, and ended with the same commit. Both sent the same four requests, with the same bodies but for the order of the commit's lines.
+So whatever releases the second also releases the first, which is half an upload. Only the user can say which it was, and `--force` is how.
