@@ -201,7 +201,8 @@ func inArchive(file *listed) (all []tensor, _ error) {
 	}
 	records := map[string]*zip.File{} // by their paths in the archive's one folder
 	for _, record := range archive.File {
-		if _, name, _ := strings.Cut(record.Name, "/"); record.Method == zip.Store && record.UncompressedSize64 <= uint64(file.size) {
+		_, name, _ := strings.Cut(record.Name, "/")
+		if record.Method == zip.Store && record.UncompressedSize64 <= uint64(file.size) {
 			records[name] = record
 		}
 	}
