@@ -55,6 +55,13 @@ type rig struct {
 func newRig(t *testing.T, bundles int) *rig {
 	t.Parallel()
 	r := &rig{Rig: ingesttest.New(t), random: rand.New(rand.NewPCG(1, 2))}
+	// A copy that a spare has overtaken may still be in its sync when the push ends. It must not appear in the middle of a test.
+	var copying sync.RWMutex
+	interceptPath(piece.PiecePath, func(w http.ResponseWriter, req *http.Request, next http.Handler) {
+		copying.RLock()
+		defer copying.RUnlock()
+		next.ServeHTTP(w, req)
+	}, r.Stagers...)
 	to := r.User("ann")
 	for i := range bundles {
 		data := ingesttest.Noise(byte(i), 3<<20)
@@ -64,6 +71,8 @@ func newRig(t *testing.T, bundles int) *rig {
 		ref := r.Push(to, data).Refs[0]
 		r.bundles = append(r.bundles, stored{ref, must.Get(r.Cache.Table(t.Context(), ref)), data})
 	}
+	copying.Lock()
+	defer copying.Unlock()
 	return r
 }
 
@@ -349,7 +358,7 @@ func TestBadCopiesAreNeverHashed(t *testing.T) {
 		must.Do(clock.Retry(t.Context(), 10, clock.Steady(time.Millisecond), func() error {
 			return errors.Join(os.RemoveAll(shelf), os.WriteFile(shelf, nil, 0o600))
 		}))
-		spoil(s) // The keeper's own copy may have arrived late, if a spare overtook it.
+		spoil(s)
 	}
 	if _, err := r.Relay.Hash(t.Context(), hashrelay.Start, legs(2), func(int64) {}); !errors.Is(err, bundleread.ErrUnreadable) {
 		t.Errorf("with no good copy: %v", err)
