@@ -61,7 +61,7 @@ func (g *group) yieldIfLagging() {
 	fit := func(c contact) bool { return quick(c) && !c.resting }
 	voters, _ := g.conf.Seats.ids()
 	if hung := present >= hungDisk; (hung || len(g.heirs(fit)) >= quorum(len(voters))) && g.handOver(fit) || hung && g.handOver(quick) {
-		g.node.lag.hold()
+		g.node.lag.hold(present)
 		slog.Warn("handing over the lead, because this node's disk is slow or hangs", "waited", time.Duration(present)*tick)
 	}
 }

@@ -26,17 +26,41 @@ func (m *testMember) slow(t *testing.T, picks func(errorfs.Op) bool, by time.Dur
 	}))
 }
 
+// startWithExactLags starts nodes that have no lag but what lagBy gives them. On a busy machine their own meters would miss
+// ticks of a slow operation, and would take a goroutine that waits for a core for a slow disk.
+func startWithExactLags(t *testing.T, size int) *testCluster {
+	c := newCluster(t, size)
+	c.testTicksLag = true
+	return c.found()
+}
+
+// lagBy is slow for such a node. Its meter counts all of that time.
+func (c *testCluster) lagBy(i int, picks func(errorfs.Op) bool, by time.Duration) {
+	meter := &c.node(i).lag
+	c.members[i].ioError.Store(new(func(op errorfs.Op) bool {
+		for left := by; picks(op) && left > 0 && c.t.Context().Err() == nil; left -= tick {
+			meter.tick()
+			time.Sleep(tick)
+		}
+		return false
+	}))
+}
+
 // read has the node read one of its files in the background.
-func (c *testCluster) read(i int) {
-	f := must.Get(c.node(i).cfg.fs.Open("/node/lock"))
-	go func() { _, _ = f.ReadAt(make([]byte, 1), 0) }()
+func (c *testCluster) read(i int) (ended <-chan struct{}) {
+	f, done := must.Get(c.node(i).cfg.fs.Open("/node/lock")), make(chan struct{})
+	go func() {
+		defer close(done)
+		_, _ = f.ReadAt(make([]byte, 1), 0)
+	}()
+	return done
 }
 
 func TestLeaderWithASlowDiskHandsOver(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 5)
+	c := startWithExactLags(t, 5)
 	old := c.leader()
-	c.members[old].slow(t, isSync, 3*time.Second)
+	c.lagBy(old, isSync, 3*time.Second)
 	c.eventually("another leader", func() bool { c.set("k", "v"); return c.leader() != old })
 }
 
@@ -80,19 +104,22 @@ func TestTheLeadStaysWhileEveryDiskIsSlow(t *testing.T) {
 // The followers read nothing, so each looks sound until it leads.
 func TestTheLeadGoesRoundOnceIfEveryLeadersReadsAreSlow(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3)
-	for _, m := range c.members {
-		m.slow(t, isRead, 1500*time.Millisecond)
+	c := startWithExactLags(t, 3)
+	for i := range c.members {
+		c.lagBy(i, isRead, 1500*time.Millisecond)
 	}
-	for range 5 {
-		c.read(c.leader())
-		time.Sleep(1600 * time.Millisecond)
+	readOnTheLeader := func() {
+		<-c.read(c.leader())
 		for i := range c.members {
 			m := &c.node(i).lag
 			m.mu.Lock()
 			m.worst = [2]lag{} // as a minute would
 			m.mu.Unlock()
 		}
+	}
+	c.eventually("a leader to hand over", func() bool { readOnTheLeader(); return len(c.handOvers()) > 0 })
+	for range 4 {
+		readOnTheLeader()
 	}
 	if times := c.handOvers(); len(times) > 1 {
 		t.Errorf("%d nodes handed over", len(times))
@@ -101,9 +128,9 @@ func TestTheLeadGoesRoundOnceIfEveryLeadersReadsAreSlow(t *testing.T) {
 
 func TestTheLeadGoesBackToTheOnlyHeirWhateverItsDiskWasLike(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3)
+	c := startWithExactLags(t, 3)
 	old := c.leader()
-	c.members[old].slow(t, isSync, 3*time.Second)
+	c.lagBy(old, isSync, 3*time.Second)
 	c.eventually("another leader", func() bool { c.set("k", "v"); return c.leader() != old })
 	c.members[old].ioError.Store(nil)
 	c.eventually("the lead to go back", func() bool {
@@ -148,8 +175,8 @@ func TestALagIsRememberedForAWhile(t *testing.T) {
 	second := m.begin()
 	m.end(first)
 	expect(2, 2, 5)
-	m.hold()
-	m.end(second)
+	m.end(second) // as it may while the node hands over
+	m.hold(2)
 	expect(lagMemory, 0, 5)
 	expect(lagMemory, 0, 2)
 	expect(handOverMemory, 0, 0)

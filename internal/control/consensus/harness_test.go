@@ -108,6 +108,7 @@ type testCluster struct {
 	keepLog      int64
 	compareEvery time.Duration
 	rangeBytes   int
+	testTicksLag bool
 	drops        atomic.Int64 // adding to it drops the requests that cut links hold
 
 	mu      sync.Mutex
@@ -145,9 +146,11 @@ func newCluster(t testing.TB, size int) *testCluster {
 	return c
 }
 
-func startCluster(t testing.TB, size int) *testCluster {
-	c := newCluster(t, size)
-	for i := range size {
+func startCluster(t testing.TB, size int) *testCluster { return newCluster(t, size).found() }
+
+// found starts every member for the first time.
+func (c *testCluster) found() *testCluster {
+	for i := range c.members {
 		c.boot(i, true, c.peers)
 	}
 	c.settle()
@@ -198,7 +201,7 @@ func (c *testCluster) boot(i int, bootstrap bool, peers []rpc.Peer) {
 	m := c.members[i]
 	client := rpc.NewClient(c.secret, m.peer.Name)
 	n, err := Open(Config{Dir: "/node", Self: m.peer.Name, Peers: peers, Bootstrap: bootstrap, RPC: client,
-		Machine: newRegisters(c.t, m), compareEvery: c.compareEvery, rangeBytes: c.rangeBytes, unreadableFor: 100 * time.Millisecond, AfterRollCall: noteLoss, Lineage: founding, fs: limitedFS{errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.delay)), &m.used}, keepLog: c.keepLog})
+		Machine: newRegisters(c.t, m), compareEvery: c.compareEvery, rangeBytes: c.rangeBytes, testTicksLag: c.testTicksLag, unreadableFor: 100 * time.Millisecond, AfterRollCall: noteLoss, Lineage: founding, fs: limitedFS{errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.delay)), &m.used}, keepLog: c.keepLog})
 	if err != nil {
 		c.t.Fatal(err)
 	}

@@ -72,11 +72,11 @@ func (m *lagMeter) presentLocked() (oldest lag) {
 	return oldest
 }
 
-// hold remembers the present lag, and any worse, for handOverMemory.
-func (m *lagMeter) hold() {
+// hold remembers a lag, and any worse, for handOverMemory. The operation that had it may have ended since it was read.
+func (m *lagMeter) hold(seen lag) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.held, m.heldTo = m.presentLocked(), m.now+handOverMemory
+	m.held, m.heldTo = seen, m.now+handOverMemory
 }
 
 func (m *lagMeter) tick() {

@@ -73,6 +73,7 @@ type Config struct {
 	rangeBytes    int
 	unreadableFor time.Duration
 	youngBatch    time.Duration
+	testTicksLag  bool // the test advances the lag meter
 	fs            vfs.FS
 	keepLog       int64 // the most bytes of applied log to keep for slow nodes, except while a snapshot is sent
 }
@@ -230,7 +231,9 @@ func (n *Node) run(ctx context.Context) error {
 	defer cancel()
 	background.Go(func() { n.Lead(ctx, n.keepComparing) })
 	background.Go(func() { n.passOn(ctx) })
-	background.Go(func() { n.lag.run(ctx) })
+	if !n.cfg.testTicksLag {
+		background.Go(func() { n.lag.run(ctx) })
+	}
 	for {
 		s := n.store.Load()
 		err := context.Cause(s.ctx)
