@@ -92,3 +92,14 @@ and `areIn`, which no longer enters the work folder whose files it ignored. A fo
 
 `TestBackupOutlivesAReplacementAtVersion1` failed once in its setup, which runs only the first two releases. It uploads until the cut-off hosts count as lost, and one upload met that moment and was told to run again.
 The loop now does so after that one refusal. Nobody else has read that change either.
+
+## Tests that failed by chance
+
+A model looked for the causes. Nobody else has read its changes.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestBadCopiesAreNeverHashed` | A copy that a spare has overtaken may end its sync at any later time, and its stager then hashes those good bytes. With a third of the syncs delayed by up to 1 s, the test failed 8 times in 60 before its last mending, and twice after it | The package's rig waits until no copy is being written. Both forms then passed 60 times. That also covers the test that removes the keeper's copy |
+| `TestTheLeadGoesBackToTheOnlyHeir…` | A starved process misses ticks of the slow sync. It also takes a goroutine that waits for a core for a slow disk: we saw lags of up to 89 ticks on disks in memory. The leader then rightly stays until the follower has forgotten that, after 1,200 ticks. With one such lag and pauses, the test failed in one of three runs. We do not know that the first failure was the same | The test ticks the meters itself, so a sync of 3 s is 60 ticks and no other lag counts. It still fails if the only heir is passed over. `TestLeaderWithASlowDiskHandsOver` had the same premise, and the same change. The tests of hung disks keep the real ticker |
+| `TestTheLeadGoesRoundOnce…` | Such a false lag justifies a second handover. So does [a bug](bugs/a-leader-forgot-why-it-handed-over.md) | The same. It now also demands the first handover. It still fails if a node does not remember its lag |
+| `TestAnInterruptedBackupIsKeptIfAHostHasItsIndex` | By reading, it could take a late shard for the index | It looks at the piece's name |

@@ -3,7 +3,9 @@ package backup_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -34,10 +36,11 @@ func TestAnInterruptedBackupIsKeptIfAHostHasItsIndex(t *testing.T) {
 	r := upkeeptest.NewRig(t, 32, 32)
 	ctx, interrupt := context.WithCancel(r.Ctx)
 	defer interrupt()
+	ofAnIndex := fmt.Sprintf("-%016x-", uint64(backup.Reserved)) // A shard that a spare has overtaken may come at any time.
 	var indexing atomic.Bool
 	host := upkeeptest.InOrder(0)
 	r.Intercept(t, host, func(w http.ResponseWriter, req *http.Request) bool {
-		if req.Method != http.MethodPut || !indexing.Swap(false) {
+		if req.Method != http.MethodPut || !strings.Contains(req.URL.Path, ofAnIndex) || !indexing.Swap(false) {
 			return false
 		}
 		mux := http.NewServeMux()

@@ -27,6 +27,14 @@ import (
 	"granary/internal/kept"
 )
 
+// Relay has legs hashed, as a hashrelay.Client does.
+type Relay interface {
+	LocateAll(ctx context.Context, files [][]hashrelay.Leg)
+	Resume(ctx context.Context, legs []hashrelay.Leg) (hashrelay.State, []hashrelay.Leg)
+	Hash(ctx context.Context, from hashrelay.State, legs []hashrelay.Leg, progress func(int64)) (hashrelay.State, error)
+	Agree(ctx context.Context, legs []hashrelay.Leg, progress func(int64)) (hashrelay.State, error)
+}
+
 // Config is what a gateway gives its Hasher.
 type Config struct {
 	Cluster *remote.Client
@@ -34,7 +42,7 @@ type Config struct {
 	Files   *fileread.Reader
 	Dedup   *dedup.Finder
 	Kept    *kept.Client
-	Relay   *hashrelay.Client
+	Relay   Relay
 	Worker  *hashrelay.Worker // this gateway's
 	// Memory is the bytes that the Hasher may use, all of which go to work that nobody waits for.
 	Memory int64

@@ -2,20 +2,16 @@ package filehash_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
-	"io"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
-	"granary/internal/clock"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/filehash"
 	. "granary/internal/gateway/ingest/ingesttest"
@@ -180,36 +176,30 @@ func TestOneUserHashesOnlySoManyFilesAtOnce(t *testing.T) {
 	t.Run("small", func(t *testing.T) { hashesAtOnce(t, 1000, 128) })
 }
 
+// endlessRelay counts the files that it is given, and never ends one. Stagers could not do that, since a gateway that finds them
+// late hashes the files itself.
+type endlessRelay struct {
+	filehash.Relay
+	begun atomic.Int64
+	repos sync.Map
+}
+
+func (r *endlessRelay) Hash(ctx context.Context, _ hashrelay.State, legs []hashrelay.Leg, _ func(int64)) (hashrelay.State, error) {
+	r.begun.Add(1)
+	r.repos.Store(legs[0].Repo, true)
+	<-ctx.Done()
+	return "", ctx.Err()
+}
+
 func hashesAtOnce(t *testing.T, size, share int64) {
 	r := New(t)
 	ann, bob := r.User("ann"), r.User("bob")
 	ref := r.Push(ann, Noise(1, 1000)).Refs[0]
 	table := must.Get(r.Cache.Table(t.Context(), ref))
-	// A file's leg may run on several stagers at once, if one is late. So each file has a repository of its own, by
-	// which it is counted. None of them ever ends.
-	var lastRepo catalog.RepoID
-	var seen sync.Map
-	var begun atomic.Int64
-	for _, s := range r.Stagers {
-		s.Intercept.Store(new(func(w http.ResponseWriter, req *http.Request, next http.Handler) {
-			if req.URL.Path != "/v1/hash/leg" {
-				next.ServeHTTP(w, req)
-				return
-			}
-			var leg hashrelay.Leg
-			if cbor.NewDecoder(req.Body).Decode(&leg) != nil {
-				return // the caller has left
-			}
-			io.Copy(io.Discard, req.Body)
-			if _, again := seen.LoadOrStore(leg.Repo, true); !again {
-				begun.Add(1)
-			}
-			for clock.Sleep(req.Context(), 100*time.Millisecond) == nil {
-				w.Write([]byte("\xa0")) // a beat, so that the leg stays here
-				http.NewResponseController(w).Flush()
-			}
-		}))
-	}
+	var lastRepo catalog.RepoID // each file has its own
+	relay, cfg := &endlessRelay{Relay: r.Relay}, r.Hasher.Config
+	cfg.Relay = relay
+	hasher, begun, seen := filehash.New(cfg), &relay.begun, &relay.repos
 	var sums sync.WaitGroup
 	t.Cleanup(sums.Wait)
 	sum := func(to upload.Target, n int, ofAStep bool) {
@@ -221,7 +211,7 @@ func hashesAtOnce(t *testing.T, size, share int64) {
 			all[i] = filehash.File{Located: new(files.Located), Legs: plan.Legs(), Claim: catalog.SHA256{1}, OfAStep: ofAStep}
 			all[i].Size = size
 		}
-		sums.Go(func() { r.Hasher.Sum(t.Context(), to, all, new(filehash.Progress)) })
+		sums.Go(func() { hasher.Sum(t.Context(), to, all, new(filehash.Progress)) })
 	}
 	for range share/100 + 3 {
 		sum(ann, 100, false)
