@@ -103,3 +103,4 @@ A model looked for the causes. Nobody else has read its changes.
 | `TestTheLeadGoesBackToTheOnlyHeir…` | A starved process misses ticks of the slow sync. It also takes a goroutine that waits for a core for a slow disk: we saw lags of up to 89 ticks on disks in memory. The leader then rightly stays until the follower has forgotten that, after 1,200 ticks. With one such lag and pauses, the test failed in one of three runs. We do not know that the first failure was the same | The test ticks the meters itself, so a sync of 3 s is 60 ticks and no other lag counts. It still fails if the only heir is passed over. `TestLeaderWithASlowDiskHandsOver` had the same premise, and the same change. The tests of hung disks keep the real ticker |
 | `TestTheLeadGoesRoundOnce…` | Such a false lag justifies a second handover. So does [a bug](bugs/a-leader-forgot-why-it-handed-over.md) | The same. It now also demands the first handover. It still fails if a node does not remember its lag |
 | `TestAnInterruptedBackupIsKeptIfAHostHasItsIndex` | By reading, it could take a late shard for the index | It looks at the piece's name |
+| `TestOneUserHashesOnlySoManyFilesAtOnce` | It failed in a crowded run with pauses. It counted files on the stagers, but a gateway that finds those late hashes a file itself | It counts them where they are given to the relay, and demands the same numbers |
