@@ -104,3 +104,4 @@ A model looked for the causes. Nobody else has read its changes.
 | `TestTheLeadGoesRoundOnce…` | Such a false lag justifies a second handover. So does [a bug](bugs/a-leader-forgot-why-it-handed-over.md) | The same. It now also demands the first handover. It still fails if a node does not remember its lag |
 | `TestAnInterruptedBackupIsKeptIfAHostHasItsIndex` | By reading, it could take a late shard for the index | It looks at the piece's name |
 | `TestOneUserHashesOnlySoManyFilesAtOnce` | It failed in a crowded run with pauses. It counted files on the stagers, but a gateway that finds those late hashes a file itself | It counts them where they are given to the relay, and demands the same numbers |
+| `TestAWorkerThatCrawlsGetsASpare` | It failed in a crowded run with pauses. Its false worker claimed 1,000 bytes a second and never ended. A spare that stalls just after reading the table crawls about as slowly, so it is dropped, by design. Delaying the spare's read by 3 s repeats that | The false worker claims 1 byte a second, so the spare is always far quicker. With that delay the test passed five times. It still hangs without a spare. `TestOfTwoTriesThatCrawlOneIsDropped` has the rule for like paces |

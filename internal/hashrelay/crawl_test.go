@@ -17,11 +17,12 @@ import (
 	"granary/internal/must"
 )
 
-// crawl beats for ever, as a worker does whose bytes trickle in.
+// crawl beats for ever, as a worker does whose bytes trickle in. Its pace is the least there is, so a spare that a busy machine
+// holds up is still far quicker, and is not dropped in its favour.
 func crawl(w http.ResponseWriter, req *http.Request, _ http.Handler) {
 	io.Copy(io.Discard, req.Body)
 	for clock.Sleep(req.Context(), 20*time.Millisecond) == nil {
-		cbor.NewEncoder(w).Encode(map[string]int{"Crawl": 1000})
+		cbor.NewEncoder(w).Encode(map[string]int{"Crawl": 1})
 		http.NewResponseController(w).Flush()
 	}
 }
