@@ -92,3 +92,16 @@ and `areIn`, which no longer enters the work folder whose files it ignored. A fo
 
 `TestBackupOutlivesAReplacementAtVersion1` failed once in its setup, which runs only the first two releases. It uploads until the cut-off hosts count as lost, and one upload met that moment and was told to run again.
 The loop now does so after that one refusal. Nobody else has read that change either.
+
+## Tests that failed by chance
+
+A model looked for the causes. Nobody else has read its changes.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestBadCopiesAreNeverHashed` | A copy that a spare has overtaken may end its sync at any later time, and its stager then hashes those good bytes. With a third of the syncs delayed by up to 1 s, the test failed 8 times in 60 before its last mending, and twice after it | The package's rig waits until no copy is being written. Both forms then passed 60 times. That also covers the test that removes the keeper's copy |
+| `TestTheLeadGoesBackToTheOnlyHeir…` | A starved process misses ticks of the slow sync. It also takes a goroutine that waits for a core for a slow disk: we saw lags of up to 89 ticks on disks in memory. The leader then rightly stays until the follower has forgotten that, after 1,200 ticks. With one such lag and pauses, the test failed in one of three runs. We do not know that the first failure was the same | The test ticks the meters itself, so a sync of 3 s is 60 ticks and no other lag counts. It still fails if the only heir is passed over. `TestLeaderWithASlowDiskHandsOver` had the same premise, and the same change. The tests of hung disks keep the real ticker |
+| `TestTheLeadGoesRoundOnce…` | Such a false lag justifies a second handover. So does [a bug](bugs/a-leader-forgot-why-it-handed-over.md) | The same. It now also demands the first handover. It still fails if a node does not remember its lag |
+| `TestAnInterruptedBackupIsKeptIfAHostHasItsIndex` | By reading, it could take a late shard for the index | It looks at the piece's name |
+| `TestOneUserHashesOnlySoManyFilesAtOnce` | It failed in a crowded run with pauses. It counted files on the stagers, but a gateway that finds those late hashes a file itself | It counts them where they are given to the relay, and demands the same numbers |
+| `TestAWorkerThatCrawlsGetsASpare` | It failed in a crowded run with pauses. Its false worker claimed 1,000 bytes a second and never ended. A spare that stalls just after reading the table crawls about as slowly, so it is dropped, by design. Delaying the spare's read by 3 s repeats that | The false worker claims 1 byte a second, so the spare is always far quicker. With that delay the test passed five times. It still hangs without a spare. `TestOfTwoTriesThatCrawlOneIsDropped` has the rule for like paces |
