@@ -46,6 +46,9 @@ func (c StockClient) AtLeast(major, minor int) bool {
 // MayBeDownloading is false only if the request is known to be no part of a download.
 func (c StockClient) MayBeDownloading() bool { return c.Downloading || !c.LabelsDownloads }
 
+// IsDatasets reports whether a request says that it is from the datasets library.
+func IsDatasets(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "datasets/") }
+
 // PushesDataset reports whether a lookup is from push_to_hub of the datasets library, in a release that is known to work as
 // hub/datasetpush.go describes. The library names pyarrow in the lookups by which it loads a dataset.
 func PushesDataset(r *http.Request, t repos.RepoType) bool {

@@ -30,6 +30,9 @@ func (w Writer) ReadCommit(kind repos.RepoType, head revisions.Commit, newPull b
 	b.cmd.NewPull, b.mostMemory = newPull, commitMemory(w.Request.ContentLength)
 	if w.Announces() {
 		b.cmd.Stage = committing.AsAnnounced
+		if api.IsDatasets(w.Request) {
+			b.cmd.Stage = committing.AsAnnouncedByDatasets
+		}
 	}
 	b.shed = func(from int) error {
 		b.cmd.Stage = 0 // No client sends so large a commit as one of several, and what is left out would seem to be missing.

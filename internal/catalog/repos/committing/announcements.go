@@ -97,24 +97,29 @@ type progress struct {
 	revisions.Upload
 	// unannounced says that the commit is called a later part of an upload, and has files that no announcement has.
 	unannounced bool
-	// forgotten says that the commit is a part of a dataset, and that none of its announcements is kept. It awaits the card all the same.
+	// forgotten says that the commit is a part of a dataset, and that none of its announcements is kept. It awaits its upload's end all the same.
 	forgotten bool
+	// ends has the lastPart of the uploads that end with this commit.
+	ends []uint64
 }
 
 // takeAnnounced strikes the commit's files from the announcements that it comes from, and returns what its upload has yet to send.
 func (c MakeCommit) takeAnnounced(tx *catalog.Tx, kind repos.RepoType, ref string) (p progress) {
-	if c.Stage != AsAnnounced {
+	if c.Stage < AsAnnounced {
 		return p
 	}
 	open, written, left := c.openAnnouncements(tx, ref), pathSetOf(c.WrittenPaths()), c.uploadedPaths()
-	take, awaitsCard := c.takeInAnyOrder, kind == repos.Dataset && c.IsDatasetPart()
-	if !c.mayBeLargeFolder() && !awaitsCard {
+	take, isPart := c.takeInAnyOrder, kind == repos.Dataset && c.IsDatasetPart()
+	if isPart && c.isLastPart() {
+		p.ends = []uint64{c.lastPart()}
+	}
+	if !c.mayBeLargeFolder() && !isPart {
 		take, open = takeInOrder, c.fromFirstFileOn(open, written)
 	}
 	before := slices.Clone(open)
 	taken := take(open, written, left)
 	p.unannounced = len(left) > 0 && c.Summary != WithoutPart(c.Summary)
-	p.forgotten = len(taken) == 0 && awaitsCard && len(left) > 0
+	p.forgotten = len(taken) == 0 && isPart && len(left) > 0
 	if len(taken) == 0 && !p.forgotten {
 		return p
 	}
@@ -138,8 +143,14 @@ func (c MakeCommit) takeAnnounced(tx *catalog.Tx, kind repos.RepoType, ref strin
 			announcements.Put(tx, key, a)
 		}
 	}
-	if awaitsCard { // The library ends a push with the card, and only then deletes the old shards.
+	switch {
+	case !isPart:
+	case c.isFromDatasets(): // The library ends a push with the card, and only then deletes the old shards.
 		p.Awaited = append(p.Awaited, written.strikeFrom([]uint64{hashOfPath(repos.CardPath)})...)
+	case c.isLastPart(): // Spark also announces files that it then commits under other names, or whose tasks fail.
+		p.Awaited = nil
+	default:
+		p.Awaited = []uint64{c.lastPart()}
 	}
 	p.Awaited = p.Awaited[max(len(p.Awaited)-mostAwaited, 0):]
 	return p

@@ -22,6 +22,7 @@ const (
 	MoreFollows
 	LastOfSeveral
 	AsAnnounced
+	AsAnnouncedByDatasets // the same, if the client says that it is the datasets library
 )
 
 // maxUnfinished bounds the uploads that a commit is marked with. One more takes the place of the oldest, or of an idle one.
@@ -48,6 +49,9 @@ func (d Draft) markStage(tx *catalog.Tx, repo catalog.RepoID, head gitobj.Oid) {
 	own.User, own.Path, own.Idle, own.Time = d.User, MakeCommit{Changes: asked}.LastWritten(), head == d.Parent.ID, tx.Now
 	// A request that is sent again writes what its upload wrote, but it changes nothing and has no announcement.
 	isNew, arrived := !own.Idle || own.ID != 0, pathSetOf(MakeCommit{Changes: asked}.WrittenPaths())
+	for _, part := range d.progress.ends {
+		arrived[part] = true
+	}
 	var going revisions.Unfinished
 	for _, u := range uploads {
 		announced := u.ID != 0 // If not, it began before version 7.

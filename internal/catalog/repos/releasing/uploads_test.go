@@ -174,6 +174,43 @@ func TestADatasetsPartAwaitsTheCardThoughItsAnnouncementsAreGone(t *testing.T) {
 	}
 }
 
+func TestOnlyTheDatasetsLibrarysLastPartAwaitsACard(t *testing.T) {
+	for stage, then := range map[committing.Stage]string{committing.AsAnnounced: "P1 log", committing.AsAnnouncedByDatasets: "P1 log!, ? README.md!, 1 README.md"} {
+		for _, announced := range []string{"? a, ? b, ? c", "? a, ? of-a-failed-task, ? b, ? c", "? renamed-a, ? renamed-b, ? renamed-c"} {
+			if stage == committing.AsAnnouncedByDatasets && strings.Contains(announced, "-") {
+				continue // The library commits all that it announces.
+			}
+			r := newRig(t)
+			r.repo = catalogtest.Do(r.Rig, lifecycle.CreateRepo{User: r.Admin, Type: repos.Dataset, Name: "admin/rows"}).ID
+			r.play(announced)
+			for i, path := range []string{"a", "b", "c"} {
+				if i > 0 && !r.isUnfinished() {
+					t.Fatalf("%s: %d of 3 parts pass for whole", announced, i)
+				}
+				part := r.upload("main", fmt.Sprintf("Add rows (part %05d-of-00003)", i), "1", path)
+				part.Stage = stage
+				catalogtest.Do(r.Rig, part)
+			}
+			r.play(then)
+		}
+	}
+}
+
+func TestALastPartEndsOnlyItsOwnUpload(t *testing.T) {
+	r := newRig(t)
+	r.repo = catalogtest.Do(r.Rig, lifecycle.CreateRepo{User: r.Admin, Type: repos.Dataset, Name: "admin/rows"}).ID
+	r.play("? a, ? b")
+	r.send("main", "Add rows (part 00000-of-00002)", "1", "a", "b")
+	r.play("P1 README.md!, ? x!, ? y!")
+	r.send("main", "Add others (part 00000-of-00002)", "1", "x")
+	r.send("main", "Add others (part 00001-of-00002)", "1", "y")
+	r.play("P1 log!")
+	deletes := r.upload("main", "Add rows (part 00001-of-00002)", "1")
+	deletes.Changes = []trees.Change{{Path: "log"}}
+	catalogtest.Do(r.Rig, deletes)
+	r.play("P2 log")
+}
+
 func TestAForcedReleaseEndsAnUploadWhoseOtherFilesNeverCome(t *testing.T) {
 	r := newRig(t)
 	r.play("P1 a b c d, ? a b c d, 2 a b!")
