@@ -26,7 +26,7 @@ func (try *pullTry) checkWhole(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, flaw := range checkpoint.Check(files) {
+	for _, flaw := range checkpoint.CheckLoaded(files) {
 		switch {
 		case !try.rev.Filter.Takes(flaw.Path):
 		case flaw.Incomplete && try.job.follows:

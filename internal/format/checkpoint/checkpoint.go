@@ -21,10 +21,17 @@ type Flaw struct {
 	// weights, and a loader may open the one that was not meant.
 	Incomplete bool
 	Text       string // says what is wrong, in a clause that names the files
+	// Doubtful says that some loaders find no weights, and others find them whole. Only CheckLoaded sets it.
+	Doubtful bool
+}
+
+// gap is the flaw of a checkpoint that is not whole.
+func gap(name, format string, args ...any) Flaw {
+	return Flaw{Path: name, Incomplete: true, Text: fmt.Sprintf(format, args...)}
 }
 
 // CutShort is the flaw of a file whose Finding is Cut.
-func CutShort(name string) Flaw { return Flaw{name, true, fmt.Sprintf("%q is cut short", name)} }
+func CutShort(name string) Flaw { return gap(name, "%q is cut short", name) }
 
 // Concerns reports whether a file can be the cause of a flaw.
 func Concerns(name string) bool {
@@ -57,6 +64,10 @@ func Check(files map[string]Finding) (flaws []Flaw) {
 	for _, members := range weights {
 		flaws = append(flaws, checkNumbers(members)...)
 	}
+	return inOrder(flaws)
+}
+
+func inOrder(flaws []Flaw) []Flaw {
 	slices.SortFunc(flaws, func(a, b Flaw) int { return strings.Compare(a.Text, b.Text) })
 	return flaws
 }
@@ -89,12 +100,12 @@ func checkIndex(index string, family []string, files map[string]Finding) []Flaw 
 		}
 	}
 	if len(missing) > 0 {
-		return []Flaw{{index, true, fmt.Sprintf("%q names weights that are missing: %s", index, firstOf(missing))}}
+		return []Flaw{gap(index, "%q names weights that are missing: %s", index, firstOf(missing))}
 	}
 	// It is usual to offer the same weights in both formats, so only files in the index's own format are its rivals.
 	rivals := slices.DeleteFunc(slices.Clone(family), func(name string) bool { return named[name] || path.Ext(name) != path.Ext(shards[0]) })
 	if len(rivals) > 0 {
-		return []Flaw{{rivals[0], false, fmt.Sprintf("a loader may open %s in place of the weights that %q names", firstOf(rivals), index)}}
+		return []Flaw{{Path: rivals[0], Text: fmt.Sprintf("a loader may open %s in place of the weights that %q names", firstOf(rivals), index)}}
 	}
 	return nil
 }
@@ -115,7 +126,7 @@ func checkDistributed(files map[string]Finding) (flaws []Flaw) {
 	}
 	for folder, shard := range firstShards {
 		if !described[folder] {
-			flaws = append(flaws, Flaw{shard, true, fmt.Sprintf("%q has no .metadata beside it", shard)})
+			flaws = append(flaws, gap(shard, "%q has no .metadata beside it", shard))
 		}
 	}
 	return flaws
@@ -145,7 +156,7 @@ func checkNumbers(family []string) (flaws []Flaw) {
 		if len(shards) >= promised {
 			return nil
 		}
-		flaws = append(flaws, Flaw{first, true, fmt.Sprintf("%q is one of %d shards, of which only %d can be found", first, promised, len(shards))})
+		flaws = append(flaws, gap(first, "%q is one of %d shards, of which only %d can be found", first, promised, len(shards)))
 	}
 	return flaws
 }

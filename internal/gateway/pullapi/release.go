@@ -123,8 +123,10 @@ const orForce = "or give --force if this is meant"
 // examine refuses a commit that servers should not get. live is what they have, or zero.
 func (c *call) examine(reader reporead.Reader, at revisions.Commit, live gitobj.Oid, force bool) error {
 	isModel := c.repo.Type == repos.Model
+	var flaws []checkpoint.Flaw
 	if isModel {
-		if err := checkNoShardIsMissing(reader, at); err != nil {
+		var err error
+		if flaws, err = checkNoShardIsMissing(reader, at); err != nil {
 			return err
 		}
 	}
@@ -142,6 +144,9 @@ func (c *call) examine(reader reporead.Reader, at revisions.Commit, live gitobj.
 			return err
 		}
 	}
+	if i := slices.IndexFunc(flaws, func(f checkpoint.Flaw) bool { return f.Doubtful }); i >= 0 {
+		return api.Invalid("%s may not load: %s. Delete the index or upload its shards, %s", at.ID, flaws[i].Text, orForce)
+	}
 	return checkHasFiles(reader, at)
 }
 
@@ -153,10 +158,11 @@ func checkHasFiles(reader reporead.Reader, at revisions.Commit) error {
 	return api.Invalid("%s has no files, so servers would get nothing. Release the branch or commit that was pushed to, %s", at.ID, orForce)
 }
 
-func checkNoShardIsMissing(reader reporead.Reader, at revisions.Commit) error {
+// checkNoShardIsMissing refuses a commit that is not a whole checkpoint. Otherwise it returns its lesser flaws.
+func checkNoShardIsMissing(reader reporead.Reader, at revisions.Commit) ([]checkpoint.Flaw, error) {
 	entries, err := reader.AllFiles(at, reporead.EntryMemory)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	files := map[string]checkpoint.Finding{}
 	var readable []*trees.TreeEntry
@@ -183,11 +189,13 @@ func checkNoShardIsMissing(reader reporead.Reader, at revisions.Commit) error {
 		return memory.Use(ctx, found.Memory())
 	})
 	if err != nil {
-		return err
-	} else if gap, found := checkpoint.FirstGap(checkpoint.Check(files)); found {
-		return api.Invalid("%s is not a whole checkpoint, so it cannot be released: %s", at.ID, gap.Text)
+		return nil, err
 	}
-	return nil
+	flaws := checkpoint.CheckLoaded(files)
+	if gap, found := checkpoint.FirstGap(flaws); found {
+		return nil, api.Invalid("%s is not a whole checkpoint, so it cannot be released: %s", at.ID, gap.Text)
+	}
+	return flaws, nil
 }
 
 // checkServersGetTheModel refuses a commit that would leave servers with old weights, or with none. live is what they have, or zero.

@@ -81,6 +81,14 @@ func TestHalfAnUploadIsNamedBeforeAnyOtherReasonForForce(t *testing.T) {
 	r.needsForce("only a part of the upload")
 }
 
+func TestAnIndexOfDeletedShardsNeedsOnlyForce(t *testing.T) {
+	r := newReleaser(t)
+	r.commit(0, "model.safetensors", "._model-00001-of-00002.safetensors")
+	index := trees.Change{Path: "model.safetensors.index.json", Kind: trees.Inline, Content: []byte(`{"weight_map": {"w": "model-00001-of-00002.safetensors"}}`)}
+	ingesttest.Do(r.Rig, committing.MakeCommit{User: r.Ann.User, Repo: r.Ann.Repo, Rev: "main", Summary: "upload", Changes: []trees.Change{index}})
+	r.needsForce("has none of its shards")
+}
+
 func TestAReleaseNeedsNoMoreMemoryThanOneListOfItsFiles(t *testing.T) {
 	const files = 6000
 	r, paths := newReleaser(t), []string{"model.safetensors"}
