@@ -13,6 +13,12 @@ import (
 type Age struct {
 	Written uint64 // a number that rises with each commit, of the one that last changed the file
 	Served  bool   // servers have the same file already
+	Upload  uint64 // names the upload of that commit, if it took several
+}
+
+// isBefore reports whether the file is from an earlier push than another.
+func (a Age) isBefore(other Age) bool {
+	return a.Written < other.Written && (a.Upload == 0 || a.Upload != other.Upload)
 }
 
 // weightSet is one file of weights, or all the shards that stand for it.
@@ -31,7 +37,7 @@ type Converted func(safetensors, archives []string) (bool, error)
 // the other, which only its tensors show. If servers have both sets already, a release changes nothing about which they load.
 func (s weightSet) hides(newer weightSet, converted Converted) (bool, error) {
 	switch {
-	case s.Written >= newer.Written:
+	case !s.isBefore(newer.Age):
 		return false, nil
 	case s.isSafetensors() == newer.isSafetensors():
 		return true, nil
@@ -61,7 +67,7 @@ func Outdated(files map[string]Age, converted Converted) (string, error) {
 					return fmt.Sprintf("a loader may open %s in place of the newer %s", firstOf(old.names), firstOf(newer.names)), nil
 				}
 			}
-			if len(adapters) > 0 && !slices.ContainsFunc(adapters, func(a weightSet) bool { return a.Written >= newer.Written }) {
+			if len(adapters) > 0 && !slices.ContainsFunc(adapters, func(a weightSet) bool { return !a.isBefore(newer.Age) }) {
 				return fmt.Sprintf("a loader applies %s, with its adapter_config.json, to the newer %s", firstOf(adapters[0].names), firstOf(newer.names)), nil
 			}
 		}
@@ -75,7 +81,12 @@ func weightSets(files map[string]Age) map[string][]weightSet {
 	for _, name := range slices.Sorted(maps.Keys(files)) {
 		if Format(name) == UsualFormat {
 			s, age := sets[ShardSet(name)], files[name]
-			sets[ShardSet(name)] = weightSet{append(s.names, name), Age{max(s.Written, age.Written), age.Served && (s.Served || s.names == nil)}}
+			served := age.Served && (s.Served || s.names == nil)
+			if age.Written >= s.Written {
+				s.Age = age
+			}
+			s.names, s.Served = append(s.names, name), served
+			sets[ShardSet(name)] = s
 		}
 	}
 	families := map[string][]weightSet{}

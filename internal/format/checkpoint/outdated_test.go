@@ -9,7 +9,7 @@ func TestOutdatedNamesOnlyOldWeightsThatALoaderWouldUse(t *testing.T) {
 	const single, bin, one, two = "model.safetensors", "pytorch_model.bin", "model-00001-of-00002.safetensors", "model-00002-of-00002.safetensors"
 	const adapter, config = "adapter_model.safetensors", "adapter_config.json"
 	const converted = "converted/"
-	old, served, fresh := Age{1, false}, Age{1, true}, Age{2, false}
+	old, served, fresh := Age{1, false, 0}, Age{1, true, 0}, Age{2, false, 0}
 	for name, c := range map[string]struct {
 		files  map[string]Age
 		blames string
@@ -24,12 +24,15 @@ func TestOutdatedNamesOnlyOldWeightsThatALoaderWouldUse(t *testing.T) {
 		"both formats, file by file":         {map[string]Age{converted + single: old, converted + bin: fresh}, ""},
 		"a conversion of what is served":     {map[string]Age{converted + single: served, converted + bin: fresh}, ""},
 		"a tuned model over its base":        {map[string]Age{single: old, bin: fresh}, single},
-		"servers have both":                  {map[string]Age{single: served, bin: {2, true}}, ""},
-		"servers have only the newer":        {map[string]Age{single: old, bin: {2, true}}, single},
+		"servers have both":                  {map[string]Age{single: served, bin: {2, true, 0}}, ""},
+		"servers have only the newer":        {map[string]Age{single: old, bin: {2, true, 0}}, single},
 		"only the other format is new":       {map[string]Age{single: served, bin: fresh}, single},
 		"an earlier run's adapter":           {map[string]Age{config: old, adapter: old, single: fresh}, adapter},
 		"an adapter after its base":          {map[string]Age{config: old, adapter: fresh, single: old}, ""},
 		"an adapter that no loader looks at": {map[string]Age{adapter: old, single: fresh}, ""},
+		"one upload in two commits":          {map[string]Age{config: old, adapter: {1, false, 7}, single: {2, false, 7}, bin: {3, false, 7}}, ""},
+		"two such uploads":                   {map[string]Age{config: old, adapter: {1, false, 7}, single: {2, false, 8}}, adapter},
+		"a later push changes a shard":       {map[string]Age{single: {1, false, 7}, one: {3, false, 0}, two: {2, false, 7}}, single},
 		"a head beside an adapter":           {map[string]Age{config: old, adapter: old, "head.safetensors": fresh}, ""},
 	} {
 		got, _ := Outdated(c.files, func(safetensors, _ []string) (bool, error) { return strings.HasPrefix(safetensors[0], converted), nil })

@@ -5,6 +5,7 @@ package pullapi
 import (
 	"context"
 	"encoding/hex"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -225,6 +226,9 @@ func checkServersGetTheModel(reader reporead.Reader, at revisions.Commit, live g
 	for e := range entries {
 		files[e.Name] = checkpoint.Age{Written: e.Seq, Served: served[e.Name] == e.SHA256}
 	}
+	if err := noteUploads(reader, at, files); err != nil {
+		return err
+	}
 	for _, matters := range []func(string) bool{checkpoint.IsWeights, isContent} {
 		if had := firstPath(served, matters); had != "" && firstPath(files, matters) == "" {
 			return api.Invalid("%s has no weights, so servers would lose %q and get nothing in its place. "+
@@ -246,6 +250,28 @@ func checkServersGetTheModel(reader reporead.Reader, at revisions.Commit, live g
 		return err
 	}
 	return api.Invalid("%s has the weights of two pushes: %s. Delete the older ones, as a push with --delete '*' does, %s", at.ID, outdated, orForce)
+}
+
+// noteUploads sets the Upload of each of a commit's weights.
+func noteUploads(reader reporead.Reader, at revisions.Commit, files map[string]checkpoint.Age) error {
+	weights := map[uint64][]string{} // by the Seq of their commit
+	for name, age := range files {
+		if checkpoint.IsWeights(name) {
+			weights[age.Written] = append(weights[age.Written], name)
+		}
+	}
+	for seqs := range slices.Chunk(slices.Sorted(maps.Keys(weights)), browsing.MaxTreePage) {
+		commits, err := api.Forever(reader.Lookup, browsing.LastCommits{Repo: reader.Repo, FirstSeq: at.FirstSeq, Seqs: seqs})
+		if err != nil && catalog.CodeOf(err) == "" { // If a commit is gone, each counts as a push of its own.
+			return err
+		}
+		for seq, commit := range commits {
+			for _, name := range weights[seq] {
+				files[name] = checkpoint.Age{Written: seq, Served: files[name].Served, Upload: commit.Upload}
+			}
+		}
+	}
+	return nil
 }
 
 func openWeights(reader reporead.Reader, at revisions.Commit, paths []string) (all []examine.Weights, _ error) {

@@ -89,6 +89,22 @@ func TestAnIndexOfDeletedShardsNeedsOnlyForce(t *testing.T) {
 	r.needsForce("has none of its shards")
 }
 
+func TestTheCommitsOfOneUploadAreOnePush(t *testing.T) {
+	r := newReleaser(t)
+	upload := func(first, second string) {
+		ingesttest.Do(r.Rig, committing.Announce{Preupload: committing.Preupload{User: r.Ann.User, Repo: r.Ann.Repo, Rev: "main", Paths: []string{first, second}}})
+		r.commit(committing.AsAnnounced, first)
+		r.commit(committing.AsAnnounced, second)
+	}
+	r.commit(0, "adapter_config.json")
+	upload("adapter_model.safetensors", "pytorch_model.bin")
+	if status, text := r.release(false); status != 200 {
+		t.Errorf("%d %s", status, text)
+	}
+	upload("log", "model.safetensors")
+	r.needsForce("a loader applies")
+}
+
 func TestAReleaseNeedsNoMoreMemoryThanOneListOfItsFiles(t *testing.T) {
 	const files = 6000
 	r, paths := newReleaser(t), []string{"model.safetensors"}

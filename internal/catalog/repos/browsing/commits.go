@@ -42,7 +42,7 @@ type LastCommits struct {
 	Seqs     []uint64
 }
 
-// Run answers with only the id, time and summary of each.
+// Run answers with only the id, time, upload and summary of each.
 func (q LastCommits) Run(v *catalog.View) (map[uint64]revisions.Commit, error) {
 	out := map[uint64]revisions.Commit{}
 	var c revisions.Commit
@@ -53,7 +53,7 @@ func (q LastCommits) Run(v *catalog.View) (map[uint64]revisions.Commit, error) {
 				return nil, trees.ErrRevisionRemoved
 			}
 		}
-		out[seq] = revisions.Commit{ID: c.ID, Time: c.Time, Summary: c.Summary[:min(len(c.Summary), trees.MaxPath)]}
+		out[seq] = revisions.Commit{ID: c.ID, Time: c.Time, Upload: c.Upload, Summary: c.Summary[:min(len(c.Summary), trees.MaxPath)]}
 	}
 	return out, nil
 }

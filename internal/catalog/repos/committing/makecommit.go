@@ -108,6 +108,9 @@ func (c MakeCommit) Apply(tx *catalog.Tx) (out Committed, _ error) {
 	}
 
 	announced := c.takeAnnounced(tx, repo.Type, ref.Name)
+	if len(announced.Awaited) > 0 || announced.ID != tx.Meta().LastCommand {
+		next.Upload = announced.ID
+	}
 	if !v.doubted {
 		if kept := c.settleSentFiles(tx, ref.Name, head); len(kept) < len(c.Changes) {
 			// The commit must not pass for the whole request, which its user may yet send on purpose.

@@ -35,6 +35,8 @@ type Commit struct {
 	Whole bool `cbor:",omitzero" since:"6"`
 	// Unchanged lists files that `granary push` sent for it, and that its parent had already.
 	Unchanged []PathHash `cbor:",omitzero" since:"7"`
+	// Upload is the ID of the Upload that it belongs to, if that takes several commits.
+	Upload uint64 `cbor:",omitzero" since:"7"`
 	// SquashOf is the full name of the branch whose history it has replaced.
 	SquashOf string `cbor:",omitzero" since:"7"`
 	// Left is when a branch or a tag last left this commit other than by a new commit: it was moved, squashed or deleted.
