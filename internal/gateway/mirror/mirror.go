@@ -101,20 +101,28 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if err := s.guardCopy(r, asked); err != nil {
 			r = api.WithMirrored(r, &api.Mirrored{InURL: asked.inURL, Err: err})
 		}
+	case asked.moveTo != "" && err == nil:
+		s.serveOwnerless(w, r, asked.moveTo)
+		return
 	case asked.moveTo != "":
 		http.Redirect(w, r, api.Prefix(r)+asked.moveTo, http.StatusTemporaryRedirect)
 		return
 	default:
-		m := &api.Mirrored{InURL: asked.inURL, Name: asked.name, Err: err}
-		if err == nil {
-			m.Err = s.find(w, r, asked, m)
-		}
-		if m.Waited {
-			r = api.Arrive(r)
-		}
-		r = api.WithMirrored(r, m)
+		r, _ = s.mirrored(w, r, asked, err)
 	}
 	s.routes.ServeHTTP(w, r)
+}
+
+// mirrored returns the request with what the routes need to find its copy, or with the refusal if there is one already.
+func (s *Server) mirrored(w http.ResponseWriter, r *http.Request, asked request, refusal error) (*http.Request, *api.Mirrored) {
+	m := &api.Mirrored{InURL: asked.inURL, Name: asked.name, Err: refusal}
+	if refusal == nil {
+		m.Err = s.find(w, r, asked, m)
+	}
+	if m.Waited {
+		r = api.Arrive(r)
+	}
+	return api.WithMirrored(r, m), m
 }
 
 // isLocal reports whether a request means a repository of this hub. Every one that was ever here has an owner with an account.

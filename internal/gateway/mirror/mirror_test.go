@@ -13,8 +13,10 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/remote/remotetest"
 	"granary/internal/catalog/repos"
+	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/catalog/repos/mirrors"
+	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/api"
 	"granary/internal/must"
 )
@@ -116,4 +118,24 @@ func TestAPushOfADatasetNeverMeansTheUpstreams(t *testing.T) {
 	g.expect(t, load, "/api/datasets/secret", http.StatusTemporaryRedirect)
 	g.expect(t, push, "/api/datasets/acme/rows", http.StatusNotFound)
 	g.expect(t, load, "/api/datasets/acme/rows", http.StatusOK)
+}
+
+func TestAHeadWithNoOwnerIsRedirectedOnlyIfItsFileExists(t *testing.T) {
+	g := newRig(t, remotetest.New(t), target{repos.Model, "gpt2", "main"})
+	made := do(t, g.c, committing.MakeCommit{User: g.owner, Repo: g.repo, Rev: "main", Summary: "import",
+		Changes: []trees.Change{{Path: "a/b c", Kind: trees.Inline, Content: []byte("text")}}})
+	do(t, g.c, mirrors.Note{User: g.owner, Repo: g.repo, Revision: mirrors.Revision{Name: "main", Copy: made.ID}})
+	for _, rev := range []string{"main", made.ID.String()} {
+		for file, exists := range map[string]bool{"a/b%20c": true, "a": false, "absent": false} {
+			var routed string
+			g.routes = http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { routed = r.URL.EscapedPath() })
+			path := "/gpt2/resolve/" + rev + "/" + file
+			w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodHead, path, nil)
+			r.Header.Set("Authorization", "Bearer admin")
+			g.ServeHTTP(w, r)
+			if to := w.Header().Get("Location"); to+routed != "/-"+path || (to != "") != exists {
+				t.Errorf("%s is redirected to %q, and passed on as %q", path, to, routed)
+			}
+		}
+	}
 }
