@@ -5,6 +5,7 @@ package pullapi
 import (
 	"context"
 	"encoding/hex"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -125,8 +126,10 @@ const orForce = "or give --force if this is meant"
 // examine refuses a commit that servers should not get. live is what they have, or zero.
 func (c *call) examine(reader reporead.Reader, at revisions.Commit, live gitobj.Oid, force bool) error {
 	isModel := c.repo.Type == repos.Model
+	var flaws []checkpoint.Flaw
 	if isModel {
-		if err := checkNoShardIsMissing(reader, at); err != nil {
+		var err error
+		if flaws, err = checkNoShardIsMissing(reader, at); err != nil {
 			return err
 		}
 	}
@@ -144,6 +147,9 @@ func (c *call) examine(reader reporead.Reader, at revisions.Commit, live gitobj.
 			return err
 		}
 	}
+	if i := slices.IndexFunc(flaws, func(f checkpoint.Flaw) bool { return f.Doubtful }); i >= 0 {
+		return api.Invalid("%s may not load: %s. Delete the index or upload its shards, %s", at.ID, flaws[i].Text, orForce)
+	}
 	return checkHasFiles(reader, at)
 }
 
@@ -155,10 +161,11 @@ func checkHasFiles(reader reporead.Reader, at revisions.Commit) error {
 	return api.Invalid("%s has no files, so servers would get nothing. Release the branch or commit that was pushed to, %s", at.ID, orForce)
 }
 
-func checkNoShardIsMissing(reader reporead.Reader, at revisions.Commit) error {
+// checkNoShardIsMissing refuses a commit that is not a whole checkpoint. Otherwise it returns its lesser flaws.
+func checkNoShardIsMissing(reader reporead.Reader, at revisions.Commit) ([]checkpoint.Flaw, error) {
 	entries, err := reader.AllFiles(at, reporead.EntryMemory)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	files := map[string]checkpoint.Finding{}
 	var readable []*trees.TreeEntry
@@ -185,11 +192,13 @@ func checkNoShardIsMissing(reader reporead.Reader, at revisions.Commit) error {
 		return memory.Use(ctx, found.Memory())
 	})
 	if err != nil {
-		return err
-	} else if gap, found := checkpoint.FirstGap(checkpoint.Check(files)); found {
-		return api.Invalid("%s is not a whole checkpoint, so it cannot be released: %s", at.ID, gap.Text)
+		return nil, err
 	}
-	return nil
+	flaws := checkpoint.CheckLoaded(files)
+	if gap, found := checkpoint.FirstGap(flaws); found {
+		return nil, api.Invalid("%s is not a whole checkpoint, so it cannot be released: %s", at.ID, gap.Text)
+	}
+	return flaws, nil
 }
 
 // checkServersGetTheModel refuses a commit that would leave servers with old weights, or with none. live is what they have, or zero.
@@ -219,6 +228,9 @@ func (c *call) checkServersGetTheModel(reader reporead.Reader, at revisions.Comm
 	for e := range entries {
 		files[e.Name] = checkpoint.Age{Written: e.Seq, Served: served[e.Name] == e.SHA256}
 	}
+	if err := noteUploads(reader, at, files); err != nil {
+		return err
+	}
 	for _, matters := range []func(string) bool{checkpoint.IsWeights, isContent} {
 		if had := firstPath(served, matters); had != "" && firstPath(files, matters) == "" {
 			return api.Invalid("%s has no weights, so servers would lose %q and get nothing in its place. "+
@@ -241,6 +253,28 @@ func (c *call) checkServersGetTheModel(reader reporead.Reader, at revisions.Comm
 		return err
 	}
 	return api.Invalid("%s has the weights of two pushes: %s. Delete the older ones, as a push with --delete '*' does, %s", at.ID, outdated, orForce)
+}
+
+// noteUploads sets the Upload of each of a commit's weights.
+func noteUploads(reader reporead.Reader, at revisions.Commit, files map[string]checkpoint.Age) error {
+	weights := map[uint64][]string{} // by the Seq of their commit
+	for name, age := range files {
+		if checkpoint.IsWeights(name) {
+			weights[age.Written] = append(weights[age.Written], name)
+		}
+	}
+	for seqs := range slices.Chunk(slices.Sorted(maps.Keys(weights)), browsing.MaxTreePage) {
+		commits, err := api.Forever(reader.Lookup, browsing.LastCommits{Repo: reader.Repo, FirstSeq: at.FirstSeq, Seqs: seqs})
+		if err != nil && catalog.CodeOf(err) == "" { // If a commit is gone, each counts as a push of its own.
+			return err
+		}
+		for seq, commit := range commits {
+			for _, name := range weights[seq] {
+				files[name] = checkpoint.Age{Written: seq, Served: files[name].Served, Upload: commit.Upload}
+			}
+		}
+	}
+	return nil
 }
 
 func openWeights(reader reporead.Reader, at revisions.Commit, paths []string) (all []examine.Weights, _ error) {
