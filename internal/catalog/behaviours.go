@@ -225,6 +225,8 @@ const (
 const (
 	// BatchesLandOnce keeps receipts for a bucket's batches, and judges each by them: see committing/batches.go.
 	BatchesLandOnce = V7
+	// FirstTriesUndoNothing notes when a file was recorded, which shows how late a batch can be: see buckets/firsttries.go.
+	FirstTriesUndoNothing = V7
 	// StepsLandOnce never commits a step again, whatever has gone since: see parts/repeats.go.
 	StepsLandOnce = V7
 	// UndosMakeNoReleases keeps an undo from making a tag that is protected for releases.

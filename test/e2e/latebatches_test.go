@@ -9,7 +9,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"testing"
 
 	"granary/test/cluster"
@@ -32,44 +32,53 @@ func TestABatchThatComesTwiceOrLateUndoesNothing(t *testing.T) {
 	gateway, err := url.Parse(c.Gateways()[0])
 	must(t, err)
 	proxy, direct := httputil.NewSingleHostReverseProxy(gateway), c.Client(cluster.Current)
+	// After this, the process has followed a redirect, so each of its batches gets one before it is judged.
+	const otherBatch = "import sys, huggingface_hub as h\nh.batch_bucket_files(sys.argv[1], delete=['other'])"
 	for name, trial := range map[string]struct {
-		late        bool
-		saves, ends string
-		want        string
+		late              bool
+		before, oldest    string // what the process runs first, and what the path has by then
+		try               int    // the request for the path that breaks
+		saves, ends, want string
 	}{
-		"repeated-deletion": {false, "-", "412", "newer"},
-		"repeated-addition": {false, "older", "412", "newer"},
-		"meant-again":       {false, "older older", "412 200", "older"},
-		"late":              {true, "older newer", "200 200", "newer"},
-		"late-deletion":     {true, "- newer", "200 200", "newer"},
+		"repeated-deletion":       {false, otherBatch, "", 2, "-", "412", "newer"},
+		"repeated-addition":       {false, otherBatch, "", 2, "older", "412", "newer"},
+		"meant-again":             {false, otherBatch, "", 2, "older older", "412 200", "older"},
+		"late":                    {true, otherBatch, "", 2, "older newer", "200 200", "newer"},
+		"late-deletion":           {true, otherBatch, "", 2, "- newer", "200 200", "newer"},
+		"repeated-first-try":      {false, "", "", 1, "older", "412", "newer"},
+		"late-first-try":          {true, "", "", 1, "older newer", "200 200", "newer"},
+		"repeated-after-landing":  {false, "", "", 2, "older", "412", "newer"},
+		"repeated-after-the-wait": {false, "", "oldest", 2, "-", "412", "newer"},
+		"late-after-the-wait":     {true, "", "oldest", 2, "- newer", "200 200", "newer"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			id, held := "admin/"+name, make(chan *http.Request, 1)
 			runHF(t, direct, "buckets", "create", id)
-			var first sync.Once
+			if trial.oldest != "" {
+				_, err := direct.Python(saveInBucket, id, trial.oldest)
+				must(t, err)
+			}
+			var tries atomic.Int32
 			front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if strings.HasSuffix(r.URL.Path, "/batch") && r.URL.Query().Has("seen") {
-					first.Do(func() {
-						if trial.late {
-							body, _ := io.ReadAll(r.Body)
-							kept := r.Clone(context.WithoutCancel(r.Context()))
-							kept.Body = io.NopCloser(bytes.NewReader(body))
-							held <- kept
-						} else {
-							proxy.ServeHTTP(httptest.NewRecorder(), r)
-							if out, err := direct.Python(saveInBucket, id, "newer"); out != "200" {
-								t.Errorf("the colleague got %s, %v", out, err)
-							}
+				body, _ := io.ReadAll(r.Body)
+				r.Body = io.NopCloser(bytes.NewReader(body))
+				if strings.HasSuffix(r.URL.Path, "/batch") && bytes.Contains(body, []byte(`"last"`)) && int(tries.Add(1)) == trial.try {
+					if trial.late {
+						held <- r.Clone(context.WithoutCancel(r.Context()))
+					} else {
+						proxy.ServeHTTP(httptest.NewRecorder(), r)
+						if out, err := direct.Python(saveInBucket, id, "newer"); out != "200" {
+							t.Errorf("the colleague got %s, %v", out, err)
 						}
-						panic(http.ErrAbortHandler)
-					})
+					}
+					panic(http.ErrAbortHandler)
 				}
 				proxy.ServeHTTP(w, r)
 			}))
 			defer front.Close()
 			job := c.Client(cluster.Current)
 			job.Endpoint = front.URL
-			out, err := job.Python(saveInBucket, append([]string{id}, strings.Fields(trial.saves)...)...)
+			out, err := job.Python(trial.before+saveInBucket, append([]string{id}, strings.Fields(trial.saves)...)...)
 			if ends := strings.Join(strings.Fields(out), " "); err != nil || ends != trial.ends || trial.late != (len(held) == 1) {
 				t.Fatalf("the calls ended with %s, %v, and %d requests are held", ends, err, len(held))
 			}
@@ -103,6 +112,22 @@ func TestABatchLandsThoughItsClientFollowsNoRedirect(t *testing.T) {
 		out, err := client.Python(ownClient+saveInBucket, "admin/runs", text)
 		if got := runHF(t, client, "cp", bucketURL+"/last", "-"); err != nil || out != "200" || got != text {
 			t.Fatalf("saving %s gave %q, %v, and the path has %q", text, out, err, got)
+		}
+	}
+}
+
+func TestABatchLandsThoughAClientWithTheHookFollowsNoRedirect(t *testing.T) {
+	client := start(t, "--hosts=30").Client(cluster.Current)
+	runHF(t, client, "buckets", "create", "admin/runs")
+	const ownClient = `import httpx2, huggingface_hub
+from huggingface_hub.utils._http import hf_request_event_hook
+huggingface_hub.set_client_factory(lambda: httpx2.Client(event_hooks={"request": [hf_request_event_hook]}))`
+	// Such a client never shows that it has had an answer, so a batch that it has sent before is refused once.
+	for _, run := range [][2]string{{"a", "200"}, {"b c", "200 200"}, {"- d", "200 200"}, {"a a", "412 200"}} {
+		texts := strings.Fields(run[0])
+		out, err := client.Python(ownClient+saveInBucket, append([]string{"admin/runs"}, texts...)...)
+		if got := runHF(t, client, "cp", bucketURL+"/last", "-"); err != nil || strings.Join(strings.Fields(out), " ") != run[1] || got != texts[len(texts)-1] {
+			t.Fatalf("saving %s gave %q, %v, and the path has %q", run[0], out, err, got)
 		}
 	}
 }

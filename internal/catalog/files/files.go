@@ -92,6 +92,7 @@ type fileRow struct {
 	Awaited   awaited          `cbor:",omitzero" since:"6"` // those uploads
 	Holders   []catalog.UserID `cbor:",omitzero" since:"5"` // see holders.go
 	Held      uint64           `cbor:",omitzero" since:"6"` // the command since which it is only held: see holds.go
+	Recorded  uint64           `cbor:",omitzero" since:"7"` // the command that made this row, or zero if that is not known
 }
 
 const maxUploaders = 64
@@ -128,6 +129,12 @@ func Key(repo catalog.RepoID, sum catalog.SHA256) catalog.Key {
 func BundlesOf(v *catalog.View, repo catalog.RepoID, sum catalog.SHA256) []xet.Hash {
 	recipe, _ := recipes.Get(v, Key(repo, sum))
 	return recipe.Bundles
+}
+
+// RecordedBy returns the command that gave a repository its record of a file, or zero if that is not known.
+func RecordedBy(v *catalog.View, repo catalog.RepoID, sum catalog.SHA256) uint64 {
+	row, _ := fileRows.Get(v, Key(repo, sum))
+	return row.Recorded
 }
 
 func sampleKey(sample uint64, repo catalog.RepoID) catalog.Key {
@@ -266,9 +273,12 @@ func recordFile(tx *catalog.Tx, repo catalog.RepoID, user catalog.UserID, f File
 	}
 	if exists {
 		replaceRecipe(tx, repo, row, old, f)
-	} else {
-		putFile(tx, repo, row, f)
+		return
 	}
+	if tx.Has(catalog.FirstTriesUndoNothing) {
+		row.Recorded = tx.Meta().LastCommand
+	}
+	putFile(tx, repo, row, f)
 }
 
 // replaceRecipe records f in place of a file that has this row and this old recipe.

@@ -50,11 +50,11 @@ func (w Writer) Read(body io.Reader) (Batch, error) {
 	return all, err
 }
 
-// Apply applies a batch, unless the outcome says that it has come twice or late.
+// Apply applies a batch, unless the outcome says that it has come twice or late. See buckets.FirstTry for firstTry.
 //
 // If any operation fails, none is applied, and the error is the whole request's. The API would allow an answer that lists the
 // failures. But after that `hf sync --delete` goes on, and deletes the old checkpoint although the new one is not there.
-func (w Writer) Apply(all Batch, sender *committing.Sender) (out committing.Outcome, _ error) {
+func (w Writer) Apply(all Batch, sender *committing.Sender, firstTry bool) (out committing.Outcome, _ error) {
 	large, err := w.findFiles(all)
 	if err != nil {
 		return out, err
@@ -71,6 +71,12 @@ func (w Writer) Apply(all Batch, sender *committing.Sender) (out committing.Outc
 	}
 	if err := w.CheckCopied(copied, uploaded); err != nil {
 		return out, err
+	}
+	if firstTry {
+		cmd.FirstTry = &buckets.FirstTry{}
+		if len(uploaded) > 0 {
+			cmd.FirstTry.Uploaded = uploaded[len(uploaded)-1]
+		}
 	}
 	if out, err = repowrite.CommitFiles(w.Writer, cmd, cmd.Sums(), large); err != nil || !out.Lands() {
 		return out, err

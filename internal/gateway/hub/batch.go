@@ -10,6 +10,7 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/gateway/bucketapi"
+	"granary/internal/gateway/pinning"
 )
 
 var errRepeatedBatch = catalog.Refuse(committing.MayBeRepeat, "you have already made these changes, and their paths have changed since. "+
@@ -23,23 +24,34 @@ func (c *call) bucketBatch() error {
 	if err != nil {
 		return err
 	}
-	digest := batch.Digest()
-	if answered, err := c.process().BeginBatch(digest); answered {
+	try := c.process().Batch(batch.Digest())
+	if receipt, landed := try.Landed(); landed {
+		return c.answerBatch(try, committing.Outcome{Receipt: receipt}, len(batch))
+	} else if answered, err := try.Begin(); answered {
 		return err
 	}
-	sender := c.process().BatchSender(digest)
-	out, err := w.Apply(batch, sender)
-	if err != nil {
+	out, err := w.Apply(batch, try.Sender(), try.IsFirstTry())
+	var answered bool
+	switch {
+	case err != nil:
 		return err
-	} else if out.Confirm != 0 {
-		return c.process().AskAgain(out.Confirm)
-	} else if out.Refused {
-		if answered, err := c.process().PutOffRefusal(); answered {
-			return err
-		}
+	case out.Confirm != 0:
+		return try.Confirm(out.Confirm)
+	case out.Refused:
+		answered, err = try.PutOffRefusal()
+	default:
+		answered, err = try.ShowLanded(out.Receipt)
 	}
-	inCookie := c.process().NoteBatch(digest, out.Receipt)
-	if sender != nil {
+	if answered {
+		return err
+	}
+	return c.answerBatch(try, out, len(batch))
+}
+
+// answerBatch gives the last answer to a batch of n operations.
+func (c *call) answerBatch(try *pinning.Batch, out committing.Outcome, n int) error {
+	inCookie := try.NoteAnswer(out.Receipt)
+	if try.Sender() != nil {
 		c.noteOnceAnswered(out.Receipt)
 	}
 	if out.Refused {
@@ -48,7 +60,7 @@ func (c *call) bucketBatch() error {
 		c.w.WriteHeader(http.StatusNoContent)
 		return nil
 	}
-	return c.reply(object{"success": true, "processed": len(batch), "succeeded": len(batch), "failed": []object{}})
+	return c.reply(object{"success": true, "processed": n, "succeeded": n, "failed": []object{}})
 }
 
 // noteOnceAnswered tells the catalog when this request has ended, unless its client has gone already. If that fails, an equal

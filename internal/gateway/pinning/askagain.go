@@ -4,6 +4,7 @@ package pinning
 
 import (
 	"net/http"
+	"net/url"
 	"strconv"
 
 	"granary/internal/catalog"
@@ -23,8 +24,9 @@ var errOvertaken = api.Errorf(http.StatusPreconditionFailed, "newer commits of y
 
 // AskAgain answers a commit with a redirect to itself, which only a client that still waits will follow. seen is the
 // command that the client then shows to have run before its request. It refuses a commit that has been sent too often.
-func (p Process) AskAgain(seen uint64) error {
-	query := p.Request.URL.Query()
+func (p Process) AskAgain(seen uint64) error { return p.redirect(p.Request.URL.Query(), seen) }
+
+func (p Process) redirect(query url.Values, seen uint64) error {
 	if len(query[seenParameter]) >= maxResends {
 		return errOvertaken
 	}

@@ -210,6 +210,8 @@ func TestARepeatedBatchUndoesNothingHoweverManyCameBetween(t *testing.T) {
 	const removal = `{"type":"deleteFile","path":"best"}`
 	c.save("best", "old")
 
+	c.do(204, "POST", bucket+"/batch", `{"type":"deleteFile","path":"other"}`) // This shows that the process follows redirects.
+
 	// The process hears the redirect, and misses the answer.
 	first := must.Get((&http.Client{Jar: c.client.Jar, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}).
 		Do(c.request("POST", bucket+"/batch", removal)))

@@ -44,6 +44,8 @@ type Batch struct {
 	Repo    catalog.RepoID
 	Changes []Change
 	Sender  *committing.Sender `cbor:",omitzero" since:"7"`
+	// FirstTry is set, with a Sender, if the hub has not asked for this request to be sent again.
+	FirstTry *FirstTry `cbor:",omitzero" since:"7"`
 }
 
 // edit is a bucket during a batch. Its row and its summary are stored at the end.
@@ -93,6 +95,11 @@ func (c Batch) admit(tx *catalog.Tx, bucket repos.Repo) committing.Outcome {
 		return committing.Outcome{}
 	}
 	request := committing.Batch{User: c.User, Bucket: bucket, Sender: c.Sender}
+	if c.FirstTry != nil && c.Sender != nil {
+		sender := *c.Sender
+		sender.Seen = max(sender.Seen, files.RecordedBy(tx.View, c.Repo, c.FirstTry.Uploaded))
+		request.Sender, request.Overtaken = &sender, c.replacesChangeAfter(tx, sender.Seen)
+	}
 	for _, change := range c.Changes {
 		request.Changes = append(request.Changes, trees.Change{Path: change.Path, SHA256: change.SHA256})
 	}

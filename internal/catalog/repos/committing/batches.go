@@ -20,6 +20,8 @@ type Batch struct {
 	Bucket  repos.Repo
 	Changes []trees.Change // only their paths and SHA-256s
 	Sender  *Sender        // nil for a client that is not known
+	// Overtaken says that it may undo a change from after it was sent, whatever the user's receipts show.
+	Overtaken bool
 }
 
 // Outcome says what has become of a batch.
@@ -42,7 +44,7 @@ func (b Batch) Admit(tx *catalog.Tx, isApplied func() bool) Outcome {
 		c.Sender = &Sender{Once: true}
 	} else if found := c.searchReceipts(tx, target{repo: b.Bucket}); found.doubted {
 		return Outcome{Receipt: found.receipt, Refused: !isApplied()}
-	} else if found.overtaken && !isApplied() {
+	} else if (found.overtaken || b.Overtaken) && !isApplied() {
 		return Outcome{Confirm: tx.Meta().LastCommand}
 	}
 	r := c.sentCommit(tx, "")
