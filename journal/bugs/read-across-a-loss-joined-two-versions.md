@@ -16,7 +16,7 @@ I first meant to derive the loss from the rows that version 5 keeps of it. Readi
 
 ## Cost
 
-After a loss, a program with no cookies can resume by branch only [what it has begun since](no-download-resumed-after-a-loss.md), and must open a file before it reads ranges. That lasts, also for later files, since the lost commands may have had any path.
+After a loss, a program with no cookies [cannot resume by branch](no-download-resumed-after-a-loss.md), and must open a file before it reads ranges. That lasts, also for later files, since the lost commands may have had any path.
 For 15 minutes, `HfFileSystem` workers with no cookies get 412. Restoring a backup of cluster version 6 or earlier records nothing, since that catalog cannot take the command.
 
 ## Tests

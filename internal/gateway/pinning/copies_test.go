@@ -264,23 +264,20 @@ func TestNoReadGoesOnAcrossALoss(t *testing.T) {
 	}
 }
 
-func TestADownloadThatBeganAfterALossCanBeResumed(t *testing.T) {
+// A program that has part of a lost version may send a GET only to learn the size.
+func TestNoGetLetsADownloadResumeAcrossALoss(t *testing.T) {
 	c := newCopier(t)
 	ingesttest.Do(c.Rig, freshness.NoteLoss{})
-	files := []string{"/ann/model/resolve/main/weights", "/buckets/ann/runs/resolve/weights"}
-	for version, resumes := range []int{206, 412} { // A file that has replaced another never could be.
+	for version := range 2 {
 		c.setLarge(byte(version), "weights")
 		c.save("weights", fmt.Sprint("the version ", version))
-		for _, file := range files {
+		for _, file := range []string{"/ann/model/resolve/main/weights", "/buckets/ann/runs/resolve/weights"} {
 			c.Want(200, "ann", "HEAD "+file, "")
 			c.Want(412, "ann", "GET "+file, "", "Range", "bytes=5-")
-			c.Want(200, "ann", "GET "+file, "")
-			c.Want(resumes, "ann", "GET "+file, "", "Range", "bytes=5-")
-			c.Want(412, "ann", "GET "+file, "", "Range", "bytes=5-", "X-Forwarded-For", "192.0.2.1")
-			if version == 0 {
-				ingesttest.Do(c.Rig, freshness.NoteLoss{})
-				c.Want(412, "ann", "GET "+file, "", "Range", "bytes=5-")
-			}
+			tag := c.Want(200, "ann", "GET "+file, "").Header.Get("ETag")
+			c.Want(206, "ann", "GET "+file, "", "Range", "bytes=0-")
+			c.Want(412, "ann", "GET "+file, "", "Range", "bytes=5-")
+			c.Want(206, "ann", "GET "+file, "", "Range", "bytes=5-", "If-Range", tag)
 		}
 	}
 }

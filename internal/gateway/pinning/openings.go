@@ -69,12 +69,8 @@ func (v *version) machine() string {
 	if api.IsRust(v.Request) || !isRecent(v.lastChange()) {
 		return ""
 	}
-	return v.address()
-}
-
-func (p Process) address() string {
-	host, _, _ := net.SplitHostPort(p.Request.RemoteAddr)
-	return cmp.Or(p.Request.Header.Get("X-Forwarded-For"), host)
+	host, _, _ := net.SplitHostPort(v.Request.RemoteAddr)
+	return cmp.Or(v.Request.Header.Get("X-Forwarded-For"), host)
 }
 
 // inAnyOrder is for commands that only note what a client has seen.
@@ -107,10 +103,6 @@ func (v *version) open() {
 	if machine := v.machine(); machine != "" {
 		machines = append(machines, machine)
 	}
-	v.openOn(machines...)
-}
-
-func (v *version) openOn(machines ...string) {
 	for _, machine := range machines {
 		if v.isOpenOn(machine) || v.err != nil {
 			continue

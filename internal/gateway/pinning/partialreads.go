@@ -8,7 +8,7 @@ package pinning
 //   - A forked child has no cookies. Nor has a process whose connection has failed, or a new thread of release 0.36.
 //     For HfFileSystem, the token's last listing stands in.
 //   - For any other program, the catalog knows whether it has opened this version (openings.go).
-//   - With no evidence, the reader may have begun at any time, so the URL must never have meant another file (but see losses.go).
+//   - With no evidence, the reader may have begun at any time, so the URL must never have meant another file.
 //
 // HfFileSystem lists a folder, and then sends ranged GETs to the branch, with no HEAD. The next GET of a file that is open
 // looks just like the first GET of a file that was opened again, and the hub never learns that a file was closed or a
@@ -59,13 +59,10 @@ func (v *version) checkRead() error {
 	}
 	r.this |= use
 	v.noteRead(r)
-	if part == "" || part == "bytes=0-" {
-		v.noteBegun()
-	}
-	if part == "" && v.err == nil {
+	if part == "" {
 		return v.noteTaken(v.e)
 	}
-	return v.err
+	return nil
 }
 
 func (p Process) refusedCookie() string { return p.cookieName(refusedPrefix, p.rev()) }
@@ -114,7 +111,7 @@ func (v *version) judge(part string, use uses, r *reading) (remedy string) {
 	case r.this != 0 || !v.changedSince(ever):
 		return ""
 	case use == streamed: // what it has may lie on a disk, and be of any age
-		return refuseIf(!v.hasBegunSinceLoss(), readAgain)
+		return readAgain
 	case r.overwritten && !isRecent(v.lastChange()): // as when aria2c fetches many small files beside a large one
 		return ""
 	}

@@ -33,8 +33,6 @@ type Process struct {
 	W      http.ResponseWriter
 	Caller api.Caller
 	Repo   repos.Repo
-
-	besideLosses bool // see losses.go
 }
 
 func (p Process) rev() string { return p.Request.PathValue("rev") }

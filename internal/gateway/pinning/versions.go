@@ -40,7 +40,7 @@ func (p Process) lastReassigned() (freshness.Reassigned, error) {
 	if m := api.MirroredOf(p.Request); m != nil { // The catalog knows a mirror only by its stored name.
 		name = m.Stored
 	}
-	last, err := api.Fresh(p.Lookup, freshness.LastReassigned{Repo: p.Repo.ID, Type: p.Repo.Type, Name: name, Rev: p.rev(), BesideLosses: p.besideLosses})
+	last, err := api.Fresh(p.Lookup, freshness.LastReassigned{Repo: p.Repo.ID, Type: p.Repo.Type, Name: name, Rev: p.rev()})
 	if err != nil || !last.HidesNothing() {
 		return last, err
 	}

@@ -103,15 +103,11 @@ type LastReassigned struct {
 	Repo      catalog.RepoID
 	Type      repos.RepoType
 	Name, Rev string
-	// BesideLosses leaves restores and accepted losses out.
-	BesideLosses bool `cbor:",omitzero" since:"7"`
 }
 
 // Run answers with the zero value if there has been none.
 func (q LastReassigned) Run(v *catalog.View) (last Reassigned, _ error) {
-	if !q.BesideLosses {
-		last, _ = reassignments.Get(v, lossKey)
-	}
+	last, _ = reassignments.Get(v, lossKey)
 	ref, _ := revisions.FindRef(v, q.Repo, q.Rev)
 	// A tag can take the name of a deleted branch, and the reverse.
 	branch, tag := refname.Full(strings.TrimPrefix(strings.TrimPrefix(ref.Name, refname.BranchPrefix), refname.TagPrefix), false)
