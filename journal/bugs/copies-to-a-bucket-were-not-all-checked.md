@@ -11,5 +11,4 @@ and a copy to a bucket only lists its source.
 
 **Cost.** A recursive listing by the stock client takes one more cached query. A script that lists a repository, downloads a file that has changed since, and uploads it to a bucket among others gets one 412.
 
-**What is left.** A copy of over 1,000 files fails after its earlier batches have landed. If it leaves one small file for its last batch, that file is not checked: it looks like a plain download and upload.
-We first told the two apart by the `User-Agent` of `hf`, and took that out as a new guess about a client.
+**What is left.** A copy of over 1,000 files fails after its earlier batches have landed. One that left a single file for its last batch [was fixed later](a-copys-last-batch-was-not-checked.md).

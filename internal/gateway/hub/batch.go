@@ -40,6 +40,7 @@ func (c *call) bucketBatch() error {
 	case out.Refused:
 		answered, err = try.PutOffRefusal()
 	default:
+		try.NoteBatchSize(len(batch))
 		answered, err = try.ShowLanded(out.Receipt)
 	}
 	if answered {

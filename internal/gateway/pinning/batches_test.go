@@ -1,10 +1,13 @@
 package pinning_test
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/cookiejar"
+	"strings"
 	"testing"
 
+	"granary/internal/gateway/hub/hubtest"
 	"granary/internal/must"
 )
 
@@ -39,4 +42,42 @@ func TestAFirstBatchWaitsOnlyIfItMayBeOlderThanItsPaths(t *testing.T) {
 	c.newProcess().do(204, "POST", bucket+"/batch", c.adding("last", "uploaded since"))
 	c.do(200, "GET", bucket+"/tree", "")
 	c.do(204, "POST", bucket+"/batch", deleteLast)
+}
+
+// sendFullBatch adds as many files as the client puts in one batch.
+func (c copier) sendFullBatch() {
+	var lines strings.Builder
+	line := c.adding("NAME", "one of many")
+	for i := range 1000 {
+		lines.WriteString(strings.Replace(line, "NAME", fmt.Sprint(i), 1))
+	}
+	c.do(204, "POST", bucket+"/batch", lines.String())
+}
+
+func TestALastBatchOfOneFileHasTheCommitOfTheOthers(t *testing.T) {
+	c := newCopier(t)
+	listAndFetch := func(newer string) {
+		c.do(200, "GET", hubtest.Model+"/tree/main?recursive=1", "")
+		c.CommitLines(writing(newer, "state"))
+		c.do(200, "HEAD", "/ann/model/resolve/main/state", "", hubtest.Downloading...)
+	}
+	c.CommitLines(writing("1", "state"))
+	listAndFetch("2")
+	c.sendFullBatch()
+	c.do(412, "POST", bucket+"/batch", c.adding("state", "2"))
+
+	// Once a shorter batch has landed, one file is no mix again.
+	c.do(204, "POST", bucket+"/batch", c.adding("log", "done"))
+	listAndFetch("3")
+	c.do(204, "POST", bucket+"/batch", c.adding("state", "3"))
+}
+
+func TestALastBatchOfOneFileDoesNotEndACopyOfHalfAnUpload(t *testing.T) {
+	c := newCopier(t)
+	c.CommitLines(writing("earlier", "log"))
+	c.do(200, "POST", hubtest.Model+"/preupload/main", `{"files":[{"path":"a","size":1},{"path":"b","size":1}]}`)
+	c.do(200, "POST", hubtest.Model+"/commit/main", hubtest.Header+writing("A", "a"))
+	c.do(200, "GET", hubtest.Model+"/tree/main?recursive=1", "")
+	c.sendFullBatch()
+	c.do(412, "POST", bucket+"/batch", c.adding("a", "A"))
 }

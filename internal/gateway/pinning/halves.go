@@ -74,7 +74,7 @@ func (p Process) RefuseCopyOfHalf(cmd committing.MakeCommit) error {
 // refuseBatchOfHalf is RefuseCopyOfHalf for the files of a bucket's batch.
 func (p Process) refuseBatchOfHalf(copied, uploaded []catalog.SHA256) error {
 	noted, all := p.halves(), slices.Concat(copied, uploaded)
-	if len(noted) == 0 || len(all) < 2 {
+	if len(noted) == 0 || len(all) < 2 && !p.followsFullBatch() {
 		return nil
 	}
 	for i, sum := range all {

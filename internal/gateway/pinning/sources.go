@@ -28,6 +28,8 @@ const (
 	newerPrefix, maxNewer = "gr_newer_", 4
 	// pathsPerLookup is the most paths that the client looks up in one request.
 	pathsPerLookup = 500
+	// filesPerBatch is the most that it sends in one batch. fullPrefix starts the cookies of buckets whose last batch had so many.
+	filesPerBatch, fullPrefix, maxFull = 1000, "gr_full_", 4
 )
 
 var errMixedCopy = api.Errorf(http.StatusPreconditionFailed, "the source changed while it was being copied, so the copy was stopped: "+
@@ -132,10 +134,25 @@ func (p Process) CheckCommitsCopies(changes []trees.Change) error {
 	return p.checkNoneIsNewer(sums)
 }
 
+func (p Process) fullCookie() string { return p.cookieName(fullPrefix) }
+
+func (p Process) followsFullBatch() bool { return p.hasCookie(p.fullCookie()) }
+
+// NoteBatchSize records that a batch of n operations has landed, and so whether the process's next one may belong to the same call.
+func (p Process) NoteBatchSize(n int) {
+	switch {
+	case n == filesPerBatch && p.keepsSteps():
+		p.remember(fullPrefix, maxFull, p.fullCookie(), "")
+	case p.followsFullBatch():
+		p.deleteCookies(p.fullCookie())
+	}
+}
+
 // CheckCopied refuses a batch that belongs to a copy of two commits, or of half an upload. The client uploads a copy's small
-// files, in batches of their own if there are many. A batch of one upload is let through, since one file is no mix.
+// files, in batches of their own if there are many. A batch of one upload is let through, since one file is no mix, unless it
+// follows a full batch.
 func (p Process) CheckCopied(copied, uploaded []catalog.SHA256) error {
-	if len(copied) == 0 && len(uploaded) == 1 {
+	if len(copied) == 0 && len(uploaded) == 1 && !p.followsFullBatch() {
 		return nil
 	} else if err := p.checkNoneIsNewer(slices.Concat(copied, uploaded)); err != nil {
 		return err
