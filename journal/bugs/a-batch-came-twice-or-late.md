@@ -28,7 +28,8 @@ A repeat still passes for new if a proxy loses the answer and the client has no 
 ## Tests
 
 `TestABatchThatComesTwiceOrLateUndoesNothing` and `TestARepeatWithoutCookiesIsRefusedUntilAnAnswerHasLeft`.
-The tester's script of the repeat dropped the first answer, which is now the 307, and so could judge nothing. Changed to drop the first answer of an applied batch, it fails on f27acecb and passes now.
+The tester's script of the repeat drops the first answer, which for an unapplied batch is a 307 or a 429. On the real cluster it therefore judges nothing, and ends with "Bob did not save".
+Changed to drop the answer of whichever try has deleted the file, it fails on f27acecb and passes now. `TestABatchThatComesTwiceOrLateSparesAnotherUsersFile` does the same with two users, and fails if it does not reach that point.
 
 ## What that fix broke
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -129,5 +130,62 @@ huggingface_hub.set_client_factory(lambda: httpx2.Client(event_hooks={"request":
 		if got := runHF(t, client, "cp", bucketURL+"/last", "-"); err != nil || strings.Join(strings.Fields(out), " ") != run[1] || got != texts[len(texts)-1] {
 			t.Fatalf("saving %s gave %q, %v, and the path has %q", run[0], out, err, got)
 		}
+	}
+}
+
+// Ann deletes a file, and Bob then saves another at its path. A proxy either loses the answer of whichever try has deleted it,
+// or keeps her first try and answers it with an error, so that her process gives up.
+func TestABatchThatComesTwiceOrLateSparesAnotherUsersFile(t *testing.T) {
+	c := start(t, "--hosts=30")
+	granary(t, c, "org", "add", "lab")
+	ann, bob := member(t, c, "ann", "write"), member(t, c, "bob", "write")
+	gateway, err := url.Parse(c.Gateways()[0])
+	must(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(gateway)
+	for name, ends := range map[string]string{"repeated": "412", "late": "400"} {
+		t.Run(name, func(t *testing.T) {
+			id, held := "lab/"+name, make(chan *http.Request, 1)
+			save := func(text string) {
+				if out, err := bob.Python(saveInBucket, id, text); out != "200" {
+					t.Errorf("Bob got %s, %v", out, err)
+				}
+			}
+			runHF(t, bob, "buckets", "create", id)
+			save("older")
+			var broken atomic.Bool
+			front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				body, _ := io.ReadAll(r.Body)
+				r.Body = io.NopCloser(bytes.NewReader(body))
+				if !strings.HasSuffix(r.URL.Path, "/batch") {
+					proxy.ServeHTTP(w, r)
+					return
+				} else if name == "late" {
+					held <- r.Clone(context.WithoutCancel(r.Context()))
+					w.WriteHeader(http.StatusBadRequest)
+					return
+				}
+				answer := httptest.NewRecorder()
+				proxy.ServeHTTP(answer, r)
+				if _, err := bob.HF("cp", "hf://buckets/"+id+"/last", "-"); err != nil && !broken.Swap(true) {
+					save("newer")
+					panic(http.ErrAbortHandler)
+				}
+				maps.Copy(w.Header(), answer.Header())
+				w.WriteHeader(answer.Code)
+				_, _ = answer.Body.WriteTo(w)
+			}))
+			defer front.Close()
+			ann.Endpoint = front.URL
+			if out, err := ann.Python(saveInBucket, id, "-"); out != ends {
+				t.Fatalf("Ann got %s, %v", out, err)
+			}
+			if name == "late" {
+				save("newer")
+				proxy.ServeHTTP(httptest.NewRecorder(), <-held)
+			}
+			if got := runHF(t, bob, "cp", "hf://buckets/"+id+"/last", "-"); got != "newer" {
+				t.Errorf("the path has %q", got)
+			}
+		})
 	}
 }
