@@ -300,3 +300,39 @@ func TestAProbeOfABucketsFileLeadsToOneVersion(t *testing.T) {
 	c.Want(200, "ann", "PUT "+bucket+"/settings", `{"private":false}`)
 	c.Want(412, "ann", pinned, "")
 }
+
+func TestUploadsToABucketAreNoCopyAfterACommitOrAListingOfTheBucket(t *testing.T) {
+	for name, between := range map[string]func(c copier){
+		"a commit":  func(c copier) { c.do(200, "POST", release+"/commit/main", hubtest.Header+writing("own", "log")) },
+		"a listing": func(c copier) { c.do(200, "GET", bucket+"/tree", "") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCopier(t)
+			weights := fmt.Sprintf(`{"type":"copyFile","path":"w","xetHash":"%s","sourceRepoType":"model","sourceRepoId":"ann/model"}`, c.setLarge(1, "w").Hash)
+			c.do(200, "GET", hubtest.Model+"/tree/main?recursive=1", "")
+			c.CommitLines(writing("newer", "state"))
+			c.do(200, "HEAD", "/ann/model/resolve/main/state", "", hubtest.Downloading...)
+			between(c)
+			c.do(204, "POST", bucket+"/batch", c.adding("state", "newer")+c.adding("other", "file"))
+			c.do(412, "POST", bucket+"/batch", c.adding("state", "newer")+weights) // That request may have been another thread's.
+		})
+	}
+}
+
+func TestALookupGoesOnWithAFullOneOnlyUntilTheProcessCommits(t *testing.T) {
+	c := newCopier(t)
+	full := []string{"state"}
+	for i := range 499 {
+		full = append(full, fmt.Sprint(i))
+	}
+	copyNewer := func(status int, state string) {
+		t.Helper()
+		c.CommitLines(writing(state, "state"))
+		c.lookUp(hubtest.Model+"/paths-info/main", full...)
+		c.do(status, "POST", release+"/commit/main", hubtest.Header+writing(state, "state"))
+	}
+	copyNewer(200, "1")
+	copyNewer(200, "2")
+	c.lookUp(hubtest.Model+"/paths-info/main", full...)
+	copyNewer(412, "3")
+}

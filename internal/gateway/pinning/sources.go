@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/api"
@@ -64,8 +65,9 @@ func (p Process) NoteSourceLookedUp(at revisions.Commit, paths []string, found [
 		return nil
 	}
 	seen, next, _ := strings.Cut(p.noteIn(p.sourceCookie()), "/")
+	goesOn := next == anyPaths || next == pathsKey(paths) && len(paths) > 1
 	switch {
-	case next == anyPaths || next == pathsKey(paths) && len(paths) > 1:
+	case goesOn && p.lastOwnCommit() <= parseListing(seen).seen.Command: // A copy ends with its commit.
 		if err := p.noteTaken(found...); err != nil {
 			return err
 		}
@@ -83,6 +85,17 @@ func (p Process) NoteSourceLookedUp(at revisions.Commit, paths []string, found [
 	}
 	p.remember(sourcePrefix, maxSources, p.sourceCookie(), seen+"/"+next)
 	return nil
+}
+
+// lastOwnCommit is the step of the last commit, to any repository, whose answer the process has had. It is zero if there is none.
+func (p Process) lastOwnCommit() uint64 {
+	p.Repo.Type = repos.Model // a bucket's steps are those of batches
+	for _, s := range p.steps() {
+		if s.Value == heardValue {
+			return s.command
+		}
+	}
+	return 0
 }
 
 // noteTaken notes the first of the files that is newer than the process's sighting of their source.
@@ -103,15 +116,15 @@ func (p Process) noteTaken(files ...trees.TreeEntry) error {
 }
 
 // checkNoneIsNewer refuses a write that copies these contents, if the process found one of them later than the other files of its source.
-// The refusal makes the process forget that source.
-func (p Process) checkNoneIsNewer(sums []catalog.SHA256) error {
+// Sightings from before the command since do not count. The refusal makes the process forget that source.
+func (p Process) checkNoneIsNewer(sums []catalog.SHA256, since uint64) error {
 	notes := map[string]string{}
 	for _, cookie := range p.cookiesStarting(newerPrefix) {
 		notes[cookie.Name] = noteOf(cookie)
 	}
 	for _, sum := range sums {
 		source, seen, isNewer := strings.Cut(notes[newerCookie(sum)], "/")
-		if isNewer && strings.HasPrefix(p.noteIn(source), seen+"/") { // otherwise it has looked at the source again since
+		if isNewer && parseListing(seen).seen.Command >= since && strings.HasPrefix(p.noteIn(source), seen+"/") { // otherwise it has looked at the source again since
 			p.deleteCookies(source)
 			return errMixedCopy
 		}
@@ -131,7 +144,7 @@ func (p Process) CheckCommitsCopies(changes []trees.Change) error {
 			sums = append(sums, change.ContentSum())
 		}
 	}
-	return p.checkNoneIsNewer(sums)
+	return p.checkNoneIsNewer(sums, 0)
 }
 
 func (p Process) fullCookie() string { return p.cookieName(fullPrefix) }
@@ -154,7 +167,13 @@ func (p Process) NoteBatchSize(n int) {
 func (p Process) CheckCopied(copied, uploaded []catalog.SHA256) error {
 	if len(copied) == 0 && len(uploaded) == 1 && !p.followsFullBatch() {
 		return nil
-	} else if err := p.checkNoneIsNewer(slices.Concat(copied, uploaded)); err != nil {
+	}
+	// Uploads alone may be any program's. Between its listing and its batches, a copy makes no commit and does not list its target, as a sync does.
+	var since uint64
+	if len(copied) == 0 {
+		since = max(p.lastOwnCommit(), parseListing(p.noteIn(p.sourceCookie())).seen.Command)
+	}
+	if err := p.checkNoneIsNewer(slices.Concat(copied, uploaded), since); err != nil {
 		return err
 	}
 	return p.refuseBatchOfHalf(copied, uploaded)
