@@ -210,6 +210,8 @@ func TestARepeatedBatchUndoesNothingHoweverManyCameBetween(t *testing.T) {
 	const removal = `{"type":"deleteFile","path":"best"}`
 	c.save("best", "old")
 
+	c.do(204, "POST", bucket+"/batch", `{"type":"deleteFile","path":"other"}`) // This shows that the process follows redirects.
+
 	// The process hears the redirect, and misses the answer.
 	first := must.Get((&http.Client{Jar: c.client.Jar, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}).
 		Do(c.request("POST", bucket+"/batch", removal)))
@@ -262,23 +264,20 @@ func TestNoReadGoesOnAcrossALoss(t *testing.T) {
 	}
 }
 
-func TestADownloadThatBeganAfterALossCanBeResumed(t *testing.T) {
+// A program that has part of a lost version may send a GET only to learn the size.
+func TestNoGetLetsADownloadResumeAcrossALoss(t *testing.T) {
 	c := newCopier(t)
 	ingesttest.Do(c.Rig, freshness.NoteLoss{})
-	files := []string{"/ann/model/resolve/main/weights", "/buckets/ann/runs/resolve/weights"}
-	for version, resumes := range []int{206, 412} { // A file that has replaced another never could be.
+	for version := range 2 {
 		c.setLarge(byte(version), "weights")
 		c.save("weights", fmt.Sprint("the version ", version))
-		for _, file := range files {
+		for _, file := range []string{"/ann/model/resolve/main/weights", "/buckets/ann/runs/resolve/weights"} {
 			c.Want(200, "ann", "HEAD "+file, "")
 			c.Want(412, "ann", "GET "+file, "", "Range", "bytes=5-")
-			c.Want(200, "ann", "GET "+file, "")
-			c.Want(resumes, "ann", "GET "+file, "", "Range", "bytes=5-")
-			c.Want(412, "ann", "GET "+file, "", "Range", "bytes=5-", "X-Forwarded-For", "192.0.2.1")
-			if version == 0 {
-				ingesttest.Do(c.Rig, freshness.NoteLoss{})
-				c.Want(412, "ann", "GET "+file, "", "Range", "bytes=5-")
-			}
+			tag := c.Want(200, "ann", "GET "+file, "").Header.Get("ETag")
+			c.Want(206, "ann", "GET "+file, "", "Range", "bytes=0-")
+			c.Want(412, "ann", "GET "+file, "", "Range", "bytes=5-")
+			c.Want(206, "ann", "GET "+file, "", "Range", "bytes=5-", "If-Range", tag)
 		}
 	}
 }
@@ -300,4 +299,40 @@ func TestAProbeOfABucketsFileLeadsToOneVersion(t *testing.T) {
 	c.Want(412, "ann", "GET "+file+"?version="+catalog.SHA256{1}.String(), "")
 	c.Want(200, "ann", "PUT "+bucket+"/settings", `{"private":false}`)
 	c.Want(412, "ann", pinned, "")
+}
+
+func TestUploadsToABucketAreNoCopyAfterACommitOrAListingOfTheBucket(t *testing.T) {
+	for name, between := range map[string]func(c copier){
+		"a commit":  func(c copier) { c.do(200, "POST", release+"/commit/main", hubtest.Header+writing("own", "log")) },
+		"a listing": func(c copier) { c.do(200, "GET", bucket+"/tree", "") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCopier(t)
+			weights := fmt.Sprintf(`{"type":"copyFile","path":"w","xetHash":"%s","sourceRepoType":"model","sourceRepoId":"ann/model"}`, c.setLarge(1, "w").Hash)
+			c.do(200, "GET", hubtest.Model+"/tree/main?recursive=1", "")
+			c.CommitLines(writing("newer", "state"))
+			c.do(200, "HEAD", "/ann/model/resolve/main/state", "", hubtest.Downloading...)
+			between(c)
+			c.do(204, "POST", bucket+"/batch", c.adding("state", "newer")+c.adding("other", "file"))
+			c.do(412, "POST", bucket+"/batch", c.adding("state", "newer")+weights) // That request may have been another thread's.
+		})
+	}
+}
+
+func TestALookupGoesOnWithAFullOneOnlyUntilTheProcessCommits(t *testing.T) {
+	c := newCopier(t)
+	full := []string{"state"}
+	for i := range 499 {
+		full = append(full, fmt.Sprint(i))
+	}
+	copyNewer := func(status int, state string) {
+		t.Helper()
+		c.CommitLines(writing(state, "state"))
+		c.lookUp(hubtest.Model+"/paths-info/main", full...)
+		c.do(status, "POST", release+"/commit/main", hubtest.Header+writing(state, "state"))
+	}
+	copyNewer(200, "1")
+	copyNewer(200, "2")
+	c.lookUp(hubtest.Model+"/paths-info/main", full...)
+	copyNewer(412, "3")
 }
