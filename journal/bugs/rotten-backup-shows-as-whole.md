@@ -9,7 +9,7 @@
 **Fix.** The catalog remembers the damaged shards that a mending could not write again, until they are written or a deep check reads them as good.
 Only the deep check adds to the list, since it reads twice. Keeping the list in the leader's memory was rejected, because the next leader would be wrong again.
 
-**What is left.** No backup is taken at once in place of the damaged one. The warning says to take one, and the schedule does within the hour.
+**What was left.** No backup was taken at once in place of the damaged one, until [a later fix](rotten-backup-was-not-replaced.md).
 
 ## Cost
 

@@ -87,6 +87,24 @@ func TestABackupBeyondRepairShowsAsSuchToEveryLeaderUntilItReadsWell(t *testing.
 	expect(false, "fsck")
 }
 
+func TestABackupBeyondRepairIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := cluster.New(t, cluster.Options{Hosts: 30})
+	takeBackup(t, c)
+	shards, err := filepath.Glob(filepath.Join(c.NodeDir("host-*"), "pieces-v1", "*", "8*-8000000000000001-*"))
+	if err != nil || len(shards) != 30 {
+		t.Fatalf("found %d shards: %v", len(shards), err)
+	}
+	for _, path := range shards[:21] {
+		flipFirstBit(t, path)
+	}
+	granary(t, c, "user", "add", "ann")
+	granary(t, c, "fsck", "--deep")
+	await(t, c, func(s cluster.Status) bool { return len(s.Backups) == 2 && s.Backups[1].Shards == 30 })
+	restoreCatalog(t, c, c.Nodes("host")[0])
+	granary(t, c, "token", "create", "ann")
+}
+
 func TestDeepCheckWaitsForASlowHostsBackupPiecesOrSaysSo(t *testing.T) {
 	t.Parallel()
 	c := cluster.New(t, cluster.Options{Hosts: 32})

@@ -12,13 +12,17 @@ import (
 	"granary/internal/clock"
 )
 
-// takeOnSchedule takes a backup in each period until ctx ends. It takes none if the grace is only minutes, as they
-// would expire as soon as they were taken.
+// period is the time between scheduled backups.
+func (w *Writer) period() time.Duration { return min(usualPeriod, w.cfg.GCGrace/4) }
+
+// pauseAfter is the wait after so many backups in a row have failed.
+func (w *Writer) pauseAfter(failures int) time.Duration {
+	return clock.Doubling(5*time.Second, min(w.period(), retryAfter))(failures)
+}
+
+// takeOnSchedule takes a backup in each period until ctx ends.
 func (w *Writer) takeOnSchedule(ctx context.Context) {
-	period := min(usualPeriod, w.cfg.GCGrace/4)
-	if period < time.Minute {
-		return
-	}
+	period := w.period()
 	first, failures := clock.Now().Add(min(period, retryAfter)), 0
 	for {
 		state, err := remote.Read(ctx, w.cfg.Cluster, storage.GetBackups{})
@@ -35,7 +39,7 @@ func (w *Writer) takeOnSchedule(ctx context.Context) {
 		if err != nil && ctx.Err() == nil {
 			slog.Error("catalog backup failed", "err", err)
 			failures++
-			wait = clock.Doubling(5*time.Second, min(period, retryAfter))(failures)
+			wait = w.pauseAfter(failures)
 		} else {
 			failures = 0
 		}

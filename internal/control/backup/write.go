@@ -117,7 +117,10 @@ func (w *Writer) Lead(ctx context.Context) {
 	tending.Go(func() { w.tend(ctx) })
 	tending.Go(func() { w.noteSwaps(ctx) })
 	tending.Go(func() { w.redoLostSwaps(ctx) })
-	w.takeOnSchedule(ctx)
+	if w.period() >= time.Minute { // with a grace of only minutes, backups would expire as soon as they were taken
+		tending.Go(func() { w.replaceLost(ctx) })
+		w.takeOnSchedule(ctx)
+	}
 }
 
 // Take writes a backup that has everything committed before the call. Just after the control nodes have started, it
