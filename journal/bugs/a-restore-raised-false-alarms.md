@@ -12,5 +12,6 @@ A staged bundle with no copies and no file counted as exposed until cleanup dele
 A staged bundle that cannot be rebuilt and that no file uses counts as neither exposed nor staged.
 
 **Cost.** A piece that a host really lost before that first search is repaired, but is not counted as bad. A power cut excuses nothing.
+At first this [excused corrupt pieces too](a-restore-excused-corrupt-pieces.md).
 
 **Tests.** `TestAHostIsNotBlamedForWhatLostCommandsMayHaveDeleted` and `TestAStagedBundleThatIsGoneAndThatNoFileUsesIsNeitherARiskNorABacklog`.

@@ -73,7 +73,9 @@ func (m *Marker) Marked() int64 { return m.marked.Load() }
 func (m *Marker) RecordFindings(ctx context.Context, r leaderapi.Result, starts map[catalog.NodeID]uint32) error {
 	m.agendas.noteWrites(r.Written, clock.Now())
 	m.forgetUnread(r.Good)
-	if err := m.blame(ctx, r.Unkept); err != nil {
+	if unkept, err := m.faults(r.Unkept, isAbsent); err != nil {
+		return err
+	} else if err := m.blame(ctx, unkept); err != nil {
 		return err
 	}
 	if err := m.recordVerdicts(ctx, r); err != nil {
@@ -104,7 +106,7 @@ func (m *Marker) recordVerdicts(ctx context.Context, r leaderapi.Result) error {
 	if len(wrong) > 0 {
 		slog.Error("shards authenticate, but do not match their bundle", "generation", wrong[0].Gen, "shards", len(wrong), "lost", r.Broken)
 	}
-	if _, err := m.mark(ctx, wrong, m.recordMissing); err != nil {
+	if _, err := m.mark(ctx, wrong, wasRead, nil, m.recordMissing); err != nil {
 		return err
 	}
 	defer m.NoteChange()
@@ -132,12 +134,13 @@ func notMissing(p storage.Piece) bool { return !p.Missing }
 // markMissing marks pieces that have failed a read, blames their nodes, and returns how many were not marked before.
 // They count again only after a good read.
 func (m *Marker) markMissing(ctx context.Context, pieces []storage.Location) (marked int, err error) {
-	return m.mark(ctx, pieces, m.blame, m.recordMissing)
+	mayBeGone := func(at storage.Location) bool { return m.isRefused(ctx, m.health.Picture().Node(at.Node).Peer(), at) }
+	return m.mark(ctx, pieces, mayBeGone, m.blame, m.recordMissing)
 }
 
 // MarkAbsent is markMissing for pieces that a node did not list. They count again as soon as it lists them.
 func (m *Marker) MarkAbsent(ctx context.Context, pieces []storage.Location) (marked int, err error) {
-	return m.mark(ctx, pieces, m.blame, m.recordAbsent)
+	return m.mark(ctx, pieces, isAbsent, m.blame, m.recordAbsent)
 }
 
 // clearAbsent takes the marks off pieces that were only absent from a listing, and that the node now lists again.
@@ -149,24 +152,32 @@ func (m *Marker) clearAbsent(ctx context.Context, n storage.Node, pieces []stora
 
 // blame counts lost pieces against their nodes, and has the Auditor look for more on those nodes.
 func (m *Marker) blame(ctx context.Context, lost []storage.Location) error {
-	lost, err := m.faults(lost)
-	if err != nil {
-		return err
-	}
 	firsts, err := m.health.Blame(ctx, lost)
 	m.agendas.noteLeads(firsts)
 	return err
 }
 
-// faults returns those of the lost pieces that their nodes cannot have been told to delete.
-func (m *Marker) faults(lost []storage.Location) (faults []storage.Location, err error) {
-	if len(lost) == 0 {
+// isAbsent and wasRead are the tests for faults where it is known already whether the nodes have the pieces.
+func isAbsent(storage.Location) bool { return true }
+func wasRead(storage.Location) bool  { return false }
+
+// faults returns those of the bad pieces that no order of lost commands explains. Such an order explains only a piece that is gone.
+func (m *Marker) faults(bad []storage.Location, mayBeGone func(storage.Location) bool) (faults []storage.Location, err error) {
+	if len(bad) == 0 {
 		return nil, nil
 	}
+	var doubted []storage.Location
 	err = m.tenure.Read(func(v *catalog.View) {
-		faults = slices.DeleteFunc(slices.Clone(lost), func(at storage.Location) bool { return storage.MayBeDeletedByLostCommands(v, at) })
+		for _, at := range bad {
+			if storage.MayBeDeletedByLostCommands(v, at) {
+				doubted = append(doubted, at)
+			} else {
+				faults = append(faults, at)
+			}
+		}
 	})
-	return faults, err
+	_, spoilt := divide(doubted, mayBeGone)
+	return append(faults, spoilt...), err
 }
 
 func (m *Marker) recordMissing(ctx context.Context, pieces []storage.Location) error {
@@ -179,18 +190,20 @@ func (m *Marker) recordAbsent(ctx context.Context, pieces []storage.Location) er
 	return err
 }
 
-// mark runs the steps, in order, on each batch of those pieces that are listed and not yet marked.
-func (m *Marker) mark(ctx context.Context, pieces []storage.Location, steps ...func(context.Context, []storage.Location) error) (marked int, err error) {
+// mark records each batch of those pieces that are listed and not yet marked. It first calls blame, if there is one, with the faults.
+func (m *Marker) mark(ctx context.Context, pieces []storage.Location, mayBeGone func(storage.Location) bool,
+	blame, record func(context.Context, []storage.Location) error) (marked int, err error) {
 	for batch := range slices.Chunk(pieces, tenure.StepItems) {
 		var faults []storage.Location
 		if batch, err = m.matching(batch, notMissing); err == nil {
-			faults, err = m.faults(batch)
+			faults, err = m.faults(batch, mayBeGone)
 		}
-		for _, step := range steps {
-			if err == nil && len(batch) > 0 {
-				err = step(ctx, batch)
-				m.NoteChange()
-			}
+		if err == nil && blame != nil {
+			err = blame(ctx, faults)
+		}
+		if err == nil && len(batch) > 0 {
+			err = record(ctx, batch)
+			m.NoteChange()
 		}
 		if err != nil {
 			return marked, err

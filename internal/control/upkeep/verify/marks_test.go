@@ -14,6 +14,7 @@ import (
 	"granary/internal/control/upkeep/dispatch"
 	"granary/internal/control/upkeep/upkeeptest"
 	"granary/internal/must"
+	"granary/internal/piece"
 	"granary/internal/rpc"
 )
 
@@ -59,6 +60,23 @@ func TestAHostIsNotBlamedForWhatLostCommandsMayHaveDeleted(t *testing.T) {
 				t.Errorf("%v are missing, the host is blamed for %d, and %d count as bad", r.Missing(), status.BadPieces, r.Marker.Marked())
 			}
 		})
+	}
+}
+
+func TestLostCommandsExplainAShardThatIsGoneButNotOneThatIsCorrupt(t *testing.T) {
+	r := upkeeptest.NewRig(t, 30, 2)
+	shards := r.Place(upkeeptest.InOrder)
+	must.Get(remote.Do(r.Ctx, r.Cluster, storage.LeaveGap{Era: 1, Lossy: true}))
+	gone, corrupt := shards[0], shards[1]
+	must.Do(r.Tenure.Stores.Delete(r.Ctx, r.Picture().Node(gone.Node).Peer(), []piece.Name{piece.NameAt(gone)}))
+	must.Do(r.Marker.RecordFindings(r.Ctx, leaderapi.Result{Bad: shards}, r.Starts()))
+	for at, blamed := range map[storage.Location]int64{gone: 0, corrupt: 1} {
+		if status, _ := r.Health.NodeStatus(r.Picture().Node(at.Node), time.Now()); status.BadPieces != blamed {
+			t.Errorf("host %d is blamed for %d pieces, and not %d", at.Node, status.BadPieces, blamed)
+		}
+	}
+	if len(r.Missing()) != 2 || r.Marker.Marked() != 1 {
+		t.Errorf("%v are missing, and %d count as bad", r.Missing(), r.Marker.Marked())
 	}
 }
 
