@@ -19,7 +19,7 @@ var permits = map[rpc.Role][]string{
 		ListNodes ListChanges GetMeta
 		OpenUpload RecordUpload OpenAttempts CloseAttempts RecordPieces FilterCondemned GetBundles GetGenerations
 		GetUserEpoch NewUserEpoch GetPartState GetRollCall GetStepReuse GetJoinedParts
-		RecordFiles PrepareFiles DemandTopUps IndexFiles NoteFindings GetFile GetGivenUpFile GetGivenUpEntry GetFormerRecipe KnownFiles WeakBundles LostFiles NewHashes
+		RecordFiles PrepareFiles DemandTopUps IndexFiles NoteFindings GetFile GetGivenUpFile GetGivenUpEntry GetFormerRecipe WantedAgain KnownFiles WeakBundles LostFiles NewHashes
 
 		NoteListing LastListing NoteOpening NoteFetch GetOpening LastReadable HasSentFiles
 		GetRepo ListRepos GetAccess AbandonDuplicate ListRefs Resolve GetHead GetTag MayCommit GetReplaced LastReassigned Diff CompareCommits

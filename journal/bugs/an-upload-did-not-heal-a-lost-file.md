@@ -11,7 +11,7 @@ remembers which file that stood for. A healed file's former recipe stays while o
 
 **Left.** An upload in other chunks heals that file alone: the files that share its old chunks must be uploaded too.
 A model, as an independent tester, showed that this fix made one case worse: after such a healing, the first client's upload no longer heals those files either, since the hub
-has the file and takes no second recipe. That is open. The hub would have to ask for a file that it can read, or find chunks whose bounds were lost with their table.
+has the file and takes no second recipe. [A later fix](healing-by-another-client-stranded-the-sharers.md) has the hub ask for it.
 
 **Cost.** Each healing in other chunks leaves a row of two hashes in the catalog for ever.
 

@@ -47,6 +47,36 @@ func TestALostBaseThatIsUploadedInAnotherBundleHealsItsPatches(t *testing.T) {
 	c.servesAfterFsck(contentsOf(t, third))
 }
 
+func TestTheFirstClientHealsTheSharersOfAFileThatAnotherClientHasHealed(t *testing.T) {
+	c, first := startStoring(t), contents{"rows-1.bin": noise(1, 4*mib)}
+	later := contents{"rows-2.bin": slices.Concat(first["rows-1.bin"], noise(2, 300_000))}
+	byJavaScript := func(files contents) {
+		_, err := c.Client(cluster.Current).JavaScript(fmt.Sprintf(`import { uploadFiles } from "@huggingface/hub";
+import fs from "node:fs";
+const dir = %q, files = [];
+for (const path of fs.readdirSync(dir).sort()) files.push({ path, content: await fs.openAsBlob(dir + "/" + path) });
+await uploadFiles({ repo: %q, files, hubUrl: process.env.HF_ENDPOINT, accessToken: process.env.HF_TOKEN });`, files.inFolder(t), repo))
+		must(t, err)
+	}
+	c.call(`api.create_repo(repo)`)
+	c.sent(func() { byJavaScript(first.with(contents{"a.bin": noise(3, 2*mib)})) }) // which never comes back, so nor does the bundle
+	c.sent(func() { byJavaScript(later) })
+	stored, err := c.Inspect(repo, "rows-1.bin")
+	must(t, err)
+	c.lose(stored.Bundles[0].Generation)
+	_, err = c.Granary("fsck")
+	refused(t, err, "rows-2.bin")
+
+	_, err = c.Client(cluster.Current).HF("upload", repo, first.inFolder(t), ".")
+	must(t, err)
+	c.servesAfterFsck(first)
+	_, err = c.Granary("fsck")
+	refused(t, err, "rows-2.bin")
+
+	byJavaScript(first)
+	c.servesAfterFsck(first.with(later))
+}
+
 func TestALostIntermediateThatIsPushedAsAPatchHealsItsPatches(t *testing.T) {
 	c := startStoring(t)
 	versions, ofSecond := c.pushThree()

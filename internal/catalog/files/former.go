@@ -35,6 +35,9 @@ func keepFormerRecipe(tx *catalog.Tx, file xet.Hash, r Recipe, heals bool) {
 	if !tx.Has(catalog.FormerRecipesStay) || tx.Meta().Patched == 0 && !heals {
 		return
 	}
+	if heals {
+		noteFormerHash(tx, file)
+	}
 	former := formerRecipe{Recipe: Recipe{Bundles: r.Bundles, Terms: r.Terms, Indirect: r.Indirect}}
 	stays := heals || len(r.Bundles) > mostBundlesAsked
 	for _, hash := range r.Bundles[:min(len(r.Bundles), mostBundlesAsked)] {
@@ -50,7 +53,8 @@ func keepFormerRecipe(tx *catalog.Tx, file xet.Hash, r Recipe, heals bool) {
 	}
 }
 
-// NeedlessRecipes yields the keys of the former recipes of which no bundle is leaned on or unreadable any more.
+// NeedlessRecipes yields the keys of the former recipes of which no bundle is leaned on or unreadable any more. A spare
+// stays while the chunks that it stands in for are missed.
 func NeedlessRecipes(v *catalog.View) iter.Seq[[]byte] {
 	carries := func(hash xet.Hash) bool { return storage.BaseOf(v, hash).Dependants > 0 }
 	needsRecipe := func(hash xet.Hash) bool {
@@ -62,7 +66,9 @@ func NeedlessRecipes(v *catalog.View) iter.Seq[[]byte] {
 	}
 	return func(yield func([]byte) bool) {
 		for k, former := range formerRecipes.Scan(v, nil, nil) {
-			if !slices.ContainsFunc(former.Packs, carries) && !slices.ContainsFunc(former.Recipe.Bundles, needsRecipe) && !yield(slices.Clone(k)) {
+			needed := slices.ContainsFunc(former.Packs, carries) || slices.ContainsFunc(former.Recipe.Bundles, needsRecipe) ||
+				slices.Equal(k, spareKey(xet.Hash(k))) && chunksAreMissed(v, xet.Hash(k))
+			if !needed && !yield(slices.Clone(k)) {
 				return
 			}
 		}

@@ -44,13 +44,16 @@ func Uses(v *catalog.View, test func(bundle xet.Hash) bool) iter.Seq[Use] {
 	}
 }
 
-// RecipesOf lists the different recipes that repositories have for a file. They all give the same chunks in the same order.
+// RecipesOf lists the different recipes that repositories have for a file, and its spare. They all give the same chunks in the same order.
 func RecipesOf(v *catalog.View, file xet.Hash) (found []Recipe) {
 	seen := map[uint64]bool{}
 	for k, sum := range filesByHash.Scan(v, file[:], nil) {
 		if r, _ := recipes.Get(v, Key(catalog.RepoID(k.U64At(32)), sum)); !seen[r.Digest()] {
 			seen[r.Digest()], found = true, append(found, r)
 		}
+	}
+	if spare, kept := formerRecipes.Get(v, spareKey(file)); kept {
+		found = append(found, spare.Recipe)
 	}
 	return found
 }

@@ -83,6 +83,9 @@ func recordUpload(tx *catalog.Tx, repo catalog.RepoID, user catalog.UserID, f Fi
 	recordFile(tx, repo, user, f)
 
 	row, _ := fileRows.Get(tx.View, k)
+	if row.Hash != f.Hash {
+		keepSpareRecipe(tx, f)
+	}
 	kept := f.Bundles
 	if row.Committed {
 		kept = BundlesOf(tx.View, repo, f.SHA256)

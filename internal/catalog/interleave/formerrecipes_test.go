@@ -70,6 +70,38 @@ func TestTheSameBytesInOtherChunksHealALostFileEverywhere(t *testing.T) {
 	}
 }
 
+func TestAFileThatWasHealedInOtherChunksIsWantedJustWhileTheOldOnesAreMissed(t *testing.T) {
+	w := script(t)
+	for _, letter := range "abcd" {
+		w.mend(w.upload(letter).Gen)
+	}
+	w.save(0, "a")
+	w.save(0, "ab")
+	clear(w.saved[0])
+	w.loseShards(hashOf('a'), 21)
+	sum := file("a").sum()
+	record := func(hash xet.Hash, letter rune) {
+		must(w, files.RecordFiles{Repo: w.repos[0], User: w.user, Files: []files.File{{FileInfo: files.FileInfo{SHA256: sum, Hash: hash, Size: 1},
+			Recipe: files.Recipe{Bundles: []xet.Hash{hashOf(letter)}, Terms: []files.Term{{End: 1}}}}}})
+	}
+	isWanted := func() bool {
+		wanted, _ := files.WantedAgain{SHA256s: []catalog.SHA256{sum}}.Run(w.view)
+		return len(wanted) == 1
+	}
+	record(xet.Hash{'n'}, 'c')
+	w.expect(isWanted(), "the file is not wanted, although another needs its old chunks")
+
+	record(xet.Hash(sum), 'd')
+	w.formerRecipes()
+	spares := files.RecipesOf(w.view, xet.Hash(sum))
+	w.expect(len(spares) == 1 && spares[0].Bundles[0] == hashOf('d'), "the salvage would find %+v", spares)
+	w.expect(files.BundlesOf(w.view, w.repos[0], sum)[0] == hashOf('c'), "a readable file has got another recipe")
+
+	w.purge(0, "ab")
+	w.formerRecipes()
+	w.expect(!isWanted() && len(files.RecipesOf(w.view, xet.Hash(sum))) == 0, "the old chunks are sought, although no file needs them")
+}
+
 // The salvage finds a lost bundle's chunks through that recipe, for the other files that have them.
 func TestAHealedFilesRecipeStaysJustWhileItsBundleIsLost(t *testing.T) {
 	w := script(t)

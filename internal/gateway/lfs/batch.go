@@ -9,7 +9,9 @@ package lfs
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -18,11 +20,13 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/clock"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/signed"
@@ -178,6 +182,9 @@ func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller
 	if err := api.CheckQuota(api.Lookup{Request: r, Cluster: s.cluster}, caller, repo, missing); err != nil {
 		return err
 	}
+	if err := s.addWantedAgain(ctx, req.Objects, stored, wanted); err != nil {
+		return err
+	}
 
 	transfer, actionFor := "basic", func(t ticket) action { return action{Href: s.url(r, t, 0)} }
 	if slices.Contains(req.Transfers, "xet") {
@@ -207,6 +214,31 @@ func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller
 		}
 	}
 	return reply(w, transfer, objects)
+}
+
+// addWantedAgain adds to wanted the stored objects whose upload may heal other files. wanted has each one's place in the batch.
+func (s *Server) addWantedAgain(ctx context.Context, objects []object, stored []files.FileInfo, wanted map[catalog.SHA256]int) error {
+	if !s.cluster.Has(catalog.AnyUploadHeals) {
+		return nil
+	}
+	places := map[catalog.SHA256]int{}
+	for i, f := range slices.Backward(stored) {
+		if f != (files.FileInfo{}) && f.Size == objects[i].Size {
+			places[f.SHA256] = i
+		}
+	}
+	for batch := range slices.Chunk(slices.Collect(maps.Keys(places)), dedup.SumsPerQuery) {
+		sums, err := remote.ReadEach(ctx, s.cluster, batch, func(some []catalog.SHA256) catalog.Query[[]catalog.SHA256] {
+			return files.WantedAgain{SHA256s: some}
+		})
+		if err != nil {
+			return err
+		}
+		for _, sum := range sums {
+			wanted[sum] = places[sum]
+		}
+	}
+	return nil
 }
 
 func reply(w http.ResponseWriter, transfer string, objects []object) error {
