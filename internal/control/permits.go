@@ -22,7 +22,7 @@ var permits = map[rpc.Role][]string{
 		RecordFiles PrepareFiles DemandTopUps IndexFiles NoteFindings GetFile GetGivenUpFile GetGivenUpEntry GetFormerRecipe WantedAgain KnownFiles WeakBundles LostFiles NewHashes
 
 		NoteListing LastListing NoteOpening NoteFetch GetOpening LastReadable HasSentFiles
-		GetRepo ListRepos GetAccess AbandonDuplicate ListRefs Resolve GetHead GetTag MayCommit GetReplaced LastReassigned Diff CompareCommits
+		GetRepo ListRepos GetAccess AbandonDuplicate ListRefs Resolve GetHead GetTag MayCommit FindExposure GetReplaced LastReassigned Diff CompareCommits
 		Stat GetPaths ListTree GetBlob HeadFiles History LastCommits ListHeads ReadPages AddedFiles FindFiles FindChunk MayUseSingles HasHad
 		GetBuckets ListBucket GetBucketPaths GetEarlierInBucket RecentInBucket FindByHash
 		ListLargeFiles GetLargeFiles ContinuePurge HelpPurges FinishedUndo ListDiscussions GetDiscussion

@@ -48,6 +48,12 @@ func healthWithoutDownStagers(v *catalog.View, g Generation) Health {
 	})
 }
 
+// FirstUsedAfter reports whether a bundle has had a reference, and got its first when Meta.LastID was beyond id.
+func FirstUsedAfter(v *catalog.View, hash xet.Hash, id uint64) bool {
+	b, _ := bundles.Get(v, hash[:])
+	return b.FirstUse != notYet && b.FirstUse > id
+}
+
 // AnyStagerDown reports whether some stager is known to be down.
 func AnyStagerDown(v *catalog.View) bool {
 	return slices.ContainsFunc(v.Down(), func(id catalog.NodeID) bool { return NodeByID(v, id).Role == Stager })

@@ -2,15 +2,19 @@ package repowrite
 
 import (
 	"io"
+	"slices"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
+	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
+	"granary/internal/control/leaderapi"
 	"granary/internal/format/gitrules"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/ingest"
 )
 
@@ -59,7 +63,7 @@ func (w Writer) ReadCommit(kind repos.RepoType, head revisions.Commit, newPull b
 // afterwards, both in small steps, so that the command itself does not hold up other users' commands.
 func (w Writer) Commit(cmd committing.MakeCommit) (committing.Committed, error) {
 	large := sumsOf(cmd.Changes, isWorthPreparing)
-	made, err := CommitFiles(w, cmd, sumsOf(cmd.Changes, isInBundles), large)
+	made, err := commitFilesAfter(w, func() error { return w.demandTopUps(cmd) }, cmd, sumsOf(cmd.Changes, isInBundles), large)
 	if catalog.CodeOf(err) == files.FileMissing {
 		return made, api.Invalid("%v (the file changed during upload, or was never uploaded)", err)
 	} else if err != nil || made.Confirm != 0 {
@@ -67,6 +71,29 @@ func (w Writer) Commit(cmd committing.MakeCommit) (committing.Committed, error) 
 	}
 	ingest.Index(w.Cluster, w.Repo, large)
 	return made, nil
+}
+
+// demandTopUps keeps a commit from counting hosts that are down for bytes that its push may have sent, although another commit has
+// saved them first. If the catalog refuses the question, the commit is left to its own checks.
+func (w Writer) demandTopUps(cmd committing.MakeCommit) error {
+	var found committing.Exposure
+	for batch := range slices.Chunk(cmd.MayHaveSent(), dedup.SumsPerQuery) {
+		err := remote.InHalves(batch, func(some []trees.Change) (err error) {
+			ctx, cancel := api.LimitWait(w.Request)
+			defer cancel()
+			q := committing.FindExposure{User: cmd.User, Repo: cmd.Repo, Rev: cmd.Rev, NewPull: cmd.NewPull, Changes: some}
+			if found, err = remote.Read(ctx, w.Cluster, q); err != nil {
+				return err
+			}
+			return leaderapi.GiveUpDownShards(ctx, w.Cluster, found.Exposed)
+		})
+		if found.AllUp || catalog.CodeOf(err) != "" {
+			break
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // newCommitBody returns a body that stores its files in the writer's repository.

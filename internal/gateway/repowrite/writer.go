@@ -57,9 +57,17 @@ const lateTries = 10
 // CommitFiles runs a command that commits the files in sums, and tries again after two kinds of refusal. If bundles are
 // short of pieces, it has those pieces written again. If files are missing, it copies in those that the user can read
 // in other repositories. The large files are prepared before each try.
-func CommitFiles[R any](w Writer, cmd catalog.Command[R], sums, large []catalog.SHA256) (out R, err error) {
+func CommitFiles[R any](w Writer, cmd catalog.Command[R], sums, large []catalog.SHA256) (R, error) {
+	return commitFilesAfter(w, func() error { return nil }, cmd, sums, large)
+}
+
+// commitFilesAfter is CommitFiles with one more step at the start of each try.
+func commitFilesAfter[R any](w Writer, step func() error, cmd catalog.Command[R], sums, large []catalog.SHA256) (out R, err error) {
 	ctx := w.Request.Context()
 	for try, searched := 1, false; ; try++ {
+		if err := step(); err != nil {
+			return out, err
+		}
 		if err := ingest.Prepare(ctx, w.Cluster, w.Target(), large); err != nil {
 			return out, err
 		}

@@ -32,6 +32,7 @@ const (
 // announcement is one preupload.
 type announcement struct {
 	ID       uint64   // the command that recorded it
+	LastID   uint64   // Meta.LastID at that time: see exposure.go
 	Target   uint64   // see targetOf
 	Paths    []uint64 // the hashes of those that no commit has taken, in the client's order
 	Time     time.Time
@@ -71,7 +72,8 @@ func (c Announce) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 	if err != nil || len(c.Paths) == 0 {
 		return none, err
 	}
-	a := announcement{ID: tx.Meta().LastCommand, Target: targetOf(ref.Name, c.NewPull), Time: tx.Now, Full: c.Full, Replaces: c.Replaces}
+	a := announcement{ID: tx.Meta().LastCommand, LastID: tx.Meta().LastID, Target: targetOf(ref.Name, c.NewPull),
+		Time: tx.Now, Full: c.Full, Replaces: c.Replaces}
 	for _, path := range c.Paths[:min(len(c.Paths), mostAsked)] {
 		a.Paths = append(a.Paths, hashOfPath(path))
 	}
