@@ -33,7 +33,7 @@ var unaudited = map[string][]string{
 		"OpenAttempts", "CloseAttempts", "RecordPieces", "MarkPieces", "RestorePieces", "RecordListing", "JudgeShards", "NoteAudit",
 		"AdoptPieces", "InheritGenerations", "RedoSwap", "FreeSwapped", "NodesDoubted", "NodesVerified", "NodesSearched", "KeepUnexplained", "NoteSilences",
 		"OpenTrials", "AdvanceTrial", "NoteFullHosts", "NoteAgendas", "NoteUnread", "NoteBackupDamage", "RecordPack", "MarkForsaken", "GiveUpPatches", "NoteRecoded",
-		"HealFile"},
+		"HealFile", "HealFromRepo"},
 	"it is the hub's own bookkeeping": {
 		"RaiseVersion", "NoteDelivered", "PromiseTerms", "DescribeFile", "SkipIDs", "BeginBackup", "FinishBackup", "AbandonBackup", "AdoptBackups", "AdoptLateBackups",
 		"NoteWork", "NoteLoss", "ForgetRecipes"},

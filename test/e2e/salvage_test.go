@@ -47,20 +47,39 @@ func TestALostBaseThatIsUploadedInAnotherBundleHealsItsPatches(t *testing.T) {
 	c.servesAfterFsck(contentsOf(t, third))
 }
 
-func TestTheFirstClientHealsTheSharersOfAFileThatAnotherClientHasHealed(t *testing.T) {
-	c, first := startStoring(t), contents{"rows-1.bin": noise(1, 4*mib)}
-	later := contents{"rows-2.bin": slices.Concat(first["rows-1.bin"], noise(2, 300_000))}
-	byJavaScript := func(files contents) {
-		_, err := c.Client(cluster.Current).JavaScript(fmt.Sprintf(`import { uploadFiles } from "@huggingface/hub";
+// uploadByJavaScript commits files with the JavaScript client, which cuts other chunks than the stock one.
+func (c storing) uploadByJavaScript(files contents) {
+	c.t.Helper()
+	_, err := c.Client(cluster.Current).JavaScript(fmt.Sprintf(`import { uploadFiles } from "@huggingface/hub";
 import fs from "node:fs";
 const dir = %q, files = [];
 for (const path of fs.readdirSync(dir).sort()) files.push({ path, content: await fs.openAsBlob(dir + "/" + path) });
-await uploadFiles({ repo: %q, files, hubUrl: process.env.HF_ENDPOINT, accessToken: process.env.HF_TOKEN });`, files.inFolder(t), repo))
-		must(t, err)
-	}
+await uploadFiles({ repo: %q, files, hubUrl: process.env.HF_ENDPOINT, accessToken: process.env.HF_TOKEN });`, files.inFolder(c.t), repo))
+	must(c.t, err)
+}
+
+func TestAnUploadInOtherChunksHealsMoreRepositoriesThanItsOwnCommandCan(t *testing.T) {
+	c, want := startStoring(t), contents{"rows.bin": noise(1, 4*mib)}
 	c.call(`api.create_repo(repo)`)
-	c.sent(func() { byJavaScript(first.with(contents{"a.bin": noise(3, 2*mib)})) }) // which never comes back, so nor does the bundle
-	c.sent(func() { byJavaScript(later) })
+	c.sent(func() { c.uploadByJavaScript(want) })
+	c.call(`for i in range(20): api.duplicate_repo(repo, f"admin/copy-{i}")`)
+	stored, err := c.Inspect(repo, "rows.bin")
+	must(t, err)
+	c.lose(stored.Bundles[0].Generation)
+	_, err = c.Granary("fsck")
+	refused(t, err, "rows.bin")
+
+	want.publish(t, c.Cluster, repo)
+	c.servesAfterFsck(want)
+	c.serves(want, "admin/copy-19", "rows.bin")
+}
+
+func TestTheFirstClientHealsTheSharersOfAFileThatAnotherClientHasHealed(t *testing.T) {
+	c, first := startStoring(t), contents{"rows-1.bin": noise(1, 4*mib)}
+	later := contents{"rows-2.bin": slices.Concat(first["rows-1.bin"], noise(2, 300_000))}
+	c.call(`api.create_repo(repo)`)
+	c.sent(func() { c.uploadByJavaScript(first.with(contents{"a.bin": noise(3, 2*mib)})) }) // which never comes back, so nor does the bundle
+	c.sent(func() { c.uploadByJavaScript(later) })
 	stored, err := c.Inspect(repo, "rows-1.bin")
 	must(t, err)
 	c.lose(stored.Bundles[0].Generation)
@@ -73,7 +92,7 @@ await uploadFiles({ repo: %q, files, hubUrl: process.env.HF_ENDPOINT, accessToke
 	_, err = c.Granary("fsck")
 	refused(t, err, "rows-2.bin")
 
-	byJavaScript(first)
+	c.uploadByJavaScript(first)
 	c.servesAfterFsck(first.with(later))
 }
 

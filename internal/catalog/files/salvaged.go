@@ -11,7 +11,10 @@ import (
 	"granary/internal/format/xet"
 )
 
-func init() { catalog.RegisterCommand(catalog.V7, "HealFile", HealFile{}) }
+func init() {
+	catalog.RegisterCommand(catalog.V7, "HealFile", HealFile{})
+	catalog.RegisterCommand(catalog.V7, "HealFromRepo", HealFromRepo{})
+}
 
 // Use is a recipe that a file has, or has had.
 type Use struct {
@@ -82,5 +85,34 @@ func (c HealFile) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 		return none, catalog.Refuse(storage.NotDurable, "file %s could not be read with its new recipe either", c.SHA256)
 	}
 	replaceRecipe(tx, c.Repo, row, old, File{FileInfo: row.FileInfo, Recipe: c.Recipe})
+	return none, nil
+}
+
+// RepoWithOtherChunks returns a repository that has committed the file with another Xet hash, and durably. It is zero if there is none.
+func RepoWithOtherChunks(v *catalog.View, f FileInfo) catalog.RepoID {
+	for k := range filesBySHA.Scan(v, f.SHA256[:], nil) {
+		repo := catalog.RepoID(k.U64At(32))
+		if other, ok := Committed(v, repo, f.SHA256); ok && other.Hash != f.Hash && storage.AllStand(v, BundlesOf(v, repo, f.SHA256), storage.ToReuse) {
+			return repo
+		}
+	}
+	return 0
+}
+
+// HealFromRepo gives a lost file the recipe that another repository has for the same bytes. An upload does that for only a few
+// repositories: see healElsewhere.
+type HealFromRepo struct {
+	Repo, From catalog.RepoID
+	SHA256     catalog.SHA256
+}
+
+// Apply does nothing unless both still have the file, and the one's is lost while the other's is durable.
+func (c HealFromRepo) Apply(tx *catalog.Tx) (none struct{}, _ error) {
+	if info, ok := Committed(tx.View, c.From, c.SHA256); ok && IsCommitted(tx.View, c.Repo, c.SHA256) && !onlyAway(tx, c.Repo, c.SHA256) {
+		recipe, _ := recipes.Get(tx.View, Key(c.From, c.SHA256))
+		prefetchRecipe(tx, c.Repo, recipe)
+		info.NewBytes = 0
+		recordFile(tx, c.Repo, 0, File{FileInfo: info, Recipe: recipe})
+	}
 	return none, nil
 }

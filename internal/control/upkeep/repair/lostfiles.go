@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/format/bundle"
@@ -26,13 +27,15 @@ func (e *excerpt) number(chunk uint32) uint32 {
 	return chunk - uint32(bundle.Chunks(0, int(chunk)).Minus(e.chunks).Len())
 }
 
-// saveFiles heals each lost file of which every chunk can be found.
+// saveFiles heals each lost file of which every chunk can be found, or which another repository has in other chunks.
 func (s *salvage) saveFiles(ctx context.Context) error {
 	excerpts := map[xet.Hash]*excerpt{}
-	var whole []*files.Use
+	var whole, rest []*files.Use
 	for _, f := range s.files {
 		if s.addToExcerpts(f.Recipe, excerpts) {
 			whole = append(whole, f)
+		} else {
+			rest = append(rest, f)
 		}
 	}
 	for hash, e := range excerpts {
@@ -45,7 +48,32 @@ func (s *salvage) saveFiles(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	return s.healFromRepos(ctx, rest)
+}
+
+// healFromRepos heals those of the files whose bytes another repository has in other chunks.
+func (s *salvage) healFromRepos(ctx context.Context, lost []*files.Use) error {
+	sources := map[xet.Hash]catalog.RepoID{}
+	if err := s.tenure.Read(func(v *catalog.View) {
+		for _, f := range lost {
+			if _, sought := sources[f.Hash]; !sought {
+				sources[f.Hash] = files.RepoWithOtherChunks(v, f.FileInfo)
+			}
+		}
+	}); err != nil {
+		return err
+	}
+	for _, f := range lost {
+		if from := sources[f.Hash]; from != 0 {
+			_, err := remote.Do(ctx, s.tenure.Cluster, files.HealFromRepo{Repo: f.Repo, From: from, SHA256: f.SHA256})
+			s.tenure.LogFailure("healing a lost file from another repository", err)
+			s.surveyor.changes.NoteChange()
+		}
+		if ctx.Err() != nil {
+			break
+		}
+	}
+	return ctx.Err()
 }
 
 // addToExcerpts adds the chunks that a file has in lost bundles, and reports true, if there are some and they are all left.
