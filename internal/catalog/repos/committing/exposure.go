@@ -31,7 +31,7 @@ type Exposure struct {
 // MayHaveSent lists the changes whose files were uploaded after an announcement of their paths.
 func (c MakeCommit) MayHaveSent() (changes []trees.Change) {
 	for _, change := range c.Changes {
-		if c.Stage == AsAnnounced && change.Kind.InBundles() && followsPreupload(change) {
+		if c.Stage >= AsAnnounced && change.Kind.InBundles() && followsPreupload(change) {
 			changes = append(changes, change)
 		}
 	}
