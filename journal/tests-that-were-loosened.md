@@ -87,15 +87,22 @@ Testers, which are models and wrote none of these changes, read them without run
 | `TestControlDisksFromBeforeASwapKeepTheFile` | Stricter on its subject. It lost the check that an unclaimed pack survives cleanup. Another test now checks that `give-up` refuses while files are lost |
 | The two tests of a swap beside a download and a manifest, `TestOutdated…`, `TestHalfAnUpload…` | As strict |
 
-Nobody else has read these: the reversed expectations for what a failed `--exec` leaves and for outsiders' followers, "retyped" and "unchanged" in the tests of Compare,
-and `areIn`, which no longer enters the work folder whose files it ignored. A follower had removed a folder there during its walk.
+Another model, which wrote none of them, read these without running them.
+
+| Test | Verdict |
+|---|---|
+| What a failed `--exec` leaves | Reversed, so not comparable. It is as exact about the new rule, which is the sixth release's. What the old test forbade is a listed bug, with a script |
+| Outsiders' followers | As strict: the wait must still fail, with exact counts, and one check is new. That a stranger decides once the members' followers are gone is a listed bug |
+| "retyped" in Compare | As strict. That tensor changes only its type, and a new test has "reshaped" |
+| "unchanged" in the browser's test | Stricter, since it demands the true verdict. No test of a page expects "undecided" any more |
+| `areIn` | As strict. It no longer enters the work folder, whose files it ignored. A follower had removed a folder there during its walk |
 
 `TestBackupOutlivesAReplacementAtVersion1` failed once in its setup, which runs only the first two releases. It uploads until the cut-off hosts count as lost, and one upload met that moment and was told to run again.
-The loop now does so after that one refusal. Nobody else has read that change either.
+The loop now does so after that refusal, and no other. That reader finds it as strict: the setup must reach the same state in the same time, and the checks are unchanged.
 
 ## Tests that failed by chance
 
-A model looked for the causes. Nobody else has read its changes.
+A model looked for the causes. A second one read its changes without running them, and gives its verdicts below.
 
 | Test | Cause | Change |
 |---|---|---|
@@ -105,3 +112,25 @@ A model looked for the causes. Nobody else has read its changes.
 | `TestAnInterruptedBackupIsKeptIfAHostHasItsIndex` | By reading, it could take a late shard for the index | It looks at the piece's name |
 | `TestOneUserHashesOnlySoManyFilesAtOnce` | It failed in a crowded run with pauses. It counted files on the stagers, but a gateway that finds those late hashes a file itself | It counts them where they are given to the relay, and demands the same numbers |
 | `TestAWorkerThatCrawlsGetsASpare` | It failed in a crowded run with pauses. Its false worker claimed 1,000 bytes a second and never ended. A spare that stalls just after reading the table crawls about as slowly, so it is dropped, by design. Delaying the spare's read by 3 s repeats that | The false worker claims 1 byte a second, so the spare is always far quicker. With that delay the test passed five times. It still hangs without a spare. `TestOfTwoTriesThatCrawlOneIsDropped` has the rule for like paces |
+
+| Change | Verdict |
+|---|---|
+| The rig of `TestBadCopiesAreNeverHashed` | As strict. Only the setup waits. A copy that has not reached its handler by then is not waited for |
+| The three tests of handovers | As strict on who hands over, and `TestTheLeadGoesRoundOnce…` is stricter. They no longer use the meter's own ticker, which the tests of hung disks still need |
+| `TestAnInterruptedBackupIsKept…` | Stricter, since only the index interrupts it |
+| `TestOneUserHashesOnlySoManyFilesAtOnce` | As strict. The numbers are the same, and a file that is given to the relay twice now counts twice |
+| The false worker that crawls, in three tests | An easier input, with the same demands. Any pace above zero gets a spare, and `TestOfTwoTriesThatCrawlOneIsDropped` has the rule that compares paces |
+
+## Tests that changed with the last fixes
+
+That second model read every other test that has changed since f08f2d0c.
+
+| Test | Verdict |
+|---|---|
+| `TestABatchThatComesTwiceOrLateUndoesNothing` | Stricter. The five old cases still break the try that is judged, and five new ones break a process's first batch |
+| `TestARepeatedBatchUndoesNothingHoweverManyCameBetween` | As strict for a process that has followed a redirect. A first batch is no longer repeated after many others |
+| `TestNoGetLetsADownloadResumeAcrossALoss` | Stricter on wrong bytes. The 206 that it no longer demands is a listed bug, with a script |
+| `TestTwoFormatsAreOneModel…` | Stricter. Each old case has its like, and only the limit refuses the one with too many tensors |
+| `TestALagIsRememberedForAWhile` | As strict on the meter. It is handed the lag, so only `TestTheLeadGoesRoundOnce…` sees which one a leader hands over |
+| `TestOutdated…`, the tests of `rollout`, and the lists of closed and unaudited commands | Unchanged but for a new argument, or for `HealFromRepo`, which belongs beside `HealFile` |
+| The scripts of fixed bugs | Removed, as they must be from the expected failures. Those of `release --wait`, conversions, merges and the top-up have successors only within one process |
