@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
 	"granary/internal/client/hubcall"
@@ -49,7 +50,7 @@ type follower struct {
 //
 // It takes only whole checkpoints, and waits for the next if the revision is not one. If the first pull fails in another way,
 // Follow returns the error. A later failure leaves the earlier files in place, and is tried again. Otherwise it returns when
-// ctx ends or pulled fails.
+// ctx ends, or pulled fails because its reader has gone.
 func (p *Puller) Follow(ctx context.Context, pulled func(Result) error) error {
 	p.reporter.stopWith(ctx)
 	p.preparations.stopWith(ctx)
@@ -185,8 +186,10 @@ func (f *follower) switchTo(ctx context.Context, seen progress.Head, preview *hu
 	f.live.release()
 	f.live, f.result = brought, result
 	f.reportIsOld, f.pullRetry, f.lastComplaint = false, retry{}, ""
-	if err := f.pulled(result); err != nil {
+	if err := f.pulled(result); errors.Is(err, syscall.EPIPE) {
 		return err
+	} else if err != nil {
+		f.Say(fmt.Sprintf("Commit %s is in place, but that could not be printed: %v", result.Commit, err))
 	}
 	if reloads {
 		f.reload, f.reloadErr = f.startReload(ctx, result, brought.head), nil

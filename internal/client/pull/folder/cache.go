@@ -62,6 +62,9 @@ func (c *cache) Plan(_ context.Context, rev Revision) ([]Target, error) {
 	if err := cmp.Or(c.checkSnapshot(rev), c.planRefMove(rev)); err != nil {
 		return nil, err
 	}
+	if c.exists(snapshotOf(rev.Commit)) {
+		c.spendReserve()
+	}
 	c.takeSeat(rev)
 	c.ready = len(c.carried)+len(c.wrong) == 0 && rev.Checked.isUntouched()
 	if !c.ready {
@@ -196,6 +199,7 @@ func (c *cache) Publish(ctx context.Context, rev Revision, targets []Target) (*P
 	published.pin = c.lockPin(rev)
 	c.dropIdlePins()
 	c.sharePins()
+	c.planReserve(rev)
 	return published, nil
 }
 

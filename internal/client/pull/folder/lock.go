@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"granary/internal/client/pull/assemble"
 	"granary/internal/clock"
 )
 
@@ -46,7 +47,11 @@ func (w *workspace) Lock(ctx context.Context, say func(string)) (err error) {
 	if err := w.checkNotMoved(); err != nil || w.readOnly != nil {
 		return err
 	}
-	return w.unlessReadOnly(w.emptyScratch())
+	if err = w.emptyScratch(); assemble.DiskFull(err) {
+		w.spendReserve()
+		err = w.emptyScratch()
+	}
+	return w.unlessReadOnly(err)
 }
 
 func (w *workspace) lockPath() string { return path.Join(w.work, "lock") }
@@ -127,6 +132,7 @@ func (w *workspace) emptyScratch() error {
 }
 
 func (w *workspace) Close() {
+	w.fillReserve()
 	w.lock.Close()
 	if w.root != nil {
 		w.root.Close()

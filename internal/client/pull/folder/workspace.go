@@ -31,7 +31,8 @@ type workspace struct {
 	// readOnly is the error that showed the folder to be read-only, or nil. A pull into such a folder can only check
 	// that the revision is there.
 	readOnly     error
-	leavesDrafts bool // see pruneDrafts
+	leavesDrafts bool  // see pruneDrafts
+	reserve      int64 // how many bytes Close is to leave reserved: see reserve.go
 }
 
 func (w *workspace) fullPath(name string) string { return filepath.Join(w.dir, name) }
