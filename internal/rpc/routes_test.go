@@ -16,7 +16,7 @@ import (
 
 // closed lists the routes that need the cluster's key on purpose.
 var closed = []string{
-	"/v1/list", "/v1/digests", "/v1/delete", "/v1/stamp", "/v1/backup", "/v1/backup/renew", "/v1/keeper/gc-without-backup",
+	"/v1/list", "/v1/digests", "/v1/delete", "/v1/stamp", "/v7/doubts", "/v1/backup", "/v1/backup/renew", "/v1/keeper/gc-without-backup",
 	"/v1/raft/messages", "/v1/raft/snapshot", "/v1/raft/report", "/v1/raft/join", "/v1/raft/reconfigure", "/v1/raft/skip",
 	"/v1/raft/compare", "/v1/raft/digest", "/v1/raft/mend", "/v1/raft/state", "/v1/control/reach",
 	"/v1/node/refresh", "/v2/node/key", "/v1/gateway/drop-cache", "/v1/kept-drop", "/v2/cache/page", "/v7/cache/ranges", "/v7/gateway/examine",

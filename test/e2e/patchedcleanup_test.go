@@ -119,8 +119,8 @@ func TestRestoreOnEitherSideOfASwap(t *testing.T) {
 	}
 }
 
-// The disks list the file as staged, and the swap that they have lost freed its copies.
-func TestControlDisksFromBeforeASwapKeepTheFile(t *testing.T) {
+// loseASwap starts the control nodes from disks that list a file as staged. The swap that they have lost freed its copies.
+func loseASwap(t *testing.T) (*cluster.Cluster, stagedPatch) {
 	c := start(t, "--gc-grace="+grace.String())
 	controls := c.Names("control")
 	must(t, c.Partition(c.Names("stager"), c.Names("host"), false)) // so that nothing is placed
@@ -148,6 +148,17 @@ func TestControlDisksFromBeforeASwapKeepTheFile(t *testing.T) {
 		must(t, c.Rollback(name))
 	}
 	must(t, c.Revive(controls...))
+	return c, p
+}
+
+func TestFsckWaitsForALostSwap(t *testing.T) {
+	c, p := loseASwap(t)
+	granary(t, c, "fsck")
+	p.wantWhole()
+}
+
+func TestControlDisksFromBeforeASwapKeepTheFile(t *testing.T) {
+	c, p := loseASwap(t)
 	granary(t, c, "gc")
 	eventually(t, "the bundle is a patch again", func() bool { return p.bundle().Carriers != nil })
 	p.wantWhole()

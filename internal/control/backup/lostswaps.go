@@ -46,6 +46,31 @@ func (w *Writer) redoLostSwaps(ctx context.Context) {
 	}
 }
 
+// RedoLostSwaps takes every step that is due now, with no pause. It reports whether it found notes. Their packs' shards are orphans,
+// so more steps may come due once those have been adopted.
+func (w *Writer) RedoLostSwaps(ctx context.Context) (found bool, _ error) {
+	s := &swapSearch{Writer: w, found: map[piece.Name][]storage.Swap{}}
+	oldest, err := s.oldestUnreadable(ctx)
+	if err != nil || oldest == 0 {
+		return false, err
+	}
+	if err := s.findNotes(ctx, oldest); err != nil {
+		return false, err
+	}
+	mostSteps := 0
+	for _, swaps := range s.found {
+		for _, swap := range swaps {
+			mostSteps += len(swap.Packs) + 1
+		}
+	}
+	for range mostSteps {
+		if took, err := s.takeDueSteps(ctx); err != nil || !took {
+			return true, err
+		}
+	}
+	return mostSteps > 0, nil
+}
+
 // readKnowingDown runs f on a view that knows which nodes are down, as a command's does.
 func (s *swapSearch) readKnowingDown(f func(*catalog.View)) error {
 	var down []catalog.NodeID
@@ -87,6 +112,12 @@ func (s *swapSearch) redo(ctx context.Context, oldest uint64) error {
 		s.asked++
 		s.nextAsk = time.Now().Add(clock.Doubling(redoEvery, 30*time.Second)(s.asked))
 	}
+	_, err := s.takeDueSteps(ctx)
+	return err
+}
+
+// takeDueSteps takes the next step of each swap that has been found, and reports whether any had one.
+func (s *swapSearch) takeDueSteps(ctx context.Context) (took bool, _ error) {
 	var due []storage.RedoSwap
 	if err := s.readKnowingDown(func(v *catalog.View) {
 		for _, swaps := range s.found {
@@ -97,14 +128,14 @@ func (s *swapSearch) redo(ctx context.Context, oldest uint64) error {
 			}
 		}
 	}); err != nil {
-		return err
+		return false, err
 	}
 	for _, step := range due {
 		if _, err := remote.Do(ctx, s.cfg.Cluster, step); err != nil {
-			return err
+			return false, err
 		}
 	}
-	return nil
+	return len(due) > 0, nil
 }
 
 // findNotes reads the notes that lost commands wrote for packs that are newer than a generation.

@@ -39,6 +39,7 @@ type Chores struct {
 	History *patching.History
 
 	Marker    *verify.Marker
+	Doubts    *verify.Doubts
 	Inventory *verify.Inventory
 	Auditor   *verify.Auditor
 	Fsck      *verify.Fsck
@@ -68,7 +69,8 @@ func NewChores(ctx context.Context, cfg Config) *Chores {
 	c.Index = shardindex.New(t, cfg.Feed)
 	c.Examiner = health.NewExaminer(t, c.Health, c.Disks)
 	c.Marker = verify.NewMarker(t, c.Health)
-	c.Dispatcher = dispatch.New(t, dispatch.Config{Picture: picture, Recorder: c.Marker,
+	c.Doubts = verify.NewDoubts(c.Marker, c.Disks)
+	c.Dispatcher = dispatch.New(t, dispatch.Config{Picture: picture, Recorder: c.Doubts,
 		Bandwidth: settings.RepairBandwidth, MaxBackoff: settings.HostLostAfter / 2})
 
 	c.Orphans = recovery.NewOrphans(t, picture, c.Disks, c.Marker)
@@ -85,7 +87,7 @@ func NewChores(ctx context.Context, cfg Config) *Chores {
 
 	c.Auditor = verify.NewAuditor(t, verify.AuditConfig{Picture: picture, Index: c.Index, Dispatcher: c.Dispatcher,
 		Marker: c.Marker, Every: settings.AuditEvery, SpotCheckAfter: soon})
-	c.Fsck = verify.NewFsck(c.Inventory, c.Auditor, cfg.Backups, c.Rescuer)
+	c.Fsck = verify.NewFsck(c.Inventory, c.Auditor, c.Doubts, cfg.Backups, c.Rescuer)
 
 	c.Cleaner = cleanup.NewCleaner(t, cleanup.Config{Picture: picture, Disks: c.Disks, Dispatcher: c.Dispatcher,
 		Inventory: c.Inventory, Backups: cfg.Backups, Grace: settings.GCGrace, Every: settings.GCEvery})
@@ -129,6 +131,8 @@ func (c *Chores) run(cfg Config) {
 	t.Every(time.Second, "auditing sick hosts", c.Auditor.FollowUp)
 	t.Every(cfg.withDefaults().HostLostAfter/12, "reading unread shards again", c.Auditor.RetryUnread)
 	t.Every(time.Second, "storing the checks that are due", c.Marker.StoreAgendas)
+	t.Every(time.Second, "telling hosts of their bad shards", func() error { c.Doubts.Tell(ctx); return nil })
+	t.Every(time.Second, "reading shards that lost commands found bad", func() error { return c.Doubts.ReadAgain(c.Auditor) })
 
 	// Cleanup.
 	t.Every(time.Second, "closing stale attempts", func() error { return cleanup.CloseStaleAttempts(t, c.Dispatcher) })

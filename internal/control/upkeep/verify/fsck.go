@@ -24,6 +24,7 @@ const (
 // Backups is what an fsck needs of the catalog's backups. It is implemented by backup.Writer.
 type Backups interface {
 	Mend(ctx context.Context, deep bool) error
+	RedoLostSwaps(context.Context) (found bool, _ error)
 	Health(v *catalog.View, reaches func(storage.Node) bool) []leaderapi.BackupHealth
 }
 
@@ -38,13 +39,14 @@ type Fsck struct {
 	health    Health
 	inventory *Inventory
 	auditor   *Auditor
+	doubts    *Doubts
 	backups   Backups
 	rescuer   Rescuer
 }
 
 // NewFsck returns an Fsck, which keeps no state between runs.
-func NewFsck(x *Inventory, a *Auditor, backups Backups, rescuer Rescuer) *Fsck {
-	return &Fsck{tenure: x.tenure, health: x.health, inventory: x, auditor: a, backups: backups, rescuer: rescuer}
+func NewFsck(x *Inventory, a *Auditor, d *Doubts, backups Backups, rescuer Rescuer) *Fsck {
+	return &Fsck{tenure: x.tenure, health: x.health, inventory: x, auditor: a, doubts: d, backups: backups, rescuer: rescuer}
 }
 
 // checkup is what one fsck has learnt, beyond what the catalog says.
@@ -55,6 +57,10 @@ type checkup struct {
 	broken    map[uint64]bool           // generations whose shards do not make the bundle
 }
 
+func newCheckup(deep bool) checkup {
+	return checkup{deep: deep, unreached: map[catalog.NodeID]bool{}, silent: map[storage.Location]bool{}, broken: map[uint64]bool{}}
+}
+
 // Run serves leaderapi.FsckMethod. It brings the catalog up to date with what the nodes have, and then judges each file
 // by its weakest bundle.
 func (k *Fsck) Run(ctx context.Context, req leaderapi.FsckRequest) (r leaderapi.FsckReport, err error) {
@@ -62,9 +68,14 @@ func (k *Fsck) Run(ctx context.Context, req leaderapi.FsckRequest) (r leaderapi.
 		return r, err
 	}
 	markedBefore := k.inventory.marker.Marked()
-	c := checkup{deep: req.Deep, silent: map[storage.Location]bool{}, broken: map[uint64]bool{}}
-	if _, c.unreached, err = k.inventory.TakeAll(ctx); err != nil {
+	c := newCheckup(req.Deep)
+	if c.unreached, err = k.takeStock(ctx); err != nil {
 		return r, err
+	}
+	if !req.Deep {
+		if err := k.doubts.review(ctx, k.auditor, forOperator, c); err != nil {
+			return r, err
+		}
 	}
 	unmended := k.backups.Mend(ctx, req.Deep)
 	k.tenure.LogFailure("mending the backups", unmended)
@@ -82,6 +93,7 @@ func (k *Fsck) Run(ctx context.Context, req leaderapi.FsckRequest) (r leaderapi.
 			}
 		}
 	}
+	k.doubts.Tell(ctx)
 	if err := k.health.Confirm(ctx); err != nil {
 		return r, err
 	}
@@ -96,6 +108,20 @@ func (k *Fsck) Run(ctx context.Context, req leaderapi.FsckRequest) (r leaderapi.
 	}
 	err = k.judgeFiles(ctx, c, &r)
 	return r, err
+}
+
+// takeStock gives every node an inventory, and brings back the patches that lost commands made. That takes a second round: the first
+// shows which bundles are gone and puts their packs into the catalog, and only then can the packs' shards be adopted.
+func (k *Fsck) takeStock(ctx context.Context) (unreached map[catalog.NodeID]bool, err error) {
+	for range 2 {
+		if _, unreached, err = k.inventory.TakeAll(ctx); err != nil {
+			return nil, err
+		}
+		if found, err := k.backups.RedoLostSwaps(ctx); err != nil || !found {
+			return unreached, err
+		}
+	}
+	return unreached, nil
 }
 
 // auditEverything has every piece read and every bundle rebuilt.

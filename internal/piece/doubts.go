@@ -1,0 +1,93 @@
+package piece
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"granary/internal/rpc"
+)
+
+// MaxDoubts is how many names a node keeps in its list of doubts. The oldest give way.
+const MaxDoubts = 1 << 10
+
+const doubtsMethod rpc.Method[DoubtChange, []Name] = "/v7/doubts"
+
+// DoubtChange changes a node's list of doubts.
+type DoubtChange struct{ Add, Drop []Name }
+
+// Doubts lists the pieces that the leader has found bad, for a catalog that goes back to before then. It only tells a leader what
+// to read again. The node serves those pieces like any others, so a mistaken entry costs one read.
+type Doubts struct {
+	Dir string // the node's folder, where the list is kept. If it is empty, the list lasts only until a restart
+
+	mu     sync.Mutex
+	loaded bool
+	names  []Name // the oldest first
+}
+
+// Register adds the list's route to mux. The route fails while health does, since the folder may then be another node's.
+func (d *Doubts) Register(mux *http.ServeMux, health func(context.Context) (rpc.Health, error)) {
+	doubtsMethod.Handle(mux, func(ctx context.Context, c DoubtChange) ([]Name, error) {
+		if _, err := health(ctx); err != nil {
+			return nil, err
+		}
+		return d.change(c)
+	})
+}
+
+// change returns the new list.
+func (d *Doubts) change(c DoubtChange) ([]Name, error) {
+	if !d.mu.TryLock() { // Calls must not pile up behind a disk that hangs.
+		return nil, rpc.Errorf(http.StatusServiceUnavailable, "the list of doubts is in use")
+	}
+	defer d.mu.Unlock()
+	path := filepath.Join(d.Dir, "doubts")
+	if !d.loaded && d.Dir != "" {
+		text, _ := os.ReadFile(path) // What is damaged is left out.
+		for line := range strings.SplitSeq(string(text), "\n") {
+			if name, ok := parseName(line); ok && len(d.names) < MaxDoubts {
+				d.names = append(d.names, name)
+			}
+		}
+		d.loaded = true
+	}
+	names := slices.DeleteFunc(slices.Clone(d.names), func(n Name) bool { return slices.Contains(c.Drop, n) })
+	for _, name := range c.Add {
+		if !slices.Contains(names, name) {
+			names = append(names[max(len(names)+1-MaxDoubts, 0):], name)
+		}
+	}
+	if d.Dir != "" && !slices.Equal(names, d.names) {
+		if err := saveNames(path, names); err != nil {
+			slog.Warn("cannot save the list of bad pieces, so it lasts only until a restart", "error", err)
+		}
+	}
+	d.names = names
+	return names, nil
+}
+
+func saveNames(path string, names []Name) error {
+	var text []byte
+	for _, name := range names {
+		text = append(text, name.String()+"\n"...)
+	}
+	if err := os.WriteFile(path+".new", text, 0o666); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
+
+// ChangeDoubts changes a node's list of the pieces that have been found bad, and returns it. A node of an earlier release has none.
+func (c Client) ChangeDoubts(ctx context.Context, peer rpc.Peer, change DoubtChange) ([]Name, error) {
+	names, err := call(ctx, c, peer, doubtsMethod, change, maxSmallReply+MaxDoubts*64)
+	if rpc.Status(err) == http.StatusNotFound {
+		return nil, nil
+	}
+	return names[:min(len(names), MaxDoubts)], err
+}
