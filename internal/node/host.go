@@ -84,11 +84,11 @@ func (f *Host) runHost(ctx context.Context) error {
 		}
 		h, mux := host.Host{Store: store}, http.NewServeMux()
 		h.Register(mux)
-		doubts := &piece.Doubts{}
-		if !f.inObjectStorage() {
-			doubts.Dir = f.Dir
+		localDir := f.Dir
+		if f.inObjectStorage() {
+			localDir = ""
 		}
-		doubts.Register(mux, h.Probe)
+		piece.NewDoubts(localDir).Register(mux, h.Probe)
 		ready := func(ctx context.Context) error {
 			_, err := h.Probe(ctx)
 			return err

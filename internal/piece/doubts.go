@@ -8,7 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
+
+	"golang.org/x/sync/semaphore"
 
 	"granary/internal/rpc"
 )
@@ -24,12 +25,15 @@ type DoubtChange struct{ Add, Drop []Name }
 // Doubts lists the pieces that the leader has found bad, for a catalog that goes back to before then. It only tells a leader what
 // to read again. The node serves those pieces like any others, so a mistaken entry costs one read.
 type Doubts struct {
-	Dir string // the node's folder, where the list is kept. If it is empty, the list lasts only until a restart
+	dir string
 
-	mu     sync.Mutex
+	turn   *semaphore.Weighted // not a mutex, since calls behind a disk that hangs must be free to give up
 	loaded bool
 	names  []Name // the oldest first
 }
+
+// NewDoubts returns the list that is kept in a node's folder. If dir is empty, it lasts only until a restart.
+func NewDoubts(dir string) *Doubts { return &Doubts{dir: dir, turn: semaphore.NewWeighted(1)} }
 
 // Register adds the list's route to mux. The route fails while health does, since the folder may then be another node's.
 func (d *Doubts) Register(mux *http.ServeMux, health func(context.Context) (rpc.Health, error)) {
@@ -37,18 +41,18 @@ func (d *Doubts) Register(mux *http.ServeMux, health func(context.Context) (rpc.
 		if _, err := health(ctx); err != nil {
 			return nil, err
 		}
-		return d.change(c)
+		return d.change(ctx, c)
 	})
 }
 
 // change returns the new list.
-func (d *Doubts) change(c DoubtChange) ([]Name, error) {
-	if !d.mu.TryLock() { // Calls must not pile up behind a disk that hangs.
-		return nil, rpc.Errorf(http.StatusServiceUnavailable, "the list of doubts is in use")
+func (d *Doubts) change(ctx context.Context, c DoubtChange) ([]Name, error) {
+	if err := d.turn.Acquire(ctx, 1); err != nil {
+		return nil, err
 	}
-	defer d.mu.Unlock()
-	path := filepath.Join(d.Dir, "doubts")
-	if !d.loaded && d.Dir != "" {
+	defer d.turn.Release(1)
+	path := filepath.Join(d.dir, "doubts")
+	if !d.loaded && d.dir != "" {
 		text, _ := os.ReadFile(path) // What is damaged is left out.
 		for line := range strings.SplitSeq(string(text), "\n") {
 			if name, ok := parseName(line); ok && len(d.names) < MaxDoubts {
@@ -63,7 +67,7 @@ func (d *Doubts) change(c DoubtChange) ([]Name, error) {
 			names = append(names[max(len(names)+1-MaxDoubts, 0):], name)
 		}
 	}
-	if d.Dir != "" && !slices.Equal(names, d.names) {
+	if d.dir != "" && !slices.Equal(names, d.names) {
 		if err := saveNames(path, names); err != nil {
 			slog.Warn("cannot save the list of bad pieces, so it lasts only until a restart", "error", err)
 		}

@@ -22,7 +22,7 @@ func TestShardsThatLostCommandsFoundBadAreReadAgain(t *testing.T) {
 			return false
 		}
 		mux := http.NewServeMux()
-		(&piece.Doubts{Dir: r.Dirs[4]}).Register(mux, r.Stores[4].Probe) // as after a restart
+		piece.NewDoubts(r.Dirs[4]).Register(mux, r.Stores[4].Probe) // as after a restart
 		mux.ServeHTTP(w, req)
 		return true
 	})
