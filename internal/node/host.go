@@ -84,6 +84,11 @@ func (f *Host) runHost(ctx context.Context) error {
 		}
 		h, mux := host.Host{Store: store}, http.NewServeMux()
 		h.Register(mux)
+		localDir := f.Dir
+		if f.inObjectStorage() {
+			localDir = ""
+		}
+		piece.NewDoubts(localDir).Register(mux, h.Probe)
 		ready := func(ctx context.Context) error {
 			_, err := h.Probe(ctx)
 			return err
