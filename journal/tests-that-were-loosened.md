@@ -134,3 +134,6 @@ That second model read every other test that has changed since f08f2d0c.
 | `TestALagIsRememberedForAWhile` | As strict on the meter. It is handed the lag, so only `TestTheLeadGoesRoundOnce…` sees which one a leader hands over |
 | `TestOutdated…`, the tests of `rollout`, and the lists of closed and unaudited commands | Unchanged but for a new argument, or for `HealFromRepo`, which belongs beside `HealFile` |
 | The scripts of fixed bugs | Removed, as they must be from the expected failures. Those of `release --wait`, conversions, merges and the top-up have successors only within one process |
+
+The second reader proposed two more changes, which another model made. `TestTheLeadStaysWhileEveryDiskIsSlow` ticks its own meters too. `backupHas` looks at the first backup and no longer demands that it be
+the only one, since the leader now replaces one that seems beyond repair. `TestBackupOutlivesItsHosts` therefore restores that one by its id.

@@ -15,9 +15,9 @@ func takeBackup(t *testing.T, c *cluster.Cluster) (id string) {
 	return strings.Fields(granary(t, c, "control", "backup", keyFlag(c)))[1]
 }
 
-// backupHas is a condition on the shards of the only backup.
+// backupHas is a condition on the shards of the first backup. The leader takes another if it finds that one beyond repair.
 func backupHas(ok func(shards int) bool) func(cluster.Status) bool {
-	return func(s cluster.Status) bool { return len(s.Backups) == 1 && ok(s.Backups[0].Shards) }
+	return func(s cluster.Status) bool { return len(s.Backups) > 0 && ok(s.Backups[0].Shards) }
 }
 
 func allShards(n int) bool { return n == 30 }

@@ -134,7 +134,7 @@ func TestBackupOutlivesItsHosts(t *testing.T) {
 	cp, hosts := newCheckpoint(t, 2*mib, 1), c.Names("host")
 	push(t, c, repo, cp)
 	await(t, c, cluster.Whole)
-	granary(t, c, "control", "backup", keyFlag(c))
+	first := takeBackup(t, c)
 	before, _, err := c.Stats()
 	must(t, err)
 	for half := range slices.Chunk(hosts, 16) {
@@ -147,7 +147,7 @@ func TestBackupOutlivesItsHosts(t *testing.T) {
 		// One spare shard of the bundle outweighs what the backup has lost, so the bytes do not show that it is mended.
 		await(t, c, backupHas(allShards))
 	}
-	restoreCatalog(t, c, c.Nodes("host")[0])
+	restoreCatalog(t, c, c.Nodes("host")[0], "--backup", first)
 	expectIntact(t, c, cp)
 }
 

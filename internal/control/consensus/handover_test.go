@@ -89,9 +89,9 @@ func (c *testCluster) handOvers() (times []lag) {
 
 func TestTheLeadStaysWhileEveryDiskIsSlow(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 5)
-	for _, m := range c.members {
-		m.slow(t, isSync, 1500*time.Millisecond)
+	c := startWithExactLags(t, 5)
+	for i := range c.members {
+		c.lagBy(i, isSync, 1500*time.Millisecond)
 	}
 	for range 4 {
 		c.set("k", "v")

@@ -1,6 +1,7 @@
 package hub_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -42,16 +43,18 @@ func placeAndLoseAHost(r *hubtest.Hub, sum catalog.SHA256) {
 func TestAPushWaitsForATopUpOfWhatItsUsersOtherJobSavedAfterItBegan(t *testing.T) {
 	for name, test := range map[string]struct {
 		othersPath  string
+		library     string
 		beginsLater bool
 		status      int
 	}{
 		"the other job has another path":    {othersPath: "other.bin", status: http.StatusTeapot},
 		"the other job has the same path":   {othersPath: "own.bin", status: http.StatusTeapot},
+		"the job uses datasets":             {othersPath: "other.bin", library: "datasets/5.2.0", status: http.StatusTeapot},
 		"a later push reuses it":            {othersPath: "other.bin", beginsLater: true, status: http.StatusOK},
 		"a later push leaves it as it lies": {othersPath: "own.bin", beginsLater: true, status: http.StatusOK},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r, stock := hubtest.New(t), []string{"User-Agent", "unknown/None; hf_hub/1.32.0; python/3.12.0"}
+			r, stock := hubtest.New(t), []string{"User-Agent", cmp.Or(test.library, "unknown/None") + "; hf_hub/1.32.0; python/3.12.0"}
 			announce := func(path string) {
 				r.Want(200, "ann", "POST "+hubtest.Model+"/preupload/main", fmt.Sprintf(`{"files":[{"path":%q,"size":7,"sample":"AA=="}]}`, path), stock...)
 			}
