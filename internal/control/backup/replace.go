@@ -14,7 +14,8 @@ import (
 // hosts which spoil every backup do not cause a stream of them.
 func (w *Writer) replaceLost(ctx context.Context) {
 	for failures, wait := 0, tendEvery; clock.Sleep(ctx, wait) == nil; {
-		if wait = tendEvery; !w.mustReplaceNewest() {
+		wait = tendEvery
+		if !w.mustReplaceNewest() {
 			continue
 		}
 		slog.Warn("the newest catalog backup cannot be restored, so another is taken")
