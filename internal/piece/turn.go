@@ -25,9 +25,10 @@ type turn struct {
 
 func (t *turn) isAwaited() bool { return time.Since(t.asked) < askingWithin }
 
-// isRival reports whether a piece is a large upload that need not give way to the one that waits. Bundles of about one length
-// get in by the same room, so neither starves the other.
-func (t *turn) isRival(p Put) bool { return p.Headroom > 0 && (p.Len > t.length || !t.isAwaited()) }
+// isRival reports whether a piece is a large upload that need not give way, since no longer one is waiting.
+func (t *turn) isRival(p Put) bool {
+	return p.Headroom > 0 && (p.Len-p.Headroom >= t.length || !t.isAwaited())
+}
 
 // ask notes that a large upload wants room. One that gets it here goes on waiting if other stagers refuse it.
 func (t *turn) ask(p Put, need int64, isRefused bool) {

@@ -102,8 +102,9 @@ func TestLongAndShortUploadsDoNotStarveEachOther(t *testing.T) {
 	const unit = 64 << 10
 	long := Put{Len: 10 * unit, Headroom: 2 * unit}
 	for name, c := range map[string]struct{ stream, waiting Put }{
-		"a long one behind short ones": {Put{Len: 3 * unit, Headroom: 2 * unit}, long},
-		"a short one behind long ones": {long, Put{Len: 6 * unit, Headroom: 2 * unit}},
+		"a long one behind short ones":          {Put{Len: 3 * unit, Headroom: 2 * unit}, long},
+		"a long one behind nearly as long ones": {Put{Len: 9 * unit, Headroom: 2 * unit}, long},
+		"a short one behind long ones":          {long, Put{Len: 6 * unit, Headroom: 2 * unit}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			s := must.Get(Open(t.TempDir(), 32*unit))
