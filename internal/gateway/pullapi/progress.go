@@ -3,7 +3,6 @@ package pullapi
 import (
 	"net/http"
 
-	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
 	"granary/internal/format/progress"
 	"granary/internal/gateway/api"
@@ -24,8 +23,7 @@ func (s *Server) Watch(mux api.Router, board *rollout.Board) {
 		if err != nil {
 			return err
 		}
-		role, _ := c.caller.AccessTo(c.repo.Owner, c.repo.ID)
-		board.Record(c.caller.Name, role == accounts.NoAccess && !c.caller.Operator, c.repo.DisplayName(), askedFor(c.Request), c.repo.ID, report)
+		board.Record(c.caller.Name, rollout.IsOutsider(c.caller.Identity, c.repo), c.repo.DisplayName(), askedFor(c.Request), c.repo.ID, report)
 		c.w.WriteHeader(http.StatusNoContent)
 		return nil
 	})

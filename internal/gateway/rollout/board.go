@@ -22,7 +22,9 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/freshness"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
@@ -57,6 +59,7 @@ type network struct {
 	roster func() []remote.Member
 	// lastMove returns a command that is no earlier than the last that moved a tag.
 	lastMove func(context.Context, catalog.RepoID, string) (uint64, error)
+	standing func(ctx context.Context, user, repo string) (standing, error)
 }
 
 // Board is one gateway's share of the reports.
@@ -103,6 +106,9 @@ func New(cluster *remote.Client, self, dir string, spare int64) *Board {
 			last, err := remote.Fresh(ctx, cluster, freshness.LastReassigned{Repo: repo, Rev: refname.TagPrefix + tag})
 			return last.Command, err
 		},
+		standing: func(ctx context.Context, user, repo string) (standing, error) {
+			return readStanding(ctx, cluster, user, repo)
+		},
 	})
 	b.restore(filepath.Join(dir, savedName))
 	return b
@@ -112,7 +118,13 @@ func newBoard(spare int64, n network) *Board {
 	return &Board{network: n, table: table{spareRows: int(spare / largestRow)}, view: view{newGateway(rpc.Peer{Name: n.self}, 0)}}
 }
 
-// Record stores a report. The caller has checked it, and that the user may read the repository. An outsider has no role in it.
+// IsOutsider reports whether a reader of a repository has no role in it, and is no operator.
+func IsOutsider(who accounts.Identity, repo repos.Repo) bool {
+	role, _ := who.AccessTo(repo.Owner, repo.ID)
+	return role == accounts.NoAccess && !who.Operator
+}
+
+// Record stores a report. The caller has checked it, and that the user may read the repository.
 // askedFor is the name by which the server knows the repository.
 func (b *Board) Record(user string, isOutsider bool, repo, askedFor string, id catalog.RepoID, report progress.Report) {
 	r := &row{User: user, Repo: repo, RepoID: id, Report: report, IsOutsiders: isOutsider}

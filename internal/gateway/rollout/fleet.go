@@ -15,6 +15,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -46,6 +47,15 @@ type TagStatus struct {
 	// they are in Live and Prepared instead: the owner's own servers may be reading a public repository without a token.
 	OutsidersLive     Fleet `json:"outsiders_live,omitzero"`
 	OutsidersPrepared Fleet `json:"outsiders_prepared,omitzero"`
+	// Awaited has the followers of namesakes in a gateway's answer, until countNamesakes moves them to the fleets.
+	Awaited []awaited `json:"-" cbor:"Awaited,omitzero"`
+}
+
+func (s *TagStatus) fleetsOf(outsiders bool) (live, prepared *Fleet) {
+	if outsiders {
+		return &s.OutsidersLive, &s.OutsidersPrepared
+	}
+	return &s.Live, &s.Prepared
 }
 
 func (s *TagStatus) fleets() []*Fleet {
@@ -115,12 +125,7 @@ func (t *table) tagStatus(of revisionHead, named int, outsidersApart bool, now i
 	if head.Prepared != "" {
 		status.Prepared, status.OutsidersPrepared = newFleet(head.Prepared), newFleet(head.Prepared)
 	}
-	fleetsOf := func(outsiders bool) (live, prepared *Fleet) {
-		if outsiders && outsidersApart {
-			return &status.OutsidersLive, &status.OutsidersPrepared
-		}
-		return &status.Live, &status.Prepared
-	}
+	fleetsOf := func(outsiders bool) (live, prepared *Fleet) { return status.fleetsOf(outsiders && outsidersApart) }
 	aboutLive := func(p *process) *row { return p.live.ifAbout(head.Commit, cmp.Or(of.Moved, head.Serial), head.Serial) }
 	aboutPrepared := func(p *process) *row { return p.preparing.ifAbout(head.Prepared, head.Serial, head.Serial) }
 	followers, doubtful := t.followersOf(of.Repo, tag, now)
@@ -134,17 +139,10 @@ func (t *table) tagStatus(of revisionHead, named int, outsidersApart bool, now i
 	for _, p := range doubtful {
 		if !p.isGone(now) && (!aboutLive(p).isFinished() || head.Prepared != "" && !aboutPrepared(p).isFinished()) {
 			live, _ := fleetsOf(p.latest().IsOutsiders)
-			live.Doubt = fmt.Sprintf("%q has started on another disk or boot, and its earlier process may be a silent clone for up to 10 minutes",
-				p.latest().Report.Name)
+			live.Doubt = mayBeAClone(strconv.Quote(p.latest().Report.Name))
 		}
 	}
-	for _, p := range t.followersOfNamesakes(of.Repo, of.Revision.Repo, tag, now) {
-		live, prepared := fleetsOf(p.latest().IsOutsiders)
-		live.addNamesakes(p, now)
-		if head.Prepared != "" {
-			prepared.addNamesakes(p, now)
-		}
-	}
+	status.Awaited = t.followersOfNamesakes(of.Repo, of.Revision.Repo, tag, now)
 	for _, outsiders := range []bool{false, true} {
 		if heard, ok := t.dropped[droppedFrom{of.Repo, outsiders}]; ok && now-heard <= goneAfter.Milliseconds() {
 			live, _ := fleetsOf(outsiders)
@@ -153,6 +151,10 @@ func (t *table) tagStatus(of revisionHead, named int, outsidersApart bool, now i
 	}
 	status.keepWorst(named)
 	return status
+}
+
+func mayBeAClone(follower string) string {
+	return follower + " has started on another disk or boot, and its earlier process may be a silent clone for up to 10 minutes"
 }
 
 func (s *TagStatus) keepWorst(named int) {
@@ -166,6 +168,7 @@ func (s *TagStatus) keepWorst(named int) {
 
 // join adds another gateway's followers.
 func (s *TagStatus) join(other TagStatus) {
+	s.Awaited = append(s.Awaited, other.Awaited...)
 	for i, more := range other.fleets() {
 		f := s.fleets()[i]
 		if f.States == nil { // It is from a gateway that does not set outsiders apart, or nothing is being prepared.

@@ -19,6 +19,7 @@ func fromProcess(seat uint64, started, second int, state progress.State) row {
 func (t *table) prodAt(second int) TagStatus {
 	status := t.tagStatus(revisionHead{Revision: inRepo{"admin/model", "prod"}, Repo: 1, Head: progress.Head{Commit: commit(0)}}, MostNamed, true,
 		start.Add(time.Duration(second)*time.Second).UnixMilli())
+	status.addAwaited(true, func(string) standing { return insider })
 	status.conclude("")
 	return status
 }

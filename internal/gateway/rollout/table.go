@@ -63,11 +63,13 @@ type release struct {
 type account struct {
 	releases  map[releaseKey]*release
 	followers map[serverKey][]*process
-	rows      int
+	// reposNamed has the followers' repositories by the name that they ask for, in lower case. Until expire runs it may have more.
+	reposNamed map[string][]catalog.RepoID
+	rows       int
 }
 
 func newAccount() *account {
-	return &account{releases: map[releaseKey]*release{}, followers: map[serverKey][]*process{}}
+	return &account{releases: map[releaseKey]*release{}, followers: map[serverKey][]*process{}, reposNamed: map[string][]catalog.RepoID{}}
 }
 
 // droppedFrom names some of a repository's followers.
@@ -107,6 +109,8 @@ func (t *table) put(r *row) bool {
 		return t.putPull(a, r)
 	}
 	isNews := t.putFollowers(a, r)
+	a.noteName(r)
+	t.leaveNamesakes(a, r)
 	for t.rows > t.maxRows() {
 		if largest := t.largest(); !t.emptyStalest(largest, nil) {
 			t.dropFollowersRow(largest, r.Heard)
@@ -199,7 +203,11 @@ func (t *table) expire(now time.Time) {
 				delete(a.releases, key)
 			}
 		}
+		clear(a.reposNamed)
 		for key, known := range a.followers {
+			for _, p := range known {
+				a.noteName(p.latest())
+			}
 			last := listed(known, now.UnixMilli())
 			t.forget(a, key, func(p *process, r *row) bool {
 				return r.Heard < oldestFollower || r.Heard < oldest && (r.Report.Prepares || !slices.Contains(last, p))

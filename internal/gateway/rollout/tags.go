@@ -60,6 +60,7 @@ func (b *Board) Tags(ctx context.Context, cluster *remote.Client) ([]TagStatus, 
 
 func (b *Board) gatherTags(ctx context.Context, tags []revisionHead, named int) []TagStatus {
 	all, doubt := b.gather(ctx, question{Tags: true, Heads: b.withMoves(ctx, tags), Named: named, OutsidersApart: true})
+	b.countNamesakes(ctx, all.Tags, true)
 	for i := range all.Tags {
 		all.Tags[i].conclude(doubt)
 		all.Tags[i].keepWorst(named)
@@ -107,7 +108,9 @@ func (b *Board) Measure(ctx context.Context, cluster *remote.Client) error {
 			continue
 		}
 		counts := map[[4]string]int{}
-		for _, t := range b.answer(question{Among: among, Tags: true, Heads: b.withMoves(remote.OnTheBeat(ctx), onlyTags(current))}).Tags {
+		tags := b.answer(question{Among: among, Tags: true, Heads: b.withMoves(remote.OnTheBeat(ctx), onlyTags(current))}).Tags
+		b.countNamesakes(remote.OnTheBeat(ctx), tags, false)
+		for _, t := range tags {
 			for _, state := range FleetStates {
 				counts[[4]string{t.Repo, t.Tag, "live", string(state)}] = t.Live.States[state]
 				counts[[4]string{t.Repo, t.Tag, "prepared", string(state)}] = t.Prepared.States[state]
