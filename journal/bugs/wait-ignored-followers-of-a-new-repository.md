@@ -16,6 +16,7 @@ so this holds too if the earlier repository was renamed. Two objections had kept
 
 Making the status partial instead was considered. `--wait` would then have sat out the ten minutes and succeeded, where it fails for any other frozen follower.
 
-**Cost.** A status goes over the followers twice. A follower that may not read the new repository fails its releases for ten minutes, unless it is stopped.
+**Cost.** A status goes over the followers twice. This fix caused three bugs: [a replaced server counted twice](wait-counted-a-replaced-server-twice.md),
+[a former member failed every wait](a-former-member-failed-every-wait.md), and [a stranger failed a private first release](a-stranger-failed-a-private-first-release.md).
 
 **Tests.** `TestFollowersOfANameCountForTheRepositoryThatHasIt` and `TestANewRepositoryWaitsForTheFollowersOfItsNameUnlessTheyWereStopped`.
