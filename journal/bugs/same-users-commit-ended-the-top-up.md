@@ -29,8 +29,11 @@ Before each try of a commit, the gateway asks for such bundles that count hosts 
 **Cost.** Each commit of the stock client that names a stored or large file makes one more query, which reads nothing while no node is down. Otherwise it reads a row for each bundle.
 A push also waits for a top-up of a file that it did not send, if another push first saved that while it ran.
 
-The commits of `datasets` got a stage of their own in [another fix](a-dataset-without-a-card-stayed-unfinished.md), and this rule at first missed them. That is mended, and has no test of its own.
+The commits of `datasets` got a stage of their own in [another fix](a-dataset-without-a-card-stayed-unfinished.md), and this rule at first missed them. That is mended.
+
+The next tester, a model, found a regression: while under 30 hosts and under 3 stagers were up, a push that only reused such bytes hung, and so did later ones. No top-up is now demanded in that state.
+A first try asked the gateway's roster, which was older than the catalog's word, so it is now fetched again.
 
 **Still open.** Other clients and buckets announce nothing: `test/known/storage/unannounced_push_misses_its_top_up.py`. Nor are the query and the commit one step, so a host that is found down between them is missed.
 
-**Test.** `TestAPushWaitsForATopUpOfWhatItsUsersOtherJobSavedAfterItBegan`, whose last two cases are the plain use that the earlier attempts broke.
+**Test.** `TestAPushWaitsForATopUpOfWhatItsUsersOtherJobSavedAfterItBegan`, which has a case for that, and whose last two cases are the plain use that the earlier attempts broke.

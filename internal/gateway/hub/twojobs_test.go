@@ -24,8 +24,8 @@ func (withoutTopUps) MakeDurable(context.Context, upload.Target, []catalog.SHA25
 	return api.Errorf(http.StatusTeapot, "the commit waits for a top-up")
 }
 
-// placeAndLoseAHost records the shards of a file's only bundle on new hosts, of which one then goes down.
-func placeAndLoseAHost(r *hubtest.Hub, sum catalog.SHA256) {
+// placeAndLoseAHost records the shards of a file's only bundle on new hosts, of which one then goes down, with so many stagers.
+func placeAndLoseAHost(r *hubtest.Hub, sum catalog.SHA256, stagers int) {
 	var hosts []storage.Node
 	for i := range storage.Shards {
 		hosts = append(hosts, storage.Node{Name: fmt.Sprint("host-", i), Role: storage.Host, URL: "http://127.0.0.1:1", BootID: 1})
@@ -37,7 +37,11 @@ func placeAndLoseAHost(r *hubtest.Hub, sum catalog.SHA256) {
 		o.Receipts = append(o.Receipts, storage.Receipt{Node: host.ID, BootID: 1, Index: uint8(i)})
 	}
 	ingesttest.Do(r.Rig, storage.RecordPieces{Outcomes: []storage.Outcome{o}})
-	r.Control.SetDown(hosts[0].ID)
+	down := []catalog.NodeID{hosts[0].ID}
+	for _, s := range r.Stagers[:stagers] {
+		down = append(down, s.ID)
+	}
+	r.Control.SetDown(down...)
 }
 
 func TestAPushWaitsForATopUpOfWhatItsUsersOtherJobSavedAfterItBegan(t *testing.T) {
@@ -45,11 +49,14 @@ func TestAPushWaitsForATopUpOfWhatItsUsersOtherJobSavedAfterItBegan(t *testing.T
 		othersPath  string
 		library     string
 		beginsLater bool
+		stagersDown int
 		status      int
 	}{
 		"the other job has another path":    {othersPath: "other.bin", status: http.StatusTeapot},
 		"the other job has the same path":   {othersPath: "own.bin", status: http.StatusTeapot},
 		"the job uses datasets":             {othersPath: "other.bin", library: "datasets/5.2.0", status: http.StatusTeapot},
+		"three stagers can take a copy":     {othersPath: "other.bin", stagersDown: 2, status: http.StatusTeapot},
+		"no top-up is possible":             {othersPath: "other.bin", stagersDown: 3, status: http.StatusOK},
 		"a later push reuses it":            {othersPath: "other.bin", beginsLater: true, status: http.StatusOK},
 		"a later push leaves it as it lies": {othersPath: "own.bin", beginsLater: true, status: http.StatusOK},
 	} {
@@ -66,7 +73,7 @@ func TestAPushWaitsForATopUpOfWhatItsUsersOtherJobSavedAfterItBegan(t *testing.T
 			}
 			announce(test.othersPath)
 			commit(http.StatusOK, "the other job", test.othersPath)
-			placeAndLoseAHost(r, sum)
+			placeAndLoseAHost(r, sum, test.stagersDown)
 			r.Server.Files = withoutTopUps{r.Store}
 			if test.beginsLater { // The first announcement is then one that was given up.
 				announce("own.bin")

@@ -11,6 +11,7 @@ import (
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/gitrules"
 	"granary/internal/gateway/api"
@@ -85,7 +86,11 @@ func (w Writer) demandTopUps(cmd committing.MakeCommit) error {
 			ctx, cancel := api.LimitWait(w.Request)
 			defer cancel()
 			q := committing.FindExposure{User: cmd.User, Repo: cmd.Repo, Rev: cmd.Rev, NewPull: cmd.NewPull, Changes: some}
-			if found, err = remote.Read(ctx, w.Cluster, q); err != nil {
+			if found, err = remote.Read(ctx, w.Cluster, q); err != nil || len(found.Exposed) == 0 {
+				return err
+			}
+			// The push may only reuse those bytes, so it does not wait for a top-up that cannot end.
+			if err := w.Cluster.Refresh(ctx); err != nil || !canTopUp(w.Cluster.Roster()) {
 				return err
 			}
 			return leaderapi.GiveUpDownShards(ctx, w.Cluster, found.Exposed)
@@ -97,6 +102,14 @@ func (w Writer) demandTopUps(cmd committing.MakeCommit) error {
 		}
 	}
 	return nil
+}
+
+// canTopUp reports whether enough hosts are up for a bundle's shards, or enough stagers for its copies.
+func canTopUp(roster *remote.Roster) bool {
+	up := func(role storage.Role) int {
+		return len(slices.DeleteFunc(roster.WithRole(role), func(m remote.Member) bool { return !m.Up }))
+	}
+	return up(storage.Host) >= storage.Shards || up(storage.Stager) >= storage.Copies
 }
 
 // newCommitBody returns a body that stores its files in the writer's repository.
