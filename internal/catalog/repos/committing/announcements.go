@@ -101,8 +101,7 @@ type progress struct {
 	unannounced bool
 	// forgotten says that the commit is a part of a dataset, and that none of its announcements is kept. It awaits its upload's end all the same.
 	forgotten bool
-	// ends has the lastPart of the uploads that end with this commit.
-	ends []uint64
+	part      numberedPart
 }
 
 // takeAnnounced strikes the commit's files from the announcements that it comes from, and returns what its upload has yet to send.
@@ -112,8 +111,8 @@ func (c MakeCommit) takeAnnounced(tx *catalog.Tx, kind repos.RepoType, ref strin
 	}
 	open, written, left := c.openAnnouncements(tx, ref), pathSetOf(c.WrittenPaths()), c.uploadedPaths()
 	take, isPart := c.takeInAnyOrder, kind == repos.Dataset && c.IsDatasetPart()
-	if isPart && c.isLastPart() {
-		p.ends = []uint64{c.lastPart()}
+	if isPart {
+		p.part = c.numberedPart()
 	}
 	if !c.mayBeLargeFolder() && !isPart {
 		take, open = takeInOrder, c.fromFirstFileOn(open, written)
@@ -126,8 +125,10 @@ func (c MakeCommit) takeAnnounced(tx *catalog.Tx, kind repos.RepoType, ref strin
 		return p
 	}
 	p.Replaces = p.forgotten // Only the announcements could have said that it does not.
-	for _, i := range taken {
-		p.ID = max(p.ID, open[i].Upload)
+	if !isPart || c.isFromDatasets() { // Other parts go by their numbers, since the announcements that they take may be another write's.
+		for _, i := range taken {
+			p.ID = max(p.ID, open[i].Upload)
+		}
 	}
 	p.ID = cmp.Or(p.ID, tx.Meta().LastCommand)
 	for _, i := range taken {
@@ -149,10 +150,10 @@ func (c MakeCommit) takeAnnounced(tx *catalog.Tx, kind repos.RepoType, ref strin
 	case !isPart:
 	case c.isFromDatasets(): // The library ends a push with the card, and only then deletes the old shards.
 		p.Awaited = append(p.Awaited, written.strikeFrom([]uint64{hashOfPath(repos.CardPath)})...)
-	case c.isLastPart(): // Spark also announces files that it then commits under other names, or whose tasks fail.
+	case p.part.isLast: // Spark also announces files that it then commits under other names, or whose tasks fail.
 		p.Awaited = nil
 	default:
-		p.Awaited = []uint64{c.lastPart()}
+		p.Awaited = []uint64{p.part.end}
 	}
 	p.Awaited = p.Awaited[max(len(p.Awaited)-mostAwaited, 0):]
 	return p

@@ -7,6 +7,9 @@ import (
 	"math"
 	"regexp"
 	"strconv"
+
+	"granary/internal/catalog/repos/revisions"
+	"granary/internal/catalog/repos/trees"
 )
 
 // largeFolderBegan returns a command from before the first announcement of this commit's process, if upload_large_folder has sent it.
@@ -30,17 +33,36 @@ var datasetPart = regexp.MustCompile(` \(part (\d{5})-of-(\d{5})\)$`)
 // IsDatasetPart reports whether the commit is called as the datasets library, Spark and others call each of several.
 func (c MakeCommit) IsDatasetPart() bool { return datasetPart.MatchString(c.Summary) }
 
-// isLastPart reports whether the summary of a dataset's part says that no other follows. They are numbered from zero.
-func (c MakeCommit) isLastPart() bool {
+// numberedPart is a commit's place among the parts of a dataset's upload. It is zero for any other commit.
+type numberedPart struct {
+	isFirst, isLast bool
+	// end stands among awaited paths for the last part with this user, summary and number of parts. overtaken takes its place once
+	// another such upload has begun, since the parts that follow are that one's.
+	end, overtaken uint64
+}
+
+// numberedPart reads the summary of a dataset's part. They are numbered from zero.
+func (c MakeCommit) numberedPart() numberedPart {
 	numbers := datasetPart.FindStringSubmatch(c.Summary)
 	part, _ := strconv.Atoi(numbers[1]) // Both are five digits.
 	parts, _ := strconv.Atoi(numbers[2])
-	return part+1 >= parts
+	name := fmt.Sprintf("\x00%d %d %s", c.User, parts, c.datasetTopic()) // No path has a NUL.
+	return numberedPart{isFirst: part == 0, isLast: part+1 >= parts, end: hashOfPath(name), overtaken: hashOfPath("\x00" + name)}
 }
 
-// lastPart stands among awaited paths for the last part of this commit's upload, or of a rerun. No path has a NUL.
-func (c MakeCommit) lastPart() uint64 {
-	return hashOfPath(fmt.Sprintf("\x00%d %s", c.User, c.datasetTopic()))
+// leaves returns what an upload still awaits once this part has made its changes. A rerun takes up an overtaken upload again.
+func (p numberedPart) leaves(u revisions.Upload, changes []trees.Change) []uint64 {
+	if p.end == 0 || len(u.Awaited) != 1 || u.Awaited[0] != p.end && u.Awaited[0] != p.overtaken {
+		return u.Awaited
+	}
+	isOwn := touches(changes, u.Path) || !p.isFirst && u.Awaited[0] == p.end
+	switch {
+	case !isOwn:
+		return []uint64{p.overtaken}
+	case p.isLast:
+		return nil
+	}
+	return []uint64{p.end}
 }
 
 // datasetTopic returns the summary of a dataset's part without its numbers.

@@ -49,13 +49,10 @@ func (d Draft) markStage(tx *catalog.Tx, repo catalog.RepoID, head gitobj.Oid) {
 	own.User, own.Path, own.Idle, own.Time = d.User, MakeCommit{Changes: asked}.LastWritten(), head == d.Parent.ID, tx.Now
 	// A request that is sent again writes what its upload wrote, but it changes nothing and has no announcement.
 	isNew, arrived := !own.Idle || own.ID != 0, pathSetOf(MakeCommit{Changes: asked}.WrittenPaths())
-	for _, part := range d.progress.ends {
-		arrived[part] = true
-	}
 	var going revisions.Unfinished
 	for _, u := range uploads {
 		announced := u.ID != 0 // If not, it began before version 7.
-		u.Awaited = arrived.strikeFrom(u.Awaited)
+		u.Awaited = arrived.strikeFrom(d.progress.part.leaves(u, asked))
 		switch {
 		case announced && u.ID == own.ID, !announced && u.User == d.User && d.progress.unannounced:
 			own.Replaces = own.Replaces || u.Replaces || !announced

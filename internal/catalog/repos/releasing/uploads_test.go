@@ -211,6 +211,34 @@ func TestALastPartEndsOnlyItsOwnUpload(t *testing.T) {
 	r.play("P2 log")
 }
 
+func TestAWriteWithTheSameMessageLeavesADeadOneUnfinished(t *testing.T) {
+	// "0/2 a" is the first of two parts, and writes a. The rest is as in play.
+	for name, steps := range map[string]string{
+		"announced":                 "? a, ? b, 0/2 a!, ? x!, ? y!, 0/2 x!, 1/2 y!, ? a!, ? b!, 0/2 a!, 1/2 b",
+		"announced before it began": "? x, ? y, ? a, ? b, 0/2 a!, 0/2 x!, 1/2 y!",
+		"renamed":                   "0/3 a!, 1/3 b!, 0/3 x!, 1/3 y!, 2/3 z!, 0/3 a!, 1/3 b!, 2/3 c",
+		"parts are sent again":      "0/2 a!, 0/2 x!, 0/2 x!, 1/2 y!, 1/2 y!",
+		"the other changes nothing": "P1 x y, 0/2 a!, 0/2 x!, 1/2 y!",
+		"a rerun":                   "0/3 a!, 1/3 b!, 0/3 a!, 1/3 b!, 2/3 c",
+		"two lengths overlap":       "0/2 a!, 0/3 x!, 1/3 y!, 2/3 z!, 1/2 b",
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.repo = catalogtest.Do(r.Rig, lifecycle.CreateRepo{User: r.Admin, Type: repos.Dataset, Name: "admin/rows"}).ID
+			for step := range strings.SplitSeq(steps, ", ") {
+				if step[1] != '/' {
+					r.play(step)
+					continue
+				}
+				r.send("main", fmt.Sprintf("Add rows (part 0000%c-of-0000%c)", step[0], step[2]), "1", step[4:5])
+				if r.isUnfinished() != strings.HasSuffix(step, "!") {
+					t.Fatalf("after %q, main is unfinished: %v", step, r.isUnfinished())
+				}
+			}
+		})
+	}
+}
+
 func TestAForcedReleaseEndsAnUploadWhoseOtherFilesNeverCome(t *testing.T) {
 	r := newRig(t)
 	r.play("P1 a b c d, ? a b c d, 2 a b!")
