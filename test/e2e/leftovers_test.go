@@ -17,6 +17,19 @@ func TestAFollowerTakesACheckpointBesideFilesThatNoLoaderOpens(t *testing.T) {
 	newPuller(t, c, cluster.Current).follow("--revision", "prod").next(step)
 }
 
+func TestAFollowerWaitsForTheShardsOfANewIndex(t *testing.T) {
+	c := start(t)
+	index := []byte(`{"weight_map": {"w": "model-00001-of-00001.safetensors"}}`)
+	old := contents{"model.safetensors": []byte("the first step")}
+	old.publish(t, c, repo)
+	old.with(contents{"model.safetensors.index.json": index}).publish(t, c, repo)
+	f := newPuller(t, c, cluster.Current).follow()
+	f.says("not a whole checkpoint")
+	savedOver := contents{"model.safetensors": []byte("the third step"), "model.safetensors.index.json": index}
+	savedOver.publish(t, c, repo)
+	f.next(savedOver)
+}
+
 func TestALastPartAwaitsTheCardIfItsClientIsTheDatasetsLibrary(t *testing.T) {
 	c := start(t)
 	for _, library := range []string{"datasets", "spark"} {

@@ -28,7 +28,8 @@ type File struct {
 	SHA256  string // may be empty unless the file is large
 	Oid     string // git's id
 	XetHash string
-	Large   bool // git has only a pointer to the content
+	Large   bool   // git has only a pointer to the content
+	Written uint64 // as in checkpoint.Age, or zero if the listing does not say
 }
 
 // ETag returns the id by which the stock client knows the file's content.
@@ -51,8 +52,9 @@ func IsHash(text string) bool { return len(text) == 64 && strings.Trim(text, "01
 func ParseFiles(body []byte) (files []File, _ error) {
 	var page []struct {
 		Entry
-		SHA256 string                // only Granary gives this, and only if it is asked to
-		LFS    *struct{ OID string } // replaces Entry.LFS by a pointer, to tell an empty object from none
+		SHA256  string                // only Granary gives this, and only if it is asked to
+		Written uint64                // likewise
+		LFS     *struct{ OID string } // replaces Entry.LFS by a pointer, to tell an empty object from none
 	}
 	if err := json.Unmarshal(body, &page); err != nil {
 		return nil, fmt.Errorf("the hub's listing is malformed: %w", err)
@@ -61,7 +63,7 @@ func ParseFiles(body []byte) (files []File, _ error) {
 		if e.Type != "file" {
 			continue
 		}
-		f := File{Path: e.Path, Size: e.Size, SHA256: e.SHA256, Oid: e.OID, XetHash: e.XetHash, Large: e.LFS != nil}
+		f := File{Path: e.Path, Size: e.Size, SHA256: e.SHA256, Oid: e.OID, XetHash: e.XetHash, Large: e.LFS != nil, Written: e.Written}
 		if f.Large {
 			f.SHA256 = e.LFS.OID
 		}

@@ -26,7 +26,11 @@ func (try *pullTry) checkWhole(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, flaw := range checkpoint.CheckLoaded(files) {
+	written := map[string]uint64{}
+	for _, e := range try.rev.All {
+		written[e.Path] = e.Written
+	}
+	for _, flaw := range checkpoint.CheckLoaded(files, written) {
 		switch {
 		case !try.rev.Filter.Takes(flaw.Path):
 		case flaw.Incomplete && try.job.follows:

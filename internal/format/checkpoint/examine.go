@@ -168,7 +168,7 @@ func isCutJSON(file io.ReaderAt, size int64) (bool, error) {
 
 // examineIndex finds no shards in JSON that only has the name of an index. The shards' numbers then decide.
 func examineIndex(file io.ReaderAt, size int64) (Finding, error) {
-	const sidecarStart = "\x00\x05\x16\x07" // see isSidecar
+	const sidecarStart = "\x00\x05\x16\x07" // see IsSidecar
 	text, err := readRange(file, 0, size)
 	if bytes.HasPrefix(text, []byte(sidecarStart)) {
 		return Finding{}, err

@@ -11,8 +11,9 @@ import (
 )
 
 // CheckLoaded is Check without the files that a loader passes over. It deletes those from the map, which is too large to copy.
-func CheckLoaded(files map[string]Finding) []Flaw {
-	maps.DeleteFunc(files, func(name string, _ Finding) bool { return isSidecar(name) || isOverriddenMetadata(name, files) })
+// written has Age.Written for each file that Concerns a checkpoint. An index whose age it lacks must have its shards.
+func CheckLoaded(files map[string]Finding, written map[string]uint64) []Flaw {
+	maps.DeleteFunc(files, func(name string, _ Finding) bool { return IsSidecar(name) || isOverriddenMetadata(name, files) })
 	weights := map[string][]string{} // by family
 	for name := range files {
 		if IsWeights(name) {
@@ -28,6 +29,9 @@ func CheckLoaded(files map[string]Finding) []Flaw {
 		// The index has none of its shards. save_pretrained leaves it so when it saves over them.
 		ending := path.Ext(found.Shards[0])
 		for _, rival := range slices.Sorted(slices.Values(weights[Family(name)])) {
+			if written[name] == 0 || written[rival] < written[name] { // The index may be a later step's, whose shards are yet to come.
+				continue
+			}
 			if ending == ".bin" && path.Ext(rival) == ".safetensors" { // Every loader prefers those.
 				delete(files, name)
 				break
@@ -42,8 +46,8 @@ func CheckLoaded(files map[string]Finding) []Flaw {
 	return inOrder(append(Check(files), doubts...))
 }
 
-// isSidecar reports whether a file has the name under which macOS keeps another's attributes, in archives and on foreign disks.
-func isSidecar(name string) bool { return strings.HasPrefix(path.Base(name), "._") }
+// IsSidecar reports whether a file has the name under which macOS keeps another's attributes, in archives and on foreign disks.
+func IsSidecar(name string) bool { return strings.HasPrefix(path.Base(name), "._") }
 
 // isOverriddenMetadata reports whether a file is the metadata of one rank, which torch reads only if it cannot read that of all.
 func isOverriddenMetadata(name string, files map[string]Finding) bool {

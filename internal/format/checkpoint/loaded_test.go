@@ -37,9 +37,25 @@ func TestOnlyWhatALoaderOpensCanLeaveAGap(t *testing.T) {
 		if _, gap := FirstGap(Check(c.files)); !gap {
 			t.Errorf("%s: retention would count it", name)
 		}
-		flaws := CheckLoaded(c.files)
+		written := map[string]uint64{}
+		for name := range c.files {
+			written[name] = 1
+		}
+		flaws := CheckLoaded(c.files, written)
 		if _, gap := FirstGap(flaws); gap != c.gap || slices.ContainsFunc(flaws, func(f Flaw) bool { return f.Doubtful }) != c.doubt {
 			t.Errorf("%s: %+v", name, flaws)
+		}
+	}
+}
+
+func TestOnlyAnIndexThatIsNoNewerThanTheWeightsIsALeftover(t *testing.T) {
+	const single = "model.safetensors"
+	for index, shard := range map[string]string{"model.safetensors.index.json": "a.safetensors", "pytorch_model.bin.index.json": "a.bin"} {
+		for written, want := range map[[2]uint64]bool{{1, 2}: false, {2, 2}: false, {3, 2}: true, {0, 0}: true} {
+			flaws := CheckLoaded(map[string]Finding{index: {Shards: []string{shard}}, single: {}}, map[string]uint64{index: written[0], single: written[1]})
+			if _, gap := FirstGap(flaws); gap != want {
+				t.Errorf("%s and the weights are of commits %d: %+v", index, written, flaws)
+			}
 		}
 	}
 }

@@ -21,7 +21,8 @@ type entryJSON struct {
 	Path       string    `json:"path"`
 	LFS        *lfsJSON  `json:"lfs,omitempty"`
 	XetHash    string    `json:"xetHash,omitempty"`
-	SHA256     string    `json:"sha256,omitempty"` // of a file that is not large, for `granary pull`
+	SHA256     string    `json:"sha256,omitempty"`  // of a file that is not large, for `granary pull`
+	Written    uint64    `json:"written,omitempty"` // the Seq of a file, for the same
 	LastCommit *lastJSON `json:"lastCommit,omitempty"`
 }
 
@@ -78,6 +79,9 @@ func entriesJSON(entries []trees.TreeEntry, commits map[uint64]revisions.Commit,
 	out := make([]entryJSON, len(entries))
 	for i, e := range entries {
 		out[i] = entryJSON{Type: "file", Oid: e.Oid.String(), Size: e.Size, Path: e.Name, LastCommit: last[e.Seq]}
+		if sums && e.IsFile() {
+			out[i].Written = e.Seq
+		}
 		switch e.Kind {
 		case trees.Folder:
 			out[i].Type, out[i].Size = "directory", 0

@@ -167,10 +167,13 @@ func checkNoShardIsMissing(reader reporead.Reader, at revisions.Commit) ([]check
 	if err != nil {
 		return nil, err
 	}
-	files := map[string]checkpoint.Finding{}
+	files, written := map[string]checkpoint.Finding{}, map[string]uint64{}
 	var readable []*trees.TreeEntry
 	for e := range entries {
 		files[e.Name] = (checkpoint.Finding{})
+		if checkpoint.Concerns(e.Name) {
+			written[e.Name] = e.Seq
+		}
 		if checkpoint.KindOf(e.Name) != checkpoint.Opaque {
 			readable = append(readable, e)
 		}
@@ -194,7 +197,7 @@ func checkNoShardIsMissing(reader reporead.Reader, at revisions.Commit) ([]check
 	if err != nil {
 		return nil, err
 	}
-	flaws := checkpoint.CheckLoaded(files)
+	flaws := checkpoint.CheckLoaded(files, written)
 	if gap, found := checkpoint.FirstGap(flaws); found {
 		return nil, api.Invalid("%s is not a whole checkpoint, so it cannot be released: %s", at.ID, gap.Text)
 	}
@@ -215,7 +218,7 @@ func (c *call) checkServersGetTheModel(reader reporead.Reader, at revisions.Comm
 			return err
 		}
 		for e := range entries {
-			if checkpoint.IsWeights(e.Name) || len(served) == 0 && isContent(e.Name) {
+			if !checkpoint.IsSidecar(e.Name) && (checkpoint.IsWeights(e.Name) || len(served) == 0 && isContent(e.Name)) {
 				served[e.Name] = e.SHA256
 			}
 		}
@@ -226,7 +229,9 @@ func (c *call) checkServersGetTheModel(reader reporead.Reader, at revisions.Comm
 	}
 	files := map[string]checkpoint.Age{}
 	for e := range entries {
-		files[e.Name] = checkpoint.Age{Written: e.Seq, Served: served[e.Name] == e.SHA256}
+		if !checkpoint.IsSidecar(e.Name) {
+			files[e.Name] = checkpoint.Age{Written: e.Seq, Served: served[e.Name] == e.SHA256}
+		}
 	}
 	if err := noteUploads(reader, at, files); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package pullapi
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"granary/internal/catalog/repos/committing"
+	"granary/internal/catalog/repos/releasing"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/progress"
 	"granary/internal/gateway/api"
@@ -24,6 +26,7 @@ type releaser struct {
 	*hubtest.Hub
 	budget   int64
 	requests uint64
+	tag      string // if it is empty, each release has a new one
 }
 
 func newReleaser(t *testing.T) *releaser {
@@ -45,10 +48,20 @@ func (r *releaser) commit(stage committing.Stage, paths ...string) {
 	ingesttest.Do(r.Rig, cmd)
 }
 
-// release releases main under a new tag, and returns the answer's status and text.
+func (r *releaser) change(c trees.Change) {
+	ingesttest.Do(r.Rig, committing.MakeCommit{User: r.Ann.User, Repo: r.Ann.Repo, Rev: "main", Summary: "upload", Changes: []trees.Change{c}})
+}
+
+func indexOf(path, shard string) trees.Change {
+	return trees.Change{Path: path, Kind: trees.Inline, Content: fmt.Appendf(nil, `{"weight_map": {"w": %q}}`, shard)}
+}
+
+// release releases main, and returns the answer's status and text.
 func (r *releaser) release(force bool) (int, string) {
 	r.requests++
-	body := must.Get(json.Marshal(progress.Release{Tag: fmt.Sprint("tag", r.requests), Revision: "main", Force: force, Request: r.requests}))
+	tag := cmp.Or(r.tag, fmt.Sprint("tag", r.requests))
+	seen := ingesttest.Get(r.Rig, releasing.GetTag{Repo: r.Ann.Repo, Name: tag})
+	body := must.Get(json.Marshal(progress.Release{Tag: tag, SeenSerial: seen.Serial, SeenCommit: rollout.IDOrNone(seen.Commit), Revision: "main", Force: force, Request: r.requests}))
 	answer := must.Get(r.Send("ann", "POST /api/release/model/ann/model", string(body)))
 	return answer.StatusCode, answer.Body
 }
@@ -83,10 +96,35 @@ func TestHalfAnUploadIsNamedBeforeAnyOtherReasonForForce(t *testing.T) {
 
 func TestAnIndexOfDeletedShardsNeedsOnlyForce(t *testing.T) {
 	r := newReleaser(t)
+	r.change(indexOf("model.safetensors.index.json", "model-00001-of-00002.safetensors"))
 	r.commit(0, "model.safetensors", "._model-00001-of-00002.safetensors")
-	index := trees.Change{Path: "model.safetensors.index.json", Kind: trees.Inline, Content: []byte(`{"weight_map": {"w": "model-00001-of-00002.safetensors"}}`)}
-	ingesttest.Do(r.Rig, committing.MakeCommit{User: r.Ann.User, Repo: r.Ann.Repo, Rev: "main", Summary: "upload", Changes: []trees.Change{index}})
 	r.needsForce("has none of its shards")
+}
+
+func TestAnIndexThatIsNewerThanTheWeightsAwaitsItsShards(t *testing.T) {
+	for index, shard := range map[string]string{
+		"model.safetensors.index.json": "model-00001-of-00002.safetensors",
+		"pytorch_model.bin.index.json": "pytorch_model-00001-of-00002.bin",
+	} {
+		r := newReleaser(t)
+		r.commit(0, "model.safetensors")
+		r.change(indexOf(index, shard))
+		if status, text := r.release(false); status != 400 || !strings.Contains(text, "not a whole checkpoint") {
+			t.Errorf("%s: %d %s", index, status, text)
+		}
+	}
+}
+
+func TestASidecarIsNoWeights(t *testing.T) {
+	r := newReleaser(t)
+	r.tag = "prod"
+	r.commit(0, "config.json", "._model.safetensors")
+	r.commit(0, "model-00001-of-00001.safetensors", "._model-00001-of-00001.safetensors")
+	if status, text := r.release(false); status != 200 {
+		t.Fatalf("beside an earlier push's sidecar: %d %s", status, text)
+	}
+	r.change(trees.Change{Path: "model-00001-of-00001.safetensors"})
+	r.needsForce("has no weights")
 }
 
 func TestTheCommitsOfOneUploadAreOnePush(t *testing.T) {
