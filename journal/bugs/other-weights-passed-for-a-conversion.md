@@ -16,4 +16,4 @@ With the rule above, Llama (also tied, in fp8, and with 450 layers), GPT-2, BERT
 `TestAPickleWithMoreThanPlainTensorsIsNotRead` and `FuzzAPickledTensorHasAPlace`.
 
 **Cost.** Such a release reads both formats whole, once for each tag. For 420 MB that took 3 to 5 s just after the push, and 127 s from hosts capped at 400 KB/s. A refusal stops at the first tensor that differs. Pushes and pulls do no more work.
-A model whose numbered layers share weights needs `--force` if the safetensors list them once, since its files are those of a model with repeated layers. So does a pickle of a whole module.
+A model whose numbered layers share weights needs `--force` if the safetensors list them once, since its files are those of a model with repeated layers ([since narrowed](shared-layers-passed-for-another-model.md)). So does a pickle of a whole module.

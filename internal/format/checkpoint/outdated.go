@@ -30,12 +30,13 @@ type weightSet struct {
 func (s weightSet) isSafetensors() bool { return path.Ext(s.names[0]) == ".safetensors" }
 
 // Converted reports whether some safetensors and some archives of torch, all given by their paths, hold one model.
-type Converted func(safetensors, archives []string) (bool, error)
+// configured says that the config.json beside them is no newer than the safetensors, so those have all the layers that it asks for.
+type Converted func(safetensors, archives []string, configured bool) (bool, error)
 
 // hides reports whether a loader takes the set in place of newer weights of its family, and so gets another model. Loaders differ on
 // whether they prefer a single file or shards, but all prefer safetensors. One model is often uploaded in both formats, one after
 // the other, which only its tensors show. If servers have both sets already, a release changes nothing about which they load.
-func (s weightSet) hides(newer weightSet, converted Converted) (bool, error) {
+func (s weightSet) hides(newer weightSet, files map[string]Age, converted Converted) (bool, error) {
 	switch {
 	case !s.isBefore(newer.Age):
 		return false, nil
@@ -44,7 +45,8 @@ func (s weightSet) hides(newer weightSet, converted Converted) (bool, error) {
 	case !s.isSafetensors() || s.Served && newer.Served:
 		return false, nil
 	}
-	same, err := converted(s.names, newer.names)
+	config, exists := files[path.Join(path.Dir(s.names[0]), "config.json")]
+	same, err := converted(s.names, newer.names, exists && config.Written <= s.Written)
 	return !same, err
 }
 
@@ -61,7 +63,7 @@ func Outdated(files map[string]Age, converted Converted) (string, error) {
 		}
 		for _, newer := range families[family] {
 			for _, old := range families[family] {
-				if hides, err := old.hides(newer, converted); err != nil {
+				if hides, err := old.hides(newer, files, converted); err != nil {
 					return "", err
 				} else if hides {
 					return fmt.Sprintf("a loader may open %s in place of the newer %s", firstOf(old.names), firstOf(newer.names)), nil

@@ -23,6 +23,9 @@ func TestOutdatedNamesOnlyOldWeightsThatALoaderWouldUse(t *testing.T) {
 		"a conversion to safetensors":        {map[string]Age{bin: served, single: fresh}, ""},
 		"both formats, file by file":         {map[string]Age{converted + single: old, converted + bin: fresh}, ""},
 		"a conversion of what is served":     {map[string]Age{converted + single: served, converted + bin: fresh}, ""},
+		"shared layers":                      {map[string]Age{"config.json": old, single: old, bin: fresh}, ""},
+		"layers that a new config repeats":   {map[string]Age{"config.json": fresh, single: old, bin: fresh}, single},
+		"another folder's config":            {map[string]Age{"config.json": old, "a/" + single: old, "a/" + bin: fresh}, single},
 		"a tuned model over its base":        {map[string]Age{single: old, bin: fresh}, single},
 		"servers have both":                  {map[string]Age{single: served, bin: {2, true, 0}}, ""},
 		"servers have only the newer":        {map[string]Age{single: old, bin: {2, true, 0}}, single},
@@ -35,7 +38,9 @@ func TestOutdatedNamesOnlyOldWeightsThatALoaderWouldUse(t *testing.T) {
 		"a later push changes a shard":       {map[string]Age{single: {1, false, 7}, one: {3, false, 0}, two: {2, false, 7}}, single},
 		"a head beside an adapter":           {map[string]Age{config: old, adapter: old, "head.safetensors": fresh}, ""},
 	} {
-		got, _ := Outdated(c.files, func(safetensors, _ []string) (bool, error) { return strings.HasPrefix(safetensors[0], converted), nil })
+		got, _ := Outdated(c.files, func(safetensors, _ []string, configured bool) (bool, error) {
+			return strings.HasPrefix(safetensors[0], converted) || configured, nil
+		})
 		if blamed, _, _ := strings.Cut(got, "the newer"); (got == "") != (c.blames == "") || !strings.Contains(blamed, c.blames) {
 			t.Errorf("%s: %q", name, got)
 		}

@@ -3,6 +3,9 @@ package examine
 // This file tells whether safetensors and archives of torch hold one model. A name that both have must have the same type, shape and
 // bytes in both. A name that only one has must equal some tensor of the same layer in the other, since libraries rename tensors as
 // they save them, and leave a head that is tied to an embedding out of safetensors.
+//
+// Safetensors also name only one of the layers that share their weights. But the files look the same if a deeper model was made by
+// repeating layers, so the caller must say whether that can be ruled out.
 
 import (
 	"archive/zip"
@@ -48,6 +51,8 @@ type tensor struct {
 	file  *listed
 	size  int64
 	start func() (int64, error)
+	// place is where an archive keeps it. Tensors of one file that have the same are one tensor under several names.
+	place checkpoint.Pickled
 }
 
 // contents is what two tensors have in common if they are equal.
@@ -58,7 +63,8 @@ type contents struct {
 
 // SameModel reports whether the safetensors and the archives have the same tensors. To say yes, it reads all of both.
 // It is false for files that it cannot compare, and fails only if a read does.
-func SameModel(ctx context.Context, safe, archives []Weights) (bool, error) {
+// If mayShare is set, the safetensors need only one of the names that an archive has for one tensor.
+func SameModel(ctx context.Context, safe, archives []Weights, mayShare bool) (bool, error) {
 	if err := memory.Use(ctx, listingMemory); err != nil {
 		return false, err
 	}
@@ -71,20 +77,42 @@ func SameModel(ctx context.Context, safe, archives []Weights) (bool, error) {
 	if err != nil || len(theirs) == 0 {
 		return false, err
 	}
-	if err = compare(ctx, ours, theirs); errors.Is(err, errDiffers) {
+	if err = compare(ctx, ours, theirs, mayShare); errors.Is(err, errDiffers) {
 		return false, nil
 	}
 	return err == nil, err
 }
 
+// aliasesIn returns all the names of each tensor that has several in its archive, by each of them.
+func aliasesIn(archives map[string]tensor) map[string][]string {
+	type place struct {
+		*listed
+		checkpoint.Pickled
+	}
+	names, aliases := map[place][]string{}, map[string][]string{}
+	for name, t := range archives {
+		names[place{t.file, t.place}] = append(names[place{t.file, t.place}], name)
+	}
+	for name, t := range archives {
+		if all := names[place{t.file, t.place}]; len(all) > 1 {
+			aliases[name] = all
+		}
+	}
+	return aliases
+}
+
 // compare returns errDiffers unless the two are one model.
-func compare(ctx context.Context, ours, theirs map[string]tensor) error {
-	if hasMoreLayers(ours, theirs) || hasMoreLayers(theirs, ours) {
+func compare(ctx context.Context, ours, theirs map[string]tensor, mayShare bool) error {
+	var aliases map[string][]string
+	if mayShare {
+		aliases = aliasesIn(theirs)
+	}
+	if hasMoreLayers(ours, theirs, nil) || hasMoreLayers(theirs, ours, aliases) {
 		return errDiffers
 	}
 	names := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(ours)), maps.Keys(theirs)))))
 	var mu sync.Mutex
-	found := [2]map[contents]bool{{}, {}}
+	found, byName := [2]map[contents]bool{{}, {}}, [2]map[string]contents{{}, {}}
 	err := parallel.For(ctx, len(names), AtOnce, func(_ context.Context, i int) error {
 		var copies []contents
 		for side, tensors := range []map[string]tensor{ours, theirs} {
@@ -95,7 +123,7 @@ func compare(ctx context.Context, ours, theirs map[string]tensor) error {
 				}
 				copies = append(copies, c)
 				mu.Lock()
-				found[side][c] = true
+				found[side][c], byName[side][names[i]] = true, c
 				mu.Unlock()
 			}
 		}
@@ -104,20 +132,28 @@ func compare(ctx context.Context, ours, theirs map[string]tensor) error {
 		}
 		return nil
 	})
-	if err == nil && !maps.Equal(found[0], found[1]) {
-		return errDiffers
+	if err != nil {
+		return err
 	}
-	return err
+	isMatched := func(name string) bool { return found[0][byName[1][name]] }
+	for _, name := range names {
+		if c, has := byName[0][name]; has && !found[1][c] {
+			return errDiffers
+		} else if _, has := theirs[name]; has && !isMatched(name) && !slices.ContainsFunc(aliases[name], isMatched) {
+			return errDiffers
+		}
+	}
+	return nil
 }
 
-// hasMoreLayers reports whether a model has a name that the other has only with other numbers.
-func hasMoreLayers(model, other map[string]tensor) bool {
+// hasMoreLayers reports whether a model has a name that the other has only with other numbers. Those with aliases do not count.
+func hasMoreLayers(model, other map[string]tensor, aliases map[string][]string) bool {
 	patterns := map[string]bool{}
 	for name := range other {
 		patterns[number.ReplaceAllString(name, "0")] = true
 	}
 	for name := range model {
-		if _, has := other[name]; !has && patterns[number.ReplaceAllString(name, "0")] {
+		if _, has := other[name]; !has && aliases[name] == nil && patterns[number.ReplaceAllString(name, "0")] {
 			return true
 		}
 	}
@@ -188,7 +224,7 @@ func (l *listed) ReadAt(into []byte, offset int64) (int, error) {
 func inSafetensors(file *listed) (all []tensor, _ error) {
 	found, err := safetensors.ReadTensors(file, file.size)
 	for _, t := range found {
-		all = append(all, tensor{t.Identity, file, t.To - t.From, func() (int64, error) { return t.From, nil }})
+		all = append(all, tensor{t.Identity, file, t.To - t.From, func() (int64, error) { return t.From, nil }, checkpoint.Pickled{}})
 	}
 	return all, err
 }
@@ -224,7 +260,7 @@ func inArchive(file *listed) (all []tensor, _ error) {
 		all = append(all, tensor{safetensors.Identity{Name: name, Dtype: t.Dtype, Shape: t.Shape}, file, t.Size, func() (int64, error) {
 			start, err := record.DataOffset()
 			return start + t.Offset, err
-		}})
+		}, t})
 	}
 	return all, err
 }

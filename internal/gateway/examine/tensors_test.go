@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 
@@ -36,7 +37,7 @@ func asSafetensors(tensors ...string) examine.Weights {
 
 func asArchive(tensors ...string) examine.Weights { return asArchiveOf("ByteStorage", 0, tensors...) }
 
-// asArchiveOf puts each tensor at an offset in its storage.
+// asArchiveOf puts each tensor at an offset in its storage. With "name==bytes" that is the storage of the first tensor with those bytes.
 func asArchiveOf(storage string, offset int, tensors ...string) examine.Weights {
 	var file bytes.Buffer
 	archive := zip.NewWriter(&file)
@@ -48,9 +49,14 @@ func asArchiveOf(storage string, offset int, tensors ...string) examine.Weights 
 	pickle := []string{"\x80\x02}("}
 	for i, tensor := range tensors {
 		name, t, _ := strings.Cut(tensor, "=")
+		t, shares := strings.CutPrefix(t, "=")
+		if shares {
+			i = slices.IndexFunc(tensors, func(other string) bool { return strings.HasSuffix(other, "="+t) })
+		} else {
+			add(fmt.Sprint("data/", i), strings.Repeat("-", offset)+t)
+		}
 		pickle = append(pickle, text(name)+"ctorch._utils\n_rebuild_tensor_v2\n(("+text("storage")+"ctorch\n"+storage+"\n"+text(fmt.Sprint(i))+text("cpu")+
 			number(offset+len(t))+"tQ"+number(offset)+number(len(t))+"\x85K\x01\x85\x89}tR")
-		add(fmt.Sprint("data/", i), strings.Repeat("-", offset)+t)
 	}
 	add("data.pkl", strings.Join(pickle, "")+"u.")
 	must.Do(archive.Close())
@@ -92,8 +98,28 @@ func TestTwoFormatsAreOneModelIfTheirTensorsAreTheSame(t *testing.T) {
 		"an empty file":           {[]examine.Weights{stored(nil)}, false},
 		"too many to be compared": {one(many...), false},
 	} {
-		if same, err := examine.SameModel(t.Context(), safe, c.archives); same != c.same || err != nil {
+		if same, err := examine.SameModel(t.Context(), safe, c.archives, true); same != c.same || err != nil {
 			t.Errorf("%s: %v, %v", name, same, err)
+		}
+	}
+}
+
+func TestLayersThatShareWeightsNeedOneNameInSafetensors(t *testing.T) {
+	safe := []examine.Weights{asSafetensors("heads.0=a", "layers.0=b", "layers.1=c")}
+	for archive, want := range map[string]bool{
+		"heads.0=a heads.1==a layers.0=b layers.1=c":             true,
+		"boxes.0=a boxes.1==a layers.0=b layers.1=c":             true,
+		"heads.0=a heads.1=a layers.0=b layers.1=c":              false,
+		"heads.0=x heads.1==x layers.0=b layers.1=c":             false,
+		"heads.0=a heads.1=x heads.2==x layers.0=b layers.1=c":   false,
+		"heads.0=a layers.0=b layers.1==b":                       false,
+		"heads.0=a layers.0=b layers.1=c layers.2==b layers.3=x": false,
+	} {
+		for _, mayShare := range []bool{false, true} {
+			same, err := examine.SameModel(t.Context(), safe, []examine.Weights{asArchive(strings.Fields(archive)...)}, mayShare)
+			if same != (want && mayShare) || err != nil {
+				t.Errorf("%s, if layers may share (%v): %v, %v", archive, mayShare, same, err)
+			}
 		}
 	}
 }
@@ -109,7 +135,7 @@ func TestAFailedReadSaysNothingOfAModel(t *testing.T) {
 			}
 			return archive.Send(w, offset, length)
 		}}
-		same, err := examine.SameModel(t.Context(), []examine.Weights{asSafetensors("w=weights")}, []examine.Weights{failing})
+		same, err := examine.SameModel(t.Context(), []examine.Weights{asSafetensors("w=weights")}, []examine.Weights{failing}, false)
 		if reads <= sound && same && err == nil {
 			return
 		} else if !errors.Is(err, down) {

@@ -242,7 +242,7 @@ func (c *call) checkServersGetTheModel(reader reporead.Reader, at revisions.Comm
 				"Release the branch or commit that the model was pushed to, %s", at.ID, had, orForce)
 		}
 	}
-	outdated, err := checkpoint.Outdated(files, func(safetensors, archives []string) (bool, error) {
+	outdated, err := checkpoint.Outdated(files, func(safetensors, archives []string, configured bool) (bool, error) {
 		safe, err := openWeights(reader, at, safetensors)
 		if err != nil {
 			return false, err
@@ -252,7 +252,7 @@ func (c *call) checkServersGetTheModel(reader reporead.Reader, at revisions.Comm
 			return false, err
 		}
 		defer api.KeepUndecided(c.w, atWorkEvery)() // Reading a large model twice takes longer than a client bears silence.
-		return examine.SameModel(reader.Request.Context(), safe, others)
+		return examine.SameModel(reader.Request.Context(), safe, others, configured)
 	})
 	if err != nil || outdated == "" {
 		return err

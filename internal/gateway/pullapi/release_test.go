@@ -106,12 +106,14 @@ func TestAnIndexThatIsNewerThanTheWeightsAwaitsItsShards(t *testing.T) {
 		"model.safetensors.index.json": "model-00001-of-00002.safetensors",
 		"pytorch_model.bin.index.json": "pytorch_model-00001-of-00002.bin",
 	} {
-		r := newReleaser(t)
-		r.commit(0, "model.safetensors")
-		r.change(indexOf(index, shard))
-		if status, text := r.release(false); status != 400 || !strings.Contains(text, "not a whole checkpoint") {
-			t.Errorf("%s: %d %s", index, status, text)
-		}
+		t.Run(index, func(t *testing.T) {
+			r := newReleaser(t)
+			r.commit(0, "model.safetensors")
+			r.change(indexOf(index, shard))
+			if status, text := r.release(false); status != 400 || !strings.Contains(text, "not a whole checkpoint") {
+				t.Errorf("%d %s", status, text)
+			}
+		})
 	}
 }
 
