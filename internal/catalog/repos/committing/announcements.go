@@ -124,7 +124,7 @@ func (c MakeCommit) takeAnnounced(tx *catalog.Tx, kind repos.RepoType, ref strin
 	if len(taken) == 0 && !p.forgotten {
 		return p
 	}
-	p.Replaces = p.forgotten // Only the announcements could have said that it does not.
+	p.Replaces = p.forgotten           // Only the announcements could have said that it does not.
 	if !isPart || c.isFromDatasets() { // Other parts go by their numbers, since the announcements that they take may be another write's.
 		for _, i := range taken {
 			p.ID = max(p.ID, open[i].Upload)
