@@ -50,3 +50,31 @@ We timed `f27acecb` and `3492d3a3` in the same way. During the third run of the 
 | | 1 GB | 3.33, 3.10, 3.13 | 3.24, 3.24, 8.42 |
 
 The medians of the bold rows rose by 10% for the first upload of 1 GB, by about 22% for the two small cold downloads, and by 3% to 5% for the warm ones. The small cold `hf download` was slower in the first measurement too. We did not look for a cause.
+
+## With the fixes of top-ups, batches, checks and releases
+
+We timed `f27acecb` and `a33b7d3d` in the same way. No run was disturbed.
+
+| What | Size | Before | After |
+|---|---|---|---|
+| A trained step, from the trainer to the last follower | 32 MB | 0.45, 0.41, 0.41 | **0.46, 0.45, 0.46** |
+| | 1 GB | 1.59, 1.43, 1.33 | 1.42, 1.40, 1.43 |
+| Its `granary push` | 32 MB | 0.22, 0.20, 0.21 | **0.24, 0.22, 0.23** |
+| | 1 GB | 1.13, 0.90, 0.83 | 0.90, 0.88, 0.92 |
+| Its pull | 32 MB | 0.24, 0.21, 0.22 | 0.24, 0.23, 0.23 |
+| | 1 GB | 0.46, 0.48, 0.47 | 0.47, 0.49, 0.49 |
+| `hf upload` of new weights | 32 MB | 0.78, 0.83, 0.78 | 0.91, 0.78, 0.80 |
+| | 1 GB | 2.11, 2.32, 2.21 | 2.11, 2.39, 2.18 |
+| `hf upload` of a trained version | 32 MB | 0.81, 0.99, 0.85 | 0.88, 0.84, 0.82 |
+| | 1 GB | 2.16, 2.48, 2.48 | 2.29, 2.31, 2.31 |
+| `hf download` of that version, cold | 32 MB | 1.17, 1.42, 1.21 | **1.34, 1.41, 1.54** |
+| | 1 GB | 2.59, 2.92, 2.77 | 2.62, 2.83, 2.73 |
+| The same, warm | 32 MB | 0.71, 0.98, 0.76 | 0.78, 0.73, 0.78 |
+| | 1 GB | 1.04, 1.02, 1.02 | 1.14, 1.01, 0.93 |
+| `granary pull` of that version, cold | 32 MB | 0.67, 0.69, 0.72 | **0.85, 0.75, 0.71** |
+| | 1 GB | 3.03, 3.28, 3.09 | 3.09, 3.24, 3.21 |
+
+The first upload of 1 GB is no longer slower, and the small step is, by 50 ms. It was the other way round in the second measurement, so both may be noise.
+The small cold `hf download` has been slower all three times, so that is probably real. We did not look for its cause.
+
+These were not timed side by side: a release beside a `.bin`, which reads both formats (3 to 5 s for 420 MB), and `hf buckets rm` of a recent file, which waits a second.
