@@ -66,7 +66,7 @@ func (c Batch) Apply(tx *catalog.Tx) (out committing.Outcome, err error) {
 	if len(c.Changes) > MaxChanges {
 		return out, catalog.Refuse(catalog.Invalid, "a batch can have at most %d operations", MaxChanges)
 	}
-	if out = c.admit(tx, e.repo); !out.Lands() {
+	if out = c.admit(tx, e.repo, e.summary); !out.Lands() {
 		return out, nil
 	}
 	before := e.repo.Bytes
@@ -90,7 +90,7 @@ func (c Batch) Apply(tx *catalog.Tx) (out committing.Outcome, err error) {
 	return out, nil
 }
 
-func (c Batch) admit(tx *catalog.Tx, bucket repos.Repo) committing.Outcome {
+func (c Batch) admit(tx *catalog.Tx, bucket repos.Repo, summary Summary) committing.Outcome {
 	if !tx.Has(catalog.BatchesLandOnce) {
 		return committing.Outcome{}
 	}
@@ -98,7 +98,7 @@ func (c Batch) admit(tx *catalog.Tx, bucket repos.Repo) committing.Outcome {
 	if c.FirstTry != nil && c.Sender != nil {
 		sender := *c.Sender
 		sender.Seen = max(sender.Seen, files.RecordedBy(tx.View, c.Repo, c.FirstTry.Uploaded))
-		request.Sender, request.Overtaken = &sender, c.replacesChangeAfter(tx, sender.Seen)
+		request.Sender, request.Overtaken = &sender, c.replacesChangeAfter(tx, summary, sender.Seen)
 	}
 	for _, change := range c.Changes {
 		request.Changes = append(request.Changes, trees.Change{Path: change.Path, SHA256: change.SHA256})
@@ -147,6 +147,8 @@ func (e *edit) put(c Change) error {
 			e.noteNewPath(c.Path)
 		}
 		e.retain(c.Path, file)
+	} else if e.tx.Has(catalog.FirstTriesUndoNothing) {
+		e.summary.SavedAgain = now
 	}
 	paths.Put(e.tx, k, file)
 	e.summary.Seq = now

@@ -32,6 +32,9 @@ type Summary struct {
 
 	Forgotten Earlier `cbor:",omitzero"` // see earlier.go
 	Large     uint64  `cbor:",omitzero"` // how many large files have ever been added: see recent.go
+
+	// SavedAgain is the last command that gave any path the bytes that it had already, which leaves the file's Seq as it was.
+	SavedAgain uint64 `cbor:",omitzero" since:"7"`
 }
 
 var summaries = catalog.NewNamesTable[Summary](0xf0).AddedIn(catalog.V6).ByRepo() // bucket

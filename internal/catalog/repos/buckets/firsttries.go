@@ -20,13 +20,14 @@ type FirstTry struct {
 }
 
 // replacesChangeAfter reports whether the batch would undo what anybody has lately done to a path after the command.
-func (c Batch) replacesChangeAfter(tx *catalog.Tx, command uint64) bool {
+// The bucket does not record which path was saved again with the same bytes, so any file that was lately written may be that one.
+func (c Batch) replacesChangeAfter(tx *catalog.Tx, bucket Summary, command uint64) bool {
 	return slices.ContainsFunc(c.Changes, func(change Change) bool {
 		file, exists := paths.Get(tx.View, pathKey(c.Repo, change.Path))
 		if file.SHA256 == change.SHA256 {
 			return false
 		}
-		changed, at := file.Seq, file.Uploaded
+		changed, at := max(file.Seq, bucket.SavedAgain), file.Uploaded
 		if !exists {
 			last := lastDeleted(tx.View, c.Repo, change.Path)
 			changed, at = last.Until, last.Time

@@ -68,6 +68,14 @@ func TestAFirstTryUndoesNoChangeFromAfterItMayHaveBeenSent(t *testing.T) {
 	r.apply(r.put("last", "another"))
 	try("a deletion by a process that was seen since", true, r.View().Meta().LastCommand, deletion)
 	r.apply(r.put("last", "yet another"))
+	listed := r.View().Meta().LastCommand
+	r.apply(r.put("last", "yet another"))
+	try("a deletion of a file that was saved again with the same bytes", false, listed, deletion)
+	try("an addition over such a file", false, listed, older)
+	listed = r.View().Meta().LastCommand
+	r.apply(r.put("other", "new"))
+	try("a deletion by a process that was seen after that", true, listed, deletion)
+	r.apply(r.put("last", "the last"))
 	r.Now = r.Now.Add(25 * time.Hour)
 	try("a deletion of an old file", true, 0, deletion)
 }
