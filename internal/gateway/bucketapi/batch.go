@@ -38,6 +38,11 @@ func (b Batch) Digest() catalog.SHA256 {
 	return catalog.SHA256(sum.Sum(nil))
 }
 
+// OnlyCopies reports whether the batch neither uploads nor deletes a file.
+func (b Batch) OnlyCopies() bool {
+	return !slices.ContainsFunc(b, func(op operation) bool { return op.from == source{} })
+}
+
 // Read reads the batch in a request's body, which the caller limits to MaxBody.
 func (w Writer) Read(body io.Reader) (Batch, error) {
 	all, err := readBatch(w.Request.Context(), body, w.Request.ContentLength)

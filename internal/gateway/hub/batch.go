@@ -40,7 +40,7 @@ func (c *call) bucketBatch() error {
 	case out.Refused:
 		answered, err = try.PutOffRefusal()
 	default:
-		try.NoteBatchSize(len(batch))
+		try.NoteBatchSize(len(batch), batch.OnlyCopies())
 		answered, err = try.ShowLanded(out.Receipt)
 	}
 	if answered {

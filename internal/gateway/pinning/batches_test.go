@@ -72,6 +72,21 @@ func TestALastBatchOfOneFileHasTheCommitOfTheOthers(t *testing.T) {
 	c.do(204, "POST", bucket+"/batch", c.adding("state", "3"))
 }
 
+// The client sends all of a copy's large files first, so the last batch of those need not be full.
+func TestALastBatchOfOneFileIsCheckedAfterAShortBatchOfCopies(t *testing.T) {
+	c := newCopier(t)
+	large := c.adding("large", "weights")
+	c.Want(200, "ann", "POST "+bucket+"/batch", large)
+	copying := strings.Replace(large, `"addFile","path":"large"`, `"copyFile","sourceRepoType":"bucket","sourceRepoId":"ann/runs","path":"copy"`, 1)
+	c.CommitLines(writing("1", "state"))
+	c.do(200, "GET", hubtest.Model+"/tree/main?recursive=1", "")
+	c.CommitLines(writing("2", "state"))
+	c.do(200, "HEAD", "/ann/model/resolve/main/state", "", hubtest.Downloading...)
+	c.sendFullBatch()
+	c.do(204, "POST", bucket+"/batch", copying)
+	c.do(412, "POST", bucket+"/batch", c.adding("state", "2"))
+}
+
 func TestALastBatchOfOneFileDoesNotEndACopyOfHalfAnUpload(t *testing.T) {
 	c := newCopier(t)
 	c.CommitLines(writing("earlier", "log"))

@@ -29,7 +29,7 @@ const (
 	newerPrefix, maxNewer = "gr_newer_", 4
 	// pathsPerLookup is the most paths that the client looks up in one request.
 	pathsPerLookup = 500
-	// filesPerBatch is the most that it sends in one batch. fullPrefix starts the cookies of buckets whose last batch had so many.
+	// filesPerBatch is the most that it sends in one batch. fullPrefix starts the cookies of buckets in which a call of several batches may go on.
 	filesPerBatch, fullPrefix, maxFull = 1000, "gr_full_", 4
 )
 
@@ -152,11 +152,12 @@ func (p Process) fullCookie() string { return p.cookieName(fullPrefix) }
 func (p Process) followsFullBatch() bool { return p.hasCookie(p.fullCookie()) }
 
 // NoteBatchSize records that a batch of n operations has landed, and so whether the process's next one may belong to the same call.
-func (p Process) NoteBatchSize(n int) {
+// The client sends its copies before its uploads, so a short batch of only copies need not end the call.
+func (p Process) NoteBatchSize(n int, onlyCopies bool) {
 	switch {
 	case n == filesPerBatch && p.keepsSteps():
 		p.remember(fullPrefix, maxFull, p.fullCookie(), "")
-	case p.followsFullBatch():
+	case p.followsFullBatch() && !onlyCopies:
 		p.deleteCookies(p.fullCookie())
 	}
 }
