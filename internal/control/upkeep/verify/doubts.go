@@ -19,6 +19,9 @@ import (
 // tellTime limits one try at telling a host, so that a slow one holds up no fsck.
 const tellTime = 3 * time.Second
 
+// reviewTime is how long an fsck waits for the reads of doubted shards that their bundles can do without.
+const reviewTime = 20 * time.Second
+
 // Doubts makes the finding of a bad shard outlive the catalog's mark on it, which a restore or lost commands take away. Each host
 // keeps the names of its shards that were found bad. After a gap, those that the catalog takes for good are read again. Only that read
 // marks a shard, so neither a host's word nor a mistaken finding changes what counts.
@@ -26,7 +29,8 @@ const tellTime = 3 * time.Second
 // It stands in for the Marker as the Dispatcher's recorder, and is safe for concurrent use.
 type Doubts struct {
 	*Marker
-	disks *disks.Client
+	disks    *disks.Client
+	patience time.Duration // reviewTime, except in tests
 
 	mu       sync.Mutex
 	untold   map[catalog.NodeID]map[piece.Name]bool // true for a shard that was bad, and false for one that was good after all
@@ -35,7 +39,8 @@ type Doubts struct {
 
 // NewDoubts returns a Doubts that has asked no host yet.
 func NewDoubts(m *Marker, d *disks.Client) *Doubts {
-	return &Doubts{Marker: m, disks: d, untold: map[catalog.NodeID]map[piece.Name]bool{}, reviewed: map[catalog.NodeID]uint64{}}
+	return &Doubts{Marker: m, disks: d, patience: reviewTime,
+		untold: map[catalog.NodeID]map[piece.Name]bool{}, reviewed: map[catalog.NodeID]uint64{}}
 }
 
 // RecordFindings is the Marker's, and also keeps the bad shards for Tell.
@@ -96,7 +101,7 @@ func (d *Doubts) ReadAgain(a *Auditor) error {
 }
 
 // review does the work of ReadAgain. It leaves out the hosts that c has as unreached. To c it adds those that do not give their
-// lists, and the shards that get no verdict.
+// lists, and the shards that get no verdict. An operator waits with no limit only for the reads that decide whether a bundle is lost.
 func (d *Doubts) review(ctx context.Context, a *Auditor, rank int, c checkup) error {
 	var round uint64
 	if err := d.tenure.Read(func(v *catalog.View) { round = storage.SearchRound(v) }); err != nil || round == 0 {
@@ -119,17 +124,25 @@ func (d *Doubts) review(ctx context.Context, a *Auditor, rank int, c checkup) er
 			}
 		}
 	}
-	tasks, err := d.audits(ctx, open)
+	vital, others, err := d.audits(ctx, open, c.unreached)
 	if err != nil {
 		return err
 	}
-	a.runAll(ctx, tasks, rank, func(t *dispatch.Task, r leaderapi.Result) {
+	take := func(t *dispatch.Task, r leaderapi.Result) {
 		c.note(t, r)
 		d.note(r.Good, false)
 		for _, at := range slices.Concat(r.Good, r.Bad, r.Wrong, r.Silent) { // the Marker follows up the silent ones
 			delete(open, at)
 		}
-	})
+	}
+	a.runAll(ctx, vital, rank, take)
+	limited := ctx
+	if rank == forOperator {
+		var cancel context.CancelFunc
+		limited, cancel = context.WithTimeout(ctx, d.patience)
+		defer cancel()
+	}
+	a.runAll(limited, others, rank, take)
 	unfinished := maps.Clone(c.unreached)
 	for at := range open {
 		c.silent[at], unfinished[at.Node] = true, true
@@ -161,11 +174,12 @@ func (d *Doubts) ask(ctx context.Context, host storage.Node) (list doubtList) {
 	return list
 }
 
-// audits returns tasks for those of the shards that can be read now.
-func (d *Doubts) audits(ctx context.Context, shards map[storage.Location]bool) (tasks []*dispatch.Task, err error) {
-	p := d.health.Picture()
+// audits returns tasks for those of the shards that can be read now. A task is vital if its bundle cannot be rebuilt without them.
+func (d *Doubts) audits(ctx context.Context, shards map[storage.Location]bool, unreached map[catalog.NodeID]bool,
+) (vital, others []*dispatch.Task, err error) {
+	p, without := d.health.Picture(), checkup{unreached: unreached, silent: shards}
 	if len(shards) == 0 || len(p.Reachable(storage.Stager)) == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	var gens []uint64
 	for at := range shards {
@@ -174,8 +188,12 @@ func (d *Doubts) audits(ctx context.Context, shards map[storage.Location]bool) (
 	slices.Sort(gens)
 	err = d.tenure.ReadGenerations(ctx, slices.Compact(gens), func(_ *catalog.View, g *storage.Generation) {
 		if pieces := slices.DeleteFunc(p.Readable(g, 0), func(at storage.Location) bool { return !shards[at] }); len(pieces) > 0 {
-			tasks = append(tasks, dispatch.NewCheck(p, g, leaderapi.Audit, pieces, dispatch.Rebuilt))
+			if t := dispatch.NewCheck(p, g, leaderapi.Audit, pieces, dispatch.Rebuilt); without.health(p, g).Readable() {
+				others = append(others, t)
+			} else {
+				vital = append(vital, t)
+			}
 		}
 	})
-	return tasks, err
+	return vital, others, err
 }

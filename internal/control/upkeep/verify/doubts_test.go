@@ -55,3 +55,44 @@ func TestShardsThatLostCommandsFoundBadAreReadAgain(t *testing.T) {
 		t.Errorf("a host of an earlier release gives %v, %v", names, err)
 	}
 }
+
+// afterAGap returns a rig whose catalog has lost its marks on the first shards of a bundle, which their hosts list as bad.
+func afterAGap(t *testing.T, bad int) (*upkeeptest.Rig, []storage.Location) {
+	r := upkeeptest.NewRig(t, 30, 30)
+	doubted := r.Place(upkeeptest.InOrder)[:bad]
+	for _, at := range doubted {
+		mux := http.NewServeMux()
+		piece.NewDoubts("").Register(mux, r.Stores[at.Node].Probe)
+		r.Intercept(t, at.Node, func(w http.ResponseWriter, req *http.Request) bool {
+			if !strings.HasSuffix(req.URL.Path, "/doubts") {
+				return false
+			}
+			mux.ServeHTTP(w, req)
+			return true
+		})
+		must.Get(r.Tenure.Stores.ChangeDoubts(r.Ctx, r.Picture().Node(at.Node).Peer(), piece.DoubtChange{Add: []piece.Name{piece.NameAt(at)}}))
+	}
+	must.Get(remote.Do(r.Ctx, r.Cluster, storage.LeaveGap{Era: 1, Lossy: true}))
+	r.Elect()
+	for id := range r.Stores {
+		r.TakeStock(id)
+	}
+	return r, doubted
+}
+
+func TestFsckLeavesAShardUncheckedThatItsBundleCanDoWithout(t *testing.T) {
+	r, doubted := afterAGap(t, 1)
+	for range 2 { // No stager takes the read, and the host is asked again.
+		if unchecked := must.Get(r.Doubts.Review(r.Ctx, r.Auditor, 0)); len(unchecked) != 1 || !unchecked[doubted[0]] {
+			t.Errorf("%v are unchecked", unchecked)
+		}
+	}
+}
+
+func TestFsckWaitsForTheShardsThatDecideALoss(t *testing.T) {
+	r, doubted := afterAGap(t, 21)
+	defer r.RunStager(t, func(storage.Location) bool { return true })()
+	if unchecked := must.Get(r.Doubts.Review(r.Ctx, r.Auditor, 0)); len(unchecked) > 0 || len(r.Missing()) != len(doubted) {
+		t.Errorf("%v are unchecked, and %v are missing", unchecked, r.Missing())
+	}
+}

@@ -36,3 +36,10 @@ func (x *Inventory) SetLeastGrace(d time.Duration) { x.leastGrace = d }
 func (m *Marker) ReadWhole(ctx context.Context, host rpc.Peer, at storage.Location, size int64) error {
 	return m.readWhole(ctx, host, at, size)
 }
+
+// Review does what a plain fsck does about the hosts' doubts, and returns the shards that it leaves unchecked.
+func (d *Doubts) Review(ctx context.Context, a *Auditor, patience time.Duration) (map[storage.Location]bool, error) {
+	c := newCheckup(false)
+	d.patience = patience
+	return c.silent, d.review(ctx, a, forOperator, c)
+}

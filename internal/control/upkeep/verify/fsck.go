@@ -73,6 +73,9 @@ func (k *Fsck) Run(ctx context.Context, req leaderapi.FsckRequest) (r leaderapi.
 		return r, err
 	}
 	if !req.Deep {
+		if err := k.health.Confirm(ctx); err != nil { // The review goes by what the inventory has shown.
+			return r, err
+		}
 		if err := k.doubts.review(ctx, k.auditor, forOperator, c); err != nil {
 			return r, err
 		}
