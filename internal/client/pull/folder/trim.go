@@ -92,11 +92,30 @@ func (c *cache) exists(name string) bool {
 func (c *cache) noteLive(rev Revision) error {
 	if all := c.ownSnapshots(rev); len(all) > 0 {
 		next := all[len(all)-1].ModTime().Add(time.Minute)
-		if err := c.root.Chtimes(c.recordOf(rev.Follower, rev.Commit), next, next); !errors.Is(err, fs.ErrNotExist) {
+		record := c.recordOf(rev.Follower, rev.Commit)
+		if err := c.root.Chtimes(record, next, next); errors.Is(err, fs.ErrPermission) {
+			_ = c.takeOver(record, next) // A failure changes only the order in which snapshots go.
+		} else if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
 	return nil
+}
+
+// takeOver replaces another user's record with a copy that has the given time, since only a file's owner may set that.
+func (c *cache) takeOver(record string, when time.Time) error {
+	text, err := c.root.ReadFile(record)
+	if err != nil {
+		return err
+	}
+	ready, err := c.prepare("record", text)
+	if err != nil {
+		return err
+	}
+	if err := c.root.Chtimes(ready, when, when); err != nil {
+		return err
+	}
+	return c.rename(ready, record)
 }
 
 // ownSnapshots returns the follower's records, which are named after their commits, the oldest first.
