@@ -27,9 +27,10 @@ type DoubtChange struct{ Add, Drop []Name }
 type Doubts struct {
 	dir string
 
-	turn   *semaphore.Weighted // not a mutex, since calls behind a disk that hangs must be free to give up
-	loaded bool
-	names  []Name // the oldest first
+	turn    *semaphore.Weighted // not a mutex, since calls behind a disk that hangs must be free to give up
+	loaded  bool
+	names   []Name // the oldest first
+	unsaved bool   // the file lacks a change
 }
 
 // NewDoubts returns the list that is kept in a node's folder. If dir is empty, it lasts only until a restart.
@@ -45,7 +46,8 @@ func (d *Doubts) Register(mux *http.ServeMux, health func(context.Context) (rpc.
 	})
 }
 
-// change returns the new list.
+// change returns the new list. If names are added and the list cannot be saved, it keeps them in memory and fails, so that the leader
+// tells them again.
 func (d *Doubts) change(ctx context.Context, c DoubtChange) ([]Name, error) {
 	if err := d.turn.Acquire(ctx, 1); err != nil {
 		return nil, err
@@ -67,12 +69,17 @@ func (d *Doubts) change(ctx context.Context, c DoubtChange) ([]Name, error) {
 			names = append(names[max(len(names)+1-MaxDoubts, 0):], name)
 		}
 	}
-	if d.dir != "" && !slices.Equal(names, d.names) {
-		if err := saveNames(path, names); err != nil {
-			slog.Warn("cannot save the list of bad pieces, so it lasts only until a restart", "error", err)
+	if d.dir != "" && (d.unsaved || !slices.Equal(names, d.names)) {
+		err := saveNames(path, names)
+		if err != nil && !d.unsaved {
+			slog.Warn("cannot save the list of bad pieces for now", "error", err)
 		}
+		d.unsaved = err != nil
 	}
 	d.names = names
+	if d.unsaved && len(c.Add) > 0 {
+		return nil, rpc.Errorf(http.StatusConflict, "the list of bad pieces cannot be saved")
+	}
 	return names, nil
 }
 

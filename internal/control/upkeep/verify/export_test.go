@@ -43,3 +43,5 @@ func (d *Doubts) Review(ctx context.Context, a *Auditor, patience time.Duration)
 	d.patience = patience
 	return c.silent, d.review(ctx, a, forOperator, c)
 }
+
+func (d *Doubts) TellHost(ctx context.Context, host storage.Node) error { return d.tell(ctx, host) }
