@@ -188,7 +188,8 @@ func (d *Doubts) audits(ctx context.Context, shards map[storage.Location]bool, u
 	slices.Sort(gens)
 	err = d.tenure.ReadGenerations(ctx, slices.Compact(gens), func(_ *catalog.View, g *storage.Generation) {
 		if pieces := slices.DeleteFunc(p.Readable(g, 0), func(at storage.Location) bool { return !shards[at] }); len(pieces) > 0 {
-			if t := dispatch.NewCheck(p, g, leaderapi.Audit, pieces, dispatch.Rebuilt); without.health(p, g).Readable() {
+			t := dispatch.NewCheck(p, g, leaderapi.Audit, pieces, dispatch.Rebuilt)
+			if without.health(p, g).Readable() {
 				others = append(others, t)
 			} else {
 				vital = append(vital, t)
