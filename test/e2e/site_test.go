@@ -171,13 +171,20 @@ func (s *site) addHosts(names ...string) {
 	s.run(append([]string{"host", "add"}, s.peers(names...)...)...)
 }
 
-func answers(client *http.Client, url string) bool {
+func answers(client *http.Client, url string) bool { return refusalOf(client, url) == "" }
+
+// refusalOf says why a URL does not answer with a 200, and is empty if it does.
+func refusalOf(client *http.Client, url string) string {
 	resp, err := client.Get(url)
 	if err != nil {
-		return false
+		return err.Error()
 	}
-	resp.Body.Close()
-	return resp.StatusCode == http.StatusOK
+	defer resp.Body.Close()
+	if resp.StatusCode == http.StatusOK {
+		return ""
+	}
+	text, _ := io.ReadAll(resp.Body)
+	return fmt.Sprintf("%s %q", resp.Status, text)
 }
 
 func (s *site) awaitReady(names ...string) {
@@ -216,15 +223,23 @@ func (s *site) balance() {
 	s.Cleanup(func() { l.Close() })
 	s.endpoint = "https://" + l.Addr().String()
 	var gateways []*machine
+	var changes []string // guarded by s.mu
+	s.Cleanup(func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.Log("the load balancer saw:\n" + strings.Join(changes, "\n"))
+	})
 	for _, name := range numbered("gateway", 3) {
 		m := s.machine(name)
 		gateways = append(gateways, m)
 		go func() {
 			checker := &http.Client{Transport: &http.Transport{TLSClientConfig: s.trust}}
 			for ; s.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
-				ready := answers(checker, fmt.Sprintf("https://127.0.0.1:%d/readyz", m.public))
+				refusal := refusalOf(checker, fmt.Sprintf("https://127.0.0.1:%d/readyz", m.public))
 				s.mu.Lock()
-				m.ready = ready
+				if ready := refusal == ""; ready != m.ready {
+					m.ready, changes = ready, append(changes, fmt.Sprintf("%s %s ready=%v %s", time.Now().Format(time.StampMilli), name, ready, refusal))
+				}
 				s.mu.Unlock()
 			}
 		}()

@@ -1,0 +1,15 @@
+# A rolling restart failed two requests
+
+**Open. The cause is not known.**
+
+**Found by** `TestRollingRestartFailsNoRequest`, once, on an overloaded machine. Two new connections were closed before their TLS handshake, probably while a gateway was stopping.
+The test's load balancer does that when it finds no gateway ready. It believes one failed check, where the supplied HAProxy file waits for two.
+
+**Tried.** Twenty more runs beside the same load passed, and in none was a gateway unready unless it was stopping.
+
+| Guess | What we saw |
+|---|---|
+| The stagers' restarts made one gateway step aside for the other, which was stopping. By reading, the leader does count a stopping gateway as one that can take over | In a few runs with a log line for it, no gateway ever doubted a stager |
+| The machine stalled for longer than the 3 s that `/readyz` waits | Nothing either way |
+
+**Test.** It is as strict as before, and now logs each change of a gateway's readiness with the reason.
