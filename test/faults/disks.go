@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"granary/test/cluster"
@@ -193,13 +194,21 @@ func (d *disks) space() (sum int64) {
 	return sum
 }
 
-// leftovers lists the files of stagers and hosts that hold any bytes, but for the test pieces of hosts on trial.
+// leftovers lists the files of stagers and hosts that hold any bytes, but for the test pieces of hosts on trial, and
+// a host's list of bad shards. That has only names, and is a leftover too if it is longer than its most names can be.
 func (d *disks) leftovers(trials trialIDs) (paths []string) {
 	for _, node := range d.nodes {
 		files := filesIn(d.cluster.NodeDir(node))
 		for _, p := range d.piecesOn(node) {
 			if p.gen == trials[node] {
 				delete(files, d.cluster.NodeDir(node)+p.path)
+			}
+		}
+		for _, name := range []string{"doubts", "doubts.new"} {
+			const longestList = 37 << 10 // 1,024 lines of 37 bytes
+			path := filepath.Join(d.cluster.NodeDir(node), name)
+			if info, err := os.Stat(path); err == nil && info.Size() <= longestList && strings.HasPrefix(node, "host") {
+				delete(files, path)
 			}
 		}
 		for path, size := range files {
