@@ -141,4 +141,4 @@ the only one, since the leader now replaces one that seems beyond repair. `TestB
 ## The storms' empty disks
 
 The storms end by demanding that no file with any bytes is left on a host. The hosts' new list of bad shards failed that, since it outlives the shards that it names.
-The check now excuses that one file while it is no longer than its 1,024 names can be. It holds no stored bytes. Having hosts drop the names of deleted shards would restore the old check, and was not tried.
+The check now excuses that one file while it is no longer than its 1,024 names can be. A second model found that not quite as strict, since the file could hold anything. So it may now have only the characters of names. Having hosts drop the names of deleted shards would restore the old check, and was not tried.

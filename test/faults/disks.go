@@ -195,7 +195,7 @@ func (d *disks) space() (sum int64) {
 }
 
 // leftovers lists the files of stagers and hosts that hold any bytes, but for the test pieces of hosts on trial, and
-// a host's list of bad shards. That has only names, and is a leftover too if it is longer than its most names can be.
+// a host's list of bad shards. That is a leftover too if it has anything but names, or more than it may.
 func (d *disks) leftovers(trials trialIDs) (paths []string) {
 	for _, node := range d.nodes {
 		files := filesIn(d.cluster.NodeDir(node))
@@ -207,7 +207,8 @@ func (d *disks) leftovers(trials trialIDs) (paths []string) {
 		for _, name := range []string{"doubts", "doubts.new"} {
 			const longestList = 37 << 10 // 1,024 lines of 37 bytes
 			path := filepath.Join(d.cluster.NodeDir(node), name)
-			if info, err := os.Stat(path); err == nil && info.Size() <= longestList && strings.HasPrefix(node, "host") {
+			text, err := os.ReadFile(path)
+			if err == nil && len(text) <= longestList && strings.Trim(string(text), "0123456789abcdef-\n") == "" && strings.HasPrefix(node, "host") {
 				delete(files, path)
 			}
 		}
