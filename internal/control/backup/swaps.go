@@ -143,6 +143,9 @@ func (w *Writer) freePlain(ctx context.Context, swaps []storage.Swap) error {
 
 // PruneNotes deletes the notes that are not needed any more. A host that is slow or away keeps its own until the next call.
 func (w *Writer) PruneNotes(ctx context.Context) {
+	if w.cfg.Cluster.Refresh(ctx) != nil { // A new leader may not have listed the hosts yet.
+		return
+	}
 	w.pruneOn(ctx, onMost, notesFrom(0), func(v *catalog.View) func(piece.Name) bool {
 		return func(note piece.Name) bool {
 			pack, written := packOf(note), time.UnixMicro(int64(note.Attempt&^Reserved))
