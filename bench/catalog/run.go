@@ -24,8 +24,8 @@ import (
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/ingest"
-	staging "granary/internal/gateway/upload"
 	"granary/internal/rpc"
+	staging "granary/internal/upload"
 )
 
 type runCmd struct {

@@ -10,8 +10,8 @@ import (
 	"granary/internal/dev/sim/disk"
 	"granary/internal/format/pack"
 	"granary/internal/format/xet"
-	"granary/internal/kept"
 	"granary/internal/piece"
+	"granary/internal/stager/kept"
 )
 
 const (

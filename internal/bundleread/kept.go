@@ -11,8 +11,8 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/pack"
-	"granary/internal/kept"
 	"granary/internal/piece"
+	"granary/internal/stager/kept"
 )
 
 type slowKeeperKey struct{}

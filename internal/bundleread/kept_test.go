@@ -9,9 +9,9 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/dev/sim"
-	"granary/internal/kept"
 	"granary/internal/must"
 	"granary/internal/shardio"
+	"granary/internal/stager/kept"
 )
 
 // keepOnFormerKeeper moves the bundle to the hosts, gives them a fault, and leaves body on a stager that is not the keeper.

@@ -21,10 +21,10 @@ import (
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
 	"granary/internal/format/pack"
-	"granary/internal/kept"
 	"granary/internal/must"
 	"granary/internal/piece"
 	"granary/internal/shardio"
+	"granary/internal/stager/kept"
 )
 
 var (

@@ -22,11 +22,11 @@ import (
 	"granary/internal/dev/sim"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
-	"granary/internal/gateway/upload"
-	"granary/internal/kept"
 	"granary/internal/must"
 	"granary/internal/piece"
 	"granary/internal/shardio"
+	"granary/internal/stager/kept"
+	"granary/internal/upload"
 )
 
 type holder struct {

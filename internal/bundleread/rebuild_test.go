@@ -8,8 +8,8 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
 	"granary/internal/format/pack"
-	"granary/internal/gateway/upload"
 	"granary/internal/must"
+	"granary/internal/upload"
 )
 
 // patchWithoutBase returns the rig's bundle as a patched generation. Its pack is staged, and becomes the rig's bundle.

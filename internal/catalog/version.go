@@ -60,8 +60,10 @@ const (
 	V5 Version = 5
 	// V6 is the version of the sixth release.
 	V6 Version = 6
-	// V7 has not been released yet.
+	// V7 is the version of the seventh release.
 	V7 Version = 7
+	// V8 has not been released yet.
+	V8 Version = 8
 
 	// Floor is the lowest version at which this release serves users and does background work.
 	Floor Version = rpc.Floor

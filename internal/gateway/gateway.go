@@ -40,13 +40,13 @@ import (
 	"granary/internal/gateway/rollout"
 	"granary/internal/gateway/tensordiff"
 	"granary/internal/gateway/tracker"
-	"granary/internal/gateway/upload"
 	"granary/internal/gateway/web"
 	"granary/internal/gateway/xetapi"
-	"granary/internal/hashrelay"
 	"granary/internal/rpc"
 	"granary/internal/shardio"
 	"granary/internal/signin"
+	"granary/internal/stager/hashrelay"
+	"granary/internal/upload"
 )
 
 // DefaultPlacementWait is the default of --placement-wait.

@@ -12,7 +12,7 @@ const (
 	// Floor is the lowest version. A node that supports only a lower one cannot work beside this release.
 	Floor = 5
 	// Supported is the highest version.
-	Supported = 7
+	Supported = 8
 )
 
 // CallerSupports returns the highest cluster version that the sender of r supports. The first release states none.

@@ -10,7 +10,7 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
-	"granary/internal/kept"
+	"granary/internal/stager/kept"
 )
 
 // keeps reports whether this stager is the generation's keeper.

@@ -26,13 +26,13 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
-	"granary/internal/hashrelay"
-	"granary/internal/kept"
 	"granary/internal/piece"
-	"granary/internal/recode"
 	"granary/internal/rightofway"
 	"granary/internal/rpc"
 	"granary/internal/shardio"
+	"granary/internal/stager/hashrelay"
+	"granary/internal/stager/kept"
+	"granary/internal/stager/recode"
 )
 
 var jobSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{Name: "granary_job_seconds",

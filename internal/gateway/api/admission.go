@@ -8,7 +8,7 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
-	"granary/internal/gateway/upload"
+	"granary/internal/upload"
 )
 
 // Admission records that a caller was let into one repository. It is signed into a Xet token or a URL, and checked

@@ -16,8 +16,8 @@ import (
 	"granary/internal/gateway/bucketapi"
 	"granary/internal/gateway/hub/hubtest"
 	"granary/internal/gateway/ingest/ingesttest"
-	"granary/internal/gateway/upload"
 	"granary/internal/must"
+	"granary/internal/upload"
 )
 
 const anns, bobs = "/api/buckets/ann/runs", "/api/buckets/bob/runs"

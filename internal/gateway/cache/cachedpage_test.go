@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"granary/internal/format/bundle"
-	"granary/internal/kept"
 	"granary/internal/must"
+	"granary/internal/stager/kept"
 )
 
 func TestTheLeaderGetsOnlyPagesThatAreCached(t *testing.T) {

@@ -17,9 +17,9 @@ import (
 	"granary/internal/bundleread"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
-	"granary/internal/kept"
 	"granary/internal/piece"
 	"granary/internal/rpc"
+	"granary/internal/stager/kept"
 )
 
 // This file has the protocol by which gateways fetch pages from each other.

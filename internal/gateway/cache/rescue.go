@@ -7,7 +7,7 @@ import (
 	"errors"
 
 	"granary/internal/format/bundle"
-	"granary/internal/kept"
+	"granary/internal/stager/kept"
 )
 
 // cachedGrids returns the bundle's stripes and its frames. It returns neither if the table is not cached, since the check of

@@ -13,7 +13,7 @@ import (
 	"granary/internal/format/xet"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
-	"granary/internal/gateway/upload"
+	"granary/internal/upload"
 )
 
 const (

@@ -24,9 +24,9 @@ import (
 	"granary/internal/format/xet"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
-	"granary/internal/gateway/upload"
 	"granary/internal/must"
 	"granary/internal/rpc"
+	"granary/internal/upload"
 )
 
 // SumsPerQuery is how many files to ask the catalog about at once.

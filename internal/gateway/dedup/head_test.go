@@ -13,8 +13,8 @@ import (
 	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/memory"
-	"granary/internal/gateway/upload"
 	"granary/internal/must"
+	"granary/internal/upload"
 )
 
 // commitFragmented commits n files whose records each have 64 KiB of terms.

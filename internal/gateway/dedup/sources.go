@@ -12,8 +12,8 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/format/xet"
-	"granary/internal/gateway/upload"
 	"granary/internal/rpc"
+	"granary/internal/upload"
 )
 
 // This file guesses which repositories an upload to an empty repository may be a fork of. They are called its sources.

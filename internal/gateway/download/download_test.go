@@ -29,8 +29,8 @@ import (
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/signed"
-	"granary/internal/gateway/upload"
 	"granary/internal/must"
+	"granary/internal/upload"
 )
 
 // pullRig serves a file whose terms repeat and skip chunks of one bundle.

@@ -15,8 +15,8 @@ import (
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/ingest/ingesttest"
-	"granary/internal/gateway/upload"
 	"granary/internal/must"
+	"granary/internal/upload"
 )
 
 func TestADownloadFinishesFromTheBundlesThatHaveHealedItsFile(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"granary/internal/catalog/files"
 	"granary/internal/format/bundle"
 	"granary/internal/gateway/fileread"
-	"granary/internal/gateway/upload"
-	"granary/internal/kept"
+	"granary/internal/stager/kept"
+	"granary/internal/upload"
 )
 
 // advise tells the keepers which pages the next push is likely to read, and which it will not. It expects the next push

@@ -8,8 +8,8 @@ import (
 	"granary/internal/gateway/filehash"
 	"granary/internal/gateway/fileread"
 	. "granary/internal/gateway/ingest/ingesttest"
-	"granary/internal/kept"
 	"granary/internal/must"
+	"granary/internal/stager/kept"
 )
 
 func TestAdviceSparesOnlyWhatAPushReplaces(t *testing.T) {

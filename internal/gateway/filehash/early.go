@@ -14,10 +14,10 @@ import (
 	"granary/internal/fair"
 	"granary/internal/format/bundle"
 	"granary/internal/gateway/fileread"
-	"granary/internal/gateway/upload"
-	"granary/internal/hashrelay"
 	"granary/internal/rendezvous"
 	"granary/internal/rpc"
+	"granary/internal/stager/hashrelay"
+	"granary/internal/upload"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"granary/internal/catalog/files"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/fileread"
-	"granary/internal/gateway/upload"
 	"granary/internal/must"
+	"granary/internal/upload"
 )
 
 func TestBundlesThatWaitForEarlyHashesStayWithinTheBudget(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/format/bundle"
-	"granary/internal/gateway/upload"
+	"granary/internal/upload"
 )
 
 // Announced is a large file that a client is about to upload.

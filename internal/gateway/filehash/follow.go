@@ -8,7 +8,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/format/bundle"
 	"granary/internal/gateway/fileread"
-	"granary/internal/hashrelay"
+	"granary/internal/stager/hashrelay"
 )
 
 // unstaged is a bundle that so far only one gateway has.

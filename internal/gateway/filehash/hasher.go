@@ -22,9 +22,9 @@ import (
 	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
-	"granary/internal/gateway/upload"
-	"granary/internal/hashrelay"
-	"granary/internal/kept"
+	"granary/internal/stager/hashrelay"
+	"granary/internal/stager/kept"
+	"granary/internal/upload"
 )
 
 // Relay has legs hashed, as a hashrelay.Client does.

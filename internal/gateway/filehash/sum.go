@@ -13,9 +13,9 @@ import (
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/format/xet"
-	"granary/internal/gateway/upload"
-	"granary/internal/hashrelay"
 	"granary/internal/parallel"
+	"granary/internal/stager/hashrelay"
+	"granary/internal/upload"
 )
 
 var sumBytes = promauto.NewCounterVec(prometheus.CounterOpts{

@@ -15,9 +15,9 @@ import (
 	"granary/internal/format/xet"
 	"granary/internal/gateway/filehash"
 	. "granary/internal/gateway/ingest/ingesttest"
-	"granary/internal/gateway/upload"
-	"granary/internal/hashrelay"
 	"granary/internal/must"
+	"granary/internal/stager/hashrelay"
+	"granary/internal/upload"
 )
 
 // client chunks files and sends only the chunks that it has not sent before.

@@ -14,9 +14,9 @@ import (
 	"granary/internal/format/bundle"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/ingest/ingesttest"
-	"granary/internal/hashrelay"
 	"granary/internal/must"
 	"granary/internal/shardio"
+	"granary/internal/stager/hashrelay"
 )
 
 // twoSteps is a hub with two versions of a file, both still plain.

@@ -18,7 +18,7 @@ import (
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/preupload"
 	"granary/internal/gateway/repowrite"
-	"granary/internal/gateway/upload"
+	"granary/internal/upload"
 )
 
 // mayCommit checks that the caller may commit to the URL's revision, and returns the commit that theirs would follow.

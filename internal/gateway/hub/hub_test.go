@@ -27,9 +27,9 @@ import (
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/reporead"
 	"granary/internal/gateway/repowrite"
-	"granary/internal/gateway/upload"
 	"granary/internal/must"
 	"granary/internal/rpc"
+	"granary/internal/upload"
 )
 
 func TestRefusals(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"granary/internal/gateway/hub/hubtest"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/repowrite"
-	"granary/internal/gateway/upload"
+	"granary/internal/upload"
 )
 
 // withoutTopUps answers a request for a top-up with a status that nothing else gives.

@@ -8,8 +8,8 @@ import (
 	"granary/internal/format/xet"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
-	"granary/internal/gateway/upload"
-	"granary/internal/hashrelay"
+	"granary/internal/stager/hashrelay"
+	"granary/internal/upload"
 )
 
 // HashStart has the start of a file hashed while `granary push` is still sending the rest. The manifest's check goes on from

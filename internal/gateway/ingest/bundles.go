@@ -11,7 +11,7 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
-	"granary/internal/gateway/upload"
+	"granary/internal/upload"
 )
 
 // PutBundle checks a bundle that a client has sent, and stages it or its patch. If received is not nil, it is called

@@ -8,7 +8,7 @@ import (
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
 	"granary/internal/gateway/dedup"
-	"granary/internal/gateway/upload"
+	"granary/internal/upload"
 )
 
 // Find tells which of these files the user can commit to the repository without uploading them. It returns one

@@ -20,8 +20,8 @@ import (
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/dedup"
-	"granary/internal/gateway/upload"
 	"granary/internal/parallel"
+	"granary/internal/upload"
 )
 
 // topUpStall is how many of the leader's answers in a row may show no progress before a push stops waiting for the

@@ -12,7 +12,7 @@ import (
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/fileread"
-	"granary/internal/gateway/upload"
+	"granary/internal/upload"
 )
 
 const (

@@ -22,9 +22,9 @@ import (
 	"granary/internal/gateway/filehash"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
-	"granary/internal/gateway/upload"
-	"granary/internal/hashrelay"
 	"granary/internal/parallel"
+	"granary/internal/stager/hashrelay"
+	"granary/internal/upload"
 )
 
 // maxManifestBytes bounds the work that one manifest can ask for. The stock

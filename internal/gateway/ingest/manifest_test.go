@@ -16,8 +16,8 @@ import (
 	"granary/internal/gateway/filehash"
 	"granary/internal/gateway/ingest"
 	. "granary/internal/gateway/ingest/ingesttest"
-	"granary/internal/gateway/upload"
 	"granary/internal/must"
+	"granary/internal/upload"
 )
 
 // sent is a bundle as its client knows it.

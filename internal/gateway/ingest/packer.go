@@ -5,8 +5,8 @@ import (
 
 	"granary/internal/catalog/files"
 	"granary/internal/format/xet"
-	"granary/internal/gateway/upload"
 	"granary/internal/pool"
+	"granary/internal/upload"
 )
 
 // position says where a chunk lies: in which bundle, and at which index. A bundle's hash is known only once the

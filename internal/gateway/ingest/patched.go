@@ -18,8 +18,8 @@ import (
 	"granary/internal/format/xet"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
-	"granary/internal/gateway/upload"
 	"granary/internal/parallel"
+	"granary/internal/upload"
 )
 
 // basesWithin bounds the time that one bundle spends on reading its bases. The client then sends it plain, so that

@@ -7,7 +7,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
-	"granary/internal/gateway/upload"
+	"granary/internal/upload"
 )
 
 // indexWithin bounds the indexing that follows a commit. If that does not finish, the only loss is that dedup

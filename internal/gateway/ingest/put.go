@@ -11,7 +11,7 @@ import (
 	"granary/internal/catalog/files"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/memory"
-	"granary/internal/gateway/upload"
+	"granary/internal/upload"
 )
 
 // Input is a file to be chunked by the hub.

@@ -17,8 +17,8 @@ import (
 	"granary/internal/gateway/ingest"
 	. "granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/memory"
-	"granary/internal/gateway/upload"
 	"granary/internal/must"
+	"granary/internal/upload"
 )
 
 func fileHash(data []byte) xet.Hash {

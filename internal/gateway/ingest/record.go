@@ -11,7 +11,7 @@ import (
 	"granary/internal/format/xet"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
-	"granary/internal/gateway/upload"
+	"granary/internal/upload"
 )
 
 // recordRows limits the size of one RecordFiles command. It is compared with an estimate of the rows that the

@@ -10,8 +10,8 @@ import (
 	"granary/internal/gateway/filehash"
 	"granary/internal/gateway/ingest"
 	. "granary/internal/gateway/ingest/ingesttest"
-	"granary/internal/gateway/upload"
 	"granary/internal/must"
+	"granary/internal/upload"
 )
 
 // addManifest records a file of a bundle's first chunks. listed says whether the client has just sent that bundle.

@@ -18,8 +18,8 @@ import (
 	"granary/internal/gateway/filehash"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/patchplan"
-	"granary/internal/gateway/upload"
 	"granary/internal/must"
+	"granary/internal/upload"
 )
 
 const (

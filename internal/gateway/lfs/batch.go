@@ -30,9 +30,9 @@ import (
 	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/signed"
-	"granary/internal/gateway/upload"
 	"granary/internal/gateway/xetapi"
 	"granary/internal/rpc"
+	"granary/internal/upload"
 )
 
 const (

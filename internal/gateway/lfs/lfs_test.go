@@ -19,9 +19,9 @@ import (
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/memory"
-	"granary/internal/gateway/upload"
 	"granary/internal/gateway/xetapi/xetapitest"
 	"granary/internal/must"
+	"granary/internal/upload"
 )
 
 type rig struct {

@@ -21,11 +21,11 @@ import (
 	"granary/internal/format/likeness"
 	"granary/internal/format/pack"
 	"granary/internal/format/xet"
-	"granary/internal/gateway/upload"
 	"granary/internal/hedge"
-	"granary/internal/kept"
-	"granary/internal/recode"
 	"granary/internal/rpc"
+	"granary/internal/stager/kept"
+	"granary/internal/stager/recode"
+	"granary/internal/upload"
 )
 
 var arrived = promauto.NewCounterVec(prometheus.CounterOpts{Name: "granary_bundles_compared_total",

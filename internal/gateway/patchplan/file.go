@@ -18,8 +18,8 @@ import (
 	"granary/internal/format/xet"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
-	"granary/internal/gateway/upload"
 	"granary/internal/parallel"
+	"granary/internal/upload"
 )
 
 const (

@@ -20,11 +20,11 @@ import (
 	"granary/internal/format/xet"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
-	"granary/internal/gateway/upload"
 	"granary/internal/hedge"
-	"granary/internal/kept"
-	"granary/internal/recode"
 	"granary/internal/rpc"
+	"granary/internal/stager/kept"
+	"granary/internal/stager/recode"
+	"granary/internal/upload"
 )
 
 const (

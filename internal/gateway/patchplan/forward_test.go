@@ -11,9 +11,9 @@ import (
 	"granary/internal/catalog/remote/remotetest"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
-	"granary/internal/kept"
 	"granary/internal/must"
 	"granary/internal/rpc"
+	"granary/internal/stager/kept"
 )
 
 func TestAFrozenKeeperIsPassedOverWhileTheLeaderStillFindsItUp(t *testing.T) {

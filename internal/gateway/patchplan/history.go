@@ -15,7 +15,7 @@ import (
 	"granary/internal/format/gitobj"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/memory"
-	"granary/internal/gateway/upload"
+	"granary/internal/upload"
 )
 
 // theHub stands for the user of an earlier commit whose sender is not known. It takes bases only from the commit's own repository.

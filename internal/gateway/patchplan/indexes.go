@@ -15,7 +15,7 @@ import (
 	"granary/internal/format/bundle"
 	"granary/internal/format/likeness"
 	"granary/internal/gateway/memory"
-	"granary/internal/gateway/upload"
+	"granary/internal/upload"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"granary/internal/catalog/remote/remotetest"
-	"granary/internal/gateway/upload"
 	"granary/internal/rpc"
+	"granary/internal/upload"
 )
 
 func TestAnUploadKeepsItsIndexWhileTheCatalogIsSilent(t *testing.T) {

@@ -14,8 +14,8 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/format/bundle"
-	"granary/internal/gateway/upload"
 	"granary/internal/hedge"
+	"granary/internal/upload"
 )
 
 const (

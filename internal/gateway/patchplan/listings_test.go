@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 
 	"granary/internal/catalog"
-	"granary/internal/gateway/upload"
+	"granary/internal/upload"
 )
 
 func TestPreuploadsStartABoundedNumberOfSearches(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"granary/internal/format/pack"
 	"granary/internal/format/patch"
 	"granary/internal/format/xet"
-	"granary/internal/gateway/upload"
 	"granary/internal/parallel"
+	"granary/internal/upload"
 )
 
 // matching is the work on one commit.

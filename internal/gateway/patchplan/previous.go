@@ -18,7 +18,7 @@ import (
 	"granary/internal/format/checkpoint"
 	"granary/internal/format/gitobj"
 	"granary/internal/format/patch"
-	"granary/internal/gateway/upload"
+	"granary/internal/upload"
 )
 
 // commitsBack is how far back a branch's weights are looked for. A job may delete its old checkpoint before it sends the new one.

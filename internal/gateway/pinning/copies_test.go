@@ -16,8 +16,8 @@ import (
 	"granary/internal/catalog/repos/freshness"
 	"granary/internal/gateway/hub/hubtest"
 	"granary/internal/gateway/ingest/ingesttest"
-	"granary/internal/gateway/upload"
 	"granary/internal/must"
+	"granary/internal/upload"
 )
 
 const bucket, release = "/api/buckets/ann/runs", "/api/models/ann/release"

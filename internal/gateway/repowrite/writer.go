@@ -17,7 +17,7 @@ import (
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/reporead"
-	"granary/internal/gateway/upload"
+	"granary/internal/upload"
 )
 
 // Store is the part of an ingest.Store that puts files into a repository.

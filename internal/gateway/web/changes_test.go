@@ -10,7 +10,7 @@ import (
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/ingest/ingesttest"
-	"granary/internal/gateway/upload"
+	"granary/internal/upload"
 )
 
 type tensor struct {

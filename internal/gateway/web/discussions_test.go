@@ -22,8 +22,8 @@ import (
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/ingest/ingesttest"
-	"granary/internal/gateway/upload"
 	"granary/internal/must"
+	"granary/internal/upload"
 )
 
 // change stores a regular file as a commit would.

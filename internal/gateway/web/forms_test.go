@@ -12,7 +12,7 @@ import (
 	"granary/internal/catalog/repos/releasing"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/gateway/ingest/ingesttest"
-	"granary/internal/gateway/upload"
+	"granary/internal/upload"
 )
 
 // deleteTag makes a tag and deletes it, and returns the page that undoes that.

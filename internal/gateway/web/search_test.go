@@ -15,9 +15,9 @@ import (
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest/ingesttest"
-	"granary/internal/gateway/upload"
 	"granary/internal/must"
 	"granary/internal/parallel"
+	"granary/internal/upload"
 )
 
 // found lists the names on the first page of a search, once every card has been read.

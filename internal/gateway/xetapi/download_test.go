@@ -17,8 +17,8 @@ import (
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/download"
 	"granary/internal/gateway/ingest/ingesttest"
-	"granary/internal/gateway/upload"
 	"granary/internal/must"
+	"granary/internal/upload"
 )
 
 func newServer(r *ingesttest.Rig, anonymousRead bool) *Server {

@@ -10,8 +10,8 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"granary/internal/catalog"
-	"granary/internal/gateway/upload"
 	"granary/internal/must"
+	"granary/internal/upload"
 )
 
 // offerID names the offer of one repository's head to one client.

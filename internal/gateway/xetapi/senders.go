@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"sync"
 
-	"granary/internal/gateway/upload"
+	"granary/internal/upload"
 )
 
 // sessionHeader is the same in all the requests of one process of the stock client.

@@ -7,8 +7,8 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/upload"
 	"granary/internal/must"
+	"granary/internal/upload"
 )
 
 func TestOnlyAClientWithABundleUnderWayIsASender(t *testing.T) {

@@ -28,8 +28,8 @@ import (
 	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/pushedblocks"
 	"granary/internal/gateway/signed"
-	"granary/internal/gateway/upload"
 	"granary/internal/rpc"
+	"granary/internal/upload"
 )
 
 // Prefix starts every path of the Xet API.

@@ -16,7 +16,7 @@ import (
 	"granary/internal/clock"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/download"
-	"granary/internal/gateway/upload"
+	"granary/internal/upload"
 )
 
 const (

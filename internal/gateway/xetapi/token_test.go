@@ -10,7 +10,7 @@ import (
 	"granary/internal/catalog/repos/lifecycle"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest/ingesttest"
-	"granary/internal/gateway/upload"
+	"granary/internal/upload"
 )
 
 func TestADeletedRepositorysTokenOpensOnlyWhatANewOneWould(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 	"granary/internal/gateway/filehash"
 	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/memory"
-	"granary/internal/gateway/upload"
+	"granary/internal/upload"
 )
 
 // manifestFor bounds the work on one manifest, which for the largest file is mostly its SHA-256.

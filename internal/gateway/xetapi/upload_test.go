@@ -21,8 +21,8 @@ import (
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest/ingesttest"
-	"granary/internal/gateway/upload"
 	"granary/internal/must"
+	"granary/internal/upload"
 )
 
 // uploadRig serves the API, and the token routes as /{read|write}/{owner}/model.

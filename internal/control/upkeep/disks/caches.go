@@ -7,8 +7,8 @@ import (
 
 	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
-	"granary/internal/kept"
 	"granary/internal/rpc"
+	"granary/internal/stager/kept"
 )
 
 // Caches reads from the gateways' caches. A gateway that fails is not asked again, so a frozen one costs one CallTime.

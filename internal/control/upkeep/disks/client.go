@@ -16,9 +16,9 @@ import (
 	"granary/internal/control/upkeep/fleet"
 	"granary/internal/control/upkeep/tenure"
 	"granary/internal/format/bundle"
-	"granary/internal/kept"
 	"granary/internal/piece"
 	"granary/internal/shardio"
+	"granary/internal/stager/kept"
 )
 
 const (

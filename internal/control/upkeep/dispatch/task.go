@@ -12,7 +12,7 @@ import (
 	"granary/internal/control/leaderapi"
 	"granary/internal/control/upkeep/fleet"
 	"granary/internal/control/upkeep/plan"
-	"granary/internal/kept"
+	"granary/internal/stager/kept"
 )
 
 // leastMemory is charged even to a tiny job, which still keeps 30 connections open.

@@ -14,7 +14,7 @@ import (
 	"granary/internal/control/upkeep/plan"
 	"granary/internal/control/upkeep/tenure"
 	"granary/internal/format/pack"
-	"granary/internal/kept"
+	"granary/internal/stager/kept"
 )
 
 // Approve serves leaderapi.ApproveMethod. It declines a bundle that the hub has already, so that nobody can have another's

@@ -10,7 +10,7 @@ import (
 	"granary/internal/control/upkeep/dispatch"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
-	"granary/internal/kept"
+	"granary/internal/stager/kept"
 )
 
 const (

@@ -11,10 +11,10 @@ import (
 	"granary/internal/control/upkeep/upkeeptest"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
-	"granary/internal/kept"
 	"granary/internal/must"
 	"granary/internal/piece"
 	"granary/internal/shardio"
+	"granary/internal/stager/kept"
 )
 
 func TestALostBundleIsRescuedFromTheKeptCopyOfADrainingStager(t *testing.T) {

@@ -29,8 +29,8 @@ import (
 	"granary/internal/control/upkeep/tenure"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
-	"granary/internal/gateway/upload"
 	"granary/internal/piece"
+	"granary/internal/upload"
 )
 
 const (

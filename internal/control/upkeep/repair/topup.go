@@ -14,8 +14,8 @@ import (
 	"granary/internal/control/upkeep/fleet"
 	"granary/internal/control/upkeep/plan"
 	"granary/internal/control/upkeep/tenure"
-	"granary/internal/kept"
 	"granary/internal/rpc"
+	"granary/internal/stager/kept"
 )
 
 // TopUps makes whole the bundles that pushes build on. A commit may rest on a stored bundle only if that has all its

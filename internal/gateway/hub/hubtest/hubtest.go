@@ -15,9 +15,9 @@ import (
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/lfs"
 	"granary/internal/gateway/oauth"
-	"granary/internal/gateway/upload"
 	"granary/internal/gateway/xetapi/xetapitest"
 	"granary/internal/must"
+	"granary/internal/upload"
 )
 
 // Model is the API path of ann's repository.

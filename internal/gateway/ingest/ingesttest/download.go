@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"granary/internal/catalog/files"
-	"granary/internal/gateway/upload"
 	"granary/internal/must"
+	"granary/internal/upload"
 )
 
 // PushRearranged pushes a file, and then a second one whose terms repeat and skip chunks of the first one's bundle.

@@ -28,11 +28,11 @@ import (
 	"granary/internal/gateway/filehash"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/ingest"
-	"granary/internal/gateway/upload"
-	"granary/internal/hashrelay"
 	"granary/internal/must"
 	"granary/internal/rpc"
 	"granary/internal/shardio"
+	"granary/internal/stager/hashrelay"
+	"granary/internal/upload"
 )
 
 // Rig is a hub with no hosts, so every bundle stays staged.

@@ -8,11 +8,11 @@ import (
 	"granary/internal/bundleread"
 	"granary/internal/catalog/remote/remotetest"
 	"granary/internal/catalog/storage"
-	"granary/internal/hashrelay"
-	"granary/internal/kept"
 	"granary/internal/must"
 	"granary/internal/piece"
 	"granary/internal/shardio"
+	"granary/internal/stager/hashrelay"
+	"granary/internal/stager/kept"
 )
 
 // Stager stores copies and hashes them, but runs no jobs.

@@ -15,8 +15,8 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/hedge"
-	"granary/internal/kept"
 	"granary/internal/rpc"
+	"granary/internal/stager/kept"
 )
 
 const (

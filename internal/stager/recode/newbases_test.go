@@ -9,7 +9,7 @@ import (
 
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
-	"granary/internal/gateway/upload"
+	"granary/internal/upload"
 )
 
 func TestOnlyTheNewestVersionBecomesABaseAndNotDuringAStep(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 
 	"granary/internal/clock"
 	"granary/internal/format/xet"
-	"granary/internal/hashrelay"
 	"granary/internal/must"
+	"granary/internal/stager/hashrelay"
 )
 
 // crawl beats for ever, as a worker does whose bytes trickle in. Its pace is the least there is, so a spare that a busy machine

@@ -16,10 +16,10 @@ import (
 	"granary/internal/dev/sim/flip"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
-	"granary/internal/kept"
 	"granary/internal/piece"
 	"granary/internal/pool"
 	"granary/internal/sha256lanes"
+	"granary/internal/stager/kept"
 )
 
 const (

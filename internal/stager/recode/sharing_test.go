@@ -12,9 +12,9 @@ import (
 	"granary/internal/format/pack"
 	"granary/internal/format/patch"
 	"granary/internal/format/xet"
-	"granary/internal/gateway/upload"
-	"granary/internal/hashrelay"
 	"granary/internal/sha256lanes"
+	"granary/internal/stager/hashrelay"
+	"granary/internal/upload"
 )
 
 const poolSize = 128 << 20

@@ -13,9 +13,9 @@ import (
 	"granary/internal/clock"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
-	"granary/internal/kept"
 	"granary/internal/must"
 	"granary/internal/piece"
+	"granary/internal/stager/kept"
 )
 
 // A named pipe takes the place of the kept copy, since opening one hangs as a disk would.

@@ -18,12 +18,12 @@ import (
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
 	"granary/internal/format/pack"
-	"granary/internal/gateway/upload"
 	"granary/internal/piece"
 	"granary/internal/pool"
 	"granary/internal/rightofway"
 	"granary/internal/rpc"
 	"granary/internal/sha256lanes"
+	"granary/internal/upload"
 )
 
 const (

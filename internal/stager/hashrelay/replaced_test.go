@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"granary/internal/bundleread"
-	"granary/internal/hashrelay"
-	"granary/internal/kept"
 	"granary/internal/must"
 	"granary/internal/piece"
+	"granary/internal/stager/hashrelay"
+	"granary/internal/stager/kept"
 )
 
 // A push's new bundle is replaced by its patch while the check fetches the rest of the file.

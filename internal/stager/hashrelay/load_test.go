@@ -9,8 +9,8 @@ import (
 	"granary/internal/fair"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
-	"granary/internal/kept"
 	"granary/internal/must"
+	"granary/internal/stager/kept"
 )
 
 func TestAnEditSplitsNoFetch(t *testing.T) {

@@ -15,11 +15,11 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/fair"
 	"granary/internal/format/bundle"
-	"granary/internal/kept"
 	"granary/internal/parallel"
 	"granary/internal/piece"
 	"granary/internal/pool"
 	"granary/internal/sha256lanes"
+	"granary/internal/stager/kept"
 )
 
 var readBytes = promauto.NewCounterVec(prometheus.CounterOpts{Name: "granary_check_read_bytes_total",

@@ -9,7 +9,7 @@ import (
 
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
-	"granary/internal/gateway/upload"
+	"granary/internal/upload"
 )
 
 // batchWait is the longest that a patch waits for others. A client is waiting for it.

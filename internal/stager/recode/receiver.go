@@ -20,10 +20,10 @@ import (
 	"granary/internal/format/bundle"
 	"granary/internal/format/pack"
 	"granary/internal/format/pushed"
-	"granary/internal/gateway/upload"
-	"granary/internal/hashrelay"
 	"granary/internal/piece"
 	"granary/internal/rpc"
+	"granary/internal/stager/hashrelay"
+	"granary/internal/upload"
 )
 
 // ReceiveMethod is served by stagers. It is safe to repeat. It returns the zero Ref if the bundle is to be staged plain.

@@ -17,8 +17,8 @@ import (
 	"granary/internal/format/pack"
 	"granary/internal/format/patch"
 	"granary/internal/format/xet"
-	"granary/internal/gateway/upload"
-	"granary/internal/kept"
+	"granary/internal/stager/kept"
+	"granary/internal/upload"
 )
 
 var leftPlain = promauto.NewCounterVec(prometheus.CounterOpts{Name: "granary_bundles_left_plain_total",

@@ -24,8 +24,8 @@ import (
 	"granary/internal/format/bundle"
 	"granary/internal/format/pack"
 	"granary/internal/format/xet"
-	"granary/internal/gateway/upload"
 	"granary/internal/pool"
+	"granary/internal/upload"
 )
 
 var basesMade = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_new_bases_total",

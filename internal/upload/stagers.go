@@ -11,7 +11,7 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/hedge"
-	"granary/internal/kept"
+	"granary/internal/stager/kept"
 )
 
 // stagers ranks the stagers by what this gateway has seen of them.

@@ -16,9 +16,9 @@ import (
 	"granary/internal/fair"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
-	"granary/internal/kept"
 	"granary/internal/must"
 	"granary/internal/rightofway"
+	"granary/internal/stager/kept"
 )
 
 // shortLeg is the most bytes of a leg that never yields, since it may be all of a small push.

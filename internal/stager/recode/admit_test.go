@@ -13,7 +13,7 @@ import (
 	"granary/internal/bundleread"
 	"granary/internal/catalog"
 	"granary/internal/format/pack"
-	"granary/internal/gateway/upload"
+	"granary/internal/upload"
 )
 
 func TestAPatchIsReadOnlyOnceThereIsMemoryForIt(t *testing.T) {

@@ -14,9 +14,9 @@ import (
 	"granary/internal/fair"
 	"granary/internal/format/pack"
 	"granary/internal/format/xet"
-	"granary/internal/gateway/upload"
 	"granary/internal/parallel"
 	"granary/internal/sha256lanes"
+	"granary/internal/upload"
 )
 
 // reservation is memory that one request holds for a user.

@@ -20,7 +20,7 @@ import (
 	"granary/internal/format/bundle"
 	"granary/internal/format/pack"
 	"granary/internal/format/xet"
-	"granary/internal/gateway/upload"
+	"granary/internal/upload"
 )
 
 var packedBytes = promauto.NewCounterVec(prometheus.CounterOpts{Name: "granary_packed_bytes_total",

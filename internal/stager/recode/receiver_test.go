@@ -13,12 +13,12 @@ import (
 	"granary/internal/format/pushed"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/ingest/ingesttest"
-	"granary/internal/hashrelay"
-	"granary/internal/kept"
 	"granary/internal/must"
 	"granary/internal/piece"
-	"granary/internal/recode"
 	"granary/internal/shardio"
+	"granary/internal/stager/hashrelay"
+	"granary/internal/stager/kept"
+	"granary/internal/stager/recode"
 )
 
 func TestAStepOnAClosingBaseIsStoredAsAPatchAndQueuedAsTheNewBase(t *testing.T) {

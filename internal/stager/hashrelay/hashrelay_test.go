@@ -29,11 +29,11 @@ import (
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/ingest/ingesttest"
-	"granary/internal/hashrelay"
-	"granary/internal/kept"
 	"granary/internal/must"
 	"granary/internal/piece"
 	"granary/internal/sha256lanes"
+	"granary/internal/stager/hashrelay"
+	"granary/internal/stager/kept"
 )
 
 type interceptor = func(http.ResponseWriter, *http.Request, http.Handler)

@@ -8,9 +8,9 @@ import (
 
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
-	"granary/internal/kept"
 	"granary/internal/must"
 	"granary/internal/piece"
+	"granary/internal/stager/kept"
 )
 
 // A file system has holes only of whole blocks, so it does not show these gaps.
