@@ -28,6 +28,7 @@ type origin struct {
 	fileID    uint64 // see pushed.Block
 	offset    int64
 	base      *Base                  // nil unless the file is sent as patches
+	bare      stretch                // is compared with nothing: see slots.go
 	waypoints *sha256lanes.Waypoints // of the block that has the offset
 }
 

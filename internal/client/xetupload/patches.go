@@ -1,6 +1,6 @@
 package xetupload
 
-// This file sends a file's new chunks as patches against an earlier version. Its chunks and bundles stay what they would have been.
+// This file sends a file's new chunks as patches against an earlier version. Its chunks stay what they would have been.
 
 import (
 	"bytes"
@@ -41,16 +41,16 @@ const mostRefusals = bundlesAtOnce
 // maxSharedRuns keeps a bundle of small files within pushed.MaxBases.
 const maxSharedRuns = pushed.MaxBases / patch.MaxBases
 
-// A bundle takes a wholeTurn of upload.turns. Its patches take a share by their size, and at least a quarter. They wait
-// mostly for the hub's work, which each of its stagers can take a part of.
-const wholeTurn = xet.MaxBundleDecoded
+// A bundle takes a wholeTurn of upload.turns, and its patches take their size. They wait mostly for the hub's work, which each
+// of its stagers can take a part of, so up to patchedAtOnce may be under way.
+const wholeTurn, patchedAtOnce = xet.MaxBundleDecoded, 256
 
 func turnFor(patches []*run) (size int64) {
 	for _, r := range patches {
 		r.encoded.Wait()
 		size += int64(len(r.body))
 	}
-	return min(max(size, wholeTurn/4), wholeTurn)
+	return min(max(size, bundlesAtOnce*wholeTurn/patchedAtOnce), wholeTurn)
 }
 
 // workspace is the memory for coding one run.
@@ -67,7 +67,7 @@ func (r *run) encodePatch() {
 	w := workspaces.Get()
 	defer workspaces.Put(w)
 	base, end := w.base[:len(r.data)], r.offset+int64(len(r.data))
-	r.request = r.base.Plan.Within(r.offset, end)
+	r.request = r.bare.leaveBare(r.base.Plan.Within(r.offset, end))
 	if !r.request.Fits() || r.base.Read.Fill(base, r.request) != nil {
 		r.request = patch.Plan{}.Within(r.offset, end)
 		clear(base)

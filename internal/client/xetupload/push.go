@@ -46,14 +46,16 @@ func Push(ctx context.Context, hub OwnHub, journal *Journal, contents []Content)
 		onStored: func(l xet.Listing) { sent.Store(l.Bundle, true) }}
 	u.patches.plainTurns = semaphore.NewWeighted(bundlesAtOnce)
 	var checking errgroup.Group
-	checking.SetLimit(manifestsAtOnce)
+	checking.SetLimit(patchedAtOnce + manifestsAtOnce) // A file that waits for its bundles keeps no other from being read.
+	manifests := semaphore.NewWeighted(manifestsAtOnce)
 	check := func(underWay *sync.WaitGroup, drafts ...*draft) {
 		for some := range slices.Chunk(drafts, filesPerManifest) {
 			checking.Go(func() error {
 				underWay.Wait()
-				if ctx.Err() != nil {
+				if manifests.Acquire(ctx, 1) != nil {
 					return nil
 				}
+				defer manifests.Release(1)
 				if err := hub.SendManifest(ctx, shortManifest(some, &sent)); err != nil {
 					u.fail(err)
 				}

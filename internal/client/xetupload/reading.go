@@ -57,13 +57,16 @@ type file struct {
 	underWay sync.WaitGroup   // its bundles that are being sent
 	starts   chan storedTerms // nil unless the hub is told how it starts
 	noted    int              // how many of its terms have gone there
+
+	size      int64
+	newInSlot int // how many bytes of the present slot have gone into bundles
 }
 
 // read cuts one file into chunks, and sends the bundles that its new chunks fill. It returns nil if the upload has failed.
 func (u *upload) read(ctx context.Context, content Content, base *Base, gotGoing func()) *file {
 	defer gotGoing()
-	f := &file{draft: &draft{}, origin: origin{fileID: rand.Uint64(), base: base}}
-	if bundles := content.Size / xet.MaxBundleDecoded; bundles > 0 && u.own != nil {
+	f := &file{draft: &draft{}, origin: origin{fileID: rand.Uint64(), base: base}, size: content.Size}
+	if bundles := content.Size / slotLen; bundles > 0 && u.own != nil {
 		f.starts = make(chan storedTerms, bundles)
 		defer close(f.starts)
 		go u.tellStarts(ctx, f.starts)
@@ -93,7 +96,7 @@ func (u *upload) read(ctx context.Context, content Content, base *Base, gotGoing
 			}
 			f.waypoints = waypoints
 			runs := u.place(ctx, f, b)
-			if f.offset >= xet.MaxBundleDecoded {
+			if f.offset >= slotLen {
 				gotGoing()
 			}
 			close(b.placed)
@@ -138,6 +141,12 @@ func (c *cutter) next() (*block, error) {
 // have yet to be encoded, which must be done before the block's buffer is reused.
 func (u *upload) place(ctx context.Context, f *file, b *block) (runs []*run) {
 	var growing *run // has the previous chunk, and may take the next
+	endBundle := func() {
+		// Sending may wait for a turn, and the bundles that have one must not be waiting for this block.
+		encodeAll(runs)
+		runs, growing = nil, nil
+		f.noteSent(u.send(ctx, &f.open, &f.underWay))
+	}
 	offset := 0
 	for i := range b.chunks {
 		c := &b.chunks[i]
@@ -155,21 +164,26 @@ func (u *upload) place(ctx context.Context, f *file, b *block) (runs []*run) {
 		if at, ok := u.reusable(ctx, f, c.Hash); ok {
 			f.add(at, *c)
 			growing = nil
-			continue
+		} else {
+			if !f.open.fits(1, len(data)) {
+				endBundle()
+			}
+			if growing == nil {
+				growing = &run{data: data[:0], chunks: b.chunks[i:i], origin: from}
+				growing.encoded.Add(1)
+				runs, f.open.runs = append(runs, growing), append(f.open.runs, growing)
+			}
+			growing.data, growing.chunks = growing.data[:len(growing.data)+len(data)], growing.chunks[:len(growing.chunks)+1]
+			f.add(f.open.add(*c), *c)
+			f.newInSlot += len(data)
 		}
-		if !f.open.fits(1, len(data)) {
-			// Sending may wait for a turn, and the bundles that have one must not be waiting for this block.
-			encodeAll(runs)
-			runs, growing = nil, nil
-			f.noteSent(u.send(ctx, &f.open, &f.underWay))
+		if u.own != nil && f.endsBundle(from.offset) {
+			if growing != nil && f.base != nil {
+				f.bare = f.base.overhang(f.offset)
+				growing.bare = f.bare
+			}
+			endBundle()
 		}
-		if growing == nil {
-			growing = &run{data: data[:0], chunks: b.chunks[i:i], origin: from}
-			growing.encoded.Add(1)
-			runs, f.open.runs = append(runs, growing), append(f.open.runs, growing)
-		}
-		growing.data, growing.chunks = growing.data[:len(growing.data)+len(data)], growing.chunks[:len(growing.chunks)+1]
-		f.add(f.open.add(*c), *c)
 	}
 	return runs
 }
