@@ -18,13 +18,14 @@ import (
 )
 
 // Preupload asks how each of the files is to be sent for a commit to the branch. If gitignore is not nil, it takes the
-// place of the repository's .gitignore. It also returns the branch's head.
-func (c *Client) Preupload(ctx context.Context, branch string, files []hubapi.Announced, gitignore *string) (_ []hubapi.Advice, head string, _ error) {
+// place of the repository's .gitignore. hasBase spares the hub
+// its search for bases. It also returns the branch's head.
+func (c *Client) Preupload(ctx context.Context, branch string, files []hubapi.Announced, gitignore *string, hasBase bool) (_ []hubapi.Advice, head string, _ error) {
 	var answer struct {
 		Files     []hubapi.Advice
 		CommitOid string
 	}
-	ask := jsonRequest(http.MethodPost, c.repo().RevisionPath("preupload", branch), object{"files": files, "gitIgnore": gitignore, "mayRepeat": true})
+	ask := jsonRequest(http.MethodPost, c.repo().RevisionPath("preupload", branch), object{"files": files, "gitIgnore": gitignore, "mayRepeat": true, "patches": hasBase})
 	if err := c.send(ctx, Long, ask, readJSON(&answer)); err != nil {
 		return nil, "", err
 	}

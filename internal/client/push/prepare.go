@@ -118,7 +118,7 @@ func (p *Pusher) announce(ctx context.Context, files []*file) ([]*file, error) {
 		return nil, err
 	}
 	batches := slices.Collect(slices.Chunk(files, hubapi.PreuploadBatch))
-	wanted := make([][]*file, len(batches))
+	wanted, hasBase := make([][]*file, len(batches)), p.Base != "" || len(p.lastPush().files()) > 0
 	err = parallel.For(ctx, len(batches), preuploadsAtOnce, func(ctx context.Context, b int) error {
 		announced := make([]hubapi.Announced, len(batches[b]))
 		for i, f := range batches[b] {
@@ -131,7 +131,7 @@ func (p *Pusher) announce(ctx context.Context, files []*file) ([]*file, error) {
 			}
 			announced[i] = hubapi.Announced{Path: f.path, Size: f.size(), Sample: sample}
 		}
-		advice, head, err := p.Hub.Preupload(ctx, p.start, announced, gitignore)
+		advice, head, err := p.Hub.Preupload(ctx, p.start, announced, gitignore, hasBase)
 		if b == 0 {
 			p.head = head
 		}

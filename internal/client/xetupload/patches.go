@@ -119,6 +119,7 @@ func (u *upload) sendPatched(ctx context.Context, hash xet.Hash, runs []*run) er
 		if err := r.base.ReadAgain(r.data, r.offset); err != nil {
 			return err
 		}
+		r.base = nil
 		r.encodeFrames()
 	}
 	return u.sendFrames(ctx, hash, runs)

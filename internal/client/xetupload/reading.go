@@ -2,13 +2,12 @@ package xetupload
 
 // This file reads one file, once, in blocks.
 //
-// One goroutine reads a little at a time, and cuts that while it is in the processor's cache. SHA-256 follows on another core.
+// One goroutine reads it, and has it cut by others: see cutter.go. SHA-256 follows on another core.
 // Each block then has a goroutine that hashes its chunks, finds them places once the block before has, and encodes them.
 // One large file therefore goes about as fast as SHA-256 alone.
 
 import (
 	"context"
-	"io"
 	"math/rand/v2"
 	"sync"
 
@@ -20,10 +19,8 @@ import (
 const (
 	// blockLen leaves room for the frames' headers, so that an encoded block fits in a buffer of 1 MiB.
 	blockLen = 1<<20 - 4<<10
-	// readLen stays in the cache of one core.
-	readLen = 256 << 10
-	// blocksAtOnce bounds the blocks of one file that are in memory.
-	blocksAtOnce = 5
+	// blocksAtOnce bounds the blocks of one file that have been cut and are in memory.
+	blocksAtOnce = 8
 )
 
 var blockBuffers pool.Of[[blockLen]byte]
@@ -73,6 +70,7 @@ func (u *upload) read(ctx context.Context, content Content, base *Base, gotGoing
 	}
 	var inMemory []*block
 	source, sum := cutter{data: content.Data}, sha256lanes.New()
+	defer source.close()
 	keepLast := func(n int) {
 		for ; len(inMemory) > n; inMemory = inMemory[1:] {
 			sum.Wait(len(inMemory) - 1)
@@ -80,7 +78,7 @@ func (u *upload) read(ctx context.Context, content Content, base *Base, gotGoing
 			blockBuffers.Put(inMemory[0].buffer)
 		}
 	}
-	for !source.ended && ctx.Err() == nil {
+	for !source.isEmpty() && ctx.Err() == nil {
 		keepLast(blocksAtOnce - 1)
 		b, err := source.next()
 		if err != nil {
@@ -109,32 +107,6 @@ func (u *upload) read(ctx context.Context, content Content, base *Base, gotGoing
 	}
 	f.Hash, f.SHA256 = f.tree.FileHash(), sum.Sum()
 	return f
-}
-
-// cutter reads a file in blocks.
-type cutter struct {
-	data  io.Reader
-	uncut []byte // lies in the last block's buffer, which must be kept until the next block has been read
-	ended bool
-}
-
-func (c *cutter) next() (*block, error) {
-	b := &block{buffer: blockBuffers.Get(), chunks: make([]xet.Chunk, 0, 24), placed: make(chan struct{})}
-	cut, filled := 0, copy(b.buffer[:], c.uncut)
-	for filled < blockLen && !c.ended {
-		// io.ReadFull would hide the difference between the end, and a source that fails with io.ErrUnexpectedEOF.
-		n, err := c.data.Read(b.buffer[filled:min(filled+readLen, blockLen)])
-		filled, c.ended = filled+n, err == io.EOF
-		if err != nil && !c.ended {
-			return nil, err
-		}
-		for filled-cut >= xet.MaxChunkLen || c.ended && cut < filled {
-			size := xet.Cut(b.buffer[cut:filled])
-			b.chunks, cut = append(b.chunks, xet.Chunk{Size: uint32(size)}), cut+size
-		}
-	}
-	b.data, c.uncut = b.buffer[:cut], b.buffer[cut:filled]
-	return b, nil
 }
 
 // place adds a block's chunks to the file, and those that the hub lacks to its bundles. It returns the runs that

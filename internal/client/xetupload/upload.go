@@ -96,7 +96,7 @@ type shared struct {
 
 // A file takes a place among those that are read at once. A small one takes only a part, by the memory that it can need, so
 // many of them wait for the hub's answers together, and fill the lanes of SHA-256.
-const wholePlace, leastPlace = blocksAtOnce * blockLen, blockLen / 2
+const wholePlace, leastPlace = (blocksAtOnce + readAhead) * blockLen, blockLen / 2
 
 // readAll reads so many large contents at once, and hands each to done, which must see to its last bundle. It returns
 // once the hub has stored every bundle, or the upload has failed.
@@ -200,9 +200,9 @@ func (u *upload) sendShared(ctx context.Context, s *shared) {
 }
 
 // send starts to upload b's bundle, and leaves b empty. It waits while bundlesAtOnce others are being sent.
-// The bundle counts in underWay until the hub has stored it, or the upload has failed. The channel is closed only
+// The bundle counts in underWay until the hub has stored it, or the upload has failed. The channel gets it only
 // if the hub stores it.
-func (u *upload) send(ctx context.Context, b *builder, underWay *sync.WaitGroup) <-chan struct{} {
+func (u *upload) send(ctx context.Context, b *builder, underWay *sync.WaitGroup) <-chan storedBundle {
 	if len(b.chunks) == 0 {
 		return nil
 	}
@@ -215,7 +215,7 @@ func (u *upload) send(ctx context.Context, b *builder, underWay *sync.WaitGroup)
 	if u.turns.Acquire(ctx, turn) != nil {
 		return nil
 	}
-	stored := make(chan struct{})
+	stored := make(chan storedBundle, 1)
 	underWay.Add(1)
 	u.sending.Go(func() {
 		defer underWay.Done()
@@ -230,7 +230,7 @@ func (u *upload) send(ctx context.Context, b *builder, underWay *sync.WaitGroup)
 		u.journal.add(listing)
 		u.onStored(listing)
 		u.known.add(xet.Hash{}, listing)
-		close(stored)
+		stored <- storedBundle{listing.Bundle, runs[0].base != nil}
 	})
 	return stored
 }

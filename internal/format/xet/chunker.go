@@ -1,6 +1,10 @@
 package xet
 
-import "math/bits"
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+)
 
 // Limits of the format.
 const (
@@ -29,7 +33,44 @@ func cut(data []byte, inVectors bool) int {
 		return len(data)
 	}
 	data = data[:min(len(data), MaxChunkLen)]
-	at := MinChunkLen - 1 // the first byte that may be the chunk's last
+	return cmp.Or(search(data, MinChunkLen-1, inVectors), len(data))
+}
+
+// MarkLead is how many bytes before an offset decide whether a chunk may end there.
+const MarkLead = gearWindow
+
+// Marks lists the offsets in data at which a chunk may end, from MarkLead+1 on. They do not depend on where chunks begin, so
+// the stretches of a file can be searched side by side. CutAtMarks then chooses among them.
+func Marks(data []byte) (marks []int) {
+	for at := MarkLead; at < len(data); {
+		if at = search(data, at, hasVectorCut); at == 0 {
+			break
+		}
+		// A tensor of one value can have a mark in every element, and a search in vectors is dear to start.
+		const near = 256
+		marks = append(marks, at)
+		for h := hashBefore(data, at); at < min(marks[len(marks)-1]+near, len(data)); at++ {
+			if h = h<<1 + gear[data[at]]; h < cutBelow {
+				marks = append(marks, at+1)
+			}
+		}
+	}
+	return marks
+}
+
+// CutAtMarks returns the end of the chunk that begins at an offset, given all the marks up to the end of what has been searched.
+// It returns zero if that depends on what follows.
+func CutAtMarks(marks []int, begin, end int) int {
+	if i, _ := slices.BinarySearch(marks, begin+MinChunkLen); i < len(marks) {
+		return min(marks[i], begin+MaxChunkLen)
+	} else if begin+MaxChunkLen <= end {
+		return begin + MaxChunkLen
+	}
+	return 0
+}
+
+// search returns the offset after the first byte, from at on, that may be a chunk's last. It returns zero if there is none.
+func search(data []byte, at int, inVectors bool) int {
 	for ; inVectors && at+lanes*laneLen <= len(data); at += lanes * laneLen {
 		if found := lanesWithCut((*[gearWindow + lanes*laneLen]byte)(data[at-gearWindow:])); found != 0 {
 			at += bits.TrailingZeros8(found) * laneLen
@@ -45,7 +86,7 @@ func cut(data []byte, inVectors bool) int {
 	if n, _ := roll(hashBefore(data, at), data[at:]); n > 0 {
 		return at + n
 	}
-	return len(data)
+	return 0
 }
 
 // hashBefore returns the rolling hash of the bytes before an offset. Only the last gearWindow of them count.

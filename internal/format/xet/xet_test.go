@@ -3,10 +3,12 @@ package xet
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"math"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 	"testing/iotest"
 	"time"
@@ -144,6 +146,21 @@ func TestChunkerFollowsTheSpecification(t *testing.T) {
 	}
 	if len(data) != 0 {
 		t.Fatalf("%d bytes left: %v", len(data), s.Err())
+	}
+}
+
+func TestMarksGiveTheCutsOfTheSpecification(t *testing.T) {
+	source := noise(3, 4<<20)
+	ending := source[:Marks(source)[0]]
+	for _, gap := range []int{0, 1, 191, 192, 193, 1000} {
+		crowded := bytes.Repeat(append(make([]byte, gap), ending[len(ending)-gearWindow:]...), 500)
+		data := slices.Concat(source, crowded, make([]byte, 300_000), crowded, source[:MaxChunkLen])
+		marks := Marks(data)
+		for at := 0; at < len(data); at += cutSlowly(data[at:]) {
+			if got, want := cmp.Or(CutAtMarks(marks, at, len(data)), len(data)), at+cutSlowly(data[at:]); got != want {
+				t.Fatalf("with a gap of %d, the chunk at %d ends at %d, want %d", gap, at, got, want)
+			}
+		}
 	}
 }
 
