@@ -25,7 +25,7 @@ func init() {
 // It is off because it copies the weights after each push, and needs the room. Turn it on for such a trainer.
 // journal/pushing-from-a-trainer.md has the figures.
 type pushCmd struct {
-	Repo     string        `arg:"" help:"Such as admin/model, or datasets/admin/corpus. It is created if it does not exist."`
+	Repo     string        `arg:"" help:"Such as admin/model, or datasets/admin/corpus. It is created, as a private one, if it does not exist."`
 	Folder   string        `arg:"" type:"path" help:"Its files go to the top of the repository."`
 	Base     string        `type:"path" placeholder:"DIR" help:"An earlier version that the hub has, to send patches against (default: the folder that was pushed last)."`
 	KeepBase bool          `help:"Keep a copy of the weights for the next push, if this folder will be overwritten or deleted."`
@@ -37,6 +37,7 @@ type pushCmd struct {
 	Part     partFlag      `placeholder:"I/N" and:"part" help:"This folder is part I, counted from 0, of N that make one commit."`
 	Step     string        `placeholder:"NAME" and:"part" help:"Names the commit that the parts are for. It must differ between a job's attempts."`
 	Timeout  time.Duration `default:"30m" placeholder:"TIME" help:"How long a part that has been sent waits for the others (default: 30m)."`
+	Public   bool          `help:"If the repository is created, let every user read it. One that exists stays as it is."`
 	JSON     bool          `help:"Print a line of JSON."`
 	repoType
 }
@@ -81,7 +82,7 @@ func (c *pushCmd) Run(ctx context.Context) error {
 	}
 	p := &push.Pusher{Hub: hub, Folder: c.Folder, Branch: c.Revision, Message: c.Message, Include: c.Include, Exclude: c.Exclude, Delete: c.Delete,
 		Part: push.Part{Number: c.Part.number, Of: c.Part.of, Step: c.Step, Timeout: c.Timeout},
-		Base: c.Base, KeepBase: c.KeepBase,
+		Base: c.Base, KeepBase: c.KeepBase, Public: c.Public,
 		StateDir: filepath.Join(hubcall.Home(), "granary", "push"), Say: func(message string) { fmt.Fprintln(os.Stderr, printable(message)) }}
 	stop := showProgress(func() string {
 		if awaited := p.Progress.Waiting.Load(); awaited != nil {

@@ -115,6 +115,33 @@ func oddFolder(rng *rand.Rand) contents {
 	return files
 }
 
+func TestARepositoryThatAPushCreatesIsPrivateUnlessItIsToBePublic(t *testing.T) {
+	c := start(t, "--hosts=30", "--controls=1")
+	granary(t, c, "user", "add", "bob")
+	p, bob, dir := newPusher(t, c), newPusher(t, c), contents{"config.json": []byte("{}")}.inFolder(t)
+	bob.Token = granary(t, c, "token", "create", "bob", "--label=oauth-bob")
+	p.push(anyAmount, "admin/secret", dir)
+	p.push(anyAmount, "admin/secret", dir, "--public")
+	p.push(anyAmount, "admin/open", dir, "--public")
+	p.push(anyAmount, "admin/open", dir)
+	bob.listing("admin/open", "main")
+	if _, err := bob.hub("admin/secret").Files(t.Context(), "main"); hubapi.Status(err) != http.StatusNotFound {
+		t.Errorf("another user's listing ended with %v", err)
+	}
+
+	// A profile comes before HF_TOKEN, in every command.
+	_, err := p.HF("auth", "login", "--token", bob.Token)
+	must(t, err)
+	p.Env = append(p.Env, "HF_PROFILE=bob")
+	p.push(anyAmount, "own", dir)
+	bob.listing("bob/own", "main")
+	adding := p.command()
+	adding.Args = []string{adding.Path, "user", "add", "eve"}
+	if out, err := cluster.Output(adding); err == nil {
+		t.Errorf("bob's profile has added a user: %s", out)
+	}
+}
+
 func TestAPushStoresWhatTheStockClientWould(t *testing.T) {
 	c := start(t)
 	p := newPusher(t, c)

@@ -17,10 +17,10 @@ import (
 	"granary/internal/must"
 )
 
-// Client reaches a gateway. With no Token, it uses the one that `hf auth login` saved.
+// Client reaches a gateway. With no Token, it uses the one that `hf` would.
 type Client struct {
 	Endpoint string `env:"HF_ENDPOINT" placeholder:"URL" help:"A gateway's address."`
-	Token    string `env:"HF_TOKEN" hidden:""`
+	Token    string `hidden:""`
 }
 
 const maxReply = 1 << 30

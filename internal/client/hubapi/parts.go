@@ -56,3 +56,6 @@ type Reuse struct {
 	Uploading     bool `json:"uploading"`
 	Announcements int  `json:"announcements"`
 }
+
+// ExistsAsPublic is in the message of the 400 that refuses to create a private repository where there is a public one.
+const ExistsAsPublic = "exists and this repository is public"

@@ -9,8 +9,6 @@ import (
 	"os/user"
 	"path/filepath"
 	"strings"
-	"sync"
-	"time"
 
 	"granary/internal/client/hubapi"
 )
@@ -28,11 +26,6 @@ func FromEnvironment(repoType, repo string) (hub *Client, cacheDir string, _ err
 	}
 	cacheDir = pathFrom(filepath.Join(Home(), "hub"), "HF_HUB_CACHE", "HUGGINGFACE_HUB_CACHE")
 	return &Client{Endpoint: endpoint, Type: repoType, Repo: repo, HTTP: connections, Token: UsersToken()}, cacheDir, nil
-}
-
-// UsersToken returns a function that gives the token which the stock client would send, or "".
-func UsersToken() func() string {
-	return tokenSource(pathFrom(filepath.Join(Home(), "token"), "HF_TOKEN_PATH"))
 }
 
 // Home returns the folder in which the stock client keeps its login and its caches.
@@ -59,29 +52,4 @@ func ExpandTilde(path string) string {
 		home = me.HomeDir
 	}
 	return home + path[1:]
-}
-
-// tokenSource returns a function that gives the token in the environment, or else the one in the file at path. The
-// function reads the file again if a second has gone by, since a login or a mounted secret may replace it.
-func tokenSource(path string) func() string {
-	if given := cleanToken(cmp.Or(os.Getenv("HF_TOKEN"), os.Getenv("HUGGING_FACE_HUB_TOKEN"))); given != "" {
-		return func() string { return given }
-	}
-	var mu sync.Mutex
-	var saved string
-	var read time.Time
-	return func() string {
-		mu.Lock()
-		defer mu.Unlock()
-		if time.Since(read) > time.Second {
-			text, _ := os.ReadFile(path) // If there is no token and the hub needs one, it will say so.
-			saved, read = cleanToken(string(text)), time.Now()
-		}
-		return saved
-	}
-}
-
-// cleanToken drops line breaks from anywhere in a token, and spaces from around it, as the stock client does.
-func cleanToken(text string) string {
-	return strings.TrimSpace(strings.NewReplacer("\r", "", "\n", "").Replace(text))
 }

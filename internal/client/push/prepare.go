@@ -47,7 +47,7 @@ func (p *Pusher) prepare(ctx context.Context, files []*file) ([]*file, *hubcall.
 	}
 	// This comes before every other request, since until then the name may lead to a repository that has moved.
 	// Somebody who may not create it may still commit to it, as a scoped token or the author of a pull request may.
-	createErr := p.Hub.CreateRepo(ctx, false)
+	createErr := p.createRepo(ctx)
 	cannotCreate := fmt.Errorf("cannot push to %s: %w", p.Hub.Repo, createErr)
 	if status := hubapi.Status(createErr); createErr != nil && status != http.StatusConflict && status != http.StatusForbidden {
 		return nil, nil, cannotCreate
@@ -76,6 +76,18 @@ func (p *Pusher) prepare(ctx context.Context, files []*file) ([]*file, *hubcall.
 		uploadErr = nil // a full quota refuses an upload, but not a push that needs none
 	}
 	return wanted, upload, cmp.Or(versionErr, err, uploadErr, checkLimits(wanted))
+}
+
+// createRepo leaves the visibility of an existing repository as it is.
+func (p *Pusher) createRepo(ctx context.Context) error {
+	if p.Public {
+		return p.Hub.CreatePublicRepo(ctx)
+	}
+	err := p.Hub.CreateRepo(ctx, true)
+	if hubapi.Status(err) == http.StatusBadRequest && strings.Contains(err.Error(), hubapi.ExistsAsPublic) {
+		return nil
+	}
+	return err
 }
 
 // startOfNewBranch returns the revision that the push builds on, given that its branch does not exist. The commit will make the

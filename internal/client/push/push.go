@@ -25,6 +25,8 @@ type Pusher struct {
 	Base string
 	// KeepBase has Finish copy the weights, for a folder that will not last until the next push.
 	KeepBase bool
+	// Public makes the repository public, and not private, if the push creates it.
+	Public bool
 	// StateDir is where a push leaves what the next one needs.
 	StateDir string
 	// Say tells the user something that is no failure.

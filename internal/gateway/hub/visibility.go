@@ -5,6 +5,7 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/lifecycle"
+	"granary/internal/client/hubapi"
 	"granary/internal/gateway/api"
 )
 
@@ -84,8 +85,8 @@ func (c *call) refusePublic(v visibility, repo repos.Repo, refusal error) error 
 		return err
 	}
 	if !repo.Private {
-		return api.Invalid("you asked for a private repository, but %s exists and this repository is public: "+
-			"make it private first, choose another name, or do not ask for a private one", repo.Name)
+		return api.Invalid("you asked for a private repository, but %s %s: "+
+			"make it private first, choose another name, or do not ask for a private one", repo.Name, hubapi.ExistsAsPublic)
 	}
 	return refusal
 }
