@@ -2,8 +2,9 @@ package catalog
 
 // This file names each behaviour that begins at some version, so that code asks for it by name: see Version.
 // Operations, tables and fields are not listed, since each states its version where it is declared.
+// Those at or below the Floor are only for a command's Apply, and for what restores or recovers an old catalog.
 
-// What version 2 changed. Only a command's Apply ever runs below the Floor, so no other code needs to ask for these.
+// What version 2 changed.
 const (
 	// CommandsHaveBudgets limits the work of each command, and of each background step.
 	CommandsHaveBudgets = V2
@@ -108,15 +109,11 @@ const (
 	PrivateNamesTakeNoChanges = V4
 	// PrivateNamesSpanTypes makes a name that is private for a model private for a dataset too, and the reverse.
 	PrivateNamesSpanTypes = V4
-	// RepeatsAreKnownByName recognises a commit that is sent again although its repository's name has passed to another.
-	RepeatsAreKnownByName = V4
 	// TagsHoldTheirLastCommits keeps a history for each tag, and notes when a tag leaves a commit: see revisions/taghistory.go.
 	TagsHoldTheirLastCommits = V4
-	// RemovalsNameTheirUndo lets a gateway ask which undo would bring a purged file back.
-	RemovalsNameTheirUndo = V4
 )
 
-// What version 5 changed. That version is the Floor, so these too are only for a command's Apply.
+// What version 5 changed.
 const (
 	// FileDeletionsSpareFolders keeps the deletion of a file from dropping what the same commit writes into a folder of that name.
 	FileDeletionsSpareFolders = V5
@@ -138,8 +135,6 @@ const (
 	SentBytesAwaitTheirCommit = V5
 	// CopiesAreToppedUp holds a copy, rename, merge or duplicate to the durability of an upload.
 	CopiesAreToppedUp = V5
-	// FullHostsAreKnown records which hosts are full, and loosens the cap on failure domains for them.
-	FullHostsAreKnown = V5
 	// PurgesOutlastOtherChanges keeps a purged file from coming back through an outsider's pull request, or through the undo
 	// of another change whose history names it.
 	PurgesOutlastOtherChanges = V5
@@ -161,20 +156,14 @@ const (
 	LinksNeedALastingToken = V5
 	// ApprovalsAreFollowed ties a device's approval to the token that gave it, and keeps it after it is collected.
 	ApprovalsAreFollowed = V5
-	// DatasetPushesAreAsked has gateways find out whether a push of the datasets library wants a private repository.
-	DatasetPushesAreAsked = V5
 	// OwnBackupsAreKeptApart leaves adopted backups out when it counts which backups are the newest, and thins the others.
 	OwnBackupsAreKeptApart = V5
 	// LossesWithhold has the leader make everything private after an accepted loss: see repos/withheld.go.
 	LossesWithhold = V5
 	// CopiesLeaveDrainingStagers frees a draining stager's staged copy once three other stagers have one.
 	CopiesLeaveDrainingStagers = V5
-	// AgendasAreStored keeps the checks that each host is due in the catalog, for the next leader: see storage/agenda.go.
-	AgendasAreStored = V5
 	// DeletedTagsHoldForTheGrace keeps a squash from releasing the commits of deleted tags, and has cleanup go through those in steps.
 	DeletedTagsHoldForTheGrace = V5
-	// SquashesReportApart has gateways give each squash a request, so that it reports only what it frees: see trash/reports.go.
-	SquashesReportApart = V5
 	// NewIDsSpareRefs keeps a new commit id, or an imported one, from starting with the name of a branch or tag.
 	NewIDsSpareRefs = V5
 	// ProposalsStayApart keeps outsiders' bytes apart from the owner's through an undelete, a move, and the closing of one of
@@ -199,10 +188,6 @@ const (
 	PullsOutlastHistory = V6
 	// EveryTryIsJudged asks for a commit again whenever it has been overtaken, and not only once: see committing/repeats.go.
 	EveryTryIsJudged = V6
-	// SmallCopiesAreKnown has gateways say which small files of a commit are copies: see committing.Sender.
-	SmallCopiesAreKnown = V6
-	// AllDatasetPushesAreAsked has outsiders, and pushes to a former name, say whether they want a private dataset.
-	AllDatasetPushesAreAsked = V6
 )
 
 // What version 6 changed.
@@ -211,10 +196,6 @@ const (
 	NoResultDependsOnTheBuild = V6
 	// BundlesMayBePatched lets a bundle be stored as a patch, and records when each is first used: see storage/patched.go.
 	BundlesMayBePatched = V6
-	// MirrorsExist lets gateways copy the repositories of an upstream hub: see package mirrors.
-	MirrorsExist = V6
-	// UndosNameTheirRefs lists the ref of each change that can be undone.
-	UndosNameTheirRefs = V6
 	// BucketsExist lets a repository be a bucket, and a commit name a file by its Xet hash: see package buckets.
 	BucketsExist = V6
 	// SentBytesAwaitEachCommit keeps one push's commit from ending the care for the bytes that another has sent: see files/sent.go.
@@ -231,8 +212,6 @@ const (
 	StepsLandOnce = V7
 	// UndosMakeNoReleases keeps an undo from making a tag that is protected for releases.
 	UndosMakeNoReleases = V7
-	// UnreadShardsAreRecorded lets a new leader know which shards nobody could read: see storage/unread.go.
-	UnreadShardsAreRecorded = V7
 	// HiddenPatchesCountAsPlain has a purge report the whole size of a bundle that another repository has patched.
 	HiddenPatchesCountAsPlain = V7
 	// DroppedGenerationsAreInherited takes a generation back from another history's backup although this catalog has dropped it.
@@ -245,8 +224,6 @@ const (
 	MirrorsKeepTheirNames = V7
 	// LossesPauseMirrors has gateways serve none of the upstream's names after a restore or an accepted loss: see repos/lostowners.go.
 	LossesPauseMirrors = V7
-	// UnfinishedWorkIsNoted lets a leader put off the background work in which an earlier one died: see storage/unfinished.go.
-	UnfinishedWorkIsNoted = V7
 	// PushesNoteUnchangedFiles records in a commit of `granary push` which files it sent unchanged: see revisions.Commit.
 	PushesNoteUnchangedFiles = V7
 	// LossesReassignNames counts a restore or an accepted loss as a change of every file: see freshness/losses.go.
@@ -255,16 +232,10 @@ const (
 	PathsAreForgottenApart = V7
 	// MergesNeedTheirBase refuses a merge that would leave out changes from which its pull request started: see discussions/base.go.
 	MergesNeedTheirBase = V7
-	// MirrorsInheritAge records how old an upstream's answer was, if that hub is itself a mirror: see mirrors.Note.
-	MirrorsInheritAge = V7
 	// StepsMakeTheirBranch lets a step name a branch that does not exist, which its commit then makes: see parts/branch.go.
 	StepsMakeTheirBranch = V7
 	// StepsFollowTheirBranch lets a step that deletes files be committed although its branch has moved on: see parts/deleting.go.
 	StepsFollowTheirBranch = V7
-	// StepsKnowTheirAttempt lets a part say which attempt of its job it is of: see parts/attempts.go.
-	StepsKnowTheirAttempt = V7
-	// ReleasesNoteWhatRuns lets a release say whether the tag's followers have loaded the one that it replaces.
-	ReleasesNoteWhatRuns = V7
 	// FindingsAreKept stores what a gateway has found in a file's bytes, until the file's record is deleted.
 	FindingsAreKept = V7
 	// UploadsAreAnnounced decides by an upload's preuploads whether it has ended: see committing/announcements.go.
@@ -272,8 +243,6 @@ const (
 	// UndosRespectLaterReleases has an undo ask for force if its ref was deleted after later changes, and keeps a rollback
 	// from returning to a release that was undone: see undoing/ref.go.
 	UndosRespectLaterReleases = V7
-	// UnreadableFilesAreTold lets a gateway tell a file that cannot be read now from one that was never uploaded.
-	UnreadableFilesAreTold = V7
 	// SquashesKeepTheirSteps lets a step count as committed although its branch was moved and then squashed: see revisions/placings.go.
 	SquashesKeepTheirSteps = V7
 	// PullRequestsOpenOnce gives a request that is sent again the pull request that it has opened: see committing/repeats.go.
@@ -284,16 +253,10 @@ const (
 	UndosPassOverLostFiles = V7
 	// AnyUploadHeals heals a lost file with the same bytes in other chunks, and keeps the recipe that a healed file had.
 	AnyUploadHeals = V7
-	// MirrorsShareTrouble lets the gateway that imports into a mirror tell the others that the upstream is failing: see mirrors.Claim.
-	MirrorsShareTrouble = V7
-	// LossIsToldFromAbsence lets a query ask for only the files that stay lost when every node is back: see files.LostFiles.
-	LossIsToldFromAbsence = V7
 	// MirrorsKeepTheirRevisions has a mirror remember every branch and tag that was read, for as long as its deletion can be undone.
 	MirrorsKeepTheirRevisions = V7
 	// ForwardMovesKeepHistory records that a branch was overwritten with one of its descendants: see freshness.Reassigned.
 	ForwardMovesKeepHistory = V7
-	// MirrorsKeepDates records when the upstream made the commit of each branch and tag: see mirrors.Revision.
-	MirrorsKeepDates = V7
 	// ExceptionsIgnoreCase also excepts a regular file from a rule for large files that matches it only where git ignores case.
 	ExceptionsIgnoreCase = V7
 )

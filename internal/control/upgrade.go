@@ -33,18 +33,17 @@ const (
 
 // checkCallers notes which version each caller supports, and refuses a caller that does not
 // support the cluster's. Such a node would misread the catalog, or apply the log differently.
-// It may still ask who leads, because only the leader's refusal makes it stop and say why. It may also ask how the nodes are,
-// or an old command would take them for dead, and restore beside them.
+// It may still ask who leads, because only the leader's refusal makes it stop and say why.
 func (n *Node) checkCallers(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		supports := rpc.CallerSupports(r)
 		n.callers.Store(rpc.Caller(r), lastCall{catalog.Version(supports), time.Now()})
-		onlyLooks := r.URL.Path == string(remote.ClaimMethod) || r.URL.Path == string(consensus.ReadStatus)
-		if version := n.Raft.Version(); supports < version && !onlyLooks {
+		asksWhoLeads := r.URL.Path == string(remote.ClaimMethod)
+		if version := n.Raft.Version(); supports < version && !asksWhoLeads {
 			http.Error(w, fmt.Sprintf("the cluster is at version %d, and this release supports only %d: install a newer one", version, supports), http.StatusUpgradeRequired)
 			return
 		}
-		if r.URL.Path == string(remote.ClaimMethod) {
+		if asksWhoLeads {
 			r = r.WithContext(context.WithValue(r.Context(), callerKey{}, rpc.Caller(r)))
 		}
 		next.ServeHTTP(w, r)

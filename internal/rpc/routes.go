@@ -23,7 +23,7 @@ var permits = []permit{
 		"/v1/hash/leg", "/v1/hash/furthest", "/v6/patched", "/v6/whole", "/v6/whole-ready"}},
 	{Gateway, Gateway, []string{"/v1/health", "/v1/node/process", "/v1/cache/load", "/v2/cache/pages", "/v2/cache/ping",
 		"/v1/files/uses", "/v1/hash/leg", "/v1/hash/furthest", "/v2/files/expect", "/v2/files/arrived", "/v1/gateway/announce",
-		"/v1/gateway/keep-pushed", "/v1/gateway/find-pushed", "/v1/gateway/pulls", "/v6/gateway/reports", "/v6/gateway/sums"}},
+		"/v1/gateway/keep-pushed", "/v1/gateway/find-pushed", "/v6/gateway/reports", "/v6/gateway/sums"}},
 	{Gateway, Host, []string{"/v1/ping", "GET /v1/pieces/"}},
 
 	{Stager, Control, slices.Concat(membership, []string{"/v1/keeper/poll", "/v1/keeper/done", "/v2/keeper/top-up"})},

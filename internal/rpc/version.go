@@ -10,7 +10,7 @@ import (
 // declared here because every call and every answer to a probe states what its sender supports.
 const (
 	// Floor is the lowest version. A node that supports only a lower one cannot work beside this release.
-	Floor = 5
+	Floor = 7
 	// Supported is the highest version.
 	Supported = 8
 )

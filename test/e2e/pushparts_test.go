@@ -308,20 +308,6 @@ func TestAPushOfResultsCastsNoDoubtOnWholeCheckpoints(t *testing.T) {
 	}
 }
 
-func TestAPushToAHubThatIsNotUpgradedFailsBeforeItUploads(t *testing.T) {
-	_, err := newPusher(t, start(t)).through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
-		if sendsBundle(r) {
-			t.Error("the push has uploaded a bundle")
-		}
-		if sendsCommit(r) || strings.HasPrefix(r.URL.Path, "/api/pull/") && strings.Contains(r.URL.Path, "/revision/") {
-			w.WriteHeader(http.StatusNotImplemented)
-			return
-		}
-		hub.ServeHTTP(w, r)
-	}).try(repo, contents{"model.bin": noise(1, mib)}.inFolder(t))
-	refused(t, err, "not fully upgraded")
-}
-
 func TestAPushThatFailsMakesNoBranch(t *testing.T) {
 	c := start(t)
 	p := newPusher(t, c)

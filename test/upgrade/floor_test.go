@@ -1,10 +1,9 @@
 package upgrade
 
-// These tests start below the floor: with the data of the first four releases.
+// These tests start below the floor: with the data of the first two releases.
 
 import (
 	"crypto/rand"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"testing"
 
 	"granary/internal/catalog"
-	"granary/internal/control/leaderapi"
 	"granary/internal/rpc"
 	"granary/test/cluster"
 )
@@ -31,13 +29,8 @@ func (in installation) stopAndReplaceAllBut(left ...string) {
 
 // startStuck starts a cluster of the second release that stays at version 1, because the named node still runs the first.
 func startStuck(t *testing.T, old string) installation {
-	return startHalfUpgraded(t, firstRelease, secondRelease, old)
-}
-
-// startHalfUpgraded starts a cluster of one release, and upgrades every node but the named one to the next release.
-func startHalfUpgraded(t *testing.T, from, to release, old string) installation {
-	in := start(t, from)
-	in.install(to.binary)
+	in := start(t, firstRelease)
+	in.install(secondRelease.binary)
 	in.restart(in.Nodes("host")...)
 	for _, n := range slices.Concat(in.Nodes("control"), in.Nodes("stager"), in.Nodes("gateway")) {
 		if n.Name != old {
@@ -47,7 +40,7 @@ func startHalfUpgraded(t *testing.T, from, to release, old string) installation 
 			in.restart(n)
 		}
 	}
-	in.awaitVersion(from.version)
+	in.awaitVersion(firstRelease.version)
 	return in
 }
 
@@ -87,79 +80,6 @@ func (in installation) expectNamed(name, remedy string) {
 	})
 }
 
-// download prints the SHA-256 of what the stock client gives for the file, which it may have in its cache.
-const download = `
-import hashlib, pathlib, huggingface_hub as h
-print(hashlib.sha256(pathlib.Path(h.hf_hub_download("admin/model", "weights.bin")).read_bytes()).hexdigest())`
-
-func TestAStuckClusterNamesItsOldNodeAndServesOnceThatIsUpgraded(t *testing.T) {
-	t.Parallel()
-	for _, c := range []struct {
-		from, to release
-		old      string
-	}{{firstRelease, secondRelease, "stager-1"}, {firstRelease, secondRelease, "gateway-1"}, {secondRelease, thirdRelease, "gateway-1"},
-		{fourthRelease, fifthRelease, "gateway-1"}} {
-		t.Run(c.old+" of the "+c.from.name, func(t *testing.T) {
-			in, old := startHalfUpgraded(t, c.from, c.to, c.old), c.old
-			record, reader := filepath.Join(t.TempDir(), "record"), in.Client(cluster.Current)
-			in.push("admin/model", in.randomFile())
-			stale, err := reader.Python(download)
-			must(t, err)
-			in.push("admin/model", in.randomFile())
-
-			in.install(cluster.Binary)
-			for _, n := range in.Nodes("control") {
-				in.restart(n)
-			}
-			in.stopAndStart(in.namesBut(append(in.Names("control"), old)...)...)
-			in.expectNamed(old, "start it on this release")
-			for _, command := range [][]string{{"gc"}, {"control", "backup", in.key()}} {
-				if _, err := in.Granary(command...); err == nil || !strings.Contains(err.Error(), old) {
-					t.Errorf("%v below the floor: %v", command, err)
-				}
-			}
-
-			// The reader waits with an old copy in its cache, while the command below keeps failing for 10 seconds.
-			var got string
-			read := make(chan error, 1)
-			go func() {
-				var err error
-				got, err = reader.Python(download)
-				read <- err
-			}()
-			if _, err := in.Granary("admin-token", in.key()); err == nil || len(read) > 0 {
-				t.Errorf("below the floor a token was made (%v), or a download ended", err)
-			}
-			in.stopAndStart(old)
-			must(t, <-read)
-			if got == stale {
-				t.Error("the client used its old copy")
-			}
-			in.awaitVersion(latest)
-			in.expectSound()
-			in.tour(in.Token, "make", record)
-		})
-	}
-}
-
-func TestAStuckClusterIsUpgradedNodeByNodeOnceItsOldNodeIsGone(t *testing.T) {
-	in := startHalfUpgraded(t, fourthRelease, fifthRelease, "gateway-1")
-	in.push("admin/model", in.randomFile())
-	must(t, in.Kill("gateway-1"))
-	in.install(cluster.Binary)
-	for _, n := range in.Nodes("control") {
-		in.restart(n)
-	}
-	in.awaitVersion(int(catalog.Floor)) // the stagers and gateway-0 still run the fifth release
-	in.tour(in.Token, "make", filepath.Join(t.TempDir(), "record"))
-	for _, n := range append(in.Nodes("stager"), in.Nodes("gateway")[0]) {
-		in.restart(n)
-	}
-	in.granary("remove", "gateway-1")
-	in.awaitVersion(latest)
-	in.expectSound()
-}
-
 func TestDeadNodesDoNotKeepReleasedDataShut(t *testing.T) {
 	in, record, reader, _ := leaveData(t, firstRelease)
 	must(t, in.Heal())
@@ -181,50 +101,6 @@ func TestDeadNodesDoNotKeepReleasedDataShut(t *testing.T) {
 	in.awaitVersion(latest)
 	in.await(cluster.Whole)
 	in.granary("fsck", "--deep")
-}
-
-func TestAGatewaySaysWhyItDoesNotJoinAnOldCluster(t *testing.T) {
-	forEach(t, func(t *testing.T, from release) {
-		in := start(t, from)
-		in.install(cluster.Binary)
-		in.stopAndStart("gateway-0")
-		in.eventually("the gateway to say why it does not join", func() bool {
-			log, _ := os.ReadFile(in.Log("gateway-0"))
-			return strings.Contains(string(log), fmt.Sprintf("and it is at %d. Start every control node", from.version))
-		})
-	}, firstRelease, secondRelease, fourthRelease)
-}
-
-func TestALeftoverHostIsNamedAndUnusedUntilItIsUpgraded(t *testing.T) {
-	forEach(t, leaveAHostBehind, firstRelease, secondRelease, fourthRelease)
-}
-
-func leaveAHostBehind(t *testing.T, from release) {
-	const old = "host-3"
-	in, record, reader, _ := leaveData(t, from)
-	must(t, in.Heal())
-	in.await(cluster.Whole)
-	must(t, in.Kill(in.namesBut(old)...)) // so that the old release deletes no spare shard after the listing
-	before := in.filesOf(old)
-	in.stopAndReplaceAllBut(old)
-	in.awaitVersion(latest)
-	in.eventually(old+" to count as down", func() bool {
-		var nodes []leaderapi.NodeStatus
-		must(t, in.JSON(&nodes, "nodes", "--json"))
-		return slices.ContainsFunc(nodes, func(n leaderapi.NodeStatus) bool { return n.Name == old && n.State == leaderapi.Down })
-	})
-	if out := in.granary("status"); !strings.Contains(out, "(it runs a release that is too old to be used: upgrade it") {
-		t.Errorf("the status does not name %s with the remedy:\n%s", old, out)
-	}
-	in.tour(reader, "check", record)
-	in.tour(in.Token, "make", filepath.Join(t.TempDir(), "more"))
-	in.await(cluster.Whole) // the old host's shards have been rebuilt elsewhere
-	in.granary("gc")
-	if after := in.filesOf(old); !slices.Equal(after, before) {
-		t.Errorf("the folder of %s had %v, and now has %v", old, before, after)
-	}
-	in.stopAndStart(old)
-	in.expectSound()
 }
 
 // filesOf lists everything in a node's folder.

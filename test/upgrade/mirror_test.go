@@ -8,17 +8,14 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"granary/test/cluster"
 )
 
-func TestMirrorsAndComparisonsWaitForTheUpgrade(t *testing.T) {
+func TestMirrorsAndComparisonsWorkOnReleasedData(t *testing.T) {
 	in := start(t, fifthRelease)
-	var asked atomic.Bool
 	upstream := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		asked.Store(true)
 		if strings.Contains(r.URL.Path, "/tree/") {
 			fmt.Fprint(w, "[]")
 		} else {
@@ -36,8 +33,8 @@ h.create_repo("admin/gone")
 h.delete_repo("admin/gone")`)
 	must(t, err)
 
-	// The supervisor is of the old release, so a script gives one gateway the new flags.
-	old := in.upgradeAllButOneGateway()
+	// The cluster was started without the new flags, so a script gives them to one gateway.
+	in.stopAndReplace()
 	binary, err := cluster.Binary()
 	must(t, err)
 	in.install(func() (string, error) {
@@ -62,16 +59,8 @@ exec %q "$@"`, upstream.URL, token, binary), 0o600)
 		in.eventually(path+" to say "+text, func() bool { return shows(path, status, text) })
 	}
 	const public, compare = "/api/models/acme/model", "/admin/model/compare?base=main"
-	await(public, 503, "upgrade is not finished")
-	await(compare, 503, "upgrade is not finished")
 	await("/api/models/admin/model", 200, "admin/model")
 	await("/admin/gone", 404, "granary undo")
-	if asked.Load() {
-		t.Error("the upstream was asked before the cluster could keep a mirror")
-	}
-
-	in.restart(old)
-	in.awaitVersion(latest)
 	await(public, 200, fmt.Sprintf("%040d", 7))
 	await(compare, 200, "the same files")
 }

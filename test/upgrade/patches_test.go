@@ -10,7 +10,7 @@ import (
 )
 
 func TestReleasedWeightsAreRecodedAndServeAsABase(t *testing.T) {
-	forEach(t, trainAcrossTheUpgrade, fifthRelease, sixthRelease)
+	forEach(t, trainAcrossTheUpgrade, fifthRelease, sixthRelease, seventhRelease)
 }
 
 func trainAcrossTheUpgrade(t *testing.T, from release) {

@@ -134,7 +134,7 @@ func (in installation) expectTokens(reader, revoked string) {
 }
 
 func TestOpensAReleasedCluster(t *testing.T) {
-	forEach(t, openCluster, firstRelease, secondRelease, thirdRelease, fourthRelease, fifthRelease, sixthRelease)
+	forEach(t, openCluster, firstRelease, secondRelease, thirdRelease, fourthRelease, fifthRelease, sixthRelease, seventhRelease)
 }
 
 func openCluster(t *testing.T, from release) {
@@ -147,7 +147,7 @@ func openCluster(t *testing.T, from release) {
 }
 
 func TestRestoresAReleasedBackup(t *testing.T) {
-	forEach(t, restoreBackup, firstRelease, secondRelease, thirdRelease, fourthRelease, fifthRelease, sixthRelease)
+	forEach(t, restoreBackup, firstRelease, secondRelease, thirdRelease, fourthRelease, fifthRelease, sixthRelease, seventhRelease)
 }
 
 func restoreBackup(t *testing.T, from release) {

@@ -143,7 +143,7 @@ func (in installation) upgradeAllButOneGateway() (old cluster.Node) {
 func TestRollingUpgradeUnderLoad(t *testing.T) {
 	t.Parallel()
 	for _, roles := range [][]string{{"control", "stager", "gateway", "host"}, {"host", "gateway", "stager", "control"}} {
-		t.Run(roles[0]+"s first", func(t *testing.T) { upgradeInOrder(t, sixthRelease, roles) })
+		t.Run(roles[0]+"s first", func(t *testing.T) { upgradeInOrder(t, seventhRelease, roles) })
 	}
 }
 

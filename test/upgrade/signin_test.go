@@ -29,7 +29,7 @@ func (in installation) signIn(gateway string) string {
 }
 
 func TestSigningInAndPrivateNamesAcrossTheUpgrade(t *testing.T) {
-	forEach(t, signInAcrossTheUpgrade, secondRelease, thirdRelease, fifthRelease)
+	forEach(t, signInAcrossTheUpgrade, secondRelease, thirdRelease, fifthRelease, seventhRelease)
 }
 
 func signInAcrossTheUpgrade(t *testing.T, from release) {

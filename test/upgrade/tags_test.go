@@ -35,11 +35,6 @@ func rollBackAfterTheUpgrade(t *testing.T, from release) {
 	commits := strings.Fields(out)
 	pull := func() { in.granary("pull", repo, "--revision=prod", "--local-dir", server) }
 	pull()
-	in.install(cluster.Binary) // The nodes keep their release.
-	_, err = in.Granary("release", repo, "prod", "main")
-	if err == nil || from.version >= 5 && !strings.Contains(err.Error(), "not fully upgraded") {
-		t.Errorf("a release on the old hub gave %v", err)
-	}
 
 	in.stopAndReplace()
 	in.granary("retain", repo, "--last", "1")

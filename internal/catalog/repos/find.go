@@ -39,7 +39,7 @@ func (q FindFiles) Run(v *catalog.View) ([]files.Located, error) {
 	writes := exists && MayWrite(v, q.User, repo)
 	for i, sum := range q.SHA256s {
 		out[i], _ = f.BySHA256(q.Repo, sum)
-		out[i].Unreadable = q.Retired && out[i].Repo == 0 && v.Has(catalog.UnreadableFilesAreTold) && f.Sees(q.Repo, sum)
+		out[i].Unreadable = q.Retired && out[i].Repo == 0 && f.Sees(q.Repo, sum)
 		out[i].Unheld = writes && out[i].Repo == q.Repo && f.LacksHold(q.Repo, sum)
 	}
 	return out, nil

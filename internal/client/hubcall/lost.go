@@ -2,7 +2,6 @@ package hubcall
 
 import (
 	"context"
-	"net/http"
 	"net/url"
 	"slices"
 
@@ -10,7 +9,6 @@ import (
 )
 
 // LostAmong returns those of the repository's files that only a new upload can bring back. They must have their SHA256.
-// A hub that is too old to say has none.
 func (c *Client) LostAmong(ctx context.Context, files []hubapi.File) (lost []hubapi.File, _ error) {
 	for some := range slices.Chunk(files, hubapi.MaxLostFiles) {
 		query := url.Values{}
@@ -18,9 +16,7 @@ func (c *Client) LostAmong(ctx context.Context, files []hubapi.File) (lost []hub
 			query.Add("sha256", f.SHA256)
 		}
 		var isLost map[string]bool
-		if err := c.Call(ctx, Long, c.PullPath("/lost?"+query.Encode()), nil, readJSON(&isLost)); hubapi.Status(err) == http.StatusNotImplemented {
-			return nil, nil
-		} else if err != nil {
+		if err := c.Call(ctx, Long, c.PullPath("/lost?"+query.Encode()), nil, readJSON(&isLost)); err != nil {
 			return nil, err
 		}
 		for _, f := range some {

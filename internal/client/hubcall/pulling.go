@@ -63,20 +63,12 @@ func (c *Client) RepoID(ctx context.Context, commit string) (string, error) {
 // HasHad reports whether the repository has a commit, or once had it.
 func (c *Client) HasHad(ctx context.Context, commit string) (had bool, _ error) {
 	err := c.Call(ctx, Long, c.PullPath("/had/"+commit), nil, readJSON(&had))
-	if hubapi.Status(err) != http.StatusNotImplemented {
-		return had, err
-	}
-	// Below cluster version 4, a hub can only say whether the repository has the commit now.
-	_, err = c.Resolve(ctx, commit)
-	if refusal, ok := errors.AsType[*hubapi.Error](err); ok && refusal.Code == "RevisionNotFound" {
-		return false, nil
-	}
-	return err == nil, err
+	return had, err
 }
 
 // Serves reports whether the hub can still give all of a commit's file, which has this SHA-256. The hub must know of no lost
-// part, and must give the first byte, which it does not if the file is purged. A hub that is too old to say counts as not
-// serving it. Serves returns an error if it has waited in vain for an answer either way.
+// part, and must give the first byte, which it does not if the file is purged.
+// Serves returns an error if it has waited in vain for an answer either way.
 func (c *Client) Serves(ctx context.Context, commit, path, sum string) (bool, error) {
 	var lost bool
 	err := c.Call(ctx, Brief, c.PullPath("/lost/"+sum), nil, readJSON(&lost))

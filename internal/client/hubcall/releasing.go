@@ -11,13 +11,10 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
-	"strings"
 	"time"
 
-	"granary/internal/client/hubapi"
 	"granary/internal/format/gitobj"
 	"granary/internal/format/progress"
-	"granary/internal/format/refname"
 )
 
 var repoName = regexp.MustCompile(`^(\w[\w.-]*/)?\w[\w.-]*$`)
@@ -40,11 +37,11 @@ func (c *Client) headPath(revision string) string {
 // Head returns what a revision names now.
 func (c *Client) Head(ctx context.Context, revision string) (head progress.Head, _ error) {
 	err := c.Call(ctx, Brief, c.headPath(revision), nil, readJSON(&head))
-	return c.checkHead(ctx, revision, head, err)
+	return c.checkHead(head, err)
 }
 
-// NextHead is like Head, but the hub answers only once the head differs from the known one, or after progress.Hold. A hub that
-// is too old for that answers at once. It is tried only once, and gives up soon on a gateway that has frozen.
+// NextHead is like Head, but the hub answers only once the head differs from the known one, or after progress.Hold.
+// It is tried only once, and gives up soon on a gateway that has frozen.
 //
 // If wantsPreview is set, the hub may go on to send a preview of the head's commit, which NextHead does not wait for.
 func (c *Client) NextHead(ctx context.Context, revision string, known progress.Head, wantsPreview bool) (head progress.Head, _ *Preview, _ error) {
@@ -67,43 +64,23 @@ func (c *Client) NextHead(ctx context.Context, revision string, known progress.H
 		})
 	}()
 	err := <-heard
-	head, err = c.checkHead(ctx, revision, head, err)
+	head, err = c.checkHead(head, err)
 	return head, preview, err
 }
 
-// checkHead takes the outcome of a request for a head. Below cluster version 6, it makes do with what the Hub API tells.
-func (c *Client) checkHead(ctx context.Context, revision string, head progress.Head, err error) (progress.Head, error) {
-	if hubapi.Status(err) == http.StatusNotImplemented {
-		if head.Commit, err = c.Resolve(ctx, revision); err == nil {
-			head.Course, err = c.FindRef(ctx, refname.TagPrefix+strings.TrimPrefix(revision, refname.TagPrefix))
-			head.Tag = head.Course != ""
-		}
-	}
+// checkHead takes the outcome of a request for a head.
+func (c *Client) checkHead(head progress.Head, err error) (progress.Head, error) {
 	if err == nil && (!gitobj.IsOid(head.Commit) || head.Prepared != "" && !gitobj.IsOid(head.Prepared)) {
 		err = fmt.Errorf("%s did not answer with a commit id", c.Endpoint)
 	}
 	return head, err
 }
 
-// CheckTakesPushes fails only if the hub is below cluster version 6, which would refuse SendPart after the whole upload.
-// The route for heads came with the same version.
-func (c *Client) CheckTakesPushes(ctx context.Context) error {
-	err := c.Call(ctx, Brief, c.headPath("main"), nil, readJSON(new(progress.Head)))
-	if hubapi.Status(err) == http.StatusNotImplemented {
-		return fmt.Errorf("%s is not fully upgraded to a release that has `granary push`: use `hf upload` until it is", c.Endpoint)
-	}
-	return nil
-}
-
 func (c *Client) releasePath() string { return "/api/release/" + c.Type + "/" + c.Repo }
 
 // TagStatus reads a rollout.TagStatus into status. With onlyCounts, it names no straggler.
 func (c *Client) TagStatus(ctx context.Context, tag string, onlyCounts bool, status any) error {
-	err := c.Call(ctx, Brief, fmt.Sprintf("%s?tag=%s&counts=%t", c.releasePath(), url.QueryEscape(tag), onlyCounts), nil, readJSON(status))
-	if hubapi.Status(err) == http.StatusNotImplemented {
-		return fmt.Errorf("%s is not fully upgraded to a release that has `granary release`: until it is, delete and create the tag with `hf repos tag`", c.Endpoint)
-	}
-	return err
+	return c.Call(ctx, Brief, fmt.Sprintf("%s?tag=%s&counts=%t", c.releasePath(), url.QueryEscape(tag), onlyCounts), nil, readJSON(status))
 }
 
 // Release moves a tag, or has a revision prepared for it.

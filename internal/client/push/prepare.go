@@ -54,9 +54,8 @@ func (p *Pusher) prepare(ctx context.Context, files []*file) ([]*file, *hubcall.
 	}
 
 	var upload *hubcall.Upload
-	var uploadErr, versionErr error
+	var uploadErr error
 	var beside sync.WaitGroup // saves round trips
-	beside.Go(func() { versionErr = p.Hub.CheckTakesPushes(ctx) })
 	begin := func() { upload, uploadErr = p.Hub.BeginUpload(ctx, p.start) }
 	p.start = p.Branch
 	beside.Go(begin)
@@ -75,7 +74,7 @@ func (p *Pusher) prepare(ctx context.Context, files []*file) ([]*file, *hubcall.
 	if !slices.ContainsFunc(wanted, func(f *file) bool { return !f.inline }) {
 		uploadErr = nil // a full quota refuses an upload, but not a push that needs none
 	}
-	return wanted, upload, cmp.Or(versionErr, err, uploadErr, checkLimits(wanted))
+	return wanted, upload, cmp.Or(err, uploadErr, checkLimits(wanted))
 }
 
 // startOfNewBranch returns the revision that the push builds on, given that its branch does not exist. The commit will make the

@@ -94,7 +94,7 @@ func (s *swapSearch) oldestUnreadable(ctx context.Context) (gen uint64, _ error)
 	}
 	err := s.readKnowingDown(func(v *catalog.View) {
 		for g := range storage.PerhapsSwapped(v) {
-			if v.Has(catalog.SwapsOutliveLostCommands) && storage.Assess(v, g).Standing() < storage.ToRead {
+			if storage.Assess(v, g).Standing() < storage.ToRead {
 				gen = g.Ref.Gen
 				return
 			}

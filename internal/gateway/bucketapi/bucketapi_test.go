@@ -182,19 +182,6 @@ func TestADownloadIsNotResumedWithAnotherFile(t *testing.T) {
 	r.Want(412, "ann", get, "", "Range", "bytes=2-")
 }
 
-func TestBucketsWaitForAnUpgradeToFinish(t *testing.T) {
-	h := hubtest.Serve(ingesttest.NewAt(t, catalog.V5))
-	h.User("ann")
-	if a := h.Want(503, "ann", "POST "+anns, "{}"); !strings.Contains(a.Body, "upgrade") {
-		t.Errorf("got %s", a.Body)
-	}
-	h.Want(404, "ann", "GET "+anns, "")
-	h.Want(200, "ann", "GET /api/buckets/me", "")
-	if got := hubtest.Decode[struct{ StorageVersion int }](h.Want(200, "ann", "GET "+hubtest.Model+"?expand=storageVersion", "")); got.StorageVersion != 1 {
-		t.Errorf("got %+v", got)
-	}
-}
-
 func TestNoNewAccountIsNamedMeAndAnOldOneKeepsItsBuckets(t *testing.T) {
 	h := hubtest.Serve(ingesttest.NewAt(t, catalog.V5))
 	h.User("ann")

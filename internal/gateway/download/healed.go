@@ -11,7 +11,6 @@ import (
 	"sort"
 
 	"granary/internal/bundleread"
-	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/format/bundle"
@@ -111,7 +110,7 @@ type frame struct {
 // findByPlace returns a frame for each chunk of the URL's bundle, or nil if the recipes do not say where they are now.
 // All the recipes of one Xet hash have the same chunks in the same order.
 func (s *Server) findByPlace(ctx context.Context, c urlClaims, file files.Located) ([]frame, error) {
-	if file.Indirect || !s.cluster.Has(catalog.AnyUploadHeals) {
+	if file.Indirect {
 		return nil, nil
 	}
 	former, err := remote.Read(ctx, s.cluster, files.GetFormerRecipe{File: file.Hash, Bundle: c.Ref.Hash})

@@ -163,7 +163,6 @@ func (c *call) commitFrom(body io.Reader) error {
 	if cmd.Sender, err = c.process().Sender(cmd); err != nil {
 		return err
 	}
-	cmd.Stage = c.process().Stage(cmd)
 	made, err := c.commitUnlessMixed(cmd)
 	c.process().NoteCommitted(cmd, made, err)
 	if err != nil {

@@ -13,7 +13,6 @@ import (
 	"strings"
 	"unicode"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
@@ -36,11 +35,6 @@ func (c *call) askWhatPushWants() (err error) {
 	}
 	if c.repo, err = c.keepPrivate(c.repo); err != nil || c.repo.Private {
 		return err
-	}
-	// A gateway of an earlier release would refuse the others' requests to create the repository, or would make another.
-	mayCreate := strings.EqualFold(c.name, c.repo.Name) && !c.isReader()
-	if !mayCreate && !c.Cluster.Has(catalog.AllDatasetPushesAreAsked) {
-		return nil
 	}
 	return &api.Error{Status: http.StatusNotFound, Code: string(repos.RepoNotFound),
 		Message: c.repo.Name + " is public, so a push must first say whether it wants a private repository: run it again"}

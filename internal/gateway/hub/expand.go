@@ -66,10 +66,7 @@ func (c *call) expand(out *expansions, repo catalog.RepoID, at revisions.Commit)
 		return err
 	}
 	if c.expanded("storageVersion") {
-		out.Storage = 1
-		if c.Cluster.Has(catalog.BucketsExist) {
-			out.Storage = 2 // which tells the stock client that a commit may name a file by its Xet hash
-		}
+		out.Storage = 2 // which tells the stock client that a commit may name a file by its Xet hash
 	}
 	if c.expanded("spaces") {
 		out.Spaces = []string{}

@@ -129,7 +129,7 @@ func (c *call) info(at revisions.Commit) error {
 			out.LastModified = api.Time(m.Revision.Made)
 		}
 	}
-	if _, stock := api.Stock(c.Request); !stock && c.Cluster.Has(catalog.TagsAreReleased) {
+	if _, stock := api.Stock(c.Request); !stock {
 		head, err := api.Fresh(c.Lookup, releasing.GetHead{Repo: c.repo.ID, Rev: at.ID.String()})
 		if err != nil && catalog.CodeOf(err) != trees.RevisionNotFound { // A squash may have just removed the commit.
 			return err

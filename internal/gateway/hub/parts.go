@@ -53,9 +53,7 @@ func (c *call) sendPart() error {
 		return err
 	}
 	send.Contents.Indexes = header.Indexes
-	if c.Cluster.Version() >= catalog.StepsKnowTheirAttempt {
-		copy(send.Attempt[:], header.Attempt)
-	}
+	copy(send.Attempt[:], header.Attempt)
 	if err := send.Check(); err != nil {
 		return err
 	}

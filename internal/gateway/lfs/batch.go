@@ -218,9 +218,6 @@ func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller
 
 // addWantedAgain adds to wanted the stored objects whose upload may heal other files. wanted has each one's place in the batch.
 func (s *Server) addWantedAgain(ctx context.Context, objects []object, stored []files.FileInfo, wanted map[catalog.SHA256]int) error {
-	if !s.cluster.Has(catalog.AnyUploadHeals) {
-		return nil
-	}
 	places := map[catalog.SHA256]int{}
 	for i, f := range slices.Backward(stored) {
 		if f != (files.FileInfo{}) && f.Size == objects[i].Size {

@@ -121,7 +121,7 @@ func (s *Server) inTurn(ctx context.Context, claim mirrors.Claim, job *importer.
 	turn, end := context.WithCancel(ctx)
 	renews := func() bool {
 		renewal := claim
-		renewal.Stuck = isStuck(job) && s.auth.Cluster.Has(catalog.MirrorsShareTrouble)
+		renewal.Stuck = isStuck(job)
 		_, err := remote.Do(turn, s.auth.Cluster, renewal)
 		return turn.Err() == nil && !isNoTurn(err)
 	}
@@ -247,13 +247,8 @@ func (s *Server) admit(ctx context.Context, as account, files []hubapi.File, hel
 }
 
 func (s *Server) note(ctx context.Context, as account, have holding, now mirrors.Revision, said hubcall.Description) error {
-	note := mirrors.Note{User: as.ID, Repo: have.repo, Revision: now, Was: have.rev.Commit}
-	if s.auth.Cluster.Has(catalog.MirrorsInheritAge) {
-		note.AsOf = said.Behind.AsOf.UTC()
-	}
-	if s.auth.Cluster.Has(catalog.MirrorsKeepDates) {
-		note.Revision.Made = said.LastModified.UTC()
-	}
+	now.Made = said.LastModified.UTC()
+	note := mirrors.Note{User: as.ID, Repo: have.repo, Revision: now, Was: have.rev.Commit, AsOf: said.Behind.AsOf.UTC()}
 	_, err := remote.Do(ctx, s.auth.Cluster, note)
 	return err
 }

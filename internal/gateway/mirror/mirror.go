@@ -143,9 +143,6 @@ func (s *Server) isLocal(r *http.Request, asked request) (bool, error) {
 
 // checkNoOwnerIsLost refuses while the lack of an account does not show that a name is the upstream's.
 func (s *Server) checkNoOwnerIsLost(ctx context.Context) error {
-	if !s.auth.Cluster.Has(catalog.LossesPauseMirrors) {
-		return nil
-	}
 	inDoubt, err := remote.Fresh(ctx, s.auth.Cluster, repos.MayLackOwners{})
 	if inDoubt {
 		return api.Errorf(http.StatusForbidden, "this owner has no account here, but the hub has lost its latest changes, so nothing is mirrored "+
@@ -222,7 +219,7 @@ func (s *Server) find(w http.ResponseWriter, r *http.Request, asked request, m *
 	r, caller, err := s.auth.Authenticate(r)
 	if err != nil {
 		return err
-	} else if err := cmp.Or(s.auth.MayBrowse(caller), s.auth.Cluster.Version().Allows(catalog.MirrorsExist)); err != nil {
+	} else if err := s.auth.MayBrowse(caller); err != nil {
 		return err
 	}
 	ctx, cancel := api.LimitWait(r)
@@ -316,7 +313,7 @@ func (s *Server) look(ctx context.Context, as account, t target) (h holding, _ e
 	}
 	h.repo = repo.ID
 	get := mirrors.Get{Repo: repo.ID}
-	if t.branch() != "" && s.auth.Cluster.Has(catalog.MirrorsKeepTheirRevisions) {
+	if t.branch() != "" {
 		get.Rev = t.rev
 	}
 	if h.Mirror, err = remote.Fresh(ctx, s.auth.Cluster, get); err != nil {

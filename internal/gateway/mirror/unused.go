@@ -47,9 +47,6 @@ func (s *Server) noteUse(as account, repo catalog.RepoID) {
 
 // dropUnused deletes the mirrors that nobody has read for long. Every gateway does so, and the catalog decides for each mirror.
 func (s *Server) dropUnused(ctx context.Context) {
-	if !s.auth.Cluster.Has(catalog.MirrorsKeepTheirNames) { // The catalog would also delete a repository that was once a mirror.
-		return
-	}
 	as, err := s.account(ctx)
 	if err != nil {
 		slog.Warn("not looking for unused mirrors", "err", err)

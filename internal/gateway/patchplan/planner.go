@@ -10,7 +10,6 @@ package patchplan
 
 import (
 	"granary/internal/bundleread"
-	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/fair"
 	"granary/internal/gateway/dedup"
@@ -49,4 +48,4 @@ func New(cfg Config) *Planner {
 		indexes: indexes{room: fair.NewPool(cfg.Memory / 3 * 2), byKey: map[indexKey]*index{}}, listings: listings{turns: fair.NewPool(listingsAtOnce)}}
 }
 
-func (p *Planner) isOff() bool { return p == nil || !p.Cluster.Has(catalog.BundlesMayBePatched) }
+func (p *Planner) isOff() bool { return p == nil }

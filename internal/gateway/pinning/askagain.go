@@ -7,7 +7,6 @@ import (
 	"net/url"
 	"strconv"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/gateway/api"
 )
@@ -43,7 +42,7 @@ func (p Process) describeTry(sender *committing.Sender) {
 		if err != nil {
 			continue
 		}
-		if !sender.Confirmed && p.Cluster.Has(catalog.EveryTryIsJudged) {
+		if !sender.Confirmed {
 			sender.FirstAsked = seen
 		}
 		sender.Seen, sender.Confirmed = seen, true

@@ -60,7 +60,7 @@ func (b *Batch) retryCookie() string { return b.cookieName(retryPrefix, b.digest
 // keepsBatchSteps reports whether the process gets cookies and redirects for its batches.
 func (p Process) keepsBatchSteps() bool {
 	client, stock := api.Stock(p.Request)
-	return stock && !client.OwnHTTPClient && p.Cluster.Has(catalog.BatchesLandOnce)
+	return stock && !client.OwnHTTPClient
 }
 
 func (b *Batch) wasRedirected() bool { return b.Request.URL.Query().Has(seenParameter) }
@@ -100,7 +100,7 @@ func (b *Batch) Begin() (answered bool, _ error) {
 
 // Sender describes the process. It returns nil for a client that is not known.
 func (b *Batch) Sender() (sender *committing.Sender) {
-	if !b.Cluster.Has(catalog.BatchesLandOnce) || !b.keepsBatchSteps() && !b.isRust() {
+	if !b.keepsBatchSteps() && !b.isRust() {
 		return nil
 	}
 	sender = b.describeSteps("")

@@ -52,7 +52,7 @@ func (p Process) NoteLookedUp(at revisions.Commit, paths []string, found []trees
 
 // smallCopies returns the value of committing.Sender's Copies.
 func (p Process) smallCopies(changes []trees.Change) (copies []int) {
-	if !p.hasCookie(lookedUpCookie) || !p.Cluster.Has(catalog.SmallCopiesAreKnown) {
+	if !p.hasCookie(lookedUpCookie) {
 		return nil
 	}
 	sources, asked := p.lookedUp(), p.askedSinceLastCommit()

@@ -11,10 +11,8 @@ import (
 	"strings"
 	"testing"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/gateway/hub/hubtest"
-	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/must"
 )
 
@@ -346,17 +344,6 @@ func TestASlowCommitLandsBesideAWriterOnAnotherBranch(t *testing.T) {
 		r.Want(200, "ann", "POST "+hubtest.Model+"/commit/side", hubtest.Header+writing(fmt.Sprint(try), "w"))
 		r.newUploader().upload(fmt.Sprint(try), "log")
 	}); tries != 2 {
-		t.Errorf("it was sent %d times", tries)
-	}
-	slow.has("slow", "w")
-}
-
-func TestASlowCommitIsAskedForOnceBelowVersion6(t *testing.T) {
-	t.Parallel()
-	r := serve(ingesttest.NewAt(t, catalog.V5))
-	r.Ann = r.User("ann")
-	slow := r.newUploader()
-	if _, tries := slow.race(func(try int) { r.newUploader().upload(fmt.Sprint("fast ", try), "w") }); tries != 2 {
 		t.Errorf("it was sent %d times", tries)
 	}
 	slow.has("slow", "w")

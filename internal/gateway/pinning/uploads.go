@@ -222,7 +222,7 @@ func (p Process) spareList() string {
 // Sender describes the process for the command's field of that name. It returns nil for a client that is not known,
 // or if the stock client opens a pull request with the commit, which it then never sends again.
 func (p Process) Sender(cmd committing.MakeCommit) (*committing.Sender, error) {
-	if p.isRust() && (!cmd.NewPull || p.Cluster.Has(catalog.PullRequestsOpenOnce)) {
+	if p.isRust() {
 		return p.rustSender(cmd)
 	} else if cmd.NewPull || !p.keepsSteps() {
 		return nil, nil

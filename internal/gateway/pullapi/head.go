@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"net/http"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos/releasing"
 	"granary/internal/format/progress"
@@ -24,9 +23,6 @@ func (s *Server) Follow(mux api.Router, hubAPI http.Handler, watcher *rollout.Wa
 		lookUp := s.route(func(c *call) error {
 			rev = releasing.GetHead{Repo: c.repo.ID, Rev: r.PathValue("rev")}
 			found, err := api.Fresh(c.Lookup, rev)
-			if catalog.CodeOf(err) == catalog.Upgrading { // A gateway that has not been upgraded gives the same status.
-				return api.Errorf(http.StatusNotImplemented, "%v", err)
-			}
 			head = rollout.HeadOf(c.repo.ID, found)
 			return err
 		})

@@ -1,7 +1,6 @@
 package pullapi
 
 import (
-	"granary/internal/catalog"
 	"granary/internal/catalog/repos/releasing"
 	"granary/internal/format/progress"
 	"granary/internal/gateway/rollout"
@@ -9,7 +8,7 @@ import (
 
 // howLoaded says how many of a tag's followers have come to run its present commit. A rollback withdraws that, and does not ask.
 func (c *call) howLoaded(board *rollout.Board, req progress.Release, tag releasing.Tag) releasing.Loaded {
-	if req.Back || !c.Cluster.Has(catalog.ReleasesNoteWhatRuns) {
+	if req.Back {
 		return releasing.ByNone
 	}
 	head := progress.Head{Commit: rollout.IDOrNone(tag.Commit), Serial: tag.Serial}

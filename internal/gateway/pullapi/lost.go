@@ -30,8 +30,7 @@ func (c *call) lostForGood() error {
 	if len(asked) > hubapi.MaxLostFiles {
 		return api.Invalid("ask about at most %d files at a time", hubapi.MaxLostFiles)
 	}
-	// Until an upgrade has ended, files that are only out of reach count too. Sending those again does no harm.
-	q := files.LostFiles{Repo: c.repo.ID, ForGood: c.Cluster.Has(catalog.LossIsToldFromAbsence)}
+	q := files.LostFiles{Repo: c.repo.ID, ForGood: true}
 	for _, text := range asked {
 		sum, err := api.ParseSHA256(text)
 		if err != nil {

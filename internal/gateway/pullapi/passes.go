@@ -69,7 +69,7 @@ func (c *call) checkPass(sum catalog.SHA256, text string) (seen uint64, _ error)
 	var signature string
 	_, malformed := fmt.Sscanf(text, passForm, &p.Seen, &p.Until, &signature)
 	matches := func(right string) bool { return subtle.ConstantTimeCompare([]byte(right), []byte(signature)) == 1 }
-	if malformed != nil || c.passes == nil || !c.Cluster.Has(catalog.PullsOutlastHistory) || clock.Now().Unix() > p.Until ||
+	if malformed != nil || c.passes == nil || clock.Now().Unix() > p.Until ||
 		!slices.ContainsFunc(c.passes.Names(p), matches) {
 		return 0, catalog.Refuse(catalog.NotFound, "the request has no pass for the file")
 	}

@@ -86,7 +86,7 @@ func (c *call) release(board *rollout.Board) error {
 
 func (c *call) releaseOnce(req progress.Release, tag releasing.Tag, loaded releasing.Loaded) (done releasing.Released, _ error) {
 	cmd := releasing.ReleaseTag{User: c.caller.ID, Repo: c.repo.ID, Tag: req.Tag, Back: req.Back, Prepare: req.Prepare,
-		SeenSerial: req.SeenSerial, SeenLoaded: loaded, Request: req.Request, Force: req.Force && c.Cluster.Has(catalog.UploadsAreAnnounced)}
+		SeenSerial: req.SeenSerial, SeenLoaded: loaded, Request: req.Request, Force: req.Force}
 	if req.SeenCommit != "" {
 		if !gitobj.IsOid(req.SeenCommit) {
 			return done, api.Invalid("a commit id has 40 hexadecimal digits")
@@ -140,7 +140,7 @@ func (c *call) examine(reader reporead.Reader, at revisions.Commit, live gitobj.
 	if head, err := api.Fresh(c.Lookup, releasing.GetHead{Repo: c.repo.ID, Rev: at.ID.String()}); err != nil {
 		return err
 	} else if head.Unfinished != "" {
-		return releasing.RefuseUnfinished(c.Cluster.Has(catalog.UploadsAreAnnounced), at.ID, head.Unfinished)
+		return releasing.RefuseUnfinished(true, at.ID, head.Unfinished)
 	}
 	if isModel {
 		if err := c.checkServersGetTheModel(reader, at, live); err != nil {

@@ -25,7 +25,7 @@ const maxRequestID = 128
 // sends one upload as several commits.
 func (w Writer) Announces() bool {
 	_, stock := api.Stock(w.Request)
-	return stock && w.Cluster.Has(catalog.UploadsAreAnnounced)
+	return stock
 }
 
 // ReadCommit turns the body of a request to commit into a command, and stores the files that are inside it. head is

@@ -45,8 +45,6 @@ const (
 const (
 	deliverMethod rpc.Method[delivery, struct{}] = "/v6/gateway/reports"
 	askMethod     rpc.Method[question, answer]   = "/v6/gateway/sums"
-	// A gateway of the fifth release sends all its reports to one other by this route.
-	oldDeliverMethod rpc.Method[delivery, struct{}] = "/v1/gateway/pulls"
 )
 
 // network is how a Board reaches the others, and the catalog.
@@ -158,12 +156,10 @@ func (b *Board) Releases(ctx context.Context, cluster *remote.Client) ([]Release
 
 // Register adds the routes that other gateways call.
 func (b *Board) Register(mux *http.ServeMux) {
-	take := func(_ context.Context, d delivery) (none struct{}, _ error) {
+	deliverMethod.Handle(mux, func(_ context.Context, d delivery) (none struct{}, _ error) {
 		b.take(d)
 		return none, nil
-	}
-	deliverMethod.Handle(mux, take)
-	oldDeliverMethod.Handle(mux, take)
+	})
 	askMethod.Handle(mux, func(_ context.Context, q question) (answer, error) { return b.answer(q), nil })
 }
 

@@ -11,7 +11,6 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/releasing"
-	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/gitobj"
 	"granary/internal/format/progress"
@@ -96,10 +95,6 @@ func readHead(ctx context.Context, cluster *remote.Client, rev inRepo) (revision
 	repo, err := remote.Fresh(ctx, cluster, repos.GetRepo{Type: kind, Name: name})
 	if err != nil {
 		return revisionHead{}, err
-	}
-	if !cluster.Has(catalog.TagsAreReleased) {
-		at, err := remote.Fresh(ctx, cluster, revisions.Resolve{Repo: repo.ID, Rev: rev.Name})
-		return revisionHead{Revision: rev, Repo: repo.ID, Head: progress.Head{Commit: IDOrNone(at.ID)}}, err
 	}
 	head, err := CatalogOf(cluster).Head(ctx, releasing.GetHead{Repo: repo.ID, Rev: rev.Name})
 	return revisionHead{Revision: rev, Repo: repo.ID, Head: head, name: repo.DisplayName()}, err

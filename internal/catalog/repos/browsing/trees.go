@@ -238,9 +238,7 @@ func (q FirstRemoved) Run(v *catalog.View) (out Losses, _ error) {
 			someLeft = true
 		case out.Why == "":
 			out.Why = largefiles.RemovalOf(v, q.Repo, e.SHA256).Explain(e.Name)
-			if v.Has(catalog.RemovalsNameTheirUndo) {
-				out.Path, out.SHA256 = e.Name, e.SHA256
-			}
+			out.Path, out.SHA256 = e.Name, e.SHA256
 		}
 	}
 	out.All = out.Why != "" && !someLeft

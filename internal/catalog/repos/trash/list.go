@@ -77,12 +77,8 @@ func (q ListUndoable) Run(v *catalog.View) (out Undoables, _ error) {
 }
 
 func (c Change) listed(v *catalog.View, repo repos.Repo) Undoable {
-	u := Undoable{ID: c.ID, Time: c.Time.UTC(), User: accounts.ByID(v, c.User).Name, Action: c.Action,
-		Repo: repo.Name, RepoType: repo.Type, Detail: c.describe(), RepoID: repo.ID}
-	if v.Has(catalog.UndosNameTheirRefs) {
-		u.Ref = c.Ref.Name
-	}
-	return u
+	return Undoable{ID: c.ID, Time: c.Time.UTC(), User: accounts.ByID(v, c.User).Name, Action: c.Action,
+		Repo: repo.Name, RepoType: repo.Type, Detail: c.describe(), RepoID: repo.ID, Ref: c.Ref.Name}
 }
 
 // describe is the change's Detail in a listing.

@@ -55,9 +55,6 @@ func letGoOfTags(ctx context.Context, cluster *remote.Client, grace time.Duratio
 // endOldHolds gives up the files that buckets have held for long enough. For an owner who still has too many, it halves that
 // time until the rest fit.
 func endOldHolds(ctx context.Context, cluster *remote.Client, grace time.Duration) error {
-	if !cluster.Has(catalog.BucketsExist) {
-		return nil
-	}
 	age := min(grace, buckets.HoldFor)
 	err := endHolds(ctx, cluster, buckets.EndOldHolds{Age: age})
 	for err == nil && age > 0 {

@@ -89,7 +89,7 @@ func (h *History) RecodeIfDue() error {
 	err := h.tenure.Read(func(v *catalog.View) {
 		pass = files.LastCleanup(v)
 		afterPass := !pass.Equal(h.lastPass)
-		due = v.Has(catalog.BundlesMayBePatched) && (afterPass || time.Since(h.lastRound) >= roundEvery)
+		due = afterPass || time.Since(h.lastRound) >= roundEvery
 		if !due {
 			return
 		}

@@ -192,7 +192,7 @@ func (s *salvage) findLost(v *catalog.View, gens []uint64) {
 		for _, hash := range use.Bundles {
 			s.uses[hash] = append(s.uses[hash], &use)
 		}
-		if use.Repo != 0 && v.Has(catalog.LostFilesAreSalvaged) {
+		if use.Repo != 0 {
 			s.files = append(s.files, &use)
 		}
 	}

@@ -22,16 +22,11 @@ const (
 // firstPause, by when that node should be back.
 func (t *Tenure) Warily(name string, firstPause time.Duration, work func() error) error {
 	var deaths int
-	var canNote bool
-	err := t.Read(func(v *catalog.View) {
-		deaths, canNote = storage.UnfinishedTries(v, name), v.Has(catalog.UnfinishedWorkIsNoted)
-	})
-	switch {
-	case err != nil:
+	err := t.Read(func(v *catalog.View) { deaths = storage.UnfinishedTries(v, name) })
+	if err != nil {
 		return err
-	case !canNote:
-		return work()
-	case deaths > 0 && time.Since(t.Began) < firstPause<<min(deaths-1, mostDoublings):
+	}
+	if deaths > 0 && time.Since(t.Began) < firstPause<<min(deaths-1, mostDoublings) {
 		if _, wasSaid := t.putOff.LoadOrStore(name, true); !wasSaid {
 			slog.Warn("putting off work in which an earlier leader died", "work", name, "deaths", deaths)
 		}

@@ -50,7 +50,7 @@ func (m *Marker) storeUnread() error {
 		}
 	}
 	m.unread.mu.Unlock()
-	if len(lists) == 0 || !m.tenure.Cluster.Has(catalog.UnreadShardsAreRecorded) {
+	if len(lists) == 0 {
 		return nil
 	}
 	if _, err := remote.Do(m.tenure.Context(), m.tenure.Cluster, storage.NoteUnread{Shards: lists}); err != nil {
