@@ -57,8 +57,10 @@ func (s *samples) quantile(name string, q float64) float64 {
 		return math.NaN()
 	}
 	slices.Sort(xs)
-	return xs[max(int(math.Ceil(q*float64(len(xs))))-1, 0)]
+	return xs[nearestRank(q, len(xs))]
 }
+
+func nearestRank(q float64, n int) int { return max(int(math.Ceil(q*float64(n)))-1, 0) }
 
 func (s *samples) median(name string) float64 { return s.quantile(name, 0.5) }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -48,6 +49,12 @@ type deployCmd struct {
 
 	// baseline is set for the binary of 4fd7c0e. Its stagers and gateways take the cluster's key.
 	baseline bool
+
+	// These are for `bench scale`.
+	spareStagers int               // the last ones, which clients do not wait for
+	env          []string          // further variables for the nodes
+	logs         string            // a folder for the logs, other than Dir
+	started      func(*os.Process) // is told of each node's process
 }
 
 // roleFlags come before those of --with. No other machine can start the control nodes again with a shorter delay, so
@@ -149,7 +156,7 @@ func (c *deployCmd) Run(ctx context.Context, out *figures) error {
 		if c.Yardstick {
 			out.set("yardstick_url", "http://"+net.JoinHostPort(c.Machines[firstGateway.machine], strconv.Itoa(c.Port)))
 		}
-		return c.join(ctx, nodes, firstGateway.URL)
+		return c.join(ctx, slices.Delete(nodes, c.Controls+c.Stagers-c.spareStagers, c.Controls+c.Stagers), firstGateway.URL)
 	}
 	if c.Yardstick && c.Index == firstGateway.machine {
 		yardstick := &target{}
@@ -176,7 +183,7 @@ func (c *deployCmd) runNode(ctx context.Context, n plannedNode, key node.Key) er
 	if err != nil {
 		return err
 	}
-	log, err := os.OpenFile(filepath.Join(c.Dir, n.Name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	log, err := os.OpenFile(filepath.Join(cmp.Or(c.logs, c.Dir), n.Name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
@@ -189,14 +196,21 @@ func (c *deployCmd) runNode(ctx context.Context, n plannedNode, key node.Key) er
 		running, cancel := context.WithTimeout(ctx, life)
 		cmd := exec.CommandContext(running, c.Binary, args...)
 		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
-		err := cmd.Run()
+		cmd.Env = append(slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "HF_") }), c.env...)
+		err := cmd.Start()
+		if err == nil && c.started != nil {
+			c.started(cmd.Process)
+		}
+		if err == nil {
+			err = cmd.Wait()
+		}
 		expected := running.Err() != nil
 		cancel()
 		var exit *exec.ExitError
 		switch {
 		case expected:
 		case errors.As(err, &exit) && !exit.Exited():
-			fmt.Printf("%s was killed, and starts again in %s\n", n.Name, revivalDelay)
+			fmt.Fprintf(os.Stderr, "%s was killed, and starts again in %s\n", n.Name, revivalDelay)
 			clock.Sleep(ctx, revivalDelay)
 		default:
 			return errors.Join(fmt.Errorf("%s ended: see %s", n.Name, log.Name()), err)

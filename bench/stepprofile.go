@@ -23,27 +23,34 @@ func (r *stepRun) profile(ctx context.Context) (wait func() error) {
 	seconds, done := int((r.Pause.Seconds()+1)*float64(r.Steps)), make(chan error, 1)
 	go func() {
 		done <- parallel.For(ctx, len(nodes), len(nodes), func(ctx context.Context, i int) error {
-			return saveAnswer(ctx, fmt.Sprintf("%s/debug/pprof/profile?seconds=%d", nodes[i].Ops, seconds), filepath.Join(r.Profiles, nodes[i].Name+".prof"))
+			profile, err := get(ctx, fmt.Sprintf("%s/debug/pprof/profile?seconds=%d", nodes[i].Ops, seconds))
+			if err != nil {
+				return err
+			}
+			return os.WriteFile(filepath.Join(r.Profiles, nodes[i].Name+".prof"), profile, 0o600)
 		})
 	}()
 	return func() error { return <-done }
 }
 
-func saveAnswer(ctx context.Context, url, path string) error {
+func get(ctx context.Context, url string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	return answerTo(request)
+}
+
+// answerTo returns the body of an answer with status 200.
+func answerTo(request *http.Request) ([]byte, error) {
 	answer, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer answer.Body.Close()
 	body, err := io.ReadAll(answer.Body)
-	if err != nil {
-		return err
-	} else if answer.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s: %s", url, answer.Status)
+	if answer.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s: %s: %s", request.URL, answer.Status, body)
 	}
-	return os.WriteFile(path, body, 0o600)
+	return body, err
 }

@@ -89,14 +89,21 @@ func (c *Checkpoint) Write(dir string, old *Checkpoint) error {
 		if old != nil && i < len(old.Files) && old.Files[i] == f {
 			continue
 		}
-		g.Go(func() error {
-			out, err := os.Create(filepath.Join(dir, f.Name))
-			if err != nil {
-				return err
-			}
-			_, err = io.Copy(out, f.Reader())
-			return errors.Join(err, out.Close())
-		})
+		path := filepath.Join(dir, f.Name)
+		if err := os.WriteFile(path, nil, 0o666); err != nil {
+			return errors.Join(err, g.Wait())
+		}
+		const part = 256 << 20 // so that a few large files keep all cores busy
+		for at := int64(0); at < f.Size(); at += part {
+			g.Go(func() error {
+				out, err := os.OpenFile(path, os.O_WRONLY, 0)
+				if err != nil {
+					return err
+				}
+				_, err = io.Copy(io.NewOffsetWriter(out, at), io.NewSectionReader(f, at, part))
+				return errors.Join(err, out.Close())
+			})
+		}
 	}
 	return g.Wait()
 }

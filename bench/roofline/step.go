@@ -5,7 +5,10 @@ import "fmt"
 // StepRoles are those who work on a step.
 var StepRoles = []string{"trainer", "hub", "server"}
 
-// MeasureStep returns the floor of each of the StepRoles, in processor seconds for a gigabyte. It prints the cost of each pass.
+// SerialSHA256 names the cost of hashing one file, which no cores can share.
+const SerialSHA256 = "serial SHA-256"
+
+// MeasureStep returns SerialSHA256 and the floor of each of the StepRoles, in processor seconds for a gigabyte. It prints the cost of each pass.
 func MeasureStep(seed uint64, dir string) (map[string]float64, error) {
 	m, err := Measure(seed, dir, 4, Overwrite, Read, Boundaries, ChunkHashes, SHA256, SHA256Many, CRC, Decode, PatchEncode, PatchDecode, NewFile, DirectWrite)
 	if err != nil {
@@ -14,7 +17,8 @@ func MeasureStep(seed uint64, dir string) (map[string]float64, error) {
 	for _, c := range m.Costs {
 		fmt.Printf("%.3f CPU s/GB: %s\n", c.CPU, c.Pass)
 	}
-	return map[string]float64{"trainer": m.CPU(m.TrainerStep().Uses...), "hub": m.CPU(m.HubStep().Uses...), "server": m.CPU(m.ServerStep().Uses...)}, nil
+	return map[string]float64{"trainer": m.CPU(m.TrainerStep().Uses...), "hub": m.CPU(m.HubStep().Uses...), "server": m.CPU(m.ServerStep().Uses...),
+		SerialSHA256: m.Cost(SHA256).CPU}, nil
 }
 
 func (m Machine) cheapestSHA256() Pass {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"runtime/pprof"
 	"slices"
 	"syscall"
 	"time"
@@ -41,6 +42,8 @@ func main() {
 	parser.FatalIfErrorf(refuseEmpty(args))
 	command, err := parser.Parse(args)
 	parser.FatalIfErrorf(err)
+	parser.FatalIfErrorf(startProfiling())
+	defer pprof.StopCPUProfile()
 	if err := command.Run(); err != nil {
 		parser.FatalIfErrorf(printableError{err})
 	}
