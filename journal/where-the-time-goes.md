@@ -1,0 +1,111 @@
+# Where the time goes
+
+The main job is one step of a training run: 140 GB with 2% of the weights changed, from the ranks' files until the servers have checked theirs.
+Each section is one run at full size. [`bench scale`](../bench/README.md#where-the-time-goes) prints these tables.
+
+## `2b018913`, on 101 machines
+
+**A step took 14 to 27 s, and the hardware needs 2.7 s.** The machines mostly waited, so the remedy lies in how they coordinate. A model made this run, with scripts that `bench scale` has since replaced.
+
+One machine cannot hold such a step. The run was to say which phase is furthest from its limit, what the machines wait for, what a paused, slow or dead node costs, and how long 2,500 followers take.
+
+### Method
+
+| Machines | Cores | Each ran |
+|---|---|---|
+| 20 | 8 | A rank, with two files of 3.5 GB on tmpfs. It called one gateway |
+| 20 | 8 | A server, 20, 40 or 80 ms away. It took **one rank's 7 GB**, since no machine could hold more |
+| 20 | 8 | A stager, with 21 GB of tmpfs and `--memory 8GiB` |
+| 6 | 8 | A gateway |
+| 5 | 4 | A control node |
+| 30 | 2 | 20 hosts, at 50 ms and 12.5 MB/s. One of the 600 restarted every 1.5 s, and 5% were slow during steps |
+
+They were virtual EPYCs beside other tenants, with TLS on every hop. Their links were tunnels that used their own cores. Eight streams between two machines carried 0.27 GB/s within the hub, and 0.14 GB/s to the farthest site.
+The weights were generated, and a step began every 50 or 60 s. Servers hashed their files again 6 s after each switch, and in the crowd every tenth did. All 7,706 files were the trainer's, though one server had by then taken the next step.
+The run used 608 cores for 26 minutes.
+
+### The limit
+
+On one server, `bench roofline` gave these CPU s/GB: SHA-256 0.58, or 0.20 for many files at once; BLAKE3 0.18; cutting chunks 0.18; coding a patch 0.28; applying one 0.17. Eight virtual cores may be four real ones, so the limit errs low.
+
+| Phase | Seconds | What binds | What fits in that time |
+|---|---|---|---|
+| Push | 2.0 | One SHA-256 over a file of 3.5 GB | A rank's cores 1.1 s, a stager's 1.2 s, a rank's link 0.3 s |
+| Commit | 0.1 | An allowance for a few round trips and syncs | |
+| Pull | 0.6 | Two round trips of 80 ms, and 63 MB over the farthest link | A server's cores 0.4 s |
+| **Step** | **2.7** | | |
+
+### The phases
+
+Seconds from the start until half of the machines, 90% and the last had finished. No push or pull failed. Steps 5 to 7 leave out one server, which was paused so that it missed a step.
+
+| Step | Ranks have read | Bundles are stored | Commit | Servers have switched | Over the limit | Fault |
+|---|---|---|---|---|---|---|
+| 1 | 4.0, 5.0, 6.0 | 5.6, 5.8, 6.1 | 6.9 | 9.8, 11.4, **13.7** | 5.1 | |
+| 2 | 5.2, 6.7, 7.9 | 7.2, 7.9, 8.1 | 9.0 | 11.7, 12.9, **13.6** | 5.0 | |
+| 3 | 5.7, 7.0, 8.6 | 8.2, 8.9, 9.0 | 10.0 | 12.7, 14.0, **14.4** | 5.3 | |
+| 4 | 7.5, 9.1, 10.3 | 20.5, 21.7, 21.7 | 22.6 | 25.4, 26.6, **26.9** | 10.0 | |
+| 5 | 7.4, 8.8, 10.5 | 11.4, 13.1, 13.4 | 15.1 | 18.3, 19.7, **20.6** | 7.6 | |
+| 6 | 8.5, 10.8, 11.0 | 11.9, 14.5, 14.6 | 15.9 | 19.9, 22.4, **24.1** | 8.9 | |
+| 7 | 8.5, 10.9, 13.3 | 12.0, 13.1, 13.7 | 17.4 | 21.5, 23.2, **26.2** | 9.7 | A stager is paused for 40 s |
+| 8 | 9.2, 10.5, 10.9 | 18.2, 20.8, 20.9 | 22.5 | 25.4, 26.7, **26.8** | 9.9 | |
+| 9 | 8.1, 9.0, 9.6 | 11.3, 12.5, 12.6 | 14.6 | 18.2, 19.5, **19.9** | 7.4 | A stager dies for good |
+| 10 | 7.1, 9.4, 10.2 | 13.7, 18.7, 19.4 | 20.4 | 22.9, 24.5, **24.6** | 9.1 | |
+| 11 | 7.0, 8.7, 9.1 | 14.7, 16.3, 16.4 | 17.1 | 19.9, 21.1, **21.4** | 7.9 | Busy loops share a stager's cores |
+| 12 | 9.6, 11.5, 12.6 | 16.3, 19.0, 19.1 | 19.9 | 22.7, 24.1, **24.5** | 9.1 | The leader is killed |
+
+The calm steps vary so much that no fault stands out.
+
+**Single requests.** In steps 1 to 6 a bundle's request took 2.2 s on average, and had about 0.2 s of work. Of 12,720, 83% took over 1 s and 5% over 4 s, so the slowest 1% took over 4 s. Eight took over 16 s.
+
+### What the machines did
+
+Medians of steps 1 to 6, until 90% of the ranks had stored their bundles. For servers they run from the commit until 90% had switched. Computing includes the kernel and the tunnels.
+
+| Role | Computing | Idle | Taken by other tenants | On disk | Link, MB/s | What it waited for |
+|---|---|---|---|---|---|---|
+| Ranks | 17% | 78% | 6% | 0 | 7 | Answers. The code allows each 32 bundles at a time |
+| Gateways | 21% | 64% | 14% | 0 | 66 | Stagers. In goroutine samples, 23 to 39 bundles on each also waited for request memory |
+| Stagers | 34% | 58% | 8% | 0 | 71 | Pieces from other nodes, the leader, and the timer that fills a pack |
+| The leader | **73%** | 16% | 4% | 1% | 13 | A quarter of one profile was `FindFiles`, which is asked for each bundle |
+| Hosts' machines | 25% | 65% | 8% | 1% | 19 | |
+| Servers | 18% | 77% | 4% | 0 | 15 | Plans, for 0.5 to 1.4 s, and then pieces. The code allows 16 small ones at a time |
+
+### Why the last were last
+
+| Cause | Evidence |
+|---|---|
+| A slower machine | In steps 4, 8 and 10, other tenants took 50 to 60% of one stager's CPU. In step 4 it had 200 goroutines queued while most of the other 19 were idle, and nearly every rank waited for it |
+| More work | Stagers took 2.3 CPU s/GB in step 1, and 4.4 to 4.6 in steps 6 and 12. For a patch of 1.35 GB they sent 8.6 GB, and then 24 and 29 GB. Ten steps made about 7,000 packs, so three bundles each |
+| Distance | The median pull took 2.6 s at 20 ms, and 4.2 s at 80 ms |
+
+### Other loads
+
+| Load | Took | Limit | Why |
+|---|---|---|---|
+| A server that has missed one step | **99 s,** against 3 s | About 1 s | Gateways rebuilt both versions to code a patch of 98 MB. Half of that overlapped step 7 |
+| A patch of 1.4 GB to 39 servers in four sites | **34 and 43 s** | 5 s | Gateways keep no bundle's patch of over 4 MiB, and coded it again for 310 CPU s. A cold pull of all 7 GB took no longer |
+| The first version | 110 s | 30 to 45 s | Each gateway sent all three copies, at up to 0.67 GB/s |
+| Its first pull: half, 90%, the last | 122, 143, 148 s | 42 s | Nearly every byte passed through two gateways |
+| A step of 64 MB to 2,520 followers | 1.9 to 4.9 s | | A follower's own pull took 1.0 s, and the slowest 1% over 1.8 s. The hub sent 19 MB, and peers 1.4 GB |
+
+Not measured: 1 TB, many runs at once, servers that take all 140 GB, states beside steps, and real disks under stagers.
+
+## The same faults on one machine
+
+A stager had 106 bundles in that run, and `bench step` gives it 3. The first plan was to give each 100 on one machine, by cutting 1 GB into 400 files.
+That failed: a rank puts files of under 32 MiB into shared bundles, so there were 16 as before. With files of 34 MB, four stagers need 13.6 GB, and a run holds about eight times its size.
+
+So the presets give stagers few cores instead, since a backlog is bundles for each core. With 1.3 GB on four cores, each of four stagers has 6 bundles on one core, against 13 a core at full size. One run of `2b018913`, on a machine that others used too:
+
+| | One machine, `--preset small` | 101 machines |
+|---|---|---|
+| What stagers send, over the patch: step 1; step 6 | 6.2; 19 | 6; 18 |
+| Stagers' CPU over its floor: step 1; step 6 | 1.8; 2.7 | 1.6; 3.3 in step 12 |
+| Commands for each GB | 77 to 85 | 55, on a small cluster |
+| Bundles in a pack | 1 | 3 |
+| A step with a slow stager; with a paused one. Over calm | 2.0; 2.7 | Within the spread |
+
+Calls to the leader for each GB come out at about 700, and not 250. Most are `ListChanges` and `GetGenerations`, so compare them by name.
+
+**A question for 12 machines.** Does `bench scale` work across real machines, so that a run of 608 cores is not lost to a mistake in it? Processes on one machine cannot show names, ports, tunnels, clocks or stolen time.
