@@ -31,7 +31,7 @@ type scaleCmd struct {
 	Faults schedule          `placeholder:"STEP[-STEP]:KIND,..." help:"What befalls steps. A stager is slow (stopped two thirds of the time), busy (beside busy loops), paused or dead, or the spare ones are added. The leader is killed. A server has missed them."`
 	Rough  bool              `negatable:"" help:"Some hosts are slow, and others restart."`
 
-	Out         string        `type:"path" placeholder:"DIR" help:"Save the tables, the samples and the profiles here, on machine 0."`
+	Out         string        `type:"path" placeholder:"DIR" help:"Save the ends of the logs here, and on machine 0 the tables, the samples and the profiles."`
 	ProfileStep int           `placeholder:"N" help:"Take CPU profiles of a stager, a gateway, the leader, a rank and a server in this step."`
 	Metrics     []string      `placeholder:"PREFIX" help:"At the end, print how the hub's metrics with these names grew in the steps without a fault."`
 	Patience    time.Duration `default:"10m" help:"The longest that a stage may take."`
@@ -164,6 +164,11 @@ func (c *scaleCmd) Run(ctx context.Context, out *figures) (err error) {
 	if err := c.deployment(c.Index).Validate(); err != nil {
 		return err
 	}
+	if c.Out != "" {
+		if err := os.MkdirAll(c.Out, 0o750); err != nil {
+			return err
+		}
+	}
 	for _, dir := range []*string{&c.Dir, &c.RAM} {
 		if *dir, err = os.MkdirTemp(*dir, "granary-scale-"); err != nil {
 			return err
@@ -180,10 +185,9 @@ func (c *scaleCmd) Run(ctx context.Context, out *figures) (err error) {
 	for _, index := range indexes {
 		g.Go(func() error { return c.newPlace(index).run(ctx, floors) })
 	}
-	if c.Index > 0 {
-		return g.Wait()
+	if c.Index == 0 {
+		err = (&scaleRun{scaleCmd: c}).direct(ctx, out)
 	}
-	err = (&scaleRun{scaleCmd: c}).direct(ctx, out)
 	if err != nil {
 		stop()
 	}
@@ -193,15 +197,16 @@ func (c *scaleCmd) Run(ctx context.Context, out *figures) (err error) {
 	return errors.Join(err, c.saveLogs())
 }
 
-// saveLogs keeps the logs of this machine's nodes and servers, other than the hosts'.
+// saveLogs keeps the ends of the logs of this machine's nodes and servers, other than the hosts'.
 func (c *scaleCmd) saveLogs() (err error) {
 	if c.Out == "" {
 		return nil
 	}
+	const keptLog = 512 << 10
 	logs, _ := filepath.Glob(filepath.Join(c.Dir, "*.log")) // the pattern is well formed
 	for _, path := range logs {
 		text, readErr := os.ReadFile(path)
-		err = errors.Join(err, readErr, os.WriteFile(filepath.Join(c.Out, filepath.Base(path)), text, 0o600))
+		err = errors.Join(err, readErr, os.WriteFile(filepath.Join(c.Out, filepath.Base(path)), text[max(len(text)-keptLog, 0):], 0o600))
 	}
 	return err
 }

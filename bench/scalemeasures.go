@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -208,7 +207,14 @@ func (r *scaleRun) figuresOf(e *record) map[string]float64 {
 	for _, i := range e.leader() {
 		leader = e.Accounts[i].use(e.window(0, commit)).cores
 	}
+	var bundles samples
+	for _, i := range r.of("gateway") {
+		for _, took := range e.Accounts[i].Bundles {
+			bundles.add("", took)
+		}
+	}
 	return map[string]float64{
+		"bundle_s": bundles.median(""), "bundle_p99_s": bundles.quantile("", 0.99),
 		"step_s": step, "push_s": commit, "pull_s": switched - commit,
 		"commands_per_gb":      commands / r.gb,
 		"calls_per_gb":         max(controls.Metrics.sum(catalogCalls)-commands, 0) / r.gb,
@@ -222,18 +228,4 @@ func (r *scaleRun) figuresOf(e *record) map[string]float64 {
 		"stager_cpu_s_per_gb":  stagers.CPU / r.gb,
 		"control_cpu_s_per_gb": controls.CPU / r.gb,
 	}
-}
-
-// requestsUnder returns the least bound of the gateways' histogram under which that share of a route's requests lie.
-func requestsUnder(metrics series, route string, share float64) float64 {
-	const bucket = "granary_gateway_request_seconds_bucket"
-	all, least := metrics.sum(bucket, route, `le="+Inf"`), math.Inf(1)
-	for name := range metrics {
-		_, label, _ := strings.Cut(name, `le="`)
-		label, _, _ = strings.Cut(label, `"`)
-		if under, err := strconv.ParseFloat(label, 64); err == nil && under < least && strings.HasPrefix(name, bucket) && metrics.sum(bucket, route, `le="`+label+`"`) >= share*all {
-			least = under
-		}
-	}
-	return least
 }

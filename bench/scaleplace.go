@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
 	"sync"
@@ -35,6 +37,7 @@ type place struct {
 	open      *account
 	recording sync.WaitGroup
 	counted   counters // when that episode began
+	logRead   int64
 }
 
 // machine is what a place has to work with.
@@ -53,6 +56,7 @@ type account struct {
 	Leads   bool
 	Samples []sample
 	Stacks  []stacks
+	Bundles []float64         `json:",omitempty"` // the seconds of a gateway's requests that brought a patch
 	Profile []byte            `json:",omitempty"`
 	Sums    map[string]string `json:",omitempty"` // of a server's files, afterwards
 }
@@ -174,7 +178,7 @@ func (p *place) goThrough(ctx context.Context, e episode) error {
 	}
 	now := p.count()
 	if p.open != nil {
-		p.open.counters = now.since(p.counted)
+		p.open.counters, p.open.Bundles = now.since(p.counted), p.bundleTimes()
 	}
 	begin, err := p.meet(ctx, meetAccount, word{Account: p.open})
 	if err != nil || e.Kind == theEnd {
@@ -208,6 +212,25 @@ func (p *place) count() counters {
 		c.Metrics = scrape(up.Node{Ops: p.ops})
 	}
 	return c
+}
+
+var loggedBundle = regexp.MustCompile(`path=\S+/patched/.* took=(\S+)`)
+
+// bundleTimes reads what a gateway has logged since the last call. Its histogram is too coarse for a quantile.
+func (p *place) bundleTimes() (times []float64) {
+	log, err := os.Open(filepath.Join(p.Dir, p.String()+".log"))
+	if err != nil {
+		return nil
+	}
+	defer log.Close()
+	text, _ := io.ReadAll(io.NewSectionReader(log, p.logRead, math.MaxInt32)) // the rest comes next time
+	p.logRead += int64(len(text))
+	for _, found := range loggedBundle.FindAllSubmatch(text, -1) {
+		if took, err := time.ParseDuration(string(found[1])); err == nil {
+			times = append(times, took.Seconds())
+		}
+	}
+	return times
 }
 
 // perform does this place's work of an episode, if it has any. It takes samples until every place has done its own.

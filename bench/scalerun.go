@@ -53,9 +53,6 @@ type record struct {
 func (r *scaleRun) direct(ctx context.Context, out *figures) (err error) {
 	r.text = os.Stdout
 	if r.Out != "" {
-		if err := os.MkdirAll(r.Out, 0o750); err != nil {
-			return err
-		}
 		file, err := os.Create(filepath.Join(r.Out, "table.md"))
 		if err != nil {
 			return err

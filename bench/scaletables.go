@@ -8,7 +8,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strconv"
 	"strings"
 
 	"granary/bench/roofline"
@@ -62,21 +61,22 @@ func (r *scaleRun) printLayout() {
 	r.printf("A version has %d files and about %.0f bundles, or %.0f for each stager.\n", r.Files, r.bundles, r.bundles/float64(r.Stagers))
 	r.table("Steps", "Seconds from the start until half of the machines, 90% and the last had ended each phase. The counts run until the next step begins.",
 		"Step", "Fault", "Ranks have read", "Bundles are stored", "Commit", "Servers have switched", "Over the limit",
-		"Commands a GB", "Other calls a GB", "Bundles a pack", "Stagers' bytes over the patch", "Stagers' CPU over its floor", "Leader's cores")
+		"A bundle's request: typical, slowest 1%", "Commands a GB", "Other calls a GB", "Bundles a pack", "Stagers' bytes over the patch", "Stagers' CPU over its floor", "Leader's cores")
 }
 
 func (r *scaleRun) printRow(e *record) {
 	f := r.figuresOf(e)
 	cells := []any{e.Kind, "", r.phase(e, "rank", "read"), r.phase(e, "rank", "stored"), f["push_s"], r.phase(e, "server", "")}
 	if e.Kind != oneStep {
-		r.row(append(cells, "", "", "", "", "", "", "")...)
+		r.row(append(cells, "", "", "", "", "", "", "", "")...)
 		return
 	}
 	if r.limit.seconds == 0 {
 		r.limit = r.limitFor(e.patch())
 	}
 	cells[0], cells[1] = e.Version, strings.Join(r.Faults[e.Version], ", ")
-	r.row(append(cells, f["step_s"]/r.limit.seconds, f["commands_per_gb"], f["calls_per_gb"], f["bundles_per_pack"],
+	r.row(append(cells, f["step_s"]/r.limit.seconds, number(f["bundle_s"])+", "+number(f["bundle_p99_s"]),
+		f["commands_per_gb"], f["calls_per_gb"], f["bundles_per_pack"],
 		f["stagers_sent_x"], f["stager_over_floor_x"], f["leader_cores"])...)
 }
 
@@ -204,12 +204,10 @@ func (r *scaleRun) printCalls(steps []*record) {
 	for _, e := range steps {
 		addTo(grown, r.spent(e, hubRoles...).Metrics)
 	}
-	r.table("Requests", "The routes that took the gateways longest in those steps. The quantiles are bounds of a histogram whose buckets grow fourfold.",
-		"Route", "Requests a step", "Mean seconds", "Half took under", "99% took under")
+	r.table("Requests", "The routes that took the gateways longest in those steps. Some wait for news by design.", "Route", "Requests a step", "Mean seconds")
 	took, counts := grown.byLabel(requests+"_sum", "route"), grown.byLabel(requests+"_count", "route")
 	for _, route := range largestFirst(took)[:min(8, len(took))] {
-		label := "route=" + strconv.Quote(route)
-		r.row("`"+route+"`", counts[route]/n, took[route]/counts[route], requestsUnder(grown, label, 0.5), requestsUnder(grown, label, 0.99))
+		r.row("`"+route+"`", counts[route]/n, took[route]/counts[route])
 	}
 	r.printf("\nThe catalog's commands and queries in such a step: %s.\n", most(grown.byLabel(catalogCalls, "op"), 16, n, ", "))
 	printGrowth(nil, grown, r.Metrics)
