@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -151,7 +152,8 @@ func (c *scaleCmd) episodes() []episode {
 
 func (c *scaleCmd) Run(ctx context.Context, out *figures) (err error) {
 	indexes := []int{c.Index}
-	if c.shared = len(c.Machines) == 0; c.shared {
+	c.shared = len(c.Machines) == 0
+	if c.shared {
 		// In a network of its own, no other run has its ports.
 		if err := (networkFlags{OwnNetwork: true}).isolate(ctx, targetFlags{}); err != nil {
 			return err
@@ -191,10 +193,7 @@ func (c *scaleCmd) Run(ctx context.Context, out *figures) (err error) {
 	if err != nil {
 		stop()
 	}
-	if ended := g.Wait(); err == nil {
-		err = ended
-	}
-	return errors.Join(err, c.saveLogs())
+	return errors.Join(cmp.Or(err, g.Wait()), c.saveLogs())
 }
 
 // saveLogs keeps the ends of the logs of this machine's nodes and servers, other than the hosts'.

@@ -234,7 +234,8 @@ func countStacks(profile string) map[string]float64 {
 		g.where = strings.Join(ours, " < ")
 		groups = append(groups, g)
 		// The profile does not name the runtime's frames, but all that wait have the same address on top.
-		if tops[g.top] += g.count; tops[g.top] > tops[parked] {
+		tops[g.top] += g.count
+		if tops[g.top] > tops[parked] {
 			parked = g.top
 		}
 	}

@@ -164,7 +164,8 @@ func (r *scaleRun) note(e *record, words []word) error {
 		r.commit, r.trainers = pushed.Commit, map[string]string{}
 	}
 	for i, w := range words {
-		if e.Work = append(e.Work, w.Work); w.Work == nil {
+		e.Work = append(e.Work, w.Work)
+		if w.Work == nil {
 			continue
 		} else if w.Work.Commit != r.commit {
 			return fmt.Errorf("%s has commit %s in place of %s", r.seatOf(i), w.Work.Commit, r.commit)

@@ -109,3 +109,4 @@ So the presets give stagers few cores instead, since a backlog is bundles for ea
 Calls to the leader for each GB come out at about 700, and not 250. Most are `ListChanges` and `GetGenerations`, so compare them by name.
 
 **A question for 12 machines.** Does `bench scale` work across real machines, so that a run of 608 cores is not lost to a mistake in it? Processes on one machine cannot show names, ports, tunnels, clocks or stolen time.
+The first try answered nothing: the benchmark's binary was not among the files that the machines got.
