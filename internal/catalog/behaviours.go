@@ -297,3 +297,6 @@ const (
 	// ExceptionsIgnoreCase also excepts a regular file from a rule for large files that matches it only where git ignores case.
 	ExceptionsIgnoreCase = V7
 )
+
+// StagersKeepTheFeed lets nodes call the routes of package feed.
+const StagersKeepTheFeed = V8

@@ -45,6 +45,7 @@ import (
 	"granary/internal/rpc"
 	"granary/internal/shardio"
 	"granary/internal/signin"
+	"granary/internal/stager/feed"
 	"granary/internal/stager/hashrelay"
 	"granary/internal/upload"
 )
@@ -71,14 +72,12 @@ type Config struct {
 	TrustedProxies []netip.Prefix
 }
 
-// SplitMemory divides a gateway's memory between its cache, the bundles being uploaded, the patches that trainers have
-// pushed, and the rest of the Go heap. The uploads' buffers and the cache's full pages lie outside that heap.
-//
-// A step whose patches do not fit must be coded again from both versions, so a byte of them is worth far more than a cached one.
-func SplitMemory(memory, cacheSize int64) (cache, uploads, patches, heap int64) {
-	uploads, patches = memory/4, max(memory-2<<30, 0)/6
-	cache = min(memory/2-patches, cacheSize, memory-uploads-leastHeap-programSize)
-	return cache, uploads, patches, memory - cache - uploads - patches - programSize
+// SplitMemory divides a gateway's memory between its cache, the bundles being uploaded, and the Go heap. The uploads' buffers
+// and the cache's full pages lie outside that heap.
+func SplitMemory(memory, cacheSize int64) (cache, uploads, heap int64) {
+	uploads = memory / 4
+	cache = min(memory/2, cacheSize, memory-uploads-leastHeap-programSize)
+	return cache, uploads, memory - cache - uploads - programSize
 }
 
 const (
@@ -119,7 +118,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	cfg.Self.BootID = rand.Uint64() | 1
 	g = &Gateway{cfg: cfg, watcher: rollout.NewWatcher(rollout.CatalogOf(cfg.Cluster))}
 	g.joined, g.markJoined = context.WithCancel(context.Background())
-	cacheMemory, uploadMemory, patchMemory, heap := SplitMemory(cfg.Memory, cfg.CacheSize)
+	cacheMemory, uploadMemory, heap := SplitMemory(cfg.Memory, cfg.CacheSize)
 	cfg.Cluster.LimitCache(int(heap / 12))
 	bundles := bundleread.New(cfg.Cluster, shardio.New(cfg.Cluster))
 	bundles.LimitMemory(cfg.Memory / 32)
@@ -137,12 +136,12 @@ func New(cfg Config) (g *Gateway, err error) {
 		Relay: hashrelay.NewClient(cfg.Cluster, g.worker), Worker: g.worker, Memory: cfg.Memory / 16})
 	g.patches = patchplan.New(patchplan.Config{Cluster: cfg.Cluster, Files: g.reader, Bundles: bundles, Dedup: g.finder, Memory: cfg.Memory / 16})
 	uploads := ingest.New(ingest.Config{Cluster: cfg.Cluster, Staging: upload.New(cfg.Cluster, uploadMemory), Cache: g.cache,
-		Reader: g.reader, Dedup: g.finder, Hasher: g.hasher, Patches: g.patches, PlacementWait: cfg.PlacementWait})
+		Reader: g.reader, Dedup: g.finder, Hasher: g.hasher, Patches: g.patches, Feed: feed.NewWriter(cfg.Cluster, heap/32), PlacementWait: cfg.PlacementWait})
 	downloads := download.New(download.Config{Cluster: cfg.Cluster, Secret: cfg.Secret, Cache: g.cache, Reader: g.reader,
 		AnonymousRead: cfg.AnonymousRead})
-	g.pushed = pushedblocks.New(cfg.Cluster, g.reader, patchMemory+heap/16)
+	g.pushed = pushedblocks.New(cfg.Cluster, g.reader, heap/16)
 	xet := xetapi.New(xetapi.Config{Cluster: cfg.Cluster, Secret: cfg.Secret, Uploads: uploads, Dedup: g.finder, Downloads: downloads,
-		Pushed: g.pushed, AnonymousRead: cfg.AnonymousRead})
+		AnonymousRead: cfg.AnonymousRead})
 	large := lfs.New(lfs.Config{Cluster: cfg.Cluster, Secret: cfg.Secret, Uploads: uploads, Xet: xet})
 
 	mux := api.NewMux()
@@ -204,7 +203,6 @@ func (g *Gateway) Stopping() {
 func (g *Gateway) Register(mux *http.ServeMux) {
 	g.cache.Register(mux)
 	g.tracker.Register(mux)
-	g.pushed.Register(mux)
 	g.board.Register(mux)
 	g.hasher.Register(mux)
 	g.worker.Register(mux)
@@ -216,6 +214,7 @@ func (g *Gateway) Register(mux *http.ServeMux) {
 	DropCache.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) {
 		g.worker.Drop()
 		g.reader.Drop()
+		g.pushed.Drop()
 		return none, nil
 	})
 }

@@ -19,6 +19,7 @@ const (
 	LateChecker  Late = "checker"   // the stager that was to hash a bundle, or the catalog's word on which that is
 	LateCheck    Late = "check"     // a check, which came when the rebuilt bytes had gone
 	LateKeptCopy Late = "kept_copy" // a keeper's answer about its copy
+	LateRecord   Late = "record"    // a page of the feed, for which the other copy was asked
 	LateStaging  Late = "staging"   // a staged copy that failed or was overtaken, whose stager is then passed over
 	LatePlacer   Late = "placer"    // the stager that was to place a bundle, since it has that or its base
 	LateStager   Late = "stager"    // a stager's answer to the leader, once for each roster in which it is down

@@ -64,8 +64,8 @@ func (f *Gateway) Run(ctx context.Context) error {
 		return errors.New("--upstream and --mirror-token-file go together")
 	}
 	f.Mirror.TokenFile = f.MirrorTokenFile
-	_, _, patches, heap := gateway.SplitMemory(int64(f.Memory)-f.mirrorMemory(), int64(f.CacheSize))
-	heap += patches + f.mirrorMemory()
+	_, _, heap := gateway.SplitMemory(int64(f.Memory)-f.mirrorMemory(), int64(f.CacheSize))
+	heap += f.mirrorMemory()
 	return f.run(ctx, "gateway", f.Key, Size(heap), func(keys *Keyring) (service, error) { return f.guarded("gateway", keys, f.build) })
 }
 

@@ -55,6 +55,7 @@ type Store struct {
 	root     string
 	folder   *Folder // nil if the store neither checks nor writes a stamp
 	tenant   Tenant
+	lodger   Lodger
 	capacity int64
 	idle     time.Duration // putIdle, except in tests
 	priority priority
@@ -90,7 +91,7 @@ func open(fsys vfs.FS, dir string, capacity int64, folder *Folder) (*Store, erro
 	if capacity <= 0 {
 		capacity = math.MaxInt64
 	}
-	s := &Store{fs: fsys, root: filepath.Join(dir, formatDir), folder: folder, tenant: noTenant{}, capacity: capacity, idle: putIdle,
+	s := &Store{fs: fsys, root: filepath.Join(dir, formatDir), folder: folder, tenant: noTenant{}, lodger: noTenant{}, capacity: capacity, idle: putIdle,
 		spools: semaphore.NewWeighted(largeSpools), probing: semaphore.NewWeighted(1)}
 	if err := s.load(); errors.Is(err, ErrForeign) {
 		return nil, err
@@ -115,7 +116,7 @@ func (s *Store) health() (rpc.Health, error) {
 	if err != nil {
 		return rpc.Health{}, err
 	}
-	h := rpc.Health{Boot: s.boot, Used: s.stored + s.reserved, Capacity: min(s.capacity, s.stored+s.tenant.Size()+int64(disk.AvailBytes)),
+	h := rpc.Health{Boot: s.boot, Used: s.stored + s.reserved, Capacity: min(s.capacity, s.stored+s.lent()+int64(disk.AvailBytes)),
 		Disk: s.disk, WantsStamp: s.folder != nil && s.disk == 0 && s.cramped == nil, Supports: rpc.Supported}
 	if s.cramped != nil {
 		h.Capacity = h.Used
@@ -172,6 +173,7 @@ func (s *Store) Put(p Put, body io.Reader) (Receipt, error) {
 	if err != nil {
 		return Receipt{}, err
 	}
+	s.lodger.GiveWay()
 	s.tenant.GiveWay()
 	tmp := filepath.Join(s.tmp(boot), strconv.FormatUint(rand.Uint64(), 16))
 	size, err := s.write(tmp, p, body)

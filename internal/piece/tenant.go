@@ -30,16 +30,50 @@ func (s *Store) SetTenant(t Tenant) (dir string) {
 	return filepath.Join(filepath.Dir(s.root), "kept")
 }
 
-// IdleRoom is how much room the tenant's files may take now. It never lets the tenant fill the disk. If the store
-// has no set capacity, the tenant gets only half of the free space, since the disk may have other users.
-func (s *Store) IdleRoom() int64 {
+// A Lodger is like a Tenant, but has a part of the idle room, and takes that before the tenant does.
+type Lodger interface {
+	// Size is the room that its files take. It must not block.
+	Size() int64
+	// GiveWay deletes files until Size is within the store's LodgerRoom. It is called just before the tenant's.
+	GiveWay()
+}
+
+// SetLodger is like SetTenant.
+func (s *Store) SetLodger(l Lodger) (dir string) {
+	s.lodger = l
+	return filepath.Join(filepath.Dir(s.root), "feed")
+}
+
+// LodgerRoom is how much room the lodger's files may take now: a quarter of the idle room that the tenant does not claim, and
+// at least a sixteenth of all.
+func (s *Store) LodgerRoom() int64 {
+	idle := s.allIdleRoom()
+	return max((idle-s.tenant.Claim())/4, idle/16)
+}
+
+// LodgerHasGrown makes the tenant give way. The lodger calls it after it has added to its Size, and before it writes.
+func (s *Store) LodgerHasGrown() {
+	if s.tenant.Size() > s.IdleRoom() {
+		s.tenant.GiveWay()
+	}
+}
+
+// IdleRoom is how much room the tenant's files may take now.
+func (s *Store) IdleRoom() int64 { return max(s.allIdleRoom()-s.lodger.Size(), 0) }
+
+// lent is the room that the tenant and the lodger take.
+func (s *Store) lent() int64 { return s.tenant.Size() + s.lodger.Size() }
+
+// allIdleRoom never lets the tenant and the lodger fill the disk. If the store has no set capacity, they get only half of the free
+// space, since the disk may have other users.
+func (s *Store) allIdleRoom() int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	disk, err := s.fs.GetDiskUsage(s.root)
 	if err != nil {
 		return 0
 	}
-	free := int64(disk.AvailBytes) + s.tenant.Size() - s.reserved
+	free := int64(disk.AvailBytes) + s.lent() - s.reserved
 	if s.capacity == math.MaxInt64 {
 		return max(free/2, 0)
 	}

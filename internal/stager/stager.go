@@ -1,6 +1,6 @@
 // Package stager is the role that stores new bundles until they are placed on hosts. It is a piece store, and it
 // also runs the leader's jobs: patching, placing, copying, repair, audits and compaction. Its idle room goes to the copies of
-// package kept.
+// package kept, and the records of package feed.
 //
 // A stager polls the leader for jobs. A job that writes opens an attempt, writes pieces under the attempt's number,
 // records their receipts, and deletes the pieces that the catalog then condemns. A job that checks only reads, and
@@ -30,6 +30,7 @@ import (
 	"granary/internal/rightofway"
 	"granary/internal/rpc"
 	"granary/internal/shardio"
+	"granary/internal/stager/feed"
 	"granary/internal/stager/hashrelay"
 	"granary/internal/stager/kept"
 	"granary/internal/stager/recode"
@@ -38,7 +39,7 @@ import (
 var jobSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{Name: "granary_job_seconds",
 	Help: "Time that a stager took over a job.", Buckets: prometheus.ExponentialBuckets(0.01, 2, 15)}, []string{"kind"})
 
-// DropCache makes a stager delete its kept copies, and forget the states of SHA-256 checks.
+// DropCache makes a stager delete its kept copies and its feed, and forget the states of SHA-256 checks.
 const DropCache rpc.Method[struct{}, struct{}] = "/v1/kept-drop"
 
 // Config describes one stager.
@@ -57,6 +58,7 @@ type Stager struct {
 	Config
 	store    *piece.Store
 	shelf    *kept.Shelf
+	feed     *feed.Store
 	stores   piece.Client
 	fleet    *shardio.Fleet
 	bundles  *bundleread.Reader
@@ -88,27 +90,30 @@ func New(cfg Config) (*Stager, error) {
 	s := &Stager{Config: cfg, store: st, stores: piece.Client{RPC: cfg.Cluster.RPC}, fleet: f, bundles: bundleread.New(cfg.Cluster, f),
 		room: semaphore.NewWeighted(room), roomSize: room, running: map[uint64]*runningJob{}}
 	s.shelf = kept.NewShelf(st, s.keeps)
+	s.feed = feed.NewStore(st)
 	s.bundles.Shelf = s.shelf
 	s.bundles.LimitMemory(room / 8)
 	s.hasher = hashrelay.NewWorker(s.bundles, s.shelf, cfg.Cluster.Roster, cfg.HashMemory)
 	s.packer = recode.NewPacker(cfg.Cluster)
 	s.coder = recode.NewCoder(cfg.Cluster, s.bundles, s.packer)
 	s.receiver = recode.NewReceiver(s.coder, s.hasher, room/4)
+	s.receiver.Feed = feed.NewWriter(cfg.Cluster, room/32)
 	s.way = rightofway.New(st.Used)
 	st.Way, s.hasher.Way = s.way, s.way
 	return s, nil
 }
 
-// Register adds the routes of the store, the shelf, SHA-256 checks and pushed patches.
+// Register adds the routes of the store, the shelf, the feed, SHA-256 checks and pushed patches.
 func (s *Stager) Register(mux *http.ServeMux) {
 	s.store.Register(mux)
 	s.shelf.Register(mux)
+	s.feed.Register(mux)
 	s.hasher.Register(mux)
 	s.receiver.RegisterPatched(mux, s.way)
 	recode.WholeReceiver{Receiver: s.receiver, Spare: s.room, Way: s.way}.Register(mux)
 	DropCache.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) {
 		s.hasher.Drop()
-		return none, s.shelf.Drop()
+		return none, cmp.Or(s.shelf.Drop(), s.feed.Drop())
 	})
 }
 
@@ -140,6 +145,7 @@ func (s *Stager) Run(ctx context.Context) error {
 	s.work.Go(func() { s.store.WatchDisk(ctx, checkDiskEvery) })
 	s.work.Go(func() { s.recount(ctx) })
 	s.work.Go(func() { s.watchShelf(ctx) })
+	s.work.Go(func() { s.feed.Run(ctx, s.Cluster) })
 	s.work.Go(func() { s.receiver.Run(ctx) })
 	s.work.Go(func() {
 		for ctx.Err() == nil {

@@ -19,8 +19,13 @@ func noteUserPurge(tx *catalog.Tx, repo catalog.RepoID) {
 
 // UserHasPurgedSince reports whether a user has purged any of the repository's files after the command with this number.
 func UserHasPurgedSince(v *catalog.View, repo catalog.RepoID, command uint64) bool {
+	return LastUserPurge(v, repo) > command
+}
+
+// LastUserPurge returns the last command by which a user purged any of the repository's files, or zero.
+func LastUserPurge(v *catalog.View, repo catalog.RepoID) uint64 {
 	purged, _ := userPurges.Get(v, catalog.IDKey(repo))
-	return purged > command
+	return purged
 }
 
 // EraseUserPurges deletes that row of a repository that is gone for good. It returns true if the step was spent first.

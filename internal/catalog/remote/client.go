@@ -144,6 +144,9 @@ func (c *Client) ask(ctx context.Context, req catalog.Request) (catalog.Reply, e
 	return reply, err
 }
 
+// LastCommand is the number of the latest command that the leader had applied when it last answered.
+func (c *Client) LastCommand() uint64 { return c.latestCommand.Load() }
+
 // saw notes what a reply says about the cluster.
 func (c *Client) saw(reply catalog.Reply) {
 	c.leaders.heard()

@@ -19,6 +19,7 @@ import (
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
 	"granary/internal/parallel"
+	"granary/internal/stager/feed"
 	"granary/internal/upload"
 )
 
@@ -40,7 +41,9 @@ func (s *Store) PutPatched(ctx context.Context, to upload.Target, hash xet.Hash,
 	done()
 	defer attempt.Stop()
 	_, err = attempt.Race(ctx, func(ctx context.Context) error {
+		endRecord := s.feed.Begin(feed.Key{Repo: to.Repo, Bundle: hash}, b)
 		err := s.putRebuilt(ctx, to, hash, b, bases, received, attempt)
+		endRecord(err == nil)
 		if err != nil && catalog.CodeOf(err) != catalog.Invalid {
 			attempt.Await() // The gateway is short of something that the patch may not need.
 		}

@@ -19,6 +19,7 @@ import (
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/patchplan"
 	"granary/internal/must"
+	"granary/internal/stager/feed"
 	"granary/internal/upload"
 )
 
@@ -41,6 +42,7 @@ type Config struct {
 	Dedup   *dedup.Finder
 	Hasher  *filehash.Hasher
 	Patches *patchplan.Planner // may be nil
+	Feed    *feed.Writer       // may be nil
 	// PlacementWait is the longest that a manifest waits for its bundles to reach the hosts.
 	PlacementWait time.Duration
 }
@@ -54,6 +56,7 @@ type Store struct {
 	finder        *dedup.Finder
 	hasher        *filehash.Hasher
 	patches       *patchplan.Planner
+	feed          *feed.Writer
 	placementWait time.Duration
 	returnWait    time.Duration
 	cacheWait     time.Duration
@@ -66,7 +69,7 @@ type Store struct {
 func New(cfg Config) *Store {
 	return &Store{
 		cluster: cfg.Cluster, staging: cfg.Staging, cache: cfg.Cache, reader: cfg.Reader, finder: cfg.Dedup, hasher: cfg.Hasher,
-		patches: cfg.Patches, placementWait: cfg.PlacementWait, returnWait: returnWait, cacheWait: cacheWait, restageShare: restageShare,
+		patches: cfg.Patches, feed: cfg.Feed, placementWait: cfg.PlacementWait, returnWait: returnWait, cacheWait: cacheWait, restageShare: restageShare,
 		prefixes: must.Get(lru.New[prefixID, prefix](maxPrefixes)),
 	}
 }

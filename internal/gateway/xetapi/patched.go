@@ -32,11 +32,7 @@ func (s *Server) putPatched(w http.ResponseWriter, r *http.Request, g grant) err
 		return explain(err)
 	}
 	return s.answerBundle(w, r, func(received func()) error {
-		err := s.uploads.PutPatched(r.Context(), g.target(), hash, patched, received)
-		if err == nil {
-			s.pushed.Keep(g.target().Repo, hash, body)
-		}
-		return err
+		return s.uploads.PutPatched(r.Context(), g.target(), hash, patched, received)
 	})
 }
 

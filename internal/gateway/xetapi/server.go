@@ -26,7 +26,6 @@ import (
 	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/download"
 	"granary/internal/gateway/ingest"
-	"granary/internal/gateway/pushedblocks"
 	"granary/internal/gateway/signed"
 	"granary/internal/rpc"
 	"granary/internal/upload"
@@ -44,7 +43,6 @@ type Config struct {
 	Uploads   *ingest.Store
 	Dedup     *dedup.Finder
 	Downloads *download.Server
-	Pushed    *pushedblocks.Store // may be nil
 	// AnonymousRead admits the tokens of callers who had no Hub token.
 	AnonymousRead bool
 }
@@ -55,7 +53,6 @@ type Server struct {
 	uploads       *ingest.Store
 	finder        *dedup.Finder
 	downloads     *download.Server
-	pushed        *pushedblocks.Store
 	anonymousRead bool
 
 	clusterID []byte
@@ -71,7 +68,7 @@ func New(cfg Config) *Server {
 	return &Server{
 		cluster: cfg.Cluster, uploads: cfg.Uploads, finder: cfg.Dedup, downloads: cfg.Downloads, anonymousRead: cfg.AnonymousRead,
 		clusterID: cfg.Secret.Seed[:4], tokens: signed.New[grant](cfg.Secret, "xet token"), offers: newOffers(),
-		senders: senders{requests: map[*http.Request]upload.Flow{}}, keepAliveEvery: keepAliveEvery, pushed: cfg.Pushed,
+		senders: senders{requests: map[*http.Request]upload.Flow{}}, keepAliveEvery: keepAliveEvery,
 	}
 }
 

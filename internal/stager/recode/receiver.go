@@ -22,6 +22,7 @@ import (
 	"granary/internal/format/pushed"
 	"granary/internal/piece"
 	"granary/internal/rpc"
+	"granary/internal/stager/feed"
 	"granary/internal/stager/hashrelay"
 	"granary/internal/upload"
 )
@@ -38,6 +39,9 @@ type Sent struct {
 
 // Receiver serves ReceiveMethod. It is safe for concurrent use.
 type Receiver struct {
+	// Feed, if it is set before the Receiver is used, gets the blocks of each bundle that is stored.
+	Feed *feed.Writer
+
 	coder   *Coder
 	hasher  *hashrelay.Worker
 	batches batches
@@ -82,6 +86,7 @@ func (r *Receiver) store(ctx context.Context, sent Sent) (none bundle.Ref, _ err
 	} else if !sent.Plan.Valid() {
 		return none, errors.New("the plan is not valid")
 	}
+	endRecord := r.Feed.Begin(feed.Key{Repo: sent.Repo, Bundle: sent.Hash}, patched)
 	room := r.roomFor(sent.Flow)
 	defer room.shrinkTo(0)
 	defer r.bases.holdBack()()
@@ -100,6 +105,7 @@ func (r *Receiver) store(ctx context.Context, sent Sent) (none bundle.Ref, _ err
 		})
 		return Patch{Member: member}, err
 	})
+	endRecord(ref.Gen != 0)
 	if ref.Gen != 0 && (leaning.NeedsNewBase(member) || leaning.isClosing()) {
 		r.bases.want(sent.Flow, leaning.mainBase(), ref)
 	}
