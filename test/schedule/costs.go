@@ -23,7 +23,6 @@ var unknownCost = cost{seconds: 40, cores: 1}
 // one for each 2 GB of memory, or for each GB of disk if that is more.
 var largeJobs = map[string]int{
 	"known/patches/base_is_evicted_first_after_its_first_patch": 3,
-	"known/patches/step_outgrows_the_gateways_memory":           4,
 }
 
 func parseCosts(text string) (map[string]cost, error) {

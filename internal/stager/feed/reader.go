@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,19 +17,11 @@ import (
 	"granary/internal/rpc"
 )
 
-var (
-	recordsSought = promauto.NewCounterVec(prometheus.CounterOpts{Name: "granary_feed_sought_total",
-		Help: "Bundles whose patch a gateway has looked for in the feed, by result: found or absent."}, []string{"result"})
-	pagesRead = promauto.NewCounterVec(prometheus.CounterOpts{Name: "granary_feed_pages_total",
-		Help: "Pages of about 1 MiB that a gateway has asked of the feed, by result: read, or failed if no stager gave the right bytes."}, []string{"result"})
-)
+var pagesRead = promauto.NewCounterVec(prometheus.CounterOpts{Name: "granary_feed_pages_total",
+	Help: "Pages of about 1 MiB that a gateway has asked of the feed, by result: read, or failed if no stager gave the right bytes."}, []string{"result"})
 
 const (
-	findWithin = arrivalWait + time.Second
 	readWithin = 10 * time.Second
-	// lastAnswerWait is how long a search waits for one stager once all the others have said that they lack a record. That one
-	// has it only if the other copy is lost.
-	lastAnswerWait = 100 * time.Millisecond
 	// leastPatience is the shortest wait for a page before the other copy is asked for too.
 	leastPatience = 20 * time.Millisecond
 )
@@ -49,88 +40,12 @@ func NewReader(cluster *remote.Client) *Reader {
 	return &Reader{cluster: cluster, spares: hedge.Budget{Spares: 1, Per: 5, Burst: 4}}
 }
 
-// Find looks for records in one round of calls, with one call to each stager. It calls settle once for each key, as soon as it has
-// the outline, and otherwise with nil.
-func (r *Reader) Find(keys []Key, settle func(i int, o *Outline)) {
-	stagers, batches := stagersUp(r.cluster), map[rpc.Peer][]int{}
-	// unanswered counts the stagers that may yet give each record, and lacking those that have said they have none.
-	unanswered, lacking, open := make([]int, len(keys)), make([]int, len(keys)), map[int]bool{}
-	for i, k := range keys {
-		for _, m := range k.candidatesIn(stagers) {
-			batches[m.Peer()], unanswered[i] = append(batches[m.Peer()], i), unanswered[i]+1
-		}
-		open[i] = true
-	}
-	asked, answers := slices.Clone(unanswered), make(chan answer, len(batches))
-	for stager, batch := range batches {
-		go func() { answers <- r.ask(stager, keys, batch) }()
-	}
-	defer func() {
-		recordsSought.WithLabelValues("found").Add(float64(len(keys) - len(open)))
-		recordsSought.WithLabelValues("absent").Add(float64(len(open)))
-		for i := range open {
-			settle(i, nil)
-		}
-	}()
-	var enough <-chan time.Time
-	for range len(batches) {
-		var a answer
-		select {
-		case a = <-answers:
-		case <-enough:
-			return
-		}
-		for j, i := range a.batch {
-			if unanswered[i]--; !open[i] || a.outlines == nil {
-				continue
-			} else if len(a.outlines[j]) == 0 {
-				lacking[i]++
-			} else if o, err := parseOutline(keys[i], a.outlines[j]); err == nil {
-				o.from = a.from
-				delete(open, i)
-				settle(i, o)
-			}
-		}
-		isLikely := false // that a record is still to come
-		for i := range open {
-			isLikely = isLikely || unanswered[i] > 0 && lacking[i] < max(asked[i]-1, 1)
-		}
-		if len(open) == 0 {
-			return
-		} else if !isLikely && enough == nil {
-			enough = time.After(lastAnswerWait)
-		}
-	}
-}
-
-// answer is what a stager has of the keys whose indexes are in batch. outlines is nil if the call failed.
-type answer struct {
-	from     rpc.Peer
-	batch    []int
-	outlines [][]byte
-}
-
-// ask goes on after Find has returned, since a call that is cancelled loses its connection.
-func (r *Reader) ask(stager rpc.Peer, keys []Key, batch []int) answer {
-	ctx, cancel := context.WithTimeout(context.Background(), findWithin)
-	defer cancel()
-	some := make([]Key, len(batch))
-	for j, i := range batch {
-		some[j] = keys[i]
-	}
-	outlines, err := outlinesMethod.Call(ctx, r.cluster.RPC, stager, some)
-	if err != nil || len(outlines) != len(batch) {
-		outlines = nil
-	}
-	return answer{stager, batch, outlines}
-}
-
 // Page returns the checked blocks of a page. It asks the stager that gave the outline, and the next if that one fails or is late.
 func (r *Reader) Page(ctx context.Context, o *Outline, page int) ([]pullpatch.Block, error) {
 	ctx, cancel := context.WithTimeout(ctx, readWithin)
 	defer cancel()
 	untried := []rpc.Peer{o.from}
-	for _, m := range o.Key.candidatesIn(stagersUp(r.cluster)) {
+	for _, m := range o.Key.candidatesIn(stagersOf(r.cluster)) {
 		if m.Name != o.from.Name {
 			untried = append(untried, m.Peer())
 		}

@@ -65,19 +65,28 @@ func parseKey(text string) (k Key, ok bool) {
 // checksum covers the key too, so that a record under another's name is damaged.
 func (k Key) checksum(b []byte) uint32 { return crc32c.Update(crc32c.Update(0, []byte(k.String())), b) }
 
-// candidatesIn lists the stagers that may have the record, the likeliest first.
+// candidatesIn lists the stagers that may have the record, the likeliest first. Those that are down do not count towards the
+// number, but are listed, since they may be back before the roster says so.
 func (k Key) candidatesIn(stagers []remote.Member) []remote.Member {
 	stagers = slices.Clone(stagers)
 	rendezvous.Rank(stagers, 0, func(m remote.Member) uint64 { return rendezvous.ScoreName(m.Name, k.Bundle) })
-	return stagers[:min(len(stagers), candidates)]
+	up := 0
+	for i, m := range stagers {
+		if m.Up {
+			if up++; up == candidates {
+				return stagers[:i+1]
+			}
+		}
+	}
+	return stagers
 }
 
-// stagersUp is empty until every stager has the feed's routes.
-func stagersUp(c *remote.Client) []remote.Member {
+// stagersOf is empty until every stager has the feed's routes.
+func stagersOf(c *remote.Client) []remote.Member {
 	if !c.Has(catalog.StagersKeepTheFeed) {
 		return nil
 	}
-	return slices.DeleteFunc(c.Roster().WithRole(storage.Stager), func(m remote.Member) bool { return !m.Up || m.Lost })
+	return slices.DeleteFunc(c.Roster().WithRole(storage.Stager), func(m remote.Member) bool { return m.Lost })
 }
 
 // Outline says what a record has, without the coded bytes. It is never modified.

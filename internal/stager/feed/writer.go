@@ -38,7 +38,7 @@ func (w *Writer) Begin(k Key, b pushed.Bundle) (end func(isStored bool)) {
 	if w == nil {
 		return func(bool) {}
 	}
-	stagers := slices.DeleteFunc(k.candidatesIn(stagersUp(w.cluster)), func(m remote.Member) bool { return m.Avoided || m.Draining })
+	stagers := slices.DeleteFunc(k.candidatesIn(stagersOf(w.cluster)), func(m remote.Member) bool { return !m.Up || m.Avoided || m.Draining })
 	s := &sending{rpc: w.cluster.RPC, key: k, judged: make(chan struct{})}
 	if s.outline, s.pages = encode(k, b); s.outline == nil || len(stagers) == 0 {
 		return func(bool) {}
