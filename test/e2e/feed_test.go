@@ -149,7 +149,8 @@ api.permanently_delete_lfs_files(repo, [f for f in api.list_lfs_files(repo) if f
 h.delete_repo(sys.argv[1])`, deleted.repo)
 	must(t, err)
 	expect(1)
-	if p.pull(files, files.size()/10, repo, "--no-peers"); patchesCoded(t, c) != 0 {
+	p.pull(files, files.size()/10, repo, "--no-peers")
+	if patchesCoded(t, c) != 0 {
 		t.Error("the record of a push after the purge is gone")
 	}
 }

@@ -16,7 +16,8 @@ type GetLastPurges struct{ Repos []catalog.RepoID }
 func (q GetLastPurges) Run(v *catalog.View) ([]uint64, error) {
 	last := make([]uint64, len(q.Repos))
 	for i, repo := range q.Repos {
-		if last[i] = math.MaxUint64; Exists(v, repo) {
+		last[i] = math.MaxUint64
+		if Exists(v, repo) {
 			last[i] = files.LastUserPurge(v, repo)
 		}
 	}

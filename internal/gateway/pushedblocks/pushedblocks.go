@@ -50,7 +50,8 @@ func (s *Store) Each(ctx context.Context, repo catalog.RepoID, f files.Located, 
 			coming = append(coming, s.startPage(ctx, next[0]))
 		}
 		got := <-coming[0]
-		if coming = coming[1:]; ctx.Err() != nil {
+		coming = coming[1:]
+		if ctx.Err() != nil {
 			return ctx.Err()
 		} else if got.blocks == nil {
 			continue
@@ -99,7 +100,8 @@ func (s *Store) place(ctx context.Context, repo catalog.RepoID, f files.Located,
 		before := len(blocks)
 		for _, t := range part.Terms {
 			start := end
-			if end += int64(t.Size); end <= from || start >= to {
+			end += int64(t.Size)
+			if end <= from || start >= to {
 				continue
 			}
 			if found[t.Bundle] == nil {

@@ -91,7 +91,9 @@ func (s *Store) find(repo catalog.RepoID, bundles []xet.Hash, first uint32, want
 		k := feed.Key{Repo: repo, Bundle: bundles[i]}
 		if known, ok := s.searches.LookUp(k); ok && (known.record != nil || time.Since(known.ended) < absentFor) {
 			found[i] = known
-		} else if found[i] = s.running[k]; found[i] == nil {
+		} else if s.running[k] != nil {
+			found[i] = s.running[k]
+		} else {
 			found[i] = &search{done: make(chan struct{})}
 			s.running[k], keys, begun = found[i], append(keys, k), append(begun, found[i])
 		}
@@ -121,7 +123,7 @@ func (s *search) wait(ctx context.Context) (*feed.Outline, error) {
 	}
 }
 
-func (b placed) pageKey() pageKey { return pageKey{b.record.Key, b.record.Pages[b.Page]} }
+func (p placed) pageKey() pageKey { return pageKey{p.record.Key, p.record.Pages[p.Page]} }
 
 // page returns the page that has a block. If no stager gives it, the record is taken to be gone or replaced.
 func (s *Store) page(ctx context.Context, b placed) page {

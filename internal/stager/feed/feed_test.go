@@ -53,7 +53,8 @@ func (r *rig) add(stagers int) {
 		s := &stager{Store: NewStore(must.Get(piece.Open(r.TempDir(), 0)))}
 		s.Register(mux)
 		peer := r.control.Serve(r, name, http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-			if s.calls.Add(1); s.isFrozen.Load() {
+			s.calls.Add(1)
+			if s.isFrozen.Load() {
 				<-r.Context().Done()
 			} else {
 				mux.ServeHTTP(w, req)

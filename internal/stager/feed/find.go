@@ -56,7 +56,8 @@ func (r *Reader) Find(keys []Key, settle func(i int, o *Outline)) {
 				batches[m.ID] = &batch{stager: m}
 			}
 			b := batches[m.ID]
-			if b.keys, b.indexes = append(b.keys, k), append(b.indexes, i); m.Up {
+			b.keys, b.indexes = append(b.keys, k), append(b.indexes, i)
+			if m.Up {
 				open[i].asked++
 				open[i].silent++
 			}

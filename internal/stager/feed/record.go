@@ -73,7 +73,8 @@ func (k Key) candidatesIn(stagers []remote.Member) []remote.Member {
 	up := 0
 	for i, m := range stagers {
 		if m.Up {
-			if up++; up == candidates {
+			up++
+			if up == candidates {
 				return stagers[:i+1]
 			}
 		}

@@ -30,7 +30,8 @@ func (s *Store) Run(ctx context.Context, cluster *remote.Client) {
 	var cleanedUp time.Time
 	for ctx.Err() == nil {
 		began := time.Now()
-		if s.GiveWay(); s.Size() > 0 {
+		s.GiveWay()
+		if s.Size() > 0 {
 			if err := s.sweep(ctx, cluster, &cleanedUp); err != nil && ctx.Err() == nil {
 				slog.Debug("cannot tell which records of the feed are still needed", "error", err)
 			}

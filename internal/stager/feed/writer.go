@@ -32,7 +32,7 @@ func NewWriter(cluster *remote.Client, memory int64) *Writer {
 	return &Writer{cluster, memory, semaphore.NewWeighted(memory)}
 }
 
-// Begin starts to send a bundle's record while the caller checks and stores that bundle, so it is there by the commit. The caller must
+// Begin starts to send a bundle's record while the caller stores that bundle, so it is there by the commit. The caller must
 // then call end, and say whether the bundle was stored. Neither call waits. The record is a copy of the blocks.
 func (w *Writer) Begin(k Key, b pushed.Bundle) (end func(isStored bool)) {
 	if w == nil {
@@ -40,7 +40,8 @@ func (w *Writer) Begin(k Key, b pushed.Bundle) (end func(isStored bool)) {
 	}
 	stagers := slices.DeleteFunc(k.candidatesIn(stagersOf(w.cluster)), func(m remote.Member) bool { return !m.Up || m.Avoided || m.Draining })
 	s := &sending{rpc: w.cluster.RPC, key: k, judged: make(chan struct{})}
-	if s.outline, s.pages = encode(k, b); s.outline == nil || len(stagers) == 0 {
+	s.outline, s.pages = encode(k, b)
+	if s.outline == nil || len(stagers) == 0 {
 		return func(bool) {}
 	}
 	untried := make(chan rpc.Peer, len(stagers))

@@ -86,7 +86,7 @@ func (r *Receiver) store(ctx context.Context, sent Sent) (none bundle.Ref, _ err
 	} else if !sent.Plan.Valid() {
 		return none, errors.New("the plan is not valid")
 	}
-	endRecord := r.Feed.Begin(feed.Key{Repo: sent.Repo, Bundle: sent.Hash}, patched)
+	endRecord := func(bool) {}
 	room := r.roomFor(sent.Flow)
 	defer room.shrinkTo(0)
 	defer r.bases.holdBack()()
@@ -103,6 +103,9 @@ func (r *Receiver) store(ctx context.Context, sent Sent) (none bundle.Ref, _ err
 			}
 			return err
 		})
+		if err == nil {
+			endRecord = r.Feed.Begin(feed.Key{Repo: sent.Repo, Bundle: sent.Hash}, patched)
+		}
 		return Patch{Member: member}, err
 	})
 	endRecord(ref.Gen != 0)
