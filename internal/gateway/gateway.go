@@ -134,7 +134,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	g.finder = dedup.New(cfg.Cluster, g.reader, cfg.Secret, heap/24)
 	g.worker = hashrelay.NewWorker(bundles, nil, cfg.Cluster.Roster, cfg.Memory/16)
 	g.hasher = filehash.New(filehash.Config{Cluster: cfg.Cluster, Cache: g.cache, Files: g.reader, Dedup: g.finder, Kept: bundles.Kept,
-		Relay: hashrelay.NewClient(cfg.Cluster, g.worker), Worker: g.worker, Memory: cfg.Memory / 16})
+		Relay: hashrelay.NewClient(cfg.Cluster, g.worker), Worker: g.worker, Memory: cfg.Memory / 16, ReceiptMemory: heap / 16})
 	g.patches = patchplan.New(patchplan.Config{Cluster: cfg.Cluster, Files: g.reader, Bundles: bundles, Dedup: g.finder, Memory: cfg.Memory / 16})
 	uploads := ingest.New(ingest.Config{Cluster: cfg.Cluster, Staging: upload.New(cfg.Cluster, uploadMemory), Cache: g.cache,
 		Reader: g.reader, Dedup: g.finder, Hasher: g.hasher, Patches: g.patches, PlacementWait: cfg.PlacementWait})

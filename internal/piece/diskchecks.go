@@ -66,6 +66,9 @@ func (s *Store) Probe(ctx context.Context) (rpc.Health, error) {
 	if err != nil {
 		return h, err
 	}
+	if s.Rebuilt != nil {
+		h.Rebuilt = s.Rebuilt()
+	}
 	return unwritableIf(s.writing.failure(), h), nil
 }
 

@@ -50,6 +50,8 @@ const (
 type Store struct {
 	// Way, if it is set before the store is used, holds up large uploads.
 	Way *rightofway.Way
+	// Rebuilt, if it is set before the store is used, gives that field of a probe's answer.
+	Rebuilt func() int64
 
 	fs       vfs.FS
 	root     string

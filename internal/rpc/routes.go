@@ -20,7 +20,7 @@ var permits = []permit{
 		"/v1/keeper/freeable", "/v6/keeper/grace", "/v1/keeper/dry-run", "/v6/keeper/approve", "/v6/keeper/patch-first",
 		"/v6/keeper/old-commit", "/v6/keeper/old-plans"})},
 	{Gateway, Stager, []string{"/v1/health", "/v1/ping", "GET /v1/pieces/", "PUT /v1/pieces/", "GET /v1/kept/", "PUT /v1/kept/", "/v1/kept-advice", "/v1/kept-pages",
-		"/v1/hash/leg", "/v1/hash/furthest", "/v6/patched", "/v6/whole", "/v6/whole-ready"}},
+		"/v1/hash/leg", "/v1/hash/furthest", "/v6/patched", "/v6/whole", "/v6/whole-ready", "/v8/patched", "/v8/hash/receipts"}},
 	{Gateway, Gateway, []string{"/v1/health", "/v1/node/process", "/v1/cache/load", "/v2/cache/pages", "/v2/cache/ping",
 		"/v1/files/uses", "/v1/hash/leg", "/v1/hash/furthest", "/v2/files/expect", "/v2/files/arrived", "/v1/gateway/announce",
 		"/v1/gateway/keep-pushed", "/v1/gateway/find-pushed", "/v1/gateway/pulls", "/v6/gateway/reports", "/v6/gateway/sums"}},

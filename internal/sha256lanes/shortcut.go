@@ -29,7 +29,7 @@ type Shortcut struct {
 	pieces []piece
 }
 
-// piece is a stride, or else bytes that are kept.
+// piece is a stride or several, or else bytes that are kept.
 type piece struct {
 	at, end  int
 	isStride bool
@@ -150,8 +150,12 @@ func (s *Shortcut) AddTo(h *Hash, from, to int, progress func(n int)) bool {
 	for _, p := range s.overlapping(from, to) {
 		if !p.isStride {
 			for part := range slices.Chunk(p.bytes[max(from-p.at, 0):min(to, p.end)-p.at], 4*Stride) {
-				h.Add(part)
-				h.Wait(1)
+				if len(part) < 2*Stride { // an edge, which is not worth a worker's turn
+					h.AddNow(part, nil)
+				} else {
+					h.Add(part)
+					h.Wait(1)
+				}
 				progress(len(part))
 			}
 			continue
@@ -160,8 +164,9 @@ func (s *Shortcut) AddTo(h *Hash, from, to int, progress func(n int)) bool {
 		if h.length%sha256.BlockSize != 0 || h.state != p.from {
 			return false
 		}
-		h.state, h.length, h.hashed = p.to, h.length+Stride, h.hashed+Stride
-		progress(Stride)
+		n := p.end - p.at
+		h.state, h.length, h.hashed = p.to, h.length+uint64(n), h.hashed+uint64(n)
+		progress(n)
 	}
 	return true
 }

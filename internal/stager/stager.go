@@ -96,6 +96,7 @@ func New(cfg Config) (*Stager, error) {
 	s.receiver = recode.NewReceiver(s.coder, s.hasher, room/4)
 	s.way = rightofway.New(st.Used)
 	st.Way, s.hasher.Way = s.way, s.way
+	st.Rebuilt = s.hasher.RebuiltBytes
 	return s, nil
 }
 

@@ -145,7 +145,8 @@ func TestAPushedStepIsStagedOnlyAsItsPatch(t *testing.T) {
 	}
 	stagedPlain := func() float64 { return metric(t, c.Nodes("gateway"), "granary_staging_answer_seconds_count") }
 	hashed := func() float64 {
-		return metric(t, c.Nodes("stager"), `granary_check_read_bytes_total{source="rebuilt"}`)
+		return metric(t, c.Nodes("stager"), `granary_check_read_bytes_total{source="rebuilt"}`) +
+			metric(t, c.Nodes("gateway"), `granary_sha256_bytes_total{when="joined"}`)
 	}
 	lateCoders, lateChecks := watchLate(t, c.Cluster, hedge.LateCoder, hedge.LateStager), watchLate(t, c.Cluster, hedge.LateChecker, hedge.LateCheck)
 	savesOncePrompt(t, func() miss {

@@ -50,6 +50,7 @@ type Client struct {
 
 	self    atomic.Pointer[storage.Node]
 	roster  atomic.Pointer[Roster]
+	delay   delay
 	reports sync.Map // name to func() any
 }
 

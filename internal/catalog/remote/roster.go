@@ -143,7 +143,9 @@ func (c *Client) beat(ctx context.Context, have *Roster) error {
 		beat.Reports[name.(string)] = catalog.Marshal(value.(func() any)())
 	}
 	asked := time.Now()
+	answered := c.delay.begin()
 	r, err := Call(ctx, c, HeartbeatMethod, beat)
+	answered()
 	if err != nil {
 		return err
 	}

@@ -65,6 +65,12 @@ func (b Bundle) Plain() []Bundle {
 	return []Bundle{b}
 }
 
+// MainBase returns the generation of the plain bundle on which a patch against this one would lean most.
+func (b Bundle) MainBase() uint64 {
+	plain := b.Plain() // its pack, and then the base on which it leans most
+	return plain[min(1, len(plain)-1)].Ref.Gen
+}
+
 // IsPlainAndReadable reports whether the bundle can be read now from pieces of its own.
 func (b Bundle) IsPlainAndReadable() bool { return b.Carriers == nil && b.Standing() >= ToRead }
 

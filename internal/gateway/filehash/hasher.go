@@ -3,6 +3,7 @@
 // One file's SHA-256 cannot be split between cores, so the package avoids the work where it can, and otherwise starts it
 // early:
 //
+//   - A file that came as patches was hashed by the stagers that checked those, and their receipts are joined (receipts.go).
 //   - A file whose Xet hash has been verified before is not read again (sum.go).
 //   - When a client announces its files, the chunk tables of their likely previous versions are loaded (expect.go).
 //   - Files that were edited in place are hashed while the client is still reading others (early.go), on a guess at
@@ -18,10 +19,12 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/fair"
+	"granary/internal/format/xet"
 	"granary/internal/gateway/cache"
 	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
+	"granary/internal/sha256lanes"
 	"granary/internal/stager/hashrelay"
 	"granary/internal/stager/kept"
 	"granary/internal/upload"
@@ -30,6 +33,7 @@ import (
 // Relay has legs hashed, as a hashrelay.Client does.
 type Relay interface {
 	LocateAll(ctx context.Context, files [][]hashrelay.Leg)
+	Collect(ctx context.Context, mainBases map[xet.Hash]uint64, take func(xet.Hash, hashrelay.Receipt))
 	Resume(ctx context.Context, legs []hashrelay.Leg) (hashrelay.State, []hashrelay.Leg)
 	Hash(ctx context.Context, from hashrelay.State, legs []hashrelay.Leg, progress func(int64)) (hashrelay.State, error)
 	Agree(ctx context.Context, legs []hashrelay.Leg, progress func(int64)) (hashrelay.State, error)
@@ -46,6 +50,8 @@ type Config struct {
 	Worker  *hashrelay.Worker // this gateway's
 	// Memory is the bytes that the Hasher may use, all of which go to work that nobody waits for.
 	Memory int64
+	// ReceiptMemory is the bytes that it may use besides, for receipts.
+	ReceiptMemory int64
 }
 
 // Hasher is one gateway's part in hashing files.
@@ -55,6 +61,7 @@ type Hasher struct {
 	jobs      *fair.Pool // limits the background jobs
 	jobMemory *memory.Budget
 	early     earlyHashes
+	shortcuts *memory.Cache[receiptKey, *sha256lanes.Shortcut]
 }
 
 const (
@@ -65,7 +72,7 @@ const (
 // New returns a Hasher.
 func New(cfg Config) *Hasher {
 	third := max(cfg.Memory, 48<<20) / 3
-	return &Hasher{Config: cfg, hashing: fair.NewPool(filesOfAllUsers), jobs: fair.NewPool(jobsAtOnce), jobMemory: memory.NewBudget(third),
+	return &Hasher{Config: cfg, hashing: fair.NewPool(filesOfAllUsers), jobs: fair.NewPool(jobsAtOnce), jobMemory: memory.NewBudget(third), shortcuts: newShortcuts(cfg.ReceiptMemory),
 		early: earlyHashes{byFlow: map[upload.Flow][]*earlyHash{}, room: fair.NewPool(third * 3 / 2 * trackedPerByte), tables: fair.NewPool(third / 2)}}
 }
 

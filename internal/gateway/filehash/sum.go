@@ -20,7 +20,7 @@ import (
 
 var sumBytes = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "granary_sha256_bytes_total",
-	Help: "Bytes of files hashed ahead of their manifest on a guess, skipped after it thanks to a saved state, hashed after it, and hashed twice to be sure.",
+	Help: "Bytes of files hashed ahead of their manifest on a guess, skipped after it thanks to a saved state, hashed after it, joined from receipts, and hashed twice to be sure.",
 }, []string{"when"})
 
 // filesAtOnce is how many files of one manifest are hashed at a time. It is enough for all the stagers' cores.
@@ -52,6 +52,9 @@ func (p *Progress) Percent() int64 { return 100 * p.Done.Load() / max(p.Total.Lo
 // Sum fills in each file's SHA-256. A file's Xet hash determines its bytes, so a file that has been hashed before, for
 // any user, is not read again.
 func (s *Hasher) Sum(ctx context.Context, to upload.Target, all []File, progress *Progress) (err error) {
+	if all = s.join(to.Repo, all, progress); len(all) == 0 {
+		return nil
+	}
 	hashed := make(chan bool, 1)
 	defer func() { hashed <- err == nil }()
 	s.advise(to, all, hashed)
@@ -137,6 +140,7 @@ func (s *Hasher) HashAhead(to upload.Target, plan func(context.Context) ([]hashr
 	s.inBackground(to.User, func(ctx context.Context) error {
 		legs, err := plan(ctx)
 		if err == nil {
+			s.useShortcuts(to.Repo, legs)
 			state, left := s.Relay.Resume(ctx, legs)
 			_, err = s.Relay.Hash(ctx, state, left, func(int64) {}) // calls overlap, so their bytes are not counted
 		}

@@ -58,6 +58,8 @@ type preuploadRequest struct {
 	// MayRepeat says that the client sends little for a file that is unchanged or patched. So the quota leaves it to the
 	// commit to count the files that the branch may have already.
 	MayRepeat bool
+	// Patches says that the client has the previous version, and compares with that by itself.
+	Patches bool
 }
 
 // uploadMode is what a preupload's answer says of one file.
@@ -121,8 +123,10 @@ func (c *call) preupload() error {
 	if err := preupload.Announce(c.writer(), c.uploadsForNewPull(), req.Files, advice); err != nil {
 		return err
 	}
-	c.Hasher.Expect(c.writer().Target(), large)
-	c.Files.Expect(c.writer().Target(), toUpload)
+	if !req.Patches {
+		c.Hasher.Expect(c.writer().Target(), large)
+		c.Files.Expect(c.writer().Target(), toUpload)
+	}
 	if err := c.process().NoteUpload(paths, func(i int) bool { return advice[i].Ignored }); err != nil {
 		return err
 	}

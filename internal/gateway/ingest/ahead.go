@@ -15,6 +15,9 @@ import (
 // HashStart has the start of a file hashed while `granary push` is still sending the rest. The manifest's check goes on from
 // there, if the file does start so. It works in the background and reports nothing, so the sender learns nothing of the bundles.
 func (s *Store) HashStart(to upload.Target, start xet.File) {
+	if s.isAllPatches(to, start) {
+		return
+	}
 	s.hasher.HashAhead(to, func(ctx context.Context) ([]hashrelay.Leg, error) {
 		if err := memory.Use(ctx, memoryPerTerm*int64(len(start.Terms))); err != nil {
 			return nil, err

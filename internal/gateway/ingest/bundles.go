@@ -11,6 +11,7 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
+	"granary/internal/stager/hashrelay"
 	"granary/internal/upload"
 )
 
@@ -25,7 +26,10 @@ func (s *Store) putBundle(ctx context.Context, to upload.Target, hash xet.Hash, 
 	_, err := s.staging.Put(remote.InAnyOrder(ctx), upload.Upload{Flow: to.Flow(), Hash: hash, Len: size, Body: body, Received: received,
 		Patcher: s.patches.PatcherFor(to, hash, size, rival != nil && rival.IsLate()), Rival: rival,
 		Unstaged: func(b upload.Verified) func() { return s.hasher.Worker.Lend(b.Ref, b.Table, b.Body) },
-		Patched:  func(ref bundle.Ref, openings []uint64) { s.hasher.AnnouncePatched(to, ref, openings) },
+		Patched: func(ref bundle.Ref, openings []uint64) {
+			s.hasher.TakeReceipt(to.Repo, ref, hashrelay.Receipt{}) // its client sends no waypoints
+			s.hasher.AnnouncePatched(to, ref, openings)
+		},
 		Checked: func(ctx context.Context, b upload.Verified) {
 			s.cache.AddTable(b.Ref, b.Table)
 			s.hasher.Announce(ctx, to, b)

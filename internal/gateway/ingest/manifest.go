@@ -70,7 +70,9 @@ func (s *Store) AddManifest(ctx context.Context, to upload.Target, manifest []xe
 
 	g, gctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return s.hasher.Sum(gctx, to, checked, progress) })
-	g.Go(func() error { s.finder.WillReuse(gctx, to.User, refsOf(bundles)); return nil })
+	if !s.isAllPatches(to, manifest...) { // the stagers have just seen to the bases of those
+		g.Go(func() error { s.finder.WillReuse(gctx, to.User, refsOf(bundles)); return nil })
+	}
 	g.Go(func() error { return s.strengthen(gctx, to, short, terms{topUpStall, s.restageShare}) })
 	if err := g.Wait(); err != nil {
 		return err
@@ -93,6 +95,13 @@ func (s *Store) AddManifest(ctx context.Context, to upload.Target, manifest []xe
 	return nil
 }
 
+// isAllPatches reports whether all of the files' bytes have just come as patches, with receipts.
+func (s *Store) isAllPatches(to upload.Target, manifest ...xet.File) bool {
+	return !slices.ContainsFunc(manifest, func(f xet.File) bool {
+		return slices.ContainsFunc(f.Terms, func(t xet.Term) bool { return !s.hasher.HasShortcut(to.Repo, t.Bundle) })
+	})
+}
+
 func hasPatched(bundles map[xet.Hash]storage.Bundle) bool {
 	for _, b := range bundles {
 		if b.Carriers != nil {
@@ -113,6 +122,7 @@ func (s *Store) checkAndRestage(ctx context.Context, to upload.Target, manifest 
 	if err != nil {
 		return nil, nil, err
 	}
+	s.hasher.CollectReceipts(ctx, to.Repo, newBundles(manifest), bundles)
 	giveUpAt := time.Now().Add(s.returnWait)
 	lost, _ := lostAndWeak(bundles)
 	// The check would wait without a limit for these tables, if it did not find them in the cache.

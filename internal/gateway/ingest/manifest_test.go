@@ -151,7 +151,7 @@ func TestTheWaitForPlacementIsShort(t *testing.T) {
 		"what the check has left": {time.Hour, time.Minute - 200*time.Millisecond},
 	} {
 		now := time.Now()
-		r.AwaitPlacement(t.Context(), []xet.File{f}, now.Add(-c.upload), now.Add(-c.check))
+		r.AwaitPlacement(t.Context(), ann, []xet.File{f}, now.Add(-c.upload), now.Add(-c.check))
 		if took := time.Since(now); took < 200*time.Millisecond || took > 5*time.Second {
 			t.Errorf("%s: waited %v", name, took)
 		}

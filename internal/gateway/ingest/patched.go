@@ -11,13 +11,16 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
+	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/format/bundle"
 	"granary/internal/format/patch"
 	"granary/internal/format/pushed"
 	"granary/internal/format/xet"
+	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
+	"granary/internal/gateway/patchplan"
 	"granary/internal/parallel"
 	"granary/internal/upload"
 )
@@ -26,21 +29,29 @@ import (
 // no push depends on the hosts.
 const basesWithin = 15 * time.Second
 
-// PutPatched is PutBundle for patches. A refusal with the code catalog.Invalid means that a base cannot be used.
-func (s *Store) PutPatched(ctx context.Context, to upload.Target, hash xet.Hash, b pushed.Bundle, received func()) error {
+// PutPatched is PutBundle for a body that package pushed reads. A refusal with the code catalog.Invalid means that a base cannot be used.
+func (s *Store) PutPatched(ctx context.Context, to upload.Target, hash xet.Hash, body []byte, received func()) error {
+	plan, err := planOf(ctx, hash, body)
+	if err != nil {
+		return err
+	}
 	done := s.staging.Way.Take()
-	bases, err := s.findBases(ctx, to, b.Bases())
+	bases, err := s.recallBases(ctx, to, patch.Request(plan).Bases())
 	if err != nil {
 		done()
 		return err
 	}
 	attempt := upload.Try(ctx, func(ctx context.Context, late func()) bundle.Ref {
-		return s.patches.Forward(ctx, to, hash, b, bases, late)
+		ref, receipt := s.patches.Forward(ctx, to, patchplan.Pushed{Hash: hash, Body: body, Plan: plan, Bases: bases}, late)
+		if ref.Gen != 0 {
+			s.hasher.TakeReceipt(to.Repo, ref, receipt)
+		}
+		return ref
 	})
 	done()
 	defer attempt.Stop()
 	_, err = attempt.Race(ctx, func(ctx context.Context) error {
-		err := s.putRebuilt(ctx, to, hash, b, bases, received, attempt)
+		err := s.putRebuilt(ctx, to, hash, body, received, attempt)
 		if err != nil && catalog.CodeOf(err) != catalog.Invalid {
 			attempt.Await() // The gateway is short of something that the patch may not need.
 		}
@@ -49,8 +60,36 @@ func (s *Store) PutPatched(ctx context.Context, to upload.Target, hash xet.Hash,
 	return err
 }
 
+// planOf checks a body, and keeps only the memory of its plan. Hundreds of bodies may be waiting for stagers.
+func planOf(ctx context.Context, hash xet.Hash, body []byte) (patch.Plan, error) {
+	const perSegment = 256 // in the plan by file, in the one by bundle, and in the request to a stager
+	b, err := parse(ctx, hash, body)
+	if err != nil {
+		return nil, err
+	}
+	plan := b.Plan()
+	memory.Done(ctx, pushed.ParseMemory(body))
+	defer memory.Trim(ctx)
+	return plan, memory.Use(ctx, perSegment*int64(len(plan)))
+}
+
+func parse(ctx context.Context, hash xet.Hash, body []byte) (pushed.Bundle, error) {
+	if err := memory.Use(ctx, pushed.ParseMemory(body)); err != nil {
+		return nil, err
+	}
+	return pushed.Parse(body, hash)
+}
+
 // putRebuilt rebuilds the bundle's bytes from its bases, and stages them.
-func (s *Store) putRebuilt(ctx context.Context, to upload.Target, hash xet.Hash, b pushed.Bundle, bases map[string]files.Located, received func(), rival *upload.Attempt) error {
+func (s *Store) putRebuilt(ctx context.Context, to upload.Target, hash xet.Hash, body []byte, received func(), rival *upload.Attempt) error {
+	b, err := parse(ctx, hash, body)
+	if err != nil {
+		return err
+	}
+	bases, err := s.findBases(ctx, to, b.Bases())
+	if err != nil {
+		return err
+	}
 	if err := memory.Use(ctx, b.FramesMemory()); err != nil {
 		return err
 	}
@@ -72,18 +111,51 @@ func (s *Store) putRebuilt(ctx context.Context, to upload.Target, hash xet.Hash,
 	return s.putBundle(ctx, to, hash, length, frames, received, rival)
 }
 
-// findBases finds files that the user can read or has uploaded, by their SHA-256 in hexadecimal. It refuses any other in
-// the same way, whether or not the hub has it.
-func (s *Store) findBases(ctx context.Context, to upload.Target, names []string) (map[string]files.Located, error) {
-	q := repos.FindFiles{User: to.User, Repo: to.Repo}
+// mostRecalled is the most bases of a bundle that belongs to large files. Other bundles will name those too.
+const mostRecalled = 4
+
+// recallBases is findBases, but asks the leader only once for each large file that the target's repository has committed.
+// The caller has checked that the user may read that repository. The files' bundles may have been lost or replaced since.
+func (s *Store) recallBases(ctx context.Context, to upload.Target, names []string) (map[string]files.Located, error) {
+	sums, err := parseSums(names)
+	if err != nil || len(sums) > mostRecalled {
+		return s.findBases(ctx, to, names)
+	}
+	bases := map[string]files.Located{}
+	for i, sum := range sums {
+		f, err := remote.Granted(ctx, s.cluster, files.GetFile{Repo: to.Repo, SHA256: sum})
+		if catalog.CodeOf(err) == catalog.NotFound || err == nil && f.Size == 0 {
+			return s.findBases(ctx, to, names)
+		} else if err != nil {
+			return nil, err
+		} else if err := memory.Use(ctx, dedup.RecordMemory(f)); err != nil {
+			return nil, err
+		}
+		bases[names[i]] = f
+	}
+	return bases, nil
+}
+
+func parseSums(names []string) (sums []catalog.SHA256, _ error) {
 	for _, name := range names {
 		sum, err := hex.DecodeString(name)
 		if err != nil || len(sum) != len(catalog.SHA256{}) {
 			return nil, invalid("a base must be named by its SHA-256")
 		}
-		q.SHA256s = append(q.SHA256s, catalog.SHA256(sum))
+		sums = append(sums, catalog.SHA256(sum))
 	}
-	found, err := s.finder.FindAll(ctx, q)
+	return sums, nil
+}
+
+// findBases finds files that the user can read or has uploaded, by their SHA-256 in hexadecimal. It refuses any other in
+// the same way, whether or not the hub has it.
+func (s *Store) findBases(ctx context.Context, to upload.Target, names []string) (map[string]files.Located, error) {
+	sums, err := parseSums(names)
+	if err != nil {
+		return nil, err
+	}
+	defer memory.Trim(ctx)
+	found, err := s.finder.FindAll(ctx, repos.FindFiles{User: to.User, Repo: to.Repo, SHA256s: sums})
 	bases := map[string]files.Located{}
 	for i, f := range found {
 		if f.Size == 0 {

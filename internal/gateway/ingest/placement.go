@@ -10,6 +10,7 @@ import (
 	"granary/internal/clock"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/dedup"
+	"granary/internal/upload"
 )
 
 // placementShare limits the wait for the hosts to this fraction of the time that the upload has taken.
@@ -21,13 +22,13 @@ const leastPlacementWait = 150 * time.Millisecond
 // AwaitPlacement waits briefly for the new bundles of an added manifest to reach the hosts. They are safe in
 // staging either way, so the wait is kept too short to notice. It ends Config.PlacementWait after the manifest
 // arrived, so time spent on the SHA-256 check counts towards it. It also takes no more than placementShare of the
-// upload's time.
-func (s *Store) AwaitPlacement(ctx context.Context, manifest []xet.File, uploadBegan, manifestArrived time.Time) {
+// upload's time. A step that came as patches does not wait, since servers are waiting for it.
+func (s *Store) AwaitPlacement(ctx context.Context, to upload.Target, manifest []xet.File, uploadBegan, manifestArrived time.Time) {
 	const pollEvery = 25 * time.Millisecond
 	began := time.Now()
 	defer func() { stageSeconds.WithLabelValues("placement").Observe(time.Since(began).Seconds()) }()
 	wait := min(s.placementWait-began.Sub(manifestArrived), time.Duration(placementShare*float64(began.Sub(uploadBegan))))
-	if wait < leastPlacementWait {
+	if wait < leastPlacementWait || s.isAllPatches(to, manifest...) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, wait)

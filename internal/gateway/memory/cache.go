@@ -64,6 +64,13 @@ func (c *Cache[K, V]) Keep(key K, value V) {
 	}
 }
 
+// Forget drops one value.
+func (c *Cache[K, V]) Forget(key K) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.byKey.Remove(key)
+}
+
 // Drop forgets all values.
 func (c *Cache[K, V]) Drop() {
 	c.mu.Lock()

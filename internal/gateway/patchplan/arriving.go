@@ -153,9 +153,9 @@ func (a *arriving) askKeeper(ctx context.Context) recode.Readiness {
 	return ready
 }
 
-// Store implements upload.Patcher.
+// Store implements upload.Patcher. The gateway has the bytes, so staging them plain is quicker than a long queue.
 func (a *arriving) Store(ctx context.Context, table bundle.Table, frames []byte, late func()) bundle.Ref {
-	return a.arrivingPace.watch(ctx, a.askLeader, late, func() bundle.Ref { return a.store(ctx, table, frames) })
+	return a.arrivingPace.watch(signs{leaderDelay: a.Cluster.Delay}, late, func() bundle.Ref { return a.store(ctx, table, frames) })
 }
 
 func (a *arriving) store(ctx context.Context, table bundle.Table, frames []byte) bundle.Ref {

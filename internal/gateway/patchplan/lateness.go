@@ -10,22 +10,19 @@ import (
 	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/remote"
-	"granary/internal/catalog/storage"
-	"granary/internal/clock"
 	"granary/internal/format/bundle"
 	"granary/internal/hedge"
 	"granary/internal/upload"
 )
 
 const (
-	// A patch has a head start, and then the time of so many rounds, each of which is a pause and an answer from the leader.
-	// That makes 1.5 s on a calm hub.
-	headStart  = 700 * time.Millisecond
-	rounds     = 16
-	roundPause = 50 * time.Millisecond
+	// A patch may be at a standstill for patience, and for so many of the leader's round trips.
+	patience, roundTrips = 1500 * time.Millisecond, 16
+	// The time does not count in which the leader takes longer than leaderIsAway, since a plain bundle needs it too.
+	leaderIsAway = 250 * time.Millisecond
 	// It also has twice the time of the slowest patch that was stored within recentFor.
 	recentFor = 10 * time.Second
+	lookEvery = 100 * time.Millisecond
 )
 
 // pace knows how long the patches of one kind of upload have taken lately.
@@ -43,39 +40,55 @@ func (p *pace) note(took time.Duration) {
 	}
 }
 
-// allows reports whether a patch that began then is still within twice the time of the others.
+// allows reports whether a patch that has waited since then is still within twice the time of the others.
 func (p *pace) allows(began time.Time) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return began.Sub(p.noted) < recentFor && time.Since(began) < 2*p.slowest
 }
 
-// watch runs store, and calls late if that takes too long. ask makes one round trip.
-func (p *pace) watch(ctx context.Context, ask func(context.Context), late func(), store func() bundle.Ref) bundle.Ref {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	began := time.Now()
-	go func() {
-		for round, pause := 0, headStart; clock.Sleep(ctx, pause) == nil; round, pause = round+1, roundPause {
-			if round < rounds {
-				ask(ctx)
-			} else if !p.allows(began) {
-				hedge.LateCoder.Count(1)
-				late()
-				return
-			}
+// signs show whether a patch that takes long is to blame. Neither makes a call.
+type signs struct {
+	leaderDelay func() time.Duration
+	// progressed, if set, is when its stager last got on with any patch. A patch that only queues there is not late.
+	progressed func() time.Time
+}
+
+// watch runs store, and calls late if that is at a standstill for too long.
+func (p *pace) watch(s signs, late func(), store func() bundle.Ref) bundle.Ref {
+	var mu sync.Mutex
+	var look *time.Timer
+	began, ended := time.Now(), false
+	since := began
+	mu.Lock()
+	look = time.AfterFunc(patience, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		delay := s.leaderDelay()
+		if delay > leaderIsAway {
+			since = time.Now()
+		} else if s.progressed != nil && s.progressed().After(since) {
+			since = s.progressed()
 		}
-	}()
+		switch {
+		case ended:
+		case time.Since(since) < patience+roundTrips*delay || p.allows(since):
+			look.Reset(lookEvery)
+		default:
+			hedge.LateCoder.Count(1)
+			late()
+		}
+	})
+	mu.Unlock()
 	ref := store()
+	mu.Lock()
+	defer mu.Unlock()
+	ended = true
+	look.Stop()
 	if ref.Gen != 0 {
 		p.note(time.Since(began))
 	}
 	return ref
-}
-
-// askLeader makes a round trip through the control nodes, which a plain upload has to make too.
-func (p *Planner) askLeader(ctx context.Context) {
-	_, _ = remote.Read(ctx, p.Cluster, storage.GetGenerations{}) // only its time matters
 }
 
 // coder is a stager as it serves one repository. It may be late for only one, whose base it cannot read.

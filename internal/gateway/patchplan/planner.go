@@ -41,12 +41,15 @@ type Planner struct {
 
 	arrivingPace, forwardPace pace
 	shunned                   hedge.Shuns[coder]
+	stagers                   stagerWatches
+	mainBases                 *memory.Cache[bundleGroup, mainBases]
 }
 
 // New returns a Planner.
 func New(cfg Config) *Planner {
 	return &Planner{Config: cfg, searching: make(chan struct{}, lateSearches), budget: memory.NewBudget(cfg.Memory / 3),
-		indexes: indexes{room: fair.NewPool(cfg.Memory / 3 * 2), byKey: map[indexKey]*index{}}, listings: listings{turns: fair.NewPool(listingsAtOnce)}}
+		indexes: indexes{room: fair.NewPool(cfg.Memory / 3 * 2), byKey: map[indexKey]*index{}}, listings: listings{turns: fair.NewPool(listingsAtOnce)},
+		stagers: stagerWatches{byName: map[string]*stagerWatch{}}, mainBases: newMainBases()}
 }
 
 func (p *Planner) isOff() bool { return p == nil || !p.Cluster.Has(catalog.BundlesMayBePatched) }

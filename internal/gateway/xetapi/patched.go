@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 
+	"granary/internal/catalog"
 	"granary/internal/format/pushed"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/memory"
@@ -16,23 +17,20 @@ func (s *Server) putPatched(w http.ResponseWriter, r *http.Request, g grant) err
 		return err
 	}
 	memory.MarkBulk(r.Context())
-	const copies = 3 // the body, and the two that are made to pass it on to a stager
-	if err := memory.Begin(r.Context(), copies*r.ContentLength); err != nil {
+	const least = 256 << 10 // bounds how many bundles a user has under way, however short their patches are
+	size := max(r.ContentLength, least)
+	if !s.cluster.Has(catalog.PatchesHaveReceipts) {
+		size *= 2 // it is copied to be passed on
+	}
+	if err := memory.Begin(r.Context(), size); err != nil {
 		return err
 	}
 	body := make([]byte, r.ContentLength)
 	if _, err := io.ReadFull(r.Body, body); err != nil {
 		return api.BadBody(err)
 	}
-	if err := memory.Use(r.Context(), pushed.ParseMemory(body)); err != nil {
-		return err
-	}
-	patched, err := pushed.Parse(body, hash)
-	if err != nil {
-		return explain(err)
-	}
 	return s.answerBundle(w, r, func(received func()) error {
-		err := s.uploads.PutPatched(r.Context(), g.target(), hash, patched, received)
+		err := s.uploads.PutPatched(r.Context(), g.target(), hash, body, received)
 		if err == nil {
 			s.pushed.Keep(g.target().Repo, hash, body)
 		}

@@ -156,7 +156,7 @@ func (s *Server) addManifest(r *http.Request, g grant, manifest []xet.File, prog
 	err := s.uploads.AddManifest(ctx, g.target(), manifest, progress)
 	if err == nil {
 		// The upload has lasted at least since its token was issued, and any gateway can tell when that was.
-		s.uploads.AwaitPlacement(ctx, manifest, time.Unix(0, g.Expires).Add(-writeTokenLife), began)
+		s.uploads.AwaitPlacement(ctx, g.target(), manifest, time.Unix(0, g.Expires).Add(-writeTokenLife), began)
 	}
 	if catalog.CodeOf(err) != files.BundleMissing {
 		return err

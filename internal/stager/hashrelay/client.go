@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"granary/internal/bundleread"
 	"granary/internal/catalog"
@@ -36,11 +37,13 @@ type Client struct {
 	own     *Worker
 	files   atomic.Int64                // how many are being hashed
 	shunned hedge.Shuns[catalog.NodeID] // A node that was slow would be slow to send its bytes too.
+
+	collecting *semaphore.Weighted // see receiptCalls
 }
 
 // NewClient returns a Client. own is this gateway's worker.
 func NewClient(cluster *remote.Client, own *Worker) *Client {
-	return &Client{cluster: cluster, own: own}
+	return &Client{cluster: cluster, own: own, collecting: semaphore.NewWeighted(receiptCalls)}
 }
 
 // Resume returns the furthest state that a worker has saved for a file, which is Start if there is none, and the legs
@@ -98,7 +101,7 @@ func (c *Client) relay(ctx context.Context, from State, legs []Leg, votes int, p
 		}
 		before, after := last, newBaton()
 		races.Go(func() error {
-			state, err := c.race(ctx, leg, before, votes)
+			state, err := c.run(ctx, leg, before, votes)
 			if err == nil {
 				after.pass(state)
 				progress(leg.Size())
@@ -158,6 +161,9 @@ func (c *Client) furthest(ctx context.Context, legs []Leg) (best progressMade) {
 	}
 	questions, first := map[catalog.NodeID]*question{}, map[uint64]*question{}
 	for i, leg := range legs {
+		if !leg.needsWorker() {
+			continue
+		}
 		q := first[leg.Refs[0].Gen]
 		if q == nil {
 			nodes, _ := c.rank(leg)

@@ -6,6 +6,8 @@
 // their table, decodes and hashes them, and returns the new state. A leg is announced some time before its state is
 // known, so the worker reads from its disk, or fetches what it lacks, while the state is elsewhere (load.go).
 //
+// A leg needs no worker if the stagers that rebuilt its bundles have given receipts for them (receipt.go).
+//
 // Any worker can run any leg, if it fetches the bytes. So one that fails, falls silent or fetches at a crawl gets a spare,
 // from the same state (race.go). Gateways have workers too, which come after the stagers'.
 //
@@ -28,6 +30,7 @@ import (
 	"granary/internal/catalog/files"
 	"granary/internal/format/bundle"
 	"granary/internal/must"
+	"granary/internal/sha256lanes"
 )
 
 // Mark names the first bytes of a file in one repository. It is a hash of the repository's id and of those bytes' chunk
@@ -51,6 +54,9 @@ type Leg struct {
 	// near is the generation whose keeper should run the leg. It is zero until a Client has looked up a bundle that may be
 	// patched.
 	near uint64
+	// offsets has the decoded offset of each term in its bundle. shortcuts is nil, or has one for each of Refs: see receipt.go.
+	offsets   []int
+	shortcuts []*sha256lanes.Shortcut
 }
 
 // Size is the number of the file's bytes in the leg.

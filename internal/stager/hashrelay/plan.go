@@ -60,6 +60,7 @@ func (p *Plan) Add(ref bundle.Ref, table bundle.Table, start, end int) {
 		index, p.open.Refs = len(p.open.Refs), append(p.open.Refs, ref)
 	}
 	p.open.Terms = append(p.open.Terms, files.Term{Bundle: uint32(index), Start: uint32(start), End: uint32(end), Size: uint32(size)})
+	p.open.offsets = append(p.open.offsets, table.DecodedOffset(start))
 	p.size += int64(weight)
 	var chunk xet.Hash
 	for c := start; c < end; c++ {

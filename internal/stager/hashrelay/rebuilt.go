@@ -11,6 +11,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"granary/internal/dev/sim/flip"
@@ -37,6 +38,7 @@ type Rebuilt struct {
 	table    bundle.Table
 	tableSum [16]byte // as in the Ref of each generation that has this table
 	free     func()
+	shrink   func() // gives back the memory that condensing has freed
 	// These are guarded by in.mu.
 	holders int // its maker, the list, and the legs
 	unasked int // the bytes that no leg has taken yet
@@ -46,7 +48,12 @@ type rebuiltBundles struct {
 	mu      sync.Mutex
 	byHash  map[xet.Hash]*Rebuilt
 	expired xet.Hash // the last one whose time ran out
+
+	written atomic.Int64
 }
+
+// RebuiltBytes counts all the bytes that have been given to a Rebuilt.
+func (w *Worker) RebuiltBytes() int64 { return w.rebuilt.written.Load() }
 
 // RoomForRebuilt returns room for a bundle that consists of these sections, without waiting. It must be closed.
 func (w *Worker) RoomForRebuilt(sections []sha256lanes.Section) *Rebuilt {
@@ -61,12 +68,19 @@ func (w *Worker) RoomForRebuilt(sections []sha256lanes.Section) *Rebuilt {
 			release()
 			w.bodyRoom.ahead.Release(owner, size)
 		}
+		b.shrink = func() {
+			if spare := size - int64(kept+shortcut.Overhead()+len(b.table)); spare > 0 {
+				w.bodyRoom.ahead.Release(owner, spare)
+				size -= spare
+			}
+		}
 	}
 	return b
 }
 
 // Write takes checked bytes at a decoded offset. Any goroutine may call it.
 func (b *Rebuilt) Write(at int, data []byte) {
+	b.in.written.Add(int64(len(data)))
 	if b.shortcut != nil {
 		b.shortcut.Write(at, data)
 	}
@@ -84,6 +98,8 @@ func (b *Rebuilt) Offer(hash xet.Hash, table bundle.Table) {
 		b.in.byHash = map[xet.Hash]*Rebuilt{}
 	}
 	b.in.byHash[hash], b.table, b.tableSum = b, table, sum
+	b.shortcut.Condense()
+	b.shrink()
 	b.holders++
 	in, stay := b.in, min(rebuiltFor, rebuiltBrieflyFor*time.Duration(b.unasked)/time.Duration(max(len(b.kept), 1)))
 	time.AfterFunc(stay, func() {
@@ -101,6 +117,17 @@ func (b *Rebuilt) Close() {
 	b.in.mu.Lock()
 	defer b.in.mu.Unlock()
 	b.letGo()
+}
+
+// hold returns a bundle that has been offered, or nil. It must be closed.
+func (bs *rebuiltBundles) hold(hash xet.Hash) *Rebuilt {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	b := bs.byHash[hash]
+	if b != nil {
+		b.holders++
+	}
+	return b
 }
 
 // letGo and drop need the lock.

@@ -73,6 +73,7 @@ var errLegFailed = errors.New("cannot hash")
 // Register adds the routes that a Client calls.
 func (w *Worker) Register(mux *http.ServeMux) {
 	mux.HandleFunc("POST "+legPath, w.serveLeg)
+	receiptsMethod.Handle(mux, w.receipts)
 	furthestMethod.Handle(mux, func(_ context.Context, marks []Mark) (progressMade, error) { return w.furthest(marks), nil })
 }
 

@@ -68,6 +68,7 @@ func (q requests) warmThenCold(ctx context.Context, sent Sent, code func(ctx con
 
 // RegisterPatched adds the route of ReceiveMethod. The way is taken while a bundle is stored.
 func (r *Receiver) RegisterPatched(mux *http.ServeMux, way *rightofway.Way) {
+	r.registerStore(mux, way)
 	admitted := http.NewServeMux()
 	ReceiveMethod.Handle(admitted, func(ctx context.Context, sent Sent) (bundle.Ref, error) {
 		defer way.Take()()
