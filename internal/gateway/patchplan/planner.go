@@ -10,7 +10,6 @@ package patchplan
 
 import (
 	"granary/internal/bundleread"
-	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/fair"
 	"granary/internal/gateway/dedup"
@@ -52,4 +51,4 @@ func New(cfg Config) *Planner {
 		stagers: stagerWatches{byName: map[string]*stagerWatch{}}, mainBases: newMainBases()}
 }
 
-func (p *Planner) isOff() bool { return p == nil || !p.Cluster.Has(catalog.BundlesMayBePatched) }
+func (p *Planner) isOff() bool { return p == nil }
