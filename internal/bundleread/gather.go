@@ -6,6 +6,9 @@ import (
 	"io"
 	"slices"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"granary/internal/catalog/storage"
 	"granary/internal/dev/sim/disk"
 	"granary/internal/format/pack"
@@ -13,6 +16,9 @@ import (
 	"granary/internal/piece"
 	"granary/internal/stager/kept"
 )
+
+var ungatheredReads = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_patching_late_reads_total",
+	Help: "Reads that a stager made in the middle of coding a patch, because the bytes did not fit in memory beforehand, or its own copy was bad."})
 
 const (
 	// shortRead bounds a read of an own copy, so that its frames are checked and decoded from the core's own cache.
@@ -43,9 +49,9 @@ func (s *Source) Learn(g storage.Generation) {
 // IndexOf returns the index of a patched generation.
 func (s *Source) IndexOf(g storage.Generation) (*pack.Index, error) { return s.reader.indexOf(s, g) }
 
-// Gather opens this stager's copies of the bundles, and fetches the chunks of the others that reserve finds memory for. The Source
-// and its later forks use those until end is called, which must be done after an error too.
-func (s *Source) Gather(chunks []pack.Base, reserve func(size int64) bool) (end func(), _ error) {
+// Gather opens this stager's copies of the bundles, and fetches the chunks of the others, as far as they fit in most bytes. It first calls
+// reserve for the memory of those. The Source and its later forks use them all until end is called, which must be done after an error too.
+func (s *Source) Gather(chunks []pack.Base, most int64, reserve func(size int64) error) (end func(), _ error) {
 	own, fetcher := map[xet.Hash]ownCopy{}, s.Fork()
 	end = func() {
 		s.gathered = gathered{}
@@ -55,18 +61,21 @@ func (s *Source) Gather(chunks []pack.Base, reserve func(size int64) bool) (end 
 		}
 	}
 	var far []pack.Base
+	var farSize int64
 	for _, b := range chunks {
 		runs, size, err := s.runs([]pack.Base{b})
 		if err != nil {
 			return end, err
 		} else if c := s.reader.openOwn(runs); c != nil {
 			own[b.Hash] = c
-		} else if reserve(size) {
-			far = append(far, b)
+		} else if farSize+size <= most {
+			far, farSize = append(far, b), farSize+size
 		}
 	}
 	if len(far) > 0 {
-		if err := fetcher.Load(far); err != nil {
+		if err := reserve(farSize); err != nil {
+			return end, err
+		} else if err := fetcher.Load(far); err != nil {
 			return end, err
 		}
 	}

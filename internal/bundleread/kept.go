@@ -123,14 +123,24 @@ func (s *Source) SeemsOnStagers(chunks pack.Base) bool {
 	return err == nil && len(g.Copies) > 0
 }
 
+type retainingKey struct{}
+
+// Retaining returns a context under which a stager's Source keeps all that it has had to fetch, for the run's next step.
+func Retaining(ctx context.Context) context.Context {
+	return context.WithValue(ctx, retainingKey{}, true)
+}
+
 // keep gives the keeper of a plain bundle some frames that this stager has had to fetch. It is only a cache, so that may fail.
 func (r *Reader) keep(ctx context.Context, fetched run, askedHosts bool) {
 	off := fetched.table.Offset(fetched.from)
-	switch {
-	case !r.WasPlain(fetched.ref):
-	case r.Shelf.Wants(piece.CopyName(fetched.ref.Gen, fetched.ref.Gen)):
+	if !r.WasPlain(fetched.ref) {
+		return
+	}
+	isKeeper := r.Shelf.Keeps(fetched.ref.Gen)
+	if isKeeper || ctx.Value(retainingKey{}) != nil {
 		_ = r.Shelf.Fill(fetched.ref, fetched.table, off, fetched.frames)
-	case askedHosts:
+	}
+	if !isKeeper && askedHosts {
 		r.Kept.Fill(ctx, fetched.ref, fetched.table, off, fetched.frames)
 	}
 }

@@ -159,6 +159,8 @@ func (s *Source) Frames(hash xet.Hash, from, to int) ([]byte, error) {
 		return frames, nil
 	} else if err := s.ctx.Err(); err != nil {
 		return nil, err
+	} else if s.gathered.own != nil {
+		ungatheredReads.Inc()
 	}
 	r.frames = s.room(r.len())
 	return r.frames, s.reader.readRun(s.ctx, r)

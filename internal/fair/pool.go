@@ -4,8 +4,10 @@ package fair
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // ErrCrowded refuses an owner that has too many requests waiting already.
@@ -46,7 +48,8 @@ type queue struct {
 
 type waiter struct {
 	amount int64
-	leave  int64 // see AcquireLeaving
+	leave  int64         // see AcquireLeaving
+	rank   *atomic.Int64 // see AcquireRanked
 	held   Holding
 	ended  chan error // gets nil if the amount is granted
 }
@@ -73,6 +76,12 @@ func (p *Pool) Acquire(ctx context.Context, owner uint64, amount int64) error {
 // AcquireLeaving is Acquire that also waits until leave would stay free afterwards.
 func (p *Pool) AcquireLeaving(ctx context.Context, owner uint64, amount, leave int64) error {
 	return p.acquire(ctx, owner, &waiter{amount: amount, leave: leave}, false)
+}
+
+// AcquireRanked is Acquire for a request that lets those of its owner pass whose rank is lower at that moment. Ranks are not
+// negative. A nil rank is zero, as is that of any other request.
+func (p *Pool) AcquireRanked(ctx context.Context, owner uint64, amount int64, rank *atomic.Int64) error {
+	return p.acquire(ctx, owner, &waiter{amount: amount, rank: rank}, false)
 }
 
 // TryAcquire is Acquire that never waits. It reports whether the owner got the amount.
@@ -195,7 +204,7 @@ func (p *Pool) queueOf(owner uint64) int {
 	return slices.IndexFunc(p.waiting, func(q *queue) bool { return q.owner == owner })
 }
 
-// firstThatFits returns the index of the first waiter in q that the rules allow to be served now, or -1. least is the
+// firstThatFits returns the index of the first waiter in q, by rank, that the rules allow to be served now, or -1. least is the
 // smallest amount that any waiting owner is using.
 func (p *Pool) firstThatFits(q *queue, least int64) int {
 	room, candidates := p.free, q.waiters
@@ -209,7 +218,17 @@ func (p *Pool) firstThatFits(q *queue, least int64) int {
 			room = min(room, p.size/16-inUse)
 		}
 	}
-	return slices.IndexFunc(candidates, func(w *waiter) bool { return w.amount <= room && w.amount+w.leave <= p.free })
+	first, lowest := -1, int64(math.MaxInt64)
+	for i, w := range candidates {
+		if w.amount > room || w.amount+w.leave > p.free {
+			continue
+		} else if w.rank == nil {
+			return i
+		} else if rank := w.rank.Load(); rank < lowest {
+			first, lowest = i, rank
+		}
+	}
+	return first
 }
 
 func (p *Pool) remove(q *queue, i int) {

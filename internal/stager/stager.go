@@ -61,7 +61,6 @@ type Stager struct {
 	fleet    *shardio.Fleet
 	bundles  *bundleread.Reader
 	hasher   *hashrelay.Worker
-	packer   *recode.Packer
 	coder    *recode.Coder
 	receiver *recode.Receiver
 	way      *rightofway.Way
@@ -91,8 +90,7 @@ func New(cfg Config) (*Stager, error) {
 	s.bundles.Shelf = s.shelf
 	s.bundles.LimitMemory(room / 8)
 	s.hasher = hashrelay.NewWorker(s.bundles, s.shelf, cfg.Cluster.Roster, cfg.HashMemory)
-	s.packer = recode.NewPacker(cfg.Cluster)
-	s.coder = recode.NewCoder(cfg.Cluster, s.bundles, s.packer)
+	s.coder = recode.NewCoder(cfg.Cluster, s.bundles)
 	s.receiver = recode.NewReceiver(s.coder, s.hasher, room/4)
 	s.way = rightofway.New(st.Used)
 	st.Way, s.hasher.Way = s.way, s.way

@@ -95,7 +95,7 @@ type race struct {
 // race tries once to write three copies. If three stagers reserve room, it calls reserved and sends
 // the bytes. Otherwise it returns errNoRoom.
 func (w *Writer) race(ctx context.Context, put piece.Put, in *incoming, reserved func()) ([]storage.Receipt, error) {
-	stagers := w.stagers.ranked(put.Name.Gen)
+	stagers := w.stagers.ranked(put.Name.Gen, put.IsPack)
 	r := &race{Writer: w, put: put, in: in, send: make(chan struct{})}
 	r.reserved = make(chan *stagerCopy, 2*len(stagers)) // a stager is asked twice at most, so no send blocks
 	r.quorum = hedge.NewQuorum(storage.Copies, stagers, r.newCopy)

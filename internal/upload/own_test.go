@@ -20,7 +20,7 @@ func TestOnlyAPackMayTakeTheRoomOfSmallBundles(t *testing.T) {
 	stage := func(limit time.Duration) error {
 		ctx, cancel := context.WithTimeout(t.Context(), limit)
 		defer cancel()
-		return r.StageOwn(ctx, Flow{}, hash, body, in.table, func(bundle.Ref, []storage.Receipt) ([]storage.Location, error) { return nil, nil })
+		return r.StageOwn(ctx, Flow{}, must.Get(r.OpenOwn(ctx)), hash, body, in.table, func(bundle.Ref, []storage.Receipt) ([]storage.Location, error) { return nil, nil })
 	}
 	if err := stage(time.Second); len(body) <= small || !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("a base of %d bytes gets %v", len(body), err)

@@ -34,8 +34,8 @@ func newStagers(c *remote.Client) *stagers {
 
 // ranked lists the stagers that may take a copy of the generation, best first. Its keeper (see package kept) comes
 // first unless it has failed lately, because the keeper can then turn its staged copy into a kept one by renaming
-// it. The others are ranked by how busy and how full they are.
-func (s *stagers) ranked(gen uint64) []remote.Member {
+// it. So does this node, for a pack. The others are ranked by how busy and how full they are.
+func (s *stagers) ranked(gen uint64, isPack bool) []remote.Member {
 	keeper, _ := kept.Keeper(s.cluster.Roster(), gen)
 	all := slices.DeleteFunc(s.cluster.Roster().WithRole(storage.Stager), func(m remote.Member) bool { return m.Lost || m.Draining })
 	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
@@ -51,7 +51,7 @@ func (s *stagers) ranked(gen uint64) []remote.Member {
 			cost += 2 << 50
 		case now.Before(s.shunned[m.ID]): // it may only have been late
 			cost += 1 << 50
-		case m.ID == keeper.ID:
+		case m.ID == keeper.ID || isPack && m.ID == s.cluster.Self().ID:
 			return -1
 		}
 		return cost

@@ -15,7 +15,7 @@ func TestAStagerThatIsDownRanksAfterThoseThatWereOnlyLate(t *testing.T) {
 		for _, s := range r.all[1:] {
 			r.stagers.shun(s.node.ID)
 		}
-		if ranked := r.stagers.ranked(gen); ranked[len(ranked)-1].ID != down {
+		if ranked := r.stagers.ranked(gen, false); ranked[len(ranked)-1].ID != down {
 			t.Fatalf("%s ranks last", ranked[len(ranked)-1].Name)
 		}
 	}

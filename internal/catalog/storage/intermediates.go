@@ -134,22 +134,27 @@ type Candidate struct {
 	Cost, MeanCost float64
 }
 
-// GetIntermediates looks hashes up. It offers no bundle that is retired, in whole or in part, since a patch on it would keep its
-// bytes for longer.
+// Candidate describes a bundle as an intermediate. It offers none that is retired, in whole or in part, since a patch on it would
+// keep its bytes for longer.
+func (l Lineage) Candidate(hash xet.Hash) Candidate {
+	b, p := l[hash].Bundle, l[hash].Generation.Patch
+	isClosed := func(c Carrier) bool { return l[c.Hash].Bundle.Base.Forsaken.closes(c.Chunks) }
+	if p == nil || p.IsDeep() || slices.ContainsFunc(p.Carriers, isClosed) || b.Retired || b.PartlyRetired || b.Standing() < ToRead {
+		return Candidate{}
+	}
+	stored, served := float64(p.Len), float64(b.Ref.BodyLen)
+	return Candidate{p.Site(), len(p.Bases()), stored / served, (stored + float64(b.Base.Stored)) / (served + float64(b.Base.Served))}
+}
+
+// GetIntermediates is Lineage.Candidate for each hash. Only stagers of version 7 ask it.
 type GetIntermediates struct{ Hashes []xet.Hash }
 
 // Run answers in order.
-func (q GetIntermediates) Run(v *catalog.View) ([]Candidate, error) {
-	out := make([]Candidate, len(q.Hashes))
-	for i, hash := range q.Hashes {
-		p := openPatch(v, hash)
-		if p == nil {
-			continue
-		}
-		if b := BundleByHash(v, hash); !b.Retired && !b.PartlyRetired && b.Standing() >= ToRead {
-			stored, served := float64(p.Len), float64(b.Ref.BodyLen)
-			out[i] = Candidate{p.Site(), len(p.Bases()), stored / served, (stored + float64(b.Base.Stored)) / (served + float64(b.Base.Served))}
-		}
+func (q GetIntermediates) Run(v *catalog.View) (out []Candidate, _ error) {
+	described, err := GetLineage(q).Run(v)
+	lineage := LineageOf(described)
+	for _, hash := range q.Hashes {
+		out = append(out, lineage.Candidate(hash))
 	}
-	return out, nil
+	return out, err
 }

@@ -18,6 +18,18 @@ type Described struct {
 	Generation Generation
 }
 
+// Lineage is an answer of GetLineage, by hash.
+type Lineage map[xet.Hash]Described
+
+// LineageOf indexes an answer.
+func LineageOf(described []Described) Lineage {
+	l := make(Lineage, len(described))
+	for _, d := range described {
+		l[d.Hash] = d
+	}
+	return l
+}
+
 // Run describes each bundle once.
 func (q GetLineage) Run(v *catalog.View) (out []Described, _ error) {
 	seen := map[xet.Hash]bool{}

@@ -17,8 +17,8 @@ import (
 // ErrTooLong means that a patch's blocks would take more than Maker.Allows.
 var ErrTooLong = errors.New("the patch is too long")
 
-// spanLen is the length of a span. Each rebuilds up to one block of the previous version that its neighbour does too.
-const spanLen = 8 << 20
+// shortSpan is the least length of a span. Each rebuilds a block or two of the earlier versions that its neighbour does too.
+const shortSpan = 8 << 20
 
 // Maker makes the patch of one bundle. Only its Source must be set.
 type Maker struct {
@@ -26,6 +26,8 @@ type Maker struct {
 	// Spread, if it is set, calls do for each i below n, side by side and each with a Source of its own. It returns once all
 	// calls have. Each takes so many bytes of memory.
 	Spread func(n int, memory int64, do func(src Source, i int) error) error
+	// SpanLen asks for longer spans, which cost less, and keep fewer cores busy.
+	SpanLen int
 	// Allows, if it is set, is asked whenever the coded blocks grow, with their length so far. Making a patch takes three times
 	// that in memory. Spans call it side by side.
 	Allows func(codedLen int64) bool
@@ -168,7 +170,7 @@ func (j *making) cut() (spans [][]extent, longest int, _ error) {
 			}
 			b.to += c.Len
 		}
-		if b.from >= len(spans)*spanLen {
+		if b.from >= len(spans)*max(j.SpanLen, shortSpan) {
 			spans = append(spans, nil)
 		}
 		spans[len(spans)-1], longest = append(spans[len(spans)-1], b), max(longest, b.to-b.from)

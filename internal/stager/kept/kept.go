@@ -10,6 +10,8 @@
 //   - A stager that fetches pages for a SHA-256 check keeps them.
 //   - A gateway sends it a bundle that a client has uploaded again, and a stager one that it has compacted.
 //
+// A stager also retains the packs that it makes, and whatever else it has had to fetch for a patch. Nobody else looks for those.
+//
 // Shelf is the stager's side, and Client is everyone else's.
 package kept
 

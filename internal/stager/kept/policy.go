@@ -42,11 +42,12 @@ type policy struct {
 }
 
 type entry struct {
-	gen       uint64
-	size      int64 // the room that its file takes on disk
-	displaced bool  // it has been displaced before
-	spare     Pages
-	used      time.Time
+	gen        uint64
+	size       int64 // the room that its file takes on disk
+	displaced  bool  // it has been displaced before
+	isForSteps bool  // it is retained, and so is no part of a bulk upload
+	spare      Pages
+	used       time.Time
 
 	queue          *list.List // the list that it is in: unproven, returned, proven or bases
 	place, inSpare *list.Element
@@ -81,6 +82,14 @@ func (p *policy) want(e *entry, now time.Time, asBase bool) {
 	}
 	e.used, e.place = now, e.queue.PushBack(e)
 	p.resize(e, size)
+}
+
+// renew makes an unproven copy the newest.
+func (p *policy) renew(e *entry, now time.Time) {
+	if e.queue == &p.unproven {
+		e.used, e.isForSteps = now, true
+		p.unproven.MoveToBack(e.place)
+	}
 }
 
 func (p *policy) resize(e *entry, size int64) {
@@ -142,7 +151,7 @@ func (p *policy) victim(now time.Time, forUpload, surge bool) (*entry, Pages) {
 func (p *policy) newestLarge() *entry {
 	const latest = 1024
 	for at, n := p.unproven.Back(), 0; at != nil && n < latest; at, n = at.Prev(), n+1 {
-		if e := at.Value.(*entry); e.size >= p.large {
+		if e := at.Value.(*entry); e.size >= p.large && !e.isForSteps {
 			return e
 		}
 	}

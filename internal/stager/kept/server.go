@@ -32,7 +32,7 @@ const (
 func (s *Shelf) Register(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+copyPath+"{gen}", route(s.serveGet))
 	mux.HandleFunc("PUT "+copyPath+"{gen}", route(s.servePut))
-	adviseMethod.Handle(mux, func(_ context.Context, advice []Advice) (struct{}, error) { return struct{}{}, s.advise(advice) })
+	adviseMethod.Handle(mux, func(_ context.Context, advice []Advice) (struct{}, error) { return struct{}{}, s.Advise(advice) })
 	pagesMethod.Handle(mux, func(_ context.Context, ref bundle.Ref) (Pages, error) {
 		return s.pagesOf(ref.Gen, int(ref.BodyLen)), nil
 	})

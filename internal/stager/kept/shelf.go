@@ -15,11 +15,13 @@ import (
 	"syscall"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"granary/internal/format/bundle"
 	"granary/internal/linux"
+	"granary/internal/must"
 	"granary/internal/piece"
 )
 
@@ -33,6 +35,8 @@ var (
 const (
 	// maxCopies bounds the memory of the index, to about 100 MiB.
 	maxCopies = 1 << 18
+	// maxRetained is several steps of the packs and neighbours of 1 TB of bases.
+	maxRetained = 1 << 16
 	// writeSlack covers the blocks that a write fills only in part, and the file system's own.
 	writeSlack = 32 << 10
 )
@@ -50,6 +54,8 @@ type Shelf struct {
 	bases atomic.Int64  // the part of that which the bases of patches take
 	fills chan struct{} // bounds the fills that are in memory
 
+	retained *lru.Cache[uint64, struct{}] // see Retain
+
 	mu     sync.Mutex // locked during every change to the files
 	boot   uint64     // the store's incarnation in which the folder was read
 	policy *policy
@@ -57,7 +63,8 @@ type Shelf struct {
 
 // NewShelf returns a shelf that uses the store's idle room. keeps reports whether this stager is a generation's keeper.
 func NewShelf(store *piece.Store, keeps func(gen uint64) bool) *Shelf {
-	s := &Shelf{store: store, keeps: keeps, fills: make(chan struct{}, 4), policy: newPolicy()}
+	s := &Shelf{store: store, keeps: keeps, fills: make(chan struct{}, 4), policy: newPolicy(),
+		retained: must.Get(lru.New[uint64, struct{}](maxRetained))}
 	s.dir = store.SetTenant(s)
 	s.GiveWay()
 	return s
@@ -76,9 +83,28 @@ func (s *Shelf) GiveWay() {
 }
 
 // Wants implements piece.Tenant.
-func (s *Shelf) Wants(n piece.Name) bool { return n.Index == piece.Copy && s.keeps(n.Gen) }
+func (s *Shelf) Wants(n piece.Name) bool {
+	return n.Index == piece.Copy && (s.keeps(n.Gen) || s.retained.Contains(n.Gen))
+}
 
-// Take implements piece.Tenant. It turns a staged copy into a kept one, if this stager is its keeper. That includes
+// Keeps reports whether this stager is a generation's keeper.
+func (s *Shelf) Keeps(gen uint64) bool { return s.keeps(gen) }
+
+// Retain makes the shelf want a generation that this stager's next patches will read, whoever its keeper is. It never waits for the disk.
+func (s *Shelf) Retain(gen uint64) { s.retained.Add(gen, struct{}{}) }
+
+// Renew says that a patch has read a copy. One that is unproven stays so, and counts as new. So a run's latest packs outlast its old ones,
+// and all give way to a base.
+func (s *Shelf) Renew(gen uint64) {
+	s.Retain(gen)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if e := s.policy.copies[gen]; e != nil {
+		s.policy.renew(e, time.Now())
+	}
+}
+
+// Take implements piece.Tenant. It turns a staged copy into a kept one, if the shelf wants it. That includes
 // the copy of an upload that was abandoned, which stays until Forget is called.
 func (s *Shelf) Take(n piece.Name) {
 	if !s.Wants(n) {
@@ -88,7 +114,9 @@ func (s *Shelf) Take(n piece.Name) {
 		if err := s.store.MoveOut(n, s.path(n.Gen)); err != nil {
 			return err
 		}
-		s.measure(s.policy.add(n.Gen, time.Now()))
+		e := s.policy.add(n.Gen, time.Now())
+		e.isForSteps = s.retained.Contains(n.Gen)
+		s.measure(e)
 		return s.makeRoom(true)
 	})
 }
@@ -113,7 +141,8 @@ func (s *Shelf) Forget(gens ...uint64) (err error) {
 	return err
 }
 
-func (s *Shelf) advise(advice []Advice) error {
+// Advise takes advice about the copies here.
+func (s *Shelf) Advise(advice []Advice) error {
 	return s.change(func() error {
 		now := time.Now()
 		for _, a := range advice {

@@ -257,7 +257,7 @@ func TestAnUploadsHeadroomDisplacesNothing(t *testing.T) {
 func TestACompactedBundleTakesItsOldGenerationsRankAndRoom(t *testing.T) {
 	r := newRig(t)
 	r.place(1, 2, 3)
-	must.Do(r.shelf.advise([]Advice{{Gen: 1, Wanted: AllPages}, {Gen: 2, Wanted: AllPages}, {Gen: 3, Wanted: AllPages}}))
+	must.Do(r.shelf.Advise([]Advice{{Gen: 1, Wanted: AllPages}, {Gen: 2, Wanted: AllPages}, {Gen: 3, Wanted: AllPages}}))
 	r.place(4)
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) { // a loaded keeper may be passed over
 		r.Replace(t.Context(), refOf(3), refOf(4))
@@ -392,7 +392,7 @@ func TestLargeUploadsAreRefusedBeforeTheyEvictABase(t *testing.T) {
 	for gen := uint64(1); gen <= 2; gen++ {
 		r.stage(gen)
 		r.shelf.Take(piece.CopyName(gen, gen))
-		must.Do(r.shelf.advise([]Advice{{Gen: gen, Wanted: AllPages, Base: gen == 1}}))
+		must.Do(r.shelf.Advise([]Advice{{Gen: gen, Wanted: AllPages, Base: gen == 1}}))
 	}
 	must.Do(errors.Join(put(100, 1), put(101, 1)))
 	if err := put(102, 1); !errors.Is(err, piece.ErrFull) {
@@ -415,7 +415,7 @@ func TestABaseKeepsItsClaimThroughARestart(t *testing.T) {
 	for gen := uint64(1); gen <= 2; gen++ {
 		r.stage(gen)
 		r.shelf.Take(piece.CopyName(gen, gen))
-		must.Do(r.shelf.advise([]Advice{{Gen: gen, Wanted: AllPages, Base: gen == 1}}))
+		must.Do(r.shelf.Advise([]Advice{{Gen: gen, Wanted: AllPages, Base: gen == 1}}))
 	}
 	claim := r.shelf.Claim()
 	r.restart()

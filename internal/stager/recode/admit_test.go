@@ -50,7 +50,7 @@ func TestPatchesThatWaitForHostsLeaveRoomForAWarmOne(t *testing.T) {
 					if tries == 1 {
 						return bundleread.ErrOnlyOnHosts
 					}
-					return r.spreader(ctx, src, owner)(10, 10<<20, func(pack.Source, int) error {
+					return r.taskFor(owner).spreader(ctx, src)(10, 10<<20, func(pack.Source, int) error {
 						<-ctx.Done()
 						return nil
 					})
@@ -60,7 +60,7 @@ func TestPatchesThatWaitForHostsLeaveRoomForAWarmOne(t *testing.T) {
 			}()
 		}
 		synctest.Wait()
-		if err := r.spreader(ctx, src, 2)(8, 10<<20, func(pack.Source, int) error { return nil }); err != nil || refused.Load() != 10 {
+		if err := r.taskFor(2).spreader(ctx, src)(8, 10<<20, func(pack.Source, int) error { return nil }); err != nil || refused.Load() != 10 {
 			t.Errorf("the warm patch ended with %v, and %d cold ones were refused", err, refused.Load())
 		}
 	})

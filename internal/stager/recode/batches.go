@@ -1,6 +1,7 @@
 package recode
 
-// This file lets the bundles of one push that a stager is coding at the same time share a pack.
+// This file lets the bundles of one push that a stager is coding at the same time share a pack. A pack is recorded at once when the
+// push has no more bundles here, so neither a small push nor the end of a large one waits.
 
 import (
 	"context"
@@ -12,20 +13,40 @@ import (
 	"granary/internal/upload"
 )
 
-// batchWait is the longest that a patch waits for others. A client is waiting for it.
-const batchWait = 200 * time.Millisecond
+const (
+	// batchWait is the longest that a patch waits for others. A client is waiting for it.
+	batchWait = 800 * time.Millisecond
+	// enoughMembers fill a pack when few bundles are left, which keeps a step's last pack short. In a backlog it takes twice as many.
+	enoughMembers = 12
+)
+
+// recorder is a packer, except in tests.
+type recorder interface {
+	open() opening
+	abandon(opening)
+	record(context.Context, upload.Flow, []Patch, opening) ([]bundle.Ref, error)
+}
 
 // batches gathers patches by their flow.
 type batches struct {
-	record func(context.Context, upload.Flow, []Patch) ([]bundle.Ref, error) // as Packer.Record
+	packer  recorder
+	fullLen int // a pack of this length takes no more
 
-	mu     sync.Mutex
-	coding map[upload.Flow]int // how many patches are being made
-	open   map[upload.Flow]*batch
+	mu    sync.Mutex
+	flows map[upload.Flow]*batching
+}
+
+// batching is the state of a flow that has patches being made.
+type batching struct {
+	flow   upload.Flow
+	coding int    // how many
+	next   *batch // is nil only if there are none
 }
 
 type batch struct {
+	opened  opening
 	patches []Patch
+	size    int
 	done    chan struct{} // is closed once the fields below are set
 	refs    []bundle.Ref
 	err     error
@@ -33,22 +54,18 @@ type batch struct {
 
 // add calls code, and records the patch together with those that the flow's other calls finish at about the same time.
 func (bs *batches) add(ctx context.Context, flow upload.Flow, code func() (Patch, error)) (none bundle.Ref, _ error) {
-	bs.mu.Lock()
-	bs.coding[flow]++
-	bs.mu.Unlock()
+	f := bs.begin(flow)
 	p, err := code()
 
 	var b *batch
 	var position int
 	bs.mu.Lock()
 	if err == nil {
-		b = bs.withRoom(flow, p)
-		position, b.patches = len(b.patches), append(b.patches, p)
+		b, position = bs.join(f, p)
 	}
-	bs.coding[flow]--
-	if bs.coding[flow] == 0 {
-		delete(bs.coding, flow)
-		bs.close(flow, bs.open[flow])
+	f.coding--
+	if f.coding == 0 || f.next.size >= bs.fullLen || len(f.next.patches) >= enoughMembers+min(f.coding, enoughMembers) {
+		bs.close(f)
 	}
 	bs.mu.Unlock()
 	if err != nil {
@@ -66,32 +83,55 @@ func (bs *batches) add(ctx context.Context, flow upload.Flow, code func() (Patch
 	return b.refs[position], nil
 }
 
-// withRoom returns an open batch that can take the patch. The caller has locked mu.
-func (bs *batches) withRoom(flow upload.Flow, p Patch) *batch {
-	if b := bs.open[flow]; b != nil && Fits(append(b.patches, p)) {
-		return b
+func (bs *batches) begin(flow upload.Flow) *batching {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	if bs.flows[flow] == nil {
+		bs.flows[flow] = &batching{flow: flow, next: bs.newBatch()}
 	}
-	bs.close(flow, bs.open[flow])
-	b := &batch{done: make(chan struct{})}
-	bs.open[flow] = b
-	time.AfterFunc(batchWait, func() {
-		bs.mu.Lock()
-		defer bs.mu.Unlock()
-		bs.close(flow, b)
-	})
-	return b
+	bs.flows[flow].coding++
+	return bs.flows[flow]
 }
 
-// close starts to record a batch, unless it is nil or closed already. The caller has locked mu.
-func (bs *batches) close(flow upload.Flow, b *batch) {
-	if b == nil || bs.open[flow] != b {
+func (bs *batches) newBatch() *batch {
+	return &batch{opened: bs.packer.open(), done: make(chan struct{})}
+}
+
+// join puts a patch into the next batch that can take it. The caller has locked mu.
+func (bs *batches) join(f *batching, p Patch) (_ *batch, position int) {
+	if len(f.next.patches) > 0 && !Fits(append(f.next.patches, p)) {
+		bs.close(f)
+	}
+	b := f.next
+	b.patches, b.size = append(b.patches, p), b.size+p.Len()
+	if len(b.patches) == 1 {
+		time.AfterFunc(batchWait, func() {
+			bs.mu.Lock()
+			defer bs.mu.Unlock()
+			if f.next == b {
+				bs.close(f)
+			}
+		})
+	}
+	return b, len(b.patches) - 1
+}
+
+// close starts to record a flow's next batch. The caller has locked mu.
+func (bs *batches) close(f *batching) {
+	b := f.next
+	if f.next = nil; f.coding > 0 {
+		f.next = bs.newBatch()
+	} else {
+		delete(bs.flows, f.flow)
+	}
+	if len(b.patches) == 0 {
+		go bs.packer.abandon(b.opened)
 		return
 	}
-	delete(bs.open, flow)
 	go func() {
 		defer close(b.done)
 		ctx, cancel := context.WithTimeout(context.Background(), leaderapi.PackWithin)
 		defer cancel()
-		b.refs, b.err = bs.record(ctx, flow, b.patches)
+		b.refs, b.err = bs.packer.record(ctx, f.flow, b.patches, b.opened)
 	}()
 }

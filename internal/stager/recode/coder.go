@@ -7,16 +7,20 @@ import (
 	"runtime"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
 	"granary/internal/bundleread"
+	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/pack"
 	"granary/internal/format/patch"
 	"granary/internal/format/xet"
+	"granary/internal/must"
 	"granary/internal/stager/kept"
 	"granary/internal/upload"
 )
@@ -43,13 +47,25 @@ var (
 type Coder struct {
 	cluster *remote.Client
 	bundles *bundleread.Reader
-	packer  *Packer
+	packer  *packer
 	cores   *semaphore.Weighted
+
+	lineages      *lineages
+	intermediates *lru.Cache[xet.Hash, []xet.Hash] // of the latest patches that this stager has made
 }
 
+// mostRemembered is the latest steps of 1 TB of bases.
+const mostRemembered = 1 << 16
+
 // NewCoder returns a Coder that leaves half of the cores to uploads.
-func NewCoder(c *remote.Client, bundles *bundleread.Reader, packer *Packer) *Coder {
-	return &Coder{c, bundles, packer, semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1)))}
+func NewCoder(c *remote.Client, bundles *bundleread.Reader) *Coder {
+	read := func(ctx context.Context, hashes []xet.Hash) ([]storage.Described, error) {
+		return remote.ReadEach(ctx, c, hashes, func(some []xet.Hash) catalog.Query[[]storage.Described] {
+			return storage.GetLineage{Hashes: some}
+		})
+	}
+	return &Coder{c, bundles, newPacker(c, bundles.Shelf), semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
+		&lineages{read: read}, must.Get(lru.New[xet.Hash, []xet.Hash](mostRemembered))}
 }
 
 // Run codes the bundles one after another, and records their patches in as few packs as it can. A bundle whose patch fails
@@ -101,7 +117,7 @@ func (c *Coder) run(ctx context.Context, plans leaderapi.Plans, isWorth sampling
 func (c *Coder) record(ctx context.Context, flow upload.Flow, patches []Patch) error {
 	ctx, cancel := context.WithTimeout(ctx, leaderapi.PackWithin)
 	defer cancel()
-	refs, err := c.packer.Record(ctx, flow, patches)
+	refs, err := c.packer.record(ctx, flow, patches, c.packer.open())
 	for i := range patches {
 		if err != nil || refs[i].Gen == 0 {
 			leftPlain.WithLabelValues("failed").Inc()
@@ -120,7 +136,7 @@ func (c *Coder) code(ctx context.Context, b leaderapi.BundlePlan, isWorth sampli
 	}
 	src := c.bundles.Source(ctx, own...)
 	defer src.Close()
-	leaning, err := c.Lean(ctx, src, b.Plan)
+	leaning, err := c.lean(ctx, src, b.Plan, c.announce(b.Plan))
 	if err != nil {
 		return none, err
 	} else if !leaning.isAllowedBy(b) {
@@ -133,7 +149,7 @@ func (c *Coder) code(ctx context.Context, b leaderapi.BundlePlan, isWorth sampli
 	} else if !worth {
 		return none, errLittleGain
 	}
-	c.KeepBases(ctx, leaning)
+	c.keepBases(ctx, leaning)
 	// Bases that are scattered over many more chunks than the bundle has are read as they are needed.
 	if size, err := src.Size(leaning.Needs); err == nil && size <= 3*own[0].Len()/2 {
 		if err := src.Load(leaning.Needs); err != nil {
@@ -153,14 +169,25 @@ func (c *Coder) code(ctx context.Context, b leaderapi.BundlePlan, isWorth sampli
 	case leaning.NeedsNewBase(member):
 		return none, errNewBase
 	}
+	c.remember(member)
 	return Patch{Member: member, Replaces: own[0].Gen, Foreign: b.Foreign}, nil
 }
 
-// KeepBases tells the keepers of the bases that the next push will read them too.
-func (c *Coder) KeepBases(ctx context.Context, l Leaning) {
-	var advice []kept.Advice
+// keepBases says that the next push will read the carriers too. A pack is soon replaced by another, so it gets no base's rank.
+func (c *Coder) keepBases(ctx context.Context, l Leaning) {
+	var here, elsewhere []kept.Advice
+	shelf := c.bundles.Shelf
 	for _, need := range l.Needs {
-		advice = append(advice, kept.Advice{Gen: l.bases[need.Hash].Ref.Gen, Wanted: kept.AllPages, Base: true})
+		base := l.bases[need.Hash]
+		shelf.Renew(base.Ref.Gen)
+		switch advice := (kept.Advice{Gen: base.Ref.Gen, Wanted: kept.AllPages, Base: true}); {
+		case base.Pack:
+		case shelf.Keeps(base.Ref.Gen):
+			here = append(here, advice)
+		default:
+			elsewhere = append(elsewhere, advice)
+		}
 	}
-	c.bundles.Kept.Advise(ctx, advice)
+	_ = shelf.Advise(here) // it is only advice
+	c.bundles.Kept.Advise(ctx, elsewhere)
 }

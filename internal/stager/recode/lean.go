@@ -2,13 +2,10 @@ package recode
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 
 	"granary/internal/bundleread"
-	"granary/internal/catalog"
-	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/pack"
@@ -28,16 +25,47 @@ type Leaning struct {
 	matched  int                         // how many of the bundle's bytes the previous version has a match for
 }
 
-// Lean turns a plan that compares a bundle with the previous version into one that a patch may have. Where that version is
+// announce says that a bundle with this plan will soon be leaned. The question includes the intermediates of the previous
+// version, if this stager has made it.
+func (c *Coder) announce(plan patch.Plan) *question {
+	var hashes []xet.Hash
+	for hash := range (leaderapi.BundlePlan{Plan: plan}).Named() {
+		intermediates, _ := c.intermediates.Get(hash)
+		hashes = append(append(hashes, hash), intermediates...)
+	}
+	return c.lineages.announce(hashes)
+}
+
+// remember notes the intermediates of a new patch, for announce.
+func (c *Coder) remember(m *pack.Member) {
+	var intermediates []xet.Hash
+	for _, b := range m.Bases() {
+		if _, ok := m.SiteOf(b.Hash); ok {
+			intermediates = append(intermediates, b.Hash)
+		}
+	}
+	c.intermediates.Add(m.Ref(0).Hash, intermediates)
+}
+
+// lean turns a plan that compares a bundle with the previous version into one that a patch may have. Where that version is
 // patched, the new plan names an intermediate or else the plain bases. It leaves out the bases that can carry no more patches.
-// The patch must be coded from src, which learns of the intermediates. Lean fails with errNewBase if any patch would be dear to read.
-func (c *Coder) Lean(ctx context.Context, src *bundleread.Source, plan patch.Plan) (l Leaning, _ error) {
+// The patch must be coded from src, which learns of the intermediates. lean fails with errNewBase if any patch would be dear to read.
+func (c *Coder) lean(ctx context.Context, src *bundleread.Source, plan patch.Plan, announced *question) (l Leaning, _ error) {
 	l.matched = bytesWithBase(plan)
-	if err := c.lookUpPrevious(ctx, src, plan, &l); err != nil {
+	lineage, err := announced.answer(ctx)
+	if err != nil {
+		return l, err
+	} else if err := l.openPrevious(ctx, src, plan, lineage); err != nil {
 		return l, err
 	}
-	err := l.choosePlan(src, plan, func(hashes []xet.Hash) ([]storage.Candidate, error) {
-		return remote.Read(ctx, c.cluster, storage.GetIntermediates{Hashes: hashes})
+	err = l.choosePlan(src, plan, func(hashes []xet.Hash) (found []storage.Candidate, err error) {
+		if slices.ContainsFunc(hashes, func(hash xet.Hash) bool { return lineage[hash].Hash != hash }) {
+			lineage, err = c.lineages.announce(hashes).answer(ctx)
+		}
+		for _, hash := range hashes {
+			found = append(found, lineage.Candidate(hash))
+		}
+		return found, err
 	})
 	return l, err
 }
@@ -65,24 +93,23 @@ func (l *Leaning) choosePlan(src leaningSource, onPrevious patch.Plan, ask candi
 	return errNewBase
 }
 
-// lookUpPrevious asks the catalog once about the bundles that a plan names, and opens the indexes of the patched ones.
-func (c *Coder) lookUpPrevious(ctx context.Context, src *bundleread.Source, plan patch.Plan, l *Leaning) error {
-	named := slices.Collect(maps.Keys(leaderapi.BundlePlan{Plan: plan}.Named()))
-	lineage, err := remote.ReadEach(ctx, c.cluster, named, func(some []xet.Hash) catalog.Query[[]storage.Described] {
-		return storage.GetLineage{Hashes: some}
-	})
-	if err != nil {
-		return err
-	}
+// openPrevious takes from the lineage the bundles that a plan names and their carriers, and opens the indexes of the patched ones.
+func (l *Leaning) openPrevious(ctx context.Context, src *bundleread.Source, plan patch.Plan, lineage storage.Lineage) error {
 	l.bases, l.previous = map[xet.Hash]storage.Bundle{}, map[xet.Hash]*pack.Index{}
-	var patched []storage.Generation
-	for _, d := range lineage {
-		l.bases[d.Hash] = d.Bundle
+	learn := func(d storage.Described) {
 		if d.Generation.Ref.Gen != 0 {
+			l.bases[d.Hash] = d.Bundle
 			src.Learn(d.Generation)
 		}
-		if d.Generation.Patch != nil {
-			patched, l.through = append(patched, d.Generation), append(l.through, d.Generation.Patch)
+	}
+	var patched []storage.Generation
+	for hash := range (leaderapi.BundlePlan{Plan: plan}).Named() {
+		learn(lineage[hash])
+		if g := lineage[hash].Generation; g.Patch != nil {
+			patched, l.through = append(patched, g), append(l.through, g.Patch)
+			for _, carrier := range g.Patch.Carriers {
+				learn(lineage[carrier.Hash])
+			}
 		}
 	}
 	var mu sync.Mutex
@@ -123,6 +150,11 @@ func bytesWithBase(plan patch.Plan) (n int) {
 		}
 	}
 	return n
+}
+
+// looksSafe reports whether all the carriers that the patch reads had their shards when they were looked up.
+func (l Leaning) looksSafe() bool {
+	return !slices.ContainsFunc(l.Needs, func(need pack.Base) bool { return l.bases[need.Hash].Standing() < storage.ToKeepSent })
 }
 
 // isAllowedBy reports whether the leader knew of every carrier when it checked what the plan's user may read.

@@ -28,7 +28,7 @@ type firstLevel struct {
 	lastCost float64
 }
 
-// candidates is storage.GetIntermediates.
+// candidates is storage.Lineage.Candidate, for each hash in order.
 type candidates func([]xet.Hash) ([]storage.Candidate, error)
 
 func noCandidates([]xet.Hash) ([]storage.Candidate, error) { return nil, nil }

@@ -144,7 +144,11 @@ func (c *Coder) plainMaker() func(context.Context, upload.Flow, bundle.Ref) erro
 			return err
 		}
 		body, table := stored[:patched.BodyLen], stored[patched.BodyLen:]
-		return staging.StageOwn(ctx, flow, patched.Hash, body, table, func(ref bundle.Ref, receipts []storage.Receipt) ([]storage.Location, error) {
+		gen, err := staging.OpenOwn(ctx)
+		if err != nil {
+			return err
+		}
+		return staging.StageOwn(ctx, flow, gen, patched.Hash, body, table, func(ref bundle.Ref, receipts []storage.Receipt) ([]storage.Location, error) {
 			if ref.TableSum != patched.TableSum { // a bit has flipped since the table was read
 				return nil, bundle.ErrCorrupt
 			}

@@ -1,5 +1,5 @@
 // Package recode stores bundles as patches, on a stager. A Coder makes the patches of stored bundles from plans, and a
-// Packer puts patches into a pack, stages it, and has the catalog swap the bundles.
+// packer puts patches into a pack, stages it, and has the catalog swap the bundles.
 package recode
 
 import (
@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/rand"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,10 +17,12 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
+	"granary/internal/control/leaderapi"
 	"granary/internal/dev/sim/flip"
 	"granary/internal/format/bundle"
 	"granary/internal/format/pack"
 	"granary/internal/format/xet"
+	"granary/internal/stager/kept"
 	"granary/internal/upload"
 )
 
@@ -36,19 +39,41 @@ type Patch struct {
 	Replaces uint64
 	// Foreign has the repository of each base that was not taken from the pack's own.
 	Foreign map[xet.Hash]catalog.RepoID
+
+	looksSafe bool // see Leaning.looksSafe
 }
 
-// Packer records packs. It is safe for concurrent use.
-type Packer struct {
+// packer records packs. It is safe for concurrent use.
+type packer struct {
 	cluster *remote.Client
 	staging *upload.Writer
+	shelf   *kept.Shelf
 }
 
-// NewPacker returns a Packer.
-func NewPacker(c *remote.Client) *Packer {
+func newPacker(c *remote.Client, shelf *kept.Shelf) *packer {
 	staging := upload.New(c, 0)
 	staging.ForPacks = true
-	return &Packer{c, staging}
+	return &packer{c, staging, shelf}
+}
+
+// opening waits for the number of a pack's generation. It must be given to record or abandon.
+type opening func() (gen uint64, _ error)
+
+// open begins to open a generation, so that its pack can be coded meanwhile.
+func (p *packer) open() opening {
+	gen := sync.OnceValues(func() (uint64, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), leaderapi.PackWithin)
+		defer cancel()
+		return p.staging.OpenOwn(ctx)
+	})
+	go gen() //nolint:errcheck // the next caller gets the same result
+	return gen
+}
+
+func (p *packer) abandon(unused opening) {
+	if gen, err := unused(); err == nil {
+		p.staging.Abandon(gen)
+	}
 }
 
 // Fits reports whether one pack can hold the patches.
@@ -63,29 +88,37 @@ func membersOf(patches []Patch) (members []*pack.Member) {
 	return members
 }
 
-// Record stores patches that fit one pack, for the flow's repository. It first has the bases topped up that lack shards.
+// record stores patches that fit one pack, for the flow's repository. It has the bases topped up that lack shards.
 // It takes as much memory again as the patches do, and waits for room in staging until ctx ends.
 //
 // It returns each bundle's generation, as in storage.Packed. That is also zero if one of the bundle's bases cannot carry a
 // patch now. After an error, the pack may or may not have been recorded.
-func (p *Packer) Record(ctx context.Context, flow upload.Flow, patches []Patch) (refs []bundle.Ref, _ error) {
+func (p *packer) record(ctx context.Context, flow upload.Flow, patches []Patch, opened opening) (refs []bundle.Ref, _ error) {
+	// The swap judges every carrier itself, so they are looked up first only if one is in doubt.
+	inDoubt := slices.ContainsFunc(patches, func(p Patch) bool { return !p.looksSafe })
 	err := clock.Retry(ctx, packTries, clock.Rising(250*time.Millisecond), func() (err error) {
-		refs, err = p.recordOnce(ctx, flow, patches, basesToppedUp)
+		if opened == nil {
+			opened = p.open()
+		}
+		if inDoubt {
+			refs, err = p.recordCarried(ctx, flow, patches, opened)
+		} else {
+			refs, err = p.recordOnce(ctx, flow, patches, opened, basesToppedUp)
+		}
+		opened, inDoubt = nil, true
 		return err
 	})
 	return refs, err
 }
 
-func (p *Packer) recordOnce(ctx context.Context, flow upload.Flow, patches []Patch, topUp bool) ([]bundle.Ref, error) {
-	bases, err := p.strengthenBases(ctx, flow.User, patches, topUp)
-	if err != nil {
-		return nil, err
-	}
+// recordCarried tops up the bases, and leaves out the patches that they still cannot carry.
+func (p *packer) recordCarried(ctx context.Context, flow upload.Flow, patches []Patch, opened opening) ([]bundle.Ref, error) {
+	bases, err := p.strengthenBases(ctx, flow.User, patches)
 	refs := make([]bundle.Ref, len(patches))
 	var carried []Patch
 	var positions []int
 	for i, patch := range patches {
-		if !slices.ContainsFunc(patch.Bases(), func(b pack.Base) bool {
+		if err == nil && !slices.ContainsFunc(patch.Bases(), func(b pack.Base) bool {
 			_, isIntermediate := patch.SiteOf(b.Hash) // which the swap judges by itself
 			return !isIntermediate && !bases[b.Hash].MayCarry(b.Chunks) || bases[b.Hash].Standing() < storage.ToKeepSent
 		}) {
@@ -93,29 +126,51 @@ func (p *Packer) recordOnce(ctx context.Context, flow upload.Flow, patches []Pat
 		}
 	}
 	if len(carried) == 0 {
-		return refs, nil
+		go p.abandon(opened)
+		return refs, err
 	}
-	made, err := pack.Assemble(membersOf(carried))
+	recorded, err := p.recordOnce(ctx, flow, carried, opened, basesToppedUp)
+	for i, ref := range recorded {
+		refs[positions[i]] = ref
+	}
+	return refs, err
+}
+
+// recordOnce stages one pack of the patches, and swaps them.
+func (p *packer) recordOnce(ctx context.Context, flow upload.Flow, patches []Patch, opened opening, topUp bool) (refs []bundle.Ref, _ error) {
+	made, err := pack.Assemble(membersOf(patches))
+	if err != nil {
+		go p.abandon(opened)
+		return nil, err
+	}
+	gen, err := opened()
 	if err != nil {
 		return nil, err
 	}
+	p.shelf.Retain(gen)
 	flip.Draw(flip.Checked).At(flip.Checked, made.Body)
-	return refs, p.staging.StageOwn(ctx, flow, made.Hash, made.Body, made.Table, func(ref bundle.Ref, receipts []storage.Receipt) ([]storage.Location, error) {
+	err = p.staging.StageOwn(ctx, flow, gen, made.Hash, made.Body, made.Table, func(ref bundle.Ref, receipts []storage.Receipt) ([]storage.Location, error) {
 		swap := storage.RecordPack{Ref: ref, Receipts: receipts, Repo: flow.Repo, User: flow.User}
 		_, _ = rand.Read(swap.Key[:]) // it never fails
-		for i, patch := range carried {
+		for i, patch := range patches {
 			swap.Members = append(swap.Members, patch.at(made.Places[i], flow.Repo))
 		}
 		packed, err := remote.Do(ctx, p.cluster, swap)
-		for i, ref := range packed.Refs {
-			refs[positions[i]] = ref
-			if ref.Gen != 0 {
-				packedBytes.WithLabelValues("bundles").Add(float64(ref.BodyLen))
-				packedBytes.WithLabelValues("patches").Add(float64(carried[i].Len()))
+		if catalog.CodeOf(err) == storage.NotDurable && topUp { // A host has gone down since the bases were looked up.
+			if _, err = p.strengthenBases(ctx, flow.User, patches); err == nil {
+				packed, err = remote.Do(ctx, p.cluster, swap)
 			}
 		}
+		refs = packed.Refs
 		return packed.Condemned, err
 	})
+	for i, ref := range refs {
+		if ref.Gen != 0 {
+			packedBytes.WithLabelValues("bundles").Add(float64(ref.BodyLen))
+			packedBytes.WithLabelValues("patches").Add(float64(patches[i].Len()))
+		}
+	}
+	return refs, err
 }
 
 // at describes the patch to the catalog, as it lies in a pack of the repository.

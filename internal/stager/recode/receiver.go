@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"runtime"
 	"slices"
 
 	"granary/internal/bundleread"
@@ -20,7 +21,7 @@ import (
 	"granary/internal/format/bundle"
 	"granary/internal/format/pack"
 	"granary/internal/format/pushed"
-	"granary/internal/piece"
+	"granary/internal/format/xet"
 	"granary/internal/rpc"
 	"granary/internal/stager/hashrelay"
 	"granary/internal/upload"
@@ -44,20 +45,25 @@ type Receiver struct {
 	bases   newBases
 
 	requests requests
+	backlog  backlog
 	// These are not the jobs' memory, so that no push waits for a placement on slow hosts. patches is for the patches that are
-	// being made or staged, and working for the cores that make them.
-	patches, working *fair.Pool
-	turns            *fair.Pool // at the cores
+	// being made or staged, fetches for what they need of other nodes, and working for the cores that make them.
+	patches, fetches, working *fair.Pool
+	places, turns             *fair.Pool // in the line for the cores, and at the cores
 }
 
-// NewReceiver returns a Receiver that works within so many bytes of memory and half as many for requests, or within what one
-// bundle needs if that is more. It lends the bytes that it has rebuilt to the hasher.
+// leastForFetches lets one owner fetch a whole base, with its packs and neighbours.
+const leastForFetches = 2 * (xet.MaxBundleLen + xet.MaxBundleLen/4)
+
+// NewReceiver returns a Receiver that has so many bytes of memory for patches, and at most as many for its cores. Fetches and requests each get half
+// as many. Any of them takes what one bundle needs if that is more. It lends the bytes that it has rebuilt to the hasher.
 func NewReceiver(coder *Coder, hasher *hashrelay.Worker, memory int64) *Receiver {
-	return &Receiver{coder: coder, hasher: hasher, patches: fair.NewPool(memory * 2 / 5), working: fair.NewPool(memory * 3 / 5),
-		requests: newRequests(memory / 2),
-		turns:    fair.NewPool(2 * allTurns),
-		bases:    newBases{makePlain: coder.plainMaker()},
-		batches:  batches{record: coder.packer.Record, coding: map[upload.Flow]int{}, open: map[upload.Flow]*batch{}}}
+	return &Receiver{coder: coder, hasher: hasher, requests: newRequests(memory / 2),
+		patches: fair.NewPool(memory), fetches: fair.NewPool(max(memory/2, leastForFetches)), working: fair.NewPool(memory),
+		places: fair.NewPool(2 * int64(max(runtime.GOMAXPROCS(0), 4))), turns: fair.NewPool(2 * allTurns),
+		bases: newBases{makePlain: coder.plainMaker()},
+		// A user has half of the memory, and each pack takes twice its length. One can be filled while two are recorded.
+		batches: batches{packer: coder.packer, fullLen: int(min(fullPack, memory/12)), flows: map[upload.Flow]*batching{}}}
 }
 
 // Run makes new bases until ctx ends. That takes the memory of one more bundle.
@@ -82,45 +88,59 @@ func (r *Receiver) store(ctx context.Context, sent Sent) (none bundle.Ref, _ err
 	} else if !sent.Plan.Valid() {
 		return none, errors.New("the plan is not valid")
 	}
-	room := r.roomFor(sent.Flow)
-	defer room.shrinkTo(0)
 	defer r.bases.holdBack()()
+	var size int64
+	for _, s := range patched.Sections() {
+		size += int64(s.Len)
+	}
+	var t *task
 	var leaning Leaning
 	var member *pack.Member
 	ref, err := r.batches.add(ctx, sent.Flow, func() (Patch, error) {
-		err := r.requests.warmThenCold(ctx, sent, func(ctx context.Context, owner uint64) (err error) {
-			room.shrinkTo(0)
-			room.user = owner
-			src := r.coder.bundles.Source(ctx)
-			defer src.Close()
-			if leaning, err = r.coder.Lean(ctx, src, sent.Plan); err == nil {
-				member, err = r.code(ctx, src, sent, patched, leaning, room)
+		work := r.backlog.add(sent.Flow, size)
+		defer work.end()
+		err := r.requests.warmThenCold(bundleread.Retaining(ctx), sent, func(ctx context.Context, owner uint64) (err error) {
+			t = r.newTask(work, owner)
+			if leaning, member, err = t.adopt(ctx, sent, patched); err != nil {
+				t.room.shrinkTo(0)
 			}
 			return err
 		})
-		return Patch{Member: member}, err
+		return Patch{Member: member, looksSafe: leaning.looksSafe()}, err
 	})
+	t.room.shrinkTo(0)
 	if ref.Gen != 0 && (leaning.NeedsNewBase(member) || leaning.isClosing()) {
 		r.bases.want(sent.Flow, leaning.mainBase(), ref)
 	}
 	return ref, err
 }
 
-// code makes the patch to store, and checks it against the bundle's hashes.
-func (r *Receiver) code(ctx context.Context, src *bundleread.Source, sent Sent, patched pushed.Bundle, leaning Leaning, room *reservation) (*pack.Member, error) {
-	if len(leaning.Needs) == 0 || leaning.HasLostMuch() {
-		return nil, errNewBase
+// adopt makes the patch to store, and checks it against the bundle's hashes.
+func (t *task) adopt(ctx context.Context, sent Sent, patched pushed.Bundle) (l Leaning, _ *pack.Member, err error) {
+	question := t.coder.announce(sent.Plan)
+	defer question.withdraw()
+	if err := t.takePlace(ctx); err != nil {
+		return l, nil, err
 	}
-	if !leanOnlyOn(sent.Repo, leaning.through...) {
-		return nil, errForeignBase
+	defer t.leave()
+	src := t.coder.bundles.Source(ctx)
+	defer src.Close()
+	if l, err = t.coder.lean(ctx, src, sent.Plan, question); err != nil {
+		return l, nil, err
+	} else if len(l.Needs) == 0 || l.HasLostMuch() {
+		return l, nil, errNewBase
+	} else if !leanOnlyOn(sent.Repo, l.through...) {
+		return l, nil, errForeignBase
 	}
-	go r.coder.KeepBases(context.WithoutCancel(ctx), leaning)
-	needs, err := pack.NeedsToAdopt(src, sent.Plan, leaning.previous, leaning.Plan)
+	go t.coder.keepBases(context.WithoutCancel(ctx), l)
+	needs, err := pack.NeedsToAdopt(src, sent.Plan, l.previous, l.Plan)
 	if err != nil {
-		return nil, err
+		return l, nil, err
 	}
-	if err := r.fetchUnkept(src, room.user, leaning); err != nil {
-		return nil, err
+	end, err := t.gather(ctx, src, needs)
+	defer end()
+	if err != nil {
+		return l, nil, err
 	}
 	blocks := pack.Sent{Plan: sent.Plan}
 	for _, b := range patched {
@@ -129,23 +149,13 @@ func (r *Receiver) code(ctx context.Context, src *bundleread.Source, sent Sent, 
 		}
 		blocks.Blocks = append(blocks.Blocks, pack.Block{Chunks: len(b.Chunks), Coded: b.Coded})
 	}
-	return r.make(ctx, src, patched.Sections(), room, r.gathering(src, room.user, needs, func(m pack.Maker) (*pack.Member, error) {
-		return m.Adopt(sent.Hash, blocks, leaning.previous, leaning.Plan)
-	}))
-}
-
-// gathering returns code, preceded by src.Gather.
-func (r *Receiver) gathering(src *bundleread.Source, owner uint64, needs []pack.Base, code func(pack.Maker) (*pack.Member, error)) func(pack.Maker) (*pack.Member, error) {
-	return func(m pack.Maker) (*pack.Member, error) {
-		fetched := reservation{pool: r.patches, user: owner}
-		defer fetched.shrinkTo(0)
-		end, err := src.Gather(needs, func(size int64) bool { return size <= r.patches.Share() && fetched.covers(fetched.held+size) })
-		defer end()
-		if err != nil {
-			return nil, err
-		}
-		return code(m)
+	member, err := t.make(ctx, src, making{patched.Sections(), func(m pack.Maker) (*pack.Member, error) {
+		return m.Adopt(sent.Hash, blocks, l.previous, l.Plan)
+	}})
+	if err == nil {
+		t.coder.remember(member)
 	}
+	return l, member, err
 }
 
 var errForeignBase = errors.New("the previous version leans on another repository")
@@ -156,29 +166,4 @@ func leanOnlyOn(repo catalog.RepoID, patches ...*storage.Patch) bool {
 	return !slices.ContainsFunc(patches, func(p *storage.Patch) bool {
 		return p == nil || !p.VisibleTo(func(of catalog.RepoID) bool { return of == repo })
 	})
-}
-
-// fetchUnkept brings the bases that this stager should keep, and has no copy of, to its disk. Otherwise each block would wait
-// for the hosts by itself, as it still does if there is no memory to spare.
-func (r *Receiver) fetchUnkept(src *bundleread.Source, user uint64, leaning Leaning) error {
-	for _, need := range leaning.Needs {
-		ref := leaning.bases[need.Hash].Ref
-		if shelf := r.coder.bundles.Shelf; !shelf.Wants(piece.CopyName(ref.Gen, ref.Gen)) || shelf.Table(ref) != nil {
-			continue
-		}
-		size, err := src.Size([]pack.Base{need})
-		if err != nil {
-			return err
-		}
-		if !r.working.TryAcquire(user, size) {
-			continue
-		}
-		err = src.Load([]pack.Base{need})
-		src.Close()
-		r.working.Release(user, size)
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

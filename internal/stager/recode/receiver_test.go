@@ -28,7 +28,7 @@ func TestAStepOnAClosingBaseIsStoredAsAPatchAndQueuedAsTheNewBase(t *testing.T) 
 	base := hub.Push(to, ingesttest.Trained(0, size))
 	bundles := bundleread.New(hub.Cluster, shardio.New(hub.Cluster))
 	bundles.Shelf = kept.NewShelf(must.Get(piece.Open(t.TempDir(), 0)), func(uint64) bool { return false })
-	receiver := recode.NewReceiver(recode.NewCoder(hub.Cluster, bundles, recode.NewPacker(hub.Cluster)), hashrelay.NewWorker(nil, nil, nil, 0), 256<<20)
+	receiver := recode.NewReceiver(recode.NewCoder(hub.Cluster, bundles), hashrelay.NewWorker(nil, nil, nil, 0), 256<<20)
 
 	push := func(step, wantedBases int) {
 		t.Helper()

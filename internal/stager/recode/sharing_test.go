@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 
 	"granary/internal/bundleread"
-	"granary/internal/fair"
 	"granary/internal/format/pack"
 	"granary/internal/format/patch"
 	"granary/internal/format/xet"
@@ -20,14 +19,18 @@ import (
 const poolSize = 128 << 20
 
 func idleReceiver() *Receiver {
-	return &Receiver{hasher: hashrelay.NewWorker(nil, nil, nil, 0), patches: fair.NewPool(poolSize), working: fair.NewPool(poolSize), turns: fair.NewPool(2 * allTurns)}
+	return NewReceiver(new(Coder), hashrelay.NewWorker(nil, nil, nil, 0), poolSize)
+}
+
+func (r *Receiver) taskFor(owner uint64) *task {
+	return r.newTask(r.backlog.add(upload.Flow{}, xet.MaxBundleDecoded), owner)
 }
 
 // A tiny request can give a large stored patch, if the previous version is far from its base.
 func TestAPatchNeverOutgrowsTheMemoryThatIsReservedForIt(t *testing.T) {
 	r, reached := idleReceiver(), []int64{}
-	room := r.roomFor(upload.Flow{User: 1})
-	_, err := r.make(t.Context(), nil, []sha256lanes.Section{{Len: xet.MaxBundleDecoded}}, room, func(m pack.Maker) (*pack.Member, error) {
+	task := r.taskFor(1)
+	_, err := task.make(t.Context(), nil, making{[]sha256lanes.Section{{Len: xet.MaxBundleDecoded}}, func(m pack.Maker) (*pack.Member, error) {
 		var n int64
 		for ; m.Allows(n + 1<<20); n += 1 << 20 {
 			if r.patches.TryAcquire(2, poolSize-3*(n+1<<20)+1) {
@@ -36,8 +39,8 @@ func TestAPatchNeverOutgrowsTheMemoryThatIsReservedForIt(t *testing.T) {
 		}
 		reached = append(reached, n)
 		return nil, pack.ErrTooLong
-	})
-	room.shrinkTo(0)
+	}})
+	task.room.shrinkTo(0)
 	if !errors.Is(err, errLittleGain) || len(reached) != 2 || reached[1] < xet.MaxBundleDecoded/2 || !r.patches.TryAcquire(2, poolSize) {
 		t.Errorf("it reached %v and ended with %v, or has kept memory", reached, err)
 	}
@@ -62,7 +65,7 @@ func TestAWholeBundleWhosePatchWasUnderestimatedStaysWithinItsMemory(t *testing.
 		r.patches.TryAcquire(2, taken)
 		src := new(bundleread.Reader).Source(t.Context())
 		src.Hold(whole.Hash, b)
-		if _, err := r.makeInOneTry(t.Context(), src, whole, Leaning{Plan: patch.Plan{{Len: size}}}, r.roomFor(upload.Flow{User: 1}), BeginStages()); !errors.Is(err, want) {
+		if _, err := r.taskFor(1).makeInOneTry(t.Context(), src, whole, Leaning{Plan: patch.Plan{{Len: size}}}, BeginStages()); !errors.Is(err, want) {
 			t.Errorf("while others hold %d bytes, it ended with %v", taken, err)
 		}
 	}
@@ -72,12 +75,12 @@ func TestOneUsersSpansLeaveCoresForAnothers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, ctx := idleReceiver(), t.Context()
 		src := new(bundleread.Reader).Source(ctx)
-		go r.spreader(ctx, src, 1)(100, 10<<20, func(pack.Source, int) error {
+		go r.taskFor(1).spreader(ctx, src)(100, 10<<20, func(pack.Source, int) error {
 			<-ctx.Done()
 			return nil
 		})
 		synctest.Wait()
-		if err := r.spreader(ctx, src, 2)(8, 10<<20, func(pack.Source, int) error { return nil }); err != nil {
+		if err := r.taskFor(2).spreader(ctx, src)(8, 10<<20, func(pack.Source, int) error { return nil }); err != nil {
 			t.Error(err)
 		}
 	})

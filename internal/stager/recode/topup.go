@@ -22,7 +22,7 @@ const topUpRounds = 6
 const basesAsTheyAre, basesToppedUp = false, true
 
 // strengthenBases has the missing shards of the patches' bases written again, and returns the bases as they then are.
-func (p *Packer) strengthenBases(ctx context.Context, user catalog.UserID, patches []Patch, topUp bool) (map[xet.Hash]storage.Bundle, error) {
+func (p *packer) strengthenBases(ctx context.Context, user catalog.UserID, patches []Patch) (map[xet.Hash]storage.Bundle, error) {
 	named := map[xet.Hash]bool{}
 	for _, patch := range patches {
 		for _, b := range patch.Bases() {
@@ -31,9 +31,6 @@ func (p *Packer) strengthenBases(ctx context.Context, user catalog.UserID, patch
 	}
 	hashes := slices.Collect(maps.Keys(named))
 	look := func() (map[xet.Hash]storage.Bundle, error) { return lookUp(ctx, p.cluster, hashes) }
-	if !topUp {
-		return look()
-	}
 	return topUpUntilWhole(look, func(short map[uint64]storage.Bundle) ([]uint64, error) {
 		if err := leaderapi.GiveUpDownShards(ctx, p.cluster, slices.Collect(maps.Values(short))); err != nil {
 			return nil, err

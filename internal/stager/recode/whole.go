@@ -88,7 +88,7 @@ func (r WholeReceiver) readiness(ctx context.Context, b leaderapi.BundlePlan) (R
 func (r WholeReceiver) lean(ctx context.Context, src *bundleread.Source, b leaderapi.BundlePlan) (l Leaning, err error) {
 	if !b.Plan.Valid() {
 		return l, errors.New("the plan is not valid")
-	} else if l, err = r.coder.Lean(ctx, src, b.Plan); err != nil {
+	} else if l, err = r.coder.lean(ctx, src, b.Plan, r.coder.announce(b.Plan)); err != nil {
 		return l, err
 	} else if !l.isAllowedBy(b) {
 		return l, errors.New("the previous version has been patched since the plan was approved")
@@ -101,10 +101,11 @@ func (r WholeReceiver) lean(ctx context.Context, src *bundleread.Source, b leade
 // receive gives the patch a pack of its own. The stock client sends few bundles at a time, so waiting for others would slow it.
 func (r WholeReceiver) receive(ctx context.Context, whole Whole, frames io.Reader) (none bundle.Ref, _ error) {
 	defer r.Way.Take()()
-	room := r.roomFor(whole.Flow)
-	defer room.shrinkTo(0)
+	t := r.newTask(r.backlog.add(whole.Flow, int64(max(whole.Table.DecodedOffset(whole.Table.Chunks()), 1))), uint64(whole.User.Share()))
+	defer t.room.shrinkTo(0)
 	stages := BeginStages()
-	member, err := r.codeWhole(bundleread.WithoutHosts(piece.ForUser(ctx)), whole, frames, room, stages)
+	member, err := r.codeWhole(bundleread.Retaining(bundleread.WithoutHosts(piece.ForUser(ctx))), whole, frames, t, stages)
+	t.end()
 	stages.Done("code")
 	if errors.Is(err, errLittleGain) || errors.Is(err, errNewBase) {
 		leftPlain.WithLabelValues(err.Error()).Inc()
@@ -112,7 +113,8 @@ func (r WholeReceiver) receive(ctx context.Context, whole Whole, frames io.Reade
 	} else if err != nil {
 		return none, err
 	}
-	refs, err := r.coder.packer.recordOnce(ctx, whole.Flow, []Patch{{Member: member, Foreign: whole.Foreign}}, basesAsTheyAre)
+	r.coder.remember(member)
+	refs, err := r.coder.packer.recordOnce(ctx, whole.Flow, []Patch{{Member: member, Foreign: whole.Foreign}}, r.coder.packer.open(), basesAsTheyAre)
 	stages.Done("record")
 	if err != nil {
 		return none, err
@@ -122,14 +124,14 @@ func (r WholeReceiver) receive(ctx context.Context, whole Whole, frames io.Reade
 	return refs[0], nil
 }
 
-func (r WholeReceiver) codeWhole(ctx context.Context, whole Whole, frames io.Reader, room *reservation, stages *Stages) (*pack.Member, error) {
+func (r WholeReceiver) codeWhole(ctx context.Context, whole Whole, frames io.Reader, t *task, stages *Stages) (*pack.Member, error) {
 	src := r.coder.bundles.Source(ctx)
 	defer src.Close()
 	leaning, err := r.lean(ctx, src, whole.BundlePlan)
 	if err != nil {
 		return nil, err
 	}
-	r.coder.KeepBases(ctx, leaning)
+	r.coder.keepBases(ctx, leaning)
 	stages.Done("lean")
 
 	size := int64(whole.Table.Offset(whole.Table.Chunks()))
@@ -146,7 +148,7 @@ func (r WholeReceiver) codeWhole(ctx context.Context, whole Whole, frames io.Rea
 	}
 	stages.Done("receive")
 	src.Hold(whole.Hash, pack.Stored{Table: whole.Table, Body: body})
-	member, err := r.makeInOneTry(ctx, src, whole, leaning, room, stages)
+	member, err := t.makeInOneTry(ctx, src, whole, leaning, stages)
 	if err == nil && leaning.NeedsNewBase(member) {
 		return nil, errNewBase
 	}
@@ -154,12 +156,14 @@ func (r WholeReceiver) codeWhole(ctx context.Context, whole Whole, frames io.Rea
 }
 
 // makeInOneTry reserves memory by the gateway's estimate, which is low.
-func (r WholeReceiver) makeInOneTry(ctx context.Context, src *bundleread.Source, whole Whole, leaning Leaning, room *reservation, stages *Stages) (*pack.Member, error) {
+func (t *task) makeInOneTry(ctx context.Context, src *bundleread.Source, whole Whole, leaning Leaning, stages *Stages) (*pack.Member, error) {
+	end, err := t.gather(ctx, src, leaning.Needs)
+	defer end()
+	if err != nil {
+		return nil, err
+	}
+	stages.Done("gather")
 	stored, decoded := whole.Table.Offset(whole.Table.Chunks()), whole.Table.DecodedOffset(whole.Table.Chunks())
-	m := making{[]sha256lanes.Section{{Len: decoded}}, room, r.spreader(ctx, src, room.user),
-		r.gathering(src, room.user, leaning.Needs, func(m pack.Maker) (*pack.Member, error) {
-			stages.Done("gather")
-			return m.Code(whole.Hash, leaning.Plan)
-		})}
-	return r.try(ctx, src, m, int64(max(whole.PatchLen, 0)/2*3+decoded/16), longestPatch(int64(stored)))
+	m := making{[]sha256lanes.Section{{Len: decoded}}, func(m pack.Maker) (*pack.Member, error) { return m.Code(whole.Hash, leaning.Plan) }}
+	return t.try(ctx, src, m, int64(max(whole.PatchLen, 0)/2*3+decoded/16), longestPatch(int64(stored)))
 }

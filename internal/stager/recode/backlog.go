@@ -1,0 +1,63 @@
+package recode
+
+// This file counts the work that a stager has been sent. That decides which bundle goes next, and how many cores share one.
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"granary/internal/format/xet"
+	"granary/internal/upload"
+)
+
+// backlog has the bundles that have come and are not coded yet. The zero value is ready.
+type backlog struct {
+	unbegun atomic.Int64 // the bytes of those whose spans have not been cut
+
+	mu   sync.Mutex
+	runs map[upload.Flow]*atomic.Int64 // the bytes that each has left
+}
+
+// work is one bundle of a backlog.
+type work struct {
+	size  int64
+	left  *atomic.Int64 // of its run
+	begin func()        // counts once, however often it is called
+	end   func()
+}
+
+// add counts a bundle until its end is called.
+func (b *backlog) add(flow upload.Flow, size int64) work {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.runs == nil {
+		b.runs = map[upload.Flow]*atomic.Int64{}
+	}
+	if b.runs[flow] == nil {
+		b.runs[flow] = new(atomic.Int64)
+	}
+	w := work{size: size, left: b.runs[flow], begin: sync.OnceFunc(func() { b.unbegun.Add(-size) })}
+	w.left.Add(size)
+	b.unbegun.Add(size)
+	w.end = func() {
+		w.begin()
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		if w.left.Add(-size) == 0 {
+			delete(b.runs, flow)
+		}
+	}
+	return w
+}
+
+// spanLen begins a bundle, and returns the length for its spans. Long ones cost less. They are short enough that the bundles behind
+// them keep the other cores busy meanwhile, and end later.
+func (b *backlog) spanLen(w work) int {
+	w.begin()
+	spans := max(w.size*2*int64(runtime.GOMAXPROCS(0))/(b.unbegun.Load()+w.size), w.size/longestSpan, 1)
+	return int(w.size/spans + 1)
+}
+
+// longestSpan bounds how long a small step waits for a core, to about a tenth of a second.
+const longestSpan = xet.MaxBundleDecoded / 3
