@@ -64,7 +64,7 @@ func (q *question) answer(ctx context.Context) (storage.Lineage, error) {
 	}
 }
 
-// ask makes a call for the question and those after it, unless one has been made for it.
+// ask makes a call for the question and those nearest behind it, unless one has been made for it.
 func (q *question) ask() *lineageCall {
 	ls := q.of
 	ls.mu.Lock()
@@ -72,8 +72,8 @@ func (q *question) ask() *lineageCall {
 	if q.call != nil {
 		return q.call
 	}
-	call, first := &lineageCall{done: make(chan struct{})}, slices.Index(ls.unasked, q)
-	end := min(first+mostQuestions, len(ls.unasked))
+	call, end := &lineageCall{done: make(chan struct{})}, min(slices.Index(ls.unasked, q)+mostQuestions, len(ls.unasked))
+	first := max(end-mostQuestions, 0)
 	var hashes []xet.Hash
 	for _, other := range ls.unasked[first:end] {
 		other.call, hashes = call, append(hashes, other.hashes...)

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 
 	"granary/internal/bundleread"
+	"granary/internal/catalog/remote"
 	"granary/internal/format/pack"
 	"granary/internal/format/patch"
 	"granary/internal/format/xet"
@@ -19,7 +20,7 @@ import (
 const poolSize = 128 << 20
 
 func idleReceiver() *Receiver {
-	return NewReceiver(new(Coder), hashrelay.NewWorker(nil, nil, nil, 0), poolSize)
+	return NewReceiver(&Coder{cluster: new(remote.Client)}, hashrelay.NewWorker(nil, nil, nil, 0), poolSize)
 }
 
 func (r *Receiver) taskFor(owner uint64) *task {

@@ -1,0 +1,79 @@
+package recode
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"granary/internal/format/bundle"
+	"granary/internal/format/pack"
+	"granary/internal/upload"
+)
+
+// countingPacker notes the number of members of each pack.
+type countingPacker struct {
+	mu      sync.Mutex
+	unused  int // generations
+	members []int
+}
+
+func (p *countingPacker) open() opening {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.unused++
+	return nil
+}
+
+func (p *countingPacker) abandon(opening) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.unused--
+}
+
+func (p *countingPacker) record(_ context.Context, _ upload.Flow, patches []Patch, _ opening) ([]bundle.Ref, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.unused, p.members = p.unused-1, append(p.members, len(patches))
+	return make([]bundle.Ref, len(patches)), nil
+}
+
+func TestAPackWaitsOnlyForBundlesThatAreBeingCoded(t *testing.T) {
+	for _, c := range []struct {
+		name    string
+		bundles int
+		apart   time.Duration
+		fails   int // which one, from 1
+		want    []int
+	}{
+		{"one bundle", 1, time.Millisecond, 0, []int{1}},
+		{"one that fails", 1, time.Millisecond, 1, nil},
+		{"a small push whose last fails", 5, time.Millisecond, 5, []int{4}},
+		{"a backlog", 105, 25 * time.Millisecond, 0, []int{24, 24, 24, 23, 10}},
+		{"slow bundles", 4, batchWait * 2 / 3, 0, []int{2, 2}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			packer, began := new(countingPacker), time.Now()
+			bs := batches{packer: packer, fullLen: fullPack, flows: map[upload.Flow]*batching{}}
+			var senders sync.WaitGroup
+			for i := 1; i <= c.bundles; i++ {
+				senders.Go(func() {
+					_, _ = bs.add(t.Context(), upload.Flow{}, func() (Patch, error) {
+						if time.Sleep(time.Duration(i) * c.apart); i == c.fails {
+							return Patch{}, errors.New("it failed")
+						}
+						return Patch{Member: new(pack.Member)}, nil
+					})
+				})
+			}
+			senders.Wait()
+			synctest.Wait()
+			if waited := time.Since(began) - time.Duration(c.bundles)*c.apart; waited > 0 || !slices.Equal(packer.members, c.want) || packer.unused != 0 || len(bs.flows) > 0 {
+				t.Errorf("%s: packs of %v ended %v after the last patch, and left %d generations open", c.name, packer.members, waited, packer.unused)
+			}
+		})
+	}
+}
