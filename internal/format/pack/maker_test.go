@@ -61,7 +61,7 @@ func (s thirdStep) adopt(m Maker) (*Member, error) {
 }
 
 func TestAStepIsCodedAgainAndCheckedFromOneReadOfItsBase(t *testing.T) {
-	s, read := newThirdStep(spanLen+2<<20), 0
+	s, read := newThirdStep(shortSpan+2<<20), 0
 	alone := must.Get(s.adopt(Maker{Source: watched{s.stored, func(hash xet.Hash, _, _ int, frames []byte) []byte {
 		if hash == s.base {
 			read += len(frames)
