@@ -119,7 +119,8 @@ func (bs *batches) join(f *batching, p Patch) (_ *batch, position int) {
 // close starts to record a flow's next batch. The caller has locked mu.
 func (bs *batches) close(f *batching) {
 	b := f.next
-	if f.next = nil; f.coding > 0 {
+	f.next = nil
+	if f.coding > 0 {
 		f.next = bs.newBatch()
 	} else {
 		delete(bs.flows, f.flow)

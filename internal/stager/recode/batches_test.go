@@ -62,7 +62,8 @@ func TestAPackWaitsOnlyForBundlesThatAreBeingCoded(t *testing.T) {
 			for i := 1; i <= c.bundles; i++ {
 				senders.Go(func() {
 					_, _ = bs.add(t.Context(), upload.Flow{}, func() (Patch, error) {
-						if time.Sleep(time.Duration(i) * c.apart); i == c.fails {
+						time.Sleep(time.Duration(i) * c.apart)
+						if i == c.fails {
 							return Patch{}, errors.New("it failed")
 						}
 						return Patch{Member: new(pack.Member)}, nil
