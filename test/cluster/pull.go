@@ -15,6 +15,11 @@ func (cl *Client) PushCommand(ctx context.Context, args ...string) *exec.Cmd {
 	return cl.granary(ctx, "push", args)
 }
 
+// ReleaseCommand is PullCommand for `granary release`.
+func (cl *Client) ReleaseCommand(ctx context.Context, args ...string) *exec.Cmd {
+	return cl.granary(ctx, "release", args)
+}
+
 func (cl *Client) granary(ctx context.Context, command string, args []string) *exec.Cmd {
 	binary, err := cl.Binary, error(nil)
 	if binary == "" {

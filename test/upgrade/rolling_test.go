@@ -29,11 +29,27 @@ type balancer struct {
 }
 
 func (b *balancer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	i := 0
+	i := b.take()
+	defer b.inUse[i].RUnlock()
+	b.forward(i, w, r)
+}
+
+// serveFollower keeps no gateway from restarting, since a follower always has a request open.
+func (b *balancer) serveFollower(w http.ResponseWriter, r *http.Request) {
+	i := b.take()
+	b.inUse[i].RUnlock()
+	b.forward(i, w, r)
+}
+
+// take read-locks the next gateway that is in service.
+func (b *balancer) take() (i int) {
 	for ok := false; !ok; ok = b.inUse[i].TryRLock() {
 		i = int(b.turn.Add(1)) % len(b.gateways)
 	}
-	defer b.inUse[i].RUnlock()
+	return i
+}
+
+func (b *balancer) forward(i int, w http.ResponseWriter, r *http.Request) {
 	target, _ := url.Parse(b.gateways[i].URL)
 	proxy := httputil.NewSingleHostReverseProxy(target)
 	proxy.Transport = &http.Transport{DisableKeepAlives: true, DisableCompression: true}
@@ -150,14 +166,18 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 func upgradeInOrder(t *testing.T, from release, roles []string) {
 	in := start(t, from, "--gc-grace=30s")
 	front := &balancer{gateways: in.Nodes("gateway"), inUse: make([]sync.RWMutex, len(in.Gateways()))}
-	server := httptest.NewServer(front)
+	server, forFollowers := httptest.NewServer(front), httptest.NewServer(http.HandlerFunc(front.serveFollower))
 	t.Cleanup(server.Close)
+	t.Cleanup(forFollowers.Close)
+	training := in.startTraining(server.URL, forFollowers.URL)
 	tourists := []*tourist{in.startTourist(server.URL), in.startTourist(server.URL, "HF_HUB_DISABLE_XET=1")}
 	// Each mix of releases meets every operation, and a cleanup pass.
 	dwell := func() {
 		before := tourists[0].rounds()
-		in.granary("gc")
-		in.leaveLab().undoAndCheck()
+		training.beside(func() {
+			in.granary("gc")
+			in.leaveLab().undoAndCheck()
+		})
 		in.eventually("a whole round", func() bool { return tourists[0].rounds() >= before+2 })
 	}
 	dwell()
@@ -167,7 +187,7 @@ func upgradeInOrder(t *testing.T, from release, roles []string) {
 	for _, role := range roles {
 		if role == "host" { // ten stay as they were, since hosts do not keep the version from rising
 			for batch := range slices.Chunk(in.Nodes(role)[10:], 10) {
-				in.restart(batch...)
+				training.beside(func() { in.restart(batch...) })
 			}
 			dwell()
 			continue
@@ -176,16 +196,19 @@ func upgradeInOrder(t *testing.T, from release, roles []string) {
 			if version := in.version(); version != from.version {
 				t.Fatalf("the version is %d while %d nodes are still to be upgraded", version, left)
 			}
-			front.without(n.Name, func() { in.restart(n) })
+			training.beside(func() { front.without(n.Name, func() { in.restart(n) }) })
 			left--
 			dwell()
 		}
 	}
 	in.awaitVersion(latest)
-	for _, n := range in.Nodes("control") { // no request may fail while this release stops in order, as leader or not
-		in.restart(n)
-	}
-	dwell()
+	training.expectPatchesDuring(func() {
+		for _, n := range in.Nodes("control") { // no request may fail while this release stops in order, as leader or not
+			training.beside(func() { in.restart(n) })
+		}
+		dwell()
+	})
+	training.expectFollowersToReport()
 	for _, tr := range tourists {
 		tr.stop.Close()
 		<-tr.ended
