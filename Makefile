@@ -29,7 +29,7 @@ INSTALL_VENV = $(PYTHON) -m venv $(dir $(@D)) && $(@D)/pip install --quiet --no-
 MAKEFLAGS += --no-print-directory
 
 .PHONY: build demo up clients extra-clients history lint bench soak planted fuzz install dist image clean
-.PHONY: test test-setup test-builds test-extra test-known test-times check check-units check-main-job vet golangci-lint ruff mypy
+.PHONY: test test-setup test-builds test-extra test-known test-times check check-units check-main-job vet $(ALSO_FOR:%=vet-%) golangci-lint ruff mypy layers
 
 build:
 	$(BUILD) -o bin/granary ./cmd/granary
@@ -98,11 +98,16 @@ $(GRANARY_VENVS)/provider/node_modules/.package-lock.json: test/extra/provider/p
 $(GRANARY_VENVS)/%/bin/pip: | test/extra/%.txt
 	$(INSTALL_VENV)
 
-lint: vet golangci-lint ruff mypy
+lint: vet $(ALSO_FOR:%=vet-%) golangci-lint ruff mypy layers
+
+layers:
+	go test -count 1 ./test/layers
 
 vet:
 	go vet ./...
-	for target in $(ALSO_FOR); do GOOS=$${target%/*} GOARCH=$${target#*/} CGO_ENABLED=0 go vet ./cmd/granary || exit; done
+
+$(ALSO_FOR:%=vet-%): vet-%:
+	GOOS=$(*D) GOARCH=$(*F) CGO_ENABLED=0 go vet ./cmd/granary
 
 golangci-lint: $(LINTER)
 	$(LINTER) run --build-tags extra $(PACKAGES)

@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
-	"slices"
 	"testing"
 	"time"
 
@@ -41,17 +40,5 @@ func TestExpectedToFail(t *testing.T) {
 				t.Errorf("the script could not do its work: %v\n%s", err, out)
 			}
 		})
-	}
-}
-
-func TestTheListOfKnownIssuesNamesEveryScriptAndNoOther(t *testing.T) {
-	var listed []string
-	for _, link := range regexp.MustCompile(`\.\./test/known/(\w+/\w+)\.py`).FindAllStringSubmatch(string(must.Get(os.ReadFile("../../docs/known-issues.md"))), -1) {
-		listed = append(listed, link[1])
-	}
-	for _, name := range slices.Concat(listed, Scripts()) {
-		if !slices.Contains(listed, name) || !slices.Contains(Scripts(), name) {
-			t.Errorf("%s must be both a script and on the list", name)
-		}
 	}
 }

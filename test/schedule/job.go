@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -36,7 +37,18 @@ func (j job) runOn(cores []string) result {
 	return j.runUnder("taskset", "--cpu-list", strings.Join(cores, ","))
 }
 
-func (j job) runWhenIdle() result { return j.runUnder("chrt", "--idle", "0") }
+// runInPool is runOn with fewer threads. A Go program starts about one for each core that it may use, and Linux often
+// allows only 32,768 in all, which two dozen clusters on 32 cores would come near.
+func (j job) runInPool(cores []string) result { return j.usingAtMost(min(len(cores), 10)).runOn(cores) }
+
+// runWhenIdle also has few threads, since each collection of garbage waits for the one that is starved longest.
+func (j job) runWhenIdle() result { return j.usingAtMost(4).runUnder("chrt", "--idle", "0") }
+
+// usingAtMost limits each Go program of the job to that many cores at a time.
+func (j job) usingAtMost(cores int) job {
+	j.command = append([]string{"env", fmt.Sprint("GOMAXPROCS=", cores)}, j.command...)
+	return j
+}
 
 // runUnder sends the output to a file, because a process that the job leaves behind would hold a pipe open.
 func (j job) runUnder(program string, args ...string) result {

@@ -3,8 +3,8 @@
 //
 // The storms' clients take every core that is free, and other tests fail if they are starved. So on a large
 // machine the storms get most of the cores, and the other tests that depend on real time share the rest in
-// one pool. Work that only computes runs wherever a core is idle. On a small machine the storms
-// run first, and then all else in the pool.
+// one pool, which gets the storms' cores as they end. Work that only computes runs wherever a core is idle.
+// On a small machine the storms run first, and then all else in the pool.
 // journal/ci-time.md has the schedules that were tried.
 package main
 
@@ -44,28 +44,18 @@ func main() {
 	must.Do(os.Setenv("GORACE", "atexit_sleep_ms=0"))
 	costs := must.Get(parseCosts(string(must.Get(os.ReadFile(recordedCosts)))))
 	r := &report{out: os.Stdout, began: time.Now()}
-	runAll(chosen, costs, r)
+	runAll(chosen, allowedCores(), costs, r)
 	must.Do(os.WriteFile(measuredCosts, []byte(formatCosts(r.results)), 0o600))
 	if !r.summarize() {
 		os.Exit(1)
 	}
 }
 
-func runAll(chosen map[place][]stage, costs map[string]cost, r *report) {
-	all, p := allowedCores(), &pool{costs: costs, large: largeJobs}
-	var turn sync.Mutex
-	storms := func(cores []string) {
-		runStages(chosen[ownCores], r, func(j job) result {
-			if j.name != longestStorm {
-				turn.Lock()
-				defer turn.Unlock()
-			}
-			return j.runOn(cores)
-		})
-	}
-	pooled := func() { runStages(chosen[inPool], r, func(j job) result { return p.run(j.String(), j.runOn) }) }
+func runAll(chosen map[place][]stage, all []string, costs map[string]cost, r *report) {
+	p := &pool{costs: costs, large: largeJobs}
+	pooled := func() { runStages(chosen[inPool], r, func(j job) result { return p.run(j.String(), j.runInPool) }) }
 	if len(all) < largeMachine {
-		storms(all)
+		runStorms(chosen[ownCores], r, all, func() {})
 		chosen[inPool] = append(chosen[inPool], chosen[idleCores]...)
 		p.give(all)
 		pooled()
@@ -76,8 +66,33 @@ func runAll(chosen map[place][]stage, costs map[string]cost, r *report) {
 	p.give(all[split:])
 	running.Go(pooled)
 	running.Go(func() { runStages(chosen[idleCores], r, job.runWhenIdle) })
-	storms(all[:split])
+	runStorms(chosen[ownCores], r, all[:split], func() { p.give(all[split/2:]) })
 	p.give(all)
+	running.Wait()
+}
+
+// runStorms runs the longest storm, and the other jobs in turn beside it. It calls halfDone when the first of these two has ended.
+func runStorms(stages []stage, r *report, cores []string, halfDone func()) {
+	var running sync.WaitGroup
+	halfDone = sync.OnceFunc(halfDone)
+	for _, s := range stages {
+		var longest, others []job
+		for _, j := range s.jobs(r) {
+			if j.name == longestStorm {
+				longest = append(longest, j)
+			} else {
+				others = append(others, j)
+			}
+		}
+		for _, inTurn := range [][]job{longest, others} {
+			running.Go(func() {
+				for _, j := range inTurn {
+					r.add(j.runOn(cores))
+				}
+				halfDone()
+			})
+		}
+	}
 	running.Wait()
 }
 
@@ -86,17 +101,24 @@ func runStages(stages []stage, r *report, run func(job) result) {
 	var running sync.WaitGroup
 	for _, s := range stages {
 		running.Go(func() {
-			jobs, err := s.prepare()
-			if err != nil {
-				r.add(result{job: job{stage: s.name, name: "preparing"}, began: time.Now(), err: err})
-			}
-			for _, j := range jobs {
-				j.stage = s.name
+			for _, j := range s.jobs(r) {
 				running.Go(func() { r.add(run(j)) })
 			}
 		})
 	}
 	running.Wait()
+}
+
+// jobs prepares the stage, and reports it as failed if that fails.
+func (s stage) jobs(r *report) []job {
+	jobs, err := s.prepare()
+	if err != nil {
+		r.add(result{job: job{stage: s.name, name: "preparing"}, began: time.Now(), err: err})
+	}
+	for i := range jobs {
+		jobs[i].stage = s.name
+	}
+	return jobs
 }
 
 // allowedCores lists the numbers of the cores on which this process may run.

@@ -26,8 +26,8 @@ type waiter struct {
 func (p *pool) give(cores []string) { p.change(func() { p.cores = cores }) }
 
 // room is how many cores the jobs may keep busy on average. A quarter stays free for their bursts. Three jobs
-// fit on any machine since they often wait, and the folders of more than 20 clusters would need too much disk.
-func (p *pool) room() int { return min(max(len(p.cores)*3/4, 3), 20) }
+// fit on any machine since they often wait, and the folders of more than 24 clusters would need too much disk.
+func (p *pool) room() int { return min(max(len(p.cores)-len(p.cores)/4, 3), 24) }
 
 // run calls the job when its turn has come.
 func (p *pool) run(name string, job func(cores []string) result) result {

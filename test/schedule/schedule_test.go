@@ -2,7 +2,9 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -64,7 +66,7 @@ func TestFailuresHideNothingAndAreNamedAtTheEnd(t *testing.T) {
 			{name: "extra", prepare: func() ([]job, error) { return nil, errors.New("no compiler") }},
 			{name: "units", prepare: shell("true")},
 		},
-	}, nil, r)
+	}, allowedCores(), nil, r)
 	out.Reset()
 	if r.summarize() {
 		t.Error("the run passed")
@@ -73,6 +75,33 @@ func TestFailuresHideNothingAndAreNamedAtTheEnd(t *testing.T) {
 		if !strings.Contains(out.String(), want) {
 			t.Errorf("the summary lacks %q:\n%s", want, &out)
 		}
+	}
+}
+
+func TestThePoolGetsTheStormsCoresAsTheyEnd(t *testing.T) {
+	t.Chdir(t.TempDir())
+	// The machine's 32 cores are all one real core. The longest storm ends only once 16 jobs of the pool have been running at once.
+	cores := slices.Repeat(allowedCores()[:1], largeMachine)
+	awaiting := func(name string, jobs int, then string) job {
+		script := fmt.Sprintf(`until [ "$(ls | grep -c started)" -ge %d ]; do sleep 0.05; done; %s`, jobs, then)
+		return job{name: name, command: []string{"timeout", "300", "sh", "-c", script}}
+	}
+	exactly := func(jobs int) string { return fmt.Sprintf(`[ "$(ls | grep -c started)" = %d ]`, jobs) }
+	var pooled []job
+	for i := range 24 {
+		j := awaiting(fmt.Sprint(i), 24, "")
+		j.command[4] = fmt.Sprintf("touch started-%d; %s", i, j.command[4])
+		pooled = append(pooled, j)
+	}
+	storms := []job{awaiting(longestStorm, 16, exactly(16)), awaiting("short", 8, exactly(8))}
+	var out strings.Builder
+	r := &report{out: &out, began: time.Now()}
+	runAll(map[place][]stage{
+		ownCores: {{name: "faults", prepare: func() ([]job, error) { return storms, nil }}},
+		inPool:   {{name: "e2e", prepare: func() ([]job, error) { return pooled, nil }}},
+	}, cores, nil, r)
+	if !r.summarize() || len(r.results) != 26 {
+		t.Error(&out)
 	}
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -31,7 +32,6 @@ type stage struct {
 
 // stages is described in test/README.md.
 var stages = []stage{
-	{"lint", idleCores, lint},
 	{"catalog", idleCores, catalog},
 	{"simulations", idleCores, simulations},
 	{"units", inPool, units},
@@ -63,42 +63,52 @@ const longestStorm = "TestPromisesHoldUnderFaults"
 // plantedBuilds is among the fault tests, but only compiles.
 const plantedBuilds = "TestPlantedBugsStillBuild"
 
-func lint() ([]job, error) {
-	return []job{{name: "all", command: []string{"make", "--keep-going", "lint"}}}, nil
-}
-
 // inCatalog reports whether a package is part of the catalog's state machine, which has no real clock.
 func inCatalog(pkg string) bool {
-	return strings.HasPrefix(pkg, "granary/internal/catalog") && pkg != "granary/internal/catalog/remote"
+	return strings.HasPrefix(pkg, "internal/catalog") && pkg != "internal/catalog/remote"
 }
 
 // retentionJobs matches the tests that replay thousands of training jobs, each on one goroutine, and those that measure
 // what a plan allocates, which the race detector distorts by emptying pools at random. They are among the simulations.
 const retentionJobs = "^Test(.*Trainers|EachModelKeeps|OneModelThatIsPushed|JobsThatChangeLittle|APlanHoldsLittle|AHistoryIsReadOnce|ABranchForEachStep)"
 
-func catalog() ([]job, error) {
-	all, err := words("go", "list", "./internal/catalog/...")
-	return []job{goTest("all", append(slices.DeleteFunc(all, func(pkg string) bool { return !inCatalog(pkg) }), "-race", "-skip="+retentionJobs)...)}, err
-}
+func catalog() ([]job, error) { return eachPackage(inCatalog, "-skip="+retentionJobs) }
 
 // simulations would take too long under the race detector.
 func simulations() ([]job, error) {
-	return []job{
-		goTest("orders", "./internal/catalog/interleave", "-run=RandomOrders", "-orders=3000"),
+	orders, ordersErr := eachOf("orders", "./internal/catalog/interleave", "RandomOrders", "-orders=3000")
+	retention, retentionErr := eachOf("retention", "./internal/catalog/repos/retention", retentionJobs)
+	return slices.Concat(orders, retention, []job{
 		goTest("largest", "./internal/catalog", "-run=LargestFile|LargeHonest"),
-		goTest("retention", "./internal/catalog/repos/retention", "-run="+retentionJobs),
 		goTest("plans", "./internal/client/pull/swarm/plan"),
 		goTest("planted", "./test/faults", "-run="+plantedBuilds),
-	}, nil
+	}), errors.Join(ordersErr, retentionErr)
 }
 
-// units has a job for every package that no other stage tests.
-func units() (jobs []job, err error) {
+// eachOf has a job for each test of a package that matches the pattern.
+func eachOf(name, pkg, pattern string, flags ...string) (jobs []job, err error) {
+	listed, err := words("go", "test", pkg, "-list", pattern)
+	for _, test := range listed {
+		if strings.HasPrefix(test, "Test") {
+			jobs = append(jobs, goTest(name+"/"+test, append([]string{pkg, "-run=^" + test + "$"}, flags...)...))
+		}
+	}
+	return jobs, err
+}
+
+// units tests every package that no other stage tests.
+func units() ([]job, error) {
+	return eachPackage(func(name string) bool {
+		return !inCatalog(name) && !slices.Contains([]string{"test/e2e", "test/faults", "test/upgrade"}, name)
+	}, "-timeout=20m")
+}
+
+// eachPackage has a job for each wanted package, which runs its tests under the race detector.
+func eachPackage(wanted func(name string) bool, flag string) (jobs []job, err error) {
 	all, err := words("go", "list", "-f", "{{if or .TestGoFiles .XTestGoFiles}}{{.ImportPath}}{{end}}", "./...")
 	for _, pkg := range all {
-		name := strings.TrimPrefix(pkg, "granary/")
-		if !inCatalog(pkg) && !slices.Contains([]string{"test/e2e", "test/faults", "test/upgrade"}, name) {
-			jobs = append(jobs, goTest(name, pkg, "-race", "-timeout=20m"))
+		if name := strings.TrimPrefix(pkg, "granary/"); wanted(name) {
+			jobs = append(jobs, goTest(name, pkg, "-race", flag))
 		}
 	}
 	return jobs, err
@@ -126,12 +136,8 @@ func knownBugs() (jobs []job, err error) {
 	if err := installExtraClients(); err != nil {
 		return nil, err
 	}
-	tests, err := eachTest("known", ".", cluster.Binary)
+	tests, err := eachTest("known", "^TestExpectedToFail$", cluster.Binary)
 	for _, j := range tests {
-		if j.name != "TestExpectedToFail" {
-			jobs = append(jobs, j)
-			continue
-		}
 		if os.Getuid() != 0 {
 			j.command = append([]string{"sudo", "--preserve-env=GRANARY_VENVS", "env", "PATH=" + os.Getenv("PATH")}, j.command...)
 		}

@@ -77,5 +77,5 @@ var withABucket = scenario{
 }
 
 func TestRandomOrdersWithABucket(t *testing.T) {
-	atEachVersionFrom(t, catalog.BucketsExist, withABucket.randomOrders)
+	atEachVersionFrom(t, catalog.Floor, withABucket.randomOrders)
 }
