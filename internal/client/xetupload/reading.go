@@ -2,13 +2,12 @@ package xetupload
 
 // This file reads one file, once, in blocks.
 //
-// One goroutine reads a little at a time, and cuts that while it is in the processor's cache. SHA-256 follows on another core.
+// One goroutine reads it, and has it cut by others: see cutter.go. SHA-256 follows on another core.
 // Each block then has a goroutine that hashes its chunks, finds them places once the block before has, and encodes them.
 // One large file therefore goes about as fast as SHA-256 alone.
 
 import (
 	"context"
-	"io"
 	"math/rand/v2"
 	"sync"
 
@@ -20,10 +19,8 @@ import (
 const (
 	// blockLen leaves room for the frames' headers, so that an encoded block fits in a buffer of 1 MiB.
 	blockLen = 1<<20 - 4<<10
-	// readLen stays in the cache of one core.
-	readLen = 256 << 10
-	// blocksAtOnce bounds the blocks of one file that are in memory.
-	blocksAtOnce = 5
+	// blocksAtOnce bounds the blocks of one file that have been cut and are in memory.
+	blocksAtOnce = 8
 )
 
 var blockBuffers pool.Of[[blockLen]byte]
@@ -57,19 +54,23 @@ type file struct {
 	underWay sync.WaitGroup   // its bundles that are being sent
 	starts   chan storedTerms // nil unless the hub is told how it starts
 	noted    int              // how many of its terms have gone there
+
+	size      int64
+	newInSlot int // how many bytes of the present slot have gone into bundles
 }
 
 // read cuts one file into chunks, and sends the bundles that its new chunks fill. It returns nil if the upload has failed.
 func (u *upload) read(ctx context.Context, content Content, base *Base, gotGoing func()) *file {
 	defer gotGoing()
-	f := &file{draft: &draft{}, origin: origin{fileID: rand.Uint64(), base: base}}
-	if bundles := content.Size / xet.MaxBundleDecoded; bundles > 0 && u.own != nil {
+	f := &file{draft: &draft{}, origin: origin{fileID: rand.Uint64(), base: base}, size: content.Size}
+	if bundles := content.Size / slotLen; bundles > 0 && u.own != nil {
 		f.starts = make(chan storedTerms, bundles)
 		defer close(f.starts)
 		go u.tellStarts(ctx, f.starts)
 	}
 	var inMemory []*block
 	source, sum := cutter{data: content.Data}, sha256lanes.New()
+	defer source.close()
 	keepLast := func(n int) {
 		for ; len(inMemory) > n; inMemory = inMemory[1:] {
 			sum.Wait(len(inMemory) - 1)
@@ -77,7 +78,7 @@ func (u *upload) read(ctx context.Context, content Content, base *Base, gotGoing
 			blockBuffers.Put(inMemory[0].buffer)
 		}
 	}
-	for !source.ended && ctx.Err() == nil {
+	for !source.isEmpty() && ctx.Err() == nil {
 		keepLast(blocksAtOnce - 1)
 		b, err := source.next()
 		if err != nil {
@@ -93,7 +94,7 @@ func (u *upload) read(ctx context.Context, content Content, base *Base, gotGoing
 			}
 			f.waypoints = waypoints
 			runs := u.place(ctx, f, b)
-			if f.offset >= xet.MaxBundleDecoded {
+			if f.offset >= slotLen {
 				gotGoing()
 			}
 			close(b.placed)
@@ -108,36 +109,16 @@ func (u *upload) read(ctx context.Context, content Content, base *Base, gotGoing
 	return f
 }
 
-// cutter reads a file in blocks.
-type cutter struct {
-	data  io.Reader
-	uncut []byte // lies in the last block's buffer, which must be kept until the next block has been read
-	ended bool
-}
-
-func (c *cutter) next() (*block, error) {
-	b := &block{buffer: blockBuffers.Get(), chunks: make([]xet.Chunk, 0, 24), placed: make(chan struct{})}
-	cut, filled := 0, copy(b.buffer[:], c.uncut)
-	for filled < blockLen && !c.ended {
-		// io.ReadFull would hide the difference between the end, and a source that fails with io.ErrUnexpectedEOF.
-		n, err := c.data.Read(b.buffer[filled:min(filled+readLen, blockLen)])
-		filled, c.ended = filled+n, err == io.EOF
-		if err != nil && !c.ended {
-			return nil, err
-		}
-		for filled-cut >= xet.MaxChunkLen || c.ended && cut < filled {
-			size := xet.Cut(b.buffer[cut:filled])
-			b.chunks, cut = append(b.chunks, xet.Chunk{Size: uint32(size)}), cut+size
-		}
-	}
-	b.data, c.uncut = b.buffer[:cut], b.buffer[cut:filled]
-	return b, nil
-}
-
 // place adds a block's chunks to the file, and those that the hub lacks to its bundles. It returns the runs that
 // have yet to be encoded, which must be done before the block's buffer is reused.
 func (u *upload) place(ctx context.Context, f *file, b *block) (runs []*run) {
 	var growing *run // has the previous chunk, and may take the next
+	endBundle := func() {
+		// Sending may wait for a turn, and the bundles that have one must not be waiting for this block.
+		encodeAll(runs)
+		runs, growing = nil, nil
+		f.noteSent(u.send(ctx, &f.open, &f.underWay))
+	}
 	offset := 0
 	for i := range b.chunks {
 		c := &b.chunks[i]
@@ -155,21 +136,26 @@ func (u *upload) place(ctx context.Context, f *file, b *block) (runs []*run) {
 		if at, ok := u.reusable(ctx, f, c.Hash); ok {
 			f.add(at, *c)
 			growing = nil
-			continue
+		} else {
+			if !f.open.fits(1, len(data)) {
+				endBundle()
+			}
+			if growing == nil {
+				growing = &run{data: data[:0], chunks: b.chunks[i:i], origin: from}
+				growing.encoded.Add(1)
+				runs, f.open.runs = append(runs, growing), append(f.open.runs, growing)
+			}
+			growing.data, growing.chunks = growing.data[:len(growing.data)+len(data)], growing.chunks[:len(growing.chunks)+1]
+			f.add(f.open.add(*c), *c)
+			f.newInSlot += len(data)
 		}
-		if !f.open.fits(1, len(data)) {
-			// Sending may wait for a turn, and the bundles that have one must not be waiting for this block.
-			encodeAll(runs)
-			runs, growing = nil, nil
-			f.noteSent(u.send(ctx, &f.open, &f.underWay))
+		if u.own != nil && f.endsBundle(from.offset) {
+			if growing != nil && f.base != nil {
+				f.bare = f.base.overhang(f.offset)
+				growing.bare = f.bare
+			}
+			endBundle()
 		}
-		if growing == nil {
-			growing = &run{data: data[:0], chunks: b.chunks[i:i], origin: from}
-			growing.encoded.Add(1)
-			runs, f.open.runs = append(runs, growing), append(f.open.runs, growing)
-		}
-		growing.data, growing.chunks = growing.data[:len(growing.data)+len(data)], growing.chunks[:len(growing.chunks)+1]
-		f.add(f.open.add(*c), *c)
 	}
 	return runs
 }
