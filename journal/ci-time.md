@@ -55,3 +55,30 @@ At first six end-to-end tests ran again on nodes built with the race detector, f
 | Test programs without the race detector | They take only 20% of a storm's CPU time, and 25% of the longest end-to-end test's. The nodes take 70% |
 | A cheaper idle hub | Its 52 processes took 0.30 cores on a loaded machine: 0.15 for the control nodes, 0.08 for 40 hosts, 0.05 for stagers and 0.02 for gateways. Half of that is Go's scheduler waking and sleeping, and much of the rest is HTTP for probes and Raft. Polling the key file takes 3%, and the folder 2%. A real gain needs slower timers, which would find faults later |
 | More unit tests under `synctest` | The ones that we looked at call their nodes over sockets, and its clock stands still while they wait for one. They first need a network in memory under `rpc` and `remotetest` |
+
+## Lint first, and a pool that grows
+
+By version 7 a run took 40 to 62 minutes, and the last took 51. Lint answered after 26, since it had only idle cores. The goal became 35, with every storm unchanged.
+
+The output of the last run was not kept, and the machine was shared, so **nothing here was measured on 32 cores.** We replayed the pool over `test/schedule/times.txt`, with 40 s for each test that it lacks
+and 600 s for the upgrade under load. The two figures are for the longest storm taking 1,290 s and 1,730 s, as it has. Neither includes the setup.
+
+| Change, added to those above it | Minutes |
+|---|---|
+| None | 41.2 to 45.0 |
+| No scripts of known bugs, which pass whether or not their bug shows, and no tests of releases below the floor | 36.6 to 40.5 |
+| Room for 24 in the pool after the storms, and not 20 | 34.3 to 38.5 |
+| The pool gets 11 more cores when the longest storm has ended, or all the others have | 33.8 to 36.5 |
+| **The pool's spare quarter is rounded down, which gives room for 8 beside the storms, and not 7** | **32.6 to 35.1** |
+| Not taken: room for 9 on those 10 cores. Tests fail without slack | 31.8 to 34.2 |
+| Not taken: short jobs pass a wide one that waits | 0.3 less |
+
+Setup and lint now run together before all that, and we guess that they take 3 to 4 minutes. So we expect 36 to 39, which misses the goal. The replay also gave 41 to 45 for the run that took 51.
+What stands in the way is the longest storm: for 22 to 29 minutes the pool has a third of the machine. Running the storms on a second machine would remove that.
+
+The jobs on idle cores were a second path of 43 minutes. `orders` used about 5,000 CPU seconds there, where 60 orders on a quiet machine suggest 1,450. We think that its 32 starved threads
+waited for each other at each collection of garbage. So each such job now has 4, and there is one for each package of the catalog and each test of the two longest simulations.
+We split those by test and not by seeds, since a test demands that its seeds together reach some rare states.
+
+Threads also limit the pool. Linux here allows 32,768. A cluster had 582 on 4 cores, and we estimate 900 on 32, since Go starts about one for each core in each of 13 processes.
+So the pool's jobs keep the 10 cores at a time that they have beside the storms.

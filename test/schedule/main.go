@@ -4,7 +4,7 @@
 // The storms' clients take every core that is free, and other tests fail if they are starved. So on a large
 // machine the storms get most of the cores, and the other tests that depend on real time share the rest in
 // one pool, which gets the storms' cores as they end. Work that only computes runs wherever a core is idle.
-// On a small machine the storms run first, and then all else in the pool.
+// On a small machine these three take turns.
 // journal/ci-time.md has the schedules that were tried.
 package main
 
@@ -53,18 +53,18 @@ func main() {
 
 func runAll(chosen map[place][]stage, all []string, costs map[string]cost, r *report) {
 	p := &pool{costs: costs, large: largeJobs}
-	pooled := func() { runStages(chosen[inPool], r, func(j job) result { return p.run(j.String(), j.runInPool) }) }
+	pooled := func(j job) result { return p.run(j.String(), j.runInPool) }
 	if len(all) < largeMachine {
 		runStorms(chosen[ownCores], r, all, func() {})
-		chosen[inPool] = append(chosen[inPool], chosen[idleCores]...)
 		p.give(all)
-		pooled()
+		runStages(chosen[inPool], r, pooled)
+		runStages(chosen[idleCores], r, pooled)
 		return
 	}
 	var running sync.WaitGroup
 	split := len(all) * stormCores / largeMachine
 	p.give(all[split:])
-	running.Go(pooled)
+	running.Go(func() { runStages(chosen[inPool], r, pooled) })
 	running.Go(func() { runStages(chosen[idleCores], r, job.runWhenIdle) })
 	runStorms(chosen[ownCores], r, all[:split], func() { p.give(all[split/2:]) })
 	p.give(all)
