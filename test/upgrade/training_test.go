@@ -143,7 +143,8 @@ func (t *trainer) push(ctx context.Context, weights *checkpoint.Checkpoint, dir 
 	}
 	var sent int64
 	for _, s := range said {
-		if sent += s.Bytes.Sent; s.Commit != said[0].Commit {
+		sent += s.Bytes.Sent
+		if s.Commit != said[0].Commit {
 			return "", fmt.Errorf("the ranks made different commits: %+v", said)
 		}
 	}
