@@ -28,23 +28,17 @@ var cli struct {
 	Outage   outageCmd   `cmd:"" help:"Push with the stock client while each kind of node is killed or frozen, and while it comes back."`
 	Beside   besideCmd   `cmd:"" help:"Time small pushes beside large ones, and a README when staging is full."`
 	Ingest   ingestCmd   `cmd:"" help:"Push new bytes for a while, and watch the backlog."`
-	Push     pushCmd     `cmd:"" help:"Stream one version of a checkpoint, or this machine's share of its files."`
 	Pull     pullCmd     `cmd:"" help:"Pull one revision with a crowd."`
 	Serve    serveCmd    `cmd:"" help:"Time one warm gateway on a few cores, with and without TLS, beside nginx."`
 	Release  releaseCmd  `cmd:"" help:"Pull with a crowd while a gateway dies, or others push or look things up."`
-	Ranges   rangesCmd   `cmd:"" help:"Time plain GETs of small ranges and of a file, cold and warm."`
 	Chain    chainCmd    `cmd:"" help:"Push many versions of a checkpoint, and measure what the many small pieces of old versions cost."`
 	Space    spaceCmd    `cmd:"" help:"Push many versions with the stock client, keep only the last, and measure what cleanup frees and moves."`
 	Months   monthsCmd   `cmd:"" help:"Push 200 versions from one stock client, and measure what its cache and the dedup answers cost."`
 	Full     fullCmd     `cmd:"" help:"Time small commits with the stock client while other users keep staging full."`
 	Record   recordCmd   `cmd:"" help:"Push, pull and delete while something else breaks the cluster, and record what clients saw."`
 	Audit    auditCmd    `cmd:"" help:"Read back every commit in a record, and check the record against the promises."`
-	Place    placeCmd    `cmd:"" help:"Place and read full bundles on the hosts directly, with and without slow ones."`
 	Repair   repairCmd   `cmd:"" help:"Kill or drain hosts, and time the way back to 30 shards."`
 	Hub      hubCmd      `cmd:"" help:"Time each Hub interface with thousands of repositories and one very large one."`
-	Sync     syncCmd     `cmd:"" help:"Send checkpoints to a bucket with hf sync, in turn with hf upload."`
-	Bucket   bucketCmd   `cmd:"" help:"Time a bucket's batches and pages as it grows to a million files, and others' while it is deleted."`
-	Minio    minioCmd    `cmd:"" help:"Put and get bundle-sized objects on MinIO, with and without a slow node."`
 	Slow     slowCmd     `cmd:"" help:"Keep a changing share of a running cluster's hosts slow."`
 	Deploy   deployCmd   `cmd:"" help:"Run this machine's share of a cluster on several machines, for --attach."`
 	Generate generateCmd `cmd:"" help:"Write a checkpoint into a folder."`
@@ -53,7 +47,6 @@ var cli struct {
 	Switch     switchCmd     `cmd:"" help:"Time releases and rollbacks to thousands of prepared followers."`
 	Sites      sitesCmd      `cmd:"" help:"Count the copies that cross each site's link: of a checkpoint, of its steps, after a cut, and for a server that joins."`
 	Throng     throngCmd     `cmd:"" help:"Load the tracker and the status with tens of thousands of scripted followers."`
-	Patches    patchesCmd    `cmd:"" help:"Time stock pushes while other users ask for patches."`
 	FleetCrowd fleetCrowdCmd `cmd:"" hidden:""`
 	FleetLiar  fleetLiarCmd  `cmd:"" hidden:""`
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -171,7 +172,7 @@ func (c counters) since(before counters) counters {
 	}
 	grown := counters{c.CPU - before.CPU, c.Sent - before.Sent, series{}}
 	for name, value := range c.Metrics {
-		if more := value - before.Metrics[name]; (more > 0 || more < 0) && strings.HasPrefix(name, "granary_") { // not NaN
+		if more := value - before.Metrics[name]; more != 0 && math.Abs(more) < math.Inf(1) && strings.HasPrefix(name, "granary_") { // JSON has no NaN
 			grown.Metrics[name] = more
 		}
 	}

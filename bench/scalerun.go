@@ -37,6 +37,7 @@ type scaleRun struct {
 	commit   string
 	checked  int // files on servers
 	limit    limit
+	remarks  string
 }
 
 // record is one episode. Its slices are in the places' order.
@@ -82,8 +83,10 @@ func (r *scaleRun) direct(ctx context.Context, out *figures) (err error) {
 		return err
 	}
 	return targetFlags{Attach: r.newPlace(0).hub.Dir, Binary: r.Binary, Work: r.Dir, HostBandwidth: 12_500_000}.with(func(hub *target) error {
-		if _, err := hub.cluster.AwaitWithin(ctx, func(s cluster.Status) bool { return s.Bundles.Staged == 0 }); err != nil {
-			return err
+		placing, cancel := context.WithTimeout(ctx, r.Patience/4)
+		defer cancel()
+		if _, err := hub.cluster.AwaitWithin(placing, func(s cluster.Status) bool { return s.Bundles.Staged == 0 }); err != nil {
+			r.remarks = "The steps began before the first version was all on the hosts. "
 		}
 		if !r.Rough {
 			r.Slow.SlowShare = 0

@@ -88,7 +88,7 @@ func (r *scaleRun) printSummary(out *figures) {
 	} else if len(calm) == 0 {
 		calm = steps
 	}
-	r.printf("\nAll %d files that were hashed on servers had the trainer's SHA-256.\n", r.checked)
+	r.printf("\n%sAll %d files that were hashed on servers had the trainer's SHA-256.\n", r.remarks, r.checked)
 	r.printLimit()
 	r.printUses(calm)
 	r.printCalls(calm)

@@ -110,3 +110,8 @@ Calls to the leader for each GB come out at about 700, and not 250. Most are `Li
 
 **A question for 12 machines.** Does `bench scale` work across real machines, so that a run of 608 cores is not lost to a mistake in it? Processes on one machine cannot show names, ports, tunnels, clocks or stolen time.
 The first try answered nothing: the benchmark's binary was not among the files that the machines got.
+
+## Commands that went
+
+No goal, check or page of the manual used `bench push`, `ranges`, `place`, `sync`, `bucket`, `minio` or `patches`. Older entries quote them, and `2b018913` is the last release that has them.
+`sites` and `throng` stay because goals rest on them, and `record` and `audit` because they check power cuts.
