@@ -67,7 +67,7 @@ type scaleCmd struct {
 // presetNodeFlags come before those of --with.
 var presetNodeFlags = map[string][]string{
 	"small": {"stager:--staging-size=1200MB", "stager:--memory=1GiB", "gateway:--cache-size=256MB", "gateway:--memory=1GiB", "control:--memory=1GiB"},
-	"large": {"stager:--staging-size=6500MB", "stager:--memory=3GiB", "gateway:--cache-size=2GB", "gateway:--memory=4GiB"},
+	"large": {"stager:--staging-size=5GB", "stager:--memory=3GiB", "gateway:--cache-size=2GB", "gateway:--memory=4GiB"},
 	"full":  {"stager:--staging-size=21GB", "stager:--memory=8GiB", "gateway:--cache-size=20GB"},
 }
 
