@@ -49,3 +49,11 @@ A boundary depends only on the 64 bytes before it, so each stretch is now search
 
 So it gains 6% where cores are free, and costs 4% where they are not, since the search no longer skips the first 8 KiB of a chunk. I had expected 30%, from a run on a busier machine that
 reached 890 MB/s. Keeping 16 blocks in memory in place of 5, with no other change, gave 890 to 990 MB/s there, against 600 to 890.
+
+## A question for real machines
+
+On machines that lose 20 to 50% of their CPU to other tenants, ranks took up to 8.7 s to read 7 GB while most of their cores were idle. Does a longer queue before SHA-256 mend that?
+One machine cannot show it, since its scheduler moves a thread off a busy core, and a guest's cannot. Six machines of eight cores ran the benchmark above with each length in turn.
+
+It does not. With 8, 32 and 96 blocks, a file went at 1,340 to 1,450, 1,310 to 1,420 and 1,220 to 1,250 MB/s on the two undisturbed machines, and at 440, 430 and 460 MB/s
+on one that lost half of its CPU. Reading further ahead was slower still. The queue stays at 8, and such a rank is simply a slow machine.
