@@ -260,3 +260,11 @@ const (
 	// ExceptionsIgnoreCase also excepts a regular file from a rule for large files that matches it only where git ignores case.
 	ExceptionsIgnoreCase = V7
 )
+
+// What version 8 changed.
+const (
+	// StagersKeepTheFeed lets nodes call the routes of package feed.
+	StagersKeepTheFeed = V8
+	// PatchesHaveReceipts lets a gateway ask stagers what they have hashed of pushed patches: see stager/hashrelay/receipt.go.
+	PatchesHaveReceipts = V8
+)
