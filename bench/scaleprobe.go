@@ -164,7 +164,7 @@ func (p *probe) counters() counters {
 	return counters{CPU: s.Own, Sent: s.Sent}
 }
 
-// since leaves out the metrics that have not changed. Those of a node that has restarted count from 0.
+// since leaves out histograms' buckets, and the metrics that have not changed. Those of a node that has restarted count from 0.
 func (c counters) since(before counters) counters {
 	const started = "process_start_time_seconds"
 	if c.Metrics[started] != before.Metrics[started] {
@@ -172,7 +172,8 @@ func (c counters) since(before counters) counters {
 	}
 	grown := counters{c.CPU - before.CPU, c.Sent - before.Sent, series{}}
 	for name, value := range c.Metrics {
-		if more := value - before.Metrics[name]; more != 0 && math.Abs(more) < math.Inf(1) && strings.HasPrefix(name, "granary_") { // JSON has no NaN
+		wanted := strings.HasPrefix(name, "granary_") && !strings.Contains(name, "_bucket{")
+		if more := value - before.Metrics[name]; wanted && more != 0 && math.Abs(more) < math.Inf(1) { // JSON has no NaN
 			grown.Metrics[name] = more
 		}
 	}

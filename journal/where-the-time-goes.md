@@ -110,6 +110,8 @@ Calls to the leader for each GB come out at about 700, and not 250. Most are `Li
 
 **A question for 12 machines.** Does `bench scale` work across real machines, so that a run of 608 cores is not lost to a mistake in it? Processes on one machine cannot show names, ports, tunnels, clocks or stolen time.
 The first try answered nothing: the benchmark's binary was not among the files that the machines got.
+A second, on 26 machines, shipped eight steps of 35 GB and gave every table and profile. Its stagers' floor was 2.2 CPU s/GB, against about 1.4 in the first table, and other tenants took up to half of a machine.
+A high floor flatters the ratios, so compare runs by `stager_cpu_s_per_gb` and by seconds too.
 
 ## Commands that went
 
