@@ -231,10 +231,11 @@ func opsRoutes(ready func(context.Context) error, stopping *atomic.Bool) http.Ha
 		ctx, cancel := context.WithTimeout(r.Context(), 3*time.Second)
 		defer cancel()
 		var err error
-		if stopping.Load() {
-			err = errors.New("stopping")
-		} else if ready != nil {
+		if ready != nil && !stopping.Load() {
 			err = ready(ctx)
+		}
+		if stopping.Load() { // It may have begun meanwhile, and its notice is running out.
+			err = errors.New("stopping")
 		}
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)

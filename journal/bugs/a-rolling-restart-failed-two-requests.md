@@ -11,5 +11,8 @@ The test's load balancer does that when it finds no gateway ready. It believes o
 |---|---|
 | The stagers' restarts made one gateway step aside for the other, which was stopping. By reading, the leader does count a stopping gateway as one that can take over | In a few runs with a log line for it, no gateway ever doubted a stager |
 | The machine stalled for longer than the 3 s that `/readyz` waits | Nothing either way |
+| The balancer still sent clients to the gateway that was stopping, and that closed its port | By reading, `/readyz` could say "ready" up to 3 s after SIGTERM, since it looked for the signal only before it waited for the leader. The test's notice is also 3 s. That is mended, with `TestANodeThatBeginsToStopDuringACheckIsNotReady`, but we have not seen it happen |
+
+Six more runs before that mend, two at a time on four cores beside an upgrade under load, also passed.
 
 **Test.** It is as strict as before, and now logs each change of a gateway's readiness with the reason.
