@@ -23,6 +23,8 @@ var ungatheredReads = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_
 const (
 	// shortRead bounds a read of an own copy, so that its frames are checked and decoded from the core's own cache.
 	shortRead = 256 << 10
+	// loadedUpTo covers what a patch needs of a pack or of a neighbour.
+	loadedUpTo = 4 << 20
 	// diskAhead is how many bytes the disk is asked for before they are needed.
 	diskAhead = 4 << 20
 )
@@ -66,7 +68,7 @@ func (s *Source) Gather(chunks []pack.Base, most int64, reserve func(size int64)
 		runs, size, err := s.runs([]pack.Base{b})
 		if err != nil {
 			return end, err
-		} else if c := s.reader.openOwn(runs); c != nil {
+		} else if c := s.reader.openOwn(runs, size); c != nil {
 			own[b.Hash] = c
 		} else if farSize+size <= most {
 			far, farSize = append(far, b), farSize+size
@@ -83,9 +85,11 @@ func (s *Source) Gather(chunks []pack.Base, most int64, reserve func(size int64)
 	return end, nil
 }
 
-// openOwn returns nil unless this stager's disk has all the runs, which are of one generation.
-func (r *Reader) openOwn(runs []run) *kept.Copy {
-	if len(runs) == 0 {
+// openOwn returns nil unless this stager's disk has all the runs, which are of one generation and so many bytes long.
+//
+// A gap between two fills may be no hole, and then only reading finds it. So short runs are left to be loaded beforehand.
+func (r *Reader) openOwn(runs []run, size int64) *kept.Copy {
+	if size <= loadedUpTo {
 		return nil
 	}
 	c, err := r.Shelf.Open(runs[0].ref.Gen)

@@ -39,9 +39,28 @@ func isBulk(job leaderapi.Job) bool {
 	return (job.Kind == leaderapi.Place || job.Kind == leaderapi.Audit || job.Kind == leaderapi.Compact) && job.Memory > xet.MaxBundleLen/4
 }
 
+// canWaitForSteps reports whether a job places a pack, or another bundle of that size, which is safe in staging and takes room that nobody needs.
+// Its shards are three times its length, and would share the link with the rest of its step.
+func (s *Stager) canWaitForSteps(job leaderapi.Job) bool {
+	g := job.Generation
+	if job.Kind != leaderapi.Place || job.PatchFirst != nil || g.Ref.Len() > leaderapi.LongestSmallBundle {
+		return false
+	}
+	copiesUp := 0
+	for _, c := range g.Copies {
+		if m, _ := s.Cluster.Roster().Member(c.Node); m.Up && m.Counts(c) {
+			copiesUp++
+		}
+	}
+	health, err := s.store.Health()
+	return copiesUp >= storage.Copies && err == nil && health.Used < health.Capacity/2
+}
+
 // run does one job, and fills in what it finds even if it fails.
 func (s *Stager) run(ctx context.Context, job leaderapi.Job, running *runningJob, result *leaderapi.Result) error {
-	if isBulk(job) {
+	if s.canWaitForSteps(job) {
+		s.receiver.AwaitLull(ctx)
+	} else if isBulk(job) {
 		s.way.Yield(ctx, nil) // A pause any later would make its hosts look slow.
 	}
 	memory := min(job.Memory, s.roomSize)

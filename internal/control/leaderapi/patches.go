@@ -26,6 +26,9 @@ type PatchFirst struct {
 	PlanFollows bool
 }
 
+// LongestSmallBundle covers a full pack. Bundles up to that length are placed ahead of a backlog of large ones.
+const LongestSmallBundle = xet.MaxBundleLen * 5 / 8
+
 // PackWithin is how long a pack may wait for room in staging, and for its bases' shards.
 const PackWithin = time.Minute
 

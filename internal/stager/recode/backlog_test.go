@@ -38,7 +38,8 @@ func TestASmallStepPassesALargeOneOfTheSameUser(t *testing.T) {
 		code(upload.Flow{Repo: 2})
 		small := time.Since(began)
 		large.Wait()
-		if all := time.Since(began); small > 6*span || all > 101*2*span || len(r.backlog.runs) > 0 || r.backlog.unbegun.Load() != 0 {
+		// It may wait for the four bundles that have places, which take two spans' time each, as it does itself.
+		if all := time.Since(began); small > 5*2*span || all > 101*2*span || len(r.backlog.runs) > 0 || r.backlog.unbegun.Load() != 0 {
 			t.Errorf("the small step took %v, and both %v", small, all)
 		}
 	})

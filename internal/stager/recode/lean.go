@@ -2,6 +2,7 @@ package recode
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
@@ -19,10 +20,11 @@ type Leaning struct {
 	Plan  patch.Plan  // it names plain bundles and intermediates
 	Needs []pack.Base // the chunks of plain bundles that it takes to read those
 
-	bases    map[xet.Hash]storage.Bundle // has the previous version and its carriers
-	previous map[xet.Hash]*pack.Index    // of the previous version's bundles that are patched
-	through  []*storage.Patch            // the catalog's records of those
-	matched  int                         // how many of the bundle's bytes the previous version has a match for
+	bases         map[xet.Hash]storage.Bundle // has the previous version and its carriers
+	previous      map[xet.Hash]*pack.Index    // of the previous version's bundles that are patched
+	intermediates map[xet.Hash]*pack.Index    // those that Plan names
+	through       []*storage.Patch            // the catalog's records of those
+	matched       int                         // how many of the bundle's bytes the previous version has a match for
 }
 
 // announce says that a bundle with this plan will soon be leaned. The question includes the intermediates of the previous
@@ -84,6 +86,7 @@ func (l *Leaning) choosePlan(src leaningSource, onPrevious patch.Plan, ask candi
 			return err
 		}
 		src.LeanOn(intermediates)
+		l.intermediates = intermediates
 		if err := l.leaveOutClosed(src, plan); err != nil {
 			return err
 		} else if isDear, err := pack.IsDear(src, l.Plan); !isDear {
@@ -152,9 +155,25 @@ func bytesWithBase(plan patch.Plan) (n int) {
 	return n
 }
 
-// looksSafe reports whether all the carriers that the patch reads had their shards when they were looked up.
-func (l Leaning) looksSafe() bool {
-	return !slices.ContainsFunc(l.Needs, func(need pack.Base) bool { return l.bases[need.Hash].Standing() < storage.ToKeepSent })
+// weakCarriers returns those that the patch reads, and that could not have carried it when they were looked up.
+func (l Leaning) weakCarriers() map[xet.Hash]storage.Bundle {
+	weak := map[xet.Hash]storage.Bundle{}
+	for _, need := range l.Needs {
+		if b := l.bases[need.Hash]; b.Standing() < storage.ToKeepSent {
+			weak[need.Hash] = b
+		}
+	}
+	return weak
+}
+
+// isOutdated reports whether one of the patch's intermediates has been replaced or closed since it was looked up.
+func (c *Coder) isOutdated(ctx context.Context, l Leaning) bool {
+	if len(l.intermediates) == 0 {
+		return false
+	}
+	hashes := slices.Collect(maps.Keys(l.intermediates))
+	now, err := c.lineages.announce(hashes).answer(ctx)
+	return err == nil && slices.ContainsFunc(hashes, func(hash xet.Hash) bool { return now.Candidate(hash).Site != storedSite(l.intermediates[hash].Site()) })
 }
 
 // isAllowedBy reports whether the leader knew of every carrier when it checked what the plan's user may read.

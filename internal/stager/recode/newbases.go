@@ -32,8 +32,7 @@ var basesMade = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_new_ba
 	Help: "Pushed patches that this stager has replaced with plain bundles, for later steps to lean on."})
 
 const (
-	// A new base waits until the stager has received no patch for calmFor, but no longer than calmAwaited.
-	calmFor     = time.Second
+	// New bases are made between steps, and during them only if a base has waited for calmAwaited in which there was no calm.
 	calmAwaited = 30 * time.Second
 	// mostWanted bounds the queue, at a terabyte.
 	mostWanted = 1 << 14
@@ -50,22 +49,10 @@ type wantedBase struct {
 // newBases makes one base at a time, which leaves the other cores to pushes.
 type newBases struct {
 	makePlain func(context.Context, upload.Flow, bundle.Ref) error
+	steps     *activity
 
-	mu        sync.Mutex
-	queue     []wantedBase
-	receiving int
-	received  time.Time
-}
-
-// holdBack says that a patch is being received, until end is called.
-func (n *newBases) holdBack() (end func()) {
-	add := func(change int) {
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		n.receiving, n.received = n.receiving+change, time.Now()
-	}
-	add(1)
-	return func() { add(-1) }
+	mu    sync.Mutex
+	queue []wantedBase
 }
 
 // want queues a bundle. It takes the turn of an earlier version that is still waiting, on which no later step would lean.
@@ -83,8 +70,8 @@ func (n *newBases) want(flow upload.Flow, oldBase xet.Hash, patched bundle.Ref) 
 func (n *newBases) next() (w wantedBase, ok bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	calm := n.receiving == 0 && time.Since(n.received) >= calmFor
-	if len(n.queue) == 0 || !calm && time.Since(n.queue[0].since) < calmAwaited {
+	busy, idle := n.steps.times()
+	if len(n.queue) == 0 || idle < calmFor && min(busy, time.Since(n.queue[0].since)) < calmAwaited {
 		return w, false
 	}
 	w, n.queue = n.queue[0], n.queue[1:]

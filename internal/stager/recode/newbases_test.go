@@ -15,7 +15,7 @@ import (
 func TestOnlyTheNewestVersionBecomesABaseAndNotDuringAStep(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		made := make(chan uint64, 10)
-		n := &newBases{makePlain: func(_ context.Context, _ upload.Flow, ref bundle.Ref) error {
+		n := &newBases{steps: new(activity), makePlain: func(_ context.Context, _ upload.Flow, ref bundle.Ref) error {
 			made <- ref.Gen
 			return nil
 		}}
@@ -32,7 +32,7 @@ func TestOnlyTheNewestVersionBecomesABaseAndNotDuringAStep(t *testing.T) {
 				t.Errorf("generations %v were made plain, want %v", got, want)
 			}
 		}
-		end := n.holdBack()
+		end := n.steps.receive()
 		n.want(upload.Flow{}, xet.Hash{'a'}, bundle.Ref{Gen: 1})
 		n.want(upload.Flow{}, xet.Hash{'b'}, bundle.Ref{Gen: 2})
 		n.want(upload.Flow{}, xet.Hash{'a'}, bundle.Ref{Gen: 3})
@@ -41,7 +41,16 @@ func TestOnlyTheNewestVersionBecomesABaseAndNotDuringAStep(t *testing.T) {
 		makesWithin(calmFor / 2)
 		makesWithin(calmFor, 3, 2)
 
-		defer n.holdBack()() // The stager is never calm again.
+		// A base that is left from an earlier step does not hold up the next.
+		end = n.steps.receive()
+		n.mu.Lock()
+		n.queue = append(n.queue, wantedBase{patched: bundle.Ref{Gen: 5}, since: time.Now().Add(-2 * calmAwaited)})
+		n.mu.Unlock()
+		makesWithin(calmAwaited / 2)
+		end()
+		makesWithin(2*calmFor, 5)
+
+		defer n.steps.receive()() // The stager is never calm again.
 		n.want(upload.Flow{}, xet.Hash{'c'}, bundle.Ref{Gen: 4})
 		makesWithin(calmAwaited+calmFor, 4)
 	})

@@ -40,7 +40,7 @@ type Patch struct {
 	// Foreign has the repository of each base that was not taken from the pack's own.
 	Foreign map[xet.Hash]catalog.RepoID
 
-	looksSafe bool // see Leaning.looksSafe
+	looksSafe bool // no carrier was weak when it was looked up
 }
 
 // packer records packs. It is safe for concurrent use.

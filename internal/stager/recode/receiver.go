@@ -43,6 +43,7 @@ type Receiver struct {
 	hasher  *hashrelay.Worker
 	batches batches
 	bases   newBases
+	steps   *activity
 
 	requests requests
 	backlog  backlog
@@ -58,10 +59,11 @@ const leastForFetches = 2 * (xet.MaxBundleLen + xet.MaxBundleLen/4)
 // NewReceiver returns a Receiver that has so many bytes of memory for patches, and at most as many for its cores. Fetches and requests each get half
 // as many. Any of them takes what one bundle needs if that is more. It lends the bytes that it has rebuilt to the hasher.
 func NewReceiver(coder *Coder, hasher *hashrelay.Worker, memory int64) *Receiver {
-	return &Receiver{coder: coder, hasher: hasher, requests: newRequests(memory / 2),
+	steps := new(activity)
+	return &Receiver{coder: coder, hasher: hasher, steps: steps, requests: newRequests(memory / 2),
 		patches: fair.NewPool(memory), fetches: fair.NewPool(max(memory/2, leastForFetches)), working: fair.NewPool(memory),
 		places: fair.NewPool(2 * int64(max(runtime.GOMAXPROCS(0), 4))), turns: fair.NewPool(2 * allTurns),
-		bases: newBases{makePlain: coder.plainMaker()},
+		bases: newBases{makePlain: coder.plainMaker(), steps: steps},
 		// A user has half of the memory, and each pack takes twice its length. One can be filled while two are recorded.
 		batches: batches{packer: coder.packer, fullLen: int(min(fullPack, memory/12)), flows: map[upload.Flow]*batching{}}}
 }
@@ -88,13 +90,21 @@ func (r *Receiver) store(ctx context.Context, sent Sent) (none bundle.Ref, _ err
 	} else if !sent.Plan.Valid() {
 		return none, errors.New("the plan is not valid")
 	}
-	defer r.bases.holdBack()()
+	defer r.steps.receive()()
+	ref, leaning, err := r.storeOnce(ctx, sent, patched)
+	// A backlog leaves time for the previous version to become a base, or to be closed, after it was looked up.
+	if err == nil && ref.Gen == 0 && r.coder.isOutdated(ctx, leaning) {
+		ref, _, err = r.storeOnce(ctx, sent, patched)
+	}
+	return ref, err
+}
+
+func (r *Receiver) storeOnce(ctx context.Context, sent Sent, patched pushed.Bundle) (_ bundle.Ref, leaning Leaning, _ error) {
 	var size int64
 	for _, s := range patched.Sections() {
 		size += int64(s.Len)
 	}
 	var t *task
-	var leaning Leaning
 	var member *pack.Member
 	ref, err := r.batches.add(ctx, sent.Flow, func() (Patch, error) {
 		work := r.backlog.add(sent.Flow, size)
@@ -106,13 +116,13 @@ func (r *Receiver) store(ctx context.Context, sent Sent) (none bundle.Ref, _ err
 			}
 			return err
 		})
-		return Patch{Member: member, looksSafe: leaning.looksSafe()}, err
+		return Patch{Member: member, looksSafe: len(leaning.weakCarriers()) == 0}, err
 	})
 	t.room.shrinkTo(0)
 	if ref.Gen != 0 && (leaning.NeedsNewBase(member) || leaning.isClosing()) {
 		r.bases.want(sent.Flow, leaning.mainBase(), ref)
 	}
-	return ref, err
+	return ref, leaning, err
 }
 
 // adopt makes the patch to store, and checks it against the bundle's hashes.
@@ -133,6 +143,7 @@ func (t *task) adopt(ctx context.Context, sent Sent, patched pushed.Bundle) (l L
 		return l, nil, errForeignBase
 	}
 	go t.coder.keepBases(context.WithoutCancel(ctx), l)
+	go t.coder.packer.beginTopUps(context.WithoutCancel(ctx), sent.User, l.weakCarriers())
 	needs, err := pack.NeedsToAdopt(src, sent.Plan, l.previous, l.Plan)
 	if err != nil {
 		return l, nil, err

@@ -39,6 +39,19 @@ func (p *packer) strengthenBases(ctx context.Context, user catalog.UserID, patch
 	})
 }
 
+// beginTopUps has weak bases topped up while their patches are coded. If that fails, the pack asks again.
+func (p *packer) beginTopUps(ctx context.Context, user catalog.UserID, weak map[xet.Hash]storage.Bundle) {
+	short := shortOfShards(weak)
+	if len(short) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, leaderapi.PackWithin)
+	defer cancel()
+	if leaderapi.GiveUpDownShards(ctx, p.cluster, slices.Collect(maps.Values(short))) == nil {
+		_, _ = remote.Call(ctx, p.cluster, leaderapi.TopUpMethod, leaderapi.TopUp{User: user, Gens: slices.Sorted(maps.Keys(short))})
+	}
+}
+
 // topUpUntilWhole tops up the bases that lack shards, given by generation. Another host may go down meanwhile, so it looks and
 // tops up again, until all are whole or the leader finds one stuck.
 func topUpUntilWhole(look func() (map[xet.Hash]storage.Bundle, error),

@@ -158,7 +158,7 @@ func (t *Task) class() int {
 	switch {
 	case t.carrier:
 		return -1
-	case t.Kind == leaderapi.Place && t.size > fullBundle/4:
+	case t.Kind == leaderapi.Place && t.size > leaderapi.LongestSmallBundle:
 		return 1
 	}
 	return 0
