@@ -23,6 +23,7 @@ import (
 	"granary/internal/format/pushed"
 	"granary/internal/format/xet"
 	"granary/internal/rpc"
+	"granary/internal/stager/feed"
 	"granary/internal/stager/hashrelay"
 	"granary/internal/upload"
 )
@@ -39,6 +40,9 @@ type Sent struct {
 
 // Receiver serves ReceiveMethod. It is safe for concurrent use.
 type Receiver struct {
+	// Feed, if it is set before the Receiver is used, gets the blocks of each bundle that is stored.
+	Feed *feed.Writer
+
 	coder   *Coder
 	hasher  *hashrelay.Worker
 	batches batches
@@ -100,6 +104,7 @@ func (r *Receiver) store(ctx context.Context, sent Sent) (none bundle.Ref, _ err
 }
 
 func (r *Receiver) storeOnce(ctx context.Context, sent Sent, patched pushed.Bundle) (_ bundle.Ref, leaning Leaning, _ error) {
+	endRecord := func(bool) {}
 	var size int64
 	for _, s := range patched.Sections() {
 		size += int64(s.Len)
@@ -116,8 +121,12 @@ func (r *Receiver) storeOnce(ctx context.Context, sent Sent, patched pushed.Bund
 			}
 			return err
 		})
+		if err == nil {
+			endRecord = r.Feed.Begin(feed.Key{Repo: sent.Repo, Bundle: sent.Hash}, patched)
+		}
 		return Patch{Member: member, looksSafe: len(leaning.weakCarriers()) == 0}, err
 	})
+	endRecord(ref.Gen != 0)
 	t.room.shrinkTo(0)
 	if ref.Gen != 0 && (leaning.NeedsNewBase(member) || leaning.isClosing()) {
 		r.bases.want(sent.Flow, leaning.mainBase(), ref)
