@@ -34,13 +34,21 @@ func WithoutHosts(ctx context.Context) context.Context {
 
 func mayAskHosts(ctx context.Context) bool { return ctx.Value(withoutHostsKey{}) == nil }
 
-// fromKept fills the rest of the target from the keeper's copy, or from another that a read has found lately.
+// fromKept fills the rest of the target from the keeper's copy, or from another that a read has found lately. For a step it asks every
+// stager, since a base stays with its former keeper when stagers are added.
 func (r *Reader) fromKept(ctx context.Context, t *target) error {
 	if ctx.Value(slowKeeperKey{}) != t.ref.Gen && r.Kept.Read(ctx, t.ref, int(t.checked), int(t.end()-t.checked), t.fillFrom) == nil {
 		return nil
 	}
-	if holder, ok := r.formerKeepers.Get(t.ref.Gen); ok {
-		return r.fromFormerKeeper(ctx, holder, t)
+	if holder, ok := r.formerKeepers.Get(t.ref.Gen); ok && r.fromFormerKeeper(ctx, holder, t) == nil {
+		return nil
+	}
+	if isRetaining(ctx) {
+		for _, holder := range r.Kept.Holders(ctx, t.ref, int(t.checked), int(t.end())) {
+			if r.fromFormerKeeper(ctx, holder, t) == nil {
+				return nil
+			}
+		}
 	}
 	return kept.ErrMiss
 }
@@ -130,6 +138,8 @@ func Retaining(ctx context.Context) context.Context {
 	return context.WithValue(ctx, retainingKey{}, true)
 }
 
+func isRetaining(ctx context.Context) bool { return ctx.Value(retainingKey{}) != nil }
+
 // keep gives the keeper of a plain bundle some frames that this stager has had to fetch. It is only a cache, so that may fail.
 func (r *Reader) keep(ctx context.Context, fetched run, askedHosts bool) {
 	off := fetched.table.Offset(fetched.from)
@@ -137,7 +147,7 @@ func (r *Reader) keep(ctx context.Context, fetched run, askedHosts bool) {
 		return
 	}
 	isKeeper := r.Shelf.Keeps(fetched.ref.Gen)
-	if isKeeper || ctx.Value(retainingKey{}) != nil {
+	if isKeeper || isRetaining(ctx) {
 		_ = r.Shelf.Fill(fetched.ref, fetched.table, off, fetched.frames)
 	}
 	if !isKeeper && askedHosts {

@@ -42,6 +42,15 @@ func TestAFormerKeeperGivesWhatTheHostsCannot(t *testing.T) {
 	}
 }
 
+func TestAStepAsksAFormerKeeperBeforeAnyHost(t *testing.T) {
+	r := newRig(t, storage.Shards)
+	r.keepOnFormerKeeper(r.body, sim.Change{})
+	// As above, one read may pass a late stager over.
+	must.Do(clock.Retry(r.ctx, 3, clock.Steady(time.Second), func() error {
+		return r.Stored(Retaining(WithoutHosts(r.ctx)), r.ref, make([]byte, r.ref.Len()))
+	}))
+}
+
 func TestSlowHostsAreAskedAgainIfAFormerKeepersCopyIsCorrupt(t *testing.T) {
 	r := newRig(t, storage.Shards)
 	corrupt := bytes.Clone(r.body)

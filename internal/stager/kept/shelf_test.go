@@ -145,6 +145,23 @@ func TestCopiesAreNoPiecesAndSurviveARestart(t *testing.T) {
 	r.expect()
 }
 
+func TestARunsPacksStayWhileTheyAreReadAndGiveWayToItsBases(t *testing.T) {
+	r := newRig(t)
+	for gen := uint64(100); gen < 103; gen++ {
+		r.shelf.Retain(gen)
+		r.place(gen)
+	}
+	r.expect(100, 101, 102)
+	r.shelf.Renew(100)
+	r.fill(1, 0, 4)
+	r.fill(2, 0, 4)
+	r.expect(1, 2, 100, 102)
+	must.Do(r.shelf.Advise([]Advice{{Gen: 1, Wanted: AllPages, Base: true}, {Gen: 2, Wanted: AllPages, Base: true}}))
+	r.shelf.Renew(102)
+	r.fill(3, 0, 4)
+	r.expect(1, 2, 3, 102)
+}
+
 func TestFolderWhoseHolesWereFilledIsTrimmedAtTheStart(t *testing.T) {
 	r := newRig(t)
 	for gen := uint64(1); gen <= 8; gen++ {

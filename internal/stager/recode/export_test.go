@@ -1,5 +1,33 @@
 package recode
 
+import (
+	"context"
+	"sync"
+
+	"granary/internal/format/bundle"
+	"granary/internal/upload"
+)
+
+// MakePlain makes a new base at once.
+func (r *Receiver) MakePlain(ctx context.Context, flow upload.Flow, patched bundle.Ref) error {
+	return r.bases.makePlain(ctx, flow, patched)
+}
+
+// BeforeNextPack has do called when the next pack is about to be staged.
+func (r *Receiver) BeforeNextPack(do func()) {
+	r.batches.packer = interrupted{r.batches.packer, sync.OnceFunc(do)}
+}
+
+type interrupted struct {
+	recorder
+	before func()
+}
+
+func (i interrupted) record(ctx context.Context, flow upload.Flow, patches []Patch, opened opening) ([]bundle.Ref, error) {
+	i.before()
+	return i.recorder.record(ctx, flow, patches, opened)
+}
+
 // WantedBases is how many bundles are waiting to be made plain.
 func (r *Receiver) WantedBases() int {
 	r.bases.mu.Lock()

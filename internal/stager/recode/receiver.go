@@ -60,12 +60,12 @@ type Receiver struct {
 // leastForFetches lets one owner fetch a whole base, with its packs and neighbours.
 const leastForFetches = 2 * (xet.MaxBundleLen + xet.MaxBundleLen/4)
 
-// NewReceiver returns a Receiver that has so many bytes of memory for patches, and at most as many for its cores. Fetches and requests each get half
-// as many. Any of them takes what one bundle needs if that is more. It lends the bytes that it has rebuilt to the hasher.
+// NewReceiver returns a Receiver that has so many bytes of memory each for patches, for fetches and for its cores, and half as many for requests.
+// Any of them takes what one bundle needs if that is more. It lends the bytes that it has rebuilt to the hasher.
 func NewReceiver(coder *Coder, hasher *hashrelay.Worker, memory int64) *Receiver {
 	steps := new(activity)
 	return &Receiver{coder: coder, hasher: hasher, steps: steps, requests: newRequests(memory / 2),
-		patches: fair.NewPool(memory), fetches: fair.NewPool(max(memory/2, leastForFetches)), working: fair.NewPool(memory),
+		patches: fair.NewPool(memory), fetches: fair.NewPool(max(memory, leastForFetches)), working: fair.NewPool(memory),
 		places: fair.NewPool(2 * int64(max(runtime.GOMAXPROCS(0), 4))), turns: fair.NewPool(2 * allTurns),
 		bases: newBases{makePlain: coder.plainMaker(), steps: steps},
 		// A user has half of the memory, and each pack takes twice its length. One can be filled while two are recorded.

@@ -36,7 +36,6 @@ import (
 // stager is a Receiver on a new stager of a hub. It counts its calls to the catalog by their names, and its reads of other stagers.
 type stager struct {
 	*recode.Receiver
-	hub *ingesttest.Rig
 
 	mu     sync.Mutex
 	counts map[string]int
@@ -46,7 +45,7 @@ const readsOfOthers = "reads of other stagers"
 
 func addStager(t *testing.T, hub *ingesttest.Rig) *stager {
 	const name = "stager-new"
-	s := &stager{hub: hub, counts: map[string]int{}}
+	s := &stager{counts: map[string]int{}}
 	count := func(what string) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -137,6 +136,21 @@ func (s *stager) inBacklog(t *testing.T, all []recode.Sent) []bundle.Ref {
 	release()
 	senders.Wait()
 	return refs
+}
+
+func TestAPatchIsCodedAgainIfItsIntermediateIsReplacedWhileItWaits(t *testing.T) {
+	const size = 1 << 20
+	hub := ingesttest.New(t)
+	to := hub.User("ann")
+	base, s := hub.Push(to, ingesttest.Trained(0, size)), addStager(t, hub)
+	first := must.Get(s.Receive(t.Context(), sentAs(to, ingesttest.Trained(1, size), ingesttest.Trained(0, size), base.Bundles[0], 0)))
+	s.BeforeNextPack(func() { must.Do(s.MakePlain(t.Context(), to.Flow(), first)) })
+	s.takeCounts()
+	second := must.Get(s.Receive(t.Context(), sentAs(to, ingesttest.Trained(2, size), ingesttest.Trained(1, size), first.Hash, 0)))
+	stored := ingesttest.Get(hub, storage.GetBundles{Hashes: []xet.Hash{second.Hash}})[0]
+	if n := s.takeCounts(); len(stored.Carriers) != 2 || stored.Carriers[1].Ref.Hash != first.Hash || n["RecordPack"] != 2 {
+		t.Errorf("after %v, the step has the carriers %v", n, stored.Carriers)
+	}
 }
 
 func lateReads() float64 {
