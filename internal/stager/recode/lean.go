@@ -155,6 +155,23 @@ func bytesWithBase(plan patch.Plan) (n int) {
 	return n
 }
 
+// costOfDrift estimates how far the previous version is from what the new patch leans on, as a patch's size over its bundle's. That is
+// at most the patches in between, together.
+func (l Leaning) costOfDrift(src pack.Source) (most float64) {
+	for hash, x := range l.previous {
+		if l.intermediates[hash] != nil {
+			continue
+		}
+		most = max(most, x.Cost())
+		for _, base := range x.Bases {
+			if inner, _ := x.Over(src).Index(base.Hash); inner != nil && l.intermediates[base.Hash] == nil {
+				most = max(most, x.Cost()+inner.Cost())
+			}
+		}
+	}
+	return most
+}
+
 // weakCarriers returns those that the patch reads, and that could not have carried it when they were looked up.
 func (l Leaning) weakCarriers() map[xet.Hash]storage.Bundle {
 	weak := map[xet.Hash]storage.Bundle{}

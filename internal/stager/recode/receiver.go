@@ -171,7 +171,7 @@ func (t *task) adopt(ctx context.Context, sent Sent, patched pushed.Bundle) (l L
 	}
 	member, err := t.make(ctx, src, making{patched.Sections(), func(m pack.Maker) (*pack.Member, error) {
 		return m.Adopt(sent.Hash, blocks, l.previous, l.Plan)
-	}})
+	}}, int64(len(sent.Body))+int64(l.costOfDrift(src)*float64(t.size)))
 	if err == nil {
 		t.coder.remember(member)
 	}

@@ -129,11 +129,11 @@ func (t *task) try(ctx context.Context, src *bundleread.Source, m making, expect
 	return member, err
 }
 
-// make runs m.code with a Maker that uses every free core. Nearly all patches are short, so it waits for the memory of a long one only
-// when the first try has run out.
-func (t *task) make(ctx context.Context, src *bundleread.Source, m making) (*pack.Member, error) {
+// make runs m.code with a Maker that uses every free core. It waits for the memory of the longest patch only when that of the expected one
+// has run out.
+func (t *task) make(ctx context.Context, src *bundleread.Source, m making, expected int64) (*pack.Member, error) {
 	longest := min(3*t.size/4, xet.MaxBundleDecoded/2) + 1
-	member, err := t.try(ctx, src, m, t.size/32+1, longest)
+	member, err := t.try(ctx, src, m, max(expected, t.size/32)+1, longest)
 	if errors.Is(err, errNoRoom) {
 		return t.try(ctx, src, m, longest, longest)
 	}

@@ -40,7 +40,7 @@ func TestAPatchNeverOutgrowsTheMemoryThatIsReservedForIt(t *testing.T) {
 		}
 		reached = append(reached, n)
 		return nil, pack.ErrTooLong
-	}})
+	}}, 0)
 	task.room.shrinkTo(0)
 	if !errors.Is(err, errLittleGain) || len(reached) != 2 || reached[1] < xet.MaxBundleDecoded/2 || !r.patches.TryAcquire(2, poolSize) {
 		t.Errorf("it reached %v and ended with %v, or has kept memory", reached, err)
