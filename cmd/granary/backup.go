@@ -102,12 +102,13 @@ func (c *controlRestore) Run(ctx context.Context) error {
 	return confirm(errors.Join(err, giveToOwner(c.Dir)), `Restored the catalog into %s, as of %s. Next:
   1. Start the control node that uses this folder, and the others on empty folders.
   2. Restart the stagers and gateways.
-  3. Run 'granary admin-token' if your token is newer than the backup.
+  3. Every account is now suspended. Get in with 'granary admin-token'. Revoke, remove and disable again the tokens, members
+     and users that had been since the backup, and then run 'granary reinstate --all'.
   4. Run 'granary host add' for each host that is newer than the last backup, and then 'granary fsck'.
   5. Every repository is now private. Once owners have made private and purged again what they had since the backup,
      run 'granary republish --all'. If the hub mirrors another, add the lost users and organisations, and then run 'granary republish --upstream'.
   6. Once you are sure of this backup, run 'granary control give-up' to free what was written after it.
-Every later change is undone, those of visibility too: purged files are back, and so is access that was ended.`, c.Dir, b.Time.Format(time.RFC3339))
+Every later change is undone, those of visibility too, and purged files are back.`, c.Dir, b.Time.Format(time.RFC3339))
 }
 
 // checkRestoreDir refuses the folder above a node's, where no node would find the catalog.

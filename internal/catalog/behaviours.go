@@ -296,4 +296,6 @@ const (
 	MirrorsKeepDates = V7
 	// ExceptionsIgnoreCase also excepts a regular file from a rule for large files that matches it only where git ignores case.
 	ExceptionsIgnoreCase = V7
+	// UndosFollowTheirChange has an undo ask for force after any later change to its ref, wherever that led: see trash/refstates.go.
+	UndosFollowTheirChange = V8
 )

@@ -42,7 +42,7 @@ var (
 		ClaimMirror NoteMirror DropMirror ConfirmOwners
 		AddAccount SetMember CreateToken CreateScopedToken RevokeToken ApproveDevice
 		AnnouncePart SendPart ConfirmPart WithdrawPart CommitParts FailParts
-		SetDisabled SetOperator SetPrivateByDefault SetLogin SetGroup HandOver Republish ReleaseDefaults`)
+		SetDisabled SetOperator SetPrivateByDefault SetLogin SetGroup HandOver Republish ReleaseDefaults Reinstate`)
 	forOperators = strings.Fields(`AddNodes DrainNode RemoveNode`) // these name no user, so the leader checks that the token is an operator's
 )
 

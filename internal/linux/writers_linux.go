@@ -13,21 +13,35 @@ var leasedByAServer = []uint32{unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix
 
 // HasWriter reports whether some process is known to have a file open or mapped for writing, which makes the kernel refuse a
 // read lease. f must be open only for reading. The kernel tells only the file's owner, or a process with CAP_LEASE.
-func HasWriter(f *os.File) bool { return isLeaseContested(f, unix.F_RDLCK) }
+func HasWriter(f *os.File) bool {
+	return isLeaseContested(f, unix.F_RDLCK) || hidesMappings(f) && mappingOf(f) == forWriting
+}
 
 // IsOpen is like HasWriter, but also counts those that have the file open or mapped for reading, apart from f itself.
-func IsOpen(f *os.File) bool { return isLeaseContested(f, unix.F_WRLCK) }
+func IsOpen(f *os.File) bool { return isLeaseContested(f, unix.F_WRLCK) || hasHiddenMapping(f) }
+
+func hasHiddenMapping(f *os.File) bool { return hidesMappings(f) && mappingOf(f) != notMapped }
 
 func isLeaseContested(f *os.File, kind int) bool {
+	return errors.Is(tryLease(f, kind), unix.EAGAIN) && !slices.Contains(leasedByAServer, fileSystemOf(f))
+}
+
+// hidesMappings reports whether a lease is granted although the file is mapped, once its descriptor has been closed. On overlayfs
+// a mapping holds the file below, and a lease looks at the one above.
+func hidesMappings(f *os.File) bool { return fileSystemOf(f) == unix.OVERLAYFS_SUPER_MAGIC }
+
+// fileSystemOf returns zero if it cannot tell.
+func fileSystemOf(f *os.File) uint32 {
 	var disk unix.Statfs_t
-	return errors.Is(tryLease(f, kind), unix.EAGAIN) && unix.Fstatfs(int(f.Fd()), &disk) == nil && !slices.Contains(leasedByAServer, uint32(disk.Type))
+	_ = unix.Fstatfs(int(f.Fd()), &disk)
+	return uint32(disk.Type)
 }
 
 // MayHaveWriter is like HasWriter, but is also true if the kernel does not tell.
-func MayHaveWriter(f *os.File) bool { return tryLease(f, unix.F_RDLCK) != nil }
+func MayHaveWriter(f *os.File) bool { return tryLease(f, unix.F_RDLCK) != nil || hidesMappings(f) }
 
-// MayBeOpen is like MayHaveWriter, but also counts those that have the file open or mapped for reading, apart from f itself.
-func MayBeOpen(f *os.File) bool { return tryLease(f, unix.F_WRLCK) != nil }
+// MayBeOpen is like IsOpen, but is also true if the kernel refuses a lease for another reason.
+func MayBeOpen(f *os.File) bool { return tryLease(f, unix.F_WRLCK) != nil || hasHiddenMapping(f) }
 
 func tryLease(f *os.File, kind int) error {
 	_, err := unix.FcntlInt(f.Fd(), unix.F_SETLEASE, kind)

@@ -79,6 +79,7 @@ func TestRestoreAfterLosingEveryControlNode(t *testing.T) {
 	cluster.Must(t, c.Wipe(c.Names("control")...))
 	cluster.Must(t, restore())
 	cluster.Must(t, c.Revive(c.Names("control")...))
+	cluster.Must(t, c.Reinstate())
 
 	must(c.Await(cluster.Whole))
 	must(c.Granary("gc"))

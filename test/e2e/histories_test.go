@@ -52,6 +52,7 @@ func TestTwoRestoresAreNotTakenForOne(t *testing.T) {
 	must(t, c.Wipe(controls[1]))
 	must(t, c.Revive(controls[1]))
 	restartStagersAndGateways(t, c)
+	must(t, c.Reinstate())
 	expectIntact(t, c, cp)
 }
 

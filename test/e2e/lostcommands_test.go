@@ -41,6 +41,7 @@ func restoreCatalog(t *testing.T, c *cluster.Cluster, seed cluster.Node, flags .
 	must(t, c.Wipe(c.Names("control")...))
 	granary(t, c, append([]string{"control", "restore", keyFlag(c), "--dir", c.NodeDir("control-0"), "--hosts", seed.Name + "=" + seed.PeerURL}, flags...)...)
 	must(t, c.Revive(c.Names("control")...))
+	must(t, c.Reinstate())
 }
 
 func TestAcceptingLossKeepsShardsThatWerePlacedLater(t *testing.T) {

@@ -190,6 +190,7 @@ func TestARestoreBringsBackAFileFromEitherSideOfItsSwap(t *testing.T) {
 	must(t, c.Wipe(c.Names("control")...))
 	granary(t, c, "control", "restore", key, "--dir", c.NodeDir("control-0"), "--hosts", host.Name+"="+host.PeerURL)
 	must(t, c.Revive(c.Names("control")...))
+	must(t, c.Reinstate())
 	await(t, c, cluster.Whole)
 	granary(t, c, "gc")
 	granary(t, c, "fsck", "--deep")

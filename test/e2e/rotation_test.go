@@ -264,6 +264,7 @@ func TestRotationsSurviveCrashesAndKeepEveryBackup(t *testing.T) {
 
 	must(t, restore(file, c.NodeDir("control-0"), "--backup", oldBackup))
 	must(t, c.Revive(c.Names("control")...))
+	must(t, c.Reinstate())
 	must(t, c.Restart())
 	await(t, c, cluster.Whole)
 	granary(t, c, "fsck", "--deep")

@@ -36,6 +36,7 @@ func TestDeepCheckMendsARottingBackup(t *testing.T) {
 	seed := c.Nodes("host")[0]
 	run("control", "restore", key, "--dir", c.NodeDir("control-0"), "--hosts", seed.Name+"="+seed.PeerURL)
 	must(t, c.Revive(c.Names("control")...))
+	must(t, c.Reinstate())
 	await(t, c, cluster.Whole)
 	run("token", "create", "ann")
 }

@@ -45,6 +45,7 @@ var exceptions = map[string]struct {
 
 	"POST /api/repos/create":                        {body: `{"name":"lab/new"}`},
 	"POST /api/granary/accounts/private-by-default": {body: `{"name":"lab"}`},
+	"POST /api/granary/reinstate":                   {body: `{"all":true}`},
 	"POST /api/granary/republish":                   {body: `{"owner":"lab"}`},
 	"POST /api/granary/members/list":                {body: `"lab"`},
 	"POST /api/granary/groups/list":                 {body: `"lab"`},

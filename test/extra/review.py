@@ -2,6 +2,7 @@
 
 import os
 import re
+import subprocess
 import sys
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -76,6 +77,22 @@ with sync_playwright() as playwright:
     press("Reopen")
     see("reopened", "marked this open")
     expect(main).to_contain_text("extra.bin")
+
+    # The tag leaves a commit and returns to it while the page is open.
+    def release(*how: str) -> None:
+        subprocess.run([os.environ["GRANARY"], "release", "admin/wren", "prod", *how], check=True)
+
+    release("v1")
+    release("main")
+    page.goto(hub + "/settings/audit?repo=admin/wren")
+    page.locator(".undoable").filter(has_text="tag.move").get_by_role("link", name="Undo").click()
+    release("--back")
+    release("main")
+    press("Undo")
+    see("stale", "the tag prod has changed since")
+    page.get_by_label("Even if it has changed since").check()
+    press("Undo")
+    see("forced", "the tag prod is at")
 
     follow("Tokens")
     page.get_by_label("Name").fill("laptop")

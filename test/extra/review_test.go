@@ -22,5 +22,7 @@ func TestReviewingAndUndoingInABrowser(t *testing.T) {
 	run(t, client, "fill_review.py")
 	_, err := c.Await(cluster.Drained)
 	cluster.Must(t, err)
-	run(t, c.Client("browser"), "review.py", cmp.Or(os.Getenv("GRANARY_SCREENSHOTS"), t.TempDir()))
+	browser := c.Client("browser")
+	browser.Env = []string{"GRANARY=" + c.Program()}
+	run(t, browser, "review.py", cmp.Or(os.Getenv("GRANARY_SCREENSHOTS"), t.TempDir()))
 }

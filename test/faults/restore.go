@@ -182,6 +182,10 @@ func (r *run) restore(ctx context.Context) error {
 	}
 	r.workload.History.rewind(r.backup)
 	r.await(ctx, "every node is ready", r.ready)
+	if err := c.Reinstate(); err != nil {
+		r.found(violated(Recovers, "the users could not be let in again: %v", err))
+		return nil
+	}
 	r.checkCompactedStayed(ctx)
 	r.found(r.watcher.checkDurable(ctx)...)
 	return nil

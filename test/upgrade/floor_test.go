@@ -361,6 +361,7 @@ func TestBackupOutlivesAReplacementAtVersion1(t *testing.T) {
 	must(t, in.Kill(append(in.Names("stager"), in.Names("gateway")...)...))
 	in.granary("control", "restore", in.key(), "--backup", backup, "--dir", in.NodeDir("control-0"), "--hosts", hosts[0].Name+"="+hosts[0].PeerURL)
 	must(t, in.Restart())
+	must(t, in.Reinstate())
 	in.expectSound()
 }
 

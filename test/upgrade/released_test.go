@@ -160,6 +160,7 @@ func restoreBackup(t *testing.T, from release) {
 	seed := in.Nodes("host")[0]
 	in.granary("control", "restore", in.key(), "--dir", in.NodeDir("control-0"), "--hosts", seed.Name+"="+seed.PeerURL)
 	must(t, in.Restart())
+	must(t, in.Reinstate())
 	in.expectSound()
 	in.tour(reader, "check", record)
 	in.expectTokens(reader, revoked)
@@ -188,6 +189,7 @@ func TestAReleasedKeyIsRotated(t *testing.T) {
 	seed := in.Nodes("host")[0]
 	in.granary("control", "restore", in.key(), "--backup", backup, "--dir", in.NodeDir("control-0"), "--hosts", seed.Name+"="+seed.PeerURL)
 	must(t, in.Restart())
+	must(t, in.Reinstate())
 	in.expectSound()
 	in.tour(in.Token, "check", record)
 }

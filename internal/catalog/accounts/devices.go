@@ -238,5 +238,8 @@ func (c ClaimDevice) grant(tx *catalog.Tx, a approval) (Token, error) {
 	if a.Lifetime != 0 {
 		t.Expires = a.Expires.Add(a.Lifetime - DeviceWindow)
 	}
+	if err := checkMayGetToken(tx.View, ByID(tx.View, t.User), 0); err != nil {
+		return Token{}, err
+	}
 	return addToken(tx, c.Hash, t)
 }

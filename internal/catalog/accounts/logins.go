@@ -124,6 +124,9 @@ func (c SignIn) startSession(tx *catalog.Tx) (Token, error) {
 	if err != nil {
 		return Token{}, err
 	}
+	if err := checkMayGetToken(tx.View, ByID(tx.View, id), 0); err != nil {
+		return Token{}, err
+	}
 	if err := setGroups(tx, id, groups); err != nil {
 		return Token{}, err
 	}

@@ -59,7 +59,7 @@ func init() {
 		if tx.Has(catalog.SignInsAreBounded) {
 			t = t.withinSessionLife()
 		}
-		if !ok || t.ExpiredAt(tx.Now) {
+		if !ok || t.ExpiredAt(tx.Now) || isSuspended(tx.View, t) {
 			return catalog.Bearer{}, ErrTokenEnded
 		}
 		return catalog.Bearer{User: t.User, Token: t.ID}, nil
@@ -153,6 +153,9 @@ func (c CreateToken) WithScope(tx *catalog.Tx, scopeFor func(user catalog.UserID
 		return Token{}, err
 	}
 	t := Token{User: owner.ID, Name: c.Name, ReadOnly: c.ReadOnly}
+	if err := checkMayGetToken(tx.View, owner, c.By); err != nil {
+		return t, err
+	}
 	if c.Lifetime < 0 {
 		return t, catalog.Refuse(catalog.Invalid, "a token's lifetime cannot be negative")
 	}
@@ -230,11 +233,13 @@ type Bearer struct {
 	Token Token
 }
 
-// Run refuses with NotFound if there is no such token.
+// Run refuses with NotFound if there is no such token, and with Suspended if it may not be used yet.
 func (q Identify) Run(v *catalog.View) (Bearer, error) {
 	t, ok := tokens.Get(v, q.Hash[:])
 	if !ok {
 		return Bearer{}, catalog.Refuse(catalog.NotFound, "unknown token")
+	} else if isSuspended(v, t) {
+		return Bearer{}, ErrSuspended
 	}
 	return Bearer{IdentityOf(v, cmp.Or(t.ScopedID, t.User)), t.withinSessionLife()}, nil
 }

@@ -55,7 +55,7 @@ var errHeldUp = errors.New("the last reload is still running")
 // tryOnce tries the pull once. before is what Hub.Received returned when the pull began.
 func (p *Puller) tryOnce(ctx context.Context, j job, before int64, times *timeline) (out Result, _ *checkedRevision, err error) {
 	try := &pullTry{Puller: p, job: j, times: times, rev: folder.Revision{Name: p.Revision, Dataset: p.Hub.Type == "dataset", Filter: newFilter(p.Include, p.Exclude)}, recipes: map[string]recipe.Recipe{}}
-	try.rev.Hashed, try.rev.Retires, try.rev.Seat = &p.hashed, j.follows, p.seat
+	try.rev.Hashed, try.rev.Retires, try.rev.Seat, try.rev.HasHad = &p.hashed, j.follows, p.seat, p.Hub.HasHad
 	p.spools.CloseIdle()
 	ctx, cancel := context.WithCancel(ctx) // This ends the requests whose answers turn out not to be needed.
 	defer cancel()

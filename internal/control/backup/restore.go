@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
 	_ "granary/internal/catalog/complete" // the machine needs every operation
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
@@ -75,7 +76,7 @@ func (r Restore) Run(ctx context.Context) (storage.Backup, error) {
 }
 
 // amend records that the restored catalog has lost commands, withholds what those may have made private,
-// and adds the newest list of hosts.
+// suspends the accounts, and adds the newest list of hosts.
 func (r Restore) amend(db *pebble.DB, b storage.Backup, hosts []storage.Node, floor uint64) error {
 	if _, err := Apply(db, storage.MarkRestored{Backup: b, Floor: max(floor, catalog.NewView(db).Meta().LastCommand+idGap)}); err != nil {
 		return err
@@ -90,6 +91,12 @@ func (r Restore) amend(db *pebble.DB, b storage.Backup, hosts []storage.Node, fl
 	}
 	for _, step := range repos.Withholding(catalog.NewView(db)) {
 		if _, err := Apply(db, step); err != nil {
+			return err
+		}
+	}
+	for step, more := (accounts.Suspend{}), true; more; more = step.From != 0 {
+		var err error
+		if step.From, err = Apply(db, step); err != nil {
 			return err
 		}
 	}

@@ -5,7 +5,6 @@ package checkpoint
 import (
 	"bufio"
 	"bytes"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"io"
@@ -56,8 +55,6 @@ const (
 	// maxShardName and maxDistributedShards bound a Finding.
 	maxShardName, maxDistributedShards = 255, 1 << 16
 
-	maxArchiveComment = 1<<16 - 1
-
 	distributedShard = ".distcp"
 )
 
@@ -100,9 +97,9 @@ func (k Kind) Examine(file io.ReaderAt, size int64) (f Finding, err error) {
 	case k == Safetensors:
 		f.Cut, err = safetensors.IsCut(file, size)
 	case k == Archive:
-		f.Cut, err = isCutArchive(file, size, maxArchiveComment)
+		f.Cut, err = isCutArchive(file, size)
 	case k == Archives:
-		f.Cut, err = isCutArchive(file, size, 0) // The end of an earlier archive must not pass for that of the last.
+		f.Cut, err = isCutSeries(file, size)
 	case k == State:
 		f.Cut, err = isCutJSON(file, size)
 	case k == Index && size <= MaxIndexSize:
@@ -122,22 +119,6 @@ func readRange(file io.ReaderAt, from, to int64) ([]byte, error) {
 	part := make([]byte, to-from)
 	_, err := file.ReadAt(part, from)
 	return part, err
-}
-
-// isCutArchive reports whether a file starts as a zip archive, and lacks the record that ends one.
-func isCutArchive(file io.ReaderAt, size, maxComment int64) (bool, error) {
-	const firstRecord, lastRecord, lastRecordSize = "PK\x03\x04", "PK\x05\x06", 22
-	if start, err := readRange(file, 0, min(size, int64(len(firstRecord)))); err != nil || string(start) != firstRecord {
-		return false, err
-	}
-	end, err := readRange(file, max(size-lastRecordSize-maxComment, 0), size)
-	for at := len(end) - lastRecordSize; at >= 0; at-- {
-		record, comment := end[at:at+lastRecordSize], end[at+lastRecordSize:]
-		if bytes.HasPrefix(record, []byte(lastRecord)) && int(binary.LittleEndian.Uint16(record[lastRecordSize-2:])) <= len(comment) {
-			return false, err
-		}
-	}
-	return true, err
 }
 
 // isCutJSON reports whether a text ends inside a string or a pair of brackets. It is not parsed, since Python writes a loss

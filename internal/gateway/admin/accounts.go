@@ -91,6 +91,7 @@ func (s *Server) registerAccounts() {
 		return change(s, r, accounts.SetPrivateByDefault{By: c.ID, Owner: in.Name, Private: in.On})
 	})
 	RepublishRoute.handleSlow(s, writer, s.republish)
+	ReinstateRoute.handleSlow(s, writer, s.reinstate)
 	HandOverRoute.handleSlow(s, operator, s.handOver)
 	SetMemberRoute.handle(s, writer, s.SetMember)
 	ListMembersRoute.handle(s, signedIn, s.ListMembers)

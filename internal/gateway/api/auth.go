@@ -48,6 +48,8 @@ func TokenFrom(seed string) string {
 // The stock client recognises a bad token by this exact message.
 var errBadToken = Errorf(http.StatusUnauthorized, "Invalid credentials in Authorization header")
 
+var errSuspended = Errorf(http.StatusUnauthorized, "%v", accounts.ErrSuspended)
+
 var errNoToken = Errorf(http.StatusUnauthorized, "this needs a token: set HF_TOKEN or run `hf auth login`")
 
 // confirmed is a context that ends when the request does, and has the values that remote.Client.Confirm added.
@@ -81,10 +83,12 @@ func tokenOf(r *http.Request) (token string, wellFormed bool) {
 	return token, token != "" && strings.EqualFold(scheme, "Bearer")
 }
 
-// checkToken turns the answer to accounts.Identify into a refusal if the token is unknown or expired.
+// checkToken turns the answer to accounts.Identify into a refusal if the token is unknown, expired or suspended.
 func checkToken(bearer accounts.Bearer, err error) (accounts.Bearer, error) {
 	if catalog.CodeOf(err) == catalog.NotFound || bearer.Token.ExpiredAt(clock.Now()) {
 		return accounts.Bearer{}, errBadToken
+	} else if catalog.CodeOf(err) == accounts.Suspended {
+		return accounts.Bearer{}, errSuspended
 	}
 	return bearer, err
 }

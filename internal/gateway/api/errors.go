@@ -62,6 +62,7 @@ var statuses = map[catalog.Code]int{
 	quotas.OverQuota:       http.StatusRequestEntityTooLarge,
 	catalog.Exists:         http.StatusConflict,
 	catalog.Forbidden:      http.StatusForbidden,
+	accounts.Suspended:     http.StatusForbidden,
 	catalog.Expired:        http.StatusServiceUnavailable,
 	catalog.Upgrading:      http.StatusServiceUnavailable,
 	browsing.Damaged:       http.StatusServiceUnavailable,

@@ -74,7 +74,7 @@ func preventFallback(w http.ResponseWriter, r *http.Request, e *Error) *Error {
 		reworded.Status, reworded.RetryAfter = http.StatusTemporaryRedirect, 0
 	case lookup.mustEndDownload(r, e):
 		reworded.Code = string(trees.RevisionNotFound)
-	case e == errTokenNeeded:
+	case e == errTokenNeeded || e == errSuspended:
 		// With any other message in the header, the client would take the 401 to mean that the repository does not exist.
 		reworded.Message, reworded.Fields = errBadToken.Message, map[string]any{"error": e.Message}
 	default:
@@ -90,7 +90,7 @@ func preventFallback(w http.ResponseWriter, r *http.Request, e *Error) *Error {
 // token or could read the repository until lately, or if it went away in the middle of a snapshot_download, which by then asks by commit id.
 func (l stockLookup) mustEndDownload(r *http.Request, e *Error) bool {
 	switch {
-	case e == errBadToken || e == errTokenNeeded || e == errLost || e == errHidden:
+	case e == errBadToken || e == errSuspended || e == errTokenNeeded || e == errLost || e == errHidden:
 		return l.mayBeginDownload()
 	case e.Code == string(repos.RepoNotFound):
 		return l.MayBeDownloading() && gitobj.IsOid(l.revision)

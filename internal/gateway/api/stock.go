@@ -32,10 +32,20 @@ func Stock(r *http.Request) (c StockClient, ok bool) {
 	_, _ = fmt.Sscanf(version, "%d.%d", &c.major, &c.minor) // an unreadable version counts as the oldest
 	c.Downloading = r.Header.Get("X-Hf-Download-Counter") != ""
 	// One hook in the client adds both headers, and a program can remove that hook.
-	c.LabelsDownloads = c.Downloading || c.AtLeast(1, 32) && r.Header.Get("X-Amzn-Trace-Id") != ""
-	trace := r.Header.Get("X-Amzn-Trace-Id")
-	c.OwnHTTPClient = trace == "" || strings.Contains(trace, "Root=") // as a load balancer writes it
+	c.OwnHTTPClient = !hasRequestID(r)
+	c.LabelsDownloads = c.Downloading || c.AtLeast(1, 32) && !c.OwnHTTPClient
 	return c, true
+}
+
+// hasRequestID reports whether the client's hook has put its id into the trace header. Load balancers and tracing libraries
+// add fields to that header, or make it. Theirs have the form NAME=VALUE, and the hook's id stands alone.
+func hasRequestID(r *http.Request) bool {
+	for field := range strings.SplitSeq(r.Header.Get("X-Amzn-Trace-Id"), ";") {
+		if strings.TrimSpace(field) != "" && !strings.Contains(field, "=") {
+			return true
+		}
+	}
+	return false
 }
 
 // AtLeast reports whether the client is this release or a later one.

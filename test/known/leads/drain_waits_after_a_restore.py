@@ -16,6 +16,7 @@ def test(c):
     c.granary("control", "restore", "--dir", c.dir("control-0"), "--hosts", c.peer(hosts[0]))
     c.start(*controls)
     c.ready(*controls)
+    c.reinstate()
     drain = c.granary("drain", hosts[-1], check=False, timeout=45)
     return drain.returncode != 124, "drain: " + drain.out
 

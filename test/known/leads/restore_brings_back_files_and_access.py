@@ -1,4 +1,4 @@
-"""A restore serves a file that was purged since the backup, and lets in a member who was removed since.
+"""A restore serves a file that was purged since the backup, and a member who was removed since is let in with the others.
 
 --control takes the backup after those changes.
 """
@@ -34,6 +34,7 @@ api.create_commit("lab/m", [CommitOperationAdd("mistake.bin", b"secret"), Commit
     c.granary("control", "restore", "--dir", c.dir("control-0"), "--hosts", ",".join(map(c.peer, c.names("host")[:3])), timeout=200)
     c.start(*controls, *members)
     c.ready(*controls, *members, seconds=200)
+    c.reinstate()
     back = readable()
     return not back, "after the restore, " + (" and ".join(back) or "both changes hold")
 

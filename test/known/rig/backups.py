@@ -14,7 +14,7 @@ class Operated(Deployment):
         return int(re.search(r"Backup (\d+)", r.out)[1])
 
     def restore(self, backup=None, before_start=lambda: None):
-        """Steps 1 to 5 of docs/backup.md."""
+        """Steps 1 to 6 of docs/backup.md."""
         controls, members = self.names("control"), self.names("stager", "gateway")
         self.kill(*controls)
         self.empty(*controls)
@@ -26,6 +26,7 @@ class Operated(Deployment):
         self.kill(*members)
         self.start(*members)
         self.ready(*members)
+        self.reinstate()
 
     def push_step(self, repo, data, *flags, home="trainer", name=None, **how):
         """Pushes one checkpoint with `granary push`, from a folder of its own."""

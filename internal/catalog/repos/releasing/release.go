@@ -162,7 +162,7 @@ func (c ReleaseTag) moveTag(tx *catalog.Tx, from gitobj.Oid) error {
 	if err := c.point(tx, c.Tag); err != nil || !existed {
 		return err
 	}
-	trash.RememberRelease(tx, c.User, c.Repo, old, c.Commit)
+	trash.RememberRelease(tx, c.User, c.Repo, old, c.Commit, c.Back)
 	if c.Back {
 		revisions.ForgetEarlier(tx, c.Repo, old.Name, from)
 	}

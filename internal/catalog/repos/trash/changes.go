@@ -47,6 +47,10 @@ type Change struct {
 	Left   gitobj.Oid    `cbor:",omitzero"` // the commit to which the change moved it, or zero if it was deleted
 	Purges int           `cbor:",omitzero"` // Repo.Purges at the time
 
+	From, To uint64       `cbor:",omitzero" since:"8"` // the ref's states before and after: see refstates.go
+	Earlier  []gitobj.Oid `cbor:",omitzero" since:"8"` // the commits that a tag had left, once the change was made
+	Back     bool         `cbor:",omitzero" since:"8"` // it was a rollback, or the undo of anything else
+
 	Proposal quotas.Proposal `cbor:",omitzero" since:"5"` // of a pull request that was closed
 
 	Request uint64 `cbor:",omitzero"` // tells the steps of one purge from those of another
@@ -76,6 +80,7 @@ func (c Change) indexKeys() []catalog.Key {
 // remember opens a window for the change, and stores it.
 func remember(tx *catalog.Tx, c Change) Change {
 	c.ID, c.Command, c.Time = files.OpenWindow(tx), tx.Meta().LastCommand, tx.Now
+	enterState(tx, &c)
 	changes.Put(tx, catalog.IDKey(c.ID), c)
 	for _, k := range c.indexKeys() {
 		changeIndex.Put(tx, k, struct{}{})
@@ -167,9 +172,9 @@ func SettleRefs(tx *catalog.Tx, user catalog.UserID, id catalog.RepoID, moved st
 }
 
 // RememberRelease stands in for SettleRefs after a release has moved a tag, which has checked the protections itself.
-func RememberRelease(tx *catalog.Tx, user catalog.UserID, id catalog.RepoID, old revisions.Ref, to gitobj.Oid) {
+func RememberRelease(tx *catalog.Tx, user catalog.UserID, id catalog.RepoID, old revisions.Ref, to gitobj.Oid, back bool) {
 	repo, _ := repos.ByID(tx.View, id)
-	remember(tx, Change{User: user, Action: "tag.move", Repo: id, Ref: old, Left: to, Purges: repo.Purges})
+	remember(tx, Change{User: user, Action: "tag.move", Repo: id, Ref: old, Left: to, Purges: repo.Purges, Back: back && tx.Has(catalog.UndosFollowTheirChange)})
 }
 
 // RememberClosedPull remembers the ref of a pull request that has given up its commits on being closed.

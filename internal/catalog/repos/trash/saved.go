@@ -33,6 +33,7 @@ type savedRow struct {
 	Ref          revisions.Ref  `cbor:",omitzero"`
 	File         catalog.SHA256 `cbor:",omitzero"`
 	Branch, Path string         `cbor:",omitzero"`
+	State        uint64         `cbor:",omitzero" since:"8"`
 }
 
 // The kinds of note. A note's key is its change's ID, its kind, and what is given below.
@@ -41,6 +42,7 @@ const (
 	purgeNote = 'x' // a SHA-256: a File that was purged
 	pathNote  = 'y' // a branch and a path: a File that a purge deleted from there
 	stackNote = 's' // a depth: an Object that an undo has yet to restore
+	stateNote = 't' // a repository and a name: the State of that ref
 )
 
 func noteKey(id uint64, kind byte) catalog.Key { return catalog.IDKey(id).Bytes([]byte{kind}) }

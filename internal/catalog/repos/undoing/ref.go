@@ -32,6 +32,8 @@ func (u *step) undoRef() (done bool, err error) {
 	}
 	now, exists := revisions.RefByName(tx.View, u.Repo, ref.Name)
 	needsForce := kind != "tag" || tx.Has(catalog.UndoNeedsForceForTags)
+	byState := tx.Has(catalog.UndosFollowTheirChange) && u.As == ""
+	isStale := byState && (now.Commit != u.Undoing.Left || !u.Undoing.IsCurrent(tx.View))
 	switch {
 	case mirrors.Is(tx.View, u.Repo):
 		return false, catalog.Refuse(catalog.Invalid, "%s is a mirror, whose branches follow the upstream hub", u.Row.Name)
@@ -47,11 +49,11 @@ func (u *step) undoRef() (done bool, err error) {
 				return false, err
 			}
 		}
-		if u.As == "" && !u.Force && tx.Has(catalog.UndosRespectLaterReleases) && u.wasDeletedLater() {
+		if u.As == "" && !u.Force && tx.Has(catalog.UndosRespectLaterReleases) && (isStale || u.wasDeletedLater()) {
 			return false, catalog.Refuse(catalog.Exists, "the %s %s has been deleted since: undo that first, give another name with --as, "+
 				"or bring it back at %.12s all the same with --force", kind, name, ref.Commit)
 		}
-	case exists && needsForce && now.Commit != u.Undoing.Left && now.Commit != ref.Commit && !u.Force:
+	case exists && !u.Force && (isStale || needsForce && now.Commit != u.Undoing.Left && now.Commit != ref.Commit):
 		return false, catalog.Refuse(catalog.Exists, "the %s %s has changed since: give another name with --as, or move it back all the same with --force", kind, name)
 	case exists && now != ref:
 		if err := policies.ProtectionsOf(tx.View, u.Row).RefuseIfCovered(ref.Name); err != nil {
@@ -82,6 +84,9 @@ func (u *step) undoRef() (done bool, err error) {
 	if u.As == "" && kind == "tag" && tx.Has(catalog.UndosRespectLaterReleases) {
 		withdrawn = u.withdrawnReleases(now.Commit)
 	}
+	if isStale {
+		withdrawn = slices.DeleteFunc(withdrawn, func(commit gitobj.Oid) bool { return now.Commit == ref.Commit || u.cameBefore(commit) })
+	}
 	if exists {
 		revisions.SetRef(tx, u.Repo, ref)
 		revisions.NotePlaced(tx, u.Repo, ref)
@@ -95,6 +100,9 @@ func (u *step) undoRef() (done bool, err error) {
 	freshness.NoteRefReassigned(tx, u.Repo, ref.Name)
 	u.result = fmt.Sprintf("the %s %s is at %s", kind, name, ref.Commit)
 	err = trash.SettleRefs(tx, u.User, u.Repo, "move")
+	if byState {
+		trash.NoteRefUndone(tx, u.Undoing, !isStale)
+	}
 	for _, commit := range withdrawn {
 		revisions.ForgetEarlier(tx, u.Repo, ref.Name, commit)
 	}
@@ -115,11 +123,20 @@ func (u *step) withdrawnReleases(now gitobj.Oid) []gitobj.Oid {
 	if i := slices.Index(held, u.Undoing.Ref.Commit); i >= 0 {
 		held = held[:i]
 	} else if now == u.Undoing.Left && now != (gitobj.Oid{}) {
-		return nil
+		if u.Undoing.Back || u.Undoing.Earlier == nil { // Below version 8 a change does not say which way it went.
+			return nil
+		}
+		held = nil // Later releases, since undone, have made the tag let go of the commit.
 	} else if i := slices.Index(held, u.Undoing.Left); i >= 0 {
 		held = held[:i+1]
 	}
 	return append(held, now)
+}
+
+// cameBefore reports whether a commit was released before the one to which the undo returns the tag. A rollback leads to such a one.
+func (u *step) cameBefore(commit gitobj.Oid) bool {
+	c := u.Undoing
+	return slices.Contains(c.Earlier, commit) || commit == c.Left && c.Back
 }
 
 // reviveTree revives the files of a tree that have been purged since the change. The ref would have prevented

@@ -88,6 +88,10 @@ func (l *local) leaving(targets []Target) []string {
 // The others are hashed first, unless they are retired or Prepare has done so. A write can leave size and time as they were, as one
 // through a memory map does on tmpfs. A change may also be damage and not the user's work, but the pull cannot tell which.
 func (l *local) filesToSetAside(ctx context.Context, rev Revision, targets []Target) (map[string]string, error) {
+	lost, err := l.ofLostCommits()
+	if err != nil {
+		return nil, err
+	}
 	leaving := l.leaving(targets)
 	disposable, retired := make([]bool, len(leaving)), make([]bool, len(leaving))
 	// Each question to a hub that cannot answer is a long wait, so after the first the other files are set aside unasked.
@@ -106,9 +110,9 @@ func (l *local) filesToSetAside(ctx context.Context, rev Revision, targets []Tar
 		}
 		return served
 	}
-	err := parallel.For(ctx, len(leaving), hashesAtOnce, func(_ context.Context, i int) error {
+	err = parallel.For(ctx, len(leaving), hashesAtOnce, func(_ context.Context, i int) error {
 		name, k := leaving[i], l.known[leaving[i]]
-		if k.ofThisLine || isServed(name, k) || l.isKept(name, k) {
+		if k.ofThisLine && !lost[name] || isServed(name, k) || l.isKept(name, k) {
 			retired[i] = l.retire(rev, name)
 			disposable[i] = retired[i] || rev.Checked.vouchesFor(k.etag, k.written) || l.stillHas(ctx, name, k.etag, rev.Hashed)
 		}

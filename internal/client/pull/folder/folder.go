@@ -71,6 +71,8 @@ type Revision struct {
 	Retires bool
 	// Checked, if set, is the result of an earlier Publish or Prepare of the same files by this process.
 	Checked *Published
+	// HasHad, if set, is asked before the cache removes a snapshot: see lostcommits.go.
+	HasHad func(ctx context.Context, commit string) (bool, error)
 	// Hashed, if set, knows the files that this process has hashed for any revision.
 	Hashed *assemble.Hashed
 }

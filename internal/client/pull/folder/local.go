@@ -36,6 +36,8 @@ type local struct {
 	kept       map[string]string    // those of them that are set aside before the switch
 	oldWeights map[string]bool      // weights of other commits that lie beside one of the revision's models
 	inTheWay   []string             // folders that stand where the revision has a file, and have only stale files in them
+	// ofLostCommits gives the result of askAboutLeaving.
+	ofLostCommits func() (map[string]bool, error)
 }
 
 // Repository is what a local folder asks the hub, to learn which files are the repository's. See hubcall.Client.
@@ -85,6 +87,7 @@ func (l *local) Plan(ctx context.Context, rev Revision) ([]Target, error) {
 	for i, t := range targets {
 		targets[i].InPlace, targets[i].found = l.known[t.final].etag == t.ETag(), l.known[t.final].written
 	}
+	l.ofLostCommits = l.askAboutLeaving(ctx, targets)
 	l.pruneDrafts(rev, targets)
 	return targets, l.checkCanWrite(targets)
 }

@@ -145,7 +145,12 @@ func (c *cache) Trim(ctx context.Context, rev Revision, keep int) {
 	// Freeing a large file's blocks takes seconds, and happens when its last descriptor is closed. So that is left until later.
 	const mostHeld = 256
 	var held []*os.File
+	asking, cancel := context.WithTimeout(ctx, trimPatience)
+	defer cancel()
 	for _, r := range c.planRemovals(rev, all[:max(len(all)-keep, 0)], false) {
+		if !c.spareIfLost(asking, rev, r) {
+			break // The later removals count on this one.
+		}
 		for _, link := range r.blobs {
 			if link.Written.Size >= MinBaseSize && len(held) < mostHeld {
 				f, _ := c.root.Open("blobs/" + link.ETag)
@@ -177,6 +182,9 @@ func (c *cache) MakeRoom(ctx context.Context, rev Revision, bytes int64, isLastR
 		}
 	}
 	for _, r := range removals[:enough] {
+		if !c.spareIfLost(ctx, rev, r) {
+			break
+		}
 		c.say("Removing the snapshot of commit " + r.commit + " to make room.")
 		removed = c.removeSnapshot(ctx, r) || removed
 	}
