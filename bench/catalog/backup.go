@@ -88,8 +88,8 @@ func (c *runCmd) restore(ctx context.Context, note *notes) error {
 	return nil
 }
 
-// changedByRestore names the tables that a restore writes to: counters, recent results, nodes, gaps, backups and the audit trail.
-var changedByRestore = []byte{0x10, 0x11, 0x12, 0x13, 0x32, 0x33, 0x3f, 0xb8, 0xb9, 0xba, 0xbb}
+// changedByRestore names the tables that a restore writes to: counters, recent results, nodes, gaps, backups, suspensions and the audit trail.
+var changedByRestore = []byte{0x10, 0x11, 0x12, 0x13, 0x32, 0x33, 0x3f, 0x4f, 0xb8, 0xb9, 0xba, 0xbb}
 
 // compareCatalogs fails unless two nodes' folders have the same rows in all other tables, and counts them.
 func compareCatalogs(want, got string) (rows int, _ error) {

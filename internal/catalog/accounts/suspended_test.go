@@ -3,7 +3,6 @@ package accounts_test
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
@@ -31,9 +30,8 @@ func TestASuspendedAccountHasNoWayInUntilItIsReinstated(t *testing.T) {
 	for _, user := range []string{"admin", "ann", last} {
 		catalogtest.Do(r, tokenFor(user, "old "+user))
 	}
-	login := accounts.Login{Issuer: "https://id.example.com", Subject: "ann"}
-	signIn := accounts.SignIn{Login: login, Hash: accounts.HashToken("session"), Lifetime: time.Hour, TokenLife: time.Hour}
-	catalogtest.Do(r, accounts.SetLogin{By: r.Admin, User: "ann", Login: login})
+	session := signIn("https://a", "1", "ann")
+	catalogtest.Do(r, accounts.SetLogin{By: r.Admin, User: "ann", Login: session.Login})
 	for from := catalogtest.Do(r, accounts.Suspend{}); from != 0; {
 		from = catalogtest.Do(r, accounts.Suspend{From: from})
 	}
@@ -41,11 +39,11 @@ func TestASuspendedAccountHasNoWayInUntilItIsReinstated(t *testing.T) {
 	catalogtest.Do(r, tokenFor("admin", "new"))
 	works(map[string]bool{"old admin": false, "old ann": false, "old " + last: false, "new": true})
 	catalogtest.Refuses(r, accounts.Suspended, tokenFor("ann", "another"))
-	catalogtest.Refuses(r, accounts.Suspended, signIn)
+	catalogtest.Refuses(r, accounts.Suspended, session)
 	catalogtest.Refuses(r, catalog.Forbidden, accounts.Reinstate{By: ann, User: "ann"})
 	catalogtest.Do(r, accounts.Reinstate{By: r.Admin, DryRun: true})
 	catalogtest.Do(r, accounts.Reinstate{By: r.Admin, User: "ann"})
-	catalogtest.Do(r, signIn)
+	catalogtest.Do(r, session)
 	works(map[string]bool{"old admin": false, "old ann": true, "old " + last: false})
 	for from := catalogtest.Do(r, accounts.Reinstate{By: r.Admin}).Next; from != 0; {
 		from = catalogtest.Do(r, accounts.Reinstate{By: r.Admin, From: from}).Next

@@ -6,30 +6,7 @@ import (
 	"maps"
 	"path/filepath"
 	"testing"
-
-	"granary/internal/must"
 )
-
-// restored is theRepo, of which only some commits are left.
-type restored struct {
-	Repository
-	left repository
-}
-
-func (r restored) HasHad(ctx context.Context, commit string) (bool, error) {
-	return r.left.HasHad(ctx, commit)
-}
-
-func TestAFolderSetsAsideTheFilesOfACommitThatTheHubNeverHad(t *testing.T) {
-	for hub, want := range map[repository]files{"12": {}, "1": contentAt("2")} {
-		dir := t.TempDir()
-		pullInto(t, dir, 2, contentAt("2"))
-		must.Get(pullWith(t, Local(dir, restored{theRepo, hub}), commitOf("1", contentAt("1")), contentAt("1"), nil))
-		if kept := setAsideIn(filepath.Join(dir, localWork)); !maps.Equal(kept, want) {
-			t.Errorf("with a hub that has had %s, %v is set aside", hub, kept)
-		}
-	}
-}
 
 func TestACacheSetsAsideTheFilesOfACommitThatTheHubNeverHad(t *testing.T) {
 	for name, remove := range map[string]func(Folder, Revision){

@@ -175,7 +175,7 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 		must.Do(os.Chtimes(name, time.Time{}, before.ModTime()))
 	}
 	// An earlier release's list is as this one's, but has no lines.
-	byEarlierRelease := func(content files) step { return ofLine("", "f", content) }
+	byEarlierRelease := func(content files) step { return ofLine("", "3", content) }
 	ofAnotherRepo := func(t *testing.T, dir string) {
 		must.Get(pullWith(t, Local(dir, otherRepo), commitOf("f", single), single, nil))
 	}
@@ -198,10 +198,11 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 		"a tokenizer beside weights alone": {before: []step{saved(fast)}, next: single, want: union(single, fast)},
 		"a reshard":                        {before: []step{pulled("1", single), saved(others)}, next: sharded, want: union(sharded, others)},
 		"a reshard after a download":       {before: []step{downloaded("0", single)}, next: sharded, want: sharded},
-		"a rollback or a squash":           {before: []step{pulled("f", sharded)}, next: single, want: single},
-		"a filtered rollback":              {before: []step{pulled("f", tuned, "*.safetensors")}, next: single, patterns: []string{"*.safetensors"}, want: files{"model.safetensors": "w1"}},
+		"a rollback or a squash":           {before: []step{pulled("3", sharded)}, next: single, want: single},
+		"a restore":                        {before: []step{pulled("f", sharded)}, next: single, want: single, setAside: sharded},
+		"a filtered rollback":              {before: []step{pulled("3", tuned, "*.safetensors")}, next: single, patterns: []string{"*.safetensors"}, want: files{"model.safetensors": "w1"}},
 		"a rollback after a download":      {before: []step{downloaded("3", union(tuned, adapter))}, next: single, want: single, setAside: union(adapter, files{"model.safetensors": "w2"})},
-		"a folder that was copied":         {before: []step{pulled("f", single), saved(single)}, next: tuned, want: tuned},
+		"a folder that was copied":         {before: []step{pulled("3", single), saved(single)}, next: tuned, want: tuned},
 		"a copy of the revision":           {before: []step{saved(single)}, next: single, want: single},
 		"rot":                              {before: []step{pulled("1", single), rotted}, next: single, want: single, setAside: files{"model.safetensors": "xx"}},
 		"a rollback of another filter":     {before: []step{pulled("2", single), pulled("3", union(single, adapter), "adapter*")}, next: single, want: single},
