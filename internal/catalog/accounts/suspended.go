@@ -44,7 +44,8 @@ type Suspend struct{ From catalog.UserID }
 func (c Suspend) Apply(tx *catalog.Tx) (next catalog.UserID, _ error) {
 	seen := 0
 	for k, a := range accountRows.Scan(tx.View, nil, catalog.IDKey(c.From)) {
-		if seen++; seen > WithheldInStep {
+		seen++
+		if seen > WithheldInStep {
 			return a.ID, nil
 		} else if a.Kind != Organisation {
 			suspensions.Put(tx, k, tx.Meta().LastID)
