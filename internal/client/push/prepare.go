@@ -54,9 +54,8 @@ func (p *Pusher) prepare(ctx context.Context, files []*file) ([]*file, *hubcall.
 	}
 
 	var upload *hubcall.Upload
-	var uploadErr, versionErr error
+	var uploadErr error
 	var beside sync.WaitGroup // saves round trips
-	beside.Go(func() { versionErr = p.Hub.CheckTakesPushes(ctx) })
 	begin := func() { upload, uploadErr = p.Hub.BeginUpload(ctx, p.start) }
 	p.start = p.Branch
 	beside.Go(begin)
@@ -75,7 +74,7 @@ func (p *Pusher) prepare(ctx context.Context, files []*file) ([]*file, *hubcall.
 	if !slices.ContainsFunc(wanted, func(f *file) bool { return !f.inline }) {
 		uploadErr = nil // a full quota refuses an upload, but not a push that needs none
 	}
-	return wanted, upload, cmp.Or(versionErr, err, uploadErr, checkLimits(wanted))
+	return wanted, upload, cmp.Or(err, uploadErr, checkLimits(wanted))
 }
 
 // createRepo leaves the visibility of an existing repository as it is.
@@ -130,7 +129,7 @@ func (p *Pusher) announce(ctx context.Context, files []*file) ([]*file, error) {
 		return nil, err
 	}
 	batches := slices.Collect(slices.Chunk(files, hubapi.PreuploadBatch))
-	wanted := make([][]*file, len(batches))
+	wanted, hasBase := make([][]*file, len(batches)), p.Base != "" || len(p.lastPush().files()) > 0
 	err = parallel.For(ctx, len(batches), preuploadsAtOnce, func(ctx context.Context, b int) error {
 		announced := make([]hubapi.Announced, len(batches[b]))
 		for i, f := range batches[b] {
@@ -143,7 +142,7 @@ func (p *Pusher) announce(ctx context.Context, files []*file) ([]*file, error) {
 			}
 			announced[i] = hubapi.Announced{Path: f.path, Size: f.size(), Sample: sample}
 		}
-		advice, head, err := p.Hub.Preupload(ctx, p.start, announced, gitignore)
+		advice, head, err := p.Hub.Preupload(ctx, p.start, announced, gitignore, hasBase)
 		if b == 0 {
 			p.head = head
 		}
