@@ -51,8 +51,8 @@ func TestTwoRestoresAreNotTakenForOne(t *testing.T) {
 	})
 	must(t, c.Wipe(controls[1]))
 	must(t, c.Revive(controls[1]))
-	restartStagersAndGateways(t, c)
 	must(t, c.Reinstate())
+	restartStagersAndGateways(t, c)
 	expectIntact(t, c, cp)
 }
 

@@ -76,8 +76,8 @@ func TestControlDisksFromBeforeACompactionCostNoFileForGood(t *testing.T) {
 
 			granary(t, c, "control", "restore", keyFlag(c), "--dir", c.NodeDir(controls[0]), "--hosts", seed.Name+"="+seed.PeerURL, "--backup", good)
 			must(t, c.Revive(controls...))
-			restartStagersAndGateways(t, c)
 			must(t, c.Reinstate())
+			restartStagersAndGateways(t, c)
 			await(t, c, cluster.Whole)
 			granary(t, c, "fsck")
 			newPuller(t, c, cluster.Current).pull(want, anyAmount, repo)

@@ -35,20 +35,22 @@ func TestARestoreLetsNobodyInAndDestroysNoLastCopy(t *testing.T) {
 	must(t, c.Wipe(c.Names("control")...))
 	granary(t, c, "control", "restore", keyFlag(c), "--dir", c.NodeDir("control-0"), "--hosts", seed.Name+"="+seed.PeerURL)
 	must(t, c.Revive(c.Names("control")...))
+	eventually(t, "the key gives a token", func() bool {
+		var err error
+		c.Token, err = c.Granary("admin-token", keyFlag(c))
+		return err == nil
+	})
 	restartStagersAndGateways(t, c)
-	operator := granary(t, c, "admin-token", keyFlag(c))
 	for _, user := range []pusher{trainer, bob} {
 		_, err := user.hub(model).Files(t.Context(), "main")
 		refused(t, err, "granary reinstate")
 	}
 	_, err := trainer.HF("download", model)
 	refused(t, err, "granary reinstate")
-	refused(t, errOf(c.GranaryAs(operator, "token", "create", "bob")), "suspended")
-	listed, err := c.GranaryAs(operator, "reinstate", "--all", "--dry-run")
-	must(t, err)
-	mentions(t, listed, "lab:read")
-	must(t, errOf(c.GranaryAs(operator, "org", "remove-member", "lab", "bob")))
-	must(t, errOf(c.GranaryAs(operator, "reinstate", "--all")))
+	refused(t, errOf(c.Granary("token", "create", "bob")), "suspended")
+	mentions(t, granary(t, c, "reinstate", "--all", "--dry-run"), "lab:read")
+	granary(t, c, "org", "remove-member", "lab", "bob")
+	granary(t, c, "reinstate", "--all")
 	if _, err := bob.hub(model).Files(t.Context(), "main"); hubapi.Status(err) != http.StatusNotFound {
 		t.Errorf("the removed member's listing ended with %v", err)
 	}
