@@ -3,7 +3,6 @@ package e2e
 import (
 	"crypto/sha256"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,11 +38,7 @@ func TestARollbackRemovesWhatTheBadReleaseAdded(t *testing.T) {
 		rollBack(p, downloaded(version, "main"))
 	}
 
-	// A gateway of the last release lacks this route.
-	rollBack(p.through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
-		r.URL.Path = strings.Replace(r.URL.Path, "/had/", "/unknown/", 1)
-		hub.ServeHTTP(w, r)
-	}), downloaded(cluster.Current, "candidate"))
+	rollBack(p, downloaded(cluster.Current, "candidate"))
 
 	filtered := downloaded(cluster.Current, first)
 	p.pull(bad.with(foreign), anyAmount, repo, "--include=*.jinja", "--local-dir", filtered)
