@@ -259,6 +259,8 @@ const (
 	ForwardMovesKeepHistory = V7
 	// ExceptionsIgnoreCase also excepts a regular file from a rule for large files that matches it only where git ignores case.
 	ExceptionsIgnoreCase = V7
+	// UndosFollowTheirChange has an undo ask for force after any later change to its ref, wherever that led: see trash/refstates.go.
+	UndosFollowTheirChange = V8
 )
 
 // What version 8 changed.
