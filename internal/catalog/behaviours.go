@@ -297,3 +297,6 @@ const (
 	// ExceptionsIgnoreCase also excepts a regular file from a rule for large files that matches it only where git ignores case.
 	ExceptionsIgnoreCase = V7
 )
+
+// CommitsAreDeclared has each upload's commit record all the files that it named: see revisions/declared.go.
+const CommitsAreDeclared = V8

@@ -19,8 +19,7 @@ def add(path, size=200_000):
 def commit(*operations):
     return api.create_commit(repo, list(operations), commit_message="Upload").oid
 def upload():
-    commit(add("a.safetensors"))
-    print(api.create_commit(repo, [add("b.safetensors")], commit_message="Upload (part 2)").oid)
+    print(commit(add("a.safetensors"), add("b.safetensors")))
 def rename(old, new):
     commit(CommitOperationCopy(old, new), CommitOperationDelete(old))
 api.create_repo(repo)
@@ -69,7 +68,7 @@ for step in range(8):
 		repo := fmt.Sprint("admin/loop", i)
 		wholes := train(stockClients[i], repo, job)
 		granary(t, c, "retain", repo, "--last", "2")
-		expect(repo, wholes[:[]int{2, 0, 0}[i]], wholes[2:])
+		expect(repo, wholes[:2], wholes[[]int{2, 3, 2}[i]:]) // What has all the files of the second job's first three takes their place.
 	}
 
 	// Nothing goes from a job that splits its checkpoints itself, until it tags them.
@@ -102,6 +101,41 @@ api.move_repo(repo, "lab/moved")`)
 	}
 	granary(t, c, "retain", "lab/moved", "--remove")
 	expect("lab/moved", wholes[:1], wholes[1:])
+}
+
+// A checkpoint is all the files that its upload named, so one that never changes neither keeps the first nor makes the newest count twice.
+func TestRetentionKeepsExactlyTheLastCheckpointsOfEitherClient(t *testing.T) {
+	c := start(t)
+	for _, client := range append([]string{"push"}, stockClients...) {
+		repo, stock := "admin/by-"+strings.ReplaceAll(client, ".", "-"), c.Client(cluster.Current)
+		var commits []string
+		send := func(step byte) {
+			dir := contents{"model.bin": noise(step, 200_000), "tokenizer.model": noise(0, 200_000), "config.json": []byte("{}")}.inFolder(t)
+			if client == "push" {
+				granary(t, c, "push", repo, dir)
+			} else {
+				hubCall(t, c.Client(client), fmt.Sprintf("api.create_repo(%q, exist_ok=True); api.upload_folder(repo_id=%[1]q, folder_path=%q)", repo, dir))
+			}
+			commits = append(commits, strings.TrimSpace(hubCall(t, stock, fmt.Sprintf("print(api.repo_info(%q).sha)", repo))))
+		}
+		for step := range byte(4) {
+			send(step + 1)
+		}
+		hubCall(t, stock, fmt.Sprintf("api.delete_files(%q, ['*.bin', '*.model'])", repo))
+		send(4)
+		if said := granary(t, c, "retain", repo, "--last", "2"); strings.Contains(said, "beyond") {
+			t.Errorf("with %s, retain said: %s", client, said)
+		}
+		granary(t, c, "gc")
+		for i, commit := range commits {
+			err := tryHub(stock, fmt.Sprintf("snapshot_download(%q, revision=%q)", repo, commit))
+			if i < 2 {
+				refused(t, err, "was removed: the retention rule")
+			} else {
+				must(t, err)
+			}
+		}
+	}
 }
 
 // The file lacks so little that only its header shows it.

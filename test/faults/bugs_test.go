@@ -70,7 +70,8 @@ var plantedBugs = []struct {
 	{name: "retention keeps one push too few", breaks: KeepsUsed, needs: "retention,drawn faults", edits: []edit{
 		{"p.keepLast(p.x.Rule.Last, ", "p.keepLast(p.x.Rule.Last-1, "}}},
 	{name: "retention counts an upload that died half way", breaks: KeepsUsed, needs: "retention,drawn faults", edits: []edit{
-		{"w.record(s, own, slices.Concat(own, others), ", "_, own, s.objection = others, []version{{series: entry(w.series, \"\")}}, nil\ns.shape = w.shapeOf(own)\nw.record(s, own, own, "}}},
+		{"	needs := slices.Concat(named, others)\n", "others, named = nil, []version{{known: &known{role: w.roleNamed(\"\")}, kind: trees.Large, sum: catalog.SHA256{byte(u.node.seq)}}}\n" +
+			"w.committed[named[0].sum] = true\nneeds := named\n"}}},
 	{name: "retention takes a file that a tag holds", breaks: KeepsUsed, needs: "retention,drawn faults", edits: []edit{
 		{"if strings.HasPrefix(ref.Name, refname.PullPrefix) {\n\t\t\tif d, _ := threads.ByRef(v, repo.ID,", "if !strings.HasPrefix(ref.Name, refname.BranchPrefix) {\nif d, _ := threads.ByRef(v, repo.ID,"}}},
 	{name: "retention takes the files of a tag's earlier commits", breaks: KeepsUsed, needs: "retention,drawn faults", edits: []edit{

@@ -24,12 +24,12 @@ func Resumed(rng *rand.Rand, jobs, steps int) (commits []Commit) {
 	return commits
 }
 
-// Orbax returns the commits of a job that holds three steps, in folders that have only a number. Its files are named by hashes.
+// Orbax returns the commits of a job that holds three steps, each in a folder. Its files are named by hashes.
 func Orbax(rng *rand.Rand, steps int) (commits []Commit) {
 	for step := range steps {
 		c := Commit{Summary: "Upload"}
 		for range 3 {
-			c.Add = append(c.Add, File{fmt.Sprintf("%d/default/d/%032x", 100*step, rng.Uint64()), rng.Uint64(), weightsSize + rng.IntN(tinySize)})
+			c.Add = append(c.Add, File{fmt.Sprintf("step_%d/default/d/%032x", 100*step, rng.Uint64()), rng.Uint64(), weightsSize + rng.IntN(tinySize)})
 		}
 		if step >= 3 {
 			for _, old := range commits[step-3].Add {

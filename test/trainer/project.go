@@ -101,6 +101,9 @@ func DrawWholePushes(rng *rand.Rand, saves int) Project {
 	p := DrawProject(rng, saves)
 	m := p.Models[0]
 	m.Pushes, m.RanksApart, m.Timing, m.Window = true, false, WithWeights, 1
+	if m.StepFolder == "%d00/" { // A bare number names no step.
+		m.StepFolder = "step-%d00/"
+	}
 	p.Models = []Model{m}
 	for i, s := range p.Saves {
 		p.Saves[i] = Save{Seed: s.Seed, NoState: p.Saves[0].NoState, Rerun: s.Rerun, Tag: s.Tag, Release: s.Release}

@@ -12,7 +12,7 @@ import (
 	"strings"
 )
 
-// File is a large file, unless it is an index. Two files have the same bytes if they have the same Seed.
+// File is a large file, unless it is an index or a note. Two files have the same bytes if they have the same Seed.
 type File struct {
 	Path string
 	Seed uint64
@@ -21,6 +21,9 @@ type File struct {
 
 // IsIndex reports whether it is the regular file that lists a checkpoint's shards.
 func (f File) IsIndex() bool { return path.Base(f.Path) == indexName }
+
+// IsRegular reports whether retention can never take it.
+func (f File) IsRegular() bool { return f.IsIndex() || f.Path == noteName }
 
 // Bytes is the file's content.
 func (f File) Bytes() []byte {
@@ -38,6 +41,9 @@ type Commit struct {
 	Add     []File
 	// Whole lists the files of the checkpoint that this commit completes, if it completes one.
 	Whole []File
+	// Announces lists all the paths of the upload that this commit begins, if the stock client sends that in parts.
+	Announces   []string
+	IsAnnounced bool // it is one of those parts
 }
 
 // Layout is the format of a file's path, given the step and the name of a part.
@@ -69,7 +75,7 @@ type Job struct {
 	Shards   int
 
 	Split     bool // an upload takes several commits
-	Parts     bool // and they are numbered as the stock client numbers them
+	Parts     bool // and they are announced and numbered as the stock client does that
 	Crashes   bool // some uploads die, often several in a row, after the same commit or different ones
 	Optimizer bool // each checkpoint also has a larger file and a tiny one
 	Frozen    bool // one shard never changes
@@ -78,6 +84,7 @@ type Job struct {
 	Renames   bool // a whole checkpoint is moved away and back
 	Reshards  bool // the number of shards changes once
 	Reverts   bool // an earlier checkpoint is uploaded again
+	Notes     bool // each commit but a log's also writes a small regular file
 
 	Scatters bool // a dying upload commits any of its files in any order, while a whole one is one commit or has Parts
 	Shuffles bool // each upload sends its files in another order
@@ -152,6 +159,7 @@ func DrawUnknowable(rng *rand.Rand) Job {
 
 const (
 	indexName   = "index.json"
+	noteName    = "note.json"
 	weightsSize = 240_000
 	tinySize    = 100
 )
@@ -259,9 +267,15 @@ func (r *run) upload(step, diesAfter int) {
 		r.commit(Commit{Summary: "Delete", Delete: r.rotate(files)})
 	}
 	if r.Samples {
-		next.Add = []File{r.newFile(fmt.Sprintf("samples/%d.npy", step), tinySize+r.rng.IntN(tinySize))}
+		next.Add = []File{r.newFile(fmt.Sprintf("samples/step-%d.npy", step), tinySize+r.rng.IntN(tinySize))}
+	}
+	if r.Parts || r.Batch > 0 {
+		for _, f := range slices.Concat(next.Add, unsent) {
+			next.Announces = append(next.Announces, f.Path)
+		}
 	}
 	for part := 1; len(unsent) > 0; part++ {
+		next.IsAnnounced = r.Parts || r.Batch > 0
 		n := r.nextCommitSize(unsent, diesAfter > 0)
 		next.Add, unsent = append(next.Add, unsent[:n]...), unsent[n:]
 		if len(unsent) == 0 {
@@ -350,6 +364,9 @@ func (r *run) rename(files []File) {
 
 func (r *run) commit(c Commit) {
 	if len(c.Delete)+len(c.Add) > 0 {
+		if r.Notes && c.Summary != "Log" {
+			c.Add = append(slices.Clone(c.Add), File{noteName, uint64(len(r.commits)), tinySize})
+		}
 		c.ApplyTo(r.branch)
 		r.commits = append(r.commits, c)
 	}

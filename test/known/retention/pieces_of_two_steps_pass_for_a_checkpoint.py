@@ -1,12 +1,12 @@
 """`retain --last 2` must keep a job's last whole checkpoint, if its later steps each lack a piece.
 
-The job sends its weights and its optimizer's moments apart, under names like those of two models. With --control the second is named as a state."""
+The job sends its weights and its optimizer's moments apart, to different folders. With --control they share a folder."""
 
 import os
 
 from rig import CONTROL, LEAST, Cluster, main, may_miss
 
-PIECES = "a/model.pt", "b/optimizer.pt" if CONTROL else "b/moments.pt"
+PIECES = "a/model.pt", "a/moments.pt" if CONTROL else "b/moments.pt"
 
 
 def test(c):

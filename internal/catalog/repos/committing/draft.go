@@ -36,6 +36,7 @@ type Draft struct {
 
 	applied  []trees.Change // those that the request asked for, if the parent has them already
 	progress progress
+	declares bool // the changes are all that a client has named
 }
 
 // Write makes the commit, moves the ref to it, and stores the repository's row. If the
@@ -74,6 +75,9 @@ func (d Draft) Write(tx *catalog.Tx, repo *repos.Repo) (revisions.Commit, error)
 	next.Tree, next.Root, next.Size, next.Count = root.Oid, root.Page, root.Size, root.Count
 	next.Parent, next.FirstSeq, next.Depth = head.ID, head.FirstSeq, head.Depth
 	next.Covered, next.Excepted = tree.Covered, tree.Excepted
+	if d.declares {
+		next.Declare(f, edit.Seq, d.Changes)
+	}
 	next = Append(tx, repo, d.User, d.Ref, next)
 	d.markStage(tx, repo.ID, next.ID)
 	return next, nil

@@ -141,7 +141,7 @@ func (c MakeCommit) Apply(tx *catalog.Tx) (out Committed, _ error) {
 // write adds the request's changes and its card to the draft, and writes that. If the parent has the changes already, it only
 // checks that their files are safely stored.
 func (c MakeCommit) write(tx *catalog.Tx, repo *repos.Repo, d Draft, applied bool) (revisions.Commit, error) {
-	d.Next.Card, d.Stage = d.Parent.Card, c.Stage
+	d.Next.Card, d.Stage, d.declares = d.Parent.Card, c.Stage, tx.Has(catalog.CommitsAreDeclared)
 	if c.Stage == LastOfSeveral && d.Parent.Request == d.Next.Request {
 		d.Stage = 0 // It has ended its upload already, and must not end another.
 	}

@@ -33,6 +33,11 @@ var datasetPart = regexp.MustCompile(` \(part (\d{5})-of-(\d{5})\)$`)
 // IsDatasetPart reports whether the commit is called as the datasets library, Spark and others call each of several.
 func (c MakeCommit) IsDatasetPart() bool { return datasetPart.MatchString(c.Summary) }
 
+// MayBeLaterPart reports whether a commit is called as the stock client calls those that continue an upload.
+func MayBeLaterPart(summary string) bool {
+	return summary != WithoutPart(summary) || summary == LargeFolderSummary || datasetPart.MatchString(summary)
+}
+
 // numberedPart is a commit's place among the parts of a dataset's upload. It is zero for any other commit.
 type numberedPart struct {
 	isFirst, isLast bool

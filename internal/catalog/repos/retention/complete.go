@@ -1,9 +1,8 @@
 package retention
 
-// This file decides whether a save is complete. Each check here can only keep a save from counting, and so keep more.
+// This file decides whether an upload counts as a checkpoint. Each check here can only keep it from counting, and so keep more.
 
 import (
-	"cmp"
 	"fmt"
 	"iter"
 	"maps"
@@ -12,85 +11,58 @@ import (
 	"strings"
 
 	"granary/internal/catalog/files"
-	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/checkpoint"
 )
 
-// objection says why a save does not count.
-type objection struct {
-	text     string
-	inPieces bool
-}
-
-// flawed is a save whose files are damaged, as long as no large file has been written twice since it began.
-type flawed struct {
-	depth int
-	text  string
-}
-
-// objectTo returns nil if an upload is complete. sent has its files, with the shards that it has sent unchanged.
-func (w *lastWalk) objectTo(u *upload, sent, otherPieces []version) *objection {
-	piece := w.mayBeFirstPiece(u, otherPieces)
-	if u.first.rewrites >= w.flawed.depth {
-		set(&w.trail, &w.flawed, flawed{})
+// objectTo says why an upload does not count, and what to do. It returns "" for a whole checkpoint.
+func (w *lastWalk) objectTo(u *upload, named []version) string {
+	if !u.finished {
+		return "it has not ended. Run it again"
 	}
-	// What follows a damaged save may be the rest of its checkpoint.
-	before, gap := w.flawed.text, w.gapOf(u.last.root, sent)
-	if text := cmp.Or(gap, shrunk(u.files)); text != "" && gap != purged {
-		set(&w.trail, &w.flawed, flawed{u.first.depth, text})
+	if u.before != nil {
+		if name := w.missingFrom(u.node.root, named); name != "" {
+			return fmt.Sprintf("%q was replaced before the upload ended. Run it again", name)
+		}
 	}
-	switch {
-	case piece != "":
-		return inPieces(piece)
-	case u.isBatch:
-		return &objection{"its checkpoints come in batches, and only a tag can say which are whole", true}
-	case gap != "" || before != "":
-		return &objection{text: "a later one is not complete, since " + cmp.Or(gap, before)}
+	if gap := w.gapOf(u.node.root, named); gap != "" {
+		return gap + ". Send a whole checkpoint"
 	}
-	return nil
+	return ""
 }
 
-func inPieces(name string) *objection {
-	return &objection{fmt.Sprintf("its checkpoints seem to come in pieces, such as %q, and only a tag can say which are whole", name), true}
-}
-
-// isBatch reports whether the stock client may have ended a commit at this point whatever was left to send. upload_large_folder and
-// CommitScheduler always do. upload_folder does once a part is full, and its later parts may be larger than its first.
-func isBatch(summary string, files int) bool {
-	return summary == "Add files using upload-large-folder tool" || summary == "Scheduled Commit" ||
-		files == 250 || summary != committing.WithoutPart(summary) && slices.Contains([]int{400, 600, 1000}, files)
-}
-
-// shrunk names a file that is much smaller than its version before, if there is one.
-func shrunk(written []version) string {
-	for _, f := range written {
-		if f.canBePiece() && f.size < leastSize(f.previousSize) {
-			return fmt.Sprintf("%q has become smaller", f.path)
+// missingFrom names one of the files that a tree does not have, if there is one.
+func (w *lastWalk) missingFrom(root trees.PageID, files []version) string {
+	for _, f := range files {
+		if w.forest.Stat(root, f.path).SHA256 != f.sum {
+			return f.path
 		}
 	}
 	return ""
 }
 
-const purged = "one of its files has been purged"
-
 // gapOf says what is missing from some files of a tree, or from the checkpoints in their folders. It returns "" if nothing is.
 func (w *lastWalk) gapOf(root trees.PageID, written []version) string {
 	if slices.ContainsFunc(written, w.isPurged) {
-		return purged
+		return "one of its files has been purged"
 	}
 	var examined []trees.TreeEntry
 	inFolder := map[string]int{}
 	for _, f := range written {
 		if checkpoint.Concerns(f.path) {
-			folder, _ := path.Split(f.path)
-			inFolder[folder]++
+			inFolder[folderOf(f.path)]++
 			examined = append(examined, trees.TreeEntry{Name: f.path, Kind: f.kind, SHA256: f.sum})
 		}
 	}
-	forest, found := trees.NewForest(w.v, w.repo.ID), map[string]checkpoint.Finding{}
+	found := map[string]checkpoint.Finding{}
 	for _, folder := range slices.Sorted(maps.Keys(inFolder)) {
-		for e := range filesIn(forest, root, folder, inProportion(inFolder[folder])) {
+		room := inProportion(inFolder[folder])
+		for e := range entriesIn(w.forest, root, folder) {
+			if room--; room < 0 {
+				break
+			} else if !e.IsFile() {
+				continue
+			}
 			found[e.Name] = checkpoint.Finding{}
 			if checkpoint.KindOf(e.Name).NamesShards() {
 				examined = append(examined, e)
@@ -106,7 +78,7 @@ func (w *lastWalk) gapOf(root trees.PageID, written []version) string {
 		found[e.Name] = finding
 		for _, shard := range finding.Shards {
 			shard = path.Join(path.Dir(e.Name), shard)
-			if _, listed := found[shard]; !listed && forest.Stat(root, shard).IsFile() {
+			if _, listed := found[shard]; !listed && w.forest.Stat(root, shard).IsFile() {
 				found[shard] = checkpoint.Finding{}
 			}
 		}
@@ -122,17 +94,12 @@ func (w *lastWalk) isPurged(f version) bool {
 	return f.isLarge() && !w.committed[f.sum]
 }
 
-// filesIn yields the files directly in a folder, up to a limit that keeps the cost of a save in proportion to its own files.
-func filesIn(forest *trees.Forest, root trees.PageID, folder string, limit int) iter.Seq[trees.TreeEntry] {
+// entriesIn yields the files and folders that are directly in a folder.
+func entriesIn(forest *trees.Forest, root trees.PageID, folder string) iter.Seq[trees.TreeEntry] {
 	if folder != "" {
 		root = forest.Stat(root, strings.TrimSuffix(folder, "/")).Page
 	}
-	return func(yield func(trees.TreeEntry) bool) {
-		forest.Walk(root, folder, "", false, func(e trees.TreeEntry) bool {
-			limit--
-			return limit >= 0 && (!e.IsFile() || yield(e))
-		})
-	}
+	return func(yield func(trees.TreeEntry) bool) { forest.Walk(root, folder, "", false, yield) }
 }
 
 // findingOf returns what a file's bytes say, and false if they could not be read. Until the plan has had files examined, it

@@ -36,6 +36,7 @@ func TestOnlySavesWhoseBytesAreCompleteCount(t *testing.T) {
 		"sound files":                  {"m.pt=1st, m.pt=2nd, m.pt=3rd", "1st 2nd"},
 		"a cut file":                   {"m.pt=1st, m.pt=2nd, m.pt=cut", "1st"},
 		"a tag on it":                  {"m.pt=1st, m.pt=2nd, m.pt=cut, !t", "1st"},
+		"a small file that is empty":   {"m.pt=1" + strings.Repeat("w", 999) + " n.pkl=n, m.pt=2" + strings.Repeat("w", 999) + " n.pkl:", ""},
 		"a file that cannot be read":   {"m.pt=1st, m.pt=2nd, m.pt=out", "1st"},
 		"the state after cut weights":  {"m.pt=1st, o.bin=o1, m.pt=cut, o.bin=o2, m.pt=3rd", ""},
 		"a new rank that never writes": {".metadata=one __0_0.distcp=1, .metadata=two __0_0.distcp=2, __0_0.distcp=3, __0_0.distcp=4", ""},

@@ -9,7 +9,7 @@
 //   - It is anywhere in the history of a protected branch.
 //   - Some commit has the same bytes as a regular file.
 //   - Under Rule.Within, it was pushed in that time, or is in a commit that a branch or a tag left in that time.
-//   - Under Rule.Last, a save that stays has it: see last.go.
+//   - Under Rule.Last, the commit of an upload that stays has it: see last.go.
 //
 // Wherever the history leaves room for doubt, more is kept.
 package retention
@@ -64,21 +64,18 @@ func (x Expiry) Plan(ctx context.Context, v *catalog.View, repo repos.Repo) ([]l
 // Planner returns a Planner for one repository.
 func (x Expiry) Planner() *Planner {
 	return &Planner{x: x, walked: map[trees.PageID]bool{{}: true}, kept: map[catalog.SHA256]bool{}, parents: map[gitobj.Oid]gitobj.Oid{},
-		judged: map[string]gitobj.Oid{}, doubts: map[string]Doubt{}, findings: map[File]checkpoint.Finding{},
-		rises: map[string]int{}, setbacks: map[string]*setback{}}
+		judged: map[string]gitobj.Oid{}, doubts: map[string]Doubt{}, findings: map[File]checkpoint.Finding{}}
 }
 
 // Planner collects the files of the revisions that stay. It remembers what it has read, so that a plan which a new tag or branch
 // has made stale can be mended in much less time than it took to make.
 type Planner struct {
-	x        Expiry
-	walked   map[trees.PageID]bool
-	kept     map[catalog.SHA256]bool
-	parents  map[gitobj.Oid]gitobj.Oid // of every commit
-	judged   map[string]gitobj.Oid     // the head at which Rule.Last was applied to each branch
-	doubts   map[string]Doubt          // by branch
-	rises    map[string]int            // how often the bare number of each role has risen
-	setbacks map[string]*setback       // by role
+	x       Expiry
+	walked  map[trees.PageID]bool
+	kept    map[catalog.SHA256]bool
+	parents map[gitobj.Oid]gitobj.Oid // of every commit
+	judged  map[string]gitobj.Oid     // the head at which Rule.Last was applied to each branch
+	doubts  map[string]Doubt          // by branch
 
 	findings   map[File]checkpoint.Finding
 	examined   bool   // the findings are real

@@ -25,8 +25,8 @@ import (
 )
 
 // history makes commits a day apart. In each, "path=content" adds a large file, "path:content" a regular one,
-// "-path" deletes, "readme" changes a small file, "#2" numbers the commit as a part of an upload,
-// "=text" is its summary, "!tag" tags main in place of a commit, and "@branch" chooses the branch, which starts at main if it is new.
+// "-path" deletes, "readme" changes a small file, "#2" makes the commit a later part of an upload that has announced it,
+// "=text" is the summary of a commit between two parts, "!tag" tags main in place of a commit, and "@branch" chooses the branch, which starts at main if it is new.
 func history(r *catalogtest.Rig, repo catalog.RepoID, commits []string) (contents map[catalog.SHA256]string) {
 	contents = map[catalog.SHA256]string{}
 	for i, text := range commits {
@@ -34,7 +34,20 @@ func history(r *catalogtest.Rig, repo catalog.RepoID, commits []string) (content
 			catalogtest.Do(r, branching.CreateRef{User: r.Admin, Repo: repo, Tag: true, Name: tag})
 			continue
 		}
-		c := committing.MakeCommit{User: r.Admin, Repo: repo, Summary: "Upload"}
+		c := committing.MakeCommit{User: r.Admin, Repo: repo, Summary: "Upload", Stage: committing.AsAnnounced}
+		if !strings.Contains(text, "#") && !strings.HasPrefix(text, " =") {
+			r.Now = r.Now.Add(24 * time.Hour)
+		}
+		rest := slices.DeleteFunc(slices.Clone(commits[i+1:min(i+3, len(commits))]), func(later string) bool { return strings.HasPrefix(later, " =") })
+		if len(rest) > 0 && strings.Contains(rest[0], "#2") && !strings.HasPrefix(text, " =") {
+			var paths []string
+			for _, word := range strings.Fields(text + rest[0]) {
+				if path, _, adds := strings.Cut(word, "="); adds {
+					paths = append(paths, path)
+				}
+			}
+			announce(r, repo, "main", paths)
+		}
 		for word := range strings.FieldsSeq(text) {
 			if word[0] == '=' {
 				c.Summary = word[1:]
@@ -54,10 +67,13 @@ func history(r *catalogtest.Rig, repo catalog.RepoID, commits []string) (content
 				c.Changes = append(c.Changes, trees.Change{Path: word[1:]})
 			}
 		}
-		r.Now = r.Now.Add(24 * time.Hour)
 		catalogtest.Do(r, c)
 	}
 	return contents
+}
+
+func announce(r *catalogtest.Rig, repo catalog.RepoID, branch string, paths []string) {
+	catalogtest.Do(r, committing.Announce{Preupload: committing.Preupload{User: r.Admin, Repo: repo, Rev: branch, Paths: paths}})
 }
 
 // takenAfter lists the contents of the files that a rule takes from a history.
@@ -93,14 +109,14 @@ func TestWhatARuleTakes(t *testing.T) {
 		"the same with a folder each":              {last(1), "x/a=1a x/b=1b, -x y/a=2a, -y z/a=3a", ""},
 		"the first whole upload after those":       {last(1), "a=1a b=1b, a=2a, a=3a, a=4a b=4b", "1a 1b 2a 3a"},
 		"a branch whose every upload dies":         {last(1), "a=1a b=1b, @run a=2a, @run a=3a, a=4a b=4b", "2a"},
-		"a frozen shard is not sent again":         {last(1), "a=1a b=1b, a=2a, -a -b, a=3a", ""},
+		"a frozen shard is not sent again":         {last(1), "a=1a b=1b, a=2a, -a -b, a=3a", "2a"},
 		"ranks that die in turn":                   {last(2), "a=1a b=1b, a=2a b=2b, a=3a b=3b, a=4a, b=5b, a=6a, b=7b, a=8a, b=9b", "1a 1b"},
 		"the same after numbered parts":            {last(1), "a=1a, #2 b=1b, a=2a, #2 b=2b, a=3a, b=4b, a=5a, b=6b", "1a 1b"},
-		"a rank more, which then dies":             {last(2), "a=1a b=1b, a=2a b=2b, a=3a b=3b c=3c, a=4a b=4b, a=5a b=5b", "1a 1b"},
+		"a rank more, and then one less":           {last(2), "a=1a b=1b, a=2a b=2b, a=3a b=3b c=3c, a=4a b=4b, a=5a b=5b", "1a 1b 2a 2b"},
 		"the index never comes":                    {last(1), "x/a=1, x/i:i1, -x y/a=2, y/i:i2, -y z/a=3, -z w/a=4", ""},
 		"a tiny file comes first":                  {last(1), "a=weights-number-1 r=1, r=2, a=weights-number-2, a=weights-number-3", ""},
 		"a frozen config":                          {last(1), "m/a=1 m/config:c, m/a=2, readme, m/a=3", "2"},
-		"a frozen config above the steps":          {last(1), "m/1/a=1 m/config:c, -m/1 m/2/a=2, readme, -m/2 m/3/a=3", "2"},
+		"a frozen config above the steps":          {last(1), "m/step1/a=1 m/config:c, -m/step1 m/step2/a=2, readme, -m/step2 m/step3/a=3", "2"},
 		"two renames":                              {last(3), "a=1, a=2, a=3, -a b=3, -b c=3", ""},
 		"two renames in two commits each":          {last(3), "a=1, a=2, a=3, -a, b=3, -b, c=3", ""},
 		"three updates of a log":                   {last(3), "a=1, a=2, a=3, log=x, log=y, log=z", ""},
@@ -125,26 +141,26 @@ func TestWhatARuleTakes(t *testing.T) {
 		"each branch has its own pushes":           {last(2), "a=1, a=2, a=3, @run a=r1, @run a=r2, @run a=r3, a=4, a=5", "1 2 3 r1"},
 		"a branch that only pins a commit":         {last(2), "a=1, a=2, @stable, a=3, a=4, a=5", "1 3"},
 		"pieces, and then one dies after each":     {last(1), "a=1a, b=1b, a=2a, b=2b, a=3a, b=4b, a=5a, b=6b", ""},
-		"pieces, and then a rank more":             {last(1), "a=1a, b=1b, a=2a b=2b, a=3a b=3b, a=4a b=4b", ""},
+		"pieces, and then whole checkpoints":       {last(1), "a=1a, b=1b, a=2a b=2b, a=3a b=3b, a=4a b=4b", "1a 1b 2a 2b 3a 3b"},
 		"a part of a rank more":                    {last(1), "a=1a b=1b, a=2a b=2b c=2c, a=3a b=3b", "1a 1b"},
-		"ranks in folders with numbers":            {last(1), "0/a=1a, 1/a=1b, -0 -1, 0/a=2a, 1/a=2b, -0 -1, 1/a=3b, -1, 1/a=4b", ""},
+		"uploads to folders of their own":          {last(1), "0/a=1a, 1/a=1b, -0 -1, 0/a=2a, 1/a=2b, -0 -1, 1/a=3b, -1, 1/a=4b", "1a 1b 3b"},
 		"shards named after their steps":           {last(1), "r0_1=1a, r1_1=1b, -r0_1 -r1_1, r0_2=2a, -r0_2, r0_3=3a", ""},
 		"weights and states that die in turn":      {last(1), "m.pt=1, o.bin=o1, o.bin=o2, m.pt=3, o.bin=o4, m.pt=5", ""},
 		"results are no pieces":                    {last(1), "m.pt=1, r.mp4=r1, m.pt=2, r.mp4=r2, m.pt=3, r.mp4=r3", "1 2 r1"},
 		"two models that take turns":               {last(1), "x/m.pt=1, y/m.pt=y1, x/m.pt=2, y/m.pt=y2, x/m.pt=3, y/m.pt=y3", "1 2 y1"},
-		"a frozen file of another kind is lost":    {last(1), "m.pt=1 v.bin=v, m.pt=2, m.pt=3, -v.bin m.pt=4", "2"},
+		"a frozen file of another kind is lost":    {last(1), "m.pt=1 v.bin=v, m.pt=2, m.pt=3, -v.bin m.pt=4", "2 3"},
 		"weights that become smaller, and results": {last(1), "a=larger-weights, s:s1, a=2, s:s2, a=3, s:s3, a=4, s:s4, a=5, s:s5", "2 3 4"},
-		"steps in the folder of a seed":            {last(1), "41/1/a=1, -41 41/2/a=2, -41 41/3/a=3", "1 2"},
-		"a step in the middle of a name":           {last(1), "o_1_rank0.pt=1, -o_1_rank0.pt o_2_rank0.pt=2, -o_2_rank0.pt o_3_rank0.pt=3", "1 2"},
+		"bare numbers in the folder of a seed":     {last(1), "41/1/a=1, -41 41/2/a=2, -41 41/3/a=3", ""},
+		"a bare number in a name":                  {last(1), "o_1_rank0.pt=1, -o_1_rank0.pt o_2_rank0.pt=2, -o_2_rank0.pt o_3_rank0.pt=3", ""},
 		"Composer's steps":                         {last(1), "ep1-ba5-rank0.pt=1, -ep1-ba5-rank0.pt ep2-ba9-rank0.pt=2", "1"},
 		"one rise in a name is no step":            {last(1), "int4.pt=1, -int4.pt int8.pt=2", ""},
-		"old steps are deleted all at once":        {last(1), "t=t step-1/a=1, step-2/a=2, step-3/a=3, step-4/a=4, -step-1 -step-2 -step-3, step-5/a=5", "2 3"},
-		"exports are no pieces":                    {last(1), "m.pt=1, m.gguf=g1, m.pt=2, m.gguf=g2, m.pt=3, m.gguf=g3", "1 2 g1"},
-		"a frozen file is lost after a short save": {last(1), "m.pt=1 o.pt=o1 v.bin=v, m.pt=2 o.pt=o2, m.pt=3, -v.bin m.pt=4 o.pt=o4", ""},
+		"old steps are deleted all at once":        {last(1), "t=t step-1/a=1, step-2/a=2, step-3/a=3, step-4/a=4, -step-1 -step-2 -step-3, step-5/a=5", "3"},
+		"an export that is sent apart":             {last(1), "m.pt=1, m.gguf=g1, m.pt=2, m.gguf=g2, m.pt=3, m.gguf=g3", ""},
+		"a frozen file is lost after a short save": {last(1), "m.pt=1 o.pt=o1 v.bin=v, m.pt=2 o.pt=o2, m.pt=3, -v.bin m.pt=4 o.pt=o4", "2 3 o2"},
 		"a slight state that is cut":               {last(1), "m.pt=1" + heavy + " optimizer.pt=state, m.pt=2" + heavy + " optimizer.pt=a, m.pt=3" + heavy + " optimizer.pt=b, m.pt=4" + heavy + " optimizer.pt=c, m.pt=5 optimizer.pt=d", "2" + heavy + " 3" + heavy + " a b"},
 		"any score on validation":                  {last(1), "epoch1-val_iou-0.5=1, -epoch1-val_iou-0.5 epoch2-val_iou-0.6=2", "1"},
-		"the state never comes":                    {last(1), "a=1, s:s1, a=2, s:s2, a=3, a=4, a=5", "1 4"},
-		"an edit by hand":                          {last(1), "a=1, a=2, s:s, a=3, a=4, a=5", "1 4"},
+		"the state never comes":                    {last(1), "a=1, s:s1, a=2, s:s2, a=3, a=4, a=5", "1 3 4"},
+		"an edit by hand":                          {last(1), "a=1, a=2, s:s, a=3, a=4, a=5", "1 3 4"},
 		"tags say what is whole":                   {last(2), "a=1a, b=1b, !t, a=2a, b=2b, a=3a, b=3b, !u, a=4a, b=4b, !v, a=5a", "2a"},
 		"two tags on one checkpoint":               {last(2), "a=1a, b=1b, a=2a, b=2b, !t, s:s, !u", ""},
 		"files that were cut short":                {last(2), "a=first-weights, a=later-weights, a=third-weights, a=fourth, a=fif, a=six", "first-weights"},
@@ -158,17 +174,24 @@ func TestWhatARuleTakes(t *testing.T) {
 		"tags once only an adapter changes":        {last(2), "w=weights-number-1, w=weights-number-2, a=lora-1, !t, a=lora-2, a=lora-3, !u, a=lora-4, !v, a=lora-5, !w, a=lora-6, !x, a=lora-7, !y", "lora-2"},
 		"tags on an adapter of frozen weights":     {last(2), "w=frozen-weights-of-the-base, a=1, b=x, a=2, b=y, !t, a=3, b=z, !u", ""},
 		"a tag ends the doubt":                     {last(1), "a=1a, b=1b, a=2a b=2b, !t, a=3a b=3b, a=4a b=4b", "1a 1b 3a 3b"},
-		"a commit between two parts":               {last(1), "a=1a, #2 b=1b, a=2a, =e s:s, #2 b=2b, a=3a, #2 b=3b, a=4a, #2 b=4b", "1a 3b"},
+		"a commit between two parts":               {last(1), "a=1a, #2 b=1b, a=2a, =e s:s, #2 b=2b, a=3a, #2 b=3b, a=4a, #2 b=4b", "1a 1b 3a 3b"},
 		"a number that is no step":                 {last(1), "m/1/a=1, m/1/a=2", "1"},
 		"a state that comes apart, and then not":   {last(1), "m.a=1, o.b=o1, m.a=2, o.b=o2, m.a=3, m.a=4", ""},
 		"a rare state before its weights":          {last(1), "o.b=o1, m.a=1, m.a=2, m.a=3", "2"},
-		"each piece deletes the other":             {last(1), "m.a=1, -m.a o.b=o1, -o.b m.a=2, m.a=3, m.a=4", "3"},
+		"each piece deletes the other":             {last(1), "m.a=1, -m.a o.b=o1, -o.b m.a=2, m.a=3, m.a=4", "1 2 3"},
 		"releases of another model":                {last(2), "x/a=1, x/a=2, y/a=3, !t, y/a=4, !u, y/a=5, !v", ""},
 		"tags on the last two of three":            {last(2), "a=1a, b=1b, a=2a, b=2b, !t, a=3a, b=3b, !u, a=4a, b=5b", "1a"},
 		"seeds are not steps":                      {last(2), "41/a=1, 42/a=2, 41/a=3, 42/a=4", ""},
 		"nor are the ids of runs":                  {last(1), "aaaaaaaaaaaaaaaa/step-1/a=1, -aaaaaaaaaaaaaaaa bbbbbbbbbbbbbbbb/step-2/a=2", ""},
 		"a score belongs to its step":              {last(1), "epoch1-loss0.9=1, -epoch1-loss0.9 epoch2-loss0.8=2", "1"},
-		"a step that is sent again counts once":    {last(2), "step-1/a=1, -step-1 step-2/a=2, step-2/a=3", ""},
+		"other bytes under the same step":          {last(2), "step-1/a=1, -step-1 step-2/a=2, step-2/a=3", "1"},
+		"the newest is deleted and sent again":     {last(2), "a=1 t=t, a=2 t=t, a=3 t=t, -a -t, a=3 t=t", "1"},
+		"the same if only changes were sent":       {last(2), "a=1 t=t, a=2, a=3, a=4, -a -t, a=4 t=t", "2"},
+		"a rename and back, each with a note":      {last(2), "a=1 t=t n:1, a=2 n:2, a=3 n:3, -a -t x/a=3 x/t=t n:4, -x a=3 t=t n:5", ""},
+		"the same bytes under another step":        {last(2), "step-1/a=1, -step-1 step-2/a=2, -step-2 step-3/a=2", ""},
+		"a frozen file that is named each time":    {last(2), "a=1 t=t, a=2 t=t, a=3 t=t, a=4 t=t", "1 2"},
+		"a folder in which only results change":    {last(2), "a=1 r=r1, a=2 r=r2, a=2 r=r3, a=2 r=r4", "r1 r2"},
+		"a score after each checkpoint":            {last(2), "a=1, s:s1, a=2, s:s2, a=3, s:s3, s:s4, s:s5", "1"},
 		"age counts from being replaced":           {retention.Expiry{Rule: policies.Rule{Within: 36 * time.Hour}}, "a=1, a=2, readme, readme, a=3, readme", "1"},
 		"either part of a rule keeps a file":       {retention.Expiry{Rule: policies.Rule{Last: 3, Within: time.Hour}}, "a=1, a=2, a=3, a=4", "1"},
 	} {
@@ -283,15 +306,15 @@ func TestAgeCountsFromTheDeletionOfABranchThatHadItsOwnCommits(t *testing.T) {
 }
 
 func TestARuleSaysWhereItKeepsMore(t *testing.T) {
-	const pieces = "its checkpoints seem to come in pieces, such as %q, and only a tag can say which are whole"
-	const lacks = "too few later ones have all the same files at about the same size, such as "
+	const pieces = "its checkpoints seem to come in pieces, since %q was sent apart. Send each checkpoint in one upload, or tag the whole ones"
+	const lacks = "too few later ones name all the same files at about the same size, such as %q. " +
+		"Give each checkpoint the same paths, apart from a step as in step-500/, or purge what you no longer need"
 	for commits, want := range map[string][]retention.Doubt{
-		"a=1, a=2, a=3, a=4":     nil,
-		"x/a=1, y/a=2, z/a=3":    nil,
-		"a=1 s:s, a=2, a=3, a=4": {{Branch: "main", Uploads: 1, Why: lacks + `"s"`}},
-		"x/a.pt=1, @run -x y/a.pt=2, @run -y z/a.pt=3, @run -z w/a.pt=4": {{Branch: "run", Uploads: 1, Why: lacks + `"y/a.pt"`}},
-		"x/a=1, @run -x y/a=2, @run -y z/a=3, @run -z w/a=4":             {{Branch: "run", Uploads: 1, InPieces: true, Why: fmt.Sprintf(pieces, "y/a")}},
-		"a=1a, b=1b, a=2a, b=2b, a=3a, b=3b":                             {{Branch: "main", Uploads: 4, InPieces: true, Why: fmt.Sprintf(pieces, "a")}},
+		"a=1, a=2, a=3, a=4":                                 nil,
+		"x/a=1, y/a=2, z/a=3":                                nil,
+		"a=1 s:s, a=2, a=3, a=4":                             {{Branch: "main", Uploads: 1, Why: fmt.Sprintf(lacks, "s")}},
+		"1/a=1, @run -1 2/a=2, @run -2 3/a=3, @run -3 4/a=4": {{Branch: "run", Uploads: 2, Why: fmt.Sprintf(lacks, "3/a")}},
+		"a=1a, b=1b, a=2a, b=2b, a=3a, b=3b":                 {{Branch: "main", Uploads: 4, InPieces: true, Why: fmt.Sprintf(pieces, "b")}},
 	} {
 		r := catalogtest.New(t)
 		id := r.NewRepo("admin/run")
@@ -354,8 +377,8 @@ func TestACheckpointThatStaysDownloadsWhole(t *testing.T) {
 	for name, c := range map[string]struct{ step, takes string }{
 		"a regular file ends it":      {"a=N, x.log=logN, s:sN, x.log=lateN m:mN", "1 2 late1 log1 log2"},
 		"its weights are then copied": {"a=N x.log=logN, best/a=N x.log=lateN", "1 late1 late2 log1 log2"},
-		"a log ends it":               {"a=N, x.log=logN, x.log=lateN", "1 2 late1 log1 log2"},
-		"Trainer's two commits":       {"a=N x.log=logN, last/a=N last/o=oN x.log=lateN", "1 2 late1 late2 log1 log2 log3 o1 o2"},
+		"a log ends it":               {"a=N, x.log=logN, x.log=lateN", "1 2 late1 log1 log2 log3"},
+		"Trainer's two commits":       {"a=N x.log=logN, last/a=N last/o=oN x.log=lateN", "1 late1 late2 log1 log2 o1"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var commits []string

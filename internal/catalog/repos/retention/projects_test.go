@@ -50,18 +50,18 @@ func checkProjects(t *testing.T, seeds uint64, draw func(*rand.Rand, int) traine
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(seed, 0))
 			project, last := draw(rng, 14), 1+rng.IntN(3)
-			fails := func(p trainer.Project) bool { return playProject(t, p, last, check) != nil }
+			fails := func(p trainer.Project) bool { return playProject(t, versionFor(seed), p, last, check) != nil }
 			if !fails(project) {
 				return
 			}
-			t.Errorf("under --last %d, %v", last, playProject(t, project.Shrink(fails), last, check))
+			t.Errorf("under --last %d, %v", last, playProject(t, versionFor(seed), project.Shrink(fails), last, check))
 		})
 	}
 }
 
 // playProject returns the first fault, with the history that led to it.
-func playProject(t *testing.T, p trainer.Project, last int, check projectCheck) error {
-	h := &projectHub{trained: newTrained(t, last), contents: map[catalog.SHA256]string{}, branch: map[string]string{}, held: map[string][]int{}}
+func playProject(t *testing.T, version catalog.Version, p trainer.Project, last int, check projectCheck) error {
+	h := &projectHub{trained: newTrainedAt(t, version, last), contents: map[catalog.SHA256]string{}, branch: map[string]string{}, held: map[string][]int{}}
 	story := ""
 	for _, a := range p.Actions() {
 		story += "\n" + a.String()
@@ -159,10 +159,9 @@ func (h *projectHub) upload(a trainer.Action) {
 		}
 	}
 	slices.Sort(deleted)
-	changed := slices.DeleteFunc(sent, func(f trainer.Written) bool { return h.branch[f.Path] == f.Content })
 	if a.Step != "" {
 		h.pushParts(a, deleted)
-	} else if changes := h.store(changed); len(changes)+len(deleted) > 0 { // The stock client leaves out what the branch has.
+	} else if changes := h.store(sent); len(changes)+len(deleted) > 0 {
 		for _, name := range deleted {
 			changes = append(changes, trees.Change{Path: name})
 		}
@@ -174,7 +173,7 @@ func (h *projectHub) upload(a trainer.Action) {
 	for _, name := range deleted {
 		delete(h.branch, name)
 	}
-	for _, f := range changed {
+	for _, f := range sent {
 		h.branch[f.Path] = f.Content
 	}
 }

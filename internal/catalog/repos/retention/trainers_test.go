@@ -29,8 +29,10 @@ type trained struct {
 	wholes map[string][][]trainer.File // each branch's whole checkpoints, the oldest first
 }
 
-func newTrained(t *testing.T, last int) *trained {
-	r := catalogtest.New(t)
+func newTrained(t *testing.T, last int) *trained { return newTrainedAt(t, catalog.Latest, last) }
+
+func newTrainedAt(t *testing.T, version catalog.Version, last int) *trained {
+	r := catalogtest.NewAt(t, version)
 	w := &trained{r, r.NewRepo("admin/run"), policies.Rule{Last: last}, map[uint64]catalog.SHA256{}, map[string][][]trainer.File{}}
 	catalogtest.Do(r, policies.SetRule{User: r.Admin, Repo: w.repo, Rule: &w.rule})
 	return w
@@ -38,12 +40,18 @@ func newTrained(t *testing.T, last int) *trained {
 
 func (w *trained) commit(branch string, c trainer.Commit) {
 	cmd := committing.MakeCommit{User: w.Admin, Repo: w.repo, Rev: branch, Summary: c.Summary}
+	if c.Announces != nil {
+		announce(w.Rig, w.repo, branch, c.Announces)
+	}
+	if c.IsAnnounced {
+		cmd.Stage = committing.AsAnnounced
+	}
 	for _, path := range c.Delete {
 		cmd.Changes = append(cmd.Changes, trees.Change{Path: path})
 	}
 	for _, f := range c.Add {
 		kind := trees.Large
-		if f.IsIndex() {
+		if f.IsRegular() {
 			kind = trees.Inline
 		}
 		change := w.Put(w.repo, f.Path, kind, string(f.Bytes()))
@@ -66,7 +74,7 @@ func (w *trained) expire() {
 }
 
 func (w *trained) isRemoved(f trainer.File) bool {
-	return !f.IsIndex() && !files.IsCommitted(w.View(), w.repo, w.sums[f.Seed])
+	return !f.IsRegular() && !files.IsCommitted(w.View(), w.repo, w.sums[f.Seed])
 }
 
 // hasLastCheckpoints reports whether the rule's promise holds for a branch.
@@ -87,6 +95,14 @@ func TestTrainersThatLookHealthyKeepTheirLastWholeCheckpoints(t *testing.T) {
 	checkTrainers(t, trainer.DrawUnknowable)
 }
 
+// versionFor has a third of the jobs write the history of an earlier release, whose commits declare nothing.
+func versionFor(seed uint64) catalog.Version {
+	if seed%3 == 2 {
+		return catalog.V7
+	}
+	return catalog.Latest
+}
+
 func checkTrainers(t *testing.T, draw func(*rand.Rand) trainer.Job, seeds ...uint64) {
 	for seed := range uint64(200) {
 		seeds = append(seeds, seed)
@@ -95,7 +111,10 @@ func checkTrainers(t *testing.T, draw func(*rand.Rand) trainer.Job, seeds ...uin
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(seed, 0))
-			job, w := draw(rng), newTrained(t, 1+rng.IntN(3))
+			job, w := draw(rng), newTrainedAt(t, versionFor(seed), 1+rng.IntN(3))
+			job.Notes = seed%4 != 0
+			// A commit with all the files of the last checkpoint declares one, so a job that dies after it cannot be told from a sound one.
+			job.FileByFile = job.FileByFile || job.GrowsDying && versionFor(seed) == catalog.Latest
 			commits := job.Run(rng, 16)
 			// In half the runs the job moves to a branch of its own, and another job takes main over.
 			branch, fork := "main", rng.IntN(2*len(commits))
@@ -105,6 +124,9 @@ func checkTrainers(t *testing.T, draw func(*rand.Rand) trainer.Job, seeds ...uin
 					branch, other = "run", trainer.Job{Layout: trainer.InPlace, Shards: job.Shards}.Run(rng, 5)
 					catalogtest.Do(w.Rig, branching.CreateRef{User: w.Admin, Repo: w.repo, Name: branch})
 					w.wholes[branch], w.wholes["main"] = w.wholes["main"], nil
+				}
+				if wholes := w.wholes[branch]; job.Grows && versionFor(seed) == catalog.Latest && len(wholes) > 0 && len(c.Whole) > len(wholes[0]) {
+					w.wholes[branch] = nil // From now on, a dying upload may have all that those had.
 				}
 				w.commit(branch, c)
 				if len(other) > 0 {
@@ -156,11 +178,12 @@ func TestSteadyTrainersGiveTheirSpaceBack(t *testing.T) {
 		last, most int // checkpoints of which anything but a frozen shard is left
 	}{
 		"one commit each":            {trainer.Job{Layout: trainer.InPlace, Shards: 3}, 1, 1},
-		"with logs and samples":      {trainer.Job{Layout: trainer.InPlace, Shards: 3, Optimizer: true, Logs: true, Samples: true, Renames: true}, 2, 2},
+		"with logs and samples":      {trainer.Job{Layout: trainer.InPlace, Shards: 3, Optimizer: true, Logs: true, Samples: true}, 2, 2},
+		"with renames":               {trainer.Job{Layout: trainer.InPlace, Shards: 3, Renames: true, Notes: true}, 2, 4},
 		"split by the stock client":  {trainer.Job{Layout: trainer.InPlace, Shards: 4, Split: true, Parts: true}, 1, 1},
 		"a frozen shard":             {trainer.Job{Layout: trainer.InPlace, Shards: 3, Frozen: true}, 1, 2},
 		"a folder for each step":     {trainer.Job{Layout: trainer.StepFolders, Window: 1, Shards: 3, Split: true, Parts: true}, 2, 2},
-		"a name for each step":       {trainer.Job{Layout: trainer.StepNames, Window: 1, Shards: 1}, 2, 2},
+		"a name for each step":       {trainer.Job{Layout: "%[2]s_step%[1]s.pt", Window: 1, Shards: 1}, 2, 2},
 		"a window of three steps":    {trainer.Job{Layout: trainer.StepFolders, Window: 3, Shards: 2}, 2, 4},
 		"deleted after the upload":   {trainer.Job{Layout: trainer.StepFolders, Rotation: trainer.AfterUpload, Window: 1, Shards: 2}, 3, 4},
 		"a crash now and then":       {trainer.Job{Layout: trainer.InPlace, Shards: 4, Split: true, Parts: true, Crashes: true}, 2, 9},

@@ -15,23 +15,15 @@ import (
 type node struct {
 	id       gitobj.Oid
 	root     trees.PageID
+	seq      uint64
 	parent   *node
 	children []*node
 	depth    int // how many commits its history has
 	size     int // how many commits have it in their history
 	heads    int // how many of the branches have it
-	// rewrites is the depth of the last commit before it that wrote one of the same large files, or zero.
-	rewrites  int
-	rewritten int // the largest rewrites in its history
-	// resharded is the depth at which a file was written that it has deleted, and put others of the same kind in place of.
-	resharded int
-	drops     bool  // it overwrites or deletes a large file
-	began     int   // the depth of the first commit of its upload, or zero if it has saved nothing
-	holder    *save // the save for whose sake it stays, if any
+	stretch  int // the index of the one that has it
+	save     *save
 }
-
-// isPassedThrough reports whether every branch that has the commit has the same one next.
-func (n *node) isPassedThrough() bool { return len(n.children) == 1 && n.children[0].heads == n.heads }
 
 // stretch is the commits that a branch does not share with the branches before it, the oldest first.
 type stretch struct {
@@ -47,7 +39,7 @@ func graphOf(branches []revisions.Ref, parents map[gitobj.Oid]gitobj.Oid) (start
 		_, name := refname.Split(ref.Name)
 		s, id := stretch{branch: name}, ref.Commit
 		for ; nodes[id] == nil; id = parents[id] {
-			nodes[id] = &node{id: id}
+			nodes[id] = &node{id: id, stretch: len(stretches)}
 			s.commits = append(s.commits, nodes[id])
 		}
 		slices.Reverse(s.commits)

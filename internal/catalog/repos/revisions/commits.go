@@ -30,10 +30,11 @@ type Commit struct {
 	Depth       int    // how many commits its history has
 	Card        repos.Card
 	Request     catalog.SHA256 // a digest of the request that made it, for recognising that request if it comes again
-	// Whole says that `granary push` made it, so that no later commit is a part of it. It is no proof that a checkpoint is whole.
-	// Version 6 marked only some pushes.
+	// Whole was set on some commits of `granary push` before version 8. Nothing reads it.
 	Whole bool `cbor:",omitzero" since:"6"`
-	// Unchanged lists files that `granary push` sent for it, and that its parent had already.
+	// Declared says that a client's upload made it, and that Unchanged was recorded: see declared.go.
+	Declared bool `cbor:",omitzero" since:"8"`
+	// Unchanged lists files that were sent for it, and that its parent had already. Version 7 recorded them only for `granary push`.
 	Unchanged []PathHash `cbor:",omitzero" since:"7"`
 	// Upload is the ID of the Upload that it belongs to, if that takes several commits.
 	Upload uint64 `cbor:",omitzero" since:"7"`
