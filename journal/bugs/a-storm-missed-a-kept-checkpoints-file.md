@@ -1,13 +1,12 @@
 # A storm missed a file of a checkpoint that was to be kept
 
-**Open. The cause is not known, and it may be a loss.**
+**Found by** `TestPromisesHoldUnderFaults`, once, at `8cef817a`: a download of job 23 got "404: the repository has no such file".
 
-**Found by** `TestPromisesHoldUnderFaults`, once, at `8cef817a` on a slow machine, after 74 faults and 128,057 calls. Bits were flipping in the stagers at the time.
+**Our wrong guess** was a race between a purge, the same bytes coming again, and cleanup. We had played the job against the rule alone, and it kept every checkpoint.
 
-**How it showed.** In the repository of the made-up training job 23 of seed 1, under `retain --last N`, a download found `model-1-of-2.safetensors`, and its reconstruction then got
-"404: the repository has no such file". That job renames its files and renames them back, sends an earlier version of that file again, and later deletes both shards and reshards.
+**Cause.** It was a real loss, and needed no fault. A model that wrote none of the product found it. The rule told two saves apart by the files that each had *changed*.
+A checkpoint with a frozen shard, renamed away and back, changed D once and D + F the second time, so it counted twice and the one before was purged.
+The rule skipped commits that only rename, but the storm's client writes a small file in each commit, and the test of the rule alone did not.
 
-**Tried.** We played jobs 0 to 44 against the rule alone, for N from 1 to 3 and with passes after random commits. It kept every checkpoint.
-
-**Leads.** `files.GetFile` gives that answer if the file is not committed, if its Xet hash is not listed, or if one of its bundles has no generation.
-The earlier version may have been purged, and then committed again while cleanup or compaction was taking its bundle. We do not know whether the sixth release has this too.
+**Fix.** [Retention counts what was declared](../declared-checkpoints.md), and compares only the large files of the checkpoint that is to be replaced.
+Three quarters of the generated jobs now write a small file in each commit. `TestWhatARuleTakes` has both histories, and `TestRetentionKeepsExactlyTheLastCheckpointsOfEitherClient` plays one on a cluster.

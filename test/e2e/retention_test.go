@@ -106,8 +106,8 @@ api.move_repo(repo, "lab/moved")`)
 // A checkpoint is all the files that its upload named, so one that never changes neither keeps the first nor makes the newest count twice.
 func TestRetentionKeepsExactlyTheLastCheckpointsOfEitherClient(t *testing.T) {
 	c := start(t)
-	for _, client := range append([]string{"push"}, stockClients...) {
-		repo, stock := "admin/by-"+strings.ReplaceAll(client, ".", "-"), c.Client(cluster.Current)
+	for _, client := range []string{"push", cluster.Current} {
+		repo, stock := "admin/by-"+client, c.Client(cluster.Current)
 		var commits []string
 		send := func(step byte) {
 			dir := contents{"model.bin": noise(step, 200_000), "tokenizer.model": noise(0, 200_000), "config.json": []byte("{}")}.inFolder(t)

@@ -35,7 +35,7 @@ func (w *lastWalk) keepStretch(stretch stretch) {
 				doubt.explain(s, later)
 			}
 		}
-		if !s.isPart {
+		if !s.isPart && !s.isRepeat {
 			newer++
 		}
 		later = append(later, s)

@@ -173,7 +173,7 @@ func TestWhatARuleTakes(t *testing.T) {
 		"the same after a small last piece":        {last(3), "a=weights-number-1, h=head-1, a=weights-number-2, h=head-2, !t, p=plot-1, !u, p=plot-2, !v, p=plot-3, !w, p=plot-4, !x", ""},
 		"tags once only an adapter changes":        {last(2), "w=weights-number-1, w=weights-number-2, a=lora-1, !t, a=lora-2, a=lora-3, !u, a=lora-4, !v, a=lora-5, !w, a=lora-6, !x, a=lora-7, !y", "lora-2"},
 		"tags on an adapter of frozen weights":     {last(2), "w=frozen-weights-of-the-base, a=1, b=x, a=2, b=y, !t, a=3, b=z, !u", ""},
-		"a tag ends the doubt":                     {last(1), "a=1a, b=1b, a=2a b=2b, !t, a=3a b=3b, a=4a b=4b", "1a 1b 3a 3b"},
+		"a tag ends the doubt":                     {last(1), "a=1a, b=1b, a=2a b=2b, !t, a=3a b=3b, a=4a b=4b", "1a 2b 3a 3b"},
 		"a commit between two parts":               {last(1), "a=1a, #2 b=1b, a=2a, =e s:s, #2 b=2b, a=3a, #2 b=3b, a=4a, #2 b=4b", "1a 1b 3a 3b"},
 		"a number that is no step":                 {last(1), "m/1/a=1, m/1/a=2", "1"},
 		"a state that comes apart, and then not":   {last(1), "m.a=1, o.b=o1, m.a=2, o.b=o2, m.a=3, m.a=4", ""},

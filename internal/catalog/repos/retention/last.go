@@ -31,6 +31,7 @@ type save struct {
 	log        *catalog.SHA256 // set if it is just one version of a log, which keeps no other file
 	objection  string          // why it does not count
 	isPart     bool            // of an upload that had not ended
+	isRepeat   bool            // it equals one of the last N
 	follows    *save           // the one just before it, if it still has all the large files of that
 	beside     string          // a file that it needs, and did not name
 }
@@ -121,7 +122,9 @@ func (w *lastWalk) add(u *upload) {
 	if s.objection == "" {
 		w.noteVersions(u.node, named)
 		if u.declared || len(others) == 0 {
+			counted := len(s.shape.later)
 			w.countAgainstEarlier(claim{files: named, from: u.node.seq, declared: u.declared})
+			s.isRepeat = len(s.shape.later) == counted && len(others) == 0
 		} else {
 			s.objection = "the hub has no record of which files it named. Push or tag the checkpoints that are to count"
 		}
