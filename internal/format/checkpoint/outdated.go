@@ -1,6 +1,6 @@
 package checkpoint
 
-// This file finds weights that an earlier push has left where a loader takes them in place of newer ones.
+// This file finds weights that an earlier push has left beside newer ones.
 
 import (
 	"fmt"
@@ -52,8 +52,49 @@ func (s weightSet) hides(newer weightSet, files map[string]Age, converted Conver
 
 // Outdated returns a clause that names weights which a loader would use although they are older than others beside them.
 // It returns "" if there are none. files has the age of each file of a revision, by its path.
-func Outdated(files map[string]Age, converted Converted) (string, error) {
-	families := weightSets(files)
+func Outdated(files map[string]Age, converted Converted, named Named) (string, error) {
+	sets := weightSets(files)
+	if clause, err := hidden(sets, files, converted); clause != "" || err != nil {
+		return clause, err
+	}
+	return leftOver(sets, named)
+}
+
+// Named reports whether the push that wrote some weights has named another file too, or may have.
+type Named func(by Age, name string) (bool, error)
+
+// leftOver names weights that the last push of a model into their folder did not name. An adapter is no model, and neither is an
+// export that came after it. If servers have both already, a release changes nothing about which they load.
+func leftOver(sets []weightSet, named Named) (string, error) {
+	last := map[string]weightSet{} // by folder
+	sets = slices.DeleteFunc(slices.Clone(sets), func(s weightSet) bool { return IsAdapter(s.names[0]) })
+	for _, s := range sets {
+		isModel := Format(s.names[0]) == UsualFormat || Format(s.names[0]) == distributedShard
+		if folder := path.Dir(s.names[0]); isModel && s.Written > last[folder].Written {
+			last[folder] = s
+		}
+	}
+	for _, old := range sets {
+		newer, exists := last[path.Dir(old.names[0])]
+		// Those of one family have been judged by which of them a loader prefers.
+		if !exists || !old.isBefore(newer.Age) || old.Served && newer.Served || Family(old.names[0]) == Family(newer.names[0]) {
+			continue
+		}
+		if isNamed, err := named(newer.Age, old.names[0]); err != nil {
+			return "", err
+		} else if !isNamed {
+			return fmt.Sprintf("a loader may open %s, which the push of the newer %s did not name", firstOf(old.names), firstOf(newer.names)), nil
+		}
+	}
+	return "", nil
+}
+
+// hidden names weights that a loader prefers to newer ones, even if the last push has sent them again.
+func hidden(sets []weightSet, files map[string]Age, converted Converted) (string, error) {
+	families := map[string][]weightSet{}
+	for _, s := range sets {
+		families[Family(s.names[0])] = append(families[Family(s.names[0])], s)
+	}
 	for _, family := range slices.Sorted(maps.Keys(families)) {
 		var adapters []weightSet
 		if dir, base := path.Split(family); base == "model"+weightsSuffix {
@@ -77,24 +118,28 @@ func Outdated(files map[string]Age, converted Converted) (string, error) {
 	return "", nil
 }
 
-// weightSets groups the weights that are in the usual formats by their Family.
-func weightSets(files map[string]Age) map[string][]weightSet {
-	sets := map[string]weightSet{}
+// weightSets groups the weights into sets, in the order of their names. Shards belong together if their names promise the same number.
+func weightSets(files map[string]Age) (sets []weightSet) {
+	index := map[string]int{}
 	for _, name := range slices.Sorted(maps.Keys(files)) {
-		if Format(name) == UsualFormat {
-			s, age := sets[ShardSet(name)], files[name]
-			served := age.Served && (s.Served || s.names == nil)
-			if age.Written >= s.Written {
-				s.Age = age
-			}
-			s.names, s.Served = append(s.names, name), served
-			sets[ShardSet(name)] = s
+		if !IsWeights(name) {
+			continue
 		}
+		age, key := files[name], shardNumber.ReplaceAllString(rankShard.ReplaceAllString(name, "$1$2"), "-of-$2")
+		if Format(name) == distributedShard {
+			key = path.Join(path.Dir(name), distributedShard)
+		}
+		i, exists := index[key]
+		if !exists {
+			index[key], sets = len(sets), append(sets, weightSet{[]string{name}, age})
+			continue
+		}
+		s := &sets[i]
+		served := s.Served && age.Served
+		if age.Written >= s.Written {
+			s.Age = age
+		}
+		s.names, s.Served = append(s.names, name), served
 	}
-	families := map[string][]weightSet{}
-	for _, key := range slices.Sorted(maps.Keys(sets)) {
-		family := Family(sets[key].names[0])
-		families[family] = append(families[family], sets[key])
-	}
-	return families
+	return sets
 }

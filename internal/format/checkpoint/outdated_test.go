@@ -19,7 +19,19 @@ func TestOutdatedNamesOnlyOldWeightsThatALoaderWouldUse(t *testing.T) {
 		"both in one commit":                 {map[string]Age{single: old, one: old, two: old}, ""},
 		"one shard changes":                  {map[string]Age{one: served, two: fresh}, ""},
 		"another folder":                     {map[string]Age{"a/" + single: old, one: fresh, two: fresh}, ""},
-		"another variant":                    {map[string]Age{"model.fp16.safetensors": old, single: fresh}, ""},
+		"another variant":                    {map[string]Age{"model.fp16.safetensors": old, single: fresh}, "fp16"},
+		"shards with a longer name":          {map[string]Age{single: old, single + "-00001-of-00001.safetensors": fresh}, single},
+		"two sets of shards":                 {map[string]Age{one: old, two: old, "model-00001-of-00001.safetensors": fresh}, one},
+		"two sets of another format":         {map[string]Age{"m-1-of-2.gguf": old, "m-2-of-2.gguf": old, "m-1-of-1.gguf": fresh}, "m-1-of-2"},
+		"consolidated weights":               {map[string]Age{"consolidated.safetensors": old, one: fresh, two: fresh}, "consolidated"},
+		"servers have those too":             {map[string]Age{"consolidated.safetensors": served, single: {2, true, 0}}, ""},
+		"a frozen file that was named":       {map[string]Age{"named.safetensors": old, single: fresh}, ""},
+		"torch.distributed over a model":     {map[string]Age{single: old, "__0_0.distcp": fresh}, single},
+		"its ranks one by one":               {map[string]Age{"__0_0.distcp": old, "__1_0.distcp": fresh}, ""},
+		"an export":                          {map[string]Age{single: old, "model.onnx": fresh}, ""},
+		"an earlier model's export":          {map[string]Age{"model.onnx": old, single: fresh}, "onnx"},
+		"quantizations one by one":           {map[string]Age{"q4.gguf": old, "q8.gguf": fresh}, ""},
+		"a trainer's state":                  {map[string]Age{"optimizer.pt": old, "training_args.bin": old, single: fresh}, ""},
 		"a conversion to safetensors":        {map[string]Age{bin: served, single: fresh}, ""},
 		"both formats, file by file":         {map[string]Age{converted + single: old, converted + bin: fresh}, ""},
 		"a conversion of what is served":     {map[string]Age{converted + single: served, converted + bin: fresh}, ""},
@@ -40,7 +52,7 @@ func TestOutdatedNamesOnlyOldWeightsThatALoaderWouldUse(t *testing.T) {
 	} {
 		got, _ := Outdated(c.files, func(safetensors, _ []string, configured bool) (bool, error) {
 			return strings.HasPrefix(safetensors[0], converted) || configured, nil
-		})
+		}, func(_ Age, name string) (bool, error) { return strings.Contains(name, "named"), nil })
 		if blamed, _, _ := strings.Cut(got, "the newer"); (got == "") != (c.blames == "") || !strings.Contains(blamed, c.blames) {
 			t.Errorf("%s: %q", name, got)
 		}

@@ -13,14 +13,35 @@ var (
 	// Both patterns capture the name of some weights, and the variant that the name of their index may have.
 	safetensorsName = regexp.MustCompile(`^(.+)\.safetensors(?:\.index(\.\w+)?\.json)?$`)
 	pickleName      = regexp.MustCompile(`^(?:pytorch_)?(.*(?:model|weights|adapter|lora|learned_embeds).*)\.bin(?:\.index(\.\w+)?\.json)?$`)
-	// A loader opens weights in these formats only if it is asked for that format.
-	otherWeightsName = regexp.MustCompile(`\.(gguf|ggml|onnx|onnx[._]data(_\d+)?|pt|pth|ckpt|h5|keras|msgpack|npz|tflite|nemo|pdparams)$`)
+	// onnxData matches the files in which ONNX keeps the tensors of a large model.
+	onnxData = regexp.MustCompile(`\.onnx[._]data(_\d+)?$`)
 	// Trainers save these beside the weights and in the same formats, but nothing loads them to serve a model.
 	// The whole name must say so, since a model can be called sql-optimizer-7b.
 	trainingStateName = regexp.MustCompile(`(^|/)(optim(izer)?(_\d+)?/[^/]+|[^/]*_optim_states\.pt|` +
 		`(optim|optimizer|scheduler|scaler|training_args|(opt|rng|random|recipe|train|training|trainer)_states?)([._-](states?|rank|shard|of|pt|(rank)?\d+))*\.\w+)$`)
 	adapterName = regexp.MustCompile(`(?i)adapter|lora`)
 )
+
+// ending says what is known of the files that end in one way.
+type ending struct {
+	// isAskedFor says that they are weights, which a loader opens only if it is asked for that format.
+	isAskedFor bool
+	isPatched  bool // see HoldsTensors
+}
+
+// endings is the one list of the formats in which tensors are saved.
+var endings = map[string]ending{
+	".safetensors": {isPatched: true}, ".bin": {isPatched: true},
+	".pt": {true, true}, ".pth": {true, true}, ".ckpt": {true, true}, distributedShard: {true, true}, ".gguf": {true, true},
+	".ggml": {isAskedFor: true}, ".onnx": {isAskedFor: true}, ".h5": {isAskedFor: true}, ".keras": {isAskedFor: true}, ".msgpack": {isAskedFor: true},
+	".npz": {isAskedFor: true}, ".tflite": {isAskedFor: true}, ".nemo": {isAskedFor: true}, ".pdparams": {isAskedFor: true},
+}
+
+// HoldsTensors reports whether a path ends like a file that trainers save at each step, be it weights or a state. Those get patches.
+func HoldsTensors(name string) bool { return endings[strings.ToLower(path.Ext(name))].isPatched }
+
+// IsSafetensors reports whether a path ends like a file whose header lists its tensors.
+func IsSafetensors(name string) bool { return strings.EqualFold(path.Ext(name), ".safetensors") }
 
 // weightsSuffix ends the name of each family of weights in the usual formats. No path can contain it, so such a name is
 // never that of another family.
@@ -50,8 +71,10 @@ func Format(name string) string {
 		return ""
 	case strings.HasSuffix(Family(name), weightsSuffix):
 		return UsualFormat
+	case endings[path.Ext(name)].isAskedFor:
+		return path.Ext(name)
 	}
-	return otherWeightsName.FindString(name)
+	return onnxData.FindString(name)
 }
 
 // IsWeights reports whether a file is by its name the weights of a model or an adapter, or a shard of them.

@@ -2,11 +2,10 @@ package patch
 
 import (
 	"cmp"
-	"path"
 	"regexp"
 	"slices"
-	"strings"
 
+	"granary/internal/format/checkpoint"
 	"granary/internal/format/safetensors"
 )
 
@@ -22,9 +21,7 @@ type File struct {
 }
 
 // HoldsTensors reports whether a path has the extension of a format in which trainers save tensors.
-func HoldsTensors(name string) bool {
-	return slices.Contains([]string{".safetensors", ".bin", ".pt", ".pth", ".ckpt", ".distcp", ".gguf"}, strings.ToLower(path.Ext(name)))
-}
+func HoldsTensors(name string) bool { return checkpoint.HoldsTensors(name) }
 
 // Matcher finds what the files of a new version can be compared with. It is safe for concurrent use.
 type Matcher struct {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"strings"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
@@ -12,6 +11,7 @@ import (
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
+	"granary/internal/format/checkpoint"
 	"granary/internal/format/pack"
 	"granary/internal/format/patch"
 	"granary/internal/format/safetensors"
@@ -43,7 +43,7 @@ func newFile(repo catalog.RepoID, e trees.TreeEntry) *file {
 }
 
 func (f *file) isSafetensors() bool {
-	return strings.HasSuffix(strings.ToLower(f.Path), ".safetensors")
+	return checkpoint.IsSafetensors(f.Path)
 }
 
 // origins has the repository of each bundle of those bases that are not in the upload's own.

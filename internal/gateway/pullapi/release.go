@@ -5,13 +5,11 @@ package pullapi
 import (
 	"context"
 	"encoding/hex"
-	"maps"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/browsing"
@@ -202,107 +200,4 @@ func checkNoShardIsMissing(reader reporead.Reader, at revisions.Commit) ([]check
 		return nil, api.Invalid("%s is not a whole checkpoint, so it cannot be released: %s", at.ID, gap.Text)
 	}
 	return flaws, nil
-}
-
-// checkServersGetTheModel refuses a commit that would leave servers with old weights, or with none. live is what they have, or zero.
-func (c *call) checkServersGetTheModel(reader reporead.Reader, at revisions.Commit, live gitobj.Oid) error {
-	isContent := func(name string) bool { return name != trees.AttributesPath && name != repos.CardPath }
-	served := map[string]catalog.SHA256{} // only the weights and one other file, since a repository can have very many
-	if live != (gitobj.Oid{}) {
-		commit, err := api.Fresh(reader.Lookup, revisions.Resolve{Repo: reader.Repo, Rev: live.String()})
-		if err != nil {
-			return err
-		}
-		entries, err := reader.AllFiles(commit, reporead.EntryMemory)
-		if err != nil {
-			return err
-		}
-		for e := range entries {
-			if !checkpoint.IsSidecar(e.Name) && (checkpoint.IsWeights(e.Name) || len(served) == 0 && isContent(e.Name)) {
-				served[e.Name] = e.SHA256
-			}
-		}
-	}
-	entries, err := reader.AllFiles(at, reporead.EntryMemory)
-	if err != nil {
-		return err
-	}
-	files := map[string]checkpoint.Age{}
-	for e := range entries {
-		if !checkpoint.IsSidecar(e.Name) {
-			files[e.Name] = checkpoint.Age{Written: e.Seq, Served: served[e.Name] == e.SHA256}
-		}
-	}
-	if err := noteUploads(reader, at, files); err != nil {
-		return err
-	}
-	for _, matters := range []func(string) bool{checkpoint.IsWeights, isContent} {
-		if had := firstPath(served, matters); had != "" && firstPath(files, matters) == "" {
-			return api.Invalid("%s has no weights, so servers would lose %q and get nothing in its place. "+
-				"Release the branch or commit that the model was pushed to, %s", at.ID, had, orForce)
-		}
-	}
-	outdated, err := checkpoint.Outdated(files, func(safetensors, archives []string, configured bool) (bool, error) {
-		safe, err := openWeights(reader, at, safetensors)
-		if err != nil {
-			return false, err
-		}
-		others, err := openWeights(reader, at, archives)
-		if err != nil {
-			return false, err
-		}
-		defer api.KeepUndecided(c.w, atWorkEvery)() // Reading a large model twice takes longer than a client bears silence.
-		return examine.SameModel(reader.Request.Context(), safe, others, configured)
-	})
-	if err != nil || outdated == "" {
-		return err
-	}
-	return api.Invalid("%s has the weights of two pushes: %s. Delete the older ones, as a push with --delete '*' does, %s", at.ID, outdated, orForce)
-}
-
-// noteUploads sets the Upload of each of a commit's weights.
-func noteUploads(reader reporead.Reader, at revisions.Commit, files map[string]checkpoint.Age) error {
-	weights := map[uint64][]string{} // by the Seq of their commit
-	for name, age := range files {
-		if checkpoint.IsWeights(name) {
-			weights[age.Written] = append(weights[age.Written], name)
-		}
-	}
-	for seqs := range slices.Chunk(slices.Sorted(maps.Keys(weights)), browsing.MaxTreePage) {
-		commits, err := api.Forever(reader.Lookup, browsing.LastCommits{Repo: reader.Repo, FirstSeq: at.FirstSeq, Seqs: seqs})
-		if err != nil && catalog.CodeOf(err) == "" { // If a commit is gone, each counts as a push of its own.
-			return err
-		}
-		for seq, commit := range commits {
-			for _, name := range weights[seq] {
-				files[name] = checkpoint.Age{Written: seq, Served: files[name].Served, Upload: commit.Upload}
-			}
-		}
-	}
-	return nil
-}
-
-func openWeights(reader reporead.Reader, at revisions.Commit, paths []string) (all []examine.Weights, _ error) {
-	for _, path := range paths {
-		e, err := reader.Stat(at, path)
-		if err != nil {
-			return nil, err
-		}
-		send, err := reader.Open(e)
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, examine.Weights{Size: e.Size, Send: send})
-	}
-	return all, nil
-}
-
-// firstPath returns the least of the paths that are wanted, or "".
-func firstPath[V any](files map[string]V, wanted func(string) bool) (first string) {
-	for name := range files {
-		if (first == "" || name < first) && wanted(name) {
-			first = name
-		}
-	}
-	return first
 }

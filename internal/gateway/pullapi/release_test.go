@@ -1,6 +1,7 @@
 package pullapi
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -84,6 +85,41 @@ func TestATagsFirstReleaseIsExaminedToo(t *testing.T) {
 	}
 	r.commit(0, "pytorch_model.bin")
 	r.needsForce("in place of the newer")
+}
+
+func TestWeightsThatTheLastPushDidNotNameNeedForce(t *testing.T) {
+	r := newReleaser(t)
+	passes := func(what string) {
+		if status, text := r.release(false); status != 200 {
+			t.Errorf("%s: %d %s", what, status, text)
+		}
+	}
+	r.commit(0, "consolidated.safetensors")
+	r.commit(0, "consolidated.safetensors", "a.safetensors")
+	passes("a push that names an unchanged file")
+	r.commit(0, "adapter_config.json", "adapter_model.safetensors")
+	passes("an adapter beside its model")
+	r.commit(0, "a.safetensors", "b.safetensors")
+	r.commit(0, "notes.txt")
+	r.needsForce(`consolidated.safetensors\", which the push`)
+	r.commit(0, "consolidated.safetensors", "a.safetensors", "b.safetensors", "config.json")
+	passes("the whole folder again")
+}
+
+func TestServersKeepWeightsThatNoNameShows(t *testing.T) {
+	r := newReleaser(t)
+	r.tag = "prod"
+	put := func(path string, size int) {
+		stored := must.Get(r.Store.PutBytes(t.Context(), r.Ann, bytes.Repeat([]byte(path), size)))[0]
+		r.change(trees.Change{Path: path, Kind: trees.Large, SHA256: stored.SHA256, Size: stored.Size})
+	}
+	put("params/d/5e5e", 50_000)
+	put("tokenizer.model", 500)
+	if status, text := r.release(false); status != 200 {
+		t.Fatalf("%d %s", status, text)
+	}
+	r.change(trees.Change{Path: "params/d/5e5e"})
+	r.needsForce("has no weights")
 }
 
 func TestHalfAnUploadIsNamedBeforeAnyOtherReasonForForce(t *testing.T) {

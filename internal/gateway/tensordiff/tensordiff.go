@@ -75,14 +75,11 @@ type Comparer struct {
 	viewer api.Viewer // is set by Compare
 }
 
-// IsWeights reports whether a path has the name of a file that Compare looks into.
-func IsWeights(path string) bool { return strings.HasSuffix(strings.ToLower(path), ".safetensors") }
-
 // Compare lists the tensors of the changed safetensors files, by Verdict and then in the files' order. It also says of each such
 // file whether it was compared. It is not if one of its versions is malformed, and then no tensor of its set of shards is called added or removed.
 func (c Comparer) Compare(repo reporead.Reader, viewer api.Viewer, changes []trees.Difference) (tensors []Tensor, compared map[string]bool, _ error) {
 	c.viewer = viewer
-	changes = slices.DeleteFunc(slices.Clone(changes), func(d trees.Difference) bool { return !IsWeights(d.Path) })
+	changes = slices.DeleteFunc(slices.Clone(changes), func(d trees.Difference) bool { return !checkpoint.IsSafetensors(d.Path) })
 	const headersAtOnce = 8
 	listed := make([][2][]Version, len(changes))
 	valid := make([]bool, len(changes))

@@ -16,6 +16,7 @@ import (
 	"granary/internal/catalog/repos/browsing"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
+	"granary/internal/format/checkpoint"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/filediff"
 	"granary/internal/gateway/memory"
@@ -59,7 +60,7 @@ func (p *webPage) changes(data fields, changes []trees.Difference) error {
 			continue
 		} else if isWeights {
 			shown[i].Note = "A version of this file is not valid safetensors, and may be cut short. Its tensors are not compared."
-		} else if tensordiff.IsWeights(changes[i].Path) {
+		} else if checkpoint.IsSafetensors(changes[i].Path) {
 			shown[i].Note = "Its tensors are not compared."
 		} else if changes[i].Old.Kind != trees.Large && changes[i].New.Kind != trees.Large {
 			regular, places = append(regular, changes[i]), append(places, &shown[i])
@@ -92,7 +93,7 @@ func (p *webPage) changes(data fields, changes []trees.Difference) error {
 // tensorChanges adds to data what the template "tensors" shows, and says of each file of weights whether that covers it. The rest of the page
 // does not depend on the weights being there, or on the hosts.
 func (p *webPage) tensorChanges(data fields, changes []trees.Difference) (compared map[string]bool, _ error) {
-	if !slices.ContainsFunc(changes, func(d trees.Difference) bool { return tensordiff.IsWeights(d.Path) }) {
+	if !slices.ContainsFunc(changes, func(d trees.Difference) bool { return checkpoint.IsSafetensors(d.Path) }) {
 		return compared, nil
 	}
 	ctx, cancel := context.WithTimeout(p.Request.Context(), tensorsWithin)

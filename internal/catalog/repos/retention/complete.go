@@ -58,7 +58,8 @@ func (w *lastWalk) gapOf(root trees.PageID, written []version) string {
 	for _, folder := range slices.Sorted(maps.Keys(inFolder)) {
 		room := inProportion(inFolder[folder])
 		for e := range entriesIn(w.forest, root, folder) {
-			if room--; room < 0 {
+			room--
+			if room < 0 {
 				break
 			} else if !e.IsFile() {
 				continue

@@ -31,7 +31,8 @@ func (w *lastWalk) keepStretch(stretch stretch) {
 			continue
 		}
 		if newer >= w.last && len(w.kept) > before {
-			if doubt.Uploads++; doubt.Uploads == 1 {
+			doubt.Uploads++
+			if doubt.Uploads == 1 {
 				doubt.explain(s, later)
 			}
 		}

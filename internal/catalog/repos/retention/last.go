@@ -47,6 +47,7 @@ type lastWalk struct {
 	committed map[catalog.SHA256]bool // the large files that have been found not to be purged
 	saves     []*save
 	versions  map[versionsKey][][]catalog.SHA256 // see noteVersions
+	versioned []versionsKey                      // its keys
 	paths     map[revisions.PathHash]*known
 	roles     map[string]*role
 	sets      map[string]*role // by checkpoint.ShardSet
@@ -81,8 +82,8 @@ func (p *Planner) keepLast(last int, branches []revisions.Ref, tagged map[gitobj
 	for _, s := range stretches {
 		w.keepStretch(s)
 	}
-	for versions := range maps.Values(w.versions) {
-		for _, sum := range slices.Concat(versions...) {
+	for _, key := range w.versioned {
+		for _, sum := range slices.Concat(w.versions[key]...) {
 			p.kept[sum] = true
 		}
 	}
@@ -159,8 +160,8 @@ func (w *lastWalk) record(s *save) {
 func (w *lastWalk) countTagged(u *upload) {
 	named, since := u.joined()
 	c, oldest := claim{files: named, from: u.node.seq, declared: true, byTag: true}, u.node.seq
-	for folder, seq := range since {
-		oldest, since[folder] = min(oldest, seq), 0
+	for _, folder := range slices.Sorted(maps.Keys(since)) {
+		oldest, since[folder] = min(oldest, since[folder]), 0
 	}
 	for _, f := range w.leftOutBy(u, named, since, math.MaxInt) {
 		if f.seq > oldest {
@@ -190,9 +191,15 @@ func (w *lastWalk) noteVersions(n *node, files []version) {
 			sets[f.set] = append(sets[f.set], f.sum)
 		}
 	}
-	for set, sums := range sets {
+	for _, f := range files {
+		sums, key := sets[f.set], versionsKey{f.set, n.stretch}
+		if sums == nil {
+			continue
+		} else if w.versions[key] == nil {
+			w.versioned = append(w.versioned, key)
+		}
+		delete(sets, f.set)
 		slices.SortFunc(sums, func(a, b catalog.SHA256) int { return slices.Compare(a[:], b[:]) })
-		key := versionsKey{set, n.stretch}
 		last := append(slices.DeleteFunc(w.versions[key], func(old []catalog.SHA256) bool { return slices.Equal(old, sums) }), sums)
 		w.versions[key] = last[max(len(last)-w.last, 0):]
 	}

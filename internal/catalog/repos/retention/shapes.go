@@ -21,16 +21,17 @@ type series struct {
 }
 
 // bySeries finds the series of each of an upload's files. Files that share a role, as those of several steps do, go by their sizes.
-func (w *lastWalk) bySeries(files []version) map[*series]version {
-	out, taken := make(map[*series]version, len(files)), make(map[*role]int, len(files))
+func (w *lastWalk) bySeries(files []version) (all []*series, named map[*series]version) {
+	named, taken := make(map[*series]version, len(files)), make(map[*role]int, len(files))
 	for _, f := range slices.SortedStableFunc(slices.Values(files), func(a, b version) int { return cmp.Compare(b.size, a.size) }) {
 		if taken[f.role] == len(f.series) {
 			f.series, w.series = append(f.series, &series{id: w.series, name: f.path}), w.series+1
 		}
-		out[f.series[taken[f.role]]] = f
+		s := f.series[taken[f.role]]
+		all, named[s] = append(all, s), f
 		taken[f.role]++
 	}
-	return out
+	return all, named
 }
 
 // need is one file of a shape, and the least size at which a later version can take its place.
@@ -79,8 +80,9 @@ func (w *lastWalk) shapeOf(files []version, inPieces bool) *shape {
 		largest = max(largest, f.size)
 	}
 	needs := make([]need, 0, len(files))
-	for series, f := range w.bySeries(files) {
-		n := need{series: series}
+	all, named := w.bySeries(files)
+	for _, series := range all {
+		n, f := need{series: series}, named[series]
 		switch {
 		case !f.isLarge():
 		case isSlight(f.path, f.size, largest):
@@ -112,12 +114,12 @@ type claim struct {
 
 // countAgainstEarlier counts a checkpoint against the saves of which it has every file, at a size that is large enough.
 func (w *lastWalk) countAgainstEarlier(c claim) {
-	named := w.bySeries(c.files)
+	all, named := w.bySeries(c.files)
 	isMissing := func(n need) bool {
 		f, has := named[n.series]
 		return !has || f.size < n.size
 	}
-	for series := range named {
+	for _, series := range all {
 		series.named++
 		for _, s := range series.shapes {
 			if s.inPieces && !c.declared || c.byTag && s.counted >= c.from || slices.ContainsFunc(s.needs, isMissing) {
@@ -146,7 +148,8 @@ func (w *lastWalk) contentsOf(s *shape, named map[*series]version) (sum uint64) 
 	}
 	room := inProportion(len(named))
 	for e := range entriesIn(w.forest, w.root, folderOf(named[s.needs[0].series].path)) {
-		if room--; room < 0 {
+		room--
+		if room < 0 {
 			break
 		} else if e.Kind == trees.Large && !isAside(e.Name) {
 			sum += binary.BigEndian.Uint64(e.SHA256[:])

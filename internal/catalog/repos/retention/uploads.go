@@ -158,8 +158,8 @@ func (u *upload) joined() (files []version, since map[string]uint64) {
 				files, seen[f.known] = append(files, f), true
 			}
 		}
-		for folder, seq := range part.since {
-			lower(since, folder, seq)
+		for _, folder := range slices.Sorted(maps.Keys(part.since)) {
+			lower(since, folder, part.since[folder])
 		}
 	}
 	return files, since
@@ -176,7 +176,8 @@ func (w *lastWalk) leftOutBy(u *upload, named []version, since map[string]uint64
 		}
 		room := limit
 		for e := range entries {
-			if room--; room < 0 {
+			room--
+			if room < 0 {
 				others = append(others, w.unlisted)
 				return
 			}
