@@ -261,5 +261,12 @@ const (
 	ExceptionsIgnoreCase = V7
 )
 
-// CommitsAreDeclared has each upload's commit record all the files that it named: see revisions/declared.go.
-const CommitsAreDeclared = V8
+// What version 8 changed.
+const (
+	// StagersKeepTheFeed lets nodes call the routes of package feed.
+	StagersKeepTheFeed = V8
+	// PatchesHaveReceipts lets a gateway ask stagers what they have hashed of pushed patches: see stager/hashrelay/receipt.go.
+	PatchesHaveReceipts = V8
+	// CommitsAreDeclared has each upload's commit record all the files that it named: see revisions/declared.go.
+	CommitsAreDeclared = V8
+)
