@@ -269,4 +269,6 @@ const (
 	StagersKeepTheFeed = V8
 	// PatchesHaveReceipts lets a gateway ask stagers what they have hashed of pushed patches: see stager/hashrelay/receipt.go.
 	PatchesHaveReceipts = V8
+	// CommitsAreDeclared has each upload's commit record all the files that it named: see revisions/declared.go.
+	CommitsAreDeclared = V8
 )
