@@ -263,3 +263,9 @@ const (
 
 // PatchesHaveReceipts lets a gateway ask stagers what they have hashed of pushed patches: see stager/hashrelay/receipt.go.
 const PatchesHaveReceipts = V8
+
+// QueriesCanBeAwaited lets the leader hold an answer until it changes: see remote.Await.
+const QueriesCanBeAwaited = V8
+
+// PreparationsOutlastOutages judges no bundle again while the same nodes are down: see files.PrepareFiles.
+const PreparationsOutlastOutages = V8

@@ -112,6 +112,9 @@ func (r Request) decode() (*operation, any, error) {
 	return op, args.Elem().Interface(), nil
 }
 
+// Topical is a command or query about one thing, whose name is a comparable value. Such a query can wait for such a command: see remote.Await.
+type Topical interface{ Topic() any }
+
 // Decoded returns the command or query, or nil if it cannot be decoded.
 func (r Request) Decoded() any {
 	_, args, _ := r.decode()

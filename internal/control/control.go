@@ -40,6 +40,7 @@ type Node struct {
 	backups  *backup.Writer
 	client   *remote.Client
 	turns    *turns
+	topics   topics
 	provider Provider
 	controls []rpc.Peer                // as configured
 	callers  sync.Map                  // name to lastCall
@@ -80,6 +81,7 @@ func (n *Node) Routes() http.Handler {
 	remote.ProposeMethod.Handle(mux, n.propose)
 	remote.QueryMethod.Handle(mux, n.query)
 	remote.PeekMethod.Handle(mux, n.peek)
+	remote.AwaitMethod.Handle(mux, n.await)
 	remote.ClaimMethod.Handle(mux, n.claim)
 	remote.UpgradeMethod.Handle(mux, n.upgrade)
 	reachMethod.Handle(mux, n.reportReach)

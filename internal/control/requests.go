@@ -53,8 +53,9 @@ func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Repl
 	if _, err := n.awaitDown(ctx); err != nil { // this must not wait in a turn, and ConfirmPieces needs the same first look
 		return reply, elsewhere(err)
 	}
-	era := n.Raft.Era()
-	if err := n.upkeep.ConfirmPieces(ctx, e.Decoded()); err != nil {
+	era, command := n.Raft.Era(), e.Decoded()
+	defer n.topics.tell(command)
+	if err := n.upkeep.ConfirmPieces(ctx, command); err != nil {
 		return reply, elsewhere(err)
 	}
 	try := func(ctx context.Context, allowance catalog.Work) (reply catalog.Reply, _ error) {

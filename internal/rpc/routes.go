@@ -16,7 +16,7 @@ type permit struct {
 // piece decides which pieces it may read or write.
 var permits = []permit{
 	{Gateway, Control, slices.Concat(membership, []string{
-		"/v2/keeper/top-up", "/v1/keeper/status", "/v1/keeper/inspect", "/v1/keeper/gc", "/v1/keeper/fsck", "/v1/raft/status", "/v1/catalog/upgrade",
+		"/v2/keeper/top-up", "/v1/keeper/status", "/v1/keeper/inspect", "/v1/keeper/gc", "/v1/keeper/fsck", "/v1/raft/status", "/v1/catalog/upgrade", "/v8/catalog/await",
 		"/v1/keeper/freeable", "/v6/keeper/grace", "/v1/keeper/dry-run", "/v6/keeper/approve", "/v6/keeper/patch-first",
 		"/v6/keeper/old-commit", "/v6/keeper/old-plans"})},
 	{Gateway, Stager, []string{"/v1/health", "/v1/ping", "GET /v1/pieces/", "PUT /v1/pieces/", "GET /v1/kept/", "PUT /v1/kept/", "/v1/kept-advice", "/v1/kept-pages",

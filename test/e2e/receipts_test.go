@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"granary/internal/catalog/files"
 	"granary/internal/client/hubapi"
 	"granary/internal/client/hubcall"
 	"granary/internal/format/patch"
@@ -61,9 +62,9 @@ func (h handmade) send(t *testing.T, gateways []*hubcall.Upload) error {
 	return gateways[0].SendManifest(t.Context(), xet.AppendManifest(nil, []xet.File{h.File}, listings))
 }
 
-// patchingByHand pushes a base of 40 such bundles. It returns an upload at each gateway, and a maker of other versions.
-func patchingByHand(t *testing.T, c *cluster.Cluster) (p pusher, gateways []*hubcall.Upload, another func() ([]byte, handmade)) {
-	p, base, step := newPusher(t, c), noise(1, 16_000_000), byte(0)
+// patchingByHand pushes a base of so many bytes. It returns an upload at each gateway, and a maker of other versions.
+func patchingByHand(t *testing.T, c *cluster.Cluster, size int) (p pusher, gateways []*hubcall.Upload, another func() ([]byte, handmade)) {
+	p, base, step := newPusher(t, c), noise(1, size), byte(0)
 	p.push(anyAmount, repo, contents{"model.bin": base}.inFolder(t))
 	await(t, c, cluster.Drained)
 	for _, url := range c.Gateways() {
@@ -85,10 +86,13 @@ func patchingByHand(t *testing.T, c *cluster.Cluster) (p pusher, gateways []*hub
 
 func TestGatewaysAskAboutAStepsFilesAndNotItsBundles(t *testing.T) {
 	c := start(t)
-	_, gateways, another := patchingByHand(t, c)
+	_, gateways, another := patchingByHand(t, c, files.PrepareFrom)
+	calls := func(op string) float64 {
+		return metric(t, c.Nodes("control"), fmt.Sprintf("granary_catalog_request_seconds_count{op=%q}", op))
+	}
 	count := func() (asked, joined float64) {
 		for _, op := range []string{"FindFiles", "GetFile", "KnownFiles", "RecordFiles"} {
-			asked += metric(t, c.Nodes("control"), fmt.Sprintf("granary_catalog_request_seconds_count{op=%q}", op))
+			asked += calls(op)
 		}
 		return asked, metric(t, c.Nodes("gateway"), `granary_sha256_bytes_total{when="joined"}`)
 	}
@@ -96,18 +100,20 @@ func TestGatewaysAskAboutAStepsFilesAndNotItsBundles(t *testing.T) {
 		next, h := another()
 		late := watchLate(t, c, hedge.LateCoder, hedge.LateStager, hedge.LateChecker)
 		askedBefore, joinedBefore := count()
+		preparedBefore := calls("PrepareFiles")
 		must(t, h.send(t, gateways))
 		if asked, joined := count(); int(joined-joinedBefore) != len(next) {
 			return missed(t, late() > 0, "%v of the file's %d bytes were hashed from receipts", joined-joinedBefore, len(next))
 		} else if int(asked-askedBefore) > len(gateways)+1 {
 			return missed(t, late() > 0, "the leader heard of one file %v times", asked-askedBefore)
 		}
+		await(t, c, func(cluster.Status) bool { return calls("PrepareFiles") > preparedBefore }) // with no commit in sight
 		return ""
 	})
 }
 
 func TestFalseWaypointsAndClaimsRecordNoWrongSum(t *testing.T) {
-	p, gateways, another := patchingByHand(t, start(t))
+	p, gateways, another := patchingByHand(t, start(t), 4*mib)
 
 	// The sender has the true waypoints and sum of one version, and the bytes of another.
 	_, claimed := another()

@@ -62,6 +62,7 @@ func Commit(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, sum catalo
 	// The preparation of a smaller file is left from an earlier commit, so it knows nothing of the nodes that are down now.
 	// A larger file's is this commit's, but a stager or a sent bundle's host may have gone down since.
 	current := !tx.AnyDown() || row.Size >= PrepareFrom && !storage.AnyStagerDown(tx.View) && row.Prepared.Down == row.downDigest(tx.View)
+	current = current || row.wasPreparedInThisOutage(tx.View)
 	vouched, now := current && row.Prepared.vouches(tx.View, recipe, origin), recipe.Samples
 	if row.Committed || vouched {
 		now = nil // the samples are indexed already, or IndexFiles will index them

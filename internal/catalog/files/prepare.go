@@ -18,7 +18,8 @@ func init() {
 // does whatever has not been done or is out of date. So a preparation only saves time: a commit
 // succeeds without one, however often pieces are being lost.
 //
-// Nodes go down without changing Meta.Losses. So while any is down, each preparation judges the bundles anew.
+// Nodes go down without changing Meta.Losses. So while any is down, each preparation judges the bundles anew, unless
+// the last one met exactly the same nodes down.
 type preparation struct {
 	Referenced int            `cbor:"Held"` // how many bundles, from the first, have a reference although the file is not committed
 	Judged     int            // how many bundles, from the first, have had their health checked
@@ -32,6 +33,10 @@ type preparation struct {
 func (p preparation) vouches(v *catalog.View, r Recipe, origin Origin) bool {
 	safeEnough := p.Worst.Durable() || p.Worst.Readable() && origin.needs(v, false) == storage.ToRead
 	return p.Judged > 0 && p.Judged == len(r.Bundles) && p.Losses == v.Meta().Losses && safeEnough
+}
+
+func (r fileRow) wasPreparedInThisOutage(v *catalog.View) bool {
+	return v.Has(catalog.PreparationsOutlastOutages) && r.Prepared.Down != 0 && r.Prepared.Down == r.downDigest(v)
 }
 
 // PrepareFrom is the size from which a file is prepared before each of its commits. A smaller one has too few bundles to
@@ -72,7 +77,7 @@ func (c PrepareFiles) Apply(tx *catalog.Tx) (out Stepped, _ error) {
 		}
 		recipe, _ := recipes.Get(tx.View, k)
 		p := &row.Prepared
-		if p.vouches(tx.View, recipe, Uploaded) && !tx.AnyDown() {
+		if p.vouches(tx.View, recipe, Uploaded) && (!tx.AnyDown() || row.wasPreparedInThisOutage(tx.View)) {
 			room -= len(recipe.Bundles) / stepBundles // for reading the recipe
 			continue
 		}

@@ -3,6 +3,7 @@ package filehash
 import (
 	"context"
 	"encoding/binary"
+	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
@@ -39,11 +40,34 @@ func (s *Hasher) Expect(to upload.Target, announced []Announced) {
 			refs = append(refs, f.Refs...)
 		}
 		s.Dedup.WillReuse(ctx, to.User, refs)
-		if err := s.Dedup.LoadTables(ctx, previous); err != nil {
+		if err := s.Dedup.LoadTables(ctx, previous); err != nil || !s.isFirstToLoad(to, head) {
 			return err
 		}
 		return s.Dedup.LoadTables(ctx, head)
 	})
+}
+
+// headLoad is the loading of a head's tables, which one of a push's many preuploads does for all.
+type headLoad struct {
+	repo   catalog.RepoID
+	newest catalog.SHA256
+	files  int
+}
+
+// The tables are taken to stay in the cache for headLoadedFor.
+const headLoadedFor, headLoadsKept = 10 * time.Second, 1024
+
+func (s *Hasher) isFirstToLoad(to upload.Target, head []files.Located) bool {
+	if len(head) == 0 {
+		return false
+	}
+	load := headLoad{to.Repo, head[0].SHA256, len(head)}
+	last, known, _ := s.headLoads.PeekOrAdd(load, time.Now())
+	if known && time.Since(last) < headLoadedFor {
+		return false
+	}
+	s.headLoads.Add(load, time.Now())
+	return true
 }
 
 // edit is a file of an upload that may be an edit of a stored one.

@@ -16,6 +16,8 @@ import (
 	"net/http"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/fair"
@@ -24,6 +26,7 @@ import (
 	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
+	"granary/internal/must"
 	"granary/internal/sha256lanes"
 	"granary/internal/stager/hashrelay"
 	"granary/internal/stager/kept"
@@ -61,6 +64,7 @@ type Hasher struct {
 	jobs      *fair.Pool // limits the background jobs
 	jobMemory *memory.Budget
 	early     earlyHashes
+	headLoads *lru.Cache[headLoad, time.Time]
 	shortcuts *memory.Cache[receiptKey, *sha256lanes.Shortcut]
 }
 
@@ -72,7 +76,8 @@ const (
 // New returns a Hasher.
 func New(cfg Config) *Hasher {
 	third := max(cfg.Memory, 48<<20) / 3
-	return &Hasher{Config: cfg, hashing: fair.NewPool(filesOfAllUsers), jobs: fair.NewPool(jobsAtOnce), jobMemory: memory.NewBudget(third), shortcuts: newShortcuts(cfg.ReceiptMemory),
+	return &Hasher{Config: cfg, hashing: fair.NewPool(filesOfAllUsers), jobs: fair.NewPool(jobsAtOnce), jobMemory: memory.NewBudget(third),
+		shortcuts: newShortcuts(cfg.ReceiptMemory), headLoads: must.Get(lru.New[headLoad, time.Time](headLoadsKept)),
 		early: earlyHashes{byFlow: map[upload.Flow][]*earlyHash{}, room: fair.NewPool(third * 3 / 2 * trackedPerByte), tables: fair.NewPool(third / 2)}}
 }
 

@@ -46,7 +46,7 @@ type Server struct {
 	fixed, datasets, buckets, models api.Mux
 	listings                         *answers.Cache // lists of files, as JSON
 	modelInfo                        *modelinfo.Cache
-	stepPolls                        *singleflight.Group // see awaitCall
+	stepWaits                        *singleflight.Group // see awaitCall
 }
 
 // New returns a Server.

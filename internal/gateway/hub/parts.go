@@ -14,18 +14,13 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos/parts"
 	"granary/internal/client/hubapi"
-	"granary/internal/clock"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/repowrite"
 )
 
-const (
-	// partWait is the longest that a request waits for news of its step.
-	partWait = 10 * time.Second
-	// stepPoll is how often a gateway asks the leader about a step, however many of its senders are waiting there.
-	stepPoll = 20 * time.Millisecond
-)
+// partWait is the longest that a request waits for news of its step.
+const partWait = 10 * time.Second
 
 func (c *call) sender(s hubapi.Sender) (out parts.Sender) {
 	out.Step, out.Part = parts.Step{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev(), Name: s.Step}, s.Part
@@ -94,20 +89,24 @@ func (c *call) awaitPart(req hubapi.PartWait) error {
 	return c.replyPart(state, "", err)
 }
 
-// awaitCall returns once the step has ended or calls the roll anew, or after partWait.
+// awaitCall returns once the step has ended or calls the roll anew, or after partWait. All who wait here for the same news share a question.
 func (c *call) awaitCall(step parts.Step, seen parts.State) {
 	ctx, cancel := context.WithTimeout(c.Request.Context(), partWait)
 	defer cancel()
+	known := seen.Call
+	if len(seen.Missing)+len(seen.Withdrawn) > 0 {
+		known = parts.Call(seen.Opener)
+	}
 	for ctx.Err() == nil {
-		now, err, _ := c.stepPolls.Do(fmt.Sprintf("%#v", step), func() (any, error) {
+		now, err, _ := c.stepWaits.Do(fmt.Sprintf("%#v %x", step, known), func() (any, error) {
 			ctx, cancel := context.WithTimeout(context.Background(), partWait)
 			defer cancel()
-			clock.Sleep(ctx, stepPoll)
-			return remote.Peek(ctx, c.Cluster, parts.GetCall{Step: step})
+			return remote.Await(ctx, c.Cluster, parts.GetCall{Step: step}, known)
 		})
 		if err != nil || now != parts.Call(seen.Opener) && now != seen.Call {
 			return
 		}
+		known = now.(parts.Call)
 	}
 }
 

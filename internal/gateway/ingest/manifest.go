@@ -92,6 +92,7 @@ func (s *Store) AddManifest(ctx context.Context, to upload.Target, manifest []xe
 		return err
 	}
 	stageDone("record")
+	s.prepareAhead(ctx, to, hashed)
 	return nil
 }
 

@@ -42,6 +42,9 @@ type Step struct {
 	Name string
 }
 
+// Topic implements catalog.Topical, for all of the step's commands and queries. It leaves out Rev, since a ref has several names.
+func (s Step) Topic() any { return Step{User: s.User, Repo: s.Repo, Name: s.Name} }
+
 // SenderID is chosen at random by a sender.
 type SenderID [16]byte
 
