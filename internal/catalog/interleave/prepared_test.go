@@ -133,3 +133,25 @@ func copyOfAWeakFile(t *testing.T, version catalog.Version, refusal catalog.Code
 	}
 	w.refused(w.copy(0, "ab"), storage.NotDurable)
 }
+
+func TestAPreparationHoldsOnlyWhileTheSameNodesAreDown(t *testing.T) {
+	w, host := prepared(t)
+	const unused = stagers + hosts
+	w.findDown(unused)
+	w.refused(w.prepare(0, "ab"), "")
+	row := w.batch.Len()
+	w.refused(w.prepare(0, "ab"), "")
+	again := w.batch.Len() - row
+	w.findDown(1, unused)
+	row = w.batch.Len()
+	w.refused(w.prepare(0, "ab"), "")
+	w.expect(w.batch.Len()-row > again, "a file is judged again in the same outage, or not in another")
+
+	w.findDown(1, host, unused)
+	w.refused(w.commit(0, "ab"), storage.NotDurable)
+	w.refused(w.prepare(0, "ab"), "")
+	w.refused(w.commit(0, "ab"), storage.NotDurable)
+	w.findDown(1, unused)
+	w.refused(w.prepare(0, "ab"), "")
+	w.refused(w.commit(0, "ab"), "")
+}

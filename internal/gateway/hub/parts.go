@@ -72,29 +72,37 @@ func (c *call) readPartHeader(body io.Reader) (header hubapi.PartHeader, _ error
 	return header, err
 }
 
-func (c *call) awaitPart(req hubapi.PartWait) error {
+func (c *call) awaitPart(req hubapi.PartWait) (err error) {
 	answer := parts.Confirm{Sender: c.sender(req.Sender)}
 	copy(answer.Call[:], req.Confirm)
-	state, err := api.Read(c.Lookup, parts.GetState{Sender: answer.Sender})
-	if answer.IsAwaited(state) && !answer.IsLast(state) {
-		state, err = inAnyOrder(c, answer)
+	var state parts.State
+	if len(req.Confirm) > 0 {
+		state, err = inAnyOrder(c, answer) // it changes nothing unless the step waits for it
+	} else {
+		state, err = api.Read(c.Lookup, parts.GetState{Sender: answer.Sender})
 	}
 	switch isOver := state.Call == (parts.Call{}); {
 	case answer.IsLast(state):
 		return c.replyPart(c.writer().CommitParts(answer))
 	case !isOver && !state.Asks(answer.Part):
-		c.awaitCall(answer.Step, state)
+		// After a wait for parts, the news is nearly always a roll call. If it is not, the answer to it brings the real state.
+		if now := c.awaitCall(answer.Step, state); now != (parts.Call{}) && lacksParts(state) {
+			return c.reply(hubapi.PartState{Call: now[:]})
+		}
 		state, err = api.Read(c.Lookup, parts.GetState{Sender: answer.Sender})
 	}
 	return c.replyPart(state, "", err)
 }
 
-// awaitCall returns once the step has ended or calls the roll anew, or after partWait. All who wait here for the same news share a question.
-func (c *call) awaitCall(step parts.Step, seen parts.State) {
+func lacksParts(s parts.State) bool { return len(s.Missing)+len(s.Withdrawn) > 0 }
+
+// awaitCall returns the step's new call once it has ended or calls the roll anew, or zero after partWait.
+// All who wait here for the same news share a question.
+func (c *call) awaitCall(step parts.Step, seen parts.State) (none parts.Call) {
 	ctx, cancel := context.WithTimeout(c.Request.Context(), partWait)
 	defer cancel()
 	known := seen.Call
-	if len(seen.Missing)+len(seen.Withdrawn) > 0 {
+	if lacksParts(seen) {
 		known = parts.Call(seen.Opener)
 	}
 	for ctx.Err() == nil {
@@ -103,11 +111,13 @@ func (c *call) awaitCall(step parts.Step, seen parts.State) {
 			defer cancel()
 			return remote.Await(ctx, c.Cluster, parts.GetCall{Step: step}, known)
 		})
-		if err != nil || now != parts.Call(seen.Opener) && now != seen.Call {
-			return
+		if err != nil {
+			break
+		} else if known = now.(parts.Call); known != parts.Call(seen.Opener) && known != seen.Call {
+			return known
 		}
-		known = now.(parts.Call)
 	}
+	return none
 }
 
 func (c *call) withdrawPart(req hubapi.Sender) error {
