@@ -269,3 +269,11 @@ const QueriesCanBeAwaited = V8
 
 // PreparationsOutlastOutages judges no bundle again while the same nodes are down: see files.PrepareFiles.
 const PreparationsOutlastOutages = V8
+
+// What version 8 changed.
+const (
+	// StagersKeepTheFeed lets nodes call the routes of package feed.
+	StagersKeepTheFeed = V8
+	// PatchesHaveReceipts lets a gateway ask stagers what they have hashed of pushed patches: see stager/hashrelay/receipt.go.
+	PatchesHaveReceipts = V8
+)

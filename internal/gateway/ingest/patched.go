@@ -22,6 +22,7 @@ import (
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/patchplan"
 	"granary/internal/parallel"
+	"granary/internal/stager/feed"
 	"granary/internal/upload"
 )
 
@@ -81,7 +82,7 @@ func parse(ctx context.Context, hash xet.Hash, body []byte) (pushed.Bundle, erro
 }
 
 // putRebuilt rebuilds the bundle's bytes from its bases, and stages them.
-func (s *Store) putRebuilt(ctx context.Context, to upload.Target, hash xet.Hash, body []byte, received func(), rival *upload.Attempt) error {
+func (s *Store) putRebuilt(ctx context.Context, to upload.Target, hash xet.Hash, body []byte, received func(), rival *upload.Attempt) (err error) {
 	b, err := parse(ctx, hash, body)
 	if err != nil {
 		return err
@@ -90,6 +91,8 @@ func (s *Store) putRebuilt(ctx context.Context, to upload.Target, hash xet.Hash,
 	if err != nil {
 		return err
 	}
+	endRecord := s.feed.Begin(feed.Key{Repo: to.Repo, Bundle: hash}, b)
+	defer func() { endRecord(err == nil) }()
 	if err := memory.Use(ctx, b.FramesMemory()); err != nil {
 		return err
 	}

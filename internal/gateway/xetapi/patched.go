@@ -30,11 +30,7 @@ func (s *Server) putPatched(w http.ResponseWriter, r *http.Request, g grant) err
 		return api.BadBody(err)
 	}
 	return s.answerBundle(w, r, func(received func()) error {
-		err := s.uploads.PutPatched(r.Context(), g.target(), hash, body, received)
-		if err == nil {
-			s.pushed.Keep(g.target().Repo, hash, body)
-		}
-		return err
+		return s.uploads.PutPatched(r.Context(), g.target(), hash, body, received)
 	})
 }
 
