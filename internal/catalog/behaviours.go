@@ -261,19 +261,14 @@ const (
 	ExceptionsIgnoreCase = V7
 )
 
-// PatchesHaveReceipts lets a gateway ask stagers what they have hashed of pushed patches: see stager/hashrelay/receipt.go.
-const PatchesHaveReceipts = V8
-
-// QueriesCanBeAwaited lets the leader hold an answer until it changes: see remote.Await.
-const QueriesCanBeAwaited = V8
-
-// PreparationsOutlastOutages judges no bundle again while the same nodes are down: see files.PrepareFiles.
-const PreparationsOutlastOutages = V8
-
 // What version 8 changed.
 const (
 	// StagersKeepTheFeed lets nodes call the routes of package feed.
 	StagersKeepTheFeed = V8
 	// PatchesHaveReceipts lets a gateway ask stagers what they have hashed of pushed patches: see stager/hashrelay/receipt.go.
 	PatchesHaveReceipts = V8
+	// QueriesCanBeAwaited lets the leader hold an answer until it changes: see remote.Await.
+	QueriesCanBeAwaited = V8
+	// PreparationsOutlastOutages judges no bundle again while the same nodes are down: see files.PrepareFiles.
+	PreparationsOutlastOutages = V8
 )

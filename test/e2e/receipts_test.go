@@ -139,3 +139,18 @@ func TestFalseWaypointsAndClaimsRecordNoWrongSum(t *testing.T) {
 	must(t, err)
 	p.serves(repo, contents{"model.bin": next})
 }
+
+// No stager takes the patches of a fork, so the gateway rebuilds every one.
+func TestHundredsOfBundlesThatAGatewayMustRebuildAreNotRefused(t *testing.T) {
+	c := start(t)
+	p, _, another := patchingByHand(t, c, files.PrepareFrom)
+	fork := p.hub("admin/fork")
+	must(t, fork.CreateRepo(t.Context(), true))
+	upload, err := fork.BeginUpload(t.Context(), "main")
+	must(t, err)
+	_, h := another()
+	must(t, h.send(t, []*hubcall.Upload{upload}))
+	if n := metric(t, c.Nodes("gateway"), `granary_gateway_request_seconds_count{route="POST /api/xet/{era}/v1/patched/{hash}",status="5`); n > 0 {
+		t.Errorf("%v bundles had to be sent again", n)
+	}
+}

@@ -75,13 +75,18 @@ func RecordMemory(f files.Located) int64 {
 	return int64(512 + listed + 200*len(f.Bundles) + 32*len(f.Terms) + 17*len(f.Samples))
 }
 
+// FindMemory is what a request reserves before it asks about so many files.
+func FindMemory(files int) int64 {
+	// These sizes in bytes follow from files.MaxFileBundles and catalog.QueryBudget.
+	const mostPerFile, mostPerAnswer = 14 << 20, 32 << 20
+	return min(int64(files)*mostPerFile, mostPerAnswer)
+}
+
 // EachFound runs a FindFiles query, split into as many parts as the catalog's budget requires, and calls visit with
 // each part's answer in order. The request has memory reserved for a part while visit runs.
 func (d *Finder) EachFound(ctx context.Context, q repos.FindFiles, visit func([]files.Located) error) error {
-	// These sizes in bytes follow from files.MaxFileBundles and catalog.QueryBudget.
-	const mostPerFile, mostPerAnswer = 14 << 20, 32 << 20
 	return remote.InHalves(q.SHA256s, func(sums []catalog.SHA256) error {
-		if err := memory.Expect(ctx, min(int64(len(sums))*mostPerFile, mostPerAnswer)); err != nil {
+		if err := memory.Expect(ctx, FindMemory(len(sums))); err != nil {
 			return err
 		}
 		q.SHA256s = sums

@@ -52,7 +52,9 @@ func (s *Store) PutPatched(ctx context.Context, to upload.Target, hash xet.Hash,
 	done()
 	defer attempt.Stop()
 	_, err = attempt.Race(ctx, func(ctx context.Context) error {
-		err := s.putRebuilt(ctx, to, hash, body, received, attempt)
+		err := s.inTurnToRebuild(ctx, to, pushed.ParseMemory(body)+dedup.FindMemory(len(bases)), func() error {
+			return s.putRebuilt(ctx, to, hash, body, received, attempt)
+		})
 		if err != nil && catalog.CodeOf(err) != catalog.Invalid {
 			attempt.Await() // The gateway is short of something that the patch may not need.
 		}
@@ -81,10 +83,30 @@ func parse(ctx context.Context, hash xet.Hash, body []byte) (pushed.Bundle, erro
 	return pushed.Parse(body, hash)
 }
 
+// rebuildsAtOnce bounds the bundles that a gateway rebuilds or fetches bases for, of which one user can have half.
+const rebuildsAtOnce = 32
+
+// inTurnToRebuild reserves all of a rebuild's memory at once. Hundreds of bundles may turn to the gateway together, and if
+// each took its memory in steps, they would all wait for each other.
+func (s *Store) inTurnToRebuild(ctx context.Context, to upload.Target, needs int64, rebuild func() error) error {
+	user := uint64(to.User.Share())
+	if err := s.rebuilding.Acquire(ctx, user, 1); err != nil {
+		return err
+	}
+	defer s.rebuilding.Release(user, 1)
+	if err := memory.Expect(ctx, needs+pushed.Bundle{}.FramesMemory()); err != nil {
+		return err
+	}
+	return rebuild()
+}
+
 // putRebuilt rebuilds the bundle's bytes from its bases, and stages them.
 func (s *Store) putRebuilt(ctx context.Context, to upload.Target, hash xet.Hash, body []byte, received func(), rival *upload.Attempt) (err error) {
 	b, err := parse(ctx, hash, body)
 	if err != nil {
+		return err
+	}
+	if err := memory.Use(ctx, b.FramesMemory()); err != nil {
 		return err
 	}
 	bases, err := s.findBases(ctx, to, b.Bases())
@@ -93,9 +115,6 @@ func (s *Store) putRebuilt(ctx context.Context, to upload.Target, hash xet.Hash,
 	}
 	endRecord := s.feed.Begin(feed.Key{Repo: to.Repo, Bundle: hash}, b)
 	defer func() { endRecord(err == nil) }()
-	if err := memory.Use(ctx, b.FramesMemory()); err != nil {
-		return err
-	}
 	fetching, stop := context.WithCancel(ctx)
 	defer stop()
 	go s.prefetch(fetching, b.Plan(), bases)

@@ -13,6 +13,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/fair"
 	"granary/internal/gateway/cache"
 	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/filehash"
@@ -62,7 +63,8 @@ type Store struct {
 	cacheWait     time.Duration
 	restageShare  float64
 
-	prefixes *lru.Cache[prefixID, prefix]
+	prefixes   *lru.Cache[prefixID, prefix]
+	rebuilding *fair.Pool // see rebuildsAtOnce
 }
 
 // New returns a Store.
@@ -70,7 +72,7 @@ func New(cfg Config) *Store {
 	return &Store{
 		cluster: cfg.Cluster, staging: cfg.Staging, cache: cfg.Cache, reader: cfg.Reader, finder: cfg.Dedup, hasher: cfg.Hasher,
 		patches: cfg.Patches, feed: cfg.Feed, placementWait: cfg.PlacementWait, returnWait: returnWait, cacheWait: cacheWait, restageShare: restageShare,
-		prefixes: must.Get(lru.New[prefixID, prefix](maxPrefixes)),
+		prefixes: must.Get(lru.New[prefixID, prefix](maxPrefixes)), rebuilding: fair.NewPool(rebuildsAtOnce),
 	}
 }
 
