@@ -70,7 +70,8 @@ func ParseShortcut(encoded []byte) (*Shortcut, error) {
 		if p.encodedLen() > len(encoded) || size == 0 || p.isStride && size%Stride != 0 {
 			return nil, errNoShortcut
 		}
-		if body := encoded[pieceHead:p.encodedLen()]; p.isStride {
+		body := encoded[pieceHead:p.encodedLen()]
+		if p.isStride {
 			p.from, p.to = Waypoint(body).state(), Waypoint(body[sha256.Size:]).state()
 		} else {
 			p.bytes = body

@@ -46,7 +46,8 @@ func (r *Receiver) registerStore(mux *http.ServeMux, way *rightofway.Way) {
 		}
 		_, _ = io.Copy(io.Discard, body) // net/http notices that a caller has left only after the body's end
 		defer way.Take()()
-		if out.Ref, err = r.Receive(piece.ForUser(ctx), in.Sent); out.Ref.Gen != 0 {
+		out.Ref, err = r.Receive(piece.ForUser(ctx), in.Sent)
+		if out.Ref.Gen != 0 {
 			out.Receipt = r.hasher.Receipt(in.Hash)
 		}
 		return out, err
