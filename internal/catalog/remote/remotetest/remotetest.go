@@ -3,6 +3,7 @@
 package remotetest
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net/http"
@@ -20,6 +21,7 @@ import (
 	_ "granary/internal/catalog/complete" // the machine needs every operation
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
+	"granary/internal/clock"
 	"granary/internal/rpc"
 )
 
@@ -61,6 +63,16 @@ func NewAt(t testing.TB, version catalog.Version) *Control {
 	}
 	remote.QueryMethod.Handle(c.Mux, query)
 	remote.PeekMethod.Handle(c.Mux, query)
+	remote.AwaitMethod.Handle(c.Mux, func(ctx context.Context, in remote.Awaiting) (reply catalog.Reply, err error) {
+		const pause = 10 * time.Millisecond
+		for range clock.Tries(ctx, int(remote.AwaitHeld/pause), clock.Steady(pause)) {
+			reply, err = query(ctx, in.Query)
+			if !bytes.Equal(reply.Value, in.Known) {
+				break
+			}
+		}
+		return reply, err
+	})
 	remote.ClaimMethod.Handle(c.Mux, func(context.Context, remote.ClaimRequest) (remote.Claim, error) {
 		return remote.Claim{Leading: true}, nil
 	})
