@@ -271,4 +271,8 @@ const (
 	PatchesHaveReceipts = V8
 	// CommitsAreDeclared has each upload's commit record all the files that it named: see revisions/declared.go.
 	CommitsAreDeclared = V8
+	// QueriesCanBeAwaited lets the leader hold an answer until it changes: see remote.Await.
+	QueriesCanBeAwaited = V8
+	// PreparationsOutlastOutages judges no bundle again while the same nodes are down: see files.PrepareFiles.
+	PreparationsOutlastOutages = V8
 )
